@@ -62,9 +62,35 @@ func (f configFile) Validate(app *kong.Application) error {
 
 // Resolve returns the file's value for a flag, unless the environment has one.
 func (f configFile) Resolve(_ *kong.Context, _ *kong.Path, flag *kong.Flag) (any, error) {
-	inEnvironment := slices.ContainsFunc(flag.Envs, func(name string) bool { return os.Getenv(name) != "" })
-	if value := f[flag.Name]; value != "" && !inEnvironment {
+	if value := f[flag.Name]; value != "" && !inEnvironment(flag) {
 		return string(value), nil
 	}
 	return nil, nil
+}
+
+func inEnvironment(flag *kong.Flag) bool {
+	return slices.ContainsFunc(flag.Envs, func(name string) bool { return os.Getenv(name) != "" })
+}
+
+// source is where a flag's value came from. Each overrides those before it.
+type source int
+
+const (
+	notGiven source = iota
+	fromFile
+	fromEnvironment
+	fromCommandLine
+)
+
+func sourceOf(line *kong.Context, name string) source {
+	named := func(flag *kong.Flag) bool { return flag != nil && flag.Name == name }
+	switch i := slices.IndexFunc(line.Path, func(p *kong.Path) bool { return named(p.Flag) }); {
+	case i >= 0 && line.Path[i].Resolved:
+		return fromFile
+	case i >= 0:
+		return fromCommandLine
+	case slices.ContainsFunc(line.Flags(), func(flag *kong.Flag) bool { return named(flag) && inEnvironment(flag) }):
+		return fromEnvironment
+	}
+	return notGiven
 }

@@ -78,3 +78,28 @@ func TestBadConfigNamesTheCause(t *testing.T) {
 		}
 	}
 }
+
+func TestDirOverridesAClusterThatIsNamedMoreWeakly(t *testing.T) {
+	file := filepath.Join(t.TempDir(), "tidewater.yaml")
+	if err := os.WriteFile(file, []byte(sampleConfig), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	for _, c := range []struct{ environment, flags, want string }{
+		{"CORES=real:1 CREDENTIALS=/real.pem", "--dir /dev", "{/dev  []}"},
+		{"CORES=real:1 CREDENTIALS=/real.pem", "--dir /dev --credentials /mine.pem", "{/dev /mine.pem []}"},
+		{"CONFIG=" + file, "--dir /dev", "{/dev  []}"},
+		{"CONFIG=" + file + " DIR=/dev", "", "{/dev  []}"},
+		{"DIR=/dev CREDENTIALS=/mine.pem", "", "{/dev /mine.pem []}"},
+		{"DIR=/dev", "--cores real:1 --credentials /real.pem", "{ /real.pem [real:1]}"},
+	} {
+		t.Run("", func(t *testing.T) {
+			for setting := range strings.FieldsSeq(c.environment) {
+				name, value, _ := strings.Cut(setting, "=")
+				t.Setenv("TIDEWATER_"+name, value)
+			}
+			var line commandLine
+			must(newParser(t.Context(), &line).Parse(strings.Fields("trim --before 1 " + c.flags)))(t)
+			equal(t, c.environment+" "+c.flags, fmt.Sprint(line.Trim.clusterFlags), c.want)
+		})
+	}
+}

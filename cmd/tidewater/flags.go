@@ -35,6 +35,23 @@ type clusterFlags struct {
 	Cores       addresses `help:"The cores' addresses." placeholder:"HOST:PORT,..." env:"TIDEWATER_CORES"`
 }
 
+// AfterApply is called by the parser. Since --dir stands for --credentials and
+// --cores, the stronger source wins between them as it does for one flag. Or else
+// a shell that is set up for a real cluster would send a local one's commands there.
+func (f *clusterFlags) AfterApply(line *kong.Context) error {
+	dir, credentials, cores := sourceOf(line, "dir"), sourceOf(line, "credentials"), sourceOf(line, "cores")
+	if credentials < dir {
+		f.Credentials = ""
+	}
+	if cores < dir {
+		f.Cores = nil
+	}
+	if dir < min(credentials, cores) {
+		f.Dir = ""
+	}
+	return nil
+}
+
 // cluster is what clusterFlags come to.
 type cluster struct {
 	credentials string   // a file

@@ -47,6 +47,9 @@ func (c *submitCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if len(cluster.cores) == 0 {
+		return errors.New("give --cores")
+	}
 	client, err := submit.Start(submit.Config{Credentials: cluster.credentials, Cores: cluster.cores})
 	if err != nil {
 		return err
