@@ -3,8 +3,6 @@ package stream
 import (
 	"crypto/ed25519"
 
-	"github.com/zeebo/blake3"
-
 	"tidewater.example/tidewater/internal/codec"
 )
 
@@ -53,9 +51,8 @@ func Sign(key ed25519.PrivateKey, epoch Epoch, block Block) *Signed {
 func (s *Signed) Verify(key *Key) bool { return key.verify(s.statement(), &s.Signature) }
 
 func (s *Signed) statement() []byte {
-	hash := blake3.Sum256(s.Body)
 	b := append(make([]byte, 0, len(blockDomain)+MaxHeadBytes), blockDomain...)
-	return append(s.appendPlace(b), hash[:]...)
+	return appendHash(s.appendPlace(b), s.Body)
 }
 
 func (s *Signed) appendPlace(b []byte) []byte {
