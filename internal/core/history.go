@@ -12,6 +12,7 @@ import (
 	"tidewater.example/tidewater/internal/record"
 	"tidewater.example/tidewater/internal/store"
 	"tidewater.example/tidewater/internal/stream"
+	"tidewater.example/tidewater/internal/wake"
 )
 
 const (
@@ -32,7 +33,7 @@ type history struct {
 	logger *slog.Logger
 	// requests holds each core's latest, which replaces any that is being served.
 	requests [record.MaxCores]atomic.Pointer[paxos.FetchBlocks]
-	asked    [record.MaxCores]chan struct{}
+	asked    [record.MaxCores]wake.Signal
 
 	mu      sync.Mutex // guards damaged
 	damaged map[uint64]struct{}
@@ -41,7 +42,7 @@ type history struct {
 func newHistory(log *store.Log, l *links, logger *slog.Logger) *history {
 	h := &history{Log: log, links: l, logger: logger, damaged: map[uint64]struct{}{}}
 	for c := range h.asked {
-		h.asked[c] = make(chan struct{}, 1)
+		h.asked[c] = wake.New()
 	}
 	return h
 }
@@ -115,7 +116,7 @@ func (h *history) repair(block stream.Block) bool {
 
 func (h *history) serve(s paxos.Serve) {
 	h.requests[s.To].Store(&s.FetchBlocks)
-	signal(h.asked[s.To])
+	h.asked[s.To].Raise()
 }
 
 func (h *history) run(ctx context.Context) {

@@ -2,6 +2,7 @@ package core
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"tidewater.example/tidewater/internal/paxos"
@@ -31,14 +32,14 @@ func (c *Core) keepHouse(ctx context.Context) {
 	var low, failing bool
 	for {
 		now, disk := c.now(), space{damaged: c.history.askForRepair()}
-		err := c.log.Retain(c.config.Retain, time.Now())
-		if err == nil {
-			disk.used, disk.free, err = c.log.Space()
-		}
+		trimErr := c.log.Retain(c.config.Retain, time.Now())
+		var spaceErr error
+		disk.used, disk.free, spaceErr = c.log.Space()
+		err := errors.Join(trimErr, spaceErr)
 		if err != nil && !failing {
 			c.node.Logger().Warn("could not trim or measure the log", "error", err)
 		}
-		if failing = err != nil; !failing {
+		if failing = err != nil; spaceErr == nil {
 			reserve := float64(reserveBytes)
 			if last.used > 0 {
 				reserve = max(reserve, float64(disk.used-last.used)*float64(reserveFor)/float64(max(now-lastAt, houseEvery)))

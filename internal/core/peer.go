@@ -13,6 +13,7 @@ import (
 	"tidewater.example/tidewater/internal/record"
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/transport"
+	"tidewater.example/tidewater/internal/wake"
 )
 
 const (
@@ -47,7 +48,7 @@ type lane struct {
 	protocol   node.Protocol
 	queueBytes int
 	conn       atomic.Pointer[transport.Conn]
-	retry      chan struct{}
+	retry      wake.Signal
 
 	// These belong to watch: the connection and its count of bytes sent, when it
 	// was last seen to work.
@@ -58,7 +59,7 @@ type lane struct {
 
 func newPeer(n *node.Node, place record.Core, address string, lanes int) *peer {
 	newLane := func(protocol node.Protocol, queueBytes int) *lane {
-		return &lane{protocol: protocol, queueBytes: queueBytes, retry: make(chan struct{}, 1)}
+		return &lane{protocol: protocol, queueBytes: queueBytes, retry: wake.New()}
 	}
 	p := &peer{node: n, place: place, address: address, control: newLane(node.Control, controlQueueBytes)}
 	for range lanes {
@@ -73,7 +74,7 @@ func (p *peer) lanes() []*lane { return append([]*lane{p.control}, p.payload...)
 func (p *peer) prompt() {
 	for _, l := range p.lanes() {
 		if l.conn.Load() == nil {
-			signal(l.retry)
+			l.retry.Raise()
 		}
 	}
 }

@@ -3,6 +3,8 @@ package core
 import (
 	"context"
 	"sync"
+
+	"tidewater.example/tidewater/internal/wake"
 )
 
 // queue hands items to one goroutine, all that wait at a time. put never
@@ -10,16 +12,16 @@ import (
 type queue[T any] struct {
 	mu    sync.Mutex // guards items
 	items []T
-	ready chan struct{}
+	ready wake.Signal
 }
 
-func newQueue[T any]() *queue[T] { return &queue[T]{ready: make(chan struct{}, 1)} }
+func newQueue[T any]() *queue[T] { return &queue[T]{ready: wake.New()} }
 
 func (q *queue[T]) put(item T) {
 	q.mu.Lock()
 	q.items = append(q.items, item)
 	q.mu.Unlock()
-	signal(q.ready)
+	q.ready.Raise()
 }
 
 // take waits for items. It returns false once the context has ended.
@@ -38,11 +40,4 @@ func (q *queue[T]) take(ctx context.Context) ([]T, bool) {
 		}
 	}
 	return nil, false
-}
-
-func signal(ch chan struct{}) {
-	select {
-	case ch <- struct{}{}:
-	default:
-	}
 }

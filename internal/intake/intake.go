@@ -11,6 +11,7 @@ import (
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/sequencer"
 	"tidewater.example/tidewater/internal/stream"
+	"tidewater.example/tidewater/internal/wake"
 )
 
 // State says whether a core takes commands.
@@ -33,7 +34,7 @@ func (s State) refuses() bool { return s.kind == v1.CoreState_CORE_STATE_REFUSIN
 
 // Intake stands between a core and its clients.
 type Intake struct {
-	ready     chan struct{}
+	ready     wake.Signal
 	closed    chan struct{}
 	close     sync.Once
 	anonymous anonymous
@@ -52,7 +53,7 @@ type Intake struct {
 // New returns an Intake that is Away until SetState says otherwise.
 func New() *Intake {
 	return &Intake{
-		ready:       make(chan struct{}, 1),
+		ready:       wake.New(),
 		closed:      make(chan struct{}),
 		state:       Away("the core is starting"),
 		queue:       queue{lines: map[stream.ClientID]*line{}},

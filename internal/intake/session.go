@@ -16,6 +16,7 @@ import (
 	"tidewater.example/tidewater/internal/sequencer"
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/submit"
+	"tidewater.example/tidewater/internal/wake"
 )
 
 const (
@@ -30,7 +31,7 @@ var errClosing = connect.NewError(connect.CodeUnavailable, errors.New("the core 
 // session is one call's state.
 type session struct {
 	// wake is signalled when next is set.
-	wake chan struct{}
+	wake wake.Signal
 
 	// next is the response being gathered, or nil.
 	next *v1.PipelineResponse
@@ -51,16 +52,9 @@ type session struct {
 func (s *session) response() *v1.PipelineResponse {
 	if s.next == nil {
 		s.next = &v1.PipelineResponse{}
-		raise(s.wake)
+		s.wake.Raise()
 	}
 	return s.next
-}
-
-func raise(signal chan struct{}) {
-	select {
-	case signal <- struct{}{}:
-	default:
-	}
 }
 
 func (s *session) answer(verdict v1.Verdict, first, count, index uint64) {
@@ -81,7 +75,7 @@ func (s *session) refuse(first uint64, count int) {
 func (s *session) owed() bool { return s.answeredEnd < s.sentEnd || s.registration != 0 }
 
 func (in *Intake) open() *session {
-	s := &session{wake: make(chan struct{}, 1)}
+	s := &session{wake: wake.New()}
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	in.sessions[s] = struct{}{}
@@ -174,7 +168,7 @@ func (in *Intake) accept(ctx context.Context, s *session, r *v1.PipelineRequest)
 	s.sentEnd = max(s.sentEnd, r.GetFirstSeq()+uint64(len(commands)))
 	s.answeredEnd = min(s.answeredEnd, r.GetFirstSeq())
 	in.queue.add(client, run{from: s, firstSeq: r.GetFirstSeq(), commands: commands})
-	raise(in.ready)
+	in.ready.Raise()
 	return nil
 }
 
@@ -186,7 +180,7 @@ func (in *Intake) register(s *session) {
 		s.registration = rand.Uint64()>>1 | 1
 		in.registering[s.registration] = s
 		in.queue.add(registrations, run{from: s, firstSeq: s.registration, commands: [][]byte{nil}})
-		raise(in.ready)
+		in.ready.Raise()
 	}
 }
 

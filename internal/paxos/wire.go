@@ -91,7 +91,7 @@ func (m Base) Append(b []byte) []byte {
 // Append implements Message.
 func (s *Status) Append(b []byte) []byte {
 	b = codec.AppendFixed(codec.AppendUint(append(b, kindStatus), s.From), uint64(s.Run))
-	b = appendUints(b, s.Seq, s.Epoch.Number, s.Epoch.FirstIndex)
+	b = s.Epoch.Append(codec.AppendUint(b, s.Seq))
 	b = appendTimes(appendTimes(b, s.SentAt), s.Echo[:]...)
 	b = s.Ballot.Append(s.Incarnations.Append(codec.AppendBool(b, s.Sure)))
 	b = codec.AppendUint(codec.AppendBool(b, s.Leading), s.Proposed)
@@ -109,7 +109,7 @@ func (s *Status) Append(b []byte) []byte {
 func readStatus(r *codec.Reader) *Status {
 	s := &Status{
 		From: record.ReadCore(r), Run: readRun(r), Seq: r.Uint(),
-		Epoch:  stream.Epoch{Number: r.Uint(), FirstIndex: r.Uint()},
+		Epoch:  stream.ReadEpoch(r),
 		SentAt: readTime(r), Echo: readPerCore(r, readTime),
 		Sure: r.Bool(), Incarnations: record.ReadIncarnations(r),
 		Ballot: record.ReadBallot(r), Leading: r.Bool(), Proposed: r.Uint(),

@@ -20,6 +20,7 @@ import (
 	"tidewater.example/tidewater/internal/sequencer"
 	"tidewater.example/tidewater/internal/transport"
 	"tidewater.example/tidewater/internal/tune/route"
+	"tidewater.example/tidewater/internal/wake"
 )
 
 // Config sets up a Client.
@@ -57,7 +58,7 @@ type Client struct {
 	stop    context.CancelFunc
 	running sync.WaitGroup
 	// deliverable wakes the goroutine that runs callbacks.
-	deliverable signal
+	deliverable wake.Signal
 
 	mu     sync.Mutex // guards all below, and the fields of links and commands
 	id     uint64     // 0 until registered
@@ -108,7 +109,7 @@ func Start(config Config) (*Client, error) {
 	ctx, stop := context.WithCancel(context.Background())
 	first := max(config.NextSeq, 1)
 	c := &Client{
-		started: time.Now(), stop: stop, deliverable: newSignal(),
+		started: time.Now(), stop: stop, deliverable: wake.New(),
 		id: config.Client, window: window{base: first, cursor: first},
 		policy: config.Policy, use: route.None, resumedAt: config.NextSeq,
 	}
@@ -118,7 +119,7 @@ func Start(config Config) (*Client, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for place, address := range config.Cores {
-		l := &link{place: place, address: address, wake: newSignal()}
+		l := &link{place: place, address: address, wake: wake.New()}
 		c.links = append(c.links, l)
 		c.running.Go(func() { c.connect(ctx, l, config.Open) })
 	}
@@ -231,7 +232,7 @@ func (c *Client) enqueue(ctx context.Context, data []byte, done func(Result)) (*
 	cmd.queuedAt = time.Since(c.started)
 	c.window.push(cmd)
 	if c.use != route.None {
-		c.links[c.use].wake.raise()
+		c.links[c.use].wake.Raise()
 	}
 	if len(c.window.commands) == 1 || c.refusing != nil {
 		c.steer(cmd.queuedAt)
@@ -266,7 +267,7 @@ func (c *Client) broadcast() {
 // finish takes a longer list of finished commands.
 func (c *Client) finish(finished []*command) {
 	c.finished = finished
-	c.deliverable.raise()
+	c.deliverable.Raise()
 }
 
 // fail ends the client, and with it every command.
@@ -311,17 +312,5 @@ func (c *Client) deliver() {
 			c.broadcast()
 		}
 		c.mu.Unlock()
-	}
-}
-
-// signal wakes one goroutine, and remembers one call.
-type signal chan struct{}
-
-func newSignal() signal { return make(signal, 1) }
-
-func (s signal) raise() {
-	select {
-	case s <- struct{}{}:
-	default:
 	}
 }

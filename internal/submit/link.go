@@ -9,6 +9,7 @@ import (
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/tune/route"
+	"tidewater.example/tidewater/internal/wake"
 )
 
 // The pause between attempts to connect doubles from the first to the last.
@@ -33,7 +34,7 @@ type Opener func(ctx context.Context, address string) (Stream, error)
 type link struct {
 	place   int
 	address string
-	wake    signal // for the writer
+	wake    wake.Signal // for the writer
 
 	// What the next request owes the core.
 	ping, withdraw, register bool

@@ -33,7 +33,7 @@ func (c *Client) steer(now time.Duration) {
 	for _, l := range c.links {
 		if plan.Ping.Has(l.place) {
 			l.ping = true
-			l.wake.raise()
+			l.wake.Raise()
 		}
 		if plan.Drop.Has(l.place) && l.drop != nil {
 			l.drop(errSilent)
@@ -57,12 +57,12 @@ func (c *Client) steer(now time.Duration) {
 func (c *Client) sendTo(core int) {
 	if c.use != route.None {
 		c.links[c.use].withdraw = true
-		c.links[c.use].wake.raise()
+		c.links[c.use].wake.Raise()
 	}
 	c.use, c.window.cursor = core, c.window.base
 	if core != route.None {
 		c.links[core].register = true
-		c.links[core].wake.raise()
+		c.links[core].wake.Raise()
 	}
 	c.broadcast()
 }
