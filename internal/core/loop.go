@@ -3,6 +3,7 @@ package core
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"time"
 
 	"tidewater.example/tidewater/internal/paxos"
@@ -103,6 +104,9 @@ func (c *Core) carryOut(effects paxos.Effects) {
 		return
 	}
 	c.handToWriter(effects)
+	if n := effects.Nominated; n.Reason != "" {
+		c.announce(slog.LevelInfo, fmt.Sprintf("asking %s to lead, since %s", c.names[n.Heir], n.Reason))
+	}
 	for _, send := range effects.Sends {
 		c.links.send(send)
 	}

@@ -47,6 +47,12 @@ type Serve struct {
 	FetchBlocks
 }
 
+// Nomination is a core that was asked to lead, and why.
+type Nomination struct {
+	Heir   record.Core
+	Reason Reason
+}
+
 // Effects is the work that a Node leaves to its caller. Only Records need be
 // done in order, and nothing else waits for them.
 type Effects struct {
@@ -62,6 +68,8 @@ type Effects struct {
 	Blocks []sequencer.Cut
 	// Abandoned says that some submitted entries may never get an outcome here.
 	Abandoned bool
+	// Nominated, if it has a Reason, is a ballot that this core raised.
+	Nominated Nomination
 	// Err says that a peer's history contradicts this core's, which must stop.
 	Err error
 	// WakeAt is the latest time for the next Poll.
@@ -211,6 +219,7 @@ func (n *Node) replan() {
 	n.plan = n.policy.Plan(&n.view)
 	if heir := n.plan.Opinion.Heir; n.plan.Nominate && n.me.Sure && n.view.All.Has(heir) {
 		n.raiseBallot(record.Ballot{Round: n.me.Ballot.Round + 1, Core: heir, Run: n.view.Peers[heir].Run})
+		n.out.Nominated = Nomination{Heir: heir, Reason: n.plan.Reason}
 		n.plan.Opinion.Complains = false // that was of the old ballot
 	}
 	opinion := n.plan.Opinion

@@ -128,11 +128,15 @@ type Opinion struct {
 	RoundTrip [record.MaxCores]time.Duration
 }
 
+// Reason is why a ballot should end, as a clause. The empty one is none.
+type Reason string
+
 // Plan is a policy's standing answers.
 type Plan struct {
 	Opinion Opinion
-	// Nominate raises the ballot, for Opinion.Heir.
+	// Nominate raises the ballot, for Opinion.Heir. Reason says why, for the log.
 	Nominate bool
+	Reason   Reason
 	// Beat is the longest time between two statuses.
 	Beat time.Duration
 

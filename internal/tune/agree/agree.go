@@ -6,6 +6,7 @@
 package agree
 
 import (
+	"cmp"
 	"time"
 
 	"tidewater.example/tidewater/internal/estimate"
@@ -86,10 +87,13 @@ func (t *Tuner) PlanWith(v *paxos.View, patience func(record.Core) time.Duration
 	plan.Opinion.Fit = t.fit(v, majorityTrip)
 	leader, _ := v.Leader()
 	t.lastDetail = detail{leader: leader, majorityTrip: majorityTrip, patience: patience(leader), bytesPerSecond: t.applied.PerSecond(v.Now)}
-	plan.Opinion.Complains = t.complains(v, plan.Opinion, t.lastDetail)
+	complaint := t.complaint(v, plan.Opinion, t.lastDetail)
+	plan.Opinion.Complains = complaint != ""
 	plan.Opinion.Heir = chooseHeir(v, ways)
-	handOver := t.placement.handOver(v, plan.Opinion, ways)
-	plan.Nominate = handOver || majorityComplains(v, plan.Opinion)
+	if plan.Reason = t.placement.handOver(v, plan.Opinion, ways); majorityComplains(v, plan.Opinion) {
+		plan.Reason = cmp.Or(complaint, "a majority complains of the leader")
+	}
+	plan.Nominate = plan.Reason != ""
 
 	plan.Push, plan.Via = route(v, plan.Opinion, ways, t.ownCopies(v))
 	t.pace(&plan)

@@ -97,11 +97,26 @@ func (w *ways) cost(leader record.Core) time.Duration {
 // fit reports whether this core could lead or relay: for a quarter of the promise
 // it has been in touch, and has kept up to within a share of it.
 func (t *Tuner) fit(v *paxos.View, majorityTrip time.Duration) bool {
-	if !v.Me().Sure || v.Voters().Len() < v.Majority() || v.Backlog >= heavyBacklog || v.QueuedFor > stream.Promise/16 ||
-		max(v.Lag, t.trail.Quantile(0.5)) > stream.Promise/16+2*majorityTrip {
-		t.placement.unfitAt = v.Now
+	if trouble := t.trouble(v, majorityTrip); trouble != "" {
+		t.placement.unfitAt, t.placement.trouble = v.Now, trouble
 	}
 	return !v.Leaving && v.Now-t.placement.unfitAt > stream.Promise/4
+}
+
+// trouble returns what makes this core unfit right now, if anything does.
+func (t *Tuner) trouble(v *paxos.View, majorityTrip time.Duration) paxos.Reason {
+	switch {
+	case !v.Me().Sure || v.Voters().Len() < v.Majority():
+		return "this core was out of touch"
+	case v.Backlog >= heavyBacklog:
+		return "this core's disk does not keep up"
+	case v.QueuedFor > stream.Promise/16:
+		return "this core's line is full"
+	case max(v.Lag, t.trail.Quantile(0.5)) > stream.Promise/16+2*majorityTrip:
+		return "this core lags"
+	default:
+		return ""
+	}
 }
 
 // chooseHeir returns the core that should lead after the current ballot. The
@@ -136,18 +151,27 @@ func clearlyBetter(cost, than time.Duration) bool { return cost < than*4/5-negli
 type placement struct {
 	// stayedAt is when there was last no reason to move.
 	stayedAt time.Duration
-	// unfitAt is when this core was last out of touch or behind.
+	// unfitAt is when this core was last out of touch or behind, and trouble how.
 	unfitAt time.Duration
+	trouble paxos.Reason
 }
 
-// handOver reports whether this core, as leader, should nominate its heir. A
-// better place must stay better for half the promise.
-func (p *placement) handOver(v *paxos.View, mine paxos.Opinion, w *ways) bool {
+// handOver returns why this core, as leader, should nominate its heir, if it
+// should. A better place must stay better for half the promise.
+func (p *placement) handOver(v *paxos.View, mine paxos.Opinion, w *ways) paxos.Reason {
 	heir := mine.Heir
 	possible := v.Me().Leading && heir != v.Self && (v.Leaving || w.fit.Has(heir)) && v.Voters().Has(heir) && v.Voters().Len() >= v.Majority()
-	if !possible || mine.Fit && !clearlyBetter(w.cost(heir), w.cost(v.Self)) {
+	switch {
+	case !possible || mine.Fit && !clearlyBetter(w.cost(heir), w.cost(v.Self)):
 		p.stayedAt = v.Now
-		return false
+		return ""
+	case v.Leaving:
+		return "this core is shutting down"
+	case v.Backlog < heavyBacklog && v.Now-p.stayedAt <= stream.Promise/2:
+		return ""
+	case !mine.Fit && p.trouble != "":
+		return p.trouble
+	default:
+		return "it is better placed"
 	}
-	return v.Leaving || v.Backlog >= heavyBacklog || v.Now-p.stayedAt > stream.Promise/2
 }

@@ -90,7 +90,8 @@ func (t *Tuner) allowance(d detail) time.Duration {
 	return (d.patience + t.beat + trips*d.majorityTrip + syncs*t.sync.Quantile(0.9)) << min(t.takeovers.failed, mostDoublings)
 }
 
-func (t *Tuner) complains(v *paxos.View, o paxos.Opinion, d detail) bool {
+// complaint returns why the current ballot should end, if it should.
+func (t *Tuner) complaint(v *paxos.View, o paxos.Opinion, d detail) paxos.Reason {
 	ballot, k := v.Me().Ballot, &t.takeovers
 	owner, won := v.Leader()
 	if ballot != k.ballot {
@@ -102,19 +103,23 @@ func (t *Tuner) complains(v *paxos.View, o paxos.Opinion, d detail) bool {
 	allowance := t.allowance(d)
 	switch p := &v.Peers[owner]; {
 	case !v.Me().Sure:
-		return false
-	case p.Run != ballot.Run || !p.Sure || o.Gone.Has(owner):
-		return true
+		return ""
+	case p.Run != ballot.Run || !p.Sure:
+		return "no running core owns the ballot"
+	case o.Gone.Has(owner):
+		return "the leader is silent"
+	case !won && v.Now-v.BallotAt > allowance:
+		return "the last core to be asked has not taken over"
 	case !won:
-		return v.Now-v.BallotAt > allowance
+		return ""
 	case v.BlockedFor > allowance:
-		return true
+		return "the leader gets nothing decided"
 	}
 	// Back-off comes down one step for each allowance in which the ballot works.
 	if v.Now-max(k.workedAt, v.BallotAt) > allowance {
 		k.workedAt, k.failed = v.Now, max(k.failed-1, 0)
 	}
-	return false
+	return ""
 }
 
 // majorityComplains reports whether this core and enough others, all of them
