@@ -15,15 +15,23 @@ import (
 	"tidewater.example/tidewater/internal/lab/hosts"
 )
 
-// linger is how long a machine that is done shows that to the others.
-const linger = 3 * time.Second
+const (
+	// linger is how long a machine that is done shows that to the others.
+	linger = 3 * time.Second
+	// Each shareStep a machine shows its use of the links. After askAfter it asks
+	// those that share them, and after as long again it takes its new share.
+	shareStep = 100 * time.Millisecond
+	askAfter  = shareStep / 8
+	// The rest are asked once in farSteps, and only while the run drains.
+	farSteps = 4
+)
 
 // fleet is this machine's view of all the machines, which may be itself alone.
 type fleet struct {
 	run    *run
 	id     string // names the run to the beacons
 	beacon *hosts.Beacon
-	clock  hosts.Clock
+	clock  hosts.Clock // at the start
 	// draining makes the machine ask all others, and not only those in its regions.
 	draining, done atomic.Bool
 
@@ -45,38 +53,51 @@ func (r *run) joinFleet(ctx context.Context) (*fleet, error) {
 	if f.beacon, err = hosts.Listen(r.Hosts[r.Place], f.id); err != nil {
 		return nil, err
 	}
-	if f.clock, err = f.measureClock(ctx, max(time.Until(r.Start), linger)); err != nil {
-		f.leave()
-		return nil, err
+	if r.Place > 0 {
+		ctx, cancel := context.WithTimeout(ctx, max(time.Until(r.Start), linger))
+		defer cancel()
+		if f.clock, err = hosts.MeasureClock(ctx, r.Hosts[0], f.id); err != nil {
+			f.leave()
+			return nil, err
+		}
+		f.noteClock(f.clock)
 	}
 	r.record.Run, r.record.Place, r.record.Machines = f.id, r.Place, len(r.Hosts)
-	r.record.Offset, r.record.Uncertainty = -f.clock.Offset, f.clock.Error
 	r.say("this clock is %v ahead of that of %s, give or take %v", f.clock.Offset, r.Hosts[0].Name, f.clock.Error)
 	return f, nil
 }
 
-func (f *fleet) measureClock(ctx context.Context, patience time.Duration) (hosts.Clock, error) {
-	if f.run.Place == 0 {
-		return hosts.Clock{}, nil
+// keepTime follows the first machine's clock, for the links and for the records.
+func (f *fleet) keepTime(ctx context.Context) {
+	clock, noted := f.clock, f.clock.At
+	for sleep(ctx, time.Now().Add(shareStep)) == nil {
+		_, reading, err := hosts.Ask(ctx, f.run.Hosts[0], f.id)
+		if err != nil {
+			continue
+		}
+		clock = clock.Refine(reading)
+		f.run.network.table.SetOffset(-clock.Offset)
+		if clock.At.Sub(noted) >= time.Second {
+			f.noteClock(clock)
+			noted = clock.At
+		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	return hosts.MeasureClock(ctx, f.run.Hosts[0], f.id)
 }
 
-// finish tells the other machines that the run is over, and adds any drift of
-// the clock to its uncertainty.
+func (f *fleet) noteClock(c hosts.Clock) {
+	f.run.note(func(h *check.Host) {
+		h.Clock = append(h.Clock, check.Offset{At: c.At.UnixNano(), By: -c.Offset})
+		h.Uncertainty = max(h.Uncertainty, c.Error)
+	})
+}
+
+// finish tells the other machines that the run is over.
 func (f *fleet) finish(ctx context.Context) error {
 	if f.beacon == nil {
 		return nil
 	}
 	f.done.Store(true)
-	leave := time.Now().Add(linger)
-	if again, err := f.measureClock(ctx, linger/2); err == nil {
-		drift := max((again.Offset-f.clock.Offset).Abs()-again.Error, 0)
-		f.run.note(func(h *check.Host) { h.Uncertainty = max(h.Uncertainty, drift) })
-	}
-	return sleep(ctx, leave)
+	return sleep(ctx, time.Now().Add(linger))
 }
 
 func (f *fleet) leave() {
@@ -88,36 +109,47 @@ func (f *fleet) leave() {
 // exchange keeps the view up to date, and this machine's share of each cap.
 func (f *fleet) exchange(ctx context.Context) {
 	r := f.run
-	senders := make([][]int, len(r.Scenario.Regions)) // the machines in each region
-	for _, m := range r.members {
-		if host := r.placed[m.ID]; !slices.Contains(senders[m.Region], host) {
-			senders[m.Region] = append(senders[m.Region], host)
-		}
-	}
+	caps := newCaps(r)
 	var watchers sync.WaitGroup
 	defer watchers.Wait()
 	for host := range r.Hosts {
-		near := slices.ContainsFunc(senders, func(in []int) bool { return slices.Contains(in, host) && slices.Contains(in, r.Place) })
 		if host != r.Place {
-			watchers.Go(func() { f.watch(ctx, host, near) })
+			watchers.Go(func() { f.watch(ctx, host, caps.sharedWith(host)) })
 		}
 	}
-	meter := linkMeter{network: r.network, at: time.Now(), sent: map[[2]int]uint64{}}
-	for sleep(ctx, time.Now().Add(busyStep)) == nil {
-		r.network.sample()
+	if r.Place > 0 {
+		watchers.Go(func() { f.keepTime(ctx) })
+	}
+	watchers.Go(func() {
+		for sleep(ctx, time.Now().Add(busyStep)) == nil {
+			r.network.sample()
+		}
+	})
+	// All machines measure at the same moments, and ask each other just after.
+	for sleep(ctx, f.nextStep(0)) == nil {
 		own := r.progress()
-		own.Done, own.Mbit = f.done.Load(), meter.read()
+		own.Done, own.Links = f.done.Load(), caps.measure()
 		f.see(r.Place, own)
-		if f.beacon != nil {
-			f.beacon.Show(own)
-			f.shareCaps(senders)
+		if f.beacon == nil {
+			continue
+		}
+		f.beacon.Show(own)
+		if sleep(ctx, f.nextStep(2*askAfter)) == nil {
+			caps.share(f.view())
 		}
 	}
 }
 
+// nextStep returns the next time that is so long after a multiple of shareStep,
+// by the first machine's clock as it was at the start.
+func (f *fleet) nextStep(after time.Duration) time.Time {
+	shift := f.clock.Offset + after
+	return time.Now().Add(-shift).Truncate(shareStep).Add(shareStep + shift)
+}
+
 func (f *fleet) watch(ctx context.Context, host int, near bool) {
-	for sleep(ctx, time.Now().Add(busyStep)) == nil {
-		if near || f.draining.Load() {
+	for step := 0; sleep(ctx, f.nextStep(askAfter)) == nil; step++ {
+		if near || f.draining.Load() && step%farSteps == host%farSteps {
 			if p, _, err := hosts.Ask(ctx, f.run.Hosts[host], f.id); err == nil {
 				f.see(host, p)
 			}
@@ -135,43 +167,6 @@ func (f *fleet) view() []hosts.Progress {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return slices.Clone(f.seen)
-}
-
-func (f *fleet) shareCaps(senders [][]int) {
-	seen := f.view()
-	for from, machines := range senders {
-		for to := range senders {
-			others := 0.0
-			for _, host := range machines {
-				if rates := seen[host].Mbit; host != f.run.Place && from < len(rates) && to < len(rates[from]) {
-					others += rates[from][to]
-				}
-			}
-			f.run.network.shareCap(from, to, others, max(len(machines), 1))
-		}
-	}
-}
-
-// linkMeter measures what this machine sends between regions.
-type linkMeter struct {
-	network *network
-	at      time.Time
-	sent    map[[2]int]uint64
-}
-
-// read returns the rates since the last call.
-func (m *linkMeter) read() [][]float64 {
-	seconds := time.Since(m.at).Seconds()
-	m.at = time.Now()
-	mbit := make([][]float64, len(m.network.run.Scenario.Regions))
-	for from := range mbit {
-		for to := range mbit {
-			sent := m.network.table.LinkSent(from, to)
-			mbit[from] = append(mbit[from], math.Round(float64(sent-m.sent[[2]int{from, to}])*8/1e6/seconds))
-			m.sent[[2]int{from, to}] = sent
-		}
-	}
-	return mbit
 }
 
 // progress returns how far this machine has got. A node that has crashed is a

@@ -10,24 +10,28 @@ import (
 	"github.com/shirou/gopsutil/v4/cpu"
 
 	"tidewater.example/tidewater/internal/lab/check"
+	"tidewater.example/tidewater/internal/lab/shape"
 )
 
 // progressLines is about how many lines of progress a run prints.
 const progressLines = 15
 
-// monitor records how busy the machine is in each second, and shows progress.
+// monitor records what the machine does in each second, and shows progress.
 func (r *run) monitor(ctx context.Context) {
 	every := max(int((r.Scenario.Warmup+r.Scenario.Duration).Seconds())/progressLines, 1)
 	var answered uint64
 	var meter cpuMeter
 	meter.read()
+	traffic := trafficMeter{table: r.network.table, regions: len(r.Scenario.Regions)}
+	traffic.read()
 	waitedAtZero := cpuWait()
 	for second := 1 - int(math.Ceil(r.Scenario.Warmup.Seconds())); sleep(ctx, r.zero.Add(time.Duration(second)*time.Second)) == nil; second++ {
 		busy, before := meter.read(), answered
+		past := traffic.read()
+		past.From, past.CPU = time.Duration(second-1)*time.Second, busy
+		r.note(func(h *check.Host) { h.Seconds = append(h.Seconds, past) })
 		if second <= 0 {
 			waitedAtZero = cpuWait()
-		} else {
-			r.note(func(h *check.Host) { h.CPU = append(h.CPU, busy) })
 		}
 		if elapsed := time.Duration(second) * time.Second; elapsed > 0 && elapsed <= r.Scenario.Duration {
 			share := float64(cpuWait()-waitedAtZero) / float64(elapsed)
@@ -58,6 +62,30 @@ func (r *run) echo(turn int) bool {
 		r.tell("  %-11s in %-7s got %s", n.spec.Member.Name, r.Scenario.Regions[n.spec.Member.Region].Name, report.Echo)
 	}
 	return true
+}
+
+// trafficMeter measures what the machine sends, and how late it reads.
+type trafficMeter struct {
+	table   *shape.Table
+	regions int
+	abroad  shape.Abroad
+	links   []uint64
+}
+
+// read returns the traffic since the last call.
+func (m *trafficMeter) read() check.Second {
+	last := *m
+	m.abroad, m.links = m.table.Abroad(), make([]uint64, m.regions*m.regions)
+	s := check.Second{
+		SentBytes: m.abroad.Sent - last.abroad.Sent,
+		Overdue:   (m.abroad.Overdue - last.abroad.Overdue) / time.Duration(max(m.abroad.Chunks-last.abroad.Chunks, 1)),
+	}
+	for i := range m.links {
+		if m.links[i] = m.table.LinkTraffic(i/m.regions, i%m.regions).Sent; last.links != nil {
+			s.LinkBytes = append(s.LinkBytes, m.links[i]-last.links[i])
+		}
+	}
+	return s
 }
 
 // cpuMeter measures how busy the machine is.

@@ -4,7 +4,6 @@ import (
 	"sync"
 	"time"
 
-	"tidewater.example/tidewater/internal/lab/hosts"
 	"tidewater.example/tidewater/internal/lab/scenario"
 	"tidewater.example/tidewater/internal/lab/shape"
 )
@@ -37,6 +36,7 @@ func newNetwork(r *run) (*network, error) {
 	if n.table, err = shape.Create(r.scratch.table(), len(r.Scenario.Regions), regions); err != nil {
 		return nil, err
 	}
+	n.table.SetOffset(-r.fleet.clock.Offset)
 	n.setLinks()
 	n.sample()
 	return n, nil
@@ -85,12 +85,13 @@ func (n *network) setDark(id scenario.ID, dark bool) {
 	}
 }
 
-// shareCap sets this machine's part of the cap from one region to another.
-func (n *network) shareCap(from, to int, othersMbit float64, machines int) {
+// shareCap sets this machine's part of the cap from one region to another, if
+// there is a cap.
+func (n *network) shareCap(from, to int, part func(limit float64) float64) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if limit := n.world.Link(from, to).Mbit; limit > 0 && !n.run.Unshaped {
-		n.table.SetLinkMbit(from, to, hosts.Share(limit, othersMbit, machines))
+		n.table.SetLinkMbit(from, to, part(limit))
 	}
 }
 

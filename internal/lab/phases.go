@@ -36,6 +36,7 @@ func (r *run) awaitStart(ctx context.Context) error {
 		}
 		if time.Now().After(start) {
 			r.say("not ready at the start time: %v", waiting)
+			r.note(func(h *check.Host) { h.NotReady = waiting.Error() })
 			break
 		}
 		if err := sleep(ctx, time.Now().Add(phasePoll)); err != nil {
@@ -46,7 +47,7 @@ func (r *run) awaitStart(ctx context.Context) error {
 		start = time.Now()
 	}
 	r.zero = start.Add(r.Scenario.Warmup)
-	r.note(func(h *check.Host) { h.Start = r.zero })
+	r.note(func(h *check.Host) { h.Start, h.Nodes = r.zero, len(r.nodes) })
 	r.tell("up after %.1f s; %v of warm-up, then %v of events", time.Since(began).Seconds(), r.Scenario.Warmup, r.Scenario.Duration)
 	return nil
 }

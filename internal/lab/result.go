@@ -58,6 +58,7 @@ func Summarize(out io.Writer, r *check.Result) {
 	fmt.Fprintf(w, "machine\t%.0f%% busy, and work waited for a processor %.0f%% of the time\n", 100*r.HostCPUShare, 100*r.Detail.HostCPUWaitShare)
 	if r.Detail.Hosts > 1 {
 		fmt.Fprintf(w, "clocks\tof %d machines, known to within %.1f ms\n", r.Detail.Hosts, r.Detail.ClockDoubtMs)
+		summarizeMachines(w, r.Detail.Machines)
 	}
 	_ = w.Flush()
 	fmt.Fprintln(out)
@@ -74,6 +75,21 @@ func Summarize(out io.Writer, r *check.Result) {
 	}
 	if len(r.Violations) == 0 {
 		fmt.Fprintf(out, "All five promises held, over %d commands and %d timed deliveries.\n", r.Committed, r.Detail.OwedPairs)
+	}
+}
+
+func summarizeMachines(w io.Writer, machines []check.Machine) {
+	var sent, overdue float64
+	var unready []string
+	for _, m := range machines {
+		sent, overdue = max(sent, m.SentMBPerS), max(overdue, m.OverdueMs)
+		if m.NotReady != "" {
+			unready = append(unready, m.NotReady)
+		}
+	}
+	fmt.Fprintf(w, "real network\ta machine sent at most %.0f MB/s, and read on average at most %s later than modelled\n", sent, millis(overdue))
+	if len(unready) > 0 {
+		fmt.Fprintf(w, "start\t%d machines were NOT READY when the load began: %s\n", len(unready), unready[0])
 	}
 }
 

@@ -45,6 +45,7 @@ type checker struct {
 	result  *Result
 	regions []regionWaits
 	usage   usage
+	course  course
 }
 
 type regionWaits struct{ commit, endToEnd, delivery histogram }
@@ -78,6 +79,8 @@ func Run(s *scenario.Scenario, dirs ...string) (*Result, error) {
 	}
 	c.sumWaits(endToEnd, delivery)
 	c.sumUsage()
+	c.sumCourse()
+	c.sumMachines()
 	c.result.FloorMs = c.floor()
 	c.result.Violations = c.found.list()
 	c.result.Detail.CheckerCPUS = inUnits(processCPU()-began, time.Second)
@@ -98,6 +101,7 @@ func newChecker(s *scenario.Scenario, dirs []string) (*checker, error) {
 	c.faults = findFaults(s, c.records)
 	c.axis = newAxis(s.Duration, c.faults)
 	c.commit, c.failed = c.axis.histograms(), make([]uint64, len(c.axis.starts))
+	c.course = newCourse(s, c.axis)
 	c.regions = make([]regionWaits, len(s.Regions))
 	c.usage = usage{
 		steps:     make([]totals, c.axis.steps),
@@ -215,6 +219,7 @@ func (c *checker) checkNodes() (endToEnd, delivery slotted, err error) {
 		r.Processes++
 		c.addUsage(m, h)
 		c.addToTrees(m, h)
+		c.addToCourse(m, h)
 		if m.Kind == scenario.Receiver {
 			r.Detail.Slowest = append(r.Detail.Slowest, receiver)
 			r.LatePairs += t.late

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"sort"
 	"strings"
 	"time"
 
@@ -97,19 +96,11 @@ func (c *checker) addToTrees(m scenario.Member, h *history) {
 	for i := range c.result.Detail.Trees {
 		trees := &c.result.Detail.Trees[i]
 		at := time.Duration(trees.AtS * float64(time.Second))
-		n := sort.Search(len(h.descriptions), func(i int) bool { return h.descriptions[i].at > at })
-		if n == 0 || !c.timeline.running[m.ID].cover(at, at) {
+		d, ok := h.describedAt(at)
+		if !ok || !c.timeline.running[m.ID].cover(at, at) {
 			continue
 		}
-		d := h.descriptions[n-1]
-		node := TreeNode{Member: m, Leading: d.leading, Parents: map[int]string{}}
-		for _, parent := range d.parents {
-			for lane := 0; parent.value>>lane != 0; lane++ {
-				if parent.value>>lane&1 != 0 {
-					node.Parents[lane] = parent.name
-				}
-			}
-		}
+		node := TreeNode{Member: m, Leading: d.leading, Parents: d.pushers()}
 		place, _ := slices.BinarySearchFunc(trees.Nodes, m.ID, func(n TreeNode, id scenario.ID) int { return cmp.Compare(n.ID, id) })
 		trees.Nodes = slices.Insert(trees.Nodes, place, node)
 	}

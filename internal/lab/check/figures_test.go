@@ -3,6 +3,7 @@ package check
 import (
 	"os"
 	"path/filepath"
+	"reflect"
 	"strings"
 	"testing"
 	"time"
@@ -33,6 +34,46 @@ func TestAFaultlessRunOnTwoClocks(t *testing.T) {
 	p.expect("host_cpu_share", r.HostCPUShare, 0.3)
 	if len(r.Targets) != 2 || !r.Targets[0].Met || r.Targets[1].Met {
 		t.Errorf("got the targets %+v", r.Targets)
+	}
+}
+
+func TestAClockThatDriftsIsCorrected(t *testing.T) {
+	p := newPlay(t, "")
+	p.skew, p.drift = time.Second, 10*ms
+	if got := p.breaks().Detail.Regions[1].EndToEndMs; got.P50 < 30 || got.Max > 30.2 {
+		t.Errorf("the waits in the west are %+v, want 30 ms", got)
+	}
+}
+
+func TestTheCourseShowsWhoLagsAndWhoIsFed(t *testing.T) {
+	p := newPlay(t, "")
+	p.status = func(id scenario.ID, at time.Duration) *v1.NodeStatus {
+		s := &v1.NodeStatus{LastIndex: uint64(p.at(at))}
+		switch {
+		case id == eastReceiver && at < 20*time.Second:
+			s.Neighbors = []*v1.Neighbor{{Name: "core-1", LanesIn: []uint32{0, 1}}}
+		case id == westReceiver:
+			s.Neighbors = []*v1.Neighbor{{Name: "receiver-1", LanesIn: []uint32{0}}, {Name: "core-7", LanesIn: []uint32{1}}}
+			s.LastIndex = uint64(p.at(min(at, 10*time.Second)))
+		}
+		return s
+	}
+	p.samples[westReceiver] = func(at time.Duration) Sample {
+		tenths := uint64((at + time.Second) / samplePeriod)
+		return Sample{Counters: &v1.Counters{PullsServed: 3 * tenths, Switches: tenths}, Traffic: shape.Traffic{Crossed: 1e5 * tenths}}
+	}
+	d := p.breaks().Detail
+	warm, late := d.Course[0], d.Course[26]
+	if want := (RegionStage{Depth: 2, PullsPerS: 30, SwitchesPerS: 10, CrossedMbit: 8, MbitTo: []float64{0, 0}}); warm.AtS != -1 || !reflect.DeepEqual(warm.Regions[1], want) {
+		t.Errorf("in the warm-up: got %+v, want %+v", warm, want)
+	}
+	p.expect("the link to the west", warm.Regions[0].MbitTo[1], 16)
+	p.expect("the lag in the west", late.Regions[1].LagMaxMs, 15_480)
+	if east, west := late.Regions[0], late.Regions[1]; east.WithoutPusher != 1 || west.WithoutPusher != 0 || west.Unfed != 1 || east.LagMaxMs != 0 {
+		t.Errorf("got %+v", late)
+	}
+	if want := (Load{CPUShare: 0.3, SentMBPerS: 2, OverdueMs: 2}); d.Machines[0].Load != want || warm.Busiest.SentMBPerS != 9 || d.Machines[1].NotReady == "" {
+		t.Errorf("got %+v and %+v, want %+v", d.Machines, warm.Busiest, want)
 	}
 }
 

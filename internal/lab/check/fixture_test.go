@@ -46,8 +46,9 @@ type play struct {
 	samples map[scenario.ID]func(at time.Duration) Sample
 	// status, if set, describes every node each second.
 	status func(id scenario.ID, at time.Duration) *v1.NodeStatus
-	// skew is how far ahead the clock of the west receiver's machine is.
-	skew time.Duration
+	// skew is how far ahead the clock of the west receiver's machine is at the end
+	// of the warm-up, and drift how much it gains in each second.
+	skew, drift time.Duration
 }
 
 type sent struct {
@@ -121,17 +122,30 @@ func (p *play) judge() *Result {
 	p.writeClients(here)
 	for id := range eastClient {
 		if id == westReceiver {
-			p.writeNode(there, id, start.Add(p.skew))
+			p.writeNode(there, id, p.westClock)
 		} else {
-			p.writeNode(here, id, start)
+			p.writeNode(here, id, start.Add)
 		}
 	}
-	end := start.Add(p.scenario.Duration + 20*time.Second)
-	p.ok(WriteHost(here, Host{Start: start, End: end, Changes: p.changes(), CPU: []float64{0.2, 0.4}}))
-	p.ok(WriteHost(there, Host{Start: start.Add(p.skew), End: end.Add(p.skew), Offset: -p.skew}))
+	end := p.scenario.Duration + 20*time.Second
+	west := Host{Start: p.westClock(0), End: p.westClock(end), NotReady: "receiver-2 has not reported"}
+	for at := -10 * time.Second; at <= end; at += 10 * time.Second {
+		west.Clock = append(west.Clock, Offset{p.westClock(at).UnixNano(), start.Add(at).Sub(p.westClock(at))})
+	}
+	seconds := []Second{
+		{From: -time.Second, CPU: 0.9, SentBytes: 9e6, LinkBytes: []uint64{0, 2e6, 0, 0}},
+		{CPU: 0.2, SentBytes: 1e6, Overdue: ms},
+		{From: time.Second, CPU: 0.4, SentBytes: 3e6, Overdue: 3 * ms},
+	}
+	p.ok(WriteHost(here, Host{Start: start, End: start.Add(end), Changes: p.changes(), Seconds: seconds}))
+	p.ok(WriteHost(there, west))
 	r, err := Run(p.scenario, here, there)
 	p.ok(err)
 	return r
+}
+
+func (p *play) westClock(at time.Duration) time.Time {
+	return start.Add(at + p.skew + time.Duration(at.Seconds()*float64(p.drift)))
 }
 
 func (p *play) ok(err error) {
@@ -153,7 +167,7 @@ func (p *play) writeClients(dir string) {
 	}
 }
 
-func (p *play) writeNode(dir string, id scenario.ID, start time.Time) {
+func (p *play) writeNode(dir string, id scenario.ID, clock func(time.Duration) time.Time) {
 	lives := p.deliveries[id]
 	if lives == nil {
 		lives = [][]delivery{nil}
@@ -165,22 +179,22 @@ func (p *play) writeNode(dir string, id scenario.ID, start time.Time) {
 				log.Subscribed(d.index)
 			}
 			log.Deliver(d.index, d.payload)
-			log.Delivered(start.Add(d.at))
+			log.Delivered(clock(d.at))
 			if i%50 == 0 {
 				must(log.Flush())
 			}
 		}
 		for at := -p.scenario.Warmup; p.samples[id] != nil && at <= p.scenario.Duration+samplePeriod; at += samplePeriod {
-			log.Sample(start.Add(at), p.samples[id](at))
+			log.Sample(clock(at), p.samples[id](at))
 		}
 		for at := -500 * ms; p.status != nil && at < p.scenario.Duration; at += time.Second {
-			log.Describe(start.Add(at), p.status(id, at))
+			log.Describe(clock(at), p.status(id, at))
 		}
 		if id < eastReceiver {
 			must(log.WatchDisk(vfs.OS{}))
 			for _, c := range p.commands {
 				if log.disk.wrote(0, []byte("header"), c.payload) {
-					log.disk.synced(0, start.Add(c.due+10*ms+p.syncDelay[id]))
+					log.disk.synced(0, clock(c.due+10*ms+p.syncDelay[id]))
 				}
 			}
 		}

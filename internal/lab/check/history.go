@@ -2,6 +2,7 @@ package check
 
 import (
 	"math"
+	"sort"
 	"time"
 )
 
@@ -46,6 +47,7 @@ type sample struct {
 type description struct {
 	at       time.Duration
 	leading  bool
+	last     uint64  // index
 	readings []named // float32 bits
 	parents  []named // a bit for each lane
 }
@@ -98,7 +100,7 @@ func (h *history) read(s *scanner) {
 		case tagName:
 			names = append(names, string(s.Bytes()))
 		case tagDescribed:
-			h.descriptions = keep(s, h.descriptions, description{at, s.Bool(), readNamed(s, names), readNamed(s, names)})
+			h.descriptions = keep(s, h.descriptions, description{at, s.Bool(), s.Uint(), readNamed(s, names), readNamed(s, names)})
 		default:
 			s.Fail()
 		}
@@ -124,6 +126,28 @@ func readNamed(s *scanner, names []string) []named {
 		list[i] = named{names[n], s.Uint()}
 	}
 	return list
+}
+
+// describedAt returns how the node last described itself by a time.
+func (h *history) describedAt(at time.Duration) (description, bool) {
+	n := sort.Search(len(h.descriptions), func(i int) bool { return h.descriptions[i].at > at })
+	if n == 0 {
+		return description{}, false
+	}
+	return h.descriptions[n-1], true
+}
+
+// pushers returns the name of the neighbor that pushes each lane.
+func (d description) pushers() map[int]string {
+	pushers := map[int]string{}
+	for _, parent := range d.parents {
+		for lane := 0; parent.value>>lane != 0; lane++ {
+			if parent.value>>lane&1 != 0 {
+				pushers[lane] = parent.name
+			}
+		}
+	}
+	return pushers
 }
 
 // reached returns the first index beyond all that were delivered.

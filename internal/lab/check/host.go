@@ -22,17 +22,36 @@ type Host struct {
 	// Start is the end of the warm-up. End is when the run had settled, or was
 	// given up, before any node was told to stop.
 	Start, End time.Time
-	// Offset, added to this clock, gives the first host's to within Uncertainty.
-	Offset, Uncertainty time.Duration
+	// Clock gives the first host's time to within Uncertainty.
+	Clock       Clock
+	Uncertainty time.Duration
+	// Nodes counts the cores and receivers that were placed here.
+	Nodes int
+	// NotReady says what the machine still waited for when the load began.
+	NotReady string
 	// Changes include the starting lines and the final undoings.
 	Changes []Change
-	// CPU is how busy the machine was in each second from Start, 0 to 1.
-	CPU []float64
+	// Seconds run from the start of the warm-up.
+	Seconds []Second
 	// CPUWait is the share of the duration in which work waited for a processor.
 	// It is 0 where the system does not tell.
 	CPUWait float64
 	// Failures are reported as violations, such as a node that died by itself.
 	Failures []string
+}
+
+// Second is what a machine did in one second.
+type Second struct {
+	// From counts from Host.Start.
+	From time.Duration
+	// CPU is how busy it was, 0 to 1.
+	CPU float64
+	// SentBytes went to other machines. What came from them was read Overdue later
+	// than the links' model asked, on average.
+	SentBytes uint64
+	Overdue   time.Duration
+	// LinkBytes went from each region to each, with the first as the row.
+	LinkBytes []uint64
 }
 
 // Change is a change of conditions, and when it took effect.
@@ -111,13 +130,13 @@ func (r *records) addHost(s *scenario.Scenario, members int, dir string) error {
 		return err
 	}
 	r.hosts = append(r.hosts, h)
-	origin := r.hosts[0].Start.Add(r.hosts[0].Offset - h.Offset)
-	r.end, r.doubt = max(r.end, h.End.Sub(origin)), max(r.doubt, h.Uncertainty)
+	clock := runClock{h.Clock, r.hosts[0].Clock.correct(r.hosts[0].Start.UnixNano())}
+	r.end, r.doubt = max(r.end, clock.read(h.End.UnixNano())), max(r.doubt, h.Uncertainty)
 	for _, c := range h.Changes {
 		if !fits(s, members, c.Change) {
 			return errors.New("they come from another scenario")
 		}
-		r.changes = append(r.changes, change{c.At.Sub(origin), c.Change})
+		r.changes = append(r.changes, change{clock.read(c.At.UnixNano()), c.Change})
 	}
 	entries, err := os.ReadDir(dir) // sorted by name, and so by age
 	for _, e := range entries {
@@ -131,7 +150,7 @@ func (r *records) addHost(s *scenario.Scenario, members int, dir string) error {
 		}
 		for kind, byID := range r.files {
 			if kind.suffix == suffix {
-				byID[id] = append(byID[id], source{filepath.Join(dir, e.Name()), kind, origin.UnixNano(), h.Uncertainty})
+				byID[id] = append(byID[id], source{filepath.Join(dir, e.Name()), kind, clock, h.Uncertainty})
 			}
 		}
 	}

@@ -19,7 +19,7 @@ const (
 	tagDigest                // of the runs since the last one
 	tagSample                // the growth of each counter
 	tagName                  // a string, numbered in order
-	tagDescribed             // leading | (name, float32)... | (name, lanes)...
+	tagDescribed             // leading | last index | (name, float32)... | (name, lanes)...
 )
 
 // The counters of a sample.
@@ -156,7 +156,7 @@ func (l *NodeLog) Sample(now time.Time, s Sample) {
 	}
 }
 
-// Describe records what the node has tuned, and who pushes to it.
+// Describe records what the node has tuned, how far it has got, and who pushes to it.
 func (l *NodeLog) Describe(now time.Time, status *v1.NodeStatus) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -175,6 +175,7 @@ func (l *NodeLog) Describe(now time.Time, status *v1.NodeStatus) {
 	}
 	l.out.add(tagDescribed, now)
 	l.out.buf = codec.AppendBool(l.out.buf, status.GetAgreement().GetLeading())
+	l.out.more(status.GetLastIndex())
 	for _, pairs := range [][]uint64{readings, parents} {
 		l.out.more(uint64(len(pairs) / 2))
 		l.out.more(pairs...)

@@ -85,11 +85,10 @@ func unzigzag(v uint64) int64 { return int64(v>>1) ^ -int64(v&1) }
 
 // source is a record file, and how to read its times.
 type source struct {
-	path string
-	kind fileKind
-	// origin is the end of the warm-up, in nanoseconds on the writer's clock.
-	origin int64
-	// doubt bounds the error of that clock against the first host's.
+	path  string
+	kind  fileKind
+	clock runClock
+	// doubt bounds the error of that clock.
 	doubt time.Duration
 }
 
@@ -109,7 +108,7 @@ func (s *scanner) next() (tag, time.Duration) {
 	head := s.Uint()
 	t := tag(head & (1<<tagBits - 1))
 	s.last[t] += unzigzag(head >> tagBits)
-	return t, time.Duration(s.last[t]*int64(s.kind.unit) - s.origin)
+	return t, s.clock.read(s.last[t] * int64(s.kind.unit))
 }
 
 func (s *scanner) word() uint32 {

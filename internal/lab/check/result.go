@@ -106,6 +106,9 @@ type Detail struct {
 	// StepS is the length of each point of Series.
 	StepS  float64 `json:"step_s"`
 	Series []Point `json:"series"`
+	// Course has steps of the same length, and includes the warm-up.
+	Course   []Stage   `json:"course"`
+	Machines []Machine `json:"machines"`
 
 	Tuned []Tuned `json:"-"`
 	// Trees come in pairs: before and after.

@@ -177,13 +177,7 @@ func (c *checker) sumUsage() {
 func (c *checker) hostCPU(from, to time.Duration) float64 {
 	var busiest float64
 	for _, h := range c.records.hosts {
-		var sum, n float64
-		for second, share := range h.CPU {
-			if at := time.Duration(second) * time.Second; from <= at && at < to {
-				sum, n = sum+share, n+1
-			}
-		}
-		busiest = max(busiest, ratio(sum, n))
+		busiest = max(busiest, h.over(from, to).CPUShare)
 	}
 	return busiest
 }

@@ -5,10 +5,9 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"net"
-	"os"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -23,8 +22,8 @@ type Progress struct {
 	Reached uint64 `json:"reached"`
 	// Done is set once the machine has seen the whole fleet reach the end.
 	Done bool `json:"done"`
-	// Mbit is what the machine lately sent from each region to each region.
-	Mbit [][]float64 `json:"mbit"`
+	// Links has the machine's latest use of the link from each region to each.
+	Links [][]Use `json:"links"`
 }
 
 // Finished reports whether the fleet has reached the end of the stream, given
@@ -54,8 +53,6 @@ const (
 	maxDatagramBytes = 64 << 10
 	// answerWait is longer than any round trip on Earth.
 	answerWait = time.Second
-	// clockProbes is how many round trips a clock reading picks the shortest of.
-	clockProbes = 20
 )
 
 // Beacon answers one question over UDP: the machine's time and progress. Nothing
@@ -98,13 +95,7 @@ func (b *Beacon) Show(p Progress) { b.progress.Store(&p) }
 // Close stops the beacon.
 func (b *Beacon) Close() error { return b.conn.Close() }
 
-// Clock relates another machine's clock to this one's.
-type Clock struct {
-	// Offset is how far this machine's clock is ahead of the other's.
-	Offset time.Duration
-	// Error bounds how wrong Offset can be: half the round trip.
-	Error time.Duration
-}
+var datagrams = sync.Pool{New: func() any { return new([maxDatagramBytes]byte) }}
 
 // Ask reads h's beacon once.
 func Ask(ctx context.Context, h Host, run string) (Progress, Clock, error) {
@@ -113,13 +104,14 @@ func Ask(ctx context.Context, h Host, run string) (Progress, Clock, error) {
 		return Progress{}, Clock{}, err
 	}
 	defer func() { _ = conn.Close() }()
-	text := make([]byte, maxDatagramBytes)
+	text := datagrams.Get().(*[maxDatagramBytes]byte)
+	defer datagrams.Put(text)
 	sent := time.Now()
 	_ = conn.SetDeadline(sent.Add(answerWait))
 	if _, err := conn.Write([]byte(run)); err != nil {
 		return Progress{}, Clock{}, err
 	}
-	n, err := conn.Read(text)
+	n, err := conn.Read(text[:])
 	if err != nil {
 		return Progress{}, Clock{}, err
 	}
@@ -128,27 +120,5 @@ func Ask(ctx context.Context, h Host, run string) (Progress, Clock, error) {
 	if err := json.Unmarshal(text[:n], &a); err != nil {
 		return Progress{}, Clock{}, err
 	}
-	return a.Progress, Clock{Offset: sent.Add(half).Sub(time.Unix(0, a.Clock)), Error: half}, nil
-}
-
-// MeasureClock compares this machine's clock with h's, by the shortest of several
-// round trips. It waits for h's beacon until ctx ends.
-func MeasureClock(ctx context.Context, h Host, run string) (Clock, error) {
-	var best Clock
-	for probes := 0; probes < clockProbes; {
-		_, clock, err := Ask(ctx, h, run)
-		switch {
-		case err == nil:
-			if probes++; probes == 1 || clock.Error < best.Error {
-				best = clock
-			}
-		case ctx.Err() != nil && probes > 0:
-			return best, nil
-		case ctx.Err() != nil:
-			return Clock{}, fmt.Errorf("no lab with the same scenario, hosts and start time answers at %s (UDP): %w", h.Address(0), err)
-		case !errors.Is(err, os.ErrDeadlineExceeded):
-			time.Sleep(answerWait / 10)
-		}
-	}
-	return best, nil
+	return a.Progress, Clock{Offset: sent.Add(half).Sub(time.Unix(0, a.Clock)), Error: half, At: sent}, nil
 }

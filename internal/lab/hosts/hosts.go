@@ -89,10 +89,3 @@ func Place(s *scenario.Scenario, hosts []Host) ([]int, error) {
 	}
 	return places, nil
 }
-
-// Share returns the part of a cap that one of n machines under it may use, when
-// the others were last seen to use the given rate together. It is never less
-// than an even part, and what the others leave is not wasted.
-func Share(limit, others float64, n int) float64 {
-	return max(limit/float64(n), limit-others)
-}

@@ -71,3 +71,16 @@ func TestABeaconShowsItsClockAndProgressToItsOwnRun(t *testing.T) {
 		t.Error("the beacon answered another run")
 	}
 }
+
+func TestAClockIsFollowedThroughDriftQueuesAndSteps(t *testing.T) {
+	const way = time.Millisecond
+	var clock Clock
+	for step := range 20_000 {
+		elapsed := time.Duration(step) * 100 * time.Millisecond
+		truth, queued := elapsed/30_000+time.Duration(step/15_000)*time.Second, time.Duration(step%10)*20*way
+		reading := Clock{Offset: truth + queued/2, Error: way + queued/2, At: time.Unix(0, 0).Add(elapsed)}
+		if clock = clock.Refine(reading); (clock.Offset-truth).Abs() > min(clock.Error, way/5) || clock.Error > 2*way {
+			t.Fatalf("after %v the offset is %v, and was taken for %+v", elapsed, truth, clock)
+		}
+	}
+}

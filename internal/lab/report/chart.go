@@ -27,9 +27,10 @@ type series struct {
 
 // frame is what the charts of one run share.
 type frame struct {
-	seconds float64
-	faults  []check.Fault
-	height  int
+	// The time axis runs from first to seconds.
+	first, seconds float64
+	faults         []check.Fault
+	height         int
 }
 
 type chart struct {
@@ -69,7 +70,7 @@ func (f frame) draw(title, unit string, all ...series) chart {
 	step := roundStep(highest, 4)
 	top := step * max(math.Ceil(highest/step), 1)
 	x := func(seconds float64) float64 {
-		return tenths(plotLeft + min(max(seconds/f.seconds, 0), 1)*(plotRight-plotLeft))
+		return tenths(plotLeft + min(max((seconds-f.first)/(f.seconds-f.first), 0), 1)*(plotRight-plotLeft))
 	}
 	y := func(value float64) float64 {
 		return tenths(float64(c.Bottom) - min(max(value/top, 0), 1)*float64(c.Bottom-plotTop))
@@ -77,7 +78,8 @@ func (f frame) draw(title, unit string, all ...series) chart {
 	for n := 0.0; n*step < top+step/2; n++ {
 		c.Up = append(c.Up, mark{y(n * step), short(n * step)})
 	}
-	for n, every := 0.0, roundStep(f.seconds, 8); n*every <= f.seconds; n++ {
+	every := roundStep(f.seconds-f.first, 8)
+	for n := 0 - math.Floor(math.Abs(f.first)/every); n*every <= f.seconds; n++ {
 		c.Across = append(c.Across, mark{x(n * every), short(n * every)})
 	}
 	for i, fault := range f.faults {

@@ -37,6 +37,7 @@ type view struct {
 	Style    template.CSS
 	HostBusy bool
 	Charts   []chart
+	Course   []chart
 	Tuned    []chart
 	Forests  []forest
 	Lanes    int
@@ -45,7 +46,7 @@ type view struct {
 // Write writes the report of a run of s.
 func Write(w io.Writer, s *scenario.Scenario, r *check.Result) error {
 	v := view{Result: r, Plan: s, HostBusy: r.HostCPUShare > busyHost}
-	v.Charts, v.Tuned = seriesCharts(s, r), tunedCharts(s, r)
+	v.Charts, v.Course, v.Tuned = seriesCharts(s, r), courseCharts(s, r), tunedCharts(s, r)
 	v.Forests, v.Lanes = drawForests(r.Detail.Trees)
 	css := style
 	for lane := range v.Lanes {
@@ -89,6 +90,45 @@ func seriesCharts(s *scenario.Scenario, r *check.Result) []chart {
 		f.draw("Changes of leader", "count", line("ballots won", func(p check.Point) float64 { return float64(p.LeaderChanges) })),
 		f.draw("Host CPU", "percent", line("busiest machine", func(p check.Point) float64 { return 100 * p.HostCPUShare })),
 	}
+}
+
+func courseCharts(s *scenario.Scenario, r *check.Result) []chart {
+	line := func(name string, value func(check.Stage) float64) series {
+		l := series{name: name}
+		for _, stage := range r.Detail.Course {
+			l.points = append(l.points, point{stage.AtS + r.Detail.StepS/2, value(stage)})
+		}
+		return l
+	}
+	f := frame{first: -s.Warmup.Seconds(), seconds: s.Duration.Seconds(), faults: r.Detail.Faults, height: 150}
+	byRegion := func(title, unit string, value func(check.RegionStage) float64) chart {
+		var lines []series
+		for i, region := range s.Regions {
+			lines = append(lines, line(region.Name, func(stage check.Stage) float64 { return value(stage.Regions[i]) }))
+		}
+		return f.draw(title, unit, lines...)
+	}
+	machines := func(title, unit string, value func(check.Load) float64) chart {
+		return f.draw(title, unit,
+			line("highest", func(stage check.Stage) float64 { return value(stage.Busiest) }),
+			line("median", func(stage check.Stage) float64 { return value(stage.Typical) }))
+	}
+	charts := []chart{
+		byRegion("Lag of the median receiver", "ms", func(r check.RegionStage) float64 { return r.LagP50Ms }),
+		byRegion("Lag of the last receiver", "ms", func(r check.RegionStage) float64 { return r.LagMaxMs }),
+		byRegion("Lag of the last core", "ms", func(r check.RegionStage) float64 { return r.CoreLagMs }),
+		byRegion("Pulls served", "a second", func(r check.RegionStage) float64 { return r.PullsPerS }),
+		byRegion("Switches", "a second", func(r check.RegionStage) float64 { return r.SwitchesPerS }),
+		byRegion("Receivers that no core's pushes reach", "count", func(r check.RegionStage) float64 { return float64(r.Unfed) }),
+		byRegion("Depth of the trees", "hops", func(r check.RegionStage) float64 { return float64(r.Depth) }),
+		byRegion("From other regions to receivers", "Mbit/s", func(r check.RegionStage) float64 { return r.CrossedMbit }),
+	}
+	if r.Detail.Hosts > 1 {
+		charts = append(charts,
+			machines("A machine's traffic to the others", "MB/s", func(l check.Load) float64 { return l.SentMBPerS }),
+			machines("Delay beyond the model at a machine", "ms", func(l check.Load) float64 { return l.OverdueMs }))
+	}
+	return charts
 }
 
 // orNone leaves a hole in a line where nothing was measured.

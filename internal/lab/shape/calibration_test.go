@@ -1,6 +1,7 @@
 package shape
 
 import (
+	"io"
 	"slices"
 	"testing"
 	"time"
@@ -174,18 +175,51 @@ func TestEachMachineAppliesItsOwnLines(t *testing.T) {
 	})
 }
 
-func TestAPeersClockMayBeOffAndDrift(t *testing.T) {
-	inVirtualTime(t, func(t *testing.T, _ rig) {
-		start := now()
-		peer := func() time.Duration { return now() - 50*ms - (now()-start)/10_000 }
-		clock := peerClock{offset: now() - peer() + 30*ms, at: now()} // a late greeting
-		for i := range 100 {
-			written, truly := peer(), now()
-			time.Sleep(time.Duration(i%5) * 20 * ms) // the reader is busy
-			if off := written + clock.observe(written) - truly; off < 0 || off > ms {
-				t.Fatalf("message %d is placed %v off", i, off)
+func TestABusyConnectionBetweenMachinesKeepsItsDelay(t *testing.T) {
+	inVirtualTime(t, func(t *testing.T, r rig) {
+		far := newTable(t)
+		r.SetLink(0, 1, Link{RTT: 400 * ms})
+		a, b := r.connectAcross(east, far, west)
+		const messages, gap = 3000, 100 * ms // so the reader always holds the one before
+		start := time.Now()
+		go func() {
+			for range messages {
+				_, _ = a.Write([]byte{0})
+				time.Sleep(gap)
 			}
-			time.Sleep(100 * ms)
+		}()
+		if _, err := io.ReadFull(b, make([]byte, messages)); err != nil {
+			t.Fatal(err)
 		}
+		near(t, "the last delay", time.Since(start)-(messages-1)*gap, 200*ms, 0)
+	})
+}
+
+func TestMachinesStampByTheRunsClock(t *testing.T) {
+	inVirtualTime(t, func(t *testing.T, r rig) {
+		far := newTable(t)
+		r.SetLink(0, 1, Link{RTT: 40 * ms})
+		a, b := r.connectAcross(east, far, west)
+		r.SetOffset(time.Second)
+		far.SetOffset(time.Second + 3*ms) // so the real network seems to take 3 ms
+		near(t, "within the model's delay", r.transfer(a, b, 1), 17*ms, 0)
+		far.SetOffset(time.Second + 50*ms)
+		time.Sleep(time.Second)
+		near(t, "beyond it", r.transfer(a, b, 1), 0, 0)
+		far.SetOffset(0)
+		near(t, "a stamp from the future", r.transfer(a, b, 1), 20*ms, 0)
+		if got, want := far.Abroad(), (Abroad{Chunks: 3, Overdue: 30 * ms}); got != want || r.Abroad().Sent != 3 {
+			t.Errorf("counted %+v and %+v, want %+v", r.Abroad(), got, want)
+		}
+	})
+}
+
+func TestALinkCountsTheConnectionsThatWaitForIt(t *testing.T) {
+	inVirtualTime(t, func(t *testing.T, r rig) {
+		r.SetLink(0, 1, Link{Mbit: 60})
+		mbit(time.Second, r.flood(0, 4), r.flood(1, 5), r.flood(2, 6))
+		before := r.LinkTraffic(0, 1).Waited
+		time.Sleep(4 * time.Second)
+		near(t, "waited", r.LinkTraffic(0, 1).Waited-before, 3*4*time.Second, 0.02)
 	})
 }

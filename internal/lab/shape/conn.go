@@ -11,13 +11,14 @@ import (
 )
 
 // Each end opens with a greeting, and then sends chunks. Integers are little
-// endian, and times are nanoseconds on the sender's clock.
+// endian, and times are nanoseconds: on the run's clock between machines, and
+// otherwise on the machine's own.
 //
-//	greeting: magic u32 | id i32 | machine u64 | written u64
+//	greeting: magic u32 | id i32 | machine u64
 //	chunk:    length u32 | written u64 | departs u64 | arrives u64 | bytes
 const (
 	magic         = 0x70616873
-	greetingBytes = 24
+	greetingBytes = 16
 	stampBytes    = 28
 )
 
@@ -55,7 +56,6 @@ func (c *conn) exchangeGreetings() error {
 	b := binary.LittleEndian.AppendUint32(make([]byte, 0, greetingBytes), magic)
 	b = binary.LittleEndian.AppendUint32(b, uint32(self))
 	b = binary.LittleEndian.AppendUint64(b, t.header.machine)
-	b = binary.LittleEndian.AppendUint64(b, uint64(now()))
 	if _, err := c.Conn.Write(b); err != nil {
 		return err
 	}
@@ -74,7 +74,6 @@ func (c *conn) exchangeGreetings() error {
 	c.crosses = near.region != far.region
 	if c.remote = binary.LittleEndian.Uint64(b[8:]) != t.header.machine; c.remote {
 		far = new(endpoint)
-		c.reader.clock = peerClock{offset: now() - readTime(b[16:]), at: now()}
 	} else {
 		makeTransparent(c.Conn)
 	}

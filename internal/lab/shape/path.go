@@ -51,12 +51,6 @@ func (p *path) chunkBytes() int {
 	return max(minChunkBytes, int(maxChunkBytes*chunkTime/max(slowest, chunkTime)))
 }
 
-// book takes every line of the path for n bytes, and returns when they have
-// passed the most crowded one.
-func (p *path) book(start time.Duration, n int) time.Duration {
-	return max(p.sender.up.book(start, n), p.link.queue.book(start, n), p.receiver.down.book(start, n))
-}
-
 // retry is the retransmission timer of something that a cut has swallowed.
 type retry struct {
 	at, gap time.Duration // both zero while nothing is lost

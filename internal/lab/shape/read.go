@@ -18,7 +18,6 @@ const readAheadBytes = 4 << 10
 type reader struct {
 	mu     sync.Mutex // guards all fields; held for a whole Read
 	buffer *bufio.Reader
-	clock  peerClock
 
 	// The next thing on the wire is left bytes, or else the error end.
 	left    int
@@ -92,11 +91,16 @@ func (c *conn) readStamp() error {
 		return err
 	}
 	r.left, r.stage = int(binary.LittleEndian.Uint32(b)), onLink
+	previous := r.arrives
 	r.departs, r.arrives = readTime(b[12:]), readTime(b[20:])
 	if c.remote {
-		offset := r.clock.observe(readTime(b[4:]))
-		r.departs += offset
-		r.arrives += offset + time.Duration(c.in.receiver.delay.Load())
+		h, at := c.network.table.header, now()
+		// However wrong the clocks are, nothing was written after it was read.
+		shift := min(-time.Duration(h.offset.Load()), at-readTime(b[4:]))
+		r.departs += shift
+		r.arrives += shift + time.Duration(c.in.receiver.delay.Load())
+		h.chunks.Add(1)
+		h.overdue.Add(int64(max(at-max(r.arrives, previous), 0)))
 	}
 	_, err = r.buffer.Discard(stampBytes)
 	return err
@@ -141,18 +145,4 @@ func (c *conn) leftAfterCut() bool {
 	const recent = time.Second
 	return r.retry.gap > 0 || r.end != nil || now()-r.arrives > recent ||
 		r.departs >= time.Duration(c.network.table.header.lastCut.Load())
-}
-
-// peerClock maps another machine's times to this one's. The offset is the least
-// seen between writing and reading, so it includes the real network's delay.
-type peerClock struct {
-	offset, at time.Duration
-}
-
-func (k *peerClock) observe(written time.Duration) time.Duration {
-	// The offset creeps up faster than clocks drift, so it is never too small.
-	const drift = 5000
-	at := now()
-	k.offset, k.at = min(k.offset+(at-k.at)/drift, at-written), at
-	return k.offset
 }

@@ -9,7 +9,8 @@
 //
 // Between machines each end applies what its own table says: the writer the
 // link, its delay and its uplink; the reader its delay and its downlink; both
-// the cuts. A table with no conditions set only counts bytes.
+// the cuts. Stamps then go by one clock for the whole run, so the real network's
+// delay shows only where it is the longer. A table with no conditions set only counts bytes.
 package shape
 
 import (
@@ -60,13 +61,33 @@ type Traffic struct {
 	Crossed uint64
 }
 
+// LinkTraffic counts what a machine has sent from one region to another.
+type LinkTraffic struct {
+	Sent uint64
+	// Waited adds up, over all connections, the time for which each had bytes
+	// waiting for the link's cap.
+	Waited time.Duration
+}
+
+// Abroad counts a machine's traffic with the other machines.
+type Abroad struct {
+	Sent uint64
+	// Overdue adds up how long after its arrival was due each of so many Chunks was
+	// first read. It is what the real network and a busy reader add to the model.
+	Chunks  uint64
+	Overdue time.Duration
+}
+
 // The file is a header, one linkState for each ordered pair of regions, one
 // endpoint for each ID, and one bit for each ordered pair of IDs.
 type header struct {
 	machine            uint64 // random: tells whether a peer maps this table
 	regions, endpoints int64
 	lastCut            atomic.Int64 // when a cut was last made
-	_                  [4]uint64
+	offset             atomic.Int64 // from this machine's clock to the run's
+	// These count for Abroad.
+	sent, chunks atomic.Uint64
+	overdue      atomic.Int64
 }
 
 type linkState struct {
@@ -74,6 +95,7 @@ type linkState struct {
 	loss        atomic.Uint64 // a probability, as float64 bits
 	queue       queue
 	sent        atomic.Uint64
+	waited      atomic.Int64
 	probes      atomic.Bool
 }
 
@@ -184,8 +206,20 @@ func (t *Table) SetLinkMbit(from, to int, mbit float64) {
 	t.link(int64(from), int64(to)).queue.setMbit(mbit)
 }
 
-// LinkSent returns the bytes that this machine has sent from one region to another.
-func (t *Table) LinkSent(from, to int) uint64 { return t.link(int64(from), int64(to)).sent.Load() }
+// SetOffset gives what must be added to this machine's clock to get the run's.
+func (t *Table) SetOffset(offset time.Duration) { t.header.offset.Store(int64(offset)) }
+
+// LinkTraffic returns the counts of one direction of a link.
+func (t *Table) LinkTraffic(from, to int) LinkTraffic {
+	l := t.link(int64(from), int64(to))
+	return LinkTraffic{Sent: l.sent.Load(), Waited: time.Duration(l.waited.Load())}
+}
+
+// Abroad returns the counts since the table was made.
+func (t *Table) Abroad() Abroad {
+	h := t.header
+	return Abroad{Sent: h.sent.Load(), Chunks: h.chunks.Load(), Overdue: time.Duration(h.overdue.Load())}
+}
 
 // SetLine sets the conditions of one endpoint.
 func (t *Table) SetLine(id ID, l Line) {

@@ -45,6 +45,7 @@ type writer struct {
 	// Whoever sends owns the rest: Write, or retransmit while stalled.
 	unsent, unacked  backlog
 	departs, arrives time.Duration // of the last chunk
+	passes           time.Duration // when the link's cap let the last chunk through
 	stamp            [stampBytes]byte
 }
 
@@ -119,7 +120,10 @@ func (c *conn) send(p []byte, under *waiter) (int, error) {
 	}
 
 	delay := out.delay()
-	w.departs = max(w.departs, out.book(at, len(p)))
+	passes := out.link.queue.book(at, len(p))
+	out.link.waited.Add(int64(max(passes-max(at, w.passes), 0)))
+	w.passes = passes
+	w.departs = max(w.departs, passes, out.sender.up.book(at, len(p)), out.receiver.down.book(at, len(p)))
 	if out.link.probes.Load() {
 		w.departs = c.afterProbe(at, len(p), 2*delay)
 	}
@@ -131,9 +135,14 @@ func (c *conn) send(p []byte, under *waiter) (int, error) {
 	w.unsent.add(w.departs, len(p))
 	w.unacked.add(w.arrives+delay, len(p))
 
+	var offset time.Duration
+	if c.remote {
+		offset = time.Duration(out.table.header.offset.Load())
+		out.table.header.sent.Add(uint64(len(p)))
+	}
 	stamp := binary.LittleEndian.AppendUint32(w.stamp[:0], uint32(len(p)))
 	for _, t := range [...]time.Duration{at, w.departs, w.arrives} {
-		stamp = binary.LittleEndian.AppendUint64(stamp, uint64(t))
+		stamp = binary.LittleEndian.AppendUint64(stamp, uint64(t+offset))
 	}
 	written, err := writeBoth(c.Conn, stamp, p)
 	if err != nil && written > 0 {

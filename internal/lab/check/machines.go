@@ -1,0 +1,73 @@
+package check
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// Machine is one machine's part in a run.
+type Machine struct {
+	Place int `json:"place"`
+	Nodes int `json:"nodes"`
+	// NotReady says what it still waited for when the load began, if anything.
+	NotReady string `json:"not_ready,omitempty"`
+	// Load is over the duration.
+	Load
+}
+
+// Load tells whether a machine, rather than the system, was the limit.
+type Load struct {
+	CPUShare float64 `json:"cpu_share"`
+	// SentMBPerS went to other machines. What came from them was read OverdueMs
+	// later than the links' model asked, on average.
+	SentMBPerS float64 `json:"sent_mb_per_s"`
+	OverdueMs  float64 `json:"overdue_ms"`
+}
+
+// within returns the seconds that begin in a span.
+func (h *Host) within(from, to time.Duration) []Second {
+	find := func(at time.Duration) int {
+		i, _ := slices.BinarySearchFunc(h.Seconds, at, func(s Second, at time.Duration) int { return cmp.Compare(s.From, at) })
+		return i
+	}
+	return h.Seconds[find(from):find(to)]
+}
+
+func (h *Host) over(from, to time.Duration) Load {
+	var cpu, sent, overdue, n float64
+	for _, s := range h.within(from, to) {
+		cpu, sent, overdue, n = cpu+s.CPU, sent+float64(s.SentBytes)/1e6, overdue+s.Overdue.Seconds()*1e3, n+1
+	}
+	return Load{ratio(cpu, n), ratio(sent, n), ratio(overdue, n)}
+}
+
+// sumMachines lists the machines, and adds what they saw to the course.
+func (c *checker) sumMachines() {
+	detail := &c.result.Detail
+	for _, h := range c.records.hosts {
+		detail.Machines = append(detail.Machines, Machine{h.Place, h.Nodes, h.NotReady, h.over(0, c.scenario.Duration)})
+	}
+	slices.SortStableFunc(detail.Machines, func(a, b Machine) int { return cmp.Compare(a.Place, b.Place) })
+	regions := len(c.scenario.Regions)
+	for i := range detail.Course {
+		stage, from := &detail.Course[i], c.course.start(i)
+		var cpu, sent, overdue []weighted
+		links := make([]float64, regions*regions)
+		for _, h := range c.records.hosts {
+			l := h.over(from, from+c.course.step)
+			cpu, sent, overdue = append(cpu, weighted{l.CPUShare, 1}), append(sent, weighted{l.SentMBPerS, 1}), append(overdue, weighted{l.OverdueMs, 1})
+			for _, s := range h.within(from, from+c.course.step) {
+				for link, n := range s.LinkBytes[:min(len(s.LinkBytes), len(links))] {
+					links[link] += float64(n) * 8 / 1e6
+				}
+			}
+		}
+		load := func(q float64) Load { return Load{percentile(cpu, q), percentile(sent, q), percentile(overdue, q)} }
+		stage.Typical, stage.Busiest = load(0.5), load(1)
+		for link, megabits := range links {
+			region := &stage.Regions[link/regions]
+			region.MbitTo = append(region.MbitTo, ratio(megabits, c.course.step.Seconds()))
+		}
+	}
+}
