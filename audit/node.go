@@ -72,7 +72,7 @@ func (c *nodeCommand) Run(ctx context.Context) error {
 		return server.Close()
 	}
 	if c.SyncDelay > 0 {
-		disk := faultfs.NewDisk(c.DataDir, nil)
+		disk := faultfs.NewDisk(c.DataDir)
 		disk.SetSyncDelay(c.SyncDelay)
 		config.FS = disk
 	}

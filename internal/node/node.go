@@ -152,11 +152,6 @@ func (n *Node) Address() string { return n.address }
 // Logger returns a logger that names the node.
 func (n *Node) Logger() *slog.Logger { return n.log }
 
-// HTTPClient returns a client for the API of other nodes, which must have one of these roles.
-func (n *Node) HTTPClient(servers ...identity.Role) *http.Client {
-	return n.endpoint.HTTPClient(servers...)
-}
-
 // refused counts a refusal, and logs one every few seconds at most, so that a
 // stranger cannot fill the log.
 func (n *Node) refused(from string, cause error) {

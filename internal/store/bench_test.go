@@ -16,7 +16,7 @@ const benchBlockBytes = 400 << 10
 
 func newBenchRig(b *testing.B) *rig {
 	b.Helper()
-	r := newDiskRig(b, osFS)
+	r := newDiskRig(b)
 	r.config.SegmentBytes = 0
 	r.must(r.log.Close())
 	r.open()

@@ -204,23 +204,3 @@ func (s *frameScanner) followed() (bool, error) {
 	}
 	return false, nil
 }
-
-// Payloads calls visit with each run of encoded stream entries in data, which is
-// what one sync added to a file. It lets an observer of the disk see when a
-// command became durable. Other files than segments have no such runs.
-func Payloads(data []byte, visit func(entries []byte)) {
-	for {
-		h, ok := parseFrameHeader(data)
-		end := frameHeaderBytes + int(h.payload.length)
-		if !ok || end > len(data) {
-			return
-		}
-		_ = eachItem(data[frameHeaderBytes:end], 0, func(it item) error { // A malformed rest holds none.
-			if it.kind == kindBatch || it.kind == kindBody {
-				visit(it.data)
-			}
-			return nil
-		})
-		data = data[end:]
-	}
-}

@@ -68,7 +68,6 @@ func FuzzSegment(f *testing.F) {
 			"0000000002-2-2.log": append(framed(second), raw...),
 			patchName(1):         sealed(cloneOrNil(raw)),
 		}, sealed(cloneOrNil(raw)))
-		Payloads(append(framed(first), raw...), func([]byte) {})
 	})
 }
 

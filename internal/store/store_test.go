@@ -15,7 +15,6 @@ import (
 	"tidewater.example/tidewater/internal/store"
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/vfs"
-	"tidewater.example/tidewater/internal/vfs/faultfs"
 )
 
 func wantError(t *testing.T, got, want error) {
@@ -34,18 +33,16 @@ func openError(c store.Config) error {
 }
 
 // newDiskRig returns a rig on the real file system.
-func newDiskRig(t testing.TB, fs func(dir string) vfs.FS) *rig {
+func newDiskRig(t testing.TB) *rig {
 	t.Helper()
 	r := newRig(t, 1)
 	r.config.Dir, r.config.MarkDir = filepath.Join(t.TempDir(), "a", "b"), t.TempDir()
-	r.config.FS = fs(r.config.Dir)
+	r.config.FS = vfs.OS{}
 	r.must(store.Format(r.config.FS, r.config.Dir, identity))
 	r.open()
 	t.Cleanup(func() { r.must(r.log.Close()) })
 	return r
 }
-
-func osFS(string) vfs.FS { return vfs.OS{} }
 
 func TestEmptyFolderFoundsNothing(t *testing.T) {
 	r := newRig(t, 1)
@@ -67,7 +64,7 @@ func TestEmptyFolderFoundsNothing(t *testing.T) {
 }
 
 func TestWrongFoldersAreRefused(t *testing.T) {
-	disk := newDiskRig(t, osFS)
+	disk := newDiskRig(t)
 	wantError(t, openError(disk.config), store.ErrInUse)
 
 	r := newRig(t, 1)
@@ -125,7 +122,7 @@ func TestRetention(t *testing.T) {
 }
 
 func TestReadersAndBackupsBesideTheWriter(t *testing.T) {
-	r := newDiskRig(t, osFS)
+	r := newDiskRig(t)
 	r.fill(30)
 	done := make(chan struct{})
 	var wg sync.WaitGroup
@@ -211,7 +208,7 @@ func TestVouch(t *testing.T) {
 }
 
 func TestScatteredBlock(t *testing.T) {
-	r := newDiskRig(t, osFS)
+	r := newDiskRig(t)
 	batch := record.Batch{Entries: bytes.Repeat([]byte("ab"), 3000)}
 	block := record.Block{Header: stream.Header{Number: 1, FirstIndex: 1}}
 	for i := range 3000 {
@@ -220,20 +217,4 @@ func TestScatteredBlock(t *testing.T) {
 	r.blocks[1] = stream.Block{Header: block.Header, Body: bytes.Repeat([]byte("a"), 3000)}
 	r.must(r.log.Append([]record.Record{batch, block}))
 	r.checkIntact()
-}
-
-func TestAnObserverSeesWhatWasSynced(t *testing.T) {
-	var seen []string
-	r := newDiskRig(t, func(dir string) vfs.FS {
-		return faultfs.NewDisk(dir, func(s faultfs.Synced) {
-			store.Payloads(s.Data, func(entries []byte) { seen = append(seen, string(entries)) })
-		})
-	})
-	r.must(r.log.Append([]record.Record{
-		record.Batch{Entries: []byte("batch")},
-		record.Block{Header: stream.Header{Number: 1, FirstIndex: 1}, Body: []byte("body")},
-	}))
-	if !reflect.DeepEqual(seen, []string{"batch", "body"}) {
-		t.Fatalf("saw %q", seen)
-	}
 }

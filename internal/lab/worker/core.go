@@ -30,7 +30,7 @@ func startCore(ctx context.Context, env environment) (server, error) {
 		return nil, err
 	}
 	agreement, gossip := forced.Agreement(env.Order.Tune, env.random(1)), forced.Gossip(env.Order.Tune, env.random(0))
-	s := &coreServer{disk: faultfs.NewDisk(env.Disk.Data, nil), log: env.log, tune: env.Order.Tune}
+	s := &coreServer{disk: faultfs.NewDisk(env.Disk.Data), log: env.log, tune: env.Order.Tune}
 	s.policies = append(s.policies, agreement, gossip)
 	s.obey(env.Order)
 	watched, err := env.log.WatchDisk(s.disk)

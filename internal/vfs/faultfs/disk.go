@@ -16,31 +16,17 @@ import (
 // unsynced writes: the synced length, in 8 bytes.
 const ledgerDir = ".synced"
 
-// Synced tells of one finished sync.
-type Synced struct {
-	// File is the path that the file was created under.
-	File string
-	// From and To are its synced length before and after.
-	From, To int64
-	// Data is what lies between them. It is valid only during the call.
-	Data []byte
-}
-
 // Disk is the real file system, with one folder of append-only files in which
-// syncs can be slowed and watched, and unsynced writes dropped by PowerCut.
+// syncs can be slowed, and unsynced writes dropped by PowerCut.
 // Files elsewhere are left alone.
 type Disk struct {
 	vfs.OS
-	dir    string
-	onSync func(Synced)
-	delay  atomic.Int64
+	dir   string
+	delay atomic.Int64
 }
 
-// NewDisk returns a Disk for dir. If onSync is not nil, it is called when a
-// sync has finished, before the caller of Sync can know.
-func NewDisk(dir string, onSync func(Synced)) *Disk {
-	return &Disk{dir: filepath.Clean(dir), onSync: onSync}
-}
+// NewDisk returns a Disk for dir.
+func NewDisk(dir string) *Disk { return &Disk{dir: filepath.Clean(dir)} }
 
 // SetSyncDelay makes each sync take that much longer.
 func (d *Disk) SetSyncDelay(delay time.Duration) { d.delay.Store(int64(delay)) }
@@ -113,16 +99,15 @@ type writtenFile struct {
 	disk    *Disk
 	name    string
 	ledger  vfs.File
-	synced  int64
-	pending []byte // Written since the last sync.
+	written int64
 }
 
 func (f *writtenFile) WriteAt(offset int64, parts ...[]byte) error {
-	if offset != f.synced+int64(len(f.pending)) {
+	if offset != f.written {
 		return &fs.PathError{Op: "write", Path: f.name, Err: errors.New("not at the end of the file")}
 	}
 	for _, p := range parts {
-		f.pending = append(f.pending, p...)
+		f.written += int64(len(p))
 	}
 	return f.File.WriteAt(offset, parts...)
 }
@@ -132,15 +117,7 @@ func (f *writtenFile) Sync() error {
 	if err := f.File.Sync(); err != nil {
 		return err
 	}
-	s := Synced{File: f.name, From: f.synced, To: f.synced + int64(len(f.pending)), Data: f.pending}
-	f.synced, f.pending = s.To, f.pending[:0]
-	if err := f.ledger.WriteAt(0, binary.LittleEndian.AppendUint64(nil, uint64(s.To))); err != nil {
-		return err
-	}
-	if f.disk.onSync != nil {
-		f.disk.onSync(s)
-	}
-	return nil
+	return f.ledger.WriteAt(0, binary.LittleEndian.AppendUint64(nil, uint64(f.written)))
 }
 
 func (f *writtenFile) Close() error { return errors.Join(f.File.Close(), f.ledger.Close()) }
@@ -157,22 +134,7 @@ func (f *foundFile) Sync() error {
 	if err := f.File.Sync(); err != nil {
 		return err
 	}
-	from, err := syncedLength(f.name)
-	if err != nil {
-		return ignoreMissing(err)
-	}
-	to, err := f.Size()
-	if err != nil {
-		return err
-	}
-	if to > from && f.disk.onSync != nil {
-		data := make([]byte, to-from)
-		if _, err := f.ReadAt(data, from); err != nil {
-			return err
-		}
-		f.disk.onSync(Synced{File: f.name, From: from, To: to, Data: data})
-	}
-	return os.Remove(ledgerOf(f.name))
+	return ignoreMissing(os.Remove(ledgerOf(f.name)))
 }
 
 func syncedLength(name string) (int64, error) {

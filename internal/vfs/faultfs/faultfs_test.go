@@ -4,7 +4,6 @@ import (
 	"errors"
 	"math/rand/v2"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 
@@ -51,8 +50,7 @@ func TestMemoryKeepsOnlyWhatIsSyncedForCertain(t *testing.T) {
 
 func TestDiskDropsWhatWasNotSynced(t *testing.T) {
 	dir := t.TempDir()
-	var synced []string
-	d := faultfs.NewDisk(dir, func(s faultfs.Synced) { synced = append(synced, string(s.Data)) })
+	d := faultfs.NewDisk(dir)
 	halfSynced(t, d, filepath.Join(dir, "cut"))
 	halfSynced(t, d, filepath.Join(dir, "reopened"))
 	f, err := d.Open(filepath.Join(dir, "reopened"))
@@ -62,8 +60,5 @@ func TestDiskDropsWhatWasNotSynced(t *testing.T) {
 		if got, err := vfs.ReadFile(d, filepath.Join(dir, name)); string(got) != want {
 			t.Errorf("%s holds %q, %v; want %q", name, got, err, want)
 		}
-	}
-	if !slices.Equal(synced, []string{"synced", "synced", "-later"}) {
-		t.Errorf("was told of %q", synced)
 	}
 }
