@@ -3,7 +3,6 @@ package deploy_test
 
 import (
 	"context"
-	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -21,6 +20,7 @@ import (
 	"tidewater.example/tidewater/internal/admin"
 	"tidewater.example/tidewater/internal/devcluster"
 	"tidewater.example/tidewater/internal/loopback"
+	"tidewater.example/tidewater/internal/record"
 	"tidewater.example/tidewater/internal/store"
 )
 
@@ -189,13 +189,11 @@ func (s *site) powerOff(machines ...string) {
 			p.Signal(syscall.SIGKILL)
 		}
 	}
-	cluster := sha256.Sum256([]byte(s.cluster))
 	for _, machine := range machines {
 		if p := s.processes[machine]; p != nil {
 			<-p.Done()
 		}
-		mark := fmt.Sprintf("%x-%d.mark", cluster[:12], slices.Index(nodes, machine))
-		s.check(os.RemoveAll(filepath.Join(store.DefaultMarkDir(), mark)))
+		s.check(os.RemoveAll(store.MarkFile(store.DefaultMarkDir(), s.cluster, record.Core(slices.Index(nodes, machine)))))
 	}
 }
 

@@ -120,6 +120,7 @@ func startFleet(ctx context.Context, t *testing.T, cores, receivers int) fleet {
 	t.Cleanup(func() {
 		f.Stop()
 		checkLogs(t, f.Dir)
+		removeMarks(t, f.Dir)
 	})
 	if err := f.Ready(ctx); err != nil {
 		t.Fatal(err)

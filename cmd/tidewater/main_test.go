@@ -14,6 +14,9 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/internal/devcluster"
+	"tidewater.example/tidewater/internal/identity"
+	"tidewater.example/tidewater/internal/record"
+	"tidewater.example/tidewater/internal/store"
 )
 
 // asProgram, in the environment, makes the test binary the program itself. So
@@ -109,6 +112,7 @@ func startDev(t *testing.T, dir string, flags ...string) *devRun {
 	t.Cleanup(func() {
 		_ = d.command.Wait() // the test's context has ended, or stop has waited
 		checkLogs(t, dir)
+		removeMarks(t, dir)
 	})
 	if line, err := bufio.NewReader(stdout).ReadString('\n'); !strings.HasPrefix(line, "ready") {
 		t.Fatalf("dev printed %q, and then: %v", line, err)
@@ -138,6 +142,16 @@ func checkLogs(t *testing.T, dir string) {
 			t.Errorf("%s:\n%s", path, log)
 		} else if t.Failed() && log != "" {
 			t.Logf("%s ends:\n%s", path, log[max(len(log)-1000, 0):])
+		}
+	}
+}
+
+// removeMarks removes what the cores of the cluster in dir left outside it.
+func removeMarks(t *testing.T, dir string) {
+	credentials := must(identity.Load(devcluster.CredentialsFile(dir, devcluster.Operator)))(t)
+	for core := range record.Core(credentials.Cores()) {
+		if err := os.RemoveAll(store.MarkFile(store.DefaultMarkDir(), credentials.Cluster(), core)); err != nil {
+			t.Error(err)
 		}
 	}
 }

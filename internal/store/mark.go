@@ -10,6 +10,7 @@ import (
 	"runtime"
 
 	"tidewater.example/tidewater/internal/codec"
+	"tidewater.example/tidewater/internal/record"
 	"tidewater.example/tidewater/internal/vfs"
 )
 
@@ -20,6 +21,12 @@ func DefaultMarkDir() string {
 		parent = os.TempDir()
 	}
 	return filepath.Join(parent, fmt.Sprintf("tidewater-%d", os.Getuid()))
+}
+
+// MarkFile returns where in a folder of marks a core's lies.
+func MarkFile(dir, cluster string, core record.Core) string {
+	sum := sha256.Sum256([]byte(cluster))
+	return filepath.Join(dir, fmt.Sprintf("%x-%d.mark", sum[:12], core))
 }
 
 // mark is the file, outside the data folder, that says how far the log was
@@ -42,9 +49,8 @@ func newMark(fs vfs.FS, dir string, m meta) (mark, error) {
 	if err := fs.MakeDir(dir); err != nil {
 		return mark{}, fmt.Errorf("making the mark's folder: %w", err)
 	}
-	cluster := sha256.Sum256([]byte(m.identity.Cluster))
-	name := fmt.Sprintf("%x-%d.mark", cluster[:12], m.identity.Core)
-	return mark{fs: fs, path: filepath.Join(dir, name), prefix: codec.AppendFixed(codec.AppendBytes(nil, boot), m.logID)}, nil
+	path := MarkFile(dir, m.identity.Cluster, m.identity.Core)
+	return mark{fs: fs, path: path, prefix: codec.AppendFixed(codec.AppendBytes(nil, boot), m.logID)}, nil
 }
 
 // read returns the position in a mark of this boot and this log, if there is one.
