@@ -1,0 +1,57 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"tidewater.example/tidewater"
+	"tidewater.example/tidewater/internal/core"
+	"tidewater.example/tidewater/internal/devcluster"
+	"tidewater.example/tidewater/internal/identity"
+	"tidewater.example/tidewater/internal/loopback"
+	"tidewater.example/tidewater/internal/node"
+)
+
+// testdata/README.md says what the folder holds.
+func TestReleasedDataOpensWhole(t *testing.T) {
+	dir := t.TempDir()
+	if err := os.CopyFS(dir, os.DirFS("testdata/format-1")); err != nil {
+		t.Fatal(err)
+	}
+	data := filepath.Join(dir, "data")
+	if report := succeeds(t, "", "verify", "--data-dir", data); !strings.Contains(report, "commands  7 to 11") || strings.Contains(report, "note") {
+		t.Errorf("verify printed:\n%s", report)
+	}
+
+	cores, release, err := loopback.Reserve(1, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer release()
+	// Every run of this test is the same core, so it must keep its mark apart.
+	ctx, credentials := testContext(t), must(identity.Load(devcluster.CredentialsFile(dir, "core-1")))(t)
+	server := must(core.Start(ctx, core.Config{Node: node.Config{Credentials: credentials}, Cores: cores, DataDir: data, MarkDir: t.TempDir()}))(t)
+	defer func() { equal(t, "the core's end", server.Close(), nil) }()
+	as := func(holder string, args ...string) []string {
+		return append(args, "--credentials", devcluster.CredentialsFile(dir, holder), "--cores", cores[0])
+	}
+
+	// The cores remember the client, also from before the checkpoint.
+	client := must(tidewater.Dial(ctx, devcluster.CredentialsFile(dir, "operator"), cores, tidewater.Resume(1, 2)))(t)
+	defer client.Close()
+	equal(t, "the index of a repeat", must(client.Submit(ctx, []byte("command 2")))(t), 2)
+
+	succeeds(t, "", "issue", "--authority", dir, "client", "new")
+	equal(t, "the next index", succeeds(t, "", as("new", "submit", "command 13")...), "13\n")
+	var want strings.Builder
+	for index := 7; index <= 13; index++ {
+		fmt.Fprintln(&want, "command", index)
+	}
+	equal(t, "the log", succeeds(t, "", as("operator", "tail", "--from", "7", "--count", "7")...), want.String())
+	fails(t, "the oldest index left is 7", "", as("operator", "tail", "--from", "6")...)
+	fails(t, "is revoked", "", as("stolen", "submit", "never")...)
+	fails(t, "is revoked", "", as("stolen", "tail", "--from", "7", "--count", "1")...)
+}
