@@ -22,6 +22,7 @@ import (
 	"io"
 	"path/filepath"
 	"sync"
+	"time"
 
 	"tidewater.example/tidewater/internal/record"
 	"tidewater.example/tidewater/internal/stream"
@@ -120,8 +121,11 @@ type Log struct {
 	nextSegment uint64
 
 	// metaMu is held while the meta file or a patch is written and while files
-	// are removed. It comes before mu, which is never held across I/O.
-	metaMu sync.Mutex
+	// are removed. It comes before mu, which is never held across I/O. It also
+	// guards the segments' times, as they were when listedAt was the last.
+	metaMu   sync.Mutex
+	modified map[uint64]time.Time
+	listedAt uint64
 
 	mu       sync.Mutex // Guards the fields below.
 	meta     meta

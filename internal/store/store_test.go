@@ -121,6 +121,43 @@ func TestRetention(t *testing.T) {
 	wantError(t, err, store.ErrNotYet)
 }
 
+// listCounter counts how often a folder is listed.
+type listCounter struct {
+	vfs.FS
+	lists int
+}
+
+func (c *listCounter) List(dir string) ([]vfs.Entry, error) {
+	c.lists++
+	return c.FS.List(dir)
+}
+
+func TestRetentionByAgeListsTheFolderOncePerSegment(t *testing.T) {
+	r := newRig(t, 1)
+	counter := &listCounter{FS: r.fs}
+	r.must(r.log.Close())
+	r.config.FS = counter
+	r.open()
+	start, day := time.Unix(1e9, 0), store.Retention{Age: 24 * time.Hour}
+	for range 2 {
+		r.fs.SetTime(start)
+		before := r.log.Last().Number
+		r.fill(200)
+		counter.lists = 0
+		for hour := range 24 {
+			r.must(r.log.Retain(day, start.Add(time.Duration(hour)*time.Hour)))
+		}
+		if oldest := r.log.Oldest().Number; counter.lists > 2 || oldest > before+1 {
+			t.Fatalf("within a day: %d listings, and blocks are left from %d, where they began after %d", counter.lists, oldest, before)
+		}
+		start = start.Add(25 * time.Hour)
+		r.must(r.log.Retain(day, start))
+		if oldest := r.log.Oldest().Number; oldest <= before+1 {
+			t.Fatalf("after a day, blocks are left from %d, where they began after %d", oldest, before)
+		}
+	}
+}
+
 func TestReadersAndBackupsBesideTheWriter(t *testing.T) {
 	r := newDiskRig(t)
 	r.fill(30)

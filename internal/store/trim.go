@@ -47,19 +47,20 @@ func (l *Log) Retain(r Retention, now time.Time) error {
 	}
 	l.metaMu.Lock()
 	defer l.metaMu.Unlock()
-	var files listing
-	if r.Age > 0 {
-		var err error
-		if files, err = l.list(); err != nil {
+	segments, kept := l.currentSegments(), int64(0)
+	// Only the last segment changes, and a long log has too many to list at each call.
+	if last := segments[len(segments)-1].number; r.Age > 0 && l.listedAt != last {
+		files, err := l.list()
+		if err != nil {
 			return l.explain(err)
 		}
+		l.modified, l.listedAt = files.modified, last
 	}
-	segments, kept := l.currentSegments(), int64(0)
 	for i := len(segments) - 1; i > 0; i-- {
 		s := segments[i]
 		kept += s.bytes
-		modified, listed := files.modified[segments[i-1].number]
-		if r.Bytes > 0 && kept >= r.Bytes || listed && now.Sub(modified) > r.Age {
+		modified, listed := l.modified[segments[i-1].number]
+		if r.Bytes > 0 && kept >= r.Bytes || r.Age > 0 && listed && now.Sub(modified) > r.Age {
 			return l.explain(l.trim(stream.Header{Number: s.firstBlock, FirstIndex: s.firstIndex}))
 		}
 	}
