@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,7 +11,6 @@ import (
 	"runtime/debug"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -22,7 +22,8 @@ import (
 // Access says who may use a part of the API, and how much.
 type Access struct {
 	Roles []identity.Role
-	// MaxCalls bounds the calls and streams in progress. Zero is 1,024.
+	// MaxCalls bounds the calls and streams in progress, apart from a reserve as
+	// large for holders that have few. Zero is 1,024.
 	MaxCalls int
 	// Endless is the path, if any, whose request is a stream of any length.
 	Endless string
@@ -33,29 +34,38 @@ const (
 	maxHeaderBytes  = 16 << 10
 	// maxBodyBytes is over every handler's own limit, so that those name theirs.
 	maxBodyBytes = 2 * transport.MaxFrameBytes
+	// maxCompressedBytes inflates to no more than a frame.
+	maxCompressedBytes = 4 << 10
 )
 
 // Mount serves a part of the API, at a pattern of http.ServeMux. The handler
 // must bound the size of what it reads, as connect.WithReadMaxBytes does.
 func (n *Node) Mount(pattern string, handler http.Handler, access Access) {
-	if access.MaxCalls == 0 {
-		access.MaxCalls = defaultMaxCalls
-	}
-	var calls atomic.Int64
+	calls := &calls{limit: cmp.Or(access.MaxCalls, defaultMaxCalls), byName: map[string]int{}}
 	n.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
-		if peer := Caller(r.Context()); !slices.Contains(access.Roles, peer.Role) {
+		peer := Caller(r.Context())
+		if !slices.Contains(access.Roles, peer.Role) {
 			n.deny(w, r, fmt.Errorf("%s may not call %.100q, which takes one of %v", peer, r.URL.Path, access.Roles))
 			return
 		}
-		defer calls.Add(-1)
-		if calls.Add(1) > int64(access.MaxCalls) {
-			n.deny(w, r, fmt.Errorf("%w of %d calls at once to %s; try another node", errFull, access.MaxCalls, pattern))
+		if !calls.enter(peer.Name) {
+			n.deny(w, r, fmt.Errorf("%w of %d calls at once to %s; try another node", errFull, calls.limit, pattern))
 			return
 		}
-		if r.URL.Path != access.Endless { // Connect reads to the end even what it refuses
+		defer calls.leave(peer.Name)
+		// Connect reads, and inflates, to the end even what it refuses.
+		if compressed(r) {
+			r.Body = http.MaxBytesReader(w, r.Body, maxCompressedBytes)
+		} else if r.URL.Path != access.Endless {
 			r.Body = http.MaxBytesReader(w, r.Body, maxBodyBytes)
 		}
 		handler.ServeHTTP(w, r)
+	})
+}
+
+func compressed(r *http.Request) bool {
+	return slices.ContainsFunc([]string{"Content-Encoding", "Connect-Content-Encoding", "Grpc-Encoding"}, func(header string) bool {
+		return cmp.Or(r.Header.Get(header), "identity") != "identity"
 	})
 }
 
