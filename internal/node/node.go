@@ -30,8 +30,10 @@ type Config struct {
 	// Listen is a host:port. Empty is any free port on all interfaces.
 	Listen string
 	// Advertise is the host:port at which others reach the node. It defaults to
-	// the listening address, with the machine's own in place of "all interfaces".
+	// the listening address. In place of "all interfaces" that has the machine's
+	// address on its way to Seeds.
 	Advertise string
+	Seeds     []string
 	// DataDir keeps revocations across restarts. Without one, a restarted node
 	// learns them again from the first node that it meets.
 	DataDir string
@@ -95,34 +97,13 @@ func New(cfg Config) (*Node, error) {
 	if n.listener, err = n.endpoint.Network.Listen(cmp.Or(cfg.Listen, ":0")); err != nil {
 		return nil, err
 	}
-	if n.address, err = advertised(cfg.Advertise, n.listener.Addr().String()); err != nil {
+	if n.address, err = advertised(cmp.Or(cfg.Advertise, n.listener.Addr().String()), cfg.Seeds, sourceToward); err != nil {
 		return nil, errors.Join(err, n.listener.Close())
 	}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	n.api = newAPIServer(n)
 	n.mountOperations()
 	return n, nil
-}
-
-// advertised returns the address that others are to dial.
-func advertised(given, listening string) (string, error) {
-	host, port, err := net.SplitHostPort(cmp.Or(given, listening))
-	if err != nil {
-		return "", fmt.Errorf("the advertised address must be host:port: %w", err)
-	}
-	if host != "" && !net.ParseIP(host).IsUnspecified() {
-		return net.JoinHostPort(host, port), nil
-	}
-	addrs, err := net.InterfaceAddrs()
-	if err != nil {
-		return "", fmt.Errorf("find this machine's address (or give one to advertise): %w", err)
-	}
-	for _, addr := range addrs {
-		if network, ok := addr.(*net.IPNet); ok && network.IP.IsGlobalUnicast() {
-			return net.JoinHostPort(network.IP.String(), port), nil
-		}
-	}
-	return net.JoinHostPort("127.0.0.1", port), nil
 }
 
 // Serve starts to accept connections, and returns at once.

@@ -37,6 +37,7 @@ func Start(ctx context.Context, config Config) (*Receiver, error) {
 	if c := config.Node.Credentials; c != nil && c.Self().Role != identity.Receiver {
 		return nil, fmt.Errorf("the credentials are those of %s; a receiver needs a receiver's", c.Self())
 	}
+	config.Node.Seeds = config.Seeds
 	n, err := node.New(config.Node)
 	if err != nil {
 		return nil, err
