@@ -4,6 +4,9 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -79,22 +82,15 @@ func (h *history) noteDamage(err error) {
 	}
 }
 
-// askForRepair asks all other cores for the lowest damaged block, and returns
-// how many are damaged.
+// askForRepair asks all other cores for a damaged block, and returns how many are
+// damaged. It picks any, so that one which no core has holds up no other.
 func (h *history) askForRepair() int {
 	base := h.Base().Header.Number
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	var lowest uint64
-	for number := range h.damaged {
-		if number <= base {
-			delete(h.damaged, number)
-		} else if lowest == 0 || number < lowest {
-			lowest = number
-		}
-	}
-	if lowest > 0 {
-		h.links.send(paxos.Send{To: h.links.others, Message: paxos.FetchBlocks{From: lowest, Bytes: 1}})
+	maps.DeleteFunc(h.damaged, func(number uint64, _ struct{}) bool { return number <= base })
+	if numbers := slices.Collect(maps.Keys(h.damaged)); len(numbers) > 0 {
+		h.links.send(paxos.Send{To: h.links.others, Message: paxos.FetchBlocks{From: numbers[rand.N(len(numbers))], Bytes: 1}})
 	}
 	return len(h.damaged)
 }
@@ -121,6 +117,7 @@ func (h *history) serve(s paxos.Serve) {
 
 func (h *history) run(ctx context.Context) {
 	var group sync.WaitGroup
+	group.Go(func() { h.scrub(ctx) })
 	for c := range h.links.others.All() {
 		group.Go(func() {
 			for {

@@ -1,0 +1,58 @@
+package core
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"tidewater.example/tidewater/internal/store"
+)
+
+const (
+	// scrubEvery is the pause between two passes over the log.
+	scrubEvery = 24 * time.Hour
+	// scrubRestRatio is how many times as long as it has read a pass rests, so it
+	// takes a hundredth of any disk's time, and yields to a busy one.
+	scrubRestRatio = 100
+)
+
+// scrub reads the blocks that nobody asks for, so that damage is repaired while
+// other cores still have good copies.
+func (h *history) scrub(ctx context.Context) {
+	for h.scrubOnce(ctx) && rest(ctx, scrubEvery) {
+	}
+}
+
+// scrubOnce reads every block. It returns false if the context ended first.
+func (h *history) scrubOnce(ctx context.Context) bool {
+	base := h.Base().Header.Number
+	count := max(h.Last().Number, base) - base
+	// Starting anywhere covers a log whose pass takes longer than the process lives.
+	start := rand.Uint64N(count + 1)
+	var owed time.Duration
+	for i := range count {
+		began := time.Now()
+		_, err := h.ReadBlock(base + 1 + (start+i)%count)
+		owed += scrubRestRatio * time.Since(began)
+		if errors.Is(err, store.ErrDamaged) {
+			owed += houseEvery // so that repairs keep up
+		}
+		if owed >= houseEvery {
+			if !rest(ctx, owed) {
+				return false
+			}
+			owed = 0
+		}
+	}
+	return true
+}
+
+func rest(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
