@@ -131,7 +131,7 @@ func (c *tidewaterCluster) ready(ctx context.Context) error {
 	}
 	for _, s := range all {
 		if s.GetWaitingFor() != "" {
-			return fmt.Errorf("%s waits for %s", s.GetName(), s.GetWaitingFor())
+			return fmt.Errorf("%s is not ready: %s", s.GetName(), s.GetWaitingFor())
 		}
 	}
 	return nil

@@ -30,7 +30,7 @@ func (c *Core) describe(status *v1.NodeStatus) {
 	if owner, won := v.Leader(); won && !v.Me().Opinion.Gone.Has(owner) {
 		a.Leader = c.names[owner]
 	} else if status.WaitingFor == "" {
-		status.WaitingFor = "a leader to take over"
+		status.WaitingFor = "waiting for a leader to take over"
 	}
 	for p := range v.All.All() {
 		peer := &v1.CorePeer{

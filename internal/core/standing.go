@@ -83,7 +83,7 @@ func (c *Core) review() {
 		if s.waiting == "" {
 			c.announce(slog.LevelInfo, "serving again")
 		} else {
-			c.announce(slog.LevelWarn, "waiting for "+s.waiting)
+			c.announce(slog.LevelWarn, "not serving: "+s.waiting)
 		}
 	}
 }
@@ -123,12 +123,12 @@ func (c *Core) whyAway(v *paxos.View) string {
 	case !v.Me().Sure:
 		return c.whyRecovering(v)
 	case v.Now-c.standing.inTouchAt > lostFor || c.standing.inTouchAt == 0:
-		return fmt.Sprintf("a majority: only %s can vote here, and %d must; start or reconnect %s",
+		return fmt.Sprintf("waiting for a majority: only %s can vote here, and %d must; start or reconnect %s",
 			c.list(v.Voters()), v.Majority(), c.list(v.All&^v.Voters()))
 	case c.machine.Transferring() || v.Lag > 2*lostFor:
 		return "catching up with the other cores"
 	case v.Backlog >= 1:
-		return "the disk, which does not keep up with the log"
+		return "the disk does not keep up with the log"
 	default:
 		return ""
 	}

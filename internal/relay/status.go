@@ -110,12 +110,12 @@ func (r *Relay) Describe(s *v1.NodeStatus) {
 	s.LagBlocks, s.LagSeconds = report.LagBlocks, max(now-r.heardAt, r.marks.age(now, report.Head+1-report.LagBlocks)).Seconds()
 	switch {
 	case len(report.Neighbors) == 0:
-		s.WaitingFor = fmt.Sprintf("a neighbor: check the seeds %v and this node's credentials", r.config.Seeds)
+		s.WaitingFor = fmt.Sprintf("waiting for a neighbor: check the seeds %v and this node's credentials", r.config.Seeds)
 		if r.dialError != nil {
 			s.WaitingFor += fmt.Sprintf(" (%v)", r.dialError)
 		}
 	case r.epoch.Number == 0 || now-r.heardAt > stream.Promise:
-		s.WaitingFor = "word from a majority of the cores: check their status, and the network between here and there"
+		s.WaitingFor = "waiting for word from a majority of the cores: check their status, and the network between here and there"
 	}
 }
 
