@@ -7,8 +7,12 @@ import (
 	"tidewater.example/tidewater/internal/stream"
 )
 
-// pusherSilence is how often a pusher must show that it lives, in a quiet stream.
-const pusherSilence = 3 * stream.Promise / 8
+const (
+	// pusherSilence is how often a pusher must show that it lives, in a quiet stream.
+	pusherSilence = 3 * stream.Promise / 8
+	// restPerBlock is the pause after a pass through many open blocks, for each.
+	restPerBlock = stream.Promise / 32 / maxSpanBlocks
+)
 
 // fetcher is the state of getting the blocks that a node lacks.
 type fetcher struct {
@@ -29,6 +33,8 @@ type fetcher struct {
 	// which the stream last fell silent.
 	grewAt          time.Duration
 	challengedAfter uint64
+	// repairedAt is when the missing live blocks were last gone through.
+	repairedAt time.Duration
 	// pulled says that some neighbor has a Pull in the making.
 	pulled bool
 }
@@ -70,8 +76,16 @@ func (m *Machine) heardOf(p *Peer) {
 	case m.cursor > 0 && head <= m.head+2*uint64(len(m.Lanes)):
 		m.extend(head)
 	case !slices.ContainsFunc(m.pulls, checking) && (m.wants[head] == nil || m.wants[head].asked == nil) && p.Status.Have.Contains(head) && !m.cache.have.Contains(head):
-		m.pullFrom(append(m.scratch[:0], p), m.want(head), Need{Urgent: true})
+		m.pullFrom(append(m.scratch[:0], p), m.want(head), Need{Urgent: true, Number: head, Awaited: m.lagBehind(head)})
 	}
+}
+
+// lagBehind estimates how long ago this node should have heard of a block.
+func (m *Machine) lagBehind(number uint64) time.Duration {
+	if m.cursor == 0 {
+		return m.Now - max(m.freshAt, clockStart)
+	}
+	return time.Duration(min(number-min(m.head, number), maxSpanBlocks)) * clamp(m.tuning.BlockGap, 0, stream.Promise)
 }
 
 // unwantRumors forgets the live blocks that no core is known to have signed, as
@@ -112,6 +126,7 @@ func (m *Machine) arrived(p *Peer, n uint64) bool {
 		if w.asked != nil && !solicited {
 			m.out.Send(w.asked.conn, &Skip{Ranges{{n, n + 1}}})
 		}
+		m.judgePull(w, solicited)
 		m.release(w)
 		delete(m.wants, n)
 	}
@@ -182,6 +197,11 @@ func (m *Machine) repair() {
 	for m.cursor > 0 && m.cursor <= m.horizon && m.wants[m.cursor] == nil {
 		m.cursor++
 	}
+	// The work grows with the blocks that are open, so it must come less often.
+	if open := m.horizon + 1 - m.cursor; open > 4*uint64(len(m.Lanes)) && !m.reached(m.repairedAt+time.Duration(open)*restPerBlock) {
+		return
+	}
+	m.repairedAt = m.Now
 	for lane := range m.Lanes {
 		m.Lanes[lane].Missing = 0
 	}
@@ -198,7 +218,7 @@ func (m *Machine) repair() {
 		if w.asked != nil || !m.lost(w, l) {
 			continue
 		}
-		if l.Missing == 0 {
+		if l.Missing == 0 || l.Missing > n {
 			l.Missing = n
 		}
 		asked := m.pull(w, Need{Urgent: true, Number: n, Awaited: m.Now - w.since})
@@ -228,11 +248,13 @@ func (m *Machine) checkSilence() {
 		return
 	}
 	for n := m.horizon + 1; n <= m.horizon+uint64(len(m.Lanes)); n++ {
-		switch p := m.Lanes[m.laneOf(n)].Pusher; {
+		l := &m.Lanes[m.laneOf(n)]
+		switch p := l.Pusher; {
 		case p == nil:
 		case p.probedAt > 0:
 			if doubt, _ := m.patience(p); m.reached(p.probedAt + doubt) {
-				m.watchFor(&want{number: n, since: m.Now})
+				l.Missing = n
+				m.watchFor(&want{number: n, since: p.probedAt})
 			}
 		case first || m.reached(p.HeardAt+pusherSilence):
 			m.challenge(p)

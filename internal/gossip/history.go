@@ -111,8 +111,8 @@ func (m *Machine) fetchHistory(r *reader) {
 	}
 }
 
-// plan asks for blocks of a reader's window, and reports whether no neighbor has
-// the first one that is missing.
+// plan asks for blocks of a reader's window, and reports whether no source or near
+// neighbor has the first one that is missing.
 func (m *Machine) plan(r *reader) (stranded bool) {
 	ahead := m.readAhead()
 	window := Range{r.number, min(r.number+ahead, cmp.Or(m.cursor, m.reputedHead()+1))}
@@ -123,7 +123,7 @@ func (m *Machine) plan(r *reader) (stranded bool) {
 	if r.gaps = len(gaps); r.gaps == 0 {
 		return false
 	}
-	stranded = len(m.holders(gaps[0].number)) == 0
+	stranded = !slices.ContainsFunc(m.holders(gaps[0].number), func(p *Peer) bool { return p.Source || p.Distance <= m.tuning.Nearby })
 	m.watchHistory(window)
 
 	front := max(int(ahead)/frontShare, 1)

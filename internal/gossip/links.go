@@ -49,6 +49,8 @@ type link struct {
 	// latter it has been told of. blockAt is when the last block came.
 	sent, received, reported uint64
 	blockAt                  time.Duration
+	// bulkSent is when that block, or a later Filler, left by its sender's clock.
+	bulkSent time.Duration
 	// owingSince is when it was last sent a block while it owed no Ack.
 	owingSince time.Duration
 	// answeredAt is when it last sent a block of history.
@@ -203,8 +205,8 @@ func (m *Machine) onStatus(p *Peer, s *Status) bool {
 	return true
 }
 
-// timeLink takes the samples that a Status holds. One that comes on the heels of
-// a block may have queued behind it. That wait is left out, here and at the other
+// timeLink takes the samples that a Status holds. One that leaves or comes on the
+// heels of a block may have queued behind it. That wait is left out, here and at the other
 // end, or a standing queue would pass for distance.
 func (m *Machine) timeLink(p *Peer, s *Status) {
 	record := func(samples *[4]time.Duration, first bool, sample time.Duration) {
@@ -215,7 +217,7 @@ func (m *Machine) timeLink(p *Peer, s *Status) {
 		samples[len(samples)-1] = sample
 	}
 	p.statusWall = m.wall
-	queued := m.Now-p.blockAt < shortestPulse
+	queued := m.Now-p.blockAt < shortestPulse || p.bulkSent > 0 && s.Sent-p.bulkSent < shortestPulse
 	if queued {
 		p.statusWall = clamp(s.Sent+slices.Min(p.offsets[:]), 0, m.wall)
 	} else {
@@ -361,5 +363,5 @@ func (m *Machine) inNeed() bool {
 	}
 	lasting := func(since time.Duration) bool { return since > 0 && m.Now-since >= 2*longestPulse }
 	return m.Now-m.freshAt > 2*stream.Promise && m.freshAt > 0 || lasting(m.strandedSince) || m.lagsAlone() ||
-		slices.ContainsFunc(m.Lanes, func(l Lane) bool { return lasting(l.needSince) })
+		slices.ContainsFunc(m.Lanes, func(l Lane) bool { return lasting(l.NeedSince) })
 }

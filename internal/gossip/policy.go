@@ -88,6 +88,10 @@ const (
 	Acknowledged
 	// AnswerLagged: a round trip took Took longer than is usual on its link.
 	AnswerLagged
+	// PulledFar: a live block came from a neighbor beyond Tuning.Nearby that was
+	// asked for it. PulledFarInVain: it came from elsewhere first, or too late.
+	PulledFar
+	PulledFarInVain
 )
 
 // Sample is one measurement.
@@ -166,20 +170,22 @@ type Lane struct {
 	Pusher *Peer
 	// Children and Weakest are as in this node's Route.
 	Children, Weakest int
-	// Missing is its oldest overdue block, or 0.
+	// Missing is its oldest overdue block, or its next one if the pusher leaves a
+	// probe unanswered. Otherwise it is 0.
 	Missing uint64
-	// Starved says that it has looked for a pusher in vain for Tuning.Hunger.
-	Starved bool
+	// NeedSince is when it began to look for a pusher, or 0. Starved says that
+	// this has lasted for Tuning.Hunger.
+	NeedSince time.Duration
+	Starved   bool
 
 	from uint64 // the first block that Pusher pushes
 	// agreedAfter is how many of Pusher's statuses came before it agreed.
 	agreedAfter int
 	dismissed   bool
 	everFed     bool
-	// lateSince is when it began to live on pulls, and needSince when it began to
-	// look for a pusher; 0 if it does not.
-	lateSince, needSince time.Duration
-	asking               request
+	// lateSince is when it began to live on pulls, or 0.
+	lateSince time.Duration
+	asking    request
 }
 
 // request is a Subscribe that awaits its verdict.

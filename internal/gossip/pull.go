@@ -64,6 +64,18 @@ func (m *Machine) sendSkip(p *Peer) {
 	m.out.Send(p.conn, &Skip{blocks})
 }
 
+// judgePull tells the policy how a pull of a live block from afar has ended.
+func (m *Machine) judgePull(w *want, answered bool) {
+	if w.asked == nil || w.asked.Distance <= m.tuning.Nearby || !m.following || w.number < m.cursor {
+		return
+	}
+	kind := PulledFarInVain
+	if answered {
+		kind = PulledFar
+	}
+	m.policy.Observe(&m.View, Sample{Kind: kind})
+}
+
 // release ends a want's pull, if it has one.
 func (m *Machine) release(w *want) {
 	if w.asked != nil {
@@ -110,6 +122,7 @@ func (m *Machine) expirePulls() {
 			}
 		}
 		m.out.Send(p.conn, &Skip{Ranges{{w.number, w.number + 1}}})
+		m.judgePull(w, false)
 		m.release(w)
 		if w.askedAt = m.Now; w.number > m.head {
 			m.unwantRumors()

@@ -23,11 +23,11 @@ func (m *Machine) tendLane(lane int) {
 	}
 	motive := m.motive(l, lane)
 	if motive == Better {
-		l.needSince, l.Starved = 0, false
+		l.NeedSince, l.Starved = 0, false
 		return
 	}
-	l.needSince = cmp.Or(l.needSince, m.Now)
-	l.Starved = m.reached(l.needSince + m.tuning.Hunger)
+	l.NeedSince = cmp.Or(l.NeedSince, m.Now)
+	l.Starved = m.reached(l.NeedSince + m.tuning.Hunger)
 	m.ask(lane, motive)
 }
 
@@ -228,7 +228,7 @@ func (m *Machine) path(lane int) []Name {
 	case m.Source && m.live:
 	case l.Pusher != nil && len(l.Pusher.Status.Routes[lane].Path) > 0:
 		upstream = l.Pusher.Status.Routes[lane].Path
-	case l.Pusher == nil && l.needSince > 0 && m.following && m.Now-l.needSince < m.tuning.Hunger+routeGrace:
+	case l.Pusher == nil && l.NeedSince > 0 && m.following && m.Now-l.NeedSince < m.tuning.Hunger+routeGrace:
 		return old
 	default:
 		return nil

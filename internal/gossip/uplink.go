@@ -101,6 +101,7 @@ func (m *Machine) measure() {
 
 // acknowledge answers a block, if it is time to.
 func (m *Machine) acknowledge(p *Peer, e Envelope) {
+	p.bulkSent = e.Sent
 	transit := clamp(m.wall-e.Sent-slices.Min(p.offsets[:]), 0, maxSpan)
 	if e.Timed || transit >= slowTransit+8*m.Stall || p.received-p.reported >= ackEvery {
 		p.reported = p.received

@@ -29,6 +29,8 @@ const (
 type line struct {
 	nanosPerByte float64
 	booked       time.Duration
+	// carried counts bytes, until a trace clears it.
+	carried int
 }
 
 func (l *line) setMbit(mbit float64) {
@@ -39,6 +41,7 @@ func (l *line) setMbit(mbit float64) {
 
 // book returns when some bytes have passed. Few may overtake the queue.
 func (l *line) book(now time.Duration, bytes int) time.Duration {
+	l.carried += bytes
 	cost := time.Duration(l.nanosPerByte * float64(bytes))
 	if l.booked = max(l.booked, now) + cost; bytes <= expressBytes {
 		return min(l.booked, now+2*cost)

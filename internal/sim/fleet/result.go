@@ -174,33 +174,64 @@ func (f *fleet) sample() {
 
 func (f *fleet) trace() {
 	var sum gossip.Counters
-	links, behind := 0, uint64(0)
+	links, laggards, behind := 0, 0, uint64(0)
+	perPromise := uint64(f.scenario.Load.RateAt(f.Now()-f.start) * stream.Promise.Seconds())
 	for _, n := range f.nodes[len(f.cores):] {
 		sum.Switches, sum.PullsSent = sum.Switches+n.seen.Switches, sum.PullsSent+n.seen.PullsSent
 		if n.life != nil && n.vice == "" {
 			links, behind = links+len(n.life.ends), max(behind, f.nextIndex-n.index)
+			if f.nextIndex-n.index > perPromise {
+				laggards++
+			}
 		}
 	}
-	h := f.secondWaits
-	f.options.Trace(fmt.Sprintf("%4.0f s: p50 %6.1f, p99 %6.1f, max %6.1f ms; depth %2d, %4.1f links a node, %7d commands behind; so far %d switches, %d pulls",
-		(f.Now() - f.start).Seconds(), quantile(h, 50), quantile(h, 99), quantile(h, 100),
-		f.deepest(), float64(links)/float64(len(f.nodes)-len(f.cores)), behind, sum.Switches, sum.PullsSent))
+	h, trees := f.secondWaits, f.shape()
+	f.options.Trace(fmt.Sprintf("%3.0f s: p50 %4.0f p99 %4.0f max %4.0f ms; depth %4.1f to %2d, %3d far feeds, %3d unfed; fullest link %3.0f MB/s; "+
+		"%4.1f links a node; %3d laggards, up to %6d commands; so far %d switches, %d pulls",
+		(f.Now() - f.start).Seconds(), quantile(h, 50), quantile(h, 99), quantile(h, 100), trees.meanDepth, trees.depth, trees.far, trees.unfed,
+		float64(f.fullestLink())/1e6, float64(links)/float64(len(f.nodes)-len(f.cores)), laggards, behind, sum.Switches, sum.PullsSent))
 	h.Reset()
 }
 
-func (f *fleet) deepest() int {
-	depth := 0
-	for _, n := range f.nodes {
+// fullestLink returns the most bytes that went from one region to another since
+// it was last called.
+func (f *fleet) fullestLink() (most int) {
+	for from := range f.links {
+		for to := range f.links {
+			if l := &f.links[from][to]; from != to {
+				most, l.carried = max(most, l.carried), 0
+			}
+		}
+	}
+	return most
+}
+
+// shape sums up the trees. A feed is one lane at one receiver.
+type shape struct {
+	depth, far, unfed int
+	meanDepth         float64
+}
+
+func (f *fleet) shape() (s shape) {
+	feeds, sum := 0, 0
+	for _, n := range f.nodes[len(f.cores):] {
 		if n.life == nil {
 			continue
 		}
 		for lane, l := range n.life.Lanes {
-			if l.Pusher != nil {
-				depth = max(depth, len(l.Pusher.Status.Routes[lane].Path))
+			if l.Pusher == nil {
+				s.unfed++
+				continue
+			}
+			depth := len(l.Pusher.Status.Routes[lane].Path)
+			feeds, sum, s.depth = feeds+1, sum+depth, max(s.depth, depth)
+			if f.named[l.Pusher.Address].Region != n.Region {
+				s.far++
 			}
 		}
 	}
-	return depth
+	s.meanDepth = float64(sum) / float64(max(feeds, 1))
+	return s
 }
 
 // begin and finish run at the two ends of the scenario's duration.
@@ -211,7 +242,7 @@ func (f *fleet) begin() {
 }
 
 func (f *fleet) finish() {
-	f.depth = f.deepest()
+	f.depth = f.shape().depth
 	for _, c := range f.cores {
 		f.coreBytes = max(f.coreBytes, c.sent-c.sentAtStart)
 	}

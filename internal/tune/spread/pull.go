@@ -1,11 +1,9 @@
 package spread
 
 import (
-	"slices"
 	"time"
 
 	"tidewater.example/tidewater/internal/gossip"
-	"tidewater.example/tidewater/internal/stream"
 )
 
 // Ratios.
@@ -49,7 +47,7 @@ func (p *Policy) Holder(v *gossip.View, holders []*gossip.Peer, need gossip.Need
 		if !need.Urgent && !p.worthAsking(v, peer, need, cost) {
 			continue
 		}
-		if need.Urgent && peer.RoundTrip > p.tuning.Nearby && p.leftToUpstream(v, need) {
+		if need.Urgent && p.far(peer) && !p.mayPullFar(v, need) {
 			continue
 		}
 		if pick < 0 || cost < least {
@@ -66,20 +64,13 @@ func (p *Policy) Holder(v *gossip.View, holders []*gossip.Peer, need gossip.Need
 	return pick, min(patience, queueLimit+2*holders[pick].RoundTrip)
 }
 
-// leftToUpstream reports that a live block should not be pulled over a long link
-// yet, because a near pusher is alive and waiting for it too. If the long link is
-// what holds the block up, a whole region's pulls would keep it full for good.
-func (p *Policy) leftToUpstream(v *gossip.View, need gossip.Need) bool {
-	pusher := v.Lanes[need.Number%uint64(len(v.Lanes))].Pusher
-	return need.Number > 0 && need.Awaited < stream.Promise/2 && pusher != nil && !pusher.Source && pusher.RoundTrip <= p.tuning.Nearby &&
-		v.Now-pusher.HeardAt < need.Awaited && !pusher.Status.Have.Contains(need.Number)
-}
-
 // worthAsking reports whether a block of history should come from a neighbor at
 // the given cost, or had better wait for another.
 func (p *Policy) worthAsking(v *gossip.View, peer *gossip.Peer, need gossip.Need, cost time.Duration) bool {
 	patient := standingQueue + 2*p.lag.Quantile(0.5)
 	switch {
+	case p.far(peer) && p.crowded:
+		return peer.Source && need.Copies == 0 && need.Awaited >= time.Duration(rank(v, need)+1)*patient
 	case need.Copies == 0:
 		return need.Awaited >= time.Duration(rank(v, need))*patient
 	case peer.Source:
@@ -94,7 +85,7 @@ func (p *Policy) worthAsking(v *gossip.View, peer *gossip.Peer, need gossip.Need
 func rank(v *gossip.View, need gossip.Need) int {
 	claim := func(name gossip.Name, offer *gossip.Offer) uint64 {
 		hash := name.Draw(need.Number)
-		if offer.Capacity >= offer.Typical/4 {
+		if strong(offer) {
 			hash |= 1 << 63
 		}
 		return hash
@@ -106,16 +97,6 @@ func rank(v *gossip.View, need gossip.Need) int {
 		}
 	}
 	return before
-}
-
-// nearby returns the round trip within which a neighbor is about as near as the
-// nearest receivers.
-func nearby(v *gossip.View) time.Duration {
-	i := slices.IndexFunc(v.Peers, func(peer *gossip.Peer) bool { return !peer.Source })
-	if i < 0 {
-		return 0
-	}
-	return 2*v.Peers[i].RoundTrip + standingQueue/4
 }
 
 // serveRate returns the pace for answering pulls: the part of the line that

@@ -28,6 +28,9 @@ const (
 	shareMemory = 256
 	// mostCopies bounds the share of a node with an outstanding uplink.
 	mostCopies = 3
+	// mostStretch is how many times its share a receiver takes on, even of a quiet
+	// stream that its line could carry to any number.
+	mostStretch = 2.5
 	// sourceCopies is a core's share, whatever the size of the fleet.
 	sourceCopies = 2
 	// fullness is how much of a receiver's uplink may be promised, and
@@ -57,6 +60,7 @@ const (
 type Policy struct {
 	random *rand.Rand
 	uplink uplink
+	distance
 	// bytes and blocks are the stream's rates.
 	bytes, blocks estimate.Rate
 	// trail is how far pushes trail news, and lag how far answers trail the
@@ -114,6 +118,8 @@ func (p *Policy) Observe(v *gossip.View, s gossip.Sample) {
 		p.uplink.addBurst(v.Now, s.Bytes, s.Took, p.lag.Quantile(0.75))
 	case gossip.Acknowledged:
 		p.uplink.acked.Add(v.Now, float64(s.Bytes))
+	case gossip.PulledFar, gossip.PulledFarInVain:
+		p.pulledFar(v.Now, s.Kind == gossip.PulledFarInVain)
 	case gossip.AnswerLagged:
 		p.lag.Add(s.Took)
 		p.lastLags = [...]time.Duration{p.lastLags[1], s.Took}
@@ -129,6 +135,9 @@ func (p *Policy) Tune(v *gossip.View) gossip.Tuning {
 	congested := p.uplink.full(v, p.lag.Quantile(0.75))
 
 	t := gossip.Tuning{Offer: p.offer(v), Keep: math.MaxInt, BlockGap: blockGap, Watchers: neighborsPerLane * gossip.DefaultLanes}
+	if !v.Source {
+		t.Keep = int(mostStretch*p.share + 0.5)
+	}
 	p.watchTypical(v, float64(t.Typical))
 	// Children are sent away only if a queue bears the estimate out.
 	if carried := float64(t.Capacity) / max(p.laneRate, 1); congested || p.uplink.queuedSince > 0 && float64(v.Load) > carried {
@@ -146,13 +155,16 @@ func (p *Policy) Tune(v *gossip.View) gossip.Tuning {
 	t.Silence = 2*p.longGap + p.noise() + grain
 	t.Hunger = t.Trust
 	t.Review = stream.Promise / 4
-	if overworked(v) {
+	if slices.ContainsFunc(v.Lanes, func(l gossip.Lane) bool { return l.Pusher != nil && p.far(l.Pusher) }) {
+		t.Review /= 4
+	} else if overworked(v) {
 		t.Review *= 4
 	} else if v.Now-p.eagerAt < stream.Promise/2 && v.Now-p.shakenAt > 4*stream.Promise {
 		t.Review /= 4
 	}
 	t.TimeEvery, t.FillEvery = p.uplink.intervals(v, blockGap, p.laneRate*float64(lanes))
 	t.ServeRate, t.Nearby = p.serveRate(v, cmp.Or(t.Capacity, t.Typical/4)), nearby(v)
+	p.survey(v, t.Nearby)
 	t.AdvertiseEvery = stream.Promise / 64
 	t.Fellows = 2 * gossip.DefaultLanes
 	t.Retain = 2 * stream.Promise
@@ -196,18 +208,10 @@ func alike(a, b, factor float64) bool { return a <= b*factor && b <= a*factor }
 // offer works out the node's part of the work, in proportion to its uplink.
 func (p *Policy) offer(v *gossip.View) gossip.Offer {
 	capacity, lanes := p.uplink.capacity, float64(len(v.Lanes))
-	// Averaging the neighbors' averages too reaches beyond the view.
-	sum, count := 0.0, 0.0
-	for _, peer := range v.Peers {
-		if s := &peer.Status; s.Capacity > 0 && s.Typical > 0 && !peer.Source {
-			sum += (min(float64(s.Capacity), 4*float64(s.Typical)) + 3*float64(s.Typical)) / 4
-			count++
-		}
+	offer := gossip.Offer{Capacity: int(capacity), Typical: p.typical(v)}
+	if v.Source {
+		offer.Room = len(v.Lanes)
 	}
-	if count == 0 && !v.Source {
-		sum = capacity
-	}
-	offer := gossip.Offer{Capacity: int(capacity), Typical: int(sum / max(count, 1)), Room: len(v.Lanes)}
 	if capacity > 0 {
 		// A busy processor makes every line look slow, and lines that are alike
 		// look different. Room errs high, or nobody would be fed; a line that is
@@ -216,6 +220,9 @@ func (p *Policy) offer(v *gossip.View) gossip.Offer {
 		offer.Room = int(min(fullness*p.uplink.utmost/max(p.laneRate, 1), math.MaxInt32))
 		strength := float64(p.unit(v, offer.Typical)+noise) / float64(p.unit(v, offer.Capacity)+noise+1)
 		offer.Share = int(p.steady(min(fairCopies*strength, mostCopies) * lanes))
+		if !v.Source {
+			offer.Room = min(offer.Room, int(mostStretch*p.share))
+		}
 	}
 	if v.Source {
 		offer.Share = sourceCopies * len(v.Lanes)
@@ -224,6 +231,34 @@ func (p *Policy) offer(v *gossip.View) gossip.Offer {
 	}
 	offer.Share = min(offer.Share, offer.Room)
 	return offer
+}
+
+// typical returns the mean uplink around the node. Averaging the neighbors'
+// averages too reaches beyond the view. One wild sample must not make all others
+// feel weak, so the best quarter count as the next below them.
+func (p *Policy) typical(v *gossip.View) int {
+	own, around := make([]int, 0, len(v.Peers)), make([]int, 0, len(v.Peers))
+	for _, peer := range v.Peers {
+		if s := &peer.Status; s.Capacity > 0 && s.Typical > 0 && !peer.Source {
+			own, around = append(own, s.Capacity), append(around, s.Typical)
+		}
+	}
+	if len(own) == 0 {
+		if v.Source {
+			return 0
+		}
+		return int(p.uplink.capacity)
+	}
+	return (trimmedMean(own) + trimmedMean(around)) / 2
+}
+
+func trimmedMean(values []int) int {
+	slices.Sort(values)
+	most, sum := values[len(values)*3/4], 0
+	for _, value := range values {
+		sum += min(value, most)
+	}
+	return sum / len(values)
 }
 
 // steady returns the share to offer, which follows slowly in all but a new node.

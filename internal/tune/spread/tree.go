@@ -126,14 +126,16 @@ func (p *Policy) quote(v *gossip.View, peer *gossip.Peer, lane int) (time.Durati
 func (p *Policy) Pusher(v *gossip.View, lane int, motive gossip.Motive, candidates []*gossip.Peer) int {
 	l, memory := &v.Lanes[lane], &p.lanes[lane]
 	pick, least := -1, time.Duration(0)
+	mayAskFar := p.mayAskFar(v, lane, motive, candidates)
 	for i, peer := range candidates {
-		cost, willing := p.quote(v, peer, lane)
-		if l.Missing > 0 && !peer.Status.Have.Contains(l.Missing) {
-			cost += p.tuning.Trust // its route may be as dead as this node's
-		}
-		// Somebody near may be about to get a route, and one long link can feed both.
-		if motive == gossip.NoPusher && !l.Starved && peer.Distance > p.tuning.Nearby {
+		// The route of one that has nothing new may be as dead as this node's.
+		unproven := l.Missing > 0 && !peer.Status.Have.Contains(l.Missing)
+		if p.far(peer) && !mayAskFar || unproven && motive == gossip.Silent && v.Now-l.NeedSince < stream.Promise/4 {
 			continue
+		}
+		cost, willing := p.quote(v, peer, lane)
+		if unproven && motive != gossip.Better {
+			cost += p.tuning.Trust
 		}
 		if willing && (pick < 0 || cost < least) {
 			pick, least = i, cost
@@ -143,6 +145,11 @@ func (p *Policy) Pusher(v *gossip.View, lane int, motive gossip.Motive, candidat
 		if *memory = (laneMemory{}); motive == gossip.NoPusher {
 			p.eagerAt = v.Now
 		}
+		return pick
+	}
+	// A near neighbor that gets the lane sooner cannot be about to take it from here.
+	if pick >= 0 && p.far(l.Pusher) && !p.far(candidates[pick]) && candidates[pick].Status.Routes[lane].Delay < p.delay(v, l.Pusher, lane, 0) {
+		*memory = laneMemory{}
 		return pick
 	}
 	current := max(p.cost(v, l.Pusher, lane, 0), memory.trail)

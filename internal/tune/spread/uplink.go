@@ -83,7 +83,7 @@ func (u *uplink) keep(sample burst, few int) {
 	}
 	// Noise mostly slows a burst, so the estimate leans to the fast ones.
 	slices.Sort(timed)
-	u.capacity = timed[len(timed)*3/4]
+	u.capacity = timed[(len(timed)-1)*3/4]
 }
 
 // full reports whether a queue has long stood on the line, and learns from it.

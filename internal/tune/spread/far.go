@@ -1,0 +1,137 @@
+package spread
+
+// A long link is shared by a whole region, and by agreement. Whatever every node
+// may send across it grows with the fleet, fills it, and then gives every node a
+// reason to send more. So in a crowd only the few nodes at the root of a problem
+// go far at once. The rest follow in turns that grow fourfold, and the first turn
+// that helps ends the need.
+
+import (
+	"cmp"
+	"math/bits"
+	"slices"
+	"time"
+
+	"tidewater.example/tidewater/internal/gossip"
+	"tidewater.example/tidewater/internal/stream"
+)
+
+const (
+	// crowdSize is how many near receivers show that there may be any number more.
+	crowdSize = 2 * gossip.DefaultLanes
+	// turns is how many come before the last. One node in 4^turns has the first.
+	turns = 5
+	// turnTime is what one turn has to bring a block in and pass it round.
+	turnTime = stream.Promise / 8
+	// alwaysNear is the round trip that is short whatever the others are.
+	alwaysNear = stream.Promise / 128
+	// longestRest bounds the pause after pulls from afar that were of no use.
+	longestRest = 4 * stream.Promise
+)
+
+// distance is what the policy knows about going far.
+type distance struct {
+	// near is the distance beyond which a neighbor is far, and crowded says that
+	// many are within it, or may be.
+	near    time.Duration
+	crowded bool
+	// bornAt is when the node started.
+	bornAt time.Duration
+	// rest is the pause after the last useless pull from afar, at wastedAt.
+	rest, wastedAt time.Duration
+}
+
+// nearby returns the round trip within which a neighbor is about as near as the
+// nearest receivers.
+func nearby(v *gossip.View) time.Duration {
+	i := slices.IndexFunc(v.Peers, func(peer *gossip.Peer) bool { return !peer.Source })
+	if i < 0 {
+		return 0
+	}
+	return 2*v.Peers[i].RoundTrip + alwaysNear
+}
+
+// survey sizes up the neighborhood. A new node has met too few to judge by, and
+// its whole region may be starting with it.
+func (d *distance) survey(v *gossip.View, nearby time.Duration) {
+	if d.bornAt = cmp.Or(d.bornAt, v.Now); v.Now-d.bornAt < stream.Promise {
+		d.near, d.crowded = alwaysNear, true
+		return
+	}
+	d.near = nearby
+	count := 0
+	for _, peer := range v.Peers {
+		if !peer.Source && !d.far(peer) {
+			count++
+		}
+	}
+	d.crowded = count >= crowdSize
+}
+
+func (d *distance) far(peer *gossip.Peer) bool { return peer.Distance > d.near }
+
+// turn returns how long a node in a crowd leaves a lane's trouble to others. A
+// weak uplink could not pass the blocks on, and comes last.
+func turn(v *gossip.View, lane int) time.Duration {
+	luck := 0
+	if strong(&v.Offer) {
+		luck = min(bits.LeadingZeros32(uint32(v.Name.Draw(uint64(lane)+1)))/2, turns)
+	}
+	return time.Duration(turns-luck) * turnTime
+}
+
+func strong(offer *gossip.Offer) bool { return offer.Capacity >= offer.Typical/4 }
+
+// root reports whether a lane comes into the region at this node.
+func (p *Policy) root(l *gossip.Lane) bool {
+	return l.Pusher != nil && (l.Pusher.Source || p.far(l.Pusher))
+}
+
+// mayAskFar reports whether a lane may take a pusher from afar.
+func (p *Policy) mayAskFar(v *gossip.View, lane int, motive gossip.Motive, candidates []*gossip.Peer) bool {
+	l := &v.Lanes[lane]
+	switch {
+	case !p.crowded:
+		// Somebody near may be about to get a route, and one long link can feed both.
+		return motive != gossip.NoPusher || l.Starved
+	case l.Pusher != nil && p.far(l.Pusher):
+		return true
+	case motive == gossip.Better:
+		return false
+	case p.root(l) && motive != gossip.Dismissed:
+		return true
+	case l.Children > 0 && motive != gossip.NoRoute && !slices.ContainsFunc(candidates, func(c *gossip.Peer) bool { return !p.far(c) }):
+		return true // everybody near hangs on this node, or on the pusher that it lost
+	}
+	return l.Starved && v.Now-l.NeedSince >= turn(v, lane)
+}
+
+// mayPullFar reports whether a live block may be pulled from afar.
+func (p *Policy) mayPullFar(v *gossip.View, need gossip.Need) bool {
+	lane := int(need.Number % uint64(len(v.Lanes)))
+	l := &v.Lanes[lane]
+	switch {
+	case v.Now-p.wastedAt < p.rest:
+		return false
+	case p.root(l):
+		return true
+	case p.crowded:
+		return need.Awaited >= p.tuning.Trust+turn(v, lane)
+	}
+	// A near pusher that is alive and waits for the block too is on the case.
+	return need.Awaited >= stream.Promise/2 || l.Pusher == nil || v.Now-l.Pusher.HeardAt >= need.Awaited || l.Pusher.Status.Have.Contains(need.Number)
+}
+
+// pulledFar learns whether a live block came first from the far neighbor that was
+// asked for it. If not, the long link may be what holds everything up.
+func (d *distance) pulledFar(now time.Duration, inVain bool) {
+	switch {
+	case !inVain:
+		d.rest /= 2
+	case now-d.wastedAt >= d.rest:
+		if now-d.wastedAt > longestRest {
+			d.rest = 0
+		}
+		d.rest, d.wastedAt = min(max(2*d.rest, standingQueue), longestRest), now
+	}
+}
