@@ -2,6 +2,7 @@ package shape
 
 import (
 	"encoding/binary"
+	"fmt"
 	"io"
 	"net"
 	"os"
@@ -156,15 +157,19 @@ func BenchmarkRate(b *testing.B) {
 		"50Mbit": {RTT: 2 * ms, Mbit: 50}, "2000Mbit": {RTT: 2 * ms, Mbit: 2000},
 		"70ms": {RTT: 70 * ms}, "70ms,0.1%": {RTT: 70 * ms, LossPercent: 0.1},
 	} {
-		b.Run(name, func(b *testing.B) {
-			table := newTable(b)
-			table.SetLink(0, 1, link)
-			near, far := overLoopback(b, table, east, table, west)
-			f := flood(near, far, 128<<10)
-			for b.Loop() {
-				b.ReportMetric(mbit(3*time.Second, f)[0], "Mbit/s")
-			}
-		})
+		for _, machines := range []int{1, 2} {
+			b.Run(fmt.Sprintf("%s/machines=%d", name, machines), func(b *testing.B) {
+				tables := []*Table{newTable(b), newTable(b)}[:machines]
+				for _, table := range tables {
+					table.SetLink(0, 1, link)
+				}
+				near, far := overLoopback(b, tables[0], east, tables[machines-1], west)
+				f := flood(near, far, 128<<10)
+				for b.Loop() {
+					b.ReportMetric(mbit(3*time.Second, f)[0], "Mbit/s")
+				}
+			})
+		}
 	}
 }
 
