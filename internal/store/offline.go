@@ -87,8 +87,9 @@ func (l *Log) verify() (Report, error) {
 	for _, s := range l.segments {
 		r.Bytes += s.bytes
 	}
+	var buffer []byte
 	for n := l.meta.base.Header.Number + 1; n <= l.last.Number; n++ {
-		_, err := l.ReadBlock(n)
+		_, err := l.read(n, &buffer)
 		if damage, ok := errors.AsType[*DamageError](err); ok {
 			if r.DamagedBlocks++; r.DamagedBlocks <= maxReportedBlocks {
 				r.Damaged = append(r.Damaged, damage)

@@ -197,8 +197,9 @@ func (l *Log) load() (t tail, err error) {
 func (l *Log) checkRecent() error {
 	w, left := &l.w, l.recentBytes
 	n := min(w.checkpoint.Header.Number, w.last.Number-uint64(len(w.index)))
+	var buffer []byte
 	for ; n > l.meta.base.Header.Number && left > 0; n-- {
-		block, err := l.ReadBlock(n)
+		block, err := l.read(n, &buffer)
 		left -= max(int64(len(block.Body)), leastBlockBytes)
 		if errors.Is(err, ErrDamaged) {
 			// It looks as far before the earlier checkpoint, as the next start will.
@@ -224,8 +225,11 @@ func (l *Log) replay(s segment) (t tail, err error) {
 	if err != nil {
 		return t, err
 	}
-	w := &l.w
+	w, sums := &l.w, map[span]uint32{}
 	visit := func(it item) error {
+		if it.kind == kindBatch {
+			sums[it.at] = checksum(it.data)
+		}
 		if it.kind == kindOpening {
 			t.segment, t.opening = s, readOpening(it.fields)
 			w.last = t.last
@@ -239,6 +243,9 @@ func (l *Log) replay(s segment) (t tail, err error) {
 		}
 	}
 	w.synced = position{segment: s.number, salt: frames.salt, end: frames.end}
+	if err := w.loadBatches(file, sums); err != nil {
+		return t, fmt.Errorf("segment %s: %w", s.name(), err)
+	}
 	if errors.Is(err, io.EOF) {
 		return t, nil
 	}
@@ -256,7 +263,7 @@ func (l *Log) replay(s segment) (t tail, err error) {
 	return t, err
 }
 
-// replay applies an item that was read.
+// replay applies an item that was read. It leaves the batches' entries to loadBatches.
 func (w *writer) replay(it item) error {
 	switch it.kind {
 	case kindCheckpoint:
@@ -264,7 +271,7 @@ func (w *writer) replay(it item) error {
 	case kindVoter:
 		w.voter = readVoter(it.fields)
 	case kindBatch:
-		w.batches[record.ReadBatchID(it.fields)] = batch{entries: cloneOrNil(it.data)}
+		w.batches[record.ReadBatchID(it.fields)] = batch{at: it.at}
 	case kindAccept:
 		if err := w.accept(record.ReadAccept(it.fields)); err != nil {
 			return err
@@ -287,8 +294,9 @@ func (w *writer) replay(it item) error {
 // which a restart needs as well, and ends the log before any that is damaged.
 func (l *Log) checkReplayable() error {
 	w := &l.w
+	var buffer []byte
 	for good := w.checkpoint.Header; good.Number+uint64(len(w.index)) < w.last.Number; {
-		block, err := l.ReadBlock(good.Number + 1)
+		block, err := l.read(good.Number+1, &buffer)
 		if errors.Is(err, ErrDamaged) {
 			l.damage = cmp.Or(l.damage, err)
 			l.endAt(good)
@@ -323,6 +331,23 @@ func (w *writer) releaseUnused() {
 		}
 	}
 	maps.DeleteFunc(w.batches, func(id record.BatchID, _ batch) bool { return !needed[id] })
+}
+
+// loadBatches reads the few batches of a segment that accepts still name.
+func (w *writer) loadBatches(file vfs.File, sums map[span]uint32) error {
+	w.releaseUnused()
+	for _, id := range w.sortedBatches() {
+		at := w.batches[id].at
+		entries, err := gather(file, []span{at}, make([]byte, at.length))
+		if err == nil && checksum(entries) != sums[at] {
+			err = errChecksum
+		}
+		if err != nil {
+			return err
+		}
+		w.batches[id] = batch{entries: entries}
+	}
+	return nil
 }
 
 func (w *writer) state(sure bool) record.State {

@@ -22,7 +22,7 @@ var errChecksum = errors.New("wrong checksum")
 
 // ReadBlock returns a block. Its error matches ErrTrimmed up to Base, ErrNotYet
 // after Last, and is a *DamageError for a block that needs Repair.
-func (l *Log) ReadBlock(number uint64) (stream.Block, error) { return l.read(number, true) }
+func (l *Log) ReadBlock(number uint64) (stream.Block, error) { return l.read(number, new([]byte)) }
 
 // FindBlock returns the number of the block that holds an index. Its error
 // matches ErrTrimmed below Oldest; otherwise it fails like ReadBlock.
@@ -46,7 +46,7 @@ func (l *Log) FindBlock(index uint64) (uint64, error) {
 	}
 	for low < high {
 		middle := low + (high-low)/2
-		b, err := l.read(middle, false)
+		b, err := l.read(middle, nil)
 		if err != nil {
 			return 0, err
 		}
@@ -85,12 +85,13 @@ func (l *Log) locate(number uint64) (place, error) {
 	}
 }
 
-func (l *Log) read(number uint64, withBody bool) (stream.Block, error) {
+// read reads a block's body into a buffer, which it grows. Without one it reads only the header.
+func (l *Log) read(number uint64, buffer *[]byte) (stream.Block, error) {
 	p, err := l.locate(number)
 	if err != nil {
 		return stream.Block{}, err
 	}
-	block, err := l.readAt(p, number, withBody)
+	block, err := l.readAt(p, number, buffer)
 	if err == nil || !isDamage(err) {
 		return block, l.explain(err)
 	}
@@ -109,7 +110,7 @@ func isDamage(err error) bool {
 	return slices.ContainsFunc(causes, func(cause error) bool { return errors.Is(err, cause) })
 }
 
-func (l *Log) readAt(p place, number uint64, withBody bool) (stream.Block, error) {
+func (l *Log) readAt(p place, number uint64, buffer *[]byte) (stream.Block, error) {
 	r, err := l.readers.acquire(l.folder, p.segment)
 	if err != nil {
 		return stream.Block{}, err
@@ -124,7 +125,7 @@ func (l *Log) readAt(p place, number uint64, withBody bool) (stream.Block, error
 	if i >= uint64(len(p.index)) {
 		return stream.Block{}, errBadFrame
 	}
-	encoded, err := r.gather(p.index[i:i+1], int(p.index[i].length))
+	encoded, err := gather(r.file, p.index[i:i+1], make([]byte, p.index[i].length))
 	if err != nil {
 		return stream.Block{}, err
 	}
@@ -133,8 +134,12 @@ func (l *Log) readAt(p place, number uint64, withBody bool) (stream.Block, error
 		return stream.Block{}, errChecksum
 	}
 	block := stream.Block{Header: entry.header}
-	if withBody {
-		if block.Body, err = r.gather(entry.body, entry.bodyBytes()); err == nil && checksum(block.Body) != entry.bodySum {
+	if buffer != nil {
+		size := entry.bodyBytes()
+		if *buffer == nil || cap(*buffer) < size {
+			*buffer = make([]byte, size)
+		}
+		if block.Body, err = gather(r.file, entry.body, (*buffer)[:size]); err == nil && checksum(block.Body) != entry.bodySum {
 			err = errChecksum
 		}
 	}
@@ -203,10 +208,11 @@ type reader struct {
 	index []span
 }
 
-func (r *reader) gather(spans []span, total int) ([]byte, error) {
-	data, at := make([]byte, total), 0
+// gather fills data with the spans of a file, and returns it.
+func gather(file vfs.File, spans []span, data []byte) ([]byte, error) {
+	at := 0
 	for _, s := range spans {
-		if _, err := r.file.ReadAt(data[at:at+int(s.length)], int64(s.offset)); err != nil {
+		if _, err := file.ReadAt(data[at:at+int(s.length)], int64(s.offset)); err != nil {
 			return nil, err
 		}
 		at += int(s.length)
