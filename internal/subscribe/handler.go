@@ -2,6 +2,7 @@ package subscribe
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -131,5 +132,6 @@ func (h Handler) Read(ctx context.Context, req *connect.Request[v1.ReadRequest])
 			res.Commands = append(res.Commands, c)
 		}
 	}
+	res.Epoch = cmp.Or(res.Epoch, req.Msg.GetEpoch()) // the caller gives it next, and 0 would accept any history
 	return connect.NewResponse(res), nil
 }

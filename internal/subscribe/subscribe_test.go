@@ -128,6 +128,8 @@ func TestNetworkAPI(t *testing.T) {
 			`{"client":"1","index":"3","seq":"3"},{"client":"1","index":"4","seq":"4"}],"epoch":"1"}`,
 		`{"fromIndex":1}`:    "the oldest index left is 2",
 		`{"fromIndex":9999}`: "{}",
+		// A caller passes on the epoch of each page, also of an empty one.
+		`{"fromIndex":9999,"epoch":1}`: `{"epoch":"1"}`,
 	} {
 		res, err := client.Post(url+tidewaterv1connect.SubscribeServiceReadProcedure, "application/json", strings.NewReader(request))
 		if err != nil {
