@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"time"
 
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/store"
+	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/vfs"
 )
 
@@ -111,7 +113,12 @@ type backupCommand struct {
 }
 
 func (c *backupCommand) Run(ctx context.Context) error {
-	return interruptible(ctx, func() (store.Report, error) { return store.Backup(vfs.OS{}, c.DataDir, c.To) })
+	return interruptible(ctx, func() (store.Report, error) {
+		// A restore keeps only finished blocks, and a command is acknowledged before its
+		// block is stored. A core that is in touch has them all within the promise.
+		time.Sleep(stream.Promise)
+		return store.Backup(vfs.OS{}, c.DataDir, c.To)
+	})
 }
 
 type restoreCommand struct {

@@ -6,9 +6,12 @@ import (
 	"path/filepath"
 	"testing"
 
+	"tidewater.example/tidewater"
+	"tidewater.example/tidewater/internal/devcluster"
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/identity/identitytest"
 	"tidewater.example/tidewater/internal/store"
+	"tidewater.example/tidewater/internal/vfs"
 )
 
 func TestOfflineCommands(t *testing.T) {
@@ -42,4 +45,15 @@ func TestOfflineCommands(t *testing.T) {
 	}
 	expect(store.ErrDamaged, "verify", "--data-dir", backup)
 	expect(store.ErrDamaged, "restore", "--from", backup, "--data-dir", t.TempDir(), "--credentials", core, "--epoch", "2")
+}
+
+func TestBackupHoldsWhatWasAcknowledgedBeforeIt(t *testing.T) {
+	d, backup := startDev(t, t.TempDir(), "--cores", "3", "--receivers", "0"), t.TempDir()
+	ctx := testContext(t)
+	client := must(tidewater.Dial(ctx, devcluster.CredentialsFile(d.dir, devcluster.Client), d.nodes.Addresses(devcluster.RoleCore)))(t)
+	defer client.Close()
+	index := must(client.Submit(ctx, []byte("last")))(t)
+	command := backupCommand{dataFlag{d.nodes[1].DataDir}, backup}
+	equal(t, "the backup's error", command.Run(ctx), nil)
+	equal(t, "the index after the backup's last", must(store.Verify(vfs.OS{}, backup))(t).Last.NextIndex(), index+1)
 }
