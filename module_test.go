@@ -34,7 +34,7 @@ func startCluster(commands ...string) exampleCluster {
 	authority := must(identity.NewAuthority("example", []string{"core"}))
 	issue := func(role identity.Role) string {
 		path := filepath.Join(dir, string(role)+".pem")
-		check(identity.WriteFile(path, must(authority.Issue(identity.Request{Name: string(role), Role: role}))))
+		check(vfs.WriteFile(path, must(authority.Issue(identity.Request{Name: string(role), Role: role}))))
 		return path
 	}
 	credentials, data := must(identity.Load(issue(identity.Core))), filepath.Join(dir, "data")

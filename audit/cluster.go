@@ -65,7 +65,7 @@ func foundCluster(ctx context.Context, dir string, seed uint64) (*cluster, error
 	} {
 		for _, name := range names {
 			file, err := authority.Issue(identity.Request{Name: name, Role: role})
-			if err = errors.Join(err, identity.WriteFile(c.path(name, "pem"), file)); err != nil {
+			if err = errors.Join(err, vfs.WriteFile(c.path(name, "pem"), file)); err != nil {
 				return nil, err
 			}
 		}

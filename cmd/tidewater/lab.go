@@ -13,6 +13,7 @@ import (
 	"tidewater.example/tidewater/internal/lab/hosts"
 	"tidewater.example/tidewater/internal/lab/scenario"
 	"tidewater.example/tidewater/internal/lab/worker"
+	"tidewater.example/tidewater/internal/vfs"
 )
 
 type labCommand struct {
@@ -119,7 +120,7 @@ func (c *labAuthorityCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	return identity.WriteFile(c.Out, text)
+	return vfs.WriteFile(c.Out, text)
 }
 
 type labMergeCommand struct {

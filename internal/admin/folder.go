@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tidewater.example/tidewater/internal/identity"
+	"tidewater.example/tidewater/internal/vfs"
 )
 
 // Folder keeps a cluster's authority:
@@ -55,10 +56,10 @@ func CreateFolder(dir, name string, cores []string) (*Folder, error) {
 	if err := f.Issue(identity.Request{Role: identity.Core}, cores, true); err != nil {
 		return nil, err
 	}
-	if err := identity.WriteFile(filepath.Join(dir, "ca.pem"), authority.Certificate()); err != nil {
+	if err := vfs.WriteFile(filepath.Join(dir, "ca.pem"), authority.Certificate()); err != nil {
 		return nil, err
 	}
-	return f, identity.WriteFile(path, secrets) // last, so that a failed attempt can be repeated
+	return f, vfs.WriteFile(path, secrets) // last, so that a failed attempt can be repeated
 }
 
 // OpenFolder opens what CreateFolder made.
@@ -91,7 +92,7 @@ func (f *Folder) Issue(request identity.Request, names []string, renew bool) err
 	if err != nil {
 		return err
 	}
-	if err := os.MkdirAll(filepath.Dir(f.CredentialsFile("")), 0o700); err != nil {
+	if err := (vfs.OS{}).MakeDir(filepath.Dir(f.CredentialsFile(""))); err != nil {
 		return err
 	}
 	var writers errgroup.Group
@@ -104,7 +105,7 @@ func (f *Folder) Issue(request identity.Request, names []string, renew bool) err
 			if err != nil {
 				return err
 			}
-			return identity.WriteFile(f.CredentialsFile(name), append(file, revocations...))
+			return vfs.WriteFile(f.CredentialsFile(name), append(file, revocations...))
 		})
 	}
 	return writers.Wait()
@@ -149,5 +150,5 @@ func (f *Folder) Revoke(operator *identity.Credentials, names []string, keepLate
 		return nil, fmt.Errorf("that would leave the credentials in use, those of %s, revoked; renew them, use the new file, and add --keep-latest", operator.Self())
 	}
 	all = operator.Revocations()
-	return all, identity.WriteFile(filepath.Join(f.dir, revocationsFile), all)
+	return all, vfs.WriteFile(filepath.Join(f.dir, revocationsFile), all)
 }

@@ -82,7 +82,7 @@ func Start(config Config) (_ *Cluster, err error) {
 	if err != nil {
 		return nil, err
 	}
-	return c, identity.WriteFile(nodesFile(c.Dir), append(text, '\n'))
+	return c, vfs.WriteFile(nodesFile(c.Dir), append(text, '\n'))
 }
 
 // lay gives every node its credentials, its port and its arguments.

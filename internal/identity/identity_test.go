@@ -10,6 +10,7 @@ import (
 
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/identity/identitytest"
+	"tidewater.example/tidewater/internal/vfs"
 )
 
 func check(t testing.TB, err error) {
@@ -99,7 +100,7 @@ func TestReloadTakesOnlyARenewal(t *testing.T) {
 			t.Fatalf("took %.20q as a renewal", file)
 		}
 	}
-	check(t, identity.WriteFile(path, cluster.PEM(identity.Receiver, "depot")))
+	check(t, vfs.WriteFile(path, cluster.PEM(identity.Receiver, "depot")))
 	if check(t, c.Reload()); !c.Self().Issued.After(first.Issued) {
 		t.Fatal("the renewal is not in force")
 	}

@@ -17,6 +17,7 @@ import (
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/identity/identitytest"
 	"tidewater.example/tidewater/internal/transport"
+	"tidewater.example/tidewater/internal/vfs"
 )
 
 var protocols = []Protocol{Control, Payload, Gossip, Submit}
@@ -287,7 +288,7 @@ func TestRenewalNeedsNoRestart(t *testing.T) {
 	}
 
 	renewed, err := cluster.Issue(identity.Request{Role: identity.Core, Name: "core-1", Validity: 2 * identity.DefaultValidity})
-	check(t, errors.Join(err, identity.WriteFile(path, renewed)))
+	check(t, errors.Join(err, vfs.WriteFile(path, renewed)))
 	expiry := dial(t, cluster.Core(1), n, Control).Peer().Expiry
 	if !expiry.After(before.Peer().Expiry) || !n.Status().GetCertificateExpiry().AsTime().Equal(expiry) {
 		t.Errorf("a new connection sees the expiry %v", expiry)

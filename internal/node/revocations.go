@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 
-	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/vfs"
 )
 
@@ -43,7 +42,7 @@ func (n *Node) saveRevocations() {
 	defer n.saving.Unlock()
 	err := vfs.OS{}.MakeDir(n.dataDir)
 	if err == nil {
-		err = identity.WriteFile(filepath.Join(n.dataDir, RevocationsFile), n.Credentials().Revocations())
+		err = vfs.WriteFile(filepath.Join(n.dataDir, RevocationsFile), n.Credentials().Revocations())
 	}
 	if err != nil {
 		n.log.Error("cannot save revocations", "cause", err)

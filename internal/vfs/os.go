@@ -108,6 +108,24 @@ func (OS) Free(dir string) (int64, error) {
 	return freeBytes(&s), nil
 }
 
+// WriteFile durably replaces a file that only its owner may read. A reader sees
+// the old contents or the new, never a part.
+func WriteFile(path string, data []byte) error {
+	f, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".*")
+	if err != nil {
+		return err
+	}
+	defer func() { _ = os.Remove(f.Name()) }() // gone already, unless a step failed
+	_, err = f.Write(data)
+	if err = errors.Join(err, f.Sync(), f.Close()); err != nil {
+		return err
+	}
+	if err = os.Rename(f.Name(), path); err != nil {
+		return err
+	}
+	return OS{}.SyncDir(filepath.Dir(path))
+}
+
 type osFile struct{ *os.File }
 
 func (f osFile) WriteAt(offset int64, parts ...[]byte) error {

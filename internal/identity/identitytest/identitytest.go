@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"tidewater.example/tidewater/internal/identity"
+	"tidewater.example/tidewater/internal/vfs"
 )
 
 // Cluster issues credentials, and fails its test on any error.
@@ -50,7 +51,7 @@ func (c *Cluster) PEM(role identity.Role, name string) []byte {
 func (c *Cluster) File(role identity.Role, name string) string {
 	c.t.Helper()
 	path := filepath.Join(c.t.TempDir(), name+".pem")
-	return must(c.t, path, identity.WriteFile(path, c.PEM(role, name)))
+	return must(c.t, path, vfs.WriteFile(path, c.PEM(role, name)))
 }
 
 func must[T any](t testing.TB, v T, err error) T {
