@@ -26,6 +26,8 @@ const (
 	// live batches never wait long behind it. It looks again this often.
 	transferQueueBytes = 256 << 10
 	transferPollEvery  = stream.Promise / 2000
+	// laneWait is how long an answer waits for a lane to open.
+	laneWait = stream.Promise / 4
 )
 
 // history is the log as its readers see it: gossip, subscribers and lagging
@@ -134,18 +136,19 @@ func (h *history) run(ctx context.Context) {
 }
 
 func (h *history) answer(ctx context.Context, to record.Core) {
-	request := h.requests[to].Load()
+	request, began := h.requests[to].Load(), time.Now()
 	for message, err := range paxos.Answer(h, *request) {
 		if err != nil {
 			return // the asker turns to another core
 		}
 		send := paxos.Send{To: paxos.Only(to), Message: message}
 		for {
+			// A request may come while the payload lanes are still being dialed.
 			conn := h.links.peers[to].laneFor(send).conn.Load()
-			if conn == nil || ctx.Err() != nil || h.requests[to].Load() != request {
+			if conn == nil && time.Since(began) > laneWait || ctx.Err() != nil || h.requests[to].Load() != request {
 				return
 			}
-			if conn.Queued() < transferQueueBytes {
+			if conn != nil && conn.Queued() < transferQueueBytes {
 				break
 			}
 			time.Sleep(transferPollEvery)

@@ -6,25 +6,27 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"time"
 
 	"tidewater.example/tidewater/internal/node"
 	"tidewater.example/tidewater/internal/paxos"
 	"tidewater.example/tidewater/internal/record"
 	"tidewater.example/tidewater/internal/transport"
+	"tidewater.example/tidewater/internal/tune/agree"
 )
 
 const (
 	// Payloads are dealt over several connections, so that a lost packet holds up
-	// few of them and no single window limits a wide-area path. Without BBR a
-	// loss also cuts a connection's rate, which takes more of them to make up.
-	payloadLanes, payloadLanesWithoutBBR = 4, 16
+	// few of them. Without BBR a loss also cuts a connection's rate, which takes
+	// more of them to make up. agree.Width adds to these where they are too few.
+	leastLanes, leastLanesWithoutBBR = 4, 16
 	// payloadQueueBytes is what may wait for one peer, over all its lanes.
 	// Anything older is better fetched from another core than sent late.
 	payloadQueueBytes = 24 << 20
 	controlQueueBytes = 4 << 20
 	// maxInbound is how many connections one peer may hold open here. Past it
 	// the oldest goes, which as a rule is left over from a cut.
-	maxInbound = 4 * (1 + payloadLanesWithoutBBR)
+	maxInbound = 3 * (1 + agree.MaxWidth)
 )
 
 // links are the connections between this core and the others. Each carries
@@ -34,13 +36,17 @@ type links struct {
 	peers   [record.MaxCores]*peer // nil for this core
 	others  paxos.Set
 	deliver func(record.Core, paxos.Message)
+
+	// These belong to watch: the line's state, and when it last had no queue.
+	line       paxos.Line
+	unqueuedAt time.Duration
 }
 
 func newLinks(n *node.Node, addresses []string, deliver func(record.Core, paxos.Message)) *links {
 	l := &links{node: n, deliver: deliver}
-	lanes := payloadLanes
+	lanes := leastLanes
 	if !transport.BBR() {
-		lanes = payloadLanesWithoutBBR
+		lanes = leastLanesWithoutBBR
 	}
 	for i, address := range addresses {
 		if c := record.Core(i); c != n.Credentials().Self().Core {
@@ -121,7 +127,7 @@ func (p *peer) laneFor(s paxos.Send) *lane {
 	case paxos.Block:
 		number = m.Number
 	}
-	lanes := uint64(len(p.payload))
+	lanes := uint64(p.inUse.Load())
 	if s.Again {
 		number += 1 + rand.Uint64N(lanes-1)
 	}

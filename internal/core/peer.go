@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,6 +15,7 @@ import (
 	"tidewater.example/tidewater/internal/record"
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/transport"
+	"tidewater.example/tidewater/internal/tune/agree"
 	"tidewater.example/tidewater/internal/wake"
 )
 
@@ -21,13 +24,10 @@ const (
 	// go on. A lost first packet then does not set how soon a healed link is used.
 	dialEvery   = stream.Promise / 10
 	dialTimeout = 2 * stream.Promise
-	// After a cut TCP may wait as long again before it retries. So a connection
-	// that gets nothing through for this long, or for this many times what its
-	// dial took, is replaced.
-	minStuckFor, stuckDials = stream.Promise / 2, 4
+	// While the core lacks a majority, dials start this many times as often. The
+	// extra ones are given up after two of the usual periods.
+	urgentDials = 4
 )
-
-var errStuck = errors.New("nothing gets through")
 
 // peer keeps the connections to one other core open.
 type peer struct {
@@ -35,9 +35,14 @@ type peer struct {
 	place   record.Core
 	address string
 	control *lane
-	payload []*lane
+	// The first inUse of the payload lanes are kept open.
+	payload [agree.MaxWidth]*lane
+	inUse   atomic.Int32
+	width   *agree.Width // belongs to watch
 	// dialTime is how long the last connection took to open.
 	dialTime atomic.Int64
+	// needed says that nothing can be decided until more cores are reached.
+	needed atomic.Bool
 
 	mu      sync.Mutex // guards inbound and problem
 	inbound []*transport.Conn
@@ -45,10 +50,11 @@ type peer struct {
 }
 
 type lane struct {
-	protocol   node.Protocol
-	queueBytes int
-	conn       atomic.Pointer[transport.Conn]
-	retry      wake.Signal
+	protocol node.Protocol
+	// number is its place among the payload lanes, and 0 for the control lane.
+	number int
+	conn   atomic.Pointer[transport.Conn]
+	retry  wake.Signal
 
 	// These belong to watch: the connection and its count of bytes sent, when it
 	// was last seen to work.
@@ -58,22 +64,36 @@ type lane struct {
 }
 
 func newPeer(n *node.Node, place record.Core, address string, lanes int) *peer {
-	newLane := func(protocol node.Protocol, queueBytes int) *lane {
-		return &lane{protocol: protocol, queueBytes: queueBytes, retry: wake.New()}
+	p := &peer{node: n, place: place, address: address, control: &lane{protocol: node.Control, retry: wake.New()}, width: agree.NewWidth(lanes)}
+	for i := range p.payload {
+		p.payload[i] = &lane{protocol: node.Payload, number: i, retry: wake.New()}
 	}
-	p := &peer{node: n, place: place, address: address, control: newLane(node.Control, controlQueueBytes)}
-	for range lanes {
-		p.payload = append(p.payload, newLane(node.Payload, payloadQueueBytes/lanes))
-	}
+	p.inUse.Store(int32(lanes))
 	return p
 }
 
-func (p *peer) lanes() []*lane { return append([]*lane{p.control}, p.payload...) }
+// lanes yields every lane, in use or not.
+func (p *peer) lanes() iter.Seq[*lane] {
+	return func(yield func(*lane) bool) {
+		if yield(p.control) {
+			slices.Values(p.payload[:])(yield)
+		}
+	}
+}
+
+func (p *peer) uses(l *lane) bool { return l.number < int(p.inUse.Load()) }
+
+func (p *peer) queueBytes(l *lane) int {
+	if l == p.control {
+		return controlQueueBytes
+	}
+	return payloadQueueBytes / int(p.inUse.Load())
+}
 
 // prompt has the peer dialed at once, since it seems to be there.
 func (p *peer) prompt() {
-	for _, l := range p.lanes() {
-		if l.conn.Load() == nil {
+	for l := range p.lanes() {
+		if p.uses(l) && l.conn.Load() == nil {
 			l.retry.Raise()
 		}
 	}
@@ -81,7 +101,7 @@ func (p *peer) prompt() {
 
 func (p *peer) run(ctx context.Context) {
 	var group sync.WaitGroup
-	for _, l := range p.lanes() {
+	for l := range p.lanes() {
 		group.Go(func() {
 			for ctx.Err() == nil {
 				p.connect(ctx, l)
@@ -98,7 +118,7 @@ func (p *peer) connect(ctx context.Context, l *lane) {
 		return
 	}
 	defer context.AfterFunc(ctx, conn.Close)()
-	conn.SetQueueLimit(l.queueBytes)
+	conn.SetQueueLimit(p.queueBytes(l))
 	l.conn.Store(conn)
 	if l == p.control {
 		p.prompt()
@@ -121,31 +141,46 @@ func (p *peer) dial(ctx context.Context, l *lane) *transport.Conn {
 	defer cancel()
 	won := make(chan *transport.Conn)
 	var pending atomic.Int32
-	for prompted := false; ; {
+	for round, prompted := 0, false; ; round++ {
+		dialTime := time.Duration(p.dialTime.Load())
+		every, timeout := max(dialEvery, dialTime), dialTimeout
 		// The control connection looks for a peer that is away. The others follow,
-		// one dial at a time, or a busy machine would drown in handshakes.
-		if prompted || l == p.control || p.control.conn.Load() != nil && pending.Load() == 0 {
-			pending.Add(1)
-			attempts.Go(func() {
-				defer pending.Add(-1)
-				p.attempt(ctx, l, won)
-			})
+		// one dial at a time, or a busy machine would drown in handshakes. But
+		// when all waits for a peer that was there, one of them looks too.
+		urgent := l.number == 0 && p.needed.Load() && dialTime > 0
+		if urgent {
+			if round%urgentDials > 0 {
+				timeout = 2 * every
+			}
+			every /= urgentDials
+		}
+		var next <-chan time.Time
+		if p.uses(l) {
+			next = time.After(every)
+			follows := pending.Load() == 0 && (prompted || p.control.conn.Load() != nil)
+			if l == p.control || urgent || follows {
+				pending.Add(1)
+				attempts.Go(func() {
+					defer pending.Add(-1)
+					p.attempt(ctx, l, timeout, won)
+				})
+			}
 		}
 		select {
 		case conn := <-won:
 			return conn
 		case <-ctx.Done():
 			return nil
-		case <-time.After(max(dialEvery, time.Duration(p.dialTime.Load()))):
+		case <-next:
 			prompted = false
 		case <-l.retry:
-			prompted = l == p.control || pending.Load() == 0
+			prompted = true
 		}
 	}
 }
 
-func (p *peer) attempt(ctx context.Context, l *lane, won chan<- *transport.Conn) {
-	dialCtx, cancel := context.WithTimeout(ctx, dialTimeout)
+func (p *peer) attempt(ctx context.Context, l *lane, timeout time.Duration, won chan<- *transport.Conn) {
+	dialCtx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	began := time.Now()
 	conn, err := p.node.Dial(dialCtx, p.address, l.protocol)
@@ -188,33 +223,4 @@ func (p *peer) lastProblem() error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return p.problem
-}
-
-// queued reports whether payloads wait on every connection that is open.
-func (p *peer) queued() (waiting bool) {
-	for _, l := range p.payload {
-		if conn := l.conn.Load(); conn != nil {
-			if waiting = conn.Queued() > 0; !waiting {
-				break
-			}
-		}
-	}
-	return waiting
-}
-
-// watch replaces connections that are stuck. heard says whether the peer reports
-// hearing this core directly; now stands still while this core is stalled.
-func (p *peer) watch(now time.Duration, heard bool) {
-	for _, l := range p.lanes() {
-		conn := l.conn.Load()
-		if conn == nil {
-			continue
-		}
-		sent := conn.Sent()
-		if conn != l.watched || heard && (conn.Queued() == 0 || sent != l.sent) {
-			l.watched, l.sent, l.workedAt = conn, sent, now
-		} else if now-l.workedAt > max(minStuckFor, stuckDials*time.Duration(p.dialTime.Load())) {
-			conn.Abort(errStuck)
-		}
-	}
 }

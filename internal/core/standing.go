@@ -25,7 +25,7 @@ const (
 
 // standing is what the core last concluded about itself.
 type standing struct {
-	reviewedAt, inTouchAt, unqueuedAt time.Duration
+	reviewedAt, inTouchAt time.Duration
 	// waiting is what keeps the core from serving, since readyAt; logged is the
 	// last such text that the log has.
 	waiting, logged string
@@ -56,15 +56,7 @@ func (c *Core) review() {
 	if v.Voters().Len() >= v.Majority() {
 		s.inTouchAt = v.Now
 	}
-	for p := range v.Others().All() {
-		c.links.peers[p].watch(v.Now, !v.Me().Opinion.Gone.Has(p) && !v.Peers[p].Opinion.Deaf.Has(c.self))
-	}
-	// A queue to one core may be that core's fault; queues to two are this one's.
-	heard := v.Others() &^ v.Me().Opinion.Gone
-	if heard.Where(func(p record.Core) bool { return c.links.peers[p].queued() }).Len() < 2 {
-		s.unqueuedAt = v.Now
-	}
-	c.machine.SetQueuedFor(v.Now - s.unqueuedAt)
+	c.machine.SetLine(c.links.watch(v))
 	away, refusal := c.whyAway(v), c.whyRefuse(v)
 	c.relay.SetLive(away == "" || v.Leaving)
 	switch {

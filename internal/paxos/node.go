@@ -143,8 +143,8 @@ func (n *Node) LastIndex() uint64 { return n.seq.LastIndex() }
 // SetDisk reports the state of the core's disk.
 func (n *Node) SetDisk(d Disk) { n.me.Disk = d }
 
-// SetQueuedFor reports View.QueuedFor.
-func (n *Node) SetQueuedFor(d time.Duration) { n.view.QueuedFor = d }
+// SetLine reports the state of the core's line.
+func (n *Node) SetLine(l Line) { n.view.Line = l }
 
 // Leave announces that the process is about to exit, so that the policy can
 // hand leadership over first.

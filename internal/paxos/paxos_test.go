@@ -128,6 +128,26 @@ func TestBlackoutNeedsAllCoresAndAMajorityOfDisks(t *testing.T) {
 	s.expectSure(0, false)
 }
 
+func TestCoreThatWasAwayAsksForBlocksButCanDoWithout(t *testing.T) {
+	s := newScript(t, 3)
+	s.elect(0, s.all()...)
+	var numbers []uint64
+	for number := range uint64(2 * paxos.FarSlots) {
+		numbers = append(numbers, number+1)
+		s.submit(0, number+1)
+		s.step(0, 1)
+		s.step(1, 0)
+	}
+	s.talk(0, 1)
+	for range 3 {
+		s.talk(s.all()...)
+	}
+	if s.cores[0].serves+s.cores[1].serves == 0 {
+		t.Error("core 2 asked for no blocks")
+	}
+	s.expect(2, numbers...)
+}
+
 func FuzzDecode(f *testing.F) {
 	accepts := []record.Accept{{Slot: 3, Ballot: record.Ballot{Round: 2, Run: 9}, Value: record.Value{Batches: []record.BatchID{{Run: 9, Seq: 1}}}}}
 	for _, m := range []paxos.Message{

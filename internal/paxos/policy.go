@@ -27,8 +27,12 @@ type Lack struct {
 	Holders Set
 	// Pusher is the core that made it, if it is a batch that may be on its way.
 	Pusher Set
-	// Tries counts the requests so far.
+	// Tries counts the requests so far, which went to Asked.
 	Tries int
+	Asked Set
+	// Busy is for how long after the last request its core went on answering
+	// earlier ones.
+	Busy time.Duration
 }
 
 // View is what a core knows of the cluster.
@@ -47,13 +51,20 @@ type View struct {
 	// counted, since another leader would not end it.
 	BlockedFor time.Duration
 	// Lag is how long ago another core had applied what this one has yet to.
-	Lag time.Duration
-	// QueuedFor is how long payloads have been waiting to be sent to several cores.
-	QueuedFor time.Duration
+	Lag  time.Duration
+	Line Line
 	// Backlog is the unsynced data as a share of the most that may be unsynced.
 	Backlog float64
 	// Leaving says that the process is about to exit.
 	Leaving bool
+}
+
+// Line is what the caller knows of a core's uplink.
+type Line struct {
+	// QueuedFor is how long payloads have been waiting to be sent to several
+	// cores, and SentBytes how much of them left meanwhile.
+	QueuedFor time.Duration
+	SentBytes uint64
 }
 
 // Peer is what is known of one core.
@@ -100,7 +111,7 @@ const (
 	RoundTrip
 	// Commit is the time in which one of this core's batches, of Bytes, was applied.
 	Commit
-	// Trail is the time for which a pushed batch, of Bytes, was known and missing.
+	// Trail is the time for which a batch of Bytes, pushed by Peer, was known and missing.
 	Trail
 	// Sync is the time that records took to reach the disk.
 	Sync

@@ -37,6 +37,7 @@ type want struct {
 	missedAt, askedAt time.Duration
 	tries             int
 	asked             record.Core // last
+	everAsked         Set
 }
 
 func (n *Node) pullMissing() {
@@ -80,20 +81,20 @@ func (n *Node) ask(w *want) (record.Core, bool) {
 	if holders == 0 {
 		return 0, false
 	}
-	lack := Lack{Holders: holders, Tries: w.tries}
+	lack := Lack{Holders: holders, Tries: w.tries, Asked: w.everAsked}
 	if origin, ok := n.originOf(w.id); ok && w.id.Seq > 0 {
 		lack.Pusher = Only(origin)
 	}
-	from, wait := n.policy.Pull(&n.view, lack)
-	since := w.askedAt
+	var least time.Duration
 	if w.tries > 0 {
-		// A core that is still working through earlier requests is not late.
-		since, wait = max(since, min(n.repair.answeredAt[w.asked], since+transferPatience)), max(wait, minPlanEvery)
+		lack.Busy, least = max(n.repair.answeredAt[w.asked]-w.askedAt, 0), minPlanEvery
 	}
-	if !n.due(since, wait) || !n.view.Others().Has(from) {
+	from, wait := n.policy.Pull(&n.view, lack)
+	if !n.due(w.askedAt, max(wait, least)) || !n.view.Others().Has(from) {
 		return 0, false
 	}
 	w.asked, w.askedAt, w.tries = from, n.now, w.tries+1
+	w.everAsked |= Only(from)
 	return from, true
 }
 

@@ -36,6 +36,8 @@ type member struct {
 	unsynced int
 	// decided holds the number of each request to register, in the order decided.
 	decided []uint64
+	// serves counts the requests for blocks, none of which is answered.
+	serves int
 	// said is the last status that it sent.
 	said *paxos.Status
 }
@@ -91,6 +93,7 @@ func (s *script) step(c record.Core, heardBy ...record.Core) {
 		m.Synced(s.now, m.unsynced)
 		m.unsynced = 0
 	}
+	m.serves += len(effects.Serves)
 	for _, outcome := range effects.Outcomes {
 		m.decided = append(m.decided, outcome.Seq)
 	}

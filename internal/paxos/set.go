@@ -19,6 +19,9 @@ func (s Set) Has(c record.Core) bool { return s&Only(c) != 0 }
 // Len returns the number of cores in the set.
 func (s Set) Len() int { return bits.OnesCount8(uint8(s)) }
 
+// First returns the lowest core of a set that is not empty.
+func (s Set) First() record.Core { return record.Core(bits.TrailingZeros8(uint8(s))) }
+
 // All yields the cores in rising order.
 func (s Set) All() iter.Seq[record.Core] {
 	return func(yield func(record.Core) bool) {

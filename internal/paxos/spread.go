@@ -69,7 +69,7 @@ func (n *Node) receiveBatch(from record.Core, m Batch) {
 		}
 		trail = n.now - w.missedAt
 	}
-	n.observe(Sample{Kind: Trail, Time: trail, Bytes: len(m.Entries)})
+	n.observe(Sample{Kind: Trail, Peer: from, Time: trail, Bytes: len(m.Entries)})
 }
 
 func (n *Node) originOf(id record.BatchID) (record.Core, bool) {

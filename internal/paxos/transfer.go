@@ -21,13 +21,20 @@ const (
 	triesPerHolder = 3
 )
 
-// transfer fetches finished blocks, for a core that lags behind all that its
-// peers keep in memory.
+// FarSlots is the lag from which blocks are a quicker way to catch up than
+// slots: they take one round trip, not one for the values and several for the
+// batches.
+const FarSlots = 128
+
+// transfer fetches finished blocks, for a core that was away or lags behind all
+// that its peers keep in memory.
 type transfer struct {
 	want want
 	// While a request is open, until is its last block, or 0 if that is not known.
 	open  bool
 	until uint64
+	// stuckAt is a block that did not come, and is to be made from its slots.
+	stuckAt uint64
 
 	early      map[uint64]stream.Block
 	earlyBytes int
@@ -37,18 +44,37 @@ type transfer struct {
 // Transferring reports whether the core is far behind, and fetching blocks.
 func (n *Node) Transferring() bool { return n.transfer.want.holders != 0 }
 
-// pullBlocks reports whether only blocks can bring this core forward.
-func (n *Node) pullBlocks() bool {
-	t, next, reachable := &n.transfer, n.me.Applied+1, n.reachable()
-	holders := reachable.Where(func(c record.Core) bool { return n.view.Peers[c].Dropped >= next })
+// blockHolders returns the cores to ask for blocks, or none if slots will do.
+func (n *Node) blockHolders() Set {
+	t, next, last, reachable := &n.transfer, n.me.Applied+1, n.seq.Last().Number, n.reachable()
 	inMemory := (n.knowers(next) & reachable).Where(func(c record.Core) bool { return n.view.Peers[c].Applied >= next })
-	if holders == 0 || inMemory != 0 {
+	if inMemory == 0 {
+		return reachable.Where(func(c record.Core) bool { return n.view.Peers[c].Dropped >= next })
+	}
+	if t.want.tries >= triesPerHolder {
+		t.stuckAt = last + 1
+	}
+	if t.stuckAt == last+1 {
+		return 0
+	}
+	// A core that heard the proposals is most likely being sent their batches.
+	away, underWay := n.log.slots[next+FarSlots] == nil, t.open && t.want.holders != 0
+	return reachable.Where(func(c record.Core) bool {
+		p := &n.view.Peers[c]
+		return (underWay || away && p.Applied >= next+FarSlots) && p.LastBlock > last && p.Disk.Base <= last
+	})
+}
+
+// pullBlocks reports whether blocks are the way forward, and asks for them.
+func (n *Node) pullBlocks() bool {
+	t, last := &n.transfer, n.seq.Last().Number
+	if t.open && t.until > 0 && last >= t.until {
+		t.open, t.want = false, want{}
+	}
+	holders := n.blockHolders()
+	if holders == 0 {
 		t.want = want{}
 		return false
-	}
-	last := n.seq.Last().Number
-	if t.open && t.until > 0 && last >= t.until {
-		t.open, t.want.tries = false, 0
 	}
 	// Those that have not trimmed the next block come first, but their copies of
 	// it may all be damaged.
@@ -93,7 +119,7 @@ func (n *Node) installBlocks() {
 		if !held {
 			break
 		}
-		if n.out.Err = n.seq.Install(block); n.out.Err != nil {
+		if n.out.Outcomes, n.out.Err = n.seq.Install(block, n.out.Outcomes); n.out.Err != nil {
 			return
 		}
 		n.out.Blocks = append(n.out.Blocks, sequencer.Cut{Header: block.Header, Parts: [][]byte{block.Body}})

@@ -28,20 +28,21 @@ const (
 	replayCostBytes = 4 << 10
 )
 
-// Limits bound the client table. They must be the same on all cores, for the
-// whole life of a cluster; only tests use other than DefaultLimits.
+// Limits bound the client table. All but CheckpointBytes must be the same on all
+// cores, for the whole life of a cluster; only tests use other than DefaultLimits.
 type Limits struct {
 	// Clients and Indexes are the most clients, and the most remembered indexes
 	// over all of them. Past either, the longest idle clients are forgotten.
 	Clients, Indexes int
 	// Window is the most indexes remembered for one client.
 	Window int
-	// CheckpointBytes is the least stream between two checkpoints.
+	// CheckpointBytes is the least stream between two checkpoints. A restart
+	// replays up to that much.
 	CheckpointBytes int
 }
 
 // DefaultLimits are the limits of every real cluster.
-var DefaultLimits = Limits{Clients: 1 << 16, Indexes: 1 << 24, Window: RetryWindow, CheckpointBytes: 128 << 20}
+var DefaultLimits = Limits{Clients: 1 << 16, Indexes: 1 << 24, Window: RetryWindow, CheckpointBytes: 32 << 20}
 
 // Cut is a finished block, whose body still lies in pieces.
 type Cut struct {
@@ -74,12 +75,13 @@ func Replay(limits Limits, state record.State, read func(number uint64) (stream.
 	if err := s.Rebase(state.Checkpoint, state.Table); err != nil {
 		return nil, err
 	}
+	var outcomes []Outcome
 	for s.last.Number < state.Last.Number {
 		block, err := read(s.last.Number + 1)
 		if err != nil {
 			return nil, fmt.Errorf("replay block %d: %w", s.last.Number+1, err)
 		}
-		if err := s.Install(block); err != nil {
+		if outcomes, err = s.Install(block, outcomes[:0]); err != nil {
 			return nil, err
 		}
 	}
@@ -158,12 +160,13 @@ func (s *Sequencer) Seal(slot uint64) (Cut, record.Block) {
 	return cut, stored
 }
 
-// Install takes the next block, finished elsewhere, in place of the open one.
-// An error means that the block belongs to another history.
-func (s *Sequencer) Install(block stream.Block) error {
+// Install takes the next block, finished elsewhere, in place of the open one, and
+// appends the outcomes of its commands. An error means that the block belongs to
+// another history.
+func (s *Sequencer) Install(block stream.Block, outcomes []Outcome) ([]Outcome, error) {
 	if block.Number != s.last.Number+1 || block.FirstIndex != s.last.NextIndex() ||
 		block.Count < s.count || block.LastClient < s.table.lastID {
-		return fmt.Errorf("block %+v does not follow %+v", block.Header, s.last)
+		return nil, fmt.Errorf("block %+v does not follow %+v", block.Header, s.last)
 	}
 	s.table.registerUpTo(block.LastClient, block.Number)
 	r := codec.NewReader(block.Body)
@@ -172,15 +175,17 @@ func (s *Sequencer) Install(block stream.Block) error {
 		if i < s.count {
 			continue // applied already, from its batch
 		}
-		if _, fresh := s.table.admit(entry, block.FirstIndex+i, block.Number); !fresh {
-			return fmt.Errorf("block %d: command %d of client %d is out of turn", block.Number, entry.Seq, entry.Client)
+		outcome, fresh := s.table.admit(entry, block.FirstIndex+i, block.Number)
+		if !fresh {
+			return nil, fmt.Errorf("block %d: command %d of client %d is out of turn", block.Number, entry.Seq, entry.Client)
 		}
+		outcomes = appendOutcome(outcomes, outcome)
 	}
 	if err := r.Close(); err != nil {
-		return fmt.Errorf("block %d: %w", block.Number, err)
+		return nil, fmt.Errorf("block %d: %w", block.Number, err)
 	}
 	s.finish(block.Header, len(block.Body))
-	return nil
+	return outcomes, nil
 }
 
 // Rebase drops everything and continues from a checkpoint.

@@ -78,7 +78,7 @@ func TestRestoreForgetsAllClients(t *testing.T) {
 	s := replay(t, record.State{}, nil)
 	s.Apply(batch(commands(0, 1)...), nil)
 	s.Seal(1)
-	if err := s.Install(stream.Block{Header: stream.Header{Number: 2, FirstIndex: 1, LastSlot: 1, LastClient: 1 + stream.RestoreClientGap}}); err != nil {
+	if _, err := s.Install(stream.Block{Header: stream.Header{Number: 2, FirstIndex: 1, LastSlot: 1, LastClient: 1 + stream.RestoreClientGap}}, nil); err != nil {
 		t.Fatal(err)
 	}
 	got := s.Apply(batch(append(commands(1, 1), commands(0, 9)...)...), nil)
@@ -103,7 +103,7 @@ func TestEveryWayLeadsToTheSameTable(t *testing.T) {
 			cut, _ := byBatch.Seal(slot + 1)
 			blocks = append(blocks, cut.Block())
 			mixed.Apply(batch(entries[:rapid.IntRange(0, len(entries)).Draw(t, "applied")]...), nil)
-			if err := mixed.Install(cut.Block()); err != nil {
+			if _, err := mixed.Install(cut.Block(), nil); err != nil {
 				t.Fatal(err)
 			}
 			want, _ := byBatch.Checkpoint()

@@ -36,6 +36,7 @@ type Tuner struct {
 	beat       time.Duration
 	takeovers  takeovers
 	placement  placement
+	line       line
 	lastPlan   paxos.Plan
 	lastDetail detail
 }
@@ -47,7 +48,7 @@ func New() *Tuner {
 		applied: estimate.Rate{Memory: stream.Promise}, foreign: estimate.Rate{Memory: stream.Promise}, beat: minBeat,
 	}
 	for c := range t.links {
-		t.links[c] = link{roundTrips: estimate.NewWindow(fewSamples), gaps: estimate.NewWindow(fewSamples)}
+		t.links[c] = link{roundTrips: estimate.NewWindow(fewSamples), gaps: estimate.NewWindow(fewSamples), trails: estimate.NewWindow(fewSamples)}
 	}
 	return t
 }
@@ -65,6 +66,8 @@ func (t *Tuner) Observe(v *paxos.View, s paxos.Sample) {
 		t.applied.Add(v.Now, float64(s.Bytes))
 	case paxos.Trail:
 		t.trail.Add(s.Time)
+		t.links[s.Peer].trails.Add(s.Time)
+		t.links[s.Peer].trailAt = v.Now
 		t.foreign.Add(v.Now, float64(s.Bytes))
 	case paxos.Sync:
 		t.sync.Add(s.Time)
@@ -86,7 +89,10 @@ func (t *Tuner) PlanWith(v *paxos.View, patience func(record.Core) time.Duration
 
 	plan.Opinion.Fit = t.fit(v, majorityTrip)
 	leader, _ := v.Leader()
-	t.lastDetail = detail{leader: leader, majorityTrip: majorityTrip, patience: patience(leader), bytesPerSecond: t.applied.PerSecond(v.Now)}
+	t.lastDetail = detail{
+		leader: leader, majorityTrip: majorityTrip, patience: patience(leader),
+		trailWait: t.trailWait(v.Now), bytesPerSecond: t.applied.PerSecond(v.Now),
+	}
 	complaint := t.complaint(v, plan.Opinion, t.lastDetail)
 	plan.Opinion.Complains = complaint != ""
 	plan.Opinion.Heir = chooseHeir(v, ways)
@@ -97,6 +103,11 @@ func (t *Tuner) PlanWith(v *paxos.View, patience func(record.Core) time.Duration
 
 	plan.Push, plan.Via = route(v, plan.Opinion, ways, t.ownCopies(v))
 	t.pace(&plan)
+	// Until a new ballot has a majority that is up to date, more proposals would
+	// only compete with their catching up.
+	if me := v.Me(); (me.Chosen.Ballot != me.Ballot || me.Chosen.To < me.Applied) && foremost(v, ways.voters).Len() < v.Majority() {
+		plan.FlightBytes = 0
+	}
 	t.lastPlan = plan
 	return plan
 }
@@ -129,48 +140,6 @@ func (t *Tuner) pace(plan *paxos.Plan) {
 	plan.FlightBytes = record.MaxCores * max(plan.OpenBytes, 4*minOpenBytes)
 }
 
-// Pull implements paxos.Policy. It asks the nearest holder that is fit, once a
-// batch trails its announcement by more than usual and by half of what the
-// request itself would take. Each repeat goes to the next nearest, twice as late.
-//
-// A batch's own core is asked last and late: what it has not delivered is as a
-// rule in its queue, which a request would only lengthen.
-func (t *Tuner) Pull(v *paxos.View, lack paxos.Lack) (record.Core, time.Duration) {
-	holders, tries, queued := lack.Holders&^lack.Pusher, lack.Tries, time.Duration(0)
-	if holders == 0 {
-		holders, queued = lack.Holders, stream.Promise/16
-	} else if tries >= holders.Len() {
-		holders = lack.Holders
-	}
-	trips := &v.Me().Opinion.RoundTrip
-	byTrip := func(c record.Core) time.Duration {
-		switch p := &v.Peers[c]; {
-		case !p.Opinion.Fit:
-			return trips[c] + stream.Promise/16
-		case p.Leading: // everything else waits for it
-			return trips[c] + negligible
-		default:
-			return trips[c]
-		}
-	}
-	for range tries % holders.Len() {
-		holders &^= paxos.Only(least(holders, byTrip))
-	}
-	from := least(holders, byTrip)
-	wait := t.trailWait() + trips[from]/2 + queued
-	if tries > 0 {
-		const mostDoublings = 8
-		wait = (wait + 2*trips[from] + t.beat) << min(tries-1, mostDoublings)
-	}
-	return from, min(wait, stream.Promise)
-}
-
-// trailWait is how long a batch may trail. It grows far only if most batches are
-// late, which points to this core's own line. If a few are, others have them.
-func (t *Tuner) trailWait() time.Duration {
-	return 4*t.trail.Quantile(0.5) + min(2*t.trail.Quantile(0.9), negligible)
-}
-
 // least returns the core of a set that is not empty with the lowest cost.
 func least(cores paxos.Set, cost func(record.Core) time.Duration) record.Core {
 	var best record.Core
@@ -188,6 +157,7 @@ type detail struct {
 	leader         record.Core
 	majorityTrip   time.Duration
 	patience       time.Duration
+	trailWait      time.Duration
 	bytesPerSecond float64
 }
 
@@ -204,7 +174,7 @@ func (t *Tuner) Readings() []estimate.Reading {
 		seconds("takeover_allowance", t.allowance(d), "sync_p90", t.sync.Quantile(0.9)),
 		seconds("batch_every", plan.BatchEvery, "commit_p50", commit),
 		seconds("seal_every", plan.SealEvery, "commit_p50", commit),
-		seconds("batch_pull_wait", t.trailWait(), "batch_trail_p90", trail),
+		seconds("batch_pull_wait", d.trailWait, "batch_trail_p90", trail),
 		{Name: "open_bytes", Value: float64(plan.OpenBytes), Basis: "own_bytes_per_second", BasisValue: d.bytesPerSecond},
 	}
 }

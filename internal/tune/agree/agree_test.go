@@ -163,3 +163,69 @@ func TestRoutesReachEveryCoreOnce(t *testing.T) {
 		}
 	}
 }
+func TestALoneCoreInTheMiddleRelaysHalf(t *testing.T) {
+	s := newScene(0, 3, 1)
+	s.silent = paxos.Only(4)
+	s.run(time.Second, nil)
+	if far := paxos.Only(5) | paxos.Only(6); s.plan.Via[3].Len() != 1 || s.plan.Via[3]|s.plan.Push&far != far {
+		t.Errorf("sends to %07b, and they to %07b", s.plan.Push, s.plan.Via)
+	}
+}
+
+func TestAWeakLineSendsOneCopyAndIsTriedEverLessOften(t *testing.T) {
+	s := newScene(4, 3, 1)
+	s.run(time.Second, nil)
+	var rests []time.Duration
+	for range 3 {
+		s.Observe(&s.view, paxos.Sample{Kind: paxos.Trail, Bytes: 80 << 20})
+		s.view.Line = paxos.Line{QueuedFor: 200 * ms, SentBytes: 2 << 20}
+		if s.run(ms, nil); s.plan.Push != paxos.Only(3) || s.plan.Via[3].Len() != 5 {
+			t.Fatalf("sends to %07b, and they to %07b", s.plan.Push, s.plan.Via)
+		}
+		s.view.Line = paxos.Line{}
+		rests = append(rests, s.run(time.Hour, func(p paxos.Plan) bool { return p.Opinion.Fit }))
+	}
+	if rests[0] > 2*time.Second || rests[1] < 2*rests[0] || rests[2] < 2*rests[1] || s.plan.Push.Len() < 3 {
+		t.Errorf("unfit for %v, and then sends to %07b", rests, s.plan.Push)
+	}
+}
+
+func TestANearHolderIsAskedThoughAFarOneWas(t *testing.T) {
+	s := newScene(6, 3, 1)
+	s.run(time.Second, nil)
+	far := paxos.Lack{Holders: paxos.Only(3) | paxos.Only(4), Tries: 1, Asked: paxos.Only(4), Busy: 100 * ms}
+	if _, wait := s.Pull(&s.view, far); wait < 180*ms {
+		t.Errorf("asks another far core after %v", wait)
+	}
+	far.Holders |= paxos.Only(5)
+	if from, wait := s.Pull(&s.view, far); from != 5 || wait > 5*ms {
+		t.Errorf("asks %d after %v", from, wait)
+	}
+}
+
+func TestOneSlowRelayDoesNotDelayPulls(t *testing.T) {
+	s := newScene(6, 3, 1)
+	s.run(time.Second, nil)
+	for i := range 300 {
+		sample := paxos.Sample{Kind: paxos.Trail, Peer: 4, Time: 300 * ms}
+		if i%3 == 0 {
+			sample = paxos.Sample{Kind: paxos.Trail, Peer: 3}
+		}
+		s.Observe(&s.view, sample)
+	}
+	s.run(ms, nil)
+	if _, wait := s.Pull(&s.view, paxos.Lack{Holders: paxos.Only(5)}); wait > 10*ms || !s.plan.Opinion.Fit {
+		t.Errorf("pulls after %v, and fit is %v", wait, s.plan.Opinion.Fit)
+	}
+}
+
+func TestAfterAnOutageTheHeirIsUpToDate(t *testing.T) {
+	s := newScene(0, 3, 1)
+	for c := range s.view.All.All() {
+		s.view.Peers[c].Opinion.Fit = false
+	}
+	s.view.Peers[6].Applied = 10 * paxos.FarSlots
+	if s.run(20*ms, nil); s.plan.Opinion.Heir != 6 {
+		t.Errorf("the heir is %d", s.plan.Opinion.Heir)
+	}
+}

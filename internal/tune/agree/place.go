@@ -97,6 +97,7 @@ func (w *ways) cost(leader record.Core) time.Duration {
 // fit reports whether this core could lead or relay: for a quarter of the promise
 // it has been in touch, and has kept up to within a share of it.
 func (t *Tuner) fit(v *paxos.View, majorityTrip time.Duration) bool {
+	t.line.observe(v.Now, v.Line, t.streamRate(v))
 	if trouble := t.trouble(v, majorityTrip); trouble != "" {
 		t.placement.unfitAt, t.placement.trouble = v.Now, trouble
 	}
@@ -110,9 +111,9 @@ func (t *Tuner) trouble(v *paxos.View, majorityTrip time.Duration) paxos.Reason 
 		return "this core was out of touch"
 	case v.Backlog >= heavyBacklog:
 		return "this core's disk does not keep up"
-	case v.QueuedFor > stream.Promise/16:
+	case t.line.full(v.Now):
 		return "this core's line is full"
-	case max(v.Lag, t.trail.Quantile(0.5)) > stream.Promise/16+2*majorityTrip:
+	case max(v.Lag, t.ownTrail(v.Now)) > stream.Promise/16+2*majorityTrip:
 		return "this core lags"
 	default:
 		return ""
@@ -130,6 +131,8 @@ func chooseHeir(v *paxos.View, w *ways) record.Core {
 	}
 	if fit := able & w.fit; fit != 0 {
 		able = fit
+	} else {
+		able = foremost(v, able)
 	}
 	if able == 0 {
 		return v.Self
@@ -139,6 +142,15 @@ func chooseHeir(v *paxos.View, w *ways) record.Core {
 		return named
 	}
 	return best
+}
+
+// foremost returns those of the cores that could lead without catching up first.
+func foremost(v *paxos.View, cores paxos.Set) paxos.Set {
+	var applied uint64
+	for c := range cores.All() {
+		applied = max(applied, v.Peers[c].Applied)
+	}
+	return cores.Where(func(c record.Core) bool { return v.Peers[c].Applied+paxos.FarSlots >= applied })
 }
 
 // lags reports whether a core is behind all that this one keeps in memory.

@@ -6,7 +6,6 @@ import (
 	"tidewater.example/tidewater/internal/paxos"
 	"tidewater.example/tidewater/internal/record"
 	"tidewater.example/tidewater/internal/sequencer"
-	"tidewater.example/tidewater/internal/stream"
 )
 
 // routes says how a core's batches reach the others, as paxos.Plan's Push and Via.
@@ -19,13 +18,22 @@ type routes struct {
 
 // ownCopies returns how many copies of its batches this core should send itself:
 // as many as make one and a half times the whole stream, where the average core
-// sends nearly one. A core with less than a full batch under way sends them all.
+// sends nearly one. A core with less than a full batch under way sends them all,
+// and one with a weak line sends one.
 func (t *Tuner) ownCopies(v *paxos.View) int {
+	if t.line.weak && t.line.full(v.Now) {
+		return 1
+	}
 	own := t.applied.PerSecond(v.Now)
 	if own*t.commit.Quantile(0.5).Seconds() < sequencer.MaxSlotBytes {
 		return record.MaxCores
 	}
-	return int(1.5 * (own + t.foreign.PerSecond(v.Now)) / own)
+	return max(int(1.5*t.streamRate(v)/own), 2)
+}
+
+// streamRate returns the bytes a second of all cores' batches.
+func (t *Tuner) streamRate(v *paxos.View) float64 {
+	return t.applied.PerSecond(v.Now) + t.foreign.PerSecond(v.Now)
 }
 
 // route gives every core its own copy, on a way of its own where it can, so that
@@ -36,24 +44,15 @@ func route(v *paxos.View, mine paxos.Opinion, w *ways, ownCopies int) (paxos.Set
 	r := routes{ways: w, self: v.Self}
 	kept := v.Me().Applied - v.Me().Dropped
 	r.push = v.Others().Where(func(c record.Core) bool {
-		return v.Now-v.Peers[c].HeardAt < stream.Promise/4 && v.Peers[c].Applied+kept >= v.Me().Dropped
+		return v.Now-v.Peers[c].HeardAt < outage && v.Peers[c].Applied+kept >= v.Me().Dropped
 	})
-	// Two short hops take as long as a long one, but a lost packet is made up
-	// for in half the time.
-	for c := range r.push.All() {
-		midway := r.onTheWay(c, 0).Where(func(m record.Core) bool {
-			return min(w.direct[r.self][m], w.direct[m][c]) > max(w.direct[r.self][c]/4, negligible)
-		})
-		r.delegate(c, midway, func(m record.Core) time.Duration { return time.Duration(r.via[m].Len()) })
-	}
-	leader, _ := v.Leader()
-	for left := r.push &^ paxos.Only(leader); left != 0 && r.push.Len() > ownCopies; {
-		c := least(left, func(c record.Core) time.Duration { return noWay - w.direct[r.self][c] })
-		left &^= paxos.Only(c)
-		lessBusy := r.onTheWay(c, negligible).Where(func(m record.Core) bool { return r.via[m].Len()+1 < r.push.Len() })
-		r.delegate(c, lessBusy, func(m record.Core) time.Duration {
-			return w.direct[r.self][m] + time.Duration(r.via[m].Len())*negligible
-		})
+	if helpers := r.push & r.fit; ownCopies == 1 && helpers != 0 {
+		helper := least(helpers, func(c record.Core) time.Duration { return w.direct[r.self][c] })
+		r.push, r.via[helper] = paxos.Only(helper), r.push&^paxos.Only(helper)
+	} else {
+		leader, _ := v.Leader()
+		r.goMidway()
+		r.share(leader, ownCopies)
 	}
 	for c := range (r.push &^ mine.Gone).All() {
 		if third, trip := w.detour(r.self, c); trip < noWay && v.Peers[c].Opinion.Deaf.Has(r.self) {
@@ -61,6 +60,34 @@ func route(v *paxos.View, mine paxos.Opinion, w *ways, ownCopies int) (paxos.Set
 		}
 	}
 	return r.push, r.via
+}
+
+// goMidway takes two short hops for a long one. They take as long, but a lost
+// packet is made up for in half the time. No core passes on more than half of
+// these copies: one that is left alone in the middle would fill its line.
+func (r *routes) goMidway() {
+	midway := func(c record.Core) paxos.Set {
+		return r.onTheWay(c, 0).Where(func(m record.Core) bool {
+			return min(r.direct[r.self][m], r.direct[m][c]) > max(r.direct[r.self][c]/4, negligible)
+		})
+	}
+	far := r.push.Where(func(c record.Core) bool { return midway(c) != 0 })
+	for c := range far.All() {
+		free := midway(c).Where(func(m record.Core) bool { return 2*r.via[m].Len() < far.Len() })
+		r.delegate(c, free, func(m record.Core) time.Duration { return time.Duration(r.via[m].Len()) })
+	}
+}
+
+// share has others send the farthest copies, until ownCopies are left.
+func (r *routes) share(leader record.Core, ownCopies int) {
+	for left := r.push &^ paxos.Only(leader); left != 0 && r.push.Len() > ownCopies; {
+		c := least(left, func(c record.Core) time.Duration { return noWay - r.direct[r.self][c] })
+		left &^= paxos.Only(c)
+		lessBusy := r.onTheWay(c, negligible).Where(func(m record.Core) bool { return r.via[m].Len()+1 < r.push.Len() })
+		r.delegate(c, lessBusy, func(m record.Core) time.Duration {
+			return r.direct[r.self][m] + time.Duration(r.via[m].Len())*negligible
+		})
+	}
 }
 
 // onTheWay returns the fit cores that get a copy from this one, and through which c

@@ -23,15 +23,21 @@ const (
 	// tripSpan spaces round-trip samples, so that they cover half the promise
 	// whatever the traffic.
 	tripSpan = stream.Promise / 2 / fewSamples
+	// A link that is silent for this share of the promise is down, not slow.
+	outage = stream.Promise / 4
 )
 
 // link holds the measurements of the direct link from one core.
 type link struct {
-	roundTrips, gaps *estimate.Window
-	tripAt           time.Duration
+	roundTrips, gaps, trails *estimate.Window
+	tripAt, trailAt          time.Duration
 	// longestGap is the longest since spanAt.
 	longestGap, spanAt time.Duration
+	// backAt is the end of the last outage, or else this core's start.
+	backAt time.Duration
 }
+
+func (l *link) justBack(now time.Duration) bool { return now-l.backAt < outage }
 
 func (l *link) addRoundTrip(now, trip time.Duration) {
 	if now-l.tripAt >= tripSpan || l.roundTrips.Len() == 0 {
@@ -41,10 +47,11 @@ func (l *link) addRoundTrip(now, trip time.Duration) {
 }
 
 func (l *link) addGap(now, gap time.Duration) {
-	l.longestGap = max(l.longestGap, gap)
+	if l.longestGap = max(l.longestGap, gap); gap >= outage {
+		l.backAt = now
+	}
 	if now-l.spanAt >= gapSpan {
-		// A link that is silent for longer than this is down, not slow.
-		l.gaps.Add(min(l.longestGap, stream.Promise/4))
+		l.gaps.Add(min(l.longestGap, outage))
 		l.longestGap, l.spanAt = 0, now
 	}
 }

@@ -1,0 +1,84 @@
+package core
+
+import (
+	"errors"
+	"time"
+
+	"tidewater.example/tidewater/internal/paxos"
+	"tidewater.example/tidewater/internal/stream"
+	"tidewater.example/tidewater/internal/tune/agree"
+)
+
+// After a cut TCP may wait as long again before it retries. So a connection
+// that gets nothing through for this long, or for this many times what its dial
+// took, is replaced.
+const minStuckFor, stuckDials = stream.Promise / 2, 4
+
+var errStuck = errors.New("nothing gets through")
+
+// watch looks after the connections, and returns the state of this core's line.
+// Only the machine's goroutine calls it.
+func (l *links) watch(v *paxos.View) paxos.Line {
+	needed, waiting := v.Voters().Len() < v.Majority(), 0
+	for c := range l.others.All() {
+		p := l.peers[c]
+		p.needed.Store(needed)
+		gone := v.Me().Opinion.Gone.Has(c)
+		usage := p.watch(v.Now, !gone && !v.Peers[c].Opinion.Deaf.Has(v.Self))
+		if usage.Waiting = usage.Waiting && !gone; usage.Waiting {
+			waiting++
+		}
+		l.line.SentBytes += usage.SentBytes
+		p.setWidth(p.width.Observe(v.Now, usage))
+	}
+	// A queue to one core may be that core's fault; queues to two are this one's.
+	if waiting < 2 {
+		l.line, l.unqueuedAt = paxos.Line{}, v.Now
+	}
+	l.line.QueuedFor = v.Now - l.unqueuedAt
+	return l.line
+}
+
+// watch replaces connections that are stuck, and closes those no longer in use.
+// heard says whether the peer reports hearing this core directly; now stands
+// still while this core is stalled.
+func (p *peer) watch(now time.Duration, heard bool) agree.Usage {
+	usage, idle := agree.Usage{DialTime: time.Duration(p.dialTime.Load())}, false
+	for l := range p.lanes() {
+		conn := l.conn.Load()
+		if conn == nil {
+			continue
+		}
+		if conn != l.watched {
+			l.watched, l.sent, l.workedAt = conn, 0, now
+		}
+		sent, queued := conn.Sent(), conn.Queued() > 0
+		if heard && (!queued || sent != l.sent) {
+			l.workedAt = now
+		}
+		switch {
+		case now-l.workedAt > max(minStuckFor, stuckDials*usage.DialTime):
+			conn.Abort(errStuck)
+		case !p.uses(l) && !queued:
+			conn.Close()
+		case l != p.control:
+			usage.SentBytes += sent - l.sent
+			usage.Waiting, idle = true, idle || !queued
+		}
+		l.sent = sent
+	}
+	usage.Waiting = usage.Waiting && !idle
+	return usage
+}
+
+func (p *peer) setWidth(lanes int) {
+	if p.inUse.Swap(int32(lanes)) == int32(lanes) {
+		return
+	}
+	for l := range p.lanes() {
+		if conn := l.conn.Load(); conn != nil {
+			conn.SetQueueLimit(p.queueBytes(l))
+		}
+	}
+	p.prompt()
+}
