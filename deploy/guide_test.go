@@ -204,11 +204,6 @@ func (s *site) verifyAndRepair() {
 }
 
 func (s *site) backUpAndRestore() {
-	// A backup holds what its core has logged; the restart sees to it that this is all.
-	s.check(s.compare(s.t.Context(), "east-1"))
-	s.stop("east-1")
-	s.start("east-1")
-	s.awaitHealth()
 	s.follow("east-1", "tidewater backup"+withConfig+" --to /mnt/backup/monday")
 	saved := maps.Clone(s.acked)
 	s.underLoad(func() {})

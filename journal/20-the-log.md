@@ -52,5 +52,9 @@ they do not all pay for a new file at the same moment.
 
 The aim was 250 MB/s each. The bare loop met it on an idle machine; the log missed it on a busy one, at about four times peak.
 
-**Left open.** The list of segments takes 32 bytes for each, and retention by age lists the whole folder. Nothing reads
-old blocks unasked, so damage there can pile up on several cores unless `tidewater verify` is run on backups.
+A start first copied every batch of the last segment, and took a new buffer for each block that it checked. It now reads
+only the batches that accepts still name: `BenchmarkOpenAndRead` with 830 blocks and two threads went from 67-86 ms to
+16-23 ms, in five runs each.
+
+**Left open.** The list of segments takes 32 bytes for each, and the whole folder is listed at each trim, and once a
+segment for retention by age.

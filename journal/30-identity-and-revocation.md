@@ -34,6 +34,16 @@ certificate". Having the dialer wait for a greeting would give good errors, at o
 is the path of every repair of the overlay. So the handshake checks only the signature and the dates. Role, revocation
 and limits are checked right after it, and refused by a frame or an HTTP answer that says why.
 
+## Limits that one holder cannot use up
+
+With one limit on the calls in progress, a single holder's 2,048 open submits had every other caller over HTTP refused.
+A cap for each name would have cut what a lone application may use, and many processes share one name. So the limit
+stays, and behind it lies a reserve of the same size for names that hold under 1/64 of it.
+
+Client ids stay apart from certificates. Tying them would put names into the replicated client table, a change of the
+disk format, and would stop only holders who may already submit anything. A holder with many ids gets many turns, but
+every other client still gets its own.
+
 ## A wrong guess
 
 The page's viewer first passed on every GET request, on the guess that a GET cannot read commands. The `Read` call can.
