@@ -1,29 +1,27 @@
 package stream
 
 import (
-	"slices"
-	"sync"
+	"math/bits"
 
-	"lukechampine.com/blake3"
+	"lukechampine.com/blake3/guts"
 )
 
-const (
-	hashBytes = 32
-	// hashPieceBytes is the most that the library hashes without starting
-	// goroutines, whose wake-ups would cost more than they save.
-	hashPieceBytes = 48 << 10
-)
-
-// hashers keeps a hasher's 18 KiB from being allocated for each block.
-var hashers = sync.Pool{New: func() any { return blake3.New(hashBytes, nil) }}
-
-// appendHash appends the BLAKE3-256 hash of data.
+// appendHash appends the BLAKE3-256 hash of data. The library's own Sum256 would
+// start goroutines for each block, whose wake-ups cost more than they save.
 func appendHash(b, data []byte) []byte {
-	h := hashers.Get().(*blake3.Hasher)
-	defer hashers.Put(h)
-	h.Reset()
-	for piece := range slices.Chunk(data, hashPieceBytes) {
-		_, _ = h.Write(piece) // it never fails
+	root := hashTree(data, 0)
+	root.Flags |= guts.FlagRoot
+	hash := guts.WordsToBytes(guts.CompressNode(root))
+	return append(b, hash[:32]...)
+}
+
+// hashTree returns the top of BLAKE3's tree over data, which begins at the given
+// chunk of the input. The left branch takes the largest power of two it can.
+func hashTree(data []byte, chunk uint64) guts.Node {
+	if len(data) <= guts.MaxSIMD*guts.ChunkSize {
+		return guts.CompressSlice(data, &guts.IV, chunk, 0)
 	}
-	return h.Sum(b)
+	split := 1 << (bits.Len(uint(len(data)-1)) - 1)
+	left, right := hashTree(data[:split], chunk), hashTree(data[split:], chunk+uint64(split/guts.ChunkSize))
+	return guts.ParentNode(guts.ChainingValue(left), guts.ChainingValue(right), &guts.IV, 0)
 }
