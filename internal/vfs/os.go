@@ -11,8 +11,12 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// maxParts is IOV_MAX, the most parts that one system call writes.
-const maxParts = 1024
+const (
+	// maxParts is IOV_MAX, the most parts that one system call writes.
+	maxParts = 1024
+	// stepBytes is about how much of a long write is handed to the disk at a time.
+	stepBytes = 1 << 20
+)
 
 // OS is the operating system's file system.
 type OS struct{}
@@ -128,16 +132,19 @@ func WriteFile(path string, data []byte) error {
 
 type osFile struct{ *os.File }
 
+// WriteAt lets the disk start on one step while it copies the next, since a sync
+// follows every write.
 func (f osFile) WriteAt(offset int64, parts ...[]byte) error {
 	parts = slices.Clone(parts)
 	for len(parts) > 0 {
-		n, err := unix.Pwritev(int(f.Fd()), parts[:min(len(parts), maxParts)], offset)
+		n, err := unix.Pwritev(int(f.Fd()), firstStep(parts), offset)
 		if errors.Is(err, unix.EINTR) {
 			continue
 		}
 		if err != nil {
 			return &fs.PathError{Op: "write", Path: f.Name(), Err: err}
 		}
+		step := offset
 		offset += int64(n)
 		for len(parts) > 0 && n >= len(parts[0]) {
 			n, parts = n-len(parts[0]), parts[1:]
@@ -145,8 +152,20 @@ func (f osFile) WriteAt(offset int64, parts ...[]byte) error {
 		if n > 0 {
 			parts[0] = parts[0][n:]
 		}
+		if len(parts) > 0 {
+			f.startWriting(step, offset-step)
+		}
 	}
 	return nil
+}
+
+// firstStep returns the parts for one system call.
+func firstStep(parts [][]byte) [][]byte {
+	count := 0
+	for bytes := 0; count < min(len(parts), maxParts) && bytes < stepBytes; count++ {
+		bytes += len(parts[count])
+	}
+	return parts[:count]
 }
 
 func (f osFile) Size() (int64, error) {

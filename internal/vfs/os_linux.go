@@ -25,6 +25,12 @@ func (f osFile) Sync() error {
 	}
 }
 
+// startWriting is only a hint. It does not wait for the disk, so it leaves any
+// error of the disk's for Sync to report.
+func (f osFile) startWriting(offset, length int64) {
+	_ = unix.SyncFileRange(int(f.Fd()), offset, length, unix.SYNC_FILE_RANGE_WRITE)
+}
+
 func (f osFile) Evict(offset, length int64) {
 	_ = unix.Fadvise(int(f.Fd()), offset, length, unix.FADV_DONTNEED) // Only a hint.
 }
