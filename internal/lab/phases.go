@@ -111,7 +111,7 @@ func (r *run) reportStragglers() {
 		if report := n.report.Load(); report != nil && report.Reached >= end {
 			continue
 		} else if report != nil {
-			text = fmt.Sprintf("%s is at index %d of %d, and waits for %s", n.spec.Member.Name, report.Reached, end, cmp.Or(report.WaitingFor, "nothing"))
+			text = fmt.Sprintf("%s is at index %d of %d, and says: %s", n.spec.Member.Name, report.Reached, end, cmp.Or(report.WaitingFor, "nothing"))
 		}
 		if n.spec.Member.Kind == scenario.Core {
 			r.fail("%s", text)
