@@ -26,6 +26,9 @@ type feed struct {
 // active reports whether the feed fills a slot for good.
 func (f feed) active() bool { return f.blocks.To == maxNumber && f.endsAt == 0 }
 
+// Child reports whether the neighbor takes some lane from this node.
+func (p *Peer) Child() bool { return slices.ContainsFunc(p.feeds[:], feed.active) }
+
 func (m *Machine) setFeed(p *Peer, lane int, f feed) {
 	change := 0
 	if p.feeds[lane].active() {

@@ -63,7 +63,7 @@ func (m *Machine) meet(via *Peer, fellows []membership.Contact) {
 func (m *Machine) nearFellows() int {
 	count := 0
 	for _, p := range m.Peers {
-		if m.isFellow(p) && p.RoundTrip <= m.tuning.Nearby {
+		if m.isFellow(p) && m.near(p) {
 			count++
 		}
 	}
@@ -75,7 +75,7 @@ func (m *Machine) nearFellows() int {
 func (m *Machine) lagsAlone() bool {
 	helpers := m.nearFellows()
 	for _, p := range m.Peers {
-		if p.Source && p.RoundTrip <= m.tuning.Nearby {
+		if p.Source && m.near(p) {
 			helpers++
 		}
 	}

@@ -62,7 +62,7 @@ func (m *Machine) want(number uint64) *want {
 
 // believes reports whether a neighbor's advertisements count just now.
 func (m *Machine) believes(p *Peer) bool {
-	return p.Faults == 0 || m.Now-p.FaultAt > longestPulse<<min(p.Faults, maxFaults)
+	return !p.mute && (p.Faults == 0 || m.Now-p.FaultAt > longestPulse<<min(p.Faults, maxFaults))
 }
 
 // heardOf takes in the head that a neighbor claims. Its word is good for a few
@@ -296,13 +296,13 @@ func (m *Machine) lost(w *want, l *Lane) bool {
 }
 
 // watchFor asks neighbors to advertise a lost block, and the next few of its
-// lane: first the nearest, and later all.
+// lane: first the nearest and the sources, and later all.
 func (m *Machine) watchFor(w *want) {
-	lane, watchers := m.laneOf(w.number), m.Peers
-	if !m.reached(w.since + 2*m.tuning.Trust) {
-		watchers = watchers[:clamp(m.tuning.Watchers, 0, len(watchers))]
-	}
-	for _, p := range watchers {
+	lane, all := m.laneOf(w.number), m.reached(w.since+2*m.tuning.Trust)
+	for i, p := range m.Peers {
+		if !all && i >= m.tuning.Watchers && !p.Source {
+			continue
+		}
 		if p.watch.Blocks.Contains(w.number) && p.watch.Lanes.Has(lane) {
 			continue
 		}

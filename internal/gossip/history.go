@@ -29,7 +29,7 @@ const (
 // gap is a block of a window that is neither held nor asked for.
 type gap struct {
 	number uint64
-	// turn orders the gaps, and copies counts the nearby receivers that advertise it.
+	// turn orders the gaps, and copies counts the strong nearby receivers that advertise it.
 	turn, copies int
 }
 
@@ -123,7 +123,7 @@ func (m *Machine) plan(r *reader) (stranded bool) {
 	if r.gaps = len(gaps); r.gaps == 0 {
 		return false
 	}
-	stranded = !slices.ContainsFunc(m.holders(gaps[0].number), func(p *Peer) bool { return p.Source || p.Distance <= m.tuning.Nearby })
+	stranded = !slices.ContainsFunc(m.holders(gaps[0].number), func(p *Peer) bool { return p.Source || m.near(p) })
 	m.watchHistory(window)
 
 	front := max(int(ahead)/frontShare, 1)
@@ -152,7 +152,7 @@ func (m *Machine) plan(r *reader) (stranded bool) {
 func (m *Machine) findGaps(window Range) []gap {
 	var copies [maxReadAhead]int
 	for _, p := range m.Peers {
-		if p.Source || p.RoundTrip > m.tuning.Nearby || !m.believes(p) {
+		if p.Source || !m.near(p) || !p.Status.Strong() || !m.believes(p) {
 			continue
 		}
 		for _, r := range p.Status.Have {
@@ -186,7 +186,7 @@ func (m *Machine) pullGap(g gap) bool {
 	}
 	m.fellows = m.fellows[:0]
 	for _, p := range m.Peers {
-		if w := &p.Status.Watch; g.copies == 0 && w.Fetches && p.RoundTrip <= m.tuning.Nearby && w.Blocks.Contains(g.number) {
+		if w := &p.Status.Watch; g.copies == 0 && w.Fetches && m.near(p) && w.Blocks.Contains(g.number) {
 			m.fellows = append(m.fellows, p)
 		}
 	}

@@ -38,6 +38,10 @@ type link struct {
 	// probedWall is the same on the driver's clock.
 	probedAt, probedWall time.Duration
 	probe                bool // the next Status asks for one
+	// checkedAt is when it was last probed over a late pull. mute says that it has
+	// sent nothing at all since one.
+	checkedAt time.Duration
+	mute      bool
 	// roundTrips and offsets hold the latest samples; an offset is the one-way
 	// delay plus the difference of the clocks.
 	roundTrips, offsets [4]time.Duration
@@ -51,7 +55,7 @@ type link struct {
 	blockAt                  time.Duration
 	// bulkSent is when that block, or a later Filler, left by its sender's clock.
 	bulkSent time.Duration
-	// owingSince is when it was last sent a block while it owed no Ack.
+	// owingSince is when it last confirmed a block, or was sent one while it owed no Ack.
 	owingSince time.Duration
 	// answeredAt is when it last sent a block of history.
 	answeredAt time.Duration
@@ -146,7 +150,9 @@ func (m *Machine) peerOf(l *membership.Link) *Peer {
 	return m.strangers[slices.IndexFunc(m.strangers, is)]
 }
 
-func (m *Machine) hear(p *Peer) { p.HeardAt, p.probedAt = m.Now, 0 }
+func (m *Machine) near(p *Peer) bool { return p.Distance <= m.tuning.Nearby }
+
+func (m *Machine) hear(p *Peer) { p.HeardAt, p.probedAt, p.mute = m.Now, 0, false }
 
 // blame notes a broken promise. A run of them counts once.
 func (m *Machine) blame(p *Peer) {
@@ -317,7 +323,7 @@ func (m *Machine) uses(p *Peer) bool {
 			return true
 		}
 	}
-	return m.Now-p.usedAt < stream.Promise || m.isFellow(p)
+	return m.Now-p.usedAt < stream.Promise || m.isFellow(p) || m.Source && p.Source
 }
 
 // tendLinks closes dead and bad links, and keeps the overlay in shape.
@@ -346,6 +352,7 @@ func (m *Machine) tendLinks() {
 			m.tell(p, m.Now)
 		}
 	}
+	m.Known = m.overlay.Count(m.tuning.Nearby)
 	m.introduce()
 	for _, address := range dials {
 		m.out.Dial(address)

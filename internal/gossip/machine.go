@@ -197,7 +197,7 @@ func (m *Machine) tune() {
 	t.Capacity, t.Typical = clamp(t.Capacity, 0, maxRate), clamp(t.Typical, 0, maxRate)
 	t.Share, t.Room = clamp(t.Share, 0, maxSlots), clamp(t.Room, 0, maxSlots)
 	t.Beat = clamp(t.Beat, shortestPulse, 2*longestPulse)
-	for _, d := range [...]*time.Duration{&t.Alarm, &t.Trust, &t.Silence, &t.Endure, &t.Hunger, &t.Review, &t.AdvertiseEvery} {
+	for _, d := range [...]*time.Duration{&t.Alarm, &t.Trust, &t.Silence, &t.Endure, &t.Hunger, &t.Review, &t.AdvertiseEvery, &t.Withhold} {
 		*d = clamp(*d, 0, maxSpan)
 	}
 	t.ServeRate = clamp(t.ServeRate, FillerBytes, maxRate)

@@ -106,7 +106,8 @@ type Pull struct {
 type Deny struct{ Blocks Ranges }
 
 // Skip names blocks that the sender gets elsewhere. It cancels pulls of them,
-// and holds back pushes of them until the next Skip.
+// and holds back pushes of them until the next Skip. Between sources, it names
+// blocks of history that the sender has just handed out.
 type Skip struct{ Blocks Ranges }
 
 // Find asks which block holds an index. Only a neighbor that knows answers.

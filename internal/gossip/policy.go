@@ -54,12 +54,14 @@ type Need struct {
 	// Urgent is for the live stream. The rest is for history.
 	Urgent bool
 	Number uint64
-	// Copies counts the nearby receivers that advertise the block.
+	// Copies counts the strong nearby receivers that advertise the block.
 	// If none does, Fellows are those that want it too and could ask a source.
 	Copies  int
 	Fellows []*Peer
 	// Awaited is how long it has been among the next that a reader needs.
 	Awaited time.Duration
+	// Failed is the last neighbor that was asked for it in vain, or nil.
+	Failed *Peer
 }
 
 // Admission is a policy's answer to a request to push.
@@ -133,10 +135,13 @@ type Tuning struct {
 	ServeRate int
 	// AdvertiseEvery is Watch.Every while the node reads history.
 	AdvertiseEvery time.Duration
-	// Nearby is the round trip within which laggards share the work.
+	// Nearby is the Distance within which nodes share the work of fetching.
 	Nearby time.Duration
 	// Fellows is how many neighbors that read the same history a laggard wants.
 	Fellows int
+	// Withhold is how long a source that is short of bandwidth turns down a block
+	// of history that it has sent to another laggard at about the same distance.
+	Withhold time.Duration
 	// Retain is how long a block is kept for others.
 	Retain time.Duration
 	// Span is how many blocks behind the head still count as live.
@@ -160,6 +165,9 @@ type View struct {
 	Wait time.Duration
 	// Stall is by how much the node has lately overslept its deadlines, on average.
 	Stall time.Duration
+	// Known counts the receivers within Tuning.Nearby that the node has heard of.
+	// It is 0 if the fleet is too large to tell.
+	Known int
 	// BlockBytes is the mean size of the latest blocks.
 	BlockBytes int
 }

@@ -1,6 +1,7 @@
 package gossip
 
 import (
+	"cmp"
 	"slices"
 
 	"tidewater.example/tidewater/internal/stream"
@@ -28,6 +29,7 @@ func (m *Machine) pullFrom(holders []*Peer, w *want, need Need) bool {
 	if len(holders) == 0 {
 		return false
 	}
+	need.Failed = w.failed
 	pick, patience := m.policy.Holder(&m.View, holders, need)
 	if pick < 0 || pick >= len(holders) {
 		return false
@@ -66,7 +68,7 @@ func (m *Machine) sendSkip(p *Peer) {
 
 // judgePull tells the policy how a pull of a live block from afar has ended.
 func (m *Machine) judgePull(w *want, answered bool) {
-	if w.asked == nil || w.asked.Distance <= m.tuning.Nearby || !m.following || w.number < m.cursor {
+	if w.asked == nil || m.near(w.asked) || !m.following || w.number < m.cursor {
 		return
 	}
 	kind := PulledFarInVain
@@ -97,6 +99,11 @@ func (m *Machine) unask(p *Peer, blocks Ranges) {
 
 func (m *Machine) onDeny(p *Peer, deny *Deny) {
 	p.deniedAt = m.Now
+	for _, w := range m.pulls {
+		if w.asked == p && p.Source && w.number < cmp.Or(m.cursor, maxNumber) && deny.Blocks.Contains(w.number) {
+			w.askedAt = m.Now + routeGrace // a fellow has it, or soon will
+		}
+	}
 	m.unask(p, deny.Blocks)
 }
 
@@ -105,7 +112,8 @@ func (m *Machine) onDeny(p *Peer, deny *Deny) {
 func (m *Machine) expirePulls() {
 	for _, w := range slices.Backward(m.pulls) {
 		p := w.asked
-		if p.toldAt <= w.askedAt && m.reached(w.askedAt+w.patience/2) {
+		if p.Status.Echo <= w.askedWall && p.checkedAt <= w.askedAt && m.reached(w.askedAt+w.patience/2) {
+			p.checkedAt = m.Now
 			m.probe(p)
 		}
 		if live := m.cursor > 0 && w.number >= m.cursor && w.number <= m.horizon; live && m.reached(w.askedAt+w.patience/2) {
@@ -114,6 +122,7 @@ func (m *Machine) expirePulls() {
 		if !m.reached(min(max(w.askedAt, p.blockAt)+w.patience, w.askedAt+4*w.patience, w.askedAt+stream.Promise/2)) {
 			continue
 		}
+		p.mute = p.HeardAt <= w.askedAt
 		// Only a neighbor that has heard this node since is to blame.
 		if p.blockAt < w.askedAt && p.Status.Echo > w.askedWall {
 			m.blame(p)

@@ -32,6 +32,10 @@ type server struct {
 	archive Archive
 	loads   []uint64
 	finders []finder
+	// handouts are the latest, oldest first.
+	handouts []handout
+	// handedOut are those that the other sources have not been told of.
+	handedOut Ranges
 }
 
 type pullRequest struct {
@@ -133,6 +137,7 @@ func (m *Machine) onPull(p *Peer, pull *Pull) {
 		}
 		denied = denied.with(Range{n, r.To})
 	}
+	m.shareHandouts()
 	if len(denied) > 0 {
 		m.sendStatus(p)
 		m.out.Send(p.conn, &Deny{denied.clipped()})
@@ -150,7 +155,7 @@ func (m *Machine) admitPull(p *Peer, number uint64, urgent bool) bool {
 		m.answer(p, block)
 		return true
 	}
-	if !held && !m.archived(number) || len(m.requests) >= maxRequests || m.pullWait() > stream.Promise/4 {
+	if !held && !m.archived(number) || len(m.requests) >= maxRequests || m.pullWait() > stream.Promise/4 || m.Source && !m.handOut(p, number) {
 		return false
 	}
 	m.requests = append(m.requests, pullRequest{p, number})
@@ -158,6 +163,9 @@ func (m *Machine) admitPull(p *Peer, number uint64, urgent bool) bool {
 }
 
 func (m *Machine) onSkip(p *Peer, skip *Skip) {
+	if m.Source && p.Source {
+		m.learnHandouts(skip.Blocks)
+	}
 	p.skip = skip.Blocks
 	m.requests = slices.DeleteFunc(m.requests, func(r pullRequest) bool { return r.peer == p && skip.Blocks.Contains(r.number) })
 }

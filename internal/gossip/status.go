@@ -40,6 +40,9 @@ type Offer struct {
 	Share, Room int
 }
 
+// Strong reports whether the uplink is of use for passing blocks on.
+func (o *Offer) Strong() bool { return o.Capacity >= o.Typical/4 }
+
 // Route is a node's place in one lane's tree.
 type Route struct {
 	// Path leads from a live source to the node itself. Empty is no route.

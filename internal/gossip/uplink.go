@@ -48,11 +48,18 @@ func (m *Machine) fits(to *Peer, block Block) bool {
 		window += int(m.acked.PerSecond(m.Now) * windowTime.Seconds())
 	}
 	for i := 0; i < len(m.Peers) && unacked >= window; i++ {
-		if p := m.Peers[i]; m.Now-p.HeardAt > windowTime { // what the dead owe clogs nothing
+		if p := m.Peers[i]; m.stuck(p) && p != to { // what the dead and the deaf owe clogs nothing
 			unacked -= p.Unacked
 		}
 	}
 	return unacked < window && to.Unacked+block.Size <= MaxUnackedBytes
+}
+
+// stuck reports that a neighbor is silent, or has confirmed nothing in the time
+// that the line needs for all that is on its way.
+func (m *Machine) stuck(p *Peer) bool {
+	emptied := float64(m.unacked) / float64(m.Offer.Capacity+1)
+	return m.Now-p.HeardAt > windowTime || p.Unacked > ackEvery && (m.Now-p.owingSince-childSilence-2*p.Distance).Seconds() > emptied
 }
 
 // startBurst reports whether copies that leave now are to be timed.
@@ -122,7 +129,7 @@ func (m *Machine) onAck(p *Peer, ack *Ack) {
 func (m *Machine) acknowledged(p *Peer, received uint64) {
 	if left := int(p.sent - min(received, p.sent)); left < p.Unacked {
 		bytes := p.Unacked - left
-		p.Unacked, m.unacked = left, m.unacked-bytes
+		p.Unacked, m.unacked, p.owingSince = left, m.unacked-bytes, m.Now
 		m.acked.Add(m.Now, float64(bytes))
 		m.policy.Observe(&m.View, Sample{Kind: Acknowledged, Bytes: bytes})
 	}

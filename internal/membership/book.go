@@ -68,7 +68,9 @@ type entry struct {
 	seed bool
 	// measured says that Distance and Source are this node's own findings.
 	measured bool
-	failures int
+	// promising says that it is about as far from some distant node as this one is.
+	promising bool
+	failures  int
 	// retryAt and shunnedUntil hold back dials; the second also turns calls away.
 	retryAt, shunnedUntil time.Duration
 }

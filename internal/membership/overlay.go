@@ -54,6 +54,8 @@ type Goal struct {
 	ExploreEvery time.Duration
 	// SeedEvery is how often a node in need calls one more seed or source.
 	SeedEvery time.Duration
+	// AllSeeds asks for a link to every seed besides.
+	AllSeeds bool
 }
 
 type dial struct {
@@ -97,6 +99,7 @@ func (o *Overlay) Learn(now time.Duration, via *Link, contacts []Contact) {
 		}
 		if e := o.book.add(now, c.Address); !e.measured {
 			e.Distance = min(e.Distance, max(via.Distance, c.Distance))
+			e.promising = via.Distance < Unknown && 8*((via.Distance-c.Distance).Abs()+indifference) < via.Distance
 			e.Source = e.Source || c.Source && o.book.sources() < maxSources
 		}
 	}
@@ -137,6 +140,21 @@ func (o *Overlay) Sample() []Contact {
 		}
 	}
 	return contacts
+}
+
+// Count returns how many ordinary nodes are known to be within a distance, this
+// one included, or 0 if the book is too full to hold them all.
+func (o *Overlay) Count(within time.Duration) int {
+	if len(o.book.entries) >= bookSize*3/4 {
+		return 0
+	}
+	count := 1
+	for _, e := range o.book.entries {
+		if !e.Source && e.Distance <= within {
+			count++
+		}
+	}
+	return count
 }
 
 // Add takes a link whose other end has said who it is. It returns a link that
@@ -252,6 +270,9 @@ func (o *Overlay) Review(now time.Duration, goal Goal, inNeed bool) (dials []str
 		toSeed := o.random.IntN(seedOdds) == 0
 		o.dial(now, o.book.pick(func(e *entry) bool { return e.seed == toSeed && o.callable(now, e) }), true)
 	}
+	if goal.AllSeeds {
+		o.dial(now, o.book.pick(func(e *entry) bool { return e.seed && o.callable(now, e) }), false)
+	}
 	ordinary := func(e *entry) bool { return !e.seed && o.callable(now, e) }
 	for random < goal.Random && o.dial(now, o.book.pick(ordinary), true) {
 		random++
@@ -266,6 +287,10 @@ func (o *Overlay) Review(now time.Duration, goal Goal, inNeed bool) (dials []str
 			break
 		}
 		near++
+	}
+	// In a small, remote region no neighbor is near enough to know of nearer ones.
+	if farthest > 8*indifference {
+		o.dial(now, o.book.pick(func(e *entry) bool { return e.promising && !e.measured && o.callable(now, e) }), false)
 	}
 	for _, d := range o.dials[before:] {
 		dials = append(dials, d.address)

@@ -19,8 +19,9 @@ import (
 const (
 	// crowdSize is how many near receivers show that there may be any number more.
 	crowdSize = 2 * gossip.DefaultLanes
-	// turns is how many come before the last. One node in 4^turns has the first.
-	turns = 5
+	// mostTurns is how many come before the last, in a region of unknown size. One
+	// node in 4^mostTurns has the first.
+	mostTurns = 5
 	// turnTime is what one turn has to bring a block in and pass it round.
 	turnTime = stream.Promise / 8
 	// alwaysNear is the round trip that is short whatever the others are.
@@ -41,20 +42,20 @@ type distance struct {
 	rest, wastedAt time.Duration
 }
 
-// nearby returns the round trip within which a neighbor is about as near as the
+// nearby returns the distance within which a neighbor is about as near as the
 // nearest receivers.
 func nearby(v *gossip.View) time.Duration {
 	i := slices.IndexFunc(v.Peers, func(peer *gossip.Peer) bool { return !peer.Source })
 	if i < 0 {
 		return 0
 	}
-	return 2*v.Peers[i].RoundTrip + alwaysNear
+	return 2*v.Peers[i].Distance + alwaysNear
 }
 
 // survey sizes up the neighborhood. A new node has met too few to judge by, and
 // its whole region may be starting with it.
 func (d *distance) survey(v *gossip.View, nearby time.Duration) {
-	if d.bornAt = cmp.Or(d.bornAt, v.Now); v.Now-d.bornAt < stream.Promise {
+	if d.bornAt = cmp.Or(d.bornAt, v.Now); d.young(v) {
 		d.near, d.crowded = alwaysNear, true
 		return
 	}
@@ -68,19 +69,22 @@ func (d *distance) survey(v *gossip.View, nearby time.Duration) {
 	d.crowded = count >= crowdSize
 }
 
+func (d *distance) young(v *gossip.View) bool { return v.Now-d.bornAt < stream.Promise }
+
 func (d *distance) far(peer *gossip.Peer) bool { return peer.Distance > d.near }
 
 // turn returns how long a node in a crowd leaves a lane's trouble to others. A
 // weak uplink could not pass the blocks on, and comes last.
-func turn(v *gossip.View, lane int) time.Duration {
-	luck := 0
-	if strong(&v.Offer) {
+func (d *distance) turn(v *gossip.View, lane int) time.Duration {
+	turns, luck := mostTurns, 0
+	if v.Known > 0 && !d.young(v) {
+		turns = max((bits.Len(uint(v.Known))-1)/2, 1)
+	}
+	if v.Offer.Strong() {
 		luck = min(bits.LeadingZeros32(uint32(v.Name.Draw(uint64(lane)+1)))/2, turns)
 	}
 	return time.Duration(turns-luck) * turnTime
 }
-
-func strong(offer *gossip.Offer) bool { return offer.Capacity >= offer.Typical/4 }
 
 // root reports whether a lane comes into the region at this node.
 func (p *Policy) root(l *gossip.Lane) bool {
@@ -103,7 +107,7 @@ func (p *Policy) mayAskFar(v *gossip.View, lane int, motive gossip.Motive, candi
 	case l.Children > 0 && motive != gossip.NoRoute && !slices.ContainsFunc(candidates, func(c *gossip.Peer) bool { return !p.far(c) }):
 		return true // everybody near hangs on this node, or on the pusher that it lost
 	}
-	return l.Starved && v.Now-l.NeedSince >= turn(v, lane)
+	return l.Starved && v.Now-l.NeedSince >= p.turn(v, lane)
 }
 
 // mayPullFar reports whether a live block may be pulled from afar.
@@ -116,7 +120,7 @@ func (p *Policy) mayPullFar(v *gossip.View, need gossip.Need) bool {
 	case p.root(l):
 		return true
 	case p.crowded:
-		return need.Awaited >= p.tuning.Trust+turn(v, lane)
+		return need.Awaited >= p.tuning.Trust+p.turn(v, lane)
 	}
 	// A near pusher that is alive and waits for the block too is on the case.
 	return need.Awaited >= stream.Promise/2 || l.Pusher == nil || v.Now-l.Pusher.HeardAt >= need.Awaited || l.Pusher.Status.Have.Contains(need.Number)

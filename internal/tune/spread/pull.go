@@ -1,9 +1,11 @@
 package spread
 
 import (
+	"slices"
 	"time"
 
 	"tidewater.example/tidewater/internal/gossip"
+	"tidewater.example/tidewater/internal/stream"
 )
 
 // Ratios.
@@ -50,6 +52,13 @@ func (p *Policy) Holder(v *gossip.View, holders []*gossip.Peer, need gossip.Need
 		if need.Urgent && p.far(peer) && !p.mayPullFar(v, need) {
 			continue
 		}
+		// There is time for few more tries, and the cores are the surest.
+		if need.Awaited > stream.Promise/4 && need.Urgent && !peer.Source {
+			cost += queueLimit / 2
+		}
+		if peer == need.Failed {
+			cost += queueLimit
+		}
 		if pick < 0 || cost < least {
 			pick, least = i, cost
 		}
@@ -67,14 +76,14 @@ func (p *Policy) Holder(v *gossip.View, holders []*gossip.Peer, need gossip.Need
 // worthAsking reports whether a block of history should come from a neighbor at
 // the given cost, or had better wait for another.
 func (p *Policy) worthAsking(v *gossip.View, peer *gossip.Peer, need gossip.Need, cost time.Duration) bool {
-	patient := standingQueue + 2*p.lag.Quantile(0.5)
+	patient := standingQueue + 2*p.lag.Quantile(0.5) + 2*v.Peers[0].RoundTrip
 	switch {
 	case p.far(peer) && p.crowded:
 		return peer.Source && need.Copies == 0 && need.Awaited >= time.Duration(rank(v, need)+1)*patient
 	case need.Copies == 0:
 		return need.Awaited >= time.Duration(rank(v, need))*patient
 	case peer.Source:
-		return cost < patient/2 || need.Awaited > cost
+		return cost < patient/2 || need.Awaited > max(cost, queueLimit)
 	}
 	return cost < patient || need.Awaited > cost || need.Copies == 1 && need.Awaited == 0
 }
@@ -85,7 +94,7 @@ func (p *Policy) worthAsking(v *gossip.View, peer *gossip.Peer, need gossip.Need
 func rank(v *gossip.View, need gossip.Need) int {
 	claim := func(name gossip.Name, offer *gossip.Offer) uint64 {
 		hash := name.Draw(need.Number)
-		if strong(offer) {
+		if offer.Strong() {
 			hash |= 1 << 63
 		}
 		return hash
@@ -101,16 +110,10 @@ func rank(v *gossip.View, need gossip.Need) int {
 
 // serveRate returns the pace for answering pulls: the part of the line that
 // pushes and agreement leave. A node that sends one copy at a time has measured
-// only its neighbors' downlinks, so while pulls wait it goes faster, until even
-// the quickest neighbor reports a queue.
+// only its neighbors' downlinks, so while pulls wait it goes faster, until a
+// queue shows.
 func (p *Policy) serveRate(v *gossip.View, capacity int) int {
-	quickest := queueLimit
-	for _, peer := range v.Peers {
-		if v.Now-peer.AckedAt < standingQueue {
-			quickest = min(quickest, peer.Transit)
-		}
-	}
-	if v.Wait > grain && quickest < 2*p.unit(v, capacity)+standingQueue/8+p.lag.Quantile(0.5) {
+	if v.Wait > grain && lineQueue(v) < 2*p.unit(v, capacity)+standingQueue/8+p.lag.Quantile(0.5) {
 		p.daring = min(p.daring*daringStep, mostDaring)
 	} else {
 		p.daring /= daringStep
@@ -128,6 +131,26 @@ func (p *Policy) serveRate(v *gossip.View, capacity int) int {
 		free = mostDaring * p.uplink.utmost // nothing else needs the line, and the askers bound its queue
 	}
 	return int(p.daring * max(free-float64(v.Load)*p.laneRate, serveFloor*float64(capacity), p.laneRate))
+}
+
+// lineQueue returns the wait on the node's own line. On a relay it is the median
+// among its children, who feel it first, since their lanes cannot slow down.
+// Elsewhere it is that of the quickest neighbor.
+func lineQueue(v *gossip.View) time.Duration {
+	quickest, children := queueLimit, make([]time.Duration, 0, len(v.Peers))
+	for _, peer := range v.Peers {
+		switch age := v.Now - peer.AckedAt; {
+		case age < 2*standingQueue && peer.Child():
+			children = append(children, peer.Transit)
+		case age < standingQueue:
+			quickest = min(quickest, peer.Transit)
+		}
+	}
+	if len(children) == 0 {
+		return quickest
+	}
+	slices.Sort(children)
+	return children[(len(children)-1)/2]
 }
 
 // serveTime returns how long a block takes on the spare part of a neighbor's line.

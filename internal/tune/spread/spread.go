@@ -166,12 +166,13 @@ func (p *Policy) Tune(v *gossip.View) gossip.Tuning {
 	t.ServeRate, t.Nearby = p.serveRate(v, cmp.Or(t.Capacity, t.Typical/4)), nearby(v)
 	p.survey(v, t.Nearby)
 	t.AdvertiseEvery = stream.Promise / 64
+	t.Withhold = stream.Promise / 4
 	t.Fellows = 2 * gossip.DefaultLanes
 	t.Retain = 2 * stream.Promise
 	t.Span = min(gossip.MaxHeldBytes*2/3/max(v.BlockBytes, 1), max(int(stream.Promise/blockGap), 64))
 
 	near := neighborsPerLane * gossip.DefaultLanes
-	t.Overlay = membership.Goal{Near: near, Random: randomNeighbors, Most: 3 * near, ExploreEvery: 8 * stream.Promise, SeedEvery: stream.Promise / 8}
+	t.Overlay = membership.Goal{Near: near, Random: randomNeighbors, Most: 3 * near, ExploreEvery: 8 * stream.Promise, SeedEvery: stream.Promise / 8, AllSeeds: v.Source}
 	if v.Source || slices.ContainsFunc(v.Lanes, func(l gossip.Lane) bool { return l.Starved }) {
 		t.Overlay.Near *= 2
 	}

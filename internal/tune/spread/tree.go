@@ -184,6 +184,12 @@ func (p *Policy) Admit(v *gossip.View, asker *gossip.Peer, request gossip.Subscr
 	t, l := &v.Offer, &v.Lanes[request.Lane]
 	over := excess(v, v.Source, t.Share, v.Load, l.Children, 1)
 	fits := over <= 0
+	// The starved are taken one at a time, as the first may well feed the rest.
+	// A whole fleet that starts up asks the cores, so they slow down with each.
+	pause := queueLimit
+	if v.Source {
+		pause *= time.Duration(over * over)
+	}
 	switch {
 	case v.Load > request.SeenLoad && (!fits || !request.Urgent):
 		return gossip.Refuse
@@ -193,8 +199,7 @@ func (p *Policy) Admit(v *gossip.View, asker *gossip.Peer, request gossip.Subscr
 		return gossip.Displace
 	case v.Load < t.Room && tolerable(v.Source, over, t.Share):
 		return gossip.Accept
-	case v.Load < t.Room && request.Starved && v.Now-p.stretchedAt[request.Lane] >= queueLimit+2*asker.RoundTrip:
-		// One at a time: the first may well be able to feed the rest.
+	case v.Load < t.Room && request.Starved && v.Now-p.stretchedAt[request.Lane] >= pause+2*asker.RoundTrip:
 		p.stretchedAt[request.Lane] = v.Now
 		return gossip.Accept
 	}
