@@ -127,7 +127,9 @@ func (h *history) run(ctx context.Context) {
 				case <-ctx.Done():
 					return
 				case <-h.asked[c]:
+					h.links.peers[c].served.Store(true)
 					h.answer(ctx, c)
+					h.links.peers[c].served.Store(false)
 				}
 			}
 		})

@@ -43,6 +43,8 @@ type peer struct {
 	dialTime atomic.Int64
 	// needed says that nothing can be decided until more cores are reached.
 	needed atomic.Bool
+	// served says that it is being sent old blocks, as fast as it takes them.
+	served atomic.Bool
 
 	mu      sync.Mutex // guards inbound and problem
 	inbound []*transport.Conn

@@ -25,7 +25,7 @@ func (l *links) watch(v *paxos.View) paxos.Line {
 		p.needed.Store(needed)
 		gone := v.Me().Opinion.Gone.Has(c)
 		usage := p.watch(v.Now, !gone && !v.Peers[c].Opinion.Deaf.Has(v.Self))
-		if usage.Waiting = usage.Waiting && !gone; usage.Waiting {
+		if usage.Waiting = usage.Waiting && !gone; usage.Waiting && !p.served.Load() {
 			waiting++
 		}
 		l.line.SentBytes += usage.SentBytes

@@ -125,6 +125,7 @@ func New(now time.Duration, cfg Config) *Node {
 	n.disk.voter, n.disk.whole = voter, voter.Whole
 	n.pool.batches = map[record.BatchID]*pooled{}
 	n.repair.wants = map[record.BatchID]*want{}
+	n.transfer.meanBytes = sequencer.MaxSlotBytes
 	n.restoreSlots(cfg)
 	if n.me.Sure {
 		n.recovery.incarnation = voter.Incarnations[cfg.Self]
@@ -175,9 +176,9 @@ func (n *Node) Receive(now time.Duration, from record.Core, m Message) {
 	case FetchBlocks:
 		n.out.Serves = append(n.out.Serves, Serve{To: from, FetchBlocks: m})
 	case Block:
-		n.receiveBlock(m)
+		n.receiveBlock(from, m)
 	case Base:
-		n.receiveBase(m)
+		n.receiveBase(from, m)
 	}
 }
 

@@ -1,8 +1,11 @@
 package paxos
 
 import (
+	"cmp"
 	"iter"
 	"maps"
+	"slices"
+	"time"
 
 	"tidewater.example/tidewater/internal/record"
 	"tidewater.example/tidewater/internal/sequencer"
@@ -10,9 +13,14 @@ import (
 )
 
 const (
-	// transferBytes is the most that one FetchBlocks asks for. Blocks that come
-	// ahead of their turn may take up twice that.
-	transferBytes  = 32 << 20
+	// transferBytes is the most that one FetchBlocks may ask for.
+	transferBytes = 32 << 20
+	// So many stripes are under way at most. Blocks that come ahead of their turn
+	// have room for two more.
+	stripeBytes, maxStripes = transferBytes / 2, 4
+	// maxStripeBlocks bounds the search for blocks that are missing.
+	maxStripeBlocks = 1024
+	// basePieceBytes is the size of the pieces of a checkpoint.
 	basePieceBytes = 1 << 20
 	// transferPatience is the least silence after which a transfer is given up.
 	transferPatience = stream.Promise / 4
@@ -27,18 +35,32 @@ const (
 const FarSlots = 128
 
 // transfer fetches finished blocks, for a core that was away or lags behind all
-// that its peers keep in memory.
+// that its peers keep in memory. It asks several cores at once, each for a
+// stripe, so that no one line, disk or round trip sets the pace.
 type transfer struct {
-	want want
-	// While a request is open, until is its last block, or 0 if that is not known.
-	open  bool
-	until uint64
+	// want is for the block wanted, the next one.
+	want   want
+	wanted uint64
 	// stuckAt is a block that did not come, and is to be made from its slots.
 	stuckAt uint64
+	// stripes has what each core was asked for. The open ones are yet to answer,
+	// and the failed ones left their last answer unfinished.
+	stripes      [record.MaxCores]stripe
+	open, failed Set
+	// meanBytes follows the cost of the latest blocks.
+	meanBytes int
 
 	early      map[uint64]stream.Block
 	earlyBytes int
 	base       record.Rebase // as far as it has come
+}
+
+// stripe is what is left of one request. Requests count bytes, so last is a guess
+// until the answer's final block has come. What an answer leaves out is asked
+// for anew.
+type stripe struct {
+	first, last uint64
+	heardAt     time.Duration
 }
 
 // Transferring reports whether the core is far behind, and fetching blocks.
@@ -58,7 +80,7 @@ func (n *Node) blockHolders() Set {
 		return 0
 	}
 	// A core that heard the proposals is most likely being sent their batches.
-	away, underWay := n.log.slots[next+FarSlots] == nil, t.open && t.want.holders != 0
+	away, underWay := n.log.slots[next+FarSlots] == nil, t.open != 0
 	return reachable.Where(func(c record.Core) bool {
 		p := &n.view.Peers[c]
 		return (underWay || away && p.Applied >= next+FarSlots) && p.LastBlock > last && p.Disk.Base <= last
@@ -67,42 +89,119 @@ func (n *Node) blockHolders() Set {
 
 // pullBlocks reports whether blocks are the way forward, and asks for them.
 func (n *Node) pullBlocks() bool {
-	t, last := &n.transfer, n.seq.Last().Number
-	if t.open && t.until > 0 && last >= t.until {
-		t.open, t.want = false, want{}
+	t, next := &n.transfer, n.seq.Last().Number+1
+	if t.wanted != next {
+		t.want, t.wanted = want{holders: t.want.holders}, next
 	}
+	n.closeStripes()
 	holders := n.blockHolders()
 	if holders == 0 {
-		t.want = want{}
+		t.want, t.open, t.failed = want{}, 0, 0
 		return false
 	}
 	// Those that have not trimmed the next block come first, but their copies of
 	// it may all be damaged.
-	whole := holders.Where(func(c record.Core) bool { return n.view.Peers[c].Disk.Base <= last })
+	whole := holders.Where(func(c record.Core) bool { return n.view.Peers[c].Disk.Base < next })
 	if t.want.tries < triesPerHolder*whole.Len() {
 		holders = whole
 	}
-	t.want.holders = holders
-	if t.open && !n.due(t.want.askedAt, transferPatience) {
-		return true
+	if holders&^t.failed == 0 {
+		t.failed = 0
 	}
-	if from, ok := n.ask(&t.want); ok {
-		t.open, t.until = true, 0
-		n.send(Only(from), FetchBlocks{From: last + 1, Bytes: transferBytes})
+	holders &^= t.failed
+	// A core answers one request at a time. If all are busy, the next block goes
+	// in place of a later stripe.
+	t.want.holders = cmp.Or(holders&^t.open, holders)
+	switch gap := t.firstGap(next); {
+	case gap.first == next:
+		n.askStripe(&t.want, gap)
+	case gap.first <= gap.last && t.want.tries == 0 && t.open.Len() < maxStripes:
+		helpers := (whole & holders &^ t.open).Where(func(c record.Core) bool {
+			p := &n.view.Peers[c]
+			return p.Opinion.Fit && !p.Leading && p.LastBlock > gap.last
+		})
+		n.askStripe(&want{holders: helpers}, gap)
 	}
 	return true
 }
 
+// closeStripes ends the requests that are answered, or have gone silent.
+func (n *Node) closeStripes() {
+	t := &n.transfer
+	for c := range t.open.All() {
+		s := &t.stripes[c]
+		for s.first = max(s.first, t.wanted); t.holds(s.first); {
+			s.first++
+		}
+		if s.first > s.last {
+			t.open, t.failed = t.open&^Only(c), t.failed&^Only(c)
+		} else if n.due(s.heardAt, transferPatience) {
+			t.open, t.failed = t.open&^Only(c), t.failed|Only(c)
+		}
+	}
+}
+
+func (t *transfer) holds(number uint64) bool {
+	_, held := t.early[number]
+	return held
+}
+
+// firstGap returns the first run of blocks that is neither held nor asked for, up
+// to a stripe. It is empty if that lies too far ahead to keep.
+func (t *transfer) firstGap(next uint64) stripe {
+	blocks := uint64(min(stripeBytes/t.meanBytes+1, maxStripeBlocks))
+	gap := stripe{first: next}
+	for skipped := true; skipped; {
+		if skipped = t.holds(gap.first); skipped {
+			gap.first++
+		}
+		for c := range t.open.All() {
+			if s := t.stripes[c]; s.first <= gap.first && gap.first <= s.last {
+				gap.first, skipped = s.last+1, true
+			}
+		}
+	}
+	if gap.first >= next+maxStripes*blocks {
+		return gap
+	}
+	gap.last = gap.first + blocks - 1
+	for c := range t.open.All() {
+		if s := t.stripes[c]; s.first > gap.first {
+			gap.last = min(gap.last, s.first-1)
+		}
+	}
+	for at := gap.first + 1; at <= gap.last; at++ {
+		if t.holds(at) {
+			gap.last = at - 1
+		}
+	}
+	return gap
+}
+
+func (n *Node) askStripe(w *want, s stripe) {
+	t := &n.transfer
+	from, ok := n.ask(w)
+	if !ok {
+		return
+	}
+	// A few blocks too many cost less than another round trip.
+	bytes := min(int(s.last-s.first+1)*t.meanBytes*17/16, transferBytes)
+	s.heardAt = n.now
+	t.stripes[from], t.open = s, t.open|Only(from)
+	n.send(Only(from), FetchBlocks{From: s.first, Bytes: bytes})
+}
+
 func blockCost(b stream.Block) int { return len(b.Body) + recordCostBytes }
 
-func (n *Node) receiveBlock(m Block) {
-	t := &n.transfer
-	t.want.askedAt = n.now
-	if m.Last {
-		t.until = m.Number
+func (n *Node) receiveBlock(from record.Core, m Block) {
+	t, s := &n.transfer, &n.transfer.stripes[from]
+	const memory = 16
+	t.meanBytes += (blockCost(m.Block) - t.meanBytes) / memory
+	if s.heardAt = n.now; m.Last && m.Number >= s.first {
+		s.last = m.Number
 	}
 	next := n.seq.Last().Number + 1
-	if _, held := t.early[m.Number]; held || m.Number < next || m.Number > next && t.earlyBytes >= 2*transferBytes {
+	if t.holds(m.Number) || m.Number < next {
 		return
 	}
 	if t.early == nil {
@@ -110,6 +209,11 @@ func (n *Node) receiveBlock(m Block) {
 	}
 	t.early[m.Number] = m.Block
 	t.earlyBytes += blockCost(m.Block)
+	for t.earlyBytes > (maxStripes+2)*stripeBytes && len(t.early) > 1 {
+		latest := slices.Max(slices.Collect(maps.Keys(t.early)))
+		t.earlyBytes -= blockCost(t.early[latest])
+		delete(t.early, latest)
+	}
 }
 
 func (n *Node) installBlocks() {
@@ -135,9 +239,9 @@ func (n *Node) installBlocks() {
 	})
 }
 
-func (n *Node) receiveBase(m Base) {
+func (n *Node) receiveBase(from record.Core, m Base) {
 	t := &n.transfer
-	t.want.askedAt = n.now
+	t.stripes[from].heardAt = n.now
 	if m.Offset == 0 {
 		t.base = record.Rebase{Header: m.Header}
 	}

@@ -76,7 +76,7 @@ func TestPlantedTinyBounds(t *testing.T) {
 		{"paxos/repair.go", "maxFetchSlots", "4"},
 		{"paxos/repair.go", "wantBytes, minWants, maxWants", "4096, 8, 14 //"},
 		{"paxos/spread.go", "maxOpenBytes", "2048"},
-		{"paxos/transfer.go", "transferBytes ", "4096"},
+		{"paxos/transfer.go", "transferBytes", "4096"},
 		{"paxos/transfer.go", "basePieceBytes", "64"},
 		{"sequencer/sequencer.go", "fullBlockBytes", "64"},
 		{"sequencer/sequencer.go", "fullBlockSlots", "4"},
