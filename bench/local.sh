@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Measures a fresh local cluster through each of its interfaces.
 #
-#   bench/local.sh PART...    parts: peak most long disk overload lone matrix cli restart
+#   bench/local.sh PART...    parts: peak most long disk overload lone matrix embedded crowd cli history restart
 #
 # The clusters live under $TMPDIR, which must be on the disk to be measured.
 set -euo pipefail
@@ -102,28 +102,70 @@ part_lone() {
   done
 }
 
-part_matrix() {
+# each_load LABEL OPTION... runs the most load of each size, from 1 and from 1,000 clients.
+each_load() {
+  local label=$1
+  shift
   for size in 32 1024 1MiB; do
     for clients in 1 1000; do
       local flight=$((clients == 1 ? 8192 : 16))
       [[ $size != 1MiB || $clients == 1 ]] || flight=1
-      for via in go grpc json; do
-        fresh --receivers 1
-        bench "$via $size x$clients" --via $via --rate 0 --size $size --clients $clients --in-flight $flight --duration 3s
-      done
+      fresh --receivers 1
+      bench "$label $size x$clients" --rate 0 --size $size --clients $clients --in-flight $flight --duration 3s "$@"
     done
   done
 }
 
+part_matrix() {
+  for via in go grpc json; do each_load $via --via $via; done
+}
+
+part_embedded() {
+  each_load embedded --embed "$dir/credentials/receiver-1.pem"
+}
+
+# The load's own process is slow to read while it runs 1,000 clients, so another reads too.
+part_crowd() {
+  fresh --receivers 1
+  bench "a bystander" --rate 200 --clients 1 --warmup 2s --duration 4s &
+  bench "1,000 gRPC clients" --via grpc --rate 0 --clients 1000 --in-flight 16 --duration 4s
+  wait $!
+}
+
+# Each is a size, and a count of commands that takes a second or two.
+shapes=("32 2000000" "1024 500000" "1048576 500")
+
+# lines SIZE COUNT writes commands to $work/lines.
+lines() {
+  head -c $(($1 * $2 * 3 / 4)) /dev/urandom | base64 -w "$1" >"$work/lines"
+}
+
 part_cli() {
-  for shape in "32 2000000" "1024 500000" "1048576 500"; do
+  for shape in "${shapes[@]}"; do
     read -r size count <<<"$shape"
     fresh --receivers 1
-    head -c $((size * count * 3 / 4)) /dev/urandom | base64 -w "$size" >"$work/lines"
+    lines "$size" "$count"
     timed "submit $size" "$count" "$tw" submit --dir "$dir" <"$work/lines"
     timed "tail $size" "$count" "$tw" tail --dir "$dir" --node receiver-1 --count "$count"
     timed "tail --json $size" "$count" "$tw" tail --dir "$dir" --node receiver-1 --count "$count" --json
     timed "tail from a core $size" "$count" "$tw" tail --dir "$dir" --node core-1 --count "$count"
+  done
+}
+
+# A receiver serves 256 readers, so 1,000 take four. The rates are of all readers together.
+part_history() {
+  go build -o "$work/history" ./bench/history
+  for shape in "${shapes[@]}"; do
+    read -r size count <<<"$shape"
+    fresh --receivers 4
+    lines "$size" "$count"
+    "$tw" submit --dir "$dir" <"$work/lines" >/dev/null
+    for readers in 1 1000; do
+      local each=$((readers == 1 ? count : count / 100))
+      for via in embedded go grpc json; do
+        timed "$via $size x$readers" $((each * readers)) "$work/history" --dir "$dir" --via $via --count $each --readers $readers
+      done
+    done
   done
 }
 
