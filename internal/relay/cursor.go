@@ -8,6 +8,7 @@ import (
 	"tidewater.example/tidewater/internal/gossip"
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/subscribe"
+	"tidewater.example/tidewater/internal/wake"
 )
 
 // cursor is one subscription's place. It holds no queue: the subscriber's own
@@ -15,7 +16,7 @@ import (
 type cursor struct {
 	relay *Relay
 	id    gossip.Reader
-	wake  chan struct{}
+	wake  wake.Signal
 	// opened says that the current machine knows the reader. The relay's mutex
 	// guards it.
 	opened bool
@@ -31,18 +32,9 @@ func (r *Relay) Open() (subscribe.Cursor, error) {
 		return nil, subscribe.ErrTooMany
 	}
 	r.lastID++
-	c := &cursor{relay: r, id: gossip.Reader(r.lastID), wake: make(chan struct{}, 1)}
+	c := &cursor{relay: r, id: gossip.Reader(r.lastID), wake: wake.New()}
 	r.cursors[c.id] = c
 	return c, nil
-}
-
-func (c *cursor) signal() { signal(c.wake) }
-
-func signal(wake chan<- struct{}) {
-	select {
-	case wake <- struct{}{}:
-	default:
-	}
 }
 
 func (c *cursor) Block(ctx context.Context, at subscribe.Position) (*stream.Signed, error) {
@@ -109,7 +101,7 @@ func (c *cursor) take(at subscribe.Position) (*stream.Signed, error) {
 		}
 		if block.FirstIndex > at.Index { // a neighbor misplaced the index: ask anew
 			c.forget()
-			time.AfterFunc(stream.Promise/20, c.signal)
+			time.AfterFunc(stream.Promise/20, c.wake.Raise)
 			return nil, nil
 		}
 	}
@@ -137,6 +129,6 @@ func (c *cursor) Close() {
 
 func (r *Relay) signalCursors() {
 	for _, c := range r.cursors {
-		c.signal()
+		c.wake.Raise()
 	}
 }

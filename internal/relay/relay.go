@@ -172,7 +172,7 @@ func (r *Relay) enterEpoch(now time.Duration, epoch stream.Epoch) {
 	}
 	for _, c := range r.cursors {
 		c.opened = c.opened && was.Number == 0
-		c.signal()
+		c.wake.Raise()
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"tidewater.example/tidewater/internal/gossip"
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/subscribe"
+	"tidewater.example/tidewater/internal/wake"
 )
 
 // History is a core's log of blocks. All methods are safe for concurrent use.
@@ -64,7 +65,7 @@ type source struct {
 	relay   *Relay
 	history History
 	key     ed25519.PrivateKey
-	wake    chan struct{}
+	wake    wake.Signal
 	reads   chan struct{} // a place for each of logReaders
 
 	// mu guards the two fields below. It is all that the core's loop waits for.
@@ -79,7 +80,7 @@ type source struct {
 
 func newSource(r *Relay) *source {
 	return &source{relay: r, history: r.config.History, key: r.config.Node.Credentials().StreamSigner(),
-		wake: make(chan struct{}, 1), reads: make(chan struct{}, logReaders)}
+		wake: wake.New(), reads: make(chan struct{}, logReaders)}
 }
 
 // Publish spreads a core's next block. Numbers rise, and may jump. The block
@@ -89,7 +90,7 @@ func (r *Relay) Publish(block stream.Block) {
 	s.mu.Lock()
 	s.unsigned.add(&stream.Signed{Block: block})
 	s.mu.Unlock()
-	signal(s.wake)
+	s.wake.Raise()
 }
 
 // SetLive says whether a core is in touch with a majority. One that is not goes
@@ -101,7 +102,7 @@ func (r *Relay) SetLive(live bool) {
 	s.live = live
 	s.mu.Unlock()
 	if changed {
-		signal(s.wake)
+		s.wake.Raise()
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"sync"
 
 	"tidewater.example/tidewater/internal/identity"
+	"tidewater.example/tidewater/internal/wake"
 )
 
 // A frame is a header of 4 little-endian bytes, and then its body. The header's
@@ -47,7 +48,7 @@ type Conn struct {
 	onNotice func([]byte) error
 	header   [headerBytes]byte // Receive's, kept here so that it is allocated once
 
-	wake chan struct{} // tells the writer that there is work
+	wake wake.Signal // tells the writer that there is work
 	done chan struct{}
 
 	writing sync.Mutex // held while frames go to the session
@@ -62,7 +63,7 @@ type Conn struct {
 func NewConn(s *Session, onNotice func([]byte) error) *Conn {
 	c := &Conn{
 		session: s, onNotice: onNotice,
-		wake: make(chan struct{}, 1), done: make(chan struct{}),
+		wake: wake.New(), done: make(chan struct{}),
 		queue: queue{limit: DefaultQueueBytes},
 	}
 	go c.writeLoop()
@@ -166,7 +167,7 @@ func (c *Conn) Finish(ctx context.Context) {
 	c.mu.Lock()
 	c.queue.finishing = true
 	c.mu.Unlock()
-	c.wakeWriter()
+	c.wake.Raise()
 	select {
 	case <-c.done:
 	case <-ctx.Done():
@@ -182,7 +183,7 @@ func (c *Conn) Refuse(ctx context.Context, reason error, passes bool) {
 	if passes {
 		k = kindBusy
 	}
-	c.enqueue(k, false, nil, [][]byte{[]byte(reason.Error())})
+	c.enqueue(k, nil, [][]byte{[]byte(reason.Error())})
 	go func() {
 		_, _ = io.Copy(io.Discard, c.session.TLS)
 		c.Close()

@@ -151,8 +151,8 @@ func TestAStuckPeerFillsTheQueueAndBlocksNobody(t *testing.T) {
 	if q := from.Queued(); q > limit || q < limit/2 {
 		t.Errorf("%d bytes are queued, with a limit of %d", q, limit)
 	}
-	if !from.SendUrgent(block) {
-		t.Error("bulk left no room for an urgent frame")
+	if !from.SendNotice(block) {
+		t.Error("bulk left no room for a notice")
 	}
 	from.Close()
 	held.Wait() // a release too many would panic
@@ -161,22 +161,25 @@ func TestAStuckPeerFillsTheQueueAndBlocksNobody(t *testing.T) {
 	}
 }
 
-func TestUrgentFramesOvertake(t *testing.T) {
+func TestNoticesOvertake(t *testing.T) {
 	const blocks = 60
-	from, to := pair(t, nil)
+	dialed, accepted := sessions(t, nil)
+	noticed := false
+	from, to := frames(t, dialed), NewConn(accepted, func([]byte) error { noticed = true; return nil })
+	defer to.Close()
 	from.SetQueueLimit(1 << 30)
 	block := noise(1 << 20)
 	for range blocks {
 		from.Send(block)
 	}
-	from.SendUrgent([]byte("now"))
+	from.SendNotice([]byte("now"))
 	for range blocks / 2 {
-		got, err := to.Receive(nil)
-		if check(t, err); string(got) == "now" {
+		_, err := to.Receive(nil)
+		if check(t, err); noticed {
 			return
 		}
 	}
-	t.Fatal("the urgent frame waited behind the bulk")
+	t.Fatal("the notice waited behind the bulk")
 }
 
 func TestFinishSendsWhatIsQueued(t *testing.T) {

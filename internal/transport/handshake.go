@@ -105,11 +105,7 @@ func HTTP2() *http.HTTP2Config {
 // HTTPClient returns a client for the API at https://host:port of nodes that
 // have one of these roles. A nil network is TCP.
 func HTTPClient(credentials *identity.Credentials, network Network, servers ...identity.Role) *http.Client {
-	return NewEndpoint(credentials, network).HTTPClient(servers...)
-}
-
-// HTTPClient is the function of that name, with its bytes counted by the endpoint's Meter.
-func (e *Endpoint) HTTPClient(servers ...identity.Role) *http.Client {
+	e := NewEndpoint(credentials, network)
 	t := &http.Transport{
 		DialTLSContext: func(ctx context.Context, _, addr string) (net.Conn, error) {
 			s, err := e.Dial(ctx, addr, "h2", servers)

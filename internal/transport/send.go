@@ -14,8 +14,8 @@ const (
 	// frameOverheadBytes is about what a queued frame costs beyond its body.
 	// Counting it bounds a queue of tiny frames too.
 	frameOverheadBytes = 128
-	// batchBytes is how much the writer takes at a time, and so how much an
-	// urgent frame can find ahead of it, beyond one frame.
+	// batchBytes is how much the writer takes at a time, and so how much a
+	// notice can find ahead of it, beyond one frame.
 	batchBytes = 256 << 10
 	// inlineParts is how many parts a frame can have without an allocation.
 	inlineParts = 3
@@ -31,17 +31,17 @@ type frame struct {
 
 // queue holds the frames that the socket has not taken.
 type queue struct {
-	urgent, usual []frame
-	frames, bytes int // of both lists, and of the batch being written
-	limit         int
-	sent          uint64
-	finishing     bool // no frame is accepted any more
+	notices, usual []frame
+	frames, bytes  int // of both lists, and of the batch being written
+	limit          int
+	sent           uint64
+	finishing      bool // no frame is accepted any more
 }
 
 // take moves the next frames to batch.
 func (q *queue) take(batch []frame) []frame {
-	batch = append(batch, q.urgent...)
-	q.urgent = slices.Delete(q.urgent, 0, len(q.urgent))
+	batch = append(batch, q.notices...)
+	q.notices = slices.Delete(q.notices, 0, len(q.notices))
 	n := 0
 	for size := 0; n < len(q.usual) && (n == 0 || size+q.usual[n].size <= batchBytes); n++ {
 		size += q.usual[n].size
@@ -56,12 +56,12 @@ func (q *queue) take(batch []frame) []frame {
 //
 // It returns false, and sends nothing, if the queue is full or the connection
 // has ended. An empty queue takes any frame. It panics past MaxFrameBytes.
-func (c *Conn) Send(parts ...[]byte) bool { return c.enqueue(kindData, false, nil, parts) }
+func (c *Conn) Send(parts ...[]byte) bool { return c.enqueue(kindData, nil, parts) }
 
 // SendShared is Send for parts that are to be reused: it calls release exactly
 // once when it needs them no more, even if it returns false. Release must not block.
 func (c *Conn) SendShared(release func(), parts ...[]byte) bool {
-	queued := c.enqueue(kindData, false, release, parts)
+	queued := c.enqueue(kindData, release, parts)
 	if !queued {
 		release()
 	}
@@ -83,13 +83,9 @@ func checkSize(bytes int) {
 	}
 }
 
-// SendUrgent is Send for a frame that overtakes those queued by Send.
-func (c *Conn) SendUrgent(parts ...[]byte) bool { return c.enqueue(kindData, true, nil, parts) }
-
-// SendNotice is SendUrgent for a frame that goes to the peer's onNotice.
-func (c *Conn) SendNotice(notice []byte) bool {
-	return c.enqueue(kindNotice, true, nil, [][]byte{notice})
-}
+// SendNotice is Send for a frame that goes to the peer's onNotice. It overtakes
+// the other frames in the queue.
+func (c *Conn) SendNotice(notice []byte) bool { return c.enqueue(kindNotice, nil, [][]byte{notice}) }
 
 // Queued returns the bytes of the frames that the socket has not wholly taken.
 // The socket holds little beyond what is in flight, so this shows a slow link.
@@ -113,7 +109,7 @@ func (c *Conn) SetQueueLimit(bytes int) {
 	c.queue.limit = bytes
 }
 
-func (c *Conn) enqueue(k kind, urgent bool, release func(), parts [][]byte) bool {
+func (c *Conn) enqueue(k kind, release func(), parts [][]byte) bool {
 	f := frame{kind: k, release: release}
 	f.more = append(f.more, parts[copy(f.parts[:], parts):]...)
 	for _, part := range parts {
@@ -124,8 +120,8 @@ func (c *Conn) enqueue(k kind, urgent bool, release func(), parts [][]byte) bool
 	c.mu.Lock()
 	q := &c.queue
 	limit, list := q.limit, &q.usual
-	if urgent {
-		limit, list = limit+MaxFrameBytes, &q.urgent // room that bulk cannot use up
+	if k == kindNotice {
+		limit, list = limit+MaxFrameBytes, &q.notices // room that bulk cannot use up
 	}
 	fits := q.frames == 0 || q.bytes+f.size+q.frames*frameOverheadBytes <= limit
 	if !fits || q.finishing || c.err != nil {
@@ -136,15 +132,8 @@ func (c *Conn) enqueue(k kind, urgent bool, release func(), parts [][]byte) bool
 	q.frames++
 	q.bytes += f.size
 	c.mu.Unlock()
-	c.wakeWriter()
+	c.wake.Raise()
 	return true
-}
-
-func (c *Conn) wakeWriter() {
-	select {
-	case c.wake <- struct{}{}:
-	default:
-	}
 }
 
 // writeLoop runs until the queue is empty and can take no more. Once the
