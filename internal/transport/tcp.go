@@ -29,7 +29,7 @@ func (TCP) Dial(ctx context.Context, addr string) (net.Conn, error) {
 
 // Listen implements Network. Accepted sockets inherit the listener's options.
 func (TCP) Listen(addr string) (net.Listener, error) {
-	lc := net.ListenConfig{Control: tune, KeepAliveConfig: keepAlive}
+	lc := net.ListenConfig{Control: tuneListener, KeepAliveConfig: keepAlive}
 	lc.SetMultipathTCP(false) // it would ignore some of the options
 	l, err := lc.Listen(context.Background(), "tcp", addr)
 	if errors.Is(err, syscall.EADDRINUSE) {
@@ -52,3 +52,14 @@ func (l socketListener) Accept() (net.Conn, error) {
 }
 
 func tune(_, _ string, raw syscall.RawConn) error { return raw.Control(tuneSocket) }
+
+// tuneListener gives up on a peer that takes no data as soon as on an idle one
+// that answers no probe. A node does not watch its clients, and TCP alone would
+// keep a vanished one's place for up to 20 minutes. Whoever dials watches for
+// itself, and may be pushed back on for longer than this.
+func tuneListener(_, _ string, raw syscall.RawConn) error {
+	return raw.Control(func(fd uintptr) {
+		tuneSocket(fd)
+		giveUpAfter(fd, keepAlive.Idle+time.Duration(keepAlive.Count)*keepAlive.Interval)
+	})
+}

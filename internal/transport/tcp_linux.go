@@ -1,6 +1,10 @@
 package transport
 
-import "golang.org/x/sys/unix"
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+)
 
 // kernelUnsentBytes bounds what a socket holds beyond the data in flight. It
 // covers one block at peak, so a write to a healthy peer returns at once.
@@ -11,6 +15,12 @@ const kernelUnsentBytes = 256 << 10
 func tuneSocket(fd uintptr) {
 	_ = askForBBR(int(fd))
 	_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, kernelUnsentBytes)
+}
+
+// giveUpAfter bounds how long written data may stay unsent or unacknowledged.
+// It is best effort too.
+func giveUpAfter(fd uintptr, d time.Duration) {
+	_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(d.Milliseconds()))
 }
 
 func askForBBR(fd int) error {

@@ -12,7 +12,7 @@ import (
 
 func TestBothEndsGetTheSocketOptions(t *testing.T) {
 	dialed, accepted := sessions(t, nil)
-	for _, s := range []*Session{dialed, accepted} {
+	for s, wantMillis := range map[*Session]int{dialed: 0, accepted: 30_000} {
 		raw, err := s.wire.Conn.(*socket).SyscallConn()
 		check(t, err)
 		check(t, raw.Control(func(fd uintptr) {
@@ -22,6 +22,9 @@ func TestBothEndsGetTheSocketOptions(t *testing.T) {
 			}
 			if unsent, _ := unix.GetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT); unsent != kernelUnsentBytes {
 				t.Errorf("the socket holds up to %d unsent bytes", unsent)
+			}
+			if millis, _ := unix.GetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT); millis != wantMillis {
+				t.Errorf("the socket gives up after %d ms, want %d", millis, wantMillis)
 			}
 		}))
 	}

@@ -2,11 +2,16 @@
 
 package transport
 
-import "net"
+import (
+	"net"
+	"time"
+)
 
 func newSocket(c net.Conn) (net.Conn, error) { return c, nil }
 
 func tuneSocket(uintptr) {}
+
+func giveUpAfter(uintptr, time.Duration) {}
 
 // BBR reports whether the system grants BBR to this process's sockets.
 func BBR() bool { return false }
