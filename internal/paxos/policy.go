@@ -107,6 +107,9 @@ type SampleKind uint8
 const (
 	// Gap is the time between two statuses on the direct link from Peer.
 	Gap SampleKind = iota
+	// Pause is the time between two statuses in a row as Peer sent them, by its
+	// own clock. No link has a part in it.
+	Pause
 	// RoundTrip is one round trip to Peer.
 	RoundTrip
 	// Commit is the time in which one of this core's batches, of Bytes, was applied.

@@ -88,7 +88,12 @@ func (n *Node) shareEpoch(s *Status) bool {
 func (n *Node) measureLink(s *Status) {
 	peer, l := &n.view.Peers[s.From], &n.gossip.links[s.From]
 	if peer.Run == s.Run {
-		n.observe(Sample{Kind: Gap, Peer: s.From, Time: n.view.Now - peer.DirectAt})
+		gap := n.view.Now - peer.DirectAt
+		n.observe(Sample{Kind: Gap, Peer: s.From, Time: gap})
+		if s.Seq == peer.Seq+1 {
+			// A pause that this core slept through as well raised no suspicion.
+			n.observe(Sample{Kind: Pause, Peer: s.From, Time: min(s.SentAt-peer.SentAt, gap)})
+		}
 	}
 	if echo := s.Echo[n.view.Self]; echo > 0 && echo <= n.now && !s.Opinion.Deaf.Has(n.view.Self) {
 		n.observe(Sample{Kind: RoundTrip, Peer: s.From, Time: n.now - echo})

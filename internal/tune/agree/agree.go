@@ -48,7 +48,10 @@ func New() *Tuner {
 		applied: estimate.Rate{Memory: stream.Promise}, foreign: estimate.Rate{Memory: stream.Promise}, beat: minBeat,
 	}
 	for c := range t.links {
-		t.links[c] = link{roundTrips: estimate.NewWindow(fewSamples), gaps: estimate.NewWindow(fewSamples), trails: estimate.NewWindow(fewSamples)}
+		t.links[c] = link{
+			roundTrips: estimate.NewWindow(fewSamples), gaps: estimate.NewWindow(fewSamples), trails: estimate.NewWindow(fewSamples),
+			beat: minBeat,
+		}
 	}
 	return t
 }
@@ -59,6 +62,11 @@ func (t *Tuner) Observe(v *paxos.View, s paxos.Sample) {
 	switch s.Kind {
 	case paxos.Gap:
 		t.links[s.Peer].addGap(v.Now, s.Time)
+	case paxos.Pause:
+		// What a core does while it starts or catches up says nothing of how it leads.
+		if l := &t.links[s.Peer]; v.Peers[s.Peer].Opinion.Fit && !l.justBack(v.Now) {
+			l.pauses.add(v.Now, s.Time)
+		}
 	case paxos.RoundTrip:
 		t.links[s.Peer].addRoundTrip(v.Now, s.Time)
 	case paxos.Commit:
@@ -84,8 +92,11 @@ func (t *Tuner) PlanWith(v *paxos.View, patience func(record.Core) time.Duration
 	t.judgeLinks(v, patience, &plan.Opinion)
 	ways := newWays(v, plan.Opinion)
 	majorityTrip := min(ways.majorityTrip(v.Self), stream.Promise)
-	t.beat = min(max(majorityTrip/beatsPerTrip, minBeat), maxBeat)
+	t.beat = beatFor(majorityTrip)
 	plan.Beat = t.beat
+	for c := range ways.alive.All() {
+		t.links[c].beat = beatFor(ways.majorityTrip(c))
+	}
 
 	plan.Opinion.Fit = t.fit(v, majorityTrip)
 	leader, _ := v.Leader()
@@ -169,7 +180,7 @@ func (t *Tuner) Readings() []estimate.Reading {
 	}
 	commit, trail := t.commit.Quantile(0.5), t.trail.Quantile(0.9)
 	return []estimate.Reading{
-		seconds("leader_patience", d.patience, "leader_usual_gap", t.links[d.leader].usualGap()),
+		seconds("leader_patience", d.patience, "leader_longest_pause", t.links[d.leader].pauses.longest()),
 		seconds("core_beat", plan.Beat, "majority_round_trip", d.majorityTrip),
 		seconds("takeover_allowance", t.allowance(d), "sync_p90", t.sync.Quantile(0.9)),
 		seconds("batch_every", plan.BatchEvery, "commit_p50", commit),

@@ -96,6 +96,39 @@ func TestAnOutageIsNotLearned(t *testing.T) {
 	}
 }
 
+func TestPatienceFollowsTheLeadersPauses(t *testing.T) {
+	s := newScene(0, 3, 0.01)
+	after := func(pause, calm time.Duration) time.Duration {
+		s.Observe(&s.view, paxos.Sample{Kind: paxos.Pause, Peer: 3, Time: pause})
+		s.run(calm, nil)
+		s.Observe(&s.view, paxos.Sample{Kind: paxos.Pause, Peer: 3, Time: ms})
+		return s.Patience(3)
+	}
+	calm := after(ms, time.Second)
+	if got := after(800*ms, time.Second); got != calm {
+		t.Errorf("a failure took patience from %v to %v", calm, got)
+	}
+	if got := after(20*ms, time.Second); got != 60*ms || calm >= 50*ms {
+		t.Errorf("patience went from %v to %v after a pause of 20 ms", calm, got)
+	}
+	if got := after(150*ms, time.Second); got >= 100*ms {
+		t.Errorf("a long pause bought %v", got)
+	}
+	if after(ms, 61*time.Second); after(ms, 61*time.Second) != calm {
+		t.Errorf("patience stays at %v", s.Patience(3))
+	}
+}
+
+func TestASilentCoreStaysGoneThoughPatienceGrows(t *testing.T) {
+	s := newScene(6, 3, 1)
+	s.run(time.Second, nil)
+	s.timeToSuspect(3)
+	s.silent = paxos.Only(3)
+	if s.run(time.Second, func(p paxos.Plan) bool { return !complains(p) }); !complains(s.plan) {
+		t.Errorf("the complaint was taken back, at a patience of %v", s.Patience(3))
+	}
+}
+
 func TestOnlyAMajorityEndsABallot(t *testing.T) {
 	s := newScene(0, 3, 1)
 	s.run(time.Second, nil)

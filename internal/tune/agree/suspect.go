@@ -14,9 +14,19 @@ const (
 	// takeover costs anyway, within these shares of the promise.
 	beatsPerTrip     = 4
 	minBeat, maxBeat = stream.Promise / 200, stream.Promise / 20
-	// A core is suspected after this many beats, or this many times its usual
-	// longest gap, whichever is longer.
-	patienceBeats, patienceGaps = 5, 3
+	// A core is suspected after this many times the longest of: its beat, the usual
+	// longest gap on its link, and its longest recent pause.
+	patienceGaps = 3
+	// A lost packet takes a round trip to make up for, so patience is at least this
+	// many times the round trip to a majority.
+	patienceTrips = 1.25
+	// Pauses buy no more patience than this share of the promise, and two beats.
+	// One that is longer than pauseOutage was a failure, and buys none.
+	mostForPauses, pauseOutage = stream.Promise * 3 / 100, stream.Promise / 10
+	// A pause is remembered for once to twice this multiple of the promise.
+	pauseMemory = 30 * stream.Promise
+	// Others are asked to pass a core's statuses on after so many beats at least.
+	deafBeats = 2.5
 	// gapSpan is the share of the promise over which the longest gap makes one
 	// sample. An outage, however long, is then one sample among many.
 	gapSpan = stream.Promise / 8
@@ -34,8 +44,42 @@ type link struct {
 	// longestGap is the longest since spanAt.
 	longestGap, spanAt time.Duration
 	// backAt is the end of the last outage, or else this core's start.
-	backAt time.Duration
+	backAt     time.Duration
+	pauses     pauses
+	gone, deaf silence
+	// beat is that core's, going by the round trips that it publishes.
+	beat time.Duration
 }
+
+// silence is a verdict that only a sign of life lifts. Giving a core up moves the
+// nearest majority and with it the patience, which must not take the verdict back.
+type silence struct {
+	tooLong bool
+	since   time.Duration
+}
+
+func (s *silence) judge(now, heardAt, patience time.Duration) bool {
+	s.tooLong, s.since = now-heardAt > patience || s.tooLong && s.since == heardAt, heardAt
+	return s.tooLong
+}
+
+// pauses keeps the longest that a core's own process has been silent. That is
+// what patience must outlast: all cores see it at once, and none can cover for it.
+type pauses struct {
+	// latest is the longest since startAt, and earlier that of the span before.
+	latest, earlier, startAt time.Duration
+}
+
+func (p *pauses) add(now, pause time.Duration) {
+	if now-p.startAt > pauseMemory {
+		*p = pauses{earlier: p.latest, startAt: now}
+	}
+	if pause <= pauseOutage {
+		p.latest = max(p.latest, pause)
+	}
+}
+
+func (p *pauses) longest() time.Duration { return max(p.latest, p.earlier) }
 
 func (l *link) justBack(now time.Duration) bool { return now-l.backAt < outage }
 
@@ -63,22 +107,32 @@ func (l *link) usualGap() time.Duration { return l.gaps.Quantile(0.75) }
 
 // Patience returns the silence after which a core counts as gone.
 func (t *Tuner) Patience(c record.Core) time.Duration {
-	return max(patienceBeats*t.beat, patienceGaps*t.links[c].usualGap())
+	l := &t.links[c]
+	return max(t.linkPatience(l), min(patienceGaps*l.pauses.longest(), mostForPauses+2*t.beat))
 }
 
-// judgeLinks calls a link deaf after half the patience, so that other cores
+func (t *Tuner) linkPatience(l *link) time.Duration {
+	trip := min(t.lastDetail.majorityTrip, beatsPerTrip*maxBeat)
+	return max(time.Duration(patienceTrips*float64(trip)), patienceGaps*max(l.beat, l.usualGap()))
+}
+
+func beatFor(majorityTrip time.Duration) time.Duration {
+	return min(max(majorityTrip/beatsPerTrip, minBeat), maxBeat)
+}
+
+// judgeLinks calls a link deaf well within the patience, so that other cores
 // start to pass statuses on before their sender is given up.
 func (t *Tuner) judgeLinks(v *paxos.View, patience func(record.Core) time.Duration, o *paxos.Opinion) {
 	for c := range v.Others().All() {
-		p, limit := &v.Peers[c], patience(c)
-		if p.Run == 0 || v.Now-p.HeardAt > limit {
+		p, l, limit := &v.Peers[c], &t.links[c], patience(c)
+		if l.gone.judge(v.Now, p.HeardAt, limit) || p.Run == 0 {
 			o.Gone |= paxos.Only(c)
 		}
-		// Asking for help is no suspicion, so it goes by the measured patience.
-		if p.Run == 0 || v.Now-p.DirectAt > t.Patience(c)/2 {
+		// Asking for help is no suspicion, so no forced patience applies to it.
+		if l.deaf.judge(v.Now, p.DirectAt, max(time.Duration(deafBeats*float64(l.beat)), t.linkPatience(l)/2)) || p.Run == 0 {
 			o.Deaf |= paxos.Only(c)
 		}
-		o.RoundTrip[c] = t.links[c].roundTrips.Quantile(0.5)
+		o.RoundTrip[c] = l.roundTrips.Quantile(0.5)
 	}
 }
 
