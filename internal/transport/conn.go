@@ -102,7 +102,7 @@ func (c *Conn) Receive(alloc func(n int) []byte) ([]byte, error) {
 
 func (c *Conn) readFrame(alloc func(n int) []byte) (k kind, body []byte, err error) {
 	s := c.session
-	s.wire.readAhead = false
+	s.wire.coming = 0
 	if _, err := io.ReadFull(s.TLS, c.header[:]); err != nil {
 		return 0, nil, err
 	}
@@ -115,11 +115,17 @@ func (c *Conn) readFrame(alloc func(n int) []byte) (k kind, body []byte, err err
 	} else {
 		body = make([]byte, size)
 	}
-	s.wire.readAhead = size > recordBytes
-	if _, err = io.ReadFull(s.TLS, body); errors.Is(err, io.EOF) {
-		err = io.ErrUnexpectedEOF
+	for rest := body; len(rest) > 0; {
+		s.wire.coming = len(rest)
+		n, err := s.TLS.Read(rest)
+		if errors.Is(err, io.EOF) {
+			err = io.ErrUnexpectedEOF
+		}
+		if rest = rest[n:]; err != nil && len(rest) > 0 {
+			return 0, nil, err
+		}
 	}
-	return k, body, err
+	return k, body, nil
 }
 
 func parseHeader(header [headerBytes]byte) (kind, int, error) {

@@ -35,6 +35,9 @@ type transfer struct {
 	moved   int
 	errno   syscall.Errno
 	attempt func(fd uintptr) bool // the method try
+	// expected is how many bytes a read that must sleep is to sleep for, and mark
+	// is what the kernel was last told of that. 0 is any bytes at all.
+	expected, mark int32
 }
 
 func newSocket(c net.Conn) (net.Conn, error) {
@@ -50,7 +53,16 @@ func newSocket(c net.Conn) (net.Conn, error) {
 func (t *transfer) try(fd uintptr) bool {
 	n, _, errno := unix.RawSyscall(t.trap, fd, uintptr(unsafe.Pointer(&t.vectors)), uintptr(len(t.vectors)))
 	t.moved, t.errno = int(n), errno
-	return errno != unix.EAGAIN
+	if errno != unix.EAGAIN {
+		return true
+	}
+	if t.mark != t.expected {
+		t.mark = t.expected
+		// The kernel takes 0 for 1, and looks at once whether the new mark is reached.
+		// Either the call always works or it never does, and the mark stays at 1.
+		_, _, _ = unix.RawSyscall6(unix.SYS_SETSOCKOPT, fd, unix.SOL_SOCKET, unix.SO_RCVLOWAT, uintptr(unsafe.Pointer(&t.mark)), unsafe.Sizeof(t.mark), 0)
+	}
+	return false
 }
 
 // move makes one successful call on a and then b. The caller holds the mutex.
@@ -73,9 +85,15 @@ func (t *transfer) move(await func(func(uintptr) bool) error, a, b []byte) (int,
 	return t.moved, nil
 }
 
-func (s *socket) Read(p []byte) (int, error) {
+func (s *socket) Read(p []byte) (int, error) { return s.ReadExpecting(p, 0) }
+
+// ReadExpecting is Read for a caller who knows that so many bytes will come, and
+// has no use for fewer. If none are there, it sleeps until all are, or the stream
+// ends, in place of waking for every few packets.
+func (s *socket) ReadExpecting(p []byte, bytes int) (int, error) {
 	s.reading.mu.Lock()
 	defer s.reading.mu.Unlock()
+	s.reading.expected = int32(min(bytes, len(p), maxCallBytes))
 	n, err := s.reading.move(s.raw.Read, nil, p[:min(len(p), maxCallBytes)])
 	if n == 0 && err == nil && len(p) > 0 {
 		err = io.EOF

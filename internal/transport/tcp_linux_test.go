@@ -1,8 +1,11 @@
 package transport
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
 	"io"
+	"net"
 	"syscall"
 	"testing"
 	"time"
@@ -27,6 +30,71 @@ func TestBothEndsGetTheSocketOptions(t *testing.T) {
 				t.Errorf("the socket gives up after %d ms, want %d", millis, wantMillis)
 			}
 		}))
+	}
+}
+
+// lowMark returns how many bytes must arrive before a reader of s is woken.
+func lowMark(t *testing.T, s *Session) (bytes int) {
+	raw, err := s.wire.Conn.(*socket).SyscallConn()
+	check(t, err)
+	check(t, raw.Control(func(fd uintptr) { bytes, err = unix.GetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVLOWAT) }))
+	check(t, err)
+	return bytes
+}
+
+// pausing makes each write stop at a given byte.
+type pausing struct {
+	net.Conn
+	at    int
+	pause func()
+}
+
+func (p *pausing) Write(b []byte) (int, error) {
+	n, err := p.Conn.Write(b[:p.at])
+	if err != nil {
+		return n, err
+	}
+	p.pause()
+	rest, err := p.Conn.Write(b[n:])
+	return n + rest, err
+}
+
+func TestAReaderSleepsForTheRestOfAFrameAndNoLonger(t *testing.T) {
+	const frameBytes, wireRecord = 200 << 10, recordBytes + 22
+	dialed, accepted := sessions(t, nil)
+	line := &pausing{Conn: dialed.wire.Conn}
+	dialed.wire.Conn = line
+	from, to := frames(t, dialed), frames(t, accepted)
+	received := make(chan []byte)
+	go func() {
+		defer close(received)
+		for frame, err := to.Receive(nil); err == nil; frame, err = to.Receive(nil) {
+			received <- frame
+		}
+	}()
+	awaitMark := func(raised bool) {
+		for giveUp := time.Now().Add(time.Minute); lowMark(t, accepted) > 1 != raised; time.Sleep(time.Millisecond) {
+			if time.Now().After(giveUp) {
+				t.Fatalf("after a pause at byte %d, the reader sleeps for %d bytes", line.at, lowMark(t, accepted))
+			}
+		}
+	}
+	line.pause = func() { awaitMark(true) }
+	frame := noise(frameBytes)
+	for _, line.at = range []int{wireRecord, wireRecord + 1, 2*wireRecord - 1, 11*wireRecord - 1} {
+		check(t, from.Write(frame))
+		if !bytes.Equal(<-received, frame) { // nothing follows it, so a mark that is too high would hang
+			t.Fatalf("a pause at byte %d spoiled the frame", line.at)
+		}
+		awaitMark(false)
+	}
+	line.pause = func() {
+		awaitMark(true)
+		dialed.Close()
+	}
+	_ = from.Write(frame) // it fails, halfway
+	if _, whole := <-received; whole || !errors.Is(to.Err(), io.ErrUnexpectedEOF) {
+		t.Errorf("half a frame ended with %v", to.Err())
 	}
 }
 

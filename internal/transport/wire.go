@@ -29,9 +29,9 @@ type wire struct {
 	meter *Meter
 
 	// Only the reading goroutine uses these.
-	readAhead bool              // several records are known to be coming
-	in        *[burstBytes]byte // held only while unread is not empty
-	unread    []byte
+	coming int               // bytes of the current frame that TLS has yet to deliver
+	in     *[burstBytes]byte // held only while unread is not empty
+	unread []byte
 
 	mu      sync.Mutex        // guards the fields below; TLS also writes while reading
 	out     *[burstBytes]byte // held only while corked
@@ -40,11 +40,12 @@ type wire struct {
 
 func (w *wire) Read(p []byte) (int, error) {
 	if w.in == nil {
-		if !w.readAhead {
-			return w.read(p)
+		if w.coming <= recordBytes {
+			return w.read(p, 0)
 		}
 		in := bursts.Get().(*[burstBytes]byte)
-		n, err := w.read(in[:])
+		// TLS asks for more only when it holds less than one record.
+		n, err := w.read(in[:], w.coming-recordBytes)
 		if n == 0 {
 			bursts.Put(in)
 			return 0, err
@@ -59,8 +60,15 @@ func (w *wire) Read(p []byte) (int, error) {
 	return n, nil
 }
 
-func (w *wire) read(p []byte) (int, error) {
-	n, err := w.Conn.Read(p)
+// read may sleep until the expected bytes are there, so they must be sure to come.
+func (w *wire) read(p []byte, expected int) (n int, err error) {
+	if socket, ok := w.Conn.(interface {
+		ReadExpecting(p []byte, bytes int) (int, error)
+	}); ok {
+		n, err = socket.ReadExpecting(p, expected)
+	} else {
+		n, err = w.Conn.Read(p)
+	}
 	w.meter.In.Add(uint64(n))
 	return n, err
 }
