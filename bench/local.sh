@@ -177,6 +177,9 @@ part_restart() {
   done
   stop
   timed "restart with $(du -sm "$dir" | cut -f 1) MiB of log" 1 open
+  stop
+  find "$dir" -name '*.log' -exec dd if={} iflag=nocache count=0 status=none \;
+  timed "the same, with none of it cached" 1 open
 }
 
 echo "waits are p50/p99/max in ms"
