@@ -161,7 +161,7 @@ func (m *Machine) forward(block Block, from *Peer, live bool) {
 		case (live && m.tuning.Flood || subscribed) && m.pushes(p, block, subscribed):
 			targets = append(targets, p)
 		case subscribed:
-			m.tell(p, m.Now)
+			m.tell(p, p.toldAt+min(p.Transit/4, m.tuning.AdvertiseEvery))
 		case watch.Blocks.Contains(n) && watch.Lanes.Has(lane) && !p.Status.Have.Contains(n):
 			m.tell(p, p.toldAt+watch.Every)
 		}

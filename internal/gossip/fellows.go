@@ -10,11 +10,15 @@ import (
 	"tidewater.example/tidewater/internal/stream"
 )
 
-const introduceEvery = stream.Promise / 4
+const (
+	introduceEvery = stream.Promise / 4
+	// mostIntroduced is how many laggards a receiver tells at a time, on average.
+	mostIntroduced = 2
+)
 
 // lagging reports whether a neighbor has left the live stream to read history.
 func (p *Peer) lagging() bool {
-	return p.Status.Watch.Every > 0 && len(p.Status.Routes[0].Path) == 0
+	return p.Status.Watch.history() && len(p.Status.Routes[0].Path) == 0
 }
 
 // adjoins reports whether two windows are close enough for one reader to have
@@ -26,7 +30,7 @@ func adjoins(a, b Range) bool {
 
 // isFellow reports whether a neighbor and this node read the same history.
 func (m *Machine) isFellow(p *Peer) bool {
-	return !m.following && p.statuses > 0 && p.lagging() && p.watch.Every > 0 && adjoins(p.watch.Blocks, p.Status.Watch.Blocks)
+	return !m.following && p.statuses > 0 && p.lagging() && p.watch.history() && adjoins(p.watch.Blocks, p.Status.Watch.Blocks)
 }
 
 // introduce tells each lagging neighbor of the others near its position.
@@ -34,8 +38,15 @@ func (m *Machine) introduce() {
 	if !m.every(&m.introducedAt, introduceEvery) {
 		return
 	}
+	laggards := 0
 	for _, p := range m.Peers {
-		if !p.lagging() {
+		if p.lagging() {
+			laggards++
+		}
+	}
+	for _, p := range m.Peers {
+		// Receivers that have many to introduce are in a crowd that mostly knows itself.
+		if !p.lagging() || !m.Source && m.random.IntN(laggards) >= mostIntroduced {
 			continue
 		}
 		var list []membership.Contact

@@ -34,7 +34,8 @@ type fetcher struct {
 	grewAt          time.Duration
 	challengedAfter uint64
 	// repairedAt is when the missing live blocks were last gone through.
-	repairedAt time.Duration
+	// wholeAt is when it was last found that few blocks are open.
+	repairedAt, wholeAt time.Duration
 	// pulled says that some neighbor has a Pull in the making.
 	pulled bool
 }
@@ -75,6 +76,8 @@ func (m *Machine) heardOf(p *Peer) {
 	case !m.following || head <= m.horizon || !m.believes(p) || p.Faults > 0 && !p.Source && !m.isPusher(p):
 	case m.cursor > 0 && head <= m.head+2*uint64(len(m.Lanes)):
 		m.extend(head)
+	case slices.ContainsFunc(m.Lanes, func(l Lane) bool { return l.Pusher != nil && m.backlogged(l.Pusher) }):
+		// The news is in this node's own queue.
 	case !slices.ContainsFunc(m.pulls, checking) && (m.wants[head] == nil || m.wants[head].asked == nil) && p.Status.Have.Contains(head) && !m.cache.have.Contains(head):
 		m.pullFrom(append(m.scratch[:0], p), m.want(head), Need{Urgent: true, Number: head, Awaited: m.lagBehind(head)})
 	}
@@ -88,10 +91,10 @@ func (m *Machine) lagBehind(number uint64) time.Duration {
 	return time.Duration(min(number-min(m.head, number), maxSpanBlocks)) * clamp(m.tuning.BlockGap, 0, stream.Promise)
 }
 
-// unwantRumors forgets the live blocks that no core is known to have signed, as
+// unwantRumors forgets the live blocks that nobody trustworthy has told of, as
 // they may not exist yet. Neighbors in good standing will tell of them again.
 func (m *Machine) unwantRumors() {
-	for ; m.horizon > m.head && m.horizon >= m.cursor; m.horizon-- {
+	for head := m.reputedHead(); m.horizon > head && m.horizon >= m.cursor; m.horizon-- {
 		if w := m.wants[m.horizon]; w != nil && w.asked == nil {
 			delete(m.wants, m.horizon)
 		}
@@ -198,7 +201,9 @@ func (m *Machine) repair() {
 		m.cursor++
 	}
 	// The work grows with the blocks that are open, so it must come less often.
-	if open := m.horizon + 1 - m.cursor; open > 4*uint64(len(m.Lanes)) && !m.reached(m.repairedAt+time.Duration(open)*restPerBlock) {
+	if open := m.horizon + 1 - m.cursor; open <= 4*uint64(len(m.Lanes)) {
+		m.wholeAt = m.Now
+	} else if !m.reached(m.repairedAt + time.Duration(open)*restPerBlock) {
 		return
 	}
 	m.repairedAt = m.Now
@@ -222,7 +227,7 @@ func (m *Machine) repair() {
 			l.Missing = n
 		}
 		asked := m.pull(w, Need{Urgent: true, Number: n, Awaited: m.Now - w.since})
-		if asked && l.Pusher != nil && w.asked != l.Pusher {
+		if asked && l.Pusher != nil && w.asked != l.Pusher && !l.Pusher.Status.Have.Contains(n) {
 			l.Pusher.toSkip = true
 		}
 		if !asked || w.failed != nil {
@@ -277,6 +282,9 @@ func (m *Machine) lost(w *want, l *Lane) bool {
 	case p.statuses > l.agreedAfter && p.Status.Have.Contains(n):
 		// A push would have come before the Status that tells of the block.
 		return true
+	case m.backlogged(p):
+		// It is probably in that queue, and another copy would only lengthen it.
+		return m.reached(w.since + t.Trust + min(4*m.ownQueue(p), stream.Promise/4))
 	case l.lateSince > 0 && m.Now-l.lateSince > t.Endure:
 		return true
 	case !m.reached(w.since + t.Alarm):
@@ -299,6 +307,10 @@ func (m *Machine) lost(w *want, l *Lane) bool {
 // lane: first the nearest and the sources, and later all.
 func (m *Machine) watchFor(w *want) {
 	lane, all := m.laneOf(w.number), m.reached(w.since+2*m.tuning.Trust)
+	// The longer the trouble lasts, the less a moment matters, and the likelier
+	// it is that all are short of time for messages.
+	every := min(max(m.Now-m.wholeAt-m.tuning.Alarm, 0)/4, m.tuning.AdvertiseEvery)
+	ahead := 2*uint64(len(m.Lanes)) + m.horizon + 1 - min(m.cursor, m.horizon+1)
 	for i, p := range m.Peers {
 		if !all && i >= m.tuning.Watchers && !p.Source {
 			continue
@@ -306,10 +318,10 @@ func (m *Machine) watchFor(w *want) {
 		if p.watch.Blocks.Contains(w.number) && p.watch.Lanes.Has(lane) {
 			continue
 		}
-		if p.watch.Blocks.To <= m.cursor {
+		if p.watch.Blocks.To <= m.cursor || p.watch.history() {
 			p.watch.Lanes = 0
 		}
-		p.watch = Watch{Blocks: Range{m.cursor, m.horizon + 2*uint64(len(m.Lanes))}, Lanes: p.watch.Lanes | 1<<lane}
+		p.watch = Watch{Blocks: Range{m.cursor, m.horizon + ahead}, Lanes: p.watch.Lanes | 1<<lane, Every: every}
 		m.probe(p)
 	}
 	m.stranded = m.stranded || m.Now-w.since > stream.Promise/4 && w.number <= m.head

@@ -204,10 +204,10 @@ func (m *Machine) pullGap(g gap) bool {
 // watchHistory keeps the nearest neighbors advertising the blocks of a window.
 // It goes out with the next Status, which is sent for it only now and then.
 func (m *Machine) watchHistory(window Range) {
-	watch := Watch{Blocks: window, Lanes: 1<<MaxLanes - 1, Every: m.tuning.AdvertiseEvery}
+	watch := Watch{Blocks: window, Lanes: allLanes, Every: m.tuning.AdvertiseEvery}
 	watch.Fetches = slices.ContainsFunc(m.Peers, func(p *Peer) bool { return p.Source && p.Status.Have.Contains(window.From) })
 	for _, p := range m.Peers[:clamp(2*m.tuning.Watchers, 0, len(m.Peers))] {
-		repairing := p.watch.Every == 0 && m.cursor > 0 && p.watch.Blocks.To > m.cursor
+		repairing := !p.watch.history() && m.cursor > 0 && p.watch.Blocks.To > m.cursor
 		if p.watch != watch && !repairing {
 			p.watch = watch
 			m.tell(p, p.toldAt+4*watch.Every)

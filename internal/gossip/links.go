@@ -50,11 +50,13 @@ type link struct {
 	contacts []membership.Contact
 
 	// sent and received count the bytes of blocks, and reported how many of the
-	// latter it has been told of. blockAt is when the last block came.
+	// latter it has been told of. blockAt is when the last block came, and reportedAt
+	// when the last Ack left.
 	sent, received, reported uint64
-	blockAt                  time.Duration
-	// bulkSent is when that block, or a later Filler, left by its sender's clock.
-	bulkSent time.Duration
+	blockAt, reportedAt      time.Duration
+	// bulkSent is when that block, or a later Filler, left by its sender's clock, and
+	// transit how much longer it took than an empty message.
+	bulkSent, transit time.Duration
 	// owingSince is when it last confirmed a block, or was sent one while it owed no Ack.
 	owingSince time.Duration
 	// answeredAt is when it last sent a block of history.

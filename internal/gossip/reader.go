@@ -134,7 +134,7 @@ func (m *Machine) chooseFollowing() {
 			}
 			m.decide("left the live stream", "every reader is far behind it")
 		}
-	} else if head := m.reputedHead(); foremost+span*2/3 >= head {
+	} else if head := m.reputedHead(); foremost+span/3 >= head {
 		m.following, m.cursor, m.horizon = true, head+1, head
 		m.decide("follows the live stream", "a reader has caught up")
 	} else if !hungry {

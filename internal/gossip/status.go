@@ -66,6 +66,11 @@ type Watch struct {
 	Fetches bool
 }
 
+const allLanes = 1<<MaxLanes - 1
+
+// history reports whether the watch is for old blocks, and not for a repair.
+func (w *Watch) history() bool { return w.Lanes == allLanes && w.Every > 0 }
+
 // Status is the heartbeat, the advertisement and the routing update in one.
 type Status struct {
 	// Sent is the sender's clock. Echo is the last Sent that it received, or 0,
@@ -113,7 +118,7 @@ func readStatus(r *codec.Reader) *Status {
 		Sent: readClock(r), Echo: readClock(r), Held: readClock(r),
 		Received: r.Uint(), Head: readNumber(r), Have: readRanges(r),
 		OldestIndex: r.Uint(), TickStamp: r.Uint(), Probe: r.Bool(), Wanted: r.Bool(),
-		Watch: Watch{Blocks: readRange(r, 0), Lanes: LaneSet(r.Int(1<<MaxLanes - 1)), Every: readSpan(r), Fetches: r.Bool()},
+		Watch: Watch{Blocks: readRange(r, 0), Lanes: LaneSet(r.Int(allLanes)), Every: readSpan(r), Fetches: r.Bool()},
 		Offer: Offer{Capacity: r.Int(maxRate), Typical: r.Int(maxRate), Share: r.Int(maxSlots), Room: r.Int(maxSlots)},
 		Load:  r.Int(maxSlots), Wait: readSpan(r), Routes: make([]Route, r.Int(MaxLanes)),
 	}

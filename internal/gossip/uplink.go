@@ -110,10 +110,34 @@ func (m *Machine) measure() {
 func (m *Machine) acknowledge(p *Peer, e Envelope) {
 	p.bulkSent = e.Sent
 	transit := clamp(m.wall-e.Sent-slices.Min(p.offsets[:]), 0, maxSpan)
-	if e.Timed || transit >= slowTransit+8*m.Stall || p.received-p.reported >= ackEvery {
-		p.reported = p.received
+	if p.transit = transit; !e.Timed {
+		transit -= m.ownQueue(p)
+	}
+	slow := transit >= slowTransit+8*m.Stall && m.Now-p.reportedAt >= min(transit/2, longestPulse/2)
+	if e.Timed || slow || p.received-p.reported >= ackEvery {
+		p.reported, p.reportedAt = p.received, m.Now
 		m.out.Send(p.conn, &Ack{Received: p.received, Sent: e.Sent, Transit: transit})
 	}
+}
+
+// ownQueue returns the part of a neighbor's transit that all pushers share. That
+// is this node's own line or processor, and no reason for any of them to act.
+func (m *Machine) ownQueue(p *Peer) time.Duration {
+	least, others := p.transit, false
+	for lane := range m.Lanes {
+		if other := m.Lanes[lane].Pusher; other != nil && other != p && m.Now-other.blockAt < longestPulse {
+			least, others = min(least, other.transit), true
+		}
+	}
+	if !others {
+		return 0
+	}
+	return least
+}
+
+// backlogged reports that a pusher's blocks wait in a queue at this node's end.
+func (m *Machine) backlogged(p *Peer) bool {
+	return m.Now-p.blockAt < longestPulse && p.transit > slowTransit && m.ownQueue(p) > slowTransit/4
 }
 
 func (m *Machine) onAck(p *Peer, ack *Ack) {

@@ -35,6 +35,8 @@ type Options struct {
 	Forced forced.Settings
 	// Noise is the mean of a random wait for the processor at each message.
 	Noise time.Duration
+	// Processors, if set, is how many all receivers share.
+	Processors int
 	// OneSeed gives the nodes only the first core's address.
 	OneSeed bool
 	// Bad is how many of the busiest receivers turn bad in each way, a quarter
@@ -86,6 +88,7 @@ type fleet struct {
 	// forgivenUntil is when late blocks are violations again.
 	forgivenUntil time.Duration
 
+	host
 	order
 	tally
 }

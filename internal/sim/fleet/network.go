@@ -111,6 +111,7 @@ func (e *end) send(fr frame) {
 	if e.closed {
 		return
 	}
+	e.node.spent += fr.cost(sendCostPerKiB)
 	fr.bytes += frameBytes + int(recordShare*float64(fr.bytes))
 	if e.bytes += fr.bytes; fr.block != nil && e.bytes > gossip.MaxUnackedBytes*5/4 {
 		e.node.fleet.violate("%s has %d bytes on their way to %s", e.node.Name, e.bytes, e.far.node.Name)
@@ -171,6 +172,9 @@ func (e *end) arrive() {
 		return
 	case to.paused && !gone:
 		to.backlog = append(to.backlog, e.arrive)
+		return
+	case to.mustWait():
+		to.await(e.arrive)
 		return
 	}
 	e.frames = slices.Delete(e.frames, 0, 1)

@@ -36,6 +36,7 @@ type node struct {
 	tune     *scenario.Event
 	vice     Vice
 
+	process
 	core
 	application
 	usage
@@ -171,6 +172,16 @@ func (n *node) wakeUp(l *life) {
 	if l.wakeAt != n.fleet.Now() {
 		return
 	}
+	if n.mustWait() {
+		n.await(func() { n.fire(l) })
+	} else {
+		n.fire(l)
+	}
+}
+
+// fire runs a life's timer.
+func (n *node) fire(l *life) {
+	n.spent += timerCost
 	if l.wakeAt = 0; n.life == l && !n.paused {
 		if l.Deadline() <= n.clock() {
 			l.Advance(n.clock())
@@ -181,6 +192,7 @@ func (n *node) wakeUp(l *life) {
 
 func (n *node) receive(e *end, fr frame) {
 	l, now := n.life, n.clock()
+	n.spent += fr.cost(takeCostPerKiB)
 	switch {
 	case n.vice == Deaf:
 	case fr.message != nil:

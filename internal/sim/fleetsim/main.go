@@ -17,22 +17,23 @@ import (
 )
 
 type command struct {
-	File      string             `arg:"" optional:"" help:"A scenario file."`
-	Chaos     int64              `help:"Run the random scenario of this seed in place of a file."`
-	Seed      int64              `help:"Replace the file's seed."`
-	Receivers int                `help:"Scale the fleet, and the counts in its events, to so many receivers."`
-	Lanes     int                `help:"Deal blocks into so many lanes."`
-	BlockKiB  int                `name:"block-kib" help:"Cut blocks of this size under load."`
-	Warmup    time.Duration      `help:"Replace the file's warm-up."`
-	Duration  time.Duration      `help:"Replace the file's duration."`
-	Force     string             `help:"Force a tune mode on every node." enum:",random,all_eager,all_lazy,hair_trigger,sluggish,fixed" default:""`
-	Set       map[string]string  `help:"The settings of --force=fixed, as name=value."`
-	Noise     time.Duration      `help:"The mean wait for the processor at each message."`
-	OneSeed   bool               `help:"Give the nodes only one core's address."`
-	Bad       map[fleet.Vice]int `help:"Turn the busiest receivers bad, as miser, boaster, deaf or forger=count."`
-	StayDead  bool               `help:"Do not restart the nodes that were killed for good, after the run."`
-	Trace     bool               `help:"Print a line for each simulated second."`
-	JSON      bool               `help:"Print the result as JSON."`
+	File       string             `arg:"" optional:"" help:"A scenario file."`
+	Chaos      int64              `help:"Run the random scenario of this seed in place of a file."`
+	Seed       int64              `help:"Replace the file's seed."`
+	Receivers  int                `help:"Scale the fleet, and the counts in its events, to so many receivers."`
+	Lanes      int                `help:"Deal blocks into so many lanes."`
+	BlockKiB   int                `name:"block-kib" help:"Cut blocks of this size under load."`
+	Warmup     time.Duration      `help:"Replace the file's warm-up."`
+	Duration   time.Duration      `help:"Replace the file's duration."`
+	Force      string             `help:"Force a tune mode on every node." enum:",random,all_eager,all_lazy,hair_trigger,sluggish,fixed" default:""`
+	Set        map[string]string  `help:"The settings of --force=fixed, as name=value."`
+	Noise      time.Duration      `help:"The mean wait for the processor at each message."`
+	Processors int                `help:"Have all receivers share so many processors."`
+	OneSeed    bool               `help:"Give the nodes only one core's address."`
+	Bad        map[fleet.Vice]int `help:"Turn the busiest receivers bad, as miser, boaster, deaf or forger=count."`
+	StayDead   bool               `help:"Do not restart the nodes that were killed for good, after the run."`
+	Trace      bool               `help:"Print a line for each simulated second."`
+	JSON       bool               `help:"Print the result as JSON."`
 }
 
 func main() {
@@ -50,7 +51,10 @@ func (c *command) load() (*scenario.Scenario, fleet.Options, error) {
 	}
 	s, err := scenario.Read(c.File)
 	settings, settingsErr := forced.Parse(c.Force, 0, c.Set)
-	options := fleet.Options{Lanes: c.Lanes, BlockBytes: c.BlockKiB << 10, Forced: settings, Noise: c.Noise, OneSeed: c.OneSeed, Bad: c.Bad, StayDead: c.StayDead}
+	options := fleet.Options{
+		Lanes: c.Lanes, BlockBytes: c.BlockKiB << 10, Forced: settings, Noise: c.Noise, Processors: c.Processors,
+		OneSeed: c.OneSeed, Bad: c.Bad, StayDead: c.StayDead,
+	}
 	return s, options, errors.Join(err, settingsErr)
 }
 

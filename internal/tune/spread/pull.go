@@ -1,6 +1,7 @@
 package spread
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -137,20 +138,22 @@ func (p *Policy) serveRate(v *gossip.View, capacity int) int {
 // among its children, who feel it first, since their lanes cannot slow down.
 // Elsewhere it is that of the quickest neighbor.
 func lineQueue(v *gossip.View) time.Duration {
-	quickest, children := queueLimit, make([]time.Duration, 0, len(v.Peers))
+	quickest, children := time.Duration(math.MaxInt64), make([]time.Duration, 0, len(v.Peers))
 	for _, peer := range v.Peers {
 		switch age := v.Now - peer.AckedAt; {
 		case age < 2*standingQueue && peer.Child():
 			children = append(children, peer.Transit)
-		case age < standingQueue:
+		case age < queueLimit:
 			quickest = min(quickest, peer.Transit)
 		}
 	}
-	if len(children) == 0 {
-		return quickest
+	switch slices.Sort(children); {
+	case len(children) > 0:
+		return children[(len(children)-1)/2]
+	case quickest == math.MaxInt64:
+		return 0 // a slow block would have been reported
 	}
-	slices.Sort(children)
-	return children[(len(children)-1)/2]
+	return quickest
 }
 
 // serveTime returns how long a block takes on the spare part of a neighbor's line.

@@ -20,6 +20,9 @@ const (
 	mostFall = 32
 	// mostNoise is the largest part of a sample that is put down to noise.
 	mostNoise = 0.875
+	// provenShare is the part of the acknowledged rate that the line surely carries,
+	// however slow busy neighbors make it look. Acknowledgments come in lumps.
+	provenShare = 0.6
 	// fillerShare is how much of the stream's rate may go into fillers.
 	fillerShare = 1.0 / 256
 )
@@ -109,6 +112,8 @@ func (u *uplink) full(v *gossip.View, noise time.Duration) bool {
 	full := u.queuedSince > 0 && v.Now-u.queuedSince >= queueLimit
 	if full && acked > max(u.capacity/mostFall, gossip.FillerBytes) {
 		u.keep(burst{acked, acked}, 1)
+	} else if proven := acked * provenShare; proven > u.capacity && u.capacity > 0 {
+		u.keep(burst{proven, max(proven, u.utmost)}, 1)
 	}
 	return full
 }
