@@ -50,13 +50,11 @@ type link struct {
 	contacts []membership.Contact
 
 	// sent and received count the bytes of blocks, and reported how many of the
-	// latter it has been told of. blockAt is when the last block came, and reportedAt
-	// when the last Ack left.
+	// latter it has been told of. reportedAt is when the last Ack left.
 	sent, received, reported uint64
-	blockAt, reportedAt      time.Duration
-	// bulkSent is when that block, or a later Filler, left by its sender's clock, and
-	// transit how much longer it took than an empty message.
-	bulkSent, transit time.Duration
+	reportedAt               time.Duration
+	// bulkSent is when that block, or a later Filler, left by its sender's clock.
+	bulkSent time.Duration
 	// owingSince is when it last confirmed a block, or was sent one while it owed no Ack.
 	owingSince time.Duration
 	// answeredAt is when it last sent a block of history.
@@ -225,7 +223,7 @@ func (m *Machine) timeLink(p *Peer, s *Status) {
 		samples[len(samples)-1] = sample
 	}
 	p.statusWall = m.wall
-	queued := m.Now-p.blockAt < shortestPulse || p.bulkSent > 0 && s.Sent-p.bulkSent < shortestPulse
+	queued := m.Now-p.BlockAt < shortestPulse || p.bulkSent > 0 && s.Sent-p.bulkSent < shortestPulse
 	if queued {
 		p.statusWall = clamp(s.Sent+slices.Min(p.offsets[:]), 0, m.wall)
 	} else {

@@ -269,7 +269,7 @@ func (m *Machine) ReceiveBlock(now time.Duration, conn Conn, envelope Envelope, 
 		return
 	}
 	m.hear(p)
-	p.received, p.blockAt = p.received+uint64(block.Size), m.Now
+	p.received, p.BlockAt = p.received+uint64(block.Size), m.Now
 	if m.Source || m.cache.have.Contains(block.Number) {
 		m.counters.DuplicateBytes += uint64(block.Size)
 		m.out.Release(block)

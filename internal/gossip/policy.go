@@ -219,6 +219,8 @@ type Peer struct {
 	// which came at AckedAt.
 	Unacked          int
 	Transit, AckedAt time.Duration
+	// Inbound is the transit of the latest block that it sent, which came at BlockAt.
+	Inbound, BlockAt time.Duration
 	// Pulling counts the blocks that it owes this node.
 	Pulling int
 	// Pace is the time that it has lately taken for each block of history.

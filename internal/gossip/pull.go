@@ -116,15 +116,19 @@ func (m *Machine) expirePulls() {
 			p.checkedAt = m.Now
 			m.probe(p)
 		}
-		if live := m.cursor > 0 && w.number >= m.cursor && w.number <= m.horizon; live && m.reached(w.askedAt+w.patience/2) {
+		live, longest := m.cursor > 0 && w.number >= m.cursor && w.number <= m.horizon, 4*w.patience
+		if live {
+			longest = w.patience * 3 / 2
+		}
+		if live && m.reached(w.askedAt+w.patience/2) {
 			m.watchFor(w) // so that there is a choice if the pull fails
 		}
-		if !m.reached(min(max(w.askedAt, p.blockAt)+w.patience, w.askedAt+4*w.patience, w.askedAt+stream.Promise/2)) {
+		if !m.reached(min(max(w.askedAt, p.BlockAt)+w.patience, w.askedAt+longest, w.askedAt+stream.Promise/2)) {
 			continue
 		}
 		p.mute = p.HeardAt <= w.askedAt
 		// Only a neighbor that has heard this node since is to blame.
-		if p.blockAt < w.askedAt && p.Status.Echo > w.askedWall {
+		if p.BlockAt < w.askedAt && p.Status.Echo > w.askedWall {
 			m.blame(p)
 			if l := &m.Lanes[m.laneOf(w.number)]; l.Pusher == p && w.number >= m.cursor {
 				l.lateSince = m.Now - m.tuning.Endure // it neither pushes nor answers

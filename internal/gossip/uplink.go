@@ -110,7 +110,7 @@ func (m *Machine) measure() {
 func (m *Machine) acknowledge(p *Peer, e Envelope) {
 	p.bulkSent = e.Sent
 	transit := clamp(m.wall-e.Sent-slices.Min(p.offsets[:]), 0, maxSpan)
-	if p.transit = transit; !e.Timed {
+	if p.Inbound = transit; !e.Timed {
 		transit -= m.ownQueue(p)
 	}
 	slow := transit >= slowTransit+8*m.Stall && m.Now-p.reportedAt >= min(transit/2, longestPulse/2)
@@ -123,10 +123,10 @@ func (m *Machine) acknowledge(p *Peer, e Envelope) {
 // ownQueue returns the part of a neighbor's transit that all pushers share. That
 // is this node's own line or processor, and no reason for any of them to act.
 func (m *Machine) ownQueue(p *Peer) time.Duration {
-	least, others := p.transit, false
+	least, others := p.Inbound, false
 	for lane := range m.Lanes {
-		if other := m.Lanes[lane].Pusher; other != nil && other != p && m.Now-other.blockAt < longestPulse {
-			least, others = min(least, other.transit), true
+		if other := m.Lanes[lane].Pusher; other != nil && other != p && m.Now-other.BlockAt < longestPulse {
+			least, others = min(least, other.Inbound), true
 		}
 	}
 	if !others {
@@ -137,7 +137,7 @@ func (m *Machine) ownQueue(p *Peer) time.Duration {
 
 // backlogged reports that a pusher's blocks wait in a queue at this node's end.
 func (m *Machine) backlogged(p *Peer) bool {
-	return m.Now-p.blockAt < longestPulse && p.transit > slowTransit && m.ownQueue(p) > slowTransit/4
+	return m.Now-p.BlockAt < longestPulse && p.Inbound > slowTransit && m.ownQueue(p) > slowTransit/4
 }
 
 func (m *Machine) onAck(p *Peer, ack *Ack) {

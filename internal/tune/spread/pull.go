@@ -171,7 +171,7 @@ func (p *Policy) pace(peer *gossip.Peer) time.Duration { return peer.Pace - 2*p.
 
 // expected returns how long a pull from a neighbor would take.
 func (p *Policy) expected(v *gossip.View, peer *gossip.Peer) time.Duration {
-	queue := max(peer.Status.Wait-(v.Now-peer.HeardAt), 0)
+	queue := max(peer.Status.Wait-(v.Now-peer.HeardAt), peer.Inbound-standingQueue/2-(v.Now-peer.BlockAt)/4, 0)
 	owed := peer.Pulling + 1
 	return peer.RoundTrip + max(queue+time.Duration(owed)*p.serveTime(v, peer), time.Duration(owed)*p.pace(peer))
 }
