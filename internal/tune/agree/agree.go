@@ -127,10 +127,11 @@ func (t *Tuner) PlanWith(v *paxos.View, patience func(record.Core) time.Duration
 // that a commit takes anyway: it saves messages and syncs on every core.
 func (t *Tuner) pace(plan *paxos.Plan) {
 	const (
-		// Ratios to the commit time: a batch waits for 1/6 of it. Where commits
-		// are so quick that this is less than freeWait, it waits for up to 1/3.
-		usualShare, mostShare = 6, 3
-		freeWait, longestWait = stream.Promise / 2000, stream.Promise / 200
+		// Ratios to the commit time: a batch waits for 1/12 of it, and a slot, which
+		// costs every core a sync, for 1/6. Where commits are so quick that this is
+		// less than freeWait, they wait for up to 1/3.
+		batchShare, slotShare, mostShare = 12, 6, 3
+		freeWait, longestWait            = stream.Promise / 2000, stream.Promise / 200
 		// A block costs every receiver a wake-up and a signature check, so it
 		// waits for half a commit time, within these shares of the promise.
 		minSealEvery, maxSealEvery = stream.Promise / 400, stream.Promise / 25
@@ -142,8 +143,10 @@ func (t *Tuner) pace(plan *paxos.Plan) {
 	if t.commit.Len() == 0 {
 		commit = t.lastDetail.majorityTrip + t.sync.Quantile(0.5)
 	}
-	plan.BatchEvery = min(commit/mostShare, max(commit/usualShare, freeWait), longestWait)
-	plan.ProposeEvery = plan.BatchEvery
+	wait := func(share time.Duration) time.Duration {
+		return min(commit/mostShare, max(commit/share, freeWait), longestWait)
+	}
+	plan.BatchEvery, plan.ProposeEvery = wait(batchShare), wait(slotShare)
 	plan.SealEvery = min(max(commit/2, minSealEvery), maxSealEvery)
 	plan.SealBytes = sequencer.MaxSlotBytes
 	plan.OpenBytes = max(int(t.lastDetail.bytesPerSecond*max(openFor, 2*t.lastDetail.majorityTrip).Seconds()), minOpenBytes)
