@@ -39,11 +39,10 @@ type historian struct {
 	open, among, fellows []*Peer
 	introducedAt         time.Duration
 	// growth is the stream's rate, as told by the head, which reached grownTo at
-	// grownAt. lately is the bytes that come in keptFor at that rate.
+	// grownAt.
 	growth  estimate.Rate
 	grownTo uint64
 	grownAt time.Duration
-	lately  int
 }
 
 // tendHistory runs at each pulse.
@@ -55,7 +54,7 @@ func (m *Machine) tendHistory() {
 		}
 		m.grownTo, m.grownAt = head, m.Now
 	}
-	m.lately = int(m.growth.PerSecond(m.Now) * keptFor.Seconds())
+	m.Growth = m.growth.PerSecond(m.Now)
 	for _, p := range m.Peers {
 		p.Pace -= p.Pace / 16 // so that a slow neighbor is tried again
 	}
@@ -133,17 +132,25 @@ func (m *Machine) plan(r *reader) (stranded bool) {
 			m.want(g.number) // from now on it counts as awaited
 		} else {
 			// Each node has its own order, so that laggards have blocks to swap.
-			g.turn += g.copies*front + int(m.Name.Draw(g.number)%uint64(2*front))
+			g.turn += g.copies*front + int(m.Name.Draw(g.number/uint64(m.tuning.Run))%uint64(2*front))
 		}
 	}
 	slices.SortStableFunc(gaps, func(a, b gap) int { return cmp.Compare(a.turn, b.turn) })
 
-	m.open = append(m.open[:0], m.Peers...)
-	for i, changed := 0, true; i < len(gaps); i++ {
-		if changed {
-			m.open = slices.DeleteFunc(m.open, func(p *Peer) bool { return !m.policy.Open(&m.View, p) })
+	m.open = slices.DeleteFunc(append(m.open[:0], m.Peers...), func(p *Peer) bool { return !m.reached(p.spareUntil) })
+	var last *Peer
+	for i, run := 0, 0; i < len(gaps) && (len(m.open) > 0 || last != nil); i++ {
+		// One request for several blocks costs less than one for each.
+		if last != nil && run < m.tuning.Run && m.pullGap(gaps[i], []*Peer{last}) != nil {
+			run++
+			continue
 		}
-		changed = m.pullGap(gaps[i])
+		if m.open = slices.DeleteFunc(m.open, func(p *Peer) bool { return !m.policy.Open(&m.View, p) }); run >= m.tuning.Run {
+			last = nil
+		}
+		if p := m.pullGap(gaps[i], m.open); p != nil {
+			last, run = p, 1
+		}
 	}
 	return stranded
 }
@@ -173,16 +180,16 @@ func (m *Machine) findGaps(window Range) []gap {
 	return m.gaps
 }
 
-// pullGap offers a gap to the policy, and reports whether it was asked for.
-func (m *Machine) pullGap(g gap) bool {
+// pullGap offers a gap to the policy, and returns whom among some it asked, or nil.
+func (m *Machine) pullGap(g gap, some []*Peer) *Peer {
 	m.among = m.among[:0]
-	for _, p := range m.open {
+	for _, p := range some {
 		if p.Status.Have.Contains(g.number) && m.believes(p) {
 			m.among = append(m.among, p)
 		}
 	}
 	if len(m.among) == 0 {
-		return false
+		return nil
 	}
 	m.fellows = m.fellows[:0]
 	for _, p := range m.Peers {
@@ -198,7 +205,7 @@ func (m *Machine) pullGap(g gap) bool {
 	if asked {
 		m.wants[g.number] = w
 	}
-	return asked
+	return w.asked
 }
 
 // watchHistory keeps the nearest neighbors advertising the blocks of a window.

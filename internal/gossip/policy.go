@@ -135,6 +135,10 @@ type Tuning struct {
 	ServeRate int
 	// AdvertiseEvery is Watch.Every while the node reads history.
 	AdvertiseEvery time.Duration
+	// Run is how many blocks of history are asked of a neighbor together, if it has them.
+	Run int
+	// Spare is how long a source that turned history down is asked for no more.
+	Spare time.Duration
 	// Nearby is the Distance within which nodes share the work of fetching.
 	Nearby time.Duration
 	// Fellows is how many neighbors that read the same history a laggard wants.
@@ -165,6 +169,8 @@ type View struct {
 	Wait time.Duration
 	// Stall is by how much the node has lately overslept its deadlines, on average.
 	Stall time.Duration
+	// Growth is the stream's bytes a second, whether or not the node follows it.
+	Growth float64
 	// Known counts the receivers within Tuning.Nearby that the node has heard of.
 	// It is 0 if the fleet is too large to tell.
 	Known int

@@ -101,7 +101,7 @@ func (m *Machine) onDeny(p *Peer, deny *Deny) {
 	p.deniedAt = m.Now
 	for _, w := range m.pulls {
 		if w.asked == p && p.Source && w.number < cmp.Or(m.cursor, maxNumber) && deny.Blocks.Contains(w.number) {
-			w.askedAt = m.Now + routeGrace // a fellow has it, or soon will
+			w.askedAt, p.spareUntil = m.Now+routeGrace, m.Now+m.tuning.Spare // a fellow has it, or soon will
 		}
 	}
 	m.unask(p, deny.Blocks)

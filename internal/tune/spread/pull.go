@@ -2,6 +2,7 @@ package spread
 
 import (
 	"math"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -16,7 +17,9 @@ const (
 	daringStep = 1.125
 	mostDaring = 4
 	// pulledShare is the part of the room for blocks that is asked for at a time.
-	pulledShare = 1.0 / 24
+	pulledShare = 1.0 / 16
+	// runBytes is about how much of that is asked of one neighbor.
+	runBytes = pulledShare * gossip.MaxHeldBytes / 6
 )
 
 // Open implements gossip.Policy. A neighbor is asked for as much history as keeps
@@ -36,6 +39,17 @@ func (p *Policy) Open(v *gossip.View, peer *gossip.Peer) bool {
 		queued += float64(other.Pulling) * float64(standingQueue) / float64(standingQueue+other.RoundTrip)
 	}
 	return queued < max(pulledShare*gossip.MaxHeldBytes/float64(max(v.BlockBytes, 1)), gossip.DefaultLanes)
+}
+
+// runs returns Tuning.Run and Tuning.Spare. A laggard only has to gain on the
+// stream, so the slower that is, the fewer and larger are its requests. Run is a
+// power of two, so that fellows agree.
+func runs(v *gossip.View) (run int, spare time.Duration) {
+	bytes := runBytes
+	if v.Growth*queueLimit.Seconds()/4 < runBytes {
+		bytes *= 2
+	}
+	return 1 << bits.Len(uint(bytes/2/float64(max(v.BlockBytes, 1)))), seconds(min(bytes/max(v.Growth, 1), 1.5*queueLimit.Seconds()))
 }
 
 // Holder implements gossip.Policy: it picks the neighbor that would deliver
@@ -80,9 +94,9 @@ func (p *Policy) worthAsking(v *gossip.View, peer *gossip.Peer, need gossip.Need
 	patient := standingQueue + 2*p.lag.Quantile(0.5) + 2*v.Peers[0].RoundTrip
 	switch {
 	case p.far(peer) && p.crowded:
-		return peer.Source && need.Copies == 0 && need.Awaited >= time.Duration(rank(v, need)+1)*patient
+		return peer.Source && need.Copies == 0 && need.Awaited >= time.Duration(p.rank(v, need)+1)*patient
 	case need.Copies == 0:
-		return need.Awaited >= time.Duration(rank(v, need))*patient
+		return need.Awaited >= time.Duration(p.rank(v, need))*patient
 	case peer.Source:
 		return cost < patient/2 || need.Awaited > max(cost, queueLimit)
 	}
@@ -92,9 +106,9 @@ func (p *Policy) worthAsking(v *gossip.View, peer *gossip.Peer, need gossip.Need
 // rank counts the fellows whose turn to fetch a block from a core comes before
 // this node's. All work it out alike, by rendezvous hashing. Those with a weak
 // uplink come last, as they would be slow to pass the block on.
-func rank(v *gossip.View, need gossip.Need) int {
+func (p *Policy) rank(v *gossip.View, need gossip.Need) int {
 	claim := func(name gossip.Name, offer *gossip.Offer) uint64 {
-		hash := name.Draw(need.Number)
+		hash := name.Draw(need.Number / uint64(p.tuning.Run))
 		if offer.Strong() {
 			hash |= 1 << 63
 		}

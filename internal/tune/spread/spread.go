@@ -166,6 +166,7 @@ func (p *Policy) Tune(v *gossip.View) gossip.Tuning {
 	t.ServeRate, t.Nearby = p.serveRate(v, cmp.Or(t.Capacity, t.Typical/4)), nearby(v)
 	p.survey(v, t.Nearby)
 	t.AdvertiseEvery = min(standingQueue+4*p.lag.Quantile(0.5), queueLimit/2)
+	t.Run, t.Spare = runs(v)
 	t.Withhold = stream.Promise / 4
 	t.Fellows = 2 * gossip.DefaultLanes
 	t.Retain = 2 * stream.Promise
