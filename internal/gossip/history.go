@@ -39,22 +39,24 @@ type historian struct {
 	open, among, fellows []*Peer
 	introducedAt         time.Duration
 	// growth is the stream's rate, as told by the head, which reached grownTo at
-	// grownAt.
-	growth  estimate.Rate
-	grownTo uint64
-	grownAt time.Duration
+	// grownAt. Its clock stands still while the node cannot see the head move.
+	growth               estimate.Rate
+	grownTo              uint64
+	grownAt, growthClock time.Duration
 }
 
 // tendHistory runs at each pulse.
 func (m *Machine) tendHistory() {
 	if head := m.reputedHead(); head > m.grownTo {
-		if m.grownTo > 0 { // after a long silence, only its last part counts
-			part := min(float64(stream.Promise)/float64(m.Now-m.grownAt+1), 1)
-			m.growth.Add(m.Now, min(part*float64(head-m.grownTo)*float64(m.BlockBytes), MaxHeldBytes))
+		// Of a long time without news, only the last part counts.
+		counted := min(m.Now-m.grownAt, stream.Promise/2)
+		m.growthClock += counted
+		if m.grownTo > 0 {
+			part := float64(counted) / float64(m.Now-m.grownAt+1)
+			m.growth.Add(m.growthClock, min(part*float64(head-m.grownTo)*float64(m.BlockBytes), MaxHeldBytes))
 		}
-		m.grownTo, m.grownAt = head, m.Now
+		m.grownTo, m.grownAt, m.Growth = head, m.Now, m.growth.PerSecond(m.growthClock)
 	}
-	m.Growth = m.growth.PerSecond(m.Now)
 	for _, p := range m.Peers {
 		p.Pace -= p.Pace / 16 // so that a slow neighbor is tried again
 	}
