@@ -144,7 +144,9 @@ func (m *Machine) plan(r *reader) (stranded bool) {
 	for i, run := 0, 0; i < len(gaps) && (len(m.open) > 0 || last != nil); i++ {
 		// One request for several blocks costs less than one for each.
 		if last != nil && run < m.tuning.Run && m.pullGap(gaps[i], []*Peer{last}) != nil {
-			run++
+			if run++; run == m.tuning.Run {
+				last.spareUntil = m.Now
+			}
 			continue
 		}
 		if m.open = slices.DeleteFunc(m.open, func(p *Peer) bool { return !m.policy.Open(&m.View, p) }); run >= m.tuning.Run {
@@ -152,6 +154,9 @@ func (m *Machine) plan(r *reader) (stranded bool) {
 		}
 		if p := m.pullGap(gaps[i], m.open); p != nil {
 			last, run = p, 1
+			if m.tuning.Run > 1 {
+				p.spareUntil = m.Now + m.tuning.Spare/3 // unless it has a whole run
+			}
 		}
 	}
 	return stranded

@@ -58,7 +58,7 @@ type link struct {
 	// owingSince is when it last confirmed a block, or was sent one while it owed no Ack.
 	owingSince time.Duration
 	// answeredAt is when it last sent a block of history, and spareUntil is when
-	// it may be asked for more, after it turned some down.
+	// it may be asked for more, after it turned some down or had few.
 	answeredAt, spareUntil time.Duration
 	// usedAt is when a pull last went either way. deniedAt is when it last turned
 	// one down, and refusedAt a request for each lane.

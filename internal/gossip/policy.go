@@ -137,7 +137,8 @@ type Tuning struct {
 	AdvertiseEvery time.Duration
 	// Run is how many blocks of history are asked of a neighbor together, if it has them.
 	Run int
-	// Spare is how long a source that turned history down is asked for no more.
+	// Spare is how long a source that turned history down is asked for no more. A
+	// neighbor that had less than a run gets a third of that.
 	Spare time.Duration
 	// Nearby is the Distance within which nodes share the work of fetching.
 	Nearby time.Duration

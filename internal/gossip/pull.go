@@ -24,7 +24,7 @@ func (m *Machine) pull(w *want, need Need) bool { return m.pullFrom(m.holders(w.
 func (m *Machine) pullFrom(holders []*Peer, w *want, need Need) bool {
 	// Whoever failed gets another turn only after a pause, unless it is blamed.
 	holders = slices.DeleteFunc(holders, func(p *Peer) bool {
-		return p.Pulling >= maxPullsPerPeer || !m.reached(p.deniedAt+routeGrace/4) || p == w.failed && !m.reached(w.askedAt+routeGrace)
+		return p.Pulling >= p.credit() || !m.reached(p.deniedAt+routeGrace/4) || p == w.failed && !m.reached(w.askedAt+routeGrace)
 	})
 	if len(holders) == 0 {
 		return false
@@ -45,6 +45,15 @@ func (m *Machine) pullFrom(holders []*Peer, w *want, need Need) bool {
 	m.pulls = append(m.pulls, w)
 	m.reached(m.Now + w.patience)
 	return true
+}
+
+// credit returns how many blocks a neighbor may owe, which is few if it has broken
+// promises. A source has nobody to stand in for it.
+func (p *Peer) credit() int {
+	if p.Source {
+		return maxPullsPerPeer
+	}
+	return max(maxPullsPerPeer>>(3*p.Faults), 1)
 }
 
 func (m *Machine) sendPull(p *Peer) {

@@ -146,10 +146,12 @@ func (m *Machine) onPull(p *Peer, pull *Pull) {
 
 func (m *Machine) admitPull(p *Peer, number uint64, urgent bool) bool {
 	block, held := m.cache.blocks[number]
+	// A core has every block, so a line that would be long at it need not try.
+	if held && !m.Source && m.serveTime(block.Size) > stream.Promise/4 {
+		return false
+	}
 	if held && urgent {
-		// A core has every block, so a line that would be long at it need not try.
-		tooSlow := !m.Source && m.serveTime(block.Size) > stream.Promise/4
-		if m.pace > m.Now+urgentCredit || tooSlow || !m.fits(p, block) {
+		if m.pace > m.Now+urgentCredit || !m.fits(p, block) {
 			return false
 		}
 		m.answer(p, block)

@@ -43,12 +43,15 @@ type uplink struct {
 // no more may be on its way to all than was acknowledged in the last second or
 // so. No policy can then clog a slow line for longer than it is in force.
 func (m *Machine) fits(to *Peer, block Block) bool {
+	if to.Unacked > ackEvery && m.stuck(to) {
+		return false
+	}
 	unacked, window := m.unacked, leastWindow
 	if unacked >= window {
 		window += int(m.acked.PerSecond(m.Now) * windowTime.Seconds())
 	}
 	for i := 0; i < len(m.Peers) && unacked >= window; i++ {
-		if p := m.Peers[i]; m.stuck(p) && p != to { // what the dead and the deaf owe clogs nothing
+		if p := m.Peers[i]; m.stuck(p) { // what the dead and the deaf owe clogs nothing
 			unacked -= p.Unacked
 		}
 	}

@@ -91,9 +91,12 @@ func (p *Policy) Holder(v *gossip.View, holders []*gossip.Peer, need gossip.Need
 // worthAsking reports whether a block of history should come from a neighbor at
 // the given cost, or had better wait for another.
 func (p *Policy) worthAsking(v *gossip.View, peer *gossip.Peer, need gossip.Need, cost time.Duration) bool {
-	patient := standingQueue + 2*p.lag.Quantile(0.5) + 2*v.Peers[0].RoundTrip
+	patient := standingQueue + min(2*p.lag.Quantile(0.5), queueLimit/2) + 2*v.Peers[0].Distance
 	switch {
 	case p.far(peer) && p.crowded:
+		if slices.ContainsFunc(v.Peers, func(c *gossip.Peer) bool { return c.Source && !p.far(c) && c.Status.Have.Contains(need.Number) }) {
+			patient += stream.Promise / 2 // that one is busy, and soon hands it to a fellow
+		}
 		return peer.Source && need.Copies == 0 && need.Awaited >= time.Duration(p.rank(v, need)+1)*patient
 	case need.Copies == 0:
 		return need.Awaited >= time.Duration(p.rank(v, need))*patient
