@@ -45,6 +45,7 @@ it. So random faults alone say little about a defect of that depth.
 | A lagging core asked only the cores that had not trimmed | it waited for ever if their copy was damaged | 3d6f608 |
 | Damage just before a checkpoint went unseen at a start | if no other core had cut that block, recovery waited for ever | 4afec50 |
 | That check stopped early | the next start gave up a refilled log again | 38bd1fd |
+| A segment that one start had skipped as unreadable was back in the list at the next | after two faults on one disk, a core that had recovered gave up its log again | the commit that added `TestDamageThatAStartHasFoundIsNotFoundAgain` |
 
 The first was suspected from reading the code, and showed once restores were simulated. The fourth showed in a build with
 tiny bounds, which the tests keep, because real bounds such as 256 MiB unsynced are out of a simulated run's reach.

@@ -221,6 +221,30 @@ func TestDamageIsNeverSilent(t *testing.T) {
 	})
 }
 
+func TestDamageThatAStartHasFoundIsNotFoundAgain(t *testing.T) {
+	eachSeed(t, 400, func(r *rig) {
+		r.config.SegmentBytes, r.config.RecentBytes = 1<<20, 0
+		r.restart()
+		r.fill(10)
+		r.restart()
+		// The second fault strikes the segment with which the first was mended.
+		for _, back := range []int{3, 2} {
+			files := r.fs.Snapshot("/data")
+			names := slices.Sorted(maps.Keys(files))
+			name := names[len(names)-back]
+			files[name] = files[name][:r.rng.IntN(len(files[name]))]
+			r.fs.PowerCut()
+			r.fs.Replace("/data", files)
+			r.open()
+		}
+		last := r.log.Last()
+		r.fs.PowerCut()
+		if r.open(); r.log.Damage() != nil || r.log.Last() != last {
+			r.t.Fatalf("the log ended at %+v, and now at %+v: %v", last, r.log.Last(), r.log.Damage())
+		}
+	})
+}
+
 func TestDamageIsToldFromATornTailWithoutTheMark(t *testing.T) {
 	r := newRig(t, 1)
 	r.config.SegmentBytes = 1 << 20

@@ -25,6 +25,7 @@ const (
 	segmentSuffix   = ".log"
 	patchSuffix     = ".patch"
 	temporarySuffix = ".tmp"
+	damagedSuffix   = ".damaged"
 )
 
 // meta is what changes seldom, and not through Append.

@@ -133,7 +133,24 @@ func (l *Log) settle(t tail, sure bool) error {
 			return err
 		}
 	}
+	if err := l.setAside(t.skipped); err != nil {
+		return err
+	}
 	return l.sweep()
+}
+
+// setAside takes segments out of the log for good. The log now goes on from an
+// earlier one, and a later start that saw them in between would read it otherwise.
+func (f folder) setAside(segments []segment) error {
+	if len(segments) == 0 {
+		return nil
+	}
+	for _, s := range segments {
+		if err := f.fs.Rename(f.path(s.name()), f.path(s.name()+damagedSuffix)); err != nil {
+			return err
+		}
+	}
+	return f.fs.SyncDir(f.dir)
 }
 
 func (f folder) removeTemporaries() error {
@@ -148,6 +165,8 @@ func (f folder) removeTemporaries() error {
 type tail struct {
 	segment segment // Zero if there is none.
 	opening
+	// skipped are the later ones, whose openings are damaged.
+	skipped  []segment
 	torn     bool
 	rebasing bool // A Rebase has reached the segment but not the meta file.
 }
@@ -172,6 +191,8 @@ func (l *Log) load() (t tail, err error) {
 	for _, s := range files.segments {
 		if s.number >= l.meta.firstSegment && s.number <= t.segment.number {
 			l.segments = withSegment(l.segments, s)
+		} else if s.number >= l.meta.firstSegment {
+			t.skipped = append(t.skipped, s)
 		}
 	}
 	w := &l.w
