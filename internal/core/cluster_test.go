@@ -18,6 +18,7 @@ import (
 	"tidewater.example/tidewater/internal/node"
 	"tidewater.example/tidewater/internal/record"
 	"tidewater.example/tidewater/internal/store"
+	"tidewater.example/tidewater/internal/transport"
 	"tidewater.example/tidewater/internal/vfs/faultfs"
 )
 
@@ -29,6 +30,7 @@ type cluster struct {
 	ctx       context.Context
 	authority *identitytest.Cluster
 	addresses []string
+	network   func() transport.Network
 	disks     []*faultfs.Memory
 	cores     []*core.Core
 	// committed is what the clients were told, by index.
@@ -36,9 +38,14 @@ type cluster struct {
 }
 
 func newCluster(t *testing.T, size int) *cluster {
+	return newClusterOn(t, size, func() transport.Network { return transport.TCP{} })
+}
+
+func newClusterOn(t *testing.T, size int, network func() transport.Network) *cluster {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	t.Cleanup(cancel)
 	c := &cluster{t: t, ctx: ctx, authority: identitytest.New(t, size), cores: make([]*core.Core, size), committed: map[uint64]string{}}
+	c.network = network
 	for i := range size {
 		// An address of its own keeps the port free while the core is down.
 		listener, err := net.Listen("tcp", fmt.Sprintf("127.%d.%d.%d:0", 1+rand.IntN(250), rand.IntN(250), 1+i))
@@ -74,7 +81,7 @@ func (c *cluster) must(err error) {
 
 func (c *cluster) config(i int) core.Config {
 	return core.Config{
-		Node: node.Config{Credentials: c.authority.Core(i)}, Cores: c.addresses,
+		Node: node.Config{Credentials: c.authority.Core(i), Network: c.network()}, Cores: c.addresses,
 		DataDir: dataDir, MarkDir: markDir, FS: c.disks[i],
 	}
 }

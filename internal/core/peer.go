@@ -38,13 +38,18 @@ type peer struct {
 	// The first inUse of the payload lanes are kept open.
 	payload [agree.MaxWidth]*lane
 	inUse   atomic.Int32
-	width   *agree.Width // belongs to watch
 	// dialTime is how long the last connection took to open.
 	dialTime atomic.Int64
 	// needed says that nothing can be decided until more cores are reached.
 	needed atomic.Bool
 	// served says that it is being sent old blocks, as fast as it takes them.
 	served atomic.Bool
+
+	// These belong to watch. heardAt is when the peer last heard this core, and
+	// replacedAt when stuckDoublings last rose.
+	width               *agree.Width
+	stuckDoublings      int
+	heardAt, replacedAt time.Duration
 
 	mu      sync.Mutex // guards inbound and problem
 	inbound []*transport.Conn

@@ -11,8 +11,10 @@ import (
 
 // After a cut TCP may wait as long again before it retries. So a connection
 // that gets nothing through for this long, or for this many times what its dial
-// took, is replaced.
-const minStuckFor, stuckDials = stream.Promise / 2, 4
+// took, is replaced. One that is only slow looks the same, and replacing it wastes
+// all that it has sent of a frame. So each time that a connection is replaced
+// although its peer hears this core, the next gets twice as long.
+const minStuckFor, stuckDials, mostStuckDoublings = stream.Promise / 2, 4, 4
 
 var errStuck = errors.New("nothing gets through")
 
@@ -43,7 +45,14 @@ func (l *links) watch(v *paxos.View) paxos.Line {
 // heard says whether the peer reports hearing this core directly; now stands
 // still while this core is stalled.
 func (p *peer) watch(now time.Duration, heard bool) agree.Usage {
+	if now-p.replacedAt > 2*minStuckFor<<mostStuckDoublings {
+		p.stuckDoublings = 0
+	}
+	if heard {
+		p.heardAt = now
+	}
 	usage, idle := agree.Usage{DialTime: time.Duration(p.dialTime.Load())}, false
+	patience := max(minStuckFor, stuckDials*usage.DialTime)
 	for l := range p.lanes() {
 		conn := l.conn.Load()
 		if conn == nil {
@@ -57,8 +66,11 @@ func (p *peer) watch(now time.Duration, heard bool) agree.Usage {
 			l.workedAt = now
 		}
 		switch {
-		case now-l.workedAt > max(minStuckFor, stuckDials*usage.DialTime):
+		case now-max(l.workedAt, p.heardAt) > patience:
 			conn.Abort(errStuck)
+		case now-l.workedAt > patience<<p.stuckDoublings:
+			conn.Abort(errStuck)
+			l.workedAt, p.replacedAt, p.stuckDoublings = now, now, min(p.stuckDoublings+1, mostStuckDoublings)
 		case !p.uses(l) && !queued:
 			conn.Close()
 		case l != p.control:
