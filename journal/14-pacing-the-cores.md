@@ -25,13 +25,51 @@ p99 is the mean of each second's, submit to delivery, in ms.
 | 2 | 7 ms | 128 KiB | 0.77, 0.77, 0.79 | 57, 57, 56 | 141, 143, 112 |
 | 2 | 7 ms | 244 KiB | 0.78, 0.80, 0.78 | 59, 56, 56 | 149, 129, 120 |
 
-Chosen: 1/6 of a commit time, at most 10 ms, and blocks of 128 KiB. The lab gives a core its share of the machine's
+Chosen then: 1/6 of a commit time, at most 10 ms, and blocks of 128 KiB. The lab gives a core its share of the machine's
 CPUs as threads, at least two.
 
 ## What it costs
 
 On machines with CPUs to spare the slower pace adds about 7 ms to a commit across regions, against the first setting.
 A lone command pays nothing: the pace only spaces a batch from the one before.
+
+## The parts of a commit
+
+A traced build timed each batch, with the links and load of `peak.yaml` and the leader in the middle. These are the
+western cores, whose clients set the p99; median / p99 in ms, one run each.
+
+| part | 6 receivers | 100 receivers, machine 68% busy | the links alone |
+| --- | --- | --- | --- |
+| Time between two batches | 8.1 / 8.5 | 8.5 / 10.6 | |
+| To the leader | 21.4 / 23.2 | 21.9 / 28.0 | 20 |
+| Wait for the next proposal | 3.1 / 5.6 | 3.3 / 6.7 | |
+| Proposal to decision | 23.5 / 28.6 | 25.3 / 42.4 | 22 |
+| of which the core's own sync | 1.0 / 1.9 | 1.3 / 6.8 | |
+| Decision to the end of its block | 0.0 / 5.6 | 0.0 / 9.5 | |
+| Submit to acknowledgment, all clients | 48 / 64 | 51 / 77 | |
+
+A client adds 2 ms of link and up to 3 of gathering. Lost packets hardly show, since a neighbor has the batch. On a busy
+machine the tail grows most at the decision: the west needs all four of its nearest votes, so it waits for the slowest.
+
+The largest part that the links do not cause was the wait for a batch to close. Forced settings with six receivers:
+
+| batch, proposal every | commit p50 / p99 | delivery p99 | CPUs per core |
+| --- | --- | --- | --- |
+| 1/6 of a commit (two runs) | 46 / 64, 48 / 63 | 74, 74 | 0.81, 0.85 |
+| 3 ms, 1/6 | 45 / 59 | 70 | 0.89 |
+| 1/6, 3 ms | 44 / 61 | 72 | 0.90 |
+| 3 ms, 3 ms | 43 / 57 | 70 | 1.01 |
+
+Batches now close after 1/12 (94432f9), and slots stay at 1/6. The same comparison with 100 receivers was drowned by other
+work on the machine, so what it costs there is not known.
+
+All but the first of these runs also ended a block with the last slot of each round of proposals, so that no rest waited
+for the next round. That took the 90th percentile of that wait from up to 5 ms to 1, left the p99 of delivery at 74, and
+was not kept.
+
+In the [side-by-side run](80-peers-side-by-side.md) across regions, the p99 of delivery without faults was 93 to 141 ms
+against etcd's 57. Agreement's part was 41 ms, and the wait for a block's end 16. The rest was receivers that had first
+taken their lanes from cores 30 and 70 ms away, and moved one lane in two or three seconds.
 
 ## Wrong guesses
 

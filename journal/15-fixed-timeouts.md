@@ -21,12 +21,12 @@ Longest commit gap / p99 of submit to acknowledgment, in ms, and changes of lead
 | 1 s | 1,114 / 926, 1 | 1,045 / 840, 2 | 1,077 / 684, 4 |
 | 10 s | 8,652 / 8,651, 1 | 5,298 / 4,817, 2 | 7,268 / 6,881, 4 |
 
-## Result
+## With a floor of five beats
 
 By p99 the self-tuned core is the best, or within 4% of it, in all three. **By the longest gap it misses the 20%:** it is
 60% behind a fixed 25 ms across regions, and twice the fixed 10 ms without link delay.
 
-The cause is the floor of five beats, 50 ms. On all these links the measured part, three times the usual gap, lies below
+The cause was the floor of five beats, 50 ms. On all these links the measured part, three times the usual gap, lies below
 it, so what the sweep really shows is the floor. A fixed 10 ms is too eager everywhere, with 30 changes of leader where 4
 are needed, and 100 ms already misses the target without link delay.
 
@@ -34,7 +34,61 @@ The guess was that no fixed value could suit both 0.1 ms and 200 ms links. That 
 a silence is the gap between statuses, which a longer link hardly changes, and a stall on one link is covered by other
 cores passing statuses on. What patience has to outlast is a stall of the leader's own process.
 
-That is why the floor stays. At 2,000 commands a second such stalls are short. At peak on the same busy machine, ten
-minutes without a fault saw one change of leader even at 50 ms, and halving the floor would buy about 35 ms in a fault
-that a client rides out anyway. The next thing to try is a floor from the stalls that the leader measures in itself and
-publishes, which would fall on a calm machine and rise on a crowded one.
+## The floor was too short as well
+
+At peak, ten minutes without a fault on a saturated machine had seen one change of leader, and no log said why. Cores now
+log their reason. To tell a suspicion from a handover, a traced build noted every gap between two statuses where they are
+sent, in about a minute at peak, over all seven cores:
+
+| machine | gaps of 20 ms or more | 30 | 40 | 50 | longest |
+| --- | --- | --- | --- | --- | --- |
+| Nine processors, no threads added | 0 | 0 | 0 | 0 | under 20 |
+| Eight, shared with 6 busy threads | 174 | 15 | 3 | 0 | 42 |
+| Eight, shared with 10 | 532 | 70 | 8 | 4 | 84 |
+
+The middle row, carried on, puts about one pause above 50 ms into a leader's ten minutes. All followers see such a pause at
+once, so a majority does not help. None of these runs came near a handover. That makes a false suspicion the likely cause,
+but the change itself was not reproduced. The one in 30 minutes between machines stays unexplained: the lab's delays were
+creeping up in that run, which could also have made the leader unfit.
+
+## A floor from the leader's pauses (459786d)
+
+Each status carries its sender's clock, so a follower can read the leader's own pauses from two in a row, with no new
+message. Patience is three times the longest of the last minute or two, up to 80 ms on short links. The fixed part fell to
+three beats, 30 ms. In the last row above it stood at 82 to 93 ms for the cores that paused most, and the leader stayed.
+
+The three scenarios unmodified, at 94432f9, one run each, with other work on the machine. Longest gap / p99 of submit to
+acknowledgment, in ms, and changes of leader:
+
+| patience | leader-faults-lan | leader-faults | shifting-links |
+| --- | --- | --- | --- |
+| five beats (afe561b, idle machine, gaps of three runs) | 54 to 56 | 103 to 114 | 74 to 82 |
+| self-tuned | 35 / 31, 2 | 99 / 108, 7 | 111 / 406, 4 |
+| 10 ms | 19 / 16, 2 | 42 / 114, 12 | 218 / 569, 9 |
+| 25 ms | 29 / 22, 2 | 57 / 101, 7 | 50 / 500, 4 |
+
+Without link delay the second figure is the p99.9, since the faults are too short for the p99. An earlier run of
+leader-faults, just before 459786d, had a gap of 72.
+
+**By the longest gap the 20% is still missed,** by 80 to 140%. By p99 across regions the self-tuned core is within 7% of
+the best. Across regions on a busy machine it is no quicker than five beats, and in shifting-links slower: the pauses
+that it saw were real, and it waited for them.
+
+The values that win here would not pass a quiet run. Seven processes that did nothing but wake every 10 ms ran on the same
+machine for 43 minutes. Their silences would have passed
+
+| a patience of | 15 ms | 25 ms | 30 ms | 50 ms | the rule, from 30 ms | the rule, from 38 ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| times, in 300 minutes | 1,368 | 15 | 5 | 0 | 2 | 0 |
+
+The last is the floor across the scenarios' regions. So 25 ms costs a needless takeover in every 20 minutes, and the rule
+without link delay one in 150, where five beats had none.
+
+The rule is kept. It is a third quicker without link delay, and safer on a crowded machine. Its price is that the first
+long pause after a calm minute can cost a takeover.
+
+## A loop found on the way
+
+Patience grows with the round trip to a majority, and giving a core up moves the nearest majority farther away. The
+western cores therefore gave the leader up, gained patience, took it back, and so on at every plan. A verdict now stands
+until the core is heard.

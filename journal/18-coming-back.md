@@ -1,0 +1,62 @@
+# When a majority comes back
+
+## Problem
+
+`lost-disks.yaml` had commit gaps of 427 to 731 ms, where a failed leader costs 100. None was at a failure. The long ones
+begin when a cut heals or four cores restart: from that instant commands count as waiting, and the cores have no
+connections, no leader, and logs that are seconds apart.
+
+## Where the time went
+
+From traces of the three such moments, cut out into a scenario of 30 s.
+
+| cause | cost, ms | now |
+| --- | --- | --- |
+| A dial started every 200 ms | up to 200 | Every 50 ms while a core lacks a majority |
+| Payload connections were dialed only once the control connection stood, and answers sent before then were lost | 60 to 140, and a retry | One is dialed alongside; an answer waits for it |
+| No core is fit after an outage, so the best placed one was asked to lead, though it had 580 slots to fetch first | 190 | The heir is among those that are up to date |
+| Missed slots took a round trip for their values, and one for each 4 MB of batches; 125 ms more if only their maker had them | 200 and more | A core that missed 128 slots asks for blocks. Its clients are answered from those |
+| A restart scanned its last segment, and replayed up to 128 MiB | 120 and 80 | The scan copies no batches that it will drop. Checkpoints come every 32 MiB |
+
+Dialing everything at once is no cure. That was the first design, and on a machine short of processors the overlapping
+dials of 210 connections starved the handshakes that they waited for (782abd1). So the quick dials are only for a peer
+that has been reached before, on two connections, and are given up early.
+
+## Result
+
+Longest gap in ms, one run each:
+
+| | west and the middle rejoin | four cores restart | west rejoins, with two old disks |
+| --- | --- | --- | --- |
+| 219af10 | 283 | 336 | 421 |
+| Quick dials, heir, blocks, checkpoints | 216 | 226 | 575 |
+| Answers from blocks; one slot at a time until a majority is up to date | 192 | 264 | 290 |
+| The quicker scan (d846236) | 203 | 182 | 250 |
+
+The whole scenario at 94432f9 had 246, 241 and 360, and two more runs of the last case alone 260 and 319. **So the last
+case still misses 250 ms.**
+
+Blocks first made the last case worse. Slots had answered some clients as soon as the first of them was applied, while
+blocks answered nobody; and the new leader's backlog competed with the catching up.
+
+The gap ends at any acknowledgment, and in the last case the first ones are for commands that had been decided before the
+cut. New commands wait longer. The only sure cores there are 70 ms apart, so a dial and a first status take 175 ms, and
+14 MB must then reach two more cores before those can vote.
+
+## A core that is far behind
+
+Both western cores were down for 30 s at peak. Each then asked one core for 32 MiB, waited for all of it, and asked again.
+
+| | each core's rate | time to catch up | changes of leader |
+| --- | --- | --- | --- |
+| One source | 90 MB/s | 21 s | 6 |
+| Stripes of 16 MiB from up to four, not the leader (2da3cb9) | 185 MB/s | 8.7 s | 0 |
+
+One run each; the rates are worked out from slots a second. With a source next door the old way already ran at the
+line's rate. The changes of leader came from serving: queues to two laggards looked like a full line.
+
+A request counts bytes, not blocks, and a core of the first release must be able to answer it. So a stripe's end is a
+guess from the mean block, and what an answer leaves out is asked for anew.
+
+The simulator with tiny bounds found the first version crawling at one block in 500 ms. One large block from far ahead had
+filled the room for early ones. The farthest block now makes room.
