@@ -27,6 +27,40 @@ says whether reading ahead is worth a copy.
 `TCP_NOTSENT_LOWAT`, two runs each gave 5.6 to 6.7 CPU-s/GB, against 5.2 and 6.8 with both. So loopback gets no
 special case.
 
+## A block that trickles in
+
+On loopback a block arrives whole. On a real line it comes a few packets at a time, and the reader woke for each few.
+The frame's header says how much is to come, so a reader that must sleep sets `SO_RCVLOWAT` to that, less the one record
+that TLS may already hold (4db6af0). A reader that finds its bytes there pays nothing.
+
+One core at peak, in a network namespace whose loopback had 1,500-byte packets, offloads of 16 KiB and a token bucket,
+on a busy machine:
+
+| CPU-s/GB of a receiver | before | after |
+| --- | --- | --- |
+| One leaf, 2 Gbit/s | 4.15, 4.51, 3.86 | 2.79, 2.83, 2.82 |
+| Six receivers, 5 Gbit/s in bursts of 70 KB | 4.75, 4.54 | 4.36, 4.42 |
+| The same with offloads of 64 KiB | 3.36, 3.35 | 3.10, 3.55 |
+
+The leaf woke 1,200 times a second in place of 2,400. The lab's shaping sits between the two layers and does not pass
+the hint on, so a shaped run on several machines does not have this gain.
+
+## Too many handshakes at once
+
+Seven cores hold 210 connections, and each started a new dial every 200 ms while its earlier ones went on, so that a lost
+first packet would not delay a healed link. On a machine short of processors the new handshakes starved those that they
+were waiting for. Since 782abd1 only the control connection overlaps its dials. The payload connections wait for it, dial
+one at a time, and no faster than dials have been finishing. [Coming back](18-coming-back.md) builds on that.
+
+## Read against tcp(7), socket(7) and crypto/tls
+
+- Keepalive was meant to free any vanished peer in 30 s, but it probes only an idle connection. With data under way,
+  tcp(7) gives up to 20 minutes, and a core does not watch its clients. Accepted sockets now have a `TCP_USER_TIMEOUT` of
+  30 s (ff43279). Dialed ones do not: it also ends a connection whose window stays shut, which is how a core pushes back.
+- crypto/tls answers a key update but never starts one. TLS 1.3 advises one after about 390 GB, which a connection that
+  carries the whole stream reaches in under three hours. Closing such connections would cost a large fleet a repair every
+  few seconds, so this is left, and stated in the security page.
+
 ## Not built
 
 - *Our own record layer on exported keys* would save some of the copying, which is 13% at most. That is not worth

@@ -41,6 +41,30 @@ way in costs one small adapter, because both share the session code.
 The first row also holds the gains in agreement and gossip between the two commits, and much less waiting for the host's
 processors. The second depends on the host's disk.
 
+## Why the first seconds were slow
+
+A run often began at 200,000 commands a second and rose to 330,000. In those seconds a fifth of a core's time went to
+zeroing new pages for the page cache, which is slow in a virtual machine until the log reuses its own. The disk idled
+meanwhile, because it saw nothing of a frame until all of it was copied. Three runs each in turn, on a busy machine:
+
+| | commands a second, over 4 s |
+| --- | --- |
+| Copy the frame, then sync | 269,000, 298,000, 262,000 |
+| Start the disk on each MiB as it is copied (0ca8cd7) | 325,000, 329,000, 341,000 |
+| Keep one full segment cached in place of three | 324,000, 305,000, 331,000 |
+| Both | 317,000, 326,000, 366,000 |
+
+The second was chosen, since the third sends lagging readers to the disk. On an idle machine, 219af10 and c586319 in turn
+gave 194,000, 307,000, 229,000 and 265,000 against 265,000, 267,000, 300,000 and 307,000.
+
+## The receiver that seemed to lag
+
+With 1,000 gRPC clients at full load, the benchmark saw its receiver seconds behind. The receiver was not: its status
+showed no lag, and a second process that read from it had a p99 of 283 to 418 ms while the load's own had 1,500 to 3,600
+(`bench/local.sh crowd`, three runs). The late reader shares a process with 7,000 HTTP/2 connections, and runs only a quarter
+of the time. **A wrong guess:** that its window of 4 MiB was the limit. With 64 MiB the p99 was 960 to 1,440 ms, against
+1,390 to 1,980.
+
 ## Overload
 
 A core that falls behind stops reading, and says so ten times a second, so that the silence is not taken for death. The
@@ -52,5 +76,5 @@ used 574 and 591 MiB. Shares are equal within a core, not between cores: the lea
 ## Left
 
 - JSON with one client is one call at a time, about 450 a second. A call that takes many commands would lift that.
-- With 1,000 gRPC clients at full load, the one receiver fell 2.8 s behind. The cause was not found; the benchmark's own
-  process reads that receiver and runs all the clients.
+- A new segment copies the batches that are still open. At the most load that is about a tenth of what is written.
+- One JSON reader gets 33,000 commands of 1 KB a second, less than peak. It has not been profiled.
