@@ -16,7 +16,7 @@ const maxHandouts = 1024
 // handout is a block of history that this source, or one near it, agreed to send.
 type handout struct {
 	number uint64
-	// to is nil for another source's, which went to a laggard near both.
+	// to is nil for another source's.
 	to *Peer
 	at time.Duration
 }
@@ -26,19 +26,16 @@ func (m *Machine) handOut(p *Peer, number uint64) bool {
 	if !p.lagging() {
 		return true
 	}
-	near := m.near(p)
 	repeats := func(h handout) bool {
 		return h.number == number && h.to != p && m.Now-h.at < m.tuning.Withhold &&
-			(h.to == nil && near || h.to != nil && (h.to.Distance-p.Distance).Abs() <= m.tuning.Nearby/2)
+			(h.to == nil || (h.to.Distance-p.Distance).Abs() <= m.tuning.Nearby/2)
 	}
-	if scarce := !near || len(m.requests) >= maxLoads/2; scarce && slices.ContainsFunc(m.handouts, repeats) {
+	if scarce := !m.near(p) || len(m.requests) >= maxLoads/2; scarce && slices.ContainsFunc(m.handouts, repeats) {
 		return false
 	}
 	if p.Status.Strong() {
 		m.noteHandout(number, p)
-		if near {
-			m.handedOut = m.handedOut.plus(number)
-		}
+		m.handedOut = m.handedOut.plus(number)
 	}
 	return true
 }

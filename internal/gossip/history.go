@@ -139,10 +139,16 @@ func (m *Machine) plan(r *reader) (stranded bool) {
 	}
 	slices.SortStableFunc(gaps, func(a, b gap) int { return cmp.Compare(a.turn, b.turn) })
 
+	m.pullGaps(gaps)
+	return stranded
+}
+
+// pullGaps asks for gaps in their order. Whoever gets one is offered the next too,
+// since one request for a run of blocks costs less than one for each.
+func (m *Machine) pullGaps(gaps []gap) {
 	m.open = slices.DeleteFunc(append(m.open[:0], m.Peers...), func(p *Peer) bool { return !m.reached(p.spareUntil) })
 	var last *Peer
 	for i, run := 0, 0; i < len(gaps) && (len(m.open) > 0 || last != nil); i++ {
-		// One request for several blocks costs less than one for each.
 		if last != nil && run < m.tuning.Run && m.pullGap(gaps[i], []*Peer{last}) != nil {
 			if run++; run == m.tuning.Run {
 				last.spareUntil = m.Now
@@ -159,7 +165,6 @@ func (m *Machine) plan(r *reader) (stranded bool) {
 			}
 		}
 	}
-	return stranded
 }
 
 // findGaps lists a window's gaps in order.

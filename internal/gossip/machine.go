@@ -197,11 +197,11 @@ func (m *Machine) tune() {
 	t.Capacity, t.Typical = clamp(t.Capacity, 0, maxRate), clamp(t.Typical, 0, maxRate)
 	t.Share, t.Room = clamp(t.Share, 0, maxSlots), clamp(t.Room, 0, maxSlots)
 	t.Beat = clamp(t.Beat, shortestPulse, 2*longestPulse)
-	for _, d := range [...]*time.Duration{&t.Alarm, &t.Trust, &t.Silence, &t.Endure, &t.Hunger, &t.Review, &t.AdvertiseEvery, &t.Withhold, &t.Spare} {
+	for _, d := range [...]*time.Duration{&t.Alarm, &t.Trust, &t.Silence, &t.Endure, &t.Hunger, &t.Review, &t.AdvertiseEvery, &t.Withhold} {
 		*d = clamp(*d, 0, maxSpan)
 	}
 	t.ServeRate = clamp(t.ServeRate, FillerBytes, maxRate)
-	t.Run = clamp(t.Run, 1, maxReadAhead)
+	t.Run, t.Spare = clamp(t.Run, 1, maxReadAhead), clamp(t.Spare, 0, stream.Promise/4) // a pause outlasts its setting
 	t.Span = clamp(t.Span, 4*len(m.Lanes), maxSpanBlocks)
 	if m.leaving {
 		t.Share, t.Room, t.Keep = 0, 0, 0

@@ -86,9 +86,10 @@ func (d *distance) turn(v *gossip.View, lane int) time.Duration {
 	return time.Duration(turns-luck) * turnTime
 }
 
-// root reports whether a lane comes into the region at this node.
+// root reports whether a lane comes into the region at this node, or only through
+// an uplink too weak to count on.
 func (p *Policy) root(l *gossip.Lane) bool {
-	return l.Pusher != nil && (l.Pusher.Source || p.far(l.Pusher))
+	return l.Pusher != nil && (l.Pusher.Source || p.far(l.Pusher) || !l.Pusher.Status.Strong())
 }
 
 // mayAskFar reports whether a lane may take a pusher from afar.
@@ -101,10 +102,10 @@ func (p *Policy) mayAskFar(v *gossip.View, lane int, motive gossip.Motive, candi
 	case l.Pusher != nil && p.far(l.Pusher):
 		return true
 	case motive == gossip.Better:
-		return false
+		return l.Children > 0 && !l.Pusher.Status.Strong()
 	case p.root(l) && motive != gossip.Dismissed:
 		return true
-	case l.Children > 0 && motive != gossip.NoRoute && !slices.ContainsFunc(candidates, func(c *gossip.Peer) bool { return !p.far(c) }):
+	case l.Children > 0 && motive != gossip.NoRoute && !slices.ContainsFunc(candidates, func(c *gossip.Peer) bool { return !p.far(c) && c.Status.Strong() }):
 		return true // everybody near hangs on this node, or on the pusher that it lost
 	}
 	return l.Starved && v.Now-l.NeedSince >= p.turn(v, lane)

@@ -17,6 +17,8 @@ const (
 	leafPrice   = 3
 	// awayPrice is for pushing a lane other than one's own.
 	awayPrice = 2
+	// weakPrice is for hanging a subtree on a weak uplink, which even a long link beats.
+	weakPrice = 256
 	// leastGain is what a voluntary move must save, besides gainShare.
 	leastGain = 2
 )
@@ -99,6 +101,9 @@ func (p *Policy) cost(v *gossip.View, peer *gossip.Peer, lane, more int) time.Du
 		price = sourcePrice * over
 	case !home(v, peer.Name, lane):
 		price += awayPrice
+	}
+	if !peer.Source && !s.Strong() && v.Lanes[lane].Children > 0 {
+		price += weakPrice
 	}
 	detour := peer.RoundTrip + distancePrice*peer.Distance
 	return p.delay(v, peer, lane, more) + detour + time.Duration(price)*p.unit(v, v.Offer.Typical) +
