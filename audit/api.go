@@ -44,6 +44,7 @@ type nodeStatus struct {
 	WaitingFor string
 	LastIndex  uint64 `json:",string"`
 	Agreement  struct{ Leading, Voting bool }
+	Neighbors  []struct{ LanesOut []int }
 }
 
 // noAnswer is the code of a call that got none.

@@ -33,7 +33,7 @@ func audit(t *testing.T, run runCommand) {
 	if len(report.Broken) > 0 {
 		t.FailNow()
 	}
-	if report.Outcomes[history.Committed] == 0 || report.Retries == 0 || report.AskedOfMinority == 0 || report.LockOps == 0 {
+	if report.Outcomes[history.Committed] == 0 || report.Outcomes[history.Expired] == 0 || report.Retries == 0 || report.AskedOfMinority == 0 || report.LockOps == 0 {
 		t.Error("the run left a promise untried")
 	}
 
@@ -50,9 +50,14 @@ func audit(t *testing.T, run runCommand) {
 }
 
 func TestPromisesHoldThroughFaults(t *testing.T) {
-	audit(t, runCommand{Hold: 400 * time.Millisecond, loadFlags: loadFlags{Seed: 1, Rate: 300, Trim: true}})
+	audit(t, runCommand{Receivers: 3, Hold: 400 * time.Millisecond, loadFlags: loadFlags{Seed: 1, Rate: 300, Trim: true}})
 }
 
 func TestPromisesHoldUnderRandomTuning(t *testing.T) {
-	audit(t, runCommand{For: 8 * time.Second, RandomTuning: true, Hold: 400 * time.Millisecond, loadFlags: loadFlags{Seed: 2, Rate: 300, Trim: true}})
+	audit(t, runCommand{Receivers: 3, For: 8 * time.Second, RandomTuning: true, Hold: 400 * time.Millisecond, loadFlags: loadFlags{Seed: 2, Rate: 300, Trim: true}})
+}
+
+// With many receivers, most are fed by other receivers.
+func TestPromisesHoldInAFleet(t *testing.T) {
+	audit(t, runCommand{Receivers: 15, Hold: 400 * time.Millisecond, loadFlags: loadFlags{Seed: 3, Rate: 300, Trim: true}})
 }

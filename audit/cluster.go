@@ -2,12 +2,14 @@ package main
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime/pprof"
 	"slices"
 	"strings"
 	"sync"
@@ -15,7 +17,9 @@ import (
 	"syscall"
 	"time"
 
+	"tidewater.example/tidewater"
 	"tidewater.example/tidewater/internal/identity"
+	"tidewater.example/tidewater/internal/loopback"
 	"tidewater.example/tidewater/internal/store"
 	"tidewater.example/tidewater/internal/vfs"
 	"tidewater.example/tidewater/internal/vfs/faultfs"
@@ -24,6 +28,9 @@ import (
 // asProgram is set for a node, so that a test's binary knows to act as the program.
 const asProgram = "AUDIT_AS_PROGRAM"
 
+// embedded names the receiver that runs inside the recorder.
+const embedded = "embedded"
+
 // cluster is a cluster of processes on this machine, behind a switchboard.
 type cluster struct {
 	dir              string
@@ -31,6 +38,8 @@ type cluster struct {
 	board            *switchboard
 	seed             uint64
 	randomUntil      time.Time
+	// embeddedAt is where the embedded receiver listens, behind its proxies.
+	embeddedAt string
 	// members is fixed once the cluster is made.
 	members map[string]*member
 
@@ -40,10 +49,10 @@ type cluster struct {
 
 // member is one node. Only one goroutine at a time may start or stop it.
 type member struct {
-	process  *os.Process
-	exited   chan struct{}
-	expected atomic.Bool // whether it was told to exit
-	starts   uint64
+	process *os.Process
+	exited  chan struct{}
+	told    atomic.Int64 // the signal that it was stopped with, or 0
+	starts  uint64
 }
 
 func numbered(prefix string, n int) (names []string) {
@@ -54,14 +63,14 @@ func numbered(prefix string, n int) (names []string) {
 }
 
 // foundCluster makes the credentials and the logs, and starts no node.
-func foundCluster(ctx context.Context, dir string, seed uint64) (*cluster, error) {
-	c := &cluster{dir: dir, seed: seed, cores: numbered("core", 7), receivers: numbered("receiver", 3), members: map[string]*member{}}
+func foundCluster(ctx context.Context, dir string, seed uint64, receivers int) (*cluster, error) {
+	c := &cluster{dir: dir, seed: seed, cores: numbered("core", 7), receivers: numbered("receiver", receivers), members: map[string]*member{}}
 	authority, err := identity.NewAuthority("audit", c.cores)
 	if err != nil {
 		return nil, err
 	}
 	for role, names := range map[identity.Role][]string{
-		identity.Core: c.cores, identity.Receiver: append([]string{"embedded"}, c.receivers...), identity.Operator: {"operator"},
+		identity.Core: c.cores, identity.Receiver: append([]string{embedded}, c.receivers...), identity.Operator: {"operator"},
 	} {
 		for _, name := range names {
 			file, err := authority.Issue(identity.Request{Name: name, Role: role})
@@ -83,18 +92,40 @@ func foundCluster(ctx context.Context, dir string, seed uint64) (*cluster, error
 	for _, name := range c.nodes() {
 		c.members[name] = new(member)
 	}
-	c.board, err = newSwitchboard(ctx, slices.Concat(c.nodes(), sites, []string{outside}), c.nodes())
-	return c, err
+	reserved, release, err := loopback.Reserve(1, 0)
+	if err != nil {
+		return nil, err
+	}
+	context.AfterFunc(ctx, release)
+	c.embeddedAt = reserved[0]
+	c.board, err = newSwitchboard(ctx, slices.Concat(c.peers(), sites, []string{outside}), c.peers(), c.note)
+	if err != nil {
+		return nil, err
+	}
+	c.board.update(func() { c.board.listens[embedded] = c.embeddedAt })
+	return c, nil
 }
 
 func (c *cluster) nodes() []string { return slices.Concat(c.cores, c.receivers) }
+
+// peers are the nodes and the embedded receiver. A cut that left it out would have it for a bridge.
+func (c *cluster) peers() []string { return append(c.nodes(), embedded) }
+
+// advertised is where a peer tells others to dial it. A node maps each such address to
+// a proxy of its own. The embedded receiver cannot, so they are its proxies.
+func (c *cluster) advertised(peer string) string {
+	if peer == embedded {
+		return c.board.address(outside, peer)
+	}
+	return c.board.address(embedded, peer)
+}
 
 func (c *cluster) path(name, kind string) string { return filepath.Join(c.dir, name+"."+kind) }
 
 func (c *cluster) target() target {
 	return target{
-		operator: c.path("operator", "pem"), embedded: c.path("embedded", "pem"), listen: "127.0.0.1:0",
-		cores: c.cores, receivers: c.receivers, address: c.board.address,
+		operator: c.path("operator", "pem"), cores: c.cores, receivers: c.receivers, address: c.board.address,
+		embed: tidewater.ReceiverConfig{Credentials: c.path(embedded, "pem"), Listen: c.embeddedAt, Advertise: c.advertised(embedded)},
 	}
 }
 
@@ -127,14 +158,14 @@ func (c *cluster) startOne(name string) error {
 	}
 	place := uint64(slices.Index(c.nodes(), name))
 	command := exec.Command(program, "node", "--supervised", "--credentials", c.path(name, "pem"),
-		"--listen", "127.0.0.1:0", "--advertise", c.board.address(outside, name),
-		"--cores", strings.Join(c.target().addresses(outside, c.cores), ","),
+		"--listen", "127.0.0.1:0", "--advertise", c.advertised(name),
+		"--cores", strings.Join(c.target().addresses(embedded, c.cores), ","),
 		"--data-dir", c.path(name, "data"), "--mark-dir", c.path(name, "mark"),
 		// Disks of different speeds leave some with unsynced writes at any moment.
 		"--sync-delay", fmt.Sprint(1+(place+m.starts)%4*5, "ms"),
 		"--random-until", fmt.Sprint(max(0, c.randomUntil.Unix())), "--seed", fmt.Sprint(c.seed<<24+m.starts<<8+place))
-	for _, l := range between([]string{name}, c.nodes()) {
-		command.Args = append(command.Args, "--via", c.board.address(outside, l.to)+"="+c.board.address(name, l.to))
+	for _, l := range between([]string{name}, c.peers()) {
+		command.Args = append(command.Args, "--via", c.advertised(l.to)+"="+c.board.address(name, l.to))
 	}
 	log, err := os.OpenFile(c.path(name, "log"), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
 	if err != nil {
@@ -151,12 +182,12 @@ func (c *cluster) startOne(name string) error {
 	c.board.update(func() { c.board.listens[name] = strings.TrimSpace(address) })
 	exited := make(chan struct{})
 	m.process, m.exited = command.Process, exited
-	m.expected.Store(false)
+	m.told.Store(0)
 	go func() {
 		defer close(exited)
 		err := command.Wait()
 		c.board.update(func() { delete(c.board.listens, name) })
-		if !m.expected.Load() || command.ProcessState.ExitCode() > 0 {
+		if told := syscall.Signal(m.told.Load()); told == 0 || told != syscall.SIGQUIT && command.ProcessState.ExitCode() > 0 {
 			text, _ := os.ReadFile(c.path(name, "log")) // only to explain
 			c.note(fmt.Errorf("%s exited by itself (%w); its log ends:\n%s", name, err, text[max(0, len(text)-2000):]))
 		}
@@ -173,10 +204,10 @@ func (c *cluster) signal(signal syscall.Signal, names ...string) {
 	}
 }
 
-// stop ends nodes with SIGKILL or SIGTERM, and waits for that.
+// stop ends nodes with a signal, and waits for that.
 func (c *cluster) stop(signal syscall.Signal, names ...string) {
 	for _, name := range names {
-		c.members[name].expected.Store(true)
+		c.members[name].told.Store(int64(signal))
 	}
 	c.signal(signal, names...)
 	c.each(names, func(name string) error {
@@ -193,6 +224,14 @@ func (c *cluster) stop(signal syscall.Signal, names ...string) {
 			return fmt.Errorf("%s did not stop on %v", name, signal)
 		}
 	})
+}
+
+// dumpStacks ends every node so that its log shows where it stood, and saves the same
+// for this process.
+func (c *cluster) dumpStacks() {
+	var stacks bytes.Buffer
+	c.note(errors.Join(pprof.Lookup("goroutine").WriteTo(&stacks, 2), os.WriteFile(c.path("recorder", "log"), stacks.Bytes(), 0o600)))
+	c.stop(syscall.SIGQUIT, c.nodes()...)
 }
 
 // cutPower kills cores, and drops their unsynced writes and what a reboot clears.

@@ -1,9 +1,13 @@
 package main
 
 import (
+	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"slices"
+	"sync"
 	"syscall"
 	"time"
 
@@ -49,17 +53,60 @@ func (n *nemesis) prepareLoss(cores []string) (reached uint64, ok bool) {
 func (n *nemesis) swapDisks(cores []string) {
 	for _, core := range cores {
 		n.note(n.swapDisk(core))
+	}
+	n.rebootSome(cores)
+}
+
+// rebootSome takes the mark from about half of some stopped cores.
+func (n *nemesis) rebootSome(cores []string) {
+	for _, core := range cores {
 		if n.random.IntN(2) == 0 {
 			n.note(os.RemoveAll(n.path(core, "mark")))
 		}
 	}
 }
 
-// watchReturn records how far each core is when it is first seen to vote.
+// damageDisks flips a few bits in the logs of stopped cores. Some machines reboot as well.
+func (n *nemesis) damageDisks(cores []string) {
+	for _, core := range cores {
+		segments, err := filepath.Glob(filepath.Join(n.path(core, "data"), "*.log"))
+		if len(segments) == 0 {
+			n.note(errors.Join(fmt.Errorf("%s has no log to damage", core), err))
+			continue
+		}
+		n.note(flipBit(n.random, segments[len(segments)-1]))
+		for range n.random.IntN(4) {
+			n.note(flipBit(n.random, pick(n.random, segments)))
+		}
+		n.note(os.RemoveAll(n.path(core, "old")))
+	}
+	n.rebootSome(cores)
+}
+
+func flipBit(random *rand.Rand, path string) error {
+	data, err := os.ReadFile(path)
+	if err != nil || len(data) == 0 {
+		return err
+	}
+	data[random.IntN(len(data))] ^= 1 << random.IntN(8)
+	return os.WriteFile(path, data, 0o600)
+}
+
+// watchReturn records how far each core is when it is first seen to vote. Until then
+// it keeps asking the core about what it has lost, since it must not answer from that disk.
 func (n *nemesis) watchReturn(cores []string, owed uint64) {
 	n.each(cores, func(core string) error {
 		var status nodeStatus
-		if await(n.load.ctx, 4*n.longest, func() bool { status = n.load.api.status(n.load.ctx, core); return status.Agreement.Voting }) {
+		var asked uint64
+		voting := func() bool {
+			asked++
+			resend, read := rand.New(rand.NewPCG(owed, asked)), rand.New(rand.NewPCG(^owed, asked))
+			n.load.writers.Go(func() { n.load.resendAny(resend, core) })
+			n.load.writers.Go(func() { n.load.readPage(read, core) })
+			status = n.load.api.status(n.load.ctx, core)
+			return status.Agreement.Voting
+		}
+		if await(n.load.ctx, 6*n.longest, voting) {
 			n.load.write(func(h *history.History) {
 				h.Returns = append(h.Returns, history.Return{Core: core, Owed: owed, LastIndex: status.LastIndex})
 			})
@@ -68,7 +115,7 @@ func (n *nemesis) watchReturn(cores []string, owed uint64) {
 	})
 }
 
-func (n *nemesis) loseDisks(cores []string, blackout bool) {
+func (n *nemesis) loseDisks(cores []string, blackout bool, spoil func(cores []string)) {
 	owed, ok := n.prepareLoss(cores)
 	if !ok {
 		return
@@ -80,7 +127,7 @@ func (n *nemesis) loseDisks(cores []string, blackout bool) {
 		n.cutPower(down...)
 	}
 	n.stop(syscall.SIGKILL, down...)
-	n.swapDisks(cores)
+	spoil(cores)
 	n.hold(n.away(down))
 	n.start(down...)
 	n.watchReturn(cores, owed)
@@ -96,20 +143,22 @@ func (n *nemesis) hideWitness() {
 	if !ok {
 		return
 	}
-	first := bothWays(unaware, without(n.nodes(), unaware))
+	first := bothWays(unaware, without(n.peers(), unaware))
 	healUnaware := n.board.cut(first)
 	n.hold(history.Fault{Excused: unaware, Minority: unaware})
 	n.progress()
-	healWitness := n.board.cut(bothWays(witness, without(n.nodes(), witness)))
+	healWitness := n.board.cut(bothWays(witness, without(n.peers(), witness)))
 	n.stop(syscall.SIGKILL, forgetful...)
 	n.swapDisks(forgetful)
 	n.board.hangUp(first)
 	n.start(forgetful...)
 	healUnaware()
+	var watcher sync.WaitGroup
+	watcher.Go(func() { n.watchReturn(forgetful, owed) })
 	n.hold(n.away(cores))
 	n.hold(n.away(cores))
 	healWitness()
-	n.watchReturn(forgetful, owed)
+	watcher.Wait()
 }
 
 // disturbRecovery strikes the same three cores again before they can have recovered,

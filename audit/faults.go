@@ -31,7 +31,7 @@ var coreFaults = []fault{
 	{"kill", func(n *nemesis) { n.restart(syscall.SIGKILL, n.some(n.cores, 3)) }},
 	{"split", func(n *nemesis) { n.split(n.some(n.cores, 3)) }},
 	{"pause", func(n *nemesis) { n.pause(n.some(n.cores, 3)) }},
-	{"lose disks", func(n *nemesis) { n.loseDisks(n.some(n.cores, 3), false) }},
+	{"lose disks", func(n *nemesis) { n.loseDisks(n.some(n.cores, 3), false, n.swapDisks) }},
 	{"mute", func(n *nemesis) { n.mute(n.some(n.cores, 3)) }},
 	{"deafen", func(n *nemesis) { n.deafen(n.some(n.cores, 3)) }},
 	{"power cut", func(n *nemesis) { n.powerCut(n.some(n.cores, 6)) }},
@@ -42,17 +42,8 @@ var coreFaults = []fault{
 	{"chase the leader", (*nemesis).chaseLeader},
 	{"disturb recovery", (*nemesis).disturbRecovery},
 	{"split three ways", (*nemesis).splitThreeWays},
-	{"blackout, and lose disks", func(n *nemesis) { n.loseDisks(n.leaderFirst()[:3], true) }},
-}
-
-var receiverFaults = []fault{
-	{"kill receivers", func(n *nemesis) { n.restart(syscall.SIGKILL, n.some(n.receivers, 2)) }},
-	{"cut off receivers", func(n *nemesis) {
-		some := n.some(n.receivers, 2)
-		n.cut(bothWays(some, without(n.nodes(), some)), history.Fault{Excused: some})
-	}},
-	{"pause receivers", func(n *nemesis) { n.pause(n.some(n.receivers, 1)) }},
-	{"terminate receivers", func(n *nemesis) { n.restart(syscall.SIGTERM, n.some(n.receivers, 1)) }},
+	{"blackout, and lose disks", func(n *nemesis) { n.loseDisks(n.leaderFirst()[:3], true, n.swapDisks) }},
+	{"damage disks", func(n *nemesis) { n.loseDisks(n.some(n.cores, 3), false, n.damageDisks) }},
 }
 
 var linkFaults = []fault{
@@ -137,7 +128,7 @@ func (n *nemesis) pause(nodes []string) {
 
 // powerCut is silent: nobody hears the cores' connections close.
 func (n *nemesis) powerCut(cores []string) {
-	heal := n.board.cut(bothWays(cores, slices.Concat(n.nodes(), sites)))
+	heal := n.board.cut(bothWays(cores, slices.Concat(n.peers(), sites)))
 	n.cutPower(cores...)
 	n.hold(n.away(cores))
 	heal()
@@ -154,10 +145,15 @@ func (n *nemesis) cut(links []link, f history.Fault) {
 	heal()
 }
 
-// split parts a minority, with a receiver and a site, from the rest.
+// split parts a minority, with up to a third of the receivers and a site, from the rest.
 func (n *nemesis) split(minority []string) {
-	side := append(slices.Clone(minority), pick(n.random, n.receivers), pick(n.random, sites))
-	n.cut(bothWays(side, without(slices.Concat(n.nodes(), sites), side)), history.Fault{Excused: side, Minority: minority})
+	side := slices.Clone(minority)
+	for range n.third() {
+		side = append(side, pick(n.random, n.receivers))
+	}
+	site := pick(n.random, sites)
+	side = append(side, site)
+	n.cut(bothWays(side, without(slices.Concat(n.peers(), sites), side)), history.Fault{Excused: side, Minority: minority, Stranded: site})
 }
 
 func (n *nemesis) splitThreeWays() {
@@ -166,12 +162,13 @@ func (n *nemesis) splitThreeWays() {
 }
 
 func (n *nemesis) mute(cores []string) {
-	n.cut(between(cores, without(n.nodes(), cores)), history.Fault{Excused: cores, Minority: cores})
+	n.cut(between(cores, without(n.peers(), cores)), history.Fault{Excused: cores, Minority: cores})
 }
 
 // deafen makes no minority: the cores still reach the others, which may commit what they pass on.
+// But they cannot learn of that.
 func (n *nemesis) deafen(cores []string) {
-	n.cut(between(without(n.nodes(), cores), cores), history.Fault{Excused: cores})
+	n.cut(between(without(n.peers(), cores), cores), history.Fault{Excused: cores, Deaf: cores})
 }
 
 // bridge leaves two sides of three that share only one core, or six that share it.

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"sync"
 	"time"
@@ -30,8 +31,8 @@ type switchboard struct {
 	shutDown bool
 }
 
-// newSwitchboard runs until ctx ends.
-func newSwitchboard(ctx context.Context, parties, nodes []string) (*switchboard, error) {
+// newSwitchboard runs until ctx ends. It calls failed if a proxy stops before that.
+func newSwitchboard(ctx context.Context, parties, nodes []string, failed func(error)) (*switchboard, error) {
 	s := &switchboard{
 		ctx: ctx, proxies: map[link]string{}, listens: map[string]string{},
 		cuts: map[link]int{}, delays: map[link]time.Duration{}, hangUps: map[net.Conn]link{},
@@ -46,7 +47,14 @@ func newSwitchboard(ctx context.Context, parties, nodes []string) (*switchboard,
 		context.AfterFunc(ctx, func() { _ = listener.Close() })
 		s.proxies[l] = listener.Addr().String()
 		s.running.Go(func() {
-			for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+			for {
+				conn, err := listener.Accept()
+				if err != nil {
+					if ctx.Err() == nil {
+						failed(fmt.Errorf("the check's own proxy from %q to %s failed: %w", l.from, l.to, err))
+					}
+					return
+				}
 				s.running.Go(func() { s.connect(conn, l) })
 			}
 		})

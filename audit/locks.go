@@ -53,7 +53,7 @@ func (w *workload) holdLocks(random *rand.Rand, site string, holder int) {
 	for sleep(w.offering, upTo(random, 20*time.Millisecond)) {
 		op, number := history.LockOp{Lock: random.IntN(lockCount), Holder: holder, Call: now()}, w.commands.Add(1)
 		op.Release = held[op.Lock] || random.IntN(10) == 0
-		if op.Token, err = w.submit(w.ctx, client, number, fmt.Appendf(nil, lockFormat, op.Lock, holder, op.Release, number)); err == nil {
+		if op.Token, err = w.submit(w.ctx, site, client, number, fmt.Appendf(nil, lockFormat, op.Lock, holder, op.Release, number)); err == nil {
 			op.OK, op.Answered = <-results
 		}
 		op.Return = now()

@@ -35,8 +35,10 @@ func (w *workload) subscribeAnywhere(random *rand.Rand) (source, error) {
 	return w.subscribe(pick(random, sites), shuffled(random, w.nodes()))
 }
 
-func (w *workload) embed(*rand.Rand) (source, error) {
-	return tidewater.StartReceiver(w.ctx, tidewater.ReceiverConfig{Credentials: w.embedded, Seeds: w.addresses(outside, w.cores), Listen: w.listen})
+func (w *workload) startEmbedded(*rand.Rand) (source, error) {
+	config := w.embed
+	config.Seeds = w.addresses(embedded, w.cores)
+	return tidewater.StartReceiver(w.ctx, config)
 }
 
 // read adds to r until ctx ends, the order ends, or each returns false. If told that
@@ -115,19 +117,32 @@ func (w *workload) runApplication(random *rand.Rand, name string, open func(*ran
 	}
 }
 
-// readPages asks any node, in JSON, for a few commands of any age.
+// readPages asks any node for a few commands of any age.
 func (w *workload) readPages(random *rand.Rand) {
 	for sleep(w.offering, 50*time.Millisecond) {
-		node, from := pick(random, w.nodes()), w.applied()+1
-		from -= random.Uint64N(min(from, 1<<random.IntN(16)))
-		var page struct{ Commands []jsonCommand }
-		if w.api.call(w.offering, 500*time.Millisecond, node, "SubscribeService/Read", map[string]uint64{"fromIndex": from, "limit": 20}, &page) != "" {
-			continue
-		}
-		r := history.Reading{Reader: "a page of " + node, From: from}
-		for _, c := range page.Commands {
-			r.Deliveries = append(r.Deliveries, deliveryOf(c.Index, c.Client, c.Seq, c.Data))
-		}
-		w.keep(r)
+		w.readPage(random, pick(random, w.nodes()))
 	}
+}
+
+// readPage asks in JSON. No run restores a backup, so the epoch must stay the first.
+func (w *workload) readPage(random *rand.Rand, node string) {
+	r := history.Reading{Reader: "a page of " + node, From: w.applied() + 1}
+	r.From -= random.Uint64N(min(r.From, 1<<random.IntN(16)))
+	var page struct {
+		Epoch    uint64 `json:",string"`
+		Commands []jsonCommand
+	}
+	request := map[string]uint64{"fromIndex": r.From, "epoch": 1, "limit": 20}
+	switch code := w.api.call(w.offering, 500*time.Millisecond, node, "SubscribeService/Read", request, &page); {
+	case code == "out_of_range":
+		r.Oldest = r.From + 1 // at least
+	case code == "failed_precondition" || code == "" && page.Epoch != 1:
+		w.trouble("%s is of another epoch", r.Reader)
+	case code != "":
+		return
+	}
+	for _, c := range page.Commands {
+		r.Deliveries = append(r.Deliveries, deliveryOf(c.Index, c.Client, c.Seq, c.Data))
+	}
+	w.keep(r)
 }

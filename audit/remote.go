@@ -7,6 +7,7 @@ import (
 	"os"
 	"time"
 
+	"tidewater.example/tidewater"
 	"tidewater.example/tidewater/audit/history"
 )
 
@@ -23,9 +24,9 @@ type recordCommand struct {
 
 func (c *recordCommand) Run(ctx context.Context) error {
 	w, err := startWorkload(ctx, c.loadFlags, target{
-		operator: c.Credentials, embedded: c.Embedded, listen: c.Listen,
-		cores: c.Cores, receivers: c.Receivers,
+		operator: c.Credentials, cores: c.Cores, receivers: c.Receivers,
 		address: func(_, node string) string { return node },
+		embed:   tidewater.ReceiverConfig{Credentials: c.Embedded, Listen: c.Listen},
 	})
 	if err != nil {
 		return err

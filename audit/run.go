@@ -17,9 +17,18 @@ import (
 type runCommand struct {
 	For          time.Duration `default:"2m" help:"How long to go on. Each kind of fault is done once, however long that takes."`
 	Hold         time.Duration `default:"3s" help:"The longest that one fault is held."`
+	Receivers    int           `default:"3" help:"How many receivers to run, from 3 to 40. From about 10 on, they feed each other more than the cores feed them."`
 	RandomTuning bool          `help:"Draw every node's tuning at random, anew every 300 ms, for the time given by --for."`
 	loadFlags
 	verdictFlags
+}
+
+// Validate keeps the proxies, one for each pair of nodes, within a machine's ports.
+func (c *runCommand) Validate() error {
+	if c.Receivers < 3 || c.Receivers > 40 {
+		return fmt.Errorf("--receivers is %d, and must be from 3 to 40", c.Receivers)
+	}
+	return nil
 }
 
 // Run keeps the record and the nodes' logs only if a promise was broken.
@@ -42,7 +51,7 @@ func (c *runCommand) Run(ctx context.Context) error {
 func (c *runCommand) record(ctx context.Context, dir string) (*history.History, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	cluster, err := foundCluster(ctx, dir, c.Seed)
+	cluster, err := foundCluster(ctx, dir, c.Seed, c.Receivers)
 	if err != nil {
 		return nil, err
 	}
@@ -86,6 +95,9 @@ func (c *runCommand) record(ctx context.Context, dir string) (*history.History, 
 			h.Faults = append(h.Faults, history.Fault{Kind: "blackout", From: at, To: now(), Stalls: true})
 		})
 	})
+	if len(load.record.Troubles) > 0 {
+		cluster.dumpStacks()
+	}
 	shutDown()
 	load.record.Troubles = append(cluster.troubles, load.record.Troubles...) // a death explains the rest
 	return &load.record, nil

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tidewater.example/tidewater"
 	"tidewater.example/tidewater/audit/history"
 )
 
@@ -20,11 +21,13 @@ var sites = numbered("site", 3)
 
 // target is a cluster as its users know it.
 type target struct {
-	// operator and embedded are credentials files. Without embedded, no receiver
-	// runs inside the recorder; with it, one listens on listen.
-	operator, embedded, listen string
-	cores, receivers           []string
-	address                    func(party, node string) string
+	// operator is a credentials file.
+	operator         string
+	cores, receivers []string
+	address          func(party, node string) string
+	// embed describes the receiver inside the recorder, but for its seeds. Without
+	// credentials there is none.
+	embed tidewater.ReceiverConfig
 }
 
 func (t target) nodes() []string { return slices.Concat(t.cores, t.receivers) }
@@ -128,9 +131,10 @@ func startWorkload(ctx context.Context, flags loadFlags, t target) (*workload, e
 		w.readers.Go(func() { w.follow(history.Reading{Reader: "the reader of " + receiver, Live: receiver}, receiver) })
 	}
 	w.spawn(&w.readers, func(r *rand.Rand) { w.runApplication(r, "the subscribing application", w.subscribeAnywhere) })
-	if t.embedded != "" {
-		w.spawn(&w.readers, func(r *rand.Rand) { w.runApplication(r, "the embedding application", w.embed) })
+	if t.embed.Credentials != "" {
+		w.spawn(&w.readers, func(r *rand.Rand) { w.runApplication(r, "the embedding application", w.startEmbedded) })
 	}
+	w.spawn(&w.writers, w.flood)
 	return w, nil
 }
 

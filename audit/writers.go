@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"math/rand/v2"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -46,8 +47,8 @@ func (w *workload) newCommand(random *rand.Rand, least int) command {
 	return command{w.commands.Add(1), max(size, least)}
 }
 
-func begin(number uint64, data []byte) history.Attempt {
-	return history.Attempt{Command: number, Content: history.ContentOf(data), Call: now()}
+func begin(site string, number uint64, data []byte) history.Attempt {
+	return history.Attempt{Site: site, Command: number, Content: history.ContentOf(data), Call: now()}
 }
 
 func (w *workload) end(a history.Attempt) {
@@ -58,8 +59,8 @@ func (w *workload) end(a history.Attempt) {
 	w.write(func(h *history.History) { h.Attempts = append(h.Attempts, a) })
 }
 
-// endWith records the Go client's result.
-func (w *workload) endWith(a history.Attempt, client uint64, r tidewater.Result) {
+// endWith records the Go client's result, and returns the attempt as it ended.
+func (w *workload) endWith(a history.Attempt, client uint64, r tidewater.Result) history.Attempt {
 	a.Name, a.Index = history.Name{Client: client, Seq: r.Seq}, r.Index
 	unknown, isUnknown := errors.AsType[*tidewater.UnknownError](r.Err)
 	if errors.Is(r.Err, tidewater.ErrForgotten) || errors.Is(r.Err, tidewater.ErrSequenceGap) {
@@ -82,6 +83,7 @@ func (w *workload) endWith(a history.Attempt, client uint64, r tidewater.Result)
 		a.Name = history.Name{}
 	}
 	w.end(a)
+	return a
 }
 
 // dial returns nil if the run ends first.
@@ -95,11 +97,18 @@ func (w *workload) dial(site string, options ...tidewater.ClientOption) *tidewat
 
 // submit waits for one command. Submit does not tell the sequence number, so the
 // record knows the command by its bytes.
-func (w *workload) submit(ctx context.Context, client *tidewater.Client, number uint64, data []byte) (uint64, error) {
-	a := begin(number, data)
+func (w *workload) submit(ctx context.Context, site string, client *tidewater.Client, number uint64, data []byte) (uint64, error) {
+	a := begin(site, number, data)
 	index, err := client.Submit(ctx, data)
 	w.endWith(a, client.ID(), tidewater.Result{Index: index, Err: err})
 	return index, err
+}
+
+// send calls done once, also if the client does not take the command.
+func (w *workload) send(client *tidewater.Client, data []byte, done func(tidewater.Result)) {
+	if err := client.Send(w.ctx, data, done); err != nil {
+		done(tidewater.Result{Err: err})
+	}
 }
 
 func (w *workload) submitOne() uint64 {
@@ -109,7 +118,7 @@ func (w *workload) submitOne() uint64 {
 	}
 	defer client.Close()
 	c := command{w.commands.Add(1), distinctSize}
-	index, err := w.submit(w.ctx, client, c.number, c.bytes())
+	index, err := w.submit(w.ctx, outside, client, c.number, c.bytes())
 	if err != nil {
 		w.trouble("a whole cluster did not commit: %v", err)
 	}
@@ -132,7 +141,7 @@ func (w *workload) pipeline(random *rand.Rand, site string, crashes bool) {
 			}
 			for ; next < uint64(len(made)); next++ {
 				data := made[next].bytes()
-				a := begin(made[next].number, data)
+				a := begin(site, made[next].number, data)
 				done := func(r tidewater.Result) {
 					w.endWith(a, id, r)
 					if r.Err == nil {
@@ -141,9 +150,7 @@ func (w *workload) pipeline(random *rand.Rand, site string, crashes bool) {
 						refused.Store(true)
 					}
 				}
-				if err := client.Send(w.ctx, data, done); err != nil {
-					done(tidewater.Result{Err: err})
-				}
+				w.send(client, data, done)
 			}
 		}
 		if w.offering.Err() != nil {
@@ -171,7 +178,42 @@ func (w *workload) submitImpatiently(random *rand.Rand) {
 			c.size = history.MaxCommandBytes + i%200
 		}
 		ctx, cancel := context.WithTimeout(w.ctx, time.Microsecond<<random.IntN(19))
-		_, _ = w.submit(ctx, client, c.number, c.bytes()) // recorded
+		_, _ = w.submit(ctx, sites[0], client, c.number, c.bytes()) // recorded
 		cancel()
+	}
+}
+
+// flood sends one command more than the retry window, all at once, and then repeats the
+// first two, which lie on either side of its edge. So even a light load has full pipelines.
+func (w *workload) flood(random *rand.Rand) {
+	site := sites[len(sites)-1]
+	client := w.dial(site)
+	if client == nil {
+		return
+	}
+	defer client.Close()
+	for more := true; more; more = sleep(w.offering, upTo(random, 10*time.Second)) {
+		ended := make([]history.Attempt, history.RetryWindow+1)
+		var results sync.WaitGroup
+		for i := range ended {
+			c := command{w.commands.Add(1), distinctSize}
+			data := c.bytes()
+			a := begin(site, c.number, data)
+			results.Add(1)
+			w.send(client, data, func(r tidewater.Result) {
+				ended[i] = w.endWith(a, client.ID(), r)
+				results.Done()
+			})
+		}
+		stop := context.AfterFunc(w.ctx, client.Close) // which ends what has no result
+		results.Wait()
+		stop()
+		for _, old := range ended[:2] {
+			for old.Outcome == history.Committed && sleep(w.ctx, 30*time.Millisecond) {
+				if outcome := w.resend(pick(random, w.cores), old); outcome == history.Committed || outcome == history.Expired {
+					break
+				}
+			}
+		}
 	}
 }

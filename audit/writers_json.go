@@ -22,7 +22,7 @@ var outcomes = map[string]history.Outcome{
 // post makes one attempt at one core.
 func (w *workload) post(core string, timeout time.Duration, name history.Name, c command) history.Outcome {
 	request := jsonCommand{Client: name.Client, Seq: name.Seq, Data: c.bytes()}
-	a := begin(c.number, request.Data)
+	a := begin(outside, c.number, request.Data)
 	var answer jsonCommand
 	outcome, ok := outcomes[w.api.call(w.ctx, timeout, core, "SubmitService/Submit", request, &answer)]
 	a.Core, a.Name, a.Outcome = core, name, outcome
@@ -71,16 +71,25 @@ func (w *workload) submitNameless(random *rand.Rand) {
 // resendOld sends committed commands of any writer and any age again.
 func (w *workload) resendOld(random *rand.Rand) {
 	for sleep(w.offering, 30*time.Millisecond) {
-		var old history.Attempt
-		w.write(func(h *history.History) {
-			if n := len(h.Attempts); n > 0 {
-				old = h.Attempts[n-1-random.IntN(min(n, 1<<random.IntN(18)))]
-			}
-		})
-		if old.Outcome == history.Committed && old.Name != (history.Name{}) {
-			w.post(pick(random, w.cores), 500*time.Millisecond, old.Name, command{old.Command, old.Content.Size})
-		}
+		w.resendAny(random, pick(random, w.cores))
 	}
+}
+
+// resendAny draws an earlier attempt, and repeats it at core if it was committed.
+func (w *workload) resendAny(random *rand.Rand, core string) {
+	var old history.Attempt
+	w.write(func(h *history.History) {
+		if n := len(h.Attempts); n > 0 {
+			old = h.Attempts[n-1-random.IntN(min(n, 1<<random.IntN(18)))]
+		}
+	})
+	if old.Outcome == history.Committed && old.Name != (history.Name{}) {
+		w.resend(core, old)
+	}
+}
+
+func (w *workload) resend(core string, old history.Attempt) history.Outcome {
+	return w.post(core, 500*time.Millisecond, old.Name, command{old.Command, old.Content.Size})
 }
 
 // trim deletes up to what all lock holders have applied, which other readers and

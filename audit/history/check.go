@@ -37,7 +37,7 @@ type checker struct {
 func Check(h *History, timed bool) *Report {
 	c := &checker{
 		History: h,
-		Report:  Report{Broken: map[Promise]Breach{}, Outcomes: map[Outcome]int{}, Faults: map[string]int{}},
+		Report:  Report{Neighbors: h.MostNeighbors, Broken: map[Promise]Breach{}, Outcomes: map[Outcome]int{}, Faults: map[string]int{}},
 		order:   map[uint64]Delivery{}, commands: map[uint64]*command{}, named: map[Name]*command{}, at: map[uint64]*command{},
 	}
 	for _, trouble := range h.Troubles {
@@ -49,6 +49,7 @@ func Check(h *History, timed bool) *Report {
 	c.checkAnswers()
 	c.checkSequence()
 	c.checkMinorities()
+	c.checkDeaf()
 	c.checkReturns()
 	c.checkLocks()
 	c.checkTiming(timed)

@@ -99,6 +99,12 @@ func TestDoctoredRecordIsCaught(t *testing.T) {
 		"commit by a minority": {NoMinority, func(h *History) {
 			h.Faults[0].From, h.Faults[0].Minority, h.Attempts[1].Core = 0, []string{"b"}, "b"
 		}},
+		"commit from a stranded site": {NoMinority, func(h *History) {
+			h.Faults[0].From, h.Faults[0].Minority, h.Faults[0].Stranded, h.Attempts[1].Site = 0, []string{"b"}, "s", "s"
+		}},
+		"acknowledged by a deaf core": {NoMinority, func(h *History) {
+			h.Faults[0], h.Attempts[1].Core = Fault{To: time.Hour, Deaf: []string{"b"}}, "b"
+		}},
 		"trimmed too far":  {HonestTrim, func(h *History) { h.Readings[2].Oldest = 5 }},
 		"trimmed, yet not": {HonestTrim, func(h *History) { h.Readings[2].From = 3 }},
 		"votes too soon":   {CatchUp, func(h *History) { h.Returns[0].LastIndex = 2 }},

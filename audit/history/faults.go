@@ -20,7 +20,7 @@ func (c *checker) checkMinorities() {
 		for _, a := range c.Attempts {
 			if cmd := c.commands[a.Command]; cmd.first.Call > f.From && a.Call < f.To {
 				soFar, seen := confined[cmd]
-				confined[cmd] = (soFar || !seen) && (len(f.Minority) == len(c.Cores) || slices.Contains(f.Minority, a.Core))
+				confined[cmd] = (soFar || !seen) && (len(f.Minority) == len(c.Cores) || slices.Contains(f.Minority, a.Core) || a.Site != "" && a.Site == f.Stranded)
 			}
 		}
 		for cmd, only := range confined {
@@ -30,6 +30,25 @@ func (c *checker) checkMinorities() {
 			c.AskedOfMinority++
 			if cmd.known < f.To {
 				c.breach(NoMinority, "index %d was sent at %s and committed at %s, during %q", cmd.index, clock(cmd.first.Call), clock(cmd.known), f.Kind)
+			}
+		}
+	}
+}
+
+// checkDeaf looks at commands that were first sent while some cores were deaf. The
+// others may commit them, but a deaf core that says so has decided by itself.
+func (c *checker) checkDeaf() {
+	for _, f := range c.History.Faults {
+		if len(f.Deaf) == 0 {
+			continue
+		}
+		for _, a := range c.Attempts {
+			if !slices.Contains(f.Deaf, a.Core) || c.commands[a.Command].first.Call <= f.From || a.Call >= f.To {
+				continue
+			}
+			c.AskedOfDeaf++
+			if a.Outcome == Committed && a.Return < f.To {
+				c.breach(NoMinority, "%s acknowledged index %d at %s, though it was deaf", a.Core, a.Index, clock(a.Return))
 			}
 		}
 	}

@@ -32,6 +32,8 @@ type History struct {
 	Trims    []Trim
 	Faults   []Fault
 	Returns  []Return
+	// MostNeighbors is the most that a receiver was seen to have.
+	MostNeighbors int
 	// Troubles are failures that the run met itself: a node that crashed, or a
 	// cluster that did not recover.
 	Troubles []string
@@ -69,8 +71,8 @@ type Attempt struct {
 	// Name is zero if the writer never learned one.
 	Name    Name
 	Content Content
-	// Core was asked, if the writer chose one.
-	Core         string
+	// Core was asked, if the writer chose one. Otherwise Site is where its Go client sat.
+	Core, Site   string
 	Call, Return Time
 	Outcome      Outcome
 	Index        uint64
@@ -113,6 +115,10 @@ type Fault struct {
 	Stalls  bool
 	// Minority are the cores that could not reach a majority.
 	Minority []string
+	// Stranded is a site that reached only the Minority, if there was one.
+	Stranded string
+	// Deaf are cores, fewer than half, that heard only each other.
+	Deaf []string
 }
 
 // Return is the first sight of a core voting after it lost its disk.

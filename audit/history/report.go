@@ -51,6 +51,10 @@ type Report struct {
 	Commands, Retries, Deliveries, Trimmed, LockOps, Returns int
 	// AskedOfMinority counts the commands first sent where no majority was.
 	AskedOfMinority int
+	// AskedOfDeaf counts the attempts at cores that could not learn of their commit.
+	AskedOfDeaf int
+	// Neighbors is the most that a receiver was seen to have.
+	Neighbors int
 	// Owed counts the deliveries that were due within DeliveryLimit.
 	Owed    int
 	Slowest time.Duration
@@ -68,10 +72,10 @@ func (r *Report) breach(p Promise, format string, args ...any) {
 func (r *Report) String() string {
 	var b strings.Builder
 	fmt.Fprintf(&b, "faults:  %v\n", r.Faults)
-	fmt.Fprintf(&b, "submits: %v, %d answered retries, %d asked of a minority\n", r.Outcomes, r.Retries, r.AskedOfMinority)
+	fmt.Fprintf(&b, "submits: %v, %d answered retries, %d asked of a minority, %d of a deaf core\n", r.Outcomes, r.Retries, r.AskedOfMinority, r.AskedOfDeaf)
 	fmt.Fprintf(&b, "order:   %d commands, %d deliveries, %d trimmed reads, %d lock calls, %d returns from a lost disk\n",
 		r.Commands, r.Deliveries, r.Trimmed, r.LockOps, r.Returns)
-	fmt.Fprintf(&b, "timing:  %d deliveries owed, the slowest after %v\n", r.Owed, r.Slowest.Round(time.Millisecond))
+	fmt.Fprintf(&b, "timing:  %d deliveries owed, the slowest after %v; up to %d neighbors\n", r.Owed, r.Slowest.Round(time.Millisecond), r.Neighbors)
 	for _, p := range slices.Sorted(maps.Keys(r.Broken)) {
 		fmt.Fprintf(&b, "BROKEN %d times: %s\n", r.Broken[p].Count, p)
 		for _, example := range r.Broken[p].Examples {
