@@ -17,3 +17,17 @@ Each version was overturned by a run:
 | A core's estimate stuck near zero, and so did the history that it served | A stall looked like a full line, and a busy server did not measure | A fall by more than 32 times is an outage. A low estimate is always measured again |
 
 The first was found only in the lab. The simulator had no noise until then.
+
+## A fleet that felt weak
+
+When the load began one second after 450 simulated receivers had started, the median wait was over 300 ms for 2 s. A dump of
+every node's offer showed why. A first sample with noise can read 4 GB/s. A few of those raised the typical uplink to 400 MB/s
+where it was 100, so the median strong node offered one slot. Everybody starved, and since room is endless in an idle
+stream, 50 Mbit/s nodes took up to 18 children and cores 27.
+
+Now the best quarter of the neighbors is trimmed from the mean, a node takes nobody before it has measured, and never more
+than 2.5 times its share. A core takes each further starved child more slowly. The first second's median went to 58 ms.
+
+Weak nodes also believed in four times their line now and then, which cost dawn.yaml a worst wait of 472 ms. A status
+that *left* on the heels of a block, and arrived a little later, had passed for the link's base delay. Without those, the
+worst was 79.

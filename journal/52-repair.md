@@ -33,8 +33,21 @@ same runs show 1 ms.
 | After probing all its neighbors, a node was last in turn at each, and heard nothing for 3 s | Turns for heartbeats ignore other statuses |
 | In a quiet stream, nobody pushed the blocks between two pushers | The handover block follows from the stream's rate |
 
-At 2d8ce28, seeds 1 to 1,000 pass. They are the ones that the fixes were made against. Of the next 4,000, ten fail, eight
-of them with bad neighbors. In each the first violation is a block that took 2 to 7 s. Those ten are not explained yet.
+At 2d8ce28, seeds 1 to 1,000 passed, and ten of the next 4,000 had a block 2 to 7 s late. Printing the late node's state
+every 300 ms explained nearly all of them:
+
+| finding | change |
+| --- | --- |
+| Two deaf neighbors pulled history and never acknowledged it. That filled a core's window, and it pushed to nobody for 5 s | What a stuck neighbor owes does not count, and it is sent no more |
+| The first form of that let a weak node under `all_eager` pile up 20 MB | Stuck means overdue by the time that the line needs for everything |
+| A miser was never blamed, because any status after the pull counted as the probe | One probe for each late pull |
+| A neighbor that had been cut off was asked again and again, as the nearest holder | One that has said nothing since is not asked. The last to fail costs more |
+| A weak neighbor's copy kept a laggard from asking the core | Only strong holders count |
+| A boaster's false heads reset the wait for a real block | Blocks that a core has told of stay wanted |
+| A laggard stood still for 4 s after random tuning had ended | A pause that a policy asks for is bounded, as it outlasts the setting |
+
+Each change moved other seeds, so a count says more than any one seed. [Performance](../docs/performance.md) has it. The ones
+that are left mostly have links of 200 ms together with bad neighbors, or blocks of 1 MiB on a 10 Mbit/s uplink.
 
 ## Scattered laggards
 

@@ -54,3 +54,36 @@ within a second, form their trees. In the lab the slowest node, which the result
 cores, was also still 400,000 commands behind 43 s after the return.
 
 Two earlier runs, on a machine that other work had saturated, fell behind and broke the 2 s promise.
+
+## One copy from the cores
+
+Once laggards [stopped pulling from afar](54-long-links.md), 33 of 110 receivers that had been paused for 4 s fell further behind,
+at a fifth of the stream's rate. Their two cores sent 137 MB/s of history, of which 8 were new to the region. Each next in rank asks
+when a block is overdue, and in a slow swarm every block is. So the slower it went, the more copies were fetched.
+
+Askers see only their own neighbors, but a core sees them all. Simulated catch-up of that case, in three seeds:
+
+| design | seconds |
+| --- | --- |
+| Ranks alone | 7.1, and twice never under load |
+| A busy core refuses a block that it has just handed to another laggard | 3.1, 3.5, 5.1 |
+| **Near cores also tell each other** (0a289f3) | 3.6, 3.9, 4.2; with 99 of 331, 6.2, where the row above hardly gained |
+
+Refusing repeats even when the core is idle was slower: 21 to 27 s against 17 to 20 for a region that had missed 24 s.
+
+## Runs
+
+In fleet-night.yaml the 80 dead return at the end, and one core took 1,095 pulls in a second, against a target of 200. Each
+asked for a block or two, and every laggard asked all seven cores.
+
+| simulated, 27 laggards and two cores | most pulls at a node | catch-up, s |
+| --- | --- | --- |
+| One block at a time | 2,366 | 2.1 |
+| Runs of 1 MiB | 1,086 | 2.0 |
+| Runs of 2 MiB, and 250 ms of pause after a refusal | 199 | 3.2 |
+
+That pause made a catch-up at peak a fifth slower, so it follows the stream's rate: a laggard only has to gain on the
+stream. Far cores are left alone while a near one has the block. The lab then counted 116.
+
+**A wrong guess:** backlog.yaml went from 17.5 s to over 22, and runs were blamed. Their length made no difference. A laggard that
+sees no live core lets its estimate of the stream's rate fade, and so behaved as at night, with a third of its room.

@@ -277,6 +277,15 @@ func (o *Overlay) Review(now time.Duration, goal Goal, inNeed bool) (dials []str
 	for random < goal.Random && o.dial(now, o.book.pick(ordinary), true) {
 		random++
 	}
+	o.seekNear(now, goal, near, farthest)
+	for _, d := range o.dials[before:] {
+		dials = append(dials, d.address)
+	}
+	return dials, o.surplus(now, goal)
+}
+
+// seekNear dials to fill the near part of the view, and to improve it.
+func (o *Overlay) seekNear(now time.Duration, goal Goal, near int, farthest time.Duration) {
 	// A few at a time, since each new link may tell of nearer ones.
 	for range 3 {
 		e := o.nearest(now, func(e *entry) bool { return !e.seed || e.Distance < Unknown })
@@ -292,10 +301,6 @@ func (o *Overlay) Review(now time.Duration, goal Goal, inNeed bool) (dials []str
 	if farthest > 8*indifference {
 		o.dial(now, o.book.pick(func(e *entry) bool { return e.promising && !e.measured && o.callable(now, e) }), false)
 	}
-	for _, d := range o.dials[before:] {
-		dials = append(dials, d.address)
-	}
-	return dials, o.surplus(now, goal)
 }
 
 // nearer reports that a is clearly shorter than b.

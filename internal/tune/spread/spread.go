@@ -155,11 +155,12 @@ func (p *Policy) Tune(v *gossip.View) gossip.Tuning {
 	t.Silence = 2*p.longGap + p.noise() + grain
 	t.Hunger = t.Trust
 	t.Review = stream.Promise / 4
-	if slices.ContainsFunc(v.Lanes, func(l gossip.Lane) bool { return l.Pusher != nil && p.far(l.Pusher) }) {
+	switch {
+	case slices.ContainsFunc(v.Lanes, func(l gossip.Lane) bool { return l.Pusher != nil && p.far(l.Pusher) }):
 		t.Review /= 4
-	} else if overworked(v) {
+	case overworked(v):
 		t.Review *= 4
-	} else if v.Now-p.eagerAt < stream.Promise/2 && v.Now-p.shakenAt > 4*stream.Promise {
+	case v.Now-p.eagerAt < stream.Promise/2 && v.Now-p.shakenAt > 4*stream.Promise:
 		t.Review /= 4
 	}
 	t.TimeEvery, t.FillEvery = p.uplink.intervals(v, blockGap, p.laneRate*float64(lanes))
