@@ -18,7 +18,7 @@ These were reasoned, not measured.
 
 ## Does it find anything?
 
-Thirty doctored records are each caught (`TestDoctoredRecordIsCaught`). That tests the checker, but not the faults, so
+Thirty-two doctored records are each caught (`TestDoctoredRecordIsCaught`). That tests the checker, but not the faults, so
 two defects were also planted in a scratch copy of 038bedb, with each fault done once at 300 commands a second:
 
 | planted | found |
@@ -50,10 +50,52 @@ more such disks with the only other witness cut off. There the six waited, and `
 drop unsynced writes but leave `/dev/shm`, so the marks were removed by hand to stand for a reboot. Where they were left,
 no core found its log shorter than its mark: what it had synced was there.
 
-**What these runs do not show.** They have three or four receivers and no wide-area caps, so they say nothing of the 2 s
-in a large fleet. They leave out full and failing disks, damage, retention by size or age, restores, forgotten clients,
+**What these runs do not show.** They have at most 21 receivers and no wide-area caps, so they say nothing of the 2 s
+in a large fleet. They leave out full and failing disks, retention by size or age, restores, forgotten clients,
 fairness and credentials, for which [the guarantees](../docs/guarantees.md) name other tests. On eight machines, a
 returning core's index was not sampled when it first voted.
+
+## A rolling upgrade
+
+No test in the repository can hold this promise, since it takes two versions. In these runs `tidewater dev` of the first
+release (219af10) started seven cores and 18 receivers, and `audit record` offered 6,000 commands a second. Each node in
+turn got SIGTERM and was started from the new program, with `status --check` before the next. Every promise held, with
+`--timed`. Afterwards `verify` passed on every core, and both versions' `submit` and `tail` worked.
+
+| to | clients | order | also | commands | slowest owed delivery |
+| --- | --- | --- | --- | --- | --- |
+| 94432f9 | 219af10's | cores first | | 329,362 | 115 ms |
+| 5ff624c | new | receivers first | While versions were mixed: the leader killed three times; an old and a new core emptied together, three times; six receivers killed, twice | 606,682 | 146 ms |
+
+## A second look at the check
+
+Two changes were made to the check before its first commit, so neither has a diff. A later reading, again without the
+protocols' code, judged them by what the check could still catch. Both had cost something.
+
+**The short test's load, lowered to 300 commands a second to fit two cores.** Faults and checks are the same, but a run
+was 3,028 commands long, against 23,862 at the default of 3,000. Both planted defects above were found at 300. But no
+client got as far as the retry window of 8,192, so *expired* was never seen, and a pipeline had a command or two in
+flight. More load is no repair: with the checker's window raised by one, which stands for a product whose window is one
+short, the run passed at 3,000 too. Now one client sends 8,193 commands at once every few seconds, and retries the two
+at the edge. The same plant is caught at 300, and the test fails if it sees no *expired*.
+
+**The rule for a minority, which no longer counts deaf cores.** The correction is right: a deaf core passes commands on,
+and a true majority commits them. But it dropped a true part of the old rule with the false one. A deaf core cannot
+learn of that commit, so it must not acknowledge it, and nothing checked that. Now `checkDeaf` does. The rule had also
+covered only JSON callers in a split, and now covers the Go clients on the minority's side as well.
+
+The same reading found and closed these gaps:
+
+| gap | now |
+| --- | --- |
+| Three receivers are all fed by cores, so relaying was hardly checked | `--receivers`, a test with 15, and faults aimed at the busiest relays |
+| The embedded receiver bypassed the proxies, and so could feed receivers that were "cut off" | It is behind them |
+| A returning core was asked only by chance, and with the witness hidden its first vote was looked for only after the heal | It gets retries and reads every 20 ms, from its start until it votes |
+| A page's "trimmed" error and its epoch were ignored | Both are checked |
+| No disk was damaged | Bits are flipped in up to three cores' logs |
+
+Left: the short tests owe few or no timely deliveries, since some fault is nearly always in force. The 2 s rest on long
+runs with `--timed`, and on the lab.
 
 ## Wrong guesses
 
@@ -66,6 +108,10 @@ returning core's index was not sampled when it first voted.
   race builds; `go run -race ./audit run --rate 300` runs it on a larger machine.
 - **Waiting for all cores to vote before each loss of a disk** kept within three lost disks, but never interrupted a
   recovery. A further fault now strikes the same three cores over and over.
+- **A receiver that never answered again** (94432f9, seed 303) was the check's own fault. A draft gave the embedded
+  receiver's proxy its own address, so it dialed itself until the recorder had no file descriptors left, and another
+  proxy stopped accepting without a word. A shortened run showed it 30 times in 30, once proxies reported that. They
+  still do, and a stuck run now keeps the stacks of all its processes.
 
 ## The code against what it relies on
 
