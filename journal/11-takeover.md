@@ -43,7 +43,8 @@ with a majority behind it, and was chosen.
 ## Noticing
 
 - A core's patience with another is three times the usual longest gap between its statuses, and at least five beats. A
-  beat is a quarter of the round trip to a majority, and at least 1/200 of the promise.
+  beat is a quarter of the round trip to a majority, and at least 1/200 of the promise. That floor later gave way to
+  [one from the leader's own pauses](15-fixed-timeouts.md).
 - At half the patience a core says that it is deaf to the other, and the rest pass that core's statuses on. A cut or a
   stall on one link therefore never grows into a complaint.
 - A leader that beats but does not order what a core holds is complained of too. Waiting for disks does not count: a

@@ -68,21 +68,21 @@ acknowledgment, in ms, and changes of leader:
 | 25 ms | 29 / 22, 2 | 57 / 101, 7 | 50 / 500, 4 |
 
 Without link delay the second figure is the p99.9, since the faults are too short for the p99. An earlier run of
-leader-faults, just before 459786d, had a gap of 72.
+leader-faults, just before 459786d, had a gap of 72. At 5ff624c the three gaps were 41, 94 and 106.
 
-**By the longest gap the 20% is still missed,** by 80 to 140%. By p99 across regions the self-tuned core is within 7% of
+**By the longest gap the 20% is still missed,** by 80 to 140% in the table. By p99 across regions the self-tuned core is within 7% of
 the best. Across regions on a busy machine it is no quicker than five beats, and in shifting-links slower: the pauses
 that it saw were real, and it waited for them.
 
 The values that win here would not pass a quiet run. Seven processes that did nothing but wake every 10 ms ran on the same
-machine for 43 minutes. Their silences would have passed
+machine for 68 minutes. Their silences would have passed
 
 | a patience of | 15 ms | 25 ms | 30 ms | 50 ms | the rule, from 30 ms | the rule, from 38 ms |
 | --- | --- | --- | --- | --- | --- | --- |
-| times, in 300 minutes | 1,368 | 15 | 5 | 0 | 2 | 0 |
+| times, in 473 minutes | 1,792 | 19 | 7 | 0 | 2 | 0 |
 
-The last is the floor across the scenarios' regions. So 25 ms costs a needless takeover in every 20 minutes, and the rule
-without link delay one in 150, where five beats had none.
+The last is the floor across the scenarios' regions. So 25 ms costs a needless takeover in every 25 minutes, and the rule
+without link delay one in 240, where five beats had none.
 
 The rule is kept. It is a third quicker without link delay, and safer on a crowded machine. Its price is that the first
 long pause after a calm minute can cost a takeover.

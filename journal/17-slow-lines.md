@@ -30,7 +30,11 @@ harm was in the pulls:
 - Five cores asked the slow core for its own batches, 8,000 times in one run, and so kept its line full.
 
 What is left is the probing. A spared line shows no queue, so only loading it again tells whether it has recovered, and
-each try lifts that second's p99 to 130 to 190 ms. Tries come after rests of 0.5, 4, 32 and then 64 s.
+each try lifted that second's p99 to 130 to 190 ms. Tries come after rests of 0.5, 4, 32 and then 64 s.
+
+That run was a lucky one. Two more at 5ff624c had a p99 of 140 and 281 ms, with no change of leader, and in the seconds
+after the second rest 2.0 and 0.8 s. The slow core's own clients wait there: six copies of their batches queue up before
+the line counts as full again, and the one copy that replaces them goes behind those. Dropping that queue is the next thing to try.
 
 Sending the slow core's clients away was weighed and not built. It costs each of them a resend, and a core that is full
 because of one busy client would only pass that client round.
@@ -40,6 +44,9 @@ because of one busy client would only pass that client round.
 One connection carries a window in each round trip, so a fixed four put a ceiling on a long link, and a fixed 32 would
 hide 8 MB in the sockets to each peer before any queue showed. The number now doubles while payloads wait on all of
 them, and goes back unless the rate rose by a quarter, which tells a full window from a full line.
+
+It is not proof against a full line that several peers share: more connections to one of them take a larger share, which
+looks like a gain. The capped core above went to 16 for two peers.
 
 No gain was measured in the lab. There a connection carries 3 MB a round trip, and on links of 400 ms a core's own bound
 on open batches came first, so the number stayed at four. It is for smaller windows, which the lab does not model;

@@ -33,8 +33,8 @@ Longest gap in ms, one run each:
 | Answers from blocks; one slot at a time until a majority is up to date | 192 | 264 | 290 |
 | The quicker scan (d846236) | 203 | 182 | 250 |
 
-The whole scenario at 94432f9 had 246, 241 and 360, and two more runs of the last case alone 260 and 319. **So the last
-case still misses 250 ms.**
+The whole scenario had 246, 241 and 360 at 94432f9, and 117, 190 and 349 at 5ff624c. Two more tries of the last case alone
+had 260 and 319. **So the last case still misses 250 ms.**
 
 Blocks first made the last case worse. Slots had answered some clients as soon as the first of them was applied, while
 blocks answered nobody; and the new leader's backlog competed with the catching up.
