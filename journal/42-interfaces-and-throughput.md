@@ -55,7 +55,8 @@ meanwhile, because it saw nothing of a frame until all of it was copied. Three r
 | Both | 317,000, 326,000, 366,000 |
 
 The second was chosen, since the third sends lagging readers to the disk. On an idle machine, 219af10 and c586319 in turn
-gave 194,000, 307,000, 229,000 and 265,000 against 265,000, 267,000, 300,000 and 307,000.
+gave 194,000, 307,000, 229,000 and 265,000 against 265,000, 267,000, 300,000 and 307,000. On another, a6ebf71 gave
+232,000 while the host took processor time, which misses the target of 240,000, and then 280,000 and 264,000.
 
 ## The receiver that seemed to lag
 
@@ -77,4 +78,4 @@ used 574 and 591 MiB. Shares are equal within a core, not between cores: the lea
 
 - JSON with one client is one call at a time, about 450 a second. A call that takes many commands would lift that.
 - A new segment copies the batches that are still open. At the most load that is about a tenth of what is written.
-- One JSON reader gets 33,000 commands of 1 KB a second, less than peak. It has not been profiled.
+- One JSON reader gets 33,000 to 42,000 commands of 1 KB a second, too few to follow peak. It has not been profiled.
