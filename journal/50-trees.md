@@ -59,7 +59,9 @@ pull. It is coarse. The best of the nine for each scenario, with its copies:
 | dawn | 61, 1.044 (8 slots, 10 ms) | 43, 1.000 |
 | herd, three seeds at 2d8ce28 | 390, 404, 391; 1.016 (5 slots, 200 ms) | 458, 456, 504; 1.005 |
 
-So herd is 13 to 29% behind its best, against a goal of 20%. Storm's best setting gave 955 in herd, and herd's gave 453
+Later herd was 25 to 29% behind that setting (537, 533, 549 against 432, 415, 426). Letting a node go only a quarter beyond its
+share, not half, gave 457, 451, 481, which is 6 to 13% behind. Capping the wait for a pull at P/8 as well gave 406, 405, 429, but
+twice the duplicates, which is what [a busy machine](56-short-of-processor-time.md) cannot afford. Storm's best setting gave 955 in herd, and herd's gave 453
 in storm. At first herd was 40% behind. The sweep showed that even loads beat quick shedding, and the share went from
 1.25 copies to 1.15.
 
@@ -76,4 +78,4 @@ night rate (76391f2): self-tuned 25 ms and 1.000 copies; all-eager 23 ms and 17.
 - **A long link that counted twice.** On separate machines, copies across regions grew to 13 at 993 receivers. Now it
   counts nine times, and a new node waits a moment for a near pusher.
 - **Charging a queue on one long link to all of them,** for `lopsided.yaml` with its link cut from 600 to 300 Mbit/s.
-  That case still collapses: once the link is full, the region's pulls keep it full. It is open.
+  The region's pulls still kept it full. [Turns](54-long-links.md) solved that.

@@ -53,3 +53,6 @@ comes from a far receiver.
   near neighbors, and they had none. Now they try nodes that are as far from a third as they are. Far lanes fell from 28 to 8.
 - **A 20 Mbit/s node became a remote region's only way in** when 40% of the fleet was paused, and 2 of 6 seeds had late pairs.
   A weak pusher now counts as none (d3744cb). Ten seeds held, the worst at 1,989 ms, which is no margin.
+- **Far cores were always made to wait a turn,** also where there is no near one. Six receivers that returned to lopsided.yaml's
+  remote region then took 18 s where they had taken 7, and broke the promise. The lab showed it in `catch_up_s`, which has
+  no target there. They now take 9.

@@ -87,3 +87,16 @@ stream. Far cores are left alone while a near one has the block. The lab then co
 
 **A wrong guess:** backlog.yaml went from 17.5 s to over 22, and runs were blamed. Their length made no difference. A laggard that
 sees no live core lets its estimate of the stream's rate fade, and so behaved as at night, with a third of its room.
+
+## What is still too slow
+
+Both cases are lopsided.yaml, simulated, with a whole region that has no core returning at once. The promise allows about
+15 and 10 s.
+
+| case | 219af10 | now | what limits it |
+| --- | --- | --- | --- |
+| The 6 receivers 220 ms away, after 18 s | never under load | 17.6, 17.9 s | Half have 20 Mbit/s, and three copies fill the link. Waiting a round trip and a half for each rank did not help |
+| The 60 receivers 90 ms away, after 10 s | 27.8 s, and never | 12.1, 19.5 s | Their uplinks together carry 3.3 copies of the stream, and a swarm uses about half |
+
+Eight scattered receivers that return to storm.yaml after 15 s take 13.5 to 19.5 s of an allowed 27. At 219af10 they took 9.4,
+with 1.25 copies of the stream across regions, where it is now 0.07 at most.

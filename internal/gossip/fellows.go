@@ -71,24 +71,20 @@ func (m *Machine) meet(via *Peer, fellows []membership.Contact) {
 	}
 }
 
+// nearFellows counts those that can pass blocks on.
 func (m *Machine) nearFellows() int {
 	count := 0
 	for _, p := range m.Peers {
-		if m.isFellow(p) && m.near(p) {
+		if m.isFellow(p) && m.near(p) && p.Status.Strong() {
 			count++
 		}
 	}
 	return count
 }
 
-// lagsAlone reports that the node reads history with few fellows and few near
-// sources. One long link may well be slower than the stream.
+// lagsAlone reports that the node reads history with few near fellows who can
+// pass blocks on. Each then needs a copy of its own, and the near sources may not
+// have so many to spare.
 func (m *Machine) lagsAlone() bool {
-	helpers := m.nearFellows()
-	for _, p := range m.Peers {
-		if p.Source && m.near(p) {
-			helpers++
-		}
-	}
-	return !m.following && helpers < m.tuning.Fellows/4
+	return !m.following && m.nearFellows() < m.tuning.Fellows/2
 }

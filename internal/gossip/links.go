@@ -353,7 +353,7 @@ func (m *Machine) tendLinks() {
 			m.tell(p, m.Now)
 		}
 	}
-	m.Known = m.overlay.Count(m.tuning.Nearby)
+	m.Known, m.SourceNearby = m.overlay.Count(m.tuning.Nearby), m.overlay.KnowsSource(m.tuning.Nearby)
 	m.introduce()
 	for _, address := range dials {
 		m.out.Dial(address)

@@ -175,6 +175,8 @@ type View struct {
 	// Known counts the receivers within Tuning.Nearby that the node has heard of.
 	// It is 0 if the fleet is too large to tell.
 	Known int
+	// SourceNearby says that it has heard of a source there, too.
+	SourceNearby bool
 	// BlockBytes is the mean size of the latest blocks.
 	BlockBytes int
 }

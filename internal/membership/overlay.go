@@ -157,6 +157,11 @@ func (o *Overlay) Count(within time.Duration) int {
 	return count
 }
 
+// KnowsSource reports whether a source is known to be within a distance.
+func (o *Overlay) KnowsSource(within time.Duration) bool {
+	return slices.ContainsFunc(o.book.entries, func(e *entry) bool { return e.Source && e.Distance <= within })
+}
+
 // Add takes a link whose other end has said who it is. It returns a link that
 // must be closed, which may be that one, or nil.
 func (o *Overlay) Add(now time.Duration, link *Link) *Link {

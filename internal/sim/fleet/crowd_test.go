@@ -33,6 +33,15 @@ func TestLaggardsFarFromTheCoresShareOneCopyOrTwo(t *testing.T) {
 	}
 }
 
+func TestAFewThatReturnFarFromTheCoresCatchUpInTime(t *testing.T) {
+	t.Parallel()
+	s := shortened(t, "lopsided", 70, 36*time.Second)
+	s.Events[0].At, s.Events[0].For = 0, 18*time.Second
+	if r := run(t, s, fleet.Options{}); len(r.Violations) > 0 || r.CatchUpSeconds == 0 {
+		t.Error(r)
+	}
+}
+
 func TestTreesThatFormInAnIdleStreamCarryThePeak(t *testing.T) {
 	t.Parallel()
 	s := shortened(t, "peak", 240, time.Second)

@@ -92,14 +92,17 @@ func (p *Policy) Holder(v *gossip.View, holders []*gossip.Peer, need gossip.Need
 // the given cost, or had better wait for another.
 func (p *Policy) worthAsking(v *gossip.View, peer *gossip.Peer, need gossip.Need, cost time.Duration) bool {
 	patient := standingQueue + min(2*p.lag.Quantile(0.5), queueLimit/2) + 2*v.Peers[0].Distance
+	wait := time.Duration(p.rank(v, need)) * (patient + peer.Distance*3/2) // for the one before to fetch it
 	switch {
 	case p.far(peer) && p.crowded:
 		if slices.ContainsFunc(v.Peers, func(c *gossip.Peer) bool { return c.Source && !p.far(c) && c.Status.Have.Contains(need.Number) }) {
-			patient += stream.Promise / 2 // that one is busy, and soon hands it to a fellow
+			wait += patient + 2*p.tuning.Spare // that one is busy, and soon hands it to a fellow
+		} else if v.SourceNearby {
+			wait += patient
 		}
-		return peer.Source && need.Copies == 0 && need.Awaited >= time.Duration(p.rank(v, need)+1)*patient
+		return peer.Source && need.Copies == 0 && need.Awaited >= wait
 	case need.Copies == 0:
-		return need.Awaited >= time.Duration(p.rank(v, need))*patient
+		return need.Awaited >= wait
 	case peer.Source:
 		return cost < patient/2 || need.Awaited > max(cost, queueLimit)
 	}

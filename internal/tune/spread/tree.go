@@ -61,7 +61,7 @@ func tolerable(source bool, excess, share int) bool {
 	if source {
 		return excess <= 1
 	}
-	return excess <= share/2
+	return excess <= share/4
 }
 
 // Place implements gossip.Policy.
