@@ -20,7 +20,7 @@ Counted in the worst second, for 100 receivers that take 25,000 blocks.
 | One request for each block of history | 20,000 | [Runs](55-catch-up.md#runs) |
 
 No one of these was enough. With all, the case is back to normal about 10 s after the surge. In
-`TestAShortageOfProcessorTimeEndsWithItsCause`, the median of the run is 17 ms, against 2,456 at 219af10.
+`TestAShortageOfProcessorTimeEndsWithItsCause`, the median of the run is about 17 ms, against 2,456 at 219af10.
 
 On a real machine, with the old and new code in turn and three other threads busy, storm.yaml had a p99 of 6,357, 242 and 123
 at 219af10, and of 733, 121 and 127 at 94432f9. The host took most in the first pair.
@@ -31,6 +31,8 @@ These were tried in scratch builds only.
 
 - **Never dropping a push to a child that reports no queue.** Duplicates rose from 1.015 copies to 1.04 and 1.11.
 - **Waiting by the pusher's whole transit,** whoever's queue it is. It helped here, and took herd's worst wait from 867 ms to 1,537.
+- **Waiting longer for each duplicate taken in.** It halved the late pairs here, and took herd's worst wait from 1,084 ms to 1,621.
+  What stayed is narrower: a node that is its own bottleneck is more patient with its pulls and hedges too.
 - **The node's oversleep as the sign of shortage.** It stays under 2 ms, because a node with a backlog is always awake.
 - **A wrong suspect.** After these changes herd's worst wait reached 2,049 ms in one seed, and removing either new rule hardly
   helped. A node had asked its congested pusher for 14 blocks, and kept waiting because some came. Now a neighbor's last

@@ -75,7 +75,7 @@ func (m *Machine) timeAnswer(p *Peer, w *want) {
 func (m *Machine) hedge(window Range) {
 	for _, w := range slices.Backward(m.pulls) {
 		p := w.asked
-		if w.number-window.From < hedgedBlocks && m.Now-w.askedAt > longestPulse+2*p.RoundTrip && len(m.holders(w.number)) > 1 {
+		if w.number-window.From < hedgedBlocks && m.Now-w.askedAt > longestPulse+2*p.RoundTrip+4*m.ownQueue(p) && len(m.holders(w.number)) > 1 {
 			p.Pace = max(p.Pace, m.Now-w.askedAt)
 			m.out.Send(p.conn, &Skip{Ranges{{w.number, w.number + 1}}})
 			m.release(w)

@@ -126,7 +126,7 @@ func (m *Machine) expirePulls() {
 			m.probe(p)
 		}
 		live, longest := m.cursor > 0 && w.number >= m.cursor && w.number <= m.horizon, 4*w.patience
-		if live {
+		if live && !m.backlogged(p) {
 			longest = w.patience * 3 / 2
 		}
 		if live && m.reached(w.askedAt+w.patience/2) {

@@ -123,12 +123,13 @@ func (m *Machine) acknowledge(p *Peer, e Envelope) {
 	}
 }
 
-// ownQueue returns the part of a neighbor's transit that all pushers share. That
+// ownQueue returns the part of a neighbor's transit that all pushers share, or all
+// who send to a laggard. That
 // is this node's own line or processor, and no reason for any of them to act.
 func (m *Machine) ownQueue(p *Peer) time.Duration {
 	least, others := p.Inbound, false
-	for lane := range m.Lanes {
-		if other := m.Lanes[lane].Pusher; other != nil && other != p && m.Now-other.BlockAt < longestPulse {
+	for _, other := range m.Peers {
+		if other != p && m.Now-other.BlockAt < longestPulse && (!m.following || m.isPusher(other)) {
 			least, others = min(least, other.Inbound), true
 		}
 	}

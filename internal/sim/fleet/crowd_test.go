@@ -58,8 +58,8 @@ func TestAShortageOfProcessorTimeEndsWithItsCause(t *testing.T) {
 	s := shortened(t, "peak", 50, 30*time.Second)
 	s.Warmup = 3 * time.Second
 	s.Load.Rate = append(s.Load.Rate, scenario.Rate{At: time.Second, PerS: 60000}, scenario.Rate{At: 4 * time.Second, PerS: 40000})
-	r := run(t, s, fleet.Options{Processors: 10})
-	if r.Delivery.Max < 1000 || r.Delivery.P50 > 50 {
+	r := run(t, s, fleet.Options{Processors: 10, LateUntil: 15 * time.Second})
+	if len(r.Violations) > 0 || r.Delivery.Max < 1000 || r.Delivery.P50 > 50 {
 		t.Error(r)
 	}
 }

@@ -37,6 +37,9 @@ type Options struct {
 	Noise time.Duration
 	// Processors, if set, is how many all receivers share.
 	Processors int
+	// LateUntil is how long after the warm-up late blocks are counted, but are no
+	// violation.
+	LateUntil time.Duration
 	// OneSeed gives the nodes only the first core's address.
 	OneSeed bool
 	// Bad is how many of the busiest receivers turn bad in each way, a quarter

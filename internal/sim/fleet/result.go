@@ -138,7 +138,7 @@ func (f *fleet) delivered(n *node, block *decided) {
 		}
 	}
 	if wait > stream.Promise {
-		if f.latePairs += block.Count; block.at > f.forgivenUntil {
+		if f.latePairs += block.Count; block.at > f.forgivenUntil && block.at >= f.start+f.options.LateUntil {
 			f.violate("%s got block %d after %v", n.Name, block.Number, wait)
 		}
 	}
