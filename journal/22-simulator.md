@@ -74,3 +74,7 @@ at a time, which took about 40 s on an otherwise idle machine:
 ```sh
 go test ./internal/sim/agreement -run 'TestSeeds$' -v -timeout 0 -random -seed 1000001 -seeds 1000   # then 1001001, ...
 ```
+
+After the changes to catching up, pulls and patience, there was processor time for only 52,000 seeds with random policies.
+Seeds 1 to 25,000 at 94432f9 had one failure, seed 9,095: the skipped segment above. It passes with the fix. Seeds 25,001
+to 52,000 at 5ff624c, which has the fix and the same agreement, all passed.
