@@ -157,6 +157,24 @@ func TestResumeAndForget(t *testing.T) {
 	})
 }
 
+// A core that lags tells a resumed client what became of its predecessor's attempts.
+func TestAnOldEarlyVerdictDoesNotEndAResumedClient(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1, sequencer.DefaultLimits)
+		first := c.registered()
+		stop := c.serve()
+		expectCommit(t, <-c.send(first, "a"), 1, 1)
+		stop()
+		result := c.send(c.client(submit.Config{Client: first.ID(), NextSeq: 2}), "b")
+		for range 3 {
+			c.cores[0].Resolve([]sequencer.Outcome{{Verdict: sequencer.Early, Client: first.ID(), Seq: 2, Count: 1, Index: 1}})
+			synctest.Wait()
+		}
+		c.serve()
+		expectCommit(t, <-result, 2, 2)
+	})
+}
+
 // TestOverload has clients offer far more than a core takes. Each must get an
 // equal share of bytes, the queue must stay bounded, and nothing is sent twice.
 func TestOverload(t *testing.T) {

@@ -82,8 +82,10 @@ type Client struct {
 	rewoundTo uint64
 	// resumedAt is the sequence number that a resumed client began with.
 	resumedAt uint64
-	timer     *time.Timer
-	wakeAt    time.Duration
+	// earlyAt is when that was first said to come ahead of its turn.
+	earlyAt time.Time
+	timer   *time.Timer
+	wakeAt  time.Duration
 }
 
 // Start returns a Client that connects and registers in the background.

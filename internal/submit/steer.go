@@ -8,6 +8,7 @@ import (
 	"time"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/tune/route"
 )
 
@@ -146,7 +147,13 @@ func (c *Client) apply(answer *v1.Answer, at time.Time) (resend bool) {
 		return true
 	case v1.Verdict_VERDICT_EARLY:
 		if answer.GetFirstSeq() == c.resumedAt && c.window.base == c.resumedAt && !commands[0].answered {
-			c.fail(fmt.Errorf("%w: it resumed at %d, and the cores expect %d", ErrSequenceGap, c.resumedAt, answer.GetIndex()))
+			// A core that lags may be answering the client's predecessor. A true gap
+			// is still there when the command has been sent again.
+			if c.earlyAt.IsZero() {
+				c.earlyAt = at
+			} else if at.Sub(c.earlyAt) >= stream.Promise {
+				c.fail(fmt.Errorf("%w: it resumed at %d, and the cores expect %d", ErrSequenceGap, c.resumedAt, answer.GetIndex()))
+			}
 		} else if answer.GetIndex() >= max(c.window.base, c.rewoundTo) {
 			c.rewoundTo = c.window.end()
 			return true
