@@ -167,7 +167,7 @@ func TestAnOldEarlyVerdictDoesNotEndAResumedClient(t *testing.T) {
 		stop()
 		result := c.send(c.client(submit.Config{Client: first.ID(), NextSeq: 2}), "b")
 		for range 3 {
-			c.cores[0].Resolve([]sequencer.Outcome{{Verdict: sequencer.Early, Client: first.ID(), Seq: 2, Count: 1, Index: 1}})
+			c.cores[0].Resolve([]sequencer.Outcome{{Verdict: sequencer.Early, Client: stream.ClientID(first.ID()), Seq: 2, Count: 1, Index: 1}})
 			synctest.Wait()
 		}
 		c.serve()
