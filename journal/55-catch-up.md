@@ -100,3 +100,6 @@ Both cases are lopsided.yaml, simulated, with a whole region that has no core re
 
 Eight scattered receivers that return to storm.yaml after 15 s take 13.5 to 19.5 s of an allowed 27. At 219af10 they took 9.4,
 with 1.25 copies of the stream across regions, where it is now 0.07 at most.
+
+On real machines, receivers that returned after the load had stopped read their 1.4 GB at only 38 MB/s: a stream at rest
+looked like no hurry at all. A large backlog now counts as hurry too, and the simulated case went from 37 s to 15.

@@ -57,6 +57,12 @@ func (m *Machine) tendHistory() {
 		}
 		m.grownTo, m.grownAt, m.Growth = head, m.Now, m.growth.PerSecond(m.growthClock)
 	}
+	m.Backlog = 0
+	for _, r := range m.readers {
+		if r.number > 0 && r.number < m.grownTo {
+			m.Backlog = max(m.Backlog, float64(m.grownTo-r.number)*float64(m.BlockBytes))
+		}
+	}
 	for _, p := range m.Peers {
 		p.Pace -= p.Pace / 16 // so that a slow neighbor is tried again
 	}

@@ -172,6 +172,8 @@ type View struct {
 	Stall time.Duration
 	// Growth is the stream's bytes a second, whether or not the node follows it.
 	Growth float64
+	// Backlog estimates the bytes that the hindmost reader has yet to read.
+	Backlog float64
 	// Known counts the receivers within Tuning.Nearby that the node has heard of.
 	// It is 0 if the fleet is too large to tell.
 	Known int

@@ -42,14 +42,14 @@ func (p *Policy) Open(v *gossip.View, peer *gossip.Peer) bool {
 }
 
 // runs returns Tuning.Run and Tuning.Spare. A laggard only has to gain on the
-// stream, so the slower that is, the fewer and larger are its requests. Run is a
-// power of two, so that fellows agree.
+// stream, so the slower that is, the fewer and larger are its requests, unless it
+// has far to go. Run is a power of two, so that fellows agree.
 func runs(v *gossip.View) (run int, spare time.Duration) {
-	bytes := runBytes
-	if v.Growth*queueLimit.Seconds()/4 < runBytes {
+	bytes, hurry := runBytes, max(v.Growth, v.Backlog/(10*stream.Promise).Seconds(), 1)
+	if hurry*queueLimit.Seconds()/4 < runBytes {
 		bytes *= 2
 	}
-	return 1 << bits.Len(uint(bytes/2/float64(max(v.BlockBytes, 1)))), seconds(min(bytes/max(v.Growth, 1), 1.5*queueLimit.Seconds()))
+	return 1 << bits.Len(uint(bytes/2/float64(max(v.BlockBytes, 1)))), seconds(min(bytes/hurry, 1.5*queueLimit.Seconds()))
 }
 
 // Holder implements gossip.Policy: it picks the neighbor that would deliver
