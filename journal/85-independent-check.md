@@ -28,9 +28,11 @@ two defects were also planted in a scratch copy of 038bedb, with each fault done
 
 ## Runs
 
-Every promise held in each. "One machine" is 32 cores, shared with other work before the last two rows. "Eight
-machines" are virtual ones (AMD EPYC, 4 or 8 cores, ext4, a tunnelled network): six for the cores, one for the
-receivers and one for the recorder.
+Every promise held in each; one further run failed through [a fault of the check's own](#wrong-guesses). "One machine"
+has 32 threads, and was mostly shared with other work. "Eight machines" are virtual ones (AMD EPYC, 4 or 8 cores, a
+tunnelled network). Up to afe561b, six held the cores, one the receivers and one the recorder. At af746e3, seven held a
+core and two receivers each, and one the recorder and four receivers. A row that names no number of receivers had three
+or four.
 
 | commit | where | run | commands | slowest owed delivery |
 | --- | --- | --- | --- | --- |
@@ -39,18 +41,30 @@ receivers and one for the recorder.
 | 36e05fc to 699759e | one machine | 12 runs of 150 s, six with random tuning; 740 returns from a lost disk | 2,433,471 | |
 | a60afbd | eight machines | 140 s, the `tidewater` program, `--timed` | 486,361 | 276 ms |
 | a60afbd | eight machines | 100 s, random tuning | 332,265 | 808 ms |
-| **afe561b** | eight machines | 135 s, the `tidewater` program, `--timed`; 12,738 lock calls | 471,795 | 172 ms |
-| **afe561b** | eight machines | 105 s, random tuning; 752 lock calls | 351,191 | 1,353 ms |
-| **afe561b** | one machine | `go test ./audit` | 6,895 | 78 ms |
-| **afe561b** | one machine | `run --for 2m --seed 200 --hold 2s --timed`; 3,850 lock calls, 33 returns from a lost disk | 347,270 | 97 ms |
+| afe561b | eight machines | 135 s, the `tidewater` program, `--timed`; 12,738 lock calls | 471,795 | 172 ms |
+| afe561b | eight machines | 105 s, random tuning; 752 lock calls | 351,191 | 1,353 ms |
+| afe561b | one machine | `go test ./audit` | 6,895 | 78 ms |
+| afe561b | one machine | `run --for 2m --seed 200 --hold 2s --timed`; 3,850 lock calls, 33 returns from a lost disk | 347,270 | 97 ms |
+| 94432f9 | one machine | `run --for 90s --hold 2s --seed 301` | 262,606 | 1,072 ms |
+| 94432f9 | one machine | `--for 80s --seed 302 --receivers 20 --timed` | 394,314 | 704 ms |
+| 5ff624c | one machine | `--for 80s --seed 303 --receivers 20 --random-tuning` | 316,984 | |
+| b31a34b | one machine | `--for 70s --seed 304 --receivers 15 --rate 15000 --timed` | 1,005,572 | 514 ms |
+| 4be0076 | one machine | `--for 90s --seed 401 --receivers 24 --timed` | 402,627 | 695 ms |
+| **af746e3** | one machine | `--for 70s --seed 402 --receivers 20 --random-tuning`; 26 returns from a lost disk | 270,808 | |
+| **af746e3** | one machine | `--for 70s --seed 403 --receivers 24 --timed`; up to 31 neighbors, 26 returns from a lost disk | 305,965 | 698 ms |
+| **af746e3** | one machine | `go test ./audit` | 42,819 | |
+| **af746e3** | eight machines | 125 s, seed 411, 18 receivers, the `tidewater` program, `--timed`; 11,975 lock calls | 525,558 | 191 ms |
+| **af746e3** | eight machines | 125 s, seed 412, 18 receivers, random tuning; 1,357 lock calls | 506,037 | 1,778 ms |
 
-On eight machines each run had splits both ways, one way and three ways; a power cut of the receivers; three power cuts
+Seeds 302 to 403 also had `--hold 2s`.
+
+On eight machines each run had splits both ways, one way and three ways; a power cut of receivers; three power cuts
 of all cores at once, one of them with slow disks and packet loss and followed by three old or empty disks; and three
 more such disks with the only other witness cut off. There the six waited, and `status` named the seventh. The cuts
 drop unsynced writes but leave `/dev/shm`, so the marks were removed by hand to stand for a reboot. Where they were left,
 no core found its log shorter than its mark: what it had synced was there.
 
-**What these runs do not show.** They have at most 21 receivers and no wide-area caps, so they say nothing of the 2 s
+**What these runs do not show.** They have at most 25 receivers and no wide-area caps, so they say nothing of the 2 s
 in a large fleet. They leave out full and failing disks, retention by size or age, restores, forgotten clients,
 fairness and credentials, for which [the guarantees](../docs/guarantees.md) name other tests. On eight machines, a
 returning core's index was not sampled when it first voted.
@@ -66,6 +80,7 @@ turn got SIGTERM and was started from the new program, with `status --check` bef
 | --- | --- | --- | --- | --- | --- |
 | 94432f9 | 219af10's | cores first | | 329,362 | 115 ms |
 | 5ff624c | new | receivers first | While versions were mixed: the leader killed three times; an old and a new core emptied together, three times; six receivers killed, twice | 606,682 | 146 ms |
+| **af746e3** | 219af10's | cores first | The same | 313,799 | 105 ms |
 
 ## A second look at the check
 
@@ -88,14 +103,20 @@ The same reading found and closed these gaps:
 
 | gap | now |
 | --- | --- |
-| Three receivers are all fed by cores, so relaying was hardly checked | `--receivers`, a test with 15, and faults aimed at the busiest relays |
+| With three receivers most neighbors are cores, so relaying was hardly checked | `--receivers`, a test with 15, and faults aimed at the busiest relays |
 | The embedded receiver bypassed the proxies, and so could feed receivers that were "cut off" | It is behind them |
 | A returning core was asked only by chance, and with the witness hidden its first vote was looked for only after the heal | It gets retries and reads every 20 ms, from its start until it votes |
 | A page's "trimmed" error and its epoch were ignored | Both are checked |
 | No disk was damaged | Bits are flipped in up to three cores' logs |
 
-Left: the short tests owe few or no timely deliveries, since some fault is nearly always in force. The 2 s rest on long
+Left: the checks of deaf cores and of stranded Go clients have failed only on doctored records, not on a planted defect.
+The short tests owe few or no timely deliveries, since some fault is nearly always in force, so the 2 s rest on long
 runs with `--timed`, and on the lab.
+
+**The other tests.** Every line that a test lost between 219af10 and af746e3 was read. No fault test's limits, timing,
+workload or seed were loosened. Tests went only with the code that they tested, and the guide's test of a backup lost a
+restart that had made it easier. The new `TestAShortageOfProcessorTimeEndsWithItsCause` at first ignored all violations,
+where only lateness during the shortage is excused. It now excuses only lateness in the first half of its run (27d0b95).
 
 ## Wrong guesses
 
