@@ -1,9 +1,13 @@
 # Up to 1,000 processes on real machines
 
-The steps ran on AMD EPYC virtual machines, nearly all of 8 cores, with the lab's shaping on. Their network is tunnelled:
-it adds about 2.5 ms to a round trip, and one machine sends about 500 MB/s. Clocks were known to within 3.1 ms. Each row is
-one run of fleet-storm.yaml with the stated changes, a drain cut to between 10 and 40 s, and 8% of the receivers killed.
-Waits are from submit to delivery, in ms. "Across" is `cross_region_copies`.
+**The problem.** fleet-storm.yaml moves 41 GB/s, so it needs many machines, and a failure of theirs must be told apart
+from one of the product. The runs used shared AMD EPYC virtual machines with a tunnelled network, and the lab's shaping.
+Each row is one run, with 8% of the receivers killed. Waits are from submit to delivery, in ms. A *scale* multiplies the
+rate and every cap. "Across" is `cross_region_copies`. No run lost, reordered or repeated a command.
+
+## The first attempt collapsed
+
+Nearly all these machines had 8 cores. The drain was cut to between 10 and 40 s.
 
 | receivers (each machine) | changes | commit | p50, p99, max | copies | across | promises |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -12,68 +16,95 @@ Waits are from submit to delivery, in ms. "Across" is `cross_region_copies`.
 | 300 (14) | | 56e3630 | 2,261, 33,292, endless | 1.079 | 21.9 | **third broken** |
 | 300 (14) | | 0655166 | 127, 2,310, 4,801 | 1.037 | 16.6 | **third broken** |
 | 300 (14) | load ramps up from the night rate | cfb56fb | 233, 5,046, 37,539 | 1.054 | 13.8 | **third broken** |
-| 300 (14) | rate and every cap halved | cfb56fb | 113, 257, 844 | 1.001 | 3.4 | held |
+| 300 (14) | scale 0.5 | cfb56fb | 113, 257, 844 | 1.001 | 3.4 | held |
 | 993 (83) | fleet-night.yaml instead | a60afbd | 102, 162, 355 | 1.002 | 13.0 | held |
-| 993 (47) | rate and every cap times 0.15 | cfb56fb | endless | 0.995 | 43.6 | **third broken** |
-| 993 (10) | **none: the full size, on 112 machines** | dd44bda | 51,380, endless | 1.060 | 21.8 | **third broken** |
-| 993 (10) | the full size, without the caps between regions | dd44bda | 23,200, endless | 0.993 | 20.2 | **third broken** |
+| 993 (47) | scale 0.15 | cfb56fb | endless | 0.995 | 43.6 | **third broken** |
+| 993 (10) | none | dd44bda | 51,380, endless | 1.060 | 21.8 | **third broken** |
+| 993 (10) | no caps between regions | dd44bda | 23,200, endless | 0.993 | 20.2 | **third broken** |
 
-No run lost, reordered or repeated a command. **The full-size target is missed.**
+The stream crossed between regions more often the larger the fleet was. Once a link was full, the far cores fell behind,
+and their receivers pulled across it, which kept it full. And a fleet that was behind as a whole did not catch up. The
+guess that the machines explained everything was wrong, since the fleet also failed at a scale of 0.15.
 
-## What goes wrong
+The gossip was changed for it ([long links](54-long-links.md), [processor time](56-short-of-processor-time.md)), and so was
+[the lab](79-one-link-on-many-machines.md). The later runs also had fewer receivers on a machine, so they do not show how
+much each of the three gave.
 
-Two things, and the last row parts them.
+## What a machine carries
 
-**A fleet that is behind as a whole does not catch up.** Without the caps between regions, agreement was healthy at the
-full size: commit p99 201 ms, longest gap 190 ms, one change of leader for each fault. But the fleet was 7 s behind when
-the warm-up ended, and lost about half a second more each second. Nobody switched pusher any more, and the receivers
-pulled 120,000 times a second, on machines at most 57% busy. The load starts at peak before any tree exists. The likely course is
-that 993 receivers fall behind while the trees form, and that pulling from each other is then slower than the stream. The
-run does not show whether the machines' network or the protocol sets that pace.
+Paced TCP streams ran between all machines of one size, with no Tidewater. Rates are sent and taken in at once, in MB/s.
 
-**The links between regions fill up.** The stream crosses between regions more often the larger the fleet is: 1.5 times with 99 receivers, 13 times with 993 at
-night. At night that is harmless. At peak a region's link of 2,000 Mbit/s has room for six copies, the cores' own included.
+| cores (machines) | median wait under 4 ms up to | most sent |
+| --- | --- | --- |
+| 2 (2) | 100 | 260 |
+| 4 (7) | 200 on all, 300 on six | 330 to 630 |
+| 8 (2) | 400 | 430 to 500 |
 
-Once that link is full, the failure feeds itself. The far region's cores get only their share of it and fall behind. Their
-receivers then have no near source, so each pulls across the link: 20,000 pulls a second with 300 receivers, 100,000 with
-993. That keeps the link full. In one run the western cores advanced by 6,000 commands a second under load, and by 50,000
-once it stopped. At the full size the clients' commits waited up to 49 s as well.
+So the network does not grow with the cores, and ten receivers on 8 cores, at 410 MB/s, had been at its limit before any
+repair. Machines of 4 cores carry more for each core. The full size would need about 250 of them, and 187 could be had.
 
-e7d2f0d, which prefers near sources from the first choice on, took the 300 step from a collapse everywhere to one trapped
-region. It was not enough.
+## The second attempt
 
-## What is the rig's part
+Each core had a machine of 4 cores, shared with clients. "Streams" is the receivers on a machine times the scale, at
+41 MB/s each. "Overdue" is the worst machine's `overdue_ms`. Every node had joined before the load began, and clocks
+were known to within 3.4 ms. Copies were 1.000 to 1.005, across 0.1 to 0.9, and the longest commit gap 95 to 122 ms.
 
-- With 14 receivers, a machine may have to send 560 MB/s. The same fleet with the rate and all caps halved met every
-  target, so at that step the machines' network was probably the trigger, and the product's fault is not to recover.
-- That does not excuse the full size: the 993 receivers also failed at 0.15 of the rate and caps, at fewer bytes a second than
-  the halved run. The guess that the rig explained everything was wrong.
-- On a full link each machine is left its even part, which for a core among 38 machines is 53 Mbit/s. A real link shares by
-  connection, which favors the cores no more, but the two were not compared.
+| receivers | scale | machines | streams | overdue | commit | p50, p99, max | promises |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 993 | 0.25 | 72 | 3.8 | 0.3 | 5c5f527 | 126, 276, 750 | held |
+| 993 | 0.75 | 187 | 4.1 | 1.9 | af746e3 | 87, 191, 461 | held |
+| 300 | 1 | 72 | 4.6 | 1.0 | 5c5f527 | 73, 130, 350 | no late pair; see below |
+| 300 | 1 | 72 | 4.6 | 3.3 | 15750c7 | 75, 155, 1,039 | held |
+| **993** | **1** | 187 | 5.5 | 13 | af746e3 | 97, 623, 10,046 | **third broken** |
+| **993** | **1** | 187 | 5.5 | 12 | af746e3 | 97, 602, 8,617 | **third broken** |
+| **993** | **1** | 187 | 5.5 | 16 | af746e3 | 99, 905, 4,397 | **third broken** |
+| **993** | **1** | 187 | 5.5 | 17 | af746e3 | 107, 1,163, 13,185 | **third broken** |
+| 993 | 0.6 | 111 | 5.7 | 15 | af746e3 | 94, 377, 4,113 | **third broken** |
+| 600 | 1 | 111 | 5.8 | 22 | af746e3 | 86, 399, 7,228 | **third broken** |
+| 600 | 1 | 111 | 5.8 | 7.6 | af746e3 | 82, 226, 774 | held |
+| 993 | 0.4 | 72 | 6.1 | 3.7 | 15750c7 | 110, 254, 842 | held |
+| 450 | 1 | 72 | 6.9 | 7.9 | 5c5f527 | 85, 256, 1,393 | held |
 
-## What to try next
+The first run with 300 had its drain cut to 30 s, in which 17 of the 24 returning receivers did not reach the end. They
+fetched at only the stream's own rate. af746e3 took their catch-up from about 40 s to about 20.
 
-First, a receiver that is behind should be able to join a tree and take the live stream while it fetches the rest, so that
-a backlog cannot stop trees from forming. A full-size run with a ramp would show whether the cold start is the only way in;
-with 300 receivers it was not.
+**The full-size target is missed**, by 3 to 9 million late pairs of over 2 billion. The collapse is gone: the links between
+regions stay far from full, and the median receiver lags by under 100 ms. What remains is local. The late receivers sit
+together on a few machines, mostly other ones in each run, whose kernels count thousands of packets out of order. A machine
+that reaches its network's limit loses packets, its receivers lose their pushers, and they stay seconds behind while they pull.
 
-Second, agreement has priority on a core's own line, but not on a link that it shares with receivers. The copies across must be
-bounded whatever the fleet's size: a receiver that is behind should wait for a near neighbor that is fetching, and go far
-only with a chance that falls with the number of near neighbors in the same state.
+Every run that broke the promise had a machine 12 ms or more overdue, and none that kept it had one above 8. No run below
+five streams a machine had a late pair. That points at a bottleneck which the scenario does not have, but does not prove that the
+full size would pass without it. It also shows a weakness: receivers that share a nearly full line recover slowly.
 
-## Thirty minutes at peak
+The first guess was that two slow machines were to blame, since they held the late receivers in the runs on 111. They
+were left out of the runs on 187, and others took their place.
 
-quiet-peak.yaml ran for 1,800 s on four machines at 56e3630, with 12 receivers and retention on. All promises held over
-72,416,069 commands. Peak memory was 478 MiB on a core and 132 MiB on a receiver. The leader changed once, at about 160 s,
-which misses the target of none.
+## Long runs
 
-The waits did not stay flat. The median of the p99s of each 10 s was, for each five minutes, 140, 190, 259, 308, 386 and
-420 ms, with the growth in the west. That is probably the lab's own doing. Between machines the shaper lets its estimate
-of the peer's clock creep up by 0.2 ms a second, and pulls it back only when it reads a chunk promptly. On a busy, delayed
-connection it never does, because it is still holding the chunk before. That would add 360 ms in 30 minutes, and the growth
-was 0.19 ms a second. It was found by reading, and is neither confirmed nor fixed; it may add up to 20 ms to a hop by the
-end of the runs above. The clocks also drifted apart by up to 60 ms, which the records do not correct. So this run shows
-bounded memory, and does not show flat waits.
+quiet-peak.yaml ran for 1,800 s, with 12 receivers and retention on, over 72,416,069 commands each time.
+
+| commit | machines | median of the 10 s p99s, for each five minutes | changes of leader | memory: core, receiver | promises |
+| --- | --- | --- | --- | --- | --- |
+| 56e3630 | 4 | 140, 190, 259, 308, 386, 420 | 1 | 478, 132 MiB | held |
+| 5ff624c | 3 | 895, 143, 163, 166, 165, 187 | 6 | 690, 141 MiB | **third broken** |
+
+The growth in the first was the lab's own. In the second, the real network lost packets on the way to the western machine:
+the other two retransmitted 330,000. Its cores fell up to 20 s behind, mostly between 90 and 260 s, and the longest wait was
+3.8 s. So memory is bounded, but no run of 30 minutes has had flat waits. And once more recovery was slow: while the
+cores there were behind, their receivers fetched from other regions too, which added to that machine's load.
+
+Ten quiet minutes, one figure for each run:
+
+| file | commit | changes of leader | p99 |
+| --- | --- | --- | --- |
+| quiet-night.yaml | 5ff624c | 0, 0, 0 | 82, 75, 98 |
+| quiet-night.yaml | af746e3 | 0, 0, 0 | 78, 119, 95 |
+| quiet-peak.yaml | 5ff624c | 0 | 79 |
+| quiet-peak.yaml | af746e3 | 1, 0 | 590, 122 |
+
+The run with a change also broke the third promise, with waits of up to 5.2 s in its first 28 s. A merge of the long run's
+records was using the eastern machine when it began, and that machine fell behind.
 
 ## A fault in the merge
 

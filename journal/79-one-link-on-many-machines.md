@@ -23,6 +23,9 @@ and the ranges are intersected after widening the older by 100 ppm. So a queue i
 The real network's delay now counts toward a link's and no longer adds to it. That is not kinder than the scenario: waits
 are measured by the same clock, and by it no hop is shorter than asked.
 
+To confirm the cause, three labs on one machine ran eight minutes at 1,000 commands a second. The p99 of each minute, as
+a median over its steps, went from 102 to 196 ms at 219af10. At bc3d5f4 it stayed between 76 and 78.
+
 ## A full link was shared by machine
 
 A machine had what the others left of a cap, and at least an even part. On a full link a core among 38 machines got
