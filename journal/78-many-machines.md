@@ -46,13 +46,15 @@ repair. Machines of 4 cores carry more for each core. The full size would need a
 ## The second attempt
 
 Each core had a machine of 4 cores, shared with clients. "Streams" is the receivers on a machine times the scale, at
-41 MB/s each. "Overdue" is the worst machine's `overdue_ms`. Every node had joined before the load began, and clocks
+41 MB/s each. "Overdue" is the worst machine's `overdue_ms`. Clocks
 were known to within 3.4 ms. Copies were 1.000 to 1.005, across 0.1 to 0.9, and the longest commit gap 95 to 122 ms.
 
 | receivers | scale | machines | streams | overdue | commit | p50, p99, max | promises |
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | 993 | 0.25 | 72 | 3.8 | 0.3 | 5c5f527 | 126, 276, 750 | held |
+| 720 | 1 | 187 | 4.0 | 3.5 | af746e3 | 81, 175, 620 | held |
 | 993 | 0.75 | 187 | 4.1 | 1.9 | af746e3 | 87, 191, 461 | held |
+| 993 | 0.75 | 187 | 4.1 | 3.2 | af746e3 | 87, 180, 629 | held |
 | 300 | 1 | 72 | 4.6 | 1.0 | 5c5f527 | 73, 130, 350 | no late pair; see below |
 | 300 | 1 | 72 | 4.6 | 3.3 | 15750c7 | 75, 155, 1,039 | held |
 | **993** | **1** | 187 | 5.5 | 13 | af746e3 | 97, 623, 10,046 | **third broken** |
@@ -68,8 +70,8 @@ were known to within 3.4 ms. Copies were 1.000 to 1.005, across 0.1 to 0.9, and 
 The first run with 300 had its drain cut to 30 s, in which 17 of the 24 returning receivers did not reach the end. They
 fetched at only the stream's own rate. af746e3 took their catch-up from about 40 s to about 20.
 
-**The full-size target is missed**, by 3 to 9 million late pairs of over 2 billion. The collapse is gone: the links between
-regions stay far from full, and the median receiver lags by under 100 ms. What remains is local. The late receivers sit
+**The full-size target is missed**, by 3 to 9 million late pairs of over 2 billion. The collapse is gone: less than one copy
+crosses between regions to receivers, and the median wait is about 100 ms. What remains is local. The late receivers sit
 together on a few machines, mostly other ones in each run, whose kernels count thousands of packets out of order. A machine
 that reaches its network's limit loses packets, its receivers lose their pushers, and they stay seconds behind while they pull.
 
