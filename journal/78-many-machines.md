@@ -103,10 +103,11 @@ Ten quiet minutes, one figure for each run:
 | quiet-night.yaml | 5ff624c | 0, 0, 0 | 82, 75, 98 |
 | quiet-night.yaml | af746e3 | 0, 0, 0 | 78, 119, 95 |
 | quiet-peak.yaml | 5ff624c | 0 | 79 |
-| quiet-peak.yaml | af746e3 | 1, 0 | 590, 122 |
+| quiet-peak.yaml | af746e3 | 1, 0, 4 | 590, 122, 2,556 |
 
-The run with a change also broke the third promise, with waits of up to 5.2 s in its first 28 s. A merge of the long run's
-records was using the eastern machine when it began, and that machine fell behind.
+Both runs with changes also broke the third promise. The first had waits of up to 5.2 s in its first 28 s: a merge of the
+long run's records was using the eastern machine when it began, and that machine fell behind. The last had waits of up to
+4.8 s, from 204 s on, with one machine 10 ms overdue on average. These three ran on the same machines as the second long run.
 
 ## A fault in the merge
 
