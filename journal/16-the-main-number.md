@@ -7,6 +7,7 @@
 | --- | --- | --- | --- | --- | --- |
 | baseline | 117, 8, 65 | endless in all three | 222, 143, 154 ms | 10.2, 10.3, 10.3 | 11.3, 12.4, 10.8 |
 | afe561b | 116, 2, 11 | 219, 147, 131 ms | 115, 103, 101 ms | 4.0, 3.9, 3.9 | 1.7, 1.7, 1.9 |
+| af746e3, on another machine | not measured | 107, 111, 105 ms | 92, 94, 92 ms | 3.3, 3.1, 3.1 | 0.02, 0.04, 0.04 |
 
 "Endless" means not delivered 5 s after the load ended, where those runs were cut off.
 
@@ -18,6 +19,9 @@
 4. **Loss between east and west** set the quiet tail of commits ([10](10-payloads-to-the-cores.md)).
 5. **The machine, still.** The same program gives 131 or 219 ms by how much the host takes, and 1,802 with three more
    threads busy. A receiver's profile is now per byte: a quarter system calls, a fifth AES, an eighth BLAKE3.
+6. **Receivers that started on far pushers or weak relays,** and the pulls that followed ([54](54-long-links.md),
+   [56](56-short-of-processor-time.md)). The last row is not a fair pair with the one above. In turn on one machine, 219af10 and
+   94432f9 gave 123 and 127 when the host was quiet, and 6,357 and 733 when it was not: the gain is in the bad runs.
 
 The faults themselves hardly show in the p99: the two takeovers hold up commits for about 0.2 s in 60.
 
@@ -25,5 +29,5 @@ The faults themselves hardly show in the p99: the two takeovers hold up commits 
 
 - Receivers sit about 20 ms behind the commit at the median, and a payload is known some 30 ms before its decision.
   Spreading it early and releasing it by a small notice could hide most of that. It was not built.
-- A fleet with no time to spare turns to pulls, which cost more than pushes, and so falls further behind. That matters
-  more than any millisecond, since it is also why [the full size fails](78-many-machines.md).
+- A fleet with no time to spare still turns to pulls, which cost more than pushes. That matters more than any millisecond,
+  since it is also how [the full size misses](78-many-machines.md).

@@ -78,3 +78,5 @@ go test ./internal/sim/agreement -run 'TestSeeds$' -v -timeout 0 -random -seed 1
 After the changes to catching up, pulls and patience, there was processor time for only 52,000 seeds with random policies.
 Seeds 1 to 25,000 at 94432f9 had one failure, seed 9,095: the skipped segment above. It passes with the fix. Seeds 25,001
 to 52,000 at 5ff624c, which has the fix and the same agreement, all passed.
+
+On many machines, seeds 1 to 100,045 with random policies then passed at af746e3.

@@ -27,6 +27,18 @@ lost 140 to 150 s fell behind for good.
 **A wrong guess:** that rarer, larger blocks would let fleet-night fit. Two runs with a block about every 80 ms both
 collapsed, though neither had a quiet host and a warm machine.
 
+At af746e3 the lab left a quarter of the machine free, and the two were compared again:
+
+| scenario | simulator p50, p99, copies | lab p50, p99, copies |
+| --- | --- | --- |
+| storm | 18, 40, 1.000 | 18, 52, 1.000 |
+| peak | 17, 30, 1.000 | 16, 35, 1.000 |
+| dawn | 17, 38, 1.000 | 18, 40, 1.000 |
+| backlog | 13, 29, 1.009, back in 17.9 s | 16, 44, 1.010, back in 17.5 s |
+| churn | 16, 37, 1.002 | 15, 39, 1.001 |
+| mixed-sizes | 14, 61, 1.002 | 17, 75, 1.009 |
+| lopsided | 96, 415, 1.000 | 74, 317, 1.001 |
+
 ## Large fleets
 
 The fleet-storm schedule with blocks of 256 KiB, with 8% of the receivers killed as in the file, at 65e17c0:
@@ -38,4 +50,8 @@ The fleet-storm schedule with blocks of 256 KiB, with 8% of the receivers killed
 
 With 10,000 receivers a quiet second has a p99 of about 87 ms. **It misses the promise** when the 806 busiest relays die,
 and all is well again after 5 s. In the first second the depth reaches the limit of 63. The likely cause is that orphans
-attach below one another in chains. That is open. The run took 50 minutes, and neither was repeated after later changes.
+attach below one another in chains. The run took 50 minutes.
+
+Since bbeda1d an orphan moves only to a neighbor that has the block it lacks, unless none turns up for P/4. Other things
+changed too, so that is not shown to be the cure. At 80d6d9e the whole schedule with 10,000 had no late pair, and a worst
+wait of 746 ms. Half of a region still waits over 400 ms in the second after the deaths, and why is not known.

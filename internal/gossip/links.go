@@ -53,7 +53,7 @@ type link struct {
 	// latter it has been told of. reportedAt is when the last Ack left.
 	sent, received, reported uint64
 	reportedAt               time.Duration
-	// bulkSent is when that block, or a later Filler, left by its sender's clock.
+	// bulkSent is when its latest block or Filler left by its sender's clock.
 	bulkSent time.Duration
 	// owingSince is when it last confirmed a block, or was sent one while it owed no Ack.
 	owingSince time.Duration
@@ -213,8 +213,8 @@ func (m *Machine) onStatus(p *Peer, s *Status) bool {
 }
 
 // timeLink takes the samples that a Status holds. One that leaves or comes on the
-// heels of a block may have queued behind it. That wait is left out, here and at the other
-// end, or a standing queue would pass for distance.
+// heels of a block may have queued behind it. That wait is left out, here and at
+// the other end, or a standing queue would pass for distance.
 func (m *Machine) timeLink(p *Peer, s *Status) {
 	record := func(samples *[4]time.Duration, first bool, sample time.Duration) {
 		if first {

@@ -124,8 +124,8 @@ func (m *Machine) acknowledge(p *Peer, e Envelope) {
 }
 
 // ownQueue returns the part of a neighbor's transit that all pushers share, or all
-// who send to a laggard. That
-// is this node's own line or processor, and no reason for any of them to act.
+// who send to a laggard. That is this node's own line or processor, and no reason
+// for any of them to act.
 func (m *Machine) ownQueue(p *Peer) time.Duration {
 	least, others := p.Inbound, false
 	for _, other := range m.Peers {
