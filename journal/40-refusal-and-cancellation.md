@@ -34,3 +34,18 @@ stale batch once more. Each of 72,000 commands must be either at its index, in o
 
 For curl, a core names the command itself. It runs the ordinary client against its own intake, so there is no second
 copy of numbering and resending. The price is that all such callers share one client's turn in the queue.
+
+## A verdict meant for the process before
+
+A core tells every session of a client what became of that client's entries. So a core that lags can give a resumed client
+its predecessor's early verdict, and the client then ended with `ErrSequenceGap` for a gap that had been filled. It was found by
+reading; `TestAnOldEarlyVerdictDoesNotEndAResumedClient` reproduces it.
+
+| option | verdict |
+| --- | --- |
+| Tell a session only of its own attempts | Not built. An outcome does not say whose attempt it judged |
+| Resend at once, and count the verdicts | Not built. The predecessor may have tried any number of times, and each resend logs the whole window |
+| **Believe it once it has stood for 2 s** (4be0076) | Chosen. The usual resends bring the later verdict |
+
+A true gap is now reported after 2 s or more, where it took one commit. It is no proof: old verdicts that are replayed over
+more than 2 s would still end the client, with its commands' outcome unknown.
