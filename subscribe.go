@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"iter"
+	"time"
 
 	"tidewater.example/tidewater/internal/subscribe"
 )
@@ -19,11 +20,25 @@ type Command struct {
 	Client, Seq uint64
 	// Data is what was submitted.
 	Data []byte
+	// Time is when the cores ordered it, in UTC. It is the same at every receiver,
+	// and never falls from one command to the next; many commands may share one.
+	// It is the zero Time for a command from a log of format 1.
+	Time time.Time
 }
 
 // Next returns the position after c. An application that stores it together
 // with c's effects sees each command exactly once across its own crashes.
 func (c Command) Next() Position { return Position{Index: c.Index + 1, Epoch: c.Epoch} }
+
+// Update is what a subscription learns at once: commands, or that time has passed without any.
+type Update struct {
+	// Commands is empty in an idle stream.
+	Commands []Command
+	// Time is the stream's time, and that of Commands. No later command has an earlier one.
+	Time time.Time
+	// Next is the position after the update.
+	Next Position
+}
 
 // Position is where a subscription starts. The zero Position is the beginning.
 type Position struct {
@@ -88,11 +103,29 @@ func (r reader) SubscribeBatches(ctx context.Context, from Position) iter.Seq2[[
 	return r.batches(ctx, from, false)
 }
 
+// SubscribeUpdates is SubscribeBatches for applications that act on time. While
+// the stream is idle it yields updates without commands: every second at first,
+// and after some minutes every ten seconds. Which of those a subscriber gets may
+// differ from one receiver to the next. Commands are lent, as batches are.
+func (r reader) SubscribeUpdates(ctx context.Context, from Position) iter.Seq2[Update, error] {
+	return r.updates(ctx, from, false)
+}
+
 func (r reader) batches(ctx context.Context, from Position, copyData bool) iter.Seq2[[]Command, error] {
 	return func(yield func([]Command, error) bool) {
+		for update, err := range r.updates(ctx, from, copyData) {
+			if (err != nil || len(update.Commands) > 0) && !yield(update.Commands, err) {
+				return
+			}
+		}
+	}
+}
+
+func (r reader) updates(ctx context.Context, from Position, copyData bool) iter.Seq2[Update, error] {
+	return func(yield func(Update, error) bool) {
 		subscription, err := subscribe.Open(r.source, subscribe.Position(from))
 		if err != nil {
-			yield(nil, err)
+			yield(Update{}, err)
 			return
 		}
 		defer subscription.Close()
@@ -100,7 +133,7 @@ func (r reader) batches(ctx context.Context, from Position, copyData bool) iter.
 		for {
 			run, err := subscription.Next(ctx)
 			if err != nil {
-				yield(nil, err)
+				yield(Update{}, err)
 				return
 			}
 			if copyData {
@@ -109,10 +142,12 @@ func (r reader) batches(ctx context.Context, from Position, copyData bool) iter.
 				run.Signed = &own
 			}
 			batch = batch[:0]
+			at := run.Time.UTC()
 			for index, e := range run.Commands {
-				batch = append(batch, Command{Index: index, Epoch: run.Epoch.Number, Client: uint64(e.Client), Seq: e.Seq, Data: e.Data})
+				batch = append(batch, Command{Index: index, Epoch: run.Epoch.Number, Client: uint64(e.Client), Seq: e.Seq, Data: e.Data, Time: at})
 			}
-			if !yield(batch, nil) {
+			next := Position{Index: run.NextIndex(), Epoch: run.Epoch.Number}
+			if !yield(Update{Commands: batch, Time: at, Next: next}, nil) {
 				return
 			}
 		}

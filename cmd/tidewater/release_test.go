@@ -51,6 +51,10 @@ func TestReleasedDataOpensWhole(t *testing.T) {
 		fmt.Fprintln(&want, "command", index)
 	}
 	equal(t, "the log", succeeds(t, "", as("operator", "tail", "--from", "7", "--count", "7")...), want.String())
+	lines := strings.Split(succeeds(t, "", as("operator", "tail", "--from", "12", "--count", "2", "--json")...), "\n")
+	if strings.Contains(lines[0], `"time"`) || !strings.Contains(lines[1], `"time"`) {
+		t.Errorf("only the new command should have a time: %q", lines)
+	}
 	fails(t, "the oldest index left is 7", "", as("operator", "tail", "--from", "6")...)
 	fails(t, "is revoked", "", as("stolen", "submit", "never")...)
 	fails(t, "is revoked", "", as("stolen", "tail", "--from", "7", "--count", "1")...)

@@ -17,6 +17,7 @@ import (
 	"tidewater.example/tidewater"
 	"tidewater.example/tidewater/internal/devcluster"
 	"tidewater.example/tidewater/internal/identity"
+	"tidewater.example/tidewater/internal/subscribe"
 )
 
 type tailCommand struct {
@@ -24,7 +25,7 @@ type tailCommand struct {
 	Node  []string `help:"The receiver to read from: its name in --dir, or its host:port. Further ones take over if it fails. Default: the receivers in --dir, or else the cores." placeholder:"NAME"`
 	From  uint64   `help:"The first index to print." default:"1"`
 	Count *uint64  `help:"Exit after this many commands." placeholder:"N"`
-	JSON  bool     `help:"Print index, client, seq and data (base64) as one JSON object a line."`
+	JSON  bool     `help:"Print index, client, seq, time and data (base64) as one JSON object a line."`
 }
 
 func (c *tailCommand) Run(ctx context.Context) error {
@@ -96,6 +97,9 @@ func appendJSON(b []byte, c tidewater.Command) []byte {
 	b = strconv.AppendUint(append(b, `{"index":`...), c.Index, 10)
 	b = strconv.AppendUint(append(b, `,"client":`...), c.Client, 10)
 	b = strconv.AppendUint(append(b, `,"seq":`...), c.Seq, 10)
+	if !c.Time.IsZero() {
+		b = append(c.Time.AppendFormat(append(b, `,"time":"`...), subscribe.TimeLayout), '"')
+	}
 	b = base64.StdEncoding.AppendEncode(append(b, `,"data":"`...), c.Data)
 	return append(b, `"}`...)
 }

@@ -27,7 +27,7 @@ events: [{at: 2s, do: slow_disk, who: {role: follower, count: 4}, fsync: 100ms, 
 `
 
 // deliver is where the public API hands a block's commands to the application.
-const deliver = "if !yield(batch, nil) {"
+const deliver = "if !yield(Update{Commands: batch, Time: at, Next: next}, nil) {"
 
 // importTime lets a defect use the time package, whether or not the file does.
 func importTime(file string) plant.Edit {
@@ -44,7 +44,7 @@ func TestTheLabCatchesPlantedDefects(t *testing.T) {
 	}{
 		{name: "no defect"},
 		{"a skipped block", []plant.Edit{
-			{File: "subscribe.go", Old: deliver, New: "if !subscribe.Holds(run.Header, 1000) && !yield(batch, nil) {"},
+			{File: "subscribe.go", Old: deliver, New: "if !subscribe.Holds(run.Header, 1000) && !yield(Update{Commands: batch, Time: at, Next: next}, nil) {"},
 		}, "each index once"},
 		{"a delivery 3 s late", []plant.Edit{
 			importTime("subscribe.go"),

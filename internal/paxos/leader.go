@@ -18,6 +18,8 @@ type leadership struct {
 	// won is the last ballot that this run has won. It leads under none twice.
 	won                  record.Ballot
 	proposedAt, sealedAt time.Duration
+	// busyAt is when it won, or last proposed other than an empty block.
+	busyAt time.Duration
 	// unsealed says that slots were proposed since the last seal, with openBytes.
 	unsealed  bool
 	openBytes int
@@ -42,7 +44,7 @@ func (n *Node) campaign() {
 	if promised.Len() < n.view.Majority() {
 		return
 	}
-	n.lead = leadership{won: n.me.Ballot, unsealed: n.me.Applied > n.seq.Last().LastSlot}
+	n.lead = leadership{won: n.me.Ballot, busyAt: n.now, unsealed: n.me.Applied > n.seq.Last().LastSlot}
 	n.me.Leading, n.me.Proposed, n.gossip.due = true, n.me.Applied, true
 	for c := range n.origins {
 		n.origins[c].proposed = 0
@@ -62,6 +64,7 @@ func (n *Node) propose() {
 	for n.hasFlightRoom() {
 		value, bytes := n.gather()
 		if len(value.Batches) == 0 && !n.lead.unsealed {
+			n.proposeTime()
 			return
 		}
 		value.Seal = n.lead.openBytes+bytes >= n.plan.SealBytes || n.due(n.lead.sealedAt, n.plan.SealEvery)
@@ -69,6 +72,7 @@ func (n *Node) propose() {
 			return
 		}
 		n.lead.openBytes += bytes
+		n.lead.busyAt, value.Time = n.now, n.agreedTime()
 		n.proposeValue(value)
 	}
 }

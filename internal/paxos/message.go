@@ -37,6 +37,8 @@ type Status struct {
 	// plus the time that it was held, which gives that core the round trip.
 	SentAt time.Duration
 	Echo   [record.MaxCores]time.Duration
+	// Clock is the sender's wall clock.
+	Clock stream.Time
 
 	// Sure is false while the sender recovers.
 	Sure         bool

@@ -92,7 +92,7 @@ func (m Base) Append(b []byte) []byte {
 func (s *Status) Append(b []byte) []byte {
 	b = codec.AppendFixed(codec.AppendUint(append(b, kindStatus), s.From), uint64(s.Run))
 	b = s.Epoch.Append(codec.AppendUint(b, s.Seq))
-	b = appendTimes(appendTimes(b, s.SentAt), s.Echo[:]...)
+	b = codec.AppendUint(appendTimes(appendTimes(b, s.SentAt), s.Echo[:]...), s.Clock)
 	b = s.Ballot.Append(s.Incarnations.Append(codec.AppendBool(b, s.Sure)))
 	b = codec.AppendUint(codec.AppendBool(b, s.Leading), s.Proposed)
 	b = s.Chosen.append(s.Vote.append(b))
@@ -110,7 +110,7 @@ func readStatus(r *codec.Reader) *Status {
 	s := &Status{
 		From: record.ReadCore(r), Run: readRun(r), Seq: r.Uint(),
 		Epoch:  stream.ReadEpoch(r),
-		SentAt: readTime(r), Echo: readPerCore(r, readTime),
+		SentAt: readTime(r), Echo: readPerCore(r, readTime), Clock: stream.Time(r.Uint()),
 		Sure: r.Bool(), Incarnations: record.ReadIncarnations(r),
 		Ballot: record.ReadBallot(r), Leading: r.Bool(), Proposed: r.Uint(),
 		Vote: readPrefix(r), Chosen: readPrefix(r),

@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"tidewater.example/tidewater/internal/codec"
+	"tidewater.example/tidewater/internal/stream"
 )
 
 const (
@@ -46,7 +47,15 @@ type Value struct {
 	Batches []BatchID
 	// Seal ends the current block after these batches.
 	Seal bool
+	// Time is when the value was first proposed, by the cores' clocks.
+	Time stream.Time
 }
+
+// The flags in the first byte of an encoded Value.
+const (
+	flagSeal = 1 << iota
+	flagTime
+)
 
 // Append appends the encoding of v: seven uvarints.
 func (v Incarnations) Append(b []byte) []byte {
@@ -85,9 +94,18 @@ func (id BatchID) Append(b []byte) []byte {
 // ReadBatchID reads what BatchID.Append wrote.
 func ReadBatchID(r *codec.Reader) BatchID { return BatchID{Run: Run(r.Fixed()), Seq: r.Uint()} }
 
-// Append appends the encoding of v: seal byte | count uvarint | batch ids.
+// Append appends the encoding of v: flags byte | time uvarint, unless 0 | count uvarint | batch ids.
 func (v Value) Append(b []byte) []byte {
-	b = codec.AppendUint(codec.AppendBool(b, v.Seal), len(v.Batches))
+	var flags byte
+	if v.Seal {
+		flags = flagSeal
+	}
+	if v.Time == 0 {
+		b = append(b, flags)
+	} else {
+		b = codec.AppendUint(append(b, flags|flagTime), v.Time)
+	}
+	b = codec.AppendUint(b, len(v.Batches))
 	for _, id := range v.Batches {
 		b = id.Append(b)
 	}
@@ -96,7 +114,11 @@ func (v Value) Append(b []byte) []byte {
 
 // ReadValue reads what Value.Append wrote.
 func ReadValue(r *codec.Reader) Value {
-	v := Value{Seal: r.Bool()}
+	flags := r.Int(flagSeal | flagTime)
+	v := Value{Seal: flags&flagSeal != 0}
+	if flags&flagTime != 0 {
+		v.Time = stream.Time(r.Uint())
+	}
 	for n := r.Int(MaxValueBatches); n > 0 && r.Err() == nil; n-- {
 		v.Batches = append(v.Batches, ReadBatchID(r))
 	}

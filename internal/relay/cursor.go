@@ -22,6 +22,8 @@ type cursor struct {
 	opened bool
 	// lent is the memory of the block last returned.
 	lent *lease
+	// idled is the empty block last returned.
+	idled *stream.Signed
 }
 
 // Open returns a cursor, or subscribe.ErrTooMany.
@@ -49,6 +51,9 @@ func (c *cursor) Block(ctx context.Context, at subscribe.Position) (*stream.Sign
 			block, err = r.source.read(at)
 		} else {
 			block, err = c.take(at)
+		}
+		if block == nil && err == nil {
+			block = c.idle(at)
 		}
 		if block != nil || err != nil {
 			return block, err

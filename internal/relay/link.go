@@ -80,6 +80,7 @@ func (r *Relay) receive(id gossip.Conn, b []byte, memory *lease) error {
 	case f.block != nil:
 		if r.inEpoch(now, id, f.block.Epoch) {
 			r.reach(now, f.block.Number, f.block.NextIndex())
+			r.noteIdle(f.block)
 			r.machine.ReceiveBlock(now, id, f.envelope, hold(f.block, memory))
 		}
 	case f.tick != nil:

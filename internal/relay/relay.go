@@ -67,6 +67,8 @@ type Relay struct {
 	heardAt   time.Duration // when head or tick last moved
 	marks     marks
 
+	idle *stream.Signed // the newest empty block, if any
+
 	retired        gossip.Counters // of the machines of earlier epochs
 	deliveredBytes uint64
 	dialError      error // why a dial last failed

@@ -168,6 +168,7 @@ func (s *source) step(tick bool) {
 		now = r.lock()
 		s.signed.add(block)
 		r.reach(now, block.Number, block.NextIndex())
+		r.noteIdle(block)
 		r.machine.Publish(now, hold(block, nil))
 		r.unlock()
 	}

@@ -61,6 +61,7 @@ type Sequencer struct {
 	last  stream.Header // of the last finished block
 
 	// The open block.
+	time    stream.Time
 	count   uint64
 	bytes   int
 	extents []record.Extent
@@ -143,6 +144,9 @@ func appendOutcome(outcomes []Outcome, next Outcome) []Outcome {
 	return append(outcomes, next)
 }
 
+// Advance takes the time of the next slot. A block has the latest time so far.
+func (s *Sequencer) Advance(t stream.Time) { s.time = max(s.time, t) }
+
 // Full reports whether the open block must end with this slot.
 func (s *Sequencer) Full(slot uint64) bool {
 	return s.bytes >= fullBlockBytes || slot-s.last.LastSlot >= fullBlockSlots
@@ -153,7 +157,7 @@ func (s *Sequencer) Full(slot uint64) bool {
 func (s *Sequencer) Seal(slot uint64) (Cut, record.Block) {
 	header := stream.Header{
 		Number: s.last.Number + 1, FirstIndex: s.last.NextIndex(), Count: s.count,
-		LastSlot: slot, LastClient: s.table.lastID,
+		LastSlot: slot, LastClient: s.table.lastID, Time: max(s.time, s.last.Time),
 	}
 	cut, stored := Cut{Header: header, Parts: s.parts}, record.Block{Header: header, Extents: s.extents}
 	s.finish(header, s.bytes)

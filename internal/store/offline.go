@@ -127,7 +127,7 @@ func Restore(fs vfs.FS, backup, dir string, id Identity, epoch uint64) (Report, 
 	return copyLog(fs, backup, dir, func(l *Log, r Report) error {
 		opener := following(r.Last)
 		// It takes a slot, because cores tell by slots whether they lack a block.
-		opener.LastSlot = r.Last.LastSlot + 1
+		opener.LastSlot, opener.Time = r.Last.LastSlot+1, r.Last.Time
 		// One gap for each epoch skipped, in which client ids were handed out too.
 		opener.LastClient = r.Last.LastClient + stream.RestoreClientGap*stream.ClientID(epoch-r.Epoch.Number)
 		l.meta.identity, l.meta.logID = id, randomID()

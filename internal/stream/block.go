@@ -19,14 +19,21 @@ type Header struct {
 	LastSlot uint64
 	// LastClient is the highest client id handed out so far.
 	LastClient ClientID
+	// Time is that of all its commands. No later block has an earlier one.
+	Time Time
 }
 
 // NextIndex returns the FirstIndex of the following block. For the zero Header,
 // which stands before block 1, that is 1.
 func (h Header) NextIndex() uint64 { return max(h.FirstIndex, 1) + h.Count }
 
-// Append appends the encoding of h: its five fields as uvarints.
+// Append appends the encoding of h: its first five fields as uvarints. If it has
+// a time, a zero and the time go before them. That cannot be mistaken for the
+// start of a header without one, where Number is 0 only if all fields are.
 func (h Header) Append(b []byte) []byte {
+	if h.Time != 0 {
+		b = codec.AppendUint(append(b, 0), h.Time)
+	}
 	for _, v := range [...]uint64{h.Number, h.FirstIndex, h.Count, h.LastSlot, uint64(h.LastClient)} {
 		b = codec.AppendUint(b, v)
 	}
@@ -35,7 +42,12 @@ func (h Header) Append(b []byte) []byte {
 
 // ReadHeader reads what Header.Append wrote.
 func ReadHeader(r *codec.Reader) Header {
-	return Header{Number: r.Uint(), FirstIndex: r.Uint(), Count: r.Uint(), LastSlot: r.Uint(), LastClient: ClientID(r.Uint())}
+	h := Header{Number: r.Uint(), FirstIndex: r.Uint()}
+	if h.Number == 0 && h.FirstIndex != 0 {
+		h = Header{Time: Time(h.FirstIndex), Number: r.Uint(), FirstIndex: r.Uint()}
+	}
+	h.Count, h.LastSlot, h.LastClient = r.Uint(), r.Uint(), ClientID(r.Uint())
+	return h
 }
 
 // Block is a run of committed commands.

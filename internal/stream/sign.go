@@ -13,7 +13,7 @@ const (
 )
 
 // MaxHeadBytes is the size of the longest result of Signed.AppendHead.
-const MaxHeadBytes = 7*10 + ed25519.SignatureSize
+const MaxHeadBytes = 9*10 + ed25519.SignatureSize
 
 // Signature is an Ed25519 signature by the cluster's stream key. Ed25519 is
 // deterministic, so all cores sign a block alike.

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
@@ -64,6 +65,8 @@ func (h Handler) Subscribe(ctx context.Context, req *connect.Request[v1.Subscrib
 		case req.Msg.GetSignedBlocks():
 			wire = append(run.AppendHead(wire[:0]), run.Body...)
 			err = out.Send(&v1.SubscribeResponse{Epoch: run.Epoch.Number, SignedBlock: wire})
+		case run.Count == 0:
+			err = out.Send(&v1.SubscribeResponse{Epoch: run.Epoch.Number, Time: timestamp(run.Time)})
 		default:
 			err = sendCommands(out, run, &commands)
 		}
@@ -73,10 +76,19 @@ func (h Handler) Subscribe(ctx context.Context, req *connect.Request[v1.Subscrib
 	}
 }
 
+// timestamp returns nil for no time.
+func timestamp(t stream.Time) *timestamppb.Timestamp {
+	if t == 0 {
+		return nil
+	}
+	return timestamppb.New(t.UTC())
+}
+
 func sendCommands(out *connect.ServerStream[v1.SubscribeResponse], run Run, p *page) error {
+	p.time = timestamp(run.Time)
 	for index, e := range run.Commands {
 		if p.add(index, e); p.full() || index+1 == run.NextIndex() {
-			if err := out.Send(&v1.SubscribeResponse{Epoch: run.Epoch.Number, Commands: p.commands}); err != nil {
+			if err := out.Send(&v1.SubscribeResponse{Epoch: run.Epoch.Number, Commands: p.commands, Time: p.time}); err != nil {
 				return err
 			}
 			p.reset()
@@ -90,6 +102,8 @@ type page struct {
 	limit    int
 	commands []*v1.Command
 	bytes    int
+	// time is that of the commands that are being added.
+	time *timestamppb.Timestamp
 }
 
 func (p *page) add(index uint64, e stream.Entry) {
@@ -98,7 +112,7 @@ func (p *page) add(index uint64, e stream.Entry) {
 		p.commands[n] = &v1.Command{}
 	}
 	c := p.commands[n]
-	c.Index, c.Client, c.Seq, c.Data = index, uint64(e.Client), e.Seq, e.Data
+	c.Index, c.Client, c.Seq, c.Data, c.Time = index, uint64(e.Client), e.Seq, e.Data, p.time
 	p.bytes += len(e.Data)
 }
 
@@ -134,7 +148,7 @@ func (h Handler) Read(ctx context.Context, req *connect.Request[v1.ReadRequest])
 		if err != nil || (res.Epoch != 0 && res.Epoch != run.Epoch.Number) {
 			break
 		}
-		if res.Epoch == 0 {
+		if p.time = timestamp(run.Time); res.Epoch == 0 && run.Count > 0 {
 			res.Epoch = run.Epoch.Number
 			more, cancel := context.WithTimeout(wait, stream.Promise/100)
 			defer cancel()
@@ -147,7 +161,7 @@ func (h Handler) Read(ctx context.Context, req *connect.Request[v1.ReadRequest])
 			}
 		}
 	}
-	res.Commands = p.commands
+	res.Commands, res.Time = p.commands, p.time
 	res.Epoch = cmp.Or(res.Epoch, req.Msg.GetEpoch()) // the caller gives it next, and 0 would accept any history
 	return connect.NewResponse(res), nil
 }

@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 )
@@ -22,6 +23,7 @@ type jsonResponse struct {
 	Commands    []jsonCommand `json:"commands,omitempty"`
 	SignedBlock []byte        `json:"signedBlock,omitempty"`
 	Stale       bool          `json:"stale,omitempty"`
+	Time        string        `json:"time,omitempty"`
 }
 
 type jsonCommand struct {
@@ -29,12 +31,27 @@ type jsonCommand struct {
 	Client uint64 `json:"client,string,omitempty"`
 	Seq    uint64 `json:"seq,string,omitempty"`
 	Data   []byte `json:"data,omitempty"`
+	Time   string `json:"time,omitempty"`
+}
+
+// TimeLayout is RFC 3339 for a time in UTC, with a fixed width so that times sort as text.
+const TimeLayout = "2006-01-02T15:04:05.000000Z"
+
+func jsonTime(t *timestamppb.Timestamp) string {
+	if t == nil {
+		return ""
+	}
+	return t.AsTime().Format(TimeLayout)
 }
 
 func jsonCommands(commands []*v1.Command) []jsonCommand {
 	all := make([]jsonCommand, len(commands))
+	var at string
 	for i, c := range commands {
-		all[i] = jsonCommand{c.GetIndex(), c.GetClient(), c.GetSeq(), c.GetData()}
+		if i == 0 || c.GetTime() != commands[i-1].GetTime() { // a block's commands share one
+			at = jsonTime(c.GetTime())
+		}
+		all[i] = jsonCommand{c.GetIndex(), c.GetClient(), c.GetSeq(), c.GetData(), at}
 	}
 	return all
 }
@@ -48,9 +65,9 @@ func (jsonCodec) MarshalAppend(to []byte, message any) ([]byte, error) {
 	var response jsonResponse
 	switch m := message.(type) {
 	case *v1.ReadResponse:
-		response = jsonResponse{Epoch: m.GetEpoch(), Commands: jsonCommands(m.GetCommands())}
+		response = jsonResponse{Epoch: m.GetEpoch(), Commands: jsonCommands(m.GetCommands()), Time: jsonTime(m.GetTime())}
 	case *v1.SubscribeResponse:
-		response = jsonResponse{m.GetEpoch(), jsonCommands(m.GetCommands()), m.GetSignedBlock(), m.GetStale()}
+		response = jsonResponse{m.GetEpoch(), jsonCommands(m.GetCommands()), m.GetSignedBlock(), m.GetStale(), jsonTime(m.GetTime())}
 	default:
 		return nil, fmt.Errorf("%T is no response of SubscribeService", message)
 	}

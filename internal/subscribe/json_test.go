@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 )
@@ -19,6 +20,10 @@ func filled(m proto.Message) proto.Message {
 	for i := range r.Descriptor().Fields().Len() {
 		switch f := r.Descriptor().Fields().Get(i); f.Kind() {
 		case protoreflect.MessageKind:
+			if f.Message().FullName() == "google.protobuf.Timestamp" {
+				r.Set(f, protoreflect.ValueOf((&timestamppb.Timestamp{Seconds: 1800000000, Nanos: 123456000}).ProtoReflect()))
+				continue
+			}
 			list := r.Mutable(f).List()
 			filled(list.AppendMutable().Message().Interface())
 			list.AppendMutable()

@@ -105,7 +105,7 @@ func (c *remoteCursor) receive(ctx context.Context, at Position) (*stream.Signed
 	}
 	r := codec.NewReader(res.GetSignedBlock())
 	block := stream.ReadSigned(r)
-	if r.Close() != nil || !Holds(block.Header, at.Index) || block.Epoch.Number < at.Epoch || !block.Verify(c.Key) {
+	if r.Close() != nil || !Continues(block.Header, at.Index) || block.Epoch.Number < at.Epoch || !block.Verify(c.Key) {
 		return nil, errForged
 	}
 	return block, nil

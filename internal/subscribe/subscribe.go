@@ -75,7 +75,8 @@ func (p Position) Admits(epoch stream.Epoch) (bool, error) {
 type Cursor interface {
 	// Block waits for the verified block that holds at.Index, in an epoch that
 	// at admits. Indexes must not fall from call to call. The block may be used
-	// until the next call.
+	// until the next call. Meanwhile it may return empty blocks that end at
+	// at.Index, for their time.
 	Block(ctx context.Context, at Position) (*stream.Signed, error)
 	// Close frees what the cursor holds.
 	Close()
@@ -91,6 +92,7 @@ type Source interface {
 type Subscription struct {
 	cursor Cursor
 	at     Position
+	time   stream.Time // of the last run
 }
 
 // Open starts a subscription. Index 0 means 1.
@@ -103,16 +105,30 @@ func Open(source Source, from Position) (*Subscription, error) {
 	return &Subscription{cursor: cursor, at: from}, nil
 }
 
-// Run is the part of a block that is new to a subscriber. It is never empty.
+// Run is the part of a block that is new to a subscriber. It is empty if the
+// stream is idle, and then only its Time is new.
 type Run struct {
 	*stream.Signed
 	// From is the first new index.
 	From uint64
 }
 
-// Next waits for more commands. The run may be used until the next call. After
-// an error of ctx, the subscription can go on with another context.
+// Next waits for more commands, or a later time. The run may be used until the next
+// call. After an error of ctx, the subscription can go on with another context.
 func (s *Subscription) Next(ctx context.Context) (Run, error) {
+	for {
+		run, err := s.next(ctx)
+		if err != nil {
+			return Run{}, err
+		}
+		if run.Count > 0 || run.Time > s.time {
+			s.time = run.Time
+			return run, nil
+		}
+	}
+}
+
+func (s *Subscription) next(ctx context.Context) (Run, error) {
 	if err := ctx.Err(); err != nil {
 		return Run{}, err
 	}
@@ -124,7 +140,7 @@ func (s *Subscription) Next(ctx context.Context) (Run, error) {
 	if err != nil {
 		return Run{}, err
 	}
-	if !admitted || !Holds(block.Header, s.at.Index) {
+	if !admitted || !Continues(block.Header, s.at.Index) {
 		return Run{}, fmt.Errorf("tidewater: wanted index %d of epoch %d, got block %+v of epoch %d",
 			s.at.Index, s.at.Epoch, block.Header, block.Epoch.Number)
 	}
@@ -138,6 +154,10 @@ func (s *Subscription) Close() { s.cursor.Close() }
 
 // Holds reports whether the block with header h holds a command at index.
 func Holds(h stream.Header, index uint64) bool { return h.FirstIndex <= index && index < h.NextIndex() }
+
+// Continues reports whether the block with header h is news to a subscriber who
+// wants index: it holds that command, or it is empty and comes right before it.
+func Continues(h stream.Header, index uint64) bool { return Holds(h, index) || h.FirstIndex == index }
 
 // Commands yields the run's entries with their indexes. Their Data aliases the
 // block. Cores sign only well-formed bodies, so any other is a defect.

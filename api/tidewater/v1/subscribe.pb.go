@@ -9,6 +9,7 @@ package tidewaterv1
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -94,7 +95,10 @@ type SubscribeResponse struct {
 	SignedBlock []byte `protobuf:"bytes,3,opt,name=signed_block,json=signedBlock,proto3" json:"signed_block,omitempty"`
 	// Set in an empty response when the node has lost touch with the cores, so
 	// that another node may know more.
-	Stale         bool `protobuf:"varint,4,opt,name=stale,proto3" json:"stale,omitempty"`
+	Stale bool `protobuf:"varint,4,opt,name=stale,proto3" json:"stale,omitempty"`
+	// The stream's time: no later command has an earlier one. In an idle stream it
+	// comes without commands, every 1 to 10 s. With signed_blocks, empty blocks bring it.
+	Time          *timestamppb.Timestamp `protobuf:"bytes,15,opt,name=time,proto3" json:"time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -155,6 +159,13 @@ func (x *SubscribeResponse) GetStale() bool {
 		return x.Stale
 	}
 	return false
+}
+
+func (x *SubscribeResponse) GetTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Time
+	}
+	return nil
 }
 
 type ReadRequest struct {
@@ -220,9 +231,11 @@ func (x *ReadRequest) GetLimit() uint32 {
 }
 
 type ReadResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Commands      []*Command             `protobuf:"bytes,2,rep,name=commands,proto3" json:"commands,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Epoch    uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Commands []*Command             `protobuf:"bytes,2,rep,name=commands,proto3" json:"commands,omitempty"`
+	// The stream's time, if known: no later command has an earlier one.
+	Time          *timestamppb.Timestamp `protobuf:"bytes,15,opt,name=time,proto3" json:"time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -271,15 +284,25 @@ func (x *ReadResponse) GetCommands() []*Command {
 	return nil
 }
 
+func (x *ReadResponse) GetTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Time
+	}
+	return nil
+}
+
 // Command is a committed command.
 type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Its place in the one order, from 1, without holes.
 	Index uint64 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
 	// Who submitted it, and as which of its commands.
-	Client        uint64 `protobuf:"varint,2,opt,name=client,proto3" json:"client,omitempty"`
-	Seq           uint64 `protobuf:"varint,3,opt,name=seq,proto3" json:"seq,omitempty"`
-	Data          []byte `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
+	Client uint64 `protobuf:"varint,2,opt,name=client,proto3" json:"client,omitempty"`
+	Seq    uint64 `protobuf:"varint,3,opt,name=seq,proto3" json:"seq,omitempty"`
+	Data   []byte `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
+	// When the cores ordered it. It is the same at every receiver, and never falls
+	// from one command to the next. Absent in commands from a log of format 1.
+	Time          *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=time,proto3" json:"time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -338,6 +361,13 @@ func (x *Command) GetSeq() uint64 {
 func (x *Command) GetData() []byte {
 	if x != nil {
 		return x.Data
+	}
+	return nil
+}
+
+func (x *Command) GetTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Time
 	}
 	return nil
 }
@@ -446,30 +476,33 @@ var File_tidewater_v1_subscribe_proto protoreflect.FileDescriptor
 
 const file_tidewater_v1_subscribe_proto_rawDesc = "" +
 	"\n" +
-	"\x1ctidewater/v1/subscribe.proto\x12\ftidewater.v1\"l\n" +
+	"\x1ctidewater/v1/subscribe.proto\x12\ftidewater.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"l\n" +
 	"\x10SubscribeRequest\x12\x1d\n" +
 	"\n" +
 	"from_index\x18\x01 \x01(\x04R\tfromIndex\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12#\n" +
-	"\rsigned_blocks\x18\x03 \x01(\bR\fsignedBlocks\"\x95\x01\n" +
+	"\rsigned_blocks\x18\x03 \x01(\bR\fsignedBlocks\"\xc5\x01\n" +
 	"\x11SubscribeResponse\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x121\n" +
 	"\bcommands\x18\x02 \x03(\v2\x15.tidewater.v1.CommandR\bcommands\x12!\n" +
 	"\fsigned_block\x18\x03 \x01(\fR\vsignedBlock\x12\x14\n" +
-	"\x05stale\x18\x04 \x01(\bR\x05stale\"X\n" +
+	"\x05stale\x18\x04 \x01(\bR\x05stale\x12.\n" +
+	"\x04time\x18\x0f \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"X\n" +
 	"\vReadRequest\x12\x1d\n" +
 	"\n" +
 	"from_index\x18\x01 \x01(\x04R\tfromIndex\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\"W\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\"\x87\x01\n" +
 	"\fReadResponse\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x121\n" +
-	"\bcommands\x18\x02 \x03(\v2\x15.tidewater.v1.CommandR\bcommands\"]\n" +
+	"\bcommands\x18\x02 \x03(\v2\x15.tidewater.v1.CommandR\bcommands\x12.\n" +
+	"\x04time\x18\x0f \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"\x8d\x01\n" +
 	"\aCommand\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06client\x18\x02 \x01(\x04R\x06client\x12\x10\n" +
 	"\x03seq\x18\x03 \x01(\x04R\x03seq\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\",\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\x12.\n" +
+	"\x04time\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\",\n" +
 	"\aTrimmed\x12!\n" +
 	"\foldest_index\x18\x01 \x01(\x04R\voldestIndex\"E\n" +
 	"\fEpochChanged\x12\x14\n" +
@@ -494,26 +527,30 @@ func file_tidewater_v1_subscribe_proto_rawDescGZIP() []byte {
 
 var file_tidewater_v1_subscribe_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_tidewater_v1_subscribe_proto_goTypes = []any{
-	(*SubscribeRequest)(nil),  // 0: tidewater.v1.SubscribeRequest
-	(*SubscribeResponse)(nil), // 1: tidewater.v1.SubscribeResponse
-	(*ReadRequest)(nil),       // 2: tidewater.v1.ReadRequest
-	(*ReadResponse)(nil),      // 3: tidewater.v1.ReadResponse
-	(*Command)(nil),           // 4: tidewater.v1.Command
-	(*Trimmed)(nil),           // 5: tidewater.v1.Trimmed
-	(*EpochChanged)(nil),      // 6: tidewater.v1.EpochChanged
+	(*SubscribeRequest)(nil),      // 0: tidewater.v1.SubscribeRequest
+	(*SubscribeResponse)(nil),     // 1: tidewater.v1.SubscribeResponse
+	(*ReadRequest)(nil),           // 2: tidewater.v1.ReadRequest
+	(*ReadResponse)(nil),          // 3: tidewater.v1.ReadResponse
+	(*Command)(nil),               // 4: tidewater.v1.Command
+	(*Trimmed)(nil),               // 5: tidewater.v1.Trimmed
+	(*EpochChanged)(nil),          // 6: tidewater.v1.EpochChanged
+	(*timestamppb.Timestamp)(nil), // 7: google.protobuf.Timestamp
 }
 var file_tidewater_v1_subscribe_proto_depIdxs = []int32{
 	4, // 0: tidewater.v1.SubscribeResponse.commands:type_name -> tidewater.v1.Command
-	4, // 1: tidewater.v1.ReadResponse.commands:type_name -> tidewater.v1.Command
-	0, // 2: tidewater.v1.SubscribeService.Subscribe:input_type -> tidewater.v1.SubscribeRequest
-	2, // 3: tidewater.v1.SubscribeService.Read:input_type -> tidewater.v1.ReadRequest
-	1, // 4: tidewater.v1.SubscribeService.Subscribe:output_type -> tidewater.v1.SubscribeResponse
-	3, // 5: tidewater.v1.SubscribeService.Read:output_type -> tidewater.v1.ReadResponse
-	4, // [4:6] is the sub-list for method output_type
-	2, // [2:4] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	7, // 1: tidewater.v1.SubscribeResponse.time:type_name -> google.protobuf.Timestamp
+	4, // 2: tidewater.v1.ReadResponse.commands:type_name -> tidewater.v1.Command
+	7, // 3: tidewater.v1.ReadResponse.time:type_name -> google.protobuf.Timestamp
+	7, // 4: tidewater.v1.Command.time:type_name -> google.protobuf.Timestamp
+	0, // 5: tidewater.v1.SubscribeService.Subscribe:input_type -> tidewater.v1.SubscribeRequest
+	2, // 6: tidewater.v1.SubscribeService.Read:input_type -> tidewater.v1.ReadRequest
+	1, // 7: tidewater.v1.SubscribeService.Subscribe:output_type -> tidewater.v1.SubscribeResponse
+	3, // 8: tidewater.v1.SubscribeService.Read:output_type -> tidewater.v1.ReadResponse
+	7, // [7:9] is the sub-list for method output_type
+	5, // [5:7] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_tidewater_v1_subscribe_proto_init() }

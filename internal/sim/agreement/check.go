@@ -121,7 +121,7 @@ func (k *checker) accept(c record.Core, a record.Accept) {
 	first, seen := k.proposals[name]
 	if !seen {
 		k.proposals[name] = a.Value
-	} else if first.Seal != a.Value.Seal || !slices.Equal(first.Batches, a.Value.Batches) {
+	} else if first.Seal != a.Value.Seal || first.Time != a.Value.Time || !slices.Equal(first.Batches, a.Value.Batches) {
 		k.w.fail(OneOrder, "core %d accepts %+v, and another accepted %+v there", c, a, first)
 	}
 }
@@ -191,6 +191,7 @@ func (k *checker) block(c record.Core, b stream.Block) {
 	if b.Number != known+1 || b.FirstIndex != previous.NextIndex() || index != b.NextIndex() {
 		w.fail(OneOrder, "core %d has block %+v, with entries up to %d, after %+v", c, b.Header, index, previous)
 	}
+	k.blockTime(previous, b)
 	k.blocks = append(k.blocks, b)
 }
 

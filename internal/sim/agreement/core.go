@@ -20,13 +20,14 @@ const maxWaitingEntries = 256
 
 // core is a machine, which outlives the processes on it.
 type core struct {
-	w        *world
-	id       record.Core
-	disk     *disk
-	clock    clock
-	settings forced.Settings
-	process  *process // nil while the core is down
-	gone     bool     // for good
+	w          *world
+	id         record.Core
+	disk       *disk
+	clock      clock
+	wallOffset time.Duration // of a wrong wall clock
+	settings   forced.Settings
+	process    *process // nil while the core is down
+	gone       bool     // for good
 }
 
 // clock runs at its own rate, and may jump ahead.
@@ -212,6 +213,7 @@ func (p *process) poll() {
 		return
 	}
 	w, now := p.w, p.now()
+	p.node.SetClock(p.wallClock())
 	p.submit(now)
 	effects := p.node.Poll(now)
 	if effects.Err != nil {

@@ -144,6 +144,7 @@ func (w *world) bendClock() {
 	c, jump, rate := w.victim(), pick(w.rng, 0, w.lasting(), time.Hour), pick(w.rng, 0.1, 0.9, 1, 1.1, 4)
 	w.tracef("core %d's clock jumps by %v and runs at %v", c.id, jump, rate)
 	c.clock.set(w.Now(), jump, rate)
+	w.misset(c)
 }
 
 func (w *world) slowDisk() {

@@ -18,7 +18,7 @@ var verdict = regexp.MustCompile(`seed \d+: ([a-z -]+) broken at .*`)
 // TestPlantedDefects builds the cores with one defect at a time, and requires
 // that the simulator shows it as a breach of safety.
 func TestPlantedDefects(t *testing.T) {
-	safety := []agreement.Rule{agreement.OneOrder, agreement.ExactlyOnce, agreement.RealTime, agreement.Durable}
+	safety := []agreement.Rule{agreement.OneOrder, agreement.ExactlyOnce, agreement.RealTime, agreement.Durable, agreement.AgreedTime}
 	for name, edit := range map[string]plant.Edit{
 		"a quorum one short, 3 of 7": {
 			File: "internal/paxos/slots.go", Old: "quorum := n.view.Majority()", New: "quorum := n.view.Majority() - n.view.All.Len()/7",
@@ -46,6 +46,15 @@ func TestPlantedDefects(t *testing.T) {
 		},
 		"a leader takes the first value, not that of the highest ballot": {
 			File: "internal/paxos/ledger.go", Old: "a.Ballot.Compare(highest[i].Ballot) > 0", New: "highest[i].Ballot.Round == 0",
+		},
+		"the leader's fast clock is believed": {
+			File: "internal/paxos/clock.go", Old: "median.Add(MaxClockLead)", New: "median.Add(time.Minute)",
+		},
+		"the leader's slow clock is believed": {
+			File: "internal/paxos/clock.go", Old: "max(n.me.Clock, median)", New: "n.me.Clock",
+		},
+		"time may go back": {
+			File: "internal/sequencer/sequencer.go", Old: "max(s.time, s.last.Time)", New: "s.time",
 		},
 		"a new segment's name is not synced": {
 			File: "internal/store/store.go", Old: "err = f.fs.SyncDir(f.dir)", New: "if name == metaName { err = f.fs.SyncDir(f.dir) }",

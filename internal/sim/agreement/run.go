@@ -50,6 +50,9 @@ const (
 	RealTime Rule = "real-time order"
 	// Durable: every majority of good disks holds each committed command.
 	Durable Rule = "durability"
+	// AgreedTime: the stream's time never goes back, advances while it is idle, and
+	// stays near the truth whatever one core's clock says.
+	AgreedTime Rule = "agreed time"
 	// Progress: a mended cluster answers all clients, and its cores catch up.
 	Progress Rule = "progress"
 	// NoFailure: nothing panics or fails but what the simulator made fail.
@@ -90,6 +93,7 @@ type world struct {
 	clients []*client
 	net     network
 	check   checker
+	walls   wallClocks
 	result  Result
 	// faulty is true in the first part. Clients send new commands while loaded.
 	faulty, loaded bool
@@ -108,6 +112,7 @@ type shape struct {
 	largeShare           float64 // of commands
 	encoded              bool    // messages go through the wire format
 	restored             bool    // the cluster begins with a restore
+	manyWrongClocks      bool    // more than one wall clock may be wrong
 }
 
 func pick[T any](rng *rand.Rand, choices ...T) T { return choices[rng.IntN(len(choices))] }
@@ -133,6 +138,7 @@ func (w *world) drawShape() {
 		keepBytes: pick(r, 1, 2<<10, 20<<10, 0), segmentBytes: pick[int64](r, 1<<10, 8<<10, 1<<20),
 		largeShare: pick(r, 0, 0, 0, 0, 0.02), encoded: r.IntN(4) == 0, restored: r.IntN(8) == 0,
 	}
+	w.shape.manyWrongClocks = w.options.Seed%4 == 0
 	w.shape.limits.CheckpointBytes = pick(r, 1, 20<<10, 200<<10)
 	if r.IntN(3) == 0 {
 		w.shape.limits.Clients, w.shape.limits.Window, w.shape.limits.Indexes = 8, clientWindow, 6*clientWindow
@@ -180,6 +186,7 @@ func (w *world) run() {
 	w.result.Settled = w.settle()
 	w.loseMinority()
 	w.result.Survived = w.settle()
+	w.idle()
 	w.check.logs()
 }
 

@@ -1,0 +1,58 @@
+package paxos
+
+// The leader puts a time into each value, so the time is decided with the order
+// and is the same everywhere. Nothing in agreement reads it. The sequencer keeps
+// it from going back, and this file keeps it near the truth.
+
+import (
+	"slices"
+	"time"
+
+	"tidewater.example/tidewater/internal/record"
+	"tidewater.example/tidewater/internal/stream"
+)
+
+const (
+	// MaxClockLead is how far the leader's clock may be ahead of the others' and
+	// still be believed. It covers the age of their readings: a beat and a link's delay.
+	MaxClockLead = 250 * time.Millisecond
+	// maxReadingAge is the silence after which a core's clock no longer counts.
+	maxReadingAge = time.Second
+
+	// In an idle stream the leader seals empty blocks, which carry the time. Their
+	// distance is a share of the time since the last command, so that a short lease
+	// is seen to end promptly, and an idle year adds only three million blocks.
+	idleShare                  = 16
+	minIdleEvery, maxIdleEvery = time.Second, 10 * time.Second
+)
+
+// SetClock reports the core's wall clock, which may be wrong and may jump.
+func (n *Node) SetClock(t stream.Time) { n.me.Clock = t }
+
+// agreedTime is the leader's clock, held close to the median of the cores' clocks.
+// Readings are not brought up to date, since that would take the leader's clock.
+func (n *Node) agreedTime() stream.Time {
+	heard := n.view.All.Where(func(c record.Core) bool {
+		p := &n.view.Peers[c]
+		return c == n.view.Self || p.Run != 0 && n.view.Now-p.HeardAt < maxReadingAge
+	})
+	if heard.Len() < n.view.Majority() {
+		heard = n.view.All
+	}
+	clocks := make([]stream.Time, 0, record.MaxCores)
+	for c := range heard.All() {
+		clocks = append(clocks, n.view.Peers[c].Clock)
+	}
+	slices.Sort(clocks)
+	// Of two in the middle take the earlier: a time that is too late can never be taken back.
+	median := clocks[(len(clocks)-1)/2]
+	return min(max(n.me.Clock, median), median.Add(MaxClockLead))
+}
+
+// proposeTime proposes an empty block if one is due.
+func (n *Node) proposeTime() {
+	every := min(max((n.now-n.lead.busyAt)/idleShare, minIdleEvery), maxIdleEvery)
+	if n.me.Proposed <= n.me.Applied && n.due(max(n.lead.sealedAt, n.lead.busyAt), every) {
+		n.proposeValue(record.Value{Seal: true, Time: n.agreedTime()})
+	}
+}
