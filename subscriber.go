@@ -8,7 +8,6 @@ import (
 	"net/http"
 
 	"tidewater.example/tidewater/internal/identity"
-	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/subscribe"
 	"tidewater.example/tidewater/internal/transport"
 )
@@ -47,12 +46,8 @@ func NewSubscriber(config SubscriberConfig) (*Subscriber, error) {
 	if err != nil {
 		return nil, err
 	}
-	key, err := stream.NewKey(credentials.StreamKey())
-	if err != nil {
-		return nil, err
-	}
 	s := &Subscriber{http: transport.HTTPClient(credentials, nil, identity.Receiver, identity.Core)}
-	remote := &subscribe.Remote{HTTP: s.http, Key: key, Logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler))}
+	remote := &subscribe.Remote{HTTP: s.http, Credentials: credentials, Logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler))}
 	for _, address := range config.Addresses {
 		remote.URLs = append(remote.URLs, "https://"+address)
 	}

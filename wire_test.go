@@ -110,7 +110,7 @@ func sampleOf[T any](value T, wire []byte, read func(*codec.Reader) T) sample {
 
 // streamSamples are signed, so they also fix what a signature covers.
 func streamSamples() []sample {
-	key, epoch := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), stream.Epoch{Number: 2, FirstIndex: 3}
+	key, epoch := &stream.Signer{ID: 9, Key: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))}, stream.Epoch{Number: 2, FirstIndex: 3}
 	block := stream.Sign(key, epoch, stream.Block{
 		Header: stream.Header{Number: 4, FirstIndex: 5, Count: 1, LastSlot: 6, LastClient: 7},
 		Body:   stream.AppendEntry(nil, stream.Entry{Client: 7, Seq: 8, Data: []byte("close depot 7")}),

@@ -116,6 +116,16 @@ func (m *Machine) drop(place int) {
 	m.out.Release(b)
 }
 
+// Forget releases the blocks that can no longer be trusted. Readers that still
+// need them get them anew.
+func (m *Machine) Forget(void func(Block) bool) {
+	for i := len(m.cache.queue) - 1; i >= 0; i-- {
+		if void(m.cache.blocks[m.cache.queue[i].number]) {
+			m.drop(i)
+		}
+	}
+}
+
 // Discard releases every block, before the Machine is thrown away.
 func (m *Machine) Discard() {
 	for len(m.cache.queue) > 0 {

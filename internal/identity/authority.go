@@ -3,7 +3,6 @@ package identity
 import (
 	"cmp"
 	"crypto/ecdsa"
-	"crypto/ed25519"
 	"crypto/elliptic"
 	"crypto/rand"
 	"crypto/x509"
@@ -40,19 +39,15 @@ func NewAuthority(name string, cores []string) (*Authority, error) {
 	if err := errors.Join(CheckName(name), checkCores(cores)); err != nil {
 		return nil, err
 	}
-	streamKey, signer, err := ed25519.GenerateKey(nil)
-	if err != nil {
-		return nil, err
-	}
-	template := newTemplate(pkix.Name{CommonName: clusterID(name, streamKey)}, authorityValidity)
+	template := newTemplate(pkix.Name{CommonName: newClusterID(name)}, authorityValidity)
 	template.IsCA, template.MaxPathLenZero = true, true
 	template.KeyUsage |= x509.KeyUsageCertSign
-	template.URIs = []*url.URL{clusterURI(cores, streamKey)}
+	template.URIs = []*url.URL{clusterURI(cores)}
 	file, err := certify(template, nil)
 	if err != nil {
 		return nil, err
 	}
-	return parseAuthority(appendPEM(file, streamKeyBlock, signer.Seed()))
+	return parseAuthority(file)
 }
 
 // LoadAuthority reads a file that holds what Marshal returned.
@@ -73,7 +68,7 @@ func parseAuthority(file []byte) (*Authority, error) {
 	if err != nil {
 		return nil, err
 	}
-	if len(b.certs) != 1 || b.signer == nil {
+	if len(b.certs) != 1 {
 		return nil, errors.New("these are a holder's credentials, not the authority's file")
 	}
 	return &Authority{b}, nil
@@ -82,11 +77,8 @@ func parseAuthority(file []byte) (*Authority, error) {
 // Certificate returns the authority's public certificate, in PEM.
 func (a *Authority) Certificate() []byte { return appendPEM(nil, certificateBlock, a.root.Raw) }
 
-// Marshal returns the authority with its secrets, in PEM.
-func (a *Authority) Marshal() ([]byte, error) {
-	file, err := appendKey(a.Certificate(), a.key)
-	return appendPEM(file, streamKeyBlock, a.signer.Seed()), err
-}
+// Marshal returns the authority with its key, in PEM.
+func (a *Authority) Marshal() ([]byte, error) { return appendKey(a.Certificate(), a.key) }
 
 // Request describes credentials to issue.
 type Request struct {
@@ -122,11 +114,7 @@ func (a *Authority) Issue(r Request) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	file = append(file, a.Certificate()...)
-	if r.Role == Core {
-		file = appendPEM(file, streamKeyBlock, a.signer.Seed())
-	}
-	return file, nil
+	return append(file, a.Certificate()...), nil
 }
 
 func newTemplate(subject pkix.Name, validity time.Duration) *x509.Certificate {

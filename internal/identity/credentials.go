@@ -2,15 +2,17 @@ package identity
 
 import (
 	"bytes"
-	"crypto/ed25519"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"slices"
 	"sync"
 	"time"
+
+	"tidewater.example/tidewater/internal/stream"
 )
 
 // ErrUntrusted is the cause of every refusal of a certificate. Trying again does not help.
@@ -20,15 +22,17 @@ var ErrUntrusted = errors.New("untrusted certificate")
 // others. They are safe for concurrent use.
 type Credentials struct {
 	cluster
-	roots  *x509.CertPool
-	signer ed25519.PrivateKey
-	path   string // empty if the credentials came from memory
+	roots *x509.CertPool
+	path  string // empty if the credentials came from memory
 
 	mu      sync.Mutex // guards the fields below
 	file    []byte     // the contents in force
 	cert    *tls.Certificate
 	self    Peer
 	revoked map[string]revocation // the latest for each name
+	learned []revocation          // in the order in which they came into force
+	signer  *stream.Signer        // nil unless the holder is a core
+	signers map[stream.SignerID]*signer
 }
 
 // Load reads a credentials file. Handshakes then pick up a renewal of that file.
@@ -52,19 +56,21 @@ func Parse(file []byte) (*Credentials, error) {
 		return nil, err
 	}
 	if len(b.certs) != 2 {
-		return nil, errors.New("expected a holder's certificate and the authority's; the authority's own file serves only issue and revoke")
+		return nil, errors.New("expected a holder's certificate and the authority's: the file is cut short, or is the authority's own file, which serves only issue and revoke")
 	}
 	c := &Credentials{
-		cluster: b.cluster, roots: x509.NewCertPool(), signer: b.signer, file: file,
+		cluster: b.cluster, roots: x509.NewCertPool(), file: file,
 		cert:    &tls.Certificate{Certificate: [][]byte{b.certs[0].Raw}, PrivateKey: b.key, Leaf: b.certs[0]},
-		revoked: map[string]revocation{},
+		revoked: map[string]revocation{}, signers: map[stream.SignerID]*signer{},
 	}
 	c.roots.AddCert(b.root)
 	if c.self, err = c.verify(b.certs[0]); err != nil {
 		return nil, err
 	}
-	if c.self.Role == Core && c.signer == nil {
-		return nil, errors.New("a core's credentials lack the stream seed; the file may be cut short")
+	if c.self.Role == Core {
+		if err := c.makeSigner(b.certs[0], b.key); err != nil {
+			return nil, err
+		}
 	}
 	if _, err = c.AddRevocations(file); err != nil {
 		return nil, err
@@ -78,9 +84,6 @@ func (c *Credentials) Self() Peer {
 	defer c.mu.Unlock()
 	return c.self
 }
-
-// StreamSigner returns the key that signs the stream, or nil unless the holder is a core.
-func (c *Credentials) StreamSigner() ed25519.PrivateKey { return c.signer }
 
 // Reload takes a renewed certificate from the file that Load read. On an error
 // the old one stays in force.
@@ -104,7 +107,8 @@ func (c *Credentials) Reload() error {
 	if !next.root.Equal(c.root) || next.self.Name != c.self.Name || next.self.Role != c.self.Role {
 		return fmt.Errorf("%s is for %s of %s, not for %s of %s", c.path, next.self, next.id, c.self, c.id)
 	}
-	c.file, c.cert, c.self = file, next.cert, next.self
+	c.file, c.cert, c.self, c.signer = file, next.cert, next.self, next.signer
+	maps.Copy(c.signers, next.signers)
 	return nil
 }
 
@@ -117,6 +121,10 @@ func (c *Credentials) certificate() (*tls.Certificate, error) {
 
 // verify checks that the cluster's authority issued cert, and its dates.
 func (c *Credentials) verify(cert *x509.Certificate) (Peer, error) {
+	return c.verifyAt(cert, time.Now())
+}
+
+func (c *Credentials) verifyAt(cert *x509.Certificate, now time.Time) (Peer, error) {
 	if issuer := cert.Issuer.CommonName; issuer != c.id {
 		return Peer{}, fmt.Errorf("%w: %.64q belongs to another cluster, %.80q, not to %s", ErrUntrusted, cert.Subject.CommonName, issuer, c.id)
 	}
@@ -124,10 +132,10 @@ func (c *Credentials) verify(cert *x509.Certificate) (Peer, error) {
 	if err != nil {
 		return Peer{}, fmt.Errorf("%w: %w", ErrUntrusted, err)
 	}
-	if time.Now().After(p.Expiry) {
+	if now.After(p.Expiry) {
 		return Peer{}, fmt.Errorf("%w: that of %s expired at %s; get a new one with tidewater issue --renew", ErrUntrusted, p, p.Expiry.Format(time.RFC3339))
 	}
-	if _, err := cert.Verify(x509.VerifyOptions{Roots: c.roots, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}); err != nil {
+	if _, err := cert.Verify(x509.VerifyOptions{Roots: c.roots, CurrentTime: now, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}); err != nil {
 		return Peer{}, fmt.Errorf("%w: %s: %w", ErrUntrusted, p, err)
 	}
 	return p, nil

@@ -1,14 +1,14 @@
 // Package identity says who belongs to a cluster and in which role.
 //
-// A cluster is its authority's certificate, which also lists the cores and holds
-// the public key of the stream. The authority issues one credentials file to
-// each holder, with the holder's name and role in the certificate, and signs
-// revocations, which any node can check and pass on.
+// A cluster is its authority's certificate, which also lists the cores. The
+// authority issues one credentials file to each holder, with the holder's name
+// and role in the certificate, and signs revocations, which any node can check
+// and pass on. A core's certificate in turn vouches for the key with which that
+// core signs the stream.
 package identity
 
 import (
-	"crypto/ed25519"
-	"crypto/sha256"
+	"crypto/rand"
 	"crypto/x509"
 	"encoding/hex"
 	"errors"
@@ -68,34 +68,29 @@ func CheckName(name string) error {
 
 // cluster is what the authority's certificate says.
 type cluster struct {
-	root      *x509.Certificate
-	id        string
-	cores     []string
-	streamKey ed25519.PublicKey
+	root  *x509.Certificate
+	id    string
+	cores []string
 }
 
-// clusterURI encodes the cores and the stream's key for the authority's certificate.
-func clusterURI(cores []string, streamKey ed25519.PublicKey) *url.URL {
-	query := url.Values{"core": cores, "stream": {hex.EncodeToString(streamKey)}}
-	return &url.URL{Scheme: "tidewater", Host: "cluster", RawQuery: query.Encode()}
+// clusterURI encodes the cores for the authority's certificate.
+func clusterURI(cores []string) *url.URL {
+	return &url.URL{Scheme: "tidewater", Host: "cluster", RawQuery: url.Values{"core": cores}.Encode()}
 }
 
-// clusterID is the cluster's name and a fingerprint, so that two clusters of one name differ.
-func clusterID(name string, streamKey ed25519.PublicKey) string {
-	sum := sha256.Sum256(streamKey)
-	return name + "-" + hex.EncodeToString(sum[:6])
+// newClusterID adds random digits to a name, so that two clusters of one name differ.
+func newClusterID(name string) string {
+	var random [6]byte
+	_, _ = rand.Read(random[:]) // never fails
+	return name + "-" + hex.EncodeToString(random[:])
 }
 
 func readCluster(root *x509.Certificate) (cluster, error) {
 	if !root.IsCA || len(root.URIs) != 1 {
-		return cluster{}, errors.New("the authority's certificate was not made by tidewater init")
+		return cluster{}, errors.New("the last certificate is not that of an authority made by tidewater init; the file may be cut short")
 	}
-	query := root.URIs[0].Query()
-	key, err := hex.DecodeString(query.Get("stream"))
-	if err != nil || len(key) != ed25519.PublicKeySize {
-		return cluster{}, errors.New("the authority's certificate holds no stream key")
-	}
-	return cluster{root: root, id: root.Subject.CommonName, cores: query["core"], streamKey: key}, checkCores(query["core"])
+	cores := root.URIs[0].Query()["core"]
+	return cluster{root: root, id: root.Subject.CommonName, cores: cores}, checkCores(cores)
 }
 
 func checkCores(names []string) error {
@@ -113,7 +108,7 @@ func checkCores(names []string) error {
 	return nil
 }
 
-// Cluster returns the cluster's id: its name and a fingerprint.
+// Cluster returns the cluster's id: its name and some random digits.
 func (c cluster) Cluster() string { return c.id }
 
 // Cores returns the number of cores.
@@ -121,9 +116,6 @@ func (c cluster) Cores() int { return len(c.cores) }
 
 // CoreNames returns the cores' names, by place.
 func (c cluster) CoreNames() []string { return slices.Clone(c.cores) }
-
-// StreamKey returns the key that checks the stream's signatures.
-func (c cluster) StreamKey() ed25519.PublicKey { return c.streamKey }
 
 // serialRandomBits is the random low part of a serial number. The part above it
 // is the time of issue in nanoseconds, which a certificate's own dates are too

@@ -30,12 +30,12 @@ func wantError(t *testing.T, err error, text string) {
 func TestOnlyCoresCanSignTheStream(t *testing.T) {
 	cluster := identitytest.New(t, 5)
 	core := cluster.Core(3)
-	if self := core.Self(); self.Name != "core-4" || self.Core != 3 || core.Cores() != 5 || !core.StreamKey().Equal(core.StreamSigner().Public()) {
+	if self := core.Self(); self.Name != "core-4" || self.Core != 3 || core.Cores() != 5 || core.StreamSigner() == nil {
 		t.Fatalf("the core is %+v, of %d", self, core.Cores())
 	}
 	for _, role := range identity.Roles()[1:] {
 		c := cluster.Credentials(role, "holder")
-		if c.Self().Role != role || c.StreamSigner() != nil || !c.StreamKey().Equal(core.StreamKey()) || c.Cluster() != core.Cluster() {
+		if c.Self().Role != role || c.StreamSigner() != nil || c.Cluster() != core.Cluster() {
 			t.Errorf("the credentials of a %s are wrong", role)
 		}
 	}

@@ -3,19 +3,17 @@ package identity
 import (
 	"bytes"
 	"crypto/ecdsa"
-	"crypto/ed25519"
 	"crypto/x509"
 	"encoding/pem"
 	"errors"
 	"fmt"
 )
 
-// The kinds of PEM block. Other programs skip the last two, so that a
+// The kinds of PEM block. Other programs skip the last, so that a
 // credentials file also serves curl as certificate, key and trust root.
 const (
 	certificateBlock = "CERTIFICATE"
 	keyBlock         = "PRIVATE KEY"
-	streamKeyBlock   = "TIDEWATER STREAM SEED"
 	revocationBlock  = "TIDEWATER REVOCATION"
 )
 
@@ -45,9 +43,8 @@ func blocksOf(file []byte, kind string) (found [][]byte) {
 // bundle is a file of certificates, the last being the authority's, with the key of the first.
 type bundle struct {
 	cluster
-	certs  []*x509.Certificate
-	key    *ecdsa.PrivateKey
-	signer ed25519.PrivateKey // nil if the file has no stream seed
+	certs []*x509.Certificate
+	key   *ecdsa.PrivateKey
 }
 
 func readBundle(file []byte) (b bundle, err error) {
@@ -66,16 +63,6 @@ func readBundle(file []byte) (b bundle, err error) {
 	if b.key, ok = key.(*ecdsa.PrivateKey); !ok || !b.key.PublicKey.Equal(b.certs[0].PublicKey) {
 		return b, errors.New("the private key does not belong to the certificate")
 	}
-	if b.cluster, err = readCluster(b.certs[len(b.certs)-1]); err != nil {
-		return b, err
-	}
-	for _, seed := range blocksOf(file, streamKeyBlock) {
-		if len(seed) == ed25519.SeedSize {
-			b.signer = ed25519.NewKeyFromSeed(seed)
-		}
-		if b.signer == nil || !b.streamKey.Equal(b.signer.Public()) {
-			return b, errors.New("the stream seed does not belong to the cluster")
-		}
-	}
-	return b, nil
+	b.cluster, err = readCluster(b.certs[len(b.certs)-1])
+	return b, err
 }

@@ -83,7 +83,7 @@ func (c *Credentials) addRevocation(r revocation) (added bool, err error) {
 	if !known && len(c.revoked) >= MaxRevocations {
 		return false, fmt.Errorf("more than %d names are revoked", MaxRevocations)
 	}
-	c.revoked[r.name] = r
+	c.revoked[r.name], c.learned = r, append(c.learned, r)
 	return true, nil
 }
 
@@ -97,6 +97,19 @@ func (c *Credentials) Revocations() (pem []byte) {
 	return pem
 }
 
+// RevocationsSince returns, in PEM, those that came into force after the first
+// so many, and the number to give next time.
+func (c *Credentials) RevocationsSince(seen int) (pem []byte, next int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, r := range c.learned[seen:] {
+		if c.revoked[r.name].upTo == r.upTo {
+			pem = r.appendPEM(pem)
+		}
+	}
+	return pem, len(c.learned)
+}
+
 // RevokedNames returns the number of names with a revocation.
 func (c *Credentials) RevokedNames() int {
 	c.mu.Lock()
@@ -108,6 +121,10 @@ func (c *Credentials) RevokedNames() int {
 func (c *Credentials) CheckRevoked(p Peer) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	return c.checkRevoked(p)
+}
+
+func (c *Credentials) checkRevoked(p Peer) error {
 	if r, ok := c.revoked[p.Name]; ok && p.Issued.UnixNano() <= r.upTo {
 		return fmt.Errorf("%w: that of %s is revoked; get a new one with tidewater issue --renew", ErrUntrusted, p)
 	}

@@ -62,7 +62,8 @@ type Node struct {
 	cancel context.CancelFunc
 	tasks  sync.WaitGroup
 
-	saving sync.Mutex // orders writes of the revocations file
+	onRevocation atomic.Pointer[func()]
+	saving       sync.Mutex // orders writes of the revocations file
 
 	mu         sync.Mutex // guards the fields below
 	handlers   map[Protocol]func(*transport.Conn)

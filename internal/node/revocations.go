@@ -30,9 +30,15 @@ func (n *Node) learnRevocations(pem []byte) error {
 			l.cut(errors.New("no room to send a revocation")) // it gets all when it reconnects
 		}
 	}
+	if react := n.onRevocation.Load(); react != nil {
+		(*react)()
+	}
 	n.saveRevocations()
 	return err
 }
+
+// OnRevocation has react called whenever new revocations have come into force.
+func (n *Node) OnRevocation(react func()) { n.onRevocation.Store(&react) }
 
 func (n *Node) saveRevocations() {
 	if n.dataDir == "" {

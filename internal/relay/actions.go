@@ -21,10 +21,12 @@ func (a actions) send(id gossip.Conn, frame []byte) {
 
 func (a actions) Send(id gossip.Conn, m gossip.Message) { a.send(id, messageFrame(m)) }
 
-func (a actions) SendTick(id gossip.Conn, t gossip.Tick) { a.send(id, t.Data.([]byte)) }
+func (a actions) SendTick(id gossip.Conn, t gossip.Tick) {
+	a.sendTick(a.links[id], t.Data.(stream.Tick))
+}
 
 func (a actions) SendBlock(id gossip.Conn, envelope gossip.Envelope, b gossip.Block) {
-	if l := a.links[id]; l != nil {
+	if l := a.links[id]; l != nil && a.introduceBlock(l, b.Data.(*held).Signed) {
 		a.queue(l, envelope, b)
 	}
 }

@@ -11,17 +11,19 @@ const (
 	frameMessage = 0 // a gossip.Message
 	frameBlock   = 1 // a gossip.Envelope, then a stream.Signed
 	frameTick    = 2 // a stream.Tick
+	frameWarrant = 3 // a core's warrant: see signers.go
 )
 
 // maxBlockHeadBytes bounds what precedes the body in a block's frame.
 const maxBlockHeadBytes = 1 + 11 + stream.MaxHeadBytes
 
-// frame is a decoded gossip frame. Exactly one of message, block and tick is set.
+// frame is a decoded gossip frame. Exactly one of message, block, tick and warrant is set.
 type frame struct {
 	message  gossip.Message
 	envelope gossip.Envelope
 	block    *stream.Signed
 	tick     *stream.Tick
+	warrant  []byte
 }
 
 func messageFrame(m gossip.Message) []byte {
@@ -38,7 +40,9 @@ func tickFrame(t stream.Tick) []byte { return t.Append([]byte{frameTick}) }
 // parseFrame decodes and does not verify. Only a block's body aliases b.
 func parseFrame(b []byte) (f frame, err error) {
 	r := codec.NewReader(b)
-	switch r.Int(frameTick) {
+	switch r.Int(frameWarrant) {
+	case frameWarrant:
+		f.warrant = append([]byte{}, r.Rest()...)
 	case frameBlock:
 		f.envelope = gossip.ReadEnvelope(r)
 		f.block = stream.ReadSigned(r)

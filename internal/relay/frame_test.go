@@ -9,12 +9,14 @@ import (
 	"tidewater.example/tidewater/internal/stream"
 )
 
-// BlockFrame and TickFrame let the tests outside the package play a neighbor.
+// BlockFrame, TickFrame and WarrantFrame let the tests outside the package play a neighbor.
 func BlockFrame(block *stream.Signed) []byte {
 	return append(blockFrameHead(gossip.Envelope{}, block), block.Body...)
 }
 
 func TickFrame(t stream.Tick) []byte { return tickFrame(t) }
+
+func WarrantFrame(warrant []byte) []byte { return append([]byte{frameWarrant}, warrant...) }
 
 func FuzzParseFrame(f *testing.F) {
 	f.Add(BlockFrame(&stream.Signed{Block: stream.Block{Header: stream.Header{Number: 3}, Body: []byte("body")}}))
@@ -30,6 +32,8 @@ func FuzzParseFrame(f *testing.F) {
 			b = append(blockFrameHead(parsed.envelope, parsed.block), parsed.block.Body...)
 		case parsed.tick != nil:
 			b = tickFrame(*parsed.tick)
+		case parsed.warrant != nil:
+			b = WarrantFrame(parsed.warrant)
 		default:
 			b = messageFrame(parsed.message)
 		}

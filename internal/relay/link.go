@@ -10,8 +10,6 @@ import (
 	"tidewater.example/tidewater/internal/transport"
 )
 
-var errUnsigned = errors.New("a block or tick that the cores did not sign")
-
 // serve reads a connection until it ends. For one that this node dialed, asker
 // is the machine that wanted it.
 func (r *Relay) serve(conn *transport.Conn, asker *gossip.Machine, dialed string) {
@@ -34,6 +32,10 @@ func (r *Relay) serve(conn *transport.Conn, asker *gossip.Machine, dialed string
 			err = r.receive(id, b, memory)
 			if memory.release(); err == nil {
 				continue
+			}
+			if errors.Is(err, identity.ErrLapsed) {
+				r.hangUp(id, err, (*gossip.Machine).Closed)
+				return
 			}
 			r.config.Node.Logger().Warn("dropped a neighbor for what it sent", "neighbor", conn.Peer().Name, "sent", err)
 			r.hangUp(id, nil, (*gossip.Machine).Misbehaved)
@@ -60,7 +62,7 @@ func (r *Relay) hangUp(id gossip.Conn, cause error, tell func(*gossip.Machine, t
 }
 
 // receive checks one frame and hands it to the machine. An error is the
-// neighbor's fault.
+// neighbor's fault, unless it is identity.ErrLapsed.
 func (r *Relay) receive(id gossip.Conn, b []byte, memory *lease) error {
 	f, err := parseFrame(b)
 	if err != nil {
@@ -69,8 +71,8 @@ func (r *Relay) receive(id gossip.Conn, b []byte, memory *lease) error {
 	if f.tick != nil && !r.isNews(*f.tick) {
 		return nil
 	}
-	if (f.block != nil && !f.block.Verify(r.key)) || (f.tick != nil && !f.tick.Verify(r.key)) {
-		return errUnsigned
+	if err := r.checkSigned(f); err != nil || f.warrant != nil {
+		return err
 	}
 
 	now := r.lock()
@@ -78,12 +80,14 @@ func (r *Relay) receive(id gossip.Conn, b []byte, memory *lease) error {
 	switch {
 	case r.links[id] == nil:
 	case f.block != nil:
+		r.believe(f.block.Signer)
 		if r.inEpoch(now, id, f.block.Epoch) {
 			r.reach(now, f.block.Number, f.block.NextIndex())
 			r.noteIdle(f.block)
 			r.machine.ReceiveBlock(now, id, f.envelope, hold(f.block, memory))
 		}
 	case f.tick != nil:
+		r.believe(f.tick.Signer)
 		if r.inEpoch(now, id, f.tick.Epoch) {
 			r.receiveTick(now, *f.tick)
 		}
@@ -105,7 +109,7 @@ func (r *Relay) inEpoch(now time.Duration, id gossip.Conn, epoch stream.Epoch) b
 	}
 	if conn := r.links[id]; conn != nil && epoch != r.epoch {
 		if r.tick.Epoch.Number != 0 {
-			conn.Send(tickFrame(r.tick))
+			r.sendTick(conn, r.tick)
 		}
 		actions{r}.Close(id)
 		r.machine.Closed(now, id)

@@ -37,6 +37,8 @@ type link struct {
 	arriving atomic.Int64
 	// remindedOf is the stamp of the last tick sent by remind. The relay's mutex guards it.
 	remindedOf uint64
+	// knows lists the signers whose warrants were sent. The relay's mutex guards it.
+	knows []stream.SignerID
 }
 
 // lease is a buffer in an arena, with one user at first. A nil lease stands for

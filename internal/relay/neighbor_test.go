@@ -36,7 +36,8 @@ func TestWhatTheCoresDidNotSignIsNeverDelivered(t *testing.T) {
 	f.commit(1, 1)
 	a.readTo(1, 1)
 
-	key, epoch := f.Core(0).StreamSigner(), stream.Epoch{Number: 1, FirstIndex: 1}
+	core := f.Core(0)
+	key, epoch := core.StreamSigner(), stream.Epoch{Number: 1, FirstIndex: 1}
 	next := stream.Block{
 		Header: stream.Header{Number: 2, FirstIndex: 2, Count: 1, LastClient: 1},
 		Body:   stream.AppendEntry(nil, stream.Entry{Client: 1, Seq: 2, Data: f.data(2, 1)}),
@@ -47,7 +48,8 @@ func TestWhatTheCoresDidNotSignIsNeverDelivered(t *testing.T) {
 	redated.Epoch.Number++
 	tick := stream.SignTick(key, stream.Tick{Epoch: epoch, Last: 1, NextIndex: 2})
 	tick.Epoch.Number++
-	frames := [][]byte{relay.BlockFrame(altered), relay.BlockFrame(redated), relay.TickFrame(tick), {}, {9}, {0, 0xff}}
+	frames := [][]byte{relay.BlockFrame(altered), relay.BlockFrame(redated), relay.TickFrame(tick), {}, {9}, {0, 0xff},
+		relay.BlockFrame(stream.Sign(f.Core(0).StreamSigner(), epoch, next)), relay.WarrantFrame([]byte("no warrant"))}
 
 	n := f.neighbor()
 	for i, frame := range frames {
@@ -55,6 +57,7 @@ func TestWhatTheCoresDidNotSignIsNeverDelivered(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
+		conn.Send(f.warrantFrame(core))
 		conn.Send(frame)
 		for err == nil { // until the receiver hangs up
 			_, err = conn.Receive(nil)
@@ -173,7 +176,9 @@ func TestCoresCatchUpWithATickFromAClockThatRanAhead(t *testing.T) {
 		return conn
 	}
 	tick := stream.Tick{Epoch: stream.Epoch{Number: 1, FirstIndex: 1}, Last: 1, NextIndex: 2, Stamp: ahead}
-	dial(r.Addr()).Send(relay.TickFrame(stream.SignTick(f.Core(0).StreamSigner(), tick)))
+	core, conn := f.Core(0), dial(r.Addr())
+	conn.Send(f.warrantFrame(core))
+	conn.Send(relay.TickFrame(stream.SignTick(core.StreamSigner(), tick)))
 
 	for _, address := range append(f.Addresses, r.Addr()) {
 		f.await(address+" to have a later tick", func() bool {

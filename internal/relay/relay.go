@@ -41,7 +41,6 @@ type Config struct {
 // Relay is one node's part in spreading the stream.
 type Relay struct {
 	config  Config
-	key     *stream.Key
 	arena   *arena.Arena
 	started time.Time
 	life    context.Context
@@ -66,6 +65,7 @@ type Relay struct {
 	nextIndex uint64        // the index after that block
 	heardAt   time.Duration // when head or tick last moved
 	marks     marks
+	believed  []stream.SignerID // those whom the fields above rest on
 
 	idle *stream.Signed // the newest empty block, if any
 
@@ -86,17 +86,12 @@ func Start(ctx context.Context, config Config) (*Relay, error) {
 	if config.Policy == nil {
 		config.Policy = spread.New(newRand())
 	}
-	key, err := stream.NewKey(config.Node.Credentials().StreamKey())
-	if err != nil {
-		return nil, err
-	}
 	buffers, err := arena.New(arenaBytes)
 	if err != nil {
 		return nil, err
 	}
 	r := &Relay{
 		arena:   buffers,
-		key:     key,
 		config:  config,
 		started: time.Now(),
 		links:   map[gossip.Conn]*link{},
@@ -113,6 +108,7 @@ func Start(ctx context.Context, config Config) (*Relay, error) {
 	if r.source != nil {
 		r.tasks.Go(r.source.run)
 	}
+	config.Node.OnRevocation(r.forgetLapsed)
 	config.Node.Handle(node.Gossip, func(conn *transport.Conn) { r.serve(conn, nil, "") })
 	subscribe.Handler{Source: r, Stale: r.stale}.Mount(config.Node)
 	return r, nil
@@ -164,7 +160,9 @@ func (r *Relay) enterEpoch(now time.Duration, epoch stream.Epoch) {
 	was := r.epoch
 	r.epoch, r.tick, r.head, r.nextIndex, r.marks = epoch, stream.Tick{}, 0, 0, nil
 	if was.Number != 0 {
-		r.config.Node.Logger().Warn("the cluster was restored from a backup", "epoch", epoch.Number, "first_index", epoch.FirstIndex)
+		if epoch.Number != 0 {
+			r.config.Node.Logger().Warn("the cluster was restored from a backup", "epoch", epoch.Number, "first_index", epoch.FirstIndex)
+		}
 		for id := range r.links {
 			actions{r}.Close(id)
 		}

@@ -2,7 +2,6 @@ package relay
 
 import (
 	"cmp"
-	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"sort"
@@ -64,7 +63,6 @@ func (q *recent) holding(index uint64) *stream.Signed {
 type source struct {
 	relay   *Relay
 	history History
-	key     ed25519.PrivateKey
 	wake    wake.Signal
 	reads   chan struct{} // a place for each of logReaders
 
@@ -84,8 +82,7 @@ type source struct {
 }
 
 func newSource(r *Relay) *source {
-	return &source{relay: r, history: r.config.History, key: r.config.Node.Credentials().StreamSigner(),
-		wake: wake.New(), reads: make(chan struct{}, logReaders)}
+	return &source{relay: r, history: r.config.History, wake: wake.New(), reads: make(chan struct{}, logReaders)}
 }
 
 // Publish spreads a core's next block. Numbers rise, and may jump. The block
@@ -164,7 +161,7 @@ func (s *source) step(tick bool) {
 	r.unlock()
 
 	for _, unsigned := range waiting {
-		block := stream.Sign(s.key, epoch, unsigned.Block)
+		block := stream.Sign(s.relay.credentials().StreamSigner(), epoch, unsigned.Block)
 		now = r.lock()
 		s.signed.add(block)
 		r.reach(now, block.Number, block.NextIndex())
@@ -198,7 +195,7 @@ func (s *source) load(epoch stream.Epoch, number uint64) (*stream.Signed, error)
 	if epoch.Number == 0 || s.history.Epoch() != epoch {
 		return nil, errEpochMoved
 	}
-	return stream.Sign(s.key, epoch, block), nil
+	return stream.Sign(s.relay.credentials().StreamSigner(), epoch, block), nil
 }
 
 // read returns the block at a position for a local reader, or nil if a signal

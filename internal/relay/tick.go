@@ -33,14 +33,14 @@ func (r *Relay) receiveTick(now time.Duration, t stream.Tick) {
 func (r *Relay) takeTick(now time.Duration, t stream.Tick) {
 	r.tick, r.heardAt = t, now
 	r.reach(now, t.Last, t.NextIndex)
-	r.machine.ReceiveTick(now, gossip.Tick{Stamp: t.Stamp, Number: t.Last, Data: tickFrame(t)})
+	r.machine.ReceiveTick(now, gossip.Tick{Stamp: t.Stamp, Number: t.Last, Data: t})
 }
 
 // remind sends the newest tick to a core whose own, stamped so, is too old.
 func (r *Relay) remind(l *link, stamp uint64) {
 	if l.Peer().Role == identity.Core && stamp > 0 && stamp+uint64(tickInterval) < r.tick.Stamp && l.remindedOf < r.tick.Stamp {
 		l.remindedOf = r.tick.Stamp
-		l.Send(tickFrame(r.tick))
+		r.sendTick(l, r.tick)
 	}
 }
 
@@ -48,5 +48,5 @@ func (r *Relay) remind(l *link, stamp uint64) {
 func (s *source) tick(now time.Duration) {
 	r := s.relay
 	stamp := max(uint64(time.Now().Add(s.clockLead).UnixNano()), r.tick.Stamp+1)
-	r.takeTick(now, stream.SignTick(s.key, stream.Tick{Epoch: r.epoch, Last: r.head, NextIndex: max(r.nextIndex, 1), Stamp: stamp}))
+	r.takeTick(now, stream.SignTick(r.credentials().StreamSigner(), stream.Tick{Epoch: r.epoch, Last: r.head, NextIndex: max(r.nextIndex, 1), Stamp: stamp}))
 }

@@ -6,13 +6,16 @@ import (
 	"lukechampine.com/blake3/guts"
 )
 
-// appendHash appends the BLAKE3-256 hash of data. The library's own Sum256 would
+// Hash is a BLAKE3-256 hash.
+type Hash [32]byte
+
+// HashBody returns the hash of a block's body. The library's own Sum256 would
 // start goroutines for each block, whose wake-ups cost more than they save.
-func appendHash(b, data []byte) []byte {
-	root := hashTree(data, 0)
+func HashBody(body []byte) Hash {
+	root := hashTree(body, 0)
 	root.Flags |= guts.FlagRoot
 	hash := guts.WordsToBytes(guts.CompressNode(root))
-	return append(b, hash[:32]...)
+	return Hash(hash[:])
 }
 
 // hashTree returns the top of BLAKE3's tree over data, which begins at the given

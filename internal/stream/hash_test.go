@@ -1,7 +1,7 @@
 package stream
 
 import (
-	"encoding/hex"
+	"fmt"
 	"testing"
 )
 
@@ -17,11 +17,12 @@ func TestBodiesOfEverySizeHashAsBLAKE3Does(t *testing.T) {
 	for edge := 0; edge <= len(body); edge += 16 << 10 { // where wide instructions start anew
 		for _, size := range []int{edge - 1025, edge - 1, edge, edge + 1, edge + 1024} {
 			if 0 <= size && size <= len(body) {
-				hashes = appendHash(hashes, body[:size])
+				hash := HashBody(body[:size])
+				hashes = append(hashes, hash[:]...)
 			}
 		}
 	}
-	if got := hex.EncodeToString(appendHash(nil, hashes)); got != want {
+	if got := fmt.Sprintf("%x", HashBody(hashes)); got != want {
 		t.Fatalf("the hash of all hashes is %s, want %s", got, want)
 	}
 }

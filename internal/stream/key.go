@@ -12,27 +12,41 @@ import (
 // Key checks signatures by one Ed25519 public key. It is safe for concurrent use.
 //
 // It accepts exactly what ed25519.Verify does, by the same equation from
-// RFC 8032, R = [S]B - [k]A. Every receiver checks every block against the same
-// A, so Key keeps 1.3 MB of multiples of A and B, which leaves 64 additions in
-// place of some 250 doublings and 70 additions. It handles nothing secret.
+// RFC 8032, R = [S]B - [k]A. It handles nothing secret.
 type Key struct {
-	public       ed25519.PublicKey
-	base, minusA multiples
+	public ed25519.PublicKey
+	point  *edwards25519.Point
+	// base and minusA are nil unless the key is prepared.
+	base   *Base
+	minusA *multiples
 }
 
-// NewKey prepares a public key, which takes a few milliseconds.
+// Base holds multiples of B, which any number of prepared keys can share.
+type Base struct{ *multiples }
+
+// NewBase takes about a millisecond, and 0.65 MB.
+func NewBase() *Base { return &Base{multiplesOf(edwards25519.NewGeneratorPoint())} }
+
+// NewKey returns a Key, unless public is no point of the curve.
 func NewKey(public ed25519.PublicKey) (*Key, error) {
 	a, err := new(edwards25519.Point).SetBytes(public)
 	if err != nil {
-		return nil, fmt.Errorf("the cluster's stream key: %w", err)
+		return nil, fmt.Errorf("a core's stream key: %w", err)
 	}
-	k := &Key{public: public}
-	k.base.fill(edwards25519.NewGeneratorPoint())
-	k.minusA.fill(a.Negate(a))
-	return k, nil
+	return &Key{public: public, point: a}, nil
+}
+
+// Prepared returns a faster copy of k, which costs as much to make as a Base.
+// With multiples of A and B at hand, a check takes 64 additions in place of some
+// 250 doublings and 70 additions.
+func (k *Key) Prepared(base *Base) *Key {
+	return &Key{k.public, k.point, base, multiplesOf(new(edwards25519.Point).Negate(k.point))}
 }
 
 func (k *Key) verify(message []byte, signature *Signature) bool {
+	if k.base == nil {
+		return ed25519.Verify(k.public, message, signature[:])
+	}
 	r := signature[:32]
 	s, err := edwards25519.NewScalar().SetCanonicalBytes(signature[32:])
 	if err != nil {
@@ -52,7 +66,8 @@ func (k *Key) verify(message []byte, signature *Signature) bool {
 // multiples holds [(d+1) * 256^i]P at [i][d].
 type multiples [32][128]edwards25519.Point
 
-func (m *multiples) fill(p *edwards25519.Point) {
+func multiplesOf(p *edwards25519.Point) *multiples {
+	m := new(multiples)
 	for i := range m {
 		row := &m[i]
 		row[0].Set(p)
@@ -61,6 +76,7 @@ func (m *multiples) fill(p *edwards25519.Point) {
 		}
 		p.Add(&row[127], &row[127])
 	}
+	return m
 }
 
 // addTo adds [s]P to sum, reading s in base 256 with digits from -127 to 128.

@@ -15,7 +15,7 @@ func testKey(t testing.TB, seed byte) (ed25519.PrivateKey, *Key) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return private, key
+	return private, key.Prepared(NewBase())
 }
 
 func TestMultiplesAgreeWithTheLibrary(t *testing.T) {

@@ -1,23 +1,17 @@
 package stream
 
 import (
-	"crypto/ed25519"
-
 	"tidewater.example/tidewater/internal/codec"
 )
 
 // What is signed starts with its kind, so that no block can pass for a tick.
 const (
-	blockDomain = "tidewater block 1\x00"
-	tickDomain  = "tidewater tick 1\x00"
+	blockDomain = "tidewater block 2\x00"
+	tickDomain  = "tidewater tick 2\x00"
 )
 
 // MaxHeadBytes is the size of the longest result of Signed.AppendHead.
-const MaxHeadBytes = 9*10 + ed25519.SignatureSize
-
-// Signature is an Ed25519 signature by the cluster's stream key. Ed25519 is
-// deterministic, so all cores sign a block alike.
-type Signature [ed25519.SignatureSize]byte
+const MaxHeadBytes = 9*10 + sealBytes
 
 // Append appends the encoding of e: its two fields as uvarints.
 func (e Epoch) Append(b []byte) []byte {
@@ -29,30 +23,41 @@ func ReadEpoch(r *codec.Reader) Epoch { return Epoch{Number: r.Uint(), FirstInde
 
 // Signed is a block as it travels between nodes.
 //
-//	epoch | header | signature, 64 bytes | body, to the end
+//	epoch | header | seal | body, to the end
 //
 // The signature covers the epoch, the header and the body's BLAKE3-256 hash.
 type Signed struct {
 	Block
 	// Epoch is the history that the signing core was in. After a restore the
 	// older blocks are signed again, under the new epoch.
-	Epoch     Epoch
-	Signature Signature
+	Epoch Epoch
+	Seal
 }
 
 // Sign signs a block of the given epoch.
-func Sign(key ed25519.PrivateKey, epoch Epoch, block Block) *Signed {
+func Sign(signer *Signer, epoch Epoch, block Block) *Signed {
+	return SignHashed(signer, epoch, block, HashBody(block.Body))
+}
+
+// SignHashed is Sign for a caller that has the body's hash already.
+func SignHashed(signer *Signer, epoch Epoch, block Block, body Hash) *Signed {
 	s := &Signed{Block: block, Epoch: epoch}
-	s.Signature = Signature(ed25519.Sign(key, s.statement()))
+	s.Seal = signer.seal(s.statement(body))
 	return s
 }
 
-// Verify reports whether a core signed exactly this block.
-func (s *Signed) Verify(key *Key) bool { return key.verify(s.statement(), &s.Signature) }
+// Verify reports whether the holder of key signed exactly this block.
+func (s *Signed) Verify(key *Key) bool { return s.VerifyHashed(key, HashBody(s.Body)) }
 
-func (s *Signed) statement() []byte {
+// VerifyHashed reports whether the holder of key signed this head, for a body
+// with that hash. It does not look at Body.
+func (s *Signed) VerifyHashed(key *Key, body Hash) bool {
+	return key.verify(s.statement(body), &s.Signature)
+}
+
+func (s *Signed) statement(body Hash) []byte {
 	b := append(make([]byte, 0, len(blockDomain)+MaxHeadBytes), blockDomain...)
-	return appendHash(s.appendPlace(b), s.Body)
+	return append(s.appendPlace(b), body[:]...)
 }
 
 func (s *Signed) appendPlace(b []byte) []byte {
@@ -63,7 +68,7 @@ func (s *Signed) appendPlace(b []byte) []byte {
 // AppendHead appends all of the encoding but the body, which a sender can then
 // write from where it is.
 func (s *Signed) AppendHead(b []byte) []byte {
-	return append(s.appendPlace(b), s.Signature[:]...)
+	return s.appendSeal(s.appendPlace(b))
 }
 
 // ReadSigned reads a head and takes the rest of the input as the body, without
@@ -71,7 +76,7 @@ func (s *Signed) AppendHead(b []byte) []byte {
 func ReadSigned(r *codec.Reader) *Signed {
 	s := &Signed{Epoch: ReadEpoch(r)}
 	s.Header = ReadHeader(r)
-	copy(s.Signature[:], r.Take(len(s.Signature)))
+	s.Seal = readSeal(r)
 	if s.Body = r.Rest(); len(s.Body) > MaxBodyBytes {
 		r.Fail()
 	}

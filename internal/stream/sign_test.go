@@ -10,10 +10,10 @@ import (
 	"tidewater.example/tidewater/internal/stream"
 )
 
-func keys(seed byte) (ed25519.PrivateKey, *stream.Key) {
+func keys(seed byte) (*stream.Signer, *stream.Key) {
 	private := ed25519.NewKeyFromSeed(bytes.Repeat([]byte{seed}, ed25519.SeedSize))
 	key, _ := stream.NewKey(private.Public().(ed25519.PublicKey))
-	return private, key
+	return &stream.Signer{ID: stream.SignerID(seed), Key: private}, key.Prepared(stream.NewBase())
 }
 
 func signedBlock(data []byte) *stream.Signed {
@@ -38,11 +38,13 @@ func signedForms() map[string]struct {
 	}{
 		"block": {append(block.AppendHead(nil), block.Body...), func(b []byte, key *stream.Key) bool {
 			r := codec.NewReader(b)
-			return stream.ReadSigned(r).Verify(key) && r.Close() == nil
+			s := stream.ReadSigned(r)
+			return s.Signer == private.ID && s.Verify(key) && r.Close() == nil
 		}},
 		"tick": {tick.Append(nil), func(b []byte, key *stream.Key) bool {
 			r := codec.NewReader(b)
-			return stream.ReadTick(r).Verify(key) && r.Close() == nil
+			t := stream.ReadTick(r)
+			return t.Signer == private.ID && t.Verify(key) && r.Close() == nil
 		}},
 	}
 }
@@ -61,6 +63,15 @@ func TestSignatureCoversEveryByte(t *testing.T) {
 				t.Errorf("a %s altered or cut at byte %d verifies", name, i)
 			}
 		}
+	}
+}
+
+func TestAHeadCanBeCheckedAgainstAHashAlone(t *testing.T) {
+	_, public := keys(1)
+	block := signedBlock([]byte("close depot 7"))
+	head := stream.ReadSigned(codec.NewReader(block.AppendHead(nil)))
+	if !head.VerifyHashed(public, stream.HashBody(block.Body)) || head.VerifyHashed(public, stream.HashBody(nil)) {
+		t.Error("a head must verify with its body's hash and no other")
 	}
 }
 

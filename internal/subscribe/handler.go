@@ -32,11 +32,14 @@ type Handler struct {
 	Source Source
 	// Stale reports whether the node has lost touch with the cores.
 	Stale func() bool
+	// Credentials know the signers and revocations. Mount sets them to the node's.
+	Credentials *identity.Credentials
 }
 
 // Mount serves the API on a node, to every role that may read commands.
 func (h Handler) Mount(n *node.Node) {
 	const maxRequestBytes = 1 << 10
+	h.Credentials = n.Credentials()
 	// Compressing would cost a relay far more than relaying does.
 	path, handler := tidewaterv1connect.NewSubscribeServiceHandler(h,
 		connect.WithReadMaxBytes(maxRequestBytes), connect.WithCompressMinBytes(math.MaxInt),
@@ -51,9 +54,14 @@ func (h Handler) Subscribe(ctx context.Context, req *connect.Request[v1.Subscrib
 		return toConnect(err)
 	}
 	defer subscription.Close()
-	var wire []byte
+	signed := signedSender{out: out, credentials: h.Credentials}
 	commands := page{limit: responseCommands}
 	for {
+		if req.Msg.GetSignedBlocks() {
+			if err := signed.sendRevocations(); err != nil {
+				return err
+			}
+		}
 		wait, cancel := context.WithTimeout(ctx, keepalive)
 		run, err := subscription.Next(wait)
 		cancel()
@@ -63,8 +71,7 @@ func (h Handler) Subscribe(ctx context.Context, req *connect.Request[v1.Subscrib
 		case err != nil:
 			err = toConnect(err)
 		case req.Msg.GetSignedBlocks():
-			wire = append(run.AppendHead(wire[:0]), run.Body...)
-			err = out.Send(&v1.SubscribeResponse{Epoch: run.Epoch.Number, SignedBlock: wire})
+			err = signed.sendBlock(run.Signed)
 		case run.Count == 0:
 			err = out.Send(&v1.SubscribeResponse{Epoch: run.Epoch.Number, Time: timestamp(run.Time)})
 		default:

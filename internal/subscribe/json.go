@@ -23,6 +23,8 @@ type jsonResponse struct {
 	Commands    []jsonCommand `json:"commands,omitempty"`
 	SignedBlock []byte        `json:"signedBlock,omitempty"`
 	Stale       bool          `json:"stale,omitempty"`
+	Warrant     []byte        `json:"warrant,omitempty"`
+	Revocations []byte        `json:"revocations,omitempty"`
 	Time        string        `json:"time,omitempty"`
 }
 
@@ -67,7 +69,8 @@ func (jsonCodec) MarshalAppend(to []byte, message any) ([]byte, error) {
 	case *v1.ReadResponse:
 		response = jsonResponse{Epoch: m.GetEpoch(), Commands: jsonCommands(m.GetCommands()), Time: jsonTime(m.GetTime())}
 	case *v1.SubscribeResponse:
-		response = jsonResponse{m.GetEpoch(), jsonCommands(m.GetCommands()), m.GetSignedBlock(), m.GetStale(), jsonTime(m.GetTime())}
+		response = jsonResponse{m.GetEpoch(), jsonCommands(m.GetCommands()), m.GetSignedBlock(), m.GetStale(),
+			m.GetWarrant(), m.GetRevocations(), jsonTime(m.GetTime())}
 	default:
 		return nil, fmt.Errorf("%T is no response of SubscribeService", message)
 	}

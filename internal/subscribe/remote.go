@@ -16,6 +16,7 @@ import (
 	"tidewater.example/tidewater/internal/codec"
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/stream"
+	"tidewater.example/tidewater/internal/transport"
 )
 
 var (
@@ -30,9 +31,10 @@ var (
 type Remote struct {
 	HTTP connect.HTTPClient
 	// URLs are the nodes, in order of preference. There is at least one.
-	URLs   []string
-	Key    *stream.Key
-	Logger *slog.Logger
+	URLs []string
+	// Credentials check what is read, and learn of revocations from it.
+	Credentials *identity.Credentials
+	Logger      *slog.Logger
 	// Life ends all cursors with ErrClosed.
 	Life context.Context
 }
@@ -86,7 +88,7 @@ func (c *remoteCursor) receive(ctx context.Context, at Position) (*stream.Signed
 
 	if c.call == nil {
 		client := tidewaterv1connect.NewSubscribeServiceClient(c.HTTP, c.URLs[c.node],
-			connect.WithReadMaxBytes(stream.MaxBodyBytes+2*stream.MaxHeadBytes), connect.WithAcceptCompression("gzip", nil, nil))
+			connect.WithReadMaxBytes(transport.MaxFrameBytes), connect.WithAcceptCompression("gzip", nil, nil))
 		call, err := client.Subscribe(c.ctx, connect.NewRequest(&v1.SubscribeRequest{FromIndex: at.Index, Epoch: at.Epoch, SignedBlocks: true}))
 		if err != nil {
 			return nil, c.cause(err)
@@ -97,6 +99,12 @@ func (c *remoteCursor) receive(ctx context.Context, at Position) (*stream.Signed
 		return nil, c.cause(c.call.Err())
 	}
 	res := c.call.Msg()
+	if _, err := c.Credentials.AddRevocations(res.GetRevocations()); err != nil {
+		return nil, err
+	}
+	if warrant := res.GetWarrant(); len(warrant) > 0 && c.Credentials.AddWarrant(warrant) != nil {
+		return nil, errForged
+	}
 	if len(res.GetSignedBlock()) == 0 {
 		if res.GetStale() && len(c.URLs) > 1 {
 			return nil, errStale
@@ -105,10 +113,10 @@ func (c *remoteCursor) receive(ctx context.Context, at Position) (*stream.Signed
 	}
 	r := codec.NewReader(res.GetSignedBlock())
 	block := stream.ReadSigned(r)
-	if r.Close() != nil || !Continues(block.Header, at.Index) || block.Epoch.Number < at.Epoch || !block.Verify(c.Key) {
+	if r.Close() != nil || !Continues(block.Header, at.Index) || block.Epoch.Number < at.Epoch {
 		return nil, errForged
 	}
-	return block, nil
+	return block, c.Credentials.CheckSigned(block.Signer, block.Verify)
 }
 
 // cause says why a call ended.

@@ -58,19 +58,16 @@ func (f fixed) Block(context.Context, subscribe.Position) (*stream.Signed, error
 }
 
 func TestRemotePassesOverANodeThatInventsBlocks(t *testing.T) {
-	core := identitytest.New(t, 1).Core(0)
+	cluster := identitytest.New(t, 1)
+	core := cluster.Core(0)
 	genuine := stream.Sign(core.StreamSigner(), stream.Epoch{Number: 1}, stream.Block{
 		Header: stream.Header{Number: 1, FirstIndex: 1, Count: 1}, Body: stream.AppendEntry(nil, stream.Entry{Data: []byte("open")}),
 	})
 	invented := *genuine
 	invented.Body = stream.AppendEntry(nil, stream.Entry{Data: []byte("shut")})
-	key, err := stream.NewKey(core.StreamKey())
-	if err != nil {
-		t.Fatal(err)
-	}
-	remote := &subscribe.Remote{HTTP: http.DefaultClient, Key: key, Logger: slog.New(slog.DiscardHandler), Life: t.Context()}
+	remote := &subscribe.Remote{HTTP: http.DefaultClient, Credentials: cluster.Credentials(identity.Client, "app"), Logger: slog.New(slog.DiscardHandler), Life: t.Context()}
 	for _, block := range []*stream.Signed{&invented, genuine} {
-		_, handler := tidewaterv1connect.NewSubscribeServiceHandler(subscribe.Handler{Source: fixed{block}})
+		_, handler := tidewaterv1connect.NewSubscribeServiceHandler(subscribe.Handler{Source: fixed{block}, Credentials: core})
 		server := httptest.NewServer(handler)
 		defer server.Close()
 		remote.URLs = append(remote.URLs, server.URL)

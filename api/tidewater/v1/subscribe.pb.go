@@ -96,6 +96,12 @@ type SubscribeResponse struct {
 	// Set in an empty response when the node has lost touch with the cores, so
 	// that another node may know more.
 	Stale bool `protobuf:"varint,4,opt,name=stale,proto3" json:"stale,omitempty"`
+	// With the first signed_block of each signer: the warrant that shows whose
+	// key that is, as in docs/formats.md.
+	Warrant []byte `protobuf:"bytes,10,opt,name=warrant,proto3" json:"warrant,omitempty"`
+	// For a caller of signed_blocks: revocations, in PEM, that it has not been
+	// sent in this call.
+	Revocations []byte `protobuf:"bytes,11,opt,name=revocations,proto3" json:"revocations,omitempty"`
 	// The stream's time: no later command has an earlier one. In an idle stream it
 	// comes without commands, every 1 to 10 s. With signed_blocks, empty blocks bring it.
 	Time          *timestamppb.Timestamp `protobuf:"bytes,15,opt,name=time,proto3" json:"time,omitempty"`
@@ -159,6 +165,20 @@ func (x *SubscribeResponse) GetStale() bool {
 		return x.Stale
 	}
 	return false
+}
+
+func (x *SubscribeResponse) GetWarrant() []byte {
+	if x != nil {
+		return x.Warrant
+	}
+	return nil
+}
+
+func (x *SubscribeResponse) GetRevocations() []byte {
+	if x != nil {
+		return x.Revocations
+	}
+	return nil
 }
 
 func (x *SubscribeResponse) GetTime() *timestamppb.Timestamp {
@@ -481,12 +501,15 @@ const file_tidewater_v1_subscribe_proto_rawDesc = "" +
 	"\n" +
 	"from_index\x18\x01 \x01(\x04R\tfromIndex\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12#\n" +
-	"\rsigned_blocks\x18\x03 \x01(\bR\fsignedBlocks\"\xc5\x01\n" +
+	"\rsigned_blocks\x18\x03 \x01(\bR\fsignedBlocks\"\x81\x02\n" +
 	"\x11SubscribeResponse\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x121\n" +
 	"\bcommands\x18\x02 \x03(\v2\x15.tidewater.v1.CommandR\bcommands\x12!\n" +
 	"\fsigned_block\x18\x03 \x01(\fR\vsignedBlock\x12\x14\n" +
-	"\x05stale\x18\x04 \x01(\bR\x05stale\x12.\n" +
+	"\x05stale\x18\x04 \x01(\bR\x05stale\x12\x18\n" +
+	"\awarrant\x18\n" +
+	" \x01(\fR\awarrant\x12 \n" +
+	"\vrevocations\x18\v \x01(\fR\vrevocations\x12.\n" +
 	"\x04time\x18\x0f \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"X\n" +
 	"\vReadRequest\x12\x1d\n" +
 	"\n" +

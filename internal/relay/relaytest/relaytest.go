@@ -9,7 +9,10 @@ import (
 	"sort"
 	"sync"
 	"testing"
+	"time"
 
+	"tidewater.example/tidewater/internal/admin"
+	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/identity/identitytest"
 	"tidewater.example/tidewater/internal/node"
 	"tidewater.example/tidewater/internal/relay"
@@ -91,6 +94,19 @@ func (c *Cores) Commit(commands ...[]byte) uint64 {
 		s.relay.Publish(block)
 	}
 	return block.NextIndex() - 1
+}
+
+// Revoke voids what was issued to a name, and tells the last source.
+func (c *Cores) Revoke(name string) {
+	c.t.Helper()
+	pem, err := c.Authority.Revoke(name, time.Now())
+	if err == nil {
+		client := admin.Client{Credentials: c.Credentials(identity.Operator, "operator")}
+		err = client.Revoke(c.t.Context(), c.Addresses[len(c.Addresses)-1:], pem)[0].Err
+	}
+	if err != nil {
+		c.t.Fatal(err)
+	}
 }
 
 // Trim deletes the first blocks of the log.

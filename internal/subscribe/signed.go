@@ -1,0 +1,43 @@
+package subscribe
+
+import (
+	"slices"
+
+	"connectrpc.com/connect"
+
+	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/identity"
+	"tidewater.example/tidewater/internal/stream"
+)
+
+// signedSender serves a caller that checks the stream for itself. That takes
+// the blocks, their signers' warrants, and word of who is revoked.
+type signedSender struct {
+	out         *connect.ServerStream[v1.SubscribeResponse]
+	credentials *identity.Credentials
+
+	revocations int               // how many were sent
+	introduced  []stream.SignerID // whose warrants were sent
+	wire        []byte
+}
+
+func (s *signedSender) sendRevocations() error {
+	var news []byte
+	if news, s.revocations = s.credentials.RevocationsSince(s.revocations); len(news) == 0 {
+		return nil
+	}
+	return s.out.Send(&v1.SubscribeResponse{Revocations: news})
+}
+
+func (s *signedSender) sendBlock(block *stream.Signed) error {
+	warrant, err := s.credentials.Warrant(block.Signer)
+	if err != nil {
+		return toConnect(err)
+	}
+	s.wire = append(block.AppendHead(s.wire[:0]), block.Body...)
+	response := &v1.SubscribeResponse{Epoch: block.Epoch.Number, SignedBlock: s.wire}
+	if !slices.Contains(s.introduced, block.Signer) {
+		s.introduced, response.Warrant = append(s.introduced, block.Signer), warrant
+	}
+	return s.out.Send(response)
+}
