@@ -58,9 +58,8 @@ func (s *site) bringUp() {
 		"tidewater issue receiver depot --count 2500",
 		"tidewater issue client dispatcher",
 		"tidewater issue monitor prometheus")
-	last, err := identity.Load(s.credentials("depot-2500"))
+	_, err := identity.Load(s.credentials("depot-2500"))
 	s.check(err)
-	s.cluster = last.Cluster()
 	for _, machine := range nodes {
 		s.install(machine)
 	}
@@ -180,7 +179,7 @@ func (s *site) blackoutWithVouching() {
 	s.blackout()
 	for _, core := range cores[:4] {
 		s.stop(core)
-		s.follow(core, "tidewater vouch"+withConfig+" --disk-is-intact")
+		s.follow(core, "tidewater vouch"+withConfig+" --mark-dir /run/tidewater --disk-is-intact")
 		s.start(core)
 	}
 	s.awaitStatus("six cores vote", func(r report) bool { return r.Voting == 6 && r.Leader != "" })

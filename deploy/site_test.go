@@ -20,8 +20,6 @@ import (
 	"tidewater.example/tidewater/internal/admin"
 	"tidewater.example/tidewater/internal/devcluster"
 	"tidewater.example/tidewater/internal/loopback"
-	"tidewater.example/tidewater/internal/record"
-	"tidewater.example/tidewater/internal/store"
 )
 
 // patience only ends a test that hangs; nothing here measures speed.
@@ -38,7 +36,6 @@ type site struct {
 	t         *testing.T
 	dir       string
 	guide     string
-	cluster   string
 	addresses map[string]string
 	processes map[string]*devcluster.Process
 
@@ -96,7 +93,8 @@ func (s *site) credentials(name string) string {
 
 // local turns the paths and addresses of the guide into those of a machine here.
 func (s *site) local(machine, text string) string {
-	pairs := []string{"/etc/tidewater", s.path(machine), "/var/lib/tidewater", s.path(machine, "data"), "/mnt/backup", s.path("backup")}
+	pairs := []string{"/etc/tidewater", s.path(machine), "/var/lib/tidewater", s.path(machine, "data"), "/mnt/backup", s.path("backup"),
+		"/run/tidewater", s.path(machine + "-run")}
 	for name, address := range s.addresses {
 		pairs = append(pairs, name+":7400", address)
 	}
@@ -155,6 +153,8 @@ func (s *site) install(machine string) {
 func (s *site) start(machines ...string) {
 	_, line, _ := strings.Cut(s.read("tidewater@.service"), "ExecStart=/usr/local/bin/")
 	line, _, _ = strings.Cut(line, "\n")
+	_, environment, _ := strings.Cut(s.read("tidewater@.service"), "\nEnvironment=")
+	environment, _, _ = strings.Cut(environment, "\n")
 	for _, machine := range machines {
 		instance := "core"
 		if strings.HasPrefix(machine, "depot") {
@@ -162,6 +162,7 @@ func (s *site) start(machines ...string) {
 		}
 		argv := strings.Fields(s.local(machine, strings.ReplaceAll(line, "%i", instance)))
 		argv[0] = s.path("bin", argv[0])
+		argv = append([]string{"env", s.local(machine, environment)}, argv...)
 		p, err := devcluster.Launch(s.dir, devcluster.Node{Name: machine, Argv: argv})
 		s.check(err)
 		s.processes[machine] = p
@@ -193,7 +194,7 @@ func (s *site) powerOff(machines ...string) {
 		if p := s.processes[machine]; p != nil {
 			<-p.Done()
 		}
-		s.check(os.RemoveAll(store.MarkFile(store.DefaultMarkDir(), s.cluster, record.Core(slices.Index(nodes, machine)))))
+		s.check(os.RemoveAll(s.local(machine, "/run/tidewater")))
 	}
 }
 

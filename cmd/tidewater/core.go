@@ -55,9 +55,15 @@ func (s *byteSize) UnmarshalText(text []byte) error {
 	return nil
 }
 
+// markFlag says where a core keeps the proof that its data folder is current.
+type markFlag struct {
+	MarkDir string `help:"A private folder in memory, for the proof that the data folder is current. The systemd unit uses /run/tidewater. Default: /dev/shm/tidewater-UID." type:"path" placeholder:"DIR" env:"TIDEWATER_MARK_DIR"`
+}
+
 type coreCommand struct {
 	nodeFlags
 	DataDir string `help:"The folder of the core's log. In a new cluster, run \"tidewater format\" on it first." required:"" type:"path" placeholder:"DIR" env:"TIDEWATER_DATA_DIR"`
+	markFlag
 	retentionFlags
 }
 
@@ -71,7 +77,7 @@ func (c *coreCommand) Run(ctx context.Context) error {
 		config.Listen, config.Advertise = cmp.Or(config.Listen, ":"+port), cmp.Or(config.Advertise, c.Cores[place])
 	}
 	server, err := core.Start(ctx, core.Config{
-		Node: config, Cores: c.Cores, DataDir: c.DataDir,
+		Node: config, Cores: c.Cores, DataDir: c.DataDir, MarkDir: c.MarkDir,
 		Retain: store.Retention{Bytes: int64(c.RetainSize), Age: c.RetainAge},
 	})
 	if err != nil {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -143,6 +144,7 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 
 type vouchCommand struct {
 	ownedDataFlags
+	markFlag
 	DiskIsIntact bool `help:"Confirm that this folder is the one that the core last wrote, and not an older copy." required:""`
 	AcceptLoss   bool `help:"Vouch even for a log that is known to have lost a part. Commands that were committed there may be gone for good."`
 }
@@ -162,11 +164,12 @@ func (c *vouchCommand) Run() error {
 	if !c.DiskIsIntact {
 		return errors.New("nothing was done: --disk-is-intact is false")
 	}
-	if err := store.Vouch(store.Config{Dir: c.DataDir, Identity: id}, c.AcceptLoss); errors.Is(err, store.ErrNotWhole) {
+	if err := store.Vouch(store.Config{Dir: c.DataDir, MarkDir: c.MarkDir, Identity: id}, c.AcceptLoss); errors.Is(err, store.ErrNotWhole) {
 		return fmt.Errorf("%w; vouch for other cores, restore a backup, or add --accept-loss", err)
 	} else if err != nil {
 		return err
 	}
-	fmt.Printf("%s will trust %s if it is started before this machine restarts\n", name, c.DataDir)
+	fmt.Printf("%s will trust %s if it is started, with its mark in %s, before this machine restarts\n",
+		name, c.DataDir, cmp.Or(c.MarkDir, store.DefaultMarkDir()))
 	return nil
 }

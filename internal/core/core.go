@@ -112,6 +112,10 @@ func Start(ctx context.Context, config Config) (_ *Core, err error) {
 	if c.node, err = node.New(config.Node); err != nil {
 		return nil, err
 	}
+	if err := c.log.Begin(); err != nil {
+		c.node.Close()
+		return nil, err
+	}
 	if damage := c.log.Damage(); damage != nil {
 		c.node.Logger().Warn("part of the log is damaged, and will be fetched from the other cores", "error", damage)
 	}
@@ -147,7 +151,7 @@ func checkConfig(config Config) error {
 }
 
 func (c *Core) openLog() error {
-	log, state, err := store.Open(store.Config{
+	log, state, err := store.Load(store.Config{
 		FS: c.config.FS, Dir: c.config.DataDir, MarkDir: c.config.MarkDir,
 		Identity: store.Identity{Cluster: c.config.Node.Credentials.Cluster(), Core: c.self, Cores: len(c.names)},
 	})

@@ -23,7 +23,7 @@ type space struct {
 	damaged    int
 }
 
-// keepHouse looks after the disk: retention, free space and repairs.
+// keepHouse looks after the disk: retention, free space, the mark and repairs.
 func (c *Core) keepHouse(ctx context.Context) {
 	ticker := time.NewTicker(houseEvery)
 	defer ticker.Stop()
@@ -35,9 +35,13 @@ func (c *Core) keepHouse(ctx context.Context) {
 		trimErr := c.log.Retain(c.config.Retain, time.Now())
 		var spaceErr error
 		disk.used, disk.free, spaceErr = c.log.Space()
-		err := errors.Join(trimErr, spaceErr)
+		renewed, markErr := c.log.RenewMark()
+		if renewed {
+			c.node.Logger().Warn("the mark was deleted, and has been made again")
+		}
+		err := errors.Join(trimErr, spaceErr, markErr)
 		if err != nil && !failing {
-			c.node.Logger().Warn("could not trim or measure the log", "error", err)
+			c.node.Logger().Warn("could not trim, measure or mark the log", "error", err)
 		}
 		if failing = err != nil; spaceErr == nil {
 			reserve := float64(reserveBytes)

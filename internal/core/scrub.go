@@ -25,16 +25,25 @@ func (h *history) scrub(ctx context.Context) {
 	}
 }
 
-// scrubOnce reads every block. It returns false if the context ended first.
+// scrubOnce reads all from the disk itself. It returns false if the context ended first.
 func (h *history) scrubOnce(ctx context.Context) bool {
+	if mended, err := h.MendMeta(); err != nil {
+		h.logger.Error("could not check or repair the file meta", "error", err)
+	} else if mended {
+		h.logger.Warn("the file meta was damaged, and has been written again; check the disk")
+	}
 	base := h.Base().Header.Number
 	count := max(h.Last().Number, base) - base
 	// Starting anywhere covers a log whose pass takes longer than the process lives.
 	start := rand.Uint64N(count + 1)
 	var owed time.Duration
+	var coldFrom, coldTo uint64
 	for i := range count {
-		began := time.Now()
-		_, err := h.ReadBlock(base + 1 + (start+i)%count)
+		began, number := time.Now(), base+1+(start+i)%count
+		if number < coldFrom || number > coldTo {
+			coldFrom, coldTo = h.Uncache(number)
+		}
+		_, err := h.ReadBlock(number)
 		owed += scrubRestRatio * time.Since(began)
 		if errors.Is(err, store.ErrDamaged) {
 			owed += houseEvery // so that repairs keep up

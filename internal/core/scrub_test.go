@@ -13,6 +13,8 @@ import (
 	"tidewater.example/tidewater/internal/record"
 	"tidewater.example/tidewater/internal/store"
 	"tidewater.example/tidewater/internal/stream"
+	"tidewater.example/tidewater/internal/vfs"
+	"tidewater.example/tidewater/internal/vfs/faultfs"
 )
 
 func TestDamageThatNobodyReadsIsFound(t *testing.T) {
@@ -24,7 +26,8 @@ func TestDamageThatNobodyReadsIsFound(t *testing.T) {
 			}
 		}
 		dir := t.TempDir()
-		log, _, err := store.Open(store.Config{Dir: dir, MarkDir: t.TempDir(), Identity: store.Identity{Cores: 1}})
+		disk := &faultfs.Worn{FS: vfs.OS{}}
+		log, _, err := store.Open(store.Config{FS: disk, Dir: dir, MarkDir: t.TempDir(), Identity: store.Identity{Cores: 1}})
 		must(err)
 		defer func() { must(log.Close()) }()
 		block := func(n uint64) stream.Block {
@@ -42,7 +45,8 @@ func TestDamageThatNobodyReadsIsFound(t *testing.T) {
 		must(err)
 		content, err := os.ReadFile(segments[0])
 		must(err)
-		for _, n := range spoiled {
+		disk.Rot(segments[0], int64(bytes.Index(content, block(9).Body))) // the page cache hides this one
+		for _, n := range spoiled[:2] {
 			content = bytes.Replace(content, block(n).Body, []byte("rotten"), 1)
 		}
 		must(os.WriteFile(segments[0], content, 0o600))

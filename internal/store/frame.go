@@ -7,6 +7,7 @@ import (
 	"errors"
 	"hash/crc32"
 	"io"
+	"syscall"
 
 	"tidewater.example/tidewater/internal/codec"
 	"tidewater.example/tidewater/internal/vfs"
@@ -182,12 +183,15 @@ func (s *frameScanner) next(visit func(item) error) error {
 	return eachItem(b, h.payload.offset, visit)
 }
 
-// followed reports whether any frame begins after the bad one at which next stopped.
+// followed reports whether any frame may begin after the bad one at which next stopped.
 func (s *frameScanner) followed() (bool, error) {
 	const chunkBytes = 1 << 20
 	salt := le.AppendUint64(nil, s.salt)
 	for at := s.end + 1; at < s.size; at += chunkBytes {
 		chunk, err := s.read(at, min(chunkBytes+frameHeaderBytes, s.size-at))
+		if errors.Is(err, syscall.EIO) {
+			return true, nil
+		}
 		if err != nil {
 			return false, err
 		}

@@ -17,8 +17,7 @@ func use(t *testing.T, files faultfs.Snapshot, markFile []byte) {
 	t.Helper()
 	fs := faultfs.NewMemory(rand.New(rand.NewPCG(1, 1)))
 	fs.Replace("/data", files)
-	m, _ := newMark(fs, "", newMeta(fuzzIdentity, stream.Epoch{}))
-	fs.Replace("/mark", faultfs.Snapshot{m.path: markFile})
+	fs.Replace("/mark", faultfs.Snapshot{MarkFile("", fuzzIdentity.Cluster, 0): markFile})
 	l, state, err := Open(Config{FS: fs, Dir: "/data", MarkDir: "/mark", Identity: fuzzIdentity})
 	if err != nil {
 		return

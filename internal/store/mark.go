@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"sync"
 
 	"tidewater.example/tidewater/internal/codec"
 	"tidewater.example/tidewater/internal/record"
@@ -37,20 +38,30 @@ func MarkFile(dir, cluster string, core record.Core) string {
 type mark struct {
 	fs     vfs.FS
 	path   string
-	prefix []byte   // The boot id and the log id.
-	file   vfs.File // Nil unless the mark is being kept.
+	prefix []byte // The boot id and the log id.
+
+	mu   sync.Mutex // Guards the fields below.
+	file vfs.File   // Nil unless the mark is being kept.
+	at   position
 }
 
-func newMark(fs vfs.FS, dir string, m meta) (mark, error) {
+// place says where the mark of a log lies.
+func (m *mark) place(fs vfs.FS, dir string, of meta) error {
 	boot, err := fs.BootID()
 	if err != nil {
-		return mark{}, fmt.Errorf("reading the boot id: %w", err)
+		return fmt.Errorf("reading the boot id: %w", err)
 	}
-	if err := fs.MakeDir(dir); err != nil {
-		return mark{}, fmt.Errorf("making the mark's folder: %w", err)
+	m.fs, m.path = fs, MarkFile(dir, of.identity.Cluster, of.identity.Core)
+	m.prefix = codec.AppendFixed(codec.AppendBytes(nil, boot), of.logID)
+	return m.makeFolder()
+}
+
+// makeFolder refuses a folder in which another user could plant or swap a mark.
+func (m *mark) makeFolder() error {
+	if err := m.fs.MakePrivateDir(filepath.Dir(m.path)); err != nil {
+		return fmt.Errorf("the folder for the mark: %w; remove it, or name another with --mark-dir", err)
 	}
-	path := MarkFile(dir, m.identity.Cluster, m.identity.Core)
-	return mark{fs: fs, path: path, prefix: codec.AppendFixed(codec.AppendBytes(nil, boot), m.logID)}, nil
+	return nil
 }
 
 // read returns the position in a mark of this boot and this log, if there is one.
@@ -65,40 +76,75 @@ func (m *mark) encode(at position) []byte { return sealed(at.append(cloneOrNil(m
 
 // keep sets the mark, and has advance move it from now on.
 func (m *mark) keep(at position) error {
-	if m.file != nil {
-		return m.advance(at)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.at = at; m.file != nil {
+		return m.file.WriteAt(0, m.encode(at))
 	}
-	// A rename, so that dying here leaves the earlier mark.
+	return m.create()
+}
+
+// create ends with a rename, so that dying here leaves the earlier mark.
+func (m *mark) create() error {
+	if err := m.makeFolder(); err != nil {
+		return err
+	}
 	file, err := m.fs.Create(m.path + temporarySuffix)
 	if err != nil {
 		return err
 	}
-	m.file = file
-	if err := m.advance(at); err != nil {
-		return err
+	if err = file.WriteAt(0, m.encode(m.at)); err == nil {
+		err = m.fs.Rename(m.path+temporarySuffix, m.path)
 	}
-	return m.fs.Rename(m.path+temporarySuffix, m.path)
+	if err == nil {
+		file, m.file = m.file, file
+	}
+	return errors.Join(err, closeFile(&file))
 }
 
 func (m *mark) advance(at position) error {
-	if m.file == nil {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.at = at; m.file == nil {
 		return nil
 	}
 	return m.file.WriteAt(0, m.encode(at))
+}
+
+// RenewMark makes the mark again if somebody has deleted it, as cleaners of
+// temporary files do, and reports whether it had to.
+func (l *Log) RenewMark() (renewed bool, err error) {
+	m := &l.mark
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.file == nil {
+		return false, nil
+	}
+	if _, err := vfs.ReadFile(m.fs, m.path); !errors.Is(err, fs.ErrNotExist) {
+		return false, err
+	}
+	err = m.create()
+	return err == nil, err
 }
 
 func (m *mark) remove() error {
 	if m.fs == nil {
 		return nil // A log that is being made has no mark.
 	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
 	err := m.fs.Remove(m.path)
 	if errors.Is(err, fs.ErrNotExist) {
 		err = nil
 	}
-	return errors.Join(err, m.close())
+	return errors.Join(err, closeFile(&m.file))
 }
 
-func (m *mark) close() error { return closeFile(&m.file) }
+func (m *mark) close() error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return closeFile(&m.file)
+}
 
 // closeFile closes and forgets a file, if there is one.
 func closeFile(file *vfs.File) error {

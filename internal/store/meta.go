@@ -12,7 +12,6 @@ import (
 	"tidewater.example/tidewater/internal/codec"
 	"tidewater.example/tidewater/internal/record"
 	"tidewater.example/tidewater/internal/stream"
-	"tidewater.example/tidewater/internal/vfs"
 )
 
 const (
@@ -81,7 +80,7 @@ func cloneOrNil(b []byte) []byte { return append([]byte(nil), b...) }
 
 // readMeta returns ErrNoLog if there is no meta file.
 func (f folder) readMeta() (meta, error) {
-	data, err := vfs.ReadFile(f.fs, f.path(metaName))
+	data, err := f.readTwice(metaName)
 	if errors.Is(err, fs.ErrNotExist) {
 		err = ErrNoLog
 	}

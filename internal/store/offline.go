@@ -43,6 +43,8 @@ type Report struct {
 	Torn bool
 	// Lost says why the end of the log, which a start needs, is not all there.
 	Lost error
+	// HalfMeta is true if one of the two copies in the meta file is damaged.
+	HalfMeta bool
 	// DamagedBlocks counts the blocks that need Repair, and Damaged has the first few.
 	DamagedBlocks uint64
 	Damaged       []*DamageError
@@ -55,6 +57,8 @@ func (r Report) Err() error {
 		return fmt.Errorf("the end of the log is %w: %w", ErrDamaged, r.Lost)
 	case r.DamagedBlocks > 0:
 		return fmt.Errorf("%d blocks cannot be read; the first: %w", r.DamagedBlocks, r.Damaged[0])
+	case r.HalfMeta:
+		return fmt.Errorf("one of the two copies in the file %s is %w", metaName, ErrDamaged)
 	}
 	return nil
 }
@@ -69,10 +73,20 @@ func Verify(fs vfs.FS, dir string) (Report, error) {
 	if l.meta, err = l.readMeta(); err == nil {
 		report, err = l.verify()
 	}
+	if err == nil {
+		report.HalfMeta, err = l.halvesDiffer(metaName)
+	}
 	return report, l.finish(err)
 }
 
 func (l *Log) verify() (Report, error) {
+	files, err := l.list()
+	if err != nil {
+		return Report{}, err
+	}
+	for _, s := range files.segments {
+		l.evict(s.name())
+	}
 	t, err := l.load()
 	if err != nil {
 		return Report{}, err

@@ -7,6 +7,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"syscall"
 
 	"tidewater.example/tidewater/internal/codec"
 	"tidewater.example/tidewater/internal/record"
@@ -17,6 +18,19 @@ import (
 // Open locks a folder and returns its log and what that holds, all of it
 // synced. A folder without a log gets one that is not whole and has no epoch.
 func Open(c Config) (*Log, record.State, error) {
+	l, state, err := Load(c)
+	if err != nil {
+		return nil, state, err
+	}
+	if err := l.Begin(); err != nil {
+		return nil, record.State{}, errors.Join(err, l.Close())
+	}
+	return l, state, nil
+}
+
+// Load is the first half of Open. It changes no log, so a start that fails after
+// it leaves no trace. Until Begin, the log may only be read or closed.
+func Load(c Config) (*Log, record.State, error) {
 	l, err := lockLog(c.fs(), c.Dir, true)
 	if err != nil {
 		return nil, record.State{}, err
@@ -59,7 +73,7 @@ func (l *Log) open(id Identity, markDir string) (state record.State, err error) 
 	if l.meta.identity != id {
 		return state, fmt.Errorf("%w: it belongs to %v, and this is %v", ErrIdentity, l.meta.identity, id)
 	}
-	if l.mark, err = newMark(l.fs, markDir, l.meta); err != nil {
+	if err := l.mark.place(l.fs, markDir, l.meta); err != nil {
 		return state, err
 	}
 	tail, err := l.load()
@@ -67,17 +81,31 @@ func (l *Log) open(id Identity, markDir string) (state record.State, err error) 
 		return state, err
 	}
 	marked, sure := l.mark.read()
-	if sure && l.damage == nil && !l.w.synced.reaches(marked) && !tail.previous.reaches(marked) {
-		l.damage = errors.New("the log ends before the last write since this boot: it is an old copy, or damaged")
+	if current := l.w.synced.reaches(marked) || tail.frames == 1 && tail.previous.reaches(marked); sure && !current {
+		if sure = false; l.damage == nil && !l.passed(marked) {
+			l.damage = errors.New("the log ends before the last write since this boot: it is an old copy, or damaged")
+		}
 	}
 	if l.damage != nil {
 		l.w.voter.Whole = false
 	}
 	sure = sure && l.w.voter.Whole
-	if err := l.settle(tail, sure); err != nil {
-		return state, err
-	}
+	l.begin = func() error { return l.settle(tail, sure) }
 	return l.w.state(sure), nil
+}
+
+// Begin is the second half of Open. Nothing may rest on the state before it.
+func (l *Log) Begin() error { return l.explain(l.begin()) }
+
+// passed reports whether the log went on after a mark, as in a run that kept its
+// mark in another folder. Such a mark proves nothing either way.
+func (l *Log) passed(marked position) bool {
+	i := slices.IndexFunc(l.segments, func(s segment) bool { return s.number > marked.segment })
+	if i < 0 {
+		return false
+	}
+	o, err := l.readOpening(l.segments[i])
+	return err == nil && o.previous.reaches(marked)
 }
 
 // found writes the meta file into a folder that must hold no log.
@@ -167,6 +195,7 @@ type tail struct {
 	opening
 	// skipped are the later ones, whose openings are damaged.
 	skipped  []segment
+	frames   int // That are good.
 	torn     bool
 	rebasing bool // A Rebase has reached the segment but not the meta file.
 }
@@ -238,6 +267,10 @@ func (l *Log) checkRecent() error {
 // the opening is good.
 func (l *Log) replay(s segment) (t tail, err error) {
 	file, err := l.fs.Open(l.path(s.name()))
+	if errors.Is(err, syscall.EIO) {
+		l.damage = cmp.Or(l.damage, fmt.Errorf("segment %s is %w: %w", s.name(), ErrDamaged, err))
+		return t, nil
+	}
 	if err != nil {
 		return t, err
 	}
@@ -258,8 +291,8 @@ func (l *Log) replay(s segment) (t tail, err error) {
 		}
 		return w.replay(it)
 	}
-	for first := true; err == nil; first = false {
-		if err = frames.next(visit); first && err == nil && t.rebased && l.meta.firstSegment < s.number {
+	for err = frames.next(visit); err == nil; err = frames.next(visit) {
+		if t.frames++; t.frames == 1 && t.rebased && l.meta.firstSegment < s.number {
 			t.rebasing, l.meta = true, l.meta.rebased(s.number, w.checkpoint)
 		}
 	}
@@ -270,12 +303,14 @@ func (l *Log) replay(s segment) (t tail, err error) {
 	if errors.Is(err, io.EOF) {
 		return t, nil
 	}
-	if !errors.Is(err, errBadFrame) {
+	unreadable := errors.Is(err, syscall.EIO)
+	if !unreadable && !errors.Is(err, errBadFrame) {
 		return t, fmt.Errorf("segment %s: %w", s.name(), err)
 	}
-	// A segment gets its name only once its first frame is synced.
+	// A segment gets its name only once its first frame is synced. What the
+	// disk cannot read may have been synced too.
 	synced := true
-	if err = nil; frames.end > 0 {
+	if err = nil; frames.end > 0 && !unreadable {
 		synced, err = frames.followed()
 	}
 	if t.torn = !synced; synced {

@@ -115,8 +115,8 @@ type Log struct {
 	damage       error
 
 	// These belong to the goroutine that appends.
+	begin       func() error // Set by Load.
 	w           writer
-	mark        mark
 	failed      error
 	nextSegment uint64
 
@@ -133,6 +133,7 @@ type Log struct {
 	index    []span        // Of the last segment. It only grows.
 	last     stream.Header // Of the last block that is synced.
 
+	mark    mark
 	readers readerCache
 }
 

@@ -2,6 +2,7 @@ package vfs
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
@@ -57,6 +58,32 @@ func (o OS) MakeDir(dir string) error {
 		return err
 	}
 	return o.SyncDir(parent)
+}
+
+// MakePrivateDir implements FS.
+func (o OS) MakePrivateDir(dir string) error {
+	dir = filepath.Clean(dir)
+	if err := o.MakeDir(dir); err != nil {
+		return err
+	}
+	var s unix.Stat_t
+	switch err := unix.Lstat(dir, &s); {
+	case err != nil:
+		return &fs.PathError{Op: "lstat", Path: dir, Err: err}
+	case s.Mode&unix.S_IFMT != unix.S_IFDIR:
+		return fmt.Errorf("%s %w: it is a symbolic link or a file", dir, ErrNotPrivate)
+	case int(s.Uid) != os.Geteuid():
+		return fmt.Errorf("%s %w: it belongs to user %d", dir, ErrNotPrivate, s.Uid)
+	case s.Mode&(unix.S_IWGRP|unix.S_IWOTH) != 0:
+		return fmt.Errorf("%s %w: other users can write to it", dir, ErrNotPrivate)
+	}
+	entries, err := os.ReadDir(dir)
+	for _, e := range entries {
+		if e.Type()&fs.ModeSymlink != 0 {
+			return fmt.Errorf("%s %w: %s in it is a symbolic link", dir, ErrNotPrivate, e.Name())
+		}
+	}
+	return err
 }
 
 // List implements FS.

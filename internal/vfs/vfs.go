@@ -11,6 +11,9 @@ import (
 // ErrLocked is returned by Lock for a folder that somebody else holds.
 var ErrLocked = errors.New("locked by another process")
 
+// ErrNotPrivate is the cause of a failure of MakePrivateDir.
+var ErrNotPrivate = errors.New("is not private")
+
 // FS is a file system, safe for concurrent use. A name that was created,
 // renamed or removed is durable only after SyncDir. A missing name gives an
 // error that matches fs.ErrNotExist.
@@ -25,6 +28,9 @@ type FS interface {
 	Remove(name string) error
 	// MakeDir durably makes a folder and its parents, if they are missing.
 	MakeDir(dir string) error
+	// MakePrivateDir is MakeDir for a folder in a place that others can write to.
+	// It fails with ErrNotPrivate unless this user alone decides what is in it.
+	MakePrivateDir(dir string) error
 	// List returns the files in a folder, sorted by name.
 	List(dir string) ([]Entry, error)
 	// SyncDir makes the folder's names durable.
@@ -47,7 +53,8 @@ type File interface {
 	Sync() error
 	// Size returns the size in bytes.
 	Size() (int64, error)
-	// Evict hints that a range will not be read soon.
+	// Evict drops a synced range from the page cache, so that the next read of it
+	// goes to the disk. A length of 0 reaches to the end.
 	Evict(offset, length int64)
 }
 
@@ -58,12 +65,13 @@ type Entry struct {
 	Modified time.Time
 }
 
-// ReadFile returns the content of a small file.
+// ReadFile returns the content of a small file, as the disk has it.
 func ReadFile(fs FS, name string) ([]byte, error) {
 	f, err := fs.Open(name)
 	if err != nil {
 		return nil, err
 	}
+	f.Evict(0, 0)
 	size, err := f.Size()
 	data := make([]byte, size)
 	if size > 0 {

@@ -215,6 +215,9 @@ func (m *Memory) Remove(name string) error { return m.Rename(name, "") }
 // MakeDir implements vfs.FS. Every folder exists.
 func (*Memory) MakeDir(string) error { return nil }
 
+// MakePrivateDir implements vfs.FS. There is only one user.
+func (*Memory) MakePrivateDir(string) error { return nil }
+
 // List implements vfs.FS.
 func (m *Memory) List(dir string) ([]vfs.Entry, error) {
 	m.mu.Lock()
