@@ -33,11 +33,13 @@ type Result = submit.Result
 // A ClientOption changes what [Dial] does.
 type ClientOption = func(*submit.Config)
 
-// Resume takes over the identity of an earlier Client, whose first command
-// without a result had the sequence number nextSeq. The caller must submit the
-// same commands again, in the same order, from that one on. Those that were
-// committed before get their first index, and are not delivered twice. A command
-// that this Client refuses takes no number, so submit it again before the next.
+// Resume takes over the identity of an earlier Client, whose credentials had the same
+// name. nextSeq is one more than the Seq of the last command whose commit is stored, or 1.
+// The caller must submit again, in their order, all commands after that one but those
+// whose refusal is stored. The ones that were committed get their first index, and are
+// not delivered twice. One that was refused, and whose number went to a later one, is
+// refused again, with [ErrConflict]. After any other refusal, submit that command again
+// before the next.
 func Resume(client, nextSeq uint64) ClientOption {
 	return func(c *submit.Config) { c.Client, c.NextSeq = client, nextSeq }
 }
@@ -80,7 +82,8 @@ func (c *Client) Submit(ctx context.Context, data []byte) (index uint64, err err
 //
 // Otherwise done, unless nil, is called once with the result. All calls are made
 // on one goroutine, in the order of the commands, except that a refusal does not
-// wait for earlier commands. A done function must not wait for the Client.
+// wait for earlier commands. A done function must not wait for the Client. The
+// number of a refused command goes to a later one only once its done has returned.
 func (c *Client) Send(ctx context.Context, data []byte, done func(Result)) error {
 	return c.inner.Send(ctx, data, done)
 }

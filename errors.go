@@ -9,8 +9,8 @@ var (
 	// ErrUnknown means that the command is delivered at most once. The error is
 	// an [*UnknownError].
 	ErrUnknown = submit.ErrUnknown
-	// ErrExpired means that a resumed client sent a command that was committed
-	// more than [RetryWindow] commands ago, so that its index is no longer known.
+	// ErrExpired means that a resumed client sent a command under a number that was used
+	// more than [RetryWindow] commands ago, so that its index and bytes are no longer known.
 	ErrExpired = submit.ErrExpired
 )
 
@@ -22,6 +22,12 @@ var (
 	// idle while very many others registered, or because the cluster was restored
 	// from a backup. Dial a new one.
 	ErrForgotten = submit.ErrForgotten
+	// ErrConflict refuses a command whose number is that of other bytes. See [Resume].
+	// It also ends a Client whose id another process is using at the same time.
+	ErrConflict = submit.ErrConflict
+	// ErrForeign ends a Client that was resumed with credentials of another name than
+	// the one that registered it.
+	ErrForeign = submit.ErrForeign
 	// ErrSequenceGap ends a Client that was resumed past its first uncommitted command.
 	ErrSequenceGap = submit.ErrSequenceGap
 	// ErrClientClosed ends the commands of a closed Client.

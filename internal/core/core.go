@@ -72,6 +72,7 @@ type Core struct {
 	// mu guards machine, its policy and standing. It is never held across a wait.
 	mu       sync.Mutex
 	machine  *paxos.Node
+	seq      *sequencer.Sequencer // the machine's
 	standing standing
 
 	// ctx ends, with the cause, when the core must stop; done once it has.
@@ -127,7 +128,7 @@ func Start(ctx context.Context, config Config) (_ *Core, err error) {
 		return nil, err
 	}
 	c.relay.Withhold(c.whyWithhold(c.machine.View()))
-	c.intake = intake.New()
+	c.intake = intake.New(c.recall)
 	c.intake.Mount(c.node)
 	c.node.Describe(c.relay.Describe)
 	c.node.Describe(c.describe)
@@ -162,12 +163,18 @@ func (c *Core) openLog() error {
 	if err != nil {
 		return errors.Join(fmt.Errorf("%s: %w", c.config.DataDir, err), log.Close())
 	}
-	c.log = log
+	c.log, c.seq = log, seq
 	c.machine = paxos.New(c.now(), paxos.Config{
 		Self: c.self, Cores: len(c.names), Run: record.Run(rand.Uint64() | 1),
 		Epoch: log.Epoch(), State: state, Sequencer: seq, Policy: c.config.Policy,
 	})
 	return nil
+}
+
+func (c *Core) recall(asker sequencer.Holder, client stream.ClientID, from uint64) (uint64, []sequencer.Remembered) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.seq.Recall(asker, client, from)
 }
 
 func (c *Core) now() time.Duration { return time.Since(c.start) }

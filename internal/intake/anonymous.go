@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/sequencer"
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/submit"
 )
@@ -22,7 +23,7 @@ const anonymousIdle = 30 * stream.Promise
 // then a client of itself, once for each holder.
 type anonymous struct {
 	mu       sync.Mutex // guards all below
-	standIns map[string]standIn
+	standIns map[sequencer.Holder]standIn
 	closed   bool
 }
 
@@ -34,13 +35,13 @@ type standIn struct {
 
 func (s standIn) idle() bool { return time.Since(s.usedAt) > anonymousIdle+maxUnaryWait }
 
-func (a *anonymous) submit(ctx context.Context, in *Intake, name string, data []byte) (id uint64, result submit.Result) {
-	client, err := a.get(in, name)
+func (a *anonymous) submit(ctx context.Context, in *Intake, holder sequencer.Holder, data []byte) (id uint64, result submit.Result) {
+	client, err := a.get(in, holder)
 	if err != nil {
 		return 0, submit.Result{Err: fmt.Errorf("%w: %w", submit.ErrRefused, err)}
 	}
 	result = client.Submit(ctx, data)
-	if errors.Is(result.Err, submit.ErrForgotten) {
+	if errors.Is(result.Err, submit.ErrForgotten) || errors.Is(result.Err, submit.ErrConflict) {
 		a.mu.Lock()
 		defer a.mu.Unlock()
 		a.drop(func(s standIn) bool { return s.Client == client })
@@ -48,28 +49,28 @@ func (a *anonymous) submit(ctx context.Context, in *Intake, name string, data []
 	return client.ID(), result
 }
 
-func (a *anonymous) get(in *Intake, name string) (client *submit.Client, err error) {
+func (a *anonymous) get(in *Intake, holder sequencer.Holder) (client *submit.Client, err error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.closed {
 		return nil, submit.ErrClosed
 	}
-	s := a.standIns[name]
+	s := a.standIns[holder]
 	if s.idle() { // or missing
 		a.drop(standIn.idle)
-		if s.Client, err = submit.Start(submit.Config{Cores: []string{"this core"}, Open: in.Opener(name)}); err != nil {
+		if s.Client, err = submit.Start(submit.Config{Cores: []string{"this core"}, Open: in.Opener(holder)}); err != nil {
 			return nil, err
 		}
 	}
-	a.standIns[name] = standIn{s.Client, time.Now()}
+	a.standIns[holder] = standIn{s.Client, time.Now()}
 	return s.Client, nil
 }
 
 func (a *anonymous) drop(which func(standIn) bool) {
-	for name, s := range a.standIns {
+	for holder, s := range a.standIns {
 		if which(s) {
 			s.Close()
-			delete(a.standIns, name)
+			delete(a.standIns, holder)
 		}
 	}
 }
@@ -81,10 +82,10 @@ func (a *anonymous) close() {
 	a.drop(func(standIn) bool { return true })
 }
 
-// Opener returns a way straight to this intake, for the holder of a name.
-func (in *Intake) Opener(name string) submit.Opener {
+// Opener returns a way straight to this intake, for a holder.
+func (in *Intake) Opener(holder sequencer.Holder) submit.Opener {
 	return func(ctx context.Context, _ string) (submit.Stream, error) {
-		call := &localCall{in: in, session: in.open(name)}
+		call := &localCall{in: in, session: in.open(holder)}
 		call.ctx, call.stop = context.WithCancelCause(ctx)
 		context.AfterFunc(call.ctx, func() { in.end(call.session) })
 		return call, nil

@@ -12,6 +12,7 @@ import (
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
 	"tidewater.example/tidewater/internal/node"
+	"tidewater.example/tidewater/internal/sequencer"
 	"tidewater.example/tidewater/internal/submit"
 )
 
@@ -30,7 +31,7 @@ func visitOf(ctx context.Context) visit { return ctx.Value(visitKey{}).(visit) }
 // Connect reads it.
 func (in *Intake) withSession(handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		v, ctx := visit{session: in.open(node.Caller(r.Context()).Name)}, r.Context()
+		v, ctx := visit{session: in.open(sequencer.HolderOf(node.Caller(r.Context()).Name))}, r.Context()
 		defer in.end(v.session)
 		claim := func(bytes int64) error {
 			if bytes < 0 || bytes > submit.MaxMessageBytes {

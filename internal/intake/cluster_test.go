@@ -38,12 +38,18 @@ func newCluster(t testing.TB, cores int, limits sequencer.Limits) *cluster {
 	}
 	c := &cluster{t: t, sequencer: s}
 	for range cores {
-		in := intake.New()
+		in := intake.New(c.recall)
 		in.SetState(intake.Serving)
 		c.cores = append(c.cores, in)
 		t.Cleanup(in.Close)
 	}
 	return c
+}
+
+func (c *cluster) recall(asker sequencer.Holder, client stream.ClientID, from uint64) (uint64, []sequencer.Remembered) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.sequencer.Recall(asker, client, from)
 }
 
 // order commits a batch.
@@ -56,7 +62,7 @@ func (c *cluster) order(batch []byte) {
 	c.slots++
 	outcomes := c.sequencer.Apply(record.Batch{Entries: batch}, nil)
 	cut, _ := c.sequencer.Seal(c.slots)
-	c.log = append(c.log, entries(cut.Block().Body)...)
+	c.log = append(c.log, entries(cut.Block().Body)[:cut.Header.Count]...)
 	for _, in := range c.cores {
 		in.Resolve(outcomes, false)
 	}
@@ -79,7 +85,9 @@ func (c *cluster) taken() []byte {
 
 func entries(batch []byte) (all []stream.Entry) {
 	for r := codec.NewReader(batch); r.Len() > 0; {
-		all = append(all, stream.ReadEntry(r))
+		if e := stream.ReadEntry(r); e.Seq != 0 { // not the list of senders
+			all = append(all, e)
+		}
 	}
 	return all
 }
@@ -143,7 +151,7 @@ func (c *cluster) open(ctx context.Context, address string) (submit.Stream, erro
 	if err != nil {
 		return nil, err
 	}
-	return c.cores[i].Opener("app")(ctx, address)
+	return c.cores[i].Opener(sequencer.HolderOf("app"))(ctx, address)
 }
 
 // registered returns a client that has an id.

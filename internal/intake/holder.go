@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 
+	"tidewater.example/tidewater/internal/sequencer"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -21,10 +22,12 @@ const (
 // holder is all that comes under one name of credentials, however many
 // connections and client ids it uses. It exists while it has a session.
 type holder struct {
-	name     string
+	id       sequencer.Holder
 	sessions int
 	// answers counts those that its sessions have gathered or are sending.
 	answers int
+	// unanswered counts the commands whose digests its sessions keep.
+	unanswered int
 
 	// Its part of the queue.
 	lines  map[stream.ClientID]*line

@@ -17,6 +17,7 @@ import (
 	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/intake"
+	"tidewater.example/tidewater/internal/node"
 	"tidewater.example/tidewater/internal/sequencer"
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/submit"
@@ -32,7 +33,7 @@ func (c *cluster) register(count int) {
 
 // call opens a call to the first core, as the holder of a name.
 func (c *cluster) call(name string) submit.Stream {
-	call, _ := c.cores[0].Opener(name)(c.t.Context(), "")
+	call, _ := c.cores[0].Opener(sequencer.HolderOf(name))(c.t.Context(), "")
 	return call
 }
 
@@ -49,17 +50,22 @@ func (c *cluster) awaitClaims(what string, holds func(bytes, waiting int) bool) 
 type way func(ctx context.Context, d door, name string, client uint64, data []byte) error
 
 func overFrames(ctx context.Context, d door, name string, id uint64, data []byte) error {
-	client, err := submit.Start(submit.Config{Credentials: d.File(identity.Client, name), Cores: []string{d.address}, Client: id, NextSeq: 1})
+	conn, err := node.Dial(ctx, d.Credentials(identity.Client, name), nil, d.address, node.Submit)
 	if err != nil {
 		return err
 	}
-	defer client.Close()
-	return client.Submit(ctx, data).Err
+	defer conn.Close()
+	defer context.AfterFunc(ctx, conn.Close)()
+	return commitFirst(&submit.Framed[*v1.PipelineRequest, v1.PipelineResponse, *v1.PipelineResponse]{Conn: conn}, id, data)
 }
 
 func overPipeline(ctx context.Context, d door, name string, id uint64, data []byte) error {
 	call := d.service(identity.Client, name, connect.WithGRPC()).Pipeline(ctx)
 	defer func() { _, _ = call.CloseRequest(), call.CloseResponse() }()
+	return commitFirst(call, id, data)
+}
+
+func commitFirst(call submit.Stream, id uint64, data []byte) error {
 	err := call.Send(&v1.PipelineRequest{Client: id, FirstSeq: 1, Commands: [][]byte{data}})
 	for response := new(v1.PipelineResponse); err == nil && len(response.GetAnswers()) == 0; {
 		response, err = call.Receive()
@@ -248,18 +254,4 @@ func TestCallsThatDoNotReadAreBounded(t *testing.T) {
 			t.Errorf("%d answers were kept for one holder, and %d for another", gathered, len(response.GetAnswers()))
 		}
 	})
-}
-
-// This is the trust that docs/security.md asks for among those who may submit.
-func TestAClientIDIsNotTiedToItsHolder(t *testing.T) {
-	c := newCluster(t, 1, sequencer.DefaultLimits)
-	c.register(1)
-	d := c.door()
-	c.serve()
-	for _, name := range []string{"thief", "owner"} {
-		if err := overSubmit(true)(t.Context(), d, name, 1, []byte(name)); err != nil {
-			t.Error(err)
-		}
-	}
-	c.expectLog("thief")
 }

@@ -32,8 +32,11 @@ func Refusing(reason string) State { return State{v1.CoreState_CORE_STATE_REFUSI
 
 func (s State) refuses() bool { return s.kind == v1.CoreState_CORE_STATE_REFUSING }
 
+func (s State) away() bool { return s.kind == v1.CoreState_CORE_STATE_AWAY }
+
 // Intake stands between a core and its clients.
 type Intake struct {
+	recall    Recall
 	ready     wake.Signal
 	closed    chan struct{}
 	close     sync.Once
@@ -44,7 +47,7 @@ type Intake struct {
 	lastIndex uint64
 	queue     queue
 	sessions  map[*session]struct{}
-	holders   map[string]*holder
+	holders   map[sequencer.Holder]*holder
 	// listeners holds the sessions that want each client's outcomes.
 	listeners map[stream.ClientID][]*session
 	// registering holds the sessions that wait for an id, by their request's number.
@@ -52,14 +55,15 @@ type Intake struct {
 }
 
 // New returns an Intake that is Away until SetState says otherwise.
-func New() *Intake {
+func New(recall Recall) *Intake {
 	return &Intake{
+		recall:      recall,
 		ready:       wake.New(),
 		closed:      make(chan struct{}),
-		anonymous:   anonymous{standIns: map[string]standIn{}},
+		anonymous:   anonymous{standIns: map[sequencer.Holder]standIn{}},
 		state:       Away("the core is starting"),
 		queue:       queue{memory: memory{limit: claimBytes}},
-		holders:     map[string]*holder{},
+		holders:     map[sequencer.Holder]*holder{},
 		sessions:    map[*session]struct{}{},
 		listeners:   map[stream.ClientID][]*session{},
 		registering: map[uint64]*session{},
@@ -84,7 +88,10 @@ func (in *Intake) Take(maxBytes int) []byte {
 	in.mu.Lock()
 	entries := in.queue.take(maxBytes)
 	in.mu.Unlock()
-	return encode(entries)
+	if len(entries) == 0 {
+		return nil
+	}
+	return sequencer.EncodeBatch(entries)
 }
 
 // Resolve answers the clients that wait here. It takes the outcomes of all
@@ -107,19 +114,12 @@ func (in *Intake) Resolve(outcomes []sequencer.Outcome, abandoned bool) {
 			in.lastIndex = max(in.lastIndex, o.Index+o.Count-1)
 		}
 		for _, s := range in.listeners[o.Client] {
-			s.answer(verdicts[o.Verdict], o.Seq, o.Count, o.Index)
+			s.hear(&o)
 		}
 	}
 	if abandoned {
 		in.abandon()
 	}
-}
-
-var verdicts = [...]v1.Verdict{
-	sequencer.Committed: v1.Verdict_VERDICT_COMMITTED,
-	sequencer.Early:     v1.Verdict_VERDICT_EARLY,
-	sequencer.Expired:   v1.Verdict_VERDICT_EXPIRED,
-	sequencer.Forgotten: v1.Verdict_VERDICT_FORGOTTEN,
 }
 
 func (in *Intake) abandon() {
@@ -146,9 +146,7 @@ func (in *Intake) SetState(state State) {
 	for s := range in.sessions {
 		s.response()
 		if state.refuses() {
-			for _, r := range in.queue.remove(s.client, s) {
-				s.refuse(r.firstSeq, len(r.commands))
-			}
+			in.dropQueued(s, v1.Verdict_VERDICT_REFUSED)
 			if len(in.queue.remove(registrations, s)) > 0 {
 				in.endRegistration(s)
 				s.response().Resend = true

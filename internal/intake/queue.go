@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"tidewater.example/tidewater/internal/sequencer"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -14,8 +15,6 @@ const (
 	floorBytes  = 32 << 10
 	// turnBytes is what a holder, or a line within it, earns in each round.
 	turnBytes = 16 << 10
-	// entryOverhead is the most that an entry adds to its command.
-	entryOverhead = stream.MaxEntryBytes - stream.MaxCommandBytes
 	// registrations is a holder's line of requests to register.
 	registrations stream.ClientID = 0
 )
@@ -32,7 +31,7 @@ type run struct {
 func (r run) bytes() int {
 	n := 0
 	for _, data := range r.commands {
-		n += len(data) + entryOverhead
+		n += len(data) + sequencer.EntryOverhead
 	}
 	return n
 }
@@ -152,7 +151,7 @@ func without[T comparable](round []T, member T) []T {
 func (h *holder) next() (l *line, size int) {
 	for {
 		l = h.round[0]
-		if size = len(l.runs[0].commands[0]) + entryOverhead; size <= l.credit {
+		if size = len(l.runs[0].commands[0]) + sequencer.EntryOverhead; size <= l.credit {
 			return l, size
 		}
 		l.credit += turnBytes
@@ -161,7 +160,7 @@ func (h *holder) next() (l *line, size int) {
 }
 
 // take removes at least one entry, if any waits, and as many as fit in maxBytes.
-func (q *queue) take(maxBytes int) (entries []stream.Entry) {
+func (q *queue) take(maxBytes int) (entries []sequencer.Submitted) {
 	for taken := 0; len(q.round) > 0; {
 		h := q.round[0]
 		l, size := h.next()
@@ -174,7 +173,7 @@ func (q *queue) take(maxBytes int) (entries []stream.Entry) {
 			break
 		}
 		r := &l.runs[0]
-		entries = append(entries, stream.Entry{Client: l.client, Seq: r.firstSeq, Data: r.commands[0]})
+		entries = append(entries, sequencer.Submitted{Entry: stream.Entry{Client: l.client, Seq: r.firstSeq, Data: r.commands[0]}, From: h.id})
 		taken, l.credit, h.credit = taken+size, l.credit-size, h.credit-size
 		r.commands[0] = nil
 		if r.firstSeq, r.commands = r.firstSeq+1, r.commands[1:]; len(r.commands) == 0 {
@@ -188,19 +187,4 @@ func (q *queue) take(maxBytes int) (entries []stream.Entry) {
 		q.shortAt = time.Now()
 	}
 	return entries
-}
-
-func encode(entries []stream.Entry) []byte {
-	if len(entries) == 0 {
-		return nil
-	}
-	size := 0
-	for _, e := range entries {
-		size += len(e.Data) + entryOverhead
-	}
-	batch := make([]byte, 0, size)
-	for _, e := range entries {
-		batch = stream.AppendEntry(batch, e)
-	}
-	return batch
 }

@@ -11,6 +11,7 @@ import (
 	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/node"
+	"tidewater.example/tidewater/internal/sequencer"
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/submit"
 	"tidewater.example/tidewater/internal/transport"
@@ -39,7 +40,7 @@ func (in *Intake) serveFrames(conn *transport.Conn) {
 		<-conn.Done()
 		cancel()
 	}()
-	s := in.open(conn.Peer().Name)
+	s := in.open(sequencer.HolderOf(conn.Peer().Name))
 	defer in.end(s)
 	call := &submit.Framed[*v1.PipelineResponse, v1.PipelineRequest, *v1.PipelineRequest]{
 		Conn: conn, Admit: func(bytes int) error { return in.claim(ctx, s, bytes) },
@@ -88,6 +89,10 @@ func (v service) Submit(ctx context.Context, request *connect.Request[v1.SubmitR
 		return nil, connect.NewError(connect.CodeOutOfRange, submit.ErrExpired)
 	case v1.Verdict_VERDICT_FORGOTTEN:
 		return nil, connect.NewError(connect.CodeNotFound, submit.ErrForgotten)
+	case v1.Verdict_VERDICT_CONFLICT:
+		return nil, connect.NewError(connect.CodeAlreadyExists, submit.ErrConflict)
+	case v1.Verdict_VERDICT_FOREIGN:
+		return nil, node.Refusal(connect.CodePermissionDenied, submit.ErrForeign)
 	default:
 		return nil, Refusing(r.GetReason()).refusal()
 	}
@@ -114,7 +119,7 @@ func (c *single) follow(r *v1.PipelineResponse) (next *v1.PipelineRequest, settl
 	for _, a := range r.GetAnswers() {
 		if _, ok := c.probe.Next(a); ok {
 			probed = a
-		} else if a.GetFirstSeq() <= c.seq && c.seq-a.GetFirstSeq() < a.GetCount() {
+		} else if a.GetFirstSeq() <= c.seq && c.seq-a.GetFirstSeq() < a.GetCount() && a.GetVerdict() != v1.Verdict_VERDICT_WITHDRAWN {
 			if a.GetVerdict() != v1.Verdict_VERDICT_EARLY {
 				c.answer = a
 				return nil, true
@@ -139,8 +144,9 @@ func (c *single) follow(r *v1.PipelineResponse) (next *v1.PipelineRequest, settl
 func (v service) exchange(ctx context.Context, request *v1.PipelineRequest,
 	follow func(*v1.PipelineResponse) (next *v1.PipelineRequest, settled bool),
 ) (*v1.PipelineResponse, error) {
-	if err := v.in.currentState().refusal(); err != nil {
-		return nil, err
+	// A core that refuses commands still answers a repeat.
+	if state := v.in.currentState(); state.away() || state.refuses() && request.GetRegister() {
+		return nil, state.refusal()
 	}
 	s := visitOf(ctx).session
 	ctx, cancel := context.WithTimeout(ctx, maxUnaryWait)
@@ -174,14 +180,14 @@ func (v service) submitAnonymously(ctx context.Context, data []byte) (*connect.R
 	}
 	ctx, cancel := context.WithTimeout(ctx, maxUnaryWait)
 	defer cancel()
-	client, result := v.in.anonymous.submit(ctx, v.in, visitOf(ctx).session.holder.name, data)
+	client, result := v.in.anonymous.submit(ctx, v.in, visitOf(ctx).session.holder.id, data)
 	switch {
 	case result.Err == nil:
 		return connect.NewResponse(&v1.SubmitResponse{Index: result.Index, Client: client, Seq: result.Seq}), nil
 	case errors.Is(result.Err, submit.ErrTooLarge):
 		return nil, connect.NewError(connect.CodeInvalidArgument, result.Err)
 	case errors.Is(result.Err, submit.ErrRefused):
-		return nil, connect.NewError(connect.CodeResourceExhausted, result.Err)
+		return nil, node.Refusal(connect.CodeResourceExhausted, result.Err)
 	default:
 		return nil, connect.NewError(connect.CodeUnavailable, result.Err)
 	}
@@ -198,9 +204,9 @@ func (s State) refusal() error {
 	if s == Serving {
 		return nil
 	}
-	code := connect.CodeAborted
+	cause := fmt.Errorf("%w: %s", submit.ErrRefused, s.reason)
 	if s.refuses() {
-		code = connect.CodeResourceExhausted
+		return node.Refusal(connect.CodeResourceExhausted, cause)
 	}
-	return connect.NewError(code, fmt.Errorf("%w: %s", submit.ErrRefused, s.reason))
+	return connect.NewError(connect.CodeAborted, cause)
 }

@@ -50,7 +50,7 @@ func (d door) service(role identity.Role, name string, options ...connect.Client
 func (c *cluster) listen(options ...connect.ClientOption) func(identity.Role) tidewaterv1connect.SubmitServiceClient {
 	d := c.door()
 	return func(role identity.Role) tidewaterv1connect.SubmitServiceClient {
-		return d.service(role, "caller", append(options, connect.WithGRPC())...)
+		return d.service(role, "app", append(options, connect.WithGRPC())...)
 	}
 }
 
@@ -211,9 +211,9 @@ func FuzzRequests(f *testing.F) {
 	seed, _ := proto.Marshal(&v1.PipelineRequest{Client: 1, FirstSeq: 1, Commands: [][]byte{nil, {1}}, Register: true, Withdraw: true})
 	f.Add(seed, seed)
 	f.Fuzz(func(t *testing.T, first, second []byte) {
-		in := intake.New()
+		in := intake.New(newCluster(t, 0, sequencer.DefaultLimits).recall)
 		defer in.Close()
-		call, _ := in.Opener("app")(t.Context(), "")
+		call, _ := in.Opener(sequencer.HolderOf("app"))(t.Context(), "")
 		for _, encoded := range [][]byte{first, second} {
 			var request v1.PipelineRequest
 			if proto.Unmarshal(encoded, &request) == nil && in.Waiting() < 16<<10 {
@@ -221,7 +221,7 @@ func FuzzRequests(f *testing.F) {
 			}
 		}
 		for _, e := range entries(in.Take(1 << 30)) {
-			if e.Seq == 0 || e.Client == 0 && len(e.Data) > 0 {
+			if e.Client == 0 && len(e.Data) != 8 {
 				t.Errorf("took %+v", e)
 			}
 		}

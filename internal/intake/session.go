@@ -13,6 +13,7 @@ import (
 	"connectrpc.com/connect"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/node"
 	"tidewater.example/tidewater/internal/sequencer"
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/submit"
@@ -20,11 +21,6 @@ import (
 )
 
 const (
-	// maxAnswers bounds what waits for a client that does not read, and
-	// holderAnswers what waits for all of a holder's. Each may always have floorAnswers.
-	maxAnswers    = 2 * sequencer.RetryWindow
-	holderAnswers = 16 * maxAnswers
-	floorAnswers  = 64
 	// maxListeners bounds a holder's calls under one client id, because the work
 	// for each of that client's outcomes grows with them.
 	maxListeners = 256
@@ -49,6 +45,8 @@ type session struct {
 	// client is set by the first commands; listening, until they are withdrawn.
 	client    stream.ClientID
 	listening bool
+	// sent holds the commands that wait for an answer, by number.
+	sent map[uint64]unanswered
 	// sentEnd and answeredEnd are one past the highest number of each kind.
 	sentEnd, answeredEnd uint64
 	// registration is the number of the request for an id, or 0.
@@ -68,32 +66,17 @@ func (s *session) response() *v1.PipelineResponse {
 	return s.next
 }
 
-func (s *session) answer(verdict v1.Verdict, first, count, index uint64) {
-	s.answeredEnd = max(s.answeredEnd, first+count)
-	r := s.response()
-	if n := len(r.Answers); n >= maxAnswers || n >= floorAnswers && s.holder.answers >= holderAnswers {
-		r.Resend = true
-		return
-	}
-	s.holder.answers++
-	r.Answers = append(r.Answers, &v1.Answer{Verdict: verdict, FirstSeq: first, Count: count, Index: index})
-}
-
-func (s *session) refuse(first uint64, count int) {
-	s.answer(v1.Verdict_VERDICT_REFUSED, first, uint64(count), 0)
-}
-
 // owed reports whether the caller waits for anything.
 func (s *session) owed() bool { return s.answeredEnd < s.sentEnd || s.registration != 0 }
 
-// open starts a session for the holder of a name.
-func (in *Intake) open(name string) *session {
+// open starts a session for a holder.
+func (in *Intake) open(id sequencer.Holder) *session {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	h := in.holders[name]
+	h := in.holders[id]
 	if h == nil {
-		h = &holder{name: name, lines: map[stream.ClientID]*line{}}
-		in.holders[name] = h
+		h = &holder{id: id, lines: map[stream.ClientID]*line{}}
+		in.holders[id] = h
 	}
 	s := &session{wake: wake.New(), holder: h}
 	h.sessions++
@@ -111,7 +94,7 @@ func (in *Intake) end(s *session) {
 	s.ended, s.sending, s.next = true, 0, nil
 	delete(in.sessions, s)
 	if h.sessions--; h.sessions == 0 {
-		delete(in.holders, h.name)
+		delete(in.holders, h.id)
 	}
 }
 
@@ -123,11 +106,22 @@ func (in *Intake) withdraw(s *session) {
 	if !s.listening {
 		return
 	}
-	in.queue.remove(s.client, s)
-	s.listening, s.sentEnd, s.answeredEnd = false, 0, 0
+	in.dropQueued(s, v1.Verdict_VERDICT_WITHDRAWN)
+	s.holder.unanswered -= len(s.sent)
+	s.listening, s.sent, s.sentEnd, s.answeredEnd = false, nil, 0, 0
 	in.listeners[s.client] = slices.DeleteFunc(in.listeners[s.client], func(other *session) bool { return other == s })
 	if len(in.listeners[s.client]) == 0 {
 		delete(in.listeners, s.client)
+	}
+}
+
+// dropQueued takes a session's commands out of the queue, and tells it so.
+func (in *Intake) dropQueued(s *session, verdict v1.Verdict) {
+	if !s.listening {
+		return
+	}
+	for _, r := range in.queue.remove(s.client, s) {
+		s.drop(verdict, r.firstSeq, len(r.commands))
 	}
 }
 
@@ -163,6 +157,7 @@ func (in *Intake) accept(ctx context.Context, s *session, r *v1.PipelineRequest,
 		return connect.NewError(connect.CodeInvalidArgument, err)
 	}
 	client, commands := stream.ClientID(r.GetClient()), r.GetCommands()
+	digests := digestsOf(commands)
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	if !kept {
@@ -177,6 +172,9 @@ func (in *Intake) accept(ctx context.Context, s *session, r *v1.PipelineRequest,
 	if r.GetRegister() && !s.ended {
 		in.register(s)
 	}
+	if r.GetRecallFrom() != 0 {
+		in.answerRecall(s, client, r.GetRecallFrom())
+	}
 	if len(commands) == 0 {
 		return nil
 	}
@@ -187,15 +185,20 @@ func (in *Intake) accept(ctx context.Context, s *session, r *v1.PipelineRequest,
 	if err := in.awaitRoom(ctx, s); err != nil || s.ended {
 		return err
 	}
-	if in.state.refuses() {
-		s.refuse(r.GetFirstSeq(), len(commands))
-		return nil
+	if s.holder.unanswered >= holderUnanswered && len(s.sent) >= floorAnswers {
+		in.withdraw(s)
+		s.response().Resend = true
 	}
 	if err := in.listen(s); err != nil {
 		return err
 	}
-	s.sentEnd = max(s.sentEnd, r.GetFirstSeq()+uint64(len(commands)))
-	s.answeredEnd = min(s.answeredEnd, r.GetFirstSeq())
+	if err := s.expect(r.GetFirstSeq(), digests); err != nil {
+		return err
+	}
+	if in.state.refuses() {
+		in.refuse(s, r.GetFirstSeq(), len(commands))
+		return nil
+	}
 	queued := run{from: s, firstSeq: r.GetFirstSeq(), commands: commands}
 	if !kept {
 		queued.claimed, s.claimed = s.claimed, 0
@@ -217,7 +220,7 @@ func (in *Intake) listen(s *session) error {
 		}
 	}
 	if own >= maxListeners {
-		return connect.NewError(connect.CodeResourceExhausted, fmt.Errorf("over the limit of %d calls at once for one client id", maxListeners))
+		return node.Refusal(connect.CodeResourceExhausted, fmt.Errorf("over the limit of %d calls at once for one client id", maxListeners))
 	}
 	s.listening, in.listeners[s.client] = true, append(in.listeners[s.client], s)
 	return nil

@@ -15,6 +15,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/transport"
 )
@@ -78,7 +79,17 @@ func (n *Node) deny(w http.ResponseWriter, r *http.Request, cause error) {
 	} else if errors.Is(cause, net.ErrClosed) {
 		code = connect.CodeUnavailable
 	}
-	_ = connect.NewErrorWriter().Write(w, r, connect.NewError(code, cause)) // the caller may be gone
+	_ = connect.NewErrorWriter().Write(w, r, Refusal(code, cause)) // the caller may be gone
+}
+
+// Refusal returns the error for a call that was turned down and had no effect, under
+// a code that gRPC libraries also make themselves. Its detail tells it from theirs.
+func Refusal(code connect.Code, cause error) error {
+	err := connect.NewError(code, cause)
+	if detail, invalid := connect.NewErrorDetail(&v1.Refused{}); invalid == nil {
+		err.AddDetail(detail)
+	}
+	return err
 }
 
 // visit is an API connection, on its way to the HTTP server and in its requests' contexts.

@@ -11,27 +11,60 @@ type Verdict uint8
 
 // The verdicts.
 const (
-	// Committed: the commands stand at Index and on, since now or since an
-	// earlier attempt.
+	// Committed: commands under these numbers stand at Index and on, since now or
+	// since an earlier attempt. Digests say which bytes they are.
 	Committed Verdict = iota
 	// Early: the commands came ahead of their turn and were dropped. Index is
 	// the sequence number that the client must send next.
 	Early
-	// Expired: the commands were committed so long ago that their indexes are
-	// no longer known.
+	// Expired: the numbers were used so long ago that their indexes and digests
+	// are no longer known.
 	Expired
 	// Forgotten: the client is not in the table. This attempt was dropped; an
 	// earlier one may have been committed.
 	Forgotten
 	// Registered: Client is the new id for the request whose number is Seq.
 	Registered
+	// Foreign: the id belongs to another holder. This attempt was dropped.
+	Foreign
 )
 
 // Outcome is the verdict on Count entries of one client, from Seq on.
 type Outcome struct {
 	Verdict Verdict
-	Client  stream.ClientID
-	Seq     uint64
-	Count   uint64
-	Index   uint64
+	// Holder is who may be told; zero is anyone.
+	Holder Holder
+	Client stream.ClientID
+	Seq    uint64
+	Count  uint64
+	Index  uint64
+	// Digests has one for each committed command.
+	Digests []Digest
+}
+
+// Remembered is what the table keeps of a committed command.
+type Remembered struct {
+	Index  uint64
+	Digest Digest
+}
+
+// appendOutcome adds the verdict on one entry, to the last outcome if it follows on.
+func appendOutcome(outcomes []Outcome, next Outcome, digest Digest) []Outcome {
+	if len(outcomes) == 0 || !outcomes[len(outcomes)-1].leadsTo(next) {
+		outcomes = append(outcomes, next)
+	}
+	last := &outcomes[len(outcomes)-1]
+	if last.Count++; last.Verdict == Committed {
+		last.Digests = append(last.Digests, digest)
+	}
+	return outcomes
+}
+
+func (o *Outcome) leadsTo(next Outcome) bool {
+	index := o.Index
+	if o.Verdict == Committed {
+		index += o.Count
+	}
+	return next.Verdict == o.Verdict && next.Verdict != Registered && next.Holder == o.Holder &&
+		next.Client == o.Client && next.Seq == o.Seq+o.Count && next.Index == index
 }

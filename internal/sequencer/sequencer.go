@@ -3,8 +3,8 @@
 // client ids, and cuts blocks.
 //
 // At the end of a block its state follows from the blocks alone: a dropped
-// entry changes nothing, registrations show in Header.LastClient, and clients
-// are evicted only there. So a core that applies decided batches and one that
+// entry changes nothing, registrations show in Header.LastClient and at the end of
+// the body, and clients are evicted only there. So a core that applies decided batches and one that
 // installs finished blocks arrive at the same table.
 package sequencer
 
@@ -61,11 +61,12 @@ type Sequencer struct {
 	last  stream.Header // of the last finished block
 
 	// The open block.
-	time    stream.Time
-	count   uint64
-	bytes   int
-	extents []record.Extent
-	parts   [][]byte
+	time  stream.Time
+	count uint64
+	pieces
+	// registrations are its requests to register; owned says that some name an owner.
+	registrations pieces
+	owned         bool
 
 	sinceCheckpointBytes int
 }
@@ -75,6 +76,9 @@ func Replay(limits Limits, state record.State, read func(number uint64) (stream.
 	s := &Sequencer{table: table{limits: limits}}
 	if err := s.Rebase(state.Checkpoint, state.Table); err != nil {
 		return nil, err
+	}
+	if isFormat1(state.Table) {
+		s.table.restoreDigests(s.last.Number, read)
 	}
 	var outcomes []Outcome
 	for s.last.Number < state.Last.Number {
@@ -100,15 +104,23 @@ func (s *Sequencer) nextIndex() uint64 { return s.last.NextIndex() + s.count }
 // Apply takes the next ordered batch, and appends what became of its entries.
 func (s *Sequencer) Apply(batch record.Batch, outcomes []Outcome) []Outcome {
 	r := codec.NewReader(batch.Entries)
+	var from senders
 	keptFrom, at := 0, 0
 	for r.Len() > 0 {
 		entry := stream.ReadEntry(r)
 		if r.Err() != nil {
 			break
 		}
-		end := len(batch.Entries) - r.Len()
-		outcome, fresh := s.table.admit(entry, s.nextIndex(), s.last.Number+1)
-		outcomes = appendOutcome(outcomes, outcome)
+		end, fresh := len(batch.Entries)-r.Len(), false
+		if entry.Client == 0 && entry.Seq == 0 {
+			from = senders{list: *codec.NewReader(entry.Data)}
+		} else {
+			outcomes, fresh = s.table.admit(outcomes, Submitted{entry, from.next()}, s.nextIndex(), s.last.Number+1)
+			if entry.Client == 0 {
+				s.registrations.keep(batch, at, end)
+				s.owned = s.owned || ownerIn(entry) != 0
+			}
+		}
 		if fresh {
 			s.count++
 		} else {
@@ -121,27 +133,40 @@ func (s *Sequencer) Apply(batch record.Batch, outcomes []Outcome) []Outcome {
 	return outcomes
 }
 
-func (s *Sequencer) keep(batch record.Batch, from, to int) {
+// pieces are slices of batches.
+type pieces struct {
+	bytes   int
+	extents []record.Extent
+	parts   [][]byte
+}
+
+func (p *pieces) keep(batch record.Batch, from, to int) {
 	if from < to {
-		s.extents = append(s.extents, record.Extent{Batch: batch.ID, Offset: from, Length: to - from})
-		s.parts = append(s.parts, batch.Entries[from:to])
-		s.bytes += to - from
+		p.extents = append(p.extents, record.Extent{Batch: batch.ID, Offset: from, Length: to - from})
+		p.parts = append(p.parts, batch.Entries[from:to])
+		p.bytes += to - from
 	}
 }
 
-func appendOutcome(outcomes []Outcome, next Outcome) []Outcome {
-	if len(outcomes) > 0 && next.Verdict != Registered {
-		last := &outcomes[len(outcomes)-1]
-		index := last.Index
-		if last.Verdict == Committed {
-			index += last.Count
-		}
-		if next == (Outcome{Verdict: last.Verdict, Client: last.Client, Seq: last.Seq + last.Count, Count: 1, Index: index}) {
-			last.Count++
-			return outcomes
-		}
+// trailer returns what follows the commands in the open block: its requests to
+// register, from which a core that gets only blocks learns the owners. Requests of
+// format 1 name none, and their block must stay as a core of that format cut it.
+func (s *Sequencer) trailer() pieces {
+	if !s.owned {
+		return pieces{}
 	}
-	return append(outcomes, next)
+	return s.registrations
+}
+
+// Recall returns the commands of a holder's client that are committed, from a number
+// on or from the oldest that is remembered. The caller must not change them.
+func (s *Sequencer) Recall(asker Holder, id stream.ClientID, from uint64) (first uint64, commands []Remembered) {
+	c := s.table.clients[id]
+	if c == nil || c.refuses(asker) {
+		return from, nil
+	}
+	first = max(from, c.lastSeq+1-uint64(len(c.latest)))
+	return first, c.from(first)
 }
 
 // Advance takes the time of the next slot. A block has the latest time so far.
@@ -149,7 +174,7 @@ func (s *Sequencer) Advance(t stream.Time) { s.time = max(s.time, t) }
 
 // Full reports whether the open block must end with this slot.
 func (s *Sequencer) Full(slot uint64) bool {
-	return s.bytes >= fullBlockBytes || slot-s.last.LastSlot >= fullBlockSlots
+	return s.bytes+s.trailer().bytes >= fullBlockBytes || slot-s.last.LastSlot >= fullBlockSlots
 }
 
 // Seal ends the open block with this slot. It returns the block for the stream
@@ -159,8 +184,10 @@ func (s *Sequencer) Seal(slot uint64) (Cut, record.Block) {
 		Number: s.last.Number + 1, FirstIndex: s.last.NextIndex(), Count: s.count,
 		LastSlot: slot, LastClient: s.table.lastID, Time: max(s.time, s.last.Time),
 	}
-	cut, stored := Cut{Header: header, Parts: s.parts}, record.Block{Header: header, Extents: s.extents}
-	s.finish(header, s.bytes)
+	trailer := s.trailer()
+	cut := Cut{Header: header, Parts: append(s.parts, trailer.parts...)}
+	stored := record.Block{Header: header, Extents: append(s.extents, trailer.extents...)}
+	s.finish(header, s.bytes+trailer.bytes)
 	return cut, stored
 }
 
@@ -173,20 +200,23 @@ func (s *Sequencer) Install(block stream.Block, outcomes []Outcome) ([]Outcome, 
 		return nil, fmt.Errorf("block %+v does not follow %+v", block.Header, s.last)
 	}
 	s.table.registerUpTo(block.LastClient, block.Number)
-	r := codec.NewReader(block.Body)
+	r, known := codec.NewReader(block.Body), len(outcomes)
 	for i := range block.Count {
 		entry := stream.ReadEntry(r)
 		if i < s.count {
 			continue // applied already, from its batch
 		}
-		outcome, fresh := s.table.admit(entry, block.FirstIndex+i, block.Number)
-		if !fresh {
+		var fresh bool
+		if outcomes, fresh = s.table.admit(outcomes, Submitted{Entry: entry}, block.FirstIndex+i, block.Number); !fresh {
 			return nil, fmt.Errorf("block %d: command %d of client %d is out of turn", block.Number, entry.Seq, entry.Client)
 		}
-		outcomes = appendOutcome(outcomes, outcome)
 	}
+	s.table.setOwners(s.last.LastClient, r)
 	if err := r.Close(); err != nil {
 		return nil, fmt.Errorf("block %d: %w", block.Number, err)
+	}
+	for i := known; i < len(outcomes); i++ { // some owners were not known until now
+		outcomes[i].Holder = s.table.clients[outcomes[i].Client].owner
 	}
 	s.finish(block.Header, len(block.Body))
 	return outcomes, nil
@@ -211,7 +241,7 @@ func (s *Sequencer) finish(header stream.Header, bodyBytes int) {
 // was finished. Checkpoints stay a small share of the log however large the
 // table is.
 func (s *Sequencer) Checkpoint() (record.Checkpoint, bool) {
-	const streamBytesPerIndex = 64
+	const streamBytesPerIndex = 128
 	if s.sinceCheckpointBytes < max(s.table.limits.CheckpointBytes, streamBytesPerIndex*s.table.indexes) {
 		return record.Checkpoint{}, false
 	}

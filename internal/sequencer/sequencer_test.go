@@ -2,7 +2,7 @@ package sequencer_test
 
 import (
 	"bytes"
-	"slices"
+	"reflect"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -38,6 +38,13 @@ func commands(client stream.ClientID, seqs ...uint64) (entries []stream.Entry) {
 	return entries
 }
 
+func digests(seqs ...byte) (all []sequencer.Digest) {
+	for _, seq := range seqs {
+		all = append(all, sequencer.DigestOf([]byte{seq}))
+	}
+	return all
+}
+
 func TestVerdicts(t *testing.T) {
 	s := replay(t, record.State{}, nil)
 	type o = sequencer.Outcome
@@ -47,13 +54,13 @@ func TestVerdicts(t *testing.T) {
 		want    []o
 	}{
 		{"register", commands(0, 77), []o{{Verdict: sequencer.Registered, Client: 1, Seq: 77, Count: 1}}},
-		{"fresh", commands(1, 1, 2, 3), []o{{Client: 1, Seq: 1, Count: 3, Index: 1}}},
-		{"repeats, then fresh", commands(1, 2, 3, 4, 5), []o{{Client: 1, Seq: 2, Count: 4, Index: 2}}},
+		{"fresh", commands(1, 1, 2, 3), []o{{Client: 1, Seq: 1, Count: 3, Index: 1, Digests: digests(1, 2, 3)}}},
+		{"repeats, then fresh", commands(1, 2, 3, 4, 5), []o{{Client: 1, Seq: 2, Count: 4, Index: 2, Digests: digests(2, 3, 4, 5)}}},
 		{"ahead of turn", commands(1, 7, 8), []o{{Verdict: sequencer.Early, Client: 1, Seq: 7, Count: 2, Index: 6}}},
-		{"past the window", commands(1, 1, 2), []o{{Verdict: sequencer.Expired, Client: 1, Seq: 1, Count: 1}, {Client: 1, Seq: 2, Count: 1, Index: 2}}},
+		{"past the window", commands(1, 1, 2), []o{{Verdict: sequencer.Expired, Client: 1, Seq: 1, Count: 1}, {Client: 1, Seq: 2, Count: 1, Index: 2, Digests: digests(2)}}},
 		{"unknown client", commands(2, 1), []o{{Verdict: sequencer.Forgotten, Client: 2, Seq: 1, Count: 1}}},
 	} {
-		if got := s.Apply(batch(step.entries...), nil); !slices.Equal(got, step.want) {
+		if got := s.Apply(batch(step.entries...), nil); !reflect.DeepEqual(got, step.want) {
 			t.Errorf("%s: got %+v, want %+v", step.name, got, step.want)
 		}
 	}
@@ -90,8 +97,11 @@ func TestRestoreForgetsAllClients(t *testing.T) {
 // A core may reach a block's end by batches, by the block, by some of its
 // batches and then the block, or from a checkpoint. The table must be the same.
 func TestEveryWayLeadsToTheSameTable(t *testing.T) {
-	entry := rapid.Custom(func(t *rapid.T) stream.Entry {
-		return stream.Entry{Client: stream.ClientID(rapid.IntRange(0, 12).Draw(t, "client")), Seq: rapid.Uint64Range(0, 8).Draw(t, "seq")}
+	entry := rapid.Custom(func(t *rapid.T) sequencer.Submitted {
+		return sequencer.Submitted{From: sequencer.Holder(rapid.IntRange(0, 2).Draw(t, "holder")), Entry: stream.Entry{
+			Client: stream.ClientID(rapid.IntRange(0, 12).Draw(t, "client")), Seq: rapid.Uint64Range(1, 8).Draw(t, "seq"),
+			Data: rapid.SliceOfN(rapid.Byte(), 0, 1).Draw(t, "data"),
+		}}
 	})
 	rapid.Check(t, func(t *rapid.T) {
 		byBatch, mixed := replay(t, record.State{}, nil), replay(t, record.State{}, nil)
@@ -99,10 +109,10 @@ func TestEveryWayLeadsToTheSameTable(t *testing.T) {
 		var restart record.State
 		for slot := range uint64(rapid.IntRange(1, 30).Draw(t, "blocks")) {
 			entries := rapid.SliceOfN(entry, 0, 40).Draw(t, "entries")
-			byBatch.Apply(batch(entries...), nil)
+			byBatch.Apply(record.Batch{Entries: sequencer.EncodeBatch(entries)}, nil)
 			cut, _ := byBatch.Seal(slot + 1)
 			blocks = append(blocks, cut.Block())
-			mixed.Apply(batch(entries[:rapid.IntRange(0, len(entries)).Draw(t, "applied")]...), nil)
+			mixed.Apply(record.Batch{Entries: sequencer.EncodeBatch(entries[:rapid.IntRange(0, len(entries)).Draw(t, "applied")])}, nil)
 			if _, err := mixed.Install(cut.Block(), nil); err != nil {
 				t.Fatal(err)
 			}
@@ -123,6 +133,18 @@ func TestEveryWayLeadsToTheSameTable(t *testing.T) {
 func tableAt(t fataler, blocks []stream.Block) []byte {
 	checkpoint, _ := replay(t, record.State{Last: blocks[len(blocks)-1].Header}, blocks).Checkpoint()
 	return checkpoint.Table()
+}
+
+// A checkpoint of format 1 has no digests. The blocks before it still have the bytes.
+func TestDigestsOfFormat1AreRestored(t *testing.T) {
+	s := replay(t, record.State{}, nil)
+	s.Apply(batch(append(commands(0, 7), commands(1, 1, 2)...)...), nil)
+	cut, _ := s.Seal(1)
+	state := record.State{Checkpoint: cut.Header, Last: cut.Header, Table: []byte{1, 2, 1, 2, 1, 1}}
+	first, got := replay(t, state, []stream.Block{cut.Block()}).Recall(sequencer.HolderOf("anyone"), 1, 1)
+	if want := []sequencer.Remembered{{Index: 1, Digest: digests(1)[0]}, {Index: 2, Digest: digests(2)[0]}}; first != 1 || !reflect.DeepEqual(got, want) {
+		t.Errorf("recalled %v from %d, want %v", got, first, want)
+	}
 }
 
 func FuzzTable(f *testing.F) {

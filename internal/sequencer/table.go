@@ -9,14 +9,26 @@ import (
 )
 
 type client struct {
-	id      stream.ClientID
+	id stream.ClientID
+	// owner registered the id, and alone may use it.
+	owner   Holder
 	lastSeq uint64
 	// lastBlock is the block of its registration or its latest command.
 	lastBlock uint64
-	// indexes are those of its latest commands, ending with lastSeq. Elements
-	// are never overwritten, so a snapshot may share them.
-	indexes []uint64
+	// latest are its latest commands, ending with lastSeq. Elements are never
+	// overwritten, so a snapshot may share them.
+	latest []Remembered
 }
+
+// from returns a client's commands from a number on, or none if that one is not remembered.
+func (c *client) from(seq uint64) []Remembered {
+	if c == nil || seq > c.lastSeq || c.lastSeq-seq >= uint64(len(c.latest)) {
+		return nil
+	}
+	return c.latest[len(c.latest)-1-int(c.lastSeq-seq):]
+}
+
+func (c *client) refuses(sender Holder) bool { return c.owner != sender && c.owner != 0 && sender != 0 }
 
 type table struct {
 	limits  Limits
@@ -25,32 +37,38 @@ type table struct {
 	indexes int // remembered over all clients
 }
 
-// admit judges one entry. If it is a fresh command, it takes the given index.
-func (t *table) admit(entry stream.Entry, index, block uint64) (outcome Outcome, fresh bool) {
-	outcome = Outcome{Client: entry.Client, Seq: entry.Seq, Count: 1}
+// admit judges one entry, and appends the outcome. If it is a fresh command, it takes the given index.
+func (t *table) admit(outcomes []Outcome, entry Submitted, index, block uint64) (_ []Outcome, fresh bool) {
+	outcome, digest := Outcome{Holder: entry.From, Client: entry.Client, Seq: entry.Seq}, unknownDigest
 	c := t.clients[entry.Client]
-	switch {
+	if c != nil && !c.refuses(entry.From) {
+		outcome.Holder = c.owner
+	}
+	switch known := c.from(entry.Seq); {
 	case entry.Client == 0:
 		t.registerUpTo(t.lastID+1, block)
+		t.clients[t.lastID].owner = ownerIn(entry.Entry)
 		outcome.Verdict, outcome.Client = Registered, t.lastID
 	case c == nil:
 		outcome.Verdict = Forgotten
+	case c.refuses(entry.From):
+		outcome.Verdict = Foreign
 	case entry.Seq == c.lastSeq+1:
-		c.lastSeq, c.lastBlock, c.indexes = entry.Seq, block, append(c.indexes, index)
-		if len(c.indexes) > t.limits.Window {
-			c.indexes = c.indexes[1:]
+		outcome.Index, digest, fresh = index, DigestOf(entry.Data), true
+		c.lastSeq, c.lastBlock, c.latest = entry.Seq, block, append(c.latest, Remembered{index, digest})
+		if len(c.latest) > t.limits.Window {
+			c.latest = c.latest[1:]
 		} else {
 			t.indexes++
 		}
-		outcome.Index, fresh = index, true
 	case entry.Seq > c.lastSeq:
 		outcome.Verdict, outcome.Index = Early, c.lastSeq+1
-	case c.lastSeq-entry.Seq >= uint64(len(c.indexes)):
+	case len(known) == 0:
 		outcome.Verdict = Expired
 	default:
-		outcome.Index = c.indexes[len(c.indexes)-1-int(c.lastSeq-entry.Seq)]
+		outcome.Index, digest = known[0].Index, known[0].Digest
 	}
-	return outcome, fresh
+	return appendOutcome(outcomes, outcome, digest), fresh
 }
 
 func (t *table) registerUpTo(id stream.ClientID, block uint64) {
@@ -61,6 +79,17 @@ func (t *table) registerUpTo(id stream.ClientID, block uint64) {
 	for t.lastID < id {
 		t.lastID++
 		t.clients[t.lastID] = &client{id: t.lastID, lastBlock: block}
+	}
+}
+
+// setOwners reads the requests to register that end a block, and whose ids follow an id.
+func (t *table) setOwners(after stream.ClientID, r *codec.Reader) {
+	for id := after + 1; r.Len() > 0; id++ {
+		if entry, c := stream.ReadEntry(r), t.clients[id]; entry.Client != 0 || c == nil {
+			r.Fail()
+		} else {
+			c.owner = ownerIn(entry)
+		}
 	}
 }
 
@@ -77,7 +106,7 @@ func (t *table) evict() {
 		if within(7) {
 			return
 		}
-		t.indexes -= len(c.indexes)
+		t.indexes -= len(c.latest)
 		delete(t.clients, c.id)
 	}
 }
@@ -97,39 +126,52 @@ func sortByIdleness(all []client) []client {
 	return all
 }
 
-// snapshot returns a function that encodes the table as it is now. For each
-// client, all as uvarints:
+// tableVersion follows a zero byte at the start of an encoded table. One of format 1
+// starts with an id, which is never zero, and has neither owners nor digests.
+const tableVersion = 2
+
+// snapshot returns a function that encodes the table as it is now. After the
+// version comes, for each client:
 //
-//	id | last seq | last block | count | each index less the one before
+//	id | last seq | last block | count | owner (8) | for each command: index less the one before, digest (8)
 func (t *table) snapshot() func() []byte {
 	all := t.copyClients()
 	return func() []byte {
-		var b []byte
+		b := []byte{0, tableVersion}
 		for _, c := range sortByIdleness(slices.Clone(all)) {
-			for _, v := range [...]uint64{uint64(c.id), c.lastSeq, c.lastBlock, uint64(len(c.indexes))} {
+			for _, v := range [...]uint64{uint64(c.id), c.lastSeq, c.lastBlock, uint64(len(c.latest))} {
 				b = codec.AppendUint(b, v)
 			}
+			b = codec.AppendFixed(b, uint64(c.owner))
 			var before uint64
-			for _, index := range c.indexes {
-				b, before = codec.AppendUint(b, index-before), index
+			for _, command := range c.latest {
+				b, before = codec.AppendFixed(codec.AppendUint(b, command.Index-before), uint64(command.Digest)), command.Index
 			}
 		}
 		return b
 	}
 }
 
+func isFormat1(encoded []byte) bool { return len(encoded) == 0 || encoded[0] != 0 }
+
 func decodeTable(limits Limits, lastID stream.ClientID, encoded []byte) (table, error) {
 	t := table{limits: limits, clients: map[stream.ClientID]*client{}, lastID: lastID}
 	r := codec.NewReader(encoded)
+	hash := r.Fixed
+	if isFormat1(encoded) {
+		hash = func() uint64 { return 0 }
+	} else if r.Take(1); r.Uint() != tableVersion {
+		r.Fail()
+	}
 	for r.Len() > 0 {
-		c := &client{id: stream.ClientID(r.Uint()), lastSeq: r.Uint(), lastBlock: r.Uint(), indexes: make([]uint64, r.Count())}
+		c := &client{id: stream.ClientID(r.Uint()), lastSeq: r.Uint(), lastBlock: r.Uint(), latest: make([]Remembered, r.Count()), owner: Holder(hash())}
 		var index uint64
-		for i := range c.indexes {
+		for i := range c.latest {
 			index += r.Uint()
-			c.indexes[i] = index
+			c.latest[i] = Remembered{index, Digest(hash())}
 		}
 		t.clients[c.id] = c
-		t.indexes += len(c.indexes)
+		t.indexes += len(c.latest)
 	}
 	return t, r.Close()
 }

@@ -53,7 +53,8 @@ func ReadHeader(r *codec.Reader) Header {
 // Block is a run of committed commands.
 type Block struct {
 	Header
-	// Body is Count entries. Nobody writes to it once the block exists.
+	// Body is Count commands, and then the requests to register that were granted,
+	// which only cores read. Nobody writes to it once the block exists.
 	Body []byte
 }
 

@@ -27,7 +27,7 @@ type ClientID uint64
 //
 //	client uvarint | seq uvarint | length uvarint | data
 type Entry struct {
-	// Client is 0 in a batch for a request to register; no block holds one.
+	// Client is 0 for what is no command, such as a request to register.
 	Client ClientID
 	// Seq counts a client's commands from 1. In a request to register it is a
 	// random number by which the asker knows its answer.

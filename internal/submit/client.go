@@ -17,6 +17,7 @@ import (
 	"sync"
 	"time"
 
+	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/sequencer"
 	"tidewater.example/tidewater/internal/transport"
 	"tidewater.example/tidewater/internal/tune/route"
@@ -80,13 +81,13 @@ type Client struct {
 	// rewoundTo is where the window ended at the last resend after an Early
 	// verdict. Until that much is answered, further such verdicts are echoes.
 	rewoundTo uint64
-	// resumedAt is the sequence number that a resumed client began with.
-	resumedAt uint64
-	// probe finds out whether that left a gap; probing says that it is to be sent.
-	probe   Probe
-	probing bool
-	timer   *time.Timer
-	wakeAt  time.Duration
+	resumed   resumption
+	// recalled is the most that a core has told of the client's committed commands,
+	// and recallAt is when the client may ask next.
+	recalled *v1.Recalled
+	recallAt time.Duration
+	timer    *time.Timer
+	wakeAt   time.Duration
 }
 
 // Start returns a Client that connects and registers in the background.
@@ -114,7 +115,7 @@ func Start(config Config) (*Client, error) {
 	c := &Client{
 		started: time.Now(), stop: stop, deliverable: wake.New(),
 		id: config.Client, window: window{base: first, cursor: first},
-		policy: config.Policy, use: route.None, resumedAt: config.NextSeq, probe: NewProbe(),
+		policy: config.Policy, use: route.None, resumed: resumption{at: config.NextSeq, probe: NewProbe()},
 	}
 	if config.Client != 0 {
 		c.window.inherited = first + sequencer.RetryWindow
@@ -236,13 +237,18 @@ func (c *Client) enqueue(ctx context.Context, data []byte, done func(Result)) (*
 	}
 	cmd.queuedAt = time.Since(c.started)
 	c.window.push(cmd)
-	if c.use != route.None {
-		c.links[c.use].wake.Raise()
-	}
+	c.settleRecalled(c.started.Add(cmd.queuedAt))
+	c.wakeWriter()
 	if len(c.window.commands) == 1 || c.refusing != nil {
 		c.steer(cmd.queuedAt)
 	}
 	return cmd, nil
+}
+
+func (c *Client) wakeWriter() {
+	if c.use != route.None {
+		c.links[c.use].wake.Raise()
+	}
 }
 
 // wait unlocks until something changes or ctx ends.
@@ -286,10 +292,7 @@ func (c *Client) fail(cause error) {
 	now := time.Now()
 	refused := c.window.refuse(len(c.window.unlogged()), cause, now, nil)
 	for _, cmd := range c.window.commands {
-		if !cmd.answered {
-			cmd.answered, cmd.result.At = true, now
-			cmd.result.Err = &UnknownError{Client: c.id, Seq: cmd.result.Seq, Cause: cause}
-		}
+		cmd.end(0, &UnknownError{Client: c.id, Seq: cmd.result.Seq, Cause: cause}, now)
 	}
 	c.finish(append(c.window.shiftAnswered(c.finished), refused...))
 	c.broadcast()
@@ -310,8 +313,11 @@ func (c *Client) deliver() {
 				cmd.done(cmd.result)
 			}
 		}
-		clear(batch)
 		c.mu.Lock()
+		if c.window.reported(batch) {
+			c.wakeWriter()
+		}
+		clear(batch)
 		c.delivering = false
 		if len(c.window.commands) == 0 {
 			c.broadcast()

@@ -37,7 +37,7 @@ type link struct {
 	wake    wake.Signal // for the writer
 
 	// What the next request owes the core.
-	ping, withdraw, register bool
+	ping, withdraw, register, recall bool
 	// drop ends the connection; it is nil without one.
 	drop  context.CancelCauseFunc
 	state route.State
@@ -128,15 +128,18 @@ func (c *Client) fill(l *link, r *v1.PipelineRequest) (linger time.Duration, ok 
 	inUse := c.use == l.place
 	r.Client, r.FirstSeq, r.Commands = c.id, c.window.cursor, r.Commands[:0]
 	r.Ping, r.Withdraw, r.Register = l.ping, l.withdraw, l.register && inUse && c.id == 0
-	l.ping, l.withdraw, l.register = false, false, false
-	if inUse && c.probing {
-		c.probing = false
-		c.probe.Fill(r)
-	} else if inUse && c.id != 0 {
+	if r.RecallFrom = 0; l.recall {
+		r.RecallFrom = c.window.base
+	}
+	l.ping, l.withdraw, l.register, l.recall = false, false, false, false
+	if inUse && c.resumed.probing && len(c.window.commands) > 0 {
+		c.resumed.probing = false
+		c.resumed.probe.Fill(r)
+	} else if inUse && c.id != 0 && !c.resuming() {
 		var more bool
 		if r.Commands, more = c.window.attempt(r.Commands); len(r.Commands) > 0 && !more {
 			linger = c.linger
 		}
 	}
-	return linger, r.Ping || r.Withdraw || r.Register || len(r.Commands) > 0
+	return linger, r.Ping || r.Withdraw || r.Register || r.RecallFrom != 0 || len(r.Commands) > 0
 }

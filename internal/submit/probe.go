@@ -14,11 +14,13 @@ import (
 // committed, and its Early verdict cannot be older than the probe or another's.
 type Probe uint64
 
+const unreached = 1 << 62
+
 // NewProbe returns a Probe that nobody has sent.
-func NewProbe() Probe {
-	const unreached = 1 << 62
-	return Probe(unreached + rand.Uint64N(unreached-1))
-}
+func NewProbe() Probe { return Probe(unreached + rand.Uint64N(unreached-1)) }
+
+// IsProbe reports whether a sequence number is a probe's.
+func IsProbe(seq uint64) bool { return seq >= unreached }
 
 // Fill makes the probe a request's only command.
 func (p Probe) Fill(r *v1.PipelineRequest) {

@@ -46,6 +46,7 @@ func (c *Client) steer(now time.Duration) {
 	if plan.Refuse {
 		c.refuse()
 	}
+	plan.Wake = c.askToRecall(now, plan)
 	// A timer that fires early costs less than moving it at every answer.
 	if c.wakeAt == 0 || plan.Wake < c.wakeAt {
 		c.wakeAt = plan.Wake
@@ -60,6 +61,7 @@ func (c *Client) sendTo(core int) {
 		c.links[c.use].wake.Raise()
 	}
 	c.use, c.window.cursor = core, c.window.base
+	c.resumed.probing = c.resuming() && c.resumed.next == 0
 	if core != route.None {
 		c.links[core].register = true
 		c.links[core].wake.Raise()
@@ -113,6 +115,10 @@ func (c *Client) handle(l *link, response *v1.PipelineResponse) {
 		c.policy.Answered(now, w.commands[0].queuedAt)
 		c.finish(w.shiftAnswered(c.finished))
 	}
+	if recalledEnd(response.GetRecalled()) > recalledEnd(c.recalled) {
+		c.recalled = response.GetRecalled()
+	}
+	c.settleRecalled(at)
 	use := c.use
 	c.steer(now)
 	if resend && l.place == use && c.use == use {
@@ -122,43 +128,44 @@ func (c *Client) handle(l *link, response *v1.PipelineResponse) {
 
 // apply takes in an answer, and reports whether it calls for a resend.
 func (c *Client) apply(answer *v1.Answer, at time.Time) (resend bool) {
-	if next, ok := c.probe.Next(answer); ok && next < c.resumedAt {
-		c.fail(fmt.Errorf("%w: it resumed at %d, and the cores expect %d", ErrSequenceGap, c.resumedAt, next))
+	if next, ok := c.resumed.probe.Next(answer); ok {
+		c.probed(next)
+		return false
 	}
 	commands := c.window.span(answer.GetFirstSeq(), answer.GetCount())
-	if len(commands) == 0 {
+	if len(commands) == 0 && answer.GetFirstSeq() != uint64(c.resumed.probe) {
 		return false
 	}
 	switch answer.GetVerdict() {
-	case v1.Verdict_VERDICT_COMMITTED, v1.Verdict_VERDICT_EXPIRED:
+	case v1.Verdict_VERDICT_COMMITTED:
 		for _, cmd := range commands {
-			if cmd.answered {
-				continue
-			}
-			cmd.answered, cmd.result.At = true, at
-			if answer.GetVerdict() == v1.Verdict_VERDICT_EXPIRED {
-				cmd.result.Err = ErrExpired
-			} else {
-				cmd.result.Index = answer.GetIndex() + cmd.result.Seq - answer.GetFirstSeq()
+			cmd.end(answer.GetIndex()+cmd.result.Seq-answer.GetFirstSeq(), nil, at)
+		}
+	case v1.Verdict_VERDICT_EXPIRED:
+		// Another call's attempt says nothing of how this client's numbers will fall.
+		for _, cmd := range commands {
+			if !c.resuming() {
+				cmd.end(0, ErrExpired, at)
 			}
 		}
-	case v1.Verdict_VERDICT_REFUSED:
+	case v1.Verdict_VERDICT_REFUSED, v1.Verdict_VERDICT_WITHDRAWN:
 		for _, cmd := range commands {
 			cmd.attempts--
 		}
-		return true
+		return answer.GetVerdict() == v1.Verdict_VERDICT_REFUSED
 	case v1.Verdict_VERDICT_EARLY:
-		if answer.GetFirstSeq() == c.resumedAt && c.window.base == c.resumedAt && !commands[0].answered {
-			c.probing = true // the verdict may be on an attempt of the client's predecessor
-			if c.use != route.None {
-				c.links[c.use].wake.Raise()
-			}
-		} else if answer.GetIndex() >= max(c.window.base, c.rewoundTo) {
+		if !c.resuming() && answer.GetIndex() >= max(c.window.base, c.rewoundTo) {
 			c.rewoundTo = c.window.end()
 			return true
 		}
+	case v1.Verdict_VERDICT_CONFLICT:
+		if len(commands) > 0 {
+			c.conflict(commands[0], at)
+		}
 	case v1.Verdict_VERDICT_FORGOTTEN:
 		c.fail(ErrForgotten)
+	case v1.Verdict_VERDICT_FOREIGN:
+		c.fail(ErrForeign)
 	default: // of a later version; the command stays unanswered
 	}
 	return false

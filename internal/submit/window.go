@@ -26,6 +26,12 @@ type command struct {
 	result   Result
 }
 
+func (c *command) end(index uint64, err error, at time.Time) {
+	if !c.answered {
+		c.answered, c.result.Index, c.result.Err, c.result.At = true, index, err, at
+	}
+}
+
 // window holds a client's unanswered commands, whose sequence numbers run from
 // base without a hole.
 type window struct {
@@ -36,6 +42,13 @@ type window struct {
 	cursor uint64
 	// inherited is the end of the numbers that an earlier process may have sent.
 	inherited uint64
+	// attempted says that this process has sent some command.
+	attempted bool
+	// unreported counts the refusals that the application has yet to hear of. Until it
+	// has, no command is sent under their numbers, which start at reusedFrom, if not 0: else a
+	// crash could leave it with a numbering that it cannot know.
+	unreported int
+	reusedFrom uint64
 }
 
 func (w *window) end() uint64 { return w.base + uint64(len(w.commands)) }
@@ -62,12 +75,16 @@ func (w *window) span(first, count uint64) []*command {
 // attempt appends a request's worth of unsent commands, and reports whether
 // more are left.
 func (w *window) attempt(to [][]byte) (commands [][]byte, more bool) {
-	for bytes := 0; w.cursor < w.end() && bytes < fullRequestBytes; w.cursor++ {
+	end := w.end()
+	if w.reusedFrom != 0 {
+		end = min(end, w.reusedFrom)
+	}
+	for bytes := 0; w.cursor < end && bytes < fullRequestBytes; w.cursor++ {
 		c := w.commands[w.cursor-w.base]
-		c.attempts++
+		c.attempts, w.attempted = c.attempts+1, true
 		to, bytes = append(to, c.data), bytes+len(c.data)
 	}
-	return to, w.cursor < w.end()
+	return to, w.cursor < end
 }
 
 // shiftAnswered moves the answered commands at the front to a list.
@@ -102,13 +119,41 @@ func (w *window) moveLast(c *command) bool {
 	if i < 0 {
 		return false
 	}
-	w.cursor = min(w.cursor, c.result.Seq)
-	for ; i+1 < len(unlogged); i++ {
-		next := unlogged[i+1]
-		next.result.Seq, c.result.Seq = c.result.Seq, next.result.Seq
-		unlogged[i], unlogged[i+1] = next, c
-	}
+	w.rotate(len(w.commands) - len(unlogged) + i)
 	return true
+}
+
+// rotate moves a command to the back, and gives each of those behind it the number before.
+func (w *window) rotate(i int) {
+	c := w.commands[i]
+	w.reuse(c.result.Seq)
+	w.cursor = min(w.cursor, c.result.Seq)
+	for ; i+1 < len(w.commands); i++ {
+		next := w.commands[i+1]
+		next.result.Seq, c.result.Seq = c.result.Seq, next.result.Seq
+		w.commands[i], w.commands[i+1] = next, c
+	}
+}
+
+func (w *window) reuse(seq uint64) {
+	if w.reusedFrom == 0 || seq < w.reusedFrom {
+		w.reusedFrom = seq
+	}
+}
+
+// reported notes that the application has heard of some results, and reports
+// whether that frees any numbers.
+func (w *window) reported(commands []*command) bool {
+	for _, c := range commands {
+		if c.result.Seq == 0 {
+			w.unreported--
+		}
+	}
+	freed := w.unreported == 0 && w.reusedFrom != 0
+	if freed {
+		w.reusedFrom = 0
+	}
+	return freed
 }
 
 // refuse moves the last n commands, which must be unlogged, to a list. Later
@@ -116,6 +161,8 @@ func (w *window) moveLast(c *command) bool {
 func (w *window) refuse(n int, cause error, at time.Time, to []*command) []*command {
 	keep, err := len(w.commands)-n, refusal(cause)
 	for _, c := range w.commands[keep:] {
+		w.reuse(c.result.Seq)
+		w.unreported++
 		c.answered, c.result = true, Result{At: at, Err: err}
 		w.bytes -= len(c.data)
 		to, c.data = append(to, c), nil

@@ -25,7 +25,7 @@ type Verdict int32
 
 const (
 	Verdict_VERDICT_UNSPECIFIED Verdict = 0
-	// The commands stand at index and on.
+	// The commands, as this call sent them, stand at index and on.
 	Verdict_VERDICT_COMMITTED Verdict = 1
 	// This attempt was refused before it was logged, for the response's reason.
 	// Each attempt is refused at most once.
@@ -33,10 +33,17 @@ const (
 	// The commands came ahead of their turn and were dropped. Index is the
 	// sequence number to send next.
 	Verdict_VERDICT_EARLY Verdict = 3
-	// The commands were committed, at indexes that are no longer known.
+	// The numbers are used, by commands whose indexes and bytes are no longer known.
 	Verdict_VERDICT_EXPIRED Verdict = 4
 	// The cores do not know the client. An earlier attempt may have been committed.
 	Verdict_VERDICT_FORGOTTEN Verdict = 5
+	// Other bytes were committed under these numbers, so these never are.
+	Verdict_VERDICT_CONFLICT Verdict = 6
+	// The client id belongs to another name.
+	Verdict_VERDICT_FOREIGN Verdict = 7
+	// This attempt was dropped before it was logged, on a withdraw or with a resend.
+	// It counts as refused.
+	Verdict_VERDICT_WITHDRAWN Verdict = 8
 )
 
 // Enum value maps for Verdict.
@@ -48,6 +55,9 @@ var (
 		3: "VERDICT_EARLY",
 		4: "VERDICT_EXPIRED",
 		5: "VERDICT_FORGOTTEN",
+		6: "VERDICT_CONFLICT",
+		7: "VERDICT_FOREIGN",
+		8: "VERDICT_WITHDRAWN",
 	}
 	Verdict_value = map[string]int32{
 		"VERDICT_UNSPECIFIED": 0,
@@ -56,6 +66,9 @@ var (
 		"VERDICT_EARLY":       3,
 		"VERDICT_EXPIRED":     4,
 		"VERDICT_FORGOTTEN":   5,
+		"VERDICT_CONFLICT":    6,
+		"VERDICT_FOREIGN":     7,
+		"VERDICT_WITHDRAWN":   8,
 	}
 )
 
@@ -140,6 +153,44 @@ func (CoreState) EnumDescriptor() ([]byte, []int) {
 	return file_tidewater_v1_submit_proto_rawDescGZIP(), []int{1}
 }
 
+// Refused is an error's detail. It says that the node turned this attempt down, so
+// that it is never delivered.
+type Refused struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Refused) Reset() {
+	*x = Refused{}
+	mi := &file_tidewater_v1_submit_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Refused) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Refused) ProtoMessage() {}
+
+func (x *Refused) ProtoReflect() protoreflect.Message {
+	mi := &file_tidewater_v1_submit_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Refused.ProtoReflect.Descriptor instead.
+func (*Refused) Descriptor() ([]byte, []int) {
+	return file_tidewater_v1_submit_proto_rawDescGZIP(), []int{0}
+}
+
 type RegisterRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -148,7 +199,7 @@ type RegisterRequest struct {
 
 func (x *RegisterRequest) Reset() {
 	*x = RegisterRequest{}
-	mi := &file_tidewater_v1_submit_proto_msgTypes[0]
+	mi := &file_tidewater_v1_submit_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -160,7 +211,7 @@ func (x *RegisterRequest) String() string {
 func (*RegisterRequest) ProtoMessage() {}
 
 func (x *RegisterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_submit_proto_msgTypes[0]
+	mi := &file_tidewater_v1_submit_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -173,7 +224,7 @@ func (x *RegisterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterRequest.ProtoReflect.Descriptor instead.
 func (*RegisterRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_submit_proto_rawDescGZIP(), []int{0}
+	return file_tidewater_v1_submit_proto_rawDescGZIP(), []int{1}
 }
 
 type RegisterResponse struct {
@@ -185,7 +236,7 @@ type RegisterResponse struct {
 
 func (x *RegisterResponse) Reset() {
 	*x = RegisterResponse{}
-	mi := &file_tidewater_v1_submit_proto_msgTypes[1]
+	mi := &file_tidewater_v1_submit_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -197,7 +248,7 @@ func (x *RegisterResponse) String() string {
 func (*RegisterResponse) ProtoMessage() {}
 
 func (x *RegisterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_submit_proto_msgTypes[1]
+	mi := &file_tidewater_v1_submit_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -210,7 +261,7 @@ func (x *RegisterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterResponse.ProtoReflect.Descriptor instead.
 func (*RegisterResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_submit_proto_rawDescGZIP(), []int{1}
+	return file_tidewater_v1_submit_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *RegisterResponse) GetClient() uint64 {
@@ -234,7 +285,7 @@ type SubmitRequest struct {
 
 func (x *SubmitRequest) Reset() {
 	*x = SubmitRequest{}
-	mi := &file_tidewater_v1_submit_proto_msgTypes[2]
+	mi := &file_tidewater_v1_submit_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -246,7 +297,7 @@ func (x *SubmitRequest) String() string {
 func (*SubmitRequest) ProtoMessage() {}
 
 func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_submit_proto_msgTypes[2]
+	mi := &file_tidewater_v1_submit_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -259,7 +310,7 @@ func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRequest.ProtoReflect.Descriptor instead.
 func (*SubmitRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_submit_proto_rawDescGZIP(), []int{2}
+	return file_tidewater_v1_submit_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SubmitRequest) GetData() []byte {
@@ -295,7 +346,7 @@ type SubmitResponse struct {
 
 func (x *SubmitResponse) Reset() {
 	*x = SubmitResponse{}
-	mi := &file_tidewater_v1_submit_proto_msgTypes[3]
+	mi := &file_tidewater_v1_submit_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -307,7 +358,7 @@ func (x *SubmitResponse) String() string {
 func (*SubmitResponse) ProtoMessage() {}
 
 func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_submit_proto_msgTypes[3]
+	mi := &file_tidewater_v1_submit_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -320,7 +371,7 @@ func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitResponse.ProtoReflect.Descriptor instead.
 func (*SubmitResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_submit_proto_rawDescGZIP(), []int{3}
+	return file_tidewater_v1_submit_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SubmitResponse) GetIndex() uint64 {
@@ -359,14 +410,17 @@ type PipelineRequest struct {
 	Ping bool `protobuf:"varint,5,opt,name=ping,proto3" json:"ping,omitempty"`
 	// Says that the commands of earlier requests are being sent anew, here or to
 	// another core. The core may drop them, and need not answer them.
-	Withdraw      bool `protobuf:"varint,6,opt,name=withdraw,proto3" json:"withdraw,omitempty"`
+	Withdraw bool `protobuf:"varint,6,opt,name=withdraw,proto3" json:"withdraw,omitempty"`
+	// Asks what this core knows to be committed under the client's numbers, from this
+	// one on. That needs no commit, so a core that refuses commands answers too.
+	RecallFrom    uint64 `protobuf:"varint,7,opt,name=recall_from,json=recallFrom,proto3" json:"recall_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PipelineRequest) Reset() {
 	*x = PipelineRequest{}
-	mi := &file_tidewater_v1_submit_proto_msgTypes[4]
+	mi := &file_tidewater_v1_submit_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -378,7 +432,7 @@ func (x *PipelineRequest) String() string {
 func (*PipelineRequest) ProtoMessage() {}
 
 func (x *PipelineRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_submit_proto_msgTypes[4]
+	mi := &file_tidewater_v1_submit_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -391,7 +445,7 @@ func (x *PipelineRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PipelineRequest.ProtoReflect.Descriptor instead.
 func (*PipelineRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_submit_proto_rawDescGZIP(), []int{4}
+	return file_tidewater_v1_submit_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PipelineRequest) GetClient() uint64 {
@@ -436,6 +490,13 @@ func (x *PipelineRequest) GetWithdraw() bool {
 	return false
 }
 
+func (x *PipelineRequest) GetRecallFrom() uint64 {
+	if x != nil {
+		return x.RecallFrom
+	}
+	return 0
+}
+
 type PipelineResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A command may be answered more than once, or ahead of an earlier one.
@@ -456,13 +517,15 @@ type PipelineResponse struct {
 	LastIndex uint64 `protobuf:"varint,8,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	// For how long the core has not got through its queue, of all its clients.
 	BacklogMicros uint64 `protobuf:"varint,9,opt,name=backlog_micros,json=backlogMicros,proto3" json:"backlog_micros,omitempty"`
+	// The answer to recall_from. A core that is away gives none.
+	Recalled      *Recalled `protobuf:"bytes,10,opt,name=recalled,proto3" json:"recalled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PipelineResponse) Reset() {
 	*x = PipelineResponse{}
-	mi := &file_tidewater_v1_submit_proto_msgTypes[5]
+	mi := &file_tidewater_v1_submit_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -474,7 +537,7 @@ func (x *PipelineResponse) String() string {
 func (*PipelineResponse) ProtoMessage() {}
 
 func (x *PipelineResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_submit_proto_msgTypes[5]
+	mi := &file_tidewater_v1_submit_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -487,7 +550,7 @@ func (x *PipelineResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PipelineResponse.ProtoReflect.Descriptor instead.
 func (*PipelineResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_submit_proto_rawDescGZIP(), []int{5}
+	return file_tidewater_v1_submit_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PipelineResponse) GetAnswers() []*Answer {
@@ -553,6 +616,76 @@ func (x *PipelineResponse) GetBacklogMicros() uint64 {
 	return 0
 }
 
+func (x *PipelineResponse) GetRecalled() *Recalled {
+	if x != nil {
+		return x.Recalled
+	}
+	return nil
+}
+
+// Recalled lists a client's committed commands, up to the last that the core knows.
+type Recalled struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Past recall_from if the numbers before it have expired.
+	FirstSeq uint64   `protobuf:"varint,1,opt,name=first_seq,json=firstSeq,proto3" json:"first_seq,omitempty"`
+	Indexes  []uint64 `protobuf:"varint,2,rep,packed,name=indexes,proto3" json:"indexes,omitempty"`
+	// The XXH64 of each command, with the lowest bit set; or 0 if it is not known.
+	Digests       []uint64 `protobuf:"fixed64,3,rep,packed,name=digests,proto3" json:"digests,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Recalled) Reset() {
+	*x = Recalled{}
+	mi := &file_tidewater_v1_submit_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Recalled) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Recalled) ProtoMessage() {}
+
+func (x *Recalled) ProtoReflect() protoreflect.Message {
+	mi := &file_tidewater_v1_submit_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Recalled.ProtoReflect.Descriptor instead.
+func (*Recalled) Descriptor() ([]byte, []int) {
+	return file_tidewater_v1_submit_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Recalled) GetFirstSeq() uint64 {
+	if x != nil {
+		return x.FirstSeq
+	}
+	return 0
+}
+
+func (x *Recalled) GetIndexes() []uint64 {
+	if x != nil {
+		return x.Indexes
+	}
+	return nil
+}
+
+func (x *Recalled) GetDigests() []uint64 {
+	if x != nil {
+		return x.Digests
+	}
+	return nil
+}
+
 // Answer is the verdict on count commands, from first_seq on.
 type Answer struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -567,7 +700,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_tidewater_v1_submit_proto_msgTypes[6]
+	mi := &file_tidewater_v1_submit_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -579,7 +712,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_submit_proto_msgTypes[6]
+	mi := &file_tidewater_v1_submit_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -592,7 +725,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_submit_proto_rawDescGZIP(), []int{6}
+	return file_tidewater_v1_submit_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Answer) GetVerdict() Verdict {
@@ -627,7 +760,8 @@ var File_tidewater_v1_submit_proto protoreflect.FileDescriptor
 
 const file_tidewater_v1_submit_proto_rawDesc = "" +
 	"\n" +
-	"\x19tidewater/v1/submit.proto\x12\ftidewater.v1\"\x11\n" +
+	"\x19tidewater/v1/submit.proto\x12\ftidewater.v1\"\t\n" +
+	"\aRefused\"\x11\n" +
 	"\x0fRegisterRequest\"*\n" +
 	"\x10RegisterResponse\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x04R\x06client\"M\n" +
@@ -638,14 +772,16 @@ const file_tidewater_v1_submit_proto_rawDesc = "" +
 	"\x0eSubmitResponse\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06client\x18\x02 \x01(\x04R\x06client\x12\x10\n" +
-	"\x03seq\x18\x03 \x01(\x04R\x03seq\"\xae\x01\n" +
+	"\x03seq\x18\x03 \x01(\x04R\x03seq\"\xcf\x01\n" +
 	"\x0fPipelineRequest\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x04R\x06client\x12\x1b\n" +
 	"\tfirst_seq\x18\x02 \x01(\x04R\bfirstSeq\x12\x1a\n" +
 	"\bcommands\x18\x03 \x03(\fR\bcommands\x12\x1a\n" +
 	"\bregister\x18\x04 \x01(\bR\bregister\x12\x12\n" +
 	"\x04ping\x18\x05 \x01(\bR\x04ping\x12\x1a\n" +
-	"\bwithdraw\x18\x06 \x01(\bR\bwithdraw\"\xb5\x02\n" +
+	"\bwithdraw\x18\x06 \x01(\bR\bwithdraw\x12\x1f\n" +
+	"\vrecall_from\x18\a \x01(\x04R\n" +
+	"recallFrom\"\xe9\x02\n" +
 	"\x10PipelineResponse\x12.\n" +
 	"\aanswers\x18\x01 \x03(\v2\x14.tidewater.v1.AnswerR\aanswers\x12\x1e\n" +
 	"\n" +
@@ -658,19 +794,28 @@ const file_tidewater_v1_submit_proto_rawDesc = "" +
 	"\x06reason\x18\a \x01(\tR\x06reason\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\b \x01(\x04R\tlastIndex\x12%\n" +
-	"\x0ebacklog_micros\x18\t \x01(\x04R\rbacklogMicros\"\x82\x01\n" +
+	"\x0ebacklog_micros\x18\t \x01(\x04R\rbacklogMicros\x122\n" +
+	"\brecalled\x18\n" +
+	" \x01(\v2\x16.tidewater.v1.RecalledR\brecalled\"[\n" +
+	"\bRecalled\x12\x1b\n" +
+	"\tfirst_seq\x18\x01 \x01(\x04R\bfirstSeq\x12\x18\n" +
+	"\aindexes\x18\x02 \x03(\x04R\aindexes\x12\x18\n" +
+	"\adigests\x18\x03 \x03(\x06R\adigests\"\x82\x01\n" +
 	"\x06Answer\x12/\n" +
 	"\averdict\x18\x01 \x01(\x0e2\x15.tidewater.v1.VerdictR\averdict\x12\x1b\n" +
 	"\tfirst_seq\x18\x02 \x01(\x04R\bfirstSeq\x12\x14\n" +
 	"\x05count\x18\x03 \x01(\x04R\x05count\x12\x14\n" +
-	"\x05index\x18\x04 \x01(\x04R\x05index*\x8d\x01\n" +
+	"\x05index\x18\x04 \x01(\x04R\x05index*\xcf\x01\n" +
 	"\aVerdict\x12\x17\n" +
 	"\x13VERDICT_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11VERDICT_COMMITTED\x10\x01\x12\x13\n" +
 	"\x0fVERDICT_REFUSED\x10\x02\x12\x11\n" +
 	"\rVERDICT_EARLY\x10\x03\x12\x13\n" +
 	"\x0fVERDICT_EXPIRED\x10\x04\x12\x15\n" +
-	"\x11VERDICT_FORGOTTEN\x10\x05*m\n" +
+	"\x11VERDICT_FORGOTTEN\x10\x05\x12\x14\n" +
+	"\x10VERDICT_CONFLICT\x10\x06\x12\x13\n" +
+	"\x0fVERDICT_FOREIGN\x10\a\x12\x15\n" +
+	"\x11VERDICT_WITHDRAWN\x10\b*m\n" +
 	"\tCoreState\x12\x1a\n" +
 	"\x16CORE_STATE_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12CORE_STATE_SERVING\x10\x01\x12\x13\n" +
@@ -694,33 +839,36 @@ func file_tidewater_v1_submit_proto_rawDescGZIP() []byte {
 }
 
 var file_tidewater_v1_submit_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_tidewater_v1_submit_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_tidewater_v1_submit_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_tidewater_v1_submit_proto_goTypes = []any{
 	(Verdict)(0),             // 0: tidewater.v1.Verdict
 	(CoreState)(0),           // 1: tidewater.v1.CoreState
-	(*RegisterRequest)(nil),  // 2: tidewater.v1.RegisterRequest
-	(*RegisterResponse)(nil), // 3: tidewater.v1.RegisterResponse
-	(*SubmitRequest)(nil),    // 4: tidewater.v1.SubmitRequest
-	(*SubmitResponse)(nil),   // 5: tidewater.v1.SubmitResponse
-	(*PipelineRequest)(nil),  // 6: tidewater.v1.PipelineRequest
-	(*PipelineResponse)(nil), // 7: tidewater.v1.PipelineResponse
-	(*Answer)(nil),           // 8: tidewater.v1.Answer
+	(*Refused)(nil),          // 2: tidewater.v1.Refused
+	(*RegisterRequest)(nil),  // 3: tidewater.v1.RegisterRequest
+	(*RegisterResponse)(nil), // 4: tidewater.v1.RegisterResponse
+	(*SubmitRequest)(nil),    // 5: tidewater.v1.SubmitRequest
+	(*SubmitResponse)(nil),   // 6: tidewater.v1.SubmitResponse
+	(*PipelineRequest)(nil),  // 7: tidewater.v1.PipelineRequest
+	(*PipelineResponse)(nil), // 8: tidewater.v1.PipelineResponse
+	(*Recalled)(nil),         // 9: tidewater.v1.Recalled
+	(*Answer)(nil),           // 10: tidewater.v1.Answer
 }
 var file_tidewater_v1_submit_proto_depIdxs = []int32{
-	8, // 0: tidewater.v1.PipelineResponse.answers:type_name -> tidewater.v1.Answer
-	1, // 1: tidewater.v1.PipelineResponse.state:type_name -> tidewater.v1.CoreState
-	0, // 2: tidewater.v1.Answer.verdict:type_name -> tidewater.v1.Verdict
-	2, // 3: tidewater.v1.SubmitService.Register:input_type -> tidewater.v1.RegisterRequest
-	4, // 4: tidewater.v1.SubmitService.Submit:input_type -> tidewater.v1.SubmitRequest
-	6, // 5: tidewater.v1.SubmitService.Pipeline:input_type -> tidewater.v1.PipelineRequest
-	3, // 6: tidewater.v1.SubmitService.Register:output_type -> tidewater.v1.RegisterResponse
-	5, // 7: tidewater.v1.SubmitService.Submit:output_type -> tidewater.v1.SubmitResponse
-	7, // 8: tidewater.v1.SubmitService.Pipeline:output_type -> tidewater.v1.PipelineResponse
-	6, // [6:9] is the sub-list for method output_type
-	3, // [3:6] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	10, // 0: tidewater.v1.PipelineResponse.answers:type_name -> tidewater.v1.Answer
+	1,  // 1: tidewater.v1.PipelineResponse.state:type_name -> tidewater.v1.CoreState
+	9,  // 2: tidewater.v1.PipelineResponse.recalled:type_name -> tidewater.v1.Recalled
+	0,  // 3: tidewater.v1.Answer.verdict:type_name -> tidewater.v1.Verdict
+	3,  // 4: tidewater.v1.SubmitService.Register:input_type -> tidewater.v1.RegisterRequest
+	5,  // 5: tidewater.v1.SubmitService.Submit:input_type -> tidewater.v1.SubmitRequest
+	7,  // 6: tidewater.v1.SubmitService.Pipeline:input_type -> tidewater.v1.PipelineRequest
+	4,  // 7: tidewater.v1.SubmitService.Register:output_type -> tidewater.v1.RegisterResponse
+	6,  // 8: tidewater.v1.SubmitService.Submit:output_type -> tidewater.v1.SubmitResponse
+	8,  // 9: tidewater.v1.SubmitService.Pipeline:output_type -> tidewater.v1.PipelineResponse
+	7,  // [7:10] is the sub-list for method output_type
+	4,  // [4:7] is the sub-list for method input_type
+	4,  // [4:4] is the sub-list for extension type_name
+	4,  // [4:4] is the sub-list for extension extendee
+	0,  // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_tidewater_v1_submit_proto_init() }
@@ -734,7 +882,7 @@ func file_tidewater_v1_submit_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tidewater_v1_submit_proto_rawDesc), len(file_tidewater_v1_submit_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   7,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -43,20 +43,25 @@ const (
 
 // SubmitServiceClient is a client for the tidewater.v1.SubmitService service.
 type SubmitServiceClient interface {
-	// Register hands out a new client id.
+	// Register hands out a new client id, which only the caller's name may use.
 	Register(context.Context, *connect.Request[v1.RegisterRequest]) (*connect.Response[v1.RegisterResponse], error)
 	// Submit answers once a command is committed.
 	//
 	// These codes say that this attempt will never be delivered:
 	//
-	//	INVALID_ARGUMENT     over 1 MiB, or a client without a seq
-	//	RESOURCE_EXHAUSTED   refused: too little disk is left, or a limit is reached
+	//	INVALID_ARGUMENT     over 1 MiB, an unknown field, or a client without a seq
 	//	ABORTED              refused: this core cannot commit now; ask another
+	//	ALREADY_EXISTS       other bytes were committed under this client and seq
 	//	FAILED_PRECONDITION  an earlier seq of the client is not yet committed
 	//	NOT_FOUND            the cores do not know the client, or no longer
 	//
-	// OUT_OF_RANGE says that the command was committed so long ago that its index
-	// is no longer known. After any other error the command may yet be delivered.
+	// So do these, but only with the detail Refused, since gRPC libraries make them too:
+	//
+	//	RESOURCE_EXHAUSTED   too little disk is left, or a limit is reached
+	//	PERMISSION_DENIED    the id belongs to another name, or the role may not submit
+	//
+	// OUT_OF_RANGE says that the seq was used so long ago that its index and its bytes
+	// are no longer known. After any other error the command may yet be delivered.
 	Submit(context.Context, *connect.Request[v1.SubmitRequest]) (*connect.Response[v1.SubmitResponse], error)
 	// Pipeline carries one client's commands, many at a time. When the core falls
 	// behind it stops reading, so a client must read and write concurrently. After
@@ -120,20 +125,25 @@ func (c *submitServiceClient) Pipeline(ctx context.Context) *connect.BidiStreamF
 
 // SubmitServiceHandler is an implementation of the tidewater.v1.SubmitService service.
 type SubmitServiceHandler interface {
-	// Register hands out a new client id.
+	// Register hands out a new client id, which only the caller's name may use.
 	Register(context.Context, *connect.Request[v1.RegisterRequest]) (*connect.Response[v1.RegisterResponse], error)
 	// Submit answers once a command is committed.
 	//
 	// These codes say that this attempt will never be delivered:
 	//
-	//	INVALID_ARGUMENT     over 1 MiB, or a client without a seq
-	//	RESOURCE_EXHAUSTED   refused: too little disk is left, or a limit is reached
+	//	INVALID_ARGUMENT     over 1 MiB, an unknown field, or a client without a seq
 	//	ABORTED              refused: this core cannot commit now; ask another
+	//	ALREADY_EXISTS       other bytes were committed under this client and seq
 	//	FAILED_PRECONDITION  an earlier seq of the client is not yet committed
 	//	NOT_FOUND            the cores do not know the client, or no longer
 	//
-	// OUT_OF_RANGE says that the command was committed so long ago that its index
-	// is no longer known. After any other error the command may yet be delivered.
+	// So do these, but only with the detail Refused, since gRPC libraries make them too:
+	//
+	//	RESOURCE_EXHAUSTED   too little disk is left, or a limit is reached
+	//	PERMISSION_DENIED    the id belongs to another name, or the role may not submit
+	//
+	// OUT_OF_RANGE says that the seq was used so long ago that its index and its bytes
+	// are no longer known. After any other error the command may yet be delivered.
 	Submit(context.Context, *connect.Request[v1.SubmitRequest]) (*connect.Response[v1.SubmitResponse], error)
 	// Pipeline carries one client's commands, many at a time. When the core falls
 	// behind it stops reading, so a client must read and write concurrently. After

@@ -1,0 +1,174 @@
+package intake
+
+import (
+	"fmt"
+
+	"connectrpc.com/connect"
+
+	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/sequencer"
+	"tidewater.example/tidewater/internal/stream"
+	"tidewater.example/tidewater/internal/submit"
+)
+
+const (
+	// maxAnswers bounds what waits for a client that does not read, and
+	// holderAnswers what waits for all of a holder's. Each may always have floorAnswers.
+	maxAnswers    = 2 * sequencer.RetryWindow
+	holderAnswers = 16 * maxAnswers
+	floorAnswers  = 64
+	// holderUnanswered bounds the commands whose digests a holder's sessions keep. It
+	// is several times what the queue and the open batches hold.
+	holderUnanswered = 1 << 21
+)
+
+// Recall is sequencer.Sequencer.Recall, for any goroutine.
+type Recall func(asker sequencer.Holder, client stream.ClientID, from uint64) (first uint64, commands []sequencer.Remembered)
+
+// unanswered is a command that a session has sent. An outcome names only a number,
+// under which another caller may have sent other bytes.
+type unanswered struct {
+	digest sequencer.Digest
+	// attempts counts those that were not refused.
+	attempts int
+}
+
+func digestsOf(commands [][]byte) []sequencer.Digest {
+	digests := make([]sequencer.Digest, len(commands))
+	for i, data := range commands {
+		digests[i] = sequencer.DigestOf(data)
+	}
+	return digests
+}
+
+// expect notes an attempt at commands with consecutive numbers.
+func (s *session) expect(first uint64, digests []sequencer.Digest) error {
+	if s.sent == nil {
+		s.sent = map[uint64]unanswered{}
+	}
+	for i, digest := range digests {
+		seq := first + uint64(i)
+		earlier, again := s.sent[seq]
+		if again && earlier.digest != digest {
+			return connect.NewError(connect.CodeAlreadyExists, fmt.Errorf("this call has sent other bytes under seq %d", seq))
+		}
+		if !submit.IsProbe(seq) {
+			s.sent[seq] = unanswered{digest, earlier.attempts + 1}
+			if !again {
+				s.holder.unanswered++
+			}
+		}
+	}
+	s.sentEnd, s.answeredEnd = max(s.sentEnd, first+uint64(len(digests))), min(s.answeredEnd, first)
+	return nil
+}
+
+// settle returns a command, if the session waits for it, and ends that wait.
+func (s *session) settle(seq uint64) (command unanswered, sent bool) {
+	if command, sent = s.sent[seq]; sent {
+		delete(s.sent, seq)
+		s.holder.unanswered--
+	}
+	return command, sent
+}
+
+var verdicts = [...]v1.Verdict{
+	sequencer.Early:     v1.Verdict_VERDICT_EARLY,
+	sequencer.Expired:   v1.Verdict_VERDICT_EXPIRED,
+	sequencer.Forgotten: v1.Verdict_VERDICT_FORGOTTEN,
+	sequencer.Foreign:   v1.Verdict_VERDICT_FOREIGN,
+}
+
+// hear passes on an outcome of the session's client.
+func (s *session) hear(o *sequencer.Outcome) {
+	if o.Holder != 0 && o.Holder != s.holder.id {
+		return
+	}
+	for seq := o.Seq; seq < min(o.Seq+o.Count, s.sentEnd) && o.Verdict != sequencer.Early; seq++ {
+		if i := seq - o.Seq; o.Verdict == sequencer.Committed {
+			s.committed(seq, sequencer.Remembered{Index: o.Index + i, Digest: o.Digests[i]})
+		} else {
+			s.settle(seq)
+		}
+	}
+	if o.Verdict != sequencer.Committed {
+		s.answer(verdicts[o.Verdict], o.Seq, o.Count, o.Index)
+	}
+}
+
+// committed acknowledges a command if the session sent those very bytes.
+func (s *session) committed(seq uint64, command sequencer.Remembered) {
+	own, sent := s.settle(seq)
+	if !sent {
+		return
+	}
+	verdict, index := v1.Verdict_VERDICT_COMMITTED, command.Index
+	if !command.Digest.Matches(own.digest) {
+		verdict, index = v1.Verdict_VERDICT_CONFLICT, 0
+	}
+	if answers := s.next.GetAnswers(); len(answers) > 0 {
+		last := answers[len(answers)-1]
+		if last.Verdict == verdict && last.FirstSeq+last.Count == seq && (index == 0 || last.Index+last.Count == index) {
+			last.Count, s.answeredEnd = last.Count+1, max(s.answeredEnd, seq+1)
+			return
+		}
+	}
+	s.answer(verdict, seq, 1, index)
+}
+
+func (s *session) answer(verdict v1.Verdict, first, count, index uint64) {
+	s.answeredEnd = max(s.answeredEnd, first+count)
+	r := s.response()
+	if n := len(r.Answers); n >= maxAnswers || n >= floorAnswers && s.holder.answers >= holderAnswers {
+		r.Resend = true
+		return
+	}
+	s.holder.answers++
+	r.Answers = append(r.Answers, &v1.Answer{Verdict: verdict, FirstSeq: first, Count: count, Index: index})
+}
+
+// drop tells a session that an attempt of its own will not be logged.
+func (s *session) drop(verdict v1.Verdict, first uint64, count int) {
+	for seq := first; seq < first+uint64(count); seq++ {
+		if command := s.sent[seq]; command.attempts > 1 {
+			s.sent[seq] = unanswered{command.digest, command.attempts - 1}
+		} else {
+			s.settle(seq)
+		}
+	}
+	s.answer(verdict, first, uint64(count), 0)
+}
+
+// recallFor asks the client table. It releases the lock meanwhile, because the core
+// calls the intake with the table's lock held.
+func (in *Intake) recallFor(s *session, client stream.ClientID, from uint64) (first uint64, commands []sequencer.Remembered) {
+	in.mu.Unlock()
+	defer in.mu.Lock()
+	return in.recall(s.holder.id, client, from)
+}
+
+// refuse turns an attempt down. Those of its commands that an earlier attempt got
+// committed are answered first, which takes no room on the disk.
+func (in *Intake) refuse(s *session, first uint64, count int) {
+	from, commands := in.recallFor(s, s.client, first)
+	if s.ended {
+		return
+	}
+	for i, command := range commands {
+		s.committed(from+uint64(i), command)
+	}
+	s.drop(v1.Verdict_VERDICT_REFUSED, first, count)
+}
+
+// answerRecall tells a session what is committed under a client's numbers.
+func (in *Intake) answerRecall(s *session, client stream.ClientID, from uint64) {
+	if in.state.away() { // its table may be of a history that a restore has undone
+		return
+	}
+	first, commands := in.recallFor(s, client, from)
+	recalled := &v1.Recalled{FirstSeq: first}
+	for _, command := range commands {
+		recalled.Indexes, recalled.Digests = append(recalled.Indexes, command.Index), append(recalled.Digests, uint64(command.Digest))
+	}
+	s.response().Recalled = recalled
+}
