@@ -16,6 +16,7 @@ const (
 	Partition  Action = "partition"
 	SetLink    Action = "link"
 	SetLine    Action = "node"
+	Throttle   Action = "throttle"
 	SlowDisk   Action = "slow_disk"
 	SlowReader Action = "slow_reader"
 	Join       Action = "join"
@@ -29,6 +30,7 @@ var actionKeys = map[Action][]string{
 	Partition:  {"who", "from", "one_way"},
 	SetLink:    {"between", "rtt", "jitter", "loss_percent", "mbit", "probe_rtt"},
 	SetLine:    {"who", "up_mbit", "down_mbit", "delay"},
+	Throttle:   {"who", "stopped", "of"},
 	SlowDisk:   {"who", "fsync"},
 	SlowReader: {"who", "per_s"},
 	Join:       {"region", "count"},
@@ -36,7 +38,7 @@ var actionKeys = map[Action][]string{
 }
 
 // neededKeys are those that an action must have, although their value may be 0.
-var neededKeys = map[Action]string{SlowDisk: "fsync", SlowReader: "per_s"}
+var neededKeys = map[Action]string{Throttle: "stopped", SlowDisk: "fsync", SlowReader: "per_s"}
 
 var timingKeys = []string{"at", "do", "for", "every", "times"}
 
@@ -71,6 +73,8 @@ type Event struct {
 	Disk        Disk              `yaml:"disk"`
 	From        *Selector         `yaml:"from"`
 	OneWay      bool              `yaml:"one_way"`
+	Stopped     time.Duration     `yaml:"stopped"`
+	Of          time.Duration     `yaml:"of"`
 	Fsync       time.Duration     `yaml:"fsync"`
 	PerS        float64           `yaml:"per_s"`
 	Region      string            `yaml:"region"`

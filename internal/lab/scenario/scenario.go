@@ -19,9 +19,11 @@ type Scenario struct {
 	Regions  Regions       `yaml:"regions"`
 	Links    []Link        `yaml:"links"`
 	Nodes    []Line        `yaml:"nodes"`
-	Load     Load          `yaml:"load"`
-	Events   []Event       `yaml:"events"`
-	Targets  Targets       `yaml:"targets"`
+	// SharedLines puts groups of nodes behind one more line.
+	SharedLines []SharedLine `yaml:"shared_lines"`
+	Load        Load         `yaml:"load"`
+	Events      []Event      `yaml:"events"`
+	Targets     Targets      `yaml:"targets"`
 	// Retain limits the cores' logs. The zero value keeps everything.
 	Retain Retain `yaml:"retain"`
 }

@@ -75,13 +75,18 @@ func (w *World) Lines(v View) []Change {
 	var changes []Change
 	for i, line := range w.scenario.Nodes {
 		c := Change{Firing: i - len(w.scenario.Nodes), Event: i}
-		c.Who = w.pick(line.Who, v, 2*c.Firing, func(m Member) bool { return !m.Joins })
-		if line.Who.Count == nil {
-			c.Who = append(c.Who, w.pick(line.Who, v, 2*c.Firing, func(m Member) bool { return m.Joins })...)
-		}
+		c.Who = w.pickAtStart(line.Who, v, 2*c.Firing)
 		changes = append(changes, c)
 	}
 	return changes
+}
+
+func (w *World) pickAtStart(s *Selector, v View, draw int) []ID {
+	ids := w.pick(s, v, draw, func(m Member) bool { return !m.Joins })
+	if s.Count == nil {
+		ids = append(ids, w.pick(s, v, draw, func(m Member) bool { return m.Joins })...)
+	}
+	return ids
 }
 
 // Resolve picks the members that f acts on, among the nodes that are running.

@@ -37,6 +37,11 @@ func (s *Scenario) validate() error {
 			return fmt.Errorf("nodes, entry %d: %w", i+1, err)
 		}
 	}
+	for i, l := range s.SharedLines {
+		if err := s.validateSharedLine(l); err != nil {
+			return fmt.Errorf("shared_lines, entry %d: %w", i+1, err)
+		}
+	}
 	if err := s.validateLoad(&s.Load); err != nil {
 		return fmt.Errorf("load: %w", err)
 	}
@@ -86,6 +91,16 @@ func (s *Scenario) validateLink(l Link) error {
 		return errors.New("loss_percent is above 100")
 	}
 	return s.validateRegions(l.Between...)
+}
+
+func (s *Scenario) validateSharedLine(l SharedLine) error {
+	switch {
+	case l.Nodes == 0:
+		return errors.New("nodes must be at least 1")
+	case l.Who.NeedsLeader():
+		return errors.New("lines are laid before anybody leads; use role: core")
+	}
+	return s.validateSelector("who", l.Who)
 }
 
 func (s *Scenario) validateSelector(key string, sel *Selector) error {
@@ -147,6 +162,8 @@ func (s *Scenario) validateEvent(e *Event) error {
 		return oneOf("disk", e.Disk, DiskKept, DiskEmpty, DiskOld)
 	case e.Do == Partition && e.From != nil:
 		return s.validateSelector("from", e.From)
+	case e.Do == Throttle && e.Stopped >= e.Of:
+		return errors.New("of must be longer than stopped")
 	case e.Do == SetLink:
 		return s.validateLink(e.Link)
 	case e.Do == Join:

@@ -39,6 +39,8 @@ type World struct {
 	scenario *Scenario
 	members  []Member
 	inForce  []effect // ordered by firing
+	groups   []Group
+	groupOf  []int // by ID
 }
 
 // effect is a change in force.
@@ -50,7 +52,11 @@ type effect struct {
 
 // NewWorld returns the world before any change: the file's links, and no line
 // set. Apply the result of Lines to get the conditions at the start.
-func NewWorld(s *Scenario) *World { return &World{scenario: s, members: s.Members()} }
+func NewWorld(s *Scenario) *World {
+	w := &World{scenario: s, members: s.Members()}
+	w.formGroups()
+	return w
+}
 
 // Members returns what Scenario.Members does. The caller must not modify it.
 func (w *World) Members() []Member { return w.members }
@@ -106,14 +112,25 @@ func override[T any](value *T, named *T) {
 	}
 }
 
+// narrower returns the lower of two caps, where 0 is no cap.
+func narrower(a, b float64) float64 { return min(cmp.Or(a, b), cmp.Or(b, a)) }
+
+// DownMbit returns the cap on id's downlink: its own line or the one that it
+// shares, whichever is narrower. It is 0 if neither is capped.
+func (w *World) DownMbit(id ID) float64 {
+	down := w.Line(id).DownMbit
+	if group := w.GroupOf(id); group != NoGroup {
+		down = narrower(down, w.groups[group].DownMbit)
+	}
+	return down
+}
+
 // NarrowestMbit returns the narrowest of a member's downlink and the links to its
 // region, by which its catch-up is judged. It is 1,000 if none is capped.
 func (w *World) NarrowestMbit(m Member) float64 {
-	narrowest := w.Line(m.ID).DownMbit
+	narrowest := w.DownMbit(m.ID)
 	for region := range w.scenario.Regions {
-		if link := w.Link(region, m.Region); link.Mbit > 0 && (narrowest == 0 || link.Mbit < narrowest) {
-			narrowest = link.Mbit
-		}
+		narrowest = narrower(narrowest, w.Link(region, m.Region).Mbit)
 	}
 	return cmp.Or(narrowest, 1000)
 }

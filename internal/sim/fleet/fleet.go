@@ -37,7 +37,11 @@ type Options struct {
 	// Noise is the mean of a random wait for the processor at each message.
 	Noise time.Duration
 	// Processors, if set, is how many all receivers share.
-	Processors int
+	Processors float64
+	// HostProcessors is how many a host of receivers has otherwise, by default 4, as a
+	// core's has. The nodes of a shared line have one host, and any other node has its
+	// own. A slower machine has fewer: processors count at the speed of the lab's.
+	HostProcessors float64
 	// LateUntil is how long after the warm-up late blocks are counted, but are no
 	// violation.
 	LateUntil time.Duration
@@ -49,6 +53,9 @@ type Options struct {
 	// StayDead leaves out the restart, after the run, of the nodes that were
 	// killed for good. In a large fleet their backlog takes longer than the run.
 	StayDead bool
+	// FailFast ends the run at its first violation. A fleet that has collapsed is
+	// slow to simulate.
+	FailFast bool
 	// Trace, if set, is told of each second.
 	Trace func(line string)
 }
@@ -92,13 +99,29 @@ type fleet struct {
 	// Late blocks are no violation from forgivenFrom to forgivenUntil.
 	forgivenFrom, forgivenUntil time.Duration
 
-	host
 	order
 	tally
 }
 
 // Run simulates a scenario. Broken promises are in the result, not the error.
 func Run(s *scenario.Scenario, options Options) (*Result, error) {
+	f, err := newFleet(s, options)
+	if err != nil {
+		return nil, err
+	}
+	for f.Now() < f.stop && (len(f.violations) == 0 || !options.FailFast) {
+		f.runUntil(min(f.Now()+sampleEvery, f.stop))
+	}
+	for f.Now() < f.stop+drainTime && f.laggard() != nil && len(f.violations) == 0 {
+		f.runUntil(f.Now() + sampleEvery)
+	}
+	if n := f.laggard(); n != nil && len(f.violations) == 0 {
+		f.violate("%s is stuck at index %d of %d", n.Name, n.index, f.nextIndex)
+	}
+	return f.result(), nil
+}
+
+func newFleet(s *scenario.Scenario, options Options) (*fleet, error) {
 	for _, e := range s.Events {
 		if _, err := forced.Parse(e.Mode, e.ChangeEvery, e.Settings); err != nil {
 			return nil, fmt.Errorf("scenario %s: %w", s.Name, err)
@@ -113,14 +136,7 @@ func Run(s *scenario.Scenario, options Options) (*Result, error) {
 	f.stop = f.start + s.Duration
 	f.populate()
 	f.schedule()
-	f.runUntil(f.stop)
-	for f.Now() < f.stop+drainTime && f.laggard() != nil && len(f.violations) == 0 {
-		f.runUntil(f.Now() + sampleEvery)
-	}
-	if n := f.laggard(); n != nil && len(f.violations) == 0 {
-		f.violate("%s is stuck at index %d of %d", n.Name, n.index, f.nextIndex)
-	}
-	return f.result(), nil
+	return f, nil
 }
 
 func (f *fleet) populate() {
@@ -140,7 +156,9 @@ func (f *fleet) populate() {
 			f.at(n.bootAt, n.conform)
 		}
 	}
-	f.leader, f.nextIndex = f.cores[len(f.cores)/2], 1
+	f.laySharedLines()
+	f.house()
+	f.leader, f.nextIndex, f.arrivals = f.cores[len(f.cores)/2], 1, newArrivals(f.scenario, f.options)
 	for _, change := range f.world.Lines(f.view()) {
 		f.world.Apply(change)
 	}

@@ -1,60 +1,125 @@
 package fleet
 
-import "time"
+import (
+	"cmp"
+	"time"
 
-// What a receiver's work costs, as profiled in the lab at peak.
+	"tidewater.example/tidewater/internal/lab/scenario"
+)
+
+// What a node's work costs, as profiled in the lab at peak.
 const (
 	messageCost    = 35 * time.Microsecond // at each end
 	blockCost      = 50 * time.Microsecond // at each end
 	takeCostPerKiB = 2500 * time.Nanosecond
 	sendCostPerKiB = 900 * time.Nanosecond
-	timerCost      = 40 * time.Microsecond
+	// A timer's work is to plan, which looks at every neighbor.
+	timerCost            = 20 * time.Microsecond
+	timerCostPerNeighbor = 2 * time.Microsecond
+	// usualProcessors is what a host has unless the options say otherwise.
+	usualProcessors = 4
+	// hostSlack is the work that a host takes on without making anybody wait. It
+	// saves an idle fleet most of the events of taking turns.
+	hostSlack = 200 * time.Microsecond
 )
 
-// host is the processors that all receivers share, if Options.Processors is set.
-// The nodes take turns, one input at a time.
+// host is a machine. Its nodes take turns, one input at a time, and an input has
+// all its processors, as a node seals and checks blocks on many threads.
 type host struct {
-	busy     int
-	runnable []*node
+	fleet      *fleet
+	processors float64
+	// busyUntil is when the work that it has taken on is done.
+	busyUntil time.Duration
+	runnable  []*node
+	// dispatching says that the next turn is scheduled.
+	dispatching bool
 }
 
 // process is a node as its host sees it.
 type process struct {
-	inbox []func()
-	// scheduled says that it runs or is runnable, and running that an input of its
-	// is being handled. spent is what that has cost so far.
-	scheduled, running bool
-	spent              time.Duration
+	host     *host
+	throttle scenario.Cycle
+	inbox    []func()
+	// running says that an input from the inbox is being handled.
+	running bool
+	// worked is the processor time that it has used.
+	worked time.Duration
 }
+
+// house puts the nodes of each shared line on one host, and each other node on its
+// own. With Options.Processors, all receivers are on one.
+func (f *fleet) house() {
+	common := &host{fleet: f, processors: f.options.Processors}
+	for _, n := range f.nodes {
+		own := &host{fleet: f, processors: f.options.hostProcessors(n.Kind)}
+		switch group := f.world.GroupOf(n.ID); {
+		case common.processors > 0 && n.Kind == scenario.Receiver:
+			n.host = common
+		case group != scenario.NoGroup:
+			n.host = cmp.Or(f.nodes[f.world.Groups()[group].Members[0]].host, own)
+		default:
+			n.host = own
+		}
+	}
+}
+
+func (o Options) hostProcessors(kind scenario.Kind) float64 {
+	if kind == scenario.Core {
+		return usualProcessors
+	}
+	return cmp.Or(o.HostProcessors, usualProcessors)
+}
+
+// charge books some processor time for the node.
+func (n *node) charge(cost time.Duration) {
+	n.worked += cost
+	n.host.busyUntil = max(n.host.busyUntil, n.fleet.Now()) + time.Duration(float64(cost)/n.host.processors)
+}
+
+// runsAt returns now, or when the node's throttle lets it run again.
+func (n *node) runsAt() time.Duration { return n.fleet.Now() + n.throttle.StoppedFor(n.fleet.Now()) }
 
 // mustWait reports that the node cannot handle an input before its turn has come.
 func (n *node) mustWait() bool {
-	return n.fleet.options.Processors > 0 && !n.running && int(n.ID) >= len(n.fleet.cores)
+	now := n.fleet.Now()
+	return !n.running && (len(n.inbox) > 0 || n.host.dispatching || n.host.busyUntil > now+hostSlack || n.runsAt() > now)
 }
 
 // await has an input handled when the node's turn has come.
 func (n *node) await(do func()) {
-	if n.inbox = append(n.inbox, do); !n.scheduled {
-		n.scheduled, n.fleet.runnable = true, append(n.fleet.runnable, n)
-		n.fleet.dispatch()
+	if n.inbox = append(n.inbox, do); len(n.inbox) == 1 {
+		n.queueUp()
 	}
 }
 
-func (f *fleet) dispatch() {
-	for f.busy < f.options.Processors && len(f.runnable) > 0 {
-		n := f.runnable[0]
-		do := n.inbox[0]
-		f.busy, f.runnable, n.inbox = f.busy+1, f.runnable[1:], n.inbox[1:]
-		n.running, n.spent = true, 0
-		do()
-		n.running = false
-		f.at(f.Now()+n.spent, func() {
-			f.busy--
-			if n.scheduled = len(n.inbox) > 0; n.scheduled {
-				f.runnable = append(f.runnable, n)
-			}
-			f.dispatch()
-		})
+// queueUp has a node with inputs wait for its turn.
+func (n *node) queueUp() {
+	f, h := n.fleet, n.host
+	if at := n.runsAt(); at > f.Now() {
+		f.at(at, n.queueUp)
+		return
+	}
+	if h.runnable = append(h.runnable, n); !h.dispatching {
+		h.dispatching = true
+		f.at(h.busyUntil, h.dispatch)
+	}
+}
+
+func (h *host) dispatch() {
+	f := h.fleet
+	for len(h.runnable) > 0 && h.busyUntil <= f.Now()+hostSlack {
+		n := h.runnable[0]
+		if h.runnable = h.runnable[1:]; n.runsAt() == f.Now() {
+			n.running = true
+			n.inbox[0]()
+			n.running, n.inbox = false, n.inbox[1:]
+		}
+		if len(n.inbox) > 0 {
+			n.queueUp()
+		}
+	}
+	if h.dispatching = len(h.runnable) > 0; h.dispatching {
+		f.at(h.busyUntil, h.dispatch)
 	}
 }
 
@@ -64,4 +129,9 @@ func (fr *frame) cost(perKiB time.Duration) time.Duration {
 		return messageCost
 	}
 	return blockCost + perKiB*time.Duration(fr.bytes>>10)
+}
+
+// planningCost returns the processor time for one firing of a node's timer.
+func planningCost(neighbors int) time.Duration {
+	return timerCost + timerCostPerNeighbor*time.Duration(neighbors)
 }

@@ -111,7 +111,7 @@ func (e *end) send(fr frame) {
 	if e.closed {
 		return
 	}
-	e.node.spent += fr.cost(sendCostPerKiB)
+	e.node.charge(fr.cost(sendCostPerKiB))
 	fr.bytes += frameBytes + int(recordShare*float64(fr.bytes))
 	if e.bytes += fr.bytes; fr.block != nil && e.bytes > gossip.MaxUnackedBytes*5/4 {
 		e.node.fleet.violate("%s has %d bytes on their way to %s", e.node.Name, e.bytes, e.far.node.Name)
@@ -131,12 +131,13 @@ func (e *end) drain() {
 	f, from, to := e.node.fleet, e.node, e.far.node
 	for e.onWire < len(e.frames) && !e.draining && e.wireBytes < windowBytes/2 { // the other half awaits its acknowledgment
 		fr, link := &e.frames[e.onWire], &f.links[from.Region][to.Region]
-		if ready := e.departs - time.Duration(from.up.nanosPerByte*unsentBytes); ready > f.Now() {
+		if ready := max(e.departs-time.Duration(from.up.nanosPerByte*unsentBytes), from.runsAt()); ready > f.Now() {
 			e.draining = true
 			f.At(ready, event{kind: drain, end: e})
 			return
 		}
-		e.departs = max(e.departs, from.up.book(f.Now(), fr.bytes), link.book(f.Now(), fr.bytes), to.down.book(f.Now(), fr.bytes))
+		e.departs = max(e.departs, from.up.book(f.Now(), fr.bytes), link.book(f.Now(), fr.bytes), to.down.book(f.Now(), fr.bytes),
+			f.bookShared(from, to, fr.bytes))
 		delay := f.delay(from, to)
 		arrives := e.departs + delay + handling + handlingPerKiB*time.Duration(fr.bytes>>10)
 		if link.Jitter > 0 {

@@ -32,6 +32,7 @@ type node struct {
 	// backlog is what happened while it was paused.
 	backlog  []func()
 	up, down line
+	shared   *sharedLine
 	delay    time.Duration
 	tune     *scenario.Event
 	vice     Vice
@@ -68,7 +69,7 @@ func (n *node) conform() {
 	state := f.world.Line(n.ID)
 	n.up.setMbit(state.UpMbit)
 	n.down.setMbit(state.DownMbit)
-	n.delay = state.Delay
+	n.delay, n.throttle = state.Delay, f.world.Throttle(n.ID)
 	n.readRate, n.slow = f.world.ReadRate(n.ID)
 	switch down := f.world.Down(n.ID) || f.Now() < n.bootAt; {
 	case down && n.life != nil:
@@ -114,7 +115,7 @@ func (n *node) boot() {
 		n.number = 0
 		n.life.OpenReader(0, 1, n.index)
 	} else {
-		n.archive()
+		n.archive(n.published)
 	}
 }
 
@@ -143,6 +144,8 @@ func (n *node) input(l *life, do func()) {
 	case n.life != l:
 	case n.paused:
 		n.backlog = append(n.backlog, func() { n.input(l, do) })
+	case n.mustWait():
+		n.await(func() { n.input(l, do) })
 	default:
 		do()
 		n.settle()
@@ -181,7 +184,7 @@ func (n *node) wakeUp(l *life) {
 
 // fire runs a life's timer.
 func (n *node) fire(l *life) {
-	n.spent += timerCost
+	n.charge(planningCost(len(l.ends)))
 	if l.wakeAt = 0; n.life == l && !n.paused {
 		if l.Deadline() <= n.clock() {
 			l.Advance(n.clock())
@@ -192,7 +195,7 @@ func (n *node) fire(l *life) {
 
 func (n *node) receive(e *end, fr frame) {
 	l, now := n.life, n.clock()
-	n.spent += fr.cost(takeCostPerKiB)
+	n.charge(fr.cost(takeCostPerKiB))
 	switch {
 	case n.vice == Deaf:
 	case fr.message != nil:
@@ -337,7 +340,8 @@ func (n *node) read() {
 func (n *node) conformExcuse() {
 	f := n.fleet
 	rate := f.scenario.Load.RateAt(f.Now()-f.start) * f.scenario.Load.MeanBytes()
-	starved := n.down.nanosPerByte*rate >= float64(time.Second)
+	down := f.world.DownMbit(n.ID)
+	starved := down > 0 && down*1e6/8 <= rate
 	connected := slices.ContainsFunc(f.cores, func(c *node) bool { return c.live && !f.cut(c, n) && !f.cut(n, c) })
 	was := n.excused
 	n.excused = !f.world.Running(n.ID) || n.slow || !connected || starved || n.vice != ""

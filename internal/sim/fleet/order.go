@@ -1,13 +1,12 @@
 package fleet
 
 import (
-	"cmp"
-	"math"
 	"slices"
 	"sort"
 	"time"
 
 	"tidewater.example/tidewater/internal/gossip"
+	"tidewater.example/tidewater/internal/lab/scenario"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -19,8 +18,6 @@ const (
 	signatureBytes  = 100
 	// takeover is the gap in the stream when a leader fails.
 	takeover = 120 * time.Millisecond
-	// agreementCopies is what a core sends to other cores, in copies of the stream.
-	agreementCopies = 1.5
 	// replayRate is the bytes a second at which a core makes up a backlog.
 	replayRate = 150e6
 )
@@ -34,6 +31,9 @@ type order struct {
 	// that wait.
 	resumesAt time.Duration
 	pending   []int
+	arrivals  arrivals
+	// flows are the copies of the stream that agreement sends from region to region.
+	flows [][]float64
 }
 
 type decided struct {
@@ -66,6 +66,7 @@ func (f *fleet) conformCores() {
 	if i := slices.IndexFunc(f.cores, func(c *node) bool { return c.live }); i >= 0 && (!f.leader.live || f.world.Fsync(f.leader.ID) > takeover) {
 		f.leader, f.resumesAt = f.cores[i], f.Now()+takeover
 	}
+	f.flows = agreementFlows(f.world.Members(), len(f.links), f.leader.ID, func(id scenario.ID) bool { return f.nodes[id].live })
 	for _, c := range f.cores {
 		c.learn()
 	}
@@ -73,29 +74,18 @@ func (f *fleet) conformCores() {
 
 // cutBlocks draws the commands of one interval, and decides all that wait.
 func (f *fleet) cutBlocks() {
-	load := &f.scenario.Load
-	rate := load.RateAt(f.Now() - f.start)
-	blockBytes := cmp.Or(f.options.BlockBytes, usualBlockBytes)
-	interval := min(slowestBlocks, time.Duration(float64(blockBytes)/max(rate*load.MeanBytes(), 1)*float64(time.Second)))
-	interval = time.Duration((0.5 + f.random.Float64()) * float64(interval))
+	offered, interval, bytes := f.arrivals.next(f.Now()-f.start, f.pending)
 	if f.Now() < f.stop {
 		f.at(f.Now()+interval, f.cutBlocks)
 	}
 	if !f.leader.live {
 		return // clients cannot submit either
 	}
-	shares := 0.0
-	for _, size := range load.Sizes {
-		shares += size.Share
-	}
-	for _, size := range load.Sizes {
-		for range int(math.Floor(rate*interval.Seconds()*size.Share/shares + f.random.Float64())) {
-			f.pending = append(f.pending, size.Bytes+6)
-		}
-	}
+	f.chargeAgreement(interval, len(offered)-len(f.pending), bytes)
+	f.pending = offered
 	for len(f.pending) > 0 && f.Now() >= f.resumesAt {
 		block := gossip.Block{Number: uint64(len(f.blocks) + 1), FirstIndex: f.nextIndex, Size: signatureBytes}
-		for ; len(f.pending) > 0 && block.Size < 2*blockBytes; f.pending = f.pending[1:] {
+		for ; len(f.pending) > 0 && block.Size < 2*f.arrivals.blockBytes; f.pending = f.pending[1:] {
 			block.Count, block.Size = block.Count+1, block.Size+f.pending[0]
 		}
 		f.blocks, f.nextIndex = append(f.blocks, decided{block, f.Now()}), f.nextIndex+block.Count
@@ -104,7 +94,6 @@ func (f *fleet) cutBlocks() {
 		}
 	}
 	for _, c := range f.cores {
-		c.up.book(f.Now(), int(agreementCopies*rate*load.MeanBytes()*interval.Seconds()))
 		c.learn()
 	}
 }
@@ -129,15 +118,15 @@ func (n *node) learn() {
 				n.life.held += block.Size
 				n.life.SetLive(n.clock(), f.Now()-block.at < stream.Promise/2)
 				n.life.Publish(n.clock(), block.Block)
-				n.archive()
+				n.archive(block.Number)
 			})
 		}
 		n.learn()
 	})
 }
 
-func (n *node) archive() {
-	n.life.SetArchive(gossip.Archive{First: 1, Last: n.published, FirstIndex: 1})
+func (n *node) archive(last uint64) {
+	n.life.SetArchive(gossip.Archive{First: 1, Last: last, FirstIndex: 1})
 }
 
 func (n *node) locate(index uint64) uint64 {
@@ -153,7 +142,8 @@ func (f *fleet) tick() {
 	f.at(f.Now()+stream.Promise/2, f.tick)
 	for _, c := range f.cores {
 		if c.live {
-			c.input(c.life, func() { c.life.ReceiveTick(c.clock(), gossip.Tick{Stamp: uint64(f.Now()), Number: c.published}) })
+			tick := gossip.Tick{Stamp: uint64(f.Now()), Number: c.published}
+			c.input(c.life, func() { c.life.ReceiveTick(c.clock(), tick) })
 		}
 	}
 }

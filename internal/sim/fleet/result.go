@@ -7,6 +7,7 @@ import (
 	hdr "github.com/HdrHistogram/hdrhistogram-go"
 
 	"tidewater.example/tidewater/internal/gossip"
+	"tidewater.example/tidewater/internal/lab/depth"
 	"tidewater.example/tidewater/internal/lab/scenario"
 	"tidewater.example/tidewater/internal/stream"
 )
@@ -42,8 +43,11 @@ type Result struct {
 	PeakPullsPerNode   uint64  `json:"peak_pulls_per_node_s"`
 	PeakSwitchShare    float64 `json:"peak_switch_share"`
 	SwitchesPerNodeMin float64 `json:"switches_per_node_min"`
-	// Depth is the longest path from a core at the end of the run.
+	// Depth is the longest chain of pushers from a core, in the median second.
 	Depth int `json:"depth"`
+	// AgreementWaitP99 is how long the cores' own traffic and work would wait in the
+	// longest queue on their way.
+	AgreementWaitP99 float64 `json:"agreement_wait_p99_ms"`
 	// CoreCopies is the most that one core sent, in copies of the stream.
 	CoreCopies      float64  `json:"core_copies"`
 	MessagesPerNode float64  `json:"messages_per_node_s"`
@@ -55,12 +59,14 @@ type Result struct {
 // tally is what a run has counted so far.
 type tally struct {
 	waits, secondWaits *hdr.Histogram
+	agreementWaits     *hdr.Histogram
+	depths             []int // of each second
 	faults             []fault
 	violations         []string
 
 	streamBytes, deliveredBytes, blockBytes, wireBytes, crossedBytes uint64
 	latePairs, messages, dials, switches, peakPulls                  uint64
-	mostHeld, peakSwitchers, depth, samples                          int
+	mostHeld, peakSwitchers, samples                                 int
 	coreBytes                                                        uint64
 	longestCatchUp                                                   time.Duration
 }
@@ -78,11 +84,14 @@ type usage struct {
 	sentBefore        [3]uint64
 	seen              gossip.Counters
 	pulls             uint64
+	feeds             []depth.Feed
 }
 
 func (u *usage) sentLately() uint64 { return u.sent - u.sentBefore[0] }
 
-func newTally() tally { return tally{waits: newHistogram(3), secondWaits: newHistogram(2)} }
+func newTally() tally {
+	return tally{waits: newHistogram(3), secondWaits: newHistogram(2), agreementWaits: newHistogram(2)}
+}
 
 func newHistogram(digits int) *hdr.Histogram { return hdr.New(1, time.Hour.Microseconds(), digits) }
 
@@ -167,6 +176,9 @@ func (f *fleet) sample() {
 			}
 			n.seen = now
 		}
+		if f.options.FailFast && n.Kind == scenario.Receiver && !n.excused && n.number > 0 && n.number < uint64(len(f.blocks)) {
+			f.judge(n, &f.blocks[n.number]) // without waiting for it to arrive
+		}
 		if counted {
 			f.peakPulls = max(f.peakPulls, n.pulls)
 		}
@@ -175,12 +187,19 @@ func (f *fleet) sample() {
 		}
 	}
 	f.peakSwitchers = max(f.peakSwitchers, switchers)
-	if second && f.options.Trace != nil {
-		f.trace()
+	if !second {
+		return
+	}
+	trees := f.shape()
+	if counted {
+		f.depths = append(f.depths, trees.depth)
+	}
+	if f.options.Trace != nil {
+		f.trace(trees)
 	}
 }
 
-func (f *fleet) trace() {
+func (f *fleet) trace(trees shape) {
 	var sum gossip.Counters
 	links, laggards, behind := 0, 0, uint64(0)
 	perPromise := uint64(f.scenario.Load.RateAt(f.Now()-f.start) * stream.Promise.Seconds())
@@ -193,7 +212,7 @@ func (f *fleet) trace() {
 			}
 		}
 	}
-	h, trees := f.secondWaits, f.shape()
+	h := f.secondWaits
 	f.options.Trace(fmt.Sprintf("%3.0f s: p50 %4.0f p99 %4.0f max %4.0f ms; depth %4.1f to %2d, %3d far feeds, %3d unfed; fullest link %3.0f MB/s; "+
 		"%4.1f links a node; %3d laggards, up to %6d commands; so far %d switches, %d pulls",
 		(f.Now() - f.start).Seconds(), quantile(h, 50), quantile(h, 99), quantile(h, 100), trees.meanDepth, trees.depth, trees.far, trees.unfed,
@@ -214,34 +233,6 @@ func (f *fleet) fullestLink() (most int) {
 	return most
 }
 
-// shape sums up the trees. A feed is one lane at one receiver.
-type shape struct {
-	depth, far, unfed int
-	meanDepth         float64
-}
-
-func (f *fleet) shape() (s shape) {
-	feeds, sum := 0, 0
-	for _, n := range f.nodes[len(f.cores):] {
-		if n.life == nil {
-			continue
-		}
-		for lane, l := range n.life.Lanes {
-			if l.Pusher == nil {
-				s.unfed++
-				continue
-			}
-			depth := len(l.Pusher.Status.Routes[lane].Path)
-			feeds, sum, s.depth = feeds+1, sum+depth, max(s.depth, depth)
-			if f.named[l.Pusher.Address].Region != n.Region {
-				s.far++
-			}
-		}
-	}
-	s.meanDepth = float64(sum) / float64(max(feeds, 1))
-	return s
-}
-
 // begin and finish run at the two ends of the scenario's duration.
 func (f *fleet) begin() {
 	for _, n := range f.nodes {
@@ -250,7 +241,6 @@ func (f *fleet) begin() {
 }
 
 func (f *fleet) finish() {
-	f.depth = f.shape().depth
 	for _, c := range f.cores {
 		f.coreBytes = max(f.coreBytes, c.sent-c.sentAtStart)
 	}
@@ -269,7 +259,8 @@ func (f *fleet) result() *Result {
 		PeakPullsPerNode: f.peakPulls, PeakSwitchShare: each(uint64(f.peakSwitchers)),
 		SwitchesPerNodeMin: each(f.switches) / f.scenario.Duration.Minutes(),
 		MessagesPerNode:    each(f.messages) / f.scenario.Duration.Seconds(), DialsPerNode: each(f.dials),
-		Depth: f.depth, MostHeldMiB: float64(f.mostHeld) / (1 << 20), Violations: f.violations,
+		Depth: depth.Median(f.depths), AgreementWaitP99: quantile(f.agreementWaits, 99),
+		MostHeldMiB: float64(f.mostHeld) / (1 << 20), Violations: f.violations,
 	}
 	for _, fault := range f.faults {
 		r.FaultP99 = max(r.FaultP99, quantile(fault.waits, 99))
@@ -283,8 +274,8 @@ func (f *fleet) result() *Result {
 // String gives the result on one line.
 func (r *Result) String() string {
 	return fmt.Sprintf("%s, %d receivers: p50 %.1f p99 %.1f p999 %.0f max %.0f fault %.0f ms, %d late, catch-up %.1f s, copies %.3f wire %.3f cross %.2f, "+
-		"pulls %d, switches %.1f share %.2f, depth %d, core %.1f, messages %.0f, dials %.0f %v",
+		"pulls %d, switches %.1f share %.2f, depth %d, core %.1f, agreement waits %.0f ms, messages %.0f, dials %.0f %v",
 		r.Scenario, r.Receivers, r.Delivery.P50, r.Delivery.P99, r.Delivery.P999, r.Delivery.Max, r.FaultP99, r.LatePairs, r.CatchUpSeconds,
 		r.Copies, r.WireRatio, r.CrossRegionCopies, r.PeakPullsPerNode, r.SwitchesPerNodeMin, r.PeakSwitchShare,
-		r.Depth, r.CoreCopies, r.MessagesPerNode, r.DialsPerNode, r.Violations)
+		r.Depth, r.CoreCopies, r.AgreementWaitP99, r.MessagesPerNode, r.DialsPerNode, r.Violations)
 }

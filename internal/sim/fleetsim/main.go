@@ -17,24 +17,34 @@ import (
 )
 
 type command struct {
-	File       string             `arg:"" optional:"" help:"A scenario file."`
-	Chaos      int64              `help:"Run the random scenario of this seed in place of a file."`
-	Ordeal     int64              `help:"Run the busy random scenario of this seed in place of a file."`
-	Seed       int64              `help:"Replace the file's seed."`
-	Receivers  int                `help:"Scale the fleet, and the counts in its events, to so many receivers."`
-	Lanes      int                `help:"Deal blocks into so many lanes."`
-	BlockKiB   int                `name:"block-kib" help:"Cut blocks of this size under load."`
-	Warmup     time.Duration      `help:"Replace the file's warm-up."`
-	Duration   time.Duration      `help:"Replace the file's duration."`
-	Force      string             `help:"Force a tune mode on every node." enum:",random,all_eager,all_lazy,hair_trigger,sluggish,fixed" default:""`
-	Set        map[string]string  `help:"The settings of --force=fixed, as name=value."`
-	Noise      time.Duration      `help:"The mean wait for the processor at each message."`
-	Processors int                `help:"Have all receivers share so many processors."`
-	OneSeed    bool               `help:"Give the nodes only one core's address."`
-	Bad        map[fleet.Vice]int `help:"Turn the busiest receivers bad, as miser, boaster, deaf or forger=count."`
-	StayDead   bool               `help:"Do not restart the nodes that were killed for good, after the run."`
-	Trace      bool               `help:"Print a line for each simulated second."`
-	JSON       bool               `help:"Print the result as JSON."`
+	File           string             `arg:"" optional:"" help:"A scenario file."`
+	Chaos          int64              `help:"Run the random scenario of this seed in place of a file."`
+	Ordeal         int64              `help:"Run the busy random scenario of this seed in place of a file."`
+	Wide           int64              `help:"Run the feasible scenario of any shape that this seed draws, in place of a file."`
+	Draws          int                `help:"Run so many of those, from the seed of --wide on, and print a line for each that fails."`
+	Sweep          bool               `help:"Sweep overloads by resource, load, depth and length, in place of a file. The fleet has 30 receivers."`
+	Only           string             `help:"Run only the points of the sweep that have this in their names."`
+	Rate           float64            `help:"The commands a second in the sweep." default:"4000"`
+	Chart          string             `help:"Draw the sweep in this SVG file." type:"path"`
+	Feasible       bool               `help:"Only say whether the capacities allow every promise, with a quarter to spare."`
+	FailFast       bool               `help:"Stop at the first violation."`
+	Seed           int64              `help:"Replace the file's seed."`
+	Receivers      int                `help:"Scale the fleet, and the counts in its events, to so many receivers."`
+	Lanes          int                `help:"Deal blocks into so many lanes."`
+	BlockKiB       int                `name:"block-kib" help:"Cut blocks of this size under load."`
+	Warmup         time.Duration      `help:"Replace the file's warm-up."`
+	Duration       time.Duration      `help:"Replace the file's duration."`
+	Force          string             `help:"Force a tune mode on every node." enum:",random,all_eager,all_lazy,hair_trigger,sluggish,fixed" default:""`
+	Set            map[string]string  `help:"The settings of --force=fixed, as name=value."`
+	Noise          time.Duration      `help:"The mean wait for the processor at each message."`
+	HostProcessors float64            `help:"Give each host so many processors, in place of 4. The nodes of a shared line have one host."`
+	PerHost        int                `help:"Put so many receivers on each host, in place of the file's shared lines."`
+	Processors     float64            `help:"Have all receivers share so many processors."`
+	OneSeed        bool               `help:"Give the nodes only one core's address."`
+	Bad            map[fleet.Vice]int `help:"Turn the busiest receivers bad, as miser, boaster, deaf or forger=count."`
+	StayDead       bool               `help:"Do not restart the nodes that were killed for good, after the run."`
+	Trace          bool               `help:"Print a line for each simulated second."`
+	JSON           bool               `help:"Print the result as JSON."`
 }
 
 func main() {
@@ -43,26 +53,46 @@ func main() {
 	context.FatalIfErrorf(c.run())
 }
 
-func (c *command) load() (*scenario.Scenario, fleet.Options, error) {
-	if c.File == "" {
-		text, options := fleet.Chaos(c.Chaos)
-		if c.Ordeal != 0 {
-			text, options = fleet.Ordeal(c.Ordeal)
-		}
-		fmt.Fprintf(os.Stderr, "%s# %+v\n", text, options)
-		s, err := scenario.Parse([]byte(text))
-		return s, options, err
-	}
-	s, err := scenario.Read(c.File)
-	settings, settingsErr := forced.Parse(c.Force, 0, c.Set)
+var errBroken = errors.New("a promise was broken")
+
+func (c *command) options() (fleet.Options, error) {
+	settings, err := forced.Parse(c.Force, 0, c.Set)
 	options := fleet.Options{
 		Lanes: c.Lanes, BlockBytes: c.BlockKiB << 10, Forced: settings, Noise: c.Noise, Processors: c.Processors,
-		OneSeed: c.OneSeed, Bad: c.Bad, StayDead: c.StayDead,
+		HostProcessors: c.HostProcessors, OneSeed: c.OneSeed, Bad: c.Bad, StayDead: c.StayDead, FailFast: c.FailFast,
 	}
-	return s, options, errors.Join(err, settingsErr)
+	if c.Trace {
+		options.Trace = func(line string) { fmt.Fprintln(os.Stderr, line) }
+	}
+	return options, err
+}
+
+func (c *command) load() (*scenario.Scenario, fleet.Options, error) {
+	given, err := c.options()
+	if c.File != "" {
+		s, readErr := scenario.Read(c.File)
+		return s, given, errors.Join(readErr, err)
+	}
+	text, options := fleet.Chaos(c.Chaos)
+	switch {
+	case c.Ordeal != 0:
+		text, options = fleet.Ordeal(c.Ordeal)
+	case c.Wide != 0:
+		text, options = fleet.Wide(c.Wide)
+	}
+	fmt.Fprintf(os.Stderr, "%s# %+v\n", text, options)
+	options.Trace, options.FailFast, options.Lanes = given.Trace, given.FailFast, cmp.Or(given.Lanes, options.Lanes)
+	s, parseErr := scenario.Parse([]byte(text))
+	return s, options, errors.Join(parseErr, err)
 }
 
 func (c *command) run() error {
+	switch {
+	case c.Draws > 0:
+		return c.runDraws()
+	case c.Sweep:
+		return c.runSweep()
+	}
 	s, options, err := c.load()
 	if err != nil {
 		return err
@@ -71,8 +101,14 @@ func (c *command) run() error {
 	if c.Receivers > 0 {
 		fleet.Scale(s, c.Receivers)
 	}
-	if c.Trace {
-		options.Trace = func(line string) { fmt.Fprintln(os.Stderr, line) }
+	if c.PerHost > 0 {
+		s.SharedLines = []scenario.SharedLine{{Who: &scenario.Selector{Role: scenario.ReceiverRole}, Nodes: c.PerHost}}
+	}
+	if c.Feasible {
+		if err = fleet.Feasible(s, options); err == nil {
+			fmt.Println("feasible")
+		}
+		return err
 	}
 	result, err := fleet.Run(s, options)
 	if err != nil {
@@ -84,7 +120,7 @@ func (c *command) run() error {
 		_, err = fmt.Println(result)
 	}
 	if len(result.Violations) > 0 {
-		return errors.New("a promise was broken")
+		return errBroken
 	}
 	return err
 }
