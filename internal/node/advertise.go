@@ -6,6 +6,7 @@ import (
 	"net"
 
 	"tidewater.example/tidewater/internal/stream"
+	"tidewater.example/tidewater/internal/transport"
 )
 
 // advertised returns the address that others are to dial. If the given one names
@@ -41,7 +42,7 @@ func advertised(given string, seeds []string, source func(context.Context, strin
 // sourceToward returns this machine's address on its route to a host:port, or nil
 // if it has no route. Connecting a UDP socket sends nothing.
 func sourceToward(ctx context.Context, address string) net.IP {
-	conn, err := new(net.Dialer).DialContext(ctx, "udp", address)
+	conn, err := transport.DialAsking(ctx, net.Dialer{}, "udp", address)
 	if err != nil {
 		return nil
 	}

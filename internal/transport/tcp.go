@@ -19,8 +19,7 @@ type TCP struct{}
 
 // Dial implements Network.
 func (TCP) Dial(ctx context.Context, addr string) (net.Conn, error) {
-	d := net.Dialer{Control: tune, KeepAliveConfig: keepAlive}
-	c, err := d.DialContext(ctx, "tcp", addr)
+	c, err := DialAsking(ctx, net.Dialer{Control: tune, KeepAliveConfig: keepAlive}, "tcp", addr)
 	if err != nil {
 		return nil, err
 	}
