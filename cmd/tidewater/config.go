@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -11,6 +12,8 @@ import (
 
 	"github.com/alecthomas/kong"
 	"go.yaml.in/yaml/v3"
+
+	"tidewater.example/tidewater/internal/bounded"
 )
 
 // configFile maps flag names to values. One file may serve several commands:
@@ -21,8 +24,12 @@ type configFile map[string]setting
 type setting string
 
 func readConfigFile(r io.Reader) (kong.Resolver, error) {
+	text, err := bounded.ReadAll(r, bounded.Text)
+	if err != nil {
+		return nil, fmt.Errorf("read the configuration: %w", err)
+	}
 	var file configFile
-	decoder := yaml.NewDecoder(r)
+	decoder := yaml.NewDecoder(bytes.NewReader(text))
 	if err := decoder.Decode(&file); err != nil && !errors.Is(err, io.EOF) {
 		return nil, fmt.Errorf("the configuration must be YAML lines of the form \"flag: value\": %w", err)
 	}

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"tidewater.example/tidewater/internal/bounded"
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/vfs"
 )
@@ -113,7 +114,7 @@ func (f *Folder) Issue(request identity.Request, names []string, renew bool) err
 
 // Revocations returns all that the authority has revoked, in PEM.
 func (f *Folder) Revocations() ([]byte, error) {
-	pem, err := os.ReadFile(filepath.Join(f.dir, revocationsFile))
+	pem, err := bounded.ReadFile(filepath.Join(f.dir, revocationsFile), bounded.Text)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}

@@ -13,10 +13,10 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"strings"
 
+	"tidewater.example/tidewater/internal/bounded"
 	"tidewater.example/tidewater/internal/identity"
 )
 
@@ -75,7 +75,7 @@ func nodesFile(dir string) string { return filepath.Join(dir, "nodes.json") }
 
 // Load reads the nodes of the cluster in dir.
 func Load(dir string) (Nodes, error) {
-	text, err := os.ReadFile(nodesFile(dir))
+	text, err := bounded.ReadFile(nodesFile(dir), bounded.Text)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%s holds no cluster; \"tidewater dev --dir %[1]s\" makes one: %w", dir, err)
 	}

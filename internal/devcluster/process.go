@@ -9,6 +9,8 @@ import (
 	"runtime"
 	"syscall"
 	"time"
+
+	"tidewater.example/tidewater/internal/bounded"
 )
 
 // stopGrace is how long a node may take to hand over before it is killed.
@@ -61,7 +63,7 @@ func (p *Process) Exited() error {
 		return nil
 	}
 	lastWords := "see " + p.log
-	if log, err := os.ReadFile(p.log); err == nil && p.command.ProcessState.ExitCode() > 0 {
+	if log, err := bounded.ReadFile(p.log, bounded.Text); err == nil && p.command.ProcessState.ExitCode() > 0 {
 		log = bytes.TrimSpace(log)
 		lastWords = fmt.Sprintf("%s (%s)", log[bytes.LastIndexByte(log, '\n')+1:], lastWords)
 	}

@@ -13,8 +13,9 @@ import (
 	"math/big"
 	"net"
 	"net/url"
-	"os"
 	"time"
+
+	"tidewater.example/tidewater/internal/bounded"
 )
 
 const (
@@ -52,7 +53,7 @@ func NewAuthority(name string, cores []string) (*Authority, error) {
 
 // LoadAuthority reads a file that holds what Marshal returned.
 func LoadAuthority(path string) (*Authority, error) {
-	file, err := os.ReadFile(path)
+	file, err := bounded.ReadFile(path, bounded.Text)
 	if err != nil {
 		return nil, fmt.Errorf("read the authority: %w", err)
 	}

@@ -7,11 +7,11 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"os"
 	"slices"
 	"sync"
 	"time"
 
+	"tidewater.example/tidewater/internal/bounded"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -37,7 +37,7 @@ type Credentials struct {
 
 // Load reads a credentials file. Handshakes then pick up a renewal of that file.
 func Load(path string) (*Credentials, error) {
-	file, err := os.ReadFile(path)
+	file, err := bounded.ReadFile(path, bounded.Text)
 	if err != nil {
 		return nil, fmt.Errorf("read credentials: %w", err)
 	}
@@ -91,7 +91,7 @@ func (c *Credentials) Reload() error {
 	if c.path == "" {
 		return nil
 	}
-	file, err := os.ReadFile(c.path)
+	file, err := bounded.ReadFile(c.path, bounded.Text)
 	if err != nil {
 		return err
 	}

@@ -4,9 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 
+	"tidewater.example/tidewater/internal/bounded"
 	"tidewater.example/tidewater/internal/vfs"
 )
 
@@ -63,7 +63,7 @@ func (n *Node) loadRevocations() error {
 		return nil
 	}
 	path := filepath.Join(n.dataDir, RevocationsFile)
-	pem, err := os.ReadFile(path)
+	pem, err := bounded.ReadFile(path, bounded.Text)
 	if err == nil {
 		_, err = n.Credentials().AddRevocations(pem)
 	}

@@ -5,8 +5,14 @@ package store
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"syscall"
+
+	"tidewater.example/tidewater/internal/bounded"
 )
+
+// maxMetaBytes holds the largest client table twice.
+const maxMetaBytes = 512 << 20
 
 // readTwice reads a file of two equal halves from the disk. A half that the disk
 // cannot read is left zero, which fails its checksum.
@@ -20,6 +26,9 @@ func (f folder) readTwice(name string) (data []byte, err error) {
 	size, err := file.Size()
 	if err != nil {
 		return nil, err
+	}
+	if err := bounded.Check(size, maxMetaBytes); err != nil {
+		return nil, fmt.Errorf("%s: %w", f.path(name), err)
 	}
 	data = make([]byte, size)
 	for _, half := range [][2]int64{{0, size / 2}, {size / 2, size}} {

@@ -4,8 +4,11 @@ package vfs
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"time"
+
+	"tidewater.example/tidewater/internal/bounded"
 )
 
 // ErrLocked is returned by Lock for a folder that somebody else holds.
@@ -73,6 +76,9 @@ func ReadFile(fs FS, name string) ([]byte, error) {
 	}
 	f.Evict(0, 0)
 	size, err := f.Size()
+	if err := bounded.Check(size, bounded.Text); err != nil {
+		return nil, errors.Join(fmt.Errorf("%s: %w", name, err), f.Close())
+	}
 	data := make([]byte, size)
 	if size > 0 {
 		_, err = f.ReadAt(data, 0)

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"tidewater.example/tidewater/internal/bounded"
 	"tidewater.example/tidewater/internal/lab/scenario"
 )
 
@@ -121,7 +122,7 @@ func complete(hosts []Host) error {
 }
 
 func (r *records) addHost(s *scenario.Scenario, members int, dir string) error {
-	data, err := os.ReadFile(filepath.Join(dir, hostFile))
+	data, err := bounded.ReadFile(filepath.Join(dir, hostFile), bounded.Text)
 	if err != nil {
 		return err
 	}

@@ -7,18 +7,19 @@ import (
 	"io"
 	"maps"
 	"math"
-	"os"
 	"reflect"
 	"slices"
 	"strings"
 	"time"
 
 	"go.yaml.in/yaml/v3"
+
+	"tidewater.example/tidewater/internal/bounded"
 )
 
 // Read reads and checks the scenario file at path.
 func Read(path string) (*Scenario, error) {
-	text, err := os.ReadFile(path)
+	text, err := bounded.ReadFile(path, bounded.Text)
 	if err != nil {
 		return nil, err
 	}
