@@ -3,9 +3,11 @@ package intake
 import (
 	"context"
 	"encoding/binary"
+	"fmt"
 	"io"
 	"net/http"
 	"strings"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -33,23 +35,69 @@ func (in *Intake) withSession(handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		v, ctx := visit{session: in.open(sequencer.HolderOf(node.Caller(r.Context()).Name))}, r.Context()
 		defer in.end(v.session)
-		claim := func(bytes int64) error {
-			if bytes < 0 || bytes > submit.MaxMessageBytes {
-				bytes = submit.MaxMessageBytes // Connect keeps no more
+		defer in.join(v.session, r.RemoteAddr)()
+		body := r.Body
+		// admit's error ends the call, as the error of a read.
+		admit := func(bytes int64) error {
+			err := tooLarge(bytes)
+			if err == nil {
+				err = in.claim(ctx, v.session, int(bytes))
 			}
-			return in.claim(ctx, v.session, int(bytes))
+			if err != nil && r.ProtoMajor == 1 {
+				drain(w, body)
+			}
+			return err
 		}
 		pipeline := r.URL.Path == tidewaterv1connect.SubmitServicePipelineProcedure
-		if pipeline || strings.HasPrefix(r.Header.Get("Content-Type"), "application/grpc") {
-			v.body = &envelopes{ReadCloser: r.Body, claim: claim}
+		if pipeline || strings.HasPrefix(strings.ToLower(r.Header.Get("Content-Type")), "application/grpc") {
+			v.body = &envelopes{ReadCloser: body, claim: admit}
 			if r.Body = v.body; !pipeline {
 				v.body.await()
 			}
-		} else if claim(r.ContentLength) != nil {
-			panic(http.ErrAbortHandler) // the caller has gone, or the core is closing
+		} else if r.ContentLength >= 0 {
+			r.Body = &whole{ReadCloser: body, admit: admit, err: admit(r.ContentLength)}
+		} else {
+			r.Body = &whole{ReadCloser: body, admit: admit, err: admit(submit.MaxMessageBytes)}
 		}
 		handler.ServeHTTP(w, r.WithContext(context.WithValue(ctx, visitKey{}, v)))
 	})
+}
+
+// tooLarge refuses a message by its size alone. Connect would call it resource_exhausted,
+// which invites the caller to try again.
+func tooLarge(bytes int64) error {
+	if bytes <= submit.MaxMessageBytes {
+		return nil
+	}
+	return connect.NewError(connect.CodeInvalidArgument,
+		fmt.Errorf("%w: %w, and a request at most 2 MiB", submit.ErrRefused, submit.ErrTooLarge))
+}
+
+// drain reads off a refused request. Many callers of HTTP/1 read no answer until they
+// have sent all, and would see only a broken connection.
+func drain(w http.ResponseWriter, body io.Reader) {
+	if http.NewResponseController(w).SetReadDeadline(time.Now().Add(maxUnaryWait)) == nil {
+		_, _ = io.Copy(io.Discard, body) // the refusal stands either way
+	}
+}
+
+// whole is the body of a unary Connect request, which is one message.
+type whole struct {
+	io.ReadCloser
+	admit func(bytes int64) error
+	read  int64
+	err   error
+}
+
+func (b *whole) Read(p []byte) (n int, err error) {
+	if b.err != nil {
+		return 0, b.err
+	}
+	n, b.err = b.ReadCloser.Read(p)
+	if b.read += int64(n); b.read > submit.MaxMessageBytes { // it had not said its length
+		b.err = b.admit(b.read)
+	}
+	return n, b.err
 }
 
 // httpCall is a Pipeline call over HTTP.

@@ -54,12 +54,14 @@ type claim struct {
 // memory bounds the messages that a core holds.
 type memory struct {
 	limit, claimed int
+	// overdrawn is what holders have claimed past the largest part. It takes nothing from the others.
+	overdrawn int
 	// holders counts those that have claimed any.
 	holders int
 }
 
 func (m *memory) fits(h *holder, bytes int) bool {
-	return h.claimed == 0 || m.claimed+bytes <= m.limit && h.claimed+bytes <= m.limit/max(m.holders, claimParts)
+	return h.claimed == 0 || m.claimed-m.overdrawn+bytes <= m.limit && h.claimed+bytes <= m.limit/max(m.holders, claimParts)
 }
 
 // release gives back bytes of a holder's, and grants its claims that then fit.
@@ -81,6 +83,7 @@ func (m *memory) grant(s *session, bytes int) {
 
 func (m *memory) charge(h *holder, bytes int) {
 	m.holders += min(h.claimed+bytes, 1) - min(h.claimed, 1)
+	m.overdrawn += max(h.claimed+bytes, m.limit/claimParts) - max(h.claimed, m.limit/claimParts)
 	m.claimed, h.claimed = m.claimed+bytes, h.claimed+bytes
 }
 
@@ -109,13 +112,22 @@ func (in *Intake) claim(ctx context.Context, s *session, bytes int) error {
 		m.grant(s, bytes)
 		return nil
 	}
+	var shared chan struct{}
+	if s.connection != nil {
+		if shared = s.connection.shared; s.connection.isShared {
+			return m.overdraw(s, bytes)
+		}
+	}
 	c := &claim{session: s, bytes: bytes, due: h.paced + int64(bytes), granted: make(chan struct{})}
 	behind, _ := slices.BinarySearchFunc(h.claims, c.due+1, func(c *claim, due int64) int { return cmp.Compare(c.due, due) })
 	h.claims = slices.Insert(h.claims, behind, c)
 	m.release(h, 0) // it may be the first now, and fit
-	err := in.hold(ctx, s, c.granted)
+	err := in.hold(ctx, s, c.granted, shared)
 	if err != nil {
 		m.giveBack(s)
+	} else if slices.Contains(h.claims, c) { // the connection has got another call
+		m.giveBack(s)
+		err = m.overdraw(s, bytes)
 	}
 	s.holding = false
 	return err

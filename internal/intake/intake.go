@@ -48,6 +48,8 @@ type Intake struct {
 	queue     queue
 	sessions  map[*session]struct{}
 	holders   map[sequencer.Holder]*holder
+	// connections holds those of HTTP that have a call, by their remote address.
+	connections map[string]*connection
 	// listeners holds the sessions that want each client's outcomes.
 	listeners map[stream.ClientID][]*session
 	// registering holds the sessions that wait for an id, by their request's number.
@@ -64,6 +66,7 @@ func New(recall Recall) *Intake {
 		state:       Away("the core is starting"),
 		queue:       queue{memory: memory{limit: claimBytes}},
 		holders:     map[sequencer.Holder]*holder{},
+		connections: map[string]*connection{},
 		sessions:    map[*session]struct{}{},
 		listeners:   map[stream.ClientID][]*session{},
 		registering: map[uint64]*session{},

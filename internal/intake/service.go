@@ -25,10 +25,10 @@ func (in *Intake) Mount(n *node.Node) {
 	// Commands are opaque, and compressing an answer costs more than sending it.
 	// Connect would also inflate a request to its end, however far past the limit.
 	path, handler := tidewaterv1connect.NewSubmitServiceHandler(service{in},
-		connect.WithReadMaxBytes(submit.MaxMessageBytes), connect.WithCompression("gzip", nil, nil))
+		connect.WithCompression("gzip", nil, nil), node.StrictJSON())
 	n.Mount(path, in.withSession(handler), node.Access{
 		Roles: []identity.Role{identity.Client, identity.Operator}, MaxCalls: maxCalls,
-		Endless: tidewaterv1connect.SubmitServicePipelineProcedure,
+		Endless: path, // withSession bounds each message
 	})
 	n.Handle(node.Submit, in.serveFrames)
 }

@@ -85,7 +85,7 @@ func TestUnaryCalls(t *testing.T) {
 	check(0, 1, "no client", 0, connect.CodeInvalidArgument)
 	check(id, 3, oversized, 0, connect.CodeInvalidArgument)
 	check(0, 0, oversized, 0, connect.CodeInvalidArgument)
-	check(id, 3, oversized+oversized, 0, connect.CodeResourceExhausted)
+	check(id, 3, oversized+oversized, 0, connect.CodeInvalidArgument)
 	for state, code := range map[intake.State]connect.Code{intake.Away("away"): connect.CodeAborted, intake.Refusing("disk"): connect.CodeResourceExhausted} {
 		c.setState(state)
 		check(id, 3, "refused", 0, code)

@@ -35,6 +35,8 @@ type session struct {
 	// wake is signalled when next is set.
 	wake   wake.Signal
 	holder *holder
+	// connection is nil but for a call over HTTP.
+	connection *connection
 
 	// claimed is the memory granted for messages that are not in the queue.
 	claimed int
@@ -241,14 +243,14 @@ func (in *Intake) register(s *session) {
 // awaitRoom holds a session until its client's line is short enough.
 func (in *Intake) awaitRoom(ctx context.Context, s *session) (err error) {
 	for room := in.queue.crowded(s.holder, s.client); room != nil && err == nil; room = in.queue.crowded(s.holder, s.client) {
-		err = in.hold(ctx, s, room)
+		err = in.hold(ctx, s, room, nil)
 	}
 	s.holding = false
 	return err
 }
 
-// hold marks a session as holding, and releases the lock until a channel is closed.
-func (in *Intake) hold(ctx context.Context, s *session, until <-chan struct{}) error {
+// hold marks a session as holding, and releases the lock until either channel is closed.
+func (in *Intake) hold(ctx context.Context, s *session, until, or <-chan struct{}) error {
 	if s.holding = true; !s.toldHolding {
 		s.response()
 	}
@@ -256,6 +258,8 @@ func (in *Intake) hold(ctx context.Context, s *session, until <-chan struct{}) e
 	defer in.mu.Lock()
 	select {
 	case <-until:
+		return nil
+	case <-or:
 		return nil
 	case <-ctx.Done():
 		return ctx.Err()

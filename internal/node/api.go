@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"runtime/debug"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -26,7 +27,7 @@ type Access struct {
 	// MaxCalls bounds the calls and streams in progress, apart from a reserve as
 	// large for holders that have few. Zero is 1,024.
 	MaxCalls int
-	// Endless is the path, if any, whose request is a stream of any length.
+	// Endless is the path or folder, if any, whose requests may be of any length.
 	Endless string
 }
 
@@ -40,7 +41,8 @@ const (
 )
 
 // Mount serves a part of the API, at a pattern of http.ServeMux. The handler
-// must bound the size of what it reads, as connect.WithReadMaxBytes does.
+// must bound the size of what it reads, as connect.WithReadMaxBytes does, and
+// one of Connect must have the option StrictJSON.
 func (n *Node) Mount(pattern string, handler http.Handler, access Access) {
 	calls := newCalls(cmp.Or(access.MaxCalls, defaultMaxCalls))
 	n.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
@@ -57,7 +59,7 @@ func (n *Node) Mount(pattern string, handler http.Handler, access Access) {
 		// Connect reads, and inflates, to the end even what it refuses.
 		if compressed(r) {
 			r.Body = http.MaxBytesReader(w, r.Body, maxCompressedBytes)
-		} else if r.URL.Path != access.Endless {
+		} else if access.Endless == "" || !strings.HasPrefix(r.URL.Path, access.Endless) {
 			r.Body = http.MaxBytesReader(w, r.Body, maxBodyBytes)
 		}
 		handler.ServeHTTP(w, r)
@@ -164,12 +166,9 @@ func (a *apiServer) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	a.node.mux.ServeHTTP(w, r)
 }
 
-// take hands the server a session that has a place. A refused one stays just long enough to be told why.
+// take hands the server a session that has a place. A refused one is only told why.
 func (a *apiServer) take(s *transport.Session, refusal error) {
 	a.names.Store(s.TLS, s.Peer.Name)
-	if refusal != nil {
-		time.AfterFunc(refusalGrace, s.Close)
-	}
 	select {
 	case a.arrivals <- visit{s, refusal}:
 	case <-a.closed:

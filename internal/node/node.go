@@ -82,17 +82,20 @@ func New(cfg Config) (*Node, error) {
 	if !self.Role.IsNode() {
 		return nil, fmt.Errorf("the credentials are those of %s; a node needs a core's or a receiver's", self)
 	}
+	files, err := fileLimit()
+	if err != nil {
+		return nil, fmt.Errorf("read the limit on open files: %w", err)
+	}
 	n := &Node{
 		endpoint: transport.NewEndpoint(cfg.Credentials, cfg.Network),
 		dataDir:  cfg.DataDir,
 		log:      cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)).With("node", self.Name),
 		started:  time.Now(),
 		mux:      http.NewServeMux(),
-		sessions: newRegistry(defaultLimits),
+		sessions: newRegistry(limitsWithin(files)),
 		handlers: map[Protocol]func(*transport.Conn){},
 	}
-	err := n.loadRevocations()
-	if err != nil {
+	if err := n.loadRevocations(); err != nil {
 		return nil, err
 	}
 	if n.listener, err = n.endpoint.Network.Listen(cmp.Or(cfg.Listen, ":0")); err != nil {

@@ -31,10 +31,10 @@ func (n *Node) HandleTrim(trim TrimFunc) {
 // mountOperations mounts what every node serves to those who run it.
 func (n *Node) mountOperations() {
 	everyone := Access{Roles: identity.Roles()}
-	path, handler := tidewaterv1connect.NewStatusServiceHandler(operations{n}, connect.WithReadMaxBytes(maxStatusRequestBytes))
+	path, handler := tidewaterv1connect.NewStatusServiceHandler(operations{n}, StrictJSON(), connect.WithReadMaxBytes(maxStatusRequestBytes))
 	n.Mount(path, handler, everyone)
 	n.mountWeb(everyone)
-	path, handler = tidewaterv1connect.NewAdminServiceHandler(operations{n}, connect.WithReadMaxBytes(transport.MaxFrameBytes))
+	path, handler = tidewaterv1connect.NewAdminServiceHandler(operations{n}, StrictJSON(), connect.WithReadMaxBytes(transport.MaxFrameBytes))
 	n.Mount(path, handler, Access{Roles: []identity.Role{identity.Operator}, MaxCalls: maxAdminCalls})
 }
 

@@ -119,10 +119,11 @@ func (n *Node) acceptLoop() {
 		greeted := n.sessions.greet(plain)
 		n.tasks.Go(func() {
 			s, err := n.endpoint.Accept(n.ctx, plain, n.protocols())
-			greeted()
 			if err == nil {
-				n.route(s)
-			} else if !hungUp(err) {
+				n.route(s, greeted)
+				return
+			}
+			if greeted(); !hungUp(err) {
 				n.refused(plain.RemoteAddr().String(), err)
 			}
 		})
@@ -149,13 +150,20 @@ func (n *Node) protocols() []string {
 	return names
 }
 
-func (n *Node) route(s *transport.Session) {
+// route serves a session. It calls greeted once that counts among the admitted, or is closed.
+func (n *Node) route(s *transport.Session, greeted func()) {
 	p := Protocol(s.Protocol)
 	n.mu.Lock()
 	handler := n.handlers[p]
 	n.mu.Unlock()
 	if handler == nil {
-		n.api.take(s, n.enroll(s, nil))
+		refusal := n.enroll(s, nil)
+		if refusal == nil {
+			greeted()
+		} else {
+			time.AfterFunc(refusalGrace, func() { s.Close(); greeted() })
+		}
+		n.api.take(s, refusal)
 		return
 	}
 
@@ -169,9 +177,11 @@ func (n *Node) route(s *transport.Session) {
 		n.refused(conn.RemoteAddr().String(), err)
 		ctx, cancel := context.WithTimeout(n.ctx, refusalGrace)
 		defer cancel()
+		defer greeted()
 		conn.Refuse(ctx, err, errors.Is(err, errFull) || errors.Is(err, net.ErrClosed))
 		return
 	}
+	greeted()
 	defer n.sessions.remove(s.TLS)
 	handler(conn)
 	if err := conn.Err(); errors.Is(err, transport.ErrMalformedFrame) {

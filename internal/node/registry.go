@@ -17,16 +17,20 @@ var errFull = errors.New("over the limit")
 
 // limits bound a node's connections.
 type limits struct {
-	handshakes int // in progress; past this, the oldest is dropped
+	handshakes int // in progress, or refused and being told why; past this, the oldest is dropped
 	users      int // of clients, operators and monitors together
 	perUser    int // of one such name, which many processes may share
 	nodes      int // of cores and receivers together
 	perNode    int
 }
 
-// defaultLimits count users apart from nodes, so that no
-// number of clients can keep nodes from each other.
-var defaultLimits = limits{handshakes: 2048, users: 8192, perUser: 4096, nodes: 16384, perNode: 64}
+// limitsWithin counts users apart from nodes, so that no number of clients can keep
+// nodes from each other. It leaves an eighth of the process's open files to the log,
+// since a core that cannot begin a segment must stop.
+func limitsWithin(files int) limits {
+	users := min(8192, files/8*3)
+	return limits{handshakes: min(2048, files/8), users: users, perUser: users / 2, nodes: min(16384, files/8*3), perNode: 64}
+}
 
 // link is an admitted session.
 type link struct {

@@ -23,7 +23,7 @@ func TestOnlyAFewConnectionsGetAWideWindow(t *testing.T) {
 	var windows uint64
 	for i, call := range []struct {
 		holder string
-		window uint64
+		window int
 	}{
 		{"greedy", transport.WideWindowBytes}, {"greedy", middleWindowBytes}, {"greedy", narrowWindowBytes},
 		{"second", transport.WideWindowBytes}, {"greedy", narrowWindowBytes},
@@ -35,7 +35,7 @@ func TestOnlyAFewConnectionsGetAWideWindow(t *testing.T) {
 				_ = response.Body.Close()
 			}
 		})
-		windows += call.window
+		windows += uint64(transport.StreamWindow(call.window))
 		eventually(t, "the window is full", func() bool { return n.endpoint.Meter.In.Load() >= windows })
 		if got := n.endpoint.Meter.In.Load(); got > windows+narrowWindowBytes {
 			t.Fatalf("after connection %d the node has taken in %d bytes, for windows of %d", i, got, windows)

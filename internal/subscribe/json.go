@@ -5,11 +5,10 @@ import (
 	"encoding/json"
 	"fmt"
 
-	"google.golang.org/protobuf/encoding/protojson"
-	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/node"
 )
 
 // jsonCodec is a connect.Codec, named by its value, for Protobuf's JSON mapping.
@@ -79,6 +78,6 @@ func (jsonCodec) MarshalAppend(to []byte, message any) ([]byte, error) {
 	return bytes.TrimSuffix(out.Bytes(), []byte("\n")), err
 }
 
-func (jsonCodec) Unmarshal(data []byte, message any) error {
-	return protojson.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(data, message.(proto.Message))
+func (c jsonCodec) Unmarshal(data []byte, message any) error {
+	return node.JSON(c).Unmarshal(data, message)
 }

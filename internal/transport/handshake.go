@@ -109,13 +109,22 @@ func (e *Endpoint) handshake(ctx context.Context, plain net.Conn, s *Session) er
 // WideWindowBytes carries 57 MB/s over a 70 ms round trip, which is more than the stream.
 const WideWindowBytes = 4<<20 - 1
 
+// maxStreams is over all of a node's limits on calls together. Those refuse a call and
+// say why, whereas at this one a client's library waits without a word.
+const maxStreams = 1 << 16
+
+// StreamWindow is the part of a connection's window that one call may fill. The rest
+// lets other calls through while that one is not read.
+func StreamWindow(windowBytes int) int { return windowBytes - windowBytes/16 }
+
 // HTTP2 returns the settings of either end of the API, for a size of receive
 // window of 64 KiB or more.
 func HTTP2(windowBytes int) *http.HTTP2Config {
 	return &http.HTTP2Config{
 		MaxReadFrameSize:              min(windowBytes/4, 256<<10), // a connection keeps a buffer of this size
 		MaxReceiveBufferPerConnection: windowBytes,
-		MaxReceiveBufferPerStream:     windowBytes,
+		MaxReceiveBufferPerStream:     StreamWindow(windowBytes),
+		MaxConcurrentStreams:          maxStreams,
 		SendPingTimeout:               keepAlive.Idle,
 		PingTimeout:                   keepAlive.Idle,
 	}
