@@ -34,7 +34,8 @@ func (w *world) misset(c *core) {
 	}
 	const year = 365 * 24 * time.Hour
 	w.walls.wrong |= paxos.Only(c.id)
-	c.wallOffset = pick[time.Duration](w.rng, -1, 1) * pick(w.rng, w.lasting(), time.Hour, 40*year)
+	offset := pick(w.rng, w.lasting(), time.Hour, 40*year)
+	c.wallOffset = pick(w.rng, offset, -offset)
 	w.tracef("core %d's wall clock is set off by %v", c.id, c.wallOffset)
 }
 

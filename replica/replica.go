@@ -1,0 +1,186 @@
+// Package replica keeps a copy of an application's state up to date from the
+// stream. The application gives the rules, as a [State]. A [Replica] starts it from
+// the newest snapshot, applies each command once, publishes snapshots, and tells
+// a submitter what became of its own command.
+package replica
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"iter"
+	"log/slog"
+	"sync"
+	"time"
+
+	"tidewater.example/tidewater"
+)
+
+// State is what every replica holds alike. V is the type of a command's verdict.
+// No two of its methods run at once, or beside a function given to [Replica.Await].
+type State[V any] interface {
+	// Apply obeys or rejects a command. What it does must follow from the state and
+	// the command alone: take the time from the command, and never depend on the order
+	// of a map. The command's Data is lent until Apply returns.
+	Apply(tidewater.Command) V
+	// Snapshot writes the whole state.
+	Snapshot(io.Writer) error
+	// Restore replaces the whole state with what Snapshot wrote. If it fails, it must
+	// leave the state as it was.
+	Restore(io.Reader) error
+}
+
+// Source is a [tidewater.Receiver] or a [tidewater.Subscriber].
+type Source interface {
+	SubscribeUpdates(context.Context, tidewater.Position) iter.Seq2[tidewater.Update, error]
+}
+
+// Config describes a replica. Only Source is required.
+type Config struct {
+	Source Source
+	// Client is for Submit and for publishing. Other code may use it too.
+	Client *tidewater.Client
+	// From is the position of a state that the application has kept itself.
+	From tidewater.Position
+	// PublishEvery, unless 0, is how often the replica publishes its state, if that has
+	// moved. A cluster needs only two or three replicas that do.
+	PublishEvery time.Duration
+	// Logger is told when publishing fails. It defaults to [slog.Default].
+	Logger *slog.Logger
+}
+
+// Progress is how far a replica has got.
+type Progress struct {
+	// Next is the position after all that is applied.
+	Next tidewater.Position
+	// Time is the stream's time: no command from Next on has an earlier one. It also
+	// advances while the stream is idle. It is zero until the first update.
+	Time time.Time
+}
+
+var (
+	// ErrClosed is why a closed replica has ended.
+	ErrClosed = errors.New("the replica is closed")
+
+	errNoClient = errors.New("the replica's Config has no Client")
+)
+
+// Replica runs a State. Its methods may be called concurrently.
+type Replica[V any] struct {
+	config   Config
+	life     context.Context
+	end      context.CancelCauseFunc
+	tasks    sync.WaitGroup
+	verdicts verdicts[V]
+
+	// turn has a token while nobody uses the fields below. It is a mutex that can be
+	// given up on, since a snapshot may take minutes to load.
+	turn     chan struct{}
+	state    State[V]
+	progress Progress
+	changed  chan struct{} // closed at the next change
+}
+
+// Start begins to keep state up to date, until Close. It does not wait for the
+// cluster. From now on, touch the state only inside Await or Read.
+func Start[V any](state State[V], config Config) (*Replica[V], error) {
+	switch {
+	case config.Source == nil:
+		return nil, errors.New("a replica needs a Source")
+	case config.PublishEvery < 0:
+		return nil, errors.New("a replica's PublishEvery must not be negative")
+	case config.PublishEvery > 0 && config.Client == nil:
+		return nil, errors.New("a replica that publishes needs a Client")
+	}
+	config.Logger, config.From.Index = cmp.Or(config.Logger, slog.Default()), max(config.From.Index, 1)
+	r := &Replica[V]{config: config, state: state, progress: Progress{Next: config.From}, turn: make(chan struct{}, 1), changed: make(chan struct{})}
+	r.life, r.end = context.WithCancelCause(context.Background())
+	r.turn <- struct{}{}
+	r.tasks.Go(func() { r.end(r.follow()) })
+	return r, nil
+}
+
+func (r *Replica[V]) follow() error {
+	var self uint64 // no client has this id
+	if r.config.Client != nil {
+		self = r.config.Client.ID()
+	}
+	for update, err := range r.config.Source.SubscribeUpdates(r.life, r.config.From) {
+		if err != nil {
+			return err
+		}
+		<-r.turn
+		for _, command := range update.Commands {
+			if verdict := r.state.Apply(command); command.Client == self {
+				r.verdicts.applied(Result[V]{Verdict: verdict, Index: command.Index, Time: command.Time})
+			}
+		}
+		r.advance(Progress{Next: update.Next, Time: update.Time})
+		r.turn <- struct{}{}
+	}
+	return ErrClosed
+}
+
+// advance tells all who wait. The caller has the turn.
+func (r *Replica[V]) advance(to Progress) {
+	r.progress = to
+	r.verdicts.passed(to.Next.Index)
+	close(r.changed)
+	r.changed = make(chan struct{})
+}
+
+// Await calls ready now and after each change, until it returns true. Nothing is
+// applied while it runs, so it may read the state, and should be brief. Await
+// fails if ctx or the replica ends first.
+func (r *Replica[V]) Await(ctx context.Context, ready func(Progress) bool) error {
+	for {
+		changed, err := r.try(ctx, ready)
+		if changed == nil {
+			return err
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-r.Done():
+			return r.Err()
+		}
+	}
+}
+
+// try returns what to wait for before the next try, or nil if there is to be none.
+func (r *Replica[V]) try(ctx context.Context, ready func(Progress) bool) (<-chan struct{}, error) {
+	select {
+	case <-r.turn:
+		defer func() { r.turn <- struct{}{} }()
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	// The state of a replica that has ended is stale, or of a history that was undone.
+	if err := r.Err(); err != nil || ready(r.progress) {
+		return nil, err
+	}
+	return r.changed, nil
+}
+
+// Read calls read once, as Await does. The state may lag behind the cores; it
+// includes every command for which this replica's Submit has returned a verdict.
+func (r *Replica[V]) Read(ctx context.Context, read func(Progress)) error {
+	return r.Await(ctx, func(p Progress) bool { read(p); return true })
+}
+
+// Done is closed when the replica has ended.
+func (r *Replica[V]) Done() <-chan struct{} { return r.life.Done() }
+
+// Err is nil while the replica runs. Then it is [ErrClosed], an error of Restore, or
+// what ended the subscription. After a [*tidewater.EpochError], start anew from an
+// empty state, with a new Client.
+func (r *Replica[V]) Err() error { return context.Cause(r.life) }
+
+// Close ends the replica. The state is then the caller's again. It closes neither
+// the Source nor the Client.
+func (r *Replica[V]) Close() {
+	r.end(ErrClosed)
+	r.tasks.Wait()
+}
