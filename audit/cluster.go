@@ -48,6 +48,8 @@ type cluster struct {
 	randomUntil      time.Time
 	// embeddedAt is where the embedded receiver listens, behind its proxies.
 	embeddedAt string
+	// wrongClock is the core whose clock is wrong, if any. One nemesis at a time uses it.
+	wrongClock string
 	// members is fixed once the cluster is made.
 	members map[string]*member
 

@@ -110,7 +110,7 @@ func (s grpcSource) call(ctx context.Context, node string, at *tidewater.Positio
 	defer func() { cancel(); _ = stream.Close() }()
 	for stream.Receive() {
 		for _, got := range stream.Msg().Commands {
-			c := tidewater.Command{Index: got.Index, Epoch: stream.Msg().Epoch, Client: got.Client, Seq: got.Seq, Data: got.Data}
+			c := tidewater.Command{Index: got.Index, Epoch: stream.Msg().Epoch, Client: got.Client, Seq: got.Seq, Data: got.Data, Time: got.Time.AsTime()}
 			if *at = c.Next(); !yield(c, nil) {
 				return false
 			}

@@ -20,7 +20,7 @@ const (
 	lockPrefix = "lock service "
 )
 
-// applied returns an index that every lock holder has reached.
+// applied returns an index that every holder of locks or leases has reached.
 func (w *workload) applied() uint64 {
 	least := uint64(math.MaxUint64)
 	for i := range w.replicas {

@@ -52,7 +52,7 @@ func (c *nodeCommand) Run(ctx context.Context) error {
 			Credentials: credentials, Listen: c.Listen, Advertise: c.Advertise,
 			Network: detour{via: c.Via}, Logger: slog.New(slog.NewTextHandler(os.Stderr, nil)),
 		},
-		Cores: c.Cores, DataDir: c.DataDir, Retain: store.Retention{Age: c.RetainAge},
+		Cores: c.Cores, DataDir: c.DataDir, Retain: store.Retention{Age: c.RetainAge}, Clock: wallClock(ctx, c.DataDir),
 	}
 	if left := time.Until(time.Unix(c.RandomUntil, 0)); left > 0 {
 		settings := forced.Settings{Mode: forced.Random, ChangeEvery: 300 * time.Millisecond}

@@ -19,8 +19,8 @@ type source interface {
 	Close() error
 }
 
-func deliveryOf(index, client, seq uint64, data []byte) history.Delivery {
-	return history.Delivery{Index: index, Name: history.Name{Client: client, Seq: seq}, Content: history.ContentOf(data), At: now()}
+func deliveryOf(index, client, seq uint64, data []byte, at time.Time) history.Delivery {
+	return history.Delivery{Index: index, Name: history.Name{Client: client, Seq: seq}, Content: history.ContentOf(data), At: now(), Stamp: stampOf(at)}
 }
 
 func (w *workload) keep(r history.Reading) {
@@ -124,7 +124,7 @@ func (w *workload) read(ctx context.Context, from source, at tidewater.Position,
 			w.trouble("%s went on at index %d in another history", r.Reader, c.Index)
 			return true
 		}
-		r.Deliveries = append(r.Deliveries, deliveryOf(c.Index, c.Client, c.Seq, c.Data))
+		r.Deliveries = append(r.Deliveries, deliveryOf(c.Index, c.Client, c.Seq, c.Data, c.Time))
 		w.reached(r, c)
 		if last := w.last.Load(); last != 0 && c.Index >= last || !each(c) {
 			return true
@@ -242,7 +242,7 @@ func (w *workload) readPage(random *rand.Rand, node string) {
 		return
 	}
 	for _, c := range page.Commands {
-		r.Deliveries = append(r.Deliveries, deliveryOf(c.Index, c.Client, c.Seq, c.Data))
+		r.Deliveries = append(r.Deliveries, deliveryOf(c.Index, c.Client, c.Seq, c.Data, c.Time))
 	}
 	w.keep(r)
 }

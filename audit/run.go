@@ -107,7 +107,7 @@ func (n *nemesis) harass(ofCores []fault, end time.Time, each bool) *history.His
 	for _, s := range []struct {
 		faults []fault
 		rest   time.Duration // receivers get time to recover, so that some of their deliveries are owed
-	}{{receiverFaults, 2 * n.longest}, {linkFaults, n.longest / 2}, {userFaults, 3 * n.longest}} {
+	}{{receiverFaults, 2 * n.longest}, {linkFaults, n.longest / 2}, {userFaults, 3 * n.longest}, {clockFaults, n.longest}} {
 		other := &nemesis{cluster: n.cluster, load: n.load, random: rand.New(rand.NewPCG(n.random.Uint64(), 0)), longest: n.longest}
 		others.Go(func() { other.run(s.faults, each, func() bool { return sleep(side, s.rest) }) })
 	}

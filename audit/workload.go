@@ -74,8 +74,8 @@ type workload struct {
 	quiet        atomic.Bool   // whether writers are to begin no command for now
 	// followed holds the position of each follower, by its name.
 	followed sync.Map
-	// replicas holds the last index that each lock holder has applied.
-	replicas [3]atomic.Uint64
+	// replicas holds the last index that each holder of locks or leases has applied.
+	replicas [6]atomic.Uint64
 	// last is the index at which readers stop, or 0 while there is none.
 	last atomic.Uint64
 
@@ -164,6 +164,7 @@ func (w *workload) startUsers() {
 	for i, site := range sites {
 		w.spawn(&w.writers, func(r *rand.Rand) { w.pipeline(r, site, i == 0) })
 		w.spawn(&w.writers, func(r *rand.Rand) { w.holdLocks(r, site, i) })
+		w.spawn(&w.writers, func(r *rand.Rand) { w.holdLeases(r, site, &w.replicas[len(sites)+i]) })
 		w.spawn(&w.writers, w.submitNamed)
 	}
 	users := []func(*rand.Rand){w.submitImpatiently, w.submitNameless, w.resendOld, w.readPages, w.flood, w.submitPipelined, w.submitAhead, w.dip}
@@ -264,6 +265,7 @@ func (w *workload) finish(lastFault func()) {
 	})
 	for _, node := range w.nodes() {
 		w.readers.Go(func() { w.follow(history.Reading{Reader: "the last reader of " + node}, w.only(node)) })
+		w.readers.Go(func() { w.watchIdleTime(node) })
 		for _, file := range w.revoked {
 			w.mustRefuse(file, node, "StatusService/Status", struct{}{})
 		}

@@ -56,6 +56,8 @@ func check(h *History, timed bool) *checker {
 	c.checkReturns()
 	c.checkBackups()
 	c.checkLocks()
+	c.checkLeases()
+	c.checkTimes()
 	c.checkTiming(timed)
 	return c
 }

@@ -27,14 +27,16 @@ type Time = time.Duration
 
 // History is all that one run saw.
 type History struct {
-	Cores    []string
-	Attempts []Attempt
-	Readings []Reading
-	Locks    []LockOp
-	Trims    []Trim
-	Faults   []Fault
-	Returns  []Return
-	Backups  []Backup
+	Cores     []string
+	Attempts  []Attempt
+	Readings  []Reading
+	Locks     []LockOp
+	Leases    []LeaseOp
+	Trims     []Trim
+	Faults    []Fault
+	Returns   []Return
+	Backups   []Backup
+	Sightings []Sighting
 	// FailedBackups are the errors of backups that were then made again.
 	FailedBackups []string
 	// Surveys are the times that `tidewater status` took.
@@ -100,6 +102,8 @@ type Delivery struct {
 	Name    Name
 	Content Content
 	At      Time
+	// Stamp is the time that the cores gave it.
+	Stamp Time
 }
 
 // Reading is what one reader got from one starting index on. An application's

@@ -27,6 +27,8 @@ const (
 	HonestTrim   Promise = "only what an operator trimmed is gone"
 	CatchUp      Promise = "a core that lost its disk catches up before it votes"
 	Locks        Promise = "locks built on the order are linearizable"
+	Leases       Promise = "leases are linearizable, and end by the stream's time"
+	AgreedTime   Promise = "all see one time, which never goes back and follows no wrong clock"
 	Recovers     Promise = "faults cost only time"
 	Timely       Promise = "a connected receiver delivers within 2 s"
 	WholeBackup  Promise = "a backup holds what its core had"
@@ -51,6 +53,10 @@ type Report struct {
 	// Commands is the length of the order, and Retries counts the commits
 	// reported for a command that had been sent before.
 	Commands, Retries, Deliveries, Trimmed, LockOps, Returns, Backups int
+	// Unreleased counts the leases that were granted, and not seen to be released.
+	LeaseOps, Unreleased int
+	// TimeLag is the most by which a command's time was earlier than its submit.
+	TimeLag time.Duration
 	// AskedOfMinority counts the commands first sent where no majority was.
 	AskedOfMinority int
 	// AskedOfDeaf counts the attempts at cores that could not learn of their commit.
@@ -79,6 +85,7 @@ func (r *Report) String() string {
 	fmt.Fprintf(&b, "submits: %v, %d answered retries, %d asked of a minority, %d of a deaf core\n", r.Outcomes, r.Retries, r.AskedOfMinority, r.AskedOfDeaf)
 	fmt.Fprintf(&b, "order:   %d commands, %d deliveries, %d trimmed reads, %d lock calls, %d returns from a lost disk, %d backups\n",
 		r.Commands, r.Deliveries, r.Trimmed, r.LockOps, r.Returns, r.Backups)
+	fmt.Fprintf(&b, "leases:  %d calls, %d left to expire; the stream's time lagged by up to %v\n", r.LeaseOps, r.Unreleased, r.TimeLag.Round(time.Millisecond))
 	fmt.Fprintf(&b, "timing:  %d deliveries owed, the slowest after %v; up to %d neighbors; status within %v\n",
 		r.Owed, r.Slowest.Round(time.Millisecond), r.Neighbors, r.SlowestSurvey.Round(time.Millisecond))
 	for _, p := range slices.Sorted(maps.Keys(r.Broken)) {

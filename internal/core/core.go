@@ -44,6 +44,8 @@ type Config struct {
 	// Policy and Gossip are the self-tuning ones if nil.
 	Policy paxos.Policy
 	Gossip gossip.Policy
+	// Clock is the wall clock, for the time of commands. It is time.Now if nil.
+	Clock func() time.Time
 }
 
 // Core is a running core.
@@ -92,6 +94,9 @@ func Start(ctx context.Context, config Config) (_ *Core, err error) {
 	}
 	if config.Policy == nil {
 		config.Policy = agree.New()
+	}
+	if config.Clock == nil {
+		config.Clock = time.Now
 	}
 	c := &Core{
 		config: config, names: credentials.CoreNames(), self: credentials.Self().Core, start: time.Now(),

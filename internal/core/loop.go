@@ -75,7 +75,7 @@ func (c *Core) turn(arrived []received, synced int) (effects paxos.Effects, held
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	now := c.now()
-	c.machine.SetClock(stream.TimeOf(time.Now()))
+	c.machine.SetClock(stream.TimeOf(c.config.Clock()))
 	c.machine.Synced(now, synced)
 	for _, r := range arrived {
 		c.machine.Receive(now, r.from, r.message)
