@@ -4,91 +4,75 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-
-	bolt "go.etcd.io/bbolt"
+	"io"
+	"maps"
 
 	"tidewater.example/tidewater"
+	"tidewater.example/tidewater/lease"
 )
 
 // order is a dispatch command, as JSON.
 type order struct {
-	// Op is "lock", "unlock", "reassign" or "close".
+	// Op is "reassign" or "close".
 	Op    string `json:"op"`
 	Route string `json:"route,omitempty"`
-	Depot string `json:"depot,omitempty"`
-	// Holder asks for a lock. With Force it takes the lock from whoever has it.
-	Holder string `json:"holder,omitempty"`
-	Force  bool   `json:"force,omitempty"`
-	// Token is the index of the command that granted the route's lock.
+	Depot string `json:"depot"`
+	// Token is that of the lease on the route.
 	Token uint64 `json:"token,omitempty"`
 }
 
-// route is what a depot knows of a route.
-type route struct {
-	Depot  string `json:"depot,omitempty"`
-	Holder string `json:"holder,omitempty"`
-	// Token fences the lock: it only grows, so a holder who lost the lock
-	// without noticing can no longer change the route. It is 0 while unlocked.
-	Token uint64 `json:"token,omitempty"`
-	// Moves counts reassignments.
-	Moves int `json:"moves,omitempty"`
+// state is what every depot holds alike. It is a replica.State.
+type state struct {
+	Leases   lease.Table       `json:"leases"`
+	Routes   map[string]string `json:"routes"` // to each one's depot
+	Closed   map[string]uint64 `json:"closed"` // to the index that closed the depot
+	Obeyed   uint64            `json:"obeyed"`
+	Rejected uint64            `json:"rejected"`
 }
 
-// errRejected marks an order that breaks the rules. Every depot rejects the
-// same orders, since the rules read nothing but the order and the database.
-var errRejected = errors.New("rejected")
+func newState() *state { return &state{Routes: map[string]string{}, Closed: map[string]uint64{}} }
 
-// maxNameBytes keeps names well within the database's limit on keys.
-const maxNameBytes = 256
+// Apply returns why a command is rejected, or nil.
+func (s *state) Apply(command tidewater.Command) error {
+	verdict := s.Leases.Apply(command)
+	if errors.Is(verdict, lease.ErrNotLease) {
+		verdict = s.obey(command)
+	}
+	if verdict == nil {
+		s.Obeyed++
+	} else {
+		s.Rejected++
+	}
+	return verdict
+}
 
-func validName(name string) bool { return name != "" && len(name) <= maxNameBytes }
-
-// obey applies one command. A rejected one changes nothing.
-func obey(tx *bolt.Tx, command tidewater.Command) error {
+func (s *state) obey(command tidewater.Command) error {
 	var o order
-	if err := json.Unmarshal(command.Data, &o); err != nil {
-		return fmt.Errorf("%w: %w", errRejected, err)
-	}
-	if o.Op == "close" && validName(o.Depot) {
-		return closeDepot(tx, o.Depot, command.Index)
-	}
-	if !validName(o.Route) {
-		return fmt.Errorf("%w: no such order", errRejected)
-	}
-	var r route
-	if err := get(tx, routesBucket, o.Route, &r); err != nil {
-		return err
-	}
-	holdsLock := r.Token != 0 && o.Token == r.Token
-	open := validName(o.Depot) && tx.Bucket(closedBucket).Get([]byte(o.Depot)) == nil
-	switch {
-	case o.Op == "lock" && (r.Token == 0 || o.Force):
-		r.Holder, r.Token = o.Holder, command.Index
-	case o.Op == "unlock" && holdsLock:
-		r.Holder, r.Token = "", 0
-	case o.Op == "reassign" && holdsLock && open:
-		r.Depot = o.Depot
-		r.Moves++
+	switch err := json.Unmarshal(command.Data, &o); {
+	case err != nil || o.Depot == "" || o.Op != "close" && o.Op != "reassign":
+		return errors.New("no such order")
+	case s.Closed[o.Depot] != 0:
+		return fmt.Errorf("depot %q is closed", o.Depot)
+	case o.Op == "close":
+		s.Closed[o.Depot] = command.Index
+		maps.DeleteFunc(s.Routes, func(_, depot string) bool { return depot == o.Depot })
+	case !s.Leases.Holds(o.Route, o.Token):
+		// A planner that lost its lease without noticing is fenced off here.
+		return fmt.Errorf("token %d does not hold route %q", o.Token, o.Route)
 	default:
-		return fmt.Errorf("%w: cannot %q route %q now", errRejected, o.Op, o.Route)
+		s.Routes[o.Route] = o.Depot
 	}
-	return put(tx, routesBucket, o.Route, r)
+	return nil
 }
 
-// closeDepot records a closure and leaves the depot's routes unassigned.
-func closeDepot(tx *bolt.Tx, depot string, index uint64) error {
-	routes, err := all[route](tx, routesBucket)
-	if err != nil {
-		return err
+func (s *state) Snapshot(w io.Writer) error { return json.NewEncoder(w).Encode(s) }
+
+func (s *state) Restore(r io.Reader) error {
+	loaded, decoder := newState(), json.NewDecoder(r)
+	decoder.DisallowUnknownFields()
+	err := decoder.Decode(loaded)
+	if err == nil {
+		*s = *loaded
 	}
-	for name, r := range routes {
-		if r.Depot != depot {
-			continue
-		}
-		r.Depot = ""
-		if err := put(tx, routesBucket, name, r); err != nil {
-			return err
-		}
-	}
-	return put(tx, closedBucket, depot, index)
+	return err
 }
