@@ -4,17 +4,19 @@ package relay
 // subscriber gets that one, however many lie between two commands.
 
 import (
+	"bytes"
+
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/subscribe"
 )
 
 // noteIdle takes each signed block of the relay's epoch. The caller holds the mutex.
 func (r *Relay) noteIdle(block *stream.Signed) {
-	if block.Count > 0 || r.idle != nil && r.idle.Epoch == block.Epoch && r.idle.Number >= block.Number {
+	if block.Count > 0 || block.Time == 0 || r.idle != nil && r.idle.Epoch == block.Epoch && r.idle.Number >= block.Number {
 		return
 	}
 	kept := *block
-	kept.Body = nil // it points into memory that is only lent
+	kept.Body = bytes.Clone(block.Body) // requests to register, in memory that is only lent
 	r.idle = &kept
 	r.signalCursors()
 }
