@@ -46,6 +46,7 @@ type jsonCommand struct {
 type nodeStatus struct {
 	WaitingFor string
 	LastIndex  uint64 `json:",string"`
+	Epoch      uint64 `json:",string"`
 	Agreement  struct{ Leading, Voting bool }
 	Neighbors  []struct{ LanesOut []int }
 }

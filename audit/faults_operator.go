@@ -108,7 +108,7 @@ func (n *nemesis) lull() {
 	defer n.load.quiet.Store(false)
 	n.hold(history.Fault{})
 	if time.Now().After(n.randomUntil) {
-		n.load.awaitFollowers(n.load.epoch, n.load.highest.Load())
+		n.load.awaitFollowers(n.load.epoch.Load(), n.load.highest.Load())
 	}
 }
 

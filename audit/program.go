@@ -96,7 +96,7 @@ func (s tailSource) Subscribe(ctx context.Context, at tidewater.Position) iter.S
 		}
 		wanted := true
 		for lines := json.NewDecoder(bufio.NewReader(out)); wanted; {
-			c := tidewater.Command{Epoch: s.epoch}
+			c := tidewater.Command{Epoch: s.epoch.Load()}
 			if lines.Decode(&c) != nil {
 				break
 			}

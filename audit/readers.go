@@ -106,7 +106,7 @@ func (w *workload) read(ctx context.Context, from source, at tidewater.Position,
 			r.Oldest = trimmed.Oldest
 			return trimmed.Oldest <= at.Index || anew(trimmed.Oldest)
 		}
-		if changed, ok := errors.AsType[*tidewater.EpochError](err); ok && undone && changed.Epoch == w.epoch && changed.FirstIndex == w.kept+1 {
+		if changed, ok := errors.AsType[*tidewater.EpochError](err); ok && undone && changed.Epoch > w.parent && changed.FirstIndex == w.kept+1 {
 			return anew(changed.FirstIndex)
 		}
 		if err != nil {
@@ -115,7 +115,7 @@ func (w *workload) read(ctx context.Context, from source, at tidewater.Position,
 			}
 			return ctx.Err() == nil || w.ctx.Err() != nil
 		}
-		if c.Epoch < w.epoch && c.Index > w.kept {
+		if c.Epoch == w.parent && c.Index > w.kept {
 			undone = true
 			w.reached(r, c)
 			continue
@@ -232,11 +232,11 @@ func (w *workload) readPage(random *rand.Rand, node string) {
 		Epoch    uint64 `json:",string"`
 		Commands []jsonCommand
 	}
-	request := map[string]uint64{"fromIndex": r.From, "epoch": w.epoch, "limit": 20}
+	request := map[string]uint64{"fromIndex": r.From, "epoch": w.epoch.Load(), "limit": 20}
 	switch code := w.api.call(w.offering, 500*time.Millisecond, node, "SubscribeService/Read", request, &page); {
 	case code == "out_of_range":
 		r.Oldest = r.From + 1 // at least
-	case code == "failed_precondition" || code == "" && page.Epoch != w.epoch:
+	case code == "failed_precondition" || code == "" && page.Epoch != w.epoch.Load():
 		w.trouble("%s is of another epoch", r.Reader)
 	case code != "":
 		return

@@ -26,7 +26,7 @@ func (n *nemesis) restore(ctx context.Context) error {
 		return err
 	}
 	w.record = old.record.Restored(now())
-	w.epoch, w.kept, w.revoked, w.users = old.epoch+1, w.record.Kept, old.revoked, old.users
+	w.parent, w.kept, w.revoked, w.users = old.epoch.Load(), w.record.Kept, old.revoked, old.users
 	w.commands.Store(old.commands.Load())
 	n.load, n.kind, n.whole = w, "restore", false
 
@@ -40,7 +40,7 @@ func (n *nemesis) restore(ctx context.Context) error {
 	for i, open := range survivors {
 		w.startFollower(history.Reading{Reader: fmt.Sprint("survivor ", i)}, open)
 	}
-	w.awaitFollowers(old.epoch, old.last.Load())
+	w.awaitFollowers(w.parent, old.last.Load())
 	early, late := w.dial(sites[0]), w.dial(sites[1])
 	// The mistake that the restore undoes.
 	n.operate(append([]string{"trim", "--before", fmt.Sprint(old.last.Load())}, w.reach(outside)...)...)
@@ -54,12 +54,13 @@ func (n *nemesis) restore(ctx context.Context) error {
 	n.each(behind, n.copyDisk)
 	n.each(n.cores, n.restoreOne)
 	n.start(n.cores...)
+	w.learnEpoch()
 	for range 1 + n.random.IntN(20) {
 		w.submitOne()
 	}
 	n.hold(history.Fault{Stalls: true})
 	heal()
-	w.awaitFollowers(w.epoch, w.submitOne())
+	w.awaitFollowers(w.epoch.Load(), w.submitOne())
 	n.returnFromLastEpoch(behind)
 	w.write(func(h *history.History) {
 		h.Trims = append(h.Trims, history.Trim{Before: old.last.Load(), Undone: now()})
@@ -109,7 +110,7 @@ func (n *nemesis) restoreOne(core string) error {
 			err = errors.Join(err, os.RemoveAll(file))
 		}
 	}
-	n.operate("restore", "--data-dir", data, "--credentials", n.credentials(core), "--from", n.backupDir(), "--epoch", fmt.Sprint(n.load.epoch))
+	n.operate("restore", "--data-dir", data, "--credentials", n.credentials(core), "--from", n.backupDir())
 	return err
 }
 

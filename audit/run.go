@@ -42,7 +42,7 @@ func (c *runCommand) Run(ctx context.Context) error {
 	}
 	records, err := c.record(ctx, dir)
 	for i, h := range records {
-		fmt.Println("epoch", i+1)
+		fmt.Println("record", i+1)
 		err = errors.Join(err, c.judge(h), h.Save(filepath.Join(dir, fmt.Sprint("record-", i+1))))
 	}
 	if err != nil {

@@ -58,8 +58,10 @@ type workload struct {
 	loadFlags
 	// streams has connections of its own, for gRPC.
 	api, streams *jsonAPI
-	// epoch is that of the record. After a restore, kept is the last index of the backup.
-	epoch, kept uint64
+	// epoch is that of the record, once the cores have founded it. After a restore, parent
+	// is the backup's epoch, and kept its last index.
+	epoch        atomic.Uint64
+	parent, kept uint64
 	// revoked are credentials files that no node may accept. One goroutine at a time uses it.
 	revoked []string
 	// Writers start no command once offering ends. Nobody waits once ctx ends.
@@ -126,13 +128,25 @@ func newWorkload(ctx context.Context, flags loadFlags, t target) (*workload, err
 	if err := errors.Join(apiErr, streamsErr); err != nil {
 		return nil, err
 	}
-	w := &workload{target: t, loadFlags: flags, api: api, streams: streams, epoch: 1, record: history.History{Cores: t.cores}, ctx: ctx}
+	w := &workload{target: t, loadFlags: flags, api: api, streams: streams, record: history.History{Cores: t.cores}, ctx: ctx}
 	if err := w.awaitReady(t.cores); err != nil {
 		return nil, err
 	}
 	w.ctx, w.cancel = context.WithCancel(ctx)
+	w.learnEpoch()
 	w.offering, w.stopLoad = context.WithCancel(w.ctx)
 	return w, nil
+}
+
+// learnEpoch waits until the first core is in an epoch that is new to the workload.
+func (w *workload) learnEpoch() {
+	w.eventually("the founding of an epoch", func() error {
+		status := w.api.status(w.ctx, w.cores[0])
+		if status.Epoch == 0 || w.epoch.Swap(status.Epoch) == status.Epoch {
+			return fmt.Errorf("%s: %+v", w.cores[0], status)
+		}
+		return nil
+	})
 }
 
 // startWorkload starts all users of a cluster in which nothing is committed yet.

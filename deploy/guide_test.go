@@ -207,19 +207,24 @@ func (s *site) backUpAndRestore() {
 	saved := maps.Clone(s.acked)
 	s.underLoad(func() {})
 	s.acked = saved
+	var before string
+	s.awaitStatus("a core tells its epoch", func(r report) bool {
+		before = r.Nodes[0].Detail.Epoch
+		return before != ""
+	})
 
 	s.stop(cores...)
 	for _, core := range cores {
 		s.follow(core,
 			"mkdir /var/lib/tidewater/before-restore",
 			"find /var/lib/tidewater -maxdepth 1 -type f ! -name revocations.pem -exec mv {} /var/lib/tidewater/before-restore/ ';'",
-			"tidewater restore"+withConfig+" --from /mnt/backup/monday --epoch 2")
+			"tidewater restore"+withConfig+" --from /mnt/backup/monday")
 	}
 	s.start(cores...)
 	s.awaitHealth()
 	s.underLoad(func() {
 		s.awaitStatus("the depots follow the new epoch", func(r report) bool {
-			return !slices.ContainsFunc(r.Nodes, func(n nodeReport) bool { return n.Detail.Epoch != "2" })
+			return !slices.ContainsFunc(r.Nodes, func(n nodeReport) bool { return n.Detail.Epoch == before || n.Detail.Epoch != r.Nodes[0].Detail.Epoch })
 		})
 	})
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/internal/identity"
+	"tidewater.example/tidewater/internal/record"
 	"tidewater.example/tidewater/internal/store"
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/vfs"
@@ -26,16 +27,16 @@ type ownedDataFlags struct {
 	Credentials string `help:"The core's credentials file." type:"path" required:"" placeholder:"FILE" env:"TIDEWATER_CREDENTIALS"`
 }
 
-func (f ownedDataFlags) owner() (name string, id store.Identity, err error) {
-	credentials, err := identity.Load(f.Credentials)
+func (f ownedDataFlags) owner() (credentials *identity.Credentials, id store.Identity, err error) {
+	credentials, err = identity.Load(f.Credentials)
 	if err != nil {
-		return "", id, err
+		return nil, id, err
 	}
 	self := credentials.Self()
 	if self.Role != identity.Core {
-		return "", id, fmt.Errorf("%s is for the role %s, not for a core", f.Credentials, self.Role)
+		return nil, id, fmt.Errorf("%s is for the role %s, not for a core", f.Credentials, self.Role)
 	}
-	return self.Name, store.Identity{Cluster: credentials.Cluster(), Core: self.Core, Cores: credentials.Cores()}, nil
+	return credentials, store.Identity{Cluster: credentials.Cluster(), Core: self.Core, Cores: credentials.Cores()}, nil
 }
 
 // interruptible stops waiting for long work on files when ctx ends. The store
@@ -58,7 +59,11 @@ func interruptible(ctx context.Context, work func() (store.Report, error)) error
 }
 
 func printReport(w io.Writer, r store.Report) {
-	fmt.Fprintf(w, "log of    %v\nepoch     %d\n", r.Identity, r.Epoch.Number)
+	if fmt.Fprintf(w, "log of    %v\n", r.Identity); r.Charter.Stage == record.Founded {
+		fmt.Fprintf(w, "epoch     %d\n", r.Charter.Epoch.Number)
+	} else {
+		fmt.Fprintln(w, "epoch     none yet; it is set when the cores have met")
+	}
 	if next := r.Last.NextIndex(); next > r.Oldest.FirstIndex {
 		fmt.Fprintf(w, "commands  %d to %d\n", r.Oldest.FirstIndex, next-1)
 	} else {
@@ -85,14 +90,18 @@ func (formatCommand) Help() string {
 }
 
 func (c *formatCommand) Run() error {
-	name, id, err := c.owner()
+	credentials, id, err := c.owner()
 	if err != nil {
 		return err
 	}
-	if err := store.Format(vfs.OS{}, c.DataDir, id); err != nil {
+	var parent uint64
+	if credentials.OfFirstRelease() { // Its applications may hold positions in that release's epoch.
+		parent = stream.FirstEpoch
+	}
+	if err := store.FormatAfter(vfs.OS{}, c.DataDir, id, parent); err != nil {
 		return err
 	}
-	fmt.Printf("founded the log of %s in %s\n", name, c.DataDir)
+	fmt.Printf("founded the log of %s in %s\n", credentials.Self().Name, c.DataDir)
 	return nil
 }
 
@@ -124,14 +133,15 @@ func (c *backupCommand) Run(ctx context.Context) error {
 
 type restoreCommand struct {
 	ownedDataFlags
-	From  string `help:"The backup's folder. Use the same backup for every core." type:"path" required:"" placeholder:"DIR"`
-	Epoch uint64 `help:"The new epoch: the same for every core, and higher than any that the cluster has had. A cluster that was never restored is in epoch 1." required:"" placeholder:"N"`
+	From string `help:"The backup's folder. Use the same backup for every core." type:"path" required:"" placeholder:"DIR"`
+	// Epoch is read by nothing. Recipes of the first release pass it.
+	Epoch uint64 `hidden:""`
 }
 
 // Help is the long text of the command.
 func (restoreCommand) Help() string {
 	return "This is for a cluster that has lost a majority of its disks. All that was committed after the backup is lost. " +
-		"Stop every core, move its data folder away, and restore each before starting any."
+		"Stop every core, move its data folder away, and restore each from the same backup. They found a new epoch when they have all met."
 }
 
 func (c *restoreCommand) Run(ctx context.Context) error {
@@ -139,14 +149,13 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return interruptible(ctx, func() (store.Report, error) { return store.Restore(vfs.OS{}, c.From, c.DataDir, id, c.Epoch) })
+	return interruptible(ctx, func() (store.Report, error) { return store.Restore(vfs.OS{}, c.From, c.DataDir, id) })
 }
 
 type vouchCommand struct {
 	ownedDataFlags
 	markFlag
 	DiskIsIntact bool `help:"Confirm that this folder is the one that the core last wrote, and not an older copy." required:""`
-	AcceptLoss   bool `help:"Vouch even for a log that is known to have lost a part. Commands that were committed there may be gone for good."`
 }
 
 // Help is the long text of the command.
@@ -157,19 +166,19 @@ func (vouchCommand) Help() string {
 }
 
 func (c *vouchCommand) Run() error {
-	name, id, err := c.owner()
+	credentials, id, err := c.owner()
 	if err != nil {
 		return err
 	}
 	if !c.DiskIsIntact {
 		return errors.New("nothing was done: --disk-is-intact is false")
 	}
-	if err := store.Vouch(store.Config{Dir: c.DataDir, MarkDir: c.MarkDir, Identity: id}, c.AcceptLoss); errors.Is(err, store.ErrNotWhole) {
-		return fmt.Errorf("%w; vouch for other cores, restore a backup, or add --accept-loss", err)
+	if err := store.Vouch(store.Config{Dir: c.DataDir, MarkDir: c.MarkDir, Identity: id}); errors.Is(err, store.ErrNotWhole) {
+		return fmt.Errorf("%w; vouch for other cores, or back up the core that has the most and restore from that", err)
 	} else if err != nil {
 		return err
 	}
 	fmt.Printf("%s will trust %s if it is started, with its mark in %s, before this machine restarts\n",
-		name, c.DataDir, cmp.Or(c.MarkDir, store.DefaultMarkDir()))
+		credentials.Self().Name, c.DataDir, cmp.Or(c.MarkDir, store.DefaultMarkDir()))
 	return nil
 }

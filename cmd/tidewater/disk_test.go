@@ -10,7 +10,9 @@ import (
 	"tidewater.example/tidewater/internal/devcluster"
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/identity/identitytest"
+	"tidewater.example/tidewater/internal/record"
 	"tidewater.example/tidewater/internal/store"
+	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/vfs"
 )
 
@@ -33,18 +35,22 @@ func TestOfflineCommands(t *testing.T) {
 	expect(store.ErrNoLog, "vouch", "--data-dir", data, "--credentials", core, "--disk-is-intact")
 	expect(nil, "format", "--data-dir", data, "--credentials", core)
 	expect(store.ErrNotEmpty, "format", "--data-dir", data, "--credentials", core)
+	expect(store.ErrUnfounded, "vouch", "--data-dir", data, "--credentials", core, "--disk-is-intact", "--mark-dir", filepath.Join(t.TempDir(), "marks"))
+	log, _, err := store.Open(store.Config{Dir: data, MarkDir: filepath.Join(t.TempDir(), "marks"), Identity: store.Identity{Cluster: ours.Core(0).Cluster(), Cores: 3}})
+	equal(t, "the error of opening", err, nil)
+	equal(t, "that of founding", errors.Join(log.SetCharter(record.Charter{Stage: record.Founded, Epoch: stream.Epoch{Number: 70}}), log.Close()), nil)
 	expect(store.ErrIdentity, "vouch", "--data-dir", data, "--credentials", stranger, "--disk-is-intact")
 	expect(nil, "backup", "--data-dir", data, "--to", backup)
-	expect(store.ErrIdentity, "restore", "--from", backup, "--data-dir", restored, "--credentials", stranger, "--epoch", "2")
+	expect(store.ErrIdentity, "restore", "--from", backup, "--data-dir", restored, "--credentials", stranger)
 	expect(nil, "restore", "--from", backup, "--data-dir", restored, "--credentials", core, "--epoch", "2")
 	expect(nil, "verify", "--data-dir", restored)
 
 	segments, _ := filepath.Glob(filepath.Join(backup, "*.log"))
-	if err := os.Truncate(segments[0], 30); err != nil {
+	if err := os.Truncate(segments[len(segments)-1], 30); err != nil {
 		t.Fatal(err)
 	}
 	expect(store.ErrDamaged, "verify", "--data-dir", backup)
-	expect(store.ErrDamaged, "restore", "--from", backup, "--data-dir", t.TempDir(), "--credentials", core, "--epoch", "2")
+	expect(store.ErrDamaged, "restore", "--from", backup, "--data-dir", t.TempDir(), "--credentials", core)
 }
 
 func TestBackupHoldsWhatWasAcknowledgedBeforeIt(t *testing.T) {

@@ -43,7 +43,7 @@ func TestAPIDocs(t *testing.T) {
 	shell.Env = append(os.Environ(), "PATH="+bin+":"+os.Getenv("PATH"), "D="+startDev(t, t.TempDir(), "--cores", "3", "--receivers", "1").dir)
 	// A client that fails over while it registers uses up two ids, and times differ in each run.
 	withoutIDs := func(s string) string {
-		return regexp.MustCompile(`"client":"?\d+|[-\d]{10}T[:\d]{8}\.\d{6}Z`).ReplaceAllString(s, "")
+		return regexp.MustCompile(`"(client|epoch)":"?\d+|[-\d]{10}T[:\d]{8}\.\d{6}Z`).ReplaceAllString(s, "")
 	}
 	if o := finish(t, shell, ""); o.status != 0 || withoutIDs(o.stdout) != withoutIDs(want.String()) || want.Len() == 0 {
 		t.Errorf("status %d: %s\ngot:\n%s\nwant:\n%s", o.status, o.stderr, o.stdout, want.String())

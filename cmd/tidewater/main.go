@@ -41,7 +41,7 @@ type commandLine struct {
 	// Repair it.
 	Verify  verifyCommand  `cmd:"" help:"Check every block in a backup, or in the data folder of a stopped core."`
 	Backup  backupCommand  `cmd:"" help:"Copy a core's log, also while it runs, and check the copy."`
-	Restore restoreCommand `cmd:"" help:"Make a core's log from a backup, in a new epoch."`
+	Restore restoreCommand `cmd:"" help:"Make a core's log from a backup, for a new epoch."`
 	Vouch   vouchCommand   `cmd:"" help:"Declare a stopped core's disk intact, so that it votes without recovery."`
 
 	// Measure it.

@@ -171,7 +171,8 @@ func (c *Core) openLog() error {
 	c.log, c.seq = log, seq
 	c.machine = paxos.New(c.now(), paxos.Config{
 		Self: c.self, Cores: len(c.names), Run: record.Run(rand.Uint64() | 1),
-		Epoch: log.Epoch(), State: state, Sequencer: seq, Policy: c.config.Policy,
+		Charter: log.Charter(), Draw: stream.DrawEpoch(time.Now(), rand.Uint64()),
+		State: state, Sequencer: seq, Policy: c.config.Policy,
 	})
 	return nil
 }

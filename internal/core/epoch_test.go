@@ -1,26 +1,51 @@
 package core_test
 
 import (
+	"errors"
 	"testing"
 
 	"connectrpc.com/connect"
 
+	"tidewater.example/tidewater"
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/record"
 	"tidewater.example/tidewater/internal/store"
 	"tidewater.example/tidewater/internal/transport"
+	"tidewater.example/tidewater/internal/vfs/faultfs"
 )
 
-// restore gives a core that is down a later epoch of its own log.
-func (c *cluster) restore(i int) {
+func (c *cluster) stop(cores ...int) {
 	c.t.Helper()
-	disk, id := c.disks[i], store.Identity{Cluster: c.authority.Core(i).Cluster(), Core: record.Core(i), Cores: len(c.cores)}
-	disk.Replace("/backup", disk.Snapshot(dataDir))
-	disk.Replace(dataDir, nil)
-	_, err := store.Restore(disk, "/backup", dataDir, id, 2)
-	c.must(err)
+	for _, i := range cores {
+		c.must(c.cores[i].Close())
+	}
+}
+
+// restore gives cores that are down the log of a backup, and starts them.
+func (c *cluster) restore(backup faultfs.Snapshot, cores ...int) {
+	c.t.Helper()
+	for _, i := range cores {
+		disk, id := c.disks[i], store.Identity{Cluster: c.authority.Core(i).Cluster(), Core: record.Core(i), Cores: len(c.cores)}
+		disk.Replace("/backup", backup)
+		disk.Replace(dataDir, nil)
+		_, err := store.Restore(disk, "/backup", dataDir, id)
+		c.must(err)
+		c.start(i)
+	}
+}
+
+// backUp returns the first core's folder, once that holds all that was committed.
+func (c *cluster) backUp() faultfs.Snapshot {
+	for c.ctx.Err() == nil {
+		c.disks[0].Replace("/backup", nil)
+		report, err := store.Backup(c.disks[0], dataDir, "/backup")
+		if c.must(err); report.Last.NextIndex() > uint64(len(c.committed)) {
+			break
+		}
+	}
+	return c.disks[0].Snapshot("/backup")
 }
 
 func (c *cluster) read(i int) error {
@@ -31,20 +56,72 @@ func (c *cluster) read(i int) error {
 	return err
 }
 
-func TestAHistoryOfAnEarlierEpochIsReadOnlyWhileItHasAMajority(t *testing.T) {
+func (c *cluster) refusesReads(i int) {
+	c.t.Helper()
+	if err := c.read(i); connect.CodeOf(err) != connect.CodeUnavailable {
+		c.t.Errorf("reading from core %d gave %v", i, err)
+	}
+}
+
+func TestACoreThatWasRestoredAloneServesNothing(t *testing.T) {
 	c := newCluster(t, 3)
 	c.submit(c.dial(), 10, 10)
-	c.check(0, 1)
-	c.must(c.cores[2].Close())
-	c.restore(2)
-	c.start(2)
-	c.await(0, "it hears of the other epoch", func(s *v1.NodeStatus) bool { return len(s.GetWarnings()) > 0 })
+	backup := c.backUp()
+	c.stop(2)
+	c.restore(backup, 2)
+	c.await(0, "it hears of the other history", func(s *v1.NodeStatus) bool { return len(s.GetWarnings()) > 0 })
+	c.awaitWaiting(2, "empty its data folder")
 	c.submit(c.dial(), 10, 10)
-	c.must(c.read(0))
+	c.refusesReads(2)
+	if epoch := c.cores[2].Status().GetEpoch(); epoch != 0 {
+		t.Errorf("the core is in epoch %d", epoch)
+	}
+	c.stop(1)
+	c.check(0, 1)
+}
 
-	c.must(c.cores[1].Close())
+func TestACoreThatMissedARestoreServesNothingAndTeachesNobody(t *testing.T) {
+	c := newCluster(t, 5)
+	c.submit(c.dial(), 10, 10)
+	backup := c.backUp()
+	c.stop(0, 1, 2, 3, 4)
+	old := c.disks[0].Snapshot(dataDir)
+	c.restore(backup, 0, 1, 2, 3, 4)
+	c.submit(c.dial(), 10, 10)
+	for i := range 5 {
+		c.awaitReady(i)
+	}
+
+	// The empty core hears of the undone epoch first.
+	c.stop(0, 1, 2, 3, 4)
+	c.disks[0].Replace(dataDir, old)
+	c.disks[1].Replace(dataDir, nil)
+	c.start(0)
+	c.start(1)
+	c.awaitWaiting(1, "start or reconnect core-3, core-4, core-5,")
+	for i := 2; i < 5; i++ {
+		c.start(i)
+	}
+	c.awaitReady(1)
+	c.check(1, 1)
 	c.awaitWaiting(0, "of another epoch")
-	if err := c.read(0); connect.CodeOf(err) != connect.CodeUnavailable {
-		t.Errorf("reading gave %v", err)
+	c.refusesReads(0)
+}
+
+func TestTwoRestoresOfOneBackupShareNoClient(t *testing.T) {
+	c := newCluster(t, 1)
+	c.submit(c.dial(), 1, 10)
+	backup := c.backUp()
+	var clients []*tidewater.Client
+	for range 2 {
+		c.stop(0)
+		c.restore(backup, 0)
+		client := c.dial()
+		_, err := client.Submit(c.ctx, []byte("first"))
+		c.must(err)
+		clients = append(clients, client)
+	}
+	if index, err := clients[0].Submit(c.ctx, []byte("second")); !errors.Is(err, tidewater.ErrForgotten) || clients[1].ID() >= 1<<53 {
+		t.Errorf("beside client %d, client %d of the undone epoch got index %d and %v", clients[1].ID(), clients[0].ID(), index, err)
 	}
 }

@@ -98,13 +98,17 @@ func (h *history) askForRepair() int {
 }
 
 // repair takes a block from another core, and reports whether it was a damaged one.
-func (h *history) repair(block stream.Block) bool {
+// It may answer a request that an earlier process made, before a restore.
+func (h *history) repair(block paxos.Block) bool {
+	if block.Epoch != h.Epoch().Number {
+		return false
+	}
 	h.mu.Lock()
 	_, damaged := h.damaged[block.Number]
 	delete(h.damaged, block.Number)
 	h.mu.Unlock()
 	if damaged {
-		if err := h.Repair(block); err != nil {
+		if err := h.Repair(block.Block); err != nil {
 			h.logger.Error("could not repair a block", "block", block.Number, "error", err)
 		}
 		h.askForRepair()

@@ -26,7 +26,7 @@ type received struct {
 
 // receive runs on the goroutine of the connection that brought the message.
 func (c *Core) receive(from record.Core, message paxos.Message) {
-	if block, ok := message.(paxos.Block); ok && c.history.repair(block.Block) {
+	if block, ok := message.(paxos.Block); ok && c.history.repair(block) {
 		return
 	}
 	select {

@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"tidewater.example/tidewater/internal/paxos"
 	"tidewater.example/tidewater/internal/record"
 	"tidewater.example/tidewater/internal/store"
 	"tidewater.example/tidewater/internal/stream"
@@ -56,7 +57,7 @@ func TestDamageThatNobodyReadsIsFound(t *testing.T) {
 			t.Fatalf("found %d damaged blocks, want %d", found, len(spoiled))
 		}
 		for _, n := range spoiled {
-			h.repair(block(n))
+			h.repair(paxos.Block{Block: block(n)})
 			if got, err := log.ReadBlock(n); err != nil || !bytes.Equal(got.Body, block(n).Body) {
 				t.Errorf("block %d is %q, %v", n, got.Body, err)
 			}

@@ -2,7 +2,6 @@ package core
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"strings"
@@ -124,6 +123,8 @@ func (c *Core) whyAway(v *paxos.View) string {
 		return "the core is shutting down"
 	case strangers != 0 && v.Voters().Len() < v.Majority():
 		return c.strangersText(strangers)
+	case v.Me().Epoch.Number == 0:
+		return c.whyUnfounded(v)
 	case !v.Me().Sure:
 		return c.whyRecovering(v)
 	case v.Now-c.standing.inTouchAt > lostFor || c.standing.inTouchAt == 0:
@@ -140,33 +141,13 @@ func (c *Core) whyAway(v *paxos.View) string {
 	}
 }
 
-var (
-	errSuperseded = errors.New("this core's history is of an earlier epoch than another's, so a restore may have undone it")
-	errUnchecked  = errors.New("this core is starting, and has yet to ask the others whether its history is current")
-)
-
-// whyWithhold keeps readers from a history that a restore has undone. A core that
-// cannot vouch for its disk gives the others the time of the promise to tell it so.
-func (c *Core) whyWithhold(v *paxos.View) error {
-	me := v.Me()
-	alike := v.Others().Where(func(p record.Core) bool { return v.Peers[p].Run != 0 })
-	switch {
-	case c.machine.Superseded():
-		return errSuperseded
-	case !me.Sure && me.Epoch.Number > 0 && alike.Len()+1 < v.Majority() && v.Now < stream.Promise:
-		return errUnchecked
-	default:
-		return nil
-	}
-}
-
 func (c *Core) whyRecovering(v *paxos.View) string {
 	switch r := c.machine.Recovery(); {
 	case r.Enough:
 		return "recovery: catching up with the other cores before it votes"
 	case r.Answered == v.Others():
-		return fmt.Sprintf("recovery: only %d cores have whole logs, and %d must; bring back the disks of %s, restore a backup, "+
-			"or, for a new cluster, found the logs with 'tidewater format'", r.Whole.Len(), v.Majority(), c.list(v.All&^r.Whole))
+		return fmt.Sprintf("recovery: only %d cores have whole logs, and %d must; bring back the disks of %s, or restore a backup",
+			r.Whole.Len(), v.Majority(), c.list(v.All&^r.Whole))
 	default:
 		return fmt.Sprintf("recovery: this disk is not proven current, so the core must hear from %d cores that are sure of theirs (it has %d), "+
 			"or from all; start or reconnect %s, or see 'tidewater vouch'", v.Majority(), r.Sure.Len(), c.list(v.Others()&^r.Answered))
@@ -181,11 +162,6 @@ func (c *Core) whyRefuse(v *paxos.View) string {
 		return ""
 	}
 	return fmt.Sprintf("too little disk is left on %s; add space, trim the log or set a retention", c.list(low))
-}
-
-func (c *Core) strangersText(strangers paxos.Set) string {
-	return fmt.Sprintf("the history of %s is of another epoch; restore the same backup on every core, or empty the data folders that are out of date",
-		c.list(strangers))
 }
 
 func (c *Core) list(cores paxos.Set) string {

@@ -13,7 +13,7 @@ import (
 
 // write is what the machine wants stored.
 type write struct {
-	epoch   stream.Epoch
+	charter *record.Charter
 	records []record.Record
 }
 
@@ -32,8 +32,8 @@ func (c *Core) handToWriter(effects paxos.Effects) {
 		_, isRelease := r.(record.Release)
 		return !isRelease && (!isBlock || block.Body != nil)
 	})
-	if hurry || effects.Epoch != (stream.Epoch{}) || len(c.unwritten) > 0 && c.now()-c.unwrittenAt > unhurriedFor {
-		c.writes.put(write{effects.Epoch, c.unwritten})
+	if hurry || effects.Charter != nil || len(c.unwritten) > 0 && c.now()-c.unwrittenAt > unhurriedFor {
+		c.writes.put(write{effects.Charter, c.unwritten})
 		c.unwritten = nil
 	}
 }
@@ -76,8 +76,8 @@ func (w *writer) store(waiting []write) (count int, err error) {
 	default:
 	}
 	for _, next := range waiting {
-		if next.epoch != (stream.Epoch{}) {
-			if err := w.log.SetEpoch(next.epoch); err != nil {
+		if next.charter != nil {
+			if err := w.log.SetCharter(*next.charter); err != nil {
 				return 0, err
 			}
 		}

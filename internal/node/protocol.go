@@ -19,9 +19,9 @@ type Protocol string
 
 // The framed protocols.
 const (
-	Control Protocol = "tidewater-control/1" // agreement's small messages
-	Payload Protocol = "tidewater-payload/1" // agreement's bulk
-	Gossip  Protocol = "tidewater-gossip/1"
+	Control Protocol = "tidewater-control/2" // agreement's small messages
+	Payload Protocol = "tidewater-payload/2" // agreement's bulk
+	Gossip  Protocol = "tidewater-gossip/2"
 	Submit  Protocol = "tidewater-submit/1" // the Go client's
 )
 

@@ -30,8 +30,11 @@ type Status struct {
 	From record.Core
 	Run  record.Run
 	// Seq numbers the statuses of a run.
-	Seq   uint64
-	Epoch stream.Epoch
+	Seq uint64
+	// Epoch is zero until the sender's is founded. Charter is present until then,
+	// and while the sender knows a core whose epoch is not.
+	Epoch   stream.Epoch
+	Charter *record.Charter
 
 	// SentAt is the sender's clock. Echo returns each core's latest SentAt,
 	// plus the time that it was held, which gives that core the round trip.
@@ -125,6 +128,8 @@ func (m FetchBlocks) endsAt(number uint64) bool { return number+1 == m.From+uint
 type Block struct {
 	stream.Block
 	Last bool
+	// Epoch is the number of the history that it is from.
+	Epoch uint64
 }
 
 // Base is a piece of a checkpoint. The pieces, in order, precede the blocks

@@ -22,8 +22,10 @@ type Config struct {
 	Cores int
 	// Run is random, not 0, and new for every process.
 	Run record.Run
-	// Epoch is zero for a log that began empty.
-	Epoch stream.Epoch
+	// Charter is the log's. Draw, from stream.DrawEpoch, is new for every process,
+	// and becomes the epoch's number if it falls to this core to propose one.
+	Charter record.Charter
+	Draw    uint64
 	// State is what the log held, and Sequencer its replay.
 	State     record.State
 	Sequencer *sequencer.Sequencer
@@ -58,8 +60,8 @@ type Nomination struct {
 type Effects struct {
 	Sends  []Send
 	Serves []Serve
-	// Epoch, if not zero, must be stored before Records.
-	Epoch stream.Epoch
+	// Charter, if not nil, must be stored before Records.
+	Charter *record.Charter
 	// Records go to the log. Report them with Synced.
 	Records []record.Record
 	// Outcomes are final, and may be told to clients.
@@ -90,6 +92,7 @@ type Node struct {
 	planAt time.Duration // when the next plan is due
 	out    Effects
 
+	founding founding
 	disk     disk
 	gossip   statusState
 	pool     pool
@@ -121,8 +124,12 @@ func New(now time.Duration, cfg Config) *Node {
 	n.me = n.view.Me()
 	voter, applied := cfg.State.Voter, n.seq.Last().LastSlot
 	*n.me = Status{
-		From: cfg.Self, Run: cfg.Run, Epoch: cfg.Epoch, Sure: cfg.State.Sure,
+		From: cfg.Self, Run: cfg.Run, Sure: cfg.State.Sure,
 		Incarnations: voter.Incarnations, Ballot: voter.Promised, Applied: applied, Dropped: applied,
+	}
+	n.founding = founding{charter: cfg.Charter, told: cfg.Charter, draw: cfg.Draw}
+	if n.founded() {
+		n.me.Epoch = cfg.Charter.Epoch
 	}
 	n.disk.voter, n.disk.whole = voter, voter.Whole
 	n.pool.batches = map[record.BatchID]*pooled{}
@@ -166,7 +173,7 @@ func (n *Node) Receive(now time.Duration, from record.Core, m Message) {
 		n.receiveStatus(from, status)
 		return
 	}
-	if n.view.Peers[from].Run == 0 {
+	if n.view.Peers[from].Run == 0 || !n.founded() {
 		return // not known to share this history
 	}
 	switch m := m.(type) {
@@ -195,6 +202,20 @@ func (n *Node) Poll(now time.Duration) Effects {
 		n.replan()
 	}
 	n.out.WakeAt = n.planAt
+	if !n.founded() {
+		n.found()
+	}
+	if n.founded() {
+		n.agree()
+	}
+	n.sendStatus()
+	out := n.out
+	n.out = Effects{}
+	return out
+}
+
+func (n *Node) agree() {
+	n.openEpoch()
 	n.installBlocks()
 	n.vote()
 	installed := n.me.Applied
@@ -206,10 +227,6 @@ func (n *Node) Poll(now time.Duration) Effects {
 	n.pullMissing()
 	n.tellAbandoned(n.me.Applied > installed)
 	n.expireLoose()
-	n.sendStatus()
-	out := n.out
-	n.out = Effects{}
-	return out
 }
 
 func (n *Node) setTime(now time.Duration) {

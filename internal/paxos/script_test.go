@@ -69,7 +69,8 @@ func (s *script) boot(c record.Core, state record.State) {
 	s.runs++
 	m := &member{}
 	m.Node = paxos.New(s.now, paxos.Config{
-		Self: c, Cores: len(s.cores), Run: s.runs, Epoch: stream.Epoch{Number: 1}, State: state, Sequencer: seq, Policy: &m.policy,
+		Self: c, Cores: len(s.cores), Run: s.runs, Charter: record.Charter{Stage: record.Founded, Epoch: stream.Epoch{Number: 1}},
+		State: state, Sequencer: seq, Policy: &m.policy,
 	})
 	s.cores[c] = m
 }

@@ -18,9 +18,6 @@ type statusState struct {
 	untold   []record.Accept
 	seldomAt time.Duration
 	links    [record.MaxCores]link
-	// strangers are the cores whose last status was of another epoch, and successors
-	// those of them whose epoch is a later one.
-	strangers, successors Set
 }
 
 type link struct {
@@ -55,15 +52,6 @@ func (l *link) retire(s *Status) {
 	l.former = append(l.former[max(len(l.former)+1-maxFormerRuns, 0):], statusName{s.Run, s.Seq})
 }
 
-// Strangers returns the cores that are ignored because they follow another epoch.
-func (n *Node) Strangers() Set { return n.gossip.strangers }
-
-// Superseded reports whether this core's history may have been undone by a restore:
-// another core follows a later epoch, and no majority is left in this one's.
-func (n *Node) Superseded() bool {
-	return n.gossip.successors != 0 && n.view.Voters().Len() < n.view.Majority()
-}
-
 func (n *Node) receiveStatus(via record.Core, s *Status) {
 	if !n.view.Others().Has(s.From) || !n.view.All.Has(s.Ballot.Core) || !n.shareEpoch(s) {
 		return
@@ -85,25 +73,6 @@ func (n *Node) receiveStatus(via record.Core, s *Status) {
 	n.tally(s.Vote.Ballot)
 	deaf := n.view.Others().Where(func(c record.Core) bool { return n.view.Peers[c].Opinion.Deaf.Has(s.From) })
 	n.send(deaf&^n.me.Opinion.Gone&^Only(s.From)&^Only(via), s)
-}
-
-// shareEpoch reports whether the sender follows this core's history. A core
-// whose log began empty takes on the first epoch that it hears of.
-func (n *Node) shareEpoch(s *Status) bool {
-	var none stream.Epoch
-	if n.me.Epoch == none {
-		n.me.Epoch, n.out.Epoch = s.Epoch, s.Epoch
-	}
-	if n.gossip.successors &^= Only(s.From); s.Epoch.Number > n.me.Epoch.Number {
-		n.gossip.successors |= Only(s.From)
-	}
-	if s.Epoch != none && s.Epoch != n.me.Epoch {
-		n.gossip.strangers |= Only(s.From)
-		n.view.Peers[s.From] = Peer{}
-		return false
-	}
-	n.gossip.strangers &^= Only(s.From)
-	return true
 }
 
 func (n *Node) measureLink(s *Status) {
@@ -164,13 +133,13 @@ func (n *Node) sendStatus() {
 	}
 	n.me.Seq, n.me.LastBlock = n.me.Seq+1, n.seq.Last().Number
 	s := *n.me
-	s.SentAt, s.Proposals = n.now, g.proposals
+	s.SentAt, s.Proposals, s.Charter = n.now, g.proposals, n.charterToTell()
 	for c, l := range g.links {
 		if l.theirs > 0 {
 			s.Echo[c] = l.theirs + n.now - l.ours
 		}
 	}
-	if (g.ledgerDue || n.now-g.ledgerAt >= beat) && n.ledgerWanted() {
+	if (g.ledgerDue || n.now-g.ledgerAt >= beat) && n.founded() && n.ledgerWanted() {
 		s.Ledger, g.ledgerAt = n.ledger(), n.now
 	}
 	g.due, g.ledgerDue, g.sentAt, g.proposals = false, false, n.now, nil

@@ -288,15 +288,21 @@ func (n *Node) receiveBlock(from record.Core, m Block) {
 	if s.heardAt = n.now; m.Last && m.Number >= s.from {
 		s.last = m.Number
 	}
-	next := n.seq.Last().Number + 1
-	if t.holds(m.Number) || m.Number < next {
+	if m.Number > n.seq.Last().Number && m.Epoch == n.me.Epoch.Number {
+		t.keep(m.Block)
+	}
+}
+
+// keep holds a block until its turn.
+func (t *transfer) keep(block stream.Block) {
+	if t.holds(block.Number) {
 		return
 	}
 	if t.early == nil {
 		t.early = map[uint64]stream.Block{}
 	}
-	t.early[m.Number] = m.Block
-	t.earlyBytes += blockCost(m.Block)
+	t.early[block.Number] = block
+	t.earlyBytes += blockCost(block)
 	for t.earlyBytes > (maxStripes+2)*stripeBytes && len(t.early) > 1 {
 		latest := slices.Max(slices.Collect(maps.Keys(t.early)))
 		t.earlyBytes -= blockCost(t.early[latest])
@@ -357,6 +363,7 @@ func (n *Node) receiveBase(from record.Core, m Base) {
 
 // History is the part of the log that answers FetchBlocks.
 type History interface {
+	Epoch() stream.Epoch
 	Base() record.Rebase
 	Last() stream.Header
 	ReadBlock(number uint64) (stream.Block, error)
@@ -384,7 +391,7 @@ func Answer(log History, m FetchBlocks) iter.Seq2[Message, error] {
 			}
 			left -= blockCost(block)
 			last = left <= 0 || from >= log.Last().Number || m.endsAt(from)
-			if !yield(Block{Block: block, Last: last}, nil) {
+			if !yield(Block{Block: block, Last: last, Epoch: log.Epoch().Number}, nil) {
 				return
 			}
 		}

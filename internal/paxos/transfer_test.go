@@ -12,6 +12,7 @@ import (
 // evenLog is so many blocks of 10 KiB.
 type evenLog uint64
 
+func (evenLog) Epoch() stream.Epoch   { return stream.Epoch{} }
 func (evenLog) Base() record.Rebase   { return record.Rebase{} }
 func (l evenLog) Last() stream.Header { return stream.Header{Number: uint64(l)} }
 

@@ -44,8 +44,8 @@ func Decode(b []byte) (Message, error) {
 	case kindFetchBlocks:
 		m = FetchBlocks{From: r.Uint(), Bytes: r.Int(transferBytes)}
 	case kindBlock:
-		header, last := stream.ReadHeader(r), r.Bool()
-		m = Block{Block: stream.Block{Header: header, Body: r.Rest()}, Last: last}
+		header, last, epoch := stream.ReadHeader(r), r.Bool(), r.Uint()
+		m = Block{Block: stream.Block{Header: header, Body: r.Rest()}, Last: last, Epoch: epoch}
 	case kindBase:
 		m = Base{Header: stream.ReadHeader(r), Offset: r.Int(maxTableBytes), Total: r.Int(maxTableBytes), Piece: r.Rest()}
 	default:
@@ -80,7 +80,7 @@ func (m FetchBlocks) Append(b []byte) []byte {
 
 // Append implements Message.
 func (m Block) Append(b []byte) []byte {
-	return codec.AppendBool(m.Header.Append(append(b, kindBlock)), m.Last)
+	return codec.AppendUint(codec.AppendBool(m.Header.Append(append(b, kindBlock)), m.Last), m.Epoch)
 }
 
 // Append implements Message.
@@ -91,7 +91,7 @@ func (m Base) Append(b []byte) []byte {
 // Append implements Message.
 func (s *Status) Append(b []byte) []byte {
 	b = codec.AppendFixed(codec.AppendUint(append(b, kindStatus), s.From), uint64(s.Run))
-	b = s.Epoch.Append(codec.AppendUint(b, s.Seq))
+	b = appendCharter(s.Epoch.Append(codec.AppendUint(b, s.Seq)), s.Charter)
 	b = codec.AppendUint(appendTimes(appendTimes(b, s.SentAt), s.Echo[:]...), s.Clock)
 	b = s.Ballot.Append(s.Incarnations.Append(codec.AppendBool(b, s.Sure)))
 	b = codec.AppendUint(codec.AppendBool(b, s.Leading), s.Proposed)
@@ -109,7 +109,7 @@ func (s *Status) Append(b []byte) []byte {
 func readStatus(r *codec.Reader) *Status {
 	s := &Status{
 		From: record.ReadCore(r), Run: readRun(r), Seq: r.Uint(),
-		Epoch:  stream.ReadEpoch(r),
+		Epoch: stream.ReadEpoch(r), Charter: readCharter(r),
 		SentAt: readTime(r), Echo: readPerCore(r, readTime), Clock: stream.Time(r.Uint()),
 		Sure: r.Bool(), Incarnations: record.ReadIncarnations(r),
 		Ballot: record.ReadBallot(r), Leading: r.Bool(), Proposed: r.Uint(),
@@ -158,6 +158,20 @@ func readLedger(r *codec.Reader) *Ledger {
 		Voter: record.Voter{Promised: record.ReadBallot(r), Incarnations: record.ReadIncarnations(r), Whole: r.Bool()},
 		Heard: readPerCore(r, readRun), Accepts: readList(r, record.ReadAccept),
 	}
+}
+
+func appendCharter(b []byte, c *record.Charter) []byte {
+	if b = codec.AppendBool(b, c != nil); c == nil {
+		return b
+	}
+	return c.Append(b)
+}
+
+func readCharter(r *codec.Reader) *record.Charter {
+	if !r.Bool() {
+		return nil
+	}
+	return new(record.ReadCharter(r))
 }
 
 func (p Prefix) append(b []byte) []byte { return codec.AppendUint(p.Ballot.Append(b), p.To) }

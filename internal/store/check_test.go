@@ -34,7 +34,7 @@ func TestMarkFolderThatOthersControlIsRefused(t *testing.T) {
 			if err := spoil(r.config.MarkDir); err != nil {
 				t.Skip(err) // only root can give a folder away
 			}
-			wantError(t, store.Vouch(r.config, false), vfs.ErrNotPrivate)
+			wantError(t, store.Vouch(r.config), vfs.ErrNotPrivate)
 			if _, err := os.Stat(victim); err == nil {
 				t.Fatal("the link was followed")
 			}

@@ -59,7 +59,7 @@ func samplePayload() (payload []byte) {
 // FuzzSegment gives its inputs right checksums, to reach the decoders behind them.
 func FuzzSegment(f *testing.F) {
 	f.Add(samplePayload(), samplePayload(), []byte("tail"))
-	half := newMeta(fuzzIdentity, stream.Epoch{}).encode()
+	half := newMeta(fuzzIdentity).encode()
 	f.Fuzz(func(t *testing.T, first, second, raw []byte) {
 		use(t, faultfs.Snapshot{
 			metaName:             append(cloneOrNil(half), half...),
@@ -71,7 +71,7 @@ func FuzzSegment(f *testing.F) {
 }
 
 func FuzzMeta(f *testing.F) {
-	f.Add(newMeta(fuzzIdentity, stream.Epoch{Number: 1}).encode()[:64])
+	f.Add(newMeta(fuzzIdentity).drafted(fuzzIdentity, stream.Epoch{FirstIndex: 1}, stream.Header{}).encode()[:64])
 	f.Fuzz(func(t *testing.T, data []byte) {
 		use(t, faultfs.Snapshot{metaName: append(sealed(cloneOrNil(data)), sealed(cloneOrNil(data))...)}, data)
 	})

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	formatVersion = 1
+	formatVersion = 2
 	magic         = "tidewater log"
 	// metaSectorBytes keeps the two copies in the meta file apart.
 	metaSectorBytes = 4096
@@ -31,21 +31,48 @@ const (
 type meta struct {
 	identity     Identity
 	logID        uint64 // Drawn when the folder was founded, restored or found empty.
-	epoch        stream.Epoch
+	version      uint64 // That of the file as it was read.
+	backup       bool   // It is a copy, from which no core may run.
+	charter      record.Charter
 	firstSegment uint64 // Any segment below it is left over.
 	oldest       stream.Header
 	base         record.Rebase
 }
 
-func newMeta(id Identity, epoch stream.Epoch) meta {
-	return meta{identity: id, logID: randomID(), epoch: epoch, oldest: following(stream.Header{})}
+func newMeta(id Identity) meta {
+	return meta{identity: id, logID: randomID(), version: formatVersion, oldest: following(stream.Header{})}
+}
+
+// epoch is zero until it is founded.
+func (m meta) epoch() stream.Epoch {
+	if m.charter.Stage != record.Founded {
+		return stream.Epoch{}
+	}
+	return m.charter.Epoch
+}
+
+// drafted returns m for a new log, whose epoch the cores have yet to found.
+func (m meta) drafted(id Identity, epoch stream.Epoch, opener stream.Header) meta {
+	m.identity, m.logID, m.backup = id, randomID()|1, false // 0 stands for no founder.
+	m.charter = record.Charter{Stage: record.Drafted, Epoch: epoch, Opener: opener}
+	m.charter.Founders[id.Core] = m.logID
+	return m
+}
+
+// readCharter1 reads the epoch of version 1, in which each followed the number before it.
+func readCharter1(r *codec.Reader) record.Charter {
+	number, firstIndex := r.Uint(), r.Uint()
+	if number == 0 {
+		return record.Charter{}
+	}
+	return record.Charter{Stage: record.Founded, Epoch: stream.Epoch{Number: number, Parent: number - 1, FirstIndex: firstIndex}}
 }
 
 // encode returns one of the file's two equal halves.
 func (m meta) encode() []byte {
 	b := codec.AppendUint([]byte(magic), formatVersion)
 	b = codec.AppendUint(codec.AppendUint(codec.AppendBytes(b, m.identity.Cluster), m.identity.Core), m.identity.Cores)
-	b = codec.AppendUint(codec.AppendUint(codec.AppendFixed(b, m.logID), m.epoch.Number), m.epoch.FirstIndex)
+	b = m.charter.Append(codec.AppendBool(codec.AppendFixed(b, m.logID), m.backup))
 	b = m.base.Header.Append(m.oldest.Append(codec.AppendUint(b, m.firstSegment)))
 	b = codec.AppendBytes(b, m.base.Table)
 	return sealed(append(b, make([]byte, metaSectorBytes-(len(b)+4)%metaSectorBytes)...))
@@ -57,17 +84,18 @@ func decodeMeta(file []byte) (meta, error) {
 		if string(r.Take(len(magic))) != magic {
 			continue
 		}
-		if v := r.Uint(); v != formatVersion {
-			return meta{}, fmt.Errorf("%w %d; this program reads version %d", ErrVersion, v, formatVersion)
+		m := meta{version: r.Uint()}
+		if m.version < 1 || m.version > formatVersion {
+			return meta{}, fmt.Errorf("%w %d; this program reads versions 1 to %d", ErrVersion, m.version, formatVersion)
 		}
-		m := meta{
-			identity:     Identity{Cluster: string(r.Bytes()), Core: record.ReadCore(r), Cores: r.Int(record.MaxCores)},
-			logID:        r.Fixed(),
-			epoch:        stream.Epoch{Number: r.Uint(), FirstIndex: r.Uint()},
-			firstSegment: r.Uint(),
-			oldest:       stream.ReadHeader(r),
-			base:         record.Rebase{Header: stream.ReadHeader(r), Table: cloneOrNil(r.Bytes())},
+		m.identity = Identity{Cluster: string(r.Bytes()), Core: record.ReadCore(r), Cores: r.Int(record.MaxCores)}
+		if m.logID = r.Fixed(); m.version == 1 {
+			m.charter = readCharter1(r)
+		} else {
+			m.backup, m.charter = r.Bool(), record.ReadCharter(r)
 		}
+		m.firstSegment, m.oldest = r.Uint(), stream.ReadHeader(r)
+		m.base = record.Rebase{Header: stream.ReadHeader(r), Table: cloneOrNil(r.Bytes())}
 		if r.Err() == nil {
 			return m, nil
 		}

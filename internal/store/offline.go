@@ -17,15 +17,19 @@ const (
 	copyChunkBytes    = 4 << 20
 )
 
-// Format founds a log, whole and in epoch 1, in a folder that holds none. It is
-// for the cores of a new cluster, and never for one that has lost its disk.
-func Format(fs vfs.FS, dir string, id Identity) error {
+// Format drafts an empty log, in a folder that holds none. It is for the cores of
+// a new cluster, which found its epoch when they have all met.
+func Format(fs vfs.FS, dir string, id Identity) error { return FormatAfter(fs, dir, id, 0) }
+
+// FormatAfter is Format for a cluster that may have had the epoch parent, with
+// which the new one shares no command.
+func FormatAfter(fs vfs.FS, dir string, id Identity, parent uint64) error {
 	l, err := lockLog(fs, dir, true)
 	if err != nil {
 		return err
 	}
 	l.w.voter.Whole = true
-	if err = l.found(newMeta(id, stream.Epoch{Number: 1, FirstIndex: 1})); err == nil {
+	if err = l.found(newMeta(id).drafted(id, stream.Epoch{Parent: parent, FirstIndex: 1}, stream.Header{})); err == nil {
 		err = l.roll(false)
 	}
 	return l.finish(err)
@@ -34,7 +38,7 @@ func Format(fs vfs.FS, dir string, id Identity) error {
 // Report is what Verify found.
 type Report struct {
 	Identity     Identity
-	Epoch        stream.Epoch
+	Charter      record.Charter
 	Oldest, Last stream.Header
 	Bytes        int64
 	// Whole is what the log says of itself, as in record.Voter.
@@ -92,7 +96,7 @@ func (l *Log) verify() (Report, error) {
 		return Report{}, err
 	}
 	r := Report{
-		Identity: l.meta.identity, Epoch: l.meta.epoch, Oldest: l.meta.oldest, Last: l.last,
+		Identity: l.meta.identity, Charter: l.meta.charter, Oldest: l.meta.oldest, Last: l.last,
 		Whole: l.w.voter.Whole, Torn: t.torn, Lost: l.damage,
 	}
 	if t.segment.number == 0 {
@@ -117,23 +121,24 @@ func (l *Log) verify() (Report, error) {
 
 // Backup copies the log in dir, which may be in use, to a folder that holds
 // none, and verifies the copy. It has every block that the log had at the start.
+// Open refuses the copy: a core that ran from it would reuse the later indexes.
 func Backup(fs vfs.FS, dir, to string) (Report, error) {
-	return copyLog(fs, dir, to, func(*Log, Report) error { return nil })
+	return copyLog(fs, dir, to, func(l *Log, _ Report) error {
+		l.meta.backup = true
+		return nil
+	})
 }
 
-// Restore makes a core's log from a backup, in a folder that holds none. The
-// same backup and epoch number give every core the same history. The number
-// must be higher than any that the cluster has had.
-func Restore(fs vfs.FS, backup, dir string, id Identity, epoch uint64) (Report, error) {
+// Restore drafts a core's log from a backup, in a folder that holds none. Cores that
+// were given equal backups found a new epoch when they have all met.
+func Restore(fs vfs.FS, backup, dir string, id Identity) (Report, error) {
 	from, err := folder{fs: fs, dir: backup}.readMeta()
 	switch {
 	case err != nil:
 	case from.identity.Cluster != id.Cluster:
 		err = fmt.Errorf("%w: it belongs to cluster %q, not %q", ErrIdentity, from.identity.Cluster, id.Cluster)
-	case from.epoch.Number == 0:
-		err = errors.New("its core had not joined the cluster yet")
-	case epoch <= from.epoch.Number || epoch > maxEpoch:
-		err = fmt.Errorf("it is of epoch %d, so the new epoch must be from %d to %d", from.epoch.Number, from.epoch.Number+1, maxEpoch)
+	case from.charter.Stage != record.Founded:
+		err = ErrUnfounded
 	}
 	if err != nil {
 		return Report{}, fmt.Errorf("backup %s: %w", backup, err)
@@ -142,25 +147,14 @@ func Restore(fs vfs.FS, backup, dir string, id Identity, epoch uint64) (Report, 
 		opener := following(r.Last)
 		// It takes a slot, because cores tell by slots whether they lack a block.
 		opener.LastSlot, opener.Time = r.Last.LastSlot+1, r.Last.Time
-		// One gap for each epoch skipped, in which client ids were handed out too.
-		opener.LastClient = r.Last.LastClient + stream.RestoreClientGap*stream.ClientID(epoch-r.Epoch.Number)
-		l.meta.identity, l.meta.logID = id, randomID()
-		l.meta.epoch = stream.Epoch{Number: epoch, FirstIndex: opener.FirstIndex}
-		if epoch > r.Epoch.Number+1 {
-			l.meta.epoch.FirstIndex = 1 // The backup knows nothing of the epoch before this one.
-		}
+		opener.LastClient = r.Last.LastClient + stream.RestoreClientGap
+		l.meta = l.meta.drafted(id, stream.Epoch{Parent: r.Charter.Epoch.Number, FirstIndex: opener.FirstIndex}, opener)
 		l.w.voter = record.Voter{Whole: true}
 		clear(l.w.accepts)
 		clear(l.w.batches)
-		if err := l.roll(false); err != nil {
-			return err
-		}
-		return l.append([]record.Record{record.Block{Header: opener}})
+		return l.roll(false)
 	})
 }
-
-// maxEpoch keeps client ids, which rise by a gap in each epoch, from overflowing.
-const maxEpoch = 1 << 30
 
 // copyLog copies a log, verifies the copy and lets adapt change it. The meta
 // file comes last, so no core starts from a copy that is not finished.
@@ -183,7 +177,7 @@ func copyLog(fs vfs.FS, dir, to string, adapt func(*Log, Report) error) (Report,
 	if err == nil {
 		err = l.writeMeta(l.meta)
 	}
-	r.Identity, r.Epoch, r.Last = l.meta.identity, l.meta.epoch, l.last
+	r.Identity, r.Charter = l.meta.identity, l.meta.charter
 	return r, l.finish(err)
 }
 
@@ -243,23 +237,25 @@ func (f folder) copyFile(from folder, name string) (err error) {
 
 // Vouch declares that a log holds all that its core ever wrote, so that the
 // next Open since this boot is sure. If that is false, a commit can be lost.
-// It refuses a log that is known not to be whole, unless acceptLoss is set.
-func Vouch(c Config, acceptLoss bool) error {
+// It refuses a log that is known not to be whole: only a restore may go on from
+// that, since it tells the readers.
+func Vouch(c Config) error {
 	f := folder{fs: c.fs(), dir: c.Dir}
-	m, err := f.readMeta()
-	if err == nil && m.epoch.Number == 0 {
-		err = fmt.Errorf("%w but one that began empty and has learned nothing since", ErrNoLog)
-	}
-	if err != nil {
+	if _, err := f.readMeta(); err != nil {
 		return f.explain(err)
 	}
 	l, state, err := Open(c)
 	if err != nil {
 		return err
 	}
-	if !state.Voter.Whole && !acceptLoss {
+	if l.Charter().Stage != record.Founded {
+		return l.finish(ErrUnfounded)
+	}
+	if !state.Voter.Whole {
 		return l.finish(ErrNotWhole)
 	}
-	state.Voter.Whole = true
+	// As after any recovery: a machine that ran this core before may still be sure
+	// of its own disk, and its votes must count no more.
+	state.Voter.Incarnations[c.Identity.Core]++
 	return l.finish(l.append([]record.Record{state.Voter, record.Sure(true)}))
 }

@@ -65,10 +65,13 @@ func (l *Log) finish(err error) error { return l.explain(errors.Join(err, l.Clos
 func (l *Log) open(id Identity, markDir string) (state record.State, err error) {
 	l.meta, err = l.readMeta()
 	if errors.Is(err, ErrNoLog) {
-		err = l.found(newMeta(id, stream.Epoch{}))
+		err = l.found(newMeta(id))
 	}
 	if err != nil {
 		return state, err
+	}
+	if l.meta.backup {
+		return state, ErrBackup
 	}
 	if l.meta.identity != id {
 		return state, fmt.Errorf("%w: it belongs to %v, and this is %v", ErrIdentity, l.meta.identity, id)
@@ -144,7 +147,8 @@ func (l *Log) settle(t tail, sure bool) error {
 			return err
 		}
 	}
-	if t.rebasing {
+	// An earlier program must refuse the folder before it meets a segment of this version.
+	if t.rebasing || l.meta.version < formatVersion {
 		if err := l.writeMeta(l.meta); err != nil {
 			return err
 		}

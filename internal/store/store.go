@@ -56,6 +56,11 @@ var (
 	ErrNoLog = errors.New("holds no log")
 	// ErrNotEmpty is the cause of a refusal to write over a log.
 	ErrNotEmpty = errors.New("already holds a log")
+	// ErrBackup is the cause of a refusal to run a core from a backup's folder.
+	ErrBackup = errors.New("holds a backup, from which no core may run: to replace this core, empty the folder; " +
+		"to take the whole cluster back, move the backup elsewhere and use 'tidewater restore' on every core")
+	// ErrUnfounded is the cause of a refusal to vouch for or restore a log that has no epoch.
+	ErrUnfounded = errors.New("its core has not yet joined the others since it was formatted, restored or emptied")
 	// ErrNotWhole is the cause of a refusal to vouch for a log.
 	ErrNotWhole = errors.New("the log began empty, was damaged or is an old copy, and has not been refilled")
 
@@ -212,18 +217,18 @@ func (l *Log) Oldest() stream.Header { return l.currentMeta().oldest }
 // below Oldest. It is zero if no block was ever removed.
 func (l *Log) Base() record.Rebase { return l.currentMeta().base }
 
-// Epoch returns the epoch. It is zero for a log that began empty, until SetEpoch.
-func (l *Log) Epoch() stream.Epoch { return l.currentMeta().epoch }
+// Epoch returns the epoch, which is zero until it is founded.
+func (l *Log) Epoch() stream.Epoch { return l.currentMeta().epoch() }
 
-// SetEpoch durably sets the epoch.
-func (l *Log) SetEpoch(epoch stream.Epoch) error {
+// Charter says which history the log holds, and how far its founding has come.
+func (l *Log) Charter() record.Charter { return l.currentMeta().charter }
+
+// SetCharter durably replaces the charter.
+func (l *Log) SetCharter(charter record.Charter) error {
 	l.metaMu.Lock()
 	defer l.metaMu.Unlock()
 	m := l.currentMeta()
-	if m.epoch == epoch {
-		return nil
-	}
-	m.epoch = epoch
+	m.charter = charter
 	return l.explain(l.setMeta(m))
 }
 

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"hash/crc32"
 	"path/filepath"
-	"reflect"
 	"sync"
 	"testing"
 	"time"
@@ -53,10 +52,10 @@ func TestEmptyFolderFoundsNothing(t *testing.T) {
 		}
 		r.must(r.log.Close())
 	}
-	wantError(t, store.Vouch(r.config, true), store.ErrNoLog)
+	wantError(t, store.Vouch(r.config), store.ErrUnfounded)
 	r.open()
 	epoch := stream.Epoch{Number: 3, FirstIndex: 9}
-	r.must(r.log.SetEpoch(epoch))
+	r.must(r.log.SetCharter(record.Charter{Stage: record.Founded, Epoch: epoch}))
 	r.fs.PowerCut()
 	if r.open(); r.log.Epoch() != epoch {
 		t.Fatalf("the epoch is %+v", r.log.Epoch())
@@ -77,7 +76,7 @@ func TestWrongFoldersAreRefused(t *testing.T) {
 	}
 	files := r.fs.Snapshot("/data")
 	half := files["meta"][:len(files["meta"])/2]
-	half[len("tidewater log")] = 2
+	half[len("tidewater log")] = 3
 	r.fs.Replace("/data", files)
 	r.must(openError(r.config)) // The second copy is good.
 
@@ -192,56 +191,6 @@ func TestReadersAndBackupsBesideTheWriter(t *testing.T) {
 	close(done)
 	wg.Wait()
 	r.checkIntact()
-}
-
-func TestRestoreGivesEveryCoreOneHistory(t *testing.T) {
-	r := newRig(t, 1)
-	r.fill(60)
-	r.must(r.log.Trim(r.log.Last().FirstIndex / 2))
-	last := r.log.Last()
-	_, err := store.Backup(r.fs, "/data", "/backup")
-	r.must(err)
-	_, err = store.Restore(r.fs, "/backup", "/new", identity, 1)
-	if err == nil {
-		t.Fatal("restored into the same epoch")
-	}
-	opener := stream.Header{Number: last.Number + 1, FirstIndex: last.NextIndex(), LastSlot: last.LastSlot + 1, LastClient: 2 * stream.RestoreClientGap}
-	r.blocks[opener.Number] = stream.Block{Header: opener}
-	want := record.State{Voter: record.Voter{Whole: true}, Checkpoint: r.model.checkpoint.Header, Table: r.model.checkpoint.Table, Last: opener}
-	for core, dir := range []string{"/a", "/b", "/c"} {
-		r.config.Dir, r.config.Identity.Core = dir, record.Core(core)
-		_, err := store.Restore(r.fs, "/backup", dir, r.config.Identity, 3)
-		r.must(err)
-		if got := r.open(); !reflect.DeepEqual(got, want) || r.log.Epoch() != (stream.Epoch{Number: 3, FirstIndex: 1}) {
-			t.Fatalf("got %+v in epoch %+v, want %+v", got, r.log.Epoch(), want)
-		}
-		r.checkIntact()
-	}
-	report, err := store.Restore(r.fs, "/backup", "/next", identity, 2)
-	if err != nil || report.Epoch != (stream.Epoch{Number: 2, FirstIndex: opener.FirstIndex}) {
-		t.Fatalf("restored into %+v, %v", report.Epoch, err)
-	}
-	_, err = store.Backup(r.fs, "/data", "/backup")
-	wantError(t, err, store.ErrNotEmpty)
-}
-
-func TestVouch(t *testing.T) {
-	r := newRig(t, 1)
-	r.fill(10)
-	r.fs.PowerCut()
-	r.must(store.Vouch(r.config, false))
-	if !r.restart().Sure {
-		t.Fatal("not sure after Vouch")
-	}
-	old := r.fs.Snapshot("/data")
-	r.fill(10)
-	r.fs.Kill()
-	r.fs.Replace("/data", old)
-	wantError(t, store.Vouch(r.config, false), store.ErrNotWhole)
-	r.must(store.Vouch(r.config, true))
-	if !r.open().Sure {
-		t.Fatal("not sure after a loss was accepted")
-	}
 }
 
 func TestScatteredBlock(t *testing.T) {

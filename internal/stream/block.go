@@ -57,17 +57,3 @@ type Block struct {
 	// which only cores read. Nobody writes to it once the block exists.
 	Body []byte
 }
-
-// Epoch names one history. Restoring a cluster from a backup starts a new one.
-type Epoch struct {
-	// Number is 1 for a new cluster, and higher after each restore.
-	Number uint64
-	// FirstIndex is the first index at which this history may differ from the
-	// one before it.
-	FirstIndex uint64
-}
-
-// RestoreClientGap is added to LastClient by the empty block that opens a
-// restored epoch. Cores forget every client at such a jump, and never hand out
-// an id that the lost part of the history may have used.
-const RestoreClientGap ClientID = 1 << 32

@@ -13,14 +13,6 @@ const (
 // MaxHeadBytes is the size of the longest result of Signed.AppendHead.
 const MaxHeadBytes = 9*10 + sealBytes
 
-// Append appends the encoding of e: its two fields as uvarints.
-func (e Epoch) Append(b []byte) []byte {
-	return codec.AppendUint(codec.AppendUint(b, e.Number), e.FirstIndex)
-}
-
-// ReadEpoch reads what Epoch.Append wrote.
-func ReadEpoch(r *codec.Reader) Epoch { return Epoch{Number: r.Uint(), FirstIndex: r.Uint()} }
-
 // Signed is a block as it travels between nodes.
 //
 //	epoch | header | seal | body, to the end

@@ -32,7 +32,7 @@ func (e *TrimmedError) Error() string {
 	return fmt.Sprintf("index %d was trimmed: the oldest index left is %d", e.Index, e.Oldest)
 }
 
-// EpochError says that the cluster was restored from a backup, and that the
+// EpochError says that the cluster was restored or formatted, and that the
 // subscriber may have applied commands that the new history lacks.
 type EpochError struct {
 	// Was is the subscriber's epoch, and Epoch the cluster's.
@@ -42,7 +42,7 @@ type EpochError struct {
 }
 
 func (e *EpochError) Error() string {
-	return fmt.Sprintf("the cluster was restored from a backup (epoch %d, was %d): commands from index %d on may differ; "+
+	return fmt.Sprintf("the cluster was restored from a backup or formatted again (epoch %d, was %d): commands from index %d on may differ; "+
 		"undo their effects and subscribe again from there", e.Epoch, e.Was, e.FirstIndex)
 }
 
@@ -58,11 +58,14 @@ type Position struct {
 // may not yet if that epoch is older than its own, and never, which is an
 // error, if it has read past the point where the two part.
 func (p Position) Admits(epoch stream.Epoch) (bool, error) {
-	if p.Epoch == 0 || epoch.Number <= p.Epoch {
+	if p.Epoch == 0 || p.Epoch == stream.FirstEpoch && epoch.Parent == 0 {
+		return true, nil
+	}
+	if epoch.Number <= p.Epoch {
 		return epoch.Number >= p.Epoch, nil
 	}
-	parts := uint64(1) // an epoch only knows where it parts from the one just before
-	if epoch.Number == p.Epoch+1 {
+	parts := uint64(1) // an epoch only knows where it parts from its parent
+	if p.Epoch == epoch.Parent {
 		parts = max(epoch.FirstIndex, 1)
 	}
 	if p.Index > parts {

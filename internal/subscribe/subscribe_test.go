@@ -23,7 +23,7 @@ import (
 )
 
 func TestAdmits(t *testing.T) {
-	restored := stream.Epoch{Number: 3, FirstIndex: 10}
+	restored := stream.Epoch{Number: 3, Parent: 2, FirstIndex: 10}
 	for _, c := range []struct {
 		at    subscribe.Position
 		admit bool

@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"tidewater.example/tidewater/internal/identity"
@@ -65,6 +66,9 @@ func (e *Endpoint) Dial(ctx context.Context, addr, protocol string, servers []id
 	config := e.Credentials.ClientTLS(servers, protocol, renewOffer)
 	s := &Session{dialed: true, secure: func(c net.Conn) *tls.Conn { return tls.Client(c, config) }}
 	if err := e.handshake(ctx, plain, s); err != nil {
+		if strings.Contains(err.Error(), "no application protocol") { // a TLS alert has no exported type
+			err = fmt.Errorf("%w: that node runs another version of tidewater; upgrade all nodes to one", err)
+		}
 		return nil, fmt.Errorf("handshake with %s for %s: %w", addr, protocol, err)
 	}
 	return s, nil

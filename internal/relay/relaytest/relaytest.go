@@ -123,7 +123,7 @@ func (c *Cores) Restore(blocks int) {
 	c.Stop()
 	c.log.mu.Lock()
 	c.log.blocks = c.log.blocks[:blocks:blocks]
-	c.log.epoch = stream.Epoch{Number: c.log.epoch.Number + 1, FirstIndex: c.log.blocks[blocks-1].NextIndex()}
+	c.log.epoch = stream.Epoch{Number: c.log.epoch.Number + 1, Parent: c.log.epoch.Number, FirstIndex: c.log.blocks[blocks-1].NextIndex()}
 	c.log.mu.Unlock()
 	c.Commit()
 	c.Resume()

@@ -62,7 +62,7 @@ type process struct {
 	// callers are the clients that have sent something to this process.
 	callers []*client
 
-	epoch   stream.Epoch // yet to be stored
+	charter *record.Charter // yet to be stored
 	queued  []record.Record
 	writing []record.Record // being synced
 
@@ -100,7 +100,8 @@ func (c *core) start() {
 	p := &process{core: c, log: log, started: c.clock.read(w.Now())}
 	p.policy = forced.Agreement(c.settings, rand.New(rand.NewPCG(w.rng.Uint64(), 0)))
 	p.node = paxos.New(0, paxos.Config{
-		Self: c.id, Cores: w.shape.cores, Run: record.Run(w.rng.Uint64() | 1), Epoch: log.Epoch(),
+		Self: c.id, Cores: w.shape.cores, Run: record.Run(w.rng.Uint64() | 1),
+		Charter: log.Charter(), Draw: stream.DrawEpoch(time.Time{}, uint64(w.Now())+uint64(c.id)),
 		State: state, Sequencer: seq, Policy: p.policy, KeepBytes: w.shape.keepBytes,
 	})
 	c.process = p
@@ -230,8 +231,8 @@ func (p *process) poll() {
 	for _, c := range p.callers {
 		c.tell(effects.Outcomes)
 	}
-	if effects.Epoch != (stream.Epoch{}) {
-		p.epoch = effects.Epoch
+	if effects.Charter != nil {
+		p.charter = effects.Charter
 	}
 	p.queued = append(p.queued, effects.Records...)
 	p.write()
@@ -326,11 +327,11 @@ func (p *process) write() {
 			return
 		}
 		records := p.writing
-		if p.epoch != (stream.Epoch{}) && !p.disk.try(p.log.SetEpoch(p.epoch)) || !p.disk.try(p.log.Append(records)) {
+		if p.charter != nil && !p.disk.try(p.log.SetCharter(*p.charter)) || !p.disk.try(p.log.Append(records)) {
 			return
 		}
 		p.w.check.synced(p.id, records)
-		p.writing, p.epoch = nil, stream.Epoch{}
+		p.writing, p.charter = nil, nil
 		p.do(func() {
 			p.node.Synced(p.now(), len(records))
 			p.reportDisk()

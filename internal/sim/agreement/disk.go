@@ -43,15 +43,24 @@ func newDisk(c *core) *disk {
 		Identity: store.Identity{Cluster: "simulated", Core: c.id, Cores: w.shape.cores},
 	}
 	if w.shape.restored {
-		d.try(store.Format(d.fs, "/backup", d.config.Identity))
-		report, err := store.Restore(d.fs, "/backup", dataDir, d.config.Identity, 2)
-		d.try(err)
-		w.check.block(c.id, stream.Block{Header: report.Last})
+		d.restore()
 	} else {
 		d.try(store.Format(d.fs, dataDir, d.config.Identity))
 	}
 	d.copy()
 	return d
+}
+
+// restore drafts the log from a backup of an epoch in which nothing was committed.
+func (d *disk) restore() {
+	earlier := d.config
+	earlier.Dir, earlier.MarkDir = "/backup", "/backup-mark"
+	log, _, err := store.Open(earlier)
+	d.try(err)
+	d.try(log.SetCharter(record.Charter{Stage: record.Founded, Epoch: stream.Epoch{Number: stream.FirstEpoch, FirstIndex: 1}}))
+	d.try(log.Close())
+	_, err = store.Restore(d.fs, earlier.Dir, dataDir, d.config.Identity)
+	d.try(err)
 }
 
 func (d *disk) syncTime() time.Duration { return d.latency/2 + d.core.w.upTo(d.latency/2+d.stall) }

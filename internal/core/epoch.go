@@ -1,0 +1,63 @@
+package core
+
+// What a core tells readers and operators while its history is not the cluster's.
+
+import (
+	"errors"
+	"fmt"
+
+	"tidewater.example/tidewater/internal/paxos"
+	"tidewater.example/tidewater/internal/record"
+	"tidewater.example/tidewater/internal/stream"
+)
+
+var (
+	errUnfounded  = errors.New("this core was formatted or restored, and has yet to found an epoch with the others")
+	errSuperseded = errors.New("this core's history is of an earlier epoch than another's, so a restore may have undone it")
+	errUnchecked  = errors.New("this core is starting, and has yet to ask the others whether its history is current")
+)
+
+// whyWithhold keeps readers from a history that no majority has founded, or that a restore has
+// undone. A core that cannot vouch for its disk gives the others the time of the promise to tell it so.
+func (c *Core) whyWithhold(v *paxos.View) error {
+	me := v.Me()
+	alike := v.Others().Where(func(p record.Core) bool { return v.Peers[p].Run != 0 })
+	switch stage := c.machine.Founding().Stage; {
+	case stage == record.Drafted || stage == record.Pledged:
+		return errUnfounded
+	case c.machine.Superseded():
+		return errSuperseded
+	case !me.Sure && stage == record.Founded && alike.Len()+1 < v.Majority() && v.Now < stream.Promise:
+		return errUnchecked
+	default:
+		return nil
+	}
+}
+
+func (c *Core) whyUnfounded(v *paxos.View) string {
+	switch f := c.machine.Founding(); {
+	case f.Stage == record.Blank && f.Silent != 0:
+		return fmt.Sprintf("recovery: this log began empty, so the core must hear from %d cores that share an epoch, or from all; "+
+			"start or reconnect %s, or replace what is lost", v.Majority(), c.list(f.Silent))
+	case f.Stage == record.Blank:
+		return fmt.Sprintf("recovery: only %d cores have whole logs, and %d must share an epoch; bring back the cores' disks, restore a backup, "+
+			"or, for a new cluster, empty the folders and run 'tidewater format'", (v.Others() &^ f.Blank).Len(), v.Majority())
+	case f.Silent != 0:
+		return fmt.Sprintf("founding: this log was formatted or restored, and its epoch begins when all cores have met; start or reconnect %s. "+
+			"If the cluster runs, empty this core's data folder instead", c.list(f.Silent))
+	case (v.All &^ f.Blank).Len() < v.Majority():
+		return fmt.Sprintf("founding: only %s were formatted or restored, and %d cores must be; empty the folders of %s, and do the same there",
+			c.list(v.All&^f.Blank), v.Majority(), c.list(f.Blank))
+	default:
+		return "founding: the cores are agreeing on a new epoch"
+	}
+}
+
+func (c *Core) strangersText(strangers paxos.Set) string {
+	if c.machine.Founding().Stage != record.Founded {
+		return fmt.Sprintf("this log was formatted or restored, but the history of %s is of another epoch or backup. To replace only this core, "+
+			"empty its data folder; to start the cluster over, do the same on every core, from one backup", c.list(strangers))
+	}
+	return fmt.Sprintf("the history of %s is of another epoch: a format or a restore was done on some cores only. "+
+		"Empty the data folders that are out of date, or restore the same backup on every core", c.list(strangers))
+}

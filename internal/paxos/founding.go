@@ -1,0 +1,201 @@
+package paxos
+
+// A history gets its name from the cores, before any of them votes.
+//
+// Format and restore leave a log Drafted. Once the first of the drafted cores has
+// heard that all others are drafted alike or Blank, and that the drafted ones are
+// a majority, it draws a number and stores it with the ids of their logs. Each of
+// those logs stores the first number that names it, which is its pledge. A number
+// that a majority has pledged is Founded.
+//
+// A log pledges once, so one drafting founds at most one number. A number is drawn
+// by a process and not kept in a draft, so a copy of a draft founds another. And a
+// log that was drafted later is not among the founders, so it never passes for a
+// whole log of an epoch in which its core may have voted.
+
+import (
+	"tidewater.example/tidewater/internal/record"
+	"tidewater.example/tidewater/internal/stream"
+)
+
+// founding is the state by which a core comes to share an epoch with the others.
+type founding struct {
+	// charter is this core's, and told what its statuses say of it.
+	charter, told record.Charter
+	draw          uint64
+	// charters has the latest word of each core that was heard.
+	charters [record.MaxCores]record.Charter
+	heard    Set
+}
+
+// Founding says what a core that has no epoch yet waits for.
+type Founding struct {
+	Stage record.Stage
+	// Silent are the cores that it has not heard, and Blank those with empty logs.
+	Silent, Blank Set
+}
+
+// Founding returns the state of the founding, as far as this core is concerned.
+func (n *Node) Founding() Founding {
+	return Founding{Stage: n.founding.charter.Stage, Silent: n.view.Others() &^ n.founding.heard, Blank: n.inStage(record.Blank)}
+}
+
+// Strangers returns the cores that hold another history than this one, which is
+// not Blank, and will not come to share it.
+func (n *Node) Strangers() Set {
+	own := n.founding.charter
+	return n.heardWhere(func(c record.Core, theirs record.Charter) bool {
+		switch {
+		case own.Stage == record.Blank || theirs.Stage == record.Blank:
+			return false
+		case own.Stage == record.Drafted && theirs.Stage == record.Drafted:
+			return !draftedAlike(own, theirs)
+		case own.Stage == record.Founded && theirs.Stage == record.Founded:
+			return own.Epoch != theirs.Epoch
+		case own.Stage < theirs.Stage:
+			return !mayJoin(n.view.Self, own, theirs)
+		case own.Stage > theirs.Stage:
+			return !mayJoin(c, theirs, own)
+		default:
+			return own.Epoch != theirs.Epoch
+		}
+	})
+}
+
+// Superseded reports whether this core's history may have been undone by a restore:
+// another core follows a later epoch, and no majority is left in this one's.
+func (n *Node) Superseded() bool {
+	successors := n.heardWhere(func(_ record.Core, theirs record.Charter) bool {
+		return theirs.Stage == record.Founded && theirs.Epoch.Number > n.me.Epoch.Number
+	})
+	return n.founded() && successors != 0 && n.view.Voters().Len() < n.view.Majority()
+}
+
+func (n *Node) founded() bool { return n.founding.charter.Stage == record.Founded }
+
+func (n *Node) heardWhere(keep func(record.Core, record.Charter) bool) Set {
+	return n.founding.heard.Where(func(c record.Core) bool { return keep(c, n.founding.charters[c]) })
+}
+
+func (n *Node) inStage(stage record.Stage) Set {
+	return n.heardWhere(func(_ record.Core, theirs record.Charter) bool { return theirs.Stage == stage })
+}
+
+// draftedAlike reports whether two drafts were both formatted, or made from equal backups.
+func draftedAlike(a, b record.Charter) bool { return a.Epoch == b.Epoch && a.Opener == b.Opener }
+
+// mayJoin reports whether a core's log, which has the charter own, is among another's founders.
+func mayJoin(c record.Core, own, other record.Charter) bool {
+	return other.Founders[c] == own.Founders[c]
+}
+
+// shareEpoch notes the sender's charter, and reports whether its status is of use:
+// it is if both are in one epoch or in none, and that of a Blank core always is.
+func (n *Node) shareEpoch(s *Status) bool {
+	f := &n.founding
+	switch theirs := &f.charters[s.From]; {
+	case s.Charter != nil:
+		*theirs = *s.Charter
+	case n.founded():
+		*theirs = record.Charter{Stage: record.Founded, Epoch: s.Epoch}
+	default:
+		return false // It sends its charter once it hears that this core lacks one.
+	}
+	f.heard |= Only(s.From)
+	if s.Epoch == n.me.Epoch || f.charters[s.From].Stage == record.Blank {
+		return true
+	}
+	n.view.Peers[s.From] = Peer{}
+	return false
+}
+
+// charterToTell returns the charter for a status, or nil if no core is known to need it.
+func (n *Node) charterToTell() *record.Charter {
+	if n.founded() && n.inStage(record.Founded) == n.founding.heard {
+		return nil
+	}
+	told := n.founding.told
+	return &told
+}
+
+// found moves this core's charter on as far as the others' allow.
+func (n *Node) found() {
+	f := &n.founding
+	if f.charter.Stage == record.Blank {
+		n.joinFounded()
+		return
+	}
+	for c := range f.heard.All() {
+		if theirs := f.charters[c]; theirs.Stage > f.charter.Stage && mayJoin(n.view.Self, f.charter, theirs) {
+			n.setCharter(theirs)
+		}
+	}
+	if f.charter.Stage == record.Drafted {
+		n.drawNumber()
+	}
+	pledged := n.heardWhere(func(_ record.Core, theirs record.Charter) bool { return theirs == f.told })
+	if next := f.told; !n.founded() && next.Stage == record.Pledged && pledged.Len()+1 >= n.view.Majority() {
+		next.Stage = record.Founded
+		n.setCharter(next)
+	}
+}
+
+// joinFounded gives a Blank log the epoch of a majority, or that of all cores that
+// have one. The first that it hears of may be that of a core which missed a restore.
+func (n *Node) joinFounded() {
+	for c := range n.inStage(record.Founded).All() {
+		charter := n.founding.charters[c]
+		alike := n.heardWhere(func(_ record.Core, theirs record.Charter) bool { return theirs == charter })
+		if alike.Len() >= n.view.Majority() || alike|n.inStage(record.Blank) == n.view.Others() {
+			n.setCharter(charter)
+			return
+		}
+	}
+}
+
+// drawNumber tells the others which drafts this core has heard of. The first of
+// the drafted cores draws once they all say the same.
+func (n *Node) drawNumber() {
+	f, self := &n.founding, n.view.Self
+	next := f.charter
+	alike := n.inStage(record.Drafted) &^ n.Strangers()
+	for c := range alike.All() {
+		next.Founders[c] = f.charters[c].Founders[c]
+	}
+	n.gossip.due = n.gossip.due || next != f.told
+	f.told = next
+	agreed := alike.Where(func(c record.Core) bool { return f.charters[c] == next })
+	if agreed|n.inStage(record.Blank) != n.view.Others() || agreed.Len()+1 < n.view.Majority() || (agreed|Only(self)).First() != self {
+		return
+	}
+	next.Stage, next.Epoch.Number = record.Pledged, max(f.draw, next.Epoch.Parent+1+f.draw%(1<<stream.EpochRandomBits))
+	if next.Opener.Number > 0 {
+		// Epochs' numbers rise faster than clients can register, so two restores of
+		// one backup hand out different ids.
+		next.Opener.LastClient += stream.ClientID(next.Epoch.Number - next.Epoch.Parent)
+	}
+	n.setCharter(next)
+}
+
+// setCharter stores a charter. A pledge is told only once it is on disk, while a
+// founding is true whether this core remembers it or not.
+func (n *Node) setCharter(c record.Charter) {
+	f := &n.founding
+	f.charter, n.out.Charter = c, &c
+	n.storeVoter()
+	if c.Stage == record.Pledged {
+		n.afterSync(func() { f.told = f.charter })
+		return
+	}
+	f.told, n.me.Epoch, n.gossip.due = c, c.Epoch, true
+	for p := range n.view.Others().All() {
+		n.view.Peers[p] = Peer{} // What it said was of no epoch.
+	}
+}
+
+// openEpoch has a restored log go on with the block that all cores know from the charter.
+func (n *Node) openEpoch() {
+	if opener := n.founding.charter.Opener; opener.Number == n.seq.Last().Number+1 {
+		n.transfer.keep(stream.Block{Header: opener})
+	}
+}

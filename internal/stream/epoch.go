@@ -1,0 +1,49 @@
+package stream
+
+import (
+	"time"
+
+	"tidewater.example/tidewater/internal/codec"
+)
+
+// Epoch names one history. The cores found a new one after each format and
+// each restore.
+type Epoch struct {
+	// Number is drawn when the epoch is founded: see DrawEpoch. It is above Parent.
+	Number uint64
+	// Parent is the epoch that this one goes on from, or 0 if there can be none.
+	Parent uint64
+	// FirstIndex is the first index at which this history may differ from Parent's.
+	FirstIndex uint64
+}
+
+// FirstEpoch is the number that the first release gave to every formatted cluster.
+// It is never drawn. A reader may give it for an epoch that has no Parent.
+const FirstEpoch = 1
+
+// EpochRandomBits is how many of a drawn number's low bits are random.
+const EpochRandomBits = 12
+
+// DrawEpoch returns a number for an epoch that is founded now. Cores with wiped
+// disks know no earlier one, so the order of epochs comes from the clock: the high
+// bits count milliseconds since 2025. Until 2094 the number is below 2^53, which
+// JSON readers keep exactly.
+func DrawEpoch(now time.Time, random uint64) uint64 {
+	elapsed := now.Sub(time.Date(2025, time.January, 1, 0, 0, 0, 0, time.UTC))
+	return uint64(max(elapsed.Milliseconds(), 1))<<EpochRandomBits | random%(1<<EpochRandomBits)
+}
+
+// Append appends the encoding of e: its three fields as uvarints.
+func (e Epoch) Append(b []byte) []byte {
+	return codec.AppendUint(codec.AppendUint(codec.AppendUint(b, e.Number), e.Parent), e.FirstIndex)
+}
+
+// ReadEpoch reads what Epoch.Append wrote.
+func ReadEpoch(r *codec.Reader) Epoch {
+	return Epoch{Number: r.Uint(), Parent: r.Uint(), FirstIndex: r.Uint()}
+}
+
+// RestoreClientGap is the least that the empty block which opens a restored epoch
+// adds to LastClient. Cores forget every client at such a jump, and never hand out
+// an id that the lost part of the history may have used.
+const RestoreClientGap ClientID = 1 << 32
