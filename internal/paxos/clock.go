@@ -17,7 +17,7 @@ const (
 	// still be believed. It covers the age of their readings: a beat and a link's delay.
 	MaxClockLead = 250 * time.Millisecond
 	// maxReadingAge is the silence after which a core's clock no longer counts.
-	maxReadingAge = time.Second
+	maxReadingAge = 250 * time.Millisecond
 
 	// In an idle stream the leader seals empty blocks, which carry the time. Their
 	// distance is a share of the time since the last command, so that a short lease
@@ -29,13 +29,24 @@ const (
 // SetClock reports the core's wall clock, which may be wrong and may jump.
 func (n *Node) SetClock(t stream.Time) { n.me.Clock = t }
 
+// freshClocks returns the cores whose clocks were read lately. A stall of this core ages them all.
+func (n *Node) freshClocks() Set {
+	return n.view.All.Where(func(c record.Core) bool {
+		return c == n.view.Self || n.view.Peers[c].Run != 0 && n.now-n.gossip.links[c].heardAt < maxReadingAge
+	})
+}
+
+// maySeal reports whether the time is recent enough for a block that ends with value. A
+// leader that is out of touch has only old readings, and its proposals may be decided long
+// after. It ends the block once they are: the votes then have brought later readings.
+func (n *Node) maySeal(value record.Value) bool {
+	return n.freshClocks().Len() >= n.view.Majority() || len(value.Batches) == 0 && n.me.Proposed <= n.me.Applied
+}
+
 // agreedTime is the leader's clock, held close to the median of the cores' clocks.
 // Readings are not brought up to date, since that would take the leader's clock.
 func (n *Node) agreedTime() stream.Time {
-	heard := n.view.All.Where(func(c record.Core) bool {
-		p := &n.view.Peers[c]
-		return c == n.view.Self || p.Run != 0 && n.view.Now-p.HeardAt < maxReadingAge
-	})
+	heard := n.freshClocks()
 	if heard.Len() < n.view.Majority() {
 		heard = n.view.All
 	}

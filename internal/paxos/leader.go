@@ -67,7 +67,7 @@ func (n *Node) propose() {
 			n.proposeTime()
 			return
 		}
-		value.Seal = n.lead.openBytes+bytes >= n.plan.SealBytes || n.due(n.lead.sealedAt, n.plan.SealEvery)
+		value.Seal = (n.lead.openBytes+bytes >= n.plan.SealBytes || n.due(n.lead.sealedAt, n.plan.SealEvery)) && n.maySeal(value)
 		if len(value.Batches) == 0 && !value.Seal {
 			return
 		}

@@ -40,6 +40,9 @@ type member struct {
 	serves int
 	// said is the last status that it sent.
 	said *paxos.Status
+	// clockOffset is the error of its wall clock.
+	clockOffset time.Duration
+	blocks      []stream.Header
 }
 
 // script steps a cluster by hand. Every message goes through the wire format.
@@ -89,7 +92,11 @@ func (s *script) talk(cores ...record.Core) {
 // step lets one core run once, and be heard by some.
 func (s *script) step(c record.Core, heardBy ...record.Core) {
 	m := s.cores[c]
+	m.SetClock(stream.TimeOf(s.trueTime().UTC().Add(m.clockOffset)))
 	effects := m.Poll(s.now)
+	for _, cut := range effects.Blocks {
+		m.blocks = append(m.blocks, cut.Header)
+	}
 	if m.unsynced += len(effects.Records); !m.hangs {
 		m.Synced(s.now, m.unsynced)
 		m.unsynced = 0

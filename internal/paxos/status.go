@@ -23,6 +23,8 @@ type statusState struct {
 type link struct {
 	// The peer's clock in its latest direct status, and this core's at arrival.
 	theirs, ours time.Duration
+	// heardAt is this core's clock when a new status last came, by any route.
+	heardAt time.Duration
 	// resumedAt is when the peer was last heard directly after a long silence, and backAt
 	// the same for one in which this core was deaf to it, not stalled.
 	resumedAt, backAt time.Duration
@@ -109,7 +111,7 @@ func (n *Node) adoptStatus(s *Status) bool {
 	case s.Opinion.Complains != peer.Opinion.Complains, s.Sure != peer.Sure:
 		n.planAt = n.now
 	}
-	peer.Status, peer.HeardAt = *s, n.view.Now
+	peer.Status, peer.HeardAt, l.heardAt = *s, n.view.Now, n.now
 	peer.Proposals, peer.Ledger = nil, nil
 	return true
 }

@@ -5,7 +5,6 @@ package agreement
 import (
 	"time"
 
-	"tidewater.example/tidewater/internal/codec"
 	"tidewater.example/tidewater/internal/paxos"
 	"tidewater.example/tidewater/internal/stream"
 )
@@ -64,9 +63,8 @@ func (k *checker) blockTime(previous stream.Header, b stream.Block) {
 	if now := startTime.Add(w.Now()); b.Time > now.Add(paxos.MaxClockLead) {
 		w.fail(AgreedTime, "block %d is of %v, and it is only %v", b.Number, b.Time.UTC(), now.UTC())
 	}
-	for r := codec.NewReader(b.Body); r.Len() > 0 && w.walls.calmSince > 0; {
-		e := stream.ReadEntry(r)
-		sentAt := k.commands[commandName{e.Client, e.Seq}].sentAt
+	for index := b.FirstIndex; index < b.NextIndex() && w.walls.calmSince > 0; index++ {
+		sentAt := k.committed[index-1].sentAt
 		if sent := startTime.Add(sentAt); sentAt > w.walls.calmSince && b.Time.Add(maxTimeLag) < sent {
 			w.fail(AgreedTime, "block %d is of %v, and has a command that was sent at %v", b.Number, b.Time.UTC(), sent.UTC())
 		}

@@ -1,0 +1,70 @@
+package paxos_test
+
+import (
+	"testing"
+	"time"
+
+	"tidewater.example/tidewater/internal/paxos"
+	"tidewater.example/tidewater/internal/record"
+	"tidewater.example/tidewater/internal/stream"
+)
+
+// trueTime is what a right wall clock shows.
+func (s *script) trueTime() stream.Time { return stream.Time(1 << 50).Add(s.now) }
+
+// expectTime has core 0, the leader, decide something with these cores, and checks its time.
+func (s *script) expectTime(cores ...record.Core) {
+	s.t.Helper()
+	m, sent := s.cores[0], s.trueTime()
+	before := len(m.blocks)
+	s.submit(0, uint64(s.now))
+	s.talk(cores...)
+	if got := m.blocks[before].Time; got.Add(paxos.MaxClockLead) < sent || got > sent.Add(2*paxos.MaxClockLead) {
+		s.t.Errorf("with cores %v, the time is off by %v", cores, got.UTC().Sub(sent.UTC()))
+	}
+}
+
+func TestOneWrongClockDoesNotMoveTheTime(t *testing.T) {
+	for _, wrong := range []record.Core{0, 1} {
+		for _, offset := range []time.Duration{-time.Hour, time.Hour} {
+			s := newScript(t, 7)
+			s.cores[wrong].clockOffset = offset
+			s.elect(0, s.all()...)
+			s.expectTime(s.all()...)
+			s.talk(0, 1, 2, 3)
+			s.expectTime(0, 1, 2, 3)
+		}
+	}
+}
+
+func TestWhatWaitsOutAnOutageIsNotOfItsBeginning(t *testing.T) {
+	s := newScript(t, 3)
+	s.elect(0, s.all()...)
+	s.now += time.Minute
+	s.talk(0)
+	sent := s.trueTime()
+	s.submit(0, 11)
+	s.talk(0)
+	s.talk(s.all()...)
+	for _, block := range s.cores[0].blocks {
+		if block.LastClient > 0 && block.Time < sent {
+			t.Errorf("its time is %v before it was sent", sent.UTC().Sub(block.Time.UTC()))
+		}
+	}
+	s.expect(0, 11)
+}
+
+func TestAnIdleStreamGetsEverFewerBlocks(t *testing.T) {
+	s := newScript(t, 1)
+	s.elect(0)
+	count := func(d time.Duration) int {
+		before := len(s.cores[0].blocks)
+		for end := s.now + d; s.now < end; s.now += 100 * time.Millisecond {
+			s.step(0)
+		}
+		return len(s.cores[0].blocks) - before
+	}
+	if first, _, later := count(10*time.Second), count(3*time.Minute), count(time.Hour); first != 10 || later != 360 {
+		t.Errorf("%d blocks in the first 10 s, and %d in a later hour", first, later)
+	}
+}
