@@ -55,7 +55,7 @@ func StartReceiver(ctx context.Context, config ReceiverConfig, options ...Receiv
 	if err != nil {
 		return nil, err
 	}
-	return &Receiver{reader: reader{server}, server: server}, nil
+	return &Receiver{reader: reader{source: server, board: server.Progress()}, server: server}, nil
 }
 
 // Addr returns the host:port at which others reach the receiver.

@@ -6,6 +6,7 @@ import (
 	"iter"
 	"time"
 
+	"tidewater.example/tidewater/internal/progress"
 	"tidewater.example/tidewater/internal/subscribe"
 )
 
@@ -69,7 +70,14 @@ var ErrSubscriptionClosed = subscribe.ErrClosed
 var ErrTooManySubscriptions = subscribe.ErrTooMany
 
 // reader gives Receiver and Subscriber their ways to subscribe.
-type reader struct{ source subscribe.Source }
+type reader struct {
+	source subscribe.Source
+	// board is nil unless the receiver is in this process.
+	board *progress.Board
+	name  *string // nil for none
+	// opened, if set, is handed each new subscription.
+	opened func(*subscribe.Subscription)
+}
 
 // Subscribe yields every committed command from a position on, in order, and
 // waits for more. It rides out failures of nodes and links. It ends when the
@@ -79,7 +87,10 @@ type reader struct{ source subscribe.Source }
 // Each command's Data is the caller's to keep. A slow loop delays nobody else.
 func (r reader) Subscribe(ctx context.Context, from Position) iter.Seq2[Command, error] {
 	return func(yield func(Command, error) bool) {
-		for batch, err := range r.batches(ctx, from, true) {
+		var subscription *subscribe.Subscription
+		own := r
+		own.opened = func(s *subscribe.Subscription) { subscription = s }
+		for batch, err := range own.batches(ctx, from, true) {
 			if err != nil {
 				yield(Command{}, err)
 				return
@@ -88,6 +99,7 @@ func (r reader) Subscribe(ctx context.Context, from Position) iter.Seq2[Command,
 				if !yield(command, nil) {
 					return
 				}
+				subscription.Applied(command.Index + 1)
 			}
 		}
 	}
@@ -123,7 +135,7 @@ func (r reader) batches(ctx context.Context, from Position, copyData bool) iter.
 
 func (r reader) updates(ctx context.Context, from Position, copyData bool) iter.Seq2[Update, error] {
 	return func(yield func(Update, error) bool) {
-		subscription, err := subscribe.Open(r.source, subscribe.Position(from))
+		subscription, err := r.open(from)
 		if err != nil {
 			yield(Update{}, err)
 			return
@@ -150,6 +162,7 @@ func (r reader) updates(ctx context.Context, from Position, copyData bool) iter.
 			if !yield(Update{Commands: batch, Time: at, Next: next}, nil) {
 				return
 			}
+			subscription.Applied(run.NextIndex())
 		}
 	}
 }

@@ -25,6 +25,7 @@ type tailCommand struct {
 	Node  []string `help:"The receiver to read from: its name in --dir, or its host:port. Further ones take over if it fails. Default: the receivers in --dir, or else the cores." placeholder:"NAME"`
 	From  uint64   `help:"The first index to print." default:"1"`
 	Count *uint64  `help:"Exit after this many commands." placeholder:"N"`
+	Name  string   `help:"Name the subscription in status and metrics. What has been printed counts as applied, and the receiver misses the name once tail has ended." placeholder:"NAME"`
 	JSON  bool     `help:"Print index, client, seq, time and data (base64) as one JSON object a line."`
 }
 
@@ -51,7 +52,11 @@ func (c *tailCommand) Run(ctx context.Context) error {
 		format = appendForTerminal
 	}
 	out := bufio.NewWriterSize(os.Stdout, 256<<10)
-	for batch, err := range subscriber.SubscribeBatches(ctx, tidewater.From(c.From)) {
+	subscribe := subscriber.SubscribeBatches
+	if c.Name != "" {
+		subscribe = subscriber.Named(c.Name).SubscribeBatches
+	}
+	for batch, err := range subscribe(ctx, tidewater.From(c.From)) {
 		if err != nil {
 			if ctx.Err() != nil && c.Count == nil {
 				return nil // an interrupt is the usual end

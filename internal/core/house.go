@@ -19,8 +19,10 @@ const (
 
 // space is the state of the disk.
 type space struct {
-	used, free int64
-	damaged    int
+	// Submits are refused when free falls below reserve, and for as long as low is set.
+	used, free, reserve int64
+	low                 bool
+	damaged             int
 }
 
 // keepHouse looks after the disk: retention, free space, the mark and repairs.
@@ -29,7 +31,7 @@ func (c *Core) keepHouse(ctx context.Context) {
 	defer ticker.Stop()
 	var last space
 	var lastAt time.Duration
-	var low, failing bool
+	var failing bool
 	for {
 		now, disk := c.now(), space{damaged: c.history.askForRepair()}
 		trimErr := c.log.Retain(c.config.Retain, time.Now())
@@ -48,12 +50,13 @@ func (c *Core) keepHouse(ctx context.Context) {
 			if last.used > 0 {
 				reserve = max(reserve, float64(disk.used-last.used)*float64(reserveFor)/float64(max(now-lastAt, houseEvery)))
 			}
+			disk.reserve = int64(min(reserve, 8*reserveBytes))
 			// Once low, it stays so until space is freed, not just until growth stops.
-			low = float64(disk.free) < reserve && disk.free < 8*reserveBytes || low && disk.free <= last.free
+			disk.low = disk.free < disk.reserve || last.low && disk.free <= last.free
 			base := c.log.Base().Header.Number
 			c.mu.Lock()
 			c.standing.space = disk
-			c.machine.SetDisk(paxos.Disk{Low: low, Base: base})
+			c.machine.SetDisk(paxos.Disk{Low: disk.low, Base: base})
 			c.mu.Unlock()
 			last, lastAt = disk, now
 		}

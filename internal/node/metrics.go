@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/health"
 )
 
 func metricsHandler(status func() *v1.NodeStatus) http.Handler {
@@ -34,8 +35,8 @@ func (c statusCollector) Collect(out chan<- prometheus.Metric) {
 	m.gauge("revocations", "Revoked names that the node knows of.", float64(s.GetRevocations()))
 	m.gauge("last_index", "The last index decided or ready for delivery.", float64(s.GetLastIndex()))
 	m.gauge("oldest_index", "The oldest index that the node holds.", float64(s.GetOldestIndex()))
-	m.gauge("lag_blocks", "Blocks known to exist that the node lacks.", float64(s.GetLagBlocks()))
-	m.gauge("lag_seconds", "The time since fresh word from the cores or, if longer, how far the node is behind.", s.GetLagSeconds())
+	m.gauge("lag_blocks", "Blocks that a core lacks, or that a receiver has yet to hand to its slowest subscription.", float64(s.GetLagBlocks()))
+	m.gauge("lag_seconds", "The time since fresh word from the cores or, if longer, the lag of a core or of a receiver's slowest subscription.", s.GetLagSeconds())
 
 	var lanesOut, queued float64
 	for _, n := range s.GetNeighbors() {
@@ -61,6 +62,12 @@ func (c statusCollector) Collect(out chan<- prometheus.Metric) {
 	if a := s.GetAgreement(); a != nil {
 		m.agreement(a)
 	}
+	for _, p := range s.GetProgress() {
+		m.progress(p)
+	}
+	if f := s.GetFleet(); f != nil {
+		m.fleet(f)
+	}
 }
 
 type metrics chan<- prometheus.Metric
@@ -71,10 +78,31 @@ func (m metrics) agreement(a *v1.Agreement) {
 	m.gauge("ballot", "The leader's ballot.", float64(a.GetBallot()))
 	m.gauge("disk_used_bytes", "The size of the log.", float64(a.GetDiskUsedBytes()))
 	m.gauge("disk_free_bytes", "The room left on the log's disk.", float64(a.GetDiskFreeBytes()))
+	m.gauge("disk_reserve_bytes", "The room below which this core refuses submits.", float64(a.GetDiskReserveBytes()))
+	m.gauge("disk_low", "Whether this core refuses submits for want of room.", one(a.GetDiskLow()))
+	m.gauge("cores", "How many cores the cluster has.", float64(len(a.GetCores())))
 	for _, c := range a.GetCores() {
 		m.gauge("core_connected", "Whether this core is in touch with a core.", one(c.GetConnected()), "core", c.GetName())
 		m.gauge("core_round_trip_seconds", "The round trip to a core.", c.GetRoundTripSeconds(), "core", c.GetName())
 	}
+}
+
+func (m metrics) progress(p *v1.Progress) {
+	const label = "subscription"
+	m.gauge("subscription_subscribers", "Subscribers that use the name now.", float64(p.GetSubscribers()), label, p.GetName())
+	m.gauge("subscription_lag_seconds", "The age of the oldest command that the application has not applied.", p.GetLagSeconds(), label, p.GetName())
+	m.gauge("subscription_lag_commands", "Commands that the application has not applied.", float64(p.GetLagCommands()), label, p.GetName())
+	for _, cause := range []string{health.Line, health.Application} {
+		m.gauge("subscription_late", "Whether the subscription is late for this cause.", one(p.GetCause() == cause), label, p.GetName(), "cause", cause)
+	}
+}
+
+func (m metrics) fleet(f *v1.FleetCounts) {
+	m.gauge("fleet_expected", "Receivers that the cluster expects.", float64(f.GetExpected()))
+	m.gauge("fleet_reporting", "Receivers that report to this core.", float64(f.GetReporting()))
+	m.gauge("fleet_troubled", "Receivers that report to this core, and are not ready.", float64(f.GetTroubled()))
+	m.gauge("fleet_warning", "Receivers that report to this core, and have warnings.", float64(f.GetWarning()))
+	m.gauge("fleet_worst_lag_seconds", "The worst lag that is reported to this core.", f.GetWorstLagSeconds())
 }
 
 // gauge takes labels as a name, its value, the next name, and so on.

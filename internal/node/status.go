@@ -9,6 +9,7 @@ import (
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/estimate"
+	"tidewater.example/tidewater/internal/health"
 	"tidewater.example/tidewater/internal/transport"
 )
 
@@ -76,6 +77,7 @@ func (n *Node) Status() *v1.NodeStatus {
 	for _, describe := range describers {
 		describe(s)
 	}
+	s.State, s.Advice = string(health.StateOf(s)), health.Advice(s)
 	return s
 }
 

@@ -10,6 +10,7 @@ import (
 	"tidewater.example/tidewater/internal/gossip"
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/node"
+	"tidewater.example/tidewater/internal/progress"
 	"tidewater.example/tidewater/internal/relay"
 	"tidewater.example/tidewater/internal/subscribe"
 )
@@ -57,6 +58,9 @@ func Start(ctx context.Context, config Config) (*Receiver, error) {
 
 // Open starts a reader of the stream.
 func (r *Receiver) Open() (subscribe.Cursor, error) { return r.relay.Open() }
+
+// Progress knows how far each subscription has got.
+func (r *Receiver) Progress() *progress.Board { return r.relay.Progress() }
 
 // Addr returns the host:port at which others reach the receiver.
 func (r *Receiver) Addr() string { return r.node.Address() }

@@ -20,6 +20,7 @@ import (
 
 	"tidewater.example/tidewater/internal/gossip"
 	"tidewater.example/tidewater/internal/node"
+	"tidewater.example/tidewater/internal/progress"
 	"tidewater.example/tidewater/internal/relay/arena"
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/subscribe"
@@ -47,6 +48,8 @@ type Relay struct {
 	end     context.CancelFunc
 	tasks   sync.WaitGroup
 	source  *source // nil on a receiver
+	// progress is told how far the stream reaches.
+	progress *progress.Board
 	// transitBytes is what maxTransitBytes bounds.
 	transitBytes atomic.Int64
 
@@ -59,12 +62,11 @@ type Relay struct {
 	cursors  map[gossip.Reader]*cursor
 	lastID   uint64 // of a connection or reader
 
-	epoch     stream.Epoch  // zero until known
-	tick      stream.Tick   // the newest of this epoch, if any
-	head      uint64        // the newest block known to exist
-	nextIndex uint64        // the index after that block
-	heardAt   time.Duration // when head or tick last moved
-	marks     marks
+	epoch     stream.Epoch      // zero until known
+	tick      stream.Tick       // the newest of this epoch, if any
+	head      uint64            // the newest block known to exist
+	nextIndex uint64            // the index after that block
+	heardAt   time.Duration     // when head or tick last moved
 	believed  []stream.SignerID // those whom the fields above rest on
 
 	idle *stream.Signed // the newest empty block, if any
@@ -91,11 +93,12 @@ func Start(ctx context.Context, config Config) (*Relay, error) {
 		return nil, err
 	}
 	r := &Relay{
-		arena:   buffers,
-		config:  config,
-		started: time.Now(),
-		links:   map[gossip.Conn]*link{},
-		cursors: map[gossip.Reader]*cursor{},
+		arena:    buffers,
+		progress: progress.NewBoard(),
+		config:   config,
+		started:  time.Now(),
+		links:    map[gossip.Conn]*link{},
+		cursors:  map[gossip.Reader]*cursor{},
 	}
 	r.life, r.end = context.WithCancel(context.WithoutCancel(ctx))
 	if config.History != nil {
@@ -110,7 +113,7 @@ func Start(ctx context.Context, config Config) (*Relay, error) {
 	}
 	config.Node.OnRevocation(r.forgetLapsed)
 	config.Node.Handle(node.Gossip, func(conn *transport.Conn) { r.serve(conn, nil, "") })
-	subscribe.Handler{Source: r, Stale: r.stale}.Mount(config.Node)
+	subscribe.Handler{Source: r, Stale: r.stale, Progress: r.progress}.Mount(config.Node)
 	return r, nil
 }
 
@@ -158,7 +161,8 @@ func (r *Relay) advance() {
 // know of each other is in the old one's block numbers, so it starts afresh.
 func (r *Relay) enterEpoch(now time.Duration, epoch stream.Epoch) {
 	was := r.epoch
-	r.epoch, r.tick, r.head, r.nextIndex, r.marks = epoch, stream.Tick{}, 0, 0, nil
+	r.epoch, r.tick, r.head, r.nextIndex = epoch, stream.Tick{}, 0, 0
+	r.progress.Restart()
 	if was.Number != 0 {
 		if epoch.Number != 0 {
 			r.config.Node.Logger().Warn("the cluster was restored from a backup", "epoch", epoch.Number, "first_index", epoch.FirstIndex)
@@ -180,7 +184,7 @@ func (r *Relay) enterEpoch(now time.Duration, epoch stream.Epoch) {
 func (r *Relay) reach(now time.Duration, number, nextIndex uint64) {
 	if number > r.head {
 		r.head, r.nextIndex, r.heardAt = number, nextIndex, now
-		r.marks.add(now, number)
+		r.progress.Reach(nextIndex)
 	}
 }
 

@@ -3,38 +3,18 @@ package relay
 import (
 	"fmt"
 	"slices"
-	"time"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/gossip"
 	"tidewater.example/tidewater/internal/node"
+	"tidewater.example/tidewater/internal/progress"
 	"tidewater.example/tidewater/internal/stream"
 )
 
-// marks remember, now and then, when the stream had reached which block.
-type marks []mark
-
-type mark struct {
-	at   time.Duration
-	head uint64
-}
-
-func (m *marks) add(now time.Duration, head uint64) {
-	const every, most = stream.Promise / 4, 256
-	if n := len(*m); n == 0 || now-(*m)[n-1].at >= every {
-		*m = append(slices.Delete(*m, 0, n/most), mark{now, head})
-	}
-}
-
-// age returns how long a block has been known to exist, at the least.
-func (m marks) age(now time.Duration, number uint64) time.Duration {
-	if i := slices.IndexFunc(m, func(k mark) bool { return k.head >= number }); i >= 0 {
-		return now - m[i].at
-	}
-	return 0
-}
+// Progress knows how far each of the node's subscriptions has got.
+func (r *Relay) Progress() *progress.Board { return r.progress }
 
 // stale reports whether the node has had no word from a majority for as long
 // as the promise. A node that has just started gets that long too.
@@ -104,10 +84,11 @@ func (r *Relay) Describe(s *v1.NodeStatus) {
 	slices.SortStableFunc(s.Decisions, func(a, b *v1.Decision) int { return a.GetTime().AsTime().Compare(b.GetTime().AsTime()) })
 
 	if r.source != nil {
+		r.progress.Describe(s, progress.Stream{Head: r.head})
 		return
 	}
 	s.Epoch, s.LastBlock, s.LastIndex = r.epoch.Number, r.head, max(r.nextIndex, 1)-1
-	s.LagBlocks, s.LagSeconds = report.LagBlocks, max(now-r.heardAt, r.marks.age(now, report.Head+1-report.LagBlocks)).Seconds()
+	r.progress.Describe(s, progress.Stream{Head: r.head, Silence: now - r.heardAt})
 	switch {
 	case len(report.Neighbors) == 0:
 		s.WaitingFor = fmt.Sprintf("waiting for a neighbor: check the seeds %v and this node's credentials", r.config.Seeds)

@@ -15,6 +15,7 @@ import (
 	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/node"
+	"tidewater.example/tidewater/internal/progress"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -32,6 +33,8 @@ type Handler struct {
 	Source Source
 	// Stale reports whether the node has lost touch with the cores.
 	Stale func() bool
+	// Progress is told how far each subscription has got.
+	Progress *progress.Board
 	// Credentials know the signers and revocations. Mount sets them to the node's.
 	Credentials *identity.Credentials
 }
@@ -54,9 +57,15 @@ func (h Handler) Subscribe(ctx context.Context, req *connect.Request[v1.Subscrib
 		return toConnect(err)
 	}
 	defer subscription.Close()
+	if err := h.track(ctx, subscription, req.Msg.GetSubscriber()); err != nil {
+		return err
+	}
 	signed := signedSender{out: out, credentials: h.Credentials}
 	commands := page{limit: responseCommands}
 	for {
+		if req.Msg.GetSubscriber() == nil { // it does not report, so what was sent has to count
+			subscription.Applied(subscription.at.Index)
+		}
 		if req.Msg.GetSignedBlocks() {
 			if err := signed.sendRevocations(); err != nil {
 				return err
@@ -140,6 +149,9 @@ func (h Handler) Read(ctx context.Context, req *connect.Request[v1.ReadRequest])
 		return nil, toConnect(err)
 	}
 	defer subscription.Close()
+	if err := h.track(ctx, subscription, req.Msg.GetSubscriber()); err != nil {
+		return nil, err
+	}
 	p := page{limit: responseCommands}
 	if asked := req.Msg.GetLimit(); asked > 0 && asked < responseCommands {
 		p.limit = int(asked)

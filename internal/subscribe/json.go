@@ -70,6 +70,7 @@ func (jsonCodec) MarshalAppend(to []byte, message any) ([]byte, error) {
 	case *v1.SubscribeResponse:
 		response = jsonResponse{m.GetEpoch(), jsonCommands(m.GetCommands()), m.GetSignedBlock(), m.GetStale(),
 			m.GetWarrant(), m.GetRevocations(), jsonTime(m.GetTime())}
+	case *v1.ReportResponse:
 	default:
 		return nil, fmt.Errorf("%T is no response of SubscribeService", message)
 	}

@@ -47,6 +47,8 @@ func (r *Remote) Open() (Cursor, error) {
 type remoteCursor struct {
 	*Remote
 	node int // in URLs
+	// reporter is nil unless the subscription reports its progress.
+	reporter *reporter
 
 	call   *connect.ServerStreamForClient[v1.SubscribeResponse] // nil between nodes
 	ctx    context.Context                                      // the call's
@@ -89,7 +91,7 @@ func (c *remoteCursor) receive(ctx context.Context, at Position) (*stream.Signed
 	if c.call == nil {
 		client := tidewaterv1connect.NewSubscribeServiceClient(c.HTTP, c.URLs[c.node],
 			connect.WithReadMaxBytes(transport.MaxFrameBytes), connect.WithAcceptCompression("gzip", nil, nil))
-		call, err := client.Subscribe(c.ctx, connect.NewRequest(&v1.SubscribeRequest{FromIndex: at.Index, Epoch: at.Epoch, SignedBlocks: true}))
+		call, err := client.Subscribe(c.ctx, connect.NewRequest(&v1.SubscribeRequest{FromIndex: at.Index, Epoch: at.Epoch, SignedBlocks: true, Subscriber: c.reporter.moveTo(c.node)}))
 		if err != nil {
 			return nil, c.cause(err)
 		}

@@ -93,9 +93,10 @@ type Source interface {
 // Subscription reads a Source in order. Whatever the source does, it passes on
 // no gap, no repeat and no second history.
 type Subscription struct {
-	cursor Cursor
-	at     Position
-	time   stream.Time // of the last run
+	cursor  Cursor
+	at      Position
+	time    stream.Time // of the last run
+	tracker tracker
 }
 
 // Open starts a subscription. Index 0 means 1.
@@ -105,7 +106,7 @@ func Open(source Source, from Position) (*Subscription, error) {
 		return nil, err
 	}
 	from.Index = max(from.Index, 1)
-	return &Subscription{cursor: cursor, at: from}, nil
+	return &Subscription{cursor: cursor, at: from, tracker: untracked{}}, nil
 }
 
 // Run is the part of a block that is new to a subscriber. It is empty if the
@@ -135,7 +136,9 @@ func (s *Subscription) next(ctx context.Context) (Run, error) {
 	if err := ctx.Err(); err != nil {
 		return Run{}, err
 	}
+	s.tracker.Waiting()
 	block, err := s.cursor.Block(ctx, s.at)
+	s.tracker.Handed(block)
 	if err != nil {
 		return Run{}, err
 	}
@@ -153,7 +156,10 @@ func (s *Subscription) next(ctx context.Context) (Run, error) {
 }
 
 // Close ends the subscription.
-func (s *Subscription) Close() { s.cursor.Close() }
+func (s *Subscription) Close() {
+	s.tracker.Close()
+	s.cursor.Close()
+}
 
 // Holds reports whether the block with header h holds a command at index.
 func Holds(h stream.Header, index uint64) bool { return h.FirstIndex <= index && index < h.NextIndex() }

@@ -16,6 +16,7 @@ import (
 	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/identity/identitytest"
+	"tidewater.example/tidewater/internal/progress"
 	"tidewater.example/tidewater/internal/relay/relaytest"
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/subscribe"
@@ -67,7 +68,7 @@ func TestRemotePassesOverANodeThatInventsBlocks(t *testing.T) {
 	invented.Body = stream.AppendEntry(nil, stream.Entry{Data: []byte("shut")})
 	remote := &subscribe.Remote{HTTP: http.DefaultClient, Credentials: cluster.Credentials(identity.Client, "app"), Logger: slog.New(slog.DiscardHandler), Life: t.Context()}
 	for _, block := range []*stream.Signed{&invented, genuine} {
-		_, handler := tidewaterv1connect.NewSubscribeServiceHandler(subscribe.Handler{Source: fixed{block}, Credentials: core})
+		_, handler := tidewaterv1connect.NewSubscribeServiceHandler(subscribe.Handler{Source: fixed{block}, Credentials: core, Progress: progress.NewBoard()})
 		server := httptest.NewServer(handler)
 		defer server.Close()
 		remote.URLs = append(remote.URLs, server.URL)

@@ -310,10 +310,10 @@ type NodeStatus struct {
 	LastBlock   uint64 `protobuf:"varint,14,opt,name=last_block,json=lastBlock,proto3" json:"last_block,omitempty"`
 	// The stream's epoch, which a restore from backup changes.
 	Epoch uint64 `protobuf:"varint,15,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// How many blocks the node knows to exist beyond last_block.
+	// How many blocks a core lacks, or a receiver has yet to hand to its slowest subscription.
 	LagBlocks uint64 `protobuf:"varint,16,opt,name=lag_blocks,json=lagBlocks,proto3" json:"lag_blocks,omitempty"`
 	// The time since the node last had fresh word from the cores or, if longer,
-	// for which a receiver has known of the next block of its foremost subscription.
+	// the lag of a core's log or of a receiver's slowest subscription.
 	LagSeconds float64 `protobuf:"fixed64,17,opt,name=lag_seconds,json=lagSeconds,proto3" json:"lag_seconds,omitempty"`
 	// Bytes of the blocks that gossip keeps in memory.
 	HeldBytes uint64 `protobuf:"varint,18,opt,name=held_bytes,json=heldBytes,proto3" json:"held_bytes,omitempty"`
@@ -326,7 +326,16 @@ type NodeStatus struct {
 	// Each tuned value, and the measurement behind it.
 	Readings []*Reading `protobuf:"bytes,23,rep,name=readings,proto3" json:"readings,omitempty"`
 	// What the node chose lately, oldest first.
-	Decisions     []*Decision `protobuf:"bytes,24,rep,name=decisions,proto3" json:"decisions,omitempty"`
+	Decisions []*Decision `protobuf:"bytes,24,rep,name=decisions,proto3" json:"decisions,omitempty"`
+	// The node in a word: "ready", "leading", "lagging", "unattended" (a named
+	// subscription has lost its application), "waiting" or "recovering".
+	State string `protobuf:"bytes,40,opt,name=state,proto3" json:"state,omitempty"`
+	// What is wrong, if the state is neither "ready" nor "leading", and what to do.
+	Advice []string `protobuf:"bytes,41,rep,name=advice,proto3" json:"advice,omitempty"`
+	// Each named subscription, and one entry for all others. The worst comes first.
+	Progress []*Progress `protobuf:"bytes,42,rep,name=progress,proto3" json:"progress,omitempty"`
+	// Set on cores only.
+	Fleet         *FleetCounts `protobuf:"bytes,43,opt,name=fleet,proto3" json:"fleet,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -522,6 +531,217 @@ func (x *NodeStatus) GetDecisions() []*Decision {
 	return nil
 }
 
+func (x *NodeStatus) GetState() string {
+	if x != nil {
+		return x.State
+	}
+	return ""
+}
+
+func (x *NodeStatus) GetAdvice() []string {
+	if x != nil {
+		return x.Advice
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetProgress() []*Progress {
+	if x != nil {
+		return x.Progress
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetFleet() *FleetCounts {
+	if x != nil {
+		return x.Fleet
+	}
+	return nil
+}
+
+// Progress says how far the application behind a subscription has got.
+type Progress struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty for the subscriptions that have no name, of which this is the slowest.
+	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// The name in the subscriber's credentials. Empty inside the node's own process.
+	Holder string `protobuf:"bytes,2,opt,name=holder,proto3" json:"holder,omitempty"`
+	// How many subscribers use the name now. With several, this is the slowest.
+	// With none, the application has gone.
+	Subscribers uint32 `protobuf:"varint,3,opt,name=subscribers,proto3" json:"subscribers,omitempty"`
+	// The first index that it has not applied, or 0 if it has not been here since
+	// the node started.
+	NextIndex   uint64 `protobuf:"varint,4,opt,name=next_index,json=nextIndex,proto3" json:"next_index,omitempty"`
+	LagCommands uint64 `protobuf:"varint,5,opt,name=lag_commands,json=lagCommands,proto3" json:"lag_commands,omitempty"`
+	// The age of the command at next_index or, if longer, the time for which a
+	// receiver has been cut off from the cores.
+	LagSeconds float64 `protobuf:"fixed64,6,opt,name=lag_seconds,json=lagSeconds,proto3" json:"lag_seconds,omitempty"`
+	// "line" if commands do not reach the node fast enough, "application" if they
+	// wait there to be applied, and empty while the subscription is on time.
+	Cause         string `protobuf:"bytes,7,opt,name=cause,proto3" json:"cause,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Progress) Reset() {
+	*x = Progress{}
+	mi := &file_tidewater_v1_status_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Progress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Progress) ProtoMessage() {}
+
+func (x *Progress) ProtoReflect() protoreflect.Message {
+	mi := &file_tidewater_v1_status_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Progress.ProtoReflect.Descriptor instead.
+func (*Progress) Descriptor() ([]byte, []int) {
+	return file_tidewater_v1_status_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Progress) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Progress) GetHolder() string {
+	if x != nil {
+		return x.Holder
+	}
+	return ""
+}
+
+func (x *Progress) GetSubscribers() uint32 {
+	if x != nil {
+		return x.Subscribers
+	}
+	return 0
+}
+
+func (x *Progress) GetNextIndex() uint64 {
+	if x != nil {
+		return x.NextIndex
+	}
+	return 0
+}
+
+func (x *Progress) GetLagCommands() uint64 {
+	if x != nil {
+		return x.LagCommands
+	}
+	return 0
+}
+
+func (x *Progress) GetLagSeconds() float64 {
+	if x != nil {
+		return x.LagSeconds
+	}
+	return 0
+}
+
+func (x *Progress) GetCause() string {
+	if x != nil {
+		return x.Cause
+	}
+	return ""
+}
+
+// FleetCounts sums up the receivers, as one core knows them.
+type FleetCounts struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How many the cluster expects. It is the same on every core.
+	Expected uint32 `protobuf:"varint,1,opt,name=expected,proto3" json:"expected,omitempty"`
+	// How many processes report to this core. Each reports to one.
+	Reporting uint32 `protobuf:"varint,2,opt,name=reporting,proto3" json:"reporting,omitempty"`
+	// Of those, how many are not ready, how many have warnings, and the worst lag.
+	Troubled        uint32  `protobuf:"varint,3,opt,name=troubled,proto3" json:"troubled,omitempty"`
+	Warning         uint32  `protobuf:"varint,4,opt,name=warning,proto3" json:"warning,omitempty"`
+	WorstLagSeconds float64 `protobuf:"fixed64,5,opt,name=worst_lag_seconds,json=worstLagSeconds,proto3" json:"worst_lag_seconds,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *FleetCounts) Reset() {
+	*x = FleetCounts{}
+	mi := &file_tidewater_v1_status_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FleetCounts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FleetCounts) ProtoMessage() {}
+
+func (x *FleetCounts) ProtoReflect() protoreflect.Message {
+	mi := &file_tidewater_v1_status_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FleetCounts.ProtoReflect.Descriptor instead.
+func (*FleetCounts) Descriptor() ([]byte, []int) {
+	return file_tidewater_v1_status_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *FleetCounts) GetExpected() uint32 {
+	if x != nil {
+		return x.Expected
+	}
+	return 0
+}
+
+func (x *FleetCounts) GetReporting() uint32 {
+	if x != nil {
+		return x.Reporting
+	}
+	return 0
+}
+
+func (x *FleetCounts) GetTroubled() uint32 {
+	if x != nil {
+		return x.Troubled
+	}
+	return 0
+}
+
+func (x *FleetCounts) GetWarning() uint32 {
+	if x != nil {
+		return x.Warning
+	}
+	return 0
+}
+
+func (x *FleetCounts) GetWorstLagSeconds() float64 {
+	if x != nil {
+		return x.WorstLagSeconds
+	}
+	return 0
+}
+
 // Agreement is a core's view of the cores.
 type Agreement struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -539,13 +759,17 @@ type Agreement struct {
 	Cores         []*CorePeer `protobuf:"bytes,6,rep,name=cores,proto3" json:"cores,omitempty"`
 	DiskUsedBytes uint64      `protobuf:"varint,7,opt,name=disk_used_bytes,json=diskUsedBytes,proto3" json:"disk_used_bytes,omitempty"`
 	DiskFreeBytes uint64      `protobuf:"varint,8,opt,name=disk_free_bytes,json=diskFreeBytes,proto3" json:"disk_free_bytes,omitempty"`
+	// The free space below which the core refuses submits.
+	DiskReserveBytes uint64 `protobuf:"varint,40,opt,name=disk_reserve_bytes,json=diskReserveBytes,proto3" json:"disk_reserve_bytes,omitempty"`
+	// Whether it refuses them now, for want of space.
+	DiskLow       bool `protobuf:"varint,41,opt,name=disk_low,json=diskLow,proto3" json:"disk_low,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Agreement) Reset() {
 	*x = Agreement{}
-	mi := &file_tidewater_v1_status_proto_msgTypes[7]
+	mi := &file_tidewater_v1_status_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -557,7 +781,7 @@ func (x *Agreement) String() string {
 func (*Agreement) ProtoMessage() {}
 
 func (x *Agreement) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_status_proto_msgTypes[7]
+	mi := &file_tidewater_v1_status_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -570,7 +794,7 @@ func (x *Agreement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Agreement.ProtoReflect.Descriptor instead.
 func (*Agreement) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_status_proto_rawDescGZIP(), []int{7}
+	return file_tidewater_v1_status_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Agreement) GetPlace() uint32 {
@@ -629,6 +853,20 @@ func (x *Agreement) GetDiskFreeBytes() uint64 {
 	return 0
 }
 
+func (x *Agreement) GetDiskReserveBytes() uint64 {
+	if x != nil {
+		return x.DiskReserveBytes
+	}
+	return 0
+}
+
+func (x *Agreement) GetDiskLow() bool {
+	if x != nil {
+		return x.DiskLow
+	}
+	return false
+}
+
 // CorePeer is one core as another sees it.
 type CorePeer struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -644,7 +882,7 @@ type CorePeer struct {
 
 func (x *CorePeer) Reset() {
 	*x = CorePeer{}
-	mi := &file_tidewater_v1_status_proto_msgTypes[8]
+	mi := &file_tidewater_v1_status_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -656,7 +894,7 @@ func (x *CorePeer) String() string {
 func (*CorePeer) ProtoMessage() {}
 
 func (x *CorePeer) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_status_proto_msgTypes[8]
+	mi := &file_tidewater_v1_status_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -669,7 +907,7 @@ func (x *CorePeer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CorePeer.ProtoReflect.Descriptor instead.
 func (*CorePeer) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_status_proto_rawDescGZIP(), []int{8}
+	return file_tidewater_v1_status_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CorePeer) GetName() string {
@@ -725,7 +963,7 @@ type Neighbor struct {
 
 func (x *Neighbor) Reset() {
 	*x = Neighbor{}
-	mi := &file_tidewater_v1_status_proto_msgTypes[9]
+	mi := &file_tidewater_v1_status_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -737,7 +975,7 @@ func (x *Neighbor) String() string {
 func (*Neighbor) ProtoMessage() {}
 
 func (x *Neighbor) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_status_proto_msgTypes[9]
+	mi := &file_tidewater_v1_status_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -750,7 +988,7 @@ func (x *Neighbor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Neighbor.ProtoReflect.Descriptor instead.
 func (*Neighbor) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_status_proto_rawDescGZIP(), []int{9}
+	return file_tidewater_v1_status_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Neighbor) GetName() string {
@@ -824,7 +1062,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_tidewater_v1_status_proto_msgTypes[10]
+	mi := &file_tidewater_v1_status_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -836,7 +1074,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_status_proto_msgTypes[10]
+	mi := &file_tidewater_v1_status_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -849,7 +1087,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_status_proto_rawDescGZIP(), []int{10}
+	return file_tidewater_v1_status_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Counters) GetWireBytesIn() uint64 {
@@ -944,7 +1182,7 @@ type Reading struct {
 
 func (x *Reading) Reset() {
 	*x = Reading{}
-	mi := &file_tidewater_v1_status_proto_msgTypes[11]
+	mi := &file_tidewater_v1_status_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -956,7 +1194,7 @@ func (x *Reading) String() string {
 func (*Reading) ProtoMessage() {}
 
 func (x *Reading) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_status_proto_msgTypes[11]
+	mi := &file_tidewater_v1_status_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -969,7 +1207,7 @@ func (x *Reading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reading.ProtoReflect.Descriptor instead.
 func (*Reading) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_status_proto_rawDescGZIP(), []int{11}
+	return file_tidewater_v1_status_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Reading) GetName() string {
@@ -1011,7 +1249,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_tidewater_v1_status_proto_msgTypes[12]
+	mi := &file_tidewater_v1_status_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1023,7 +1261,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_status_proto_msgTypes[12]
+	mi := &file_tidewater_v1_status_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1036,7 +1274,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_status_proto_rawDescGZIP(), []int{12}
+	return file_tidewater_v1_status_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Decision) GetTime() *timestamppb.Timestamp {
@@ -1068,7 +1306,7 @@ const file_tidewater_v1_status_proto_rawDesc = "" +
 	"\rRevokeRequest\x12 \n" +
 	"\vrevocations\x18\x01 \x01(\fR\vrevocations\"$\n" +
 	"\x0eRevokeResponse\x12\x12\n" +
-	"\x04held\x18\x01 \x01(\rR\x04held\"\xe0\x06\n" +
+	"\x04held\x18\x01 \x01(\rR\x04held\"\xf3\a\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -1100,7 +1338,27 @@ const file_tidewater_v1_status_proto_rawDesc = "" +
 	"\tneighbors\x18\x15 \x03(\v2\x16.tidewater.v1.NeighborR\tneighbors\x122\n" +
 	"\bcounters\x18\x16 \x01(\v2\x16.tidewater.v1.CountersR\bcounters\x121\n" +
 	"\breadings\x18\x17 \x03(\v2\x15.tidewater.v1.ReadingR\breadings\x124\n" +
-	"\tdecisions\x18\x18 \x03(\v2\x16.tidewater.v1.DecisionR\tdecisions\"\x81\x02\n" +
+	"\tdecisions\x18\x18 \x03(\v2\x16.tidewater.v1.DecisionR\tdecisions\x12\x14\n" +
+	"\x05state\x18( \x01(\tR\x05state\x12\x16\n" +
+	"\x06advice\x18) \x03(\tR\x06advice\x122\n" +
+	"\bprogress\x18* \x03(\v2\x16.tidewater.v1.ProgressR\bprogress\x12/\n" +
+	"\x05fleet\x18+ \x01(\v2\x19.tidewater.v1.FleetCountsR\x05fleet\"\xd1\x01\n" +
+	"\bProgress\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
+	"\x06holder\x18\x02 \x01(\tR\x06holder\x12 \n" +
+	"\vsubscribers\x18\x03 \x01(\rR\vsubscribers\x12\x1d\n" +
+	"\n" +
+	"next_index\x18\x04 \x01(\x04R\tnextIndex\x12!\n" +
+	"\flag_commands\x18\x05 \x01(\x04R\vlagCommands\x12\x1f\n" +
+	"\vlag_seconds\x18\x06 \x01(\x01R\n" +
+	"lagSeconds\x12\x14\n" +
+	"\x05cause\x18\a \x01(\tR\x05cause\"\xa9\x01\n" +
+	"\vFleetCounts\x12\x1a\n" +
+	"\bexpected\x18\x01 \x01(\rR\bexpected\x12\x1c\n" +
+	"\treporting\x18\x02 \x01(\rR\treporting\x12\x1a\n" +
+	"\btroubled\x18\x03 \x01(\rR\btroubled\x12\x18\n" +
+	"\awarning\x18\x04 \x01(\rR\awarning\x12*\n" +
+	"\x11worst_lag_seconds\x18\x05 \x01(\x01R\x0fworstLagSeconds\"\xca\x02\n" +
 	"\tAgreement\x12\x14\n" +
 	"\x05place\x18\x01 \x01(\rR\x05place\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x16\n" +
@@ -1109,7 +1367,9 @@ const file_tidewater_v1_status_proto_rawDesc = "" +
 	"\x06voting\x18\x05 \x01(\bR\x06voting\x12,\n" +
 	"\x05cores\x18\x06 \x03(\v2\x16.tidewater.v1.CorePeerR\x05cores\x12&\n" +
 	"\x0fdisk_used_bytes\x18\a \x01(\x04R\rdiskUsedBytes\x12&\n" +
-	"\x0fdisk_free_bytes\x18\b \x01(\x04R\rdiskFreeBytes\"\x9a\x01\n" +
+	"\x0fdisk_free_bytes\x18\b \x01(\x04R\rdiskFreeBytes\x12,\n" +
+	"\x12disk_reserve_bytes\x18( \x01(\x04R\x10diskReserveBytes\x12\x19\n" +
+	"\bdisk_low\x18) \x01(\bR\adiskLow\"\x9a\x01\n" +
 	"\bCorePeer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1c\n" +
@@ -1165,7 +1425,7 @@ func file_tidewater_v1_status_proto_rawDescGZIP() []byte {
 	return file_tidewater_v1_status_proto_rawDescData
 }
 
-var file_tidewater_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_tidewater_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_tidewater_v1_status_proto_goTypes = []any{
 	(*StatusRequest)(nil),         // 0: tidewater.v1.StatusRequest
 	(*StatusResponse)(nil),        // 1: tidewater.v1.StatusResponse
@@ -1174,36 +1434,40 @@ var file_tidewater_v1_status_proto_goTypes = []any{
 	(*RevokeRequest)(nil),         // 4: tidewater.v1.RevokeRequest
 	(*RevokeResponse)(nil),        // 5: tidewater.v1.RevokeResponse
 	(*NodeStatus)(nil),            // 6: tidewater.v1.NodeStatus
-	(*Agreement)(nil),             // 7: tidewater.v1.Agreement
-	(*CorePeer)(nil),              // 8: tidewater.v1.CorePeer
-	(*Neighbor)(nil),              // 9: tidewater.v1.Neighbor
-	(*Counters)(nil),              // 10: tidewater.v1.Counters
-	(*Reading)(nil),               // 11: tidewater.v1.Reading
-	(*Decision)(nil),              // 12: tidewater.v1.Decision
-	(*timestamppb.Timestamp)(nil), // 13: google.protobuf.Timestamp
+	(*Progress)(nil),              // 7: tidewater.v1.Progress
+	(*FleetCounts)(nil),           // 8: tidewater.v1.FleetCounts
+	(*Agreement)(nil),             // 9: tidewater.v1.Agreement
+	(*CorePeer)(nil),              // 10: tidewater.v1.CorePeer
+	(*Neighbor)(nil),              // 11: tidewater.v1.Neighbor
+	(*Counters)(nil),              // 12: tidewater.v1.Counters
+	(*Reading)(nil),               // 13: tidewater.v1.Reading
+	(*Decision)(nil),              // 14: tidewater.v1.Decision
+	(*timestamppb.Timestamp)(nil), // 15: google.protobuf.Timestamp
 }
 var file_tidewater_v1_status_proto_depIdxs = []int32{
 	6,  // 0: tidewater.v1.StatusResponse.status:type_name -> tidewater.v1.NodeStatus
-	13, // 1: tidewater.v1.NodeStatus.started:type_name -> google.protobuf.Timestamp
-	13, // 2: tidewater.v1.NodeStatus.certificate_expiry:type_name -> google.protobuf.Timestamp
-	7,  // 3: tidewater.v1.NodeStatus.agreement:type_name -> tidewater.v1.Agreement
-	9,  // 4: tidewater.v1.NodeStatus.neighbors:type_name -> tidewater.v1.Neighbor
-	10, // 5: tidewater.v1.NodeStatus.counters:type_name -> tidewater.v1.Counters
-	11, // 6: tidewater.v1.NodeStatus.readings:type_name -> tidewater.v1.Reading
-	12, // 7: tidewater.v1.NodeStatus.decisions:type_name -> tidewater.v1.Decision
-	8,  // 8: tidewater.v1.Agreement.cores:type_name -> tidewater.v1.CorePeer
-	13, // 9: tidewater.v1.Decision.time:type_name -> google.protobuf.Timestamp
-	0,  // 10: tidewater.v1.StatusService.Status:input_type -> tidewater.v1.StatusRequest
-	2,  // 11: tidewater.v1.AdminService.Trim:input_type -> tidewater.v1.TrimRequest
-	4,  // 12: tidewater.v1.AdminService.Revoke:input_type -> tidewater.v1.RevokeRequest
-	1,  // 13: tidewater.v1.StatusService.Status:output_type -> tidewater.v1.StatusResponse
-	3,  // 14: tidewater.v1.AdminService.Trim:output_type -> tidewater.v1.TrimResponse
-	5,  // 15: tidewater.v1.AdminService.Revoke:output_type -> tidewater.v1.RevokeResponse
-	13, // [13:16] is the sub-list for method output_type
-	10, // [10:13] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	15, // 1: tidewater.v1.NodeStatus.started:type_name -> google.protobuf.Timestamp
+	15, // 2: tidewater.v1.NodeStatus.certificate_expiry:type_name -> google.protobuf.Timestamp
+	9,  // 3: tidewater.v1.NodeStatus.agreement:type_name -> tidewater.v1.Agreement
+	11, // 4: tidewater.v1.NodeStatus.neighbors:type_name -> tidewater.v1.Neighbor
+	12, // 5: tidewater.v1.NodeStatus.counters:type_name -> tidewater.v1.Counters
+	13, // 6: tidewater.v1.NodeStatus.readings:type_name -> tidewater.v1.Reading
+	14, // 7: tidewater.v1.NodeStatus.decisions:type_name -> tidewater.v1.Decision
+	7,  // 8: tidewater.v1.NodeStatus.progress:type_name -> tidewater.v1.Progress
+	8,  // 9: tidewater.v1.NodeStatus.fleet:type_name -> tidewater.v1.FleetCounts
+	10, // 10: tidewater.v1.Agreement.cores:type_name -> tidewater.v1.CorePeer
+	15, // 11: tidewater.v1.Decision.time:type_name -> google.protobuf.Timestamp
+	0,  // 12: tidewater.v1.StatusService.Status:input_type -> tidewater.v1.StatusRequest
+	2,  // 13: tidewater.v1.AdminService.Trim:input_type -> tidewater.v1.TrimRequest
+	4,  // 14: tidewater.v1.AdminService.Revoke:input_type -> tidewater.v1.RevokeRequest
+	1,  // 15: tidewater.v1.StatusService.Status:output_type -> tidewater.v1.StatusResponse
+	3,  // 16: tidewater.v1.AdminService.Trim:output_type -> tidewater.v1.TrimResponse
+	5,  // 17: tidewater.v1.AdminService.Revoke:output_type -> tidewater.v1.RevokeResponse
+	15, // [15:18] is the sub-list for method output_type
+	12, // [12:15] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_tidewater_v1_status_proto_init() }
@@ -1217,7 +1481,7 @@ func file_tidewater_v1_status_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tidewater_v1_status_proto_rawDesc), len(file_tidewater_v1_status_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -30,7 +30,10 @@ type SubscribeRequest struct {
 	Epoch uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Asks for signed_block in place of commands, so that the caller can check
 	// the cores' signature and need not trust the node.
-	SignedBlocks  bool `protobuf:"varint,3,opt,name=signed_blocks,json=signedBlocks,proto3" json:"signed_blocks,omitempty"`
+	SignedBlocks bool `protobuf:"varint,3,opt,name=signed_blocks,json=signedBlocks,proto3" json:"signed_blocks,omitempty"`
+	// Names the subscription in status. Its progress then starts at from_index,
+	// and moves only by calls of Report.
+	Subscriber    *Subscriber `protobuf:"bytes,40,opt,name=subscriber,proto3" json:"subscriber,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -84,6 +87,13 @@ func (x *SubscribeRequest) GetSignedBlocks() bool {
 		return x.SignedBlocks
 	}
 	return false
+}
+
+func (x *SubscribeRequest) GetSubscriber() *Subscriber {
+	if x != nil {
+		return x.Subscriber
+	}
+	return nil
 }
 
 type SubscribeResponse struct {
@@ -194,7 +204,9 @@ type ReadRequest struct {
 	FromIndex uint64 `protobuf:"varint,1,opt,name=from_index,json=fromIndex,proto3" json:"from_index,omitempty"`
 	Epoch     uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The most commands to return. 0 means the most allowed: 1,024, or about 1 MiB.
-	Limit         uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	Limit uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	// Names the reader in status, and reports that it has applied all before from_index.
+	Subscriber    *Subscriber `protobuf:"bytes,40,opt,name=subscriber,proto3" json:"subscriber,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -248,6 +260,13 @@ func (x *ReadRequest) GetLimit() uint32 {
 		return x.Limit
 	}
 	return 0
+}
+
+func (x *ReadRequest) GetSubscriber() *Subscriber {
+	if x != nil {
+		return x.Subscriber
+	}
+	return nil
 }
 
 type ReadResponse struct {
@@ -311,6 +330,160 @@ func (x *ReadResponse) GetTime() *timestamppb.Timestamp {
 	return nil
 }
 
+// Subscriber names an application, so that a node shows its lag and misses it when it has gone.
+type Subscriber struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 1 to 63 letters, digits, '.', '_' or '-', starting with a letter or digit.
+	// It may be empty beside an instance, to report progress but not be missed.
+	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Tells apart processes that use one name: a random number for each. It may be left out.
+	Instance uint64 `protobuf:"varint,2,opt,name=instance,proto3" json:"instance,omitempty"`
+	// Set at a node that only stands in for the application's own, and should not miss it.
+	Guest         bool `protobuf:"varint,3,opt,name=guest,proto3" json:"guest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Subscriber) Reset() {
+	*x = Subscriber{}
+	mi := &file_tidewater_v1_subscribe_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Subscriber) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Subscriber) ProtoMessage() {}
+
+func (x *Subscriber) ProtoReflect() protoreflect.Message {
+	mi := &file_tidewater_v1_subscribe_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Subscriber.ProtoReflect.Descriptor instead.
+func (*Subscriber) Descriptor() ([]byte, []int) {
+	return file_tidewater_v1_subscribe_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Subscriber) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Subscriber) GetInstance() uint64 {
+	if x != nil {
+		return x.Instance
+	}
+	return 0
+}
+
+func (x *Subscriber) GetGuest() bool {
+	if x != nil {
+		return x.Guest
+	}
+	return false
+}
+
+type ReportRequest struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Subscriber *Subscriber            `protobuf:"bytes,1,opt,name=subscriber,proto3" json:"subscriber,omitempty"`
+	// The first index that the application has not applied.
+	NextIndex     uint64 `protobuf:"varint,2,opt,name=next_index,json=nextIndex,proto3" json:"next_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportRequest) Reset() {
+	*x = ReportRequest{}
+	mi := &file_tidewater_v1_subscribe_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportRequest) ProtoMessage() {}
+
+func (x *ReportRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tidewater_v1_subscribe_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportRequest.ProtoReflect.Descriptor instead.
+func (*ReportRequest) Descriptor() ([]byte, []int) {
+	return file_tidewater_v1_subscribe_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ReportRequest) GetSubscriber() *Subscriber {
+	if x != nil {
+		return x.Subscriber
+	}
+	return nil
+}
+
+func (x *ReportRequest) GetNextIndex() uint64 {
+	if x != nil {
+		return x.NextIndex
+	}
+	return 0
+}
+
+type ReportResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportResponse) Reset() {
+	*x = ReportResponse{}
+	mi := &file_tidewater_v1_subscribe_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportResponse) ProtoMessage() {}
+
+func (x *ReportResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tidewater_v1_subscribe_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportResponse.ProtoReflect.Descriptor instead.
+func (*ReportResponse) Descriptor() ([]byte, []int) {
+	return file_tidewater_v1_subscribe_proto_rawDescGZIP(), []int{6}
+}
+
 // Command is a committed command.
 type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -329,7 +502,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_tidewater_v1_subscribe_proto_msgTypes[4]
+	mi := &file_tidewater_v1_subscribe_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -341,7 +514,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_subscribe_proto_msgTypes[4]
+	mi := &file_tidewater_v1_subscribe_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -354,7 +527,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_subscribe_proto_rawDescGZIP(), []int{4}
+	return file_tidewater_v1_subscribe_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Command) GetIndex() uint64 {
@@ -402,7 +575,7 @@ type Trimmed struct {
 
 func (x *Trimmed) Reset() {
 	*x = Trimmed{}
-	mi := &file_tidewater_v1_subscribe_proto_msgTypes[5]
+	mi := &file_tidewater_v1_subscribe_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -414,7 +587,7 @@ func (x *Trimmed) String() string {
 func (*Trimmed) ProtoMessage() {}
 
 func (x *Trimmed) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_subscribe_proto_msgTypes[5]
+	mi := &file_tidewater_v1_subscribe_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -427,7 +600,7 @@ func (x *Trimmed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trimmed.ProtoReflect.Descriptor instead.
 func (*Trimmed) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_subscribe_proto_rawDescGZIP(), []int{5}
+	return file_tidewater_v1_subscribe_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Trimmed) GetOldestIndex() uint64 {
@@ -450,7 +623,7 @@ type EpochChanged struct {
 
 func (x *EpochChanged) Reset() {
 	*x = EpochChanged{}
-	mi := &file_tidewater_v1_subscribe_proto_msgTypes[6]
+	mi := &file_tidewater_v1_subscribe_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -462,7 +635,7 @@ func (x *EpochChanged) String() string {
 func (*EpochChanged) ProtoMessage() {}
 
 func (x *EpochChanged) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_subscribe_proto_msgTypes[6]
+	mi := &file_tidewater_v1_subscribe_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -475,7 +648,7 @@ func (x *EpochChanged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochChanged.ProtoReflect.Descriptor instead.
 func (*EpochChanged) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_subscribe_proto_rawDescGZIP(), []int{6}
+	return file_tidewater_v1_subscribe_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *EpochChanged) GetEpoch() uint64 {
@@ -496,12 +669,15 @@ var File_tidewater_v1_subscribe_proto protoreflect.FileDescriptor
 
 const file_tidewater_v1_subscribe_proto_rawDesc = "" +
 	"\n" +
-	"\x1ctidewater/v1/subscribe.proto\x12\ftidewater.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"l\n" +
+	"\x1ctidewater/v1/subscribe.proto\x12\ftidewater.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xa6\x01\n" +
 	"\x10SubscribeRequest\x12\x1d\n" +
 	"\n" +
 	"from_index\x18\x01 \x01(\x04R\tfromIndex\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12#\n" +
-	"\rsigned_blocks\x18\x03 \x01(\bR\fsignedBlocks\"\x81\x02\n" +
+	"\rsigned_blocks\x18\x03 \x01(\bR\fsignedBlocks\x128\n" +
+	"\n" +
+	"subscriber\x18( \x01(\v2\x18.tidewater.v1.SubscriberR\n" +
+	"subscriber\"\x81\x02\n" +
 	"\x11SubscribeResponse\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x121\n" +
 	"\bcommands\x18\x02 \x03(\v2\x15.tidewater.v1.CommandR\bcommands\x12!\n" +
@@ -510,16 +686,31 @@ const file_tidewater_v1_subscribe_proto_rawDesc = "" +
 	"\awarrant\x18\n" +
 	" \x01(\fR\awarrant\x12 \n" +
 	"\vrevocations\x18\v \x01(\fR\vrevocations\x12.\n" +
-	"\x04time\x18\x0f \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"X\n" +
+	"\x04time\x18\x0f \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"\x92\x01\n" +
 	"\vReadRequest\x12\x1d\n" +
 	"\n" +
 	"from_index\x18\x01 \x01(\x04R\tfromIndex\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\"\x87\x01\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\x128\n" +
+	"\n" +
+	"subscriber\x18( \x01(\v2\x18.tidewater.v1.SubscriberR\n" +
+	"subscriber\"\x87\x01\n" +
 	"\fReadResponse\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x121\n" +
 	"\bcommands\x18\x02 \x03(\v2\x15.tidewater.v1.CommandR\bcommands\x12.\n" +
-	"\x04time\x18\x0f \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"\x8d\x01\n" +
+	"\x04time\x18\x0f \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"R\n" +
+	"\n" +
+	"Subscriber\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
+	"\binstance\x18\x02 \x01(\x04R\binstance\x12\x14\n" +
+	"\x05guest\x18\x03 \x01(\bR\x05guest\"h\n" +
+	"\rReportRequest\x128\n" +
+	"\n" +
+	"subscriber\x18\x01 \x01(\v2\x18.tidewater.v1.SubscriberR\n" +
+	"subscriber\x12\x1d\n" +
+	"\n" +
+	"next_index\x18\x02 \x01(\x04R\tnextIndex\"\x10\n" +
+	"\x0eReportResponse\"\x8d\x01\n" +
 	"\aCommand\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06client\x18\x02 \x01(\x04R\x06client\x12\x10\n" +
@@ -531,10 +722,11 @@ const file_tidewater_v1_subscribe_proto_rawDesc = "" +
 	"\fEpochChanged\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vfirst_index\x18\x02 \x01(\x04R\n" +
-	"firstIndex2\xa6\x01\n" +
+	"firstIndex2\xeb\x01\n" +
 	"\x10SubscribeService\x12N\n" +
 	"\tSubscribe\x12\x1e.tidewater.v1.SubscribeRequest\x1a\x1f.tidewater.v1.SubscribeResponse0\x01\x12B\n" +
-	"\x04Read\x12\x19.tidewater.v1.ReadRequest\x1a\x1a.tidewater.v1.ReadResponse\"\x03\x90\x02\x01B:Z8tidewater.example/tidewater/api/tidewater/v1;tidewaterv1b\x06proto3"
+	"\x04Read\x12\x19.tidewater.v1.ReadRequest\x1a\x1a.tidewater.v1.ReadResponse\"\x03\x90\x02\x01\x12C\n" +
+	"\x06Report\x12\x1b.tidewater.v1.ReportRequest\x1a\x1c.tidewater.v1.ReportResponseB:Z8tidewater.example/tidewater/api/tidewater/v1;tidewaterv1b\x06proto3"
 
 var (
 	file_tidewater_v1_subscribe_proto_rawDescOnce sync.Once
@@ -548,32 +740,40 @@ func file_tidewater_v1_subscribe_proto_rawDescGZIP() []byte {
 	return file_tidewater_v1_subscribe_proto_rawDescData
 }
 
-var file_tidewater_v1_subscribe_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_tidewater_v1_subscribe_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_tidewater_v1_subscribe_proto_goTypes = []any{
 	(*SubscribeRequest)(nil),      // 0: tidewater.v1.SubscribeRequest
 	(*SubscribeResponse)(nil),     // 1: tidewater.v1.SubscribeResponse
 	(*ReadRequest)(nil),           // 2: tidewater.v1.ReadRequest
 	(*ReadResponse)(nil),          // 3: tidewater.v1.ReadResponse
-	(*Command)(nil),               // 4: tidewater.v1.Command
-	(*Trimmed)(nil),               // 5: tidewater.v1.Trimmed
-	(*EpochChanged)(nil),          // 6: tidewater.v1.EpochChanged
-	(*timestamppb.Timestamp)(nil), // 7: google.protobuf.Timestamp
+	(*Subscriber)(nil),            // 4: tidewater.v1.Subscriber
+	(*ReportRequest)(nil),         // 5: tidewater.v1.ReportRequest
+	(*ReportResponse)(nil),        // 6: tidewater.v1.ReportResponse
+	(*Command)(nil),               // 7: tidewater.v1.Command
+	(*Trimmed)(nil),               // 8: tidewater.v1.Trimmed
+	(*EpochChanged)(nil),          // 9: tidewater.v1.EpochChanged
+	(*timestamppb.Timestamp)(nil), // 10: google.protobuf.Timestamp
 }
 var file_tidewater_v1_subscribe_proto_depIdxs = []int32{
-	4, // 0: tidewater.v1.SubscribeResponse.commands:type_name -> tidewater.v1.Command
-	7, // 1: tidewater.v1.SubscribeResponse.time:type_name -> google.protobuf.Timestamp
-	4, // 2: tidewater.v1.ReadResponse.commands:type_name -> tidewater.v1.Command
-	7, // 3: tidewater.v1.ReadResponse.time:type_name -> google.protobuf.Timestamp
-	7, // 4: tidewater.v1.Command.time:type_name -> google.protobuf.Timestamp
-	0, // 5: tidewater.v1.SubscribeService.Subscribe:input_type -> tidewater.v1.SubscribeRequest
-	2, // 6: tidewater.v1.SubscribeService.Read:input_type -> tidewater.v1.ReadRequest
-	1, // 7: tidewater.v1.SubscribeService.Subscribe:output_type -> tidewater.v1.SubscribeResponse
-	3, // 8: tidewater.v1.SubscribeService.Read:output_type -> tidewater.v1.ReadResponse
-	7, // [7:9] is the sub-list for method output_type
-	5, // [5:7] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	4,  // 0: tidewater.v1.SubscribeRequest.subscriber:type_name -> tidewater.v1.Subscriber
+	7,  // 1: tidewater.v1.SubscribeResponse.commands:type_name -> tidewater.v1.Command
+	10, // 2: tidewater.v1.SubscribeResponse.time:type_name -> google.protobuf.Timestamp
+	4,  // 3: tidewater.v1.ReadRequest.subscriber:type_name -> tidewater.v1.Subscriber
+	7,  // 4: tidewater.v1.ReadResponse.commands:type_name -> tidewater.v1.Command
+	10, // 5: tidewater.v1.ReadResponse.time:type_name -> google.protobuf.Timestamp
+	4,  // 6: tidewater.v1.ReportRequest.subscriber:type_name -> tidewater.v1.Subscriber
+	10, // 7: tidewater.v1.Command.time:type_name -> google.protobuf.Timestamp
+	0,  // 8: tidewater.v1.SubscribeService.Subscribe:input_type -> tidewater.v1.SubscribeRequest
+	2,  // 9: tidewater.v1.SubscribeService.Read:input_type -> tidewater.v1.ReadRequest
+	5,  // 10: tidewater.v1.SubscribeService.Report:input_type -> tidewater.v1.ReportRequest
+	1,  // 11: tidewater.v1.SubscribeService.Subscribe:output_type -> tidewater.v1.SubscribeResponse
+	3,  // 12: tidewater.v1.SubscribeService.Read:output_type -> tidewater.v1.ReadResponse
+	6,  // 13: tidewater.v1.SubscribeService.Report:output_type -> tidewater.v1.ReportResponse
+	11, // [11:14] is the sub-list for method output_type
+	8,  // [8:11] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_tidewater_v1_subscribe_proto_init() }
@@ -587,7 +787,7 @@ func file_tidewater_v1_subscribe_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tidewater_v1_subscribe_proto_rawDesc), len(file_tidewater_v1_subscribe_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -38,6 +38,8 @@ const (
 	SubscribeServiceSubscribeProcedure = "/tidewater.v1.SubscribeService/Subscribe"
 	// SubscribeServiceReadProcedure is the fully-qualified name of the SubscribeService's Read RPC.
 	SubscribeServiceReadProcedure = "/tidewater.v1.SubscribeService/Read"
+	// SubscribeServiceReportProcedure is the fully-qualified name of the SubscribeService's Report RPC.
+	SubscribeServiceReportProcedure = "/tidewater.v1.SubscribeService/Report"
 )
 
 // SubscribeServiceClient is a client for the tidewater.v1.SubscribeService service.
@@ -49,6 +51,9 @@ type SubscribeServiceClient interface {
 	// Read returns the next commands, or none if none came within two seconds.
 	// It is the plain form, for curl.
 	Read(context.Context, *connect.Request[v1.ReadRequest]) (*connect.Response[v1.ReadResponse], error)
+	// Report says how far the application behind a named subscription has got.
+	// Call it about once a second. It changes only what status and metrics show.
+	Report(context.Context, *connect.Request[v1.ReportRequest]) (*connect.Response[v1.ReportResponse], error)
 }
 
 // NewSubscribeServiceClient constructs a client for the tidewater.v1.SubscribeService service. By
@@ -75,6 +80,12 @@ func NewSubscribeServiceClient(httpClient connect.HTTPClient, baseURL string, op
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
+		report: connect.NewClient[v1.ReportRequest, v1.ReportResponse](
+			httpClient,
+			baseURL+SubscribeServiceReportProcedure,
+			connect.WithSchema(subscribeServiceMethods.ByName("Report")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -82,6 +93,7 @@ func NewSubscribeServiceClient(httpClient connect.HTTPClient, baseURL string, op
 type subscribeServiceClient struct {
 	subscribe *connect.Client[v1.SubscribeRequest, v1.SubscribeResponse]
 	read      *connect.Client[v1.ReadRequest, v1.ReadResponse]
+	report    *connect.Client[v1.ReportRequest, v1.ReportResponse]
 }
 
 // Subscribe calls tidewater.v1.SubscribeService.Subscribe.
@@ -94,6 +106,11 @@ func (c *subscribeServiceClient) Read(ctx context.Context, req *connect.Request[
 	return c.read.CallUnary(ctx, req)
 }
 
+// Report calls tidewater.v1.SubscribeService.Report.
+func (c *subscribeServiceClient) Report(ctx context.Context, req *connect.Request[v1.ReportRequest]) (*connect.Response[v1.ReportResponse], error) {
+	return c.report.CallUnary(ctx, req)
+}
+
 // SubscribeServiceHandler is an implementation of the tidewater.v1.SubscribeService service.
 type SubscribeServiceHandler interface {
 	// Subscribe streams commands in order, without end. While there are none it
@@ -103,6 +120,9 @@ type SubscribeServiceHandler interface {
 	// Read returns the next commands, or none if none came within two seconds.
 	// It is the plain form, for curl.
 	Read(context.Context, *connect.Request[v1.ReadRequest]) (*connect.Response[v1.ReadResponse], error)
+	// Report says how far the application behind a named subscription has got.
+	// Call it about once a second. It changes only what status and metrics show.
+	Report(context.Context, *connect.Request[v1.ReportRequest]) (*connect.Response[v1.ReportResponse], error)
 }
 
 // NewSubscribeServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -125,12 +145,20 @@ func NewSubscribeServiceHandler(svc SubscribeServiceHandler, opts ...connect.Han
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
+	subscribeServiceReportHandler := connect.NewUnaryHandler(
+		SubscribeServiceReportProcedure,
+		svc.Report,
+		connect.WithSchema(subscribeServiceMethods.ByName("Report")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/tidewater.v1.SubscribeService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case SubscribeServiceSubscribeProcedure:
 			subscribeServiceSubscribeHandler.ServeHTTP(w, r)
 		case SubscribeServiceReadProcedure:
 			subscribeServiceReadHandler.ServeHTTP(w, r)
+		case SubscribeServiceReportProcedure:
+			subscribeServiceReportHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -146,4 +174,8 @@ func (UnimplementedSubscribeServiceHandler) Subscribe(context.Context, *connect.
 
 func (UnimplementedSubscribeServiceHandler) Read(context.Context, *connect.Request[v1.ReadRequest]) (*connect.Response[v1.ReadResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidewater.v1.SubscribeService.Read is not implemented"))
+}
+
+func (UnimplementedSubscribeServiceHandler) Report(context.Context, *connect.Request[v1.ReportRequest]) (*connect.Response[v1.ReportResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidewater.v1.SubscribeService.Report is not implemented"))
 }

@@ -1,0 +1,94 @@
+// Package health judges a node by its status, so that the status command, the
+// pages and the metrics all come to the same verdict.
+package health
+
+import (
+	"fmt"
+	"slices"
+
+	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/stream"
+)
+
+// State sums a node up in a word.
+type State string
+
+// The states of a node. It cannot tell the first three of itself.
+const (
+	Down       State = "down"       // it was asked, and gave no status
+	Silent     State = "silent"     // an expected receiver that does not report
+	Duplicate  State = "duplicate"  // several processes run under its name
+	Recovering State = "recovering" // a core that does not vote
+	Waiting    State = "waiting"
+	Unattended State = "unattended" // a named subscription has lost its application
+	Lagging    State = "lagging"
+	Leading    State = "leading"
+	Ready      State = "ready"
+)
+
+// Good reports whether nothing needs to be done.
+func (s State) Good() bool { return s == Ready || s == Leading }
+
+// The causes of a subscription's lag.
+const (
+	Line        = "line"
+	Application = "application"
+)
+
+// Late reports whether a lag breaks the promise.
+func Late(lagSeconds float64) bool { return lagSeconds > stream.Promise.Seconds() }
+
+// Gone reports whether a subscription has lost its application.
+func Gone(p *v1.Progress) bool { return p.GetSubscribers() == 0 }
+
+// StateOf judges a status, which is nil if the node gave none.
+func StateOf(s *v1.NodeStatus) State {
+	switch {
+	case s == nil:
+		return Down
+	case s.GetAgreement() != nil && !s.GetAgreement().GetVoting():
+		return Recovering
+	case s.GetWaitingFor() != "":
+		return Waiting
+	case slices.ContainsFunc(s.GetProgress(), Gone):
+		return Unattended
+	case Late(s.GetLagSeconds()):
+		return Lagging
+	case s.GetAgreement().GetLeading():
+		return Leading
+	}
+	return Ready
+}
+
+// Advice says what is wrong and what to do. It holds no figure that changes, so
+// that the nodes with one trouble can be listed together.
+func Advice(s *v1.NodeStatus) (texts []string) {
+	waiting, explained := s.GetWaitingFor() != "", false
+	if waiting {
+		texts = append(texts, s.GetWaitingFor())
+	}
+	for _, p := range s.GetProgress() {
+		who := fmt.Sprintf("the application %q", p.GetName())
+		if p.GetName() == "" {
+			// A core's own lag leaves its readers out, and only a name says that one matters.
+			if who = "an application with no name"; s.GetAgreement() != nil {
+				continue
+			}
+		}
+		switch {
+		case Gone(p):
+			texts = append(texts, who+" has gone. Start it, or retire the subscription with tidewater retire.")
+		case p.GetCause() == Application:
+			texts = append(texts, who+" is behind because it is slow or stuck: commands wait for it on the node. Check the application.")
+		case p.GetCause() == Line && !waiting:
+			texts = append(texts, who+" is behind because commands reach the node too slowly. If the lag does not fall, check the node's line and its processor.")
+		default:
+			continue
+		}
+		explained = true
+	}
+	if Late(s.GetLagSeconds()) && !waiting && !explained {
+		texts = append(texts, "behind the stream. It catches up by itself; if the lag grows, check its line and its processor.")
+	}
+	return texts
+}

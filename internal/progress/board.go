@@ -1,0 +1,255 @@
+// Package progress keeps track of how far each subscription of a node has got,
+// and works out its lag and the cause. It only observes: no delivery depends on it.
+package progress
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/health"
+	"tidewater.example/tidewater/internal/identity"
+	"tidewater.example/tidewater/internal/stream"
+)
+
+const (
+	// ReportEvery is how often a subscriber in another process should report.
+	ReportEvery = stream.Promise / 4
+	// missedAfter is how long a named subscriber may be away before it is missed.
+	missedAfter = 5 * time.Second
+	// MaxNamed bounds the named subscribers that a node keeps track of.
+	MaxNamed = 64
+)
+
+// Subscriber says who reads.
+type Subscriber struct {
+	// Name is empty for one who is shown only while reading.
+	Name string
+	// Instance tells apart those who use one name.
+	Instance uint64
+	// Guest is set for one who is not to be missed.
+	Guest bool
+	// Holder is the name in the credentials of a subscriber in another process.
+	Holder string
+}
+
+// CheckName accepts the names that a subscription may have.
+func CheckName(name string) error {
+	if err := identity.CheckName(name); err != nil {
+		return fmt.Errorf("name of a subscription: %w", err)
+	}
+	return nil
+}
+
+// Board holds the progress of one node's subscriptions. It is safe for concurrent use.
+type Board struct {
+	started time.Time
+
+	mu      sync.Mutex // guards all below, and the readers
+	readers []*Reader
+	// known says when the node learned of each index, up to next.
+	known timeline
+	next  uint64
+	// overflowUntil is until when to warn that a name found no room.
+	overflowUntil time.Duration
+}
+
+// NewBoard returns an empty board.
+func NewBoard() *Board { return &Board{started: time.Now()} }
+
+func (b *Board) lock() (now time.Duration) {
+	b.mu.Lock()
+	return time.Since(b.started)
+}
+
+// Reach notes that all commands before an index exist.
+func (b *Board) Reach(nextIndex uint64) {
+	now := b.lock()
+	defer b.mu.Unlock()
+	b.known.add(now, nextIndex)
+	b.next = max(b.next, nextIndex)
+}
+
+// Restart forgets the stream, when the node enters another history.
+func (b *Board) Restart() {
+	b.lock()
+	defer b.mu.Unlock()
+	b.known, b.next = timeline{}, 0
+}
+
+// Open notes a subscriber who has applied all before an index, and now reads on.
+func (b *Board) Open(who Subscriber, nextIndex uint64) *Reader {
+	now := b.lock()
+	defer b.mu.Unlock()
+	r := b.find(now, who)
+	if r == nil {
+		who.Name = ""
+		r = b.add(now, who)
+	}
+	r.open++
+	r.applied.Store(nextIndex)
+	r.handed, r.heardAt = nextIndex, now
+	return r
+}
+
+// Report notes that a subscriber has applied all before an index.
+func (b *Board) Report(who Subscriber, nextIndex uint64) {
+	now := b.lock()
+	defer b.mu.Unlock()
+	r := b.find(now, who)
+	if r == nil && who.Instance != 0 {
+		who.Name = ""
+		r = b.entry(who)
+	}
+	if r != nil {
+		r.applied.Store(nextIndex)
+		r.heardAt = now
+	}
+}
+
+// Expect has the board miss a name until it is used, unless it knows the name.
+func (b *Board) Expect(name string) {
+	now := b.lock()
+	defer b.mu.Unlock()
+	if CheckName(name) == nil && !slices.ContainsFunc(b.readers, func(r *Reader) bool { return r.who.Name == name && !r.who.Guest }) {
+		b.find(now, Subscriber{Name: name})
+	}
+}
+
+// Forget stops missing a name.
+func (b *Board) Forget(name string) {
+	now := b.lock()
+	defer b.mu.Unlock()
+	b.remove(func(r *Reader) bool { return r.who.Name == name && !r.present(now) })
+}
+
+// find returns the entry of a named subscriber, or nil if there is no name or no room.
+func (b *Board) find(now time.Duration, who Subscriber) *Reader {
+	if who.Name == "" {
+		return nil
+	}
+	if r := b.entry(who); r != nil {
+		return r
+	}
+	if !who.Guest { // it takes over from those that have ended
+		b.remove(func(r *Reader) bool { return r.who.Name == who.Name && r.open == 0 })
+	}
+	b.prune(now)
+	named := 0
+	for _, r := range b.readers {
+		if r.who.Name != "" {
+			named++
+		}
+	}
+	if named >= MaxNamed {
+		b.overflowUntil = now + time.Minute
+		return nil
+	}
+	return b.add(now, who)
+}
+
+func (b *Board) entry(who Subscriber) *Reader {
+	if i := slices.IndexFunc(b.readers, func(r *Reader) bool { return r.who == who }); i >= 0 {
+		return b.readers[i]
+	}
+	return nil
+}
+
+func (b *Board) add(now time.Duration, who Subscriber) *Reader {
+	r := &Reader{board: b, who: who, changedAt: now}
+	b.readers = append(b.readers, r)
+	return r
+}
+
+func (b *Board) remove(which func(*Reader) bool) { b.readers = slices.DeleteFunc(b.readers, which) }
+
+// prune drops those who have gone and are not missed: guests, and those whose name is still in use.
+func (b *Board) prune(now time.Duration) {
+	used := map[string]bool{}
+	for _, r := range b.readers {
+		if !r.who.Guest && r.present(now) {
+			used[r.who.Name] = true
+		}
+	}
+	b.remove(func(r *Reader) bool { return !r.present(now) && (r.who.Guest || used[r.who.Name]) })
+}
+
+// Stream is what a node knows of the stream besides what it has told the board.
+type Stream struct {
+	// Head is the number of the newest block.
+	Head uint64
+	// Silence is the time since a receiver had fresh word from the cores.
+	Silence time.Duration
+}
+
+// Describe fills in each name's progress, and the node's lag.
+func (b *Board) Describe(s *v1.NodeStatus, known Stream) {
+	now := b.lock()
+	defer b.mu.Unlock()
+	b.prune(now)
+	s.LagSeconds = known.Silence.Seconds()
+	byName := map[string]*v1.Progress{}
+	for _, r := range b.readers {
+		p := b.judge(now, r, known)
+		s.LagSeconds = max(s.LagSeconds, p.GetLagSeconds())
+		if p.GetLagCommands() > 0 && r.handed < b.next {
+			s.LagBlocks = max(s.LagBlocks, known.Head-min(r.block, known.Head))
+		}
+		if other := byName[p.GetName()]; other != nil {
+			subscribers := p.GetSubscribers() + other.GetSubscribers()
+			p = slices.MinFunc([]*v1.Progress{other, p}, worstFirst)
+			p.Subscribers = subscribers
+		}
+		byName[p.GetName()] = p
+	}
+	s.Progress = slices.SortedFunc(maps.Values(byName), worstFirst)
+	if now < b.overflowUntil {
+		s.Warnings = append(s.Warnings, fmt.Sprintf("over %d named subscriptions, so some are shown without their names: retire those that have gone", MaxNamed))
+	}
+}
+
+func worstFirst(a, b *v1.Progress) int {
+	return cmp.Or(cmp.Compare(min(a.GetSubscribers(), 1), min(b.GetSubscribers(), 1)), cmp.Compare(b.GetLagSeconds(), a.GetLagSeconds()),
+		cmp.Compare(b.GetLagCommands(), a.GetLagCommands()), cmp.Compare(a.GetName(), b.GetName()))
+}
+
+func (b *Board) judge(now time.Duration, r *Reader, known Stream) *v1.Progress {
+	applied := r.applied.Load()
+	p := &v1.Progress{Name: r.who.Name, Holder: r.who.Holder, NextIndex: applied}
+	if r.present(now) {
+		p.Subscribers = 1
+	}
+	var lag time.Duration
+	if applied > 0 && applied < b.next {
+		p.LagCommands, lag = b.next-applied, b.age(now, applied)
+	}
+	cutOff := known.Silence > stream.Promise
+	if p.LagSeconds = lag.Seconds(); cutOff {
+		p.LagSeconds = max(lag, known.Silence).Seconds()
+	}
+	switch {
+	case health.Gone(p):
+		p.Cause = health.Application
+	case !health.Late(p.GetLagSeconds()):
+	case applied < r.handed && lag-b.age(now, r.handed) > max(lag/2, stream.Promise): // most of the lag lies between the node and the application
+		p.Cause = health.Application
+	case cutOff || r.starved(now):
+		p.Cause = health.Line
+	default:
+		p.Cause = health.Application
+	}
+	return p
+}
+
+// age returns for how long a command has existed, or 0 if it does not.
+func (b *Board) age(now time.Duration, index uint64) time.Duration {
+	at, exists := b.known.find(index)
+	if !exists {
+		return 0
+	}
+	return now - at
+}

@@ -1,0 +1,85 @@
+package progress
+
+import (
+	"sync/atomic"
+	"time"
+
+	"tidewater.example/tidewater/internal/stream"
+)
+
+// memory is how far back a reader's waiting counts toward the cause of its lag.
+const memory = stream.Promise
+
+// Reader is one subscriber's entry on a board. The board's mutex guards it.
+type Reader struct {
+	board *Board
+	who   Subscriber
+	// open counts its calls in progress, and heardAt is when it last showed life.
+	open    int
+	heardAt time.Duration
+	// applied is the first index that the application is not done with, and handed
+	// the first that the node has not passed on, after the block with this number.
+	applied       atomic.Uint64
+	handed, block uint64
+
+	// waiting says whether it has been waiting for the node since changedAt. waited
+	// and worked share out the time before that, in which older times count less.
+	waiting        bool
+	changedAt      time.Duration
+	waited, worked float64
+}
+
+// Waiting says that the subscriber asks for a block.
+func (r *Reader) Waiting() {
+	now := r.board.lock()
+	defer r.board.mu.Unlock()
+	r.turn(now, true)
+}
+
+// Handed ends the wait, with a block or with nil.
+func (r *Reader) Handed(block *stream.Signed) {
+	now := r.board.lock()
+	defer r.board.mu.Unlock()
+	r.turn(now, false)
+	if block != nil {
+		r.handed, r.block = block.NextIndex(), block.Number
+	}
+}
+
+// Applied says that the application is done with all before an index.
+func (r *Reader) Applied(nextIndex uint64) { r.applied.Store(nextIndex) }
+
+// Close ends the call that Open began.
+func (r *Reader) Close() {
+	b := r.board
+	now := b.lock()
+	defer b.mu.Unlock()
+	r.heardAt = now
+	if r.open--; r.who.Name == "" {
+		b.remove(func(other *Reader) bool { return other == r })
+	}
+}
+
+func (r *Reader) turn(now time.Duration, waiting bool) {
+	span := float64(now - r.changedAt)
+	if r.waiting {
+		r.waited += span
+	} else {
+		r.worked += span
+	}
+	if scale := float64(memory) / (r.waited + r.worked); scale < 1 {
+		r.waited, r.worked = r.waited*scale, r.worked*scale
+	}
+	r.waiting, r.changedAt = waiting, now
+}
+
+// starved reports whether the subscriber has lately spent most of its time waiting for the node.
+func (r *Reader) starved(now time.Duration) bool {
+	r.turn(now, r.waiting)
+	return r.waited > r.worked
+}
+
+// present reports whether the application is there, or was just now.
+func (r *Reader) present(now time.Duration) bool {
+	return r.open > 0 || r.applied.Load() > 0 && now-r.heardAt < missedAfter
+}

@@ -1,0 +1,38 @@
+package relay_test
+
+import (
+	"testing"
+	"time"
+
+	"tidewater.example/tidewater"
+	"tidewater.example/tidewater/internal/stream"
+)
+
+func TestATailBesideASlowApplicationDoesNotHideItsLag(t *testing.T) {
+	f := newFleet(t, 1, 8)
+	r := f.receiver()
+	slow, tail := f.app(f.subscriber(r.Addr()), tidewater.From(1)), f.app(r, tidewater.From(1))
+	f.commit(1, 1)
+	slow.readTo(1, 1)
+	for since := time.Now(); time.Since(since) < 2*stream.Promise; time.Sleep(10 * time.Millisecond) {
+		f.commit(1, 1)
+		tail.readTo(f.last, 1)
+	}
+	if lag := r.Status().GetLagSeconds(); lag <= stream.Promise.Seconds() {
+		t.Errorf("an application has stood still for 4 s, and the lag is %.1f s", lag)
+	}
+}
+
+func TestAReceiverThatJoinsAnIdleStreamDoesNotLag(t *testing.T) {
+	f := newFleet(t, 1, 8)
+	f.commit(3, 1)
+	f.Stop()
+	f.Resume() // so that only the log has the blocks
+	r := f.receiver()
+	f.await("word from the cores", func() bool { return r.Status().GetLastIndex() == 3 })
+	time.Sleep(2 * stream.Promise)
+	f.await("no lag", func() bool {
+		s := r.Status()
+		return s.GetLagSeconds() < stream.Promise.Seconds() && s.GetLagBlocks() == 0
+	})
+}

@@ -1,0 +1,128 @@
+package subscribe
+
+import (
+	"cmp"
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
+	"tidewater.example/tidewater/internal/node"
+	"tidewater.example/tidewater/internal/progress"
+	"tidewater.example/tidewater/internal/stream"
+	"tidewater.example/tidewater/internal/wake"
+)
+
+// tracker hears how a subscription gets on, as a progress.Reader does.
+type tracker interface {
+	Waiting()
+	Handed(*stream.Signed)
+	Applied(nextIndex uint64)
+	Close()
+}
+
+type untracked struct{}
+
+func (untracked) Waiting()              {}
+func (untracked) Handed(*stream.Signed) {}
+func (untracked) Applied(uint64)        {}
+func (untracked) Close()                {}
+
+// ShowOn shows a new subscription to a node of this process on that node's board.
+func (s *Subscription) ShowOn(board *progress.Board, who progress.Subscriber) {
+	s.tracker = board.Open(who, s.at.Index)
+}
+
+// Applied says that the application is done with all before an index.
+func (s *Subscription) Applied(nextIndex uint64) { s.tracker.Applied(nextIndex) }
+
+// caller returns who makes a call, under the name that it gives, if any.
+func caller(ctx context.Context, given *v1.Subscriber) (progress.Subscriber, error) {
+	who := progress.Subscriber{Name: given.GetName(), Instance: given.GetInstance(), Guest: given.GetGuest(), Holder: node.Caller(ctx).Name}
+	if given != nil && (who.Name != "" || who.Instance == 0) {
+		if err := progress.CheckName(who.Name); err != nil {
+			return who, connect.NewError(connect.CodeInvalidArgument, err)
+		}
+	}
+	return who, nil
+}
+
+func (h Handler) track(ctx context.Context, s *Subscription, given *v1.Subscriber) error {
+	who, err := caller(ctx, given)
+	if err == nil {
+		s.ShowOn(h.Progress, who)
+	}
+	return err
+}
+
+// Report notes how far a subscription's application has got.
+func (h Handler) Report(ctx context.Context, req *connect.Request[v1.ReportRequest]) (*connect.Response[v1.ReportResponse], error) {
+	who, err := caller(ctx, cmp.Or(req.Msg.GetSubscriber(), &v1.Subscriber{}))
+	if err != nil {
+		return nil, err
+	}
+	h.Progress.Report(who, max(req.Msg.GetNextIndex(), 1))
+	return connect.NewResponse(&v1.ReportResponse{}), nil
+}
+
+// reporter tells other nodes how far a subscription has got: the one that it reads
+// from and, if it has a name, always the preferred one, which would otherwise miss it.
+type reporter struct {
+	untracked
+	remote  *Remote
+	who     progress.Subscriber
+	next    atomic.Uint64
+	current atomic.Int64 // in remote.URLs
+	stop    context.CancelFunc
+	tasks   sync.WaitGroup
+}
+
+// ReportAs reports the progress of a new subscription to a Remote, until it is closed.
+func (s *Subscription) ReportAs(who progress.Subscriber) {
+	cursor := s.cursor.(*remoteCursor)
+	ctx, stop := context.WithCancel(cursor.Life)
+	r := &reporter{remote: cursor.Remote, who: who, stop: stop}
+	r.next.Store(s.at.Index)
+	cursor.reporter, s.tracker = r, r
+	for place := range cursor.URLs {
+		r.tasks.Go(func() {
+			for wake.After(ctx, progress.ReportEvery) == nil {
+				if place == 0 && who.Name != "" || int64(place) == r.current.Load() {
+					r.report(ctx, place)
+				}
+			}
+		})
+	}
+}
+
+func (r *reporter) report(ctx context.Context, place int) {
+	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+	defer cancel()
+	// The subscription itself says so when a node fails.
+	_, _ = tidewaterv1connect.NewSubscribeServiceClient(r.remote.HTTP, r.remote.URLs[place], connect.WithReadMaxBytes(1<<10)).
+		Report(ctx, connect.NewRequest(&v1.ReportRequest{Subscriber: r.at(place), NextIndex: r.next.Load()}))
+}
+
+func (r *reporter) at(place int) *v1.Subscriber {
+	return &v1.Subscriber{Name: r.who.Name, Instance: r.who.Instance, Guest: place > 0}
+}
+
+// moveTo notes which node is read from, and returns how to subscribe there. r may be nil.
+func (r *reporter) moveTo(place int) *v1.Subscriber {
+	if r == nil {
+		return nil
+	}
+	r.current.Store(int64(place))
+	return r.at(place)
+}
+
+func (r *reporter) Applied(nextIndex uint64) { r.next.Store(nextIndex) }
+
+func (r *reporter) Close() {
+	r.stop()
+	r.tasks.Wait()
+}

@@ -1,0 +1,45 @@
+package tidewater
+
+import (
+	"math/rand/v2"
+
+	"tidewater.example/tidewater/internal/progress"
+	"tidewater.example/tidewater/internal/subscribe"
+)
+
+// Named subscribes under a name. Status and metrics then show how far the
+// application has got, whether it or the line is the cause of a lag, and that it
+// is missing once it has gone. A command counts as applied when the loop's body
+// has returned for it, and the loop goes on.
+type Named struct{ reader }
+
+// Named returns the same ways to subscribe, under a name of 1 to 63 letters,
+// digits, '.', '_' or '-'. With any other name, a subscription yields an error.
+func (r reader) Named(name string) Named {
+	r.name = &name
+	return Named{r}
+}
+
+// open starts a subscription whose progress shows in its receiver's status.
+func (r reader) open(from Position) (*subscribe.Subscription, error) {
+	who := progress.Subscriber{Instance: rand.Uint64() | 1}
+	if r.name != nil {
+		if err := progress.CheckName(*r.name); err != nil {
+			return nil, err
+		}
+		who.Name = *r.name
+	}
+	subscription, err := subscribe.Open(r.source, subscribe.Position(from))
+	if err != nil {
+		return nil, err
+	}
+	if r.board != nil {
+		subscription.ShowOn(r.board, who)
+	} else {
+		subscription.ReportAs(who)
+	}
+	if r.opened != nil {
+		r.opened(subscription)
+	}
+	return subscription, nil
+}
