@@ -54,6 +54,10 @@ type Board struct {
 	// known says when the node learned of each index, up to next.
 	known timeline
 	next  uint64
+	// inherited is the first index that was not there already when the node first heard of the stream.
+	inherited uint64
+	// streamStart is the stream's time when the board was made, or 0 while unknown.
+	streamStart time.Duration
 	// overflowUntil is until when to warn that a name found no room.
 	overflowUntil time.Duration
 }
@@ -71,14 +75,28 @@ func (b *Board) Reach(nextIndex uint64) {
 	now := b.lock()
 	defer b.mu.Unlock()
 	b.known.add(now, nextIndex)
-	b.next = max(b.next, nextIndex)
+	b.next, b.inherited = max(b.next, nextIndex), cmp.Or(b.inherited, nextIndex)
 }
+
+// SetTime takes the time of the stream's newest block. The node's own clock may be wrong.
+func (b *Board) SetTime(t stream.Time) {
+	now := b.lock()
+	defer b.mu.Unlock()
+	if t != 0 {
+		b.streamStart = sinceUnixEpoch(t) - now
+	}
+}
+
+func sinceUnixEpoch(t stream.Time) time.Duration { return time.Duration(t) * time.Microsecond }
 
 // Restart forgets the stream, when the node enters another history.
 func (b *Board) Restart() {
 	b.lock()
 	defer b.mu.Unlock()
-	b.known, b.next = timeline{}, 0
+	b.known, b.next, b.inherited, b.streamStart = timeline{}, 0, 0, 0
+	for _, r := range b.readers {
+		r.backlog = timeline{}
+	}
 }
 
 // Open notes a subscriber who has applied all before an index, and now reads on.
@@ -92,7 +110,7 @@ func (b *Board) Open(who Subscriber, nextIndex uint64) *Reader {
 	}
 	r.open++
 	r.applied.Store(nextIndex)
-	r.handed, r.heardAt = nextIndex, now
+	r.handed, r.sent, r.heardAt = nextIndex, timeline{}, now
 	return r
 }
 
@@ -184,6 +202,9 @@ type Stream struct {
 	Head uint64
 	// Silence is the time since a receiver had fresh word from the cores.
 	Silence time.Duration
+	// Stamp is that of the newest tick. It stands in for the stream's time at a
+	// node that has only seen old blocks.
+	Stamp uint64
 }
 
 // Describe fills in each name's progress, and the node's lag.
@@ -225,7 +246,7 @@ func (b *Board) judge(now time.Duration, r *Reader, known Stream) *v1.Progress {
 	}
 	var lag time.Duration
 	if applied > 0 && applied < b.next {
-		p.LagCommands, lag = b.next-applied, b.age(now, applied)
+		p.LagCommands, lag = b.next-applied, b.age(now, r, applied, known)
 	}
 	cutOff := known.Silence > stream.Promise
 	if p.LagSeconds = lag.Seconds(); cutOff {
@@ -235,7 +256,7 @@ func (b *Board) judge(now time.Duration, r *Reader, known Stream) *v1.Progress {
 	case health.Gone(p):
 		p.Cause = health.Application
 	case !health.Late(p.GetLagSeconds()):
-	case applied < r.handed && lag-b.age(now, r.handed) > max(lag/2, stream.Promise): // most of the lag lies between the node and the application
+	case r.sitsOn(now, applied):
 		p.Cause = health.Application
 	case cutOff || r.starved(now):
 		p.Cause = health.Line
@@ -246,10 +267,20 @@ func (b *Board) judge(now time.Duration, r *Reader, known Stream) *v1.Progress {
 }
 
 // age returns for how long a command has existed, or 0 if it does not.
-func (b *Board) age(now time.Duration, index uint64) time.Duration {
-	at, exists := b.known.find(index)
+func (b *Board) age(now time.Duration, r *Reader, index uint64, known Stream) time.Duration {
+	learned, exists := b.known.find(index)
 	if !exists {
 		return 0
 	}
-	return now - at
+	// The node did not see an inherited command come. Its block tells its time or, until
+	// that has been handed on, the block before it does. Blocks of format 1 do not.
+	ordered, _ := r.backlog.find(index)
+	if index >= b.inherited || ordered == 0 {
+		return now - learned
+	}
+	streamNow := time.Duration(known.Stamp)
+	if b.streamStart != 0 {
+		streamNow = b.streamStart + now
+	}
+	return max(now-learned, streamNow-ordered)
 }

@@ -81,6 +81,27 @@ func TestLagGoesOnGrowingAndAFastReaderDoesNotHideIt(t *testing.T) {
 	})
 }
 
+func TestABacklogFromBeforeTheNodesStartHasItsRealAge(t *testing.T) {
+	run(t, func(r *rig) {
+		streamNow := time.Now().Add(1000 * time.Hour) // the node's clock is wrong
+		r.last = 1000
+		r.Reach(r.last + 1)
+		r.SetTime(stream.TimeOf(streamNow))
+		app := r.Open(Subscriber{Name: "app"}, 1)
+		for index, age := range []time.Duration{3 * time.Hour, 2 * time.Hour, time.Hour} {
+			old := block(uint64(index + 1))
+			old.Time = stream.TimeOf(streamNow.Add(-age))
+			app.Handed(old)
+		}
+		app.Applied(2)
+		app.Waiting()
+		time.Sleep(time.Minute)
+		r.want(health.Lagging, "app", 2*time.Hour+time.Minute, 999, health.Application)
+		app.Applied(4)
+		r.want(health.Lagging, "app", time.Hour+time.Minute, 997, health.Line)
+	})
+}
+
 func TestTheCauseFollowsWhoWaitsForWhom(t *testing.T) {
 	run(t, func(r *rig) {
 		app, next := r.Open(Subscriber{Name: "app"}, 1), uint64(1)

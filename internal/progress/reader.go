@@ -21,6 +21,8 @@ type Reader struct {
 	// the first that the node has not passed on, after the block with this number.
 	applied       atomic.Uint64
 	handed, block uint64
+	// sent says when it was handed each command, and backlog has the stream's times of the inherited ones.
+	sent, backlog timeline
 
 	// waiting says whether it has been waiting for the node since changedAt. waited
 	// and worked share out the time before that, in which older times count less.
@@ -43,6 +45,10 @@ func (r *Reader) Handed(block *stream.Signed) {
 	r.turn(now, false)
 	if block != nil {
 		r.handed, r.block = block.NextIndex(), block.Number
+		r.sent.add(now, r.handed)
+		if block.FirstIndex < r.board.inherited {
+			r.backlog.add(sinceUnixEpoch(block.Time), block.NextIndex())
+		}
 	}
 }
 
@@ -77,6 +83,13 @@ func (r *Reader) turn(now time.Duration, waiting bool) {
 func (r *Reader) starved(now time.Duration) bool {
 	r.turn(now, r.waiting)
 	return r.waited > r.worked
+}
+
+// sitsOn reports whether the subscriber has had a command for too long. One in
+// another process may seem to wait for more, while commands pile up in its buffers.
+func (r *Reader) sitsOn(now time.Duration, index uint64) bool {
+	at, sent := r.sent.find(index)
+	return sent && now-at > stream.Promise
 }
 
 // present reports whether the application is there, or was just now.

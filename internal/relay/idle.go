@@ -12,6 +12,9 @@ import (
 
 // noteIdle takes each signed block of the relay's epoch. The caller holds the mutex.
 func (r *Relay) noteIdle(block *stream.Signed) {
+	if block.Number >= r.head {
+		r.progress.SetTime(block.Time)
+	}
 	if block.Count > 0 || block.Time == 0 || r.idle != nil && r.idle.Epoch == block.Epoch && r.idle.Number >= block.Number {
 		return
 	}

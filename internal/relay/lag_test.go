@@ -1,6 +1,8 @@
 package relay_test
 
 import (
+	"context"
+	"sync"
 	"testing"
 	"time"
 
@@ -28,11 +30,20 @@ func TestAReceiverThatJoinsAnIdleStreamDoesNotLag(t *testing.T) {
 	f.commit(3, 1)
 	f.Stop()
 	f.Resume() // so that only the log has the blocks
-	r := f.receiver()
-	f.await("word from the cores", func() bool { return r.Status().GetLastIndex() == 3 })
-	time.Sleep(2 * stream.Promise)
-	f.await("no lag", func() bool {
-		s := r.Status()
-		return s.GetLagSeconds() < stream.Promise.Seconds() && s.GetLagBlocks() == 0
+	bare, read := f.receiver(), f.receiver()
+	ctx, stop := context.WithCancel(t.Context())
+	var reading sync.WaitGroup
+	defer reading.Wait()
+	defer stop()
+	reading.Go(func() {
+		for range read.Subscribe(ctx, tidewater.From(f.last+1)) { // an application that has it all
+		}
 	})
+	time.Sleep(2 * stream.Promise)
+	for _, r := range []*tidewater.Receiver{bare, read} {
+		f.await("no lag", func() bool {
+			s := r.Status()
+			return s.GetLastIndex() == f.last && s.GetLagSeconds() < stream.Promise.Seconds() && s.GetLagBlocks() == 0
+		})
+	}
 }

@@ -84,11 +84,11 @@ func (r *Relay) Describe(s *v1.NodeStatus) {
 	slices.SortStableFunc(s.Decisions, func(a, b *v1.Decision) int { return a.GetTime().AsTime().Compare(b.GetTime().AsTime()) })
 
 	if r.source != nil {
-		r.progress.Describe(s, progress.Stream{Head: r.head})
+		r.progress.Describe(s, progress.Stream{Head: r.head, Stamp: r.tick.Stamp})
 		return
 	}
 	s.Epoch, s.LastBlock, s.LastIndex = r.epoch.Number, r.head, max(r.nextIndex, 1)-1
-	r.progress.Describe(s, progress.Stream{Head: r.head, Silence: now - r.heardAt})
+	r.progress.Describe(s, progress.Stream{Head: r.head, Silence: now - r.heardAt, Stamp: r.tick.Stamp})
 	switch {
 	case len(report.Neighbors) == 0:
 		s.WaitingFor = fmt.Sprintf("waiting for a neighbor: check the seeds %v and this node's credentials", r.config.Seeds)

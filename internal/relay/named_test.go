@@ -1,0 +1,94 @@
+package relay_test
+
+import (
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+
+	"tidewater.example/tidewater"
+	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/identity"
+	"tidewater.example/tidewater/internal/transport"
+)
+
+// awaitProgress waits until a receiver shows a name in a state. The state gets nil if it does not show it.
+func (f *fleet) awaitProgress(r *tidewater.Receiver, name, what string, state func(*v1.Progress) bool) {
+	f.t.Helper()
+	f.await(name+" "+what, func() bool {
+		all := r.Status().GetProgress()
+		if i := slices.IndexFunc(all, func(p *v1.Progress) bool { return p.GetName() == name }); i >= 0 {
+			return state(all[i])
+		}
+		return state(nil)
+	})
+}
+
+func TestNamedSubscriptionsShowWhatIsApplied(t *testing.T) {
+	f := newFleet(t, 1, 8)
+	r := f.receiver()
+	apps := map[string]*app{
+		"inside":  f.app(r.Named("inside"), tidewater.From(1)),
+		"outside": f.app(f.subscriber(r.Addr()).Named("outside"), tidewater.From(1)),
+	}
+	f.commit(2, 5)
+	for _, a := range apps {
+		a.readTo(4, 1) // and it is stuck on that one
+	}
+	for name := range apps {
+		f.awaitProgress(r, name, "late for its own sake", func(p *v1.Progress) bool {
+			return p.GetNextIndex() == 4 && p.GetLagCommands() == 7 && p.GetLagSeconds() > 2 && p.GetCause() == "application"
+		})
+	}
+	if s := r.Status(); s.GetWaitingFor() == "" && s.GetState() != "lagging" {
+		t.Errorf("the receiver is %s", s.GetState())
+	}
+	if err := f.app(r.Named("two words"), tidewater.From(1)).failure(); !strings.Contains(err.Error(), "no valid name") {
+		t.Errorf("a bad name gave %v", err)
+	}
+}
+
+func TestANamedSubscriberIsMissedOnlyAtItsOwnReceiver(t *testing.T) {
+	f := newFleet(t, 1, 8)
+	own, standIn := f.receiver(), f.receiver()
+	f.commit(1, 3)
+	atHome, away := f.subscriber(own.Addr(), standIn.Addr()), f.subscriber("127.0.0.1:1", standIn.Addr())
+	f.app(atHome.Named("app"), tidewater.From(1)).readTo(3, 1)
+	f.app(away.Named("app"), tidewater.From(1)).readTo(3, 1)
+	for _, r := range []*tidewater.Receiver{own, standIn} {
+		f.awaitProgress(r, "app", "to report", func(p *v1.Progress) bool { return p.GetNextIndex() == 3 && p.GetHolder() == "app" })
+	}
+	_, _ = atHome.Close(), away.Close()
+	f.await("the application to be missed", func() bool { return own.Status().GetState() == "unattended" })
+	f.awaitProgress(standIn, "app", "to be forgotten", func(p *v1.Progress) bool { return p == nil })
+}
+
+func TestProgressOverJSONAndInMetrics(t *testing.T) {
+	f := newFleet(t, 1, 8)
+	r := f.receiver()
+	f.commit(1, 10)
+	f.await("the block", func() bool { return r.Status().GetLastIndex() == 10 })
+	client := transport.HTTPClient(f.Credentials(identity.Client, "app"), nil, identity.Receiver)
+	defer client.CloseIdleConnections()
+	call := func(method, path, body, want string) {
+		t.Helper()
+		request, _ := http.NewRequestWithContext(f.ctx, method, "https://"+r.Addr()+path, strings.NewReader(body))
+		request.Header.Set("Content-Type", "application/json")
+		response, err := client.Do(request)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer func() { _ = response.Body.Close() }()
+		if answer, _ := io.ReadAll(response.Body); !strings.Contains(string(answer), want) {
+			t.Errorf("%s %s: want %q in %s", path, body, want, answer)
+		}
+	}
+	const read, report, lag = "/tidewater.v1.SubscribeService/Read", "/tidewater.v1.SubscribeService/Report", `tidewater_subscription_lag_commands{subscription="billing"} `
+	call("POST", read, `{"fromIndex": 3, "subscriber": {"name": "billing"}}`, `"index":"10"`)
+	call("GET", "/metrics", "", lag+"8\n")
+	call("POST", report, `{"nextIndex": 9, "subscriber": {"name": "billing"}}`, "{}")
+	call("GET", "/metrics", "", lag+"2\n")
+	call("POST", report, `{"nextIndex": 9}`, "invalid_argument")
+	call("POST", read, `{"subscriber": {"name": "<b>"}}`, "invalid_argument")
+}
