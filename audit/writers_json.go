@@ -15,6 +15,7 @@ var outcomes = map[string]history.Outcome{
 	"":                    history.Committed,
 	"invalid_argument":    history.Refused,
 	"resource_exhausted":  history.Refused,
+	"already_exists":      history.Refused,
 	"aborted":             history.Refused,
 	"failed_precondition": history.Early,
 	"not_found":           history.Forgotten,

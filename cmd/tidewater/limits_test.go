@@ -23,6 +23,7 @@ import (
 	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
 	"tidewater.example/tidewater/internal/devcluster"
 	"tidewater.example/tidewater/internal/identity"
+	"tidewater.example/tidewater/internal/node"
 	"tidewater.example/tidewater/internal/transport"
 )
 
@@ -42,7 +43,10 @@ func (c caller) connection(t *testing.T) *http.Client {
 
 func post(t *testing.T, client *http.Client, url, contentType string, body io.Reader) string {
 	t.Helper()
-	response := must(client.Post(url, contentType, body))(t)
+	response, err := client.Post(url, contentType, body)
+	if err != nil {
+		t.Fatal(err)
+	}
 	defer func() { _ = response.Body.Close() }()
 	return string(must(io.ReadAll(response.Body))(t))
 }
@@ -114,7 +118,10 @@ func (c caller) oversize(t *testing.T) {
 		plain := must(http.NewRequest(http.MethodPost, url, bytes.NewReader(body)))(t)
 		plain.Header.Set("Content-Type", "application/json")
 		equal(t, "sending over HTTP/1", plain.Write(conn), nil)
-		response := must(http.ReadResponse(bufio.NewReader(conn), plain))(t)
+		response, err := http.ReadResponse(bufio.NewReader(conn), plain)
+		if err != nil {
+			t.Fatal(err)
+		}
 		contains(t, "over HTTP/1", string(must(io.ReadAll(response.Body))(t)), `"invalid_argument"`)
 		_, _ = response.Body.Close(), conn.Close()
 	}
@@ -165,7 +172,7 @@ func TestIdleClientsLeaveACoreItsFiles(t *testing.T) {
 
 	idle := transport.NewEndpoint(must(identity.Load(devcluster.CredentialsFile(dir, devcluster.Client)))(t), nil)
 	for range 2 * files {
-		defer must(idle.Dial(testContext(t), dev.nodes[0].Address(), "http/1.1", []identity.Role{identity.Core}))(t).Close()
+		defer must(idle.Dial(testContext(t), dev.nodes[0].Address(), string(node.Submit), []identity.Role{identity.Core}))(t).Close()
 	}
 	// That is more than a segment holds, so the core must open a file.
 	commands := strings.Repeat(strings.Repeat("x", 1<<20)+"\n", 140)

@@ -139,22 +139,24 @@ func (s *session) drop(verdict v1.Verdict, first uint64, count int) {
 	s.answer(verdict, first, uint64(count), 0)
 }
 
-// recallFor asks the client table. It releases the lock meanwhile, because the core
-// calls the intake with the table's lock held.
-func (in *Intake) recallFor(s *session, client stream.ClientID, from uint64) (first uint64, commands []sequencer.Remembered) {
+// unlocked releases the lock while it runs a function. The client table is asked so,
+// because the core calls the intake with the table's lock held.
+func (in *Intake) unlocked(run func()) {
 	in.mu.Unlock()
 	defer in.mu.Lock()
-	return in.recall(s.holder.id, client, from)
+	run()
 }
 
 // refuse turns an attempt down. Those of its commands that an earlier attempt got
 // committed are answered first, which takes no room on the disk.
 func (in *Intake) refuse(s *session, first uint64, count int) {
-	from, commands := in.recallFor(s, s.client, first)
-	if s.ended {
+	var from uint64
+	var commands []sequencer.Remembered
+	client := s.client
+	if in.unlocked(func() { from, commands = in.recall(s.holder.id, client, first) }); s.ended {
 		return
 	}
-	for i, command := range commands {
+	for i, command := range commands[:min(len(commands), count)] {
 		s.committed(from+uint64(i), command)
 	}
 	s.drop(v1.Verdict_VERDICT_REFUSED, first, count)
@@ -165,10 +167,13 @@ func (in *Intake) answerRecall(s *session, client stream.ClientID, from uint64) 
 	if in.state.away() { // its table may be of a history that a restore has undone
 		return
 	}
-	first, commands := in.recallFor(s, client, from)
-	recalled := &v1.Recalled{FirstSeq: first}
-	for _, command := range commands {
-		recalled.Indexes, recalled.Digests = append(recalled.Indexes, command.Index), append(recalled.Digests, uint64(command.Digest))
-	}
-	s.response().Recalled = recalled
+	r := new(v1.Recalled)
+	in.unlocked(func() {
+		var commands []sequencer.Remembered
+		r.FirstSeq, commands = in.recall(s.holder.id, client, from)
+		for _, command := range commands {
+			r.Indexes, r.Digests = append(r.Indexes, command.Index), append(r.Digests, uint64(command.Digest))
+		}
+	})
+	s.response().Recalled = r
 }

@@ -13,6 +13,7 @@ import (
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/intake"
 	"tidewater.example/tidewater/internal/sequencer"
+	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/submit"
 )
 
@@ -118,6 +119,28 @@ func TestResumingAfterARefusalThatWasNotStored(t *testing.T) {
 			expectCommit(t, <-result, uint64(i+2), uint64(i+2))
 		}
 		c.expectLog("A", "C", "D", "E")
+	})
+}
+
+func TestAClientThatIsForgottenWhileItResumesEnds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limits := sequencer.DefaultLimits
+		limits.Clients = 2
+		c := newCluster(t, 1, limits)
+		first := c.registered()
+		stop := c.serve()
+		<-c.send(first, "A")
+		stop()
+		result := c.send(c.client(submit.Config{Client: first.ID(), NextSeq: 1}), "A")
+		others := []sequencer.Submitted{{Entry: stream.Entry{Seq: 1}}, {Entry: stream.Entry{Seq: 2}}}
+		c.order(append(c.takeAll(), sequencer.EncodeBatch(others)...)) // its probe, and two who push it out
+		c.serve()
+		select {
+		case r := <-result:
+			expectError(t, r.Err, submit.ErrUnknown, submit.ErrForgotten)
+		case <-time.After(time.Minute):
+			t.Error("no result")
+		}
 	})
 }
 

@@ -26,3 +26,24 @@ func BenchmarkLoneCommand(b *testing.B) {
 		}
 	}
 }
+
+// BenchmarkPipelined is the cost of a command of 1 KB in the client, the intake and
+// the sequencer together, without sockets.
+func BenchmarkPipelined(b *testing.B) {
+	c := newCluster(b, 1, sequencer.DefaultLimits)
+	client, data := c.registered(), make([]byte, 1000)
+	c.serve()
+	for sent := 1; b.Loop(); sent++ {
+		if err := client.Send(b.Context(), data, nil); err != nil {
+			b.Fatal(err)
+		}
+		if sent%1024 == 0 {
+			c.mu.Lock()
+			c.log = nil
+			c.mu.Unlock()
+		}
+	}
+	if err := client.Flush(b.Context()); err != nil {
+		b.Fatal(err)
+	}
+}

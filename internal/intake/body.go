@@ -49,14 +49,15 @@ func (in *Intake) withSession(handler http.Handler) http.Handler {
 			return err
 		}
 		pipeline := r.URL.Path == tidewaterv1connect.SubmitServicePipelineProcedure
-		if pipeline || strings.HasPrefix(strings.ToLower(r.Header.Get("Content-Type")), "application/grpc") {
+		switch {
+		case pipeline || strings.HasPrefix(strings.ToLower(r.Header.Get("Content-Type")), "application/grpc"):
 			v.body = &envelopes{ReadCloser: body, claim: admit}
 			if r.Body = v.body; !pipeline {
 				v.body.await()
 			}
-		} else if r.ContentLength >= 0 {
+		case r.ContentLength >= 0:
 			r.Body = &whole{ReadCloser: body, admit: admit, err: admit(r.ContentLength)}
-		} else {
+		default:
 			r.Body = &whole{ReadCloser: body, admit: admit, err: admit(submit.MaxMessageBytes)}
 		}
 		handler.ServeHTTP(w, r.WithContext(context.WithValue(ctx, visitKey{}, v)))

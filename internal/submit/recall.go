@@ -68,6 +68,18 @@ func (c *Client) askToRecall(now time.Duration, plan route.Plan) (wake time.Dura
 	return min(plan.Wake, c.recallAt)
 }
 
+// learn takes in what a core recalls.
+func (c *Client) learn(recalled *v1.Recalled, at time.Time) {
+	if recalledEnd(recalled) > recalledEnd(c.recalled) {
+		c.recalled = recalled
+	}
+	if recalledEnd(c.recalled) < c.resumed.next { // the core lags, or the client has been forgotten since
+		c.resumed.probing = true
+		c.wakeWriter()
+	}
+	c.settleRecalled(at)
+}
+
 // settleRecalled ends the oldest commands, as far as their numbers are known to be used.
 func (c *Client) settleRecalled(at time.Time) {
 	w, known := &c.window, c.recalled

@@ -115,10 +115,9 @@ func (c *Client) handle(l *link, response *v1.PipelineResponse) {
 		c.policy.Answered(now, w.commands[0].queuedAt)
 		c.finish(w.shiftAnswered(c.finished))
 	}
-	if recalledEnd(response.GetRecalled()) > recalledEnd(c.recalled) {
-		c.recalled = response.GetRecalled()
+	if recalled := response.GetRecalled(); recalled != nil {
+		c.learn(recalled, at)
 	}
-	c.settleRecalled(at)
 	use := c.use
 	c.steer(now)
 	if resend && l.place == use && c.use == use {
