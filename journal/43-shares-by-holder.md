@@ -32,10 +32,10 @@ These are single runs on a busy machine.
 The queue is a round of holders, each with a round of its clients. A line belongs to a holder and an id, so a flood under a
 foreign id does not get ahead of its owner's commands.
 
-## Ids are still tied to nobody
+## Ids were still tied to nobody
 
 One holder can send under another's id and next number. The owner's command is then taken for a repeat: it is dropped, and
-acknowledged with the foreign one's index. `TestAClientIDIsNotTiedToItsHolder` shows it.
+acknowledged with the foreign one's index. A test showed it.
 
 | option | why not |
 | --- | --- |
@@ -44,7 +44,7 @@ acknowledged with the foreign one's index. `TestAClientIDIsNotTiedToItsHolder` s
 | A token from `Register` that proves the holder | Released clients and stored `Resume` ids have none, so a core would have to go on serving calls without it |
 | Each core remembers whom it saw first | The thief asks another core |
 
-So docs/security.md states the trust that is needed.
+[A later change](44-whose-bytes.md) took the first of these.
 
 ## Left
 
