@@ -19,7 +19,7 @@ type issueCommand struct {
 	Count int           `help:"Issue so many, numbered: depot with 2500 gives depot-0001 to depot-2500." placeholder:"N"`
 	Valid time.Duration `help:"How long the credentials last." default:"8760h"`
 	Host  []string      `help:"A further host name or IP address for a node's certificate, for curl and browsers."`
-	Renew bool          `help:"Replace credentials that the folder holds. The old ones stay valid until they end or are revoked."`
+	Renew bool          `help:"Replace credentials that the folder holds, and keep their host names. The old ones stay valid until they end or are revoked."`
 }
 
 func (c *issueCommand) Run(context.Context) error {
@@ -33,7 +33,10 @@ func (c *issueCommand) Run(context.Context) error {
 	if err != nil {
 		return err
 	}
-	names := numbered(c.Names, c.Count)
+	names, err := folder.Spelled(numbered(c.Names, c.Count))
+	if err != nil {
+		return err
+	}
 	if err := folder.Issue(identity.Request{Role: c.Role, Hosts: c.Host, Validity: c.Valid}, names, c.Renew); err != nil {
 		return err
 	}

@@ -28,11 +28,15 @@ func (c *revokeCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	revocations, err := folder.Revoke(client.Credentials, c.Names, c.KeepLatest)
+	names, err := folder.Spelled(c.Names)
 	if err != nil {
 		return err
 	}
-	for _, name := range c.Names {
+	revocations, err := folder.Revoke(client.Credentials, names, c.KeepLatest)
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
 		if _, err := os.Stat(folder.CredentialsFile(name)); err != nil {
 			fmt.Fprintf(os.Stderr, "%s is revoked, but the folder holds no credentials of that name: check its spelling\n", name)
 		}

@@ -6,6 +6,9 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 // After these codes, or none, the same call to the next node may succeed.
 const passing = new Set([undefined, "aborted", "unavailable", "deadline_exceeded", "resource_exhausted"]);
+// The name that a server's certificate must hold, whatever its address. Only cores
+// hold the first, so no receiver can acknowledge a command in their place.
+const serverName = (method) => (method.startsWith("SubmitService/") ? "core.tidewater.internal" : "node.tidewater.internal");
 const maxCommandBytes = 1 << 20;
 
 export class Tidewater {
@@ -17,8 +20,7 @@ export class Tidewater {
   // credentials is the path of a client's file; cores and receivers are lists of "host:port".
   constructor({ credentials, cores, receivers = cores }) {
     const pem = readFileSync(credentials);
-    // Every node's certificate holds this name, so any address will do.
-    this.#agent = new Agent({ cert: pem, key: pem, ca: pem, servername: "node.tidewater.internal", keepAlive: true });
+    this.#agent = new Agent({ cert: pem, key: pem, ca: pem, keepAlive: true });
     this.cores = [...cores];
     this.receivers = [...receivers];
   }
@@ -55,7 +57,7 @@ export class Tidewater {
   async #call(nodes, method, body) {
     for (const giveUp = Date.now() + 60_000; ; await sleep(100)) {
       try {
-        return await this.#post(`https://${nodes[0]}/tidewater.v1.${method}`, body);
+        return await this.#post(`https://${nodes[0]}/tidewater.v1.${method}`, serverName(method), body);
       } catch (error) {
         if (!passing.has(error.status) || Date.now() > giveUp) throw error;
         nodes.push(nodes.shift());
@@ -63,8 +65,8 @@ export class Tidewater {
     }
   }
 
-  async #post(url, body) {
-    const options = { method: "POST", agent: this.#agent, headers: { "content-type": "application/json" }, signal: AbortSignal.timeout(5000) };
+  async #post(url, servername, body) {
+    const options = { method: "POST", agent: this.#agent, servername, headers: { "content-type": "application/json" }, signal: AbortSignal.timeout(5000) };
     const response = await new Promise((resolve, reject) => request(url, options, resolve).on("error", reject).end(JSON.stringify(body)));
     const answer = await json(response);
     if (response.statusCode !== 200) throw Object.assign(new Error(answer.message), { status: answer.code });

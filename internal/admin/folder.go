@@ -3,11 +3,14 @@
 package admin
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -77,16 +80,74 @@ func (f *Folder) CredentialsFile(name string) string {
 	return filepath.Join(f.dir, "credentials", name+".pem")
 }
 
+// Spelled returns the names, each once, and as the folder spells those that it
+// knows in another case.
+func (f *Folder) Spelled(names []string) (spelled []string, err error) {
+	files, err := os.ReadDir(filepath.Dir(f.CredentialsFile("")))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	known, exact, seen := map[string]string{}, map[string]bool{}, map[string]bool{}
+	for _, file := range files {
+		if name, ok := strings.CutSuffix(file.Name(), ".pem"); ok {
+			known[identity.FoldName(name)], exact[name] = name, true
+		}
+	}
+	for _, name := range names {
+		folded := identity.FoldName(name)
+		if !exact[name] {
+			name = cmp.Or(known[folded], name)
+		}
+		if !seen[folded] {
+			seen[folded], spelled = true, append(spelled, name)
+		}
+	}
+	return spelled, nil
+}
+
+// complete checks a request, and adds to a renewal the hosts that the name has.
+func (f *Folder) complete(r identity.Request, renew bool) (identity.Request, error) {
+	if err := f.CheckRequest(r); err != nil {
+		return r, err
+	}
+	path := f.CredentialsFile(r.Name)
+	if _, err := os.Stat(path); err != nil {
+		return r, nil //nolint:nilerr // a new name; any other cause also fails the write
+	}
+	if !renew {
+		return r, fmt.Errorf("%s has credentials already, in %s; add --renew to issue new ones", r.Name, path)
+	}
+	if !r.Role.IsNode() {
+		return r, nil
+	}
+	old, err := bounded.ReadFile(path, bounded.Text)
+	if err != nil {
+		return r, err
+	}
+	hosts, err := identity.FurtherHosts(old)
+	if err == nil {
+		r.Hosts = slices.Compact(slices.Sorted(slices.Values(append(hosts, r.Hosts...))))
+		err = f.CheckRequest(r)
+	}
+	if err != nil {
+		return r, fmt.Errorf("cannot keep the host names in %s: %w; delete that file to issue anew", path, err)
+	}
+	return r, nil
+}
+
 // Issue writes credentials as in the request for each of the names. Unless it
 // is to renew, it writes none if a name has some already. Each file carries the
 // revocations so far, so that its holder knows of them from the start.
 func (f *Folder) Issue(request identity.Request, names []string, renew bool) error {
-	for _, name := range names {
-		if err := f.CheckHolder(name, request.Role); err != nil {
+	names, err := f.Spelled(names)
+	if err != nil {
+		return err
+	}
+	requests := make([]identity.Request, len(names))
+	for i, name := range names {
+		request.Name = name
+		if requests[i], err = f.complete(request, renew); err != nil {
 			return err
-		}
-		if _, err := os.Stat(f.CredentialsFile(name)); err == nil && !renew {
-			return fmt.Errorf("%s has credentials already, in %s; add --renew to issue new ones", name, f.CredentialsFile(name))
 		}
 	}
 	revocations, err := f.Revocations()
@@ -98,15 +159,13 @@ func (f *Folder) Issue(request identity.Request, names []string, renew bool) err
 	}
 	var writers errgroup.Group
 	writers.SetLimit(16) // to overlap their waits for the disk
-	for _, name := range names {
-		r := request
-		r.Name = name
+	for _, r := range requests {
 		writers.Go(func() error {
 			file, err := f.Authority.Issue(r)
 			if err != nil {
 				return err
 			}
-			return vfs.WriteFile(f.CredentialsFile(name), append(file, revocations...))
+			return vfs.WriteFile(f.CredentialsFile(r.Name), append(file, revocations...))
 		})
 	}
 	return writers.Wait()

@@ -21,9 +21,6 @@ import (
 const (
 	// DefaultValidity is how long credentials last unless told otherwise.
 	DefaultValidity = 365 * 24 * time.Hour
-	// NodeServerName is in every node's certificate, for programs that insist
-	// on a host name and accept any node of the cluster.
-	NodeServerName = "node.tidewater.internal"
 
 	authorityValidity = 30 * DefaultValidity
 	// clockSkew backdates certificates, for machines whose clocks are behind.
@@ -39,6 +36,11 @@ type Authority struct {
 func NewAuthority(name string, cores []string) (*Authority, error) {
 	if err := errors.Join(CheckName(name), checkCores(cores)); err != nil {
 		return nil, err
+	}
+	for i, core := range cores {
+		if holdsName(cores[:i], core) {
+			return nil, fmt.Errorf("two cores are named %s", core)
+		}
 	}
 	template := newTemplate(pkix.Name{CommonName: newClusterID(name)}, authorityValidity)
 	template.IsCA, template.MaxPathLenZero = true, true
@@ -95,7 +97,7 @@ type Request struct {
 
 // Issue returns a credentials file with a new key.
 func (a *Authority) Issue(r Request) ([]byte, error) {
-	if err := a.CheckHolder(r.Name, r.Role); err != nil {
+	if err := a.CheckRequest(r); err != nil {
 		return nil, err
 	}
 	subject := pkix.Name{CommonName: r.Name, OrganizationalUnit: []string{string(r.Role)}}
@@ -103,7 +105,7 @@ func (a *Authority) Issue(r Request) ([]byte, error) {
 	template.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}
 	if r.Role.IsNode() {
 		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
-		for _, host := range append([]string{r.Name, NodeServerName, "localhost", "127.0.0.1", "::1"}, r.Hosts...) {
+		for _, host := range append(usualHosts(r.Name, r.Role), r.Hosts...) {
 			if ip := net.ParseIP(host); ip != nil {
 				template.IPAddresses = append(template.IPAddresses, ip)
 			} else {

@@ -17,6 +17,7 @@ import (
 	"net/url"
 	"regexp"
 	"slices"
+	"strings"
 	"time"
 
 	"tidewater.example/tidewater/internal/record"
@@ -66,6 +67,10 @@ func CheckName(name string) error {
 	return nil
 }
 
+// FoldName returns the same text for all names that differ only in case. They
+// are one name, as they are to TLS libraries and to many file systems.
+func FoldName(name string) string { return strings.ToLower(name) }
+
 // cluster is what the authority's certificate says.
 type cluster struct {
 	root  *x509.Certificate
@@ -97,15 +102,16 @@ func checkCores(names []string) error {
 	if n := len(names); n%2 == 0 || n > 7 {
 		return fmt.Errorf("a cluster has 1, 3, 5 or 7 cores, not %d", n)
 	}
-	for i, name := range names {
+	for _, name := range names {
 		if err := CheckName(name); err != nil {
 			return err
 		}
-		if slices.Index(names, name) != i {
-			return fmt.Errorf("two cores are named %s", name)
-		}
 	}
 	return nil
+}
+
+func holdsName(names []string, name string) bool {
+	return slices.ContainsFunc(names, func(other string) bool { return strings.EqualFold(other, name) })
 }
 
 // Cluster returns the cluster's id: its name and some random digits.
@@ -146,12 +152,12 @@ func (c cluster) CheckHolder(name string, role Role) error {
 	if err := CheckName(name); err != nil {
 		return err
 	}
-	switch listed := slices.Contains(c.cores, name); {
+	switch {
 	case !slices.Contains(Roles(), role):
 		return fmt.Errorf("%q is no role; the roles are %v", role, Roles())
-	case role == Core && !listed:
+	case role == Core && !slices.Contains(c.cores, name):
 		return fmt.Errorf("%s is not among this cluster's cores %v", name, c.cores)
-	case role != Core && listed:
+	case role != Core && holdsName(c.cores, name):
 		return fmt.Errorf("%s is the name of a core, and cannot be that of a %s", name, role)
 	}
 	return nil

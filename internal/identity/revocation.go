@@ -73,7 +73,7 @@ func (c *Credentials) AddRevocations(pem []byte) (news []byte, err error) {
 func (c *Credentials) addRevocation(r revocation) (added bool, err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	old, known := c.revoked[r.name]
+	old, known := c.revoked[FoldName(r.name)]
 	if known && old.upTo >= r.upTo {
 		return false, nil
 	}
@@ -83,7 +83,7 @@ func (c *Credentials) addRevocation(r revocation) (added bool, err error) {
 	if !known && len(c.revoked) >= MaxRevocations {
 		return false, fmt.Errorf("more than %d names are revoked", MaxRevocations)
 	}
-	c.revoked[r.name], c.learned = r, append(c.learned, r)
+	c.revoked[FoldName(r.name)], c.learned = r, append(c.learned, r)
 	return true, nil
 }
 
@@ -103,7 +103,7 @@ func (c *Credentials) RevocationsSince(seen int) (pem []byte, next int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, r := range c.learned[seen:] {
-		if c.revoked[r.name].upTo == r.upTo {
+		if c.revoked[FoldName(r.name)].upTo == r.upTo {
 			pem = r.appendPEM(pem)
 		}
 	}
@@ -125,7 +125,7 @@ func (c *Credentials) CheckRevoked(p Peer) error {
 }
 
 func (c *Credentials) checkRevoked(p Peer) error {
-	if r, ok := c.revoked[p.Name]; ok && p.Issued.UnixNano() <= r.upTo {
+	if r, ok := c.revoked[FoldName(p.Name)]; ok && p.Issued.UnixNano() <= r.upTo {
 		return fmt.Errorf("%w: that of %s is revoked; get a new one with tidewater issue --renew", ErrUntrusted, p)
 	}
 	return nil

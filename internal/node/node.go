@@ -57,6 +57,8 @@ type Node struct {
 	refusals atomic.Uint64
 	// refusalLogged is when a refusal was last logged, in Unix seconds.
 	refusalLogged atomic.Int64
+	// distrustLogged is the same for a dial that failed over credentials.
+	distrustLogged atomic.Int64
 
 	ctx    context.Context // ends at Close
 	cancel context.CancelFunc
@@ -144,10 +146,13 @@ func (n *Node) Logger() *slog.Logger { return n.log }
 // refused counts a refusal, and logs one every few seconds at most, so that a
 // stranger cannot fill the log.
 func (n *Node) refused(from string, cause error) {
-	const quietSeconds = 5
-	total := n.refusals.Add(1)
-	now, last := time.Now().Unix(), n.refusalLogged.Load()
-	if now-last >= quietSeconds && n.refusalLogged.CompareAndSwap(last, now) {
+	if total := n.refusals.Add(1); due(&n.refusalLogged, 5*time.Second) {
 		n.log.Warn("refused a peer", "from", from, "cause", cause, "refusals", total)
 	}
+}
+
+// due reports whether a period has passed since last, in Unix seconds, and if so moves that on.
+func due(last *atomic.Int64, period time.Duration) bool {
+	now, was := time.Now().Unix(), last.Load()
+	return now-was >= int64(period.Seconds()) && last.CompareAndSwap(was, now)
 }

@@ -60,6 +60,7 @@ func (n *Node) Dial(ctx context.Context, addr string, p Protocol) (*transport.Co
 	defer context.AfterFunc(n.ctx, cancel)()
 	s, err := n.endpoint.Dial(ctx, addr, string(p), p.servers())
 	if err != nil {
+		n.dialEnded(addr, err)
 		return nil, err
 	}
 	conn := transport.NewConn(s, n.learnRevocations)
@@ -70,8 +71,16 @@ func (n *Node) Dial(ctx context.Context, addr string, p Protocol) (*transport.Co
 	go func() {
 		<-conn.Done()
 		n.sessions.remove(s.TLS)
+		n.dialEnded(addr, conn.Err())
 	}()
 	return conn, nil
+}
+
+// dialEnded logs a cause that only an operator can cure, once a minute at most.
+func (n *Node) dialEnded(addr string, cause error) {
+	if transport.Distrusted(cause) && due(&n.distrustLogged, time.Minute) {
+		n.log.Error("cannot join a node: check its address and this node's credentials", "address", addr, "cause", cause)
+	}
 }
 
 // Dial is Node.Dial for a holder that runs no node. A nil network is TCP.

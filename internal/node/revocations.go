@@ -1,10 +1,14 @@
 package node
 
 import (
+	"bytes"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
+	"net/http"
 	"path/filepath"
+	"time"
 
 	"tidewater.example/tidewater/internal/bounded"
 	"tidewater.example/tidewater/internal/vfs"
@@ -12,6 +16,9 @@ import (
 
 // RevocationsFile is the name of the revocations in a data folder.
 const RevocationsFile = "revocations.pem"
+
+// RevocationsPath is where a node serves the revocations that it holds, in PEM.
+const RevocationsPath = "/" + RevocationsFile
 
 // Revocations flood the overlay: a node sends all that it holds on every new
 // framed connection, and what is news to it on every open one.
@@ -39,6 +46,13 @@ func (n *Node) learnRevocations(pem []byte) error {
 
 // OnRevocation has react called whenever new revocations have come into force.
 func (n *Node) OnRevocation(react func()) { n.onRevocation.Store(&react) }
+
+func (n *Node) serveRevocations(w http.ResponseWriter, r *http.Request) {
+	pem := n.Credentials().Revocations()
+	w.Header().Set("ETag", fmt.Sprintf(`"%x"`, sha256.Sum256(pem)))
+	w.Header().Set("Content-Type", "application/x-pem-file")
+	http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(pem))
+}
 
 func (n *Node) saveRevocations() {
 	if n.dataDir == "" {

@@ -12,6 +12,7 @@ var page embed.FS
 // mountWeb mounts what is read with plain GET requests.
 func (n *Node) mountWeb(access Access) {
 	n.Mount("GET /metrics", metricsHandler(n.Status), access)
+	n.Mount("GET "+RevocationsPath, http.HandlerFunc(n.serveRevocations), access)
 	n.Mount("GET /healthz", http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		fmt.Fprintln(w, "alive")
 	}), access)

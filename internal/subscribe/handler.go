@@ -35,14 +35,14 @@ type Handler struct {
 	Stale func() bool
 	// Progress is told how far each subscription has got.
 	Progress *progress.Board
-	// Credentials know the signers and revocations. Mount sets them to the node's.
-	Credentials *identity.Credentials
+
+	credentials *identity.Credentials
 }
 
 // Mount serves the API on a node, to every role that may read commands.
 func (h Handler) Mount(n *node.Node) {
 	const maxRequestBytes = 1 << 10
-	h.Credentials = n.Credentials()
+	h.credentials = n.Credentials()
 	// Compressing would cost a relay far more than relaying does.
 	path, handler := tidewaterv1connect.NewSubscribeServiceHandler(h,
 		connect.WithReadMaxBytes(maxRequestBytes), connect.WithCompressMinBytes(math.MaxInt),
@@ -60,7 +60,7 @@ func (h Handler) Subscribe(ctx context.Context, req *connect.Request[v1.Subscrib
 	if err := h.track(ctx, subscription, req.Msg.GetSubscriber()); err != nil {
 		return err
 	}
-	signed := signedSender{out: out, credentials: h.Credentials}
+	signed := signedSender{out: out, credentials: h.credentials}
 	commands := page{limit: responseCommands}
 	for {
 		if req.Msg.GetSubscriber() == nil { // it does not report, so what was sent has to count

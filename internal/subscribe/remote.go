@@ -1,12 +1,12 @@
 package subscribe
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
-	"strings"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -29,6 +29,7 @@ var (
 // Remote is a Source that reads from other nodes, one at a time, and moves on
 // to the next when one fails. It trusts none of them with the stream's content.
 type Remote struct {
+	// HTTP is a transport.HTTPClient.
 	HTTP connect.HTTPClient
 	// URLs are the nodes, in order of preference. There is at least one.
 	URLs []string
@@ -37,11 +38,14 @@ type Remote struct {
 	Logger      *slog.Logger
 	// Life ends all cursors with ErrClosed.
 	Life context.Context
+
+	polling sync.Once
 }
 
 // Open returns a cursor, which connects when it is first used.
 func (r *Remote) Open() (Cursor, error) {
-	return &remoteCursor{Remote: r, patience: stream.Promise}, nil
+	r.polling.Do(func() { go r.pollRevocations() })
+	return &remoteCursor{Remote: r, patience: r.leastPatience()}, nil
 }
 
 type remoteCursor struct {
@@ -53,9 +57,10 @@ type remoteCursor struct {
 	call   *connect.ServerStreamForClient[v1.SubscribeResponse] // nil between nodes
 	ctx    context.Context                                      // the call's
 	hangUp context.CancelCauseFunc
+	watch  *watch // of the call
 
-	// patience is the silence after which a node is given up. It doubles each
-	// time, so that a large block gets through a thin line in the end.
+	// patience is the silence after which a node is given up. It doubles when
+	// every node has failed, since the fault may be this end's own line.
 	patience time.Duration
 	failures int // since a node last answered
 	refusals int // of those, how many in a row were about credentials
@@ -67,9 +72,9 @@ func (c *remoteCursor) Block(ctx context.Context, at Position) (*stream.Signed, 
 		if err == nil {
 			c.failures, c.refusals = 0, 0
 			if block != nil {
+				c.patience = c.leastPatience()
 				return block, nil
 			}
-			c.patience = stream.Promise
 			continue
 		}
 		c.Close()
@@ -83,10 +88,11 @@ func (c *remoteCursor) Block(ctx context.Context, at Position) (*stream.Signed, 
 func (c *remoteCursor) receive(ctx context.Context, at Position) (*stream.Signed, error) {
 	if c.call == nil {
 		c.ctx, c.hangUp = context.WithCancelCause(c.Life)
+		c.ctx, c.watch = newWatch(c.ctx, c.Credentials)
 	}
 	hangUp := c.hangUp
 	defer context.AfterFunc(ctx, func() { hangUp(ctx.Err()) })()
-	defer time.AfterFunc(c.patience, func() { hangUp(errSilent) }).Stop()
+	defer c.watch.await(c.patience, hangUp)()
 
 	if c.call == nil {
 		client := tidewaterv1connect.NewSubscribeServiceClient(c.HTTP, c.URLs[c.node],
@@ -98,10 +104,13 @@ func (c *remoteCursor) receive(ctx context.Context, at Position) (*stream.Signed
 		c.call = call
 	}
 	if !c.call.Receive() {
-		return nil, c.cause(c.call.Err())
+		return nil, cmp.Or(c.watch.checkRevoked(), c.cause(c.call.Err())) // a revoked node's last word counts for nothing
 	}
 	res := c.call.Msg()
 	if _, err := c.Credentials.AddRevocations(res.GetRevocations()); err != nil {
+		return nil, err
+	}
+	if err := c.watch.checkRevoked(); err != nil {
 		return nil, err
 	}
 	if warrant := res.GetWarrant(); len(warrant) > 0 && c.Credentials.AddWarrant(warrant) != nil {
@@ -148,9 +157,6 @@ func (c *remoteCursor) moveOn(ctx context.Context, at Position, err error) error
 	} else if c.refusals == len(c.URLs) {
 		return fmt.Errorf("subscribe at %s: %w", c.URLs[c.node], err)
 	}
-	if errors.Is(err, errSilent) {
-		c.patience = min(2*c.patience, 16*stream.Promise)
-	}
 	if c.failures < len(c.URLs) {
 		c.Logger.Warn("cannot read from a node; still trying", "node", c.URLs[c.node], "index", at.Index, "error", err)
 	}
@@ -158,7 +164,8 @@ func (c *remoteCursor) moveOn(ctx context.Context, at Position, err error) error
 	if c.node = (c.node + 1) % len(c.URLs); c.failures%len(c.URLs) != 0 {
 		return nil
 	}
-	select { // every node has failed
+	c.patience = min(2*c.patience, mostPatience) // every node has failed
+	select {
 	case <-time.After(min(time.Duration(c.failures)*stream.Promise/100, stream.Promise/4)):
 	case <-ctx.Done():
 	case <-c.Life.Done():
@@ -169,10 +176,7 @@ func (c *remoteCursor) moveOn(ctx context.Context, at Position, err error) error
 // aboutCredentials reports whether one end rejected the other's certificate or
 // role, which trying again does not cure.
 func aboutCredentials(err error) bool {
-	// A TLS alert has no exported type, and also reports a record spoiled on the way.
-	alert, _ := errors.AsType[*net.OpError](err)
-	rejected := alert != nil && alert.Op == "remote error" && strings.Contains(alert.Err.Error(), "certificate")
-	return errors.Is(err, identity.ErrUntrusted) || rejected || connect.CodeOf(err) == connect.CodePermissionDenied
+	return transport.Distrusted(err) || connect.CodeOf(err) == connect.CodePermissionDenied
 }
 
 func (c *remoteCursor) Close() {

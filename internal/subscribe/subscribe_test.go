@@ -5,8 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"log/slog"
-	"net/http"
-	"net/http/httptest"
 	"strings"
 	"testing"
 
@@ -16,6 +14,7 @@ import (
 	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/identity/identitytest"
+	"tidewater.example/tidewater/internal/node"
 	"tidewater.example/tidewater/internal/progress"
 	"tidewater.example/tidewater/internal/relay/relaytest"
 	"tidewater.example/tidewater/internal/stream"
@@ -66,12 +65,17 @@ func TestRemotePassesOverANodeThatInventsBlocks(t *testing.T) {
 	})
 	invented := *genuine
 	invented.Body = stream.AppendEntry(nil, stream.Entry{Data: []byte("shut")})
-	remote := &subscribe.Remote{HTTP: http.DefaultClient, Credentials: cluster.Credentials(identity.Client, "app"), Logger: slog.New(slog.DiscardHandler), Life: t.Context()}
+	app := cluster.Credentials(identity.Client, "app")
+	remote := &subscribe.Remote{HTTP: transport.HTTPClient(app, nil, identity.Core), Credentials: app, Logger: slog.New(slog.DiscardHandler), Life: t.Context()}
 	for _, block := range []*stream.Signed{&invented, genuine} {
-		_, handler := tidewaterv1connect.NewSubscribeServiceHandler(subscribe.Handler{Source: fixed{block}, Credentials: core, Progress: progress.NewBoard()})
-		server := httptest.NewServer(handler)
-		defer server.Close()
-		remote.URLs = append(remote.URLs, server.URL)
+		n, err := node.New(node.Config{Credentials: core, Listen: "127.0.0.1:0"})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer n.Close()
+		subscribe.Handler{Source: fixed{block}, Progress: progress.NewBoard()}.Mount(n)
+		n.Serve()
+		remote.URLs = append(remote.URLs, "https://"+n.Address())
 	}
 	s, err := subscribe.Open(remote, subscribe.Position{})
 	if err != nil {

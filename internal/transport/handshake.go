@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/internal/identity"
-	"tidewater.example/tidewater/internal/stream"
 )
 
 // handshakeTimeout frees what a silent peer would hold for ever. Callers that
@@ -144,6 +143,7 @@ func HTTPClient(credentials *identity.Credentials, network Network, servers ...i
 			if err != nil {
 				return nil, err
 			}
+			s.wire.Conn = &watched{Conn: s.wire.Conn}
 			return s.TLS, nil
 		},
 		Protocols:          new(http.Protocols),
@@ -154,8 +154,10 @@ func HTTPClient(credentials *identity.Credentials, network Network, servers ...i
 	t.Protocols.SetHTTP2(true)
 	// A client's other subscriptions must keep their window while one is not being read.
 	t.HTTP2.MaxReceiveBufferPerConnection = 0
-	// A cancelled call leaves its connection in the pool, so a caller that gave up
-	// on a silent node would go back to the same dead connection.
-	t.HTTP2.SendPingTimeout, t.HTTP2.PingTimeout = stream.Promise, stream.Promise
+	// A ping only gives an idle connection something to hear. Its answer may wait
+	// behind much data on a thin line, so the judge is watched, which hears every byte.
+	t.HTTP2.SendPingTimeout, t.HTTP2.PingTimeout = deadAfter/2, time.Hour
+	// The server hears from a reader once a frame, and pings if that takes too long.
+	t.HTTP2.MaxReadFrameSize = 64 << 10
 	return &http.Client{Transport: t}
 }

@@ -1,0 +1,164 @@
+package subscribe_test
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"tidewater.example/tidewater/internal/identity"
+	"tidewater.example/tidewater/internal/identity/identitytest"
+	"tidewater.example/tidewater/internal/node"
+	"tidewater.example/tidewater/internal/progress"
+	"tidewater.example/tidewater/internal/stream"
+	"tidewater.example/tidewater/internal/subscribe"
+	"tidewater.example/tidewater/internal/transport"
+)
+
+// line is the way to one node, in memory, so that tests can run on a fake clock.
+type line struct {
+	transport.Network
+	bitsPerSecond int
+	arrivals      chan net.Conn
+	closing       sync.Once
+
+	mu        sync.Mutex
+	hungUntil time.Time
+}
+
+func (l *line) Listen(string) (net.Listener, error) { return l, nil }
+func (l *line) Addr() net.Addr                      { return &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1), Port: 1} }
+
+func (l *line) Close() error {
+	l.closing.Do(func() { close(l.arrivals) })
+	return nil
+}
+
+func (l *line) Accept() (net.Conn, error) {
+	if conn, ok := <-l.arrivals; ok {
+		return conn, nil
+	}
+	return nil, net.ErrClosed
+}
+
+func (l *line) hang(d time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.hungUntil = time.Now().Add(d)
+}
+
+// carry moves packets one way, through a queue as deep as a socket's.
+func (l *line) carry(to, from net.Conn) {
+	packets := make(chan []byte, 1024)
+	go func() {
+		defer close(packets)
+		for {
+			packet := make([]byte, 1400)
+			n, err := from.Read(packet)
+			if err != nil {
+				return
+			}
+			packets <- packet[:n]
+		}
+	}()
+	defer func() { _ = to.Close() }()
+	for packet := range packets {
+		l.mu.Lock()
+		wait := max(time.Until(l.hungUntil), 0) + time.Duration(8*len(packet))*time.Second/time.Duration(l.bitsPerSecond)
+		l.mu.Unlock()
+		time.Sleep(wait)
+		if _, err := to.Write(packet); err != nil {
+			_ = from.Close()
+		}
+	}
+}
+
+// lines is a caller's network, by address.
+type lines map[string]*line
+
+func (lines) Listen(string) (net.Listener, error) { return nil, net.ErrClosed }
+
+func (all lines) Dial(_ context.Context, address string) (net.Conn, error) {
+	near, a := net.Pipe()
+	b, far := net.Pipe()
+	l := all[address]
+	go l.carry(a, b)
+	go l.carry(b, a)
+	l.arrivals <- far
+	return near, nil
+}
+
+// paced is a Source with a new block of one command every 20 ms.
+type paced struct {
+	signer *stream.Signer
+	bytes  int
+}
+
+func (p paced) Open() (subscribe.Cursor, error) { return p, nil }
+func (p paced) Close()                          {}
+
+func (p paced) Block(_ context.Context, at subscribe.Position) (*stream.Signed, error) {
+	time.Sleep(20 * time.Millisecond)
+	return stream.Sign(p.signer, stream.Epoch{Number: 1}, stream.Block{
+		Header: stream.Header{Number: at.Index, FirstIndex: at.Index, Count: 1}, Body: stream.AppendEntry(nil, stream.Entry{Data: make([]byte, p.bytes)}),
+	}), nil
+}
+
+// overLines subscribes to two nodes, a:1 and b:1, and returns a function that waits for the next command.
+func overLines(t *testing.T, bitsPerSecond, commandBytes int) (network lines, next func(within time.Duration)) {
+	t.Cleanup(func() { time.Sleep(time.Hour) }) // for what is still on the lines
+	cluster, network := identitytest.New(t, 1), lines{}
+	core, app := cluster.Core(0), cluster.Credentials(identity.Client, "app")
+	remote := &subscribe.Remote{HTTP: transport.HTTPClient(app, network, identity.Core), Credentials: app, Logger: slog.New(slog.DiscardHandler), Life: t.Context()}
+	for _, address := range []string{"a:1", "b:1"} {
+		network[address] = &line{bitsPerSecond: bitsPerSecond, arrivals: make(chan net.Conn, 16)}
+		n, err := node.New(node.Config{Credentials: core, Network: network[address]})
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(n.Close)
+		subscribe.Handler{Source: paced{core.StreamSigner(), commandBytes}, Progress: progress.NewBoard()}.Mount(n)
+		n.Serve()
+		remote.URLs = append(remote.URLs, "https://"+address)
+	}
+	s, err := subscribe.Open(remote, subscribe.Position{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(s.Close)
+	return network, func(within time.Duration) {
+		t.Helper()
+		ctx, cancel := context.WithTimeout(t.Context(), within)
+		defer cancel()
+		if _, err := s.Next(ctx); err != nil {
+			t.Fatalf("no command within %v: %v", within, err)
+		}
+	}
+}
+
+func TestTheLargestCommandGetsThroughAThinLineAtTheFirstTry(t *testing.T) {
+	for _, bitsPerSecond := range []int{900_000, 256_000, 64_000} {
+		synctest.Test(t, func(t *testing.T) {
+			_, next := overLines(t, bitsPerSecond, 1<<20)
+			for range 3 {
+				next(8 << 20 * time.Second / time.Duration(bitsPerSecond) * 11 / 10)
+			}
+		})
+	}
+}
+
+func TestEveryHangOfANodeCostsLessThanThePromise(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, next := overLines(t, 1e8, 100)
+		for _, address := range []string{"a:1", "b:1", "a:1", "b:1"} {
+			for range 500 {
+				next(stream.Promise * 6 / 10)
+			}
+			network[address].hang(5 * time.Second)
+		}
+		next(stream.Promise * 6 / 10)
+	})
+}

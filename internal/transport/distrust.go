@@ -1,0 +1,18 @@
+package transport
+
+import (
+	"errors"
+	"net"
+	"strings"
+
+	"tidewater.example/tidewater/internal/identity"
+)
+
+// Distrusted reports whether one end rejected the other's certificate or role,
+// which trying again does not cure.
+func Distrusted(err error) bool {
+	// A TLS alert has no exported type, and also reports a record spoiled on the way.
+	alert, _ := errors.AsType[*net.OpError](err)
+	rejected := alert != nil && alert.Op == "remote error" && strings.Contains(alert.Err.Error(), "certificate")
+	return rejected || errors.Is(err, identity.ErrUntrusted) || errors.Is(err, ErrRefused)
+}
