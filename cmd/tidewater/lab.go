@@ -27,6 +27,7 @@ type labRunCommand struct {
 	File     string        `arg:"" help:"The scenario." type:"path"`
 	Out      string        `help:"The folder for result.json, report.html and the records." required:"" type:"path" placeholder:"DIR"`
 	Data     string        `help:"Where the nodes keep their disks during the run. Default: in --out." type:"path" placeholder:"DIR"`
+	Control  bool          `help:"Run fixed trees with no protocol in place of the product, to measure the machines."`
 	Unshaped bool          `help:"Leave delay, loss and caps to the real network."`
 	Drain    time.Duration `help:"Give up this long after the load ends, if that is sooner than the 2 minutes allowed." placeholder:"TIME"`
 	KeepLogs bool          `help:"Keep every node's log in --out."`
@@ -52,6 +53,7 @@ func (c *labRunCommand) Run(ctx context.Context) error {
 
 func (c *labRunCommand) config() (cfg lab.Config, err error) {
 	cfg = lab.Config{Out: c.Out, Data: c.Data, Unshaped: c.Unshaped, Drain: c.Drain, KeepLogs: c.KeepLogs, Profile: c.Profile, Place: c.Place}
+	cfg.Control = c.Control
 	if cfg.Scenario, err = scenario.Read(c.File); err != nil {
 		return cfg, err
 	}

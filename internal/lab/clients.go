@@ -8,11 +8,14 @@ import (
 	"sync/atomic"
 
 	"tidewater.example/tidewater"
+	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/lab/check"
+	"tidewater.example/tidewater/internal/lab/control"
 	"tidewater.example/tidewater/internal/lab/load"
 	"tidewater.example/tidewater/internal/lab/scenario"
 	"tidewater.example/tidewater/internal/lab/shape"
 	"tidewater.example/tidewater/internal/submit"
+	"tidewater.example/tidewater/internal/transport"
 )
 
 // clients is this machine's share of the load.
@@ -44,13 +47,11 @@ func (r *run) startClients(ctx context.Context, background *sync.WaitGroup) *cli
 func (c *clients) begin() { close(c.begun) }
 
 func (c *clients) serve(ctx context.Context, r *run, m scenario.Member, source *load.Source) error {
-	client, err := tidewater.Dial(ctx, r.scratch.credentials(m), r.cores, func(cfg *submit.Config) {
-		cfg.Network = r.network.table.Network(shape.ID(m.ID))
-	})
+	client, closeClient, err := r.dial(ctx, m)
 	if err != nil {
 		return err
 	}
-	defer client.Close()
+	defer closeClient()
 	c.unregistered.Add(-1)
 	select {
 	case <-c.begun:
@@ -63,4 +64,19 @@ func (c *clients) serve(ctx context.Context, r *run, m scenario.Member, source *
 	}
 	source.Offer(ctx, client, r.zero, log, &c.Tally)
 	return log.Close()
+}
+
+// dial connects a client to the cores, or to their stand-in.
+func (r *run) dial(ctx context.Context, m scenario.Member) (_ load.Client, closeClient func(), _ error) {
+	network := r.network.table.Network(shape.ID(m.ID))
+	if !r.Control {
+		client, err := tidewater.Dial(ctx, r.scratch.credentials(m), r.cores, func(cfg *submit.Config) { cfg.Network = network })
+		return client, func() { client.Close() }, err
+	}
+	credentials, err := identity.Load(r.scratch.credentials(m))
+	if err != nil {
+		return nil, nil, err
+	}
+	client, err := control.Dial(ctx, transport.NewEndpoint(credentials, network), r.cores[control.Sequencer(r.Scenario)])
+	return client, client.Close, err
 }

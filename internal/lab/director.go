@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/internal/lab/check"
+	"tidewater.example/tidewater/internal/lab/control"
 	"tidewater.example/tidewater/internal/lab/scenario"
 	"tidewater.example/tidewater/internal/lab/worker"
 	"tidewater.example/tidewater/internal/wake"
@@ -36,7 +37,7 @@ type pending struct {
 
 // newDirector gives the nodes their first fates, which start them.
 func newDirector(r *run) *director {
-	d := &director{run: r, world: r.network.world, nodeOf: map[scenario.ID]*node{}, waiting: r.Scenario.Firings()}
+	d := &director{run: r, world: r.network.world, nodeOf: map[scenario.ID]*node{}, waiting: r.firings()}
 	for _, n := range r.nodes {
 		d.nodeOf[n.spec.Member.ID] = n
 		n.fates <- d.fateOf(n.spec.Member.ID)
@@ -152,6 +153,10 @@ func earlier(a, b time.Time) time.Time {
 // only some of the cores, none of them running, cannot tell and need not wait.
 func (d *director) view() (view scenario.View, leaderless bool) {
 	view = scenario.View{Leader: scenario.Nobody, Sent: d.network.sentLately(), Host: d.placed, Here: d.Place}
+	if d.Control {
+		view.Leader = control.Sequencer(d.Scenario)
+		return view, false
+	}
 	cores := d.own(scenario.Core)
 	watching := len(cores) == len(d.cores)
 	var newest worker.Report
@@ -210,6 +215,7 @@ func (d *director) inform(ctx context.Context, nodes ...*node) {
 
 func (d *director) fateOf(id scenario.ID) fate {
 	f := fate{killed: d.world.Killed(id), absent: d.world.Absent(id), paused: d.world.Paused(id), snapshot: d.warm && needsSnapshots(d.Scenario)}
+	f.throttle = d.world.Throttle(id)
 	f.order = worker.Order{Fsync: d.world.Fsync(id), Measuring: d.warm && !d.ended}
 	f.order.PerS, f.order.Slow = d.world.ReadRate(id)
 	if e := d.world.Tune(id); e != nil {

@@ -46,7 +46,7 @@ func (r *run) joinFleet(ctx context.Context) (*fleet, error) {
 	if len(r.Hosts) == 0 {
 		return f, nil
 	}
-	terms, err := json.Marshal([]any{r.Scenario, r.Hosts, r.placed, r.Start.UnixNano(), r.Authority.Cluster()})
+	terms, err := json.Marshal([]any{r.Scenario, r.Hosts, r.placed, r.Start.UnixNano(), r.Authority.Cluster(), r.Control})
 	if err != nil {
 		return nil, err
 	}
@@ -63,7 +63,7 @@ func (r *run) joinFleet(ctx context.Context) (*fleet, error) {
 		}
 		f.noteClock(f.clock)
 	}
-	r.record.Run, r.record.Place, r.record.Machines = f.id, r.Place, len(r.Hosts)
+	r.record.Run, r.record.Place, r.record.Machines, r.record.Name = f.id, r.Place, len(r.Hosts), r.Hosts[r.Place].Name
 	r.say("this clock is %v ahead of that of %s, give or take %v", f.clock.Offset, r.Hosts[0].Name, f.clock.Error)
 	return f, nil
 }

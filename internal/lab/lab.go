@@ -48,6 +48,8 @@ type Config struct {
 	Start     time.Time
 	Authority *identity.Authority
 
+	// Control runs fixed trees with no protocol in place of the product.
+	Control bool
 	// Unshaped leaves delay, loss and caps to the real network. Cuts still hold.
 	Unshaped bool
 	// Drain gives up sooner than DrainTime, if it is set and shorter.
@@ -84,6 +86,7 @@ func Run(ctx context.Context, cfg Config) (records string, err error) {
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
 	r := &run{Config: cfg, members: cfg.Scenario.Members(), abort: abort}
+	r.record.Control = cfg.Control
 	r.placed = make([]int, len(r.members))
 	if len(r.Hosts) > 0 {
 		if r.placed, err = hosts.Place(r.Scenario, r.Hosts); err != nil {
@@ -138,6 +141,9 @@ func (r *run) execute(ctx context.Context) (err error) {
 	}
 	if err := r.provision(addresses); err != nil {
 		return err
+	}
+	if r.Control {
+		r.castControl(addresses)
 	}
 
 	// Whatever runs in the background ends with ctx, and is waited for.

@@ -80,6 +80,7 @@ duration: 5s
 events:
   - {at: 0s, do: pause, who: {role: leader}, for: 300ms}
   - {at: 0s, do: slow_reader, who: {role: receiver, count: 1}, per_s: 0}
+  - {at: 0s, do: throttle, who: {role: any}, stopped: 5ms, of: 50ms, for: 3500ms}
   - {at: 500ms, do: join, region: west, count: 2}
   - {at: 500ms, do: link, between: [east, west], rtt: 20ms, for: 1s}
   - {at: 500ms, do: node, who: {role: receiver}, delay: 2ms}
@@ -99,6 +100,45 @@ events:
 	wantEmpty(t, cfg.Data)
 }
 
+// Lower bounds on waits hold on a machine of any speed, and the control's fixed
+// trees cannot go around a limit.
+func TestAThrottleAndASharedLineCostTime(t *testing.T) {
+	for name, text := range map[string]string{
+		"throttle": lightLoad + "events: [{at: 0s, do: throttle, who: {role: receiver}, stopped: 300ms, of: 400ms}]",
+		"shared line": "load: {clients: 1, sizes: [{bytes: 50000}], rate: [{per_s: 1}]}\nseed: 3\n" +
+			"shared_lines: [{who: {role: receiver, region: west}, nodes: 2, down_mbit: 1.5}]",
+	} {
+		t.Run(name, func(t *testing.T) {
+			cfg := configure(t, "duration: 2s\n"+text)
+			cfg.Control = true
+			if _, err := Run(t.Context(), cfg); err != nil {
+				t.Fatal(err)
+			}
+			if result := judge(t, cfg, cfg.Out); result.EndToEndMs.Max < 250 {
+				t.Errorf("waits %+v", result.EndToEndMs)
+			}
+		})
+	}
+}
+
+func TestTheControlDeliversTheLoadAndLeavesOutFailures(t *testing.T) {
+	cfg := configure(t, `
+duration: 1s
+load: {clients: 2, sizes: [{bytes: 0, share: 9}, {bytes: 1000, share: 90}, {bytes: 1048576, share: 1}], rate: [{per_s: 300}]}
+events:
+  - {at: 0s, do: kill, who: {role: leader}}
+  - {at: 0s, do: join, region: east, count: 1}
+  - {at: 0s, do: node, who: {role: leader}, delay: 1ms}`)
+	cfg.Control = true
+	if _, err := Run(t.Context(), cfg); err != nil {
+		t.Fatal(err)
+	}
+	r := judge(t, cfg, cfg.Out)
+	if !r.Control || r.Processes != 7 || r.Depth != 2 || len(r.Detail.Faults) != 1 || r.Detail.Faults[0].Who != "core-2" || r.Detail.OwedPairs == 0 {
+		t.Errorf("%d processes, depth %d, %d pairs, faults %+v", r.Processes, r.Depth, r.Detail.OwedPairs, r.Detail.Faults)
+	}
+}
+
 func TestCommandsThatAreTooLargeCountAsRefused(t *testing.T) {
 	cfg := configure(t, "duration: 1s\nload: {clients: 1, sizes: [{bytes: 9, share: 4}, {bytes: 1048577, share: 1}], rate: [{per_s: 50}]}")
 	if _, err := Run(t.Context(), cfg); err != nil {
@@ -109,12 +149,9 @@ func TestCommandsThatAreTooLargeCountAsRefused(t *testing.T) {
 	}
 }
 
-func TestTwoMachinesShareOneRun(t *testing.T) {
-	cfg := configure(t, lightLoad+`
-duration: 2s
-events:
-  - {at: 500ms, do: kill, who: {role: receiver, count: 2, pick: busiest}, silent: true}
-  - {at: 1s, do: pause, who: {role: leader}, for: 300ms}`)
+// runOnTwoMachines gives each region a machine, with its records below cfg.Out.
+func runOnTwoMachines(t *testing.T, cfg Config) {
+	t.Helper()
 	var entries []string
 	for _, region := range []string{"east", "west"} {
 		addresses, release, err := loopback.Reserve(1, 0) // It guards the ports after it too.
@@ -142,6 +179,25 @@ events:
 	if err := machines.Wait(); err != nil {
 		t.Fatal(err)
 	}
+}
+
+func TestTheControlRunsOnTwoMachines(t *testing.T) {
+	cfg := configure(t, lightLoad+"duration: 1s")
+	cfg.Control = true
+	runOnTwoMachines(t, cfg)
+	if r := judge(t, cfg, cfg.Out); !r.Control || r.Processes != 7 || r.Detail.Hosts != 2 || r.EndToEndMs.P50 < 5 {
+		t.Errorf("%d processes on %d machines, waits %+v", r.Processes, r.Detail.Hosts, r.EndToEndMs)
+	}
+}
+
+func TestTwoMachinesShareOneRun(t *testing.T) {
+	cfg := configure(t, lightLoad+`
+duration: 2s
+shared_lines: [{who: {role: receiver}, nodes: 2, up_mbit: 50, down_mbit: 50}]
+events:
+  - {at: 500ms, do: kill, who: {role: receiver, count: 2, pick: busiest}, silent: true}
+  - {at: 1s, do: pause, who: {role: leader}, for: 300ms}`)
+	runOnTwoMachines(t, cfg)
 	half, _ := Records(filepath.Join(cfg.Out, "0"))
 	if _, err := Merge(cfg.Scenario, cfg.Out, half...); err == nil || !strings.Contains(err.Error(), "machine at place 1") {
 		t.Errorf("merging one machine's records of two: %v", err)

@@ -38,8 +38,21 @@ func newNetwork(r *run) (*network, error) {
 	}
 	n.table.SetOffset(-r.fleet.clock.Offset)
 	n.setLinks()
+	n.shareLines()
 	n.sample()
 	return n, nil
+}
+
+func (n *network) shareLines() {
+	for _, group := range n.world.Groups() {
+		var ids []shape.ID
+		for _, id := range group.Members {
+			ids = append(ids, shape.ID(id))
+		}
+		if !n.run.Unshaped {
+			n.table.ShareLine(ids, group.UpMbit, group.DownMbit)
+		}
+	}
 }
 
 // apply puts a change in force, or undoes it.

@@ -1,6 +1,7 @@
 package lab
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"tidewater.example/tidewater/internal/lab/scenario"
 	"tidewater.example/tidewater/internal/lab/worker"
@@ -20,6 +22,7 @@ type fate struct {
 	// killed is the event that holds the node down.
 	killed         *scenario.Event
 	absent, paused bool
+	throttle       scenario.Cycle
 	order          worker.Order
 	// snapshot is set from the end of the warm-up, if old disks will be needed.
 	snapshot bool
@@ -44,6 +47,8 @@ type node struct {
 	fate    fate
 	process *process
 	failed  bool
+	// stopped says that the last signal to the process was SIGSTOP.
+	stopped bool
 }
 
 func newNode(r *run, spec worker.Spec, logFile string) *node {
@@ -61,6 +66,7 @@ func (n *node) supervise(ctx context.Context) {
 		select {
 		case f := <-n.fates:
 			err = n.meet(f)
+		case <-n.followThrottle():
 		case <-exited:
 			n.crash()
 		case <-ctx.Done():
@@ -74,7 +80,28 @@ func (n *node) supervise(ctx context.Context) {
 	}
 }
 
-// meet does what lies between the present fate and the next.
+// followThrottle stops or continues a process that nothing else holds, as its
+// throttle says. It returns when to do so again, which may be never.
+func (n *node) followThrottle() <-chan time.Time {
+	if n.process == nil || n.fate.paused || n.fate.killed != nil {
+		return nil
+	}
+	cycle, now := n.fate.throttle, time.Duration(time.Now().UnixNano())
+	left := cycle.StoppedFor(now)
+	switch {
+	case left > 0 && !n.stopped:
+		n.signal(syscall.SIGSTOP)
+	case left == 0 && n.stopped:
+		n.signal(syscall.SIGCONT)
+	}
+	if cycle.Stopped == 0 {
+		return nil
+	}
+	return time.After(cmp.Or(left, cycle.NextStop(now)))
+}
+
+// meet does what lies between the present fate and the next. The end of a pause is
+// left to followThrottle.
 func (n *node) meet(next fate) (err error) {
 	last := n.fate
 	if next.snapshot && !last.snapshot {
@@ -100,8 +127,6 @@ func (n *node) meet(next fate) (err error) {
 		err = errors.Join(err, n.start())
 	case next.paused && !last.paused:
 		n.signal(syscall.SIGSTOP)
-	case last.paused && !next.paused:
-		n.signal(syscall.SIGCONT)
 	}
 	if n.process != nil && next.killed == nil && !reflect.DeepEqual(last.order, next.order) {
 		n.process.send(next.order)
@@ -120,6 +145,7 @@ func (n *node) start() (err error) {
 func (n *node) signal(s syscall.Signal) {
 	if n.process != nil {
 		n.process.signal(s)
+		n.stopped = s == syscall.SIGSTOP
 	}
 }
 
@@ -141,7 +167,7 @@ func (n *node) end() {
 }
 
 func (n *node) forget() {
-	n.process = nil
+	n.process, n.stopped = nil, false
 	n.report.Store(nil)
 }
 

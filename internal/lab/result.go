@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 	"text/tabwriter"
 
 	"tidewater.example/tidewater/internal/lab/check"
@@ -52,13 +53,18 @@ func Summarize(out io.Writer, r *check.Result) {
 	fmt.Fprintf(w, "the links alone\tp50 %s, p99 %s\n", millis(r.FloorMs.P50), millis(r.FloorMs.P99))
 	fmt.Fprintf(w, "faults\tp99 %s in the second after, longest commit gap %s, leader changes %d, catch-up %s\n",
 		millis(r.FaultP99Ms), millis(r.MaxCommitGapMs), r.LeaderChanges, millis(min(1000*r.CatchUpS, check.Endless)))
-	fmt.Fprintf(w, "gossip\t%.3f copies, %.3f on the wire, %.1f across regions, %.1f switches a node and minute\n",
-		r.Copies, r.WireRatio, r.CrossRegionCopies, r.SwitchesPerNodeMin)
+	fmt.Fprintf(w, "gossip\t%.3f copies, %.3f on the wire, %.1f across regions, depth %d, %.1f switches a node and minute\n",
+		r.Copies, r.WireRatio, r.CrossRegionCopies, r.Depth, r.SwitchesPerNodeMin)
 	fmt.Fprintf(w, "cost\treceivers %.1f CPU-s/GB and at most %.0f MiB, cores at most %.0f MiB\n", r.CPUSPerGB, r.ReceiverRSSMiB.Max, r.CoreRSSMiB.Max)
 	fmt.Fprintf(w, "machine\t%.0f%% busy, and work waited for a processor %.0f%% of the time\n", 100*r.HostCPUShare, 100*r.Detail.HostCPUWaitShare)
 	if r.Detail.Hosts > 1 {
 		fmt.Fprintf(w, "clocks\tof %d machines, known to within %.1f ms\n", r.Detail.Hosts, r.Detail.ClockDoubtMs)
 		summarizeMachines(w, r.Detail.Machines)
+	}
+	if len(r.Detail.FirstLate) > 0 {
+		late := r.Detail.FirstLate[0]
+		fmt.Fprintf(w, "first late\t%s in %s, on machine %s, with a command committed at %.2f s that took %s\n",
+			late.Name, late.Region, strings.TrimSpace(fmt.Sprint(late.Place, " ", late.Host)), late.AtS, millis(late.WaitMs))
 	}
 	_ = w.Flush()
 	fmt.Fprintln(out)
@@ -73,7 +79,9 @@ func Summarize(out io.Writer, r *check.Result) {
 	for _, v := range r.Violations {
 		fmt.Fprintf(out, "VIOLATION (%d times): %s: %s\n", v.Count, v.Rule, v.Evidence)
 	}
-	if len(r.Violations) == 0 {
+	if r.Control {
+		fmt.Fprintln(out, "This was the control: fixed trees, with no agreement, no disk and no node that fails.")
+	} else if len(r.Violations) == 0 {
 		fmt.Fprintf(out, "All five promises held, over %d commands and %d timed deliveries.\n", r.Committed, r.Detail.OwedPairs)
 	}
 }

@@ -81,6 +81,7 @@ func Run(s *scenario.Scenario, dirs ...string) (*Result, error) {
 	c.sumUsage()
 	c.sumCourse()
 	c.sumMachines()
+	c.sumLate()
 	c.result.FloorMs = c.floor()
 	c.result.Violations = c.found.list()
 	c.result.Detail.CheckerCPUS = inUnits(ProcessCPU()-began, time.Second)
@@ -109,12 +110,13 @@ func newChecker(s *scenario.Scenario, dirs []string) (*checker, error) {
 		memory:    map[scenario.Kind][]weighted{},
 		readings:  map[reading]map[int][]weighted{},
 	}
-	c.result = &Result{Scenario: s.Name, Detail: Detail{
+	c.result = &Result{Scenario: s.Name, Control: c.records.hosts[0].Control, Detail: Detail{
 		Hosts:        len(dirs),
 		ClockDoubtMs: inUnits(c.records.doubt, time.Millisecond),
 		StepS:        c.axis.step.Seconds(),
 		Faults:       []Fault{},
 		Slowest:      []Receiver{},
+		FirstLate:    []Late{},
 		Series:       make([]Point, c.axis.steps),
 	}}
 	return c, nil
@@ -222,7 +224,9 @@ func (c *checker) checkNodes() (endToEnd, delivery slotted, err error) {
 		c.addToCourse(m, h)
 		if m.Kind == scenario.Receiver {
 			r.Detail.Slowest = append(r.Detail.Slowest, receiver)
-			r.LatePairs += t.late
+			if r.LatePairs += t.late; t.firstLate != (run{}) {
+				c.addLate(m, h, t.firstLate)
+			}
 			r.CatchUpS = max(r.CatchUpS, receiver.CatchUpS)
 			r.WorstReceiverP99Ms = max(r.WorstReceiverP99Ms, receiver.EndToEndMs.P99)
 			c.regions[m.Region].endToEnd.merge(&t.own.endToEnd)

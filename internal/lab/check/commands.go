@@ -59,6 +59,9 @@ func (c *checker) checkAnswer(cl *client, n int) {
 
 // checkSyncs follows the marked commands to the cores' disks.
 func (c *checker) checkSyncs() error {
+	if c.result.Control {
+		return nil // nothing is stored
+	}
 	var cores []*syncs
 	for _, sources := range c.records.files[diskFile][:c.scenario.Regions.Cores()] {
 		core := newSyncs()

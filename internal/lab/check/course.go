@@ -1,8 +1,10 @@
 package check
 
 import (
+	"slices"
 	"time"
 
+	"tidewater.example/tidewater/internal/lab/depth"
 	"tidewater.example/tidewater/internal/lab/scenario"
 )
 
@@ -41,12 +43,14 @@ type course struct {
 	first, step time.Duration
 	stages      []stage
 	lanes       int
+	ids         map[string]scenario.ID // by name
 }
 
 type stage struct {
 	regions []regionStage
-	// nodes are by name, as they last described themselves.
-	nodes map[string]TreeNode
+	// running are the nodes that were, and feeds are as they last described themselves.
+	running map[scenario.ID]bool
+	feeds   []depth.Feed
 }
 
 type regionStage struct {
@@ -57,8 +61,12 @@ type regionStage struct {
 func newCourse(s *scenario.Scenario, a axis) course {
 	warm := min(int((s.Warmup+a.step-1)/a.step), maxSteps)
 	c := course{first: -time.Duration(warm) * a.step, step: a.step, stages: make([]stage, warm+a.steps), lanes: 1}
+	c.ids = map[string]scenario.ID{}
+	for _, m := range s.Members() {
+		c.ids[m.Name] = m.ID
+	}
 	for i := range c.stages {
-		c.stages[i].nodes = map[string]TreeNode{}
+		c.stages[i].running = map[scenario.ID]bool{}
 		for range s.Regions {
 			c.stages[i].regions = append(c.stages[i].regions, regionStage{lags: map[scenario.Kind][]weighted{}})
 		}
@@ -80,7 +88,8 @@ func (c *checker) addToCourse(m scenario.Member, h *history) {
 			}
 		}
 	}
-	for i, stage := range course.stages {
+	for i := range course.stages {
+		stage := &course.stages[i]
 		d, ok := h.describedAt(course.start(i + 1))
 		if at := min(course.start(i+1), c.scenario.Duration) - time.Millisecond; !ok || !c.timeline.running[m.ID].cover(at, at) {
 			continue
@@ -95,15 +104,18 @@ func (c *checker) addToCourse(m scenario.Member, h *history) {
 		}
 		lags := stage.regions[m.Region].lags
 		lags[m.Kind] = append(lags[m.Kind], weighted{inUnits(lag, time.Millisecond), 1})
-		stage.nodes[m.Name] = TreeNode{Member: m, Parents: d.pushers()}
-		for lane := range stage.nodes[m.Name].Parents {
-			course.lanes = max(course.lanes, lane+1)
+		stage.running[m.ID] = true
+		for name, lane := range d.feeds() {
+			if from, known := course.ids[name]; known {
+				stage.feeds, course.lanes = append(stage.feeds, depth.Feed{Lane: lane, From: from, To: m.ID}), max(course.lanes, lane+1)
+			}
 		}
 	}
 }
 
 func (c *checker) sumCourse() {
 	seconds := c.course.step.Seconds()
+	var depths []int
 	for i, stage := range c.course.stages {
 		sum := Stage{AtS: c.course.start(i).Seconds()}
 		for _, r := range stage.regions {
@@ -116,37 +128,36 @@ func (c *checker) sumCourse() {
 				CrossedMbit:  ratio(float64(r.counters[wireCrossed])*8/1e6, seconds),
 			})
 		}
-		for _, node := range stage.nodes {
-			if node.Kind == scenario.Receiver {
-				sum.Regions[node.Region].addChains(stage, node, c.course.lanes)
-			}
+		if deepest := c.addChains(stage, sum.Regions); sum.AtS >= 0 {
+			depths = append(depths, deepest)
 		}
 		c.result.Detail.Course = append(c.result.Detail.Course, sum)
 	}
+	c.result.Depth = depth.Median(depths)
 }
 
-func (r *RegionStage) addChains(s stage, node TreeNode, lanes int) {
-	if len(node.Parents) < lanes {
-		r.WithoutPusher++
+// addChains follows the receivers' pushers to the cores, and returns the longest chain.
+func (c *checker) addChains(s stage, regions []RegionStage) (deepest int) {
+	pushed := map[depth.Place]bool{}
+	for _, feed := range s.feeds {
+		pushed[depth.Place{Lane: feed.Lane, Node: feed.To}] = true
 	}
-	fed := true
-	for lane := range lanes {
-		depth, ok := s.depth(node, lane)
-		r.Depth, fed = max(r.Depth, depth), fed && ok
-	}
-	if !fed {
-		r.Unfed++
-	}
-}
-
-// depth counts the hops from a core, if the chain of pushers leads to one. Nodes are
-// seen at slightly different times, so it may be a ring.
-func (s stage) depth(node TreeNode, lane int) (hops int, ok bool) {
-	for ok = true; ok && hops < len(s.nodes); hops++ {
-		if node.Kind == scenario.Core {
-			return hops, true
+	lengths := depth.Lengths(slices.DeleteFunc(s.feeds, func(f depth.Feed) bool { return !s.running[f.From] }), c.scenario.Regions.Cores())
+	for id := range s.running {
+		if c.members[id].Kind != scenario.Receiver {
+			continue
 		}
-		node, ok = s.nodes[node.Parents[lane]]
+		r, hasPushers, fed := &regions[c.members[id].Region], true, true
+		for lane := range c.course.lanes {
+			place := depth.Place{Lane: lane, Node: id}
+			r.Depth, hasPushers, fed = max(r.Depth, lengths[place]), hasPushers && pushed[place], fed && lengths[place] > 0
+		}
+		if deepest = max(deepest, r.Depth); !hasPushers {
+			r.WithoutPusher++
+		}
+		if !fed {
+			r.Unfed++
+		}
 	}
-	return 0, false
+	return deepest
 }

@@ -128,7 +128,7 @@ func (p *play) judge() *Result {
 		}
 	}
 	end := p.scenario.Duration + 20*time.Second
-	west := Host{Start: p.westClock(0), End: p.westClock(end), NotReady: "receiver-2 has not reported"}
+	west := Host{Place: 1, Name: "there", Start: p.westClock(0), End: p.westClock(end), NotReady: "receiver-2 has not reported"}
 	for at := -10 * time.Second; at <= end; at += 10 * time.Second {
 		west.Clock = append(west.Clock, Offset{p.westClock(at).UnixNano(), start.Add(at).Sub(p.westClock(at))})
 	}

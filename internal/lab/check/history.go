@@ -1,6 +1,7 @@
 package check
 
 import (
+	"iter"
 	"math"
 	"sort"
 	"time"
@@ -146,15 +147,24 @@ func (h *history) nextAt(at time.Duration) uint64 {
 	return h.runs[n-1].end
 }
 
-// pushers returns the name of the neighbor that pushes each lane.
-func (d description) pushers() map[int]string {
-	pushers := map[int]string{}
-	for _, parent := range d.parents {
-		for lane := 0; parent.value>>lane != 0; lane++ {
-			if parent.value>>lane&1 != 0 {
-				pushers[lane] = parent.name
+// feeds yields the name of each neighbor that pushes, with each lane that it does.
+func (d description) feeds() iter.Seq2[string, int] {
+	return func(yield func(string, int) bool) {
+		for _, parent := range d.parents {
+			for lane := 0; parent.value>>lane != 0; lane++ {
+				if parent.value>>lane&1 != 0 && !yield(parent.name, lane) {
+					return
+				}
 			}
 		}
+	}
+}
+
+// pushers returns the name of a neighbor that pushes each lane.
+func (d description) pushers() map[int]string {
+	pushers := map[int]string{}
+	for name, lane := range d.feeds() {
+		pushers[lane] = name
 	}
 	return pushers
 }

@@ -20,6 +20,10 @@ type Host struct {
 	// so many Machines. All three are zero on a single machine.
 	Run             string
 	Place, Machines int
+	// Control says that fixed trees ran in place of the product.
+	Control bool
+	// Name is the machine's in the list of hosts.
+	Name string
 	// Start is the end of the warm-up. End is when the run had settled, or was
 	// given up, before any node was told to stop.
 	Start, End time.Time
@@ -79,6 +83,7 @@ type change struct {
 // records lists what all hosts wrote.
 type records struct {
 	hosts   []Host
+	hostOf  []int // by ID: a place in hosts
 	changes []change
 	end     time.Duration
 	doubt   time.Duration           // the largest of any host
@@ -89,7 +94,7 @@ func findRecords(s *scenario.Scenario, members int, dirs []string) (*records, er
 	if len(dirs) == 0 {
 		return nil, errors.New("no folder of records to check")
 	}
-	r := &records{end: s.Duration, files: map[fileKind][][]source{}}
+	r := &records{end: s.Duration, hostOf: make([]int, members), files: map[fileKind][][]source{}}
 	for _, kind := range []fileKind{clientFile, nodeFile, diskFile} {
 		r.files[kind] = make([][]source, members)
 	}
@@ -149,6 +154,7 @@ func (r *records) addHost(s *scenario.Scenario, members int, dir string) error {
 		if id < 0 || id >= int64(members) {
 			return fmt.Errorf("%s comes from another scenario", e.Name())
 		}
+		r.hostOf[id] = len(r.hosts) - 1
 		for kind, byID := range r.files {
 			if kind.suffix == suffix {
 				byID[id] = append(byID[id], source{filepath.Join(dir, e.Name()), kind, clock, h.Uncertainty})

@@ -8,8 +8,12 @@ import (
 
 // Machine is one machine's part in a run.
 type Machine struct {
-	Place int `json:"place"`
-	Nodes int `json:"nodes"`
+	Place int    `json:"place"`
+	Host  string `json:"host,omitempty"`
+	Nodes int    `json:"nodes"`
+	// LateReceivers got some command late, the first one committed at FirstLateS.
+	LateReceivers int      `json:"late_receivers"`
+	FirstLateS    *float64 `json:"first_late_s,omitempty"`
 	// NotReady says what it still waited for when the load began, if anything.
 	NotReady string `json:"not_ready,omitempty"`
 	// Load is over the duration.
@@ -46,7 +50,7 @@ func (h *Host) over(from, to time.Duration) Load {
 func (c *checker) sumMachines() {
 	detail := &c.result.Detail
 	for _, h := range c.records.hosts {
-		detail.Machines = append(detail.Machines, Machine{h.Place, h.Nodes, h.NotReady, h.over(0, c.scenario.Duration)})
+		detail.Machines = append(detail.Machines, Machine{Place: h.Place, Host: h.Name, Nodes: h.Nodes, NotReady: h.NotReady, Load: h.over(0, c.scenario.Duration)})
 	}
 	slices.SortStableFunc(detail.Machines, func(a, b Machine) int { return cmp.Compare(a.Place, b.Place) })
 	regions := len(c.scenario.Regions)

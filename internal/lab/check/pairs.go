@@ -20,6 +20,8 @@ type pairTimer struct {
 	// broken counts the late pairs that no tune event excuses.
 	broken      uint64
 	firstBroken run
+	// firstLate may lie in the warm-up, where a bad run often begins.
+	firstLate run
 }
 
 // checkOrder checks the second promise at one receiver.
@@ -94,7 +96,7 @@ func (c *checker) reachesLive(runs []run, lag time.Duration) time.Duration {
 // timeReceiver counts every owed pair of a receiver, by its first delivery.
 func (t *pairTimer) timeReceiver(m scenario.Member, h *history) Receiver {
 	owed, catchUp := t.owedSpans(m.ID, h)
-	t.own, t.owed, t.current, t.late, t.broken = regionWaits{}, owed, span{}, 0, 0
+	t.own, t.owed, t.current, t.late, t.broken, t.firstLate = regionWaits{}, owed, span{}, 0, 0, run{}
 	next, end := uint64(1), t.ledger.end()
 	for _, r := range h.runs {
 		if r.end > next {
@@ -124,10 +126,16 @@ func (t *pairTimer) timeRun(r run) {
 		if e.commit < t.current.from || e.commit >= t.current.to {
 			t.current = t.owed.first(e.commit)
 		}
-		if e.slot < 0 || e.commit < t.current.from || e.commit+promise > t.current.to {
+		if e.commit < t.current.from || e.commit+promise > t.current.to {
 			continue
 		}
 		wait := r.at - e.commit
+		if wait > promise && t.firstLate == (run{}) {
+			t.firstLate = run{index, index + 1, r.at}
+		}
+		if e.slot < 0 {
+			continue
+		}
 		bucket := bucketOf(wait)
 		t.delivery[e.slot].count(bucket, wait, 1)
 		t.own.delivery.count(bucket, wait, 1)

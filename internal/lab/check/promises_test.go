@@ -68,6 +68,30 @@ func TestAViolationGivesItsFirstEvidence(t *testing.T) {
 	}
 }
 
+func TestTheResultNamesWhoWentLateFirst(t *testing.T) {
+	p := newPlay(t, "")
+	p.stall(eastReceiver, 20*time.Second, 23*time.Second)
+	p.stall(westReceiver, -900*ms, 1500*ms) // late only with commands of the warm-up
+	d := p.breaks(ruleInTime).Detail
+	if len(d.FirstLate) != 2 || d.FirstLate[1].Name != "receiver-1" || d.FirstLate[1].Place != 0 {
+		t.Fatalf("got %+v", d.FirstLate)
+	}
+	if got := d.FirstLate[0]; got.Name != "receiver-2" || got.Place != 1 || got.Host != "there" || got.AtS != -0.91 || got.WaitMs != 2410 {
+		t.Errorf("got %+v", got)
+	}
+	if m := d.Machines[1]; m.LateReceivers != 1 || *m.FirstLateS != -0.91 {
+		t.Errorf("got %+v", m)
+	}
+}
+
+func TestASharedDownlinkBelowTheStreamExcuses(t *testing.T) {
+	for mbit, rules := range map[string][]rule{"0.07": nil, "0.09": {ruleInTime}} {
+		p := newPlay(t, "shared_lines: [{who: {role: receiver, region: west}, nodes: 1, down_mbit: "+mbit+"}]")
+		p.stall(westReceiver, 10*time.Second, 15*time.Second)
+		p.breaks(rules...)
+	}
+}
+
 func TestAMinorityMustNotCommit(t *testing.T) {
 	p := newPlay(t, "events: [{at: 5s, do: partition, who: {role: any, region: west}, for: 5s}]")
 	if r := p.breaks(ruleMinority); !strings.Contains(r.Violations[0].Evidence, "client-2") {
@@ -94,6 +118,7 @@ func TestWhatIsOwed(t *testing.T) {
 		"a downlink below the stream":  {"do: node, down_mbit: 0.07, " + west, 15 * time.Second, false},
 		"a downlink above the stream":  {"do: node, down_mbit: 0.09, " + west, 15 * time.Second, true},
 		"an uplink below the stream":   {"do: node, up_mbit: 0.01, " + west, 15 * time.Second, true},
+		"throttled":                    {"do: throttle, stopped: 90ms, of: 100ms, " + west, 15 * time.Second, true},
 		"slow to catch up":             {"do: pause, " + west, 21900 * ms, false},
 		"too slow to catch up":         {"do: pause, " + west, 22100 * ms, true},
 	} {

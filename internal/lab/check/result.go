@@ -16,6 +16,7 @@ const Endless = 1e9
 // Result is result.json. docs/lab.md defines each field.
 type Result struct {
 	Scenario           string      `json:"scenario"`
+	Control            bool        `json:"control,omitempty"`
 	Processes          int         `json:"processes"`
 	Offered            int         `json:"offered"`
 	Committed          int         `json:"committed"`
@@ -35,6 +36,7 @@ type Result struct {
 	Copies             float64     `json:"copies"`
 	WireRatio          float64     `json:"wire_ratio"`
 	CrossRegionCopies  float64     `json:"cross_region_copies"`
+	Depth              int         `json:"depth"`
 	PeakPullsPerNodeS  uint64      `json:"peak_pulls_per_node_s"`
 	PeakSwitchShare    float64     `json:"peak_switch_share"`
 	SwitchesPerNodeMin float64     `json:"switches_per_node_min"`
@@ -102,7 +104,9 @@ type Detail struct {
 	Regions      []Region `json:"regions"`
 	// Slowest are the receivers with the highest p99.
 	Slowest []Receiver `json:"slowest_receivers"`
-	Faults  []Fault    `json:"faults"`
+	// FirstLate are the receivers that went late first, in the warm-up too.
+	FirstLate []Late  `json:"first_late"`
+	Faults    []Fault `json:"faults"`
 	// StepS is the length of each point of Series.
 	StepS  float64 `json:"step_s"`
 	Series []Point `json:"series"`

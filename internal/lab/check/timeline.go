@@ -147,7 +147,7 @@ func (p *replay) look(at time.Duration, changed bool) {
 		able := p.connected[m.ID]
 		if m.Kind == scenario.Receiver {
 			_, slow := p.world.ReadRate(m.ID)
-			down := p.world.Line(m.ID).DownMbit
+			down := p.world.DownMbit(m.ID)
 			able = able && !slow && (down == 0 || down >= rate)
 		}
 		p.able[m.ID].set(at, able)

@@ -3,6 +3,7 @@
 package depth
 
 import (
+	"maps"
 	"slices"
 
 	"tidewater.example/tidewater/internal/lab/scenario"
@@ -14,42 +15,45 @@ type Feed struct {
 	From, To scenario.ID
 }
 
-// Chains returns the length of the chain of pushers from a core, for each lane at
+// Place is one lane at one node.
+type Place struct {
+	Lane int
+	Node scenario.ID
+}
+
+// Lengths returns the length of the chain of pushers from a core, for each lane at
 // each receiver that has such a chain. Where several push a lane to a node, the
 // shortest chain counts, as its copy comes first.
-func Chains(feeds []Feed, cores int) []int {
-	type place struct {
-		lane int
-		node scenario.ID
-	}
-	children, reached := map[place][]place{}, map[place]bool{}
-	var level []place
+func Lengths(feeds []Feed, cores int) map[Place]int {
+	children := map[Place][]Place{}
+	var level []Place
 	for _, feed := range feeds {
-		from := place{feed.Lane, feed.From}
-		if int(feed.From) < cores && !reached[from] {
-			level, reached[from] = append(level, from), true
+		from := Place{feed.Lane, feed.From}
+		if int(feed.To) < cores {
+			continue
 		}
-		if int(feed.To) >= cores {
-			children[from] = append(children[from], place{feed.Lane, feed.To})
+		if int(feed.From) < cores && children[from] == nil {
+			level = append(level, from)
 		}
+		children[from] = append(children[from], Place{feed.Lane, feed.To})
 	}
-	var chains []int
+	lengths := map[Place]int{}
 	for length := 1; len(level) > 0; length++ {
-		var next []place
+		var next []Place
 		for _, parent := range level {
 			for _, child := range children[parent] {
-				if !reached[child] {
-					next, chains, reached[child] = append(next, child), append(chains, length), true
+				if lengths[child] == 0 {
+					next, lengths[child] = append(next, child), length
 				}
 			}
 		}
 		level = next
 	}
-	return chains
+	return lengths
 }
 
-// Longest returns the longest of Chains, or 0.
-func Longest(feeds []Feed, cores int) int { return slices.Max(append(Chains(feeds, cores), 0)) }
+// Chains returns the values of Lengths, the shortest first.
+func Chains(feeds []Feed, cores int) []int { return slices.Sorted(maps.Values(Lengths(feeds, cores))) }
 
 // Median returns the depth in the median second, given each second's.
 func Median(seconds []int) int {

@@ -1,6 +1,7 @@
 package depth_test
 
 import (
+	"slices"
 	"testing"
 
 	"tidewater.example/tidewater/internal/lab/depth"
@@ -24,7 +25,7 @@ func TestTheLongestChainFromACore(t *testing.T) {
 		"a loop without a core": {[]depth.Feed{feed(0, 0, 2), feed(0, 3, 4), feed(0, 4, 3)}, 1},
 		"a core is no receiver": {[]depth.Feed{feed(0, 0, 2), feed(0, 2, 1)}, 1},
 	} {
-		if got := depth.Longest(c.feeds, cores); got != c.want {
+		if got := slices.Max(append(depth.Chains(c.feeds, cores), 0)); got != c.want {
 			t.Errorf("%s: got %d, want %d", name, got, c.want)
 		}
 	}

@@ -67,25 +67,38 @@ func (h Host) takes(m scenario.Member) bool {
 }
 
 // Place returns the place in hosts of each member of s. Members of one kind are
-// dealt evenly to the hosts that take them.
+// dealt evenly to the hosts that take them. Those who share a line go together, as
+// only one machine can keep its queue.
 func Place(s *scenario.Scenario, hosts []Host) ([]int, error) {
-	var places []int
+	world := scenario.NewWorld(s)
+	members := world.Members()
+	places := make([]int, len(members))
 	held := map[scenario.Kind][]int{}
-	for _, m := range s.Members() {
-		if held[m.Kind] == nil {
-			held[m.Kind] = make([]int, len(hosts))
+	for _, kind := range []scenario.Kind{scenario.Core, scenario.Receiver, scenario.Client} {
+		held[kind] = make([]int, len(hosts))
+	}
+	for _, m := range members {
+		together, what := []scenario.ID{m.ID}, "a "+string(m.Kind)
+		if group := world.GroupOf(m.ID); group != scenario.NoGroup {
+			together, what = world.Groups()[group].Members, what+" and all who share its line"
+		}
+		if together[0] != m.ID {
+			continue
 		}
 		counts, best := held[m.Kind], -1
 		for i, h := range hosts {
-			if h.takes(m) && (best < 0 || counts[i] < counts[best]) {
+			refuses := func(id scenario.ID) bool { return !h.takes(members[id]) }
+			if !slices.ContainsFunc(together, refuses) && (best < 0 || counts[i] < counts[best]) {
 				best = i
 			}
 		}
 		if best < 0 {
-			return nil, fmt.Errorf("no host takes a %s in %s", m.Kind, s.Regions[m.Region].Name)
+			return nil, fmt.Errorf("no host takes %s in %s", what, s.Regions[m.Region].Name)
 		}
-		counts[best]++
-		places = append(places, best)
+		for _, id := range together {
+			places[id] = best
+			held[members[id].Kind][best]++
+		}
 	}
 	return places, nil
 }

@@ -37,6 +37,26 @@ load: {clients: 2, sizes: [{bytes: 1}], rate: [{per_s: 1}]}`))
 	}
 }
 
+func TestThoseWhoShareALineShareAHost(t *testing.T) {
+	s, err := scenario.Parse([]byte(`
+duration: 1s
+regions: {east: {cores: 1, receivers: 7}}
+shared_lines: [{who: {role: receiver}, nodes: 3}]
+load: {clients: 1, sizes: [{bytes: 1}], rate: [{per_s: 1}]}`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	all, _ := Parse(s, []string{"a", "b"})
+	if got, err := Place(s, all); err != nil || !slices.Equal(got, []int{0, 0, 0, 0, 1, 1, 1, 0, 0}) {
+		t.Errorf("got %v, %v", got, err)
+	}
+	s.SharedLines[0].Who.Role = scenario.AnyRole
+	all, _ = Parse(s, []string{"a+core+client", "b+receiver"})
+	if _, err := Place(s, all); err == nil || !strings.Contains(err.Error(), "share its line") {
+		t.Errorf("a core that shares a line with receivers: %v", err)
+	}
+}
+
 func TestTheFleetFinishesOnlyWhenEveryMachineHas(t *testing.T) {
 	ahead := Progress{Answered: true, End: 9, Reached: 9}
 	for other, want := range map[*Progress]bool{

@@ -19,6 +19,12 @@ const (
 	longestSleep = 100 * time.Millisecond
 )
 
+// Client is the part of tidewater.Client that takes a load.
+type Client interface {
+	Send(ctx context.Context, data []byte, done func(tidewater.Result)) error
+	Flush(ctx context.Context) error
+}
+
 // Tally counts the commands of any number of clients while they run.
 type Tally struct {
 	Offered, Answered atomic.Uint64
@@ -31,7 +37,7 @@ type Tally struct {
 //
 // A client that is pushed back falls behind and then hurries. Its commands are
 // recorded with the times at which they were due, so the wait is not hidden.
-func (s *Source) Offer(ctx context.Context, client *tidewater.Client, zero time.Time, log *check.ClientLog, tally *Tally) {
+func (s *Source) Offer(ctx context.Context, client Client, zero time.Time, log *check.ClientLog, tally *Tally) {
 	answers := &answers{log: log, tally: tally, early: map[uint64]tidewater.Result{}}
 	for n := uint64(0); ; n++ {
 		at, payload, ok := s.Next()

@@ -29,5 +29,8 @@ func (c Cycle) StoppedFor(t time.Duration) time.Duration {
 	return max(c.Stopped-(t+c.Phase)%c.Of, 0)
 }
 
+// NextStop returns how long after t the next stop begins.
+func (c Cycle) NextStop(t time.Duration) time.Duration { return c.Of - (t+c.Phase)%c.Of }
+
 // RunningShare returns the part of the time for which the node runs.
 func (c Cycle) RunningShare() float64 { return 1 - float64(c.Stopped)/float64(max(c.Of, 1)) }

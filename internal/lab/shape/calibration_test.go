@@ -96,9 +96,11 @@ func TestACapIsSharedEvenly(t *testing.T) {
 		set   func(rig)
 		pairs [][2]ID
 	}{
-		"uplink":   {func(r rig) { r.SetLine(east, Line{UpMbit: 60}) }, [][2]ID{{east, 1}, {east, 2}, {east, west}}},
-		"downlink": {func(r rig) { r.SetLine(east, Line{DownMbit: 60}) }, [][2]ID{{1, east}, {2, east}, {west, east}}},
-		"link":     {func(r rig) { r.SetLink(0, 1, Link{RTT: 70 * ms, Mbit: 60}) }, [][2]ID{{0, 4}, {1, 5}, {2, 6}}},
+		"uplink":          {func(r rig) { r.SetLine(east, Line{UpMbit: 60}) }, [][2]ID{{east, 1}, {east, 2}, {east, west}}},
+		"downlink":        {func(r rig) { r.SetLine(east, Line{DownMbit: 60}) }, [][2]ID{{1, east}, {2, east}, {west, east}}},
+		"shared uplink":   {func(r rig) { r.ShareLine([]ID{0, 1, 2}, 60, 0) }, [][2]ID{{0, 3}, {1, 4}, {2, 5}}},
+		"shared downlink": {func(r rig) { r.ShareLine([]ID{0, 1, 2}, 0, 60) }, [][2]ID{{3, 0}, {4, 1}, {5, 2}}},
+		"link":            {func(r rig) { r.SetLink(0, 1, Link{RTT: 70 * ms, Mbit: 60}) }, [][2]ID{{0, 4}, {1, 5}, {2, 6}}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			inVirtualTime(t, func(t *testing.T, r rig) {
@@ -201,6 +203,26 @@ func TestEachMachineAppliesItsOwnLines(t *testing.T) {
 		far.SetLine(west, Line{DownMbit: 8})
 		near(t, "a megabyte", r.transfer(a, b, 1e6), time.Second, 0.25)
 		near(t, "the next two", r.transfer(a, b, 2e6), 2*time.Second, 0.15)
+	})
+}
+
+func TestASharedLineHoldsBetweenMachinesButNotBehindIt(t *testing.T) {
+	inVirtualTime(t, func(t *testing.T, r rig) {
+		far := newTable(t)
+		r.ShareLine([]ID{0, 1}, 40, 20)
+		r.SetLine(1, Line{DownMbit: 200})
+		across := func(from ID, out bool) *flow {
+			a, b := r.connectAcross(from, far, west)
+			if out {
+				return flood(a, b, 128<<10)
+			}
+			return flood(b, a, 128<<10)
+		}
+		far.SetLine(west, Line{UpMbit: 100}) // or the flood would fill the memory
+		rates := mbit(3*time.Second, across(0, true), across(1, true), across(0, false), across(1, false), r.flood(0, 1))
+		near(t, "out", rates[0]+rates[1], 40, 0.03)
+		near(t, "in", rates[2]+rates[3], 20, 0.15)
+		near(t, "behind the line", rates[4], 190, 0.06)
 	})
 }
 

@@ -78,13 +78,17 @@ func (c *conn) readGreeting() error {
 	near, far := &t.endpoints[self], &t.endpoints[peer]
 	outward, inward := t.link(near.region, far.region), t.link(far.region, near.region)
 	c.crosses = near.region != far.region
+	nearHead, farHead := &t.endpoints[near.head], &t.endpoints[far.head]
+	if nearHead == farHead {
+		nearHead, farHead = new(endpoint), new(endpoint)
+	}
 	if c.remote = binary.LittleEndian.Uint64(b[8:]) != t.header.machine; c.remote {
-		far = new(endpoint)
+		far, farHead = new(endpoint), new(endpoint)
 	} else {
 		makeTransparent(c.Conn)
 	}
-	c.out = path{table: t, from: self, to: peer, link: outward, sender: near, receiver: far}
-	c.in = path{table: t, from: peer, to: self, link: inward, sender: far, receiver: near}
+	c.out = path{table: t, from: self, to: peer, link: outward, sender: near, receiver: far, sharedUp: &nearHead.sharedUp, sharedDown: &farHead.sharedDown}
+	c.in = path{table: t, from: peer, to: self, link: inward, sender: far, receiver: near, sharedUp: &farHead.sharedUp, sharedDown: &nearHead.sharedDown}
 	c.shaped.Store(true)
 	return nil
 }

@@ -27,6 +27,8 @@ type path struct {
 	link     *linkState
 	// The end that is on another machine is a blank endpoint.
 	sender, receiver *endpoint
+	// A shared line that is not on the way is a queue without a cap.
+	sharedUp, sharedDown *queue
 }
 
 func (p *path) cut() bool { return p.table.isCut(p.from, p.to) }
@@ -47,7 +49,8 @@ func (p *path) loses(n int) bool {
 }
 
 func (p *path) chunkBytes() int {
-	slowest := max(p.sender.up.cost(maxChunkBytes), p.link.queue.cost(maxChunkBytes), p.receiver.down.cost(maxChunkBytes))
+	slowest := max(p.sender.up.cost(maxChunkBytes), p.link.queue.cost(maxChunkBytes), p.receiver.down.cost(maxChunkBytes),
+		p.sharedUp.cost(maxChunkBytes), p.sharedDown.cost(maxChunkBytes))
 	return max(minChunkBytes, int(maxChunkBytes*chunkTime/max(slowest, chunkTime)))
 }
 

@@ -126,9 +126,9 @@ func (c *conn) awaitArrival() error {
 			r.retry.backOff(&c.in)
 			r.arrives = r.retry.at
 		case r.stage == onLink && c.remote:
-			down := &c.in.receiver.down
+			pass := func(down *queue) time.Duration { return down.book(r.arrives-down.cost(r.left), r.left) }
 			r.stage, r.retry = onDownlink, retry{}
-			r.arrives = down.book(r.arrives-down.cost(r.left), r.left)
+			r.arrives = max(pass(&c.in.receiver.down), pass(c.in.sharedDown))
 		default:
 			r.stage, r.retry = arrived, retry{}
 		}

@@ -100,7 +100,11 @@ type endpoint struct {
 	delay                   atomic.Int64
 	up, down                queue
 	sent, received, crossed atomic.Uint64
-	_                       [5]uint64
+	// head is the endpoint that holds the queues of the line that this one shares.
+	// It is the endpoint itself if it shares none.
+	head                 ID
+	sharedUp, sharedDown queue
+	_                    [6]uint64 // fills the last cache line
 }
 
 // Table holds the conditions on one machine. It is safe for concurrent use, by
@@ -132,7 +136,7 @@ func Create(path string, regions int, regionOf []int) (*Table, error) {
 		return nil, err
 	}
 	for id, region := range regionOf {
-		t.endpoints[id].region = int64(region)
+		t.endpoints[id].region, t.endpoints[id].head = int64(region), ID(id)
 	}
 	return t, nil
 }
@@ -223,6 +227,16 @@ func (t *Table) SetLine(id ID, l Line) {
 	e.delay.Store(int64(l.Delay))
 	e.up.setMbit(l.UpMbit)
 	e.down.setMbit(l.DownMbit)
+}
+
+// ShareLine puts endpoints of this machine behind one more line, which what they
+// send each other does not cross. Call it before any of them connects.
+func (t *Table) ShareLine(ids []ID, upMbit, downMbit float64) {
+	for _, id := range ids {
+		t.endpoints[id].head = ids[0]
+	}
+	t.endpoints[ids[0]].sharedUp.setMbit(upMbit)
+	t.endpoints[ids[0]].sharedDown.setMbit(downMbit)
 }
 
 // SetCut starts or ends the silent loss of all that from sends to to, resets

@@ -125,7 +125,8 @@ func (c *conn) send(p []byte, under *waiter) (int, error) {
 	passes := out.link.queue.book(at, len(p))
 	out.link.waited.Add(int64(max(passes-max(at, w.passes), 0)))
 	w.passes = passes
-	w.departs = max(w.departs, passes, out.sender.up.book(at, len(p)), out.receiver.down.book(at, len(p)))
+	w.departs = max(w.departs, passes, out.sender.up.book(at, len(p)), out.receiver.down.book(at, len(p)),
+		out.sharedUp.book(at, len(p)), out.sharedDown.book(at, len(p)))
 	if out.link.probes.Load() {
 		w.departs = c.afterProbe(at, len(p), 2*delay)
 	}

@@ -20,6 +20,7 @@ import (
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/forced"
 	"tidewater.example/tidewater/internal/lab/check"
+	"tidewater.example/tidewater/internal/lab/control"
 	"tidewater.example/tidewater/internal/lab/scenario"
 	"tidewater.example/tidewater/internal/lab/shape"
 )
@@ -41,6 +42,8 @@ type Spec struct {
 	Profile string
 	// Echo makes an application report the last command that it took.
 	Echo bool
+	// Control, if set, makes it a node of the fixed trees instead.
+	Control *control.Role
 	// Order is the first one.
 	Order Order
 }
@@ -112,7 +115,9 @@ func Main(ctx context.Context, in io.Reader, out, messages io.Writer) error {
 		return err
 	}
 	start := startReceiver
-	if env.Member.Kind == scenario.Core {
+	if env.Control != nil {
+		start = startControl
+	} else if env.Member.Kind == scenario.Core {
 		start = startCore
 	}
 	s, err := start(ctx, env)
