@@ -30,7 +30,7 @@ func (c *cursor) idle(at subscribe.Position) *stream.Signed {
 	r.lock()
 	defer r.unlock()
 	block := r.idle
-	if ok, _ := r.admits(at); !ok || block == c.idled || block.Epoch != r.epoch || block.FirstIndex != at.Index {
+	if ok, _ := r.admits(at); !ok || block == nil || block == c.idled || block.Epoch != r.epoch || block.FirstIndex != at.Index {
 		return nil
 	}
 	c.idled = block
