@@ -66,17 +66,6 @@ func (c *cursor) Block(ctx context.Context, at subscribe.Position) (*stream.Sign
 	}
 }
 
-// admits reports whether a subscriber may read now. The caller holds the mutex.
-func (r *Relay) admits(at subscribe.Position) (bool, error) {
-	if r.closed {
-		return false, subscribe.ErrClosed
-	}
-	if r.epoch.Number == 0 {
-		return false, nil
-	}
-	return at.Admits(r.epoch)
-}
-
 // take returns the block at a position, or nil if a signal will follow.
 func (c *cursor) take(at subscribe.Position) (*stream.Signed, error) {
 	r := c.relay

@@ -6,7 +6,6 @@ import (
 
 	"tidewater.example/tidewater/internal/gossip"
 	"tidewater.example/tidewater/internal/identity"
-	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/transport"
 )
 
@@ -88,7 +87,7 @@ func (r *Relay) receive(id gossip.Conn, b []byte, memory *lease) error {
 		}
 	case f.tick != nil:
 		r.believe(f.tick.Signer)
-		if r.inEpoch(now, id, f.tick.Epoch) {
+		if r.followMajority(now, id, *f.tick); r.inEpoch(now, id, f.tick.Epoch) {
 			r.receiveTick(now, *f.tick)
 		}
 	default:
@@ -98,21 +97,4 @@ func (r *Relay) receive(id gossip.Conn, b []byte, memory *lease) error {
 		r.machine.Receive(now, id, f.message)
 	}
 	return nil
-}
-
-// inEpoch reports whether the machine may have what a neighbor sent. A receiver
-// follows a later epoch. A neighbor in any other epoch is told of this one and
-// dropped, since the two mean different blocks by the same numbers.
-func (r *Relay) inEpoch(now time.Duration, id gossip.Conn, epoch stream.Epoch) bool {
-	if epoch.Number > r.epoch.Number && r.source == nil {
-		r.enterEpoch(now, epoch)
-	}
-	if conn := r.links[id]; conn != nil && epoch != r.epoch {
-		if r.tick.Epoch.Number != 0 {
-			r.sendTick(conn, r.tick)
-		}
-		actions{r}.Close(id)
-		r.machine.Closed(now, id)
-	}
-	return r.links[id] != nil
 }

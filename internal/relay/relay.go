@@ -69,7 +69,8 @@ type Relay struct {
 	heardAt   time.Duration     // when head or tick last moved
 	believed  []stream.SignerID // those whom the fields above rest on
 
-	idle *stream.Signed // the newest empty block, if any
+	rivals rivals
+	idle   *stream.Signed // the newest empty block, if any
 
 	retired        gossip.Counters // of the machines of earlier epochs
 	deliveredBytes uint64
@@ -154,29 +155,6 @@ func (r *Relay) advance() {
 	r.timerDue = never
 	if !r.closed && now >= r.machine.Deadline() {
 		r.machine.Advance(now)
-	}
-}
-
-// enterEpoch moves to a later history. All that the machine and its neighbors
-// know of each other is in the old one's block numbers, so it starts afresh.
-func (r *Relay) enterEpoch(now time.Duration, epoch stream.Epoch) {
-	was := r.epoch
-	r.epoch, r.tick, r.head, r.nextIndex = epoch, stream.Tick{}, 0, 0
-	r.progress.Restart()
-	if was.Number != 0 {
-		if epoch.Number != 0 {
-			r.config.Node.Logger().Warn("the cluster was restored from a backup", "epoch", epoch.Number, "first_index", epoch.FirstIndex)
-		}
-		for id := range r.links {
-			actions{r}.Close(id)
-		}
-		r.retired = r.counters()
-		r.machine.Discard()
-		r.newMachine(now)
-	}
-	for _, c := range r.cursors {
-		c.opened = c.opened && was.Number == 0
-		c.wake.Raise()
 	}
 }
 

@@ -32,6 +32,7 @@ func (r *Relay) receiveTick(now time.Duration, t stream.Tick) {
 
 func (r *Relay) takeTick(now time.Duration, t stream.Tick) {
 	r.tick, r.heardAt = t, now
+	r.remindAskers()
 	r.reach(now, t.Last, t.NextIndex)
 	r.machine.ReceiveTick(now, gossip.Tick{Stamp: t.Stamp, Number: t.Last, Data: t})
 }

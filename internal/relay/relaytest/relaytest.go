@@ -116,6 +116,16 @@ func (c *Cores) Trim(blocks int) {
 	c.log.trimmed = blocks
 }
 
+// PutBack restarts the sources in an epoch that may be an earlier one, with an empty log.
+func (c *Cores) PutBack(epoch stream.Epoch) {
+	c.t.Helper()
+	c.Stop()
+	c.log.mu.Lock()
+	c.log.blocks, c.log.epoch = nil, epoch
+	c.log.mu.Unlock()
+	c.Resume()
+}
+
 // Restore restarts the sources in a new epoch, from a backup of the first
 // blocks, at least one.
 func (c *Cores) Restore(blocks int) {

@@ -1,0 +1,120 @@
+package relay
+
+// Which history a node follows, and which readers it serves from it.
+//
+// As a rule the later epoch is the cluster's. But epochs are ordered by the cores'
+// clocks, and an operator can put an earlier one's disks back. Only one epoch has a
+// majority, and so ticks: where that contradicts the order, it decides.
+
+import (
+	"time"
+
+	"tidewater.example/tidewater/internal/gossip"
+	"tidewater.example/tidewater/internal/identity"
+	"tidewater.example/tidewater/internal/stream"
+	"tidewater.example/tidewater/internal/subscribe"
+)
+
+const (
+	// rivalPatience is for how long ticks must contradict the order of epochs. Those
+	// of an epoch that has ended may arrive for the time of the promise.
+	rivalPatience = stream.Promise * 3 / 2
+	// maxAskedEpochs bounds what readers can make a node remember.
+	maxAskedEpochs = subscribe.MaxSubscriptions
+)
+
+// rivals is what a node knows of epochs other than its own. The relay's mutex guards it.
+type rivals struct {
+	// earlier is the last tick of an earlier epoch that came straight from a core.
+	earlier stream.Tick
+	// abandoned is a later epoch that the node has left. Neighbors may still be in it.
+	abandoned stream.Epoch
+	// askedAt has when a reader first asked for each later epoch.
+	askedAt map[uint64]time.Duration
+}
+
+// inEpoch reports whether the machine may have what a neighbor sent. A receiver
+// follows a later epoch. A neighbor in any other epoch is told of this one and
+// dropped, since the two mean different blocks by the same numbers.
+func (r *Relay) inEpoch(now time.Duration, id gossip.Conn, epoch stream.Epoch) bool {
+	if epoch.Number > r.epoch.Number && epoch != r.rivals.abandoned && r.source == nil {
+		r.enterEpoch(now, epoch)
+	}
+	if conn := r.links[id]; conn != nil && epoch != r.epoch {
+		if r.tick.Epoch.Number != 0 {
+			r.sendTick(conn, r.tick)
+		}
+		actions{r}.Close(id)
+		r.machine.Closed(now, id)
+	}
+	return r.links[id] != nil
+}
+
+// followMajority takes a receiver whose own epoch has gone silent to the one in which
+// a core goes on ticking. Another receiver could be replaying old ticks.
+func (r *Relay) followMajority(now time.Duration, id gossip.Conn, t stream.Tick) {
+	if r.source != nil || r.links[id] == nil || r.links[id].Peer().Role != identity.Core || t.Epoch == r.epoch {
+		return
+	}
+	before := r.rivals.earlier
+	if r.rivals.earlier = t; t.Epoch == before.Epoch && t.Stamp > before.Stamp && now-r.heardAt > rivalPatience {
+		r.rivals.abandoned = r.epoch
+		r.enterEpoch(now, t.Epoch)
+	}
+}
+
+// enterEpoch moves to another history. All that the machine and its neighbors
+// know of each other is in the old one's block numbers, so it starts afresh.
+func (r *Relay) enterEpoch(now time.Duration, epoch stream.Epoch) {
+	was := r.epoch
+	clear(r.rivals.askedAt)
+	r.epoch, r.tick, r.head, r.nextIndex = epoch, stream.Tick{}, 0, 0
+	r.progress.Restart()
+	if was.Number != 0 {
+		if epoch.Number != 0 {
+			r.config.Node.Logger().Warn("the cluster was restored or formatted again", "epoch", epoch.Number, "first_index", epoch.FirstIndex)
+		}
+		for id := range r.links {
+			actions{r}.Close(id)
+		}
+		r.retired = r.counters()
+		r.machine.Discard()
+		r.newMachine(now)
+	}
+	for _, c := range r.cursors {
+		c.opened = c.opened && was.Number == 0
+		c.wake.Raise()
+	}
+}
+
+// admits reports whether a subscriber may read now. One from a later epoch waits for
+// the node to follow, unless the node's own goes on. The caller holds the mutex.
+func (r *Relay) admits(at subscribe.Position) (bool, error) {
+	if r.closed {
+		return false, subscribe.ErrClosed
+	}
+	if r.epoch.Number == 0 {
+		return false, nil
+	}
+	if ok, err := at.Admits(r.epoch); ok || err != nil {
+		return ok, err
+	}
+	askedAt, known := r.rivals.askedAt[at.Epoch]
+	switch {
+	case at.Epoch == r.rivals.abandoned.Number, known && r.heardAt-askedAt > rivalPatience:
+		return false, &subscribe.EpochError{Was: at.Epoch, Epoch: r.epoch.Number, FirstIndex: 1}
+	case !known:
+		if len(r.rivals.askedAt) == 0 || len(r.rivals.askedAt) >= maxAskedEpochs {
+			r.rivals.askedAt = map[uint64]time.Duration{}
+		}
+		r.rivals.askedAt[at.Epoch] = time.Since(r.started)
+	}
+	return false, nil
+}
+
+// remindAskers has the readers that wait for a later epoch look again, after a tick.
+func (r *Relay) remindAskers() {
+	if len(r.rivals.askedAt) > 0 {
+		r.signalCursors()
+	}
+}
