@@ -103,14 +103,19 @@ func (n *nemesis) returnFromLastEpoch(cores []string) {
 
 // restoreOne follows the recipe on a stopped core.
 func (n *nemesis) restoreOne(core string) error {
-	data := n.path(core, "data")
-	files, err := filepath.Glob(filepath.Join(data, "*"))
+	err := n.emptyFolder(core)
+	n.operate("restore", "--data-dir", n.path(core, "data"), "--credentials", n.credentials(core), "--from", n.backupDir())
+	return err
+}
+
+// emptyFolder removes all of a stopped core's data but the revocations.
+func (c *cluster) emptyFolder(core string) error {
+	files, err := filepath.Glob(filepath.Join(c.path(core, "data"), "*"))
 	for _, file := range files {
 		if filepath.Base(file) != "revocations.pem" {
 			err = errors.Join(err, os.RemoveAll(file))
 		}
 	}
-	n.operate("restore", "--data-dir", data, "--credentials", n.credentials(core), "--from", n.backupDir())
 	return err
 }
 

@@ -52,7 +52,7 @@ func (c *runCommand) Run(ctx context.Context) error {
 }
 
 // record runs a cluster in dir, restores it from a backup, and runs it again for a quarter
-// of the time. It returns a record for each of the two epochs, or only the first if that failed.
+// of the time, and then starts it over. It returns a record for each of the two epochs, or only the first if that failed.
 func (c *runCommand) record(ctx context.Context, dir string) ([]*history.History, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -96,7 +96,11 @@ func (c *runCommand) record(ctx context.Context, dir string) ([]*history.History
 	if err := n.restore(ctx); err != nil {
 		return []*history.History{first}, err
 	}
-	return []*history.History{first, n.harass(faults, time.Now().Add(c.For/4), false)}, nil
+	second := n.harass(faults, time.Now().Add(c.For/4), false)
+	if len(second.Troubles) == 0 {
+		second.Troubles, err = n.startOver(ctx)
+	}
+	return []*history.History{first, second}, err
 }
 
 // harass does faults of cores, receivers, links and users all at once, until end. If each

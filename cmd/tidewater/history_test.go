@@ -1,0 +1,193 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"tidewater.example/tidewater"
+	"tidewater.example/tidewater/internal/core"
+	"tidewater.example/tidewater/internal/devcluster"
+	"tidewater.example/tidewater/internal/identity"
+	"tidewater.example/tidewater/internal/loopback"
+	"tidewater.example/tidewater/internal/node"
+)
+
+// site is three cores and a receiver, whose operator makes mistakes.
+type site struct {
+	fleet
+	t        *testing.T
+	ctx      context.Context
+	receiver devcluster.Node
+	backup   string
+}
+
+// newSite returns a site with a backup of its two commands.
+func newSite(t *testing.T) *site {
+	t.Parallel()
+	s := &site{t: t, ctx: testContext(t), backup: t.TempDir()}
+	s.fleet = startFleet(s.ctx, t, 3, 1)
+	s.receiver = s.Nodes[3]
+	s.submit("a1", "a2")
+	succeeds(t, "", "backup", "--data-dir", s.Nodes[0].DataDir, "--to", s.backup)
+	return s
+}
+
+func (s *site) submit(commands ...string) {
+	succeeds(s.t, "", append([]string{"submit", "--dir", s.Dir}, commands...)...)
+}
+
+// redo stops cores, empties their folders, runs a command for each, and starts them.
+func (s *site) redo(cores []int, args ...string) {
+	for _, i := range cores {
+		s.kill(i)
+	}
+	for _, i := range cores {
+		n := s.Nodes[i]
+		equal(s.t, "the error of emptying a folder", os.RemoveAll(n.DataDir), nil)
+		succeeds(s.t, "", slices.Concat(args, []string{"--data-dir", n.DataDir, "--credentials", devcluster.CredentialsFile(s.Dir, n.Name)})...)
+		s.launch(s.t, i)
+	}
+}
+
+// restore passes the epoch that the first release's recipe does.
+func (s *site) restore(cores ...int) { s.redo(cores, "restore", "--from", s.backup, "--epoch", "2") }
+
+// first returns the first thing that a subscription yields.
+func first(ctx context.Context, t *testing.T, credentials, address string, at tidewater.Position) (tidewater.Command, error) {
+	subscriber := must(tidewater.NewSubscriber(tidewater.SubscriberConfig{Credentials: credentials, Addresses: []string{address}}))(t)
+	defer func() { _ = subscriber.Close() }()
+	for command, err := range subscriber.Subscribe(ctx, at) {
+		return command, err
+	}
+	return tidewater.Command{}, errors.New("the subscription ended without an error")
+}
+
+// positionAfter waits until the receiver delivers a command at an index.
+func (s *site) positionAfter(index uint64, data string) tidewater.Position {
+	for patience := time.Now().Add(testPatience / 4); ; time.Sleep(10 * time.Millisecond) {
+		c, err := first(s.ctx, s.t, s.credentials(), s.receiver.Address(), tidewater.From(index))
+		if err == nil && string(c.Data) == data {
+			return c.Next()
+		}
+		if time.Now().After(patience) {
+			s.t.Fatalf("the receiver has %q at index %d (%v), want %q", c.Data, index, err, data)
+		}
+	}
+}
+
+// expectUndone checks that every node tells a reader at a position to go back to index 1.
+func (s *site) expectUndone(at tidewater.Position, nodes devcluster.Nodes) {
+	for _, n := range nodes {
+		c, err := first(s.ctx, s.t, s.credentials(), n.Address(), at)
+		if e, ok := errors.AsType[*tidewater.EpochError](err); !ok || e.FirstIndex != 1 || e.Epoch >= 1<<53 {
+			s.t.Fatalf("at %+v, %s gave %q and the error %v", at, n.Name, c.Data, err)
+		}
+	}
+}
+
+func TestTwoRestoresOfOneBackupAreTwoHistories(t *testing.T) {
+	s := newSite(t)
+	kept := s.positionAfter(2, "a2")
+	s.restore(0, 1, 2)
+	s.submit("first 3")
+	undone := s.positionAfter(3, "first 3")
+	s.restore(0, 1, 2)
+	s.submit("second 3", "second 4")
+	s.expectUndone(undone, s.Nodes[:3])
+	s.positionAfter(3, "second 3")
+	s.expectUndone(undone, s.Nodes[3:])
+	equal(t, "what follows the backup", string(must(first(s.ctx, t, s.credentials(), s.receiver.Address(), kept))(t).Data), "second 3")
+}
+
+func TestFormattingAgainBeginsAnotherHistory(t *testing.T) {
+	s := newSite(t)
+	undone := s.positionAfter(2, "a2")
+	s.redo([]int{0, 1, 2}, "format")
+	s.submit("b1", "b2", "b3")
+	s.expectUndone(undone, s.Nodes[:3])
+	s.positionAfter(2, "b2")
+	s.expectUndone(undone, s.Nodes[3:])
+}
+
+func TestOneCoreCannotBeginAHistory(t *testing.T) {
+	for _, mistake := range []string{"restore", "format"} {
+		t.Run(mistake, func(t *testing.T) {
+			s := newSite(t)
+			s.submit("a3")
+			at := s.positionAfter(3, "a3")
+			if mistake == "restore" {
+				s.restore(2)
+			} else {
+				s.redo([]int{2}, "format")
+			}
+			s.submit("a4")
+			for o := (outcome{}); o.status != 1 || !strings.Contains(o.stdout, "core-3: this log was formatted or restored, but"); {
+				o = finish(t, program(t, "status", "--dir", s.Dir, "--fleet", "--check"), "")
+				equal(t, "the error of waiting for the status", s.ctx.Err(), nil)
+			}
+			// A receiver that knows no other core must get nothing from this one.
+			lone := must(tidewater.StartReceiver(s.ctx, tidewater.ReceiverConfig{
+				Credentials: devcluster.CredentialsFile(s.Dir, s.receiver.Name), Seeds: []string{s.Nodes[2].Address()}, Listen: "127.0.0.1:0",
+			}))(t)
+			defer func() { _ = lone.Close() }()
+			brief, cancel := context.WithTimeout(s.ctx, time.Second)
+			defer cancel()
+			for c, err := range lone.Subscribe(brief, tidewater.From(1)) {
+				if err == nil && c.Epoch != at.Epoch {
+					t.Fatalf("got %q in epoch %d, and the cluster is in %d", c.Data, c.Epoch, at.Epoch)
+				}
+			}
+			equal(t, "the next command", string(must(first(s.ctx, t, s.credentials(), s.receiver.Address(), at))(t).Data), "a4")
+		})
+	}
+}
+
+func TestABackupThatIsCopiedIntoPlaceIsRefused(t *testing.T) {
+	s := newSite(t)
+	n := s.Nodes[0]
+	s.kill(0)
+	equal(t, "the error of copying", errors.Join(os.RemoveAll(n.DataDir), os.CopyFS(n.DataDir, os.DirFS(s.backup))), nil)
+	fails(t, "holds a backup", "", "vouch", "--disk-is-intact", "--data-dir", n.DataDir, "--credentials", devcluster.CredentialsFile(s.Dir, n.Name))
+	fails(t, "holds a backup", "", n.Argv[1:]...)
+}
+
+func TestPositionsOfTheFirstReleaseAreProtected(t *testing.T) {
+	ctx, dir := testContext(t), t.TempDir()
+	equal(t, "the error of copying", os.CopyFS(dir, os.DirFS("testdata/format-1")), nil)
+	address, release, err := loopback.Reserve(1, 0)
+	equal(t, "the error of reserving a port", err, nil)
+	defer release()
+	own, operator := devcluster.CredentialsFile(dir, "core-1"), devcluster.CredentialsFile(dir, "operator")
+	// The folder is a backup as that release made them, too. Its last block ends at index 11.
+	succeeds(t, "", "restore", "--data-dir", filepath.Join(dir, "restored"), "--credentials", own, "--from", filepath.Join(dir, "data"), "--epoch", "2")
+	succeeds(t, "", "format", "--data-dir", filepath.Join(dir, "formatted"), "--credentials", own)
+	for folder, want := range map[string][2]string{
+		"data":      {"command 12", "new"},
+		"restored":  {"new", "undone from 12"},
+		"formatted": {"undone from 1", "undone from 1"},
+	} {
+		server := must(core.Start(ctx, core.Config{
+			Node: node.Config{Credentials: must(identity.Load(own))(t)}, Cores: address, DataDir: filepath.Join(dir, folder), MarkDir: t.TempDir(),
+		}))(t)
+		succeeds(t, strings.Repeat("new\n", 13), "submit", "--credentials", operator, "--cores", address[0])
+		var got [2]string
+		for i := range got {
+			c, err := first(ctx, t, operator, address[0], tidewater.Position{Index: 12 + uint64(i), Epoch: 1})
+			if got[i] = string(c.Data); err != nil {
+				got[i] = err.Error()
+			}
+			if e, ok := errors.AsType[*tidewater.EpochError](err); ok {
+				got[i] = fmt.Sprint("undone from ", e.FirstIndex)
+			}
+		}
+		equal(t, "indexes 12 and 13 of the folder "+folder, got, want)
+		equal(t, "the core's end", server.Close(), nil)
+	}
+}

@@ -1,0 +1,114 @@
+package core_test
+
+// What a core's earlier self, or a core of another history, can still do to it.
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/core"
+	"tidewater.example/tidewater/internal/node"
+	"tidewater.example/tidewater/internal/paxos"
+	"tidewater.example/tidewater/internal/record"
+	"tidewater.example/tidewater/internal/store"
+	"tidewater.example/tidewater/internal/stream"
+	"tidewater.example/tidewater/internal/vfs/faultfs"
+)
+
+func TestAFormerHostDoesNotVoteAfterItsDiskWasVouchedForElsewhere(t *testing.T) {
+	c := newCluster(t, 3)
+	client, disk := c.dial(), c.disks[0]
+	c.submit(client, 10, 10)
+	c.must(c.cores[0].Close())
+	formerData, formerMarks := disk.Snapshot(dataDir), disk.Snapshot(markDir)
+
+	// A copy of the disk runs on a new host, and commits with the second core alone.
+	disk.Replace(markDir, nil)
+	id := store.Identity{Cluster: c.authority.Core(0).Cluster(), Cores: 3}
+	c.must(store.Vouch(store.Config{FS: disk, Dir: dataDir, MarkDir: markDir, Identity: id}))
+	c.start(0)
+	c.must(c.cores[1].Close())
+	c.submit(client, 10, 10)
+	c.start(1)
+	c.must(c.cores[2].Close())
+	c.submit(client, 10, 10)
+	c.must(c.cores[0].Close())
+	c.must(c.cores[1].Close())
+
+	disk.Replace(dataDir, formerData)
+	disk.Replace(markDir, formerMarks)
+	c.start(0)
+	c.start(2)
+	c.await(0, "it serves or recovers", func(s *v1.NodeStatus) bool { return s.GetWaitingFor() == "" || !s.GetAgreement().GetVoting() })
+	if c.cores[0].Status().GetAgreement().GetVoting() {
+		t.Fatal("the former host makes a majority with a core that lacks the last commands")
+	}
+	c.start(1)
+	c.awaitReady(0)
+	c.check(0, 1)
+}
+
+func TestADamagedBlockIsNotRepairedFromAnotherHistory(t *testing.T) {
+	c := newCluster(t, 3)
+	c.submit(c.dial(), 1, 100)
+	c.check(0, 1)
+	c.await(0, "it has stored the command", func(s *v1.NodeStatus) bool { return s.GetLastBlock() > 0 && c.storedBlock(0).Count > 0 })
+	for _, running := range c.cores {
+		c.must(running.Close())
+	}
+	block, config := c.storedBlock(0), c.config(0)
+
+	// The block rots under a running core, which takes real files.
+	config.FS, config.DataDir, config.MarkDir = nil, t.TempDir(), filepath.Join(t.TempDir(), "marks")
+	files := c.disks[0].Snapshot(dataDir)
+	replace := func(command string) {
+		for name, content := range files {
+			if changed := bytes.ReplaceAll(content, []byte(c.committed[1]), []byte(command)); command == c.committed[1] || !bytes.Equal(changed, content) {
+				c.must(os.WriteFile(filepath.Join(config.DataDir, name), changed, 0o600))
+			}
+		}
+	}
+	replace(c.committed[1])
+	var err error
+	c.cores[0], err = core.Start(c.ctx, config)
+	c.must(err)
+	replace(strings.Repeat("?", len(c.committed[1])))
+	warns := func(text string) func(*v1.NodeStatus) bool {
+		return func(s *v1.NodeStatus) bool { return strings.Contains(strings.Join(s.GetWarnings(), " "), text) }
+	}
+	c.await(0, "it finds the damage", func(s *v1.NodeStatus) bool { return c.read(0) != nil && warns("damaged blocks")(s) })
+
+	// The second core, in another history, answers. Its status shows that the block was dealt with.
+	stranger, err := node.Dial(c.ctx, c.authority.Core(1), nil, c.addresses[0], node.Payload)
+	c.must(err)
+	block.Body = bytes.ReplaceAll(block.Body, []byte("."), []byte("!"))
+	stranger.Send(paxos.Block{Block: block, Last: true, Epoch: 7}.Append(nil), block.Body)
+	stranger.Send((&paxos.Status{From: 1, Run: 1, Seq: 1, Epoch: stream.Epoch{Number: 7}}).Append(nil))
+	c.await(0, "it hears of the other history", warns("another epoch"))
+	stranger.Close()
+
+	c.start(1)
+	c.start(2)
+	c.awaitReady(0)
+	c.check(0, 1)
+}
+
+// storedBlock returns the block of the first command from a copy of a core's disk, if it is there.
+func (c *cluster) storedBlock(i int) (block stream.Block) {
+	disk := faultfs.NewMemory(rand.New(rand.NewPCG(1, 1)))
+	disk.Replace(dataDir, c.disks[i].Snapshot(dataDir))
+	id := store.Identity{Cluster: c.authority.Core(i).Cluster(), Core: record.Core(i), Cores: len(c.cores)}
+	log, _, err := store.Open(store.Config{FS: disk, Dir: dataDir, MarkDir: markDir, Identity: id})
+	c.must(err)
+	if number, err := log.FindBlock(1); err == nil {
+		block, err = log.ReadBlock(number)
+		c.must(err)
+	}
+	c.must(log.Close())
+	return block
+}
