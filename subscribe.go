@@ -14,8 +14,8 @@ import (
 type Command struct {
 	// Index is its place in the one order. Indexes start at 1 and have no holes.
 	Index uint64
-	// Epoch names the history that it belongs to. Only restoring the cluster
-	// from a backup changes it.
+	// Epoch names the history that it belongs to. Only formatting the cluster,
+	// or restoring it from a backup, changes it.
 	Epoch uint64
 	// Client submitted the command, as its Seq-th.
 	Client, Seq uint64
