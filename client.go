@@ -3,8 +3,10 @@ package tidewater
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"tidewater.example/tidewater/internal/sequencer"
+	"tidewater.example/tidewater/internal/snapshot"
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/submit"
 )
@@ -20,7 +22,10 @@ const (
 // Client submits commands under one identity. They are committed once each, in
 // the order of the calls. It finds the nearest healthy core by itself, and its
 // methods may be called concurrently.
-type Client struct{ inner *submit.Client }
+type Client struct {
+	inner     *submit.Client
+	publisher snapshot.Publisher
+}
 
 // Result is how a command ended:
 //
@@ -61,7 +66,7 @@ func Dial(ctx context.Context, credentialsFile string, cores []string, options .
 		inner.Close()
 		return nil, fmt.Errorf("connecting to the cores: %w", err)
 	}
-	return &Client{inner}, nil
+	return &Client{inner, snapshot.Publisher{Credentials: credentialsFile, Cores: slices.Clone(cores), Network: config.Network}}, nil
 }
 
 // ID returns the client's id, which receivers see as [Command.Client].

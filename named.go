@@ -7,21 +7,19 @@ import (
 	"tidewater.example/tidewater/internal/subscribe"
 )
 
-// Named subscribes under a name. Status and metrics then show how far the
-// application has got, whether it or the line is the cause of a lag, and that it
-// is missing once it has gone. A command counts as applied when the loop's body
-// has returned for it, and the loop goes on.
-type Named struct{ reader }
-
-// Named returns the same ways to subscribe, under a name of 1 to 63 letters,
-// digits, '.', '_' or '-'. With any other name, a subscription yields an error.
-func (r reader) Named(name string) Named {
+// Named has subscriptions go under a name of 1 to 63 letters, digits, '.', '_' or '-'.
+// With any other name, a subscription yields an error.
+//
+// Status and metrics then show how far the application has got, whether it or the
+// line is the cause of a lag, and that it is missing once it has gone. A command
+// counts as applied when the loop's body has returned for it, and the loop goes on.
+func (r Reader) Named(name string) Reader {
 	r.name = &name
-	return Named{r}
+	return r
 }
 
 // open starts a subscription whose progress shows in its receiver's status.
-func (r reader) open(from Position) (*subscribe.Subscription, error) {
+func (r Reader) open(from Position) (*subscribe.Subscription, error) {
 	who := progress.Subscriber{Instance: rand.Uint64() | 1}
 	if r.name != nil {
 		if err := progress.CheckName(*r.name); err != nil {

@@ -33,7 +33,7 @@ type ReceiverOption func(*receiver.Config)
 // fleet that takes in the stream, checks it, and passes it on to others. It keeps
 // nothing on disk. Up to 256 subscriptions, at any positions, can share it.
 type Receiver struct {
-	reader
+	Reader
 	server *receiver.Receiver
 }
 
@@ -55,7 +55,7 @@ func StartReceiver(ctx context.Context, config ReceiverConfig, options ...Receiv
 	if err != nil {
 		return nil, err
 	}
-	return &Receiver{reader: reader{source: server, board: server.Progress()}, server: server}, nil
+	return &Receiver{Reader: Reader{source: server, snapshots: server.Snapshots(), board: server.Progress()}, server: server}, nil
 }
 
 // Addr returns the host:port at which others reach the receiver.

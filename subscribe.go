@@ -6,6 +6,7 @@ import (
 	"iter"
 	"time"
 
+	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/progress"
 	"tidewater.example/tidewater/internal/subscribe"
 )
@@ -69,12 +70,17 @@ var ErrSubscriptionClosed = subscribe.ErrClosed
 // ErrTooManySubscriptions refuses a [Receiver]'s 257th open subscription.
 var ErrTooManySubscriptions = subscribe.ErrTooMany
 
-// reader gives Receiver and Subscriber their ways to subscribe.
-type reader struct {
+// Reader gives a [Receiver] or a [Subscriber] its ways to subscribe. Named,
+// FromSnapshot and SnapshotIfTrimmed each return a copy with one more choice made.
+type Reader struct {
 	source subscribe.Source
 	// board is nil unless the receiver is in this process.
 	board *progress.Board
 	name  *string // nil for none
+	// snapshots go to restore when use says so.
+	snapshots subscribe.Snapshots
+	use       v1.SnapshotUse
+	restore   RestoreFunc
 	// opened, if set, is handed each new subscription.
 	opened func(*subscribe.Subscription)
 }
@@ -85,7 +91,7 @@ type reader struct {
 // [*TrimmedError], an [*EpochError] or [ErrSubscriptionClosed].
 //
 // Each command's Data is the caller's to keep. A slow loop delays nobody else.
-func (r reader) Subscribe(ctx context.Context, from Position) iter.Seq2[Command, error] {
+func (r Reader) Subscribe(ctx context.Context, from Position) iter.Seq2[Command, error] {
 	return func(yield func(Command, error) bool) {
 		var subscription *subscribe.Subscription
 		own := r
@@ -111,7 +117,7 @@ func (r reader) Subscribe(ctx context.Context, from Position) iter.Seq2[Command,
 //
 // The batch and its Data are lent: read them only, and only until the loop's
 // body returns.
-func (r reader) SubscribeBatches(ctx context.Context, from Position) iter.Seq2[[]Command, error] {
+func (r Reader) SubscribeBatches(ctx context.Context, from Position) iter.Seq2[[]Command, error] {
 	return r.batches(ctx, from, false)
 }
 
@@ -119,11 +125,11 @@ func (r reader) SubscribeBatches(ctx context.Context, from Position) iter.Seq2[[
 // the stream is idle it yields updates without commands: every second at first,
 // and after some minutes every ten seconds. Which of those a subscriber gets may
 // differ from one receiver to the next. Commands are lent, as batches are.
-func (r reader) SubscribeUpdates(ctx context.Context, from Position) iter.Seq2[Update, error] {
+func (r Reader) SubscribeUpdates(ctx context.Context, from Position) iter.Seq2[Update, error] {
 	return r.updates(ctx, from, false)
 }
 
-func (r reader) batches(ctx context.Context, from Position, copyData bool) iter.Seq2[[]Command, error] {
+func (r Reader) batches(ctx context.Context, from Position, copyData bool) iter.Seq2[[]Command, error] {
 	return func(yield func([]Command, error) bool) {
 		for update, err := range r.updates(ctx, from, copyData) {
 			if (err != nil || len(update.Commands) > 0) && !yield(update.Commands, err) {
@@ -133,7 +139,7 @@ func (r reader) batches(ctx context.Context, from Position, copyData bool) iter.
 	}
 }
 
-func (r reader) updates(ctx context.Context, from Position, copyData bool) iter.Seq2[Update, error] {
+func (r Reader) updates(ctx context.Context, from Position, copyData bool) iter.Seq2[Update, error] {
 	return func(yield func(Update, error) bool) {
 		subscription, err := r.open(from)
 		if err != nil {
@@ -141,9 +147,10 @@ func (r reader) updates(ctx context.Context, from Position, copyData bool) iter.
 			return
 		}
 		defer subscription.Close()
+		subscription.UseSnapshots(r.snapshots, r.use)
 		var batch []Command
 		for {
-			run, err := subscription.Next(ctx)
+			run, err := nextCommands(ctx, subscription, r.restore)
 			if err != nil {
 				yield(Update{}, err)
 				return

@@ -29,7 +29,7 @@ type SubscriberConfig struct {
 // no gap and no repeat. It checks the cores' signature on all that it delivers.
 // A subscription also ends, with the reason, if every node refuses the credentials.
 type Subscriber struct {
-	reader
+	Reader
 	http *http.Client
 	end  context.CancelFunc
 }
@@ -52,7 +52,7 @@ func NewSubscriber(config SubscriberConfig) (*Subscriber, error) {
 		remote.URLs = append(remote.URLs, "https://"+address)
 	}
 	remote.Life, s.end = context.WithCancel(context.Background())
-	s.source = remote
+	s.source, s.snapshots = remote, remote
 	return s, nil
 }
 

@@ -38,7 +38,7 @@ func TestConfigFileAsPeopleSaveIt(t *testing.T) {
 		"another command's flag": sampleConfig + "timeout: 1m\nlisten:\n",
 	} {
 		c, err := parseCore(t, file)
-		equal(t, name, fmt.Sprint(c.Credentials, c.Cores, c.DataDir, c.retentionFlags, err), "/etc/core-1.pem[a:7400 b:7400]/var/lib/tidewater{2000000000 72h0m0s} <nil>")
+		equal(t, name, fmt.Sprint(c.Credentials, c.Cores, c.DataDir, c.retentionFlags, err), "/etc/core-1.pem[a:7400 b:7400]/var/lib/tidewater{2000000000 72h0m0s false} <nil>")
 	}
 }
 

@@ -17,8 +17,9 @@ import (
 
 // retentionFlags let a core delete old commands.
 type retentionFlags struct {
-	RetainSize byteSize      `help:"Delete the oldest commands beyond this size of log, such as 500GB. Default: keep all." placeholder:"SIZE" env:"TIDEWATER_RETAIN_SIZE"`
-	RetainAge  time.Duration `help:"Delete commands older than this, such as 72h. Default: keep all." placeholder:"AGE" env:"TIDEWATER_RETAIN_AGE"`
+	RetainSize         byteSize      `help:"Delete the oldest commands beyond this size of log, such as 500GB. Default: keep all." placeholder:"SIZE" env:"TIDEWATER_RETAIN_SIZE"`
+	RetainAge          time.Duration `help:"Delete commands older than this, such as 72h. Default: keep all." placeholder:"AGE" env:"TIDEWATER_RETAIN_AGE"`
+	RetainPastSnapshot bool          `help:"Let those two delete even commands after the newest snapshot. New depots then cannot start until there is a newer one." env:"TIDEWATER_RETAIN_PAST_SNAPSHOT"`
 }
 
 // Validate is called by the parser.
@@ -39,6 +40,9 @@ func (f retentionFlags) arguments() (arguments []string) {
 	}
 	if f.RetainAge != 0 {
 		arguments = append(arguments, fmt.Sprintf("--retain-age=%v", f.RetainAge))
+	}
+	if f.RetainPastSnapshot {
+		arguments = append(arguments, "--retain-past-snapshot")
 	}
 	return arguments
 }
@@ -78,7 +82,7 @@ func (c *coreCommand) Run(ctx context.Context) error {
 	}
 	server, err := core.Start(ctx, core.Config{
 		Node: config, Cores: c.Cores, DataDir: c.DataDir, MarkDir: c.MarkDir,
-		Retain: store.Retention{Bytes: int64(c.RetainSize), Age: c.RetainAge},
+		Retain: store.Retention{Bytes: int64(c.RetainSize), Age: c.RetainAge}, RetainPastSnapshot: c.RetainPastSnapshot,
 	})
 	if err != nil {
 		return err

@@ -69,6 +69,9 @@ func printReport(w io.Writer, r store.Report) {
 	} else {
 		fmt.Fprintf(w, "commands  none; the next is %d\n", next)
 	}
+	if s := r.Snapshot; s.Index > 0 {
+		fmt.Fprintf(w, "snapshot  at index %d, %d bytes\n", s.Index, s.Size)
+	}
 	fmt.Fprintf(w, "size      %.1f MB\n", float64(r.Bytes)/1e6)
 	if r.Torn {
 		fmt.Fprintln(w, "note      the last write is incomplete, as after a power cut or in a copy of a running core; it is ignored")

@@ -22,8 +22,9 @@ type commandLine struct {
 	Dev  devCommand  `cmd:"" help:"Run a whole cluster on this machine, until interrupted."`
 
 	// Use it.
-	Submit submitCommand `cmd:"" help:"Submit commands, and print their indexes."`
-	Tail   tailCommand   `cmd:"" help:"Print the commands that a receiver delivers."`
+	Submit  submitCommand  `cmd:"" help:"Submit commands, and print their indexes."`
+	Tail    tailCommand    `cmd:"" help:"Print the commands that a receiver delivers."`
+	Publish publishCommand `cmd:"" help:"Publish an application's state as a snapshot, from which new depots can start."`
 
 	// Deploy it.
 	Format   formatCommand   `cmd:"" help:"Found the log of one core of a new cluster."`

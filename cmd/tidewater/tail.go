@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/base64"
 	"errors"
+	"fmt"
 	"log/slog"
 	"os"
 	"strconv"
@@ -22,12 +23,18 @@ import (
 
 type tailCommand struct {
 	clusterFlags
+	snapshotFlags
 	Node  []string `help:"The receiver to read from: its name in --dir, or its host:port. Further ones take over if it fails. Default: the receivers in --dir, or else the cores." placeholder:"NAME"`
 	From  uint64   `help:"The first index to print." default:"1"`
 	Count *uint64  `help:"Exit after this many commands." placeholder:"N"`
 	Name  string   `help:"Name the subscription in status and metrics. What has been printed counts as applied, and the receiver misses the name once tail has ended." placeholder:"NAME"`
-	JSON  bool     `help:"Print index, client, seq, time and data (base64) as one JSON object a line."`
+	JSON  bool     `help:"Print index, epoch, client, seq, time and data (base64) as one JSON object a line."`
 }
+
+// errEnough ends a tail that is to write a snapshot and print no command.
+var errEnough = errors.New("no command is wanted")
+
+func stderrLogger() *slog.Logger { return slog.New(slog.NewTextHandler(os.Stderr, nil)) }
 
 func (c *tailCommand) Run(ctx context.Context) error {
 	if c.From == 0 {
@@ -42,7 +49,7 @@ func (c *tailCommand) Run(ctx context.Context) error {
 	if c.Count != nil {
 		left = *c.Count
 	}
-	if left == 0 {
+	if left == 0 && c.FromSnapshot == "" {
 		return nil
 	}
 	format := appendPlain
@@ -52,18 +59,34 @@ func (c *tailCommand) Run(ctx context.Context) error {
 		format = appendForTerminal
 	}
 	out := bufio.NewWriterSize(os.Stdout, 256<<10)
-	subscribe := subscriber.SubscribeBatches
+	source := subscriber.Reader
 	if c.Name != "" {
-		subscribe = subscriber.Named(c.Name).SubscribeBatches
+		source = source.Named(c.Name)
 	}
-	for batch, err := range subscribe(ctx, tidewater.From(c.From)) {
+	source = c.apply(source, func(s tidewater.Snapshot, file string) error {
+		fmt.Fprintf(os.Stderr, "tidewater: wrote the snapshot at index %d to %s\n", s.Index, file)
+		if c.JSON {
+			fmt.Fprintf(out, `{"snapshot":{"index":%d,"epoch":%d,"size":%d,"sha256":"%x"}}`+"\n", s.Index, s.Epoch, s.Size, s.Hash)
+		}
+		if err := out.Flush(); err != nil || left > 0 {
+			return err
+		}
+		return errEnough
+	})
+	for update, err := range source.SubscribeUpdates(ctx, tidewater.From(c.From)) {
+		if errors.Is(err, errEnough) {
+			return nil
+		}
+		if err == nil && left == 0 {
+			err = fmt.Errorf("no snapshot includes index %d", c.From)
+		}
 		if err != nil {
 			if ctx.Err() != nil && c.Count == nil {
 				return nil // an interrupt is the usual end
 			}
 			return err
 		}
-		batch = batch[:min(uint64(len(batch)), left)]
+		batch := update.Commands[:min(uint64(len(update.Commands)), left)]
 		for _, command := range batch {
 			_, _ = out.Write(append(format(out.AvailableBuffer(), command), '\n')) // Flush reports it
 		}
@@ -94,12 +117,13 @@ func (c *tailCommand) subscriber() (*tidewater.Subscriber, error) {
 		return nil, errors.New("give --node: a receiver's host:port")
 	}
 	return tidewater.NewSubscriber(tidewater.SubscriberConfig{
-		Credentials: cluster.credentials, Addresses: nodes, Logger: slog.New(slog.NewTextHandler(os.Stderr, nil)),
+		Credentials: cluster.credentials, Addresses: nodes, Logger: stderrLogger(),
 	})
 }
 
 func appendJSON(b []byte, c tidewater.Command) []byte {
 	b = strconv.AppendUint(append(b, `{"index":`...), c.Index, 10)
+	b = strconv.AppendUint(append(b, `,"epoch":`...), c.Epoch, 10)
 	b = strconv.AppendUint(append(b, `,"client":`...), c.Client, 10)
 	b = strconv.AppendUint(append(b, `,"seq":`...), c.Seq, 10)
 	if !c.Time.IsZero() {

@@ -9,7 +9,8 @@ import (
 
 type trimCommand struct {
 	clusterFlags
-	Before uint64 `help:"Commands below this index go, for good. No reader can ask for them afterwards." required:"" placeholder:"INDEX"`
+	Before       uint64 `help:"Commands below this index go, for good. No reader can ask for them afterwards." required:"" placeholder:"INDEX"`
+	PastSnapshot bool   `help:"Delete even commands after the newest snapshot. New depots then cannot start until there is a newer one."`
 }
 
 func (c *trimCommand) Run(ctx context.Context) error {
@@ -20,7 +21,7 @@ func (c *trimCommand) Run(ctx context.Context) error {
 	if want := client.Credentials.Cores(); len(cluster.cores) != want {
 		return fmt.Errorf("give the addresses of all %d cores with --cores, not of %d", want, len(cluster.cores))
 	}
-	if failed := printOutcomes(client.Trim(ctx, cluster.cores, c.Before), "the oldest index is %d"); failed > 0 {
+	if failed := printOutcomes(client.Trim(ctx, cluster.cores, c.Before, c.PastSnapshot), "the oldest index is %d"); failed > 0 {
 		return fmt.Errorf("%d of %d cores did not trim; it is safe to run this again", failed, len(cluster.cores))
 	}
 	return nil

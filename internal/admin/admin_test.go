@@ -162,11 +162,11 @@ func TestTrimReportsEachCore(t *testing.T) {
 	for i, failure := range []error{nil, errors.New("the disk failed"), nil} {
 		core := bind(t, cluster.Core(i))
 		core.Describe(func(s *v1.NodeStatus) { s.LastIndex = uint64(50 - i) })
-		core.HandleTrim(func(_ context.Context, before uint64) (uint64, error) { return before - 1, failure })
+		core.HandleTrim(func(_ context.Context, before uint64, _ bool) (uint64, error) { return before - 1, failure })
 		core.Serve()
 		addresses = append(addresses, core.Address())
 	}
-	outcomes := Client{cluster.Credentials(identity.Operator, "admin")}.Trim(t.Context(), addresses, 50)
+	outcomes := Client{cluster.Credentials(identity.Operator, "admin")}.Trim(t.Context(), addresses, 50, false)
 	if outcomes[0].Err != nil || outcomes[0].Value != 49 {
 		t.Errorf("the first core answered %+v", outcomes[0])
 	}

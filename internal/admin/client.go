@@ -35,9 +35,9 @@ type Outcome struct {
 }
 
 // Trim asks each core to trim its log. Value is the oldest index that it keeps.
-func (c Client) Trim(ctx context.Context, cores []string, beforeIndex uint64) []Outcome {
+func (c Client) Trim(ctx context.Context, cores []string, beforeIndex uint64, pastSnapshot bool) []Outcome {
 	return c.callAll(ctx, cores, func(ctx context.Context, admin tidewaterv1connect.AdminServiceClient) (uint64, error) {
-		r, err := admin.Trim(ctx, connect.NewRequest(&v1.TrimRequest{BeforeIndex: beforeIndex}))
+		r, err := admin.Trim(ctx, connect.NewRequest(&v1.TrimRequest{BeforeIndex: beforeIndex, PastSnapshot: pastSnapshot}))
 		if err != nil {
 			return 0, err
 		}

@@ -23,6 +23,7 @@ import (
 	"tidewater.example/tidewater/internal/record"
 	"tidewater.example/tidewater/internal/relay"
 	"tidewater.example/tidewater/internal/sequencer"
+	"tidewater.example/tidewater/internal/snapshot"
 	"tidewater.example/tidewater/internal/store"
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/transport"
@@ -39,6 +40,8 @@ type Config struct {
 	// DataDir holds the log. MarkDir is store.DefaultMarkDir() if empty.
 	DataDir, MarkDir string
 	Retain           store.Retention
+	// RetainPastSnapshot lets Retain delete commands after the newest snapshot.
+	RetainPastSnapshot bool
 	// FS is the operating system's if nil.
 	FS vfs.FS
 	// Policy and Gossip are the self-tuning ones if nil.
@@ -58,6 +61,7 @@ type Core struct {
 	node    *node.Node
 	log     *store.Log
 	history *history
+	keeper  *snapshot.Keeper
 	intake  *intake.Intake
 	relay   *relay.Relay
 	links   *links
@@ -126,8 +130,9 @@ func Start(ctx context.Context, config Config) (_ *Core, err error) {
 		c.node.Logger().Warn("part of the log is damaged, and will be fetched from the other cores", "error", damage)
 	}
 	c.links = newLinks(c.node, config.Cores, c.receive)
+	c.keeper = c.newKeeper()
 	c.history = newHistory(c.log, c.links, c.node.Logger())
-	c.relay, err = relay.Start(ctx, relay.Config{Node: c.node, Seeds: c.links.addresses(), Policy: config.Gossip, History: c.history})
+	c.relay, err = relay.Start(ctx, relay.Config{Node: c.node, Seeds: c.links.addresses(), Policy: config.Gossip, History: withSnapshots{c.history, c.keeper}})
 	if err != nil {
 		c.node.Close()
 		return nil, err
@@ -137,6 +142,8 @@ func Start(ctx context.Context, config Config) (_ *Core, err error) {
 	c.intake.Mount(c.node)
 	c.node.Describe(c.relay.Describe)
 	c.node.Describe(c.describe)
+	c.node.Describe(c.keeper.Describe)
+	c.keeper.Mount()
 	c.node.HandleTrim(c.trim)
 	c.ctx, c.stop = context.WithCancelCause(context.WithoutCancel(ctx))
 	c.node.Serve()
@@ -189,7 +196,7 @@ func (c *Core) now() time.Duration { return time.Since(c.start) }
 func (c *Core) run() {
 	defer close(c.done)
 	var group sync.WaitGroup
-	for _, job := range []func(context.Context){c.agree, c.write, c.publish, c.keepHouse, c.logNews, c.links.run, c.history.run} {
+	for _, job := range []func(context.Context){c.agree, c.write, c.publish, c.keepHouse, c.logNews, c.links.run, c.history.run, c.keeper.Run, c.scrubSnapshots} {
 		group.Go(func() { job(c.ctx) })
 	}
 	<-c.ctx.Done()

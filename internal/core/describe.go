@@ -51,5 +51,9 @@ func (c *Core) describe(status *v1.NodeStatus) {
 	if s.space.damaged > 0 {
 		status.Warnings = append(status.Warnings, fmt.Sprintf("%d damaged blocks wait for copies from other cores; check the disk", s.space.damaged))
 	}
+	if s.space.heldAt > 0 {
+		status.Warnings = append(status.Warnings, fmt.Sprintf("the log is kept beyond its retention, because the newest snapshot is only at index %d; "+
+			"publish a newer one, or set --retain-past-snapshot", s.space.heldAt))
+	}
 	node.AddReadings(status, c.config.Policy.Readings())
 }

@@ -23,6 +23,8 @@ type space struct {
 	used, free, reserve int64
 	low                 bool
 	damaged             int
+	// heldAt is the index of the snapshot that keeps the log beyond its retention, or 0.
+	heldAt uint64
 }
 
 // keepHouse looks after the disk: retention, free space, the mark and repairs.
@@ -34,8 +36,8 @@ func (c *Core) keepHouse(ctx context.Context) {
 	var failing bool
 	for {
 		now, disk := c.now(), space{damaged: c.history.askForRepair()}
-		trimErr := c.log.Retain(c.config.Retain, time.Now())
-		var spaceErr error
+		var trimErr, spaceErr error
+		disk.heldAt, trimErr = c.retain()
 		disk.used, disk.free, spaceErr = c.log.Space()
 		renewed, markErr := c.log.RenewMark()
 		if renewed {
@@ -66,9 +68,4 @@ func (c *Core) keepHouse(ctx context.Context) {
 		case <-ticker.C:
 		}
 	}
-}
-
-func (c *Core) trim(_ context.Context, beforeIndex uint64) (oldestIndex uint64, err error) {
-	err = c.log.Trim(beforeIndex)
-	return c.log.Oldest().FirstIndex, err
 }

@@ -36,24 +36,44 @@ func (h *history) scrubOnce(ctx context.Context) bool {
 	count := max(h.Last().Number, base) - base
 	// Starting anywhere covers a log whose pass takes longer than the process lives.
 	start := rand.Uint64N(count + 1)
-	var owed time.Duration
+	pace := newScrubPace()
 	var coldFrom, coldTo uint64
 	for i := range count {
-		began, number := time.Now(), base+1+(start+i)%count
+		number := base + 1 + (start+i)%count
 		if number < coldFrom || number > coldTo {
 			coldFrom, coldTo = h.Uncache(number)
 		}
-		_, err := h.ReadBlock(number)
-		owed += scrubRestRatio * time.Since(began)
-		if errors.Is(err, store.ErrDamaged) {
-			owed += houseEvery // so that repairs keep up
+		if _, err := h.ReadBlock(number); errors.Is(err, store.ErrDamaged) {
+			pace.owed += houseEvery // so that repairs keep up
 		}
-		if owed >= houseEvery {
-			if wake.After(ctx, owed) != nil {
-				return false
-			}
-			owed = 0
+		if pace.rest(ctx) != nil {
+			return false
 		}
 	}
 	return true
+}
+
+// scrubSnapshots does for the newest snapshot what scrub does for the blocks.
+func (c *Core) scrubSnapshots(ctx context.Context) {
+	for ; ctx.Err() == nil; _ = wake.After(ctx, scrubEvery) {
+		pace := newScrubPace()
+		c.keeper.Scrub(func() error { return pace.rest(ctx) })
+	}
+}
+
+// scrubPace keeps a pass to its share of the disk's time.
+type scrubPace struct {
+	since time.Time
+	owed  time.Duration
+}
+
+func newScrubPace() *scrubPace { return &scrubPace{since: time.Now()} }
+
+// rest counts the time since the last call as work, and sleeps once enough rest is owed.
+func (p *scrubPace) rest(ctx context.Context) (err error) {
+	if p.owed += scrubRestRatio * time.Since(p.since); p.owed >= houseEvery {
+		p.owed, err = 0, wake.After(ctx, p.owed)
+	}
+	p.since = time.Now()
+	return err
 }

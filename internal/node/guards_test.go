@@ -98,7 +98,7 @@ func TestAReceiverCannotPassForACore(t *testing.T) {
 func TestEachRoleAgainstEachCall(t *testing.T) {
 	cluster := identitytest.New(t, 3)
 	n := start(t, Config{Credentials: cluster.Core(0)})
-	n.HandleTrim(func(_ context.Context, before uint64) (uint64, error) { return before, nil })
+	n.HandleTrim(func(_ context.Context, before uint64, _ bool) (uint64, error) { return before, nil })
 	operators := []identity.Role{identity.Operator}
 	for _, call := range []struct {
 		path, body string

@@ -134,6 +134,9 @@ func (n *Node) Close() {
 // Credentials returns the node's credentials.
 func (n *Node) Credentials() *identity.Credentials { return n.endpoint.Credentials }
 
+// Network returns what the node dials and listens on.
+func (n *Node) Network() transport.Network { return n.endpoint.Network }
+
 // Name returns the node's certified name.
 func (n *Node) Name() string { return n.Credentials().Self().Name }
 

@@ -19,7 +19,7 @@ const (
 )
 
 // TrimFunc deletes what it can below an index, and returns the oldest index left.
-type TrimFunc func(ctx context.Context, beforeIndex uint64) (oldestIndex uint64, err error)
+type TrimFunc func(ctx context.Context, beforeIndex uint64, pastSnapshot bool) (oldestIndex uint64, err error)
 
 // HandleTrim serves operators' calls to trim the node's log.
 func (n *Node) HandleTrim(trim TrimFunc) {
@@ -56,7 +56,7 @@ func (o operations) Trim(ctx context.Context, r *connect.Request[v1.TrimRequest]
 	if before, last := r.Msg.GetBeforeIndex(), o.node.Status().GetLastIndex(); before > last+1 {
 		return nil, connect.NewError(connect.CodeOutOfRange, fmt.Errorf("index %d is beyond the log, which ends at %d here; nothing was trimmed", before, last))
 	}
-	oldest, err := trim(ctx, r.Msg.GetBeforeIndex())
+	oldest, err := trim(ctx, r.Msg.GetBeforeIndex(), r.Msg.GetPastSnapshot())
 	if err != nil {
 		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
 	}

@@ -62,6 +62,9 @@ func (r *Receiver) Open() (subscribe.Cursor, error) { return r.relay.Open() }
 // Progress knows how far each subscription has got.
 func (r *Receiver) Progress() *progress.Board { return r.relay.Progress() }
 
+// Snapshots returns where the receiver's applications read snapshots.
+func (r *Receiver) Snapshots() subscribe.Snapshots { return r.relay }
+
 // Addr returns the host:port at which others reach the receiver.
 func (r *Receiver) Addr() string { return r.node.Address() }
 

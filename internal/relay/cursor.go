@@ -81,6 +81,7 @@ func (c *cursor) take(at subscribe.Position) (*stream.Signed, error) {
 	for {
 		next, ok, err := r.machine.Next(now, c.id)
 		if trimmed, is := errors.AsType[*gossip.TrimmedError](err); is {
+			c.forget() // the subscriber may go on after a snapshot
 			return nil, &subscribe.TrimmedError{Index: at.Index, Oldest: trimmed.Oldest}
 		}
 		if !ok {

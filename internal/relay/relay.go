@@ -70,6 +70,7 @@ type Relay struct {
 	believed  []stream.SignerID // those whom the fields above rest on
 
 	rivals rivals
+	offer  offer
 	idle   *stream.Signed // the newest empty block, if any
 
 	retired        gossip.Counters // of the machines of earlier epochs
@@ -114,7 +115,7 @@ func Start(ctx context.Context, config Config) (*Relay, error) {
 	}
 	config.Node.OnRevocation(r.forgetLapsed)
 	config.Node.Handle(node.Gossip, func(conn *transport.Conn) { r.serve(conn, nil, "") })
-	subscribe.Handler{Source: r, Stale: r.stale, Progress: r.progress}.Mount(config.Node)
+	subscribe.Handler{Source: r, Snapshots: r, Stale: r.stale, Progress: r.progress}.Mount(config.Node)
 	return r, nil
 }
 

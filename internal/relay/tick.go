@@ -26,6 +26,7 @@ func (r *Relay) receiveTick(now time.Duration, t stream.Tick) {
 	if s := r.source; s != nil {
 		s.clockLead = max(s.clockLead, time.Until(time.Unix(0, int64(t.Stamp))))
 	} else if t.Stamp > r.tick.Stamp {
+		r.offer.hear(now, t)
 		r.takeTick(now, t)
 	}
 }
@@ -49,5 +50,5 @@ func (r *Relay) remind(l *link, stamp uint64) {
 func (s *source) tick(now time.Duration) {
 	r := s.relay
 	stamp := max(uint64(time.Now().Add(s.clockLead).UnixNano()), r.tick.Stamp+1)
-	r.takeTick(now, stream.SignTick(r.credentials().StreamSigner(), stream.Tick{Epoch: r.epoch, Last: r.head, NextIndex: max(r.nextIndex, 1), Stamp: stamp}))
+	r.takeTick(now, stream.SignTick(r.credentials().StreamSigner(), stream.Tick{Epoch: r.epoch, Last: r.head, NextIndex: max(r.nextIndex, 1), Stamp: stamp, Snapshot: r.offer.Snapshot}))
 }

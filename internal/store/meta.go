@@ -176,7 +176,7 @@ func (f folder) list() (listing, error) {
 		s, isSegment := parseName(name, segmentSuffix, 3)
 		p, isPatch := parseName(name, patchSuffix, 1)
 		switch {
-		case temporary && (isSegment || isPatch || name == metaName):
+		case temporary && (isSegment || isPatch || name == metaName || name == commitName):
 			found.temporaries = append(found.temporaries, e.Name)
 		case isSegment:
 			found.segments = append(found.segments, segment{number: s[0], firstBlock: s[1], firstIndex: s[2], bytes: e.Size})

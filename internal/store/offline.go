@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 
 	"tidewater.example/tidewater/internal/record"
 	"tidewater.example/tidewater/internal/stream"
@@ -47,6 +48,9 @@ type Report struct {
 	Torn bool
 	// Lost says why the end of the log, which a start needs, is not all there.
 	Lost error
+	// Snapshot is the committed one, if any, and BadSnapshot says why it cannot be used.
+	Snapshot    stream.Snapshot
+	BadSnapshot error
 	// HalfMeta is true if one of the two copies in the meta file is damaged.
 	HalfMeta bool
 	// DamagedBlocks counts the blocks that need Repair, and Damaged has the first few.
@@ -61,6 +65,8 @@ func (r Report) Err() error {
 		return fmt.Errorf("the end of the log is %w: %w", ErrDamaged, r.Lost)
 	case r.DamagedBlocks > 0:
 		return fmt.Errorf("%d blocks cannot be read; the first: %w", r.DamagedBlocks, r.Damaged[0])
+	case r.BadSnapshot != nil:
+		return r.BadSnapshot
 	case r.HalfMeta:
 		return fmt.Errorf("one of the two copies in the file %s is %w", metaName, ErrDamaged)
 	}
@@ -75,7 +81,10 @@ func Verify(fs vfs.FS, dir string) (Report, error) {
 	}
 	var report Report
 	if l.meta, err = l.readMeta(); err == nil {
+		var commitErr error
+		l.snapshot, commitErr = l.readCommit(l.meta.logID)
 		report, err = l.verify()
+		report.BadSnapshot = cmp.Or(commitErr, report.BadSnapshot)
 	}
 	if err == nil {
 		report.HalfMeta, err = l.halvesDiffer(metaName)
@@ -97,7 +106,7 @@ func (l *Log) verify() (Report, error) {
 	}
 	r := Report{
 		Identity: l.meta.identity, Charter: l.meta.charter, Oldest: l.meta.oldest, Last: l.last,
-		Whole: l.w.voter.Whole, Torn: t.torn, Lost: l.damage,
+		Whole: l.w.voter.Whole, Torn: t.torn, Lost: l.damage, Snapshot: l.snapshot, BadSnapshot: l.verifySnapshot(),
 	}
 	if t.segment.number == 0 {
 		r.Lost = cmp.Or(r.Lost, errors.New("there is no segment"))
@@ -168,11 +177,14 @@ func copyLog(fs vfs.FS, dir, to string, adapt func(*Log, Report) error) (Report,
 		return Report{}, err
 	}
 	var r Report
-	if err = l.copyFrom(from); err == nil {
+	if err = l.copyWithSnapshot(from); err == nil {
 		r, err = l.verify()
 	}
 	if err = cmp.Or(err, r.Err()); err == nil {
 		err = adapt(l, r)
+	}
+	if err == nil {
+		err = l.writeCommit(l.meta.logID, l.snapshot)
 	}
 	if err == nil {
 		err = l.writeMeta(l.meta)
@@ -181,8 +193,10 @@ func copyLog(fs vfs.FS, dir, to string, adapt func(*Log, Report) error) (Report,
 	return r, l.finish(err)
 }
 
+// copyFrom copies the segments that it has not copied whole already, and the patches.
 func (l *Log) copyFrom(from folder) error {
-	if err := l.checkEmpty(); err != nil {
+	have, err := l.list()
+	if err != nil {
 		return err
 	}
 	files, err := from.list()
@@ -191,7 +205,9 @@ func (l *Log) copyFrom(from folder) error {
 	}
 	var names []string
 	for _, s := range files.segments {
-		names = append(names, s.name())
+		if !slices.Contains(have.segments, s) {
+			names = append(names, s.name())
+		}
 	}
 	for _, block := range files.patches {
 		names = append(names, patchName(block))

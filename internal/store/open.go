@@ -79,6 +79,9 @@ func (l *Log) open(id Identity, markDir string) (state record.State, err error) 
 	if err := l.mark.place(l.fs, markDir, l.meta); err != nil {
 		return state, err
 	}
+	if err := l.loadCommit(); err != nil {
+		return state, err
+	}
 	tail, err := l.load()
 	if err != nil {
 		return state, err
@@ -153,7 +156,7 @@ func (l *Log) settle(t tail, sure bool) error {
 			return err
 		}
 	}
-	if err := l.removeTemporaries(); err != nil {
+	if err := errors.Join(l.removeTemporaries(), l.removeOtherSnapshots()); err != nil {
 		return err
 	}
 	// A mark that shows the log to be old stays until the log says so itself.

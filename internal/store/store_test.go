@@ -100,16 +100,16 @@ func TestRetention(t *testing.T) {
 	}
 	all, _, _ := r.log.Space()
 	now := start.Add(3 * time.Hour)
-	r.must(r.log.Retain(store.Retention{}, now))
-	r.must(r.log.Retain(store.Retention{Bytes: all, Age: 4 * time.Hour}, now))
+	r.retain(store.Retention{}, now, 0)
+	r.retain(store.Retention{Bytes: all, Age: 4 * time.Hour}, now, 0)
 	if oldest := r.log.Oldest(); oldest.Number != 1 {
 		t.Fatalf("trimmed up to %+v within the limits", oldest)
 	}
-	r.must(r.log.Retain(store.Retention{Age: 90 * time.Minute}, now))
+	r.retain(store.Retention{Age: 90 * time.Minute}, now, 0)
 	if oldest := r.log.Oldest().Number; oldest <= lastOfHour[0] || oldest > lastOfHour[1]+1 {
 		t.Fatalf("the oldest block is %d, and the hours end at %v", oldest, lastOfHour)
 	}
-	r.must(r.log.Retain(store.Retention{Bytes: all / 8}, now))
+	r.retain(store.Retention{Bytes: all / 8}, now, 0)
 	if used, _, _ := r.log.Space(); used < all/8 || used > all/4 {
 		t.Fatalf("%d of %d bytes are left, want an eighth", used, all)
 	}
@@ -144,13 +144,13 @@ func TestRetentionByAgeListsTheFolderOncePerSegment(t *testing.T) {
 		r.fill(200)
 		counter.lists = 0
 		for hour := range 24 {
-			r.must(r.log.Retain(day, start.Add(time.Duration(hour)*time.Hour)))
+			r.retain(day, start.Add(time.Duration(hour)*time.Hour), 0)
 		}
 		if oldest := r.log.Oldest().Number; counter.lists > 2 || oldest > before+1 {
 			t.Fatalf("within a day: %d listings, and blocks are left from %d, where they began after %d", counter.lists, oldest, before)
 		}
 		start = start.Add(25 * time.Hour)
-		r.must(r.log.Retain(day, start))
+		r.retain(day, start, 0)
 		if oldest := r.log.Oldest().Number; oldest <= before+1 {
 			t.Fatalf("after a day, blocks are left from %d, where they began after %d", oldest, before)
 		}
@@ -203,4 +203,12 @@ func TestScatteredBlock(t *testing.T) {
 	r.blocks[1] = stream.Block{Header: block.Header, Body: bytes.Repeat([]byte("a"), 3000)}
 	r.must(r.log.Append([]record.Record{batch, block}))
 	r.checkIntact()
+}
+
+// retain reports whether floor held the retention back.
+func (r *rig) retain(limits store.Retention, now time.Time, floor uint64) bool {
+	r.t.Helper()
+	held, err := r.log.Retain(limits, now, floor)
+	r.must(err)
+	return held
 }

@@ -40,10 +40,11 @@ func (l *Log) Trim(beforeIndex uint64) error {
 	return l.explain(l.trim(oldest))
 }
 
-// Retain trims the segments that are past either limit.
-func (l *Log) Retain(r Retention, now time.Time) error {
+// Retain trims the segments that are past either limit, but keeps the index floor,
+// unless that is 0. It reports whether that held it back.
+func (l *Log) Retain(r Retention, now time.Time, floor uint64) (held bool, err error) {
 	if r == (Retention{}) {
-		return nil
+		return false, nil
 	}
 	l.metaMu.Lock()
 	defer l.metaMu.Unlock()
@@ -52,7 +53,7 @@ func (l *Log) Retain(r Retention, now time.Time) error {
 	if last := segments[len(segments)-1].number; r.Age > 0 && l.listedAt != last {
 		files, err := l.list()
 		if err != nil {
-			return l.explain(err)
+			return false, l.explain(err)
 		}
 		l.modified, l.listedAt = files.modified, last
 	}
@@ -61,10 +62,13 @@ func (l *Log) Retain(r Retention, now time.Time) error {
 		kept += s.bytes
 		modified, listed := l.modified[segments[i-1].number]
 		if r.Bytes > 0 && kept >= r.Bytes || r.Age > 0 && listed && now.Sub(modified) > r.Age {
-			return l.explain(l.trim(stream.Header{Number: s.firstBlock, FirstIndex: s.firstIndex}))
+			if floor == 0 || s.firstIndex <= floor {
+				return held, l.explain(l.trim(stream.Header{Number: s.firstBlock, FirstIndex: s.firstIndex}))
+			}
+			held = held || s.firstBlock > l.Oldest().Number
 		}
 	}
-	return nil
+	return held, nil
 }
 
 func (l *Log) currentSegments() []segment {

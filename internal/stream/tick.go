@@ -5,7 +5,7 @@ import "tidewater.example/tidewater/internal/codec"
 // Tick says how far the stream reaches. Cores that are in touch with a majority
 // sign one now and then, so that a node can tell an idle stream from a lost one.
 //
-//	epoch | last uvarint | next index uvarint | stamp uvarint | seal
+//	epoch | last uvarint | next index uvarint | stamp uvarint | snapshot | seal
 type Tick struct {
 	Epoch Epoch
 	// Last is the number of the newest block, or 0 before the first.
@@ -15,6 +15,8 @@ type Tick struct {
 	// Stamp orders ticks. It follows the fastest core's clock, in Unix nanoseconds,
 	// and is never compared with a receiver's.
 	Stamp uint64
+	// Snapshot is the newest that the core holds, if any.
+	Snapshot Snapshot
 	Seal
 }
 
@@ -30,7 +32,8 @@ func (t Tick) Verify(key *Key) bool {
 }
 
 func (t Tick) appendFields(b []byte) []byte {
-	return codec.AppendUint(codec.AppendUint(codec.AppendUint(t.Epoch.Append(b), t.Last), t.NextIndex), t.Stamp)
+	b = codec.AppendUint(codec.AppendUint(codec.AppendUint(t.Epoch.Append(b), t.Last), t.NextIndex), t.Stamp)
+	return t.Snapshot.Append(b)
 }
 
 // Append appends the encoding of t.
@@ -38,7 +41,7 @@ func (t Tick) Append(b []byte) []byte { return t.appendSeal(t.appendFields(b)) }
 
 // ReadTick reads what Tick.Append wrote. It does not verify.
 func ReadTick(r *codec.Reader) Tick {
-	t := Tick{Epoch: ReadEpoch(r), Last: r.Uint(), NextIndex: r.Uint(), Stamp: r.Uint()}
+	t := Tick{Epoch: ReadEpoch(r), Last: r.Uint(), NextIndex: r.Uint(), Stamp: r.Uint(), Snapshot: ReadSnapshot(r)}
 	t.Seal = readSeal(r)
 	return t
 }

@@ -9,8 +9,8 @@ import (
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 )
 
-// toConnect gives an error its code and detail on the network.
-func toConnect(err error) error {
+// ToConnect gives an error its code and detail on the network.
+func ToConnect(err error) error {
 	if e, ok := errors.AsType[*TrimmedError](err); ok {
 		return withDetail(connect.NewError(connect.CodeOutOfRange, e), &v1.Trimmed{OldestIndex: e.Oldest})
 	}
@@ -32,9 +32,9 @@ func withDetail(e *connect.Error, message proto.Message) error {
 	return e
 }
 
-// finalError returns the error that a subscriber at the given position would
+// FinalError returns the error that a subscriber at the given position would
 // get from any other node too, or nil if err is not of that kind.
-func finalError(err error, at Position) error {
+func FinalError(err error, at Position) error {
 	e, ok := errors.AsType[*connect.Error](err)
 	if !ok {
 		return nil

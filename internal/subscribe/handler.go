@@ -30,7 +30,8 @@ const (
 
 // Handler serves SubscribeService.
 type Handler struct {
-	Source Source
+	Source    Source
+	Snapshots Snapshots
 	// Stale reports whether the node has lost touch with the cores.
 	Stale func() bool
 	// Progress is told how far each subscription has got.
@@ -52,9 +53,9 @@ func (h Handler) Mount(n *node.Node) {
 
 // Subscribe streams commands until the caller leaves.
 func (h Handler) Subscribe(ctx context.Context, req *connect.Request[v1.SubscribeRequest], out *connect.ServerStream[v1.SubscribeResponse]) error {
-	subscription, err := Open(h.Source, Position{Index: req.Msg.GetFromIndex(), Epoch: req.Msg.GetEpoch()})
+	subscription, err := h.open(req.Msg, req.Msg.GetSignedBlocks())
 	if err != nil {
-		return toConnect(err)
+		return err
 	}
 	defer subscription.Close()
 	if err := h.track(ctx, subscription, req.Msg.GetSubscriber()); err != nil {
@@ -78,7 +79,9 @@ func (h Handler) Subscribe(ctx context.Context, req *connect.Request[v1.Subscrib
 		case errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil:
 			err = out.Send(&v1.SubscribeResponse{Stale: h.Stale()})
 		case err != nil:
-			err = toConnect(err)
+			err = ToConnect(err)
+		case run.Piece != nil:
+			err = out.Send(&v1.SubscribeResponse{Epoch: run.Piece.Epoch, SnapshotPiece: run.Piece.proto()})
 		case req.Msg.GetSignedBlocks():
 			err = signed.sendBlock(run.Signed)
 		case run.Count == 0:
@@ -144,9 +147,9 @@ func (p *page) reset() {
 // Read waits up to stream.Promise for a first command, and adds those that
 // follow without a pause.
 func (h Handler) Read(ctx context.Context, req *connect.Request[v1.ReadRequest]) (*connect.Response[v1.ReadResponse], error) {
-	subscription, err := Open(h.Source, Position{Index: req.Msg.GetFromIndex(), Epoch: req.Msg.GetEpoch()})
+	subscription, err := h.open(req.Msg, false)
 	if err != nil {
-		return nil, toConnect(err)
+		return nil, err
 	}
 	defer subscription.Close()
 	if err := h.track(ctx, subscription, req.Msg.GetSubscriber()); err != nil {
@@ -162,9 +165,12 @@ func (h Handler) Read(ctx context.Context, req *connect.Request[v1.ReadRequest])
 	for !p.full() {
 		run, err := subscription.Next(wait)
 		if err != nil && len(p.commands) == 0 && wait.Err() == nil {
-			return nil, toConnect(err)
+			return nil, ToConnect(err)
 		}
-		if err != nil || (res.Epoch != 0 && res.Epoch != run.Epoch.Number) {
+		if run.Piece != nil && len(p.commands) == 0 {
+			return connect.NewResponse(&v1.ReadResponse{Epoch: run.Piece.Epoch, SnapshotPiece: run.Piece.kept()}), nil
+		}
+		if err != nil || run.Piece != nil || (res.Epoch != 0 && res.Epoch != run.Epoch.Number) {
 			break
 		}
 		if p.time = timestamp(run.Time); res.Epoch == 0 && run.Count > 0 {

@@ -3,8 +3,9 @@ package subscribe
 import (
 	"bytes"
 	"encoding/json"
-	"fmt"
 
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
@@ -63,6 +64,9 @@ func (c jsonCodec) Marshal(message any) ([]byte, error) { return c.MarshalAppend
 
 // MarshalAppend lets Connect reuse its buffers.
 func (jsonCodec) MarshalAppend(to []byte, message any) ([]byte, error) {
+	if m, ok := message.(interface{ GetSnapshotPiece() *v1.SnapshotPiece }); ok && m.GetSnapshotPiece() != nil {
+		return protojson.MarshalOptions{}.MarshalAppend(to, message.(proto.Message))
+	}
 	var response jsonResponse
 	switch m := message.(type) {
 	case *v1.ReadResponse:
@@ -72,7 +76,7 @@ func (jsonCodec) MarshalAppend(to []byte, message any) ([]byte, error) {
 			m.GetWarrant(), m.GetRevocations(), jsonTime(m.GetTime())}
 	case *v1.ReportResponse:
 	default:
-		return nil, fmt.Errorf("%T is no response of SubscribeService", message)
+		return protojson.MarshalOptions{}.MarshalAppend(to, message.(proto.Message))
 	}
 	out := bytes.NewBuffer(to)
 	err := json.NewEncoder(out).Encode(response)

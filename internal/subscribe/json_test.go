@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"math"
+	"strings"
 	"testing"
 
 	"google.golang.org/protobuf/encoding/protojson"
@@ -24,6 +25,9 @@ func filled(m proto.Message) proto.Message {
 				r.Set(f, protoreflect.ValueOf((&timestamppb.Timestamp{Seconds: 1800000000, Nanos: 123456000}).ProtoReflect()))
 				continue
 			}
+			if f.Name() == "snapshot_piece" {
+				continue // it comes alone
+			}
 			list := r.Mutable(f).List()
 			filled(list.AppendMutable().Message().Interface())
 			list.AppendMutable()
@@ -39,12 +43,13 @@ func filled(m proto.Message) proto.Message {
 }
 
 func TestResponsesAreWrittenAsProtojsonWritesThem(t *testing.T) {
-	for _, m := range []proto.Message{&v1.ReadResponse{}, &v1.SubscribeResponse{}, filled(&v1.ReadResponse{}), filled(&v1.SubscribeResponse{})} {
+	for _, m := range []proto.Message{&v1.ReadResponse{}, &v1.SubscribeResponse{}, filled(&v1.ReadResponse{}), filled(&v1.SubscribeResponse{}),
+		&v1.ReadResponse{SnapshotPiece: &v1.SnapshotPiece{Offset: 1}}, &v1.SubscribeResponse{SnapshotPiece: &v1.SnapshotPiece{Offset: 1}}} {
 		var want bytes.Buffer
 		if err := json.Compact(&want, []byte(protojson.Format(m))); err != nil {
 			t.Fatal(err)
 		}
-		if got, err := jsonCodec("json").Marshal(m); err != nil || string(got) != want.String() {
+		if got, err := jsonCodec("json").Marshal(m); err != nil || strings.ReplaceAll(string(got), " ", "") != want.String() {
 			t.Errorf("got %s (%v), want %s", got, err, &want)
 		}
 	}

@@ -149,10 +149,10 @@ func (c *remoteCursor) moveOn(ctx context.Context, at Position, err error) error
 	if c.Life.Err() != nil {
 		return ErrClosed
 	}
-	if final := finalError(err, at); final != nil {
+	if final := FinalError(err, at); final != nil {
 		return final
 	}
-	if c.refusals++; !aboutCredentials(err) {
+	if c.refusals++; !AboutCredentials(err) {
 		c.refusals = 0
 	} else if c.refusals == len(c.URLs) {
 		return fmt.Errorf("subscribe at %s: %w", c.URLs[c.node], err)
@@ -173,9 +173,9 @@ func (c *remoteCursor) moveOn(ctx context.Context, at Position, err error) error
 	return nil
 }
 
-// aboutCredentials reports whether one end rejected the other's certificate or
+// AboutCredentials reports whether one end rejected the other's certificate or
 // role, which trying again does not cure.
-func aboutCredentials(err error) bool {
+func AboutCredentials(err error) bool {
 	return transport.Distrusted(err) || connect.CodeOf(err) == connect.CodePermissionDenied
 }
 

@@ -32,7 +32,7 @@ func (s *signedSender) sendRevocations() error {
 func (s *signedSender) sendBlock(block *stream.Signed) error {
 	warrant, err := s.credentials.Warrant(block.Signer)
 	if err != nil {
-		return toConnect(err)
+		return ToConnect(err)
 	}
 	s.wire = append(block.AppendHead(s.wire[:0]), block.Body...)
 	response := &v1.SubscribeResponse{Epoch: block.Epoch.Number, SignedBlock: s.wire}

@@ -29,6 +29,9 @@ type TrimmedError struct {
 }
 
 func (e *TrimmedError) Error() string {
+	if stream.IsPiece(e.Index) {
+		return "the snapshot is not to be had here"
+	}
 	return fmt.Sprintf("index %d was trimmed: the oldest index left is %d", e.Index, e.Oldest)
 }
 
@@ -97,6 +100,7 @@ type Subscription struct {
 	at      Position
 	time    stream.Time // of the last run
 	tracker tracker
+	loader  *loader // nil unless it uses snapshots
 }
 
 // Open starts a subscription. Index 0 means 1.
@@ -115,15 +119,17 @@ type Run struct {
 	*stream.Signed
 	// From is the first new index.
 	From uint64
+	// Piece is set in place of all else, and only after UseSnapshots.
+	Piece *Piece
 }
 
 // Next waits for more commands, or a later time. The run may be used until the next
 // call. After an error of ctx, the subscription can go on with another context.
 func (s *Subscription) Next(ctx context.Context) (Run, error) {
 	for {
-		run, err := s.next(ctx)
-		if err != nil {
-			return Run{}, err
+		run, err := s.nextOrPiece(ctx)
+		if err != nil || run.Piece != nil {
+			return run, err
 		}
 		if run.Count > 0 || run.Time > s.time {
 			s.time = run.Time
@@ -158,6 +164,7 @@ func (s *Subscription) next(ctx context.Context) (Run, error) {
 // Close ends the subscription.
 func (s *Subscription) Close() {
 	s.tracker.Close()
+	s.loader.close()
 	s.cursor.Close()
 }
 

@@ -1,6 +1,7 @@
 package vfs
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -141,13 +142,16 @@ func (OS) Free(dir string) (int64, error) {
 
 // WriteFile durably replaces a file that only its owner may read. A reader sees
 // the old contents or the new, never a part.
-func WriteFile(path string, data []byte) error {
+func WriteFile(path string, data []byte) error { return WriteFileFrom(path, bytes.NewReader(data)) }
+
+// WriteFileFrom is WriteFile for all that r yields.
+func WriteFileFrom(path string, r io.Reader) error {
 	f, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".*")
 	if err != nil {
 		return err
 	}
 	defer func() { _ = os.Remove(f.Name()) }() // gone already, unless a step failed
-	_, err = f.Write(data)
+	_, err = io.Copy(f, r)
 	if err = errors.Join(err, f.Sync(), f.Close()); err != nil {
 		return err
 	}

@@ -105,7 +105,9 @@ func (x *StatusResponse) GetStatus() *NodeStatus {
 type TrimRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Commands below this index may go.
-	BeforeIndex   uint64 `protobuf:"varint,1,opt,name=before_index,json=beforeIndex,proto3" json:"before_index,omitempty"`
+	BeforeIndex uint64 `protobuf:"varint,1,opt,name=before_index,json=beforeIndex,proto3" json:"before_index,omitempty"`
+	// Lets commands after the newest snapshot go. Without it, such a request is refused.
+	PastSnapshot  bool `protobuf:"varint,2,opt,name=past_snapshot,json=pastSnapshot,proto3" json:"past_snapshot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -145,6 +147,13 @@ func (x *TrimRequest) GetBeforeIndex() uint64 {
 		return x.BeforeIndex
 	}
 	return 0
+}
+
+func (x *TrimRequest) GetPastSnapshot() bool {
+	if x != nil {
+		return x.PastSnapshot
+	}
+	return false
 }
 
 type TrimResponse struct {
@@ -319,6 +328,9 @@ type NodeStatus struct {
 	HeldBytes uint64 `protobuf:"varint,18,opt,name=held_bytes,json=heldBytes,proto3" json:"held_bytes,omitempty"`
 	// Subscriptions open on this node.
 	Subscriptions uint32 `protobuf:"varint,19,opt,name=subscriptions,proto3" json:"subscriptions,omitempty"`
+	// The newest snapshot that a core holds: its index, or 0, and its size.
+	SnapshotIndex uint64 `protobuf:"varint,30,opt,name=snapshot_index,json=snapshotIndex,proto3" json:"snapshot_index,omitempty"`
+	SnapshotBytes uint64 `protobuf:"varint,31,opt,name=snapshot_bytes,json=snapshotBytes,proto3" json:"snapshot_bytes,omitempty"`
 	// Set on cores only.
 	Agreement *Agreement  `protobuf:"bytes,20,opt,name=agreement,proto3" json:"agreement,omitempty"`
 	Neighbors []*Neighbor `protobuf:"bytes,21,rep,name=neighbors,proto3" json:"neighbors,omitempty"`
@@ -492,6 +504,20 @@ func (x *NodeStatus) GetHeldBytes() uint64 {
 func (x *NodeStatus) GetSubscriptions() uint32 {
 	if x != nil {
 		return x.Subscriptions
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetSnapshotIndex() uint64 {
+	if x != nil {
+		return x.SnapshotIndex
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetSnapshotBytes() uint64 {
+	if x != nil {
+		return x.SnapshotBytes
 	}
 	return 0
 }
@@ -1298,15 +1324,16 @@ const file_tidewater_v1_status_proto_rawDesc = "" +
 	"\x19tidewater/v1/status.proto\x12\ftidewater.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x0f\n" +
 	"\rStatusRequest\"B\n" +
 	"\x0eStatusResponse\x120\n" +
-	"\x06status\x18\x01 \x01(\v2\x18.tidewater.v1.NodeStatusR\x06status\"0\n" +
+	"\x06status\x18\x01 \x01(\v2\x18.tidewater.v1.NodeStatusR\x06status\"U\n" +
 	"\vTrimRequest\x12!\n" +
-	"\fbefore_index\x18\x01 \x01(\x04R\vbeforeIndex\"1\n" +
+	"\fbefore_index\x18\x01 \x01(\x04R\vbeforeIndex\x12#\n" +
+	"\rpast_snapshot\x18\x02 \x01(\bR\fpastSnapshot\"1\n" +
 	"\fTrimResponse\x12!\n" +
 	"\foldest_index\x18\x01 \x01(\x04R\voldestIndex\"1\n" +
 	"\rRevokeRequest\x12 \n" +
 	"\vrevocations\x18\x01 \x01(\fR\vrevocations\"$\n" +
 	"\x0eRevokeResponse\x12\x12\n" +
-	"\x04held\x18\x01 \x01(\rR\x04held\"\xf3\a\n" +
+	"\x04held\x18\x01 \x01(\rR\x04held\"\xc1\b\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -1333,7 +1360,9 @@ const file_tidewater_v1_status_proto_rawDesc = "" +
 	"lagSeconds\x12\x1d\n" +
 	"\n" +
 	"held_bytes\x18\x12 \x01(\x04R\theldBytes\x12$\n" +
-	"\rsubscriptions\x18\x13 \x01(\rR\rsubscriptions\x125\n" +
+	"\rsubscriptions\x18\x13 \x01(\rR\rsubscriptions\x12%\n" +
+	"\x0esnapshot_index\x18\x1e \x01(\x04R\rsnapshotIndex\x12%\n" +
+	"\x0esnapshot_bytes\x18\x1f \x01(\x04R\rsnapshotBytes\x125\n" +
 	"\tagreement\x18\x14 \x01(\v2\x17.tidewater.v1.AgreementR\tagreement\x124\n" +
 	"\tneighbors\x18\x15 \x03(\v2\x16.tidewater.v1.NeighborR\tneighbors\x122\n" +
 	"\bcounters\x18\x16 \x01(\v2\x16.tidewater.v1.CountersR\bcounters\x121\n" +

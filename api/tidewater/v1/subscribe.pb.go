@@ -33,7 +33,9 @@ type SubscribeRequest struct {
 	SignedBlocks bool `protobuf:"varint,3,opt,name=signed_blocks,json=signedBlocks,proto3" json:"signed_blocks,omitempty"`
 	// Names the subscription in status. Its progress then starts at from_index,
 	// and moves only by calls of Report.
-	Subscriber    *Subscriber `protobuf:"bytes,40,opt,name=subscriber,proto3" json:"subscriber,omitempty"`
+	Subscriber *Subscriber `protobuf:"bytes,40,opt,name=subscriber,proto3" json:"subscriber,omitempty"`
+	// Asks for a snapshot in place of commands. It does not go with signed_blocks.
+	Snapshot      SnapshotUse `protobuf:"varint,20,opt,name=snapshot,proto3,enum=tidewater.v1.SnapshotUse" json:"snapshot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -96,6 +98,13 @@ func (x *SubscribeRequest) GetSubscriber() *Subscriber {
 	return nil
 }
 
+func (x *SubscribeRequest) GetSnapshot() SnapshotUse {
+	if x != nil {
+		return x.Snapshot
+	}
+	return SnapshotUse_SNAPSHOT_USE_UNSPECIFIED
+}
+
 type SubscribeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The commands' epoch. Store it with the index.
@@ -106,6 +115,10 @@ type SubscribeResponse struct {
 	// Set in an empty response when the node has lost touch with the cores, so
 	// that another node may know more.
 	Stale bool `protobuf:"varint,4,opt,name=stale,proto3" json:"stale,omitempty"`
+	// Only if asked for. Pieces come in order, and after the last one commands go on
+	// from the snapshot's next index. Commands before that, or a piece at offset 0, void
+	// the pieces so far.
+	SnapshotPiece *SnapshotPiece `protobuf:"bytes,20,opt,name=snapshot_piece,json=snapshotPiece,proto3" json:"snapshot_piece,omitempty"`
 	// With the first signed_block of each signer: the warrant that shows whose
 	// key that is, as in docs/formats.md.
 	Warrant []byte `protobuf:"bytes,10,opt,name=warrant,proto3" json:"warrant,omitempty"`
@@ -177,6 +190,13 @@ func (x *SubscribeResponse) GetStale() bool {
 	return false
 }
 
+func (x *SubscribeResponse) GetSnapshotPiece() *SnapshotPiece {
+	if x != nil {
+		return x.SnapshotPiece
+	}
+	return nil
+}
+
 func (x *SubscribeResponse) GetWarrant() []byte {
 	if x != nil {
 		return x.Warrant
@@ -206,7 +226,9 @@ type ReadRequest struct {
 	// The most commands to return. 0 means the most allowed: 1,024, or about 1 MiB.
 	Limit uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
 	// Names the reader in status, and reports that it has applied all before from_index.
-	Subscriber    *Subscriber `protobuf:"bytes,40,opt,name=subscriber,proto3" json:"subscriber,omitempty"`
+	Subscriber *Subscriber `protobuf:"bytes,40,opt,name=subscriber,proto3" json:"subscriber,omitempty"`
+	// As in SubscribeRequest.
+	Snapshot      SnapshotUse `protobuf:"varint,20,opt,name=snapshot,proto3,enum=tidewater.v1.SnapshotUse" json:"snapshot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -269,10 +291,20 @@ func (x *ReadRequest) GetSubscriber() *Subscriber {
 	return nil
 }
 
+func (x *ReadRequest) GetSnapshot() SnapshotUse {
+	if x != nil {
+		return x.Snapshot
+	}
+	return SnapshotUse_SNAPSHOT_USE_UNSPECIFIED
+}
+
 type ReadResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Epoch    uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Commands []*Command             `protobuf:"bytes,2,rep,name=commands,proto3" json:"commands,omitempty"`
+	// Only if asked for, in place of commands: a snapshot's first piece. Get the others
+	// with ReadSnapshot, and then read on from its next index.
+	SnapshotPiece *SnapshotPiece `protobuf:"bytes,20,opt,name=snapshot_piece,json=snapshotPiece,proto3" json:"snapshot_piece,omitempty"`
 	// The stream's time, if known: no later command has an earlier one.
 	Time          *timestamppb.Timestamp `protobuf:"bytes,15,opt,name=time,proto3" json:"time,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -319,6 +351,13 @@ func (x *ReadResponse) GetEpoch() uint64 {
 func (x *ReadResponse) GetCommands() []*Command {
 	if x != nil {
 		return x.Commands
+	}
+	return nil
+}
+
+func (x *ReadResponse) GetSnapshotPiece() *SnapshotPiece {
+	if x != nil {
+		return x.SnapshotPiece
 	}
 	return nil
 }
@@ -484,6 +523,193 @@ func (*ReportResponse) Descriptor() ([]byte, []int) {
 	return file_tidewater_v1_subscribe_proto_rawDescGZIP(), []int{6}
 }
 
+type NewestSnapshotRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NewestSnapshotRequest) Reset() {
+	*x = NewestSnapshotRequest{}
+	mi := &file_tidewater_v1_subscribe_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NewestSnapshotRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NewestSnapshotRequest) ProtoMessage() {}
+
+func (x *NewestSnapshotRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tidewater_v1_subscribe_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NewestSnapshotRequest.ProtoReflect.Descriptor instead.
+func (*NewestSnapshotRequest) Descriptor() ([]byte, []int) {
+	return file_tidewater_v1_subscribe_proto_rawDescGZIP(), []int{7}
+}
+
+type NewestSnapshotResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Absent if the cluster has none.
+	Snapshot *Snapshot `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// As in SubscribeResponse.
+	Stale         bool `protobuf:"varint,2,opt,name=stale,proto3" json:"stale,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NewestSnapshotResponse) Reset() {
+	*x = NewestSnapshotResponse{}
+	mi := &file_tidewater_v1_subscribe_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NewestSnapshotResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NewestSnapshotResponse) ProtoMessage() {}
+
+func (x *NewestSnapshotResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tidewater_v1_subscribe_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NewestSnapshotResponse.ProtoReflect.Descriptor instead.
+func (*NewestSnapshotResponse) Descriptor() ([]byte, []int) {
+	return file_tidewater_v1_subscribe_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *NewestSnapshotResponse) GetSnapshot() *Snapshot {
+	if x != nil {
+		return x.Snapshot
+	}
+	return nil
+}
+
+func (x *NewestSnapshotResponse) GetStale() bool {
+	if x != nil {
+		return x.Stale
+	}
+	return false
+}
+
+type ReadSnapshotRequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Snapshot *Snapshot              `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// How many of its bytes the caller has.
+	Offset        uint64 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadSnapshotRequest) Reset() {
+	*x = ReadSnapshotRequest{}
+	mi := &file_tidewater_v1_subscribe_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadSnapshotRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadSnapshotRequest) ProtoMessage() {}
+
+func (x *ReadSnapshotRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tidewater_v1_subscribe_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadSnapshotRequest.ProtoReflect.Descriptor instead.
+func (*ReadSnapshotRequest) Descriptor() ([]byte, []int) {
+	return file_tidewater_v1_subscribe_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ReadSnapshotRequest) GetSnapshot() *Snapshot {
+	if x != nil {
+		return x.Snapshot
+	}
+	return nil
+}
+
+func (x *ReadSnapshotRequest) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+type ReadSnapshotResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	SnapshotPiece *SnapshotPiece         `protobuf:"bytes,1,opt,name=snapshot_piece,json=snapshotPiece,proto3" json:"snapshot_piece,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadSnapshotResponse) Reset() {
+	*x = ReadSnapshotResponse{}
+	mi := &file_tidewater_v1_subscribe_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadSnapshotResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadSnapshotResponse) ProtoMessage() {}
+
+func (x *ReadSnapshotResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tidewater_v1_subscribe_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadSnapshotResponse.ProtoReflect.Descriptor instead.
+func (*ReadSnapshotResponse) Descriptor() ([]byte, []int) {
+	return file_tidewater_v1_subscribe_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ReadSnapshotResponse) GetSnapshotPiece() *SnapshotPiece {
+	if x != nil {
+		return x.SnapshotPiece
+	}
+	return nil
+}
+
 // Command is a committed command.
 type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -502,7 +728,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_tidewater_v1_subscribe_proto_msgTypes[7]
+	mi := &file_tidewater_v1_subscribe_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -514,7 +740,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_subscribe_proto_msgTypes[7]
+	mi := &file_tidewater_v1_subscribe_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -527,7 +753,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_subscribe_proto_rawDescGZIP(), []int{7}
+	return file_tidewater_v1_subscribe_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Command) GetIndex() uint64 {
@@ -575,7 +801,7 @@ type Trimmed struct {
 
 func (x *Trimmed) Reset() {
 	*x = Trimmed{}
-	mi := &file_tidewater_v1_subscribe_proto_msgTypes[8]
+	mi := &file_tidewater_v1_subscribe_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -587,7 +813,7 @@ func (x *Trimmed) String() string {
 func (*Trimmed) ProtoMessage() {}
 
 func (x *Trimmed) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_subscribe_proto_msgTypes[8]
+	mi := &file_tidewater_v1_subscribe_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -600,7 +826,7 @@ func (x *Trimmed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trimmed.ProtoReflect.Descriptor instead.
 func (*Trimmed) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_subscribe_proto_rawDescGZIP(), []int{8}
+	return file_tidewater_v1_subscribe_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Trimmed) GetOldestIndex() uint64 {
@@ -623,7 +849,7 @@ type EpochChanged struct {
 
 func (x *EpochChanged) Reset() {
 	*x = EpochChanged{}
-	mi := &file_tidewater_v1_subscribe_proto_msgTypes[9]
+	mi := &file_tidewater_v1_subscribe_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -635,7 +861,7 @@ func (x *EpochChanged) String() string {
 func (*EpochChanged) ProtoMessage() {}
 
 func (x *EpochChanged) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_subscribe_proto_msgTypes[9]
+	mi := &file_tidewater_v1_subscribe_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -648,7 +874,7 @@ func (x *EpochChanged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochChanged.ProtoReflect.Descriptor instead.
 func (*EpochChanged) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_subscribe_proto_rawDescGZIP(), []int{9}
+	return file_tidewater_v1_subscribe_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *EpochChanged) GetEpoch() uint64 {
@@ -669,7 +895,7 @@ var File_tidewater_v1_subscribe_proto protoreflect.FileDescriptor
 
 const file_tidewater_v1_subscribe_proto_rawDesc = "" +
 	"\n" +
-	"\x1ctidewater/v1/subscribe.proto\x12\ftidewater.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xa6\x01\n" +
+	"\x1ctidewater/v1/subscribe.proto\x12\ftidewater.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1btidewater/v1/snapshot.proto\"\xdd\x01\n" +
 	"\x10SubscribeRequest\x12\x1d\n" +
 	"\n" +
 	"from_index\x18\x01 \x01(\x04R\tfromIndex\x12\x14\n" +
@@ -677,16 +903,18 @@ const file_tidewater_v1_subscribe_proto_rawDesc = "" +
 	"\rsigned_blocks\x18\x03 \x01(\bR\fsignedBlocks\x128\n" +
 	"\n" +
 	"subscriber\x18( \x01(\v2\x18.tidewater.v1.SubscriberR\n" +
-	"subscriber\"\x81\x02\n" +
+	"subscriber\x125\n" +
+	"\bsnapshot\x18\x14 \x01(\x0e2\x19.tidewater.v1.SnapshotUseR\bsnapshot\"\xc5\x02\n" +
 	"\x11SubscribeResponse\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x121\n" +
 	"\bcommands\x18\x02 \x03(\v2\x15.tidewater.v1.CommandR\bcommands\x12!\n" +
 	"\fsigned_block\x18\x03 \x01(\fR\vsignedBlock\x12\x14\n" +
-	"\x05stale\x18\x04 \x01(\bR\x05stale\x12\x18\n" +
+	"\x05stale\x18\x04 \x01(\bR\x05stale\x12B\n" +
+	"\x0esnapshot_piece\x18\x14 \x01(\v2\x1b.tidewater.v1.SnapshotPieceR\rsnapshotPiece\x12\x18\n" +
 	"\awarrant\x18\n" +
 	" \x01(\fR\awarrant\x12 \n" +
 	"\vrevocations\x18\v \x01(\fR\vrevocations\x12.\n" +
-	"\x04time\x18\x0f \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"\x92\x01\n" +
+	"\x04time\x18\x0f \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"\xc9\x01\n" +
 	"\vReadRequest\x12\x1d\n" +
 	"\n" +
 	"from_index\x18\x01 \x01(\x04R\tfromIndex\x12\x14\n" +
@@ -694,10 +922,12 @@ const file_tidewater_v1_subscribe_proto_rawDesc = "" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x128\n" +
 	"\n" +
 	"subscriber\x18( \x01(\v2\x18.tidewater.v1.SubscriberR\n" +
-	"subscriber\"\x87\x01\n" +
+	"subscriber\x125\n" +
+	"\bsnapshot\x18\x14 \x01(\x0e2\x19.tidewater.v1.SnapshotUseR\bsnapshot\"\xcb\x01\n" +
 	"\fReadResponse\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x121\n" +
-	"\bcommands\x18\x02 \x03(\v2\x15.tidewater.v1.CommandR\bcommands\x12.\n" +
+	"\bcommands\x18\x02 \x03(\v2\x15.tidewater.v1.CommandR\bcommands\x12B\n" +
+	"\x0esnapshot_piece\x18\x14 \x01(\v2\x1b.tidewater.v1.SnapshotPieceR\rsnapshotPiece\x12.\n" +
 	"\x04time\x18\x0f \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"R\n" +
 	"\n" +
 	"Subscriber\x12\x12\n" +
@@ -710,7 +940,16 @@ const file_tidewater_v1_subscribe_proto_rawDesc = "" +
 	"subscriber\x12\x1d\n" +
 	"\n" +
 	"next_index\x18\x02 \x01(\x04R\tnextIndex\"\x10\n" +
-	"\x0eReportResponse\"\x8d\x01\n" +
+	"\x0eReportResponse\"\x17\n" +
+	"\x15NewestSnapshotRequest\"b\n" +
+	"\x16NewestSnapshotResponse\x122\n" +
+	"\bsnapshot\x18\x01 \x01(\v2\x16.tidewater.v1.SnapshotR\bsnapshot\x12\x14\n" +
+	"\x05stale\x18\x02 \x01(\bR\x05stale\"a\n" +
+	"\x13ReadSnapshotRequest\x122\n" +
+	"\bsnapshot\x18\x01 \x01(\v2\x16.tidewater.v1.SnapshotR\bsnapshot\x12\x16\n" +
+	"\x06offset\x18\x02 \x01(\x04R\x06offset\"Z\n" +
+	"\x14ReadSnapshotResponse\x12B\n" +
+	"\x0esnapshot_piece\x18\x01 \x01(\v2\x1b.tidewater.v1.SnapshotPieceR\rsnapshotPiece\"\x8d\x01\n" +
 	"\aCommand\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06client\x18\x02 \x01(\x04R\x06client\x12\x10\n" +
@@ -722,11 +961,13 @@ const file_tidewater_v1_subscribe_proto_rawDesc = "" +
 	"\fEpochChanged\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vfirst_index\x18\x02 \x01(\x04R\n" +
-	"firstIndex2\xeb\x01\n" +
+	"firstIndex2\xa9\x03\n" +
 	"\x10SubscribeService\x12N\n" +
 	"\tSubscribe\x12\x1e.tidewater.v1.SubscribeRequest\x1a\x1f.tidewater.v1.SubscribeResponse0\x01\x12B\n" +
 	"\x04Read\x12\x19.tidewater.v1.ReadRequest\x1a\x1a.tidewater.v1.ReadResponse\"\x03\x90\x02\x01\x12C\n" +
-	"\x06Report\x12\x1b.tidewater.v1.ReportRequest\x1a\x1c.tidewater.v1.ReportResponseB:Z8tidewater.example/tidewater/api/tidewater/v1;tidewaterv1b\x06proto3"
+	"\x06Report\x12\x1b.tidewater.v1.ReportRequest\x1a\x1c.tidewater.v1.ReportResponse\x12`\n" +
+	"\x0eNewestSnapshot\x12#.tidewater.v1.NewestSnapshotRequest\x1a$.tidewater.v1.NewestSnapshotResponse\"\x03\x90\x02\x01\x12Z\n" +
+	"\fReadSnapshot\x12!.tidewater.v1.ReadSnapshotRequest\x1a\".tidewater.v1.ReadSnapshotResponse\"\x03\x90\x02\x01B:Z8tidewater.example/tidewater/api/tidewater/v1;tidewaterv1b\x06proto3"
 
 var (
 	file_tidewater_v1_subscribe_proto_rawDescOnce sync.Once
@@ -740,40 +981,58 @@ func file_tidewater_v1_subscribe_proto_rawDescGZIP() []byte {
 	return file_tidewater_v1_subscribe_proto_rawDescData
 }
 
-var file_tidewater_v1_subscribe_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_tidewater_v1_subscribe_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_tidewater_v1_subscribe_proto_goTypes = []any{
-	(*SubscribeRequest)(nil),      // 0: tidewater.v1.SubscribeRequest
-	(*SubscribeResponse)(nil),     // 1: tidewater.v1.SubscribeResponse
-	(*ReadRequest)(nil),           // 2: tidewater.v1.ReadRequest
-	(*ReadResponse)(nil),          // 3: tidewater.v1.ReadResponse
-	(*Subscriber)(nil),            // 4: tidewater.v1.Subscriber
-	(*ReportRequest)(nil),         // 5: tidewater.v1.ReportRequest
-	(*ReportResponse)(nil),        // 6: tidewater.v1.ReportResponse
-	(*Command)(nil),               // 7: tidewater.v1.Command
-	(*Trimmed)(nil),               // 8: tidewater.v1.Trimmed
-	(*EpochChanged)(nil),          // 9: tidewater.v1.EpochChanged
-	(*timestamppb.Timestamp)(nil), // 10: google.protobuf.Timestamp
+	(*SubscribeRequest)(nil),       // 0: tidewater.v1.SubscribeRequest
+	(*SubscribeResponse)(nil),      // 1: tidewater.v1.SubscribeResponse
+	(*ReadRequest)(nil),            // 2: tidewater.v1.ReadRequest
+	(*ReadResponse)(nil),           // 3: tidewater.v1.ReadResponse
+	(*Subscriber)(nil),             // 4: tidewater.v1.Subscriber
+	(*ReportRequest)(nil),          // 5: tidewater.v1.ReportRequest
+	(*ReportResponse)(nil),         // 6: tidewater.v1.ReportResponse
+	(*NewestSnapshotRequest)(nil),  // 7: tidewater.v1.NewestSnapshotRequest
+	(*NewestSnapshotResponse)(nil), // 8: tidewater.v1.NewestSnapshotResponse
+	(*ReadSnapshotRequest)(nil),    // 9: tidewater.v1.ReadSnapshotRequest
+	(*ReadSnapshotResponse)(nil),   // 10: tidewater.v1.ReadSnapshotResponse
+	(*Command)(nil),                // 11: tidewater.v1.Command
+	(*Trimmed)(nil),                // 12: tidewater.v1.Trimmed
+	(*EpochChanged)(nil),           // 13: tidewater.v1.EpochChanged
+	(SnapshotUse)(0),               // 14: tidewater.v1.SnapshotUse
+	(*SnapshotPiece)(nil),          // 15: tidewater.v1.SnapshotPiece
+	(*timestamppb.Timestamp)(nil),  // 16: google.protobuf.Timestamp
+	(*Snapshot)(nil),               // 17: tidewater.v1.Snapshot
 }
 var file_tidewater_v1_subscribe_proto_depIdxs = []int32{
 	4,  // 0: tidewater.v1.SubscribeRequest.subscriber:type_name -> tidewater.v1.Subscriber
-	7,  // 1: tidewater.v1.SubscribeResponse.commands:type_name -> tidewater.v1.Command
-	10, // 2: tidewater.v1.SubscribeResponse.time:type_name -> google.protobuf.Timestamp
-	4,  // 3: tidewater.v1.ReadRequest.subscriber:type_name -> tidewater.v1.Subscriber
-	7,  // 4: tidewater.v1.ReadResponse.commands:type_name -> tidewater.v1.Command
-	10, // 5: tidewater.v1.ReadResponse.time:type_name -> google.protobuf.Timestamp
-	4,  // 6: tidewater.v1.ReportRequest.subscriber:type_name -> tidewater.v1.Subscriber
-	10, // 7: tidewater.v1.Command.time:type_name -> google.protobuf.Timestamp
-	0,  // 8: tidewater.v1.SubscribeService.Subscribe:input_type -> tidewater.v1.SubscribeRequest
-	2,  // 9: tidewater.v1.SubscribeService.Read:input_type -> tidewater.v1.ReadRequest
-	5,  // 10: tidewater.v1.SubscribeService.Report:input_type -> tidewater.v1.ReportRequest
-	1,  // 11: tidewater.v1.SubscribeService.Subscribe:output_type -> tidewater.v1.SubscribeResponse
-	3,  // 12: tidewater.v1.SubscribeService.Read:output_type -> tidewater.v1.ReadResponse
-	6,  // 13: tidewater.v1.SubscribeService.Report:output_type -> tidewater.v1.ReportResponse
-	11, // [11:14] is the sub-list for method output_type
-	8,  // [8:11] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	14, // 1: tidewater.v1.SubscribeRequest.snapshot:type_name -> tidewater.v1.SnapshotUse
+	11, // 2: tidewater.v1.SubscribeResponse.commands:type_name -> tidewater.v1.Command
+	15, // 3: tidewater.v1.SubscribeResponse.snapshot_piece:type_name -> tidewater.v1.SnapshotPiece
+	16, // 4: tidewater.v1.SubscribeResponse.time:type_name -> google.protobuf.Timestamp
+	4,  // 5: tidewater.v1.ReadRequest.subscriber:type_name -> tidewater.v1.Subscriber
+	14, // 6: tidewater.v1.ReadRequest.snapshot:type_name -> tidewater.v1.SnapshotUse
+	11, // 7: tidewater.v1.ReadResponse.commands:type_name -> tidewater.v1.Command
+	15, // 8: tidewater.v1.ReadResponse.snapshot_piece:type_name -> tidewater.v1.SnapshotPiece
+	16, // 9: tidewater.v1.ReadResponse.time:type_name -> google.protobuf.Timestamp
+	4,  // 10: tidewater.v1.ReportRequest.subscriber:type_name -> tidewater.v1.Subscriber
+	17, // 11: tidewater.v1.NewestSnapshotResponse.snapshot:type_name -> tidewater.v1.Snapshot
+	17, // 12: tidewater.v1.ReadSnapshotRequest.snapshot:type_name -> tidewater.v1.Snapshot
+	15, // 13: tidewater.v1.ReadSnapshotResponse.snapshot_piece:type_name -> tidewater.v1.SnapshotPiece
+	16, // 14: tidewater.v1.Command.time:type_name -> google.protobuf.Timestamp
+	0,  // 15: tidewater.v1.SubscribeService.Subscribe:input_type -> tidewater.v1.SubscribeRequest
+	2,  // 16: tidewater.v1.SubscribeService.Read:input_type -> tidewater.v1.ReadRequest
+	5,  // 17: tidewater.v1.SubscribeService.Report:input_type -> tidewater.v1.ReportRequest
+	7,  // 18: tidewater.v1.SubscribeService.NewestSnapshot:input_type -> tidewater.v1.NewestSnapshotRequest
+	9,  // 19: tidewater.v1.SubscribeService.ReadSnapshot:input_type -> tidewater.v1.ReadSnapshotRequest
+	1,  // 20: tidewater.v1.SubscribeService.Subscribe:output_type -> tidewater.v1.SubscribeResponse
+	3,  // 21: tidewater.v1.SubscribeService.Read:output_type -> tidewater.v1.ReadResponse
+	6,  // 22: tidewater.v1.SubscribeService.Report:output_type -> tidewater.v1.ReportResponse
+	8,  // 23: tidewater.v1.SubscribeService.NewestSnapshot:output_type -> tidewater.v1.NewestSnapshotResponse
+	10, // 24: tidewater.v1.SubscribeService.ReadSnapshot:output_type -> tidewater.v1.ReadSnapshotResponse
+	20, // [20:25] is the sub-list for method output_type
+	15, // [15:20] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_tidewater_v1_subscribe_proto_init() }
@@ -781,13 +1040,14 @@ func file_tidewater_v1_subscribe_proto_init() {
 	if File_tidewater_v1_subscribe_proto != nil {
 		return
 	}
+	file_tidewater_v1_snapshot_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tidewater_v1_subscribe_proto_rawDesc), len(file_tidewater_v1_subscribe_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -40,6 +40,12 @@ const (
 	SubscribeServiceReadProcedure = "/tidewater.v1.SubscribeService/Read"
 	// SubscribeServiceReportProcedure is the fully-qualified name of the SubscribeService's Report RPC.
 	SubscribeServiceReportProcedure = "/tidewater.v1.SubscribeService/Report"
+	// SubscribeServiceNewestSnapshotProcedure is the fully-qualified name of the SubscribeService's
+	// NewestSnapshot RPC.
+	SubscribeServiceNewestSnapshotProcedure = "/tidewater.v1.SubscribeService/NewestSnapshot"
+	// SubscribeServiceReadSnapshotProcedure is the fully-qualified name of the SubscribeService's
+	// ReadSnapshot RPC.
+	SubscribeServiceReadSnapshotProcedure = "/tidewater.v1.SubscribeService/ReadSnapshot"
 )
 
 // SubscribeServiceClient is a client for the tidewater.v1.SubscribeService service.
@@ -54,6 +60,11 @@ type SubscribeServiceClient interface {
 	// Report says how far the application behind a named subscription has got.
 	// Call it about once a second. It changes only what status and metrics show.
 	Report(context.Context, *connect.Request[v1.ReportRequest]) (*connect.Response[v1.ReportResponse], error)
+	// NewestSnapshot names the newest snapshot.
+	NewestSnapshot(context.Context, *connect.Request[v1.NewestSnapshotRequest]) (*connect.Response[v1.NewestSnapshotResponse], error)
+	// ReadSnapshot returns a piece of a snapshot. It fails with NOT_FOUND once a newer
+	// one has replaced that, and nobody has read it for a minute.
+	ReadSnapshot(context.Context, *connect.Request[v1.ReadSnapshotRequest]) (*connect.Response[v1.ReadSnapshotResponse], error)
 }
 
 // NewSubscribeServiceClient constructs a client for the tidewater.v1.SubscribeService service. By
@@ -86,14 +97,30 @@ func NewSubscribeServiceClient(httpClient connect.HTTPClient, baseURL string, op
 			connect.WithSchema(subscribeServiceMethods.ByName("Report")),
 			connect.WithClientOptions(opts...),
 		),
+		newestSnapshot: connect.NewClient[v1.NewestSnapshotRequest, v1.NewestSnapshotResponse](
+			httpClient,
+			baseURL+SubscribeServiceNewestSnapshotProcedure,
+			connect.WithSchema(subscribeServiceMethods.ByName("NewestSnapshot")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		readSnapshot: connect.NewClient[v1.ReadSnapshotRequest, v1.ReadSnapshotResponse](
+			httpClient,
+			baseURL+SubscribeServiceReadSnapshotProcedure,
+			connect.WithSchema(subscribeServiceMethods.ByName("ReadSnapshot")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // subscribeServiceClient implements SubscribeServiceClient.
 type subscribeServiceClient struct {
-	subscribe *connect.Client[v1.SubscribeRequest, v1.SubscribeResponse]
-	read      *connect.Client[v1.ReadRequest, v1.ReadResponse]
-	report    *connect.Client[v1.ReportRequest, v1.ReportResponse]
+	subscribe      *connect.Client[v1.SubscribeRequest, v1.SubscribeResponse]
+	read           *connect.Client[v1.ReadRequest, v1.ReadResponse]
+	report         *connect.Client[v1.ReportRequest, v1.ReportResponse]
+	newestSnapshot *connect.Client[v1.NewestSnapshotRequest, v1.NewestSnapshotResponse]
+	readSnapshot   *connect.Client[v1.ReadSnapshotRequest, v1.ReadSnapshotResponse]
 }
 
 // Subscribe calls tidewater.v1.SubscribeService.Subscribe.
@@ -111,6 +138,16 @@ func (c *subscribeServiceClient) Report(ctx context.Context, req *connect.Reques
 	return c.report.CallUnary(ctx, req)
 }
 
+// NewestSnapshot calls tidewater.v1.SubscribeService.NewestSnapshot.
+func (c *subscribeServiceClient) NewestSnapshot(ctx context.Context, req *connect.Request[v1.NewestSnapshotRequest]) (*connect.Response[v1.NewestSnapshotResponse], error) {
+	return c.newestSnapshot.CallUnary(ctx, req)
+}
+
+// ReadSnapshot calls tidewater.v1.SubscribeService.ReadSnapshot.
+func (c *subscribeServiceClient) ReadSnapshot(ctx context.Context, req *connect.Request[v1.ReadSnapshotRequest]) (*connect.Response[v1.ReadSnapshotResponse], error) {
+	return c.readSnapshot.CallUnary(ctx, req)
+}
+
 // SubscribeServiceHandler is an implementation of the tidewater.v1.SubscribeService service.
 type SubscribeServiceHandler interface {
 	// Subscribe streams commands in order, without end. While there are none it
@@ -123,6 +160,11 @@ type SubscribeServiceHandler interface {
 	// Report says how far the application behind a named subscription has got.
 	// Call it about once a second. It changes only what status and metrics show.
 	Report(context.Context, *connect.Request[v1.ReportRequest]) (*connect.Response[v1.ReportResponse], error)
+	// NewestSnapshot names the newest snapshot.
+	NewestSnapshot(context.Context, *connect.Request[v1.NewestSnapshotRequest]) (*connect.Response[v1.NewestSnapshotResponse], error)
+	// ReadSnapshot returns a piece of a snapshot. It fails with NOT_FOUND once a newer
+	// one has replaced that, and nobody has read it for a minute.
+	ReadSnapshot(context.Context, *connect.Request[v1.ReadSnapshotRequest]) (*connect.Response[v1.ReadSnapshotResponse], error)
 }
 
 // NewSubscribeServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -151,6 +193,20 @@ func NewSubscribeServiceHandler(svc SubscribeServiceHandler, opts ...connect.Han
 		connect.WithSchema(subscribeServiceMethods.ByName("Report")),
 		connect.WithHandlerOptions(opts...),
 	)
+	subscribeServiceNewestSnapshotHandler := connect.NewUnaryHandler(
+		SubscribeServiceNewestSnapshotProcedure,
+		svc.NewestSnapshot,
+		connect.WithSchema(subscribeServiceMethods.ByName("NewestSnapshot")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	subscribeServiceReadSnapshotHandler := connect.NewUnaryHandler(
+		SubscribeServiceReadSnapshotProcedure,
+		svc.ReadSnapshot,
+		connect.WithSchema(subscribeServiceMethods.ByName("ReadSnapshot")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/tidewater.v1.SubscribeService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case SubscribeServiceSubscribeProcedure:
@@ -159,6 +215,10 @@ func NewSubscribeServiceHandler(svc SubscribeServiceHandler, opts ...connect.Han
 			subscribeServiceReadHandler.ServeHTTP(w, r)
 		case SubscribeServiceReportProcedure:
 			subscribeServiceReportHandler.ServeHTTP(w, r)
+		case SubscribeServiceNewestSnapshotProcedure:
+			subscribeServiceNewestSnapshotHandler.ServeHTTP(w, r)
+		case SubscribeServiceReadSnapshotProcedure:
+			subscribeServiceReadSnapshotHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -178,4 +238,12 @@ func (UnimplementedSubscribeServiceHandler) Read(context.Context, *connect.Reque
 
 func (UnimplementedSubscribeServiceHandler) Report(context.Context, *connect.Request[v1.ReportRequest]) (*connect.Response[v1.ReportResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidewater.v1.SubscribeService.Report is not implemented"))
+}
+
+func (UnimplementedSubscribeServiceHandler) NewestSnapshot(context.Context, *connect.Request[v1.NewestSnapshotRequest]) (*connect.Response[v1.NewestSnapshotResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidewater.v1.SubscribeService.NewestSnapshot is not implemented"))
+}
+
+func (UnimplementedSubscribeServiceHandler) ReadSnapshot(context.Context, *connect.Request[v1.ReadSnapshotRequest]) (*connect.Response[v1.ReadSnapshotResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidewater.v1.SubscribeService.ReadSnapshot is not implemented"))
 }

@@ -1,0 +1,73 @@
+package core
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"tidewater.example/tidewater/internal/snapshot"
+	"tidewater.example/tidewater/internal/stream"
+)
+
+func (c *Core) newKeeper() *snapshot.Keeper {
+	return snapshot.New(snapshot.Config{
+		Node: c.node, Log: c.log, Self: c.config.Cores[c.self], Peers: c.links.addresses(),
+		ReserveBytes: reserveBytes + reserveBytes/8, // so that no snapshot makes the core refuse submits
+		Announce:     func(s stream.Snapshot) { c.relay.Offer(s) },
+		Away: func() string {
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			return c.whyAway(c.machine.View())
+		},
+		LastIndex: func() uint64 {
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			return c.machine.LastIndex()
+		},
+	})
+}
+
+// withSnapshots is the history as gossip sees it, in which snapshots' pieces are blocks.
+type withSnapshots struct {
+	*history
+	keeper *snapshot.Keeper
+}
+
+func (h withSnapshots) ReadBlock(number uint64) (stream.Block, error) {
+	if stream.IsPiece(number) {
+		return h.keeper.ReadBlock(number)
+	}
+	return h.history.ReadBlock(number)
+}
+
+// retain applies the retention. It returns the index of the snapshot that holds it back, or 0.
+func (c *Core) retain() (heldAt uint64, err error) {
+	var floor uint64
+	if !c.config.RetainPastSnapshot {
+		floor = c.keeper.Floor()
+	}
+	held, err := c.log.Retain(c.config.Retain, time.Now(), floor)
+	if held {
+		heldAt = floor - 1
+	}
+	return heldAt, err
+}
+
+// trim serves an operator, who may have published a snapshot a moment ago.
+func (c *Core) trim(ctx context.Context, beforeIndex uint64, pastSnapshot bool) (oldestIndex uint64, err error) {
+	if !pastSnapshot && beforeIndex > c.log.Oldest().FirstIndex {
+		if own := c.log.Snapshot().Index; beforeIndex > own+1 {
+			c.keeper.CatchUp(ctx)
+		}
+		switch floor := c.keeper.Floor(); {
+		case floor == 1:
+			return 0, errors.New("nothing was trimmed: this core has yet to hear from a majority whether there is a snapshot; try again, or add --past-snapshot")
+		case floor > 0 && beforeIndex > floor:
+			return 0, fmt.Errorf("nothing was trimmed: the newest snapshot here is at index %d, and new depots need all after it; "+
+				"trim before %d, publish a newer snapshot, or add --past-snapshot", floor-1, floor)
+		}
+	}
+	err = c.log.Trim(beforeIndex)
+	return c.log.Oldest().FirstIndex, err
+}

@@ -1,0 +1,85 @@
+package relay
+
+// Ticks name the newest snapshot that their core holds, and its pieces travel as
+// blocks do.
+
+import (
+	"context"
+	"time"
+
+	"tidewater.example/tidewater/internal/identity"
+	"tidewater.example/tidewater/internal/stream"
+	"tidewater.example/tidewater/internal/subscribe"
+	"tidewater.example/tidewater/internal/transport"
+	"tidewater.example/tidewater/internal/wake"
+)
+
+// offerStands is how long the word of one core outweighs that of others with an older snapshot.
+const offerStands = 5 * tickInterval
+
+// offer is the newest snapshot that a node knows of. The relay's mutex guards it.
+type offer struct {
+	stream.Snapshot
+	// epoch is that of the last tick to name it, which came at heardAt. A core sets neither.
+	epoch   stream.Epoch
+	heardAt time.Duration
+}
+
+// hear takes a tick's word, on a receiver.
+func (o *offer) hear(now time.Duration, t stream.Tick) {
+	if t.Epoch != o.epoch || !o.Newer(t.Snapshot) || now-o.heardAt > offerStands {
+		*o = offer{t.Snapshot, t.Epoch, now}
+	}
+}
+
+// Offer tells the fleet of a core's newest snapshot. It never blocks.
+func (r *Relay) Offer(s stream.Snapshot) {
+	now := r.lock()
+	defer r.unlock()
+	if r.offer.Snapshot = s; r.source.wasLive && !r.closed {
+		r.source.tick(now)
+	}
+}
+
+// NewestSnapshot waits until the node knows which snapshot is the newest, if any.
+func (r *Relay) NewestSnapshot(ctx context.Context) (subscribe.Snapshot, error) {
+	for {
+		r.lock()
+		offer, epoch, closed := r.offer, r.epoch, r.closed
+		r.unlock()
+		if closed {
+			return subscribe.Snapshot{}, subscribe.ErrClosed
+		}
+		if epoch.Number > 0 && (r.source != nil || offer.epoch == epoch) {
+			return subscribe.Snapshot{Snapshot: offer.Snapshot, Epoch: epoch.Number}, nil
+		}
+		if wake.After(ctx, stream.Promise/100) != nil {
+			return subscribe.Snapshot{}, ctx.Err()
+		}
+	}
+}
+
+// OpenPieces returns a cursor over a snapshot's pieces.
+func (r *Relay) OpenPieces() (subscribe.Cursor, error) {
+	if r.source != nil {
+		return storedPieces{r.source}, nil
+	}
+	remote := &subscribe.Remote{
+		HTTP:        transport.HTTPClient(r.credentials(), r.config.Node.Network(), identity.Core, identity.Receiver),
+		Credentials: r.credentials(), Logger: r.config.Node.Logger(), Life: r.life,
+	}
+	first := newRand().IntN(len(r.config.Seeds))
+	for i := range r.config.Seeds {
+		remote.URLs = append(remote.URLs, "https://"+r.config.Seeds[(first+i)%len(r.config.Seeds)])
+	}
+	return remote.OpenPieces()
+}
+
+// storedPieces reads pieces from a core's own disk.
+type storedPieces struct{ source *source }
+
+func (p storedPieces) Block(_ context.Context, at subscribe.Position) (*stream.Signed, error) {
+	return p.source.load(p.source.history.Epoch(), at.Index)
+}
+
+func (storedPieces) Close() {}

@@ -1,0 +1,194 @@
+package subscribe
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"hash"
+	"time"
+
+	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/stream"
+	"tidewater.example/tidewater/internal/wake"
+)
+
+// Snapshot is a snapshot with the number of the epoch in which it is offered.
+type Snapshot struct {
+	stream.Snapshot
+	Epoch uint64
+}
+
+// Proto returns s as the API has it, which is nil for none.
+func (s Snapshot) Proto() *v1.Snapshot {
+	if s.Index == 0 {
+		return nil
+	}
+	return &v1.Snapshot{Index: s.Index, Epoch: s.Epoch, Size: uint64(s.Size), Sha256: s.Hash[:]}
+}
+
+// SnapshotOf is the inverse of Snapshot.Proto.
+func SnapshotOf(p *v1.Snapshot) (Snapshot, error) {
+	if p == nil {
+		return Snapshot{}, nil
+	}
+	if p.GetIndex() == 0 || p.GetEpoch() == 0 || p.GetSize() > stream.MaxSnapshotBytes || len(p.GetSha256()) != sha256.Size {
+		return Snapshot{}, errors.New("a snapshot is named by its index, epoch, size of up to 4 GiB, and sha256 of 32 bytes")
+	}
+	return Snapshot{stream.Snapshot{Index: p.GetIndex(), Size: int64(p.GetSize()), Hash: [sha256.Size]byte(p.GetSha256())}, p.GetEpoch()}, nil
+}
+
+// Snapshots is a place to read snapshots from.
+type Snapshots interface {
+	// NewestSnapshot returns the zero Snapshot if the cluster has none.
+	NewestSnapshot(ctx context.Context) (Snapshot, error)
+	// OpenPieces returns a cursor whose indexes are the numbers of one snapshot's
+	// pieces. It fails with a *TrimmedError if that snapshot is not to be had.
+	OpenPieces() (Cursor, error)
+}
+
+// Piece is a part of a snapshot. Its Data is lent, as a block is.
+type Piece struct {
+	Snapshot
+	Offset int64
+	Data   []byte
+}
+
+// Last reports whether the piece completes its snapshot.
+func (p *Piece) Last() bool { return p.Offset+int64(len(p.Data)) == p.Size }
+
+func (p *Piece) proto() *v1.SnapshotPiece {
+	return &v1.SnapshotPiece{Snapshot: p.Proto(), Offset: uint64(p.Offset), Data: p.Data}
+}
+
+// readPiece returns a piece once its signed header shows it to be the one wanted.
+func readPiece(ctx context.Context, cursor Cursor, s Snapshot, place int) (*Piece, stream.Epoch, error) {
+	want := s.PieceHeader(place)
+	block, err := cursor.Block(ctx, Position{Index: want.Number, Epoch: s.Epoch})
+	if err != nil {
+		return nil, stream.Epoch{}, err
+	}
+	if block.Epoch.Number != s.Epoch {
+		return nil, stream.Epoch{}, &EpochError{Was: s.Epoch, Epoch: block.Epoch.Number, FirstIndex: 1}
+	}
+	if block.Header != want || len(block.Body) != s.PieceSize(place) {
+		return nil, stream.Epoch{}, fmt.Errorf("tidewater: wanted piece %+v of a snapshot, got %+v", want, block.Header)
+	}
+	return &Piece{Snapshot: s, Offset: int64(place) * stream.PieceBytes, Data: block.Body}, block.Epoch, nil
+}
+
+// loader lets a subscription leap over commands by way of a snapshot.
+type loader struct {
+	from Snapshots
+	// choosing says that the newest snapshot is to be considered before any command.
+	choosing bool
+	// trimmed, since trimmedAt, is why commands will not do. It is nil if they would.
+	trimmed   *TrimmedError
+	trimmedAt time.Time
+
+	// The snapshot being loaded, its next piece, and the hash of those before.
+	snapshot Snapshot
+	place    int
+	hash     hash.Hash
+	cursor   Cursor // nil while none is being loaded
+}
+
+// UseSnapshots has a new subscription's Next return the pieces of a snapshot, in
+// order, when use says so. After the last piece it goes on with the next command.
+// Any other run before that, or a piece at offset 0, voids the pieces so far.
+func (s *Subscription) UseSnapshots(from Snapshots, use v1.SnapshotUse) {
+	if use != v1.SnapshotUse_SNAPSHOT_USE_UNSPECIFIED {
+		s.loader = &loader{from: from, choosing: use == v1.SnapshotUse_SNAPSHOT_USE_NEWEST}
+	}
+}
+
+// nextOrPiece is next, for a subscription that may use snapshots.
+func (s *Subscription) nextOrPiece(ctx context.Context) (Run, error) {
+	l := s.loader
+	if l == nil {
+		return s.next(ctx)
+	}
+	for {
+		switch {
+		case l.choosing:
+			if err := l.choose(ctx, s.at); err != nil {
+				return Run{}, err
+			}
+		case l.snapshot.Index > 0:
+			if piece, err := l.load(ctx, &s.at); piece != nil || err != nil {
+				return Run{Piece: piece}, err
+			}
+		default:
+			l.close()
+			run, err := s.next(ctx)
+			if l.trimmed, l.choosing = errors.AsType[*TrimmedError](err); !l.choosing {
+				return run, err
+			}
+			l.trimmedAt = time.Now()
+		}
+	}
+}
+
+// choose looks at the newest snapshot. Word of a trim may come before word of the
+// snapshot that allowed it, so it keeps looking for the time of the promise.
+func (l *loader) choose(ctx context.Context, at Position) error {
+	newest, err := l.from.NewestSnapshot(ctx)
+	if err != nil {
+		return err
+	}
+	if newest.Index < at.Index || newest.Epoch < at.Epoch || l.trimmed != nil && newest.Index+1 < l.trimmed.Oldest {
+		if l.trimmed != nil && time.Since(l.trimmedAt) > stream.Promise {
+			return l.trimmed
+		} else if l.trimmed != nil {
+			return wake.After(ctx, stream.Promise/20)
+		}
+		newest = Snapshot{}
+	}
+	if l.choosing = false; newest != l.snapshot {
+		l.snapshot, l.place, l.hash = newest, 0, sha256.New()
+	}
+	l.close()
+	return nil
+}
+
+// load returns the next piece, and moves at past the snapshot with the last. It
+// returns nil if the snapshot must be chosen anew.
+func (l *loader) load(ctx context.Context, at *Position) (_ *Piece, err error) {
+	if l.cursor == nil {
+		if l.cursor, err = l.from.OpenPieces(); err != nil {
+			return nil, err
+		}
+	}
+	piece, epoch, err := readPiece(ctx, l.cursor, l.snapshot, l.place)
+	if isA[*TrimmedError](err) || isA[*EpochError](err) {
+		l.choosing, l.trimmedAt = true, time.Now()
+		return nil, wake.After(ctx, stream.Promise/20)
+	}
+	if err == nil {
+		_, err = at.Admits(epoch) // a snapshot must not hide that the reader's effects were undone
+	}
+	if err != nil {
+		return nil, err
+	}
+	l.hash.Write(piece.Data)
+	if l.place++; piece.Last() {
+		if [sha256.Size]byte(l.hash.Sum(nil)) != piece.Hash {
+			return nil, fmt.Errorf("tidewater: the snapshot at index %d fails its hash", piece.Index)
+		}
+		*at, l.snapshot = Position{Index: piece.Index + 1, Epoch: piece.Epoch}, Snapshot{}
+	}
+	return piece, nil
+}
+
+func isA[E error](err error) bool {
+	_, is := errors.AsType[E](err)
+	return is
+}
+
+// close frees the pieces' cursor. l may be nil.
+func (l *loader) close() {
+	if l != nil && l.cursor != nil {
+		l.cursor.Close()
+		l.cursor = nil
+	}
+}

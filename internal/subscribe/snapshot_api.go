@@ -1,0 +1,143 @@
+package subscribe
+
+// This file has both ends of the network API's calls for reading snapshots.
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+
+	"connectrpc.com/connect"
+
+	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
+	"tidewater.example/tidewater/internal/stream"
+	"tidewater.example/tidewater/internal/wake"
+)
+
+// pieceWait is how long ReadSnapshot waits for a piece.
+const pieceWait = 15 * stream.Promise
+
+// pieces is the Source of snapshots' pieces.
+type pieces struct{ Snapshots }
+
+func (p pieces) Open() (Cursor, error) { return p.OpenPieces() }
+
+// readRequest is what SubscribeRequest and ReadRequest share.
+type readRequest interface {
+	GetFromIndex() uint64
+	GetEpoch() uint64
+	GetSnapshot() v1.SnapshotUse
+}
+
+// open starts a caller's subscription. One that checks signatures reads a snapshot
+// by the numbers of its pieces.
+func (h Handler) open(r readRequest, signed bool) (*Subscription, error) {
+	if use := r.GetSnapshot(); v1.SnapshotUse_name[int32(use)] == "" || signed && use != 0 {
+		return nil, connect.NewError(connect.CodeInvalidArgument, errors.New("snapshot must be a value of SnapshotUse, and does not go with signed_blocks"))
+	}
+	source := h.Source
+	if signed && stream.IsPiece(r.GetFromIndex()) {
+		source = pieces{h.Snapshots}
+	}
+	subscription, err := Open(source, Position{Index: r.GetFromIndex(), Epoch: r.GetEpoch()})
+	if err != nil {
+		return nil, ToConnect(err)
+	}
+	subscription.UseSnapshots(h.Snapshots, r.GetSnapshot())
+	return subscription, nil
+}
+
+// kept returns a piece as the API has it, with data that is not lent.
+func (p *Piece) kept() *v1.SnapshotPiece {
+	own := p.proto()
+	own.Data = bytes.Clone(p.Data)
+	return own
+}
+
+// NewestSnapshot names the newest snapshot that the node knows of.
+func (h Handler) NewestSnapshot(ctx context.Context, _ *connect.Request[v1.NewestSnapshotRequest]) (*connect.Response[v1.NewestSnapshotResponse], error) {
+	wait, cancel := context.WithTimeout(ctx, stream.Promise)
+	defer cancel()
+	newest, err := h.Snapshots.NewestSnapshot(wait)
+	if err != nil {
+		return nil, ToConnect(fmt.Errorf("the node has no word of snapshots from the cores: %w", err))
+	}
+	return connect.NewResponse(&v1.NewestSnapshotResponse{Snapshot: newest.Proto(), Stale: h.Stale()}), nil
+}
+
+// ReadSnapshot returns the rest of the piece that holds an offset.
+func (h Handler) ReadSnapshot(ctx context.Context, req *connect.Request[v1.ReadSnapshotRequest]) (*connect.Response[v1.ReadSnapshotResponse], error) {
+	offset := req.Msg.GetOffset()
+	s, err := SnapshotOf(req.Msg.GetSnapshot())
+	if err == nil && (s.Index == 0 || offset >= uint64(max(s.Size, 1))) {
+		err = errors.New("give a snapshot, and an offset below its size")
+	}
+	if err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	cursor, err := h.Snapshots.OpenPieces()
+	if err != nil {
+		return nil, ToConnect(err)
+	}
+	defer cursor.Close()
+	wait, cancel := context.WithTimeout(ctx, pieceWait)
+	defer cancel()
+	piece, _, err := readPiece(wait, cursor, s, int(offset/stream.PieceBytes))
+	if isA[*TrimmedError](err) || isA[*EpochError](err) {
+		return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("there is no such snapshot at index %d, or no longer; start again from the newest", s.Index))
+	} else if err != nil {
+		return nil, ToConnect(err)
+	}
+	piece.Offset, piece.Data = int64(offset), piece.Data[offset%stream.PieceBytes:]
+	return connect.NewResponse(&v1.ReadSnapshotResponse{SnapshotPiece: piece.kept()}), nil
+}
+
+// OpenPieces returns a cursor, which takes pieces as it would any signed blocks.
+func (r *Remote) OpenPieces() (Cursor, error) { return r.Open() }
+
+// NewestSnapshot asks the nodes in turn, and prefers one that is in touch with the
+// cores. It need not trust the answer: the pieces' signatures cover it.
+func (r *Remote) NewestSnapshot(ctx context.Context) (Snapshot, error) {
+	for round := 0; ; round++ {
+		var best *Snapshot
+		refusals := 0
+		for _, url := range r.URLs {
+			newest, stale, err := r.askNewest(ctx, url)
+			switch {
+			case ctx.Err() != nil:
+				return Snapshot{}, ctx.Err()
+			case r.Life.Err() != nil:
+				return Snapshot{}, ErrClosed
+			case err == nil && !stale:
+				return newest, nil
+			case err == nil && (best == nil || newest.Newer(best.Snapshot)):
+				best = &newest
+			case AboutCredentials(err):
+				if refusals++; refusals == len(r.URLs) {
+					return Snapshot{}, fmt.Errorf("subscribe at %s: %w", url, err)
+				}
+			case err != nil && round == 0:
+				r.Logger.Warn("cannot ask a node for its snapshot; still trying", "node", url, "error", err)
+			}
+		}
+		if best != nil {
+			return *best, nil
+		}
+		_ = wake.After(ctx, stream.Promise/10) // the next round sees that ctx has ended
+	}
+}
+
+func (r *Remote) askNewest(ctx context.Context, url string) (newest Snapshot, stale bool, err error) {
+	ctx, cancel := context.WithTimeout(ctx, 5*stream.Promise)
+	defer cancel()
+	defer context.AfterFunc(r.Life, cancel)()
+	answer, err := tidewaterv1connect.NewSubscribeServiceClient(r.HTTP, url, connect.WithReadMaxBytes(1<<10)).
+		NewestSnapshot(ctx, connect.NewRequest(&v1.NewestSnapshotRequest{}))
+	if err != nil {
+		return Snapshot{}, false, err
+	}
+	newest, err = SnapshotOf(answer.Msg.GetSnapshot())
+	return newest, answer.Msg.GetStale(), err
+}
