@@ -2,7 +2,8 @@
 // in the one order.
 //
 // A [Client] submits. A [Receiver], embedded in the application, or a
-// [Subscriber] to a receiver daemon, delivers.
+// [Subscriber] to a receiver daemon, delivers. The packages replica and lease
+// build replicated state and locks on them.
 //
 // # How a submit ends
 //
