@@ -25,6 +25,11 @@ func (t *leaseTable) Apply(c tidewater.Command) error {
 	return t.Table.Apply(c)
 }
 
+// logOnly keeps a replica from the cluster's snapshots, which are of another state.
+type logOnly struct{ tidewater.Reader }
+
+func (s logOnly) FromSnapshot(tidewater.RestoreFunc) tidewater.Reader { return s.Reader }
+
 // recordedReplica makes an Attempt of each submit. One goroutine uses it.
 type recordedReplica struct {
 	*replica.Replica[error]
@@ -65,7 +70,7 @@ func (w *workload) holdLeases(random *rand.Rand, site string, applied *atomic.Ui
 	}
 	defer client.Close()
 	table := &leaseTable{applied: applied}
-	running, err := replica.Start(table, replica.Config{Source: from, Client: client, From: tidewater.From(w.kept + 1)})
+	running, err := replica.Start(table, replica.Config{Source: logOnly{from.Reader}, Client: client, From: tidewater.From(w.kept + 1)})
 	if err != nil {
 		w.trouble("the lease holder at %s: %v", site, err)
 		return

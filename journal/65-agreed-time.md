@@ -50,7 +50,7 @@ Reading a million commands of 32 bytes, in the reader's processor seconds:
 | Go | 0.16 | 0.18 |
 | gRPC | 0.53 | 0.77 |
 | JSON stream, decoded by protojson | 4.4 | 6.2 |
-| `tail --json` | 0.27 | 0.53; @@TAIL@@ once it formats each block's time only once |
+| `tail --json` | 0.27 | 0.53; 0.38 once it formats each block's time only once |
 
 The gRPC and JSON readers pay for decoding a `Timestamp` in each command. A plain number would cost less, but every language
 knows the standard type, and its absence says "no time". For tiny commands `signed_blocks` avoids the cost.

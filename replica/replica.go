@@ -9,7 +9,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"iter"
 	"log/slog"
 	"sync"
 	"time"
@@ -31,9 +30,9 @@ type State[V any] interface {
 	Restore(io.Reader) error
 }
 
-// Source is a [tidewater.Receiver] or a [tidewater.Subscriber].
+// Source is a [tidewater.Receiver] or a [tidewater.Subscriber], or what their Named returns.
 type Source interface {
-	SubscribeUpdates(context.Context, tidewater.Position) iter.Seq2[tidewater.Update, error]
+	FromSnapshot(tidewater.RestoreFunc) tidewater.Reader
 }
 
 // Config describes a replica. Only Source is required.
@@ -80,6 +79,8 @@ type Replica[V any] struct {
 	state    State[V]
 	progress Progress
 	changed  chan struct{} // closed at the next change
+	// published is the first index that no snapshot is known to include.
+	published uint64
 }
 
 // Start begins to keep state up to date, until Close. It does not wait for the
@@ -96,30 +97,48 @@ func Start[V any](state State[V], config Config) (*Replica[V], error) {
 	config.Logger, config.From.Index = cmp.Or(config.Logger, slog.Default()), max(config.From.Index, 1)
 	r := &Replica[V]{config: config, state: state, progress: Progress{Next: config.From}, turn: make(chan struct{}, 1), changed: make(chan struct{})}
 	r.life, r.end = context.WithCancelCause(context.Background())
-	r.turn <- struct{}{}
+	r.published = 1
+	r.yieldTurn()
 	r.tasks.Go(func() { r.end(r.follow()) })
+	if config.PublishEvery > 0 {
+		r.tasks.Go(func() { r.publishEvery(config.PublishEvery) })
+	}
 	return r, nil
 }
 
+func (r *Replica[V]) yieldTurn() { r.turn <- struct{}{} }
+
 func (r *Replica[V]) follow() error {
+	for update, err := range r.config.Source.FromSnapshot(r.restore).SubscribeUpdates(r.life, r.config.From) {
+		if err != nil {
+			return err
+		}
+		r.apply(update)
+	}
+	return ErrClosed
+}
+
+func (r *Replica[V]) apply(update tidewater.Update) {
+	<-r.turn
+	defer r.yieldTurn()
 	var self uint64 // no client has this id
 	if r.config.Client != nil {
 		self = r.config.Client.ID()
 	}
-	for update, err := range r.config.Source.SubscribeUpdates(r.life, r.config.From) {
-		if err != nil {
-			return err
+	// If a snapshot's stream fails after Restore has all that it needs, the subscription
+	// can go on from where it was, with commands that the state includes.
+	next := r.progress.Next.Index
+	for _, command := range update.Commands {
+		if command.Index < next {
+			continue
 		}
-		<-r.turn
-		for _, command := range update.Commands {
-			if verdict := r.state.Apply(command); command.Client == self {
-				r.verdicts.applied(Result[V]{Verdict: verdict, Index: command.Index, Time: command.Time})
-			}
+		if verdict := r.state.Apply(command); command.Client == self {
+			r.verdicts.applied(Result[V]{Verdict: verdict, Index: command.Index, Time: command.Time})
 		}
-		r.advance(Progress{Next: update.Next, Time: update.Time})
-		r.turn <- struct{}{}
 	}
-	return ErrClosed
+	if update.Next.Index >= next {
+		r.advance(Progress{Next: update.Next, Time: update.Time})
+	}
 }
 
 // advance tells all who wait. The caller has the turn.
@@ -153,7 +172,7 @@ func (r *Replica[V]) Await(ctx context.Context, ready func(Progress) bool) error
 func (r *Replica[V]) try(ctx context.Context, ready func(Progress) bool) (<-chan struct{}, error) {
 	select {
 	case <-r.turn:
-		defer func() { r.turn <- struct{}{} }()
+		defer r.yieldTurn()
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"iter"
 	"strconv"
 	"sync"
 	"testing"
@@ -65,24 +64,16 @@ func TestEachSubmitGetsItsOwnVerdict(t *testing.T) {
 	callers.Wait()
 }
 
-// stuck is a Source that yields nothing.
-type stuck struct{ replica.Source }
-
-func (s stuck) SubscribeUpdates(ctx context.Context, from tidewater.Position) iter.Seq2[tidewater.Update, error] {
-	<-ctx.Done()
-	return s.Source.SubscribeUpdates(ctx, from)
-}
-
 func TestSubmitSaysWhatIsKnownWithoutAVerdict(t *testing.T) {
 	cluster := coretest.Start(t)
 	client := cluster.Client()
-	r := start(t, new(counter), replica.Config{Source: stuck{cluster.Subscriber()}, Client: client})
+	r := start(t, new(counter), replica.Config{Source: cluster.Subscriber(), Client: client, From: tidewater.From(1000)})
 	if _, err := r.Submit(t.Context(), make([]byte, tidewater.MaxCommandBytes+1)); !errors.Is(err, tidewater.ErrRefused) {
 		t.Errorf("too large a command: %v", err)
 	}
-	witness := cluster.Subscriber()
+	other := cluster.Subscriber()
 	go func() {
-		for _, err := range witness.Subscribe(t.Context(), tidewater.From(1)) {
+		for _, err := range other.Subscribe(t.Context(), tidewater.From(1)) {
 			if err == nil {
 				break
 			}
@@ -131,7 +122,7 @@ func TestTimeAdvancesInAnIdleStream(t *testing.T) {
 }
 
 func TestAConfigThatCannotWorkIsRefused(t *testing.T) {
-	for _, config := range []replica.Config{{}, {Source: stuck{}, PublishEvery: time.Minute}, {Source: stuck{}, PublishEvery: -1}} {
+	for _, config := range []replica.Config{{}, {Source: tidewater.Reader{}, PublishEvery: time.Minute}, {Source: tidewater.Reader{}, PublishEvery: -1}} {
 		if _, err := replica.Start(new(counter), config); err == nil {
 			t.Errorf("%+v is taken", config)
 		}

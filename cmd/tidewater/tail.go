@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"os"
 	"strconv"
+	"time"
 	"unicode"
 	"unicode/utf8"
 
@@ -54,7 +55,7 @@ func (c *tailCommand) Run(ctx context.Context) error {
 	}
 	format := appendPlain
 	if c.JSON {
-		format = appendJSON
+		format = new(jsonLines).append
 	} else if term.IsTerminal(int(os.Stdout.Fd())) {
 		format = appendForTerminal
 	}
@@ -121,14 +122,21 @@ func (c *tailCommand) subscriber() (*tidewater.Subscriber, error) {
 	})
 }
 
-func appendJSON(b []byte, c tidewater.Command) []byte {
+// jsonLines formats commands as JSON. It keeps the last time's text, which a block's commands share.
+type jsonLines struct {
+	time  time.Time
+	field []byte
+}
+
+func (j *jsonLines) append(b []byte, c tidewater.Command) []byte {
 	b = strconv.AppendUint(append(b, `{"index":`...), c.Index, 10)
 	b = strconv.AppendUint(append(b, `,"epoch":`...), c.Epoch, 10)
 	b = strconv.AppendUint(append(b, `,"client":`...), c.Client, 10)
 	b = strconv.AppendUint(append(b, `,"seq":`...), c.Seq, 10)
-	if !c.Time.IsZero() {
-		b = append(c.Time.AppendFormat(append(b, `,"time":"`...), subscribe.TimeLayout), '"')
+	if !c.Time.Equal(j.time) { // those without one come first
+		j.time, j.field = c.Time, append(c.Time.AppendFormat([]byte(`,"time":"`), subscribe.TimeLayout), '"')
 	}
+	b = append(b, j.field...)
 	b = base64.StdEncoding.AppendEncode(append(b, `,"data":"`...), c.Data)
 	return append(b, `"}`...)
 }

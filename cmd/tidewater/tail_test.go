@@ -17,7 +17,7 @@ func TestTailKeepsACommandOnOneLine(t *testing.T) {
 		t.Errorf("in a pipe: got %q, want %q", got, want)
 	}
 	var back tidewater.Command
-	if err := json.Unmarshal(appendJSON(nil, command), &back); err != nil || back.Index != 7 || back.Client != 2 || back.Seq != 3 || !bytes.Equal(back.Data, command.Data) {
+	if err := json.Unmarshal(new(jsonLines).append(nil, command), &back); err != nil || back.Index != 7 || back.Client != 2 || back.Seq != 3 || !bytes.Equal(back.Data, command.Data) {
 		t.Errorf("as JSON: got %+v, %v", back, err)
 	}
 }

@@ -58,7 +58,7 @@ func TestKilledDepotEndsLikeTheOthers(t *testing.T) {
 	client, random, tokens := cluster.Client(), rand.New(rand.NewPCG(1, 2)), map[string]uint64{}
 	const last = 400
 	until := []string{"-until", fmt.Sprint(last)}
-	steady := startDepot(t, cluster, "steady", until...)
+	steady := startDepot(t, cluster, "steady", append(until, "-publish", "100ms")...)
 	var victim *exec.Cmd
 	for index := uint64(1); index <= last; index++ {
 		if index%80 == 1 {
