@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -20,6 +21,7 @@ import (
 	"tidewater.example/tidewater"
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/loopback"
+	"tidewater.example/tidewater/internal/process"
 	"tidewater.example/tidewater/internal/store"
 	"tidewater.example/tidewater/internal/vfs/faultfs"
 )
@@ -59,7 +61,8 @@ type cluster struct {
 
 // member is one node. Only one goroutine at a time may start or stop it.
 type member struct {
-	process *os.Process
+	process *process.Process
+	// exited is closed once the end of the process has been noted.
 	exited  chan struct{}
 	told    atomic.Int64 // the signal that it was stopped with, or 0
 	mayFail atomic.Bool  // whether its disk gives it a reason to exit
@@ -177,45 +180,45 @@ func (c *cluster) startOne(name string) error {
 	if err != nil {
 		return err
 	}
-	first := []string{program, "node", "--retain-age", c.RetainAge.String()}
+	argv := []string{program, "node", "--retain-age", c.RetainAge.String()}
 	if time.Now().Before(m.upgradeAt) {
-		first = []string{filepath.Join(c.Earlier, "audit"), "node"}
+		argv = []string{filepath.Join(c.Earlier, "audit"), "node"}
 	}
 	place := uint64(slices.Index(c.nodes(), name))
-	command := exec.Command(first[0], append(first[1:], "--supervised", "--credentials", c.credentials(name),
+	argv = append(argv, "--supervised", "--credentials", c.credentials(name),
 		"--listen", "127.0.0.1:0", "--advertise", c.advertised(name),
 		"--cores", strings.Join(c.target().addresses(embedded, c.cores), ","),
 		"--data-dir", c.path(name, "data"),
 		// Disks of different speeds leave some with unsynced writes at any moment.
 		"--sync-delay", fmt.Sprint(1+(place+m.starts)%4*5, "ms"),
-		"--random-until", fmt.Sprint(max(0, c.randomUntil.Unix())), "--seed", fmt.Sprint(c.seed<<24+m.starts<<8+place))...)
+		"--random-until", fmt.Sprint(max(0, c.randomUntil.Unix())), "--seed", fmt.Sprint(c.seed<<24+m.starts<<8+place))
 	for _, l := range between([]string{name}, c.peers()) {
-		command.Args = append(command.Args, "--via", c.advertised(l.to)+"="+c.board.address(name, l.to))
+		argv = append(argv, "--via", c.advertised(l.to)+"="+c.board.address(name, l.to))
 	}
-	log, err := os.OpenFile(c.path(name, "log"), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
+	listening := make(chan struct{})
+	p, err := process.Start(process.Config{
+		Name: name, Argv: argv, Env: append(os.Environ(), asProgram+"=1", "GORACE=halt_on_error=1 atexit_sleep_ms=0"), Log: c.path(name, "log"),
+		Read: func(out io.Reader) {
+			defer close(listening)
+			address, _ := bufio.NewReader(out).ReadString('\n') // if it died, the wait below says so
+			c.board.update(func() { c.board.listens[name] = strings.TrimSpace(address) })
+		},
+	})
 	if err != nil {
 		return err
 	}
-	defer func() { _ = log.Close() }() // the node has its own descriptor
-	command.Env, command.Stderr = append(os.Environ(), asProgram+"=1", "GORACE=halt_on_error=1 atexit_sleep_ms=0"), log
-	_, inErr := command.StdinPipe()
-	out, outErr := command.StdoutPipe()
-	if err := errors.Join(inErr, outErr, command.Start()); err != nil {
-		return err
-	}
-	address, _ := bufio.NewReader(out).ReadString('\n') // if it died, the wait below says so
-	c.board.update(func() { c.board.listens[name] = strings.TrimSpace(address) })
+	<-listening
 	exited := make(chan struct{})
-	m.process, m.exited = command.Process, exited
+	m.process, m.exited = p, exited
 	m.told.Store(0)
 	m.mayFail.Store(false)
 	go func() {
 		defer close(exited)
-		err := command.Wait()
+		code := p.ExitCode()
 		c.board.update(func() { delete(c.board.listens, name) })
-		if told := syscall.Signal(m.told.Load()); !m.mayFail.Load() && (told == 0 || told != syscall.SIGQUIT && command.ProcessState.ExitCode() > 0) {
+		if told := syscall.Signal(m.told.Load()); !m.mayFail.Load() && (told == 0 || told != syscall.SIGQUIT && code > 0) {
 			text, _ := os.ReadFile(c.path(name, "log")) // only to explain
-			c.note(fmt.Errorf("%s exited by itself (%w); its log ends:\n%s", name, err, text[max(0, len(text)-2000):]))
+			c.note(fmt.Errorf("%s exited by itself (%w); its log ends:\n%s", name, p.Exited(), text[max(0, len(text)-2000):]))
 		}
 	}()
 	return nil
@@ -225,7 +228,7 @@ func (c *cluster) startOne(name string) error {
 func (c *cluster) signal(signal syscall.Signal, names ...string) {
 	for _, name := range names {
 		if m := c.members[name]; m.process != nil {
-			_ = m.process.Signal(signal)
+			m.process.Signal(signal)
 		}
 	}
 }
@@ -241,14 +244,11 @@ func (c *cluster) stop(signal syscall.Signal, names ...string) {
 		if m.process == nil {
 			return nil
 		}
-		select {
-		case <-m.exited:
-			return nil
-		case <-time.After(patience):
-			c.signal(syscall.SIGKILL, name)
-			<-m.exited
+		stopped := m.process.Await(patience)
+		if <-m.exited; !stopped {
 			return fmt.Errorf("%s did not stop on %v", name, signal)
 		}
+		return nil
 	})
 }
 

@@ -20,6 +20,7 @@ import (
 	"tidewater.example/tidewater/internal/admin"
 	"tidewater.example/tidewater/internal/devcluster"
 	"tidewater.example/tidewater/internal/loopback"
+	"tidewater.example/tidewater/internal/process"
 )
 
 // patience only ends a test that hangs; nothing here measures speed.
@@ -37,7 +38,7 @@ type site struct {
 	dir       string
 	guide     string
 	addresses map[string]string
-	processes map[string]*devcluster.Process
+	processes map[string]*process.Process
 
 	mu    sync.Mutex        // guards acked
 	acked map[uint64]string // each acknowledged command, by index
@@ -47,7 +48,7 @@ type site struct {
 const adminMachine = "admin"
 
 func newSite(t *testing.T) *site {
-	s := &site{t: t, dir: t.TempDir(), addresses: map[string]string{}, processes: map[string]*devcluster.Process{}, acked: map[uint64]string{}}
+	s := &site{t: t, dir: t.TempDir(), addresses: map[string]string{}, processes: map[string]*process.Process{}, acked: map[uint64]string{}}
 	s.guide = s.read("../docs/operations.md")
 	if output, err := exec.Command("go", "build", "-o", s.path("bin", "tidewater"), "../cmd/tidewater").CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, output)

@@ -136,7 +136,10 @@ func TestTrialGetsPastASilentServer(t *testing.T) {
 }
 
 func TestSlowLinksDelayByRegion(t *testing.T) {
-	r := &rig{trial: trial{slowLinks: true}}
+	r, err := newRig(trial{slowLinks: true}, t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
 	const west = 2
 	e, err := r.endpoints(t.Context(), 1, func(int) int { return west })
 	if err != nil {
@@ -164,7 +167,7 @@ func TestSlowLinksDelayByRegion(t *testing.T) {
 			t.Fatal(err)
 		}
 		_, err := io.ReadFull(c, echo)
-		if took := time.Since(began); err != nil || string(echo) != "ping" || took < links[home][west].rtt {
+		if took := time.Since(began); err != nil || string(echo) != "ping" || took < links[home][west].RTT {
 			t.Fatalf("got %q, %v after %v", echo, err, took)
 		}
 	}

@@ -1,38 +1,69 @@
 package main
 
 import (
-	"bytes"
 	"context"
-	"math"
-	"math/rand/v2"
+	"io"
 	"net"
+	"path/filepath"
 	"time"
+
+	"tidewater.example/tidewater/internal/lab/shape"
+	"tidewater.example/tidewater/internal/transport"
 )
 
-// home is the region of all clients and receivers, and of the first leader.
-const home = 0
+const (
+	regions = 3
+	// home is the region of all clients and receivers, and of the first leader.
+	home = 0
+)
 
 // serverRegion deals seven servers as 3, 2 and 2, and five as 2, 2 and 1.
-func serverRegion(server int) int { return server % len(links) }
-
-// A link is the way between two regions.
-type link struct {
-	rtt  time.Duration
-	loss float64 // for each 1,500-byte packet, each way
-}
+func serverRegion(server int) int { return server % regions }
 
 // links are those of scenarios/leader-faults.yaml, less jitter and caps.
-var links = func() [3][3]link {
-	near := link{rtt: 2 * time.Millisecond}
-	ec, cw, ew := link{30 * time.Millisecond, 0.0001}, link{40 * time.Millisecond, 0.0001}, link{70 * time.Millisecond, 0.0005}
-	return [3][3]link{{near, ec, ew}, {ec, near, cw}, {ew, cw, near}}
+var links = func() [regions][regions]shape.Link {
+	near := shape.Link{RTT: 2 * time.Millisecond}
+	ec := shape.Link{RTT: 30 * time.Millisecond, LossPercent: 0.01}
+	cw := shape.Link{RTT: 40 * time.Millisecond, LossPercent: 0.01}
+	ew := shape.Link{RTT: 70 * time.Millisecond, LossPercent: 0.05}
+	return [regions][regions]shape.Link{{near, ec, ew}, {ec, near, cw}, {ew, cw, near}}
 }()
 
-// proxy joins each caller of front to target, until ctx ends.
-func proxy(ctx context.Context, front net.Listener, target string, linkOf func(net.Conn) (link, error)) {
-	context.AfterFunc(ctx, func() { _ = front.Close() })
+// layLinks returns the lab's links, with one endpoint for each region.
+func layLinks(dir string) (*shape.Table, error) {
+	table, err := shape.Create(filepath.Join(dir, "links"), regions, []int{0, 1, 2})
+	for a := 0; a < regions && err == nil; a++ {
+		for b, link := range links[a] {
+			table.SetLink(a, b, link)
+		}
+	}
+	return table, err
+}
+
+// proxy joins each caller of front to target, which is in the given region. The
+// lab shapes only connections between its own ends, so a call goes through a pair
+// of those, from the caller's region.
+func (r *rig) proxy(ctx context.Context, front net.Listener, target string, region int) error {
+	back, err := r.links.Network(shape.ID(region)).Listen("127.0.0.1:0")
+	if err != nil {
+		return err
+	}
+	go forward(ctx, back, func(net.Conn) (net.Conn, error) { return transport.TCP{}.Dial(ctx, target) })
+	go forward(ctx, front, func(caller net.Conn) (net.Conn, error) {
+		from, err := r.regionOf(caller)
+		if err != nil {
+			return nil, err
+		}
+		return r.links.Network(shape.ID(from)).Dial(ctx, back.Addr().String())
+	})
+	return nil
+}
+
+// forward joins each caller to what dial returns for it, until ctx ends.
+func forward(ctx context.Context, listener net.Listener, dial func(caller net.Conn) (net.Conn, error)) {
+	context.AfterFunc(ctx, func() { _ = listener.Close() })
 	for {
-		caller, err := front.Accept()
+		caller, err := listener.Accept()
 		if err != nil {
 			return
 		}
@@ -40,55 +71,16 @@ func proxy(ctx context.Context, front net.Listener, target string, linkOf func(n
 			ctx, hangUp := context.WithCancel(ctx)
 			defer hangUp()
 			context.AfterFunc(ctx, func() { _ = caller.Close() })
-			l, err := linkOf(caller)
-			if err != nil {
-				return
-			}
-			callee, err := new(net.Dialer).DialContext(ctx, "tcp", target)
+			callee, err := dial(caller)
 			if err != nil {
 				return
 			}
 			context.AfterFunc(ctx, func() { _ = callee.Close() })
 			go func() {
 				defer hangUp()
-				l.carry(ctx, caller, callee)
+				_, _ = io.Copy(caller, callee)
 			}()
-			l.carry(ctx, callee, caller)
+			_, _ = io.Copy(callee, caller)
 		}()
-	}
-}
-
-// carry copies from src to dst, half a round trip late. A lost packet comes one
-// round trip later still, and holds up what is behind it.
-func (l link) carry(ctx context.Context, dst, src net.Conn) {
-	type chunk struct {
-		data []byte
-		due  time.Time
-	}
-	inFlight := make(chan chunk, 1024)
-	go func() {
-		defer close(inFlight)
-		buffer := make([]byte, 32<<10)
-		for {
-			n, err := src.Read(buffer)
-			if err != nil {
-				return
-			}
-			delay := l.rtt / 2
-			if rand.Float64() < l.loss*math.Ceil(float64(n)/1500) {
-				delay += l.rtt
-			}
-			select {
-			case inFlight <- chunk{bytes.Clone(buffer[:n]), time.Now().Add(delay)}:
-			case <-ctx.Done():
-				return
-			}
-		}
-	}()
-	for c := range inFlight {
-		time.Sleep(time.Until(c.due))
-		if _, err := dst.Write(c.data); err != nil {
-			return
-		}
 	}
 }

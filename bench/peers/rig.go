@@ -15,12 +15,16 @@ import (
 
 	"github.com/prometheus/procfs"
 	"github.com/vishvananda/netlink"
+
+	"tidewater.example/tidewater/internal/lab/shape"
+	"tidewater.example/tidewater/internal/process"
 )
 
 // A rig is the folder, the ports, the links and the server processes of one run.
 type rig struct {
 	trial
 	bin, dir string
+	links    *shape.Table
 	ports    []string
 	cleanups []func()
 
@@ -29,7 +33,7 @@ type rig struct {
 }
 
 type server struct {
-	cmd  *exec.Cmd
+	*process.Process
 	gone bool // frozen for good
 }
 
@@ -39,7 +43,11 @@ type endpoint struct{ listen, public string }
 // newRig makes a folder inside bin, which holds the programs.
 func newRig(t trial, bin string) (*rig, error) {
 	dir, err := os.MkdirTemp(bin, "run")
-	return &rig{trial: t, bin: bin, dir: dir}, err
+	if err != nil {
+		return nil, err
+	}
+	links, err := layLinks(dir)
+	return &rig{trial: t, bin: bin, dir: dir, links: links}, err
 }
 
 // onClose registers f to be called when the run is over, at once with the others.
@@ -74,11 +82,9 @@ func (r *rig) endpoints(ctx context.Context, n int, region func(i int) int) ([]e
 				return nil, errors.Join(err, free.Close())
 			}
 			e.public = front.Addr().String()
-			to := region(len(all))
-			go proxy(ctx, front, e.listen, func(c net.Conn) (link, error) {
-				from, err := r.regionOf(c)
-				return links[from][to], err
-			})
+			if err := r.proxy(ctx, front, e.listen, region(len(all))); err != nil {
+				return nil, errors.Join(err, free.Close(), front.Close())
+			}
 		}
 		if err := free.Close(); err != nil {
 			return nil, err
@@ -124,7 +130,7 @@ func (r *rig) regionOf(c net.Conn) (int, error) {
 	servers := r.servers
 	r.mu.Unlock()
 	for i, s := range servers {
-		if holds(s.cmd.Process.Pid) {
+		if holds(s.PID()) {
 			return serverRegion(i), nil
 		}
 	}
@@ -149,31 +155,25 @@ func execute(ctx context.Context, program string, args ...string) error {
 func (r *rig) spawn(ctx context.Context, program string, args ...string) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	log, err := os.Create(r.path("server%d.log", len(r.servers)))
+	p, err := process.Start(process.Config{Name: program, Argv: append([]string{r.program(program)}, args...), Log: r.path("server%d.log", len(r.servers))})
 	if err != nil {
 		return err
 	}
-	cmd := exec.CommandContext(ctx, r.program(program), args...)
-	cmd.Stdout, cmd.Stderr = log, log
-	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	if err := cmd.Start(); err != nil {
-		return errors.Join(err, log.Close())
-	}
-	r.servers = append(r.servers, &server{cmd: cmd})
-	r.onClose(func() { _ = cmd.Wait() }) // It was killed when ctx ended.
-	return log.Close()
+	r.servers = append(r.servers, &server{Process: p})
+	context.AfterFunc(ctx, p.Kill)
+	r.onClose(p.Kill)
+	return nil
 }
 
 // freeze stops a server for d, or for good if d is negative. Its sockets stay
 // open, so the others see only silence.
-func (r *rig) freeze(ctx context.Context, server int, d time.Duration) error {
+func (r *rig) freeze(ctx context.Context, server int, d time.Duration) {
 	s := r.servers[server]
-	s.gone = d < 0
-	if err := s.cmd.Process.Signal(syscall.SIGSTOP); err != nil || s.gone {
-		return err
+	s.Signal(syscall.SIGSTOP)
+	if s.gone = d < 0; !s.gone {
+		sleep(ctx, d)
+		s.Signal(syscall.SIGCONT)
 	}
-	sleep(ctx, d)
-	return s.cmd.Process.Signal(syscall.SIGCONT)
 }
 
 // leader waits until a server leads in the highest term that any has reached.
@@ -212,7 +212,7 @@ func (r *rig) cpu() (own, servers time.Duration, err error) {
 		return time.Duration(stat.CPUTime() * float64(time.Second))
 	}
 	for _, s := range r.servers {
-		servers += read(s.cmd.Process.Pid)
+		servers += read(s.PID())
 	}
 	own = read(os.Getpid())
 	return own, servers, err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -11,6 +12,8 @@ import (
 	"time"
 
 	hdr "github.com/HdrHistogram/hdrhistogram-go"
+
+	"tidewater.example/tidewater/internal/offer"
 )
 
 const (
@@ -94,6 +97,7 @@ type usage struct {
 // run is one trial in progress.
 type run struct {
 	trial
+	began         time.Time
 	rig           *rig
 	cluster       cluster
 	ledger        *ledger
@@ -122,7 +126,7 @@ func (t trial) run(ctx context.Context, s system, dir string) (_ outcome, err er
 	}
 	began := time.Now()
 	// One more phase than planned takes what arrives after the load has ended.
-	r := &run{trial: t, rig: rig, cluster: c, ledger: newLedger(func() time.Duration { return time.Since(began) }, len(t.phases)+1, t.receivers)}
+	r := &run{trial: t, began: began, rig: rig, cluster: c, ledger: newLedger(func() time.Duration { return time.Since(began) }, len(t.phases)+1, t.receivers)}
 	return r.measure(ctx, cancel)
 }
 
@@ -228,9 +232,7 @@ func (r *run) runPhase(ctx context.Context, p phase) (usage, error) {
 		}
 		// The last acknowledgment before the fault must fall inside the phase.
 		sleep(ctx, 20*time.Millisecond)
-		if err := r.rig.freeze(ctx, r.leader, p.freeze); err != nil {
-			return usage{}, err
-		}
+		r.rig.freeze(ctx, r.leader, p.freeze)
 	}
 	sleep(ctx, p.length-time.Since(began))
 	if err := r.findLeader(ctx); err != nil {
@@ -254,13 +256,8 @@ func (r *run) findLeader(ctx context.Context) (err error) {
 func (r *run) openLoop(ctx, offering context.Context) {
 	random := rand.New(rand.NewPCG(1, 1))
 	window := make(chan struct{}, openWindow)
-	for due := r.ledger.now(); offering.Err() == nil; {
-		due += time.Duration(random.ExpFloat64() / r.rate * float64(time.Second))
-		// time.Sleep may be a millisecond late, which would count as waiting.
-		for early := due - r.ledger.now(); early > 0; early = due - r.ledger.now() {
-			span := syscall.NsecToTimespec(early.Nanoseconds())
-			_ = syscall.Nanosleep(&span, nil) // The loop resumes an interrupted sleep.
-		}
+	arrivals := offer.Arrivals{Random: random, From: r.ledger.now(), To: math.MaxInt64, PerSecond: r.rate}
+	for due := range (offer.Clock{Origin: r.began, Sleep: sleepExactly}).Pace(offering, arrivals) {
 		client, command := random.IntN(clients), r.ledger.issue(due)
 		r.load.Go(func() {
 			window <- struct{}{}
@@ -268,6 +265,13 @@ func (r *run) openLoop(ctx, offering context.Context) {
 			<-window
 		})
 	}
+}
+
+// sleepExactly may wake early. time.Sleep may be a millisecond late, which would
+// count as waiting.
+func sleepExactly(d time.Duration) {
+	span := syscall.NsecToTimespec(d.Nanoseconds())
+	_ = syscall.Nanosleep(&span, nil)
 }
 
 func (r *run) submit(ctx context.Context, client int, command []byte) {

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater"
-	"tidewater.example/tidewater/internal/wake"
+	"tidewater.example/tidewater/internal/offer"
 )
 
 // sender is one client and what it saw.
@@ -46,15 +46,10 @@ func (s *sender) offer(ctx context.Context) {
 
 // openLoop sends each command when it is due, or as soon as pushback allows.
 func (s *sender) openLoop(ctx context.Context) {
-	gap := float64(time.Second) * float64(s.Clients) / s.Rate
-	for due := s.now(); ctx.Err() == nil; {
-		due += time.Duration(min(rand.ExpFloat64()*gap, float64(s.to)))
-		now := s.now()
-		if max(due, now) >= s.to {
+	arrivals := offer.Arrivals{Random: rand.New(rand.NewPCG(rand.Uint64(), 0)), From: s.now(), To: s.to, PerSecond: s.Rate / float64(s.Clients)}
+	for due := range (offer.Clock{Origin: s.origin}).Pace(ctx, arrivals) {
+		if s.now() >= s.to || ctx.Err() != nil {
 			return
-		}
-		if due > now {
-			_ = wake.After(ctx, due-now) // send reports the end of ctx
 		}
 		s.send(ctx, due, func() {})
 	}

@@ -19,6 +19,7 @@ import (
 	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/loopback"
+	"tidewater.example/tidewater/internal/process"
 	"tidewater.example/tidewater/internal/transport"
 	"tidewater.example/tidewater/internal/vfs"
 	"tidewater.example/tidewater/internal/wake"
@@ -44,7 +45,7 @@ type Cluster struct {
 	Dir   string
 	Nodes Nodes
 	// Processes are those that Start started, in the order of Nodes.
-	Processes []*Process
+	Processes []*process.Process
 
 	release []func()
 }

@@ -15,6 +15,7 @@ import (
 
 	"tidewater.example/tidewater/internal/lab/scenario"
 	"tidewater.example/tidewater/internal/lab/worker"
+	"tidewater.example/tidewater/internal/process"
 )
 
 // fate is what the scenario wants of a node.
@@ -45,7 +46,7 @@ type node struct {
 
 	// These belong to supervise.
 	fate    fate
-	process *process
+	process *process.Process
 	failed  bool
 	// stopped says that the last signal to the process was SIGSTOP.
 	stopped bool
@@ -60,7 +61,7 @@ func (n *node) supervise(ctx context.Context) {
 	for {
 		var exited <-chan struct{}
 		if n.process != nil {
-			exited = n.process.exited
+			exited = n.process.Done()
 		}
 		var err error
 		select {
@@ -129,7 +130,7 @@ func (n *node) meet(next fate) (err error) {
 		n.signal(syscall.SIGSTOP)
 	}
 	if n.process != nil && next.killed == nil && !reflect.DeepEqual(last.order, next.order) {
-		n.process.send(next.order)
+		send(n.process, next.order)
 	}
 	n.fate = next
 	return err
@@ -137,21 +138,20 @@ func (n *node) meet(next fate) (err error) {
 
 func (n *node) start() (err error) {
 	n.crashed.Store(false)
-	threads := threadsFor(n.spec.Member.Kind, len(n.run.nodes))
-	n.process, err = spawn(n.run.Worker, n.spec, threads, n.logFile, func(r worker.Report) { n.report.Store(&r) })
+	n.process, err = n.spawn()
 	return err
 }
 
 func (n *node) signal(s syscall.Signal) {
 	if n.process != nil {
-		n.process.signal(s)
+		n.process.Signal(s)
 		n.stopped = s == syscall.SIGSTOP
 	}
 }
 
 func (n *node) kill() {
 	if n.process != nil {
-		n.process.kill()
+		n.process.Kill()
 	}
 	n.forget()
 }
@@ -159,7 +159,7 @@ func (n *node) kill() {
 // end stops a process that runs, and kills one that is only waiting for that.
 func (n *node) end() {
 	if n.process != nil && n.fate.killed == nil {
-		if n.process.stop(); n.process.err != nil {
+		if stop(n.process); n.process.ExitCode() != 0 {
 			n.crash()
 		}
 	}
@@ -172,32 +172,22 @@ func (n *node) forget() {
 }
 
 func (n *node) crash() {
-	text, _ := os.ReadFile(n.logFile)
-	n.run.fail("%s ended by itself (%v): %s", n.spec.Member.Name, n.process.err, lastWords(string(text)))
+	n.run.fail("%s", strings.ReplaceAll(n.process.Exited().Error(), n.logFile, n.keptLog()))
 	n.forget()
 	n.failed = true
 	n.crashed.Store(true)
 }
 
-// lastWords finds the line of a log that says why its process ended.
-func lastWords(log string) string {
-	var words string
-	for line := range strings.Lines(log) {
-		if words = strings.TrimSpace(line); strings.HasPrefix(line, "panic: ") || strings.HasPrefix(line, "fatal error: ") {
-			break
-		}
-	}
-	return words
-}
+// keptLog is where the node's log is after the run, if it is kept.
+func (n *node) keptLog() string { return filepath.Join(n.run.Out, "logs", n.spec.Member.Name+".log") }
 
 func (n *node) keepLog() {
 	if !n.failed && !n.run.KeepLogs {
 		return
 	}
-	folder := filepath.Join(n.run.Out, "logs")
 	text, err := os.ReadFile(n.logFile)
 	if err == nil {
-		err = errors.Join(os.MkdirAll(folder, 0o755), os.WriteFile(filepath.Join(folder, n.spec.Member.Name+".log"), text, 0o644))
+		err = errors.Join(os.MkdirAll(filepath.Dir(n.keptLog()), 0o755), os.WriteFile(n.keptLog(), text, 0o644))
 	}
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		n.run.say("the log of %s is lost: %v", n.spec.Member.Name, err)

@@ -2,18 +2,16 @@ package lab
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"os"
-	"os/exec"
 	"runtime"
 	"syscall"
 	"time"
 
-	"tidewater.example/tidewater/internal/devcluster"
 	"tidewater.example/tidewater/internal/lab/scenario"
 	"tidewater.example/tidewater/internal/lab/worker"
+	"tidewater.example/tidewater/internal/process"
 )
 
 // A thousand processes with a thread for every CPU would use up the process ids.
@@ -46,65 +44,30 @@ func threadsFor(kind scenario.Kind, nodes int) int {
 // stopWait is how long a process gets to write its last records.
 const stopWait = 10 * time.Second
 
-// process is one life of a node.
-type process struct {
-	command *exec.Cmd
-	input   io.WriteCloser
-	// exited is closed when the process is gone, and err then says how.
-	exited chan struct{}
-	err    error
+// spawn starts a node's worker, and gives it its spec.
+func (n *node) spawn() (*process.Process, error) {
+	threads := threadsFor(n.spec.Member.Kind, len(n.run.nodes))
+	p, err := process.Start(process.Config{
+		Name: n.spec.Member.Name, Argv: n.run.Worker, Env: append(os.Environ(), fmt.Sprintf("GOMAXPROCS=%d", threads)), Log: n.logFile,
+		Read: func(output io.Reader) {
+			reports := json.NewDecoder(output)
+			for report := (worker.Report{}); reports.Decode(&report) == nil; {
+				n.report.Store(new(report))
+			}
+		},
+	})
+	if err == nil {
+		send(p, n.spec)
+	}
+	return p, err
 }
 
-// spawn starts a worker, which appends its messages to logFile.
-func spawn(argv []string, spec worker.Spec, threads int, logFile string, reported func(worker.Report)) (*process, error) {
-	log, err := os.OpenFile(logFile, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
-	if err != nil {
-		return nil, err
-	}
-	defer func() { _ = log.Close() }()
-	p := &process{command: exec.Command(argv[0], argv[1:]...), exited: make(chan struct{})}
-	p.command.Env = append(os.Environ(), fmt.Sprintf("GOMAXPROCS=%d", threads))
-	p.command.Stderr = log
-	p.command.SysProcAttr = devcluster.ChildAttributes()
-	if p.input, err = p.command.StdinPipe(); err != nil {
-		return nil, err
-	}
-	output, err := p.command.StdoutPipe()
-	if err != nil {
-		return nil, errors.Join(err, p.input.Close())
-	}
-	if err := p.command.Start(); err != nil {
-		return nil, err
-	}
-	p.send(spec)
-	go func() {
-		reports := json.NewDecoder(output)
-		for report := (worker.Report{}); reports.Decode(&report) == nil; {
-			reported(report)
-		}
-		p.err = p.command.Wait()
-		close(p.exited)
-	}()
-	return p, nil
-}
+// send fails only on a process that has exited, which its Done tells.
+func send(p *process.Process, message any) { _ = json.NewEncoder(p.Input).Encode(message) }
 
-// send and signal fail only on a process that has exited, which exited tells.
-func (p *process) send(message any) { _ = json.NewEncoder(p.input).Encode(message) }
-
-func (p *process) signal(s syscall.Signal) { _ = p.command.Process.Signal(s) }
-
-func (p *process) kill() {
-	p.signal(syscall.SIGKILL)
-	<-p.exited
-}
-
-// stop lets the process finish its records.
-func (p *process) stop() {
-	_ = p.input.Close()
-	p.signal(syscall.SIGCONT)
-	select {
-	case <-p.exited:
-	case <-time.After(stopWait):
-		p.kill()
-	}
+// stop lets a worker finish its records.
+func stop(p *process.Process) {
+	_ = p.Input.Close()
+	p.Signal(syscall.SIGCONT)
+	p.Await(stopWait)
 }

@@ -9,14 +9,12 @@ import (
 
 	"tidewater.example/tidewater"
 	"tidewater.example/tidewater/internal/lab/check"
+	"tidewater.example/tidewater/internal/offer"
 )
 
 const (
 	tick            = time.Millisecond
 	commandsPerTick = 10
-	// longestSleep bounds how long a client overlooks the end of the run. Waiting
-	// on the context instead would make all clients contend for its lock.
-	longestSleep = 100 * time.Millisecond
 )
 
 // Client is the part of tidewater.Client that takes a load.
@@ -39,20 +37,14 @@ type Tally struct {
 // recorded with the times at which they were due, so the wait is not hidden.
 func (s *Source) Offer(ctx context.Context, client Client, zero time.Time, log *check.ClientLog, tally *Tally) {
 	answers := &answers{log: log, tally: tally, early: map[uint64]tidewater.Result{}}
-	for n := uint64(0); ; n++ {
-		at, payload, ok := s.Next()
-		if !ok {
-			_ = client.Flush(ctx) // What it leaves unanswered shows in the records.
-			return
-		}
-		due := zero.Add(at)
-		if !s.await(ctx, zero, at) {
-			return
-		}
+	var sent uint64
+	for at := range (offer.Clock{Origin: zero, WakeAt: s.wakeAt}).Pace(ctx, s.Arrivals()) {
+		n, payload := sent, s.Payload()
+		sent++
 		if !s.plan.scenario.Load.Dispatch {
 			log.Mark(payload)
 		}
-		log.Sent(due, payload)
+		log.Sent(zero.Add(at), payload)
 		tally.Offered.Add(1)
 		if ctx.Err() != nil {
 			continue // It was due all the same, and stays without an answer.
@@ -66,23 +58,16 @@ func (s *Source) Offer(ctx context.Context, client Client, zero time.Time, log *
 			done(tidewater.Result{At: time.Now(), Err: err})
 		}
 	}
+	_ = client.Flush(ctx) // What it leaves unanswered shows in the records.
 }
 
-// await sleeps until a command is due, and reports false if ctx ends first.
-//
-// Under a heavy load it wakes only on whole ticks, so that one wake-up of the
-// process serves many clients. The lateness counts as part of the wait.
-func (s *Source) await(ctx context.Context, zero time.Time, at time.Duration) bool {
-	if s.plan.scenario.Load.RateAt(at)*tick.Seconds() >= commandsPerTick {
-		at = (at + s.plan.scenario.Warmup).Truncate(tick) + tick - s.plan.scenario.Warmup
+// wakeAt is a whole tick under a heavy load, so that one wake-up of the process
+// serves many clients. The lateness counts as part of the wait.
+func (s *Source) wakeAt(due time.Duration) time.Duration {
+	if s.plan.scenario.Load.RateAt(due)*tick.Seconds() < commandsPerTick {
+		return due
 	}
-	for wait := at - time.Since(zero); wait > 0; wait = at - time.Since(zero) {
-		if ctx.Err() != nil {
-			return false
-		}
-		time.Sleep(min(wait, longestSleep))
-	}
-	return true
+	return (due + s.plan.scenario.Warmup).Truncate(tick) + tick - s.plan.scenario.Warmup
 }
 
 // answers records results in the order of their commands, which a refusal may overtake.

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/internal/lab/scenario"
+	"tidewater.example/tidewater/internal/offer"
 )
 
 // keys is how many different keys the payloads name.
@@ -67,8 +68,7 @@ type Source struct {
 	plan    *Plan
 	bytes   *rand.ChaCha8
 	random  *rand.Rand
-	peak    float64 // the client's highest rate
-	seconds float64 // when the last command was due
+	client  int
 	payload []byte
 }
 
@@ -78,33 +78,22 @@ func (p *Plan) Source(client int) *Source {
 	binary.LittleEndian.PutUint64(seed[:], uint64(p.scenario.Seed))
 	binary.LittleEndian.PutUint64(seed[8:], uint64(client))
 	bytes := rand.NewChaCha8(seed)
-	return &Source{
-		plan: p, bytes: bytes, random: rand.New(bytes),
-		peak:    p.scenario.Load.PeakRate() * p.clients.share(client),
-		seconds: -p.scenario.Warmup.Seconds(),
+	return &Source{plan: p, bytes: bytes, random: rand.New(bytes), client: client}
+}
+
+// Arrivals returns when the commands are due, counted from the end of the warm-up.
+func (s *Source) Arrivals() offer.Arrivals {
+	sc, peak := s.plan.scenario, s.plan.scenario.Load.PeakRate()
+	return offer.Arrivals{
+		Random: s.random, From: -sc.Warmup, To: sc.Duration, PerSecond: peak * s.plan.clients.share(s.client),
+		Share: func(at time.Duration) float64 { return sc.Load.RateAt(at) / peak },
 	}
 }
 
-// Next returns the next command and when it is due, counted from the end of the
-// warm-up, or false at the end of the run. The payload is lent until the next call.
-func (s *Source) Next() (due time.Duration, payload []byte, ok bool) {
-	load := s.plan.scenario.Load
-	for s.peak > 0 {
-		// Arrivals are drawn at the peak rate, and thinned to the rate in force.
-		s.seconds += s.random.ExpFloat64() / s.peak
-		if s.seconds >= s.plan.scenario.Duration.Seconds() {
-			break
-		}
-		due = time.Duration(s.seconds * float64(time.Second))
-		if s.random.Float64()*load.PeakRate() < load.RateAt(due) {
-			return due, s.fill(load.Sizes[s.plan.sizes.draw(s.random)].Bytes), true
-		}
-	}
-	return 0, nil, false
-}
-
-// fill makes a payload of random bytes. If it has room, it opens with a key.
-func (s *Source) fill(size int) []byte {
+// Payload makes the next one, of random bytes, and lends it until the next call. If
+// it has room, it opens with a key.
+func (s *Source) Payload() []byte {
+	size := s.plan.scenario.Load.Sizes[s.plan.sizes.draw(s.random)].Bytes
 	s.payload = slices.Grow(s.payload[:0], size)[:size]
 	_, _ = s.bytes.Read(s.payload) // It never fails.
 	key := s.plan.keys.draw(s.random)

@@ -31,9 +31,9 @@ func TestArrivalsFollowRateSkewAndSizes(t *testing.T) {
 	got := map[string]float64{}
 	for client, name := range []string{"first client", "second client"} {
 		source := plan(t).Source(client)
-		for due, payload, ok := source.Next(); ok; due, payload, ok = source.Next() {
+		for due := range source.Arrivals().All() {
 			got[name]++
-			if len(payload) == 0 {
+			if len(source.Payload()) == 0 {
 				got["empty"]++
 			}
 			if due < 0 {
@@ -56,8 +56,7 @@ func TestPayloadsRepeatWithTheSeedAndDoNotCompress(t *testing.T) {
 	payloads := func(client int) (all []byte) {
 		source := plan(t).Source(client)
 		for range 1000 {
-			_, payload, _ := source.Next()
-			all = append(all, payload...)
+			all = append(all, source.Payload()...)
 		}
 		return all
 	}

@@ -1,9 +1,9 @@
-package devcluster
+package process
 
 import "syscall"
 
-// ChildAttributes keeps a terminal's interrupt from a node, which its parent
+// childAttributes keeps a terminal's interrupt from a node, which its parent
 // stops in good order, and ends the node if the parent is killed.
-func ChildAttributes() *syscall.SysProcAttr {
+func childAttributes() *syscall.SysProcAttr {
 	return &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 }
