@@ -10,7 +10,7 @@ import (
 	"strings"
 	"testing"
 
-	"tidewater.example/tidewater/internal/admin"
+	"tidewater.example/tidewater/internal/health"
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/transport"
 )
@@ -163,7 +163,7 @@ func (s *site) blackout() {
 	s.powerOff(cores...)
 	s.start(cores[:6]...)
 	s.awaitStatus("the cores name the one that they miss", func(r report) bool {
-		return r.count(admin.Recovering) == 6 && strings.Contains(strings.Join(r.Problems, "\n"), "reconnect west-2")
+		return r.count(health.Recovering) == 6 && strings.Contains(strings.Join(r.Problems, "\n"), "reconnect west-2")
 	})
 }
 

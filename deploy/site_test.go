@@ -17,8 +17,8 @@ import (
 	"time"
 
 	"tidewater.example/tidewater"
-	"tidewater.example/tidewater/internal/admin"
 	"tidewater.example/tidewater/internal/devcluster"
+	"tidewater.example/tidewater/internal/health"
 	"tidewater.example/tidewater/internal/loopback"
 	"tidewater.example/tidewater/internal/process"
 )
@@ -221,7 +221,7 @@ type report struct {
 }
 
 type nodeReport struct {
-	State  admin.State
+	State  health.State
 	Detail struct {
 		Revocations int
 		Epoch       string
@@ -243,7 +243,7 @@ func (s *site) awaitStatus(what string, holds func(report) bool) (r report) {
 	return r
 }
 
-func (r report) count(states ...admin.State) (n int) {
+func (r report) count(states ...health.State) (n int) {
 	for _, node := range r.Nodes {
 		if slices.Contains(states, node.State) {
 			n++
@@ -256,7 +256,7 @@ func (r report) count(states ...admin.State) (n int) {
 func (s *site) awaitHealth() report {
 	s.t.Helper()
 	return s.awaitStatus("all is well", func(r report) bool {
-		return r.Leader != "" && r.count(admin.Ready, admin.Leading) == len(nodes)
+		return r.Leader != "" && r.count(health.Ready, health.Leading) == len(nodes)
 	})
 }
 

@@ -23,8 +23,8 @@ type issueCommand struct {
 }
 
 func (c *issueCommand) Run(context.Context) error {
-	if c.Count < 0 || c.Count > maxIssuedAtOnce/len(c.Names) {
-		return fmt.Errorf("--count must come to between 1 and %d files", maxIssuedAtOnce)
+	if err := checkCount(c.Count, c.Names); err != nil {
+		return err
 	}
 	if c.Valid <= 0 {
 		return errors.New("--valid must be more than zero")
@@ -42,6 +42,13 @@ func (c *issueCommand) Run(context.Context) error {
 	}
 	for _, name := range names {
 		fmt.Println(folder.CredentialsFile(name))
+	}
+	return nil
+}
+
+func checkCount(count int, stems []string) error {
+	if count < 0 || count > maxIssuedAtOnce/len(stems) {
+		return fmt.Errorf("--count must come to between 1 and %d names", maxIssuedAtOnce)
 	}
 	return nil
 }

@@ -35,7 +35,9 @@ type commandLine struct {
 
 	// Operate it.
 	Status statusCommand `cmd:"" help:"Show the cluster's state, what is wrong and what to do."`
-	Page   pageCommand   `cmd:"" help:"Show a node's live page in a browser on this machine."`
+	Page   pageCommand   `cmd:"" help:"Show the live page of the fleet, or of a node, in a browser on this machine."`
+	Expect expectCommand `cmd:"" help:"Have the fleet's view miss receivers that have never run."`
+	Retire retireCommand `cmd:"" help:"Stop missing receivers, or subscriptions, that have gone for good."`
 	Trim   trimCommand   `cmd:"" help:"Delete old commands from every core's log."`
 	Revoke revokeCommand `cmd:"" help:"Revoke credentials across the fleet."`
 

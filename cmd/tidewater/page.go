@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,16 +15,25 @@ import (
 
 type pageCommand struct {
 	clusterFlags
-	Node string `help:"The node's host:port, or its name with --dir." required:""`
+	Node string `help:"The node's host:port, or its name with --dir. Default: the page of the whole fleet."`
 	Port uint16 `help:"The port on 127.0.0.1 (default: a free one)."`
 }
 
-func (c *pageCommand) Run(ctx context.Context) error {
+func (c *pageCommand) viewer() (http.Handler, error) {
 	cluster, client, err := c.adminClient()
 	if err != nil {
-		return err
+		return nil, err
+	}
+	if c.Node == "" {
+		targets, err := cluster.targets(nil)
+		return client.FleetViewer(targets), err
 	}
 	address, err := cluster.address(c.Node)
+	return client.Viewer(address), err
+}
+
+func (c *pageCommand) Run(ctx context.Context) error {
+	viewer, err := c.viewer()
 	if err != nil {
 		return err
 	}
@@ -31,9 +41,9 @@ func (c *pageCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	server := &http.Server{Handler: client.Viewer(address), ReadHeaderTimeout: time.Minute}
+	server := &http.Server{Handler: viewer, ReadHeaderTimeout: time.Minute}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
-	fmt.Printf("open http://%s/ to see %s; interrupt to stop\n", listener.Addr(), c.Node)
+	fmt.Printf("open http://%s/ to see %s; interrupt to stop\n", listener.Addr(), cmp.Or(c.Node, "the fleet"))
 	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}

@@ -21,10 +21,27 @@ func (f clusterFlags) adminClient() (cluster, admin.Client, error) {
 	return c, admin.Client{Credentials: credentials}, err
 }
 
+// targets lists the nodes to ask for their status.
+func (c cluster) targets(receivers []string) (targets []admin.Target, err error) {
+	for _, n := range c.local {
+		targets = append(targets, admin.Target{Name: n.Name, Role: n.Role, Address: n.Address()})
+	}
+	for _, address := range c.cores {
+		targets = append(targets, admin.Target{Role: identity.Core, Address: address})
+	}
+	for _, address := range receivers {
+		targets = append(targets, admin.Target{Role: identity.Receiver, Address: address})
+	}
+	if len(targets) == 0 {
+		return nil, errors.New("give --cores: one address is enough to find the others")
+	}
+	return targets, nil
+}
+
 type statusCommand struct {
 	clusterFlags
 	Receivers addresses `help:"Receivers to ask as well." placeholder:"HOST:PORT,..."`
-	Fleet     bool      `help:"Ask every receiver, going from neighbor to neighbor. This may take more than 2 s."`
+	Fleet     bool      `help:"Show every receiver that is expected, from what it reports to the cores. This may take 5 s."`
 	JSON      bool      `help:"Print JSON, with each node's full status."`
 	Check     bool      `help:"Exit with status 1 if anything is wrong. Without it, only if no node answers."`
 }
@@ -34,20 +51,10 @@ func (c *statusCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	var targets []admin.Target
-	for _, n := range cluster.local {
-		targets = append(targets, admin.Target{Name: n.Name, Role: n.Role, Address: n.Address()})
+	targets, err := cluster.targets(c.Receivers)
+	if err != nil {
+		return err
 	}
-	for _, address := range cluster.cores {
-		targets = append(targets, admin.Target{Role: identity.Core, Address: address})
-	}
-	for _, address := range c.Receivers {
-		targets = append(targets, admin.Target{Role: identity.Receiver, Address: address})
-	}
-	if len(targets) == 0 {
-		return errors.New("give --cores: one address is enough to find the others")
-	}
-
 	report := client.Survey(ctx, targets, c.Fleet)
 	if c.JSON {
 		out := json.NewEncoder(os.Stdout)

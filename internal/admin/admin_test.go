@@ -15,7 +15,7 @@ import (
 	"tidewater.example/tidewater/internal/node"
 )
 
-func check(t *testing.T, err error) {
+func check(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
@@ -48,7 +48,7 @@ func serve(t *testing.T, credentials *identity.Credentials, describe func(*v1.No
 	return n
 }
 
-func table(t *testing.T, r Report) string {
+func table(t testing.TB, r Report) string {
 	var text strings.Builder
 	check(t, r.WriteTable(&text))
 	return text.String()
@@ -87,34 +87,6 @@ func TestSurveyFindsTheCoresAndSaysWhatIsWrong(t *testing.T) {
 	if wantText(t, table(t, r), "leader none", "nothing commits with fewer than 3"); r.Answered() {
 		t.Error("a closed node answered")
 	}
-}
-
-func TestSurveyWalksTheFleetAndDistrustsIt(t *testing.T) {
-	cluster := identitytest.New(t, 1)
-	neighbors := func(nodes ...*node.Node) (list []*v1.Neighbor) {
-		for _, n := range nodes {
-			list = append(list, &v1.Neighbor{Name: n.Name(), Address: n.Address()})
-		}
-		return list
-	}
-	far := serve(t, cluster.Credentials(identity.Receiver, "depot-10"), func(s *v1.NodeStatus) {
-		s.LagSeconds, s.LastIndex, s.Warnings = 30, 999, []string{"\x1b[2J\nAll is well."}
-		s.Agreement = &v1.Agreement{Leader: "depot-10", Leading: true, Voting: true, Ballot: 99}
-	})
-	impostor := serve(t, cluster.Credentials(identity.Receiver, "depot-11"), func(s *v1.NodeStatus) { s.Name = "core-1" })
-	near := serve(t, cluster.Credentials(identity.Receiver, "depot-9"), func(s *v1.NodeStatus) { s.Neighbors = neighbors(far, impostor) })
-	core := serve(t, cluster.Core(0), func(s *v1.NodeStatus) {
-		s.LastIndex, s.Neighbors = 5, neighbors(near)
-		s.Agreement = &v1.Agreement{Leader: "core-1", Leading: true, Voting: true}
-	})
-
-	r := Client{cluster.Credentials(identity.Operator, "admin")}.Survey(t.Context(), []Target{{Role: identity.Core, Address: core.Address()}}, true)
-	var states []string
-	for _, n := range r.Nodes {
-		states = append(states, n.Name+" "+string(n.State))
-	}
-	wantText(t, strings.Join(states, ", "), "core-1 leading, depot-9 ready, depot-10 lagging, depot-11 down")
-	wantText(t, table(t, r), "leader core-1, last index 5, 1 of 1", "depot-10: \ufffd[2J\ufffdAll is well.", "depot-11: its status is false")
 }
 
 func TestFolderIssuesRenewsAndRevokes(t *testing.T) {

@@ -56,7 +56,24 @@ func (c Client) Revoke(ctx context.Context, cores []string, revocations []byte) 
 	})
 }
 
+// ChangeRoster asks each core to expect and retire names. Value is how many receivers it then expects.
+func (c Client) ChangeRoster(ctx context.Context, cores []string, change *v1.ChangeRosterRequest) []Outcome {
+	return callEach(ctx, c, cores, tidewaterv1connect.NewRosterServiceClient, func(ctx context.Context, roster tidewaterv1connect.RosterServiceClient) (uint64, error) {
+		r, err := roster.ChangeRoster(ctx, connect.NewRequest(change))
+		if err != nil {
+			return 0, err
+		}
+		return uint64(r.Msg.GetExpected()), nil
+	})
+}
+
 func (c Client) callAll(ctx context.Context, cores []string, call func(context.Context, tidewaterv1connect.AdminServiceClient) (uint64, error)) []Outcome {
+	return callEach(ctx, c, cores, tidewaterv1connect.NewAdminServiceClient, call)
+}
+
+func callEach[Service any](ctx context.Context, c Client, cores []string,
+	newService func(connect.HTTPClient, string, ...connect.ClientOption) Service, call func(context.Context, Service) (uint64, error),
+) []Outcome {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	client := c.httpClient(identity.Core)
@@ -65,7 +82,7 @@ func (c Client) callAll(ctx context.Context, cores []string, call func(context.C
 	var calls sync.WaitGroup
 	for i, address := range cores {
 		calls.Go(func() {
-			value, err := call(ctx, tidewaterv1connect.NewAdminServiceClient(client, "https://"+address, connect.WithReadMaxBytes(maxAnswerBytes)))
+			value, err := call(ctx, newService(client, "https://"+address, connect.WithReadMaxBytes(maxAnswerBytes)))
 			outcomes[i] = Outcome{address, value, cause(err)}
 		})
 	}

@@ -12,8 +12,8 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/health"
 	"tidewater.example/tidewater/internal/identity"
-	"tidewater.example/tidewater/internal/stream"
 )
 
 // Report is a cluster's state.
@@ -27,36 +27,30 @@ type Report struct {
 	Voting int `json:"voting"`
 	// Problems say what is wrong and what to do, the gravest first.
 	Problems []string `json:"problems"`
-	// Nodes has the cores first, in their order.
+	// Fleet is set if the receivers' reports were asked for, and a core had them.
+	Fleet *Fleet `json:"fleet,omitempty"`
+	// Nodes has the cores first, in their order, and then the receivers, the worst first.
 	Nodes []Node `json:"nodes"`
 }
-
-// State sums a node up in a word.
-type State string
-
-// The states of a node.
-const (
-	Down       State = "down" // it gave no status
-	Recovering State = "recovering"
-	Waiting    State = "waiting"
-	Lagging    State = "lagging"
-	Leading    State = "leading"
-	Ready      State = "ready"
-)
 
 // Node is one node's part of a Report.
 type Node struct {
 	Name      string        `json:"name"`
 	Role      identity.Role `json:"role"`
 	Address   string        `json:"address"`
-	State     State         `json:"state"`
+	State     health.State  `json:"state"`
 	LastIndex uint64        `json:"last_index"`
-	// Error says why the node is Down.
-	Error  string `json:"error,omitempty"`
-	Detail Detail `json:"detail,omitzero"`
+	Neighbors int           `json:"neighbors"`
+	// Error says why the node is down.
+	Error string `json:"error,omitempty"`
+	// Problems say what is wrong with it, and what to do.
+	Problems []string `json:"problems,omitempty"`
+	// Reported is what a receiver has told the cores.
+	Reported *Reported `json:"reported,omitempty"`
+	Detail   Detail    `json:"detail,omitzero"`
 }
 
-// Detail is a node's own status, which is nil if it is Down.
+// Detail is a node's own status, which is nil if it is down or silent.
 type Detail struct{ *v1.NodeStatus }
 
 // MarshalJSON writes Protobuf's JSON, with the field names of the .proto file.
@@ -66,15 +60,20 @@ func (d Detail) MarshalJSON() ([]byte, error) {
 
 // Answered reports whether any node gave its status.
 func (r Report) Answered() bool {
-	return slices.ContainsFunc(r.Nodes, func(n Node) bool { return n.State != Down })
+	return slices.ContainsFunc(r.Nodes, func(n Node) bool { return n.Detail.NodeStatus != nil })
 }
 
 func newReport(credentials *identity.Credentials, answers []answer, now time.Time) Report {
 	r := Report{Cluster: credentials.Cluster(), Cores: credentials.Cores(), Problems: []string{}, Nodes: []Node{}}
 	answers = named(answers, credentials.CoreNames())
 	var ballot uint64
+	up := map[string]bool{}
 	for _, a := range answers {
-		n := Node{Name: a.Name, Role: a.Role, Address: a.Address, State: stateOf(a.status), LastIndex: a.status.GetLastIndex(), Detail: Detail{a.status}}
+		up[a.Name] = a.err == nil
+	}
+	for _, a := range answers {
+		n := Node{Name: a.Name, Role: a.Role, Address: a.Address, Problems: troubles(a, up)}
+		n.setStatus(a.status)
 		if a.err != nil {
 			n.Error = a.err.Error()
 		}
@@ -89,8 +88,10 @@ func newReport(credentials *identity.Credentials, answers []answer, now time.Tim
 			}
 		}
 	}
+	r.addFleet(answers)
+	slices.SortStableFunc(r.Nodes, worstFirst)
 	r.diagnoseQuorum()
-	r.diagnoseNodes(answers)
+	r.diagnoseNodes()
 	if self := credentials.Self(); self.RenewalDue(now) {
 		r.problem("The credentials in use, those of %s, end at %s. Renew them with tidewater issue --renew.", self, self.Expiry.Format(time.RFC3339))
 	}
@@ -122,20 +123,22 @@ func compareNames(a, b string) int {
 	return cmp.Or(cmp.Compare(stem(a), stem(b)), cmp.Compare(len(a), len(b)), cmp.Compare(a, b))
 }
 
-func stateOf(s *v1.NodeStatus) State {
-	switch {
-	case s == nil:
-		return Down
-	case s.GetAgreement() != nil && !s.GetAgreement().GetVoting():
-		return Recovering
-	case s.GetWaitingFor() != "":
-		return Waiting
-	case s.GetLagSeconds() > stream.Promise.Seconds():
-		return Lagging
-	case s.GetAgreement().GetLeading():
-		return Leading
+func (n *Node) setStatus(s *v1.NodeStatus) {
+	n.State, n.LastIndex, n.Neighbors, n.Detail = health.StateOf(s), s.GetLastIndex(), len(s.GetNeighbors()), Detail{s}
+}
+
+// worstFirst leaves the cores in their order, before all receivers.
+func worstFirst(a, b Node) int {
+	if a.Role == identity.Core || b.Role == identity.Core {
+		return cmp.Compare(a.Role, b.Role)
 	}
-	return Ready
+	lag := func(n Node) float64 {
+		if n.State.Good() {
+			return 0
+		}
+		return n.Detail.GetLagSeconds()
+	}
+	return cmp.Or(health.Compare(a.State, b.State), cmp.Compare(lag(b), lag(a)), len(b.Problems)-len(a.Problems), compareNames(a.Name, b.Name))
 }
 
 func inTouchWithLeader(a *v1.Agreement) bool {
@@ -160,20 +163,16 @@ func (r *Report) diagnoseQuorum() {
 }
 
 // diagnoseNodes says each thing once, with all the nodes that it is true of.
-func (r *Report) diagnoseNodes(answers []answer) {
+func (r *Report) diagnoseNodes() {
 	const namesShown = 7
-	up := map[string]bool{}
-	for _, a := range answers {
-		up[a.Name] = a.err == nil
-	}
 	var texts []string
 	nodes := map[string][]string{}
-	for _, a := range answers {
-		for _, text := range troubles(a, up) {
+	for _, n := range r.Nodes {
+		for _, text := range n.Problems {
 			if nodes[text] == nil {
 				texts = append(texts, text)
 			}
-			nodes[text] = append(nodes[text], a.Name)
+			nodes[text] = append(nodes[text], n.Name)
 		}
 	}
 	for _, text := range texts {
@@ -195,10 +194,10 @@ func troubles(a answer, up map[string]bool) (texts []string) {
 		return []string{"nothing listens at its address. Start the node, and read its log to learn why it stopped."}
 	case a.err != nil:
 		return []string{a.err.Error()}
-	case a.status.GetWaitingFor() != "":
-		texts = append(texts, a.status.GetWaitingFor())
-	case stateOf(a.status) == Lagging:
-		texts = append(texts, "behind the stream. It catches up by itself; if the lag grows, check its line, its processor and its application.")
+	}
+	texts = health.Advice(a.status)
+	if a.viewErr != nil {
+		texts = append(texts, fmt.Sprintf("did not tell of its receivers, so they may show as silent: %v", a.viewErr))
 	}
 	for _, core := range a.status.GetAgreement().GetCores() {
 		if !core.GetConnected() && core.GetName() != a.Name && up[core.GetName()] {

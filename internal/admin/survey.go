@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"fmt"
+	"net/http"
 	"sync"
 	"time"
 
@@ -16,9 +17,9 @@ import (
 const (
 	// surveyTimeout leaves time to start and to print within the promised 2 s.
 	surveyTimeout = 1500 * time.Millisecond
-	// maxSurveyed bounds a walk of the fleet, whatever its nodes claim.
-	maxSurveyed = 50_000
-	maxAsking   = 256
+	// fleetTimeout does the same within 5 s, and maxFleetBytes bounds a core's part of the fleet.
+	fleetTimeout  = 4 * time.Second
+	maxFleetBytes = 256 << 20
 )
 
 // Target is a node to ask for its status.
@@ -34,18 +35,22 @@ type answer struct {
 	Target
 	status *v1.NodeStatus
 	err    error
+	// view is a core's part of the fleet, if that was asked for, and viewErr why there is none.
+	view    *v1.FleetResponse
+	viewErr error
 }
 
 // Survey asks the targets for their status, and the cores that they name if some
-// are missing, all within 2 s. With fleet it also walks the overlay from
-// neighbor to neighbor, and takes as long as that needs.
+// are missing, all within 2 s. With fleet it also asks the cores what the
+// receivers have reported to them, within 5 s.
 func (c Client) Survey(ctx context.Context, targets []Target, fleet bool) Report {
-	if !fleet {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, surveyTimeout)
-		defer cancel()
+	timeout := surveyTimeout
+	if fleet {
+		timeout = fleetTimeout
 	}
-	s := &survey{client: c, fleet: fleet, asking: make(chan struct{}, maxAsking), asked: map[string]bool{}}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	s := &survey{client: c, fleet: fleet, asked: map[string]bool{}}
 	cores := 0
 	for _, t := range targets {
 		if t.Role == identity.Core {
@@ -61,7 +66,6 @@ func (c Client) Survey(ctx context.Context, targets []Target, fleet bool) Report
 type survey struct {
 	client           Client
 	fleet, findCores bool
-	asking           chan struct{} // holds a token for each call in progress
 	calls            sync.WaitGroup
 
 	mu      sync.Mutex      // guards the fields below
@@ -73,47 +77,47 @@ func (s *survey) ask(ctx context.Context, targets []Target) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, t := range targets {
-		if t.Address == "" || s.asked[t.Address] || len(s.answers) == maxSurveyed {
+		if t.Address == "" || s.asked[t.Address] {
 			continue
 		}
 		s.asked[t.Address] = true
 		slot := len(s.answers)
 		s.answers = append(s.answers, answer{})
 		s.calls.Go(func() {
-			s.asking <- struct{}{}
-			status, err := s.client.status(ctx, t)
-			<-s.asking
+			a := s.visit(ctx, t)
 			s.mu.Lock()
-			s.answers[slot] = answer{t, status, err}
-			s.mu.Unlock()
-			s.ask(ctx, s.leads(status))
+			defer s.mu.Unlock()
+			s.answers[slot] = a
 		})
 	}
 }
 
-// leads returns the further nodes to ask, from a status that may be nil.
-func (s *survey) leads(status *v1.NodeStatus) (targets []Target) {
+func (s *survey) visit(ctx context.Context, t Target) answer {
+	client := s.client.httpClient(t.Role)
+	defer client.CloseIdleConnections()
+	a := answer{Target: t}
+	if a.status, a.err = s.client.status(ctx, client, t); a.err != nil || t.Role != identity.Core {
+		return a
+	}
 	if s.findCores {
-		for _, core := range status.GetAgreement().GetCores() {
-			targets = append(targets, Target{core.GetName(), identity.Core, core.GetAddress()})
+		for _, core := range a.status.GetAgreement().GetCores() {
+			s.ask(ctx, []Target{{core.GetName(), identity.Core, core.GetAddress()}})
 		}
 	}
 	if s.fleet {
-		for _, n := range status.GetNeighbors() {
-			if s.client.Credentials.CheckHolder(n.GetName(), identity.Receiver) == nil {
-				targets = append(targets, Target{n.GetName(), identity.Receiver, n.GetAddress()})
-			}
+		r, err := tidewaterv1connect.NewFleetServiceClient(client, "https://"+t.Address, connect.WithReadMaxBytes(maxFleetBytes)).
+			Fleet(ctx, connect.NewRequest(&v1.FleetRequest{}))
+		if a.viewErr = cause(err); err == nil {
+			a.view = r.Msg
 		}
 	}
-	return targets
+	return a
 }
 
 // status believes a node's name and role only as far as its certificate goes.
-func (c Client) status(ctx context.Context, t Target) (*v1.NodeStatus, error) {
+func (c Client) status(ctx context.Context, client *http.Client, t Target) (*v1.NodeStatus, error) {
 	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
-	client := c.httpClient(t.Role)
-	defer client.CloseIdleConnections()
 	r, err := tidewaterv1connect.NewStatusServiceClient(client, "https://"+t.Address, connect.WithReadMaxBytes(maxAnswerBytes)).
 		Status(ctx, connect.NewRequest(&v1.StatusRequest{}))
 	if err != nil {

@@ -15,14 +15,17 @@ import (
 // WriteTable writes the report for a person at a terminal.
 func (r Report) WriteTable(w io.Writer) error {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
-	fmt.Fprintf(table, "cluster %s: leader %s, last index %d, %d of %d cores voting\n\n",
+	fmt.Fprintf(table, "cluster %s: leader %s, last index %d, %d of %d cores voting\n",
 		r.Cluster, Plain(cmp.Or(r.Leader, "none")), r.LastIndex, r.Voting, r.Cores)
-	fmt.Fprintln(table, "NODE\tADDRESS\tSTATE\tINDEX\tLAG\tNEIGHBORS\tLOG\tDISK FREE\tCERTIFICATE UNTIL")
+	if r.Fleet != nil {
+		fmt.Fprintln(table, r.Fleet)
+	}
+	fmt.Fprintln(table, "\nNODE\tADDRESS\tSTATE\tINDEX\tLAG\tNEIGHBORS\tLOG\tDISK FREE\tCERTIFICATE UNTIL")
 	for _, n := range r.Nodes {
 		index, lag, neighbors, log, free, until := "-", "-", "-", "-", "-", "-"
 		if s := n.Detail.NodeStatus; s != nil {
-			index, neighbors = fmt.Sprint(n.LastIndex), fmt.Sprint(len(s.GetNeighbors()))
-			lag = time.Duration(s.GetLagSeconds() * float64(time.Second)).Round(time.Millisecond).String()
+			index, neighbors = fmt.Sprint(n.LastIndex), fmt.Sprint(n.Neighbors)
+			lag = duration(s.GetLagSeconds())
 			until = s.GetCertificateExpiry().AsTime().Format(time.DateOnly)
 		}
 		if a := n.Detail.GetAgreement(); a != nil {
@@ -30,6 +33,7 @@ func (r Report) WriteTable(w io.Writer) error {
 		}
 		fmt.Fprintln(table, strings.Join([]string{Plain(n.Name), Plain(n.Address), string(n.State), index, lag, neighbors, log, free, until}, "\t"))
 	}
+	r.writeSubscriptions(table)
 	fmt.Fprintln(table)
 	for _, problem := range r.Problems {
 		fmt.Fprintln(table, "!", Plain(problem))
@@ -38,6 +42,33 @@ func (r Report) WriteTable(w io.Writer) error {
 		fmt.Fprintln(table, "All is well.")
 	}
 	return table.Flush()
+}
+
+// writeSubscriptions lists those that have a name, or are late.
+func (r Report) writeSubscriptions(table io.Writer) {
+	heading := "\nNODE\tSUBSCRIPTION\tSUBSCRIBERS\tAPPLIED\tCOMMANDS BEHIND\tLAG\tCAUSE\n"
+	for _, n := range r.Nodes {
+		for _, p := range n.Detail.GetProgress() {
+			if p.GetName() == "" && p.GetCause() == "" {
+				continue
+			}
+			applied, behind, lag := "-", "-", "-"
+			if p.GetNextIndex() > 0 {
+				applied, behind, lag = fmt.Sprint(p.GetNextIndex()-1), fmt.Sprint(p.GetLagCommands()), duration(p.GetLagSeconds())
+			}
+			name := cmp.Or(p.GetName(), "(no name, "+cmp.Or(p.GetHolder(), "embedded")+")")
+			fmt.Fprintf(table, "%s%s\t%s\t%d\t%s\t%s\t%s\t%s\n", heading, Plain(n.Name), Plain(name), p.GetSubscribers(), applied, behind, lag, Plain(cmp.Or(p.GetCause(), "-")))
+			heading = ""
+		}
+	}
+}
+
+func duration(seconds float64) string {
+	d := time.Duration(seconds * float64(time.Second))
+	if d >= time.Minute {
+		return d.Round(time.Second).String()
+	}
+	return d.Round(time.Millisecond).String()
 }
 
 // Plain replaces what a terminal would act on, in a text from another machine.

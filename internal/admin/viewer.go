@@ -1,13 +1,17 @@
 package admin
 
 import (
+	"encoding/json"
 	"net"
 	"net/http"
 	"net/http/httputil"
 	"net/url"
+	"slices"
+	"sync"
 
 	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
 	"tidewater.example/tidewater/internal/identity"
+	"tidewater.example/tidewater/internal/pages"
 )
 
 // Viewer passes a local browser's requests on to a node, with the client's
@@ -22,9 +26,37 @@ func (c Client) Viewer(address string) http.Handler {
 		},
 	}
 	readable := http.NewServeMux()
-	for _, path := range []string{"/{$}", "/node.js", "/node.css", "/metrics", "/healthz", "/readyz", tidewaterv1connect.StatusServiceStatusProcedure} {
+	for _, path := range append(pages.Node.Patterns(), "/metrics", "/healthz", "/readyz", tidewaterv1connect.StatusServiceStatusProcedure) {
 		readable.Handle("GET "+path, proxy)
 	}
+	return onlyAsLocalhost(readable)
+}
+
+// FleetViewer serves the fleet's page to a local browser. It asks all cores, so the
+// page works while any one is up.
+func (c Client) FleetViewer(targets []Target) http.Handler {
+	mux := http.NewServeMux()
+	for _, pattern := range pages.Fleet.Patterns() {
+		mux.Handle("GET "+pattern, pages.Fleet)
+	}
+	var surveying sync.Mutex // guards targets
+	mux.HandleFunc("GET /fleet.json", func(w http.ResponseWriter, r *http.Request) {
+		surveying.Lock()
+		report := c.Survey(r.Context(), targets, true)
+		for _, n := range report.Nodes { // the cores that were given may be the next to fail
+			known := func(t Target) bool { return t.Address == n.Address }
+			if n.Role == identity.Core && !slices.ContainsFunc(targets, known) {
+				targets = append(targets, Target{n.Name, n.Role, n.Address})
+			}
+		}
+		surveying.Unlock()
+		w.Header().Set("Content-Type", "application/json")
+		_ = json.NewEncoder(w).Encode(report) // the page says so if the answer is not whole
+	})
+	return onlyAsLocalhost(mux)
+}
+
+func onlyAsLocalhost(readable http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		// Any other host name is a web site that has pointed its name at loopback.
 		host := (&url.URL{Host: r.Host}).Hostname()

@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"sync/atomic"
@@ -20,7 +21,12 @@ import (
 	"tidewater.example/tidewater/internal/node"
 )
 
-var browser = flag.String("browser", "chromium", "the Chromium or Chrome program for the page's test")
+var (
+	browser     = flag.String("browser", "chromium", "the Chromium or Chrome program for the pages' tests")
+	screenshots = flag.String("screenshots", "", "a folder in which to save pictures of the pages")
+)
+
+const markup = `<img src=x onerror="document.body.remove()">`
 
 func TestViewerOnlyReadsAndOnlyForLocalhost(t *testing.T) {
 	cluster := identitytest.New(t, 1)
@@ -42,12 +48,31 @@ func TestViewerOnlyReadsAndOnlyForLocalhost(t *testing.T) {
 	}
 }
 
-func TestPageIsLiveAndKeepsNamesAsText(t *testing.T) {
+// render returns what Chromium makes of a page after a few seconds, and saves a picture if asked to.
+func render(t *testing.T, page http.Handler, picture string) (dom string) {
+	t.Helper()
 	program, err := exec.LookPath(*browser)
 	if err != nil {
 		t.Skipf("needs a browser: %v", err)
 	}
-	const markup = `<img src=x onerror="document.body.remove()">`
+	server := httptest.NewServer(page)
+	defer server.Close()
+	args := []string{"--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking",
+		"--disable-component-update", "--disable-sync", "--user-data-dir=" + t.TempDir(), "--virtual-time-budget=5000", "--window-size=1280,1500", "--dump-dom"}
+	if os.Geteuid() == 0 {
+		args = append(args, "--no-sandbox") // Chromium will not start as root with its sandbox
+	}
+	if *screenshots != "" {
+		args = append(args, "--screenshot="+filepath.Join(*screenshots, picture+".png"))
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	output, err := exec.CommandContext(ctx, program, append(args, server.URL)...).Output()
+	check(t, err)
+	return string(output)
+}
+
+func TestPageIsLiveAndKeepsNamesAsText(t *testing.T) {
 	cluster := identitytest.New(t, 1)
 	var calls atomic.Int64
 	n := serve(t, cluster.Credentials(identity.Receiver, "depot-7"), func(s *v1.NodeStatus) {
@@ -59,23 +84,60 @@ func TestPageIsLiveAndKeepsNamesAsText(t *testing.T) {
 		s.Readings = []*v1.Reading{{Name: "pull_wait_seconds", Value: 0.02, Basis: "push_trail_seconds", BasisValue: 0.01}}
 	})
 	n.Decided("asked " + markup)
-	server := httptest.NewServer(Client{cluster.Credentials(identity.Monitor, "watcher")}.Viewer(n.Address()))
-	defer server.Close()
-
-	args := []string{"--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking",
-		"--disable-component-update", "--disable-sync", "--user-data-dir=" + t.TempDir(), "--virtual-time-budget=5000", "--dump-dom"}
-	if os.Geteuid() == 0 {
-		args = append(args, "--no-sandbox") // Chromium will not start as root with its sandbox
-	}
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
-	defer cancel()
-	output, err := exec.CommandContext(ctx, program, append(args, server.URL)...).Output()
-	check(t, err)
-
-	dom := string(output)
-	wantText(t, dom, ">depot-7</h1>", ">ready</span>", "<dd>42 ms</dd>", "<dd>1,234,567</dd>", "<td>0 2</td>", ">core-1</text>", "<td>push trail</td><td>10 ms</td>")
+	dom := render(t, Client{cluster.Credentials(identity.Monitor, "watcher")}.Viewer(n.Address()), "node-ready")
+	wantText(t, dom, ">depot-7</h1>", `class="badge good" role="status">ready</span>`, "<dd>42 ms</dd>", "<dd>1,234,567</dd>", "<td>67%</td>", ">core-1</text>", "<td>push trail</td><td>10 ms</td>")
 	asText := regexp.MustCompile(`>(asked )?`+regexp.QuoteMeta(markup)+`</(li|td|text)>`).FindAllString(html.UnescapeString(dom), -1)
 	if strings.Contains(dom, "<img") || len(asText) != 4 {
 		t.Errorf("the markup should be text in 4 places, and is in %d:\n%s", len(asText), dom)
 	}
+}
+
+func TestPageOfADepotThatIsMinutesBehindIsNotGreen(t *testing.T) {
+	cluster := identitytest.New(t, 1)
+	n := serve(t, cluster.Credentials(identity.Receiver, "depot-7"), func(s *v1.NodeStatus) {
+		behind(610, "application")(s)
+		s.Neighbors = []*v1.Neighbor{{Name: "depot-3", LanesIn: []uint32{0, 1}}, {Name: "depot-9", LanesOut: []uint32{1}}}
+	})
+	dom := render(t, Client{cluster.Credentials(identity.Monitor, "watcher")}.Viewer(n.Address()), "node-lagging")
+	wantText(t, dom, `class="badge warn" role="status">lagging</span>`, "<dd>10 min 10 s</dd>", "<td>dispatch</td>", "<td>slow or stuck application</td>", "Check the application")
+	if strings.Contains(dom, "badge good") {
+		t.Errorf("something is green in:\n%s", dom)
+	}
+}
+
+func TestFleetPageShowsTheWorstFirst(t *testing.T) {
+	f := newFleetRig(t, 3)
+	const depots = 40
+	for i := range depots {
+		f.depot(depotName(i), func(s *v1.NodeStatus) {
+			switch fedInTrees(i, 3, s); i {
+			case 4, 16, 17:
+				behind(float64(10*i), "line")(s)
+			case 30:
+				behind(4000, "application")(s)
+			case 31:
+				s.Warnings = []string{markup}
+			}
+		})
+	}
+	f.depot(depotName(8), healthy)
+	f.change(&v1.ChangeRosterRequest{Expect: []string{"depot-new"}})
+	f.await("41 expected, 1 silent, 1 duplicate, 4 lagging, 35 ready")
+
+	dom := render(t, f.client.FleetViewer(f.targets()), "fleet")
+	var order []string
+	for _, row := range regexp.MustCompile(`<tr><td>(depot-\w+)</td><td><span class="badge`).FindAllStringSubmatch(dom, 6) {
+		order = append(order, row[1])
+	}
+	wantText(t, strings.Join(order, " "), "depot-new depot-0008 depot-0030 depot-0017 depot-0016 depot-0031")
+	wantText(t, dom, `class="badge bad" role="status">needs attention<`, "<dd>35 of 41</dd>", "<dd>3 of 3</dd>", "<td>1 h 6 min</td>", "<td>slow or cut line</td>",
+		"<title>now: 1 h 6 min depot-0030</title>", "<title>now: 4 late</title>", "<title>depot-0004: lagging, and 3 below it</title>", ">tree 2 of 2</option>")
+	if strings.Contains(dom, "<img") || !strings.Contains(html.UnescapeString(dom), markup) {
+		t.Errorf("the markup should be text in:\n%s", dom)
+	}
+
+	for _, core := range f.cores {
+		core.stop()
+	}
+	wantText(t, render(t, f.client.FleetViewer(f.targets()), "fleet-dark"), `class="badge bad" role="status">no core answers<`, "<dd>unknown</dd>")
 }

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/fleet"
 	"tidewater.example/tidewater/internal/gossip"
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/intake"
@@ -65,6 +66,7 @@ type Core struct {
 	intake  *intake.Intake
 	relay   *relay.Relay
 	links   *links
+	fleet   *fleet.View
 
 	inbox  chan received
 	writes *queue[write]
@@ -144,6 +146,7 @@ func Start(ctx context.Context, config Config) (_ *Core, err error) {
 	c.node.Describe(c.describe)
 	c.node.Describe(c.keeper.Describe)
 	c.keeper.Mount()
+	c.fleet = fleet.NewView(c.node, fleet.ViewConfig{Cores: config.Cores, DataDir: config.DataDir, Progress: c.relay.Progress()})
 	c.node.HandleTrim(c.trim)
 	c.ctx, c.stop = context.WithCancelCause(context.WithoutCancel(ctx))
 	c.node.Serve()
@@ -196,7 +199,7 @@ func (c *Core) now() time.Duration { return time.Since(c.start) }
 func (c *Core) run() {
 	defer close(c.done)
 	var group sync.WaitGroup
-	for _, job := range []func(context.Context){c.agree, c.write, c.publish, c.keepHouse, c.logNews, c.links.run, c.history.run, c.keeper.Run, c.scrubSnapshots} {
+	for _, job := range []func(context.Context){c.agree, c.write, c.publish, c.keepHouse, c.logNews, c.links.run, c.history.run, c.keeper.Run, c.scrubSnapshots, c.fleet.Run} {
 		group.Go(func() { job(c.ctx) })
 	}
 	<-c.ctx.Done()

@@ -26,6 +26,12 @@ const (
 	Ready      State = "ready"
 )
 
+// gravest lists the states, the worst first.
+var gravest = []State{Down, Silent, Duplicate, Recovering, Waiting, Unattended, Lagging, Leading, Ready}
+
+// Compare orders states, the worst first.
+func Compare(a, b State) int { return slices.Index(gravest, a) - slices.Index(gravest, b) }
+
 // Good reports whether nothing needs to be done.
 func (s State) Good() bool { return s == Ready || s == Leading }
 

@@ -22,6 +22,7 @@ const (
 	Control Protocol = "tidewater-control/2" // agreement's small messages
 	Payload Protocol = "tidewater-payload/2" // agreement's bulk
 	Gossip  Protocol = "tidewater-gossip/2"
+	Fleet   Protocol = "tidewater-fleet/2"  // receivers' reports, and the cores' roster
 	Submit  Protocol = "tidewater-submit/1" // the Go client's
 )
 
@@ -35,7 +36,7 @@ func (p Protocol) callers() []identity.Role {
 
 // servers returns who may answer.
 func (p Protocol) servers() []identity.Role {
-	if p == Gossip {
+	if p == Gossip || p == Fleet {
 		return []identity.Role{identity.Core, identity.Receiver}
 	}
 	return []identity.Role{identity.Core}

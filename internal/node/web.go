@@ -1,13 +1,11 @@
 package node
 
 import (
-	"embed"
 	"fmt"
 	"net/http"
-)
 
-//go:embed page
-var page embed.FS
+	"tidewater.example/tidewater/internal/pages"
+)
 
 // mountWeb mounts what is read with plain GET requests.
 func (n *Node) mountWeb(access Access) {
@@ -23,10 +21,7 @@ func (n *Node) mountWeb(access Access) {
 		}
 		fmt.Fprintln(w, "ready")
 	}), access)
-	for pattern, file := range map[string]string{"GET /{$}": "node.html", "GET /node.js": "node.js", "GET /node.css": "node.css"} {
-		n.Mount(pattern, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			w.Header().Set("Content-Security-Policy", "default-src 'self'; img-src data:; frame-ancestors 'none'")
-			http.ServeFileFS(w, r, page, "page/"+file)
-		}), access)
+	for _, pattern := range pages.Node.Patterns() {
+		n.Mount("GET "+pattern, pages.Node, access)
 	}
 }

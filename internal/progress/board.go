@@ -221,9 +221,9 @@ func (b *Board) Describe(s *v1.NodeStatus, known Stream) {
 			s.LagBlocks = max(s.LagBlocks, known.Head-min(r.block, known.Head))
 		}
 		if other := byName[p.GetName()]; other != nil {
-			subscribers := p.GetSubscribers() + other.GetSubscribers()
+			subscribers, guest := p.GetSubscribers()+other.GetSubscribers(), p.GetGuest() && other.GetGuest()
 			p = slices.MinFunc([]*v1.Progress{other, p}, worstFirst)
-			p.Subscribers = subscribers
+			p.Subscribers, p.Guest = subscribers, guest
 		}
 		byName[p.GetName()] = p
 	}
@@ -240,7 +240,7 @@ func worstFirst(a, b *v1.Progress) int {
 
 func (b *Board) judge(now time.Duration, r *Reader, known Stream) *v1.Progress {
 	applied := r.applied.Load()
-	p := &v1.Progress{Name: r.who.Name, Holder: r.who.Holder, NextIndex: applied}
+	p := &v1.Progress{Name: r.who.Name, Holder: r.who.Holder, Guest: r.who.Guest, NextIndex: applied}
 	if r.present(now) {
 		p.Subscribers = 1
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/fleet"
 	"tidewater.example/tidewater/internal/gossip"
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/node"
@@ -28,8 +29,9 @@ type Config struct {
 
 // Receiver is a running receiver.
 type Receiver struct {
-	node  *node.Node
-	relay *relay.Relay
+	node     *node.Node
+	relay    *relay.Relay
+	reporter *fleet.Reporter
 }
 
 // Start listens, and joins the overlay in the background. The context bounds
@@ -52,8 +54,9 @@ func Start(ctx context.Context, config Config) (*Receiver, error) {
 		config.Watch(r.Counters)
 	}
 	n.Describe(r.Describe)
+	reporter := fleet.StartReporter(n, config.Seeds, r.Progress())
 	n.Serve()
-	return &Receiver{node: n, relay: r}, nil
+	return &Receiver{node: n, relay: r, reporter: reporter}, nil
 }
 
 // Open starts a reader of the stream.
@@ -73,6 +76,7 @@ func (r *Receiver) Status() *v1.NodeStatus { return r.node.Status() }
 
 // Close hands over relaying, and stops. It may be called again.
 func (r *Receiver) Close() error {
+	r.reporter.Close()
 	r.relay.Close()
 	r.node.Close()
 	return nil

@@ -604,7 +604,9 @@ type Progress struct {
 	LagSeconds float64 `protobuf:"fixed64,6,opt,name=lag_seconds,json=lagSeconds,proto3" json:"lag_seconds,omitempty"`
 	// "line" if commands do not reach the node fast enough, "application" if they
 	// wait there to be applied, and empty while the subscription is on time.
-	Cause         string `protobuf:"bytes,7,opt,name=cause,proto3" json:"cause,omitempty"`
+	Cause string `protobuf:"bytes,7,opt,name=cause,proto3" json:"cause,omitempty"`
+	// Whether the node only stands in for another, and will not miss the application.
+	Guest         bool `protobuf:"varint,8,opt,name=guest,proto3" json:"guest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -686,6 +688,13 @@ func (x *Progress) GetCause() string {
 		return x.Cause
 	}
 	return ""
+}
+
+func (x *Progress) GetGuest() bool {
+	if x != nil {
+		return x.Guest
+	}
+	return false
 }
 
 // FleetCounts sums up the receivers, as one core knows them.
@@ -1371,7 +1380,7 @@ const file_tidewater_v1_status_proto_rawDesc = "" +
 	"\x05state\x18( \x01(\tR\x05state\x12\x16\n" +
 	"\x06advice\x18) \x03(\tR\x06advice\x122\n" +
 	"\bprogress\x18* \x03(\v2\x16.tidewater.v1.ProgressR\bprogress\x12/\n" +
-	"\x05fleet\x18+ \x01(\v2\x19.tidewater.v1.FleetCountsR\x05fleet\"\xd1\x01\n" +
+	"\x05fleet\x18+ \x01(\v2\x19.tidewater.v1.FleetCountsR\x05fleet\"\xe7\x01\n" +
 	"\bProgress\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12 \n" +
@@ -1381,7 +1390,8 @@ const file_tidewater_v1_status_proto_rawDesc = "" +
 	"\flag_commands\x18\x05 \x01(\x04R\vlagCommands\x12\x1f\n" +
 	"\vlag_seconds\x18\x06 \x01(\x01R\n" +
 	"lagSeconds\x12\x14\n" +
-	"\x05cause\x18\a \x01(\tR\x05cause\"\xa9\x01\n" +
+	"\x05cause\x18\a \x01(\tR\x05cause\x12\x14\n" +
+	"\x05guest\x18\b \x01(\bR\x05guest\"\xa9\x01\n" +
 	"\vFleetCounts\x12\x1a\n" +
 	"\bexpected\x18\x01 \x01(\rR\bexpected\x12\x1c\n" +
 	"\treporting\x18\x02 \x01(\rR\treporting\x12\x1a\n" +

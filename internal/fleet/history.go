@@ -1,0 +1,62 @@
+package fleet
+
+import (
+	"slices"
+	"time"
+
+	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/health"
+)
+
+const (
+	// SampleEvery is the time that one sample of the lag covers.
+	SampleEvery = 10 * time.Second
+	// A core keeps so many samples of all its receivers together, and of each.
+	fleetSamples    = int(time.Hour / SampleEvery)
+	receiverSamples = int(5 * time.Minute / SampleEvery)
+)
+
+func late(lagSeconds float32) bool { return health.Late(float64(lagSeconds)) }
+
+// pushFront puts a sample first, and drops the oldest beyond a limit.
+func pushFront[T any](samples []T, sample T, limit int) []T {
+	return slices.Insert(samples[:min(len(samples), limit-1)], 0, sample)
+}
+
+// openSample sums up the time since the last sample. It needs the mutex.
+func (v *View) openSample() *v1.LagSample {
+	sample := &v1.LagSample{}
+	for src := range v.eachSource {
+		one := &v1.LagSample{WorstLagSeconds: src.peak}
+		if late(src.peak) {
+			one.Worst, one.Late = src.last.GetStatus().GetName(), 1
+		}
+		addSample(sample, one)
+	}
+	return sample
+}
+
+func addSample(sum, more *v1.LagSample) {
+	if sum.Late += more.GetLate(); more.GetWorstLagSeconds() > sum.GetWorstLagSeconds() {
+		sum.WorstLagSeconds, sum.Worst = more.GetWorstLagSeconds(), more.GetWorst()
+	}
+}
+
+func (v *View) sample() {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.history = pushFront(v.history, v.openSample(), fleetSamples-1)
+	for src := range v.eachSource {
+		if src.recent, src.peak = pushFront(src.recent, src.peak, receiverSamples-1), 0; src.live {
+			src.peak = float32(src.last.GetStatus().GetLagSeconds()) // it stands until the next report
+		}
+	}
+}
+
+// recentLag returns a source's samples, the newest first, or nil if they hold nothing of note.
+func (src *source) recentLag() []float32 {
+	if all := append([]float32{src.peak}, src.recent...); src.live && slices.ContainsFunc(all, late) {
+		return all
+	}
+	return nil
+}

@@ -1,0 +1,132 @@
+package fleet
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/identity"
+	"tidewater.example/tidewater/internal/node"
+	"tidewater.example/tidewater/internal/progress"
+	"tidewater.example/tidewater/internal/transport"
+	"tidewater.example/tidewater/internal/wake"
+)
+
+// Reporter is a receiver's part: it keeps a connection to one core, and answers its polls.
+type Reporter struct {
+	node    *node.Node
+	board   *progress.Board
+	seeds   []string
+	process uint64
+	started time.Time
+	// cores has the cores' addresses, as last heard. Seeds may be few, or all receivers.
+	cores atomic.Pointer[[]string]
+
+	stop    context.CancelFunc
+	running sync.WaitGroup
+}
+
+// StartReporter reports a node's status until Close. Call it before the node serves.
+func StartReporter(n *node.Node, seeds []string, board *progress.Board) *Reporter {
+	ctx, stop := context.WithCancel(context.Background())
+	r := &Reporter{node: n, board: board, seeds: seeds, process: rand.Uint64(), started: time.Now(), stop: stop}
+	r.cores.Store(new([]string))
+	n.Handle(node.Fleet, r.direct)
+	r.running.Go(func() { r.run(ctx) })
+	return r
+}
+
+// Close stops reporting. It may be called again.
+func (r *Reporter) Close() {
+	r.stop()
+	r.running.Wait()
+}
+
+// direct tells another receiver where the cores are.
+func (r *Reporter) direct(conn *transport.Conn) {
+	l := newLine(conn)
+	defer l.close()
+	if l.send(&v1.Poll{Cores: *r.cores.Load()}) == nil {
+		_ = l.receive(&v1.Poll{}) // until the other end hangs up
+	}
+}
+
+// run tries all that it knows of in turn, and waits longer after each round that failed.
+func (r *Reporter) run(ctx context.Context) {
+	const leastWait = pollEvery / 16
+	for wait := leastWait; ; wait = min(2*wait, pollEvery) {
+		for _, address := range r.candidates() {
+			if r.reportTo(ctx, address) {
+				wait = leastWait
+				break
+			}
+		}
+		if wake.After(ctx, wait/2+rand.N(wait)) != nil {
+			return
+		}
+	}
+}
+
+// candidates are the seeds and the cores in a random order, which spreads the fleet
+// over the cores. While no core is known, neighbors follow, in case the seeds have gone.
+func (r *Reporter) candidates() []string {
+	cores := *r.cores.Load()
+	all := slices.Compact(slices.Sorted(slices.Values(slices.Concat(r.seeds, cores))))
+	rand.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
+	if neighbors := r.node.Status().GetNeighbors(); len(cores) == 0 && len(neighbors) > 0 {
+		all = append(all, neighbors[rand.N(len(neighbors))].GetAddress())
+	}
+	return all
+}
+
+// reportTo answers a core's polls for as long as they come, and reports whether any did.
+func (r *Reporter) reportTo(ctx context.Context, address string) (polled bool) {
+	dialing, cancel := context.WithTimeout(ctx, patience)
+	conn, err := r.node.Dial(dialing, address, node.Fleet)
+	if cancel(); err != nil {
+		return false
+	}
+	l := newLine(conn)
+	defer l.close()
+	defer context.AfterFunc(ctx, conn.Close)()
+	for poll := new(v1.Poll); l.receive(poll) == nil; polled = true {
+		if cores := poll.GetCores(); len(cores) == r.node.Credentials().Cores() && transport.CheckAddresses(cores) == nil {
+			r.cores.Store(&cores)
+		}
+		if conn.Peer().Role != identity.Core {
+			return false
+		}
+		for _, name := range poll.GetExpect() {
+			r.board.Expect(name)
+		}
+		for _, name := range poll.GetForget() {
+			r.board.Forget(name)
+		}
+		_ = l.send(r.report()) // a failure ends the next receive
+	}
+	return polled
+}
+
+// report returns the status, without the parts that are large and serve only the node's own page.
+func (r *Reporter) report() *v1.Sighting {
+	s := r.node.Status()
+	report := &v1.Sighting{Status: s, Process: r.process, UptimeSeconds: time.Since(r.started).Seconds(), Neighbors: uint32(len(s.GetNeighbors()))}
+	var feeders []*v1.Neighbor
+	for _, n := range s.GetNeighbors() {
+		if len(n.GetLanesIn()) > 0 {
+			feeders = append(feeders, &v1.Neighbor{Name: n.GetName(), LanesIn: n.GetLanesIn()})
+		}
+	}
+	s.Neighbors, s.Readings, s.Decisions, s.Counters, s.Advice = feeders, nil, nil, nil, nil
+	// These may quote another machine, and Protobuf takes only UTF-8.
+	s.WaitingFor = strings.ToValidUTF8(s.GetWaitingFor(), "?")
+	for i, warning := range s.GetWarnings() {
+		s.Warnings[i] = strings.ToValidUTF8(warning, "?")
+	}
+	return report
+}

@@ -1,0 +1,85 @@
+// What both pages use. Names and texts come from other machines, so they enter
+// a page only as text nodes, never as markup.
+
+export const byId = (id) => document.getElementById(id);
+
+export function element(tag, ...children) {
+  const made = document.createElement(tag);
+  made.append(...children);
+  return made;
+}
+
+export const styled = (className, ...children) => Object.assign(element("span", ...children), { className });
+
+export function shape(tag, attributes, ...children) {
+  const made = document.createElementNS("http://www.w3.org/2000/svg", tag);
+  for (const [name, value] of Object.entries(attributes)) made.setAttribute(name, value);
+  made.append(...children);
+  return made;
+}
+
+// Protobuf's JSON leaves zeros out, and writes 64-bit numbers as strings.
+export const count = (value = 0) => BigInt(value).toLocaleString("en");
+export const round = (value = 0) => Number(value).toLocaleString("en", { maximumSignificantDigits: 3 });
+export const plural = (n, noun) => `${count(n)} ${noun}${Number(n) === 1 ? "" : "s"}`;
+
+export function seconds(value = 0) {
+  if (value < 1) return `${round(value * 1000)} ms`;
+  if (value < 60) return `${round(value)} s`;
+  const units = [[86400, "d"], [3600, "h"], [60, "min"], [1, "s"]];
+  const [[size, unit], [restSize, restUnit]] = units.filter(([size]) => size <= value);
+  const rest = Math.floor((value % size) / restSize);
+  return `${Math.floor(value / size)} ${unit}${rest ? ` ${rest} ${restUnit}` : ""}`;
+}
+
+export function bytes(value = 0) {
+  const power = Math.min(4, Math.floor(Math.log10(Math.max(1, value)) / 3));
+  return `${round(value / 1000 ** power)} ${["B", "kB", "MB", "GB", "TB"][power]}`;
+}
+
+// tone gives the colour of a state, as "tidewater status" names it.
+export function tone(state) {
+  if (state === "ready" || state === "leading") return "good";
+  return state === "lagging" || state === "recovering" ? "warn" : "bad";
+}
+
+export const badge = (state) => styled(`badge ${tone(state)}`, state);
+
+// cause says in a few words why a subscription is late.
+export function cause(progress) {
+  if (!progress.subscribers) return "application has gone";
+  return { line: "slow or cut line", application: "slow or stuck application" }[progress.cause] ?? "";
+}
+
+export function showTable(id, headings, rows, empty = "none") {
+  const row = (tag, cells) => element("tr", ...cells.map((cell) => element(tag, cell ?? "")));
+  const nothing = element("tr", Object.assign(element("td", empty), { colSpan: headings.length }));
+  byId(id).replaceChildren(row("th", headings), ...(rows.length ? rows.map((cells) => row("td", cells)) : [nothing]));
+}
+
+export function showState(text, colour, troubles) {
+  byId("state").textContent = text;
+  byId("state").className = `badge ${colour}`;
+  byId("troubles").replaceChildren(...troubles.map((trouble) => element("li", trouble)));
+}
+
+export function showFigures(figures) {
+  byId("figures").replaceChildren(
+    ...Object.entries(figures).map(([name, value]) => element("div", element("dt", name), element("dd", value))),
+  );
+}
+
+// watch shows what a URL answers, again and again. Without an answer it fades what it last showed.
+export async function watch(url, everyMs, show) {
+  let stale = false;
+  try {
+    const response = await fetch(url, { cache: "no-store", signal: AbortSignal.timeout(3 * everyMs) });
+    if (!response.ok) throw new Error(await response.text());
+    show(await response.json());
+  } catch (error) {
+    stale = true;
+    showState("no answer", "bad", [`What you see is out of date: ${error.message}`]);
+  }
+  document.body.classList.toggle("stale", stale);
+  setTimeout(watch, everyMs, url, everyMs, show);
+}
