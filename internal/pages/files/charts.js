@@ -4,13 +4,16 @@ import { count, seconds, shape, tone } from "./common.js";
 
 const promiseSeconds = 2;
 
-const curve = (points, colour = "") => shape("polyline", { class: `curve ${colour}`, points: points.join(" ") });
+// curve joins points, and marks the first, which is the newest.
+const curve = (points, colour = "") => shape("g", { class: colour },
+  shape("polyline", { class: "curve", points: points.join(" ") }),
+  ...points.slice(0, 1).map(([cx, cy]) => shape("circle", { class: "curve", cx, cy, r: 1.5 })));
 
 // spark draws samples, the newest first, as a small line that ends on the right.
 export function spark(samples) {
   const most = Math.max(...samples);
-  const step = 88 / Math.max(1, samples.length - 1);
-  return shape("svg", { class: "spark", viewBox: "0 0 90 20" }, curve(samples.map((v, i) => [89 - i * step, 19 - (18 * v) / most]), "warn"));
+  const step = 85 / Math.max(1, samples.length - 1);
+  return shape("svg", { class: "spark", viewBox: "0 0 90 20" }, curve(samples.map((v, i) => [87 - i * step, 18 - (15 * v) / most]), "warn"));
 }
 
 // plot draws values, the newest first, against labelled levels. height maps a value to 0..1.

@@ -38,7 +38,8 @@ function showDepots() {
   const matches = ofRole("receiver").filter((n) => n.name.toLowerCase().includes(wanted) || n.state === wanted);
   // The worst few of every state show, so that a silent region does not push the others off the page.
   const states = [...Map.groupBy(matches, (n) => n.state).values()];
-  const shown = wanted ? matches.slice(0, matchesShown) : states.flatMap((same) => same.slice(0, Math.max(3, depotsShown / states.length)));
+  const room = (same) => (same[0].state === "ready" && states.length > 1 ? 3 : Math.max(5, depotsShown / Math.max(1, states.length - 1)));
+  const shown = wanted ? matches.slice(0, matchesShown) : states.flatMap((same) => same.slice(0, room(same)));
   showTable("depots", ["depot", "state", "behind by", "commands behind", "last 5 min", "application", "why"], shown.map(depotRow));
   const hidden = matches.length - shown.length;
   byId("more").textContent = hidden ? `${plural(hidden, "more depot")}. Type a name or a state to find them.` : "";

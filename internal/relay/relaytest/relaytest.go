@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/internal/admin"
+	"tidewater.example/tidewater/internal/fleet"
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/identity/identitytest"
 	"tidewater.example/tidewater/internal/node"
@@ -62,6 +63,7 @@ func (c *Cores) Resume() {
 			c.t.Fatal(err)
 		}
 		n.Describe(r.Describe)
+		fleet.NewView(n, fleet.ViewConfig{DataDir: c.t.TempDir(), Progress: r.Progress()}) // or receivers' reports would count as refusals
 		r.SetLive(true)
 		n.Serve()
 		c.sources = append(c.sources, source{n, r})
