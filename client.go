@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"slices"
 
+	"tidewater.example/tidewater/internal/publish"
 	"tidewater.example/tidewater/internal/sequencer"
-	"tidewater.example/tidewater/internal/snapshot"
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/submit"
 )
@@ -24,7 +24,7 @@ const (
 // methods may be called concurrently.
 type Client struct {
 	inner     *submit.Client
-	publisher snapshot.Publisher
+	publisher publish.Publisher
 }
 
 // Result is how a command ended:
@@ -66,7 +66,7 @@ func Dial(ctx context.Context, credentialsFile string, cores []string, options .
 		inner.Close()
 		return nil, fmt.Errorf("connecting to the cores: %w", err)
 	}
-	return &Client{inner, snapshot.Publisher{Credentials: credentialsFile, Cores: slices.Clone(cores), Network: config.Network}}, nil
+	return &Client{inner, publish.Publisher{Credentials: credentialsFile, Cores: slices.Clone(cores), Network: config.Network}}, nil
 }
 
 // ID returns the client's id, which receivers see as [Command.Client].

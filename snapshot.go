@@ -7,7 +7,7 @@ import (
 	"io"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
-	"tidewater.example/tidewater/internal/snapshot"
+	"tidewater.example/tidewater/internal/publish"
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/subscribe"
 )
@@ -36,11 +36,11 @@ func snapshotOf(s subscribe.Snapshot) Snapshot {
 var (
 	// ErrSnapshotOutdated means that the cluster has another snapshot at that index
 	// or a later one. Applications that all publish now and then can ignore it.
-	ErrSnapshotOutdated = snapshot.ErrOutdated
+	ErrSnapshotOutdated = publish.ErrOutdated
 	// ErrSnapshotAhead means that no command has the snapshot's index yet.
-	ErrSnapshotAhead = snapshot.ErrAhead
+	ErrSnapshotAhead = publish.ErrAhead
 	// ErrSnapshotTooLarge means more than [MaxSnapshotBytes].
-	ErrSnapshotTooLarge = snapshot.ErrTooLarge
+	ErrSnapshotTooLarge = publish.ErrTooLarge
 )
 
 // PublishSnapshot gives the cluster the state of an application that stands at

@@ -10,7 +10,7 @@ import (
 
 	"tidewater.example/tidewater"
 	"tidewater.example/tidewater/internal/devcluster"
-	"tidewater.example/tidewater/internal/snapshot"
+	"tidewater.example/tidewater/internal/publish"
 	"tidewater.example/tidewater/internal/subscribe"
 	"tidewater.example/tidewater/internal/vfs"
 )
@@ -40,7 +40,7 @@ func (c *publishCommand) Run(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
 	defer cancel()
-	publisher := snapshot.Publisher{Credentials: cluster.credentials, Cores: cluster.cores, Logger: stderrLogger()}
+	publisher := publish.Publisher{Credentials: cluster.credentials, Cores: cluster.cores, Logger: stderrLogger()}
 	s, err := publisher.Publish(ctx, subscribe.Position{Index: min(c.Index, 1<<63) + 1, Epoch: c.Epoch}, state)
 	if err != nil {
 		return err

@@ -109,7 +109,7 @@ func (r *run) provisionNode(m scenario.Member, address string) error {
 	home := filepath.Join(r.scratch.disk, m.Name)
 	spec := worker.Spec{
 		Member: m, Seed: r.Scenario.Seed, Credentials: r.scratch.credentials(m),
-		Listen: address, Advertise: address, Cores: r.cores, Retain: r.Scenario.Retain,
+		Listen: address, Advertise: address, Cores: r.cores, Retain: r.Scenario.Retain, Snapshots: r.Scenario.Snapshots,
 		Table: r.scratch.table(), Records: r.scratch.records, Echo: r.Scenario.Load.Dispatch,
 		Disk: worker.Disk{Data: filepath.Join(home, "data"), Old: filepath.Join(home, "old"), Memory: filepath.Join(r.scratch.memory, m.Name)},
 	}
@@ -119,6 +119,13 @@ func (r *run) provisionNode(m scenario.Member, address string) error {
 	}
 	if err := spec.Disk.Create(); err != nil {
 		return err
+	}
+	if r.Scenario.Snapshots.Bytes() > 0 && int(m.ID) == len(r.cores) {
+		credentials, err := r.Authority.Issue(identity.Request{Name: "publisher", Role: identity.Operator})
+		spec.Operator = filepath.Join(home, "operator.pem")
+		if err := errors.Join(err, os.WriteFile(spec.Operator, credentials, 0o600)); err != nil {
+			return err
+		}
 	}
 	if slices.Contains(r.Profile, m.Name) {
 		spec.Profile = filepath.Join(r.Out, m.Name)

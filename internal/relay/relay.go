@@ -52,6 +52,8 @@ type Relay struct {
 	progress *progress.Board
 	// transitBytes is what maxTransitBytes bounds.
 	transitBytes atomic.Int64
+	// snapshotBytes counts the pieces that were sent.
+	snapshotBytes atomic.Uint64
 
 	mu       sync.Mutex // guards all below
 	closed   bool

@@ -79,7 +79,11 @@ func (r *Relay) OpenPieces() (subscribe.Cursor, error) {
 type storedPieces struct{ source *source }
 
 func (p storedPieces) Block(_ context.Context, at subscribe.Position) (*stream.Signed, error) {
-	return p.source.load(p.source.history.Epoch(), at.Index)
+	block, err := p.source.load(p.source.history.Epoch(), at.Index)
+	if err == nil {
+		p.source.relay.snapshotBytes.Add(uint64(len(block.Body)))
+	}
+	return block, err
 }
 
 func (storedPieces) Close() {}

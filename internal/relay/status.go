@@ -42,7 +42,7 @@ func (r *Relay) count(into *v1.Counters) {
 	into.PayloadBytesIn, into.PayloadBytesOut = c.BytesIn, c.BytesOut
 	into.PayloadBytesDelivered, into.DuplicateBytes = r.deliveredBytes, c.DuplicateBytes
 	into.PullsSent, into.PullsServed = c.PullsSent, c.PullsTaken
-	into.Switches = c.Switches
+	into.Switches, into.SnapshotBytesOut = c.Switches, r.snapshotBytes.Load()
 	into.Refusals += c.Misbehaviors
 }
 

@@ -1,5 +1,4 @@
-// Package snapshot is how cores take, commit and keep snapshots, and how clients
-// publish them.
+// Package snapshot is how cores take, commit and keep snapshots.
 //
 // A snapshot speaks of commands that are committed already, so it needs no place
 // in the order: the one with the highest index wins. The core that takes it first

@@ -8,20 +8,11 @@ import (
 	"fmt"
 	"io"
 
+	"tidewater.example/tidewater/internal/publish"
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/subscribe"
 	"tidewater.example/tidewater/internal/wake"
 )
-
-// Why a snapshot is refused, apart from a *subscribe.EpochError and a *subscribe.TrimmedError.
-var (
-	ErrOutdated = errors.New("the cluster already has a snapshot that is as new")
-	ErrAhead    = errors.New("the snapshot is ahead of the log")
-	ErrTooLarge = errors.New("a snapshot is at most 4 GiB")
-	ErrInvalid  = errors.New("the snapshot is refused")
-)
-
-var errUnnamed = fmt.Errorf("%w: it needs the index, from 1, and the epoch of the last command that it includes", ErrInvalid)
 
 // source is where a snapshot's bytes come from.
 type source interface {
@@ -43,7 +34,7 @@ type upload struct {
 func (u *upload) Read(p []byte) (int, error) {
 	n, err := u.body.Read(p)
 	if u.size += int64(n); u.size > stream.MaxSnapshotBytes {
-		return 0, ErrTooLarge
+		return 0, publish.ErrTooLarge
 	}
 	if err != nil && err != io.EOF { // a wrapped EOF is a lost connection
 		err = fmt.Errorf("the snapshot was cut short after %d bytes: %w", u.size, err)
@@ -54,11 +45,11 @@ func (u *upload) Read(p []byte) (int, error) {
 func (u *upload) accept(got stream.Snapshot) error {
 	switch want := *u.sha256; {
 	case len(want) != sha256.Size:
-		return fmt.Errorf("%w: it ended after %d bytes without its SHA-256, so it may be cut short", ErrInvalid, got.Size)
+		return fmt.Errorf("%w: it ended after %d bytes without its SHA-256, so it may be cut short", publish.ErrInvalid, got.Size)
 	case !bytes.Equal(want, got.Hash[:]):
-		return fmt.Errorf("%w: it is cut short or changed, for the %d bytes that came have the SHA-256 %x, not %x", ErrInvalid, got.Size, got.Hash, want)
+		return fmt.Errorf("%w: it is cut short or changed, for the %d bytes that came have the SHA-256 %x, not %x", publish.ErrInvalid, got.Size, got.Hash, want)
 	case u.only.Index == got.Index && u.only != got:
-		return fmt.Errorf("%w, with other bytes, at index %d", ErrOutdated, got.Index)
+		return fmt.Errorf("%w, with other bytes, at index %d", publish.ErrOutdated, got.Index)
 	}
 	return nil
 }
@@ -66,10 +57,10 @@ func (u *upload) accept(got stream.Snapshot) error {
 // check says why this core would not take a snapshot at an index of an epoch.
 func (k *Keeper) check(ctx context.Context, index, epoch uint64) error {
 	if index == 0 || epoch == 0 {
-		return errUnnamed
+		return publish.ErrUnnamed
 	}
 	if index >= stream.FirstPieceNumber {
-		return ErrAhead
+		return publish.ErrAhead
 	}
 	if why := k.Away(); why != "" {
 		return errors.New(why)
@@ -82,12 +73,12 @@ func (k *Keeper) check(ctx context.Context, index, epoch uint64) error {
 	}
 	if !k.awaitLog(ctx, index) {
 		if last, why := k.LastIndex(), k.Away(); last < index && why == "" && ctx.Err() == nil {
-			return fmt.Errorf("%w: it is at index %d, and the log ends at %d", ErrAhead, index, last)
+			return fmt.Errorf("%w: it is at index %d, and the log ends at %d", publish.ErrAhead, index, last)
 		}
 		return errLogBehind
 	}
 	if newest := k.Log.Snapshot(); newest.Index > index {
-		return fmt.Errorf("%w, at index %d", ErrOutdated, newest.Index)
+		return fmt.Errorf("%w, at index %d", publish.ErrOutdated, newest.Index)
 	}
 	if oldest := k.Log.Oldest().FirstIndex; oldest > index+1 {
 		return fmt.Errorf("no reader could go on from the snapshot: %w", &subscribe.TrimmedError{Index: index + 1, Oldest: oldest})

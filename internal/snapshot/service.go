@@ -17,6 +17,7 @@ import (
 	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/node"
+	"tidewater.example/tidewater/internal/publish"
 	"tidewater.example/tidewater/internal/store"
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/subscribe"
@@ -29,17 +30,14 @@ const (
 	putPath = "/snapshot"
 )
 
-// codes are how refusals travel.
-var codes = map[error]connect.Code{
-	ErrOutdated: connect.CodeAlreadyExists, ErrAhead: connect.CodeOutOfRange, ErrInvalid: connect.CodeInvalidArgument,
-	ErrTooLarge: connect.CodeInvalidArgument, store.ErrNoRoom: connect.CodeResourceExhausted,
-}
-
 func toConnect(err error) error {
-	for cause, code := range codes {
+	for cause, code := range publish.Codes {
 		if errors.Is(err, cause) {
 			return connect.NewError(code, err)
 		}
+	}
+	if errors.Is(err, store.ErrNoRoom) {
+		return connect.NewError(connect.CodeResourceExhausted, err)
 	}
 	if e, ok := errors.AsType[*connect.Error](err); ok {
 		return connect.NewError(e.Code(), err)
@@ -145,10 +143,10 @@ func (k *Keeper) put(r *http.Request) ([]byte, error) {
 	epoch, epochErr := strconv.ParseUint(query.Get("epoch"), 10, 64)
 	sum, sumErr := hex.DecodeString(query.Get("sha256"))
 	if errors.Join(indexErr, epochErr, sumErr) != nil || len(sum) == 0 || len(query) > 3 {
-		return nil, fmt.Errorf("%w: the query must be index=NUMBER&epoch=NUMBER&sha256=HEX", ErrInvalid)
+		return nil, fmt.Errorf("%w: the query must be index=NUMBER&epoch=NUMBER&sha256=HEX", publish.ErrInvalid)
 	}
 	if r.ContentLength > stream.MaxSnapshotBytes {
-		return nil, ErrTooLarge
+		return nil, publish.ErrTooLarge
 	}
 	s, err := k.publish(r.Context(), index, epoch, &upload{body: r.Body, sha256: &sum})
 	if err != nil {

@@ -1090,9 +1090,11 @@ type Counters struct {
 	// Ballots with which this core won a majority.
 	BallotsWon uint64 `protobuf:"varint,10,opt,name=ballots_won,json=ballotsWon,proto3" json:"ballots_won,omitempty"`
 	// Connections and calls refused for their credentials or for a limit.
-	Refusals      uint64 `protobuf:"varint,11,opt,name=refusals,proto3" json:"refusals,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Refusals uint64 `protobuf:"varint,11,opt,name=refusals,proto3" json:"refusals,omitempty"`
+	// Bytes of snapshots' pieces sent to neighbors, and by a core to its subscribers.
+	SnapshotBytesOut uint64 `protobuf:"varint,30,opt,name=snapshot_bytes_out,json=snapshotBytesOut,proto3" json:"snapshot_bytes_out,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Counters) Reset() {
@@ -1198,6 +1200,13 @@ func (x *Counters) GetBallotsWon() uint64 {
 func (x *Counters) GetRefusals() uint64 {
 	if x != nil {
 		return x.Refusals
+	}
+	return 0
+}
+
+func (x *Counters) GetSnapshotBytesOut() uint64 {
+	if x != nil {
+		return x.SnapshotBytesOut
 	}
 	return 0
 }
@@ -1421,7 +1430,7 @@ const file_tidewater_v1_status_proto_rawDesc = "" +
 	"\x12round_trip_seconds\x18\x03 \x01(\x01R\x10roundTripSeconds\x12\x19\n" +
 	"\blanes_in\x18\x04 \x03(\rR\alanesIn\x12\x1b\n" +
 	"\tlanes_out\x18\x05 \x03(\rR\blanesOut\x12!\n" +
-	"\fqueued_bytes\x18\a \x01(\x04R\vqueuedBytes\"\xa6\x03\n" +
+	"\fqueued_bytes\x18\a \x01(\x04R\vqueuedBytes\"\xd4\x03\n" +
 	"\bCounters\x12\"\n" +
 	"\rwire_bytes_in\x18\x01 \x01(\x04R\vwireBytesIn\x12$\n" +
 	"\x0ewire_bytes_out\x18\x02 \x01(\x04R\fwireBytesOut\x12(\n" +
@@ -1436,7 +1445,8 @@ const file_tidewater_v1_status_proto_rawDesc = "" +
 	"\vballots_won\x18\n" +
 	" \x01(\x04R\n" +
 	"ballotsWon\x12\x1a\n" +
-	"\brefusals\x18\v \x01(\x04R\brefusals\"j\n" +
+	"\brefusals\x18\v \x01(\x04R\brefusals\x12,\n" +
+	"\x12snapshot_bytes_out\x18\x1e \x01(\x04R\x10snapshotBytesOut\"j\n" +
 	"\aReading\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x01R\x05value\x12\x14\n" +

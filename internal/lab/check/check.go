@@ -110,7 +110,7 @@ func newChecker(s *scenario.Scenario, dirs []string) (*checker, error) {
 		memory:    map[scenario.Kind][]weighted{},
 		readings:  map[reading]map[int][]weighted{},
 	}
-	c.result = &Result{Scenario: s.Name, Control: c.records.hosts[0].Control, Detail: Detail{
+	c.result = &Result{Scenario: s.Name, Snapshots: newSnapshots(s), Control: c.records.hosts[0].Control, Detail: Detail{
 		Hosts:        len(dirs),
 		ClockDoubtMs: inUnits(c.records.doubt, time.Millisecond),
 		StepS:        c.axis.step.Seconds(),
@@ -214,12 +214,14 @@ func (c *checker) checkNodes() (endToEnd, delivery slotted, err error) {
 		var receiver Receiver
 		if m.Kind == scenario.Receiver {
 			c.checkOrder(m, h)
+			c.checkStates(m, h)
 			receiver = t.timeReceiver(m, h)
 		}
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		r.Processes++
 		c.addUsage(m, h)
+		c.addSnapshots(m, h)
 		c.addToTrees(m, h)
 		c.addToCourse(m, h)
 		if m.Kind == scenario.Receiver {

@@ -13,6 +13,7 @@ type history struct {
 	runs         []run
 	seals        []seal
 	moves        []move
+	states       []stateRecord
 	samples      []sample
 	descriptions []description
 	peakKiB      uint64
@@ -30,7 +31,7 @@ type seal struct {
 	digest     uint32
 }
 
-// move is a subscription, or else a delivery that was not of the index expected.
+// move is a subscription or a snapshot's load, or else a delivery that was not of the index expected.
 type move struct {
 	at              time.Duration
 	asked           bool
@@ -98,6 +99,12 @@ func (h *history) read(s *scanner) {
 			}
 			rss += sample.growth[peakKiB]
 			h.samples = keep(s, h.samples, sample)
+		case tagState:
+			state := readState(s.Reader, at)
+			if h.states = keep(s, h.states, state); state.kind == stateLoaded {
+				h.moves = keep(s, h.moves, move{at: at, asked: true, index: state.Next, reached: state.Next})
+				next, sealed, reached = state.Next, state.Next, max(reached, state.Next)
+			}
 		case tagName:
 			names = append(names, string(s.Bytes()))
 		case tagDescribed:
@@ -174,6 +181,9 @@ func (h *history) reached() uint64 {
 	reached := uint64(1)
 	for _, r := range h.runs {
 		reached = max(reached, r.end)
+	}
+	for _, s := range h.loadsIn(span{-endless, endless}) {
+		reached = max(reached, s.Next)
 	}
 	return reached
 }

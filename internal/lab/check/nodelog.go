@@ -20,6 +20,7 @@ const (
 	tagSample                // the growth of each counter
 	tagName                  // a string, numbered in order
 	tagDescribed             // leading | last index | (name, float32)... | (name, lanes)...
+	tagState                 // kind | next index | digest | nanoseconds taken
 )
 
 // The counters of a sample.
@@ -33,6 +34,7 @@ const (
 	wireCrossed
 	cpuMicros
 	peakKiB
+	piecesOut
 	counterCount
 )
 
@@ -62,6 +64,7 @@ type NodeLog struct {
 	out      *recorder
 	disk     *diskLog
 	position uint64 // next, as of the last run recorded
+	state    uint32 // the digest of all before position
 	digest   uint32
 	unsealed bool
 	sampled  bool
@@ -110,6 +113,7 @@ func (l *NodeLog) Delivered(now time.Time) {
 	defer l.mu.Unlock()
 	l.out.add(tagRun, now, l.count)
 	l.position, l.digest, l.unsealed = l.next, l.digest+l.sum, true
+	l.state += l.sum
 	l.count, l.sum = 0, 0
 }
 
@@ -142,6 +146,7 @@ func (l *NodeLog) Sample(now time.Time, s Sample) {
 		wireCrossed:    s.Traffic.Crossed,
 		cpuMicros:      uint64(s.CPU.Microseconds()),
 		peakKiB:        s.PeakRSS >> 10,
+		piecesOut:      s.Counters.GetSnapshotBytesOut(),
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -71,12 +71,15 @@ func (c *checker) owedSpans(id scenario.ID, h *history) (owed spans, longest tim
 			position = runs[0].first
 		}
 		next := c.ledger.nextAt(s.from)
-		live := s.from
-		if position < next {
+		live, backlog := s.from, c.ledger.bytesBetween(position, next)
+		if loads := h.loadsIn(s); len(loads) > 0 && (len(runs) == 0 || loads[0].at <= runs[0].at) {
+			backlog += uint64(c.scenario.Snapshots.Bytes())
+			live = max(loads[0].at, min(c.reachesLive(runs, conditions.liveLag), c.records.end))
+		} else if position < next {
 			live = c.reachesLive(runs, conditions.liveLag)
 		}
 		longest = max(longest, min(live, s.to)-s.from)
-		limit := s.from + allowance(c.scenario, s.from, c.ledger.bytesBetween(position, next), conditions)
+		limit := s.from + allowance(c.scenario, s.from, backlog, conditions)
 		if from := min(live, limit); from < s.to {
 			owed = append(owed, span{from, s.to})
 		}
@@ -100,12 +103,14 @@ func (t *pairTimer) timeReceiver(m scenario.Member, h *history) Receiver {
 	next, end := uint64(1), t.ledger.end()
 	for _, r := range h.runs {
 		if r.end > next {
-			t.timeRun(run{next, min(r.first, end), endless})
+			if r.first > next {
+				t.timeRun(run{next, min(r.first, end), h.skippedAt(r.first)})
+			}
 			t.timeRun(run{max(next, r.first), min(r.end, end), r.at})
 			next = min(r.end, end)
 		}
 	}
-	t.timeRun(run{next, end, endless})
+	t.timeRun(run{next, end, h.skippedAt(end)})
 	for slot, n := range t.failed {
 		t.endToEnd[slot].add(endless, n)
 		t.own.endToEnd.add(endless, n)

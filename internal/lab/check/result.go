@@ -44,6 +44,7 @@ type Result struct {
 	CoreRSSMiB         Memory      `json:"core_rss_mib"`
 	CPUSPerGB          float64     `json:"cpu_s_per_gb"`
 	HostCPUShare       float64     `json:"host_cpu_share"`
+	Snapshots          *Snapshots  `json:"snapshots,omitempty"`
 	Violations         []Violation `json:"violations"`
 	Targets            []Verdict   `json:"targets"`
 	Detail             Detail      `json:"detail"`
@@ -192,7 +193,7 @@ type TreeNode struct {
 }
 
 // CheckTargets reports a target that names no number of a Result.
-func CheckTargets(s *scenario.Scenario) error { return new(Result).judge(s.Targets) }
+func CheckTargets(s *scenario.Scenario) error { return (&Result{Snapshots: newSnapshots(s)}).judge(s.Targets) }
 
 func (r *Result) judge(targets scenario.Targets) error {
 	data, err := json.Marshal(r)

@@ -226,7 +226,11 @@ func streamMbit(s *scenario.Scenario, at time.Duration) float64 {
 
 // allowance returns how long a node may take to make up a backlog.
 func allowance(s *scenario.Scenario, at time.Duration, backlog uint64, c conditions) time.Duration {
-	var needs time.Duration
+	return catchUpBase + catchUpFactor*timeToCarry(s, at, backlog, c)
+}
+
+// timeToCarry returns how long a backlog takes over what the stream leaves free of a node's narrowest link.
+func timeToCarry(s *scenario.Scenario, at time.Duration, backlog uint64, c conditions) (needs time.Duration) {
 	for left := float64(backlog) * 8 / 1e6; left > 0; needs += tick {
 		free := (c.narrowestMbit - streamMbit(s, at+needs)) * tick.Seconds()
 		if free >= left || at+needs >= s.Duration {
@@ -235,5 +239,5 @@ func allowance(s *scenario.Scenario, at time.Duration, backlog uint64, c conditi
 		}
 		left -= max(free, 0)
 	}
-	return catchUpBase + catchUpFactor*needs
+	return needs
 }

@@ -24,6 +24,7 @@ var (
 	ruleAnswered  = rule{1, "every command is answered once the faults have ended"}
 	ruleNoGaps    = rule{2, "a receiver delivers each index once, in order"}
 	ruleIdentical = rule{2, "every receiver delivers what was committed at each index"}
+	ruleSameState = rule{2, "an application's state at an index is the same, whether or not it came by a snapshot"}
 	ruleInvented  = rule{2, "no refused, repeated or invented command takes an index"}
 	ruleInTime    = rule{3, "an owed command is delivered within 2 s"}
 	ruleComplete  = rule{3, "every receiver reaches the end of the stream"}

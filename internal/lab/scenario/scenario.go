@@ -26,6 +26,8 @@ type Scenario struct {
 	Targets     Targets      `yaml:"targets"`
 	// Retain limits the cores' logs. The zero value keeps everything.
 	Retain Retain `yaml:"retain"`
+	// Snapshots has applications publish and load their state. The zero value has none do so.
+	Snapshots Snapshots `yaml:"snapshots"`
 }
 
 // Regions lists the regions in the file's order.
@@ -153,3 +155,16 @@ type Retain struct {
 	MiB int64         `yaml:"mib"`
 	Age time.Duration `yaml:"age"`
 }
+
+// Snapshots says what the first receiver's application publishes.
+type Snapshots struct {
+	MiB int64 `yaml:"mib"`
+	// Every is the pause before each, and Times how many there are; 0 is no limit.
+	Every time.Duration `yaml:"every"`
+	Times int           `yaml:"times"`
+	// Trim has each followed by a trim of all that it includes.
+	Trim bool `yaml:"trim"`
+}
+
+// Bytes returns the size of a snapshot, which is 0 in a scenario without any.
+func (s Snapshots) Bytes() int64 { return s.MiB << 20 }

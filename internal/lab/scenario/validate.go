@@ -14,6 +14,7 @@ const (
 	maxMembers      = 100_000
 	maxFirings      = 100_000
 	maxPayloadBytes = 16 << 20
+	maxSnapshotMiB  = 4 << 10
 	maxTime         = 365 * 24 * time.Hour
 )
 
@@ -26,6 +27,8 @@ func (s *Scenario) validate() error {
 		return errors.New("duration and warmup may be a year at most")
 	case s.Regions.Cores() == 0:
 		return errors.New("regions must hold at least one core")
+	case s.Snapshots != Snapshots{} && (s.Snapshots.MiB == 0 || s.Snapshots.MiB > maxSnapshotMiB || s.Snapshots.Every == 0):
+		return fmt.Errorf("snapshots needs every, and mib from 1 to %d", maxSnapshotMiB)
 	}
 	for i, l := range s.Links {
 		if err := s.validateLink(l); err != nil {

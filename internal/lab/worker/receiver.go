@@ -15,6 +15,7 @@ import (
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/forced"
 	"tidewater.example/tidewater/internal/lab/check"
+	"tidewater.example/tidewater/internal/lab/scenario"
 	"tidewater.example/tidewater/internal/lab/shape"
 	"tidewater.example/tidewater/internal/receiver"
 )
@@ -22,25 +23,29 @@ import (
 // application reads the stream through the public API. Its effects are its
 // records of what it was given, and it stores its position after them.
 type application struct {
-	receiver *tidewater.Receiver
-	counters func() *v1.Counters
-	policy   *forced.GossipPolicy
-	log      *check.NodeLog
-	position *os.File
-	stored   uint64 // the next index, as in the file
-	order    atomic.Pointer[Order]
-	echo     atomic.Pointer[string]
-	failed   chan error
+	receiver  *tidewater.Receiver
+	counters  func() *v1.Counters
+	policy    *forced.GossipPolicy
+	log       *check.NodeLog
+	position  *os.File
+	stored    check.State // as in the file
+	snapshots scenario.Snapshots
+	epoch     atomic.Uint64
+	// waitingSince is when the loop last had something to do.
+	waitingSince time.Time
+	order        atomic.Pointer[Order]
+	echo         atomic.Pointer[string]
+	failed       chan error
 }
 
 func startReceiver(ctx context.Context, env environment) (_ server, err error) {
-	a := &application{policy: forced.Gossip(env.Order.Tune, env.random(0)), log: env.log, failed: make(chan error, 1)}
+	a := &application{policy: forced.Gossip(env.Order.Tune, env.random(0)), log: env.log, failed: make(chan error, 2), snapshots: env.Snapshots}
 	a.order.Store(&env.Order)
 	if a.position, err = os.OpenFile(filepath.Join(env.Disk.Data, "position"), os.O_RDWR|os.O_CREATE, 0o600); err != nil {
 		return nil, err
 	}
 	if err := binary.Read(a.position, binary.LittleEndian, &a.stored); errors.Is(err, io.EOF) {
-		a.stored = 1
+		a.stored.Next = 1
 	} else if err != nil {
 		return nil, err
 	}
@@ -54,15 +59,24 @@ func startReceiver(ctx context.Context, env environment) (_ server, err error) {
 	if err != nil {
 		return nil, err
 	}
-	from := a.stored
-	a.log.Subscribed(from)
+	from := a.stored.Next
+	a.log.Resumed(a.stored)
+	if env.Operator != "" {
+		go func() { a.failed <- a.publish(ctx, env) }()
+	}
 	go func() { a.failed <- a.read(ctx, from, env.Echo) }()
 	return a, nil
 }
 
 func (a *application) read(ctx context.Context, from uint64, echo bool) error {
 	var next time.Time // when a slow reader takes its next command
-	for batch, err := range a.receiver.SubscribeBatches(ctx, tidewater.From(from)) {
+	source := a.receiver.Reader
+	if a.waitingSince = time.Now(); a.snapshots.Bytes() > 0 && from == 1 {
+		source = source.FromSnapshot(a.restore)
+	} else if a.snapshots.Bytes() > 0 {
+		source = source.SnapshotIfTrimmed(a.restore)
+	}
+	for batch, err := range source.SubscribeBatches(ctx, tidewater.From(from)) {
 		if err != nil {
 			return err
 		}
@@ -73,7 +87,9 @@ func (a *application) read(ctx context.Context, from uint64, echo bool) error {
 			}
 			a.log.Deliver(command.Index, command.Data)
 		}
-		a.log.Delivered(time.Now())
+		a.waitingSince = time.Now()
+		a.log.Delivered(a.waitingSince)
+		a.epoch.Store(batch[0].Epoch)
 		if last := batch[len(batch)-1]; echo {
 			a.echo.Store(new(fmt.Sprintf("#%d: %s", last.Index, last.Data)))
 		}
@@ -115,12 +131,13 @@ func (a *application) obey(o Order) {
 }
 
 func (a *application) save(_ *v1.NodeStatus, r *Report) error {
-	next, err := a.log.Flush()
-	if err == nil && next > a.stored {
-		a.stored = next
-		_, err = a.position.WriteAt(binary.LittleEndian.AppendUint64(nil, next), 0)
+	state := a.log.Hold()
+	_, err := a.log.Flush()
+	if err == nil && state.Next > a.stored.Next {
+		a.stored = state
+		err = binary.Write(io.NewOffsetWriter(a.position, 0), binary.LittleEndian, state)
 	}
-	r.Reached = a.stored - 1
+	r.Reached = a.stored.Next - 1
 	if echo := a.echo.Load(); echo != nil {
 		r.Echo = *echo
 	}

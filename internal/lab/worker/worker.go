@@ -34,6 +34,9 @@ type Spec struct {
 	Listen, Advertise string
 	Cores             []string
 	Retain            scenario.Retain
+	Snapshots         scenario.Snapshots
+	// Operator is the credentials file of the one application that publishes snapshots.
+	Operator string
 	// Table is the file of link conditions.
 	Table   string
 	Records string

@@ -1,4 +1,5 @@
-package snapshot
+// Package publish is the client's side of publishing a snapshot.
+package publish
 
 import (
 	"context"
@@ -19,6 +20,8 @@ import (
 	"tidewater.example/tidewater/internal/transport"
 	"tidewater.example/tidewater/internal/wake"
 )
+
+const maxAnswerBytes = 64 << 10
 
 // Publisher says where snapshots go.
 type Publisher struct {
@@ -48,7 +51,7 @@ func (p Publisher) Publish(ctx context.Context, next subscribe.Position, state i
 	first := rand.IntN(len(p.Cores))
 	for i, refusals := 0, 0; ; i++ {
 		core := p.Cores[(first+i)%len(p.Cores)]
-		s, err := a.try(ctx, tidewaterv1connect.NewPublishServiceClient(client, "https://"+core, connect.WithReadMaxBytes(maxRequestBytes)))
+		s, err := a.try(ctx, tidewaterv1connect.NewPublishServiceClient(client, "https://"+core, connect.WithReadMaxBytes(maxAnswerBytes)))
 		if err == nil {
 			return s, nil
 		}
@@ -84,7 +87,7 @@ type attempts struct {
 
 func (a *attempts) prepare() error {
 	if a.next.Index < 2 || a.next.Epoch == 0 {
-		return errUnnamed
+		return ErrUnnamed
 	}
 	seeker, ok := a.state.(io.Seeker)
 	if !ok {
@@ -155,19 +158,10 @@ func (a *attempts) final(err error) error {
 	}
 	if e, ok := errors.AsType[*connect.Error](err); ok && connect.IsWireError(err) {
 		for _, cause := range []error{ErrOutdated, ErrAhead, ErrInvalid} {
-			if e.Code() == codes[cause] {
+			if e.Code() == Codes[cause] {
 				return refusal{cause, e.Message()}
 			}
 		}
 	}
 	return nil
 }
-
-// refusal is a cause in a core's own words.
-type refusal struct {
-	cause error
-	text  string
-}
-
-func (r refusal) Error() string { return r.text }
-func (r refusal) Unwrap() error { return r.cause }
