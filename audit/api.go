@@ -44,11 +44,12 @@ type jsonCommand struct {
 }
 
 type nodeStatus struct {
-	WaitingFor string
-	LastIndex  uint64 `json:",string"`
-	Epoch      uint64 `json:",string"`
-	Agreement  struct{ Leading, Voting bool }
-	Neighbors  []struct{ LanesOut []int }
+	WaitingFor    string
+	LastIndex     uint64 `json:",string"`
+	Epoch         uint64 `json:",string"`
+	SnapshotIndex uint64 `json:",string"`
+	Agreement     struct{ Leading, Voting bool }
+	Neighbors     []struct{ LanesOut []int }
 }
 
 // noAnswer is the code of a call that got none.

@@ -37,7 +37,8 @@ func audit(t *testing.T, run runCommand) {
 	}
 	h := records[0]
 	report := history.Check(h, false)
-	if report.Outcomes[history.Committed] == 0 || report.Outcomes[history.Expired] == 0 || report.Retries == 0 || report.AskedOfMinority == 0 || report.LockOps == 0 || report.Unreleased == 0 {
+	if report.Outcomes[history.Committed] == 0 || report.Outcomes[history.Expired] == 0 || report.Retries == 0 || report.AskedOfMinority == 0 || report.LockOps == 0 || report.Unreleased == 0 ||
+		report.Published == 0 || report.Loaded == 0 {
 		t.Error("the run left a promise untried")
 	}
 

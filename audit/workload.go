@@ -182,6 +182,7 @@ func (w *workload) startUsers() {
 		w.spawn(&w.writers, w.submitNamed)
 	}
 	users := []func(*rand.Rand){w.submitImpatiently, w.submitNameless, w.resendOld, w.readPages, w.flood, w.submitPipelined, w.submitAhead, w.dip}
+	users = append(users, w.publishSnapshots, w.loadSnapshots, w.countSnapshots)
 	if w.Trim {
 		users = append(users, w.trim)
 	}
@@ -280,6 +281,7 @@ func (w *workload) finish(lastFault func()) {
 	for _, node := range w.nodes() {
 		w.readers.Go(func() { w.follow(history.Reading{Reader: "the last reader of " + node}, w.only(node)) })
 		w.readers.Go(func() { w.watchIdleTime(node) })
+		w.readers.Go(func() { w.mustServeSnapshot(node) })
 		for _, file := range w.revoked {
 			w.mustRefuse(file, node, "StatusService/Status", struct{}{})
 		}

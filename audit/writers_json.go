@@ -156,10 +156,11 @@ func (w *workload) trim(random *rand.Rand) {
 	for sleep(w.offering, time.Second+upTo(random, 6*time.Second)) {
 		before := w.applied()
 		before -= min(before, 1<<random.IntN(14))
-		w.write(func(h *history.History) { h.Trims = append(h.Trims, history.Trim{Before: before, Call: now()}) })
+		trim := history.Trim{Before: before, Call: now(), Guarded: random.IntN(2) == 0}
+		w.write(func(h *history.History) { h.Trims = append(h.Trims, trim) })
 		for _, core := range w.cores {
 			w.writers.Go(func() {
-				w.api.call(w.offering, time.Second, core, "AdminService/Trim", map[string]uint64{"beforeIndex": before}, &struct{}{})
+				w.api.call(w.offering, time.Second, core, "AdminService/Trim", map[string]any{"beforeIndex": before, "pastSnapshot": !trim.Guarded}, &struct{}{})
 			})
 		}
 	}

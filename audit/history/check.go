@@ -55,6 +55,7 @@ func check(h *History, timed bool) *checker {
 	c.checkDeaf()
 	c.checkReturns()
 	c.checkBackups()
+	c.checkSnapshots()
 	c.checkLocks()
 	c.checkLeases()
 	c.checkTimes()
@@ -107,7 +108,7 @@ func (c *checker) checkTrims() {
 // trimAsked reports that by some time a trim covered all before an index.
 func (c *checker) trimAsked(before uint64, at Time) bool {
 	return slices.ContainsFunc(c.Trims, func(t Trim) bool {
-		return t.Call <= at && t.Before >= before && (t.Undone == 0 || at <= t.Undone)
+		return t.Call <= at && t.Before >= before && (t.Undone == 0 || at <= t.Undone) && (!t.Guarded || c.snapshotAllows(t, before, at))
 	})
 }
 

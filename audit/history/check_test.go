@@ -30,6 +30,10 @@ func honest() *History {
 	h.Faults = []Fault{{Kind: "cut", From: 9 * time.Minute, To: 12 * time.Minute, Minority: h.Cores}}
 	h.Returns = []Return{{"a", 3, 3}}
 	h.Backups = []Backup{{Core: "a", To: 25 * time.Minute, Owed: 2, Last: 3, Empty: true}, {Core: "a", To: 15 * time.Minute, Owed: 3, Last: 4}}
+	state := ContentOf([]byte("state"))
+	h.Publications = []Publication{{Index: 3, Content: state, Core: "a", Call: 13 * time.Minute, Return: 14 * time.Minute, Outcome: Committed}}
+	h.Loadings, h.Censuses = []Loading{{"new", 3, state, time.Hour}}, []Census{{time.Hour, 3}}
+	h.Trims[0].Guarded = true
 	h.Surveys = []time.Duration{time.Second}
 	h.Locks = []LockOp{
 		{Holder: 1, Call: 1, Return: 2, Answered: true, OK: true, Token: 1},
@@ -102,27 +106,32 @@ func TestDoctoredRecordIsCaught(t *testing.T) {
 		"last commit lost": {NeverLost, func(h *History) {
 			h.Readings = []Reading{{From: 1, Deliveries: h.Readings[0].Deliveries[:5]}}
 		}},
-		"index acknowledged twice": {NeverLost, func(h *History) { h.Attempts[2].Index = 2 }},
-		"readers differ":           {OneOrder, func(h *History) { h.Readings[1].Deliveries[0].Content.Sum++ }},
-		"skip":                     {NoGaps, func(h *History) { h.Readings[1].Deliveries = slices.Delete(h.Readings[1].Deliveries, 1, 2) }},
-		"repeat":                   {NoGaps, func(h *History) { h.Readings[1].Deliveries[1] = h.Readings[1].Deliveries[0] }},
-		"wrong start":              {NoGaps, func(h *History) { h.Readings[1].From = 2 }},
-		"hole":                     {NoGaps, func(h *History) { h.Readings = h.Readings[1:] }},
-		"duplicate":                {AtMostOnce, func(h *History) { deliver(h, Name{1, 1}, h.Attempts[0].Content) }},
-		"duplicate, renamed":       {AtMostOnce, func(h *History) { deliver(h, Name{3, 1}, h.Attempts[0].Content) }},
-		"invented":                 {NotInvented, func(h *History) { deliver(h, Name{3, 1}, Content{}) }},
-		"bytes changed":            {NotInvented, func(h *History) { h.Readings[0].Deliveries[1].Content.Sum++ }},
-		"refused, delivered":       {RefusedGone, func(h *History) { deliver(h, Name{3, 1}, h.Attempts[refusal].Content) }},
-		"seqs swapped":             {ClientOrder, func(h *History) { swap(h, 2, 4) }},
-		"calls swapped":            {ClientOrder, func(h *History) { h.Attempts[2].Command, h.Attempts[4].Command = 4, 2 }},
-		"stale fence":              {Fencing, func(h *History) { swap(h, 2, 3) }},
-		"retry, other index":       {SafeRetry, func(h *History) { h.Attempts[retry].Index = 2 }},
-		"expired too soon":         {SafeRetry, func(h *History) { h.Attempts[retry].Outcome = Expired }},
-		"early in its turn":        {SafeRetry, func(h *History) { h.Attempts[4].Outcome = Early }},
-		"forgotten":                {SafeRetry, func(h *History) { h.Attempts[retry].Outcome = Forgotten }},
-		"name given twice":         {SafeRetry, func(h *History) { h.Attempts[2].Name = Name{1, 1} }},
-		"too large":                {SizeLimit, func(h *History) { h.Attempts[1].Content.Size = MaxCommandBytes + 1 }},
-		"commit in an outage":      {NoMinority, func(h *History) { h.Faults[0].From = 0 }},
+		"index acknowledged twice":  {NeverLost, func(h *History) { h.Attempts[2].Index = 2 }},
+		"snapshot changed":          {TrueSnapshot, func(h *History) { h.Loadings[0].Content.Sum++ }},
+		"refused snapshot loaded":   {TrueSnapshot, func(h *History) { h.Publications[0].Outcome = Refused }},
+		"snapshot lost":             {KeptSnapshot, func(h *History) { h.Censuses[0].Newest = 2 }},
+		"snapshot passed by a trim": {HonestTrim, func(h *History) { h.Readings[2].Oldest, h.Trims[0].Before = 5, 5 }},
+		"snapshot of a minority":    {NoMinority, func(h *History) { h.Publications[0].Call, h.Publications[0].Return = 10*time.Minute, 11*time.Minute }},
+		"readers differ":            {OneOrder, func(h *History) { h.Readings[1].Deliveries[0].Content.Sum++ }},
+		"skip":                      {NoGaps, func(h *History) { h.Readings[1].Deliveries = slices.Delete(h.Readings[1].Deliveries, 1, 2) }},
+		"repeat":                    {NoGaps, func(h *History) { h.Readings[1].Deliveries[1] = h.Readings[1].Deliveries[0] }},
+		"wrong start":               {NoGaps, func(h *History) { h.Readings[1].From = 2 }},
+		"hole":                      {NoGaps, func(h *History) { h.Readings = h.Readings[1:] }},
+		"duplicate":                 {AtMostOnce, func(h *History) { deliver(h, Name{1, 1}, h.Attempts[0].Content) }},
+		"duplicate, renamed":        {AtMostOnce, func(h *History) { deliver(h, Name{3, 1}, h.Attempts[0].Content) }},
+		"invented":                  {NotInvented, func(h *History) { deliver(h, Name{3, 1}, Content{}) }},
+		"bytes changed":             {NotInvented, func(h *History) { h.Readings[0].Deliveries[1].Content.Sum++ }},
+		"refused, delivered":        {RefusedGone, func(h *History) { deliver(h, Name{3, 1}, h.Attempts[refusal].Content) }},
+		"seqs swapped":              {ClientOrder, func(h *History) { swap(h, 2, 4) }},
+		"calls swapped":             {ClientOrder, func(h *History) { h.Attempts[2].Command, h.Attempts[4].Command = 4, 2 }},
+		"stale fence":               {Fencing, func(h *History) { swap(h, 2, 3) }},
+		"retry, other index":        {SafeRetry, func(h *History) { h.Attempts[retry].Index = 2 }},
+		"expired too soon":          {SafeRetry, func(h *History) { h.Attempts[retry].Outcome = Expired }},
+		"early in its turn":         {SafeRetry, func(h *History) { h.Attempts[4].Outcome = Early }},
+		"forgotten":                 {SafeRetry, func(h *History) { h.Attempts[retry].Outcome = Forgotten }},
+		"name given twice":          {SafeRetry, func(h *History) { h.Attempts[2].Name = Name{1, 1} }},
+		"too large":                 {SizeLimit, func(h *History) { h.Attempts[1].Content.Size = MaxCommandBytes + 1 }},
+		"commit in an outage":       {NoMinority, func(h *History) { h.Faults[0].From = 0 }},
 		"commit by a minority": {NoMinority, func(h *History) {
 			h.Faults[0].From, h.Faults[0].Minority, h.Attempts[1].Core = 0, []string{"b"}, "b"
 		}},

@@ -37,6 +37,10 @@ type History struct {
 	Returns   []Return
 	Backups   []Backup
 	Sightings []Sighting
+	// Publications, Loadings and Censuses are of snapshots.
+	Publications []Publication
+	Loadings     []Loading
+	Censuses     []Census
 	// FailedBackups are the errors of backups that were then made again.
 	FailedBackups []string
 	// Surveys are the times that `tidewater status` took.
@@ -123,6 +127,8 @@ type Reading struct {
 type Trim struct {
 	Before uint64
 	Call   Time
+	// Guarded says that it was not to pass the newest snapshot.
+	Guarded bool
 	// Undone is by when a restore had brought it back to every node, if one did.
 	Undone Time
 }

@@ -29,6 +29,8 @@ const (
 	Locks        Promise = "locks built on the order are linearizable"
 	Leases       Promise = "leases are linearizable, and end by the stream's time"
 	AgreedTime   Promise = "all see one time, which never goes back and follows no wrong clock"
+	TrueSnapshot Promise = "only a snapshot that was published in this history is loaded"
+	KeptSnapshot Promise = "an acknowledged snapshot lasts until there is a newer one"
 	Recovers     Promise = "faults cost only time"
 	Timely       Promise = "a connected receiver delivers within 2 s"
 	WholeBackup  Promise = "a backup holds what its core had"
@@ -55,6 +57,8 @@ type Report struct {
 	Commands, Retries, Deliveries, Trimmed, LockOps, Returns, Backups int
 	// Unreleased counts the leases that were granted, and not seen to be released.
 	LeaseOps, Unreleased int
+	// Published and Loaded count snapshots.
+	Published, Loaded int
 	// TimeLag is the most by which a command's time was earlier than its submit.
 	TimeLag time.Duration
 	// AskedOfMinority counts the commands first sent where no majority was.
@@ -86,6 +90,7 @@ func (r *Report) String() string {
 	fmt.Fprintf(&b, "order:   %d commands, %d deliveries, %d trimmed reads, %d lock calls, %d returns from a lost disk, %d backups\n",
 		r.Commands, r.Deliveries, r.Trimmed, r.LockOps, r.Returns, r.Backups)
 	fmt.Fprintf(&b, "leases:  %d calls, %d left to expire; the stream's time lagged by up to %v\n", r.LeaseOps, r.Unreleased, r.TimeLag.Round(time.Millisecond))
+	fmt.Fprintf(&b, "states:  %d snapshots published, %d loaded\n", r.Published, r.Loaded)
 	fmt.Fprintf(&b, "timing:  %d deliveries owed, the slowest after %v; up to %d neighbors; status within %v\n",
 		r.Owed, r.Slowest.Round(time.Millisecond), r.Neighbors, r.SlowestSurvey.Round(time.Millisecond))
 	for _, p := range slices.Sorted(maps.Keys(r.Broken)) {

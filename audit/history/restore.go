@@ -8,6 +8,8 @@ type Backup struct {
 	From, To Time
 	// Owed is an index that the core had reached before, and Last is the copy's last.
 	Owed, Last uint64
+	// Snapshot is the index of the one that the core had before.
+	Snapshot uint64
 	// Empty says that the copy holds no command, and goes on after Last.
 	Empty bool
 }
@@ -34,6 +36,10 @@ func (h *History) Restored(at Time) History {
 	backup := h.Backups[len(h.Backups)-1]
 	next := History{Cores: h.Cores, RetainAge: h.RetainAge, RestoredAt: at, Kept: backup.Last}
 	next.Trims = slices.DeleteFunc(slices.Clone(h.Trims), func(t Trim) bool { return t.Call > backup.To })
+	next.Publications = h.restoredPublications(backup)
+	for i := range next.Trims {
+		next.Trims[i].Guarded = false // the snapshot that allowed one may be lost
+	}
 	for _, r := range h.Readings {
 		if r.From <= next.Kept {
 			kept := min(len(r.Deliveries), int(next.Kept+1-r.From))

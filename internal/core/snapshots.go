@@ -57,12 +57,10 @@ func (c *Core) retain() (heldAt uint64, err error) {
 // trim serves an operator, who may have published a snapshot a moment ago.
 func (c *Core) trim(ctx context.Context, beforeIndex uint64, pastSnapshot bool) (oldestIndex uint64, err error) {
 	if !pastSnapshot && beforeIndex > c.log.Oldest().FirstIndex {
-		if own := c.log.Snapshot().Index; beforeIndex > own+1 {
-			c.keeper.CatchUp(ctx)
-		}
+		informed := beforeIndex <= c.log.Snapshot().Index+1 || c.keeper.CatchUp(ctx)
 		switch floor := c.keeper.Floor(); {
-		case floor == 1:
-			return 0, errors.New("nothing was trimmed: this core has yet to hear from a majority whether there is a snapshot; try again, or add --past-snapshot")
+		case floor == 1 || floor == 0 && !informed:
+			return 0, errors.New("nothing was trimmed: this core cannot hear from a majority whether there is a snapshot; try again, or add --past-snapshot")
 		case floor > 0 && beforeIndex > floor:
 			return 0, fmt.Errorf("nothing was trimmed: the newest snapshot here is at index %d, and new depots need all after it; "+
 				"trim before %d, publish a newer snapshot, or add --past-snapshot", floor-1, floor)

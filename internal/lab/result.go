@@ -55,6 +55,10 @@ func Summarize(out io.Writer, r *check.Result) {
 		millis(r.FaultP99Ms), millis(r.MaxCommitGapMs), r.LeaderChanges, millis(min(1000*r.CatchUpS, check.Endless)))
 	fmt.Fprintf(w, "gossip\t%.3f copies, %.3f on the wire, %.1f across regions, depth %d, %.1f switches a node and minute\n",
 		r.Copies, r.WireRatio, r.CrossRegionCopies, r.Depth, r.SwitchesPerNodeMin)
+	if s := r.Snapshots; s != nil {
+		fmt.Fprintf(w, "snapshots\t%d published within %.1f s, %d loaded within %.1f s and %.2f times what the line needs, %.1f copies from the cores\n",
+			s.Published, s.PublishS, s.Loaded, s.LoadS, s.LoadRatio, s.CoreCopies)
+	}
 	fmt.Fprintf(w, "cost\treceivers %.1f CPU-s/GB and at most %.0f MiB, cores at most %.0f MiB\n", r.CPUSPerGB, r.ReceiverRSSMiB.Max, r.CoreRSSMiB.Max)
 	fmt.Fprintf(w, "machine\t%.0f%% busy, and work waited for a processor %.0f%% of the time\n", 100*r.HostCPUShare, 100*r.Detail.HostCPUWaitShare)
 	if r.Detail.Hosts > 1 {

@@ -123,10 +123,9 @@ func (k *Keeper) Run(ctx context.Context) {
 func (k *Keeper) CatchUp(ctx context.Context) bool {
 	asking, cancel := context.WithTimeout(ctx, stream.Promise)
 	defer cancel()
-	_ = k.fromMajority(asking, asking, ask, stream.Snapshot{}) // told has the answers
+	heard := k.fromMajority(asking, asking, ask, stream.Snapshot{}) == nil
 	k.mu.Lock()
 	newest, from := k.newest()
-	heard := 2*(len(k.told)+1) > len(k.Peers)+1
 	k.mu.Unlock()
 	var err error
 	if newest.Index > 0 {

@@ -145,6 +145,7 @@ func (c *checker) addSnapshots(m scenario.Member, h *history) {
 	for i, able := range c.timeline.able[m.ID] {
 		for _, s := range h.loadsIn(able) {
 			r.Loaded++
+			s.took = min(s.took, s.at-max(able.from, -c.scenario.Warmup)) // it may have waited through a partition
 			r.distinct[s.Next] = true
 			r.LoadS = max(r.LoadS, inUnits(s.took, time.Second))
 			needs := timeToCarry(c.scenario, s.at-s.took, uint64(size), c.timeline.returns[m.ID][i])
