@@ -55,5 +55,6 @@ func (c *Core) describe(status *v1.NodeStatus) {
 		status.Warnings = append(status.Warnings, fmt.Sprintf("the log is kept beyond its retention, because the newest snapshot is only at index %d; "+
 			"publish a newer one, or set --retain-past-snapshot", s.space.heldAt))
 	}
+	status.Warnings = append(status.Warnings, clockWarnings(c.machine.ClockLeads())...)
 	node.AddReadings(status, c.config.Policy.Readings())
 }

@@ -44,8 +44,23 @@ func (n *Node) maySeal(value record.Value) bool {
 }
 
 // agreedTime is the leader's clock, held close to the median of the cores' clocks.
-// Readings are not brought up to date, since that would take the leader's clock.
 func (n *Node) agreedTime() stream.Time {
+	median := n.medianClock()
+	return min(max(n.me.Clock, median), median.Add(MaxClockLead))
+}
+
+// ClockLeads returns by how much this core's clock, and the time of the last block, are
+// ahead of the median of the cores' clocks. Both are 0 while no majority is in touch.
+func (n *Node) ClockLeads() (own, block time.Duration) {
+	if n.freshClocks().Len() < n.view.Majority() {
+		return 0, 0
+	}
+	median := n.medianClock().UTC()
+	return n.me.Clock.UTC().Sub(median), n.seq.Last().Time.UTC().Sub(median)
+}
+
+// medianClock does not bring readings up to date, since that would take this core's clock.
+func (n *Node) medianClock() stream.Time {
 	heard := n.freshClocks()
 	if heard.Len() < n.view.Majority() {
 		heard = n.view.All
@@ -56,8 +71,7 @@ func (n *Node) agreedTime() stream.Time {
 	}
 	slices.Sort(clocks)
 	// Of two in the middle take the earlier: a time that is too late can never be taken back.
-	median := clocks[(len(clocks)-1)/2]
-	return min(max(n.me.Clock, median), median.Add(MaxClockLead))
+	return clocks[(len(clocks)-1)/2]
 }
 
 // proposeTime proposes an empty block if one is due.
