@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -67,18 +68,18 @@ func (r *Report) addFleet(answers []answer) {
 		return
 	}
 	picture := fleet.Merge(views)
-	r.Nodes = slices.DeleteFunc(r.Nodes, func(n Node) bool { return n.State == health.Down && picture.Retired[n.Name] })
+	r.Nodes = slices.DeleteFunc(r.Nodes, func(n Node) bool { return n.State == health.Down && picture.Retired[identity.FoldName(n.Name)] })
 	for i, n := range r.Nodes {
-		if known, ok := picture.Receivers[n.Name]; ok && n.Role == identity.Receiver {
+		if known, ok := picture.Receivers[identity.FoldName(n.Name)]; ok && n.Role == identity.Receiver {
 			r.Nodes[i].addReports(known)
-			delete(picture.Receivers, n.Name)
+			delete(picture.Receivers, identity.FoldName(n.Name))
 		}
 	}
 	for name, known := range picture.Receivers {
-		n := Node{Name: name, Role: identity.Receiver, Address: known.Last.GetStatus().GetAddress(), State: health.Silent, Problems: []string{
+		last := known.Last.GetStatus()
+		n := Node{Name: cmp.Or(last.GetName(), name), Role: identity.Receiver, Address: last.GetAddress(), LastIndex: last.GetLastIndex(), State: health.Silent, Problems: []string{
 			"no report reaches the cores that answered. Check that it runs, and can reach their port. If it has gone for good, run tidewater retire.",
 		}}
-		n.LastIndex = known.Last.GetStatus().GetLastIndex()
 		n.addReports(known)
 		r.Nodes = append(r.Nodes, n)
 	}

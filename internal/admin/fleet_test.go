@@ -182,7 +182,7 @@ func TestTheRosterOutlivesAnyCore(t *testing.T) {
 
 	// A core that missed a retirement does not undo it.
 	f.cores[2].stop()
-	f.change(&v1.ChangeRosterRequest{Retire: []string{"lost"}})
+	f.change(&v1.ChangeRosterRequest{Retire: []string{"Lost"}})
 	f.restart(2)
 	f.awaitRoster(1)
 	f.await("All is well.")

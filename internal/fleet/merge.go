@@ -5,13 +5,14 @@ import (
 	"slices"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/identity"
 )
 
 // Picture is the fleet, as some cores together know it.
 type Picture struct {
-	// Receivers has those that are expected or run, by name.
+	// Receivers has those that are expected or run, by folded name.
 	Receivers map[string]Receiver
-	// Retired has the names of those that are retired, and do not run.
+	// Retired has the folded names of those that are retired, and do not run.
 	Retired map[string]bool
 	// History has a sample for each SampleEvery, the newest first.
 	History []*v1.LagSample
@@ -32,7 +33,7 @@ func Merge(answers []*v1.FleetResponse) Picture {
 	for _, answer := range answers {
 		all.merge(answer.GetRoster())
 		for _, s := range answer.GetSightings() {
-			name := s.GetStatus().GetName()
+			name := identity.FoldName(s.GetStatus().GetName())
 			sightings[name] = append(sightings[name], s)
 		}
 		for i, sample := range answer.GetHistory() {

@@ -16,7 +16,7 @@ const maxNames = 2 * progress.MaxNamed
 // merge in any order and need no clock: each change raises an entry's generation,
 // and the highest one counts.
 type roster struct {
-	// entries has each receiver's by subscription, and its own under "".
+	// entries has each receiver's by subscription, and its own under "". Receivers' names are folded.
 	entries map[string]map[string]entry
 	// changes counts the changes to this copy.
 	changes uint64
@@ -33,9 +33,11 @@ func (e entry) retired() bool { return e.generation > 0 && !e.expected() }
 
 func newRoster() roster { return roster{entries: map[string]map[string]entry{}} }
 
+func (r *roster) of(receiver string) map[string]entry { return r.entries[identity.FoldName(receiver)] }
+
 // raise takes a generation, if it is news.
 func (r *roster) raise(receiver, subscription string, generation uint64) {
-	own := r.entries[receiver]
+	own := r.of(receiver)
 	old, known := own[subscription]
 	if generation <= old.generation || !known && subscription != "" && len(own) > maxNames ||
 		identity.CheckName(receiver) != nil || subscription != "" && progress.CheckName(subscription) != nil {
@@ -43,19 +45,19 @@ func (r *roster) raise(receiver, subscription string, generation uint64) {
 	}
 	if own == nil {
 		own = map[string]entry{}
-		r.entries[receiver] = own
+		r.entries[identity.FoldName(receiver)] = own
 	}
 	r.changes++
 	own[subscription] = entry{generation, r.changes}
 }
 
 func (r *roster) expect(receiver, subscription string) {
-	r.raise(receiver, subscription, r.entries[receiver][subscription].generation|1)
+	r.raise(receiver, subscription, r.of(receiver)[subscription].generation|1)
 }
 
 // retire retires a subscription, or a receiver with all of its own.
 func (r *roster) retire(receiver, subscription string) {
-	for name, e := range r.entries[receiver] {
+	for name, e := range r.of(receiver) {
 		if e.expected() && (subscription == "" || subscription == name) {
 			r.raise(receiver, name, e.generation+1)
 		}
@@ -105,13 +107,13 @@ func (r *roster) note(s *v1.NodeStatus) *v1.Poll {
 			continue
 		}
 		listed[p.GetName()] = true
-		if p.GetSubscribers() == 0 && r.entries[receiver][p.GetName()].retired() {
+		if p.GetSubscribers() == 0 && r.of(receiver)[p.GetName()].retired() {
 			poll.Forget = append(poll.Forget, p.GetName())
 		} else {
 			r.expect(receiver, p.GetName())
 		}
 	}
-	for name, e := range r.entries[receiver] {
+	for name, e := range r.of(receiver) {
 		if e.expected() && !listed[name] {
 			poll.Expect = append(poll.Expect, name)
 		}

@@ -86,7 +86,7 @@ func (v *View) checkRetirement(name string) error {
 	case hasSlash && subscription == "":
 		return errors.New("lacks the name of a subscription")
 	case hasSlash && slices.Contains(v.node.Credentials().CoreNames(), host):
-	case v.roster.entries[host][subscription].generation == 0:
+	case v.roster.of(host)[subscription].generation == 0:
 		return errors.New("is not in the roster")
 	}
 	return nil
