@@ -19,21 +19,21 @@ type pageCommand struct {
 	Port uint16 `help:"The port on 127.0.0.1 (default: a free one)."`
 }
 
-func (c *pageCommand) viewer() (http.Handler, error) {
+func (c *pageCommand) viewer(ctx context.Context) (http.Handler, error) {
 	cluster, client, err := c.adminClient()
 	if err != nil {
 		return nil, err
 	}
 	if c.Node == "" {
 		targets, err := cluster.targets(nil)
-		return client.FleetViewer(targets), err
+		return client.FleetViewer(ctx, targets), err
 	}
 	address, err := cluster.address(c.Node)
 	return client.Viewer(address), err
 }
 
 func (c *pageCommand) Run(ctx context.Context) error {
-	viewer, err := c.viewer()
+	viewer, err := c.viewer(ctx)
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"context"
 	"encoding/json"
 	"net"
 	"net/http"
@@ -32,26 +33,30 @@ func (c Client) Viewer(address string) http.Handler {
 	return onlyAsLocalhost(readable)
 }
 
-// FleetViewer serves the fleet's page to a local browser. It asks all cores, so the
-// page works while any one is up.
-func (c Client) FleetViewer(targets []Target) http.Handler {
+// FleetViewer serves the fleet's page to a local browser. It finds all cores at
+// once, and asks them all, so the page works while any one is up.
+func (c Client) FleetViewer(ctx context.Context, targets []Target) http.Handler {
+	var surveying sync.Mutex // guards targets
+	survey := func(ctx context.Context, fleet bool) Report {
+		surveying.Lock()
+		defer surveying.Unlock()
+		report := c.Survey(ctx, targets, fleet)
+		for _, n := range report.Nodes {
+			known := func(t Target) bool { return t.Address == n.Address }
+			if n.Role == identity.Core && !slices.ContainsFunc(targets, known) {
+				targets = append(slices.Clip(targets), Target{n.Name, n.Role, n.Address})
+			}
+		}
+		return report
+	}
+	survey(ctx, false)
 	mux := http.NewServeMux()
 	for _, pattern := range pages.Fleet.Patterns() {
 		mux.Handle("GET "+pattern, pages.Fleet)
 	}
-	var surveying sync.Mutex // guards targets
 	mux.HandleFunc("GET /fleet.json", func(w http.ResponseWriter, r *http.Request) {
-		surveying.Lock()
-		report := c.Survey(r.Context(), targets, true)
-		for _, n := range report.Nodes { // the cores that were given may be the next to fail
-			known := func(t Target) bool { return t.Address == n.Address }
-			if n.Role == identity.Core && !slices.ContainsFunc(targets, known) {
-				targets = append(targets, Target{n.Name, n.Role, n.Address})
-			}
-		}
-		surveying.Unlock()
 		w.Header().Set("Content-Type", "application/json")
-		_ = json.NewEncoder(w).Encode(report) // the page says so if the answer is not whole
+		_ = json.NewEncoder(w).Encode(survey(r.Context(), true)) // the page says so if the answer is not whole
 	})
 	return onlyAsLocalhost(mux)
 }

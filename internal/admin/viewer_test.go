@@ -124,20 +124,23 @@ func TestFleetPageShowsTheWorstFirst(t *testing.T) {
 	f.change(&v1.ChangeRosterRequest{Expect: []string{"depot-new"}})
 	f.await("41 expected, 1 silent, 1 duplicate, 4 lagging, 35 ready")
 
-	dom := render(t, f.client.FleetViewer(f.targets()), "fleet")
+	viewer := f.client.FleetViewer(t.Context(), f.targets()[:1])
+	dom := render(t, viewer, "fleet")
 	var order []string
-	for _, row := range regexp.MustCompile(`<tr><td>(depot-\w+)</td><td><span class="badge`).FindAllStringSubmatch(dom, 6) {
+	for _, row := range regexp.MustCompile(`<tr><td>(depot-\w+)</td><td><span class="badge`).FindAllStringSubmatch(dom, 7) {
 		order = append(order, row[1])
 	}
-	wantText(t, strings.Join(order, " "), "depot-new depot-0008 depot-0030 depot-0017 depot-0016 depot-0031")
+	wantText(t, strings.Join(order, " "), "depot-new depot-0008 depot-0030 depot-0017 depot-0016 depot-0004 depot-0031")
 	wantText(t, dom, `class="badge bad" role="status">needs attention<`, "<dd>35 of 41</dd>", "<dd>3 of 3</dd>", "<td>1 h 6 min</td>", "<td>slow or cut line</td>",
 		"<title>now: 1 h 6 min depot-0030</title>", "<title>now: 4 late</title>", "<title>depot-0004: lagging, and 3 below it</title>", ">tree 2 of 2</option>")
 	if strings.Contains(dom, "<img") || !strings.Contains(html.UnescapeString(dom), markup) {
 		t.Errorf("the markup should be text in:\n%s", dom)
 	}
 
-	for _, core := range f.cores {
-		core.stop()
-	}
-	wantText(t, render(t, f.client.FleetViewer(f.targets()), "fleet-dark"), `class="badge bad" role="status">no core answers<`, "<dd>unknown</dd>")
+	fresh := f.client.FleetViewer(t.Context(), f.targets()[:1])
+	f.cores[0].stop() // the only one that it was given
+	wantText(t, render(t, fresh, "fleet-core-down"), "<dd>2 of 3</dd>", `<td>core-1</td><td><span class="badge bad">down<`)
+	f.cores[1].stop()
+	f.cores[2].stop()
+	wantText(t, render(t, viewer, "fleet-dark"), `class="badge bad" role="status">no core answers<`, "<dd>unknown</dd>")
 }

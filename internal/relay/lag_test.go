@@ -2,6 +2,7 @@ package relay_test
 
 import (
 	"context"
+	"iter"
 	"sync"
 	"testing"
 	"time"
@@ -9,6 +10,11 @@ import (
 	"tidewater.example/tidewater"
 	"tidewater.example/tidewater/internal/stream"
 )
+
+// drain takes commands as fast as they come.
+func drain(commands iter.Seq2[tidewater.Command, error]) {
+	commands(func(tidewater.Command, error) bool { return true })
+}
 
 func TestATailBesideASlowApplicationDoesNotHideItsLag(t *testing.T) {
 	f := newFleet(t, 1, 8)
@@ -35,10 +41,7 @@ func TestAReceiverThatJoinsAnIdleStreamDoesNotLag(t *testing.T) {
 	var reading sync.WaitGroup
 	defer reading.Wait()
 	defer stop()
-	reading.Go(func() {
-		for range read.Subscribe(ctx, tidewater.From(f.last+1)) { // an application that has it all
-		}
-	})
+	reading.Go(func() { drain(read.Subscribe(ctx, tidewater.From(f.last+1))) }) // an application that has it all
 	time.Sleep(2 * stream.Promise)
 	for _, r := range []*tidewater.Receiver{bare, read} {
 		f.await("no lag", func() bool {

@@ -1,15 +1,20 @@
 package relay_test
 
 import (
+	"context"
 	"io"
+	"net"
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"tidewater.example/tidewater"
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/identity"
+	"tidewater.example/tidewater/internal/receiver"
 	"tidewater.example/tidewater/internal/transport"
 )
 
@@ -47,6 +52,41 @@ func TestNamedSubscriptionsShowWhatIsApplied(t *testing.T) {
 	if err := f.app(r.Named("two words"), tidewater.From(1)).failure(); !strings.Contains(err.Error(), "no valid name") {
 		t.Errorf("a bad name gave %v", err)
 	}
+}
+
+// thinLine is a network whose connections take in 400 KB a second at most.
+type thinLine struct{ transport.TCP }
+
+type thinConn struct{ net.Conn }
+
+func (l thinLine) Dial(ctx context.Context, address string) (net.Conn, error) {
+	conn, err := l.TCP.Dial(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	return thinConn{conn}, nil
+}
+
+func (c thinConn) Read(p []byte) (int, error) {
+	time.Sleep(10 * time.Millisecond)
+	return c.Conn.Read(p[:min(len(p), 4000)])
+}
+
+func TestAThinLineIsNamedAsTheCause(t *testing.T) {
+	f := newFleet(t, 1, 1000)
+	f.commit(400, 50)
+	config := tidewater.ReceiverConfig{Credentials: f.File(identity.Receiver, "far"), Seeds: f.Addresses, Listen: "127.0.0.1:0", Advertise: "127.0.0.1:1"}
+	r, err := tidewater.StartReceiver(f.ctx, config, func(c *receiver.Config) { c.Node.Network = thinLine{} })
+	if err != nil {
+		t.Fatal(err)
+	}
+	var reading sync.WaitGroup
+	defer reading.Wait()
+	defer func() { _ = r.Close() }()
+	reading.Go(func() { drain(r.Named("app").Subscribe(f.ctx, tidewater.From(1))) })
+	f.awaitProgress(r, "app", "late for the line's sake", func(p *v1.Progress) bool {
+		return p.GetNextIndex() > 1 && p.GetLagCommands() > 0 && p.GetCause() == "line"
+	})
 }
 
 func TestANamedSubscriberIsMissedOnlyAtItsOwnReceiver(t *testing.T) {

@@ -127,7 +127,9 @@ type Run struct {
 // call. After an error of ctx, the subscription can go on with another context.
 func (s *Subscription) Next(ctx context.Context) (Run, error) {
 	for {
+		s.tracker.Waiting()
 		run, err := s.nextOrPiece(ctx)
+		s.tracker.Handed(run.Signed)
 		if err != nil || run.Piece != nil {
 			return run, err
 		}
@@ -142,9 +144,7 @@ func (s *Subscription) next(ctx context.Context) (Run, error) {
 	if err := ctx.Err(); err != nil {
 		return Run{}, err
 	}
-	s.tracker.Waiting()
 	block, err := s.cursor.Block(ctx, s.at)
-	s.tracker.Handed(block)
 	if err != nil {
 		return Run{}, err
 	}

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -27,12 +28,19 @@ func askForBBR(fd int) error {
 	return unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr")
 }
 
-// BBR reports whether the system grants BBR to this process's sockets.
+// bbrGranted saves a socket for each status, which a receiver reports every few seconds.
+var bbrGranted atomic.Bool
+
+// BBR reports whether the system has granted BBR to this process's sockets.
 func BBR() bool {
+	if bbrGranted.Load() {
+		return true
+	}
 	fd, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return false
 	}
 	defer func() { _ = unix.Close(fd) }()
-	return askForBBR(fd) == nil
+	bbrGranted.Store(askForBBR(fd) == nil)
+	return bbrGranted.Load()
 }

@@ -40,7 +40,8 @@ function showDepots() {
   const states = [...Map.groupBy(matches, (n) => n.state).values()];
   const room = (same) => (same[0].state === "ready" && states.length > 1 ? 3 : Math.max(5, depotsShown / Math.max(1, states.length - 1)));
   const shown = wanted ? matches.slice(0, matchesShown) : states.flatMap((same) => same.slice(0, room(same)));
-  showTable("depots", ["depot", "state", "behind by", "commands behind", "last 5 min", "application", "why"], shown.map(depotRow));
+  showTable("depots", ["depot", "state", "behind by", "commands behind", "last 5 min", "application", "why"], shown.map(depotRow),
+    report.fleet ? "none" : "No core has told of the depots.");
   const hidden = matches.length - shown.length;
   byId("more").textContent = hidden ? `${plural(hidden, "more depot")}. Type a name or a state to find them.` : "";
 }
@@ -81,7 +82,7 @@ function showSummary() {
     ...Object.fromEntries([...Map.groupBy(troubled, (n) => n.state)].map(([name, same]) => [name, count(same.length)])),
     "cores voting": `${voting} of ${cores}`,
     "leader": leader || "none",
-    "newest command": count(last_index),
+    "newest command": last_index ? count(last_index) : "none",
   });
 }
 

@@ -87,7 +87,7 @@ function show({ status }) {
   const percent = (list) => (list ? `${Math.round(100 * share(list))}%` : "–");
   showFlow(name, neighbors, share);
   showTable("neighbors", ["name", "round trip", "stream from it", "stream to it", "not yet confirmed"],
-    neighbors.map((n) => [n.name, seconds(n.roundTripSeconds), percent(n.lanesIn), percent(n.lanesOut), bytes(n.queuedBytes)]));
+    neighbors.toSorted((a, b) => share(b.lanesIn) - share(a.lanesIn) || share(b.lanesOut) - share(a.lanesOut)).map((n) => [n.name, seconds(n.roundTripSeconds), percent(n.lanesIn), percent(n.lanesOut), bytes(n.queuedBytes)]));
   byId("cores").parentElement.hidden = !agreement;
   showTable("cores", ["name", "address", "link"], (agreement?.cores ?? []).map((core) => {
     const link = core.connected ? seconds(core.roundTripSeconds) : core.error ?? "down";
