@@ -129,8 +129,9 @@ func TestOneCoreCannotBeginAHistory(t *testing.T) {
 			}
 			s.submit("a4")
 			for o := (outcome{}); o.status != 1 || !strings.Contains(o.stdout, "core-3: this log was formatted or restored, but"); {
-				o = finish(t, program(t, "status", "--dir", s.Dir, "--fleet", "--check"), "")
-				equal(t, "the error of waiting for the status", s.ctx.Err(), nil)
+				if o = finish(t, program(t, "status", "--dir", s.Dir, "--fleet", "--check"), ""); s.ctx.Err() != nil {
+					t.Fatalf("status exits with %d, and prints:\n%s", o.status, o.stdout)
+				}
 			}
 			// A receiver that knows no other core must get nothing from this one.
 			lone := must(tidewater.StartReceiver(s.ctx, tidewater.ReceiverConfig{
