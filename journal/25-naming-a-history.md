@@ -30,7 +30,7 @@ Where the order is wrong, ticks decide: see below.
    cores to answer, as the first start always did.
 
 If the proposer loses its disk in the middle, while its message is still on the way, the cores may pledge two numbers and found neither. They
-then say so, and must be formatted or restored again. The simulator, whose runs all begin with a founding under faults, met no such case in 1,000 seeds.
+then say so, and must be formatted or restored again. The simulator, whose runs all begin with a founding under faults, met no such case in 6,000 seeds, nor in 2,000 with random policies.
 
 ## Epoch 1
 

@@ -9,10 +9,15 @@ These were found by reading, after [the epoch had become an identity](25-naming-
 | `vouch --accept-loss` | It dropped commits and reused their indexes in the same epoch | Removed. A backup and a restore do the same, and tell readers |
 | An empty core | It took the first epoch that it heard of, also that of a core which had missed a restore | It takes a majority's, or the only one |
 | Client ids | Two restores of one backup handed out the same ids | The opener adds the distance between the two epochs' numbers |
-| Receivers in a later epoch than the cores | They dropped every core for good, and readers waited for ever | They follow a core that goes on ticking, and readers get an error |
+| Receivers in a later epoch than the cores | They dropped every core for good, and readers waited for ever | They follow a core's tick once their own epoch is silent, and readers get an error |
 
 Checking a repair against the sender's last status would have been less code. But statuses and blocks come on different connections, so
 the last status may be that of the sender's previous process.
+
+A receiver first went back only on a second, newer tick from a core. That takes a second dial, which the overlay puts off: the test took
+12 s to over 100 s. Now one tick starts a timer. That still left 9 of 90 runs stuck: a new receiver was lured into the dead epoch by an old one, and
+from then on dialed only receivers. So another receiver's tick makes it join afresh, through its seeds. Then 5 of 90 were stuck, since
+the core turned the receiver away before any tick. Now a core begins each connection with one, and 120 of 120 runs end within 13 s.
 
 After a `format`, client ids begin at 1 again. Starting them at the epoch's number would add 6 bytes to every command. A client of the old
 history that meets its id in the new one is still never acknowledged for another's bytes.

@@ -25,10 +25,10 @@ const (
 
 // rivals is what a node knows of epochs other than its own. The relay's mutex guards it.
 type rivals struct {
-	// earlier is the last tick of an earlier epoch that came straight from a core.
-	earlier stream.Tick
 	// abandoned is a later epoch that the node has left. Neighbors may still be in it.
 	abandoned stream.Epoch
+	// enteredAt is when the node last started afresh.
+	enteredAt time.Duration
 	// askedAt has when a reader first asked for each later epoch.
 	askedAt map[uint64]time.Duration
 }
@@ -50,28 +50,45 @@ func (r *Relay) inEpoch(now time.Duration, id gossip.Conn, epoch stream.Epoch) b
 	return r.links[id] != nil
 }
 
-// followMajority takes a receiver whose own epoch has gone silent to the one in which
-// a core goes on ticking. Another receiver could be replaying old ticks.
+// tellEpoch has a core that is in touch with a majority begin each connection with its
+// tick, so that a node learns the epoch even if the core has no room for it.
+func (r *Relay) tellEpoch(l *link) {
+	if r.source != nil && r.source.wasLive && r.tick.Stamp != 0 {
+		r.sendTick(l, r.tick)
+	}
+}
+
+// followMajority acts on a tick of another epoch, unless word of the receiver's own comes in
+// time. It follows a core's. Another receiver could be replaying old ticks, so on its word
+// this one only joins afresh, which takes it to the cores.
 func (r *Relay) followMajority(now time.Duration, id gossip.Conn, t stream.Tick) {
-	if r.source != nil || r.links[id] == nil || r.links[id].Peer().Role != identity.Core || t.Epoch == r.epoch {
+	if r.source != nil || r.links[id] == nil || t.Epoch == r.epoch {
 		return
 	}
-	before := r.rivals.earlier
-	if r.rivals.earlier = t; t.Epoch == before.Epoch && t.Stamp > before.Stamp && now-r.heardAt > rivalPatience {
-		r.rivals.abandoned = r.epoch
-		r.enterEpoch(now, t.Epoch)
-	}
+	own, heardAt, fromCore := r.epoch, r.heardAt, r.links[id].Peer().Role == identity.Core
+	time.AfterFunc(heardAt+rivalPatience-now, func() {
+		now := r.lock()
+		defer r.unlock()
+		switch {
+		case r.closed || r.epoch != own || r.heardAt != heardAt:
+		case fromCore:
+			r.rivals.abandoned = own
+			r.enterEpoch(now, t.Epoch)
+		case now-r.rivals.enteredAt > rivalPatience:
+			r.enterEpoch(now, own)
+		}
+	})
 }
 
 // enterEpoch moves to another history. All that the machine and its neighbors
 // know of each other is in the old one's block numbers, so it starts afresh.
 func (r *Relay) enterEpoch(now time.Duration, epoch stream.Epoch) {
 	was := r.epoch
-	clear(r.rivals.askedAt)
+	r.rivals.askedAt, r.rivals.enteredAt = nil, now
 	r.epoch, r.tick, r.head, r.nextIndex = epoch, stream.Tick{}, 0, 0
 	r.progress.Restart()
 	if was.Number != 0 {
-		if epoch.Number != 0 {
+		if epoch.Number != 0 && epoch != was {
 			r.config.Node.Logger().Warn("the cluster was restored or formatted again", "epoch", epoch.Number, "first_index", epoch.FirstIndex)
 		}
 		for id := range r.links {

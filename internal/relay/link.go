@@ -22,6 +22,7 @@ func (r *Relay) serve(conn *transport.Conn, asker *gossip.Machine, dialed string
 	id := gossip.Conn(r.lastID)
 	l := &link{Conn: conn}
 	r.links[id] = l
+	r.tellEpoch(l)
 	r.machine.Connected(now, id, dialed, conn.Peer().Role == identity.Core)
 	r.unlock()
 
