@@ -2,9 +2,11 @@ package tidewater_test
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -58,28 +60,42 @@ func startCluster(commands ...string) exampleCluster {
 	return c
 }
 
-// Go keeps another module from this one's internal packages, so this shows that
-// the public ones are enough.
+// This follows docs/api.md, with a git repository on this machine in the server's place.
+// Go keeps another module from this one's internal packages, so it also shows that the
+// public ones are enough.
 func TestAnotherModuleUsesTheClient(t *testing.T) {
 	cluster := startCluster()
 	defer cluster.stop()
-	dir := t.TempDir()
-	check(os.CopyFS(dir, os.DirFS("testdata/othermodule")))
-	// It starts from this module's requirements, so that nothing needs to be downloaded.
-	for _, name := range []string{"go.mod", "go.sum"} {
-		check(os.WriteFile(filepath.Join(dir, name), must(os.ReadFile(name)), 0o600))
-	}
-	var out []byte
-	for _, args := range [][]string{
-		{"mod", "edit", "-module=depot.example/app", "-require=tidewater.example/tidewater@v0.0.0", "-replace=tidewater.example/tidewater=" + must(os.Getwd())},
-		{"run", ".", cluster.clientCredentials, cluster.receiverCredentials, cluster.cores[0]},
-	} {
-		command := exec.CommandContext(t.Context(), "go", args...)
-		command.Dir = dir
-		var err error
-		if out, err = command.CombinedOutput(); err != nil {
-			t.Fatalf("go %s: %v\n%s", args[0], err, out)
-		}
+	app, server := t.TempDir(), t.TempDir()
+	check(os.CopyFS(app, os.DirFS("testdata/othermodule")))
+	recipe := regexp.MustCompile("(?s)```sh\n(export GOPRIVATE.*?)```").FindSubmatch(must(os.ReadFile("docs/api.md")))[1]
+	script := `
+		git init -q --bare -b main "$SERVER/ops/tidewater"
+		commit() { git -C "$SOURCE" --git-dir "$SERVER/ops/tidewater" --work-tree . "$@"; }
+		commit add -A && commit commit -q -m "The working tree"
+		export GOPROXY="file://$(go env GOMODCACHE)/cache/download" GOMODCACHE="$SERVER/cache"
+		go mod init depot.example/app
+		` + string(recipe) + `
+		go run . "$@"`
+	gitConfig := filepath.Join(server, "config")
+	check(os.WriteFile(gitConfig, fmt.Appendf(nil, `[user]
+		name = test
+		email = test@depot.example
+	[protocol]
+		allow = never
+	[protocol "file"]
+		allow = always
+	[url "file://%s/"]
+		insteadOf = https://git.example.com/
+	`, server), 0o600))
+	command := exec.CommandContext(t.Context(), "sh", "-ec", script, "sh", cluster.clientCredentials, cluster.receiverCredentials, cluster.cores[0])
+	// Other modules come from this one's cache, which lacks what only their own tests need: hence -e.
+	command.Env = append(os.Environ(), "SOURCE="+must(os.Getwd()), "SERVER="+server, "GIT_CONFIG_GLOBAL="+gitConfig, "GOSUMDB=off", "GOFLAGS=-modcacherw -e")
+	var log strings.Builder
+	command.Dir, command.Stderr = app, &log
+	out, err := command.Output()
+	if err != nil {
+		t.Fatalf("%v\n%s", err, &log)
 	}
 	if got, want := strings.TrimSpace(string(out)), "embedded 1 hello\nremote 1 hello"; got != want {
 		t.Errorf("got %q, want %q", got, want)

@@ -94,7 +94,7 @@ func (s *site) credentials(name string) string {
 
 // local turns the paths and addresses of the guide into those of a machine here.
 func (s *site) local(machine, text string) string {
-	pairs := []string{"/etc/tidewater", s.path(machine), "/var/lib/tidewater", s.path(machine, "data"), "/mnt/backup", s.path("backup"),
+	pairs := []string{" -o tidewater", "", "/etc/tidewater", s.path(machine), "/var/lib/tidewater", s.path(machine, "data"), "/mnt/backup", s.path("backup"),
 		"/run/tidewater", s.path(machine + "-run")}
 	for name, address := range s.addresses {
 		pairs = append(pairs, name+":7400", address)
@@ -114,6 +114,7 @@ func (s *site) try(machine, line string) (output string, err error) {
 	ctx, cancel := context.WithTimeout(s.t.Context(), patience)
 	defer cancel()
 	command := exec.CommandContext(ctx, "sh", "-c", "exec "+s.local(machine, line))
+	command.Dir = s.dir
 	command.Env = []string{"PATH=" + s.path("bin") + ":" + os.Getenv("PATH"), "TMPDIR=" + os.TempDir()}
 	if machine == adminMachine {
 		command.Env = append(command.Env, "TIDEWATER_AUTHORITY="+s.path("keelhaul"),
@@ -140,19 +141,22 @@ func (s *site) follow(machine string, lines ...string) (output string) {
 	return output
 }
 
+const installFiles = "install -m 600 -o tidewater node.pem tidewater.yaml /etc/tidewater/"
+
 // install gives a machine the guide's configuration and its latest credentials.
 func (s *site) install(machine string) {
 	_, config, _ := strings.Cut(s.guide, "```yaml\n")
 	config, _, _ = strings.Cut(config, "```")
 	config = s.local(machine, config) + "listen: " + s.addresses[machine] + "\n"
 	s.check(os.MkdirAll(s.path(machine, "data"), 0o700))
-	s.check(os.WriteFile(s.path(machine, "tidewater.yaml"), []byte(config), 0o600))
-	s.check(os.WriteFile(s.path(machine, "node.pem"), []byte(s.read(s.credentials(machine))), 0o600))
+	s.check(os.WriteFile(s.path("tidewater.yaml"), []byte(config), 0o600))
+	s.check(os.WriteFile(s.path("node.pem"), []byte(s.read(s.credentials(machine))), 0o600))
+	s.follow(machine, installFiles)
 }
 
 // start runs the command of the systemd unit.
 func (s *site) start(machines ...string) {
-	_, line, _ := strings.Cut(s.read("tidewater@.service"), "ExecStart=/usr/local/bin/")
+	_, line, _ := strings.Cut(s.read("tidewater@.service"), "ExecStart=/usr/bin/")
 	line, _, _ = strings.Cut(line, "\n")
 	_, environment, _ := strings.Cut(s.read("tidewater@.service"), "\nEnvironment=")
 	environment, _, _ = strings.Cut(environment, "\n")

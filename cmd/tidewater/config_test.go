@@ -33,6 +33,8 @@ func TestConfigFileAsPeopleSaveIt(t *testing.T) {
 	for name, file := range map[string]string{
 		"plain":                  sampleConfig,
 		"Windows":                "\ufeff" + strings.ReplaceAll(sampleConfig, "\n", "\r\n"),
+		"days":                   strings.Replace(sampleConfig, "72h", "3d", 1),
+		"days and hours":         strings.Replace(sampleConfig, "72h", "2.5d12h", 1),
 		"UTF-16":                 utf16,
 		"one line of addresses":  strings.Replace(sampleConfig, "\n  - a:7400\n  - b:7400", " a:7400, https://b:7400/", 1),
 		"another command's flag": sampleConfig + "timeout: 1m\nlisten:\n",
@@ -69,6 +71,8 @@ func TestBadConfigNamesTheCause(t *testing.T) {
 		strings.Replace(sampleConfig, "2 GB", "1,5 TB", 1):  "not a size",
 		strings.Replace(sampleConfig, "2 GB", "500", 1):     "unit",
 		strings.Replace(sampleConfig, "72h", "-1h", 1):      "negative",
+		strings.Replace(sampleConfig, "72h", "3", 1):        "not a duration such as",
+		strings.Replace(sampleConfig, "72h", "999999w", 1):  "not a duration such as",
 		strings.Replace(sampleConfig, "b:7400", "b", 1):     "not a host:port",
 		strings.Replace(sampleConfig, "data-dir", "#no", 1): "--data-dir",
 		"credentials = a\n":                                 "flag: value",

@@ -18,7 +18,7 @@ import (
 // retentionFlags let a core delete old commands.
 type retentionFlags struct {
 	RetainSize         byteSize      `help:"Delete the oldest commands beyond this size of log, such as 500GB. Default: keep all." placeholder:"SIZE" env:"TIDEWATER_RETAIN_SIZE"`
-	RetainAge          time.Duration `help:"Delete commands older than this, such as 72h. Default: keep all." placeholder:"AGE" env:"TIDEWATER_RETAIN_AGE"`
+	RetainAge          time.Duration `help:"Delete commands older than this, such as 3d or 12h. Default: keep all." placeholder:"AGE" env:"TIDEWATER_RETAIN_AGE"`
 	RetainPastSnapshot bool          `help:"Let those two delete even commands after the newest snapshot. New depots then cannot start until there is a newer one." env:"TIDEWATER_RETAIN_PAST_SNAPSHOT"`
 }
 
@@ -80,6 +80,11 @@ func (c *coreCommand) Run(ctx context.Context) error {
 		_, port, _ := net.SplitHostPort(c.Cores[place])
 		config.Listen, config.Advertise = cmp.Or(config.Listen, ":"+port), cmp.Or(config.Advertise, c.Cores[place])
 	}
+	probes, err := serveProbes(c.HealthListen)
+	if err != nil {
+		return err
+	}
+	defer probes.close()
 	server, err := core.Start(ctx, core.Config{
 		Node: config, Cores: c.Cores, DataDir: c.DataDir, MarkDir: c.MarkDir,
 		Retain: store.Retention{Bytes: int64(c.RetainSize), Age: c.RetainAge}, RetainPastSnapshot: c.RetainPastSnapshot,
@@ -87,6 +92,7 @@ func (c *coreCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	probes.follow(server.Status)
 	failed := make(chan error, 1)
 	go func() { failed <- server.Wait() }()
 	select {

@@ -4,9 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"reflect"
 	"strings"
 
 	"github.com/alecthomas/kong"
+	"github.com/xhit/go-str2duration/v2"
 
 	"tidewater.example/tidewater/internal/devcluster"
 	"tidewater.example/tidewater/internal/identity"
@@ -27,6 +29,20 @@ func (a *addresses) Decode(ctx *kong.DecodeContext) error {
 		*a = append(*a, address)
 	}
 	return transport.CheckAddresses(*a)
+}
+
+// decodeDuration reads any flag that is a duration, which may also count days and weeks.
+func decodeDuration(ctx *kong.DecodeContext, target reflect.Value) error {
+	var text string
+	if err := ctx.Scan.PopValueInto("duration", &text); err != nil {
+		return err
+	}
+	d, err := str2duration.ParseDuration(text)
+	if err != nil {
+		return fmt.Errorf("%q is not a duration such as 90s, 12h, 3d or 2w", text)
+	}
+	target.SetInt(int64(d))
+	return nil
 }
 
 // clusterFlags say how a tool reaches a cluster.

@@ -17,7 +17,7 @@ type issueCommand struct {
 	Role  identity.Role `arg:"" help:"One of: ${enum}." enum:"receiver,client,operator,monitor,core"`
 	Names []string      `arg:"" name:"name" help:"The holders' names."`
 	Count int           `help:"Issue so many, numbered: depot with 2500 gives depot-0001 to depot-2500." placeholder:"N"`
-	Valid time.Duration `help:"How long the credentials last." default:"8760h"`
+	Valid time.Duration `help:"How long the credentials last." default:"365d"`
 	Host  []string      `help:"A further host name or IP address for a node's certificate, for curl and browsers."`
 	Renew bool          `help:"Replace credentials that the folder holds, and keep their host names. The old ones stay valid until they end or are revoked."`
 }

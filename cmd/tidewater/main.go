@@ -7,15 +7,20 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"reflect"
 	"syscall"
+	"time"
 
 	"github.com/alecthomas/kong"
+
+	"tidewater.example/tidewater/internal/version"
 )
 
 // commandLine lists the commands. Each has a method Run(context.Context) error,
 // whose context ends at the first SIGINT or SIGTERM.
 type commandLine struct {
-	Config kong.ConfigFlag `help:"A YAML file of flag names and values. The environment overrides it, and flags override both." placeholder:"FILE" env:"TIDEWATER_CONFIG"`
+	Config  kong.ConfigFlag  `help:"A YAML file of flag names and values. The environment overrides it, and flags override both." placeholder:"FILE" env:"TIDEWATER_CONFIG"`
+	Version kong.VersionFlag `help:"Print the version, and exit."`
 
 	// Try it.
 	Demo demoCommand `cmd:"" help:"Run a small three-region cluster, break it, and check the promises."`
@@ -85,6 +90,8 @@ func newParser(ctx context.Context, line *commandLine) *kong.Kong {
 		kong.Name("tidewater"),
 		kong.Description("One durable order of commands, delivered to a whole fleet."),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
+		kong.Vars{"version": "tidewater " + version.String()},
+		kong.TypeMapper(reflect.TypeFor[time.Duration](), kong.MapperFunc(decodeDuration)),
 		kong.Configuration(readConfigFile),
 		kong.BindTo(ctx, (*context.Context)(nil)),
 	)

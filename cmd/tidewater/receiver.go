@@ -12,12 +12,13 @@ import (
 
 // nodeFlags are what any node needs.
 type nodeFlags struct {
-	Credentials string     `help:"The node's credentials file. A renewal of it is picked up without a restart." required:"" type:"path" placeholder:"FILE" env:"TIDEWATER_CREDENTIALS"`
-	Cores       addresses  `help:"The cores' addresses. A core needs all, in the order given to \"tidewater init\"; a receiver needs any." required:"" placeholder:"HOST:PORT,..." env:"TIDEWATER_CORES"`
-	Listen      string     `help:"Where to listen. Default: all interfaces, on a core's port in --cores or a receiver's 7400." placeholder:"HOST:PORT" env:"TIDEWATER_LISTEN"`
-	Advertise   string     `help:"Where others reach the node. Default: a core's address in --cores, or a receiver's own address on its route to them." placeholder:"HOST:PORT" env:"TIDEWATER_ADVERTISE"`
-	LogLevel    slog.Level `help:"debug, info, warn or error." default:"info" env:"TIDEWATER_LOG_LEVEL"`
-	LogFormat   string     `help:"text or json." enum:"text,json" default:"text" env:"TIDEWATER_LOG_FORMAT"`
+	Credentials  string     `help:"The node's credentials file. A renewal of it is picked up without a restart." required:"" type:"path" placeholder:"FILE" env:"TIDEWATER_CREDENTIALS"`
+	Cores        addresses  `help:"The cores' addresses. A core needs all, in the order given to \"tidewater init\"; a receiver needs any." required:"" placeholder:"HOST:PORT,..." env:"TIDEWATER_CORES"`
+	Listen       string     `help:"Where to listen. Default: all interfaces, on a core's port in --cores or a receiver's 7400." placeholder:"HOST:PORT" env:"TIDEWATER_LISTEN"`
+	Advertise    string     `help:"Where others reach the node. Default: a core's address in --cores, or a receiver's own address on its route to them." placeholder:"HOST:PORT" env:"TIDEWATER_ADVERTISE"`
+	HealthListen string     `help:"Also answer /healthz and /readyz here, in plain HTTP and to anyone. Default: nowhere." placeholder:"HOST:PORT" env:"TIDEWATER_HEALTH_LISTEN"`
+	LogLevel     slog.Level `help:"debug, info, warn or error." default:"info" env:"TIDEWATER_LOG_LEVEL"`
+	LogFormat    string     `help:"text or json." enum:"text,json" default:"text" env:"TIDEWATER_LOG_FORMAT"`
 }
 
 func (f nodeFlags) config(dataDir string) (node.Config, error) {
@@ -43,10 +44,16 @@ func (c *receiverCommand) Run(ctx context.Context) error {
 	if config.Listen == "" {
 		config.Listen = ":7400"
 	}
+	probes, err := serveProbes(c.HealthListen)
+	if err != nil {
+		return err
+	}
+	defer probes.close()
 	server, err := receiver.Start(ctx, receiver.Config{Node: config, Seeds: c.Cores})
 	if err != nil {
 		return err
 	}
+	probes.follow(server.Status)
 	<-ctx.Done()
 	return server.Close()
 }

@@ -21,6 +21,9 @@ func TestReleasedDataOpensWhole(t *testing.T) {
 	if err := os.CopyFS(dir, os.DirFS("testdata/format-1")); err != nil {
 		t.Fatal(err)
 	}
+	for _, secret := range []string{"authority.pem", "credentials/core-1.pem"} { // git keeps no modes
+		equal(t, "the chmod", os.Chmod(filepath.Join(dir, secret), 0o600), nil)
+	}
 	data := filepath.Join(dir, "data")
 	if report := succeeds(t, "", "verify", "--data-dir", data); !strings.Contains(report, "commands  7 to 11") || strings.Contains(report, "note") {
 		t.Errorf("verify printed:\n%s", report)

@@ -20,7 +20,7 @@ func (r Report) WriteTable(w io.Writer) error {
 	if r.Fleet != nil {
 		fmt.Fprintln(table, r.Fleet)
 	}
-	fmt.Fprintln(table, "\nNODE\tADDRESS\tSTATE\tINDEX\tLAG\tNEIGHBORS\tLOG\tDISK FREE\tCERTIFICATE UNTIL")
+	fmt.Fprintln(table, "\nNODE\tADDRESS\tSTATE\tINDEX\tLAG\tNEIGHBORS\tLOG\tDISK FREE\tCERTIFICATE UNTIL\tVERSION")
 	for _, n := range r.Nodes {
 		index, lag, neighbors, log, free, until := "-", "-", "-", "-", "-", "-"
 		if s := n.Detail.NodeStatus; s != nil {
@@ -31,7 +31,7 @@ func (r Report) WriteTable(w io.Writer) error {
 		if a := n.Detail.GetAgreement(); a != nil {
 			log, free = humanize.Bytes(a.GetDiskUsedBytes()), humanize.Bytes(a.GetDiskFreeBytes())
 		}
-		fmt.Fprintln(table, strings.Join([]string{Plain(n.Name), Plain(n.Address), string(n.State), index, lag, neighbors, log, free, until}, "\t"))
+		fmt.Fprintln(table, strings.Join([]string{Plain(n.Name), Plain(n.Address), string(n.State), index, lag, neighbors, log, free, until, Plain(cmp.Or(n.Detail.GetVersion(), "-"))}, "\t"))
 	}
 	r.writeSubscriptions(table)
 	fmt.Fprintln(table)

@@ -56,15 +56,18 @@ func (r *Reader) Uint() uint64 {
 	return v
 }
 
-// Int reads an unsigned varint that must not exceed limit.
-func (r *Reader) Int(limit int) int {
+// UpTo reads an unsigned varint that must not exceed limit.
+func (r *Reader) UpTo(limit uint64) uint64 {
 	v := r.Uint()
-	if v > uint64(limit) {
+	if v > limit {
 		r.Fail()
 		return 0
 	}
-	return int(v)
+	return v
 }
+
+// Int is UpTo for a limit that fits an int, which may have 32 bits.
+func (r *Reader) Int(limit int) int { return int(r.UpTo(uint64(limit))) }
 
 // Count reads the length of a list whose items take a byte or more each, so
 // that no input can claim more items than it has bytes.

@@ -137,4 +137,4 @@ func (e *TrimmedError) Error() string {
 // maxClock bounds times from the wire, so that sums of them cannot overflow.
 const maxClock = 1 << 60
 
-func readClock(r *codec.Reader) time.Duration { return time.Duration(r.Int(maxClock)) }
+func readClock(r *codec.Reader) time.Duration { return time.Duration(r.UpTo(maxClock)) }

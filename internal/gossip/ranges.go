@@ -79,7 +79,7 @@ func readRange(r *codec.Reader, after uint64) Range {
 	return Range{from, from + readNumber(r)}
 }
 
-func readNumber(r *codec.Reader) uint64 { return uint64(r.Int(maxNumber)) }
+func readNumber(r *codec.Reader) uint64 { return r.UpTo(maxNumber) }
 
 func (s Ranges) append(b []byte) []byte {
 	b = codec.AppendUint(b, len(s))

@@ -11,7 +11,7 @@ import (
 const (
 	maxPath  = 64
 	maxSlots = membership.MaxLinks * MaxLanes
-	maxRate  = 1 << 40
+	maxRate  = 1<<31 - 1
 	maxSpan  = time.Minute
 )
 
@@ -125,13 +125,13 @@ func readStatus(r *codec.Reader) *Status {
 	for i := range m.Routes {
 		path := make([]Name, r.Int(maxPath))
 		for j := range path {
-			path[j] = Name(r.Int(1<<32 - 1))
+			path[j] = Name(r.UpTo(1<<32 - 1))
 		}
 		m.Routes[i] = Route{Path: path, Delay: readSpan(r), Children: r.Int(maxSlots), Worth: r.Int(maxSlots), Weakest: r.Int(maxSlots)}
 	}
 	return m
 }
 
-func readSpan(r *codec.Reader) time.Duration { return time.Duration(r.Int(int(maxSpan))) }
+func readSpan(r *codec.Reader) time.Duration { return time.Duration(r.UpTo(uint64(maxSpan))) }
 
 func clamp[T ~int | ~int64 | ~uint64](v, low, high T) T { return min(max(v, low), high) }

@@ -60,6 +60,9 @@ func LoadAuthority(path string) (*Authority, error) {
 		return nil, fmt.Errorf("read the authority: %w", err)
 	}
 	a, err := parseAuthority(file)
+	if err == nil {
+		err = checkPrivate(path)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("authority %s: %w", path, err)
 	}

@@ -42,6 +42,9 @@ func Load(path string) (*Credentials, error) {
 		return nil, fmt.Errorf("read credentials: %w", err)
 	}
 	c, err := Parse(file)
+	if err == nil && c.self.Role == Core {
+		err = checkPrivate(path)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("credentials %s: %w", path, err)
 	}
@@ -97,6 +100,11 @@ func (c *Credentials) Reload() error {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if c.self.Role == Core {
+		if err := checkPrivate(c.path); err != nil {
+			return fmt.Errorf("%s: %w", c.path, err)
+		}
+	}
 	if bytes.Equal(file, c.file) {
 		return nil
 	}

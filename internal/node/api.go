@@ -44,6 +44,7 @@ const (
 // must bound the size of what it reads, as connect.WithReadMaxBytes does, and
 // one of Connect must have the option StrictJSON.
 func (n *Node) Mount(pattern string, handler http.Handler, access Access) {
+	n.noteService(pattern)
 	calls := newCalls(cmp.Or(access.MaxCalls, defaultMaxCalls))
 	n.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
 		peer := Caller(r.Context())

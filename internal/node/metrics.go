@@ -27,7 +27,7 @@ func (statusCollector) Describe(chan<- *prometheus.Desc) {}
 
 func (c statusCollector) Collect(out chan<- prometheus.Metric) {
 	s, m := c(), metrics(out)
-	m.gauge("info", "Always 1.", 1, "name", s.GetName(), "role", s.GetRole(), "cluster", s.GetCluster())
+	m.gauge("info", "Always 1.", 1, "name", s.GetName(), "role", s.GetRole(), "cluster", s.GetCluster(), "version", s.GetVersion())
 	m.gauge("ready", "Whether the node can do its job.", one(s.GetWaitingFor() == ""))
 	m.gauge("warnings", "Warnings in the node's status.", float64(len(s.GetWarnings())))
 	m.gauge("bbr", "Whether sockets get BBR.", one(s.GetBbr()))

@@ -69,6 +69,7 @@ type Node struct {
 
 	mu         sync.Mutex // guards the fields below
 	handlers   map[Protocol]func(*transport.Conn)
+	mounted    []string // the names of gRPC services
 	describers []func(*v1.NodeStatus)
 	trim       TrimFunc
 	decisions  []*v1.Decision

@@ -34,6 +34,7 @@ func (n *Node) mountOperations() {
 	path, handler := tidewaterv1connect.NewStatusServiceHandler(operations{n}, StrictJSON(), connect.WithReadMaxBytes(maxStatusRequestBytes))
 	n.Mount(path, handler, everyone)
 	n.mountWeb(everyone)
+	n.mountGRPC(everyone)
 	path, handler = tidewaterv1connect.NewAdminServiceHandler(operations{n}, StrictJSON(), connect.WithReadMaxBytes(transport.MaxFrameBytes))
 	n.Mount(path, handler, Access{Roles: []identity.Role{identity.Operator}, MaxCalls: maxAdminCalls})
 }

@@ -11,6 +11,7 @@ import (
 	"tidewater.example/tidewater/internal/estimate"
 	"tidewater.example/tidewater/internal/health"
 	"tidewater.example/tidewater/internal/transport"
+	"tidewater.example/tidewater/internal/version"
 )
 
 const keptDecisions = 32
@@ -50,6 +51,7 @@ func (n *Node) Status() *v1.NodeStatus {
 		Name:              self.Name,
 		Role:              string(self.Role),
 		Cluster:           n.Credentials().Cluster(),
+		Version:           version.String(),
 		Address:           n.address,
 		Started:           timestamppb.New(n.started),
 		CertificateExpiry: timestamppb.New(self.Expiry),

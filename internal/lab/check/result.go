@@ -193,7 +193,9 @@ type TreeNode struct {
 }
 
 // CheckTargets reports a target that names no number of a Result.
-func CheckTargets(s *scenario.Scenario) error { return (&Result{Snapshots: newSnapshots(s)}).judge(s.Targets) }
+func CheckTargets(s *scenario.Scenario) error {
+	return (&Result{Snapshots: newSnapshots(s)}).judge(s.Targets)
+}
 
 func (r *Result) judge(targets scenario.Targets) error {
 	data, err := json.Marshal(r)

@@ -76,6 +76,7 @@ function show({ status }) {
   byId("about").textContent = [
     `${agreement?.leading ? "leading " : ""}${status.role} of ${status.cluster}`,
     status.address,
+    `version ${status.version}`,
     `certificate until ${status.certificateExpiry.slice(0, 10)}`,
   ].join(" · ");
   showState(state, tone(state), [...advice, ...warnings]);

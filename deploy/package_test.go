@@ -1,0 +1,54 @@
+package deploy_test
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+// TestPackage builds the package, and installs, upgrades and removes it under a root of its own.
+func TestPackage(t *testing.T) {
+	for _, tool := range []string{"dpkg", "systemd-analyze"} {
+		if _, err := exec.LookPath(tool); err != nil {
+			t.Skipf("needs %s", tool)
+		}
+	}
+	root, deb := t.TempDir(), filepath.Join(t.TempDir(), "tidewater.deb")
+	run := func(want string, argv ...string) {
+		t.Helper()
+		output, err := exec.CommandContext(t.Context(), argv[0], argv[1:]...).CombinedOutput()
+		if err != nil || !regexp.MustCompile(want).Match(output) {
+			t.Fatalf("%s: %v; want output that matches %q, got:\n%s", strings.Join(argv, " "), err, want, output)
+		}
+	}
+	run("", "./build-deb", deb)
+	run("", "dpkg-deb", "--extract", deb, root)
+	run(`^tidewater (v\d|\(devel\))`, root+"/usr/bin/tidewater", "--version")
+	run("bbr", "cat", root+"/usr/lib/sysctl.d/60-tidewater.conf")
+	for _, instance := range []string{"core", "receiver"} {
+		run("^$", "systemd-analyze", "verify", "--root", root, "--recursive-errors=no", "tidewater@"+instance+".service")
+	}
+
+	if os.Geteuid() != 0 {
+		t.Skip("only root can give files to the package's user")
+	}
+	root = t.TempDir()
+	run("", "mkdir", "-p", root+"/var/lib/dpkg", root+"/etc")
+	dpkg := []string{"dpkg", "--root", root, "--log", root + "/dpkg.log", "--force-script-chrootless", "--force-depends"}
+	run("", append(dpkg, "--install", deb)...)
+	run("", "touch", root+"/etc/tidewater/node.pem", root+"/var/lib/tidewater/meta")
+	run("", append(dpkg, "--install", deb)...)
+	users, err := os.ReadFile(root + "/etc/passwd")
+	user := regexp.MustCompile(`(?m)^tidewater:x:(\d+):.*nologin$`).FindSubmatch(users)
+	if err != nil || user == nil {
+		t.Fatalf("the users are %q: %v", users, err)
+	}
+	run("^700 "+string(user[1])+"\n$", "stat", "-c", "%a %u", root+"/var/lib/tidewater")
+
+	run("", append(dpkg, "--purge", "tidewater")...)
+	run("", "test", "!", "-e", root+"/usr/bin/tidewater")
+	run("", "ls", root+"/etc/tidewater/node.pem", root+"/var/lib/tidewater/meta")
+}
