@@ -12,7 +12,7 @@ of a cluster. Agreement has no reconfiguration, so nothing is lost today.
 
 Certificates are P-256, so that browsers and curl take them. The stream is signed with one Ed25519 key that all cores
 share: any core's copy of a block is then the same bytes, and a receiver checks one key. The price is that a stolen
-core's copy of that key cannot be revoked.
+core's copy of that key cannot be revoked, which is why [each core later got its own](33-a-key-for-each-core.md).
 
 ## Revocations as a set that floods
 

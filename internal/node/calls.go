@@ -1,6 +1,10 @@
 package node
 
-import "sync"
+import (
+	"sync"
+
+	"tidewater.example/tidewater/internal/identity"
+)
 
 // reserveShares is how many holders can have their full part of the reserve.
 const reserveShares = 64
@@ -20,6 +24,7 @@ func newCalls(limit int) *calls { return &calls{limit: limit, byName: map[string
 
 // enter reports whether the holder may start a call, which must then leave.
 func (c *calls) enter(name string) bool {
+	name = identity.FoldName(name)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	hasFew := c.byName[name]*reserveShares < c.limit
@@ -32,6 +37,7 @@ func (c *calls) enter(name string) bool {
 }
 
 func (c *calls) leave(name string) {
+	name = identity.FoldName(name)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.total--

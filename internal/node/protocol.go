@@ -72,7 +72,9 @@ func (n *Node) Dial(ctx context.Context, addr string, p Protocol) (*transport.Co
 	go func() {
 		<-conn.Done()
 		n.sessions.remove(s.TLS)
-		n.dialEnded(addr, conn.Err())
+		if err := conn.Err(); !errors.Is(err, identity.ErrUntrusted) { // or else this node cut off a revoked one
+			n.dialEnded(addr, err)
+		}
 	}()
 	return conn, nil
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 
+	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/transport"
 )
 
@@ -53,7 +54,7 @@ type tally struct {
 }
 
 func (l link) tallies() (all, own tally) {
-	return tally{"", l.Peer.Role.IsNode()}, tally{l.Peer.Name, l.Peer.Role.IsNode()}
+	return tally{"", l.Peer.Role.IsNode()}, tally{identity.FoldName(l.Peer.Name), l.Peer.Role.IsNode()}
 }
 
 // registry knows a node's connections, to bound them and to cut them.

@@ -25,6 +25,18 @@ func (l logged) Write(line []byte) (int, error) {
 	return len(line), nil
 }
 
+func (f *fleet) loggingReceiver(credentials string, log logged) *tidewater.Receiver {
+	f.t.Helper()
+	r, err := tidewater.StartReceiver(f.ctx, tidewater.ReceiverConfig{
+		Credentials: credentials, Seeds: f.Addresses, Listen: "127.0.0.1:0", Logger: slog.New(slog.NewTextHandler(log, nil)),
+	})
+	if err != nil {
+		f.t.Fatal(err)
+	}
+	f.t.Cleanup(func() { _ = r.Close() })
+	return r
+}
+
 func (f *fleet) awaitLine(log logged, text string) {
 	f.t.Helper()
 	for {
@@ -96,13 +108,7 @@ func TestAReceiverThatCannotJoinLogsWhy(t *testing.T) {
 	f.Revoke("stolen")
 	for cause, file := range files {
 		log := make(logged, 64)
-		r, err := tidewater.StartReceiver(f.ctx, tidewater.ReceiverConfig{
-			Credentials: file, Seeds: f.Addresses, Listen: "127.0.0.1:0", Logger: slog.New(slog.NewTextHandler(log, nil)),
-		})
-		if err != nil {
-			t.Fatal(err)
-		}
-		t.Cleanup(func() { _ = r.Close() })
+		f.loggingReceiver(file, log)
 		f.awaitLine(log, cause)
 	}
 }

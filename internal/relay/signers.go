@@ -87,8 +87,7 @@ func (r *Relay) forgetLapsed() {
 	r.signalCursors()
 	if r.source == nil && slices.ContainsFunc(r.believed, r.lapsed) {
 		r.believed = slices.DeleteFunc(r.believed, r.lapsed)
-		epoch, head := r.epoch, r.head
-		time.AfterFunc(doubtFor, func() { r.settleDoubt(epoch, head) })
+		r.doubt()
 	}
 }
 
@@ -100,13 +99,20 @@ func (r *Relay) believe(signer stream.SignerID) {
 	}
 }
 
-// settleDoubt starts afresh if no other core has ticked as far as the stream
-// seemed to reach when a core was revoked. A thief may have made that up.
-func (r *Relay) settleDoubt(epoch stream.Epoch, head uint64) {
-	now := r.lock()
-	defer r.unlock()
-	if !r.closed && r.epoch == epoch && (r.lapsed(r.tick.Signer) || r.tick.Last < head) {
-		r.config.Node.Logger().Warn("no core bears out what a revoked one signed; joining the stream afresh", "block", head)
-		r.enterEpoch(now, stream.Epoch{})
-	}
+// doubt has the node start afresh unless other cores soon go on from its epoch,
+// head and tick, any of which a thief may have made up. The caller holds the mutex.
+func (r *Relay) doubt() {
+	epoch, head, stamp := r.epoch, r.head, r.tick.Stamp
+	time.AfterFunc(doubtFor, func() {
+		now := r.lock()
+		defer r.unlock()
+		switch {
+		case r.closed, r.epoch != epoch, r.tick.Stamp > stamp && r.tick.Last >= head:
+		case r.head > head:
+			r.doubt() // a busy stream may bring no ticks, so the stamp is still in doubt
+		default:
+			r.config.Node.Logger().Warn("no core bears out what a revoked one signed; joining the stream afresh", "block", head)
+			r.enterEpoch(now, stream.Epoch{})
+		}
+	})
 }

@@ -1,7 +1,9 @@
 package relay_test
 
 import (
+	"strings"
 	"testing"
+	"time"
 
 	"tidewater.example/tidewater"
 	"tidewater.example/tidewater/internal/identity"
@@ -79,6 +81,29 @@ func TestWhatARevokedCoreSignedIsFetchedAnew(t *testing.T) {
 	// Each of these refuses the two cores' signatures.
 	f.app(f.subscriber(r.Addr()), tidewater.From(1)).readTo(f.last, 1)
 	f.app(f.receiver(r.Addr()), tidewater.From(1)).readTo(f.last, 1)
+}
+
+func TestRevokingHonestCoresUnderLoadUpsetsNoReceiver(t *testing.T) {
+	f := newFleet(t, 3, 8)
+	log := make(logged, 1024)
+	r := f.loggingReceiver(f.File(identity.Receiver, "depot"), log)
+	a := f.app(r, tidewater.From(1))
+	for _, step := range []struct {
+		revoke string
+		blocks int
+	}{{"core-1", 100}, {"core-2", 100}, {"nobody", 400}} {
+		for range step.blocks {
+			f.commit(1, 1)
+			a.readTo(f.last, 1)
+			time.Sleep(10 * time.Millisecond)
+		}
+		f.Revoke(step.revoke)
+	}
+	for len(log) > 0 {
+		if line := <-log; strings.Contains(line, "afresh") {
+			t.Error(line)
+		}
+	}
 }
 
 func TestWhatAThiefMadeUpIsForgottenOnceItIsRevoked(t *testing.T) {
