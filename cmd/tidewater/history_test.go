@@ -160,8 +160,7 @@ func TestABackupThatIsCopiedIntoPlaceIsRefused(t *testing.T) {
 }
 
 func TestPositionsOfTheFirstReleaseAreProtected(t *testing.T) {
-	ctx, dir := testContext(t), t.TempDir()
-	equal(t, "the error of copying", os.CopyFS(dir, os.DirFS("testdata/format-1")), nil)
+	ctx, dir := testContext(t), releasedFolder(t)
 	address, release, err := loopback.Reserve(1, 0)
 	equal(t, "the error of reserving a port", err, nil)
 	defer release()

@@ -15,8 +15,8 @@ import (
 	"tidewater.example/tidewater/internal/node"
 )
 
-// testdata/README.md says what the folder holds.
-func TestReleasedDataOpensWhole(t *testing.T) {
+// releasedFolder returns a copy of what the first release wrote. testdata/README.md says what it holds.
+func releasedFolder(t *testing.T) string {
 	dir := t.TempDir()
 	if err := os.CopyFS(dir, os.DirFS("testdata/format-1")); err != nil {
 		t.Fatal(err)
@@ -24,6 +24,11 @@ func TestReleasedDataOpensWhole(t *testing.T) {
 	for _, secret := range []string{"authority.pem", "credentials/core-1.pem"} { // git keeps no modes
 		equal(t, "the chmod", os.Chmod(filepath.Join(dir, secret), 0o600), nil)
 	}
+	return dir
+}
+
+func TestReleasedDataOpensWhole(t *testing.T) {
+	dir := releasedFolder(t)
 	data := filepath.Join(dir, "data")
 	if report := succeeds(t, "", "verify", "--data-dir", data); !strings.Contains(report, "commands  7 to 11") || strings.Contains(report, "note") {
 		t.Errorf("verify printed:\n%s", report)

@@ -131,6 +131,14 @@ func (f *fleetRig) awaitRoster(expected uint32) {
 	}
 }
 
+func TestAnUpgradeCanBeFollowedAcrossTheFleet(t *testing.T) {
+	f := newFleetRig(t, 1)
+	for i, version := range []string{"v1.0.0", "v1.1.0", "v1.0.0"} {
+		f.depot(depotName(i), func(s *v1.NodeStatus) { s.Version = version })
+	}
+	f.await("2 on v1.0.0, 1 on v1.1.0")
+}
+
 func depotName(i int) string { return fmt.Sprintf("depot-%04d", i) }
 
 func healthy(s *v1.NodeStatus) {

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -20,6 +22,7 @@ func (r Report) WriteTable(w io.Writer) error {
 	if r.Fleet != nil {
 		fmt.Fprintln(table, r.Fleet)
 	}
+	r.writeVersions(table)
 	fmt.Fprintln(table, "\nNODE\tADDRESS\tSTATE\tINDEX\tLAG\tNEIGHBORS\tLOG\tDISK FREE\tCERTIFICATE UNTIL\tVERSION")
 	for _, n := range r.Nodes {
 		index, lag, neighbors, log, free, until := "-", "-", "-", "-", "-", "-"
@@ -42,6 +45,23 @@ func (r Report) WriteTable(w io.Writer) error {
 		fmt.Fprintln(table, "All is well.")
 	}
 	return table.Flush()
+}
+
+// writeVersions counts the nodes of each version, while there are several.
+func (r Report) writeVersions(table io.Writer) {
+	counts := map[string]int{}
+	for _, n := range r.Nodes {
+		if version := n.Detail.GetVersion(); version != "" {
+			counts[version]++
+		}
+	}
+	var parts []string
+	for _, version := range slices.Sorted(maps.Keys(counts)) {
+		parts = append(parts, fmt.Sprintf("%d on %s", counts[version], Plain(version)))
+	}
+	if len(parts) > 1 {
+		fmt.Fprintln(table, "versions:", strings.Join(parts, ", "))
+	}
 }
 
 // writeSubscriptions lists those that have a name, or are late.
