@@ -32,6 +32,7 @@ type fleetRig struct {
 	addresses []string
 	dirs      []string
 	cores     []member
+	stream    *progress.Board // of all cores
 }
 
 type member struct {
@@ -41,7 +42,7 @@ type member struct {
 
 func newFleetRig(t testing.TB, cores int) *fleetRig {
 	f := &fleetRig{Cluster: identitytest.New(t, cores), t: t, addresses: slices.Repeat([]string{"127.0.0.1:0"}, cores), cores: make([]member, cores)}
-	f.client = Client{f.Credentials(identity.Operator, "admin")}
+	f.client, f.stream = Client{f.Credentials(identity.Operator, "admin")}, progress.NewBoard()
 	var nodes []*node.Node
 	for place := range cores {
 		nodes, f.dirs = append(nodes, f.listen(f.Core(place), f.addresses[place])), append(f.dirs, t.TempDir())
@@ -67,7 +68,7 @@ func (f *fleetRig) serveCore(place int, n *node.Node) {
 			s.Agreement.Cores = append(s.Agreement.Cores, &v1.CorePeer{Name: name, Address: f.addresses[p], Connected: true})
 		}
 	})
-	view := fleet.NewView(n, fleet.ViewConfig{Cores: f.addresses, DataDir: f.dirs[place], Progress: progress.NewBoard()})
+	view := fleet.NewView(n, fleet.ViewConfig{Cores: f.addresses, DataDir: f.dirs[place], Progress: f.stream})
 	n.Serve()
 	ctx, cancel := context.WithCancel(f.t.Context())
 	var running sync.WaitGroup
@@ -217,6 +218,18 @@ func TestARestartedReceiverMissesItsApplication(t *testing.T) {
 	}
 	f.change(&v1.ChangeRosterRequest{Retire: []string{"depot/dispatch"}})
 	f.await("All is well.")
+}
+
+func TestADepotThatHearsOldNewsIsLateThoughItCannotTell(t *testing.T) {
+	t.Parallel()
+	f := newFleetRig(t, 1)
+	f.depot("delayed", healthy)
+	f.depot("prompt", func(s *v1.NodeStatus) { s.LastIndex += 70 })
+	f.stream.Reach(5_000_071)
+	delayed := f.await("1 lagging, 1 ready").Nodes[1]
+	if p := delayed.Detail.GetProgress()[0]; delayed.Name != "delayed" || p.GetLagCommands() != 70 || p.GetLagSeconds() <= 2 || p.GetCause() != "line" {
+		t.Errorf("%s has %v", delayed.Name, p)
+	}
 }
 
 func TestReportsAreDistrusted(t *testing.T) {

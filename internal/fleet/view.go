@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -27,7 +28,7 @@ type ViewConfig struct {
 	Cores []string
 	// DataDir keeps the roster across restarts.
 	DataDir string
-	// Progress has the core's own subscriptions, so that they can be retired.
+	// Progress knows how far the stream reaches, and the core's own subscriptions.
 	Progress *progress.Board
 }
 
@@ -114,6 +115,8 @@ func (v *View) poll(l line) {
 			return
 		}
 		distrust(report, l.Peer())
+		v.addUnknownLag(report.GetStatus())
+		report.Status.State = string(health.StateOf(report.GetStatus()))
 		next.Store(v.take(src, report))
 		timer.Reset(wait)
 	}
@@ -138,7 +141,21 @@ func distrust(report *v1.Sighting, from identity.Peer) {
 	for _, p := range s.GetProgress() {
 		p.LagSeconds = sane(p.GetLagSeconds())
 	}
-	s.State = string(health.StateOf(s))
+}
+
+// addUnknownLag adds the commands that a receiver has not even heard of. On a line
+// that delays everything alike, it takes what comes for news, and sees no lag itself.
+func (v *View) addUnknownLag(s *v1.NodeStatus) {
+	commands, age := v.config.Progress.Beyond(s.GetLastIndex())
+	if s.GetWaitingFor() != "" || !health.Late(age.Seconds()) {
+		return
+	}
+	s.LagSeconds = max(s.GetLagSeconds(), age.Seconds())
+	for _, p := range s.GetProgress() {
+		if p.GetNextIndex() > 0 && p.GetNextIndex() <= s.GetLastIndex()+1 {
+			p.LagCommands, p.LagSeconds, p.Cause = p.GetLagCommands()+commands, max(p.GetLagSeconds(), age.Seconds()), cmp.Or(p.GetCause(), health.Line)
+		}
+	}
 }
 
 // take keeps a report, and returns the next poll.

@@ -196,6 +196,17 @@ func (b *Board) prune(now time.Duration) {
 	b.remove(func(r *Reader) bool { return !r.present(now) && (r.who.Guest || used[r.who.Name]) })
 }
 
+// Beyond returns how many commands exist after an index, and for how long the first has been known.
+func (b *Board) Beyond(index uint64) (commands uint64, age time.Duration) {
+	now := b.lock()
+	defer b.mu.Unlock()
+	if index >= max(b.next, 1)-1 {
+		return 0, 0
+	}
+	learned, _ := b.known.find(index + 1)
+	return b.next - 1 - index, now - learned
+}
+
 // Stream is what a node knows of the stream besides what it has told the board.
 type Stream struct {
 	// Head is the number of the newest block.

@@ -173,3 +173,17 @@ func TestNamesPastTheLimitStillCount(t *testing.T) {
 		}
 	})
 }
+
+// BenchmarkBlock is what one block costs a node with one subscription.
+func BenchmarkBlock(b *testing.B) {
+	board, next := NewBoard(), block(0)
+	reader := board.Open(Subscriber{Name: "app"}, 1)
+	for b.Loop() {
+		next.FirstIndex++
+		board.Reach(next.NextIndex())
+		board.SetTime(1)
+		reader.Waiting()
+		reader.Handed(next)
+		reader.Applied(next.NextIndex())
+	}
+}

@@ -11,8 +11,11 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"tidewater.example/tidewater"
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/receiver"
 	"tidewater.example/tidewater/internal/transport"
@@ -104,13 +107,13 @@ func TestANamedSubscriberIsMissedOnlyAtItsOwnReceiver(t *testing.T) {
 	f.awaitProgress(standIn, "app", "to be forgotten", func(p *v1.Progress) bool { return p == nil })
 }
 
-func TestProgressOverJSONAndInMetrics(t *testing.T) {
+func TestProgressOverJSONAndGRPC(t *testing.T) {
 	f := newFleet(t, 1, 8)
 	r := f.receiver()
 	f.commit(1, 10)
 	f.await("the block", func() bool { return r.Status().GetLastIndex() == 10 })
 	client := transport.HTTPClient(f.Credentials(identity.Client, "app"), nil, identity.Receiver)
-	defer client.CloseIdleConnections()
+	t.Cleanup(client.CloseIdleConnections)
 	call := func(method, path, body, want string) {
 		t.Helper()
 		request, _ := http.NewRequestWithContext(f.ctx, method, "https://"+r.Addr()+path, strings.NewReader(body))
@@ -131,4 +134,17 @@ func TestProgressOverJSONAndInMetrics(t *testing.T) {
 	call("GET", "/metrics", "", lag+"2\n")
 	call("POST", report, `{"nextIndex": 9}`, "invalid_argument")
 	call("POST", read, `{"subscriber": {"name": "<b>"}}`, "invalid_argument")
+
+	grpc, who := tidewaterv1connect.NewSubscribeServiceClient(client, "https://"+r.Addr(), connect.WithGRPC()), &v1.Subscriber{Name: "billing"}
+	ctx, hangUp := context.WithCancel(f.ctx)
+	defer hangUp()
+	commands, err := grpc.Subscribe(ctx, connect.NewRequest(&v1.SubscribeRequest{FromIndex: 5, Subscriber: who}))
+	if err != nil || !commands.Receive() {
+		t.Fatal("cannot subscribe:", err)
+	}
+	call("GET", "/metrics", "", lag+"6\n") // what is sent is not applied yet
+	if _, err := grpc.Report(ctx, connect.NewRequest(&v1.ReportRequest{NextIndex: 11, Subscriber: who})); err != nil {
+		t.Fatal(err)
+	}
+	call("GET", "/metrics", "", lag+"0\n")
 }
