@@ -19,6 +19,10 @@ type network struct {
 	w     *world
 	links [record.MaxCores][record.MaxCores]link
 	weather
+	// buffer, unless 0, is the queue at which a pipe drops. Messages then travel by TCP.
+	buffer time.Duration
+	// crossedBytes counts the payloads sent on long links.
+	crossedBytes int
 }
 
 // weather is what befalls the messages on all links.
@@ -35,6 +39,10 @@ type link struct {
 	held         []paxos.Message
 	// pipes limit its rate.
 	pipes []*pipe
+	// These are for TCP. The last connection is for messages without a payload.
+	connections [payloadConnections + 1]connection
+	dealt       int
+	packetLoss  float64
 }
 
 // lay puts the cores into up to three regions.
@@ -78,6 +86,13 @@ func (n *network) carry(from, to record.Core, m paxos.Message) {
 		if len(l.held) < maxHeld {
 			l.held = append(l.held, m)
 		}
+		return
+	}
+	if payload, _ := paxos.Payload(m); l.delay > nearDelay {
+		n.crossedBytes += len(payload)
+	}
+	if n.buffer > 0 {
+		n.transmit(l, m, func() { w.cores[to].receive(from, m) })
 		return
 	}
 	for again := true; again; again = w.chance(n.repeats) {

@@ -14,6 +14,12 @@ type pipe struct {
 	// turns has the links with parcels, of which the first is sending.
 	turns   []*link
 	parcels map[*link][]parcel
+	// busyUntil takes the place of both under TCP, where all share one queue.
+	busyUntil time.Duration
+}
+
+func (p *pipe) timeFor(bytes int) time.Duration {
+	return time.Duration(float64(bytes) / p.bytesPerSecond * float64(time.Second))
 }
 
 type parcel struct {
@@ -45,7 +51,7 @@ func (p *pipe) send() {
 	const turnBytes = 4 << 10
 	l := p.turns[0]
 	bytes := min(p.parcels[l][0].bytes, turnBytes)
-	p.w.After(time.Duration(float64(bytes)/p.bytesPerSecond*float64(time.Second)), func() {
+	p.w.After(p.timeFor(bytes), func() {
 		first := &p.parcels[l][0]
 		if first.bytes -= bytes; first.bytes == 0 {
 			first.then()

@@ -25,6 +25,9 @@ const (
 
 var position = [regions]time.Duration{0, 15 * time.Millisecond, 35 * time.Millisecond}
 
+// nearDelay is the delay within a region.
+const nearDelay = time.Millisecond
+
 // Layout has the region of each core.
 type Layout [record.MaxCores]Region
 
@@ -51,6 +54,13 @@ type Thin struct {
 	AbsentFor time.Duration
 	// Uplinks and Downlinks limit the payloads from and to each core.
 	Uplinks, Downlinks [record.MaxCores]float64
+	// Gateways limits all that enters a region, and all that leaves it.
+	Gateways [regions]float64
+	// Buffer, unless 0, is the queue at which a full link drops, statuses too. Otherwise
+	// it pushes back on payloads, and statuses pass.
+	Buffer time.Duration
+	// Loss is the share of 4 KiB segments that long links lose. It needs a Buffer.
+	Loss float64
 }
 
 // Flow is what a thin run achieved once it had had time to adjust.
@@ -63,8 +73,13 @@ type Flow struct {
 	Lag     [record.MaxCores]time.Duration
 	// WaitP99 is from a command's sending to its commit, by the region of its core.
 	WaitP99 [regions]time.Duration
-	// Takeovers counts from when the links narrowed.
-	Takeovers int
+	// Crossed is the payload sent between regions, in copies of the stream.
+	Crossed float64
+	// Takeovers counts from when the links narrowed, and LateTakeovers from the return.
+	Takeovers, LateTakeovers int
+	// LongestGap is the longest time without a commit since the return, and LongestLag
+	// the most that a core lagged which was never absent.
+	LongestGap, LongestLag time.Duration
 	// CatchUp is from the return of the absent cores until no core lagged by more than
 	// levelLag any more.
 	CatchUp time.Duration
@@ -75,6 +90,7 @@ func RunThin(thin Thin) (flow Flow, err error) {
 	w := &world{options: thin.Options, rng: rand.New(rand.NewPCG(thin.Seed, 0)), loaded: true}
 	thin.Layout = cmp.Or(thin.Layout, Layout{East, East, East, Central, Central, West, West})
 	err = w.guard(func() {
+		w.net.buffer = thin.Buffer
 		w.startThin(thin.Layout)
 		w.RunUntil(narrowAt)
 		w.net.narrow(thin)
@@ -85,17 +101,25 @@ func RunThin(thin Thin) (flow Flow, err error) {
 			}
 		}
 		ballots := w.result.Ballots
-		var catchUp time.Duration
+		var catchUp, longestLag time.Duration
+		var ballotsAtReturn int
+		w.After(thin.AbsentFor, func() { ballotsAtReturn = w.result.Ballots })
 		for back, at := narrowAt+thin.AbsentFor, time.Duration(0); back+at < endAt; at += levelLag / 5 {
 			w.At(back+at, func() {
-				if slices.ContainsFunc(w.cores, func(c *core) bool { return c.lag() > levelLag }) {
-					catchUp = at
+				for _, c := range w.cores {
+					if c.lag() > levelLag {
+						catchUp = at
+					}
+					if !thin.Absent.Has(c.id) {
+						longestLag = max(longestLag, c.lag())
+					}
 				}
 			})
 		}
 		w.RunUntil(measureAt)
 		flow = w.measureFlow(thin.Layout)
-		flow.Takeovers, flow.CatchUp = w.result.Ballots-ballots, catchUp
+		flow.Takeovers, flow.LateTakeovers = w.result.Ballots-ballots, w.result.Ballots-ballotsAtReturn
+		flow.CatchUp, flow.LongestLag, flow.LongestGap = catchUp, longestLag, w.longestGap(narrowAt+thin.AbsentFor)
 	})
 	return flow, err
 }
@@ -110,7 +134,7 @@ func (w *world) startThin(layout Layout) {
 	w.check, w.net.w = newChecker(w), w
 	for a, from := range layout {
 		for b, to := range layout {
-			w.net.links[a][b].delay = max((position[from] - position[to]).Abs(), time.Millisecond)
+			w.net.links[a][b].delay = max((position[from] - position[to]).Abs(), nearDelay)
 		}
 		c := newCore(w, record.Core(a))
 		c.settings, c.disk.latency = forced.Settings{Mode: forced.SelfTuned}, time.Millisecond
@@ -132,17 +156,25 @@ func (c *core) lag() time.Duration {
 	return 0
 }
 
+func (w *world) longestGap(since time.Duration) (longest time.Duration) {
+	for _, cmd := range w.check.committed {
+		longest, since = max(longest, cmd.committedAt-since), max(since, cmd.committedAt)
+	}
+	return max(longest, w.Now()-since)
+}
+
 func (w *world) measureFlow(layout Layout) (flow Flow) {
 	share := func(from, to uint64) float64 {
 		return float64(to-from) * thinCommandBytes / streamBytesPerSecond / (endAt - measureAt).Seconds()
 	}
-	first := w.check.highestIndex
+	first, crossed := w.check.highestIndex, w.net.crossedBytes
 	var applied [record.MaxCores]uint64
 	for i, c := range w.cores {
 		applied[i] = c.process.node.LastIndex()
 	}
 	w.RunUntil(endAt)
 	flow.Committed = share(first, w.check.highestIndex)
+	flow.Crossed = share(0, uint64(w.net.crossedBytes-crossed)/thinCommandBytes)
 	for i, c := range w.cores {
 		flow.Applied[i], flow.Lag[i] = share(applied[i], c.process.node.LastIndex()), c.lag()
 	}
@@ -167,7 +199,9 @@ func (n *network) narrow(thin Thin) {
 		return &pipe{w: n.w, bytesPerSecond: streams * streamBytesPerSecond}
 	}
 	var between [regions][regions]*pipe
+	var out, in [regions]*pipe
 	for from := range between {
+		out[from], in[from] = newPipe(thin.Gateways[from]), newPipe(thin.Gateways[from])
 		for to := range between {
 			between[from][to] = newPipe(thin.Links[from][to])
 		}
@@ -178,7 +212,11 @@ func (n *network) narrow(thin Thin) {
 	}
 	for a, from := range thin.Layout {
 		for b, to := range thin.Layout {
-			n.links[a][b].pipes = slices.DeleteFunc([]*pipe{up[a], between[from][to], down[b]}, func(p *pipe) bool { return p == nil })
+			l := &n.links[a][b]
+			if l.pipes = []*pipe{up[a], down[b]}; from != to {
+				l.pipes, l.packetLoss = []*pipe{up[a], out[from], between[from][to], in[to], down[b]}, thin.Loss
+			}
+			l.pipes = slices.DeleteFunc(l.pipes, func(p *pipe) bool { return p == nil })
 		}
 	}
 }
