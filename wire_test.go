@@ -54,19 +54,19 @@ func agreementSamples() (samples []sample) {
 			Sure:    true, Incarnations: record.Incarnations{6, 6: 7}, Ballot: ballot, Proposed: 8,
 			Vote: paxos.Prefix{Ballot: ballot, To: 9}, Chosen: paxos.Prefix{To: 10}, Applied: 11, Dropped: 12, LastBlock: 13,
 			Disk: paxos.Disk{Low: true, Base: 14}, Closed: 15, Have: [record.MaxCores]uint64{16, 6: 17},
-			Opinion: paxos.Opinion{Deaf: 18, Gone: 19, Heir: 6, Fit: true, RoundTrip: times}, Proposals: accepts,
+			Opinion: paxos.Opinion{Deaf: 18, Gone: 19, Heir: 6, Fit: true, Late: true, Parent: 4, RoundTrip: times, Price: times}, Proposals: accepts,
 			Ledger: &paxos.Ledger{
 				Voter: record.Voter{Promised: ballot, Incarnations: record.Incarnations{20}, Whole: true},
 				Heard: [record.MaxCores]record.Run{21, 6: 22}, Accepts: accepts,
 			},
 		},
-		paxos.Batch{Batch: record.Batch{ID: id, Entries: []byte("entries")}, Forward: 3},
+		paxos.Batch{Batch: record.Batch{ID: id, Entries: []byte("entries")}, Tree: paxos.Tree{3, 6: 4}, SentAt: time.Hour},
 		paxos.FetchBatches{IDs: []record.BatchID{id}},
 		paxos.FetchSlots{From: 1},
 		paxos.Slots{Values: accepts},
-		paxos.FetchBlocks{From: 1, Bytes: 2},
-		paxos.Block{Block: stream.Block{Header: header, Body: []byte("body")}, Last: true},
-		paxos.Base{Header: header, Offset: 6, Total: 70, Piece: []byte("piece")},
+		paxos.FetchBlocks{Cursor: 1 << 63, From: 1, EarlyBytes: 2, WindowBytes: 3},
+		paxos.Block{Block: stream.Block{Header: header, Body: []byte("body")}, Epoch: 4, SentAt: time.Hour, FlightBytes: 5},
+		paxos.Base{Header: header, Offset: 6, Total: 70, SentAt: time.Hour, Piece: []byte("piece")},
 	} {
 		payload, _ := paxos.Payload(m)
 		samples = append(samples, sample{m, append(m.Append(nil), payload...), func(b []byte) (any, error) { return paxos.Decode(b) }})

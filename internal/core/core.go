@@ -133,7 +133,7 @@ func Start(ctx context.Context, config Config) (_ *Core, err error) {
 	}
 	c.links = newLinks(c.node, config.Cores, c.receive)
 	c.keeper = c.newKeeper()
-	c.history = newHistory(c.log, c.links, c.node.Logger())
+	c.history = newHistory(c.log, c.links, c.node.Logger(), c.now)
 	c.relay, err = relay.Start(ctx, relay.Config{Node: c.node, Seeds: c.links.addresses(), Policy: config.Gossip, History: withSnapshots{c.history, c.keeper}})
 	if err != nil {
 		c.node.Close()

@@ -22,12 +22,12 @@ const (
 	// maxDamaged bounds the blocks under repair at one time. Others are found
 	// again when they are next read.
 	maxDamaged = 256
-	// A transfer adds to a lane only while that holds less than this, so that
-	// live batches never wait long behind it. It looks again this often.
-	transferQueueBytes = 64 << 10
-	transferPollEvery  = stream.Promise / 2000
-	// laneWait is how long an answer waits for its first block, and for a lane to open.
-	laneWait = stream.Promise / 4
+	// A feed waits while a connection holds this much, since a full one drops what it is
+	// given. It looks again this often, also for a new block, until the last request is
+	// feedPatience old.
+	feedQueueBytes = 256 << 10
+	feedPollEvery  = stream.Promise / 2000
+	feedPatience   = stream.Promise / 4
 )
 
 // history is the log as its readers see it: gossip, subscribers and lagging
@@ -36,7 +36,9 @@ type history struct {
 	*store.Log
 	links  *links
 	logger *slog.Logger
-	// requests holds each core's latest, which replaces any that is being served.
+	// now is the machine's clock.
+	now func() time.Duration
+	// requests holds each core's latest.
 	requests [record.MaxCores]atomic.Pointer[paxos.FetchBlocks]
 	asked    [record.MaxCores]wake.Signal
 
@@ -44,8 +46,8 @@ type history struct {
 	damaged map[uint64]struct{}
 }
 
-func newHistory(log *store.Log, l *links, logger *slog.Logger) *history {
-	h := &history{Log: log, links: l, logger: logger, damaged: map[uint64]struct{}{}}
+func newHistory(log *store.Log, l *links, logger *slog.Logger, now func() time.Duration) *history {
+	h := &history{Log: log, links: l, logger: logger, now: now, damaged: map[uint64]struct{}{}}
 	for c := range h.asked {
 		h.asked[c] = wake.New()
 	}
@@ -92,7 +94,8 @@ func (h *history) askForRepair() int {
 	defer h.mu.Unlock()
 	maps.DeleteFunc(h.damaged, func(number uint64, _ struct{}) bool { return number <= base })
 	if numbers := slices.Collect(maps.Keys(h.damaged)); len(numbers) > 0 {
-		h.links.send(paxos.Send{To: h.links.others, Message: paxos.FetchBlocks{From: numbers[rand.N(len(numbers))], Bytes: 1}})
+		request := paxos.FetchBlocks{Cursor: rand.Uint64(), From: numbers[rand.N(len(numbers))], WindowBytes: 1}
+		h.links.send(paxos.Send{To: h.links.others, Message: request})
 	}
 	return len(h.damaged)
 }
@@ -125,44 +128,45 @@ func (h *history) run(ctx context.Context) {
 	var group sync.WaitGroup
 	group.Go(func() { h.scrub(ctx) })
 	for c := range h.links.others.All() {
-		group.Go(func() {
-			for {
-				select {
-				case <-ctx.Done():
-					return
-				case <-h.asked[c]:
-					h.links.peers[c].served.Store(true)
-					h.answer(ctx, c)
-					h.links.peers[c].served.Store(false)
-				}
-			}
-		})
+		group.Go(func() { h.feed(ctx, c) })
 	}
 	group.Wait()
 }
 
-func (h *history) answer(ctx context.Context, to record.Core) {
-	request, began := h.requests[to].Load(), time.Now()
-	// Statuses tell of a block before the log has it.
-	for h.Last().Number < request.From && time.Since(began) < laneWait && ctx.Err() == nil && h.requests[to].Load() == request {
-		time.Sleep(transferPollEvery)
-	}
-	for message, err := range paxos.Answer(h, *request) {
-		if err != nil {
-			return // the asker turns to another core
+// feed serves one core's cursor.
+func (h *history) feed(ctx context.Context, to record.Core) {
+	var feed paxos.Feed
+	var askedAt time.Time
+	for ctx.Err() == nil {
+		if request := h.requests[to].Swap(nil); request != nil {
+			feed.Move(*request)
+			askedAt = time.Now()
 		}
-		send := paxos.Send{To: paxos.Only(to), Message: message}
-		for {
-			// A request may come while the payload lanes are still being dialed.
-			conn := h.links.peers[to].laneFor(send).conn.Load()
-			if conn == nil && time.Since(began) > laneWait || ctx.Err() != nil || h.requests[to].Load() != request {
-				return
+		var again <-chan time.Time
+		if feed.Open() && time.Since(askedAt) < feedPatience {
+			sent, err := h.sendNext(&feed, to)
+			if sent {
+				continue
 			}
-			if conn != nil && conn.Queued() < transferQueueBytes {
-				break
+			if err == nil { // otherwise the core's next request tries again
+				again = time.After(feedPollEvery)
 			}
-			time.Sleep(transferPollEvery)
 		}
-		h.links.send(send)
+		select {
+		case <-ctx.Done():
+		case <-h.asked[to]:
+		case <-again:
+		}
 	}
+}
+
+func (h *history) sendNext(feed *paxos.Feed, to record.Core) (sent bool, err error) {
+	if queued, open := h.links.peers[to].backlog(); !open || queued >= feedQueueBytes {
+		return false, nil
+	}
+	message, err := feed.Next(h, h.now())
+	if message != nil {
+		h.links.send(paxos.Send{To: paxos.Only(to), Message: message})
+	}
+	return message != nil, err
 }

@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
-	"time"
 
 	"tidewater.example/tidewater/internal/node"
 	"tidewater.example/tidewater/internal/paxos"
@@ -19,11 +18,10 @@ const (
 	// Payloads are dealt over several connections, so that a lost packet holds up
 	// few of them. Without BBR a loss also cuts a connection's rate, which takes
 	// more of them to make up. agree.Width adds to these where they are too few.
-	leastLanes, leastLanesWithoutBBR = 4, 16
-	// payloadQueueBytes is what may wait for one peer, over all its lanes.
-	// Anything older is better fetched from another core than sent late.
-	payloadQueueBytes = 24 << 20
-	controlQueueBytes = 4 << 20
+	leastWidth, leastWidthWithoutBBR = 4, 16
+	// queueBytes is what may wait on one connection. Anything more is better fetched from
+	// another core than sent late.
+	queueBytes = 6 << 20
 	// maxInbound is how many connections one peer may hold open here. Past it
 	// the oldest goes, which as a rule is left over from a cut.
 	maxInbound = 3 * (1 + agree.MaxWidth)
@@ -36,21 +34,17 @@ type links struct {
 	peers   [record.MaxCores]*peer // nil for this core
 	others  paxos.Set
 	deliver func(record.Core, paxos.Message)
-
-	// These belong to watch: the line's state, and when it last had no queue.
-	line       paxos.Line
-	unqueuedAt time.Duration
 }
 
 func newLinks(n *node.Node, addresses []string, deliver func(record.Core, paxos.Message)) *links {
 	l := &links{node: n, deliver: deliver}
-	lanes := leastLanes
+	width := leastWidth
 	if !transport.BBR() {
-		lanes = leastLanesWithoutBBR
+		width = leastWidthWithoutBBR
 	}
 	for i, address := range addresses {
 		if c := record.Core(i); c != n.Credentials().Self().Core {
-			l.peers[c] = newPeer(n, c, address, lanes)
+			l.peers[c] = newPeer(n, c, address, width)
 			l.others |= paxos.Only(c)
 		}
 	}
@@ -107,11 +101,11 @@ func (l *links) send(s paxos.Send) {
 	head := s.Message.Append(make([]byte, 0, usualBytes))
 	payload, bulk := paxos.Payload(s.Message)
 	for c := range (s.To & l.others).All() {
-		lane := l.peers[c].control
+		conn := l.peers[c].control.conn.Load()
 		if bulk {
-			lane = l.peers[c].laneFor(s)
+			conn = l.peers[c].connFor(s)
 		}
-		if conn := lane.conn.Load(); conn != nil {
+		if conn != nil {
 			conn.Send(head, payload)
 		} else if !bulk {
 			l.peers[c].hold(head)
@@ -119,9 +113,10 @@ func (l *links) send(s paxos.Send) {
 	}
 }
 
-// laneFor deals batches by their number. Near cores then get a batch on the same
-// lane, which makes it least likely that losses hold it up on the way to all.
-func (p *peer) laneFor(s paxos.Send) *lane {
+// connFor returns the connection for a payload, or nil if none is open. Batches are dealt
+// by their number. Near cores then get a batch on the same one, which makes it least likely
+// that losses hold it up on the way to all. A checkpoint's pieces must stay in order.
+func (p *peer) connFor(s paxos.Send) *transport.Conn {
 	var number uint64
 	switch m := s.Message.(type) {
 	case paxos.Batch:
@@ -129,16 +124,26 @@ func (p *peer) laneFor(s paxos.Send) *lane {
 	case paxos.Block:
 		number = m.Number
 	}
-	lanes := uint64(p.inUse.Load())
+	width := uint64(p.inUse.Load())
 	if s.Again {
-		number += 1 + rand.Uint64N(lanes-1)
+		number += 1 + rand.Uint64N(width-1)
 	}
-	for i := range lanes {
-		if lane := p.payload[(number+i)%lanes]; lane.conn.Load() != nil {
-			return lane
+	for i := range width {
+		if conn := p.payload[(number+i)%width].conn.Load(); conn != nil {
+			return conn
 		}
 	}
-	return p.payload[0]
+	return nil
+}
+
+// backlog returns the most that waits on one payload connection, and whether any is open.
+func (p *peer) backlog() (bytes int, open bool) {
+	for _, s := range p.payload[:p.inUse.Load()] {
+		if conn := s.conn.Load(); conn != nil {
+			bytes, open = max(bytes, conn.Queued()), true
+		}
+	}
+	return bytes, open
 }
 
 // admit notes a connection from the peer, and returns what to call at its end.

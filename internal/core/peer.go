@@ -35,16 +35,14 @@ type peer struct {
 	node    *node.Node
 	place   record.Core
 	address string
-	control *lane
-	// The first inUse of the payload lanes are kept open.
-	payload [agree.MaxWidth]*lane
+	control *socket
+	// The first inUse of the payload sockets are kept open.
+	payload [agree.MaxWidth]*socket
 	inUse   atomic.Int32
 	// dialTime is how long the last connection took to open.
 	dialTime atomic.Int64
 	// needed says that nothing can be decided until more cores are reached.
 	needed atomic.Bool
-	// served says that it is being sent old blocks, as fast as it takes them.
-	served atomic.Bool
 
 	// These belong to watch. heardAt is when the peer last heard this core, and
 	// replacedAt when stuckDoublings last rose.
@@ -85,9 +83,10 @@ func (p *peer) release(conn *transport.Conn) {
 	p.held = nil
 }
 
-type lane struct {
+// socket is one connection to the peer, and its successors.
+type socket struct {
 	protocol node.Protocol
-	// number is its place among the payload lanes, and 0 for the control lane.
+	// number is its place among the payload sockets, and 0 for the control socket.
 	number int
 	conn   atomic.Pointer[transport.Conn]
 	retry  wake.Signal
@@ -99,48 +98,41 @@ type lane struct {
 	workedAt time.Duration
 }
 
-func newPeer(n *node.Node, place record.Core, address string, lanes int) *peer {
-	p := &peer{node: n, place: place, address: address, control: &lane{protocol: node.Control, retry: wake.New()}, width: agree.NewWidth(lanes)}
+func newPeer(n *node.Node, place record.Core, address string, width int) *peer {
+	p := &peer{node: n, place: place, address: address, control: &socket{protocol: node.Control, retry: wake.New()}, width: agree.NewWidth(width)}
 	for i := range p.payload {
-		p.payload[i] = &lane{protocol: node.Payload, number: i, retry: wake.New()}
+		p.payload[i] = &socket{protocol: node.Payload, number: i, retry: wake.New()}
 	}
-	p.inUse.Store(int32(lanes))
+	p.inUse.Store(int32(width))
 	return p
 }
 
-// lanes yields every lane, in use or not.
-func (p *peer) lanes() iter.Seq[*lane] {
-	return func(yield func(*lane) bool) {
+// sockets yields every socket, in use or not.
+func (p *peer) sockets() iter.Seq[*socket] {
+	return func(yield func(*socket) bool) {
 		if yield(p.control) {
 			slices.Values(p.payload[:])(yield)
 		}
 	}
 }
 
-func (p *peer) uses(l *lane) bool { return l.number < int(p.inUse.Load()) }
-
-func (p *peer) queueBytes(l *lane) int {
-	if l == p.control {
-		return controlQueueBytes
-	}
-	return payloadQueueBytes / int(p.inUse.Load())
-}
+func (p *peer) uses(s *socket) bool { return s.number < int(p.inUse.Load()) }
 
 // prompt has the peer dialed at once, since it seems to be there.
 func (p *peer) prompt() {
-	for l := range p.lanes() {
-		if p.uses(l) && l.conn.Load() == nil {
-			l.retry.Raise()
+	for s := range p.sockets() {
+		if p.uses(s) && s.conn.Load() == nil {
+			s.retry.Raise()
 		}
 	}
 }
 
 func (p *peer) run(ctx context.Context) {
 	var group sync.WaitGroup
-	for l := range p.lanes() {
+	for s := range p.sockets() {
 		group.Go(func() {
 			for ctx.Err() == nil {
-				p.connect(ctx, l)
+				p.connect(ctx, s)
 			}
 		})
 	}
@@ -148,30 +140,30 @@ func (p *peer) run(ctx context.Context) {
 }
 
 // connect opens one connection, and returns when that has ended.
-func (p *peer) connect(ctx context.Context, l *lane) {
-	conn := p.dial(ctx, l)
+func (p *peer) connect(ctx context.Context, s *socket) {
+	conn := p.dial(ctx, s)
 	if conn == nil {
 		return
 	}
 	defer context.AfterFunc(ctx, conn.Close)()
-	conn.SetQueueLimit(p.queueBytes(l))
-	l.conn.Store(conn)
-	if l == p.control {
+	conn.SetQueueLimit(queueBytes)
+	s.conn.Store(conn)
+	if s == p.control {
 		p.release(conn)
 		p.prompt()
 	}
 	opened := time.After(dialEvery)
 	_, err := conn.Receive(nil) // the peer sends nothing but its refusal
-	l.conn.Store(nil)
+	s.conn.Store(nil)
 	conn.Close()
-	p.noteProblem(l, err)
+	p.noteProblem(s, err)
 	select {
 	case <-opened:
 	case <-ctx.Done():
 	}
 }
 
-func (p *peer) dial(ctx context.Context, l *lane) *transport.Conn {
+func (p *peer) dial(ctx context.Context, s *socket) *transport.Conn {
 	var attempts sync.WaitGroup
 	defer attempts.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -185,7 +177,7 @@ func (p *peer) dial(ctx context.Context, l *lane) *transport.Conn {
 		// The control connection looks for a peer that is away. The others follow,
 		// one dial at a time, or a busy machine would drown in handshakes. But
 		// when all waits for it, one of them looks too.
-		urgent := l.number == 0 && p.needed.Load()
+		urgent := s.number == 0 && p.needed.Load()
 		if urgent {
 			if round%urgentDials > 0 {
 				timeout = 2 * every
@@ -193,14 +185,14 @@ func (p *peer) dial(ctx context.Context, l *lane) *transport.Conn {
 			every = min(max(every/urgentDials, time.Since(began)/outageShare), every)
 		}
 		var next <-chan time.Time
-		if p.uses(l) {
+		if p.uses(s) {
 			next = time.After(every)
 			follows := pending.Load() == 0 && (prompted || p.control.conn.Load() != nil)
-			if l == p.control || urgent || follows {
+			if s == p.control || urgent || follows {
 				pending.Add(1)
 				attempts.Go(func() {
 					defer pending.Add(-1)
-					p.attempt(ctx, l, timeout, won)
+					p.attempt(ctx, s, timeout, won)
 				})
 			}
 		}
@@ -211,24 +203,24 @@ func (p *peer) dial(ctx context.Context, l *lane) *transport.Conn {
 			return nil
 		case <-next:
 			prompted = false
-		case <-l.retry:
+		case <-s.retry:
 			prompted = true
 		}
 	}
 }
 
-func (p *peer) attempt(ctx context.Context, l *lane, timeout time.Duration, won chan<- *transport.Conn) {
+func (p *peer) attempt(ctx context.Context, s *socket, timeout time.Duration, won chan<- *transport.Conn) {
 	dialCtx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	began := time.Now()
-	conn, err := p.node.Dial(dialCtx, p.address, l.protocol)
+	conn, err := p.node.Dial(dialCtx, p.address, s.protocol)
 	if err == nil && conn.Peer().Core != p.place {
 		conn.Close()
 		err = fmt.Errorf("%w: %s answers there, so the addresses of the cores are in the wrong order", identity.ErrUntrusted, conn.Peer().Name)
 	}
 	if err != nil {
 		if ctx.Err() == nil {
-			p.noteProblem(l, err)
+			p.noteProblem(s, err)
 		}
 		return
 	}
@@ -241,8 +233,8 @@ func (p *peer) attempt(ctx context.Context, l *lane, timeout time.Duration, won 
 }
 
 // noteProblem keeps the error for the status, and logs one that no retry cures.
-func (p *peer) noteProblem(l *lane, err error) {
-	if l != p.control {
+func (p *peer) noteProblem(s *socket, err error) {
+	if s != p.control {
 		return
 	}
 	p.mu.Lock()

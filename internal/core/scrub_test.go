@@ -37,7 +37,7 @@ func TestDamageThatNobodyReadsIsFound(t *testing.T) {
 		for n := uint64(1); n <= 9; n++ {
 			must(log.Append([]record.Record{record.Block{Header: block(n).Header, Body: block(n).Body}}))
 		}
-		h := newHistory(log, &links{}, slog.New(slog.DiscardHandler))
+		h := newHistory(log, &links{}, slog.New(slog.DiscardHandler), nil)
 		go h.run(t.Context())
 		synctest.Wait()
 

@@ -63,7 +63,7 @@ func (c *Core) review() {
 	if v.Voters().Len() >= v.Majority() || heard.Len() >= v.Majority() && v.Now-s.aloneAt < lostFor/2 {
 		s.inTouchAt = v.Now
 	}
-	c.machine.SetLine(c.links.watch(v))
+	c.links.watch(v)
 	away, refusal := c.whyAway(v), c.whyRefuse(v)
 	// Behind a full link, receivers that looked elsewhere would only add to its queue.
 	heldUp := s.live && v.Now-s.inTouchAt <= lostFor && c.machine.HeldUp()

@@ -18,28 +18,20 @@ const minStuckFor, stuckDials, mostStuckDoublings = stream.Promise / 2, 4, 4
 
 var errStuck = errors.New("nothing gets through")
 
-// watch looks after the connections, and returns the state of this core's line.
-// Only the machine's goroutine calls it.
-func (l *links) watch(v *paxos.View) paxos.Line {
+// watch looks after the connections. Only the machine's goroutine calls it.
+func (l *links) watch(v *paxos.View) {
 	// Cores that all start at once need no hurry: each one's first dial prompts the others.
 	needed := v.Voters().Len() < v.Majority() && v.Now > stream.Promise/2
-	var waiting paxos.Set
 	for c := range l.others.All() {
 		p := l.peers[c]
 		p.needed.Store(needed)
 		gone := v.Me().Opinion.Gone.Has(c)
 		usage := p.watch(v.Now, !gone && !v.Peers[c].Opinion.Deaf.Has(v.Self))
-		if usage.Waiting = usage.Waiting && !gone; usage.Waiting && !p.served.Load() {
-			waiting |= paxos.Only(c)
+		usage.Waiting = usage.Waiting && !gone
+		if width := int32(p.width.Observe(v.Now, usage)); p.inUse.Swap(width) != width {
+			p.prompt()
 		}
-		l.line.SentBytes += usage.SentBytes
-		p.setWidth(p.width.Observe(v.Now, usage))
 	}
-	if !agree.OwnQueue(v, waiting) {
-		l.line, l.unqueuedAt = paxos.Line{}, v.Now
-	}
-	l.line.QueuedFor = v.Now - l.unqueuedAt
-	return l.line
 }
 
 // watch replaces connections that are stuck, and closes those no longer in use.
@@ -54,44 +46,32 @@ func (p *peer) watch(now time.Duration, heard bool) agree.Usage {
 	}
 	usage, idle := agree.Usage{DialTime: time.Duration(p.dialTime.Load())}, false
 	patience := max(minStuckFor, stuckDials*usage.DialTime)
-	for l := range p.lanes() {
-		conn := l.conn.Load()
+	for s := range p.sockets() {
+		conn := s.conn.Load()
 		if conn == nil {
 			continue
 		}
-		if conn != l.watched {
-			l.watched, l.sent, l.workedAt = conn, 0, now
+		if conn != s.watched {
+			s.watched, s.sent, s.workedAt = conn, 0, now
 		}
 		sent, queued := conn.Sent(), conn.Queued() > 0
-		if heard && (!queued || sent != l.sent) {
-			l.workedAt = now
+		if heard && (!queued || sent != s.sent) {
+			s.workedAt = now
 		}
 		switch {
-		case now-max(l.workedAt, p.heardAt) > patience:
+		case now-max(s.workedAt, p.heardAt) > patience:
 			conn.Reset(errStuck)
-		case now-l.workedAt > patience<<p.stuckDoublings:
+		case now-s.workedAt > patience<<p.stuckDoublings:
 			conn.Reset(errStuck)
-			l.workedAt, p.replacedAt, p.stuckDoublings = now, now, min(p.stuckDoublings+1, mostStuckDoublings)
-		case !p.uses(l) && !queued:
+			s.workedAt, p.replacedAt, p.stuckDoublings = now, now, min(p.stuckDoublings+1, mostStuckDoublings)
+		case !p.uses(s) && !queued:
 			conn.Close()
-		case l != p.control:
-			usage.SentBytes += sent - l.sent
+		case s != p.control:
+			usage.SentBytes += sent - s.sent
 			usage.Waiting, idle = true, idle || !queued
 		}
-		l.sent = sent
+		s.sent = sent
 	}
 	usage.Waiting = usage.Waiting && !idle
 	return usage
-}
-
-func (p *peer) setWidth(lanes int) {
-	if p.inUse.Swap(int32(lanes)) == int32(lanes) {
-		return
-	}
-	for l := range p.lanes() {
-		if conn := l.conn.Load(); conn != nil {
-			conn.SetQueueLimit(p.queueBytes(l))
-		}
-	}
-	p.prompt()
 }

@@ -25,6 +25,9 @@ type Window struct {
 	standing time.Duration
 }
 
+// WindowOf returns a Window that starts at so many bytes.
+func WindowOf(bytes int) Window { return Window{bytes: bytes} }
+
 // Sample is what one acknowledgment tells.
 type Sample struct {
 	// FlightBytes were under way once the acknowledged message had been sent.

@@ -53,11 +53,11 @@ func (p *AgreementPolicy) Plan(v *paxos.View) paxos.Plan {
 	p.forceBytes(v.Now, flightBytesKnob, &plan.FlightBytes)
 	p.forceBytes(v.Now, sealBytesKnob, &plan.SealBytes)
 	if p.byLot(v.Now) {
-		plan.Push, plan.Opinion.Deaf, plan.Opinion.Gone = p.anyCores(v), p.anyCores(v), p.anyCores(v)
-		plan.Via[p.anyCore(v.All)], plan.Behind[p.anyCore(v.All)] = p.anyCores(v), p.anyCores(v)
+		plan.Opinion.Deaf, plan.Opinion.Gone = p.anyCores(v), p.anyCores(v)
+		plan.Tree[v.Self], plan.Tree[p.anyCore(v.All)] = p.anyCores(v), p.anyCores(v)
 		plan.Seldom, plan.SeldomEvery = p.anyCores(v), time.Duration(p.random.Int64N(int64(time.Second)))
-		plan.FetchBlocks, plan.Guides = p.random.IntN(paxos.FarSlots), p.anyCores(v)
-		plan.Opinion.Takes = paxos.Copies(p.random.IntN(int(paxos.NoCopy) + 1))
+		plan.Opinion.Late, plan.Opinion.Parent = p.random.IntN(2) == 0, paxos.Only(p.anyCore(v.All))
+		plan.WindowBytes, plan.Opinion.Price[p.anyCore(v.All)] = 1<<p.random.IntN(30), time.Duration(p.random.Int64N(int64(time.Second)))
 		plan.Opinion.Heir, plan.Opinion.Fit, plan.Opinion.Complains = p.anyCore(v.All), p.random.IntN(2) == 0, p.random.IntN(2) == 0
 	}
 	if whims, _ := p.Value(v.Now, whimsKnob); p.random.Float64() < whims*(v.Now-p.plannedAt).Seconds() {

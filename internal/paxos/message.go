@@ -91,10 +91,15 @@ type Ledger struct {
 	Accepts []record.Accept
 }
 
-// Batch carries a batch, and asks the receiver to pass it on to Forward.
+// Tree has, for each core, those to which it passes a batch on.
+type Tree [record.MaxCores]Set
+
+// Batch carries a batch, and what is left of its way. SentAt, here and in the other
+// messages with a payload, is the sender's clock.
 type Batch struct {
 	record.Batch
-	Forward Set
+	Tree   Tree
+	SentAt time.Duration
 }
 
 // FetchBatches asks for batches.
@@ -106,30 +111,25 @@ type FetchSlots struct{ From uint64 }
 // Slots answers FetchSlots with decisions and proposals.
 type Slots struct{ Values []record.Accept }
 
-// FetchBlocks asks for blocks from From on, until they make up Bytes. What is left of
-// Bytes after whole fetchUnits is, unless 0, also the most blocks to send. Cores of the
-// first release leave that at 0, and take it for no more than a few bytes.
+// FetchBlocks opens a cursor on the receiver's log, or moves it. A Feed answers it.
 type FetchBlocks struct {
-	From  uint64
-	Bytes int
+	// Cursor names the cursor. One with another name takes its place.
+	Cursor uint64
+	// From is the first block that the sender lacks. It has EarlyBytes of later ones.
+	From       uint64
+	EarlyBytes int
+	// WindowBytes is how much may be on its way. 0 closes the cursor.
+	WindowBytes int
 }
 
-const fetchUnit = 2 * maxStripeBlocks
-
-// fetchRange asks for the blocks from first to last, as far as they fit in about so many bytes.
-func fetchRange(first, last uint64, bytes int) FetchBlocks {
-	return FetchBlocks{From: first, Bytes: min(bytes, transferBytes-fetchUnit)/fetchUnit*fetchUnit + int(last-first+1)}
-}
-
-// endsAt reports whether a block is the last of those asked for.
-func (m FetchBlocks) endsAt(number uint64) bool { return number+1 == m.From+uint64(m.Bytes%fetchUnit) }
-
-// Block is part of the answer to FetchBlocks. Last marks its final block.
+// Block is a finished block, for a cursor.
 type Block struct {
 	stream.Block
-	Last bool
 	// Epoch is the number of the history that it is from.
-	Epoch uint64
+	Epoch  uint64
+	SentAt time.Duration
+	// FlightBytes were on their way once it had been sent.
+	FlightBytes int
 }
 
 // Base is a piece of a checkpoint. The pieces, in order, precede the blocks
@@ -137,6 +137,7 @@ type Block struct {
 type Base struct {
 	Header        stream.Header
 	Offset, Total int
+	SentAt        time.Duration
 	Piece         []byte
 }
 

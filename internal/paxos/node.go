@@ -43,7 +43,7 @@ type Send struct {
 	Again bool
 }
 
-// Serve asks the caller to answer a FetchBlocks from its log: see Answer.
+// Serve asks the caller to answer a FetchBlocks from its log: see Feed.
 type Serve struct {
 	To record.Core
 	FetchBlocks
@@ -110,11 +110,7 @@ type Node struct {
 	// time that it rose or that this core was not blocked.
 	progress    uint64
 	unblockedAt time.Duration
-	// tookNoneAt is when this core last asked to be sent no batches.
-	tookNoneAt time.Duration
-	// chase is a slot that another core had applied by chaseAt, and this one not.
-	chase   uint64
-	chaseAt time.Duration
+	lag         lagMeter
 }
 
 // New returns a Node. Call Poll next.
@@ -134,7 +130,8 @@ func New(now time.Duration, cfg Config) *Node {
 	n.disk.voter, n.disk.whole = voter, voter.Whole
 	n.pool.batches = map[record.BatchID]*pooled{}
 	n.repair.wants = map[record.BatchID]*want{}
-	n.transfer.meanBytes = sequencer.MaxSlotBytes
+	n.transfer.early = map[uint64]stream.Block{}
+	n.lag = newLagMeter(applied)
 	n.restoreSlots(cfg)
 	if n.me.Sure {
 		n.recovery.incarnation = voter.Incarnations[cfg.Self]
@@ -155,9 +152,6 @@ func (n *Node) HeldUp() bool { return n.plan.HeldUp }
 
 // SetDisk reports the state of the core's disk.
 func (n *Node) SetDisk(d Disk) { n.me.Disk = d }
-
-// SetLine reports the state of the core's line.
-func (n *Node) SetLine(l Line) { n.view.Line = l }
 
 // Leave announces that the process is about to exit, so that the policy can
 // hand leadership over first.
@@ -224,6 +218,7 @@ func (n *Node) agree() {
 	n.campaign()
 	n.trackOrigins()
 	n.propose()
+	n.moveCursor()
 	n.pullMissing()
 	n.tellAbandoned(n.me.Applied > installed)
 	n.expireLoose()
@@ -240,7 +235,7 @@ func (n *Node) planEvery() time.Duration { return min(max(n.plan.Beat/2, minPlan
 func (n *Node) replan() {
 	n.measureBlockage()
 	n.measureLag()
-	n.view.Transferring = n.Transferring()
+	n.view.Reachable, n.me.LastBlock = n.reachable(), n.seq.Last().Number
 	n.view.Backlog = float64(n.disk.unsyncedBytes) / maxUnsyncedBytes
 	n.plan = n.policy.Plan(&n.view)
 	if heir := n.plan.Opinion.Heir; n.plan.Nominate && n.me.Sure && n.view.All.Has(heir) {
@@ -250,10 +245,11 @@ func (n *Node) replan() {
 	}
 	opinion := n.plan.Opinion
 	opinion.Deaf, opinion.Gone = opinion.Deaf&n.view.Others(), opinion.Gone&n.view.Others()
+	opinion.Parent &= n.view.Others()
 	if !n.view.All.Has(opinion.Heir) {
 		opinion.Heir = n.view.Self
 	}
-	if opinion.Complains != n.me.Opinion.Complains || opinion.Deaf != n.me.Opinion.Deaf || opinion.Takes != n.me.Opinion.Takes {
+	if opinion.Complains != n.me.Opinion.Complains || opinion.Deaf != n.me.Opinion.Deaf || opinion.Late != n.me.Opinion.Late {
 		n.gossip.due = true
 	}
 	n.me.Opinion = opinion
@@ -275,20 +271,6 @@ func (n *Node) measureBlockage() {
 	}
 	n.progress = progress
 	n.view.BlockedFor = n.view.Now - n.unblockedAt
-}
-
-func (n *Node) measureLag() {
-	if n.me.Applied >= n.chase {
-		// A core that took long over one stretch is most likely that far behind still.
-		n.view.Lag, n.chase, n.chaseAt = n.view.Now-n.chaseAt, 0, n.view.Now
-		for c := range (n.view.Others() &^ n.me.Opinion.Gone).All() {
-			n.chase = max(n.chase, n.view.Peers[c].Applied)
-		}
-		if n.me.Applied >= n.chase {
-			n.view.Lag = 0
-		}
-	}
-	n.view.Lag = max(n.view.Lag, n.view.Now-n.chaseAt)
 }
 
 func (n *Node) send(to Set, m Message) {

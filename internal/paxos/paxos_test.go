@@ -128,43 +128,32 @@ func TestBlackoutNeedsAllCoresAndAMajorityOfDisks(t *testing.T) {
 	s.expectSure(0, false)
 }
 
-func TestCoreThatWasAwayAsksForBlocksButCanDoWithout(t *testing.T) {
+func TestCoreThatWasAwayAsksItsParentForBlocksButCanDoWithout(t *testing.T) {
 	s := newScript(t, 3)
 	s.elect(0, s.all()...)
 	var numbers []uint64
-	for number := range uint64(2 * paxos.FarSlots) {
+	for number := range uint64(256) {
 		numbers = append(numbers, number+1)
 		s.submit(0, number+1)
 		s.step(0, 1)
 		s.step(1, 0)
 	}
 	s.talk(0, 1)
-	for range 3 {
-		s.talk(s.all()...)
+	s.cores[2].policy.parent = paxos.Only(1)
+	if s.talk(s.all()...); s.cores[0].serves != 0 || s.cores[1].serves == 0 {
+		t.Errorf("core 2 asked the others for blocks %d and %d times", s.cores[0].serves, s.cores[1].serves)
 	}
-	if s.cores[0].serves+s.cores[1].serves == 0 {
-		t.Error("core 2 asked for no blocks")
-	}
+	s.cores[2].policy.parent = 0
+	s.talk(s.all()...)
 	s.expect(2, numbers...)
-}
-
-func TestWhatACoreTakesTravelsInTheOldFormat(t *testing.T) {
-	now := &paxos.Status{From: 2, Opinion: paxos.Opinion{Takes: paxos.NoCopy}}
-	encoded := now.Append(nil)
-	if again, err := paxos.Decode(encoded); err != nil || !reflect.DeepEqual(again, paxos.Message(now)) {
-		t.Errorf("came back as %+v, %v", again, err)
-	}
-	if plain := (&paxos.Status{From: 2}).Append(nil); len(plain) != len(encoded) {
-		t.Errorf("takes %d bytes, and %d without", len(encoded), len(plain))
-	}
 }
 
 func FuzzDecode(f *testing.F) {
 	accepts := []record.Accept{{Slot: 3, Ballot: record.Ballot{Round: 2, Run: 9}, Value: record.Value{Batches: []record.BatchID{{Run: 9, Seq: 1}}}}}
 	for _, m := range []paxos.Message{
 		&paxos.Status{From: 1, Run: 9, Sure: true, Proposals: accepts, Ledger: &paxos.Ledger{Accepts: accepts}},
-		paxos.Batch{Forward: 3}, paxos.FetchBatches{IDs: accepts[0].Value.Batches}, paxos.FetchSlots{From: 3},
-		paxos.Slots{Values: accepts}, paxos.FetchBlocks{From: 1, Bytes: 9}, paxos.Block{Last: true}, paxos.Base{Total: 1},
+		paxos.Batch{Tree: paxos.Tree{3}}, paxos.FetchBatches{IDs: accepts[0].Value.Batches}, paxos.FetchSlots{From: 3},
+		paxos.Slots{Values: accepts}, paxos.FetchBlocks{From: 1, WindowBytes: 9}, paxos.Block{FlightBytes: 1}, paxos.Base{Total: 1},
 	} {
 		f.Add(m.Append(nil))
 	}

@@ -33,11 +33,8 @@ type Lack struct {
 	// Busy is for how long after the last request its core went on answering
 	// earlier ones.
 	Busy time.Duration
-	// Unsent says that it is a batch of a time when this core took none.
-	Unsent bool
-	// Blocks says that finished blocks are missing, which nobody sends unasked. The
-	// first wait for them counts from when the last one came.
-	Blocks bool
+	// Age is how long ago it was first missed.
+	Age time.Duration
 }
 
 // View is what a core knows of the cluster.
@@ -57,21 +54,12 @@ type View struct {
 	BlockedFor time.Duration
 	// Lag is how long ago another core had applied what this one has yet to.
 	Lag time.Duration
-	// Transferring says that this core is far behind, and fetching blocks.
-	Transferring bool
-	Line         Line
+	// Reachable are the cores that have a working direct link with this one.
+	Reachable Set
 	// Backlog is the unsynced data as a share of the most that may be unsynced.
 	Backlog float64
 	// Leaving says that the process is about to exit.
 	Leaving bool
-}
-
-// Line is what the caller knows of a core's uplink.
-type Line struct {
-	// QueuedFor is how long payloads have been waiting to be sent to several
-	// cores, and SentBytes how much of them left meanwhile.
-	QueuedFor time.Duration
-	SentBytes uint64
 }
 
 // Peer is what is known of one core.
@@ -131,11 +119,9 @@ const (
 	Commit
 	// Trail is the time for which a batch of Bytes, pushed by Peer, was known and missing.
 	Trail
-	// Fetch is the time in which Peer sent a batch of Bytes that it was asked for,
-	// or that had been fetched by then.
-	Fetch
-	// Stripe is the time from a request for blocks to Peer until one of them came.
-	Stripe
+	// Transit is this core's clock less Peer's, from the sending of a payload to
+	// its arrival. Only the differences between such samples mean anything.
+	Transit
 	// Sync is the time that records took to reach the disk.
 	Sync
 )
@@ -146,6 +132,8 @@ type Sample struct {
 	Peer  record.Core
 	Time  time.Duration
 	Bytes int
+	// FlightBytes is that of a Block in Transit.
+	FlightBytes int
 }
 
 // Opinion is the part of a Plan that the other cores are told.
@@ -159,24 +147,15 @@ type Opinion struct {
 	Complains bool
 	// Fit says that this core could lead well.
 	Fit bool
-	// Takes is what this core wants of the batches that others push.
-	Takes Copies
+	// Late says that this core wants no batches pushed to it.
+	Late bool
+	// Parent is the core from which it takes finished blocks, or is empty.
+	Parent Set
 	// RoundTrip has the round trips to the other cores.
 	RoundTrip [record.MaxCores]time.Duration
+	// Price has, for the link from each core, the queue that a sender should reckon with.
+	Price [record.MaxCores]time.Duration
 }
-
-// Copies says how a core wants batches to reach it.
-type Copies uint8
-
-// The ways to take batches.
-const (
-	// OwnCopy is a copy of its own.
-	OwnCopy Copies = iota
-	// SharedCopy is one copy over a long link for it and the cores near it.
-	SharedCopy
-	// NoCopy is none: it fetches what it needs.
-	NoCopy
-)
 
 // Reason is why a ballot should end, as a clause. The empty one is none.
 type Reason string
@@ -197,14 +176,10 @@ type Plan struct {
 	// keeps no more than OpenBytes of its batches unapplied.
 	BatchEvery time.Duration
 	OpenBytes  int
-	// It sends each batch to Push, and asks each core c there to pass it on to Via[c].
-	Push Set
-	Via  [record.MaxCores]Set
-	// Asked to pass a batch on to c and to any of Behind[c], it leaves those to c.
-	Behind [record.MaxCores]Set
-	// It has requests for about FetchBlocks blocks under way at most, except to its Guides.
-	FetchBlocks int
-	Guides      Set
+	// Tree is the way of its batches.
+	Tree Tree
+	// WindowBytes is how much Opinion.Parent may have on its way here.
+	WindowBytes int
 	// HeldUp says that it lags for a full link, which others near it could cross no sooner.
 	HeldUp bool
 

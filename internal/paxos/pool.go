@@ -33,8 +33,6 @@ type pooled struct {
 	// accepts counts those in force that name the batch. The log holds it while
 	// there are any.
 	accepts int
-	// missedAt is when it was first missed, if it had to be fetched.
-	missedAt time.Duration
 	// While it is loose: its place in the list, and since when.
 	place   *list.Element
 	looseAt time.Duration

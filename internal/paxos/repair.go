@@ -40,7 +40,6 @@ type want struct {
 	tries             int
 	asked             record.Core // last
 	everAsked         Set
-	blocks            bool // in place of a batch or a slot
 }
 
 func (n *Node) pullMissing() {
@@ -50,7 +49,7 @@ func (n *Node) pullMissing() {
 	r := &n.repair
 	r.round, r.missing = r.round+1, r.missing[:0]
 	switch {
-	case !n.pullBlocks():
+	case !n.Transferring():
 		n.missAfter(n.me.Applied)
 		n.missOriginBatches()
 	case !n.view.Deciding():
@@ -97,11 +96,9 @@ func (n *Node) ask(w *want) (record.Core, bool) {
 	if holders == 0 {
 		return 0, false
 	}
-	lack := Lack{Holders: holders, Tries: w.tries, Asked: w.everAsked, Blocks: w.blocks}
+	lack := Lack{Holders: holders, Tries: w.tries, Asked: w.everAsked, Age: n.now - w.missedAt}
 	if origin, ok := n.originOf(w.id); ok && w.id.Seq > 0 {
-		if lack.Unsent = w.id.Seq <= n.origins[origin].unsent; !lack.Unsent {
-			lack.Pusher = Only(origin)
-		}
+		lack.Pusher = Only(origin)
 	}
 	var least time.Duration
 	if w.tries > 0 {
@@ -210,7 +207,7 @@ func (n *Node) pullSlots(from uint64) {
 		return
 	}
 	if from != r.slotsFrom {
-		r.slots, r.slotsFrom = want{askedAt: n.now}, from
+		r.slots, r.slotsFrom = want{missedAt: n.now, askedAt: n.now}, from
 	}
 	r.slots.holders = holders
 	if c, ok := n.ask(&r.slots); ok {
@@ -235,7 +232,7 @@ func (n *Node) serveSlots(to record.Core, m FetchSlots) {
 func (n *Node) serveBatches(to record.Core, m FetchBatches) {
 	for _, id := range m.IDs {
 		if b := n.pool.batches[id]; b != nil {
-			n.out.Sends = append(n.out.Sends, Send{To: Only(to), Message: Batch{Batch: b.Batch}, Again: true})
+			n.out.Sends = append(n.out.Sends, Send{To: Only(to), Message: Batch{Batch: b.Batch, SentAt: n.now}, Again: true})
 		}
 	}
 }

@@ -13,13 +13,17 @@ import (
 )
 
 // puppet is a policy that does nothing unless the script says so.
-type puppet struct{ nominate bool }
+type puppet struct {
+	nominate bool
+	parent   paxos.Set
+}
 
 func (*puppet) Observe(*paxos.View, paxos.Sample) {}
 func (*puppet) Readings() []estimate.Reading      { return nil }
 
 func (p *puppet) Plan(v *paxos.View) paxos.Plan {
-	plan := paxos.Plan{Opinion: paxos.Opinion{Heir: v.Self}, Nominate: p.nominate, Push: v.All, OpenBytes: 1 << 20, FlightBytes: 1 << 20}
+	plan := paxos.Plan{Opinion: paxos.Opinion{Heir: v.Self, Parent: p.parent}, Nominate: p.nominate, OpenBytes: 1 << 20, FlightBytes: 1 << 20}
+	plan.Tree[v.Self] = v.All
 	p.nominate = false
 	return plan
 }

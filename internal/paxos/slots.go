@@ -220,11 +220,6 @@ func (n *Node) apply() {
 		if s.proposal.Value.Seal || n.seq.Full(n.me.Applied) {
 			cut, stored := n.seq.Seal(n.me.Applied)
 			n.out.Blocks = append(n.out.Blocks, cut)
-			bytes := 0
-			for _, part := range cut.Parts {
-				bytes += len(part)
-			}
-			n.transfer.noteSize(bytes)
 			n.storeBlock(stored)
 			n.dropOldSlots()
 		}

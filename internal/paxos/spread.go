@@ -22,9 +22,6 @@ type origin struct {
 	applied uint64
 	// proposed is the highest that this core has proposed under its ballot.
 	proposed uint64
-	// unsent is the highest that was made while this core took none, as far as its
-	// core could know.
-	unsent uint64
 }
 
 // ownBatches are this core's batches after Status.Closed.
@@ -42,7 +39,7 @@ type ownBatches struct {
 func (n *Node) Room(now time.Duration, waiting int) (bytes int, retryAt time.Duration) {
 	const full = sequencer.MaxSlotBytes
 	// The next block that is fetched would end any batch.
-	if !n.me.Sure || n.Transferring() || n.own.bytes >= min(max(n.plan.OpenBytes, 1), maxOpenBytes) {
+	if !n.me.Sure || n.me.Opinion.Late || n.Transferring() || n.own.bytes >= min(max(n.plan.OpenBytes, 1), maxOpenBytes) {
 		return 0, now + maxPlanEvery
 	}
 	if left := n.plan.BatchEvery - (now - n.own.lastAt); left > 0 && waiting < full {
@@ -59,48 +56,29 @@ func (n *Node) Submit(now time.Duration, entries []byte) {
 	batch := record.Batch{ID: record.BatchID{Run: n.me.Run, Seq: seq}, Entries: entries}
 	n.pool.add(now, batch)
 	n.own.bytes += n.pool.pin(batch.ID).cost()
-	n.push(batch, n.plan.Push, n.plan.Via)
+	n.push(batch, n.plan.Tree)
 }
 
-// push sends a batch to some cores, and asks each core c to pass it on to via[c].
-func (n *Node) push(batch record.Batch, to Set, via [record.MaxCores]Set) {
-	plain := to.Where(func(c record.Core) bool { return via[c] == 0 })
-	for c := range (to &^ plain).All() {
-		n.send(Only(c), Batch{Batch: batch, Forward: via[c] & n.view.Others()})
+// push sends a batch to this core's children. It takes them out of the tree that goes
+// along, so that no tree makes a batch go round.
+func (n *Node) push(batch record.Batch, tree Tree) {
+	children := tree[n.view.Self]
+	for c := range tree {
+		tree[c] &= n.view.Others() &^ children
 	}
-	n.send(plain, Batch{Batch: batch})
-}
-
-// forward passes a batch on. Each of the cores is sent it or left to one other,
-// so that copies never multiply.
-func (n *Node) forward(batch record.Batch, cores Set) {
-	var to Set
-	var via [record.MaxCores]Set
-	cores &= n.view.Others()
-	for c := range cores.All() {
-		if behind := n.plan.Behind[c] & cores &^ Only(c); behind != 0 && cores.Has(c) {
-			to, via[c], cores = to|Only(c), behind, cores&^behind&^Only(c)
-		}
-	}
-	n.push(batch, to|cores, via)
+	n.send(children, Batch{Batch: batch, Tree: tree, SentAt: n.now})
 }
 
 func (n *Node) receiveBatch(from record.Core, m Batch) {
-	n.transfer.sawBatch(n.now, from)
-	n.forward(m.Batch, m.Forward)
-	if b := n.pool.batches[m.ID]; b != nil {
-		if b.missedAt > 0 { // a link that pulls always beat would otherwise go unmeasured
-			n.observe(Sample{Kind: Fetch, Peer: from, Time: n.now - b.missedAt, Bytes: len(m.Entries)})
-		}
+	n.observe(Sample{Kind: Transit, Peer: from, Time: n.now - m.SentAt})
+	if n.push(m.Batch, m.Tree); n.pool.holds(m.ID) {
 		return
 	}
 	n.pool.add(n.now, m.Batch)
 	var trail time.Duration
 	if w := n.repair.wants[m.ID]; w != nil {
 		if w.tries > 0 && w.asked == from {
-			n.pool.batches[m.ID].missedAt = w.missedAt
 			n.repair.answeredAt[from] = n.now
-			n.observe(Sample{Kind: Fetch, Peer: from, Time: n.now - w.askedAt, Bytes: len(m.Entries)})
 			return // a pull says nothing of how pushes trail
 		}
 		trail = n.now - w.missedAt
@@ -127,13 +105,7 @@ func (n *Node) batchOf(c record.Core, seq uint64) record.BatchID {
 }
 
 func (n *Node) trackOrigins() {
-	if n.me.Opinion.Takes == NoCopy {
-		n.tookNoneAt = n.now
-	}
 	for c := range n.view.All.All() {
-		if n.tookNoneAt > 0 && n.now-n.tookNoneAt <= n.me.Opinion.RoundTrip[c]+n.plan.Beat {
-			n.origins[c].unsent = n.view.Peers[c].Have[c]
-		}
 		have := max(n.me.Have[c], n.settled(c))
 		for n.pool.holds(n.batchOf(c, have+1)) {
 			have++

@@ -25,9 +25,9 @@ type link struct {
 	theirs, ours time.Duration
 	// heardAt is this core's clock when a new status last came, by any route.
 	heardAt time.Duration
-	// resumedAt is when the peer was last heard directly after a long silence, and backAt
-	// the same for one in which this core was deaf to it, not stalled.
-	resumedAt, backAt time.Duration
+	// backAt is when the peer was last heard directly after a long silence, in which this
+	// core was deaf to it and not stalled.
+	backAt time.Duration
 	// former has the last status of each of the latest runs before the current
 	// one, so that their statuses cannot chase each other from relay to relay.
 	former []statusName
@@ -90,10 +90,8 @@ func (n *Node) measureLink(s *Status) {
 	if echo := s.Echo[n.view.Self]; echo > 0 && echo <= n.now && !s.Opinion.Deaf.Has(n.view.Self) {
 		n.observe(Sample{Kind: RoundTrip, Peer: s.From, Time: n.now - echo})
 	}
-	if n.now-l.ours > returnGrace {
-		if l.resumedAt = n.now; n.me.Opinion.Deaf.Has(s.From) {
-			l.backAt, n.planAt = n.now, n.now
-		}
+	if n.now-l.ours > returnGrace && n.me.Opinion.Deaf.Has(s.From) {
+		l.backAt, n.planAt = n.now, n.now
 	}
 	peer.DirectAt, l.theirs, l.ours = n.view.Now, s.SentAt, n.now
 }

@@ -33,8 +33,8 @@ func Decode(b []byte) (Message, error) {
 	case kindStatus:
 		m = readStatus(r)
 	case kindBatch:
-		id, forward := record.ReadBatchID(r), readSet(r)
-		m = Batch{Batch: record.Batch{ID: id, Entries: r.Rest()}, Forward: forward}
+		id, tree, sentAt := record.ReadBatchID(r), readPerCore(r, readSet), readTime(r)
+		m = Batch{Batch: record.Batch{ID: id, Entries: r.Rest()}, Tree: tree, SentAt: sentAt}
 	case kindFetchBatches:
 		m = FetchBatches{IDs: readList(r, record.ReadBatchID)}
 	case kindFetchSlots:
@@ -42,12 +42,12 @@ func Decode(b []byte) (Message, error) {
 	case kindSlots:
 		m = Slots{Values: readList(r, record.ReadAccept)}
 	case kindFetchBlocks:
-		m = FetchBlocks{From: r.Uint(), Bytes: r.Int(transferBytes)}
+		m = FetchBlocks{Cursor: r.Uint(), From: r.Uint(), EarlyBytes: r.Int(maxWindowBytes), WindowBytes: r.Int(maxWindowBytes)}
 	case kindBlock:
-		header, last, epoch := stream.ReadHeader(r), r.Bool(), r.Uint()
-		m = Block{Block: stream.Block{Header: header, Body: r.Rest()}, Last: last, Epoch: epoch}
+		header, epoch, sentAt, flight := stream.ReadHeader(r), r.Uint(), readTime(r), r.Int(math.MaxInt32)
+		m = Block{Block: stream.Block{Header: header, Body: r.Rest()}, Epoch: epoch, SentAt: sentAt, FlightBytes: flight}
 	case kindBase:
-		m = Base{Header: stream.ReadHeader(r), Offset: r.Int(maxTableBytes), Total: r.Int(maxTableBytes), Piece: r.Rest()}
+		m = Base{Header: stream.ReadHeader(r), Offset: r.Int(maxTableBytes), Total: r.Int(maxTableBytes), SentAt: readTime(r), Piece: r.Rest()}
 	default:
 		r.Fail()
 	}
@@ -59,7 +59,11 @@ func Decode(b []byte) (Message, error) {
 
 // Append implements Message.
 func (m Batch) Append(b []byte) []byte {
-	return codec.AppendUint(m.ID.Append(append(b, kindBatch)), m.Forward)
+	b = m.ID.Append(append(b, kindBatch))
+	for _, children := range m.Tree {
+		b = codec.AppendUint(b, children)
+	}
+	return appendTimes(b, m.SentAt)
 }
 
 // Append implements Message.
@@ -75,17 +79,17 @@ func (m Slots) Append(b []byte) []byte { return appendList(append(b, kindSlots),
 
 // Append implements Message.
 func (m FetchBlocks) Append(b []byte) []byte {
-	return codec.AppendUint(codec.AppendUint(append(b, kindFetchBlocks), m.From), m.Bytes)
+	return appendUints(append(b, kindFetchBlocks), m.Cursor, m.From, uint64(m.EarlyBytes), uint64(m.WindowBytes))
 }
 
 // Append implements Message.
 func (m Block) Append(b []byte) []byte {
-	return codec.AppendUint(codec.AppendBool(m.Header.Append(append(b, kindBlock)), m.Last), m.Epoch)
+	return codec.AppendUint(appendTimes(codec.AppendUint(m.Header.Append(append(b, kindBlock)), m.Epoch), m.SentAt), m.FlightBytes)
 }
 
 // Append implements Message.
 func (m Base) Append(b []byte) []byte {
-	return codec.AppendUint(codec.AppendUint(m.Header.Append(append(b, kindBase)), m.Offset), m.Total)
+	return appendTimes(codec.AppendUint(codec.AppendUint(m.Header.Append(append(b, kindBase)), m.Offset), m.Total), m.SentAt)
 }
 
 // Append implements Message.
@@ -98,7 +102,7 @@ func (s *Status) Append(b []byte) []byte {
 	b = s.Chosen.append(s.Vote.append(b))
 	b = codec.AppendBool(appendUints(b, s.Applied, s.Dropped, s.LastBlock), s.Disk.Low)
 	b = appendUints(appendUints(b, s.Disk.Base, s.Closed), s.Have[:]...)
-	b = appendList(s.Opinion.append(b, s.From), s.Proposals)
+	b = appendList(s.Opinion.append(b), s.Proposals)
 	b = codec.AppendBool(b, s.Ledger != nil)
 	if s.Ledger != nil {
 		b = s.Ledger.append(b)
@@ -117,32 +121,25 @@ func readStatus(r *codec.Reader) *Status {
 		Applied: r.Uint(), Dropped: r.Uint(), LastBlock: r.Uint(), Disk: Disk{Low: r.Bool(), Base: r.Uint()},
 		Closed: r.Uint(), Have: readPerCore(r, (*codec.Reader).Uint),
 	}
-	s.Opinion, s.Proposals = readOpinion(r, s.From), readList(r, record.ReadAccept)
+	s.Opinion, s.Proposals = readOpinion(r), readList(r, record.ReadAccept)
 	if r.Bool() {
 		s.Ledger = readLedger(r)
 	}
 	return s
 }
 
-// append puts Takes in the place of the sender's round trip to itself. Cores that
-// know nothing of it send 0 there, and pass it on unread.
-func (o Opinion) append(b []byte, from record.Core) []byte {
-	if o.Takes != OwnCopy {
-		o.RoundTrip[from] = time.Duration(o.Takes) * time.Microsecond
-	}
+func (o Opinion) append(b []byte) []byte {
 	b = appendUints(b, uint64(o.Deaf), uint64(o.Gone), uint64(o.Heir))
-	return appendTimes(codec.AppendBool(codec.AppendBool(b, o.Complains), o.Fit), o.RoundTrip[:]...)
+	b = codec.AppendBool(codec.AppendBool(codec.AppendBool(b, o.Complains), o.Fit), o.Late)
+	return appendTimes(appendTimes(codec.AppendUint(b, o.Parent), o.RoundTrip[:]...), o.Price[:]...)
 }
 
-func readOpinion(r *codec.Reader, from record.Core) Opinion {
-	o := Opinion{
+func readOpinion(r *codec.Reader) Opinion {
+	return Opinion{
 		Deaf: readSet(r), Gone: readSet(r), Heir: record.ReadCore(r),
-		Complains: r.Bool(), Fit: r.Bool(), RoundTrip: readPerCore(r, readTime),
+		Complains: r.Bool(), Fit: r.Bool(), Late: r.Bool(),
+		Parent: readSet(r), RoundTrip: readPerCore(r, readTime), Price: readPerCore(r, readTime),
 	}
-	if takes := o.RoundTrip[from].Microseconds(); takes <= int64(NoCopy) {
-		o.Takes, o.RoundTrip[from] = Copies(takes), 0
-	}
-	return o
 }
 
 func (l *Ledger) append(b []byte) []byte {

@@ -66,8 +66,7 @@ type process struct {
 	queued  []record.Record
 	writing []record.Record // being synced
 
-	// unserved are requests for blocks that the log does not have yet.
-	unserved [record.MaxCores]*paxos.Serve
+	feeds [record.MaxCores]paxos.Feed
 
 	standing standing
 }
@@ -75,7 +74,8 @@ type process struct {
 // standing is what a trace reports when it changes.
 type standing struct {
 	sure, leading bool
-	takes         paxos.Copies
+	late          bool
+	parent        paxos.Set
 	ballot        record.Ballot
 	incarnations  record.Incarnations
 }
@@ -226,7 +226,8 @@ func (p *process) poll() {
 		w.net.send(p.id, send.To, send.Message)
 	}
 	for _, serve := range effects.Serves {
-		p.serve(serve)
+		p.feeds[serve.To].Move(serve.FetchBlocks)
+		p.feed(serve.To)
 	}
 	for _, c := range p.callers {
 		c.tell(effects.Outcomes)
@@ -260,7 +261,7 @@ func (p *process) submit(now time.Duration) {
 
 func (p *process) noteStanding() {
 	me := p.node.View().Me()
-	was, is := p.standing, standing{sure: me.Sure, leading: me.Leading, takes: me.Opinion.Takes, ballot: me.Ballot, incarnations: me.Incarnations}
+	was, is := p.standing, standing{sure: me.Sure, leading: me.Leading, late: me.Opinion.Late, parent: me.Opinion.Parent, ballot: me.Ballot, incarnations: me.Incarnations}
 	if is == was {
 		return
 	}
@@ -275,21 +276,17 @@ func (p *process) noteStanding() {
 	}
 }
 
-// serve answers once the log has the first block, if that is on its way there.
-func (p *process) serve(s paxos.Serve) {
-	if p.log.Last().Number < s.From && s.From <= p.node.View().Me().LastBlock {
-		p.unserved[s.To] = &s
-		return
-	}
-	p.unserved[s.To] = nil
-	for m, err := range paxos.Answer(p.log, s.FetchBlocks) {
-		if p.repairs(err) {
+// feed sends a core the blocks that its cursor has room for.
+func (p *process) feed(to record.Core) {
+	for {
+		m, err := p.feeds[to].Next(p.log, p.now())
+		if err != nil && !p.repairs(err) {
+			p.w.fail(NoFailure, "core %d cannot feed core %d: %v", p.id, to, err)
+		}
+		if m == nil {
 			return
 		}
-		if err != nil {
-			p.w.fail(NoFailure, "core %d cannot serve %+v: %v", p.id, s, err)
-		}
-		p.w.net.send(p.id, paxos.Only(s.To), m)
+		p.w.net.send(p.id, paxos.Only(to), m)
 	}
 }
 
@@ -335,10 +332,8 @@ func (p *process) write() {
 		p.do(func() {
 			p.node.Synced(p.now(), len(records))
 			p.reportDisk()
-			for _, s := range p.unserved {
-				if s != nil {
-					p.serve(*s)
-				}
+			for c := range p.node.View().Others().All() {
+				p.feed(c)
 			}
 		})
 	})

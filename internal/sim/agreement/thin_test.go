@@ -1,6 +1,7 @@
 package agreement_test
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -67,6 +68,33 @@ func TestARegionThatReturnsCatchesUpOnOneCopy(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// The three regions' own lines fill, as those of real machines did, and drop statuses too.
+func TestARegionThatReturnsOverLinksThatDropChangesNoLeader(t *testing.T) {
+	for name, absent := range map[string]paxos.Set{"the east": 0b0000111, "the west": 0b1100000} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			flow := flowOf(t, agreement.Thin{Gateways: [3]float64{4, 4, 4}, Buffer: 50 * time.Millisecond, Absent: absent, AbsentFor: 3 * time.Second})
+			if flow.Takeovers > 0 || flow.LongestGap > 150*time.Millisecond || flow.CatchUp > 3*time.Second {
+				t.Error("the cores that stayed suffer, or the others do not catch up")
+			}
+		})
+	}
+}
+
+func TestDrawnThinLinks(t *testing.T) {
+	for i := range uint64(cmp.Or(*seedCount, 4)) {
+		t.Run(fmt.Sprint("seed ", *firstSeed+i), func(t *testing.T) {
+			t.Parallel()
+			thin := agreement.DrawThin(*firstSeed + i)
+			flow, err := agreement.RunThin(thin)
+			// One takeover may be that of a core that is better placed.
+			if err != nil || flow.Committed < fullRate || flow.LateTakeovers > 1 || flow.LongestLag > time.Second || flow.CatchUp > thin.OneCopy()+2*time.Second {
+				t.Errorf("%+v gave %+v, %v", thin, flow, err)
+			}
+		})
 	}
 }
 

@@ -8,9 +8,11 @@ package agree
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"tidewater.example/tidewater/internal/estimate"
+	"tidewater.example/tidewater/internal/flow"
 	"tidewater.example/tidewater/internal/paxos"
 	"tidewater.example/tidewater/internal/record"
 	"tidewater.example/tidewater/internal/sequencer"
@@ -34,13 +36,15 @@ type Tuner struct {
 	applied, foreign estimate.Rate
 
 	// beat is the last plan's.
-	beat       time.Duration
-	takeovers  takeovers
-	placement  placement
-	line       line
-	inflow     inflow
+	beat      time.Duration
+	takeovers takeovers
+	placement placement
+	inlets    [record.MaxCores]inlet
+	// sites has each core's, as seen from here, and site the others at this core's own.
+	sites      [record.MaxCores]paxos.Set
+	site       paxos.Set
 	throttle   throttle
-	following  following
+	catchUp    catchUp
 	lastPlan   paxos.Plan
 	lastDetail detail
 }
@@ -50,11 +54,10 @@ func New() *Tuner {
 	t := &Tuner{
 		commit: estimate.NewWindow(manySamples), trail: estimate.NewWindow(manySamples), sync: estimate.NewWindow(fewSamples),
 		applied: estimate.Rate{Memory: stream.Promise}, foreign: estimate.Rate{Memory: stream.Promise}, beat: minBeat,
-		following: following{fetched: estimate.Rate{Memory: standsFor}},
 	}
 	for c := range t.links {
 		t.links[c] = link{
-			roundTrips: estimate.NewWindow(fewSamples), gaps: estimate.NewWindow(fewSamples), trails: estimate.NewWindow(fewSamples),
+			roundTrips: estimate.NewWindow(fewSamples), gaps: estimate.NewWindow(fewSamples),
 			beat: minBeat,
 		}
 	}
@@ -63,6 +66,13 @@ func New() *Tuner {
 
 // Observe implements paxos.Policy.
 func (t *Tuner) Observe(v *paxos.View, s paxos.Sample) {
+	if s.Kind == paxos.Transit {
+		queue := t.inlets[s.Peer].arrived(v, s)
+		if v.Me().Opinion.Parent.Has(s.Peer) {
+			t.catchUp.arrived(v.Now, flow.Sample{FlightBytes: s.FlightBytes, Queue: queue, RoundTrip: t.links[s.Peer].roundTrips.Quantile(0)})
+		}
+		return
+	}
 	s.Time = min(s.Time, stream.Promise) // anything longer is an outage or a jump of the clock
 	switch s.Kind {
 	case paxos.Gap:
@@ -74,38 +84,15 @@ func (t *Tuner) Observe(v *paxos.View, s paxos.Sample) {
 		}
 	case paxos.RoundTrip:
 		t.links[s.Peer].addRoundTrip(v.Now, s.Time)
-		if queue := t.inflow.swells[s.Peer].add(v.Now, s.Time); queue > 0 && !t.following.near.Has(s.Peer) {
-			t.inflow.overloaded(v.Now, max(queue, standsFor), linksRest)
-		}
 	case paxos.Commit:
 		t.commit.Add(s.Time)
 		t.throttle.committed(s.Time, s.Bytes)
 		t.applied.Add(v.Now, float64(s.Bytes))
 	case paxos.Trail:
 		t.trail.Add(s.Time)
-		t.links[s.Peer].trails.Add(s.Time)
-		t.links[s.Peer].trailAt = v.Now
 		t.foreign.Add(v.Now, float64(s.Bytes))
-		t.observeDelay(v, s)
-	case paxos.Fetch:
-		t.observeDelay(v, s) // the round trip is left in, since what came may be the push after all
-	case paxos.Stripe:
-		if !t.following.near.Has(s.Peer) {
-			t.following.fetched.Add(v.Now, 1)
-		}
-		// A short stripe is about an outage's worth of the stream, and should take no longer.
-		if t.inflow.overrun {
-			t.inflow.queues[s.Peer].add(v.Now, max(s.Time-outage, 0))
-		}
 	case paxos.Sync:
 		t.sync.Add(s.Time)
-	}
-}
-
-func (t *Tuner) observeDelay(v *paxos.View, s paxos.Sample) {
-	t.inflow.queues[s.Peer].add(v.Now, s.Time)
-	if !t.following.near.Has(s.Peer) { // a shared copy would only add to that link
-		t.inflow.judge(v, s.Peer)
 	}
 }
 
@@ -117,6 +104,9 @@ func (t *Tuner) PlanWith(v *paxos.View, patience func(record.Core) time.Duration
 	var plan paxos.Plan
 	plan.Opinion.Fit = v.Me().Opinion.Fit
 	t.judgeLinks(v, patience, &plan.Opinion)
+	for c := range v.Others().All() {
+		plan.Opinion.Price[c] = t.inlets[c].price(v.Now)
+	}
 	ways := newWays(v, plan.Opinion)
 	majorityTrip := min(ways.majorityTrip(v.Self), stream.Promise)
 	t.beat = beatFor(majorityTrip)
@@ -125,12 +115,13 @@ func (t *Tuner) PlanWith(v *paxos.View, patience func(record.Core) time.Duration
 		t.links[c].beat = beatFor(ways.majorityTrip(c))
 	}
 
-	thin := t.planInflow(v, &plan, ways, majorityTrip)
+	t.findSites(v, ways)
+	plan.Opinion.Fit = t.fit(v, majorityTrip)
 	leader, _ := v.Leader()
-	queue, _ := t.inflow.delay(v, leader)
+	queue, _ := t.queueFrom(v, leader)
 	t.lastDetail = detail{
-		leader: leader, majorityTrip: majorityTrip, patience: patience(leader),
-		queue: queue, trailWait: t.trailWait(v.Now), bytesPerSecond: t.applied.PerSecond(v.Now),
+		leader: leader, majorityTrip: majorityTrip, patience: patience(leader), sharing: ways.sharing.Has(v.Self),
+		queue: queue, trailWait: t.trailWait(), bytesPerSecond: t.applied.PerSecond(v.Now),
 	}
 	complaint := t.complaint(v, plan.Opinion, t.lastDetail)
 	plan.Opinion.Complains = complaint != ""
@@ -140,11 +131,8 @@ func (t *Tuner) PlanWith(v *paxos.View, patience func(record.Core) time.Duration
 	}
 	plan.Nominate = plan.Reason != ""
 
-	// A commit may lose a packet on the way to the leader, and one on the way from it.
-	unqueued := min(ways.cost(leader), stream.Promise) + 2*majorityTrip + 2*t.sync.Quantile(0.9)
-	t.throttle.plan(v.Now, thin, unqueued, t.lastDetail.bytesPerSecond)
-	r := route(v, plan.Opinion, ways, t.ownCopies(v), t.throttle.direct)
-	plan.Push, plan.Via, plan.Behind = r.push, r.via, r.behind
+	t.planCatchUp(v, &plan, ways)
+	t.planRoutes(v, &plan, ways)
 	t.pace(&plan)
 	// Until a majority is up to date, more batches and proposals would only compete
 	// with their catching up.
@@ -155,21 +143,39 @@ func (t *Tuner) PlanWith(v *paxos.View, patience func(record.Core) time.Duration
 	return plan
 }
 
-// planInflow says how payloads should reach this core, and whether it is fit. It
-// reports whether links are thin: no majority can be had without one that was full.
-func (t *Tuner) planInflow(v *paxos.View, plan *paxos.Plan, w *ways, majorityTrip time.Duration) (thin bool) {
-	t.inflow.findMates(v, w)
-	plan.Opinion.Takes = t.inflow.copies(v, &t.following)
-	w.sparing = w.alive.Where(func(c record.Core) bool { return opinionOf(v, plan.Opinion, c).Takes != paxos.OwnCopy })
-	thin = w.sparing != 0 && (w.voters&^w.sparing).Len() < v.Majority()
-	plan.Opinion.Fit = t.fit(v, majorityTrip, thin)
-	t.following.choose(v, plan.Opinion, w, t.inflow.overrun)
-	plan.FetchBlocks, plan.Guides = t.following.window(v, t.inflow.overrun), t.following.guides
-	plan.HeldUp = plan.Opinion.Takes == paxos.SharedCopy && t.following.well == 0 && v.Lag < stream.Promise/2
+func (t *Tuner) findSites(v *paxos.View, w *ways) {
+	for c := range v.Others().All() {
+		t.sites[c] = w.site(c, w.apart[v.Self][c])
+	}
+	t.site = w.site(v.Self, slices.Max(w.apart[v.Self][:])) & v.Others()
+}
+
+func (t *Tuner) planCatchUp(v *paxos.View, plan *paxos.Plan, w *ways) {
+	var queue time.Duration
+	for c := range v.Others().All() {
+		_, longest := t.inlets[c].recent(v.Now)
+		queue = max(queue, longest)
+	}
+	u, trip := &t.catchUp, slices.Max(plan.Opinion.RoundTrip[:])
+	u.judge(v, trip, queue)
+	u.choose(v, w.alive, func(c record.Core) time.Duration { return t.sourceCost(v, c) }, outage+2*(trip+queue))
+	plan.Opinion.Late, plan.Opinion.Parent, plan.WindowBytes = u.late, paxos.Only(u.parent)&v.Others(), u.window.Bytes()
+	if w.fit == 0 && !v.Deciding() && w.voters.Len() >= v.Majority() && w.sharing == 0 {
+		plan.WindowBytes = max(plan.WindowBytes, standstillBytes)
+	}
+	plan.HeldUp = t.lastDetail.sharing && v.Lag < stream.Promise/2
+}
+
+func (t *Tuner) planRoutes(v *paxos.View, plan *paxos.Plan, w *ways) {
+	takers := takers(v, w)
+	plan.Tree = route(w, v.Self, takers, t.fanOut(v.Now))
 	// Where commits are quick, statuses alone can take much of a thin link. Those that a cut
 	// holds up all come at its end.
-	plan.Seldom, plan.SeldomEvery = (w.sparing|plan.Opinion.Gone)&v.Others()&^t.following.near, negligible
-	return thin
+	plan.Seldom, plan.SeldomEvery = (w.sharing|^takers|plan.Opinion.Gone)&v.Others()&^t.site, negligible
+	// A commit may lose a packet on the way to the leader, and one on the way from it.
+	d := &t.lastDetail
+	unqueued := min(w.cost(d.leader), stream.Promise) + 2*d.majorityTrip + 2*t.sync.Quantile(0.9)
+	t.throttle.plan(d.sharing || w.sharing != 0 && (w.voters&^w.sharing).Len() < v.Majority(), unqueued, d.bytesPerSecond)
 }
 
 // pace sets batching. Waiting for company is worth a small share of the time
@@ -227,6 +233,8 @@ type detail struct {
 	queue          time.Duration // on the link from the leader
 	trailWait      time.Duration
 	bytesPerSecond float64
+	// sharing says that a long link into this site has a price.
+	sharing bool
 }
 
 // Readings implements paxos.Policy.
@@ -243,7 +251,7 @@ func (t *Tuner) Readings() []estimate.Reading {
 		seconds("batch_every", plan.BatchEvery, "commit_p50", commit),
 		seconds("seal_every", plan.SealEvery, "commit_p50", commit),
 		seconds("batch_pull_wait", d.trailWait, "batch_trail_p90", trail),
-		{Name: "copies_spared", Value: float64(plan.Opinion.Takes), Basis: "leader_link_queue_seconds", BasisValue: d.queue.Seconds()},
+		seconds("link_price", slices.Max(plan.Opinion.Price[:]), "leader_link_queue", d.queue),
 		{Name: "open_bytes", Value: float64(plan.OpenBytes), Basis: "own_bytes_per_second", BasisValue: d.bytesPerSecond},
 	}
 }

@@ -53,6 +53,7 @@ func (s *scene) run(limit time.Duration, stop func(paxos.Plan) bool) time.Durati
 				}
 			}
 		}
+		v.Reachable = v.Others() &^ s.silent
 		s.plan = s.Plan(v)
 		if v.Me().Opinion = s.plan.Opinion; stop != nil && stop(s.plan) {
 			break
@@ -175,154 +176,20 @@ func TestACoreThatLagsIsNotFit(t *testing.T) {
 	}
 }
 
-func TestRoutesReachEveryCoreOnce(t *testing.T) {
-	for _, c := range []struct {
-		self   record.Core
-		busy   bool
-		copies int
-	}{{0, false, 4}, {3, false, 6}, {6, false, 3}, {0, true, 3}, {4, true, 3}} {
-		s := newScene(c.self, 3, 1)
-		s.run(time.Second, nil)
-		if c.busy {
-			s.Observe(&s.view, paxos.Sample{Kind: paxos.Commit, Time: 40 * ms, Bytes: 80 << 20})
-		}
-		s.run(ms, nil)
-		reached, sends := s.plan.Push, s.plan.Push.Len()
-		for relay := range s.plan.Push.All() {
-			reached, sends = reached|s.plan.Via[relay], sends+s.plan.Via[relay].Len()
-		}
-		if reached != s.view.Others() || sends != 6 || s.plan.Push.Len() > c.copies {
-			t.Errorf("%+v: sends to %07b, and they to %07b", c, s.plan.Push, s.plan.Via)
-		}
-	}
-}
-func TestALoneCoreInTheMiddleRelaysHalf(t *testing.T) {
-	s := newScene(0, 3, 1)
-	s.silent = paxos.Only(4)
-	s.run(time.Second, nil)
-	if far := paxos.Only(5) | paxos.Only(6); s.plan.Via[3].Len() != 1 || s.plan.Via[3]|s.plan.Push&far != far {
-		t.Errorf("sends to %07b, and they to %07b", s.plan.Push, s.plan.Via)
-	}
-}
-
-func TestAWeakLineSendsOneCopyAndIsTriedEverLessOften(t *testing.T) {
-	s := newScene(4, 3, 1)
-	s.run(time.Second, nil)
-	var rests []time.Duration
-	for range 3 {
-		s.Observe(&s.view, paxos.Sample{Kind: paxos.Trail, Bytes: 80 << 20})
-		s.view.Line = paxos.Line{QueuedFor: 200 * ms, SentBytes: 2 << 20}
-		if s.run(ms, nil); s.plan.Push != paxos.Only(3) || s.plan.Via[3].Len() != 5 {
-			t.Fatalf("sends to %07b, and they to %07b", s.plan.Push, s.plan.Via)
-		}
-		s.view.Line = paxos.Line{}
-		rests = append(rests, s.run(time.Hour, func(p paxos.Plan) bool { return p.Opinion.Fit }))
-	}
-	if rests[0] > 2*time.Second || rests[1] < 2*rests[0] || rests[2] < 2*rests[1] || s.plan.Push.Len() < 3 {
-		t.Errorf("unfit for %v, and then sends to %07b", rests, s.plan.Push)
-	}
-}
-
-func TestANearHolderIsAskedThoughAFarOneWas(t *testing.T) {
-	s := newScene(6, 3, 1)
-	s.run(time.Second, nil)
-	far := paxos.Lack{Holders: paxos.Only(3) | paxos.Only(4), Tries: 1, Asked: paxos.Only(4), Busy: 100 * ms}
-	if _, wait := s.Pull(&s.view, far); wait < 180*ms {
-		t.Errorf("asks another far core after %v", wait)
-	}
-	far.Holders |= paxos.Only(5)
-	if from, wait := s.Pull(&s.view, far); from != 5 || wait > 5*ms {
-		t.Errorf("asks %d after %v", from, wait)
-	}
-}
-
-func TestOneSlowRelayDoesNotDelayPulls(t *testing.T) {
-	s := newScene(6, 3, 1)
-	s.run(time.Second, nil)
-	for i := range 300 {
-		sample := paxos.Sample{Kind: paxos.Trail, Peer: 4, Time: 300 * ms}
-		if i%3 == 0 {
-			sample = paxos.Sample{Kind: paxos.Trail, Peer: 3}
-		}
-		s.Observe(&s.view, sample)
-	}
-	s.run(ms, nil)
-	if _, wait := s.Pull(&s.view, paxos.Lack{Holders: paxos.Only(5)}); wait > 10*ms || !s.plan.Opinion.Fit {
-		t.Errorf("pulls after %v, and fit is %v", wait, s.plan.Opinion.Fit)
-	}
-}
-
 func TestAfterAnOutageTheHeirIsUpToDate(t *testing.T) {
 	s := newScene(0, 3, 1)
 	for c := range s.view.All.All() {
 		s.view.Peers[c].Opinion.Fit = false
 	}
-	s.view.Peers[6].Applied = 10 * paxos.FarSlots
+	s.view.Peers[6].Applied = 1000
 	if s.run(20*ms, nil); s.plan.Opinion.Heir != 6 {
 		t.Errorf("the heir is %d", s.plan.Opinion.Heir)
 	}
 }
 
-func TestOnlyQueuesNearbyAreTheLinesFault(t *testing.T) {
-	s := newScene(3, 3, 1)
-	s.run(time.Second, nil)
-	for waiting, own := range map[paxos.Set]bool{0b1100000: false, 0b1100111: false, 0b0010000: false, 0b1110000: true} {
-		if got := agree.OwnQueue(&s.view, waiting); got != own {
-			t.Errorf("queues to %07b are the line's fault: %v", waiting, got)
-		}
-	}
-}
-
-// late has payloads from a core come late for a while.
-func (s *scene) late(from record.Core, delay func(i int) time.Duration) {
-	for i := range 100 {
-		s.Observe(&s.view, paxos.Sample{Kind: paxos.Trail, Peer: from, Time: delay(i)})
-		s.run(2*ms, nil)
-	}
-}
-
-func TestAFullLinkIsSharedAndALossyOneIsNot(t *testing.T) {
-	s := newScene(6, 3, 1)
-	s.run(time.Second, nil)
-	if s.late(3, func(i int) time.Duration { return time.Duration(i%4/3) * 300 * ms }); s.plan.Opinion.Takes != paxos.OwnCopy {
-		t.Error("one stalled connection in four counts as a full link")
-	}
-	ownAgain := func(p paxos.Plan) bool { return p.Opinion.Takes == paxos.OwnCopy }
-	var rests []time.Duration
-	for range 2 {
-		s.late(3, func(int) time.Duration { return 200 * ms })
-		if _, wait := s.Pull(&s.view, paxos.Lack{Holders: paxos.Only(4)}); wait < 200*ms {
-			t.Errorf("pulls over the full link after %v", wait)
-		}
-		rests = append(rests, s.run(time.Hour, ownAgain))
-	}
-	if rests[0] < time.Second || rests[1] < 4*rests[0] || rests[1] > 2*time.Minute {
-		t.Errorf("shares for %v", rests)
-	}
-}
-
-func TestCoresThatShareGetOneCopyOverTheLongLink(t *testing.T) {
-	const east = paxos.Set(0b111)
-	for _, sender := range []struct {
-		self record.Core
-		// unheard are the cores to which the east is deaf, as it often is behind a full link.
-		unheard paxos.Set
-	}{{3, 0}, {6, 0}, {3, paxos.Only(3)}, {3, 0b1111000}} {
-		self := sender.self
-		s := newScene(self, 3, 1)
-		for c := range east.All() {
-			s.view.Peers[c].Opinion.Takes, s.view.Peers[c].Opinion.Deaf = paxos.SharedCopy, sender.unheard
-		}
-		s.view.Peers[5].Opinion.Takes = paxos.NoCopy
-		s.run(time.Second, nil)
-		copies, reached := (s.plan.Push & east).Len(), s.plan.Push
-		for relay := range s.plan.Push.All() {
-			if reached |= s.plan.Via[relay]; !east.Has(relay) && s.plan.Via[relay]&east != 0 {
-				copies++
-			}
-		}
-		if copies != 1 || reached != s.view.Others()&^paxos.Only(5) || s.plan.Behind[0] != 0b110 {
-			t.Errorf("core %d sends to %07b, and they to %07b and %07b", self, s.plan.Push, s.plan.Via, s.plan.Behind)
-		}
+func BenchmarkPlan(b *testing.B) {
+	s := newScene(0, 3, 1)
+	for s.run(time.Second, nil); b.Loop(); {
+		s.Plan(&s.view)
 	}
 }

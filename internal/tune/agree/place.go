@@ -1,7 +1,6 @@
 package agree
 
 import (
-	"slices"
 	"time"
 
 	"tidewater.example/tidewater/internal/paxos"
@@ -9,123 +8,47 @@ import (
 	"tidewater.example/tidewater/internal/stream"
 )
 
-// noWay is the round trip between cores that no link joins. It is longer than
-// any that could keep the promise.
-const noWay = 2 * stream.Promise
-
-// negligible is the share of the promise that is not worth a choice.
-const negligible = stream.Promise / 400
-
 // heavyBacklog is the share of what may be unsynced at which a disk counts as failing.
 const heavyBacklog = 0.5
 
-// ways is the map that all cores share: each publishes its own round trips.
-type ways struct {
-	alive, voters, fit paxos.Set
-	// sparing are those that take less than a copy of their own.
-	sparing  paxos.Set
-	majority int
-	direct   [record.MaxCores][record.MaxCores]time.Duration
-}
-
-func newWays(v *paxos.View, mine paxos.Opinion) *ways {
-	w := &ways{alive: v.All &^ mine.Gone, majority: v.Majority()}
-	w.voters = w.alive.Where(func(c record.Core) bool { return v.Peers[c].Sure })
-	w.fit = w.voters.Where(func(c record.Core) bool { return opinionOf(v, mine, c).Fit && !lags(v, c) })
-	for a := range v.All.All() {
-		for b := range v.All.All() {
-			fromA, fromB := opinionOf(v, mine, a), opinionOf(v, mine, b)
-			switch {
-			case a == b:
-			case !w.alive.Has(a) || !w.alive.Has(b) || fromA.Deaf.Has(b) || fromB.Deaf.Has(a):
-				w.direct[a][b] = noWay
-			default:
-				w.direct[a][b] = (fromA.RoundTrip[b] + fromB.RoundTrip[a]) / 2
-			}
-		}
-	}
-	return w
-}
-
-// besides reports whether cores that are a round trip apart are as good as in one
-// place, as seen from a distance: it is four times that, and not negligible.
-func besides(apart, distance time.Duration) bool { return distance > max(4*apart, negligible) }
-
-func opinionOf(v *paxos.View, mine paxos.Opinion, c record.Core) paxos.Opinion {
-	if c == v.Self {
-		return mine
-	}
-	return v.Peers[c].Opinion
-}
-
-// detour returns the best third core between two, and the round trip through it.
-func (w *ways) detour(a, b record.Core) (record.Core, time.Duration) {
-	thirds := w.alive &^ paxos.Only(a) &^ paxos.Only(b)
-	if thirds == 0 {
-		return a, noWay
-	}
-	through := func(c record.Core) time.Duration { return w.direct[a][c] + w.direct[c][b] }
-	via := least(thirds, through)
-	return via, min(through(via), noWay)
-}
-
-// trip returns the round trip between two cores, by a detour if need be.
-func (w *ways) trip(a, b record.Core) time.Duration {
-	if w.direct[a][b] < noWay {
-		return w.direct[a][b]
-	}
-	_, trip := w.detour(a, b)
-	return trip
-}
-
-// majorityTrip returns the round trip from a core to its nearest majority, or
-// to the farthest voter in reach if those are fewer.
-func (w *ways) majorityTrip(from record.Core) time.Duration {
-	trips := append(make([]time.Duration, 0, record.MaxCores), 0)
-	for c := range (w.voters &^ paxos.Only(from)).All() {
-		if trip := w.trip(from, c); trip < noWay {
-			trips = append(trips, trip)
-		}
-	}
-	slices.Sort(trips)
-	return trips[min(w.majority, len(trips))-1]
-}
-
-// cost is how long the worst placed core would wait for a commit under a leader.
-func (w *ways) cost(leader record.Core) time.Duration {
-	var farthest time.Duration
-	for c := range w.voters.All() {
-		farthest = max(farthest, w.trip(leader, c))
-	}
-	return farthest + w.majorityTrip(leader)
-}
-
 // fit reports whether this core could lead or relay: for the time of an outage
 // it has been in touch, and has kept up to within a share of the promise.
-func (t *Tuner) fit(v *paxos.View, majorityTrip time.Duration, thin bool) bool {
-	t.line.observe(v.Now, v.Line, majorityTrip, t.streamRate(v))
-	if trouble := t.trouble(v, majorityTrip, t.inflow.choked(v, t.following.near, thin && majorityTrip > negligible)); trouble != "" {
+func (t *Tuner) fit(v *paxos.View, majorityTrip time.Duration) bool {
+	if trouble := t.trouble(v, majorityTrip); trouble != "" {
 		t.placement.unfitAt, t.placement.trouble = v.Now, trouble
 	}
 	return !v.Leaving && v.Now-t.placement.unfitAt > outage
 }
 
 // trouble returns what makes this core unfit right now, if anything does.
-func (t *Tuner) trouble(v *paxos.View, majorityTrip time.Duration, choked bool) paxos.Reason {
+func (t *Tuner) trouble(v *paxos.View, majorityTrip time.Duration) paxos.Reason {
+	queued := v.Others().Where(func(c record.Core) bool {
+		standing, _ := t.queueFrom(v, c)
+		return standing > standsFor/2
+	})
 	switch {
 	case !v.Me().Sure || v.Voters().Len() < v.Majority():
 		return "this core was out of touch"
 	case v.Backlog >= heavyBacklog:
 		return "this core's disk does not keep up"
-	case t.line.lasts(v.Now):
-		return "this core's line is full"
-	case choked:
+	case queued.Len() >= v.Majority():
 		return "the links into this core are full"
-	case max(v.Lag, t.ownTrail(v.Now)) > standsFor+2*majorityTrip:
+	case uplinkIsFull(v):
+		return "this core's uplink is full"
+	case v.Lag > standsFor+2*majorityTrip:
 		return "this core lags"
 	default:
 		return ""
 	}
+}
+
+// uplinkIsFull reports whether the links from this core have a high price at half of the
+// others, the nearest among them. If not, the fault may be a long link's or a receiver's.
+func uplinkIsFull(v *paxos.View) bool {
+	live := v.Others() &^ v.Me().Opinion.Gone
+	dear := live.Where(func(c record.Core) bool { return v.Peers[c].Opinion.Price[v.Self] > standsFor/2 })
+	trip := func(c record.Core) time.Duration { return v.Me().Opinion.RoundTrip[c] }
+	return dear.Len() >= max(2, live.Len()/2) && trip(least(dear, trip)) <= trip(least(live, trip))+negligible
 }
 
 // chooseHeir returns the core that should lead after the current ballot. The
@@ -154,8 +77,9 @@ func chooseHeir(v *paxos.View, w *ways) record.Core {
 
 // foremost returns those of the cores that could lead without catching up first.
 func foremost(v *paxos.View, cores paxos.Set) paxos.Set {
+	const fewSlots = 128
 	head := headOf(v, cores)
-	return cores.Where(func(c record.Core) bool { return v.Peers[c].Applied+paxos.FarSlots >= head })
+	return cores.Where(func(c record.Core) bool { return v.Peers[c].Applied+fewSlots >= head })
 }
 
 // headOf returns the last slot that any of the cores has applied.
@@ -197,7 +121,7 @@ func (p *placement) handOver(v *paxos.View, mine paxos.Opinion, w *ways) paxos.R
 		return ""
 	case !mine.Fit && p.trouble != "":
 		return p.trouble
-	case mine.Fit && w.sparing != 0 && v.Now-p.stayedAt <= 2*stream.Promise:
+	case mine.Fit && w.sharing != 0 && v.Now-p.stayedAt <= 2*stream.Promise:
 		return ""
 	default:
 		return "it is better placed"

@@ -40,8 +40,8 @@ const (
 
 // link holds the measurements of the direct link from one core.
 type link struct {
-	roundTrips, gaps, trails *estimate.Window
-	tripAt, trailAt          time.Duration
+	roundTrips, gaps *estimate.Window
+	tripAt           time.Duration
 	// longestGap is the longest since spanAt.
 	longestGap, spanAt time.Duration
 	// backAt is the end of the last outage, or else when the core was first heard.

@@ -7,32 +7,28 @@ import (
 	"tidewater.example/tidewater/internal/stream"
 )
 
-// throttle acts while links are thin: no majority can be had without one that was
-// full. It keeps the queues on them short, and looks for a way round.
+// throttle acts while links are thin: no majority can be had without one that has
+// a price. It holds clients back, so that the queues on them stay short.
 type throttle struct {
 	// openBytes is what the core may keep open, or 0 while links have room.
 	openBytes float64
-	// target is the commit time to aim for, and quickAt when one was last well below it.
-	target, quickAt time.Duration
-	commit          time.Duration // the latest
-	// direct says that batches go by no relay. Nothing shows which link is the thin
-	// one, so each way is tried in turn until commits are quick.
-	direct bool
+	// target is the commit time to aim for.
+	target time.Duration
 }
 
 // committed moves the window by the share by which a commit missed the target, so
 // that it reaches the right size within a few commit times.
 func (h *throttle) committed(took time.Duration, bytes int) {
-	if h.commit = took; h.openBytes > 0 {
+	if h.openBytes > 0 {
 		h.openBytes += float64(bytes) * max(1-float64(took)/float64(h.target), -0.5)
 	}
 }
 
 // plan takes the time of a commit without queues. The target adds standsFor. A window
 // that is not used stops at half the promise of the core's own rate.
-func (h *throttle) plan(now time.Duration, thin bool, unqueued time.Duration, bytesPerSecond float64) {
+func (h *throttle) plan(thin bool, unqueued time.Duration, bytesPerSecond float64) {
 	if !thin {
-		*h = throttle{quickAt: now}
+		*h = throttle{}
 		return
 	}
 	const leastBytes = sequencer.MaxSlotBytes / 8
@@ -42,10 +38,4 @@ func (h *throttle) plan(now time.Duration, thin bool, unqueued time.Duration, by
 		h.openBytes = most / 2
 	}
 	h.openBytes = max(min(h.openBytes, most), leastBytes)
-	switch {
-	case h.commit < h.target-standsFor/2:
-		h.quickAt = now
-	case now-h.quickAt > stream.Promise/2+h.commit:
-		h.direct, h.quickAt = !h.direct, now
-	}
 }

@@ -23,7 +23,7 @@ const (
 // window bounds what it carries in a round trip, so while payloads wait on all
 // of them the number doubles, and stays doubled if that made the link faster.
 type Width struct {
-	lanes int
+	connections int
 	// carried has the bytes a second of each narrower width, when it was too few.
 	carried []float64
 	// trying says that the last doubling is yet to prove itself.
@@ -39,7 +39,7 @@ type Width struct {
 }
 
 // NewWidth returns a Width that never falls below least.
-func NewWidth(least int) *Width { return &Width{lanes: least} }
+func NewWidth(least int) *Width { return &Width{connections: least} }
 
 // Usage is one look at the connections to a core.
 type Usage struct {
@@ -62,7 +62,7 @@ func (w *Width) Observe(now time.Duration, u Usage) int {
 		w.judge(now, float64(w.sent)/(now-w.spanAt).Seconds())
 		w.spanAt, w.sent, w.waiting = now, 0, true
 	}
-	return w.lanes
+	return w.connections
 }
 
 func (w *Width) judge(now time.Duration, rate float64) {
@@ -79,13 +79,13 @@ func (w *Width) judge(now time.Duration, rate float64) {
 	case tried && w.waiting && rate < widthGain*narrower:
 		w.halve(now)
 		w.retryAt = now + widthMemory
-	case w.waiting && rate > 0 && now >= w.retryAt && 2*w.lanes <= MaxWidth:
-		w.lanes, w.carried, w.trying, w.neededAt = 2*w.lanes, append(w.carried, rate), true, now
+	case w.waiting && rate > 0 && now >= w.retryAt && 2*w.connections <= MaxWidth:
+		w.connections, w.carried, w.trying, w.neededAt = 2*w.connections, append(w.carried, rate), true, now
 	case len(w.carried) > 0 && now-w.neededAt > widthMemory:
 		w.halve(now)
 	}
 }
 
 func (w *Width) halve(now time.Duration) {
-	w.lanes, w.carried, w.neededAt = w.lanes/2, w.carried[:len(w.carried)-1], now
+	w.connections, w.carried, w.neededAt = w.connections/2, w.carried[:len(w.carried)-1], now
 }

@@ -1,0 +1,99 @@
+package paxos
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tidewater.example/tidewater/internal/record"
+	"tidewater.example/tidewater/internal/stream"
+)
+
+const evenBytes = 10 << 10
+
+// evenLog has blocks that cost evenBytes, after its base and up to last.
+type evenLog struct {
+	base record.Rebase
+	last uint64
+}
+
+func (evenLog) Epoch() stream.Epoch   { return stream.Epoch{} }
+func (l evenLog) Base() record.Rebase { return l.base }
+func (l evenLog) Last() stream.Header { return stream.Header{Number: l.last} }
+
+func (evenLog) ReadBlock(number uint64) (stream.Block, error) {
+	return stream.Block{Header: stream.Header{Number: number}, Body: make([]byte, evenBytes-recordCostBytes)}, nil
+}
+
+// drain returns the numbers of the blocks that a feed sends, with 0 for a piece of a checkpoint.
+func drain(t *testing.T, f *Feed, log evenLog) (numbers []uint64) {
+	t.Helper()
+	for {
+		m, err := f.Next(log, 0)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if m == nil {
+			return numbers
+		}
+		block, _ := m.(Block)
+		numbers = append(numbers, block.Number)
+	}
+}
+
+func TestAFeedKeepsItsWindowFullAndSendsNoBlockTwice(t *testing.T) {
+	const window = 3 * evenBytes
+	var f Feed
+	for _, step := range []struct {
+		name    string
+		request FetchBlocks
+		last    uint64
+		want    []uint64
+	}{
+		{"a new cursor", FetchBlocks{Cursor: 1, From: 2, WindowBytes: window}, 8, []uint64{2, 3, 4}},
+		{"a repeat", FetchBlocks{Cursor: 1, From: 2, WindowBytes: window}, 8, nil},
+		{"an acknowledgment", FetchBlocks{Cursor: 1, From: 4, WindowBytes: window}, 8, []uint64{5, 6}},
+		{"an older one", FetchBlocks{Cursor: 1, From: 2, EarlyBytes: evenBytes, WindowBytes: window}, 8, nil},
+		{"a block that came early", FetchBlocks{Cursor: 1, From: 4, EarlyBytes: evenBytes, WindowBytes: window}, 8, []uint64{7}},
+		{"the log's end", FetchBlocks{Cursor: 1, From: 8, WindowBytes: window}, 8, []uint64{8}},
+		{"a log that has grown", FetchBlocks{Cursor: 1, From: 8, WindowBytes: window}, 9, []uint64{9}},
+		{"blocks from elsewhere, and a tiny window", FetchBlocks{Cursor: 1, From: 20, WindowBytes: 1}, 30, []uint64{20, 21}},
+		{"another cursor", FetchBlocks{Cursor: 2, From: 20, WindowBytes: window}, 30, []uint64{20, 21, 22}},
+		{"its end", FetchBlocks{Cursor: 2, From: 23}, 30, nil},
+	} {
+		f.Move(step.request)
+		if got := drain(t, &f, evenLog{last: step.last}); !slices.Equal(got, step.want) {
+			t.Errorf("after %s: sent %v, want %v", step.name, got, step.want)
+		}
+	}
+}
+
+func TestACheckpointTakesThePlaceOfTrimmedBlocks(t *testing.T) {
+	var f Feed
+	log := evenLog{base: record.Rebase{Header: stream.Header{Number: 5}, Table: make([]byte, basePieceBytes+1)}, last: 9}
+	request := FetchBlocks{From: 2, WindowBytes: 1}
+	f.Move(request)
+	got := drain(t, &f, log)
+	f.Move(request)
+	if got = append(got, drain(t, &f, log)...); !slices.Equal(got, []uint64{0, 0, 6, 7}) {
+		t.Errorf("sent %v", got)
+	}
+}
+
+func TestLagCountsFromWhenTheOthersAppliedTheNextSlot(t *testing.T) {
+	l := lagMeter{{slot: 100, at: time.Second}}
+	l.add(mark{slot: 300, at: 3 * time.Second}) // the first news after a cut
+	for i := range time.Duration(10 * maxMarks) {
+		l.add(mark{slot: 301 + uint64(i), at: 3*time.Second + (i+1)*10*time.Millisecond})
+	}
+	if len(l) > maxMarks {
+		t.Errorf("%d marks are kept", len(l))
+	}
+	head, now := l[len(l)-1].slot, l[len(l)-1].at
+	for _, applied := range []uint64{100, 199, 1000, head - 1, head} {
+		want := max(now-time.Duration(applied+1)*10*time.Millisecond, 0)
+		if got := l.read(applied, now); (got - want).Abs() > time.Microsecond {
+			t.Errorf("at slot %d the lag is %v, want %v", applied, got, want)
+		}
+	}
+}

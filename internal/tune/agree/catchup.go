@@ -1,0 +1,142 @@
+package agree
+
+import (
+	"time"
+
+	"tidewater.example/tidewater/internal/flow"
+	"tidewater.example/tidewater/internal/paxos"
+	"tidewater.example/tidewater/internal/record"
+	"tidewater.example/tidewater/internal/stream"
+)
+
+const (
+	// A parent under which a core falls this much further behind is replaced. That
+	// doubles each time, since the link may be at fault and not the parent.
+	mostLoss, mostLossDoublings = stream.Promise / 2, 4
+	// roundsBeforeCheckpoint is how often every holder of the next block may fail
+	// before a checkpoint will do instead.
+	roundsBeforeCheckpoint = 2
+	// cursorQueue is the queue that a cursor aims for. It has a price, so spare copies give way.
+	cursorQueue = leastPrice * 5 / 4
+	// firstWindowBytes takes a link of 100 Mbit/s 20 ms.
+	firstWindowBytes = 256 << 10
+	// standstillBytes is the least window while the cluster waits for this core.
+	standstillBytes = 16 << 20
+)
+
+// catchUp decides when a core is late, and whose blocks it then takes in place of
+// batches. Either way each byte comes once.
+type catchUp struct {
+	late bool
+	// lateAt is when it last was.
+	lateAt time.Duration
+
+	// parent is this core itself while it has none, and so pulls slots.
+	parent record.Core
+	window flow.Window
+	// progressAt is when the parent was chosen or sent a piece of a checkpoint, or lastBlock rose.
+	progressAt time.Duration
+	lastBlock  uint64
+	// leastLag is the least under this parent.
+	leastLag time.Duration
+	// failed are the parents that timed out or lost ground. rounds counts how often all
+	// have since the last block, and losses how many lost ground.
+	failed         paxos.Set
+	rounds, losses int
+}
+
+// arrived takes a payload from the parent. A block is progress only once it is installed.
+func (u *catchUp) arrived(now time.Duration, s flow.Sample) {
+	if s.FlightBytes > 0 {
+		u.window.Acked(now, s, cursorQueue)
+	} else {
+		u.progressAt = now
+	}
+}
+
+// judge calls a core late once it lags by more than a queue and two lost packets
+// explain, or has been cut off for that long. It is on time again once it lags by
+// little more than the queue, since it must pull the batches in between.
+func (u *catchUp) judge(v *paxos.View, trip, queue time.Duration) {
+	limit := standsFor + 2*trip + min(queue, outage)
+	heard := v.Others().Where(func(c record.Core) bool { return v.Now-v.Peers[c].HeardAt < limit })
+	if u.late {
+		limit = standsFor/2 + min(queue, standsFor/2)
+	}
+	if u.late = v.Lag > limit || heard.Len()+1 < v.Majority(); u.late {
+		u.lateAt = v.Now
+	}
+}
+
+// choose keeps the parent unless it fails, or one at half the distance turns up.
+func (u *catchUp) choose(v *paxos.View, alive paxos.Set, cost func(record.Core) time.Duration, timeout time.Duration) {
+	me := v.Me()
+	inMemory := v.Reachable.Where(func(c record.Core) bool { return v.Peers[c].Dropped <= me.Applied && me.Applied < v.Peers[c].Applied })
+	if !u.late && (inMemory != 0 || headOf(v, v.Reachable) <= me.Applied) {
+		*u = catchUp{lateAt: u.lateAt, parent: v.Self}
+		return
+	}
+	u.review(v, timeout)
+	candidates := u.candidates(v, alive, inMemory != 0, cost)
+	if u.failed.Has(v.Self) && candidates&^u.failed == 0 {
+		u.failed, u.rounds = 0, u.rounds+1
+	}
+	best := v.Self
+	if candidates &^= u.failed; candidates != 0 {
+		best = least(candidates, cost)
+	}
+	p, trips := &v.Peers[u.parent], &me.Opinion.RoundTrip
+	useless := u.failed.Has(u.parent) || descends(v, u.parent) || p.Opinion.Late && p.Opinion.Parent == 0 && !candidates.Has(u.parent)
+	nearer := best != v.Self && trips[best] > 0 && 2*trips[best]+negligible < trips[u.parent]
+	if (useless || nearer) && best != u.parent || u.progressAt == 0 {
+		u.parent, u.window, u.progressAt, u.leastLag = best, flow.WindowOf(firstWindowBytes), v.Now, v.Lag
+	}
+}
+
+// review notes a parent that has timed out or lost ground.
+func (u *catchUp) review(v *paxos.View, timeout time.Duration) {
+	if last := v.Me().LastBlock; last > u.lastBlock {
+		u.lastBlock, u.progressAt, u.rounds = last, v.Now, 0
+	}
+	if v.Peers[u.parent].Opinion.Parent != 0 {
+		timeout *= 2 // its own parent times out first
+	}
+	switch u.leastLag = min(u.leastLag, v.Lag); {
+	case v.Now-u.progressAt > timeout:
+		u.failed, u.progressAt = u.failed|paxos.Only(u.parent), v.Now
+	case v.Lag-u.leastLag > mostLoss<<u.losses:
+		u.failed, u.losses, u.leastLag = paxos.Only(u.parent), min(u.losses+1, mostLossDoublings), v.Lag
+	}
+}
+
+// candidates returns the cores that have the next block. It adds those at this site that
+// are late too and have a lower number, so that only one of them asks afar.
+func (u *catchUp) candidates(v *paxos.View, alive paxos.Set, slotsWillDo bool, cost func(record.Core) time.Duration) paxos.Set {
+	last := v.Me().LastBlock
+	others := alive.Where(func(c record.Core) bool { return !descends(v, c) })
+	holders := others.Where(func(c record.Core) bool { return v.Peers[c].LastBlock > last })
+	// One that has trimmed it would send a checkpoint, which leaves a hole in this core's log.
+	whole := holders.Where(func(c record.Core) bool { return v.Peers[c].Disk.Base <= last })
+	if slotsWillDo || whole != 0 && u.rounds < roundsBeforeCheckpoint {
+		holders = whole
+	}
+	if holders == 0 {
+		return 0
+	}
+	distance := cost(least(holders, cost))
+	return holders | others.Where(func(c record.Core) bool {
+		p := &v.Peers[c]
+		return c < v.Self && p.Opinion.Late && p.LastBlock == last && besides(v.Me().Opinion.RoundTrip[c], distance)
+	})
+}
+
+// descends reports whether a core is this one, or takes its blocks from it by any chain.
+func descends(v *paxos.View, c record.Core) bool {
+	for range record.MaxCores {
+		if c == v.Self || v.Peers[c].Opinion.Parent == 0 {
+			break
+		}
+		c = v.Peers[c].Opinion.Parent.First()
+	}
+	return c == v.Self
+}

@@ -1,0 +1,110 @@
+package agree_test
+
+import (
+	"testing"
+	"time"
+
+	"tidewater.example/tidewater/internal/paxos"
+	"tidewater.example/tidewater/internal/record"
+)
+
+// behind returns a scene in which some cores lag by a second, and the others have more blocks.
+func behind(self record.Core, late paxos.Set) *scene {
+	s := newScene(self, 3, 1)
+	s.run(time.Second, nil)
+	for c := range s.view.All.All() {
+		if p := &s.view.Peers[c]; late.Has(c) {
+			p.Opinion.Late = true
+		} else {
+			p.Applied, p.Dropped, p.LastBlock = 10_000, 9_000, 10_000
+		}
+	}
+	s.view.Lag = time.Second
+	s.run(ms, nil)
+	return s
+}
+
+func TestACoreIsLateFromALongLagUntilAShortOne(t *testing.T) {
+	s := newScene(6, 3, 1)
+	s.run(time.Second, nil)
+	for _, step := range []struct {
+		lag  time.Duration
+		late bool
+	}{{200 * ms, false}, {300 * ms, true}, {200 * ms, true}, {50 * ms, false}} {
+		s.view.Lag = step.lag
+		if s.run(ms, nil); s.plan.Opinion.Late != step.late {
+			t.Errorf("at %+v late is %v", step, !step.late)
+		}
+	}
+	s.silent = east | middle
+	if s.run(300*ms, nil); !s.plan.Opinion.Late {
+		t.Error("a core that is cut off would be sent batches at its return")
+	}
+}
+
+func TestOneCoreOfASiteTakesBlocksFromAfar(t *testing.T) {
+	for self, parent := range map[record.Core]record.Core{5: 4, 6: 5} {
+		if got := behind(self, west).plan.Opinion.Parent; got != paxos.Only(parent) {
+			t.Errorf("core %d follows %07b, want core %d", self, got, parent)
+		}
+	}
+}
+
+func TestACoreLeavesAParentThatFollowsIt(t *testing.T) {
+	s := behind(6, west)
+	s.view.Peers[5].Opinion.Parent = paxos.Only(6)
+	if s.run(ms, nil); s.plan.Opinion.Parent != paxos.Only(4) {
+		t.Errorf("follows %07b", s.plan.Opinion.Parent)
+	}
+}
+
+func TestAParentIsLeftIfItLosesGround(t *testing.T) {
+	for loss, parent := range map[time.Duration]record.Core{0: 5, ms: 4} {
+		s := behind(6, west)
+		s.view.Peers[5].Opinion.Parent = paxos.Only(4)
+		for range 1500 {
+			s.view.Peers[5].LastBlock++
+			s.view.Me().LastBlock++
+			s.view.Lag += loss
+			s.run(ms, nil)
+		}
+		if s.plan.Opinion.Parent != paxos.Only(parent) {
+			t.Errorf("losing %v in each millisecond, it follows %07b", loss, s.plan.Opinion.Parent)
+		}
+	}
+}
+
+func TestACheckpointIsTheLastResort(t *testing.T) {
+	s := newScene(6, 3, 1)
+	s.run(time.Second, nil)
+	for c := range s.view.Others().All() {
+		s.view.Peers[c].Applied, s.view.Peers[c].Dropped, s.view.Peers[c].LastBlock = 100, 100, 100
+		if c > 1 {
+			s.view.Peers[c].Disk.Base = 50
+		}
+	}
+	var asked paxos.Set
+	s.run(time.Minute, func(p paxos.Plan) bool {
+		asked |= p.Opinion.Parent
+		return p.Opinion.Parent > 0b11
+	})
+	if asked != 0b0100011 {
+		t.Errorf("asked %07b, want the two that have the blocks, and then the nearest", asked)
+	}
+}
+
+func TestTheWindowGrowsOnAnEmptyLinkAndShrinksOnAFullOne(t *testing.T) {
+	s := behind(5, west)
+	after := func(queue time.Duration) int {
+		for range 3 {
+			s.view.Me().LastBlock++
+			s.Observe(&s.view, paxos.Sample{Kind: paxos.Transit, Peer: 4, Time: queue, FlightBytes: s.plan.WindowBytes})
+			s.run(100*ms, nil)
+		}
+		return s.plan.WindowBytes
+	}
+	first := s.plan.WindowBytes
+	if wide, narrow := after(0), after(200*ms); wide < 4*first || narrow > wide/2 {
+		t.Errorf("the window went from %d to %d and %d", first, wide, narrow)
+	}
+}

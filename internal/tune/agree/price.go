@@ -1,0 +1,75 @@
+package agree
+
+import (
+	"time"
+
+	"tidewater.example/tidewater/internal/flow"
+	"tidewater.example/tidewater/internal/paxos"
+	"tidewater.example/tidewater/internal/record"
+	"tidewater.example/tidewater/internal/stream"
+)
+
+const (
+	// standsFor is the longest queue that a command can meet several times within the promise.
+	standsFor = stream.Promise / 16
+	// leastPrice is the shortest queue that has a price. Jitter and busy processors make shorter ones.
+	leastPrice, mostPrice = stream.Promise / 200, stream.Promise / 8
+	// A price falls by one part in priceMemory of the time that passes.
+	priceMemory = 256
+	// A delay that lasts this long is taken for a longer route. A cursor keeps a queue of
+	// its own making for as long as it runs.
+	routeMemory, cursorMemory = stream.Promise / 2, 30 * stream.Promise
+)
+
+// inlet is the link from one core, as its payloads show it. Its standing queue is the
+// only sign of congestion that agreement goes by.
+//
+// A link that is spared shows no queue, so only loading it again tells whether it has
+// room. Its price is therefore the longest queue of late, up to mostPrice, and falls
+// slowly. That settles because a try that makes a queue is not repeated for priceMemory
+// times as long.
+type inlet struct {
+	// run is the sender's, whose clock the transits go by.
+	run   record.Run
+	queue flow.Queue
+	// peak was the price at peakAt.
+	peak, peakAt time.Duration
+}
+
+// arrived returns the queue that a payload met.
+func (l *inlet) arrived(v *paxos.View, s paxos.Sample) time.Duration {
+	if run := v.Peers[s.Peer].Run; run != l.run {
+		l.run, l.queue = run, flow.Queue{}
+	}
+	memory := routeMemory
+	if v.Me().Opinion.Parent.Has(s.Peer) {
+		memory = cursorMemory
+	}
+	met := l.queue.Add(v.Now, s.Time, memory)
+	if standing, _ := l.recent(v.Now); standing >= max(l.price(v.Now), leastPrice) {
+		l.peak, l.peakAt = min(standing, mostPrice), v.Now
+	}
+	return met
+}
+
+// recent returns the standing queue and the longest recent one. Anything above half
+// the promise is an outage or a jump of a clock.
+func (l *inlet) recent(now time.Duration) (standing, longest time.Duration) {
+	standing, longest = l.queue.Recent(now)
+	return min(standing, stream.Promise/2), min(longest, stream.Promise/2)
+}
+
+func (l *inlet) price(now time.Duration) time.Duration {
+	return max(l.peak-(now-l.peakAt)/priceMemory, 0)
+}
+
+// queueFrom returns the standing queue on the way from a core, and the longest recent
+// delay. The cores at its site count too: they share the link, and a light sender shows
+// no queue.
+func (t *Tuner) queueFrom(v *paxos.View, from record.Core) (standing, longest time.Duration) {
+	for c := range t.sites[from].All() {
+		least, most := t.inlets[c].recent(v.Now)
+		standing, longest = max(standing, least), max(longest, most)
+	}
+	return standing, longest
+}

@@ -1,0 +1,64 @@
+package agree_test
+
+import (
+	"testing"
+	"time"
+
+	"tidewater.example/tidewater/internal/paxos"
+)
+
+// queue has payloads from some cores come on time, and then late for a while.
+func (s *scene) queue(from paxos.Set, delay time.Duration) {
+	for i := range time.Duration(100) {
+		for c := range from.All() {
+			s.Observe(&s.view, paxos.Sample{Kind: paxos.Transit, Peer: c, Time: i / 50 * delay})
+		}
+		s.run(2*ms, nil)
+	}
+}
+
+func TestALongerQueueKeepsItsPriceLonger(t *testing.T) {
+	for _, c := range []struct{ queue, least, most time.Duration }{
+		{5 * ms, 0, ms}, {20 * ms, 2 * time.Second, 10 * time.Second}, {time.Hour, 30 * time.Second, 2 * time.Minute},
+	} {
+		s := newScene(6, 3, 1)
+		s.run(time.Second, nil)
+		s.queue(paxos.Only(3), c.queue)
+		if kept := s.run(time.Hour, func(p paxos.Plan) bool { return p.Opinion.Price[3] == 0 }); kept < c.least || kept > c.most {
+			t.Errorf("a queue of %v has a price for %v", c.queue, kept)
+		}
+	}
+}
+
+func TestACoreThatRestartsHasANewClockAndNoQueue(t *testing.T) {
+	s := newScene(6, 3, 1)
+	s.queue(paxos.Only(4), 0)
+	s.view.Peers[4].Run++
+	for range 100 {
+		s.Observe(&s.view, paxos.Sample{Kind: paxos.Transit, Peer: 4, Time: time.Hour})
+		s.run(2*ms, nil)
+	}
+	if price := s.plan.Opinion.Price[4]; price != 0 {
+		t.Errorf("the price is %v", price)
+	}
+}
+
+func TestACoreIsUnfitIfAMajorityReachesItThroughAQueue(t *testing.T) {
+	for senders, fit := range map[paxos.Set]bool{east: true, west: true, east | west: false} {
+		s := newScene(3, 3, 1)
+		s.run(time.Second, nil)
+		if s.queue(senders, 100*ms); s.plan.Opinion.Fit != fit {
+			t.Errorf("with queues from %07b, fit is %v", senders, !fit)
+		}
+	}
+}
+
+func TestOnlyPricesNearbyAreTheUplinksFault(t *testing.T) {
+	for dear, fit := range map[paxos.Set]bool{west: true, east | west: true, middle: true, middle | west: false} {
+		s := newScene(3, 3, 1)
+		s.setPrice(paxos.Only(3), dear, 100*ms)
+		if s.run(time.Second, nil); s.plan.Opinion.Fit != fit {
+			t.Errorf("with prices at %07b, fit is %v", dear, !fit)
+		}
+	}
+}
