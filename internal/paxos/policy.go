@@ -119,7 +119,7 @@ const (
 	Commit
 	// Trail is the time for which a batch of Bytes, pushed by Peer, was known and missing.
 	Trail
-	// Transit is this core's clock less Peer's, from the sending of a payload to
+	// Transit is View.Now less Peer's clock, from the sending of a payload to
 	// its arrival. Only the differences between such samples mean anything.
 	Transit
 	// Sync is the time that records took to reach the disk.

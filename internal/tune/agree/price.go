@@ -13,7 +13,7 @@ const (
 	// standsFor is the longest queue that a command can meet several times within the promise.
 	standsFor = stream.Promise / 16
 	// leastPrice is the shortest queue that has a price. Jitter and busy processors make shorter ones.
-	leastPrice, mostPrice = stream.Promise / 200, stream.Promise / 8
+	leastPrice, mostPrice = stream.Promise / 200, standsFor
 	// A price falls by one part in priceMemory of the time that passes.
 	priceMemory = 256
 	// A delay that lasts this long is taken for a longer route. A cursor keeps a queue of
