@@ -87,7 +87,7 @@ func TestADamagedBlockIsNotRepairedFromAnotherHistory(t *testing.T) {
 	stranger, err := node.Dial(c.ctx, c.authority.Core(1), nil, c.addresses[0], node.Payload)
 	c.must(err)
 	block.Body = bytes.ReplaceAll(block.Body, []byte("."), []byte("!"))
-	stranger.Send(paxos.Block{Block: block, Last: true, Epoch: 7}.Append(nil), block.Body)
+	stranger.Send(paxos.Block{Block: block, Epoch: 7}.Append(nil), block.Body)
 	stranger.Send((&paxos.Status{From: 1, Run: 1, Seq: 1, Epoch: stream.Epoch{Number: 7}}).Append(nil))
 	c.await(0, "it hears of the other history", warns("another epoch"))
 	stranger.Close()

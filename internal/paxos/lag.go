@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"tidewater.example/tidewater/internal/record"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -27,8 +28,9 @@ func (n *Node) measureLag() {
 	for c := range n.view.All.All() {
 		head = max(head, n.view.Peers[c].Applied)
 	}
-	// Only a majority can tell that the stream has stood still.
-	if last := n.lag[len(n.lag)-1].slot; head > last || (n.view.All&^n.me.Opinion.Gone).Len() >= n.view.Majority() {
+	// Only a sure majority can tell that the stream has stood still.
+	witnesses := (n.view.All &^ n.me.Opinion.Gone).Where(func(c record.Core) bool { return n.view.Peers[c].Sure })
+	if last := n.lag[len(n.lag)-1].slot; head > last || witnesses.Len() >= n.view.Majority() {
 		n.lag.add(mark{max(head, last), n.view.Now})
 	}
 	n.view.Lag = n.lag.read(n.me.Applied, n.view.Now)

@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"tidewater.example/tidewater/internal/paxos"
 	"tidewater.example/tidewater/internal/record"
 )
 
@@ -38,7 +37,7 @@ func DrawThin(seed uint64) Thin {
 		thin.Loss = pick(rng, 0, 0.001)
 	}
 	region := thin.Layout[rng.IntN(record.MaxCores)]
-	absent := paxos.Set(1<<record.MaxCores - 1).Where(func(c record.Core) bool { return thin.Layout[c] == region })
+	absent := allCores.Where(func(c record.Core) bool { return thin.Layout[c] == region })
 	if rng.IntN(2) == 0 && 2*absent.Len() < record.MaxCores {
 		thin.Absent, thin.AbsentFor = absent, time.Duration(200+rng.IntN(1800))*time.Millisecond
 	}

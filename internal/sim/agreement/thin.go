@@ -25,6 +25,8 @@ const (
 
 var position = [regions]time.Duration{0, 15 * time.Millisecond, 35 * time.Millisecond}
 
+const allCores paxos.Set = 1<<record.MaxCores - 1
+
 // nearDelay is the delay within a region.
 const nearDelay = time.Millisecond
 
@@ -52,6 +54,8 @@ type Thin struct {
 	// Absent are cores that are cut off for AbsentFor when the links narrow.
 	Absent    paxos.Set
 	AbsentFor time.Duration
+	// Lost are cores that are cut off for good just before that ends.
+	Lost paxos.Set
 	// Uplinks and Downlinks limit the payloads from and to each core.
 	Uplinks, Downlinks [record.MaxCores]float64
 	// Gateways limits all that enters a region, and all that leaves it.
@@ -94,12 +98,8 @@ func RunThin(thin Thin) (flow Flow, err error) {
 		w.startThin(thin.Layout)
 		w.RunUntil(narrowAt)
 		w.net.narrow(thin)
-		for a := range thin.Absent.All() {
-			for b := range (w.cores[0].process.node.View().All &^ thin.Absent).All() {
-				w.After(thin.AbsentFor, w.net.block(a, b, false))
-				w.After(thin.AbsentFor, w.net.block(b, a, false))
-			}
-		}
+		w.net.isolate(thin.Absent, thin.AbsentFor)
+		w.After(max(thin.AbsentFor-levelLag, 0), func() { w.net.isolate(thin.Lost, endAt) })
 		ballots := w.result.Ballots
 		var catchUp, longestLag time.Duration
 		var ballotsAtReturn int
@@ -189,6 +189,15 @@ func (w *world) measureFlow(layout Layout) (flow Flow) {
 		}
 	}
 	return flow
+}
+
+func (n *network) isolate(cores paxos.Set, lasting time.Duration) {
+	for a := range cores.All() {
+		for b := range (allCores &^ cores).All() {
+			n.w.After(lasting, n.block(a, b, false))
+			n.w.After(lasting, n.block(b, a, false))
+		}
+	}
 }
 
 func (n *network) narrow(thin Thin) {

@@ -159,21 +159,18 @@ func (t *Tuner) planCatchUp(v *paxos.View, plan *paxos.Plan, w *ways) {
 	u, trip := &t.catchUp, slices.Max(plan.Opinion.RoundTrip[:])
 	u.judge(v, trip, queue)
 	u.choose(v, w.alive, func(c record.Core) time.Duration { return t.sourceCost(v, c) }, outage+2*(trip+queue))
-	plan.Opinion.Late, plan.Opinion.Parent, plan.WindowBytes = u.late, paxos.Only(u.parent)&v.Others(), u.window.Bytes()
-	if w.fit == 0 && !v.Deciding() && w.voters.Len() >= v.Majority() && w.sharing == 0 {
-		plan.WindowBytes = max(plan.WindowBytes, standstillBytes)
-	}
-	plan.HeldUp = t.lastDetail.sharing && v.Lag < stream.Promise/2
+	plan.Opinion.Late, plan.Opinion.Parent, plan.WindowBytes = u.late, paxos.Only(u.parent)&v.Others(), u.windowBytes(v)
+	plan.HeldUp = t.lastDetail.sharing && !u.late
 }
 
 func (t *Tuner) planRoutes(v *paxos.View, plan *paxos.Plan, w *ways) {
-	takers := takers(v, w)
-	plan.Tree = route(w, v.Self, takers, t.fanOut(v.Now))
-	// Where commits are quick, statuses alone can take much of a thin link. Those that a cut
-	// holds up all come at its end.
-	plan.Seldom, plan.SeldomEvery = (w.sharing|^takers|plan.Opinion.Gone)&v.Others()&^t.site, negligible
-	// A commit may lose a packet on the way to the leader, and one on the way from it.
+	plan.Tree = route(w, v.Self, takers(v, w), t.fanOut(v.Now))
+	// Where commits are far quicker than a link, statuses alone can take much of it. Those
+	// that a cut holds up all come at its end.
 	d := &t.lastDetail
+	far := w.sharing.Where(func(c record.Core) bool { return besides(d.majorityTrip, w.apart[v.Self][c]) })
+	plan.Seldom, plan.SeldomEvery = (far|plan.Opinion.Gone)&v.Others()&^t.site, negligible
+	// A commit may lose a packet on the way to the leader, and one on the way from it.
 	unqueued := min(w.cost(d.leader), stream.Promise) + 2*d.majorityTrip + 2*t.sync.Quantile(0.9)
 	t.throttle.plan(d.sharing || w.sharing != 0 && (w.voters&^w.sharing).Len() < v.Majority(), unqueued, d.bytesPerSecond)
 }

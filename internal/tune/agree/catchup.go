@@ -54,16 +54,29 @@ func (u *catchUp) arrived(now time.Duration, s flow.Sample) {
 	}
 }
 
+// windowBytes returns the window. It is there to leave room for the live stream, which stands
+// still while the parent hears no majority that is on time. Then it starts large.
+func (u *catchUp) windowBytes(v *paxos.View) int {
+	onTime := (v.Others() &^ v.Peers[u.parent].Opinion.Gone).Where(func(c record.Core) bool {
+		p := &v.Peers[c]
+		return p.Run == 0 || p.Sure && !p.Opinion.Late
+	})
+	if onTime.Len() < v.Majority() && v.Me().Opinion.Price[u.parent] == 0 {
+		return max(u.window.Bytes(), standstillBytes)
+	}
+	return u.window.Bytes()
+}
+
 // judge calls a core late once it lags by more than a queue and two lost packets
-// explain, or has been cut off for that long. It is on time again once it lags by
+// explain, or has heard no sure majority for that long. It is on time again once it lags by
 // little more than the queue, since it must pull the batches in between.
 func (u *catchUp) judge(v *paxos.View, trip, queue time.Duration) {
 	limit := standsFor + 2*trip + min(queue, outage)
-	heard := v.Others().Where(func(c record.Core) bool { return v.Now-v.Peers[c].HeardAt < limit })
+	heard := v.All.Where(func(c record.Core) bool { return v.Peers[c].Sure && (c == v.Self || v.Now-v.Peers[c].HeardAt < limit) })
 	if u.late {
 		limit = standsFor/2 + min(queue, standsFor/2)
 	}
-	if u.late = v.Lag > limit || heard.Len()+1 < v.Majority(); u.late {
+	if u.late = v.Lag > limit || heard.Len() < v.Majority(); u.late {
 		u.lateAt = v.Now
 	}
 }

@@ -93,6 +93,14 @@ func TestACheckpointIsTheLastResort(t *testing.T) {
 	}
 }
 
+func TestTheWindowStartsLargeOnlyIfNothingCanBeDecidedMeanwhile(t *testing.T) {
+	for late, large := range map[paxos.Set]bool{west: false, east | west: true} {
+		if bytes := behind(5, late).plan.WindowBytes; bytes > 1<<20 != large {
+			t.Errorf("with %07b late, the window is %d", late, bytes)
+		}
+	}
+}
+
 func TestTheWindowGrowsOnAnEmptyLinkAndShrinksOnAFullOne(t *testing.T) {
 	s := behind(5, west)
 	after := func(queue time.Duration) int {

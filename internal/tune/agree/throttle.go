@@ -25,15 +25,15 @@ func (h *throttle) committed(took time.Duration, bytes int) {
 }
 
 // plan takes the time of a commit without queues. The target adds standsFor. A window
-// that is not used stops at half the promise of the core's own rate.
+// that is not used stops at half the promise of the core's own rate, or a few batches.
 func (h *throttle) plan(thin bool, unqueued time.Duration, bytesPerSecond float64) {
 	if !thin {
 		*h = throttle{}
 		return
 	}
-	const leastBytes = sequencer.MaxSlotBytes / 8
+	const leastBytes, idleBytes = sequencer.MaxSlotBytes / 8, 4 * sequencer.MaxSlotBytes
 	h.target = unqueued + standsFor
-	most := bytesPerSecond * max(stream.Promise/2, 2*h.target).Seconds()
+	most := max(bytesPerSecond*max(stream.Promise/2, 2*h.target).Seconds(), idleBytes)
 	if h.openBytes == 0 {
 		h.openBytes = most / 2
 	}
