@@ -83,8 +83,8 @@ func TestACheckpointTakesThePlaceOfTrimmedBlocks(t *testing.T) {
 func TestLagCountsFromWhenTheOthersAppliedTheNextSlot(t *testing.T) {
 	l := lagMeter{{slot: 100, at: time.Second}}
 	l.add(mark{slot: 300, at: 3 * time.Second}) // the first news after a cut
-	for i := range time.Duration(10 * maxMarks) {
-		l.add(mark{slot: 301 + uint64(i), at: 3*time.Second + (i+1)*10*time.Millisecond})
+	for i := range 10 * maxMarks {
+		l.add(mark{slot: 301 + uint64(i), at: 3*time.Second + time.Duration(i+1)*10*time.Millisecond})
 	}
 	if len(l) > maxMarks {
 		t.Errorf("%d marks are kept", len(l))

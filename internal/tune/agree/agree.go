@@ -66,15 +66,14 @@ func New() *Tuner {
 
 // Observe implements paxos.Policy.
 func (t *Tuner) Observe(v *paxos.View, s paxos.Sample) {
-	if s.Kind == paxos.Transit {
-		queue := t.inlets[s.Peer].arrived(v, s)
+	transit := s.Time
+	s.Time = min(s.Time, stream.Promise) // anything longer is an outage or a jump of the clock
+	switch s.Kind {
+	case paxos.Transit:
+		queue := t.inlets[s.Peer].arrived(v, s.Peer, transit)
 		if v.Me().Opinion.Parent.Has(s.Peer) {
 			t.catchUp.arrived(v.Now, flow.Sample{FlightBytes: s.FlightBytes, Queue: queue, RoundTrip: t.links[s.Peer].roundTrips.Quantile(0)})
 		}
-		return
-	}
-	s.Time = min(s.Time, stream.Promise) // anything longer is an outage or a jump of the clock
-	switch s.Kind {
 	case paxos.Gap:
 		t.links[s.Peer].addGap(v.Now, s.Time)
 	case paxos.Pause:
@@ -86,7 +85,7 @@ func (t *Tuner) Observe(v *paxos.View, s paxos.Sample) {
 		t.links[s.Peer].addRoundTrip(v.Now, s.Time)
 	case paxos.Commit:
 		t.commit.Add(s.Time)
-		t.throttle.committed(s.Time, s.Bytes)
+		t.throttle.committed(v.Now, s.Time, s.Bytes)
 		t.applied.Add(v.Now, float64(s.Bytes))
 	case paxos.Trail:
 		t.trail.Add(s.Time)
@@ -159,7 +158,7 @@ func (t *Tuner) planCatchUp(v *paxos.View, plan *paxos.Plan, w *ways) {
 	u, trip := &t.catchUp, slices.Max(plan.Opinion.RoundTrip[:])
 	u.judge(v, trip, queue)
 	u.choose(v, w.alive, func(c record.Core) time.Duration { return t.sourceCost(v, c) }, outage+2*(trip+queue))
-	plan.Opinion.Late, plan.Opinion.Parent, plan.WindowBytes = u.late, paxos.Only(u.parent)&v.Others(), u.windowBytes(v)
+	plan.Opinion.Late, plan.Opinion.Parent, plan.WindowBytes = u.late, paxos.Only(u.parent)&v.Others(), u.window.Bytes()
 	plan.HeldUp = t.lastDetail.sharing && !u.late
 }
 
@@ -172,7 +171,7 @@ func (t *Tuner) planRoutes(v *paxos.View, plan *paxos.Plan, w *ways) {
 	plan.Seldom, plan.SeldomEvery = (far|plan.Opinion.Gone)&v.Others()&^t.site, negligible
 	// A commit may lose a packet on the way to the leader, and one on the way from it.
 	unqueued := min(w.cost(d.leader), stream.Promise) + 2*d.majorityTrip + 2*t.sync.Quantile(0.9)
-	t.throttle.plan(d.sharing || w.sharing != 0 && (w.voters&^w.sharing).Len() < v.Majority(), unqueued, d.bytesPerSecond)
+	t.throttle.plan(d.sharing || w.sharing != 0 && (w.voters&^w.sharing).Len() < v.Majority(), plan.Opinion.Late, unqueued, d.bytesPerSecond)
 }
 
 // pace sets batching. Waiting for company is worth a small share of the time

@@ -20,7 +20,7 @@ const (
 	cursorQueue = leastPrice * 5 / 4
 	// firstWindowBytes takes a link of 100 Mbit/s 20 ms.
 	firstWindowBytes = 256 << 10
-	// standstillBytes is the least window while the cluster waits for this core.
+	// standstillBytes is the first window while the cluster waits for this core.
 	standstillBytes = 16 << 20
 )
 
@@ -54,17 +54,17 @@ func (u *catchUp) arrived(now time.Duration, s flow.Sample) {
 	}
 }
 
-// windowBytes returns the window. It is there to leave room for the live stream, which stands
-// still while the parent hears no majority that is on time. Then it starts large.
-func (u *catchUp) windowBytes(v *paxos.View) int {
-	onTime := (v.Others() &^ v.Peers[u.parent].Opinion.Gone).Where(func(c record.Core) bool {
+// firstWindow returns the window to start with. It is there to leave room for the live
+// stream, which stands still while the parent hears no majority that is on time.
+func firstWindow(v *paxos.View, parent record.Core) flow.Window {
+	onTime := (v.Others() &^ v.Peers[parent].Opinion.Gone).Where(func(c record.Core) bool {
 		p := &v.Peers[c]
 		return p.Run == 0 || p.Sure && !p.Opinion.Late
 	})
-	if onTime.Len() < v.Majority() && v.Me().Opinion.Price[u.parent] == 0 {
-		return max(u.window.Bytes(), standstillBytes)
+	if onTime.Len() < v.Majority() && v.Me().Opinion.Price[parent] == 0 {
+		return flow.WindowOf(standstillBytes)
 	}
-	return u.window.Bytes()
+	return flow.WindowOf(firstWindowBytes)
 }
 
 // judge calls a core late once it lags by more than a queue and two lost packets
@@ -102,7 +102,7 @@ func (u *catchUp) choose(v *paxos.View, alive paxos.Set, cost func(record.Core) 
 	useless := u.failed.Has(u.parent) || descends(v, u.parent) || p.Opinion.Late && p.Opinion.Parent == 0 && !candidates.Has(u.parent)
 	nearer := best != v.Self && trips[best] > 0 && 2*trips[best]+negligible < trips[u.parent]
 	if (useless || nearer) && best != u.parent || u.progressAt == 0 {
-		u.parent, u.window, u.progressAt, u.leastLag = best, flow.WindowOf(firstWindowBytes), v.Now, v.Lag
+		u.parent, u.window, u.progressAt, u.leastLag = best, firstWindow(v, best), v.Now, v.Lag
 	}
 }
 

@@ -37,15 +37,15 @@ type inlet struct {
 }
 
 // arrived returns the queue that a payload met.
-func (l *inlet) arrived(v *paxos.View, s paxos.Sample) time.Duration {
-	if run := v.Peers[s.Peer].Run; run != l.run {
+func (l *inlet) arrived(v *paxos.View, from record.Core, transit time.Duration) time.Duration {
+	if run := v.Peers[from].Run; run != l.run {
 		l.run, l.queue = run, flow.Queue{}
 	}
 	memory := routeMemory
-	if v.Me().Opinion.Parent.Has(s.Peer) {
+	if v.Me().Opinion.Parent.Has(from) {
 		memory = cursorMemory
 	}
-	met := l.queue.Add(v.Now, s.Time, memory)
+	met := l.queue.Add(v.Now, transit, memory)
 	if standing, _ := l.recent(v.Now); standing >= max(l.price(v.Now), leastPrice) {
 		l.peak, l.peakAt = min(standing, mostPrice), v.Now
 	}

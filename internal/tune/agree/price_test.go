@@ -9,9 +9,9 @@ import (
 
 // queue has payloads from some cores come on time, and then late for a while.
 func (s *scene) queue(from paxos.Set, delay time.Duration) {
-	for i := range time.Duration(100) {
+	for i := range 100 {
 		for c := range from.All() {
-			s.Observe(&s.view, paxos.Sample{Kind: paxos.Transit, Peer: c, Time: i / 50 * delay})
+			s.Observe(&s.view, paxos.Sample{Kind: paxos.Transit, Peer: c, Time: time.Duration(i/50) * delay})
 		}
 		s.run(2*ms, nil)
 	}

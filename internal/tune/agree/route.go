@@ -71,8 +71,8 @@ func (r *router) cost(parent, c record.Core) time.Duration {
 	hop, whole := r.apart[parent][c], r.apart[r.origin][c]
 	cost := r.distance[parent] + hop + r.price(parent, c)
 	switch {
-	case besides(hop, whole) && r.sharing.Has(c):
-		// One copy crosses for the site.
+	case besides(hop, whole) && (r.sharing.Has(c) || r.sharing.Has(r.origin)):
+		// One copy crosses for the site. A link that is thin one way is as a rule thin the other.
 	case besides(hop, whole):
 		// With a copy each, a core whose copy is held up gets one from next door.
 		cost += outage
