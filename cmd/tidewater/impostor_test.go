@@ -14,6 +14,7 @@ import (
 	"tidewater.example/tidewater/internal/devcluster"
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/node"
+	"tidewater.example/tidewater/internal/rpc"
 )
 
 func TestNodeClientTakesNoAcknowledgmentFromAReceiver(t *testing.T) {
@@ -27,7 +28,7 @@ func TestNodeClientTakesNoAcknowledgmentFromAReceiver(t *testing.T) {
 		t.Errorf("the client called %s on a receiver", r.URL.Path)
 		w.WriteHeader(http.StatusBadRequest)
 		_, _ = io.WriteString(w, `{"code": "invalid_argument"}`)
-	}), node.Access{Roles: identity.Roles()})
+	}), rpc.Access{Roles: identity.Roles()})
 	impostor.Serve()
 
 	dir := t.TempDir()

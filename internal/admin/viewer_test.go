@@ -18,7 +18,7 @@ import (
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/identity/identitytest"
-	"tidewater.example/tidewater/internal/node"
+	"tidewater.example/tidewater/internal/rpc"
 )
 
 var (
@@ -31,7 +31,7 @@ const markup = `<img src=x onerror="document.body.remove()">`
 func TestViewerOnlyReadsAndOnlyForLocalhost(t *testing.T) {
 	cluster := identitytest.New(t, 1)
 	n := serve(t, cluster.Core(0), func(*v1.NodeStatus) {})
-	n.Mount("/commands", http.RedirectHandler("/", http.StatusFound), node.Access{Roles: identity.Roles()})
+	n.Mount("/commands", http.RedirectHandler("/", http.StatusFound), rpc.Access{Roles: identity.Roles()})
 	viewer := Client{cluster.Credentials(identity.Operator, "admin")}.Viewer(n.Address())
 	for request, want := range map[string]int{
 		"GET http://localhost:8080/":                           http.StatusOK,

@@ -13,7 +13,7 @@ import (
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
 	"tidewater.example/tidewater/internal/identity"
-	"tidewater.example/tidewater/internal/node"
+	"tidewater.example/tidewater/internal/rpc"
 	"tidewater.example/tidewater/internal/transport"
 )
 
@@ -21,10 +21,10 @@ import (
 const maxCalls = 8
 
 func (v *View) mount() {
-	path, handler := tidewaterv1connect.NewFleetServiceHandler(v, node.StrictJSON(), connect.WithReadMaxBytes(1<<10))
-	v.node.Mount(path, handler, node.Access{Roles: identity.Roles(), MaxCalls: maxCalls})
-	path, handler = tidewaterv1connect.NewRosterServiceHandler(v, node.StrictJSON(), connect.WithReadMaxBytes(transport.MaxFrameBytes))
-	v.node.Mount(path, handler, node.Access{Roles: []identity.Role{identity.Operator}, MaxCalls: maxCalls})
+	path, handler := tidewaterv1connect.NewFleetServiceHandler(v, rpc.StrictJSON(), connect.WithReadMaxBytes(1<<10))
+	v.node.Mount(path, handler, rpc.Access{Roles: identity.Roles(), MaxCalls: maxCalls})
+	path, handler = tidewaterv1connect.NewRosterServiceHandler(v, rpc.StrictJSON(), connect.WithReadMaxBytes(transport.MaxFrameBytes))
+	v.node.Mount(path, handler, rpc.Access{Roles: []identity.Role{identity.Operator}, MaxCalls: maxCalls})
 }
 
 // Fleet returns all that the core knows of the receivers.
@@ -50,7 +50,7 @@ func (v *View) ChangeRoster(ctx context.Context, r *connect.Request[v1.ChangeRos
 	if err := v.save(); err != nil {
 		return nil, connect.NewError(connect.CodeInternal, err)
 	}
-	v.node.Logger().Info("changed the roster", "by", node.Caller(ctx).Name, "expect", len(r.Msg.GetExpect()), "retire", len(r.Msg.GetRetire()))
+	v.node.Logger().Info("changed the roster", "by", rpc.Caller(ctx).Name, "expect", len(r.Msg.GetExpect()), "retire", len(r.Msg.GetRetire()))
 	return connect.NewResponse(&v1.ChangeRosterResponse{Expected: expected}), nil
 }
 

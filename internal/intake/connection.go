@@ -5,7 +5,7 @@ import (
 
 	"connectrpc.com/connect"
 
-	"tidewater.example/tidewater/internal/node"
+	"tidewater.example/tidewater/internal/rpc"
 	"tidewater.example/tidewater/internal/submit"
 )
 
@@ -46,7 +46,7 @@ func (in *Intake) join(s *session, address string) (leave func()) {
 // and all together to twice that.
 func (m *memory) overdraw(s *session, bytes int) error {
 	if h := s.holder; !m.fits(h, bytes) && (h.claimed+bytes > m.limit || m.claimed+bytes > 2*m.limit) {
-		return node.Refusal(connect.CodeResourceExhausted, fmt.Errorf(
+		return rpc.Refusal(connect.CodeResourceExhausted, fmt.Errorf(
 			"%w: over the limit of %d MiB of messages at once, for calls that share a connection", submit.ErrRefused, m.limit>>20))
 	}
 	m.grant(s, bytes)

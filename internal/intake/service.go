@@ -11,6 +11,7 @@ import (
 	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/node"
+	"tidewater.example/tidewater/internal/rpc"
 	"tidewater.example/tidewater/internal/sequencer"
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/submit"
@@ -25,8 +26,8 @@ func (in *Intake) Mount(n *node.Node) {
 	// Commands are opaque, and compressing an answer costs more than sending it.
 	// Connect would also inflate a request to its end, however far past the limit.
 	path, handler := tidewaterv1connect.NewSubmitServiceHandler(service{in},
-		connect.WithCompression("gzip", nil, nil), node.StrictJSON())
-	n.Mount(path, in.withSession(handler), node.Access{
+		connect.WithCompression("gzip", nil, nil), rpc.StrictJSON())
+	n.Mount(path, in.withSession(handler), rpc.Access{
 		Roles: []identity.Role{identity.Client, identity.Operator}, MaxCalls: maxCalls,
 		Endless: path, // withSession bounds each message
 	})
@@ -92,7 +93,7 @@ func (v service) Submit(ctx context.Context, request *connect.Request[v1.SubmitR
 	case v1.Verdict_VERDICT_CONFLICT:
 		return nil, connect.NewError(connect.CodeAlreadyExists, submit.ErrConflict)
 	case v1.Verdict_VERDICT_FOREIGN:
-		return nil, node.Refusal(connect.CodePermissionDenied, submit.ErrForeign)
+		return nil, rpc.Refusal(connect.CodePermissionDenied, submit.ErrForeign)
 	default:
 		return nil, Refusing(r.GetReason()).refusal()
 	}
@@ -187,7 +188,7 @@ func (v service) submitAnonymously(ctx context.Context, data []byte) (*connect.R
 	case errors.Is(result.Err, submit.ErrTooLarge):
 		return nil, connect.NewError(connect.CodeInvalidArgument, result.Err)
 	case errors.Is(result.Err, submit.ErrRefused):
-		return nil, node.Refusal(connect.CodeResourceExhausted, result.Err)
+		return nil, rpc.Refusal(connect.CodeResourceExhausted, result.Err)
 	default:
 		return nil, connect.NewError(connect.CodeUnavailable, result.Err)
 	}
@@ -206,7 +207,7 @@ func (s State) refusal() error {
 	}
 	cause := fmt.Errorf("%w: %s", submit.ErrRefused, s.reason)
 	if s.refuses() {
-		return node.Refusal(connect.CodeResourceExhausted, cause)
+		return rpc.Refusal(connect.CodeResourceExhausted, cause)
 	}
 	return connect.NewError(connect.CodeAborted, cause)
 }

@@ -13,7 +13,7 @@ import (
 	"connectrpc.com/connect"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
-	"tidewater.example/tidewater/internal/node"
+	"tidewater.example/tidewater/internal/rpc"
 	"tidewater.example/tidewater/internal/sequencer"
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/submit"
@@ -222,7 +222,7 @@ func (in *Intake) listen(s *session) error {
 		}
 	}
 	if own >= maxListeners {
-		return node.Refusal(connect.CodeResourceExhausted, fmt.Errorf("over the limit of %d calls at once for one client id", maxListeners))
+		return rpc.Refusal(connect.CodeResourceExhausted, fmt.Errorf("over the limit of %d calls at once for one client id", maxListeners))
 	}
 	s.listening, in.listeners[s.client] = true, append(in.listeners[s.client], s)
 	return nil

@@ -13,6 +13,7 @@ import (
 	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/identity/identitytest"
+	"tidewater.example/tidewater/internal/rpc"
 	"tidewater.example/tidewater/internal/transport"
 )
 
@@ -27,7 +28,7 @@ func TestAnOverlongRequestIsRefusedBeforeItsEnd(t *testing.T) {
 	text, err := io.ReadAll(response.Body)
 	check(t, err)
 	check(t, response.Body.Close())
-	if read := n.endpoint.Meter.In.Load(); read > 8*maxBodyBytes || response.StatusCode != http.StatusTooManyRequests || !strings.Contains(string(text), "1024") {
+	if read := n.endpoint.Meter.In.Load(); read > 8*rpc.MaxBodyBytes || response.StatusCode != http.StatusTooManyRequests || !strings.Contains(string(text), "1024") {
 		t.Errorf("after %d bytes: %s", read, text)
 	}
 }

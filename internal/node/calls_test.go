@@ -7,6 +7,7 @@ import (
 
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/identity/identitytest"
+	"tidewater.example/tidewater/internal/rpc"
 )
 
 func TestOneHolderCannotTakeEveryCall(t *testing.T) {
@@ -16,7 +17,7 @@ func TestOneHolderCannotTakeEveryCall(t *testing.T) {
 	n.Mount("/slow", http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
 		answers <- http.StatusProcessing
 		<-leave
-	}), Access{Roles: identity.Roles(), MaxCalls: 2})
+	}), rpc.Access{Roles: identity.Roles(), MaxCalls: 2})
 	var callers sync.WaitGroup
 	defer callers.Wait()
 	defer close(leave)

@@ -16,6 +16,9 @@ import (
 
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/identity/identitytest"
+	"tidewater.example/tidewater/internal/operations"
+	"tidewater.example/tidewater/internal/quota"
+	"tidewater.example/tidewater/internal/rpc"
 	"tidewater.example/tidewater/internal/transport"
 	"tidewater.example/tidewater/internal/vfs"
 )
@@ -162,7 +165,7 @@ func TestPlainHTTPIsToldWhatToDo(t *testing.T) {
 func TestConnectionLimits(t *testing.T) {
 	cluster := identitytest.New(t, 3)
 	n := start(t, Config{Credentials: cluster.Core(0)}, func(n *Node) {
-		n.sessions.limits = limits{handshakes: 8, users: 3, perUser: 2, nodes: 8, perNode: 8}
+		n.sessions.Limits = quota.Limits{Handshakes: 8, Users: 3, PerUser: 2, Nodes: 8, PerNode: 8}
 	})
 	greedy, other := cluster.Credentials(identity.Client, "greedy"), cluster.Credentials(identity.Client, "other")
 	var held []*transport.Conn
@@ -185,7 +188,7 @@ func TestConnectionLimits(t *testing.T) {
 
 func TestSilentStrangersLockNobodyOut(t *testing.T) {
 	cluster := identitytest.New(t, 3)
-	n := start(t, Config{Credentials: cluster.Core(0)}, func(n *Node) { n.sessions.limits.handshakes = 4 })
+	n := start(t, Config{Credentials: cluster.Core(0)}, func(n *Node) { n.sessions.Limits.Handshakes = 4 })
 	var strangers []net.Conn
 	for range 10 {
 		conn, err := net.Dial("tcp", n.Address())
@@ -207,14 +210,14 @@ func TestCallLimits(t *testing.T) {
 	n.Mount("/slow", http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
 		close(entered)
 		<-leave
-	}), Access{Roles: identity.Roles(), MaxCalls: 1})
+	}), rpc.Access{Roles: identity.Roles(), MaxCalls: 1})
 	as := holder(cluster, identity.Client)
 	go func() {
 		_, _, err := request(t.Context(), n, as, "/slow", "{}")
 		first <- err
 	}()
 	<-entered
-	for path, body := range map[string]string{"/slow": "{}", "/tidewater.v1.StatusService/Status": strings.Repeat(" ", 2*maxStatusRequestBytes)} {
+	for path, body := range map[string]string{"/slow": "{}", "/tidewater.v1.StatusService/Status": strings.Repeat(" ", 2*operations.MaxStatusRequestBytes)} {
 		code, answer, err := request(t.Context(), n, as, path, body)
 		if err != nil || code != http.StatusTooManyRequests {
 			t.Errorf("%s gave %d, %s, %v", path, code, answer, err)
@@ -246,7 +249,7 @@ func TestARevocationSpreadsCutsAndLasts(t *testing.T) {
 	edge.Mount("/stream", http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 		close(streaming)
 		<-r.Context().Done()
-	}), Access{Roles: identity.Roles()})
+	}), rpc.Access{Roles: identity.Roles()})
 	go func() {
 		_, _, err := request(t.Context(), edge, thief, "/stream", "{}")
 		streamEnded <- err
@@ -255,7 +258,7 @@ func TestARevocationSpreadsCutsAndLasts(t *testing.T) {
 
 	revocation, err := cluster.Revoke("depot", time.Now())
 	check(t, err)
-	check(t, core.learnRevocations(revocation))
+	check(t, core.revocations.Learn(revocation))
 	if _, err := open.Receive(nil); err == nil || <-streamEnded == nil {
 		t.Fatal("an open connection outlived the revocation")
 	}

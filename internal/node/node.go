@@ -1,6 +1,5 @@
-// Package node is the shell that cores and receivers share: one TLS port, split
-// by ALPN between the framed protocols and the HTTP API, with the checks of
-// roles and limits, the spreading of revocations, and all that an operator reads.
+// Package node is the port that a core or a receiver listens on. It admits TLS
+// sessions, and splits them by ALPN between the framed protocols and the HTTP API.
 //
 // A server calls New, registers what it serves with Handle, Mount and Describe,
 // and then calls Serve.
@@ -20,6 +19,10 @@ import (
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/identity"
+	"tidewater.example/tidewater/internal/operations"
+	"tidewater.example/tidewater/internal/quota"
+	"tidewater.example/tidewater/internal/revocation"
+	"tidewater.example/tidewater/internal/rpc"
 	"tidewater.example/tidewater/internal/transport"
 )
 
@@ -45,16 +48,16 @@ type Config struct {
 
 // Node is safe for concurrent use.
 type Node struct {
-	endpoint *transport.Endpoint
-	listener net.Listener
-	address  string
-	dataDir  string
-	log      *slog.Logger
-	started  time.Time
-	mux      *http.ServeMux
-	api      apiServers
-	sessions *registry
-	refusals atomic.Uint64
+	endpoint    *transport.Endpoint
+	listener    net.Listener
+	address     string
+	log         *slog.Logger
+	started     time.Time
+	api         *rpc.Server
+	sessions    *quota.Connections
+	revocations *revocation.Keeper
+	operations  *operations.Service
+	refusals    atomic.Uint64
 	// refusalLogged is when a refusal was last logged, in Unix seconds.
 	refusalLogged atomic.Int64
 	// distrustLogged is the same for a dial that failed over credentials.
@@ -64,16 +67,10 @@ type Node struct {
 	cancel context.CancelFunc
 	tasks  sync.WaitGroup
 
-	onRevocation atomic.Pointer[func()]
-	saving       sync.Mutex // orders writes of the revocations file
-
 	mu         sync.Mutex // guards the fields below
 	handlers   map[Protocol]func(*transport.Conn)
-	mounted    []string // the names of gRPC services
 	describers []func(*v1.NodeStatus)
-	trim       TrimFunc
 	decisions  []*v1.Decision
-	saveErr    error // of the last write of the revocations file
 }
 
 // New binds the node's port. Connections wait there until Serve.
@@ -85,20 +82,18 @@ func New(cfg Config) (*Node, error) {
 	if !self.Role.IsNode() {
 		return nil, fmt.Errorf("the credentials are those of %s; a node needs a core's or a receiver's", self)
 	}
-	files, err := fileLimit()
+	limits, err := quota.ProcessLimits()
 	if err != nil {
-		return nil, fmt.Errorf("read the limit on open files: %w", err)
+		return nil, err
 	}
 	n := &Node{
 		endpoint: transport.NewEndpoint(cfg.Credentials, cfg.Network),
-		dataDir:  cfg.DataDir,
 		log:      cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)).With("node", self.Name),
 		started:  time.Now(),
-		mux:      http.NewServeMux(),
-		sessions: newRegistry(limitsWithin(files)),
+		sessions: quota.NewConnections(limits),
 		handlers: map[Protocol]func(*transport.Conn){},
 	}
-	if err := n.loadRevocations(); err != nil {
+	if n.revocations, err = revocation.Open(cfg.Credentials, n.sessions, cfg.DataDir, n.log); err != nil {
 		return nil, err
 	}
 	if n.listener, err = n.endpoint.Network.Listen(cmp.Or(cfg.Listen, ":0")); err != nil {
@@ -108,16 +103,14 @@ func New(cfg Config) (*Node, error) {
 		return nil, errors.Join(err, n.listener.Close())
 	}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
-	n.api = newAPIServers(n)
-	n.mountOperations()
+	n.api = rpc.NewServer(n.listener.Addr(), n.sessions, n.log, n.refused)
+	n.operations = operations.Mount(n.api, n.Status, n.revocations, n.log)
 	return n, nil
 }
 
 // Serve starts to accept connections, and returns at once.
 func (n *Node) Serve() {
-	for _, a := range n.api {
-		n.tasks.Go(a.serve)
-	}
+	n.tasks.Go(n.api.Serve)
 	n.tasks.Go(n.acceptLoop)
 }
 
@@ -125,12 +118,21 @@ func (n *Node) Serve() {
 func (n *Node) Close() {
 	n.cancel()
 	_ = n.listener.Close() // fails only if closed already
-	n.sessions.close()
-	for _, a := range n.api {
-		a.close()
-	}
+	n.sessions.Close()
+	n.api.Close()
 	n.tasks.Wait()
 }
+
+// Mount serves a part of the API, as rpc.Server.Mount does.
+func (n *Node) Mount(pattern string, handler http.Handler, access rpc.Access) {
+	n.api.Mount(pattern, handler, access)
+}
+
+// HandleTrim serves operators' calls to trim the node's log.
+func (n *Node) HandleTrim(trim operations.TrimFunc) { n.operations.HandleTrim(trim) }
+
+// OnRevocation has react called whenever new revocations have come into force.
+func (n *Node) OnRevocation(react func()) { n.revocations.OnNews(react) }
 
 // Credentials returns the node's credentials.
 func (n *Node) Credentials() *identity.Credentials { return n.endpoint.Credentials }

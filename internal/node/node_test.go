@@ -114,7 +114,7 @@ func TestOnePortServesFramesAndTheAPI(t *testing.T) {
 	if _, err := a.Dial(t.Context(), b.Address(), Payload); err == nil {
 		t.Fatal("a closed node dialed")
 	}
-	eventually(t, "the other node forgot its connections", func() bool { return len(b.sessions.all()) == 0 })
+	eventually(t, "the other node forgot its connections", func() bool { return len(b.sessions.All()) == 0 })
 }
 
 func TestBadConfigurationsNameTheirCause(t *testing.T) {

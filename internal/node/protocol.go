@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/internal/identity"
+	"tidewater.example/tidewater/internal/quota"
 	"tidewater.example/tidewater/internal/transport"
 )
 
@@ -64,14 +65,14 @@ func (n *Node) Dial(ctx context.Context, addr string, p Protocol) (*transport.Co
 		n.dialEnded(addr, err)
 		return nil, err
 	}
-	conn := transport.NewConn(s, n.learnRevocations)
+	conn := transport.NewConn(s, n.revocations.Learn)
 	if err := n.enroll(s, conn); err != nil {
 		conn.Close()
 		return nil, err
 	}
 	go func() {
 		<-conn.Done()
-		n.sessions.remove(s.TLS)
+		n.sessions.Remove(s.TLS)
 		if err := conn.Err(); !errors.Is(err, identity.ErrUntrusted) { // or else this node cut off a revoked one
 			n.dialEnded(addr, err)
 		}
@@ -101,11 +102,11 @@ func Dial(ctx context.Context, credentials *identity.Credentials, network transp
 // enroll admits a session, with its Conn if it is framed. It checks revocations
 // and sends them after the session is on record, so that none can slip between.
 func (n *Node) enroll(s *transport.Session, conn *transport.Conn) error {
-	if err := n.sessions.add(s, conn); err != nil {
+	if err := n.sessions.Add(s, conn); err != nil {
 		return err
 	}
 	if err := n.Credentials().CheckRevoked(s.Peer); err != nil {
-		n.sessions.remove(s.TLS)
+		n.sessions.Remove(s.TLS)
 		return err
 	}
 	if conn != nil && n.Credentials().RevokedNames() > 0 {
@@ -128,7 +129,7 @@ func (n *Node) acceptLoop() {
 			time.Sleep(50 * time.Millisecond)
 			continue
 		}
-		greeted := n.sessions.greet(plain)
+		greeted := n.sessions.Greet(plain)
 		n.tasks.Go(func() {
 			s, err := n.endpoint.Accept(n.ctx, plain, n.protocols())
 			if err == nil {
@@ -175,11 +176,11 @@ func (n *Node) route(s *transport.Session, greeted func()) {
 		} else {
 			time.AfterFunc(refusalGrace, func() { s.Close(); greeted() })
 		}
-		n.api.take(s, refusal)
+		n.api.Take(s, refusal)
 		return
 	}
 
-	conn := transport.NewConn(s, n.learnRevocations)
+	conn := transport.NewConn(s, n.revocations.Learn)
 	defer conn.Close()
 	err := fmt.Errorf("%s may not speak %s", s.Peer, p)
 	if slices.Contains(p.callers(), s.Peer.Role) {
@@ -190,11 +191,11 @@ func (n *Node) route(s *transport.Session, greeted func()) {
 		ctx, cancel := context.WithTimeout(n.ctx, refusalGrace)
 		defer cancel()
 		defer greeted()
-		conn.Refuse(ctx, err, errors.Is(err, errFull) || errors.Is(err, net.ErrClosed))
+		conn.Refuse(ctx, err, errors.Is(err, quota.ErrFull) || errors.Is(err, net.ErrClosed))
 		return
 	}
 	greeted()
-	defer n.sessions.remove(s.TLS)
+	defer n.sessions.Remove(s.TLS)
 	handler(conn)
 	if err := conn.Err(); errors.Is(err, transport.ErrMalformedFrame) {
 		n.refused(conn.RemoteAddr().String(), err)

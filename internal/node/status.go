@@ -72,10 +72,10 @@ func (n *Node) Status() *v1.NodeStatus {
 	n.mu.Lock()
 	describers := n.describers
 	s.Decisions = slices.Clone(n.decisions)
-	if n.saveErr != nil {
-		s.Warnings = append(s.Warnings, fmt.Sprintf("revocations are not saved: %v; repair the data folder", n.saveErr))
-	}
 	n.mu.Unlock()
+	if err := n.revocations.SaveError(); err != nil {
+		s.Warnings = append(s.Warnings, fmt.Sprintf("revocations are not saved: %v; repair the data folder", err))
+	}
 	for _, describe := range describers {
 		describe(s)
 	}

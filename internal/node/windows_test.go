@@ -9,14 +9,15 @@ import (
 
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/identity/identitytest"
+	"tidewater.example/tidewater/internal/rpc"
 	"tidewater.example/tidewater/internal/transport"
 )
 
 func TestOnlyAFewConnectionsGetAWideWindow(t *testing.T) {
 	cluster := identitytest.New(t, 1)
-	n := start(t, Config{Credentials: cluster.Core(0)}, func(n *Node) { n.api[0].places.limit, n.api[1].places.limit = 1, 1 })
+	n := start(t, Config{Credentials: cluster.Core(0)}, func(n *Node) { n.api.Places()[0].Limit, n.api.Places()[1].Limit = 1, 1 })
 	leave := make(chan struct{})
-	n.Mount("/deaf", http.HandlerFunc(func(http.ResponseWriter, *http.Request) { <-leave }), Access{Roles: identity.Roles()})
+	n.Mount("/deaf", http.HandlerFunc(func(http.ResponseWriter, *http.Request) { <-leave }), rpc.Access{Roles: identity.Roles()})
 	var callers sync.WaitGroup
 	stop := sync.OnceFunc(func() { close(leave); callers.Wait() })
 	defer stop()
@@ -25,8 +26,8 @@ func TestOnlyAFewConnectionsGetAWideWindow(t *testing.T) {
 		holder string
 		window int
 	}{
-		{"greedy", transport.WideWindowBytes}, {"greedy", middleWindowBytes}, {"greedy", narrowWindowBytes},
-		{"second", transport.WideWindowBytes}, {"greedy", narrowWindowBytes},
+		{"greedy", transport.WideWindowBytes}, {"greedy", rpc.MiddleWindowBytes}, {"greedy", rpc.NarrowWindowBytes},
+		{"second", transport.WideWindowBytes}, {"greedy", rpc.NarrowWindowBytes},
 	} {
 		client := transport.HTTPClient(cluster.Credentials(identity.Client, call.holder), nil, identity.Core)
 		callers.Go(func() {
@@ -37,16 +38,13 @@ func TestOnlyAFewConnectionsGetAWideWindow(t *testing.T) {
 		})
 		windows += uint64(transport.StreamWindow(call.window))
 		eventually(t, "the window is full", func() bool { return n.endpoint.Meter.In.Load() >= windows })
-		if got := n.endpoint.Meter.In.Load(); got > windows+narrowWindowBytes {
+		if got := n.endpoint.Meter.In.Load(); got > windows+rpc.NarrowWindowBytes {
 			t.Fatalf("after connection %d the node has taken in %d bytes, for windows of %d", i, got, windows)
 		}
 	}
 	stop()
-	n.sessions.close()
+	n.sessions.Close()
 	eventually(t, "the wide windows are free again", func() bool {
-		wide := n.api[0].places
-		wide.mu.Lock()
-		defer wide.mu.Unlock()
-		return wide.total == 0
+		return n.api.Places()[0].Total() == 0
 	})
 }

@@ -16,8 +16,8 @@ import (
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
 	"tidewater.example/tidewater/internal/identity"
-	"tidewater.example/tidewater/internal/node"
 	"tidewater.example/tidewater/internal/publish"
+	"tidewater.example/tidewater/internal/rpc"
 	"tidewater.example/tidewater/internal/store"
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/subscribe"
@@ -49,10 +49,10 @@ func toConnect(err error) error {
 func (k *Keeper) Mount() {
 	publishers := []identity.Role{identity.Client, identity.Operator}
 	path, handler := tidewaterv1connect.NewPublishServiceHandler(service{k},
-		connect.WithReadMaxBytes(maxRequestBytes), connect.WithCompression("gzip", nil, nil), node.StrictJSON())
-	k.Node.Mount(path, impatient(handler), node.Access{Roles: publishers, MaxCalls: maxCalls, Endless: tidewaterv1connect.PublishServicePublishProcedure})
-	k.Node.Mount("PUT "+putPath, impatient(http.HandlerFunc(k.servePut)), node.Access{Roles: publishers, MaxCalls: maxCalls, Endless: putPath})
-	k.Node.Mount("POST "+peerPath, http.HandlerFunc(k.servePeer), node.Access{Roles: []identity.Role{identity.Core}})
+		connect.WithReadMaxBytes(maxRequestBytes), connect.WithCompression("gzip", nil, nil), rpc.StrictJSON())
+	k.Node.Mount(path, impatient(handler), rpc.Access{Roles: publishers, MaxCalls: maxCalls, Endless: tidewaterv1connect.PublishServicePublishProcedure})
+	k.Node.Mount("PUT "+putPath, impatient(http.HandlerFunc(k.servePut)), rpc.Access{Roles: publishers, MaxCalls: maxCalls, Endless: putPath})
+	k.Node.Mount("POST "+peerPath, http.HandlerFunc(k.servePeer), rpc.Access{Roles: []identity.Role{identity.Core}})
 }
 
 // impatient ends a request that has stalled, and would keep its place among the uploads.

@@ -16,6 +16,7 @@ import (
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/node"
 	"tidewater.example/tidewater/internal/progress"
+	"tidewater.example/tidewater/internal/rpc"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -48,7 +49,7 @@ func (h Handler) Mount(n *node.Node) {
 	path, handler := tidewaterv1connect.NewSubscribeServiceHandler(h,
 		connect.WithReadMaxBytes(maxRequestBytes), connect.WithCompressMinBytes(math.MaxInt),
 		connect.WithCodec(jsonCodec("json")), connect.WithCodec(jsonCodec("json; charset=utf-8")))
-	n.Mount(path, handler, node.Access{Roles: []identity.Role{identity.Client, identity.Operator, identity.Receiver, identity.Core}})
+	n.Mount(path, handler, rpc.Access{Roles: []identity.Role{identity.Client, identity.Operator, identity.Receiver, identity.Core}})
 }
 
 // Subscribe streams commands until the caller leaves.

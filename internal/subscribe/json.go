@@ -9,7 +9,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
-	"tidewater.example/tidewater/internal/node"
+	"tidewater.example/tidewater/internal/rpc"
 )
 
 // jsonCodec is a connect.Codec, named by its value, for Protobuf's JSON mapping.
@@ -84,5 +84,5 @@ func (jsonCodec) MarshalAppend(to []byte, message any) ([]byte, error) {
 }
 
 func (c jsonCodec) Unmarshal(data []byte, message any) error {
-	return node.JSON(c).Unmarshal(data, message)
+	return rpc.JSON(c).Unmarshal(data, message)
 }

@@ -6,7 +6,7 @@ import (
 	"net/http"
 	"time"
 
-	"tidewater.example/tidewater/internal/node"
+	"tidewater.example/tidewater/internal/revocation"
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/transport"
 )
@@ -32,7 +32,7 @@ func (r *Remote) pollRevocations() {
 func (r *Remote) fetchRevocations(url, version string) string {
 	ctx, cancel := context.WithTimeout(r.Life, time.Minute)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url+node.RevocationsPath, nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url+revocation.Path, nil)
 	if err != nil {
 		return version
 	}

@@ -11,8 +11,8 @@ import (
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
-	"tidewater.example/tidewater/internal/node"
 	"tidewater.example/tidewater/internal/progress"
+	"tidewater.example/tidewater/internal/rpc"
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/wake"
 )
@@ -42,7 +42,7 @@ func (s *Subscription) Applied(nextIndex uint64) { s.tracker.Applied(nextIndex) 
 
 // caller returns who makes a call, under the name that it gives, if any.
 func caller(ctx context.Context, given *v1.Subscriber) (progress.Subscriber, error) {
-	who := progress.Subscriber{Name: given.GetName(), Instance: given.GetInstance(), Guest: given.GetGuest(), Holder: node.Caller(ctx).Name}
+	who := progress.Subscriber{Name: given.GetName(), Instance: given.GetInstance(), Guest: given.GetGuest(), Holder: rpc.Caller(ctx).Name}
 	if given != nil && (who.Name != "" || who.Instance == 0) {
 		if err := progress.CheckName(who.Name); err != nil {
 			return who, connect.NewError(connect.CodeInvalidArgument, err)

@@ -1,52 +1,41 @@
-package node
+package operations
 
 import (
 	"context"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"connectrpc.com/connect"
 	"connectrpc.com/grpchealth"
 	"connectrpc.com/grpcreflect"
+
+	"tidewater.example/tidewater/internal/rpc"
 )
 
 // mountGRPC mounts the standard services that gRPC's tools look for.
-func (n *Node) mountGRPC(access Access) {
-	limit := connect.WithReadMaxBytes(maxStatusRequestBytes)
-	reflector := grpcreflect.NewReflector(grpcreflect.NamerFunc(n.services))
-	path, handler := grpchealth.NewHandler(readiness{n}, StrictJSON(), limit)
-	n.Mount(path, handler, access)
-	path, handler = grpcreflect.NewHandlerV1(reflector, StrictJSON(), limit)
-	n.Mount(path, handler, access)
-	path, handler = grpcreflect.NewHandlerV1Alpha(reflector, StrictJSON(), limit)
-	n.Mount(path, handler, access)
-}
-
-// noteService records a mounted pattern, if it is that of a service: "/package.Service/".
-func (n *Node) noteService(pattern string) {
-	if name, ok := strings.CutSuffix(strings.TrimPrefix(pattern, "/"), "/"); ok {
-		n.mu.Lock()
-		defer n.mu.Unlock()
-		n.mounted = append(n.mounted, name)
-	}
-}
-
-func (n *Node) services() []string {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	return slices.Sorted(slices.Values(n.mounted))
+func (o *Service) mountGRPC(api *rpc.Server, access rpc.Access) {
+	limit := connect.WithReadMaxBytes(MaxStatusRequestBytes)
+	reflector := grpcreflect.NewReflector(grpcreflect.NamerFunc(api.Services))
+	path, handler := grpchealth.NewHandler(readiness{o, api}, rpc.StrictJSON(), limit)
+	api.Mount(path, handler, access)
+	path, handler = grpcreflect.NewHandlerV1(reflector, rpc.StrictJSON(), limit)
+	api.Mount(path, handler, access)
+	path, handler = grpcreflect.NewHandlerV1Alpha(reflector, rpc.StrictJSON(), limit)
+	api.Mount(path, handler, access)
 }
 
 // readiness gives the answer of /readyz, for the node and for each of its services.
-type readiness struct{ node *Node }
+type readiness struct {
+	node *Service
+	api  *rpc.Server
+}
 
 func (r readiness) Check(_ context.Context, request *grpchealth.CheckRequest) (*grpchealth.CheckResponse, error) {
-	if request.Service != "" && !slices.Contains(r.node.services(), request.Service) {
+	if request.Service != "" && !slices.Contains(r.api.Services(), request.Service) {
 		return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("this node has no service %.100q", request.Service))
 	}
-	if r.node.Status().GetWaitingFor() != "" {
+	if r.node.status().GetWaitingFor() != "" {
 		return &grpchealth.CheckResponse{Status: grpchealth.StatusNotServing}, nil
 	}
 	return &grpchealth.CheckResponse{Status: grpchealth.StatusServing}, nil

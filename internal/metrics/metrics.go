@@ -1,4 +1,5 @@
-package node
+// Package metrics gives a node's status in the format of Prometheus.
+package metrics
 
 import (
 	"net/http"
@@ -12,7 +13,8 @@ import (
 	"tidewater.example/tidewater/internal/health"
 )
 
-func metricsHandler(status func() *v1.NodeStatus) http.Handler {
+// Handler serves the metrics of a node and of its process.
+func Handler(status func() *v1.NodeStatus) http.Handler {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(statusCollector(status), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{ErrorHandling: promhttp.ContinueOnError})
