@@ -4,6 +4,7 @@ package subscribe
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -133,9 +134,10 @@ func (r *Remote) askNewest(ctx context.Context, url string) (newest Snapshot, st
 	ctx, cancel := context.WithTimeout(ctx, 5*stream.Promise)
 	defer cancel()
 	defer context.AfterFunc(r.Life, cancel)()
+	ctx, watch := newWatch(ctx, r.Credentials)
 	answer, err := tidewaterv1connect.NewSubscribeServiceClient(r.HTTP, url, connect.WithReadMaxBytes(1<<10)).
 		NewestSnapshot(ctx, connect.NewRequest(&v1.NewestSnapshotRequest{}))
-	if err != nil {
+	if err := cmp.Or(watch.checkRevoked(), err); err != nil {
 		return Snapshot{}, false, err
 	}
 	newest, err = SnapshotOf(answer.Msg.GetSnapshot())
