@@ -28,7 +28,7 @@ func TestTheTuningPageListsThePoliciesConstants(t *testing.T) {
 			}
 		}
 	})
-	for dir, heading := range map[string]string{"tune/agree": "agreement", "tune/route": "clients", "tune/spread": "dissemination"} {
+	for dir, heading := range map[string]string{"tune/agree": "agreement", "tune/route": "clients"} {
 		_, table, _ := strings.Cut(string(page), "### Of "+heading)
 		table, _, _ = strings.Cut(table, "\n#")
 		for _, constant := range declared[dir] {

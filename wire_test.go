@@ -75,27 +75,26 @@ func agreementSamples() (samples []sample) {
 }
 
 func gossipSamples() (samples []sample) {
-	blocks := gossip.Ranges{{From: 3, To: 9}, {From: 200, To: 201}}
 	for _, m := range []gossip.Message{
-		&gossip.Hello{Address: "depot:7400", Lanes: gossip.DefaultLanes},
-		&gossip.Contacts{List: []membership.Contact{{Address: "core:7400", Source: true, Distance: time.Millisecond}}},
+		&gossip.Hello{Address: "depot:7400"},
+		&gossip.Contacts{List: []membership.Contact{{Address: "core:7400", Source: true, Distance: time.Millisecond}}, Referral: true},
+		&gossip.Refer{Lane: 1, From: 2},
 		&gossip.Status{
-			Sent: 1, Echo: 2, Held: 3, Received: 4, Head: 200, Have: blocks, OldestIndex: 5, TickStamp: 6, Probe: true,
-			Watch: gossip.Watch{Blocks: gossip.Range{From: 7, To: 20}, Lanes: 8, Every: 9, Fetches: true},
-			Offer: gossip.Offer{Capacity: 10, Typical: 11, Share: 12, Room: 13}, Load: 14, Wait: 15,
-			Routes: []gossip.Route{{Path: []gossip.Name{1, 1 << 31}, Delay: 16, Children: 17, Worth: 18, Weakest: 19}},
+			Sent: 1, Echo: 2, Held: 3, Probe: true, TickStamp: 4, OldestIndex: 5, Nearest: 6, Capacity: 7, Share: 9, Load: 10,
+			Offers: []gossip.Offer{{{From: 11, Next: 12, Fed: true, Path: []gossip.Name{1, 1 << 31}, Delay: 13, Queue: 14, Gateway: true}}},
 		},
-		&gossip.Ack{Received: 1, Sent: 2, Transit: 3},
-		&gossip.Subscribe{Lane: 3, From: 2, Urgent: true, SeenLoad: 4},
-		&gossip.Verdict{Lane: 1, Answer: gossip.MoveOn},
-		&gossip.Unsubscribe{Lane: 1, From: 2},
-		&gossip.Pull{Blocks: blocks, Urgent: true},
-		&gossip.Deny{Blocks: blocks},
-		&gossip.Skip{Blocks: blocks},
+		&gossip.Subscribe{ID: 1, Lane: 3, From: 2, Until: 4, Credit: 5, Weight: 6, Limit: 7},
+		&gossip.Verdict{ID: 1, Accepted: true},
+		&gossip.Unsubscribe{ID: 1},
+		&gossip.Credit{ID: 1, Bytes: 2, Descendants: 3},
+		&gossip.Advert{ID: 1},
+		&gossip.Pull{ID: 1},
+		&gossip.Ack{Queue: 1},
+		&gossip.Filler{Sent: 1, Bytes: 2},
 		&gossip.Find{Index: 1},
 		&gossip.Found{Index: 1, Number: 2},
 	} {
-		samples = append(samples, sample{m, m.Append(nil), func(b []byte) (any, error) { return gossip.ParseMessage(b) }})
+		samples = append(samples, sample{m, gossip.AppendMessage(nil, m), func(b []byte) (any, error) { return gossip.ParseMessage(b) }})
 	}
 	return samples
 }

@@ -16,8 +16,9 @@ func TestEveryNumberOfAGossipTuningCanBeForced(t *testing.T) {
 		values[name] = value
 	}
 	policy := Gossip(Settings{Mode: Fixed, Values: values}, rand.New(rand.NewPCG(1, 2)))
-	tuning := policy.Tune(&gossip.View{Now: time.Hour, Lanes: make([]gossip.Lane, gossip.DefaultLanes), BlockBytes: 1})
-	tuning.Capacity, tuning.Typical = value, value // they are measurements
+	tuning := policy.Tune(&gossip.View{Now: time.Hour})
+	tuning.FillerBytes = value // it serves measuring
+	tuning.Share, tuning.Most = tuning.Share/100, tuning.Most/100
 	for _, settings := range []reflect.Value{reflect.ValueOf(tuning), reflect.ValueOf(tuning.Overlay)} {
 		for _, field := range reflect.VisibleFields(settings.Type()) {
 			if v := settings.FieldByIndex(field.Index); v.CanInt() && v.Int() != value && v.Int() != int64(value*time.Second) {

@@ -12,31 +12,22 @@ import (
 // The settings of dissemination.
 var (
 	gossipBeatKnob     = knob("gossip_beat_seconds", 0, 10)
-	alarmKnob          = knob("gossip_alarm_seconds", 0, 10)
-	gossipPullWaitKnob = knob("gossip_pull_wait_seconds", 0, 10)
-	endureKnob         = knob("gossip_endure_seconds", 0, 10)
-	hungerKnob         = knob("gossip_hunger_seconds", 0, 10)
-	nearbyKnob         = knob("gossip_nearby_seconds", 0, 10)
-	blockGapKnob       = knob("gossip_block_gap_seconds", 0, 10)
+	gossipPatienceKnob = knob("gossip_patience_seconds", 0, 10)
+	marginKnob         = knob("gossip_margin_seconds", 0, 10)
+	reviewKnob         = knob("gossip_review_seconds", 0, 10)
+	tollKnob           = knob("gossip_toll_seconds", 0, 10)
+	retainKnob         = knob("gossip_retain_seconds", 0, 100)
 	exploreKnob        = knob("gossip_explore_seconds", 0, 100)
 	seedKnob           = knob("gossip_seed_seconds", 0, 100)
-	reviewKnob         = knob("gossip_review_seconds", 0, 10)
-	gossipPatienceKnob = knob("gossip_patience_seconds", 0, 10)
-	hedgeKnob          = knob("gossip_hedge_seconds", 0, 10)
-	advertiseKnob      = knob("gossip_advertise_seconds", 0, 10)
-	withholdKnob       = knob("gossip_withhold_seconds", 0, 10)
-	retainKnob         = knob("gossip_retain_seconds", 0, 100)
-	measureKnob        = knob("gossip_measure_seconds", 0, 100)
+	windowKnob         = knob("gossip_window_bytes", 0, 2*gossip.MaxUnackedBytes)
+	capacityKnob       = knob("gossip_uplink_bytes_per_second", 0, 1e10)
 	fanoutKnob         = knob("gossip_fanout_slots", 0, 100)
-	watchersKnob       = knob("gossip_watchers", 0, 100)
-	runKnob            = knob("gossip_run_blocks", 0, 1000)
-	spanKnob           = knob("gossip_span_blocks", 0, 10000)
-	serveKnob          = knob("gossip_serve_bytes_per_second", 0, 1e10)
+	weightKnob         = knob("gossip_weight", 0, 10000)
 	nearKnob           = knob("gossip_near_neighbors", 0, membership.MaxLinks)
 	randomKnob         = knob("gossip_random_neighbors", 0, membership.MaxLinks)
 	mostKnob           = knob("gossip_most_neighbors", 0, membership.MaxLinks)
 	// The shares are the odds of a push to a child, of a push to any other
-	// neighbor, and of any other choice being made blindly.
+	// neighbor, and of a price being drawn blindly.
 	pushKnob  = knob("gossip_push_share", 0, 1)
 	floodKnob = knob("gossip_flood_share", 0, 1)
 	blindKnob = knob("gossip_blind_share", 0, 1)
@@ -47,139 +38,91 @@ var (
 type GossipPolicy struct {
 	*Panel
 	gossip.Policy
+	now time.Duration // as of the last Tune
 }
 
 // Gossip returns a policy that tunes itself wherever settings leave it free.
 func Gossip(settings Settings, random *rand.Rand) *GossipPolicy {
-	return &GossipPolicy{NewPanel(settings, random), spread.New(random)}
+	return &GossipPolicy{Panel: NewPanel(settings, random), Policy: spread.New()}
 }
 
-// suspicion returns the wait that a knob for suspecting is forced to, or else tuned.
-func (g *GossipPolicy) suspicion(v *gossip.View, k Knob, tuned time.Duration) time.Duration {
-	if d, forced := g.Suspicion(v.Now, k); forced {
+// happens draws by the odds that a knob is forced to.
+func (g *GossipPolicy) happens(k Knob) (happens, forced bool) {
+	odds, forced := g.Value(g.now, k)
+	return forced && g.random.Float64() < odds, forced
+}
+
+// wait returns what a knob in seconds is forced to, or else tuned.
+func (g *GossipPolicy) wait(k Knob, tuned time.Duration) time.Duration {
+	if d, forced := g.Duration(g.now, k); forced {
 		return d
 	}
 	return tuned
 }
 
-// happens draws by the odds that a knob is forced to.
-func (g *GossipPolicy) happens(v *gossip.View, k Knob) (happens, forced bool) {
-	odds, forced := g.Value(v.Now, k)
-	return forced && g.random.Float64() < odds, forced
+// count returns what a knob is forced to, in some unit, or else tuned.
+func (g *GossipPolicy) count(k Knob, unit float64, tuned int) int {
+	if n, forced := g.Value(g.now, k); forced {
+		return int(n * unit)
+	}
+	return tuned
 }
 
 // Tune implements gossip.Policy.
 func (g *GossipPolicy) Tune(v *gossip.View) gossip.Tuning {
+	g.now = v.Now
 	t := g.Policy.Tune(v)
-	t.Alarm, t.Trust = g.suspicion(v, alarmKnob, t.Alarm), g.suspicion(v, gossipPullWaitKnob, t.Trust)
-	t.Silence, t.Endure = g.suspicion(v, alarmKnob, t.Silence), g.suspicion(v, endureKnob, t.Endure)
-	t.Hunger = g.suspicion(v, hungerKnob, t.Hunger)
-	wait := func(k Knob, settings ...*time.Duration) {
-		if d, forced := g.Duration(v.Now, k); forced {
-			for _, setting := range settings {
-				*setting = d
-			}
-		}
-	}
-	count := func(k Knob, settings ...*int) {
-		if n, forced := g.Value(v.Now, k); forced {
-			for _, setting := range settings {
-				*setting = int(n)
-			}
-		}
-	}
+	o := &t.Overlay
 	_, floods := g.Value(v.Now, floodKnob)
 	t.Flood = floods || g.Mode() == AllEager
-	wait(gossipBeatKnob, &t.Beat)
-	wait(nearbyKnob, &t.Nearby)
-	wait(blockGapKnob, &t.BlockGap)
-	wait(exploreKnob, &t.Overlay.ExploreEvery)
-	wait(seedKnob, &t.Overlay.SeedEvery)
-	wait(reviewKnob, &t.Review)
-	wait(advertiseKnob, &t.AdvertiseEvery)
-	wait(withholdKnob, &t.Withhold, &t.Spare)
-	wait(retainKnob, &t.Retain)
-	wait(measureKnob, &t.TimeEvery, &t.FillEvery)
-	count(fanoutKnob, &t.Share, &t.Room, &t.Keep)
-	count(watchersKnob, &t.Watchers, &t.Fellows)
-	count(runKnob, &t.Run)
-	count(spanKnob, &t.Span)
-	count(serveKnob, &t.ServeRate)
-	count(nearKnob, &t.Overlay.Near)
-	count(randomKnob, &t.Overlay.Random, &t.Overlay.Sources, &t.Overlay.Standby)
-	count(mostKnob, &t.Overlay.Most)
+	t.Beat, t.Margin = g.wait(gossipBeatKnob, t.Beat), g.wait(marginKnob, t.Margin)
+	t.Review, t.Retain = g.wait(reviewKnob, t.Review), g.wait(retainKnob, t.Retain)
+	t.Capacity, t.Share = g.count(capacityKnob, 1, t.Capacity), g.count(fanoutKnob, 100, t.Share)
+	t.Most = g.count(fanoutKnob, 100, t.Most)
+	o.ExploreEvery, o.SeedEvery = g.wait(exploreKnob, o.ExploreEvery), g.wait(seedKnob, o.SeedEvery)
+	o.Near, o.Most = g.count(nearKnob, 1, o.Near), g.count(mostKnob, 1, o.Most)
+	o.Random, o.Standby = g.count(randomKnob, 1, o.Random), g.count(randomKnob, 1, o.Standby)
 	return t
 }
 
-// Place implements gossip.Policy.
-func (g *GossipPolicy) Place(v *gossip.View, lane int) (delay time.Duration, worth int) {
-	if blind, _ := g.happens(v, blindKnob); blind {
-		return time.Duration(g.random.Int64N(int64(SluggishPatience))), g.random.IntN(membership.MaxLinks)
-	}
-	return g.Policy.Place(v, lane)
-}
-
-// Sated implements gossip.Policy.
-func (g *GossipPolicy) Sated(v *gossip.View) bool {
-	if blind, _ := g.happens(v, blindKnob); blind {
-		return g.random.IntN(2) == 0
-	}
-	return g.Policy.Sated(v)
-}
-
-// Open implements gossip.Policy.
-func (g *GossipPolicy) Open(v *gossip.View, p *gossip.Peer) bool {
-	if blind, _ := g.happens(v, blindKnob); blind {
-		return g.random.IntN(2) == 0
-	}
-	return g.Policy.Open(v, p)
-}
-
-// Pusher implements gossip.Policy.
-func (g *GossipPolicy) Pusher(v *gossip.View, lane int, motive gossip.Motive, candidates []*gossip.Peer) int {
-	if blind, _ := g.happens(v, blindKnob); blind {
-		return g.blindPick(candidates)
-	}
-	return g.Policy.Pusher(v, lane, motive, candidates)
-}
-
-// blindPick returns any place among the peers, or one just outside them.
-func (g *GossipPolicy) blindPick(peers []*gossip.Peer) int { return g.random.IntN(len(peers)+2) - 1 }
-
-// Admit implements gossip.Policy.
-func (g *GossipPolicy) Admit(v *gossip.View, asker *gossip.Peer, request gossip.Subscribe) gossip.Admission {
-	if blind, _ := g.happens(v, blindKnob); blind {
-		return gossip.Admission(g.random.IntN(int(gossip.Displace) + 2))
-	}
-	return g.Policy.Admit(v, asker, request)
-}
-
 // Push implements gossip.Policy.
-func (g *GossipPolicy) Push(v *gossip.View, to *gossip.Peer, lane int, subscribed bool) bool {
+func (g *GossipPolicy) Push(v *gossip.View, to *gossip.Peer, need gossip.Need) bool {
 	if mode := g.Mode(); mode == AllEager || mode == AllLazy {
 		return mode == AllEager
 	}
 	knob := floodKnob
-	if subscribed {
+	if need.Subscribed {
 		knob = pushKnob
 	}
-	if push, forced := g.happens(v, knob); forced {
-		return push
+	push, forced := g.happens(knob)
+	if window, sized := g.Value(v.Now, windowKnob); sized && need.Subscribed {
+		return (push || !forced) && to.UnackedBytes < int(window)
 	}
-	return g.Policy.Push(v, to, lane, subscribed)
+	return push || !forced && g.Policy.Push(v, to, need)
 }
 
-// Holder implements gossip.Policy.
-func (g *GossipPolicy) Holder(v *gossip.View, holders []*gossip.Peer, need gossip.Need) (int, time.Duration) {
-	pick, patience := g.Policy.Holder(v, holders, need)
-	if blind, _ := g.happens(v, blindKnob); blind {
-		pick = g.blindPick(holders)
+// Price implements gossip.Policy.
+func (g *GossipPolicy) Price(q gossip.Quote, weight int) time.Duration {
+	if blind, _ := g.happens(blindKnob); blind {
+		return time.Duration(g.random.Int64N(int64(2*SluggishPatience))) - SluggishPatience
 	}
-	return pick, g.suspicion(v, hedgeKnob, patience)
+	return g.Policy.Price(q, weight)
 }
 
-// Patience implements gossip.Policy.
-func (g *GossipPolicy) Patience(v *gossip.View, p *gossip.Peer) (doubt, giveUp time.Duration) {
-	doubt, giveUp = g.Policy.Patience(v, p)
-	return g.suspicion(v, gossipPatienceKnob, doubt), g.suspicion(v, gossipPatienceKnob, giveUp)
+// Toll implements gossip.Policy.
+func (g *GossipPolicy) Toll(v *gossip.View, p *gossip.Peer) time.Duration {
+	return g.wait(tollKnob, g.Policy.Toll(v, p))
+}
+
+// Weight implements gossip.Policy.
+func (g *GossipPolicy) Weight(v *gossip.View, lane, descendants int) int {
+	return g.count(weightKnob, 1, g.Policy.Weight(v, lane, descendants))
+}
+
+// Timeout implements gossip.Policy.
+func (g *GossipPolicy) Timeout(v *gossip.View, p *gossip.Peer) time.Duration {
+	if d, forced := g.Suspicion(v.Now, gossipPatienceKnob); forced {
+		return d
+	}
+	return g.Policy.Timeout(v, p)
 }

@@ -3,132 +3,177 @@ package gossip
 import (
 	"slices"
 	"time"
-
-	"tidewater.example/tidewater/internal/stream"
 )
 
-const (
-	// blockOverhead is what a block is charged beyond its size, which also
-	// bounds how many are held.
-	blockOverhead = 2 << 10
-	// keepBytes is how much is kept however old, so that a quiet stream's
-	// readers need not go to the cores.
-	keepBytes = MaxHeldBytes / 16
-	// Memory that a process has not used before can cost as much as relaying what
-	// it holds. So beyond the blocks younger than freshFor, the cache grows by one
-	// byte in growthShare, and a sudden load does not cost twice at first.
-	freshFor    = stream.Promise / 3
-	growthShare = 6
-)
+// relayedRetention is how many times longer a node keeps a lane that it relays.
+// Between them, a few neighbors then reach further back than any one could.
+const relayedRetention = 6
 
-// cache is the blocks that a node holds.
+// held is a piece in memory.
+type held struct {
+	Piece
+	// since is when the node got it. For a block from the log, it is about when
+	// the block was new.
+	since, keptAt time.Duration
+	evicted       bool
+}
+
+// heldBlock has a place for each piece of a block.
+type heldBlock struct {
+	pieces  []*held
+	missing int
+}
+
+// cache holds pieces by their block, and by their age for eviction.
 type cache struct {
-	blocks map[uint64]Block
-	have   Ranges
-	queue  []arrival // oldest first
-	bytes  int
-	// grown is the size that the cache has worked up to.
-	grown int
-	// newest is the block with the highest number ever held, without its Data.
-	newest Block
+	blocks map[uint64]*heldBlock
+	// byAge holds each lane, oldest first. awaited are those that were due to go
+	// while a reader still needed them.
+	byAge   [Lanes][]*held
+	awaited []*held
+	bytes   int
 }
 
-type arrival struct {
-	number uint64
-	at     time.Duration
-}
-
-func (c *cache) add(now time.Duration, b Block) {
-	c.blocks[b.Number], c.have = b, c.have.plus(b.Number)
-	c.queue = append(c.queue, arrival{b.Number, now})
-	if c.bytes += b.Size + blockOverhead; c.bytes > c.grown {
-		c.grown += (b.Size + blockOverhead) / growthShare
+// next returns the piece that a cursor in a lane stands for, or nil.
+func (c *cache) next(lane int, cursor Position) *held {
+	for number, last := cursor.block(), firstIn(lane, cursor); number <= last; number++ {
+		part := int((uint64(lane) - number) % Lanes)
+		if cursor > at(number, 0) {
+			part = int(cursor - at(number, 0))
+		}
+		if b := c.blocks[number]; b != nil && part < len(b.pieces) {
+			if h := b.pieces[part]; h != nil && h.lane() == lane && h.follows(cursor) {
+				return h
+			}
+			return nil
+		}
 	}
-	if b.Number > c.newest.Number {
-		c.newest = Block{Number: b.Number, FirstIndex: b.FirstIndex, Count: b.Count}
+	return nil
+}
+
+func (c *cache) whole(number uint64) bool {
+	b := c.blocks[number]
+	return b != nil && b.missing == 0
+}
+
+// block appends the pieces of a whole block.
+func (c *cache) block(to Block, number uint64) Block {
+	for _, h := range c.blocks[number].pieces {
+		to = append(to, h.Piece)
 	}
+	return to
 }
 
-// keep adds a block that the node lacks.
-func (m *Machine) keep(b Block) {
-	m.cache.add(m.Now, b)
-	m.BlockBytes += (b.Size - m.BlockBytes) / 32
-}
-
-// covers reports whether a reader at an index may start with b.
-func (b Block) covers(index uint64) bool {
-	return b.FirstIndex <= index && index-b.FirstIndex < max(b.Count, 1)
-}
-
-// find returns the number of a held block that covers an index, or 0.
+// find returns the number of the block that holds an index, or 0.
 func (c *cache) find(index uint64) uint64 {
-	for _, a := range c.queue {
-		if c.blocks[a.number].covers(index) {
-			return a.number
+	for _, pieces := range append(c.byAge[:], c.awaited) {
+		for _, h := range pieces {
+			if !h.evicted && index-h.FirstIndex < h.Count {
+				return h.Number
+			}
 		}
 	}
 	return 0
 }
 
-// room returns how many bytes of blocks the node keeps at most. It follows the
-// stream's rate, so that at night a node stays small even if it reads history.
-func (m *Machine) room() int {
-	live := m.tuning.Span * m.BlockBytes * 3 / 2 // this follows a sudden load at once
-	return clamp(max(int(m.Growth*keptFor.Seconds()), live), MaxHeldBytes/3, MaxHeldBytes)
+// keep adds a piece and returns it, or nil if it was held already.
+func (m *Machine) keep(piece Piece, since time.Duration) *held {
+	c := &m.cache
+	b := c.blocks[piece.Number]
+	if b == nil {
+		b = &heldBlock{pieces: make([]*held, piece.Parts), missing: piece.Parts}
+		c.blocks[piece.Number] = b
+	}
+	if piece.Part >= len(b.pieces) || b.pieces[piece.Part] != nil {
+		return nil
+	}
+	h, lane := &held{Piece: piece, since: since, keptAt: m.Now}, piece.lane()
+	b.pieces[piece.Part], b.missing = h, b.missing-1
+	c.byAge[lane], c.bytes = append(c.byAge[lane], h), c.bytes+h.cost()
+	m.wakeFeeds(lane)
+	return h
 }
 
-// evict drops the blocks that came first, while there are too many or they are
-// too old. It spares those that a reader is about to take, unless they alone
-// are too many.
+// evict drops the pieces that have been kept long enough, and then more until
+// the rest fit. Those that readers still need go last.
 func (m *Machine) evict() {
-	c, room, ahead := &m.cache, m.room(), m.readAhead()
-	if !m.following || slices.ContainsFunc(m.readers, func(r *reader) bool { return r.waiting && r.number < m.cursor }) {
-		c.grown = max(c.grown, c.bytes) // history needs the room now
-	}
-	for i := 0; c.bytes > keepBytes; {
-		full, retain := c.bytes > room, m.tuning.Retain
-		if c.bytes > c.grown {
-			retain = min(retain, freshFor)
+	c := &m.cache
+	c.awaited = slices.DeleteFunc(c.awaited, func(h *held) bool {
+		if !m.awaits(h.Number) {
+			m.drop(h)
+		}
+		return h.evicted
+	})
+	m.makeRoom(m.tuning.Retain)
+}
+
+// makeRoom evicts until the pieces fit and none is older than retain.
+func (m *Machine) makeRoom(retain time.Duration) {
+	for c := &m.cache; ; {
+		oldest, age := -1, time.Duration(-1)
+		for lane, pieces := range c.byAge {
+			if len(pieces) == 0 {
+				continue
+			}
+			laneAge := m.Now - pieces[0].keptAt
+			if !m.Source && (lane == m.Home || m.uplink.children[lane] > 0) {
+				laneAge /= relayedRetention
+			}
+			if laneAge > age {
+				oldest, age = lane, laneAge
+			}
 		}
 		switch {
-		case i == len(c.queue) && full:
-			i = slices.IndexFunc(c.queue, func(a arrival) bool { return !m.awaited(a.number, 1) })
-			m.drop(max(i, 0))
-			i = len(c.queue)
-		case i == len(c.queue) || !full && m.Now-c.queue[i].at < retain:
-			c.grown = max(c.grown, c.bytes)
+		case c.bytes <= MaxHeldBytes && age <= retain:
 			return
-		case m.awaited(c.queue[i].number, ahead):
-			i++
+		case oldest < 0:
+			m.drop(pop(&c.awaited))
+		case m.awaits(c.byAge[oldest][0].Number):
+			c.awaited = append(c.awaited, pop(&c.byAge[oldest]))
 		default:
-			m.drop(i)
+			m.drop(pop(&c.byAge[oldest]))
 		}
 	}
 }
 
-func (m *Machine) drop(place int) {
+// pop removes the first of a queue.
+func pop[T any](queue *[]T) (first T) {
+	first, (*queue)[0] = (*queue)[0], first
+	*queue = (*queue)[1:]
+	return first
+}
+
+func (m *Machine) drop(h *held) {
+	if h.evicted {
+		return
+	}
 	c := &m.cache
-	b := c.blocks[c.queue[place].number]
-	copy(c.queue[1:], c.queue[:place])
-	c.queue = c.queue[1:]
-	delete(c.blocks, b.Number)
-	c.have, c.bytes = c.have.minus(b.Number), c.bytes-b.Size-blockOverhead
-	m.out.Release(b)
+	b := c.blocks[h.Number]
+	if b.pieces[h.Part], b.missing = nil, b.missing+1; b.missing == len(b.pieces) {
+		delete(c.blocks, h.Number)
+	}
+	h.evicted, c.bytes = true, c.bytes-h.cost()
+	for _, t := range m.tracks {
+		m.lose(t, &h.Piece)
+	}
+	m.out.Release(h.Piece)
+	h.Data = nil
 }
 
-// Forget releases the blocks that can no longer be trusted. Readers that still
-// need them get them anew.
-func (m *Machine) Forget(void func(Block) bool) {
-	for i := len(m.cache.queue) - 1; i >= 0; i-- {
-		if void(m.cache.blocks[m.cache.queue[i].number]) {
-			m.drop(i)
+// Forget drops the pieces for which unwanted returns true. Any that readers still
+// need are fetched again.
+func (m *Machine) Forget(unwanted func(Piece) bool) {
+	for _, pieces := range append(m.cache.byAge[:], m.cache.awaited) {
+		for _, h := range pieces {
+			if !h.evicted && unwanted(h.Piece) {
+				m.drop(h)
+			}
 		}
 	}
 }
 
-// Discard releases every block, before the Machine is thrown away.
+// Discard releases all pieces. The machine is of no use afterwards.
 func (m *Machine) Discard() {
-	for len(m.cache.queue) > 0 {
-		m.drop(0)
-	}
+	m.tracks = nil
+	m.Forget(func(Piece) bool { return true })
 }

@@ -1,37 +1,22 @@
-// Package gossip spreads the stream's blocks from the cores to every receiver.
-// It is a pure state machine: events and the time go in, Actions come out.
-//
-// Blocks are dealt into lanes by their number. For each lane a node asks one
-// neighbor to push, so a tree emerges for each. Everything else is repair: a
-// block that is overdue, or old, is pulled from a neighbor that advertised it.
-//
-// Safety rests on little. The driver passes in only blocks that a core signed,
-// and a reader gets them by consecutive numbers, starting with a block whose
-// signed header covers its index. No message and no policy answer has a say in
-// that; they decide only how soon a block comes. Loops among pushers are refused
-// by paths, and broken when a node finds itself in its pusher's path.
 package gossip
 
 import (
-	"cmp"
 	"hash/fnv"
 	"math/rand/v2"
 	"time"
 
 	"tidewater.example/tidewater/internal/estimate"
 	"tidewater.example/tidewater/internal/membership"
-	"tidewater.example/tidewater/internal/stream"
 )
 
 const (
-	never = time.Duration(1 << 62)
-	// longestPulse is how often a busy node looks after its links. A quiet one
-	// goes at most three times as long without consulting its policy.
-	longestPulse = stream.Promise / 16
-	// shortestPulse bounds how busy a policy can keep a node.
-	shortestPulse = stream.Promise / 1000
-	// maxSpanBlocks bounds the live blocks that a node tracks as missing.
-	maxSpanBlocks = 1024
+	// pulseEvery is how often a node does its periodic work. A pulse rides on
+	// another event if it can, since a wake-up costs as much as a message.
+	pulseEvery = 50 * time.Millisecond
+	// rateMemory is how far back measured rates reach.
+	rateMemory = time.Second
+	// clockStart keeps View.Now well above 0, which can then mean "not yet".
+	clockStart = time.Hour
 )
 
 // Machine is one node's gossip and membership state. It is not safe for
@@ -43,78 +28,58 @@ type Machine struct {
 	random  *rand.Rand
 	out     Actions
 	tuning  Tuning
+	// toldCapacity is the last one of which all neighbors were told at once.
+	toldCapacity int
 
 	// wall is the driver's time, which goes on the wire. Timers run on View.Now.
-	wall  time.Duration
-	awake estimate.Awake
-	// due is the deadline, and statusDue at most the earliest of any peer.
-	due, statusDue time.Duration
-	// Each is when that periodic job last ran.
-	pulsedAt, tunedAt, reviewedAt, tendedAt, sharedAt time.Duration
+	wall          time.Duration
+	awake         estimate.Awake
+	due, pulsedAt time.Duration
 
-	overlay *membership.Overlay
-	conns   map[Conn]*Peer
-	// strangers are the connections that have not sent a Status yet.
-	strangers []*Peer
-	// routes is replaced, never changed, because statuses share it.
-	routes      []Route
-	routesStale bool
-	// audiences saves going through all peers for each block.
-	audiences      [MaxLanes][]*Peer
-	audiencesKnown LaneSet
-	leaving        bool
-
-	cache cache
 	// head is the newest block known to exist, by a core's signature.
 	head uint64
 	tick Tick
 	// freshAt is when the head or the tick last moved.
 	freshAt time.Duration
-	// returnedAt is when they moved again after a long time, until the node is level.
-	returnedAt time.Duration
+	// growth counts the stream's blocks, and intake the bytes that this node got.
+	growth, intake estimate.Rate
+	leaving        bool
 
-	fetcher
-	historian
-	server
-	uplink
+	neighborhood
+	cache   cache
+	source  source
+	uplink  uplink
+	tracks  []*track
 	readers []*reader
+	lastID  ID
 
 	counters  Counters
 	decisions []Decision
-	scratch   []*Peer
 }
 
 // New returns a Machine. Times are durations since any fixed moment, from 0 up.
 func New(now time.Duration, config Config) *Machine {
-	lanes := clamp(cmp.Or(config.Lanes, DefaultLanes), 1, MaxLanes)
 	m := &Machine{
-		View:    View{Name: nameOf(config.Address), Source: config.Source, Lanes: make([]Lane, lanes), BlockBytes: FillerBytes},
+		View:    View{Now: clockStart, Name: nameOf(config.Address), Source: config.Source},
 		address: config.Address, policy: config.Policy, random: config.Rand, out: config.Actions,
-		conns: map[Conn]*Peer{}, routes: make([]Route, lanes),
-		cache:     cache{blocks: map[uint64]Block{}},
-		historian: historian{growth: estimate.Rate{Memory: keptFor}},
-		fetcher:   fetcher{wants: map[uint64]*want{}, following: !config.Source},
-		server:    server{handouts: map[uint64]handout{}, crossing: crossing{sharers: 1, confirmed: estimate.Rate{Memory: stream.Promise / 8}}},
-		wall:      now, uplink: uplink{acked: estimate.Rate{Memory: windowTime}},
+		wall: now, due: clockStart,
+		growth: estimate.Rate{Memory: 4 * rateMemory}, intake: estimate.Rate{Memory: rateMemory},
+		cache:  cache{blocks: map[uint64]*heldBlock{}},
+		source: source{loading: map[uint64]time.Duration{}},
 	}
-	// The clock starts well above 0, which can then mean "not yet" or "long ago".
+	m.Home = int(m.Name % Lanes)
 	m.awake.Advance(now, 0)
-	m.Now, m.due = clockStart, clockStart
-	m.overlay = membership.New(m.Now, config.Address, config.Seeds, config.Rand)
+	m.conns, m.overlay = map[Conn]*Peer{}, membership.New(m.Now, config.Address, config.Seeds, config.Rand)
 	m.tune()
 	return m
 }
 
-const clockStart = time.Hour
-
 func nameOf(address string) Name {
 	h := fnv.New64a()
 	_, _ = h.Write([]byte(address)) // a hash takes every write
-	return Name(scramble(h.Sum64()))
+	v := h.Sum64()
+	return Name((v ^ v>>29) * 0x9e3779b97f4a7c15 >> 32)
 }
-
-// scramble spreads the bits of v.
-func scramble(v uint64) uint64 { return (v ^ v>>29) * 0x9e3779b97f4a7c15 >> 32 }
 
 // Deadline returns when Advance is next due.
 func (m *Machine) Deadline() time.Duration { return m.wall + max(m.due-m.Now, 0) }
@@ -125,30 +90,24 @@ func (m *Machine) Advance(now time.Duration) {
 	m.settle()
 }
 
-// begin moves the clocks. Time past the deadline is the node's own stall, and
-// is not held against any neighbor.
+// begin moves the clocks. Time past the deadline is the node's own stall, and is
+// not held against any neighbor.
 func (m *Machine) begin(now time.Duration) {
-	if over := now - m.Deadline(); over >= 0 && m.due > m.Now {
-		m.Stall += (min(over, longestPulse) - m.Stall) / 8
-	}
-	m.wall = max(m.wall, now)
-	m.Now = clockStart + m.awake.Advance(m.wall, max(m.due-m.Now, 0))
+	now = max(m.wall, now)
+	m.drain(now - m.wall)
+	m.wall = now
+	m.Now = clockStart + m.awake.Advance(now, max(m.due-m.Now, 0))
 }
 
 // settle ends every event: it acts on the new state and sets the deadline.
 func (m *Machine) settle() {
-	// A pulse rides on another event if it can, since a wake-up costs as much
-	// as a message.
-	if m.Now-m.pulsedAt >= m.tuning.Beat {
+	if m.Now-m.pulsedAt >= pulseEvery {
 		m.pulse()
 	}
-	m.due = m.pulsedAt + m.tuning.Beat*3/2
-	if !m.Source {
-		m.fetch()
-	}
+	m.due = m.pulsedAt + 2*pulseEvery
 	m.serve()
-	if m.routesStale {
-		m.updateRoutes()
+	for l := range m.allLanes {
+		m.tendLane(l)
 	}
 	m.sendStatuses()
 }
@@ -161,64 +120,43 @@ func (m *Machine) reached(at time.Duration) bool {
 	return at <= m.Now
 }
 
-// every reports whether a periodic job is due, and if so notes that it ran.
-func (m *Machine) every(last *time.Duration, period time.Duration) bool {
-	if m.Now-*last < period {
-		return false
-	}
-	*last = m.Now
-	return true
+// jitter returns between a half and one and a half of d.
+func (m *Machine) jitter(d time.Duration) time.Duration {
+	return d/2 + time.Duration(m.random.Int64N(int64(d)+1))
 }
 
 func (m *Machine) pulse() {
 	m.pulsedAt = m.Now
-	m.beat()
-	if !m.every(&m.tunedAt, longestPulse/2) {
-		return
-	}
-	m.surveyJams()
 	m.tune()
-	m.tendChildren()
-	m.measure()
-	m.pruneWants()
-	m.tendRequests()
-	m.tendHistory()
+	m.tendPeers()
+	m.tendFeeds()
+	m.tendReaders()
+	m.tendTracks()
+	m.sendFiller()
 	m.evict()
-	m.routesStale = true
-	if m.every(&m.tendedAt, longestPulse) {
-		m.tendLinks()
-		m.audiencesKnown = 0
-	}
-	if m.following && m.every(&m.reviewedAt, m.tuning.Review) {
-		m.reviewedAt -= time.Duration(m.random.Int64N(int64(m.tuning.Review/2) + 1))
-		m.improve()
-	}
 }
 
 // tune asks the policy for its settings, and holds them to what is safe.
 func (m *Machine) tune() {
-	m.Wait = m.pullWait()
+	m.IntakeRate, m.Load = m.intake.PerSecond(m.Now), m.fed()
 	t := m.policy.Tune(&m.View)
-	t.Capacity, t.Typical = clamp(t.Capacity, 0, maxRate), clamp(t.Typical, 0, maxRate)
-	t.Share, t.Room = clamp(t.Share, 0, maxSlots), clamp(t.Room, 0, maxSlots)
-	t.Beat = clamp(t.Beat, shortestPulse, 2*longestPulse)
-	for _, d := range [...]*time.Duration{&t.Alarm, &t.Trust, &t.Silence, &t.Endure, &t.Hunger, &t.Review, &t.AdvertiseEvery, &t.Withhold} {
-		*d = clamp(*d, 0, maxSpan)
+	t.Capacity, t.Share = clamp(t.Capacity, 1<<10, maxCount), clamp(t.Share, 0, maxCount)
+	t.Most = clamp(t.Most, 0, maxCount)
+	t.Margin, t.Review = clamp(t.Margin, 0, maxSpan), clamp(t.Review, pulseEvery/5, maxSpan)
+	t.Beat, t.Retain = clamp(t.Beat, pulseEvery, deadAfter/3), clamp(t.Retain, pulseEvery, maxSpan)
+	if m.tuning = t; max(t.Capacity, m.toldCapacity)/3 > min(t.Capacity, m.toldCapacity) {
+		m.toldCapacity = t.Capacity
+		for _, p := range m.Peers {
+			m.tell(p)
+		}
 	}
-	t.ServeRate = clamp(t.ServeRate, FillerBytes, maxRate)
-	t.Run, t.Spare = clamp(t.Run, 1, MaxRun), clamp(t.Spare, 0, stream.Promise/4) // a pause outlasts its setting
-	t.Span = clamp(t.Span, 4*len(m.Lanes), maxSpanBlocks)
-	if m.leaving {
-		t.Share, t.Room, t.Keep = 0, 0, 0
-	}
-	m.tuning, m.Offer, m.Nearby = t, t.Offer, t.Nearby
 }
 
 // Receive takes a message.
 func (m *Machine) Receive(now time.Duration, conn Conn, message Message) {
 	m.begin(now)
 	if p := m.conns[conn]; p != nil {
-		p.HeardAt = m.Now
+		m.hear(p)
 		if !m.dispatch(p, message) {
 			m.expel(p, "it broke the protocol")
 		}
@@ -228,34 +166,34 @@ func (m *Machine) Receive(now time.Duration, conn Conn, message Message) {
 
 // dispatch reports whether the message was in order.
 func (m *Machine) dispatch(p *Peer, message Message) bool {
-	switch message := message.(type) {
-	case *Hello:
-		return m.onHello(p, message)
-	case *Status:
-		return m.onStatus(p, message)
-	case *Subscribe:
-		return p.statuses > 0 && m.onSubscribe(p, message)
-	case *Verdict:
-		return p.statuses > 0 && m.onVerdict(p, message)
-	case *Unsubscribe:
-		return m.onUnsubscribe(p, message)
-	}
-	if p.statuses == 0 {
+	if _, isHello := message.(*Hello); isHello != (p.Address == "") {
 		return false
 	}
 	switch message := message.(type) {
+	case *Hello:
+		m.onHello(p, message)
 	case *Contacts:
 		m.onContacts(p, message)
-	case *Ack:
-		m.onAck(p, message)
-	case *Filler:
-		m.acknowledge(p, Envelope{Sent: message.Sent, Timed: true})
+	case *Refer:
+		m.onRefer(p, message)
+	case *Status:
+		m.onStatus(p, message)
+	case *Subscribe:
+		m.onSubscribe(p, message)
+	case *Verdict:
+		m.onVerdict(p, message)
+	case *Unsubscribe:
+		m.endFeeds(func(f *feed) bool { return f.child == p && f.id == message.ID })
+	case *Credit:
+		m.onCredit(p, message)
+	case *Advert:
+		m.onAdvert(p, message)
 	case *Pull:
 		m.onPull(p, message)
-	case *Deny:
-		m.onDeny(p, message)
-	case *Skip:
-		m.onSkip(p, message)
+	case *Ack:
+		return m.onAck(p, message)
+	case *Filler:
+		m.arrived(p, Envelope{Sent: message.Sent, Timed: true})
 	case *Find:
 		m.onFind(p, message)
 	case *Found:
@@ -264,89 +202,68 @@ func (m *Machine) dispatch(p *Peer, message Message) bool {
 	return true
 }
 
-// ReceiveBlock takes a checked block.
-func (m *Machine) ReceiveBlock(now time.Duration, conn Conn, envelope Envelope, block Block) {
+// ReceivePiece takes a checked piece.
+func (m *Machine) ReceivePiece(now time.Duration, conn Conn, envelope Envelope, piece Piece) {
 	m.begin(now)
-	m.counters.BytesIn += uint64(block.Size)
-	p := m.conns[conn]
-	if p == nil || p.statuses == 0 {
-		m.out.Release(block)
-		m.settle()
-		return
+	m.counters.BytesIn += uint64(piece.Size)
+	kept := false
+	if p := m.conns[conn]; p != nil && p.Address != "" {
+		m.hear(p)
+		kept = m.take(p, envelope, m.arrived(p, envelope), piece)
 	}
-	p.received, p.HeardAt, p.BlockAt, p.probedAt = p.received+uint64(block.Size), m.Now, m.Now, 0
-	if m.Source || m.cache.have.Contains(block.Number) {
-		m.counters.DuplicateBytes += uint64(block.Size)
-		m.out.Release(block)
-	} else {
-		m.take(block, p, m.arrived(p, block.Number))
+	if !kept {
+		m.counters.DuplicateBytes += uint64(piece.Size)
+		m.out.Release(piece)
 	}
-	m.acknowledge(p, envelope)
-	p.standing = p.transits.Add(m.Now, p.Inbound, max(longestPulse, 2*p.Distance)) // outlasts a lost packet
 	m.settle()
-}
-
-// take keeps a block that is new to this node, and passes it on.
-func (m *Machine) take(block Block, from *Peer, live bool) {
-	m.keep(block)
-	m.learnHead(block.Number)
-	kind := HistoryCame
-	if live {
-		kind = StreamGrew
-	}
-	m.policy.Observe(&m.View, Sample{Kind: kind, Bytes: block.Size})
-	m.forward(block, from, live)
-	m.wakeReaders(block)
-	m.evict()
 }
 
 func (m *Machine) learnHead(number uint64) {
-	if number > m.head {
-		m.head = number
-		m.refresh()
+	if number > m.head && number < FirstRunNumber {
+		if m.head > 0 {
+			m.growth.Add(m.Now, float64(min(number-m.head, maxBlocksPerStep)))
+		}
+		m.head, m.freshAt = number, m.Now
 	}
 }
 
-// TickStamp returns the stamp of the newest tick. Older ones need no checking.
-func (m *Machine) TickStamp() uint64 { return m.tick.Stamp }
+// maxBlocksPerStep keeps the news after a long absence from passing for a fast stream.
+const maxBlocksPerStep = 1000
 
-// ReceiveTick takes a checked tick, or on a source one of its own.
+// timeFor estimates how long the stream takes for so many blocks.
+func (m *Machine) timeFor(blocks uint64) time.Duration {
+	return time.Duration(min(float64(blocks)/m.blockRate(), maxSpan.Seconds()) * float64(time.Second))
+}
+
+// blockRate is the blocks in a second. A quiet stream counts as a slow one, since
+// it may start at any moment.
+func (m *Machine) blockRate() float64 { return max(m.growth.PerSecond(m.Now), 50) }
+
+// ReceiveTick takes a checked tick, or on a source one of its own. It goes down
+// the first lane's tree at once, and to everybody else with a Status.
 func (m *Machine) ReceiveTick(now time.Duration, tick Tick) {
 	m.begin(now)
 	if tick.Stamp > m.tick.Stamp {
-		m.tick = tick
-		m.refresh()
+		m.tick, m.freshAt = tick, m.Now
 		if !m.Source {
 			m.learnHead(tick.Number)
 		}
-		// A quiet stream's ticks go down the first lane's tree. Everybody else
-		// gets them with a heartbeat.
-		for _, p := range m.Peers {
-			if p.feeds[0].active() && (p.Status.Head >= m.head || m.Now-m.grownAt > stream.Promise/2) {
-				m.sendTick(p)
+		for _, f := range m.uplink.feeds {
+			if f.lane == 0 {
+				m.sendTick(f.child)
 			}
 		}
 	}
 	m.settle()
 }
 
-// Leave asks those whom this node feeds to find another pusher.
+// Leave asks the node's children to find other parents.
 func (m *Machine) Leave(now time.Duration) {
 	m.begin(now)
 	m.leaving = true
-	m.tune()
-	m.tendChildren()
+	m.tellChildren()
 	m.settle()
 }
 
-// Left reports that a node that is leaving feeds nobody any more.
-func (m *Machine) Left() bool {
-	for _, p := range m.Peers {
-		for _, f := range p.feeds {
-			if f.blocks.To > m.head+1 {
-				return false
-			}
-		}
-	}
-	return true
-}
+// Left reports that a node that is leaving has no child any more.
+func (m *Machine) Left() bool { return len(m.uplink.feeds) == 0 }

@@ -1,223 +1,276 @@
 package gossip
 
 import (
-	"fmt"
+	"math"
 	"time"
 
 	"tidewater.example/tidewater/internal/codec"
 	"tidewater.example/tidewater/internal/membership"
 )
 
-// Message is anything but a block or a tick. Its encoding is one byte for its
-// kind and then its fields in order, integers as uvarints.
+// Message is anything that neighbors send each other, but for pieces and ticks.
 type Message interface {
-	// Append appends the encoding, which ParseMessage reads.
-	Append(b []byte) []byte
+	// fields visits the message's fields in the order of the wire.
+	fields(*wire)
+	kind() byte
 }
 
-const (
-	kindHello = iota + 1
-	kindContacts
-	kindStatus
-	kindAck
-	kindFiller
-	kindSubscribe
-	kindVerdict
-	kindUnsubscribe
-	kindPull
-	kindDeny
-	kindSkip
-	kindFind
-	kindFound
-)
+// ID names a subscription. The child picks it: never 0, and never reused.
+type ID uint64
 
-// FillerBytes is the size of a Filler's padding.
-const FillerBytes = 128 << 10
+// Envelope goes in front of a piece, and differs for each copy.
+type Envelope struct {
+	// Subscription is 0 for a piece that was not asked for.
+	Subscription ID
+	// Sent is the sender's clock, and Waited how long it had had the piece by then.
+	Sent, Waited time.Duration
+	// Timed asks for an Ack at once.
+	Timed bool
+}
 
 // Hello opens a connection, from both ends.
-type Hello struct {
-	Address string
-	Lanes   int
-}
+type Hello struct{ Address string }
 
-// Contacts tells of other nodes.
+// Contacts names other nodes. With Referral, they answer a Refer.
 type Contacts struct {
-	List []membership.Contact
-	// Fellows says that they read the same history as the addressee.
-	Fellows bool
+	List     []membership.Contact
+	Referral bool
 }
 
-// Ack reports on the blocks that a connection has brought.
-type Ack struct {
-	// Received counts their bytes.
-	Received uint64
-	// Sent is from the latest one's envelope. Transit is how much longer it
-	// took than an empty message: its wait in queues and its time on the line.
-	Sent, Transit time.Duration
+// Refer asks who else offers a lane from a position.
+type Refer struct {
+	Lane int
+	From Position
 }
 
-// Filler stands in for a timed block, so that a node that pushes nothing can
-// still measure its uplink.
-type Filler struct{ Sent time.Duration }
+// Status is a heartbeat that also says what the sender offers.
+type Status struct {
+	// Sent is the sender's clock. Echo is the Sent of the last Status that it got,
+	// plus one, and Held the time since.
+	Sent, Echo, Held time.Duration
+	// Probe asks for a Status in return, and Wanted asks that the link stay open.
+	Probe, Wanted bool
+	TickStamp     uint64
+	// OldestIndex is the oldest that a source has.
+	OldestIndex uint64
+	// Nearest, Capacity, Share and Most are from the sender's View and Tuning.
+	// Load is the lanes that it feeds, in hundredths.
+	Nearest                     time.Duration
+	Capacity, Share, Most, Load int
+	// Home is the lane that it feeds most.
+	Home   int
+	Offers []Offer
+}
 
-// Subscribe asks a neighbor to push a lane, from a block on.
+// Subscribe asks for a lane from a position on, up to but without the block Until.
 type Subscribe struct {
-	Lane int
-	From uint64
-	// Urgent says that the asker has no working pusher, and Starved is as in
-	// its Lane.
-	Urgent, Starved bool
-	// SeenLoad is the neighbor's Load as the asker reckoned it.
-	SeenLoad int
+	ID    ID
+	Lane  int
+	From  Position
+	Until uint64
+	// Credit is as in that message.
+	Credit int64
+	// The parent accepts if its price for a child of this Weight is within Limit.
+	Weight int
+	Limit  time.Duration
 }
 
-// Answer is the state of a subscription.
-type Answer uint8
-
-// The answers.
-const (
-	// Refused also ends a subscription that was accepted.
-	Refused Answer = iota
-	Accepted
-	// MoveOn asks for another pusher to be found. Pushes go on for a while.
-	MoveOn
-)
-
-// Verdict answers a Subscribe, and may be revised later.
+// Verdict answers a Subscribe. One that does not accept may also come later, and
+// ends the subscription.
 type Verdict struct {
-	Lane   int
-	Answer Answer
+	ID       ID
+	Accepted bool
 }
 
-// Unsubscribe ends the pushes of a lane, from a block on.
-type Unsubscribe struct {
-	Lane int
-	From uint64
+// Unsubscribe ends a subscription.
+type Unsubscribe struct{ ID ID }
+
+// Credit raises the bytes that a subscription may carry in all.
+type Credit struct {
+	ID    ID
+	Bytes int64
+	// Descendants is how many nodes the child passes the lane on to, at any depth.
+	Descendants int
 }
 
-// Pull asks for blocks that were advertised.
-type Pull struct {
-	Blocks Ranges
-	// Urgent is for repairs of the live stream, as against history.
-	Urgent bool
+// Advert says that the parent holds back a subscription's next piece.
+type Advert struct{ ID ID }
+
+// Pull answers an Advert, and has the parent send what it holds back.
+type Pull struct{ ID ID }
+
+// Ack answers a timed piece or a Filler, and covers all before it.
+type Ack struct {
+	Sent time.Duration
+	// Queue is how much longer the quickest of them took to arrive than the
+	// quickest message of late.
+	Queue time.Duration
+	// Shared is the least queue that the pieces of its other parents have met of late.
+	Shared time.Duration
 }
 
-// Deny says that pulled blocks will not come.
-type Deny struct{ Blocks Ranges }
+// Filler times an uplink that has nothing else to send.
+type Filler struct {
+	Sent  time.Duration
+	Bytes int
+}
 
-// Skip names blocks that the sender gets elsewhere. It cancels pulls of them,
-// and holds back pushes of them until the next Skip. Between sources, it names
-// blocks of history that the sender has just handed out.
-type Skip struct{ Blocks Ranges }
-
-// Find asks which block holds an index. Only a neighbor that knows answers.
+// Find asks which block holds an index.
 type Find struct{ Index uint64 }
 
-// Found answers a Find. It is a hint, checked against the signed block.
+// Found answers a Find. It is a hint, which the signed block then proves.
 type Found struct{ Index, Number uint64 }
 
-// Append implements Message.
-func (m *Hello) Append(b []byte) []byte {
-	return codec.AppendUint(codec.AppendBytes(append(b, kindHello), m.Address), m.Lanes)
+// MaxFillerBytes bounds a Filler.
+const MaxFillerBytes = 128 << 10
+
+// kinds makes a message of each kind, by the byte that stands for it on the wire.
+var kinds = [...]func() Message{
+	blank[Hello], blank[Contacts], blank[Refer], blank[Status], blank[Subscribe], blank[Verdict], blank[Unsubscribe],
+	blank[Credit], blank[Advert], blank[Pull], blank[Ack], blank[Filler], blank[Find], blank[Found],
 }
 
-// Append implements Message.
-func (m *Contacts) Append(b []byte) []byte {
-	return codec.AppendBool(membership.AppendContacts(append(b, kindContacts), m.List), m.Fellows)
+func blank[T any, P interface {
+	*T
+	Message
+}]() Message {
+	return P(new(T))
 }
 
-// Append implements Message.
-func (m *Ack) Append(b []byte) []byte {
-	return appendAll(codec.AppendUint(append(b, kindAck), m.Received), m.Sent, m.Transit)
+func (*Hello) kind() byte       { return 0 }
+func (*Contacts) kind() byte    { return 1 }
+func (*Refer) kind() byte       { return 2 }
+func (*Status) kind() byte      { return 3 }
+func (*Subscribe) kind() byte   { return 4 }
+func (*Verdict) kind() byte     { return 5 }
+func (*Unsubscribe) kind() byte { return 6 }
+func (*Credit) kind() byte      { return 7 }
+func (*Advert) kind() byte      { return 8 }
+func (*Pull) kind() byte        { return 9 }
+func (*Ack) kind() byte         { return 10 }
+func (*Filler) kind() byte      { return 11 }
+func (*Find) kind() byte        { return 12 }
+func (*Found) kind() byte       { return 13 }
+
+// AppendMessage appends the encoding of m.
+func AppendMessage(b []byte, m Message) []byte {
+	w := wire{out: append(b, m.kind())}
+	m.fields(&w)
+	return w.out
 }
 
-// Append implements Message.
-func (m *Filler) Append(b []byte) []byte {
-	return append(codec.AppendUint(append(b, kindFiller), m.Sent), make([]byte, FillerBytes)...)
-}
-
-// Append implements Message.
-func (m *Subscribe) Append(b []byte) []byte {
-	b = appendAll(append(b, kindSubscribe), uint64(m.Lane), m.From)
-	return codec.AppendUint(codec.AppendBool(codec.AppendBool(b, m.Urgent), m.Starved), m.SeenLoad)
-}
-
-// Append implements Message.
-func (m *Verdict) Append(b []byte) []byte {
-	return appendAll(append(b, kindVerdict), m.Lane, int(m.Answer))
-}
-
-// Append implements Message.
-func (m *Unsubscribe) Append(b []byte) []byte {
-	return appendAll(append(b, kindUnsubscribe), uint64(m.Lane), m.From)
-}
-
-// Append implements Message.
-func (m *Pull) Append(b []byte) []byte {
-	return codec.AppendBool(m.Blocks.append(append(b, kindPull)), m.Urgent)
-}
-
-// Append implements Message.
-func (m *Deny) Append(b []byte) []byte { return m.Blocks.append(append(b, kindDeny)) }
-
-// Append implements Message.
-func (m *Skip) Append(b []byte) []byte { return m.Blocks.append(append(b, kindSkip)) }
-
-// Append implements Message.
-func (m *Find) Append(b []byte) []byte { return appendAll(append(b, kindFind), m.Index) }
-
-// Append implements Message.
-func (m *Found) Append(b []byte) []byte { return appendAll(append(b, kindFound), m.Index, m.Number) }
-
-func appendAll[T ~uint64 | ~int | ~int64](b []byte, values ...T) []byte {
-	for _, v := range values {
-		b = codec.AppendUint(b, v)
-	}
-	return b
-}
-
-// ParseMessage decodes a message. The result does not alias b.
+// ParseMessage reads what AppendMessage wrote.
 func ParseMessage(b []byte) (Message, error) {
-	r := codec.NewReader(b)
-	kind := r.Uint()
-	message := readMessage(kind, r)
-	if err := r.Close(); err != nil {
-		return nil, fmt.Errorf("gossip message of kind %d: %w", kind, err)
-	}
-	return message, nil
+	w := wire{in: codec.NewReader(b)}
+	m := kinds[w.in.Int(len(kinds)-1)]()
+	m.fields(&w)
+	return m, w.in.Close()
 }
 
-func readMessage(kind uint64, r *codec.Reader) Message {
-	switch kind {
-	case kindHello:
-		return &Hello{Address: membership.ReadAddress(r), Lanes: r.Int(MaxLanes)}
-	case kindContacts:
-		return &Contacts{List: membership.ReadContacts(r), Fellows: r.Bool()}
-	case kindStatus:
-		return readStatus(r)
-	case kindAck:
-		return &Ack{Received: r.Uint(), Sent: readClock(r), Transit: readSpan(r)}
-	case kindFiller:
-		filler := &Filler{readClock(r)}
-		r.Take(FillerBytes)
-		return filler
-	case kindSubscribe:
-		return &Subscribe{Lane: r.Int(MaxLanes - 1), From: readNumber(r), Urgent: r.Bool(), Starved: r.Bool(), SeenLoad: r.Int(maxSlots)}
-	case kindVerdict:
-		return &Verdict{Lane: r.Int(MaxLanes - 1), Answer: Answer(r.Int(int(MoveOn)))}
-	case kindUnsubscribe:
-		return &Unsubscribe{Lane: r.Int(MaxLanes - 1), From: readNumber(r)}
-	case kindPull:
-		return &Pull{Blocks: readRanges(r), Urgent: r.Bool()}
-	case kindDeny:
-		return &Deny{readRanges(r)}
-	case kindSkip:
-		return &Skip{readRanges(r)}
-	case kindFind:
-		return &Find{r.Uint()}
-	case kindFound:
-		return &Found{Index: r.Uint(), Number: readNumber(r)}
-	}
-	r.Fail()
-	return nil
+// Append appends the encoding of e.
+func (e Envelope) Append(b []byte) []byte {
+	w := wire{out: b}
+	e.fields(&w)
+	return w.out
 }
+
+// ReadEnvelope reads what Envelope.Append wrote.
+func ReadEnvelope(r *codec.Reader) (e Envelope) {
+	e.fields(&wire{in: r})
+	return e
+}
+
+// MaxEnvelopeBytes bounds an encoded Envelope.
+const MaxEnvelopeBytes = 31
+
+func (e *Envelope) fields(w *wire) {
+	w.id(&e.Subscription)
+	w.clocks(&e.Sent)
+	w.spans(&e.Waited)
+	w.flags(&e.Timed)
+}
+
+func (m *Hello) fields(w *wire) {
+	if w.in != nil {
+		m.Address = membership.ReadAddress(w.in)
+	} else {
+		w.out = codec.AppendBytes(w.out, m.Address)
+	}
+}
+
+func (m *Contacts) fields(w *wire) {
+	if w.in != nil {
+		m.List = membership.ReadContacts(w.in)
+	} else {
+		w.out = membership.AppendContacts(w.out, m.List)
+	}
+	w.flags(&m.Referral)
+}
+
+func (m *Refer) fields(w *wire) {
+	number(w, &m.Lane, Lanes-1)
+	w.positions(&m.From)
+}
+
+func (m *Status) fields(w *wire) {
+	w.clocks(&m.Sent, &m.Echo, &m.Held)
+	w.flags(&m.Probe, &m.Wanted)
+	w.numbers(&m.TickStamp, &m.OldestIndex)
+	w.spans(&m.Nearest)
+	w.counts(&m.Capacity, &m.Share, &m.Most, &m.Load)
+	number(w, &m.Home, Lanes-1)
+	for i := range list(w, &m.Offers, maxOffers) {
+		for lane := range m.Offers[i] {
+			r := &m.Offers[i][lane]
+			w.positions(&r.From, &r.Next)
+			w.spans(&r.Delay, &r.Queue)
+			w.flags(&r.Fed, &r.Gateway)
+			for j := range list(w, &r.Path, maxDepth) {
+				number(w, &r.Path[j], math.MaxUint32)
+			}
+		}
+	}
+}
+
+func (m *Subscribe) fields(w *wire) {
+	w.id(&m.ID)
+	number(w, &m.Lane, Lanes-1)
+	w.positions(&m.From)
+	number(w, &m.Until, maxNumber)
+	number(w, &m.Credit, maxCredit)
+	number(w, &m.Weight, maxWeight)
+	w.spans(&m.Limit)
+}
+
+func (m *Verdict) fields(w *wire) {
+	w.id(&m.ID)
+	w.flags(&m.Accepted)
+}
+
+func (m *Credit) fields(w *wire) {
+	w.id(&m.ID)
+	number(w, &m.Bytes, maxCredit)
+	number(w, &m.Descendants, maxDescendants)
+}
+
+func (m *Ack) fields(w *wire) {
+	w.clocks(&m.Sent)
+	w.spans(&m.Queue, &m.Shared)
+}
+
+var zeros [MaxFillerBytes]byte
+
+func (m *Filler) fields(w *wire) {
+	w.clocks(&m.Sent)
+	if number(w, &m.Bytes, MaxFillerBytes); w.in != nil {
+		w.in.Take(m.Bytes)
+	} else {
+		w.out = append(w.out, zeros[:m.Bytes]...)
+	}
+}
+
+func (m *Unsubscribe) fields(w *wire) { w.id(&m.ID) }
+func (m *Advert) fields(w *wire)      { w.id(&m.ID) }
+func (m *Pull) fields(w *wire)        { w.id(&m.ID) }
+func (m *Find) fields(w *wire)        { w.numbers(&m.Index) }
+func (m *Found) fields(w *wire)       { w.numbers(&m.Index, &m.Number) }

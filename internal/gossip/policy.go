@@ -4,158 +4,128 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/internal/estimate"
+	"tidewater.example/tidewater/internal/flow"
 	"tidewater.example/tidewater/internal/membership"
 )
 
-// Policy makes every choice, and the Machine is right and bounded for any
-// answer. Each node has its own. A policy reads a View and never changes it.
-// Where it picks among peers, it returns a place in the list; any other number
-// means none.
+// Policy makes every choice. The machine is right and bounded for any answer.
+// A policy may keep what it likes, and changes only a Peer's Window.
 type Policy interface {
-	// Observe takes a measurement.
-	Observe(v *View, s Sample)
-	// Tune returns the settings for the next few tens of milliseconds.
-	Tune(v *View) Tuning
-	// Place returns Route.Delay and Route.Worth for a lane.
-	Place(v *View, lane int) (delay time.Duration, worth int)
-	// Pusher picks whom to ask to push a lane. No candidate would close a loop.
-	Pusher(v *View, lane int, motive Motive, candidates []*Peer) int
-	// Admit answers a request to push.
-	Admit(v *View, asker *Peer, request Subscribe) Admission
-	// Push says whether to send a new block of a lane to a neighbor that lacks
-	// it. If not, a neighbor that subscribed to it gets an advertisement.
-	Push(v *View, to *Peer, lane int, subscribed bool) bool
-	// Sated says that the node has asked for enough history for now.
-	Sated(v *View) bool
-	// Open says whether a neighbor may be asked for one more block of history.
-	Open(v *View, p *Peer) bool
-	// Holder picks whom to pull a block from, and how long to wait for it.
-	Holder(v *View, holders []*Peer, need Need) (pick int, patience time.Duration)
-	// Patience says how long an answer from a neighbor may take before the node
-	// pulls its blocks elsewhere, and before it gives the neighbor up.
-	Patience(v *View, p *Peer) (doubt, giveUp time.Duration)
-	// Readings explains the policy's state.
-	Readings(v *View) []estimate.Reading
+	// Tune is asked every so often for the node's settings.
+	Tune(*View) Tuning
+	// Push says whether a piece goes to a neighbor now. If not, it is advertised.
+	Push(*View, *Peer, Need) bool
+	// Acked reports an acknowledgment from a neighbor.
+	Acked(*View, *Peer, Delivery)
+	// Price is what a child of some weight would pay for a lane.
+	Price(quote Quote, weight int) time.Duration
+	// Toll is what a child adds to that price for the length of the link.
+	Toll(*View, *Peer) time.Duration
+	// Weight says how much a lane's delay at this node matters, from 1 up, given
+	// how many nodes it feeds there.
+	Weight(v *View, lane, descendants int) int
+	// Timeout is how long a neighbor may take to answer.
+	Timeout(*View, *Peer) time.Duration
+	// Misjudged reports that a neighbor answered after its timeout.
+	Misjudged(v *View, took time.Duration)
+	Readings(*View) []estimate.Reading
 }
 
-// Motive is why a lane looks for a pusher.
-type Motive string
+// View is what a policy may know of its node.
+type View struct {
+	// Now stands still while the node is stalled.
+	Now    time.Duration
+	Name   Name
+	Source bool
+	Peers  []*Peer
+	// Nearest is the shortest round trip to any neighbor.
+	Nearest time.Duration
+	// IntakeRate is the bytes a second that the node takes in or publishes.
+	IntakeRate float64
+	// Backlog is how long the uplink needs for what was handed to it, going by
+	// Tuning.Capacity, and BacklogBytes how much that is.
+	Backlog      time.Duration
+	BacklogBytes int
+	// Home is the lane in which it has the most children, or else would like to. A
+	// tree branches more when each relay spends its whole uplink on it.
+	Home int
+	// Load is the lanes that it feeds, in hundredths.
+	Load int
+	// Gateway says that the node or one of its parents has a parent on a long link.
+	Gateway bool
+}
 
-// The motives. All but Better are urgent.
-const (
-	Better    Motive = "a lastingly better pusher"
-	NoPusher  Motive = "no pusher"
-	NoRoute   Motive = "the pusher lost its route"
-	Dismissed Motive = "the pusher asked to be relieved"
-	Silent    Motive = "the pusher fell silent"
-	Late      Motive = "the pusher's blocks kept coming late"
-)
+// Peer is a neighbor.
+type Peer struct {
+	membership.Link
+	Name Name
+	// Status is the latest that it sent.
+	Status Status
+	// RoundTrips follows the time that it takes to answer, queues included.
+	RoundTrips flow.Timer
+	// Window is the policy's bound on UnackedBytes.
+	Window flow.Window
+	// UnackedBytes and UnackedPieces are on their way to it.
+	UnackedBytes, UnackedPieces int
+	// Children counts its subscriptions here.
+	Children int
 
-// Need says what a pulled block is for.
+	link
+}
+
+// Need says why a piece would be sent.
 type Need struct {
-	// Urgent says that it is for the live stream. Copies, Fellows and Ahead are set
-	// only for history.
-	Urgent bool
-	Number uint64
-	// Copies counts the strong nearby receivers that advertise the block.
-	// If none does, Fellows are those that want it too and could ask a source.
-	Copies  int
-	Fellows []*Peer
-	// Ahead says that most of the near laggards have no room for it yet.
-	Ahead bool
-	// Awaited is how long it has been among the next that a reader needs.
-	Awaited time.Duration
-	// Failed is the last neighbor that was asked for it in vain, or nil.
-	Failed *Peer
+	// Subscribed is false for a neighbor that did not ask for it.
+	Subscribed bool
+	// Waited is how long this node has had it.
+	Waited time.Duration
 }
 
-// Admission is a policy's answer to a request to push.
-type Admission uint8
-
-// The admissions.
-const (
-	Refuse Admission = iota
-	Accept
-	// Displace accepts, and asks the lane's child of least Worth to move on.
-	Displace
-)
-
-// SampleKind says what a Sample measured.
-type SampleKind uint8
-
-// The kinds of sample.
-const (
-	// StreamGrew: the live stream got a block of Bytes.
-	StreamGrew SampleKind = iota
-	// HistoryCame: an older block of Bytes came.
-	HistoryCame
-	// PushTrailed: a push in Lane came Took after the first news of its block.
-	PushTrailed
-	// BurstLeft: Bytes that were sent at once left the node within Took.
-	BurstLeft
-	// Acknowledged: a neighbor confirmed Bytes more; see Peer.Transit.
-	Acknowledged
-	// AnswerLagged: a round trip took Took longer than is usual on its link.
-	AnswerLagged
-	// PulledFar: a block came from a neighbor beyond Tuning.Nearby that was asked
-	// for it, and was held up on the way for Took.
-	PulledFar
-)
-
-// Sample is one measurement.
-type Sample struct {
-	Kind  SampleKind
-	Lane  int
+// Delivery describes an acknowledged piece or filler.
+type Delivery struct {
+	flow.Sample
+	Need
+	// Took is how much longer the acknowledgment took than the shortest round trip,
+	// and AheadBytes is what the uplink had to send in that time.
+	// Took may be off by Doubt.
+	Took, Doubt time.Duration
+	AheadBytes  int
+	// Bytes is how much the acknowledgment covers.
 	Bytes int
-	Took  time.Duration
 }
 
-// Tuning is the settings that are not about one neighbor or one block.
+// Quote is what a price is made from.
+type Quote struct {
+	Route
+	// Load is what the parent would feed with this child, Share what it ought
+	// to, and Most what it can. All count lanes, in hundredths.
+	Load, Share, Most int
+	// Away says that the parent feeds another lane more than this one.
+	Away bool
+	// Behind is how long the child would wait for the parent to reach its position.
+	Behind time.Duration
+}
+
+// Tuning is a node's settings.
 type Tuning struct {
-	Offer
-	// Keep is the load above which children are asked to move on.
-	Keep int
-	// Flood has Push asked about neighbors that did not subscribe, too.
+	// Capacity is the uplink's, in bytes a second.
+	Capacity int
+	// Share is how many lanes the node ought to feed, and Most how many it can, in
+	// hundredths.
+	Share, Most int
+	// FillerBytes, unless 0, are to be sent now to time the uplink.
+	FillerBytes int
+	// Flood has Push asked about neighbors that did not subscribe.
 	Flood bool
-	// BlockGap is the time that is expected between two blocks.
-	BlockGap time.Duration
-	// Beat is the time between two heartbeats, each to one neighbor in turn.
+	// Margin is by how much another parent must be cheaper, and Review how often
+	// they are compared.
+	Margin, Review time.Duration
+	// Beat is the time between statuses on a link.
 	Beat time.Duration
-	// Alarm is how long a block may be missing before its pusher is probed.
-	// Trust is how long, if that pusher lacks it too, before it is pulled.
-	Alarm, Trust time.Duration
-	// Silence is how long all lanes may be quiet before their pushers are probed.
-	Silence time.Duration
-	// Endure is how long a lane may live on pulls before its pusher goes.
-	Endure time.Duration
-	// Hunger is how long a lane looks for a pusher before it counts as starved.
-	Hunger time.Duration
-	// Review is the time between two looks for a better pusher.
-	Review time.Duration
-	// Watchers is how many neighbors are first asked to advertise a lost block.
-	Watchers int
-	// TimeEvery is the time between two measurements of the uplink by blocks,
-	// and FillEvery by a Filler.
-	TimeEvery, FillEvery time.Duration
-	// ServeRate paces the answers to pulls, in bytes a second.
-	ServeRate int
-	// AdvertiseEvery is Watch.Every while the node reads history.
-	AdvertiseEvery time.Duration
-	// Run is how many blocks of history are asked of a neighbor together, if it has them.
-	Run int
-	// Spare is how long a source that turned history down is asked for no more. A
-	// neighbor that had less than a run gets a third of that.
-	Spare time.Duration
-	// Nearby is the Distance within which nodes share the work of fetching.
-	Nearby time.Duration
-	// Fellows is how many neighbors that read the same history a laggard wants.
-	Fellows int
-	// Withhold is how long a node that is short of bandwidth turns down a block
-	// of history that it has sent to another laggard at about the same distance.
-	Withhold time.Duration
-	// Retain is how long a block is kept for others.
-	Retain time.Duration
-	// Span is how many blocks behind the head still count as live.
-	Span    int
+	// Retain is how long pieces are kept in a lane that the node does not relay.
+	Retain  time.Duration
 	Overlay membership.Goal
 }
+
+// Name is the hash of a node's address.
+type Name uint32

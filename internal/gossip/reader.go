@@ -4,44 +4,54 @@ import (
 	"cmp"
 	"slices"
 	"time"
-
-	"tidewater.example/tidewater/internal/stream"
 )
 
-// reader is a position in the stream.
+// trimmedAfter is how long a reader looks for its block, so that several sources
+// have been called, before it believes that all have trimmed it.
+const trimmedAfter = time.Second
+
+// reader is a position in the stream, or in a run.
 type reader struct {
-	id       Reader
-	openedAt time.Duration
-	// index is the first command that it has not been given.
+	id Reader
+	// index is the first command that it has not been given, or 0 in a run.
 	index uint64
-	// number is its next block, or 0 while that is unknown. It is only a guess
-	// until placed.
-	number uint64
-	placed bool
-	// waiting says that it was turned away, last at waitedAt, and is owed a Wake.
-	waiting  bool
-	waitedAt time.Duration
-	// searchedAt is when it last sent a Find, and searches counts them.
-	searchedAt time.Duration
-	searches   int
-	// planAt is when its window is next gone through, and stranded says that nobody
-	// had its first missing block the last time.
-	planAt   time.Duration
-	stranded bool
-	// gaps counts the blocks that were neither held nor asked for.
-	gaps int
-	err  error
+	// number is its next block, or 0 while that is unknown. It is only a hint until
+	// placed. until is the first block that it does not want.
+	number, until uint64
+	placed        bool
+	// track fetches for it. A reader that has all it needs may have none.
+	track *track
+	// waiting says that it was turned away, and is owed a Wake.
+	waiting bool
+	// movedAt is when it was opened or last got a block, and readAt when it last asked for one.
+	movedAt, readAt time.Duration
+	// searchAt is when it may next send a Find, and searches counts them.
+	searchAt time.Duration
+	searches int
+	err      error
 }
 
 // OpenReader starts a reader at an index, on a node that is not a source.
 func (m *Machine) OpenReader(now time.Duration, id Reader, index uint64) {
-	m.begin(now)
-	m.CloseReader(id)
-	r := &reader{id: id, index: max(index, 1), openedAt: m.Now}
-	if r.number = m.cache.find(r.index); r.index == 1 {
+	r := &reader{id: id, index: max(index, 1), until: maxNumber}
+	if r.index == 1 {
 		r.number, r.placed = 1, true
 	}
+	m.open(now, r)
+}
+
+// OpenRun starts a reader of count blocks from the number first, which is at
+// least FirstRunNumber. After the last of them, Next has nothing more.
+func (m *Machine) OpenRun(now time.Duration, id Reader, first, count uint64) {
+	m.open(now, &reader{id: id, number: first, until: first + count, placed: true})
+}
+
+func (m *Machine) open(now time.Duration, r *reader) {
+	m.begin(now)
+	m.CloseReader(r.id)
+	r.movedAt, r.readAt = m.Now, m.Now
 	m.readers = append(m.readers, r)
+	m.place(r)
 	m.settle()
 }
 
@@ -50,142 +60,170 @@ func (m *Machine) CloseReader(id Reader) {
 	m.readers = slices.DeleteFunc(m.readers, func(r *reader) bool { return r.id == id })
 }
 
-// Next returns a reader's next block and moves past it. The first block may
-// begin before the reader's index. If ok is false and err nil, Wake will follow.
-// The only error is a *TrimmedError.
-func (m *Machine) Next(now time.Duration, id Reader) (block Block, ok bool, err error) {
+// Next appends a reader's next block to buffer, and moves past it. The first
+// block may begin before the reader's index. If nothing is appended and err is
+// nil, Wake will follow. The only error is a *TrimmedError.
+func (m *Machine) Next(now time.Duration, id Reader, buffer Block) (block Block, err error) {
 	i := slices.IndexFunc(m.readers, func(r *reader) bool { return r.id == id })
 	if i < 0 {
-		return Block{}, false, nil
+		return buffer, nil
 	}
 	m.begin(now)
 	r := m.readers[i]
-	block, ok = m.cache.blocks[r.number]
-	if ok && !r.placed && !block.covers(r.index) {
-		r.number = m.cache.find(r.index)
-		block, ok = m.cache.blocks[r.number]
+	r.readAt = m.Now
+	for r.number < r.until && m.cache.whole(r.number) {
+		block = m.cache.block(buffer, r.number)
+		if !r.placed && !m.confirm(r, block[len(buffer):]) {
+			continue
+		}
+		if r.index > 0 {
+			r.index = block[len(buffer)].FirstIndex + block[len(buffer)].Count
+		}
+		r.waiting, r.err, r.movedAt = false, nil, m.Now
+		m.step(r)
+		return block, nil
 	}
-	if r.waiting = !ok; ok {
-		r.number, r.index, r.placed, r.err = r.number+1, block.FirstIndex+block.Count, true, nil
-		return block, true, nil
-	}
-	if r.waitedAt = m.Now; !m.following || r.number < m.cursor {
+	r.waiting = true
+	if r.track == nil || m.starving(r.track) {
+		m.place(r)
 		m.settle()
 	}
-	return Block{}, false, r.err
+	return buffer, r.err
 }
 
-func (m *Machine) wakeReaders(block Block) {
-	for _, r := range m.readers {
-		if !r.placed && block.covers(r.index) && !m.cache.have.Contains(r.number) {
-			r.number = block.Number
+func (m *Machine) step(r *reader) {
+	if r.number++; r.track != nil {
+		r.track.release(m.Now, r.number)
+	}
+}
+
+// starving reports that a track should grant credit without waiting for another event.
+func (m *Machine) starving(t *track) bool {
+	return slices.ContainsFunc(t.lanes[:], func(l lane) bool {
+		return l.parent != nil && 2*(l.parent.credit-l.parent.received) < l.room()
+	})
+}
+
+// confirm checks a hint against the signed block, and reports whether the reader
+// starts there. An index that was yet to come is found by reading on.
+func (m *Machine) confirm(r *reader, block Block) bool {
+	switch {
+	case block.covers(r.index):
+		r.placed = true
+	case block[0].FirstIndex <= r.index && r.number+uint64(m.blockRate()*maxBehind.Seconds()) >= m.head:
+		m.step(r)
+	default:
+		r.number, r.track = 0, nil
+	}
+	return r.placed
+}
+
+// place finds a reader's block, and then its track.
+func (m *Machine) place(r *reader) {
+	if r.number == 0 {
+		if r.number = m.cache.find(r.index); r.number == 0 && m.tick.Stamp > 0 && r.index >= m.tick.NextIndex {
+			r.number = m.tick.Number + 1
 		}
-		if r.number == block.Number {
-			m.wake(r)
+	}
+	if r.number == 0 {
+		m.search(r)
+		return
+	}
+	missing := r.number
+	for m.cache.whole(missing) {
+		missing++
+	}
+	if r.track != nil && r.track.frontier == missing || missing >= r.until {
+		return
+	}
+	r.track = nil
+	if i := slices.IndexFunc(m.tracks, func(t *track) bool { return t.frontier == missing }); i >= 0 {
+		r.track = m.tracks[i]
+	} else if !r.waiting && missing > r.number {
+		return // it may never get that far
+	} else if len(m.tracks) < maxTracks {
+		r.track = m.openTrack(r.number, r.until)
+	} else if t := slices.MinFunc(m.tracks, func(a, b *track) int { return cmp.Compare(a.openedAt, b.openedAt) }); m.Now-t.openedAt > lingerFor {
+		m.closeTrack(t) // readers take turns
+		r.track = m.openTrack(r.number, r.until)
+	}
+	if t := r.track; t != nil {
+		t.standing, t.usedAt = false, m.Now
+		t.release(m.Now, r.number)
+	}
+}
+
+func (m *Machine) wakeReaders(number uint64) {
+	if m.cache.whole(number) {
+		for _, r := range m.readers {
+			if r.number == number {
+				m.wake(r)
+			}
 		}
 	}
 }
 
 func (m *Machine) wake(r *reader) {
 	if r.waiting {
-		r.waiting, r.waitedAt = false, m.Now
+		r.waiting, r.readAt = false, m.Now
 		m.out.Wake(r.id)
 	}
 }
 
-// awaited reports whether a block is among some reader's next few.
-func (m *Machine) awaited(number, few uint64) bool {
-	for _, r := range m.readers {
-		if r.number > 0 && number-r.number < few {
+// awaits reports whether a block is held for a reader.
+func (m *Machine) awaits(number uint64) bool {
+	for _, t := range m.tracks {
+		if number >= t.base && number <= t.foremostCursor().block() {
 			return true
 		}
 	}
-	return false
+	return slices.ContainsFunc(m.readers, func(r *reader) bool {
+		return r.track != nil && m.Now-r.readAt < lingerFor && r.number <= number && number < r.track.frontier
+	})
 }
 
-// reputedHead returns the newest block that a core signed, or that a neighbor
-// claims who has proved itself.
-func (m *Machine) reputedHead() uint64 {
-	head := m.head
-	for _, p := range m.Peers {
-		if (p.Source || p.received > 0 && p.Faults == 0) && p.Status.Have.Contains(p.Status.Head) {
-			head = max(head, p.Status.Head)
-		}
-	}
-	return head
-}
-
-// chooseFollowing leaves the live stream while every reader is far behind it
-// and one of them waits: live blocks could not be kept until they are read, and
-// would take the line from those that can. A slow reader never has that effect.
-func (m *Machine) chooseFollowing() {
-	var foremost uint64
-	hungry := false
+func (m *Machine) tendReaders() {
 	for _, r := range m.readers {
-		foremost = max(foremost, cmp.Or(r.number, m.head))
-		hungry = hungry || r.err == nil && (r.waiting || m.Now-r.waitedAt < notice)
-	}
-	span := uint64(min(m.room()*2/3/(m.BlockBytes+blockOverhead), 4*m.tuning.Span))
-	if m.following {
-		if hungry && foremost+span < m.head {
-			m.following, m.cursor, m.horizon = false, 0, 0
-			for lane := range m.Lanes {
-				m.leaveLane(lane)
-				m.Lanes[lane] = Lane{Children: m.Lanes[lane].Children}
+		if !r.waiting {
+			if m.Now-r.readAt > stalledAfter {
+				r.track = nil
 			}
-			m.decide("left the live stream", "every reader is far behind it")
+			continue
 		}
-	} else if head := m.reputedHead(); foremost+span/3 >= head {
-		// The newest block shows where the stream ends, and no later one may come.
-		m.following, m.cursor, m.horizon = true, head, head-1
-		m.extend(head)
-		m.decide("follows the live stream", "a reader has caught up")
-	} else if !hungry {
-		m.following = true
-		m.decide("follows the live stream", "no reader is waiting")
+		if m.place(r); m.cache.whole(r.number) {
+			m.wake(r)
+		}
+		if oldest := m.oldestIndex(); r.index > 0 && r.index < oldest && r.err == nil && m.Now-r.movedAt >= trimmedAfter && m.orphaned(r) {
+			r.err = &TrimmedError{Oldest: oldest}
+			m.wake(r)
+		}
 	}
 }
 
-// strand notes that no neighbor can help a reader. Once there has been time to
-// call several sources, and all of them have trimmed its index, it fails.
-func (m *Machine) strand(r *reader) {
-	m.stranded = true
-	if m.strandedSince == 0 || m.Now-max(m.strandedSince, r.openedAt) < stream.Promise/2 || m.cache.have.Contains(r.number) {
-		return
-	}
-	var oldest uint64
+// orphaned reports that no neighbor can go on with a reader.
+func (m *Machine) orphaned(r *reader) bool {
+	return r.track == nil || slices.ContainsFunc(r.track.lanes[:], func(l lane) bool { return l.orphanSince > 0 })
+}
+
+// oldestIndex returns the oldest index that any neighboring source has, or 0.
+func (m *Machine) oldestIndex() (oldest uint64) {
 	for _, p := range m.Peers {
-		if p.Source && p.Status.Head > 0 {
-			oldest = min(cmp.Or(oldest, p.Status.OldestIndex), max(p.Status.OldestIndex, 1))
+		if p.Source && p.Status.OldestIndex > 0 {
+			oldest = min(cmp.Or(oldest, p.Status.OldestIndex), p.Status.OldestIndex)
 		}
 	}
-	if r.index < oldest && r.err == nil {
-		r.err = &TrimmedError{Oldest: oldest}
-		m.wake(r)
-	}
+	return oldest
 }
 
-// search asks the neighbors which block holds a reader's index: the sources,
-// and the others in turn.
+// search asks which block holds a reader's index: the sources, and two others in turn.
 func (m *Machine) search(r *reader) {
-	newest := m.cache.newest
-	live := m.following && (newest.Number >= m.head || m.Now-m.grewAt < notice)
-	if len(m.Peers) == 0 || live && r.index >= newest.FirstIndex+newest.Count {
-		return // its block is yet to come
-	}
-	period := routeGrace
-	if r.number > 0 {
-		period = notice
-	} else {
-		m.strand(r)
-	}
-	if !m.every(&r.searchedAt, period) {
+	if m.Now < r.searchAt {
 		return
 	}
 	r.searches++
+	r.searchAt = m.Now + 2*pulseEvery
 	for i, p := range m.Peers {
-		if p.Source || i == r.searches%len(m.Peers) {
-			p.usedAt = m.Now
+		if p.Source || (i+2*r.searches)%len(m.Peers) < 2 {
 			m.out.Send(p.conn, &Find{r.index})
 		}
 	}
@@ -193,8 +231,9 @@ func (m *Machine) search(r *reader) {
 
 func (m *Machine) onFound(found *Found) {
 	for _, r := range m.readers {
-		if !r.placed && r.index == found.Index && found.Number <= m.reputedHead() && !m.cache.have.Contains(r.number) {
-			if r.number = found.Number; m.cache.have.Contains(r.number) {
+		if r.number == 0 && r.index == found.Index && found.Number > 0 && found.Number <= m.head {
+			r.number = found.Number
+			if m.place(r); m.cache.whole(r.number) {
 				m.wake(r)
 			}
 		}

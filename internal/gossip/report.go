@@ -9,14 +9,14 @@ import (
 
 // Counters only ever rise.
 type Counters struct {
-	// BytesIn counts the blocks taken in, and DuplicateBytes those among them
-	// that the node already held.
+	// BytesIn counts the pieces taken in, and DuplicateBytes those among them
+	// that the node had no use for.
 	BytesIn, DuplicateBytes uint64
-	// BytesOut counts the blocks queued for sending.
+	// BytesOut counts the pieces queued for sending.
 	BytesOut uint64
-	// PullsSent and PullsTaken count requests, each for one or more blocks.
+	// PullsSent and PullsTaken count requests for advertised pieces.
 	PullsSent, PullsTaken uint64
-	// Switches counts the times that a lane went from one pusher to another.
+	// Switches counts the times that a lane went from one parent to another.
 	Switches uint64
 	// Misbehaviors counts neighbors dropped for sending something invalid.
 	Misbehaviors uint64
@@ -44,10 +44,7 @@ type Decision struct {
 // Report is a node's account of itself.
 type Report struct {
 	Counters
-	// Head is the newest block known to exist. LagBlocks is how far behind it
-	// the foremost reader is, or the node itself if it has no reader.
-	Head, LagBlocks uint64
-	// Connected says that every lane has a route from a live source.
+	// Connected says that every lane of some track is fed.
 	Connected bool
 	HeldBytes int
 	Neighbors []NeighborReport
@@ -68,35 +65,22 @@ func (m *Machine) decide(what, why string) {
 // Counters returns the counters. It is cheap.
 func (m *Machine) Counters() Counters { return m.counters }
 
-// HeldBytes returns the size of the blocks that the node keeps. It is cheap.
-func (m *Machine) HeldBytes() int { return m.cache.bytes }
-
 // Report explains the node's state.
 func (m *Machine) Report(now time.Duration) Report {
 	m.begin(now)
 	report := Report{
-		Counters: m.counters, Head: m.reputedHead(), HeldBytes: m.cache.bytes,
-		Connected: !slices.ContainsFunc(m.routes, func(r Route) bool { return len(r.Path) == 0 }),
-		Readings:  m.policy.Readings(&m.View), Decisions: slices.Clone(m.decisions),
-	}
-	next := m.cache.newest.Number + 1
-	if len(m.readers) > 0 {
-		next = 1
-		for _, r := range m.readers {
-			next = max(next, r.number)
-		}
-	}
-	if next <= report.Head && !m.Source {
-		report.LagBlocks = report.Head + 1 - next
+		Counters: m.counters, HeldBytes: m.cache.bytes, Readings: m.policy.Readings(&m.View), Decisions: slices.Clone(m.decisions),
+		Connected: slices.ContainsFunc(m.offers(maxTracks), Offer.fed),
 	}
 	for _, p := range m.Peers {
-		n := NeighborReport{Conn: p.conn, Address: p.Address, Source: p.Source, RoundTrip: p.RoundTrip, UnackedBytes: p.Unacked}
-		for lane := range m.Lanes {
-			if m.Lanes[lane].Pusher == p {
-				n.PushesLanes = append(n.PushesLanes, lane)
+		n := NeighborReport{Conn: p.conn, Address: p.Address, Source: p.Source, RoundTrip: p.RoundTrips.Mean(), UnackedBytes: p.UnackedBytes}
+		for number := range Lanes {
+			// Only the foremost track counts, so that the lanes of all nodes make up trees.
+			if len(m.tracks) > 0 && m.tracks[0].lanes[number].parent != nil && m.tracks[0].lanes[number].parent.peer == p {
+				n.PushesLanes = append(n.PushesLanes, number)
 			}
-			if p.feeds[lane].blocks.To == maxNumber {
-				n.TakesLanes = append(n.TakesLanes, lane)
+			if slices.ContainsFunc(m.uplink.feeds, func(f *feed) bool { return f.child == p && f.lane == number }) {
+				n.TakesLanes = append(n.TakesLanes, number)
 			}
 		}
 		report.Neighbors = append(report.Neighbors, n)

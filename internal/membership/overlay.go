@@ -56,8 +56,6 @@ type Goal struct {
 	ExploreEvery time.Duration
 	// SeedEvery is how often a node in need calls one more seed or source.
 	SeedEvery time.Duration
-	// Sources is how many links to the nearest sources are wanted besides.
-	Sources int
 	// Standby is how many links to sources are wanted, wherever they are.
 	Standby int
 	// AllSeeds asks for a link to every seed besides.
@@ -146,26 +144,6 @@ func (o *Overlay) Sample() []Contact {
 		}
 	}
 	return contacts
-}
-
-// Count returns how many ordinary nodes are known to be within a distance, this
-// one included, or 0 if the book is too full to hold them all.
-func (o *Overlay) Count(within time.Duration) int {
-	if len(o.book.entries) >= bookSize*3/4 {
-		return 0
-	}
-	count := 1
-	for _, e := range o.book.entries {
-		if !e.Source && e.Distance <= within {
-			count++
-		}
-	}
-	return count
-}
-
-// KnowsSource reports whether a source is known to be within a distance.
-func (o *Overlay) KnowsSource(within time.Duration) bool {
-	return slices.ContainsFunc(o.book.entries, func(e *entry) bool { return e.Source && e.Distance <= within })
 }
 
 // Add takes a link whose other end has said who it is. It returns a link that
@@ -301,8 +279,7 @@ func (o *Overlay) Review(now time.Duration, goal Goal, inNeed bool) (dials []str
 	for random < goal.Random && o.dial(now, o.book.pick(ordinary), true) {
 		random++
 	}
-	o.seekSources(now, goal.Sources, true)
-	o.seekSources(now, goal.Standby, false)
+	o.seekSources(now, goal.Standby)
 	o.seekNear(now, goal, near, farthest)
 	for _, d := range o.dials[before:] {
 		dials = append(dials, d.address)
@@ -330,26 +307,16 @@ func (o *Overlay) callingSeeds(after time.Duration) (count int) {
 }
 
 // seekSources marks links to sources as Wanted, and dials to have enough of them.
-// If only the nearest will do, those that are clearly farther do not count.
-func (o *Overlay) seekSources(now time.Duration, wanted int, nearest bool) {
-	if wanted == 0 {
-		return
-	}
-	least := Unknown
-	for _, e := range o.book.entries {
-		if nearest && e.Source && e.failures == 0 {
-			least = min(least, e.Distance)
-		}
-	}
+func (o *Overlay) seekSources(now time.Duration, wanted int) {
 	for _, l := range o.links {
-		if l.Source && wanted > 0 && (!nearer(least, l.Distance) || now-l.Since < probation) {
+		if l.Source && wanted > 0 {
 			l.Wanted = true
 			wanted--
 		}
 	}
 	wanted -= o.callingSeeds(now - probation)
-	fits := func(e *entry) bool { return e.pinned() && (!e.measured || e.Source && !nearer(least, e.Distance)) }
-	for wanted > 0 && o.dial(now, o.book.pick(func(e *entry) bool { return fits(e) && o.callable(now, e) }), false) {
+	fits := func(e *entry) bool { return e.pinned() && (!e.measured || e.Source) && o.callable(now, e) }
+	for wanted > 0 && o.dial(now, o.book.pick(fits), false) {
 		wanted--
 	}
 }

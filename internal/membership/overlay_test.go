@@ -128,14 +128,3 @@ func TestAClaimToASourcesAddressCannotGetItShunned(t *testing.T) {
 		t.Error("the impostor was let in, or the source kept out")
 	}
 }
-
-func TestOnlyTheNearestSourcesAreKeptForHistory(t *testing.T) {
-	o := newOverlay("self")
-	near, far := link("near", "near", time.Millisecond), link("far", "far", 70*time.Millisecond)
-	near.Source, far.Source = true, true
-	o.Add(0, far)
-	o.Add(0, near)
-	if _, closes := o.Review(time.Second, membership.Goal{Sources: 2, ExploreEvery: time.Hour}, false); !slices.Equal(closes, []*membership.Link{far}) {
-		t.Errorf("it closed %v", closes)
-	}
-}

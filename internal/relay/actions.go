@@ -7,7 +7,6 @@ import (
 	"tidewater.example/tidewater/internal/gossip"
 	"tidewater.example/tidewater/internal/node"
 	"tidewater.example/tidewater/internal/stream"
-	"tidewater.example/tidewater/internal/transport"
 )
 
 // actions does what the machine asks for, under the relay's mutex.
@@ -25,18 +24,10 @@ func (a actions) SendTick(id gossip.Conn, t gossip.Tick) {
 	a.sendTick(a.links[id], t.Data.(stream.Tick))
 }
 
-func (a actions) SendBlock(id gossip.Conn, envelope gossip.Envelope, b gossip.Block) {
-	if l := a.links[id]; l != nil && a.introduceBlock(l, b.Data.(*held).Signed) {
-		a.queue(l, envelope, b)
-	}
-}
-
-func (a actions) Recall(id gossip.Conn, recall func(gossip.Envelope, gossip.Block) bool) {
-	if l := a.links[id]; l != nil {
-		l.Recall(func(shared transport.Shared) bool {
-			o := shared.(*outgoing)
-			return recall(o.envelope, o.block)
-		})
+func (a actions) SendPiece(id gossip.Conn, envelope gossip.Envelope, p gossip.Piece) {
+	piece := p.Data.(*held)
+	if l := a.links[id]; l != nil && a.introduceBlock(l, &piece.Signed) {
+		a.queue(l, envelope, piece)
 	}
 }
 
@@ -76,14 +67,8 @@ func (a actions) Close(id gossip.Conn) {
 func (a actions) Load(number uint64) {
 	asker, epoch := a.machine, a.epoch
 	a.tasks.Go(func() {
-		block, err := a.source.load(epoch, number)
-		a.report(asker, func(now time.Duration) {
-			if err != nil {
-				asker.LoadFailed(now, number)
-			} else {
-				asker.Loaded(now, hold(block, nil))
-			}
-		})
+		_, pieces, _ := a.source.load(epoch, number) // the history reports what it cannot read
+		a.report(asker, func(now time.Duration) { asker.Loaded(now, number, holdAll(pieces)) })
 	})
 }
 
@@ -104,7 +89,7 @@ func (a actions) Wake(reader gossip.Reader) {
 	}
 }
 
-func (a actions) Release(b gossip.Block) { b.Data.(*held).release() }
+func (a actions) Release(p gossip.Piece) { p.Data.(*held).release() }
 
 // report gives a machine the result of slow work, unless it has been replaced
 // or closed meanwhile.

@@ -3,7 +3,6 @@ package relay
 import (
 	"context"
 	"errors"
-	"time"
 
 	"tidewater.example/tidewater/internal/gossip"
 	"tidewater.example/tidewater/internal/stream"
@@ -22,6 +21,8 @@ type cursor struct {
 	opened bool
 	// lent is the memory of the block last returned.
 	lent *lease
+	// pieces is room for those of one block.
+	pieces [stream.MaxParts]gossip.Piece
 	// idled is the empty block last returned.
 	idled *stream.Signed
 }
@@ -79,27 +80,28 @@ func (c *cursor) take(at subscribe.Position) (*stream.Signed, error) {
 		r.machine.OpenReader(now, c.id, at.Index)
 	}
 	for {
-		next, ok, err := r.machine.Next(now, c.id)
+		next, err := r.machine.Next(now, c.id, c.pieces[:0])
 		if trimmed, is := errors.AsType[*gossip.TrimmedError](err); is {
-			c.forget() // the subscriber may go on after a snapshot
+			c.opened = false // the subscriber may go on after a snapshot
 			return nil, &subscribe.TrimmedError{Index: at.Index, Oldest: trimmed.Oldest}
 		}
-		if !ok {
+		if len(next) == 0 {
 			return nil, err
 		}
-		block := next.Data.(*held).Signed
-		if subscribe.Holds(block.Header, at.Index) {
-			c.lent = next.Data.(*held).lease
-			c.lent.retain()
-			r.deliveredBytes += uint64(next.Size)
-			return block, nil
-		}
-		if block.FirstIndex > at.Index { // a neighbor misplaced the index: ask anew
-			c.forget()
-			time.AfterFunc(stream.Promise/20, c.wake.Raise)
-			return nil, nil
+		if subscribe.Holds(next[0].Data.(*held).Header, at.Index) {
+			return c.lend(next), nil
 		}
 	}
+}
+
+// lend returns a block whole. It is the subscriber's until giveBack.
+func (c *cursor) lend(pieces gossip.Block) (block *stream.Signed) {
+	block, c.lent = c.relay.join(pieces)
+	for _, p := range pieces {
+		c.relay.deliveredBytes += uint64(p.Size)
+	}
+	clear(pieces)
+	return block
 }
 
 func (c *cursor) giveBack() {
@@ -107,18 +109,11 @@ func (c *cursor) giveBack() {
 	c.lent = nil
 }
 
-func (c *cursor) forget() {
-	if c.opened {
-		c.opened = false
-		c.relay.machine.CloseReader(c.id)
-	}
-}
-
 func (c *cursor) Close() {
 	c.relay.lock()
 	defer c.relay.unlock()
 	c.giveBack()
-	c.forget()
+	c.relay.machine.CloseReader(c.id)
 	delete(c.relay.cursors, c.id)
 }
 

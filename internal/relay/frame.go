@@ -9,43 +9,43 @@ import (
 // A gossip frame's first byte says what the rest is.
 const (
 	frameMessage = 0 // a gossip.Message
-	frameBlock   = 1 // a gossip.Envelope, then a stream.Signed
+	framePiece   = 1 // a gossip.Envelope, then a stream.Piece
 	frameTick    = 2 // a stream.Tick
 	frameWarrant = 3 // a core's warrant: see signers.go
 )
 
-// maxBlockHeadBytes bounds what precedes the body in a block's frame.
-const maxBlockHeadBytes = 1 + 11 + stream.MaxHeadBytes
+// maxFrameBytes bounds any frame.
+const maxFrameBytes = 1 + gossip.MaxEnvelopeBytes + stream.MaxPieceHeadBytes + stream.MaxPieceBytes
 
-// frame is a decoded gossip frame. Exactly one of message, block, tick and warrant is set.
+// frame is a decoded gossip frame. Exactly one of message, piece, tick and warrant is set.
 type frame struct {
 	message  gossip.Message
 	envelope gossip.Envelope
-	block    *stream.Signed
+	piece    *stream.Piece
 	tick     *stream.Tick
 	warrant  []byte
 }
 
 func messageFrame(m gossip.Message) []byte {
-	return m.Append(append(make([]byte, 0, 64), frameMessage))
+	return gossip.AppendMessage(append(make([]byte, 0, 64), frameMessage), m)
 }
 
-// blockFrameHead returns all of a block's frame but its body.
-func blockFrameHead(envelope gossip.Envelope, block *stream.Signed) []byte {
-	return block.AppendHead(envelope.Append(append(make([]byte, 0, maxBlockHeadBytes), frameBlock)))
+// pieceFrameHead returns all of a piece's frame but its body.
+func pieceFrameHead(envelope gossip.Envelope, piece *stream.Piece) []byte {
+	return piece.AppendHead(envelope.Append(append(make([]byte, 0, 1+gossip.MaxEnvelopeBytes+stream.MaxHeadBytes), framePiece)))
 }
 
 func tickFrame(t stream.Tick) []byte { return t.Append([]byte{frameTick}) }
 
-// parseFrame decodes and does not verify. Only a block's body aliases b.
+// parseFrame decodes and does not verify. Only a piece's body aliases b.
 func parseFrame(b []byte) (f frame, err error) {
 	r := codec.NewReader(b)
 	switch r.Int(frameWarrant) {
 	case frameWarrant:
 		f.warrant = append([]byte{}, r.Rest()...)
-	case frameBlock:
+	case framePiece:
 		f.envelope = gossip.ReadEnvelope(r)
-		f.block = stream.ReadSigned(r)
+		f.piece = stream.ReadPiece(r)
 	case frameTick:
 		f.tick = new(stream.ReadTick(r))
 	default:

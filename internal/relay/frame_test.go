@@ -11,7 +11,7 @@ import (
 
 // BlockFrame, TickFrame and WarrantFrame let the tests outside the package play a neighbor.
 func BlockFrame(block *stream.Signed) []byte {
-	return append(blockFrameHead(gossip.Envelope{}, block), block.Body...)
+	return append(pieceFrameHead(gossip.Envelope{}, &stream.Piece{Signed: *block}), block.Body...)
 }
 
 func TickFrame(t stream.Tick) []byte { return tickFrame(t) }
@@ -19,7 +19,7 @@ func TickFrame(t stream.Tick) []byte { return tickFrame(t) }
 func WarrantFrame(warrant []byte) []byte { return append([]byte{frameWarrant}, warrant...) }
 
 func FuzzParseFrame(f *testing.F) {
-	f.Add(BlockFrame(&stream.Signed{Block: stream.Block{Header: stream.Header{Number: 3}, Body: []byte("body")}}))
+	f.Add(BlockFrame(&stream.Signed{Block: stream.Block{Header: stream.Header{Number: 3}, Body: []byte("body")}, Layout: stream.Layout{Parts: 1}}))
 	f.Add(TickFrame(stream.Tick{Last: 3, Stamp: 9}))
 	f.Add([]byte{frameMessage, 1, 2, 3})
 	f.Fuzz(func(t *testing.T, b []byte) {
@@ -28,8 +28,8 @@ func FuzzParseFrame(f *testing.F) {
 			return
 		}
 		switch {
-		case parsed.block != nil:
-			b = append(blockFrameHead(parsed.envelope, parsed.block), parsed.block.Body...)
+		case parsed.piece != nil:
+			b = append(pieceFrameHead(parsed.envelope, parsed.piece), parsed.piece.Body...)
 		case parsed.tick != nil:
 			b = tickFrame(*parsed.tick)
 		case parsed.warrant != nil:

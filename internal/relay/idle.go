@@ -15,7 +15,7 @@ func (r *Relay) noteIdle(block *stream.Signed) {
 	if block.Number >= r.head {
 		r.progress.SetTime(block.Time)
 	}
-	if block.Count > 0 || block.Time == 0 || r.idle != nil && r.idle.Epoch == block.Epoch && r.idle.Number >= block.Number {
+	if block.Count > 0 || block.Parts > 1 || block.Time == 0 || r.idle != nil && r.idle.Epoch == block.Epoch && r.idle.Number >= block.Number {
 		return
 	}
 	kept := *block

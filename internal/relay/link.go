@@ -79,12 +79,12 @@ func (r *Relay) receive(id gossip.Conn, b []byte, memory *lease) error {
 	defer r.unlock()
 	switch {
 	case r.links[id] == nil:
-	case f.block != nil:
-		r.believe(f.block.Signer)
-		if r.inEpoch(now, id, f.block.Epoch) {
-			r.reach(now, f.block.Number, f.block.NextIndex())
-			r.noteIdle(f.block)
-			r.machine.ReceiveBlock(now, id, f.envelope, hold(f.block, memory))
+	case f.piece != nil:
+		r.believe(f.piece.Signer)
+		if r.inEpoch(now, id, f.piece.Epoch) {
+			r.reach(now, f.piece.Number, f.piece.NextIndex())
+			r.noteIdle(&f.piece.Signed)
+			r.machine.ReceivePiece(now, id, f.envelope, hold(f.piece, memory))
 		}
 	case f.tick != nil:
 		r.believe(f.tick.Signer)

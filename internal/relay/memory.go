@@ -61,51 +61,80 @@ func (l *lease) release() {
 	}
 }
 
-// held is a verified block, as the machine holds it.
+// held is a verified piece, as the machine holds it.
 type held struct {
-	*stream.Signed
+	*stream.Piece
 	*lease
 	// queues counts the send queues that it is in.
 	queues atomic.Int32
 }
 
-// size is what a block takes on the wire, but for a few bytes.
+// size is what a block or piece takes on the wire, but for a few bytes.
 func size(block *stream.Signed) int { return len(block.Body) + stream.MaxHeadBytes }
 
-// hold makes the machine a user of a block, until it calls Release.
-func hold(block *stream.Signed, memory *lease) gossip.Block {
+// hold makes the machine a user of a piece, until it calls Release.
+func hold(p *stream.Piece, memory *lease) gossip.Piece {
 	memory.retain()
-	return gossip.Block{
-		Number: block.Number, FirstIndex: block.FirstIndex, Count: block.Count, Size: size(block),
-		Data: &held{Signed: block, lease: memory},
+	return gossip.Piece{
+		Number: p.Number, FirstIndex: p.FirstIndex, Count: p.Count, Part: p.Part, Parts: p.Parts, Skips: p.Skips(p.Part),
+		Size: size(&p.Signed), Data: &held{Piece: p, lease: memory},
 	}
 }
 
-// outgoing is a block in one send queue.
+// holdAll is hold for a block that a core has just cut.
+func holdAll(pieces []*stream.Piece) (block gossip.Block) {
+	for _, p := range pieces {
+		block = append(block, hold(p, nil))
+	}
+	return block
+}
+
+// join returns a block whole, and its memory, which the caller releases.
+func (r *Relay) join(block gossip.Block) (*stream.Signed, *lease) {
+	if first := block[0].Data.(*held); len(block) == 1 {
+		first.retain()
+		return &first.Signed, first.lease
+	}
+	pieces, bytes := make([]*stream.Piece, len(block)), 0
+	for i, p := range block {
+		pieces[i] = p.Data.(*held).Piece
+		bytes += len(pieces[i].Body)
+	}
+	buffer, memory := r.allocate(bytes)
+	return stream.Join(buffer, pieces...), memory
+}
+
+func (r *Relay) allocate(bytes int) ([]byte, *lease) {
+	if bytes >= minArenaBytes {
+		if buffer := r.arena.Get(bytes); buffer != nil {
+			return buffer, &lease{arena: r.arena, buffer: buffer}
+		}
+	}
+	return make([]byte, bytes), nil
+}
+
+// outgoing is a piece in one send queue.
 type outgoing struct {
-	relay    *Relay
-	envelope gossip.Envelope
-	block    gossip.Block
+	relay *Relay
+	piece *held
 }
 
 // Release implements transport.Shared.
-func (o *outgoing) Release() {
-	block := o.block.Data.(*held)
-	if block.queues.Add(-1) == 0 {
-		o.relay.transitBytes.Add(-int64(len(block.Body)))
+func (o outgoing) Release() {
+	if o.piece.queues.Add(-1) == 0 {
+		o.relay.transitBytes.Add(-int64(len(o.piece.Body)))
 	}
-	block.release()
+	o.piece.release()
 }
 
-// queue sends a block, which counts once however many queues it is in. The
+// queue sends a piece, which counts once however many queues it is in. The
 // caller holds the mutex.
-func (r *Relay) queue(l *link, envelope gossip.Envelope, b gossip.Block) {
-	block := b.Data.(*held)
-	if block.queues.Add(1) == 1 && r.transitBytes.Add(int64(len(block.Body))) > maxTransitBytes {
+func (r *Relay) queue(l *link, envelope gossip.Envelope, piece *held) {
+	if piece.queues.Add(1) == 1 && r.transitBytes.Add(int64(len(piece.Body))) > maxTransitBytes {
 		r.shed()
 	}
-	block.retain()
-	if !l.SendShared(&outgoing{r, envelope, b}, blockFrameHead(envelope, block.Signed), block.Body) {
+	piece.retain()
+	if !l.SendShared(outgoing{r, piece}, pieceFrameHead(envelope, piece.Piece), piece.Body) {
 		l.Abort(errBacklog)
 	}
 }
@@ -113,19 +142,17 @@ func (r *Relay) queue(l *link, envelope gossip.Envelope, b gossip.Block) {
 // nextFrame waits for a frame. The caller releases its memory, even after an error.
 func (r *Relay) nextFrame(l *link) (frame []byte, memory *lease, err error) {
 	frame, err = l.Receive(func(bytes int) []byte {
+		if bytes > maxFrameBytes {
+			return nil
+		}
 		l.arriving.Store(int64(bytes))
 		if r.transitBytes.Add(int64(bytes)) > maxTransitBytes {
 			r.lock()
 			r.shed()
 			r.unlock()
 		}
-		if bytes >= minArenaBytes {
-			if buffer := r.arena.Get(bytes); buffer != nil {
-				memory = &lease{arena: r.arena, buffer: buffer}
-				return buffer
-			}
-		}
-		return make([]byte, bytes)
+		frame, memory = r.allocate(bytes)
+		return frame
 	})
 	r.transitBytes.Add(-l.arriving.Swap(0))
 	return frame, memory, err

@@ -33,13 +33,13 @@ func TestStuckNeighborsTogetherPinBoundedMemory(t *testing.T) {
 		defer conn.Close()
 		r.links[id] = &link{Conn: conn}
 	}
-	block := &stream.Signed{Block: stream.Block{Body: make([]byte, 1<<20)}}
-	// fill queues half of what the machine allows for each neighbor, and
+	block := &stream.Piece{Signed: stream.Signed{Block: stream.Block{Body: make([]byte, 1<<20)}}}
+	// fill queues what the machine allows for each neighbor, and
 	// returns how many neighbors have been dropped.
 	fill := func(links []*link, next func() *held) (shed int) {
-		for range gossip.MaxUnackedBytes / len(block.Body) / 2 {
+		for range gossip.MaxUnackedBytes / len(block.Body) {
 			for _, l := range links {
-				r.queue(l, gossip.Envelope{}, gossip.Block{Data: next()})
+				r.queue(l, gossip.Envelope{}, next())
 			}
 		}
 		for _, l := range links {
@@ -50,17 +50,11 @@ func TestStuckNeighborsTogetherPinBoundedMemory(t *testing.T) {
 		return shed
 	}
 	links := slices.Collect(maps.Values(r.links))
-	shared := &held{Signed: block}
+	shared := &held{Piece: block}
 	if shed := fill(links, func() *held { return shared }); shed != 0 {
 		t.Errorf("one block in many queues cost %d neighbors", shed)
 	}
-	for id, l := range r.links {
-		if (actions{r}).Recall(id, func(gossip.Envelope, gossip.Block) bool { return true }); l.Queued() > 2*len(block.Body) {
-			t.Errorf("%d bytes are queued after a recall", l.Queued())
-		}
-	}
-	fill(links, func() *held { return shared })
-	if shed := fill(links, func() *held { return &held{Signed: block} }); shed == 0 || shed == len(links) {
+	if shed := fill(links, func() *held { return &held{Piece: block} }); shed == 0 || shed == len(links) {
 		t.Errorf("different blocks in all queues cost %d of %d neighbors", shed, len(links))
 	}
 }

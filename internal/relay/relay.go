@@ -90,7 +90,7 @@ func Start(ctx context.Context, config Config) (*Relay, error) {
 		return nil, fmt.Errorf("seed %w", err)
 	}
 	if config.Policy == nil {
-		config.Policy = spread.New(newRand())
+		config.Policy = spread.New()
 	}
 	buffers, err := arena.New(arenaBytes)
 	if err != nil {

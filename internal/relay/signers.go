@@ -25,8 +25,8 @@ func (r *Relay) checkSigned(f frame) error {
 	switch {
 	case f.warrant != nil:
 		return r.credentials().AddWarrant(f.warrant)
-	case f.block != nil:
-		return r.credentials().CheckSigned(f.block.Signer, f.block.Verify)
+	case f.piece != nil:
+		return r.credentials().CheckSigned(f.piece.Signer, f.piece.Verify)
 	case f.tick != nil:
 		return r.credentials().CheckSigned(f.tick.Signer, f.tick.Verify)
 	}
@@ -77,7 +77,7 @@ func (r *Relay) forgetLapsed() {
 	_ = r.credentials().Reload() // a core's renewal, if its old key was revoked; status reports a bad one
 	r.lock()
 	defer r.unlock()
-	r.machine.Forget(func(b gossip.Block) bool { return r.lapsed(b.Data.(*held).Signer) })
+	r.machine.Forget(func(p gossip.Piece) bool { return r.lapsed(p.Data.(*held).Signer) })
 	if s := r.source; s != nil && slices.ContainsFunc(s.signed.blocks, func(b *stream.Signed) bool { return r.lapsed(b.Signer) }) {
 		s.signed = recent{}
 	}

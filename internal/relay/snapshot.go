@@ -79,7 +79,7 @@ func (r *Relay) OpenPieces() (subscribe.Cursor, error) {
 type storedPieces struct{ source *source }
 
 func (p storedPieces) Block(_ context.Context, at subscribe.Position) (*stream.Signed, error) {
-	block, err := p.source.load(p.source.history.Epoch(), at.Index)
+	block, _, err := p.source.load(p.source.history.Epoch(), at.Index)
 	if err == nil {
 		p.source.relay.snapshotBytes.Add(uint64(len(block.Body)))
 	}

@@ -18,6 +18,8 @@ import (
 // History is a core's log of blocks. All methods are safe for concurrent use.
 type History interface {
 	ReadBlock(number uint64) (stream.Block, error)
+	// BodyBytes returns the size of a block's body, without reading it.
+	BodyBytes(number uint64) (int, error)
 	// FindBlock returns the number of the block that holds an index.
 	FindBlock(index uint64) (uint64, error)
 	// Last is the newest block, and Oldest the first that readers may have.
@@ -69,16 +71,23 @@ type source struct {
 	// withheld, if set, is why the log is not read.
 	withheld atomic.Pointer[error]
 
-	// mu guards the two fields below. It is all that the core's loop waits for.
+	// mu guards the three fields below. It is all that the core's loop waits for.
 	mu       sync.Mutex
 	unsigned recent
 	live     bool
+	// sizes holds those of the latest blocks, which may not be in the log yet.
+	sizes [256]blockSize
 
 	// The relay's mutex guards these.
 	signed  recent
 	wasLive bool
 	// clockLead is how far the fastest core's clock is ahead of this one's.
 	clockLead time.Duration
+}
+
+type blockSize struct {
+	number uint64
+	bytes  int
 }
 
 func newSource(r *Relay) *source {
@@ -91,6 +100,7 @@ func (r *Relay) Publish(block stream.Block) {
 	s := r.source
 	s.mu.Lock()
 	s.unsigned.add(&stream.Signed{Block: block})
+	s.sizes[block.Number%uint64(len(s.sizes))] = blockSize{block.Number, len(block.Body)}
 	s.mu.Unlock()
 	s.wake.Raise()
 }
@@ -161,12 +171,15 @@ func (s *source) step(tick bool) {
 	r.unlock()
 
 	for _, unsigned := range waiting {
-		block := stream.Sign(s.relay.credentials().StreamSigner(), epoch, unsigned.Block)
+		if !s.follows(unsigned.Number) {
+			continue // it is read from the log, once that has the blocks before it
+		}
+		block, pieces := s.cut(epoch, unsigned.Block)
 		now = r.lock()
 		s.signed.add(block)
 		r.reach(now, block.Number, block.NextIndex())
 		r.noteIdle(block)
-		r.machine.Publish(now, hold(block, nil))
+		r.machine.Publish(now, holdAll(pieces))
 		r.unlock()
 	}
 
@@ -182,20 +195,57 @@ func (s *source) step(tick bool) {
 var errEpochMoved = errors.New("the log is in another epoch now")
 
 // load reads a block from the log and signs it.
-func (s *source) load(epoch stream.Epoch, number uint64) (*stream.Signed, error) {
+func (s *source) load(epoch stream.Epoch, number uint64) (*stream.Signed, []*stream.Piece, error) {
 	if err := s.refusal(); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	s.reads <- struct{}{}
 	defer func() { <-s.reads }()
 	block, err := s.history.ReadBlock(number)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if epoch.Number == 0 || s.history.Epoch() != epoch {
-		return nil, errEpochMoved
+		return nil, nil, errEpochMoved
 	}
-	return stream.Sign(s.relay.credentials().StreamSigner(), epoch, block), nil
+	whole, pieces := s.cut(epoch, block)
+	return whole, pieces, nil
+}
+
+// cut signs a block and cuts it into pieces. Its layout depends on the sizes of
+// the few blocks before it.
+func (s *source) cut(epoch stream.Epoch, block stream.Block) (*stream.Signed, []*stream.Piece) {
+	layout := stream.NewLayout(len(block.Body), func(n int) int {
+		number := block.Number - uint64(n)
+		if block.Number >= gossip.FirstRunNumber {
+			return 1
+		}
+		if bytes, ok := s.publishedSize(number); ok {
+			return stream.PartsOf(bytes)
+		}
+		if bytes, err := s.history.BodyBytes(number); err == nil && number < block.Number {
+			return stream.PartsOf(bytes)
+		}
+		return stream.MaxParts
+	})
+	return stream.Cut(s.relay.credentials().StreamSigner(), epoch, block, layout)
+}
+
+func (s *source) publishedSize(number uint64) (bytes int, ok bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	known := s.sizes[number%uint64(len(s.sizes))]
+	return known.bytes, known.number == number && number > 0
+}
+
+// follows reports whether the sizes of the blocks right before one can be had.
+func (s *source) follows(number uint64) bool {
+	for before := max(number, stream.Lanes) - stream.Lanes + 1; before < number; before++ {
+		if _, ok := s.publishedSize(before); !ok && before > s.history.Last().Number {
+			return false
+		}
+	}
+	return true
 }
 
 // read returns the block at a position for a local reader, or nil if a signal
@@ -220,7 +270,7 @@ func (s *source) read(at subscribe.Position) (*stream.Signed, error) {
 	}
 	number, err := s.history.FindBlock(at.Index)
 	if err == nil {
-		block, err = s.load(epoch, number)
+		block, _, err = s.load(epoch, number)
 	}
 	if err != nil {
 		return nil, cmp.Or(s.trimmed(at.Index), fmt.Errorf("read index %d from the log: %w", at.Index, err))

@@ -35,7 +35,7 @@ func (r *Relay) takeTick(now time.Duration, t stream.Tick) {
 	r.tick, r.heardAt = t, now
 	r.remindAskers()
 	r.reach(now, t.Last, t.NextIndex)
-	r.machine.ReceiveTick(now, gossip.Tick{Stamp: t.Stamp, Number: t.Last, Data: t})
+	r.machine.ReceiveTick(now, gossip.Tick{Stamp: t.Stamp, Number: t.Last, NextIndex: t.NextIndex, Data: t})
 }
 
 // remind sends the newest tick to a core whose own, stamped so, is too old.

@@ -116,7 +116,7 @@ func (l *Log) verify() (Report, error) {
 	}
 	var buffer []byte
 	for n := l.meta.base.Header.Number + 1; n <= l.last.Number; n++ {
-		_, err := l.read(n, &buffer)
+		_, _, err := l.read(n, &buffer)
 		if damage, ok := errors.AsType[*DamageError](err); ok {
 			if r.DamagedBlocks++; r.DamagedBlocks <= maxReportedBlocks {
 				r.Damaged = append(r.Damaged, damage)

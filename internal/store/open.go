@@ -256,7 +256,7 @@ func (l *Log) checkRecent() error {
 	n := min(w.checkpoint.Header.Number, w.last.Number-uint64(len(w.index)))
 	var buffer []byte
 	for ; n > l.meta.base.Header.Number && left > 0; n-- {
-		block, err := l.read(n, &buffer)
+		block, _, err := l.read(n, &buffer)
 		left -= max(int64(len(block.Body)), leastBlockBytes)
 		if errors.Is(err, ErrDamaged) {
 			// It looks as far before the earlier checkpoint, as the next start will.
@@ -359,7 +359,7 @@ func (l *Log) checkReplayable() error {
 	w := &l.w
 	var buffer []byte
 	for good := w.checkpoint.Header; good.Number+uint64(len(w.index)) < w.last.Number; {
-		block, err := l.read(good.Number+1, &buffer)
+		block, _, err := l.read(good.Number+1, &buffer)
 		if errors.Is(err, ErrDamaged) {
 			l.damage = cmp.Or(l.damage, err)
 			l.endAt(good)

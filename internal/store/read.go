@@ -22,7 +22,17 @@ var errChecksum = errors.New("wrong checksum")
 
 // ReadBlock returns a block. Its error matches ErrTrimmed up to Base, ErrNotYet
 // after Last, and is a *DamageError for a block that needs Repair.
-func (l *Log) ReadBlock(number uint64) (stream.Block, error) { return l.read(number, new([]byte)) }
+func (l *Log) ReadBlock(number uint64) (stream.Block, error) {
+	block, _, err := l.read(number, new([]byte))
+	return block, err
+}
+
+// BodyBytes returns the size of a block's body. It fails like ReadBlock, but does
+// not read the body, nor notice damage in it.
+func (l *Log) BodyBytes(number uint64) (int, error) {
+	_, bytes, err := l.read(number, nil)
+	return bytes, err
+}
 
 // FindBlock returns the number of the block that holds an index. Its error
 // matches ErrTrimmed below Oldest; otherwise it fails like ReadBlock.
@@ -46,7 +56,7 @@ func (l *Log) FindBlock(index uint64) (uint64, error) {
 	}
 	for low < high {
 		middle := low + (high-low)/2
-		b, err := l.read(middle, nil)
+		b, _, err := l.read(middle, nil)
 		if err != nil {
 			return 0, err
 		}
@@ -86,22 +96,22 @@ func (l *Log) locate(number uint64) (place, error) {
 }
 
 // read reads a block's body into a buffer, which it grows. Without one it reads only the header.
-func (l *Log) read(number uint64, buffer *[]byte) (stream.Block, error) {
+func (l *Log) read(number uint64, buffer *[]byte) (_ stream.Block, bodyBytes int, _ error) {
 	p, err := l.locate(number)
 	if err != nil {
-		return stream.Block{}, err
+		return stream.Block{}, 0, err
 	}
-	block, err := l.readAt(p, number, buffer)
+	block, bodyBytes, err := l.readAt(p, number, buffer)
 	if err == nil || !isDamage(err) {
-		return block, l.explain(err)
+		return block, bodyBytes, l.explain(err)
 	}
 	if block, patchErr := l.readPatch(number); patchErr == nil {
-		return block, nil
+		return block, len(block.Body), nil
 	}
 	if _, err := l.locate(number); err != nil {
-		return stream.Block{}, err // It was trimmed meanwhile.
+		return stream.Block{}, 0, err // It was trimmed meanwhile.
 	}
-	return stream.Block{}, &DamageError{Block: number, Cause: fmt.Errorf("segment %s: %w", p.segment.name(), err)}
+	return stream.Block{}, 0, &DamageError{Block: number, Cause: fmt.Errorf("segment %s: %w", p.segment.name(), err)}
 }
 
 // isDamage tells lost data from a passing failure, such as a lack of descriptors.
@@ -110,28 +120,28 @@ func isDamage(err error) bool {
 	return slices.ContainsFunc(causes, func(cause error) bool { return errors.Is(err, cause) })
 }
 
-func (l *Log) readAt(p place, number uint64, buffer *[]byte) (stream.Block, error) {
+func (l *Log) readAt(p place, number uint64, buffer *[]byte) (_ stream.Block, bodyBytes int, _ error) {
 	r, err := l.readers.acquire(l.folder, p.segment)
 	if err != nil {
-		return stream.Block{}, err
+		return stream.Block{}, 0, err
 	}
 	defer l.readers.release(r)
 	if p.next.number > 0 {
 		if p.index, err = r.loadIndex(l.folder, p.next); err != nil {
-			return stream.Block{}, err
+			return stream.Block{}, 0, err
 		}
 	}
 	i := number - p.segment.firstBlock
 	if i >= uint64(len(p.index)) {
-		return stream.Block{}, errBadFrame
+		return stream.Block{}, 0, errBadFrame
 	}
 	encoded, err := gather(r.file, p.index[i:i+1], make([]byte, p.index[i].length))
 	if err != nil {
-		return stream.Block{}, err
+		return stream.Block{}, 0, err
 	}
 	entry, err := decodeBlockEntry(encoded)
 	if err != nil || entry.header.Number != number {
-		return stream.Block{}, errChecksum
+		return stream.Block{}, 0, errChecksum
 	}
 	block := stream.Block{Header: entry.header}
 	if buffer != nil {
@@ -143,7 +153,7 @@ func (l *Log) readAt(p place, number uint64, buffer *[]byte) (stream.Block, erro
 			err = errChecksum
 		}
 	}
-	return block, err
+	return block, entry.bodyBytes(), err
 }
 
 // Repair stores a good copy of a block in place of a damaged one. It does

@@ -31,7 +31,7 @@ func (l *Log) Trim(beforeIndex uint64) error {
 		if err != nil {
 			return err
 		}
-		block, err := l.read(number, nil)
+		block, _, err := l.read(number, nil)
 		if err != nil {
 			return err
 		}

@@ -11,8 +11,9 @@ type Hash [32]byte
 
 // HashBody returns the hash of a block's body. The library's own Sum256 would
 // start goroutines for each block, whose wake-ups cost more than they save.
-func HashBody(body []byte) Hash {
-	root := hashTree(body, 0)
+func HashBody(body []byte) Hash { return rootHash(hashTree(body, 0)) }
+
+func rootHash(root guts.Node) Hash {
 	root.Flags |= guts.FlagRoot
 	hash := guts.WordsToBytes(guts.CompressNode(root))
 	return Hash(hash[:])

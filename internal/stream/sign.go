@@ -11,41 +11,30 @@ const (
 )
 
 // MaxHeadBytes is the size of the longest result of Signed.AppendHead.
-const MaxHeadBytes = 9*10 + sealBytes
+const MaxHeadBytes = 9*10 + 2 + sealBytes
 
 // Signed is a block as it travels between nodes.
 //
-//	epoch | header | seal | body, to the end
+//	epoch | header | layout | seal | body, to the end
 //
-// The signature covers the epoch, the header and the body's BLAKE3-256 hash.
+// The signature covers the epoch, the header, the layout and the body's BLAKE3-256 hash.
 type Signed struct {
 	Block
 	// Epoch is the history that the signing core was in. After a restore the
 	// older blocks are signed again, under the new epoch.
 	Epoch Epoch
+	Layout
 	Seal
 }
 
-// Sign signs a block of the given epoch.
+// Sign signs a block that is to be read whole. Cut signs one that is to be relayed.
 func Sign(signer *Signer, epoch Epoch, block Block) *Signed {
-	return SignHashed(signer, epoch, block, HashBody(block.Body))
-}
-
-// SignHashed is Sign for a caller that has the body's hash already.
-func SignHashed(signer *Signer, epoch Epoch, block Block, body Hash) *Signed {
-	s := &Signed{Block: block, Epoch: epoch}
-	s.Seal = signer.seal(s.statement(body))
-	return s
+	whole, _ := Cut(signer, epoch, block, Layout{Parts: PartsOf(len(block.Body))})
+	return whole
 }
 
 // Verify reports whether the holder of key signed exactly this block.
-func (s *Signed) Verify(key *Key) bool { return s.VerifyHashed(key, HashBody(s.Body)) }
-
-// VerifyHashed reports whether the holder of key signed this head, for a body
-// with that hash. It does not look at Body.
-func (s *Signed) VerifyHashed(key *Key, body Hash) bool {
-	return key.verify(s.statement(body), &s.Signature)
-}
+func (s *Signed) Verify(key *Key) bool { return key.verify(s.statement(HashBody(s.Body)), &s.Signature) }
 
 func (s *Signed) statement(body Hash) []byte {
 	b := append(make([]byte, 0, len(blockDomain)+MaxHeadBytes), blockDomain...)
@@ -54,7 +43,7 @@ func (s *Signed) statement(body Hash) []byte {
 
 func (s *Signed) appendPlace(b []byte) []byte {
 	epoch, header := s.Epoch, s.Header
-	return header.Append(epoch.Append(b))
+	return s.Layout.append(header.Append(epoch.Append(b)))
 }
 
 // AppendHead appends all of the encoding but the body, which a sender can then
@@ -66,11 +55,13 @@ func (s *Signed) AppendHead(b []byte) []byte {
 // ReadSigned reads a head and takes the rest of the input as the body, without
 // copying it. It does not verify.
 func ReadSigned(r *codec.Reader) *Signed {
-	s := &Signed{Epoch: ReadEpoch(r)}
-	s.Header = ReadHeader(r)
-	s.Seal = readSeal(r)
+	s := readHead(r)
 	if s.Body = r.Rest(); len(s.Body) > MaxBodyBytes {
 		r.Fail()
 	}
-	return s
+	return &s
+}
+
+func readHead(r *codec.Reader) Signed {
+	return Signed{Epoch: ReadEpoch(r), Block: Block{Header: ReadHeader(r)}, Layout: readLayout(r), Seal: readSeal(r)}
 }

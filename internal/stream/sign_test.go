@@ -66,15 +66,6 @@ func TestSignatureCoversEveryByte(t *testing.T) {
 	}
 }
 
-func TestAHeadCanBeCheckedAgainstAHashAlone(t *testing.T) {
-	_, public := keys(1)
-	block := signedBlock([]byte("close depot 7"))
-	head := stream.ReadSigned(codec.NewReader(block.AppendHead(nil)))
-	if !head.VerifyHashed(public, stream.HashBody(block.Body)) || head.VerifyHashed(public, stream.HashBody(nil)) {
-		t.Error("a head must verify with its body's hash and no other")
-	}
-}
-
 func FuzzReadSigned(f *testing.F) {
 	private, public := keys(1)
 	for _, form := range signedForms() {

@@ -160,6 +160,11 @@ func (h *history) ReadBlock(number uint64) (stream.Block, error) {
 	return h.blocks[number-1], nil
 }
 
+func (h *history) BodyBytes(number uint64) (int, error) {
+	block, err := h.ReadBlock(number)
+	return len(block.Body), err
+}
+
 func (h *history) FindBlock(index uint64) (uint64, error) {
 	h.mu.Lock()
 	defer h.mu.Unlock()

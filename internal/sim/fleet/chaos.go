@@ -43,7 +43,7 @@ func Chaos(seed int64) (string, Options) {
 		)
 		fmt.Fprintf(&b, "  - {at: %dms, for: %dms, do: %s}\n", random.IntN(3000), 1+random.IntN(5000), what)
 	}
-	options := Options{Lanes: 1 << random.IntN(4), Noise: time.Duration(random.IntN(3)) * time.Millisecond, Bad: map[Vice]int{}}
+	options := Options{Noise: time.Duration(random.IntN(3)) * time.Millisecond, Bad: map[Vice]int{}}
 	if vices := Vices(); random.IntN(3) == 0 {
 		options.Bad[vices[random.IntN(len(vices))]] = 1 + random.IntN(2)
 	}

@@ -28,8 +28,6 @@ const (
 
 // Options are what a scenario file cannot say.
 type Options struct {
-	// Lanes overrides gossip.DefaultLanes.
-	Lanes int
 	// BlockBytes overrides the size of the blocks under load.
 	BlockBytes int
 	// Forced holds on every node wherever no tune event does.
@@ -92,6 +90,7 @@ type fleet struct {
 	cuts     int // partitions in force
 	conns    gossip.Conn
 	wire     []byte
+	pieces   [stream.MaxParts]gossip.Piece
 	// booted is when all nodes have started, start the end of the warm-up, and
 	// stop the end of the load.
 	booted, start, stop time.Duration

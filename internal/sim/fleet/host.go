@@ -125,7 +125,7 @@ func (h *host) dispatch() {
 
 // cost returns the processor time for one end of a frame.
 func (fr *frame) cost(perKiB time.Duration) time.Duration {
-	if fr.block == nil {
+	if fr.piece == nil {
 		return messageCost
 	}
 	return blockCost + perKiB*time.Duration(fr.bytes>>10)

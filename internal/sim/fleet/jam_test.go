@@ -24,7 +24,6 @@ load: {clients: 1, sizes: [{bytes: 1024, share: 1}], rate: [{at: 0s, per_s: 4000
 `
 
 func TestHistoryGivesWayToTheLiveStreamOnAThinLink(t *testing.T) {
-	t.Skip("gossip is late here on one seed in ten, and this is one: see journal/72")
 	t.Parallel()
 	r := run(t, parse(t, edge+"events: [{at: 10s, do: join, region: edge, count: 4}]"), fleet.Options{})
 	if len(r.Violations) > 0 || r.Copies > 1.05 {

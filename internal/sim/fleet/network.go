@@ -54,10 +54,10 @@ type regionLink struct {
 	line
 }
 
-// frame is a message, a block, a tick, or with none of them the end of a connection.
+// frame is a message, a piece, a tick, or with none of them the end of a connection.
 type frame struct {
 	message  gossip.Message
-	block    *gossip.Block
+	piece    *gossip.Piece
 	tick     *gossip.Tick
 	envelope gossip.Envelope
 	bytes    int
@@ -113,7 +113,7 @@ func (e *end) send(fr frame) {
 	}
 	e.node.charge(fr.cost(sendCostPerKiB))
 	fr.bytes += frameBytes + int(recordShare*float64(fr.bytes))
-	if e.bytes += fr.bytes; fr.block != nil && e.bytes > gossip.MaxUnackedBytes*5/4 {
+	if e.bytes += fr.bytes; fr.piece != nil && e.bytes > gossip.MaxUnackedBytes*5/4 {
 		e.node.fleet.violate("%s has %d bytes on their way to %s", e.node.Name, e.bytes, e.far.node.Name)
 	}
 	e.frames = append(e.frames, fr)

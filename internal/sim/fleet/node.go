@@ -108,7 +108,7 @@ func (n *node) boot() {
 	}
 	n.silent, n.tune, n.seen, n.live = false, f.world.Tune(n.ID), gossip.Counters{}, false
 	n.life.Machine = gossip.New(0, gossip.Config{
-		Address: n.Name, Seeds: f.seeds(), Source: n.Kind == scenario.Core, Lanes: f.options.Lanes,
+		Address: n.Name, Seeds: f.seeds(), Source: n.Kind == scenario.Core,
 		Policy: n.life.policy, Rand: random, Actions: n,
 	})
 	if n.Kind == scenario.Receiver {
@@ -200,11 +200,11 @@ func (n *node) receive(e *end, fr frame) {
 	case n.vice == Deaf:
 	case fr.message != nil:
 		l.Receive(now, e.conn, fr.message)
-	case fr.block != nil && e.far.node.vice == Forger:
+	case fr.piece != nil && e.far.node.vice == Forger:
 		l.Misbehaved(now, e.conn)
-	case fr.block != nil:
-		l.held += fr.block.Size
-		l.ReceiveBlock(now, e.conn, fr.envelope, *fr.block)
+	case fr.piece != nil:
+		l.held += fr.piece.Size
+		l.ReceivePiece(now, e.conn, fr.envelope, *fr.piece)
 	case fr.tick != nil:
 		l.ReceiveTick(now, *fr.tick)
 	default:
@@ -226,7 +226,7 @@ func (n *node) send(conn gossip.Conn, fr frame) {
 func (n *node) Send(conn gossip.Conn, message gossip.Message) {
 	f := n.fleet
 	message = n.vice.distort(message)
-	f.wire = message.Append(f.wire[:0])
+	f.wire = gossip.AppendMessage(f.wire[:0], message)
 	if len(f.nodes) < decodeBelow {
 		var err error
 		if message, err = gossip.ParseMessage(f.wire); err != nil {
@@ -237,25 +237,11 @@ func (n *node) Send(conn gossip.Conn, message gossip.Message) {
 	n.send(conn, frame{message: message, bytes: len(f.wire)})
 }
 
-// SendBlock implements gossip.Actions.
-func (n *node) SendBlock(conn gossip.Conn, envelope gossip.Envelope, block gossip.Block) {
+// SendPiece implements gossip.Actions.
+func (n *node) SendPiece(conn gossip.Conn, envelope gossip.Envelope, p gossip.Piece) {
 	if n.vice != Miser && n.vice != Boaster {
-		n.send(conn, frame{block: &n.fleet.blocks[block.Number-1].Block, envelope: envelope, bytes: block.Size})
+		n.send(conn, frame{piece: &n.fleet.blocks[p.Number-1].pieces[p.Part], envelope: envelope, bytes: p.Size})
 	}
-}
-
-// Recall implements gossip.Actions. The first frame that waits is being written.
-func (n *node) Recall(conn gossip.Conn, recall func(gossip.Envelope, gossip.Block) bool) {
-	e := n.life.ends[conn]
-	begun := min(e.onWire+1, len(e.frames))
-	kept := slices.DeleteFunc(e.frames[begun:], func(fr frame) bool {
-		if fr.block == nil || !recall(fr.envelope, *fr.block) {
-			return false
-		}
-		e.bytes -= fr.bytes
-		return true
-	})
-	e.frames = e.frames[:begun+len(kept)]
 }
 
 // SendTick implements gossip.Actions.
@@ -274,11 +260,15 @@ func (n *node) Close(conn gossip.Conn) { n.life.ends[conn].close() }
 
 // Load implements gossip.Actions.
 func (n *node) Load(number uint64) {
-	n.later(diskTime, func(l *life) {
-		block := n.fleet.blocks[number-1].Block
-		l.held += block.Size
-		l.Loaded(n.clock(), block)
-	})
+	n.later(diskTime, func(l *life) { l.Loaded(n.clock(), number, l.hold(n.fleet.blocks[number-1].pieces)) })
+}
+
+// hold counts a block that is handed to the machine.
+func (l *life) hold(block gossip.Block) gossip.Block {
+	for _, p := range block {
+		l.held += p.Size
+	}
+	return block
 }
 
 // Locate implements gossip.Actions.
@@ -295,7 +285,7 @@ func (n *node) later(d time.Duration, do func(*life)) {
 func (n *node) Wake(gossip.Reader) { n.life.woken = true }
 
 // Release implements gossip.Actions.
-func (n *node) Release(block gossip.Block) { n.life.held -= block.Size }
+func (n *node) Release(p gossip.Piece) { n.life.held -= p.Size }
 
 // application is the reader on a receiver.
 type application struct {
@@ -316,12 +306,16 @@ type application struct {
 func (n *node) read() {
 	f := n.fleet
 	for !n.slow || n.readRate > 0 && n.busyUntil <= f.Now() {
-		block, ok, err := n.life.Next(n.clock(), 1)
+		pieces, err := n.life.Next(n.clock(), 1, f.pieces[:0])
 		if err != nil {
 			f.violate("%s: %v", n.Name, err)
 		}
-		if !ok {
+		if len(pieces) == 0 {
 			return
+		}
+		block := pieces[0]
+		if !slices.Equal(pieces, f.blocks[block.Number-1].pieces) {
+			f.violate("%s got block %d without all its pieces", n.Name, block.Number)
 		}
 		if n.number > 0 && block.Number != n.number+1 || block.FirstIndex != n.index {
 			f.violate("%s got block %d, from index %d, in place of index %d", n.Name, block.Number, block.FirstIndex, n.index)

@@ -37,7 +37,9 @@ type order struct {
 }
 
 type decided struct {
-	gossip.Block
+	Number, FirstIndex, Count uint64
+	Size                      int
+	pieces                    gossip.Block
 	// at is when the first core learns of it.
 	at time.Duration
 }
@@ -84,11 +86,11 @@ func (f *fleet) cutBlocks() {
 	f.chargeAgreement(interval, len(offered)-len(f.pending), bytes)
 	f.pending = offered
 	for len(f.pending) > 0 && f.Now() >= f.resumesAt {
-		block := gossip.Block{Number: uint64(len(f.blocks) + 1), FirstIndex: f.nextIndex, Size: signatureBytes}
+		block := decided{at: f.Now(), Number: uint64(len(f.blocks) + 1), FirstIndex: f.nextIndex, Size: signatureBytes}
 		for ; len(f.pending) > 0 && block.Size < 2*f.arrivals.blockBytes; f.pending = f.pending[1:] {
 			block.Count, block.Size = block.Count+1, block.Size+f.pending[0]
 		}
-		f.blocks, f.nextIndex = append(f.blocks, decided{block, f.Now()}), f.nextIndex+block.Count
+		f.blocks, f.nextIndex = append(f.blocks, f.dealt(block)), f.nextIndex+block.Count
 		if f.timing() {
 			f.streamBytes += uint64(block.Size)
 		}
@@ -96,6 +98,27 @@ func (f *fleet) cutBlocks() {
 	for _, c := range f.cores {
 		c.learn()
 	}
+}
+
+// dealt returns the next block with its pieces.
+func (f *fleet) dealt(block decided) decided {
+	body := block.Size - signatureBytes
+	layout := stream.NewLayout(body, func(n int) int {
+		if n > len(f.blocks) {
+			return stream.MaxParts
+		}
+		return len(f.blocks[len(f.blocks)-n].pieces)
+	})
+	block.Size = 0
+	for part := range layout.Parts {
+		from, to := stream.PartRange(body, part)
+		block.pieces = append(block.pieces, gossip.Piece{
+			Number: block.Number, FirstIndex: block.FirstIndex, Count: block.Count,
+			Part: part, Parts: layout.Parts, Skips: layout.Skips(part), Size: to - from + signatureBytes,
+		})
+		block.Size += to - from + signatureBytes
+	}
+	return block
 }
 
 // learn schedules a core's next block. A core hears of a decision a little after
@@ -115,9 +138,8 @@ func (n *node) learn() {
 		if n.learning = false; n.live && n.published == block.Number-1 {
 			n.published++
 			n.input(n.life, func() {
-				n.life.held += block.Size
 				n.life.SetLive(n.clock(), f.Now()-block.at < stream.Promise/2)
-				n.life.Publish(n.clock(), block.Block)
+				n.life.Publish(n.clock(), n.life.hold(block.pieces))
 				n.archive(block.Number)
 			})
 		}
@@ -142,7 +164,10 @@ func (f *fleet) tick() {
 	f.at(f.Now()+stream.Promise/2, f.tick)
 	for _, c := range f.cores {
 		if c.live {
-			tick := gossip.Tick{Stamp: uint64(f.Now()), Number: c.published}
+			tick := gossip.Tick{Stamp: uint64(f.Now()), Number: c.published, NextIndex: 1}
+			if c.published > 0 {
+				tick.NextIndex = f.blocks[c.published-1].FirstIndex + f.blocks[c.published-1].Count
+			}
 			c.input(c.life, func() { c.life.ReceiveTick(c.clock(), tick) })
 		}
 	}

@@ -116,8 +116,8 @@ func (f *fleet) count(from, to *node, fr frame) {
 	if from.Region != to.Region {
 		f.crossedBytes += uint64(fr.bytes)
 	}
-	if fr.block != nil {
-		f.blockBytes += uint64(fr.block.Size)
+	if fr.piece != nil {
+		f.blockBytes += uint64(fr.piece.Size)
 	} else if f.Now() < f.stop {
 		f.messages++
 	}

@@ -45,11 +45,12 @@ func (v Vice) distort(message gossip.Message) gossip.Message {
 		return message
 	}
 	boast := *status
-	boast.Head += 1 << (status.Sent % 24)
-	boast.Have, boast.Load, boast.Wait = gossip.Ranges{{From: 1, To: boast.Head + 1}}, 0, 0
-	boast.Routes = slices.Clone(status.Routes)
-	for lane := range boast.Routes {
-		boast.Routes[lane].Delay, boast.Routes[lane].Children = 0, 0
+	boast.Load, boast.Share, boast.Offers = 0, 100*boast.Share, slices.Clone(status.Offers)
+	for i := range boast.Offers {
+		for lane := range boast.Offers[i] {
+			r := &boast.Offers[i][lane]
+			r.From, r.Next, r.Delay, r.Queue, r.Fed = 0, r.Next+1<<(status.Sent%24), 0, 0, true
+		}
 	}
 	return &boast
 }

@@ -45,7 +45,7 @@ func (c *command) runDraws() error {
 		if err != nil {
 			return nil, err
 		}
-		options.Lanes, options.FailFast = c.Lanes, true
+		options.FailFast = true
 		return fleet.Run(s, options)
 	}, func(r *fleet.Result) {
 		if len(r.Violations) > 0 {

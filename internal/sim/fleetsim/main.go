@@ -30,7 +30,6 @@ type command struct {
 	FailFast       bool               `help:"Stop at the first violation."`
 	Seed           int64              `help:"Replace the file's seed."`
 	Receivers      int                `help:"Scale the fleet, and the counts in its events, to so many receivers."`
-	Lanes          int                `help:"Deal blocks into so many lanes."`
 	BlockKiB       int                `name:"block-kib" help:"Cut blocks of this size under load."`
 	Warmup         time.Duration      `help:"Replace the file's warm-up."`
 	Duration       time.Duration      `help:"Replace the file's duration."`
@@ -58,7 +57,7 @@ var errBroken = errors.New("a promise was broken")
 func (c *command) options() (fleet.Options, error) {
 	settings, err := forced.Parse(c.Force, 0, c.Set)
 	options := fleet.Options{
-		Lanes: c.Lanes, BlockBytes: c.BlockKiB << 10, Forced: settings, Noise: c.Noise, Processors: c.Processors,
+		BlockBytes: c.BlockKiB << 10, Forced: settings, Noise: c.Noise, Processors: c.Processors,
 		HostProcessors: c.HostProcessors, OneSeed: c.OneSeed, Bad: c.Bad, StayDead: c.StayDead, FailFast: c.FailFast,
 	}
 	if c.Trace {
@@ -81,7 +80,7 @@ func (c *command) load() (*scenario.Scenario, fleet.Options, error) {
 		text, options = fleet.Wide(c.Wide)
 	}
 	fmt.Fprintf(os.Stderr, "%s# %+v\n", text, options)
-	options.Trace, options.FailFast, options.Lanes = given.Trace, given.FailFast, cmp.Or(given.Lanes, options.Lanes)
+	options.Trace, options.FailFast = given.Trace, given.FailFast
 	s, parseErr := scenario.Parse([]byte(text))
 	return s, options, errors.Join(parseErr, err)
 }

@@ -1,0 +1,27 @@
+// Package gossip spreads the stream from the cores to every receiver. It is a pure
+// state machine: events and the time go in, and Actions come out.
+//
+// Blocks travel in pieces of bounded size, which are dealt into four lanes. A node
+// subscribes to each lane at one neighbor, its parent, from a position on. The
+// parent pushes the pieces in order, from memory or from a core's log, however old
+// they are; when its policy holds a piece back, it advertises it instead. So a
+// tree emerges for each lane, and nodes that lag together form trees in the same
+// way as those that are current.
+//
+// A track is the four subscriptions that feed the readers at one place in the
+// stream. Most nodes have one.
+//
+//	feed.go       the parent's end of a subscription: push or advertise
+//	track.go      the child's end: cursors and credit
+//	parent.go     choosing a parent, and moving to a cheaper one
+//	loss.go       noticing that a parent is dead or stuck
+//	offer.go      what a node tells its neighbors that it has
+//	peer.go       links, their round trips and acknowledgments
+//	cache.go      the pieces in memory; source.go, those in a core's log
+//	reader.go     handing whole blocks to applications
+//
+// Safety rests on little. The driver passes in only pieces that a core signed, and
+// a reader gets whole blocks by consecutive numbers, starting with one whose
+// signed header covers its index. No message and no answer of the Policy has a say
+// in that: they decide only how soon a block comes.
+package gossip

@@ -1,0 +1,202 @@
+package gossip
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// longestQuiet is the most time that a silent parent goes without a probe.
+	longestQuiet = 500 * time.Millisecond
+	// A node in need replaces a link whose answer is overdue by replaceAfter. The
+	// neighbor may be well, and only the connection forgotten by a firewall.
+	replaceAfter = 400 * time.Millisecond
+	// ancestorsTurn is how long a node leaves it to its ancestors to mend a lane.
+	ancestorsTurn = 400 * time.Millisecond
+	// stallCost is how many times its length a stall counts against a parent.
+	stallCost = 8
+	// penaltyMemory is the time in which a penalty fades to 1/e.
+	penaltyMemory = 10 * time.Second
+)
+
+func (m *Machine) timeout(p *Peer) time.Duration {
+	return clamp(m.policy.Timeout(&m.View, p), time.Millisecond, deadAfter)
+}
+
+// hear notes a sign of life.
+func (m *Machine) hear(p *Peer) {
+	if p.suspect {
+		m.policy.Misjudged(&m.View, m.Now-p.probedAt-p.Distance)
+	}
+	p.heardAt, p.probedAt, p.suspect = m.Now, 0, false
+}
+
+// expect starts the wait for a sign of life.
+func (m *Machine) expect(p *Peer) {
+	if p.probedAt == 0 {
+		p.probedAt = m.Now
+	}
+}
+
+func (m *Machine) probe(p *Peer) {
+	if p.probedAt == 0 {
+		p.probedAt, p.probe = m.Now, true
+		m.tell(p)
+	}
+}
+
+// silent reports whether a neighbor's answer is overdue.
+func (m *Machine) silent(p *Peer) bool {
+	p.suspect = p.suspect || p.probedAt > 0 && m.reached(p.probedAt+m.timeout(p))
+	return p.suspect
+}
+
+// dead reports whether a link should be closed.
+func (m *Machine) dead(p *Peer, inNeed bool) bool {
+	deaf := p.samples > 0 && m.wall-p.Status.Echo > 3*deadAfter // it talks, and hears nothing
+	return m.Now-p.heardAt > deadAfter || deaf || m.silent(p) && inNeed && m.Now-p.probedAt > m.timeout(p)+replaceAfter
+}
+
+// moved notes that a lane's cursor has moved.
+func (m *Machine) moved(l *lane) {
+	if l.probes == 0 || l.parent != nil && m.Now-l.parent.since > m.Now-l.movedAt { // not the wait for another parent
+		l.gaps.Add(min(m.Now-l.movedAt, longestQuiet))
+		if l.dueAt > 0 {
+			l.dueWaits.Add(min(m.Now-l.dueAt, longestQuiet))
+		}
+	}
+	l.movedAt, l.dueAt, l.probes = m.Now, 0, 0
+}
+
+// isDue reports that a lane's next piece is known to exist, and has room.
+func (m *Machine) isDue(l *lane) bool {
+	t, next := l.track, firstIn(l.number, l.cursor)
+	if l.parent != nil && m.starved(l) {
+		return false
+	}
+	if b := m.cache.blocks[t.frontier]; b != nil && l.cursor.block() <= t.frontier {
+		if part := int((uint64(l.number) - t.frontier) % Lanes); part < len(b.pieces) {
+			return true
+		}
+	}
+	if t.until < maxNumber {
+		return next < t.until
+	}
+	return next <= m.head || l.parent != nil && l.parent.peer.holds(l)
+}
+
+// holds reports that a neighbor's Status claims a lane's next piece.
+func (p *Peer) holds(l *lane) bool {
+	for i := range p.Status.Offers {
+		if r := &p.Status.Offers[i][l.number]; r.From <= l.cursor && r.Next.block() > firstIn(l.number, l.cursor) {
+			return true
+		}
+	}
+	return false
+}
+
+// watch is the loss timer. A parent is probed when a piece is overdue or the lane
+// is quiet for longer than usual, each time twice as late. It is lost if it does
+// not answer.
+func (m *Machine) watch(l *lane) {
+	if due := m.isDue(l); !due {
+		l.dueAt = 0
+	} else if l.dueAt == 0 {
+		l.dueAt = m.Now
+	}
+	if s := l.asked; s != nil && (m.silent(s.peer) || m.reached(s.since+8*m.timeout(s.peer))) {
+		// Neighbors fail together, so ask them all who is left, not one after another.
+		s.peer.refusedUntil[l.number] = m.Now + 8*m.timeout(s.peer)
+		m.penalize(s.peer, m.overdue(l))
+		m.unsubscribe(l, func(other *subscription) bool { return other == s })
+		for _, p := range m.Peers {
+			if m.Now-p.heardAt > longestQuiet/2 {
+				m.probe(p)
+			}
+		}
+	}
+	if l.parent == nil {
+		return
+	}
+	p := l.parent.peer
+	wait := l.gaps.Timeout() + m.timeout(p)
+	if l.dueAt > 0 {
+		wait = min(wait, max(l.dueAt-p.heardAt, 0)+l.dueWaits.Timeout()+(m.timeout(p)-p.Distance)/2)
+	}
+	if p.probedAt == 0 && m.reached(p.heardAt+min(wait<<min(l.probes, 8), longestQuiet)) {
+		l.probes++
+		m.probe(p)
+	}
+	cutOff := p.Source && !p.holds(l) && len(p.Status.Offers) > 0 && !p.Status.Offers[0][0].Fed
+	if lost := m.silent(p) || cutOff; lost != l.lost {
+		l.lost, l.reviewAt, l.turnAt = lost, m.Now, 0
+	}
+	if !l.lost && m.stuck(l) {
+		m.unfeed(l)
+	}
+}
+
+func (m *Machine) unfeed(l *lane) {
+	if r := l.route; r.Fed {
+		r.Fed = false
+		m.setRoute(l, r)
+	}
+}
+
+// stall returns for how long a lane's piece has been overdue.
+func (m *Machine) stall(l *lane) time.Duration {
+	if l.dueAt == 0 {
+		return 0
+	}
+	return max(m.Now-max(l.dueAt, l.parent.since)-l.parent.behind-l.dueWaits.Timeout()-m.timeout(l.parent.peer), 0)
+}
+
+// overdue returns what a lane's whole wait counts for, under however many parents.
+func (m *Machine) overdue(l *lane) time.Duration {
+	if l.dueAt == 0 {
+		return 0
+	}
+	return urgency(m.Now - l.dueAt)
+}
+
+// stuck reports a stall that has gone on for so long that no child should join.
+func (m *Machine) stuck(l *lane) bool { return l.dueAt > 0 && m.stall(l) > maxQueue/2 }
+
+// lateness returns what a lane's delay adds to its parent's cost. The own part is
+// the parent's fault or the link's. What all four lanes share is this node's own
+// slowness, which no other parent would cure. The inherited part comes from
+// further up, where it is for somebody else to mend first.
+func (m *Machine) lateness(l *lane, q Quote) (own, inherited time.Duration) {
+	own = urgency(max(l.debt.recent-l.track.debt.recent, 0))
+	stall := m.stall(l)
+	if p := l.parent.peer; p.Source && q.Fed || p.holds(l) && p.statusAt > l.dueAt {
+		return own + stallCost*stall, 0
+	}
+	return own, min(stall, maxQueue-min(q.Queue, maxQueue)) + stallCost*max(stall-ancestorsTurn, 0)
+}
+
+func (t *track) foremostCursor() (foremost Position) {
+	for i := range t.lanes {
+		foremost = max(foremost, t.lanes[i].cursor)
+	}
+	return foremost
+}
+
+// penalize remembers that a neighbor was slow. The fault may lie in a long link,
+// which those at the same distance are likely to share.
+func (m *Machine) penalize(slow *Peer, by time.Duration) {
+	for _, p := range m.Peers {
+		if p == slow {
+			p.penalty, p.penalizedAt = min(p.penaltyAt(m.Now)+2*by, maxSpan), m.Now
+		} else if 4*(p.Distance-slow.Distance).Abs() < slow.Distance-m.Nearest {
+			p.penalty, p.penalizedAt = max(p.penaltyAt(m.Now), by), m.Now
+		}
+	}
+}
+
+func (p *Peer) penaltyAt(now time.Duration) time.Duration {
+	if p.penalty == 0 {
+		return 0
+	}
+	return time.Duration(float64(p.penalty) * math.Exp(-float64(now-p.penalizedAt)/float64(penaltyMemory)))
+}

@@ -1,0 +1,160 @@
+package gossip
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+const (
+	// maxOffers bounds the tracks that a Status describes, and maxDepth a path.
+	maxOffers = 4
+	maxDepth  = 32
+	// maxQueue bounds the delay of queues that a route passes on. A node that is
+	// late because of its ancestors may so move to a neighbor, but never pays for
+	// a long link: that is for the node where the trouble starts. Only if that node
+	// is slow in all lanes, which no move would cure, does it say so in full.
+	maxQueue = 200 * time.Millisecond
+	// maxBehind is how far behind a child its parent may be.
+	maxBehind = 4 * time.Second
+)
+
+// Route is what a node has of one lane of one track, and how it gets more.
+type Route struct {
+	// It holds the pieces from From up to Next.
+	From, Next Position
+	// Fed says that more are coming, as far as it knows.
+	Fed bool
+	// Path names the nodes from a source down to it.
+	Path []Name
+	// Delay is that of the path's links when empty, and Queue what queues add.
+	Delay, Queue time.Duration
+	// Gateway says that its parent is on a long link.
+	Gateway bool
+}
+
+// Offer describes a track.
+type Offer [Lanes]Route
+
+func (o Offer) fed() bool { return !slices.ContainsFunc(o[:], func(r Route) bool { return !r.Fed }) }
+
+// offers describes the node's tracks, the foremost first. A source has two:
+// its log, and all runs.
+func (m *Machine) offers(most int) []Offer {
+	if m.Source {
+		log := Route{From: at(m.source.archive.First, 0), Next: at(m.head+1, 0), Fed: m.source.live && !m.leaving, Path: []Name{m.Name}}
+		runs := Route{From: at(FirstRunNumber, 0), Next: at(maxNumber, 0), Path: log.Path}
+		if m.leaving {
+			log.Queue, runs.Queue = maxSpan, maxSpan
+		}
+		return []Offer{{log, log, log, log}, {runs, runs, runs, runs}}
+	}
+	offers := make([]Offer, min(len(m.tracks), most))
+	for i := range offers {
+		t := m.tracks[i]
+		for lane := range t.lanes {
+			l := &t.lanes[lane]
+			r := &offers[i][lane]
+			*r = l.route
+			if r.From, r.Next = l.oldest, l.cursor; m.leaving || t.closing {
+				r.Queue = maxSpan
+			}
+		}
+	}
+	return offers
+}
+
+// coveringRoute returns the route that will soonest have the piece at a cursor.
+// The offers are as old as age, so those that are fed have moved on since.
+func (m *Machine) coveringRoute(offers []Offer, lane int, cursor Position, age time.Duration) (best Quote, ok bool) {
+	for i := range offers {
+		r := &offers[i][lane]
+		if cursor < r.From || (cursor.block() >= FirstRunNumber) != (r.Next.block() >= FirstRunNumber) {
+			continue
+		}
+		// Cursors move in steps of up to Lanes blocks.
+		behind := m.timeFor(cursor.block() - min(cursor.block(), r.Next.block()+2*Lanes))
+		if r.Fed {
+			behind = max(behind-age, 0)
+		}
+		if behind <= maxBehind && (!ok || behind < best.Behind) {
+			best, ok = Quote{Route: *r, Behind: behind}, true
+		}
+	}
+	return best, ok
+}
+
+// bestRoute is coveringRoute for a new child, to which a route is of use only if it
+// is fed, or has the piece already.
+func (m *Machine) bestRoute(offers []Offer, lane int, cursor Position, age time.Duration) (Quote, bool) {
+	q, ok := m.coveringRoute(offers, lane, cursor, age)
+	return q, ok && (q.Fed || q.Next.block() > firstIn(lane, cursor)) && len(q.Path) < maxDepth && q.Queue < maxSpan
+}
+
+// quote fills in what a neighbor's Status says of its load, with so many more children.
+func (p *Peer) quote(q Quote, lane, more int) Quote {
+	s := &p.Status
+	q.Load, q.Share, q.Most, q.Away = s.Load+100*more, s.Share, s.Most, !p.Source && s.Load > 0 && lane != s.Home
+	return q
+}
+
+func (m *Machine) price(q Quote, weight int) time.Duration {
+	return clamp(m.policy.Price(q, weight), 0, maxSpan)
+}
+
+// setRoute changes what a lane offers, and tells those who should know soon.
+func (m *Machine) setRoute(l *lane, r Route) {
+	was := l.route
+	if l.route = r; r.Fed != was.Fed || !slices.Equal(r.Path, was.Path) {
+		m.routeChanged()
+	} else if (r.Queue - l.toldQueue).Abs() <= m.tuning.Margin+l.toldQueue/4 {
+		return
+	}
+	l.toldQueue = r.Queue
+	for _, f := range m.uplink.feeds {
+		if f.lane == l.number {
+			m.tell(f.child)
+		}
+	}
+}
+
+// routeChanged tells the neighbors who may have passed this node over because it was not fed.
+func (m *Machine) routeChanged() {
+	for _, p := range m.Peers {
+		if p.toldUnfed || m.Source {
+			m.tell(p)
+		}
+	}
+}
+
+func (m *Machine) tellChildren() {
+	for _, f := range m.uplink.feeds {
+		m.tell(f.child)
+	}
+}
+
+// maxReferrals is how many nodes a referral names.
+const maxReferrals = 6
+
+// onRefer names the cheapest neighbors that offer what the asker wants. Those
+// about as far from this node as the asker is may well be near it, and go first.
+func (m *Machine) onRefer(asker *Peer, refer *Refer) {
+	type choice struct {
+		peer *Peer
+		cost time.Duration
+	}
+	var choices []choice
+	for _, p := range m.Peers {
+		if q, ok := m.bestRoute(p.Status.Offers, refer.Lane, refer.From, m.Now-p.statusAt); ok && p != asker && !slices.Contains(q.Path, asker.Name) {
+			choices = append(choices, choice{p, m.jitter(m.price(p.quote(q, refer.Lane, 1), 1) + 16*(p.Distance-asker.Distance).Abs())})
+		}
+	}
+	slices.SortFunc(choices, func(a, b choice) int { return cmp.Compare(a.cost, b.cost) })
+	referral := &Contacts{Referral: true}
+	for _, c := range choices[:min(len(choices), maxReferrals)] {
+		referral.List = append(referral.List, c.peer.Contact)
+	}
+	if len(referral.List) > 0 {
+		m.out.Send(asker.conn, referral)
+	}
+}

@@ -1,0 +1,290 @@
+package gossip
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+const (
+	// hopDelay is what a hop counts for, beyond its link's delay: the time to check
+	// a piece, and to send it to the other children first.
+	hopDelay = 8 * time.Millisecond
+	// A gain of urgentGain needs no second look. A parent that costs more than
+	// dearAbove, its path aside, is asked for a referral.
+	urgentGain = 150 * time.Millisecond
+	dearAbove  = 150 * time.Millisecond
+	// The time between a track's referrals doubles from the first to the second.
+	referSoonest, referLatest = 250 * time.Millisecond, 16 * time.Second
+)
+
+// tendLane runs after every event: it watches a lane's parent, renews its credit,
+// and looks for another when one is needed or due.
+func (m *Machine) tendLane(l *lane) {
+	if l.done() {
+		m.unsubscribe(l, func(*subscription) bool { return true })
+		l.orphanSince = 0
+		return
+	}
+	m.watch(l)
+	if l.parent != nil {
+		m.grant(l, l.parent.descendants)
+	}
+	// A review of a working parent can wait for the next event.
+	if needy := l.parent == nil || l.lost || l.dueAt > 0 && l.probes > 0; l.asked == nil && (needy && m.reached(l.reviewAt) || l.reviewAt <= m.Now) {
+		l.reviewAt = m.Now + m.jitter(m.tuning.Review)
+		if needy {
+			l.reviewAt = min(l.reviewAt, m.Now+m.jitter(pulseEvery))
+		}
+		if m.review(l); l.upstream() == nil {
+			m.unfeed(l)
+		}
+	}
+}
+
+// candidate is a possible parent.
+type candidate struct {
+	peer *Peer
+	// cost is its price, plus what only the child knows.
+	// path is the part of that which does not change with any load.
+	cost, price, path time.Duration
+	behind            time.Duration
+}
+
+// review asks the cheapest neighbor, if the lane has no parent of use, or if that
+// neighbor is cheaper by a margin that lasts.
+func (m *Machine) review(l *lane) {
+	weight := m.weight(l)
+	best, second := m.candidates(l, weight)
+	current, dear := never, true
+	if l.parent != nil && !l.lost {
+		current, dear = m.currentCost(l, weight)
+	}
+	if dear {
+		m.refer(l, best.peer)
+	}
+	gain, wasTempted := current-best.cost, l.tempted
+	l.tempted = best.peer != nil && gain > m.tuning.Margin+(best.cost-best.path)/4
+	if current < never || best.peer != nil {
+		l.orphanSince = 0
+	} else if l.orphanSince == 0 {
+		l.orphanSince = m.Now
+	}
+	if !l.tempted || !wasTempted && gain < urgentGain {
+		return
+	}
+	if current == never && m.waitsItsTurn(l, best.peer) {
+		return
+	}
+	// The neighbor's price may have risen since its Status. It says yes only while
+	// it is still the cheapest, within a slack that grows with each round trip lost.
+	slack := (m.tuning.Margin + 2*best.peer.Distance) << min(l.refusals, 10)
+	limit := min(second+slack, current-m.tuning.Margin) - (best.cost - best.price)
+	m.ask(l, best.peer, best.behind, limit)
+	if current == never {
+		m.follow(l)
+	}
+}
+
+// waitsItsTurn holds an orphan back before it asks across a long link. Orphans come
+// in crowds, and once one has asked, those near it can ask that one. A node with
+// little uplink waits longer, since it could feed few of them.
+func (m *Machine) waitsItsTurn(l *lane, p *Peer) bool {
+	if m.policy.Toll(&m.View, p) <= dearAbove {
+		return false
+	}
+	if l.turnAt == 0 {
+		turns := min(8*m.Nearest+pulseEvery/2, maxQueue)
+		strength := clamp(float64(m.tuning.Share)/(100*Lanes), 0.01, 16)
+		l.turnAt = m.Now + time.Duration(math.Pow(m.random.Float64(), strength/2)*float64(turns))
+	}
+	l.reviewAt = min(l.reviewAt, l.turnAt)
+	return !m.reached(l.turnAt)
+}
+
+func (m *Machine) weight(l *lane) int {
+	return clamp(m.policy.Weight(&m.View, l.number, m.descendants(l)), 1, maxWeight)
+}
+
+// candidates returns the cheapest neighbor but the parent, and the next one's cost.
+func (m *Machine) candidates(l *lane, weight int) (best candidate, second time.Duration) {
+	best.cost, second = never, never
+	for _, p := range m.Peers {
+		if p.suspect || p.samples == 0 || p.refusedUntil[l.number] > m.Now || l.parent != nil && p == l.parent.peer {
+			continue
+		}
+		q, ok := m.bestRoute(p.Status.Offers, l.number, l.cursor, m.Now-p.statusAt)
+		if !ok || slices.Contains(q.Path, m.Name) || l.lost && slices.Contains(q.Path, l.parent.peer.Name) {
+			continue
+		}
+		c := candidate{peer: p, price: m.price(m.withOwnFeeds(p, l, q), weight), behind: q.Behind}
+		c.path = time.Duration(weight)*q.Delay + m.hopCost(p, weight)
+		if c.cost = c.price + m.hopCost(p, weight) + p.penaltyAt(m.Now); c.cost < best.cost {
+			best, second = c, best.cost
+		} else {
+			second = min(second, c.cost)
+		}
+	}
+	return best, second
+}
+
+// withOwnFeeds quotes a neighbor with one more child, and with those that this
+// node has asked for and its Status cannot show yet.
+func (m *Machine) withOwnFeeds(p *Peer, l *lane, q Quote) Quote {
+	more := 1
+	for i := range l.track.lanes {
+		if s := l.track.lanes[i].asked; s != nil && s.peer == p {
+			more++
+		}
+	}
+	return p.quote(q, l.number, more)
+}
+
+func (m *Machine) hopCost(p *Peer, weight int) time.Duration {
+	return time.Duration(weight)*p.Distance/2 + clamp(m.policy.Toll(&m.View, p), 0, maxSpan)
+}
+
+// currentCost returns what a lane's parent costs, and whether that is much for one hop.
+func (m *Machine) currentCost(l *lane, weight int) (cost time.Duration, dear bool) {
+	p := l.parent.peer
+	q, ok := m.coveringRoute(p.Status.Offers, l.number, l.cursor, m.Now-p.statusAt)
+	if !ok { // a Status has room for only a few tracks
+		q.Queue = maxQueue
+	}
+	own, inherited := m.lateness(l, q)
+	q.Queue -= min(max(q.Queue-maxQueue, 0), urgency(l.track.debt.recent)) // one as slow as its parent has nothing to gain
+	cost = m.price(p.quote(q, l.number, 0), weight) + m.hopCost(p, weight) + max(own, p.penaltyAt(m.Now)) + inherited
+	return cost, cost-time.Duration(weight)*(q.Delay+p.Distance/2)-q.Queue > dearAbove
+}
+
+// refer asks the parent, or else any candidate or source, whom else a lane could ask.
+func (m *Machine) refer(l *lane, p *Peer) {
+	t := l.track
+	if l.parent != nil && !l.lost {
+		p = l.parent.peer
+	} else if i := slices.IndexFunc(m.Peers, func(p *Peer) bool { return p.Source && !p.suspect }); p == nil && i >= 0 {
+		p = m.Peers[i]
+	}
+	if p == nil || m.Now < t.referAt {
+		return
+	}
+	if t.referEvery = clamp(2*t.referEvery, referSoonest, referLatest); m.Now-t.referAt > t.referEvery/2 {
+		t.referEvery = referSoonest // all was well in between
+	}
+	t.referAt, p.referring = m.Now+m.jitter(t.referEvery), true
+	m.out.Send(p.conn, &Refer{Lane: l.number, From: l.cursor})
+}
+
+func (m *Machine) ask(l *lane, p *Peer, behind, limit time.Duration) {
+	m.lastID++
+	l.asked = &subscription{peer: p, id: m.lastID, since: m.Now, behind: behind, credit: l.room()}
+	m.expect(p)
+	m.out.Send(p.conn, &Subscribe{
+		ID: l.asked.id, Lane: l.number, From: l.cursor, Until: l.track.until, Credit: l.asked.credit,
+		Weight: m.weight(l), Limit: clamp(limit, 0, maxSpan),
+	})
+}
+
+func (m *Machine) onVerdict(p *Peer, verdict *Verdict) {
+	l, s := m.find(p, verdict.ID)
+	switch {
+	case s == nil:
+	case !verdict.Accepted:
+		// The first refusals come of old prices, which the Status before this has mended.
+		if l.refusals++; l.refusals > Lanes || s == l.parent {
+			p.refusedUntil[l.number] = m.Now + m.jitter(2*pulseEvery+p.Distance)
+		}
+		m.endSubscriptions(l, func(other *subscription) bool { return other == s })
+	case s == l.asked:
+		if old := l.parent; old != nil && old.peer != p {
+			m.leaveParent(l)
+		}
+		m.unsubscribe(l, func(other *subscription) bool { return other != s })
+		l.parent, l.asked, s.since = s, nil, m.Now
+		l.refusals, l.probes, l.turnAt, l.tempted, l.reviewAt = 0, 0, 0, false, m.Now+m.jitter(m.tuning.Review)
+		m.follow(l)
+	}
+}
+
+// leaveParent notes a move to another parent, and remembers how the old one served.
+func (m *Machine) leaveParent(l *lane) {
+	p, why := l.parent.peer, "another is cheaper"
+	q, _ := m.coveringRoute(p.Status.Offers, l.number, l.cursor, m.Now-p.statusAt)
+	if own, _ := m.lateness(l, q); l.lost {
+		why = "it stopped answering, or lost its own source"
+		m.penalize(p, max(own, m.overdue(l)))
+	} else if own > m.tuning.Margin {
+		why = "it was too slow"
+		m.penalize(p, own)
+	}
+	l.restartDebt()
+	m.counters.Switches++
+	m.decide("left the parent "+p.Address, why)
+}
+
+// unsubscribe ends the subscriptions of a lane that match, and tells their parents.
+func (m *Machine) unsubscribe(l *lane, match func(*subscription) bool) {
+	m.endSubscriptions(l, func(s *subscription) bool {
+		if !match(s) {
+			return false
+		}
+		m.out.Send(s.peer.conn, &Unsubscribe{s.id})
+		return true
+	})
+}
+
+// endSubscriptions forgets the subscriptions of a lane that match.
+func (m *Machine) endSubscriptions(l *lane, match func(*subscription) bool) {
+	if l.asked != nil && match(l.asked) {
+		if l.asked = nil; l.parent == nil || l.lost {
+			l.reviewAt = m.Now
+		}
+	}
+	if l.parent != nil && match(l.parent) {
+		l.parent, l.lost, l.reviewAt = nil, false, m.Now
+	}
+}
+
+// upstream returns the subscription by which a lane expects its pieces, or nil.
+func (l *lane) upstream() *subscription {
+	if l.parent == nil || l.lost {
+		return l.asked
+	}
+	return l.parent
+}
+
+// follow works out a lane's route from its parent's.
+func (m *Machine) follow(l *lane) {
+	up := l.upstream()
+	if up == nil {
+		return
+	}
+	p := up.peer
+	q, _ := m.coveringRoute(p.Status.Offers, l.number, l.cursor, m.Now-p.statusAt)
+	if slices.Contains(q.Path, m.Name) {
+		m.decide("left the parent "+p.Address, "the lane went round in a loop")
+		m.unsubscribe(l, func(s *subscription) bool { return s == up })
+		return
+	}
+	t := l.track
+	r := Route{
+		Fed: q.Fed || q.Next.block() > firstIn(l.number, l.cursor), Path: l.route.Path,
+		Delay: min(q.Delay+p.Distance/2+hopDelay, maxSpan), Queue: min(q.Queue+max(l.debt.recent, l.debt.mean), maxQueue) + min(urgency(t.debt.recent), maxSpan/2) - min(t.debt.recent, maxQueue),
+		Gateway: m.policy.Toll(&m.View, p) > dearAbove,
+	}
+	if r.Fed = r.Fed && (up != l.parent || !m.stuck(l)); 2*l.aheadBytes*Lanes > t.aheadBytes && t.base < t.frontier && t.currentAt > 0 && m.Now-t.currentAt < aheadFor {
+		r.Queue += maxQueue // a slow reader is about to hold the track up
+	}
+	if above := q.Path[:min(len(q.Path), maxDepth-1)]; !slices.Equal(above, r.Path[:len(r.Path)-1]) {
+		r.Path = append(slices.Clone(above), m.Name)
+	}
+	m.Gateway = m.Gateway || r.Gateway || q.Gateway
+	m.setRoute(l, r)
+}
+
+func (m *Machine) onAdvert(p *Peer, advert *Advert) {
+	if _, s := m.find(p, advert.ID); s != nil {
+		m.counters.PullsSent++
+		m.out.Send(p.conn, &Pull{s.id})
+	}
+}

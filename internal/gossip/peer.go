@@ -1,0 +1,281 @@
+package gossip
+
+import (
+	"slices"
+	"time"
+
+	"tidewater.example/tidewater/internal/estimate"
+	"tidewater.example/tidewater/internal/membership"
+)
+
+const (
+	// deadAfter is the silence that closes any link.
+	deadAfter = 8 * time.Second
+	// distanceMemory outlasts a spell of congestion, and lets a link that has
+	// become slower for good be seen as such.
+	distanceMemory = 30 * time.Second
+	// greetings is how many statuses a new link trades at once, to time itself.
+	greetings = 3
+	// overlayEvery is how often the links are reviewed, and shareEvery how often a
+	// neighbor is told of others.
+	overlayEvery = 2 * pulseEvery
+	shareEvery   = 8 * time.Second
+	// referralDials is how many nodes of a referral are called.
+	referralDials = 3
+)
+
+// neighborhood is a node's links.
+type neighborhood struct {
+	overlay *membership.Overlay
+	conns   map[Conn]*Peer
+	// strangers have not said who they are yet.
+	strangers []*Peer
+	// owed are to be sent a Status at the end of this event.
+	owed                 []*Peer
+	reviewedAt, sharedAt time.Duration
+}
+
+// link is the part of a Peer that policies do not see.
+type link struct {
+	conn    Conn
+	heardAt time.Duration
+	// Its latest Status came at statusAt, which was statusWall on the driver's clock.
+	statusAt, statusWall time.Duration
+	// beatAt is when it is next sent one.
+	beatAt                      time.Duration
+	owed, toldWanted, toldUnfed bool
+	tickStamp                   uint64
+	// samples counts its round trips. distance and offset keep the least round
+	// trip and the least one-way delay.
+	samples          int
+	distance, offset estimate.Least
+	// contacts came before the link was timed, and wait for that.
+	contacts []membership.Contact
+
+	// probedAt is when it was asked for a sign of life, or 0 once it has given one.
+	// With probe, the next Status asks. suspect says that the answer is overdue.
+	probedAt       time.Duration
+	probe, suspect bool
+	// penalty is added to its price, as of penalizedAt, for having served badly.
+	penalty, penalizedAt time.Duration
+	// refusedUntil is when it may be asked again after a refusal.
+	refusedUntil [Lanes]time.Duration
+	// referring says that it was sent a Refer and may answer.
+	referring bool
+
+	// timed await their Acks, and untimed is what was sent after the last of them.
+	timed   []timed
+	untimed timed
+	timedAt time.Duration
+	// back is the queue that its last Ack met.
+	back time.Duration
+	// leastQueue is the least that its pieces have met since it was last sent an Ack.
+	leastQueue time.Duration
+	// queue is what its latest piece met, which came at queueAt.
+	queue, queueAt time.Duration
+}
+
+// Connected reports a new connection. dialed is the address given to Dial, or
+// empty if the other side called. source says that its certificate is a core's.
+func (m *Machine) Connected(now time.Duration, conn Conn, dialed string, source bool) {
+	m.begin(now)
+	p := &Peer{link: link{conn: conn, heardAt: m.Now, leastQueue: maxSpan}}
+	p.Link = membership.Link{Contact: membership.Contact{Source: source, Distance: membership.Unknown}, Dialed: dialed}
+	m.conns[conn], m.strangers = p, append(m.strangers, p)
+	m.out.Send(conn, &Hello{Address: m.address})
+	m.out.Send(conn, &Contacts{List: m.overlay.Sample()})
+	m.sendStatus(p)
+	if len(m.strangers) > membership.MaxLinks {
+		m.disconnect(m.strangers[0])
+	}
+	m.settle()
+}
+
+// DialFailed reports that a Dial came to nothing.
+func (m *Machine) DialFailed(now time.Duration, address string) {
+	m.begin(now)
+	m.overlay.DialFailed(m.Now, address)
+	m.settle()
+}
+
+// Closed reports that a connection ended.
+func (m *Machine) Closed(now time.Duration, conn Conn) {
+	m.begin(now)
+	if p := m.conns[conn]; p != nil {
+		m.forget(p)
+	}
+	m.settle()
+}
+
+// Misbehaved reports a malformed frame or a bad signature. The machine closes
+// the connection and shuns that neighbor for a while.
+func (m *Machine) Misbehaved(now time.Duration, conn Conn) {
+	m.begin(now)
+	if p := m.conns[conn]; p != nil {
+		m.expel(p, "it sent something malformed or unsigned")
+	}
+	m.settle()
+}
+
+func (m *Machine) expel(p *Peer, why string) {
+	m.counters.Misbehaviors++
+	m.decide("shunned "+p.Address, why)
+	m.overlay.Shun(m.Now, &p.Link)
+	m.disconnect(p)
+}
+
+func (m *Machine) disconnect(p *Peer) {
+	m.forget(p)
+	m.out.Close(p.conn)
+}
+
+func (m *Machine) forget(p *Peer) {
+	is := func(other *Peer) bool { return other == p }
+	delete(m.conns, p.conn)
+	m.Peers, m.strangers, m.owed = slices.DeleteFunc(m.Peers, is), slices.DeleteFunc(m.strangers, is), slices.DeleteFunc(m.owed, is)
+	m.overlay.Remove(m.Now, &p.Link)
+	m.endFeeds(func(f *feed) bool { return f.child == p })
+	for l := range m.allLanes {
+		m.endSubscriptions(l, func(s *subscription) bool { return s.peer == p })
+	}
+}
+
+func (m *Machine) peerOf(l *membership.Link) *Peer {
+	return m.Peers[slices.IndexFunc(m.Peers, func(p *Peer) bool { return &p.Link == l })]
+}
+
+func (m *Machine) onHello(p *Peer, hello *Hello) {
+	p.Address, p.Name = hello.Address, nameOf(hello.Address)
+	m.Peers, m.strangers = append(m.Peers, p), slices.DeleteFunc(m.strangers, func(other *Peer) bool { return other == p })
+	if loser := m.overlay.Add(m.Now, &p.Link); loser != nil {
+		m.disconnect(m.peerOf(loser))
+	}
+}
+
+func (m *Machine) onContacts(p *Peer, message *Contacts) {
+	switch {
+	case message.Referral && p.referring:
+		p.referring = false
+		for _, address := range m.overlay.Meet(m.Now, &p.Link, message.List, referralDials, p.Distance) {
+			m.out.Dial(address)
+		}
+	case p.samples == 0 && len(m.Peers) > 1:
+		p.contacts = message.List
+	default:
+		m.overlay.Learn(m.Now, &p.Link, message.List)
+	}
+}
+
+func (m *Machine) onStatus(p *Peer, s *Status) {
+	m.queueOf(p, s.Sent)
+	if roundTrip := m.wall + 1 - s.Echo - s.Held; s.Echo > 0 && roundTrip >= 0 {
+		p.RoundTrips.Add(min(roundTrip, membership.Unknown))
+		p.Distance, p.samples = p.distance.Add(m.Now, min(roundTrip, membership.Unknown-1), distanceMemory), p.samples+1
+		m.Nearest = min(m.Nearest, p.Distance)
+		m.overlay.Learn(m.Now, &p.Link, p.contacts)
+		p.contacts = nil
+	}
+	p.Status, p.WantedByPeer, p.statusAt, p.statusWall = *s, s.Wanted, m.Now, m.wall
+	p.tickStamp = max(p.tickStamp, s.TickStamp)
+	if s.Probe || p.samples < greetings {
+		m.tell(p)
+	}
+	for l := range m.allLanes {
+		if l.parent == nil || l.lost {
+			l.reviewAt = min(l.reviewAt, m.Now)
+		}
+		if l.parent != nil && l.parent.peer == p {
+			m.follow(l)
+		}
+	}
+}
+
+// tell has a neighbor sent a Status at the end of this event.
+func (m *Machine) tell(p *Peer) {
+	if !p.owed {
+		p.owed, m.owed = true, append(m.owed, p)
+	}
+}
+
+func (m *Machine) sendStatuses() {
+	for _, p := range m.owed {
+		if p.owed {
+			m.sendStatus(p)
+		}
+	}
+	m.owed = m.owed[:0]
+}
+
+func (m *Machine) sendStatus(p *Peer) {
+	t := &m.tuning
+	s := &Status{
+		Sent: m.wall, Probe: p.probe, Wanted: p.Wanted, TickStamp: m.tick.Stamp, OldestIndex: m.source.archive.FirstIndex,
+		Nearest: m.Nearest, Capacity: t.Capacity, Share: t.Share, Most: t.Most, Load: m.fed(), Home: m.Home, Offers: m.offers(maxOffers),
+	}
+	if p.statusAt > 0 {
+		s.Echo, s.Held = p.Status.Sent+1, m.wall-p.statusWall
+	}
+	p.toldUnfed = len(s.Offers) == 0 || !s.Offers[0].fed()
+	p.owed, p.probe, p.toldWanted, p.beatAt = false, false, p.Wanted, m.Now+m.jitter(t.Beat)
+	m.sendTick(p)
+	m.out.Send(p.conn, s)
+}
+
+func (m *Machine) sendTick(p *Peer) {
+	if p.tickStamp < m.tick.Stamp && !p.Source {
+		p.tickStamp = m.tick.Stamp
+		m.out.SendTick(p.conn, m.tick)
+	}
+}
+
+// tendPeers sends heartbeats, closes dead links, and keeps the overlay in shape.
+func (m *Machine) tendPeers() {
+	m.Nearest = membership.Unknown
+	for _, p := range m.Peers {
+		m.Nearest = min(m.Nearest, p.Distance)
+		if p.beatAt <= m.Now || p.Wanted && !p.toldWanted {
+			m.tell(p)
+		}
+	}
+	if m.Now-m.reviewedAt < overlayEvery {
+		return
+	}
+	m.reviewedAt = m.Now
+	inNeed := m.inNeed()
+	for _, p := range slices.Concat(m.Peers, m.strangers) {
+		if p.InUse = p.Children > 0 || m.Source && p.Source; m.dead(p, inNeed) {
+			m.disconnect(p)
+		}
+	}
+	for l := range m.allLanes {
+		for s := range l.subscriptions {
+			s.peer.InUse = true
+		}
+	}
+	dials, closes := m.overlay.Review(m.Now, m.tuning.Overlay, inNeed)
+	for _, l := range closes {
+		m.disconnect(m.peerOf(l))
+	}
+	for _, address := range dials {
+		m.out.Dial(address)
+	}
+	if len(m.Peers) > 0 && m.Now-m.sharedAt >= shareEvery {
+		m.sharedAt = m.Now
+		m.out.Send(m.Peers[m.random.IntN(len(m.Peers))].conn, &Contacts{List: m.overlay.Sample()})
+	}
+}
+
+// inNeed reports that the neighbors will not do: the stream has stopped, a lane
+// has no parent, or a reader's place is unknown.
+func (m *Machine) inNeed() bool {
+	if m.Source {
+		return false
+	}
+	for l := range m.allLanes {
+		if l.orphanSince > 0 && m.Now-l.orphanSince >= pulseEvery {
+			return true
+		}
+	}
+	return m.freshAt > 0 && m.Now-m.freshAt > deadAfter/2 ||
+		slices.ContainsFunc(m.readers, func(r *reader) bool { return r.number == 0 && m.Now-r.movedAt >= overlayEvery })
+}

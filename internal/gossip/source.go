@@ -1,0 +1,144 @@
+package gossip
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// readAhead is how many of a lane's blocks are loaded before a child needs them.
+	readAhead = 4
+	// maxLoads bounds the blocks that are being read, and maxFinds the indexes
+	// that are being looked up.
+	maxLoads = 64
+	maxFinds = 64
+)
+
+// source is what only a core has.
+type source struct {
+	archive Archive
+	live    bool
+	// loading holds the blocks that are being read, with never, or that could not
+	// be, with when they may be tried again.
+	loading map[uint64]time.Duration
+	finds   []find
+}
+
+// find is a Find that waits for the log.
+type find struct {
+	asker *Peer
+	index uint64
+}
+
+// Publish spreads a source's next block. Numbers rise, and may jump.
+func (m *Machine) Publish(now time.Duration, block Block) {
+	m.begin(now)
+	m.learnHead(block[0].Number)
+	for _, piece := range block {
+		m.intake.Add(m.Now, float64(piece.Size))
+		if h := m.keep(piece, m.wall); h != nil {
+			m.flood(h, nil)
+		} else {
+			m.out.Release(piece)
+		}
+	}
+	m.makeRoom(never)
+	m.settle()
+}
+
+// SetArchive says what a source can load.
+func (m *Machine) SetArchive(archive Archive) {
+	m.source.archive = archive
+	m.learnHead(archive.Last)
+	for lane := range Lanes {
+		m.wakeFeeds(lane)
+	}
+}
+
+// SetLive says whether a source is in touch with a majority, and current.
+func (m *Machine) SetLive(now time.Duration, live bool) {
+	m.begin(now)
+	if m.source.live != live {
+		m.source.live = live
+		m.routeChanged()
+	}
+	m.settle()
+}
+
+// load reads what a feed needs next from the log.
+func (m *Machine) load(f *feed) {
+	last := f.until - 1
+	if f.cursor.block() < FirstRunNumber {
+		last = min(last, m.source.archive.Last)
+	}
+	// Only a large block has pieces in other lanes than its first's. The next block
+	// that starts in this lane says whether one lies before it.
+	next := firstIn(f.lane, f.cursor)
+	if b := m.cache.blocks[next]; next > last || b != nil && b.pieces[0] != nil {
+		for number := f.cursor.block(); number <= min(next, last); number++ {
+			m.loadBlock(number)
+		}
+	}
+	for number := next; number <= min(last, next+readAhead*Lanes); number += Lanes {
+		m.loadBlock(number)
+	}
+}
+
+func (m *Machine) loadBlock(number uint64) {
+	s := &m.source
+	if _, busy := s.loading[number]; !busy && len(s.loading) < maxLoads && number >= s.archive.First && !m.cache.whole(number) {
+		s.loading[number] = never
+		m.out.Load(number)
+	}
+}
+
+// Loaded answers a Load. The block is empty if it could not be read: then the
+// children that wait for it are sent away, to try another source.
+func (m *Machine) Loaded(now time.Duration, number uint64, block Block) {
+	m.begin(now)
+	delete(m.source.loading, number)
+	age := maxSpan
+	if number <= m.head {
+		age = m.timeFor(m.head - number)
+	}
+	for _, piece := range block {
+		if m.keep(piece, m.wall-age) == nil {
+			m.out.Release(piece)
+		}
+	}
+	if len(block) == 0 {
+		m.source.loading[number] = m.Now + 2*pulseEvery
+		m.dismiss(func(f *feed) bool {
+			return f.cursor.block() <= number && number <= firstIn(f.lane, f.cursor) && m.cache.next(f.lane, f.cursor) == nil
+		})
+	}
+	for lane := range Lanes {
+		m.wakeFeeds(lane)
+	}
+	m.makeRoom(never)
+	m.settle()
+}
+
+func (m *Machine) onFind(p *Peer, message *Find) {
+	s := &m.source
+	if !m.Source {
+		if number := m.cache.find(message.Index); number > 0 {
+			m.out.Send(p.conn, &Found{Index: message.Index, Number: number})
+		}
+	} else if f := (find{p, message.Index}); len(s.finds) < maxFinds && !slices.Contains(s.finds, f) {
+		s.finds = append(s.finds, f)
+		m.out.Locate(message.Index)
+	}
+}
+
+// Located answers a Locate, with 0 if no block holds the index.
+func (m *Machine) Located(now time.Duration, index, number uint64) {
+	m.begin(now)
+	m.source.finds = slices.DeleteFunc(m.source.finds, func(f find) bool {
+		if f.index == index && number > 0 && m.conns[f.asker.conn] == f.asker {
+			m.out.Send(f.asker.conn, &Found{Index: index, Number: number})
+		}
+		return f.index == index
+	})
+	m.settle()
+}

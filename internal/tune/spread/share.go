@@ -1,0 +1,166 @@
+package spread
+
+// The share spreads the work of relaying in proportion to the uplinks.
+//
+// Signal: how fast the uplink empties, from the time that acknowledgments take.
+// Action: the node says how many lanes it ought to feed. Each node takes in
+// gossip.Lanes, so that is the share of one with a typical uplink. The stream's
+// rate plays no part while there is room, so trees that form at night hold at peak.
+// Bound: what the uplink can carry at the rate of the node's intake, and maxShare.
+// It settles because the estimate moves only when it is clearly wrong.
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"tidewater.example/tidewater/internal/estimate"
+	"tidewater.example/tidewater/internal/gossip"
+)
+
+const (
+	maxShare = 32
+	// busyLoad is the most that the median child's parent is over its share.
+	busyLoad = 1.2
+	// A relay fills at most relayFill of its uplink, and a source, which also
+	// serves agreement and history, sourceFill.
+	relayFill, sourceFill = 0.95, 0.4
+	// sourceWeight is a source's share against that of a relay with the same uplink.
+	sourceWeight = 0.75
+	// Samples count for sampleMemory, and the latest leastSamples for ever.
+	sampleMemory             = 2 * time.Second
+	leastSamples, maxSamples = 4, 16
+	// No shorter time than leastNoise can be measured.
+	leastNoise = 200 * time.Microsecond
+	// tolerance is the factor by which an estimate must be off to be replaced.
+	tolerance = 1.3
+	// firstGuess is the capacity of an uplink that is not measured yet, in bytes a second.
+	firstGuess = 8 << 10
+	// Fillers take a hundredth of the node's intake, and one is sent at least each fillEvery.
+	fillerShare = 0.01
+	fillEvery   = time.Minute
+	// A filler occupies the uplink for about fillFor.
+	fillFor          = 20 * time.Millisecond
+	leastFillerBytes = 1 << 10
+)
+
+type sample struct {
+	at   time.Duration
+	rate float64
+}
+
+type uplink struct {
+	samples         []sample
+	capacity, share float64
+	// carried is the rate at which acknowledgments come.
+	carried estimate.Rate
+	// noise is how much round trips vary. No shorter time can be measured.
+	noise time.Duration
+	// sampledAt is when it last got a sample, or asked for a filler to get one.
+	sampledAt, filledAt time.Duration
+}
+
+func (u *uplink) add(now time.Duration, d gossip.Delivery) {
+	u.carried.Add(now, float64(d.Bytes))
+	// What took no longer than the noise shows only that the uplink is at least so fast.
+	doubt := u.noise + d.Doubt
+	rate := float64(d.AheadBytes) / max(d.Took, doubt).Seconds()
+	if sure := d.Took > 2*doubt || d.AheadBytes >= gossip.MaxFillerBytes/2 && d.Doubt < 2*u.noise; !sure {
+		if rate < u.capacity {
+			return
+		}
+		if rate = min(rate, 8*u.capacity); !d.Subscribed {
+			u.samples = nil
+		}
+	}
+	u.samples, u.sampledAt = append(u.samples[max(len(u.samples)+1-maxSamples, 0):], sample{now, rate}), now
+}
+
+func (u *uplink) tune(v *gossip.View, t *gossip.Tuning) {
+	for len(u.samples) > leastSamples && v.Now-u.samples[0].at > sampleMemory {
+		u.samples = u.samples[1:]
+	}
+	carried := u.carried.PerSecond(v.Now)
+	usual, best := u.measured()
+	u.noise, u.capacity = noiseOf(v), sticky(u.capacity, max(usual, carried))
+
+	most := max(best, carried) / max(v.IntakeRate/gossip.Lanes, 1)
+	share := u.capacity / u.perLane(v)
+	// Uplinks that differ by no more than they can be measured count as equal.
+	share = min(max(min(gossip.Lanes, share*tolerance), share/tolerance), maxShare)
+	if v.Source {
+		share = min(share*sourceWeight, sourceFill*most)
+	}
+	u.share = sticky(u.share, share)
+	t.Capacity, t.Share, t.Most = int(min(u.capacity, math.MaxInt32)), int(100*u.share), int(100*min(most*relayFill, 1e6))
+
+	bytes := min(max(u.capacity*max(fillFor, 4*u.noise).Seconds(), leastFillerBytes), gossip.MaxFillerBytes)
+	every := time.Duration(min(bytes/max(fillerShare*v.IntakeRate, 1), fillEvery.Seconds()) * float64(time.Second))
+	if len(u.samples) < leastSamples {
+		every = 0
+	}
+	// Slow children look like a slow uplink, until a filler has gone to somebody else.
+	inDoubt := v.Load > t.Most && v.Now-u.filledAt > sampleMemory/4
+	if inDoubt || v.Now-u.sampledAt >= max(every, 4*fillFor) && v.Backlog == 0 {
+		t.FillerBytes, u.sampledAt, u.filledAt = int(bytes), v.Now, v.Now
+	}
+}
+
+// measured returns the upper quartile of the samples. A slow child or a busy
+// processor makes a sample too low, and little makes one too high.
+func (u *uplink) measured() (usual, best float64) {
+	if len(u.samples) == 0 {
+		return firstGuess, firstGuess
+	}
+	rates := make([]float64, 0, maxSamples)
+	for _, s := range u.samples {
+		rates = append(rates, s.rate)
+	}
+	slices.Sort(rates)
+	return rates[(3*len(rates)-1)/4], rates[len(rates)-1]
+}
+
+func noiseOf(v *gossip.View) time.Duration {
+	spreads := make([]time.Duration, 0, 64)
+	for _, p := range v.Peers {
+		spreads = append(spreads, p.RoundTrips.Mean()-p.Distance)
+	}
+	if slices.Sort(spreads); len(spreads) == 0 {
+		return leastNoise
+	}
+	return max(spreads[len(spreads)/2], 0) + leastNoise
+}
+
+// perLane returns how much uplink the receivers around a node have for each lane
+// that is to be fed. Neighbors are a biased sample, and some of their estimates are
+// old, so it is never much more than the busy ones have in fact.
+func (u *uplink) perLane(v *gossip.View) float64 {
+	var sum, count float64
+	if !v.Source {
+		sum, count = u.capacity, 1
+	}
+	inFact := make([]float64, 0, 256)
+	for _, p := range v.Peers {
+		if s := &p.Status; !p.Source && s.Capacity > firstGuess && excess(v, p) < 2*tollScale {
+			sum, count = sum+float64(s.Capacity), count+1
+			for range min(s.Load/100, maxShare) {
+				inFact = append(inFact, float64(s.Capacity)*100/float64(s.Load))
+			}
+		}
+	}
+	perLane := u.capacity / gossip.Lanes
+	if count > 0 {
+		perLane = sum / count / gossip.Lanes
+	}
+	if slices.Sort(inFact); len(inFact) > 0 {
+		perLane = min(perLane, busyLoad*inFact[len(inFact)/2])
+	}
+	return perLane
+}
+
+func sticky(old, latest float64) float64 {
+	if math.Max(old, latest) > tolerance*math.Min(old, latest) {
+		return latest
+	}
+	return old
+}

@@ -1,0 +1,56 @@
+package spread
+
+// The window decides between pushing a piece and advertising it.
+//
+// Signal: the queue that pieces meet on their way to a neighbor, as that neighbor
+// reports it once it has checked them. So a full line, a full link and a short
+// processor all look alike.
+// Action: a piece is pushed while the bytes under way are within the link's
+// flow.Window. History also waits until the node's own uplink is nearly clear.
+// Bound: two pieces may always be under way, and never more than the machine allows.
+
+import (
+	"time"
+
+	"tidewater.example/tidewater/internal/gossip"
+	"tidewater.example/tidewater/internal/stream"
+)
+
+const (
+	// The queue that the stream may cause. History may cause less, so it gives way
+	// wherever the two meet.
+	streamQueue  = 40 * time.Millisecond
+	historyQueue = 20 * time.Millisecond
+	// A piece that has waited less than fresh is part of the stream's own flow, which
+	// is bounded by its rate. It need not wait for a window to grow.
+	fresh            = 100 * time.Millisecond
+	freshWindowBytes = 2 << 20
+	leastWindowBytes = 64 << 10
+)
+
+func isHistory(need gossip.Need) bool { return need.Waited > stream.Promise }
+
+// Push implements gossip.Policy.
+func (p *Policy) Push(v *gossip.View, to *gossip.Peer, need gossip.Need) bool {
+	if !need.Subscribed || isHistory(need) && v.Backlog > historyQueue {
+		return false
+	}
+	window := to.Window.Bytes()
+	if to.Window.Standing() < historyQueue { // nothing speaks against more
+		window = max(window, leastWindowBytes, int(v.IntakeRate/2*to.Distance.Seconds()))
+		if need.Waited < fresh {
+			window = max(window, freshWindowBytes)
+		}
+	}
+	return to.UnackedBytes < window || to.UnackedPieces < 2
+}
+
+func adjustWindow(v *gossip.View, to *gossip.Peer, d gossip.Delivery) {
+	target := streamQueue
+	if isHistory(d.Need) {
+		target = historyQueue
+	}
+	if d.Subscribed {
+		to.Window.Acked(v.Now, d.Sample, target)
+	}
+}
