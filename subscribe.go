@@ -58,6 +58,10 @@ func From(index uint64) Position { return Position{Index: index} }
 // Its field Oldest is the oldest index left.
 type TrimmedError = subscribe.TrimmedError
 
+// LostError ends a subscription whose next command is damaged on every core. Its
+// field Next is the first index after the damage.
+type LostError = subscribe.LostError
+
 // EpochError ends a subscription when the cluster was restored from a backup
 // that lacks commands the subscriber has seen. Its field FirstIndex is the first
 // index that may differ, and Epoch is the new epoch.
@@ -88,7 +92,7 @@ type Reader struct {
 // Subscribe yields every committed command from a position on, in order, and
 // waits for more. It rides out failures of nodes and links. It ends when the
 // loop is left, or after it has yielded an error: that of ctx, a
-// [*TrimmedError], an [*EpochError] or [ErrSubscriptionClosed].
+// [*TrimmedError], a [*LostError], an [*EpochError] or [ErrSubscriptionClosed].
 //
 // Each command's Data is the caller's to keep. A slow loop delays nobody else.
 func (r Reader) Subscribe(ctx context.Context, from Position) iter.Seq2[Command, error] {

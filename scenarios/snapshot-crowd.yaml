@@ -2,7 +2,7 @@
 name: snapshot-crowd
 seed: 17
 warmup: 15s
-duration: 70s
+duration: 80s
 regions:
   east:    {cores: 3, receivers: 6}
   central: {cores: 2, receivers: 6}
@@ -25,7 +25,7 @@ load:
   rate:
     - {at: 0s, per_s: 1000}
 events:
-  - {at: 10s, do: join, region: west, count: 100}
+  - {at: 25s, do: join, region: west, count: 100}
 targets:
   snapshots.core_copies: 3
   snapshots.load_ratio: 2

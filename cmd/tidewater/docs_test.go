@@ -20,11 +20,15 @@ func needs(t *testing.T, tools ...string) {
 	}
 }
 
-// TestAPIDocs runs the console blocks of docs/api.md as one session of a shell.
-func TestAPIDocs(t *testing.T) {
+func TestAPIDocs(t *testing.T) { runConsoleBlocks(t, "api.md") }
+
+func TestSnapshotDocs(t *testing.T) { runConsoleBlocks(t, "snapshots.md") }
+
+// runConsoleBlocks runs those of a page as one session of a shell.
+func runConsoleBlocks(t *testing.T, name string) {
 	needs(t, "bash", "curl", "jq", "node")
 	var script, want strings.Builder
-	page := string(must(os.ReadFile("../../docs/api.md"))(t))
+	page := string(must(os.ReadFile("../../docs/" + name))(t))
 	for _, block := range regexp.MustCompile("(?s)```console\n(.*?)```").FindAllStringSubmatch(page, -1) {
 		for line := range strings.Lines(block[1]) {
 			if command, ok := strings.CutPrefix(line, "$ "); ok {

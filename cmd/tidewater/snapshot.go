@@ -37,6 +37,9 @@ func (c *publishCommand) Run(ctx context.Context) error {
 			return err
 		}
 		defer func() { _ = state.Close() }()
+		if info, err := state.Stat(); err == nil && info.IsDir() {
+			return fmt.Errorf("%s is a folder; pack it into one file", c.File)
+		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
 	defer cancel()

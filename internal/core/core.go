@@ -73,6 +73,8 @@ type Core struct {
 	synced chan int
 	blocks chan sequencer.Cut
 	news   chan news
+	// wanted has a damaged block that a reader waits for.
+	wanted chan uint64
 	// unwritten, held back since unwrittenAt, belongs to the machine's goroutine.
 	unwritten   []record.Record
 	unwrittenAt time.Duration
@@ -107,7 +109,7 @@ func Start(ctx context.Context, config Config) (_ *Core, err error) {
 	c := &Core{
 		config: config, names: credentials.CoreNames(), self: credentials.Self().Core, start: time.Now(),
 		inbox: make(chan received, inboxMessages), writes: newQueue[write](), synced: make(chan int, 1),
-		blocks: make(chan sequencer.Cut, publishBlocks), news: make(chan news, newsLines), done: make(chan struct{}),
+		blocks: make(chan sequencer.Cut, publishBlocks), news: make(chan news, newsLines), wanted: make(chan uint64, 1), done: make(chan struct{}),
 	}
 	if err := c.openLog(); err != nil {
 		return nil, err
@@ -134,7 +136,7 @@ func Start(ctx context.Context, config Config) (_ *Core, err error) {
 	c.links = newLinks(c.node, config.Cores, c.receive)
 	c.keeper = c.newKeeper()
 	c.history = newHistory(c.log, c.links, c.node.Logger(), c.now)
-	c.relay, err = relay.Start(ctx, relay.Config{Node: c.node, Seeds: c.links.addresses(), Policy: config.Gossip, History: withSnapshots{c.history, c.keeper}})
+	c.relay, err = relay.Start(ctx, relay.Config{Node: c.node, Seeds: c.links.addresses(), Policy: config.Gossip, History: readerHistory{c.history, c}})
 	if err != nil {
 		c.node.Close()
 		return nil, err
@@ -146,6 +148,7 @@ func Start(ctx context.Context, config Config) (_ *Core, err error) {
 	c.node.Describe(c.describe)
 	c.node.Describe(c.keeper.Describe)
 	c.keeper.Mount()
+	c.mountLoss()
 	c.fleet = fleet.NewView(c.node, fleet.ViewConfig{Cores: config.Cores, DataDir: config.DataDir, Progress: c.relay.Progress()})
 	c.node.HandleTrim(c.trim)
 	c.ctx, c.stop = context.WithCancelCause(context.WithoutCancel(ctx))
@@ -199,7 +202,7 @@ func (c *Core) now() time.Duration { return time.Since(c.start) }
 func (c *Core) run() {
 	defer close(c.done)
 	var group sync.WaitGroup
-	for _, job := range []func(context.Context){c.agree, c.write, c.publish, c.keepHouse, c.logNews, c.links.run, c.history.run, c.keeper.Run, c.scrubSnapshots, c.fleet.Run} {
+	for _, job := range []func(context.Context){c.agree, c.write, c.publish, c.keepHouse, c.logNews, c.links.run, c.history.run, c.keeper.Run, c.scrubSnapshots, c.watchLosses, c.fleet.Run} {
 		group.Go(func() { job(c.ctx) })
 	}
 	<-c.ctx.Done()

@@ -28,17 +28,25 @@ func (c *Core) newKeeper() *snapshot.Keeper {
 	})
 }
 
-// withSnapshots is the history as gossip sees it, in which snapshots' pieces are blocks.
-type withSnapshots struct {
+// readerHistory is the history as gossip and subscribers see it, in which snapshots' pieces are blocks.
+type readerHistory struct {
 	*history
-	keeper *snapshot.Keeper
+	core *Core
 }
 
-func (h withSnapshots) ReadBlock(number uint64) (stream.Block, error) {
+func (h readerHistory) ReadBlock(number uint64) (stream.Block, error) {
 	if stream.IsPiece(number) {
-		return h.keeper.ReadBlock(number)
+		return h.core.keeper.ReadBlock(number)
 	}
-	return h.history.ReadBlock(number)
+	block, err := h.history.ReadBlock(number)
+	h.core.noteWanted(err)
+	return block, err
+}
+
+func (h readerHistory) FindBlock(index uint64) (uint64, error) {
+	number, err := h.history.FindBlock(index)
+	h.core.noteWanted(err)
+	return number, err
 }
 
 // retain applies the retention. It returns the index of the snapshot that holds it back, or 0.

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"testing/iotest"
@@ -15,6 +16,7 @@ import (
 	"tidewater.example/tidewater"
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/admin"
+	"tidewater.example/tidewater/internal/core"
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/record"
 	"tidewater.example/tidewater/internal/store"
@@ -294,5 +296,60 @@ func TestRestoreCarriesTheSnapshotOfItsBackupAndNoLaterOne(t *testing.T) {
 	_, _, err = c.firstCommand(c.addresses[0], undone, tidewater.Reader.FromSnapshot)
 	if _, ok := errors.AsType[*tidewater.EpochError](err); !ok {
 		t.Fatalf("a reader of the undone history got %v", err)
+	}
+}
+
+func TestRetentionStopsAtTheSnapshotAndSaysSo(t *testing.T) {
+	c := newCluster(t, 1)
+	restart := func(retain store.Retention, past bool) {
+		c.must(c.cores[0].Close())
+		config := c.config(0)
+		config.Retain, config.RetainPastSnapshot = retain, past
+		var err error
+		c.cores[0], err = core.Start(c.ctx, config)
+		c.must(err)
+		c.awaitReady(0)
+	}
+	client := c.dial()
+	for range 4 { // Each start begins a segment.
+		c.submitApart(client, 2)
+		restart(store.Retention{}, false)
+	}
+	c.publish(client, 3, []byte("state"))
+	restart(store.Retention{Bytes: 1}, false)
+	held := func(s *v1.NodeStatus) bool {
+		return strings.Contains(strings.Join(s.GetWarnings(), ""), "snapshot is only at index")
+	}
+	c.await(0, "it warns", func(s *v1.NodeStatus) bool { return held(s) && s.GetOldestIndex() == 3 })
+	c.wantSnapshot(c.addresses[0], 3, []byte("state"))
+	c.publish(client, 6, nil)
+	c.await(0, "it follows the snapshot", func(s *v1.NodeStatus) bool { return s.GetOldestIndex() == 7 })
+	restart(store.Retention{Bytes: 1}, true)
+	c.await(0, "it passes the snapshot", func(s *v1.NodeStatus) bool { return !held(s) && s.GetOldestIndex() == 9 })
+}
+
+func TestAReaderLeavesASnapshotThatIsReplacedMidway(t *testing.T) {
+	c := newCluster(t, 1)
+	client := c.dial()
+	c.submit(client, 9, 1)
+	c.publish(client, 2, randomState(40<<20)) // more than the connection's buffers take
+	var seen []uint64
+	source := c.subscriber(c.addresses...).FromSnapshot(func(s tidewater.Snapshot, state io.Reader) error {
+		if seen = append(seen, s.Index); s.Index == 2 {
+			c.publish(client, 7, []byte("newer"))
+			c.must(c.cores[0].Close()) // A start frees all older snapshots.
+			c.start(0)
+		}
+		_, err := io.Copy(io.Discard, state)
+		if (err != nil) != (s.Index == 2) {
+			t.Errorf("reading the snapshot at index %d: %v", s.Index, err)
+		}
+		return err
+	})
+	for command, err := range source.Subscribe(c.ctx, tidewater.Position{}) {
+		if err != nil || command.Index != 8 || !slices.Equal(seen, []uint64{2, 7}) {
+			t.Fatalf("got index %d after the snapshots %v: %v", command.Index, seen, err)
+		}
+		break
 	}
 }

@@ -271,3 +271,16 @@ func TestARunThatCannotWorkSaysWhy(t *testing.T) {
 		t.Errorf("got %v after\n%s", err, &progress)
 	}
 }
+
+func TestDepotsEndInOneStateWithOrWithoutASnapshot(t *testing.T) {
+	cfg := configure(t, lightLoad+`
+duration: 4s
+snapshots: {mib: 1, every: 500ms, trim: true}
+events: [{at: 3s, do: join, count: 2}]`)
+	if _, err := Run(t.Context(), cfg); err != nil {
+		t.Fatal(err)
+	}
+	if s := judge(t, cfg, cfg.Out).Snapshots; s.Published == 0 || s.Loaded < 2 {
+		t.Errorf("got %+v", s)
+	}
+}

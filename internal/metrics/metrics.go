@@ -37,6 +37,10 @@ func (c statusCollector) Collect(out chan<- prometheus.Metric) {
 	m.gauge("revocations", "Revoked names that the node knows of.", float64(s.GetRevocations()))
 	m.gauge("last_index", "The last index decided or ready for delivery.", float64(s.GetLastIndex()))
 	m.gauge("oldest_index", "The oldest index that the node holds.", float64(s.GetOldestIndex()))
+	if s.GetAgreement() != nil {
+		m.gauge("snapshot_index", "The index of the newest snapshot that the core holds, or 0.", float64(s.GetSnapshotIndex()))
+		m.gauge("snapshot_bytes", "The size of that snapshot.", float64(s.GetSnapshotBytes()))
+	}
 	m.gauge("lag_blocks", "Blocks that a core lacks, or that a receiver has yet to hand to its slowest subscription.", float64(s.GetLagBlocks()))
 	m.gauge("lag_seconds", "The time since fresh word from the cores or, if longer, the lag of a core or of a receiver's slowest subscription.", s.GetLagSeconds())
 

@@ -154,7 +154,7 @@ func (a *attempts) final(err error) error {
 		return a.failure
 	}
 	if final := subscribe.FinalError(err, a.next); final != nil {
-		return final
+		return fmt.Errorf("the snapshot does not fit the cluster's history: %w", final)
 	}
 	if e, ok := errors.AsType[*connect.Error](err); ok && connect.IsWireError(err) {
 		for _, cause := range []error{ErrOutdated, ErrAhead, ErrInvalid} {

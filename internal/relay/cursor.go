@@ -56,6 +56,9 @@ func (c *cursor) Block(ctx context.Context, at subscribe.Position) (*stream.Sign
 		if block == nil && err == nil {
 			block = c.idle(at)
 		}
+		if block == nil {
+			err = r.explain(at, err)
+		}
 		if block != nil || err != nil {
 			return block, err
 		}

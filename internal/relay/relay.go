@@ -54,6 +54,7 @@ type Relay struct {
 	transitBytes atomic.Int64
 	// snapshotBytes counts the pieces that were sent.
 	snapshotBytes atomic.Uint64
+	loss          atomic.Pointer[loss]
 
 	mu       sync.Mutex // guards all below
 	closed   bool

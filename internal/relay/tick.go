@@ -27,6 +27,7 @@ func (r *Relay) receiveTick(now time.Duration, t stream.Tick) {
 		s.clockLead = max(s.clockLead, time.Until(time.Unix(0, int64(t.Stamp))))
 	} else if t.Stamp > r.tick.Stamp {
 		r.offer.hear(now, t)
+		r.hearLoss(t.Lost)
 		r.takeTick(now, t)
 	}
 }
@@ -50,5 +51,5 @@ func (r *Relay) remind(l *link, stamp uint64) {
 func (s *source) tick(now time.Duration) {
 	r := s.relay
 	stamp := max(uint64(time.Now().Add(s.clockLead).UnixNano()), r.tick.Stamp+1)
-	r.takeTick(now, stream.SignTick(r.credentials().StreamSigner(), stream.Tick{Epoch: r.epoch, Last: r.head, NextIndex: max(r.nextIndex, 1), Stamp: stamp, Snapshot: r.offer.Snapshot}))
+	r.takeTick(now, stream.SignTick(r.credentials().StreamSigner(), stream.Tick{Epoch: r.epoch, Last: r.head, NextIndex: max(r.nextIndex, 1), Stamp: stamp, Snapshot: r.offer.Snapshot, Lost: r.lost()}))
 }

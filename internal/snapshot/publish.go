@@ -36,7 +36,7 @@ func (u *upload) Read(p []byte) (int, error) {
 	if u.size += int64(n); u.size > stream.MaxSnapshotBytes {
 		return 0, publish.ErrTooLarge
 	}
-	if err != nil && err != io.EOF { // a wrapped EOF is a lost connection
+	if err != nil && err != io.EOF { //nolint:errorlint // a wrapped EOF is a lost connection
 		err = fmt.Errorf("the snapshot was cut short after %d bytes: %w", u.size, err)
 	}
 	return n, err

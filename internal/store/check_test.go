@@ -117,3 +117,27 @@ func TestMarkLeftInAnotherFolderProvesNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestDamageHidesOnlyItsOwnIndexes(t *testing.T) {
+	eachSeed(t, 200, func(r *rig) {
+		r.fill(60)
+		for name, data := range r.fs.Snapshot("/data") {
+			if strings.HasSuffix(name, ".log") && r.rng.IntN(2) == 0 {
+				for range 10 {
+					r.fs.Spoil("/data/"+name, r.rng.IntN(len(data)))
+				}
+			}
+		}
+		for n := r.log.Oldest().Number; n <= r.log.Last().Number; n++ {
+			want := r.blocks[n].Header
+			if want.Count == 0 {
+				continue
+			}
+			if lost, damaged := r.log.Unreadable(n); damaged && (lost.First > want.FirstIndex || lost.Next < want.NextIndex()) {
+				r.t.Fatalf("block %+v takes %+v with it", want, lost)
+			} else if got, err := r.log.FindBlock(want.FirstIndex); got != n && (!damaged || err == nil) {
+				r.t.Fatalf("the index of block %+v is found in %d: %v", want, got, err)
+			}
+		}
+	})
+}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -56,17 +57,58 @@ func (l *Log) FindBlock(index uint64) (uint64, error) {
 	}
 	for low < high {
 		middle := low + (high-low)/2
-		b, _, err := l.read(middle, nil)
-		if err != nil {
-			return 0, err
+		// Damage must hide no block but its own, so it takes the good ones on either side.
+		after, err := l.nearest(middle, +1, high)
+		before := after
+		if err == nil && after.Number != middle {
+			before, err = l.nearest(middle, -1, low)
 		}
-		if b.NextIndex() > index {
-			high = middle
-		} else {
-			low = middle + 1
+		switch {
+		case err != nil:
+			return 0, err
+		case after.Number > 0 && after.NextIndex() <= index:
+			low = after.Number + 1
+		case after.Number > 0 && after.FirstIndex <= index:
+			return after.Number, nil
+		case before.Number > 0 && before.NextIndex() > index:
+			high = before.Number
+		default:
+			_, _, err := l.read(max(before.Number+1, low), nil)
+			if err != nil {
+				return 0, err
+			}
 		}
 	}
 	return low, nil
+}
+
+// nearest returns the first header that is not damaged, from a block on in steps of
+// +1 or -1 up to the block end. It is zero if there is none.
+func (l *Log) nearest(number uint64, step int64, end uint64) (stream.Header, error) {
+	for ; ; number += uint64(step) {
+		if b, _, err := l.read(number, nil); !errors.Is(err, ErrDamaged) {
+			return b.Header, err
+		} else if number == end {
+			return stream.Header{}, nil
+		}
+	}
+}
+
+// Unreadable returns the indexes that a damaged block takes with it: its own, or, if
+// not even its header is left, all between the good headers around it.
+func (l *Log) Unreadable(number uint64) (lost stream.Indexes, damaged bool) {
+	if _, err := l.ReadBlock(number); !errors.Is(err, ErrDamaged) {
+		return lost, false
+	}
+	base, last := l.Base().Header, l.Last()
+	before, beforeErr := l.nearest(number, -1, base.Number+1)
+	after, afterErr := l.nearest(number, +1, last.Number)
+	if lost = (stream.Indexes{First: cmp.Or(before, base).NextIndex(), Next: cmp.Or(after.FirstIndex, last.NextIndex())}); after.Number == number {
+		lost = stream.Indexes{First: after.FirstIndex, Next: after.NextIndex()}
+	}
+	// A reader at the next index cannot get past an empty block either.
+	lost.Next = max(lost.Next, lost.First+1)
+	return lost, beforeErr == nil && afterErr == nil
 }
 
 // place is where to look for a block.

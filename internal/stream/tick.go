@@ -5,7 +5,7 @@ import "tidewater.example/tidewater/internal/codec"
 // Tick says how far the stream reaches. Cores that are in touch with a majority
 // sign one now and then, so that a node can tell an idle stream from a lost one.
 //
-//	epoch | last uvarint | next index uvarint | stamp uvarint | snapshot | seal
+//	epoch | last uvarint | next index uvarint | stamp uvarint | snapshot | lost: first, next uvarint | seal
 type Tick struct {
 	Epoch Epoch
 	// Last is the number of the newest block, or 0 before the first.
@@ -17,8 +17,13 @@ type Tick struct {
 	Stamp uint64
 	// Snapshot is the newest that the core holds, if any.
 	Snapshot Snapshot
+	// Lost are commands, if any, that a reader has lately wanted and no core has.
+	Lost Indexes
 	Seal
 }
+
+// Indexes are those from First up to, but without, Next.
+type Indexes struct{ First, Next uint64 }
 
 // SignTick returns t with its signature.
 func SignTick(signer *Signer, t Tick) Tick {
@@ -33,7 +38,7 @@ func (t Tick) Verify(key *Key) bool {
 
 func (t Tick) appendFields(b []byte) []byte {
 	b = codec.AppendUint(codec.AppendUint(codec.AppendUint(t.Epoch.Append(b), t.Last), t.NextIndex), t.Stamp)
-	return t.Snapshot.Append(b)
+	return codec.AppendUint(codec.AppendUint(t.Snapshot.Append(b), t.Lost.First), t.Lost.Next)
 }
 
 // Append appends the encoding of t.
@@ -41,7 +46,7 @@ func (t Tick) Append(b []byte) []byte { return t.appendSeal(t.appendFields(b)) }
 
 // ReadTick reads what Tick.Append wrote. It does not verify.
 func ReadTick(r *codec.Reader) Tick {
-	t := Tick{Epoch: ReadEpoch(r), Last: r.Uint(), NextIndex: r.Uint(), Stamp: r.Uint(), Snapshot: ReadSnapshot(r)}
+	t := Tick{Epoch: ReadEpoch(r), Last: r.Uint(), NextIndex: r.Uint(), Stamp: r.Uint(), Snapshot: ReadSnapshot(r), Lost: Indexes{r.Uint(), r.Uint()}}
 	t.Seal = readSeal(r)
 	return t
 }

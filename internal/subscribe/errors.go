@@ -17,6 +17,9 @@ func ToConnect(err error) error {
 	if e, ok := errors.AsType[*EpochError](err); ok {
 		return withDetail(connect.NewError(connect.CodeFailedPrecondition, e), &v1.EpochChanged{Epoch: e.Epoch, FirstIndex: e.FirstIndex})
 	}
+	if e, ok := errors.AsType[*LostError](err); ok {
+		return withDetail(connect.NewError(connect.CodeDataLoss, e), &v1.Lost{NextIndex: e.Next})
+	}
 	if errors.Is(err, ErrTooMany) {
 		return connect.NewError(connect.CodeResourceExhausted, err)
 	}
@@ -44,6 +47,8 @@ func FinalError(err error, at Position) error {
 		switch v := value.(type) {
 		case *v1.Trimmed:
 			return &TrimmedError{Index: at.Index, Oldest: v.GetOldestIndex()}
+		case *v1.Lost:
+			return &LostError{Index: at.Index, Next: v.GetNextIndex()}
 		case *v1.EpochChanged:
 			return &EpochError{Was: at.Epoch, Epoch: v.GetEpoch(), FirstIndex: v.GetFirstIndex()}
 		}

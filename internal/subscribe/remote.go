@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -38,6 +39,8 @@ type Remote struct {
 	Logger      *slog.Logger
 	// Life ends all cursors with ErrClosed.
 	Life context.Context
+
+	asked atomic.Uint32 // counts the calls of NewestSnapshot
 
 	polling sync.Once
 }

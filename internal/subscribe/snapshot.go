@@ -82,9 +82,10 @@ type loader struct {
 	from Snapshots
 	// choosing says that the newest snapshot is to be considered before any command.
 	choosing bool
-	// trimmed, since trimmedAt, is why commands will not do. It is nil if they would.
-	trimmed   *TrimmedError
-	trimmedAt time.Time
+	// gap, since gapAt, is why commands will not do before the index gapEnd. It is nil if they would.
+	gap    error
+	gapEnd uint64
+	gapAt  time.Time
 
 	// The snapshot being loaded, its next piece, and the hash of those before.
 	snapshot Snapshot
@@ -121,10 +122,14 @@ func (s *Subscription) nextOrPiece(ctx context.Context) (Run, error) {
 		default:
 			l.close()
 			run, err := s.next(ctx)
-			if l.trimmed, l.choosing = errors.AsType[*TrimmedError](err); !l.choosing {
+			if trimmed, ok := errors.AsType[*TrimmedError](err); ok {
+				l.gapEnd = trimmed.Oldest
+			} else if lost, ok := errors.AsType[*LostError](err); ok {
+				l.gapEnd = lost.Next
+			} else {
 				return run, err
 			}
-			l.trimmedAt = time.Now()
+			l.choosing, l.gap, l.gapAt = true, err, time.Now()
 		}
 	}
 }
@@ -136,10 +141,10 @@ func (l *loader) choose(ctx context.Context, at Position) error {
 	if err != nil {
 		return err
 	}
-	if newest.Index < at.Index || newest.Epoch < at.Epoch || l.trimmed != nil && newest.Index+1 < l.trimmed.Oldest {
-		if l.trimmed != nil && time.Since(l.trimmedAt) > stream.Promise {
-			return l.trimmed
-		} else if l.trimmed != nil {
+	if newest.Index < at.Index || newest.Epoch < at.Epoch || newest.Index+1 < l.gapEnd {
+		if l.gap != nil && time.Since(l.gapAt) > stream.Promise {
+			return l.gap
+		} else if l.gap != nil {
 			return wake.After(ctx, stream.Promise/20)
 		}
 		newest = Snapshot{}
@@ -161,7 +166,7 @@ func (l *loader) load(ctx context.Context, at *Position) (_ *Piece, err error) {
 	}
 	piece, epoch, err := readPiece(ctx, l.cursor, l.snapshot, l.place)
 	if isA[*TrimmedError](err) || isA[*EpochError](err) {
-		l.choosing, l.trimmedAt = true, time.Now()
+		l.choosing, l.gapAt = true, time.Now()
 		return nil, wake.After(ctx, stream.Promise/20)
 	}
 	if err == nil {

@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"connectrpc.com/connect"
 
@@ -99,12 +100,14 @@ func (h Handler) ReadSnapshot(ctx context.Context, req *connect.Request[v1.ReadS
 func (r *Remote) OpenPieces() (Cursor, error) { return r.Open() }
 
 // NewestSnapshot asks the nodes in turn, and prefers one that is in touch with the
-// cores. It need not trust the answer: the pieces' signatures cover it.
+// cores. It need not trust the answer: the pieces' signatures cover it. Each call begins
+// at another node, so one that names a snapshot which nobody has holds up no reader.
 func (r *Remote) NewestSnapshot(ctx context.Context) (Snapshot, error) {
+	first := int((r.asked.Add(1) - 1) % uint32(len(r.URLs)))
 	for round := 0; ; round++ {
 		var best *Snapshot
 		refusals := 0
-		for _, url := range r.URLs {
+		for _, url := range slices.Concat(r.URLs[first:], r.URLs[:first]) {
 			newest, stale, err := r.askNewest(ctx, url)
 			switch {
 			case ctx.Err() != nil:

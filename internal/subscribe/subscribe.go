@@ -35,6 +35,16 @@ func (e *TrimmedError) Error() string {
 	return fmt.Sprintf("index %d was trimmed: the oldest index left is %d", e.Index, e.Oldest)
 }
 
+// LostError says that the command that was asked for is damaged on every core.
+type LostError struct {
+	// Index was asked for, and Next is the first index after the damage.
+	Index, Next uint64
+}
+
+func (e *LostError) Error() string {
+	return fmt.Sprintf("index %d is lost: no core has a good copy of it; the log goes on at %d", e.Index, e.Next)
+}
+
 // EpochError says that the cluster was restored or formatted, and that the
 // subscriber may have applied commands that the new history lacks.
 type EpochError struct {

@@ -836,6 +836,52 @@ func (x *Trimmed) GetOldestIndex() uint64 {
 	return 0
 }
 
+// Lost says that the index that was asked for is damaged on every core. It comes with DATA_LOSS.
+type Lost struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The first index after the damage.
+	NextIndex     uint64 `protobuf:"varint,1,opt,name=next_index,json=nextIndex,proto3" json:"next_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Lost) Reset() {
+	*x = Lost{}
+	mi := &file_tidewater_v1_subscribe_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Lost) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Lost) ProtoMessage() {}
+
+func (x *Lost) ProtoReflect() protoreflect.Message {
+	mi := &file_tidewater_v1_subscribe_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Lost.ProtoReflect.Descriptor instead.
+func (*Lost) Descriptor() ([]byte, []int) {
+	return file_tidewater_v1_subscribe_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Lost) GetNextIndex() uint64 {
+	if x != nil {
+		return x.NextIndex
+	}
+	return 0
+}
+
 // EpochChanged says that the cluster was restored from a backup.
 type EpochChanged struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -849,7 +895,7 @@ type EpochChanged struct {
 
 func (x *EpochChanged) Reset() {
 	*x = EpochChanged{}
-	mi := &file_tidewater_v1_subscribe_proto_msgTypes[13]
+	mi := &file_tidewater_v1_subscribe_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -861,7 +907,7 @@ func (x *EpochChanged) String() string {
 func (*EpochChanged) ProtoMessage() {}
 
 func (x *EpochChanged) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_subscribe_proto_msgTypes[13]
+	mi := &file_tidewater_v1_subscribe_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -874,7 +920,7 @@ func (x *EpochChanged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochChanged.ProtoReflect.Descriptor instead.
 func (*EpochChanged) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_subscribe_proto_rawDescGZIP(), []int{13}
+	return file_tidewater_v1_subscribe_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *EpochChanged) GetEpoch() uint64 {
@@ -957,7 +1003,10 @@ const file_tidewater_v1_subscribe_proto_rawDesc = "" +
 	"\x04data\x18\x04 \x01(\fR\x04data\x12.\n" +
 	"\x04time\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\",\n" +
 	"\aTrimmed\x12!\n" +
-	"\foldest_index\x18\x01 \x01(\x04R\voldestIndex\"E\n" +
+	"\foldest_index\x18\x01 \x01(\x04R\voldestIndex\"%\n" +
+	"\x04Lost\x12\x1d\n" +
+	"\n" +
+	"next_index\x18\x01 \x01(\x04R\tnextIndex\"E\n" +
 	"\fEpochChanged\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vfirst_index\x18\x02 \x01(\x04R\n" +
@@ -981,7 +1030,7 @@ func file_tidewater_v1_subscribe_proto_rawDescGZIP() []byte {
 	return file_tidewater_v1_subscribe_proto_rawDescData
 }
 
-var file_tidewater_v1_subscribe_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_tidewater_v1_subscribe_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_tidewater_v1_subscribe_proto_goTypes = []any{
 	(*SubscribeRequest)(nil),       // 0: tidewater.v1.SubscribeRequest
 	(*SubscribeResponse)(nil),      // 1: tidewater.v1.SubscribeResponse
@@ -996,28 +1045,29 @@ var file_tidewater_v1_subscribe_proto_goTypes = []any{
 	(*ReadSnapshotResponse)(nil),   // 10: tidewater.v1.ReadSnapshotResponse
 	(*Command)(nil),                // 11: tidewater.v1.Command
 	(*Trimmed)(nil),                // 12: tidewater.v1.Trimmed
-	(*EpochChanged)(nil),           // 13: tidewater.v1.EpochChanged
-	(SnapshotUse)(0),               // 14: tidewater.v1.SnapshotUse
-	(*SnapshotPiece)(nil),          // 15: tidewater.v1.SnapshotPiece
-	(*timestamppb.Timestamp)(nil),  // 16: google.protobuf.Timestamp
-	(*Snapshot)(nil),               // 17: tidewater.v1.Snapshot
+	(*Lost)(nil),                   // 13: tidewater.v1.Lost
+	(*EpochChanged)(nil),           // 14: tidewater.v1.EpochChanged
+	(SnapshotUse)(0),               // 15: tidewater.v1.SnapshotUse
+	(*SnapshotPiece)(nil),          // 16: tidewater.v1.SnapshotPiece
+	(*timestamppb.Timestamp)(nil),  // 17: google.protobuf.Timestamp
+	(*Snapshot)(nil),               // 18: tidewater.v1.Snapshot
 }
 var file_tidewater_v1_subscribe_proto_depIdxs = []int32{
 	4,  // 0: tidewater.v1.SubscribeRequest.subscriber:type_name -> tidewater.v1.Subscriber
-	14, // 1: tidewater.v1.SubscribeRequest.snapshot:type_name -> tidewater.v1.SnapshotUse
+	15, // 1: tidewater.v1.SubscribeRequest.snapshot:type_name -> tidewater.v1.SnapshotUse
 	11, // 2: tidewater.v1.SubscribeResponse.commands:type_name -> tidewater.v1.Command
-	15, // 3: tidewater.v1.SubscribeResponse.snapshot_piece:type_name -> tidewater.v1.SnapshotPiece
-	16, // 4: tidewater.v1.SubscribeResponse.time:type_name -> google.protobuf.Timestamp
+	16, // 3: tidewater.v1.SubscribeResponse.snapshot_piece:type_name -> tidewater.v1.SnapshotPiece
+	17, // 4: tidewater.v1.SubscribeResponse.time:type_name -> google.protobuf.Timestamp
 	4,  // 5: tidewater.v1.ReadRequest.subscriber:type_name -> tidewater.v1.Subscriber
-	14, // 6: tidewater.v1.ReadRequest.snapshot:type_name -> tidewater.v1.SnapshotUse
+	15, // 6: tidewater.v1.ReadRequest.snapshot:type_name -> tidewater.v1.SnapshotUse
 	11, // 7: tidewater.v1.ReadResponse.commands:type_name -> tidewater.v1.Command
-	15, // 8: tidewater.v1.ReadResponse.snapshot_piece:type_name -> tidewater.v1.SnapshotPiece
-	16, // 9: tidewater.v1.ReadResponse.time:type_name -> google.protobuf.Timestamp
+	16, // 8: tidewater.v1.ReadResponse.snapshot_piece:type_name -> tidewater.v1.SnapshotPiece
+	17, // 9: tidewater.v1.ReadResponse.time:type_name -> google.protobuf.Timestamp
 	4,  // 10: tidewater.v1.ReportRequest.subscriber:type_name -> tidewater.v1.Subscriber
-	17, // 11: tidewater.v1.NewestSnapshotResponse.snapshot:type_name -> tidewater.v1.Snapshot
-	17, // 12: tidewater.v1.ReadSnapshotRequest.snapshot:type_name -> tidewater.v1.Snapshot
-	15, // 13: tidewater.v1.ReadSnapshotResponse.snapshot_piece:type_name -> tidewater.v1.SnapshotPiece
-	16, // 14: tidewater.v1.Command.time:type_name -> google.protobuf.Timestamp
+	18, // 11: tidewater.v1.NewestSnapshotResponse.snapshot:type_name -> tidewater.v1.Snapshot
+	18, // 12: tidewater.v1.ReadSnapshotRequest.snapshot:type_name -> tidewater.v1.Snapshot
+	16, // 13: tidewater.v1.ReadSnapshotResponse.snapshot_piece:type_name -> tidewater.v1.SnapshotPiece
+	17, // 14: tidewater.v1.Command.time:type_name -> google.protobuf.Timestamp
 	0,  // 15: tidewater.v1.SubscribeService.Subscribe:input_type -> tidewater.v1.SubscribeRequest
 	2,  // 16: tidewater.v1.SubscribeService.Read:input_type -> tidewater.v1.ReadRequest
 	5,  // 17: tidewater.v1.SubscribeService.Report:input_type -> tidewater.v1.ReportRequest
@@ -1047,7 +1097,7 @@ func file_tidewater_v1_subscribe_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tidewater_v1_subscribe_proto_rawDesc), len(file_tidewater_v1_subscribe_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

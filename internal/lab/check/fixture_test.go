@@ -40,6 +40,8 @@ type play struct {
 	commands []sent
 	// deliveries are by receiver and by start of its process.
 	deliveries map[scenario.ID][][]delivery
+	// loaded, if set, returns the snapshot from which the west receiver starts.
+	loaded func() State
 	// syncDelay is by core.
 	syncDelay [7]time.Duration
 	// samples are by node, one for each SamplePeriod from the start of the warm-up.
@@ -175,7 +177,10 @@ func (p *play) writeNode(dir string, id scenario.ID, clock func(time.Duration) t
 	for _, life := range lives {
 		log := must(NewNodeLog(dir, id))
 		for i, d := range life {
-			if i == 0 {
+			if i == 0 && id == westReceiver && p.loaded != nil {
+				log.Subscribed(1)
+				log.Loaded(clock(d.at), p.loaded(), 0)
+			} else if i == 0 {
 				log.Subscribed(d.index)
 			}
 			log.Deliver(d.index, d.payload)

@@ -39,11 +39,11 @@ func (l *NodeLog) Resumed(s State) {
 }
 
 // Loaded records that the application has taken its state from a snapshot.
-func (l *NodeLog) Loaded(s State, took time.Duration) {
+func (l *NodeLog) Loaded(now time.Time, s State, took time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.seal()
-	l.addState(stateLoaded, s, took)
+	l.addState(now, stateLoaded, s, took)
 	l.next, l.position, l.state = s.Next, s.Next, s.Digest
 }
 
@@ -51,7 +51,7 @@ func (l *NodeLog) Loaded(s State, took time.Duration) {
 func (l *NodeLog) Published(s State, took time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.addState(statePublished, s, took)
+	l.addState(time.Now(), statePublished, s, took)
 }
 
 // Hold records the application's state as of the last call of Delivered, and returns it.
@@ -59,12 +59,12 @@ func (l *NodeLog) Hold() State {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	s := State{l.position, l.state}
-	l.addState(stateHeld, s, 0)
+	l.addState(time.Now(), stateHeld, s, 0)
 	return s
 }
 
-func (l *NodeLog) addState(kind stateKind, s State, took time.Duration) {
-	l.out.add(tagState, time.Now(), uint64(kind), s.Next, uint64(s.Digest), uint64(took))
+func (l *NodeLog) addState(now time.Time, kind stateKind, s State, took time.Duration) {
+	l.out.add(tagState, now, uint64(kind), s.Next, uint64(s.Digest), uint64(took))
 }
 
 func readState(r *codec.Reader, at time.Duration) stateRecord {

@@ -61,7 +61,7 @@ func (a *application) restore(s tidewater.Snapshot, from io.Reader) error {
 			}
 		}
 	}
-	a.log.Loaded(check.State(state), time.Since(a.waitingSince))
+	a.log.Loaded(time.Now(), check.State(state), time.Since(a.waitingSince))
 	a.waitingSince = time.Now()
 	return nil
 }

@@ -150,6 +150,13 @@ func (m *Memory) Replace(dir string, s Snapshot) {
 	m.syncNames(dir)
 }
 
+// Spoil changes a byte of a file, also for those who have it open.
+func (m *Memory) Spoil(name string, offset int) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.names[name].data[offset]++
+}
+
 func (m *Memory) change(c nameChange) {
 	c.apply(m.names)
 	m.unsynced = append(m.unsynced, c)

@@ -1,0 +1,85 @@
+package core
+
+// A block that is damaged here is repaired from another core. If all of them say
+// that they lack it too, its readers are told, or they would wait for ever.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+
+	"tidewater.example/tidewater/internal/identity"
+	"tidewater.example/tidewater/internal/node"
+	"tidewater.example/tidewater/internal/store"
+	"tidewater.example/tidewater/internal/stream"
+	"tidewater.example/tidewater/internal/transport"
+	"tidewater.example/tidewater/internal/wake"
+)
+
+// blockPath is followed by an epoch's number and a block's. It answers 410 Gone if the core lacks that block.
+const blockPath = "/cores/block/"
+
+func (c *Core) mountLoss() {
+	c.node.Mount("GET "+blockPath+"{epoch}/{number}", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		number, err := strconv.ParseUint(r.PathValue("number"), 10, 64)
+		if err != nil || r.PathValue("epoch") != strconv.FormatUint(c.log.Epoch().Number, 10) {
+			return
+		}
+		// A core that has yet to get the block can only get it from one that has it.
+		if _, err := c.log.ReadBlock(number); errors.Is(err, store.ErrDamaged) || errors.Is(err, store.ErrTrimmed) || errors.Is(err, store.ErrNotYet) {
+			w.WriteHeader(http.StatusGone)
+		}
+	}), node.Access{Roles: []identity.Role{identity.Core}})
+}
+
+// noteWanted takes the error that a reader has met. It never blocks.
+func (c *Core) noteWanted(err error) {
+	if damage, ok := errors.AsType[*store.DamageError](err); ok {
+		select {
+		case c.wanted <- damage.Block:
+		default:
+		}
+	}
+}
+
+// watchLosses asks the other cores about each damaged block that a reader wants.
+func (c *Core) watchLosses(ctx context.Context) {
+	client := transport.HTTPClient(c.node.Credentials(), c.node.Network(), identity.Core)
+	defer client.CloseIdleConnections()
+	for logged := uint64(0); ; _ = wake.After(ctx, houseEvery) {
+		select {
+		case <-ctx.Done():
+			return
+		case number := <-c.wanted:
+			if !c.allLack(ctx, client, number) {
+				continue
+			}
+			lost, damaged := c.log.Unreadable(number)
+			if !damaged {
+				continue
+			}
+			if c.relay.Lose(lost); number != logged {
+				c.node.Logger().Error("no core has a good copy of some commands; trim past them, or restore a backup", "from", lost.First, "before", lost.Next)
+			}
+			logged = number
+		}
+	}
+}
+
+func (c *Core) allLack(ctx context.Context, client *http.Client, number uint64) bool {
+	ctx, cancel := context.WithTimeout(ctx, 2*stream.Promise)
+	defer cancel()
+	for _, address := range c.links.addresses() {
+		ask, err := http.NewRequestWithContext(ctx, http.MethodGet, fmt.Sprintf("https://%s%s%d/%d", address, blockPath, c.log.Epoch().Number, number), nil)
+		if err != nil {
+			return false
+		}
+		answer, err := client.Do(ask)
+		if err != nil || answer.Body.Close() != nil || answer.StatusCode != http.StatusGone {
+			return false
+		}
+	}
+	return true
+}

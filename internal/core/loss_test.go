@@ -1,0 +1,55 @@
+package core_test
+
+import (
+	"bytes"
+	"errors"
+	"strings"
+	"testing"
+
+	"tidewater.example/tidewater"
+	"tidewater.example/tidewater/internal/identity"
+)
+
+func TestHistoryThatNoCoreHasIsAnError(t *testing.T) {
+	c := newCluster(t, 3)
+	client := c.dial()
+	c.submitApart(client, 2)
+	c.submit(client, 1, 77)
+	c.submitApart(client, 2)
+	c.publish(client, 4, []byte("state"))
+	for i := range c.cores {
+		c.must(c.cores[i].Close()) // so that gossip's memory does not have the command
+	}
+	for i := range c.cores {
+		c.start(i)
+	}
+	for i := range c.cores {
+		c.awaitReady(i)
+	}
+	for _, disk := range c.disks {
+		for name, data := range disk.Snapshot(dataDir) {
+			if at := bytes.Index(data, []byte(c.committed[3])); at >= 0 && strings.HasSuffix(name, ".log") {
+				disk.Spoil(dataDir+"/"+name, at)
+			}
+		}
+	}
+	receiver, err := tidewater.StartReceiver(c.ctx, tidewater.ReceiverConfig{
+		Credentials: c.authority.File(identity.Receiver, "depot"), Seeds: c.addresses, Listen: "127.0.0.1:0",
+	})
+	c.must(err)
+	defer func() { c.must(receiver.Close()) }()
+	for _, address := range []string{receiver.Addr(), c.addresses[1]} {
+		var last uint64
+		for command, err := range c.subscriber(address).Subscribe(c.ctx, tidewater.From(1)) {
+			if err == nil {
+				last = command.Index
+			} else if lost, ok := errors.AsType[*tidewater.LostError](err); !ok || *lost != (tidewater.LostError{Index: 3, Next: 4}) || last != 2 {
+				t.Fatalf("after index %d: %v", last, err)
+			}
+		}
+		if state, first, err := c.firstCommand(address, tidewater.From(3), tidewater.Reader.SnapshotIfTrimmed); string(state) != "state" || first != 5 || err != nil {
+			t.Fatalf("a reader that takes snapshots got %q, index %d, %v", state, first, err)
+		}
+	}
+	c.check(0, 4)
+}
