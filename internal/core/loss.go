@@ -11,7 +11,7 @@ import (
 	"strconv"
 
 	"tidewater.example/tidewater/internal/identity"
-	"tidewater.example/tidewater/internal/node"
+	"tidewater.example/tidewater/internal/rpc"
 	"tidewater.example/tidewater/internal/store"
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/transport"
@@ -31,7 +31,7 @@ func (c *Core) mountLoss() {
 		if _, err := c.log.ReadBlock(number); errors.Is(err, store.ErrDamaged) || errors.Is(err, store.ErrTrimmed) || errors.Is(err, store.ErrNotYet) {
 			w.WriteHeader(http.StatusGone)
 		}
-	}), node.Access{Roles: []identity.Role{identity.Core}})
+	}), rpc.Access{Roles: []identity.Role{identity.Core}})
 }
 
 // noteWanted takes the error that a reader has met. It never blocks.

@@ -19,6 +19,8 @@ type cursor struct {
 	// opened says that the current machine knows the reader. The relay's mutex
 	// guards it.
 	opened bool
+	// until is the number after a snapshot's last piece, or 0 in the stream.
+	until uint64
 	// lent is the memory of the block last returned.
 	lent *lease
 	// pieces is room for those of one block.
@@ -28,7 +30,9 @@ type cursor struct {
 }
 
 // Open returns a cursor, or subscribe.ErrTooMany.
-func (r *Relay) Open() (subscribe.Cursor, error) {
+func (r *Relay) Open() (subscribe.Cursor, error) { return r.openCursor() }
+
+func (r *Relay) openCursor() (*cursor, error) {
 	r.lock()
 	defer r.unlock()
 	if len(r.cursors) >= subscribe.MaxSubscriptions {
@@ -78,14 +82,17 @@ func (c *cursor) take(at subscribe.Position) (*stream.Signed, error) {
 	if ok, err := r.admits(at); !ok {
 		return nil, err
 	}
-	if !c.opened {
-		c.opened = true
+	if !c.opened && c.until > 0 {
+		r.machine.OpenRun(now, c.id, at.Index, c.until-at.Index)
+	} else if !c.opened {
 		r.machine.OpenReader(now, c.id, at.Index)
 	}
+	c.opened = true
 	for {
 		next, err := r.machine.Next(now, c.id, c.pieces[:0])
 		if trimmed, is := errors.AsType[*gossip.TrimmedError](err); is {
 			c.opened = false // the subscriber may go on after a snapshot
+			r.machine.CloseReader(c.id)
 			return nil, &subscribe.TrimmedError{Index: at.Index, Oldest: trimmed.Oldest}
 		}
 		if len(next) == 0 {

@@ -6,6 +6,7 @@ import (
 
 	"tidewater.example/tidewater/internal/gossip"
 	"tidewater.example/tidewater/internal/identity"
+	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/transport"
 )
 
@@ -82,8 +83,10 @@ func (r *Relay) receive(id gossip.Conn, b []byte, memory *lease) error {
 	case f.piece != nil:
 		r.believe(f.piece.Signer)
 		if r.inEpoch(now, id, f.piece.Epoch) {
-			r.reach(now, f.piece.Number, f.piece.NextIndex())
-			r.noteIdle(&f.piece.Signed)
+			if !stream.IsPiece(f.piece.Number) {
+				r.reach(now, f.piece.Number, f.piece.NextIndex())
+				r.noteIdle(&f.piece.Signed)
+			}
 			r.machine.ReceivePiece(now, id, f.envelope, hold(f.piece, memory))
 		}
 	case f.tick != nil:

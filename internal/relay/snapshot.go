@@ -5,17 +5,19 @@ package relay
 
 import (
 	"context"
+	"errors"
 	"time"
 
-	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/subscribe"
-	"tidewater.example/tidewater/internal/transport"
 	"tidewater.example/tidewater/internal/wake"
 )
 
 // offerStands is how long the word of one core outweighs that of others with an older snapshot.
 const offerStands = 5 * tickInterval
+
+// goneAfter is how long a reader waits for a piece of a snapshot that is not the newest.
+const goneAfter = 3 * stream.Promise
 
 // offer is the newest snapshot that a node knows of. The relay's mutex guards it.
 type offer struct {
@@ -64,15 +66,52 @@ func (r *Relay) OpenPieces() (subscribe.Cursor, error) {
 	if r.source != nil {
 		return storedPieces{r.source}, nil
 	}
-	remote := &subscribe.Remote{
-		HTTP:        transport.HTTPClient(r.credentials(), r.config.Node.Network(), identity.Core, identity.Receiver),
-		Credentials: r.credentials(), Logger: r.config.Node.Logger(), Life: r.life,
+	c, err := r.openCursor()
+	if err != nil {
+		return nil, err
 	}
-	first := newRand().IntN(len(r.config.Seeds))
-	for i := range r.config.Seeds {
-		remote.URLs = append(remote.URLs, "https://"+r.config.Seeds[(first+i)%len(r.config.Seeds)])
+	return &gossipedPieces{cursor: c}, nil
+}
+
+// gossipedPieces reads pieces from neighbors. They do not say that no core has a
+// snapshot any more, so it gives up one that is replaced and has stopped coming.
+type gossipedPieces struct {
+	*cursor
+	// waitingSince is zero unless the last call has ended without a piece.
+	waitingSince time.Time
+}
+
+func (p *gossipedPieces) Block(ctx context.Context, at subscribe.Position) (*stream.Signed, error) {
+	first, last := stream.PieceRun(at.Index)
+	if p.until == 0 {
+		p.until = last + 1
 	}
-	return remote.OpenPieces()
+	if p.waitingSince.IsZero() {
+		p.waitingSince = time.Now()
+	}
+	for at.Index < p.until {
+		wait, cancel := context.WithTimeout(ctx, tickInterval)
+		block, err := p.cursor.Block(wait, at)
+		cancel()
+		if !errors.Is(err, context.DeadlineExceeded) {
+			p.waitingSince = time.Time{}
+			return block, err
+		}
+		if time.Since(p.waitingSince) > goneAfter && !p.relay.offers(first) {
+			break
+		}
+		if ctx.Err() != nil {
+			return nil, ctx.Err()
+		}
+	}
+	return nil, &subscribe.TrimmedError{Index: at.Index}
+}
+
+// offers reports whether the newest snapshot's pieces begin at a number.
+func (r *Relay) offers(first uint64) bool {
+	r.lock()
+	defer r.unlock()
+	return r.offer.PieceHeader(0).Number == first
 }
 
 // storedPieces reads pieces from a core's own disk.
