@@ -86,11 +86,11 @@ var errSnapshotReplaced = errors.New("tidewater: the snapshot was replaced while
 // snapshot before that to restore.
 func nextCommands(ctx context.Context, subscription *subscribe.Subscription, restore RestoreFunc) (subscribe.Run, error) {
 	run, err := subscription.Next(ctx)
-	for err == nil && run.Piece != nil {
+	for err == nil && run.Chunk != nil {
 		if restore == nil {
 			return run, errors.New("tidewater: there is a snapshot to load, and the RestoreFunc is nil")
 		}
-		s, state := snapshotOf(run.Piece.Snapshot), &stateReader{ctx: ctx, subscription: subscription, run: run}
+		s, state := snapshotOf(run.Chunk.Snapshot), &stateReader{ctx: ctx, subscription: subscription, run: run}
 		if err = restore(s, state); err == nil {
 			_, err = io.Copy(io.Discard, state) // what it has left unread
 		}
@@ -109,29 +109,29 @@ func nextCommands(ctx context.Context, subscription *subscribe.Subscription, res
 	return run, err
 }
 
-// stateReader reads the pieces of one snapshot.
+// stateReader reads the chunks of one snapshot.
 type stateReader struct {
 	ctx          context.Context
 	subscription *subscribe.Subscription
 	run          subscribe.Run // the latest
-	read         int           // of its piece
+	read         int           // of its chunk
 	err          error
 }
 
 func (r *stateReader) Read(p []byte) (int, error) {
-	if r.err == nil && r.read == len(r.run.Piece.Data) {
-		if r.run.Piece.Last() {
+	if r.err == nil && r.read == len(r.run.Chunk.Data) {
+		if r.run.Chunk.Last() {
 			return 0, io.EOF
 		}
 		r.run, r.err = r.subscription.Next(r.ctx)
-		if r.read = 0; r.err == nil && (r.run.Piece == nil || r.run.Piece.Offset == 0) {
+		if r.read = 0; r.err == nil && (r.run.Chunk == nil || r.run.Chunk.Offset == 0) {
 			r.err = errSnapshotReplaced
 		}
 	}
 	if r.err != nil {
 		return 0, r.err
 	}
-	n := copy(p, r.run.Piece.Data[r.read:])
+	n := copy(p, r.run.Chunk.Data[r.read:])
 	r.read += n
 	return n, nil
 }

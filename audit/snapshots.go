@@ -148,12 +148,12 @@ func (w *workload) loadOverGRPC(ctx context.Context, node string) (index uint64)
 	r := history.Reading{Reader: "a gRPC depot at " + node, From: 1}
 	var state []byte
 	for stream.Receive() && len(stream.Msg().Commands) == 0 {
-		if piece := stream.Msg().SnapshotPiece; piece != nil {
-			if piece.Offset == 0 {
+		if chunk := stream.Msg().SnapshotChunk; chunk != nil {
+			if chunk.Offset == 0 {
 				state = nil
 			}
-			if state = append(state, piece.Data...); uint64(len(state)) >= piece.Snapshot.Size {
-				r, index = w.loaded(r.Reader, piece.Snapshot.Index, piece.Snapshot.Epoch, state), piece.Snapshot.Index
+			if state = append(state, chunk.Data...); uint64(len(state)) >= chunk.Snapshot.Size {
+				r, index = w.loaded(r.Reader, chunk.Snapshot.Index, chunk.Snapshot.Epoch, state), chunk.Snapshot.Index
 			}
 		}
 	}
@@ -171,7 +171,7 @@ func (w *workload) loadInJSON(ctx context.Context, node string) (index uint64) {
 	method, request := "Read", map[string]any{"snapshot": "SNAPSHOT_USE_NEWEST"}
 	for {
 		var page struct {
-			SnapshotPiece struct {
+			SnapshotChunk struct {
 				Snapshot json.RawMessage
 				Data     []byte
 			}
@@ -179,14 +179,14 @@ func (w *workload) loadInJSON(ctx context.Context, node string) (index uint64) {
 		var s struct {
 			Index, Epoch, Size uint64 `json:",string"`
 		}
-		if w.api.call(ctx, patience, node, "SubscribeService/"+method, request, &page) != "" || json.Unmarshal(page.SnapshotPiece.Snapshot, &s) != nil {
+		if w.api.call(ctx, patience, node, "SubscribeService/"+method, request, &page) != "" || json.Unmarshal(page.SnapshotChunk.Snapshot, &s) != nil {
 			return 0
 		}
-		if state = append(state, page.SnapshotPiece.Data...); uint64(len(state)) >= s.Size {
+		if state = append(state, page.SnapshotChunk.Data...); uint64(len(state)) >= s.Size {
 			w.loaded("a JSON depot at "+node, s.Index, s.Epoch, state)
 			return s.Index
 		}
-		method, request = "ReadSnapshot", map[string]any{"snapshot": page.SnapshotPiece.Snapshot, "offset": len(state)}
+		method, request = "ReadSnapshot", map[string]any{"snapshot": page.SnapshotChunk.Snapshot, "offset": len(state)}
 	}
 }
 

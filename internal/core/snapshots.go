@@ -28,14 +28,14 @@ func (c *Core) newKeeper() *snapshot.Keeper {
 	})
 }
 
-// readerHistory is the history as gossip and subscribers see it, in which snapshots' pieces are blocks.
+// readerHistory is the history as gossip and subscribers see it, in which snapshots' chunks are blocks.
 type readerHistory struct {
 	*history
 	core *Core
 }
 
 func (h readerHistory) ReadBlock(number uint64) (stream.Block, error) {
-	if stream.IsPiece(number) {
+	if stream.IsChunk(number) {
 		return h.core.keeper.ReadBlock(number)
 	}
 	block, err := h.history.ReadBlock(number)

@@ -98,7 +98,7 @@ func TestSnapshotsOfAnySizeComeBackWhole(t *testing.T) {
 	client := c.dial()
 	c.submit(client, 20, 10)
 	c.wantSnapshot(c.addresses[0], 0, nil)
-	for i, size := range []int{0, 1, stream.PieceBytes - 1, stream.PieceBytes, stream.PieceBytes + 1, 20 * stream.PieceBytes} {
+	for i, size := range []int{0, 1, stream.ChunkBytes - 1, stream.ChunkBytes, stream.ChunkBytes + 1, 20 * stream.ChunkBytes} {
 		index := uint64(i + 1)
 		c.publish(client, index, randomState(size))
 		c.publish(client, index, randomState(size))
@@ -233,7 +233,7 @@ func TestSnapshotNeedsAMajorityAndOutlivesAllItsFirstDisks(t *testing.T) {
 
 func TestDamagedSnapshotIsMendedFromPeersThatAreDamagedElsewhere(t *testing.T) {
 	c := newCluster(t, 3)
-	state := randomState(3 * stream.PieceBytes)
+	state := randomState(3 * stream.ChunkBytes)
 	client := c.dial()
 	c.submit(client, 5, 1)
 	c.publish(client, 3, state)
@@ -243,7 +243,7 @@ func TestDamagedSnapshotIsMendedFromPeersThatAreDamagedElsewhere(t *testing.T) {
 		files := c.disks[i].Snapshot(dataDir)
 		for name, data := range files {
 			if strings.HasSuffix(name, ".snapshot") {
-				data[i*stream.PieceBytes+100]++
+				data[i*stream.ChunkBytes+100]++
 			}
 		}
 		c.disks[i].Replace(dataDir, files)

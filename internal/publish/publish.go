@@ -124,7 +124,7 @@ func (a *attempts) try(ctx context.Context, core tidewaterv1connect.PublishServi
 	}
 	call := core.Publish(ctx)
 	a.touched = true
-	hash, buffer := sha256.New(), make([]byte, stream.PieceBytes)
+	hash, buffer := sha256.New(), make([]byte, stream.ChunkBytes)
 	for size := int64(0); request.Sha256 == nil; {
 		n, err := a.state.Read(buffer)
 		hash.Write(buffer[:n])

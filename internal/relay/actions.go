@@ -27,7 +27,7 @@ func (a actions) SendTick(id gossip.Conn, t gossip.Tick) {
 func (a actions) SendPiece(id gossip.Conn, envelope gossip.Envelope, p gossip.Piece) {
 	piece := p.Data.(*held)
 	if l := a.links[id]; l != nil && a.introduceBlock(l, &piece.Signed) {
-		if a.queue(l, envelope, piece); stream.IsPiece(piece.Number) {
+		if a.queue(l, envelope, piece); stream.IsChunk(piece.Number) {
 			a.snapshotBytes.Add(uint64(len(piece.Body)))
 		}
 	}

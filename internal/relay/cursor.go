@@ -19,7 +19,7 @@ type cursor struct {
 	// opened says that the current machine knows the reader. The relay's mutex
 	// guards it.
 	opened bool
-	// until is the number after a snapshot's last piece, or 0 in the stream.
+	// until is the number after a snapshot's last chunk, or 0 in the stream.
 	until uint64
 	// lent is the memory of the block last returned.
 	lent *lease

@@ -83,7 +83,7 @@ func (r *Relay) receive(id gossip.Conn, b []byte, memory *lease) error {
 	case f.piece != nil:
 		r.believe(f.piece.Signer)
 		if r.inEpoch(now, id, f.piece.Epoch) {
-			if !stream.IsPiece(f.piece.Number) {
+			if !stream.IsChunk(f.piece.Number) {
 				r.reach(now, f.piece.Number, f.piece.NextIndex())
 				r.noteIdle(&f.piece.Signed)
 			}

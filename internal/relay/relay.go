@@ -52,7 +52,7 @@ type Relay struct {
 	progress *progress.Board
 	// transitBytes is what maxTransitBytes bounds.
 	transitBytes atomic.Int64
-	// snapshotBytes counts the pieces that were sent.
+	// snapshotBytes counts the chunks that were sent.
 	snapshotBytes atomic.Uint64
 	loss          atomic.Pointer[loss]
 

@@ -1,6 +1,6 @@
 package relay
 
-// Ticks name the newest snapshot that their core holds, and its pieces travel as
+// Ticks name the newest snapshot that their core holds, and its chunks travel as
 // blocks do.
 
 import (
@@ -16,7 +16,7 @@ import (
 // offerStands is how long the word of one core outweighs that of others with an older snapshot.
 const offerStands = 5 * tickInterval
 
-// goneAfter is how long a reader waits for a piece of a snapshot that is not the newest.
+// goneAfter is how long a reader waits for a chunk of a snapshot that is not the newest.
 const goneAfter = 3 * stream.Promise
 
 // offer is the newest snapshot that a node knows of. The relay's mutex guards it.
@@ -61,28 +61,28 @@ func (r *Relay) NewestSnapshot(ctx context.Context) (subscribe.Snapshot, error) 
 	}
 }
 
-// OpenPieces returns a cursor over a snapshot's pieces.
-func (r *Relay) OpenPieces() (subscribe.Cursor, error) {
+// OpenChunks returns a cursor over a snapshot's chunks.
+func (r *Relay) OpenChunks() (subscribe.Cursor, error) {
 	if r.source != nil {
-		return storedPieces{r.source}, nil
+		return storedChunks{r.source}, nil
 	}
 	c, err := r.openCursor()
 	if err != nil {
 		return nil, err
 	}
-	return &gossipedPieces{cursor: c}, nil
+	return &gossipedChunks{cursor: c}, nil
 }
 
-// gossipedPieces reads pieces from neighbors. They do not say that no core has a
+// gossipedChunks reads chunks from neighbors. They do not say that no core has a
 // snapshot any more, so it gives up one that is replaced and has stopped coming.
-type gossipedPieces struct {
+type gossipedChunks struct {
 	*cursor
-	// waitingSince is zero unless the last call has ended without a piece.
+	// waitingSince is zero unless the last call has ended without a chunk.
 	waitingSince time.Time
 }
 
-func (p *gossipedPieces) Block(ctx context.Context, at subscribe.Position) (*stream.Signed, error) {
-	first, last := stream.PieceRun(at.Index)
+func (p *gossipedChunks) Block(ctx context.Context, at subscribe.Position) (*stream.Signed, error) {
+	first, last := stream.ChunkRun(at.Index)
 	if p.until == 0 {
 		p.until = last + 1
 	}
@@ -107,17 +107,17 @@ func (p *gossipedPieces) Block(ctx context.Context, at subscribe.Position) (*str
 	return nil, &subscribe.TrimmedError{Index: at.Index}
 }
 
-// offers reports whether the newest snapshot's pieces begin at a number.
+// offers reports whether the newest snapshot's chunks begin at a number.
 func (r *Relay) offers(first uint64) bool {
 	r.lock()
 	defer r.unlock()
-	return r.offer.PieceHeader(0).Number == first
+	return r.offer.ChunkHeader(0).Number == first
 }
 
-// storedPieces reads pieces from a core's own disk.
-type storedPieces struct{ source *source }
+// storedChunks reads chunks from a core's own disk.
+type storedChunks struct{ source *source }
 
-func (p storedPieces) Block(_ context.Context, at subscribe.Position) (*stream.Signed, error) {
+func (p storedChunks) Block(_ context.Context, at subscribe.Position) (*stream.Signed, error) {
 	block, _, err := p.source.load(p.source.history.Epoch(), at.Index)
 	if err == nil {
 		p.source.relay.snapshotBytes.Add(uint64(len(block.Body)))
@@ -125,4 +125,4 @@ func (p storedPieces) Block(_ context.Context, at subscribe.Position) (*stream.S
 	return block, err
 }
 
-func (storedPieces) Close() {}
+func (storedChunks) Close() {}

@@ -69,7 +69,7 @@ type Keeper struct {
 	writing sync.RWMutex
 
 	mu    sync.Mutex       // guards all below
-	files map[uint64]*file // by the number of the first piece
+	files map[uint64]*file // by the number of the first chunk
 	// told has the snapshot that each peer last said it had committed.
 	told map[string]stream.Snapshot
 	// settled says that the core has once caught up with a majority, or tried to.
@@ -85,7 +85,7 @@ type file struct {
 	usedAt             time.Time
 }
 
-func keyOf(s stream.Snapshot) uint64 { return s.PieceHeader(0).Number }
+func keyOf(s stream.Snapshot) uint64 { return s.ChunkHeader(0).Number }
 
 // New returns a Keeper, which does nothing before Mount and Run.
 func New(config Config) *Keeper {
@@ -162,7 +162,7 @@ func (k *Keeper) write(index uint64, from source) (stream.Snapshot, error) {
 		k.mu.Lock()
 		defer k.mu.Unlock()
 		if f := k.files[keyOf(s)]; f != nil && f.Snapshot != s {
-			return fmt.Errorf("by a chance of one in a billion, its pieces' numbers are those of the snapshot at index %d; publish a later one", f.Index)
+			return fmt.Errorf("by a chance of one in a billion, its chunks' numbers are those of the snapshot at index %d; publish a later one", f.Index)
 		} else if f != nil {
 			f.usedAt = time.Now() // so that no sweep takes the new file for the old one of its name
 		}
@@ -249,10 +249,10 @@ func (k *Keeper) sweep() {
 	}
 }
 
-// ReadBlock returns the piece with a number, of a committed snapshot. Its error is a
+// ReadBlock returns the chunk with a number, of a committed snapshot. Its error is a
 // *subscribe.TrimmedError if the core has no such snapshot.
 func (k *Keeper) ReadBlock(number uint64) (stream.Block, error) {
-	first, last := stream.PieceRun(number)
+	first, last := stream.ChunkRun(number)
 	k.mu.Lock()
 	f := k.files[first]
 	readable := f != nil && f.committed && number <= last
@@ -261,15 +261,15 @@ func (k *Keeper) ReadBlock(number uint64) (stream.Block, error) {
 		return stream.Block{}, &subscribe.TrimmedError{Index: number}
 	}
 	place := int(number - first)
-	body, err := k.readPiece(f.Snapshot, place)
-	return stream.Block{Header: f.PieceHeader(place), Body: body}, err
+	body, err := k.readChunk(f.Snapshot, place)
+	return stream.Block{Header: f.ChunkHeader(place), Body: body}, err
 }
 
-func (k *Keeper) readPiece(s stream.Snapshot, place int) ([]byte, error) {
+func (k *Keeper) readChunk(s stream.Snapshot, place int) ([]byte, error) {
 	k.use(s)
-	piece, err := k.Log.ReadPiece(s, place)
+	chunk, err := k.Log.ReadChunk(s, place)
 	k.noteDamage(s, err)
-	return piece, err
+	return chunk, err
 }
 
 // noteDamage has a damaged snapshot fetched again.
@@ -285,7 +285,7 @@ func (k *Keeper) noteDamage(s stream.Snapshot, err error) {
 	}
 }
 
-// Scrub checks the newest snapshot. After each piece it calls rest, whose error ends it.
+// Scrub checks the newest snapshot. After each chunk it calls rest, whose error ends it.
 func (k *Keeper) Scrub(rest func() error) {
 	if s := k.Log.Snapshot(); s.Index > 0 {
 		k.noteDamage(s, k.Log.CheckSnapshot(s, rest))

@@ -33,7 +33,7 @@ const (
 	ask    step = iota // Nothing more.
 	hold               // Fetch the snapshot, and store it.
 	commit             // Hold it, and commit it.
-	read               // Send its bytes, from a piece on.
+	read               // Send its bytes, from a chunk on.
 )
 
 // request is encoded as: epoch | step | snapshot | place | the asker's address.
@@ -53,7 +53,7 @@ func decodeRequest(body io.Reader) (request, error) {
 	data, err := io.ReadAll(io.LimitReader(body, maxMessageBytes))
 	in := codec.NewReader(data)
 	r := request{epoch: stream.ReadEpoch(in), step: step(in.Int(int(read))), snapshot: stream.ReadSnapshot(in)}
-	r.place, r.from = in.Int(r.snapshot.Pieces()-1), string(in.Bytes())
+	r.place, r.from = in.Int(r.snapshot.Chunks()-1), string(in.Bytes())
 	return r, errors.Join(err, in.Close())
 }
 
@@ -68,12 +68,12 @@ func (k *Keeper) servePeer(w http.ResponseWriter, call *http.Request) {
 	case r.step == commit:
 		err = k.commit(call.Context(), r.snapshot, r.from)
 	case r.step == read:
-		for place := r.place; place < r.snapshot.Pieces(); place++ {
-			piece, err := k.readPiece(r.snapshot, place)
+		for place := r.place; place < r.snapshot.Chunks(); place++ {
+			chunk, err := k.readChunk(r.snapshot, place)
 			if err != nil {
 				return // the asker turns to another core for the rest
 			}
-			if _, err := w.Write(piece); err != nil {
+			if _, err := w.Write(chunk); err != nil {
 				return
 			}
 		}
@@ -177,7 +177,7 @@ func (k *Keeper) hold(ctx context.Context, s stream.Snapshot, first string) erro
 	return err
 }
 
-// fetch reads a snapshot from one peer after another. Each goes on at the piece
+// fetch reads a snapshot from one peer after another. Each goes on at the chunk
 // where the last one failed, so no peer needs to have a whole copy.
 type fetch struct {
 	keeper *Keeper
@@ -196,11 +196,11 @@ type fetch struct {
 func (f *fetch) Read(p []byte) (int, error) {
 	failure := errors.New("there is no other core")
 	for tries := 0; len(f.unread) == 0; {
-		if int64(f.place)*stream.PieceBytes >= f.want.Size {
+		if int64(f.place)*stream.ChunkBytes >= f.want.Size {
 			return 0, io.EOF
 		}
 		if tries++; tries > len(f.keeper.Peers) {
-			return 0, fmt.Errorf("no core has sent piece %d: %s", f.place, failure.Error())
+			return 0, fmt.Errorf("no core has sent chunk %d: %s", f.place, failure.Error())
 		}
 		if failure = f.receive(); failure != nil {
 			f.hangUp()
@@ -212,7 +212,7 @@ func (f *fetch) Read(p []byte) (int, error) {
 	return n, nil
 }
 
-// receive reads the next piece from the current peer.
+// receive reads the next chunk from the current peer.
 func (f *fetch) receive() (err error) {
 	if f.body == nil {
 		var ctx context.Context
@@ -224,7 +224,7 @@ func (f *fetch) receive() (err error) {
 		}
 	}
 	f.stalled.Reset(stalledAfter)
-	size := f.want.PieceSize(f.place)
+	size := f.want.ChunkSize(f.place)
 	f.buffer = slices.Grow(f.buffer[:0], size)[:size]
 	if _, err := io.ReadFull(f.body, f.buffer); err != nil {
 		return err

@@ -59,7 +59,7 @@ func (k *Keeper) check(ctx context.Context, index, epoch uint64) error {
 	if index == 0 || epoch == 0 {
 		return publish.ErrUnnamed
 	}
-	if index >= stream.FirstPieceNumber {
+	if index >= stream.FirstChunkNumber {
 		return publish.ErrAhead
 	}
 	if why := k.Away(); why != "" {

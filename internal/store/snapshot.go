@@ -1,6 +1,6 @@
 package store
 
-// A snapshot's bytes lie in a file of their own, each piece with a checksum. They
+// A snapshot's bytes lie in a file of their own, each chunk with a checksum. They
 // count only once the commit file names them. That file also names the log, so a
 // snapshot never passes into another history but by Restore.
 
@@ -20,10 +20,10 @@ import (
 const (
 	commitName     = "snapshot"
 	snapshotSuffix = ".snapshot"
-	// storedPieceBytes is a whole piece and its checksum.
-	storedPieceBytes = stream.PieceBytes + 4
-	// piecesPerSync keeps a snapshot's unwritten pages few, or the log's syncs would wait behind them.
-	piecesPerSync = 16
+	// storedChunkBytes is a whole chunk and its checksum.
+	storedChunkBytes = stream.ChunkBytes + 4
+	// chunksPerSync keeps a snapshot's unwritten pages few, or the log's syncs would wait behind them.
+	chunksPerSync = 16
 )
 
 // ErrNoRoom is the cause of a refusal to fill the disk with a snapshot.
@@ -33,7 +33,7 @@ func snapshotName(s stream.Snapshot) string {
 	return fmt.Sprintf("%d-%x%s", s.Index, s.Hash, snapshotSuffix)
 }
 
-func pieceSum(place int, data []byte) uint32 { return checksum(codec.AppendUint(nil, place), data) }
+func chunkSum(place int, data []byte) uint32 { return checksum(codec.AppendUint(nil, place), data) }
 
 // Snapshot returns the committed snapshot, if there is one.
 func (l *Log) Snapshot() stream.Snapshot {
@@ -58,7 +58,7 @@ func (l *Log) WriteSnapshot(index uint64, r io.Reader, reserve int64, accept fun
 	if err != nil {
 		return stream.Snapshot{}, err
 	}
-	s, err := l.writePieces(file, r, reserve)
+	s, err := l.writeChunks(file, r, reserve)
 	if s.Index, err = index, errors.Join(err, file.Close()); err == nil {
 		err = accept(s)
 	}
@@ -71,23 +71,23 @@ func (l *Log) WriteSnapshot(index uint64, r io.Reader, reserve int64, accept fun
 	return s, l.fs.SyncDir(l.dir)
 }
 
-func (f folder) writePieces(file vfs.File, r io.Reader, reserve int64) (s stream.Snapshot, err error) {
-	hash, buffer := sha256.New(), make([]byte, stream.PieceBytes)
-	for place := 0; s.Size == int64(place)*stream.PieceBytes; place++ {
-		piece, err := fill(r, buffer)
+func (f folder) writeChunks(file vfs.File, r io.Reader, reserve int64) (s stream.Snapshot, err error) {
+	hash, buffer := sha256.New(), make([]byte, stream.ChunkBytes)
+	for place := 0; s.Size == int64(place)*stream.ChunkBytes; place++ {
+		chunk, err := fill(r, buffer)
 		if err != nil {
 			return s, err
 		}
-		if len(piece) == 0 && place > 0 {
+		if len(chunk) == 0 && place > 0 {
 			break
 		}
-		if free, err := f.fs.Free(f.dir); err != nil || free-int64(len(piece)) < reserve {
+		if free, err := f.fs.Free(f.dir); err != nil || free-int64(len(chunk)) < reserve {
 			return s, errors.Join(ErrNoRoom, err)
 		}
-		hash.Write(piece)
-		s.Size += int64(len(piece))
-		err = file.WriteAt(int64(place)*storedPieceBytes, piece, le.AppendUint32(nil, pieceSum(place, piece)))
-		if err == nil && (place+1)%piecesPerSync == 0 {
+		hash.Write(chunk)
+		s.Size += int64(len(chunk))
+		err = file.WriteAt(int64(place)*storedChunkBytes, chunk, le.AppendUint32(nil, chunkSum(place, chunk)))
+		if err == nil && (place+1)%chunksPerSync == 0 {
 			err = file.Sync()
 		}
 		if err != nil {
@@ -112,39 +112,39 @@ func fill(r io.Reader, buffer []byte) ([]byte, error) {
 	return buffer, nil
 }
 
-// ReadPiece returns a piece of a snapshot that was written. Its error matches
+// ReadChunk returns a chunk of a snapshot that was written. Its error matches
 // ErrDamaged if the disk has lost it.
-func (f folder) ReadPiece(s stream.Snapshot, place int) ([]byte, error) {
-	size := s.PieceSize(place)
+func (f folder) ReadChunk(s stream.Snapshot, place int) ([]byte, error) {
+	size := s.ChunkSize(place)
 	data := make([]byte, size+4)
 	file, err := f.fs.Open(f.path(snapshotName(s)))
 	if err == nil {
-		_, err = file.ReadAt(data, int64(place)*storedPieceBytes)
+		_, err = file.ReadAt(data, int64(place)*storedChunkBytes)
 		err = errors.Join(err, file.Close())
 	}
-	if err == nil && le.Uint32(data[size:]) != pieceSum(place, data[:size]) {
+	if err == nil && le.Uint32(data[size:]) != chunkSum(place, data[:size]) {
 		err = errChecksum
 	}
 	if isDamage(err) {
-		err = fmt.Errorf("piece %d of the snapshot at index %d is %w: %s", place, s.Index, ErrDamaged, err.Error())
+		err = fmt.Errorf("chunk %d of the snapshot at index %d is %w: %s", place, s.Index, ErrDamaged, err.Error())
 	}
 	return data[:size], err
 }
 
 // CheckSnapshot reads a snapshot from the disk itself, and compares it with its
-// hash. After each piece it calls rest, whose error ends it.
+// hash. After each chunk it calls rest, whose error ends it.
 func (f folder) CheckSnapshot(s stream.Snapshot, rest func() error) error {
 	f.evict(snapshotName(s))
 	hash := sha256.New()
-	for place := range s.Pieces() {
-		piece, err := f.ReadPiece(s, place)
+	for place := range s.Chunks() {
+		chunk, err := f.ReadChunk(s, place)
 		if err == nil {
 			err = rest()
 		}
 		if err != nil {
 			return err
 		}
-		hash.Write(piece)
+		hash.Write(chunk)
 	}
 	if [sha256.Size]byte(hash.Sum(nil)) != s.Hash {
 		return fmt.Errorf("the snapshot at index %d is %w: it fails its hash", s.Index, ErrDamaged)

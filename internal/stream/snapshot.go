@@ -9,20 +9,20 @@ import (
 	"tidewater.example/tidewater/internal/codec"
 )
 
-// A snapshot travels as a run of blocks, its pieces, whose numbers lie far beyond
-// the stream's. A piece's number is also its index, and says where its run ends:
+// A snapshot travels as a run of blocks, its chunks, whose numbers lie far beyond
+// the stream's. A chunk's number is also its index, and says where its run ends:
 //
-//	31 bits that follow from the snapshot | place of the last piece, 14 bits | place, 14 bits
+//	31 bits that follow from the snapshot | place of the last chunk, 14 bits | place, 14 bits
 const (
-	// PieceBytes is the size of each piece but the last.
-	PieceBytes = 256 << 10
+	// ChunkBytes is the size of each chunk but the last.
+	ChunkBytes = 256 << 10
 	// MaxSnapshotBytes is the size of the largest snapshot.
-	MaxSnapshotBytes = PieceBytes << placeBits
-	// FirstPieceNumber is above the number of every block and the index of every command.
-	FirstPieceNumber = 1 << 56
+	MaxSnapshotBytes = ChunkBytes << placeBits
+	// FirstChunkNumber is above the number of every block and the index of every command.
+	FirstChunkNumber = 1 << 56
 
-	// pieceNumbers is how many numbers there are for pieces. They end at 1<<59.
-	pieceNumbers = 7 * FirstPieceNumber
+	// chunkNumbers is how many numbers there are for chunks. They end at 1<<59.
+	chunkNumbers = 7 * FirstChunkNumber
 	placeBits    = 14
 	placeMask    = 1<<placeBits - 1
 )
@@ -41,28 +41,28 @@ func (s Snapshot) Newer(o Snapshot) bool {
 	return cmp.Or(cmp.Compare(s.Index, o.Index), bytes.Compare(s.Hash[:], o.Hash[:])) > 0
 }
 
-// Pieces returns the number of pieces. An empty state has one.
-func (s Snapshot) Pieces() int { return int(max(s.Size-1, 0)/PieceBytes) + 1 }
+// Chunks returns the number of chunks. An empty state has one.
+func (s Snapshot) Chunks() int { return int(max(s.Size-1, 0)/ChunkBytes) + 1 }
 
-// PieceSize returns the size of the piece at a place, from 0.
-func (s Snapshot) PieceSize(place int) int {
-	return int(min(s.Size-int64(place)*PieceBytes, PieceBytes))
+// ChunkSize returns the size of the chunk at a place, from 0.
+func (s Snapshot) ChunkSize(place int) int {
+	return int(min(s.Size-int64(place)*ChunkBytes, ChunkBytes))
 }
 
-// PieceHeader returns the header of the piece at a place. It repeats the
+// ChunkHeader returns the header of the chunk at a place. It repeats the
 // snapshot's index and the start of its hash, so that a signature covers them.
-func (s Snapshot) PieceHeader(place int) Header {
+func (s Snapshot) ChunkHeader(place int) Header {
 	sum := sha256.Sum256(s.Append(nil))
-	id := binary.LittleEndian.Uint64(sum[:]) % pieceNumbers >> (2 * placeBits)
-	number := FirstPieceNumber + (id<<placeBits+uint64(s.Pieces()-1))<<placeBits + uint64(place)
+	id := binary.LittleEndian.Uint64(sum[:]) % chunkNumbers >> (2 * placeBits)
+	number := FirstChunkNumber + (id<<placeBits+uint64(s.Chunks()-1))<<placeBits + uint64(place)
 	return Header{Number: number, FirstIndex: number, Count: 1, LastSlot: s.Index, LastClient: ClientID(binary.LittleEndian.Uint64(s.Hash[:]))}
 }
 
-// IsPiece reports whether a block's number, or an index, is that of a piece.
-func IsPiece(number uint64) bool { return number-FirstPieceNumber < pieceNumbers }
+// IsChunk reports whether a block's number, or an index, is that of a chunk.
+func IsChunk(number uint64) bool { return number-FirstChunkNumber < chunkNumbers }
 
-// PieceRun returns the numbers of the first and the last piece of the snapshot that a piece belongs to.
-func PieceRun(number uint64) (first, last uint64) {
+// ChunkRun returns the numbers of the first and the last chunk of the snapshot that a chunk belongs to.
+func ChunkRun(number uint64) (first, last uint64) {
 	first = number &^ placeMask
 	return first, first + number>>placeBits&placeMask
 }

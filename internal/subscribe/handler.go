@@ -81,8 +81,8 @@ func (h Handler) Subscribe(ctx context.Context, req *connect.Request[v1.Subscrib
 			err = out.Send(&v1.SubscribeResponse{Stale: h.Stale()})
 		case err != nil:
 			err = ToConnect(err)
-		case run.Piece != nil:
-			err = out.Send(&v1.SubscribeResponse{Epoch: run.Piece.Epoch, SnapshotPiece: run.Piece.proto()})
+		case run.Chunk != nil:
+			err = out.Send(&v1.SubscribeResponse{Epoch: run.Chunk.Epoch, SnapshotChunk: run.Chunk.proto()})
 		case req.Msg.GetSignedBlocks():
 			err = signed.sendBlock(run.Signed)
 		case run.Count == 0:
@@ -168,10 +168,10 @@ func (h Handler) Read(ctx context.Context, req *connect.Request[v1.ReadRequest])
 		if err != nil && len(p.commands) == 0 && wait.Err() == nil {
 			return nil, ToConnect(err)
 		}
-		if run.Piece != nil && len(p.commands) == 0 {
-			return connect.NewResponse(&v1.ReadResponse{Epoch: run.Piece.Epoch, SnapshotPiece: run.Piece.kept()}), nil
+		if run.Chunk != nil && len(p.commands) == 0 {
+			return connect.NewResponse(&v1.ReadResponse{Epoch: run.Chunk.Epoch, SnapshotChunk: run.Chunk.kept()}), nil
 		}
-		if err != nil || run.Piece != nil || (res.Epoch != 0 && res.Epoch != run.Epoch.Number) {
+		if err != nil || run.Chunk != nil || (res.Epoch != 0 && res.Epoch != run.Epoch.Number) {
 			break
 		}
 		if p.time = timestamp(run.Time); res.Epoch == 0 && run.Count > 0 {

@@ -64,7 +64,7 @@ func (c jsonCodec) Marshal(message any) ([]byte, error) { return c.MarshalAppend
 
 // MarshalAppend lets Connect reuse its buffers.
 func (jsonCodec) MarshalAppend(to []byte, message any) ([]byte, error) {
-	if m, ok := message.(interface{ GetSnapshotPiece() *v1.SnapshotPiece }); ok && m.GetSnapshotPiece() != nil {
+	if m, ok := message.(interface{ GetSnapshotChunk() *v1.SnapshotChunk }); ok && m.GetSnapshotChunk() != nil {
 		return protojson.MarshalOptions{}.MarshalAppend(to, message.(proto.Message))
 	}
 	var response jsonResponse

@@ -25,7 +25,7 @@ func filled(m proto.Message) proto.Message {
 				r.Set(f, protoreflect.ValueOf((&timestamppb.Timestamp{Seconds: 1800000000, Nanos: 123456000}).ProtoReflect()))
 				continue
 			}
-			if f.Name() == "snapshot_piece" {
+			if f.Name() == "snapshot_chunk" {
 				continue // it comes alone
 			}
 			list := r.Mutable(f).List()
@@ -44,7 +44,7 @@ func filled(m proto.Message) proto.Message {
 
 func TestResponsesAreWrittenAsProtojsonWritesThem(t *testing.T) {
 	for _, m := range []proto.Message{&v1.ReadResponse{}, &v1.SubscribeResponse{}, filled(&v1.ReadResponse{}), filled(&v1.SubscribeResponse{}),
-		&v1.ReadResponse{SnapshotPiece: &v1.SnapshotPiece{Offset: 1}}, &v1.SubscribeResponse{SnapshotPiece: &v1.SnapshotPiece{Offset: 1}}} {
+		&v1.ReadResponse{SnapshotChunk: &v1.SnapshotChunk{Offset: 1}}, &v1.SubscribeResponse{SnapshotChunk: &v1.SnapshotChunk{Offset: 1}}} {
 		var want bytes.Buffer
 		if err := json.Compact(&want, []byte(protojson.Format(m))); err != nil {
 			t.Fatal(err)

@@ -42,28 +42,28 @@ func SnapshotOf(p *v1.Snapshot) (Snapshot, error) {
 type Snapshots interface {
 	// NewestSnapshot returns the zero Snapshot if the cluster has none.
 	NewestSnapshot(ctx context.Context) (Snapshot, error)
-	// OpenPieces returns a cursor whose indexes are the numbers of one snapshot's
-	// pieces. It fails with a *TrimmedError if that snapshot is not to be had.
-	OpenPieces() (Cursor, error)
+	// OpenChunks returns a cursor whose indexes are the numbers of one snapshot's
+	// chunks. It fails with a *TrimmedError if that snapshot is not to be had.
+	OpenChunks() (Cursor, error)
 }
 
-// Piece is a part of a snapshot. Its Data is lent, as a block is.
-type Piece struct {
+// Chunk is a part of a snapshot. Its Data is lent, as a block is.
+type Chunk struct {
 	Snapshot
 	Offset int64
 	Data   []byte
 }
 
-// Last reports whether the piece completes its snapshot.
-func (p *Piece) Last() bool { return p.Offset+int64(len(p.Data)) == p.Size }
+// Last reports whether the chunk completes its snapshot.
+func (p *Chunk) Last() bool { return p.Offset+int64(len(p.Data)) == p.Size }
 
-func (p *Piece) proto() *v1.SnapshotPiece {
-	return &v1.SnapshotPiece{Snapshot: p.Proto(), Offset: uint64(p.Offset), Data: p.Data}
+func (p *Chunk) proto() *v1.SnapshotChunk {
+	return &v1.SnapshotChunk{Snapshot: p.Proto(), Offset: uint64(p.Offset), Data: p.Data}
 }
 
-// readPiece returns a piece once its signed header shows it to be the one wanted.
-func readPiece(ctx context.Context, cursor Cursor, s Snapshot, place int) (*Piece, stream.Epoch, error) {
-	want := s.PieceHeader(place)
+// readChunk returns a chunk once its signed header shows it to be the one wanted.
+func readChunk(ctx context.Context, cursor Cursor, s Snapshot, place int) (*Chunk, stream.Epoch, error) {
+	want := s.ChunkHeader(place)
 	block, err := cursor.Block(ctx, Position{Index: want.Number, Epoch: s.Epoch})
 	if err != nil {
 		return nil, stream.Epoch{}, err
@@ -71,10 +71,10 @@ func readPiece(ctx context.Context, cursor Cursor, s Snapshot, place int) (*Piec
 	if block.Epoch.Number != s.Epoch {
 		return nil, stream.Epoch{}, &EpochError{Was: s.Epoch, Epoch: block.Epoch.Number, FirstIndex: 1}
 	}
-	if block.Header != want || len(block.Body) != s.PieceSize(place) {
-		return nil, stream.Epoch{}, fmt.Errorf("tidewater: wanted piece %+v of a snapshot, got %+v", want, block.Header)
+	if block.Header != want || len(block.Body) != s.ChunkSize(place) {
+		return nil, stream.Epoch{}, fmt.Errorf("tidewater: wanted chunk %+v of a snapshot, got %+v", want, block.Header)
 	}
-	return &Piece{Snapshot: s, Offset: int64(place) * stream.PieceBytes, Data: block.Body}, block.Epoch, nil
+	return &Chunk{Snapshot: s, Offset: int64(place) * stream.ChunkBytes, Data: block.Body}, block.Epoch, nil
 }
 
 // loader lets a subscription leap over commands by way of a snapshot.
@@ -87,24 +87,24 @@ type loader struct {
 	gapEnd uint64
 	gapAt  time.Time
 
-	// The snapshot being loaded, its next piece, and the hash of those before.
+	// The snapshot being loaded, its next chunk, and the hash of those before.
 	snapshot Snapshot
 	place    int
 	hash     hash.Hash
 	cursor   Cursor // nil while none is being loaded
 }
 
-// UseSnapshots has a new subscription's Next return the pieces of a snapshot, in
-// order, when use says so. After the last piece it goes on with the next command.
-// Any other run before that, or a piece at offset 0, voids the pieces so far.
+// UseSnapshots has a new subscription's Next return the chunks of a snapshot, in
+// order, when use says so. After the last chunk it goes on with the next command.
+// Any other run before that, or a chunk at offset 0, voids the chunks so far.
 func (s *Subscription) UseSnapshots(from Snapshots, use v1.SnapshotUse) {
 	if use != v1.SnapshotUse_SNAPSHOT_USE_UNSPECIFIED {
 		s.loader = &loader{from: from, choosing: use == v1.SnapshotUse_SNAPSHOT_USE_NEWEST}
 	}
 }
 
-// nextOrPiece is next, for a subscription that may use snapshots.
-func (s *Subscription) nextOrPiece(ctx context.Context) (Run, error) {
+// nextOrChunk is next, for a subscription that may use snapshots.
+func (s *Subscription) nextOrChunk(ctx context.Context) (Run, error) {
 	l := s.loader
 	if l == nil {
 		return s.next(ctx)
@@ -116,8 +116,8 @@ func (s *Subscription) nextOrPiece(ctx context.Context) (Run, error) {
 				return Run{}, err
 			}
 		case l.snapshot.Index > 0:
-			if piece, err := l.load(ctx, &s.at); piece != nil || err != nil {
-				return Run{Piece: piece}, err
+			if chunk, err := l.load(ctx, &s.at); chunk != nil || err != nil {
+				return Run{Chunk: chunk}, err
 			}
 		default:
 			l.close()
@@ -156,15 +156,15 @@ func (l *loader) choose(ctx context.Context, at Position) error {
 	return nil
 }
 
-// load returns the next piece, and moves at past the snapshot with the last. It
+// load returns the next chunk, and moves at past the snapshot with the last. It
 // returns nil if the snapshot must be chosen anew.
-func (l *loader) load(ctx context.Context, at *Position) (_ *Piece, err error) {
+func (l *loader) load(ctx context.Context, at *Position) (_ *Chunk, err error) {
 	if l.cursor == nil {
-		if l.cursor, err = l.from.OpenPieces(); err != nil {
+		if l.cursor, err = l.from.OpenChunks(); err != nil {
 			return nil, err
 		}
 	}
-	piece, epoch, err := readPiece(ctx, l.cursor, l.snapshot, l.place)
+	chunk, epoch, err := readChunk(ctx, l.cursor, l.snapshot, l.place)
 	if isA[*TrimmedError](err) || isA[*EpochError](err) {
 		l.choosing, l.gapAt = true, time.Now()
 		return nil, wake.After(ctx, stream.Promise/20)
@@ -175,14 +175,14 @@ func (l *loader) load(ctx context.Context, at *Position) (_ *Piece, err error) {
 	if err != nil {
 		return nil, err
 	}
-	l.hash.Write(piece.Data)
-	if l.place++; piece.Last() {
-		if [sha256.Size]byte(l.hash.Sum(nil)) != piece.Hash {
-			return nil, fmt.Errorf("tidewater: the snapshot at index %d fails its hash", piece.Index)
+	l.hash.Write(chunk.Data)
+	if l.place++; chunk.Last() {
+		if [sha256.Size]byte(l.hash.Sum(nil)) != chunk.Hash {
+			return nil, fmt.Errorf("tidewater: the snapshot at index %d fails its hash", chunk.Index)
 		}
-		*at, l.snapshot = Position{Index: piece.Index + 1, Epoch: piece.Epoch}, Snapshot{}
+		*at, l.snapshot = Position{Index: chunk.Index + 1, Epoch: chunk.Epoch}, Snapshot{}
 	}
-	return piece, nil
+	return chunk, nil
 }
 
 func isA[E error](err error) bool {
@@ -190,7 +190,7 @@ func isA[E error](err error) bool {
 	return is
 }
 
-// close frees the pieces' cursor. l may be nil.
+// close frees the chunks' cursor. l may be nil.
 func (l *loader) close() {
 	if l != nil && l.cursor != nil {
 		l.cursor.Close()

@@ -18,13 +18,13 @@ import (
 	"tidewater.example/tidewater/internal/wake"
 )
 
-// pieceWait is how long ReadSnapshot waits for a piece.
-const pieceWait = 15 * stream.Promise
+// chunkWait is how long ReadSnapshot waits for a chunk.
+const chunkWait = 15 * stream.Promise
 
-// pieces is the Source of snapshots' pieces.
-type pieces struct{ Snapshots }
+// chunks is the Source of snapshots' chunks.
+type chunks struct{ Snapshots }
 
-func (p pieces) Open() (Cursor, error) { return p.OpenPieces() }
+func (p chunks) Open() (Cursor, error) { return p.OpenChunks() }
 
 // readRequest is what SubscribeRequest and ReadRequest share.
 type readRequest interface {
@@ -34,14 +34,14 @@ type readRequest interface {
 }
 
 // open starts a caller's subscription. One that checks signatures reads a snapshot
-// by the numbers of its pieces.
+// by the numbers of its chunks.
 func (h Handler) open(r readRequest, signed bool) (*Subscription, error) {
 	if use := r.GetSnapshot(); v1.SnapshotUse_name[int32(use)] == "" || signed && use != 0 {
 		return nil, connect.NewError(connect.CodeInvalidArgument, errors.New("snapshot must be a value of SnapshotUse, and does not go with signed_blocks"))
 	}
 	source := h.Source
-	if signed && stream.IsPiece(r.GetFromIndex()) {
-		source = pieces{h.Snapshots}
+	if signed && stream.IsChunk(r.GetFromIndex()) {
+		source = chunks{h.Snapshots}
 	}
 	subscription, err := Open(source, Position{Index: r.GetFromIndex(), Epoch: r.GetEpoch()})
 	if err != nil {
@@ -51,8 +51,8 @@ func (h Handler) open(r readRequest, signed bool) (*Subscription, error) {
 	return subscription, nil
 }
 
-// kept returns a piece as the API has it, with data that is not lent.
-func (p *Piece) kept() *v1.SnapshotPiece {
+// kept returns a chunk as the API has it, with data that is not lent.
+func (p *Chunk) kept() *v1.SnapshotChunk {
 	own := p.proto()
 	own.Data = bytes.Clone(p.Data)
 	return own
@@ -69,7 +69,7 @@ func (h Handler) NewestSnapshot(ctx context.Context, _ *connect.Request[v1.Newes
 	return connect.NewResponse(&v1.NewestSnapshotResponse{Snapshot: newest.Proto(), Stale: h.Stale()}), nil
 }
 
-// ReadSnapshot returns the rest of the piece that holds an offset.
+// ReadSnapshot returns the rest of the chunk that holds an offset.
 func (h Handler) ReadSnapshot(ctx context.Context, req *connect.Request[v1.ReadSnapshotRequest]) (*connect.Response[v1.ReadSnapshotResponse], error) {
 	offset := req.Msg.GetOffset()
 	s, err := SnapshotOf(req.Msg.GetSnapshot())
@@ -79,28 +79,28 @@ func (h Handler) ReadSnapshot(ctx context.Context, req *connect.Request[v1.ReadS
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
-	cursor, err := h.Snapshots.OpenPieces()
+	cursor, err := h.Snapshots.OpenChunks()
 	if err != nil {
 		return nil, ToConnect(err)
 	}
 	defer cursor.Close()
-	wait, cancel := context.WithTimeout(ctx, pieceWait)
+	wait, cancel := context.WithTimeout(ctx, chunkWait)
 	defer cancel()
-	piece, _, err := readPiece(wait, cursor, s, int(offset/stream.PieceBytes))
+	chunk, _, err := readChunk(wait, cursor, s, int(offset/stream.ChunkBytes))
 	if isA[*TrimmedError](err) || isA[*EpochError](err) {
 		return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("there is no such snapshot at index %d, or no longer; start again from the newest", s.Index))
 	} else if err != nil {
 		return nil, ToConnect(err)
 	}
-	piece.Offset, piece.Data = int64(offset), piece.Data[offset%stream.PieceBytes:]
-	return connect.NewResponse(&v1.ReadSnapshotResponse{SnapshotPiece: piece.kept()}), nil
+	chunk.Offset, chunk.Data = int64(offset), chunk.Data[offset%stream.ChunkBytes:]
+	return connect.NewResponse(&v1.ReadSnapshotResponse{SnapshotChunk: chunk.kept()}), nil
 }
 
-// OpenPieces returns a cursor, which takes pieces as it would any signed blocks.
-func (r *Remote) OpenPieces() (Cursor, error) { return r.Open() }
+// OpenChunks returns a cursor, which takes chunks as it would any signed blocks.
+func (r *Remote) OpenChunks() (Cursor, error) { return r.Open() }
 
 // NewestSnapshot asks the nodes in turn, and prefers one that is in touch with the
-// cores. It need not trust the answer: the pieces' signatures cover it. Each call begins
+// cores. It need not trust the answer: the chunks' signatures cover it. Each call begins
 // at another node, so one that names a snapshot which nobody has holds up no reader.
 func (r *Remote) NewestSnapshot(ctx context.Context) (Snapshot, error) {
 	first := int((r.asked.Add(1) - 1) % uint32(len(r.URLs)))

@@ -16,13 +16,13 @@ import (
 	"tidewater.example/tidewater/internal/transport"
 )
 
-// offered names one snapshot, and answers every request for a piece with one block.
+// offered names one snapshot, and answers every request for a chunk with one block.
 type offered struct {
 	fixed
 	newest stream.Snapshot
 }
 
-func (o offered) OpenPieces() (subscribe.Cursor, error) { return o.fixed, nil }
+func (o offered) OpenChunks() (subscribe.Cursor, error) { return o.fixed, nil }
 func (o offered) NewestSnapshot(context.Context) (subscribe.Snapshot, error) {
 	return subscribe.Snapshot{Snapshot: o.newest, Epoch: 1}, nil
 }
@@ -30,15 +30,15 @@ func (o offered) NewestSnapshot(context.Context) (subscribe.Snapshot, error) {
 func TestAForgedSnapshotIsNeverRestored(t *testing.T) {
 	cluster := identitytest.New(t, 1)
 	core, app := cluster.Core(0), cluster.Credentials(identity.Client, "app")
-	piece := func(s stream.Snapshot, body string) *stream.Signed {
-		return stream.Sign(core.StreamSigner(), stream.Epoch{Number: 1}, stream.Block{Header: s.PieceHeader(0), Body: []byte(body)})
+	chunk := func(s stream.Snapshot, body string) *stream.Signed {
+		return stream.Sign(core.StreamSigner(), stream.Epoch{Number: 1}, stream.Block{Header: s.ChunkHeader(0), Body: []byte(body)})
 	}
 	published := stream.Snapshot{Index: 7, Size: 4, Hash: sha256.Sum256([]byte("open"))}
 	invented := stream.Snapshot{Index: 7, Size: 4, Hash: sha256.Sum256([]byte("shut"))}
-	genuine := piece(published, "open")
+	genuine := chunk(published, "open")
 	changed, renamed := *genuine, *genuine
 	changed.Body = []byte("shut")
-	renamed.Header, renamed.Body = invented.PieceHeader(0), changed.Body
+	renamed.Header, renamed.Body = invented.ChunkHeader(0), changed.Body
 	for name, first := range map[string]offered{
 		"other bytes":      {fixed{&changed}, published},
 		"another snapshot": {fixed{&renamed}, invented},
@@ -58,17 +58,17 @@ func TestAForgedSnapshotIsNeverRestored(t *testing.T) {
 			s, _ := subscribe.Open(remote, subscribe.Position{})
 			defer s.Close()
 			s.UseSnapshots(remote, v1.SnapshotUse_SNAPSHOT_USE_NEWEST)
-			if run, err := s.Next(t.Context()); err != nil || string(run.Piece.Data) != "open" || run.Piece.Snapshot.Snapshot != published {
-				t.Errorf("got %+v, %v", run.Piece, err)
+			if run, err := s.Next(t.Context()); err != nil || string(run.Chunk.Data) != "open" || run.Chunk.Snapshot.Snapshot != published {
+				t.Errorf("got %+v, %v", run.Chunk, err)
 			}
 		})
 	}
 }
 
-// honest has no pieces but those of its own snapshot.
+// honest has no chunks but those of its own snapshot.
 type honest struct{ offered }
 
-func (h honest) OpenPieces() (subscribe.Cursor, error) { return h, nil }
+func (h honest) OpenChunks() (subscribe.Cursor, error) { return h, nil }
 func (h honest) Block(_ context.Context, at subscribe.Position) (*stream.Signed, error) {
 	if at.Index != h.block.Number {
 		return nil, &subscribe.TrimmedError{Index: at.Index}

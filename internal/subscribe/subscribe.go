@@ -29,7 +29,7 @@ type TrimmedError struct {
 }
 
 func (e *TrimmedError) Error() string {
-	if stream.IsPiece(e.Index) {
+	if stream.IsChunk(e.Index) {
 		return "the snapshot is not to be had here"
 	}
 	return fmt.Sprintf("index %d was trimmed: the oldest index left is %d", e.Index, e.Oldest)
@@ -129,8 +129,8 @@ type Run struct {
 	*stream.Signed
 	// From is the first new index.
 	From uint64
-	// Piece is set in place of all else, and only after UseSnapshots.
-	Piece *Piece
+	// Chunk is set in place of all else, and only after UseSnapshots.
+	Chunk *Chunk
 }
 
 // Next waits for more commands, or a later time. The run may be used until the next
@@ -138,9 +138,9 @@ type Run struct {
 func (s *Subscription) Next(ctx context.Context) (Run, error) {
 	for {
 		s.tracker.Waiting()
-		run, err := s.nextOrPiece(ctx)
+		run, err := s.nextOrChunk(ctx)
 		s.tracker.Handed(run.Signed)
-		if err != nil || run.Piece != nil {
+		if err != nil || run.Chunk != nil {
 			return run, err
 		}
 		if run.Count > 0 || run.Time > s.time {

@@ -349,8 +349,8 @@ func (x *Snapshot) GetSha256() []byte {
 	return nil
 }
 
-// SnapshotPiece is up to 256 KiB of a snapshot. It is the last if it reaches the size.
-type SnapshotPiece struct {
+// SnapshotChunk is up to 256 KiB of a snapshot. It is the last if it reaches the size.
+type SnapshotChunk struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Snapshot      *Snapshot              `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	Offset        uint64                 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
@@ -359,20 +359,20 @@ type SnapshotPiece struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *SnapshotPiece) Reset() {
-	*x = SnapshotPiece{}
+func (x *SnapshotChunk) Reset() {
+	*x = SnapshotChunk{}
 	mi := &file_tidewater_v1_snapshot_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *SnapshotPiece) String() string {
+func (x *SnapshotChunk) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*SnapshotPiece) ProtoMessage() {}
+func (*SnapshotChunk) ProtoMessage() {}
 
-func (x *SnapshotPiece) ProtoReflect() protoreflect.Message {
+func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 	mi := &file_tidewater_v1_snapshot_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -384,26 +384,26 @@ func (x *SnapshotPiece) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use SnapshotPiece.ProtoReflect.Descriptor instead.
-func (*SnapshotPiece) Descriptor() ([]byte, []int) {
+// Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
+func (*SnapshotChunk) Descriptor() ([]byte, []int) {
 	return file_tidewater_v1_snapshot_proto_rawDescGZIP(), []int{5}
 }
 
-func (x *SnapshotPiece) GetSnapshot() *Snapshot {
+func (x *SnapshotChunk) GetSnapshot() *Snapshot {
 	if x != nil {
 		return x.Snapshot
 	}
 	return nil
 }
 
-func (x *SnapshotPiece) GetOffset() uint64 {
+func (x *SnapshotChunk) GetOffset() uint64 {
 	if x != nil {
 		return x.Offset
 	}
 	return 0
 }
 
-func (x *SnapshotPiece) GetData() []byte {
+func (x *SnapshotChunk) GetData() []byte {
 	if x != nil {
 		return x.Data
 	}
@@ -431,7 +431,7 @@ const file_tidewater_v1_snapshot_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04size\x18\x03 \x01(\x04R\x04size\x12\x16\n" +
 	"\x06sha256\x18\x04 \x01(\fR\x06sha256\"o\n" +
-	"\rSnapshotPiece\x122\n" +
+	"\rSnapshotChunk\x122\n" +
 	"\bsnapshot\x18\x01 \x01(\v2\x16.tidewater.v1.SnapshotR\bsnapshot\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data*a\n" +
@@ -464,11 +464,11 @@ var file_tidewater_v1_snapshot_proto_goTypes = []any{
 	(*CheckRequest)(nil),    // 3: tidewater.v1.CheckRequest
 	(*CheckResponse)(nil),   // 4: tidewater.v1.CheckResponse
 	(*Snapshot)(nil),        // 5: tidewater.v1.Snapshot
-	(*SnapshotPiece)(nil),   // 6: tidewater.v1.SnapshotPiece
+	(*SnapshotChunk)(nil),   // 6: tidewater.v1.SnapshotChunk
 }
 var file_tidewater_v1_snapshot_proto_depIdxs = []int32{
 	5, // 0: tidewater.v1.PublishResponse.snapshot:type_name -> tidewater.v1.Snapshot
-	5, // 1: tidewater.v1.SnapshotPiece.snapshot:type_name -> tidewater.v1.Snapshot
+	5, // 1: tidewater.v1.SnapshotChunk.snapshot:type_name -> tidewater.v1.Snapshot
 	1, // 2: tidewater.v1.PublishService.Publish:input_type -> tidewater.v1.PublishRequest
 	3, // 3: tidewater.v1.PublishService.Check:input_type -> tidewater.v1.CheckRequest
 	2, // 4: tidewater.v1.PublishService.Publish:output_type -> tidewater.v1.PublishResponse

@@ -1100,7 +1100,7 @@ type Counters struct {
 	BallotsWon uint64 `protobuf:"varint,10,opt,name=ballots_won,json=ballotsWon,proto3" json:"ballots_won,omitempty"`
 	// Connections and calls refused for their credentials or for a limit.
 	Refusals uint64 `protobuf:"varint,11,opt,name=refusals,proto3" json:"refusals,omitempty"`
-	// Bytes of snapshots' pieces sent to neighbors, and by a core to its subscribers.
+	// Bytes of snapshots' chunks sent to neighbors, and by a core to its subscribers.
 	SnapshotBytesOut uint64 `protobuf:"varint,30,opt,name=snapshot_bytes_out,json=snapshotBytesOut,proto3" json:"snapshot_bytes_out,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache

@@ -115,10 +115,10 @@ type SubscribeResponse struct {
 	// Set in an empty response when the node has lost touch with the cores, so
 	// that another node may know more.
 	Stale bool `protobuf:"varint,4,opt,name=stale,proto3" json:"stale,omitempty"`
-	// Only if asked for. Pieces come in order, and after the last one commands go on
-	// from the snapshot's next index. Commands before that, or a piece at offset 0, void
-	// the pieces so far.
-	SnapshotPiece *SnapshotPiece `protobuf:"bytes,20,opt,name=snapshot_piece,json=snapshotPiece,proto3" json:"snapshot_piece,omitempty"`
+	// Only if asked for. Chunks come in order, and after the last one commands go on
+	// from the snapshot's next index. Commands before that, or a chunk at offset 0, void
+	// the chunks so far.
+	SnapshotChunk *SnapshotChunk `protobuf:"bytes,20,opt,name=snapshot_chunk,json=snapshotChunk,proto3" json:"snapshot_chunk,omitempty"`
 	// With the first signed_block of each signer: the warrant that shows whose
 	// key that is, as in docs/formats.md.
 	Warrant []byte `protobuf:"bytes,10,opt,name=warrant,proto3" json:"warrant,omitempty"`
@@ -190,9 +190,9 @@ func (x *SubscribeResponse) GetStale() bool {
 	return false
 }
 
-func (x *SubscribeResponse) GetSnapshotPiece() *SnapshotPiece {
+func (x *SubscribeResponse) GetSnapshotChunk() *SnapshotChunk {
 	if x != nil {
-		return x.SnapshotPiece
+		return x.SnapshotChunk
 	}
 	return nil
 }
@@ -302,9 +302,9 @@ type ReadResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Epoch    uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Commands []*Command             `protobuf:"bytes,2,rep,name=commands,proto3" json:"commands,omitempty"`
-	// Only if asked for, in place of commands: a snapshot's first piece. Get the others
+	// Only if asked for, in place of commands: a snapshot's first chunk. Get the others
 	// with ReadSnapshot, and then read on from its next index.
-	SnapshotPiece *SnapshotPiece `protobuf:"bytes,20,opt,name=snapshot_piece,json=snapshotPiece,proto3" json:"snapshot_piece,omitempty"`
+	SnapshotChunk *SnapshotChunk `protobuf:"bytes,20,opt,name=snapshot_chunk,json=snapshotChunk,proto3" json:"snapshot_chunk,omitempty"`
 	// The stream's time, if known: no later command has an earlier one.
 	Time          *timestamppb.Timestamp `protobuf:"bytes,15,opt,name=time,proto3" json:"time,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -355,9 +355,9 @@ func (x *ReadResponse) GetCommands() []*Command {
 	return nil
 }
 
-func (x *ReadResponse) GetSnapshotPiece() *SnapshotPiece {
+func (x *ReadResponse) GetSnapshotChunk() *SnapshotChunk {
 	if x != nil {
-		return x.SnapshotPiece
+		return x.SnapshotChunk
 	}
 	return nil
 }
@@ -668,7 +668,7 @@ func (x *ReadSnapshotRequest) GetOffset() uint64 {
 
 type ReadSnapshotResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	SnapshotPiece *SnapshotPiece         `protobuf:"bytes,1,opt,name=snapshot_piece,json=snapshotPiece,proto3" json:"snapshot_piece,omitempty"`
+	SnapshotChunk *SnapshotChunk         `protobuf:"bytes,1,opt,name=snapshot_chunk,json=snapshotChunk,proto3" json:"snapshot_chunk,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -703,9 +703,9 @@ func (*ReadSnapshotResponse) Descriptor() ([]byte, []int) {
 	return file_tidewater_v1_subscribe_proto_rawDescGZIP(), []int{10}
 }
 
-func (x *ReadSnapshotResponse) GetSnapshotPiece() *SnapshotPiece {
+func (x *ReadSnapshotResponse) GetSnapshotChunk() *SnapshotChunk {
 	if x != nil {
-		return x.SnapshotPiece
+		return x.SnapshotChunk
 	}
 	return nil
 }
@@ -956,7 +956,7 @@ const file_tidewater_v1_subscribe_proto_rawDesc = "" +
 	"\bcommands\x18\x02 \x03(\v2\x15.tidewater.v1.CommandR\bcommands\x12!\n" +
 	"\fsigned_block\x18\x03 \x01(\fR\vsignedBlock\x12\x14\n" +
 	"\x05stale\x18\x04 \x01(\bR\x05stale\x12B\n" +
-	"\x0esnapshot_piece\x18\x14 \x01(\v2\x1b.tidewater.v1.SnapshotPieceR\rsnapshotPiece\x12\x18\n" +
+	"\x0esnapshot_chunk\x18\x14 \x01(\v2\x1b.tidewater.v1.SnapshotChunkR\rsnapshotChunk\x12\x18\n" +
 	"\awarrant\x18\n" +
 	" \x01(\fR\awarrant\x12 \n" +
 	"\vrevocations\x18\v \x01(\fR\vrevocations\x12.\n" +
@@ -973,7 +973,7 @@ const file_tidewater_v1_subscribe_proto_rawDesc = "" +
 	"\fReadResponse\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x121\n" +
 	"\bcommands\x18\x02 \x03(\v2\x15.tidewater.v1.CommandR\bcommands\x12B\n" +
-	"\x0esnapshot_piece\x18\x14 \x01(\v2\x1b.tidewater.v1.SnapshotPieceR\rsnapshotPiece\x12.\n" +
+	"\x0esnapshot_chunk\x18\x14 \x01(\v2\x1b.tidewater.v1.SnapshotChunkR\rsnapshotChunk\x12.\n" +
 	"\x04time\x18\x0f \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"R\n" +
 	"\n" +
 	"Subscriber\x12\x12\n" +
@@ -995,7 +995,7 @@ const file_tidewater_v1_subscribe_proto_rawDesc = "" +
 	"\bsnapshot\x18\x01 \x01(\v2\x16.tidewater.v1.SnapshotR\bsnapshot\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\"Z\n" +
 	"\x14ReadSnapshotResponse\x12B\n" +
-	"\x0esnapshot_piece\x18\x01 \x01(\v2\x1b.tidewater.v1.SnapshotPieceR\rsnapshotPiece\"\x8d\x01\n" +
+	"\x0esnapshot_chunk\x18\x01 \x01(\v2\x1b.tidewater.v1.SnapshotChunkR\rsnapshotChunk\"\x8d\x01\n" +
 	"\aCommand\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06client\x18\x02 \x01(\x04R\x06client\x12\x10\n" +
@@ -1048,7 +1048,7 @@ var file_tidewater_v1_subscribe_proto_goTypes = []any{
 	(*Lost)(nil),                   // 13: tidewater.v1.Lost
 	(*EpochChanged)(nil),           // 14: tidewater.v1.EpochChanged
 	(SnapshotUse)(0),               // 15: tidewater.v1.SnapshotUse
-	(*SnapshotPiece)(nil),          // 16: tidewater.v1.SnapshotPiece
+	(*SnapshotChunk)(nil),          // 16: tidewater.v1.SnapshotChunk
 	(*timestamppb.Timestamp)(nil),  // 17: google.protobuf.Timestamp
 	(*Snapshot)(nil),               // 18: tidewater.v1.Snapshot
 }
@@ -1056,17 +1056,17 @@ var file_tidewater_v1_subscribe_proto_depIdxs = []int32{
 	4,  // 0: tidewater.v1.SubscribeRequest.subscriber:type_name -> tidewater.v1.Subscriber
 	15, // 1: tidewater.v1.SubscribeRequest.snapshot:type_name -> tidewater.v1.SnapshotUse
 	11, // 2: tidewater.v1.SubscribeResponse.commands:type_name -> tidewater.v1.Command
-	16, // 3: tidewater.v1.SubscribeResponse.snapshot_piece:type_name -> tidewater.v1.SnapshotPiece
+	16, // 3: tidewater.v1.SubscribeResponse.snapshot_chunk:type_name -> tidewater.v1.SnapshotChunk
 	17, // 4: tidewater.v1.SubscribeResponse.time:type_name -> google.protobuf.Timestamp
 	4,  // 5: tidewater.v1.ReadRequest.subscriber:type_name -> tidewater.v1.Subscriber
 	15, // 6: tidewater.v1.ReadRequest.snapshot:type_name -> tidewater.v1.SnapshotUse
 	11, // 7: tidewater.v1.ReadResponse.commands:type_name -> tidewater.v1.Command
-	16, // 8: tidewater.v1.ReadResponse.snapshot_piece:type_name -> tidewater.v1.SnapshotPiece
+	16, // 8: tidewater.v1.ReadResponse.snapshot_chunk:type_name -> tidewater.v1.SnapshotChunk
 	17, // 9: tidewater.v1.ReadResponse.time:type_name -> google.protobuf.Timestamp
 	4,  // 10: tidewater.v1.ReportRequest.subscriber:type_name -> tidewater.v1.Subscriber
 	18, // 11: tidewater.v1.NewestSnapshotResponse.snapshot:type_name -> tidewater.v1.Snapshot
 	18, // 12: tidewater.v1.ReadSnapshotRequest.snapshot:type_name -> tidewater.v1.Snapshot
-	16, // 13: tidewater.v1.ReadSnapshotResponse.snapshot_piece:type_name -> tidewater.v1.SnapshotPiece
+	16, // 13: tidewater.v1.ReadSnapshotResponse.snapshot_chunk:type_name -> tidewater.v1.SnapshotChunk
 	17, // 14: tidewater.v1.Command.time:type_name -> google.protobuf.Timestamp
 	0,  // 15: tidewater.v1.SubscribeService.Subscribe:input_type -> tidewater.v1.SubscribeRequest
 	2,  // 16: tidewater.v1.SubscribeService.Read:input_type -> tidewater.v1.ReadRequest

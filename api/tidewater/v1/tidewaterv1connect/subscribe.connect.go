@@ -62,7 +62,7 @@ type SubscribeServiceClient interface {
 	Report(context.Context, *connect.Request[v1.ReportRequest]) (*connect.Response[v1.ReportResponse], error)
 	// NewestSnapshot names the newest snapshot.
 	NewestSnapshot(context.Context, *connect.Request[v1.NewestSnapshotRequest]) (*connect.Response[v1.NewestSnapshotResponse], error)
-	// ReadSnapshot returns a piece of a snapshot. It fails with NOT_FOUND once a newer
+	// ReadSnapshot returns a chunk of a snapshot. It fails with NOT_FOUND once a newer
 	// one has replaced that, and nobody has read it for a minute.
 	ReadSnapshot(context.Context, *connect.Request[v1.ReadSnapshotRequest]) (*connect.Response[v1.ReadSnapshotResponse], error)
 }
@@ -162,7 +162,7 @@ type SubscribeServiceHandler interface {
 	Report(context.Context, *connect.Request[v1.ReportRequest]) (*connect.Response[v1.ReportResponse], error)
 	// NewestSnapshot names the newest snapshot.
 	NewestSnapshot(context.Context, *connect.Request[v1.NewestSnapshotRequest]) (*connect.Response[v1.NewestSnapshotResponse], error)
-	// ReadSnapshot returns a piece of a snapshot. It fails with NOT_FOUND once a newer
+	// ReadSnapshot returns a chunk of a snapshot. It fails with NOT_FOUND once a newer
 	// one has replaced that, and nobody has read it for a minute.
 	ReadSnapshot(context.Context, *connect.Request[v1.ReadSnapshotRequest]) (*connect.Response[v1.ReadSnapshotResponse], error)
 }
