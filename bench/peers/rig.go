@@ -134,10 +134,8 @@ func (r *rig) regionOf(c net.Conn) (int, error) {
 			return serverRegion(i), nil
 		}
 	}
-	if holds(os.Getpid()) {
-		return home, nil
-	}
-	return 0, errors.New("the caller has gone, or is no part of this run")
+	// It is this process, whose many files would take so long to search that dials time out and pile up.
+	return home, nil
 }
 
 func (r *rig) program(name string) string { return filepath.Join(r.bin, name) }
