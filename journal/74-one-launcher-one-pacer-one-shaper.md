@@ -18,7 +18,7 @@ peers need a position from three kinds of server. One generator with all of that
 
 The shaper works between two of its own ends, so the peers' proxy now has a second hop, and twice the sockets. It found a caller's
 region by searching each process's open files, its own last. With twice as many, on a busy machine, that took longer than a dial
-may. The clients dialed again, and two of 12 runs never started; one had 9,787 searches under way. The proxy now takes any caller
+may. The clients dialed again, and two of 11 runs failed; the one that was examined had 9,787 searches under way. The proxy now takes any caller
 that is no server for its own process. Ten of ten runs then started, under a heavier load.
 
 **Figures of the `regions` experiment from before and after do not compare.** A connection now carries at most 3 MB for each round
