@@ -68,7 +68,7 @@ func (c *cache) block(to Block, number uint64) Block {
 func (c *cache) find(index uint64) uint64 {
 	for _, pieces := range append(c.byAge[:], c.awaited) {
 		for _, h := range pieces {
-			if !h.evicted && index-h.FirstIndex < h.Count {
+			if !h.evicted && index-h.FirstIndex < h.Count && h.Number < FirstRunNumber {
 				return h.Number
 			}
 		}

@@ -197,7 +197,7 @@ func (m *Machine) dispatch(p *Peer, message Message) bool {
 	case *Find:
 		m.onFind(p, message)
 	case *Found:
-		m.onFound(message)
+		m.onFound(p, message)
 	}
 	return true
 }

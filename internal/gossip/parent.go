@@ -266,6 +266,9 @@ func (m *Machine) follow(l *lane) {
 		m.unsubscribe(l, func(s *subscription) bool { return s == up })
 		return
 	}
+	if q.Queue >= maxSpan { // the parent is about to go
+		l.reviewAt = min(l.reviewAt, m.Now+m.jitter(pulseEvery))
+	}
 	t := l.track
 	r := Route{
 		Fed: q.Fed || q.Next.block() > firstIn(l.number, l.cursor), Path: l.route.Path,

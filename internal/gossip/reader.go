@@ -137,20 +137,46 @@ func (m *Machine) place(r *reader) {
 		return
 	}
 	r.track = nil
-	if i := slices.IndexFunc(m.tracks, func(t *track) bool { return t.frontier == missing }); i >= 0 {
+	if i := slices.IndexFunc(m.tracks, func(t *track) bool { return t.frontier == missing && t.until == r.until }); i >= 0 {
 		r.track = m.tracks[i]
 	} else if !r.waiting && missing > r.number {
 		return // it may never get that far
-	} else if len(m.tracks) < maxTracks {
-		r.track = m.openTrack(r.number, r.until)
-	} else if t := slices.MinFunc(m.tracks, func(a, b *track) int { return cmp.Compare(a.openedAt, b.openedAt) }); m.Now-t.openedAt > lingerFor {
-		m.closeTrack(t) // readers take turns
+	} else if len(m.tracks) < maxTracks || m.freeTrack(m.isLive(missing, r.until)) {
 		r.track = m.openTrack(r.number, r.until)
 	}
 	if t := r.track; t != nil {
 		t.standing, t.usedAt = false, m.Now
 		t.release(m.Now, r.number)
 	}
+}
+
+// isLive reports that a block is at the head of the stream.
+func (m *Machine) isLive(number, until uint64) bool {
+	return until == maxNumber && number+2*Lanes > m.head
+}
+
+// freeTrack closes a track to make room for another, and reports whether it could.
+// One that has fetched all it may goes first, since its readers have blocks to go on
+// with. Otherwise readers take turns, except those of the live stream.
+func (m *Machine) freeTrack(forLive bool) bool {
+	var oldest *track
+	for _, t := range m.tracks {
+		if m.isLive(t.frontier, t.until) || t.currentAt > 0 && m.Now-t.currentAt < aheadFor {
+			continue
+		}
+		if t.base < t.frontier && !slices.ContainsFunc(t.lanes[:], func(l lane) bool { return !m.starved(&l) }) {
+			m.closeTrack(t)
+			return true
+		}
+		if oldest == nil || t.openedAt < oldest.openedAt {
+			oldest = t
+		}
+	}
+	if oldest == nil || !forLive && m.Now-oldest.openedAt <= lingerFor {
+		return false
+	}
+	m.closeTrack(oldest)
+	return true
 }
 
 func (m *Machine) wakeReaders(number uint64) {
@@ -183,12 +209,18 @@ func (m *Machine) awaits(number uint64) bool {
 }
 
 func (m *Machine) tendReaders() {
+	if len(m.tracks) == maxTracks { // the next turn goes to whoever has waited longest
+		slices.SortStableFunc(m.readers, func(a, b *reader) int { return cmp.Compare(a.movedAt, b.movedAt) })
+	}
 	for _, r := range m.readers {
 		if !r.waiting {
 			if m.Now-r.readAt > stalledAfter {
 				r.track = nil
 			}
 			continue
+		}
+		if !r.placed && r.track != nil && m.orphaned(r) && m.Now-r.searchAt >= trimmedAfter/2 {
+			r.number, r.track = 0, nil // nobody has the block, so the hint may be wrong
 		}
 		if m.place(r); m.cache.whole(r.number) {
 			m.wake(r)
@@ -229,9 +261,10 @@ func (m *Machine) search(r *reader) {
 	}
 }
 
-func (m *Machine) onFound(found *Found) {
+// onFound takes a hint. A source's replaces any other.
+func (m *Machine) onFound(p *Peer, found *Found) {
 	for _, r := range m.readers {
-		if r.number == 0 && r.index == found.Index && found.Number > 0 && found.Number <= m.head {
+		if !r.placed && (r.number == 0 || p.Source) && r.index == found.Index && found.Number > 0 && found.Number <= m.head {
 			r.number = found.Number
 			if m.place(r); m.cache.whole(r.number) {
 				m.wake(r)

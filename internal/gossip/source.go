@@ -21,7 +21,9 @@ type source struct {
 	// loading holds the blocks that are being read, with never, or that could not
 	// be, with when they may be tried again.
 	loading map[uint64]time.Duration
-	finds   []find
+	// loads counts the first kind.
+	loads int
+	finds []find
 }
 
 // find is a Find that waits for the log.
@@ -86,8 +88,8 @@ func (m *Machine) load(f *feed) {
 
 func (m *Machine) loadBlock(number uint64) {
 	s := &m.source
-	if _, busy := s.loading[number]; !busy && len(s.loading) < maxLoads && number >= s.archive.First && !m.cache.whole(number) {
-		s.loading[number] = never
+	if _, busy := s.loading[number]; !busy && s.loads < maxLoads && number >= s.archive.First && !m.cache.whole(number) {
+		s.loading[number], s.loads = never, s.loads+1
 		m.out.Load(number)
 	}
 }
@@ -97,6 +99,7 @@ func (m *Machine) loadBlock(number uint64) {
 func (m *Machine) Loaded(now time.Duration, number uint64, block Block) {
 	m.begin(now)
 	delete(m.source.loading, number)
+	m.source.loads--
 	age := maxSpan
 	if number <= m.head {
 		age = m.timeFor(m.head - number)

@@ -296,7 +296,7 @@ func (l *lane) feeds(f *feed) bool {
 func (m *Machine) allot() {
 	sum := 0.0
 	for _, t := range m.tracks {
-		if t.until == maxNumber && t.base+2*Lanes > m.head {
+		if m.isLive(t.base, t.until) {
 			t.currentAt = m.Now
 		}
 		if t.aheadBytes = maxAheadBytes; m.Now-t.currentAt > aheadFor {
@@ -326,7 +326,7 @@ func (m *Machine) tendTracks() {
 		}
 		unused := m.Now - t.usedAt
 		relays := slices.ContainsFunc(m.uplink.feeds, func(f *feed) bool { return t.lanes[f.lane].feeds(f) })
-		if i > 0 && m.tracks[i-1].frontier == t.frontier {
+		if i > 0 && m.tracks[i-1].frontier == t.frontier && m.tracks[i-1].until == t.until {
 			m.merge(t, m.tracks[i-1])
 		} else if unused > 2*lingerFor || unused > lingerFor && !relays {
 			m.closeTrack(t)

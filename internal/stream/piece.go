@@ -16,7 +16,7 @@ import (
 const (
 	// Lanes is the number of lanes that pieces are dealt into.
 	Lanes = 4
-	// A body of up to MaxPieceBytes is one piece. A larger one is cut into parts of partBytes.
+	// MaxPieceBytes is the largest body that is one piece. A larger one is cut into parts of partBytes.
 	MaxPieceBytes = 256 << 10
 	partBytes     = 128 << 10
 	// MaxParts is the most pieces that a block has.

@@ -45,7 +45,7 @@ func (s *Signed) statement(body Hash) []byte {
 
 func (s *Signed) appendPlace(b []byte) []byte {
 	epoch, header := s.Epoch, s.Header
-	return s.Layout.append(header.Append(epoch.Append(b)))
+	return s.append(header.Append(epoch.Append(b)))
 }
 
 // AppendHead appends all of the encoding but the body, which a sender can then
