@@ -15,8 +15,8 @@ import (
 type Command struct {
 	// Index is its place in the one order. Indexes start at 1 and have no holes.
 	Index uint64
-	// Epoch names the history that it belongs to. Only formatting the cluster,
-	// or restoring it from a backup, changes it.
+	// Epoch names the history that it belongs to. It changes when the cluster is formatted
+	// or restored, and for the commands that follow a blackout of most cores.
 	Epoch uint64
 	// Client submitted the command, as its Seq-th.
 	Client, Seq uint64
@@ -165,11 +165,11 @@ func (r Reader) updates(ctx context.Context, from Position, copyData bool) iter.
 				run.Signed = &own
 			}
 			batch = batch[:0]
-			at := run.Time.UTC()
+			at, epoch := run.Time.UTC(), run.EpochNumber()
 			for index, e := range run.Commands {
-				batch = append(batch, Command{Index: index, Epoch: run.Epoch.Number, Client: uint64(e.Client), Seq: e.Seq, Data: e.Data, Time: at})
+				batch = append(batch, Command{Index: index, Epoch: epoch, Client: uint64(e.Client), Seq: e.Seq, Data: e.Data, Time: at})
 			}
-			next := Position{Index: run.NextIndex(), Epoch: run.Epoch.Number}
+			next := Position{Index: run.NextIndex(), Epoch: epoch}
 			if !yield(Update{Commands: batch, Time: at, Next: next}, nil) {
 				return
 			}

@@ -44,14 +44,14 @@ type sample struct {
 
 func agreementSamples() (samples []sample) {
 	ballot, id := record.Ballot{Round: 301, Core: 2, Run: 1 << 60}, record.BatchID{Run: 5, Seq: 600}
-	accepts := []record.Accept{{Slot: 7, Ballot: ballot, Value: record.Value{Batches: []record.BatchID{id}, Seal: true}}}
-	header := stream.Header{Number: 1, FirstIndex: 2, Count: 3, LastSlot: 4, LastClient: 5}
+	accepts := []record.Accept{{Slot: 7, Ballot: ballot, Value: record.Value{Batches: []record.BatchID{id}, Seal: true, Branch: 8}}}
+	header := stream.Header{Number: 1, FirstIndex: 2, Count: 3, LastSlot: 4, LastClient: 5, Branch: stream.Branch{Number: 6, Parent: 7, FirstIndex: 8, FirstBlock: 9}}
 	times := [record.MaxCores]time.Duration{time.Microsecond, time.Millisecond, 6: time.Second}
 	for _, m := range []paxos.Message{
 		&paxos.Status{
 			From: 1, Run: 2, Seq: 3, Epoch: stream.Epoch{Number: 4, Parent: 2, FirstIndex: 5}, SentAt: time.Hour, Echo: times,
 			Charter: &record.Charter{Stage: record.Pledged, Opener: header, Founders: [record.MaxCores]uint64{6: 1 << 63}},
-			Sure:    true, Incarnations: record.Incarnations{6, 6: 7}, Ballot: ballot, Proposed: 8,
+			Sure:    true, Incarnations: record.Incarnations{6, 6: 7}, Branch: 23, Ballot: ballot, Proposed: 8,
 			Vote: paxos.Prefix{Ballot: ballot, To: 9}, Chosen: paxos.Prefix{To: 10}, Applied: 11, Dropped: 12, LastBlock: 13,
 			Disk: paxos.Disk{Low: true, Base: 14}, Closed: 15, Have: [record.MaxCores]uint64{16, 6: 17},
 			Opinion: paxos.Opinion{Deaf: 18, Gone: 19, Heir: 6, Fit: true, Late: true, Parent: 4, RoundTrip: times, Price: times}, Proposals: accepts,
@@ -113,7 +113,7 @@ func streamSamples() []sample {
 		Header: stream.Header{Number: 4, FirstIndex: 5, Count: 1, LastSlot: 6, LastClient: 7},
 		Body:   stream.AppendEntry(nil, stream.Entry{Client: 7, Seq: 8, Data: []byte("close depot 7")}),
 	})
-	tick := stream.SignTick(key, stream.Tick{Epoch: epoch, Last: 4, NextIndex: 6, Stamp: 7})
+	tick := stream.SignTick(key, stream.Tick{Epoch: epoch, Last: 4, NextIndex: 6, Stamp: 7, Branch: stream.Branch{Number: 8, FirstBlock: 9}, SnapshotBranch: 10})
 	envelope := gossip.Envelope{Sent: time.Second, Timed: true}
 	return []sample{
 		sampleOf(block, append(block.AppendHead(nil), block.Body...), stream.ReadSigned),

@@ -74,7 +74,7 @@ func (w *workload) replicateLocks(ctx context.Context, from source, self int, re
 	holders := map[int]int{}
 	r := history.Reading{Reader: fmt.Sprint("lock holder ", self), From: w.kept + 1}
 	// A position at the end of a backup goes on in the new epoch.
-	w.read(ctx, from, tidewater.Position{Index: r.From, Epoch: w.parent}, &r, func(c tidewater.Command) bool {
+	w.read(ctx, from, tidewater.Position{Index: r.From, Epoch: w.keptEpoch}, &r, func(c tidewater.Command) bool {
 		w.replicas[self].Store(c.Index)
 		if !bytes.HasPrefix(c.Data, []byte(lockPrefix)) {
 			return true

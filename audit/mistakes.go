@@ -82,8 +82,8 @@ func (n *nemesis) copyBackupIntoPlace() {
 	n.refill([]string{core}, owed)
 }
 
-// startOver restores the last backup of a finished workload twice, and then formats all cores,
-// while the receivers live on. Each time, every node must come to serve the new history, and
+// startOver puts copies of a finished workload's disks back, restores its last backup twice,
+// and then formats all cores, while the receivers live on. Each time, every node must come to serve the new history, and
 // tell a reader who has seen the end of the one before. It returns what went wrong.
 func (n *nemesis) startOver(ctx context.Context) ([]string, error) {
 	w, err := newWorkload(ctx, n.load.loadFlags, n.load.target)
@@ -93,14 +93,17 @@ func (n *nemesis) startOver(ctx context.Context) ([]string, error) {
 	defer w.api.client.CloseIdleConnections()
 	defer w.cancel()
 	n.load = w
-	stored := tidewater.Position{Index: w.submitOne() + 1, Epoch: w.epoch.Load()}
-	for _, redo := range []func(string) error{n.restoreOne, n.restoreOne, n.formatOne} {
+	n.stop(syscall.SIGKILL, n.cores...)
+	n.each(n.cores, n.copyDisk)
+	n.start(n.cores...)
+	stored := w.positionAfter(w.submitOne())
+	for _, redo := range []func(string) error{n.swapDisk, n.restoreOne, n.restoreOne, n.formatOne} {
 		n.stop(syscall.SIGKILL, n.cores...)
 		n.each(n.cores, redo)
 		n.rebootSome(n.cores)
 		n.start(n.cores...)
-		w.learnEpoch()
-		next := tidewater.Position{Index: w.submitOne(), Epoch: w.epoch.Load()}
+		next := w.positionAfter(w.submitOne())
+		w.submitOne()
 		want := w.commands.Load()
 		for _, node := range w.nodes() {
 			w.eventually("a node's move to the new history", func() error {
@@ -113,11 +116,25 @@ func (n *nemesis) startOver(ctx context.Context) ([]string, error) {
 				w.trouble("%s, in epoch %d, answers a reader at %+v with %q and the code %q", node, next.Epoch, stored, got.Data, code)
 			}
 		}
-		stored = tidewater.Position{Index: next.Index + 1, Epoch: next.Epoch}
+		stored = next
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	return append(w.record.Troubles, n.troubles...), nil
+}
+
+// positionAfter returns what a reader stores who has got an index from the first core.
+func (w *workload) positionAfter(index uint64) tidewater.Position {
+	var page struct {
+		Epoch uint64 `json:",string"`
+	}
+	w.eventually(fmt.Sprint("a read of index ", index), func() error {
+		if code := w.api.call(w.ctx, patience, w.cores[0], "SubscribeService/Read", map[string]uint64{"fromIndex": index, "limit": 1}, &page); page.Epoch == 0 {
+			return fmt.Errorf("got no command, and the code %q", code)
+		}
+		return nil
+	})
+	return tidewater.Position{Index: index + 1, Epoch: page.Epoch}
 }
 
 // readAt returns the command at a position, if a node has it.

@@ -106,7 +106,7 @@ func (w *workload) read(ctx context.Context, from source, at tidewater.Position,
 			r.Oldest = trimmed.Oldest
 			return trimmed.Oldest <= at.Index || anew(trimmed.Oldest)
 		}
-		if changed, ok := errors.AsType[*tidewater.EpochError](err); ok && undone && changed.Epoch > w.parent && changed.FirstIndex == w.kept+1 {
+		if changed, ok := errors.AsType[*tidewater.EpochError](err); ok && undone && changed.Epoch > w.parent && changed.FirstIndex == w.undoFrom() {
 			return anew(changed.FirstIndex)
 		}
 		if err != nil {
@@ -115,7 +115,7 @@ func (w *workload) read(ctx context.Context, from source, at tidewater.Position,
 			}
 			return ctx.Err() == nil || w.ctx.Err() != nil
 		}
-		if c.Epoch == w.parent && c.Index > w.kept {
+		if c.Epoch <= w.parent && c.Index > w.kept {
 			undone = true
 			w.reached(r, c)
 			continue
@@ -125,6 +125,7 @@ func (w *workload) read(ctx context.Context, from source, at tidewater.Position,
 			return true
 		}
 		r.Deliveries = append(r.Deliveries, deliveryOf(c.Index, c.Client, c.Seq, c.Data, c.Time))
+		w.noteEpoch(r.Reader, c.Index, c.Epoch)
 		w.reached(r, c)
 		if last := w.last.Load(); last != 0 && c.Index >= last || !each(c) {
 			return true
@@ -134,17 +135,26 @@ func (w *workload) read(ctx context.Context, from source, at tidewater.Position,
 	return true
 }
 
+// undoFrom returns from where a restore undoes what a reader at the end of the old history got. If a
+// blackout has changed the epoch since the backup, the restored cores have never heard of the reader's.
+func (w *workload) undoFrom() uint64 {
+	if w.keptEpoch != w.parent {
+		return 1
+	}
+	return w.kept + 1
+}
+
 func (w *workload) reached(r *history.Reading, c tidewater.Command) {
 	if _, follows := w.followed.Load(r.Reader); follows {
 		w.followed.Store(r.Reader, c.Next())
 	}
 }
 
-// awaitFollowers waits until each follower has got an index of an epoch.
+// awaitFollowers waits until each follower has got an index, in an epoch or a later one.
 func (w *workload) awaitFollowers(epoch, index uint64) {
 	w.eventually(fmt.Sprint("the delivery of index ", index), func() (err error) {
 		for reader, got := range w.followed.Range {
-			if next := got.(tidewater.Position); index > 0 && (next.Epoch != epoch || next.Index <= index) {
+			if next := got.(tidewater.Position); index > 0 && (next.Epoch < epoch || next.Index <= index) {
 				err = fmt.Errorf("%s is at %+v", reader, next)
 			}
 		}
@@ -228,20 +238,23 @@ func (w *workload) readPages(random *rand.Rand) {
 func (w *workload) readPage(random *rand.Rand, node string) {
 	r := history.Reading{Reader: "a page of " + node, From: w.applied() + 1}
 	r.From -= random.Uint64N(min(r.From, 1<<random.IntN(16)))
+	before, epoch := w.epochs.upTo(r.From - 1)
+	r.From, epoch = before+1, max(epoch, w.epoch.Load())
 	var page struct {
 		Epoch    uint64 `json:",string"`
 		Commands []jsonCommand
 	}
-	request := map[string]uint64{"fromIndex": r.From, "epoch": w.epoch.Load(), "limit": 20}
+	request := map[string]uint64{"fromIndex": r.From, "epoch": epoch, "limit": 20}
 	switch code := w.api.call(w.offering, 500*time.Millisecond, node, "SubscribeService/Read", request, &page); {
 	case code == "out_of_range":
 		r.Oldest = r.From + 1 // at least
-	case code == "failed_precondition" || code == "" && page.Epoch != w.epoch.Load():
+	case code == "failed_precondition" || code == "" && page.Epoch < epoch:
 		w.trouble("%s is of another epoch", r.Reader)
 	case code != "":
 		return
 	}
 	for _, c := range page.Commands {
+		w.noteEpoch(r.Reader, c.Index, page.Epoch)
 		r.Deliveries = append(r.Deliveries, deliveryOf(c.Index, c.Client, c.Seq, c.Data, c.Time))
 	}
 	w.keep(r)

@@ -26,7 +26,8 @@ func (n *nemesis) restore(ctx context.Context) error {
 		return err
 	}
 	w.record = old.record.Restored(now())
-	w.parent, w.kept, w.revoked, w.users = old.epoch.Load(), w.record.Kept, old.revoked, old.users
+	w.parent, w.kept, w.revoked, w.users = w.epoch.Load(), w.record.Kept, old.revoked, old.users
+	_, w.keptEpoch = old.epochs.upTo(max(w.kept, 1))
 	w.commands.Store(old.commands.Load())
 	n.load, n.kind, n.whole = w, "restore", false
 
@@ -40,7 +41,7 @@ func (n *nemesis) restore(ctx context.Context) error {
 	for i, open := range survivors {
 		w.startFollower(history.Reading{Reader: fmt.Sprint("survivor ", i)}, open)
 	}
-	w.awaitFollowers(w.parent, old.last.Load())
+	w.awaitFollowers(old.epoch.Load(), old.last.Load())
 	early, late := w.dial(sites[0]), w.dial(sites[1])
 	// The mistake that the restore undoes.
 	n.operate(append([]string{"trim", "--past-snapshot", "--before", fmt.Sprint(old.last.Load())}, w.reach(outside)...)...)

@@ -34,15 +34,16 @@ func (w *workload) publishSnapshots(random *rand.Rand) {
 		for i := range state {
 			state[i] = byte(random.Uint32())
 		}
-		p := history.Publication{Index: w.highest.Load(), Content: history.ContentOf(state), Call: now(), Outcome: history.Unknown}
+		index, epoch := w.epochs.upTo(w.highest.Load())
+		p := history.Publication{Index: index, Content: history.ContentOf(state), Call: now(), Outcome: history.Unknown}
 		if p.Index == 0 {
 			continue
 		}
 		ctx, cancel := context.WithTimeout(w.ctx, pick(random, []time.Duration{30 * time.Millisecond, 3 * time.Second, 3 * time.Second}))
 		if random.IntN(2) == 0 {
 			p.Core = pick(random, w.cores)
-			w.putSnapshot(ctx, random, &p, state)
-		} else if _, err := client.PublishSnapshot(ctx, tidewater.Position{Index: p.Index + 1, Epoch: w.epoch.Load()}, bytes.NewReader(state)); err == nil {
+			w.putSnapshot(ctx, random, &p, epoch, state)
+		} else if _, err := client.PublishSnapshot(ctx, tidewater.Position{Index: p.Index + 1, Epoch: epoch}, bytes.NewReader(state)); err == nil {
 			p.Outcome = history.Committed
 		} else if _, wrong := errors.AsType[*tidewater.EpochError](err); wrong || errors.Is(err, tidewater.ErrSnapshotAhead) {
 			w.trouble("a snapshot at the acknowledged index %d was refused: %v", p.Index, err)
@@ -54,8 +55,8 @@ func (w *workload) publishSnapshots(random *rand.Rand) {
 }
 
 // putSnapshot does as docs/api.md tells curl to.
-func (w *workload) putSnapshot(ctx context.Context, random *rand.Rand, p *history.Publication, state []byte) {
-	index, epoch, sum, flaw := p.Index, w.epoch.Load(), sha256.Sum256(state), random.IntN(9)
+func (w *workload) putSnapshot(ctx context.Context, random *rand.Rand, p *history.Publication, epoch uint64, state []byte) {
+	index, sum, flaw := p.Index, sha256.Sum256(state), random.IntN(9)
 	switch flaw {
 	case 0:
 		state = state[:random.IntN(len(state))]
@@ -101,7 +102,8 @@ func (w *workload) loadSnapshots(random *rand.Rand) {
 // loaded records a snapshot, and returns the Reading for the commands after it. A node
 // that is cut off may still serve one of the epoch before a restore.
 func (w *workload) loaded(reader string, index, epoch uint64, state []byte) history.Reading {
-	if epoch == w.epoch.Load() {
+	if epoch >= w.epoch.Load() {
+		w.noteEpoch(reader, index, epoch)
 		l := history.Loading{Reader: reader, Index: index, Content: history.ContentOf(state), At: now()}
 		w.write(func(h *history.History) { h.Loadings = append(h.Loadings, l) })
 	}
@@ -127,7 +129,7 @@ func (w *workload) loadInGo(ctx context.Context, node string) (index uint64) {
 	for c, err := range from.Subscribe(ctx, tidewater.Position{}) {
 		if _, trimmed := errors.AsType[*tidewater.TrimmedError](err); err != nil && !trimmed && ctx.Err() == nil {
 			w.trouble("%s: %v", r.Reader, err)
-		} else if err == nil && c.Epoch == w.epoch.Load() {
+		} else if err == nil && c.Epoch >= w.epoch.Load() {
 			r.Deliveries = append(r.Deliveries, deliveryOf(c.Index, c.Client, c.Seq, c.Data, c.Time))
 			w.keep(r)
 		}
@@ -157,7 +159,7 @@ func (w *workload) loadOverGRPC(ctx context.Context, node string) (index uint64)
 			}
 		}
 	}
-	if stream.Err() == nil && stream.Msg().Epoch == w.epoch.Load() {
+	if stream.Err() == nil && stream.Msg().Epoch >= w.epoch.Load() {
 		for _, c := range stream.Msg().Commands {
 			r.Deliveries = append(r.Deliveries, deliveryOf(c.Index, c.Client, c.Seq, c.Data, c.Time.AsTime()))
 		}

@@ -58,10 +58,11 @@ type workload struct {
 	loadFlags
 	// streams has connections of its own, for gRPC.
 	api, streams *jsonAPI
-	// epoch is that of the record, once the cores have founded it. After a restore, parent
-	// is the backup's epoch, and kept its last index.
-	epoch        atomic.Uint64
-	parent, kept uint64
+	// epoch is the record's first, once the cores have founded it. After a restore, parent is
+	// the last epoch before it, kept the backup's last index, and keptEpoch that command's epoch.
+	epoch                   atomic.Uint64
+	epochs                  epochs
+	parent, kept, keptEpoch uint64
 	// revoked are credentials files that no node may accept. One goroutine at a time uses it.
 	revoked []string
 	// Writers start no command once offering ends. Nobody waits once ctx ends.

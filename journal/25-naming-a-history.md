@@ -43,4 +43,4 @@ the new epoch, with no command in common. Under any other, 1 was never handed ou
 
 Copies of all data folders that are put back after a reboot, such as disk snapshots or backups by the first release, look exactly like a blackout.
 The cure would be a new name after every blackout, as with a term in Raft. An application that is away for two blackouts would then need the
-whole line of epochs, in every node that it may read from, or get a false error. That was not built.
+whole line of epochs, in every node that it may read from, or get a false error. That was not built then; [it turned out to need no line of epochs](96-a-name-after-each-blackout.md).

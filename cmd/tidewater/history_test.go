@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -157,6 +158,103 @@ func TestABackupThatIsCopiedIntoPlaceIsRefused(t *testing.T) {
 	equal(t, "the error of copying", errors.Join(os.RemoveAll(n.DataDir), os.CopyFS(n.DataDir, os.DirFS(s.backup))), nil)
 	fails(t, "holds a backup", "", "vouch", "--disk-is-intact", "--data-dir", n.DataDir, "--credentials", devcluster.CredentialsFile(s.Dir, n.Name))
 	fails(t, "holds a backup", "", n.Argv[1:]...)
+}
+
+// blackout cuts the power of all cores, runs meanwhile for each, and starts them.
+func (s *site) blackout(meanwhile func(devcluster.Node) error) {
+	for i := range s.Nodes[:3] {
+		s.kill(i)
+	}
+	removeMarks(s.t, s.Dir)
+	for i, n := range s.Nodes[:3] {
+		equal(s.t, "the error with the disk of "+n.Name, meanwhile(n), nil)
+		s.launch(s.t, i)
+	}
+}
+
+func TestCopiesOfAllDisksThatArePutBackAreAnotherHistory(t *testing.T) {
+	for _, vouched := range []bool{false, true} {
+		t.Run(fmt.Sprint("vouched=", vouched), func(t *testing.T) {
+			s, copies := newSite(t), t.TempDir()
+			kept := s.positionAfter(2, "a2")
+			s.blackout(func(n devcluster.Node) error { return os.CopyFS(filepath.Join(copies, n.Name), os.DirFS(n.DataDir)) })
+			s.submit("old 3", "old 4")
+			undone := s.positionAfter(3, "old 3")
+			s.blackout(func(n devcluster.Node) error {
+				err := errors.Join(os.RemoveAll(n.DataDir), os.CopyFS(n.DataDir, os.DirFS(filepath.Join(copies, n.Name))))
+				if vouched {
+					succeeds(t, "", "vouch", "--disk-is-intact", "--data-dir", n.DataDir, "--credentials", devcluster.CredentialsFile(s.Dir, n.Name))
+				}
+				return err
+			})
+			s.submit("new 3", "new 4", "new 5")
+			s.positionAfter(3, "new 3")
+			s.expectUndone(undone, s.Nodes)
+			s.expectNext(kept, "new 3")
+		})
+	}
+}
+
+// expectNext checks that every node goes on from a position with a command.
+func (s *site) expectNext(at tidewater.Position, data string) {
+	for _, n := range s.Nodes {
+		if c, err := first(s.ctx, s.t, s.credentials(), n.Address(), at); err != nil || string(c.Data) != data {
+			s.t.Fatalf("at %+v, %s gave %q and the error %v, want %q", at, n.Name, c.Data, err, data)
+		}
+	}
+}
+
+func TestPositionsAndSnapshotsOutlastAnyNumberOfBlackouts(t *testing.T) {
+	s := newSite(t)
+	positions := []tidewater.Position{s.positionAfter(2, "a2")}
+	for index := uint64(3); index <= 5; index++ {
+		s.blackout(func(devcluster.Node) error { return nil })
+		s.submit(fmt.Sprint("a", index))
+		positions = append(positions, s.positionAfter(index, fmt.Sprint("a", index)))
+	}
+	s.submit("a6")
+	for _, at := range positions {
+		s.expectNext(at, fmt.Sprint("a", at.Index))
+	}
+
+	client := s.dial(s.ctx, t)
+	wrong := tidewater.Position{Index: positions[1].Index, Epoch: positions[0].Epoch}
+	_, err := client.PublishSnapshot(s.ctx, wrong, strings.NewReader("state"))
+	if _, ok := errors.AsType[*tidewater.EpochError](err); !ok {
+		t.Errorf("a snapshot of another history got %v", err)
+	}
+	equal(t, "what follows the snapshot", must(client.PublishSnapshot(s.ctx, positions[1], strings.NewReader("state")))(t).Next(), positions[1])
+	subscriber := must(tidewater.NewSubscriber(tidewater.SubscriberConfig{Credentials: s.credentials(), Addresses: []string{s.receiver.Address()}}))(t)
+	defer func() { _ = subscriber.Close() }()
+	for loaded := (tidewater.Snapshot{}); loaded.Index == 0; { // until the receiver has heard of it
+		reader := subscriber.FromSnapshot(func(s tidewater.Snapshot, state io.Reader) error {
+			loaded = s
+			_, err := io.ReadAll(state)
+			return err
+		})
+		for c, err := range reader.Subscribe(s.ctx, positions[0]) {
+			if err != nil || loaded.Index > 0 && (loaded.Next() != positions[1] || string(c.Data) != "a4") {
+				t.Fatalf("after the snapshot %+v came %q and the error %v", loaded, c.Data, err)
+			}
+			break
+		}
+	}
+}
+
+func TestBackupsOfTheFirstReleaseThatAreCopiedIntoPlaceAreAnotherHistory(t *testing.T) {
+	ctx, dir := testContext(t), releasedFolder(t)
+	address, release, err := loopback.Reserve(1, 0)
+	equal(t, "the error of reserving a port", err, nil)
+	defer release()
+	own, operator := must(identity.Load(devcluster.CredentialsFile(dir, "core-1")))(t), devcluster.CredentialsFile(dir, "operator")
+	server := must(core.Start(ctx, core.Config{Node: node.Config{Credentials: own}, Cores: address, DataDir: filepath.Join(dir, "data"), MarkDir: t.TempDir()}))(t)
+	defer func() { equal(t, "the core's end", server.Close(), nil) }()
+	succeeds(t, "new\nnew\n", "submit", "--credentials", operator, "--cores", address[0])
+	// This reader had got index 13 from that release, after the backup.
+	c, err := first(ctx, t, operator, address[0], tidewater.Position{Index: 14, Epoch: 1})
+	if e, ok := errors.AsType[*tidewater.EpochError](err); !ok || e.FirstIndex != 13 {
+		t.Errorf("got %q and the error %v", c.Data, err)
+	}
 }
 
 func TestPositionsOfTheFirstReleaseAreProtected(t *testing.T) {

@@ -10,7 +10,11 @@ import (
 
 // describe fills in agreement's part of the status.
 func (c *Core) describe(status *v1.NodeStatus) {
-	status.OldestIndex, status.LastBlock, status.Epoch = c.log.Oldest().FirstIndex, c.log.Last().Number, c.log.Epoch().Number
+	last := c.log.Last()
+	status.OldestIndex, status.LastBlock = c.log.Oldest().FirstIndex, last.Number
+	if epoch := c.log.Epoch(); epoch.Number > 0 {
+		status.Epoch = epoch.NumberBefore(last.Branch, last.NextIndex())
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	v, s := c.machine.View(), &c.standing

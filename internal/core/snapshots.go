@@ -14,7 +14,7 @@ func (c *Core) newKeeper() *snapshot.Keeper {
 	return snapshot.New(snapshot.Config{
 		Node: c.node, Log: c.log, Self: c.config.Cores[c.self], Peers: c.links.addresses(),
 		ReserveBytes: reserveBytes + reserveBytes/8, // so that no snapshot makes the core refuse submits
-		Announce:     func(s stream.Snapshot) { c.relay.Offer(s) },
+		Announce:     func(s stream.Snapshot, branch uint64) { c.relay.Offer(s, branch) },
 		Away: func() string {
 			c.mu.Lock()
 			defer c.mu.Unlock()

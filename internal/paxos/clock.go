@@ -78,6 +78,6 @@ func (n *Node) medianClock() stream.Time {
 func (n *Node) proposeTime() {
 	every := min(max((n.now-n.lead.busyAt)/idleShare, minIdleEvery), maxIdleEvery)
 	if n.me.Proposed <= n.me.Applied && n.due(max(n.lead.sealedAt, n.lead.busyAt), every) {
-		n.proposeValue(record.Value{Seal: true, Time: n.agreedTime()})
+		n.proposeValue(record.Value{Seal: true, Time: n.agreedTime(), Branch: n.newBranch()})
 	}
 }

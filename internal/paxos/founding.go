@@ -168,7 +168,7 @@ func (n *Node) drawNumber() {
 	if agreed|n.inStage(record.Blank) != n.view.Others() || agreed.Len()+1 < n.view.Majority() || (agreed|Only(self)).First() != self {
 		return
 	}
-	next.Stage, next.Epoch.Number = record.Pledged, max(f.draw, next.Epoch.Parent+1+f.draw%(1<<stream.EpochRandomBits))
+	next.Stage, next.Epoch.Number = record.Pledged, stream.DrawAbove(max(next.Epoch.Parent, next.Opener.Branch.Number), f.draw)
 	if next.Opener.Number > 0 {
 		// Epochs' numbers rise faster than clients can register, so two restores of
 		// one backup hand out different ids.

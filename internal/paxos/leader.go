@@ -50,6 +50,9 @@ func (n *Node) campaign() {
 		n.origins[c].proposed = 0
 	}
 	for _, a := range n.highestAccepts(promised) {
+		if a.Ballot.Round == 0 {
+			a.Value.Branch = n.newBranch()
+		}
 		n.proposeValue(a.Value)
 	}
 	n.ledgers = [record.MaxCores]*heldLedger{}
@@ -72,7 +75,7 @@ func (n *Node) propose() {
 			return
 		}
 		n.lead.openBytes += bytes
-		n.lead.busyAt, value.Time = n.now, n.agreedTime()
+		n.lead.busyAt, value.Time, value.Branch = n.now, n.agreedTime(), n.newBranch()
 		n.proposeValue(value)
 	}
 }

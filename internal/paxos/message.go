@@ -46,6 +46,8 @@ type Status struct {
 	// Sure is false while the sender recovers.
 	Sure         bool
 	Incarnations record.Incarnations
+	// Branch is as in record.Voter.
+	Branch uint64
 	// Ballot is the highest that the sender has seen. Leading says that it owns
 	// it and has won it, and Proposed is then its last slot.
 	Ballot   record.Ballot

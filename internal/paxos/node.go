@@ -23,7 +23,7 @@ type Config struct {
 	// Run is random, not 0, and new for every process.
 	Run record.Run
 	// Charter is the log's. Draw, from stream.DrawEpoch, is new for every process,
-	// and becomes the epoch's number if it falls to this core to propose one.
+	// and becomes the number of any epoch or branch that it falls to this core to propose.
 	Charter record.Charter
 	Draw    uint64
 	// State is what the log held, and Sequencer its replay.
@@ -121,7 +121,7 @@ func New(now time.Duration, cfg Config) *Node {
 	voter, applied := cfg.State.Voter, n.seq.Last().LastSlot
 	*n.me = Status{
 		From: cfg.Self, Run: cfg.Run, Sure: cfg.State.Sure,
-		Incarnations: voter.Incarnations, Ballot: voter.Promised, Applied: applied, Dropped: applied,
+		Incarnations: voter.Incarnations, Branch: voter.Branch, Ballot: voter.Promised, Applied: applied, Dropped: applied,
 	}
 	n.founding = founding{charter: cfg.Charter, told: cfg.Charter, draw: cfg.Draw}
 	if n.founded() {

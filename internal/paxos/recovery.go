@@ -1,6 +1,9 @@
 package paxos
 
-import "tidewater.example/tidewater/internal/record"
+import (
+	"tidewater.example/tidewater/internal/record"
+	"tidewater.example/tidewater/internal/stream"
+)
 
 // recovery is a core's way from an unproven disk to being sure.
 type recovery struct {
@@ -59,12 +62,38 @@ func (n *Node) mergeIncarnations(told record.Incarnations) {
 	n.storeVoter()
 }
 
+// drawBranch is for a recovery, other than an epoch's first, with no majority of proven
+// disks. They may all be old copies, so the commands that follow get a new name. Statuses
+// spread the highest number, and no vote of this core reaches a leader without it.
+func (n *Node) drawBranch() {
+	floor := max(n.me.Epoch.Number, n.seq.Last().Branch.Number, n.me.Branch)
+	n.me.Branch = stream.DrawAbove(floor, n.founding.draw)
+}
+
+func (n *Node) mergeBranch(told uint64) {
+	if told > n.me.Branch {
+		n.me.Branch = told
+		n.storeVoter()
+	}
+}
+
+// newBranch returns the number that a leader's own values carry, until a block has it.
+func (n *Node) newBranch() uint64 {
+	if n.me.Branch > n.seq.Last().Branch.Number {
+		return n.me.Branch
+	}
+	return 0
+}
+
 func (n *Node) recover() {
 	if n.me.Sure || n.recovery.finishing {
 		return
 	}
 	if n.recovery.incarnation == 0 {
-		if n.Recovery().Enough {
+		if r := n.Recovery(); r.Enough {
+			if r.Sure.Len() < n.view.Majority() && n.me.Incarnations[n.view.Self] > 0 {
+				n.drawBranch()
+			}
 			n.me.Incarnations[n.view.Self]++
 			n.recovery.incarnation, n.gossip.due = n.me.Incarnations[n.view.Self], true
 			n.storeVoter()

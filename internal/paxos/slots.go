@@ -216,7 +216,7 @@ func (n *Node) apply() {
 			n.out.Outcomes = n.seq.Apply(batch, n.out.Outcomes)
 			n.noteApplied(batch)
 		}
-		n.seq.Advance(s.proposal.Value.Time)
+		n.seq.Advance(s.proposal.Value)
 		if s.proposal.Value.Seal || n.seq.Full(n.me.Applied) {
 			cut, stored := n.seq.Seal(n.me.Applied)
 			n.out.Blocks = append(n.out.Blocks, cut)

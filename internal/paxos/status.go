@@ -60,6 +60,7 @@ func (n *Node) receiveStatus(via record.Core, s *Status) {
 	}
 	// However old the status, these parts of it are true.
 	n.mergeIncarnations(s.Incarnations)
+	n.mergeBranch(s.Branch)
 	n.raiseBallot(s.Ballot)
 	n.learn(s.Proposals...)
 	n.markChosen(s.Chosen)

@@ -97,7 +97,7 @@ func (s *Status) Append(b []byte) []byte {
 	b = codec.AppendFixed(codec.AppendUint(append(b, kindStatus), s.From), uint64(s.Run))
 	b = appendCharter(s.Epoch.Append(codec.AppendUint(b, s.Seq)), s.Charter)
 	b = codec.AppendUint(appendTimes(appendTimes(b, s.SentAt), s.Echo[:]...), s.Clock)
-	b = s.Ballot.Append(s.Incarnations.Append(codec.AppendBool(b, s.Sure)))
+	b = s.Ballot.Append(codec.AppendUint(s.Incarnations.Append(codec.AppendBool(b, s.Sure)), s.Branch))
 	b = codec.AppendUint(codec.AppendBool(b, s.Leading), s.Proposed)
 	b = s.Chosen.append(s.Vote.append(b))
 	b = codec.AppendBool(appendUints(b, s.Applied, s.Dropped, s.LastBlock), s.Disk.Low)
@@ -115,7 +115,7 @@ func readStatus(r *codec.Reader) *Status {
 		From: record.ReadCore(r), Run: readRun(r), Seq: r.Uint(),
 		Epoch: stream.ReadEpoch(r), Charter: readCharter(r),
 		SentAt: readTime(r), Echo: readPerCore(r, readTime), Clock: stream.Time(r.Uint()),
-		Sure: r.Bool(), Incarnations: record.ReadIncarnations(r),
+		Sure: r.Bool(), Incarnations: record.ReadIncarnations(r), Branch: r.Uint(),
 		Ballot: record.ReadBallot(r), Leading: r.Bool(), Proposed: r.Uint(),
 		Vote: readPrefix(r), Chosen: readPrefix(r),
 		Applied: r.Uint(), Dropped: r.Uint(), LastBlock: r.Uint(), Disk: Disk{Low: r.Bool(), Base: r.Uint()},

@@ -36,6 +36,8 @@ type Voter struct {
 	// Whole is true for a founded log, and once a recovery has finished on it.
 	// It is false for one that began empty or lost a damaged part.
 	Whole bool
+	// Branch is the highest number that the core knows to be drawn for a stream.Branch.
+	Branch uint64
 }
 
 // Sure says whether the core trusts its disk from here on. While it does, the

@@ -49,12 +49,15 @@ type Value struct {
 	Seal bool
 	// Time is when the value was first proposed, by the cores' clocks.
 	Time stream.Time
+	// Branch begins a stream.Branch with the current block, if it is above the last one's number.
+	Branch uint64
 }
 
 // The flags in the first byte of an encoded Value.
 const (
 	flagSeal = 1 << iota
 	flagTime
+	flagBranch
 )
 
 // Append appends the encoding of v: seven uvarints.
@@ -94,16 +97,22 @@ func (id BatchID) Append(b []byte) []byte {
 // ReadBatchID reads what BatchID.Append wrote.
 func ReadBatchID(r *codec.Reader) BatchID { return BatchID{Run: Run(r.Fixed()), Seq: r.Uint()} }
 
-// Append appends the encoding of v: flags byte | time uvarint, unless 0 | count uvarint | batch ids.
+// Append appends the encoding of v: flags byte | time and branch uvarints, unless 0 | count uvarint | batch ids.
 func (v Value) Append(b []byte) []byte {
 	var flags byte
 	if v.Seal {
 		flags = flagSeal
 	}
+	if v.Branch != 0 {
+		flags |= flagBranch
+	}
 	if v.Time == 0 {
 		b = append(b, flags)
 	} else {
 		b = codec.AppendUint(append(b, flags|flagTime), v.Time)
+	}
+	if v.Branch != 0 {
+		b = codec.AppendUint(b, v.Branch)
 	}
 	b = codec.AppendUint(b, len(v.Batches))
 	for _, id := range v.Batches {
@@ -114,10 +123,13 @@ func (v Value) Append(b []byte) []byte {
 
 // ReadValue reads what Value.Append wrote.
 func ReadValue(r *codec.Reader) Value {
-	flags := r.Int(flagSeal | flagTime)
+	flags := r.Int(flagSeal | flagTime | flagBranch)
 	v := Value{Seal: flags&flagSeal != 0}
 	if flags&flagTime != 0 {
 		v.Time = stream.Time(r.Uint())
+	}
+	if flags&flagBranch != 0 {
+		v.Branch = r.Uint()
 	}
 	for n := r.Int(MaxValueBatches); n > 0 && r.Err() == nil; n-- {
 		v.Batches = append(v.Batches, ReadBatchID(r))

@@ -27,8 +27,10 @@ const (
 type rivals struct {
 	// abandoned is a later epoch that the node has left. Neighbors may still be in it.
 	abandoned stream.Epoch
-	// enteredAt is when the node last started afresh.
-	enteredAt time.Duration
+	// abandonedBranch is the same for a branch of its own epoch.
+	abandonedBranch stream.Branch
+	// enteredAt is when the node last started afresh, and tickedAt when it last took a tick.
+	enteredAt, tickedAt time.Duration
 	// askedAt has when a reader first asked for each later epoch.
 	askedAt map[uint64]time.Duration
 }
@@ -40,14 +42,19 @@ func (r *Relay) inEpoch(now time.Duration, id gossip.Conn, epoch stream.Epoch) b
 	if epoch.Number > r.epoch.Number && epoch != r.rivals.abandoned && r.source == nil {
 		r.enterEpoch(now, epoch)
 	}
-	if conn := r.links[id]; conn != nil && epoch != r.epoch {
-		if r.tick.Epoch.Number != 0 {
-			r.sendTick(conn, r.tick)
-		}
-		actions{r}.Close(id)
-		r.machine.Closed(now, id)
+	if r.links[id] != nil && epoch != r.epoch {
+		r.dismiss(now, id)
 	}
 	return r.links[id] != nil
+}
+
+// dismiss tells a neighbor of this node's history, and drops it.
+func (r *Relay) dismiss(now time.Duration, id gossip.Conn) {
+	if r.tick.Epoch.Number != 0 {
+		r.sendTick(r.links[id], r.tick)
+	}
+	actions{r}.Close(id)
+	r.machine.Closed(now, id)
 }
 
 // tellEpoch has a core that is in touch with a majority begin each connection with its
@@ -58,11 +65,11 @@ func (r *Relay) tellEpoch(l *link) {
 	}
 }
 
-// followMajority acts on a tick of another epoch, unless word of the receiver's own comes in
+// followMajority acts on a tick of another history, unless word of the receiver's own comes in
 // time. It follows a core's. Another receiver could be replaying old ticks, so on its word
 // this one only joins afresh, which takes it to the cores.
 func (r *Relay) followMajority(now time.Duration, id gossip.Conn, t stream.Tick) {
-	if r.source != nil || r.links[id] == nil || t.Epoch == r.epoch {
+	if r.source != nil || r.links[id] == nil || t.Epoch == r.epoch && !r.undone(t.Branch, t.Last) {
 		return
 	}
 	own, heardAt, fromCore := r.epoch, r.heardAt, r.links[id].Peer().Role == identity.Core
@@ -71,6 +78,9 @@ func (r *Relay) followMajority(now time.Duration, id gossip.Conn, t stream.Tick)
 		defer r.unlock()
 		switch {
 		case r.closed || r.epoch != own || r.heardAt != heardAt:
+		case fromCore && t.Epoch == own:
+			r.rivals.abandonedBranch = r.branch
+			r.enterEpoch(now, own)
 		case fromCore:
 			r.rivals.abandoned = own
 			r.enterEpoch(now, t.Epoch)
@@ -86,6 +96,7 @@ func (r *Relay) enterEpoch(now time.Duration, epoch stream.Epoch) {
 	was := r.epoch
 	r.rivals.askedAt, r.rivals.enteredAt = nil, now
 	r.epoch, r.tick, r.head, r.nextIndex = epoch, stream.Tick{}, 0, 0
+	r.branch, r.idle, r.offer.epoch = stream.Branch{}, nil, stream.Epoch{}
 	r.progress.Restart()
 	if was.Number != 0 {
 		if epoch.Number != 0 && epoch != was {
@@ -113,13 +124,13 @@ func (r *Relay) admits(at subscribe.Position) (bool, error) {
 	if r.epoch.Number == 0 {
 		return false, nil
 	}
-	if ok, err := at.Admits(r.epoch); ok || err != nil {
+	if ok, err := at.Admits(r.epoch, r.branch); ok || err != nil {
 		return ok, err
 	}
 	askedAt, known := r.rivals.askedAt[at.Epoch]
 	switch {
-	case at.Epoch == r.rivals.abandoned.Number, known && r.heardAt-askedAt > rivalPatience:
-		return false, &subscribe.EpochError{Was: at.Epoch, Epoch: r.epoch.Number, FirstIndex: 1}
+	case at.Epoch == r.rivals.abandoned.Number, at.Epoch == r.rivals.abandonedBranch.Number, known && r.rivals.tickedAt-askedAt > rivalPatience:
+		return false, &subscribe.EpochError{Was: at.Epoch, Epoch: max(r.epoch.Number, r.branch.Number), FirstIndex: 1}
 	case !known:
 		if len(r.rivals.askedAt) == 0 || len(r.rivals.askedAt) >= maxAskedEpochs {
 			r.rivals.askedAt = map[uint64]time.Duration{}
@@ -130,8 +141,8 @@ func (r *Relay) admits(at subscribe.Position) (bool, error) {
 }
 
 // remindAskers has the readers that wait for a later epoch look again, after a tick.
-func (r *Relay) remindAskers() {
-	if len(r.rivals.askedAt) > 0 {
+func (r *Relay) remindAskers(now time.Duration) {
+	if r.rivals.tickedAt = now; len(r.rivals.askedAt) > 0 {
 		r.signalCursors()
 	}
 }

@@ -82,16 +82,16 @@ func (r *Relay) receive(id gossip.Conn, b []byte, memory *lease) error {
 	case r.links[id] == nil:
 	case f.piece != nil:
 		r.believe(f.piece.Signer)
-		if r.inEpoch(now, id, f.piece.Epoch) {
+		if r.inEpoch(now, id, f.piece.Epoch) && r.inBranch(now, id, f.piece.Branch, f.piece.Number) {
 			if !stream.IsChunk(f.piece.Number) {
-				r.reach(now, f.piece.Number, f.piece.NextIndex())
+				r.reach(now, f.piece.Number, f.piece.NextIndex(), f.piece.Branch)
 				r.noteIdle(&f.piece.Signed)
 			}
 			r.machine.ReceivePiece(now, id, f.envelope, hold(f.piece, memory))
 		}
 	case f.tick != nil:
 		r.believe(f.tick.Signer)
-		if r.followMajority(now, id, *f.tick); r.inEpoch(now, id, f.tick.Epoch) {
+		if r.followMajority(now, id, *f.tick); r.inEpoch(now, id, f.tick.Epoch) && r.inBranch(now, id, f.tick.Branch, f.tick.Last) {
 			r.receiveTick(now, *f.tick)
 		}
 	default:

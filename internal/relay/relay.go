@@ -66,6 +66,7 @@ type Relay struct {
 	lastID   uint64 // of a connection or reader
 
 	epoch     stream.Epoch      // zero until known
+	branch    stream.Branch     // the newest of this epoch
 	tick      stream.Tick       // the newest of this epoch, if any
 	head      uint64            // the newest block known to exist
 	nextIndex uint64            // the index after that block
@@ -163,7 +164,11 @@ func (r *Relay) advance() {
 }
 
 // reach notes that a block exists.
-func (r *Relay) reach(now time.Duration, number, nextIndex uint64) {
+func (r *Relay) reach(now time.Duration, number, nextIndex uint64, branch stream.Branch) {
+	if branch.Number > r.branch.Number {
+		r.branch = branch
+		r.signalCursors()
+	}
 	if number > r.head {
 		r.head, r.nextIndex, r.heardAt = number, nextIndex, now
 		r.progress.Reach(nextIndex)

@@ -22,6 +22,8 @@ const goneAfter = 3 * stream.Promise
 // offer is the newest snapshot that a node knows of. The relay's mutex guards it.
 type offer struct {
 	stream.Snapshot
+	// branch is the number of that of its last command.
+	branch uint64
 	// epoch is that of the last tick to name it, which came at heardAt. A core sets neither.
 	epoch   stream.Epoch
 	heardAt time.Duration
@@ -30,15 +32,15 @@ type offer struct {
 // hear takes a tick's word, on a receiver.
 func (o *offer) hear(now time.Duration, t stream.Tick) {
 	if t.Epoch != o.epoch || !o.Newer(t.Snapshot) || now-o.heardAt > offerStands {
-		*o = offer{t.Snapshot, t.Epoch, now}
+		*o = offer{t.Snapshot, t.SnapshotBranch, t.Epoch, now}
 	}
 }
 
 // Offer tells the fleet of a core's newest snapshot. It never blocks.
-func (r *Relay) Offer(s stream.Snapshot) {
+func (r *Relay) Offer(s stream.Snapshot, branch uint64) {
 	now := r.lock()
 	defer r.unlock()
-	if r.offer.Snapshot = s; r.source.wasLive && !r.closed {
+	if r.offer.Snapshot, r.offer.branch = s, branch; r.source.wasLive && !r.closed {
 		r.source.tick(now)
 	}
 }
@@ -53,7 +55,7 @@ func (r *Relay) NewestSnapshot(ctx context.Context) (subscribe.Snapshot, error) 
 			return subscribe.Snapshot{}, subscribe.ErrClosed
 		}
 		if epoch.Number > 0 && (r.source != nil || offer.epoch == epoch) {
-			return subscribe.Snapshot{Snapshot: offer.Snapshot, Epoch: epoch.Number}, nil
+			return subscribe.Snapshot{Snapshot: offer.Snapshot, Epoch: max(epoch.Number, offer.branch)}, nil
 		}
 		if wake.After(ctx, stream.Promise/100) != nil {
 			return subscribe.Snapshot{}, ctx.Err()

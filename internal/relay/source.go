@@ -177,7 +177,7 @@ func (s *source) step(tick bool) {
 		block, pieces := s.cut(epoch, unsigned.Block)
 		now = r.lock()
 		s.signed.add(block)
-		r.reach(now, block.Number, block.NextIndex())
+		r.reach(now, block.Number, block.NextIndex(), block.Branch)
 		r.noteIdle(block)
 		r.machine.Publish(now, holdAll(pieces))
 		r.unlock()
@@ -185,7 +185,7 @@ func (s *source) step(tick bool) {
 
 	now = r.lock()
 	defer r.unlock()
-	r.reach(now, last.Number, last.NextIndex())
+	r.reach(now, last.Number, last.NextIndex(), last.Branch)
 	r.signalCursors()
 	if tick && live {
 		s.tick(now)

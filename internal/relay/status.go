@@ -87,7 +87,7 @@ func (r *Relay) Describe(s *v1.NodeStatus) {
 		r.progress.Describe(s, progress.Stream{Head: r.head, Stamp: r.tick.Stamp})
 		return
 	}
-	s.Epoch, s.LastBlock, s.LastIndex = r.epoch.Number, r.head, max(r.nextIndex, 1)-1
+	s.Epoch, s.LastBlock, s.LastIndex = r.epoch.NumberBefore(r.branch, r.nextIndex), r.head, max(r.nextIndex, 1)-1
 	r.progress.Describe(s, progress.Stream{Head: r.head, Silence: now - r.heardAt, Stamp: r.tick.Stamp})
 	switch {
 	case len(report.Neighbors) == 0:

@@ -18,7 +18,7 @@ const tickInterval = stream.Promise / 2
 func (r *Relay) isNews(t stream.Tick) bool {
 	r.lock()
 	defer r.unlock()
-	return t.Epoch != r.epoch || t.Stamp > r.tick.Stamp
+	return t.Epoch != r.epoch || t.Branch != r.branch || t.Stamp > r.tick.Stamp
 }
 
 // receiveTick takes a neighbor's checked tick. The caller holds the mutex, as for all below.
@@ -34,8 +34,8 @@ func (r *Relay) receiveTick(now time.Duration, t stream.Tick) {
 
 func (r *Relay) takeTick(now time.Duration, t stream.Tick) {
 	r.tick, r.heardAt = t, now
-	r.remindAskers()
-	r.reach(now, t.Last, t.NextIndex)
+	r.remindAskers(now)
+	r.reach(now, t.Last, t.NextIndex, t.Branch)
 	r.machine.ReceiveTick(now, gossip.Tick{Stamp: t.Stamp, Number: t.Last, NextIndex: t.NextIndex, Data: t})
 }
 
@@ -51,5 +51,5 @@ func (r *Relay) remind(l *link, stamp uint64) {
 func (s *source) tick(now time.Duration) {
 	r := s.relay
 	stamp := max(uint64(time.Now().Add(s.clockLead).UnixNano()), r.tick.Stamp+1)
-	r.takeTick(now, stream.SignTick(r.credentials().StreamSigner(), stream.Tick{Epoch: r.epoch, Last: r.head, NextIndex: max(r.nextIndex, 1), Stamp: stamp, Snapshot: r.offer.Snapshot, Lost: r.lost()}))
+	r.takeTick(now, stream.SignTick(r.credentials().StreamSigner(), stream.Tick{Epoch: r.epoch, Last: r.head, NextIndex: max(r.nextIndex, 1), Stamp: stamp, Branch: r.branch, SnapshotBranch: r.offer.branch, Snapshot: r.offer.Snapshot, Lost: r.lost()}))
 }

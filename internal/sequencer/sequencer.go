@@ -61,8 +61,9 @@ type Sequencer struct {
 	last  stream.Header // of the last finished block
 
 	// The open block.
-	time  stream.Time
-	count uint64
+	time   stream.Time
+	branch uint64
+	count  uint64
 	pieces
 	// registrations are its requests to register; owned says that some name an owner.
 	registrations pieces
@@ -169,8 +170,10 @@ func (s *Sequencer) Recall(asker Holder, id stream.ClientID, from uint64) (first
 	return first, c.from(first)
 }
 
-// Advance takes the time of the next slot. A block has the latest time so far.
-func (s *Sequencer) Advance(t stream.Time) { s.time = max(s.time, t) }
+// Advance takes the time and the branch of the next slot. A block has the latest of each so far.
+func (s *Sequencer) Advance(v record.Value) {
+	s.time, s.branch = max(s.time, v.Time), max(s.branch, v.Branch)
+}
 
 // Full reports whether the open block must end with this slot.
 func (s *Sequencer) Full(slot uint64) bool {
@@ -182,7 +185,10 @@ func (s *Sequencer) Full(slot uint64) bool {
 func (s *Sequencer) Seal(slot uint64) (Cut, record.Block) {
 	header := stream.Header{
 		Number: s.last.Number + 1, FirstIndex: s.last.NextIndex(), Count: s.count,
-		LastSlot: slot, LastClient: s.table.lastID, Time: max(s.time, s.last.Time),
+		LastSlot: slot, LastClient: s.table.lastID, Time: max(s.time, s.last.Time), Branch: s.last.Branch,
+	}
+	if was := s.last.Branch; s.branch > was.Number {
+		header.Branch = stream.Branch{Number: s.branch, Parent: was.Before(header.FirstIndex), FirstIndex: header.FirstIndex, FirstBlock: header.Number}
 	}
 	trailer := s.trailer()
 	cut := Cut{Header: header, Parts: append(s.parts, trailer.parts...)}

@@ -52,8 +52,9 @@ type Config struct {
 	Away func() string
 	// LastIndex returns the highest index that the core knows to be committed.
 	LastIndex func() uint64
-	// Announce is told of the core's newest snapshot. It must not block.
-	Announce func(stream.Snapshot)
+	// Announce is told of the core's newest snapshot, and the number of its last command's
+	// branch. It must not block.
+	Announce func(s stream.Snapshot, branch uint64)
 }
 
 // Keeper looks after one core's snapshots. It is safe for concurrent use.
@@ -71,7 +72,8 @@ type Keeper struct {
 	mu    sync.Mutex       // guards all below
 	files map[uint64]*file // by the number of the first chunk
 	// told has the snapshot that each peer last said it had committed.
-	told map[string]stream.Snapshot
+	told      map[string]stream.Snapshot
+	announced stream.Snapshot
 	// settled says that the core has once caught up with a majority, or tried to.
 	settled bool
 	// problem is why the last attempt to catch up failed.
@@ -106,8 +108,10 @@ func (k *Keeper) Run(ctx context.Context) {
 	defer k.http.CloseIdleConnections()
 	defer k.writing.Lock()
 	defer k.end()
-	k.Announce(k.Log.Snapshot())
 	for pause := pollEvery; ctx.Err() == nil; _ = wake.After(ctx, pause) {
+		k.mu.Lock()
+		k.announce()
+		k.mu.Unlock()
 		if k.Log.Epoch().Number == 0 {
 			continue
 		}
@@ -215,9 +219,20 @@ func (k *Keeper) commit(ctx context.Context, s stream.Snapshot, from string) err
 	defer k.mu.Unlock()
 	if f := k.files[keyOf(s)]; f != nil && !f.committed {
 		f.committed = true
-		k.Announce(k.Log.Snapshot())
+		k.announce()
 	}
 	return nil
+}
+
+// announce tells of the newest snapshot, once. If the block that names its branch is
+// damaged, a later call does. The caller holds mu.
+func (k *Keeper) announce() {
+	if s := k.Log.Snapshot(); s != k.announced {
+		if branch, err := k.Log.BranchOf(s.Index); err == nil {
+			k.announced = s
+			k.Announce(s, branch.Before(s.Index+1))
+		}
+	}
 }
 
 // awaitLog waits a while for the log to hold an index.
@@ -261,8 +276,12 @@ func (k *Keeper) ReadBlock(number uint64) (stream.Block, error) {
 		return stream.Block{}, &subscribe.TrimmedError{Index: number}
 	}
 	place := int(number - first)
-	body, err := k.readChunk(f.Snapshot, place)
-	return stream.Block{Header: f.ChunkHeader(place), Body: body}, err
+	block := stream.Block{Header: f.ChunkHeader(place)}
+	var err error
+	if block.Branch, err = k.Log.BranchOf(f.Index); err == nil {
+		block.Body, err = k.readChunk(f.Snapshot, place)
+	}
+	return block, err
 }
 
 func (k *Keeper) readChunk(s stream.Snapshot, place int) ([]byte, error) {

@@ -65,13 +65,18 @@ func (k *Keeper) check(ctx context.Context, index, epoch uint64) error {
 	if why := k.Away(); why != "" {
 		return errors.New(why)
 	}
-	current := k.Log.Epoch()
-	if admitted, err := (subscribe.Position{Index: index + 1, Epoch: epoch}).Admits(current); err != nil {
+	reached := k.awaitLog(ctx, index)
+	branch, err := k.Log.BranchOf(index)
+	if err != nil {
 		return err
-	} else if !admitted {
-		return &subscribe.EpochError{Was: epoch, Epoch: current.Number, FirstIndex: 1}
 	}
-	if !k.awaitLog(ctx, index) {
+	current := k.Log.Epoch()
+	if admitted, err := (subscribe.Position{Index: index + 1, Epoch: epoch}).Admits(current, branch); err != nil {
+		return err
+	} else if !admitted && reached {
+		return &subscribe.EpochError{Was: epoch, Epoch: current.NumberBefore(branch, index+1), FirstIndex: 1}
+	}
+	if !reached {
 		if last, why := k.LastIndex(), k.Away(); last < index && why == "" && ctx.Err() == nil {
 			return fmt.Errorf("%w: it is at index %d, and the log ends at %d", publish.ErrAhead, index, last)
 		}
@@ -105,7 +110,8 @@ func (k *Keeper) publish(ctx context.Context, index, epoch uint64, u *upload) (s
 	if err != nil {
 		return subscribe.Snapshot{}, err
 	}
-	return subscribe.Snapshot{Snapshot: s, Epoch: k.Log.Epoch().Number}, nil
+	branch, err := k.Log.BranchOf(index)
+	return subscribe.Snapshot{Snapshot: s, Epoch: k.Log.Epoch().NumberBefore(branch, index+1)}, err
 }
 
 // replicate has a majority store a snapshot, and then commit it.

@@ -58,11 +58,15 @@ func readOpening(r *codec.Reader) opening {
 }
 
 func appendVoter(b []byte, v record.Voter) []byte {
-	return codec.AppendBool(v.Incarnations.Append(v.Promised.Append(b)), v.Whole)
+	return codec.AppendUint(codec.AppendBool(v.Incarnations.Append(v.Promised.Append(b)), v.Whole), v.Branch)
 }
 
 func readVoter(r *codec.Reader) record.Voter {
-	return record.Voter{Promised: record.ReadBallot(r), Incarnations: record.ReadIncarnations(r), Whole: r.Bool()}
+	v := record.Voter{Promised: record.ReadBallot(r), Incarnations: record.ReadIncarnations(r), Whole: r.Bool()}
+	if r.Len() > 0 { // Format 1 ends here.
+		v.Branch = r.Uint()
+	}
+	return v
 }
 
 func appendSpans(b []byte, spans []span) []byte {

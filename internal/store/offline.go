@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"time"
 
 	"tidewater.example/tidewater/internal/record"
 	"tidewater.example/tidewater/internal/stream"
@@ -155,7 +156,7 @@ func Restore(fs vfs.FS, backup, dir string, id Identity) (Report, error) {
 	return copyLog(fs, backup, dir, func(l *Log, r Report) error {
 		opener := following(r.Last)
 		// It takes a slot, because cores tell by slots whether they lack a block.
-		opener.LastSlot, opener.Time = r.Last.LastSlot+1, r.Last.Time
+		opener.LastSlot, opener.Time, opener.Branch = r.Last.LastSlot+1, r.Last.Time, r.Last.Branch
 		opener.LastClient = r.Last.LastClient + stream.RestoreClientGap
 		l.meta = l.meta.drafted(id, stream.Epoch{Parent: r.Charter.Epoch.Number, FirstIndex: opener.FirstIndex}, opener)
 		l.w.voter = record.Voter{Whole: true}
@@ -273,5 +274,8 @@ func Vouch(c Config) error {
 	// As after any recovery: a machine that ran this core before may still be sure
 	// of its own disk, and its votes must count no more.
 	state.Voter.Incarnations[c.Identity.Core]++
+	// And as after a blackout, readers must find out if the log was an old copy after all.
+	floor := max(l.Epoch().Number, state.Last.Branch.Number, state.Voter.Branch)
+	state.Voter.Branch = stream.DrawAbove(floor, stream.DrawEpoch(time.Now(), randomID()))
 	return l.finish(l.append([]record.Record{state.Voter, record.Sure(true)}))
 }

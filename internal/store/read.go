@@ -35,6 +35,24 @@ func (l *Log) BodyBytes(number uint64) (int, error) {
 	return bytes, err
 }
 
+// BranchOf returns the branch of a command that the log has reached or, if that is
+// trimmed, of the oldest one left.
+func (l *Log) BranchOf(index uint64) (stream.Branch, error) {
+	branch := l.Last().Branch
+	if kept := max(index, l.Oldest().FirstIndex); kept < branch.FirstIndex {
+		number, err := l.FindBlock(kept)
+		if err != nil {
+			return stream.Branch{}, err
+		}
+		block, _, err := l.read(number, nil)
+		if err != nil {
+			return stream.Branch{}, err
+		}
+		branch = block.Branch
+	}
+	return branch, nil
+}
+
 // FindBlock returns the number of the block that holds an index. Its error
 // matches ErrTrimmed below Oldest; otherwise it fails like ReadBlock.
 func (l *Log) FindBlock(index uint64) (uint64, error) {

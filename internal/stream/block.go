@@ -21,6 +21,8 @@ type Header struct {
 	LastClient ClientID
 	// Time is that of all its commands. No later block has an earlier one.
 	Time Time
+	// Branch is the stretch of the history that the block lies in.
+	Branch Branch
 }
 
 // NextIndex returns the FirstIndex of the following block. For the zero Header,
@@ -28,11 +30,12 @@ type Header struct {
 func (h Header) NextIndex() uint64 { return max(h.FirstIndex, 1) + h.Count }
 
 // Append appends the encoding of h: its first five fields as uvarints. If it has
-// a time, a zero and the time go before them. That cannot be mistaken for the
-// start of a header without one, where Number is 0 only if all fields are.
+// a time or a branch, these go before them: a zero, the time plus one, and the branch.
+// That cannot be mistaken for the start of a header of format 1, where Number is 0
+// only if all fields are.
 func (h Header) Append(b []byte) []byte {
-	if h.Time != 0 {
-		b = codec.AppendUint(append(b, 0), h.Time)
+	if h.Time != 0 || h.Branch.Number != 0 {
+		b = h.Branch.Append(codec.AppendUint(append(b, 0), h.Time+1))
 	}
 	for _, v := range [...]uint64{h.Number, h.FirstIndex, h.Count, h.LastSlot, uint64(h.LastClient)} {
 		b = codec.AppendUint(b, v)
@@ -44,7 +47,7 @@ func (h Header) Append(b []byte) []byte {
 func ReadHeader(r *codec.Reader) Header {
 	h := Header{Number: r.Uint(), FirstIndex: r.Uint()}
 	if h.Number == 0 && h.FirstIndex != 0 {
-		h = Header{Time: Time(h.FirstIndex), Number: r.Uint(), FirstIndex: r.Uint()}
+		h = Header{Time: Time(h.FirstIndex - 1), Branch: ReadBranch(r), Number: r.Uint(), FirstIndex: r.Uint()}
 	}
 	h.Count, h.LastSlot, h.LastClient = r.Uint(), r.Uint(), ClientID(r.Uint())
 	return h

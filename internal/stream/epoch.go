@@ -33,6 +33,10 @@ func DrawEpoch(now time.Time, random uint64) uint64 {
 	return uint64(max(elapsed.Milliseconds(), 1))<<EpochRandomBits | random%(1<<EpochRandomBits)
 }
 
+// DrawAbove returns a drawn number if it is above floor. If a clock has gone back and
+// it is not, it returns one just above floor, with the same randomness.
+func DrawAbove(floor, drawn uint64) uint64 { return max(drawn, floor+1+drawn%(1<<EpochRandomBits)) }
+
 // Append appends the encoding of e: its three fields as uvarints.
 func (e Epoch) Append(b []byte) []byte {
 	return codec.AppendUint(codec.AppendUint(codec.AppendUint(b, e.Number), e.Parent), e.FirstIndex)

@@ -11,7 +11,7 @@ const (
 )
 
 // MaxHeadBytes is the size of the longest result of Signed.AppendHead.
-const MaxHeadBytes = 9*10 + 2 + sealBytes
+const MaxHeadBytes = 13*10 + 2 + sealBytes
 
 // Signed is a block as it travels between nodes.
 //

@@ -51,6 +51,7 @@ func (s Snapshot) ChunkSize(place int) int {
 
 // ChunkHeader returns the header of the chunk at a place. It repeats the
 // snapshot's index and the start of its hash, so that a signature covers them.
+// A core adds the branch of the snapshot's last command.
 func (s Snapshot) ChunkHeader(place int) Header {
 	sum := sha256.Sum256(s.Append(nil))
 	id := binary.LittleEndian.Uint64(sum[:]) % chunkNumbers >> (2 * placeBits)

@@ -86,7 +86,7 @@ func (h Handler) Subscribe(ctx context.Context, req *connect.Request[v1.Subscrib
 		case req.Msg.GetSignedBlocks():
 			err = signed.sendBlock(run.Signed)
 		case run.Count == 0:
-			err = out.Send(&v1.SubscribeResponse{Epoch: run.Epoch.Number, Time: timestamp(run.Time)})
+			err = out.Send(&v1.SubscribeResponse{Epoch: run.EpochNumber(), Time: timestamp(run.Time)})
 		default:
 			err = sendCommands(out, run, &commands)
 		}
@@ -108,7 +108,7 @@ func sendCommands(out *connect.ServerStream[v1.SubscribeResponse], run Run, p *p
 	p.time = timestamp(run.Time)
 	for index, e := range run.Commands {
 		if p.add(index, e); p.full() || index+1 == run.NextIndex() {
-			if err := out.Send(&v1.SubscribeResponse{Epoch: run.Epoch.Number, Commands: p.commands, Time: p.time}); err != nil {
+			if err := out.Send(&v1.SubscribeResponse{Epoch: run.EpochNumber(), Commands: p.commands, Time: p.time}); err != nil {
 				return err
 			}
 			p.reset()
@@ -171,11 +171,11 @@ func (h Handler) Read(ctx context.Context, req *connect.Request[v1.ReadRequest])
 		if run.Chunk != nil && len(p.commands) == 0 {
 			return connect.NewResponse(&v1.ReadResponse{Epoch: run.Chunk.Epoch, SnapshotChunk: run.Chunk.kept()}), nil
 		}
-		if err != nil || run.Chunk != nil || (res.Epoch != 0 && res.Epoch != run.Epoch.Number) {
+		if err != nil || run.Chunk != nil || (res.Epoch != 0 && res.Epoch != run.EpochNumber()) {
 			break
 		}
 		if p.time = timestamp(run.Time); res.Epoch == 0 && run.Count > 0 {
-			res.Epoch = run.Epoch.Number
+			res.Epoch = run.EpochNumber()
 			more, cancel := context.WithTimeout(wait, stream.Promise/100)
 			defer cancel()
 			wait = more

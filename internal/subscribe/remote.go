@@ -127,7 +127,7 @@ func (c *remoteCursor) receive(ctx context.Context, at Position) (*stream.Signed
 	}
 	r := codec.NewReader(res.GetSignedBlock())
 	block := stream.ReadSigned(r)
-	if r.Close() != nil || !Continues(block.Header, at.Index) || block.Epoch.Number < at.Epoch {
+	if r.Close() != nil || !Continues(block.Header, at.Index) || at.Index > 1 && max(block.Epoch.Number, block.Branch.Number) < at.Epoch {
 		return nil, errForged
 	}
 	return block, c.Credentials.CheckSigned(block.Signer, block.Verify)

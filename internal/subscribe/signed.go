@@ -35,7 +35,7 @@ func (s *signedSender) sendBlock(block *stream.Signed) error {
 		return ToConnect(err)
 	}
 	s.wire = append(block.AppendHead(s.wire[:0]), block.Body...)
-	response := &v1.SubscribeResponse{Epoch: block.Epoch.Number, SignedBlock: s.wire}
+	response := &v1.SubscribeResponse{Epoch: block.EpochNumber(), SignedBlock: s.wire}
 	if !slices.Contains(s.introduced, block.Signer) {
 		s.introduced, response.Warrant = append(s.introduced, block.Signer), warrant
 	}

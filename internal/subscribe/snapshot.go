@@ -13,7 +13,7 @@ import (
 	"tidewater.example/tidewater/internal/wake"
 )
 
-// Snapshot is a snapshot with the number of the epoch in which it is offered.
+// Snapshot is a snapshot with the epoch of its last command.
 type Snapshot struct {
 	stream.Snapshot
 	Epoch uint64
@@ -62,19 +62,19 @@ func (p *Chunk) proto() *v1.SnapshotChunk {
 }
 
 // readChunk returns a chunk once its signed header shows it to be the one wanted.
-func readChunk(ctx context.Context, cursor Cursor, s Snapshot, place int) (*Chunk, stream.Epoch, error) {
+func readChunk(ctx context.Context, cursor Cursor, s Snapshot, place int) (*Chunk, *stream.Signed, error) {
 	want := s.ChunkHeader(place)
-	block, err := cursor.Block(ctx, Position{Index: want.Number, Epoch: s.Epoch})
+	block, err := cursor.Block(ctx, Position{Index: want.Number})
 	if err != nil {
-		return nil, stream.Epoch{}, err
+		return nil, nil, err
 	}
-	if block.Epoch.Number != s.Epoch {
-		return nil, stream.Epoch{}, &EpochError{Was: s.Epoch, Epoch: block.Epoch.Number, FirstIndex: 1}
+	if epoch := block.Epoch.NumberBefore(block.Branch, s.Index+1); epoch != s.Epoch {
+		return nil, nil, &EpochError{Was: s.Epoch, Epoch: epoch, FirstIndex: 1}
 	}
-	if block.Header != want || len(block.Body) != s.ChunkSize(place) {
-		return nil, stream.Epoch{}, fmt.Errorf("tidewater: wanted chunk %+v of a snapshot, got %+v", want, block.Header)
+	if want.Branch = block.Branch; block.Header != want || len(block.Body) != s.ChunkSize(place) {
+		return nil, nil, fmt.Errorf("tidewater: wanted chunk %+v of a snapshot, got %+v", want, block.Header)
 	}
-	return &Chunk{Snapshot: s, Offset: int64(place) * stream.ChunkBytes, Data: block.Body}, block.Epoch, nil
+	return &Chunk{Snapshot: s, Offset: int64(place) * stream.ChunkBytes, Data: block.Body}, block, nil
 }
 
 // loader lets a subscription leap over commands by way of a snapshot.
@@ -164,13 +164,13 @@ func (l *loader) load(ctx context.Context, at *Position) (_ *Chunk, err error) {
 			return nil, err
 		}
 	}
-	chunk, epoch, err := readChunk(ctx, l.cursor, l.snapshot, l.place)
+	chunk, signed, err := readChunk(ctx, l.cursor, l.snapshot, l.place)
 	if isA[*TrimmedError](err) || isA[*EpochError](err) {
 		l.choosing, l.gapAt = true, time.Now()
 		return nil, wake.After(ctx, stream.Promise/20)
 	}
 	if err == nil {
-		_, err = at.Admits(epoch) // a snapshot must not hide that the reader's effects were undone
+		_, err = at.Admits(signed.Epoch, signed.Branch) // a snapshot must not hide that the reader's effects were undone
 	}
 	if err != nil {
 		return nil, err

@@ -45,7 +45,7 @@ func (e *LostError) Error() string {
 	return fmt.Sprintf("index %d is lost: no core has a good copy of it; the log goes on at %d", e.Index, e.Next)
 }
 
-// EpochError says that the cluster was restored or formatted, and that the
+// EpochError says that the cluster was restored, formatted or put back from copies, and that the
 // subscriber may have applied commands that the new history lacks.
 type EpochError struct {
 	// Was is the subscriber's epoch, and Epoch the cluster's.
@@ -55,7 +55,7 @@ type EpochError struct {
 }
 
 func (e *EpochError) Error() string {
-	return fmt.Sprintf("the cluster was restored from a backup or formatted again (epoch %d, was %d): commands from index %d on may differ; "+
+	return fmt.Sprintf("the cluster was restored from a backup, put back from copies or formatted again (epoch %d, was %d): commands from index %d on may differ; "+
 		"undo their effects and subscribe again from there", e.Epoch, e.Was, e.FirstIndex)
 }
 
@@ -67,24 +67,35 @@ type Position struct {
 	Epoch uint64
 }
 
-// Admits reports whether a subscriber at p may read on in the given epoch. It
-// may not yet if that epoch is older than its own, and never, which is an
-// error, if it has read past the point where the two part.
-func (p Position) Admits(epoch stream.Epoch) (bool, error) {
-	if p.Epoch == 0 || p.Epoch == stream.FirstEpoch && epoch.Parent == 0 {
+// Admits reports whether a subscriber at p may read on in a history, of which an epoch
+// and a branch are known. It may not yet if they are older than its own, and never,
+// which is an error, if it has read past the point where the two part. A position
+// before the branch passes for now: the block at its index will tell.
+func (p Position) Admits(epoch stream.Epoch, branch stream.Branch) (bool, error) {
+	if p.Epoch == 0 || p.Epoch == stream.FirstEpoch && epoch.Parent == 0 && epoch.Number != stream.FirstEpoch {
 		return true, nil
 	}
-	if epoch.Number <= p.Epoch {
-		return epoch.Number >= p.Epoch, nil
+	newest := max(epoch.Number, branch.Number)
+	if p.Epoch > newest {
+		return false, nil
 	}
-	parts := uint64(1) // an epoch only knows where it parts from its parent
-	if p.Epoch == epoch.Parent {
-		parts = max(epoch.FirstIndex, 1)
+	// shares reports whether the commands before an index are those of the subscriber's epoch.
+	shares := func(index uint64) bool {
+		before := branch.Before(index)
+		restored := before < epoch.Number && index <= epoch.FirstIndex
+		return p.Epoch == max(epoch.Number, before) || restored && p.Epoch == max(epoch.Parent, before)
 	}
-	if p.Index > parts {
-		return false, &EpochError{Was: p.Epoch, Epoch: epoch.Number, FirstIndex: parts}
+	mayShare := p.Epoch >= epoch.Number || p.Epoch >= epoch.Parent && p.Index <= epoch.FirstIndex
+	if p.Index <= 1 || p.Index < branch.FirstIndex && mayShare || shares(p.Index) {
+		return true, nil
 	}
-	return true, nil
+	parts := uint64(1) // an epoch or a branch only knows where it parts from its parent
+	for _, index := range [...]uint64{epoch.FirstIndex, branch.FirstIndex} {
+		if index < p.Index && shares(index) {
+			parts = max(parts, index)
+		}
+	}
+	return false, &EpochError{Was: p.Epoch, Epoch: newest, FirstIndex: parts}
 }
 
 // Cursor is one reader's view of the stream. It is not safe for concurrent use.
@@ -158,16 +169,17 @@ func (s *Subscription) next(ctx context.Context) (Run, error) {
 	if err != nil {
 		return Run{}, err
 	}
-	admitted, err := s.at.Admits(block.Epoch)
-	if err != nil {
+	if admitted, err := s.at.Admits(block.Epoch, block.Branch); err != nil {
 		return Run{}, err
+	} else if !admitted && s.at.Index > 1 { // the node is past the subscriber's epoch, and this history never was in it
+		return Run{}, &EpochError{Was: s.at.Epoch, Epoch: block.EpochNumber(), FirstIndex: 1}
 	}
-	if !admitted || !Continues(block.Header, s.at.Index) {
+	if !Continues(block.Header, s.at.Index) {
 		return Run{}, fmt.Errorf("tidewater: wanted index %d of epoch %d, got block %+v of epoch %d",
-			s.at.Index, s.at.Epoch, block.Header, block.Epoch.Number)
+			s.at.Index, s.at.Epoch, block.Header, block.EpochNumber())
 	}
 	run := Run{Signed: block, From: s.at.Index}
-	s.at = Position{Index: block.NextIndex(), Epoch: block.Epoch.Number}
+	s.at = Position{Index: block.NextIndex(), Epoch: block.EpochNumber()}
 	return run, nil
 }
 

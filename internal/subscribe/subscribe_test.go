@@ -22,6 +22,48 @@ import (
 	"tidewater.example/tidewater/internal/transport"
 )
 
+func TestAdmitsAcrossBlackouts(t *testing.T) {
+	// Epoch 20 had blackouts before index 10 and before index 30, and is restored as 70 from a backup that ends at 39.
+	founded, restored := stream.Epoch{Number: 20, FirstIndex: 1}, stream.Epoch{Number: 70, Parent: 20, FirstIndex: 40}
+	first := stream.Branch{Number: 30, FirstIndex: 10, FirstBlock: 5}
+	second := stream.Branch{Number: 50, Parent: 30, FirstIndex: 30, FirstBlock: 9}
+	for _, c := range []struct {
+		why          string
+		index, epoch uint64
+		history      stream.Epoch
+		branch       stream.Branch
+		admit        bool
+		parts        uint64 // the error's FirstIndex
+	}{
+		{"up to a blackout", 10, 20, founded, first, true, 0},
+		{"past a copy that was put back", 11, 20, founded, first, false, 10},
+		{"after a blackout", 11, 30, founded, first, true, 0},
+		{"ahead of the node", 31, 50, founded, first, false, 0},
+		{"two blackouts ago, for the block to tell", 11, 20, founded, second, true, 0},
+		{"up to the second", 30, 30, founded, second, true, 0},
+		{"past the second", 31, 30, founded, second, false, 30},
+		{"in another copy's branch", 31, 40, founded, second, false, 1},
+		{"in a branch that began earlier elsewhere", 30, 50, founded, second, false, 1},
+		{"in another history", 5, 19, founded, second, false, 1},
+		{"in the first release's epoch", 11, 1, stream.Epoch{Number: 1, FirstIndex: 1}, first, false, 10},
+		{"in a backup's first stretch", 5, 20, restored, stream.Branch{}, true, 0},
+		{"in a backup's first branch", 11, 30, restored, first, true, 0},
+		{"undone before the backup", 11, 20, restored, first, false, 10},
+		{"at a backup's end", 40, 50, restored, second, true, 0},
+		{"past a backup's end", 41, 50, restored, second, false, 40},
+		{"after a restore", 35, 70, restored, second, true, 0},
+	} {
+		admit, err := subscribe.Position{Index: c.index, Epoch: c.epoch}.Admits(c.history, c.branch)
+		var parts uint64
+		if e, ok := errors.AsType[*subscribe.EpochError](err); ok {
+			parts = e.FirstIndex
+		}
+		if admit != c.admit || parts != c.parts {
+			t.Errorf("%s: got %v, %v", c.why, admit, err)
+		}
+	}
+}
+
 func TestAdmits(t *testing.T) {
 	restored := stream.Epoch{Number: 3, Parent: 2, FirstIndex: 10}
 	for _, c := range []struct {
@@ -37,7 +79,7 @@ func TestAdmits(t *testing.T) {
 		{subscribe.Position{Index: 2, Epoch: 1}, false, 1},
 		{subscribe.Position{Index: 1, Epoch: 1}, true, 0},
 	} {
-		admit, err := c.at.Admits(restored)
+		admit, err := c.at.Admits(restored, stream.Branch{})
 		var parts uint64
 		if e, ok := errors.AsType[*subscribe.EpochError](err); ok {
 			parts = e.FirstIndex

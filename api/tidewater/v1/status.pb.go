@@ -319,7 +319,7 @@ type NodeStatus struct {
 	// The oldest index that the node holds itself.
 	OldestIndex uint64 `protobuf:"varint,13,opt,name=oldest_index,json=oldestIndex,proto3" json:"oldest_index,omitempty"`
 	LastBlock   uint64 `protobuf:"varint,14,opt,name=last_block,json=lastBlock,proto3" json:"last_block,omitempty"`
-	// The stream's epoch, which a restore from backup changes.
+	// The epoch of the last command, which a restore or a blackout changes.
 	Epoch uint64 `protobuf:"varint,15,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// How many blocks a core lacks, or a receiver has yet to hand to its slowest subscription.
 	LagBlocks uint64 `protobuf:"varint,16,opt,name=lag_blocks,json=lagBlocks,proto3" json:"lag_blocks,omitempty"`

@@ -121,7 +121,7 @@ func (k *checker) accept(c record.Core, a record.Accept) {
 	first, seen := k.proposals[name]
 	if !seen {
 		k.proposals[name] = a.Value
-	} else if first.Seal != a.Value.Seal || first.Time != a.Value.Time || !slices.Equal(first.Batches, a.Value.Batches) {
+	} else if first.Seal != a.Value.Seal || first.Time != a.Value.Time || first.Branch != a.Value.Branch || !slices.Equal(first.Batches, a.Value.Batches) {
 		k.w.fail(OneOrder, "core %d accepts %+v, and another accepted %+v there", c, a, first)
 	}
 }
