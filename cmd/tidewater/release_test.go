@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -13,6 +14,7 @@ import (
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/loopback"
 	"tidewater.example/tidewater/internal/node"
+	"tidewater.example/tidewater/internal/transport"
 )
 
 // releasedFolder returns a copy of what the first release wrote. testdata/README.md says what it holds.
@@ -47,10 +49,20 @@ func TestReleasedDataOpensWhole(t *testing.T) {
 		return append(args, "--credentials", devcluster.CredentialsFile(dir, holder), "--cores", cores[0])
 	}
 
-	// The cores remember the client, also from before the checkpoint.
+	// The cores remember the client, also from before the checkpoint. But that release kept no
+	// digests, so nobody can tell whether a trimmed command had the bytes that are sent now.
 	client := must(tidewater.Dial(ctx, devcluster.CredentialsFile(dir, "operator"), cores, tidewater.Resume(1, 2)))(t)
 	defer client.Close()
-	equal(t, "the index of a repeat", must(client.Submit(ctx, []byte("command 2")))(t), 2)
+	for seq := 2; seq < 7; seq++ {
+		if index, err := client.Submit(ctx, []byte("other bytes")); !errors.Is(err, tidewater.ErrExpired) {
+			t.Errorf("other bytes under the trimmed number %d got index %d and the error %v", seq, index, err)
+		}
+	}
+	equal(t, "the index of a repeat", must(client.Submit(ctx, []byte("command 7")))(t), 7)
+	operator := transport.HTTPClient(must(identity.Load(devcluster.CredentialsFile(dir, "operator")))(t), nil, identity.Core)
+	defer operator.CloseIdleConnections()
+	contains(t, "the answer in JSON", post(t, operator, "https://"+cores[0]+"/tidewater.v1.SubmitService/Submit", "application/json",
+		strings.NewReader(`{"client":1,"seq":2,"data":"b3RoZXI="}`)), "out_of_range")
 
 	succeeds(t, "", "issue", "--authority", dir, "client", "new")
 	equal(t, "the next index", succeeds(t, "", as("new", "submit", "command 13")...), "13\n")

@@ -103,7 +103,9 @@ func (s *session) committed(seq uint64, command sequencer.Remembered) {
 		return
 	}
 	verdict, index := v1.Verdict_VERDICT_COMMITTED, command.Index
-	if !command.Digest.Matches(own.digest) {
+	if !command.Digest.Known() {
+		verdict, index = v1.Verdict_VERDICT_EXPIRED, 0
+	} else if command.Digest != own.digest {
 		verdict, index = v1.Verdict_VERDICT_CONFLICT, 0
 	}
 	if answers := s.next.GetAnswers(); len(answers) > 0 {

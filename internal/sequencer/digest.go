@@ -18,8 +18,9 @@ const unknownDigest Digest = 0
 // DigestOf returns the digest of a command: its XXH64, with the lowest bit set.
 func DigestOf(data []byte) Digest { return Digest(xxhash.Sum64(data) | 1) }
 
-// Matches reports whether a committed command, of digest d, is the one that was sent.
-func (d Digest) Matches(sent Digest) bool { return d == sent || d == unknownDigest }
+// Known reports whether the digest says which bytes were committed. If not, a repeat
+// cannot be acknowledged, and is as good as expired.
+func (d Digest) Known() bool { return d != unknownDigest }
 
 // restoreDigests works out the digests that a checkpoint of format 1 lacks, from the
 // blocks before it. It stops at one that is trimmed or damaged, and after a

@@ -87,9 +87,9 @@ func (c *Client) settleRecalled(at time.Time) {
 		cmd, i := w.commands[0], w.base-known.GetFirstSeq()
 		switch {
 		case cmd.answered:
-		case w.base < known.GetFirstSeq():
+		case w.base < known.GetFirstSeq() || !sequencer.Digest(known.GetDigests()[i]).Known():
 			cmd.end(0, ErrExpired, at)
-		case sequencer.Digest(known.GetDigests()[i]).Matches(sequencer.DigestOf(cmd.data)):
+		case sequencer.Digest(known.GetDigests()[i]) == sequencer.DigestOf(cmd.data):
 			cmd.end(known.GetIndexes()[i], nil, at)
 		case !w.attempted:
 			w.rotate(0)
