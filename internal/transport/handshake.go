@@ -8,7 +8,6 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"slices"
 	"strings"
 	"time"
 
@@ -62,7 +61,7 @@ func (e *Endpoint) Dial(ctx context.Context, addr, protocol string, servers []id
 	if err != nil {
 		return nil, err
 	}
-	config := e.Credentials.ClientTLS(servers, protocol, renewOffer)
+	config := e.Credentials.ClientTLS(servers, protocol)
 	s := &Session{dialed: true, secure: func(c net.Conn) *tls.Conn { return tls.Client(c, config) }}
 	if err := e.handshake(ctx, plain, s); err != nil {
 		if strings.Contains(err.Error(), "no application protocol") { // a TLS alert has no exported type
@@ -78,13 +77,7 @@ func (e *Endpoint) Accept(ctx context.Context, plain net.Conn, protocols []strin
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	config := e.Credentials.ServerTLS(protocols...)
-	s := &Session{secure: func(c net.Conn) *tls.Conn { return tls.Server(c, config) }}
-	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		if s.renewAfter == 0 && slices.Contains(hello.SupportedProtos, renewOffer) {
-			s.renewAfter = renewAfterBytes
-		}
-		return config, nil
-	}
+	s := &Session{renewAfter: renewAfterBytes, secure: func(c net.Conn) *tls.Conn { return tls.Server(c, config) }}
 	if err := e.handshake(ctx, plain, s); err != nil {
 		return nil, err
 	}

@@ -7,7 +7,7 @@ package transport
 // last frame under the old keys, and the next under the new. Nothing waits for a
 // round trip.
 //
-// The end that accepted asks for a renewal, and only if the other offered it.
+// The end that accepted asks for a renewal.
 
 import (
 	"crypto/tls"
@@ -17,13 +17,8 @@ import (
 	"slices"
 )
 
-const (
-	// renewOffer is the ALPN name by which a dialer says that it can renew. It is
-	// never chosen.
-	renewOffer = "tidewater-renew/1"
-	// renewAfterBytes counts both directions, and is a third of the limit for one.
-	renewAfterBytes = 128 << 30
-)
+// renewAfterBytes counts both directions, and is a third of the limit for one.
+const renewAfterBytes = 128 << 30
 
 // renewal is the connection below the next session: frames of the old one during
 // the handshake, and then the wire. Only Receive's goroutine starts and ends one.

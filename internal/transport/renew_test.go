@@ -10,9 +10,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-
-	"tidewater.example/tidewater/internal/identity"
-	"tidewater.example/tidewater/internal/identity/identitytest"
 )
 
 // countSessions counts the TLS sessions that s makes from now on.
@@ -81,20 +78,6 @@ func TestARenewedConnectionUsesOtherKeysAndEndsCleanly(t *testing.T) {
 	go from.Finish(t.Context())
 	if _, err := to.Receive(nil); !errors.Is(err, io.EOF) {
 		t.Errorf("the stream ended with %v", err)
-	}
-}
-
-func TestADialerThatDoesNotOfferRenewalIsNeverAsked(t *testing.T) {
-	cluster := identitytest.New(t, 3)
-	near, far := net.Pipe()
-	released := tls.Client(near, cluster.Core(0).ClientTLS([]identity.Role{identity.Core}, "test"))
-	done := make(chan error)
-	go func() { done <- released.HandshakeContext(t.Context()) }()
-	s, err := NewEndpoint(cluster.Core(1), nil).Accept(t.Context(), far, []string{"test"})
-	check(t, errors.Join(err, <-done))
-	defer s.Close()
-	if s.renewAfter != 0 {
-		t.Errorf("it would be asked after %d bytes", s.renewAfter)
 	}
 }
 
