@@ -85,7 +85,8 @@ func (c *cluster) taken() []byte {
 
 func entries(batch []byte) (all []stream.Entry) {
 	for r := codec.NewReader(batch); r.Len() > 0; {
-		if e := stream.ReadEntry(r); e.Seq != 0 { // not the list of senders
+		first := r.Len() == len(batch)
+		if e := stream.ReadEntry(r); !first || e.Client != 0 || e.Seq != 0 { // not the list of senders
 			all = append(all, e)
 		}
 	}

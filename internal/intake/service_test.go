@@ -221,7 +221,7 @@ func FuzzRequests(f *testing.F) {
 			}
 		}
 		for _, e := range entries(in.Take(1 << 30)) {
-			if e.Client == 0 && len(e.Data) != 8 {
+			if e.Seq == 0 || e.Client == 0 && len(e.Data) != 8 {
 				t.Errorf("took %+v", e)
 			}
 		}
