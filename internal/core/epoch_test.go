@@ -108,6 +108,27 @@ func TestACoreThatMissedARestoreServesNothingAndTeachesNobody(t *testing.T) {
 	c.refusesReads(0)
 }
 
+func TestADraftThatMissedTheFoundingJoinsLater(t *testing.T) {
+	c := newCluster(t, 3)
+	c.submit(c.dial(), 10, 10)
+	backup := c.backUp()
+	c.stop(0, 1, 2)
+	c.restore(backup, 2)
+	c.stop(2)
+	draft := c.disks[2].Snapshot(dataDir)
+	c.disks[2].Replace(dataDir, nil)
+	c.start(2)
+	c.restore(backup, 0, 1)
+	c.submit(c.dial(), 10, 10)
+	c.awaitReady(0)
+	c.awaitReady(1)
+	c.stop(2)
+	c.disks[2].Replace(dataDir, draft)
+	c.start(2)
+	c.awaitReady(2)
+	c.check(2, 1)
+}
+
 func TestTwoRestoresOfOneBackupShareNoClient(t *testing.T) {
 	c := newCluster(t, 1)
 	c.submit(c.dial(), 1, 10)

@@ -122,7 +122,12 @@ func (n *Node) charterToTell() *record.Charter {
 func (n *Node) found() {
 	f := &n.founding
 	if f.charter.Stage == record.Blank {
-		n.joinFounded()
+		if charter, ok := n.foundedByOthers(); ok {
+			n.setCharter(charter)
+		}
+		return
+	}
+	if n.joinLate() {
 		return
 	}
 	for c := range f.heard.All() {
@@ -140,17 +145,40 @@ func (n *Node) found() {
 	}
 }
 
-// joinFounded gives a Blank log the epoch of a majority, or that of all cores that
-// have one. The first that it hears of may be that of a core which missed a restore.
-func (n *Node) joinFounded() {
+// foundedByOthers returns the epoch of a majority, or that of all cores that have
+// one. The first that this core hears of may be that of a core which missed a restore.
+func (n *Node) foundedByOthers() (record.Charter, bool) {
 	for c := range n.inStage(record.Founded).All() {
 		charter := n.founding.charters[c]
 		alike := n.heardWhere(func(_ record.Core, theirs record.Charter) bool { return theirs == charter })
 		if alike.Len() >= n.view.Majority() || alike|n.inStage(record.Blank) == n.view.Others() {
-			n.setCharter(charter)
-			return
+			return charter, true
 		}
 	}
+	return record.Charter{}, false
+}
+
+// joinLate is for a draft that was away while its core met the founders with an empty
+// disk. It holds a true start of their history, but none of the core's votes. So it joins
+// as a Blank log would, once it has stored that it is not whole.
+func (n *Node) joinLate() bool {
+	own := n.founding.charter
+	if own.Stage != record.Drafted {
+		return false
+	}
+	charter, ok := n.foundedByOthers()
+	draft := charter
+	draft.Epoch.Number, draft.Opener.LastClient = 0, own.Opener.LastClient
+	if !ok || charter.Founders[n.view.Self] != 0 || !draftedAlike(own, draft) {
+		return false
+	}
+	if n.disk.whole {
+		n.disk.whole = false
+		n.storeVoter()
+	} else if !n.disk.voter.Whole {
+		n.setCharter(charter)
+	}
+	return true
 }
 
 // drawNumber tells the others which drafts this core has heard of. The first of
