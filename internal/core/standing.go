@@ -33,7 +33,6 @@ type standing struct {
 	readyAt         time.Duration
 	leader          record.Ballot
 	recovering      bool
-	live            bool // as gossip was told
 	ballotsWon      uint64
 	space           space
 }
@@ -65,10 +64,7 @@ func (c *Core) review() {
 	}
 	c.links.watch(v)
 	away, refusal := c.whyAway(v), c.whyRefuse(v)
-	// Behind a full link, receivers that looked elsewhere would only add to its queue.
-	heldUp := s.live && v.Now-s.inTouchAt <= lostFor && c.machine.HeldUp()
-	s.live = away == "" && !c.machine.Transferring() || heldUp || v.Leaving
-	c.relay.SetLive(s.live)
+	c.relay.SetLive(away == "" && !c.machine.Transferring() || v.Leaving)
 	c.relay.Withhold(c.whyWithhold(v))
 	switch {
 	case away != "":

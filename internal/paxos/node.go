@@ -147,9 +147,6 @@ func (n *Node) View() *View { return &n.view }
 // LastIndex returns the highest index that this core knows to be decided.
 func (n *Node) LastIndex() uint64 { return n.seq.LastIndex() }
 
-// HeldUp is that of the Plan in force.
-func (n *Node) HeldUp() bool { return n.plan.HeldUp }
-
 // SetDisk reports the state of the core's disk.
 func (n *Node) SetDisk(d Disk) { n.me.Disk = d }
 

@@ -180,8 +180,6 @@ type Plan struct {
 	Tree Tree
 	// WindowBytes is how much Opinion.Parent may have on its way here.
 	WindowBytes int
-	// HeldUp says that it lags for a full link, which others near it could cross no sooner.
-	HeldUp bool
 
 	// The leader proposes at most once in ProposeEvery, and keeps
 	// no more than FlightBytes undecided.

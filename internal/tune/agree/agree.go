@@ -159,7 +159,6 @@ func (t *Tuner) planCatchUp(v *paxos.View, plan *paxos.Plan, w *ways) {
 	u.judge(v, trip, queue)
 	u.choose(v, w.alive, func(c record.Core) time.Duration { return t.sourceCost(v, c) }, outage+2*(trip+queue))
 	plan.Opinion.Late, plan.Opinion.Parent, plan.WindowBytes = u.late, paxos.Only(u.parent)&v.Others(), u.window.Bytes()
-	plan.HeldUp = t.lastDetail.sharing && !u.late
 }
 
 func (t *Tuner) planRoutes(v *paxos.View, plan *paxos.Plan, w *ways) {

@@ -166,6 +166,21 @@ func TestLeadershipMovesOnlyToAClearlyBetterPlace(t *testing.T) {
 	}
 }
 
+func TestALeavingCoreHandsOverToAnUnfitOneOnlyOnce(t *testing.T) {
+	s := newScene(3, 3, 1)
+	s.run(time.Second, nil)
+	for c := range s.view.All.All() {
+		s.view.Peers[c].Opinion.Fit = false
+	}
+	s.view.Leaving = true
+	if s.run(ms, nil); !s.plan.Nominate {
+		t.Fatal("it does not hand over")
+	}
+	if s.run(time.Second, nominates); s.plan.Nominate {
+		t.Error("it hands over again")
+	}
+}
+
 func TestACoreThatLagsIsNotFit(t *testing.T) {
 	s := newScene(3, 0, 1)
 	s.run(time.Second, nil)

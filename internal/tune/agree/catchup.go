@@ -71,7 +71,7 @@ func firstWindow(v *paxos.View, parent record.Core) flow.Window {
 // explain, or has heard no sure majority for that long. It is on time again once it lags by
 // little more than the queue, since it must pull the batches in between.
 func (u *catchUp) judge(v *paxos.View, trip, queue time.Duration) {
-	limit := standsFor + 2*trip + min(queue, outage)
+	limit := standsFor + 2*trip + min(queue, 2*standsFor)
 	heard := v.All.Where(func(c record.Core) bool { return v.Peers[c].Sure && (c == v.Self || v.Now-v.Peers[c].HeardAt < limit) })
 	if u.late {
 		limit = standsFor/2 + min(queue, standsFor/2)

@@ -103,6 +103,8 @@ type placement struct {
 	// unfitAt is when this core was last out of touch or behind, and trouble how.
 	unfitAt time.Duration
 	trouble paxos.Reason
+	// left says that it has handed over to exit. An unfit heir may be exiting too, and hand back.
+	left bool
 }
 
 // handOver returns why this core, as leader, should nominate its heir, if it
@@ -110,12 +112,13 @@ type placement struct {
 // that where links were full, since queues pass for distance.
 func (p *placement) handOver(v *paxos.View, mine paxos.Opinion, w *ways) paxos.Reason {
 	heir := mine.Heir
-	possible := v.Me().Leading && heir != v.Self && (v.Leaving || w.fit.Has(heir)) && v.Voters().Has(heir) && v.Voters().Len() >= v.Majority()
+	possible := v.Me().Leading && heir != v.Self && (v.Leaving && !p.left || w.fit.Has(heir)) && v.Voters().Has(heir) && v.Voters().Len() >= v.Majority()
 	switch {
 	case !possible || mine.Fit && !clearlyBetter(w.cost(heir), w.cost(v.Self)):
 		p.stayedAt = v.Now
 		return ""
 	case v.Leaving:
+		p.left = true
 		return "this core is shutting down"
 	case v.Backlog < heavyBacklog && v.Now-p.stayedAt <= stream.Promise/2:
 		return ""
