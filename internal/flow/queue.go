@@ -8,9 +8,9 @@ import (
 	"tidewater.example/tidewater/internal/estimate"
 )
 
-// A queue stands if each of the latest leastArrivals met it, and all within arrivalSpan.
-// A lost packet holds up some messages of several connections, and a full link all.
-const leastArrivals, arrivalSpan = 4, 40 * time.Millisecond
+// A queue stands if each of the latest leastArrivals met it, and all within a round trip or
+// leastSpan. A lost packet holds up some messages for that long, and a full link all.
+const leastArrivals, leastSpan = 4, 40 * time.Millisecond
 
 // Queue finds the queue on a link at its receiving end, from the times at which messages
 // were sent. The two clocks need not agree: a queue is a transit's excess over the least.
@@ -23,10 +23,10 @@ type arrival struct{ at, queue time.Duration }
 
 // Add takes the receiver's clock less the sender's stamp, and returns the queue that the
 // message met. A delay that outlasts once to twice the memory is taken for a longer route.
-func (q *Queue) Add(now, transit, memory time.Duration) time.Duration {
+func (q *Queue) Add(now, transit, roundTrip, memory time.Duration) time.Duration {
 	queue := transit - q.base.Add(now, transit, memory)
 	q.arrivals = append(q.arrivals, arrival{now, queue})
-	for len(q.arrivals) > leastArrivals && now-q.arrivals[1].at > arrivalSpan {
+	for len(q.arrivals) > leastArrivals && now-q.arrivals[1].at > max(roundTrip, leastSpan) {
 		q.arrivals = q.arrivals[1:]
 	}
 	return queue
@@ -40,7 +40,7 @@ func (q *Queue) Recent(now time.Duration) (standing, longest time.Duration) {
 	}
 	byQueue := func(a, b arrival) int { return cmp.Compare(a.queue, b.queue) }
 	standing, longest = slices.MinFunc(q.arrivals, byQueue).queue, slices.MaxFunc(q.arrivals, byQueue).queue
-	if now-q.arrivals[len(q.arrivals)-1].at > longest+3*arrivalSpan {
+	if now-q.arrivals[len(q.arrivals)-1].at > longest+3*leastSpan {
 		return 0, 0
 	}
 	return standing, longest

@@ -24,7 +24,7 @@ func TestOnlyAQueueThatAllMessagesMeetStands(t *testing.T) {
 			if now += 2 * ms; i >= 100 {
 				transit += c.delay(i)
 			}
-			q.Add(now, transit, 500*ms)
+			q.Add(now, transit, 30*ms, 500*ms)
 		}
 		if standing, longest := q.Recent(now); standing != c.standing || longest != c.longest {
 			t.Errorf("%s: %v stands, and the longest is %v", name, standing, longest)

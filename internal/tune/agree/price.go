@@ -13,9 +13,9 @@ const (
 	// standsFor is the longest queue that a command can meet several times within the promise.
 	standsFor = stream.Promise / 16
 	// leastPrice is the shortest queue that has a price. Jitter and busy processors make shorter ones.
-	leastPrice, mostPrice = stream.Promise / 200, standsFor
-	// A price falls by one part in priceMemory of the time that passes.
-	priceMemory = 256
+	leastPrice, mostPrice = stream.Promise / 200, outage
+	// A price falls to nothing in priceMemory times itself, and in longestPrice at most.
+	priceMemory, longestPrice = 256, 16 * stream.Promise
 	// A delay that lasts this long is taken for a longer route. A cursor keeps a queue of
 	// its own making for as long as it runs.
 	routeMemory, cursorMemory = stream.Promise / 2, 30 * stream.Promise
@@ -26,8 +26,7 @@ const (
 //
 // A link that is spared shows no queue, so only loading it again tells whether it has
 // room. Its price is therefore the longest queue of late, up to mostPrice, and falls
-// slowly. That settles because a try that makes a queue is not repeated for priceMemory
-// times as long.
+// slowly. That settles because a try that makes a queue is not repeated for far longer.
 type inlet struct {
 	// run is the sender's, whose clock the transits go by.
 	run   record.Run
@@ -45,7 +44,7 @@ func (l *inlet) arrived(v *paxos.View, from record.Core, transit time.Duration) 
 	if v.Me().Opinion.Parent.Has(from) {
 		memory = cursorMemory
 	}
-	met := l.queue.Add(v.Now, transit, memory)
+	met := l.queue.Add(v.Now, transit, v.Me().Opinion.RoundTrip[from], memory)
 	if standing, _ := l.recent(v.Now); standing >= max(l.price(v.Now), leastPrice) {
 		l.peak, l.peakAt = min(standing, mostPrice), v.Now
 	}
@@ -60,7 +59,8 @@ func (l *inlet) recent(now time.Duration) (standing, longest time.Duration) {
 }
 
 func (l *inlet) price(now time.Duration) time.Duration {
-	return max(l.peak-(now-l.peakAt)/priceMemory, 0)
+	lifetime := max(min(priceMemory*l.peak, longestPrice), 1)
+	return time.Duration(float64(l.peak) * max(1-float64(now-l.peakAt)/float64(lifetime), 0))
 }
 
 // queueFrom returns the standing queue on the way from a core, and the longest recent

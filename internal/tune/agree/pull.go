@@ -48,7 +48,11 @@ func (t *Tuner) Pull(v *paxos.View, lack paxos.Lack) (record.Core, time.Duration
 // sourceCost ranks the cores to ask for batches or blocks.
 func (t *Tuner) sourceCost(v *paxos.View, c record.Core) time.Duration {
 	me := &v.Me().Opinion
-	cost := me.RoundTrip[c] + me.Price[c]
+	var sitePrice time.Duration
+	for other := range t.sites[c].All() {
+		sitePrice = max(sitePrice, me.Price[other])
+	}
+	cost := me.RoundTrip[c] + sitePrice
 	if me.RoundTrip[c] == 0 {
 		cost += standsFor // not measured yet
 	}
