@@ -59,18 +59,22 @@ func (n *Node) campaign() {
 }
 
 // propose orders all that waits, in as many slots as it takes. They share one
-// round of statuses and syncs.
+// round of statuses and syncs, and are decided together. So a block that ends in
+// this round ends with its last slot, and leaves no rest to wait for the next.
 func (n *Node) propose() {
 	if !n.me.Leading || !n.due(n.lead.proposedAt, n.plan.ProposeEvery) {
 		return
 	}
-	for n.hasFlightRoom() {
-		value, bytes := n.gather()
+	for ending := false; n.hasFlightRoom(); {
+		value, bytes, more := n.gather()
 		if len(value.Batches) == 0 && !n.lead.unsealed {
 			n.proposeTime()
 			return
 		}
-		value.Seal = (n.lead.openBytes+bytes >= n.plan.SealBytes || n.due(n.lead.sealedAt, n.plan.SealEvery)) && n.maySeal(value)
+		size := n.lead.openBytes + bytes
+		ending = ending || size >= n.plan.SealBytes || n.due(n.lead.sealedAt, n.plan.SealEvery)
+		// A large round makes several blocks, each within the size of two slots.
+		value.Seal = ending && (!more || size > sequencer.MaxSlotBytes) && n.maySeal(value)
 		if len(value.Batches) == 0 && !value.Seal {
 			return
 		}
@@ -89,8 +93,8 @@ func (n *Node) hasFlightRoom() bool {
 }
 
 // gather fills a value with the batches that are next in line, taking from each
-// core in turn.
-func (n *Node) gather() (value record.Value, bytes int) {
+// core in turn. more says that some did not fit.
+func (n *Node) gather() (value record.Value, bytes int, more bool) {
 	var taken [record.MaxCores]uint64
 	cores := n.view.All.Len()
 	for i, idle := int(n.lead.turn), 0; idle < cores; i++ {
@@ -101,12 +105,12 @@ func (n *Node) gather() (value record.Value, bytes int) {
 			continue
 		}
 		if len(value.Batches) == record.MaxValueBatches || bytes > 0 && bytes+len(b.Entries) > sequencer.MaxSlotBytes {
-			break
+			return value, bytes, true
 		}
 		value.Batches, bytes, idle = append(value.Batches, b.ID), bytes+len(b.Entries), 0
 		taken[c]++
 	}
-	return value, bytes
+	return value, bytes, false
 }
 
 func (n *Node) proposeValue(value record.Value) {

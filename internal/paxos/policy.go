@@ -185,7 +185,8 @@ type Plan struct {
 	// no more than FlightBytes undecided.
 	ProposeEvery time.Duration
 	FlightBytes  int
-	// It seals a block once that holds SealBytes, or SealEvery after the last.
+	// It ends a block with the round of proposals in which that comes to hold
+	// SealBytes, or which is SealEvery after the last block.
 	SealEvery time.Duration
 	SealBytes int
 }

@@ -199,7 +199,7 @@ func (t *Tuner) pace(plan *paxos.Plan) {
 	}
 	plan.BatchEvery, plan.ProposeEvery = wait(batchShare), wait(slotShare)
 	plan.SealEvery = min(max(commit/2, minSealEvery), maxSealEvery)
-	plan.SealBytes = sequencer.MaxSlotBytes
+	plan.SealBytes = sequencer.MaxSlotBytes / 2
 	plan.OpenBytes = max(int(t.lastDetail.bytesPerSecond*max(openFor, 2*t.lastDetail.majorityTrip).Seconds()), minOpenBytes)
 	if t.throttle.openBytes > 0 {
 		plan.OpenBytes = min(plan.OpenBytes, int(t.throttle.openBytes))
