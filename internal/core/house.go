@@ -28,6 +28,7 @@ type space struct {
 }
 
 // keepHouse looks after the disk: retention, free space, the mark and repairs.
+// It also tells the machine the size of the fleet.
 func (c *Core) keepHouse(ctx context.Context) {
 	ticker := time.NewTicker(houseEvery)
 	defer ticker.Stop()
@@ -62,10 +63,18 @@ func (c *Core) keepHouse(ctx context.Context) {
 			c.mu.Unlock()
 			last, lastAt = disk, now
 		}
+		c.countReceivers()
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
 		}
 	}
+}
+
+func (c *Core) countReceivers() {
+	count := c.relay.KnownReceivers()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.machine.SetReceivers(count)
 }

@@ -135,3 +135,15 @@ func (b *book) sources() int {
 	}
 	return count
 }
+
+// Receivers counts the entries that are neither seeds nor sources. That is the size
+// of a small fleet, and about 128, the size of the book, for any larger one.
+func (o *Overlay) Receivers() int {
+	count := 0
+	for _, e := range o.book.entries {
+		if !e.pinned() {
+			count++
+		}
+	}
+	return count
+}

@@ -150,6 +150,9 @@ func (n *Node) LastIndex() uint64 { return n.seq.LastIndex() }
 // SetDisk reports the state of the core's disk.
 func (n *Node) SetDisk(d Disk) { n.me.Disk = d }
 
+// SetReceivers reports how many receivers the core knows of.
+func (n *Node) SetReceivers(count int) { n.view.Receivers = count }
+
 // Leave announces that the process is about to exit, so that the policy can
 // hand leadership over first.
 func (n *Node) Leave() { n.view.Leaving, n.planAt = true, n.now }

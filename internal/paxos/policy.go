@@ -60,6 +60,8 @@ type View struct {
 	Backlog float64
 	// Leaving says that the process is about to exit.
 	Leaving bool
+	// Receivers is how many the core knows of. In a large fleet that is only a part.
+	Receivers int
 }
 
 // Peer is what is known of one core.

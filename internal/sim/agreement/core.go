@@ -105,6 +105,7 @@ func (c *core) start() {
 		State: state, Sequencer: seq, Policy: p.policy, KeepBytes: w.shape.keepBytes,
 	})
 	c.process = p
+	p.node.SetReceivers(w.shape.receivers)
 	p.reportDisk()
 	p.pollAfter(0)
 }

@@ -102,6 +102,8 @@ type world struct {
 // shape is what a seed fixes for a whole run.
 type shape struct {
 	cores, clients int
+	// receivers is the number that the cores are told of. None is simulated.
+	receivers int
 	// beat is the time scale: about that of one commit.
 	beat                 time.Duration
 	faultsFor, sendEvery time.Duration
@@ -138,6 +140,7 @@ func (w *world) drawShape() {
 		keepBytes: pick(r, 1, 2<<10, 20<<10, 0), segmentBytes: pick[int64](r, 1<<10, 8<<10, 1<<20),
 		largeShare: pick(r, 0, 0, 0, 0, 0.02), encoded: r.IntN(4) == 0, restored: r.IntN(8) == 0,
 	}
+	w.shape.receivers = int(w.options.Seed % 3 * 60)
 	w.shape.manyWrongClocks = w.options.Seed%4 == 0
 	w.shape.limits.CheckpointBytes = pick(r, 1, 20<<10, 200<<10)
 	if r.IntN(3) == 0 {

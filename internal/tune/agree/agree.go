@@ -34,6 +34,8 @@ type Tuner struct {
 	// applied is the rate of this core's own batches, and foreign that of all
 	// others, in bytes.
 	applied, foreign estimate.Rate
+	// receivers is how many the core knew of at the last plan.
+	receivers int
 
 	// beat is the last plan's.
 	beat      time.Duration
@@ -132,7 +134,7 @@ func (t *Tuner) PlanWith(v *paxos.View, patience func(record.Core) time.Duration
 
 	t.planCatchUp(v, &plan, ways)
 	t.planRoutes(v, &plan, ways)
-	t.pace(&plan)
+	t.pace(&plan, v.Receivers)
 	// Until a majority is up to date, more batches and proposals would only compete
 	// with their catching up.
 	if ways.voters.Len() < v.Majority() || !v.Deciding() && foremost(v, ways.voters).Len() < v.Majority() {
@@ -175,16 +177,17 @@ func (t *Tuner) planRoutes(v *paxos.View, plan *paxos.Plan, w *ways) {
 
 // pace sets batching. Waiting for company is worth a small share of the time
 // that a commit takes anyway: it saves messages and syncs on every core.
-func (t *Tuner) pace(plan *paxos.Plan) {
+func (t *Tuner) pace(plan *paxos.Plan, receivers int) {
 	const (
 		// Ratios to the commit time: a batch waits for 1/12 of it, and a slot, which
 		// costs every core a sync, for 1/6. Where commits are so quick that this is
 		// less than freeWait, they wait for up to 1/3.
 		batchShare, slotShare, mostShare = 12, 6, 3
 		freeWait, longestWait            = stream.Promise / 2000, stream.Promise / 200
-		// A block costs every receiver a wake-up and a signature check, so it
-		// waits for half a commit time, within these shares of the promise.
-		minSealEvery, maxSealEvery = stream.Promise / 400, stream.Promise / 25
+		// A block costs every receiver a wake-up and a signature check, so its wait
+		// grows with their number, up to largeFleet. It is also held to 2/3 of a
+		// commit time, unless that is negligible.
+		largeFleet, longestSeal = 120, 20 * time.Millisecond
 		// A core keeps open what it commits in an eighth of the promise, so that
 		// overload queues in the clients. Unless links are thin, it has room for at
 		// least 32 full batches.
@@ -198,7 +201,8 @@ func (t *Tuner) pace(plan *paxos.Plan) {
 		return min(commit/mostShare, max(commit/share, freeWait), longestWait)
 	}
 	plan.BatchEvery, plan.ProposeEvery = wait(batchShare), wait(slotShare)
-	plan.SealEvery = min(max(commit/2, minSealEvery), maxSealEvery)
+	plan.SealEvery = min(longestSeal*time.Duration(min(receivers, largeFleet))/largeFleet, max(commit*2/3, negligible))
+	t.receivers = receivers
 	plan.SealBytes = sequencer.MaxSlotBytes / 2
 	plan.OpenBytes = max(int(t.lastDetail.bytesPerSecond*max(openFor, 2*t.lastDetail.majorityTrip).Seconds()), minOpenBytes)
 	if t.throttle.openBytes > 0 {
@@ -244,7 +248,7 @@ func (t *Tuner) Readings() []estimate.Reading {
 		seconds("core_beat", plan.Beat, "majority_round_trip", d.majorityTrip),
 		seconds("takeover_allowance", t.allowance(d), "sync_p90", t.sync.Quantile(0.9)),
 		seconds("batch_every", plan.BatchEvery, "commit_p50", commit),
-		seconds("seal_every", plan.SealEvery, "commit_p50", commit),
+		{Name: "seal_every_seconds", Value: plan.SealEvery.Seconds(), Basis: "known_receivers", BasisValue: float64(t.receivers)},
 		seconds("batch_pull_wait", d.trailWait, "batch_trail_p90", trail),
 		seconds("link_price", slices.Max(plan.Opinion.Price[:]), "leader_link_queue", d.queue),
 		{Name: "open_bytes", Value: float64(plan.OpenBytes), Basis: "own_bytes_per_second", BasisValue: d.bytesPerSecond},
