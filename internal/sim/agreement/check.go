@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"slices"
+	"time"
 
 	"tidewater.example/tidewater/internal/codec"
 	"tidewater.example/tidewater/internal/paxos"
@@ -24,6 +25,9 @@ type checker struct {
 	// highestIndex is the highest that any core has handed out, and highestAcked
 	// the highest that any client was told.
 	highestIndex, highestAcked uint64
+
+	// decidedAt has each time at which a core told of decisions.
+	decidedAt []time.Duration
 
 	nonces    map[stream.ClientID]uint64
 	proposals map[proposalName]record.Value
@@ -108,6 +112,9 @@ func (k *checker) effects(c record.Core, e paxos.Effects) {
 			k.accept(c, a)
 		}
 	}
+	if len(e.Outcomes) > 0 {
+		k.decidedAt = append(k.decidedAt, k.w.Now())
+	}
 	for _, o := range e.Outcomes {
 		k.outcome(c, o)
 	}
@@ -183,7 +190,8 @@ func (k *checker) block(c record.Core, b stream.Block) {
 	}
 	index := b.FirstIndex
 	eachEntry(b.Body, func(name commandName, encoded []byte) {
-		if !bytes.Equal(k.place(c, name, index).encoded, encoded) {
+		cmd := k.place(c, name, index)
+		if cmd.sealedAt = w.Now(); !bytes.Equal(cmd.encoded, encoded) {
 			w.fail(ExactlyOnce, "core %d has other bytes at index %d than were sent", c, index)
 		}
 		index++

@@ -37,6 +37,8 @@ type command struct {
 	// It was first sent to firstCore, at sentAt.
 	firstCore           record.Core
 	sentAt, committedAt time.Duration
+	// sealedAt is when the first core ended its block.
+	sealedAt time.Duration
 	// after is the highest index that any client had been told when it was sent.
 	after uint64
 	index uint64 // 0 until it is committed
