@@ -40,11 +40,13 @@ func Agreement(settings Settings, random *rand.Rand) *AgreementPolicy {
 
 // Plan implements paxos.Policy.
 func (p *AgreementPolicy) Plan(v *paxos.View) paxos.Plan {
-	patience := p.Patience
-	if forced, ok := p.Suspicion(v.Now, patienceKnob); ok {
-		patience = func(record.Core) time.Duration { return forced }
-	}
-	plan := p.PlanWith(v, patience)
+	forced, isForced := p.Suspicion(v.Now, patienceKnob)
+	plan := p.PlanWith(v, func(tuned time.Duration) time.Duration {
+		if isForced {
+			return forced
+		}
+		return tuned
+	})
 	p.forceTime(v.Now, beatKnob, &plan.Beat)
 	p.forceTime(v.Now, batchEveryKnob, &plan.BatchEvery)
 	p.forceTime(v.Now, proposeEveryKnob, &plan.ProposeEvery)

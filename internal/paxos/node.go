@@ -254,6 +254,9 @@ func (n *Node) replan() {
 	}
 	n.me.Opinion = opinion
 	n.planAt = n.now + n.planEvery()
+	if left := n.plan.Expires - n.view.Now; left > 0 {
+		n.planAt = min(n.planAt, n.now+max(left, minPlanEvery))
+	}
 }
 
 func (n *Node) measureBlockage() {

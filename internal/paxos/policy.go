@@ -168,6 +168,8 @@ type Plan struct {
 	// Nominate raises the ballot, for Opinion.Heir. Reason says why, for the log.
 	Nominate bool
 	Reason   Reason
+	// Expires, if it is ahead of View.Now, is when the next plan is wanted at the latest.
+	Expires time.Duration
 	// Beat is the longest time between two statuses.
 	Beat time.Duration
 	// The cores in Seldom get one status in SeldomEvery, in place of all those.

@@ -81,7 +81,7 @@ func (t *Tuner) Observe(v *paxos.View, s paxos.Sample) {
 	case paxos.Pause:
 		// What a core does while it starts or catches up says nothing of how it leads.
 		if l := &t.links[s.Peer]; v.Peers[s.Peer].Opinion.Fit && !l.justBack(v.Now) {
-			l.pauses.add(v.Now, s.Time)
+			l.pauses.add(v.Now, s.Time-paceOf(&v.Peers[s.Peer].Status, l.beat))
 		}
 	case paxos.RoundTrip:
 		t.links[s.Peer].addRoundTrip(v.Now, s.Time)
@@ -98,20 +98,25 @@ func (t *Tuner) Observe(v *paxos.View, s paxos.Sample) {
 }
 
 // Plan implements paxos.Policy.
-func (t *Tuner) Plan(v *paxos.View) paxos.Plan { return t.PlanWith(v, t.Patience) }
+func (t *Tuner) Plan(v *paxos.View) paxos.Plan {
+	return t.PlanWith(v, func(tuned time.Duration) time.Duration { return tuned })
+}
 
-// PlanWith is Plan, with the patience for each core given.
-func (t *Tuner) PlanWith(v *paxos.View, patience func(record.Core) time.Duration) paxos.Plan {
+// Override returns the patience to use in place of a tuned one.
+type Override func(tuned time.Duration) time.Duration
+
+// PlanWith is Plan, with each patience passed through override.
+func (t *Tuner) PlanWith(v *paxos.View, override Override) paxos.Plan {
 	var plan paxos.Plan
 	plan.Opinion.Fit = v.Me().Opinion.Fit
-	t.judgeLinks(v, patience, &plan.Opinion)
+	t.judgeLinks(v, override, &plan.Opinion)
 	for c := range v.Others().All() {
 		plan.Opinion.Price[c] = t.inlets[c].price(v.Now)
 	}
 	ways := newWays(v, plan.Opinion)
 	majorityTrip := min(ways.majorityTrip(v.Self), stream.Promise)
 	t.beat = beatFor(majorityTrip)
-	plan.Beat = t.beat
+	plan.Beat = paceOf(v.Me(), t.beat)
 	for c := range ways.alive.All() {
 		t.links[c].beat = beatFor(ways.majorityTrip(c))
 	}
@@ -121,12 +126,14 @@ func (t *Tuner) PlanWith(v *paxos.View, patience func(record.Core) time.Duration
 	leader, _ := v.Leader()
 	queue, _ := t.queueFrom(v, leader)
 	t.lastDetail = detail{
-		leader: leader, majorityTrip: majorityTrip, patience: patience(leader), sharing: ways.sharing.Has(v.Self),
+		leader: leader, majorityTrip: majorityTrip, patience: override(t.Patience(leader)), sharing: ways.sharing.Has(v.Self),
 		queue: queue, trailWait: t.trailWait(), bytesPerSecond: t.applied.PerSecond(v.Now),
 	}
+	t.lastDetail.heirPatience = override(t.heirPatience(leader, ways))
+	plan.Expires = v.Peers[leader].HeardAt + t.lastDetail.heirPatience
+	plan.Opinion.Heir = chooseHeir(v, ways)
 	complaint := t.complaint(v, plan.Opinion, t.lastDetail)
 	plan.Opinion.Complains = complaint != ""
-	plan.Opinion.Heir = chooseHeir(v, ways)
 	if plan.Reason = t.placement.handOver(v, plan.Opinion, ways); majorityComplains(v, plan.Opinion) {
 		plan.Reason = cmp.Or(complaint, "a majority complains of the leader")
 	}
@@ -229,6 +236,7 @@ type detail struct {
 	leader         record.Core
 	majorityTrip   time.Duration
 	patience       time.Duration
+	heirPatience   time.Duration
 	queue          time.Duration // on the link from the leader
 	trailWait      time.Duration
 	bytesPerSecond float64
@@ -244,7 +252,7 @@ func (t *Tuner) Readings() []estimate.Reading {
 	}
 	commit, trail := t.commit.Quantile(0.5), t.trail.Quantile(0.9)
 	return []estimate.Reading{
-		seconds("leader_patience", d.patience, "leader_longest_pause", t.links[d.leader].pauses.longest()),
+		seconds("leader_patience", d.heirPatience, "leader_longest_pause", t.links[d.leader].pauses.longest()),
 		seconds("core_beat", plan.Beat, "majority_round_trip", d.majorityTrip),
 		seconds("takeover_allowance", t.allowance(d), "sync_p90", t.sync.Quantile(0.9)),
 		seconds("batch_every", plan.BatchEvery, "commit_p50", commit),

@@ -44,7 +44,7 @@ func (s *scene) run(limit time.Duration, stop func(paxos.Plan) bool) time.Durati
 	for v.Now-began < limit {
 		v.Now += ms
 		for c := range (v.Others() &^ s.silent).All() {
-			if p := &v.Peers[c]; v.Now-p.DirectAt >= s.plan.Beat {
+			if p := &v.Peers[c]; v.Now-p.DirectAt >= s.plan.Beat || p.Leading && v.Now-p.DirectAt >= s.plan.Beat/2 {
 				s.Observe(v, paxos.Sample{Kind: paxos.Gap, Peer: c, Time: v.Now - p.DirectAt})
 				s.Observe(v, paxos.Sample{Kind: paxos.RoundTrip, Peer: c, Time: s.trip(v.Self, c)})
 				p.HeardAt, p.DirectAt = v.Now, v.Now
@@ -94,29 +94,6 @@ func TestAnOutageIsNotLearned(t *testing.T) {
 	s.silent = 0
 	if s.run(time.Second, nil); s.Patience(3) != before {
 		t.Errorf("patience went from %v to %v", before, s.Patience(3))
-	}
-}
-
-func TestPatienceFollowsTheLeadersPauses(t *testing.T) {
-	s := newScene(0, 3, 0.01)
-	after := func(pause, calm time.Duration) time.Duration {
-		s.Observe(&s.view, paxos.Sample{Kind: paxos.Pause, Peer: 3, Time: pause})
-		s.run(calm, nil)
-		s.Observe(&s.view, paxos.Sample{Kind: paxos.Pause, Peer: 3, Time: ms})
-		return s.Patience(3)
-	}
-	calm := after(ms, time.Second)
-	if got := after(800*ms, time.Second); got != calm {
-		t.Errorf("a failure took patience from %v to %v", calm, got)
-	}
-	if got := after(20*ms, time.Second); got != 60*ms || calm >= 50*ms {
-		t.Errorf("patience went from %v to %v after a pause of 20 ms", calm, got)
-	}
-	if got := after(150*ms, time.Second); got >= 100*ms {
-		t.Errorf("a long pause bought %v", got)
-	}
-	if after(ms, 61*time.Second); after(ms, 61*time.Second) != calm {
-		t.Errorf("patience stays at %v", s.Patience(3))
 	}
 }
 

@@ -25,6 +25,12 @@ const (
 	mostForPauses, pauseOutage = stream.Promise * 3 / 100, stream.Promise / 10
 	// A pause is remembered for once to twice this multiple of the promise.
 	pauseMemory = 30 * stream.Promise
+	// The leader beats so many times as often as the others, so that its silence shows soon.
+	leaderBeats = 2
+	// Its heir waits for heirGaps times the longest gap that the leader's recent delays
+	// could make, up to mostForHeir. It waits for heirTrips of the leader's round trip to
+	// a majority at least, which is the most that a needless takeover can lose.
+	heirGaps, heirTrips, mostForHeir = 2, 0.75, 50 * time.Millisecond
 	// Others are asked to pass a core's statuses on after so many beats at least.
 	deafBeats = 2.5
 	// gapSpan is the share of the promise over which the longest gap makes one
@@ -64,7 +70,7 @@ func (s *silence) judge(now, heardAt, patience time.Duration) bool {
 	return s.tooLong
 }
 
-// pauses keeps the longest that a core's own process has been silent. That is
+// pauses keeps the longest by which a core's own process was late for a beat. That is
 // what patience must outlast: all cores see it at once, and none can cover for it.
 type pauses struct {
 	// latest is the longest since startAt, and earlier that of the span before.
@@ -109,7 +115,24 @@ func (l *link) usualGap() time.Duration { return l.gaps.Quantile(0.75) }
 // Patience returns the silence after which a core counts as gone.
 func (t *Tuner) Patience(c record.Core) time.Duration {
 	l := &t.links[c]
-	return max(t.linkPatience(l), min(patienceGaps*l.pauses.longest(), mostForPauses+2*t.beat))
+	return max(t.linkPatience(l), min(patienceGaps*(l.beat+l.pauses.longest()), mostForPauses+2*t.beat))
+}
+
+// heirPatience returns the silence of a leader after which its heir complains. That is
+// well before the leader counts as gone, since it need not allow for lost packets: one
+// that stalls the heir's link leaves the others' alone, and they will not join in.
+func (t *Tuner) heirPatience(leader record.Core, w *ways) time.Duration {
+	l := &t.links[leader]
+	beat, trip := l.beat/leaderBeats, min(w.majorityTrip(leader), beatsPerTrip*maxBeat)
+	return max(min(heirGaps*(beat+l.pauses.longest()), mostForHeir), heirGaps*max(beat, l.usualGap()), time.Duration(heirTrips*float64(trip)))
+}
+
+// paceOf returns the time between the statuses of a core that has nothing new to say.
+func paceOf(s *paxos.Status, beat time.Duration) time.Duration {
+	if s.Leading {
+		return beat / leaderBeats
+	}
+	return beat
 }
 
 func (t *Tuner) linkPatience(l *link) time.Duration {
@@ -123,9 +146,9 @@ func beatFor(majorityTrip time.Duration) time.Duration {
 
 // judgeLinks calls a link deaf well within the patience, so that other cores
 // start to pass statuses on before their sender is given up.
-func (t *Tuner) judgeLinks(v *paxos.View, patience func(record.Core) time.Duration, o *paxos.Opinion) {
+func (t *Tuner) judgeLinks(v *paxos.View, override Override, o *paxos.Opinion) {
 	for c := range v.Others().All() {
-		p, l, limit := &v.Peers[c], &t.links[c], patience(c)
+		p, l, limit := &v.Peers[c], &t.links[c], override(t.Patience(c))
 		if p.Run == 0 {
 			l.backAt = v.Now
 		}
@@ -169,12 +192,13 @@ func (t *Tuner) complaint(v *paxos.View, o paxos.Opinion, d detail) paxos.Reason
 		k.ballot, k.workedAt = ballot, 0
 	}
 	allowance := t.allowance(d)
+	overdue := owner != v.Self && v.Now-v.Peers[owner].HeardAt >= d.heirPatience
 	switch p := &v.Peers[owner]; {
 	case !v.Me().Sure:
 		return ""
 	case p.Run != ballot.Run || !p.Sure:
 		return "no running core owns the ballot"
-	case o.Gone.Has(owner):
+	case o.Gone.Has(owner), won && overdue && (o.Heir == v.Self || complains(v, o.Heir)):
 		return "the leader is silent"
 	case !won && v.Now-v.BallotAt > allowance:
 		return "the last core to be asked has not taken over"
@@ -193,12 +217,15 @@ func (t *Tuner) complaint(v *paxos.View, o paxos.Opinion, d detail) paxos.Reason
 // majorityComplains reports whether this core and enough others, all of them
 // still heard, want the current ballot to end.
 func majorityComplains(v *paxos.View, o paxos.Opinion) bool {
-	others := (v.Others() &^ o.Gone).Where(func(c record.Core) bool {
-		p := &v.Peers[c]
-		return p.Sure && p.Opinion.Complains && p.Ballot == v.Me().Ballot
-	})
+	others := (v.Others() &^ o.Gone).Where(func(c record.Core) bool { return complains(v, c) })
 	if o.Complains {
 		others |= paxos.Only(v.Self)
 	}
 	return others.Len() >= v.Majority()
+}
+
+// complains reports whether another core has said that the current ballot should end.
+func complains(v *paxos.View, c record.Core) bool {
+	p := &v.Peers[c]
+	return p.Sure && p.Opinion.Complains && p.Ballot == v.Me().Ballot
 }
