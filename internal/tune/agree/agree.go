@@ -15,7 +15,6 @@ import (
 	"tidewater.example/tidewater/internal/flow"
 	"tidewater.example/tidewater/internal/paxos"
 	"tidewater.example/tidewater/internal/record"
-	"tidewater.example/tidewater/internal/sequencer"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -182,43 +181,6 @@ func (t *Tuner) planRoutes(v *paxos.View, plan *paxos.Plan, w *ways) {
 	t.throttle.plan(d.sharing || w.sharing != 0 && (w.voters&^w.sharing).Len() < v.Majority(), plan.Opinion.Late, unqueued, d.bytesPerSecond)
 }
 
-// pace sets batching. Waiting for company is worth a small share of the time
-// that a commit takes anyway: it saves messages and syncs on every core.
-func (t *Tuner) pace(plan *paxos.Plan, receivers int) {
-	const (
-		// Ratios to the commit time: a batch waits for 1/12 of it, and a slot, which
-		// costs every core a sync, for 1/6. Where commits are so quick that this is
-		// less than freeWait, they wait for up to 1/3.
-		batchShare, slotShare, mostShare = 12, 6, 3
-		freeWait, longestWait            = stream.Promise / 2000, stream.Promise / 200
-		// A block costs every receiver a wake-up and a signature check, so its wait
-		// grows with their number, up to largeFleet. It is also held to 2/3 of a
-		// commit time, unless that is negligible.
-		largeFleet, longestSeal = 120, 20 * time.Millisecond
-		// A core keeps open what it commits in an eighth of the promise, so that
-		// overload queues in the clients. Unless links are thin, it has room for at
-		// least 32 full batches.
-		openFor, minOpenBytes = stream.Promise / 8, 32 * sequencer.MaxSlotBytes
-	)
-	commit := t.commit.Quantile(0.5)
-	if t.commit.Len() == 0 {
-		commit = t.lastDetail.majorityTrip + t.sync.Quantile(0.5)
-	}
-	wait := func(share time.Duration) time.Duration {
-		return min(commit/mostShare, max(commit/share, freeWait), longestWait)
-	}
-	plan.BatchEvery, plan.ProposeEvery = wait(batchShare), wait(slotShare)
-	plan.SealEvery = min(longestSeal*time.Duration(min(receivers, largeFleet))/largeFleet, max(commit*2/3, negligible))
-	t.receivers = receivers
-	plan.SealBytes = sequencer.MaxSlotBytes / 2
-	plan.OpenBytes = max(int(t.lastDetail.bytesPerSecond*max(openFor, 2*t.lastDetail.majorityTrip).Seconds()), minOpenBytes)
-	if t.throttle.openBytes > 0 {
-		plan.OpenBytes = min(plan.OpenBytes, int(t.throttle.openBytes))
-	}
-	// The cores' own limits bound the work on offer, so the leader holds none back.
-	plan.FlightBytes = record.MaxCores * max(plan.OpenBytes, 4*minOpenBytes)
-}
-
 // least returns the core of a set that is not empty with the lowest cost.
 func least(cores paxos.Set, cost func(record.Core) time.Duration) record.Core {
 	var best record.Core
@@ -250,12 +212,12 @@ func (t *Tuner) Readings() []estimate.Reading {
 	seconds := func(name string, value time.Duration, basis string, measured time.Duration) estimate.Reading {
 		return estimate.Reading{Name: name + "_seconds", Value: value.Seconds(), Basis: basis + "_seconds", BasisValue: measured.Seconds()}
 	}
-	commit, trail := t.commit.Quantile(0.5), t.trail.Quantile(0.9)
+	trail := t.trail.Quantile(0.9)
 	return []estimate.Reading{
 		seconds("leader_patience", d.heirPatience, "leader_longest_pause", t.links[d.leader].pauses.longest()),
 		seconds("core_beat", plan.Beat, "majority_round_trip", d.majorityTrip),
 		seconds("takeover_allowance", t.allowance(d), "sync_p90", t.sync.Quantile(0.9)),
-		seconds("batch_every", plan.BatchEvery, "commit_p50", commit),
+		seconds("batch_every", plan.BatchEvery, "sync_p90", t.sync.Quantile(0.9)),
 		{Name: "seal_every_seconds", Value: plan.SealEvery.Seconds(), Basis: "known_receivers", BasisValue: float64(t.receivers)},
 		seconds("batch_pull_wait", d.trailWait, "batch_trail_p90", trail),
 		seconds("link_price", slices.Max(plan.Opinion.Price[:]), "leader_link_queue", d.queue),
