@@ -147,7 +147,7 @@ func (c *Chooser) Plan(now time.Duration, work Work) Plan {
 	c.plan.Use = c.use
 	// Gathering adds at most a 16th to a commit. A pause far below the
 	// negligible cannot be timed, and would save little.
-	if linger := min(c.commits.Quantile(0.5)/16, 2*negligible); linger >= negligible/16 {
+	if linger := min(c.commits.Quantile(0.5)/16, negligible/2); linger >= negligible/16 {
 		c.plan.Linger = linger
 	}
 	return c.plan
