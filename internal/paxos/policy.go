@@ -126,6 +126,8 @@ const (
 	Transit
 	// Sync is the time that records took to reach the disk.
 	Sync
+	// Oversleep is the time from when a plan was due until this core got to make it.
+	Oversleep
 )
 
 // Sample is one measurement.

@@ -10,10 +10,11 @@ import (
 )
 
 const (
-	// A batch waits for company within these bounds, and for 1/commitShare of a commit
-	// time at most. A round of proposals costs every core a sync, and waits for
-	// roundBatches times as long.
-	leastBatchWait, longestBatchWait = time.Millisecond, 5 * time.Millisecond
+	// A batch waits for company so many times as long as its core oversleeps, within
+	// these bounds, and for 1/commitShare of a commit time at most. A round of proposals
+	// costs every core a sync, and waits for roundBatches times as long.
+	batchOversleeps                  = 2
+	leastBatchWait, longestBatchWait = 1500 * time.Microsecond, 5 * time.Millisecond
 	commitShare, roundBatches        = 6, 2
 	// A block costs every receiver a wake-up and a signature check, so its wait
 	// grows with their number, up to largeFleet. It is also held to 2/3 of a
@@ -25,16 +26,15 @@ const (
 	openFor, minOpenBytes = stream.Promise / 8, 32 * sequencer.MaxSlotBytes
 )
 
-// pace sets batching. Waiting saves messages and syncs, which is worth more the busier
-// the machine is. A slow sync shows that, for its time includes the waits for a
-// processor; and it falls as the waits rise, so they settle. Distance has no part in
-// it: the cores that are farthest from the rest have the least time to spare.
+// pace sets batching. Waiting saves messages and syncs, which pays only where processors
+// are short. A core then oversleeps; and it does so less as the waits rise, so they
+// settle. Distance has no part in it: the farthest cores have the least time to spare.
 func (t *Tuner) pace(plan *paxos.Plan, receivers int) {
 	commit := t.commit.Quantile(0.5)
 	if t.commit.Len() == 0 {
 		commit = t.lastDetail.majorityTrip + t.sync.Quantile(0.5)
 	}
-	plan.BatchEvery = min(max(t.sync.Quantile(0.9), leastBatchWait), commit/commitShare, longestBatchWait)
+	plan.BatchEvery = min(max(batchOversleeps*t.oversleep.Quantile(0.9), leastBatchWait), commit/commitShare, longestBatchWait)
 	plan.ProposeEvery = roundBatches * plan.BatchEvery
 	t.receivers = receivers
 	plan.SealEvery = min(longestSeal*time.Duration(min(receivers, largeFleet))/largeFleet, max(commit*2/3, negligible))
