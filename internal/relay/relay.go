@@ -123,7 +123,11 @@ func Start(ctx context.Context, config Config) (*Relay, error) {
 	return r, nil
 }
 
-const never = time.Duration(1 << 60)
+const (
+	never = time.Duration(1 << 60)
+	// timerSlack is how far the machine's deadline may move away before the timer follows.
+	timerSlack = 5 * time.Millisecond
+)
 
 func newRand() *rand.Rand { return rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())) }
 
@@ -144,12 +148,13 @@ func (r *Relay) lock() time.Duration {
 	return time.Since(r.started)
 }
 
-// unlock follows the machine's deadline, and frees the mutex. A deadline that
-// moved away leaves the timer alone, which is cheaper than a reset per block.
+// unlock follows the machine's deadline, and frees the mutex. While the stream
+// flows, that deadline keeps moving away and is never reached. The timer is replaced
+// and not reset, since after a Reset the runtime still wakes up at the old time.
 func (r *Relay) unlock() {
-	if due := r.machine.Deadline(); due < r.timerDue && !r.closed {
-		r.timerDue = due
-		r.timer.Reset(due - time.Since(r.started))
+	if due := r.machine.Deadline(); (due < r.timerDue || due-r.timerDue > timerSlack) && !r.closed {
+		r.timer.Stop()
+		r.timer, r.timerDue = time.AfterFunc(due-time.Since(r.started), r.advance), due
 	}
 	r.mu.Unlock()
 }
