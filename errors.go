@@ -19,8 +19,8 @@ var (
 	// ErrTooLarge refuses a command of more than [MaxCommandBytes].
 	ErrTooLarge = submit.ErrTooLarge
 	// ErrForgotten ends a Client that the cores no longer know, because it was
-	// idle while very many others registered, or because the cluster was restored
-	// from a backup. Dial a new one.
+	// idle while very many others registered, or because the cluster went back
+	// to a backup or to copies of its disks. Dial a new one.
 	ErrForgotten = submit.ErrForgotten
 	// ErrConflict refuses a command whose number is that of other bytes. See [Resume].
 	// It also ends a Client whose id another process is using at the same time.

@@ -30,6 +30,8 @@ first blackout, and about 20 from then on.
 - **Empty blocks name no position.** Otherwise two blackouts in an idle stream would give one index three valid names.
 - **Receivers keep their blocks and neighbors** if the new branch goes on from their head, which it does after a plain blackout.
 - **A snapshot's epoch** is that of its last command. Cores look it up in the log, and sign it into the chunks.
+- **A running client** must outlast a plain blackout, so the cores cannot forget it as after a restore. If its acknowledged commands are lost, all that it
+  sends is early, which it took for an old verdict, for ever. It now asks with a probe, and ends with `ErrForgotten`.
 - The audit had given one epoch with every index. It now gives each command's own, and checks that all readers agree on it.
 
 ## What is left
@@ -39,5 +41,3 @@ first blackout, and about 20 from then on.
 - Where the history has never heard of the reader's branch, the error says to undo from index 1. That is too much, but not wrong.
 - A reader that leaps by a snapshot is checked only against the snapshot's branch. Its state is replaced, but it may not hear that effects
   from two branches ago were undone.
-- A running client whose acknowledged commands were lost is told that it is early, and waits. The cores cannot forget it as after a restore,
-  since it must outlast a plain blackout.

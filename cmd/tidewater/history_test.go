@@ -176,9 +176,9 @@ func TestCopiesOfAllDisksThatArePutBackAreAnotherHistory(t *testing.T) {
 	for _, vouched := range []bool{false, true} {
 		t.Run(fmt.Sprint("vouched=", vouched), func(t *testing.T) {
 			s, copies := newSite(t), t.TempDir()
-			kept := s.positionAfter(2, "a2")
+			kept, client := s.positionAfter(2, "a2"), s.dial(s.ctx, t)
 			s.blackout(func(n devcluster.Node) error { return os.CopyFS(filepath.Join(copies, n.Name), os.DirFS(n.DataDir)) })
-			s.submit("old 3", "old 4")
+			must(client.Submit(s.ctx, []byte("old 3")))(t)
 			undone := s.positionAfter(3, "old 3")
 			s.blackout(func(n devcluster.Node) error {
 				err := errors.Join(os.RemoveAll(n.DataDir), os.CopyFS(n.DataDir, os.DirFS(filepath.Join(copies, n.Name))))
@@ -191,6 +191,9 @@ func TestCopiesOfAllDisksThatArePutBackAreAnotherHistory(t *testing.T) {
 			s.positionAfter(3, "new 3")
 			s.expectUndone(undone, s.Nodes)
 			s.expectNext(kept, "new 3")
+			if index, err := client.Submit(s.ctx, []byte("old 4")); !errors.Is(err, tidewater.ErrForgotten) {
+				t.Errorf("a client whose command was lost got index %d and the error %v", index, err)
+			}
 		})
 	}
 }

@@ -82,6 +82,7 @@ type Client struct {
 	// verdict. Until that much is answered, further such verdicts are echoes.
 	rewoundTo uint64
 	resumed   resumption
+	doubt     doubt
 	// recalled is the most that a core has told of the client's committed commands,
 	// and recallAt is when the client may ask next.
 	recalled *v1.Recalled

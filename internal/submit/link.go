@@ -135,6 +135,9 @@ func (c *Client) fill(l *link, r *v1.PipelineRequest) (linger time.Duration, ok 
 	if inUse && c.resumed.probing && len(c.window.commands) > 0 {
 		c.resumed.probing = false
 		c.resumed.probe.Fill(r)
+	} else if inUse && c.doubt.probe != 0 && !c.doubt.sent {
+		c.doubt.sent = true
+		c.doubt.probe.Fill(r)
 	} else if inUse && c.id != 0 && !c.resuming() {
 		var more bool
 		if r.Commands, more = c.window.attempt(r.Commands); len(r.Commands) > 0 && !more {

@@ -60,7 +60,7 @@ func (c *Client) sendTo(core int) {
 		c.links[c.use].withdraw = true
 		c.links[c.use].wake.Raise()
 	}
-	c.use, c.window.cursor = core, c.window.base
+	c.use, c.window.cursor, c.doubt = core, c.window.base, doubt{}
 	c.resumed.probing = c.resuming() && c.resumed.next == 0
 	if core != route.None {
 		c.links[core].register = true
@@ -131,6 +131,10 @@ func (c *Client) apply(answer *v1.Answer, at time.Time) (resend bool) {
 		c.probed(next)
 		return false
 	}
+	if next, ok := c.doubt.probe.Next(answer); ok {
+		c.settleDoubt(next)
+		return false
+	}
 	commands := c.window.span(answer.GetFirstSeq(), answer.GetCount())
 	if len(commands) == 0 && answer.GetFirstSeq() != uint64(c.resumed.probe) {
 		return false
@@ -156,6 +160,9 @@ func (c *Client) apply(answer *v1.Answer, at time.Time) (resend bool) {
 		if !c.resuming() && answer.GetIndex() >= max(c.window.base, c.rewoundTo) {
 			c.rewoundTo = c.window.end()
 			return true
+		}
+		if !c.resuming() && answer.GetIndex() < c.window.base {
+			c.raiseDoubt()
 		}
 	case v1.Verdict_VERDICT_CONFLICT:
 		if len(commands) > 0 {
