@@ -100,14 +100,14 @@ func (r *Relay) believe(signer stream.SignerID) {
 }
 
 // doubt has the node start afresh unless other cores soon go on from its epoch,
-// head and tick, any of which a thief may have made up. The caller holds the mutex.
+// branch, head and tick, any of which a thief may have made up. The caller holds the mutex.
 func (r *Relay) doubt() {
 	epoch, head, stamp := r.epoch, r.head, r.tick.Stamp
 	time.AfterFunc(doubtFor, func() {
 		now := r.lock()
 		defer r.unlock()
 		switch {
-		case r.closed, r.epoch != epoch, r.tick.Stamp > stamp && r.tick.Last >= head:
+		case r.closed, r.epoch != epoch, r.tick.Stamp > stamp && r.tick.Last >= head && r.tick.Branch == r.branch:
 		case r.head > head:
 			r.doubt() // a busy stream may bring no ticks, so the stamp is still in doubt
 		default:

@@ -30,7 +30,6 @@ type application struct {
 	position  *os.File
 	stored    check.State // as in the file
 	snapshots scenario.Snapshots
-	epoch     atomic.Uint64
 	// waitingSince is when the loop last had something to do.
 	waitingSince time.Time
 	order        atomic.Pointer[Order]
@@ -89,7 +88,6 @@ func (a *application) read(ctx context.Context, from uint64, echo bool) error {
 		}
 		a.waitingSince = time.Now()
 		a.log.Delivered(a.waitingSince)
-		a.epoch.Store(batch[0].Epoch)
 		if last := batch[len(batch)-1]; echo {
 			a.echo.Store(new(fmt.Sprintf("#%d: %s", last.Index, last.Data)))
 		}

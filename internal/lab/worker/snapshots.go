@@ -16,6 +16,7 @@ import (
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/lab/check"
 	"tidewater.example/tidewater/internal/lab/shape"
+	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/submit"
 	"tidewater.example/tidewater/internal/transport"
 	"tidewater.example/tidewater/internal/wake"
@@ -81,10 +82,10 @@ func (a *application) publish(ctx context.Context, env environment) error {
 	cores := transport.HTTPClient(credentials, network, identity.Core)
 	for count := 0; wake.After(ctx, a.snapshots.Every) == nil; {
 		state, began := a.log.Hold(), time.Now()
-		if state.Next < 2 || a.epoch.Load() == 0 || count == a.snapshots.Times && count > 0 {
+		if state.Next < 2 || count == a.snapshots.Times && count > 0 {
 			continue
 		}
-		next := tidewater.Position{Index: state.Next, Epoch: a.epoch.Load()}
+		next := tidewater.Position{Index: state.Next, Epoch: stream.FirstEpoch} // the lab never restores
 		_, err := client.PublishSnapshot(ctx, next, io.NewSectionReader(image(state), 0, a.snapshots.Bytes()))
 		if _, trimmed := errors.AsType[*tidewater.TrimmedError](err); trimmed || errors.Is(err, tidewater.ErrSnapshotOutdated) {
 			continue // after a restart from an old disk, or under a short retention

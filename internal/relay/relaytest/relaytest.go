@@ -85,7 +85,7 @@ func (c *Cores) Stop() {
 // index of the stream. Each command's Seq is its index.
 func (c *Cores) Commit(commands ...[]byte) uint64 {
 	last := c.log.Last()
-	block := stream.Block{Header: stream.Header{Number: last.Number + 1, FirstIndex: last.NextIndex(), Count: uint64(len(commands)), LastClient: 1}}
+	block := stream.Block{Header: stream.Header{Number: last.Number + 1, FirstIndex: last.NextIndex(), Count: uint64(len(commands)), LastClient: 1, Branch: last.Branch}}
 	for i, data := range commands {
 		block.Body = stream.AppendEntry(block.Body, stream.Entry{Client: 1, Seq: block.FirstIndex + uint64(i), Data: data})
 	}
@@ -124,6 +124,19 @@ func (c *Cores) PutBack(epoch stream.Epoch) {
 	c.Stop()
 	c.log.mu.Lock()
 	c.log.blocks, c.log.epoch = nil, epoch
+	c.log.mu.Unlock()
+	c.Resume()
+}
+
+// Blackout restarts the sources with the first blocks, at least one, and begins a branch with an empty block.
+func (c *Cores) Blackout(blocks int, branch uint64) {
+	c.t.Helper()
+	c.Stop()
+	c.log.mu.Lock()
+	last := c.log.blocks[blocks-1].Header
+	next := stream.Header{Number: last.Number + 1, FirstIndex: last.NextIndex(), LastClient: 1}
+	next.Branch = stream.Branch{Number: branch, Parent: last.Branch.Before(next.FirstIndex), FirstIndex: next.FirstIndex, FirstBlock: next.Number}
+	c.log.blocks = append(c.log.blocks[:blocks:blocks], stream.Block{Header: next})
 	c.log.mu.Unlock()
 	c.Resume()
 }

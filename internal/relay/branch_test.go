@@ -1,0 +1,54 @@
+package relay_test
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"tidewater.example/tidewater"
+)
+
+func TestAReceiverKeepsItsBlocksThroughPlainBlackouts(t *testing.T) {
+	f := newFleet(t, 1, 8)
+	f.commit(2, 5)
+	r := f.receiver()
+	a := f.app(r, tidewater.From(1))
+	a.readTo(10, 1)
+	f.Blackout(2, 5)
+	f.await("the empty block", func() bool { return r.Status().GetLastBlock() == 3 })
+	f.Blackout(3, 7)
+	f.commit(1, 5)
+	a.readTo(15, 1)
+	f.Stop()
+	f.app(r, tidewater.From(1)).readTo(15, 1)
+}
+
+func TestReceiversLeaveABranchThatIsUndone(t *testing.T) {
+	// The cores draw by their clocks, so the branch that replaces number 5 may be below it.
+	for _, branch := range []uint64{7, 3} {
+		t.Run(fmt.Sprint(branch), func(t *testing.T) {
+			f := newFleet(t, 1, 8)
+			f.commit(1, 5)
+			f.Blackout(1, 5)
+			f.epoch = 5
+			f.commit(2, 5)
+			receivers := []*tidewater.Receiver{f.receiver(), f.receiver(), f.receiver()}
+			var undone []*app
+			for _, r := range receivers {
+				undone = append(undone, f.app(r, tidewater.From(6)))
+				undone[len(undone)-1].readTo(15, 5)
+			}
+
+			f.Blackout(1, branch)
+			f.last, f.epoch = 5, branch
+			f.commit(4, 5)
+			for i, r := range receivers {
+				err := undone[i].failure()
+				if e, ok := errors.AsType[*tidewater.EpochError](err); !ok || e.Was != 5 || e.FirstIndex != 1 {
+					t.Fatalf("got %v", err)
+				}
+				f.app(r, tidewater.Position{Index: 6, Epoch: 1}).readTo(f.last, branch)
+			}
+		})
+	}
+}
