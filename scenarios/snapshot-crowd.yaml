@@ -2,7 +2,7 @@
 name: snapshot-crowd
 seed: 17
 warmup: 15s
-duration: 80s
+duration: 55s
 regions:
   east:    {cores: 3, receivers: 6}
   central: {cores: 2, receivers: 6}
@@ -17,6 +17,7 @@ links:
 nodes:
   - {who: {role: core}, up_mbit: 2000, down_mbit: 2000}
   - {who: {role: receiver}, up_mbit: 100, down_mbit: 100}
+  - {who: {role: receiver, region: east}, up_mbit: 1000} # the publisher is one of them
 snapshots: {mib: 256, every: 5s, times: 1, trim: true}
 load:
   clients: 16
@@ -25,7 +26,7 @@ load:
   rate:
     - {at: 0s, per_s: 1000}
 events:
-  - {at: 25s, do: join, region: west, count: 100}
+  - {at: 5s, do: join, region: west, count: 100}
 targets:
   snapshots.core_copies: 3
   snapshots.load_ratio: 2

@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"tidewater.example/tidewater"
-	"tidewater.example/tidewater/internal/identity"
 )
 
 func TestHistoryThatNoCoreHasIsAnError(t *testing.T) {
@@ -33,11 +32,7 @@ func TestHistoryThatNoCoreHasIsAnError(t *testing.T) {
 			}
 		}
 	}
-	receiver, err := tidewater.StartReceiver(c.ctx, tidewater.ReceiverConfig{
-		Credentials: c.authority.File(identity.Receiver, "depot"), Seeds: c.addresses, Listen: "127.0.0.1:0",
-	})
-	c.must(err)
-	defer func() { c.must(receiver.Close()) }()
+	receiver := c.receiver()
 	for _, address := range []string{receiver.Addr(), c.addresses[1]} {
 		var last uint64
 		for command, err := range c.subscriber(address).Subscribe(c.ctx, tidewater.From(1)) {

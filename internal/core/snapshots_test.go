@@ -125,11 +125,7 @@ func TestTrimStopsAtTheSnapshotAndReadersFallBackOnIt(t *testing.T) {
 	for i := range c.cores {
 		c.start(i)
 	}
-	receiver, err := tidewater.StartReceiver(c.ctx, tidewater.ReceiverConfig{
-		Credentials: c.authority.File(identity.Receiver, "depot"), Seeds: c.addresses, Listen: "127.0.0.1:0",
-	})
-	c.must(err)
-	defer func() { c.must(receiver.Close()) }()
+	receiver := c.receiver()
 	for _, address := range []string{c.addresses[1], receiver.Addr()} {
 		for _, err := range c.subscriber(address).Subscribe(c.ctx, tidewater.From(2)) {
 			if _, ok := errors.AsType[*tidewater.TrimmedError](err); !ok {
@@ -144,7 +140,7 @@ func TestTrimStopsAtTheSnapshotAndReadersFallBackOnIt(t *testing.T) {
 		}
 	}
 	c.must(c.trim(7, true))
-	_, _, err = c.firstCommand(c.addresses[2], tidewater.From(2), tidewater.Reader.SnapshotIfTrimmed)
+	_, _, err := c.firstCommand(c.addresses[2], tidewater.From(2), tidewater.Reader.SnapshotIfTrimmed)
 	if e, ok := errors.AsType[*tidewater.TrimmedError](err); !ok || e.Index != 2 {
 		t.Fatalf("with a gap after the snapshot: %v", err)
 	}
@@ -329,12 +325,32 @@ func TestRetentionStopsAtTheSnapshotAndSaysSo(t *testing.T) {
 }
 
 func TestAReaderLeavesASnapshotThatIsReplacedMidway(t *testing.T) {
-	c := newCluster(t, 1)
+	t.Run("at a core", func(t *testing.T) {
+		c := newCluster(t, 1)
+		c.replaceMidway(c.subscriber(c.addresses...).Reader)
+	})
+	t.Run("in a receiver", func(t *testing.T) {
+		c := newCluster(t, 1)
+		c.replaceMidway(c.receiver().Reader)
+	})
+}
+
+func (c *cluster) receiver() *tidewater.Receiver {
+	receiver, err := tidewater.StartReceiver(c.ctx, tidewater.ReceiverConfig{
+		Credentials: c.authority.File(identity.Receiver, "depot"), Seeds: c.addresses, Listen: "127.0.0.1:0",
+	})
+	c.must(err)
+	c.t.Cleanup(func() { c.must(receiver.Close()) })
+	return receiver
+}
+
+func (c *cluster) replaceMidway(from tidewater.Reader) {
+	t := c.t
 	client := c.dial()
 	c.submit(client, 9, 1)
 	c.publish(client, 2, randomState(40<<20)) // more than the connection's buffers take
 	var seen []uint64
-	source := c.subscriber(c.addresses...).FromSnapshot(func(s tidewater.Snapshot, state io.Reader) error {
+	source := from.FromSnapshot(func(s tidewater.Snapshot, state io.Reader) error {
 		if seen = append(seen, s.Index); s.Index == 2 {
 			c.publish(client, 7, []byte("newer"))
 			c.must(c.cores[0].Close()) // A start frees all older snapshots.

@@ -17,6 +17,9 @@ const (
 	maxQueue = 200 * time.Millisecond
 	// maxBehind is how far behind a child its parent may be.
 	maxBehind = 4 * time.Second
+	// runToll is what a source adds to its price for a run. A run is in no hurry, so
+	// its readers feed each other unless that would keep them waiting so long.
+	runToll = 3 * time.Second
 )
 
 // Route is what a node has of one lane of one track, and how it gets more.
@@ -43,7 +46,7 @@ func (o Offer) fed() bool { return !slices.ContainsFunc(o[:], func(r Route) bool
 func (m *Machine) offers(most int) []Offer {
 	if m.Source {
 		log := Route{From: at(m.source.archive.First, 0), Next: at(m.head+1, 0), Fed: m.source.live && !m.leaving, Path: []Name{m.Name}}
-		runs := Route{From: at(FirstRunNumber, 0), Next: at(maxNumber, 0), Path: log.Path}
+		runs := Route{From: at(FirstRunNumber, 0), Next: at(maxNumber, 0), Path: log.Path, Queue: runToll}
 		if m.leaving {
 			log.Queue, runs.Queue = maxSpan, maxSpan
 		}

@@ -261,7 +261,7 @@ func Vouch(c Config) error {
 	if _, err := f.readMeta(); err != nil {
 		return f.explain(err)
 	}
-	l, state, err := Open(c)
+	l, state, err := Load(c)
 	if err != nil {
 		return err
 	}
@@ -270,6 +270,9 @@ func Vouch(c Config) error {
 	}
 	if !state.Voter.Whole {
 		return l.finish(ErrNotWhole)
+	}
+	if err := l.begin(); err != nil {
+		return l.finish(err)
 	}
 	// As after any recovery: a machine that ran this core before may still be sure
 	// of its own disk, and its votes must count no more.
