@@ -160,6 +160,21 @@ func TestANeighborsSubscriptionsAreBoundedAndShutNobodyOut(t *testing.T) {
 	n.expect(1, 1, 200)
 }
 
+func TestANeighborWithManySubscriptionsDoesNotStarveALaggard(t *testing.T) {
+	const seconds, blocksPerSecond = 20, 50
+	r := newRig(t, 0, withHistory(100_000))
+	r.source.uplink = blocksPerSecond * blockBytes
+	greedy := r.addPuppet(r.source)
+	for i := range uint64(50) {
+		greedy.subscribe(gossip.ID(1+i*gossip.Lanes), 1+1000*i)
+	}
+	reader := r.add().open(1, firstIndexOf(90_000))
+	if r.run(seconds * time.Second); len(reader.numbers) < seconds*blocksPerSecond/6 {
+		t.Errorf("the laggard got %d blocks, and the other %d", len(reader.numbers), len(greedy.pieces))
+	}
+	t.Log(len(reader.numbers), len(greedy.pieces))
+}
+
 func TestRequestsForRunsThatDoNotExistHoldUpNoHistory(t *testing.T) {
 	r := newRig(t, 1, withHistory(1000))
 	r.unreadable = func(number uint64) bool { return number >= gossip.FirstRunNumber }

@@ -20,7 +20,7 @@ const (
 	blockGap = 10 * time.Millisecond
 )
 
-// rig is one source and some receivers, on links that have a delay and no limit.
+// rig is one source and some receivers, on links that have a delay and seldom a limit.
 // It is for what the fleet simulator leaves out: several readers, runs, trimming,
 // leaving, and neighbors that a test plays itself. Every message goes through the
 // wire's encoding, and every piece must be released exactly once.
@@ -52,6 +52,9 @@ type rigNode struct {
 	gone bool
 	// heldBytes counts the pieces that it has not released, and loads its reads of the log.
 	heldBytes, loads int
+	// uplink, unless 0, is the bytes a second that it can send. That is busy until uplinkFreeAt.
+	uplink       int
+	uplinkFreeAt time.Duration
 	// tamper, if set, says what arrives here in place of each piece.
 	tamper func(gossip.Piece) gossip.Piece
 	// puppet is set in place of Machine on a neighbor that the test plays.
@@ -261,7 +264,7 @@ func (n *rigNode) expect(id gossip.Reader, first, last uint64) {
 
 func (n *rigNode) send(conn gossip.Conn, deliver func(to *rigNode, now time.Duration)) {
 	r, to := n.rig, n.peers[conn]
-	r.After(r.delay, func() {
+	r.After(max(n.uplinkFreeAt-r.Now(), 0)+r.delay, func() {
 		if !to.gone && conn > r.forgotten {
 			deliver(to, r.Now())
 		}
@@ -283,6 +286,9 @@ func (n *rigNode) Send(conn gossip.Conn, message gossip.Message) {
 }
 
 func (n *rigNode) SendPiece(conn gossip.Conn, envelope gossip.Envelope, piece gossip.Piece) {
+	if n.uplink > 0 {
+		n.uplinkFreeAt = max(n.uplinkFreeAt, n.rig.Now()) + time.Duration(piece.Size)*time.Second/time.Duration(n.uplink)
+	}
 	n.send(conn, func(to *rigNode, now time.Duration) {
 		if to.puppet != nil {
 			to.puppet.receivePiece(envelope, piece)

@@ -293,3 +293,7 @@ func TestOnlyANodeMaySendALargeNotice(t *testing.T) {
 		}
 	}
 }
+
+type onRelease func()
+
+func (f onRelease) Release() { f() }

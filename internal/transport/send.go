@@ -77,22 +77,6 @@ func (c *Conn) SendShared(shared Shared, parts ...[]byte) bool {
 	return queued
 }
 
-// Recall offers pick the shared frames whose writing has not begun, oldest first.
-// Those that it picks are released and never sent. It must not use the connection.
-func (c *Conn) Recall(pick func(Shared) bool) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	q := &c.queue
-	q.usual = slices.DeleteFunc(q.usual, func(f frame) bool {
-		if f.shared == nil || !pick(f.shared) {
-			return false
-		}
-		q.frames, q.bytes = q.frames-1, q.bytes-f.size
-		f.shared.Release()
-		return true
-	})
-}
-
 // Write sends one frame on the caller's goroutine, and returns once the socket
 // has taken it. It passes the queue by, and saves the two wake-ups of the
 // writer, so it suits a protocol that has a goroutine of its own for sending.

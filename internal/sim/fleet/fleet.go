@@ -45,6 +45,8 @@ type Options struct {
 	LateUntil time.Duration
 	// OneSeed gives the nodes only the first core's address.
 	OneSeed bool
+	// Undialable is the share of the receivers that no call reaches, as behind NAT.
+	Undialable float64
 	// Bad is how many of the busiest receivers turn bad in each way, a quarter
 	// into the run.
 	Bad map[Vice]int
@@ -152,6 +154,7 @@ func (f *fleet) populate() {
 			f.cores = append(f.cores, n)
 		} else {
 			n.bootAt = time.Duration(f.random.Int64N(int64(f.booted)))
+			n.undialable = f.options.Undialable > 0 && f.random.Float64() < f.options.Undialable
 			f.at(n.bootAt, n.conform)
 		}
 	}

@@ -28,6 +28,7 @@ type node struct {
 	// life is nil while it is down; silent then says that it lost power.
 	life           *life
 	silent, paused bool
+	undialable     bool
 	bootAt         time.Duration
 	// backlog is what happened while it was paused.
 	backlog  []func()
