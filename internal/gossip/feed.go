@@ -35,6 +35,8 @@ type feed struct {
 	// idle says that its next piece is not here, and advertised that the child was
 	// told of it.
 	idle, advertised bool
+	// foundAt is when its next piece was first found here, or 0.
+	foundAt time.Duration
 }
 
 // uplink is the parent's side of a node.
@@ -179,12 +181,13 @@ func (m *Machine) serve() {
 }
 
 // servedBefore orders children that are catching up. Every other piece goes to the
-// one furthest behind, so that they close up, and the rest go round.
+// one furthest behind, so that they close up, and the rest go round the children's
+// lanes, however many feeds each has.
 func (u *uplink) servedBefore(f, other *feed) bool {
 	if u.turns%2 == 0 {
 		return f.cursor < other.cursor
 	}
-	return f.turn < other.turn
+	return cmp.Or(cmp.Compare(f.child.turns[f.lane], other.child.turns[other.lane]), cmp.Compare(f.turn, other.turn)) < 0
 }
 
 // ready returns a feed's next piece if it is here and may go now. One that the
@@ -201,6 +204,7 @@ func (m *Machine) ready(f *feed) *held {
 		}
 		return nil
 	}
+	f.foundAt = cmp.Or(f.foundAt, m.Now)
 	if f.waited = m.wall - h.since; f.sent < f.pulled || m.policy.Push(&m.View, p, Need{Subscribed: true, Waited: f.waited}) {
 		return h
 	}
@@ -221,6 +225,7 @@ func (m *Machine) push(f *feed) bool {
 	}
 	m.uplink.turns++
 	f.cursor, f.sent, f.turn = h.after(), f.sent+int64(h.cost()), m.uplink.turns
+	f.child.turns[f.lane], f.foundAt = f.turn, 0
 	m.sendPiece(f.child, f.id, h)
 	if m.Source && f.waited > 0 {
 		m.load(f)

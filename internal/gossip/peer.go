@@ -60,6 +60,8 @@ type link struct {
 	penalty, penalizedAt time.Duration
 	// refusedUntil is when it may be asked again after a refusal.
 	refusedUntil [Lanes]time.Duration
+	// turns holds the latest turn of its feeds in each lane.
+	turns [Lanes]uint64
 	// referring says that it was sent a Refer and may answer.
 	referring bool
 

@@ -161,18 +161,28 @@ func TestANeighborsSubscriptionsAreBoundedAndShutNobodyOut(t *testing.T) {
 }
 
 func TestANeighborWithManySubscriptionsDoesNotStarveALaggard(t *testing.T) {
-	const seconds, blocksPerSecond = 20, 50
-	r := newRig(t, 0, withHistory(100_000))
-	r.source.uplink = blocksPerSecond * blockBytes
+	for _, bytes := range []int{blockBytes, stream.MaxBodyBytes} {
+		t.Run(fmt.Sprint(bytes), func(t *testing.T) { shareHistory(t, bytes) })
+	}
+}
+
+// shareHistory has a laggard read beside a neighbor that asks for more places than
+// the source's memory holds.
+func shareHistory(t *testing.T, bytes int) {
+	const seconds, uplink = 10, 25 << 20
+	r := newRig(t, 0, withHistory(100_000), withBodies(func(uint64) int { return bytes }))
+	r.source.uplink = uplink
 	greedy := r.addPuppet(r.source)
 	for i := range uint64(50) {
 		greedy.subscribe(gossip.ID(1+i*gossip.Lanes), 1+1000*i)
 	}
 	reader := r.add().open(1, firstIndexOf(90_000))
-	if r.run(seconds * time.Second); len(reader.numbers) < seconds*blocksPerSecond/6 {
-		t.Errorf("the laggard got %d blocks, and the other %d", len(reader.numbers), len(greedy.pieces))
+	if r.run(seconds * time.Second); len(reader.numbers)*bytes < seconds*uplink/20 {
+		t.Errorf("the laggard got %d blocks, and the other %d pieces", len(reader.numbers), len(greedy.pieces))
 	}
-	t.Log(len(reader.numbers), len(greedy.pieces))
+	if r.source.loads > 1000*seconds {
+		t.Errorf("the source read its log %d times", r.source.loads)
+	}
 }
 
 func TestRequestsForRunsThatDoNotExistHoldUpNoHistory(t *testing.T) {

@@ -3,11 +3,18 @@ package gossip
 import (
 	"slices"
 	"time"
+
+	"tidewater.example/tidewater/internal/stream"
 )
 
 const (
-	// readAhead is how many of a lane's blocks are loaded before a child needs them.
-	readAhead = 4
+	// readAhead is how many of a lane's blocks are loaded before a child needs them,
+	// and allReadAhead how many for all children together.
+	readAhead    = 4
+	allReadAhead = MaxHeldBytes / 2 / stream.MaxPieceBytes
+	// reloadAfter is how soon a piece that was evicted before its feed's turn came is
+	// loaded again. The log would otherwise be read in circles when memory is short.
+	reloadAfter = 500 * time.Millisecond
 	// maxLoads bounds the blocks that are being read, and maxFinds the indexes
 	// that are being looked up.
 	maxLoads = 64
@@ -69,6 +76,10 @@ func (m *Machine) SetLive(now time.Duration, live bool) {
 
 // load reads what a feed needs next from the log.
 func (m *Machine) load(f *feed) {
+	if m.Now < f.foundAt+reloadAfter {
+		return
+	}
+	f.foundAt = 0
 	last := f.until - 1
 	if f.cursor.block() < FirstRunNumber {
 		last = min(last, m.source.archive.Last)
@@ -81,7 +92,8 @@ func (m *Machine) load(f *feed) {
 			m.loadBlock(number)
 		}
 	}
-	for number := next; number <= min(last, next+readAhead*Lanes); number += Lanes {
+	ahead := uint64(min(readAhead, allReadAhead/len(m.uplink.feeds)))
+	for number := next; number <= min(last, next+ahead*Lanes); number += Lanes {
 		m.loadBlock(number)
 	}
 }

@@ -16,7 +16,7 @@ func TestReceiversThatNobodyCanDialAreOnTime(t *testing.T) {
 			s := shortened(t, "fleet-night", 150, 8*time.Second)
 			s.Events[0].At = 3 * time.Second
 			r := run(t, s, fleet.Options{Undialable: share, StayDead: true})
-			if t.Log(r); len(r.Violations) > 0 || r.Copies > 1.03 {
+			if len(r.Violations) > 0 || r.Copies > 1.03 {
 				t.Error(r)
 			}
 		})
