@@ -24,6 +24,7 @@ func (m *Machine) tendLane(l *lane) {
 	if l.done() {
 		m.unsubscribe(l, func(*subscription) bool { return true })
 		l.orphanSince = 0
+		m.unfeed(l)
 		return
 	}
 	m.watch(l)

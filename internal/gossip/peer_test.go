@@ -273,16 +273,24 @@ func TestNoLoopOutlastsTheReturnOfTheSource(t *testing.T) {
 }
 
 func TestConnectionsThatAFirewallForgotAreReplacedWithinThePromise(t *testing.T) {
-	for _, receivers := range []int{1, 40} {
+	// The firewall stands in front of so many of the receivers, the busiest first.
+	for _, c := range []struct{ receivers, behind int }{{1, 1}, {30, 1}, {30, 30}} {
 		for _, delay := range []time.Duration{time.Millisecond, 30 * time.Millisecond} {
-			t.Run(fmt.Sprint(receivers, "/", delay), func(t *testing.T) {
-				r := newRig(t, receivers, withBodies(func(uint64) int { return 1000 }), func(r *rig) { r.delay = delay })
+			t.Run(fmt.Sprint(c, delay), func(t *testing.T) {
+				t.Parallel()
+				r := newRig(t, c.receivers, withBodies(func(uint64) int { return 1000 }), func(r *rig) { r.delay = delay })
 				for _, n := range r.receivers() {
 					n.open(1, 1)
 				}
 				const gap = 5 * blockGap
 				r.publishEvery(100, gap)
-				r.forgotten = r.conns
+				r.forgotten = map[gossip.Conn]bool{}
+				busiest := slices.SortedStableFunc(slices.Values(r.receivers()), func(a, b *rigNode) int { return b.View.Load - a.View.Load })
+				for _, n := range busiest[:c.behind] {
+					for conn := range n.peers {
+						r.forgotten[conn] = true
+					}
+				}
 				for range 100 {
 					r.publishEvery(1, gap)
 					for _, n := range r.receivers() {

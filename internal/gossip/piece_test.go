@@ -231,3 +231,18 @@ func TestANodeThatFloodsCostsOnlyCopies(t *testing.T) {
 		t.Errorf("%+v", sum)
 	}
 }
+
+// Each slow neighbor promises the next piece soon, and costs less than a source.
+func TestSlowReadersOfARunHoldUpNoNeighbor(t *testing.T) {
+	const first, count = gossip.FirstRunNumber, 150
+	r := newRig(t, 5)
+	for _, n := range r.receivers()[1:] {
+		n.openRun(1, first, count).pace = 2 * time.Second
+	}
+	r.run(3 * time.Second)
+	reader := r.nodes[1].openRun(1, first, count)
+	took := r.timeUntil(func() bool { return reader.reached(first + count - 1) })
+	if took > 15*time.Second {
+		t.Errorf("the run took %v", took)
+	}
+}

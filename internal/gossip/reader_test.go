@@ -280,3 +280,16 @@ func TestTwoMegabytesOfTinyBlocksCrossALongLinkInThreeSeconds(t *testing.T) {
 	}
 	r.nodes[1].expect(1, 1, r.archive.Last)
 }
+
+func TestSlowReadersOfHistoryHoldUpNoNeighbor(t *testing.T) {
+	r := newRig(t, 5, withHistory(1000))
+	for _, n := range r.receivers()[1:] {
+		n.open(1, 1).pace = 2 * time.Second
+	}
+	r.run(3 * time.Second)
+	reader := r.nodes[1].open(1, 1)
+	took := r.timeUntil(func() bool { return reader.reached(1000) })
+	if took > 5*time.Second {
+		t.Errorf("it took %v", took)
+	}
+}

@@ -38,8 +38,8 @@ type rig struct {
 	unreadable func(number uint64) bool
 	archive    gossip.Archive
 	conns      gossip.Conn
-	// Connections up to forgotten lose all that is sent on them.
-	forgotten gossip.Conn
+	// forgotten are the connections that lose all that is sent on them.
+	forgotten map[gossip.Conn]bool
 }
 
 type rigNode struct {
@@ -265,7 +265,7 @@ func (n *rigNode) expect(id gossip.Reader, first, last uint64) {
 func (n *rigNode) send(conn gossip.Conn, deliver func(to *rigNode, now time.Duration)) {
 	r, to := n.rig, n.peers[conn]
 	r.After(max(n.uplinkFreeAt-r.Now(), 0)+r.delay, func() {
-		if !to.gone && conn > r.forgotten {
+		if !to.gone && !r.forgotten[conn] {
 			deliver(to, r.Now())
 		}
 	})
