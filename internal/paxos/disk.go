@@ -1,6 +1,7 @@
 package paxos
 
 import (
+	"slices"
 	"time"
 
 	"tidewater.example/tidewater/internal/record"
@@ -59,7 +60,10 @@ func (n *Node) Synced(now time.Duration, count int) {
 	}
 	done := n.disk.unsynced[:count]
 	n.disk.unsynced = n.disk.unsynced[count:]
-	n.observe(Sample{Kind: Sync, Time: now - done[0].at})
+	// The caller may hold back records that nothing waits for, so those are not timed.
+	if i := slices.IndexFunc(done, func(w write) bool { return w.then != nil }); i >= 0 {
+		n.observe(Sample{Kind: Sync, Time: now - done[i].at})
+	}
 	for _, w := range done {
 		n.disk.unsyncedBytes -= w.bytes
 		if w.then != nil {

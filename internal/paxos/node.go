@@ -193,7 +193,6 @@ func (n *Node) Receive(now time.Duration, from record.Core, m Message) {
 func (n *Node) Poll(now time.Duration) Effects {
 	n.setTime(now)
 	if now >= n.planAt {
-		n.observe(Sample{Kind: Oversleep, Time: now - n.planAt})
 		n.replan()
 	}
 	n.out.WakeAt = n.planAt

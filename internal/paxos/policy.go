@@ -124,10 +124,8 @@ const (
 	// Transit is View.Now less Peer's clock, from the sending of a payload to
 	// its arrival. Only the differences between such samples mean anything.
 	Transit
-	// Sync is the time that records took to reach the disk.
+	// Sync is the time that a vote or a promise took to reach the disk.
 	Sync
-	// Oversleep is the time from when a plan was due until this core got to make it.
-	Oversleep
 )
 
 // Sample is one measurement.

@@ -30,8 +30,6 @@ type Tuner struct {
 	commit *estimate.Window
 	trail  *estimate.Window
 	sync   *estimate.Window
-	// oversleep is how late this core was for its own plans.
-	oversleep *estimate.Window
 	// applied is the rate of this core's own batches, and foreign that of all
 	// others, in bytes.
 	applied, foreign estimate.Rate
@@ -56,8 +54,7 @@ type Tuner struct {
 func New() *Tuner {
 	t := &Tuner{
 		commit: estimate.NewWindow(manySamples), trail: estimate.NewWindow(manySamples), sync: estimate.NewWindow(fewSamples),
-		oversleep: estimate.NewWindow(manySamples),
-		applied:   estimate.Rate{Memory: stream.Promise}, foreign: estimate.Rate{Memory: stream.Promise}, beat: minBeat,
+		applied: estimate.Rate{Memory: stream.Promise}, foreign: estimate.Rate{Memory: stream.Promise}, beat: minBeat,
 	}
 	for c := range t.links {
 		t.links[c] = link{
@@ -96,8 +93,6 @@ func (t *Tuner) Observe(v *paxos.View, s paxos.Sample) {
 		t.foreign.Add(v.Now, float64(s.Bytes))
 	case paxos.Sync:
 		t.sync.Add(s.Time)
-	case paxos.Oversleep:
-		t.oversleep.Add(s.Time)
 	}
 }
 
@@ -222,7 +217,7 @@ func (t *Tuner) Readings() []estimate.Reading {
 		seconds("leader_patience", d.heirPatience, "leader_longest_pause", t.links[d.leader].pauses.longest()),
 		seconds("core_beat", plan.Beat, "majority_round_trip", d.majorityTrip),
 		seconds("takeover_allowance", t.allowance(d), "sync_p90", t.sync.Quantile(0.9)),
-		seconds("batch_every", plan.BatchEvery, "oversleep_p90", t.oversleep.Quantile(0.9)),
+		seconds("batch_every", plan.BatchEvery, "sync_p50", t.sync.Quantile(0.5)),
 		{Name: "seal_every_seconds", Value: plan.SealEvery.Seconds(), Basis: "known_receivers", BasisValue: float64(t.receivers)},
 		seconds("batch_pull_wait", d.trailWait, "batch_trail_p90", trail),
 		seconds("link_price", slices.Max(plan.Opinion.Price[:]), "leader_link_queue", d.queue),
