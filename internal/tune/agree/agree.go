@@ -116,9 +116,7 @@ func (t *Tuner) PlanWith(v *paxos.View, override Override) paxos.Plan {
 	majorityTrip := min(ways.majorityTrip(v.Self), stream.Promise)
 	t.beat = beatFor(majorityTrip)
 	plan.Beat = paceOf(v.Me(), t.beat)
-	for c := range ways.alive.All() {
-		t.links[c].beat = beatFor(ways.majorityTrip(c))
-	}
+	t.noteTrips(v, ways)
 
 	t.findSites(v, ways)
 	plan.Opinion.Fit = t.fit(v, majorityTrip)
@@ -128,7 +126,7 @@ func (t *Tuner) PlanWith(v *paxos.View, override Override) paxos.Plan {
 		leader: leader, majorityTrip: majorityTrip, patience: override(t.Patience(leader)), sharing: ways.sharing.Has(v.Self),
 		queue: queue, trailWait: t.trailWait(), bytesPerSecond: t.applied.PerSecond(v.Now),
 	}
-	t.lastDetail.heirPatience = override(t.heirPatience(leader, ways))
+	t.lastDetail.heirPatience = override(t.heirPatience(leader))
 	plan.Expires = v.Peers[leader].HeardAt + t.lastDetail.heirPatience
 	plan.Opinion.Heir = chooseHeir(v, ways)
 	complaint := t.complaint(v, plan.Opinion, t.lastDetail)

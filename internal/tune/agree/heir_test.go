@@ -55,3 +55,16 @@ func TestOthersComplainEarlyOnlyWithTheHeir(t *testing.T) {
 		t.Errorf("joins the heir after %v", joined)
 	}
 }
+
+func TestASilenceDoesNotLengthenThePatience(t *testing.T) {
+	s := withHeir(4, 1)
+	heirs, others := s.plan.Expires-s.view.Peers[3].HeardAt, s.Patience(3)
+	s.silent = paxos.Only(3)
+	for c := range record.Core(3) {
+		s.view.Peers[c].Opinion.Deaf = s.silent
+	}
+	s.run(20*ms, nil)
+	if got := s.plan.Expires - s.view.Peers[3].HeardAt; got != heirs || s.Patience(3) != others {
+		t.Errorf("patience went from %v and %v to %v and %v", heirs, others, got, s.Patience(3))
+	}
+}

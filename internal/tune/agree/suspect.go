@@ -54,8 +54,8 @@ type link struct {
 	backAt     time.Duration
 	pauses     pauses
 	gone, deaf silence
-	// beat is that core's, going by the round trips that it publishes.
-	beat time.Duration
+	// majorityTrip and beat are that core's, as of its status at notedAt.
+	majorityTrip, beat, notedAt time.Duration
 }
 
 // silence is a verdict that only a sign of life lifts. Giving a core up moves the
@@ -121,9 +121,9 @@ func (t *Tuner) Patience(c record.Core) time.Duration {
 // heirPatience returns the silence of a leader after which its heir complains. That is
 // well before the leader counts as gone, since it need not allow for lost packets: one
 // that stalls the heir's link leaves the others' alone, and they will not join in.
-func (t *Tuner) heirPatience(leader record.Core, w *ways) time.Duration {
+func (t *Tuner) heirPatience(leader record.Core) time.Duration {
 	l := &t.links[leader]
-	beat, trip := l.beat/leaderBeats, min(w.majorityTrip(leader), beatsPerTrip*maxBeat)
+	beat, trip := l.beat/leaderBeats, min(l.majorityTrip, beatsPerTrip*maxBeat)
 	return max(min(heirGaps*(beat+l.pauses.longest()), mostForHeir), heirGaps*max(beat, l.usualGap()), time.Duration(heirTrips*float64(trip)))
 }
 
@@ -142,6 +142,17 @@ func (t *Tuner) linkPatience(l *link) time.Duration {
 
 func beatFor(majorityTrip time.Duration) time.Duration {
 	return min(max(majorityTrip/beatsPerTrip, minBeat), maxBeat)
+}
+
+// noteTrips works out each core's distance from a majority when it has been heard. During
+// a silence its links seem to go down one by one, which must not add to the patience.
+func (t *Tuner) noteTrips(v *paxos.View, w *ways) {
+	for c := range w.alive.All() {
+		if l, heardAt := &t.links[c], v.Peers[c].HeardAt; heardAt != l.notedAt || c == v.Self {
+			l.majorityTrip, l.notedAt = w.majorityTrip(c), heardAt
+			l.beat = beatFor(l.majorityTrip)
+		}
+	}
 }
 
 // judgeLinks calls a link deaf well within the patience, so that other cores
