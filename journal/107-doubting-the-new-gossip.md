@@ -7,15 +7,15 @@ also play a neighbor. All times are simulated.
 | doubt | before | the wrong assumption, and the change |
 | --- | --- | --- |
 | A hint names a trimmed block | The reader waited for ever | That a wrong hint is always disproved by its block. A hint that nobody can serve is now dropped, and a core's replaces any other |
-| Readers at more than 32 places | The live reader waited 1.06 s, the others got 55 to 72% of what they could take, and one of 101 got no turn in a minute | That the oldest track is the one to close: it is the live one. A track that has fetched all it may goes first, since its readers have blocks to go on with, and turns go by the longest wait |
+| Readers at more than 32 places | The live reader waited 1.06 s, the others got 55 to 72% of what they could take, and a quick one beside 100 did not get 1,000 blocks in a minute | That the oldest track is the one to close: it is the live one. A track that has fetched all it may goes first, since its readers have blocks to go on with, and turns go by the longest wait |
 | A neighbor reads at 50 places | Another laggard got nothing, and the core read its log 64,000 times a second | That what is loaded stays until it is sent. Read-ahead now shrinks with the feeds, an evicted piece is loaded again at most twice a second, and turns go by child and lane. The laggard gets half, or a tenth with blocks of 2 MiB |
 | Requests for runs that do not exist | A reader got 25 blocks of 1,000 in 3 s | Failed loads counted against the 64 that may be under way |
 | Runs that overlap | Over a quarter of the random runs hung | A finished lane still said that it was fed, and a source's toll on runs kept children going round such parents |
 | A reader at index 2^56 | It was given a snapshot's chunks | A chunk's first index is its number |
 | A relay leaves | Its last child moved after 690 ms, of the 1 s that it waits | Children looked only at their next review. Now under 400 ms |
 
-Two tries lost. Turns by child alone gave a child with four lanes as much as one with a single lane, and one point of the sweep no
-longer recovered. A flat wait of 500 ms after any eviction also held up honest children that came back from a partition.
+Two tries were dropped, each on one seed that may have been chance. Turns by child alone gave a child with four lanes as much as one with a single lane, and one point of the sweep no
+longer recovered. A flat wait of 500 ms after any eviction also hit honest children, and a returning region took 6.2 s.
 
 With the turns by child and lane, a returning region catches up in a median of 3.9 s over 56 seeds, against 3.6 s before. The
 seeds range from 2.8 to 6.2 s, so that may be noise.
