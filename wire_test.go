@@ -81,7 +81,7 @@ func gossipSamples() (samples []sample) {
 		&gossip.Refer{Lane: 1, From: 2},
 		&gossip.Status{
 			Sent: 1, Echo: 2, Held: 3, Probe: true, TickStamp: 4, OldestIndex: 5, Nearest: 6, Capacity: 7, Share: 9, Load: 10,
-			Offers: []gossip.Offer{{{From: 11, Next: 12, Fed: true, Path: []gossip.Name{1, 1 << 31}, Delay: 13, Queue: 14, Gateway: true}}},
+			Offers: []gossip.Offer{{{From: 11, Next: 12, Fed: true, Path: []gossip.Name{1, 1 << 31}, Delay: 13, Lag: 14, Gateway: true}}},
 		},
 		&gossip.Subscribe{ID: 1, Lane: 3, From: 2, Until: 4, Credit: 5, Weight: 6, Limit: 7},
 		&gossip.Verdict{ID: 1, Accepted: true},

@@ -10,8 +10,6 @@ const (
 	// timeEvery is the most time between timed pieces on a busy link. An Ack costs
 	// as much as a piece, so it is otherwise asked for only when the window needs it.
 	timeEvery = 200 * time.Millisecond
-	// drainStep is how often a node looks again while its uplink has a backlog.
-	drainStep = 5 * time.Millisecond
 	// offsetMemory outlasts a spell of congestion, and clocks drift little in it.
 	offsetMemory = 10 * time.Second
 	// driftParts bounds that drift: one part in so many.
@@ -22,9 +20,9 @@ const (
 type timed struct {
 	at time.Duration
 	// bytes and pieces are what the Ack will cover.
-	bytes, pieces           int
-	flightBytes, aheadBytes int
-	need                    Need
+	bytes, pieces, lastBytes int
+	flightBytes, aheadBytes  int
+	need                     Need
 }
 
 func (m *Machine) sendPiece(p *Peer, id ID, h *held) {
@@ -37,7 +35,7 @@ func (m *Machine) sendPiece(p *Peer, id ID, h *held) {
 	if isTimed {
 		m.time(p, need)
 	}
-	m.out.SendPiece(p.conn, Envelope{Subscription: id, Sent: m.wall, Waited: need.Waited, Timed: isTimed}, h.Piece)
+	m.out.SendPiece(p.conn, Envelope{Subscription: id, Sent: m.wall, Waited: need.Waited, Age: h.age + need.Waited, Timed: isTimed}, h.Piece)
 }
 
 // leastTimedBytes keeps tiny pieces from being acknowledged one by one.
@@ -46,6 +44,7 @@ const leastTimedBytes = 16 << 10
 // book counts bytes that are about to be sent.
 func (m *Machine) book(p *Peer, bytes int) {
 	p.UnackedBytes, p.UnackedPieces = p.UnackedBytes+bytes, p.UnackedPieces+1
+	p.untimed.lastBytes = bytes
 	p.untimed.bytes, p.untimed.pieces = p.untimed.bytes+bytes, p.untimed.pieces+1
 	m.setBacklog(m.BacklogBytes + bytes)
 }
@@ -88,7 +87,7 @@ func (m *Machine) onAck(p *Peer, ack *Ack) bool {
 	}
 	m.policy.Acked(&m.View, p, Delivery{
 		Sample: flow.Sample{FlightBytes: t.flightBytes, Queue: max(ack.Queue-longer, 0), RoundTrip: p.Distance + 2*longer},
-		Need:   t.need, Took: m.wall - t.at - p.Distance - 2*longer, AheadBytes: t.aheadBytes, Bytes: t.bytes, Doubt: longer + ack.Shared,
+		Need:   t.need, Took: m.wall - t.at - p.Distance - 2*longer, AheadBytes: t.aheadBytes, Bytes: t.bytes, LastBytes: t.lastBytes, Doubt: longer + ack.Shared,
 	})
 	return true
 }
@@ -137,7 +136,7 @@ func (m *Machine) sendFiller() {
 			to = p
 		}
 	}
-	if to != nil {
+	if to != nil && (bytes <= leastTimedBytes || !m.isLong(to)) {
 		m.book(to, bytes)
 		m.time(to, Need{})
 		m.out.Send(to.conn, &Filler{Sent: m.wall, Bytes: bytes})

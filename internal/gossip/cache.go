@@ -15,7 +15,9 @@ type held struct {
 	// since is when the node got it. For a block from the log, it is about when
 	// the block was new.
 	since, keptAt time.Duration
-	evicted       bool
+	// age is that of its envelope, with the queue that it met.
+	age     time.Duration
+	evicted bool
 }
 
 // heldBlock has a place for each piece of a block.

@@ -1,64 +1,61 @@
 package gossip
 
-import (
-	"time"
-
-	"tidewater.example/tidewater/internal/estimate"
-)
+import "time"
 
 const (
-	// repayShare is how fast a backlog must shrink to be no fault of the parent:
-	// by one part in so many of the time that passes.
-	repayShare = 8
-	// debtMemory is how long a debt must stand to count. A burst passes sooner.
-	debtMemory = 200 * time.Millisecond
+	// A delay must stand for debtStep to count. One of up to burst is no sign of trouble.
+	debtStep = 200 * time.Millisecond
+	burst    = 150 * time.Millisecond
+	// A backlog must shrink by one part in repayShare of the time that passes, and what
+	// is repaid beyond that counts forgiveness times.
+	repayShare, forgiveness = 32, 4
+	// meanMemory is how far back the mean of a debt reaches.
 	meanMemory = 2 * time.Second
 )
 
-// debt tells a hop that is slow from one that is only making up a backlog. It
-// rises with the delay of the hop, and with time while that delay stands; it falls
-// with the delay. So for a node that is current it is the hop's queue, and for one
-// that gains on the stream it is 0, however far behind that node is.
+// debt tells a delay that calls for action from a backlog that is being made up. It
+// rises with the standing delay, and slowly with time; it falls faster than the delay.
+// So for a node that is current it is the queue, and for one that gains on the stream
+// it is 0, however far behind that node is.
 type debt struct {
 	// delay is that of the latest piece, which came at the time at.
 	delay, at time.Duration
-	// owed is the debt then, and recent the least of late, and mean its mean.
-	owed, recent, mean time.Duration
-	least              estimate.Least
+	// least is the least delay since steppedAt, and standing that of the step before.
+	least, standing, steppedAt time.Duration
+	// owed is the debt. mean also counts the delays that pass within a step.
+	owed, mean time.Duration
 }
 
-// add records the delay of a piece: its wait at the parent, and in queues. While
-// the child withholds credit, the wait is its own doing.
+// add records the delay of a piece. While the child withholds credit, a wait is its own doing.
 func (d *debt) add(now, delay time.Duration, starved bool) {
-	if d.at > 0 {
-		elapsed := now - d.at
-		change := delay - d.delay + elapsed/repayShare
-		if starved {
-			change = min(change, 0)
-		}
-		d.owed = clamp(d.owed+change, 0, delay)
-		d.mean += time.Duration(float64(d.owed-d.mean) * min(float64(elapsed)/float64(meanMemory), 0.25))
-		d.recent = d.least.Add(now, d.owed, debtMemory)
+	if d.at == 0 {
+		d.at, d.steppedAt, d.least, d.standing = now, now, delay, delay
 	}
+	if d.least = min(d.least, delay); starved {
+		d.standing = max(d.standing, delay)
+	}
+	if elapsed := now - d.steppedAt; elapsed >= debtStep {
+		change := d.least - d.standing + elapsed/repayShare
+		if change < 0 {
+			change *= forgiveness
+		}
+		d.owed, d.standing, d.least, d.steppedAt = clamp(d.owed+change, 0, d.least), d.least, delay, now
+	}
+	passing := d.owed + clamp(delay-d.standing, 0, 2*burst)
+	d.mean += time.Duration(float64(passing-d.mean) * min(float64(now-d.at)/float64(meanMemory), 0.25))
 	d.delay, d.at = delay, now
 }
 
-// addDelay records the delay of a piece from a lane's parent.
-func (l *lane) addDelay(now, delay time.Duration, starved bool) {
-	l.debt.add(now, delay, starved)
-	t := l.track
+// commonDebt returns the debt that all lanes have. It is the node's own slowness,
+// which no other parent would cure.
+func (t *track) commonDebt() time.Duration {
+	least := never
 	for i := range t.lanes {
-		delay = min(delay, t.lanes[i].debt.delay)
+		least = min(least, t.lanes[i].debt.owed)
 	}
-	t.debt.add(now, delay, starved)
-}
-
-// restartDebt begins anew for another parent, with what is the node's own slowness.
-func (l *lane) restartDebt() {
-	own := &l.track.debt
-	l.debt = debt{delay: l.debt.delay, owed: own.owed, recent: own.recent, mean: own.mean}
+	return least
 }
 
 // urgency is what a debt counts for in a price. Once it is more than a burst, it
 // soon outweighs any toll.
-func urgency(debt time.Duration) time.Duration { return debt + 4*max(debt-maxQueue, 0) }
+func urgency(debt time.Duration) time.Duration { return debt + 4*max(debt-burst, 0) }

@@ -28,7 +28,7 @@ type feed struct {
 	// they go whatever the policy says.
 	sent, credit, pulled int64
 	descendants          int
-	// turn is the number of the last piece that it got, among all that the node sent.
+	// turn is the number of its last piece, among all that the node has sent.
 	turn uint64
 	// waited is how long its latest piece had waited.
 	waited time.Duration
@@ -44,8 +44,10 @@ type uplink struct {
 	feeds    []*feed
 	children [Lanes]int
 	turns    uint64
-	// toldLoad is the load, the share and any overload, as children last heard of them.
-	toldLoad [3]int
+	// toldPrice and toldRate are as children last heard of them at once.
+	toldPrice time.Duration
+	toldLoad  int
+	toldRate  float64
 }
 
 // fed returns the lanes that the node feeds, in hundredths. A child that is
@@ -146,10 +148,13 @@ func (m *Machine) tendFeeds() {
 	})
 	// Whoever is sent to first has the piece first, and relays keep others waiting.
 	slices.SortStableFunc(u.feeds, func(a, b *feed) int { return cmp.Compare(b.descendants, a.descendants) })
-	if load := [3]int{m.fed(), m.tuning.Share, min(m.tuning.Most, m.fed()) / 25}; load != u.toldLoad {
-		u.toldLoad = load
+	// Children hear soon of what would make them leave, and of the rest with the next heartbeat.
+	price := m.price(Quote{Load: m.Load, Share: m.tuning.Share, Most: m.tuning.Most}, 1)
+	if m.differs(price, u.toldPrice) || m.Load > u.toldLoad && price > 4*m.tuning.Margin || m.Load < u.toldLoad && u.toldPrice-price > m.tuning.Margin/2 || m.StreamRate > 2*u.toldRate {
+		u.toldPrice, u.toldLoad, u.toldRate = price, m.Load, m.StreamRate
 		m.tellChildren()
 	}
+	u.toldPrice, u.toldLoad, u.toldRate = max(u.toldPrice, price), max(u.toldLoad, m.Load), min(u.toldRate, m.StreamRate)
 }
 
 func (m *Machine) wakeFeeds(lane int) {
@@ -158,36 +163,27 @@ func (m *Machine) wakeFeeds(lane int) {
 	}
 }
 
-// serve sends all that may go now. Children take turns, a piece at a time, and
-// those that are current go before those that are catching up.
+// serve sends all that may go now: first the pieces that have just come, and then
+// the rest in turns, since several feeds may share one window.
 func (m *Machine) serve() {
-	for again := true; again; {
-		again = false
-		for _, f := range m.uplink.feeds {
-			again = f.waited < behindAfter && m.push(f) || again
-		}
-	}
 	for {
 		var next *feed
+		var piece *held
 		for _, f := range m.uplink.feeds {
-			if f.waited >= behindAfter && (next == nil || m.uplink.servedBefore(f, next)) && m.ready(f) != nil {
-				next = f
+			if h := m.ready(f); h != nil && f.waited == 0 {
+				m.push(f, h)
+				next, piece = f, nil
+			} else if h != nil && (next == nil || piece != nil && f.turn < next.turn) {
+				next, piece = f, h
 			}
 		}
-		if next == nil || !m.push(next) {
+		if next == nil {
 			return
 		}
+		if piece != nil {
+			m.push(next, piece)
+		}
 	}
-}
-
-// servedBefore orders children that are catching up. Every other piece goes to the
-// one furthest behind, so that they close up, and the rest go round the children's
-// lanes, however many feeds each has.
-func (u *uplink) servedBefore(f, other *feed) bool {
-	if u.turns%2 == 0 {
-		return f.cursor < other.cursor
-	}
-	return cmp.Or(cmp.Compare(f.child.turns[f.lane], other.child.turns[other.lane]), cmp.Compare(f.turn, other.turn)) < 0
 }
 
 // ready returns a feed's next piece if it is here and may go now. One that the
@@ -208,29 +204,20 @@ func (m *Machine) ready(f *feed) *held {
 	if f.waited = m.wall - h.since; f.sent < f.pulled || m.policy.Push(&m.View, p, Need{Subscribed: true, Waited: f.waited}) {
 		return h
 	}
-	if m.Backlog > drainStep {
-		m.reached(m.Now + drainStep)
-	} else if !f.advertised && len(p.timed) == 0 {
+	if !f.advertised && len(p.timed) == 0 {
 		f.advertised = true
 		m.out.Send(p.conn, &Advert{f.id})
 	}
 	return nil
 }
 
-// push sends a feed's next piece, and reports whether it could.
-func (m *Machine) push(f *feed) bool {
-	h := m.ready(f)
-	if h == nil {
-		return false
-	}
+func (m *Machine) push(f *feed, h *held) {
 	m.uplink.turns++
-	f.cursor, f.sent, f.turn = h.after(), f.sent+int64(h.cost()), m.uplink.turns
-	f.child.turns[f.lane], f.foundAt = f.turn, 0
+	f.cursor, f.sent, f.turn, f.foundAt = h.after(), f.sent+int64(h.cost()), m.uplink.turns, 0
 	m.sendPiece(f.child, f.id, h)
 	if m.Source && f.waited > 0 {
 		m.load(f)
 	}
-	return true
 }
 
 // flood offers a new piece to the neighbors that did not ask for it.

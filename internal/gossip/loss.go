@@ -1,6 +1,7 @@
 package gossip
 
 import (
+	"cmp"
 	"math"
 	"time"
 )
@@ -12,7 +13,7 @@ const (
 	// neighbor may be well, and only the connection forgotten by a firewall.
 	replaceAfter = 400 * time.Millisecond
 	// ancestorsTurn is how long a node leaves it to its ancestors to mend a lane.
-	ancestorsTurn = 400 * time.Millisecond
+	ancestorsTurn = 700 * time.Millisecond
 	// stallCost is how many times its length a stall counts against a parent.
 	stallCost = 8
 	// penaltyMemory is the time in which a penalty fades to 1/e.
@@ -102,9 +103,11 @@ func (m *Machine) watch(l *lane) {
 	if due := m.isDue(l); !due {
 		l.dueAt = 0
 	} else if l.dueAt == 0 {
-		l.dueAt = m.Now
+		l.dueAt, l.patience = m.Now, m.jitter(ancestorsTurn)
 	}
-	if s := l.asked; s != nil && (m.silent(s.peer) || m.reached(s.since+8*m.timeout(s.peer))) {
+	if s := l.asked; s != nil && s.proving {
+		m.awaitProof(l)
+	} else if s != nil && (m.silent(s.peer) || m.reached(s.since+8*m.timeout(s.peer))) {
 		// Neighbors fail together, so ask them all who is left, not one after another.
 		s.peer.refusedUntil[l.number] = m.Now + 8*m.timeout(s.peer)
 		m.penalize(s.peer, m.overdue(l))
@@ -145,7 +148,7 @@ func (m *Machine) unfeed(l *lane) {
 
 // stall returns for how long a lane's piece has been overdue.
 func (m *Machine) stall(l *lane) time.Duration {
-	if l.dueAt == 0 {
+	if l.dueAt == 0 || l.parent == nil {
 		return 0
 	}
 	return max(m.Now-max(l.dueAt, l.parent.since)-l.parent.behind-l.dueWaits.Timeout()-m.timeout(l.parent.peer), 0)
@@ -160,19 +163,39 @@ func (m *Machine) overdue(l *lane) time.Duration {
 }
 
 // stuck reports a stall that has gone on for so long that no child should join.
-func (m *Machine) stuck(l *lane) bool { return l.dueAt > 0 && m.stall(l) > maxQueue/2 }
+func (m *Machine) stuck(l *lane) bool { return l.dueAt > 0 && m.stall(l) > burst }
 
 // lateness returns what a lane's delay adds to its parent's cost. The own part is
 // the parent's fault or the link's. What all four lanes share is this node's own
 // slowness, which no other parent would cure. The inherited part comes from
 // further up, where it is for somebody else to mend first.
 func (m *Machine) lateness(l *lane, q Quote) (own, inherited time.Duration) {
-	own = urgency(max(l.debt.recent-l.track.debt.recent, 0))
+	if !m.choked(l.track) {
+		own = urgency(min(l.debt.owed-l.track.commonDebt(), l.lag.owed))
+	}
 	stall := m.stall(l)
 	if p := l.parent.peer; p.Source && q.Fed || p.holds(l) && p.statusAt > l.dueAt {
 		return own + stallCost*stall, 0
 	}
-	return own, min(stall, maxQueue-min(q.Queue, maxQueue)) + stallCost*max(stall-ancestorsTurn, 0)
+	return own, stallCost * max(stall-l.patience, 0)
+}
+
+// choked reports that the pieces of several parents all meet a queue. That queue is
+// then in the node's own line or host, and a move would only add copies to it.
+func (m *Machine) choked(t *track) bool {
+	var first *Peer
+	several := false
+	for i := range t.lanes {
+		if l := &t.lanes[i]; l.parent != nil && !m.starved(l) {
+			p := l.parent.peer
+			if p.queue < m.tuning.Margin/2 || m.Now-p.queueAt > longestQuiet+p.queue {
+				return false
+			}
+			first = cmp.Or(first, p)
+			several = several || p != first
+		}
+	}
+	return several
 }
 
 func (t *track) foremostCursor() (foremost Position) {
@@ -187,7 +210,7 @@ func (t *track) foremostCursor() (foremost Position) {
 func (m *Machine) penalize(slow *Peer, by time.Duration) {
 	for _, p := range m.Peers {
 		if p == slow {
-			p.penalty, p.penalizedAt = min(p.penaltyAt(m.Now)+2*by, maxSpan), m.Now
+			p.penalty, p.penalizedAt = min(p.penaltyAt(m.Now)+by, maxSpan), m.Now
 		} else if 4*(p.Distance-slow.Distance).Abs() < slow.Distance-m.Nearest {
 			p.penalty, p.penalizedAt = max(p.penaltyAt(m.Now), by), m.Now
 		}

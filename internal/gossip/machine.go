@@ -139,6 +139,9 @@ func (m *Machine) pulse() {
 // tune asks the policy for its settings, and holds them to what is safe.
 func (m *Machine) tune() {
 	m.IntakeRate, m.Load = m.intake.PerSecond(m.Now), m.fed()
+	if m.Source {
+		m.StreamRate = m.IntakeRate
+	}
 	t := m.policy.Tune(&m.View)
 	t.Capacity, t.Share = clamp(t.Capacity, 1<<10, maxCount), clamp(t.Share, 0, maxCount)
 	t.Most = clamp(t.Most, 0, maxCount)

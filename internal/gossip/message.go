@@ -24,6 +24,8 @@ type Envelope struct {
 	Subscription ID
 	// Sent is the sender's clock, and Waited how long it had had the piece by then.
 	Sent, Waited time.Duration
+	// Age is how long the piece has waited or queued on its whole way.
+	Age time.Duration
 	// Timed asks for an Ack at once.
 	Timed bool
 }
@@ -58,8 +60,13 @@ type Status struct {
 	Nearest                     time.Duration
 	Capacity, Share, Most, Load int
 	// Home is the lane that it feeds most.
-	Home   int
-	Offers []Offer
+	Home int
+	// Rate is the stream's, in bytes a second.
+	Rate int
+	// HandOver has a bit for each lane that the addressee should take over from
+	// the sender, which gets it too slowly across a long link.
+	HandOver uint32
+	Offers   []Offer
 }
 
 // Subscribe asks for a lane from a position on, up to but without the block Until.
@@ -181,12 +188,12 @@ func ReadEnvelope(r *codec.Reader) (e Envelope) {
 }
 
 // MaxEnvelopeBytes bounds an encoded Envelope.
-const MaxEnvelopeBytes = 31
+const MaxEnvelopeBytes = 41
 
 func (e *Envelope) fields(w *wire) {
 	w.id(&e.Subscription)
 	w.clocks(&e.Sent)
-	w.spans(&e.Waited)
+	w.spans(&e.Waited, &e.Age)
 	w.flags(&e.Timed)
 }
 
@@ -217,14 +224,15 @@ func (m *Status) fields(w *wire) {
 	w.flags(&m.Probe, &m.Wanted)
 	w.numbers(&m.TickStamp, &m.OldestIndex)
 	w.spans(&m.Nearest)
-	w.counts(&m.Capacity, &m.Share, &m.Most, &m.Load)
+	w.counts(&m.Capacity, &m.Share, &m.Most, &m.Rate, &m.Load)
 	number(w, &m.Home, Lanes-1)
+	number(w, &m.HandOver, 1<<Lanes-1)
 	for i := range list(w, &m.Offers, maxOffers) {
 		for lane := range m.Offers[i] {
 			r := &m.Offers[i][lane]
 			w.positions(&r.From, &r.Next)
-			w.spans(&r.Delay, &r.Queue)
-			w.flags(&r.Fed, &r.Gateway)
+			w.spans(&r.Delay, &r.Lag)
+			w.flags(&r.Fed, &r.Closing, &r.Gateway)
 			for j := range list(w, &r.Path, maxDepth) {
 				number(w, &r.Path[j], math.MaxUint32)
 			}

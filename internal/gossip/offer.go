@@ -10,11 +10,8 @@ const (
 	// maxOffers bounds the tracks that a Status describes, and maxDepth a path.
 	maxOffers = 4
 	maxDepth  = 32
-	// maxQueue bounds the delay of queues that a route passes on. A node that is
-	// late because of its ancestors may so move to a neighbor, but never pays for
-	// a long link: that is for the node where the trouble starts. Only if that node
-	// is slow in all lanes, which no move would cure, does it say so in full.
-	maxQueue = 200 * time.Millisecond
+	// maxLag bounds the lag that a route tells of.
+	maxLag = 2 * time.Second
 	// maxBehind is how far behind a child its parent may be.
 	maxBehind = 4 * time.Second
 	// runToll is what a source adds to its price for a run. A run is in no hurry, so
@@ -28,10 +25,13 @@ type Route struct {
 	From, Next Position
 	// Fed says that more are coming, as far as it knows.
 	Fed bool
+	// Closing says that it wants its children to leave.
+	Closing bool
 	// Path names the nodes from a source down to it.
 	Path []Name
-	// Delay is that of the path's links when empty, and Queue what queues add.
-	Delay, Queue time.Duration
+	// Delay is that of the path's links when empty, and Lag what waits and queues
+	// add that is not being made up.
+	Delay, Lag time.Duration
 	// Gateway says that its parent is on a long link.
 	Gateway bool
 }
@@ -46,10 +46,8 @@ func (o Offer) fed() bool { return !slices.ContainsFunc(o[:], func(r Route) bool
 func (m *Machine) offers(most int) []Offer {
 	if m.Source {
 		log := Route{From: at(m.source.archive.First, 0), Next: at(m.head+1, 0), Fed: m.source.live && !m.leaving, Path: []Name{m.Name}}
-		runs := Route{From: at(FirstRunNumber, 0), Next: at(maxNumber, 0), Path: log.Path, Queue: runToll}
-		if m.leaving {
-			log.Queue, runs.Queue = maxSpan, maxSpan
-		}
+		runs := Route{From: at(FirstRunNumber, 0), Next: at(maxNumber, 0), Path: log.Path}
+		log.Closing, runs.Closing = m.leaving, m.leaving
 		return []Offer{{log, log, log, log}, {runs, runs, runs, runs}}
 	}
 	offers := make([]Offer, min(len(m.tracks), most))
@@ -59,9 +57,7 @@ func (m *Machine) offers(most int) []Offer {
 			l := &t.lanes[lane]
 			r := &offers[i][lane]
 			*r = l.route
-			if r.From, r.Next = l.oldest, l.cursor; m.leaving || t.closing {
-				r.Queue = maxSpan
-			}
+			r.From, r.Next, r.Closing = l.oldest, l.cursor, m.leaving || t.closing
 		}
 	}
 	return offers
@@ -91,7 +87,7 @@ func (m *Machine) coveringRoute(offers []Offer, lane int, cursor Position, age t
 // is fed, or has the piece already.
 func (m *Machine) bestRoute(offers []Offer, lane int, cursor Position, age time.Duration) (Quote, bool) {
 	q, ok := m.coveringRoute(offers, lane, cursor, age)
-	return q, ok && (q.Fed || q.Next.block() > firstIn(lane, cursor)) && len(q.Path) < maxDepth && q.Queue < maxSpan
+	return q, ok && (q.Fed || q.Next.block() > firstIn(lane, cursor)) && len(q.Path) < maxDepth && !q.Closing
 }
 
 // quote fills in what a neighbor's Status says of its load, with so many more children.
@@ -102,7 +98,11 @@ func (p *Peer) quote(q Quote, lane, more int) Quote {
 }
 
 func (m *Machine) price(q Quote, weight int) time.Duration {
-	return clamp(m.policy.Price(q, weight), 0, maxSpan)
+	price := clamp(m.policy.Price(q, weight), 0, maxSpan)
+	if q.Next == at(maxNumber, 0) { // all runs, so a source
+		price += runToll
+	}
+	return price
 }
 
 // setRoute changes what a lane offers, and tells those who should know soon.
@@ -110,15 +110,20 @@ func (m *Machine) setRoute(l *lane, r Route) {
 	was := l.route
 	if l.route = r; r.Fed != was.Fed || !slices.Equal(r.Path, was.Path) {
 		m.routeChanged()
-	} else if (r.Queue - l.toldQueue).Abs() <= m.tuning.Margin+l.toldQueue/4 {
+	} else if !m.differs(r.Lag, l.toldLag) {
 		return
 	}
-	l.toldQueue = r.Queue
+	l.toldLag = r.Lag
 	for _, f := range m.uplink.feeds {
 		if f.lane == l.number {
 			m.tell(f.child)
 		}
 	}
+}
+
+// differs reports a change that is worth a Status of its own.
+func (m *Machine) differs(a, b time.Duration) bool {
+	return (a - b).Abs() > 2*m.tuning.Margin+min(a, b)/2
 }
 
 // routeChanged tells the neighbors who may have passed this node over because it was not fed.

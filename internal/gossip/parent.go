@@ -14,6 +14,8 @@ const (
 	// dearAbove, its path aside, is asked for a referral.
 	urgentGain = 150 * time.Millisecond
 	dearAbove  = 150 * time.Millisecond
+	// A link whose toll is more than longAbove is long.
+	longAbove = time.Second
 	// The time between a track's referrals doubles from the first to the second.
 	referSoonest, referLatest = 250 * time.Millisecond, 16 * time.Second
 )
@@ -65,24 +67,27 @@ func (m *Machine) review(l *lane) {
 		m.refer(l, best.peer)
 	}
 	gain, wasTempted := current-best.cost, l.tempted
-	l.tempted = best.peer != nil && gain > m.tuning.Margin+(best.cost-best.path)/4
+	l.tempted = best.peer != nil && gain > m.margin(l)+max(best.cost-best.path, 0)/4
 	if current < never || best.peer != nil {
 		l.orphanSince = 0
 	} else if l.orphanSince == 0 {
 		l.orphanSince = m.Now
 	}
+	if !l.tempted {
+		l.turnAt = 0
+	}
 	if !l.tempted || !wasTempted && gain < urgentGain {
 		return
 	}
-	if current == never && m.waitsItsTurn(l, best.peer) {
+	if (current == never || !l.route.Gateway) && m.waitsItsTurn(l, best.peer) {
 		return
 	}
 	// The neighbor's price may have risen since its Status. It says yes only while
 	// it is still the cheapest, within a slack that grows with each round trip lost.
 	slack := (m.tuning.Margin + 2*best.peer.Distance) << min(l.refusals, 10)
-	limit := min(second+slack, current-m.tuning.Margin) - (best.cost - best.price)
+	limit := min(second+slack, current-m.margin(l)) - (best.cost - best.price)
 	m.ask(l, best.peer, best.behind, limit)
-	if current == never {
+	if l.asked.gain = gain; current == never {
 		m.follow(l)
 	}
 }
@@ -91,16 +96,59 @@ func (m *Machine) review(l *lane) {
 // in crowds, and once one has asked, those near it can ask that one. A node with
 // little uplink waits longer, since it could feed few of them.
 func (m *Machine) waitsItsTurn(l *lane, p *Peer) bool {
-	if m.policy.Toll(&m.View, p) <= dearAbove {
+	if !m.isLong(p) {
 		return false
 	}
 	if l.turnAt == 0 {
-		turns := min(8*m.Nearest+pulseEvery/2, maxQueue)
+		turns := min(8*m.Nearest+pulseEvery/2, burst)
 		strength := clamp(float64(m.tuning.Share)/(100*Lanes), 0.01, 16)
 		l.turnAt = m.Now + time.Duration(math.Pow(m.random.Float64(), strength/2)*float64(turns))
 	}
 	l.reviewAt = min(l.reviewAt, l.turnAt)
 	return !m.reached(l.turnAt)
+}
+
+// margin returns by how much another parent must be cheaper. Prices are the noisier
+// the more the lanes wait.
+func (m *Machine) margin(l *lane) time.Duration {
+	noise := 2 * burst
+	for i := range l.track.lanes {
+		noise = min(noise, l.track.lanes[i].lag.mean)
+	}
+	return m.tuning.Margin + noise
+}
+
+func (m *Machine) isLong(p *Peer) bool { return m.policy.Toll(&m.View, p) > longAbove }
+
+// handOver returns the lanes that a child should take over. A gateway whose long
+// link is slow cannot tell whether the fault is its own, and none below it can get
+// round it, so it passes the role on. One child is asked, so the link gets no fuller.
+func (m *Machine) handOver(child *Peer) (lanes uint32) {
+	for l := range m.allLanes {
+		if l.heir == child {
+			lanes |= 1 << l.number
+		}
+	}
+	return lanes
+}
+
+// nameHeir keeps a lane's heir up to date.
+func (m *Machine) nameHeir(l *lane) {
+	slow := l.route.Gateway && l.parent != nil && l.route.Lag-m.parentRoute(l).Lag > 2*burst
+	if !slow {
+		l.heir = nil
+		return
+	}
+	if l.heir != nil && m.Now-l.heirAt < longestQuiet {
+		return
+	}
+	var best float64
+	for _, f := range m.uplink.feeds {
+		if merit := float64(f.child.Status.Share) * m.random.Float64() / float64(burst+f.waited+f.child.Window.Standing()); l.feeds(f) && merit >= best {
+			l.heir, l.heirAt, best = f.child, m.Now, merit
+		}
+	}
+	m.tellChildren()
 }
 
 func (m *Machine) weight(l *lane) int {
@@ -110,6 +158,7 @@ func (m *Machine) weight(l *lane) int {
 // candidates returns the cheapest neighbor but the parent, and the next one's cost.
 func (m *Machine) candidates(l *lane, weight int) (best candidate, second time.Duration) {
 	best.cost, second = never, never
+	heir := l.parent != nil && l.parent.peer.Status.HandOver>>l.number&1 == 1
 	for _, p := range m.Peers {
 		if p.suspect || p.samples == 0 || p.refusedUntil[l.number] > m.Now || l.parent != nil && p == l.parent.peer {
 			continue
@@ -118,9 +167,15 @@ func (m *Machine) candidates(l *lane, weight int) (best candidate, second time.D
 		if !ok || slices.Contains(q.Path, m.Name) || l.lost && slices.Contains(q.Path, l.parent.peer.Name) {
 			continue
 		}
+		if l.route.Gateway && l.parent != nil && !l.lost && q.Lag+q.Behind > l.route.Lag+burst {
+			continue // of two gateways, the slower one gives way
+		}
 		c := candidate{peer: p, price: m.price(m.withOwnFeeds(p, l, q), weight), behind: q.Behind}
 		c.path = time.Duration(weight)*q.Delay + m.hopCost(p, weight)
-		if c.cost = c.price + m.hopCost(p, weight) + p.penaltyAt(m.Now); c.cost < best.cost {
+		if c.cost = c.price + m.hopCost(p, weight) + p.penaltyAt(m.Now); heir && q.Lag < burst {
+			c.cost -= m.policy.Toll(&m.View, p) * 15 / 16
+		}
+		if c.cost < best.cost {
 			best, second = c, best.cost
 		} else {
 			second = min(second, c.cost)
@@ -148,14 +203,26 @@ func (m *Machine) hopCost(p *Peer, weight int) time.Duration {
 // currentCost returns what a lane's parent costs, and whether that is much for one hop.
 func (m *Machine) currentCost(l *lane, weight int) (cost time.Duration, dear bool) {
 	p := l.parent.peer
-	q, ok := m.coveringRoute(p.Status.Offers, l.number, l.cursor, m.Now-p.statusAt)
-	if !ok { // a Status has room for only a few tracks
-		q.Queue = maxQueue
+	q := m.parentRoute(l)
+	if q.Closing {
+		return maxSpan, true
 	}
 	own, inherited := m.lateness(l, q)
-	q.Queue -= min(max(q.Queue-maxQueue, 0), urgency(l.track.debt.recent)) // one as slow as its parent has nothing to gain
 	cost = m.price(p.quote(q, l.number, 0), weight) + m.hopCost(p, weight) + max(own, p.penaltyAt(m.Now)) + inherited
-	return cost, cost-time.Duration(weight)*(q.Delay+p.Distance/2)-q.Queue > dearAbove
+	if p.Status.HandOver>>l.number&1 == 1 {
+		cost += longAbove / 2
+	}
+	return cost, cost-m.price(Quote{Route: q.Route}, weight)-time.Duration(weight)*p.Distance/2 > dearAbove
+}
+
+// parentRoute returns the route by which a lane's parent feeds it.
+func (m *Machine) parentRoute(l *lane) Quote {
+	p := l.parent.peer
+	q, ok := m.coveringRoute(p.Status.Offers, l.number, l.cursor, m.Now-p.statusAt)
+	if !ok { // a Status has room for only a few tracks
+		q.Lag = burst
+	}
+	return q
 }
 
 // refer asks the parent, or else any candidate or source, whom else a lane could ask.
@@ -197,28 +264,74 @@ func (m *Machine) onVerdict(p *Peer, verdict *Verdict) {
 		}
 		m.endSubscriptions(l, func(other *subscription) bool { return other == s })
 	case s == l.asked:
-		if old := l.parent; old != nil && old.peer != p {
-			m.leaveParent(l)
+		s.since = m.Now
+		if s.proving = m.canCompare(l) && l.parent.peer != p; !s.proving {
+			m.adopt(l)
 		}
-		m.unsubscribe(l, func(other *subscription) bool { return other != s })
-		l.parent, l.asked, s.since = s, nil, m.Now
-		l.refusals, l.probes, l.turnAt, l.tempted, l.reviewAt = 0, 0, 0, false, m.Now+m.jitter(m.tuning.Review)
-		m.follow(l)
 	}
+}
+
+// canCompare reports that a lane has a parent that keeps it current, which another
+// should not replace unseen.
+func (m *Machine) canCompare(l *lane) bool {
+	return l.parent != nil && !l.lost && l.lag.delay < 2*burst && m.stall(l) == 0 && l.asked.gain < maxSpan/2
+}
+
+// prove judges a new parent by the queue that its first piece met.
+func (m *Machine) prove(l *lane, queue time.Duration) {
+	if excess := queue - l.debt.delay; excess > min(l.asked.gain, burst)+m.tuning.Margin && m.canCompare(l) {
+		m.reject(l, excess)
+	} else {
+		m.adopt(l)
+	}
+}
+
+// awaitProof gives up on a new parent that does not send what the old one has sent,
+// and stops waiting if there is nothing to send.
+func (m *Machine) awaitProof(l *lane) {
+	s := l.asked
+	switch {
+	case !m.canCompare(l):
+		m.adopt(l)
+	case s.firstAt == 0 && l.movedAt > s.since:
+		s.firstAt = l.movedAt
+	case s.firstAt > 0 && m.Now-s.firstAt > 2*burst+s.peer.Distance:
+		m.reject(l, m.Now-s.firstAt)
+	case s.firstAt == 0 && m.Now-s.since > 2*burst:
+		m.adopt(l)
+	}
+}
+
+func (m *Machine) reject(l *lane, by time.Duration) {
+	s := l.asked
+	m.penalize(s.peer, max(urgency(by), s.gain))
+	m.unsubscribe(l, func(other *subscription) bool { return other == s })
+}
+
+// adopt makes the neighbor that has accepted a lane's parent.
+func (m *Machine) adopt(l *lane) {
+	s := l.asked
+	if old := l.parent; old != nil && old.peer != s.peer {
+		m.leaveParent(l)
+	}
+	m.unsubscribe(l, func(other *subscription) bool { return other != s })
+	l.parent, l.asked, s.proving = s, nil, false
+	l.refusals, l.probes, l.turnAt, l.tempted, l.reviewAt = 0, 0, 0, false, m.Now+m.jitter(m.tuning.Review)
+	m.follow(l)
 }
 
 // leaveParent notes a move to another parent, and remembers how the old one served.
 func (m *Machine) leaveParent(l *lane) {
 	p, why := l.parent.peer, "another is cheaper"
-	q, _ := m.coveringRoute(p.Status.Offers, l.number, l.cursor, m.Now-p.statusAt)
-	if own, _ := m.lateness(l, q); l.lost {
+	if own, _ := m.lateness(l, m.parentRoute(l)); l.lost {
 		why = "it stopped answering, or lost its own source"
 		m.penalize(p, max(own, m.overdue(l)))
 	} else if own > m.tuning.Margin {
 		why = "it was too slow"
 		m.penalize(p, own)
 	}
-	l.restartDebt()
+	common := l.track.commonDebt()
+	l.debt = debt{owed: common}
 	m.counters.Switches++
 	m.decide("left the parent "+p.Address, why)
 }
@@ -271,13 +384,17 @@ func (m *Machine) follow(l *lane) {
 		l.reviewAt = min(l.reviewAt, m.Now+m.jitter(pulseEvery))
 	}
 	t := l.track
-	r := Route{
-		Fed: q.Fed || q.Next.block() > firstIn(l.number, l.cursor), Path: l.route.Path,
-		Delay: min(q.Delay+p.Distance/2+hopDelay, maxSpan), Queue: min(q.Queue+max(l.debt.recent, l.debt.mean), maxQueue) + min(urgency(t.debt.recent), maxSpan/2) - min(t.debt.recent, maxQueue),
-		Gateway: m.policy.Toll(&m.View, p) > dearAbove,
+	lag := min(max(l.lag.owed, min(l.lag.mean, burst), m.stall(l)), maxLag)
+	if 2*l.aheadBytes*Lanes > t.aheadBytes && t.base < t.frontier && m.Now-t.currentAt < aheadFor {
+		lag = max(lag, 2*burst) // a slow reader is about to hold the track up
 	}
-	if r.Fed = r.Fed && (up != l.parent || !m.stuck(l)); 2*l.aheadBytes*Lanes > t.aheadBytes && t.base < t.frontier && t.currentAt > 0 && m.Now-t.currentAt < aheadFor {
-		r.Queue += maxQueue // a slow reader is about to hold the track up
+	if l.debt.owed > burst/2 && m.choked(t) {
+		lag = max(lag, min(4*l.debt.owed, maxLag)) // it will only get worse, and no move here can mend it
+	}
+	r := Route{
+		Fed:  (q.Fed || q.Next.block() > firstIn(l.number, l.cursor)) && (up != l.parent || !m.stuck(l)),
+		Path: l.route.Path, Delay: min(q.Delay+p.Distance/2+hopDelay, maxSpan),
+		Lag: lag, Gateway: m.isLong(p),
 	}
 	if above := q.Path[:min(len(q.Path), maxDepth-1)]; !slices.Equal(above, r.Path[:len(r.Path)-1]) {
 		r.Path = append(slices.Clone(above), m.Name)

@@ -60,8 +60,6 @@ type link struct {
 	penalty, penalizedAt time.Duration
 	// refusedUntil is when it may be asked again after a refusal.
 	refusedUntil [Lanes]time.Duration
-	// turns holds the latest turn of its feeds in each lane.
-	turns [Lanes]uint64
 	// referring says that it was sent a Refer and may answer.
 	referring bool
 
@@ -187,6 +185,7 @@ func (m *Machine) onStatus(p *Peer, s *Status) {
 			l.reviewAt = min(l.reviewAt, m.Now)
 		}
 		if l.parent != nil && l.parent.peer == p {
+			m.StreamRate = float64(s.Rate)
 			m.follow(l)
 		}
 	}
@@ -212,7 +211,7 @@ func (m *Machine) sendStatus(p *Peer) {
 	t := &m.tuning
 	s := &Status{
 		Sent: m.wall, Probe: p.probe, Wanted: p.Wanted, TickStamp: m.tick.Stamp, OldestIndex: m.source.archive.FirstIndex,
-		Nearest: m.Nearest, Capacity: t.Capacity, Share: t.Share, Most: t.Most, Load: m.fed(), Home: m.Home, Offers: m.offers(maxOffers),
+		Nearest: m.Nearest, Capacity: t.Capacity, Share: t.Share, Most: t.Most, Load: m.fed(), Home: m.Home, Rate: int(min(m.StreamRate, maxCount)), HandOver: m.handOver(p), Offers: m.offers(maxOffers),
 	}
 	if p.statusAt > 0 {
 		s.Echo, s.Held = p.Status.Sent+1, m.wall-p.statusWall

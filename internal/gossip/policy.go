@@ -41,7 +41,8 @@ type View struct {
 	// Nearest is the shortest round trip to any neighbor.
 	Nearest time.Duration
 	// IntakeRate is the bytes a second that the node takes in or publishes.
-	IntakeRate float64
+	// StreamRate is the latter, as its parents tell it.
+	IntakeRate, StreamRate float64
 	// Backlog is how long the uplink needs for what was handed to it, going by
 	// Tuning.Capacity, and BacklogBytes how much that is.
 	Backlog      time.Duration
@@ -90,8 +91,8 @@ type Delivery struct {
 	// Took may be off by Doubt.
 	Took, Doubt time.Duration
 	AheadBytes  int
-	// Bytes is how much the acknowledgment covers.
-	Bytes int
+	// Bytes is how much the acknowledgment covers, and LastBytes the last piece of that.
+	Bytes, LastBytes int
 }
 
 // Quote is what a price is made from.

@@ -39,9 +39,7 @@ type track struct {
 	standing bool
 	// usedAt is when it last had a reader, and currentAt when it last reached the head.
 	openedAt, usedAt, currentAt time.Duration
-	// debt is that of the quickest lane, and so the node's own slowness.
-	debt    debt
-	closing bool
+	closing                     bool
 	// It next asks for a referral at referAt, and waits twice as long each time.
 	referAt, referEvery time.Duration
 }
@@ -63,6 +61,10 @@ type lane struct {
 	lost        bool
 	orphanSince time.Duration
 	refusals    int
+	// heir has been asked since heirAt to take the lane over. Trouble above is left to
+	// the ancestors for patience.
+	heir             *Peer
+	heirAt, patience time.Duration
 	// turnAt is when an orphan may ask across a long link, or 0.
 	turnAt time.Duration
 	// reviewAt is when parents are next compared. tempted says that another was
@@ -70,9 +72,9 @@ type lane struct {
 	reviewAt time.Duration
 	tempted  bool
 
-	// route is what the node offers, and toldQueue its Queue as children know it.
-	route     Route
-	toldQueue time.Duration
+	// route is what the node offers, and toldLag its Lag as children know it.
+	route   Route
+	toldLag time.Duration
 
 	// movedAt is when the cursor last moved. dueAt is since when its piece has been
 	// known to exist, or 0. dueWaits follows how long such pieces take.
@@ -82,8 +84,9 @@ type lane struct {
 	// parent since the last one.
 	gaps   flow.Timer
 	probes int
-	// debt is the part of the last hop's delay that is not being made up.
-	debt debt
+	// debt is the part of the last hop's delay that is not being made up, and lag the
+	// same for the whole way.
+	debt, lag debt
 }
 
 type aheadPiece struct {
@@ -101,6 +104,10 @@ type subscription struct {
 	// received counts the bytes that it has carried, and credit those that it may.
 	received, credit int64
 	descendants      int
+	// proving says that it was accepted, and has yet to show that it is worth gain.
+	proving bool
+	// firstAt is when the old parent first sent something since.
+	gain, firstAt time.Duration
 }
 
 func (m *Machine) allLanes(yield func(*lane) bool) {
@@ -171,7 +178,10 @@ func (m *Machine) take(from *Peer, envelope Envelope, queue time.Duration, piece
 		if s.received += int64(piece.cost()); piece.lane() != l.number || piece.from() > l.cursor {
 			m.unsubscribe(l, func(other *subscription) bool { return other == s }) // it has left something out
 		} else if s == l.parent {
-			l.addDelay(m.Now, envelope.Waited+queue, m.starved(l))
+			l.debt.add(m.Now, envelope.Waited+queue, m.starved(l))
+			l.lag.add(m.Now, envelope.Age+queue, false)
+		} else if s.proving {
+			m.prove(l, queue)
 		}
 	}
 	wanted := slices.ContainsFunc(m.tracks, func(t *track) bool {
@@ -185,6 +195,7 @@ func (m *Machine) take(from *Peer, envelope Envelope, queue time.Duration, piece
 	if h == nil {
 		return false
 	}
+	h.age = min(envelope.Age+queue, maxSpan)
 	m.intake.Add(m.Now, float64(piece.Size))
 	m.flood(h, from)
 	for _, t := range m.tracks {
@@ -269,7 +280,7 @@ func (m *Machine) starved(l *lane) bool {
 func (m *Machine) grant(l *lane, descendants int) {
 	s := l.parent
 	room := l.room()
-	outgrown := 4*max(descendants-s.descendants, s.descendants-descendants) > s.descendants
+	outgrown := max(descendants, s.descendants) > 1+2*min(descendants, s.descendants)
 	if 2*(s.credit-s.received) < room && room >= leastAheadBytes/Lanes/2 || outgrown {
 		s.credit, s.descendants = max(s.credit, s.received+room), descendants
 		m.out.Send(s.peer.conn, &Credit{ID: s.id, Bytes: s.credit, Descendants: descendants})
@@ -341,7 +352,8 @@ func (m *Machine) tendTracks() {
 	m.allot()
 	m.Gateway = false
 	for l := range m.allLanes {
-		if m.follow(l); l.parent != nil {
+		m.follow(l)
+		if m.nameHeir(l); l.parent != nil {
 			m.grant(l, m.descendants(l))
 		}
 	}

@@ -49,7 +49,7 @@ func (v Vice) distort(message gossip.Message) gossip.Message {
 	for i := range boast.Offers {
 		for lane := range boast.Offers[i] {
 			r := &boast.Offers[i][lane]
-			r.From, r.Next, r.Delay, r.Queue, r.Fed = 0, r.Next+1<<(status.Sent%24), 0, 0, true
+			r.From, r.Next, r.Delay, r.Lag, r.Fed = 0, r.Next+1<<(status.Sent%24), 0, 0, true
 		}
 	}
 	return &boast

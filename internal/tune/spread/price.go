@@ -24,35 +24,56 @@ const (
 	// share beyond that. The charge goes by the square up to there, and then by
 	// the logarithm: it is a preference, and no reason to take a long link.
 	freeLoad   = 0.75
-	loadCharge = 200 * time.Millisecond
-	// A parent that cannot carry its load charges overloadCharge for as much again.
-	overloadCharge = 8 * time.Second
+	loadCharge = 300 * time.Millisecond
+	// That charge is fullStiffness times more where a fair share fills the uplink.
+	fullStiffness = 8
+	// A parent that cannot carry its load charges about overloadCharge, and half of that
+	// if it is over by half.
+	overloadCharge = 3 * time.Second
+	// A parent's lag counts in full while it is small, and never for more than lagCharge.
+	lagCharge = 2500 * time.Millisecond
 	// Outside its home lane, a parent counts as loaded by awayLoad more.
-	awayLoad = 0.4
+	awayLoad = 1
 	// A link whose round trip exceeds its ends' shortest by tollScale pays tollStep.
 	// The toll goes by the square below that, and by the logarithm above.
 	tollScale = 10 * time.Millisecond
 	tollStep  = 300 * time.Millisecond
+	// Around longScale times that it rises by longToll more, which no preference outweighs.
+	longScale = 1.5
+	longToll  = 2 * time.Second
 )
 
 // Price implements gossip.Policy.
 func (*Policy) Price(q gossip.Quote, weight int) time.Duration {
+	lag := float64(lagCharge) * float64(q.Lag) / float64(q.Lag+lagCharge)
+	return time.Duration(weight)*q.Delay + q.Behind + time.Duration(lag+chargeForLoad(q)+chargeForOverload(q))
+}
+
+func chargeForLoad(q gossip.Quote) float64 {
 	load := float64(q.Load) / float64(max(q.Share, 1))
 	if q.Away {
 		load = max(load, freeLoad) + awayLoad
 	}
 	over := max(load-freeLoad, 0)
+	charge := over * over
 	if over > 1 {
-		over = math.Sqrt(1 + math.Log(over))
+		charge = 1 + math.Log(over)
 	}
-	overload := min(max(float64(q.Load)/float64(max(q.Most, 1))-1, 0), 100)
-	return time.Duration(weight)*q.Delay + q.Queue + q.Behind + time.Duration(over*over*float64(loadCharge)+overload*float64(overloadCharge))
+	// The less a fair share leaves to spare, the more evenly the load must be spread.
+	fullness := min(float64(q.Share)/float64(max(q.Most, 1)), 1)
+	return charge * float64(loadCharge) * (1 + fullStiffness*math.Pow(fullness, 4))
+}
+
+func chargeForOverload(q gossip.Quote) float64 {
+	over := min(max(float64(q.Load)/float64(max(q.Most, 1))-1, 0), 100)
+	return (over/(over+0.5) + over/20) * float64(overloadCharge)
 }
 
 // Toll implements gossip.Policy.
 func (*Policy) Toll(v *gossip.View, p *gossip.Peer) time.Duration {
 	x := float64(excess(v, p)) / float64(tollScale)
-	return time.Duration(math.Log2(1+x*x) * float64(tollStep))
+	y := math.Pow(x/longScale, 4)
+	return time.Duration(math.Log2(1+x*x)*float64(tollStep) + y/(1+y)*float64(longToll))
 }
 
 // excess returns how much of a link's round trip its ends could avoid. What one

@@ -10,6 +10,7 @@ package spread
 // It settles because the estimate moves only when it is clearly wrong.
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -21,7 +22,7 @@ import (
 const (
 	maxShare = 32
 	// busyLoad is the most that the median child's parent is over its share.
-	busyLoad = 1.2
+	busyLoad = 1.1
 	// A relay fills at most relayFill of its uplink, and a source, which also
 	// serves agreement and history, sourceFill.
 	relayFill, sourceFill = 0.95, 0.4
@@ -34,6 +35,8 @@ const (
 	leastNoise = 200 * time.Microsecond
 	// tolerance is the factor by which an estimate must be off to be replaced.
 	tolerance = 1.3
+	// Uplinks within a factor of alike of the typical one cannot be told from it.
+	alike = 2.5
 	// firstGuess is the capacity of an uplink that is not measured yet, in bytes a second.
 	firstGuess = 8 << 10
 	// Fillers take a hundredth of the node's intake, and one is sent at least each fillEvery.
@@ -84,10 +87,15 @@ func (u *uplink) tune(v *gossip.View, t *gossip.Tuning) {
 	usual, best := u.measured()
 	u.noise, u.capacity = noiseOf(v), sticky(u.capacity, max(usual, carried))
 
-	most := max(best, carried) / max(v.IntakeRate/gossip.Lanes, 1)
-	share := u.capacity / u.perLane(v)
-	// Uplinks that differ by no more than they can be measured count as equal.
-	share = min(max(min(gossip.Lanes, share*tolerance), share/tolerance), maxShare)
+	// The children of a node that catches up want more than the stream.
+	rate := max(v.StreamRate, min(v.IntakeRate, 2*v.StreamRate), v.IntakeRate/4)
+	most := max(best, carried) / max(rate/gossip.Lanes, 1)
+	perLane, typical := u.around(v)
+	capacity := u.capacity
+	if max(capacity, typical) < alike*min(capacity, typical) {
+		capacity = typical
+	}
+	share := min(capacity/perLane, maxShare)
 	if v.Source {
 		share = min(share*sourceWeight, sourceFill*most)
 	}
@@ -131,31 +139,36 @@ func noiseOf(v *gossip.View) time.Duration {
 	return max(spreads[len(spreads)/2], 0) + leastNoise
 }
 
-// perLane returns how much uplink the receivers around a node have for each lane
-// that is to be fed. Neighbors are a biased sample, and some of their estimates are
-// old, so it is never much more than the busy ones have in fact.
-func (u *uplink) perLane(v *gossip.View) float64 {
+// around returns how much uplink the receivers around a node have for each lane
+// that is to be fed, and the uplink of a typical parent. Neighbors are a biased sample, and some of their estimates are
+// old, so the first is never much more than the busy ones have in fact.
+func (u *uplink) around(v *gossip.View) (perLane, typical float64) {
 	var sum, count float64
 	if !v.Source {
 		sum, count = u.capacity, 1
 	}
-	inFact := make([]float64, 0, 256)
+	perChild, uplinks := make([]float64, 0, 256), make([]float64, 0, 256)
 	for _, p := range v.Peers {
 		if s := &p.Status; !p.Source && s.Capacity > firstGuess && excess(v, p) < 2*tollScale {
 			sum, count = sum+float64(s.Capacity), count+1
 			for range min(s.Load/100, maxShare) {
-				inFact = append(inFact, float64(s.Capacity)*100/float64(s.Load))
+				perChild, uplinks = append(perChild, float64(s.Capacity)*100/float64(s.Load)), append(uplinks, float64(s.Capacity))
 			}
 		}
 	}
-	perLane := u.capacity / gossip.Lanes
+	perLane, typical = u.capacity/gossip.Lanes, u.capacity
 	if count > 0 {
 		perLane = sum / count / gossip.Lanes
 	}
-	if slices.Sort(inFact); len(inFact) > 0 {
-		perLane = min(perLane, busyLoad*inFact[len(inFact)/2])
+	if len(perChild) > 0 {
+		perLane, typical = min(perLane, busyLoad*median(perChild)), median(uplinks)
 	}
-	return perLane
+	return perLane, typical
+}
+
+func median[T cmp.Ordered](values []T) T {
+	slices.Sort(values)
+	return values[len(values)/2]
 }
 
 func sticky(old, latest float64) float64 {

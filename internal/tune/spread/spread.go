@@ -36,7 +36,7 @@ const (
 // Tune implements gossip.Policy.
 func (p *Policy) Tune(v *gossip.View) gossip.Tuning {
 	t := gossip.Tuning{
-		Margin: margin, Review: 250 * time.Millisecond, Beat: 2 * time.Second, Retain: 3 * time.Second,
+		Margin: margin, Review: 400 * time.Millisecond, Beat: 2 * time.Second, Retain: 3 * time.Second,
 		Overlay: membership.Goal{
 			Near: nearNeighbors, Random: randomNeighbors, Most: 3 * nearNeighbors,
 			ExploreEvery: 16 * time.Second, SeedEvery: 100 * time.Millisecond, AllSeeds: v.Source,

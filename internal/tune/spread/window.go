@@ -6,8 +6,8 @@ package spread
 // reports it once it has checked them. So a full line, a full link and a short
 // processor all look alike.
 // Action: a piece is pushed while the bytes under way are within the link's
-// flow.Window. History also waits until the node's own uplink is nearly clear.
-// Bound: two pieces may always be under way, and never more than the machine allows.
+// flow.Window.
+// Bound: one piece for each lane may always be under way, and never more than the machine allows.
 
 import (
 	"time"
@@ -19,8 +19,8 @@ import (
 const (
 	// The queue that the stream may cause. History may cause less, so it gives way
 	// wherever the two meet.
-	streamQueue  = 40 * time.Millisecond
-	historyQueue = 20 * time.Millisecond
+	streamQueue  = 20 * time.Millisecond
+	historyQueue = 10 * time.Millisecond
 	// A piece that has waited less than fresh is part of the stream's own flow, which
 	// is bounded by its rate. It need not wait for a window to grow.
 	fresh            = 100 * time.Millisecond
@@ -32,17 +32,17 @@ func isHistory(need gossip.Need) bool { return need.Waited > stream.Promise }
 
 // Push implements gossip.Policy.
 func (p *Policy) Push(v *gossip.View, to *gossip.Peer, need gossip.Need) bool {
-	if !need.Subscribed || isHistory(need) && v.Backlog > historyQueue {
+	if !need.Subscribed {
 		return false
 	}
 	window := to.Window.Bytes()
-	if to.Window.Standing() < historyQueue { // nothing speaks against more
+	if to.Window.Standing() < streamQueue { // nothing speaks against more
 		window = max(window, leastWindowBytes, int(v.IntakeRate/2*to.Distance.Seconds()))
 		if need.Waited < fresh {
 			window = max(window, freshWindowBytes)
 		}
 	}
-	return to.UnackedBytes < window || to.UnackedPieces < 2
+	return to.UnackedBytes < window || to.UnackedPieces < to.Children
 }
 
 func adjustWindow(v *gossip.View, to *gossip.Peer, d gossip.Delivery) {
@@ -50,6 +50,8 @@ func adjustWindow(v *gossip.View, to *gossip.Peer, d gossip.Delivery) {
 	if isHistory(d.Need) {
 		target = historyQueue
 	}
+	// A piece is not in its own way, however long it takes on a slow line.
+	d.Queue = max(d.Queue-time.Duration(float64(d.RoundTrip)*float64(d.LastBytes)/float64(d.FlightBytes)), 0)
 	if d.Subscribed {
 		to.Window.Acked(v.Now, d.Sample, target)
 	}
