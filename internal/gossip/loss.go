@@ -2,7 +2,6 @@ package gossip
 
 import (
 	"cmp"
-	"math"
 	"time"
 )
 
@@ -16,8 +15,6 @@ const (
 	ancestorsTurn = 700 * time.Millisecond
 	// stallCost is how many times its length a stall counts against a parent.
 	stallCost = 8
-	// penaltyMemory is the time in which a penalty fades to 1/e.
-	penaltyMemory = 10 * time.Second
 )
 
 func (m *Machine) timeout(p *Peer) time.Duration {
@@ -151,7 +148,7 @@ func (m *Machine) stall(l *lane) time.Duration {
 	if l.dueAt == 0 || l.parent == nil {
 		return 0
 	}
-	return max(m.Now-max(l.dueAt, l.parent.since)-l.parent.behind-l.dueWaits.Timeout()-m.timeout(l.parent.peer), 0)
+	return max(m.Now-max(l.dueAt, l.parent.since)-l.parent.behind-l.dueWaits.Timeout()-m.timeout(l.parent.peer)-m.leeway(l.parent.peer), 0)
 }
 
 // overdue returns what a lane's whole wait counts for, under however many parents.
@@ -171,7 +168,7 @@ func (m *Machine) stuck(l *lane) bool { return l.dueAt > 0 && m.stall(l) > burst
 // further up, where it is for somebody else to mend first.
 func (m *Machine) lateness(l *lane, q Quote) (own, inherited time.Duration) {
 	if !m.choked(l.track) {
-		own = urgency(min(l.debt.owed-l.track.commonDebt(), l.lag.owed))
+		own = urgency(max(min(l.debt.owed-l.track.commonDebt(), l.lag.owed)-m.leeway(l.parent.peer), 0))
 	}
 	stall := m.stall(l)
 	if p := l.parent.peer; p.Source && q.Fed || p.holds(l) && p.statusAt > l.dueAt {
@@ -210,16 +207,17 @@ func (t *track) foremostCursor() (foremost Position) {
 func (m *Machine) penalize(slow *Peer, by time.Duration) {
 	for _, p := range m.Peers {
 		if p == slow {
-			p.penalty, p.penalizedAt = min(p.penaltyAt(m.Now)+by, maxSpan), m.Now
+			p.penalty.raise(m.Now, float64(min(p.penaltyAt(m.Now)+by, maxSpan)))
 		} else if 4*(p.Distance-slow.Distance).Abs() < slow.Distance-m.Nearest {
-			p.penalty, p.penalizedAt = max(p.penaltyAt(m.Now), by), m.Now
+			p.penalty.raise(m.Now, float64(by))
 		}
 	}
 }
 
-func (p *Peer) penaltyAt(now time.Duration) time.Duration {
-	if p.penalty == 0 {
-		return 0
-	}
-	return time.Duration(float64(p.penalty) * math.Exp(-float64(now-p.penalizedAt)/float64(penaltyMemory)))
+func (p *Peer) penaltyAt(now time.Duration) time.Duration { return time.Duration(p.penalty.now(now)) }
+
+// leeway returns how long the stream's large commands may keep a neighbor busy,
+// which is no fault of that neighbor.
+func (m *Machine) leeway(p *Peer) time.Duration {
+	return time.Duration(min(2*m.largest.now(m.Now)/float64(max(p.Status.Capacity, 1)), longestQuiet.Seconds()) * float64(time.Second))
 }

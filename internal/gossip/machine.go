@@ -13,8 +13,6 @@ const (
 	// pulseEvery is how often a node does its periodic work. A pulse rides on
 	// another event if it can, since a wake-up costs as much as a message.
 	pulseEvery = 50 * time.Millisecond
-	// rateMemory is how far back measured rates reach.
-	rateMemory = time.Second
 	// clockStart keeps View.Now well above 0, which can then mean "not yet".
 	clockStart = time.Hour
 )
@@ -42,8 +40,11 @@ type Machine struct {
 	// freshAt is when the head or the tick last moved.
 	freshAt time.Duration
 	// growth counts the stream's blocks, and intake the bytes that this node got.
-	growth, intake estimate.Rate
-	leaving        bool
+	growth estimate.Rate
+	intake steadyRate
+	// largest is the size of the largest block of late.
+	largest fading
+	leaving bool
 
 	neighborhood
 	cache   cache
@@ -63,7 +64,7 @@ func New(now time.Duration, config Config) *Machine {
 		View:    View{Now: clockStart, Name: nameOf(config.Address), Source: config.Source},
 		address: config.Address, policy: config.Policy, random: config.Rand, out: config.Actions,
 		wall: now, due: clockStart,
-		growth: estimate.Rate{Memory: 4 * rateMemory}, intake: estimate.Rate{Memory: rateMemory},
+		growth: estimate.Rate{Memory: 2 * time.Second}, intake: newSteadyRate(),
 		cache:  cache{blocks: map[uint64]*heldBlock{}},
 		source: source{loading: map[uint64]time.Duration{}},
 	}
@@ -138,7 +139,7 @@ func (m *Machine) pulse() {
 
 // tune asks the policy for its settings, and holds them to what is safe.
 func (m *Machine) tune() {
-	m.IntakeRate, m.Load = m.intake.PerSecond(m.Now), m.fed()
+	m.IntakeRate, m.Load = m.intake.perSecond(m.Now), m.fed()
 	if m.Source {
 		m.StreamRate = m.IntakeRate
 	}

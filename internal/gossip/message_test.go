@@ -93,7 +93,7 @@ func TestEnvelopesSurviveTheWire(t *testing.T) {
 // and the stream must go on.
 func FuzzMessages(f *testing.F) {
 	const most = 1<<63 - 1
-	far := gossip.Route{From: 1, Next: most, Fed: true, Delay: most, Queue: most, Path: make([]gossip.Name, 32)}
+	far := gossip.Route{From: 1, Next: most, Fed: true, Delay: most, Lag: most, Path: make([]gossip.Name, 32)}
 	subscribe := gossip.AppendMessage(nil, &gossip.Subscribe{ID: 1, Lane: 1, From: positionOf(1), Until: most, Credit: most, Limit: most})
 	for _, message := range append(everyMessage(),
 		&gossip.Status{Offers: []gossip.Offer{wholeStream()}, Share: 1000, Most: 1000},

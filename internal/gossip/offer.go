@@ -64,18 +64,19 @@ func (m *Machine) offers(most int) []Offer {
 }
 
 // coveringRoute returns the route that will soonest have the piece at a cursor.
-// The offers are as old as age, so those that are fed have moved on since.
-func (m *Machine) coveringRoute(offers []Offer, lane int, cursor Position, age time.Duration) (best Quote, ok bool) {
+// The stream has grown by so many blocks since the offers, and so have those that are fed.
+func (m *Machine) coveringRoute(offers []Offer, lane int, cursor Position, since uint64) (best Quote, ok bool) {
 	for i := range offers {
 		r := &offers[i][lane]
 		if cursor < r.From || (cursor.block() >= FirstRunNumber) != (r.Next.block() >= FirstRunNumber) {
 			continue
 		}
 		// Cursors move in steps of up to Lanes blocks.
-		behind := m.timeFor(cursor.block() - min(cursor.block(), r.Next.block()+2*Lanes))
+		next := r.Next.block() + 2*Lanes
 		if r.Fed {
-			behind = max(behind-age, 0)
+			next += since
 		}
+		behind := m.timeFor(cursor.block() - min(cursor.block(), next))
 		if behind <= maxBehind && (!ok || behind < best.Behind) {
 			best, ok = Quote{Route: *r, Behind: behind}, true
 		}
@@ -83,10 +84,15 @@ func (m *Machine) coveringRoute(offers []Offer, lane int, cursor Position, age t
 	return best, ok
 }
 
+// since returns about how many blocks the stream has grown by since a neighbor's Status.
+func (m *Machine) since(p *Peer) uint64 {
+	return max(m.head-p.statusHead, uint64((m.Now-p.statusAt).Seconds()*m.blockRate()))
+}
+
 // bestRoute is coveringRoute for a new child, to which a route is of use only if it
 // is fed, or has the piece already.
-func (m *Machine) bestRoute(offers []Offer, lane int, cursor Position, age time.Duration) (Quote, bool) {
-	q, ok := m.coveringRoute(offers, lane, cursor, age)
+func (m *Machine) bestRoute(offers []Offer, lane int, cursor Position, since uint64) (Quote, bool) {
+	q, ok := m.coveringRoute(offers, lane, cursor, since)
 	return q, ok && (q.Fed || q.Next.block() > firstIn(lane, cursor)) && len(q.Path) < maxDepth && !q.Closing
 }
 
@@ -153,7 +159,7 @@ func (m *Machine) onRefer(asker *Peer, refer *Refer) {
 	}
 	var choices []choice
 	for _, p := range m.Peers {
-		if q, ok := m.bestRoute(p.Status.Offers, refer.Lane, refer.From, m.Now-p.statusAt); ok && p != asker && !slices.Contains(q.Path, asker.Name) {
+		if q, ok := m.bestRoute(p.Status.Offers, refer.Lane, refer.From, m.since(p)); ok && p != asker && !slices.Contains(q.Path, asker.Name) {
 			choices = append(choices, choice{p, m.jitter(m.price(p.quote(q, refer.Lane, 1), 1) + 16*(p.Distance-asker.Distance).Abs())})
 		}
 	}

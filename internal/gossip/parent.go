@@ -111,11 +111,14 @@ func (m *Machine) waitsItsTurn(l *lane, p *Peer) bool {
 // margin returns by how much another parent must be cheaper. Prices are the noisier
 // the more the lanes wait.
 func (m *Machine) margin(l *lane) time.Duration {
+	if l.parent == nil || l.lost {
+		return 0
+	}
 	noise := 2 * burst
 	for i := range l.track.lanes {
 		noise = min(noise, l.track.lanes[i].lag.mean)
 	}
-	return m.tuning.Margin + noise
+	return m.tuning.Margin + max(noise, m.leeway(l.parent.peer)/2)
 }
 
 func (m *Machine) isLong(p *Peer) bool { return m.policy.Toll(&m.View, p) > longAbove }
@@ -163,7 +166,7 @@ func (m *Machine) candidates(l *lane, weight int) (best candidate, second time.D
 		if p.suspect || p.samples == 0 || p.refusedUntil[l.number] > m.Now || l.parent != nil && p == l.parent.peer {
 			continue
 		}
-		q, ok := m.bestRoute(p.Status.Offers, l.number, l.cursor, m.Now-p.statusAt)
+		q, ok := m.bestRoute(p.Status.Offers, l.number, l.cursor, m.since(p))
 		if !ok || slices.Contains(q.Path, m.Name) || l.lost && slices.Contains(q.Path, l.parent.peer.Name) {
 			continue
 		}
@@ -218,9 +221,12 @@ func (m *Machine) currentCost(l *lane, weight int) (cost time.Duration, dear boo
 // parentRoute returns the route by which a lane's parent feeds it.
 func (m *Machine) parentRoute(l *lane) Quote {
 	p := l.parent.peer
-	q, ok := m.coveringRoute(p.Status.Offers, l.number, l.cursor, m.Now-p.statusAt)
+	q, ok := m.coveringRoute(p.Status.Offers, l.number, l.cursor, m.since(p))
 	if !ok { // a Status has room for only a few tracks
 		q.Lag = burst
+	}
+	if l.movedAt > l.parent.since && l.movedAt > p.statusAt { // it has shown since that it is not behind
+		q.Behind = 0
 	}
 	return q
 }
@@ -374,21 +380,21 @@ func (m *Machine) follow(l *lane) {
 		return
 	}
 	p := up.peer
-	q, _ := m.coveringRoute(p.Status.Offers, l.number, l.cursor, m.Now-p.statusAt)
+	q, _ := m.coveringRoute(p.Status.Offers, l.number, l.cursor, m.since(p))
 	if slices.Contains(q.Path, m.Name) {
 		m.decide("left the parent "+p.Address, "the lane went round in a loop")
 		m.unsubscribe(l, func(s *subscription) bool { return s == up })
 		return
 	}
-	if q.Queue >= maxSpan { // the parent is about to go
+	if q.Closing { // the parent is about to go
 		l.reviewAt = min(l.reviewAt, m.Now+m.jitter(pulseEvery))
 	}
 	t := l.track
-	lag := min(max(l.lag.owed, min(l.lag.mean, burst), m.stall(l)), maxLag)
+	lag := min(max(l.lag.owed-m.leeway(p), min(l.lag.mean, burst), m.stall(l)), maxLag)
 	if 2*l.aheadBytes*Lanes > t.aheadBytes && t.base < t.frontier && m.Now-t.currentAt < aheadFor {
 		lag = max(lag, 2*burst) // a slow reader is about to hold the track up
 	}
-	if l.debt.owed > burst/2 && m.choked(t) {
+	if l.debt.owed-m.leeway(p) > burst/2 && m.choked(t) {
 		lag = max(lag, min(4*l.debt.owed, maxLag)) // it will only get worse, and no move here can mend it
 	}
 	r := Route{

@@ -41,6 +41,8 @@ type link struct {
 	heardAt time.Duration
 	// Its latest Status came at statusAt, which was statusWall on the driver's clock.
 	statusAt, statusWall time.Duration
+	// statusHead was this node's head then.
+	statusHead uint64
 	// beatAt is when it is next sent one.
 	beatAt                      time.Duration
 	owed, toldWanted, toldUnfed bool
@@ -56,8 +58,8 @@ type link struct {
 	// With probe, the next Status asks. suspect says that the answer is overdue.
 	probedAt       time.Duration
 	probe, suspect bool
-	// penalty is added to its price, as of penalizedAt, for having served badly.
-	penalty, penalizedAt time.Duration
+	// penalty is added to its price for having served badly, in nanoseconds.
+	penalty fading
 	// refusedUntil is when it may be asked again after a refusal.
 	refusedUntil [Lanes]time.Duration
 	// referring says that it was sent a Refer and may answer.
@@ -176,6 +178,7 @@ func (m *Machine) onStatus(p *Peer, s *Status) {
 		p.contacts = nil
 	}
 	p.Status, p.WantedByPeer, p.statusAt, p.statusWall = *s, s.Wanted, m.Now, m.wall
+	p.statusHead = m.head
 	p.tickStamp = max(p.tickStamp, s.TickStamp)
 	if s.Probe || p.samples < greetings {
 		m.tell(p)

@@ -44,7 +44,7 @@ func (m *Machine) Publish(now time.Duration, block Block) {
 	m.begin(now)
 	m.learnHead(block[0].Number)
 	for _, piece := range block {
-		m.intake.Add(m.Now, float64(piece.Size))
+		m.intake.add(m.Now, float64(piece.Size))
 		if h := m.keep(piece, m.wall); h != nil {
 			m.flood(h, nil)
 		} else {

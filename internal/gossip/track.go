@@ -195,8 +195,11 @@ func (m *Machine) take(from *Peer, envelope Envelope, queue time.Duration, piece
 	if h == nil {
 		return false
 	}
+	if piece.Parts > 1 && piece.Part == 0 {
+		m.largest.raise(m.Now, float64(piece.Size*piece.Parts))
+	}
 	h.age = min(envelope.Age+queue, maxSpan)
-	m.intake.Add(m.Now, float64(piece.Size))
+	m.intake.add(m.Now, float64(piece.Size))
 	m.flood(h, from)
 	for _, t := range m.tracks {
 		m.advance(t)

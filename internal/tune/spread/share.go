@@ -59,24 +59,30 @@ type uplink struct {
 	carried estimate.Rate
 	// noise is how much round trips vary. No shorter time can be measured.
 	noise time.Duration
+	// fillers counts those that have come back since the estimate last leapt.
+	fillers int
 	// sampledAt is when it last got a sample, or asked for a filler to get one.
 	sampledAt, filledAt time.Duration
 }
 
 func (u *uplink) add(now time.Duration, d gossip.Delivery) {
 	u.carried.Add(now, float64(d.Bytes))
-	// What took no longer than the noise shows only that the uplink is at least so fast.
+	if !d.Subscribed {
+		u.fillers++
+	}
 	doubt := u.noise + d.Doubt
 	rate := float64(d.AheadBytes) / max(d.Took, doubt).Seconds()
-	if sure := d.Took > 2*doubt || d.AheadBytes >= gossip.MaxFillerBytes/2 && d.Doubt < 2*u.noise; !sure {
-		if rate < u.capacity {
-			return
-		}
-		if rate = min(rate, 8*u.capacity); !d.Subscribed {
-			u.samples = nil
-		}
+	switch {
+	case d.AheadBytes >= gossip.MaxFillerBytes/2 && d.Doubt < 2*u.noise:
+		u.sampledAt = now
+	case d.Took > 2*doubt:
+	case rate < u.capacity: // it took no longer than the noise, so nothing speaks against the estimate
+		rate = u.capacity
+	case d.Subscribed:
+	default: // the uplink is at least so fast, and a larger filler will tell more
+		u.samples, u.fillers, rate = nil, 0, min(rate, 8*u.capacity)
 	}
-	u.samples, u.sampledAt = append(u.samples[max(len(u.samples)+1-maxSamples, 0):], sample{now, rate}), now
+	u.samples = append(u.samples[max(len(u.samples)+1-maxSamples, 0):], sample{now, rate})
 }
 
 func (u *uplink) tune(v *gossip.View, t *gossip.Tuning) {
@@ -104,7 +110,7 @@ func (u *uplink) tune(v *gossip.View, t *gossip.Tuning) {
 
 	bytes := min(max(u.capacity*max(fillFor, 4*u.noise).Seconds(), leastFillerBytes), gossip.MaxFillerBytes)
 	every := time.Duration(min(bytes/max(fillerShare*v.IntakeRate, 1), fillEvery.Seconds()) * float64(time.Second))
-	if len(u.samples) < leastSamples {
+	if u.fillers < leastSamples {
 		every = 0
 	}
 	// Slow children look like a slow uplink, until a filler has gone to somebody else.
