@@ -36,6 +36,9 @@ func (m *Machine) tendLane(l *lane) {
 	// A review of a working parent can wait for the next event.
 	if needy := l.parent == nil || l.lost || l.dueAt > 0 && l.probes > 0; l.asked == nil && (needy && m.reached(l.reviewAt) || l.reviewAt <= m.Now) {
 		l.reviewAt = m.Now + m.jitter(m.tuning.Review)
+		if l.lag.owed > burst {
+			l.reviewAt = min(l.reviewAt, m.Now+m.jitter(burst))
+		}
 		if needy {
 			l.reviewAt = min(l.reviewAt, m.Now+m.jitter(pulseEvery))
 		}
@@ -137,21 +140,31 @@ func (m *Machine) handOver(child *Peer) (lanes uint32) {
 
 // nameHeir keeps a lane's heir up to date.
 func (m *Machine) nameHeir(l *lane) {
-	slow := l.route.Gateway && l.parent != nil && l.route.Lag-m.parentRoute(l).Lag > 2*burst
-	if !slow {
+	if !l.route.Gateway || l.parent == nil || l.route.Lag-m.parentRoute(l).Lag < 2*burst && m.Load <= m.tuning.Most {
 		l.heir = nil
 		return
 	}
 	if l.heir != nil && m.Now-l.heirAt < longestQuiet {
 		return
 	}
+	// A node that is only short of uplink gives way to a much stronger one.
 	var best float64
+	least := 0
+	if l.route.Lag-m.parentRoute(l).Lag < 2*burst {
+		least = m.tuning.Capacity
+	}
+	was := l.heir
+	l.heir = nil
 	for _, f := range m.uplink.feeds {
-		if merit := float64(f.child.Status.Share) * m.random.Float64() / float64(burst+f.waited+f.child.Window.Standing()); l.feeds(f) && merit >= best {
+		if merit := float64(f.child.Status.Share) * m.random.Float64() / float64(burst+f.waited+f.child.Window.Standing()); l.feeds(f) && merit >= best && f.child.Status.Capacity/2 >= least {
 			l.heir, l.heirAt, best = f.child, m.Now, merit
 		}
 	}
-	m.tellChildren()
+	for _, p := range [...]*Peer{was, l.heir} {
+		if p != nil && m.conns[p.conn] == p {
+			m.tell(p)
+		}
+	}
 }
 
 func (m *Machine) weight(l *lane) int {
@@ -394,8 +407,8 @@ func (m *Machine) follow(l *lane) {
 	if 2*l.aheadBytes*Lanes > t.aheadBytes && t.base < t.frontier && m.Now-t.currentAt < aheadFor {
 		lag = max(lag, 2*burst) // a slow reader is about to hold the track up
 	}
-	if l.debt.owed-m.leeway(p) > burst/2 && m.choked(t) {
-		lag = max(lag, min(4*l.debt.owed, maxLag)) // it will only get worse, and no move here can mend it
+	if owed := l.lag.owed - m.leeway(p); owed > burst/2 && m.choked(t) {
+		lag = max(lag, min(4*owed, maxLag)) // it will only get worse, and no move here can mend it
 	}
 	r := Route{
 		Fed:  (q.Fed || q.Next.block() > firstIn(l.number, l.cursor)) && (up != l.parent || !m.stuck(l)),

@@ -184,7 +184,7 @@ func (m *Machine) onStatus(p *Peer, s *Status) {
 		m.tell(p)
 	}
 	for l := range m.allLanes {
-		if l.parent == nil || l.lost {
+		if l.parent == nil || l.lost || l.parent.peer == p && s.HandOver>>l.number&1 == 1 {
 			l.reviewAt = min(l.reviewAt, m.Now)
 		}
 		if l.parent != nil && l.parent.peer == p {

@@ -32,8 +32,8 @@ const (
 	overloadCharge = 3 * time.Second
 	// A parent's lag counts in full while it is small, and never for more than lagCharge.
 	lagCharge = 2500 * time.Millisecond
-	// Outside its home lane, a parent counts as loaded by awayLoad more.
-	awayLoad = 1
+	// Outside its home lane, a parent adds awayCharge times loadCharge.
+	awayCharge = 1
 	// A link whose round trip exceeds its ends' shortest by tollScale pays tollStep.
 	// The toll goes by the square below that, and by the logarithm above.
 	tollScale = 10 * time.Millisecond
@@ -50,18 +50,22 @@ func (*Policy) Price(q gossip.Quote, weight int) time.Duration {
 }
 
 func chargeForLoad(q gossip.Quote) float64 {
-	load := float64(q.Load) / float64(max(q.Share, 1))
-	if q.Away {
-		load = max(load, freeLoad) + awayLoad
-	}
-	over := max(load-freeLoad, 0)
-	charge := over * over
-	if over > 1 {
-		charge = 1 + math.Log(over)
-	}
 	// The less a fair share leaves to spare, the more evenly the load must be spread.
 	fullness := min(float64(q.Share)/float64(max(q.Most, 1)), 1)
-	return charge * float64(loadCharge) * (1 + fullStiffness*math.Pow(fullness, 4))
+	load := float64(q.Load) / float64(max(q.Share, 1))
+	charge := loadCurve(load) * (1 + fullStiffness*math.Pow(fullness, 4))
+	if q.Away {
+		charge += awayCharge
+	}
+	return charge * float64(loadCharge)
+}
+
+func loadCurve(load float64) float64 {
+	over := max(load-freeLoad, 0)
+	if over > 1 {
+		return 1 + math.Log(over)
+	}
+	return over * over
 }
 
 func chargeForOverload(q gossip.Quote) float64 {
