@@ -132,13 +132,15 @@ func (c *Client) fill(l *link, r *v1.PipelineRequest) (linger time.Duration, ok 
 		r.RecallFrom = c.window.base
 	}
 	l.ping, l.withdraw, l.register, l.recall = false, false, false, false
-	if inUse && c.resumed.probing && len(c.window.commands) > 0 {
+	switch {
+	case !inUse:
+	case c.resumed.probing && len(c.window.commands) > 0:
 		c.resumed.probing = false
 		c.resumed.probe.Fill(r)
-	} else if inUse && c.doubt.probe != 0 && !c.doubt.sent {
+	case c.doubt.probe != 0 && !c.doubt.sent:
 		c.doubt.sent = true
 		c.doubt.probe.Fill(r)
-	} else if inUse && c.id != 0 && !c.resuming() {
+	case c.id != 0 && !c.resuming():
 		var more bool
 		if r.Commands, more = c.window.attempt(r.Commands); len(r.Commands) > 0 && !more {
 			linger = c.linger
