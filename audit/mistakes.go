@@ -97,7 +97,9 @@ func (n *nemesis) startOver(ctx context.Context) ([]string, error) {
 	n.each(n.cores, n.copyDisk)
 	n.start(n.cores...)
 	stored := w.positionAfter(w.submitOne())
-	for _, redo := range []func(string) error{n.swapDisk, n.restoreOne, n.restoreOne, n.formatOne} {
+	// A core that has not rebooted knows by its mark that the copy is old, and waits for a restore.
+	putBack := func(core string) error { return errors.Join(n.swapDisk(core), os.RemoveAll(n.markFile(core))) }
+	for _, redo := range []func(string) error{putBack, n.restoreOne, n.restoreOne, n.formatOne} {
 		n.stop(syscall.SIGKILL, n.cores...)
 		n.each(n.cores, redo)
 		n.rebootSome(n.cores)

@@ -309,6 +309,7 @@ func TestRetentionStopsAtTheSnapshotAndSaysSo(t *testing.T) {
 	client := c.dial()
 	for range 4 { // Each start begins a segment.
 		c.submitApart(client, 2)
+		c.backUp() // A block that was delivered may not be in the log yet, and would be cut again into the next segment.
 		restart(store.Retention{}, false)
 	}
 	c.publish(client, 3, []byte("state"))
