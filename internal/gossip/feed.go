@@ -35,8 +35,8 @@ type feed struct {
 	// idle says that its next piece is not here, and advertised that the child was
 	// told of it.
 	idle, advertised bool
-	// foundAt is when its next piece was first found here, or 0.
-	foundAt time.Duration
+	// found says that its next piece has been here.
+	found bool
 }
 
 // uplink is the parent's side of a node.
@@ -200,7 +200,7 @@ func (m *Machine) ready(f *feed) *held {
 		}
 		return nil
 	}
-	f.foundAt = cmp.Or(f.foundAt, m.Now)
+	f.found = true
 	if f.waited = m.wall - h.since; f.sent < f.pulled || m.policy.Push(&m.View, p, Need{Subscribed: true, Waited: f.waited}) {
 		return h
 	}
@@ -213,7 +213,7 @@ func (m *Machine) ready(f *feed) *held {
 
 func (m *Machine) push(f *feed, h *held) {
 	m.uplink.turns++
-	f.cursor, f.sent, f.turn, f.foundAt = h.after(), f.sent+int64(h.cost()), m.uplink.turns, 0
+	f.cursor, f.sent, f.turn, f.found = h.after(), f.sent+int64(h.cost()), m.uplink.turns, false
 	m.sendPiece(f.child, f.id, h)
 	if m.Source && f.waited > 0 {
 		m.load(f)

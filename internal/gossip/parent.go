@@ -348,6 +348,9 @@ func (m *Machine) leaveParent(l *lane) {
 	} else if own > m.tuning.Margin {
 		why = "it was too slow"
 		m.penalize(p, own)
+	} else if l.dueAt > 0 && m.Now-l.dueAt > behindAfter { // or the lane would go round those that all wait
+		why = "it had nothing to send"
+		m.penalize(p, m.overdue(l))
 	}
 	common := l.track.commonDebt()
 	l.debt = debt{owed: common}
@@ -405,7 +408,7 @@ func (m *Machine) follow(l *lane) {
 	t := l.track
 	lag := min(max(l.lag.owed-m.leeway(p), min(l.lag.mean, burst), m.stall(l)), maxLag)
 	if 2*l.aheadBytes*Lanes > t.aheadBytes && t.base < t.frontier && m.Now-t.currentAt < aheadFor {
-		lag = max(lag, 2*burst) // a slow reader is about to hold the track up
+		lag = maxLag // a slow reader is about to hold the track up
 	}
 	if owed := l.lag.owed - m.leeway(p); owed > burst/2 && m.choked(t) {
 		lag = max(lag, min(4*owed, maxLag)) // it will only get worse, and no move here can mend it

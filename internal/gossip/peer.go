@@ -62,6 +62,8 @@ type link struct {
 	penalty fading
 	// refusedUntil is when it may be asked again after a refusal.
 	refusedUntil [Lanes]time.Duration
+	// reloadAt is when a source may next load an evicted piece again for it.
+	reloadAt time.Duration
 	// referring says that it was sent a Refer and may answer.
 	referring bool
 

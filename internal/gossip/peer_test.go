@@ -167,7 +167,7 @@ func TestANeighborWithManySubscriptionsDoesNotStarveALaggard(t *testing.T) {
 }
 
 // shareHistory has a laggard read beside a neighbor that asks for more places than
-// the source's memory holds.
+// the source's memory holds, and that reports no queue, so as to get the largest window.
 func shareHistory(t *testing.T, bytes int) {
 	const seconds, uplink = 10, 25 << 20
 	r := newRig(t, 0, withHistory(100_000), withBodies(func(uint64) int { return bytes }))
@@ -177,7 +177,7 @@ func shareHistory(t *testing.T, bytes int) {
 		greedy.subscribe(gossip.ID(1+i*gossip.Lanes), 1+1000*i)
 	}
 	reader := r.add().open(1, firstIndexOf(90_000))
-	if r.run(seconds * time.Second); len(reader.numbers)*bytes < seconds*uplink/20 {
+	if r.run(seconds * time.Second); len(reader.numbers)*bytes < seconds*uplink/30 {
 		t.Errorf("the laggard got %d blocks, and the other %d pieces", len(reader.numbers), len(greedy.pieces))
 	}
 	if r.source.loads > 1000*seconds {

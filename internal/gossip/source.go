@@ -12,9 +12,9 @@ const (
 	// and allReadAhead how many for all children together.
 	readAhead    = 4
 	allReadAhead = MaxHeldBytes / 2 / stream.MaxPieceBytes
-	// reloadAfter is how soon a piece that was evicted before its feed's turn came is
-	// loaded again. The log would otherwise be read in circles when memory is short.
-	reloadAfter = 500 * time.Millisecond
+	// reloadEvery is how often a child may have a piece loaded again that was evicted before
+	// its turn came. The log would otherwise be read in circles when memory is short.
+	reloadEvery = pulseEvery
 	// maxLoads bounds the blocks that are being read, and maxFinds the indexes
 	// that are being looked up.
 	maxLoads = 64
@@ -76,10 +76,12 @@ func (m *Machine) SetLive(now time.Duration, live bool) {
 
 // load reads what a feed needs next from the log.
 func (m *Machine) load(f *feed) {
-	if m.Now < f.foundAt+reloadAfter {
-		return
+	if f.found {
+		if m.Now < f.child.reloadAt {
+			return
+		}
+		f.found, f.child.reloadAt = false, m.Now+reloadEvery
 	}
-	f.foundAt = 0
 	last := f.until - 1
 	if f.cursor.block() < FirstRunNumber {
 		last = min(last, m.source.archive.Last)

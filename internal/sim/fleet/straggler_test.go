@@ -31,8 +31,9 @@ load: {clients: 1, sizes: [{bytes: 1024, share: 1}], rate: [{at: 0s, per_s: 4000
 // The busiest relay's line or host is cut down to a share of what the stream needs:
 // its bytes, or the processor time of a receiver that does not relay.
 func TestAReceiverThatIsTooSlowGetsWhatItCanCarryAndHoldsUpNobody(t *testing.T) {
-	for _, resource := range []Resource{Lines, Processors} {
-		for i, share := range []float64{0.25, 0.5, 0.9} {
+	// On a much smaller host, timers and heartbeats alone take over a tenth.
+	for resource, shares := range map[Resource][]float64{Lines: {0.25, 0.5, 0.9}, Processors: {0.5, 0.9}} {
+		for i, share := range shares {
 			t.Run(fmt.Sprint(resource, "/", share), func(t *testing.T) {
 				t.Parallel()
 				s, err := scenario.Parse(fmt.Appendf(nil, stragglerScenario, 1+i))
@@ -63,7 +64,7 @@ func TestAReceiverThatIsTooSlowGetsWhatItCanCarryAndHoldsUpNobody(t *testing.T) 
 				before, began := f.blockBytesRead(slow), f.Now()
 				f.runUntil(f.stop)
 				used := (f.blockBytesRead(slow) - before) / (f.Now() - began).Seconds() / (share * rate)
-				if t.Log(used, slow.life.Counters()); used < 0.9 || len(f.violations) > 0 {
+				if used < 0.9 || len(f.violations) > 0 {
 					t.Errorf("it got %.0f%% of what it can carry; %v", 100*used, f.violations)
 				}
 				for _, n := range receivers {

@@ -42,7 +42,7 @@ func (p *Policy) Push(v *gossip.View, to *gossip.Peer, need gossip.Need) bool {
 			window = max(window, freshWindowBytes)
 		}
 	}
-	return to.UnackedBytes < window || to.UnackedPieces < to.Children
+	return to.UnackedBytes < window || to.UnackedPieces < min(to.Children, gossip.Lanes)
 }
 
 func adjustWindow(v *gossip.View, to *gossip.Peer, d gossip.Delivery) {
@@ -51,7 +51,7 @@ func adjustWindow(v *gossip.View, to *gossip.Peer, d gossip.Delivery) {
 		target = historyQueue
 	}
 	// A piece is not in its own way, however long it takes on a slow line.
-	d.Queue = max(d.Queue-time.Duration(float64(d.RoundTrip)*float64(d.LastBytes)/float64(d.FlightBytes)), 0)
+	target += time.Duration(float64(d.RoundTrip) * float64(d.LastBytes) / float64(d.FlightBytes))
 	if d.Subscribed {
 		to.Window.Acked(v.Now, d.Sample, target)
 	}

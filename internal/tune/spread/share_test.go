@@ -1,0 +1,108 @@
+package spread_test
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"tidewater.example/tidewater/internal/gossip"
+	"tidewater.example/tidewater/internal/tune/spread"
+)
+
+// typicalUplink is that of a relay's neighbors, in bytes a second.
+const typicalUplink = 20e6
+
+// relay is a node among neighbors that each feed a fair share. It has no children, so
+// it learns of its uplink by its fillers alone.
+type relay struct {
+	policy *spread.Policy
+	view   gossip.View
+	random *rand.Rand
+	// fillerBytes counts what it has sent, and changes how often its share moved.
+	fillerBytes, changes int
+	tuning               gossip.Tuning
+}
+
+func newRelay(streamRate float64) *relay {
+	r := &relay{policy: spread.New(), random: rand.New(rand.NewPCG(1, 2))}
+	r.view = gossip.View{Now: time.Hour, Nearest: time.Millisecond, IntakeRate: streamRate, StreamRate: streamRate}
+	for range 12 {
+		p := &gossip.Peer{Status: gossip.Status{Capacity: typicalUplink, Load: 100 * gossip.Lanes}}
+		p.Distance = time.Millisecond
+		p.RoundTrips.Add(p.Distance)
+		r.view.Peers = append(r.view.Peers, p)
+	}
+	return r
+}
+
+// run lets time pass with an uplink of so many bytes a second, each timing of
+// which is off by up to a tenth. It returns the share, in lanes.
+func (r *relay) run(uplink float64, d time.Duration) float64 {
+	for end := r.view.Now + d; r.view.Now < end; r.view.Now += 50 * time.Millisecond {
+		before := r.tuning.Share
+		if r.tuning = r.policy.Tune(&r.view); r.tuning.Share != before {
+			r.changes++
+		}
+		if bytes := r.tuning.FillerBytes; bytes > 0 {
+			took := time.Duration(float64(bytes) / uplink * (0.9 + 0.2*r.random.Float64()) * float64(time.Second))
+			r.policy.Acked(&r.view, r.view.Peers[0], gossip.Delivery{Took: took, AheadBytes: bytes, Bytes: bytes})
+			r.fillerBytes += bytes
+		}
+	}
+	return float64(r.tuning.Share) / 100
+}
+
+func about(got, want float64) bool { return got > want/1.5 && got < want*1.5 }
+
+func TestTheShareGoesByTheUplinkAndNotByTheStreamsRate(t *testing.T) {
+	for _, times := range []float64{0.1, 1, 4} {
+		for _, streamRate := range []float64{1e4, 1e6} {
+			r := newRelay(streamRate)
+			share := r.run(times*typicalUplink, 3*time.Second)
+			if !about(share, times*gossip.Lanes) || !about(float64(r.tuning.Capacity), times*typicalUplink) {
+				t.Errorf("with %v times the typical uplink, at %.0f bytes a second: %+v", times, streamRate, r.tuning)
+			}
+		}
+	}
+}
+
+func TestANodeNeverSaysThatItCanFeedMuchMoreThanItsUplinkCarries(t *testing.T) {
+	for _, streamRate := range []float64{1e6, 1e7, 4e7} {
+		r := newRelay(streamRate)
+		r.run(typicalUplink, 3*time.Second)
+		if most, fits := float64(r.tuning.Most)/100, typicalUplink/streamRate*gossip.Lanes; most > 1.1*fits || most < fits/2 {
+			t.Errorf("it says %.1f lanes, where %.1f fit", most, fits)
+		}
+	}
+}
+
+func TestASourceKeepsHalfOfItsUplinkForAgreementAndHistory(t *testing.T) {
+	const streamRate = typicalUplink / 2
+	r := newRelay(streamRate)
+	r.view.Source = true
+	if share := r.run(typicalUplink, 3*time.Second); share == 0 || share*streamRate/gossip.Lanes > typicalUplink/2 {
+		t.Errorf("its share is %.1f lanes", share)
+	}
+}
+
+func TestTheShareIsBoundedHoweverWideTheUplink(t *testing.T) {
+	wide, wider := newRelay(1e6).run(20*typicalUplink, 3*time.Second), newRelay(1e6).run(1000*typicalUplink, 3*time.Second)
+	if wide <= gossip.Lanes || !about(wider, wide) {
+		t.Errorf("the shares are %.1f and %.1f lanes", wide, wider)
+	}
+}
+
+func TestTheShareSettlesCheaplyAndFollowsARealChange(t *testing.T) {
+	const streamRate, seconds = 1e7, 120
+	r := newRelay(streamRate)
+	r.run(4*typicalUplink, 3*time.Second)
+	r.changes, r.fillerBytes = 0, 0
+	if r.run(4*typicalUplink, seconds*time.Second); r.changes > 0 || r.fillerBytes > streamRate*seconds/50 {
+		t.Errorf("noise moved it %d times, and measuring took %d bytes", r.changes, r.fillerBytes)
+	}
+	for _, times := range []float64{0.2, 4} {
+		if share := r.run(times*typicalUplink, 10*time.Second); !about(share, times*gossip.Lanes) {
+			t.Errorf("with %v times the typical uplink, it is %.1f lanes", times, share)
+		}
+	}
+}
