@@ -15,7 +15,7 @@ const stragglerScenario = `
 name: straggler
 seed: %d
 warmup: 2s
-duration: 24s
+duration: 44s # long against the 2 s of pieces that a lane may fetch ahead
 regions: {east: {cores: 3, receivers: 8}, west: {cores: 0, receivers: 8}}
 links:
   - {between: [east, east], rtt: 4ms}
