@@ -121,7 +121,7 @@ const (
 	Commit
 	// Trail is the time for which a batch of Bytes, pushed by Peer, was known and missing.
 	Trail
-	// Transit is View.Now less Peer's clock, from the sending of a payload to
+	// Transit is View.Now less Peer's clock, from the sending of a payload of Bytes to
 	// its arrival. Only the differences between such samples mean anything.
 	Transit
 	// Sync is the time that a vote or a promise took to reach the disk.

@@ -70,7 +70,7 @@ func (n *Node) push(batch record.Batch, tree Tree) {
 }
 
 func (n *Node) receiveBatch(from record.Core, m Batch) {
-	n.observe(Sample{Kind: Transit, Peer: from, Time: n.view.Now - m.SentAt})
+	n.observe(Sample{Kind: Transit, Peer: from, Time: n.view.Now - m.SentAt, Bytes: len(m.Entries)})
 	if n.push(m.Batch, m.Tree); n.pool.holds(m.ID) {
 		return
 	}

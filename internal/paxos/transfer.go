@@ -50,7 +50,7 @@ func (n *Node) moveCursor() {
 func blockCost(b stream.Block) int { return len(b.Body) + recordCostBytes }
 
 func (n *Node) receiveBlock(from record.Core, m Block) {
-	n.observe(Sample{Kind: Transit, Peer: from, Time: n.view.Now - m.SentAt, FlightBytes: m.FlightBytes})
+	n.observe(Sample{Kind: Transit, Peer: from, Time: n.view.Now - m.SentAt, Bytes: len(m.Body), FlightBytes: m.FlightBytes})
 	if m.Number > n.seq.Last().Number && m.Epoch == n.me.Epoch.Number {
 		n.transfer.keep(m.Block)
 	}
@@ -96,7 +96,7 @@ func (n *Node) installBlocks() {
 
 func (n *Node) receiveBase(from record.Core, m Base) {
 	t := &n.transfer
-	n.observe(Sample{Kind: Transit, Peer: from, Time: n.view.Now - m.SentAt})
+	n.observe(Sample{Kind: Transit, Peer: from, Time: n.view.Now - m.SentAt, Bytes: len(m.Piece)})
 	if m.Offset == 0 {
 		t.base = record.Rebase{Header: m.Header}
 	}

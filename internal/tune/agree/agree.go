@@ -67,12 +67,12 @@ func New() *Tuner {
 
 // Observe implements paxos.Policy.
 func (t *Tuner) Observe(v *paxos.View, s paxos.Sample) {
-	transit := s.Time
-	s.Time = min(s.Time, stream.Promise) // anything longer is an outage or a jump of the clock
+	if s.Kind != paxos.Transit {
+		s.Time = min(s.Time, stream.Promise) // anything longer is an outage or a jump of the clock
+	}
 	switch s.Kind {
 	case paxos.Transit:
-		queue := t.inlets[s.Peer].arrived(v, s.Peer, transit)
-		if v.Me().Opinion.Parent.Has(s.Peer) {
+		if queue, ok := t.inlets[s.Peer].arrived(v, s); ok && v.Me().Opinion.Parent.Has(s.Peer) {
 			t.catchUp.arrived(v.Now, flow.Sample{FlightBytes: s.FlightBytes, Queue: queue, RoundTrip: t.links[s.Peer].roundTrips.Quantile(0)})
 		}
 	case paxos.Gap:

@@ -34,6 +34,7 @@ type catchUp struct {
 	// parent is this core itself while it has none, and so pulls slots.
 	parent record.Core
 	window flow.Window
+	filled bool
 	// progressAt is when the parent was chosen or sent a piece of a checkpoint, or lastBlock rose.
 	progressAt time.Duration
 	lastBlock  uint64
@@ -46,12 +47,18 @@ type catchUp struct {
 }
 
 // arrived takes a payload from the parent. A block is progress only once it is installed.
+//
+// Once the window has filled the link it grows by an eighth in a round trip, not twofold.
+// Each overshoot makes the other windows on the link shrink too, and gossip's carry the live stream.
 func (u *catchUp) arrived(now time.Duration, s flow.Sample) {
-	if s.FlightBytes > 0 {
-		u.window.Acked(now, s, cursorQueue)
-	} else {
+	if s.FlightBytes == 0 {
 		u.progressAt = now
+		return
 	}
+	if u.filled = u.filled || u.window.Standing() > cursorQueue; u.filled {
+		s.Queue = max(s.Queue, cursorQueue-cursorQueue/slowGrowth)
+	}
+	u.window.Acked(now, s, cursorQueue)
 }
 
 // firstWindow returns the window to start with. It is there to leave room for the live
@@ -102,7 +109,8 @@ func (u *catchUp) choose(v *paxos.View, alive paxos.Set, cost func(record.Core) 
 	useless := u.failed.Has(u.parent) || descends(v, u.parent) || p.Opinion.Late && p.Opinion.Parent == 0 && !candidates.Has(u.parent)
 	nearer := best != v.Self && trips[best] > 0 && 2*trips[best]+negligible < trips[u.parent]
 	if (useless || nearer) && best != u.parent || u.progressAt == 0 {
-		u.parent, u.window, u.progressAt, u.leastLag = best, firstWindow(v, best), v.Now, v.Lag
+		u.parent, u.progressAt, u.leastLag = best, v.Now, v.Lag
+		u.window, u.filled = firstWindow(v, best), false
 	}
 }
 

@@ -29,26 +29,32 @@ const (
 // slowly. That settles because a try that makes a queue is not repeated for far longer.
 type inlet struct {
 	// run is the sender's, whose clock the transits go by.
-	run   record.Run
-	queue flow.Queue
+	run       record.Run
+	queue     flow.Queue
+	meanBytes int
 	// peak was the price at peakAt.
 	peak, peakAt time.Duration
 }
 
-// arrived returns the queue that a payload met.
-func (l *inlet) arrived(v *paxos.View, from record.Core, transit time.Duration) time.Duration {
-	if run := v.Peers[from].Run; run != l.run {
+// arrived returns the queue that a payload met, and whether that is the link's. A router
+// that is fair to each connection lets small payloads pass, so only the larger ones count.
+func (l *inlet) arrived(v *paxos.View, s paxos.Sample) (time.Duration, bool) {
+	const sizeMemory = 16
+	if run := v.Peers[s.Peer].Run; run != l.run {
 		l.run, l.queue = run, flow.Queue{}
 	}
+	if l.meanBytes += (s.Bytes - l.meanBytes) / sizeMemory; s.Bytes < l.meanBytes*3/4 {
+		return 0, false
+	}
 	memory := routeMemory
-	if v.Me().Opinion.Parent.Has(from) {
+	if v.Me().Opinion.Parent.Has(s.Peer) {
 		memory = cursorMemory
 	}
-	met := l.queue.Add(v.Now, transit, v.Me().Opinion.RoundTrip[from], memory)
+	met := l.queue.Add(v.Now, s.Time, v.Me().Opinion.RoundTrip[s.Peer], memory)
 	if standing, _ := l.recent(v.Now); standing >= max(l.price(v.Now), leastPrice) {
 		l.peak, l.peakAt = min(standing, mostPrice), v.Now
 	}
-	return met
+	return met, true
 }
 
 // recent returns the standing queue and the longest recent one. Anything above half

@@ -62,3 +62,18 @@ func TestOnlyPricesNearbyAreTheUplinksFault(t *testing.T) {
 		}
 	}
 }
+
+func TestSmallPayloadsThatPassAQueueDoNotHideIt(t *testing.T) {
+	s := newScene(6, 3, 1)
+	for i := range 200 {
+		sample := paxos.Sample{Kind: paxos.Transit, Peer: 3, Bytes: 1000}
+		if i%2 == 0 {
+			sample.Time, sample.Bytes = time.Duration(i/100)*50*ms, 10_000
+		}
+		s.Observe(&s.view, sample)
+		s.run(2*ms, nil)
+	}
+	if price := s.plan.Opinion.Price[3]; price < 40*ms {
+		t.Errorf("the price is %v", price)
+	}
+}
