@@ -16,7 +16,7 @@ also play a neighbor. All times are simulated.
 | Neighbors whose readers of a run crawl | A quick reader took 6 s, and after a retuning never ended | That a stall ends with a move. Each move reset it, so the lane went round parents that all waited. One that is left after a second with nothing sent is now penalized: 2 s |
 | The applications on all relays stall | A live reader below them waited 1.96 s | That a lag of 300 ms drives children off. A relay that is about to be held up now tells of the greatest lag: 0.87 s |
 | History on a long, thin link | A standing queue of 200 ms | A piece's own time was taken off the queue. That often left 0, which doubles the window. It is now added to the target: 22 to 60 ms |
-| A receiver's own line or host is too slow | 30 to 55 moves in 20 s, and 80 to 96% of what it could carry | Its lanes drift apart, and the parent of the last was blamed. No move is made while all parents' pieces meet a queue: 94 to 98%, but 88% on a quarter of the processor time, where heartbeats weigh more |
+| A receiver's own line or host is too slow | 30 to 55 moves in 20 s, and 80 to 96% of what it could carry | Its lanes drift apart, and the parent of the last was blamed. No move is made while all parents' pieces meet a queue: 90 to 98% over 20 runs of 36 s, one of them just under. Over 16 s it was from 87%, as its lanes fill their read-ahead. It is 88% on a quarter of the processor time, where heartbeats weigh more |
 
 Turns by child and lane (be139fc) gave that laggard half while history waited for the uplink. They went when the windows alone came to
 share it. A wait of 500 ms for each feed whose piece was evicted also hit the laggard, which then got 4%.
