@@ -28,12 +28,14 @@ func (n *Node) measureLag() {
 	for c := range n.view.All.All() {
 		head = max(head, n.view.Peers[c].Applied)
 	}
-	// Only a sure majority can tell that the stream has stood still.
+	// Only a sure majority can tell where the stream is now.
 	witnesses := (n.view.All &^ n.me.Opinion.Gone).Where(func(c record.Core) bool { return n.view.Peers[c].Sure })
-	if last := n.lag[len(n.lag)-1].slot; head > last || witnesses.Len() >= n.view.Majority() {
-		n.lag.add(mark{max(head, last), n.view.Now})
+	if witnesses.Len() >= n.view.Majority() {
+		n.lag.add(mark{max(head, n.lag[len(n.lag)-1].slot), n.view.Now})
 	}
-	n.view.Lag = n.lag.read(n.me.Applied, n.view.Now)
+	if n.view.Lag = n.lag.read(n.me.Applied, n.view.Now); n.view.Lag == 0 && head > n.me.Applied {
+		n.view.Lag = n.view.Now - n.lag[0].at
+	}
 }
 
 func (l *lagMeter) add(m mark) {

@@ -11,8 +11,8 @@ import (
 
 const (
 	// A parent under which a core falls this much further behind is replaced. That
-	// doubles each time, since the link may be at fault and not the parent.
-	mostLoss, mostLossDoublings = stream.Promise / 2, 4
+	// doubles each time, since the link may be at fault, and a second try then crosses it twice.
+	mostLoss, mostLossDoublings = 2 * stream.Promise, 2
 	// roundsBeforeCheckpoint is how often every holder of the next block may fail
 	// before a checkpoint will do instead.
 	roundsBeforeCheckpoint = 2
@@ -31,6 +31,8 @@ type catchUp struct {
 	// lateAt is when it last was.
 	lateAt time.Duration
 
+	// begun says that it has looked for a parent since it was last level.
+	begun bool
 	// parent is this core itself while it has none, and so pulls slots.
 	parent record.Core
 	window flow.Window
@@ -96,6 +98,9 @@ func (u *catchUp) choose(v *paxos.View, alive paxos.Set, cost func(record.Core) 
 		*u = catchUp{lateAt: u.lateAt, parent: v.Self}
 		return
 	}
+	if !u.begun {
+		u.begun, u.parent, u.progressAt = true, v.Self, v.Now
+	}
 	u.review(v, timeout)
 	candidates := u.candidates(v, alive, inMemory != 0, cost)
 	if u.failed.Has(v.Self) && candidates&^u.failed == 0 {
@@ -108,7 +113,7 @@ func (u *catchUp) choose(v *paxos.View, alive paxos.Set, cost func(record.Core) 
 	p, trips := &v.Peers[u.parent], &me.Opinion.RoundTrip
 	useless := u.failed.Has(u.parent) || descends(v, u.parent) || p.Opinion.Late && p.Opinion.Parent == 0 && !candidates.Has(u.parent)
 	nearer := best != v.Self && trips[best] > 0 && 2*trips[best]+negligible < trips[u.parent]
-	if (useless || nearer) && best != u.parent || u.progressAt == 0 {
+	if (useless || nearer) && best != u.parent {
 		u.parent, u.progressAt, u.leastLag = best, v.Now, v.Lag
 		u.window, u.filled = firstWindow(v, best), false
 	}

@@ -50,6 +50,15 @@ func TestOneCoreOfASiteTakesBlocksFromAfar(t *testing.T) {
 	}
 }
 
+func TestACoreThatRestartsAloneHasNoParent(t *testing.T) {
+	s := newScene(6, 3, 1)
+	s.silent, s.view.Now = s.view.Others(), time.Second
+	s.view.Me().LastBlock = 100
+	if s.run(ms, nil); !s.plan.Opinion.Late || s.plan.Opinion.Parent != 0 {
+		t.Errorf("got %+v", s.plan.Opinion)
+	}
+}
+
 func TestACoreLeavesAParentThatFollowsIt(t *testing.T) {
 	s := behind(6, west)
 	s.view.Peers[5].Opinion.Parent = paxos.Only(6)
@@ -62,7 +71,7 @@ func TestAParentIsLeftIfItLosesGround(t *testing.T) {
 	for loss, parent := range map[time.Duration]record.Core{0: 5, ms: 4} {
 		s := behind(6, west)
 		s.view.Peers[5].Opinion.Parent = paxos.Only(4)
-		for range 1500 {
+		for range 4500 {
 			s.view.Peers[5].LastBlock++
 			s.view.Me().LastBlock++
 			s.view.Lag += loss
