@@ -31,31 +31,15 @@ func (m *Machine) sendPiece(p *Peer, id ID, h *held) {
 	m.book(p, h.Size)
 	// The sender must never be left with a closed window and no Ack to wait for.
 	closing := !m.policy.Push(&m.View, p, need) && len(p.timed) == 0
-	isTimed := closing || m.ackDue(p, need)
+	isTimed := closing || p.untimed.bytes >= min(max(p.Window.Bytes()/4, leastTimedBytes), MaxUnackedBytes/4) || m.wall-p.timedAt >= timeEvery
 	if isTimed {
 		m.time(p, need)
 	}
 	m.out.SendPiece(p.conn, Envelope{Subscription: id, Sent: m.wall, Waited: need.Waited, Age: h.age + need.Waited, Timed: isTimed}, h.Piece)
 }
 
-const (
-	// leastTimedBytes keeps tiny pieces from being acknowledged one by one.
-	leastTimedBytes = 16 << 10
-	// A link is calm once calmAcks in a row have told of pieces that waited less than
-	// calmQueue, here and on their way. Its window then holds nothing back, so it is
-	// timed only each calmBytes or calmEvery.
-	calmAcks, calmQueue  = 16, 5 * time.Millisecond
-	calmBytes, calmEvery = 1 << 20, 500 * time.Millisecond
-)
-
-// ackDue reports whether so much was sent on a link, or so long ago, that it is time for an Ack.
-func (m *Machine) ackDue(p *Peer, need Need) bool {
-	bytes, every := max(p.Window.Bytes()/4, leastTimedBytes), timeEvery
-	if p.calm >= calmAcks && need.Waited < calmQueue {
-		bytes, every = max(bytes, calmBytes), calmEvery
-	}
-	return p.untimed.bytes >= min(bytes, MaxUnackedBytes/4) || m.wall-p.timedAt >= every
-}
+// leastTimedBytes keeps tiny pieces from being acknowledged one by one.
+const leastTimedBytes = 16 << 10
 
 // book counts bytes that are about to be sent.
 func (m *Machine) book(p *Peer, bytes int) {
@@ -90,9 +74,6 @@ func (m *Machine) onAck(p *Peer, ack *Ack) bool {
 	}
 	t := pop(&p.timed)
 	p.UnackedBytes, p.UnackedPieces = p.UnackedBytes-t.bytes, p.UnackedPieces-t.pieces
-	if p.calm = min(p.calm+1, calmAcks); max(ack.Queue, t.need.Waited) >= calmQueue {
-		p.calm = 0
-	}
 	unacked := 0
 	for _, other := range m.Peers {
 		unacked += other.UnackedBytes
@@ -115,12 +96,9 @@ func (m *Machine) onAck(p *Peer, ack *Ack) bool {
 func (m *Machine) arrived(p *Peer, envelope Envelope) time.Duration {
 	queue := m.queueOf(p, envelope.Sent)
 	p.queue, p.queueAt = queue, m.Now
-	if m.Now-p.leastSince > timeEvery { // older news would hide a queue that has grown since
-		p.leastQueue, p.leastSince = maxSpan, m.Now
-	}
 	if p.leastQueue = min(p.leastQueue, queue); envelope.Timed {
 		m.out.Send(p.conn, &Ack{Sent: m.wall, Queue: p.leastQueue, Shared: m.sharedQueue(p)})
-		p.leastQueue, p.leastSince = maxSpan, m.Now
+		p.leastQueue = maxSpan
 	}
 	return queue
 }

@@ -73,11 +73,8 @@ type link struct {
 	timedAt time.Duration
 	// back is the queue that its last Ack met.
 	back time.Duration
-	// calm counts its latest Acks that told of no queue.
-	calm int
-	// leastQueue is the least that its pieces have met since leastSince, which is no
-	// earlier than the last Ack that it was sent.
-	leastQueue, leastSince time.Duration
+	// leastQueue is the least that its pieces have met since it was last sent an Ack.
+	leastQueue time.Duration
 	// queue is what its latest piece met, which came at queueAt.
 	queue, queueAt time.Duration
 }

@@ -52,8 +52,6 @@ type rigNode struct {
 	gone bool
 	// heldBytes counts the pieces that it has not released, and loads its reads of the log.
 	heldBytes, loads int
-	// acks counts those that it has sent.
-	acks int
 	// uplink, unless 0, is the bytes a second that it can send. That is busy until uplinkFreeAt.
 	uplink       int
 	uplinkFreeAt time.Duration
@@ -277,9 +275,6 @@ func (n *rigNode) Send(conn gossip.Conn, message gossip.Message) {
 	message, err := gossip.ParseMessage(gossip.AppendMessage(nil, message))
 	if err != nil {
 		n.rig.t.Fatalf("%s sent an unreadable %T: %v", n.name, message, err)
-	}
-	if _, is := message.(*gossip.Ack); is {
-		n.acks++
 	}
 	n.send(conn, func(to *rigNode, now time.Duration) {
 		if to.puppet != nil {
