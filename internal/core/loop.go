@@ -112,7 +112,7 @@ func (c *Core) carryOut(effects paxos.Effects) {
 	for _, send := range effects.Sends {
 		c.links.send(send)
 	}
-	for _, cut := range effects.Blocks {
+	for _, cut := range append(effects.Blocks, effects.Tentative...) {
 		select {
 		case c.blocks <- cut:
 		default:
@@ -130,7 +130,11 @@ func (c *Core) publish(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case cut := <-c.blocks:
-			c.relay.Publish(cut.Block())
+			if cut.Tentative {
+				c.relay.Propose(cut.Block())
+			} else {
+				c.relay.Publish(cut.Block())
+			}
 		}
 	}
 }

@@ -70,6 +70,8 @@ type Config struct {
 	Policy  Policy
 	Rand    *rand.Rand
 	Actions Actions
+	// Decided, unless nil, says whether a whole block may go to readers.
+	Decided func(Block) bool
 }
 
 // Bounds that hold whatever a policy or a neighbor says.

@@ -222,6 +222,7 @@ func (n *Node) apply() {
 			n.out.Blocks = append(n.out.Blocks, cut)
 			n.storeBlock(stored)
 			n.dropOldSlots()
+			n.startEarly()
 		}
 	}
 }

@@ -50,6 +50,8 @@ type Layout struct {
 	Parts int
 	// skips holds Skips for the first Lanes parts, in two bits each.
 	skips uint8
+	// Tentative marks a block that may never be decided.
+	Tentative bool
 }
 
 // NewLayout lays out a body. partsBefore(n) is the parts of the block n places
@@ -69,11 +71,16 @@ func NewLayout(bodyBytes int, partsBefore func(n int) int) Layout {
 // Skips returns how many blocks right before this one have no piece in a part's lane.
 func (l Layout) Skips(part int) int { return int(l.skips >> (2 * part) % Lanes) }
 
-func (l Layout) append(b []byte) []byte { return append(b, byte(l.Parts), l.skips) }
+func (l Layout) append(b []byte) []byte {
+	if l.Tentative {
+		l.Parts |= 128
+	}
+	return append(b, byte(l.Parts), l.skips)
+}
 
 func readLayout(r *codec.Reader) (l Layout) {
-	if b := r.Take(2); b != nil && b[0] >= 1 && b[0] <= MaxParts {
-		return Layout{Parts: int(b[0]), skips: b[1]}
+	if b := r.Take(2); b != nil && b[0]&127 >= 1 && b[0]&127 <= MaxParts {
+		return Layout{Parts: int(b[0] & 127), skips: b[1], Tentative: b[0] > 127}
 	}
 	r.Fail()
 	return l
@@ -86,6 +93,8 @@ type Piece struct {
 	Signed
 	Part int
 	tops [][8]uint32
+	// checked is the whole body's hash, once the piece is cut or verified.
+	checked Hash
 }
 
 // Cut signs a block, and returns it whole and in pieces, which share its body.
@@ -101,8 +110,10 @@ func Cut(signer *Signer, epoch Epoch, block Block, layout Layout) (*Signed, []*P
 	}
 	pieces[0].tops = tops
 	whole := &Signed{Block: block, Epoch: epoch, Layout: layout}
-	whole.Seal = signer.seal(whole.statement(pieces[0].root()))
+	root := pieces[0].root()
+	whole.Seal = signer.seal(whole.statement(root))
 	for _, p := range pieces {
+		p.checked = root
 		p.Header, p.Epoch, p.Layout, p.Seal, p.tops = block.Header, epoch, layout, whole.Seal, tops
 	}
 	return whole, pieces
@@ -134,7 +145,8 @@ func joinTops(tops [][8]uint32) guts.Node {
 
 // Verify reports whether the holder of key signed a block with exactly this part.
 func (p *Piece) Verify(key *Key) bool {
-	return (len(p.tops) == 0 || p.top() == p.tops[p.Part]) && key.verify(p.statement(p.root()), &p.Signature)
+	p.checked = p.root()
+	return (len(p.tops) == 0 || p.top() == p.tops[p.Part]) && key.verify(p.statement(p.checked), &p.Signature)
 }
 
 // AppendHead appends all of the encoding but the bytes of the part.
