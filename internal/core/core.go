@@ -183,8 +183,7 @@ func (c *Core) openLog() error {
 	}
 	c.log, c.seq = log, seq
 	c.machine = paxos.New(c.now(), paxos.Config{
-		CutEarly: relay.EarlyBy > 0,
-		Self:     c.self, Cores: len(c.names), Run: record.Run(rand.Uint64() | 1),
+		Self: c.self, Cores: len(c.names), Run: record.Run(rand.Uint64() | 1),
 		Charter: log.Charter(), Draw: stream.DrawEpoch(time.Now(), rand.Uint64()),
 		State: state, Sequencer: seq, Policy: c.config.Policy,
 	})

@@ -112,7 +112,7 @@ func (c *Core) carryOut(effects paxos.Effects) {
 	for _, send := range effects.Sends {
 		c.links.send(send)
 	}
-	for _, cut := range append(effects.Blocks, effects.Tentative...) {
+	for _, cut := range effects.Blocks {
 		select {
 		case c.blocks <- cut:
 		default:
@@ -130,11 +130,7 @@ func (c *Core) publish(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case cut := <-c.blocks:
-			if cut.Tentative {
-				c.relay.Propose(cut.Block())
-			} else {
-				c.relay.Publish(cut.Block())
-			}
+			c.relay.Publish(cut.Block())
 		}
 	}
 }

@@ -70,8 +70,6 @@ type Config struct {
 	Policy  Policy
 	Rand    *rand.Rand
 	Actions Actions
-	// Decided, unless nil, says whether a whole block may go to readers.
-	Decided func(Block) bool
 }
 
 // Bounds that hold whatever a policy or a neighbor says.

@@ -25,7 +25,6 @@ type Machine struct {
 	policy  Policy
 	random  *rand.Rand
 	out     Actions
-	decided func(Block) bool
 	tuning  Tuning
 	// toldCapacity is the last one of which all neighbors were told at once.
 	toldCapacity int
@@ -63,7 +62,7 @@ type Machine struct {
 func New(now time.Duration, config Config) *Machine {
 	m := &Machine{
 		View:    View{Now: clockStart, Name: nameOf(config.Address), Source: config.Source},
-		address: config.Address, policy: config.Policy, random: config.Rand, out: config.Actions, decided: config.Decided,
+		address: config.Address, policy: config.Policy, random: config.Rand, out: config.Actions,
 		wall: now, due: clockStart,
 		growth: estimate.Rate{Memory: 2 * time.Second}, intake: newSteadyRate(),
 		cache:  cache{blocks: map[uint64]*heldBlock{}},

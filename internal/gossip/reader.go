@@ -73,10 +73,6 @@ func (m *Machine) Next(now time.Duration, id Reader, buffer Block) (block Block,
 	r.readAt = m.Now
 	for r.number < r.until && m.cache.whole(r.number) {
 		block = m.cache.block(buffer, r.number)
-		if m.decided != nil && !m.decided(block[len(buffer):]) {
-			r.waiting = true
-			return buffer, nil
-		}
 		if !r.placed && !m.confirm(r, block[len(buffer):]) {
 			continue
 		}

@@ -33,8 +33,6 @@ type Config struct {
 	// KeepBytes is how much of the applied stream stays in memory for peers
 	// that lag a little. 0 means the default.
 	KeepBytes int
-	// CutEarly asks for Effects.Tentative.
-	CutEarly bool
 }
 
 // Send is a message for some cores. It may be lost.
@@ -70,8 +68,6 @@ type Effects struct {
 	Outcomes []sequencer.Outcome
 	// Blocks continue the stream. They skip ahead only after a record.Rebase.
 	Blocks []sequencer.Cut
-	// Tentative are blocks that are proposed, and may never be decided.
-	Tentative []sequencer.Cut
 	// Abandoned says that some submitted entries may never get an outcome here.
 	Abandoned bool
 	// Nominated, if it has a Reason, is a ballot that this core raised.
@@ -110,10 +106,6 @@ type Node struct {
 	repair   repair
 	transfer transfer
 
-	cutsEarly bool
-	early     early
-	spare     []sequencer.Outcome
-
 	// progress is the most slots known to be decided, and unblockedAt the last
 	// time that it rose or that this core was not blocked.
 	progress    uint64
@@ -123,7 +115,7 @@ type Node struct {
 
 // New returns a Node. Call Poll next.
 func New(now time.Duration, cfg Config) *Node {
-	n := &Node{policy: cfg.Policy, seq: cfg.Sequencer, cutsEarly: cfg.CutEarly, now: now, planAt: now}
+	n := &Node{policy: cfg.Policy, seq: cfg.Sequencer, now: now, planAt: now}
 	n.view = View{Self: cfg.Self, All: 1<<cfg.Cores - 1}
 	n.me = n.view.Me()
 	voter, applied := cfg.State.Voter, n.seq.Last().LastSlot
@@ -221,13 +213,11 @@ func (n *Node) agree() {
 	n.installBlocks()
 	n.vote()
 	installed := n.me.Applied
-	n.cutEarly()
 	n.apply()
 	n.recover()
 	n.campaign()
 	n.trackOrigins()
 	n.propose()
-	n.cutEarly()
 	n.moveCursor()
 	n.pullMissing()
 	n.tellAbandoned(n.me.Applied > installed)

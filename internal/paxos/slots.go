@@ -222,7 +222,6 @@ func (n *Node) apply() {
 			n.out.Blocks = append(n.out.Blocks, cut)
 			n.storeBlock(stored)
 			n.dropOldSlots()
-			n.startEarly()
 		}
 	}
 }

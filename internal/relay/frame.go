@@ -12,7 +12,6 @@ const (
 	framePiece   = 1 // a gossip.Envelope, then a stream.Piece
 	frameTick    = 2 // a stream.Tick
 	frameWarrant = 3 // a core's warrant: see signers.go
-	frameNotice  = 4 // a stream.Notice
 )
 
 // maxFrameBytes bounds any frame.
@@ -25,7 +24,6 @@ type frame struct {
 	piece    *stream.Piece
 	tick     *stream.Tick
 	warrant  []byte
-	notice   *stream.Notice
 }
 
 func messageFrame(m gossip.Message) []byte {
@@ -42,9 +40,7 @@ func tickFrame(t stream.Tick) []byte { return t.Append([]byte{frameTick}) }
 // parseFrame decodes and does not verify. Only a piece's body aliases b.
 func parseFrame(b []byte) (f frame, err error) {
 	r := codec.NewReader(b)
-	switch r.Int(frameNotice) {
-	case frameNotice:
-		f.notice = stream.ReadNotice(r)
+	switch r.Int(frameWarrant) {
 	case frameWarrant:
 		f.warrant = append([]byte{}, r.Rest()...)
 	case framePiece:

@@ -80,21 +80,7 @@ func (r *Relay) receive(id gossip.Conn, b []byte, memory *lease) error {
 	defer r.unlock()
 	switch {
 	case r.links[id] == nil:
-	case f.notice != nil:
-		if f.notice.Epoch == r.epoch {
-			r.reach(now, f.notice.Number, f.notice.NextIndex(), f.notice.Branch)
-			r.decide(now, id, f.notice)
-		}
-	case f.piece != nil && f.piece.Tentative:
-		if r.inEpoch(now, id, f.piece.Epoch) {
-			piece := hold(f.piece, memory)
-			r.holdUndecided(id, piece)
-			r.machine.ReceivePiece(now, id, f.envelope, piece)
-		}
 	case f.piece != nil:
-		if len(r.undecided) > 0 && f.piece.Epoch == r.epoch && !stream.IsChunk(f.piece.Number) {
-			r.decide(now, id, f.piece.Notice())
-		}
 		r.believe(f.piece.Signer)
 		if r.inEpoch(now, id, f.piece.Epoch) && r.inBranch(now, id, f.piece.Branch, f.piece.Number) {
 			if !stream.IsChunk(f.piece.Number) {

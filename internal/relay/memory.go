@@ -133,9 +133,6 @@ func (r *Relay) queue(l *link, envelope gossip.Envelope, piece *held) {
 	if piece.queues.Add(1) == 1 && r.transitBytes.Add(int64(len(piece.Body))) > maxTransitBytes {
 		r.shed()
 	}
-	if piece.Tentative {
-		r.owe(l, piece.Number)
-	}
 	piece.retain()
 	if !l.SendShared(outgoing{r, piece}, pieceFrameHead(envelope, piece.Piece), piece.Body) {
 		l.Abort(errBacklog)

@@ -73,8 +73,6 @@ type Relay struct {
 	heardAt   time.Duration     // when head or tick last moved
 	believed  []stream.SignerID // those whom the fields above rest on
 
-	undecided map[uint64]*undecided
-
 	rivals rivals
 	offer  offer
 	idle   *stream.Signed // the newest empty block, if any
@@ -141,9 +139,7 @@ func (r *Relay) newMachine(now time.Duration) {
 		Policy:  r.config.Policy,
 		Rand:    newRand(),
 		Actions: actions{r},
-		Decided: decided,
 	})
-	r.undecided = map[uint64]*undecided{}
 }
 
 // lock takes the mutex and returns the time for the machine.

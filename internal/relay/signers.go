@@ -27,8 +27,6 @@ func (r *Relay) checkSigned(f frame) error {
 		return r.credentials().AddWarrant(f.warrant)
 	case f.piece != nil:
 		return r.credentials().CheckSigned(f.piece.Signer, f.piece.Verify)
-	case f.notice != nil:
-		return r.credentials().CheckSigned(f.notice.Signer, f.notice.Verify)
 	case f.tick != nil:
 		return r.credentials().CheckSigned(f.tick.Signer, f.tick.Verify)
 	}

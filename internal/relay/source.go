@@ -81,8 +81,6 @@ type source struct {
 	// The relay's mutex guards these.
 	signed  recent
 	wasLive bool
-	// lead is how long before their decision this core knows blocks.
-	lead time.Duration
 	// clockLead is how far the fastest core's clock is ahead of this one's.
 	clockLead time.Duration
 }
@@ -176,15 +174,8 @@ func (s *source) step(tick bool) {
 		if !s.follows(unsigned.Number) {
 			continue // it is read from the log, once that has the blocks before it
 		}
-		if unsigned.Tentative {
-			s.propose(epoch, unsigned.Block)
-			continue
-		}
 		block, pieces := s.cut(epoch, unsigned.Block)
 		now = r.lock()
-		if len(r.undecided) > 0 {
-			r.decide(now, 0, pieces[0].Notice())
-		}
 		s.signed.add(block)
 		r.reach(now, block.Number, block.NextIndex(), block.Branch)
 		r.noteIdle(block)
@@ -224,10 +215,6 @@ func (s *source) load(epoch stream.Epoch, number uint64) (*stream.Signed, []*str
 // cut signs a block and cuts it into pieces. Its layout depends on the sizes of
 // the few blocks before it.
 func (s *source) cut(epoch stream.Epoch, block stream.Block) (*stream.Signed, []*stream.Piece) {
-	return s.cutAs(false, epoch, block)
-}
-
-func (s *source) cutAs(tentative bool, epoch stream.Epoch, block stream.Block) (*stream.Signed, []*stream.Piece) {
 	layout := stream.NewLayout(len(block.Body), func(n int) int {
 		number := block.Number - uint64(n)
 		if block.Number >= gossip.FirstRunNumber {
@@ -241,7 +228,6 @@ func (s *source) cutAs(tentative bool, epoch stream.Epoch, block stream.Block) (
 		}
 		return stream.MaxParts
 	})
-	layout.Tentative = tentative
 	return stream.Cut(s.relay.credentials().StreamSigner(), epoch, block, layout)
 }
 

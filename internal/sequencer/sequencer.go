@@ -48,8 +48,6 @@ var DefaultLimits = Limits{Clients: 1 << 16, Indexes: 1 << 24, Window: RetryWind
 type Cut struct {
 	Header stream.Header
 	Parts  [][]byte
-	// Tentative says that it is not decided yet.
-	Tentative bool
 }
 
 // Block joins the pieces.
@@ -238,15 +236,6 @@ func (s *Sequencer) Rebase(header stream.Header, encoded []byte) error {
 	}
 	*s = Sequencer{table: restored, last: header}
 	return nil
-}
-
-// Clone returns a copy. Call it right after a block was finished.
-func (s *Sequencer) Clone() *Sequencer {
-	clone := &Sequencer{table: table{limits: s.table.limits}}
-	if clone.Rebase(s.last, s.table.snapshot()()) != nil {
-		return nil
-	}
-	return clone
 }
 
 func (s *Sequencer) finish(header stream.Header, bodyBytes int) {

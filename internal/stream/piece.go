@@ -50,8 +50,6 @@ type Layout struct {
 	Parts int
 	// skips holds Skips for the first Lanes parts, in two bits each.
 	skips uint8
-	// Tentative marks a block that may never be decided.
-	Tentative bool
 }
 
 // NewLayout lays out a body. partsBefore(n) is the parts of the block n places
@@ -71,16 +69,11 @@ func NewLayout(bodyBytes int, partsBefore func(n int) int) Layout {
 // Skips returns how many blocks right before this one have no piece in a part's lane.
 func (l Layout) Skips(part int) int { return int(l.skips >> (2 * part) % Lanes) }
 
-func (l Layout) append(b []byte) []byte {
-	if l.Tentative {
-		l.Parts |= 128
-	}
-	return append(b, byte(l.Parts), l.skips)
-}
+func (l Layout) append(b []byte) []byte { return append(b, byte(l.Parts), l.skips) }
 
 func readLayout(r *codec.Reader) (l Layout) {
-	if b := r.Take(2); b != nil && b[0]&127 >= 1 && b[0]&127 <= MaxParts {
-		return Layout{Parts: int(b[0] & 127), skips: b[1], Tentative: b[0] > 127}
+	if b := r.Take(2); b != nil && b[0] >= 1 && b[0] <= MaxParts {
+		return Layout{Parts: int(b[0]), skips: b[1]}
 	}
 	r.Fail()
 	return l
@@ -93,8 +86,6 @@ type Piece struct {
 	Signed
 	Part int
 	tops [][8]uint32
-	// checked is the whole body's hash, once the piece is cut or verified.
-	checked Hash
 }
 
 // Cut signs a block, and returns it whole and in pieces, which share its body.
@@ -110,10 +101,8 @@ func Cut(signer *Signer, epoch Epoch, block Block, layout Layout) (*Signed, []*P
 	}
 	pieces[0].tops = tops
 	whole := &Signed{Block: block, Epoch: epoch, Layout: layout}
-	root := pieces[0].root()
-	whole.Seal = signer.seal(whole.statement(root))
+	whole.Seal = signer.seal(whole.statement(pieces[0].root()))
 	for _, p := range pieces {
-		p.checked = root
 		p.Header, p.Epoch, p.Layout, p.Seal, p.tops = block.Header, epoch, layout, whole.Seal, tops
 	}
 	return whole, pieces
@@ -145,8 +134,7 @@ func joinTops(tops [][8]uint32) guts.Node {
 
 // Verify reports whether the holder of key signed a block with exactly this part.
 func (p *Piece) Verify(key *Key) bool {
-	p.checked = p.root()
-	return (len(p.tops) == 0 || p.top() == p.tops[p.Part]) && key.verify(p.statement(p.checked), &p.Signature)
+	return (len(p.tops) == 0 || p.top() == p.tops[p.Part]) && key.verify(p.statement(p.root()), &p.Signature)
 }
 
 // AppendHead appends all of the encoding but the bytes of the part.

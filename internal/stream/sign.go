@@ -35,14 +35,11 @@ func Sign(signer *Signer, epoch Epoch, block Block) *Signed {
 
 // Verify reports whether the holder of key signed exactly this block.
 func (s *Signed) Verify(key *Key) bool {
-	return !s.Tentative && key.verify(s.statement(HashBody(s.Body)), &s.Signature)
+	return key.verify(s.statement(HashBody(s.Body)), &s.Signature)
 }
 
 func (s *Signed) statement(body Hash) []byte {
 	b := append(make([]byte, 0, len(blockDomain)+MaxHeadBytes), blockDomain...)
-	if s.Tentative {
-		b = append(b[:0], tentativeDomain...)
-	}
 	return append(s.appendPlace(b), body[:]...)
 }
 
