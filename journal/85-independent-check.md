@@ -302,3 +302,18 @@ Left as they are:
   therefore delay other calls on its connection.
 - Connect also reads an overlong `Pipeline` message to its end, and the calls other than submits still take gzip.
   Either costs time but no memory, and takes valid credentials.
+
+## What a run does
+
+| | |
+| --- | --- |
+| writers | Pipelining clients, one of which crashes and resumes; one that gives up early; one that floods, and then retries on both sides of the window's edge; JSON callers that send each command to two cores at once, send ahead of their turn, resend old commands, or have no id; a gRPC pipeline; `tidewater submit` |
+| readers | One on each receiver; two applications that crash and resume, one with an embedded receiver; short readers from any index, also over gRPC and `tidewater tail`; readers that sleep on a lent batch; JSON pages from any node; three holders of locks and three of leases, whose histories go to [Porcupine](https://github.com/anishathalye/porcupine) |
+| snapshots | Published in Go and with a plain PUT, some cut short, ahead of the log or of another epoch; loaded from any node in Go, gRPC and JSON. Whenever all cores are ready, one must have the last that was acknowledged |
+| cores | Killed, terminated, paused, split off, mute, deaf, joined through one core or in a chain; power cuts; a blackout that ends by vouching. A fault that leaves a majority of voting cores lasts until they have committed. No delivery is owed while the faults together leave none |
+| disks | Up to three old or empty ones, also in a blackout, again in mid-recovery, or with the only other witness of some commits cut off; flipped bits; too little space; writes that fail; syncs that fail or hang. A core that returns gets retries and reads until it votes |
+| mistakes | Up to three cores of the running cluster are restored, or formatted; a backup is copied into a data folder |
+| meanwhile | One core's clock, at first the leader's, jumps by up to ten years either way. Receivers are killed, terminated, paused and cut off; the busiest relays are paused, mute or deaf; single links are cut, slowed and reset; the load stops for a while; the log is trimmed and backed up; credentials are renewed, revoked, and used for calls that their role may not make |
+| at the end | All cores lose power. Every node must then serve the whole order, from the oldest index left, and refuse what was revoked |
+| then | The last backup is restored, under readers and clients of the old history and with some receivers cut off. Some cores return with their disks from before it. Faults go on for another quarter of the time, in a second record |
+| last | Copies of all disks are put back, the backup is restored twice, and all cores are formatted again. Each time every node must serve the new history, and refuse a position in the one before |
