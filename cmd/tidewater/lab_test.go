@@ -36,7 +36,7 @@ func TestLabRunExitsByThePromisesAlone(t *testing.T) {
 		}
 	}
 
-	o, _ = runScenario(t, "duration: 1s\nevents: [{at: 0s, do: node, who: {role: receiver}, delay: 2100ms}]")
+	o, _ = runScenario(t, "duration: 3s\nevents: [{at: 0s, do: node, who: {role: receiver}, delay: 2100ms}]")
 	if o.status != 1 || !strings.Contains(o.stdout, "delivered within 2 s") {
 		t.Errorf("with a receiver over 2 s away: %+v", o)
 	}
