@@ -59,7 +59,7 @@ func NewChooser(cores int, random *rand.Rand) *Chooser {
 	c := &Chooser{cores: make([]core, cores), random: random, commits: estimate.NewWindow(commitSamples), use: None}
 	c.uplink.transfer = leastTransfer
 	for i := range c.cores {
-		c.cores[i] = core{rank: random.Uint64(), roundTrips: estimate.NewWindow(roundTripSamples), distances: estimate.NewWindow(roundTripSamples)}
+		c.cores[i] = core{rank: random.Uint64(), distances: estimate.NewWindow(roundTripSamples)}
 	}
 	return c
 }
@@ -99,9 +99,6 @@ func (c *Chooser) pong(now time.Duration, core int, held bool) {
 	k.pinging = false
 	if core != c.use && k.pingAt >= c.doubtAt && c.witnessAt <= c.doubtAt {
 		c.witnessAt = now
-	}
-	if !held {
-		k.roundTrips.Add(now - k.pingAt)
 	}
 	if k.pingAt < k.nextPingAt {
 		return

@@ -332,3 +332,25 @@ func TestClientsSpreadOverEquallyNearCores(t *testing.T) {
 		t.Errorf("1,000 clients settled as %v", homes)
 	}
 }
+
+func TestAFewSlowPingsDoNotDelayLeavingASilentCore(t *testing.T) {
+	for seed := range uint64(5) {
+		w := newWorld(seed, 40*ms, 2*ms, 2*ms, 2*ms, 30*ms)
+		home := w.use
+		// A busy moment slows every core alike, so there is no reason to move.
+		for range 2 {
+			for _, k := range w.cores {
+				k.roundTrip += 60 * ms
+			}
+			w.run(120 * ms)
+			for _, k := range w.cores {
+				k.roundTrip -= 60 * ms
+			}
+			w.run(300 * ms)
+		}
+		w.cores[home].silent, w.worst = true, 0
+		if w.run(time.Second); w.use == home || w.worst > 150*ms {
+			t.Errorf("seed %d: a command waited %v, on core %d", seed, w.worst, w.use)
+		}
+	}
+}

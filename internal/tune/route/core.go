@@ -24,9 +24,9 @@ type core struct {
 	pinging    bool // at most one ping is outstanding, so an outage is one sample
 	pingAt     time.Duration
 	nextPingAt time.Duration
-	// roundTrips has every ping. Distances has only the routine ones, so that a
-	// burst of pings in a bad moment does not make a core look far.
-	roundTrips, distances *estimate.Window
+	// distances has only the routine pings. The others come in bursts at bad moments,
+	// which would make a core look far, and earn it patience.
+	distances *estimate.Window
 
 	// The core's index has kept rising from flowFrom to flowTo, if flowing. At
 	// flowFrom the oldest unanswered command was that of flowSince.

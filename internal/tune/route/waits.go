@@ -34,14 +34,14 @@ func (c *Chooser) usual() time.Duration {
 // slack is a quarter of the usual wait.
 func (c *Chooser) slack() time.Duration { return max(c.usual()/4, leastPatience/2) }
 
-// patience is how long a core may leave a ping unanswered: three slow round
+// patience is how long a core may leave a ping unanswered: three usual round
 // trips, or half the usual wait, below which a move would gain little.
 func (c *Chooser) patience(k *core) time.Duration {
 	share := min(c.usual()/2, longPatience)
 	if k.holding {
 		share = longPatience
 	}
-	return max(3*k.roundTrips.Quantile(0.85), share, leastPatience)
+	return max(3*k.distances.Quantile(0.5), share, leastPatience)
 }
 
 func (c *Chooser) silent(k *core, now time.Duration) bool {
