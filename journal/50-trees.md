@@ -1,5 +1,7 @@
 # How the trees form
 
+*This is the first design of the gossip. It was replaced after 265f100; entries 100 to 106 say why, and by what.*
+
 **The problem.** At peak a receiver's uplink carries three copies of the stream at most, and a fifth to a half of them
 carry none. Nobody is told an uplink or a region. Trees that form at night must survive ten times the load, and
 `herd.yaml` cuts every uplink to 1.6 copies.

@@ -1,5 +1,7 @@
 # Measuring an uplink
 
+*This is the first design of the gossip. It was replaced after 265f100; entries 100 to 106 say why, and by what.*
+
 **The problem.** Shares go by uplink, so a node must know its own before it is loaded, and within a second or two when
 it changes. A socket's queue hides behind megabytes of buffer, and differs between the lab and real TCP.
 

@@ -1,5 +1,7 @@
 # Repair without advertising every block
 
+*This is the first design of the gossip. It was replaced after 265f100; entries 100 to 106 say why, and by what.*
+
 **The problem.** With 1,000 processes on one machine, a node has time for a few dozen messages a second besides its
 blocks. Advertising each block to 20 neighbors would be 1,000. Yet a silent death should cost tens of milliseconds.
 

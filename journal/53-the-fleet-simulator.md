@@ -1,5 +1,7 @@
 # The fleet simulator against the lab
 
+*These figures are of the first gossip, which was replaced after 265f100; entries 100 to 106 say why, and by what.*
+
 The simulator books whole frames where the lab books chunks, and has a stand-in for agreement. It counts from the first
 core's decision, and the lab from the first acknowledgment or delivery. The question was whether it is close enough to
 tune with.

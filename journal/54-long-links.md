@@ -1,5 +1,7 @@
 # Keeping a crowd off the long links
 
+*This is the first design of the gossip. It was replaced after 265f100; entries 100 to 106 say why, and by what.*
+
 **The problem.** On [many machines](78-many-machines.md), 993 receivers at peak fell behind for good, and the stream crossed
 between regions 22 times where a link has room for four copies besides agreement. The simulator had said that 2,500 were
 fine. It had only been asked about a fleet that was already running well, and nobody had read its count of copies

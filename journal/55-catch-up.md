@@ -1,5 +1,7 @@
 # Catching up is a swarm
 
+*This is the first design of the gossip. It was replaced after 265f100; entries 100 to 106 say why, and by what.*
+
 **The problem.** In `backlog.yaml` a region of 20 receivers misses 30 s of peak load, and must be back within 30 s.
 So each needs over 82 MB/s, while all uplinks in the region together offer about 120 MB/s a node. With the first
 design, which pulled a 21 MiB window roughly in order, the simulated region got 25 to 40 MB/s a node. That is less than

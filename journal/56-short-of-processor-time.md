@@ -1,5 +1,7 @@
 # When the receivers are short of processor time
 
+*This is the first design of the gossip. It was replaced after 265f100; entries 100 to 106 say why, and by what.*
+
 **The problem.** On one machine, peak.yaml collapsed for good in five of eight runs in which the host took four or five
 of its 32 threads for a while. The shortage ended, and the fleet stayed seconds behind.
 

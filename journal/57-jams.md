@@ -1,5 +1,7 @@
 # Telling a jammed link from a slow neighbor
 
+*This is the first design of the gossip. It was replaced after 265f100; entries 100 to 106 say why, and by what.*
+
 **The problem.** The random scenarios were small and light, so the simulator said little about heavy load on capped links.
 A second family, `Ordeal`, draws up to 120 receivers, streams of up to a third of their lines, and faults that hit whole
 regions. At ceb12b9, 14 of its first 400 seeds delivered a block late, by up to 10 s. Nearly all had a region without a

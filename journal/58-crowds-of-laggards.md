@@ -1,5 +1,7 @@
 # Many laggards, and laggards far away
 
+*This is the first design of the gossip. It was replaced after 265f100; entries 100 to 106 say why, and by what.*
+
 **The problem.** On [231 machines](78-many-machines.md#the-third-attempt-was-worse) some tens of receivers in each region never
 caught up, and nobody knew why. And of 2,000 `Ordeal` seeds, 31 had a late block at 3be9981, 17 of them only because a catch-up overran
 its allowance.

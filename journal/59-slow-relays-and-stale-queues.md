@@ -1,5 +1,7 @@
 # Relays that become slow, and what stays in their queues
 
+*This is the first design of the gossip. It was replaced after 265f100; entries 100 to 106 say why, and by what.*
+
 **The problem.** At 3be9981, 14 of 2,000 `Ordeal` seeds made a receiver late that had never been away. Most had a region without a core
 whose busiest relays lost their uplinks or half their downlinks. And in the lab, a small region behind a thin link was seconds late after
 a short cut.
