@@ -62,9 +62,9 @@ type TrimmedError = subscribe.TrimmedError
 // field Next is the first index after the damage.
 type LostError = subscribe.LostError
 
-// EpochError ends a subscription when the cluster was restored from a backup
-// that lacks commands the subscriber has seen. Its field FirstIndex is the first
-// index that may differ, and Epoch is the new epoch.
+// EpochError ends a subscription when the cluster has lost commands that the subscriber may
+// have seen: it was restored, formatted again, or put back from copies of its disks. Its field
+// FirstIndex is the first index that may differ, and Epoch is the new epoch.
 type EpochError = subscribe.EpochError
 
 // ErrSubscriptionClosed ends the subscriptions of a closed [Receiver] or

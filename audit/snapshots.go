@@ -54,7 +54,7 @@ func (w *workload) publishSnapshots(random *rand.Rand) {
 	}
 }
 
-// putSnapshot does as docs/api.md tells curl to.
+// putSnapshot does as docs/snapshots.md tells curl to.
 func (w *workload) putSnapshot(ctx context.Context, random *rand.Rand, p *history.Publication, epoch uint64, state []byte) {
 	index, sum, flaw := p.Index, sha256.Sum256(state), random.IntN(9)
 	switch flaw {

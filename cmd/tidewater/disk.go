@@ -127,8 +127,8 @@ type backupCommand struct {
 
 func (c *backupCommand) Run(ctx context.Context) error {
 	return interruptible(ctx, func() (store.Report, error) {
-		// A restore keeps only finished blocks, and a command is acknowledged before its
-		// block is stored. A core that is in touch has them all within the promise.
+		// A restore keeps only finished blocks, and a command is acknowledged before its block is
+		// stored. A core that is in touch has them all within stream.Promise.
 		time.Sleep(stream.Promise)
 		return store.Backup(vfs.OS{}, c.DataDir, c.To)
 	})
@@ -137,7 +137,7 @@ func (c *backupCommand) Run(ctx context.Context) error {
 type restoreCommand struct {
 	ownedDataFlags
 	From string `help:"The backup's folder. Use the same backup for every core." type:"path" required:"" placeholder:"DIR"`
-	// Epoch is read by nothing. Recipes of the first release pass it.
+	// Epoch is accepted and ignored, so that scripts written for the first release still run.
 	Epoch uint64 `hidden:""`
 }
 

@@ -1,9 +1,9 @@
 // Package core is the server that takes part in agreement. It wires the
 // agreement machine to the other cores, the log, the clients and gossip.
 //
-// One goroutine runs the machine, and nothing that it does can block. Sockets,
-// the disk and the assembly of blocks each have goroutines of their own, so a
-// slow disk or a stuck peer never delays a beat.
+// One goroutine runs the machine, and nothing that it does can block. Sockets, the disk and
+// the assembly of blocks each have goroutines of their own, so a slow disk or a stuck peer
+// never delays a heartbeat.
 package core
 
 import (

@@ -18,7 +18,8 @@ var (
 )
 
 // whyWithhold keeps readers from a history that no majority has founded, or that a restore has
-// undone. A core that cannot vouch for its disk gives the others the time of the promise to tell it so.
+// undone. A core that is not sure of its disk first waits stream.Promise for word of such a
+// restore.
 func (c *Core) whyWithhold(v *paxos.View) error {
 	me := v.Me()
 	alike := v.Others().Where(func(p record.Core) bool { return v.Peers[p].Run != 0 })

@@ -1,6 +1,6 @@
-// Package forced holds policies that override what the nodes would tune, to
-// show that no setting can change what is delivered. Only the lab, the
-// simulators and tests import it.
+// Package forced holds policies that override what the nodes would tune, to show that no
+// setting can change what is delivered. Only the lab, the simulators, the audit and tests
+// import it.
 package forced
 
 import (

@@ -14,10 +14,10 @@ import (
 	"tidewater.example/tidewater/internal/process"
 )
 
-// A thousand processes with a thread for every CPU would use up the process ids.
-// A receiver needs a sixth of one, and a second costs it a wake-up at each handover.
-// A core gets its share of the machine within these bounds: threads that find no
-// free CPU only spin and wake each other.
+// A thousand processes with a thread for every CPU would use up the process ids. A receiver
+// needs a sixth of a CPU, and a second thread would cost it a wake-up whenever one goroutine
+// hands work to another. A core gets its share of the machine within these bounds: threads
+// that find no free CPU only spin and wake each other.
 const (
 	receiverThreads                = 1
 	minCoreThreads, maxCoreThreads = 2, 8

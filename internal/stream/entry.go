@@ -14,8 +14,7 @@ const (
 	MaxCommandBytes = 1 << 20
 	// MaxEntryBytes is the size of the largest encoded entry.
 	MaxEntryBytes = MaxCommandBytes + 32
-	// Promise is the longest wait from commit to delivery. Every bound in a
-	// policy that is not a ratio of a measurement is a fraction of it.
+	// Promise is the longest wait from commit to delivery.
 	Promise = 2 * time.Second
 )
 

@@ -18,7 +18,7 @@ import (
 // MaxMessageBytes is the size of the largest message of a Pipeline call.
 const MaxMessageBytes = 2 << 20
 
-// dialTimeout leaves a handshake, which takes three round trips, twice the promise.
+// dialTimeout is long because a handshake takes three round trips.
 const dialTimeout = 2 * stream.Promise
 
 // buffers is shared, so that an idle connection holds no memory.

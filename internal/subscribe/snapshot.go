@@ -134,8 +134,8 @@ func (s *Subscription) nextOrChunk(ctx context.Context) (Run, error) {
 	}
 }
 
-// choose looks at the newest snapshot. Word of a trim may come before word of the
-// snapshot that allowed it, so it keeps looking for the time of the promise.
+// choose looks at the newest snapshot. Word of a trim may come before word of the snapshot
+// that allowed it, so it keeps looking for stream.Promise.
 func (l *loader) choose(ctx context.Context, at Position) error {
 	newest, err := l.from.NewestSnapshot(ctx)
 	if err != nil {

@@ -22,7 +22,7 @@ const (
 // errRevoked is no identity.ErrUntrusted, since the node may have been renewed. A new handshake tells.
 var errRevoked = errors.New("the certificate that it showed has been revoked")
 
-// leastPatience leaves half of the promise for going on at another node, if there is one.
+// leastPatience leaves half of the promised 2 s for going on at another node, if there is one.
 func (r *Remote) leastPatience() time.Duration {
 	if len(r.URLs) == 1 {
 		return 2 * stream.Promise

@@ -147,8 +147,9 @@ func HTTPClient(credentials *identity.Credentials, network Network, servers ...i
 	t.Protocols.SetHTTP2(true)
 	// A client's other subscriptions must keep their window while one is not being read.
 	t.HTTP2.MaxReceiveBufferPerConnection = 0
-	// A ping only gives an idle connection something to hear. Its answer may wait
-	// behind much data on a thin line, so the judge is watched, which hears every byte.
+	// A ping only gives an idle connection something to hear. Its answer may wait behind much data
+	// on a thin line, so a late one ends nothing. The type watched does that, once no byte at all
+	// arrives.
 	t.HTTP2.SendPingTimeout, t.HTTP2.PingTimeout = deadAfter/2, time.Hour
 	// The server hears from a reader once a frame, and pings if that takes too long.
 	t.HTTP2.MaxReadFrameSize = 64 << 10

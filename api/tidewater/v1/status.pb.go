@@ -1094,7 +1094,7 @@ type Counters struct {
 	PullsSent      uint64 `protobuf:"varint,7,opt,name=pulls_sent,json=pullsSent,proto3" json:"pulls_sent,omitempty"`
 	// Pull requests taken in.
 	PullsServed uint64 `protobuf:"varint,8,opt,name=pulls_served,json=pullsServed,proto3" json:"pulls_served,omitempty"`
-	// Changes of whom the node asks to push.
+	// Changes of parent: the neighbor that feeds the node a lane.
 	Switches uint64 `protobuf:"varint,9,opt,name=switches,proto3" json:"switches,omitempty"`
 	// Ballots with which this core won a majority.
 	BallotsWon uint64 `protobuf:"varint,10,opt,name=ballots_won,json=ballotsWon,proto3" json:"ballots_won,omitempty"`

@@ -882,7 +882,8 @@ func (x *Lost) GetNextIndex() uint64 {
 	return 0
 }
 
-// EpochChanged says that the cluster was restored from a backup.
+// EpochChanged says that the cluster was restored, formatted again, or put back from copies of
+// its disks.
 type EpochChanged struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The cluster's epoch now.

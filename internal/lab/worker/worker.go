@@ -1,6 +1,6 @@
-// Package worker is one node of a lab run. It starts the production core or the
-// public embedded receiver, hands it the lab's network, disk and policies, and
-// records what it does. This is the only place where faults enter a node.
+// Package worker is one node of a lab run. It starts the production core or the public
+// embedded receiver, hands it the lab's network, disk and policies, and records what it does.
+// Nothing else in the program injects faults into a node.
 //
 // The runner writes a Spec and then Orders to the process's standard input, and
 // reads Reports from its standard output, all as lines of JSON. The process ends
