@@ -110,6 +110,9 @@ func (t *Tuner) PlanWith(v *paxos.View, override Override) paxos.Plan {
 	plan.Opinion.Fit = v.Me().Opinion.Fit
 	t.judgeLinks(v, override, &plan.Opinion)
 	for c := range v.Others().All() {
+		if t.catchUp.cutOff {
+			t.inlets[c].raise(v.Now, untriedPrice)
+		}
 		plan.Opinion.Price[c] = t.inlets[c].price(v.Now)
 	}
 	ways := newWays(v, plan.Opinion)
@@ -163,7 +166,8 @@ func (t *Tuner) planCatchUp(v *paxos.View, plan *paxos.Plan, w *ways) {
 	}
 	u, trip := &t.catchUp, slices.Max(plan.Opinion.RoundTrip[:])
 	u.judge(v, trip, queue)
-	u.choose(v, w.alive, func(c record.Core) time.Duration { return t.sourceCost(v, c) }, outage+2*(trip+queue))
+	// Prices are left out: they come of pushes, which have stopped.
+	u.choose(v, w, func(c record.Core) time.Duration { return sourceCost(v, c) }, outage+2*(trip+queue))
 	plan.Opinion.Late, plan.Opinion.Parent, plan.WindowBytes = u.late, paxos.Only(u.parent)&v.Others(), u.window.Bytes()
 }
 

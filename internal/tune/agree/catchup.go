@@ -1,6 +1,7 @@
 package agree
 
 import (
+	"slices"
 	"time"
 
 	"tidewater.example/tidewater/internal/flow"
@@ -10,9 +11,10 @@ import (
 )
 
 const (
-	// A parent under which a core falls this much further behind is replaced. That
-	// doubles each time, since the link may be at fault, and a second try then crosses it twice.
-	mostLoss, mostLossDoublings = 2 * stream.Promise, 2
+	// A parent under which a core falls this much further behind is replaced. That doubles
+	// each time, since the link may be at fault. One at the core's own site starts at the
+	// most, because going without it makes a second copy cross that link.
+	mostLoss, mostLossDoublings = stream.Promise / 2, 2
 	// roundsBeforeCheckpoint is how often every holder of the next block may fail
 	// before a checkpoint will do instead.
 	roundsBeforeCheckpoint = 2
@@ -27,7 +29,7 @@ const (
 // catchUp decides when a core is late, and whose blocks it then takes in place of
 // batches. Either way each byte comes once.
 type catchUp struct {
-	late bool
+	late, cutOff bool
 	// lateAt is when it last was.
 	lateAt time.Duration
 
@@ -70,7 +72,7 @@ func firstWindow(v *paxos.View, parent record.Core) flow.Window {
 		p := &v.Peers[c]
 		return p.Run == 0 || p.Sure && !p.Opinion.Late
 	})
-	if onTime.Len() < v.Majority() && v.Me().Opinion.Price[parent] == 0 {
+	if onTime.Len() < v.Majority() && v.Me().Opinion.Price[parent] <= untriedPrice {
 		return flow.WindowOf(standstillBytes)
 	}
 	return flow.WindowOf(firstWindowBytes)
@@ -85,13 +87,14 @@ func (u *catchUp) judge(v *paxos.View, trip, queue time.Duration) {
 	if u.late {
 		limit = standsFor/2 + min(queue, standsFor/2)
 	}
-	if u.late = v.Lag > limit || heard.Len() < v.Majority(); u.late {
+	u.cutOff = heard.Len() < v.Majority()
+	if u.late = v.Lag > limit || u.cutOff; u.late {
 		u.lateAt = v.Now
 	}
 }
 
 // choose keeps the parent unless it fails, or one at half the distance turns up.
-func (u *catchUp) choose(v *paxos.View, alive paxos.Set, cost func(record.Core) time.Duration, timeout time.Duration) {
+func (u *catchUp) choose(v *paxos.View, w *ways, cost func(record.Core) time.Duration, timeout time.Duration) {
 	me := v.Me()
 	inMemory := v.Reachable.Where(func(c record.Core) bool { return v.Peers[c].Dropped <= me.Applied && me.Applied < v.Peers[c].Applied })
 	if !u.late && (inMemory != 0 || headOf(v, v.Reachable) <= me.Applied) {
@@ -101,8 +104,8 @@ func (u *catchUp) choose(v *paxos.View, alive paxos.Set, cost func(record.Core) 
 	if !u.begun {
 		u.begun, u.parent, u.progressAt = true, v.Self, v.Now
 	}
-	u.review(v, timeout)
-	candidates := u.candidates(v, alive, inMemory != 0, cost)
+	u.review(v, w, timeout)
+	candidates := u.candidates(v, w.alive, inMemory != 0, cost)
 	if u.failed.Has(v.Self) && candidates&^u.failed == 0 {
 		u.failed, u.rounds = 0, u.rounds+1
 	}
@@ -120,18 +123,22 @@ func (u *catchUp) choose(v *paxos.View, alive paxos.Set, cost func(record.Core) 
 }
 
 // review notes a parent that has timed out or lost ground.
-func (u *catchUp) review(v *paxos.View, timeout time.Duration) {
+func (u *catchUp) review(v *paxos.View, w *ways, timeout time.Duration) {
 	if last := v.Me().LastBlock; last > u.lastBlock {
 		u.lastBlock, u.progressAt, u.rounds = last, v.Now, 0
 	}
 	if v.Peers[u.parent].Opinion.Parent != 0 {
 		timeout *= 2 // its own parent times out first
 	}
+	distance, losses := w.apart[v.Self][u.parent], u.losses
+	if besides(distance, slices.Max(w.apart[v.Self][:])) && u.parent != v.Self {
+		losses = mostLossDoublings
+	}
 	switch u.leastLag = min(u.leastLag, v.Lag); {
 	case v.Now-u.progressAt > timeout:
 		u.failed, u.progressAt = u.failed|paxos.Only(u.parent), v.Now
-	case v.Lag-u.leastLag > mostLoss<<u.losses:
-		u.failed, u.losses, u.leastLag = paxos.Only(u.parent), min(u.losses+1, mostLossDoublings), v.Lag
+	case v.Lag-u.leastLag > mostLoss<<losses:
+		u.failed, u.losses, u.leastLag = w.site(u.parent, distance), min(u.losses+1, mostLossDoublings), v.Lag
 	}
 }
 

@@ -124,7 +124,7 @@ func (p *placement) handOver(v *paxos.View, mine paxos.Opinion, w *ways) paxos.R
 		return ""
 	case !mine.Fit && p.trouble != "":
 		return p.trouble
-	case mine.Fit && w.sharing != 0 && v.Now-p.stayedAt <= 2*stream.Promise:
+	case mine.Fit && w.sharing != 0 && w.dearest > untriedPrice && v.Now-p.stayedAt <= 2*stream.Promise:
 		return ""
 	default:
 		return "it is better placed"

@@ -14,6 +14,9 @@ const (
 	standsFor = stream.Promise / 16
 	// leastPrice is the shortest queue that has a price. Jitter and busy processors make shorter ones.
 	leastPrice, mostPrice = stream.Promise / 200, outage
+	// untriedPrice is that of every link into a core that has been cut off, or has just started.
+	// The backlog that follows then crosses once, and spare copies come back one by one.
+	untriedPrice = 2 * leastPrice
 	// A price falls to nothing in priceMemory times itself, and in longestPrice at most.
 	priceMemory, longestPrice = 256, 16 * stream.Promise
 	// A delay that lasts this long is taken for a longer route. A cursor keeps a queue of
@@ -51,10 +54,16 @@ func (l *inlet) arrived(v *paxos.View, s paxos.Sample) (time.Duration, bool) {
 		memory = cursorMemory
 	}
 	met := l.queue.Add(v.Now, s.Time, v.Me().Opinion.RoundTrip[s.Peer], memory)
-	if standing, _ := l.recent(v.Now); standing >= max(l.price(v.Now), leastPrice) {
-		l.peak, l.peakAt = min(standing, mostPrice), v.Now
+	if standing, _ := l.recent(v.Now); standing >= leastPrice {
+		l.raise(v.Now, min(standing, mostPrice))
 	}
 	return met, true
+}
+
+func (l *inlet) raise(now, price time.Duration) {
+	if price >= l.price(now) {
+		l.peak, l.peakAt = price, now
+	}
 }
 
 // recent returns the standing queue and the longest recent one. Anything above half

@@ -77,3 +77,14 @@ func TestSmallPayloadsThatPassAQueueDoNotHideIt(t *testing.T) {
 		t.Errorf("the price is %v", price)
 	}
 }
+
+func TestLinksHaveAPriceForAWhileAfterACut(t *testing.T) {
+	s := newScene(6, 3, 1)
+	s.run(time.Second, nil)
+	s.silent = east | middle
+	s.run(time.Second, nil)
+	s.silent = 0
+	if kept := s.run(time.Minute, func(p paxos.Plan) bool { return p.Opinion.Price[3] == 0 }); kept < 2*time.Second || kept > 10*time.Second {
+		t.Errorf("they have one for %v", kept)
+	}
+}

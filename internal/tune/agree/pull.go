@@ -13,7 +13,7 @@ import (
 func (t *Tuner) Pull(v *paxos.View, lack paxos.Lack) (record.Core, time.Duration) {
 	const mostDoublings = 8
 	trips := &v.Me().Opinion.RoundTrip
-	cost := func(c record.Core) time.Duration { return t.sourceCost(v, c) }
+	cost := func(c record.Core) time.Duration { return sourceCost(v, c) + t.sitePrice(v, c) }
 	from := least(lack.Holders, func(c record.Core) time.Duration {
 		switch {
 		case lack.Asked.Has(c):
@@ -45,14 +45,18 @@ func (t *Tuner) Pull(v *paxos.View, lack paxos.Lack) (record.Core, time.Duration
 	return from, wait
 }
 
-// sourceCost ranks the cores to ask for batches or blocks.
-func (t *Tuner) sourceCost(v *paxos.View, c record.Core) time.Duration {
-	me := &v.Me().Opinion
-	var sitePrice time.Duration
-	for other := range t.sites[c].All() {
-		sitePrice = max(sitePrice, me.Price[other])
+// sitePrice returns the highest price of the links from a core's site.
+func (t *Tuner) sitePrice(v *paxos.View, from record.Core) (price time.Duration) {
+	for c := range t.sites[from].All() {
+		price = max(price, v.Me().Opinion.Price[c])
 	}
-	cost := me.RoundTrip[c] + sitePrice
+	return price
+}
+
+// sourceCost ranks the cores to ask for batches or blocks.
+func sourceCost(v *paxos.View, c record.Core) time.Duration {
+	me := &v.Me().Opinion
+	cost := me.RoundTrip[c]
 	if me.RoundTrip[c] == 0 {
 		cost += standsFor // not measured yet
 	}

@@ -25,8 +25,8 @@ type ways struct {
 	// By the core at the receiving end: whom it does not hear, and its prices.
 	deaf   [record.MaxCores]paxos.Set
 	prices [record.MaxCores][record.MaxCores]time.Duration
-	// priced says that any link has one.
-	priced bool
+	// dearest is the highest of them.
+	dearest time.Duration
 	// sharing are the cores at sites into which a long link has a price.
 	sharing paxos.Set
 }
@@ -51,7 +51,7 @@ func newWays(v *paxos.View, mine paxos.Opinion) *ways {
 	tolerated := leastPrice * time.Duration(v.Self) / record.MaxCores
 	for to := range w.alive.All() {
 		for from := range w.alive.All() {
-			if w.priced = w.priced || w.prices[to][from] > 0; w.prices[to][from] > tolerated {
+			if w.dearest = max(w.dearest, w.prices[to][from]); w.prices[to][from] > tolerated {
 				w.sharing |= w.alive.Where(func(c record.Core) bool { return besides(w.apart[to][c], w.apart[from][to]) })
 			}
 		}
@@ -67,7 +67,7 @@ func (w *ways) site(c record.Core, distance time.Duration) paxos.Set {
 // price returns that of a hop: its own, and the highest between the two sites, since
 // the queue may be on a link that they share.
 func (w *ways) price(from, to record.Core) time.Duration {
-	if !w.priced {
+	if w.dearest == 0 {
 		return 0
 	}
 	var highest time.Duration
