@@ -49,7 +49,8 @@ On a quiet 32-core machine at peak with 6 receivers, three runs each of dd096bf 
 
 - **The changes of leader were not the catch-up's doing** once that had a window. They came after it, when the returning cores
   sent their clients' backlog in four copies. It now starts at 32 KiB, on one copy (0ae52e9).
-- **The same at a start:** the first backlog crossed a link of 1.4 streams three times. Links now begin with a price.
+- **The same at a start:** the first backlog crossed a link of 1.4 streams three times. Links now begin with a price (f36102f).
+  `barely-linked.yaml` had been late in two of its last three runs, and then held in seven of seven, within 0.2 s.
 - **Spacing statuses behind every price** cost 5 ms at the median, long after an outage.
 - **Withdrawing a price when the least delay rises,** to forgive a longer route. A growing queue raises it too: a link of half a stream then carried 0.01.
 - **Measuring by the real clock.** A paused core took its own stall for a queue on all links.

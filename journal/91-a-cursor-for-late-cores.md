@@ -23,7 +23,8 @@ would send a round trip of the stream twice, and was not built.
 | A follower should soon try without a slow parent at its site | Beside gossip all lose ground, so three cursors crossed | After 4 s |
 | Counting a queue over 25 ms eightfold would leave gossip more room | `cores-return.yaml` was late in 3 of 6 runs, against 0 of 3 | Not kept |
 
-After the second and third cures the gaps were 249, 255 and 854 ms, against 254, 285 and 342 beside them. The long one was not traced.
+After the second and third cures the gaps were 249, 255 and 854 ms, against 254, 285 and 342 beside them. The long one was not traced,
+nor was one of 1,005 ms at the restart of four cores, in a whole run of f36102f on a busy machine.
 The backlog after such an outage commits more slowly, since it is let in slowly: a p99 of 990 to 1,350 ms against 710 to 1,300.
 
 ## Not solved
@@ -31,6 +32,6 @@ The backlog after such an outage commits more slowly, since it is let in slowly:
 **`cores-return.yaml` is still late in some runs:** 3 of 13 at 95856ad on a busy machine, by up to 3.7 s. In the others the worst wait is
 0.2 to 1.8 s. With the cursor held to two blocks it was 0.25 s in four runs, but the cores never caught up. So the cursor's
 queue sets it off, although it aims lower than gossip's and takes only half a stream. In late runs the receivers change
-parents several times as often, and fall back until they meet the cores.
+parents several times as often, and fall back until they meet the cores. Two runs at f36102f held, which shows little.
 
 On that link, and on one of 1.4 streams, the cores gain on the stream only when the load falls, since the receivers' copy goes first.
