@@ -18,7 +18,8 @@ type jsonAPI struct {
 	target target
 }
 
-func newJSONAPI(t target, credentials string) (*jsonAPI, error) {
+// tlsConfig presents a credentials file, and trusts its authority.
+func tlsConfig(credentials string) (*tls.Config, error) {
 	file, err := os.ReadFile(credentials)
 	if err != nil {
 		return nil, err
@@ -29,6 +30,14 @@ func newJSONAPI(t target, credentials string) (*jsonAPI, error) {
 	}
 	config := &tls.Config{Certificates: []tls.Certificate{certificate}, RootCAs: x509.NewCertPool(), ServerName: "node.tidewater.internal"}
 	config.RootCAs.AppendCertsFromPEM(file)
+	return config, nil
+}
+
+func newJSONAPI(t target, credentials string) (*jsonAPI, error) {
+	config, err := tlsConfig(credentials)
+	if err != nil {
+		return nil, err
+	}
 	return &jsonAPI{&http.Client{Transport: &http.Transport{TLSClientConfig: config, ForceAttemptHTTP2: true, MaxConnsPerHost: 1}}, t}, nil
 }
 

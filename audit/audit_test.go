@@ -38,7 +38,7 @@ func audit(t *testing.T, run runCommand) {
 	h := records[0]
 	report := history.Check(h, false)
 	if report.Outcomes[history.Committed] == 0 || report.Outcomes[history.Expired] == 0 || report.Retries == 0 || report.AskedOfMinority == 0 || report.LockOps == 0 || report.Unreleased == 0 ||
-		report.Published == 0 || report.Loaded == 0 {
+		report.Published == 0 || report.Loaded == 0 || report.Conflicting == 0 || run.Liars && report.Forged == 0 {
 		t.Error("the run left a promise untried")
 	}
 
@@ -65,4 +65,8 @@ func TestPromisesHoldUnderRandomTuning(t *testing.T) {
 // With many receivers, most are fed by other receivers.
 func TestPromisesHoldInAFleet(t *testing.T) {
 	audit(t, runCommand{clusterFlags: clusterFlags{Cores: 7, Receivers: 15}, brief: true, Hold: 400 * time.Millisecond, loadFlags: loadFlags{Seed: 3, Rate: 300, Trim: true}})
+}
+
+func TestPromisesHoldWithLyingRelaysAndThinLinks(t *testing.T) {
+	audit(t, runCommand{clusterFlags: clusterFlags{Cores: 3, Receivers: 9, Liars: true}, brief: true, ThinLinks: true, Hold: 400 * time.Millisecond, loadFlags: loadFlags{Seed: 4, Rate: 300, Trim: true}})
 }

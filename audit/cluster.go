@@ -37,6 +37,9 @@ type clusterFlags struct {
 	Receivers int           `default:"3" help:"How many receivers to run, from 3 to 40. From about 10 on, they feed each other more than the cores feed them."`
 	RetainAge time.Duration `help:"Give the cores this retention. It must be longer than any outage."`
 	Earlier   string        `type:"existingdir" help:"A folder with the programs audit and tidewater of an earlier release. The cluster begins as that, and each node is upgraded at one of its restarts."`
+	AtOnce    bool          `help:"With --earlier, upgrade all nodes in one blackout at the start, as versions with different protocols need."`
+	Program   string        `type:"existingfile" help:"The tidewater program of this version. Default: build it, which takes a clone."`
+	Liars     bool          `help:"Let a third of the receivers forge, withhold and repeat what they relay."`
 }
 
 // cluster is a cluster of processes on this machine, behind a switchboard.
@@ -52,6 +55,8 @@ type cluster struct {
 	embeddedAt string
 	// wrongClock is the core whose clock is wrong, if any. One nemesis at a time uses it.
 	wrongClock string
+	// forger is nil without liars.
+	forger *forger
 	// members is fixed once the cluster is made.
 	members map[string]*member
 
@@ -84,7 +89,9 @@ func foundCluster(ctx context.Context, dir string, flags clusterFlags, seed uint
 		clusterFlags: flags, dir: dir, seed: seed, program: program(filepath.Join(dir, "tidewater")),
 		cores: numbered("core", flags.Cores), receivers: numbered("receiver", flags.Receivers), members: map[string]*member{},
 	}
-	if out, err := exec.CommandContext(ctx, "go", "build", "-o", string(c.program), "tidewater.example/tidewater/cmd/tidewater").CombinedOutput(); err != nil {
+	if c.Program != "" {
+		c.program = program(c.Program)
+	} else if out, err := exec.CommandContext(ctx, "go", "build", "-o", string(c.program), "tidewater.example/tidewater/cmd/tidewater").CombinedOutput(); err != nil {
 		return nil, fmt.Errorf("building the program, which takes a clone of its source: %w: %s", err, out)
 	}
 	steps := [][]string{
@@ -113,6 +120,10 @@ func foundCluster(ctx context.Context, dir string, flags clusterFlags, seed uint
 		return nil, err
 	}
 	c.board.update(func() { c.board.listens[embedded] = c.embeddedAt })
+	if c.Liars {
+		c.forger = &forger{cluster: c, liars: c.receivers[:len(c.receivers)/3], lies: map[string]lie{}, told: map[string]int{}}
+		c.board.update(func() { c.board.tap = c.forger.tap })
+	}
 	return c, nil
 }
 
@@ -138,7 +149,7 @@ func (c *cluster) credentials(name string) string {
 
 func (c *cluster) backupDir() string { return filepath.Join(c.dir, "backup") }
 
-// firstProgram founds the cluster, and stays its users' program.
+// firstProgram founds the cluster, and stays its users' program through a rolling upgrade.
 func (c *cluster) firstProgram() program {
 	if c.Earlier != "" {
 		return program(filepath.Join(c.Earlier, "tidewater"))
@@ -147,8 +158,12 @@ func (c *cluster) firstProgram() program {
 }
 
 func (c *cluster) target() target {
+	users := c.firstProgram()
+	if c.AtOnce {
+		users = c.program
+	}
 	return target{
-		mixed: c.Earlier != "", program: c.firstProgram(), operator: c.credentials("operator"), cores: c.cores, receivers: c.receivers, address: c.board.address,
+		mixed: c.Earlier != "" && !c.AtOnce, program: users, operator: c.credentials("operator"), cores: c.cores, receivers: c.receivers, address: c.board.address,
 		embed: tidewater.ReceiverConfig{Credentials: c.credentials(embedded), Listen: c.embeddedAt, Advertise: c.advertised(embedded)},
 	}
 }

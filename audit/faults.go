@@ -250,6 +250,25 @@ func (n *nemesis) slowLinks() {
 	n.board.update(func() { clear(n.board.delays) })
 }
 
+// thinLink parts the nodes in two, and leaves them one line each way that carries from half
+// a stream to four. It may be too thin for the 2 s.
+func (n *nemesis) thinLink() {
+	far := slices.Concat(n.some(n.cores, n.few()+1), n.some(n.receivers, 2*n.third()))
+	near, rate := without(n.peers(), far), n.load.Rate*(500+n.random.IntN(3500))
+	n.board.update(func() {
+		for _, links := range [][]link{between(near, far), between(far, near)} {
+			shared := &line{bytesPerSecond: rate}
+			for _, l := range links {
+				n.board.lines[l] = shared
+			}
+		}
+	})
+	for range 3 { // long enough for queues to build
+		n.hold(history.Fault{Stalls: true})
+	}
+	n.board.update(func() { clear(n.board.lines) })
+}
+
 // chaseLeader stops each new leader for a moment, so that takeovers overlap.
 func (n *nemesis) chaseLeader() {
 	n.repeat(history.Fault{Stalls: true}, func() {

@@ -29,14 +29,23 @@ type switchboard struct {
 	cuts     map[link]int
 	delays   map[link]time.Duration
 	hangUps  map[net.Conn]link
+	lines    map[link]*line
 	shutDown bool
+	// tap, if set, may replace the ends of each new connection.
+	tap func(caller, callee net.Conn, l link) (net.Conn, net.Conn, error)
+}
+
+// line is a thin way that several links share.
+type line struct {
+	bytesPerSecond int
+	freeAt         time.Time
 }
 
 // newSwitchboard runs until ctx ends. It calls failed if a proxy stops before that.
 func newSwitchboard(ctx context.Context, parties, nodes []string, failed func(error)) (*switchboard, error) {
 	s := &switchboard{
 		ctx: ctx, proxies: map[link]string{}, listens: map[string]string{},
-		cuts: map[link]int{}, delays: map[link]time.Duration{}, hangUps: map[net.Conn]link{},
+		cuts: map[link]int{}, delays: map[link]time.Duration{}, hangUps: map[net.Conn]link{}, lines: map[link]*line{},
 	}
 	s.changed = sync.NewCond(&s.mu)
 	context.AfterFunc(ctx, func() { s.update(func() { s.shutDown = true }) })
@@ -112,13 +121,18 @@ func (s *switchboard) hangUp(links []link) {
 	})
 }
 
-// pass waits until bytes may cross l.
-func (s *switchboard) pass(l link) {
+// pass waits until so many bytes may cross l.
+func (s *switchboard) pass(l link, bytes int) {
 	s.mu.Lock()
 	for s.cuts[l] > 0 && !s.shutDown {
 		s.changed.Wait()
 	}
 	delay := s.delays[l]
+	if line := s.lines[l]; line != nil {
+		queue := max(0, time.Until(line.freeAt)) + time.Duration(bytes)*time.Second/time.Duration(line.bytesPerSecond)
+		line.freeAt = time.Now().Add(queue)
+		delay += queue
+	}
 	s.mu.Unlock()
 	time.Sleep(delay)
 }
@@ -127,17 +141,26 @@ func (s *switchboard) connect(caller net.Conn, l link) {
 	var address string
 	s.update(func() { s.hangUps[caller] = l })
 	defer s.update(func() { delete(s.hangUps, caller) })
-	s.pass(l)
-	s.update(func() { address = s.listens[l.to] })
+	s.pass(l, 0)
+	var tap func(net.Conn, net.Conn, link) (net.Conn, net.Conn, error)
+	s.update(func() { address, tap = s.listens[l.to], s.tap })
 	callee, err := net.Dial("tcp", address) // a node that is down has no address
 	if err != nil {
 		_ = caller.Close()
 		return
 	}
-	defer context.AfterFunc(s.ctx, func() { _, _ = caller.Close(), callee.Close() })()
+	hangUp := func() { _, _ = caller.Close(), callee.Close() }
+	defer context.AfterFunc(s.ctx, hangUp)()
+	near, far := caller, callee
+	if tap != nil {
+		if near, far, err = tap(caller, callee, l); err != nil {
+			hangUp()
+			return
+		}
+	}
 	var back sync.WaitGroup
-	back.Go(func() { s.pump(caller, callee, link{l.to, l.from}) })
-	s.pump(callee, caller, l)
+	back.Go(func() { s.pump(near, far, link{l.to, l.from}) })
+	s.pump(far, near, l)
 	back.Wait()
 }
 
@@ -146,7 +169,7 @@ func (s *switchboard) pump(dst, src net.Conn, l link) {
 	buffer := make([]byte, 64<<10)
 	for {
 		n, readErr := src.Read(buffer)
-		s.pass(l)
+		s.pass(l, n)
 		if _, err := dst.Write(buffer[:n]); err != nil || readErr != nil {
 			_ = dst.Close()
 			return

@@ -19,6 +19,7 @@ type runCommand struct {
 	For          time.Duration `default:"2m" help:"How long to go on. Each kind of fault is done once, however long that takes."`
 	Hold         time.Duration `default:"3s" help:"The longest that one fault is held."`
 	RandomTuning bool          `help:"Draw every node's tuning at random, anew every 300 ms, for the time given by --for."`
+	ThinLinks    bool          `help:"Now and then leave two parts of the cluster only one thin line."`
 	clusterFlags
 	loadFlags
 	verdictFlags
@@ -30,6 +31,9 @@ type runCommand struct {
 func (c *runCommand) Validate() error {
 	if c.Receivers < 3 || c.Receivers > 40 {
 		return fmt.Errorf("--receivers is %d, and must be from 3 to 40", c.Receivers)
+	}
+	if c.AtOnce && c.Earlier == "" {
+		return errors.New("--at-once needs --earlier")
 	}
 	return nil
 }
@@ -77,7 +81,12 @@ func (c *runCommand) record(ctx context.Context, dir string) ([]*history.History
 		}
 	}
 	cluster.start(cluster.nodes()...)
-	if n.load, err = startWorkload(ctx, c.loadFlags, cluster.target()); err != nil {
+	if c.AtOnce {
+		err = n.upgradeAtOnce(ctx, c.loadFlags)
+	} else {
+		n.load, err = startWorkload(ctx, c.loadFlags, cluster.target())
+	}
+	if err != nil {
 		return nil, fmt.Errorf("%w %v", err, cluster.troubles)
 	}
 	n.load.write(func(h *history.History) {
@@ -89,29 +98,45 @@ func (c *runCommand) record(ctx context.Context, dir string) ([]*history.History
 	if !c.brief {
 		faults = slices.Concat(coreFaults, slowFaults)
 	}
-	first := n.harass(faults, end, true)
+	first := n.harass(faults, c.sideFaults(cluster), end, true)
 	if c.brief || len(first.Troubles) > 0 {
 		return []*history.History{first}, nil
 	}
 	if err := n.restore(ctx); err != nil {
 		return []*history.History{first}, err
 	}
-	second := n.harass(faults, time.Now().Add(c.For/4), false)
+	second := n.harass(faults, c.sideFaults(cluster), time.Now().Add(c.For/4), false)
 	if len(second.Troubles) == 0 {
 		second.Troubles, err = n.startOver(ctx)
 	}
 	return []*history.History{first, second}, err
 }
 
+// series is faults that follow each other, with a rest between.
+type series struct {
+	faults []fault
+	rest   time.Duration
+}
+
+// sideFaults go on beside those of the cores.
+func (c *runCommand) sideFaults(cluster *cluster) []series {
+	// Receivers get time to recover, so that some of their deliveries are owed.
+	all := []series{{receiverFaults, 2 * c.Hold}, {linkFaults, c.Hold / 2}, {userFaults, 3 * c.Hold}, {clockFaults, c.Hold}}
+	if c.Liars {
+		all = append(all, series{lieFaults(cluster.forger), c.Hold})
+	}
+	if c.ThinLinks {
+		all = append(all, series{[]fault{{"thin link", (*nemesis).thinLink}}, 3 * c.Hold})
+	}
+	return all
+}
+
 // harass does faults of cores, receivers, links and users all at once, until end. If each
 // is set, it begins with every kind in turn. Then it finishes the load and returns its record.
-func (n *nemesis) harass(ofCores []fault, end time.Time, each bool) *history.History {
+func (n *nemesis) harass(ofCores []fault, beside []series, end time.Time, each bool) *history.History {
 	side, stopSide := context.WithCancel(n.load.ctx)
 	var others sync.WaitGroup
-	for _, s := range []struct {
-		faults []fault
-		rest   time.Duration // receivers get time to recover, so that some of their deliveries are owed
-	}{{receiverFaults, 2 * n.longest}, {linkFaults, n.longest / 2}, {userFaults, 3 * n.longest}, {clockFaults, n.longest}} {
+	for _, s := range beside {
 		other := &nemesis{cluster: n.cluster, load: n.load, random: rand.New(rand.NewPCG(n.random.Uint64(), 0)), longest: n.longest}
 		others.Go(func() { other.run(s.faults, each, func() bool { return sleep(side, s.rest) }) })
 	}

@@ -156,12 +156,16 @@ func startWorkload(ctx context.Context, flags loadFlags, t target) (*workload, e
 	if err != nil {
 		return nil, err
 	}
+	w.startAll()
+	return w, nil
+}
+
+func (w *workload) startAll() {
 	w.startFollowers()
 	w.startUsers()
-	if t.embed.Credentials != "" {
+	if w.embed.Credentials != "" {
 		w.spawn(&w.readers, func(r *rand.Rand) { w.runApplication(r, "the embedding application", w.startEmbedded) })
 	}
-	return w, nil
 }
 
 func (w *workload) startFollowers() {
@@ -192,6 +196,9 @@ func (w *workload) startUsers() {
 	}
 	if w.program != "" {
 		users = append(users, w.submitLines, w.survey)
+	}
+	if !w.mixed {
+		users = append(users, w.resendOther)
 	}
 	for _, user := range users {
 		w.spawn(&w.writers, user)

@@ -133,14 +133,37 @@ func (w *workload) resendOld(random *rand.Rand) {
 	}
 }
 
-// resendAny draws an earlier attempt, and repeats it at core if it was committed or lost.
-func (w *workload) resendAny(random *rand.Rand, core string) {
-	var old history.Attempt
+// resendOther sends other bytes under the names of committed commands. They are not recorded,
+// so their delivery would count as an invention.
+func (w *workload) resendOther(random *rand.Rand) {
+	for w.pace(50 * time.Millisecond) {
+		old, core := w.anyAttempt(random), pick(random, w.cores)
+		if old.Outcome != history.Committed || old.Name == (history.Name{}) {
+			continue
+		}
+		request := jsonCommand{Client: old.Name.Client, Seq: old.Name.Seq, Data: command{w.commands.Add(1), max(distinctSize, old.Content.Size)}.bytes()}
+		switch w.api.call(w.ctx, 500*time.Millisecond, core, "SubmitService/Submit", request, &jsonCommand{}) {
+		case "":
+			w.trouble("%s acknowledged other bytes under the name %v of index %d", core, old.Name, old.Index)
+		case "already_exists":
+			w.write(func(h *history.History) { h.Conflicts++ })
+		}
+	}
+}
+
+// anyAttempt draws an earlier attempt, of any age.
+func (w *workload) anyAttempt(random *rand.Rand) (old history.Attempt) {
 	w.write(func(h *history.History) {
 		if n := len(h.Attempts); n > 0 {
 			old = h.Attempts[n-1-random.IntN(min(n, 1<<random.IntN(18)))]
 		}
 	})
+	return old
+}
+
+// resendAny draws an earlier attempt, and repeats it at core if it was committed or lost.
+func (w *workload) resendAny(random *rand.Rand, core string) {
+	old := w.anyAttempt(random)
 	if (old.Outcome == history.Committed || old.Outcome == history.Lost) && old.Name != (history.Name{}) {
 		w.resend(core, old)
 	}

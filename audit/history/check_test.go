@@ -170,6 +170,7 @@ func TestDoctoredRecordIsCaught(t *testing.T) {
 		"times differ":            {AgreedTime, func(h *History) { h.Readings[1].Deliveries[0].Stamp++ }},
 		"time goes back":          {AgreedTime, func(h *History) { stamp(h, 5, -61*time.Second) }},
 		"time runs ahead":         {AgreedTime, func(h *History) { stamp(h, 6, 3*time.Second) }},
+		"no time after upgrade":   {AgreedTime, func(h *History) { h.UpgradedAt = 150 * time.Second; stamp(h, 3, -3*time.Minute) }},
 		"time is far behind":      {AgreedTime, func(h *History) { stamp(h, 1, -time.Hour) }},
 		"idle time is taken back": {AgreedTime, func(h *History) { h.Sightings[0].Next = 2 }},
 		"crash":                   {Recovers, func(h *History) { h.Troubles = []string{"a exited"} }},

@@ -90,6 +90,7 @@ func (c *checker) checkTiming(timed bool) {
 			c.Slowest = max(c.Slowest, wait)
 			if timed && wait > DeliveryLimit {
 				c.breach(Timely, "%s delivered %d after %v, at %s", r.Live, d.Index, wait, clock(d.At))
+				c.noteLate(cmd.known, r.Live, wait)
 			}
 		}
 	}

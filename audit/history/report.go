@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -67,9 +68,13 @@ type Report struct {
 	AskedOfDeaf int
 	// Neighbors is the most that a receiver was seen to have.
 	Neighbors int
+	// Forged counts frames, and Conflicting the refusals of other bytes under a used name.
+	Forged, Conflicting int
 	// Owed counts the deliveries that were due within DeliveryLimit.
 	Owed    int
 	Slowest time.Duration
+	// Late has, for each second in which late commands were committed, the longest wait at each receiver.
+	Late map[Time]map[string]time.Duration
 	// SlowestSurvey is the longest that `tidewater status` took.
 	SlowestSurvey time.Duration
 }
@@ -82,6 +87,14 @@ func (r *Report) breach(p Promise, format string, args ...any) {
 	r.Broken[p] = b
 }
 
+func (r *Report) noteLate(committed Time, receiver string, wait time.Duration) {
+	second := committed.Truncate(time.Second)
+	if r.Late[second] == nil {
+		r.Late[second] = map[string]time.Duration{}
+	}
+	r.Late[second][receiver] = max(r.Late[second][receiver], wait)
+}
+
 // String says what was checked, and what was broken.
 func (r *Report) String() string {
 	var b strings.Builder
@@ -91,6 +104,7 @@ func (r *Report) String() string {
 		r.Commands, r.Deliveries, r.Trimmed, r.LockOps, r.Returns, r.Backups)
 	fmt.Fprintf(&b, "leases:  %d calls, %d left to expire; the stream's time lagged by up to %v\n", r.LeaseOps, r.Unreleased, r.TimeLag.Round(time.Millisecond))
 	fmt.Fprintf(&b, "states:  %d snapshots published, %d loaded\n", r.Published, r.Loaded)
+	fmt.Fprintf(&b, "lies:    %d forged frames, %d refusals of other bytes under a used name\n", r.Forged, r.Conflicting)
 	fmt.Fprintf(&b, "timing:  %d deliveries owed, the slowest after %v; up to %d neighbors; status within %v\n",
 		r.Owed, r.Slowest.Round(time.Millisecond), r.Neighbors, r.SlowestSurvey.Round(time.Millisecond))
 	for _, p := range slices.Sorted(maps.Keys(r.Broken)) {
@@ -98,6 +112,11 @@ func (r *Report) String() string {
 		for _, example := range r.Broken[p].Examples {
 			fmt.Fprintf(&b, "    %s\n", example)
 		}
+	}
+	for _, second := range slices.Sorted(maps.Keys(r.Late)) {
+		waits := r.Late[second]
+		worst := slices.MaxFunc(slices.Sorted(maps.Keys(waits)), func(a, b string) int { return cmp.Compare(waits[a], waits[b]) })
+		fmt.Fprintf(&b, "late:    what was committed at %s, at %d receivers; %s took %v\n", clock(second), len(waits), worst, waits[worst].Round(time.Millisecond))
 	}
 	if len(r.Broken) == 0 {
 		b.WriteString("every promise held\n")

@@ -1,0 +1,167 @@
+package main
+
+import (
+	"crypto/tls"
+	"encoding/binary"
+	"io"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"tidewater.example/tidewater/audit/history"
+)
+
+// The first byte of a gossip frame's body, as docs/formats.md gives it.
+const (
+	messageFrame byte = iota
+	pieceFrame
+	tickFrame
+	warrantFrame
+)
+
+// A lie is what a relay does to the frames of one kind that it sends.
+type lie struct {
+	kind   string
+	frames byte
+	// tell returns what is sent in place of a frame's body. The other is an earlier body of its kind.
+	tell func(body, other []byte) [][]byte
+}
+
+// lies begins with those that prove no guilt, since a relay that is caught is shunned.
+var lies = []lie{
+	{"withhold pieces", pieceFrame, func(_, _ []byte) [][]byte { return nil }},
+	{"send old pieces", pieceFrame, func(_, other []byte) [][]byte { return [][]byte{other} }},
+	{"alter commands", pieceFrame, func(body, _ []byte) [][]byte { return flip(body, max(1, len(body)-64), len(body)) }},
+	{"repeat pieces", pieceFrame, func(body, other []byte) [][]byte { return [][]byte{body, other, body} }},
+	{"send old ticks", tickFrame, func(_, other []byte) [][]byte { return [][]byte{other} }},
+	{"send old messages", messageFrame, func(body, other []byte) [][]byte { return [][]byte{body, other} }},
+	{"alter messages", messageFrame, flipAny},
+	{"alter headers", pieceFrame, func(body, _ []byte) [][]byte { return flip(body, 1, min(len(body), 64)) }},
+	{"cut pieces short", pieceFrame, func(body, _ []byte) [][]byte { return [][]byte{body[:1+rand.IntN(len(body)-1)]} }},
+	{"alter ticks", tickFrame, flipAny},
+	{"alter warrants", warrantFrame, flipAny},
+}
+
+func flip(body []byte, from, to int) [][]byte {
+	body = slices.Clone(body)
+	body[from+rand.IntN(to-from)] ^= 1 << rand.IntN(8)
+	return [][]byte{body}
+}
+
+func flipAny(body, _ []byte) [][]byte { return flip(body, 1, len(body)) }
+
+// forger makes liars of some receivers. It opens the TLS of their connections with the
+// credentials of both ends, and rewrites what they send.
+type forger struct {
+	*cluster
+	liars []string
+
+	mu   sync.Mutex // guards the rest
+	lies map[string]lie
+	told map[string]int
+}
+
+// lieFaults has each lie told by one liar, so that the others can still be trusted with the next.
+func lieFaults(f *forger) (faults []fault) {
+	for i, l := range lies {
+		faults = append(faults, fault{l.kind, func(n *nemesis) {
+			liar := f.liars[i%len(f.liars)]
+			f.set(func() { f.lies[liar] = l })
+			n.hold(history.Fault{})
+			f.set(func() {
+				delete(f.lies, liar)
+				n.load.write(func(h *history.History) {
+					h.Lies += f.told[liar]
+					// Nothing is promised to a liar.
+					h.Faults = append(h.Faults, history.Fault{Kind: "lying", To: now() + 24*time.Hour, Excused: f.liars})
+				})
+				delete(f.told, liar)
+			})
+		}})
+	}
+	return faults
+}
+
+func (f *forger) set(change func()) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	change()
+}
+
+// tap returns the two ends of a connection, in plain text if it is a liar's.
+func (f *forger) tap(caller, callee net.Conn, l link) (net.Conn, net.Conn, error) {
+	if !slices.Contains(f.peers(), l.from) || !slices.Contains(f.liars, l.from) && !slices.Contains(f.liars, l.to) {
+		return caller, callee, nil
+	}
+	asCaller, err := tlsConfig(f.credentials(l.from))
+	if err != nil {
+		return nil, nil, err
+	}
+	accepted := tls.Server(caller, &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		asCallee, err := tlsConfig(f.credentials(l.to))
+		if err == nil {
+			asCallee.NextProtos, asCallee.SessionTicketsDisabled = hello.SupportedProtos, true
+		}
+		return asCallee, err
+	}})
+	if err := accepted.HandshakeContext(f.board.ctx); err != nil {
+		return nil, nil, err
+	}
+	protocol := accepted.ConnectionState().NegotiatedProtocol
+	asCaller.NextProtos = []string{protocol}
+	dialed := tls.Client(callee, asCaller)
+	if !strings.HasPrefix(protocol, "tidewater-gossip/") {
+		return accepted, dialed, nil
+	}
+	return &forgedConn{Conn: accepted, forger: f, sender: l.from}, &forgedConn{Conn: dialed, forger: f, sender: l.to}, nil
+}
+
+// forgedConn reads a sender's frames as its present lie leaves them.
+type forgedConn struct {
+	net.Conn
+	forger *forger
+	sender string
+	unread []byte
+	// earlier holds a body of each kind.
+	earlier [warrantFrame + 1][]byte
+}
+
+func (c *forgedConn) Read(into []byte) (int, error) {
+	for len(c.unread) == 0 {
+		var header [4]byte
+		if _, err := io.ReadFull(c.Conn, header[:]); err != nil {
+			return 0, err
+		}
+		kind := header[3]
+		body := make([]byte, binary.LittleEndian.Uint32(header[:])&(1<<24-1))
+		if _, err := io.ReadFull(c.Conn, body); err != nil {
+			return 0, err
+		}
+		for _, body := range c.forge(kind, body) {
+			c.unread = append(binary.LittleEndian.AppendUint32(c.unread, uint32(kind)<<24|uint32(len(body))), body...)
+		}
+	}
+	n := copy(into, c.unread)
+	c.unread = c.unread[n:]
+	return n, nil
+}
+
+func (c *forgedConn) forge(kind byte, body []byte) [][]byte {
+	bodies := [][]byte{body}
+	if kind != 0 || len(body) < 2 || body[0] > warrantFrame {
+		return bodies
+	}
+	if c.earlier[body[0]] == nil || rand.IntN(20) == 0 {
+		c.earlier[body[0]] = body
+	}
+	c.forger.set(func() {
+		if l, lying := c.forger.lies[c.sender]; lying && l.frames == body[0] {
+			bodies = l.tell(body, c.earlier[body[0]])
+			c.forger.told[c.sender]++
+		}
+	})
+	return bodies
+}
