@@ -13,6 +13,10 @@ import (
 	"tidewater.example/tidewater/audit/history"
 )
 
+// stretch is how many deliveries a timed reader puts in one Reading. Otherwise all such readers
+// would copy their whole records at the same index, and time that.
+const stretch = 4096
+
 // source is any way to subscribe.
 type source interface {
 	Subscribe(context.Context, tidewater.Position) iter.Seq2[tidewater.Command, error]
@@ -125,6 +129,10 @@ func (w *workload) read(ctx context.Context, from source, at tidewater.Position,
 			return true
 		}
 		r.Deliveries = append(r.Deliveries, deliveryOf(c.Index, c.Client, c.Seq, c.Data, c.Time))
+		if r.Live != "" && len(r.Deliveries) == stretch {
+			w.keep(*r)
+			*r = history.Reading{Reader: r.Reader, Live: r.Live, From: c.Index + 1, Deliveries: make([]history.Delivery, 0, stretch)}
+		}
 		w.noteEpoch(r.Reader, c.Index, c.Epoch)
 		w.reached(r, c)
 		if last := w.last.Load(); last != 0 && c.Index >= last || !each(c) {

@@ -188,6 +188,7 @@ func (w *workload) startUsers() {
 	}
 	users := []func(*rand.Rand){w.submitImpatiently, w.submitNameless, w.resendOld, w.readPages, w.flood, w.submitPipelined, w.submitAhead, w.dip}
 	users = append(users, w.publishSnapshots, w.loadSnapshots, w.countSnapshots)
+	w.writers.Go(w.watchRecorder)
 	if w.Trim {
 		users = append(users, w.trim)
 	}
@@ -204,6 +205,15 @@ func (w *workload) startUsers() {
 		w.spawn(&w.writers, user)
 	}
 	w.spawn(&w.readers, func(r *rand.Rand) { w.runApplication(r, "the subscribing application", w.subscribeAnyhow) })
+}
+
+// watchRecorder notes how long this process was held up, which makes deliveries look late.
+func (w *workload) watchRecorder() {
+	const nap = 20 * time.Millisecond
+	for from := now(); sleep(w.offering, nap); from = now() {
+		over := now() - from - nap
+		w.write(func(h *history.History) { h.LongestStall = max(h.LongestStall, over) })
+	}
 }
 
 // pace sleeps, and also waits out a lull. It reports whether the load goes on.

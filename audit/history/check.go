@@ -39,7 +39,7 @@ func Check(h *History, timed bool) *Report { return &check(h, timed).Report }
 func check(h *History, timed bool) *checker {
 	c := &checker{
 		History: h,
-		Report:  Report{Neighbors: h.MostNeighbors, Forged: h.Lies, Conflicting: h.Conflicts, Broken: map[Promise]Breach{}, Outcomes: map[Outcome]int{}, Faults: map[string]int{}, Late: map[Time]map[string]Time{}},
+		Report:  Report{Neighbors: h.MostNeighbors, Stall: h.LongestStall, Forged: h.Lies, Conflicting: h.Conflicts, Broken: map[Promise]Breach{}, Outcomes: map[Outcome]int{}, Faults: map[string]int{}, Late: map[Time]map[string]Time{}},
 		order:   map[uint64]Delivery{}, commands: map[uint64]*command{}, named: map[Name]*command{}, at: map[uint64]*command{},
 	}
 	for _, trouble := range h.Troubles {

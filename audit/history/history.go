@@ -56,6 +56,8 @@ type History struct {
 	UpgradedAt Time
 	// Lies counts the frames that relays forged, and Conflicts the other bytes that were refused under a used name.
 	Lies, Conflicts int
+	// LongestStall is the longest that the recorder itself was held up.
+	LongestStall time.Duration
 	// MostNeighbors is the most that a receiver was seen to have.
 	MostNeighbors int
 	// Troubles are failures that the run met itself: a node that crashed, or a

@@ -73,6 +73,8 @@ type Report struct {
 	// Owed counts the deliveries that were due within DeliveryLimit.
 	Owed    int
 	Slowest time.Duration
+	// Stall is the longest that the recorder was held up.
+	Stall time.Duration
 	// Late has, for each second in which late commands were committed, the longest wait at each receiver.
 	Late map[Time]map[string]time.Duration
 	// SlowestSurvey is the longest that `tidewater status` took.
@@ -105,8 +107,8 @@ func (r *Report) String() string {
 	fmt.Fprintf(&b, "leases:  %d calls, %d left to expire; the stream's time lagged by up to %v\n", r.LeaseOps, r.Unreleased, r.TimeLag.Round(time.Millisecond))
 	fmt.Fprintf(&b, "states:  %d snapshots published, %d loaded\n", r.Published, r.Loaded)
 	fmt.Fprintf(&b, "lies:    %d forged frames, %d refusals of other bytes under a used name\n", r.Forged, r.Conflicting)
-	fmt.Fprintf(&b, "timing:  %d deliveries owed, the slowest after %v; up to %d neighbors; status within %v\n",
-		r.Owed, r.Slowest.Round(time.Millisecond), r.Neighbors, r.SlowestSurvey.Round(time.Millisecond))
+	fmt.Fprintf(&b, "timing:  %d deliveries owed, the slowest after %v; up to %d neighbors; status within %v; the recorder stalled for up to %v\n",
+		r.Owed, r.Slowest.Round(time.Millisecond), r.Neighbors, r.SlowestSurvey.Round(time.Millisecond), r.Stall.Round(time.Millisecond))
 	for _, p := range slices.Sorted(maps.Keys(r.Broken)) {
 		fmt.Fprintf(&b, "BROKEN %d times: %s\n", r.Broken[p].Count, p)
 		for _, example := range r.Broken[p].Examples {
