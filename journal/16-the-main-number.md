@@ -38,6 +38,6 @@ follow the time that the host took in each round.
 ## What would lower it
 
 - Receivers sit about 20 ms behind the commit at the median, and a payload is known some 30 ms before its decision.
-  Spreading it early and releasing it by a small notice could hide most of that. It was not built.
+  Spreading it early and releasing it by a small notice could hide most of that. [It was tried later, and lost](99-spreading-before-the-decision.md).
 - A fleet with no time to spare still turns to pulls, which cost more than pushes. That matters more than any millisecond,
   since it is also how [the full size misses](78-many-machines.md).
