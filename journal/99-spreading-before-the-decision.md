@@ -45,8 +45,8 @@ In turn, on a 32-thread machine that ran nothing else. Times are from submit to 
 \* The host took 1 to 2% of the processors. A third round of `peak.yaml`, in which it took up to 7%, is left out: off fell seconds behind, and the others had a p99 near 500.
 
 With processors to spare it gains 5 to 7 ms at the median, of which about 3 came from quicker commits and are noise. In the leader's region
-it gains 8, as predicted. With 100 receivers the extra 6 to 8% of processor time eats that. Under faults it loses outright: a void block costs
-each lane a new subscription, and switches rose from 4 or 5 a node and minute to 17 and 28. At night, with 27 receivers side by side on a busy
+it gains 7 to 8 before that correction. With 100 receivers the extra 6 to 8% of processor time eats that. Under faults it loses outright, and switches rose
+from 4 or 5 a node and minute to 17 and 28. The likely cause is that a void block costs each lane a new subscription. At night, with 27 receivers side by side on a busy
 machine, it cost 12% (near) and 19% (all) more processor time.
 
 ## If it is tried again
