@@ -10,9 +10,12 @@ import (
 	"tidewater.example/tidewater/internal/stream"
 )
 
-// maxWindowBytes bounds a cursor's window. Blocks that come ahead of their turn have
-// room for two.
+// maxWindowBytes bounds a cursor's window.
 const maxWindowBytes = 32 << 20
+
+// maxEarlyBytes is the room for blocks ahead of their turn. It holds all that a Feed may
+// send, since a block that is dropped comes again only after a timeout.
+const maxEarlyBytes = 2 * (maxWindowBytes + stream.MaxBodyBytes + recordCostBytes)
 
 // transfer takes finished blocks from a parent, for a core that is too far behind
 // for slots. It keeps a cursor open on the parent's log, whatever the lag.
@@ -63,7 +66,7 @@ func (t *transfer) keep(block stream.Block) {
 	}
 	t.early[block.Number] = block
 	t.earlyBytes += blockCost(block)
-	for t.earlyBytes > 2*maxWindowBytes && len(t.early) > 1 {
+	for t.earlyBytes > maxEarlyBytes && len(t.early) > 1 {
 		latest := slices.Max(slices.Collect(maps.Keys(t.early)))
 		t.earlyBytes -= blockCost(t.early[latest])
 		delete(t.early, latest)
