@@ -4,7 +4,6 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -123,10 +122,5 @@ func (r *Reporter) report() *v1.Sighting {
 		}
 	}
 	s.Neighbors, s.Readings, s.Decisions, s.Counters, s.Advice = feeders, nil, nil, nil, nil
-	// These may quote another machine, and Protobuf takes only UTF-8.
-	s.WaitingFor = strings.ToValidUTF8(s.GetWaitingFor(), "?")
-	for i, warning := range s.GetWarnings() {
-		s.Warnings[i] = strings.ToValidUTF8(warning, "?")
-	}
 	return report
 }

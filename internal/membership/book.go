@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
+	"unicode/utf8"
 
 	"tidewater.example/tidewater/internal/codec"
 	"tidewater.example/tidewater/internal/stream"
@@ -57,7 +58,7 @@ func ReadContacts(r *codec.Reader) []Contact {
 // ReadAddress reads an address that codec.AppendBytes wrote.
 func ReadAddress(r *codec.Reader) string {
 	address := string(r.Take(r.Int(MaxAddressBytes)))
-	if address == "" {
+	if address == "" || !utf8.ValidString(address) {
 		r.Fail()
 	}
 	return address

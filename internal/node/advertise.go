@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"unicode/utf8"
 
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/transport"
@@ -16,6 +17,9 @@ func advertised(given string, seeds []string, source func(context.Context, strin
 	host, port, err := net.SplitHostPort(given)
 	if err != nil {
 		return "", fmt.Errorf("the advertised address must be host:port: %w", err)
+	}
+	if !utf8.ValidString(given) {
+		return "", fmt.Errorf("the advertised address %q is not UTF-8", given)
 	}
 	if host != "" && !net.ParseIP(host).IsUnspecified() {
 		return given, nil

@@ -117,6 +117,23 @@ func TestOnePortServesFramesAndTheAPI(t *testing.T) {
 	eventually(t, "the other node forgot its connections", func() bool { return len(b.sessions.All()) == 0 })
 }
 
+func TestStatusMayQuoteBytesThatAreNoText(t *testing.T) {
+	cluster := identitytest.New(t, 1)
+	n := start(t, Config{Credentials: cluster.Core(0)})
+	const quote = "a peer said \xff"
+	n.Decided(quote)
+	n.Describe(func(s *v1.NodeStatus) {
+		s.WaitingFor, s.Warnings, s.Agreement = quote, []string{quote}, &v1.Agreement{Cores: []*v1.CorePeer{{Error: quote}}}
+	})
+	s, err := statusOf(t.Context(), n, cluster.Credentials(identity.Monitor, "watcher"))
+	check(t, err)
+	for _, text := range []string{s.GetWaitingFor(), s.GetWarnings()[0], s.GetDecisions()[0].GetText(), s.GetAgreement().GetCores()[0].GetError()} {
+		if text != "a peer said ?" {
+			t.Errorf("the status has %q", text)
+		}
+	}
+}
+
 func TestBadConfigurationsNameTheirCause(t *testing.T) {
 	cluster := identitytest.New(t, 1)
 	running := start(t, Config{Credentials: cluster.Core(0)})
@@ -125,6 +142,7 @@ func TestBadConfigurationsNameTheirCause(t *testing.T) {
 		"those of client app":                   {Credentials: cluster.Credentials(identity.Client, "app")},
 		"already listens on " + running.address: {Credentials: cluster.Core(0), Listen: running.Address()},
 		"must be host:port":                     {Credentials: cluster.Core(0), Listen: "127.0.0.1:0", Advertise: "depot.example"},
+		"is not UTF-8":                          {Credentials: cluster.Core(0), Listen: "127.0.0.1:0", Advertise: "127.0.0.\xff:1"},
 	} {
 		_, err := New(cfg)
 		wantError(t, err, want)

@@ -3,6 +3,7 @@ package node
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -33,7 +34,7 @@ func (n *Node) Decided(text string) {
 	if len(n.decisions) == keptDecisions {
 		n.decisions = slices.Delete(n.decisions, 0, 1)
 	}
-	n.decisions = append(n.decisions, &v1.Decision{Time: timestamppb.Now(), Text: text})
+	n.decisions = append(n.decisions, &v1.Decision{Time: timestamppb.Now(), Text: asText(text)})
 }
 
 // AddReadings appends a policy's readings to a status.
@@ -79,9 +80,20 @@ func (n *Node) Status() *v1.NodeStatus {
 	for _, describe := range describers {
 		describe(s)
 	}
+	s.WaitingFor = asText(s.GetWaitingFor())
+	for i, warning := range s.GetWarnings() {
+		s.Warnings[i] = asText(warning)
+	}
+	for _, core := range s.GetAgreement().GetCores() {
+		core.Error = asText(core.GetError())
+	}
 	s.State, s.Advice = string(health.StateOf(s)), health.Advice(s)
 	return s
 }
+
+// asText is for a message that may quote another machine or a file's name. One byte
+// that is not UTF-8 would keep Protobuf from encoding the whole status.
+func asText(message string) string { return strings.ToValidUTF8(message, "?") }
 
 func (n *Node) credentialWarnings() (warnings []string) {
 	if err := n.Credentials().Reload(); err != nil {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net"
 	"strconv"
+	"unicode/utf8"
 )
 
 // CheckAddresses names the first address that is not a host:port, which no
@@ -11,7 +12,7 @@ import (
 func CheckAddresses(addresses []string) error {
 	for _, address := range addresses {
 		_, port, _ := net.SplitHostPort(address)
-		if _, err := strconv.ParseUint(port, 10, 16); err != nil {
+		if _, err := strconv.ParseUint(port, 10, 16); err != nil || !utf8.ValidString(address) {
 			return fmt.Errorf("%q is not a host:port", address)
 		}
 	}
