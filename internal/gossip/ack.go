@@ -74,6 +74,7 @@ func (m *Machine) onAck(p *Peer, ack *Ack) bool {
 	}
 	t := pop(&p.timed)
 	p.UnackedBytes, p.UnackedPieces = p.UnackedBytes-t.bytes, p.UnackedPieces-t.pieces
+	m.uplink.acked.Add(m.Now, float64(t.bytes))
 	unacked := 0
 	for _, other := range m.Peers {
 		unacked += other.UnackedBytes
@@ -87,7 +88,7 @@ func (m *Machine) onAck(p *Peer, ack *Ack) bool {
 	}
 	m.policy.Acked(&m.View, p, Delivery{
 		Sample: flow.Sample{FlightBytes: t.flightBytes, Queue: max(ack.Queue-longer, 0), RoundTrip: p.Distance + 2*longer},
-		Need:   t.need, Took: m.wall - t.at - p.Distance - 2*longer, AheadBytes: t.aheadBytes, Bytes: t.bytes, LastBytes: t.lastBytes, Doubt: longer + ack.Shared,
+		Need:   t.need, Took: m.wall - t.at - p.Distance - 2*longer, AheadBytes: t.aheadBytes, Bytes: t.bytes, LastBytes: t.lastBytes, Longer: longer, Shared: max(ack.Shared-longer, 0),
 	})
 	return true
 }

@@ -5,6 +5,8 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"tidewater.example/tidewater/internal/estimate"
 )
 
 const (
@@ -43,7 +45,9 @@ type feed struct {
 type uplink struct {
 	feeds    []*feed
 	children [Lanes]int
-	turns    uint64
+	// acked measures the bytes that neighbors have acknowledged.
+	acked estimate.Rate
+	turns uint64
 	// toldPrice and toldRate are as children last heard of them at once.
 	toldPrice time.Duration
 	toldLoad  int
@@ -225,10 +229,16 @@ func (m *Machine) flood(h *held, from *Peer) {
 	if !m.tuning.Flood {
 		return
 	}
+	// What is queued must be gone soon after the policy has come to its senses.
+	room := int(min(m.uplink.acked.PerSecond(m.Now), maxCount)) + leastTimedBytes
+	for _, p := range m.Peers {
+		room -= p.UnackedBytes
+	}
 	for _, p := range m.Peers {
 		subscribed := slices.ContainsFunc(m.uplink.feeds, func(f *feed) bool { return f.child == p && f.lane == h.lane() })
-		if p != from && !p.Source && !subscribed && p.UnackedBytes < MaxUnackedBytes/2 && m.policy.Push(&m.View, p, Need{}) {
+		if room > 0 && p != from && !p.Source && !subscribed && p.UnackedBytes < MaxUnackedBytes/2 && m.policy.Push(&m.View, p, Need{}) {
 			m.sendPiece(p, 0, h)
+			room -= h.Size
 		}
 	}
 }

@@ -2,6 +2,7 @@ package gossip
 
 import (
 	"cmp"
+	"slices"
 	"time"
 )
 
@@ -13,6 +14,8 @@ const (
 	replaceAfter = 400 * time.Millisecond
 	// ancestorsTurn is how long a node leaves it to its ancestors to mend a lane.
 	ancestorsTurn = 700 * time.Millisecond
+	// longestPenalty outweighs any toll.
+	longestPenalty = 6 * time.Second
 	// stallCost is how many times its length a stall counts against a parent.
 	stallCost = 8
 )
@@ -148,7 +151,7 @@ func (m *Machine) stall(l *lane) time.Duration {
 	if l.dueAt == 0 || l.parent == nil {
 		return 0
 	}
-	return max(m.Now-max(l.dueAt, l.parent.since)-l.parent.behind-l.dueWaits.Timeout()-m.timeout(l.parent.peer)-m.leeway(l.parent.peer), 0)
+	return max(m.Now-max(l.dueAt+min(l.dueWaits.Timeout(), 2*burst), l.parent.since+l.parent.behind)-m.timeout(l.parent.peer)-m.leeway(l.parent.peer), 0)
 }
 
 // overdue returns what a lane's whole wait counts for, under however many parents.
@@ -185,7 +188,7 @@ func (m *Machine) choked(t *track) bool {
 	for i := range t.lanes {
 		if l := &t.lanes[i]; l.parent != nil && !m.starved(l) {
 			p := l.parent.peer
-			if p.queue < m.tuning.Margin/2 || m.Now-p.queueAt > longestQuiet+p.queue {
+			if p.queue-slices.Min(m.detours[:]) < m.tuning.Margin/2 || m.Now-p.queueAt > longestQuiet+p.queue {
 				return false
 			}
 			first = cmp.Or(first, p)
@@ -207,14 +210,16 @@ func (t *track) foremostCursor() (foremost Position) {
 func (m *Machine) penalize(slow *Peer, by time.Duration) {
 	for _, p := range m.Peers {
 		if p == slow {
-			p.penalty.raise(m.Now, float64(min(p.penaltyAt(m.Now)+by, maxSpan)))
+			p.penalty.raise(m.Now, float64(min(time.Duration(p.penalty.now(m.Now))+by, longestPenalty)))
 		} else if 4*(p.Distance-slow.Distance).Abs() < slow.Distance-m.Nearest {
-			p.penalty.raise(m.Now, float64(by))
+			p.penalty.raise(m.Now, float64(min(by, longestPenalty)))
 		}
 	}
 }
 
-func (p *Peer) penaltyAt(now time.Duration) time.Duration { return time.Duration(p.penalty.now(now)) }
+func (p *Peer) penaltyAt(now time.Duration) time.Duration {
+	return time.Duration(max(p.penalty.now(now), p.empty.now(now)))
+}
 
 // leeway returns how long the stream's large commands may keep a neighbor busy,
 // which is no fault of that neighbor.

@@ -66,6 +66,7 @@ func New(now time.Duration, config Config) *Machine {
 		wall: now, due: clockStart,
 		growth: estimate.Rate{Memory: 2 * time.Second}, intake: newSteadyRate(),
 		cache:  cache{blocks: map[uint64]*heldBlock{}},
+		uplink: uplink{acked: estimate.Rate{Memory: time.Second}},
 		source: source{loading: map[uint64]time.Duration{}},
 	}
 	m.Home = int(m.Name % Lanes)

@@ -16,6 +16,8 @@ const (
 	dearAbove  = 150 * time.Millisecond
 	// A link whose toll is more than longAbove is long.
 	longAbove = time.Second
+	// emptyPenalty is for a neighbor that has accepted, and sent nothing of what it had.
+	emptyPenalty = 20 * time.Second
 	// The time between a track's referrals doubles from the first to the second.
 	referSoonest, referLatest = 250 * time.Millisecond, 16 * time.Second
 )
@@ -65,6 +67,7 @@ func (m *Machine) review(l *lane) {
 	current, dear := never, true
 	if l.parent != nil && !l.lost {
 		current, dear = m.currentCost(l, weight)
+		l.reviewedPrice = m.parentPrice(l)
 	}
 	if dear {
 		m.refer(l, best.peer)
@@ -231,6 +234,10 @@ func (m *Machine) currentCost(l *lane, weight int) (cost time.Duration, dear boo
 	return cost, cost-m.price(Quote{Route: q.Route}, weight)-time.Duration(weight)*p.Distance/2 > dearAbove
 }
 
+func (m *Machine) parentPrice(l *lane) time.Duration {
+	return m.price(l.parent.peer.quote(m.parentRoute(l), l.number, 0), 1)
+}
+
 // parentRoute returns the route by which a lane's parent feeds it.
 func (m *Machine) parentRoute(l *lane) Quote {
 	p := l.parent.peer
@@ -277,9 +284,11 @@ func (m *Machine) onVerdict(p *Peer, verdict *Verdict) {
 	switch {
 	case s == nil:
 	case !verdict.Accepted:
-		// The first refusals come of old prices, which the Status before this has mended.
-		if l.refusals++; l.refusals > Lanes || s == l.parent {
-			p.refusedUntil[l.number] = m.Now + m.jitter(2*pulseEvery+p.Distance)
+		// Whoever else looked cheap may be as out of date, so try the next one now.
+		l.refusals++
+		p.refusedUntil[l.number] = m.Now + m.jitter(pulseEvery<<min(l.refusals/Lanes, 4))
+		if s.gain >= urgentGain {
+			l.reviewAt = m.Now
 		}
 		m.endSubscriptions(l, func(other *subscription) bool { return other == s })
 	case s == l.asked:
@@ -316,7 +325,8 @@ func (m *Machine) awaitProof(l *lane) {
 		s.firstAt = l.movedAt
 	case s.firstAt > 0 && m.Now-s.firstAt > 2*burst+s.peer.Distance:
 		m.reject(l, m.Now-s.firstAt)
-	case s.firstAt == 0 && m.Now-s.since > 2*burst:
+		s.peer.empty.raise(m.Now, float64(emptyPenalty))
+	case s.firstAt == 0 && m.Now-s.since > maxLag:
 		m.adopt(l)
 	}
 }
@@ -347,7 +357,9 @@ func (m *Machine) leaveParent(l *lane) {
 		m.penalize(p, max(own, m.overdue(l)))
 	} else if own > m.tuning.Margin {
 		why = "it was too slow"
-		m.penalize(p, own)
+		if m.penalize(p, own); l.parent.received == 0 {
+			p.empty.raise(m.Now, float64(emptyPenalty))
+		}
 	} else if l.dueAt > 0 && m.Now-l.dueAt > behindAfter { // or the lane would go round those that all wait
 		why = "it had nothing to send"
 		m.penalize(p, m.overdue(l))

@@ -31,7 +31,10 @@ type neighborhood struct {
 	// strangers have not said who they are yet.
 	strangers []*Peer
 	// owed are to be sent a Status at the end of this event.
-	owed                 []*Peer
+	owed []*Peer
+	// detours are how much longer than usual the latest statuses took. What they
+	// all have is a longer way to this node, and no queue of pieces.
+	detours              [3]time.Duration
 	reviewedAt, sharedAt time.Duration
 }
 
@@ -59,7 +62,8 @@ type link struct {
 	probedAt       time.Duration
 	probe, suspect bool
 	// penalty is added to its price for having served badly, in nanoseconds.
-	penalty fading
+	// empty is the same for having sent nothing at all, and goes with its next piece.
+	penalty, empty fading
 	// refusedUntil is when it may be asked again after a refusal.
 	refusedUntil [Lanes]time.Duration
 	// reloadAt is when a source may next load an evicted piece again for it.
@@ -171,7 +175,7 @@ func (m *Machine) onContacts(p *Peer, message *Contacts) {
 }
 
 func (m *Machine) onStatus(p *Peer, s *Status) {
-	m.queueOf(p, s.Sent)
+	m.detours = [...]time.Duration{m.detours[1], m.detours[2], m.queueOf(p, s.Sent)}
 	if roundTrip := m.wall + 1 - s.Echo - s.Held; s.Echo > 0 && roundTrip >= 0 {
 		p.RoundTrips.Add(min(roundTrip, membership.Unknown))
 		p.Distance, p.samples = p.distance.Add(m.Now, min(roundTrip, membership.Unknown-1), distanceMemory), p.samples+1
@@ -190,8 +194,9 @@ func (m *Machine) onStatus(p *Peer, s *Status) {
 			l.reviewAt = min(l.reviewAt, m.Now)
 		}
 		if l.parent != nil && l.parent.peer == p {
-			m.StreamRate = float64(s.Rate)
-			m.follow(l)
+			if m.follow(l); l.parent != nil && m.parentPrice(l) > l.reviewedPrice+urgentGain {
+				l.reviewAt = min(l.reviewAt, m.Now+m.jitter(pulseEvery))
+			}
 		}
 	}
 }

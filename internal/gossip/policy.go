@@ -88,9 +88,10 @@ type Delivery struct {
 	Need
 	// Took is how much longer the acknowledgment took than the shortest round trip,
 	// and AheadBytes is what the uplink had to send in that time.
-	// Took may be off by Doubt.
-	Took, Doubt time.Duration
-	AheadBytes  int
+	// Longer, twice, was taken off it for a route that seems to have grown. Up to Shared
+	// of it may have been spent in the neighbor's own downlink.
+	Took, Longer, Shared time.Duration
+	AheadBytes           int
 	// Bytes is how much the acknowledgment covers, and LastBytes the last piece of that.
 	Bytes, LastBytes int
 }

@@ -71,6 +71,8 @@ type lane struct {
 	// cheaper the last time.
 	reviewAt time.Duration
 	tempted  bool
+	// reviewedPrice was the parent's then.
+	reviewedPrice time.Duration
 
 	// route is what the node offers, and toldLag its Lag as children know it.
 	route   Route
@@ -174,6 +176,7 @@ func (m *Machine) closeTrack(t *track) {
 // take accepts a piece if a lane is waiting for it, and reports whether it kept it.
 func (m *Machine) take(from *Peer, envelope Envelope, queue time.Duration, piece Piece) bool {
 	m.learnHead(piece.Number)
+	from.empty = fading{}
 	if l, s := m.find(from, envelope.Subscription); s != nil {
 		if s.received += int64(piece.cost()); piece.lane() != l.number || piece.from() > l.cursor {
 			m.unsubscribe(l, func(other *subscription) bool { return other == s }) // it has left something out
@@ -354,8 +357,11 @@ func (m *Machine) tendTracks() {
 	}
 	m.allot()
 	m.Gateway = false
+	depth := maxDepth + 1
 	for l := range m.allLanes {
-		m.follow(l)
+		if m.follow(l); l.parent != nil && len(l.route.Path) < depth {
+			m.StreamRate, depth = float64(l.parent.peer.Status.Rate), len(l.route.Path)
+		}
 		if m.nameHeir(l); l.parent != nil {
 			m.grant(l, m.descendants(l))
 		}

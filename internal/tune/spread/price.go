@@ -29,11 +29,11 @@ const (
 	fullStiffness = 8
 	// A parent that cannot carry its load charges about overloadCharge, and half of that
 	// if it is over by half.
-	overloadCharge = 3 * time.Second
+	overloadCharge = 8 * time.Second
 	// A parent's lag counts in full while it is small, and never for more than lagCharge.
 	lagCharge = 2500 * time.Millisecond
 	// Outside its home lane, a parent adds awayCharge times loadCharge.
-	awayCharge = 1
+	awayCharge = 1.5
 	// A link whose round trip exceeds its ends' shortest by tollScale pays tollStep.
 	// The toll goes by the square below that, and by the logarithm above.
 	tollScale = 10 * time.Millisecond

@@ -70,17 +70,19 @@ func (u *uplink) add(now time.Duration, d gossip.Delivery) {
 	if !d.Subscribed {
 		u.fillers++
 	}
-	doubt := u.noise + d.Doubt
-	rate := float64(d.AheadBytes) / max(d.Took, doubt).Seconds()
-	switch {
-	case d.AheadBytes >= gossip.MaxFillerBytes/2 && d.Doubt < 2*u.noise:
-		u.sampledAt = now
-	case d.Took > 2*doubt:
-	case rate < u.capacity: // it took no longer than the noise, so nothing speaks against the estimate
-		rate = u.capacity
-	case d.Subscribed:
-	default: // the uplink is at least so fast, and a larger filler will tell more
+	// A delivery only shows that the uplink lies between two rates. The sample is the
+	// one nearest to the estimate, or noise would pass for a slow line.
+	bytes := float64(d.AheadBytes)
+	least, most := bytes/(max(d.Took, 0)+u.noise/2+d.Longer/2).Seconds(), math.Inf(1)
+	if own := d.Took - 2*u.noise - d.Shared/2; own > 0 {
+		most = bytes / own.Seconds()
+	}
+	rate := min(max(u.capacity, least), most)
+	if !d.Subscribed && rate > 2*u.capacity { // a larger filler will tell more
 		u.samples, u.fillers, rate = nil, 0, min(rate, 8*u.capacity)
+	}
+	if d.AheadBytes >= gossip.MaxFillerBytes/2 {
+		u.sampledAt = now
 	}
 	u.samples = append(u.samples[max(len(u.samples)+1-maxSamples, 0):], sample{now, rate})
 }
@@ -95,7 +97,7 @@ func (u *uplink) tune(v *gossip.View, t *gossip.Tuning) {
 
 	// The children of a node that catches up want more than the stream.
 	rate := max(v.StreamRate, min(v.IntakeRate, 2*v.StreamRate), v.IntakeRate/4)
-	most := max(best, carried) / max(rate/gossip.Lanes, 1)
+	most := max(best, u.capacity) / max(rate/gossip.Lanes, 1)
 	perLane, typical := u.around(v)
 	capacity := u.capacity
 	if max(capacity, typical) < alike*min(capacity, typical) {

@@ -36,8 +36,12 @@ func (p *Policy) Push(v *gossip.View, to *gossip.Peer, need gossip.Need) bool {
 		return false
 	}
 	window := to.Window.Bytes()
+	if to.Window.Standing() < streamQueue+to.Distance { // lost packets hold a link up as long
+		lanes := v.StreamRate * float64(min(to.Children, gossip.Lanes)) / gossip.Lanes
+		window = max(window, int(min(3*lanes*to.Distance.Seconds(), gossip.MaxUnackedBytes)))
+	}
 	if to.Window.Standing() < streamQueue { // nothing speaks against more
-		window = max(window, leastWindowBytes, int(v.IntakeRate/2*to.Distance.Seconds()))
+		window = max(window, leastWindowBytes)
 		if need.Waited < fresh {
 			window = max(window, freshWindowBytes)
 		}
