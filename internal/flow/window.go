@@ -40,7 +40,7 @@ type Sample struct {
 
 // Acked adjusts the window.
 func (w *Window) Acked(now time.Duration, s Sample, target time.Duration) {
-	w.standing = w.queues.Add(now, s.Queue, 2*s.RoundTrip+standingFor)
+	w.standing = w.queues.Add(now, s.Queue, s.RoundTrip+standingFor)
 	flight := float64(s.FlightBytes)
 	if w.standing > target {
 		w.bytes = int(flight * float64(s.RoundTrip+target) / float64(s.RoundTrip+w.standing))

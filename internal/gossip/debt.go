@@ -46,12 +46,17 @@ func (d *debt) add(now, delay time.Duration, starved bool) {
 	d.delay, d.at = delay, now
 }
 
-// commonDebt returns the debt that all lanes have. It is the node's own slowness,
-// which no other parent would cure.
+// commonDebt returns the debt that all lanes have, under more than one parent. It is
+// the node's own slowness, which no other parent would cure.
 func (t *track) commonDebt() time.Duration {
-	least := never
+	least, several := never, false
 	for i := range t.lanes {
-		least = min(least, t.lanes[i].debt.owed)
+		l, first := &t.lanes[i], t.lanes[0].parent
+		least = min(least, l.debt.owed)
+		several = several || first == nil || l.parent == nil || l.parent.peer != first.peer
+	}
+	if !several {
+		return 0
 	}
 	return least
 }

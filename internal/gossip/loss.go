@@ -16,12 +16,19 @@ const (
 	ancestorsTurn = 700 * time.Millisecond
 	// longestPenalty outweighs any toll.
 	longestPenalty = 6 * time.Second
+	// A queue in the node's own line that exceeds chokedAbove is remembered for chokeMemory.
+	chokedAbove, chokeMemory = 30 * time.Millisecond, 2 * time.Second
 	// stallCost is how many times its length a stall counts against a parent.
 	stallCost = 8
 )
 
 func (m *Machine) timeout(p *Peer) time.Duration {
 	return clamp(m.policy.Timeout(&m.View, p), time.Millisecond, deadAfter)
+}
+
+// atMost bounds a wait for a neighbor. However slow its answers have become, others are quicker.
+func atMost(wait time.Duration, p *Peer) time.Duration {
+	return min(wait, 2*p.Distance+longestQuiet)
 }
 
 // hear notes a sign of life.
@@ -107,9 +114,9 @@ func (m *Machine) watch(l *lane) {
 	}
 	if s := l.asked; s != nil && s.proving {
 		m.awaitProof(l)
-	} else if s != nil && (m.silent(s.peer) || m.reached(s.since+8*m.timeout(s.peer))) {
+	} else if s != nil && (m.silent(s.peer) || m.reached(s.since+atMost(4*m.timeout(s.peer), s.peer))) {
 		// Neighbors fail together, so ask them all who is left, not one after another.
-		s.peer.refusedUntil[l.number] = m.Now + 8*m.timeout(s.peer)
+		s.peer.refusedUntil[l.number] = m.Now + min(8*m.timeout(s.peer), maxLag)
 		m.penalize(s.peer, m.overdue(l))
 		m.unsubscribe(l, func(other *subscription) bool { return other == s })
 		for _, p := range m.Peers {
@@ -151,7 +158,9 @@ func (m *Machine) stall(l *lane) time.Duration {
 	if l.dueAt == 0 || l.parent == nil {
 		return 0
 	}
-	return max(m.Now-max(l.dueAt+min(l.dueWaits.Timeout(), 2*burst), l.parent.since+l.parent.behind)-m.timeout(l.parent.peer)-m.leeway(l.parent.peer), 0)
+	p := l.parent.peer
+	since := max(l.dueAt+min(l.dueWaits.Timeout(), 2*burst), l.parent.since+l.parent.behind)
+	return max(m.Now-since-atMost(m.timeout(p), p)-m.leeway(p), 0)
 }
 
 // overdue returns what a lane's whole wait counts for, under however many parents.
@@ -174,28 +183,46 @@ func (m *Machine) lateness(l *lane, q Quote) (own, inherited time.Duration) {
 		own = urgency(max(min(l.debt.owed-l.track.commonDebt(), l.lag.owed)-m.leeway(l.parent.peer), 0))
 	}
 	stall := m.stall(l)
+	if stall > 0 { // it has had its turn, and the waits under other parents count too
+		stall += max(l.parent.since-l.dueAt-l.dueWaits.Timeout(), 0)
+	}
 	if p := l.parent.peer; p.Source && q.Fed || p.holds(l) && p.statusAt > l.dueAt {
 		return own + stallCost*stall, 0
 	}
 	return own, stallCost * max(stall-l.patience, 0)
 }
 
-// choked reports that the pieces of several parents all meet a queue. That queue is
-// then in the node's own line or host, and a move would only add copies to it.
-func (m *Machine) choked(t *track) bool {
+// ownQueue returns the queue that the pieces of several parents all meet. It is
+// in the node's own line or host, and a move would only add copies to it.
+func (m *Machine) ownQueue(t *track) time.Duration {
 	var first *Peer
-	several := false
+	least, several := never, false
 	for i := range t.lanes {
 		if l := &t.lanes[i]; l.parent != nil && !m.starved(l) {
 			p := l.parent.peer
-			if p.queue-slices.Min(m.detours[:]) < m.tuning.Margin/2 || m.Now-p.queueAt > longestQuiet+p.queue {
-				return false
+			if m.Now-p.queueAt > longestQuiet+p.queue {
+				return 0
 			}
-			first = cmp.Or(first, p)
+			least, first = min(least, p.queue), cmp.Or(first, p)
 			several = several || p != first
 		}
 	}
-	return several
+	if !several {
+		return 0
+	}
+	return least - slices.Min(m.detours[:])
+}
+
+// choked reports that the node has a queue of its own. A long one is remembered,
+// since each move hides it for a moment.
+func (m *Machine) choked(t *track) bool {
+	queue := m.ownQueue(t)
+	if queue > chokedAbove {
+		t.choke, t.chokedUntil = queue, m.Now+chokeMemory
+	} else if m.Now > t.chokedUntil {
+		t.choke = 0
+	}
+	return t.choke > 0 || queue >= m.tuning.Margin/2
 }
 
 func (t *track) foremostCursor() (foremost Position) {

@@ -35,7 +35,8 @@ func (m *Machine) tendLane(l *lane) {
 	if l.parent != nil {
 		m.grant(l, l.parent.descendants)
 	}
-	// A review of a working parent can wait for the next event.
+	// A review of a working parent can wait for the next event, and no longer than the policy now says.
+	l.reviewAt = min(l.reviewAt, m.Now+2*m.tuning.Review)
 	if needy := l.parent == nil || l.lost || l.dueAt > 0 && l.probes > 0; l.asked == nil && (needy && m.reached(l.reviewAt) || l.reviewAt <= m.Now) {
 		l.reviewAt = m.Now + m.jitter(m.tuning.Review)
 		if l.lag.owed > burst {
@@ -67,7 +68,6 @@ func (m *Machine) review(l *lane) {
 	current, dear := never, true
 	if l.parent != nil && !l.lost {
 		current, dear = m.currentCost(l, weight)
-		l.reviewedPrice = m.parentPrice(l)
 	}
 	if dear {
 		m.refer(l, best.peer)
@@ -189,6 +189,11 @@ func (m *Machine) candidates(l *lane, weight int) (best candidate, second time.D
 		if l.route.Gateway && l.parent != nil && !l.lost && q.Lag+q.Behind > l.route.Lag+burst {
 			continue // of two gateways, the slower one gives way
 		}
+		if l.parent != nil && slices.Contains(q.Path, l.parent.peer.Name) {
+			if q.Lag = max(q.Lag, m.parentRoute(l).Lag); heir { // whatever it says, it is no sooner than the parent
+				continue
+			}
+		}
 		c := candidate{peer: p, price: m.price(m.withOwnFeeds(p, l, q), weight), behind: q.Behind}
 		c.path = time.Duration(weight)*q.Delay + m.hopCost(p, weight)
 		if c.cost = c.price + m.hopCost(p, weight) + p.penaltyAt(m.Now); heir && q.Lag < burst {
@@ -232,10 +237,6 @@ func (m *Machine) currentCost(l *lane, weight int) (cost time.Duration, dear boo
 		cost += longAbove / 2
 	}
 	return cost, cost-m.price(Quote{Route: q.Route}, weight)-time.Duration(weight)*p.Distance/2 > dearAbove
-}
-
-func (m *Machine) parentPrice(l *lane) time.Duration {
-	return m.price(l.parent.peer.quote(m.parentRoute(l), l.number, 0), 1)
 }
 
 // parentRoute returns the route by which a lane's parent feeds it.
@@ -284,11 +285,9 @@ func (m *Machine) onVerdict(p *Peer, verdict *Verdict) {
 	switch {
 	case s == nil:
 	case !verdict.Accepted:
-		// Whoever else looked cheap may be as out of date, so try the next one now.
-		l.refusals++
-		p.refusedUntil[l.number] = m.Now + m.jitter(pulseEvery<<min(l.refusals/Lanes, 4))
-		if s.gain >= urgentGain {
-			l.reviewAt = m.Now
+		// The first refusals come of old prices, which the Status before this has mended.
+		if l.refusals++; l.refusals > Lanes || s == l.parent {
+			p.refusedUntil[l.number] = m.Now + m.jitter(2*pulseEvery+p.Distance)
 		}
 		m.endSubscriptions(l, func(other *subscription) bool { return other == s })
 	case s == l.asked:
@@ -302,7 +301,8 @@ func (m *Machine) onVerdict(p *Peer, verdict *Verdict) {
 // canCompare reports that a lane has a parent that keeps it current, which another
 // should not replace unseen.
 func (m *Machine) canCompare(l *lane) bool {
-	return l.parent != nil && !l.lost && l.lag.delay < 2*burst && m.stall(l) == 0 && l.asked.gain < maxSpan/2
+	return l.parent != nil && !l.lost && m.IntakeRate > 0 && m.Now-l.movedAt < maxLag &&
+		l.lag.delay < 2*burst && m.stall(l) == 0 && l.asked.gain < maxSpan/2
 }
 
 // prove judges a new parent by the queue that its first piece met.
@@ -314,8 +314,7 @@ func (m *Machine) prove(l *lane, queue time.Duration) {
 	}
 }
 
-// awaitProof gives up on a new parent that does not send what the old one has sent,
-// and stops waiting if there is nothing to send.
+// awaitProof gives up on a new parent that does not send what the old one has sent.
 func (m *Machine) awaitProof(l *lane) {
 	s := l.asked
 	switch {
@@ -326,8 +325,6 @@ func (m *Machine) awaitProof(l *lane) {
 	case s.firstAt > 0 && m.Now-s.firstAt > 2*burst+s.peer.Distance:
 		m.reject(l, m.Now-s.firstAt)
 		s.peer.empty.raise(m.Now, float64(emptyPenalty))
-	case s.firstAt == 0 && m.Now-s.since > maxLag:
-		m.adopt(l)
 	}
 }
 
@@ -422,8 +419,8 @@ func (m *Machine) follow(l *lane) {
 	if 2*l.aheadBytes*Lanes > t.aheadBytes && t.base < t.frontier && m.Now-t.currentAt < aheadFor {
 		lag = maxLag // a slow reader is about to hold the track up
 	}
-	if owed := l.lag.owed - m.leeway(p); owed > burst/2 && m.choked(t) {
-		lag = max(lag, min(4*owed, maxLag)) // it will only get worse, and no move here can mend it
+	if owed := l.lag.owed - m.leeway(p); m.choked(t) && (owed > burst/2 || t.choke > 0) {
+		lag = max(lag, min(4*max(owed, t.choke), maxLag)) // it will only get worse, and no move here can mend it
 	}
 	r := Route{
 		Fed:  (q.Fed || q.Next.block() > firstIn(l.number, l.cursor)) && (up != l.parent || !m.stuck(l)),

@@ -194,9 +194,7 @@ func (m *Machine) onStatus(p *Peer, s *Status) {
 			l.reviewAt = min(l.reviewAt, m.Now)
 		}
 		if l.parent != nil && l.parent.peer == p {
-			if m.follow(l); l.parent != nil && m.parentPrice(l) > l.reviewedPrice+urgentGain {
-				l.reviewAt = min(l.reviewAt, m.Now+m.jitter(pulseEvery))
-			}
+			m.follow(l)
 		}
 	}
 }

@@ -40,6 +40,8 @@ type track struct {
 	// usedAt is when it last had a reader, and currentAt when it last reached the head.
 	openedAt, usedAt, currentAt time.Duration
 	closing                     bool
+	// choke is the queue in the node's own line or host, as remembered until chokedUntil.
+	choke, chokedUntil time.Duration
 	// It next asks for a referral at referAt, and waits twice as long each time.
 	referAt, referEvery time.Duration
 }
@@ -71,8 +73,6 @@ type lane struct {
 	// cheaper the last time.
 	reviewAt time.Duration
 	tempted  bool
-	// reviewedPrice was the parent's then.
-	reviewedPrice time.Duration
 
 	// route is what the node offers, and toldLag its Lag as children know it.
 	route   Route
@@ -317,7 +317,7 @@ func (m *Machine) allot() {
 			t.currentAt = m.Now
 		}
 		if t.aheadBytes = maxAheadBytes; m.Now-t.currentAt > aheadFor {
-			t.aheadBytes = int(min(leastAheadBytes+t.taken.PerSecond(m.Now)*aheadFor.Seconds(), maxAheadBytes))
+			t.aheadBytes = int(min(leastAheadBytes+max(t.taken.PerSecond(m.Now), m.StreamRate)*aheadFor.Seconds(), maxAheadBytes))
 		}
 		sum += float64(t.aheadBytes)
 	}

@@ -80,6 +80,8 @@ func (u *uplink) add(now time.Duration, d gossip.Delivery) {
 	rate := min(max(u.capacity, least), most)
 	if !d.Subscribed && rate > 2*u.capacity { // a larger filler will tell more
 		u.samples, u.fillers, rate = nil, 0, min(rate, 8*u.capacity)
+	} else {
+		rate = min(rate, 2*u.capacity) // the bytes ahead are themselves an estimate
 	}
 	if d.AheadBytes >= gossip.MaxFillerBytes/2 {
 		u.sampledAt = now

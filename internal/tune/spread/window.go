@@ -26,6 +26,8 @@ const (
 	fresh            = 100 * time.Millisecond
 	freshWindowBytes = 2 << 20
 	leastWindowBytes = 64 << 10
+	// A link that loses packets needs a window of so many round trips of its lanes.
+	lossyTrips = 4
 )
 
 func isHistory(need gossip.Need) bool { return need.Waited > stream.Promise }
@@ -36,13 +38,14 @@ func (p *Policy) Push(v *gossip.View, to *gossip.Peer, need gossip.Need) bool {
 		return false
 	}
 	window := to.Window.Bytes()
-	if to.Window.Standing() < streamQueue+to.Distance { // lost packets hold a link up as long
+	// A lost packet holds a link up for a round trip, which is no queue.
+	if to.Window.Standing() < streamQueue+to.Distance*13/10 {
 		lanes := v.StreamRate * float64(min(to.Children, gossip.Lanes)) / gossip.Lanes
-		window = max(window, int(min(3*lanes*to.Distance.Seconds(), gossip.MaxUnackedBytes)))
+		window = max(window, int(min(lossyTrips*lanes*to.Distance.Seconds(), gossip.MaxUnackedBytes)))
 	}
 	if to.Window.Standing() < streamQueue { // nothing speaks against more
 		window = max(window, leastWindowBytes)
-		if need.Waited < fresh {
+		if need.Waited < fresh && v.Backlog < fresh {
 			window = max(window, freshWindowBytes)
 		}
 	}
