@@ -121,12 +121,16 @@ type series struct {
 // sideFaults go on beside those of the cores.
 func (c *runCommand) sideFaults(cluster *cluster) []series {
 	// Receivers get time to recover, so that some of their deliveries are owed.
-	all := []series{{receiverFaults, 2 * c.Hold}, {linkFaults, c.Hold / 2}, {userFaults, 3 * c.Hold}, {clockFaults, c.Hold}}
+	ofReceivers := receiverFaults
+	if !c.brief && !cluster.target().mixed {
+		ofReceivers = append(slices.Clone(ofReceivers), fault{"miss receivers", (*nemesis).missReceivers})
+	}
+	all := []series{{ofReceivers, 2 * c.Hold}, {linkFaults, c.Hold / 2}, {userFaults, 3 * c.Hold}, {clockFaults, c.Hold}}
 	if c.Liars {
 		all = append(all, series{lieFaults(cluster.forger), c.Hold})
 	}
 	if c.ThinLinks {
-		all = append(all, series{[]fault{{"thin link", (*nemesis).thinLink}}, 3 * c.Hold})
+		all = append(all, series{[]fault{{"thin link", (*nemesis).thinLink}}, 8 * c.Hold})
 	}
 	return all
 }
