@@ -18,9 +18,10 @@ const (
 	// every core a sync, and waits for roundBatches times as long.
 	smallFleetWait, largeFleetWait, longestBatchWait = time.Millisecond, 3 * time.Millisecond, 5 * time.Millisecond
 	commitShare, roundBatches                        = 6, 2
-	// A block waits for up to longestSeal; but for 2/3 of a commit time at most, unless
+	// In a large fleet a block waits for half a commit time within these bounds, so that
+	// overloaded machines get fewer. No block waits for over 2/3 of a commit time, unless
 	// that is negligible.
-	longestSeal = 20 * time.Millisecond
+	largeFleetSeal, longestSeal = 20 * time.Millisecond, 80 * time.Millisecond
 	// A core keeps open what it commits in an eighth of the promise, so that
 	// overload queues in the clients. Unless links are thin, it has room for at
 	// least 32 full batches.
@@ -40,7 +41,7 @@ func (t *Tuner) pace(plan *paxos.Plan, receivers int) {
 	}
 	plan.BatchEvery = min(max(byFleet(smallFleetWait, largeFleetWait), t.sync.Quantile(0.5)), commit/commitShare, longestBatchWait)
 	plan.ProposeEvery = roundBatches * plan.BatchEvery
-	plan.SealEvery = min(byFleet(0, longestSeal), max(commit*2/3, negligible))
+	plan.SealEvery = min(byFleet(0, min(max(commit/2, largeFleetSeal), longestSeal)), max(commit*2/3, negligible))
 	plan.SealBytes = sequencer.MaxSlotBytes / 2
 	plan.OpenBytes = max(int(t.lastDetail.bytesPerSecond*max(openFor, 2*t.lastDetail.majorityTrip).Seconds()), minOpenBytes)
 	if t.throttle.openBytes > 0 {
