@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"time"
 
+	"tidewater.example/tidewater/internal/paxos"
 	"tidewater.example/tidewater/internal/snapshot"
+	"tidewater.example/tidewater/internal/store"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -14,16 +16,16 @@ func (c *Core) newKeeper() *snapshot.Keeper {
 	return snapshot.New(snapshot.Config{
 		Node: c.node, Log: c.log, Self: c.config.Cores[c.self], Peers: c.links.addresses(),
 		ReserveBytes: reserveBytes + reserveBytes/8, // so that no snapshot makes the core refuse submits
-		Announce:     func(s stream.Snapshot, branch uint64) { c.relay.Offer(s, branch) },
+		Announce:     func(own store.Commit, fetching bool) { c.relay.Offer(own.Snapshot, own.BranchNumber(), fetching) },
 		Away: func() string {
 			c.mu.Lock()
 			defer c.mu.Unlock()
 			return c.whyAway(c.machine.View())
 		},
-		LastIndex: func() uint64 {
+		Progress: func() paxos.Progress {
 			c.mu.Lock()
 			defer c.mu.Unlock()
-			return c.machine.LastIndex()
+			return c.machine.Progress()
 		},
 	})
 }

@@ -147,6 +147,24 @@ func (n *Node) View() *View { return &n.view }
 // LastIndex returns the highest index that this core knows to be decided.
 func (n *Node) LastIndex() uint64 { return n.seq.LastIndex() }
 
+// Progress is how far a core has got.
+type Progress struct {
+	// Applied is the last slot that it has applied, and LastIndex the last index up to there.
+	Applied, LastIndex uint64
+	// Accepted is the highest slot that it has accepted or applied. If it is Sure, it has voted for no later one.
+	Accepted uint64
+	Sure     bool
+}
+
+// Progress returns how far this core has got.
+func (n *Node) Progress() Progress {
+	p := Progress{Applied: n.me.Applied, LastIndex: n.LastIndex(), Accepted: n.me.Applied, Sure: n.me.Sure}
+	if accepts := n.ledger().Accepts; len(accepts) > 0 {
+		p.Accepted = accepts[len(accepts)-1].Slot
+	}
+	return p
+}
+
 // SetDisk reports the state of the core's disk.
 func (n *Node) SetDisk(d Disk) { n.me.Disk = d }
 

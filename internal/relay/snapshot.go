@@ -27,20 +27,23 @@ type offer struct {
 	// epoch is that of the last tick to name it, which came at heardAt. A core sets neither.
 	epoch   stream.Epoch
 	heardAt time.Duration
+	// outdated says that this core is fetching a newer one.
+	outdated bool
 }
 
 // hear takes a tick's word, on a receiver.
 func (o *offer) hear(now time.Duration, t stream.Tick) {
 	if t.Epoch != o.epoch || !o.Newer(t.Snapshot) || now-o.heardAt > offerStands {
-		*o = offer{t.Snapshot, t.SnapshotBranch, t.Epoch, now}
+		*o = offer{Snapshot: t.Snapshot, branch: t.SnapshotBranch, epoch: t.Epoch, heardAt: now}
 	}
 }
 
-// Offer tells the fleet of a core's newest snapshot. It never blocks.
-func (r *Relay) Offer(s stream.Snapshot, branch uint64) {
+// Offer tells the fleet of a core's newest snapshot. While that is outdated, the core's
+// own readers wait for the next. It never blocks.
+func (r *Relay) Offer(s stream.Snapshot, branch uint64, outdated bool) {
 	now := r.lock()
 	defer r.unlock()
-	if r.offer.Snapshot, r.offer.branch = s, branch; r.source.wasLive && !r.closed {
+	if r.offer = (offer{Snapshot: s, branch: branch, outdated: outdated}); r.source.wasLive && !r.closed {
 		r.source.tick(now)
 	}
 }
@@ -54,7 +57,7 @@ func (r *Relay) NewestSnapshot(ctx context.Context) (subscribe.Snapshot, error) 
 		if closed {
 			return subscribe.Snapshot{}, subscribe.ErrClosed
 		}
-		if epoch.Number > 0 && (r.source != nil || offer.epoch == epoch) {
+		if epoch.Number > 0 && !offer.outdated && (r.source != nil || offer.epoch == epoch) {
 			return subscribe.Snapshot{Snapshot: offer.Snapshot, Epoch: max(epoch.Number, offer.branch)}, nil
 		}
 		if wake.After(ctx, stream.Promise/100) != nil {

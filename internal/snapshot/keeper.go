@@ -21,6 +21,7 @@ import (
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/node"
+	"tidewater.example/tidewater/internal/paxos"
 	"tidewater.example/tidewater/internal/store"
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/subscribe"
@@ -50,11 +51,11 @@ type Config struct {
 	ReserveBytes int64
 	// Away says why the core cannot tell how far the log reaches, and is empty if it can.
 	Away func() string
-	// LastIndex returns the highest index that the core knows to be committed.
-	LastIndex func() uint64
-	// Announce is told of the core's newest snapshot, and the number of its last command's
-	// branch. It must not block.
-	Announce func(s stream.Snapshot, branch uint64)
+	// Progress says how far agreement has got on this core.
+	Progress func() paxos.Progress
+	// Announce is told of the core's newest snapshot, and whether the core has just started
+	// and is fetching a newer one. It must not block.
+	Announce func(own store.Commit, fetching bool)
 }
 
 // Keeper looks after one core's snapshots. It is safe for concurrent use.
@@ -72,17 +73,23 @@ type Keeper struct {
 	mu    sync.Mutex       // guards all below
 	files map[uint64]*file // by the number of the first chunk
 	// told has the snapshot that each peer last said it had committed.
-	told      map[string]stream.Snapshot
-	announced stream.Snapshot
+	told map[string]store.Commit
+	// announced is what Announce was last told.
+	announced announcement
 	// settled says that the core has once caught up with a majority, or tried to.
 	settled bool
 	// problem is why the last attempt to catch up failed.
 	problem error
 }
 
-// file is a snapshot on this core's disk.
+type announcement struct {
+	own      store.Commit
+	fetching bool
+}
+
+// file is a snapshot on this core's disk. Its branch is set once it is committed.
 type file struct {
-	stream.Snapshot
+	store.Commit
 	committed, damaged bool
 	usedAt             time.Time
 }
@@ -94,11 +101,11 @@ func New(config Config) *Keeper {
 	k := &Keeper{
 		Config: config, http: transport.HTTPClient(config.Node.Credentials(), config.Node.Network(), identity.Core),
 		fetching: make(chan struct{}, 1), uploads: make(chan struct{}, maxUploads),
-		files: map[uint64]*file{}, told: map[string]stream.Snapshot{},
+		files: map[uint64]*file{}, told: map[string]store.Commit{},
 	}
 	k.life, k.end = context.WithCancel(context.Background())
 	if s := k.Log.Snapshot(); s.Index > 0 {
-		k.files[keyOf(s)] = &file{Snapshot: s, committed: true}
+		k.files[keyOf(s.Snapshot)] = &file{Commit: s, committed: true}
 	}
 	return k
 }
@@ -109,9 +116,6 @@ func (k *Keeper) Run(ctx context.Context) {
 	defer k.writing.Lock()
 	defer k.end()
 	for pause := pollEvery; ctx.Err() == nil; _ = wake.After(ctx, pause) {
-		k.mu.Lock()
-		k.announce()
-		k.mu.Unlock()
 		if k.Log.Epoch().Number == 0 {
 			continue
 		}
@@ -127,7 +131,7 @@ func (k *Keeper) Run(ctx context.Context) {
 func (k *Keeper) CatchUp(ctx context.Context) bool {
 	asking, cancel := context.WithTimeout(ctx, stream.Promise)
 	defer cancel()
-	heard := k.fromMajority(asking, asking, ask, stream.Snapshot{}) == nil
+	heard := k.tellMajority(asking, asking, ask, store.Commit{}) == nil
 	k.mu.Lock()
 	newest, from := k.newest()
 	k.mu.Unlock()
@@ -141,15 +145,16 @@ func (k *Keeper) CatchUp(ctx context.Context) bool {
 		k.Node.Logger().Warn("cannot get a good copy of the newest snapshot; still trying", "index", newest.Index, "error", err)
 	}
 	k.problem, k.settled = err, k.settled || heard && !errors.Is(err, errLogBehind)
+	k.announce()
 	return heard
 }
 
 // newest returns the newest snapshot that any core is known to have committed, and
 // a peer that has it, if this core has not. The caller holds mu.
-func (k *Keeper) newest() (newest stream.Snapshot, from string) {
+func (k *Keeper) newest() (newest store.Commit, from string) {
 	newest = k.Log.Snapshot()
 	for peer, s := range k.told {
-		if s.Newer(newest) {
+		if s.Newer(newest.Snapshot) {
 			newest, from = s, peer
 		}
 	}
@@ -177,7 +182,7 @@ func (k *Keeper) write(index uint64, from source) (stream.Snapshot, error) {
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	f := cmp.Or(k.files[keyOf(s)], &file{Snapshot: s})
+	f := cmp.Or(k.files[keyOf(s)], &file{Commit: store.Commit{Snapshot: s}})
 	k.files[keyOf(s)], f.damaged, f.usedAt = f, false, time.Now()
 	return s, nil
 }
@@ -198,15 +203,21 @@ var errLogBehind = errors.New("the core's log has yet to reach the snapshot")
 
 // commit takes up a snapshot that a majority has stored. The log must reach it
 // first, or a backup could hold a state that includes commands which it lacks.
-func (k *Keeper) commit(ctx context.Context, s stream.Snapshot, from string) error {
-	if k.Log.Snapshot().Newer(s) {
+func (k *Keeper) commit(ctx context.Context, s store.Commit, from string) error {
+	own := k.Log.Snapshot()
+	if own.Newer(s.Snapshot) {
 		return nil
 	}
-	if err := k.hold(ctx, s, from); err != nil {
+	if err := k.hold(ctx, s.Snapshot, from); err != nil {
 		return err
 	}
 	if !k.awaitLog(ctx, s.Index) {
 		return errLogBehind
+	}
+	if s != own { // it may be of commands that were undone, when old copies of the disks were put back
+		if _, err := k.branchFor(s.Index, k.epochOf(s), true); err != nil {
+			return err
+		}
 	}
 	if !k.writing.TryRLock() {
 		return subscribe.ErrClosed
@@ -217,27 +228,36 @@ func (k *Keeper) commit(ctx context.Context, s stream.Snapshot, from string) err
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if f := k.files[keyOf(s)]; f != nil && !f.committed {
-		f.committed = true
+	if f := k.files[keyOf(s.Snapshot)]; f != nil && !f.committed {
+		f.Commit, f.committed = s, true
 		k.announce()
 	}
 	return nil
 }
 
-// announce tells of the newest snapshot, once. If the block that names its branch is
-// damaged, a later call does. The caller holds mu.
+// epochOf returns what readers know as the epoch of a snapshot.
+func (k *Keeper) epochOf(s store.Commit) uint64 {
+	return k.Log.Epoch().NumberBefore(s.Branch, s.Index+1)
+}
+
+// announce tells of any change. The caller holds mu.
 func (k *Keeper) announce() {
-	if s := k.Log.Snapshot(); s != k.announced {
-		if branch, err := k.Log.BranchOf(s.Index); err == nil {
-			k.announced = s
-			k.Announce(s, branch.Before(s.Index+1))
-		}
+	own := k.Log.Snapshot()
+	newest, _ := k.newest()
+	if now := (announcement{own, !k.settled && newest.Newer(own.Snapshot)}); now != k.announced {
+		k.announced = now
+		k.Announce(now.own, now.fetching)
 	}
 }
 
 // awaitLog waits a while for the log to hold an index.
 func (k *Keeper) awaitLog(ctx context.Context, index uint64) bool {
-	for began := time.Now(); k.Log.Last().NextIndex() <= index; {
+	return await(ctx, func() bool { return k.Log.Last().NextIndex() > index })
+}
+
+// await waits a while for a condition, and reports whether it holds.
+func await(ctx context.Context, holds func() bool) bool {
+	for began := time.Now(); !holds(); {
 		if time.Since(began) > stream.Promise || wake.After(ctx, pollEvery) != nil {
 			return false
 		}
@@ -250,7 +270,7 @@ func (k *Keeper) awaitLog(ctx context.Context, index uint64) bool {
 func (k *Keeper) sweep() {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	newest, older := k.Log.Snapshot(), 0
+	newest, older := k.Log.Snapshot().Snapshot, 0
 	for _, f := range slices.SortedFunc(maps.Values(k.files), func(a, b *file) int { return b.usedAt.Compare(a.usedAt) }) {
 		if newest.Newer(f.Snapshot) {
 			older++
@@ -278,9 +298,8 @@ func (k *Keeper) ReadBlock(number uint64) (stream.Block, error) {
 	place := int(number - first)
 	block := stream.Block{Header: f.ChunkHeader(place)}
 	var err error
-	if block.Branch, err = k.Log.BranchOf(f.Index); err == nil {
-		block.Body, err = k.readChunk(f.Snapshot, place)
-	}
+	block.Branch = f.Branch
+	block.Body, err = k.readChunk(f.Snapshot, place)
 	return block, err
 }
 
@@ -306,7 +325,7 @@ func (k *Keeper) noteDamage(s stream.Snapshot, err error) {
 
 // Scrub checks the newest snapshot. After each chunk it calls rest, whose error ends it.
 func (k *Keeper) Scrub(rest func() error) {
-	if s := k.Log.Snapshot(); s.Index > 0 {
+	if s := k.Log.Snapshot().Snapshot; s.Index > 0 {
 		k.noteDamage(s, k.Log.CheckSnapshot(s, rest))
 	}
 }

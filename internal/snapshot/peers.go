@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/internal/codec"
+	"tidewater.example/tidewater/internal/store"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -26,21 +27,22 @@ const (
 	stalledAfter = 15 * stream.Promise
 )
 
-// step is what a request asks for. Each but read is answered with the core's committed snapshot.
+// step is what a request asks for. The first three are answered with the core's committed snapshot.
 type step uint8
 
 const (
-	ask    step = iota // Nothing more.
-	hold               // Fetch the snapshot, and store it.
-	commit             // Hold it, and commit it.
-	read               // Send its bytes, from a chunk on.
+	ask      step = iota // Nothing more.
+	hold                 // Fetch the snapshot, and store it.
+	commit               // Hold it, and commit it.
+	read                 // Send its bytes, from a chunk on.
+	accepted             // Tell the highest slot of agreement that the core has accepted.
 )
 
-// request is encoded as: epoch | step | snapshot | place | the asker's address.
+// request is encoded as: epoch | step | commit | place | the asker's address.
 type request struct {
 	epoch    stream.Epoch
 	step     step
-	snapshot stream.Snapshot
+	snapshot store.Commit
 	place    int
 	from     string
 }
@@ -52,24 +54,30 @@ func (r request) encode() []byte {
 func decodeRequest(body io.Reader) (request, error) {
 	data, err := io.ReadAll(io.LimitReader(body, maxMessageBytes))
 	in := codec.NewReader(data)
-	r := request{epoch: stream.ReadEpoch(in), step: step(in.Int(int(read))), snapshot: stream.ReadSnapshot(in)}
+	r := request{epoch: stream.ReadEpoch(in), step: step(in.Int(int(accepted))), snapshot: store.ReadCommit(in)}
 	r.place, r.from = in.Int(r.snapshot.Chunks()-1), string(in.Bytes())
 	return r, errors.Join(err, in.Close())
 }
 
-func (k *Keeper) servePeer(w http.ResponseWriter, call *http.Request) {
-	r, err := decodeRequest(call.Body)
+func (k *Keeper) servePeer(w http.ResponseWriter, asked *http.Request) {
+	r, err := decodeRequest(asked.Body)
 	switch epoch := k.Log.Epoch(); {
 	case err != nil:
 	case epoch.Number == 0 || r.epoch != epoch:
 		err = errors.New("the core is of another epoch, or of none yet")
 	case r.step == hold:
-		err = k.hold(call.Context(), r.snapshot, r.from)
+		err = k.hold(asked.Context(), r.snapshot.Snapshot, r.from)
 	case r.step == commit:
-		err = k.commit(call.Context(), r.snapshot, r.from)
+		err = k.commit(asked.Context(), r.snapshot, r.from)
+	case r.step == accepted:
+		var slot uint64
+		if slot, err = k.lastAccepted(); err == nil {
+			_, _ = w.Write(codec.AppendUint(nil, slot)) // the asker may be gone
+			return
+		}
 	case r.step == read:
 		for place := r.place; place < r.snapshot.Chunks(); place++ {
-			chunk, err := k.readChunk(r.snapshot, place)
+			chunk, err := k.readChunk(r.snapshot.Snapshot, place)
 			if err != nil {
 				return // the asker turns to another core for the rest
 			}
@@ -89,11 +97,11 @@ func (k *Keeper) servePeer(w http.ResponseWriter, call *http.Request) {
 // send returns the body of a peer's answer.
 func (k *Keeper) send(ctx context.Context, peer string, r request) (io.ReadCloser, error) {
 	r.epoch, r.from = k.Log.Epoch(), k.Self
-	call, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+peer+peerPath, bytes.NewReader(r.encode()))
+	post, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+peer+peerPath, bytes.NewReader(r.encode()))
 	if err != nil {
 		return nil, err
 	}
-	answer, err := k.http.Do(call)
+	answer, err := k.http.Do(post)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %s", peer, errors.Unwrap(err).Error())
 	}
@@ -104,31 +112,40 @@ func (k *Keeper) send(ctx context.Context, peer string, r request) (io.ReadClose
 	return answer.Body, nil
 }
 
-// tell has a peer take a step, and notes which snapshot it then has.
-func (k *Keeper) tell(ctx context.Context, peer string, step step, s stream.Snapshot) error {
-	body, err := k.send(ctx, peer, request{step: step, snapshot: s})
+// call returns a peer's short answer, as decode reads it.
+func call[T any](ctx context.Context, k *Keeper, peer string, r request, decode func(*codec.Reader) T) (answer T, err error) {
+	body, err := k.send(ctx, peer, r)
 	if err != nil {
-		return err
+		return answer, err
 	}
 	data, err := io.ReadAll(io.LimitReader(body, maxMessageBytes))
 	in := codec.NewReader(data)
-	committed := stream.ReadSnapshot(in)
-	if err := errors.Join(err, body.Close(), in.Close()); err != nil {
-		return err
-	}
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	k.told[peer] = committed
-	return nil
+	answer = decode(in)
+	return answer, errors.Join(err, body.Close(), in.Close())
 }
 
-// fromMajority has all peers take a step that this core has taken, for as long as
-// life lasts. It waits for a majority, and then briefly for the rest, so that in a
-// healthy cluster the caller finds every core alike.
-func (k *Keeper) fromMajority(ctx, life context.Context, step step, s stream.Snapshot) error {
+// tellMajority has all peers take a step that this core has taken, for as long as life
+// lasts, and notes which snapshot each then has.
+func (k *Keeper) tellMajority(ctx, life context.Context, step step, s store.Commit) error {
+	return k.fromMajority(ctx, func(peer string) error {
+		committed, err := call(life, k, peer, request{step: step, snapshot: s}, store.ReadCommit)
+		if err != nil {
+			return err
+		}
+		k.mu.Lock()
+		defer k.mu.Unlock()
+		k.told[peer] = committed
+		k.announce()
+		return nil
+	})
+}
+
+// fromMajority runs a task for each peer. It waits for as many as make a majority with this
+// core, and then briefly for the rest, so that in a healthy cluster the caller finds every core alike.
+func (k *Keeper) fromMajority(ctx context.Context, task func(peer string) error) error {
 	results := make(chan error, len(k.Peers))
 	for _, peer := range k.Peers {
-		go func() { results <- k.tell(life, peer, step, s) }()
+		go func() { results <- task(peer) }()
 	}
 	var failures []error
 	var enough <-chan time.Time
@@ -219,7 +236,7 @@ func (f *fetch) receive() (err error) {
 		ctx, f.cancel = context.WithCancel(f.ctx)
 		f.stalled = time.AfterFunc(stalledAfter, f.cancel)
 		peers := f.keeper.Peers
-		if f.body, err = f.keeper.send(ctx, peers[f.next%len(peers)], request{step: read, snapshot: f.want, place: f.place}); err != nil {
+		if f.body, err = f.keeper.send(ctx, peers[f.next%len(peers)], request{step: read, snapshot: store.Commit{Snapshot: f.want}, place: f.place}); err != nil {
 			return err
 		}
 	}

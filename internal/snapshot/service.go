@@ -45,8 +45,11 @@ func toConnect(err error) error {
 	return subscribe.ToConnect(err)
 }
 
-// Mount serves publishers and the other cores.
+// Mount announces the core's snapshot, and serves publishers and the other cores.
 func (k *Keeper) Mount() {
+	k.mu.Lock()
+	k.announce()
+	k.mu.Unlock()
 	publishers := []identity.Role{identity.Client, identity.Operator}
 	path, handler := tidewaterv1connect.NewPublishServiceHandler(service{k},
 		connect.WithReadMaxBytes(maxRequestBytes), connect.WithCompression("gzip", nil, nil), rpc.StrictJSON())
@@ -79,7 +82,7 @@ func (b impatientBody) Read(p []byte) (int, error) {
 type service struct{ keeper *Keeper }
 
 func (v service) Check(ctx context.Context, r *connect.Request[v1.CheckRequest]) (*connect.Response[v1.CheckResponse], error) {
-	if err := v.keeper.check(ctx, r.Msg.GetIndex(), r.Msg.GetEpoch()); err != nil {
+	if _, err := v.keeper.check(ctx, r.Msg.GetIndex(), r.Msg.GetEpoch()); err != nil {
 		return nil, toConnect(err)
 	}
 	return connect.NewResponse(&v1.CheckResponse{}), nil

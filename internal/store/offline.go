@@ -107,7 +107,7 @@ func (l *Log) verify() (Report, error) {
 	}
 	r := Report{
 		Identity: l.meta.identity, Charter: l.meta.charter, Oldest: l.meta.oldest, Last: l.last,
-		Whole: l.w.voter.Whole, Torn: t.torn, Lost: l.damage, Snapshot: l.snapshot, BadSnapshot: l.verifySnapshot(),
+		Whole: l.w.voter.Whole, Torn: t.torn, Lost: l.damage, Snapshot: l.snapshot.Snapshot, BadSnapshot: l.verifySnapshot(),
 	}
 	if t.segment.number == 0 {
 		r.Lost = cmp.Or(r.Lost, errors.New("there is no segment"))

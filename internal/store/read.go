@@ -35,8 +35,8 @@ func (l *Log) BodyBytes(number uint64) (int, error) {
 	return bytes, err
 }
 
-// BranchOf returns the branch of a command that the log has reached or, if that is
-// trimmed, of the oldest one left.
+// BranchOf returns the branch of a command or, if the log does not hold that, the
+// nearest that it knows: its last, or that of the oldest command left.
 func (l *Log) BranchOf(index uint64) (stream.Branch, error) {
 	branch := l.Last().Branch
 	if kept := max(index, l.Oldest().FirstIndex); kept < branch.FirstIndex {

@@ -35,8 +35,25 @@ func snapshotName(s stream.Snapshot) string {
 
 func chunkSum(place int, data []byte) uint32 { return checksum(codec.AppendUint(nil, place), data) }
 
+// Commit names a snapshot and the history that it is of. The log cannot be asked for
+// that: it may be trimmed past the snapshot, or cut back by damage.
+type Commit struct {
+	stream.Snapshot
+	// Branch is that of the snapshot's last command, or one that begins right after it.
+	Branch stream.Branch
+}
+
+// BranchNumber returns the number of the branch of the snapshot's last command.
+func (c Commit) BranchNumber() uint64 { return c.Branch.Before(c.Index + 1) }
+
+// Append appends the encoding of c: snapshot | branch.
+func (c Commit) Append(b []byte) []byte { return c.Branch.Append(c.Snapshot.Append(b)) }
+
+// ReadCommit reads what Commit.Append wrote.
+func ReadCommit(r *codec.Reader) Commit { return Commit{stream.ReadSnapshot(r), stream.ReadBranch(r)} }
+
 // Snapshot returns the committed snapshot, if there is one.
-func (l *Log) Snapshot() stream.Snapshot {
+func (l *Log) Snapshot() Commit {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.snapshot
@@ -156,10 +173,10 @@ func (f folder) CheckSnapshot(s stream.Snapshot, rest func() error) error {
 func (l *Log) RemoveSnapshot(s stream.Snapshot) error { return l.fs.Remove(l.path(snapshotName(s))) }
 
 // CommitSnapshot durably makes a snapshot that was written the log's, unless that has a newer one.
-func (l *Log) CommitSnapshot(s stream.Snapshot) error {
+func (l *Log) CommitSnapshot(s Commit) error {
 	l.metaMu.Lock()
 	defer l.metaMu.Unlock()
-	if !s.Newer(l.Snapshot()) {
+	if !s.Newer(l.Snapshot().Snapshot) {
 		return nil
 	}
 	if err := l.writeCommit(l.currentMeta().logID, s); err != nil {
@@ -171,8 +188,8 @@ func (l *Log) CommitSnapshot(s stream.Snapshot) error {
 	return nil
 }
 
-// writeCommit writes two equal halves, as in the meta file: log id | snapshot | padding | checksum.
-func (f folder) writeCommit(logID uint64, s stream.Snapshot) error {
+// writeCommit writes two equal halves, as in the meta file: log id | commit | padding | checksum.
+func (f folder) writeCommit(logID uint64, s Commit) error {
 	if s.Index == 0 {
 		return nil
 	}
@@ -182,22 +199,22 @@ func (f folder) writeCommit(logID uint64, s stream.Snapshot) error {
 }
 
 // readCommit returns the snapshot that is committed to a log, if any.
-func (f folder) readCommit(logID uint64) (stream.Snapshot, error) {
+func (f folder) readCommit(logID uint64) (Commit, error) {
 	data, err := f.readTwice(commitName)
 	if errors.Is(err, fs.ErrNotExist) {
-		return stream.Snapshot{}, nil
+		return Commit{}, nil
 	} else if err != nil {
-		return stream.Snapshot{}, err
+		return Commit{}, err
 	}
 	for _, half := range [][]byte{data[:len(data)/2], data[len(data)/2:]} {
 		r := unseal(half)
-		if owner, s := r.Fixed(), stream.ReadSnapshot(r); r.Err() == nil && owner == logID {
+		if owner, s := r.Fixed(), ReadCommit(r); r.Err() == nil && owner == logID {
 			return s, nil
 		} else if r.Err() == nil {
-			return stream.Snapshot{}, nil
+			return Commit{}, nil
 		}
 	}
-	return stream.Snapshot{}, fmt.Errorf("the file %s is %w", commitName, ErrDamaged)
+	return Commit{}, fmt.Errorf("the file %s is %w", commitName, ErrDamaged)
 }
 
 // loadCommit takes a commit file that is damaged for none: other cores tell of the snapshot again.
@@ -213,7 +230,7 @@ func (l *Log) removeOtherSnapshots() error {
 	entries, err := l.fs.List(l.dir)
 	for _, e := range entries {
 		ours := strings.HasSuffix(strings.TrimSuffix(e.Name, temporarySuffix), snapshotSuffix)
-		if ours && e.Name != snapshotName(l.snapshot) {
+		if ours && e.Name != snapshotName(l.snapshot.Snapshot) {
 			err = errors.Join(err, l.fs.Remove(l.path(e.Name)))
 		}
 	}
@@ -222,7 +239,7 @@ func (l *Log) removeOtherSnapshots() error {
 
 // verifySnapshot says what is wrong with the committed snapshot of a log that was loaded.
 func (l *Log) verifySnapshot() error {
-	switch s := l.snapshot; {
+	switch s := l.snapshot.Snapshot; {
 	case s.Index == 0:
 		return nil
 	case s.Index >= l.last.NextIndex():
@@ -240,7 +257,7 @@ func (l *Log) copyWithSnapshot(from folder) error {
 	}
 	m, err := from.readMeta()
 	for copied := false; err == nil; copied = true {
-		var s stream.Snapshot
+		var s Commit
 		if s, err = from.readCommit(m.logID); err != nil {
 			break
 		}
@@ -248,7 +265,7 @@ func (l *Log) copyWithSnapshot(from folder) error {
 			return l.removeOtherSnapshots()
 		}
 		if l.snapshot = s; s.Index > 0 {
-			err = l.copyFile(from, snapshotName(s))
+			err = l.copyFile(from, snapshotName(s.Snapshot))
 		}
 		if err == nil {
 			err = l.copyFrom(from)

@@ -134,7 +134,7 @@ type Log struct {
 
 	mu       sync.Mutex // Guards the fields below.
 	meta     meta
-	snapshot stream.Snapshot
+	snapshot Commit
 	segments []segment     // By rising number. The last is being written.
 	index    []span        // Of the last segment. It only grows.
 	last     stream.Header // Of the last block that is synced.

@@ -87,6 +87,10 @@ type loader struct {
 	gapEnd uint64
 	gapAt  time.Time
 
+	// witness reads the block at the reader's index, and vetted is the last position that one has passed.
+	witness *Subscription
+	vetted  Position
+
 	// The snapshot being loaded, its next chunk, and the hash of those before.
 	snapshot Snapshot
 	place    int
@@ -113,6 +117,10 @@ func (s *Subscription) nextOrChunk(ctx context.Context) (Run, error) {
 		switch {
 		case l.choosing:
 			if err := l.choose(ctx, s.at); err != nil {
+				return Run{}, err
+			}
+		case l.snapshot.Index > 0 && l.gap == nil && s.at != l.vetted:
+			if err := l.vet(ctx, s.source, s.at); err != nil {
 				return Run{}, err
 			}
 		case l.snapshot.Index > 0:
@@ -156,6 +164,24 @@ func (l *loader) choose(ctx context.Context, at Position) error {
 	return nil
 }
 
+// vet checks the position of a reader that is about to leap into another epoch. A snapshot
+// knows only the branch before its own, but the block at the reader's index is exact.
+func (l *loader) vet(ctx context.Context, source Source, at Position) (err error) {
+	if at.Index > 1 && at.Epoch != 0 && at.Epoch != l.snapshot.Epoch {
+		if l.witness == nil {
+			if l.witness, err = Open(source, at); err != nil {
+				return err
+			}
+		}
+		if _, err := l.witness.next(ctx); err != nil && !isA[*TrimmedError](err) && !isA[*LostError](err) {
+			return err
+		}
+	}
+	l.close()
+	l.vetted = at
+	return nil
+}
+
 // load returns the next chunk, and moves at past the snapshot with the last. It
 // returns nil if the snapshot must be chosen anew.
 func (l *loader) load(ctx context.Context, at *Position) (_ *Chunk, err error) {
@@ -190,8 +216,12 @@ func isA[E error](err error) bool {
 	return is
 }
 
-// close frees the chunks' cursor. l may be nil.
+// close frees the loader's cursors. l may be nil.
 func (l *loader) close() {
+	if l != nil && l.witness != nil {
+		l.witness.Close()
+		l.witness = nil
+	}
 	if l != nil && l.cursor != nil {
 		l.cursor.Close()
 		l.cursor = nil

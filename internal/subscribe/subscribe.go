@@ -70,7 +70,7 @@ type Position struct {
 // Admits reports whether a subscriber at p may read on in a history, of which an epoch
 // and a branch are known. It may not yet if they are older than its own, and never,
 // which is an error, if it has read past the point where the two part. A position
-// before the branch passes for now: the block at its index will tell.
+// from before the branch's parent passes for now: the block at its index will tell.
 func (p Position) Admits(epoch stream.Epoch, branch stream.Branch) (bool, error) {
 	if p.Epoch == 0 || p.Epoch == stream.FirstEpoch && epoch.Parent == 0 && epoch.Number != stream.FirstEpoch {
 		return true, nil
@@ -86,7 +86,7 @@ func (p Position) Admits(epoch stream.Epoch, branch stream.Branch) (bool, error)
 		return p.Epoch == max(epoch.Number, before) || restored && p.Epoch == max(epoch.Parent, before)
 	}
 	mayShare := p.Epoch >= epoch.Number || p.Epoch >= epoch.Parent && p.Index <= epoch.FirstIndex
-	if p.Index <= 1 || p.Index < branch.FirstIndex && mayShare || shares(p.Index) {
+	if p.Index <= 1 || p.Index < branch.FirstIndex && p.Epoch < branch.Parent && mayShare || shares(p.Index) {
 		return true, nil
 	}
 	parts := uint64(1) // an epoch or a branch only knows where it parts from its parent
@@ -117,6 +117,7 @@ type Source interface {
 // Subscription reads a Source in order. Whatever the source does, it passes on
 // no gap, no repeat and no second history.
 type Subscription struct {
+	source  Source
 	cursor  Cursor
 	at      Position
 	time    stream.Time // of the last run
@@ -131,7 +132,7 @@ func Open(source Source, from Position) (*Subscription, error) {
 		return nil, err
 	}
 	from.Index = max(from.Index, 1)
-	return &Subscription{cursor: cursor, at: from, tracker: untracked{}}, nil
+	return &Subscription{source: source, cursor: cursor, at: from, tracker: untracked{}}, nil
 }
 
 // Run is the part of a block that is new to a subscriber. It is empty if the

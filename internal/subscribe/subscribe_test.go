@@ -40,6 +40,7 @@ func TestAdmitsAcrossBlackouts(t *testing.T) {
 		{"after a blackout", 11, 30, founded, first, true, 0},
 		{"ahead of the node", 31, 50, founded, first, false, 0},
 		{"two blackouts ago, for the block to tell", 11, 20, founded, second, true, 0},
+		{"in another copy's branch, before the second", 11, 40, founded, second, false, 1},
 		{"up to the second", 30, 30, founded, second, true, 0},
 		{"past the second", 31, 30, founded, second, false, 30},
 		{"in another copy's branch", 31, 40, founded, second, false, 1},
