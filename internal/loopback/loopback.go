@@ -1,8 +1,8 @@
 // Package loopback finds ports for nodes that run on this machine.
 //
-// The ports lie below the ephemeral range, where no outgoing connection can
-// take one while its node is down. Programs share them in blocks: a program
-// owns a block while it listens on the block's first port.
+// The ports lie below 16000, where the lowest common ephemeral range begins, so no
+// outgoing connection can take one while its node is down. Programs share them in
+// blocks: a program owns a block while it listens on the block's first port.
 package loopback
 
 import (
@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	firstPort  = 16384
-	ports      = 16384
+	firstPort  = 10240
+	ports      = 90 * blockPorts
 	blockPorts = 64
 )
 
