@@ -1,45 +1,26 @@
 package tidewater_test
 
 import (
-	"go/ast"
-	"go/token"
 	"os"
 	"regexp"
 	"slices"
-	"strings"
 	"testing"
+
+	"tidewater.example/tidewater/internal/gossip"
+	"tidewater.example/tidewater/internal/tune/agree"
+	"tidewater.example/tidewater/internal/tune/spread"
 )
 
-func TestTheTuningPageListsThePoliciesConstants(t *testing.T) {
-	page, err := os.ReadFile("docs/tuning.md")
-	if err != nil {
-		t.Fatal(err)
+func TestTheTuningPageNamesTheValuesThatNodesShow(t *testing.T) {
+	var shown, named []string
+	for _, r := range append(agree.New().Readings(), spread.New().Readings(&gossip.View{})...) {
+		shown = append(shown, r.Name)
 	}
-	declared := map[string][]string{}
-	eachFile(t, func(name, dir string, file *ast.File, _ []string) {
-		for node := range ast.Preorder(file) {
-			// That file has the interface between a client and its policy.
-			if d, ok := node.(*ast.GenDecl); ok && d.Tok == token.CONST && name != "internal/tune/route/plan.go" {
-				for _, spec := range d.Specs {
-					for _, constant := range spec.(*ast.ValueSpec).Names {
-						declared[dir] = append(declared[dir], constant.Name)
-					}
-				}
-			}
-		}
-	})
-	for dir, heading := range map[string]string{"tune/agree": "agreement", "tune/route": "clients"} {
-		_, table, _ := strings.Cut(string(page), "### Of "+heading)
-		table, _, _ = strings.Cut(table, "\n#")
-		for _, constant := range declared[dir] {
-			if !strings.Contains(table, "`"+constant+"`") {
-				t.Errorf("%s has %s, and the page does not", dir, constant)
-			}
-		}
-		for _, listed := range regexp.MustCompile("`(\\w+)`").FindAllStringSubmatch(table, -1) {
-			if !slices.Contains(declared[dir], listed[1]) {
-				t.Errorf("the page has %s, and %s does not", listed[1], dir)
-			}
-		}
+	for _, m := range regexp.MustCompile("`(\\w+_(?:seconds|bytes|lanes))`").FindAllSubmatch(must(os.ReadFile("docs/tuning.md")), -1) {
+		named = append(named, string(m[1]))
+	}
+	slices.Sort(shown)
+	if slices.Sort(named); !slices.Equal(shown, named) {
+		t.Errorf("nodes show %v, and the page names %v", shown, named)
 	}
 }
