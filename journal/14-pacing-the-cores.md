@@ -1,5 +1,7 @@
 # How often the cores batch and propose
 
+*Parts of this design were replaced after 265f100: see [93](93-the-waits-before-a-block.md).*
+
 ## Problem
 
 Every slot makes each core sync once and send six statuses, so a core's cost is per slot far more than per byte. Seven

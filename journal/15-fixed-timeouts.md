@@ -1,5 +1,7 @@
 # Self-tuned patience against fixed timeouts
 
+*Parts of this design were replaced after 265f100: see [94](94-the-heir-complains-first.md).*
+
 ## Question
 
 Is the self-tuned core within 20% of the best fixed timeout, and what does any one fixed value cost elsewhere?

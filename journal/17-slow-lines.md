@@ -1,5 +1,7 @@
 # A core whose line is full
 
+*Parts of this design were replaced after 265f100: see [90](90-one-price-for-each-link.md).*
+
 ## Problem
 
 The cores in the middle relay between east and west ([10](10-payloads-to-the-cores.md)), and any core may be the nearest

@@ -1,5 +1,7 @@
 # When a majority comes back
 
+*Parts of this design were replaced after 265f100: see [91](91-a-cursor-for-late-cores.md).*
+
 ## Problem
 
 `lost-disks.yaml` had commit gaps of 427 to 731 ms, where a failed leader costs 100. None was at a failure. The long ones

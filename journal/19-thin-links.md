@@ -1,5 +1,7 @@
 # Thin and lossy links between cores
 
+*Parts of this design were replaced after 265f100: see [90](90-one-price-for-each-link.md) and [91](91-a-cursor-for-late-cores.md).*
+
 ## Problem
 
 Each core took its own copy of every batch, so the busiest link between regions carried 1.8 streams. With less room, commits

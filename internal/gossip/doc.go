@@ -9,14 +9,15 @@
 // way as those that are current.
 //
 // A track is the four subscriptions that feed the readers at one place in the
-// stream. Most nodes have one.
+// stream. Most nodes have one. A source is a core.
 //
 //	feed.go       the parent's end of a subscription: push or advertise
 //	track.go      the child's end: cursors and credit
 //	parent.go     choosing a parent, and moving to a cheaper one
 //	loss.go       noticing that a parent is dead or stuck
+//	debt.go       telling a lasting delay from a backlog that is being made up
 //	offer.go      what a node tells its neighbors that it has
-//	peer.go       links, their round trips and acknowledgments
+//	peer.go       links and their round trips; ack.go, the queues that pieces meet
 //	cache.go      the pieces in memory; source.go, those in a core's log
 //	reader.go     handing whole blocks to applications
 //

@@ -20,7 +20,7 @@ type mark struct {
 	at   time.Duration
 }
 
-// newLagMeter takes a core that starts to have been away for the time of the promise.
+// newLagMeter assumes that a core which has just started is stream.Promise behind.
 func newLagMeter(applied uint64) lagMeter { return lagMeter{{applied, -stream.Promise}} }
 
 func (n *Node) measureLag() {

@@ -62,8 +62,8 @@ func (n *Node) mergeIncarnations(told record.Incarnations) {
 	n.storeVoter()
 }
 
-// drawBranch is for a recovery, other than an epoch's first, with no majority of proven
-// disks. They may all be old copies, so the commands that follow get a new name. Statuses
+// drawBranch is for a recovery, other than an epoch's first, with no majority of proven disks.
+// They may all be old copies, so the commands that follow begin a new stream.Branch. Statuses
 // spread the highest number, and no vote of this core reaches a leader without it.
 func (n *Node) drawBranch() {
 	floor := max(n.me.Epoch.Number, n.seq.Last().Branch.Number, n.me.Branch)

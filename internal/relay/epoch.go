@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// rivalPatience is for how long ticks must contradict the order of epochs. Those
-	// of an epoch that has ended may arrive for the time of the promise.
+	// rivalPatience is for how long ticks must contradict the order of epochs. Those of an epoch
+	// that has ended may arrive for up to stream.Promise.
 	rivalPatience = stream.Promise * 3 / 2
 	// maxAskedEpochs bounds what readers can make a node remember.
 	maxAskedEpochs = subscribe.MaxSubscriptions

@@ -16,8 +16,8 @@ import (
 // Progress knows how far each of the node's subscriptions has got.
 func (r *Relay) Progress() *progress.Board { return r.progress }
 
-// stale reports whether the node has had no word from a majority for as long
-// as the promise. A node that has just started gets that long too.
+// stale reports whether the node has had no word from a majority for stream.Promise. A node
+// that has just started gets that long too.
 func (r *Relay) stale() bool {
 	now := r.lock()
 	defer r.unlock()

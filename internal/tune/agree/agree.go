@@ -1,9 +1,8 @@
 // Package agree is the self-tuning policy for agreement. Each core works from
 // its own measurements and from the round trips that its peers publish.
 //
-// Each constant is a ratio between measurements, a number of samples, or a share of
-// stream.Promise. The shares are fixed times: they bound what may be spent of the
-// promise, and none of them decides that a leader has failed.
+// "The promise" is stream.Promise, the 2 s from commit to delivery. docs/tuning.md lists the
+// controllers.
 package agree
 
 import (
