@@ -67,6 +67,23 @@ func (m *Machine) setBacklog(bytes int) {
 	m.BacklogBytes, m.Backlog = bytes, time.Duration(float64(bytes)/float64(m.tuning.Capacity)*float64(time.Second))
 }
 
+// jammed returns for how long several children, and all that it feeds, have owed
+// an Ack, if that is long. The uplink has then shrunk, and no sample shows it yet.
+func (m *Machine) jammed() time.Duration {
+	least, several := never, false
+	for _, f := range m.uplink.feeds {
+		p := f.child
+		if len(p.timed) == 0 || m.Now-p.heardAt > longestQuiet {
+			return 0
+		}
+		least, several = min(least, m.wall-p.timed[0].at-2*p.Distance), several || p != m.uplink.feeds[0].child
+	}
+	if !several || least < burst+m.Backlog {
+		return 0
+	}
+	return least
+}
+
 // onAck reports whether an Ack was owed.
 func (m *Machine) onAck(p *Peer, ack *Ack) bool {
 	if len(p.timed) == 0 {

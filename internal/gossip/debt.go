@@ -61,6 +61,14 @@ func (t *track) commonDebt() time.Duration {
 	return least
 }
 
+func (t *track) leastDelay() time.Duration {
+	least := maxSpan
+	for i := range t.lanes {
+		least = min(least, t.lanes[i].debt.delay)
+	}
+	return least
+}
+
 // urgency is what a debt counts for in a price. Once it is more than a burst, it
 // soon outweighs any toll.
 func urgency(debt time.Duration) time.Duration { return debt + 4*max(debt-burst, 0) }

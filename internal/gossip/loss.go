@@ -18,17 +18,14 @@ const (
 	longestPenalty = 6 * time.Second
 	// A queue in the node's own line that exceeds chokedAbove is remembered for chokeMemory.
 	chokedAbove, chokeMemory = 30 * time.Millisecond, 2 * time.Second
+	// The lanes of a choked node may be driftApart times as late as its best one.
+	driftApart = 8
 	// stallCost is how many times its length a stall counts against a parent.
 	stallCost = 8
 )
 
 func (m *Machine) timeout(p *Peer) time.Duration {
 	return clamp(m.policy.Timeout(&m.View, p), time.Millisecond, deadAfter)
-}
-
-// atMost bounds a wait for a neighbor. However slow its answers have become, others are quicker.
-func atMost(wait time.Duration, p *Peer) time.Duration {
-	return min(wait, 2*p.Distance+longestQuiet)
 }
 
 // hear notes a sign of life.
@@ -114,7 +111,7 @@ func (m *Machine) watch(l *lane) {
 	}
 	if s := l.asked; s != nil && s.proving {
 		m.awaitProof(l)
-	} else if s != nil && (m.silent(s.peer) || m.reached(s.since+atMost(4*m.timeout(s.peer), s.peer))) {
+	} else if s != nil && (m.silent(s.peer) || m.reached(s.since+min(4*m.timeout(s.peer), 2*s.peer.Distance+longestQuiet))) {
 		// Neighbors fail together, so ask them all who is left, not one after another.
 		s.peer.refusedUntil[l.number] = m.Now + min(8*m.timeout(s.peer), maxLag)
 		m.penalize(s.peer, m.overdue(l))
@@ -141,8 +138,14 @@ func (m *Machine) watch(l *lane) {
 	if lost := m.silent(p) || cutOff; lost != l.lost {
 		l.lost, l.reviewAt, l.turnAt = lost, m.Now, 0
 	}
-	if !l.lost && m.stuck(l) {
+	if !l.lost && m.stuck(l) && l.route.Fed {
 		m.unfeed(l)
+		// Or each node below a gateway would try in turn the relay that failed it.
+		for _, p := range m.Peers {
+			if !p.Source && slices.Contains(l.route.Path, p.Name) && m.isLong(p) {
+				p.penalty.raise(m.Now, float64(longAbove))
+			}
+		}
 	}
 }
 
@@ -160,7 +163,8 @@ func (m *Machine) stall(l *lane) time.Duration {
 	}
 	p := l.parent.peer
 	since := max(l.dueAt+min(l.dueWaits.Timeout(), 2*burst), l.parent.since+l.parent.behind)
-	return max(m.Now-since-atMost(m.timeout(p), p)-m.leeway(p), 0)
+	// However slow its answers have become, others are quicker.
+	return max(m.Now-since-min(m.timeout(p), 2*p.Distance+longestQuiet/2)-m.leeway(p), 0)
 }
 
 // overdue returns what a lane's whole wait counts for, under however many parents.
@@ -179,9 +183,11 @@ func (m *Machine) stuck(l *lane) bool { return l.dueAt > 0 && m.stall(l) > burst
 // slowness, which no other parent would cure. The inherited part comes from
 // further up, where it is for somebody else to mend first.
 func (m *Machine) lateness(l *lane, q Quote) (own, inherited time.Duration) {
-	if !m.choked(l.track) {
-		own = urgency(max(min(l.debt.owed-l.track.commonDebt(), l.lag.owed)-m.leeway(l.parent.peer), 0))
+	excuse := m.leeway(l.parent.peer)
+	if m.choked(l.track) { // its lanes drift apart, but none stays current
+		excuse += driftApart * l.track.leastDelay()
 	}
+	own = urgency(max(min(l.debt.owed-l.track.commonDebt(), l.lag.owed)-excuse, 0))
 	stall := m.stall(l)
 	if stall > 0 { // it has had its turn, and the waits under other parents count too
 		stall += max(l.parent.since-l.dueAt-l.dueWaits.Timeout(), 0)
@@ -203,7 +209,9 @@ func (m *Machine) ownQueue(t *track) time.Duration {
 			if m.Now-p.queueAt > longestQuiet+p.queue {
 				return 0
 			}
-			least, first = min(least, p.queue), cmp.Or(first, p)
+			// Neither a slow parent's large command nor a long link's lost packet is this node's doing.
+			queue := p.queue - m.leeway(p) - 2*(p.Distance-m.Nearest)
+			least, first = min(least, queue), cmp.Or(first, p)
 			several = several || p != first
 		}
 	}
@@ -235,11 +243,15 @@ func (t *track) foremostCursor() (foremost Position) {
 // penalize remembers that a neighbor was slow. The fault may lie in a long link,
 // which those at the same distance are likely to share.
 func (m *Machine) penalize(slow *Peer, by time.Duration) {
+	most := longestPenalty
+	if !m.isLong(slow) { // the past of those nearby must not count for more than the present
+		most = longAbove
+	}
 	for _, p := range m.Peers {
 		if p == slow {
-			p.penalty.raise(m.Now, float64(min(time.Duration(p.penalty.now(m.Now))+by, longestPenalty)))
+			p.penalty.raise(m.Now, float64(min(time.Duration(p.penalty.now(m.Now))+by, most)))
 		} else if 4*(p.Distance-slow.Distance).Abs() < slow.Distance-m.Nearest {
-			p.penalty.raise(m.Now, float64(min(by, longestPenalty)))
+			p.penalty.raise(m.Now, float64(min(by, most)))
 		}
 	}
 }

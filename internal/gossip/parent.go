@@ -159,7 +159,7 @@ func (m *Machine) nameHeir(l *lane) {
 	was := l.heir
 	l.heir = nil
 	for _, f := range m.uplink.feeds {
-		if merit := float64(f.child.Status.Share) * m.random.Float64() / float64(burst+f.waited+f.child.Window.Standing()); l.feeds(f) && merit >= best && f.child.Status.Capacity/2 >= least {
+		if merit := float64(f.child.Status.Share) * m.random.Float64() / float64(burst+f.waited+f.child.Window.Standing()); l.feeds(f) && merit >= best && f.child.Status.Capacity/2 >= least && f.child.Status.Most >= min(m.tuning.Most, 100*Lanes) {
 			l.heir, l.heirAt, best = f.child, m.Now, merit
 		}
 	}
@@ -198,6 +198,9 @@ func (m *Machine) candidates(l *lane, weight int) (best candidate, second time.D
 		c.path = time.Duration(weight)*q.Delay + m.hopCost(p, weight)
 		if c.cost = c.price + m.hopCost(p, weight) + p.penaltyAt(m.Now); heir && q.Lag < burst {
 			c.cost -= m.policy.Toll(&m.View, p) * 15 / 16
+		}
+		if l.dueAt > 0 && !p.holds(l) && !q.Gateway && !p.Source { // it waits for the same piece
+			c.cost += stallCost * max(m.Now-l.dueAt-l.patience, 0)
 		}
 		if c.cost < best.cost {
 			best, second = c, best.cost
@@ -286,8 +289,9 @@ func (m *Machine) onVerdict(p *Peer, verdict *Verdict) {
 	case s == nil:
 	case !verdict.Accepted:
 		// The first refusals come of old prices, which the Status before this has mended.
-		if l.refusals++; l.refusals > Lanes || s == l.parent {
-			p.refusedUntil[l.number] = m.Now + m.jitter(2*pulseEvery+p.Distance)
+		// On a long link, a second try takes too long.
+		if l.refusals++; l.refusals > Lanes || s == l.parent || m.isLong(p) {
+			p.refusedUntil[l.number] = m.Now + m.jitter(2*pulseEvery+8*p.Distance)
 		}
 		m.endSubscriptions(l, func(other *subscription) bool { return other == s })
 	case s == l.asked:
@@ -298,16 +302,16 @@ func (m *Machine) onVerdict(p *Peer, verdict *Verdict) {
 	}
 }
 
-// canCompare reports that a lane has a parent that keeps it current, which another
+// canCompare reports that a lane has a parent that keeps it moving, which another
 // should not replace unseen.
 func (m *Machine) canCompare(l *lane) bool {
 	return l.parent != nil && !l.lost && m.IntakeRate > 0 && m.Now-l.movedAt < maxLag &&
-		l.lag.delay < 2*burst && m.stall(l) == 0 && l.asked.gain < maxSpan/2
+		m.stall(l) == 0 && l.asked.gain < maxSpan/2
 }
 
 // prove judges a new parent by the queue that its first piece met.
 func (m *Machine) prove(l *lane, queue time.Duration) {
-	if excess := queue - l.debt.delay; excess > min(l.asked.gain, burst)+m.tuning.Margin && m.canCompare(l) {
+	if excess := queue - l.debt.delay; excess > min(l.asked.gain, burst)+m.tuning.Margin && m.canCompare(l) && l.lag.delay < 2*burst {
 		m.reject(l, excess)
 	} else {
 		m.adopt(l)
@@ -322,7 +326,7 @@ func (m *Machine) awaitProof(l *lane) {
 		m.adopt(l)
 	case s.firstAt == 0 && l.movedAt > s.since:
 		s.firstAt = l.movedAt
-	case s.firstAt > 0 && m.Now-s.firstAt > 2*burst+s.peer.Distance:
+	case s.firstAt > 0 && m.Now-s.firstAt > 2*burst+s.peer.Distance+s.behind:
 		m.reject(l, m.Now-s.firstAt)
 		s.peer.empty.raise(m.Now, float64(emptyPenalty))
 	}
@@ -422,6 +426,7 @@ func (m *Machine) follow(l *lane) {
 	if owed := l.lag.owed - m.leeway(p); m.choked(t) && (owed > burst/2 || t.choke > 0) {
 		lag = max(lag, min(4*max(owed, t.choke), maxLag)) // it will only get worse, and no move here can mend it
 	}
+	lag = max(lag, min(4*m.jammed(), maxLag))
 	r := Route{
 		Fed:  (q.Fed || q.Next.block() > firstIn(l.number, l.cursor)) && (up != l.parent || !m.stuck(l)),
 		Path: l.route.Path, Delay: min(q.Delay+p.Distance/2+hopDelay, maxSpan),

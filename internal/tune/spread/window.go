@@ -38,8 +38,8 @@ func (p *Policy) Push(v *gossip.View, to *gossip.Peer, need gossip.Need) bool {
 		return false
 	}
 	window := to.Window.Bytes()
-	// A lost packet holds a link up for a round trip, which is no queue.
-	if to.Window.Standing() < streamQueue+to.Distance*13/10 {
+	// A lost packet holds a link up for a round trip or two, which is no queue.
+	if to.Window.Standing() < streamQueue+to.Distance*11/5 {
 		lanes := v.StreamRate * float64(min(to.Children, gossip.Lanes)) / gossip.Lanes
 		window = max(window, int(min(lossyTrips*lanes*to.Distance.Seconds(), gossip.MaxUnackedBytes)))
 	}
