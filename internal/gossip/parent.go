@@ -1,7 +1,6 @@
 package gossip
 
 import (
-	"math"
 	"slices"
 	"time"
 )
@@ -98,77 +97,24 @@ func (m *Machine) review(l *lane) {
 	}
 }
 
-// waitsItsTurn holds an orphan back before it asks across a long link. Orphans come
-// in crowds, and once one has asked, those near it can ask that one. A node with
-// little uplink waits longer, since it could feed few of them.
-func (m *Machine) waitsItsTurn(l *lane, p *Peer) bool {
-	if !m.isLong(p) {
-		return false
-	}
-	if l.turnAt == 0 {
-		turns := min(8*m.Nearest+pulseEvery/2, burst)
-		strength := clamp(float64(m.tuning.Share)/(100*Lanes), 0.01, 16)
-		l.turnAt = m.Now + time.Duration(math.Pow(m.random.Float64(), strength/2)*float64(turns))
-	}
-	l.reviewAt = min(l.reviewAt, l.turnAt)
-	return !m.reached(l.turnAt)
-}
-
 // margin returns by how much another parent must be cheaper. Prices are the noisier
 // the more the lanes wait.
 func (m *Machine) margin(l *lane) time.Duration {
 	if l.parent == nil || l.lost {
 		return 0
 	}
-	noise := 2 * burst
+	noise, behind := 2*burst, maxSpan
 	for i := range l.track.lanes {
-		noise = min(noise, l.track.lanes[i].lag.mean)
+		noise, behind = min(noise, l.track.lanes[i].lag.mean), min(behind, l.track.lanes[i].lag.delay)
+	}
+	// A node that is far behind through its own line or host only loses by a move's copies.
+	if until := l.track.chokedUntil; until > 0 && m.Now < until+fadeFor && behind > 2*maxLag {
+		noise = behind
 	}
 	return m.tuning.Margin + max(noise, m.leeway(l.parent.peer)/2)
 }
 
 func (m *Machine) isLong(p *Peer) bool { return m.policy.Toll(&m.View, p) > longAbove }
-
-// handOver returns the lanes that a child should take over. A gateway whose long
-// link is slow cannot tell whether the fault is its own, and none below it can get
-// round it, so it passes the role on. One child is asked, so the link gets no fuller.
-func (m *Machine) handOver(child *Peer) (lanes uint32) {
-	for l := range m.allLanes {
-		if l.heir == child {
-			lanes |= 1 << l.number
-		}
-	}
-	return lanes
-}
-
-// nameHeir keeps a lane's heir up to date.
-func (m *Machine) nameHeir(l *lane) {
-	if !l.route.Gateway || l.parent == nil || l.route.Lag-m.parentRoute(l).Lag < 2*burst && m.Load <= m.tuning.Most {
-		l.heir = nil
-		return
-	}
-	if l.heir != nil && m.Now-l.heirAt < longestQuiet {
-		return
-	}
-	// A node that is only short of uplink gives way to a much stronger one.
-	var best float64
-	least := 0
-	if l.route.Lag-m.parentRoute(l).Lag < 2*burst {
-		least = m.tuning.Capacity
-	}
-	was := l.heir
-	l.heir = nil
-	for _, f := range m.uplink.feeds {
-		if merit := float64(f.child.Status.Share) * m.random.Float64() / float64(burst+f.waited+f.child.Window.Standing()); l.feeds(f) && merit >= best && f.child.Status.Capacity/2 >= least && f.child.Status.Most >= min(m.tuning.Most, 100*Lanes) {
-			l.heir, l.heirAt, best = f.child, m.Now, merit
-		}
-	}
-	for _, p := range [...]*Peer{was, l.heir} {
-		if p != nil && m.conns[p.conn] == p {
-			m.tell(p)
-		}
-	}
-}
 
 func (m *Machine) weight(l *lane) int {
 	return clamp(m.policy.Weight(&m.View, l.number, m.descendants(l)), 1, maxWeight)
@@ -271,127 +217,6 @@ func (m *Machine) refer(l *lane, p *Peer) {
 	}
 	t.referAt, p.referring = m.Now+m.jitter(t.referEvery), true
 	m.out.Send(p.conn, &Refer{Lane: l.number, From: l.cursor})
-}
-
-func (m *Machine) ask(l *lane, p *Peer, behind, limit time.Duration) {
-	m.lastID++
-	l.asked = &subscription{peer: p, id: m.lastID, since: m.Now, behind: behind, credit: l.room()}
-	m.expect(p)
-	m.out.Send(p.conn, &Subscribe{
-		ID: l.asked.id, Lane: l.number, From: l.cursor, Until: l.track.until, Credit: l.asked.credit,
-		Weight: m.weight(l), Limit: clamp(limit, 0, maxSpan),
-	})
-}
-
-func (m *Machine) onVerdict(p *Peer, verdict *Verdict) {
-	l, s := m.find(p, verdict.ID)
-	switch {
-	case s == nil:
-	case !verdict.Accepted:
-		// The first refusals come of old prices, which the Status before this has mended.
-		// On a long link, a second try takes too long.
-		if l.refusals++; l.refusals > Lanes || s == l.parent || m.isLong(p) {
-			p.refusedUntil[l.number] = m.Now + m.jitter(2*pulseEvery+8*p.Distance)
-		}
-		m.endSubscriptions(l, func(other *subscription) bool { return other == s })
-	case s == l.asked:
-		s.since = m.Now
-		if s.proving = m.canCompare(l) && l.parent.peer != p; !s.proving {
-			m.adopt(l)
-		}
-	}
-}
-
-// canCompare reports that a lane has a parent that keeps it moving, which another
-// should not replace unseen.
-func (m *Machine) canCompare(l *lane) bool {
-	return l.parent != nil && !l.lost && m.IntakeRate > 0 && m.Now-l.movedAt < maxLag &&
-		m.stall(l) == 0 && l.asked.gain < maxSpan/2
-}
-
-// prove judges a new parent by the queue that its first piece met.
-func (m *Machine) prove(l *lane, queue time.Duration) {
-	if excess := queue - l.debt.delay; excess > min(l.asked.gain, burst)+m.tuning.Margin && m.canCompare(l) && l.lag.delay < 2*burst {
-		m.reject(l, excess)
-	} else {
-		m.adopt(l)
-	}
-}
-
-// awaitProof gives up on a new parent that does not send what the old one has sent.
-func (m *Machine) awaitProof(l *lane) {
-	s := l.asked
-	switch {
-	case !m.canCompare(l):
-		m.adopt(l)
-	case s.firstAt == 0 && l.movedAt > s.since:
-		s.firstAt = l.movedAt
-	case s.firstAt > 0 && m.Now-s.firstAt > 2*burst+s.peer.Distance+s.behind:
-		m.reject(l, m.Now-s.firstAt)
-		s.peer.empty.raise(m.Now, float64(emptyPenalty))
-	}
-}
-
-func (m *Machine) reject(l *lane, by time.Duration) {
-	s := l.asked
-	m.penalize(s.peer, max(urgency(by), s.gain))
-	m.unsubscribe(l, func(other *subscription) bool { return other == s })
-}
-
-// adopt makes the neighbor that has accepted a lane's parent.
-func (m *Machine) adopt(l *lane) {
-	s := l.asked
-	if old := l.parent; old != nil && old.peer != s.peer {
-		m.leaveParent(l)
-	}
-	m.unsubscribe(l, func(other *subscription) bool { return other != s })
-	l.parent, l.asked, s.proving = s, nil, false
-	l.refusals, l.probes, l.turnAt, l.tempted, l.reviewAt = 0, 0, 0, false, m.Now+m.jitter(m.tuning.Review)
-	m.follow(l)
-}
-
-// leaveParent notes a move to another parent, and remembers how the old one served.
-func (m *Machine) leaveParent(l *lane) {
-	p, why := l.parent.peer, "another is cheaper"
-	if own, _ := m.lateness(l, m.parentRoute(l)); l.lost {
-		why = "it stopped answering, or lost its own source"
-		m.penalize(p, max(own, m.overdue(l)))
-	} else if own > m.tuning.Margin {
-		why = "it was too slow"
-		if m.penalize(p, own); l.parent.received == 0 {
-			p.empty.raise(m.Now, float64(emptyPenalty))
-		}
-	} else if l.dueAt > 0 && m.Now-l.dueAt > behindAfter { // or the lane would go round those that all wait
-		why = "it had nothing to send"
-		m.penalize(p, m.overdue(l))
-	}
-	common := l.track.commonDebt()
-	l.debt = debt{owed: common}
-	m.counters.Switches++
-	m.decide("left the parent "+p.Address, why)
-}
-
-// unsubscribe ends the subscriptions of a lane that match, and tells their parents.
-func (m *Machine) unsubscribe(l *lane, match func(*subscription) bool) {
-	m.endSubscriptions(l, func(s *subscription) bool {
-		if !match(s) {
-			return false
-		}
-		m.out.Send(s.peer.conn, &Unsubscribe{s.id})
-		return true
-	})
-}
-
-// endSubscriptions forgets the subscriptions of a lane that match.
-func (m *Machine) endSubscriptions(l *lane, match func(*subscription) bool) {
-	if l.asked != nil && match(l.asked) {
-		if l.asked = nil; l.parent == nil || l.lost {
-			l.reviewAt = m.Now
-		}
-	}
-	if l.parent != nil && match(l.parent) {
-		l.parent, l.lost, l.reviewAt = nil, false, m.Now
-	}
 }
 
 // upstream returns the subscription by which a lane expects its pieces, or nil.
