@@ -61,8 +61,15 @@ func TestARevokedCoreCannotSign(t *testing.T) {
 			_, err = conn.Receive(nil)
 		}
 	}
-	if s := r.Status(); s.GetLastIndex() != 1 || s.GetCounters().GetRefusals() != 0 {
-		t.Errorf("the stream reaches index %d, and %d neighbors were blamed; want 1 and 0", s.GetLastIndex(), s.GetCounters().GetRefusals())
+	s := r.Status()
+	if s.GetLastIndex() != 1 {
+		t.Errorf("the stream reaches index %d", s.GetLastIndex())
+	}
+	// The counter of refusals cannot tell: it rises whenever the revoked core calls again.
+	for _, decision := range s.GetDecisions() {
+		if strings.HasPrefix(decision.GetText(), "shunned") {
+			t.Errorf("a neighbor was blamed: %s", decision.GetText())
+		}
 	}
 	f.commit(2, 1)
 	a.readTo(f.last, 1)
