@@ -13,7 +13,8 @@
 //
 //	feed.go       the parent's end of a subscription: push or advertise
 //	track.go      the child's end: cursors and credit
-//	parent.go     choosing a parent, and moving to a cheaper one
+//	parent.go     choosing a parent; move.go, going over to it
+//	gateway.go    who takes a lane across a long link
 //	loss.go       noticing that a parent is dead or stuck
 //	debt.go       telling a lasting delay from a backlog that is being made up
 //	offer.go      what a node tells its neighbors that it has

@@ -61,4 +61,3 @@ func (m *Machine) nameHeir(l *lane) {
 		}
 	}
 }
-

@@ -140,11 +140,15 @@ func (m *Machine) watch(l *lane) {
 	}
 	if !l.lost && m.stuck(l) && l.route.Fed {
 		m.unfeed(l)
-		// Or each node below a gateway would try in turn the relay that failed it.
-		for _, p := range m.Peers {
-			if !p.Source && slices.Contains(l.route.Path, p.Name) && m.isLong(p) {
-				p.penalty.raise(m.Now, float64(longAbove))
-			}
+		m.blameAncestors(l)
+	}
+}
+
+// blameAncestors keeps each node below a gateway from trying in turn the relay that failed it.
+func (m *Machine) blameAncestors(l *lane) {
+	for _, p := range m.Peers {
+		if !p.Source && slices.Contains(l.route.Path, p.Name) && m.isLong(p) {
+			p.penalty.raise(m.Now, float64(longAbove))
 		}
 	}
 }

@@ -122,4 +122,3 @@ func (m *Machine) endSubscriptions(l *lane, match func(*subscription) bool) {
 		l.parent, l.lost, l.reviewAt = nil, false, m.Now
 	}
 }
-

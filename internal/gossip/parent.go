@@ -145,16 +145,21 @@ func (m *Machine) candidates(l *lane, weight int) (best candidate, second time.D
 		if c.cost = c.price + m.hopCost(p, weight) + p.penaltyAt(m.Now); heir && q.Lag < burst {
 			c.cost -= m.policy.Toll(&m.View, p) * 15 / 16
 		}
-		if l.dueAt > 0 && !p.holds(l) && !q.Gateway && !p.Source { // it waits for the same piece
-			c.cost += stallCost * max(m.Now-l.dueAt-l.patience, 0)
-		}
-		if c.cost < best.cost {
+		if c.cost += m.sameWait(l, p, q); c.cost < best.cost {
 			best, second = c, best.cost
 		} else {
 			second = min(second, c.cost)
 		}
 	}
 	return best, second
+}
+
+// sameWait returns what it costs that a neighbor lacks the piece for which a lane waits.
+func (m *Machine) sameWait(l *lane, p *Peer, q Quote) time.Duration {
+	if l.dueAt == 0 || p.holds(l) || q.Gateway || p.Source {
+		return 0
+	}
+	return stallCost * max(m.Now-l.dueAt-l.patience, 0)
 }
 
 // withOwnFeeds quotes a neighbor with one more child, and with those that this
