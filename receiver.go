@@ -3,6 +3,7 @@ package tidewater
 import (
 	"context"
 	"log/slog"
+	"slices"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/identity"
@@ -46,7 +47,7 @@ func StartReceiver(ctx context.Context, config ReceiverConfig, options ...Receiv
 	}
 	full := receiver.Config{
 		Node:  node.Config{Credentials: credentials, Listen: config.Listen, Advertise: config.Advertise, Logger: config.Logger},
-		Seeds: config.Seeds,
+		Seeds: slices.Clone(config.Seeds),
 	}
 	for _, option := range options {
 		option(&full)

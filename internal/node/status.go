@@ -85,7 +85,9 @@ func (n *Node) Status() *v1.NodeStatus {
 		s.Warnings[i] = asText(warning)
 	}
 	for _, core := range s.GetAgreement().GetCores() {
-		core.Error = asText(core.GetError())
+		if core.GetError() != "" {
+			core.Error = asText(core.GetError())
+		}
 	}
 	s.State, s.Advice = string(health.StateOf(s)), health.Advice(s)
 	return s

@@ -51,18 +51,19 @@ func (f *fleet) awaitLine(log logged, text string) {
 	}
 }
 
-// liar is a Source that keeps its readers waiting, or tells them that all is trimmed.
-type liar struct{ trimmed bool }
+// liar is a Source that keeps its readers waiting or, once lie is closed, tells them that all is trimmed.
+type liar struct{ lie chan struct{} }
 
 func (l liar) Open() (subscribe.Cursor, error) { return l, nil }
 func (l liar) Close()                          {}
 
 func (l liar) Block(ctx context.Context, at subscribe.Position) (*stream.Signed, error) {
-	if l.trimmed {
+	select {
+	case <-l.lie:
 		return nil, &subscribe.TrimmedError{Index: at.Index, Oldest: 1000}
+	case <-ctx.Done():
+		return nil, ctx.Err()
 	}
-	<-ctx.Done()
-	return nil, ctx.Err()
 }
 
 func (f *fleet) stolenReceiver(source liar) (name, address string) {
@@ -75,9 +76,13 @@ func (f *fleet) stolenReceiver(source liar) (name, address string) {
 func TestASubscriberNeverFailsOverToARevokedNode(t *testing.T) {
 	f := newFleet(t, 1, 8)
 	first, last := f.receiver(), f.receiver()
-	name, stolen := f.stolenReceiver(liar{trimmed: true})
-	a := f.app(f.subscriber(first.Addr(), stolen, last.Addr()), tidewater.From(1))
+	thief := liar{make(chan struct{})}
+	name, stolen := f.stolenReceiver(thief)
 	f.commit(1, 1)
+	for _, r := range []*tidewater.Receiver{first, last} { // so that both have joined
+		f.app(r, tidewater.From(1)).readTo(f.last, 1)
+	}
+	a := f.app(f.subscriber(first.Addr(), stolen, last.Addr()), tidewater.From(1))
 	a.readTo(f.last, 1)
 
 	f.revoke(name, first)
@@ -85,6 +90,7 @@ func TestASubscriberNeverFailsOverToARevokedNode(t *testing.T) {
 		f.commit(1, 1)
 		a.readTo(f.last, 1)
 	}
+	close(thief.lie)
 	_ = first.Close()
 	f.commit(1, 1)
 	a.readTo(f.last, 1)
