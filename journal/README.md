@@ -7,7 +7,7 @@ that it names. [The manual](../README.md#documentation) describes today's produc
 | --- | --- |
 | 1, 16, 108 | The baseline, the main number, and the figures of earlier commits |
 | 10 to 19, 90 to 94, 99 | Agreement: payloads, waits, takeover, lost disks, thin links |
-| 20 to 29, 96, 110, 110 | The log, the cores' simulator, backups, epochs and snapshots |
+| 20 to 29, 96, 110 | The log, the cores' simulator, backups, epochs and snapshots |
 | 30 to 35 | Credentials, transport and installing |
 | 40 to 46 | Submitting |
 | 50 to 59 | The first gossip, since replaced |
