@@ -28,7 +28,7 @@ and laggards near one position form trees by the same price as everybody. Snapsh
 | large-commands, p99 | 4 to 5 s on real processes | 670 ms |
 | brownout, time to catch up | 15 s on real processes | 10 s; the lines need 5 |
 | satellite, worst wait | about 2 s on real processes | 1.04 s |
-| Widely drawn fleets with a late block | 32% | about a quarter ([entry 106](106-what-is-still-late.md)) |
+| Widely drawn fleets with a late block | 32% | 22% ([entry 106](106-what-is-still-late.md)) |
 
 The runs on real machines are in [entry 105](105-the-full-size.md).
 
