@@ -31,6 +31,9 @@ feeds on itself as it did, but at 95% that cost alone uses up the 5% that is spa
 4. **Liars behind a long link.** Each try of a relay that accepts and sends nothing costs about a second, and each node learns alone.
 5. **Moves on a short processor.** Noise in the lags passes the margin, and each move costs copies and wake-ups.
 
+`scattered-laggards.yaml` is still late, by up to 14 s, and takes 47 s to catch up. On real processes at 830a91b, `cores-return.yaml` was late in two runs of
+three, by up to 15 s. `barely-down.yaml` held in three of three, and has left `known-late`.
+
 On real processes, `fleet-night.yaml` on one machine that was 92% busy had a p99 of 9.8 s, with a commit p99 of 9.0: the cores were starved too.
 At 265f100 it had 0.2 to 1 s, and 21 s once. The two were not run in turn, and it was not profiled, so it should be taken for a step back.
 
