@@ -47,3 +47,9 @@ Two such receivers can never link, and a node takes 128 links. So the last row c
 - A Find makes a receiver walk all its pieces. That is a few thousand as a rule, but can be 200,000 while it catches up on tiny blocks.
 - A core that has trimmed the blocks before one signs it with no skips. A lane that comes from those blocks cannot use that copy, and
   while the node holds it, refuses a better one. No test could make this last: eviction ends it.
+
+## Bounds that were put back
+
+Three tests had been loosened while the gossip was young. After the changes of [entry 104](104-whose-fault-a-delay-is.md) they pass as first
+written, and are strict again: a gap of 500 ms behind stalled readers, no duplicate when a relay leaves, and 90% on a quarter of a host.
+A fourth is still loose. Beside a neighbor that reports no queue, a laggard should get a sixth of the uplink. It gets 6 to 13%, and the test asks for a thirtieth.

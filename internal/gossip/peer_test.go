@@ -29,7 +29,7 @@ func TestALeavingRelayHandsOverWithoutGapOrDelay(t *testing.T) {
 	r.publish(40)
 	r.run(2 * blockGap)
 	// Each child that moves may get the piece that was under way twice.
-	if after := r.total(); after.DuplicateBytes-before.DuplicateBytes > (after.BytesIn-before.BytesIn)/100 || after.PullsSent > before.PullsSent {
+	if after := r.total(); after.DuplicateBytes > before.DuplicateBytes || after.PullsSent > before.PullsSent {
 		t.Errorf("the counters went from %+v to %+v", before, after)
 	}
 	for _, n := range r.receivers() {

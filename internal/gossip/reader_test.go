@@ -100,7 +100,7 @@ func TestAReaderThatTakesNothingCostsNoMemoryAndHoldsUpNobody(t *testing.T) {
 	}
 	reader := r.nodes[6].open(1, 1)
 	r.publish(1600) // the rig checks the memory
-	if r.nodes[6].expect(1, 1, 1600); reader.longestGap > time.Second {
+	if r.nodes[6].expect(1, 1, 1600); reader.longestGap > 500*time.Millisecond {
 		t.Errorf("the reader waited %v for a block", reader.longestGap)
 	}
 	for _, n := range r.receivers() {

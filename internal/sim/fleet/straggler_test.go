@@ -31,8 +31,7 @@ load: {clients: 1, sizes: [{bytes: 1024, share: 1}], rate: [{at: 0s, per_s: 4000
 // The busiest relay's line or host is cut down to a share of what the stream needs:
 // its bytes, or the processor time of a receiver that does not relay.
 func TestAReceiverThatIsTooSlowGetsWhatItCanCarryAndHoldsUpNobody(t *testing.T) {
-	// On a much smaller host, timers and heartbeats alone take over a tenth.
-	for resource, shares := range map[Resource][]float64{Lines: {0.25, 0.5, 0.9}, Processors: {0.5, 0.9}} {
+	for resource, shares := range map[Resource][]float64{Lines: {0.25, 0.5, 0.9}, Processors: {0.5, 0.9, 0.25}} {
 		for i, share := range shares {
 			t.Run(fmt.Sprint(resource, "/", share), func(t *testing.T) {
 				t.Parallel()
