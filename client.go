@@ -3,7 +3,6 @@ package tidewater
 import (
 	"context"
 	"fmt"
-	"slices"
 
 	"tidewater.example/tidewater/internal/publish"
 	"tidewater.example/tidewater/internal/sequencer"
@@ -51,8 +50,8 @@ func Resume(client, nextSeq uint64) ClientOption {
 
 // Dial connects to the cores at these host:port addresses, with the credentials
 // of a client or an operator, and registers a new identity. It waits through an
-// outage for as long as ctx lasts; ctx does not bound the Client's life. While
-// the cores are short of disk they register nobody, and Dial returns [ErrRefused].
+// outage for as long as ctx lasts; ctx does not bound the Client's life. It also
+// succeeds while the cores are short of disk, so that a snapshot can be published.
 func Dial(ctx context.Context, credentialsFile string, cores []string, options ...ClientOption) (*Client, error) {
 	config := submit.Config{Credentials: credentialsFile, Cores: cores}
 	for _, option := range options {
@@ -66,7 +65,14 @@ func Dial(ctx context.Context, credentialsFile string, cores []string, options .
 		inner.Close()
 		return nil, fmt.Errorf("connecting to the cores: %w", err)
 	}
-	return &Client{inner, publish.Publisher{Credentials: credentialsFile, Cores: slices.Clone(cores), Network: config.Network}}, nil
+	return &Client{inner, publish.Publisher{Credentials: credentialsFile, Network: config.Network}}, nil
+}
+
+// publishing returns the publisher, with the cores that the client knows by now.
+func (c *Client) publishing() publish.Publisher {
+	p := c.publisher
+	p.Cores = c.inner.Cores()
+	return p
 }
 
 // ID returns the client's id, which receivers see as [Command.Client].
@@ -83,7 +89,8 @@ func (c *Client) Submit(ctx context.Context, data []byte) (index uint64, err err
 
 // Send submits a copy of data without waiting for its commit. It waits only
 // while [RetryWindow] commands or 16 MiB are unanswered, and ctx bounds only
-// that wait. If it returns an error, the command is refused.
+// that wait. If it returns an error, the command is refused. Only a resumed Client that
+// has ended returns [ErrUnknown], since its predecessor may have sent the command.
 //
 // Otherwise done, unless nil, is called once with the result. All calls are made
 // on one goroutine, in the order of the commands, except that a refusal does not

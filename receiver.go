@@ -9,6 +9,8 @@ import (
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/node"
 	"tidewater.example/tidewater/internal/receiver"
+	"tidewater.example/tidewater/internal/relay"
+	"tidewater.example/tidewater/internal/relay/spool"
 )
 
 // ReceiverConfig describes a receiver. Credentials and Seeds are required.
@@ -22,6 +24,12 @@ type ReceiverConfig struct {
 	Listen string
 	// Advertise is the host:port at which others reach it, if not Listen.
 	Advertise string
+	// Zone names the place where it is, such as its region, as that is named on the
+	// other nodes there. It may be empty.
+	Zone string
+	// DataDir is a folder of the receiver's own, or empty. With one, it keeps up to 1 GiB of
+	// recent history there for other receivers, which then catch up sooner, and revocations.
+	DataDir string
 	// Logger defaults to none. A receiver is quiet while all is well.
 	Logger *slog.Logger
 }
@@ -31,8 +39,8 @@ type ReceiverConfig struct {
 type ReceiverOption func(*receiver.Config)
 
 // Receiver is a receiver inside the application's process: a member of the
-// fleet that takes in the stream, checks it, and passes it on to others. It keeps
-// nothing on disk. Up to 256 subscriptions, at any positions, can share it.
+// fleet that takes in the stream, checks it, and passes it on to others. It needs
+// no disk. Up to 256 subscriptions, at any positions, can share it.
 type Receiver struct {
 	Reader
 	server *receiver.Receiver
@@ -46,8 +54,9 @@ func StartReceiver(ctx context.Context, config ReceiverConfig, options ...Receiv
 		return nil, err
 	}
 	full := receiver.Config{
-		Node:  node.Config{Credentials: credentials, Listen: config.Listen, Advertise: config.Advertise, Logger: config.Logger},
+		Node:  node.Config{Credentials: credentials, Listen: config.Listen, Advertise: config.Advertise, Zone: config.Zone, DataDir: config.DataDir, Logger: config.Logger},
 		Seeds: slices.Clone(config.Seeds),
+		Spool: relay.SpoolConfig{Dir: config.DataDir, Bytes: spool.DefaultBytes},
 	}
 	for _, option := range options {
 		option(&full)

@@ -26,11 +26,23 @@ type Command struct {
 	// and never falls from one command to the next; many commands may share one.
 	// It is the zero Time for a command from a log of format 1.
 	Time time.Time
+	// LeaseTime is for leases and timeouts. No wall clock moves it: whoever sees it d
+	// past this command's does so at least d/(1+[MaxLeaseDrift]) after the command was
+	// submitted. It is the same at every receiver and never falls, but it is no date, since
+	// it leaves out time that no core ran through. It is zero for a command from a log
+	// of format 1 or 2, and starts from the last Time of such a log.
+	LeaseTime time.Time
+	// Proof is that of the position after it.
+	Proof string
 }
+
+// MaxLeaseDrift is the share by which LeaseTime may run fast. That is the error of the cores'
+// monotonic clocks: millionths as a rule, and this much while Linux slews a clock at its fastest.
+const MaxLeaseDrift = 0.1
 
 // Next returns the position after c. An application that stores it together
 // with c's effects sees each command exactly once across its own crashes.
-func (c Command) Next() Position { return Position{Index: c.Index + 1, Epoch: c.Epoch} }
+func (c Command) Next() Position { return Position{Index: c.Index + 1, Epoch: c.Epoch, Proof: c.Proof} }
 
 // Update is what a subscription learns at once: commands, or that time has passed without any.
 type Update struct {
@@ -38,6 +50,8 @@ type Update struct {
 	Commands []Command
 	// Time is the stream's time, and that of Commands. No later command has an earlier one.
 	Time time.Time
+	// LeaseTime is likewise, as in [Command].
+	LeaseTime time.Time
 	// Next is the position after the update.
 	Next Position
 }
@@ -49,6 +63,10 @@ type Position struct {
 	// Epoch is that of the command before Index. With it, a subscription fails
 	// with an [EpochError] rather than go on in another history. 0 accepts any.
 	Epoch uint64
+	// Proof is that of the same command: up to 64 letters, digits, '-' or '_'. With it, a
+	// subscription goes on in any history that has the same commands, whatever their epoch is now,
+	// and in no other. It may be empty. It is ignored without an Epoch, or beside an Index that it is not for.
+	Proof string
 }
 
 // From returns the position of an index, in whichever history is current.
@@ -67,24 +85,32 @@ type LostError = subscribe.LostError
 // FirstIndex is the first index that may differ, and Epoch is the new epoch.
 type EpochError = subscribe.EpochError
 
+// ErrBadProof refuses a [Position] whose Proof is cut short or changed.
+var ErrBadProof = subscribe.ErrBadProof
+
 // ErrSubscriptionClosed ends the subscriptions of a closed [Receiver] or
 // [Subscriber].
 var ErrSubscriptionClosed = subscribe.ErrClosed
 
+// ErrStalled ends a subscription whose next command exists, and has not come for a minute or more
+// while the receiver heard the cores. A [Subscriber] first tries all its nodes. A partition never causes it.
+var ErrStalled = subscribe.ErrStalled
+
 // ErrTooManySubscriptions refuses a [Receiver]'s 257th open subscription.
 var ErrTooManySubscriptions = subscribe.ErrTooMany
 
-// Reader gives a [Receiver] or a [Subscriber] its ways to subscribe. Named,
+// Reader gives a [Receiver] or a [Subscriber] its ways to subscribe. Named, ForApplication,
 // FromSnapshot and SnapshotIfTrimmed each return a copy with one more choice made.
 type Reader struct {
 	source subscribe.Source
 	// board is nil unless the receiver is in this process.
 	board *progress.Board
 	name  *string // nil for none
-	// snapshots go to restore when use says so.
-	snapshots subscribe.Snapshots
-	use       v1.SnapshotUse
-	restore   RestoreFunc
+	// The snapshots of application go to restore when use says so.
+	application *string // nil for the unnamed line
+	snapshots   subscribe.Snapshots
+	use         v1.SnapshotUse
+	restore     RestoreFunc
 	// opened, if set, is handed each new subscription.
 	opened func(*subscribe.Subscription)
 }
@@ -92,7 +118,7 @@ type Reader struct {
 // Subscribe yields every committed command from a position on, in order, and
 // waits for more. It rides out failures of nodes and links. It ends when the
 // loop is left, or after it has yielded an error: that of ctx, a
-// [*TrimmedError], a [*LostError], an [*EpochError] or [ErrSubscriptionClosed].
+// [*TrimmedError], a [*LostError], an [*EpochError], [ErrStalled] or [ErrSubscriptionClosed].
 //
 // Each command's Data is the caller's to keep. A slow loop delays nobody else.
 func (r Reader) Subscribe(ctx context.Context, from Position) iter.Seq2[Command, error] {
@@ -151,10 +177,14 @@ func (r Reader) updates(ctx context.Context, from Position, copyData bool) iter.
 			return
 		}
 		defer subscription.Close()
-		subscription.UseSnapshots(r.snapshots, r.use)
+		commands, err := r.withSnapshots(subscription)
+		if err != nil {
+			yield(Update{}, err)
+			return
+		}
 		var batch []Command
 		for {
-			run, err := nextCommands(ctx, subscription, r.restore)
+			run, err := commands.next(ctx)
 			if err != nil {
 				yield(Update{}, err)
 				return
@@ -165,12 +195,13 @@ func (r Reader) updates(ctx context.Context, from Position, copyData bool) iter.
 				run.Signed = &own
 			}
 			batch = batch[:0]
-			at, epoch := run.Time.UTC(), run.EpochNumber()
+			at, leaseAt, epoch := run.Time.UTC(), run.Lease.Time.UTC(), run.EpochNumber()
 			for index, e := range run.Commands {
-				batch = append(batch, Command{Index: index, Epoch: epoch, Client: uint64(e.Client), Seq: e.Seq, Data: e.Data, Time: at})
+				batch = append(batch, Command{Index: index, Epoch: epoch, Client: uint64(e.Client), Seq: e.Seq, Data: e.Data,
+					Time: at, LeaseTime: leaseAt, Proof: run.Proof})
 			}
-			next := Position{Index: run.NextIndex(), Epoch: epoch}
-			if !yield(Update{Commands: batch, Time: at, Next: next}, nil) {
+			next := Position{Index: run.NextIndex(), Epoch: epoch, Proof: run.Proof}
+			if !yield(Update{Commands: batch, Time: at, LeaseTime: leaseAt, Next: next}, nil) {
 				return
 			}
 			subscription.Applied(run.NextIndex())

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"net/http"
 
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/subscribe"
@@ -20,18 +19,17 @@ type SubscriberConfig struct {
 	// Addresses are host:port of receivers, the preferred one first. Cores will
 	// do too, but their bandwidth is better kept for agreement.
 	Addresses []string
-	// Logger is told when a node fails. It defaults to none.
+	// Logger is told when a node fails, stalls or is cut off. It defaults to none.
 	Logger *slog.Logger
 }
 
-// Subscriber reads the stream from receivers in other processes. When one fails
-// or falls out of touch with the cores, a subscription goes on at the next, with
+// Subscriber reads the stream from receivers in other processes. When one fails,
+// stalls or falls out of touch with the cores, a subscription goes on at the next, with
 // no gap and no repeat. It checks the cores' signature on all that it delivers.
 // A subscription also ends, with the reason, if every node refuses the credentials.
 type Subscriber struct {
 	Reader
-	http *http.Client
-	end  context.CancelFunc
+	end context.CancelFunc
 }
 
 // NewSubscriber returns a Subscriber. Each subscription connects by itself.
@@ -46,19 +44,17 @@ func NewSubscriber(config SubscriberConfig) (*Subscriber, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Subscriber{http: transport.HTTPClient(credentials, nil, identity.Receiver, identity.Core)}
-	remote := &subscribe.Remote{HTTP: s.http, Credentials: credentials, Logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler))}
+	life, end := context.WithCancel(context.Background())
+	client := transport.HTTPClientUntil(life, credentials, nil, identity.Receiver, identity.Core)
+	remote := &subscribe.Remote{HTTP: client, Life: life, Credentials: credentials, Logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler))}
 	for _, address := range config.Addresses {
 		remote.URLs = append(remote.URLs, "https://"+address)
 	}
-	remote.Life, s.end = context.WithCancel(context.Background())
-	s.source, s.snapshots = remote, remote
-	return s, nil
+	return &Subscriber{Reader: Reader{source: remote, snapshots: remote}, end: end}, nil
 }
 
-// Close ends all subscriptions.
+// Close ends all subscriptions, and closes their connections.
 func (s *Subscriber) Close() error {
 	s.end()
-	s.http.CloseIdleConnections()
 	return nil
 }

@@ -16,7 +16,7 @@ func TestTheTuningPageNamesTheValuesThatNodesShow(t *testing.T) {
 	for _, r := range append(agree.New().Readings(), spread.New().Readings(&gossip.View{})...) {
 		shown = append(shown, r.Name)
 	}
-	for _, m := range regexp.MustCompile("`(\\w+_(?:seconds|bytes|lanes))`").FindAllSubmatch(must(os.ReadFile("docs/tuning.md")), -1) {
+	for _, m := range regexp.MustCompile("`(\\w+_(?:seconds?|bytes|lanes))`").FindAllSubmatch(must(os.ReadFile("docs/tuning.md")), -1) {
 		named = append(named, string(m[1]))
 	}
 	slices.Sort(shown)

@@ -81,7 +81,7 @@ func gossipSamples() (samples []sample) {
 		&gossip.Refer{Lane: 1, From: 2},
 		&gossip.Status{
 			Sent: 1, Echo: 2, Held: 3, Probe: true, TickStamp: 4, OldestIndex: 5, Nearest: 6, Capacity: 7, Share: 9, Load: 10,
-			Offers: []gossip.Offer{{{From: 11, Next: 12, Fed: true, Path: []gossip.Name{1, 1 << 31}, Delay: 13, Lag: 14, Gateway: true}}},
+			Offers: []gossip.Offer{{{From: 11, Next: 12, Fed: true, Path: []gossip.Name{1, 1 << 31}, Delay: 13, Lag: 14, Imported: true}}},
 		},
 		&gossip.Subscribe{ID: 1, Lane: 3, From: 2, Until: 4, Credit: 5, Weight: 6, Limit: 7},
 		&gossip.Verdict{ID: 1, Accepted: true},
@@ -113,7 +113,7 @@ func streamSamples() []sample {
 		Header: stream.Header{Number: 4, FirstIndex: 5, Count: 1, LastSlot: 6, LastClient: 7},
 		Body:   stream.AppendEntry(nil, stream.Entry{Client: 7, Seq: 8, Data: []byte("close depot 7")}),
 	})
-	tick := stream.SignTick(key, stream.Tick{Epoch: epoch, Last: 4, NextIndex: 6, Stamp: 7, Branch: stream.Branch{Number: 8, FirstBlock: 9}, SnapshotBranch: 10})
+	tick := stream.SignTick(key, stream.Tick{Epoch: epoch, Last: 4, NextIndex: 6, Stamp: 7, CatalogPending: true, Trim: stream.Trim{Before: 3, Oldest: 2}, Branch: stream.Branch{Number: 8, FirstIndex: 5, FirstBlock: 9}, Catalog: stream.NewCatalog(11, []stream.Offer{{Snapshot: stream.Snapshot{Application: "a", Index: 3, Size: 2}, Branch: 10}})})
 	envelope := gossip.Envelope{Sent: time.Second, Timed: true}
 	return []sample{
 		sampleOf(block, append(block.AppendHead(nil), block.Body...), stream.ReadSigned),

@@ -45,11 +45,12 @@ func (a *jsonAPI) url(node string) string { return "https://" + a.target.address
 
 // jsonCommand is a request to submit, its answer, or a delivered command.
 type jsonCommand struct {
-	Index  uint64    `json:"index,string,omitempty"`
-	Client uint64    `json:"client,string,omitempty"`
-	Seq    uint64    `json:"seq,string,omitempty"`
-	Data   []byte    `json:"data,omitempty"`
-	Time   time.Time `json:"time,omitzero"`
+	Index       uint64    `json:"index,string,omitempty"`
+	Client      uint64    `json:"client,string,omitempty"`
+	Seq         uint64    `json:"seq,string,omitempty"`
+	Data        []byte    `json:"data,omitempty"`
+	Time        time.Time `json:"time,omitzero"`
+	LeaseTimeUs int64     `json:"leaseTimeUs,string,omitempty"`
 }
 
 type nodeStatus struct {

@@ -70,3 +70,15 @@ func TestPromisesHoldInAFleet(t *testing.T) {
 func TestPromisesHoldWithLyingRelaysAndThinLinks(t *testing.T) {
 	audit(t, runCommand{clusterFlags: clusterFlags{Cores: 3, Receivers: 9, Liars: true}, brief: true, ThinLinks: true, Hold: 400 * time.Millisecond, loadFlags: loadFlags{Seed: 4, Rate: 300, Trim: true}})
 }
+
+func TestPromisesHoldThroughDrills(t *testing.T) {
+	for name, rounds := range map[string]int{"trim": 3, "copies": 2, "pause": 2, "cores": 3} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			command := drillCommand{Drill: name, Rounds: rounds, Seed: 5, clusterFlags: clusterFlags{Cores: 5, Receivers: 3}}
+			if err := command.drill(t.Context(), t.TempDir()); err != nil {
+				t.Fatal(err)
+			}
+		})
+	}
+}

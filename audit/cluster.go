@@ -40,6 +40,7 @@ type clusterFlags struct {
 	AtOnce    bool          `help:"With --earlier, upgrade all nodes in one blackout at the start, as versions with different protocols need."`
 	Program   string        `type:"existingfile" help:"The tidewater program of this version. Default: build it, which takes a clone."`
 	Liars     bool          `help:"Let a third of the receivers forge, withhold and repeat what they relay."`
+	Far       time.Duration `help:"Put half of the receivers this round trip away from all other nodes. With --heavy, their links fill and open second connections."`
 }
 
 // cluster is a cluster of processes on this machine, behind a switchboard.
@@ -71,6 +72,7 @@ type member struct {
 	exited  chan struct{}
 	told    atomic.Int64 // the signal that it was stopped with, or 0
 	mayFail atomic.Bool  // whether its disk gives it a reason to exit
+	givenUp atomic.Bool  // whether bringBack judges its exit
 	starts  uint64
 	// upgradeAt is until when it is started as the earlier release.
 	upgradeAt time.Time
@@ -120,11 +122,24 @@ func foundCluster(ctx context.Context, dir string, flags clusterFlags, seed uint
 		return nil, err
 	}
 	c.board.update(func() { c.board.listens[embedded] = c.embeddedAt })
+	c.board.update(func() {
+		for _, l := range c.longLinks() {
+			c.board.lengths[l] = c.Far / 2
+		}
+	})
 	if c.Liars {
 		c.forger = &forger{cluster: c, liars: c.receivers[:len(c.receivers)/3], lies: map[string]lie{}, told: map[string]int{}}
 		c.board.update(func() { c.board.tap = c.forger.tap })
 	}
 	return c, nil
+}
+
+// close ends all nodes, and then the context that the cluster was founded with.
+func (c *cluster) close(cancel context.CancelFunc) {
+	c.cutPower(c.cores...) // which leaves no mark behind
+	c.stop(syscall.SIGKILL, c.receivers...)
+	cancel()
+	c.board.running.Wait()
 }
 
 func (c *cluster) nodes() []string { return slices.Concat(c.cores, c.receivers) }
@@ -195,11 +210,15 @@ func (c *cluster) startOne(name string) error {
 	if err != nil {
 		return err
 	}
-	argv := []string{program, "node", "--retain-age", c.RetainAge.String()}
+	place := uint64(slices.Index(c.nodes(), name))
+	// Zones say nothing true here. Some nodes have none, and some spools are soon full.
+	argv := []string{
+		program, "node", "--retain-age", c.RetainAge.String(),
+		"--zone=" + []string{"", "east", "central", "west"}[(place+c.seed)%4], "--spool-bytes", fmt.Sprint([]int{256 << 20, 256 << 20, 8 << 20}[place%3]),
+	}
 	if time.Now().Before(m.upgradeAt) {
 		argv = []string{filepath.Join(c.Earlier, "audit"), "node"}
 	}
-	place := uint64(slices.Index(c.nodes(), name))
 	argv = append(argv, "--supervised", "--credentials", c.credentials(name),
 		"--listen", "127.0.0.1:0", "--advertise", c.advertised(name),
 		"--cores", strings.Join(c.target().addresses(embedded, c.cores), ","),
@@ -231,7 +250,7 @@ func (c *cluster) startOne(name string) error {
 		defer close(exited)
 		code := p.ExitCode()
 		c.board.update(func() { delete(c.board.listens, name) })
-		if told := syscall.Signal(m.told.Load()); !m.mayFail.Load() && (told == 0 || told != syscall.SIGQUIT && code > 0) {
+		if told := syscall.Signal(m.told.Load()); !m.mayFail.Load() && !m.givenUp.Load() && (told == 0 || told != syscall.SIGQUIT && code > 0) {
 			text, _ := os.ReadFile(c.path(name, "log")) // only to explain
 			c.note(fmt.Errorf("%s exited by itself (%w); its log ends:\n%s", name, p.Exited(), text[max(0, len(text)-2000):]))
 		}
@@ -292,7 +311,7 @@ func (c *cluster) markFile(name string) string {
 	return store.MarkFile(store.DefaultMarkDir(), credentials.Cluster(), credentials.Self().Core)
 }
 
-// ail changes the disks of cores, running or not.
+// ail changes the disks of nodes, running or not.
 func (c *cluster) ail(a ailment, names ...string) {
 	for _, name := range names {
 		if a == full || a == failing {

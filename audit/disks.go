@@ -129,7 +129,7 @@ func (n *nemesis) loseDisks(cores []string, blackout bool, spoil func(cores []st
 	if blackout {
 		// A decision need not be on disk, only the votes for it, so nothing is owed.
 		down, owed = n.cores, 0
-		n.cutPower(down...)
+		n.cutPowerAndDisks()
 	}
 	n.stop(syscall.SIGKILL, down...)
 	spoil(cores)

@@ -144,7 +144,7 @@ func (n *nemesis) vouch() {
 	}
 	cores := shuffled(n.random, n.cores)
 	missing, present := cores[:1+n.random.IntN(n.few())], cores[n.few():]
-	n.cutPower(cores...)
+	n.cutPowerAndDisks()
 	n.start(without(cores, missing)...)
 	n.hold(n.away(cores))
 	if core := present[0]; n.load.api.status(n.load.ctx, core).WaitingFor == "" {
@@ -156,5 +156,5 @@ func (n *nemesis) vouch() {
 	}
 	n.start(present...)
 	n.hold(n.away(missing))
-	n.start(missing...)
+	n.each(missing, n.bringBack)
 }

@@ -103,14 +103,15 @@ func (s grpcSource) call(ctx context.Context, node string, at *tidewater.Positio
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
 	client := rpc.NewSubscribeServiceClient(s.streams.client, s.streams.url(node), connect.WithGRPC())
-	stream, err := client.Subscribe(ctx, connect.NewRequest(&v1.SubscribeRequest{FromIndex: at.Index, Epoch: at.Epoch}))
+	stream, err := client.Subscribe(ctx, connect.NewRequest(&v1.SubscribeRequest{FromIndex: at.Index, Epoch: at.Epoch, Proof: at.Proof}))
 	if err != nil {
 		return true
 	}
 	defer func() { cancel(); _ = stream.Close() }()
 	for stream.Receive() {
 		for _, got := range stream.Msg().Commands {
-			c := tidewater.Command{Index: got.Index, Epoch: stream.Msg().Epoch, Client: got.Client, Seq: got.Seq, Data: got.Data, Time: got.Time.AsTime()}
+			c := tidewater.Command{Index: got.Index, Epoch: stream.Msg().Epoch, Client: got.Client, Seq: got.Seq, Data: got.Data, Time: got.Time.AsTime(),
+				LeaseTime: time.UnixMicro(int64(got.LeaseTimeUs)), Proof: stream.Msg().Proof}
 			if *at = c.Next(); !yield(c, nil) {
 				return false
 			}

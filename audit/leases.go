@@ -83,7 +83,7 @@ func (w *workload) holdLeases(random *rand.Rand, site string, applied *atomic.Ui
 		op.TTL = pick(random, []time.Duration{20 * time.Millisecond, 200 * time.Millisecond, time.Second})
 		mine, known := held[op.Name]
 		if known {
-			op.Kind, op.Token = pick(random, []history.LeaseCall{history.Acquire, history.Renew, history.Renew, history.Release}), mine.Token
+			op.Kind, op.Index = pick(random, []history.LeaseCall{history.Acquire, history.Renew, history.Renew, history.Release}), mine.Index
 		}
 		ctx, cancel := context.WithTimeout(w.ctx, pick(random, []time.Duration{10 * time.Millisecond, patience, patience, patience}))
 		got, err := callLease(ctx, leases, op, mine)
@@ -99,7 +99,7 @@ func (w *workload) holdLeases(random *rand.Rand, site string, applied *atomic.Ui
 		} else if got = (lease.Lease{}); random.IntN(4) > 0 { // or else it goes on with a stale token
 			delete(held, op.Name)
 		}
-		op.Told = history.Grant{Holder: got.Holder, Token: got.Token, Expires: stampOf(got.Expires)}
+		op.Told, op.Fence = history.Grant{Holder: got.Holder, Index: got.Index, Deadline: stampOf(got.Deadline)}, got.Token
 		w.write(func(h *history.History) { h.Leases = append(h.Leases, op) })
 	}
 	// A client that is closed with commands unanswered would leave them to be committed at any time.

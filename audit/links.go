@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"io"
 	"net"
 	"slices"
 	"sync"
@@ -30,6 +31,8 @@ type switchboard struct {
 	delays   map[link]time.Duration
 	hangUps  map[net.Conn]link
 	lines    map[link]*line
+	lengths  map[link]time.Duration // how long bytes travel, however many there are
+	frozen   map[net.Conn]bool      // single connections that hold their bytes, by the caller's end
 	shutDown bool
 	// tap, if set, may replace the ends of each new connection.
 	tap func(caller, callee net.Conn, l link) (net.Conn, net.Conn, error)
@@ -46,6 +49,7 @@ func newSwitchboard(ctx context.Context, parties, nodes []string, failed func(er
 	s := &switchboard{
 		ctx: ctx, proxies: map[link]string{}, listens: map[string]string{},
 		cuts: map[link]int{}, delays: map[link]time.Duration{}, hangUps: map[net.Conn]link{}, lines: map[link]*line{},
+		lengths: map[link]time.Duration{}, frozen: map[net.Conn]bool{},
 	}
 	s.changed = sync.NewCond(&s.mu)
 	context.AfterFunc(ctx, func() { s.update(func() { s.shutDown = true }) })
@@ -121,10 +125,10 @@ func (s *switchboard) hangUp(links []link) {
 	})
 }
 
-// pass waits until so many bytes may cross l.
-func (s *switchboard) pass(l link, bytes int) {
+// pass waits until so many bytes of a caller's connection may cross l.
+func (s *switchboard) pass(caller net.Conn, l link, bytes int) {
 	s.mu.Lock()
-	for s.cuts[l] > 0 && !s.shutDown {
+	for (s.cuts[l] > 0 || s.frozen[caller]) && !s.shutDown {
 		s.changed.Wait()
 	}
 	delay := s.delays[l]
@@ -141,7 +145,7 @@ func (s *switchboard) connect(caller net.Conn, l link) {
 	var address string
 	s.update(func() { s.hangUps[caller] = l })
 	defer s.update(func() { delete(s.hangUps, caller) })
-	s.pass(l, 0)
+	s.pass(caller, l, 0)
 	var tap func(net.Conn, net.Conn, link) (net.Conn, net.Conn, error)
 	s.update(func() { address, tap = s.listens[l.to], s.tap })
 	callee, err := net.Dial("tcp", address) // a node that is down has no address
@@ -159,17 +163,22 @@ func (s *switchboard) connect(caller net.Conn, l link) {
 		}
 	}
 	var back sync.WaitGroup
-	back.Go(func() { s.pump(near, far, link{l.to, l.from}) })
-	s.pump(far, near, l)
+	back.Go(func() { s.pump(caller, near, far, link{l.to, l.from}) })
+	s.pump(caller, far, near, l)
 	back.Wait()
 }
 
 // pump copies until either end fails, and then closes dst, which ends the other pump.
-func (s *switchboard) pump(dst, src net.Conn, l link) {
+func (s *switchboard) pump(caller net.Conn, dst io.WriteCloser, src io.Reader, l link) {
+	s.mu.Lock()
+	if length := s.lengths[l]; length > 0 {
+		dst = s.lengthen(dst, length)
+	}
+	s.mu.Unlock()
 	buffer := make([]byte, 64<<10)
 	for {
 		n, readErr := src.Read(buffer)
-		s.pass(l, n)
+		s.pass(caller, l, n)
 		if _, err := dst.Write(buffer[:n]); err != nil || readErr != nil {
 			_ = dst.Close()
 			return

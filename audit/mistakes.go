@@ -61,6 +61,12 @@ func (n *nemesis) formatOne(core string) error {
 	return err
 }
 
+// putBack gives a stopped core the copy of its disk, and reboots it. Otherwise it would know
+// by its mark that the copy is old, and wait for a restore.
+func (n *nemesis) putBack(core string) error {
+	return errors.Join(n.swapDisk(core), os.RemoveAll(n.markFile(core)))
+}
+
 // copyBackupIntoPlace tries to run a core from a backup's folder.
 func (n *nemesis) copyBackupIntoPlace() {
 	core := pick(n.random, n.cores)
@@ -70,7 +76,7 @@ func (n *nemesis) copyBackupIntoPlace() {
 	}
 	data := n.path(core, "data")
 	n.stop(syscall.SIGKILL, core)
-	n.note(errors.Join(n.emptyFolder(core), os.CopyFS(data, os.DirFS(n.backupDir())), os.RemoveAll(n.markFile(core))))
+	n.note(errors.Join(os.RemoveAll(data), os.CopyFS(data, os.DirFS(n.backupDir())), os.RemoveAll(n.markFile(core))))
 	ctx, cancel := context.WithTimeout(n.load.ctx, patience)
 	defer cancel()
 	out, _ := n.program.run(ctx, "core", "--data-dir", data, "--credentials", n.credentials(core), "--listen", "127.0.0.1:0",
@@ -97,9 +103,7 @@ func (n *nemesis) startOver(ctx context.Context) ([]string, error) {
 	n.each(n.cores, n.copyDisk)
 	n.start(n.cores...)
 	stored := w.positionAfter(w.submitOne())
-	// A core that has not rebooted knows by its mark that the copy is old, and waits for a restore.
-	putBack := func(core string) error { return errors.Join(n.swapDisk(core), os.RemoveAll(n.markFile(core))) }
-	for _, redo := range []func(string) error{putBack, n.restoreOne, n.restoreOne, n.formatOne} {
+	for _, redo := range []func(string) error{n.putBack, n.restoreOne, n.restoreOne, n.formatOne} {
 		n.stop(syscall.SIGKILL, n.cores...)
 		n.each(n.cores, redo)
 		n.rebootSome(n.cores)

@@ -16,6 +16,7 @@ import (
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/node"
 	"tidewater.example/tidewater/internal/receiver"
+	"tidewater.example/tidewater/internal/relay"
 	"tidewater.example/tidewater/internal/store"
 	"tidewater.example/tidewater/internal/transport"
 	"tidewater.example/tidewater/internal/vfs/faultfs"
@@ -27,7 +28,9 @@ type nodeCommand struct {
 	Cores       []string          `required:"" help:"The cores' addresses."`
 	Listen      string            `required:""`
 	Advertise   string            `required:""`
-	DataDir     string            `help:"A core's log."`
+	DataDir     string            `help:"A core's log, or a receiver's folder."`
+	SpoolBytes  int64             `help:"The most that a receiver's spool takes."`
+	Zone        string            `help:"The name of the node's place."`
 	RetainAge   time.Duration     `help:"A core's retention."`
 	Via         map[string]string `help:"Addresses to dial in place of others."`
 	SyncDelay   time.Duration     `help:"Slow each sync by this, and note what is synced, so that a power cut can drop the rest."`
@@ -49,7 +52,7 @@ func (c *nodeCommand) Run(ctx context.Context) error {
 	}
 	config := core.Config{
 		Node: node.Config{
-			Credentials: credentials, Listen: c.Listen, Advertise: c.Advertise,
+			Credentials: credentials, Listen: c.Listen, Advertise: c.Advertise, Zone: c.Zone,
 			Network: detour{via: c.Via}, Logger: slog.New(slog.NewTextHandler(os.Stderr, nil)),
 		},
 		Cores: c.Cores, DataDir: c.DataDir, Retain: store.Retention{Age: c.RetainAge}, Clock: wallClock(ctx, c.DataDir),
@@ -65,7 +68,11 @@ func (c *nodeCommand) Run(ctx context.Context) error {
 		})
 	}
 	if credentials.Self().Role == identity.Receiver {
-		server, err := receiver.Start(ctx, receiver.Config{Node: config.Node, Seeds: c.Cores, Policy: config.Gossip})
+		config.Node.DataDir = c.DataDir
+		go rotWhileAiling(ctx, c.DataDir)
+		server, err := receiver.Start(ctx, receiver.Config{
+			Node: config.Node, Seeds: c.Cores, Policy: config.Gossip, Spool: relay.SpoolConfig{Dir: c.DataDir, Bytes: c.SpoolBytes},
+		})
 		if err != nil {
 			return err
 		}

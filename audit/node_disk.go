@@ -8,7 +8,7 @@ import (
 	"tidewater.example/tidewater/internal/vfs"
 )
 
-// ailment is what is wrong with a running core's disk.
+// ailment is what is wrong with a running node's disk.
 type ailment string
 
 const (

@@ -86,6 +86,7 @@ func (s tailSource) Subscribe(ctx context.Context, at tidewater.Position) iter.S
 		var complaint bytes.Buffer
 		tail := exec.CommandContext(ctx, string(s.program), append([]string{
 			"tail", "--json", "--from", fmt.Sprint(max(1, at.Index)), "--node", strings.Join(s.addresses(outside, s.nodes), ","),
+			"--epoch", fmt.Sprint(at.Epoch), "--proof", at.Proof,
 		}, s.reach(outside)...)...)
 		tail.Stderr = &complaint
 		out, err := tail.StdoutPipe()
@@ -108,6 +109,8 @@ func (s tailSource) Subscribe(ctx context.Context, at tidewater.Position) iter.S
 		err = fmt.Errorf("tidewater tail ended with %w: %s", tail.Wait(), &complaint)
 		if oldest := numberAfter("the oldest index left is ", complaint.String()); oldest > 0 {
 			err = &tidewater.TrimmedError{Oldest: oldest}
+		} else if first := numberAfter("commands from index ", complaint.String()); first > 0 {
+			err = &tidewater.EpochError{Epoch: numberAfter("again \\(epoch ", complaint.String()), FirstIndex: first}
 		}
 		if wanted {
 			yield(tidewater.Command{}, err)

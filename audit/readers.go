@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,8 +24,9 @@ type source interface {
 	Close() error
 }
 
-func deliveryOf(index, client, seq uint64, data []byte, at time.Time) history.Delivery {
-	return history.Delivery{Index: index, Name: history.Name{Client: client, Seq: seq}, Content: history.ContentOf(data), At: now(), Stamp: stampOf(at)}
+func deliveryOf(index, client, seq uint64, data []byte, at, leaseTime time.Time) history.Delivery {
+	return history.Delivery{Index: index, Name: history.Name{Client: client, Seq: seq}, Content: history.ContentOf(data), At: now(),
+		Stamp: stampOf(at), LeaseStamp: stampOf(leaseTime)}
 }
 
 func (w *workload) keep(r history.Reading) {
@@ -104,13 +106,22 @@ func (w *workload) read(ctx context.Context, from source, at tidewater.Position,
 		*r = history.Reading{Reader: r.Reader, Live: r.Live, From: index}
 		return w.read(ctx, from, tidewater.From(index), r, each)
 	}
+	began := at.Index
 	undone := false // whether it has got a command that the restore undoes
 	for c, err := range from.Subscribe(ctx, at) {
 		if trimmed, ok := errors.AsType[*tidewater.TrimmedError](err); ok {
 			r.Oldest = trimmed.Oldest
-			return trimmed.Oldest <= at.Index || anew(trimmed.Oldest)
+			return trimmed.Oldest <= began || anew(trimmed.Oldest)
 		}
 		if changed, ok := errors.AsType[*tidewater.EpochError](err); ok && undone && changed.Epoch > w.parent && changed.FirstIndex == w.undoFrom() {
+			return anew(changed.FirstIndex)
+		}
+		// Only a position without a proof may be refused for commands that come again, or one whose last command is trimmed.
+		if changed, ok := errors.AsType[*tidewater.EpochError](err); ok && !undone && r.Live == "" && at.Epoch > w.parent && changed.FirstIndex > 1 {
+			w.mustBeUnprovable(r.Reader, at)
+			w.mustBeRenamed(r.Reader, changed.FirstIndex, at.Epoch)
+			apply := each
+			each = func(c tidewater.Command) bool { return c.Index < at.Index || apply(c) }
 			return anew(changed.FirstIndex)
 		}
 		if err != nil {
@@ -128,12 +139,13 @@ func (w *workload) read(ctx context.Context, from source, at tidewater.Position,
 			w.trouble("%s went on at index %d in another history", r.Reader, c.Index)
 			return true
 		}
-		r.Deliveries = append(r.Deliveries, deliveryOf(c.Index, c.Client, c.Seq, c.Data, c.Time))
+		r.Deliveries = append(r.Deliveries, deliveryOf(c.Index, c.Client, c.Seq, c.Data, c.Time, c.LeaseTime))
 		if r.Live != "" && len(r.Deliveries) == stretch {
 			w.keep(*r)
 			*r = history.Reading{Reader: r.Reader, Live: r.Live, From: c.Index + 1, Deliveries: make([]history.Delivery, 0, stretch)}
 		}
-		w.noteEpoch(r.Reader, c.Index, c.Epoch)
+		w.noteEpoch(c.Index, c.Epoch)
+		at = c.Next()
 		w.reached(r, c)
 		if last := w.last.Load(); last != 0 && c.Index >= last || !each(c) {
 			return true
@@ -218,6 +230,7 @@ func (w *workload) runApplication(random *rand.Rand, name string, open func(*ran
 		over := w.read(life, from, stored, &effects, func(c tidewater.Command) bool {
 			if random.IntN(50) == 0 {
 				stored, kept, start = c.Next(), len(effects.Deliveries), effects.From
+				stored.Proof = pick(random, []string{"", c.Proof, c.Proof}) // a program may store only the numbers
 			}
 			return true
 		})
@@ -242,6 +255,28 @@ func (w *workload) readPages(random *rand.Rand) {
 	}
 }
 
+// followPages reads at the head in JSON, from any node, with nothing but its position between two calls.
+func (w *workload) followPages(random *rand.Rand) {
+	for at := (tidewater.Position{}); sleep(w.offering, 10*time.Millisecond); {
+		var page struct {
+			Epoch    uint64 `json:",string"`
+			Proof    string
+			Commands []jsonCommand
+		}
+		node := pick(random, w.nodes())
+		request := map[string]any{"fromIndex": cmp.Or(at.Index, w.applied()+1), "epoch": at.Epoch, "proof": at.Proof}
+		switch code := w.api.call(w.offering, 300*time.Millisecond, node, "SubscribeService/Read", request, &page); {
+		case code == "failed_precondition" && at.Epoch > w.parent:
+			w.mustBeUnprovable("a JSON reader at "+node, at)
+			fallthrough
+		case code == "failed_precondition" || code == "out_of_range":
+			at = tidewater.Position{}
+		case code == "" && len(page.Commands) > 0:
+			at = tidewater.Position{Index: page.Commands[len(page.Commands)-1].Index + 1, Epoch: page.Epoch, Proof: page.Proof}
+		}
+	}
+}
+
 // readPage asks in JSON.
 func (w *workload) readPage(random *rand.Rand, node string) {
 	r := history.Reading{Reader: "a page of " + node, From: w.applied() + 1}
@@ -256,14 +291,17 @@ func (w *workload) readPage(random *rand.Rand, node string) {
 	switch code := w.api.call(w.offering, 500*time.Millisecond, node, "SubscribeService/Read", request, &page); {
 	case code == "out_of_range":
 		r.Oldest = r.From + 1 // at least
-	case code == "failed_precondition" || code == "" && page.Epoch < epoch:
-		w.trouble("%s is of another epoch", r.Reader)
+	case code == "failed_precondition":
+		w.mustBeRenamed(r.Reader, before, epoch)
+		return
+	case code == "" && page.Epoch < epoch:
+		w.trouble("%s, from index %d in epoch %d, has %d commands of epoch %d, and the code %q", r.Reader, r.From, epoch, len(page.Commands), page.Epoch, code)
 	case code != "":
 		return
 	}
 	for _, c := range page.Commands {
-		w.noteEpoch(r.Reader, c.Index, page.Epoch)
-		r.Deliveries = append(r.Deliveries, deliveryOf(c.Index, c.Client, c.Seq, c.Data, c.Time))
+		w.noteEpoch(c.Index, page.Epoch)
+		r.Deliveries = append(r.Deliveries, deliveryOf(c.Index, c.Client, c.Seq, c.Data, c.Time, time.UnixMicro(c.LeaseTimeUs)))
 	}
 	w.keep(r)
 }

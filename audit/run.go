@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
-	"syscall"
 	"time"
 
 	"tidewater.example/tidewater/audit/history"
@@ -64,12 +63,7 @@ func (c *runCommand) record(ctx context.Context, dir string) ([]*history.History
 	if err != nil {
 		return nil, err
 	}
-	defer func() {
-		cluster.cutPower(cluster.cores...) // which leaves no mark behind
-		cluster.stop(syscall.SIGKILL, cluster.receivers...)
-		cancel()
-		cluster.board.running.Wait()
-	}()
+	defer cluster.close(cancel)
 	n := &nemesis{cluster: cluster, random: rand.New(rand.NewPCG(^c.Seed, 0)), longest: c.Hold, ofCores: true}
 	start, end := now(), time.Now().Add(c.For)
 	if c.RandomTuning {
@@ -123,7 +117,7 @@ func (c *runCommand) sideFaults(cluster *cluster) []series {
 	// Receivers get time to recover, so that some of their deliveries are owed.
 	ofReceivers := receiverFaults
 	if !c.brief && !cluster.target().mixed {
-		ofReceivers = append(slices.Clone(ofReceivers), fault{"miss receivers", (*nemesis).missReceivers})
+		ofReceivers = append(slices.Clone(ofReceivers), fault{"miss receivers", (*nemesis).missReceivers}, fault{"rot spools", (*nemesis).rotSpools})
 	}
 	all := []series{{ofReceivers, 2 * c.Hold}, {linkFaults, c.Hold / 2}, {userFaults, 3 * c.Hold}, {clockFaults, c.Hold}}
 	if c.Liars {
@@ -131,6 +125,9 @@ func (c *runCommand) sideFaults(cluster *cluster) []series {
 	}
 	if c.ThinLinks {
 		all = append(all, series{[]fault{{"thin link", (*nemesis).thinLink}}, 8 * c.Hold})
+	}
+	if c.Far > 0 {
+		all = append(all, series{twinFaults, c.Hold / 2})
 	}
 	return all
 }

@@ -11,6 +11,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -45,7 +46,9 @@ func (w *workload) publishSnapshots(random *rand.Rand) {
 			w.putSnapshot(ctx, random, &p, epoch, state)
 		} else if _, err := client.PublishSnapshot(ctx, tidewater.Position{Index: p.Index + 1, Epoch: epoch}, bytes.NewReader(state)); err == nil {
 			p.Outcome = history.Committed
-		} else if _, wrong := errors.AsType[*tidewater.EpochError](err); wrong || errors.Is(err, tidewater.ErrSnapshotAhead) {
+		} else if _, wrong := errors.AsType[*tidewater.EpochError](err); wrong {
+			w.mustBeRenamed("a snapshot", index, epoch)
+		} else if errors.Is(err, tidewater.ErrSnapshotAhead) {
 			w.trouble("a snapshot at the acknowledged index %d was refused: %v", p.Index, err)
 		}
 		cancel()
@@ -103,7 +106,7 @@ func (w *workload) loadSnapshots(random *rand.Rand) {
 // that is cut off may still serve one of the epoch before a restore.
 func (w *workload) loaded(reader string, index, epoch uint64, state []byte) history.Reading {
 	if epoch >= w.epoch.Load() {
-		w.noteEpoch(reader, index, epoch)
+		w.noteEpoch(index, epoch)
 		l := history.Loading{Reader: reader, Index: index, Content: history.ContentOf(state), At: now()}
 		w.write(func(h *history.History) { h.Loadings = append(h.Loadings, l) })
 	}
@@ -127,10 +130,13 @@ func (w *workload) loadInGo(ctx context.Context, node string) (index uint64) {
 		return err
 	})
 	for c, err := range from.Subscribe(ctx, tidewater.Position{}) {
+		if _, removed := w.removed.Load(node); removed && err != nil && strings.Contains(err.Error(), node+" is revoked") {
+			break
+		}
 		if _, trimmed := errors.AsType[*tidewater.TrimmedError](err); err != nil && !trimmed && ctx.Err() == nil {
 			w.trouble("%s: %v", r.Reader, err)
 		} else if err == nil && c.Epoch >= w.epoch.Load() {
-			r.Deliveries = append(r.Deliveries, deliveryOf(c.Index, c.Client, c.Seq, c.Data, c.Time))
+			r.Deliveries = append(r.Deliveries, deliveryOf(c.Index, c.Client, c.Seq, c.Data, c.Time, c.LeaseTime))
 			w.keep(r)
 		}
 		break
@@ -161,7 +167,7 @@ func (w *workload) loadOverGRPC(ctx context.Context, node string) (index uint64)
 	}
 	if stream.Err() == nil && stream.Msg().Epoch >= w.epoch.Load() {
 		for _, c := range stream.Msg().Commands {
-			r.Deliveries = append(r.Deliveries, deliveryOf(c.Index, c.Client, c.Seq, c.Data, c.Time.AsTime()))
+			r.Deliveries = append(r.Deliveries, deliveryOf(c.Index, c.Client, c.Seq, c.Data, c.Time.AsTime(), time.UnixMicro(int64(c.LeaseTimeUs))))
 		}
 		w.keep(r)
 	}

@@ -77,6 +77,8 @@ type workload struct {
 	quiet        atomic.Bool   // whether writers are to begin no command for now
 	// followed holds the position of each follower, by its name.
 	followed sync.Map
+	// removed holds the names of cores that are being removed, and whose credentials a reader may therefore refuse.
+	removed sync.Map
 	// replicas holds the last index that each holder of locks or leases has applied.
 	replicas [6]atomic.Uint64
 	// last is the index at which readers stop, or 0 while there is none.
@@ -186,7 +188,7 @@ func (w *workload) startUsers() {
 		w.spawn(&w.writers, func(r *rand.Rand) { w.holdLeases(r, site, &w.replicas[len(sites)+i]) })
 		w.spawn(&w.writers, w.submitNamed)
 	}
-	users := []func(*rand.Rand){w.submitImpatiently, w.submitNameless, w.resendOld, w.readPages, w.flood, w.submitPipelined, w.submitAhead, w.dip}
+	users := []func(*rand.Rand){w.submitImpatiently, w.submitNameless, w.resendOld, w.readPages, w.followPages, w.flood, w.submitPipelined, w.submitAhead, w.dip}
 	users = append(users, w.publishSnapshots, w.loadSnapshots, w.countSnapshots)
 	w.writers.Go(w.watchRecorder)
 	if w.Trim {

@@ -1,15 +1,34 @@
 # For any of these, "tidewater status --fleet" says what is wrong and what to do.
-# They suit a cluster of any size. alerts_test.yml shows when each one fires.
+# They suit any number of clusters, of any size, and judge each by itself. alerts_test.yml shows when each one fires.
 groups:
   - name: tidewater
     rules:
+      # When each core last said which cluster it is of. A dead one is remembered for as long as it is a target.
+      # Where a target has a label "cluster" of its own, Prometheus calls the node's "exported_cluster".
+      - record: tidewater:core_seen
+        expr: |
+          topk by (job, instance) (1,
+            max by (job, instance, cluster, exported_cluster) (timestamp(tidewater_info{role="core"}))
+            or max by (job, instance, cluster, exported_cluster) (last_over_time(tidewater:core_seen[1d]))
+          ) and on (job, instance) up unless on (job, instance) tidewater_info{role!="core"}
+      # Always 1. Multiplying by it gives a core's metric the labels of its cluster.
+      - record: tidewater:core
+        expr: group by (job, instance, cluster, exported_cluster) (tidewater:core_seen)
+      - record: tidewater:cluster_voting
+        expr: sum by (cluster, exported_cluster) (tidewater:core * on (job, instance) group_left () tidewater_voting)
+      - record: tidewater:cluster_cores
+        expr: max by (cluster, exported_cluster) (tidewater:core * on (job, instance) group_left () tidewater_cores)
+
       - alert: TidewaterHasNoLeader
-        expr: absent(tidewater_leading == 1)
+        expr: |
+          group by (cluster, exported_cluster) (tidewater:core)
+            unless group by (cluster, exported_cluster) (tidewater:core and on (job, instance) tidewater_leading == 1)
+          or absent(tidewater:core)
         for: 30s
         labels: {severity: page}
       - alert: TidewaterIsShortOfCores
         # A core is missing, and the rest are a bare majority or fewer.
-        expr: sum(tidewater_voting) < max(tidewater_cores) and sum(tidewater_voting) <= (max(tidewater_cores) + 1) / 2
+        expr: tidewater:cluster_voting < tidewater:cluster_cores and tidewater:cluster_voting <= (tidewater:cluster_cores + 1) / 2
         for: 1m
         labels: {severity: page}
       - alert: TidewaterDiskFillsWithinSixHours
@@ -22,7 +41,7 @@ groups:
         expr: max_over_time(tidewater_disk_low[2m]) == 1
         labels: {severity: page}
       - alert: TidewaterNodeIsDownOrWaiting
-        expr: up{job="tidewater"} == 0 or tidewater_ready == 0
+        expr: up{job=~"tidewater.*"} == 0 or tidewater_ready == 0
         for: 5m
         labels: {severity: ticket}
       - alert: TidewaterNodeLags
@@ -43,10 +62,12 @@ groups:
 
       # These cover every receiver with only the cores scraped.
       - alert: TidewaterReceiversAreMissingOrDoubled
-        expr: sum(tidewater_fleet_reporting) != max(tidewater_fleet_expected)
+        expr: |
+          sum by (cluster, exported_cluster) (tidewater:core * on (job, instance) group_left () tidewater_fleet_reporting)
+            != max by (cluster, exported_cluster) (tidewater:core * on (job, instance) group_left () tidewater_fleet_expected)
         for: 5m
         labels: {severity: ticket}
       - alert: TidewaterReceiversAreInTrouble
-        expr: sum(tidewater_fleet_troubled + tidewater_fleet_warning) > 0
+        expr: sum by (cluster, exported_cluster) (tidewater:core * on (job, instance) group_left () (tidewater_fleet_troubled + tidewater_fleet_warning)) > 0
         for: 5m
         labels: {severity: ticket}

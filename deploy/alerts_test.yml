@@ -6,6 +6,12 @@ tests:
   - name: a healthy cluster of three raises nothing
     interval: 1m
     input_series:
+      - {series: 'tidewater_info{instance="a", role="core", cluster="prod"}', values: 1x60}
+      - {series: 'up{instance="a"}', values: 1x60}
+      - {series: 'tidewater_info{instance="b", role="core", cluster="prod"}', values: 1x60}
+      - {series: 'up{instance="b"}', values: 1x60}
+      - {series: 'tidewater_info{instance="c", role="core", cluster="prod"}', values: 1x60}
+      - {series: 'up{instance="c"}', values: 1x60}
       - {series: 'tidewater_leading{instance="a"}', values: 1x60}
       - {series: 'tidewater_voting{instance="a"}', values: 1x60}
       - {series: 'tidewater_voting{instance="b"}', values: 1x60}
@@ -26,6 +32,8 @@ tests:
   - name: one core of one is enough
     interval: 1m
     input_series:
+      - {series: 'tidewater_info{role="core", cluster="prod"}', values: 1x10}
+      - {series: 'up{}', values: 1x10}
       - {series: tidewater_voting, values: 1x10}
       - {series: tidewater_cores, values: 1x10}
     alert_rule_test:
@@ -34,19 +42,23 @@ tests:
   - name: two of three are short
     interval: 1m
     input_series:
+      - {series: 'tidewater_info{role="core", cluster="prod"}', values: 1x10}
+      - {series: 'up{}', values: 1x10}
       - {series: tidewater_voting, values: 2x10}
       - {series: tidewater_cores, values: 3x10}
     alert_rule_test:
-      - {alertname: TidewaterIsShortOfCores, eval_time: 10m, exp_alerts: [&page {exp_labels: {severity: page}}]}
+      - {alertname: TidewaterIsShortOfCores, eval_time: 10m, exp_alerts: [&prod {exp_labels: {severity: page, cluster: prod}}]}
 
   - name: five of seven are enough, and four are short
     interval: 1m
     input_series:
+      - {series: 'tidewater_info{role="core", cluster="prod"}', values: 1x21}
+      - {series: 'up{}', values: 1x21}
       - {series: tidewater_voting, values: 5x10 4x10}
       - {series: tidewater_cores, values: 7x21}
     alert_rule_test:
       - {alertname: TidewaterIsShortOfCores, eval_time: 10m, exp_alerts: []}
-      - {alertname: TidewaterIsShortOfCores, eval_time: 20m, exp_alerts: [*page]}
+      - {alertname: TidewaterIsShortOfCores, eval_time: 20m, exp_alerts: [*prod]}
 
   - name: a disk that reaches the reserve in five hours, and zero in fourteen
     interval: 1m
@@ -54,7 +66,7 @@ tests:
       - {series: tidewater_disk_free_bytes, values: 876870912-1000000x40}
       - {series: tidewater_disk_reserve_bytes, values: 536870912x40}
     alert_rule_test:
-      - {alertname: TidewaterDiskFillsWithinSixHours, eval_time: 40m, exp_alerts: [*page]}
+      - {alertname: TidewaterDiskFillsWithinSixHours, eval_time: 40m, exp_alerts: [&page {exp_labels: {severity: page}}]}
 
   - name: a disk that has stopped filling because submits are refused, until it is trimmed
     interval: 1m
@@ -70,6 +82,8 @@ tests:
   - name: troubles that last get a ticket
     interval: 1m
     input_series:
+      - {series: 'tidewater_info{role="core", cluster="prod"}', values: 1x10}
+      - {series: 'up{}', values: 1x10}
       - {series: tidewater_warnings, values: 1x10}
       - {series: tidewater_ready, values: 0x10}
       - {series: tidewater_lag_seconds, values: 3+60x10}
@@ -86,6 +100,69 @@ tests:
       - {alertname: TidewaterNodeLags, eval_time: 10m, exp_alerts: [*ticket]}
       - {alertname: TidewaterApplicationHasGone, eval_time: 10m, exp_alerts: [*ticket]}
       - {alertname: TidewaterCertificateEndsWithinThreeWeeks, eval_time: 10m, exp_alerts: [*ticket]}
-      - {alertname: TidewaterReceiversAreMissingOrDoubled, eval_time: 10m, exp_alerts: [*ticket]}
-      - {alertname: TidewaterReceiversAreInTrouble, eval_time: 10m, exp_alerts: [*ticket]}
+      - {alertname: TidewaterReceiversAreMissingOrDoubled, eval_time: 10m, exp_alerts: [&prodTicket {exp_labels: {severity: ticket, cluster: prod}}]}
+      - {alertname: TidewaterReceiversAreInTrouble, eval_time: 10m, exp_alerts: [*prodTicket]}
+      - {alertname: TidewaterHasNoLeader, eval_time: 10m, exp_alerts: [*prod]}
+
+  - name: a healthy staging cluster does not hide a dead one, for days, until that is no target
+    interval: 1m
+    input_series:
+      - {series: 'tidewater_info{instance="s", role="core", cluster="staging"}', values: 1x2000}
+      - {series: 'up{instance="s"}', values: 1x2000}
+      - {series: 'tidewater_leading{instance="s"}', values: 1x2000}
+      - {series: 'tidewater_info{instance="p", role="core", cluster="prod"}', values: 1x5 stale}
+      - {series: 'up{instance="p"}', values: 1x5 0x1900 stale}
+      - {series: 'tidewater_leading{instance="p"}', values: 1x5 stale}
+    alert_rule_test:
+      - {alertname: TidewaterHasNoLeader, eval_time: 5m, exp_alerts: []}
+      - {alertname: TidewaterHasNoLeader, eval_time: 8m, exp_alerts: [*prod]}
+      - {alertname: TidewaterHasNoLeader, eval_time: 30h, exp_alerts: [*prod]}
+      - {alertname: TidewaterHasNoLeader, eval_time: 33h, exp_alerts: []}
+
+  - name: nor do its cores and receivers make up for those that another lacks
+    interval: 1m
+    input_series:
+      - {series: 'tidewater_info{instance="s", role="core", cluster="staging"}', values: 1x10}
+      - {series: 'up{instance="s"}', values: 1x10}
+      - {series: 'tidewater_info{instance="p", role="core", cluster="prod"}', values: 1x10}
+      - {series: 'up{instance="p"}', values: 1x10}
+      - {series: 'tidewater_voting{instance="s"}', values: 3x10}
+      - {series: 'tidewater_voting{instance="p"}', values: 4x10}
+      - {series: 'tidewater_cores{instance="s"}', values: 3x10}
+      - {series: 'tidewater_cores{instance="p"}', values: 7x10}
+      - {series: 'tidewater_fleet_expected{instance="s"}', values: 1x10}
+      - {series: 'tidewater_fleet_expected{instance="p"}', values: 5x10}
+      - {series: 'tidewater_fleet_reporting{instance="s"}', values: 1x10}
+      - {series: 'tidewater_fleet_reporting{instance="p"}', values: 4x10}
+    alert_rule_test:
+      - {alertname: TidewaterIsShortOfCores, eval_time: 10m, exp_alerts: [*prod]}
+      - {alertname: TidewaterReceiversAreMissingOrDoubled, eval_time: 10m, exp_alerts: [*prodTicket]}
+
+  - name: two clusters whose targets share a label "cluster"
+    interval: 1m
+    input_series:
+      - {series: 'tidewater_info{instance="s", role="core", exported_cluster="staging", cluster="k8s"}', values: 1x10}
+      - {series: 'up{instance="s"}', values: 1x10}
+      - {series: 'tidewater_leading{instance="s"}', values: 1x10}
+      - {series: 'tidewater_info{instance="p", role="core", exported_cluster="prod", cluster="k8s"}', values: 1x10}
+      - {series: 'up{instance="p"}', values: 1x10}
+      - {series: 'tidewater_leading{instance="p"}', values: 0x10}
+    alert_rule_test:
+      - {alertname: TidewaterHasNoLeader, eval_time: 10m, exp_alerts: [{exp_labels: {severity: page, cluster: k8s, exported_cluster: prod}}]}
+
+  - name: a core that joins a new cluster leaves its old one
+    interval: 1m
+    input_series:
+      - {series: 'tidewater_info{instance="p", role="core", cluster="old"}', values: 1x5 stale}
+      - {series: 'up{instance="p"}', values: 1x20}
+      - {series: 'tidewater_info{instance="p", role="core", cluster="new"}', values: _x6 1x14}
+      - {series: 'tidewater_leading{instance="p"}', values: 1x20}
+    alert_rule_test:
+      - {alertname: TidewaterHasNoLeader, eval_time: 20m, exp_alerts: []}
+
+  - name: no core has ever answered
+    interval: 1m
+    input_series:
+      - {series: up, values: 0x10}
+    alert_rule_test:
       - {alertname: TidewaterHasNoLeader, eval_time: 10m, exp_alerts: [*page]}

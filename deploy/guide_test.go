@@ -60,14 +60,7 @@ func (s *site) bringUp() {
 		"tidewater issue monitor prometheus")
 	_, err := identity.Load(s.credentials("depot-2500"))
 	s.check(err)
-	for _, machine := range nodes {
-		s.install(machine)
-	}
-	for _, core := range cores {
-		s.follow(core, "tidewater format"+withConfig)
-	}
-	s.start(nodes...)
-	s.awaitHealth()
+	s.startAfresh()
 	s.follow(adminMachine, "tidewater submit hello")
 	s.acked[1] = "hello"
 	if output := s.follow(adminMachine, "tidewater tail --node depot-0001:7400 --count 1"); output != "hello\n" {
@@ -76,6 +69,18 @@ func (s *site) bringUp() {
 	if output := s.follow(adminMachine, "tidewater status --fleet"); !strings.Contains(output, "depot-0042") {
 		s.t.Fatalf("status did not find the depots:\n%s", output)
 	}
+}
+
+// startAfresh installs, formats and starts nodes whose credentials have been issued.
+func (s *site) startAfresh() {
+	for _, machine := range nodes {
+		s.install(machine)
+	}
+	for _, core := range cores {
+		s.follow(core, "tidewater format"+withConfig)
+	}
+	s.start(nodes...)
+	s.awaitHealth()
 }
 
 // checkRoles holds the real servers to the table in the security page.
@@ -184,6 +189,16 @@ func (s *site) blackoutWithVouching() {
 	}
 	s.awaitStatus("six cores vote", func(r report) bool { return r.Voting == 6 && r.Leader != "" })
 	s.start("west-2")
+	away := s.processes["west-2"]
+	s.awaitStatus("the last core votes or stops", func(r report) bool { return r.Voting == 7 || away.Exited() != nil })
+	if err := away.Exited(); err != nil { // it alone had finished a block
+		if !strings.Contains(err.Error(), "empty its data folder") {
+			s.t.Fatal(err)
+		}
+		s.loseDisk("west-2")
+		s.install("west-2")
+		s.start("west-2")
+	}
 	s.awaitHealth()
 }
 

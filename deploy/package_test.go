@@ -11,7 +11,7 @@ import (
 
 // TestPackage builds the package, and installs, upgrades and removes it under a root of its own.
 func TestPackage(t *testing.T) {
-	for _, tool := range []string{"dpkg", "systemd-analyze"} {
+	for _, tool := range []string{"dpkg", "lintian", "systemd-analyze"} {
 		if _, err := exec.LookPath(tool); err != nil {
 			t.Skipf("needs %s", tool)
 		}
@@ -25,8 +25,10 @@ func TestPackage(t *testing.T) {
 		}
 	}
 	run("", "./build-deb", deb)
+	run("", "lintian", "--fail-on", "error,warning", deb)
 	run("", "dpkg-deb", "--extract", deb, root)
 	run(`^tidewater (v\d|\(devel\))`, root+"/usr/bin/tidewater", "--version")
+	run("", "test", "!", "-e", root+"/lib")
 	run("bbr", "cat", root+"/usr/lib/sysctl.d/60-tidewater.conf")
 	for _, instance := range []string{"core", "receiver"} {
 		run("^$", "systemd-analyze", "verify", "--root", root, "--recursive-errors=no", "tidewater@"+instance+".service")

@@ -39,6 +39,10 @@ type site struct {
 	guide     string
 	addresses map[string]string
 	processes map[string]*process.Process
+	// earlier has the machines on which the earlier release is installed.
+	earlier map[string]bool
+	// variables are set in every shell.
+	variables []string
 
 	mu    sync.Mutex        // guards acked
 	acked map[uint64]string // each acknowledged command, by index
@@ -88,6 +92,14 @@ func (s *site) path(parts ...string) string {
 	return filepath.Join(s.dir, filepath.Join(parts...))
 }
 
+// programs returns the folder of the program that a machine has.
+func (s *site) programs(machine string) string {
+	if s.earlier[machine] {
+		return s.path("earlier-bin")
+	}
+	return s.path("bin")
+}
+
 func (s *site) credentials(name string) string {
 	return s.path("keelhaul", "credentials", name+".pem")
 }
@@ -115,11 +127,12 @@ func (s *site) try(machine, line string) (output string, err error) {
 	defer cancel()
 	command := exec.CommandContext(ctx, "sh", "-c", "exec "+s.local(machine, line))
 	command.Dir = s.dir
-	command.Env = []string{"PATH=" + s.path("bin") + ":" + os.Getenv("PATH"), "TMPDIR=" + os.TempDir()}
+	command.Env = []string{"PATH=" + s.programs(machine) + ":" + os.Getenv("PATH"), "TMPDIR=" + os.TempDir()}
 	if machine == adminMachine {
 		command.Env = append(command.Env, "TIDEWATER_AUTHORITY="+s.path("keelhaul"),
 			"TIDEWATER_CREDENTIALS="+s.credentials("operator"), "TIDEWATER_CORES="+strings.Join(s.coreAddresses(), ","))
 	}
+	command.Env = append(command.Env, s.variables...)
 	text, err := command.CombinedOutput()
 	if err != nil {
 		err = fmt.Errorf("%s: %s: %w:\n%s", machine, line, err, text)
@@ -166,7 +179,7 @@ func (s *site) start(machines ...string) {
 			instance = "receiver"
 		}
 		argv := strings.Fields(s.local(machine, strings.ReplaceAll(line, "%i", instance)))
-		argv[0] = s.path("bin", argv[0])
+		argv[0] = filepath.Join(s.programs(machine), argv[0])
 		argv = append([]string{"env", s.local(machine, environment)}, argv...)
 		p, err := devcluster.Launch(s.dir, devcluster.Node{Name: machine, Argv: argv})
 		s.check(err)
@@ -225,8 +238,9 @@ type report struct {
 }
 
 type nodeReport struct {
-	State  health.State
-	Detail struct {
+	State     health.State
+	LastIndex uint64 `json:"last_index"`
+	Detail    struct {
 		Revocations int
 		Epoch       string
 		Expiry      time.Time `json:"certificate_expiry"`

@@ -215,3 +215,81 @@ On a `dev` cluster of three cores, `tidewater publish` takes 2.7 s for 256 MiB a
 
 At peak a core uses about one processor and 400 to 550 MiB, and a receiver a sixth of a processor and about 140 MiB.
 In one run with a killed leader, a core took 932 MiB. At the night rate a receiver stays under 70 MiB.
+
+## The figures of v0.2.0
+
+### The main number
+
+The p99 from submit to delivery at 40,000 commands a second, to 100 receivers in three regions, while the leader pauses,
+the eight busiest relays lose power, and then the leader does. [The lab](../docs/lab.md#the-result) defines each figure.
+
+```sh
+tidewater lab run scenarios/storm.yaml --out out
+```
+
+The two commits ran in turn, after a few untimed seconds of load. All promises held. The machine was three quarters busy.
+
+| | target | 6fee1c6 | the release before, v0.1.0 |
+| --- | --- | --- | --- |
+| **p99** | 95 | **154, 135, 150** | 216, 114, 124 |
+| p50 | | 84, 75, 79 | 78, 68, 71 |
+| p99 that the links alone take | | 50 | 50 |
+| p99 in the second after a fault | 180 | 244, 215, 272 | 303, 242, 270 |
+| worst | 350 | 375, 347, 348 | 604, 316, 348 |
+| longest commit gap | 75 | 81, 72, 84 | 119, 92, 116 |
+| copies taken in | 1.03 | 1.001 in each | 1.000 in each |
+| receivers' CPU-s/GB | | 4.24, 4.09, 4.16 | 4.00, 3.86, 3.92 |
+| largest receiver, MiB | 200 | 152, 154, 154 | 130, 130, 131 |
+| largest core, MiB | | 516, 512, 544 | 495, 497, 499 |
+
+The gap is shorter than at v0.1.0, but the median p99 is a fifth longer, and receivers take 6% more processor time.
+In the first run of v0.1.0 the host took 2% of the processors' time.
+
+### The other scenarios
+
+`tidewater lab run scenarios/NAME.yaml --out out`. Each file says what it tests, and has its targets. Copies are the most in any run.
+Those before 830a91b lack two later changes to how a receiver keeps its parents. For the scenarios that are not listed, see the journal's earlier figures.
+
+| scenario | at | p99 | p99 at v0.1.0 | longest commit gap | copies | promises broken, and targets missed |
+| --- | --- | --- | --- | --- | --- | --- |
+| backlog, cut to 36 s with a partition of 15 s | b697012 | 97, 99, 95 | 104, 93, 98 | 16, 19, 22 | 1.007 | None. It catches up in 13 s; v0.1.0 in 11 to 12 |
+| brownout, cut to 35 s | 798ed00 | 274, 257 | | 87, 52 | 1.024 | Catch-up (12.6 and 12.3 s, for 8), commit p99 (272 and 165, for 150), and once copies across regions (0.74, for 0.5) |
+| coreless-region | 798ed00 | 138, 181 | | 7, 7 | 1.003 | None |
+| crowded-hosts, cut to 35 s | 798ed00 | 261, 261 | | 12, 28 | 1.004 | None |
+| dawn, cut to 15 s, on a starved machine | 1745543 | 3,572, 2,089, 420 | 3,555, 410, 3,293 | 111, 118, 30 | 1.042 | **Late in two runs**, as was v0.1.0. p99 (300); twice the worst delivery and copies |
+| fleet-night | 798ed00 | 9,830 | | 967 | 1.040 | **Late**, from before the fault, with the machine 92% busy. p99 (300), the worst delivery (33,720, for 1,000), copies, and memory (134 MiB, for 80) |
+| herd, cut to 22 s and one event | b697012 | 815, 623, 545 | 485, 545, 469 | 54, 24, 34 | 1.019 | Twice p99 (600). The share that switches at once (0.38 to 0.54, for 0.25) and switches a minute (28 to 32, for 15). v0.1.0 met all three, on 15% less processor time |
+| large-commands, on 4 threads | 830a91b | 872, 848, 852 | | | | No promise |
+| peak | dc16faf | 246, 184, 112 | 4,047, 237, 110 | | | p99 (75). The p99 follows the time that the host takes, which was more for v0.1.0 in each pair; it was late once |
+| peak, on a starved machine | 1745543 | 3,523, 3,162, 2,998 | 4,325, 4,260, 1,147 | 271, 141, 112 | 1.032 | **Late in all three**, with 1 to 3 million pairs; v0.1.0 in two, with 30 million. p99 (75), the worst receiver's, changes of leader (2, 5, 4; v0.1.0 had 4, 0, 0), switches, and twice copies |
+| satellite, on 4 threads | 830a91b | 754, 696, 729 | | | | No promise |
+| spread-out | 798ed00 | 153, 140 | | 46, 18 | 1.001 | p99 (110). The depth is 6 |
+
+The targets of large-commands and satellite were not compared in these runs.
+The host of the starved machine took 5 to 14% of its processors' time, so those two rows show an overload. dawn was not repeated.
+Warm-ups were cut to 8 s for backlog, 10 for herd and 15 for dawn.
+
+### Large fleets
+
+`scenarios/fleet-storm.yaml` on [several machines](../docs/lab.md#several-machines) at b697012, beside [its control](../docs/lab.md#the-control).
+The machines are virtual, and their speeds differ by up to twice. Two receivers share one of 4 cores, and each core has one of 8.
+With four receivers to a machine they are full, and most deliveries are late.
+
+| 993 receivers | p50 | p99 | worst | late deliveries | copies | depth |
+| --- | --- | --- | --- | --- | --- | --- |
+| From a ramp | 166 | 391 | 6,546 | 0.10%, at 2 receivers | 1.003 | 9 |
+| From a cold start at peak | 136, 177 | 301, 864 | unbounded, 36,871 | 0.17%, at 4; 0.12%, at 3 | 1.002, 1.001 | 10, 9 |
+| The control | 11,862 | unbounded | | at all receivers | 1.003 | 5 |
+
+Receivers took 4.5 to 4.8 CPU-s/GB and at most 161 MiB, and cores at most 617 MiB. The 80 that were down for 35 s caught up in 57 s.
+
+The simulator counts from the commit, and is hopeful: for 993 receivers its p99 is 87, where these runs had 218 to 487.
+For 2,500 receivers, **simulated** at 82de666 and cut to 30 s, the p50 is 34, the p99 113 and the worst 398, with a depth of 10 and no late delivery.
+
+```sh
+go run ./internal/sim/fleetsim scenarios/fleet-storm.yaml --receivers 2500 --block-kib 256 --stay-dead --noise 500us --warmup 6s --duration 30s
+```
+
+## At e754b5b
+
+One whole run each, on a machine that took 3.1 to 3.3 CPU-s/GB at peak: the p99 was 111 ms in depot-storm.yaml, 109 in storm.yaml and 98 in peak.yaml. No run of v0.2.0 went beside them.

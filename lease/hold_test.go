@@ -3,6 +3,9 @@ package lease_test
 import (
 	"context"
 	"errors"
+	"runtime"
+	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -14,28 +17,84 @@ import (
 	"tidewater.example/tidewater/replica"
 )
 
-// simulated is a Replica that applies each command at once, by the bubble's clock,
-// unless it is cut off.
+// simulated is a Replica and its cluster, by the bubble's clock. Its stream tells the time only with commands.
 type simulated struct {
-	mu    sync.Mutex
-	table lease.Table
-	index uint64
-	cut   atomic.Bool
+	mu       sync.Mutex
+	table    lease.Table
+	progress replica.Progress
+	changed  chan struct{}
+	// stalled are commands that wait for resume, while cut is set.
+	stalled [][]byte
+	cut     atomic.Bool
+	// lag is how long a verdict takes, and refusals how many commands are refused next.
+	lag      time.Duration
+	refusals atomic.Int64
+}
+
+func simulate(t *testing.T, test func(*testing.T, *simulated, *lease.Client)) {
+	// The race detector crashes if two processors fire a bubble's timers at once: https://go.dev/issue/78156.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(time.Until(at(0)))
+		s := &simulated{changed: make(chan struct{})}
+		s.progress.Next.Index = 1
+		test(t, s, lease.NewClient(s, &s.table))
+		time.Sleep(time.Hour) // for withdrawals in the background
+	})
 }
 
 func (s *simulated) Submit(ctx context.Context, data []byte) (replica.Result[error], error) {
+	if s.refusals.Add(-1) >= 0 {
+		return replica.Result[error]{}, tidewater.ErrRefused
+	}
 	if s.cut.Load() {
+		s.mu.Lock()
+		s.stalled = append(s.stalled, data)
+		s.mu.Unlock()
 		<-ctx.Done()
 		return replica.Result[error]{}, tidewater.ErrUnknown
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.index++
-	return replica.Result[error]{Index: s.index, Time: time.Now(), Verdict: s.table.Apply(tidewater.Command{Index: s.index, Time: time.Now(), Data: data})}, nil
+	result := s.apply(data)
+	select {
+	case <-time.After(s.lag):
+		return result, nil
+	case <-ctx.Done():
+		return replica.Result[error]{}, tidewater.ErrUnknown
+	}
 }
 
-func (s *simulated) Await(context.Context, func(replica.Progress) bool) error {
-	return errors.New("nobody else holds the lease")
+func (s *simulated) apply(data []byte) replica.Result[error] {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	command := tidewater.Command{Index: s.progress.Next.Index, Time: time.Now(), LeaseTime: time.Now().Add(-time.Hour), Data: data}
+	s.progress = replica.Progress{Next: command.Next(), Time: command.Time, LeaseTime: command.LeaseTime}
+	close(s.changed)
+	s.changed = make(chan struct{})
+	return replica.Result[error]{Index: command.Index, Time: command.Time, LeaseTime: command.LeaseTime, Verdict: s.table.Apply(command)}
+}
+
+func (s *simulated) resume() {
+	synctest.Wait()
+	s.cut.Store(false)
+	for _, data := range s.stalled {
+		s.apply(data)
+	}
+}
+
+func (s *simulated) Await(ctx context.Context, ready func(replica.Progress) bool) error {
+	for {
+		s.mu.Lock()
+		done, changed := ready(s.progress), s.changed
+		s.mu.Unlock()
+		if done {
+			return nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
 }
 
 func (s *simulated) lease() (lease.Lease, bool) {
@@ -47,11 +106,9 @@ func (s *simulated) lease() (lease.Lease, bool) {
 func TestHoldRenewsAndStopsItsWorkInTime(t *testing.T) {
 	for name, lose := range map[string]func(*simulated, *lease.Client, lease.Lease){
 		"cut off":           func(s *simulated, _ *lease.Client, _ lease.Lease) { s.cut.Store(true) },
-		"released by force": func(_ *simulated, c *lease.Client, l lease.Lease) { _ = c.Release(t.Context(), l) },
+		"released by force": func(_ *simulated, c *lease.Client, l lease.Lease) { _ = c.Release(context.Background(), l) },
 	} {
-		synctest.Test(t, func(t *testing.T) {
-			s := new(simulated)
-			client := lease.NewClient(s, &s.table)
+		simulate(t, func(t *testing.T, s *simulated, client *lease.Client) {
 			err := client.Hold(t.Context(), "route", "ada", 3*time.Second, func(ctx context.Context, l lease.Lease) error {
 				time.Sleep(time.Minute + time.Millisecond)
 				last, ok := s.lease()
@@ -72,11 +129,10 @@ func TestHoldRenewsAndStopsItsWorkInTime(t *testing.T) {
 }
 
 func TestHoldKeepsTheLeaseUntilItsWorkHasReturned(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s := new(simulated)
+	simulate(t, func(t *testing.T, s *simulated, client *lease.Client) {
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
-		err := lease.NewClient(s, &s.table).Hold(ctx, "route", "ada", 3*time.Second, func(ctx context.Context, _ lease.Lease) error {
+		err := client.Hold(ctx, "route", "ada", 3*time.Second, func(ctx context.Context, _ lease.Lease) error {
 			cancel()
 			time.Sleep(time.Minute)
 			if _, ok := s.lease(); !ok {
@@ -87,5 +143,176 @@ func TestHoldKeepsTheLeaseUntilItsWorkHasReturned(t *testing.T) {
 		if _, held := s.lease(); held || !errors.Is(err, context.Canceled) || errors.Is(err, lease.ErrEnded) {
 			t.Errorf("still held: %v; %v", held, err)
 		}
+	})
+}
+
+// workFor returns work that lasts a while, and fails if it is stopped or has no lease.
+func (s *simulated) workFor(d time.Duration) func(context.Context, lease.Lease) error {
+	return func(ctx context.Context, l lease.Lease) error {
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-time.After(d):
+		}
+		if held, _ := s.lease(); held.Token != l.Token {
+			return errors.New("the work had no lease")
+		}
+		return nil
+	}
+}
+
+func TestHoldStopsAtOnceWhenAnotherReleasesItsLease(t *testing.T) {
+	simulate(t, func(t *testing.T, s *simulated, client *lease.Client) {
+		err := client.Hold(t.Context(), "route", "ada", time.Minute, func(ctx context.Context, l lease.Lease) error {
+			time.Sleep(time.Second)
+			err := lease.NewClient(s, &s.table).Release(t.Context(), lease.Lease{Name: "route", Token: l.Token})
+			if synctest.Wait(); err != nil || !errors.Is(context.Cause(ctx), lease.ErrEnded) {
+				t.Errorf("the release gave %v, and the work was told %v", err, context.Cause(ctx))
+			}
+			return nil
+		})
+		if !errors.Is(err, lease.ErrEnded) {
+			t.Error(err)
+		}
+	})
+}
+
+func TestHoldRidesOutRefusals(t *testing.T) {
+	simulate(t, func(t *testing.T, s *simulated, client *lease.Client) {
+		time.AfterFunc(time.Second, func() { s.refusals.Store(8) })
+		time.AfterFunc(time.Minute-time.Millisecond, func() { s.refusals.Store(2) })
+		err := client.Hold(t.Context(), "route", "ada", 30*time.Second, s.workFor(time.Minute))
+		if _, held := s.lease(); err != nil || held {
+			t.Errorf("still held: %v; %v", held, err)
+		}
+	})
+}
+
+func TestHoldCancelledInAStallLeavesNoLease(t *testing.T) {
+	simulate(t, func(t *testing.T, s *simulated, client *lease.Client) {
+		s.cut.Store(true)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		if err := client.Hold(ctx, "route", "ada", time.Minute, s.workFor(0)); err == nil {
+			t.Error("Hold succeeded")
+		}
+		s.resume()
+		if _, err := client.Acquire(t.Context(), "route", "bob", time.Second); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+func TestHoldWithSlowVerdicts(t *testing.T) {
+	for lag, want := range map[int]error{700: nil, 1100: nil, 1300: nil, 1600: lease.ErrTooSlow, 5000: lease.ErrTooSlow} {
+		simulate(t, func(t *testing.T, s *simulated, client *lease.Client) {
+			s.lag = time.Duration(lag) * time.Millisecond
+			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+			defer cancel()
+			if err := client.Hold(ctx, "route", "ada", 2*time.Second, s.workFor(time.Minute)); !errors.Is(err, want) {
+				t.Errorf("with verdicts after %v: got %v, want %v", s.lag, err, want)
+			}
+		})
+	}
+}
+
+func TestWaitersAreServedInOrderForThreeCommandsEach(t *testing.T) {
+	simulate(t, func(t *testing.T, s *simulated, client *lease.Client) {
+		const callers = 200
+		if _, err := client.Acquire(t.Context(), "route", "dead", 10*time.Minute); err != nil {
+			t.Fatal(err)
+		}
+		for dead := range 20 {
+			s.apply([]byte(`{"lease":"acquire","name":"route","holder":"dead","ttl_ms":60000,"turn_ms":2000,"id":"` + strconv.Itoa(dead) + `"}`))
+		}
+		var order []int
+		var all sync.WaitGroup
+		began, first := time.Now(), s.progress.Next.Index
+		for caller := range callers {
+			all.Go(func() {
+				err := lease.NewClient(s, &s.table).Hold(t.Context(), "route", "ada", time.Minute, func(ctx context.Context, l lease.Lease) error {
+					order = append(order, caller)
+					return s.workFor(time.Millisecond)(ctx, l)
+				})
+				if err != nil {
+					t.Error(err)
+				}
+			})
+			synctest.Wait()
+		}
+		all.Wait()
+		if commands := s.progress.Next.Index - first; len(order) != callers || !slices.IsSorted(order) || commands != 3*callers {
+			t.Errorf("%d commands served %v", commands, order)
+		}
+		if late := time.Since(began) - 10*time.Minute; late > 8*time.Second {
+			t.Errorf("the dead cost %v", late)
+		}
+	})
+}
+
+func TestAClaimThatGivesUpLeavesTheLine(t *testing.T) {
+	simulate(t, func(t *testing.T, _ *simulated, client *lease.Client) {
+		l, _ := client.Acquire(t.Context(), "route", "ada", time.Hour)
+		_, err := client.Claim(t.Context(), lease.Claim{Name: "route", Holder: "bob", TTL: time.Hour, Patience: time.Minute})
+		if held, ok := errors.AsType[*lease.HeldError](err); !ok || held.Lease != l {
+			t.Errorf("got %v", err)
+		}
+		_ = client.Release(t.Context(), l)
+		if _, err := client.Acquire(t.Context(), "route", "eve", time.Hour); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+// countedLooks counts the calls of the functions that are given to Await.
+type countedLooks struct {
+	*simulated
+	looks *atomic.Int64
+}
+
+func (c countedLooks) Await(ctx context.Context, ready func(replica.Progress) bool) error {
+	return c.simulated.Await(ctx, func(p replica.Progress) bool { c.looks.Add(1); return ready(p) })
+}
+
+func TestWaitingOnManyNamesTakesOneLookForEachChange(t *testing.T) {
+	simulate(t, func(t *testing.T, s *simulated, holder *lease.Client) {
+		const names = 500
+		var looks, got atomic.Int64
+		standby := lease.NewClient(countedLooks{s, &looks}, &s.table)
+		for i := range names {
+			_, _ = holder.Acquire(t.Context(), strconv.Itoa(i), "ada", time.Minute)
+			go func() {
+				_ = standby.Hold(t.Context(), strconv.Itoa(i), "bob", time.Minute, func(context.Context, lease.Lease) error { got.Add(1); return nil })
+			}()
+		}
+		synctest.Wait()
+		looks.Store(0)
+		for range 100 {
+			s.apply([]byte("another command"))
+			synctest.Wait()
+		}
+		if looks.Load() != 100 {
+			t.Errorf("%d looks at 100 changes", looks.Load())
+		}
+		if time.Sleep(time.Minute + time.Millisecond); got.Load() != names {
+			t.Errorf("the standby got %d names", got.Load())
+		}
+	})
+}
+
+// An application's Restore may replace the whole Table.
+func TestHoldSeesAReleaseThatCameInASnapshot(t *testing.T) {
+	simulate(t, func(t *testing.T, s *simulated, client *lease.Client) {
+		_ = client.Hold(t.Context(), "route", "ada", time.Minute, func(ctx context.Context, _ lease.Lease) error {
+			time.Sleep(time.Second)
+			s.mu.Lock()
+			s.table = lease.Table{}
+			s.mu.Unlock()
+			s.apply(nil)
+			if synctest.Wait(); ctx.Err() == nil {
+				t.Error("the work goes on")
+			}
+			return nil
+		})
 	})
 }

@@ -3,37 +3,58 @@
 //
 // A holder can stall, and wake after its lease has ended. So what a lease guards must
 // check its Token: with [Table.Holds] if it is in the replicated state, and otherwise
-// by refusing any token lower than the highest that it has seen. That rests on no clock.
+// by refusing any token lower than the highest that it has seen.
 package lease
 
 import (
 	"cmp"
 	"container/heap"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
-	"slices"
 	"time"
 
 	"tidewater.example/tidewater"
+	"tidewater.example/tidewater/replica"
 )
 
 // Lease is one grant of a name.
 type Lease struct {
 	Name   string `json:"name"`
 	Holder string `json:"holder"`
-	// Token is the index of the command that granted it, so each later grant has a higher one.
+	// Token is higher than that of any earlier grant, also of one that a restore has
+	// undone. It is below 2^53.
 	Token uint64 `json:"token"`
-	// Expires is when it ends unless it is renewed, in the stream's time.
+	// Expires is about when it ends unless it is renewed, by the cores' wall clocks.
 	Expires time.Time `json:"expires"`
+	// Deadline is exactly when, in lease time. It is zero, and Expires is exact, if the
+	// last command to grant or renew it had no lease time.
+	Deadline time.Time `json:"deadline,omitzero"`
+	// Index is that of the command that granted it, or 0 if Token is that index.
+	Index uint64 `json:"index,omitempty"`
 }
 
+func (l Lease) end() time.Time { return leaseTime(l.Deadline, l.Expires) }
+
+// leaseTime is the time by which leases are judged. Where the log has none, the wall's stands in.
+func leaseTime(own, wall time.Time) time.Time {
+	if own.IsZero() {
+		return wall
+	}
+	return own
+}
+
+func now(p replica.Progress) time.Time { return leaseTime(p.LeaseTime, p.Time) }
+
 // HeldError rejects an attempt to acquire a name that is taken, also by the same holder.
+// If the name is free but kept for callers who wait in line, Lease has no Holder and no Token.
 type HeldError struct{ Lease Lease }
 
 func (e *HeldError) Error() string {
-	return fmt.Sprintf("%q is held by %q until %s", e.Lease.Name, e.Lease.Holder, e.Lease.Expires.Format(time.RFC3339Nano))
+	until := e.Lease.Expires.Format(time.RFC3339Nano)
+	if e.Lease.Token == 0 {
+		return fmt.Sprintf("%q is kept for those who wait in line, until %s at most", e.Lease.Name, until)
+	}
+	return fmt.Sprintf("%q is held by %q until %s", e.Lease.Name, e.Lease.Holder, until)
 }
 
 var (
@@ -45,72 +66,130 @@ var (
 	ErrNotLease = errors.New("not a lease request")
 )
 
-// Table holds the leases in force. The zero Table is empty. It is a replica.State by
-// itself. As a field of a larger state it must be given every command first, and it
-// is saved and loaded as JSON.
+// Table holds the leases in force, and who waits for them. The zero Table is empty. It is
+// a replica.State by itself. As a field of a larger state it must be given every command
+// first, and it is saved and loaded as JSON.
 type Table struct {
 	// OnExpire, if set, is told of each lease that ran out, right before the first
-	// command whose time is not before its end. All replicas make the same calls.
+	// command whose lease time is not before its end. All replicas make the same calls.
 	OnExpire func(Lease)
 
 	byName map[string]*entry
 	byEnd  queue
+	tokens tokens
+	recent *changes // is no part of the replicated state
 }
 
 // Apply ends the leases that have run out by the command's time, and then obeys the
 // command. The verdict is nil, a [*HeldError], [ErrEnded], [ErrInvalid] or [ErrNotLease].
+//
+// A command without a LeaseTime is from a log of an earlier format. It is judged by
+// the rules of its day.
 func (t *Table) Apply(command tidewater.Command) error {
-	for len(t.byEnd) > 0 && !t.byEnd[0].Expires.After(command.Time) {
-		expired := t.byEnd[0]
-		if t.remove(expired); t.OnExpire != nil {
-			t.OnExpire(expired.Lease)
+	at := leaseTime(command.LeaseTime, command.Time)
+	for len(t.byEnd) > 0 && !t.byEnd[0].end().After(at) {
+		e := t.byEnd[0]
+		expired := e.Lease
+		if !e.held() {
+			t.remove(e) // all who waited have let their turns pass
+		} else if t.vacate(e, e.end()); t.OnExpire != nil {
+			t.OnExpire(expired)
 		}
 	}
-	r, err := parseRequest(command.Data)
+	parse := parseRequest
+	if command.LeaseTime.IsZero() {
+		parse = parseFormat2
+	}
+	r, err := parse(command.Data)
 	if err != nil {
 		return err
 	}
 	if command.Time.IsZero() {
 		return fmt.Errorf("%w: the command has no time", ErrInvalid)
 	}
-	held := t.byName[r.Name]
-	switch {
-	case r.Op == acquire && held != nil:
-		return &HeldError{held.Lease}
+	switch e := t.byName[r.Name]; {
 	case r.Op == acquire:
-		t.add(Lease{Name: r.Name, Holder: r.Holder, Token: command.Index, Expires: r.end(command.Time)})
-	case !t.Holds(r.Name, r.Token):
+		return t.acquire(r, command)
+	case r.Op == withdraw && e == nil:
+		return nil
+	case r.Op == withdraw && e.ID != r.ID:
+		e.leave(r.ID)
+		t.settle(e)
+	case r.Op != withdraw && !t.Holds(r.Name, r.Token):
 		return ErrEnded
 	case r.Op == renew:
-		held.Expires = r.end(command.Time)
-		heap.Fix(&t.byEnd, held.place)
+		r.extend(&e.Lease, command.Time, command.LeaseTime)
+		t.settle(e)
 	default:
-		t.remove(held)
+		t.vacate(e, at)
 	}
+	t.note(change{index: command.Index, name: r.Name})
+	return nil
+}
+
+func (t *Table) acquire(r request, command tidewater.Command) error {
+	e := t.byName[r.Name]
+	switch {
+	case e == nil:
+		e = &entry{Lease: Lease{Name: r.Name}}
+		t.add(e)
+	case r.ID != "" && r.ID == e.ID: // asked again, so it counts as a renewal
+	case e.held() || e.turnOf(r.ID).After(command.LeaseTime):
+		if r.TurnMillis > 0 {
+			e.join(r.ID, r.TurnMillis)
+			t.settle(e)
+		}
+		obstacle := e.Lease
+		if !e.held() {
+			obstacle.Deadline = e.end()
+			obstacle.Expires = command.Time.Add(e.end().Sub(command.LeaseTime))
+		}
+		return &HeldError{obstacle}
+	default:
+		e.serve(r.ID)
+	}
+	if !e.held() {
+		e.Holder, e.ID, e.Freed, e.Token = r.Holder, r.ID, time.Time{}, command.Index
+		if !command.LeaseTime.IsZero() {
+			e.Token, e.Index = t.tokens.draw(command), command.Index
+		}
+	}
+	r.extend(&e.Lease, command.Time, command.LeaseTime)
+	t.settle(e)
+	t.note(change{index: command.Index, name: r.Name, token: e.Token, granted: e.Index})
 	return nil
 }
 
 // Holds reports whether a token is that of a name's lease, as of the last command applied.
+// For a lease whose request had no id, the request's index will do too, since its
+// submitter is told nothing else.
 func (t *Table) Holds(name string, token uint64) bool {
-	held := t.byName[name]
-	return held != nil && held.Token == token
+	e := t.byName[name]
+	return e != nil && e.held() && (token == e.Token || e.ID == "" && token == e.Index && token != 0)
 }
 
-// Get returns a name's lease, if it lasts beyond a time. Give it the Time of the
-// replica's Progress, which also advances while no command comes.
-func (t *Table) Get(name string, at time.Time) (Lease, bool) {
-	if held := t.byName[name]; held != nil && held.Expires.After(at) {
-		return held.Lease, true
+// Current returns a name's lease, if it has one where the replica stands.
+func (t *Table) Current(name string, p replica.Progress) (Lease, bool) {
+	if e := t.byName[name]; e != nil && e.held() && e.end().After(now(p)) {
+		return e.Lease, true
 	}
 	return Lease{}, false
 }
 
-func (t *Table) add(l Lease) {
+// Get returns a name's lease, if it Expires after a time of the wall clock. [Table.Current]
+// is exact whatever the clocks do.
+func (t *Table) Get(name string, at time.Time) (Lease, bool) {
+	if e := t.byName[name]; e != nil && e.held() && e.Expires.After(at) {
+		return e.Lease, true
+	}
+	return Lease{}, false
+}
+
+func (t *Table) add(e *entry) {
 	if t.byName == nil {
 		t.byName = map[string]*entry{}
 	}
-	e := &entry{Lease: l}
-	t.byName[l.Name] = e
+	t.byName[e.Name] = e
 	heap.Push(&t.byEnd, e)
 }
 
@@ -119,64 +198,29 @@ func (t *Table) remove(e *entry) {
 	heap.Remove(&t.byEnd, e.place)
 }
 
-// MarshalJSON writes the list of the leases, by rising token.
-func (t *Table) MarshalJSON() ([]byte, error) {
-	leases := make([]Lease, len(t.byEnd))
-	for i, e := range t.byEnd {
-		leases[i] = e.Lease
-	}
-	slices.SortFunc(leases, func(a, b Lease) int { return cmp.Compare(a.Token, b.Token) })
-	return json.Marshal(leases)
+// vacate ends an entry's lease.
+func (t *Table) vacate(e *entry, at time.Time) {
+	e.Lease, e.ID, e.Freed = Lease{Name: e.Name}, "", at
+	t.settle(e)
 }
 
-// UnmarshalJSON replaces the leases, or fails and leaves them as they were.
-func (t *Table) UnmarshalJSON(text []byte) error {
-	var leases []Lease
-	if err := json.Unmarshal(text, &leases); err != nil {
-		return fmt.Errorf("not a list of leases: %w", err)
+// settle follows any change of an entry.
+func (t *Table) settle(e *entry) {
+	if e.held() || len(e.Line) > 0 {
+		heap.Fix(&t.byEnd, e.place)
+	} else {
+		t.remove(e)
 	}
-	loaded := Table{OnExpire: t.OnExpire}
-	for _, l := range leases {
-		if l.Token == 0 || loaded.byName[l.Name] != nil {
-			return fmt.Errorf("not a list of leases: %q has no token, or comes twice", l.Name)
-		}
-		loaded.add(l)
-	}
-	*t = loaded
-	return nil
 }
 
-// Snapshot implements replica.State.
-func (t *Table) Snapshot(w io.Writer) error {
-	text, err := t.MarshalJSON()
-	if err == nil {
-		_, err = w.Write(text)
-	}
-	return err
-}
-
-// Restore implements replica.State.
-func (t *Table) Restore(r io.Reader) error {
-	text, err := io.ReadAll(r)
-	if err != nil {
-		return err
-	}
-	return t.UnmarshalJSON(text)
-}
-
-type entry struct {
-	Lease
-	place int // in the queue
-}
-
-// queue is a heap of leases by their end. Tokens break ties, so that the order does
-// not depend on how the heap was built.
+// queue is a heap of entries by their end. Tokens break ties, so that the order of
+// expiries does not depend on how the heap was built.
 type queue []*entry
 
 func (q queue) Len() int { return len(q) }
 
 func (q queue) Less(i, j int) bool {
-	return cmp.Or(q[i].Expires.Compare(q[j].Expires), cmp.Compare(q[i].Token, q[j].Token)) < 0
+	return cmp.Or(q[i].end().Compare(q[j].end()), cmp.Compare(q[i].Token, q[j].Token)) < 0
 }
 
 func (q queue) Swap(i, j int) {

@@ -87,7 +87,7 @@ func TestATableFromASnapshotGoesOnAlike(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
-		for _, bad := range []string{`[{"name":"a","token":1}`, `{"routes":{}}`, `[{"other":1}]`} {
+		for _, bad := range []string{`[{"name":"a","token":1}`, `{"routes":{}}`, `[{"other":1}]`, `null`, `{}`, `{"last_token":7}`, `{"last_token":7,"leases":null}`} {
 			if tables[1].Restore(strings.NewReader(bad)) == nil {
 				t.Fatalf("%s is restored", bad)
 			}
@@ -102,11 +102,11 @@ func BenchmarkTable(b *testing.B) {
 	for _, size := range []int{10, 1_000_000} {
 		var table lease.Table
 		for i := range size {
-			_ = table.Apply(tidewater.Command{Index: uint64(i + 1), Time: at(0), Data: fmt.Appendf(nil, `{"lease":"acquire","name":"%d","holder":"h","ttl_ms":1000}`, i)})
+			_ = table.Apply(tidewater.Command{Index: uint64(i + 1), Time: at(0), LeaseTime: at(0), Data: fmt.Appendf(nil, `{"lease":"acquire","name":"%d","holder":"h","ttl_ms":1000}`, i)})
 		}
 		apply := func(data string) func(*testing.B) {
 			return func(b *testing.B) {
-				for command := (tidewater.Command{Time: at(1), Data: []byte(data)}); b.Loop(); {
+				for command := (tidewater.Command{Time: at(1), LeaseTime: at(1), Data: []byte(data)}); b.Loop(); {
 					_ = table.Apply(command)
 				}
 			}

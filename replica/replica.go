@@ -1,19 +1,22 @@
 // Package replica keeps a copy of an application's state up to date from the
-// stream. The application gives the rules, as a [State]. A [Replica] starts it from
-// the newest snapshot, applies each command once, publishes snapshots, and tells
-// a submitter what became of its own command.
+// stream. The application gives the rules, as a [State] in memory or a [Store] in a database.
+// A [Replica] starts it from the application's newest snapshot or its own position, applies each
+// command once, publishes snapshots, and tells a submitter what became of its own command.
 package replica
 
 import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
 	"tidewater.example/tidewater"
+	"tidewater.example/tidewater/internal/stream"
 )
 
 // State is what every replica holds alike. V is the type of a command's verdict.
@@ -26,7 +29,7 @@ type State[V any] interface {
 	// Snapshot writes the whole state.
 	Snapshot(io.Writer) error
 	// Restore replaces the whole state with what Snapshot wrote. If it fails, it must
-	// leave the state as it was.
+	// leave the state as it was: the replica then tries the snapshot before, or the log.
 	Restore(io.Reader) error
 }
 
@@ -38,14 +41,19 @@ type Source interface {
 // Config describes a replica. Only Source is required.
 type Config struct {
 	Source Source
+	// Application names the state, so that no other application's snapshot is taken for
+	// it: 1 to 63 letters, digits, '.', '_' or '-'. Without it the replica reads only the
+	// log, and fails with [tidewater.ErrNoApplication] where it would publish or must load.
+	Application string
 	// Client is for Submit and for publishing. Other code may use it too.
 	Client *tidewater.Client
-	// From is the position of a state that the application has kept itself.
+	// From is the position of a state that the application has kept itself. The replica then
+	// applies every command from there, and loads a snapshot only if the log no longer has them.
 	From tidewater.Position
 	// PublishEvery, unless 0, is how often the replica publishes its state, if that has
 	// moved. A cluster needs only two or three replicas that do.
 	PublishEvery time.Duration
-	// Logger is told when publishing fails. It defaults to [slog.Default].
+	// Logger is told when publishing or restoring fails. It defaults to [slog.Default].
 	Logger *slog.Logger
 }
 
@@ -56,6 +64,8 @@ type Progress struct {
 	// Time is the stream's time: no command from Next on has an earlier one. It also
 	// advances while the stream is idle. It is zero until the first update.
 	Time time.Time
+	// LeaseTime is likewise, as in [tidewater.Command].
+	LeaseTime time.Time
 }
 
 var (
@@ -63,20 +73,23 @@ var (
 	ErrClosed = errors.New("the replica is closed")
 
 	errNoClient = errors.New("the replica's Config has no Client")
+	errNoName   = fmt.Errorf("%w: set Application in the replica's Config", tidewater.ErrNoApplication)
 )
 
 // Replica runs a State. Its methods may be called concurrently.
 type Replica[V any] struct {
-	config   Config
-	life     context.Context
-	end      context.CancelCauseFunc
-	tasks    sync.WaitGroup
-	verdicts verdicts[V]
+	config     Config
+	life       context.Context
+	end        context.CancelCauseFunc
+	tasks      sync.WaitGroup
+	verdicts   verdicts[V]
+	pauseHooks pauseHooks
 
 	// turn has a token while nobody uses the fields below. It is a mutex that can be
 	// given up on, since a snapshot may take minutes to load.
 	turn     chan struct{}
-	state    State[V]
+	state    rules[V]
+	freezer  Freezer // or nil
 	progress Progress
 	changed  chan struct{} // closed at the next change
 	// published is the first index that no snapshot is known to include.
@@ -86,6 +99,11 @@ type Replica[V any] struct {
 // Start begins to keep state up to date, until Close. It does not wait for the
 // cluster. From now on, touch the state only inside Await or Read.
 func Start[V any](state State[V], config Config) (*Replica[V], error) {
+	freezer, _ := state.(Freezer)
+	return run(&inMemory[V]{State: state, empty: config.From.Index <= 1}, freezer, config)
+}
+
+func run[V any](state rules[V], freezer Freezer, config Config) (*Replica[V], error) {
 	switch {
 	case config.Source == nil:
 		return nil, errors.New("a replica needs a Source")
@@ -93,9 +111,16 @@ func Start[V any](state State[V], config Config) (*Replica[V], error) {
 		return nil, errors.New("a replica's PublishEvery must not be negative")
 	case config.PublishEvery > 0 && config.Client == nil:
 		return nil, errors.New("a replica that publishes needs a Client")
+	case config.PublishEvery > 0 && config.Application == "":
+		return nil, errNoName
 	}
-	config.Logger, config.From.Index = cmp.Or(config.Logger, slog.Default()), max(config.From.Index, 1)
-	r := &Replica[V]{config: config, state: state, progress: Progress{Next: config.From}, turn: make(chan struct{}, 1), changed: make(chan struct{})}
+	if err := stream.CheckApplication(config.Application); err != nil {
+		return nil, err
+	}
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	r := &Replica[V]{config: config, state: state, freezer: freezer, turn: make(chan struct{}, 1), changed: make(chan struct{})}
+	r.progress.Next = config.From
+	r.progress.Next.Index = max(config.From.Index, 1)
 	r.life, r.end = context.WithCancelCause(context.Background())
 	r.published = 1
 	r.yieldTurn()
@@ -109,36 +134,59 @@ func Start[V any](state State[V], config Config) (*Replica[V], error) {
 func (r *Replica[V]) yieldTurn() { r.turn <- struct{}{} }
 
 func (r *Replica[V]) follow() error {
-	for update, err := range r.config.Source.FromSnapshot(r.restore).SubscribeUpdates(r.life, r.config.From) {
+	reader := r.config.Source.FromSnapshot(r.restore).ForApplication(r.config.Application)
+	if r.config.From.Index > 0 {
+		reader = reader.SnapshotIfTrimmed(r.restore)
+	}
+	for update, err := range reader.SubscribeUpdates(r.life, r.config.From) {
+		if errors.Is(err, tidewater.ErrNoApplication) {
+			return fmt.Errorf("%w: set Application in the replica's Config", err)
+		}
+		if err == nil {
+			err = r.apply(update)
+		}
 		if err != nil {
 			return err
 		}
-		r.apply(update)
 	}
 	return ErrClosed
 }
 
-func (r *Replica[V]) apply(update tidewater.Update) {
+func (r *Replica[V]) apply(update tidewater.Update) error {
 	<-r.turn
 	defer r.yieldTurn()
-	var self uint64 // no client has this id
-	if r.config.Client != nil {
-		self = r.config.Client.ID()
-	}
 	// If a snapshot's stream fails after Restore has all that it needs, the subscription
 	// can go on from where it was, with commands that the state includes.
 	next := r.progress.Next.Index
-	for _, command := range update.Commands {
-		if command.Index < next {
-			continue
-		}
-		if verdict := r.state.Apply(command); command.Client == self {
-			r.verdicts.applied(Result[V]{Verdict: verdict, Index: command.Index, Time: command.Time})
+	if first := slices.IndexFunc(update.Commands, func(c tidewater.Command) bool { return c.Index >= next }); first >= 0 {
+		if err := r.judge(update.Commands[first:]); err != nil {
+			err = fmt.Errorf("applying the commands from index %d: %w", next, err)
+			r.end(err) // before anybody reads, since a commit that failed may have taken effect
+			return err
 		}
 	}
 	if update.Next.Index >= next {
-		r.advance(Progress{Next: update.Next, Time: update.Time})
+		r.advance(Progress{Next: update.Next, Time: update.Time, LeaseTime: update.LeaseTime})
 	}
+	return nil
+}
+
+// judge applies commands, and passes on the verdicts on the client's own. The caller has the turn.
+func (r *Replica[V]) judge(commands []tidewater.Command) error {
+	verdicts, err := r.state.Apply(r.life, commands)
+	if err == nil && len(verdicts) != len(commands) {
+		err = fmt.Errorf("the store's Apply returned %d verdicts for %d commands", len(verdicts), len(commands))
+	}
+	if err != nil || r.config.Client == nil {
+		return err
+	}
+	self := r.config.Client.ID()
+	for i, command := range commands {
+		if command.Client == self {
+			r.verdicts.applied(Result[V]{Verdict: verdicts[i], Index: command.Index, Time: command.Time, LeaseTime: command.LeaseTime})
+		}
+	}
+	return nil
 }
 
 // advance tells all who wait. The caller has the turn.
@@ -192,8 +240,8 @@ func (r *Replica[V]) Read(ctx context.Context, read func(Progress)) error {
 // Done is closed when the replica has ended.
 func (r *Replica[V]) Done() <-chan struct{} { return r.life.Done() }
 
-// Err is nil while the replica runs. Then it is [ErrClosed], an error of Restore, or
-// what ended the subscription. After a [*tidewater.EpochError], start anew from an
+// Err is nil while the replica runs. Then it is [ErrClosed], or what ended
+// the subscription, or the error of a Store. After a [*tidewater.EpochError], start anew from an
 // empty state, with a new Client.
 func (r *Replica[V]) Err() error { return context.Cause(r.life) }
 

@@ -111,12 +111,15 @@ func TestTimeAdvancesInAnIdleStream(t *testing.T) {
 	}
 	var seen replica.Progress
 	for _, r := range []*replica.Replica[string]{embedded, remote} {
-		err := r.Await(t.Context(), func(p replica.Progress) bool { seen = p; return p.Time.Sub(first.Time) > time.Second/2 })
+		err := r.Await(t.Context(), func(p replica.Progress) bool {
+			seen = p
+			return min(p.Time.Sub(first.Time), p.LeaseTime.Sub(first.LeaseTime)) > time.Second/2
+		})
 		if err != nil || seen.Next.Index != 2 {
 			t.Fatalf("%+v, %v", seen, err)
 		}
 	}
-	if second, err := embedded.Submit(t.Context(), nil); err != nil || second.Time.Before(seen.Time) {
+	if second, err := embedded.Submit(t.Context(), nil); err != nil || second.Time.Before(seen.Time) || second.LeaseTime.Before(seen.LeaseTime) {
 		t.Errorf("%+v, %v comes after %+v", second, err, seen)
 	}
 }

@@ -6,39 +6,44 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"time"
 
 	"tidewater.example/tidewater"
+	"tidewater.example/tidewater/internal/vfs"
 )
 
 // restore is the subscription's tidewater.RestoreFunc.
 func (r *Replica[V]) restore(s tidewater.Snapshot, state io.Reader) error {
 	<-r.turn
 	defer r.yieldTurn()
-	if err := r.state.Restore(state); err != nil {
+	err := r.state.Restore(r.life, s, state)
+	if errors.Is(err, tidewater.ErrSnapshotUnusable) {
+		r.config.Logger.Warn("cannot restore a snapshot; trying the one before, or the log", "application", s.Application, "index", s.Index, "error", err)
+	}
+	if err != nil {
 		return err
 	}
 	r.published = s.Next().Index
-	r.advance(Progress{Next: s.Next(), Time: r.progress.Time})
+	r.advance(Progress{Next: s.Next(), Time: r.progress.Time, LeaseTime: r.progress.LeaseTime})
 	return nil
 }
 
 // Publish gives the cluster a snapshot of the state, and waits until that is durable.
-// It does nothing if the cluster has one as new.
+// It does nothing if the application has a later one, or the same. If it has other bytes
+// at the same index, Publish returns a [*tidewater.SnapshotConflictError].
 func (r *Replica[V]) Publish(ctx context.Context) error {
 	if r.config.Client == nil {
 		return errNoClient
 	}
+	if r.config.Application == "" {
+		return errNoName
+	}
 	// A file lets the replica go on during the upload, and the upload start again at another core.
-	file, err := os.CreateTemp("", "tidewater-snapshot-")
+	file, err := vfs.NewScratch("tidewater-snapshot-")
 	if err != nil {
 		return err
 	}
-	defer func() { _ = file.Close() }()            // nothing in it is wanted any more
-	if err := os.Remove(file.Name()); err != nil { // so that no crash leaves it behind
-		return err
-	}
+	defer func() { _ = file.Close() }() // nothing in it is wanted any more
 	next, err := r.save(ctx, file)
 	if err != nil || next.Index == 0 {
 		return err
@@ -46,7 +51,8 @@ func (r *Replica[V]) Publish(ctx context.Context) error {
 	if _, err := file.Seek(0, io.SeekStart); err != nil {
 		return err
 	}
-	if _, err := r.config.Client.PublishSnapshot(ctx, next, file); err != nil && !errors.Is(err, tidewater.ErrSnapshotOutdated) {
+	_, err = r.config.Client.PublishSnapshotFor(ctx, r.config.Application, next, file)
+	if _, conflict := errors.AsType[*tidewater.SnapshotConflictError](err); conflict || err != nil && !errors.Is(err, tidewater.ErrSnapshotOutdated) {
 		return err
 	}
 	return r.Read(ctx, func(Progress) { r.published = max(r.published, next.Index) })
@@ -54,18 +60,20 @@ func (r *Replica[V]) Publish(ctx context.Context) error {
 
 // save writes the state and returns its position, or the zero one if there is nothing new.
 func (r *Replica[V]) save(ctx context.Context, to io.Writer) (next tidewater.Position, err error) {
-	var failure error
+	buffer := bufio.NewWriterSize(to, 1<<16)
+	var finish func() error
 	err = r.Read(ctx, func(p Progress) {
-		if p.Next.Index <= r.published {
-			return
-		}
-		next = p.Next
-		buffer := bufio.NewWriterSize(to, 1<<16)
-		if err := errors.Join(r.state.Snapshot(buffer), buffer.Flush()); err != nil {
-			failure = fmt.Errorf("writing the snapshot: %w", err)
+		if p.Next.Index > r.published {
+			next, finish = p.Next, r.capture(buffer)
 		}
 	})
-	return next, errors.Join(err, failure)
+	if finish == nil {
+		return next, err
+	}
+	if err := errors.Join(finish(), buffer.Flush()); err != nil {
+		return next, fmt.Errorf("writing the snapshot: %w", err)
+	}
+	return next, nil
 }
 
 func (r *Replica[V]) publishEvery(period time.Duration) {
@@ -75,7 +83,12 @@ func (r *Replica[V]) publishEvery(period time.Duration) {
 			return
 		case <-time.After(period):
 		}
-		if err := r.Publish(r.life); err != nil && r.Err() == nil {
+		err := r.Publish(r.life)
+		if conflict, ok := errors.AsType[*tidewater.SnapshotConflictError](err); ok {
+			r.config.Logger.Info("another replica has published first", "detail", err)
+			// Sending the state again could not change that.
+			_ = r.Read(r.life, func(Progress) { r.published = max(r.published, conflict.Winner.Index+1) })
+		} else if err != nil && r.Err() == nil {
 			r.config.Logger.Warn("cannot publish a snapshot; the log is kept from the last one", "error", err, "next_try_in", period)
 		}
 	}

@@ -14,7 +14,8 @@ type Result[V any] struct {
 	// Verdict is what Apply returned for it.
 	Verdict V
 	Index   uint64
-	Time    time.Time
+	// Time and LeaseTime are the command's.
+	Time, LeaseTime time.Time
 }
 
 // Submit commits a command, waits until this replica has applied it, and returns

@@ -58,6 +58,8 @@ func check(h *History, timed bool) *checker {
 	c.checkSnapshots()
 	c.checkLocks()
 	c.checkLeases()
+	c.checkSpells()
+	c.checkRenamings()
 	c.checkTimes()
 	c.checkTiming(timed)
 	return c

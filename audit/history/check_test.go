@@ -16,7 +16,7 @@ func honest() *History {
 	for i := range uint64(6) {
 		at, name, content := Time(i+1)*time.Minute, Name{i%2 + 1, i/2 + 1}, ContentOf([]byte{byte(i)})
 		h.Attempts = append(h.Attempts, Attempt{Command: i, Name: name, Content: content, Call: at, Return: at + time.Second, Outcome: Committed, Index: i + 1})
-		order = append(order, Delivery{i + 1, name, content, at + 2*time.Second, at})
+		order = append(order, Delivery{i + 1, name, content, at + 2*time.Second, at, at})
 	}
 	retry := h.Attempts[0]
 	retry.Core, retry.Call, retry.Return = "a", 10*time.Minute, 11*time.Minute
@@ -41,18 +41,22 @@ func honest() *History {
 		{Holder: 1, Release: true, Call: 5},
 		{Holder: 2, Call: 7, Return: 8, Answered: true, OK: true, Token: 4},
 	}
+	h.Spells = []Spell{{"north", "ada", 5, 1, 3}, {"south", "bob", 6, 2, 4}, {"north", "bob", 7, 3, 5}}
+	h.Renamings = []Renaming{{4, 4}}
+	h.Faults = append(h.Faults, Fault{Kind: "power off", From: 4*time.Minute + time.Second, To: 4*time.Minute + time.Second, Unpowered: h.Cores, Unsettled: true})
 	h.Sightings = []Sighting{{Next: 3, Stamp: 150 * time.Second, At: 150 * time.Second}}
 	// One lease is granted, stands in a rival's way, is renewed unseen, and runs out.
 	ada := Grant{"ada", 1, 190 * time.Second}
 	for i, op := range []LeaseOp{
 		{Kind: Acquire, Holder: "ada", TTL: 130 * time.Second, Answered: true, OK: true, Told: ada},
 		{Kind: Acquire, Holder: "bob", Answered: true, Told: ada},
-		{Kind: Renew, Token: 1, TTL: 2 * time.Minute},
+		{Kind: Renew, Index: 1, TTL: 2 * time.Minute},
 		{Kind: Acquire, Holder: "bob", Answered: true, Told: Grant{"ada", 1, 5 * time.Minute}},
 		{Kind: Acquire, Holder: "bob", TTL: time.Hour, Answered: true, OK: true, Told: Grant{"bob", 5, 65 * time.Minute}},
-		{Kind: Release, Token: 1, Answered: true},
+		{Kind: Release, Index: 1, Answered: true},
 	} {
 		op.Command, op.Call, op.Return = uint64(i), h.Attempts[i].Call, order[i].At
+		op.Fence = 100 * op.Told.Index
 		h.Leases = append(h.Leases, op)
 	}
 	return h
@@ -64,9 +68,15 @@ func stamp(h *History, index int, by time.Duration) {
 	h.Readings = h.Readings[:1]
 }
 
+// leaseStamp does the same for its lease time.
+func leaseStamp(h *History, index int, by time.Duration) {
+	h.Readings[0].Deliveries[index-1].LeaseStamp += by
+	h.Readings = h.Readings[:1]
+}
+
 // deliver adds a seventh index.
 func deliver(h *History, name Name, content Content) {
-	h.Readings = append(h.Readings, Reading{From: 7, Deliveries: []Delivery{{7, name, content, time.Hour, time.Hour}}})
+	h.Readings = append(h.Readings, Reading{From: 7, Deliveries: []Delivery{{7, name, content, time.Hour, time.Hour, time.Hour}}})
 }
 
 // swap has every reader and writer agree that two indexes hold each other's command.
@@ -159,22 +169,35 @@ func TestDoctoredRecordIsCaught(t *testing.T) {
 			*h = restored(h)
 			h.Readings = append(h.Readings, Reading{From: 5, Deliveries: fifth})
 		}},
-		"slow status":             {PromptStatus, func(h *History) { h.Surveys[0] = 3 * time.Second }},
-		"votes too soon":          {CatchUp, func(h *History) { h.Returns[0].LastIndex = 2 }},
-		"two holders":             {Locks, func(h *History) { h.Locks = append(h.Locks[:1], h.Locks[3]) }},
-		"token falls":             {Locks, func(h *History) { h.Locks[3].Token = 1 }},
-		"lease granted twice":     {Leases, func(h *History) { h.Leases[1].OK, h.Leases[1].Told = true, Grant{"bob", 2, 2 * time.Minute} }},
-		"lease ends early":        {Leases, func(h *History) { h.Leases[2].TTL += time.Second; h.Leases[3].Told.Expires += time.Second }},
-		"lease outlives its end":  {Leases, func(h *History) { h.Leases[4].OK, h.Leases[4].Told = false, h.Leases[3].Told }},
-		"stale token releases":    {Leases, func(h *History) { h.Leases[5].OK = true }},
-		"times differ":            {AgreedTime, func(h *History) { h.Readings[1].Deliveries[0].Stamp++ }},
-		"time goes back":          {AgreedTime, func(h *History) { stamp(h, 5, -61*time.Second) }},
-		"time runs ahead":         {AgreedTime, func(h *History) { stamp(h, 6, 3*time.Second) }},
-		"no time after upgrade":   {AgreedTime, func(h *History) { h.UpgradedAt = 150 * time.Second; stamp(h, 3, -3*time.Minute) }},
-		"time is far behind":      {AgreedTime, func(h *History) { stamp(h, 1, -time.Hour) }},
-		"idle time is taken back": {AgreedTime, func(h *History) { h.Sightings[0].Next = 2 }},
-		"crash":                   {Recovers, func(h *History) { h.Troubles = []string{"a exited"} }},
-		"late":                    {Timely, func(h *History) { h.Readings[0].Deliveries[1].At += 2 * time.Second }},
+		"slow status":              {PromptStatus, func(h *History) { h.Surveys[0] = 3 * time.Second }},
+		"votes too soon":           {CatchUp, func(h *History) { h.Returns[0].LastIndex = 2 }},
+		"two holders":              {Locks, func(h *History) { h.Locks = append(h.Locks[:1], h.Locks[3]) }},
+		"token falls":              {Locks, func(h *History) { h.Locks[3].Token = 1 }},
+		"lease granted twice":      {Leases, func(h *History) { h.Leases[1].OK, h.Leases[1].Told = true, Grant{"bob", 2, 2 * time.Minute} }},
+		"lease ends early":         {Leases, func(h *History) { h.Leases[2].TTL += time.Second; h.Leases[3].Told.Deadline += time.Second }},
+		"old commands renamed":     {KeptEpoch, func(h *History) { h.Renamings[0].First-- }},
+		"renamed with no blackout": {KeptEpoch, func(h *History) { h.Faults[1].Unpowered = h.Cores[:len(h.Cores)/2] }},
+		"renamed by a plain one":   {KeptEpoch, func(h *History) { h.Faults[1].Unsettled = false }},
+		"renamed long before one":  {KeptEpoch, func(h *History) { h.Faults[1].From += 2 * time.Second }},
+		"renamed after one":        {KeptEpoch, func(h *History) { h.Faults[1].From -= 2 * time.Second }},
+		"holders overlap":          {OneHolder, func(h *History) { h.Spells[0].To++ }},
+		"token comes again":        {FreshToken, func(h *History) { h.Spells[2].Token = 6 }},
+		"token falls in real time": {FreshToken, func(h *History) { h.Spells[2].Token = 4 }},
+		"lease token falls":        {Leases, func(h *History) { h.Leases[4].Fence = h.Leases[0].Fence }},
+		"lease token changes":      {Leases, func(h *History) { h.Leases[1].Fence++ }},
+		"lease outlives its end":   {Leases, func(h *History) { h.Leases[4].OK, h.Leases[4].Told = false, h.Leases[3].Told }},
+		"stale token releases":     {Leases, func(h *History) { h.Leases[5].OK = true }},
+		"times differ":             {AgreedTime, func(h *History) { h.Readings[1].Deliveries[0].Stamp++ }},
+		"lease times differ":       {AgreedTime, func(h *History) { h.Readings[1].Deliveries[0].LeaseStamp++ }},
+		"lease time goes back":     {AgreedTime, func(h *History) { leaseStamp(h, 6, -61*time.Second) }},
+		"lease time runs ahead":    {AgreedTime, func(h *History) { leaseStamp(h, 6, 9*time.Second) }},
+		"time goes back":           {AgreedTime, func(h *History) { stamp(h, 5, -61*time.Second) }},
+		"time runs ahead":          {AgreedTime, func(h *History) { stamp(h, 6, 3*time.Second) }},
+		"no time after upgrade":    {AgreedTime, func(h *History) { h.UpgradedAt = 150 * time.Second; stamp(h, 3, -3*time.Minute) }},
+		"time is far behind":       {AgreedTime, func(h *History) { stamp(h, 1, -time.Hour) }},
+		"idle time is taken back":  {AgreedTime, func(h *History) { h.Sightings[0].Next = 2 }},
+		"crash":                    {Recovers, func(h *History) { h.Troubles = []string{"a exited"} }},
+		"late":                     {Timely, func(h *History) { h.Readings[0].Deliveries[1].At += 2 * time.Second }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := honest()

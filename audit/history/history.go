@@ -32,6 +32,8 @@ type History struct {
 	Readings  []Reading
 	Locks     []LockOp
 	Leases    []LeaseOp
+	Renamings []Renaming
+	Spells    []Spell
 	Trims     []Trim
 	Faults    []Fault
 	Returns   []Return
@@ -112,8 +114,8 @@ type Delivery struct {
 	Name    Name
 	Content Content
 	At      Time
-	// Stamp is the time that the cores gave it.
-	Stamp Time
+	// Stamp is the time that the cores gave it, and LeaseStamp its lease time, or 0 if the reader is not told.
+	Stamp, LeaseStamp Time
 }
 
 // Reading is what one reader got from one starting index on. An application's
@@ -153,6 +155,10 @@ type Fault struct {
 	Stranded string
 	// Deaf are cores, fewer than half, that heard only each other.
 	Deaf []string
+	// Unpowered are the cores that had lost their power at From.
+	Unpowered []string
+	// Unsettled says that disks were lost or given up with the power, or that an election may have been under way.
+	Unsettled bool
 }
 
 // Return is the first sight of a core voting after it lost its disk.

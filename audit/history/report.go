@@ -29,6 +29,9 @@ const (
 	CatchUp      Promise = "a core that lost its disk catches up before it votes"
 	Locks        Promise = "locks built on the order are linearizable"
 	Leases       Promise = "leases are linearizable, and end by the stream's time"
+	OneHolder    Promise = "no two holders work under one lease at once"
+	FreshToken   Promise = "tokens rise, and never come again"
+	KeptEpoch    Promise = "only the commands of a blackout's last moment change their epoch"
 	AgreedTime   Promise = "all see one time, which never goes back and follows no wrong clock"
 	TrueSnapshot Promise = "only a snapshot that was published in this history is loaded"
 	KeptSnapshot Promise = "an acknowledged snapshot lasts until there is a newer one"
@@ -58,6 +61,8 @@ type Report struct {
 	Commands, Retries, Deliveries, Trimmed, LockOps, Returns, Backups int
 	// Unreleased counts the leases that were granted, and not seen to be released.
 	LeaseOps, Unreleased int
+	// Renamed is the most commands that one blackout was seen to give another epoch.
+	Renamed int
 	// Published and Loaded count snapshots.
 	Published, Loaded int
 	// TimeLag is the most by which a command's time was earlier than its submit.
@@ -102,8 +107,8 @@ func (r *Report) String() string {
 	var b strings.Builder
 	fmt.Fprintf(&b, "faults:  %v\n", r.Faults)
 	fmt.Fprintf(&b, "submits: %v, %d answered retries, %d asked of a minority, %d of a deaf core\n", r.Outcomes, r.Retries, r.AskedOfMinority, r.AskedOfDeaf)
-	fmt.Fprintf(&b, "order:   %d commands, %d deliveries, %d trimmed reads, %d lock calls, %d returns from a lost disk, %d backups\n",
-		r.Commands, r.Deliveries, r.Trimmed, r.LockOps, r.Returns, r.Backups)
+	fmt.Fprintf(&b, "order:   %d commands, %d deliveries, %d trimmed reads, %d lock calls, %d returns from a lost disk, %d backups, up to %d renamed\n",
+		r.Commands, r.Deliveries, r.Trimmed, r.LockOps, r.Returns, r.Backups, r.Renamed)
 	fmt.Fprintf(&b, "leases:  %d calls, %d left to expire; the stream's time lagged by up to %v\n", r.LeaseOps, r.Unreleased, r.TimeLag.Round(time.Millisecond))
 	fmt.Fprintf(&b, "states:  %d snapshots published, %d loaded\n", r.Published, r.Loaded)
 	fmt.Fprintf(&b, "lies:    %d forged frames, %d refusals of other bytes under a used name\n", r.Forged, r.Conflicting)

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
+	"strings"
 	"time"
 
 	"tidewater.example/tidewater"
@@ -26,6 +28,7 @@ type benchCommand struct {
 	Node     []string      `help:"The receivers to check and time, by name in --dir or host:port. Default: all in --dir." placeholder:"NAME"`
 	Embed    string        `help:"Also check and time a receiver inside this process, with these credentials." type:"path" placeholder:"FILE"`
 	JSON     bool          `help:"Print the report as JSON."`
+	Yes      bool          `help:"Do not ask before committing junk to a cluster that is not that of --dir."`
 }
 
 func (c *benchCommand) Run(ctx context.Context) error {
@@ -35,6 +38,9 @@ func (c *benchCommand) Run(ctx context.Context) error {
 	}
 	if len(cluster.cores) == 0 {
 		return errors.New("give --cores")
+	}
+	if err := c.confirm(ctx, cluster); err != nil {
+		return err
 	}
 	config := bench.Config{
 		Clients: c.Clients, Rate: c.Rate, InFlight: c.InFlight, Bytes: int(c.Size),
@@ -83,6 +89,22 @@ func (c *benchCommand) Run(ctx context.Context) error {
 		return errors.New("not every command was committed and delivered as it should be")
 	}
 	return err
+}
+
+// confirm asks before any cluster but a local one gets commands that cannot be taken back.
+func (c *benchCommand) confirm(ctx context.Context, cluster cluster) error {
+	local := cluster.local.Addresses(identity.Core)
+	if c.Yes || !slices.ContainsFunc(cluster.cores, func(core string) bool { return !slices.Contains(local, core) }) {
+		return nil
+	}
+	warning := fmt.Sprintf("bench commits junk to the cluster at %s, for good, and every application there will get it", strings.Join(cluster.cores, ","))
+	if !onTerminal() {
+		return fmt.Errorf("%s; give --yes if that is what you want", warning)
+	}
+	if fmt.Fprintf(os.Stderr, "%s.\n", warning); typesYes(ctx) {
+		return nil
+	}
+	return errors.New("nothing was committed")
 }
 
 func (c *benchCommand) dialer(cluster cluster) (func(context.Context) (bench.Sender, error), error) {

@@ -14,6 +14,7 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"tidewater.example/tidewater/internal/bounded"
+	"tidewater.example/tidewater/internal/yamlhint"
 )
 
 // configFile maps flag names to values. One file may serve several commands:
@@ -31,7 +32,7 @@ func readConfigFile(r io.Reader) (kong.Resolver, error) {
 	var file configFile
 	decoder := yaml.NewDecoder(bytes.NewReader(text))
 	if err := decoder.Decode(&file); err != nil && !errors.Is(err, io.EOF) {
-		return nil, fmt.Errorf("the configuration must be YAML lines of the form \"flag: value\": %w", err)
+		return nil, fmt.Errorf("the configuration must be YAML lines of the form \"flag: value\": %w", yamlhint.Explain(err, text))
 	}
 	var more configFile
 	if err := decoder.Decode(&more); len(more) > 0 || err != nil && !errors.Is(err, io.EOF) {

@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -76,17 +75,13 @@ func (c *coreCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if place := int(config.Credentials.Self().Core); place < len(c.Cores) { // or else Start says what is wrong
-		_, port, _ := net.SplitHostPort(c.Cores[place])
-		config.Listen, config.Advertise = cmp.Or(config.Listen, ":"+port), cmp.Or(config.Advertise, c.Cores[place])
-	}
 	probes, err := serveProbes(c.HealthListen)
 	if err != nil {
 		return err
 	}
 	defer probes.close()
 	server, err := core.Start(ctx, core.Config{
-		Node: config, Cores: c.Cores, DataDir: c.DataDir, MarkDir: c.MarkDir,
+		Node: config, Cores: c.Cores, AllInterfaces: true, DataDir: c.DataDir, MarkDir: c.MarkDir,
 		Retain: store.Retention{Bytes: int64(c.RetainSize), Age: c.RetainAge}, RetainPastSnapshot: c.RetainPastSnapshot,
 	})
 	if err != nil {

@@ -12,9 +12,10 @@ import (
 )
 
 type devCommand struct {
-	Dir       string `help:"The cluster's folder. It is created if need be." required:"" type:"path" placeholder:"D" env:"TIDEWATER_DIR"`
-	Cores     *int   `help:"How many cores a new cluster has: 1, 3, 5 or 7. Default: 7." placeholder:"N"`
-	Receivers *int   `help:"How many receivers to run. Default: as many as last time, or 3." placeholder:"N"`
+	Dir         string `help:"The cluster's folder. It is created if need be." required:"" type:"path" placeholder:"D" env:"TIDEWATER_DIR"`
+	Cores       *int   `help:"How many cores a new cluster has: 1, 3, 5 or 7. Default: 7." placeholder:"N"`
+	Receivers   *int   `help:"How many receivers to run. Default: as many as last time, or 3." placeholder:"N"`
+	ServeLeases bool   `help:"Have the receivers serve leases over gRPC and JSON."`
 	retentionFlags
 }
 
@@ -23,7 +24,7 @@ func (c *devCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	config := devcluster.Config{Dir: c.Dir, Program: program, Receivers: c.Receivers, CoreFlags: c.arguments()}
+	config := devcluster.Config{Dir: c.Dir, Program: program, Receivers: c.Receivers, CoreFlags: c.arguments(), Leases: c.ServeLeases}
 	if c.Cores != nil {
 		if config.Cores = *c.Cores; config.Cores == 0 {
 			return errors.New("a cluster has 1, 3, 5 or 7 cores, not 0")

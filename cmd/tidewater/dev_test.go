@@ -104,6 +104,17 @@ func TestBadStartsNameTheCause(t *testing.T) {
 	equal(t, "the first index after all that", succeeds(t, "", "submit", "--dir", d.dir, "x"), "1\n")
 }
 
+func TestBenchLeavesARealClusterAloneUnlessTold(t *testing.T) {
+	d, local := startDev(t, t.TempDir(), "--cores", "1", "--receivers", "0"), startDev(t, t.TempDir(), "--cores", "1", "--receivers", "0")
+	args := []string{"bench", "--credentials", devcluster.CredentialsFile(d.dir, "client"), "--cores", d.nodes[0].Address(),
+		"--clients=1", "--rate=100", "--duration=100ms", "--warmup=0s"}
+	fails(t, "give --yes", "yes\n", args...)
+	fails(t, "give --yes", "", append(args, "--dir", local.dir)...)
+	equal(t, "the first index", succeeds(t, "", "submit", "--dir", d.dir, "x"), "1\n")
+	succeeds(t, "", append(args, "--yes")...)
+	succeeds(t, "", "tail", "--dir", d.dir, "--from", "2", "--count", "1")
+}
+
 func TestBenchChecksEveryWayIn(t *testing.T) {
 	dir := startDev(t, t.TempDir(), "--cores", "3", "--receivers", "2").dir
 	committed := int64(0)

@@ -9,8 +9,10 @@ import (
 	"os"
 	"time"
 
+	"tidewater.example/tidewater/internal/facts"
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/record"
+	"tidewater.example/tidewater/internal/revocation"
 	"tidewater.example/tidewater/internal/store"
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/vfs"
@@ -69,12 +71,20 @@ func printReport(w io.Writer, r store.Report) {
 	} else {
 		fmt.Fprintf(w, "commands  none; the next is %d\n", next)
 	}
-	if s := r.Snapshot; s.Index > 0 {
-		fmt.Fprintf(w, "snapshot  at index %d, %d bytes\n", s.Index, s.Size)
+	if end := r.Last.Time.UTC(); !end.IsZero() {
+		fmt.Fprintf(w, "ends      at %s, %v ago by this machine's clock\n", end.Format(time.RFC3339), time.Since(end).Round(time.Second))
+	} else if r.Last.NextIndex() > 1 {
+		fmt.Fprintln(w, "ends      at an unknown time: v0.1.0 stored none")
+	}
+	for _, s := range r.Snapshots {
+		fmt.Fprintf(w, "snapshot  at index %d, %d bytes, in %s\n", s.Index, s.Size, facts.LineName(s.Application))
 	}
 	fmt.Fprintf(w, "size      %.1f MB\n", float64(r.Bytes)/1e6)
 	if r.Torn {
 		fmt.Fprintln(w, "note      the last write is incomplete, as after a power cut or in a copy of a running core; it is ignored")
+	}
+	if r.Stopped {
+		fmt.Fprintln(w, "note      the core is stopped, so the copy lacks whatever the others have committed since its end")
 	}
 	if !r.Whole {
 		fmt.Fprintln(w, "note      the core had not finished refilling this log from its peers")
@@ -96,6 +106,9 @@ func (c *formatCommand) Run() error {
 	credentials, id, err := c.owner()
 	if err != nil {
 		return err
+	}
+	if credentials.Self().Ticket != 0 {
+		return fmt.Errorf("%s was added to a running cluster, and needs no format: start it on an empty folder", credentials.Self().Name)
 	}
 	var parent uint64
 	if credentials.OfFirstRelease() { // Its applications may hold positions in that release's epoch.
@@ -130,13 +143,23 @@ func (c *backupCommand) Run(ctx context.Context) error {
 		// A restore keeps only finished blocks, and a command is acknowledged before its block is
 		// stored. A core that is in touch has them all within stream.Promise.
 		time.Sleep(stream.Promise)
-		return store.Backup(vfs.OS{}, c.DataDir, c.To)
+		return copyFolder(c.DataDir, c.To, func() (store.Report, error) { return store.Backup(vfs.OS{}, c.DataDir, c.To) })
 	})
+}
+
+// copyFolder copies a folder's log in the given way, and then its revocations.
+func copyFolder(from, to string, copyLog func() (store.Report, error)) (store.Report, error) {
+	report, err := copyLog()
+	if err == nil {
+		err = revocation.Copy(from, to)
+	}
+	return report, err
 }
 
 type restoreCommand struct {
 	ownedDataFlags
-	From string `help:"The backup's folder. Use the same backup for every core." type:"path" required:"" placeholder:"DIR"`
+	From      string `help:"The backup's folder. Use the same backup for every core." type:"path" required:"" placeholder:"DIR"`
+	OfCluster string `help:"The id of another cluster, whose backup it is. The cores are then those that \"tidewater init\" named for this one." placeholder:"ID"`
 	// Epoch is accepted and ignored, so that scripts written for the first release still run.
 	Epoch uint64 `hidden:""`
 }
@@ -152,7 +175,19 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return interruptible(ctx, func() (store.Report, error) { return store.Restore(vfs.OS{}, c.From, c.DataDir, id) })
+	err = interruptible(ctx, func() (store.Report, error) {
+		if c.OfCluster != "" && c.OfCluster != id.Cluster { // Its revocations mean nothing here.
+			return store.RestoreOf(vfs.OS{}, c.OfCluster, c.From, c.DataDir, id)
+		}
+		return copyFolder(c.From, c.DataDir, func() (store.Report, error) { return store.Restore(vfs.OS{}, c.From, c.DataDir, id) })
+	})
+	if errors.Is(err, store.ErrIdentity) {
+		return fmt.Errorf("%w; to take over another cluster's history, give its id with --of-cluster", err)
+	}
+	if err == nil {
+		fmt.Println("next      once the cores run, send the revocations made since the backup: tidewater revoke")
+	}
+	return err
 }
 
 type vouchCommand struct {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"tidewater.example/tidewater"
@@ -62,4 +63,18 @@ func TestBackupHoldsWhatWasAcknowledgedBeforeIt(t *testing.T) {
 	command := backupCommand{dataFlag{d.nodes[1].DataDir}, backup}
 	equal(t, "the backup's error", command.Run(ctx), nil)
 	equal(t, "the index after the backup's last", must(store.Verify(vfs.OS{}, backup))(t).Last.NextIndex(), index+1)
+}
+
+func TestBackupSaysHowOldItsEndIs(t *testing.T) {
+	dir := copyOfRelease(t, "format-2")
+	data := filepath.Join(dir, "data")
+	report := succeeds(t, "", "backup", "--data-dir", data, "--to", t.TempDir())
+	contains(t, "the report", report, "ends      at 2027-01-06T14:58:08Z, ")
+	contains(t, "the report", report, "the core is stopped")
+
+	_, _, stop := serveReleased(t, dir, data)
+	defer stop()
+	if report := succeeds(t, "", "backup", "--data-dir", data, "--to", t.TempDir()); strings.Contains(report, "stopped") {
+		t.Errorf("the backup of a running core printed:\n%s", report)
+	}
 }

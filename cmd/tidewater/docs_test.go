@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bufio"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -10,6 +11,7 @@ import (
 	"testing"
 
 	"tidewater.example/tidewater/internal/devcluster"
+	"tidewater.example/tidewater/internal/loopback"
 )
 
 func needs(t *testing.T, tools ...string) {
@@ -25,7 +27,7 @@ func TestAPIDocs(t *testing.T) { runConsoleBlocks(t, "api.md") }
 func TestSnapshotDocs(t *testing.T) { runConsoleBlocks(t, "snapshots.md") }
 
 // runConsoleBlocks runs those of a page as one session of a shell.
-func runConsoleBlocks(t *testing.T, name string) {
+func runConsoleBlocks(t *testing.T, name string, devFlags ...string) {
 	needs(t, "bash", "curl", "jq", "node")
 	var script, want strings.Builder
 	page := string(must(os.ReadFile("../../docs/" + name))(t))
@@ -44,14 +46,47 @@ func runConsoleBlocks(t *testing.T, name string) {
 	}
 	shell := exec.CommandContext(testContext(t), "bash", "-e", "-o", "pipefail", "-c", script.String())
 	shell.Dir = "../.."
-	shell.Env = append(os.Environ(), "PATH="+bin+":"+os.Getenv("PATH"), "D="+startDev(t, t.TempDir(), "--cores", "3", "--receivers", "1").dir)
+	shell.Env = append(os.Environ(), "PATH="+bin+":"+os.Getenv("PATH"), "D="+startDev(t, t.TempDir(), append(devFlags, "--cores", "3", "--receivers", "1")...).dir)
 	// A client that fails over while it registers uses up two ids, and times differ in each run.
 	withoutIDs := func(s string) string {
-		return regexp.MustCompile(`"(client|epoch)":"?\d+|[-\d]{10}T[:\d]{8}\.\d{6}Z`).ReplaceAllString(s, "")
+		return regexp.MustCompile(`"(client|epoch|leaseTimeUs|lease_time_us)":"?\d+|"proof":"[-\w]+|[-\d]{10}T[:\d]{8}\.\d{6}Z`).ReplaceAllString(s, "")
 	}
 	if o := finish(t, shell, ""); o.status != 0 || withoutIDs(o.stdout) != withoutIDs(want.String()) || want.Len() == 0 {
 		t.Errorf("status %d: %s\ngot:\n%s\nwant:\n%s", o.status, o.stderr, o.stdout, want.String())
 	}
+}
+
+func TestNodeClientLeavesACutOffReceiver(t *testing.T) {
+	needs(t, "node")
+	d := startDev(t, t.TempDir(), "--cores", "1", "--receivers", "1")
+	succeeds(t, "", "submit", "--dir", d.dir, "a")
+	ports, release, err := loopback.Reserve(2, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer release()
+	cutOff, nobody := ports[0], ports[1]
+	background(t, "receiver", "--credentials", devcluster.CredentialsFile(d.dir, "receiver-1"), "--listen", cutOff, "--cores", nobody)
+	credentials := devcluster.CredentialsFile(d.dir, devcluster.Client)
+
+	// With no other node to turn to, tail waits and says why.
+	tail := program(t, "tail", "--credentials", credentials, "--node", cutOff)
+	warnings := bufio.NewScanner(must(tail.StderrPipe())(t))
+	if err := tail.Start(); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = tail.Wait() }) // the test's context has ended
+	for !strings.Contains(warnings.Text(), "lost touch with the cores") {
+		if !warnings.Scan() {
+			t.Fatal("tail never said that its receiver is cut off")
+		}
+	}
+
+	const script = `import { Tidewater } from "../../examples/node/tidewater.mjs";
+		const [credentials, ...receivers] = process.argv.slice(1);
+		for await (const { data } of new Tidewater({ credentials, cores: [], receivers }).subscribe()) { console.log(String(data)); process.exit(); }`
+	o := finish(t, exec.CommandContext(testContext(t), "node", "--input-type=module", "-e", script, credentials, cutOff, d.nodes[1].Address()), "")
+	equal(t, "what the client read", o, outcome{stdout: "a\n"})
 }
 
 func TestNodeClientFailsOver(t *testing.T) {

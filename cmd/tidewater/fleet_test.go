@@ -4,6 +4,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -13,6 +14,7 @@ import (
 
 	"tidewater.example/tidewater/internal/devcluster"
 	"tidewater.example/tidewater/internal/identity"
+	"tidewater.example/tidewater/internal/node"
 	"tidewater.example/tidewater/internal/transport"
 )
 
@@ -35,6 +37,7 @@ func sendSignal(t *testing.T, pid int, signal syscall.Signal) {
 }
 
 func TestFleetStatusFindsEveryStaleDepot(t *testing.T) {
+	t.Parallel()
 	dir := t.TempDir()
 	d := startDev(t, dir, "--cores", "3", "--receivers", "2")
 	// As against a real cluster: one core's address, and no list of receivers.
@@ -60,19 +63,116 @@ func TestFleetStatusFindsEveryStaleDepot(t *testing.T) {
 	succeeds(t, "", "submit", "--dir", dir, "c", "d", "e")
 	behindNAT := background(t, append(slices.Clip(d.nodes[4].Argv[1:]), "--listen", "127.0.0.1:0", "--advertise", "127.0.0.1:1", "--data-dir", t.TempDir())...)
 	await(true, `(?s)1 duplicate, 1 lagging.*receiver-1 +billing +1 +2 +3 +\S+ +application.*receiver-2: 2 processes run under this name`)
-	sendSignal(t, app.Process.Pid, syscall.SIGKILL)
 	sendSignal(t, d.nodes[4].PID, syscall.SIGKILL)
-	await(true, `(?s)receiver-1 +\S+ +unattended.*receiver-2 +127.0.0.1:1 +ready.*"billing" has gone`)
+	await(true, `(?s)receiver-1 +\S+ +unattended.*receiver-2 +127.0.0.1:1 +ready.*"billing" has stopped answering`)
+	app = background(t, "tail", "--dir", dir, "--node", "receiver-1", "--name", "billing")
+	await(false, `2 expected, 2 ready`)
+	sendSignal(t, app.Process.Pid, syscall.SIGKILL)
+	await(true, `(?s)receiver-1 +\S+ +unattended.*"billing" has gone`)
 	checkAlertsUseRealMetrics(t, dir, d.nodes[0], d.nodes[3])
 
 	sendSignal(t, behindNAT.Process.Pid, syscall.SIGKILL)
 	succeeds(t, "", append([]string{"expect", "depot", "--count", "1"}, remote...)...)
+	d.nodes = d.nodes[:4] // the last was killed so long ago that another process may have its id
 	d.stop(t)
 	startDev(t, dir)
 	await(true, `(?s)3 expected, 1 silent, 1 unattended, 1 ready.*depot-0001: no report`)
 	fails(t, "made the change", "", append([]string{"retire", "depot-1"}, remote...)...)
 	succeeds(t, "", append([]string{"retire", "depot-0001", "receiver-1/billing"}, remote...)...)
 	await(false, `2 expected, 2 ready`)
+}
+
+func TestTheRosterAndItsTimesOutlastAllCores(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	d := startDev(t, dir, "--cores", "3", "--receivers", "2")
+	await := func(pattern string) []string {
+		t.Helper()
+		for ctx := testContext(t); ; time.Sleep(200 * time.Millisecond) {
+			o := finish(t, program(t, "status", "--fleet", "--dir", dir), "")
+			if found := regexp.MustCompile(pattern).FindStringSubmatch(o.stdout); found != nil {
+				return found
+			} else if ctx.Err() != nil {
+				t.Fatalf("want %q in\n%s%s", pattern, o.stdout, o.stderr)
+			}
+		}
+	}
+	kill := func(pid int) {
+		for err := syscall.Kill(pid, syscall.SIGKILL); err == nil; err = syscall.Kill(pid, 0) {
+			time.Sleep(time.Millisecond)
+		}
+	}
+	app := background(t, "tail", "--dir", dir, "--node", "receiver-1", "--name", "billing")
+	await(`receiver-1 +billing +1 `)
+	kill(d.nodes[2].PID)
+	kill(d.nodes[4].PID)
+	sendSignal(t, app.Process.Pid, syscall.SIGKILL)
+	time.Sleep(time.Second)
+	succeeds(t, "", "retire", "--dir", dir, "receiver-1/billing")
+	const missing = `(?s)core-3 +\S+ +down +- +no word for (\w+).*receiver-2 +\S+ +down +- +no word for (\w+)`
+	await(`core-3 .* no word for (1[5-9]|[2-5]\d|\d+m\d+)s`) // by when it is in the log
+
+	// The file is as v0.2.0 wrote it.
+	former := filepath.Join(d.nodes[0].DataDir, "roster.json")
+	equal(t, "the error of writing", os.WriteFile(former, []byte(`{"roster":[{"receiver":"closed","generation":"2"},{"receiver":"planned","generation":"1"},`+
+		`{"receiver":"receiver-1","subscription":"audit","generation":"3"},{"receiver":"receiver-1","subscription":"billing","generation":"1"}]}`), 0o600), nil)
+	for _, core := range d.nodes[:2] {
+		kill(core.PID)
+	}
+	for _, core := range d.nodes[:2] {
+		background(t, core.Argv[1:]...)
+	}
+	for _, silence := range await(missing)[1:] {
+		if must(time.ParseDuration(silence))(t) < 10*time.Second {
+			t.Errorf("after the restart, a node is missing for only %s", silence)
+		}
+	}
+	if table := await(`(?s)^.*3 expected, 1 down, 1 silent, 1 unattended; 1 of them.*"audit" has gone.*planned: no report.*`)[0]; strings.Contains(table, "billing") {
+		t.Errorf("the retirement did not hold:\n%s", table)
+	}
+	for ctx, err := testContext(t), error(nil); err == nil; _, err = os.Stat(former) {
+		if time.Sleep(100 * time.Millisecond); ctx.Err() != nil {
+			t.Fatal("the file stays")
+		}
+	}
+}
+
+func TestStatusNamesADepotThatMissedTheUpgrade(t *testing.T) {
+	d := startDev(t, t.TempDir(), "--cores", "1", "--receivers", "2")
+	check := func() outcome {
+		return finish(t, program(t, "status", "--fleet", "--check", "--credentials", devcluster.CredentialsFile(d.dir, devcluster.Operator), "--cores", d.nodes[0].Address()), "")
+	}
+	dial := func(name string, protocol node.Protocol) error {
+		credentials := must(identity.Load(devcluster.CredentialsFile(d.dir, name)))(t)
+		conn, err := node.Dial(testContext(t), credentials, nil, d.nodes[0].Address(), protocol)
+		if err == nil {
+			defer conn.Close()
+			_, err = conn.Receive(nil)
+		}
+		return err
+	}
+	for i, protocol := range []node.Protocol{"tidewater-gossip/1", "tidewater-fleet/2"} {
+		depot := d.nodes[1+i]
+		for err := syscall.Kill(depot.PID, syscall.SIGKILL); err == nil; err = syscall.Kill(depot.PID, 0) {
+			time.Sleep(time.Millisecond)
+		}
+		succeeds(t, "", "retire", "--dir", d.dir, depot.Name) // so that the roster does not miss it
+		if err := dial(depot.Name, protocol); err == nil || !strings.Contains(err.Error(), "older version") {
+			t.Errorf("a dial for %s: %v", protocol, err)
+		}
+	}
+	if err := dial(devcluster.Client, "tidewater-gossip/1"); err == nil {
+		t.Error("a client was let in")
+	}
+	if o := check(); o.status == 0 || !strings.Contains(o.stdout, "get no commands: upgrade receiver-1, receiver-2\n") {
+		t.Errorf("got status %d and\n%s", o.status, o.stdout)
+	}
+	background(t, d.nodes[1].Argv[1:]...)
+	for ctx := testContext(t); !strings.Contains(check().stdout, "upgrade receiver-2\n"); time.Sleep(100 * time.Millisecond) {
+		if ctx.Err() != nil {
+			t.Fatal("an upgraded depot is still listed")
+		}
+	}
 }
 
 // checkAlertsUseRealMetrics fails if a rule names a metric that none of the nodes serves.

@@ -172,6 +172,25 @@ func (s *site) blackout(meanwhile func(devcluster.Node) error) {
 	}
 }
 
+// bringBack waits until a core that started after a vouched majority has their index 3. If it alone
+// had stored a block, it must stop and say so, and then gets an empty folder as the guide says.
+func (s *site) bringBack(core int) {
+	for s.ctx.Err() == nil {
+		if err := s.Processes[core].Exited(); err != nil {
+			contains(s.t, "why the core stopped", err.Error(), "empty its data folder")
+			s.t.Log(err)
+			equal(s.t, "the error of emptying its folder", os.RemoveAll(s.Nodes[core].DataDir), nil)
+			s.launch(s.t, core)
+			return
+		}
+		brief, cancel := context.WithTimeout(s.ctx, time.Second)
+		_, err := first(brief, s.t, s.credentials(), s.Nodes[core].Address(), tidewater.From(3))
+		if cancel(); err == nil {
+			return
+		}
+	}
+}
+
 func TestCopiesOfAllDisksThatArePutBackAreAnotherHistory(t *testing.T) {
 	for _, vouched := range []bool{false, true} {
 		t.Run(fmt.Sprint("vouched=", vouched), func(t *testing.T) {
@@ -189,6 +208,9 @@ func TestCopiesOfAllDisksThatArePutBackAreAnotherHistory(t *testing.T) {
 			})
 			s.submit("new 3", "new 4", "new 5")
 			s.positionAfter(3, "new 3")
+			if vouched {
+				s.bringBack(2)
+			}
 			s.expectUndone(undone, s.Nodes)
 			s.expectNext(kept, "new 3")
 			if index, err := client.Submit(s.ctx, []byte("old 4")); !errors.Is(err, tidewater.ErrForgotten) {

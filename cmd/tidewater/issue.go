@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"slices"
 	"time"
 
 	"tidewater.example/tidewater/internal/admin"
@@ -14,12 +16,13 @@ const maxIssuedAtOnce = 100_000
 
 type issueCommand struct {
 	authorityFlag
-	Role  identity.Role `arg:"" help:"One of: ${enum}." enum:"receiver,client,operator,monitor,core"`
-	Names []string      `arg:"" name:"name" help:"The holders' names."`
-	Count int           `help:"Issue so many, numbered: depot with 2500 gives depot-0001 to depot-2500." placeholder:"N"`
-	Valid time.Duration `help:"How long the credentials last." default:"365d"`
-	Host  []string      `help:"A further host name or IP address for a node's certificate, for curl and browsers."`
-	Renew bool          `help:"Replace credentials that the folder holds, and keep their host names. The old ones stay valid until they end or are revoked."`
+	Role    identity.Role `arg:"" help:"One of: ${enum}." enum:"receiver,client,operator,monitor,core"`
+	Names   []string      `arg:"" name:"name" help:"The holders' names."`
+	Count   int           `help:"Issue so many, numbered: depot with 2500 gives depot-0001 to depot-2500. Revoked names are left out." placeholder:"N"`
+	Valid   time.Duration `help:"How long the credentials last." default:"365d"`
+	Host    []string      `help:"A further host name or IP address for a node's certificate, for curl and browsers."`
+	Publish *bool         `help:"Whether a client may publish snapshots. A new one may; a renewal keeps what it had." negatable:""`
+	Renew   bool          `help:"Replace credentials that the folder holds, and keep their host names. The old ones stay valid until they end or are revoked."`
 }
 
 func (c *issueCommand) Run(context.Context) error {
@@ -37,11 +40,25 @@ func (c *issueCommand) Run(context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := folder.Issue(identity.Request{Role: c.Role, Hosts: c.Host, Validity: c.Valid}, names, c.Renew); err != nil {
+	revoked, err := folder.Revoked(names)
+	if err != nil {
+		return err
+	}
+	if c.Count > 0 { // Only an operator who spells a name out lets its holder back in.
+		names = slices.DeleteFunc(names, func(name string) bool {
+			if revoked[name] {
+				fmt.Fprintf(os.Stderr, "%s is revoked, and was left out; to let it back in, run: tidewater issue --renew %s %s\n", name, c.Role, name)
+			}
+			return revoked[name]
+		})
+	}
+	if err := folder.Issue(identity.Request{Role: c.Role, Hosts: c.Host, Publish: c.Publish, Validity: c.Valid}, names, c.Renew); err != nil {
 		return err
 	}
 	for _, name := range names {
-		fmt.Println(folder.CredentialsFile(name))
+		if fmt.Println(folder.CredentialsFile(name)); revoked[name] {
+			fmt.Fprintf(os.Stderr, "%s was revoked, and its new file works\n", name)
+		}
 	}
 	return nil
 }

@@ -27,7 +27,7 @@ import (
 	"tidewater.example/tidewater/internal/transport"
 )
 
-// caller is an operator of a running cluster, who calls its first core.
+// caller is an operator of a running cluster, who calls one node.
 type caller struct {
 	credentials *identity.Credentials
 	devcluster.Node
@@ -35,7 +35,7 @@ type caller struct {
 
 // connection returns a client that has one HTTP/2 connection, as a gRPC channel has.
 func (c caller) connection(t *testing.T) *http.Client {
-	client := transport.HTTPClient(c.credentials, nil, identity.Core)
+	client := transport.HTTPClient(c.credentials, nil, c.Role)
 	conn := must(client.Transport.(*http.Transport).NewClientConn(testContext(t), "https", c.Address()))(t)
 	t.Cleanup(func() { _ = conn.Close() })
 	return &http.Client{Transport: conn}
@@ -60,27 +60,30 @@ func contains(t *testing.T, what, got, want string) {
 
 func TestRequestsAtAndOverTheLimits(t *testing.T) {
 	dir := t.TempDir()
-	dev := startDev(t, dir, "--cores", "1", "--receivers", "0")
+	dev := startDev(t, dir, "--cores", "1", "--receivers", "1", "--serve-leases")
 	c := caller{must(identity.Load(devcluster.CredentialsFile(dir, devcluster.Operator)))(t), dev.nodes[0]}
-	t.Run("every call refuses an unknown field", c.misspell)
+	t.Run("every call refuses an unknown field", func(t *testing.T) { c.misspell(t, caller{c.credentials, dev.nodes[1]}) })
 	t.Run("an oversized command is an invalid argument", c.oversize)
 	t.Run("many large commands on one connection", c.sendManyLarge)
 	t.Run("a stream too many is refused", c.openManyStreams)
 }
 
-func (c caller) misspell(t *testing.T) {
+func (c caller) misspell(t *testing.T, leases caller) {
 	const body = `{"misspelled": 1}`
 	client, calls := c.connection(t), 0
 	protoregistry.GlobalFiles.RangeFilesByPackage("tidewater.v1", func(file protoreflect.FileDescriptor) bool {
 		for i := range file.Services().Len() {
-			service := file.Services().Get(i)
+			service, client, api := file.Services().Get(i), client, c.API
+			if service.FullName() == tidewaterv1connect.LeaseServiceName {
+				client, api = leases.connection(t), leases.API
+			}
 			for j := range service.Methods().Len() {
 				method, contentType, request := service.Methods().Get(j), "application/json", body
 				if method.IsStreamingClient() || method.IsStreamingServer() {
 					contentType, request = "application/connect+json", fmt.Sprintf("\x00\x00\x00\x00%c%s", len(body), body)
 				}
 				for _, charset := range []string{"", "; charset=utf-8"} {
-					got := post(t, client, fmt.Sprint(c.API, "/", service.FullName(), "/", method.Name()), contentType+charset, strings.NewReader(request))
+					got := post(t, client, fmt.Sprint(api, "/", service.FullName(), "/", method.Name()), contentType+charset, strings.NewReader(request))
 					contains(t, string(method.Name()), got, `"invalid_argument"`)
 					contains(t, string(method.Name()), got, `unknown field \"misspelled\"`)
 				}

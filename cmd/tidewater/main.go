@@ -39,16 +39,19 @@ type commandLine struct {
 	Receiver receiverCommand `cmd:"" help:"Run a receiver daemon."`
 
 	// Operate it.
-	Status statusCommand `cmd:"" help:"Show the cluster's state, what is wrong and what to do."`
-	Page   pageCommand   `cmd:"" help:"Show the live page of the fleet, or of a node, in a browser on this machine."`
-	Expect expectCommand `cmd:"" help:"Have the fleet's view miss receivers that have never run."`
-	Retire retireCommand `cmd:"" help:"Stop missing receivers, or subscriptions, that have gone for good."`
-	Trim   trimCommand   `cmd:"" help:"Delete old commands from every core's log."`
-	Revoke revokeCommand `cmd:"" help:"Revoke credentials across the fleet."`
+	Status    statusCommand    `cmd:"" help:"Show the cluster's state, what is wrong and what to do."`
+	Page      pageCommand      `cmd:"" help:"Show the live page of the fleet, or of a node, in a browser on this machine."`
+	Expect    expectCommand    `cmd:"" help:"Have the fleet's view miss receivers that have never run."`
+	Retire    retireCommand    `cmd:"" help:"Stop missing receivers, or subscriptions, that have gone for good."`
+	Cores     coresCommand     `cmd:"" help:"List, add, remove or move the cores of a running cluster."`
+	Trim      trimCommand      `cmd:"" help:"Delete old commands from every core's log."`
+	Snapshots snapshotsCommand `cmd:"" help:"List, withdraw, retire or name the applications' snapshots."`
+	Revoke    revokeCommand    `cmd:"" help:"Revoke credentials across the fleet."`
 
 	// Repair it.
 	Verify  verifyCommand  `cmd:"" help:"Check every block in a backup, or in the data folder of a stopped core."`
 	Backup  backupCommand  `cmd:"" help:"Copy a core's log, also while it runs, and check the copy."`
+	Export  exportCommand  `cmd:"" help:"Print the commands in a backup, or in the data folder of a stopped core, as \"tail --json\" does."`
 	Restore restoreCommand `cmd:"" help:"Make a core's log from a backup, for a new epoch."`
 	Vouch   vouchCommand   `cmd:"" help:"Declare a stopped core's disk intact, so that it votes without recovery."`
 

@@ -5,9 +5,11 @@ import (
 	"log/slog"
 	"os"
 
+	"tidewater.example/tidewater"
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/node"
 	"tidewater.example/tidewater/internal/receiver"
+	"tidewater.example/tidewater/internal/relay"
 )
 
 // nodeFlags are what any node needs.
@@ -16,6 +18,7 @@ type nodeFlags struct {
 	Cores        addresses  `help:"The cores' addresses. A core needs all, in the order given to \"tidewater init\"; a receiver needs any." required:"" placeholder:"HOST:PORT,..." env:"TIDEWATER_CORES"`
 	Listen       string     `help:"Where to listen. Default: all interfaces, on a core's port in --cores or a receiver's 7400." placeholder:"HOST:PORT" env:"TIDEWATER_LISTEN"`
 	Advertise    string     `help:"Where others reach the node. Default: a core's address in --cores, or a receiver's own address on its route to them." placeholder:"HOST:PORT" env:"TIDEWATER_ADVERTISE"`
+	Zone         string     `help:"A name for the place where the node is, such as its region. The same name on all nodes there. Default: none." placeholder:"NAME" env:"TIDEWATER_ZONE"`
 	HealthListen string     `help:"Also answer /healthz and /readyz here, in plain HTTP and to anyone. Default: nowhere." placeholder:"HOST:PORT" env:"TIDEWATER_HEALTH_LISTEN"`
 	LogLevel     slog.Level `help:"debug, info, warn or error." default:"info" env:"TIDEWATER_LOG_LEVEL"`
 	LogFormat    string     `help:"text or json." enum:"text,json" default:"text" env:"TIDEWATER_LOG_FORMAT"`
@@ -28,12 +31,14 @@ func (f nodeFlags) config(dataDir string) (node.Config, error) {
 		handler = slog.NewJSONHandler(os.Stderr, options)
 	}
 	credentials, err := identity.Load(f.Credentials)
-	return node.Config{Credentials: credentials, Listen: f.Listen, Advertise: f.Advertise, DataDir: dataDir, Logger: slog.New(handler)}, err
+	return node.Config{Credentials: credentials, Listen: f.Listen, Advertise: f.Advertise, Zone: f.Zone, DataDir: dataDir, Logger: slog.New(handler)}, err
 }
 
 type receiverCommand struct {
 	nodeFlags
-	DataDir string `help:"A folder in which to keep revocations across restarts. A receiver needs none." type:"path" placeholder:"DIR" env:"TIDEWATER_DATA_DIR"`
+	DataDir  string `help:"A folder in which to keep revocations across restarts, and recent history for other receivers. A receiver needs none." type:"path" placeholder:"DIR" env:"TIDEWATER_DATA_DIR"`
+	SpoolMiB uint32 `name:"spool-mib" help:"How much of the data folder that history may take. With 0, none is kept." default:"1024" placeholder:"MIB" env:"TIDEWATER_SPOOL_MIB"`
+	leaseFlags
 }
 
 func (c *receiverCommand) Run(ctx context.Context) error {
@@ -49,11 +54,19 @@ func (c *receiverCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer probes.close()
-	server, err := receiver.Start(ctx, receiver.Config{Node: config, Seeds: c.Cores})
+	full := receiver.Config{Node: config, Seeds: c.Cores, Spool: relay.SpoolConfig{Dir: c.DataDir, Bytes: int64(c.SpoolMiB) << 20}}
+	leases, err := c.leaseServer(&full)
+	if err != nil {
+		return err
+	}
+	server, err := tidewater.StartReceiver(ctx, tidewater.ReceiverConfig{Credentials: c.Credentials}, func(to *receiver.Config) { *to = full })
 	if err != nil {
 		return err
 	}
 	probes.follow(server.Status)
+	if leases != nil {
+		leases.Run(ctx, server)
+	}
 	<-ctx.Done()
 	return server.Close()
 }

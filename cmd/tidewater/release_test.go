@@ -2,28 +2,27 @@ package main
 
 import (
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	"tidewater.example/tidewater"
-	"tidewater.example/tidewater/internal/core"
 	"tidewater.example/tidewater/internal/devcluster"
 	"tidewater.example/tidewater/internal/identity"
-	"tidewater.example/tidewater/internal/loopback"
-	"tidewater.example/tidewater/internal/node"
 	"tidewater.example/tidewater/internal/transport"
 )
 
-// releasedFolder returns a copy of what the first release wrote. testdata/README.md says what it holds.
-func releasedFolder(t *testing.T) string {
+// releasedFolder returns a copy of what the first release wrote.
+func releasedFolder(t *testing.T) string { return copyOfRelease(t, "format-1") }
+
+// copyOfRelease returns a copy of a folder that testdata/README.md describes.
+func copyOfRelease(t *testing.T, name string) string {
 	dir := t.TempDir()
-	if err := os.CopyFS(dir, os.DirFS("testdata/format-1")); err != nil {
+	if err := os.CopyFS(dir, os.DirFS(filepath.Join("testdata", name))); err != nil {
 		t.Fatal(err)
 	}
-	for _, secret := range []string{"authority.pem", "credentials/core-1.pem"} { // git keeps no modes
+	for _, secret := range []string{"authority.pem", "credentials/core-1.pem", "credentials/operator.pem"} { // git keeps no modes
 		equal(t, "the chmod", os.Chmod(filepath.Join(dir, secret), 0o600), nil)
 	}
 	return dir
@@ -36,18 +35,9 @@ func TestReleasedDataOpensWhole(t *testing.T) {
 		t.Errorf("verify printed:\n%s", report)
 	}
 
-	cores, release, err := loopback.Reserve(1, 0)
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer release()
-	// Every run of this test is the same core, so it must keep its mark apart.
-	ctx, credentials := testContext(t), must(identity.Load(devcluster.CredentialsFile(dir, "core-1")))(t)
-	server := must(core.Start(ctx, core.Config{Node: node.Config{Credentials: credentials}, Cores: cores, DataDir: data, MarkDir: t.TempDir()}))(t)
-	defer func() { equal(t, "the core's end", server.Close(), nil) }()
-	as := func(holder string, args ...string) []string {
-		return append(args, "--credentials", devcluster.CredentialsFile(dir, holder), "--cores", cores[0])
-	}
+	ctx := testContext(t)
+	cores, as, stop := serveReleased(t, dir, data)
+	defer stop()
 
 	// The cores remember the client, also from before the checkpoint. But that release kept no
 	// digests, so nobody can tell whether a trimmed command had the bytes that are sent now.
@@ -66,11 +56,7 @@ func TestReleasedDataOpensWhole(t *testing.T) {
 
 	succeeds(t, "", "issue", "--authority", dir, "client", "new")
 	equal(t, "the next index", succeeds(t, "", as("new", "submit", "command 13")...), "13\n")
-	var want strings.Builder
-	for index := 7; index <= 13; index++ {
-		fmt.Fprintln(&want, "command", index)
-	}
-	equal(t, "the log", succeeds(t, "", as("operator", "tail", "--from", "7", "--count", "7")...), want.String())
+	equal(t, "the log", succeeds(t, "", as("operator", "tail", "--from", "7", "--count", "7")...), commandLines(7, 13))
 	lines := strings.Split(succeeds(t, "", as("operator", "tail", "--from", "12", "--count", "2", "--json")...), "\n")
 	if strings.Contains(lines[0], `"time"`) || !strings.Contains(lines[1], `"time"`) {
 		t.Errorf("only the new command should have a time: %q", lines)

@@ -38,9 +38,9 @@ func (f clusterFlags) changeRoster(ctx context.Context, change *v1.ChangeRosterR
 	if len(cluster.cores) == 0 {
 		return errors.New("give --cores")
 	}
-	// One core is enough, since they share the roster.
+	// One answer is enough for the roster. The others are asked for the subscriptions on them.
 	if printOutcomes(client.ChangeRoster(ctx, cluster.cores, change), "expects %d receivers") == len(cluster.cores) {
-		return fmt.Errorf("none of %d cores made the change", len(cluster.cores))
+		return fmt.Errorf("none of %d cores made the change, which takes a majority of them", len(cluster.cores))
 	}
 	return nil
 }

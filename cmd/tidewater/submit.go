@@ -2,12 +2,10 @@ package main
 
 import (
 	"bufio"
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"iter"
 	"os"
 	"strconv"
@@ -25,6 +23,7 @@ const maxReportedFailures = 3
 type submitCommand struct {
 	clusterFlags
 	Timeout  time.Duration `help:"Give up after this long without any answer; 0 never does." default:"1m"`
+	JSON     bool          `help:"Standard input is what \"tail --json\" printed: submit each line's data."`
 	Commands []string      `arg:"" optional:"" sep:"none" help:"The commands. Default: each line of standard input."`
 }
 
@@ -50,6 +49,9 @@ func (c *submitCommand) Run(ctx context.Context) error {
 	if len(cluster.cores) == 0 {
 		return errors.New("give --cores")
 	}
+	if c.JSON && len(c.Commands) > 0 {
+		return errors.New("--json reads standard input, and takes no commands as arguments")
+	}
 	client, err := submit.Start(submit.Config{Credentials: cluster.credentials, Cores: cluster.cores})
 	if err != nil {
 		return err
@@ -58,6 +60,8 @@ func (c *submitCommand) Run(ctx context.Context) error {
 	commands := lines(os.Stdin)
 	if len(c.Commands) > 0 {
 		commands = arguments(c.Commands)
+	} else if c.JSON {
+		commands = dataOfLines(os.Stdin)
 	}
 	// Ending input stops the sending. Ending ctx ends the client as well, and so
 	// gives every command its result.
@@ -144,26 +148,6 @@ func arguments(list []string) iter.Seq2[[]byte, error] {
 			if !yield([]byte(argument), nil) {
 				return
 			}
-		}
-	}
-}
-
-// lines yields each line without its LF or CRLF, and the first without a UTF-8
-// byte order mark. A line is valid only until the next.
-func lines(r io.Reader) iter.Seq2[[]byte, error] {
-	const mark = "\ufeff"
-	return func(yield func([]byte, error) bool) {
-		scanner := bufio.NewScanner(r)
-		scanner.Buffer(make([]byte, 256<<10), len(mark)+tidewater.MaxCommandBytes+len("\r\n"))
-		for prefix := []byte(mark); scanner.Scan(); prefix = nil {
-			if !yield(bytes.TrimPrefix(scanner.Bytes(), prefix), nil) {
-				return
-			}
-		}
-		if err := scanner.Err(); errors.Is(err, bufio.ErrTooLong) {
-			yield(nil, fmt.Errorf("%w: %w, and this one is larger", tidewater.ErrRefused, tidewater.ErrTooLarge))
-		} else if err != nil {
-			yield(nil, err)
 		}
 	}
 }

@@ -27,9 +27,11 @@ type tailCommand struct {
 	snapshotFlags
 	Node  []string `help:"The receiver to read from: its name in --dir, or its host:port. Further ones take over if it fails. Default: the receivers in --dir, or else the cores." placeholder:"NAME"`
 	From  uint64   `help:"The first index to print." default:"1"`
+	Epoch uint64   `help:"The epoch of the command before --from, as --json printed it. With it, tail fails rather than go on in another history." placeholder:"N"`
+	Proof string   `help:"The proof of that command. It needs --epoch."`
 	Count *uint64  `help:"Exit after this many commands." placeholder:"N"`
 	Name  string   `help:"Name the subscription in status and metrics. What has been printed counts as applied, and the receiver misses the name once tail has ended." placeholder:"NAME"`
-	JSON  bool     `help:"Print index, epoch, client, seq, time and data (base64) as one JSON object a line."`
+	JSON  bool     `help:"Print index, epoch, client, seq, time, lease_time_us, data (base64) and proof as one JSON object a line."`
 }
 
 // errEnough ends a tail that is to write a snapshot and print no command.
@@ -40,6 +42,9 @@ func stderrLogger() *slog.Logger { return slog.New(slog.NewTextHandler(os.Stderr
 func (c *tailCommand) Run(ctx context.Context) error {
 	if c.From == 0 {
 		return errors.New("--from 0: indexes start at 1")
+	}
+	if c.Proof != "" && c.Epoch == 0 {
+		return errors.New("--proof needs the --epoch that came with it")
 	}
 	subscriber, err := c.subscriber()
 	if err != nil {
@@ -67,14 +72,14 @@ func (c *tailCommand) Run(ctx context.Context) error {
 	source = c.apply(source, func(s tidewater.Snapshot, file string) error {
 		fmt.Fprintf(os.Stderr, "tidewater: wrote the snapshot at index %d to %s\n", s.Index, file)
 		if c.JSON {
-			fmt.Fprintf(out, `{"snapshot":{"index":%d,"epoch":%d,"size":%d,"sha256":"%x"}}`+"\n", s.Index, s.Epoch, s.Size, s.Hash)
+			fmt.Fprintf(out, `{"snapshot":{"index":%d,"epoch":%d,"size":%d,"sha256":"%x","proof":%q}}`+"\n", s.Index, s.Epoch, s.Size, s.Hash, s.Proof)
 		}
 		if err := out.Flush(); err != nil || left > 0 {
 			return err
 		}
 		return errEnough
 	})
-	for update, err := range source.SubscribeUpdates(ctx, tidewater.From(c.From)) {
+	for update, err := range source.SubscribeUpdates(ctx, tidewater.Position{Index: c.From, Epoch: c.Epoch, Proof: c.Proof}) {
 		if errors.Is(err, errEnough) {
 			return nil
 		}
@@ -137,30 +142,46 @@ func (j *jsonLines) append(b []byte, c tidewater.Command) []byte {
 		j.time, j.field = c.Time, append(c.Time.AppendFormat([]byte(`,"time":"`), subscribe.TimeLayout), '"')
 	}
 	b = append(b, j.field...)
+	if !c.LeaseTime.IsZero() {
+		b = strconv.AppendInt(append(b, `,"lease_time_us":`...), c.LeaseTime.UnixMicro(), 10)
+	}
 	b = base64.StdEncoding.AppendEncode(append(b, `,"data":"`...), c.Data)
+	if c.Proof != "" {
+		b = append(append(b, `","proof":"`...), c.Proof...)
+	}
 	return append(b, `"}`...)
 }
 
-// appendPlain gives a pipe the command's own bytes, so that what submit read,
-// tail prints. Only a line feed, which would forge a command, is written as \n.
+// appendPlain gives a pipe the command's own bytes, so that what submit read, tail
+// prints. Only a line feed, which would forge a command, calls for escapes.
 func appendPlain(b []byte, c tidewater.Command) []byte {
-	for data := c.Data; ; b = append(b, `\n`...) {
-		line, rest, more := bytes.Cut(data, []byte{'\n'})
-		if b, data = append(b, line...), rest; !more {
-			return b
-		}
+	if bytes.IndexByte(c.Data, '\n') < 0 && !bytes.HasPrefix(c.Data, []byte(escaped)) {
+		return append(b, c.Data...)
 	}
+	return appendEscaped(b, c.Data, func(r rune) bool { return r == '\n' })
 }
 
-// appendForTerminal escapes all that a terminal would obey rather than show.
+// appendForTerminal escapes all that a terminal would obey or hide rather than show.
 func appendForTerminal(b []byte, c tidewater.Command) []byte {
-	for data := c.Data; len(data) > 0; {
+	unseen := func(r rune) bool { return r != '\t' && !unicode.IsPrint(r) || r == utf8.RuneError }
+	if !bytes.ContainsFunc(c.Data, unseen) {
+		return appendPlain(b, c)
+	}
+	return appendEscaped(b, c.Data, unseen)
+}
+
+// escaped starts a line that has escapes, as in the output of sha256sum. So no two commands
+// share a line, and yet the backslashes of most, such as those in JSON, stay as they are.
+const escaped = `\`
+
+func appendEscaped(b, data []byte, special func(rune) bool) []byte {
+	for b = append(b, escaped...); len(data) > 0; {
 		r, size := utf8.DecodeRune(data)
-		if r == '\t' || (unicode.IsGraphic(r) && (r != utf8.RuneError || size > 1)) {
-			b = append(b, data[:size]...)
-		} else {
+		if r == '\\' || special(r) {
 			quoted := strconv.QuoteToASCII(string(data[:size]))
 			b = append(b, quoted[1:len(quoted)-1]...)
+		} else {
+			b = append(b, data[:size]...)
 		}
 		data = data[size:]
 	}

@@ -2,7 +2,12 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"os"
+	"strings"
+
+	"connectrpc.com/connect"
 
 	"tidewater.example/tidewater/internal/admin"
 )
@@ -11,6 +16,7 @@ type trimCommand struct {
 	clusterFlags
 	Before       uint64 `help:"Commands below this index go, for good. No reader can ask for them afterwards." required:"" placeholder:"INDEX"`
 	PastSnapshot bool   `help:"Delete even commands after the newest snapshot. New depots then cannot start until there is a newer one."`
+	Yes          bool   `help:"On a terminal, do not ask before a trim that leaves new depots unable to start."`
 }
 
 func (c *trimCommand) Run(ctx context.Context) error {
@@ -18,13 +24,54 @@ func (c *trimCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if want := client.Credentials.Cores(); len(cluster.cores) != want {
-		return fmt.Errorf("give the addresses of all %d cores with --cores, not of %d", want, len(cluster.cores))
+	if len(cluster.cores) == 0 {
+		return errors.New("give --cores")
 	}
-	if failed := printOutcomes(client.Trim(ctx, cluster.cores, c.Before, c.PastSnapshot), "the oldest index is %d"); failed > 0 {
-		return fmt.Errorf("%d of %d cores did not trim; it is safe to run this again", failed, len(cluster.cores))
+	targets, err := cluster.targets(nil)
+	if err != nil {
+		return err
+	}
+	if err := c.confirm(ctx, client.Survey(ctx, targets, true)); err != nil {
+		return err
+	}
+	// One core's word is enough, since the trim is in the log.
+	outcomes := client.Trim(ctx, cluster.cores, c.Before, c.PastSnapshot)
+	if err := refusalIn(outcomes); err != nil {
+		return err
+	}
+	switch failed := printOutcomes(outcomes, "the oldest index is %d"); {
+	case failed == len(cluster.cores):
+		return errors.New("no core confirmed the trim; it is safe to run this again")
+	case failed > 0:
+		fmt.Println("the trim is decided, and each of the other cores makes it when it has caught up")
 	}
 	return nil
+}
+
+// confirm says whom the trim strands, and on a terminal asks whether to go on.
+func (c *trimCommand) confirm(ctx context.Context, report admin.Report) error {
+	whom := report.Stranded(c.Before, c.PastSnapshot)
+	if len(whom) == 0 {
+		return nil
+	}
+	fmt.Fprintf(os.Stderr, "tidewater: without the commands before index %d, these cannot start or go on:\n  %s\n", c.Before, strings.Join(whom, "\n  "))
+	if c.Yes || !onTerminal() || typesYes(ctx) {
+		return nil
+	}
+	return errors.New("nothing was trimmed")
+}
+
+// refusalIn returns the cores' reason if none has trimmed, and asking again would change nothing.
+func refusalIn(outcomes []admin.Outcome) (refusal error) {
+	for _, o := range outcomes {
+		switch {
+		case o.Err == nil:
+			return nil
+		case o.Code == connect.CodeFailedPrecondition, o.Code == connect.CodeOutOfRange, o.Code == connect.CodePermissionDenied:
+			refusal = errors.New(admin.Plain(o.Err.Error()))
+		}
+	}
+	return refusal
 }
 
 // printOutcomes prints a line for each, with format for its value, and counts the failures.

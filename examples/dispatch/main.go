@@ -51,7 +51,7 @@ func run() error {
 		return err
 	}
 	defer func() { _ = receiver.Close() }()
-	config := replica.Config{Source: receiver.Named("dispatch"), PublishEvery: *publish}
+	config := replica.Config{Source: receiver.Named("dispatch"), Application: "dispatch", PublishEvery: *publish}
 	if *planner != "" {
 		if config.Client, err = tidewater.Dial(ctx, *planner, cores); err != nil {
 			return err

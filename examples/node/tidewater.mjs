@@ -38,13 +38,17 @@ export class Tidewater {
     }));
   }
 
-  // Yields {index, epoch, data} for each command from an index on, without end.
-  async *subscribe(fromIndex = 1n, epoch = "0") {
+  // Yields {index, epoch, proof, data} for each command from an index on, without end. To resume,
+  // store the first three with the command's effects, and give index + 1n, epoch and proof.
+  async *subscribe(fromIndex = 1n, epoch = "0", proof = "") {
     for (let next = BigInt(fromIndex); ; ) {
-      const page = await this.#call(this.receivers, "SubscribeService/Read", { fromIndex: `${next}`, epoch });
+      const page = await this.#call(this.receivers, "SubscribeService/Read", { fromIndex: `${next}`, epoch, proof });
+      // The receiver is cut off or stalled, so the stream may not be idle. If all are, this waits for the first to recover.
+      if (page.stale) this.receivers.push(this.receivers.shift());
       for (const command of page.commands ?? []) {
         epoch = page.epoch;
-        yield { index: next++, epoch, data: Buffer.from(command.data ?? "", "base64") };
+        proof = command.proof ?? page.proof;
+        yield { index: next++, epoch, proof, data: Buffer.from(command.data ?? "", "base64") };
       }
     }
   }

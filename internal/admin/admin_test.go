@@ -74,7 +74,7 @@ func TestSurveyFindsTheCoresAndSaysWhatIsWrong(t *testing.T) {
 	}
 	cores[4].Close() // and cores[3] hangs
 
-	client := Client{cluster.Credentials(identity.Monitor, "watcher")}
+	client := Client{Credentials: cluster.Credentials(identity.Monitor, "watcher")}
 	r := client.Survey(t.Context(), []Target{{Role: identity.Core, Address: cores[0].Address()}}, false)
 	wantText(t, table(t, r), "leader core-2, last index 102, 3 of 5 cores voting",
 		"one more failure stops commits", "core-4: no answer in time", "core-5: nothing listens")
@@ -117,7 +117,7 @@ func TestFolderIssuesRenewsAndRevokes(t *testing.T) {
 	check(t, err)
 	core := bind(t, load("east-1"))
 	core.Serve()
-	if o := (Client{load(FirstOperator)}).Revoke(t.Context(), []string{core.Address()}, revocations)[0]; o.Err != nil || o.Value != 1 {
+	if o := (Client{Credentials: load(FirstOperator)}).Revoke(t.Context(), []string{core.Address()}, revocations)[0]; o.Err != nil || o.Value != 1 {
 		t.Fatalf("the core answered %+v", o)
 	}
 	check(t, folder.Issue(identity.Request{Role: identity.Receiver}, []string{"newcomer"}, false))
@@ -138,7 +138,7 @@ func TestTrimReportsEachCore(t *testing.T) {
 		core.Serve()
 		addresses = append(addresses, core.Address())
 	}
-	outcomes := Client{cluster.Credentials(identity.Operator, "admin")}.Trim(t.Context(), addresses, 50, false)
+	outcomes := Client{Credentials: cluster.Credentials(identity.Operator, "admin")}.Trim(t.Context(), addresses, 50, false)
 	if outcomes[0].Err != nil || outcomes[0].Value != 49 {
 		t.Errorf("the first core answered %+v", outcomes[0])
 	}

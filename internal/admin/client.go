@@ -25,6 +25,8 @@ const (
 // Client calls nodes. Each call has its own connection, so there is nothing to close.
 type Client struct {
 	Credentials *identity.Credentials
+	// Network is the real one if nil.
+	Network transport.Network
 }
 
 // Outcome is one node's answer to an admin call.
@@ -32,6 +34,8 @@ type Outcome struct {
 	Address string
 	Value   uint64
 	Err     error
+	// Code is that of Err on the network.
+	Code connect.Code
 }
 
 // Trim asks each core to trim its log. Value is the oldest index that it keeps.
@@ -83,7 +87,7 @@ func callEach[Service any](ctx context.Context, c Client, cores []string,
 	for i, address := range cores {
 		calls.Go(func() {
 			value, err := call(ctx, newService(client, "https://"+address, connect.WithReadMaxBytes(maxAnswerBytes)))
-			outcomes[i] = Outcome{address, value, cause(err)}
+			outcomes[i] = Outcome{address, value, cause(err), connect.CodeOf(err)}
 		})
 	}
 	calls.Wait()
@@ -91,7 +95,7 @@ func callEach[Service any](ctx context.Context, c Client, cores []string,
 }
 
 func (c Client) httpClient(servers ...identity.Role) *http.Client {
-	return transport.HTTPClient(c.Credentials, nil, servers...)
+	return transport.HTTPClient(c.Credentials, c.Network, servers...)
 }
 
 var errNoAnswer = errors.New("no answer in time")

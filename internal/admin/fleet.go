@@ -18,6 +18,8 @@ type Fleet struct {
 	Expected int `json:"expected"`
 	// States counts them by state.
 	States map[health.State]int `json:"states"`
+	// NeverHeard counts those that are expected, and of which no report is on record.
+	NeverHeard int `json:"never_heard"`
 	// History has one sample for each SampleSeconds, the newest first.
 	History       []LagSample `json:"history"`
 	SampleSeconds float64     `json:"sample_seconds"`
@@ -28,6 +30,10 @@ type LagSample struct {
 	WorstLagSeconds float32 `json:"worst_lag_seconds"`
 	Worst           string  `json:"worst,omitempty"`
 	Late            uint32  `json:"late"`
+	// Reporting is how many receivers the sample covers. Unheard more had run before: they
+	// were silent, or reported to a core whose samples are lost.
+	Reporting uint32 `json:"reporting"`
+	Unheard   uint32 `json:"unheard"`
 }
 
 // Reported is what the cores have heard under one receiver's name.
@@ -38,6 +44,8 @@ type Reported struct {
 	Processes []Process `json:"processes"`
 	// RecentLagSeconds has the lag in the last few samples, the newest first, if any was late.
 	RecentLagSeconds []float32 `json:"recent_lag_seconds,omitempty"`
+	// LastFedBy has by lane the parents in the last report, if no process runs.
+	LastFedBy map[uint32]string `json:"last_fed_by,omitempty"`
 }
 
 // Process is one that runs under a receiver's name.
@@ -52,6 +60,9 @@ func (f Fleet) String() string {
 	text := fmt.Sprintf("receivers: %d expected", f.Expected)
 	for _, state := range slices.SortedFunc(maps.Keys(f.States), health.Compare) {
 		text += fmt.Sprintf(", %d %s", f.States[state], state)
+	}
+	if f.NeverHeard > 0 {
+		text += fmt.Sprintf("; %d of them have never reported", f.NeverHeard)
 	}
 	return text
 }
@@ -70,6 +81,9 @@ func (r *Report) addFleet(answers []answer) {
 	picture := fleet.Merge(views)
 	r.Nodes = slices.DeleteFunc(r.Nodes, func(n Node) bool { return n.State == health.Down && picture.Retired[identity.FoldName(n.Name)] })
 	for i, n := range r.Nodes {
+		if age, missing := picture.MissingCores[identity.FoldName(n.Name)]; missing && n.State == health.Down {
+			r.Nodes[i].SilentSeconds = &age
+		}
 		if known, ok := picture.Receivers[identity.FoldName(n.Name)]; ok && n.Role == identity.Receiver {
 			r.Nodes[i].addReports(known)
 			delete(picture.Receivers, identity.FoldName(n.Name))
@@ -80,7 +94,9 @@ func (r *Report) addFleet(answers []answer) {
 		n := Node{Name: cmp.Or(last.GetName(), name), Role: identity.Receiver, Address: last.GetAddress(), LastIndex: last.GetLastIndex(), State: health.Silent, Problems: []string{
 			"no report reaches the cores that answered. Check that it runs, and can reach their port. If it has gone for good, run tidewater retire.",
 		}}
-		n.addReports(known)
+		if n.addReports(known); n.NeverHeard {
+			n.Problems = []string{"no report from it is on record. Install it and start it. If it is not to run, run tidewater retire."}
+		}
 		r.Nodes = append(r.Nodes, n)
 	}
 
@@ -90,22 +106,37 @@ func (r *Report) addFleet(answers []answer) {
 			r.Fleet.Expected++
 			r.Fleet.States[n.State]++
 		}
+		if n.NeverHeard {
+			r.Fleet.NeverHeard++
+		}
 	}
 	for _, sample := range picture.History {
-		r.Fleet.History = append(r.Fleet.History, LagSample{sample.GetWorstLagSeconds(), sample.GetWorst(), sample.GetLate()})
+		r.Fleet.History = append(r.Fleet.History, LagSample{
+			sample.GetWorstLagSeconds(), sample.GetWorst(), sample.GetLate(), sample.GetReporting(), sample.GetKnown() - min(sample.GetReporting(), sample.GetKnown()),
+		})
 	}
 }
 
 // addReports lets a report stand in for the status of a receiver that gave none itself.
 func (n *Node) addReports(known fleet.Receiver) {
-	if known.Last == nil {
+	if len(known.Running) == 0 && n.Detail.NodeStatus == nil {
+		n.SilentSeconds, n.NeverHeard = known.AgeSeconds, known.AgeSeconds == nil
+	}
+	if known.AgeSeconds == nil {
 		return
 	}
-	n.Reported = &Reported{AgeSeconds: known.Last.GetAgeSeconds(), Processes: []Process{}}
+	n.Reported = &Reported{AgeSeconds: *known.AgeSeconds, Processes: []Process{}}
 	if len(known.Running) == 0 {
+		n.Reported.LastFedBy = map[uint32]string{}
+		for _, parent := range known.Last.GetStatus().GetNeighbors() {
+			for _, lane := range parent.GetLanesIn() {
+				n.Reported.LastFedBy[lane] = parent.GetName()
+			}
+		}
 		return
 	}
 	youngest := known.Running[0]
+	n.room = youngest.GetRoom()
 	n.Reported.RecentLagSeconds = youngest.GetRecentLagSeconds()
 	if s := youngest.GetStatus(); n.Detail.NodeStatus == nil {
 		n.setStatus(s)

@@ -17,11 +17,14 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/codec"
+	"tidewater.example/tidewater/internal/facts"
 	"tidewater.example/tidewater/internal/fleet"
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/identity/identitytest"
 	"tidewater.example/tidewater/internal/node"
 	"tidewater.example/tidewater/internal/progress"
+	"tidewater.example/tidewater/internal/stream"
 )
 
 // fleetRig has real views and reporters, on nodes whose status is made up.
@@ -33,16 +36,49 @@ type fleetRig struct {
 	dirs      []string
 	cores     []member
 	stream    *progress.Board // of all cores
+	log       factLog
+}
+
+// factLog stands in for the cores' agreement.
+type factLog struct {
+	mu     sync.Mutex
+	docket facts.Docket
+	bytes  int
+}
+
+func (l *factLog) facts() (facts.State, <-chan struct{}) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.docket.State, nil
+}
+
+func (l *factLog) decide(_ context.Context, m facts.Motion) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	var p facts.Proposer
+	if err := p.Propose(l.docket.Count+1, m, nil); err != nil {
+		return err
+	}
+	batch := p.Take(l.docket)
+	l.docket, l.bytes = l.docket.Judge(stream.ReadEntry(codec.NewReader(batch)), stream.Header{}), l.bytes+len(batch)
+	return nil
+}
+
+func (l *factLog) size() (motions uint64, bytes int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.docket.Count, l.bytes
 }
 
 type member struct {
 	*node.Node
-	stop func()
+	stop  func()
+	board *progress.Board
 }
 
 func newFleetRig(t testing.TB, cores int) *fleetRig {
 	f := &fleetRig{Cluster: identitytest.New(t, cores), t: t, addresses: slices.Repeat([]string{"127.0.0.1:0"}, cores), cores: make([]member, cores)}
-	f.client, f.stream = Client{f.Credentials(identity.Operator, "admin")}, progress.NewBoard()
+	f.client, f.stream = Client{Credentials: f.Credentials(identity.Operator, "admin")}, progress.NewBoard()
 	var nodes []*node.Node
 	for place := range cores {
 		nodes, f.dirs = append(nodes, f.listen(f.Core(place), f.addresses[place])), append(f.dirs, t.TempDir())
@@ -68,12 +104,13 @@ func (f *fleetRig) serveCore(place int, n *node.Node) {
 			s.Agreement.Cores = append(s.Agreement.Cores, &v1.CorePeer{Name: name, Address: f.addresses[p], Connected: true})
 		}
 	})
-	view := fleet.NewView(n, fleet.ViewConfig{Cores: f.addresses, DataDir: f.dirs[place], Progress: f.stream})
+	view := fleet.NewView(n, fleet.ViewConfig{DataDir: f.dirs[place], Progress: f.stream, Facts: f.log.facts, Decide: f.log.decide})
+	view.SetCores(fleet.Cores{Names: f.CoreNames(), Addresses: f.addresses})
 	n.Serve()
 	ctx, cancel := context.WithCancel(f.t.Context())
 	var running sync.WaitGroup
 	running.Go(func() { view.Run(ctx) })
-	f.cores[place] = member{n, func() { cancel(); n.Close(); running.Wait() }}
+	f.cores[place] = member{n, func() { cancel(); n.Close(); running.Wait() }, f.stream}
 	f.t.Cleanup(f.cores[place].stop)
 }
 
@@ -89,9 +126,9 @@ func (f *fleetRig) depot(name string, describe func(*v1.NodeStatus), seeds ...st
 	if seeds == nil {
 		seeds = f.addresses[:1]
 	}
-	reporter := fleet.StartReporter(n, seeds, board)
+	reporter := fleet.StartReporter(n, seeds, board, func([]string) {})
 	n.Serve()
-	m := member{n, func() { reporter.Close(); n.Close() }}
+	m := member{n, func() { reporter.Close(); n.Close() }, board}
 	f.t.Cleanup(m.stop)
 	return m
 }
@@ -125,11 +162,9 @@ func (f *fleetRig) change(request *v1.ChangeRosterRequest) {
 // awaitRoster waits until every core expects so many receivers.
 func (f *fleetRig) awaitRoster(expected uint32) {
 	f.t.Helper()
-	for giveUp := time.Now().Add(time.Minute); slices.ContainsFunc(f.cores, func(c member) bool { return c.Status().GetFleet().GetExpected() != expected }); {
-		if time.Sleep(20 * time.Millisecond); time.Now().After(giveUp) {
-			f.t.Fatalf("not every core expects %d receivers", expected)
-		}
-	}
+	eventually(f.t, fmt.Sprintf("every core expects %d receivers", expected), func() bool {
+		return !slices.ContainsFunc(f.cores, func(c member) bool { return c.Status().GetFleet().GetExpected() != expected })
+	})
 }
 
 func TestAnUpgradeCanBeFollowedAcrossTheFleet(t *testing.T) {
@@ -178,20 +213,20 @@ func TestTheRosterOutlivesAnyCore(t *testing.T) {
 	f.cores[0].stop()
 	wantText(t, table(t, f.await("2 expected, 1 silent, 1 ready")), "! lost: no report reaches the cores")
 
-	// All restart: one with an empty disk, and one with a spoiled file.
+	// All restart, and one finds a spoiled file of format 2.
 	f.cores[1].stop()
 	f.cores[2].stop()
-	check(t, os.Remove(filepath.Join(f.dirs[0], fleet.RosterFile)))
-	check(t, os.WriteFile(filepath.Join(f.dirs[1], fleet.RosterFile), []byte("{\x00"), 0o600))
+	check(t, os.WriteFile(filepath.Join(f.dirs[1], fleet.FormerRosterFile), []byte("{\x00"), 0o600))
 	for place := range 3 {
 		f.restart(place)
 	}
 	f.awaitRoster(2)
-	f.await("2 expected, 1 silent, 1 ready")
+	wantText(t, table(t, f.await("2 expected, 1 silent, 1 ready")), "no word for ")
 
 	// A core that missed a retirement does not undo it.
 	f.cores[2].stop()
 	f.change(&v1.ChangeRosterRequest{Retire: []string{"Lost"}})
+	check(t, os.WriteFile(filepath.Join(f.dirs[2], fleet.FormerRosterFile), []byte(`{"roster":[{"receiver":"lost","generation":"1"}]}`), 0o600))
 	f.restart(2)
 	f.awaitRoster(1)
 	f.await("All is well.")
@@ -218,6 +253,32 @@ func TestARestartedReceiverMissesItsApplication(t *testing.T) {
 	}
 	f.change(&v1.ChangeRosterRequest{Retire: []string{"depot/dispatch"}})
 	f.await("All is well.")
+}
+
+func TestARetirementHoldsAMomentAfterTheStop(t *testing.T) {
+	t.Parallel()
+	f := newFleetRig(t, 1)
+	depot, who := f.depot("depot", func(*v1.NodeStatus) {}), progress.Subscriber{Name: "billing", Instance: 1}
+	reader := depot.board.Open(who, 1)
+	f.await("billing")
+	reader.Close()
+	f.change(&v1.ChangeRosterRequest{Retire: []string{"depot/billing"}})
+	generation := func() facts.Generation { state, _ := f.log.facts(); return state.Roster.Of("depot/billing") }
+	eventually(t, "the depot forgets the name", func() bool { return len(depot.Status().GetProgress()) == 0 })
+	if f.await("All is well."); generation() != 2 {
+		t.Errorf("the name's generation is %d", generation())
+	}
+	depot.board.Open(who, 1)
+	eventually(t, "what runs again is expected again", func() bool { return generation() == 3 })
+}
+
+func eventually(t testing.TB, what string, holds func() bool) {
+	t.Helper()
+	for giveUp := time.Now().Add(time.Minute); !holds(); time.Sleep(20 * time.Millisecond) {
+		if time.Now().After(giveUp) {
+			t.Fatalf("gave up waiting until %s", what)
+		}
+	}
 }
 
 func TestADepotThatHearsOldNewsIsLateThoughItCannotTell(t *testing.T) {

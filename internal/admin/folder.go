@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -105,24 +106,33 @@ func (f *Folder) Spelled(names []string) (spelled []string, err error) {
 	return spelled, nil
 }
 
-// complete checks a request, and adds to a renewal the hosts that the name has.
+// complete checks a request, and adds to a renewal the seat, the hosts and the rights that the name has.
 func (f *Folder) complete(r identity.Request, renew bool) (identity.Request, error) {
+	path := f.CredentialsFile(r.Name)
+	r.Seat = cmp.Or(r.Seat, f.seatOf(r.Name))
 	if err := f.CheckRequest(r); err != nil {
 		return r, err
 	}
-	path := f.CredentialsFile(r.Name)
 	if _, err := os.Stat(path); err != nil {
 		return r, nil //nolint:nilerr // a new name; any other cause also fails the write
 	}
 	if !renew {
 		return r, fmt.Errorf("%s has credentials already, in %s; add --renew to issue new ones", r.Name, path)
 	}
-	if !r.Role.IsNode() {
+	if !r.Role.IsNode() && (r.Role != identity.Client || r.Publish != nil) {
 		return r, nil
 	}
 	old, err := bounded.ReadFile(path, bounded.Text)
 	if err != nil {
 		return r, err
+	}
+	if r.Role == identity.Client {
+		publish, err := identity.MayPublish(old)
+		if err != nil {
+			return r, fmt.Errorf("cannot keep the rights in %s: %w; add --publish or --no-publish", path, err)
+		}
+		r.Publish = &publish
+		return r, nil
 	}
 	hosts, err := identity.FurtherHosts(old)
 	if err == nil {
@@ -180,10 +190,52 @@ func (f *Folder) Revocations() ([]byte, error) {
 	return pem, err
 }
 
+// Revoked returns those of the names that were revoked, and have not been issued again since.
+func (f *Folder) Revoked(names []string) (map[string]bool, error) {
+	pem, err := f.Revocations()
+	if err != nil {
+		return nil, err
+	}
+	revocations, err := identity.ReadRevocations(pem)
+	if err != nil {
+		return nil, err
+	}
+	revoked := map[string]bool{}
+	for _, name := range names {
+		if r, found := revocations[identity.FoldName(name)]; found {
+			latest, err := bounded.ReadFile(f.CredentialsFile(name), bounded.Text)
+			if err != nil && !errors.Is(err, fs.ErrNotExist) {
+				return nil, err
+			}
+			revoked[name] = !r.Spares(latest)
+		}
+	}
+	return revoked, nil
+}
+
+// lock waits for its turn, so that of two revocations at once neither is lost. The
+// lock is on the folder of credentials, since a local cluster holds that of the authority's.
+func (f *Folder) lock() (io.Closer, error) {
+	dir := filepath.Dir(f.CredentialsFile(""))
+	if err := (vfs.OS{}).MakeDir(dir); err != nil {
+		return nil, err
+	}
+	for start := time.Now(); ; time.Sleep(10 * time.Millisecond) {
+		if lock, err := (vfs.OS{}).Lock(dir); !errors.Is(err, vfs.ErrLocked) || time.Since(start) > callTimeout {
+			return lock, err
+		}
+	}
+}
+
 // Revoke voids what was issued to the names, and returns all revocations so far.
 // With keepLatest it spares the credentials that are in the folder. It refuses
 // to void those of the operator, who has yet to tell the cluster.
 func (f *Folder) Revoke(operator *identity.Credentials, names []string, keepLatest bool) ([]byte, error) {
+	lock, err := f.lock()
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = lock.Close() }() // which the end of the process does too
 	all, err := f.Revocations()
 	if err != nil {
 		return nil, err

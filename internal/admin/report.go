@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/facts"
 	"tidewater.example/tidewater/internal/health"
 	"tidewater.example/tidewater/internal/identity"
 )
@@ -27,6 +28,8 @@ type Report struct {
 	Voting int `json:"voting"`
 	// Problems say what is wrong and what to do, the gravest first.
 	Problems []string `json:"problems"`
+	// Warnings say where the fleet has less room than an ordinary one. Nothing is wrong yet.
+	Warnings []string `json:"warnings,omitempty"`
 	// Fleet is set if the receivers' reports were asked for, and a core had them.
 	Fleet *Fleet `json:"fleet,omitempty"`
 	// Nodes has the cores first, in their order, and then the receivers, the worst first.
@@ -43,11 +46,17 @@ type Node struct {
 	Neighbors int           `json:"neighbors"`
 	// Error says why the node is down.
 	Error string `json:"error,omitempty"`
+	// SilentSeconds is the time since the cores had word from a node that is down or silent, and
+	// NeverHeard is set if a receiver has no such word on record. Both come with the fleet's view.
+	SilentSeconds *float64 `json:"silent_seconds,omitempty"`
+	NeverHeard    bool     `json:"never_heard,omitempty"`
 	// Problems say what is wrong with it, and what to do.
 	Problems []string `json:"problems,omitempty"`
 	// Reported is what a receiver has told the cores.
 	Reported *Reported `json:"reported,omitempty"`
 	Detail   Detail    `json:"detail,omitzero"`
+
+	room *v1.Room
 }
 
 // Detail is a node's own status, which is nil if it is down or silent.
@@ -65,7 +74,17 @@ func (r Report) Answered() bool {
 
 func newReport(credentials *identity.Credentials, answers []answer, now time.Time) Report {
 	r := Report{Cluster: credentials.Cluster(), Cores: credentials.Cores(), Problems: []string{}, Nodes: []Node{}}
-	answers = named(answers, credentials.CoreNames())
+	names := credentials.CoreNames()
+	if list := latestList(answers); list.GetListed() {
+		names, r.Cores = nil, 0
+		for _, core := range list.GetCores() {
+			if names = append(names, core.GetName()); core.GetRole() != string(facts.Learner) {
+				r.Cores++
+			}
+		}
+		answers = slices.DeleteFunc(answers, func(a answer) bool { return a.Role == identity.Core && a.err != nil && !lists(list, a.Address) })
+	}
+	answers = named(answers, names)
 	var ballot uint64
 	up := map[string]bool{}
 	for _, a := range answers {
@@ -92,10 +111,25 @@ func newReport(credentials *identity.Credentials, answers []answer, now time.Tim
 	slices.SortStableFunc(r.Nodes, worstFirst)
 	r.diagnoseQuorum()
 	r.diagnoseNodes()
+	r.diagnoseRoom()
 	if self := credentials.Self(); self.RenewalDue(now) {
 		r.problem("The credentials in use, those of %s, end at %s. Renew them with tidewater issue --renew.", self, self.Expiry.Format(time.RFC3339))
 	}
 	return r
+}
+
+// latestList returns the view of the core that knows the latest list of cores.
+func latestList(answers []answer) (latest *v1.Agreement) {
+	for _, a := range answers {
+		if agreement := a.status.GetAgreement(); agreement.GetGeneration() > latest.GetGeneration() {
+			latest = agreement
+		}
+	}
+	return latest
+}
+
+func lists(list *v1.Agreement, address string) bool {
+	return slices.ContainsFunc(list.GetCores(), func(c *v1.CorePeer) bool { return c.GetAddress() == address })
 }
 
 // named gives each answer the best name known, keeps one for each node, and sorts them.
@@ -138,7 +172,13 @@ func worstFirst(a, b Node) int {
 		}
 		return n.Detail.GetLagSeconds()
 	}
-	return cmp.Or(health.Compare(a.State, b.State), cmp.Compare(lag(b), lag(a)), len(b.Problems)-len(a.Problems), compareNames(a.Name, b.Name))
+	// Those that never ran would bury all other trouble, and one that has just died is the news.
+	group := func(n Node) int {
+		return slices.Index([]bool{!n.State.Good() && !n.NeverHeard, n.NeverHeard, true}, true)
+	}
+	silence := func(n Node) float64 { return *cmp.Or(n.SilentSeconds, new(0.0)) }
+	return cmp.Or(group(a)-group(b), health.Compare(a.State, b.State), cmp.Compare(silence(a), silence(b)), cmp.Compare(lag(b), lag(a)),
+		len(b.Problems)-len(a.Problems), compareNames(a.Name, b.Name))
 }
 
 func inTouchWithLeader(a *v1.Agreement) bool {
@@ -155,16 +195,40 @@ func (r *Report) diagnoseQuorum() {
 	switch majority := r.Cores/2 + 1; {
 	case r.Voting < majority:
 		r.problem("Only %d of %d cores answer and vote, and nothing commits with fewer than %d. Bring back the cores below.", r.Voting, r.Cores, majority)
+		r.blameCores()
 	case r.Leader == "":
 		r.problem("No core leads. If this lasts for more than a few seconds, check the links between the cores.")
+		r.blameCores()
 	case r.Voting == majority && r.Voting < r.Cores:
 		r.problem("Only %d of %d cores answer and vote: one more failure stops commits. Restart none of them.", r.Voting, r.Cores)
 	}
 }
 
+// blameCores clears the lines of the receivers that wait, since there is nothing to hear.
+func (r *Report) blameCores() {
+	for _, n := range r.Nodes {
+		if i := slices.Index(n.Problems, n.Detail.GetWaitingFor()); i >= 0 && n.Role == identity.Receiver {
+			n.Problems[i] = "waiting for the cores, which commit nothing. Mend them first."
+			for _, p := range n.Detail.GetProgress() {
+				if p.GetCause() == health.Line {
+					p.Cause = health.Cores
+				}
+			}
+		}
+	}
+}
+
+// someOf lists the first few names.
+func someOf(names []string) string {
+	const shown = 7
+	if len(names) > shown {
+		return fmt.Sprintf("%s, and %d more", strings.Join(names[:shown], ", "), len(names)-shown)
+	}
+	return strings.Join(names, ", ")
+}
+
 // diagnoseNodes says each thing once, with all the nodes that it is true of.
 func (r *Report) diagnoseNodes() {
-	const namesShown = 7
 	var texts []string
 	nodes := map[string][]string{}
 	for _, n := range r.Nodes {
@@ -176,11 +240,7 @@ func (r *Report) diagnoseNodes() {
 		}
 	}
 	for _, text := range texts {
-		names := nodes[text]
-		if more := len(names) - namesShown; more > 0 {
-			names = append(names[:namesShown], fmt.Sprintf("and %d more", more))
-		}
-		r.problem("%s: %s", strings.Join(names, ", "), text)
+		r.problem("%s: %s", someOf(nodes[text]), text)
 	}
 }
 

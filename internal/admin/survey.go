@@ -99,7 +99,7 @@ func (s *survey) visit(ctx context.Context, t Target) answer {
 	if a.status, a.err = s.client.status(ctx, client, t); a.err != nil || t.Role != identity.Core {
 		return a
 	}
-	if s.findCores {
+	if s.findCores || a.status.GetAgreement().GetListed() {
 		for _, core := range a.status.GetAgreement().GetCores() {
 			s.ask(ctx, []Target{{core.GetName(), identity.Core, core.GetAddress()}})
 		}
@@ -124,7 +124,11 @@ func (c Client) status(ctx context.Context, client *http.Client, t Target) (*v1.
 		return nil, cause(err)
 	}
 	status := r.Msg.GetStatus()
-	if err := c.Credentials.CheckHolder(status.GetName(), t.Role); err != nil {
+	check := c.Credentials.CheckHolder(status.GetName(), t.Role)
+	if t.Role == identity.Core { // which may have been added
+		check = identity.CheckName(status.GetName())
+	}
+	if err := check; err != nil {
 		return nil, fmt.Errorf("its status is false: %w", err)
 	}
 	if t.Role != identity.Core {

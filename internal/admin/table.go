@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"text/tabwriter"
@@ -31,17 +32,27 @@ func (r Report) WriteTable(w io.Writer) error {
 			lag = duration(s.GetLagSeconds())
 			until = s.GetCertificateExpiry().AsTime().Format(time.DateOnly)
 		}
+		if n.SilentSeconds != nil {
+			lag = "no word for " + duration(math.Floor(*n.SilentSeconds))
+		}
 		if a := n.Detail.GetAgreement(); a != nil {
 			log, free = humanize.Bytes(a.GetDiskUsedBytes()), humanize.Bytes(a.GetDiskFreeBytes())
 		}
 		fmt.Fprintln(table, strings.Join([]string{Plain(n.Name), Plain(n.Address), string(n.State), index, lag, neighbors, log, free, until, Plain(cmp.Or(n.Detail.GetVersion(), "-"))}, "\t"))
 	}
 	r.writeSubscriptions(table)
+	if lines := r.SnapshotLines(); len(lines) > 0 {
+		fmt.Fprintln(table)
+		writeSnapshots(table, lines)
+	}
 	fmt.Fprintln(table)
 	for _, problem := range r.Problems {
 		fmt.Fprintln(table, "!", Plain(problem))
 	}
-	if len(r.Problems) == 0 {
+	for _, warning := range r.Warnings {
+		fmt.Fprintln(table, "warning:", Plain(warning))
+	}
+	if len(r.Problems)+len(r.Warnings) == 0 {
 		fmt.Fprintln(table, "All is well.")
 	}
 	return table.Flush()

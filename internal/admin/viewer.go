@@ -3,13 +3,19 @@ package admin
 import (
 	"context"
 	"encoding/json"
+	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"net/http/httputil"
 	"net/url"
 	"slices"
 	"sync"
+	"sync/atomic"
 
+	"google.golang.org/protobuf/encoding/protojson"
+
+	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/pages"
@@ -34,9 +40,11 @@ func (c Client) Viewer(address string) http.Handler {
 }
 
 // FleetViewer serves the fleet's page to a local browser. It finds all cores at
-// once, and asks them all, so the page works while any one is up.
+// once, and asks them all, so the page works while any one is up. Each node's own
+// page is under /node/NAME/.
 func (c Client) FleetViewer(ctx context.Context, targets []Target) http.Handler {
 	var surveying sync.Mutex // guards targets
+	var latest atomic.Pointer[Report]
 	survey := func(ctx context.Context, fleet bool) Report {
 		surveying.Lock()
 		defer surveying.Unlock()
@@ -47,6 +55,7 @@ func (c Client) FleetViewer(ctx context.Context, targets []Target) http.Handler 
 				targets = append(slices.Clip(targets), Target{n.Name, n.Role, n.Address})
 			}
 		}
+		latest.Store(&report)
 		return report
 	}
 	survey(ctx, false)
@@ -58,7 +67,39 @@ func (c Client) FleetViewer(ctx context.Context, targets []Target) http.Handler 
 		w.Header().Set("Content-Type", "application/json")
 		_ = json.NewEncoder(w).Encode(survey(r.Context(), true)) // the page says so if the answer is not whole
 	})
+	// The files are this program's, so that no depot's script runs beside the fleet's page.
+	for _, pattern := range pages.Node.Patterns() {
+		mux.Handle("GET /node/{name}"+pattern, pages.Node)
+	}
+	mux.HandleFunc("GET /node/{name}"+tidewaterv1connect.StatusServiceStatusProcedure, func(w http.ResponseWriter, r *http.Request) {
+		status, err := c.statusOf(r.Context(), latest.Load().Nodes, r.PathValue("name"))
+		if err != nil {
+			http.Error(w, err.Error(), http.StatusBadGateway)
+			return
+		}
+		w.Header().Set("Content-Type", "application/json")
+		_, _ = io.WriteString(w, protojson.Format(&v1.StatusResponse{Status: status}))
+	})
 	return onlyAsLocalhost(mux)
+}
+
+// statusOf asks the node of a name, at the address that it has advertised.
+func (c Client) statusOf(ctx context.Context, nodes []Node, name string) (*v1.NodeStatus, error) {
+	i := slices.IndexFunc(nodes, func(n Node) bool { return n.Name == name && n.Address != "" })
+	if i < 0 {
+		return nil, fmt.Errorf("no core knows an address of %.100s", name)
+	}
+	t := Target{name, nodes[i].Role, nodes[i].Address}
+	client := c.httpClient(t.Role)
+	defer client.CloseIdleConnections()
+	status, err := c.status(ctx, client, t)
+	if err == nil && status.GetName() != name {
+		err = fmt.Errorf("%s answers there", status.GetName())
+	}
+	if err != nil {
+		return nil, fmt.Errorf("cannot reach %s at %s from this machine: %w", name, t.Address, err)
+	}
+	return status, nil
 }
 
 func onlyAsLocalhost(readable http.Handler) http.Handler {

@@ -4,6 +4,7 @@
 package codec
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 )
@@ -35,8 +36,8 @@ func AppendBytes[T ~string | ~[]byte](b []byte, v T) []byte {
 // Reader consumes a byte slice. After a failure every read returns zero.
 // Slices that it returns alias its input.
 type Reader struct {
-	rest   []byte
-	failed bool
+	rest             []byte
+	failed, inFields bool
 }
 
 // NewReader returns a Reader of b.
@@ -49,7 +50,9 @@ func (r *Reader) Fail() { r.rest, r.failed = nil, true }
 func (r *Reader) Uint() uint64 {
 	v, n := binary.Uvarint(r.rest)
 	if n <= 0 {
-		r.Fail()
+		if !r.absent() {
+			r.Fail()
+		}
 		return 0
 	}
 	r.rest = r.rest[n:]
@@ -78,6 +81,9 @@ func (r *Reader) Bool() bool { return r.Int(1) == 1 }
 
 // Fixed reads 8 little-endian bytes.
 func (r *Reader) Fixed() uint64 {
+	if r.absent() {
+		return 0
+	}
 	b := r.Take(8)
 	if b == nil {
 		return 0
@@ -94,6 +100,12 @@ func (r *Reader) Take(n int) []byte {
 	b := r.rest[:n:n]
 	r.rest = r.rest[n:]
 	return b
+}
+
+// Skip reads these bytes if they come next, and reports whether they did.
+func (r *Reader) Skip(prefix ...byte) (found bool) {
+	r.rest, found = bytes.CutPrefix(r.rest, prefix)
+	return found
 }
 
 // Bytes reads what AppendBytes wrote.

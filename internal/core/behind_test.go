@@ -5,7 +5,10 @@ package core_test
 import (
 	"context"
 	"errors"
+	"net"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -14,52 +17,128 @@ import (
 	"tidewater.example/tidewater"
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
+	"tidewater.example/tidewater/internal/admin"
 	"tidewater.example/tidewater/internal/core"
 	"tidewater.example/tidewater/internal/identity"
-	"tidewater.example/tidewater/internal/node"
-	"tidewater.example/tidewater/internal/paxos"
-	"tidewater.example/tidewater/internal/record"
-	"tidewater.example/tidewater/internal/snapshot"
-	"tidewater.example/tidewater/internal/store"
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/transport"
 	"tidewater.example/tidewater/internal/vfs"
 )
 
+// checkSnapshot asks a core whether it would take a snapshot, and waits for so long.
+func (c *cluster) checkSnapshot(i int, next tidewater.Position, patience time.Duration) error {
+	ctx, cancel := context.WithTimeout(c.ctx, patience)
+	defer cancel()
+	client := transport.HTTPClientUntil(ctx, c.authority.Credentials(identity.Client, "publisher"), nil, identity.Core)
+	_, err := tidewaterv1connect.NewPublishServiceClient(client, "https://"+c.addresses[i]).
+		Check(ctx, connect.NewRequest(&v1.CheckRequest{Index: next.Index - 1, Epoch: next.Epoch}))
+	return err
+}
+
 func TestOnlyAMajorityCanTellThatASnapshotIsAhead(t *testing.T) {
+	for _, fault := range []string{"disk", "network"} {
+		c := newCluster(t, 3)
+		c.advance()
+		c.stop(2)
+		held, network, config := new(sync.RWMutex), new(heldNetwork), c.config(2)
+		config.FS, config.Node.Network = heldDisk(c.disks[2], held), network
+		var err error
+		c.cores[2], err = core.Start(c.ctx, config)
+		c.must(err)
+		c.awaitReady(2)
+		client, err := tidewater.Dial(c.ctx, c.authority.File(identity.Client, "client"), c.addresses[:2])
+		c.must(err)
+		t.Cleanup(client.Close)
+
+		// The third core falls behind, and nothing yet tells it so.
+		if fault == "network" {
+			held = network.soFar()
+		}
+		held.Lock()
+		c.submit(client, 1, 1)
+		err = c.checkSnapshot(2, c.after(2), stream.Promise/4)
+		held.Unlock()
+		if code := connect.CodeOf(err); err != nil && code != connect.CodeUnavailable && code != connect.CodeDeadlineExceeded {
+			t.Errorf("behind its %s, at an index that was acknowledged: %v", fault, err)
+		}
+		for err != nil && c.ctx.Err() == nil {
+			err = c.checkSnapshot(2, c.after(2), time.Minute)
+		}
+		c.must(err)
+
+		c.stop(2)
+		if _, err := client.PublishSnapshot(c.ctx, c.after(3), strings.NewReader("x")); !errors.Is(err, tidewater.ErrSnapshotAhead) {
+			t.Errorf("past the last index, with one core down: %v", err)
+		}
+	}
+}
+
+// heldNetwork can keep a node from hearing the connections that it has so far.
+type heldNetwork struct {
+	transport.TCP
+	reads atomic.Pointer[sync.RWMutex]
+}
+
+func (n *heldNetwork) soFar() *sync.RWMutex { return n.reads.Swap(new(sync.RWMutex)) }
+
+func (n *heldNetwork) hold(conn net.Conn, err error) (net.Conn, error) {
+	if err != nil {
+		return nil, err
+	}
+	n.reads.CompareAndSwap(nil, new(sync.RWMutex))
+	return heldConn{conn, n.reads.Load()}, nil
+}
+
+func (n *heldNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
+	return n.hold(n.TCP.Dial(ctx, address))
+}
+
+func (n *heldNetwork) Listen(address string) (net.Listener, error) {
+	listener, err := n.TCP.Listen(address)
+	return heldListener{listener, n}, err
+}
+
+type heldListener struct {
+	net.Listener
+	network *heldNetwork
+}
+
+func (l heldListener) Accept() (net.Conn, error) { return l.network.hold(l.Listener.Accept()) }
+
+type heldConn struct {
+	net.Conn
+	reads *sync.RWMutex
+}
+
+func (c heldConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	c.reads.RLock()
+	defer c.reads.RUnlock()
+	return n, err
+}
+
+func TestACoreThatMissedAWithdrawalNeverOffersTheSnapshot(t *testing.T) {
 	c := newCluster(t, 3)
-	c.advance()
+	good := c.advance()
+	c.publishAt(good)
+	wrong := c.advance()
+	c.publishAt(wrong)
 	c.stop(2)
-	c.submit(c.dial(), 1, 1)
-	c.check(0, 1)
-
-	// The third core has just woken from a pause: nothing yet tells it that it is behind.
-	id := store.Identity{Cluster: c.authority.Core(2).Cluster(), Core: record.Core(2), Cores: 3}
-	log, state, err := store.Open(store.Config{FS: c.disks[2], Dir: dataDir, MarkDir: markDir, Identity: id})
-	c.must(err)
-	defer func() { c.must(log.Close()) }()
-	woken, err := node.New(node.Config{Credentials: c.authority.Core(2), Listen: "127.0.0.1:0"})
-	c.must(err)
-	defer woken.Close()
-	snapshot.New(snapshot.Config{
-		Node: woken, Log: log, Self: woken.Address(), Peers: c.addresses[:2],
-		Away: func() string { return "" }, Announce: func(store.Commit, bool) {},
-		Progress: func() paxos.Progress {
-			return paxos.Progress{Applied: state.Last.LastSlot, Accepted: state.Last.LastSlot, LastIndex: state.Last.NextIndex() - 1, Sure: true}
-		},
-	}).Mount()
-	woken.Serve()
-
-	client := transport.HTTPClient(c.authority.Credentials(identity.Client, "publisher"), nil, identity.Core)
-	defer client.CloseIdleConnections()
-	_, err = tidewaterv1connect.NewPublishServiceClient(client, "https://"+woken.Address()).
-		Check(c.ctx, connect.NewRequest(&v1.CheckRequest{Index: 2, Epoch: c.after(2).Epoch}))
-	if connect.CodeOf(err) != connect.CodeUnavailable {
-		t.Errorf("at an index that was acknowledged: %v", err)
+	operator := admin.Client{Credentials: c.authority.Credentials(identity.Operator, "operator")}
+	c.must(operator.ChangeSnapshots(c.ctx, c.addresses[:2], func(ctx context.Context, core tidewaterv1connect.SnapshotAdminServiceClient) error {
+		_, err := core.WithdrawSnapshot(ctx, connect.NewRequest(&v1.WithdrawSnapshotRequest{Index: wrong.Index - 1}))
+		return err
+	}))
+	c.stop(0, 1)
+	c.start(2)
+	var readers sync.WaitGroup
+	for _, address := range []string{c.addresses[2], c.receiver().Addr()} {
+		readers.Go(func() { c.wantLeap(address, tidewater.Position{}, good) })
 	}
-	if _, err := c.dial().PublishSnapshot(c.ctx, c.after(3), strings.NewReader("x")); !errors.Is(err, tidewater.ErrSnapshotAhead) {
-		t.Errorf("past the last index, with one core down: %v", err)
-	}
+	time.Sleep(stream.Promise / 4) // in which it hears nobody
+	c.start(0)
+	c.start(1)
+	readers.Wait()
 }
 
 func TestAReplacedCoreDoesNotDenyTheSnapshotThatItIsFetching(t *testing.T) {

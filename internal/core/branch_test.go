@@ -38,7 +38,9 @@ func (c *cluster) advance() tidewater.Position {
 	c.t.Helper()
 	c.submitApart(c.dial(), 1)
 	c.backUp()
-	return c.after(uint64(len(c.committed)))
+	last, err := c.first(c.subscriber(c.addresses[0]).Reader, tidewater.From(uint64(len(c.committed))))
+	c.must(err)
+	return last.Next()
 }
 
 func (c *cluster) publishAt(next tidewater.Position) {
@@ -76,7 +78,13 @@ func (c *cluster) wantLeap(address string, from, want tidewater.Position) {
 	}
 }
 
-// cutBack returns a core's folder as damage may leave it: an earlier log, and the present snapshot.
+// wantNoSnapshot requires that a reader who asks for the newest snapshot gets the first command.
+func (c *cluster) wantNoSnapshot(i int) {
+	c.t.Helper()
+	c.wantSnapshot(c.addresses[i], 0, nil)
+}
+
+// cutBack returns a core's folder as damage may leave it: an earlier log, and the present snapshot's bytes.
 func (c *cluster) cutBack(i int, earlier faultfs.Snapshot) faultfs.Snapshot {
 	files := c.disks[i].Snapshot(dataDir)
 	maps.DeleteFunc(files, func(name string, _ []byte) bool { return !strings.Contains(name, "snapshot") })
@@ -94,9 +102,9 @@ func TestASnapshotKeepsItsEpochAtACoreWhoseLogWasCutBack(t *testing.T) {
 	c.stop(0, 1, 2)
 	c.disks[0].Replace(dataDir, c.cutBack(0, earlier))
 	c.start(0)
-	c.wantLeap(c.addresses[0], tidewater.Position{}, next)
+	c.wantNoSnapshot(0) // its log no longer says whose the bytes are
 
-	// What it offers stays right once its log has caught up.
+	// It offers them again once its log has caught up.
 	c.start(1)
 	c.start(2)
 	c.awaitReady(0)
@@ -133,7 +141,7 @@ func TestASnapshotOfUndoneCommandsIsNotGivenTheNewEpoch(t *testing.T) {
 	c.submitApart(c.dial(), 1)
 	c.blackout()
 	c.awaitReady(0)
-	c.wantLeap(c.addresses[0], tidewater.Position{}, undone)
+	c.wantNoSnapshot(0)
 }
 
 func TestALeapBySnapshotHidesNoUndo(t *testing.T) {

@@ -15,7 +15,7 @@ func clockWarnings(own, block time.Duration) (warnings []string) {
 		warnings = append(warnings, fmt.Sprintf("this core's clock is off by %v from the median of the cores' clocks; check its time service", own.Round(time.Second)))
 	}
 	if block > maxClockError {
-		warnings = append(warnings, fmt.Sprintf("the time of commands is %v ahead of the cores' clocks; it stands still, and no lease expires, until they reach it", block.Round(time.Second)))
+		warnings = append(warnings, fmt.Sprintf("the time of commands is %v ahead of the cores' clocks; it stands still until they reach it, though leases expire as usual", block.Round(time.Second)))
 	}
 	return warnings
 }

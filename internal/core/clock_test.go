@@ -3,11 +3,17 @@ package core_test
 import (
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
+
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
 	"tidewater.example/tidewater/internal/core"
+	"tidewater.example/tidewater/internal/identity"
+	"tidewater.example/tidewater/internal/transport"
 )
 
 func TestStatusWarnsOfWrongClocks(t *testing.T) {
@@ -30,4 +36,41 @@ func TestStatusWarnsOfWrongClocks(t *testing.T) {
 	awaitWarning(0, "clock is off by -1h0m")
 	setBack(1)
 	awaitWarning(2, "it stands still")
+}
+
+func TestLeaseTimeIgnoresAJumpOfAllClocks(t *testing.T) {
+	c := newCluster(t, 1)
+	var offset atomic.Int64
+	c.must(c.cores[0].Close())
+	config := c.config(0)
+	config.Clock = func() time.Time { return time.Now().Add(time.Duration(offset.Load())) }
+	var err error
+	c.cores[0], err = core.Start(c.ctx, config)
+	c.must(err)
+	client, began := c.dial(), time.Now()
+	for _, jump := range []time.Duration{0, time.Hour, 0} {
+		offset.Store(int64(jump))
+		c.submitApart(client, 1)
+	}
+	reader := transport.HTTPClient(c.authority.Credentials(identity.Client, "reader"), nil, identity.Core)
+	defer reader.CloseIdleConnections()
+	for name, option := range map[string]connect.ClientOption{"gRPC": connect.WithGRPC(), "JSON": connect.WithProtoJSON()} {
+		service := tidewaterv1connect.NewSubscribeServiceClient(reader, "https://"+c.addresses[0], option)
+		call, err := service.Subscribe(c.ctx, connect.NewRequest(&v1.SubscribeRequest{FromIndex: 1}))
+		c.must(err)
+		var commands []*v1.Command
+		// Until an idle stream, whose own time stands still, has brought half a second of it.
+		for len(commands) < 3 || call.Msg().GetLeaseTimeUs() < commands[2].GetLeaseTimeUs()+500_000 {
+			if !call.Receive() {
+				t.Fatalf("%s: %v", name, call.Err())
+			}
+			commands = append(commands, call.Msg().GetCommands()...)
+		}
+		first, last := commands[0], call.Msg()
+		counted := time.Duration(last.GetLeaseTimeUs()-first.GetLeaseTimeUs()) * time.Microsecond
+		if counted > time.Since(began) || last.GetTime().AsTime().Sub(first.GetTime().AsTime()) < time.Hour {
+			t.Errorf("%s: within %v, %v is followed by %v", name, time.Since(began), first, last)
+		}
+		c.must(call.Close())
+	}
 }

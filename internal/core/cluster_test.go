@@ -26,11 +26,11 @@ const dataDir, markDir = "/data", "/marks"
 
 // cluster runs cores in this process, on real sockets and disks in memory.
 type cluster struct {
-	t         *testing.T
+	t         testing.TB
 	ctx       context.Context
 	authority *identitytest.Cluster
 	addresses []string
-	network   func() transport.Network
+	network   func(core int) transport.Network
 	disks     []*faultfs.Memory
 	cores     []*core.Core
 	// committed is what the clients were told, by index.
@@ -38,10 +38,10 @@ type cluster struct {
 }
 
 func newCluster(t *testing.T, size int) *cluster {
-	return newClusterOn(t, size, func() transport.Network { return transport.TCP{} })
+	return newClusterOn(t, size, func(int) transport.Network { return transport.TCP{} })
 }
 
-func newClusterOn(t *testing.T, size int, network func() transport.Network) *cluster {
+func newClusterOn(t testing.TB, size int, network func(core int) transport.Network) *cluster {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	t.Cleanup(cancel)
 	c := &cluster{t: t, ctx: ctx, authority: identitytest.New(t, size), cores: make([]*core.Core, size), committed: map[uint64]string{}}
@@ -81,7 +81,7 @@ func (c *cluster) must(err error) {
 
 func (c *cluster) config(i int) core.Config {
 	return core.Config{
-		Node: node.Config{Credentials: c.authority.Core(i), Network: c.network()}, Cores: c.addresses,
+		Node: node.Config{Credentials: c.authority.Core(i), Network: c.network(i)}, Cores: c.addresses,
 		DataDir: dataDir, MarkDir: markDir, FS: c.disks[i],
 	}
 }
@@ -154,15 +154,20 @@ func (c *cluster) submit(client *tidewater.Client, count, size int) {
 // check reads one core's history, and compares it with what the clients were told.
 func (c *cluster) check(i int, from uint64) {
 	c.t.Helper()
+	c.checkNode(c.addresses[i], from)
+}
+
+func (c *cluster) checkNode(address string, from uint64) {
+	c.t.Helper()
 	subscriber, err := tidewater.NewSubscriber(tidewater.SubscriberConfig{
-		Credentials: c.authority.File(identity.Operator, "reader"), Addresses: c.addresses[i : i+1],
+		Credentials: c.authority.File(identity.Operator, "reader"), Addresses: []string{address},
 	})
 	c.must(err)
 	defer func() { c.must(subscriber.Close()) }()
 	for command, err := range subscriber.Subscribe(c.ctx, tidewater.From(from)) {
 		c.must(err)
 		if command.Index != from || string(command.Data) != c.committed[from] {
-			c.t.Fatalf("core %d has %.20q at index %d, want %.20q at %d", i, command.Data, command.Index, c.committed[from], from)
+			c.t.Fatalf("%s has %.20q at index %d, want %.20q at %d", address, command.Data, command.Index, c.committed[from], from)
 		}
 		if from++; from > uint64(len(c.committed)) {
 			return

@@ -12,9 +12,11 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/facts"
 	"tidewater.example/tidewater/internal/fleet"
 	"tidewater.example/tidewater/internal/gossip"
 	"tidewater.example/tidewater/internal/identity"
@@ -35,13 +37,15 @@ import (
 // Config describes a core.
 type Config struct {
 	Node node.Config
-	// Cores are the addresses of all cores, this one's too, in the order in
-	// which the credentials name them.
+	// Cores are the addresses of all cores, this one's too, in the order in which the
+	// credentials name them. Once an operator has changed the cores, any will do.
 	Cores []string
+	// AllInterfaces has the core listen on all, at the port of its address, unless Node says where.
+	AllInterfaces bool
 	// DataDir holds the log. MarkDir is store.DefaultMarkDir() if empty.
 	DataDir, MarkDir string
 	Retain           store.Retention
-	// RetainPastSnapshot lets Retain delete commands after the newest snapshot.
+	// RetainPastSnapshot lets Retain delete commands that a line of snapshots needs.
 	RetainPastSnapshot bool
 	// FS is the operating system's if nil.
 	FS vfs.FS
@@ -55,13 +59,15 @@ type Config struct {
 // Core is a running core.
 type Core struct {
 	config Config
-	names  []string
 	self   record.Core
+	ticket uint64
+	seats  atomic.Pointer[seats]
 	start  time.Time
 
 	node    *node.Node
 	log     *store.Log
 	history *history
+	trim    knownTrim
 	keeper  *snapshot.Keeper
 	intake  *intake.Intake
 	relay   *relay.Relay
@@ -79,11 +85,12 @@ type Core struct {
 	unwritten   []record.Record
 	unwrittenAt time.Duration
 
-	// mu guards machine, its policy and standing. It is never held across a wait.
+	// mu guards machine, its policy, standing and motions. It is never held across a wait.
 	mu       sync.Mutex
 	machine  *paxos.Node
 	seq      *sequencer.Sequencer // the machine's
 	standing standing
+	motions  motions
 
 	// ctx ends, with the cause, when the core must stop; done once it has.
 	ctx  context.Context
@@ -107,11 +114,12 @@ func Start(ctx context.Context, config Config) (_ *Core, err error) {
 		config.Clock = time.Now
 	}
 	c := &Core{
-		config: config, names: credentials.CoreNames(), self: credentials.Self().Core, start: time.Now(),
+		config: config, self: credentials.Self().Core, ticket: credentials.Self().Ticket, start: time.Now(), motions: newMotions(),
 		inbox: make(chan received, inboxMessages), writes: newQueue[write](), synced: make(chan int, 1),
 		blocks: make(chan sequencer.Cut, publishBlocks), news: make(chan news, newsLines), wanted: make(chan uint64, 1), done: make(chan struct{}),
 	}
-	if err := c.openLog(); err != nil {
+	whole, err := c.openLog()
+	if err != nil {
 		return nil, err
 	}
 	defer func() {
@@ -119,24 +127,26 @@ func Start(ctx context.Context, config Config) (_ *Core, err error) {
 			err = errors.Join(err, c.log.Close())
 		}
 	}()
-	config.Node.DataDir = config.DataDir
-	if config.Node.Listen == "" {
-		config.Node.Listen = config.Cores[c.self]
+	c.config.Node.DataDir = config.DataDir
+	if err := c.placeNode(ctx, whole); err != nil {
+		return nil, err
 	}
-	if c.node, err = node.New(config.Node); err != nil {
+	if c.node, err = node.New(c.config.Node); err != nil {
 		return nil, err
 	}
 	if err := c.log.Begin(); err != nil {
 		c.node.Close()
 		return nil, err
 	}
+	c.enforceRevocations(c.seq.Docket().State.Revoked)
 	if damage := c.log.Damage(); damage != nil {
 		c.node.Logger().Warn("part of the log is damaged, and will be fetched from the other cores", "error", damage)
 	}
-	c.links = newLinks(c.node, config.Cores, c.receive)
-	c.keeper = c.newKeeper()
+	c.links = newLinks(c.node, c.receive)
+	c.noteTrims(c.machine.View())
 	c.history = newHistory(c.log, c.links, c.node.Logger(), c.now)
-	c.relay, err = relay.Start(ctx, relay.Config{Node: c.node, Seeds: c.links.addresses(), Policy: config.Gossip, History: readerHistory{c.history, c}})
+	c.keeper = c.newKeeper()
+	c.relay, err = relay.Start(ctx, relay.Config{Node: c.node, Seeds: c.gossipSeeds(), Policy: config.Gossip, Pacer: &c.history.pacer, History: readerHistory{c.history, c}})
 	if err != nil {
 		c.node.Close()
 		return nil, err
@@ -149,8 +159,10 @@ func Start(ctx context.Context, config Config) (_ *Core, err error) {
 	c.node.Describe(c.keeper.Describe)
 	c.keeper.Mount()
 	c.mountLoss()
-	c.fleet = fleet.NewView(c.node, fleet.ViewConfig{Cores: config.Cores, DataDir: config.DataDir, Progress: c.relay.Progress()})
-	c.node.HandleTrim(c.trim)
+	c.fleet = fleet.NewView(c.node, fleet.ViewConfig{DataDir: config.DataDir, Progress: c.relay.Progress(), Facts: c.facts, Decide: c.decide})
+	c.spreadSeats(c.seats.Load())
+	c.mountCoreList()
+	c.node.HandleTrim(c.keeper.Trim)
 	c.ctx, c.stop = context.WithCancelCause(context.WithoutCancel(ctx))
 	c.node.Serve()
 	go c.run()
@@ -162,32 +174,32 @@ func checkConfig(config Config) error {
 	if self := credentials.Self(); self.Role != identity.Core {
 		return fmt.Errorf("the credentials of %s are for the role %s, not for a core", self.Name, self.Role)
 	}
-	if len(config.Cores) != credentials.Cores() {
-		return fmt.Errorf("got %d addresses of cores, but the cluster has %d cores: give one for each of %v, in that order",
-			len(config.Cores), credentials.Cores(), credentials.CoreNames())
-	}
 	return transport.CheckAddresses(config.Cores)
 }
 
-func (c *Core) openLog() error {
+// openLog reports whether the log is whole.
+func (c *Core) openLog() (whole bool, _ error) {
+	credentials := c.config.Node.Credentials
 	log, state, err := store.Load(store.Config{
 		FS: c.config.FS, Dir: c.config.DataDir, MarkDir: c.config.MarkDir,
-		Identity: store.Identity{Cluster: c.config.Node.Credentials.Cluster(), Core: c.self, Cores: len(c.names)},
+		Identity: store.Identity{Cluster: credentials.Cluster(), Core: c.self, Cores: credentials.Cores()},
 	})
 	if err != nil {
-		return err
+		return false, err
 	}
 	seq, err := sequencer.Replay(sequencer.DefaultLimits, state, log.ReadBlock)
 	if err != nil {
-		return errors.Join(fmt.Errorf("%s: %w", c.config.DataDir, err), log.Close())
+		return false, errors.Join(fmt.Errorf("%s: %w", c.config.DataDir, err), log.Close())
 	}
 	c.log, c.seq = log, seq
+	c.trim.refilling = !state.Voter.Whole && log.Oldest().FirstIndex >= state.Last.NextIndex()
 	c.machine = paxos.New(c.now(), paxos.Config{
-		Self: c.self, Cores: len(c.names), Run: record.Run(rand.Uint64() | 1),
+		Self: c.self, Ticket: c.ticket, Cores: facts.Founders(credentials.Cluster(), credentials.CoreNames()...), Run: record.Run(rand.Uint64() | 1),
 		Charter: log.Charter(), Draw: stream.DrawEpoch(time.Now(), rand.Uint64()),
 		State: state, Sequencer: seq, Policy: c.config.Policy,
 	})
-	return nil
+	c.seats.Store(c.seatsOf(*c.machine.Cores()))
+	return state.Voter.Whole, nil
 }
 
 func (c *Core) recall(asker sequencer.Holder, client stream.ClientID, from uint64) (uint64, []sequencer.Remembered) {
@@ -202,7 +214,7 @@ func (c *Core) now() time.Duration { return time.Since(c.start) }
 func (c *Core) run() {
 	defer close(c.done)
 	var group sync.WaitGroup
-	for _, job := range []func(context.Context){c.agree, c.write, c.publish, c.keepHouse, c.logNews, c.links.run, c.history.run, c.keeper.Run, c.scrubSnapshots, c.watchLosses, c.fleet.Run} {
+	for _, job := range []func(context.Context){c.agree, c.write, c.publish, c.keepHouse, c.recordRevocations, c.logNews, c.links.run, c.history.run, c.keeper.Run, c.scrubSnapshots, c.watchLosses, c.fleet.Run} {
 		group.Go(func() { job(c.ctx) })
 	}
 	<-c.ctx.Done()
@@ -213,7 +225,7 @@ func (c *Core) run() {
 	c.intake.Close()
 	c.node.Close()
 	group.Wait()
-	if err := c.log.Close(); err != nil {
+	if err := errors.Join(c.trim.catchUp(c.log), c.log.Close()); err != nil {
 		c.node.Logger().Warn("could not close the log", "error", err)
 	}
 }
@@ -252,7 +264,7 @@ func (c *Core) handOver() {
 		c.mu.Lock()
 		v := c.machine.View()
 		leader, won := v.Leader()
-		hopeless := (v.Voters() & v.Others()).Len() < v.Majority()
+		hopeless := !c.machine.Seated() || !v.Quorum(v.Voters()&v.Others())
 		done := won && leader != c.self && v.Me().Have[c.self] == v.Me().Closed
 		c.mu.Unlock()
 		if hopeless || done {

@@ -160,6 +160,10 @@ func TestLowDiskRefusesUntilThereIsSpace(t *testing.T) {
 	if _, err := client.Submit(c.ctx, []byte("refused")); !errors.Is(err, tidewater.ErrRefused) || !strings.Contains(err.Error(), "disk") {
 		t.Fatalf("got %v, want a refusal that names the disk", err)
 	}
+	late := c.dial() // as a publisher must, to free the disks
+	if _, err := late.Submit(c.ctx, []byte("refused")); late.ID() == 0 || !errors.Is(err, tidewater.ErrRefused) {
+		t.Fatalf("a new client has the id %d, and got %v", late.ID(), err)
+	}
 	for i := range 3 {
 		c.disks[i].SetCapacity(100 << 30)
 	}
@@ -183,7 +187,7 @@ func TestCloseHandsLeadershipOver(t *testing.T) {
 func TestBadConfigNamesTheCause(t *testing.T) {
 	c := newCluster(t, 3)
 	for want, change := range map[string]func(*core.Config){
-		"the cluster has 3 cores": func(config *core.Config) { config.Cores = config.Cores[:2] },
+		"the cluster has 3 cores": func(config *core.Config) { config.Cores, config.DataDir = config.Cores[:2], "/other" },
 		"not for a core":          func(config *core.Config) { config.Node.Credentials = c.authority.Credentials(identity.Receiver, "r") },
 		"in use":                  func(*core.Config) {},
 	} {

@@ -11,16 +11,16 @@ import (
 // describe fills in agreement's part of the status.
 func (c *Core) describe(status *v1.NodeStatus) {
 	last := c.log.Last()
-	status.OldestIndex, status.LastBlock = c.log.Oldest().FirstIndex, last.Number
+	status.OldestIndex, status.LastBlock = c.trim.oldest(c.log).FirstIndex, last.Number
 	if epoch := c.log.Epoch(); epoch.Number > 0 {
 		status.Epoch = epoch.NumberBefore(last.Branch, last.NextIndex())
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	v, s := c.machine.View(), &c.standing
+	v, s, list := c.machine.View(), &c.standing, c.seats.Load()
 	a := &v1.Agreement{
 		Place: uint32(c.self), Ballot: v.Me().Ballot.Round*record.MaxCores + uint64(v.Me().Ballot.Core),
-		Leading: v.Me().Leading, Voting: v.Me().Sure,
+		Leading: v.Me().Leading, Voting: v.Voters().Has(c.self) && c.machine.Seated(), Generation: list.Generation, Listed: list.listed,
 		DiskUsedBytes: uint64(s.space.used), DiskFreeBytes: uint64(s.space.free),
 		DiskReserveBytes: uint64(s.space.reserve), DiskLow: s.space.low,
 	}
@@ -33,16 +33,17 @@ func (c *Core) describe(status *v1.NodeStatus) {
 		status.LagBlocks = max(status.LagBlocks, v.Peers[p].LastBlock-min(v.Peers[p].LastBlock, v.Me().LastBlock))
 	}
 	if owner, won := v.Leader(); won && !v.Me().Opinion.Gone.Has(owner) {
-		a.Leader = c.names[owner]
+		a.Leader = c.name(owner)
 	} else if status.WaitingFor == "" {
 		status.WaitingFor = "waiting for a leader to take over"
 	}
 	for p := range v.All.All() {
 		peer := &v1.CorePeer{
-			Name: c.names[p], Address: c.config.Cores[p], Connected: !v.Me().Opinion.Gone.Has(p) || c.machine.Strangers().Has(p) && c.links.peers[p].control.conn.Load() != nil,
+			Name: c.name(p), Address: list.Seats[p].Address, Role: string(list.Seats[p].Role),
+			Connected:        !v.Me().Opinion.Gone.Has(p) || c.machine.Strangers().Has(p) && c.links.peers[p].control.conn.Load() != nil,
 			RoundTripSeconds: v.Me().Opinion.RoundTrip[p].Seconds(),
 		}
-		if !peer.Connected {
+		if !peer.Connected && p != c.self {
 			if err := c.links.peers[p].lastProblem(); err != nil {
 				peer.Error = err.Error()
 			}
@@ -54,10 +55,6 @@ func (c *Core) describe(status *v1.NodeStatus) {
 	}
 	if s.space.damaged > 0 {
 		status.Warnings = append(status.Warnings, fmt.Sprintf("%d damaged blocks wait for copies from other cores; check the disk", s.space.damaged))
-	}
-	if s.space.heldAt > 0 {
-		status.Warnings = append(status.Warnings, fmt.Sprintf("the log is kept beyond its retention, because the newest snapshot is only at index %d; "+
-			"publish a newer one, or set --retain-past-snapshot", s.space.heldAt))
 	}
 	status.Warnings = append(status.Warnings, clockWarnings(c.machine.ClockLeads())...)
 	node.AddReadings(status, c.config.Policy.Readings())

@@ -14,6 +14,7 @@ import (
 var (
 	errUnfounded  = errors.New("this core was formatted or restored, and has yet to found an epoch with the others")
 	errSuperseded = errors.New("this core's history is of an earlier epoch than another's, so a restore may have undone it")
+	errUnseated   = errors.New("this core was removed, or has yet to hear that it was added")
 	errUnchecked  = errors.New("this core is starting, and has yet to ask the others whether its history is current")
 )
 
@@ -26,6 +27,8 @@ func (c *Core) whyWithhold(v *paxos.View) error {
 	switch stage := c.machine.Founding().Stage; {
 	case stage == record.Drafted || stage == record.Pledged:
 		return errUnfounded
+	case !c.machine.Seated():
+		return errUnseated
 	case c.machine.Superseded():
 		return errSuperseded
 	case !me.Sure && stage == record.Founded && alike.Len()+1 < v.Majority() && v.Now < stream.Promise:

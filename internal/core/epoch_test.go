@@ -76,6 +76,7 @@ func TestACoreThatWasRestoredAloneServesNothing(t *testing.T) {
 	if epoch := c.cores[2].Status().GetEpoch(); epoch != 0 {
 		t.Errorf("the core is in epoch %d", epoch)
 	}
+	c.check(0, 1) // while it can still learn of the last decisions
 	c.stop(1)
 	c.check(0, 1)
 }

@@ -4,6 +4,7 @@ package core_test
 
 import (
 	"bytes"
+	"errors"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -65,19 +66,22 @@ func TestADamagedBlockIsNotRepairedFromAnotherHistory(t *testing.T) {
 
 	// The block rots under a running core, which takes real files.
 	config.FS, config.DataDir, config.MarkDir = nil, t.TempDir(), filepath.Join(t.TempDir(), "marks")
-	files := c.disks[0].Snapshot(dataDir)
-	replace := func(command string) {
-		for name, content := range files {
-			if changed := bytes.ReplaceAll(content, []byte(c.committed[1]), []byte(command)); command == c.committed[1] || !bytes.Equal(changed, content) {
-				c.must(os.WriteFile(filepath.Join(config.DataDir, name), changed, 0o600))
-			}
-		}
+	for name, content := range c.disks[0].Snapshot(dataDir) {
+		c.must(os.WriteFile(filepath.Join(config.DataDir, name), content, 0o600))
 	}
-	replace(c.committed[1])
 	var err error
 	c.cores[0], err = core.Start(c.ctx, config)
 	c.must(err)
-	replace(strings.Repeat("?", len(c.committed[1])))
+	segments, err := filepath.Glob(filepath.Join(config.DataDir, "*.log"))
+	c.must(err)
+	for _, name := range segments { // The start may have written the block again.
+		content, err := os.ReadFile(name)
+		c.must(err)
+		file, err := os.OpenFile(name, os.O_WRONLY, 0)
+		c.must(err)
+		_, err = file.Write(bytes.ReplaceAll(content, []byte(c.committed[1]), bytes.Repeat([]byte("?"), len(c.committed[1]))))
+		c.must(errors.Join(err, file.Close()))
+	}
 	warns := func(text string) func(*v1.NodeStatus) bool {
 		return func(s *v1.NodeStatus) bool { return strings.Contains(strings.Join(s.GetWarnings(), " "), text) }
 	}

@@ -15,6 +15,7 @@ import (
 	"tidewater.example/tidewater/internal/record"
 	"tidewater.example/tidewater/internal/store"
 	"tidewater.example/tidewater/internal/stream"
+	"tidewater.example/tidewater/internal/transport"
 	"tidewater.example/tidewater/internal/wake"
 )
 
@@ -36,6 +37,8 @@ type history struct {
 	*store.Log
 	links  *links
 	logger *slog.Logger
+	// pacer has old blocks give way to agreement, whether they go to cores or to receivers.
+	pacer transport.Pacer
 	// now is the machine's clock.
 	now func() time.Duration
 	// requests holds each core's latest.
@@ -144,7 +147,7 @@ func (h *history) feed(ctx context.Context, to record.Core) {
 		}
 		var again <-chan time.Time
 		if feed.Open() && time.Since(askedAt) < feedPatience {
-			sent, err := h.sendNext(&feed, to)
+			sent, err := h.sendNext(ctx, &feed, to)
 			if sent {
 				continue
 			}
@@ -160,13 +163,15 @@ func (h *history) feed(ctx context.Context, to record.Core) {
 	}
 }
 
-func (h *history) sendNext(feed *paxos.Feed, to record.Core) (sent bool, err error) {
+func (h *history) sendNext(ctx context.Context, feed *paxos.Feed, to record.Core) (sent bool, err error) {
 	if queued, open := h.links.peers[to].backlog(); !open || queued >= feedQueueBytes {
 		return false, nil
 	}
 	message, err := feed.Next(h, h.now())
 	if message != nil {
 		h.links.send(paxos.Send{To: paxos.Only(to), Message: message})
+		payload, _ := paxos.Payload(message)
+		h.pacer.Wait(ctx.Done(), len(payload)) // afterwards, since a wait after its stamp would pass for a queue
 	}
 	return message != nil, err
 }

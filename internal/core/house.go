@@ -3,6 +3,7 @@ package core
 import (
 	"context"
 	"errors"
+	"math"
 	"time"
 
 	"tidewater.example/tidewater/internal/paxos"
@@ -13,22 +14,38 @@ const (
 	houseEvery = stream.Promise / 8
 	// Submits are refused when less than this is left on the disk, or less than
 	// the log grew by in reserveFor. That leaves room for all that is under way.
+	// Room for the next snapshot comes on top.
 	reserveBytes = 512 << 20
 	reserveFor   = 2 * stream.Promise
+	// burstMemory is the time in which the reserve that a burst called for fades to about a third.
+	burstMemory = 15 * stream.Promise
 )
 
 // space is the state of the disk.
 type space struct {
 	// Submits are refused when free falls below reserve, and for as long as low is set.
 	used, free, reserve int64
-	low                 bool
-	damaged             int
-	// heldAt is the index of the snapshot that keeps the log beyond its retention, or 0.
-	heldAt uint64
+	// peak is the highest reserve of late.
+	peak    int64
+	low     bool
+	damaged int
 }
 
-// keepHouse looks after the disk: retention, free space, the mark and repairs.
-// It also tells the machine the size of the fleet.
+// judge works out the reserve, and whether the disk is low, from how it was a while ago.
+func (s *space) judge(last space, elapsed time.Duration, headroom int64) {
+	reserve := float64(reserveBytes)
+	if last.used > 0 {
+		reserve = max(reserve, float64(s.used-last.used)*float64(reserveFor)/float64(elapsed))
+	}
+	s.reserve = int64(min(reserve, 8*reserveBytes)) + headroom
+	s.peak = max(s.reserve, int64(float64(last.peak)*math.Exp(-float64(elapsed)/float64(burstMemory))))
+	// Once low, it stays so when growth stops, until space is freed or the burst is forgotten.
+	// There may be nothing to free: a burst can make a disk low that retention is content with.
+	s.low = s.free < s.reserve || last.low && s.free <= last.free && s.free < s.peak
+}
+
+// keepHouse looks after the disk: free space, the mark and repairs.
+// It also tells the machine of the fleet.
 func (c *Core) keepHouse(ctx context.Context) {
 	ticker := time.NewTicker(houseEvery)
 	defer ticker.Stop()
@@ -37,33 +54,27 @@ func (c *Core) keepHouse(ctx context.Context) {
 	var failing bool
 	for {
 		now, disk := c.now(), space{damaged: c.history.askForRepair()}
-		var trimErr, spaceErr error
-		disk.heldAt, trimErr = c.retain()
+		var spaceErr error
 		disk.used, disk.free, spaceErr = c.log.Space()
 		renewed, markErr := c.log.RenewMark()
 		if renewed {
 			c.node.Logger().Warn("the mark was deleted, and has been made again")
 		}
-		err := errors.Join(trimErr, spaceErr, markErr)
+		err := errors.Join(c.trim.catchUp(c.log), spaceErr, markErr)
 		if err != nil && !failing {
 			c.node.Logger().Warn("could not trim, measure or mark the log", "error", err)
 		}
 		if failing = err != nil; spaceErr == nil {
-			reserve := float64(reserveBytes)
-			if last.used > 0 {
-				reserve = max(reserve, float64(disk.used-last.used)*float64(reserveFor)/float64(max(now-lastAt, houseEvery)))
-			}
-			disk.reserve = int64(min(reserve, 8*reserveBytes))
-			// Once low, it stays so until space is freed, not just until growth stops.
-			disk.low = disk.free < disk.reserve || last.low && disk.free <= last.free
-			base := c.log.Base().Header.Number
+			disk.judge(last, max(now-lastAt, houseEvery), c.keeper.Headroom())
+			base, oldest := c.log.Base().Header.Number, c.log.Oldest().FirstIndex
+			fetching := c.mayLackSnapshots()
 			c.mu.Lock()
 			c.standing.space = disk
-			c.machine.SetDisk(paxos.Disk{Low: disk.low, Base: base})
+			c.machine.SetDisk(paxos.Disk{Low: disk.low, Fetching: fetching, Base: base, Oldest: oldest, TrimmedBefore: c.seq.Docket().State.TrimmedBefore})
 			c.mu.Unlock()
 			last, lastAt = disk, now
 		}
-		c.countReceivers()
+		c.surveyFleet()
 		select {
 		case <-ctx.Done():
 			return
@@ -72,9 +83,17 @@ func (c *Core) keepHouse(ctx context.Context) {
 	}
 }
 
-func (c *Core) countReceivers() {
-	count := c.relay.KnownReceivers()
+// mayLackSnapshots is true until the core has caught up, since its facts may not name them all before.
+func (c *Core) mayLackSnapshots() bool {
+	c.mu.Lock()
+	sure, state := c.machine.View().Me().Sure, c.seq.Docket().State
+	c.mu.Unlock()
+	return !sure || c.keeper.Lacks(state.Snapshots())
+}
+
+func (c *Core) surveyFleet() {
+	fleet := paxos.Fleet(c.relay.Fleet())
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.machine.SetReceivers(count)
+	c.machine.SetFleet(fleet)
 }

@@ -2,11 +2,15 @@ package core
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
 
+	"tidewater.example/tidewater/internal/codec"
+	"tidewater.example/tidewater/internal/facts"
+	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/node"
 	"tidewater.example/tidewater/internal/paxos"
 	"tidewater.example/tidewater/internal/record"
@@ -30,21 +34,22 @@ const (
 // links are the connections between this core and the others. Each carries
 // messages one way, from the core that dialed it.
 type links struct {
-	node    *node.Node
-	peers   [record.MaxCores]*peer // nil for this core
+	node  *node.Node
+	peers [record.MaxCores]*peer // nil for this core
+	// others are all other places, also the empty ones.
 	others  paxos.Set
-	deliver func(record.Core, paxos.Message)
+	deliver func(identity.Peer, paxos.Message)
 }
 
-func newLinks(n *node.Node, addresses []string, deliver func(record.Core, paxos.Message)) *links {
+func newLinks(n *node.Node, deliver func(identity.Peer, paxos.Message)) *links {
 	l := &links{node: n, deliver: deliver}
 	width := leastWidth
 	if !transport.BBR() {
 		width = leastWidthWithoutBBR
 	}
-	for i, address := range addresses {
-		if c := record.Core(i); c != n.Credentials().Self().Core {
-			l.peers[c] = newPeer(n, c, address, width)
+	for c := range record.Core(record.MaxCores) {
+		if c != n.Credentials().Self().Core {
+			l.peers[c] = newPeer(n, c, width)
 			l.others |= paxos.Only(c)
 		}
 	}
@@ -60,9 +65,23 @@ func newLinks(n *node.Node, addresses []string, deliver func(record.Core, paxos.
 
 func (l *links) addresses() (all []string) {
 	for c := range l.others.All() {
-		all = append(all, l.peers[c].address)
+		if address := l.peers[c].target.Load().address; address != "" {
+			all = append(all, address)
+		}
 	}
 	return all
+}
+
+// setSeats has the links lead to the cores of a list.
+func (l *links) setSeats(list *facts.Cores) {
+	for c := range l.others.All() {
+		p, seat := l.peers[c], list.Seats[c]
+		p.expendable.Store(seat.Leaving || seat.Role == "")
+		if next := (target{seat.Address, seat.Ticket}); *p.target.Load() != next {
+			p.target.Store(&next)
+			p.moved.Raise()
+		}
+	}
 }
 
 func (l *links) run(ctx context.Context) {
@@ -86,11 +105,14 @@ func (l *links) accept(conn *transport.Conn) {
 			return
 		}
 		message, err := paxos.Decode(frame)
+		if errors.Is(err, codec.ErrUnknownKind) {
+			continue
+		}
 		if err != nil {
 			l.node.Logger().Warn("dropping a connection for a bad message", "core", conn.Peer().Name, "error", err)
 			return
 		}
-		l.deliver(from, message)
+		l.deliver(conn.Peer(), message)
 	}
 }
 

@@ -1,11 +1,15 @@
 package core
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"time"
 
+	"tidewater.example/tidewater/internal/facts"
+	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/paxos"
 	"tidewater.example/tidewater/internal/record"
 	"tidewater.example/tidewater/internal/stream"
@@ -21,16 +25,17 @@ const (
 
 type received struct {
 	from    record.Core
+	ticket  uint64
 	message paxos.Message
 }
 
 // receive runs on the goroutine of the connection that brought the message.
-func (c *Core) receive(from record.Core, message paxos.Message) {
+func (c *Core) receive(from identity.Peer, message paxos.Message) {
 	if block, ok := message.(paxos.Block); ok && c.history.repair(block) {
 		return
 	}
 	select {
-	case c.inbox <- received{from, message}:
+	case c.inbox <- received{from.Core, from.Ticket, message}:
 	case <-c.ctx.Done():
 	}
 }
@@ -48,6 +53,7 @@ func (c *Core) agree(ctx context.Context) {
 			return
 		case <-timer.C:
 		case <-ready:
+		case <-c.motions.asked:
 		case synced = <-c.synced:
 		case r := <-c.inbox:
 			arrived = append(arrived, r)
@@ -59,7 +65,9 @@ func (c *Core) agree(ctx context.Context) {
 			synced += <-c.synced
 		}
 		effects, held := c.turn(arrived, synced)
-		c.carryOut(effects)
+		if c.carryOut(effects); effects.Err != nil {
+			return
+		}
 		clear(arrived)
 		arrived = arrived[:0]
 		// While entries are held back, more of them are no reason to wake.
@@ -75,11 +83,13 @@ func (c *Core) turn(arrived []received, synced int) (effects paxos.Effects, held
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	now := c.now()
-	c.machine.SetClock(stream.TimeOf(c.config.Clock()))
 	c.machine.Synced(now, synced)
 	for _, r := range arrived {
-		c.machine.Receive(now, r.from, r.message)
+		if _, seating := r.message.(paxos.Seating); seating || c.machine.Cores().Holds(r.from, r.ticket) {
+			c.machine.Receive(now, r.from, r.message)
+		}
 	}
+	c.submitMotions(now)
 	for waiting := c.intake.Waiting(); waiting > 0; waiting = c.intake.Waiting() {
 		room, _ := c.machine.Room(now, waiting)
 		if room == 0 {
@@ -91,23 +101,36 @@ func (c *Core) turn(arrived []received, synced int) (effects paxos.Effects, held
 		}
 		c.machine.Submit(now, entries)
 	}
+	// The process may have been paused since, and have taken in what came after that.
+	now = c.now()
+	c.machine.SetClock(stream.TimeOf(c.config.Clock()))
 	effects = c.machine.Poll(now)
+	if effects.Err = cmp.Or(c.seq.Docket().Err(), effects.Err); effects.Err != nil {
+		return effects, false
+	}
+	c.machine.SetHistoryBytes(c.history.pacer.SetRate(effects.HistoryRate))
+	c.settleMotions(effects.Abandoned)
 	if waiting := c.intake.Waiting(); waiting > 0 {
 		_, retryAt := c.machine.Room(now, waiting)
 		effects.WakeAt, held = min(effects.WakeAt, retryAt), true
 	}
+	c.followSeats()
 	c.review()
 	return effects, held
 }
 
 func (c *Core) carryOut(effects paxos.Effects) {
+	if errors.Is(effects.Err, facts.ErrLaterVersion) {
+		c.stop(effects.Err)
+		return
+	}
 	if effects.Err != nil {
 		c.stop(fmt.Errorf("another core's history contradicts this one's: %w", effects.Err))
 		return
 	}
 	c.handToWriter(effects)
 	if n := effects.Nominated; n.Reason != "" {
-		c.announce(slog.LevelInfo, fmt.Sprintf("asking %s to lead, since %s", c.names[n.Heir], n.Reason))
+		c.announce(slog.LevelInfo, fmt.Sprintf("asking %s to lead, since %s", c.name(n.Heir), n.Reason))
 	}
 	for _, send := range effects.Sends {
 		c.links.send(send)

@@ -30,11 +30,18 @@ const (
 	urgentDials, outageShare = 8, 512
 )
 
-// peer keeps the connections to one other core open.
+// target is the core that has a place. The zero target is none.
+type target struct {
+	address string
+	ticket  uint64
+}
+
+// peer keeps the connections to the core in one other place open.
 type peer struct {
 	node    *node.Node
 	place   record.Core
-	address string
+	target  atomic.Pointer[target]
+	moved   wake.Signal
 	control *socket
 	// The first inUse of the payload sockets are kept open.
 	payload [agree.MaxWidth]*socket
@@ -43,6 +50,8 @@ type peer struct {
 	dialTime atomic.Int64
 	// needed says that nothing can be decided until more cores are reached.
 	needed atomic.Bool
+	// expendable says that the place is empty, or about to be.
+	expendable atomic.Bool
 
 	// These belong to watch. heardAt is when the peer last heard this core, and
 	// replacedAt when stuckDoublings last rose.
@@ -98,12 +107,13 @@ type socket struct {
 	workedAt time.Duration
 }
 
-func newPeer(n *node.Node, place record.Core, address string, width int) *peer {
-	p := &peer{node: n, place: place, address: address, control: &socket{protocol: node.Control, retry: wake.New()}, width: agree.NewWidth(width)}
+func newPeer(n *node.Node, place record.Core, width int) *peer {
+	p := &peer{node: n, place: place, moved: wake.New(), control: &socket{protocol: node.Control, retry: wake.New()}, width: agree.NewWidth(width)}
 	for i := range p.payload {
 		p.payload[i] = &socket{protocol: node.Payload, number: i, retry: wake.New()}
 	}
 	p.inUse.Store(int32(width))
+	p.target.Store(&target{})
 	return p
 }
 
@@ -128,15 +138,30 @@ func (p *peer) prompt() {
 }
 
 func (p *peer) run(ctx context.Context) {
+	for ctx.Err() == nil {
+		p.follow(ctx, p.target.Load())
+	}
+}
+
+// follow keeps the connections open for as long as a target stays.
+func (p *peer) follow(ctx context.Context, to *target) {
 	var group sync.WaitGroup
+	defer group.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	for s := range p.sockets() {
 		group.Go(func() {
-			for ctx.Err() == nil {
+			for to.address != "" && ctx.Err() == nil {
 				p.connect(ctx, s)
 			}
 		})
 	}
-	group.Wait()
+	for p.target.Load() == to && ctx.Err() == nil {
+		select {
+		case <-p.moved:
+		case <-ctx.Done():
+		}
+	}
 }
 
 // connect opens one connection, and returns when that has ended.
@@ -213,8 +238,9 @@ func (p *peer) attempt(ctx context.Context, s *socket, timeout time.Duration, wo
 	dialCtx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	began := time.Now()
-	conn, err := p.node.Dial(dialCtx, p.address, s.protocol)
-	if err == nil && conn.Peer().Core != p.place {
+	to := p.target.Load()
+	conn, err := p.node.Dial(dialCtx, to.address, s.protocol)
+	if err == nil && (conn.Peer().Core != p.place || conn.Peer().Ticket != to.ticket) {
 		conn.Close()
 		err = fmt.Errorf("%w: %s answers there, so the addresses of the cores are in the wrong order", identity.ErrUntrusted, conn.Peer().Name)
 	}
@@ -239,8 +265,8 @@ func (p *peer) noteProblem(s *socket, err error) {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if lasting(err) && !lasting(p.problem) {
-		p.node.Logger().Error("cannot connect to a core", "address", p.address, "error", err)
+	if lasting(err) && !lasting(p.problem) && !p.expendable.Load() {
+		p.node.Logger().Error("cannot connect to a core", "address", p.target.Load().address, "error", err)
 	}
 	p.problem = err
 }

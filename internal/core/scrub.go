@@ -53,7 +53,7 @@ func (h *history) scrubOnce(ctx context.Context) bool {
 	return true
 }
 
-// scrubSnapshots does for the newest snapshot what scrub does for the blocks.
+// scrubSnapshots does for the snapshots what scrub does for the blocks.
 func (c *Core) scrubSnapshots(ctx context.Context) {
 	for ; ctx.Err() == nil; _ = wake.After(ctx, scrubEvery) {
 		pace := newScrubPace()

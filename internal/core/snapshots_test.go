@@ -37,7 +37,7 @@ func (c *cluster) after(index uint64) tidewater.Position {
 func (c *cluster) publish(client *tidewater.Client, index uint64, state []byte) {
 	c.t.Helper()
 	s, err := client.PublishSnapshot(c.ctx, c.after(index), bytes.NewReader(state))
-	if c.must(err); s.Next() != c.after(index) || s.Size != int64(len(state)) || s.Hash != sha256.Sum256(state) {
+	if c.must(err); s.Index != index || s.Epoch != c.after(index).Epoch || s.Size != int64(len(state)) || s.Hash != sha256.Sum256(state) {
 		c.t.Fatalf("published %+v", s)
 	}
 }
@@ -317,10 +317,16 @@ func TestRetentionStopsAtTheSnapshotAndSaysSo(t *testing.T) {
 	held := func(s *v1.NodeStatus) bool {
 		return strings.Contains(strings.Join(s.GetWarnings(), ""), "snapshot is only at index")
 	}
-	c.await(0, "it warns", func(s *v1.NodeStatus) bool { return held(s) && s.GetOldestIndex() == 3 })
+	c.await(0, "it warns", func(s *v1.NodeStatus) bool { return held(s) && s.GetSnapshotLines()[0].GetHoldsRetention() })
+	if oldest := c.cores[0].Status().GetOldestIndex(); oldest != 1 {
+		t.Fatalf("the log begins at %d, and nothing could stand in for the only snapshot", oldest)
+	}
 	c.wantSnapshot(c.addresses[0], 3, []byte("state"))
 	c.publish(client, 6, nil)
-	c.await(0, "it follows the snapshot", func(s *v1.NodeStatus) bool { return s.GetOldestIndex() == 7 })
+	c.await(0, "it follows the one before", func(s *v1.NodeStatus) bool { return s.GetOldestIndex() == 3 })
+	c.disks[0].SetCapacity(8 << 20)
+	c.await(0, "a full disk gives that up", func(s *v1.NodeStatus) bool { return s.GetOldestIndex() == 7 })
+	c.disks[0].SetCapacity(1 << 40)
 	restart(store.Retention{Bytes: 1}, true)
 	c.await(0, "it passes the snapshot", func(s *v1.NodeStatus) bool { return !held(s) && s.GetOldestIndex() == 9 })
 }
@@ -353,8 +359,9 @@ func (c *cluster) replaceMidway(from tidewater.Reader) {
 	var seen []uint64
 	source := from.FromSnapshot(func(s tidewater.Snapshot, state io.Reader) error {
 		if seen = append(seen, s.Index); s.Index == 2 {
+			c.publish(client, 6, []byte("new"))
 			c.publish(client, 7, []byte("newer"))
-			c.must(c.cores[0].Close()) // A start frees all older snapshots.
+			c.must(c.cores[0].Close()) // A start serves only the last two.
 			c.start(0)
 		}
 		_, err := io.Copy(io.Discard, state)

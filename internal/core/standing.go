@@ -44,28 +44,29 @@ func (c *Core) review() {
 		if s.leader = v.Me().Ballot; owner == c.self {
 			s.ballotsWon++
 		}
-		c.announce(slog.LevelInfo, fmt.Sprintf("%s leads, under ballot %d", c.names[owner], s.leader.Round))
+		c.announce(slog.LevelInfo, fmt.Sprintf("%s leads, under ballot %d", c.name(owner), s.leader.Round))
 	}
 	if sure := v.Me().Sure; sure == s.recovering {
 		s.recovering = !sure
 		c.announce(slog.LevelInfo, map[bool]string{false: "the disk is not proven current: recovering", true: "recovered: voting again"}[sure])
 	}
-	if v.Now-s.reviewedAt < reviewEvery {
+	if news := c.noteTrims(v); !news && v.Now-s.reviewedAt < reviewEvery {
 		return
 	}
 	s.reviewedAt = v.Now
-	heard := (v.All &^ v.Me().Opinion.Gone).Where(func(p record.Core) bool { return v.Peers[p].Sure })
-	if heard.Len() < v.Majority() {
+	heard := (v.Counted() &^ v.Me().Opinion.Gone).Where(func(p record.Core) bool { return v.Peers[p].Sure })
+	if !v.Quorum(heard) {
 		s.aloneAt = v.Now
 	}
 	// Cores that have just come back take a round trip to say that they hear this one.
-	if v.Voters().Len() >= v.Majority() || heard.Len() >= v.Majority() && v.Now-s.aloneAt < lostFor/2 {
+	if v.Quorum(v.Voters()) || v.Quorum(heard) && v.Now-s.aloneAt < lostFor/2 {
 		s.inTouchAt = v.Now
 	}
 	c.links.watch(v)
 	away, refusal := c.whyAway(v), c.whyRefuse(v)
-	c.relay.SetLive(away == "" && !c.machine.Transferring() || v.Leaving)
+	c.relay.SetLive(away == "" && !c.machine.Transferring() || v.Leaving && c.machine.Seated())
 	c.relay.Withhold(c.whyWithhold(v))
+	c.relay.SetTrimmed(c.trim.before.Load())
 	switch {
 	case away != "":
 		s.waiting = away
@@ -115,6 +116,10 @@ func (c *Core) logNews(ctx context.Context) {
 
 func (c *Core) whyAway(v *paxos.View) string {
 	switch strangers := c.machine.Strangers(); {
+	case !c.machine.Seated():
+		return "this core is not in the list of cores that it knows. If it was removed, stop it. If it was just added, it waits for another core to reach it"
+	case (v.Leaving || v.Learners.Has(c.self)) && c.machine.Cores().Seats[c.self].Leaving:
+		return "the core is being removed"
 	case v.Leaving:
 		return "the core is shutting down"
 	case strangers != 0 && v.Voters().Len() < v.Majority():
@@ -123,9 +128,13 @@ func (c *Core) whyAway(v *paxos.View) string {
 		return c.whyUnfounded(v)
 	case !v.Me().Sure:
 		return c.whyRecovering(v)
+	case v.Learners.Has(c.self):
+		return "joining: catching up with the other cores before it votes"
 	case v.Now-c.standing.inTouchAt > lostFor || c.standing.inTouchAt == 0:
-		return fmt.Sprintf("waiting for a majority: only %s can vote here, and %d must; start or reconnect %s",
-			c.list(v.Voters()), v.Majority(), c.list(v.All&^v.Voters()))
+		return c.whyNoQuorum(v)
+	case c.machine.AfterBlackout() && v.Me().Opinion.Gone != 0 && !v.Deciding() && !c.machine.Transferring():
+		return fmt.Sprintf("recovery: the first leader after a blackout must hear from all cores; start or reconnect %s, or see 'tidewater vouch'",
+			c.list(v.Me().Opinion.Gone))
 	// While nothing is decided, clients are better off here, where the blocks that
 	// come may answer them.
 	case v.Deciding() && (c.machine.Transferring() || v.Lag > 2*lostFor):
@@ -137,16 +146,28 @@ func (c *Core) whyAway(v *paxos.View) string {
 	}
 }
 
+func (c *Core) whyNoQuorum(v *paxos.View) string {
+	if v.Voters().Len() >= v.Majority() && !v.Quorum(v.Voters()) {
+		return fmt.Sprintf("waiting for one of %s: they went away while %s was set aside; start or reconnect one, with an empty data folder if its disk is lost",
+			c.list(v.Witnesses()), c.list(v.Aside))
+	}
+	return fmt.Sprintf("waiting for a majority: only %s can vote here, and %d must; start or reconnect %s",
+		c.list(v.Voters()), v.Majority(), c.list(v.Counted()&^v.Voters()))
+}
+
 func (c *Core) whyRecovering(v *paxos.View) string {
 	switch r := c.machine.Recovery(); {
-	case r.Enough:
+	case r.Enough || c.machine.Transferring():
 		return "recovery: catching up with the other cores before it votes"
 	case r.Answered == v.Others():
 		return fmt.Sprintf("recovery: only %d cores have whole logs, and %d must; bring back the disks of %s, or restore a backup",
 			r.Whole.Len(), v.Majority(), c.list(v.All&^r.Whole))
+	case r.Witnesses&^r.Answered != 0:
+		return fmt.Sprintf("recovery: this disk is not proven current, so the core must hear from %s, from any %d cores that are sure of theirs (it has %d), "+
+			"or from all; start or reconnect %s", c.list(r.Witnesses), r.Needed, r.Sure.Len(), c.list(r.Witnesses&^r.Answered))
 	default:
 		return fmt.Sprintf("recovery: this disk is not proven current, so the core must hear from %d cores that are sure of theirs (it has %d), "+
-			"or from all; start or reconnect %s, or see 'tidewater vouch'", v.Majority(), r.Sure.Len(), c.list(v.Others()&^r.Answered))
+			"or from all; start or reconnect %s, or see 'tidewater vouch'", r.Needed, r.Sure.Len(), c.list(v.Others()&^r.Answered))
 	}
 }
 
@@ -154,7 +175,7 @@ func (c *Core) whyRecovering(v *paxos.View) string {
 // space, unless those with room still make a majority and this is one of them.
 func (c *Core) whyRefuse(v *paxos.View) string {
 	low := v.Voters().Where(func(p record.Core) bool { return v.Peers[p].Disk.Low })
-	if low == 0 || !low.Has(c.self) && (v.Voters()&^low).Len() >= v.Majority() {
+	if low == 0 || !low.Has(c.self) && v.Quorum(v.Voters()&^low) {
 		return ""
 	}
 	return fmt.Sprintf("too little disk is left on %s; add space, trim the log or set a retention", c.list(low))
@@ -163,7 +184,7 @@ func (c *Core) whyRefuse(v *paxos.View) string {
 func (c *Core) list(cores paxos.Set) string {
 	var names []string
 	for p := range cores.All() {
-		names = append(names, c.names[p])
+		names = append(names, c.name(p))
 	}
 	return strings.Join(names, ", ")
 }

@@ -21,8 +21,8 @@ var errStuck = errors.New("nothing gets through")
 // watch looks after the connections. Only the machine's goroutine calls it.
 func (l *links) watch(v *paxos.View) {
 	// Cores that all start at once need no hurry: each one's first dial prompts the others.
-	needed := v.Voters().Len() < v.Majority() && v.Now > stream.Promise/2
-	for c := range l.others.All() {
+	needed := !v.Quorum(v.Voters()) && v.Now > stream.Promise/2
+	for c := range v.Others().All() {
 		p := l.peers[c]
 		p.needed.Store(needed)
 		gone := v.Me().Opinion.Gone.Has(c)

@@ -54,7 +54,7 @@ func TestNarrowConnectionsGetCompany(t *testing.T) {
 		least = 16
 	}
 	var widened atomic.Bool
-	c := newClusterOn(t, 3, func() transport.Network {
+	c := newClusterOn(t, 3, func(int) transport.Network {
 		return &narrowNetwork{busy: map[string]int{}, wide: func(count int) {
 			if count > least+1 { // one more may be gossip's
 				widened.Store(true)

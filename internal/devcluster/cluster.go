@@ -38,6 +38,8 @@ type Config struct {
 	Receivers *int
 	// CoreFlags are added to each core's arguments.
 	CoreFlags []string
+	// Leases has each receiver serve leases.
+	Leases bool
 }
 
 // Cluster is a running local cluster.
@@ -114,10 +116,20 @@ func (c *Cluster) lay(config Config) error {
 		return err
 	}
 	c.release = append(c.release, release)
+	removed, err := authority.Revoked(authority.CoreNames())
+	if err != nil {
+		return err
+	}
 	for i, address := range addresses {
+		if i < cores && removed[nodeName(identity.Core, i)] {
+			continue
+		}
 		n, flags := Node{Role: identity.Core, Name: nodeName(identity.Core, i), API: "https://" + address}, config.CoreFlags
 		if i >= cores {
 			n.Role, n.Name, flags = identity.Receiver, nodeName(identity.Receiver, i-cores), nil
+			if config.Leases {
+				flags = []string{"--leases", CredentialsFile(c.Dir, Client)}
+			}
 		}
 		n.DataDir = dataDir(c.Dir, n.Name)
 		n.Argv = append([]string{

@@ -1,7 +1,7 @@
 // Package fleet lets operators see every receiver, without a connection into any.
 //
 // Each receiver dials one core, and answers that core's polls with its status. The
-// cores keep the reports in memory, and share a roster of whom to expect. Whoever
+// cores keep the reports in memory, and agree on a roster of whom to expect. Whoever
 // wants the whole picture asks every core, and merges the answers. All of it only
 // observes: nothing is tuned from it, and no delivery waits for it.
 package fleet

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/facts"
 	"tidewater.example/tidewater/internal/health"
 )
 
@@ -24,10 +25,18 @@ func pushFront[T any](samples []T, sample T, limit int) []T {
 }
 
 // openSample sums up the time since the last sample. It needs the mutex.
-func (v *View) openSample() *v1.LagSample {
+func (v *View) openSample(roster facts.Roster) *v1.LagSample {
 	sample := &v1.LagSample{}
+	for _, m := range roster {
+		if m.Generation.Expected() && m.Heard != 0 {
+			sample.Known++
+		}
+	}
 	for src := range v.eachSource {
 		one := &v1.LagSample{WorstLagSeconds: src.peak}
+		if src.live {
+			one.Reporting = 1
+		}
 		if late(src.peak) {
 			one.Worst, one.Late = src.last.GetStatus().GetName(), 1
 		}
@@ -37,15 +46,17 @@ func (v *View) openSample() *v1.LagSample {
 }
 
 func addSample(sum, more *v1.LagSample) {
+	sum.Reporting, sum.Known = sum.GetReporting()+more.GetReporting(), max(sum.GetKnown(), more.GetKnown())
 	if sum.Late += more.GetLate(); more.GetWorstLagSeconds() > sum.GetWorstLagSeconds() {
 		sum.WorstLagSeconds, sum.Worst = more.GetWorstLagSeconds(), more.GetWorst()
 	}
 }
 
 func (v *View) sample() {
+	roster := v.roster()
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	v.history = pushFront(v.history, v.openSample(), fleetSamples-1)
+	v.history = pushFront(v.history, v.openSample(roster), fleetSamples-1)
 	for src := range v.eachSource {
 		if src.recent, src.peak = pushFront(src.recent, src.peak, receiverSamples-1), 0; src.live {
 			src.peak = float32(src.last.GetStatus().GetLagSeconds()) // it stands until the next report

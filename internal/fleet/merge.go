@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/facts"
 	"tidewater.example/tidewater/internal/identity"
 )
 
@@ -14,6 +15,8 @@ type Picture struct {
 	Receivers map[string]Receiver
 	// Retired has the folded names of those that are retired, and do not run.
 	Retired map[string]bool
+	// MissingCores has, by folded name, the seconds since any core had word from one that it misses.
+	MissingCores map[string]float64
 	// History has a sample for each SampleEvery, the newest first.
 	History []*v1.LagSample
 }
@@ -24,17 +27,29 @@ type Receiver struct {
 	Running []*v1.Sighting
 	// Last is the newest report of all, or nil if no core has one.
 	Last *v1.Sighting
+	// AgeSeconds is the age of the newest report, which the roster remembers too. It is nil if none is on record.
+	AgeSeconds *float64
 }
 
 // Merge puts the cores' answers together.
 func Merge(answers []*v1.FleetResponse) Picture {
-	p := Picture{Receivers: map[string]Receiver{}, Retired: map[string]bool{}}
-	all, sightings := newRoster(), map[string][]*v1.Sighting{}
+	p := Picture{Receivers: map[string]Receiver{}, Retired: map[string]bool{}, MissingCores: map[string]float64{}}
+	all, ages, sightings := generations{}, map[string]float64{}, map[string][]*v1.Sighting{}
 	for _, answer := range answers {
-		all.merge(answer.GetRoster())
+		for _, e := range answer.GetRoster() {
+			if name := e.GetReceiver(); e.GetSubscription() == "" {
+				if all[name] = max(all[name], facts.Generation(e.GetGeneration())); e.AgeSeconds != nil {
+					keepLeast(ages, name, e.GetAgeSeconds())
+				}
+			}
+		}
+		for core, age := range answer.GetMissingCoreSeconds() {
+			keepLeast(p.MissingCores, core, age)
+		}
 		for _, s := range answer.GetSightings() {
 			name := identity.FoldName(s.GetStatus().GetName())
 			sightings[name] = append(sightings[name], s)
+			keepLeast(ages, name, s.GetAgeSeconds())
 		}
 		for i, sample := range answer.GetHistory() {
 			if i == len(p.History) {
@@ -43,14 +58,24 @@ func Merge(answers []*v1.FleetResponse) Picture {
 			addSample(p.History[i], sample)
 		}
 	}
-	for name, own := range all.entries {
-		if r := receiverOf(sightings[name]); own[""].expected() || len(r.Running) > 0 {
+	for name, generation := range all {
+		r := receiverOf(sightings[name])
+		if age, heard := ages[name]; heard {
+			r.AgeSeconds = &age
+		}
+		if generation.Expected() || len(r.Running) > 0 {
 			p.Receivers[name] = r
 		} else {
 			p.Retired[name] = true
 		}
 	}
 	return p
+}
+
+func keepLeast(ages map[string]float64, name string, age float64) {
+	if old, known := ages[name]; !known || age < old {
+		ages[name] = age
+	}
 }
 
 func receiverOf(sightings []*v1.Sighting) (r Receiver) {

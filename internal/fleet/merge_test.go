@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/facts"
 )
 
 func TestOnlyProcessesThatOverlapAreDuplicates(t *testing.T) {
@@ -29,7 +30,7 @@ func TestOnlyProcessesThatOverlapAreDuplicates(t *testing.T) {
 }
 
 func TestHistoryKeepsAnHourOfPeaks(t *testing.T) {
-	v, src := &View{roster: newRoster(), sources: map[string][]*source{}}, &source{}
+	v, src := testView("core", &facts.State{}), &source{unrecorded: generations{}}
 	report := func(lag float64) { v.take(src, &v1.Sighting{Status: &v1.NodeStatus{Name: "depot", LagSeconds: lag}}) }
 	for range 2 * fleetSamples {
 		report(0.5)

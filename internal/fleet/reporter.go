@@ -12,6 +12,7 @@ import (
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/node"
 	"tidewater.example/tidewater/internal/progress"
+	"tidewater.example/tidewater/internal/record"
 	"tidewater.example/tidewater/internal/transport"
 	"tidewater.example/tidewater/internal/wake"
 )
@@ -23,17 +24,21 @@ type Reporter struct {
 	seeds   []string
 	process uint64
 	started time.Time
+	room    roomGauge
 	// cores has the cores' addresses, as last heard. Seeds may be few, or all receivers.
 	cores atomic.Pointer[[]string]
+	// learn is told of those that a core has from the log.
+	learn func(cores []string)
 
 	stop    context.CancelFunc
 	running sync.WaitGroup
 }
 
-// StartReporter reports a node's status until Close. Call it before the node serves.
-func StartReporter(n *node.Node, seeds []string, board *progress.Board) *Reporter {
+// StartReporter reports a node's status until Close. Call it before the node serves. It
+// calls learn with the cores' addresses, once an operator has changed them.
+func StartReporter(n *node.Node, seeds []string, board *progress.Board, learn func(cores []string)) *Reporter {
 	ctx, stop := context.WithCancel(context.Background())
-	r := &Reporter{node: n, board: board, seeds: seeds, process: rand.Uint64(), started: time.Now(), stop: stop}
+	r := &Reporter{node: n, board: board, seeds: seeds, learn: learn, process: rand.Uint64(), started: time.Now(), stop: stop}
 	r.cores.Store(new([]string))
 	n.Handle(node.Fleet, r.direct)
 	r.running.Go(func() { r.run(ctx) })
@@ -94,8 +99,10 @@ func (r *Reporter) reportTo(ctx context.Context, address string) (polled bool) {
 	defer l.close()
 	defer context.AfterFunc(ctx, conn.Close)()
 	for poll := new(v1.Poll); l.receive(poll) == nil; polled = true {
-		if cores := poll.GetCores(); len(cores) == r.node.Credentials().Cores() && transport.CheckAddresses(cores) == nil {
-			r.cores.Store(&cores)
+		if cores := poll.GetCores(); len(cores) > 0 && len(cores) <= record.MaxCores && transport.CheckAddresses(cores) == nil {
+			if r.cores.Store(&cores); poll.GetCoresListed() && conn.Peer().Role == identity.Core {
+				r.learn(cores)
+			}
 		}
 		if conn.Peer().Role != identity.Core {
 			return false
@@ -115,6 +122,7 @@ func (r *Reporter) reportTo(ctx context.Context, address string) (polled bool) {
 func (r *Reporter) report() *v1.Sighting {
 	s := r.node.Status()
 	report := &v1.Sighting{Status: s, Process: r.process, UptimeSeconds: time.Since(r.started).Seconds(), Neighbors: uint32(len(s.GetNeighbors()))}
+	report.Room = r.room.add(time.Since(r.started), s)
 	var feeders []*v1.Neighbor
 	for _, n := range s.GetNeighbors() {
 		if len(n.GetLanesIn()) > 0 {

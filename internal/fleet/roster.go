@@ -1,122 +1,152 @@
 package fleet
 
+// The roster is one of the cluster's facts. Each core proposes what its own receivers show.
+
 import (
-	"cmp"
+	"context"
+	"maps"
 	"slices"
+	"strings"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/facts"
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/progress"
+	"tidewater.example/tidewater/internal/wake"
 )
 
-// maxNames bounds the subscriptions on record for one receiver, which is not trusted.
-const maxNames = 2 * progress.MaxNamed
+// namesPerMotion fit facts.MaxMotionBytes, with names of any length.
+const namesPerMotion = 384
 
-// roster says which receivers, and which subscriptions on them, are expected. Copies
-// merge in any order and need no clock: each change raises an entry's generation,
-// and the highest one counts.
-type roster struct {
-	// entries has each receiver's by subscription, and its own under "". Receivers' names are folded.
-	entries map[string]map[string]entry
-	// changes counts the changes to this copy.
-	changes uint64
+// generations has receivers, and subscriptions as RECEIVER/NAME, in the way of facts.Enrol.
+type generations = map[string]facts.Generation
+
+func keyOf(receiver, subscription string) string {
+	return strings.TrimSuffix(identity.FoldName(receiver)+"/"+subscription, "/")
 }
 
-type entry struct {
-	generation uint64
-	changed    uint64 // the count of changes with which it came
+func validEntry(receiver, subscription string) bool {
+	return identity.CheckName(receiver) == nil && (subscription == "" || progress.CheckName(subscription) == nil)
 }
 
-func (e entry) expected() bool { return e.generation%2 == 1 }
-
-func (e entry) retired() bool { return e.generation > 0 && !e.expected() }
-
-func newRoster() roster { return roster{entries: map[string]map[string]entry{}} }
-
-func (r *roster) of(receiver string) map[string]entry { return r.entries[identity.FoldName(receiver)] }
-
-// raise takes a generation, if it is news.
-func (r *roster) raise(receiver, subscription string, generation uint64) {
-	own := r.of(receiver)
-	old, known := own[subscription]
-	if generation <= old.generation || !known && subscription != "" && len(own) > maxNames ||
-		identity.CheckName(receiver) != nil || subscription != "" && progress.CheckName(subscription) != nil {
-		return
-	}
-	if own == nil {
-		own = map[string]entry{}
-		r.entries[identity.FoldName(receiver)] = own
-	}
-	r.changes++
-	own[subscription] = entry{generation, r.changes}
+func entryOf(key string, g facts.Generation) *v1.RosterEntry {
+	receiver, subscription, _ := strings.Cut(key, "/")
+	return &v1.RosterEntry{Receiver: receiver, Subscription: subscription, Generation: uint64(g)}
 }
 
-func (r *roster) expect(receiver, subscription string) {
-	r.raise(receiver, subscription, r.of(receiver)[subscription].generation|1)
-}
-
-// retire retires a subscription, or a receiver with all of its own.
-func (r *roster) retire(receiver, subscription string) {
-	for name, e := range r.of(receiver) {
-		if e.expected() && (subscription == "" || subscription == name) {
-			r.raise(receiver, name, e.generation+1)
-		}
-	}
-}
-
-func (r *roster) merge(entries []*v1.RosterEntry) {
-	for _, e := range entries {
-		r.raise(e.GetReceiver(), e.GetSubscription(), e.GetGeneration())
-	}
-}
-
-// since returns the entries that came after a count of changes, in order of name.
-func (r *roster) since(changes uint64) (list []*v1.RosterEntry) {
-	if changes == r.changes {
-		return nil
-	}
-	for receiver, own := range r.entries {
-		for subscription, e := range own {
-			if e.changed > changes {
-				list = append(list, &v1.RosterEntry{Receiver: receiver, Subscription: subscription, Generation: e.generation})
-			}
-		}
-	}
-	slices.SortFunc(list, func(a, b *v1.RosterEntry) int {
-		return cmp.Or(cmp.Compare(a.GetReceiver(), b.GetReceiver()), cmp.Compare(a.GetSubscription(), b.GetSubscription()))
-	})
-	return list
-}
-
-func (r *roster) expectedReceivers() (count uint32) {
-	for _, own := range r.entries {
-		if own[""].expected() {
+func expectedReceivers(roster facts.Roster) (count uint32) {
+	for _, m := range roster {
+		if m.Generation.Expected() {
 			count++
 		}
 	}
 	return count
 }
 
-// note expects whatever a receiver's status shows to be running, and returns the
-// poll that brings the receiver's own list of subscriptions in line.
-func (r *roster) note(s *v1.NodeStatus) *v1.Poll {
-	receiver, poll, listed := s.GetName(), &v1.Poll{}, map[string]bool{"": true}
-	r.expect(receiver, "")
-	for _, p := range s.GetProgress() {
-		if p.GetGuest() {
-			continue
+func (v *View) roster() facts.Roster {
+	state, _ := v.config.Facts()
+	return state.Roster
+}
+
+// note takes what a report shows to be running, and returns the poll that brings the
+// receiver's own list of subscriptions in line. A retirement yields only to a report that
+// answers a later poll, since an earlier one may tell of the time before. It needs the mutex.
+func (v *View) note(roster facts.Roster, src *source) *v1.Poll {
+	s := src.last.GetStatus()
+	receiver, poll, listed, told := s.GetName(), &v1.Poll{}, map[string]bool{}, generations{}
+	runs := func(subscription string, alive bool) (retired bool) {
+		key := keyOf(receiver, subscription)
+		g := roster.Of(key)
+		if g.Retired() && (!alive || src.told[key] != g) {
+			told[key] = g
+			return true
 		}
-		listed[p.GetName()] = true
-		if p.GetSubscribers() == 0 && r.of(receiver)[p.GetName()].retired() {
-			poll.Forget = append(poll.Forget, p.GetName())
-		} else {
-			r.expect(receiver, p.GetName())
+		if roster.IsNews(key, g|1) && validEntry(receiver, subscription) && len(src.unrecorded) <= facts.MaxSubscriptions {
+			src.unrecorded[key] = g | 1
+		}
+		return false
+	}
+	runs("", true)
+	for _, p := range s.GetProgress() {
+		if name := p.GetName(); name != "" && !p.GetGuest() {
+			if listed[name] = true; runs(name, p.GetSubscribers() > 0) {
+				poll.Forget = append(poll.Forget, name)
+			}
 		}
 	}
-	for name, e := range r.of(receiver) {
-		if e.expected() && !listed[name] {
+	for name, g := range roster[identity.FoldName(receiver)].Subscriptions {
+		if g.Expected() && !listed[name] {
 			poll.Expect = append(poll.Expect, name)
 		}
 	}
+	for key, g := range src.told { // a name that is used again later needs no new word
+		if roster.Of(key) == g {
+			told[key] = g
+		}
+	}
+	if src.told = told; len(src.unrecorded) > 0 {
+		v.news.Raise()
+	}
 	return poll
+}
+
+// unrecorded returns the names that the roster should have, and lacks. It needs the mutex.
+func (v *View) unrecorded(roster facts.Roster) generations {
+	all := generations{}
+	add := func(own generations) {
+		for key, g := range own {
+			if roster.IsNews(key, g) {
+				all[key] = max(all[key], g)
+			} else {
+				delete(own, key)
+			}
+		}
+	}
+	add(v.inherited)
+	for src := range v.eachSource {
+		add(src.unrecorded)
+	}
+	return all
+}
+
+// enrol has the cores agree on names, in as few motions as hold them.
+func (v *View) enrol(ctx context.Context, names generations) error {
+	for chunk := range slices.Chunk(slices.Sorted(maps.Keys(names)), namesPerMotion) {
+		motion := facts.Enrol{Names: generations{}}
+		for _, key := range chunk {
+			motion.Names[key] = names[key]
+		}
+		if err := v.config.Decide(ctx, motion); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// record keeps the roster true until ctx ends. It proposes only changes, and rests between
+// two rounds, so that neither a crowd nor a receiver that keeps crashing floods the log.
+func (v *View) record(ctx context.Context) {
+	for current := false; ctx.Err() == nil; {
+		roster := v.roster()
+		v.mu.Lock()
+		names, attendance := v.unrecorded(roster), v.attendance(roster)
+		v.mu.Unlock()
+		switch {
+		case len(names) == 0 && attendance == nil:
+			v.dropFormerFile()
+			idle, cancel := context.WithTimeout(ctx, pollEvery)
+			select {
+			case <-v.news:
+			case <-idle.Done():
+			}
+			cancel()
+		case !current: // the facts of a core that has just started may be old
+			current = v.config.Decide(ctx, facts.Barrier{}) == nil
+		default: // the next round finds what did not get through
+			if _ = v.enrol(ctx, names); attendance != nil {
+				_ = v.config.Decide(ctx, *attendance)
+			}
+			_ = wake.After(ctx, pollEvery)
+		}
+	}
 }

@@ -2,8 +2,8 @@ package fleet
 
 import (
 	"context"
-	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -12,6 +12,7 @@ import (
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
+	"tidewater.example/tidewater/internal/facts"
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/rpc"
 	"tidewater.example/tidewater/internal/transport"
@@ -29,65 +30,112 @@ func (v *View) mount() {
 
 // Fleet returns all that the core knows of the receivers.
 func (v *View) Fleet(context.Context, *connect.Request[v1.FleetRequest]) (*connect.Response[v1.FleetResponse], error) {
+	roster := v.roster()
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	answer := &v1.FleetResponse{Roster: v.roster.since(0), History: append([]*v1.LagSample{v.openSample()}, v.history...)}
+	answer := &v1.FleetResponse{
+		Roster: v.entries(roster), History: append([]*v1.LagSample{v.openSample(roster)}, v.history...), MissingCoreSeconds: map[string]float64{},
+	}
+	for core := range v.contacts {
+		if since := v.missingSince(roster, core); since != 0 {
+			answer.MissingCoreSeconds[core] = ageOf(since)
+		}
+	}
 	for src := range v.eachSource {
 		answer.Sightings = append(answer.Sightings, &v1.Sighting{
-			Status: src.last.GetStatus(), Process: src.last.GetProcess(), UptimeSeconds: src.last.GetUptimeSeconds(), Neighbors: src.last.GetNeighbors(),
+			Status: src.last.GetStatus(), Process: src.last.GetProcess(), UptimeSeconds: src.last.GetUptimeSeconds(), Neighbors: src.last.GetNeighbors(), Room: src.last.GetRoom(),
 			AgeSeconds: time.Since(src.heardAt).Seconds(), Live: src.live, Host: src.host, RecentLagSeconds: src.recentLag(),
 		})
 	}
 	return connect.NewResponse(answer), nil
 }
 
-// ChangeRoster expects and retires names, and answers once the roster is on disk.
+func ageOf(unixSeconds int64) float64 { return max(time.Since(time.Unix(unixSeconds, 0)).Seconds(), 0) }
+
+// entries lists the roster, with what this core has yet to put into it. It needs the mutex.
+func (v *View) entries(roster facts.Roster) (list []*v1.RosterEntry) {
+	all := v.unrecorded(roster)
+	for receiver, m := range roster {
+		if m.Generation > 0 {
+			all[receiver] = max(all[receiver], m.Generation)
+		}
+		for subscription, g := range m.Subscriptions {
+			key := keyOf(receiver, subscription)
+			all[key] = max(all[key], g)
+		}
+	}
+	for _, key := range slices.Sorted(maps.Keys(all)) {
+		entry := entryOf(key, all[key])
+		if heard := v.lastHeard(roster, key); heard != 0 {
+			entry.AgeSeconds = new(ageOf(heard))
+		}
+		list = append(list, entry)
+	}
+	return list
+}
+
+// ChangeRoster expects and retires names, and answers once the cores have agreed.
 func (v *View) ChangeRoster(ctx context.Context, r *connect.Request[v1.ChangeRosterRequest]) (*connect.Response[v1.ChangeRosterResponse], error) {
-	expected, err := v.change(r.Msg)
+	if err := v.config.Decide(ctx, facts.Barrier{}); err != nil {
+		return nil, connect.NewError(connect.CodeUnavailable, err)
+	}
+	names, err := v.changes(r.Msg)
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("%w; nothing was changed", err))
 	}
-	if err := v.save(); err != nil {
-		return nil, connect.NewError(connect.CodeInternal, err)
+	if err := v.enrol(ctx, names); err != nil {
+		return nil, connect.NewError(connect.CodeUnavailable, err)
 	}
-	v.node.Logger().Info("changed the roster", "by", rpc.Caller(ctx).Name, "expect", len(r.Msg.GetExpect()), "retire", len(r.Msg.GetRetire()))
-	return connect.NewResponse(&v1.ChangeRosterResponse{Expected: expected}), nil
-}
-
-func (v *View) change(r *v1.ChangeRosterRequest) (expected uint32, err error) {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	for _, name := range r.GetExpect() {
-		if err := v.node.Credentials().CheckHolder(name, identity.Receiver); err != nil {
-			return 0, err
-		}
-	}
-	for _, name := range r.GetRetire() {
-		if err := v.checkRetirement(name); err != nil {
-			return 0, fmt.Errorf("%.130q %w", name, err)
-		}
-	}
-	for _, name := range r.GetExpect() {
-		v.roster.expect(name, "")
-	}
-	for _, name := range r.GetRetire() {
-		host, subscription, _ := strings.Cut(name, "/")
-		if v.roster.retire(host, subscription); host == v.node.Name() {
+	for _, name := range r.Msg.GetRetire() {
+		if host, subscription, _ := strings.Cut(name, "/"); host == v.node.Name() {
 			v.config.Progress.Forget(subscription)
 		}
 	}
-	return v.roster.expectedReceivers(), nil
+	v.node.Logger().Info("changed the roster", "by", rpc.Caller(ctx).Name, "expect", len(r.Msg.GetExpect()), "retire", len(r.Msg.GetRetire()))
+	return connect.NewResponse(&v1.ChangeRosterResponse{Expected: expectedReceivers(v.roster())}), nil
 }
 
-// checkRetirement catches a slip in a name. Subscriptions on cores are in no roster.
-func (v *View) checkRetirement(name string) error {
-	host, subscription, hasSlash := strings.Cut(name, "/")
-	switch {
-	case hasSlash && subscription == "":
-		return errors.New("lacks the name of a subscription")
-	case hasSlash && slices.Contains(v.node.Credentials().CoreNames(), host):
-	case v.roster.of(host)[subscription].generation == 0:
-		return errors.New("is not in the roster")
+// changes returns the generations that a request comes to, or the first slip in a name.
+func (v *View) changes(r *v1.ChangeRosterRequest) (generations, error) {
+	roster := v.roster()
+	v.mu.Lock()
+	names := v.unrecorded(roster) // which may be retired too
+	v.mu.Unlock()
+	now := func(key string) facts.Generation { return max(roster.Of(key), names[key]) }
+	for _, name := range r.GetExpect() {
+		if err := v.node.Credentials().CheckHolder(name, identity.Receiver); err != nil {
+			return nil, err
+		}
+		if key := keyOf(name, ""); !now(key).Expected() {
+			names[key] = now(key) + 1
+		}
 	}
-	return nil
+	retire := func(key string) {
+		if now(key).Expected() {
+			names[key] = now(key) + 1
+		}
+	}
+	receivers := map[string]bool{}
+	for _, name := range r.GetRetire() {
+		host, subscription, hasSlash := strings.Cut(name, "/")
+		switch key := keyOf(host, subscription); {
+		case hasSlash && subscription == "":
+			return nil, fmt.Errorf("%.130q lacks the name of a subscription", name)
+		case hasSlash && slices.Contains(v.cores.Load().Names, host): // those are in no roster
+		case now(key) == 0:
+			return nil, fmt.Errorf("%.130q is not in the roster", name)
+		default:
+			receivers[key] = !hasSlash
+			retire(key)
+			for subscription := range roster[key].Subscriptions {
+				retire(keyOf(key, subscription))
+			}
+		}
+	}
+	for key := range names {
+		if receiver, _, _ := strings.Cut(key, "/"); receivers[receiver] {
+			retire(key)
+		}
+	}
+	return names, nil
 }

@@ -3,7 +3,6 @@ package fleet
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"math"
 	"net"
 	"slices"
@@ -14,6 +13,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/facts"
 	"tidewater.example/tidewater/internal/health"
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/node"
@@ -24,29 +24,43 @@ import (
 
 // ViewConfig describes a core's view.
 type ViewConfig struct {
-	// Cores are the addresses of all cores, by place.
-	Cores []string
-	// DataDir keeps the roster across restarts.
+	// DataDir may hold the roster of format 2.
 	DataDir string
 	// Progress knows how far the stream reaches, and the core's own subscriptions.
 	Progress *progress.Board
+	// Facts returns the cluster's, and Decide returns once they show a motion's effect.
+	Facts  func() (facts.State, <-chan struct{})
+	Decide func(context.Context, facts.Motion) error
 }
 
-// View is a core's part: it polls the receivers that dial it, and keeps the roster.
+// View is a core's part: it polls the receivers that dial it, and proposes changes to the roster.
 type View struct {
-	node   *node.Node
-	config ViewConfig
+	node    *node.Node
+	config  ViewConfig
+	cores   atomic.Pointer[Cores]
+	name    string // folded
+	started time.Time
+	// news is raised when a report shows a name that the roster lacks.
+	news       wake.Signal
+	formerFile string
 
-	saving sync.Mutex // orders writes of the roster's file, and guards saved
-	saved  uint64     // the roster's count of changes, as in the file
-
-	mu     sync.Mutex // guards the fields below, and each source
-	roster roster
-	// sources has, by name, each process that is connected, or else the last that was.
-	sources map[string][]*source
-	history []*v1.LagSample // the newest first
-	saveErr error
+	mu sync.Mutex // guards the fields below, and each source
+	// sources has, by folded name, each process that is connected, or else the last that was.
+	sources   map[string][]*source
+	contacts  map[string]*contact
+	inherited generations
+	history   []*v1.LagSample // the newest first
 }
+
+// Cores describes the list of cores.
+type Cores struct {
+	Names, Addresses []string
+	// Listed says that the addresses are those in the log.
+	Listed bool
+}
+
+// SetCores is to be called before the node serves, and at each change.
+func (v *View) SetCores(cores Cores) { v.cores.Store(&cores) }
 
 // source is one connection of a receiver.
 type source struct {
@@ -57,34 +71,34 @@ type source struct {
 	// peak is the worst lag since the last sample, and recent has those before, the newest first.
 	peak   float32
 	recent []float32
+	// unrecorded has the names that it runs and the roster lacks, and told those that were retired when it was last polled.
+	unrecorded, told generations
+	// claimed says that the roster has shown it to report here.
+	claimed bool
 }
 
 // NewView serves the fleet's protocol and calls on a core's node.
 func NewView(n *node.Node, config ViewConfig) *View {
-	v := &View{node: n, config: config, roster: newRoster(), sources: map[string][]*source{}}
-	v.load()
+	v := &View{node: n, config: config, name: identity.FoldName(n.Name()), started: time.Now(), news: wake.New(), sources: map[string][]*source{}}
+	v.inherit()
+	v.SetCores(Cores{})
 	n.Handle(node.Fleet, v.serve)
 	n.Describe(v.describe)
 	v.mount()
 	return v
 }
 
-// Run follows the other cores' rosters, saves this one and samples the lag, until ctx ends.
+// Run keeps the roster true and samples the lag, until ctx ends.
 func (v *View) Run(ctx context.Context) {
 	var tasks sync.WaitGroup
-	for place, address := range v.config.Cores {
-		if place != int(v.node.Credentials().Self().Core) {
-			tasks.Go(func() { v.follow(ctx, address) })
-		}
-	}
+	tasks.Go(func() { v.record(ctx) })
 	tasks.Go(func() {
 		for wake.After(ctx, SampleEvery) == nil {
 			v.sample()
 		}
 	})
-	for stopped := false; !stopped; {
-		stopped = wake.After(ctx, pollEvery) != nil
-		_ = v.save() // status has the error
+	for wake.After(ctx, pollEvery) == nil {
+		v.noteContacts(v.node.Status().GetAgreement().GetCores())
 	}
 	tasks.Wait()
 }
@@ -92,9 +106,7 @@ func (v *View) Run(ctx context.Context) {
 func (v *View) serve(conn *transport.Conn) {
 	l := newLine(conn)
 	defer l.close()
-	if conn.Peer().Role == identity.Core {
-		v.share(l)
-	} else {
+	if conn.Peer().Role == identity.Receiver {
 		v.poll(l)
 	}
 }
@@ -102,11 +114,12 @@ func (v *View) serve(conn *transport.Conn) {
 // poll asks a receiver for one report after another. The first come sooner, since
 // a receiver's state changes fastest just after its start.
 func (v *View) poll(l line) {
-	src := &source{}
+	src := &source{unrecorded: generations{}}
 	src.host, _, _ = net.SplitHostPort(l.RemoteAddr().String())
-	defer v.lose(l.Peer().Name, src)
+	defer v.lose(identity.FoldName(l.Peer().Name), src)
 	var next atomic.Pointer[v1.Poll] // nil while a report is due
-	next.Store(&v1.Poll{Cores: v.config.Cores})
+	told := v.cores.Load()
+	next.Store(&v1.Poll{Cores: told.Addresses, CoresListed: told.Listed})
 	timer := time.AfterFunc(0, func() { _ = l.send(next.Swap(nil)) }) // a failure ends the next receive
 	defer timer.Stop()
 	for wait := pollEvery / 16; ; wait = min(2*wait, pollEvery) {
@@ -117,7 +130,11 @@ func (v *View) poll(l line) {
 		distrust(report, l.Peer())
 		v.addUnknownLag(report.GetStatus())
 		report.Status.State = string(health.StateOf(report.GetStatus()))
-		next.Store(v.take(src, report))
+		poll := v.take(src, report)
+		if cores := v.cores.Load(); cores != told {
+			told, poll.Cores, poll.CoresListed = cores, cores.Addresses, cores.Listed
+		}
+		next.Store(poll)
 		timer.Reset(wait)
 	}
 }
@@ -138,6 +155,11 @@ func distrust(report *v1.Sighting, from identity.Peer) {
 		s.Started = nil
 	}
 	report.UptimeSeconds, s.LagSeconds = sane(report.GetUptimeSeconds()), sane(s.GetLagSeconds())
+	if r := report.GetRoom(); r != nil {
+		for _, figure := range []*float32{&r.UplinkBytesPerSecond, &r.StreamBytesPerSecond, &r.NearestSeconds, &r.ParentSeconds} {
+			*figure = float32(sane(float64(*figure))) // the bound is also beyond any line's rate
+		}
+	}
 	for _, p := range s.GetProgress() {
 		p.LagSeconds = sane(p.GetLagSeconds())
 	}
@@ -160,17 +182,18 @@ func (v *View) addUnknownLag(s *v1.NodeStatus) {
 
 // take keeps a report, and returns the next poll.
 func (v *View) take(src *source, report *v1.Sighting) *v1.Poll {
+	roster := v.roster()
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	s := report.GetStatus()
-	if !src.live { // it replaces those that have ended, and an earlier connection of its own
-		others := slices.DeleteFunc(v.sources[s.GetName()], func(other *source) bool {
+	if name := identity.FoldName(s.GetName()); !src.live { // it replaces those that have ended, and an earlier connection of its own
+		others := slices.DeleteFunc(v.sources[name], func(other *source) bool {
 			return !other.live || other.last.GetProcess() == report.GetProcess()
 		})
-		v.sources[s.GetName()] = append(others, src)
+		v.sources[name] = append(others, src)
 	}
 	src.last, src.heardAt, src.live, src.peak = report, time.Now(), true, max(src.peak, float32(s.GetLagSeconds()))
-	return v.roster.note(s)
+	return v.note(roster, src)
 }
 
 // lose notes the end of a connection. Its last report stays, if there is no other.
@@ -183,9 +206,9 @@ func (v *View) lose(name string, src *source) {
 }
 
 func (v *View) describe(s *v1.NodeStatus) {
+	counts := &v1.FleetCounts{Expected: expectedReceivers(v.roster())}
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	counts := &v1.FleetCounts{Expected: v.roster.expectedReceivers()}
 	for src := range v.eachSource {
 		if !src.live {
 			continue
@@ -200,9 +223,7 @@ func (v *View) describe(s *v1.NodeStatus) {
 			counts.Warning++
 		}
 	}
-	if s.Fleet = counts; v.saveErr != nil {
-		s.Warnings = append(s.Warnings, fmt.Sprintf("the roster of receivers is not saved: %v; repair the data folder", v.saveErr))
-	}
+	s.Fleet = counts
 }
 
 // eachSource needs the mutex.

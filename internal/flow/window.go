@@ -23,6 +23,7 @@ type Window struct {
 	bytes    int
 	queues   estimate.Least
 	standing time.Duration
+	shrunkAt time.Duration
 }
 
 // WindowOf returns a Window that starts at so many bytes.
@@ -43,6 +44,7 @@ func (w *Window) Acked(now time.Duration, s Sample, target time.Duration) {
 	w.standing = w.queues.Add(now, s.Queue, s.RoundTrip+standingFor)
 	flight := float64(s.FlightBytes)
 	if w.standing > target {
+		w.shrunkAt = now
 		w.bytes = int(flight * float64(s.RoundTrip+target) / float64(s.RoundTrip+w.standing))
 	} else if s.Queue < target {
 		w.bytes = max(w.bytes, int(flight*(2-float64(s.Queue)/float64(target))))
@@ -51,6 +53,9 @@ func (w *Window) Acked(now time.Duration, s Sample, target time.Duration) {
 
 // Bytes returns how much may be under way.
 func (w *Window) Bytes() int { return w.bytes }
+
+// ShrunkAt returns when a standing queue last made it shrink, or 0.
+func (w *Window) ShrunkAt() time.Duration { return w.shrunkAt }
 
 // Standing returns the least queueing delay of late.
 func (w *Window) Standing() time.Duration { return w.standing }

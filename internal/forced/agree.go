@@ -2,10 +2,12 @@ package forced
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"tidewater.example/tidewater/internal/paxos"
 	"tidewater.example/tidewater/internal/record"
+	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/tune/agree"
 )
 
@@ -20,6 +22,7 @@ var (
 	openBytesKnob    = knob("open_bytes", 0, 1<<30)
 	flightBytesKnob  = knob("flight_bytes", 0, 1<<30)
 	sealBytesKnob    = knob("seal_bytes", 0, 16<<20)
+	partBytesKnob    = knob("part_bytes", 0, 256<<10)
 	// whimsKnob is how often a second a core nominates anyone, for no reason.
 	whimsKnob = knob("whims_per_second", 0, 20)
 	// lotteryKnob is the share of other choices, such as routes, left to chance.
@@ -54,9 +57,14 @@ func (p *AgreementPolicy) Plan(v *paxos.View) paxos.Plan {
 	p.forceBytes(v.Now, openBytesKnob, &plan.OpenBytes)
 	p.forceBytes(v.Now, flightBytesKnob, &plan.FlightBytes)
 	p.forceBytes(v.Now, sealBytesKnob, &plan.SealBytes)
+	if bytes, ok := p.Value(v.Now, partBytesKnob); ok {
+		plan.Grain = stream.GrainFor(int(bytes))
+	}
 	if p.byLot(v.Now) {
 		plan.Opinion.Deaf, plan.Opinion.Gone = p.anyCores(v), p.anyCores(v)
 		plan.Tree[v.Self], plan.Tree[p.anyCore(v.All)] = p.anyCores(v), p.anyCores(v)
+		half := p.anyCores(v)
+		plan.Benched, plan.Covered = half&p.anyCores(v), p.anyCores(v)
 		plan.Seldom, plan.SeldomEvery = p.anyCores(v), time.Duration(p.random.Int64N(int64(time.Second)))
 		plan.Opinion.Late, plan.Opinion.Parent = p.random.IntN(2) == 0, paxos.Only(p.anyCore(v.All))
 		plan.WindowBytes, plan.Opinion.Price[p.anyCore(v.All)] = 1<<p.random.IntN(30), time.Duration(p.random.Int64N(int64(time.Second)))
@@ -97,7 +105,7 @@ func (p *AgreementPolicy) byLot(now time.Duration) bool {
 }
 
 func (p *AgreementPolicy) anyCore(all paxos.Set) record.Core {
-	return record.Core(p.random.IntN(all.Len()))
+	return slices.Collect(all.All())[p.random.IntN(all.Len())]
 }
 
 func (p *AgreementPolicy) anyCores(v *paxos.View) paxos.Set {

@@ -15,22 +15,27 @@ var (
 	gossipPatienceKnob = knob("gossip_patience_seconds", 0, 10)
 	marginKnob         = knob("gossip_margin_seconds", 0, 10)
 	reviewKnob         = knob("gossip_review_seconds", 0, 10)
-	tollKnob           = knob("gossip_toll_seconds", 0, 10)
+	statusKnob         = knob("gossip_status_seconds", 0, 1)
+	heightKnob         = knob("gossip_height_seconds", 0, 1)
+	slackKnob          = knob("gossip_slack_seconds", 0, 10)
+	gossipPullKnob     = knob("gossip_pull_wait_seconds", 0, 10)
 	retainKnob         = knob("gossip_retain_seconds", 0, 100)
 	exploreKnob        = knob("gossip_explore_seconds", 0, 100)
 	seedKnob           = knob("gossip_seed_seconds", 0, 100)
 	windowKnob         = knob("gossip_window_bytes", 0, 2*gossip.MaxUnackedBytes)
 	capacityKnob       = knob("gossip_uplink_bytes_per_second", 0, 1e10)
 	fanoutKnob         = knob("gossip_fanout_slots", 0, 100)
+	limitKnob          = knob("gossip_limit_slots", 0, 100)
 	weightKnob         = knob("gossip_weight", 0, 10000)
 	nearKnob           = knob("gossip_near_neighbors", 0, membership.MaxLinks)
 	randomKnob         = knob("gossip_random_neighbors", 0, membership.MaxLinks)
 	mostKnob           = knob("gossip_most_neighbors", 0, membership.MaxLinks)
 	// The shares are the odds of a push to a child, of a push to any other
-	// neighbor, and of a price being drawn blindly.
+	// neighbor, of a price being drawn blindly, and of a neighbor counting as in another zone.
 	pushKnob  = knob("gossip_push_share", 0, 1)
 	floodKnob = knob("gossip_flood_share", 0, 1)
 	blindKnob = knob("gossip_blind_share", 0, 1)
+	farKnob   = knob("gossip_far_share", 0, 1)
 )
 
 // GossipPolicy is a gossip.Policy whose Set method forces settings at run time.
@@ -76,9 +81,12 @@ func (g *GossipPolicy) Tune(v *gossip.View) gossip.Tuning {
 	_, floods := g.Value(v.Now, floodKnob)
 	t.Flood = floods || g.Mode() == AllEager
 	t.Beat, t.Margin = g.wait(gossipBeatKnob, t.Beat), g.wait(marginKnob, t.Margin)
+	t.Slack, t.Patience, t.PullWait = g.wait(slackKnob, t.Slack), g.suspicion(gossipPatienceKnob, t.Patience), g.suspicion(gossipPullKnob, t.PullWait)
+	t.StatusEvery = g.wait(statusKnob, t.StatusEvery)
+	t.Height = g.wait(heightKnob, t.Height)
 	t.Review, t.Retain = g.wait(reviewKnob, t.Review), g.wait(retainKnob, t.Retain)
 	t.Capacity, t.Share = g.count(capacityKnob, 1, t.Capacity), g.count(fanoutKnob, 100, t.Share)
-	t.Most = g.count(fanoutKnob, 100, t.Most)
+	t.Most = g.count(limitKnob, 100, g.count(fanoutKnob, 100, t.Most))
 	o.ExploreEvery, o.SeedEvery = g.wait(exploreKnob, o.ExploreEvery), g.wait(seedKnob, o.SeedEvery)
 	o.Near, o.Most = g.count(nearKnob, 1, o.Near), g.count(mostKnob, 1, o.Most)
 	o.Random, o.Standby = g.count(randomKnob, 1, o.Random), g.count(randomKnob, 1, o.Standby)
@@ -109,9 +117,10 @@ func (g *GossipPolicy) Price(q gossip.Quote, weight int) time.Duration {
 	return g.Policy.Price(q, weight)
 }
 
-// Toll implements gossip.Policy.
-func (g *GossipPolicy) Toll(v *gossip.View, p *gossip.Peer) time.Duration {
-	return g.wait(tollKnob, g.Policy.Toll(v, p))
+// Far implements gossip.Policy.
+func (g *GossipPolicy) Far(v *gossip.View, p *gossip.Peer) bool {
+	far, forced := g.happens(farKnob)
+	return far || !forced && g.Policy.Far(v, p)
 }
 
 // Weight implements gossip.Policy.
@@ -121,8 +130,13 @@ func (g *GossipPolicy) Weight(v *gossip.View, lane, descendants int) int {
 
 // Timeout implements gossip.Policy.
 func (g *GossipPolicy) Timeout(v *gossip.View, p *gossip.Peer) time.Duration {
-	if d, forced := g.Suspicion(v.Now, gossipPatienceKnob); forced {
+	return g.suspicion(gossipPatienceKnob, g.Policy.Timeout(v, p))
+}
+
+// suspicion is wait for a knob that the modes hair_trigger and sluggish force too.
+func (g *GossipPolicy) suspicion(k Knob, tuned time.Duration) time.Duration {
+	if d, forced := g.Suspicion(g.now, k); forced {
 		return d
 	}
-	return g.Policy.Timeout(v, p)
+	return tuned
 }

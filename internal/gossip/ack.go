@@ -1,15 +1,18 @@
 package gossip
 
 import (
+	"cmp"
+	"math/bits"
+	"slices"
 	"time"
 
 	"tidewater.example/tidewater/internal/flow"
 )
 
 const (
-	// timeEvery is the most time between timed pieces on a busy link. An Ack costs
+	// timeEvery is the most time between timed pieces on a busy link to an idle host. An Ack costs
 	// as much as a piece, so it is otherwise asked for only when the window needs it.
-	timeEvery = 200 * time.Millisecond
+	timeEvery = 100 * time.Millisecond
 	// offsetMemory outlasts a spell of congestion, and clocks drift little in it.
 	offsetMemory = 10 * time.Second
 	// driftParts bounds that drift: one part in so many.
@@ -31,15 +34,23 @@ func (m *Machine) sendPiece(p *Peer, id ID, h *held) {
 	m.book(p, h.Size)
 	// The sender must never be left with a closed window and no Ack to wait for.
 	closing := !m.policy.Push(&m.View, p, need) && len(p.timed) == 0
-	isTimed := closing || p.untimed.bytes >= min(max(p.Window.Bytes()/4, leastTimedBytes), MaxUnackedBytes/4) || m.wall-p.timedAt >= timeEvery
-	if isTimed {
-		m.time(p, need)
+	every := min(max(p.Window.Bytes()/8, min(p.UnackedBytes/2, calmTimedBytes/2+1), leastTimedBytes), MaxUnackedBytes/4)
+	if need.Waited == 0 && p.Window.Standing() < m.tuning.Margin/2 { // the window is not in use
+		every = max(every, calmTimedBytes)
 	}
-	m.out.SendPiece(p.conn, Envelope{Subscription: id, Sent: m.wall, Waited: need.Waited, Age: h.age + need.Waited, Timed: isTimed}, h.Piece)
+	if p.Status.HostDelay > shortHost {
+		every = max(every, min(p.UnackedBytes/2, MaxUnackedBytes/4))
+	}
+	isTimed := closing || p.untimed.bytes >= every || m.wall-p.timedAt >= timeEvery+min(4*p.Status.HostDelay, 2*timeEvery)
+	if isTimed {
+		m.time(p, need, m.BacklogBytes)
+	}
+	m.sendInTurn(p, Envelope{Subscription: id, Sent: m.wall, Waited: need.Waited, Age: h.age + need.Waited, Longer: p.longer, Timed: isTimed, Has: m.advert(), Rate: int(min(m.StreamRate, maxCount)), BlockRate: int(min(m.blockRate(), maxCount))}, h.Piece)
 }
 
-// leastTimedBytes keeps tiny pieces from being acknowledged one by one.
-const leastTimedBytes = 16 << 10
+// leastTimedBytes keeps tiny pieces from being acknowledged one by one, and
+// calmTimedBytes any that flow freely.
+const leastTimedBytes, calmTimedBytes = 16 << 10, 512 << 10
 
 // book counts bytes that are about to be sent.
 func (m *Machine) book(p *Peer, bytes int) {
@@ -50,9 +61,9 @@ func (m *Machine) book(p *Peer, bytes int) {
 }
 
 // time notes that what was booked last asks for an Ack.
-func (m *Machine) time(p *Peer, need Need) {
+func (m *Machine) time(p *Peer, need Need, aheadBytes int) {
 	t := p.untimed
-	t.at, t.flightBytes, t.aheadBytes, t.need = m.wall, p.UnackedBytes, m.BacklogBytes, need
+	t.at, t.flightBytes, t.aheadBytes, t.need = m.wall, p.UnackedBytes, aheadBytes, need
 	p.timed, p.untimed, p.timedAt = append(p.timed, t), timed{}, m.wall
 }
 
@@ -78,7 +89,7 @@ func (m *Machine) jammed() time.Duration {
 		}
 		least, several = min(least, m.wall-p.timed[0].at-2*p.Distance), several || p != m.uplink.feeds[0].child
 	}
-	if !several || least < burst+m.Backlog {
+	if !several || least < m.tuning.Slack+m.Backlog {
 		return 0
 	}
 	return least
@@ -99,34 +110,53 @@ func (m *Machine) onAck(p *Peer, ack *Ack) bool {
 	m.setBacklog(min(m.BacklogBytes, unacked))
 	// A route that has become longer shows in both directions, and a queue only in one.
 	back := m.queueOf(p, ack.Sent)
+	m.noteWait(back)
 	longer := min(back, p.back)
 	if p.back = back; longer < offsetMemory/driftParts {
 		longer = 0
 	}
-	m.policy.Acked(&m.View, p, Delivery{
+	p.longer = longer
+	d := Delivery{
 		Sample: flow.Sample{FlightBytes: t.flightBytes, Queue: max(ack.Queue-longer, 0), RoundTrip: p.Distance + 2*longer},
-		Need:   t.need, Took: m.wall - t.at - p.Distance - 2*longer, AheadBytes: t.aheadBytes, Bytes: t.bytes, LastBytes: t.lastBytes, Longer: longer, Shared: max(ack.Shared-longer, 0),
-	})
+		Need:   t.need, Took: m.wall - t.at - p.Distance - max(back-offsetMemory/driftParts, longer) - longer, AheadBytes: t.aheadBytes, Bytes: t.bytes, LastBytes: t.lastBytes, Longer: longer, Shared: max(ack.Shared-longer, 0),
+	}
+	if train := &m.uplink.train; !t.need.Subscribed && t.at == train.at {
+		train.acked(&d)
+	}
+	m.policy.Acked(&m.View, p, d)
 	return true
 }
 
 // arrived acknowledges a piece or filler if asked to, and returns the queue that it met.
 func (m *Machine) arrived(p *Peer, envelope Envelope) time.Duration {
 	queue := m.queueOf(p, envelope.Sent)
-	p.queue, p.queueAt = queue, m.Now
+	p.queue, p.queueAt = max(queue-envelope.Longer, 0), m.Now
 	if p.leastQueue = min(p.leastQueue, queue); envelope.Timed {
-		m.out.Send(p.conn, &Ack{Sent: m.wall, Queue: p.leastQueue, Shared: m.sharedQueue(p)})
+		shared := max(m.sharedQueue(p)/2, m.hostWait())
+		if m.wall-queue < m.wokeAt { // it came while this node was stalled
+			shared = queue
+		}
+		m.out.Send(p.conn, &Ack{Sent: m.wall, Queue: p.leastQueue, Shared: shared})
 		p.leastQueue = maxSpan
 	}
-	return queue
+	return p.queue
 }
+
+// noteWait records how much longer than usual a small message took. It passes the queues of pieces.
+func (m *Machine) noteWait(wait time.Duration) {
+	m.waits = [...]time.Duration{m.waits[1], m.waits[2], wait}
+}
+
+// hostWait returns what the latest small messages have all waited. That is a wait for
+// this node's processor, or a longer way to it, and no neighbor's doing.
+func (m *Machine) hostWait() time.Duration { return slices.Min(m.waits[:]) }
 
 // sharedQueue returns the least queue that the latest pieces of other senders met.
 // What they all meet is probably in this node's own downlink.
 func (m *Machine) sharedQueue(except *Peer) (least time.Duration) {
 	least = never
 	for l := range m.allLanes {
-		if s := l.parent; s != nil && s.peer != except && m.Now-s.peer.queueAt < timeEvery {
+		if s := l.parent; s != nil && s.peer != except && m.Now-s.peer.queueAt < 2*timeEvery {
 			least = min(least, s.peer.queue)
 		}
 	}
@@ -142,21 +172,70 @@ func (m *Machine) queueOf(p *Peer, sent time.Duration) time.Duration {
 	return min(m.wall-sent-p.offset.Add(m.Now, m.wall-sent, offsetMemory), maxSpan)
 }
 
-// sendFiller times the uplink, on a short link that is otherwise idle.
+// sendFiller times the uplink with a train of fillers, on short links that await no Ack.
 func (m *Machine) sendFiller() {
-	bytes := min(m.tuning.FillerBytes, MaxFillerBytes)
-	if bytes <= 0 {
-		return
-	}
-	var to *Peer
-	for _, i := range m.random.Perm(len(m.Peers)) {
-		if p := m.Peers[i]; p.samples >= greetings-1 && p.UnackedBytes == 0 && p.probedAt == 0 && (to == nil || 2*p.Distance < to.Distance) {
-			to = p
+	bytes := min(m.tuning.FillerBytes, MaxTrainBytes)
+	overdue := 0
+	for _, p := range m.Peers {
+		if len(p.timed) > 0 && m.wall-p.timed[0].at > 2*p.Distance+m.tuning.Slack && m.Now-p.heardAt < deadAfter/2 {
+			overdue++
 		}
 	}
-	if to != nil && (bytes <= leastTimedBytes || !m.isLong(to)) {
-		m.book(to, bytes)
-		m.time(to, Need{})
-		m.out.Send(to.conn, &Filler{Sent: m.wall, Bytes: bytes})
+	if bytes <= 0 || overdue > 1 { // on a jammed uplink, it would hold up the links that are still clear
+		return
+	}
+	idle := slices.DeleteFunc(slices.Clone(m.Peers), func(p *Peer) bool {
+		return p.samples < greetings-1 || len(p.timed) > 0 || p.probedAt > 0 || p.Far && bytes > leastTimedBytes
+	})
+	unfit := func(p *Peer) int { // by powers of two, so that alike neighbors take turns
+		lag := time.Duration(0)
+		if len(p.Status.Offers) > 0 && p.Status.Offers[0][0].Lag >= maxLag {
+			lag = maxLag
+		}
+		for l := range m.allLanes { // Acks to a parent would wait behind a filler
+			if l.parent != nil && l.parent.peer == p {
+				lag = max(lag, p.Distance+hopDelay)
+			}
+		}
+		if p.Children > 0 { // and so would its pieces
+			lag = max(lag, p.Distance+hopDelay)
+		}
+		return bits.Len64(uint64(p.Distance + lag))
+	}
+	m.random.Shuffle(len(idle), func(i, j int) { idle[i], idle[j] = idle[j], idle[i] })
+	slices.SortStableFunc(idle, func(a, b *Peer) int {
+		return cmp.Compare(unfit(a), unfit(b))
+	})
+	idle = idle[:min(len(idle), trainLength, 1+bytes/leastTimedBytes)]
+	for _, to := range slices.Backward(idle) {
+		each := min(bytes/len(idle), MaxFillerBytes)
+		m.book(to, each)
+		m.time(to, Need{}, 0)
+		m.out.Send(to.conn, &Filler{Sent: m.wall, Bytes: each})
+	}
+	m.uplink.train = train{at: m.wall, left: len(idle), aheadBytes: m.BacklogBytes}
+}
+
+// train is the latest fillers that went together. They leave in any order, so only
+// the last Ack shows that the uplink has sent them all.
+type train struct {
+	at               time.Duration
+	left, aheadBytes int
+	// took is what the last Ack but one gives for the whole train. The last may come from a slow neighbor.
+	took time.Duration
+	// shared is the longest queue that a neighbor has put down to its own line.
+	shared time.Duration
+}
+
+// acked turns the delivery of a train's last filler into that of the train.
+func (t *train) acked(d *Delivery) {
+	t.shared = max(t.shared, d.Shared)
+	switch t.left--; t.left {
+	case 1:
+		t.took = time.Duration(float64(d.Took) * float64(t.aheadBytes) / float64(max(t.aheadBytes-d.LastBytes, 1)))
+	case 0:
+		if d.AheadBytes, d.Shared = t.aheadBytes, t.shared; t.took > 0 {
+			d.Took = min(d.Took, t.took)
+		}
 	}
 }

@@ -5,9 +5,9 @@ import (
 	"time"
 )
 
-// relayedRetention is how many times longer a node keeps a lane that it relays.
-// Between them, a few neighbors then reach further back than any one could.
-const relayedRetention = 6
+// homeRetention is how many times longer a node keeps its home lane, and what a child
+// has yet to get. Between them, a few neighbors then reach further back than any one could.
+const homeRetention = 6
 
 // held is a piece in memory.
 type held struct {
@@ -39,12 +39,9 @@ type cache struct {
 // next returns the piece that a cursor in a lane stands for, or nil.
 func (c *cache) next(lane int, cursor Position) *held {
 	for number, last := cursor.block(), firstIn(lane, cursor); number <= last; number++ {
-		part := int((uint64(lane) - number) % Lanes)
-		if cursor > at(number, 0) {
-			part = int(cursor - at(number, 0))
-		}
+		part := max(cursor, at(number, 0)).part(lane)
 		if b := c.blocks[number]; b != nil && part < len(b.pieces) {
-			if h := b.pieces[part]; h != nil && h.lane() == lane && h.follows(cursor) {
+			if h := b.pieces[part]; h != nil && h.follows(cursor) {
 				return h
 			}
 			return nil
@@ -111,15 +108,15 @@ func (m *Machine) evict() {
 
 // makeRoom evicts until the pieces fit and none is older than retain.
 func (m *Machine) makeRoom(retain time.Duration) {
-	for c := &m.cache; ; {
+	for c := &m.cache; c.bytes > MaxHeldBytes || retain != never; {
 		oldest, age := -1, time.Duration(-1)
 		for lane, pieces := range c.byAge {
 			if len(pieces) == 0 {
 				continue
 			}
 			laneAge := m.Now - pieces[0].keptAt
-			if !m.Source && (lane == m.Home || m.uplink.children[lane] > 0) {
-				laneAge /= relayedRetention
+			if !m.Source && (lane == m.Home || m.isOwed(pieces[0])) {
+				laneAge /= homeRetention
 			}
 			if laneAge > age {
 				oldest, age = lane, laneAge
@@ -136,6 +133,14 @@ func (m *Machine) makeRoom(retain time.Duration) {
 			m.drop(pop(&c.byAge[oldest]))
 		}
 	}
+}
+
+// isOwed reports whether a child has yet to get a piece.
+func (m *Machine) isOwed(h *held) bool {
+	lane := h.lane()
+	return m.uplink.children[lane] > 0 && slices.ContainsFunc(m.uplink.feeds, func(f *feed) bool {
+		return f.lane == lane && f.cursor < h.after() && h.Number < f.until
+	})
 }
 
 // pop removes the first of a queue.
@@ -165,6 +170,9 @@ func (m *Machine) drop(h *held) {
 // Forget drops the pieces for which unwanted returns true. Any that readers still
 // need are fetched again.
 func (m *Machine) Forget(unwanted func(Piece) bool) {
+	for _, p := range m.Peers {
+		m.stopWaiting(p)
+	}
 	for _, pieces := range append(m.cache.byAge[:], m.cache.awaited) {
 		for _, h := range pieces {
 			if !h.evicted && unwanted(h.Piece) {
@@ -177,5 +185,9 @@ func (m *Machine) Forget(unwanted func(Piece) bool) {
 // Discard releases all pieces. The machine is of no use afterwards.
 func (m *Machine) Discard() {
 	m.tracks = nil
+	for _, p := range m.Peers {
+		m.releaseEarly(p)
+	}
+	m.ForgetSpool()
 	m.Forget(func(Piece) bool { return true })
 }

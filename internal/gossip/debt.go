@@ -1,11 +1,13 @@
 package gossip
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 const (
-	// A delay must stand for debtStep to count. One of up to burst is no sign of trouble.
+	// A delay must stand for debtStep to count in full.
 	debtStep = 200 * time.Millisecond
-	burst    = 150 * time.Millisecond
 	// A backlog must shrink by one part in repayShare of the time that passes, and what
 	// is repaid beyond that counts forgiveness times.
 	repayShare, forgiveness = 32, 4
@@ -41,34 +43,22 @@ func (d *debt) add(now, delay time.Duration, starved bool) {
 		}
 		d.owed, d.standing, d.least, d.steppedAt = clamp(d.owed+change, 0, d.least), d.least, delay, now
 	}
-	passing := d.owed + clamp(delay-d.standing, 0, 2*burst)
+	passing := d.owed + clamp(delay-d.standing, 0, debtStep*3/2)
 	d.mean += time.Duration(float64(passing-d.mean) * min(float64(now-d.at)/float64(meanMemory), 0.25))
 	d.delay, d.at = delay, now
 }
 
-// commonDebt returns the debt that all lanes have, under more than one parent. It is
-// the node's own slowness, which no other parent would cure.
-func (t *track) commonDebt() time.Duration {
-	least, several := never, false
-	for i := range t.lanes {
-		l, first := &t.lanes[i], t.lanes[0].parent
-		least = min(least, l.debt.owed)
-		several = several || first == nil || l.parent == nil || l.parent.peer != first.peer
+// sharedDebt returns the debt that a lane's fellows have under other parents, by their
+// lower median. So much is the node's own slowness, which no other parent would cure.
+func (l *lane) sharedDebt() time.Duration {
+	owed := make([]time.Duration, 0, Lanes)
+	for i := range l.track.lanes {
+		if other := &l.track.lanes[i]; other.parent != nil && !other.parent.peer.Far && (l.parent == nil || other.parent.peer != l.parent.peer) {
+			owed = append(owed, other.debt.owed)
+		}
 	}
-	if !several {
+	if slices.Sort(owed); len(owed) == 0 {
 		return 0
 	}
-	return least
+	return owed[(len(owed)-1)/2]
 }
-
-func (t *track) leastDelay() time.Duration {
-	least := maxSpan
-	for i := range t.lanes {
-		least = min(least, t.lanes[i].debt.delay)
-	}
-	return least
-}
-
-// urgency is what a debt counts for in a price. Once it is more than a burst, it
-// soon outweighs any toll.
-func urgency(debt time.Duration) time.Duration { return debt + 4*max(debt-burst, 0) }

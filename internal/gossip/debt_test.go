@@ -32,6 +32,9 @@ func current() *debtor {
 	return d
 }
 
+// usualDelay is what the self-tuning policy takes for no sign of trouble.
+const usualDelay = 150 * time.Millisecond
+
 func TestTheDebtOfANodeThatIsCurrentIsItsQueue(t *testing.T) {
 	d := current()
 	for _, queue := range []time.Duration{30 * time.Millisecond, 500 * time.Millisecond, 0} {
@@ -63,7 +66,7 @@ func TestABacklogThatStandsOrGrowsBecomesADebt(t *testing.T) {
 	var standing, growing debtor
 	standing.run(10*time.Second, false, steadily(time.Minute))
 	growing.run(10*time.Second, false, func(since time.Duration) time.Duration { return time.Minute + since/4 })
-	if standing.owed < burst || growing.owed < standing.owed+2*time.Second {
+	if standing.owed < usualDelay || growing.owed < standing.owed+2*time.Second {
 		t.Errorf("the debts are %v and %v", standing.owed, growing.owed)
 	}
 }
@@ -78,20 +81,26 @@ func TestADebtFallsFasterThanTheDelay(t *testing.T) {
 
 func TestAWaitForCreditIsNotTheParentsDebt(t *testing.T) {
 	d := current()
-	if most := d.run(2*time.Second, true, func(since time.Duration) time.Duration { return since }); most > burst {
+	if most := d.run(2*time.Second, true, func(since time.Duration) time.Duration { return since }); most > usualDelay {
 		t.Errorf("it reached %v", most)
 	}
 }
 
-func TestOnlyADebtThatAllLanesHaveIsTheNodesOwn(t *testing.T) {
+func TestOnlyADebtThatOtherParentsShareIsTheNodesOwn(t *testing.T) {
 	var tr track
 	for i := range tr.lanes {
-		if got := tr.commonDebt(); got != 0 {
-			t.Errorf("with %d lanes in debt it is %v", i, got)
-		}
-		tr.lanes[i].debt.owed = time.Duration(1+i) * time.Second
+		tr.lanes[i] = lane{track: &tr, parent: &subscription{peer: &Peer{}}}
 	}
-	if got := tr.commonDebt(); got != time.Second {
-		t.Errorf("with all in debt it is %v", got)
+	for i, want := range []time.Duration{0, 0, 2 * time.Second, 3 * time.Second} {
+		tr.lanes[i].debt.owed = time.Duration(1+i) * time.Second
+		if got := tr.lanes[0].sharedDebt(); got != want {
+			t.Errorf("with %d lanes in debt it is %v", i+1, got)
+		}
+	}
+	for i := range tr.lanes {
+		tr.lanes[i].parent = tr.lanes[0].parent
+	}
+	if got := tr.lanes[0].sharedDebt(); got != 0 {
+		t.Errorf("under one parent it is %v", got)
 	}
 }

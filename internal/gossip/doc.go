@@ -12,14 +12,19 @@
 // stream. Most nodes have one. A source is a core.
 //
 //	feed.go       the parent's end of a subscription: push or advertise
+//	shed.go       sending children away
 //	track.go      the child's end: cursors and credit
+//	pull.go       getting an overdue piece from a second neighbor
 //	parent.go     choosing a parent; move.go, going over to it
-//	gateway.go    who takes a lane across a long link
-//	loss.go       noticing that a parent is dead or stuck
+//	loss.go       noticing that a parent is dead, stuck or slow
 //	debt.go       telling a lasting delay from a backlog that is being made up
+//	route.go      what a lane passes on to its children of the way above it
 //	offer.go      what a node tells its neighbors that it has
 //	peer.go       links and their round trips; ack.go, the queues that pieces meet
+//	twin.go       a second connection on a long link
+//	head.go       how far the stream has come
 //	cache.go      the pieces in memory; source.go, those in a core's log
+//	spool.go      the lane that a receiver keeps on its disk
 //	reader.go     handing whole blocks to applications
 //
 // Safety rests on little. The driver passes in only pieces that a core signed, and

@@ -1,4 +1,50 @@
 package gossip
 
-// KnownReceivers returns how many receivers the node has heard of, up to about 128.
-func (m *Machine) KnownReceivers() int { return m.overlay.Receivers() }
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// TimeHostEvery is how often a receiver's driver should call NoteHostDelay.
+	TimeHostEvery = 250 * time.Millisecond
+	// hostSamples is enough to tell a host that is short of processor time from one stall.
+	hostSamples = 5
+)
+
+// Fleet is what a node's neighbors, sources apart, say of themselves. It is zero without any.
+type Fleet struct {
+	// Uplink is their median, in bytes a second.
+	Uplink int
+	// HostDelay is the wait for a processor that a quarter of them have at least.
+	HostDelay time.Duration
+}
+
+// Fleet returns the node's sample of the receivers.
+func (m *Machine) Fleet() Fleet {
+	var uplinks []int
+	var delays []time.Duration
+	for _, p := range m.Peers {
+		if !p.Source && p.statusAt > 0 {
+			uplinks, delays = append(uplinks, p.Status.Capacity), append(delays, p.Status.HostDelay)
+		}
+	}
+	if len(uplinks) == 0 {
+		return Fleet{}
+	}
+	slices.Sort(uplinks)
+	slices.Sort(delays)
+	return Fleet{Uplink: uplinks[len(uplinks)/2], HostDelay: delays[len(delays)*3/4]}
+}
+
+// NoteHostDelay reports how long after its time a timer of the driver's got a processor.
+func (m *Machine) NoteHostDelay(delay time.Duration) {
+	copy(m.hostDelays[:], m.hostDelays[1:])
+	m.hostDelays[hostSamples-1] = delay
+}
+
+func (m *Machine) hostDelay() time.Duration {
+	delays := m.hostDelays
+	slices.Sort(delays[:])
+	return delays[hostSamples/2]
+}

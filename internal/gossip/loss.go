@@ -2,7 +2,6 @@ package gossip
 
 import (
 	"cmp"
-	"slices"
 	"time"
 )
 
@@ -12,16 +11,10 @@ const (
 	// A node in need replaces a link whose answer is overdue by replaceAfter. The
 	// neighbor may be well, and only the connection forgotten by a firewall.
 	replaceAfter = 400 * time.Millisecond
-	// ancestorsTurn is how long a node leaves it to its ancestors to mend a lane.
-	ancestorsTurn = 700 * time.Millisecond
-	// longestPenalty outweighs any toll.
-	longestPenalty = 6 * time.Second
 	// A queue in the node's own line that exceeds chokedAbove is remembered for chokeMemory.
 	chokedAbove, chokeMemory = 30 * time.Millisecond, 2 * time.Second
-	// The lanes of a choked node may be driftApart times as late as its best one.
-	driftApart = 8
-	// stallCost is how many times its length a stall counts against a parent.
-	stallCost = 8
+	// The lanes of a choked node may be driftApart times as slow as its best one.
+	driftApart = 4
 )
 
 func (m *Machine) timeout(p *Peer) time.Duration {
@@ -50,27 +43,44 @@ func (m *Machine) probe(p *Peer) {
 	}
 }
 
+// rollCall probes a neighbor that has not answered, and all that have not lately shown that they hear this node.
+// Neighbors fail together, and to try one after another would cost a timeout for each.
+func (m *Machine) rollCall(first *Peer) {
+	for _, p := range m.Peers {
+		if p.unheardSince == 0 && (p == first || m.wall-p.Status.Echo > longestQuiet/2 && m.maySendStatus(statusBurst)) {
+			m.expect(p)
+			p.probe = true
+			m.tell(p)
+		}
+	}
+}
+
 // silent reports whether a neighbor's answer is overdue.
 func (m *Machine) silent(p *Peer) bool {
 	p.suspect = p.suspect || p.probedAt > 0 && m.reached(p.probedAt+m.timeout(p))
 	return p.suspect
 }
 
+// deaf reports a neighbor that has not heard a probe in time, whatever it sends.
+func (m *Machine) deaf(p *Peer) bool {
+	return p.unheardSince > 0 && m.wall-p.unheardSince > m.timeout(p)
+}
+
 // dead reports whether a link should be closed.
 func (m *Machine) dead(p *Peer, inNeed bool) bool {
 	deaf := p.samples > 0 && m.wall-p.Status.Echo > 3*deadAfter // it talks, and hears nothing
-	return m.Now-p.heardAt > deadAfter || deaf || m.silent(p) && inNeed && m.Now-p.probedAt > m.timeout(p)+replaceAfter
+	return m.Now-p.heardAt > deadAfter || deaf || m.twinLost(p) || m.silent(p) && inNeed && m.Now-p.probedAt > m.timeout(p)+replaceAfter
 }
 
 // moved notes that a lane's cursor has moved.
 func (m *Machine) moved(l *lane) {
-	if l.probes == 0 || l.parent != nil && m.Now-l.parent.since > m.Now-l.movedAt { // not the wait for another parent
+	if l.pulled == nil && (l.probes == 0 || l.parent != nil && l.parent.since < l.movedAt) { // not the wait for another parent
 		l.gaps.Add(min(m.Now-l.movedAt, longestQuiet))
 		if l.dueAt > 0 {
 			l.dueWaits.Add(min(m.Now-l.dueAt, longestQuiet))
 		}
 	}
-	l.movedAt, l.dueAt, l.probes = m.Now, 0, 0
+	l.movedAt, l.dueAt, l.probes, l.pulls = m.Now, 0, 0, 0
 }
 
 // isDue reports that a lane's next piece is known to exist, and has room.
@@ -87,17 +97,30 @@ func (m *Machine) isDue(l *lane) bool {
 	if t.until < maxNumber {
 		return next < t.until
 	}
-	return next <= m.head || l.parent != nil && l.parent.peer.holds(l)
+	return next <= m.head || l.parent != nil && m.holds(l.parent.peer, l)
 }
 
-// holds reports that a neighbor's Status claims a lane's next piece.
-func (p *Peer) holds(l *lane) bool {
+// holds reports that a neighbor has advertised a lane's next piece.
+func (m *Machine) holds(p *Peer, l *lane) bool {
+	if !m.isBehind(l.cursor) && p.has[l.number].block() > firstIn(l.number, l.cursor) {
+		return true
+	}
 	for i := range p.Status.Offers {
 		if r := &p.Status.Offers[i][l.number]; r.From <= l.cursor && r.Next.block() > firstIn(l.number, l.cursor) {
 			return true
 		}
 	}
 	return false
+}
+
+// unanswered reports that a Subscribe's answer is overdue. After several such, the fault
+// may be a queue on the node's own line, so the wait doubles.
+func (m *Machine) unanswered(l *lane) bool {
+	s := l.asked
+	if l.unanswered >= 2 {
+		return m.reached(s.since + min(m.timeout(s.peer)<<min(l.unanswered-1, 3), 4*s.peer.Distance+2*longestQuiet))
+	}
+	return m.silent(s.peer) || m.reached(s.since+min(4*m.timeout(s.peer), 2*s.peer.Distance+m.tuning.Slack))
 }
 
 // watch is the loss timer. A parent is probed when a piece is overdue or the lane
@@ -107,20 +130,15 @@ func (m *Machine) watch(l *lane) {
 	if due := m.isDue(l); !due {
 		l.dueAt = 0
 	} else if l.dueAt == 0 {
-		l.dueAt, l.patience = m.Now, m.jitter(ancestorsTurn)
+		l.dueAt, l.patience = m.Now, 0.5+m.random.Float64()
 	}
 	if s := l.asked; s != nil && s.proving {
 		m.awaitProof(l)
-	} else if s != nil && (m.silent(s.peer) || m.reached(s.since+min(4*m.timeout(s.peer), 2*s.peer.Distance+longestQuiet))) {
-		// Neighbors fail together, so ask them all who is left, not one after another.
-		s.peer.refusedUntil[l.number] = m.Now + min(8*m.timeout(s.peer), maxLag)
-		m.penalize(s.peer, m.overdue(l))
+	} else if s != nil && m.unanswered(l) {
+		l.unanswered++
+		s.peer.refusedUntil[l.number] = m.Now + m.timeout(s.peer)
 		m.unsubscribe(l, func(other *subscription) bool { return other == s })
-		for _, p := range m.Peers {
-			if m.Now-p.heardAt > longestQuiet/2 {
-				m.probe(p)
-			}
-		}
+		m.rollCall(s.peer)
 	}
 	if l.parent == nil {
 		return
@@ -134,29 +152,12 @@ func (m *Machine) watch(l *lane) {
 		l.probes++
 		m.probe(p)
 	}
-	cutOff := p.Source && !p.holds(l) && len(p.Status.Offers) > 0 && !p.Status.Offers[0][0].Fed
-	if lost := m.silent(p) || cutOff; lost != l.lost {
-		l.lost, l.reviewAt, l.turnAt = lost, m.Now, 0
+	cutOff := p.Source && !m.holds(p, l) && len(p.Status.Offers) > 0 && !p.Status.Offers[0][0].Fed
+	if lost := m.silent(p) && !m.mended(l) || cutOff; lost != l.lost {
+		l.lost, l.reviewAt = lost, m.Now
 	}
-	if !l.lost && m.stuck(l) && l.route.Fed {
+	if !l.lost && m.stuck(l) {
 		m.unfeed(l)
-		m.blameAncestors(l)
-	}
-}
-
-// blameAncestors keeps each node below a gateway from trying in turn the relay that failed it.
-func (m *Machine) blameAncestors(l *lane) {
-	for _, p := range m.Peers {
-		if !p.Source && slices.Contains(l.route.Path, p.Name) && m.isLong(p) {
-			p.penalty.raise(m.Now, float64(longAbove))
-		}
-	}
-}
-
-func (m *Machine) unfeed(l *lane) {
-	if r := l.route; r.Fed {
-		r.Fed = false
-		m.setRoute(l, r)
 	}
 }
 
@@ -166,70 +167,91 @@ func (m *Machine) stall(l *lane) time.Duration {
 		return 0
 	}
 	p := l.parent.peer
-	since := max(l.dueAt+min(l.dueWaits.Timeout(), 2*burst), l.parent.since+l.parent.behind)
+	since := max(l.dueAt+min(l.dueWaits.Timeout(), 2*m.tuning.Slack), l.parent.since+l.parent.behind)
 	// However slow its answers have become, others are quicker.
-	return max(m.Now-since-min(m.timeout(p), 2*p.Distance+longestQuiet/2)-m.leeway(p), 0)
-}
-
-// overdue returns what a lane's whole wait counts for, under however many parents.
-func (m *Machine) overdue(l *lane) time.Duration {
-	if l.dueAt == 0 {
-		return 0
-	}
-	return urgency(m.Now - l.dueAt)
+	return max(m.Now-since-min(m.timeout(p), 2*p.Distance+longestQuiet/2)-m.busyFor(p), 0)
 }
 
 // stuck reports a stall that has gone on for so long that no child should join.
-func (m *Machine) stuck(l *lane) bool { return l.dueAt > 0 && m.stall(l) > burst }
+func (m *Machine) stuck(l *lane) bool { return l.dueAt > 0 && m.stall(l) > m.tuning.Slack }
 
-// lateness returns what a lane's delay adds to its parent's cost. The own part is
-// the parent's fault or the link's. What all four lanes share is this node's own
-// slowness, which no other parent would cure. The inherited part comes from
-// further up, where it is for somebody else to mend first.
-func (m *Machine) lateness(l *lane, q Quote) (own, inherited time.Duration) {
-	excuse := m.leeway(l.parent.peer)
-	if m.choked(l.track) { // its lanes drift apart, but none stays current
-		excuse += driftApart * l.track.leastDelay()
+// deserted reports that a lane has had nothing of use from its parent for so long that
+// the nodes above it have had their turn to mend that, the highest first.
+func (m *Machine) deserted(l *lane) bool {
+	turn := time.Duration(l.patience*float64(m.tuning.Patience)) + min(2*l.route.Delay+time.Duration(len(l.route.Path))*m.tuning.Slack/2, 3*m.tuning.Patience/2)
+	if !l.route.Fed && l.dueAt-l.movedAt > maxLag { // they had their turn while nothing was known to be due
+		turn = time.Duration(l.patience * float64(m.tuning.Patience))
 	}
-	own = urgency(max(min(l.debt.owed-l.track.commonDebt(), l.lag.owed)-excuse, 0))
-	stall := m.stall(l)
-	if stall > 0 { // it has had its turn, and the waits under other parents count too
-		stall += max(l.parent.since-l.dueAt-l.dueWaits.Timeout(), 0)
+	return m.stall(l) > 0 && (m.Now-l.dueAt > turn || m.pressed(l)) || l.mendedSince > 0 && m.Now-l.mendedSince > m.tuning.Patience
+}
+
+// pressed reports a lane that has stood still for so long that the next try must work, and not
+// so long that the promise is lost anyway. Its piece may have been known to exist only lately.
+func (m *Machine) pressed(l *lane) bool {
+	still := m.Now - l.movedAt
+	return l.dueAt > 0 && still > time.Duration((0.5+l.patience)*float64(maxLag/4)) && still < maxLag
+}
+
+// slowness returns by how much a lane's last hop is too slow, which is the fault of
+// the parent or of the link. What all four lanes share is this node's own doing.
+func (m *Machine) slowness(l *lane) time.Duration {
+	p := l.parent.peer
+	owed := min(l.debt.owed-l.sharedDebt(), l.lag.owed)
+	if m.losing(l) {
+		owed = max(owed, l.debt.delay-l.sharedDebt())
 	}
-	if p := l.parent.peer; p.Source && q.Fed || p.holds(l) && p.statusAt > l.dueAt {
-		return own + stallCost*stall, 0
+	best := 0
+	for i := range l.track.lanes {
+		best = max(best, m.pace(&l.track.lanes[i]))
 	}
-	return own, stallCost * max(stall-l.patience, 0)
+	if owed < m.slack(p) || m.choked(l.track) && driftApart*m.pace(l) > best && !m.trails(l) {
+		owed = 0
+	}
+	if p.Source && m.parentRoute(l).Fed || m.holds(p, l) && max(p.statusAt, p.queueAt) > l.dueAt {
+		owed += 4 * m.stall(l)
+	}
+	return owed
+}
+
+// trails reports a lane that is well behind all the others of its track. Whatever queue
+// they meet when they get credit, it is this one that sets the pace, unless the host does.
+func (m *Machine) trails(l *lane) bool {
+	for i := range l.track.lanes {
+		if other := &l.track.lanes[i]; other != l && m.timeFor(other.cursor.block()-min(other.cursor, l.cursor).block()) < 2*m.tuning.Slack {
+			return false
+		}
+	}
+	return m.hostDelay() <= shortHost
 }
 
 // ownQueue returns the queue that the pieces of several parents all meet. It is
 // in the node's own line or host, and a move would only add copies to it.
 func (m *Machine) ownQueue(t *track) time.Duration {
 	var first *Peer
-	least, several := never, false
+	least, several, near := never, false, false
 	for i := range t.lanes {
-		if l := &t.lanes[i]; l.parent != nil && !m.starved(l) {
+		if l := &t.lanes[i]; l.parent != nil && !m.starved(l) && !l.parent.peer.Status.overloaded() {
 			p := l.parent.peer
 			if m.Now-p.queueAt > longestQuiet+p.queue {
 				return 0
 			}
 			// Neither a slow parent's large command nor a long link's lost packet is this node's doing.
-			queue := p.queue - m.leeway(p) - 2*(p.Distance-m.Nearest)
+			queue := p.queue - m.busyFor(p) - 2*(p.Distance-m.Nearest)
 			least, first = min(least, queue), cmp.Or(first, p)
-			several = several || p != first
+			several, near = several || p != first, near || !p.Far
 		}
 	}
-	if !several {
+	if !several || !near && !m.isBehind(at(t.frontier, 0)) { // the fault may lie in one long link
 		return 0
 	}
-	return least - slices.Min(m.detours[:])
+	return least - m.hostWait()
 }
 
 // choked reports that the node has a queue of its own. A long one is remembered,
 // since each move hides it for a moment.
 func (m *Machine) choked(t *track) bool {
 	queue := m.ownQueue(t)
-	if queue > chokedAbove {
+	if queue > chokedAbove || queue >= m.tuning.Margin/2 && m.isBehind(at(t.frontier, 0)) {
 		t.choke, t.chokedUntil = queue, m.Now+chokeMemory
 	} else if m.Now > t.chokedUntil {
 		t.choke = 0
@@ -244,28 +266,11 @@ func (t *track) foremostCursor() (foremost Position) {
 	return foremost
 }
 
-// penalize remembers that a neighbor was slow. The fault may lie in a long link,
-// which those at the same distance are likely to share.
-func (m *Machine) penalize(slow *Peer, by time.Duration) {
-	most := longestPenalty
-	if !m.isLong(slow) { // the past of those nearby must not count for more than the present
-		most = longAbove
-	}
-	for _, p := range m.Peers {
-		if p == slow {
-			p.penalty.raise(m.Now, float64(min(time.Duration(p.penalty.now(m.Now))+by, most)))
-		} else if 4*(p.Distance-slow.Distance).Abs() < slow.Distance-m.Nearest {
-			p.penalty.raise(m.Now, float64(min(by, most)))
-		}
-	}
-}
-
-func (p *Peer) penaltyAt(now time.Duration) time.Duration {
-	return time.Duration(max(p.penalty.now(now), p.empty.now(now)))
-}
-
-// leeway returns how long the stream's large commands may keep a neighbor busy,
+// busyFor returns how long the stream's large commands may keep a neighbor busy,
 // which is no fault of that neighbor.
-func (m *Machine) leeway(p *Peer) time.Duration {
+func (m *Machine) busyFor(p *Peer) time.Duration {
 	return time.Duration(min(2*m.largest.now(m.Now)/float64(max(p.Status.Capacity, 1)), longestQuiet.Seconds()) * float64(time.Second))
 }
+
+// slack returns the delay from a neighbor that is no sign of trouble.
+func (m *Machine) slack(p *Peer) time.Duration { return m.tuning.Slack + m.busyFor(p) }

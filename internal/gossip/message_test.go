@@ -70,7 +70,7 @@ func TestANumberOutOfBoundsIsNeitherWrittenNorRead(t *testing.T) {
 	if got, err := gossip.ParseMessage(wire); err != nil || got.(*gossip.Refer).Lane != gossip.Lanes-1 {
 		t.Errorf("got %+v, %v", got, err)
 	}
-	wire[1]++
+	wire[2]++
 	if got, err := gossip.ParseMessage(wire); err == nil {
 		t.Errorf("got %+v", got)
 	}

@@ -2,13 +2,18 @@ package gossip
 
 import "time"
 
-func (m *Machine) ask(l *lane, p *Peer, behind, limit time.Duration) {
+func (m *Machine) newSubscription(l *lane, p *Peer) *subscription {
 	m.lastID++
-	l.asked = &subscription{peer: p, id: m.lastID, since: m.Now, behind: behind, credit: l.room()}
 	m.expect(p)
-	m.out.Send(p.conn, &Subscribe{
+	return &subscription{peer: p, id: m.lastID, since: m.Now, credit: l.room()}
+}
+
+func (m *Machine) ask(l *lane, c candidate, limit time.Duration) {
+	l.asked = m.newSubscription(l, c.peer)
+	l.asked.behind, l.asked.descendants = c.quote.Behind, m.descendants(l)
+	m.out.Send(c.peer.conn, &Subscribe{
 		ID: l.asked.id, Lane: l.number, From: l.cursor, Until: l.track.until, Credit: l.asked.credit,
-		Weight: m.weight(l), Limit: clamp(limit, 0, maxSpan),
+		Descendants: l.asked.descendants, Weight: m.weight(l), Limit: clamp(limit, 0, maxSpan), Room: c.grade < strained,
 	})
 }
 
@@ -18,14 +23,17 @@ func (m *Machine) onVerdict(p *Peer, verdict *Verdict) {
 	case s == nil:
 	case !verdict.Accepted:
 		// The first refusals come of old prices, which the Status before this has mended.
-		// On a long link, a second try takes too long.
-		if l.refusals++; l.refusals > Lanes || s == l.parent || m.isLong(p) {
+		// In another zone, a second try takes too long.
+		if s == l.asked {
+			l.refusals++
+		}
+		if l.refusals > Lanes || s != l.asked || p.Far {
 			p.refusedUntil[l.number] = m.Now + m.jitter(2*pulseEvery+8*p.Distance)
 		}
 		m.endSubscriptions(l, func(other *subscription) bool { return other == s })
 	case s == l.asked:
 		s.since = m.Now
-		if s.proving = m.canCompare(l) && l.parent.peer != p; !s.proving {
+		if s.proving = m.canCompare(l); !s.proving {
 			m.adopt(l)
 		}
 	}
@@ -34,17 +42,7 @@ func (m *Machine) onVerdict(p *Peer, verdict *Verdict) {
 // canCompare reports that a lane has a parent that keeps it moving, which another
 // should not replace unseen.
 func (m *Machine) canCompare(l *lane) bool {
-	return l.parent != nil && !l.lost && m.IntakeRate > 0 && m.Now-l.movedAt < maxLag &&
-		m.stall(l) == 0 && l.asked.gain < maxSpan/2
-}
-
-// prove judges a new parent by the queue that its first piece met.
-func (m *Machine) prove(l *lane, queue time.Duration) {
-	if excess := queue - l.debt.delay; excess > min(l.asked.gain, burst)+m.tuning.Margin && m.canCompare(l) && l.lag.delay < 2*burst {
-		m.reject(l, excess)
-	} else {
-		m.adopt(l)
-	}
+	return !l.orphaned() && !l.asked.urgent && m.IntakeRate > 0 && m.Now-l.movedAt < maxLag && m.stall(l) == 0
 }
 
 // awaitProof gives up on a new parent that does not send what the old one has sent.
@@ -55,49 +53,101 @@ func (m *Machine) awaitProof(l *lane) {
 		m.adopt(l)
 	case s.firstAt == 0 && l.movedAt > s.since:
 		s.firstAt = l.movedAt
-	case s.firstAt > 0 && m.Now-s.firstAt > 2*burst+s.peer.Distance+s.behind:
-		m.reject(l, m.Now-s.firstAt)
-		s.peer.empty.raise(m.Now, float64(emptyPenalty))
+	case s.firstAt > 0 && m.Now-s.firstAt > 2*m.slack(s.peer)+s.peer.Distance+s.behind:
+		m.penalize(s.peer, maxBehind)
+		m.doubt(l, s)
+		m.unsubscribe(l, func(other *subscription) bool { return other == s })
 	}
-}
-
-func (m *Machine) reject(l *lane, by time.Duration) {
-	s := l.asked
-	m.penalize(s.peer, max(urgency(by), s.gain))
-	m.unsubscribe(l, func(other *subscription) bool { return other == s })
 }
 
 // adopt makes the neighbor that has accepted a lane's parent.
 func (m *Machine) adopt(l *lane) {
 	s := l.asked
-	if old := l.parent; old != nil && old.peer != s.peer {
+	if l.parent != nil {
 		m.leaveParent(l)
 	}
-	m.unsubscribe(l, func(other *subscription) bool { return other != s })
+	m.unsubscribe(l, func(other *subscription) bool { return other == l.parent })
 	l.parent, l.asked, s.proving = s, nil, false
-	l.refusals, l.probes, l.turnAt, l.tempted, l.reviewAt = 0, 0, 0, false, m.Now+m.jitter(m.tuning.Review)
+	l.unanswered = 0
+	l.refusals, l.probes, l.mendedSince, l.cheaper, l.reviewAt = 0, 0, 0, false, m.Now+m.jitter(m.tuning.Review)
 	m.follow(l)
 }
 
 // leaveParent notes a move to another parent, and remembers how the old one served.
 func (m *Machine) leaveParent(l *lane) {
-	p, why := l.parent.peer, "another is cheaper"
-	if own, _ := m.lateness(l, m.parentRoute(l)); l.lost {
-		why = "it stopped answering, or lost its own source"
-		m.penalize(p, max(own, m.overdue(l)))
-	} else if own > m.tuning.Margin {
-		why = "it was too slow"
-		if m.penalize(p, own); l.parent.received == 0 {
-			p.empty.raise(m.Now, float64(emptyPenalty))
-		}
-	} else if l.dueAt > 0 && m.Now-l.dueAt > behindAfter { // or the lane would go round those that all wait
-		why = "it had nothing to send"
-		m.penalize(p, m.overdue(l))
+	p, why := l.parent.peer, "another is better"
+	if m.stall(l) > 0 {
+		m.doubt(l, l.parent)
 	}
-	common := l.track.commonDebt()
-	l.debt = debt{owed: common}
+	switch slow := m.slowness(l); {
+	case l.lost:
+		why = "it stopped answering, or lost its own source"
+	case slow > 0:
+		why = "it was too slow"
+		if !p.Far || l.fellowsUnder(p) == 0 { // or else the lanes were in each other's way
+			m.penalize(p, slow)
+		}
+	case m.deserted(l):
+		why = "it had nothing to send"
+		p.refusedUntil[l.number] = m.Now + maxLag
+	case p.Status.sheds(l.number):
+		why = "it asked for that"
+	}
+	if t := l.track; !l.lost && m.fallsBehind(l) {
+		t.calmFor = clamp(2*t.calmFor, pulseEvery/2, 2*fadeFor)
+		t.calmUntil = m.Now + t.calmFor
+	}
+	l.debt = debt{owed: l.sharedDebt()}
 	m.counters.Switches++
 	m.decide("left the parent "+p.Address, why)
+}
+
+// fallsBehind reports that a lane is late, and does not gain on the stream.
+func (m *Machine) fallsBehind(l *lane) bool {
+	return (m.isBehind(l.cursor) || l.lag.delay > m.tuning.Slack) && m.pace(l) <= gainingPace
+}
+
+// staysCalm reports that a track has moved so often in vain that it must wait. Each move
+// costs a copy of all that is under way. Those that surely relieve a line may go ahead.
+func (m *Machine) staysCalm(l *lane, present, best candidate) bool {
+	if present.grade < strained && !m.isBehind(l.cursor) && l.lag.delay > m.tuning.Slack && m.pace(l) > finishingPace {
+		return true // it is about to be current, and prices still show its backlog
+	}
+	if present.grade == gone || m.Now >= l.track.calmUntil || present.peer.Far && !best.peer.Far || m.outgrown(l) {
+		return false
+	}
+	return !m.relieves(l, present, best.peer) && (best.grade == strained || !present.peer.Status.overloaded())
+}
+
+// relieves reports that a lane which catches up over a long link would get a connection
+// to itself. Each has only so much under way.
+func (m *Machine) relieves(l *lane, present candidate, p *Peer) bool {
+	return m.crowds(l, present) && m.pace(l) <= finishingPace && p.Far && l.fellowsUnder(p) == 0
+}
+
+// crowds reports a lane that shares a long connection with another while it catches up.
+func (m *Machine) crowds(l *lane, present candidate) bool {
+	return present.grade < gone && present.peer.Far && m.isBehind(l.cursor) && l.fellowsUnder(present.peer) > 0
+}
+
+// penalize remembers that a neighbor was slow.
+func (m *Machine) penalize(p *Peer, by time.Duration) {
+	p.penalty.raise(m.Now, min(p.penalty.now(m.Now)+float64(by), float64(maxBehind)))
+}
+
+// noteLinkQueue holds the queue on a link to another zone against all who are probably
+// behind that link. A lost packet holds a piece up for a round trip or two, which is no queue.
+func (m *Machine) noteLinkQueue(l *lane) {
+	far := l.parent.peer
+	queue := far.queue - 2*far.Distance - m.busyFor(far)
+	if m.holdsBack(l) && m.slowness(l) > 0 && !m.isBehind(l.cursor) { // a laggard's backlog is no queue
+		queue = max(queue, min(l.debt.delay, maxLag))
+	}
+	for _, p := range m.Peers {
+		if queue > m.tuning.Slack && p.Far && p.Zone == far.Zone && 4*(p.Distance-far.Distance).Abs() < far.Distance {
+			p.penalty.raise(m.Now, float64(min(queue, maxLag)))
+		}
+	}
 }
 
 // unsubscribe ends the subscriptions of a lane that match, and tells their parents.
@@ -113,8 +163,11 @@ func (m *Machine) unsubscribe(l *lane, match func(*subscription) bool) {
 
 // endSubscriptions forgets the subscriptions of a lane that match.
 func (m *Machine) endSubscriptions(l *lane, match func(*subscription) bool) {
+	if l.pulled != nil && match(l.pulled) {
+		l.pulled = nil
+	}
 	if l.asked != nil && match(l.asked) {
-		if l.asked = nil; l.parent == nil || l.lost {
+		if l.asked = nil; l.orphaned() {
 			l.reviewAt = m.Now
 		}
 	}
@@ -122,3 +175,13 @@ func (m *Machine) endSubscriptions(l *lane, match func(*subscription) bool) {
 		l.parent, l.lost, l.reviewAt = nil, false, m.Now
 	}
 }
+
+// doubt remembers a relay that answers, and has sent nothing of what it says it has.
+func (m *Machine) doubt(l *lane, s *subscription) {
+	if p := s.peer; !p.Source && !p.suspect && m.holds(p, l) && p.pieceAt < max(s.since, l.dueAt) {
+		p.doubtedUntil = m.Now + doubtFor
+	}
+}
+
+// doubtFor is how long such a relay is the last resort, unless it sends a piece sooner.
+const doubtFor = 30 * time.Second

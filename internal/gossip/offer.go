@@ -32,8 +32,13 @@ type Route struct {
 	// Delay is that of the path's links when empty, and Lag what waits and queues
 	// add that is not being made up.
 	Delay, Lag time.Duration
-	// Gateway says that its parent is on a long link.
-	Gateway bool
+	// Imported says that its parent is in another zone. Entry is the Delay at the last
+	// node of the path that imports, made unique, or 0.
+	Imported bool
+	Entry    time.Duration
+	// Pace is how fast it may expect to get the lane while it is catching up, in
+	// hundredths of the stream's own.
+	Pace int
 }
 
 // Offer describes a track.
@@ -45,8 +50,8 @@ func (o Offer) fed() bool { return !slices.ContainsFunc(o[:], func(r Route) bool
 // its log, and all runs.
 func (m *Machine) offers(most int) []Offer {
 	if m.Source {
-		log := Route{From: at(m.source.archive.First, 0), Next: at(m.head+1, 0), Fed: m.source.live && !m.leaving, Path: []Name{m.Name}}
-		runs := Route{From: at(FirstRunNumber, 0), Next: at(maxNumber, 0), Path: log.Path}
+		log := Route{From: at(m.source.archive.First, 0), Next: at(m.head+1, 0), Fed: m.source.live && !m.leaving, Path: []Name{m.Name}, Pace: maxCount}
+		runs := Route{From: at(FirstRunNumber, 0), Next: at(maxNumber, 0), Path: log.Path, Pace: maxCount}
 		log.Closing, runs.Closing = m.leaving, m.leaving
 		return []Offer{{log, log, log, log}, {runs, runs, runs, runs}}
 	}
@@ -57,7 +62,7 @@ func (m *Machine) offers(most int) []Offer {
 			l := &t.lanes[lane]
 			r := &offers[i][lane]
 			*r = l.route
-			r.From, r.Next, r.Closing = l.oldest, l.cursor, m.leaving || t.closing
+			r.From, r.Next, r.Closing = m.reachOf(l), l.cursor, m.leaving || t.closing
 		}
 	}
 	return offers
@@ -78,7 +83,9 @@ func (m *Machine) coveringRoute(offers []Offer, lane int, cursor Position, since
 		}
 		behind := m.timeFor(cursor.block() - min(cursor.block(), next))
 		if behind <= maxBehind && (!ok || behind < best.Behind) {
-			best, ok = Quote{Route: *r, Behind: behind}, true
+			if best, ok = (Quote{Route: *r, Behind: behind}), true; m.timeFor(next-min(next, cursor.block())) > behindAfter {
+				best.Pace = maxCount // it has enough in hand
+			}
 		}
 	}
 	return best, ok
@@ -99,7 +106,7 @@ func (m *Machine) bestRoute(offers []Offer, lane int, cursor Position, since uin
 // quote fills in what a neighbor's Status says of its load, with so many more children.
 func (p *Peer) quote(q Quote, lane, more int) Quote {
 	s := &p.Status
-	q.Load, q.Share, q.Most, q.Away = s.Load+100*more, s.Share, s.Most, !p.Source && s.Load > 0 && lane != s.Home
+	q.Load, q.Laggards, q.Share, q.Most, q.Away = s.Load+100*more, s.Laggards+more, s.Share, s.Most, !p.Source && s.Load > 0 && lane != s.Home
 	return q
 }
 
@@ -111,22 +118,6 @@ func (m *Machine) price(q Quote, weight int) time.Duration {
 	return price
 }
 
-// setRoute changes what a lane offers, and tells those who should know soon.
-func (m *Machine) setRoute(l *lane, r Route) {
-	was := l.route
-	if l.route = r; r.Fed != was.Fed || !slices.Equal(r.Path, was.Path) {
-		m.routeChanged()
-	} else if !m.differs(r.Lag, l.toldLag) {
-		return
-	}
-	l.toldLag = r.Lag
-	for _, f := range m.uplink.feeds {
-		if f.lane == l.number {
-			m.tell(f.child)
-		}
-	}
-}
-
 // differs reports a change that is worth a Status of its own.
 func (m *Machine) differs(a, b time.Duration) bool {
 	return (a - b).Abs() > 2*m.tuning.Margin+min(a, b)/2
@@ -134,8 +125,9 @@ func (m *Machine) differs(a, b time.Duration) bool {
 
 // routeChanged tells the neighbors who may have passed this node over because it was not fed.
 func (m *Machine) routeChanged() {
+	offers := m.offers(1)
 	for _, p := range m.Peers {
-		if p.toldUnfed || m.Source {
+		if p.toldUnfed && len(offers) > 0 && offers[0].fed() || m.Source {
 			m.tell(p)
 		}
 	}
@@ -159,7 +151,7 @@ func (m *Machine) onRefer(asker *Peer, refer *Refer) {
 	}
 	var choices []choice
 	for _, p := range m.Peers {
-		if q, ok := m.bestRoute(p.Status.Offers, refer.Lane, refer.From, m.since(p)); ok && p != asker && !slices.Contains(q.Path, asker.Name) {
+		if q, ok := m.bestRoute(p.Status.Offers, refer.Lane, refer.From, m.since(p)); ok && p != asker && p.Zone == asker.Zone && !slices.Contains(q.Path, asker.Name) {
 			choices = append(choices, choice{p, m.jitter(m.price(p.quote(q, refer.Lane, 1), 1) + 16*(p.Distance-asker.Distance).Abs())})
 		}
 	}

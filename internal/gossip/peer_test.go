@@ -17,7 +17,7 @@ func TestALeavingRelayHandsOverWithoutGapOrDelay(t *testing.T) {
 		n.open(1, 1)
 	}
 	r.publish(300)
-	before := r.total()
+	before, began := r.total(), r.Now()
 	relay := slices.MaxFunc(r.receivers(), func(a, b *rigNode) int { return a.View.Load - b.View.Load })
 	if relay.Leave(r.Now()); relay.Left() {
 		t.Fatal("the busiest relay had no children")
@@ -28,8 +28,16 @@ func TestALeavingRelayHandsOverWithoutGapOrDelay(t *testing.T) {
 	}
 	r.publish(40)
 	r.run(2 * blockGap)
-	// Each child that moves may get the piece that was under way twice.
-	if after := r.total(); after.DuplicateBytes > before.DuplicateBytes || after.PullsSent > before.PullsSent {
+	// The handover costs no copy. A move between two parents that stay costs the piece that proves the new one.
+	allowed := before.DuplicateBytes
+	for _, n := range r.receivers() {
+		for _, d := range n.report().Decisions {
+			if d.At >= began && d.What != "left the parent "+relay.name && d.Why == "another is better" {
+				allowed += blockBytes
+			}
+		}
+	}
+	if after := r.total(); after.DuplicateBytes > allowed || after.PullsSent > before.PullsSent {
 		t.Errorf("the counters went from %+v to %+v", before, after)
 	}
 	for _, n := range r.receivers() {

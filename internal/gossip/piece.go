@@ -5,15 +5,21 @@ import "tidewater.example/tidewater/internal/stream"
 // Lanes is the number of lanes that pieces are dealt into.
 const Lanes = stream.Lanes
 
-const partBits = 4 // enough for stream.MaxParts
+const roundBits = 5 // enough for stream.MaxParts / Lanes
 
-// Position is a place in the stream: a block's number, and a part of that block.
-// As a cursor, it stands for the first piece of a lane that is not before it.
+// Position is a place in the stream: a block's number, and a round of that block's
+// parts, in which each lane is dealt one. As a cursor, it stands for the first piece
+// of a lane that is not before it.
 type Position uint64
 
-func at(number uint64, part int) Position { return Position(number<<partBits) + Position(part) }
+func at(number uint64, part int) Position { return Position(number<<roundBits) + Position(part/Lanes) }
 
-func (p Position) block() uint64 { return uint64(p >> partBits) }
+func (p Position) block() uint64 { return uint64(p >> roundBits) }
+
+// part returns which part of the position's block lies there in a lane.
+func (p Position) part(lane int) int {
+	return int((uint64(lane)-p.block())%Lanes) + Lanes*int(p%(1<<roundBits))
+}
 
 // Piece is a part of a block, whose signature the driver has checked.
 type Piece struct {

@@ -20,8 +20,10 @@ func mixedBodies(number uint64) int {
 	return 1 + random.IntN(stream.MaxBodyBytes>>random.IntN(3))
 }
 
+func finelyCut(r *rig) { r.grain = stream.FinestGrain }
+
 func TestLargeBlocksArriveWholeFromMemoryAndFromTheLog(t *testing.T) {
-	r := newRig(t, 6, withHistory(300), withBodies(mixedBodies))
+	r := newRig(t, 6, withHistory(300), withBodies(mixedBodies), finelyCut)
 	for _, n := range r.receivers() {
 		n.open(0, firstIndexOf(301))
 	}
@@ -44,7 +46,7 @@ func TestLargeBlocksArriveWholeFromMemoryAndFromTheLog(t *testing.T) {
 }
 
 func TestALargeBlockIsSpreadOverAllLanes(t *testing.T) {
-	r := newRig(t, 0, withBodies(func(uint64) int { return stream.MaxBodyBytes }))
+	r := newRig(t, 0, withBodies(func(uint64) int { return stream.MaxBodyBytes }), finelyCut)
 	var children [gossip.Lanes]*puppet
 	for lane := range children {
 		children[lane] = r.addPuppet(r.source)

@@ -14,6 +14,8 @@ type puppet struct {
 	conn gossip.Conn
 	// offers go with each of its statuses.
 	offers []gossip.Offer
+	// amend, if set, changes each of its statuses.
+	amend func(*gossip.Status)
 	// deaf says that it acknowledges nothing.
 	deaf bool
 	// onMessage, if set, sees all that it gets.
@@ -50,11 +52,14 @@ func (p *puppet) subscribe(firstID gossip.ID, number uint64) {
 }
 
 func (p *puppet) receive(message gossip.Message) {
-	now := p.node.rig.Now()
 	switch message := message.(type) {
 	case *gossip.Status:
 		const plenty = 1 << 30
-		p.send(&gossip.Status{Sent: now, Echo: message.Sent + 1, Wanted: true, Share: plenty, Most: plenty, Offers: p.offers})
+		status := &gossip.Status{Sent: p.node.rig.Now(), Echo: message.Sent + 1, Wanted: true, Share: plenty, Most: plenty, Offers: p.offers}
+		if p.amend != nil {
+			p.amend(status)
+		}
+		p.send(status)
 	case *gossip.Filler:
 		p.acknowledge()
 	}
@@ -76,7 +81,7 @@ func (p *puppet) acknowledge() {
 }
 
 // positionOf returns the position of a block's first part.
-func positionOf(number uint64) gossip.Position { return gossip.Position(number << 4) }
+func positionOf(number uint64) gossip.Position { return gossip.Position(number << 5) }
 
 // wholeStream offers every block there will ever be, at no delay, by a path.
 func wholeStream(path ...gossip.Name) gossip.Offer {

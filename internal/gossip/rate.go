@@ -7,13 +7,6 @@ import (
 	"tidewater.example/tidewater/internal/estimate"
 )
 
-// A rate must hold for riseAfter to count at once. Otherwise it is a burst, and
-// counts in a mean over the last steadyFor.
-const (
-	riseAfter = 400 * time.Millisecond
-	steadyFor = 6 * time.Second
-)
-
 // fading is a value that fades to 1/e in fadeFor.
 type fading struct {
 	value float64
@@ -32,15 +25,23 @@ func (f fading) now(now time.Duration) float64 {
 // raise makes the value at least so much.
 func (f *fading) raise(now time.Duration, value float64) { *f = fading{max(f.now(now), value), now} }
 
-// steadyRate is bytes a second that follow a step within a second, and hardly move
-// for a large command.
+// A rate must hold for riseAfter to count at once. Otherwise it is a burst, and
+// counts in a mean over the last steadyFor.
+const (
+	riseAfter = 200 * time.Millisecond
+	steadyFor = 6 * time.Second
+)
+
+// steadyRate is a rate that follows a step soon, and hardly moves for a burst.
 type steadyRate struct {
 	quick, slow estimate.Rate
 	held        estimate.Least // of quick, in bytes a second
 }
 
-func newSteadyRate() steadyRate {
-	return steadyRate{quick: estimate.Rate{Memory: riseAfter / 4}, slow: estimate.Rate{Memory: steadyFor}}
+func steadyAt(now time.Duration, perSecond float64) steadyRate {
+	r := steadyRate{quick: estimate.Rate{Memory: riseAfter / 4}, slow: estimate.Rate{Memory: steadyFor}}
+	r.slow.Add(now, perSecond*steadyFor.Seconds())
+	return r
 }
 
 func (r *steadyRate) add(now time.Duration, bytes float64) {

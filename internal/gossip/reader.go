@@ -222,6 +222,9 @@ func (m *Machine) tendReaders() {
 		if !r.placed && r.track != nil && m.orphaned(r) && m.Now-r.searchAt >= trimmedAfter/2 {
 			r.number, r.track = 0, nil // nobody has the block, so the hint may be wrong
 		}
+		if r.placed && r.index > 0 && m.orphaned(r) && m.trimmedAround(r) {
+			r.number, r.placed, r.track = 0, false, nil
+		}
 		if m.place(r); m.cache.whole(r.number) {
 			m.wake(r)
 		}
@@ -235,6 +238,15 @@ func (m *Machine) tendReaders() {
 // orphaned reports that no neighbor can go on with a reader.
 func (m *Machine) orphaned(r *reader) bool {
 	return r.track == nil || slices.ContainsFunc(r.track.lanes[:], func(l lane) bool { return l.orphanSince > 0 })
+}
+
+// trimmedAround reports that a source has a reader's index, but no longer its next
+// block. The blocks in between then hold no command.
+func (m *Machine) trimmedAround(r *reader) bool {
+	return slices.ContainsFunc(m.Peers, func(p *Peer) bool {
+		s := &p.Status
+		return p.Source && len(s.Offers) > 0 && s.Offers[0][0].From.block() > r.number && s.OldestIndex <= r.index
+	})
 }
 
 // oldestIndex returns the oldest index that any neighboring source has, or 0.

@@ -32,14 +32,22 @@ type rig struct {
 	// delay is that of every link, one way.
 	delay    time.Duration
 	settings forced.Settings
+	// seed varies the nodes' random choices.
+	seed uint64
 	// bodyBytes gives the size of each block. Those of a run have blockBytes.
 	bodyBytes func(number uint64) int
+	grain     stream.Grain
 	// unreadable are the blocks that the source fails to load.
 	unreadable func(number uint64) bool
-	archive    gossip.Archive
-	conns      gossip.Conn
+	// empty are the blocks that hold no command.
+	empty   []uint64
+	archive gossip.Archive
+	conns   gossip.Conn
 	// forgotten are the connections that lose all that is sent on them.
 	forgotten map[gossip.Conn]bool
+	// slower adds to the delay of some connections, and pieces counts those sent on each.
+	slower map[gossip.Conn]time.Duration
+	pieces map[gossip.Conn]int
 }
 
 type rigNode struct {
@@ -74,7 +82,7 @@ type rigReader struct {
 // newRig starts a fleet and lets it settle. The options change the rig first.
 func newRig(t *testing.T, receivers int, options ...func(*rig)) *rig {
 	r := &rig{
-		t: t, delay: time.Millisecond, archive: gossip.Archive{First: 1, FirstIndex: 1},
+		t: t, delay: time.Millisecond, pieces: map[gossip.Conn]int{}, archive: gossip.Archive{First: 1, FirstIndex: 1},
 		bodyBytes: func(uint64) int { return blockBytes }, unreadable: func(uint64) bool { return false },
 	}
 	for _, option := range options {
@@ -109,12 +117,12 @@ func (r *rig) checkReleases() {
 
 func (r *rig) tick() {
 	r.After(time.Second, r.tick)
-	r.source.ReceiveTick(r.Now(), gossip.Tick{Stamp: uint64(r.Now()), Number: r.archive.Last, NextIndex: firstIndexOf(r.archive.Last + 1)})
+	r.source.ReceiveTick(r.Now(), gossip.Tick{Stamp: uint64(r.Now()), Number: r.archive.Last, NextIndex: r.firstIndex(r.archive.Last + 1)})
 }
 
 func (r *rig) add() *rigNode {
 	n := &rigNode{rig: r, name: fmt.Sprint(len(r.nodes)), peers: map[gossip.Conn]*rigNode{}, readers: map[gossip.Reader]*rigReader{}}
-	random := rand.New(rand.NewPCG(uint64(len(r.nodes)), 0))
+	random := rand.New(rand.NewPCG(uint64(len(r.nodes)), r.seed))
 	n.Machine = gossip.New(r.Now(), gossip.Config{
 		Address: n.name, Seeds: []string{"0"}, Source: len(r.nodes) == 0, Policy: forced.Gossip(r.settings, random), Rand: random, Actions: n,
 	})
@@ -151,21 +159,27 @@ func (r *rig) timeUntil(holds func() bool) time.Duration {
 
 func firstIndexOf(number uint64) uint64 { return (number-1)*blockCommands + 1 }
 
+// firstIndex is firstIndexOf for a stream that may have empty blocks.
+func (r *rig) firstIndex(number uint64) uint64 {
+	before, _ := slices.BinarySearch(r.empty, number)
+	return firstIndexOf(number - uint64(before))
+}
+
 // block cuts a block as a core does.
 func (r *rig) block(number uint64) (block gossip.Block) {
 	if number >= gossip.FirstRunNumber {
 		return gossip.Block{{Number: number, FirstIndex: number, Count: 1, Parts: 1, Skips: gossip.Lanes - 1, Size: blockBytes}}
 	}
-	layout := stream.NewLayout(r.bodyBytes(number), func(n int) int {
+	layout := stream.NewLayout(r.grain.PartsOf(r.bodyBytes(number)), func(n int) int {
 		if number < r.archive.First+uint64(n) {
 			return stream.MaxParts
 		}
-		return stream.PartsOf(r.bodyBytes(number - uint64(n)))
+		return r.grain.PartsOf(r.bodyBytes(number - uint64(n)))
 	})
 	for part := range layout.Parts {
-		from, to := stream.PartRange(r.bodyBytes(number), part)
+		from, to := r.grain.PartRange(r.bodyBytes(number), part)
 		block = append(block, gossip.Piece{
-			Number: number, FirstIndex: firstIndexOf(number), Count: blockCommands,
+			Number: number, FirstIndex: r.firstIndex(number), Count: r.firstIndex(number+1) - r.firstIndex(number),
 			Part: part, Parts: layout.Parts, Skips: layout.Skips(part), Size: to - from,
 		})
 	}
@@ -185,7 +199,7 @@ func (r *rig) publishEvery(blocks int, gap time.Duration) {
 
 // trim has the source's log start at a block.
 func (r *rig) trim(first uint64) {
-	r.archive.First, r.archive.FirstIndex = first, firstIndexOf(first)
+	r.archive.First, r.archive.FirstIndex = first, r.firstIndex(first)
 	r.source.SetArchive(r.archive)
 }
 
@@ -264,7 +278,7 @@ func (n *rigNode) expect(id gossip.Reader, first, last uint64) {
 
 func (n *rigNode) send(conn gossip.Conn, deliver func(to *rigNode, now time.Duration)) {
 	r, to := n.rig, n.peers[conn]
-	r.After(max(n.uplinkFreeAt-r.Now(), 0)+r.delay, func() {
+	r.After(max(n.uplinkFreeAt-r.Now(), 0)+r.delay+r.slower[conn], func() {
 		if !to.gone && !r.forgotten[conn] {
 			deliver(to, r.Now())
 		}
@@ -286,7 +300,7 @@ func (n *rigNode) Send(conn gossip.Conn, message gossip.Message) {
 }
 
 func (n *rigNode) SendPiece(conn gossip.Conn, envelope gossip.Envelope, piece gossip.Piece) {
-	if n.uplink > 0 {
+	if n.rig.pieces[conn]++; n.uplink > 0 {
 		n.uplinkFreeAt = max(n.uplinkFreeAt, n.rig.Now()) + time.Duration(piece.Size)*time.Second/time.Duration(n.uplink)
 	}
 	n.send(conn, func(to *rigNode, now time.Duration) {
@@ -350,6 +364,9 @@ func (n *rigNode) Load(number uint64) {
 
 func (n *rigNode) Locate(index uint64) {
 	number := (index-1)/blockCommands + 1
+	for n.rig.firstIndex(number+1) <= index {
+		number++
+	}
 	if number < n.rig.archive.First || number > n.rig.archive.Last {
 		number = 0
 	}

@@ -44,7 +44,9 @@ func (m *Machine) Publish(now time.Duration, block Block) {
 	m.begin(now)
 	m.learnHead(block[0].Number)
 	for _, piece := range block {
-		m.intake.add(m.Now, float64(piece.Size))
+		if m.source.live { // a backlog that it makes up says nothing of the stream's rate
+			m.intake.add(m.Now, float64(piece.Size))
+		}
 		if h := m.keep(piece, m.wall); h != nil {
 			m.flood(h, nil)
 		} else {
@@ -68,7 +70,9 @@ func (m *Machine) SetArchive(archive Archive) {
 func (m *Machine) SetLive(now time.Duration, live bool) {
 	m.begin(now)
 	if m.source.live != live {
-		m.source.live = live
+		if m.source.live = live; live {
+			m.intake = steadyAt(m.Now, m.StreamRate)
+		}
 		m.routeChanged()
 	}
 	m.settle()

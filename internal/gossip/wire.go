@@ -25,6 +25,17 @@ type wire struct {
 	out []byte
 }
 
+// appendFields and readFields frame a list of fields, so that a later version can add to its end.
+func appendFields(b []byte, fields func(*wire)) []byte {
+	return codec.AppendFields(b, func(b []byte) []byte {
+		w := wire{out: b}
+		fields(&w)
+		return w.out
+	})
+}
+
+func readFields(r *codec.Reader, fields func(*wire)) { r.Fields(func() { fields(&wire{in: r}) }) }
+
 func number[T ~int | ~int64 | ~uint32 | ~uint64](w *wire, field *T, most uint64) {
 	if w.in == nil {
 		w.out = codec.AppendUint(w.out, min(uint64(max(*field, 0)), most))

@@ -39,6 +39,8 @@ func (s State) Good() bool { return s == Ready || s == Leading }
 const (
 	Line        = "line"
 	Application = "application"
+	// Cores is the cause while they have no majority, which a receiver cannot tell from a cut line.
+	Cores = "cores"
 )
 
 // Late reports whether a lag breaks the promise.
@@ -82,8 +84,10 @@ func Advice(s *v1.NodeStatus) (texts []string) {
 			}
 		}
 		switch {
+		case p.GetUnresponsive():
+			texts = append(texts, who+" has stopped answering: it hangs, or its machine or its link to the node is down. Check the application.")
 		case Gone(p):
-			texts = append(texts, who+" has gone. Start it, or retire the subscription with tidewater retire.")
+			texts = append(texts, who+" has gone, or no longer asks for commands. Start it, or retire the subscription with tidewater retire.")
 		case p.GetCause() == Application:
 			texts = append(texts, who+" is behind because it is slow or stuck: commands wait for it on the node. Check the application.")
 		case p.GetCause() == Line && !waiting:

@@ -88,12 +88,15 @@ func (a *Authority) Marshal() ([]byte, error) { return appendKey(a.Certificate()
 
 // Request describes credentials to issue.
 type Request struct {
-	// Name must be one of the cluster's cores if, and only if, Role is Core.
+	// Without a Seat, Name must be one of the founders if, and only if, Role is Core.
 	Name string
 	Role Role
+	Seat Seat
 	// Hosts are further names and IP addresses of a node, for programs such as
 	// curl. Its own name and loopback are always there; nodes check none of them.
 	Hosts []string
+	// Publish says whether a client may publish snapshots. It may if this is nil.
+	Publish *bool
 	// Validity defaults to DefaultValidity.
 	Validity time.Duration
 }
@@ -106,6 +109,12 @@ func (a *Authority) Issue(r Request) ([]byte, error) {
 	subject := pkix.Name{CommonName: r.Name, OrganizationalUnit: []string{string(r.Role)}}
 	template := newTemplate(subject, cmp.Or(r.Validity, DefaultValidity))
 	template.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}
+	if r.Publish != nil && !*r.Publish {
+		template.URIs = []*url.URL{&noPublishURI}
+	}
+	if r.Seat.Ticket != 0 {
+		template.URIs = []*url.URL{r.Seat.uri()}
+	}
 	if r.Role.IsNode() {
 		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
 		for _, host := range append(usualHosts(r.Name, r.Role), r.Hosts...) {

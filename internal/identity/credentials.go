@@ -29,11 +29,14 @@ type Credentials struct {
 	file    []byte     // the contents in force
 	cert    *tls.Certificate
 	self    Peer
-	revoked map[string]revocation // the latest for each name
-	learned []revocation          // in the order in which they came into force
+	revoked map[string]Revocation // the latest for each name
+	learned []Revocation          // in the order in which they came into force
 	signer  *stream.Signer        // nil unless the holder is a core
 	signers map[stream.SignerID]*signer
 }
+
+// isPowerful reports whether the role can alter or delete the log. Its key must be private.
+func (r Role) isPowerful() bool { return r == Core || r == Operator }
 
 // Load reads a credentials file. Handshakes then pick up a renewal of that file.
 func Load(path string) (*Credentials, error) {
@@ -42,7 +45,7 @@ func Load(path string) (*Credentials, error) {
 		return nil, fmt.Errorf("read credentials: %w", err)
 	}
 	c, err := Parse(file)
-	if err == nil && c.self.Role == Core {
+	if err == nil && c.self.Role.isPowerful() {
 		err = checkPrivate(path)
 	}
 	if err != nil {
@@ -64,7 +67,7 @@ func Parse(file []byte) (*Credentials, error) {
 	c := &Credentials{
 		cluster: b.cluster, roots: x509.NewCertPool(), file: file,
 		cert:    &tls.Certificate{Certificate: [][]byte{b.certs[0].Raw}, PrivateKey: b.key, Leaf: b.certs[0]},
-		revoked: map[string]revocation{}, signers: map[stream.SignerID]*signer{},
+		revoked: map[string]Revocation{}, signers: map[stream.SignerID]*signer{},
 	}
 	c.roots.AddCert(b.root)
 	if c.self, err = c.verify(b.certs[0]); err != nil {
@@ -100,7 +103,7 @@ func (c *Credentials) Reload() error {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.self.Role == Core {
+	if c.self.Role.isPowerful() {
 		if err := checkPrivate(c.path); err != nil {
 			return fmt.Errorf("%s: %w", c.path, err)
 		}
@@ -112,7 +115,7 @@ func (c *Credentials) Reload() error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", c.path, err)
 	}
-	if !next.root.Equal(c.root) || next.self.Name != c.self.Name || next.self.Role != c.self.Role {
+	if !next.root.Equal(c.root) || next.self.Name != c.self.Name || next.self.Role != c.self.Role || next.self.Ticket != c.self.Ticket {
 		return fmt.Errorf("%s is for %s of %s, not for %s of %s", c.path, next.self, next.id, c.self, c.id)
 	}
 	c.file, c.cert, c.self, c.signer = file, next.cert, next.self, next.signer

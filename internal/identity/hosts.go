@@ -31,8 +31,11 @@ var hostPattern = regexp.MustCompile(`^(\*\.)?[A-Za-z0-9_-]+(\.[A-Za-z0-9_-]+)*\
 
 // CheckRequest accepts what Issue would. No holder gets a host name under which it could pass for a core that it is not.
 func (c cluster) CheckRequest(r Request) error {
-	if err := c.CheckHolder(r.Name, r.Role); err != nil {
+	if err := c.checkHolder(r.Name, r.Role, r.Seat); err != nil {
 		return err
+	}
+	if r.Publish != nil && r.Role != Client {
+		return fmt.Errorf("only a client's right to publish can be chosen, and %s is a %s", r.Name, r.Role)
 	}
 	if !r.Role.IsNode() {
 		if len(r.Hosts) > 0 {

@@ -1,6 +1,6 @@
 // Package identity says who belongs to a cluster and in which role.
 //
-// A cluster is its authority's certificate, which also lists the cores. The
+// A cluster is its authority's certificate, which also lists the cores that founded it. The
 // authority issues one credentials file to each holder, with the holder's name
 // and role in the certificate, and signs revocations, which any node can check
 // and pass on. A core's certificate in turn vouches for the key with which that
@@ -47,9 +47,13 @@ type Peer struct {
 	Name string
 	Role Role
 	// Core is the holder's place among the cores, if its role is Core.
-	Core   record.Core
+	Core record.Core
+	// Ticket is that of its Seat, or 0 for a founder.
+	Ticket uint64
 	Issued time.Time
 	Expiry time.Time
+	// NoPublish says that the holder may not publish snapshots.
+	NoPublish bool
 }
 
 func (p Peer) String() string { return string(p.Role) + " " + p.Name }
@@ -117,10 +121,10 @@ func holdsName(names []string, name string) bool {
 // Cluster returns the cluster's id: its name and some random digits.
 func (c cluster) Cluster() string { return c.id }
 
-// Cores returns the number of cores.
+// Cores returns the number of founders.
 func (c cluster) Cores() int { return len(c.cores) }
 
-// CoreNames returns the cores' names, by place.
+// CoreNames returns the founders' names, by place.
 func (c cluster) CoreNames() []string { return slices.Clone(c.cores) }
 
 // serialRandomBits is the random low part of a serial number. The part above it
@@ -131,17 +135,19 @@ const serialRandomBits = 64
 // PeerOf reads a certificate of this cluster, without checking its signature.
 func (c cluster) PeerOf(cert *x509.Certificate) (Peer, error) {
 	p := Peer{
-		Name:   cert.Subject.CommonName,
-		Issued: time.Unix(0, new(big.Int).Rsh(cert.SerialNumber, serialRandomBits).Int64()),
-		Expiry: cert.NotAfter,
+		Name:      cert.Subject.CommonName,
+		Issued:    time.Unix(0, new(big.Int).Rsh(cert.SerialNumber, serialRandomBits).Int64()),
+		Expiry:    cert.NotAfter,
+		NoPublish: withoutPublish(cert),
 	}
 	if units := cert.Subject.OrganizationalUnit; len(units) == 1 {
 		p.Role = Role(units[0])
 	}
-	if err := c.CheckHolder(p.Name, p.Role); err != nil {
+	seat := seatIn(cert)
+	if err := c.checkHolder(p.Name, p.Role, seat); err != nil {
 		return Peer{}, err
 	}
-	if p.Role == Core {
+	if p.Core, p.Ticket = seat.Place, seat.Ticket; p.Role == Core && seat.Ticket == 0 {
 		p.Core = record.Core(slices.Index(c.cores, p.Name))
 	}
 	return p, nil
@@ -156,7 +162,7 @@ func (c cluster) CheckHolder(name string, role Role) error {
 	case !slices.Contains(Roles(), role):
 		return fmt.Errorf("%q is no role; the roles are %v", role, Roles())
 	case role == Core && !slices.Contains(c.cores, name):
-		return fmt.Errorf("%s is not among this cluster's cores %v", name, c.cores)
+		return fmt.Errorf("%s is not among this cluster's cores %v; 'tidewater cores add' makes a new one", name, c.cores)
 	case role != Core && holdsName(c.cores, name):
 		return fmt.Errorf("%s is the name of a core, and cannot be that of a %s", name, role)
 	}

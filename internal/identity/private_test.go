@@ -12,6 +12,7 @@ import (
 func TestAKeyThatOthersCanReadIsRefused(t *testing.T) {
 	cluster := identitytest.New(t, 1)
 	core, authority := cluster.File(identity.Core, "core-1"), filepath.Join(t.TempDir(), "authority.pem")
+	operator := cluster.File(identity.Operator, "operator")
 	secret, err := cluster.Marshal()
 	check(t, err)
 	check(t, os.WriteFile(authority, secret, 0o600))
@@ -21,9 +22,11 @@ func TestAKeyThatOthersCanReadIsRefused(t *testing.T) {
 	for mode, private := range map[os.FileMode]bool{0o600: true, 0o400: true, 0o640: os.Geteuid() == 0, 0o660: false, 0o604: false} {
 		check(t, os.Chmod(core, mode))
 		check(t, os.Chmod(authority, mode))
+		check(t, os.Chmod(operator, mode))
+		_, operatorErr := identity.Load(operator)
 		_, coreErr := identity.Load(core)
 		_, authorityErr := identity.LoadAuthority(authority)
-		for _, err := range []error{coreErr, authorityErr, running.Reload()} {
+		for _, err := range []error{coreErr, operatorErr, authorityErr, running.Reload()} {
 			if private {
 				check(t, err)
 			} else {

@@ -122,6 +122,33 @@ func TestResumingAfterARefusalThatWasNotStored(t *testing.T) {
 	})
 }
 
+func TestAForgottenClientThatResumesCallsNoCommittedCommandRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limits := sequencer.DefaultLimits
+		limits.Clients = 2
+		c := newCluster(t, 1, limits)
+		first := c.registered()
+		c.serve()
+		committed := []string{"A", "B", "C"}
+		for _, data := range committed {
+			<-c.send(first, data)
+		}
+		<-c.send(c.client(submit.Config{}), "x")
+		<-c.send(c.client(submit.Config{}), "y")
+		resumed := c.client(submit.Config{Client: first.ID(), NextSeq: 1})
+		for i, data := range committed {
+			err := resumed.Submit(within(t, time.Minute), []byte(data)).Err
+			expectError(t, err, submit.ErrUnknown, submit.ErrForgotten)
+			if unknown, is := errors.AsType[*submit.UnknownError](err); is && unknown.Seq != uint64(i+1) {
+				t.Errorf("%s has the number %d", data, unknown.Seq)
+			}
+		}
+		expectError(t, first.Submit(within(t, time.Minute), []byte("D")).Err, submit.ErrUnknown, submit.ErrForgotten)
+		expectError(t, first.Submit(within(t, time.Minute), []byte("E")).Err, submit.ErrRefused, submit.ErrForgotten)
+		c.expectLog("A", "B", "C", "x", "y")
+	})
+}
+
 func TestAClientThatIsForgottenWhileItResumesEnds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		limits := sequencer.DefaultLimits

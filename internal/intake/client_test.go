@@ -58,7 +58,8 @@ func TestRefusalSparesWhatMayBeLogged(t *testing.T) {
 				t.Errorf("got %+v", r)
 			}
 		}
-		expectError(t, c.client(submit.Config{}).Ready(t.Context()), submit.ErrRefused)
+		late := c.registered() // it may have a snapshot to publish
+		expectError(t, (<-c.send(late, "from a new client")).Err, submit.ErrRefused)
 		if time.Sleep(time.Minute); len(logged) > 0 {
 			t.Fatalf("a command that a core has taken ended with %v", (<-logged).Err)
 		}
@@ -185,7 +186,7 @@ func TestResumeAndForget(t *testing.T) {
 		<-c.send(c.client(submit.Config{}), "x")
 		<-c.send(c.client(submit.Config{}), "y")
 		expectError(t, (<-c.send(resumed, "g")).Err, submit.ErrUnknown, submit.ErrForgotten)
-		expectError(t, (<-c.send(resumed, "h")).Err, submit.ErrRefused, submit.ErrForgotten)
+		expectError(t, (<-c.send(resumed, "h")).Err, submit.ErrUnknown, submit.ErrForgotten)
 		c.expectLog("a", "b", "c", "d", "e", "f", "x", "y")
 	})
 }

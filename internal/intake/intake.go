@@ -6,7 +6,9 @@
 package intake
 
 import (
+	"slices"
 	"sync"
+	"time"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/sequencer"
@@ -45,15 +47,20 @@ type Intake struct {
 	mu        sync.Mutex // guards all below, and the fields of every session and holder
 	state     State
 	lastIndex uint64
-	queue     queue
-	sessions  map[*session]struct{}
-	holders   map[sequencer.Holder]*holder
+	// cores is what clients are told, and coresCount how often it has changed.
+	cores      []string
+	coresCount int
+	queue      queue
+	sessions   map[*session]struct{}
+	holders    map[sequencer.Holder]*holder
 	// connections holds those of HTTP that have a call, by their remote address.
 	connections map[string]*connection
 	// listeners holds the sessions that want each client's outcomes.
 	listeners map[stream.ClientID][]*session
 	// registering holds the sessions that wait for an id, by their request's number.
 	registering map[uint64]*session
+	// registeredAt is when the last of them was queued.
+	registeredAt time.Time
 }
 
 // New returns an Intake that is Away until SetState says otherwise.
@@ -155,6 +162,19 @@ func (in *Intake) SetState(state State) {
 				s.response().Resend = true
 			}
 		}
+	}
+}
+
+// SetCores tells clients the cores' addresses.
+func (in *Intake) SetCores(addresses []string) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if slices.Equal(addresses, in.cores) {
+		return
+	}
+	in.cores, in.coresCount = addresses, in.coresCount+1
+	for s := range in.sessions {
+		s.response()
 	}
 }
 

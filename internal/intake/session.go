@@ -57,6 +57,8 @@ type session struct {
 	// latest response said so.
 	holding, toldHolding bool
 	ended                bool
+	// toldCores is Intake.coresCount as of the latest response.
+	toldCores int
 }
 
 // response returns the next response, and sees to it that it is sent.
@@ -228,11 +230,14 @@ func (in *Intake) listen(s *session) error {
 	return nil
 }
 
+// register also serves while commands are refused, since the application that could free the
+// disk by a snapshot has to start first. But then it is slow, so that ids cannot fill the disk.
 func (in *Intake) register(s *session) {
 	switch {
-	case in.state.refuses():
+	case in.state.refuses() && time.Since(in.registeredAt) < stream.Promise/20:
 		s.response() // which carries the state
 	case s.registration == 0:
+		in.registeredAt = time.Now()
 		s.registration = rand.Uint64()>>1 | 1
 		in.registering[s.registration] = s
 		in.queue.add(registrations, run{from: s, firstSeq: s.registration, commands: [][]byte{nil}})
@@ -279,6 +284,9 @@ func (in *Intake) await(ctx context.Context, s *session, finished <-chan struct{
 		if r != nil {
 			r.State, r.Reason, r.LastIndex, r.Holding = in.state.kind, in.state.reason, in.lastIndex, s.holding
 			r.BacklogMicros = uint64(in.queue.backlog().Microseconds())
+			if s.toldCores != in.coresCount {
+				r.Cores, s.toldCores = in.cores, in.coresCount
+			}
 			s.next, s.toldHolding = nil, s.holding
 		}
 		in.mu.Unlock()

@@ -68,9 +68,11 @@ type run struct {
 	nodes   []*node  // this machine's
 	cores   []string // the addresses of all
 	scratch scratch
-	network *network
-	fleet   *fleet
-	clients *clients
+	// spoolBytes bounds the spool of each receiver on this machine.
+	spoolBytes int64
+	network    *network
+	fleet      *fleet
+	clients    *clients
 	// zero is the end of the warm-up, by this machine's clock.
 	zero time.Time
 	// abort ends the run with a cause that is the lab's and not the product's.
@@ -166,6 +168,7 @@ func (r *run) execute(ctx context.Context) (err error) {
 	defer runtime.GOMAXPROCS(processors)
 	r.clients.begin()
 	background.Go(func() { r.monitor(ctx) })
+	background.Go(func() { r.witness(ctx) })
 	if err := d.direct(ctx); err != nil {
 		return err
 	}

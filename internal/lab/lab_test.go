@@ -77,6 +77,7 @@ func wantEmpty(t *testing.T, folder string) {
 func TestEveryActionTakesEffectAndIsUndone(t *testing.T) {
 	cfg := configure(t, lightLoad+`
 duration: 5s
+zones: given
 events:
   - {at: 0s, do: pause, who: {role: leader}, for: 300ms}
   - {at: 0s, do: slow_reader, who: {role: receiver, count: 1}, per_s: 0}
@@ -205,6 +206,9 @@ events:
 	result := judge(t, cfg, cfg.Out)
 	if faults := result.Detail.Faults; result.Processes != 7 || result.Detail.Hosts != 2 || len(faults) != 2 || strings.Count(faults[1].Who, "core-") != 1 {
 		t.Errorf("%d processes on %d machines, faults %+v", result.Processes, result.Detail.Hosts, faults)
+	}
+	if machines := result.Detail.Machines; machines[0].LongestStallMs == 0 || machines[1].LongestStallMs == 0 {
+		t.Errorf("no timer is exact, yet a witness saw nothing: %+v", machines)
 	}
 }
 

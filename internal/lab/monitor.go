@@ -10,6 +10,7 @@ import (
 	"github.com/shirou/gopsutil/v4/cpu"
 
 	"tidewater.example/tidewater/internal/lab/check"
+	"tidewater.example/tidewater/internal/lab/hosts"
 	"tidewater.example/tidewater/internal/lab/shape"
 	"tidewater.example/tidewater/internal/wake"
 )
@@ -44,6 +45,13 @@ func (r *run) monitor(ctx context.Context) {
 				answered-before, r.clients.Offered.Load()-answered, p.End, p.End-min(p.Reached, p.End), 100*busy)
 		}
 	}
+}
+
+// witness records when the machine is out of touch.
+func (r *run) witness(ctx context.Context) {
+	new(hosts.Witness).Watch(ctx, hosts.Peers(r.Hosts, r.Place), r.fleet.id, func(now time.Time, stall time.Duration) {
+		r.note(func(h *check.Host) { h.NoteStall(now.Sub(r.zero), stall) })
+	})
 }
 
 // echo shows the last command that one of the receivers took, if it is text.

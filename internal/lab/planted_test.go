@@ -27,7 +27,9 @@ events: [{at: 2s, do: slow_disk, who: {role: follower, count: 4}, fsync: 100ms, 
 `
 
 // deliver is where the public API hands a block's commands to the application.
-const deliver = "if !yield(Update{Commands: batch, Time: at, Next: next}, nil) {"
+const deliver = "if !" + handOver
+
+const handOver = "yield(Update{Commands: batch,"
 
 // importTime lets a defect use the time package, whether or not the file does.
 func importTime(file string) plant.Edit {
@@ -44,7 +46,7 @@ func TestTheLabCatchesPlantedDefects(t *testing.T) {
 	}{
 		{name: "no defect"},
 		{"a skipped block", []plant.Edit{
-			{File: "subscribe.go", Old: deliver, New: "if !subscribe.Holds(run.Header, 1000) && !yield(Update{Commands: batch, Time: at, Next: next}, nil) {"},
+			{File: "subscribe.go", Old: deliver, New: "if !subscribe.Holds(run.Header, 1000) && !" + handOver},
 		}, "each index once"},
 		{"a delivery 3 s late", []plant.Edit{
 			importTime("subscribe.go"),
@@ -61,7 +63,7 @@ func TestTheLabCatchesPlantedDefects(t *testing.T) {
 			},
 		}, "has synced"},
 		{"a quorum of 3", []plant.Edit{
-			{File: "internal/paxos/policy.go", Old: "v.All.Len()/2 + 1", New: "3"},
+			{File: "internal/paxos/members.go", Old: "r.members().Len()/2 + 1", New: "3"},
 		}, "has synced"},
 	} {
 		t.Run(c.name, func(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 	"github.com/shirou/gopsutil/v4/mem"
 
 	"tidewater.example/tidewater/internal/lab/scenario"
+	"tidewater.example/tidewater/internal/relay/spool"
 	"tidewater.example/tidewater/internal/store"
 )
 
@@ -79,7 +80,18 @@ func (r *run) preflight() error {
 	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files); err != nil {
 		return err
 	}
+	shared, err := disk.Usage(r.scratch.memory)
+	if err != nil {
+		return err
+	}
+	r.spoolBytes = spoolShare(min(float64(shared.Free), float64(memory.Available)-need.memoryBytes), len(r.own(scenario.Receiver)))
 	return need.lack(needs{float64(space.Free), float64(memory.Available), float64(files.Cur)})
+}
+
+// spoolShare returns the bound on each receiver's spool. They lie in memory, and together take
+// at most a third of what is spare.
+func spoolShare(spareBytes float64, receivers int) int64 {
+	return int64(min(max(spareBytes, 0)/3/float64(max(receivers, 1)), spool.DefaultBytes))
 }
 
 func (need needs) lack(have needs) error {

@@ -109,8 +109,9 @@ func (r *run) provisionNode(m scenario.Member, address string) error {
 	home := filepath.Join(r.scratch.disk, m.Name)
 	spec := worker.Spec{
 		Member: m, Seed: r.Scenario.Seed, Credentials: r.scratch.credentials(m),
-		Listen: address, Advertise: address, Cores: r.cores, Retain: r.Scenario.Retain, Snapshots: r.Scenario.Snapshots,
-		Table: r.scratch.table(), Records: r.scratch.records, Echo: r.Scenario.Load.Dispatch,
+		Listen: address, Advertise: address, Zone: r.Scenario.Zone(m),
+		Cores: r.cores, Retain: r.Scenario.Retain, Snapshots: r.Scenario.Snapshots,
+		Table: r.scratch.table(), Records: r.scratch.records, Echo: r.Scenario.Load.Dispatch, SpoolBytes: r.spoolBytes,
 		Disk: worker.Disk{Data: filepath.Join(home, "data"), Old: filepath.Join(home, "old"), Memory: filepath.Join(r.scratch.memory, m.Name)},
 	}
 	if len(r.Hosts) > 0 {

@@ -50,6 +50,10 @@ func Summarize(out io.Writer, r *check.Result) {
 	waits("submit to commit", r.CommitMs)
 	waits("commit to delivery", r.DeliveryMs)
 	waits("submit to delivery", r.EndToEndMs)
+	if seen := r.Witness; seen.RuledOutS > 0 {
+		fmt.Fprintf(w, "witness\tmachines were out of touch in %d s in all; without those, p99 %s and %d of the %d late pairs\n",
+			seen.RuledOutS, millis(seen.EndToEndMs.P99), seen.LatePairs, r.LatePairs)
+	}
 	fmt.Fprintf(w, "the links alone\tp50 %s, p99 %s\n", millis(r.FloorMs.P50), millis(r.FloorMs.P99))
 	fmt.Fprintf(w, "faults\tp99 %s in the second after, longest commit gap %s, leader changes %d, catch-up %s\n",
 		millis(r.FaultP99Ms), millis(r.MaxCommitGapMs), r.LeaderChanges, millis(min(1000*r.CatchUpS, check.Endless)))

@@ -29,10 +29,17 @@ const (
 	Unknown = stream.Promise
 )
 
+// Zone is the hash of the name that an operator has given a zone, or 0.
+type Zone uint32
+
+// Apart reports that two zones have names, and different ones.
+func (z Zone) Apart(other Zone) bool { return z != other && z != 0 && other != 0 }
+
 // Contact is a node that one could dial.
 type Contact struct {
 	Address string
 	Source  bool
+	Zone    Zone
 	// Distance estimates the round trip to it.
 	Distance time.Duration
 }
@@ -42,6 +49,7 @@ func AppendContacts(b []byte, contacts []Contact) []byte {
 	b = codec.AppendUint(b, len(contacts))
 	for _, c := range contacts {
 		b = codec.AppendUint(codec.AppendBool(codec.AppendBytes(b, c.Address), c.Source), c.Distance)
+		b = codec.AppendUint(b, uint64(c.Zone))
 	}
 	return b
 }
@@ -50,7 +58,7 @@ func AppendContacts(b []byte, contacts []Contact) []byte {
 func ReadContacts(r *codec.Reader) []Contact {
 	contacts := make([]Contact, r.Int(MaxContacts))
 	for i := range contacts {
-		contacts[i] = Contact{Address: ReadAddress(r), Source: r.Bool(), Distance: time.Duration(r.Int(int(Unknown)))}
+		contacts[i] = Contact{Address: ReadAddress(r), Source: r.Bool(), Distance: time.Duration(r.Int(int(Unknown))), Zone: Zone(r.Uint())}
 	}
 	return contacts
 }
@@ -131,18 +139,6 @@ func (b *book) sources() int {
 	count := 0
 	for _, e := range b.entries {
 		if e.Source {
-			count++
-		}
-	}
-	return count
-}
-
-// Receivers counts the entries that are neither seeds nor sources. That is the size
-// of a small fleet, and about 128, the size of the book, for any larger one.
-func (o *Overlay) Receivers() int {
-	count := 0
-	for _, e := range o.book.entries {
-		if !e.pinned() {
 			count++
 		}
 	}

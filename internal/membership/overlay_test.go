@@ -14,7 +14,7 @@ import (
 var goal = membership.Goal{Near: 4, Random: 2, Most: 12, ExploreEvery: 5 * time.Second, SeedEvery: time.Second}
 
 func newOverlay(self string) *membership.Overlay {
-	return membership.New(0, self, []string{"seed"}, rand.New(rand.NewPCG(1, 2)))
+	return membership.New(0, self, 0, []string{"seed"}, rand.New(rand.NewPCG(1, 2)))
 }
 
 func link(address, dialed string, distance time.Duration) *membership.Link {
@@ -126,5 +126,16 @@ func TestAClaimToASourcesAddressCannotGetItShunned(t *testing.T) {
 	o.Remove(0, impostor)
 	if o.Add(time.Second, impostor) != impostor || o.Add(time.Second, source) != nil {
 		t.Error("the impostor was let in, or the source kept out")
+	}
+}
+
+func TestASeedIsCalledAgainWhileAnOldCallGoesUnanswered(t *testing.T) {
+	o, calls := newOverlay("self"), 0
+	for now := time.Second; now < 4*time.Second; now += 100 * time.Millisecond {
+		dials, _ := o.Review(now, goal, true)
+		calls += len(dials)
+	}
+	if calls < 2 || calls > 3 {
+		t.Errorf("it called its one seed %d times in three seconds", calls)
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+	"unicode/utf8"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/identity"
@@ -25,6 +26,9 @@ import (
 	"tidewater.example/tidewater/internal/rpc"
 	"tidewater.example/tidewater/internal/transport"
 )
+
+// MaxZoneBytes bounds the name of a zone.
+const MaxZoneBytes = 64
 
 // Config is what any node needs.
 type Config struct {
@@ -37,6 +41,8 @@ type Config struct {
 	// address on its way to Seeds.
 	Advertise string
 	Seeds     []string
+	// Zone is the operator's name for the place where the node is, or empty.
+	Zone string
 	// DataDir keeps revocations across restarts. Without one, a restarted node
 	// learns them again from the first node that it meets.
 	DataDir string
@@ -51,16 +57,18 @@ type Node struct {
 	endpoint    *transport.Endpoint
 	listener    net.Listener
 	address     string
+	zone        string
 	log         *slog.Logger
 	started     time.Time
 	api         *rpc.Server
 	sessions    *quota.Connections
 	revocations *revocation.Keeper
 	operations  *operations.Service
+	outdated    outdated
 	refusals    atomic.Uint64
 	// refusalLogged is when a refusal was last logged, in Unix seconds.
 	refusalLogged atomic.Int64
-	// distrustLogged is the same for a dial that failed over credentials.
+	// distrustLogged is the same for a dial that failed over credentials or versions.
 	distrustLogged atomic.Int64
 
 	ctx    context.Context // ends at Close
@@ -82,6 +90,9 @@ func New(cfg Config) (*Node, error) {
 	if !self.Role.IsNode() {
 		return nil, fmt.Errorf("the credentials are those of %s; a node needs a core's or a receiver's", self)
 	}
+	if len(cfg.Zone) > MaxZoneBytes || !utf8.ValidString(cfg.Zone) {
+		return nil, fmt.Errorf("the zone %q must be UTF-8 of at most %d bytes", cfg.Zone, MaxZoneBytes)
+	}
 	limits, err := quota.ProcessLimits()
 	if err != nil {
 		return nil, err
@@ -89,8 +100,10 @@ func New(cfg Config) (*Node, error) {
 	n := &Node{
 		endpoint: transport.NewEndpoint(cfg.Credentials, cfg.Network),
 		log:      cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)).With("node", self.Name),
+		zone:     cfg.Zone,
 		started:  time.Now(),
 		sessions: quota.NewConnections(limits),
+		outdated: outdated{dialedAt: map[string]time.Time{}},
 		handlers: map[Protocol]func(*transport.Conn){},
 	}
 	if n.revocations, err = revocation.Open(cfg.Credentials, n.sessions, cfg.DataDir, n.log); err != nil {
@@ -107,6 +120,9 @@ func New(cfg Config) (*Node, error) {
 	n.operations = operations.Mount(n.api, n.Status, n.revocations, n.log)
 	return n, nil
 }
+
+// Zone returns the name that the operator gave the node's zone, or "".
+func (n *Node) Zone() string { return n.zone }
 
 // Serve starts to accept connections, and returns at once.
 func (n *Node) Serve() {
@@ -130,6 +146,9 @@ func (n *Node) Mount(pattern string, handler http.Handler, access rpc.Access) {
 
 // HandleTrim serves operators' calls to trim the node's log.
 func (n *Node) HandleTrim(trim operations.TrimFunc) { n.operations.HandleTrim(trim) }
+
+// LearnRevocations puts revocations in force, passes them on and saves them.
+func (n *Node) LearnRevocations(pem []byte) error { return n.revocations.Learn(pem) }
 
 // OnRevocation has react called whenever new revocations have come into force.
 func (n *Node) OnRevocation(react func()) { n.revocations.OnNews(react) }

@@ -20,10 +20,10 @@ type Protocol string
 
 // The framed protocols.
 const (
-	Control Protocol = "tidewater-control/2" // agreement's small messages
-	Payload Protocol = "tidewater-payload/2" // agreement's bulk
-	Gossip  Protocol = "tidewater-gossip/2"
-	Fleet   Protocol = "tidewater-fleet/2"  // receivers' reports, and the cores' roster
+	Control Protocol = "tidewater-control/3" // agreement's small messages
+	Payload Protocol = "tidewater-payload/3" // agreement's bulk
+	Gossip  Protocol = "tidewater-gossip/3"
+	Fleet   Protocol = "tidewater-fleet/3"  // receivers' reports
 	Submit  Protocol = "tidewater-submit/1" // the Go client's
 )
 
@@ -82,7 +82,10 @@ func (n *Node) Dial(ctx context.Context, addr string, p Protocol) (*transport.Co
 
 // dialEnded logs a cause that only an operator can cure, once a minute at most.
 func (n *Node) dialEnded(addr string, cause error) {
-	if transport.Distrusted(cause) && due(&n.distrustLogged, time.Minute) {
+	switch {
+	case errors.Is(cause, transport.ErrOtherVersion) && due(&n.distrustLogged, time.Minute):
+		n.log.Error("cannot join a node", "address", addr, "cause", cause)
+	case transport.Distrusted(cause) && due(&n.distrustLogged, time.Minute):
 		n.log.Error("cannot join a node: check its address and this node's credentials", "address", addr, "cause", cause)
 	}
 }
@@ -156,6 +159,9 @@ func (n *Node) protocols() []string {
 	for p := range n.handlers {
 		names = append(names, string(p))
 	}
+	for _, p := range outdatedProtocols {
+		names = append(names, string(p))
+	}
 	if n.Credentials().Self().Role != identity.Core {
 		// A client that takes this node for a core then gets to see its certificate, and says so.
 		names = append(names, string(Submit))
@@ -169,7 +175,8 @@ func (n *Node) route(s *transport.Session, greeted func()) {
 	n.mu.Lock()
 	handler := n.handlers[p]
 	n.mu.Unlock()
-	if handler == nil {
+	old := slices.Contains(outdatedProtocols, p)
+	if handler == nil && !old {
 		refusal := n.enroll(s, nil)
 		if refusal == nil {
 			greeted()
@@ -183,7 +190,13 @@ func (n *Node) route(s *transport.Session, greeted func()) {
 	conn := transport.NewConn(s, n.revocations.Learn)
 	defer conn.Close()
 	err := fmt.Errorf("%s may not speak %s", s.Peer, p)
-	if slices.Contains(p.callers(), s.Peer.Role) {
+	if old && s.Peer.Role.IsNode() {
+		if err = n.Credentials().CheckRevoked(s.Peer); err == nil {
+			n.outdated.add(s.Peer.Name)
+			err = fmt.Errorf("%s runs an older version of tidewater; upgrade all nodes to one", s.Peer)
+		}
+	} else if !old && slices.Contains(p.callers(), s.Peer.Role) {
+		n.outdated.remove(s.Peer.Name)
 		err = n.enroll(s, conn)
 	}
 	if err != nil {

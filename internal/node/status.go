@@ -46,7 +46,7 @@ func AddReadings(s *v1.NodeStatus, readings []estimate.Reading) {
 
 // Status describes the node as it is now.
 func (n *Node) Status() *v1.NodeStatus {
-	warnings := n.credentialWarnings()
+	warnings := append(n.credentialWarnings(), n.outdated.warnings()...)
 	self := n.Credentials().Self()
 	s := &v1.NodeStatus{
 		Name:              self.Name,

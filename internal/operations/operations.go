@@ -13,6 +13,7 @@ import (
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
+	"tidewater.example/tidewater/internal/facts"
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/revocation"
 	"tidewater.example/tidewater/internal/rpc"
@@ -68,8 +69,10 @@ func (o *Service) Trim(ctx context.Context, r *connect.Request[v1.TrimRequest]) 
 		return nil, connect.NewError(connect.CodeOutOfRange, fmt.Errorf("index %d is beyond the log, which ends at %d here; nothing was trimmed", before, last))
 	}
 	oldest, err := (*trim)(ctx, r.Msg.GetBeforeIndex(), r.Msg.GetPastSnapshot())
-	if err != nil {
+	if _, refused := errors.AsType[*facts.RefusedError](err); refused {
 		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
+	} else if err != nil {
+		return nil, connect.NewError(connect.CodeUnavailable, err)
 	}
 	o.log.Info("trimmed the log", "by", rpc.Caller(ctx).Name, "oldest_index", oldest)
 	return connect.NewResponse(&v1.TrimResponse{OldestIndex: oldest}), nil

@@ -4,12 +4,13 @@ package pages
 import (
 	"embed"
 	"net/http"
+	"path"
 )
 
 //go:embed files
 var files embed.FS
 
-// Page serves one page at the root, with the files that it needs.
+// Page serves one page at the root of a folder, with the files that it needs.
 type Page string
 
 // The pages. A node serves its own, and "tidewater page" the fleet's.
@@ -22,16 +23,16 @@ const (
 func (p Page) Patterns() []string {
 	patterns := []string{"/{$}", "/" + string(p) + ".js", "/common.js", "/style.css"}
 	if p == Fleet {
-		patterns = append(patterns, "/charts.js")
+		patterns = append(patterns, "/charts.js", "/tree.js")
 	}
 	return patterns
 }
 
 func (p Page) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	file := r.URL.Path
-	if file == "/" {
-		file += string(p) + ".html"
+	_, file := path.Split(r.URL.Path)
+	if file == "" {
+		file = string(p) + ".html"
 	}
 	w.Header().Set("Content-Security-Policy", "default-src 'self'; img-src data:; frame-ancestors 'none'")
-	http.ServeFileFS(w, r, files, "files"+file)
+	http.ServeFileFS(w, r, files, "files/"+file)
 }

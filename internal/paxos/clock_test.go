@@ -1,6 +1,7 @@
 package paxos_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -66,5 +67,33 @@ func TestAnIdleStreamGetsEverFewerBlocks(t *testing.T) {
 	}
 	if first, _, later := count(10*time.Second), count(3*time.Minute), count(time.Hour); first != 10 || later != 360 {
 		t.Errorf("%d blocks in the first 10 s, and %d in a later hour", first, later)
+	}
+}
+
+func TestStatusesThatWaitOutAPauseAreNoReadings(t *testing.T) {
+	for name, change := range map[string]func(*paxos.Status){
+		"as sent":                        func(*paxos.Status) {},
+		"from cores that are deaf":       func(s *paxos.Status) { s.Opinion.Deaf = paxos.Only(0) },
+		"in answer to an earlier run":    func(s *paxos.Status) { s.Echo[0] = time.Hour },
+		"from cores that had heard none": func(s *paxos.Status) { s.Echo[0] = 0 },
+	} {
+		s := newScript(t, 3)
+		s.elect(0, s.all()...)
+		s.now += 10 * time.Millisecond
+		s.step(1)
+		s.step(2)
+		s.now += time.Minute
+		for _, c := range []record.Core{1, 2} {
+			waiting := *s.cores[c].said
+			change(&waiting)
+			s.deliver(c, 0, &waiting)
+		}
+		sent := s.trueTime()
+		s.submit(0, 11)
+		s.talk(s.all()...)
+		granted := s.cores[0].blocks[slices.IndexFunc(s.cores[0].blocks, func(h stream.Header) bool { return h.LastClient > 0 })]
+		if granted.Time < sent {
+			t.Errorf("%s: its time is %v before it was sent", name, sent.UTC().Sub(granted.Time.UTC()))
+		}
 	}
 }

@@ -18,9 +18,13 @@ const (
 type disk struct {
 	unsynced      []write
 	unsyncedBytes int
+	// synced counts the records before those.
+	synced int
 	// voter is the last Voter synced; whole is the latest Whole, synced or not.
 	voter record.Voter
 	whole bool
+	// The slots that keepProven has applied are on disk up to syncedTo, and will be up to syncingTo.
+	syncingTo, syncedTo uint64
 }
 
 type write struct {
@@ -59,7 +63,7 @@ func (n *Node) Synced(now time.Duration, count int) {
 		return
 	}
 	done := n.disk.unsynced[:count]
-	n.disk.unsynced = n.disk.unsynced[count:]
+	n.disk.unsynced, n.disk.synced = n.disk.unsynced[count:], n.disk.synced+count
 	// The caller may hold back records that nothing waits for, so those are not timed.
 	if i := slices.IndexFunc(done, func(w write) bool { return w.then != nil }); i >= 0 {
 		n.observe(Sample{Kind: Sync, Time: now - done[i].at})

@@ -44,4 +44,10 @@
 // run's part, so M never was a majority. Ledgers are dropped by the same rule.
 // An adopted accept is reported in later ledgers, which is safe for any value
 // that was once proposed, but it is never a vote.
+//
+// Changes. The list of cores can change, and a core can be set aside. members.go says
+// what then takes the place of a majority.
+//
+// Blackouts. A leader changes no value that may be decided, except for its
+// branch after a blackout. blackout.go has that argument.
 package paxos

@@ -139,7 +139,7 @@ func (n *Node) found() {
 		n.drawNumber()
 	}
 	pledged := n.heardWhere(func(_ record.Core, theirs record.Charter) bool { return theirs == f.told })
-	if next := f.told; !n.founded() && next.Stage == record.Pledged && pledged.Len()+1 >= n.view.Majority() {
+	if next := f.told; !n.founded() && next.Stage == record.Pledged && n.view.majorityIn(pledged|Only(n.view.Self)) {
 		next.Stage = record.Founded
 		n.setCharter(next)
 	}
@@ -151,7 +151,7 @@ func (n *Node) foundedByOthers() (record.Charter, bool) {
 	for c := range n.inStage(record.Founded).All() {
 		charter := n.founding.charters[c]
 		alike := n.heardWhere(func(_ record.Core, theirs record.Charter) bool { return theirs == charter })
-		if alike.Len() >= n.view.Majority() || alike|n.inStage(record.Blank) == n.view.Others() {
+		if n.view.majorityIn(alike) || alike|n.inStage(record.Blank) == n.view.Others() {
 			return charter, true
 		}
 	}
@@ -193,7 +193,7 @@ func (n *Node) drawNumber() {
 	n.gossip.due = n.gossip.due || next != f.told
 	f.told = next
 	agreed := alike.Where(func(c record.Core) bool { return f.charters[c] == next })
-	if agreed|n.inStage(record.Blank) != n.view.Others() || agreed.Len()+1 < n.view.Majority() || (agreed|Only(self)).First() != self {
+	if agreed|n.inStage(record.Blank) != n.view.Others() || !n.view.majorityIn(agreed|Only(self)) || (agreed|Only(self)).First() != self {
 		return
 	}
 	next.Stage, next.Epoch.Number = record.Pledged, stream.DrawAbove(max(next.Epoch.Parent, next.Opener.Branch.Number), f.draw)
@@ -218,6 +218,9 @@ func (n *Node) setCharter(c record.Charter) {
 	f.told, n.me.Epoch, n.gossip.due = c, c.Epoch, true
 	for p := range n.view.Others().All() {
 		n.view.Peers[p] = Peer{} // What it said was of no epoch.
+	}
+	if n.members.knownIn != c.Epoch.Number {
+		n.know(n.members.applied)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"tidewater.example/tidewater/internal/record"
 	"tidewater.example/tidewater/internal/sequencer"
+	"tidewater.example/tidewater/internal/stream"
 )
 
 // The leader's pipeline stays within what every acceptor will vote for.
@@ -16,15 +17,21 @@ const (
 // leadership is the leader's state.
 type leadership struct {
 	// won is the last ballot that this run has won. It leads under none twice.
-	won                  record.Ballot
-	proposedAt, sealedAt time.Duration
+	won                         record.Ballot
+	wonAt, proposedAt, sealedAt time.Duration
 	// busyAt is when it won, or last proposed other than an empty block.
 	busyAt time.Duration
-	// unsealed says that slots were proposed since the last seal, with openBytes.
+	// unsealed says that a seal is owed, for openBytes.
 	unsealed  bool
 	openBytes int
 	// turn is the core whose batches go first into the next slot.
 	turn record.Core
+	// steps is where the next value's step is measured from.
+	steps stepOrigin
+	// probe is the slot of the empty value that it proposed on losing touch, and 0 while it is in touch.
+	probe uint64
+	// heldUp is the last slot that was proposed by its election, or by the last change of the cores.
+	heldUp uint64
 }
 
 func (n *Node) campaigning() bool {
@@ -37,24 +44,36 @@ func (n *Node) campaign() {
 	if !n.campaigning() {
 		return
 	}
-	own := *n.me
-	own.Ledger = n.ledger()
-	n.ledgers[n.view.Self] = &heldLedger{Status: &own}
-	promised := n.absorbed(n.answered())
-	if promised.Len() < n.view.Majority() {
+	n.ledgers[n.view.Self] = n.ownLedger()
+	promised := n.absorbed(n.answered().Where(func(c record.Core) bool { return n.ledgers[c].Sure }))
+	if !n.members.counted.quorum(promised) {
 		return
 	}
-	n.lead = leadership{won: n.me.Ballot, busyAt: n.now, unsealed: n.me.Applied > n.seq.Last().LastSlot}
+	accepts := n.highestAccepts(promised)
+	if !n.moveToBranch(accepts) {
+		return
+	}
+	n.lead = leadership{won: n.me.Ballot, wonAt: n.now, busyAt: n.now, steps: stepOrigin{n.seq.LeaseClock().Trail, n.log.knownAt}}
 	n.me.Leading, n.me.Proposed, n.gossip.due = true, n.me.Applied, true
 	for c := range n.origins {
 		n.origins[c].proposed = 0
 	}
-	for _, a := range n.highestAccepts(promised) {
+	for _, a := range accepts {
 		if a.Ballot.Round == 0 {
 			a.Value.Branch = n.newBranch()
 		}
 		n.proposeValue(a.Value)
 	}
+	n.lead.heldUp = n.me.Proposed
+	// It proposes no slot again that it has applied, and the votes that decided those are void now.
+	for c := range n.reachable().All() {
+		if p := &n.view.Peers[c]; p.Applied < n.me.Applied && !p.Opinion.Late {
+			n.serveSlots(c, FetchSlots{From: p.Applied + 1})
+		}
+	}
+	n.backdateOrigin(promised)
+	// It owes a block of its own at once, so that time passes however short each leader's term is.
+	n.lead.unsealed = true
 	n.ledgers = [record.MaxCores]*heldLedger{}
 }
 
@@ -65,8 +84,14 @@ func (n *Node) propose() {
 	if !n.me.Leading || !n.due(n.lead.proposedAt, n.plan.ProposeEvery) {
 		return
 	}
+	if n.inTouch() {
+		n.lead.probe = 0
+	}
 	for ending := false; n.hasFlightRoom(); {
 		value, bytes, more := n.gather()
+		if len(value.Batches) > 0 && n.awaitReadings() {
+			return
+		}
 		if len(value.Batches) == 0 && !n.lead.unsealed {
 			n.proposeTime()
 			return
@@ -79,8 +104,8 @@ func (n *Node) propose() {
 			return
 		}
 		n.lead.openBytes += bytes
-		n.lead.busyAt, value.Time, value.Branch = n.now, n.agreedTime(), n.newBranch()
-		n.proposeValue(value)
+		n.lead.busyAt = n.now
+		n.proposeNew(value)
 	}
 }
 
@@ -96,9 +121,8 @@ func (n *Node) hasFlightRoom() bool {
 // core in turn. more says that some did not fit.
 func (n *Node) gather() (value record.Value, bytes int, more bool) {
 	var taken [record.MaxCores]uint64
-	cores := n.view.All.Len()
-	for i, idle := int(n.lead.turn), 0; idle < cores; i++ {
-		c := record.Core(i % cores)
+	for i, idle := int(n.lead.turn), 0; idle < record.MaxCores; i++ {
+		c := record.Core(i % record.MaxCores)
 		b := n.pool.batches[n.batchOf(c, max(n.origins[c].proposed, n.settled(c))+taken[c]+1)]
 		if b == nil {
 			idle++
@@ -113,6 +137,13 @@ func (n *Node) gather() (value record.Value, bytes int, more bool) {
 	return value, bytes, false
 }
 
+// proposeNew proposes a value that no earlier leader has.
+func (n *Node) proposeNew(value record.Value) {
+	value.Time, value.Branch, value.Step = n.agreedTime(), n.newBranch(), n.lead.steps.until(n.now)
+	value.Grain = min(n.plan.Grain, stream.FinestGrain)
+	n.proposeValue(value)
+}
+
 func (n *Node) proposeValue(value record.Value) {
 	n.me.Proposed = max(n.me.Proposed, n.me.Applied) + 1
 	n.lead.proposedAt, n.lead.unsealed = n.now, !value.Seal
@@ -125,8 +156,10 @@ func (n *Node) proposeValue(value record.Value) {
 		}
 	}
 	proposal := record.Accept{Slot: n.me.Proposed, Ballot: n.me.Ballot, Value: value}
+	s := n.note(proposal)
+	n.lead.steps.pass(value, s.knownAt)
 	// Accepting at once pins the batches, so the leader can always hand them out.
-	n.accept(n.note(proposal), proposal)
+	n.accept(s, proposal)
 	n.vote()
 	n.gossip.proposals, n.gossip.due = append(n.gossip.proposals, proposal), true
 }

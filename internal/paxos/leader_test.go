@@ -3,6 +3,7 @@ package paxos_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"tidewater.example/tidewater/internal/sequencer"
 	"tidewater.example/tidewater/internal/stream"
@@ -30,4 +31,20 @@ func TestABlockEndsWithItsRoundOfProposals(t *testing.T) {
 			t.Errorf("a round of %d slots made blocks of %v, want %v", slots, got, want)
 		}
 	}
+}
+
+func TestANewLeaderTellsItsLastDecisionsUnasked(t *testing.T) {
+	s := newScript(t, 3)
+	s.elect(0, s.all()...)
+	s.submit(1, 11)
+	s.step(1, 0, 2)
+	s.talk(0, 1)
+	s.cores[1].policy.nominate = true
+	for range 20 {
+		s.now += 5 * time.Millisecond
+		s.step(0, 1)
+		s.step(1, 0, 2)
+		s.step(2)
+	}
+	s.expect(2, 11)
 }

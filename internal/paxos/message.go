@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"tidewater.example/tidewater/internal/facts"
 	"tidewater.example/tidewater/internal/record"
 	"tidewater.example/tidewater/internal/stream"
 )
@@ -29,6 +30,8 @@ type Prefix struct {
 type Status struct {
 	From record.Core
 	Run  record.Run
+	// Ticket is that of the sender's seat, and Generation that of the latest list of cores that it knows.
+	Ticket, Generation uint64
 	// Seq numbers the statuses of a run.
 	Seq uint64
 	// Epoch is zero until the sender's is founded. Charter is present until then,
@@ -37,7 +40,8 @@ type Status struct {
 	Charter *record.Charter
 
 	// SentAt is the sender's clock. Echo returns each core's latest SentAt,
-	// plus the time that it was held, which gives that core the round trip.
+	// plus the time that it was held, which gives that core the round trip. To a
+	// core that the sender is deaf to, it gives only the age of this status.
 	SentAt time.Duration
 	Echo   [record.MaxCores]time.Duration
 	// Clock is the sender's wall clock.
@@ -55,12 +59,16 @@ type Status struct {
 	Proposed uint64
 	// Vote is on the sender's disk. Chosen has a majority's votes.
 	Vote, Chosen Prefix
+	// VotedIn is the generation that the sender had applied when it gave the vote.
+	VotedIn uint64
 
 	// Applied is the last slot applied. Those after Dropped are in memory, with
 	// their batches; for the others the sender has only blocks.
 	Applied, Dropped uint64
 	LastBlock        uint64
-	Disk             Disk
+	// InBranch is that of LastBlock.
+	InBranch stream.Branch
+	Disk     Disk
 
 	// The sender's own batches up to Closed need no ordering. It holds all of
 	// each core's later batches up to Have.
@@ -79,8 +87,12 @@ type Status struct {
 type Disk struct {
 	// Low says that too little space is left to take new commands.
 	Low bool
+	// Fetching says that it may lack a snapshot.
+	Fetching bool
 	// Base is the last block that was trimmed away.
 	Base uint64
+	// TrimmedBefore is as in facts.State, and Oldest the first index that readers may have. Only the caller reads them.
+	TrimmedBefore, Oldest uint64
 }
 
 // Ledger is a core's answer to a new ballot, or to a core that recovers.
@@ -89,8 +101,19 @@ type Ledger struct {
 	Voter record.Voter
 	// Heard holds the run of each core that the sender had heard from.
 	Heard [record.MaxCores]record.Run
+	// Trail is that of the applied values. The sender has known those, and Accepts, for Age.
+	Trail uint64
+	Age   time.Duration
 	// Accepts are all that the sender has after Status.Applied.
 	Accepts []record.Accept
+	// Unsynced is the first slot whose accept is not yet on disk, or 0.
+	Unsynced uint64
+}
+
+// Seating tells of a list of cores that was decided in the history with a charter.
+type Seating struct {
+	Charter record.Charter
+	Cores   facts.Cores
 }
 
 // Tree has, for each core, those to which it passes a batch on.

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/internal/estimate"
+	"tidewater.example/tidewater/internal/facts"
 	"tidewater.example/tidewater/internal/record"
 	"tidewater.example/tidewater/internal/sequencer"
 	"tidewater.example/tidewater/internal/stream"
@@ -18,8 +19,10 @@ const (
 
 // Config is what a Node starts from.
 type Config struct {
-	Self  record.Core
-	Cores int
+	// Self and Ticket are those of the core's seat. Cores is the list with which the cluster began.
+	Self   record.Core
+	Ticket uint64
+	Cores  facts.Cores
 	// Run is random, not 0, and new for every process.
 	Run record.Run
 	// Charter is the log's. Draw, from stream.DrawEpoch, is new for every process,
@@ -74,6 +77,8 @@ type Effects struct {
 	Nominated Nomination
 	// Err says that a peer's history contradicts this core's, which must stop.
 	Err error
+	// HistoryRate is as in Plan.
+	HistoryRate float64
 	// WakeAt is the latest time for the next Poll.
 	WakeAt time.Duration
 }
@@ -93,6 +98,7 @@ type Node struct {
 	out    Effects
 
 	founding founding
+	members  membership
 	disk     disk
 	gossip   statusState
 	pool     pool
@@ -116,11 +122,11 @@ type Node struct {
 // New returns a Node. Call Poll next.
 func New(now time.Duration, cfg Config) *Node {
 	n := &Node{policy: cfg.Policy, seq: cfg.Sequencer, now: now, planAt: now}
-	n.view = View{Self: cfg.Self, All: 1<<cfg.Cores - 1}
+	n.view = View{Self: cfg.Self}
 	n.me = n.view.Me()
 	voter, applied := cfg.State.Voter, n.seq.Last().LastSlot
 	*n.me = Status{
-		From: cfg.Self, Run: cfg.Run, Sure: cfg.State.Sure,
+		From: cfg.Self, Ticket: cfg.Ticket, Run: cfg.Run, Sure: cfg.State.Sure,
 		Incarnations: voter.Incarnations, Branch: voter.Branch, Ballot: voter.Promised, Applied: applied, Dropped: applied,
 	}
 	n.founding = founding{charter: cfg.Charter, told: cfg.Charter, draw: cfg.Draw}
@@ -133,6 +139,8 @@ func New(now time.Duration, cfg Config) *Node {
 	n.transfer.early = map[uint64]stream.Block{}
 	n.lag = newLagMeter(applied)
 	n.restoreSlots(cfg)
+	n.members.founders = cfg.Cores
+	n.enterGeneration()
 	if n.me.Sure {
 		n.recovery.incarnation = voter.Incarnations[cfg.Self]
 	} else {
@@ -147,45 +155,35 @@ func (n *Node) View() *View { return &n.view }
 // LastIndex returns the highest index that this core knows to be decided.
 func (n *Node) LastIndex() uint64 { return n.seq.LastIndex() }
 
-// Progress is how far a core has got.
-type Progress struct {
-	// Applied is the last slot that it has applied, and LastIndex the last index up to there.
-	Applied, LastIndex uint64
-	// Accepted is the highest slot that it has accepted or applied. If it is Sure, it has voted for no later one.
-	Accepted uint64
-	Sure     bool
-}
-
-// Progress returns how far this core has got.
-func (n *Node) Progress() Progress {
-	p := Progress{Applied: n.me.Applied, LastIndex: n.LastIndex(), Accepted: n.me.Applied, Sure: n.me.Sure}
-	if accepts := n.ledger().Accepts; len(accepts) > 0 {
-		p.Accepted = accepts[len(accepts)-1].Slot
-	}
-	return p
-}
-
 // SetDisk reports the state of the core's disk.
 func (n *Node) SetDisk(d Disk) { n.me.Disk = d }
 
-// SetReceivers reports how many receivers the core knows of.
-func (n *Node) SetReceivers(count int) { n.view.Receivers = count }
+// SetFleet reports what the core knows of the receivers.
+func (n *Node) SetFleet(fleet Fleet) { n.view.Fleet = fleet }
+
+// SetHistoryBytes reports how much has been sent under Effects.HistoryRate so far.
+func (n *Node) SetHistoryBytes(sent uint64) { n.view.HistoryBytes = sent }
 
 // Leave announces that the process is about to exit, so that the policy can
 // hand leadership over first.
 func (n *Node) Leave() { n.view.Leaving, n.planAt = true, n.now }
 
-// Receive takes a message from the direct link to a core.
+// Receive takes a message from the direct link to a core. Unless that holds its seat in Cores, the
+// caller hands in only a Seating.
 func (n *Node) Receive(now time.Duration, from record.Core, m Message) {
 	n.setTime(now)
-	if !n.view.Others().Has(from) {
+	if seating, ok := m.(Seating); ok {
+		n.receiveSeating(seating)
+		return
+	}
+	if !n.Seated() || from == n.view.Self {
 		return
 	}
 	if status, ok := m.(*Status); ok {
 		n.receiveStatus(from, status)
 		return
 	}
-	if n.view.Peers[from].Run == 0 || !n.founded() {
+	if n.view.Peers[from].Run == 0 || !n.founded() || n.afterVouch() && n.me.Opinion.Gone.Has(from) {
 		return // not known to share this history
 	}
 	switch m := m.(type) {
@@ -207,20 +205,34 @@ func (n *Node) Receive(now time.Duration, from record.Core, m Message) {
 }
 
 // Poll acts on all that has happened, and returns the work to do. Call it after
-// any run of events, and at Effects.WakeAt.
+// any run of events, and at Effects.WakeAt. now must be read after all that was
+// handed in had reached this process, or a lease could be dated before its request.
 func (n *Node) Poll(now time.Duration) Effects {
 	n.setTime(now)
-	if now >= n.planAt {
+	if !n.Seated() {
+		n.tellSeating()
+		n.out.WakeAt = now + maxPlanEvery
+		return n.takeEffects()
+	}
+	if n.leaveIfRemoved(); now >= n.planAt {
 		n.replan()
 	}
-	n.out.WakeAt = n.planAt
+	n.out.WakeAt, n.out.HistoryRate = n.planAt, n.plan.HistoryRate
 	if !n.founded() {
 		n.found()
 	}
 	if n.founded() {
+		if err := n.checkBranch(); err != nil {
+			return Effects{Err: err}
+		}
 		n.agree()
 	}
+	n.tellSeating()
 	n.sendStatus()
+	return n.takeEffects()
+}
+
+func (n *Node) takeEffects() Effects {
 	out := n.out
 	n.out = Effects{}
 	return out
@@ -231,9 +243,13 @@ func (n *Node) agree() {
 	n.installBlocks()
 	n.vote()
 	installed := n.me.Applied
-	n.apply()
+	generation := n.members.applied.Generation
+	if n.apply(); n.members.applied.Generation != generation {
+		n.vote() // for the slots that waited behind the change
+	}
 	n.recover()
 	n.campaign()
+	n.reseat()
 	n.trackOrigins()
 	n.propose()
 	n.moveCursor()

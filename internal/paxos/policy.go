@@ -5,6 +5,7 @@ import (
 
 	"tidewater.example/tidewater/internal/estimate"
 	"tidewater.example/tidewater/internal/record"
+	"tidewater.example/tidewater/internal/stream"
 )
 
 // Policy makes every choice that agreement leaves open. Any answer is safe and
@@ -27,6 +28,8 @@ type Lack struct {
 	Holders Set
 	// Pusher is the core that made it, if it is a batch that may be on its way.
 	Pusher Set
+	// Stray says that it is a batch whose maker has restarted or left, so that no push is to be expected.
+	Stray bool
 	// Tries counts the requests so far, which went to Asked.
 	Tries int
 	Asked Set
@@ -43,7 +46,9 @@ type View struct {
 	// core is stalled.
 	Now  time.Duration
 	Self record.Core
-	All  Set
+	// All are the cores of the latest list, in any places. Learners do not count. Aside and Covered
+	// make no quorum among themselves.
+	All, Learners, Aside, Covered Set
 	// Peers holds each core's latest status, this one's too.
 	Peers [record.MaxCores]Peer
 	// BallotAt is when the ballot last rose.
@@ -58,10 +63,19 @@ type View struct {
 	Reachable Set
 	// Backlog is the unsynced data as a share of the most that may be unsynced.
 	Backlog float64
+	// HistoryBytes counts what has been sent under Plan.HistoryRate.
+	HistoryBytes uint64
 	// Leaving says that the process is about to exit.
 	Leaving bool
-	// Receivers is how many the core knows of. In a large fleet that is only a part.
-	Receivers int
+	Fleet   Fleet
+}
+
+// Fleet is what the receivers that are a core's neighbors say of themselves. It is zero without any.
+type Fleet struct {
+	// Uplink is a typical one's, in bytes a second.
+	Uplink int
+	// HostDelay is how long the slower ones wait for a processor.
+	HostDelay time.Duration
 }
 
 // Peer is what is known of one core.
@@ -80,7 +94,9 @@ func (v *View) Me() *Status { return &v.Peers[v.Self].Status }
 func (v *View) Others() Set { return v.All &^ Only(v.Self) }
 
 // Majority returns the size of a majority.
-func (v *View) Majority() int { return v.All.Len()/2 + 1 }
+func (v *View) Majority() int { return (v.All&^v.Learners).Len()/2 + 1 }
+
+func (v *View) majorityIn(cores Set) bool { return (cores &^ v.Learners).Len() >= v.Majority() }
 
 // Leader returns the owner of the highest ballot, and whether it has won it.
 func (v *View) Leader() (owner record.Core, won bool) {
@@ -96,10 +112,23 @@ func (v *View) Deciding() bool {
 	return won && chosen.Ballot == v.Me().Ballot && chosen.To >= v.Peers[owner].Applied
 }
 
-// Voters returns the sure cores with which this one can exchange messages, by
-// any route, itself included.
-func (v *View) Voters() Set {
-	return v.All.Where(func(c record.Core) bool {
+// Counted returns the cores whose votes count.
+func (v *View) Counted() Set { return v.All &^ v.Learners }
+
+// Witnesses returns those of them of which every quorum has one.
+func (v *View) Witnesses() Set { return v.Counted() &^ v.Aside &^ v.Covered }
+
+// Quorum reports whether some cores include one.
+func (v *View) Quorum(cores Set) bool {
+	return roles{witnesses: v.Witnesses(), covered: v.Covered, aside: v.Aside}.quorum(cores)
+}
+
+// Voters returns the counted cores that are sure, and with which this one can exchange
+// messages, by any route, itself included.
+func (v *View) Voters() Set { return v.inTouch(v.Counted()) }
+
+func (v *View) inTouch(cores Set) Set {
+	return cores.Where(func(c record.Core) bool {
 		p := &v.Peers[c]
 		return p.Sure && (c == v.Self || !v.Me().Opinion.Gone.Has(c) && !p.Opinion.Gone.Has(v.Self))
 	})
@@ -124,6 +153,8 @@ const (
 	// Transit is View.Now less Peer's clock, from the sending of a payload of Bytes to
 	// its arrival. Only the differences between such samples mean anything.
 	Transit
+	// StatusTransit is the same for a status.
+	StatusTransit
 	// Sync is the time that a vote or a promise took to reach the disk.
 	Sync
 )
@@ -157,6 +188,8 @@ type Opinion struct {
 	RoundTrip [record.MaxCores]time.Duration
 	// Price has, for the link from each core, the queue that a sender should reckon with.
 	Price [record.MaxCores]time.Duration
+	// Delay has the queue that the latest batches from each core met, or 0 if none came.
+	Delay [record.MaxCores]time.Duration
 }
 
 // Reason is why a ballot should end, as a clause. The empty one is none.
@@ -168,6 +201,9 @@ type Plan struct {
 	// Nominate raises the ballot, for Opinion.Heir. Reason says why, for the log.
 	Nominate bool
 	Reason   Reason
+	// A leader keeps the learners in Benched as they are. It sets the members in it aside, if
+	// there are others in Covered, and all those together are at most a majority.
+	Benched, Covered Set
 	// Expires, if it is ahead of View.Now, is when the next plan is wanted at the latest.
 	Expires time.Duration
 	// Beat is the longest time between two statuses.
@@ -182,8 +218,12 @@ type Plan struct {
 	OpenBytes  int
 	// Tree is the way of its batches.
 	Tree Tree
+	// WantBytes is how much of the batches that it lacks it asks for at a time, or 0 for the most.
+	WantBytes int
 	// WindowBytes is how much Opinion.Parent may have on its way here.
 	WindowBytes int
+	// HistoryRate is the bytes a second for cores and receivers that are behind, or 0 for no limit.
+	HistoryRate float64
 
 	// The leader proposes at most once in ProposeEvery, and keeps
 	// no more than FlightBytes undecided.
@@ -193,4 +233,6 @@ type Plan struct {
 	// SealBytes, or which is SealEvery after the last block.
 	SealEvery time.Duration
 	SealBytes int
+	// Grain is how finely its blocks are cut.
+	Grain stream.Grain
 }

@@ -4,6 +4,7 @@ import (
 	"container/list"
 	"time"
 
+	"tidewater.example/tidewater/internal/facts"
 	"tidewater.example/tidewater/internal/record"
 	"tidewater.example/tidewater/internal/stream"
 )
@@ -29,7 +30,9 @@ type pool struct {
 
 type pooled struct {
 	record.Batch
-	pins int
+	// reseats says that it is a motion to change the list of cores.
+	reseats bool
+	pins    int
 	// accepts counts those in force that name the batch. The log holds it while
 	// there are any.
 	accepts int
@@ -53,7 +56,7 @@ func (p *pool) holdsAll(v record.Value) bool {
 
 func (p *pool) add(now time.Duration, batch record.Batch) {
 	if !p.holds(batch.ID) {
-		b := &pooled{Batch: batch}
+		b := &pooled{Batch: batch, reseats: facts.Reseats(batch.Entries)}
 		const memory = 64
 		p.batches[batch.ID], p.meanBytes = b, p.meanBytes+(b.cost()-p.meanBytes)/memory
 		p.loosen(now, b)

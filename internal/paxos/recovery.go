@@ -1,9 +1,6 @@
 package paxos
 
-import (
-	"tidewater.example/tidewater/internal/record"
-	"tidewater.example/tidewater/internal/stream"
-)
+import "tidewater.example/tidewater/internal/record"
 
 // recovery is a core's way from an unproven disk to being sure.
 type recovery struct {
@@ -19,8 +16,11 @@ type Recovery struct {
 	// Answered are the other cores that have answered, and Sure those of them
 	// that are sure. Whole are those with whole disks, this core included.
 	Answered, Sure, Whole Set
-	// Enough says that they suffice, so that only catching up is left.
-	Enough bool
+	// Needed is how many sure ones it takes. All the Witnesses would do too, if there are any.
+	Needed    int
+	Witnesses Set
+	// Vouched says that the sure ones suffice, and Enough that all of them do, so that only catching up is left.
+	Vouched, Enough bool
 }
 
 // Recovery returns the state of this core's recovery.
@@ -35,8 +35,14 @@ func (n *Node) judge(cores Set) Recovery {
 	if n.disk.whole {
 		r.Whole |= Only(n.view.Self)
 	}
-	majority := n.view.Majority()
-	r.Enough = r.Sure.Len() >= majority || cores == n.view.Others() && r.Whole.Len() >= majority
+	roles := n.members.counted
+	r.Needed = roles.majority()
+	r.Vouched = (r.Sure & roles.members()).Len() >= r.Needed
+	if n.members.applied.Frozen && roles.covered.Has(n.view.Self) {
+		r.Witnesses = roles.witnesses
+		r.Vouched = r.Vouched || r.Witnesses&^r.Sure == 0
+	}
+	r.Enough = r.Vouched || cores == n.view.Others() && (r.Whole&roles.members()).Len() >= roles.majority()
 	return r
 }
 
@@ -62,46 +68,26 @@ func (n *Node) mergeIncarnations(told record.Incarnations) {
 	n.storeVoter()
 }
 
-// drawBranch is for a recovery, other than an epoch's first, with no majority of proven disks.
-// They may all be old copies, so the commands that follow begin a new stream.Branch. Statuses
-// spread the highest number, and no vote of this core reaches a leader without it.
-func (n *Node) drawBranch() {
-	floor := max(n.me.Epoch.Number, n.seq.Last().Branch.Number, n.me.Branch)
-	n.me.Branch = stream.DrawAbove(floor, n.founding.draw)
-}
-
-func (n *Node) mergeBranch(told uint64) {
-	if told > n.me.Branch {
-		n.me.Branch = told
-		n.storeVoter()
-	}
-}
-
-// newBranch returns the number that a leader's own values carry, until a block has it.
-func (n *Node) newBranch() uint64 {
-	if n.me.Branch > n.seq.Last().Branch.Number {
-		return n.me.Branch
-	}
-	return 0
-}
-
 func (n *Node) recover() {
 	if n.me.Sure || n.recovery.finishing {
 		return
 	}
 	if n.recovery.incarnation == 0 {
 		if r := n.Recovery(); r.Enough {
-			if r.Sure.Len() < n.view.Majority() && n.me.Incarnations[n.view.Self] > 0 {
+			if !r.Vouched && n.me.Incarnations[n.view.Self] > 0 {
+				if !n.keepProven() {
+					return
+				}
 				n.drawBranch()
 			}
-			n.me.Incarnations[n.view.Self]++
+			n.me.Incarnations[n.view.Self] = max(n.me.Incarnations[n.view.Self], n.members.applied.Generation<<generationShift) + 1
 			n.recovery.incarnation, n.gossip.due = n.me.Incarnations[n.view.Self], true
 			n.storeVoter()
 		}
 		return
 	}
 	absorbed := n.absorbed(n.answered())
-	if !n.judge(absorbed).Enough {
+	if !n.judge(absorbed).Enough || n.pastVouched() {
 		return
 	}
 	for _, a := range n.highestAccepts(absorbed) {

@@ -1,6 +1,7 @@
 package paxos
 
 import (
+	"cmp"
 	"maps"
 	"time"
 
@@ -8,8 +9,8 @@ import (
 )
 
 const (
-	// A core is after about this much at one time, in so many batches.
-	wantBytes, minWants, maxWants = 4 << 20, 8, 2048
+	// A core is after about this much at one time at most, in so many batches.
+	maxWantBytes, minWants, maxWants = 4 << 20, 8, 2048
 	// maxFetchSlots bounds the slots that it looks through for them, or sends in
 	// one answer.
 	maxFetchSlots = 512
@@ -97,8 +98,10 @@ func (n *Node) ask(w *want) (record.Core, bool) {
 		return 0, false
 	}
 	lack := Lack{Holders: holders, Tries: w.tries, Asked: w.everAsked, Age: n.now - w.missedAt}
-	if origin, ok := n.originOf(w.id); ok && w.id.Seq > 0 {
-		lack.Pusher = Only(origin)
+	if origin, ok := n.originOf(w.id); w.id.Seq > 0 {
+		if lack.Stray = !ok; ok {
+			lack.Pusher = Only(origin)
+		}
 	}
 	var least time.Duration
 	if w.tries > 0 {
@@ -114,6 +117,7 @@ func (n *Node) ask(w *want) (record.Core, bool) {
 }
 
 func (n *Node) wantsFull() bool {
+	wantBytes := min(cmp.Or(n.plan.WantBytes, maxWantBytes), maxWantBytes)
 	return len(n.repair.missing) >= min(max(wantBytes/max(n.pool.meanBytes, 1), minWants), maxWants)
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/internal/estimate"
+	"tidewater.example/tidewater/internal/facts"
 	"tidewater.example/tidewater/internal/paxos"
 	"tidewater.example/tidewater/internal/record"
 	"tidewater.example/tidewater/internal/sequencer"
@@ -16,13 +17,14 @@ import (
 type puppet struct {
 	nominate bool
 	parent   paxos.Set
+	gone     paxos.Set
 }
 
 func (*puppet) Observe(*paxos.View, paxos.Sample) {}
 func (*puppet) Readings() []estimate.Reading      { return nil }
 
 func (p *puppet) Plan(v *paxos.View) paxos.Plan {
-	plan := paxos.Plan{Opinion: paxos.Opinion{Heir: v.Self, Parent: p.parent}, Nominate: p.nominate, OpenBytes: 1 << 20, FlightBytes: 1 << 20}
+	plan := paxos.Plan{Opinion: paxos.Opinion{Heir: v.Self, Parent: p.parent, Gone: p.gone}, Nominate: p.nominate, OpenBytes: 1 << 20, FlightBytes: 1 << 20}
 	plan.Tree[v.Self] = v.All
 	p.nominate = false
 	return plan
@@ -76,7 +78,7 @@ func (s *script) boot(c record.Core, state record.State) {
 	s.runs++
 	m := &member{}
 	m.Node = paxos.New(s.now, paxos.Config{
-		Self: c, Cores: len(s.cores), Run: s.runs, Charter: record.Charter{Stage: record.Founded, Epoch: stream.Epoch{Number: 1}},
+		Self: c, Cores: facts.Founders("scripted", []string{"a", "b", "c", "d", "e", "f", "g"}[:len(s.cores)]...), Run: s.runs, Charter: record.Charter{Stage: record.Founded, Epoch: stream.Epoch{Number: 1}},
 		State: state, Sequencer: seq, Policy: &m.policy,
 	})
 	s.cores[c] = m

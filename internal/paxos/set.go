@@ -10,6 +10,8 @@ import (
 // Set is a set of cores.
 type Set uint8
 
+const allPlaces Set = 1<<record.MaxCores - 1
+
 // Only returns the set of one core.
 func Only(c record.Core) Set { return 1 << c }
 

@@ -3,6 +3,7 @@ package paxos
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"tidewater.example/tidewater/internal/record"
 )
@@ -24,24 +25,33 @@ type slotLog struct {
 	// covered is the last slot whose accept is no longer in force in the log.
 	covered uint64
 	// voting is the vote that is stored, though perhaps not yet synced.
-	voting Prefix
+	voting   Prefix
+	votingIn uint64
 	// The payload of the accepted slots after and up to Status.Applied.
 	aheadBytes, keptBytes int
 	keepBytes             int
+	// knownAt is a time by which every applied value had been proposed.
+	knownAt time.Duration
 }
 
 type slot struct {
 	// proposal is the one of the highest ballot heard of, until it is chosen.
 	proposal record.Accept
 	chosen   bool
+	// knownAt is when this core first heard of the proposal's value.
+	knownAt time.Duration
 	// accepted is in the log, and pins its batches, which make up bytes. It has
 	// no ballot if there is none.
 	accepted record.Accept
 	bytes    int
+	// reseats says that accepted may change the list of cores.
+	reseats bool
+	// syncedAt is what disk.synced will be once accepted is on disk.
+	syncedAt int
 }
 
 func (n *Node) restoreSlots(cfg Config) {
-	n.log = slotLog{slots: map[uint64]*slot{}, covered: n.me.Applied, keepBytes: cmp.Or(cfg.KeepBytes, defaultKeepBytes)}
+	n.log = slotLog{slots: map[uint64]*slot{}, covered: n.me.Applied, keepBytes: cmp.Or(cfg.KeepBytes, defaultKeepBytes), knownAt: n.now}
 	for _, batch := range cfg.State.Batches {
 		n.pool.add(n.now, batch)
 	}
@@ -65,10 +75,13 @@ func (n *Node) learn(values ...record.Accept) {
 func (n *Node) note(a record.Accept) *slot {
 	s := n.log.slots[a.Slot]
 	if s == nil {
-		s = &slot{}
+		s = &slot{knownAt: n.now}
 		n.log.slots[a.Slot], n.log.top = s, max(n.log.top, a.Slot)
 	}
 	if !s.chosen && a.Ballot.Compare(s.proposal.Ballot) > 0 {
+		if !a.Value.Equal(s.proposal.Value) {
+			s.knownAt = n.now
+		}
 		s.proposal = a
 		s.chosen = a.Ballot == decided || a.Ballot == n.me.Chosen.Ballot && a.Slot <= n.me.Chosen.To
 	}
@@ -88,6 +101,7 @@ func (n *Node) accept(s *slot, a record.Accept) {
 		}
 	}
 	n.store(a, 0)
+	s.syncedAt = n.disk.synced + len(n.disk.unsynced)
 	n.release(s.accepted.Value.Batches)
 	n.hold(s, a)
 }
@@ -124,7 +138,7 @@ func (n *Node) hold(s *slot, a record.Accept) {
 		n.pool.unpin(n.now, id)
 	}
 	n.log.aheadBytes -= s.bytes
-	s.accepted, s.bytes = a, 0
+	s.accepted, s.bytes, s.reseats = a, 0, n.holdsChange(a.Value)
 	for _, id := range a.Value.Batches {
 		s.bytes += n.pool.pin(id).cost()
 	}
@@ -133,7 +147,7 @@ func (n *Node) hold(s *slot, a record.Accept) {
 
 // votable reports whether the slot's value is one to vote for under the ballot.
 func (n *Node) votable(s *slot) bool {
-	return s != nil && (s.chosen || s.proposal.Ballot == n.me.Ballot)
+	return s != nil && (s.chosen || s.proposal.Ballot == n.me.Ballot && !n.orphaned())
 }
 
 // votedTo returns the last slot that needs no further vote under the ballot.
@@ -148,8 +162,8 @@ func (n *Node) vote() {
 	if !n.me.Sure {
 		return
 	}
-	to := n.votedTo()
-	for !n.backlogged() && (n.log.aheadBytes < maxAheadBytes || to == n.me.Applied) {
+	to, generation := n.votedTo(), n.members.applied.Generation
+	for !n.backlogged() && (to == n.me.Applied || n.log.aheadBytes < maxAheadBytes && !n.log.slots[to].reseats) {
 		s := n.log.slots[to+1]
 		if !n.votable(s) || !n.pool.holdsAll(s.proposal.Value) {
 			break
@@ -157,10 +171,10 @@ func (n *Node) vote() {
 		n.accept(s, s.proposal)
 		to++
 	}
-	if vote := (Prefix{Ballot: n.me.Ballot, To: to}); vote != n.log.voting {
-		n.log.voting = vote
+	if vote := (Prefix{Ballot: n.me.Ballot, To: to}); vote != n.log.voting || generation != n.log.votingIn {
+		n.log.voting, n.log.votingIn = vote, generation
 		n.afterSync(func() {
-			n.me.Vote, n.gossip.due = vote, true
+			n.me.Vote, n.me.VotedIn, n.gossip.due = vote, generation, true
 			n.tally(vote.Ballot)
 		})
 	}
@@ -168,19 +182,27 @@ func (n *Node) vote() {
 
 // tally counts the votes under one ballot.
 func (n *Node) tally(ballot record.Ballot) {
-	votes := make([]uint64, 0, record.MaxCores)
-	for c := range n.view.All.All() {
-		if p := &n.view.Peers[c]; p.Sure && p.Vote.Ballot == ballot && n.current(&p.Status) {
-			votes = append(votes, p.Vote.To)
+	votes, witnessed := make([]uint64, 0, record.MaxCores), make([]uint64, 0, record.MaxCores)
+	for c := range n.members.counted.members().All() {
+		if p := &n.view.Peers[c]; p.Sure && p.Vote.Ballot == ballot && p.VotedIn == n.members.applied.Generation && n.current(&p.Status) {
+			if votes = append(votes, p.Vote.To); n.members.counted.witnesses.Has(c) {
+				witnessed = append(witnessed, p.Vote.To)
+			}
 		}
 	}
-	if quorum := n.view.Majority(); len(votes) >= quorum {
+	if quorum := n.members.counted.majority(); len(votes) >= quorum && len(witnessed) > 0 {
 		slices.Sort(votes)
-		n.markChosen(Prefix{Ballot: ballot, To: votes[len(votes)-quorum]})
+		n.markChosen(Prefix{Ballot: ballot, To: min(votes[len(votes)-quorum], slices.Max(witnessed))})
 	}
 }
 
 func (n *Node) markChosen(p Prefix) {
+	if n.awaitsBranch() && p.Ballot.Compare(n.me.Ballot) < 0 {
+		return // see moveToBranch
+	}
+	if n.afterVouch() && !n.me.Sure {
+		return // it could begin the branch on top of blocks that the others replace
+	}
 	known, from := n.me.Chosen, n.me.Applied
 	if cmp.Or(p.Ballot.Compare(known.Ballot), cmp.Compare(p.To, known.To)) <= 0 {
 		return
@@ -209,7 +231,7 @@ func (n *Node) apply() {
 		// From here on ledgers call the slot applied, and a restart must not
 		// find an older value in it.
 		n.accept(s, s.proposal)
-		n.me.Applied++
+		n.me.Applied, n.log.knownAt = n.me.Applied+1, max(n.log.knownAt, s.knownAt)
 		n.log.aheadBytes, n.log.keptBytes = n.log.aheadBytes-s.bytes, n.log.keptBytes+s.bytes
 		for _, id := range s.proposal.Value.Batches {
 			batch := n.pool.batches[id].Batch
@@ -229,6 +251,7 @@ func (n *Node) apply() {
 func (n *Node) storeBlock(block record.Block) {
 	n.store(block, len(block.Body))
 	n.cover(block.Header.LastSlot)
+	n.followList()
 	if checkpoint, due := n.seq.Checkpoint(); due {
 		n.store(checkpoint, 0)
 	}
@@ -251,7 +274,7 @@ func (n *Node) skipTo(last uint64) {
 	for at := n.me.Dropped + 1; at <= min(last, n.log.top); at++ {
 		freed = n.dropSlot(at, freed)
 	}
-	n.me.Applied, n.me.Dropped = last, last
+	n.me.Applied, n.me.Dropped, n.log.knownAt = last, last, n.now
 	n.discard(freed)
 	// Blocks do not say which batches they came from.
 	n.abandonOwn(len(n.own.madeAt))

@@ -39,7 +39,7 @@ type ownBatches struct {
 func (n *Node) Room(now time.Duration, waiting int) (bytes int, retryAt time.Duration) {
 	const full = sequencer.MaxSlotBytes
 	// The next block that is fetched would end any batch.
-	if !n.me.Sure || n.me.Opinion.Late || n.Transferring() || n.own.bytes >= min(max(n.plan.OpenBytes, 1), maxOpenBytes) {
+	if !n.me.Sure || !n.Seated() || n.me.Opinion.Late || n.Transferring() || n.own.bytes >= min(max(n.plan.OpenBytes, 1), maxOpenBytes) {
 		return 0, now + maxPlanEvery
 	}
 	if left := n.plan.BatchEvery - (now - n.own.lastAt); left > 0 && waiting < full {

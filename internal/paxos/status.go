@@ -25,6 +25,8 @@ type link struct {
 	theirs, ours time.Duration
 	// heardAt is this core's clock when a new status last came, by any route.
 	heardAt time.Duration
+	// readAt dates the peer's wall clock in its latest status, by this core's clock.
+	readAt time.Duration
 	// backAt is when the peer was last heard directly after a long silence, in which this
 	// core was deaf to it and not stalled.
 	backAt time.Duration
@@ -55,7 +57,7 @@ func (l *link) retire(s *Status) {
 }
 
 func (n *Node) receiveStatus(via record.Core, s *Status) {
-	if !n.view.Others().Has(s.From) || !n.view.All.Has(s.Ballot.Core) || !n.shareEpoch(s) {
+	if s.From == n.view.Self || !n.members.known.Holds(s.From, s.Ticket) || !n.shareEpoch(s) || n.comesTooLate(s) {
 		return
 	}
 	// However old the status, these parts of it are true.
@@ -83,6 +85,7 @@ func (n *Node) measureLink(s *Status) {
 	if peer.Run == s.Run {
 		gap := n.view.Now - peer.DirectAt
 		n.observe(Sample{Kind: Gap, Peer: s.From, Time: gap})
+		n.observe(Sample{Kind: StatusTransit, Peer: s.From, Time: n.view.Now - s.SentAt})
 		if s.Seq == peer.Seq+1 {
 			// A pause that this core slept through as well raised no suspicion.
 			n.observe(Sample{Kind: Pause, Peer: s.From, Time: min(s.SentAt-peer.SentAt, gap)})
@@ -110,7 +113,7 @@ func (n *Node) adoptStatus(s *Status) bool {
 	case s.Opinion.Complains != peer.Opinion.Complains, s.Sure != peer.Sure:
 		n.planAt = n.now
 	}
-	peer.Status, peer.HeardAt, l.heardAt = *s, n.view.Now, n.now
+	peer.Status, peer.HeardAt, l.heardAt, l.readAt = *s, n.view.Now, n.now, n.readAt(s)
 	peer.Proposals, peer.Ledger = nil, nil
 	return true
 }
@@ -132,12 +135,16 @@ func (n *Node) sendStatus() {
 	if !g.due && !n.due(g.sentAt, beat) && (g.skipped == 0 || !n.due(g.seldomAt, seldomEvery)) {
 		return
 	}
-	n.me.Seq, n.me.LastBlock = n.me.Seq+1, n.seq.Last().Number
+	n.me.Seq, n.me.LastBlock, n.me.InBranch = n.me.Seq+1, n.seq.Last().Number, n.seq.Last().Branch
 	s := *n.me
 	s.SentAt, s.Proposals, s.Charter = n.now, g.proposals, n.charterToTell()
 	for c, l := range g.links {
-		if l.theirs > 0 {
-			s.Echo[c] = l.theirs + n.now - l.ours
+		theirs, ours := l.theirs, l.ours
+		if s.Opinion.Deaf.Has(record.Core(c)) {
+			theirs, ours = n.view.Peers[c].SentAt, l.heardAt
+		}
+		if theirs > 0 {
+			s.Echo[c] = theirs + n.now - ours
 		}
 	}
 	if (g.ledgerDue || n.now-g.ledgerAt >= beat) && n.founded() && n.ledgerWanted() {

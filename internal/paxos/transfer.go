@@ -122,4 +122,5 @@ func (n *Node) receiveBase(from record.Core, m Base) {
 	n.store(base, len(base.Table))
 	n.cover(base.Header.LastSlot)
 	n.skipTo(base.Header.LastSlot)
+	n.followList()
 }

@@ -1,17 +1,20 @@
 package paxos
 
 import (
+	"cmp"
 	"math"
 	"time"
 
 	"tidewater.example/tidewater/internal/codec"
+	"tidewater.example/tidewater/internal/facts"
 	"tidewater.example/tidewater/internal/record"
 	"tidewater.example/tidewater/internal/stream"
 )
 
-// A message is one byte for its kind, then its fields in the order of their
-// declaration. Numbers are uvarints, but runs take 8 bytes; times count
-// microseconds; a list has its length first; a payload runs to the end.
+// A message is one byte for its kind, the size of its fields, the fields, and to the end any
+// payload. Numbers are uvarints, but runs take 8 bytes; times count microseconds; a list
+// has its length first. A new field goes last in its message, its Opinion or its Ledger,
+// and a new kind last here: see codec.Reader.Fields.
 const (
 	kindStatus byte = iota + 1
 	kindBatch
@@ -21,93 +24,150 @@ const (
 	kindFetchBlocks
 	kindBlock
 	kindBase
+	kindSeating
 )
 
 const maxTableBytes = 256 << 20
 
-// Decode reads a message with its payload. The payload aliases b.
+// Decode reads a message with its payload, which aliases b. It may return codec.ErrUnknownKind.
 func Decode(b []byte) (Message, error) {
 	r := codec.NewReader(b)
 	var m Message
-	switch byte(r.Int(math.MaxInt8)) {
-	case kindStatus:
-		m = readStatus(r)
-	case kindBatch:
-		id, tree, sentAt := record.ReadBatchID(r), readPerCore(r, readSet), readTime(r)
-		m = Batch{Batch: record.Batch{ID: id, Entries: r.Rest()}, Tree: tree, SentAt: sentAt}
-	case kindFetchBatches:
-		m = FetchBatches{IDs: readList(r, record.ReadBatchID)}
-	case kindFetchSlots:
-		m = FetchSlots{From: r.Uint()}
-	case kindSlots:
-		m = Slots{Values: readList(r, record.ReadAccept)}
-	case kindFetchBlocks:
-		m = FetchBlocks{Cursor: r.Uint(), From: r.Uint(), EarlyBytes: r.Int(maxWindowBytes), WindowBytes: r.Int(maxWindowBytes)}
-	case kindBlock:
-		header, epoch, sentAt, flight := stream.ReadHeader(r), r.Uint(), readTime(r), r.Int(math.MaxInt32)
-		m = Block{Block: stream.Block{Header: header, Body: r.Rest()}, Epoch: epoch, SentAt: sentAt, FlightBytes: flight}
-	case kindBase:
-		m = Base{Header: stream.ReadHeader(r), Offset: r.Int(maxTableBytes), Total: r.Int(maxTableBytes), SentAt: readTime(r), Piece: r.Rest()}
-	default:
-		r.Fail()
+	kind := byte(r.Int(math.MaxInt8))
+	r.Fields(func() { m = readFields(r, kind) })
+	if m == nil {
+		return nil, cmp.Or(r.Err(), codec.ErrUnknownKind)
 	}
+	m = withPayload(m, r)
 	if err := r.Close(); err != nil {
 		return nil, err
 	}
 	return m, nil
 }
 
-// Append implements Message.
-func (m Batch) Append(b []byte) []byte {
-	b = m.ID.Append(append(b, kindBatch))
-	for _, children := range m.Tree {
-		b = codec.AppendUint(b, children)
+func readFields(r *codec.Reader, kind byte) Message {
+	switch kind {
+	case kindStatus:
+		return readStatus(r)
+	case kindBatch:
+		return Batch{Batch: record.Batch{ID: record.ReadBatchID(r)}, Tree: readPerCore(r, readSet), SentAt: readTime(r)}
+	case kindFetchBatches:
+		return FetchBatches{IDs: readList(r, record.ReadBatchID)}
+	case kindFetchSlots:
+		return FetchSlots{From: r.Uint()}
+	case kindSlots:
+		return Slots{Values: readList(r, record.ReadAccept)}
+	case kindFetchBlocks:
+		return FetchBlocks{Cursor: r.Uint(), From: r.Uint(), EarlyBytes: r.Int(maxWindowBytes), WindowBytes: r.Int(maxWindowBytes)}
+	case kindBlock:
+		return Block{Block: stream.Block{Header: stream.ReadHeader(r)}, Epoch: r.Uint(), SentAt: readTime(r), FlightBytes: r.Int(math.MaxInt32)}
+	case kindBase:
+		return Base{Header: stream.ReadHeader(r), Offset: r.Int(maxTableBytes), Total: r.Int(maxTableBytes), SentAt: readTime(r)}
+	case kindSeating:
+		return readSeating(r)
+	default:
+		return nil
 	}
-	return appendTimes(b, m.SentAt)
+}
+
+// withPayload is the reverse of Payload.
+func withPayload(m Message, r *codec.Reader) Message {
+	switch m := m.(type) {
+	case Batch:
+		m.Entries = r.Rest()
+		return m
+	case Block:
+		m.Body = r.Rest()
+		return m
+	case Base:
+		m.Piece = r.Rest()
+		return m
+	default:
+		return m
+	}
 }
 
 // Append implements Message.
-func (m FetchBatches) Append(b []byte) []byte { return appendList(append(b, kindFetchBatches), m.IDs) }
+func (m Batch) Append(b []byte) []byte {
+	return codec.AppendFields(append(b, kindBatch), func(b []byte) []byte {
+		b = m.ID.Append(b)
+		for _, children := range m.Tree {
+			b = codec.AppendUint(b, children)
+		}
+		return appendTimes(b, m.SentAt)
+	})
+}
+
+// Append implements Message.
+func (m FetchBatches) Append(b []byte) []byte {
+	return codec.AppendFields(append(b, kindFetchBatches), func(b []byte) []byte { return appendList(b, m.IDs) })
+}
 
 // Append implements Message.
 func (m FetchSlots) Append(b []byte) []byte {
-	return codec.AppendUint(append(b, kindFetchSlots), m.From)
+	return codec.AppendFields(append(b, kindFetchSlots), func(b []byte) []byte { return codec.AppendUint(b, m.From) })
 }
 
 // Append implements Message.
-func (m Slots) Append(b []byte) []byte { return appendList(append(b, kindSlots), m.Values) }
+func (m Slots) Append(b []byte) []byte {
+	return codec.AppendFields(append(b, kindSlots), func(b []byte) []byte { return appendList(b, m.Values) })
+}
 
 // Append implements Message.
 func (m FetchBlocks) Append(b []byte) []byte {
-	return appendUints(append(b, kindFetchBlocks), m.Cursor, m.From, uint64(m.EarlyBytes), uint64(m.WindowBytes))
+	return codec.AppendFields(append(b, kindFetchBlocks), func(b []byte) []byte {
+		return appendUints(b, m.Cursor, m.From, uint64(m.EarlyBytes), uint64(m.WindowBytes))
+	})
 }
 
 // Append implements Message.
 func (m Block) Append(b []byte) []byte {
-	return codec.AppendUint(appendTimes(codec.AppendUint(m.Header.Append(append(b, kindBlock)), m.Epoch), m.SentAt), m.FlightBytes)
+	return codec.AppendFields(append(b, kindBlock), func(b []byte) []byte {
+		return codec.AppendUint(appendTimes(codec.AppendUint(m.Header.Append(b), m.Epoch), m.SentAt), m.FlightBytes)
+	})
 }
 
 // Append implements Message.
 func (m Base) Append(b []byte) []byte {
-	return appendTimes(codec.AppendUint(codec.AppendUint(m.Header.Append(append(b, kindBase)), m.Offset), m.Total), m.SentAt)
+	return codec.AppendFields(append(b, kindBase), func(b []byte) []byte {
+		return appendTimes(codec.AppendUint(codec.AppendUint(m.Header.Append(b), m.Offset), m.Total), m.SentAt)
+	})
 }
 
 // Append implements Message.
-func (s *Status) Append(b []byte) []byte {
-	b = codec.AppendFixed(codec.AppendUint(append(b, kindStatus), s.From), uint64(s.Run))
+func (m Seating) Append(b []byte) []byte {
+	return codec.AppendFields(append(b, kindSeating), func(b []byte) []byte {
+		return codec.AppendBytes(m.Charter.Append(b), m.Cores.Encode())
+	})
+}
+
+func readSeating(r *codec.Reader) Seating {
+	charter := record.ReadCharter(r)
+	cores, err := facts.DecodeCores(r.Bytes())
+	if err != nil {
+		r.Fail()
+	}
+	return Seating{Charter: charter, Cores: cores}
+}
+
+// Append implements Message.
+func (s *Status) Append(b []byte) []byte { return codec.AppendFields(append(b, kindStatus), s.append) }
+
+func (s *Status) append(b []byte) []byte {
+	b = codec.AppendFixed(codec.AppendUint(b, s.From), uint64(s.Run))
 	b = appendCharter(s.Epoch.Append(codec.AppendUint(b, s.Seq)), s.Charter)
 	b = codec.AppendUint(appendTimes(appendTimes(b, s.SentAt), s.Echo[:]...), s.Clock)
 	b = s.Ballot.Append(codec.AppendUint(s.Incarnations.Append(codec.AppendBool(b, s.Sure)), s.Branch))
 	b = codec.AppendUint(codec.AppendBool(b, s.Leading), s.Proposed)
 	b = s.Chosen.append(s.Vote.append(b))
 	b = codec.AppendBool(appendUints(b, s.Applied, s.Dropped, s.LastBlock), s.Disk.Low)
-	b = appendUints(appendUints(b, s.Disk.Base, s.Closed), s.Have[:]...)
-	b = appendList(s.Opinion.append(b), s.Proposals)
+	b = appendUints(appendUints(b, s.Disk.Base, s.Disk.TrimmedBefore, s.Disk.Oldest, s.Closed), s.Have[:]...)
+	b = appendList(codec.AppendFields(b, s.Opinion.append), s.Proposals)
 	b = codec.AppendBool(b, s.Ledger != nil)
 	if s.Ledger != nil {
-		b = s.Ledger.append(b)
+		b = codec.AppendFields(b, s.Ledger.append)
 	}
-	return b
+	return s.InBranch.Append(codec.AppendBool(appendUints(b, s.Ticket, s.Generation, s.VotedIn), s.Disk.Fetching))
 }
 
 func readStatus(r *codec.Reader) *Status {
@@ -118,20 +178,24 @@ func readStatus(r *codec.Reader) *Status {
 		Sure: r.Bool(), Incarnations: record.ReadIncarnations(r), Branch: r.Uint(),
 		Ballot: record.ReadBallot(r), Leading: r.Bool(), Proposed: r.Uint(),
 		Vote: readPrefix(r), Chosen: readPrefix(r),
-		Applied: r.Uint(), Dropped: r.Uint(), LastBlock: r.Uint(), Disk: Disk{Low: r.Bool(), Base: r.Uint()},
+		Applied: r.Uint(), Dropped: r.Uint(), LastBlock: r.Uint(), Disk: Disk{Low: r.Bool(), Base: r.Uint(), TrimmedBefore: r.Uint(), Oldest: r.Uint()},
 		Closed: r.Uint(), Have: readPerCore(r, (*codec.Reader).Uint),
 	}
-	s.Opinion, s.Proposals = readOpinion(r), readList(r, record.ReadAccept)
+	r.Fields(func() { s.Opinion = readOpinion(r) })
+	s.Proposals = readList(r, record.ReadAccept)
 	if r.Bool() {
-		s.Ledger = readLedger(r)
+		r.Fields(func() { s.Ledger = readLedger(r) })
 	}
+	s.Ticket, s.Generation, s.VotedIn, s.Disk.Fetching = r.Uint(), r.Uint(), r.Uint(), r.Bool()
+	s.InBranch = stream.ReadBranch(r)
 	return s
 }
 
 func (o Opinion) append(b []byte) []byte {
 	b = appendUints(b, uint64(o.Deaf), uint64(o.Gone), uint64(o.Heir))
 	b = codec.AppendBool(codec.AppendBool(codec.AppendBool(b, o.Complains), o.Fit), o.Late)
-	return appendTimes(appendTimes(codec.AppendUint(b, o.Parent), o.RoundTrip[:]...), o.Price[:]...)
+	b = appendTimes(appendTimes(codec.AppendUint(b, o.Parent), o.RoundTrip[:]...), o.Price[:]...)
+	return appendTimes(b, o.Delay[:]...)
 }
 
 func readOpinion(r *codec.Reader) Opinion {
@@ -139,21 +203,23 @@ func readOpinion(r *codec.Reader) Opinion {
 		Deaf: readSet(r), Gone: readSet(r), Heir: record.ReadCore(r),
 		Complains: r.Bool(), Fit: r.Bool(), Late: r.Bool(),
 		Parent: readSet(r), RoundTrip: readPerCore(r, readTime), Price: readPerCore(r, readTime),
+		Delay: readPerCore(r, readTime),
 	}
 }
 
 func (l *Ledger) append(b []byte) []byte {
-	b = codec.AppendBool(l.Voter.Incarnations.Append(l.Voter.Promised.Append(b)), l.Voter.Whole)
+	b = codec.AppendUint(codec.AppendBool(l.Voter.Incarnations.Append(l.Voter.Promised.Append(b)), l.Voter.Whole), l.Voter.Branch)
+	b = codec.AppendUint(b, l.Unsynced)
 	for _, run := range l.Heard {
 		b = codec.AppendFixed(b, uint64(run))
 	}
-	return appendList(b, l.Accepts)
+	return appendList(appendTimes(codec.AppendFixed(b, l.Trail), l.Age), l.Accepts)
 }
 
 func readLedger(r *codec.Reader) *Ledger {
 	return &Ledger{
-		Voter: record.Voter{Promised: record.ReadBallot(r), Incarnations: record.ReadIncarnations(r), Whole: r.Bool()},
-		Heard: readPerCore(r, readRun), Accepts: readList(r, record.ReadAccept),
+		Voter:    record.Voter{Promised: record.ReadBallot(r), Incarnations: record.ReadIncarnations(r), Whole: r.Bool(), Branch: r.Uint()},
+		Unsynced: r.Uint(), Heard: readPerCore(r, readRun), Trail: r.Fixed(), Age: readTime(r), Accepts: readList(r, record.ReadAccept),
 	}
 }
 
@@ -175,12 +241,12 @@ func (p Prefix) append(b []byte) []byte { return codec.AppendUint(p.Ballot.Appen
 
 func readPrefix(r *codec.Reader) Prefix { return Prefix{Ballot: record.ReadBallot(r), To: r.Uint()} }
 
-func readSet(r *codec.Reader) Set { return Set(r.Int(1<<record.MaxCores - 1)) }
+func readSet(r *codec.Reader) Set { return Set(r.Int(int(allPlaces))) }
 
 func readRun(r *codec.Reader) record.Run { return record.Run(r.Fixed()) }
 
 func readTime(r *codec.Reader) time.Duration {
-	return time.Duration(r.Int(math.MaxInt64/int(time.Microsecond))) * time.Microsecond
+	return time.Duration(r.UpTo(math.MaxInt64/uint64(time.Microsecond))) * time.Microsecond
 }
 
 func appendTimes(b []byte, times ...time.Duration) []byte {
@@ -206,7 +272,7 @@ func appendList[T interface{ Append(b []byte) []byte }](b []byte, list []T) []by
 }
 
 func readList[T any](r *codec.Reader, read func(*codec.Reader) T) (list []T) {
-	for n := r.Int(maxAheadSlots); n > 0 && r.Err() == nil; n-- {
+	for n := r.Int(min(maxAheadSlots, r.Len())); n > 0 && r.Err() == nil; n-- {
 		list = append(list, read(r))
 	}
 	return list

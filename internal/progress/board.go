@@ -109,6 +109,7 @@ func (b *Board) Open(who Subscriber, nextIndex uint64) *Reader {
 		r = b.add(now, who)
 	}
 	r.open++
+	r.reports, r.unresponsive, r.forgotten = false, false, false
 	r.applied.Store(nextIndex)
 	r.handed, r.sent, r.heardAt = nextIndex, timeline{}, now
 	return r
@@ -125,7 +126,7 @@ func (b *Board) Report(who Subscriber, nextIndex uint64) {
 	}
 	if r != nil {
 		r.applied.Store(nextIndex)
-		r.heardAt = now
+		r.heardAt, r.reports, r.unresponsive, r.forgotten = now, true, false, false
 	}
 }
 
@@ -138,11 +139,14 @@ func (b *Board) Expect(name string) {
 	}
 }
 
-// Forget stops missing a name.
+// Forget stops missing a name, also one that was used a moment ago. The next use brings it back.
 func (b *Board) Forget(name string) {
-	now := b.lock()
+	b.lock()
 	defer b.mu.Unlock()
-	b.remove(func(r *Reader) bool { return r.who.Name == name && !r.present(now) })
+	b.remove(func(r *Reader) bool { return r.who.Name == name && r.open == 0 })
+	for _, r := range b.readers { // a call outlasts a machine that was switched off, and only a report shows life
+		r.forgotten = r.forgotten || r.who.Name == name && r.reports
+	}
 }
 
 // find returns the entry of a named subscriber, or nil if there is no name or no room.
@@ -251,9 +255,11 @@ func worstFirst(a, b *v1.Progress) int {
 
 func (b *Board) judge(now time.Duration, r *Reader, known Stream) *v1.Progress {
 	applied := r.applied.Load()
-	p := &v1.Progress{Name: r.who.Name, Holder: r.who.Holder, Guest: r.who.Guest, NextIndex: applied}
+	p := &v1.Progress{Name: r.who.Name, Holder: r.who.Holder, Guest: r.who.Guest || r.forgotten, NextIndex: applied}
 	if r.present(now) {
 		p.Subscribers = 1
+	} else {
+		p.Unresponsive = r.unresponsive
 	}
 	var lag time.Duration
 	if applied > 0 && applied < b.next {

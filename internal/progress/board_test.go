@@ -3,6 +3,7 @@ package progress
 import (
 	"fmt"
 	"math"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -156,6 +157,51 @@ func TestANameIsMissedUntilItReturnsOrIsForgotten(t *testing.T) {
 		r.Forget("other")
 		r.want(health.Ready, "app", 0, 0, "")
 	})
+}
+
+func TestANameCanBeForgottenAMomentAfterItsApplicationStops(t *testing.T) {
+	run(t, func(r *rig) {
+		r.Open(Subscriber{Name: "app", Instance: 1}, 1).Close()
+		time.Sleep(time.Second)
+		r.Forget("app")
+		if time.Sleep(time.Minute); len(r.status(0).GetProgress()) > 0 {
+			t.Errorf("status has %v", r.status(0))
+		}
+	})
+}
+
+func TestANameCanBeForgottenWhileItsDeadConnectionLingers(t *testing.T) {
+	run(t, func(r *rig) {
+		who := Subscriber{Name: "app", Instance: 1}
+		reader, missed := r.Open(who, 1), func() bool { return !r.status(0).GetProgress()[0].GetGuest() }
+		r.Report(who, 1)
+		r.Forget("app")
+		if r.Report(who, 1); !missed() {
+			t.Error("one that runs is forgotten")
+		}
+		if r.Forget("app"); missed() {
+			t.Error("one that is silent is still missed")
+		}
+		if reader.Close(); len(r.status(0).GetProgress()) > 0 {
+			t.Errorf("status has %v", r.status(0))
+		}
+	})
+}
+
+func TestAHungApplicationIsNotSaidToHaveGone(t *testing.T) {
+	for silence, want := range map[time.Duration]string{ReportEvery: "has gone", 4 * time.Second: "has stopped answering"} {
+		run(t, func(r *rig) {
+			who := Subscriber{Name: "app", Instance: 1}
+			reader := r.Open(who, 1)
+			r.Report(who, 1)
+			time.Sleep(silence)
+			reader.Close()
+			time.Sleep(time.Minute)
+			if advice := health.Advice(r.status(0)); len(advice) != 1 || !strings.Contains(advice[0], want) {
+				t.Errorf("after a silence of %v, the advice is %q", silence, advice)
+			}
+		})
+	}
 }
 
 func TestNamesPastTheLimitStillCount(t *testing.T) {

@@ -17,6 +17,10 @@ type Reader struct {
 	// open counts its calls in progress, and heardAt is when it last showed life.
 	open    int
 	heardAt time.Duration
+	// reports says that it has reported during this call, and unresponsive that it stopped long before the call ended.
+	reports, unresponsive bool
+	// forgotten says that it was retired during a call, and has not reported since.
+	forgotten bool
 	// applied is the first index that the application is not done with, and handed
 	// the first that the node has not passed on, after the block with this number.
 	applied       atomic.Uint64
@@ -60,8 +64,8 @@ func (r *Reader) Close() {
 	b := r.board
 	now := b.lock()
 	defer b.mu.Unlock()
-	r.heardAt = now
-	if r.open--; r.who.Name == "" {
+	r.heardAt, r.unresponsive = now, r.reports && now-r.heardAt > 4*ReportEvery
+	if r.open--; r.who.Name == "" || r.forgotten && r.open == 0 {
 		b.remove(func(other *Reader) bool { return other == r })
 	}
 }

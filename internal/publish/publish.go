@@ -32,21 +32,24 @@ type Publisher struct {
 	Network transport.Network
 	// Logger, unless nil, is told when a core first fails.
 	Logger *slog.Logger
+	// RefuseEmpty makes a state of no bytes an ErrEmpty.
+	RefuseEmpty bool
 }
 
-// Publish sends the state of a reader that stands at next. It tries one core after
+// Publish sends the state of an application that stands at next. It tries one core after
 // another for as long as ctx lasts, unless state was read from and cannot seek.
-func (p Publisher) Publish(ctx context.Context, next subscribe.Position, state io.Reader) (subscribe.Snapshot, error) {
+func (p Publisher) Publish(ctx context.Context, application string, next subscribe.Position, state io.Reader) (subscribe.Snapshot, error) {
 	credentials, err := identity.Load(p.Credentials)
 	if err != nil {
 		return subscribe.Snapshot{}, err
 	}
-	a := attempts{next: next, state: state}
+	a := attempts{application: application, next: next, state: state, refuseEmpty: p.RefuseEmpty}
 	if err := a.prepare(); err != nil {
 		return subscribe.Snapshot{}, err
 	}
-	client := transport.HTTPClient(credentials, p.Network, identity.Core)
-	defer client.CloseIdleConnections()
+	ctx, hangUp := context.WithCancel(ctx)
+	defer hangUp()
+	client := transport.HTTPClientUntil(ctx, credentials, p.Network, identity.Core)
 	var last error
 	first := rand.IntN(len(p.Cores))
 	for i, refusals := 0, 0; ; i++ {
@@ -75,8 +78,10 @@ func (p Publisher) Publish(ctx context.Context, next subscribe.Position, state i
 
 // attempts is one snapshot, as it is sent to one core after another.
 type attempts struct {
-	next  subscribe.Position
-	state io.Reader
+	application string
+	next        subscribe.Position
+	state       io.Reader
+	refuseEmpty bool
 	// seeker is nil unless state can go back to start.
 	seeker  io.Seeker
 	start   int64
@@ -88,6 +93,9 @@ type attempts struct {
 func (a *attempts) prepare() error {
 	if a.next.Index < 2 || a.next.Epoch == 0 {
 		return ErrUnnamed
+	}
+	if err := stream.CheckApplication(a.application); err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
 	seeker, ok := a.state.(io.Seeker)
 	if !ok {
@@ -116,10 +124,11 @@ func (a *attempts) rewind() bool {
 }
 
 func (a *attempts) try(ctx context.Context, core tidewaterv1connect.PublishServiceClient) (subscribe.Snapshot, error) {
-	request := &v1.PublishRequest{Index: a.next.Index - 1, Epoch: a.next.Epoch}
+	request := &v1.PublishRequest{Application: a.application, Index: a.next.Index - 1, Epoch: a.next.Epoch, Proof: a.next.Proof}
 	checking, cancel := context.WithTimeout(ctx, 5*stream.Promise)
 	defer cancel()
-	if _, err := core.Check(checking, connect.NewRequest(&v1.CheckRequest{Index: request.GetIndex(), Epoch: request.GetEpoch()})); err != nil {
+	check := &v1.CheckRequest{Application: a.application, Index: request.GetIndex(), Epoch: request.GetEpoch(), Proof: request.GetProof()}
+	if _, err := core.Check(checking, connect.NewRequest(check)); err != nil {
 		return subscribe.Snapshot{}, err
 	}
 	call := core.Publish(ctx)
@@ -131,6 +140,8 @@ func (a *attempts) try(ctx context.Context, core tidewaterv1connect.PublishServi
 		switch request.Data, size = buffer[:n], size+int64(n); {
 		case size > stream.MaxSnapshotBytes:
 			a.failure = ErrTooLarge
+		case err == io.EOF && size == 0 && a.refuseEmpty:
+			a.failure = ErrEmpty
 		case err == io.EOF: // a wrapped EOF is a failure
 			request.Sha256 = hash.Sum(nil)
 		case err != nil:
@@ -156,12 +167,5 @@ func (a *attempts) final(err error) error {
 	if final := subscribe.FinalError(err, a.next); final != nil {
 		return fmt.Errorf("the snapshot does not fit the cluster's history: %w", final)
 	}
-	if e, ok := errors.AsType[*connect.Error](err); ok && connect.IsWireError(err) {
-		for _, cause := range []error{ErrOutdated, ErrAhead, ErrInvalid} {
-			if e.Code() == Codes[cause] {
-				return refusal{cause, e.Message()}
-			}
-		}
-	}
-	return nil
+	return refusalOf(err)
 }

@@ -23,8 +23,12 @@ type Config struct {
 	Seeds []string
 	// Policy is nil for the self-tuning one.
 	Policy gossip.Policy
+	// Spool says where it keeps history for neighbors that return, if anywhere.
+	Spool relay.SpoolConfig
 	// Watch, if set, is handed a cheap way to read gossip's counters.
 	Watch func(counters func() *v1.Counters)
+	// Mount, if set, adds to what the node serves.
+	Mount func(*node.Node)
 }
 
 // Receiver is a running receiver.
@@ -45,7 +49,9 @@ func Start(ctx context.Context, config Config) (*Receiver, error) {
 	if err != nil {
 		return nil, err
 	}
-	r, err := relay.Start(ctx, relay.Config{Node: n, Seeds: config.Seeds, Policy: config.Policy})
+	known := seeds{given: config.Seeds, dataDir: config.Node.DataDir, log: n.Logger()}
+	known.load()
+	r, err := relay.Start(ctx, relay.Config{Node: n, Seeds: known.all(), Policy: config.Policy, Spool: config.Spool})
 	if err != nil {
 		n.Close()
 		return nil, err
@@ -54,7 +60,14 @@ func Start(ctx context.Context, config Config) (*Receiver, error) {
 		config.Watch(r.Counters)
 	}
 	n.Describe(r.Describe)
-	reporter := fleet.StartReporter(n, config.Seeds, r.Progress())
+	reporter := fleet.StartReporter(n, known.all(), r.Progress(), func(cores []string) {
+		if known.learn(cores) {
+			r.SetSeeds(known.all())
+		}
+	})
+	if config.Mount != nil {
+		config.Mount(n)
+	}
 	n.Serve()
 	return &Receiver{node: n, relay: r, reporter: reporter}, nil
 }

@@ -2,6 +2,7 @@ package record
 
 import (
 	"cmp"
+	"slices"
 
 	"tidewater.example/tidewater/internal/codec"
 	"tidewater.example/tidewater/internal/stream"
@@ -51,6 +52,16 @@ type Value struct {
 	Time stream.Time
 	// Branch begins a stream.Branch with the current block, if it is above the last one's number.
 	Branch uint64
+	// Step moves the clock of leases.
+	Step Step
+	// Grain cuts the current block at least this finely.
+	Grain stream.Grain
+}
+
+// Equal reports whether two values are the same.
+func (v Value) Equal(o Value) bool {
+	return v.Seal == o.Seal && v.Time == o.Time && v.Branch == o.Branch && v.Step == o.Step && v.Grain == o.Grain &&
+		slices.Equal(v.Batches, o.Batches)
 }
 
 // The flags in the first byte of an encoded Value.
@@ -58,6 +69,8 @@ const (
 	flagSeal = 1 << iota
 	flagTime
 	flagBranch
+	flagStep
+	flagGrain
 )
 
 // Append appends the encoding of v: seven uvarints.
@@ -97,7 +110,7 @@ func (id BatchID) Append(b []byte) []byte {
 // ReadBatchID reads what BatchID.Append wrote.
 func ReadBatchID(r *codec.Reader) BatchID { return BatchID{Run: Run(r.Fixed()), Seq: r.Uint()} }
 
-// Append appends the encoding of v: flags byte | time and branch uvarints, unless 0 | count uvarint | batch ids.
+// Append appends the encoding of v: flags byte | time, branch, step and grain, unless 0 | count uvarint | batch ids.
 func (v Value) Append(b []byte) []byte {
 	var flags byte
 	if v.Seal {
@@ -106,6 +119,12 @@ func (v Value) Append(b []byte) []byte {
 	if v.Branch != 0 {
 		flags |= flagBranch
 	}
+	if v.Step != (Step{}) {
+		flags |= flagStep
+	}
+	if v.Grain != 0 {
+		flags |= flagGrain
+	}
 	if v.Time == 0 {
 		b = append(b, flags)
 	} else {
@@ -113,6 +132,12 @@ func (v Value) Append(b []byte) []byte {
 	}
 	if v.Branch != 0 {
 		b = codec.AppendUint(b, v.Branch)
+	}
+	if flags&flagStep != 0 {
+		b = v.Step.append(b)
+	}
+	if v.Grain != 0 {
+		b = codec.AppendUint(b, v.Grain)
 	}
 	b = codec.AppendUint(b, len(v.Batches))
 	for _, id := range v.Batches {
@@ -123,13 +148,19 @@ func (v Value) Append(b []byte) []byte {
 
 // ReadValue reads what Value.Append wrote.
 func ReadValue(r *codec.Reader) Value {
-	flags := r.Int(flagSeal | flagTime | flagBranch)
+	flags := r.Int(flagSeal | flagTime | flagBranch | flagStep | flagGrain)
 	v := Value{Seal: flags&flagSeal != 0}
 	if flags&flagTime != 0 {
 		v.Time = stream.Time(r.Uint())
 	}
 	if flags&flagBranch != 0 {
 		v.Branch = r.Uint()
+	}
+	if flags&flagStep != 0 {
+		v.Step = readStep(r)
+	}
+	if flags&flagGrain != 0 {
+		v.Grain = stream.ReadGrain(r)
 	}
 	for n := r.Int(MaxValueBatches); n > 0 && r.Err() == nil; n-- {
 		v.Batches = append(v.Batches, ReadBatchID(r))

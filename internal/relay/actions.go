@@ -70,7 +70,7 @@ func (a actions) Load(number uint64) {
 	asker, epoch := a.machine, a.epoch
 	a.tasks.Go(func() {
 		_, pieces, _ := a.source.load(epoch, number) // the history reports what it cannot read
-		a.report(asker, func(now time.Duration) { asker.Loaded(now, number, holdAll(pieces)) })
+		a.report(asker, func(now time.Duration) { asker.Loaded(now, number, holdAll(pieces, nil)) })
 	})
 }
 

@@ -4,14 +4,26 @@ import (
 	"errors"
 	"fmt"
 	"testing"
+	"time"
 
 	"tidewater.example/tidewater"
+	"tidewater.example/tidewater/internal/gossip"
+	"tidewater.example/tidewater/internal/tune/spread"
 )
+
+// retentive drops no piece for its age, however slowly a test runs.
+type retentive struct{ *spread.Policy }
+
+func (p retentive) Tune(v *gossip.View) gossip.Tuning {
+	t := p.Policy.Tune(v)
+	t.Retain = time.Hour
+	return t
+}
 
 func TestAReceiverKeepsItsBlocksThroughPlainBlackouts(t *testing.T) {
 	f := newFleet(t, 1, 8)
 	f.commit(2, 5)
-	r := f.receiver()
+	r := f.receiverWith(tidewater.ReceiverConfig{Seeds: f.Addresses}, retentive{spread.New()})
 	a := f.app(r, tidewater.From(1))
 	a.readTo(10, 1)
 	f.Blackout(2, 5)

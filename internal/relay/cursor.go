@@ -3,6 +3,7 @@ package relay
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 
 	"tidewater.example/tidewater/internal/gossip"
 	"tidewater.example/tidewater/internal/stream"
@@ -19,6 +20,8 @@ type cursor struct {
 	// opened says that the current machine knows the reader. The relay's mutex
 	// guards it.
 	opened bool
+	// served says that take has returned a block.
+	served bool
 	// until is the number after a snapshot's last chunk, or 0 in the stream.
 	until uint64
 	// lent is the memory of the block last returned.
@@ -27,6 +30,8 @@ type cursor struct {
 	pieces [stream.MaxParts]gossip.Piece
 	// idled is the empty block last returned.
 	idled *stream.Signed
+	// awaited is the index that Block waits for, and givenUp one that it is to wait for no longer. 0 is none.
+	awaited, givenUp atomic.Uint64
 }
 
 // Open returns a cursor, or subscribe.ErrTooMany.
@@ -47,13 +52,14 @@ func (r *Relay) openCursor() (*cursor, error) {
 func (c *cursor) Block(ctx context.Context, at subscribe.Position) (*stream.Signed, error) {
 	r := c.relay
 	c.giveBack()
+	defer c.awaited.Store(0)
 	for {
 		var (
 			block *stream.Signed
 			err   error
 		)
 		if r.source != nil {
-			block, err = r.source.read(at)
+			block, err = r.source.read(ctx, at)
 		} else {
 			block, err = c.take(at)
 		}
@@ -66,6 +72,10 @@ func (c *cursor) Block(ctx context.Context, at subscribe.Position) (*stream.Sign
 		if block != nil || err != nil {
 			return block, err
 		}
+		if err := c.hopeless(at); err != nil {
+			return nil, err
+		}
+		c.awaited.Store(at.Index)
 		select {
 		case <-c.wake:
 		case <-ctx.Done():
@@ -82,6 +92,9 @@ func (c *cursor) take(at subscribe.Position) (*stream.Signed, error) {
 	if ok, err := r.admits(at); !ok {
 		return nil, err
 	}
+	if !c.served && at.Index < goneBefore(r.trim) {
+		return nil, c.refuseTrimmed(at, r.trim.Oldest)
+	}
 	if !c.opened && c.until > 0 {
 		r.machine.OpenRun(now, c.id, at.Index, c.until-at.Index)
 	} else if !c.opened {
@@ -91,14 +104,14 @@ func (c *cursor) take(at subscribe.Position) (*stream.Signed, error) {
 	for {
 		next, err := r.machine.Next(now, c.id, c.pieces[:0])
 		if trimmed, is := errors.AsType[*gossip.TrimmedError](err); is {
-			c.opened = false // the subscriber may go on after a snapshot
-			r.machine.CloseReader(c.id)
-			return nil, &subscribe.TrimmedError{Index: at.Index, Oldest: trimmed.Oldest}
+			return nil, c.refuseTrimmed(at, trimmed.Oldest)
 		}
 		if len(next) == 0 {
 			return nil, err
 		}
 		if subscribe.Holds(next[0].Data.(*held).Header, at.Index) {
+			delete(r.stalls, at.Index)
+			c.served = true
 			return c.lend(next), nil
 		}
 	}

@@ -1,8 +1,27 @@
 package relay
 
-// KnownReceivers returns how many receivers the node has heard of, up to about 128.
-func (r *Relay) KnownReceivers() int {
+import (
+	"time"
+
+	"tidewater.example/tidewater/internal/gossip"
+	"tidewater.example/tidewater/internal/wake"
+)
+
+// timerResolution is how late the runtime serves a timer on an idle host.
+const timerResolution = time.Millisecond
+
+// Fleet returns what the receivers among the node's neighbors say of themselves.
+func (r *Relay) Fleet() gossip.Fleet {
 	r.lock()
 	defer r.unlock()
-	return r.machine.KnownReceivers()
+	return r.machine.Fleet()
+}
+
+// timeHost measures the wait for a processor, as how much longer a sleep takes than it should.
+func (r *Relay) timeHost() {
+	for asleep := time.Now(); wake.After(r.life, gossip.TimeHostEvery) == nil; asleep = time.Now() {
+		r.lock()
+		r.machine.NoteHostDelay(max(time.Since(asleep)-gossip.TimeHostEvery-timerResolution, 0))
+		r.unlock()
+	}
 }

@@ -12,7 +12,9 @@ import (
 	"go.uber.org/goleak"
 
 	"tidewater.example/tidewater"
+	"tidewater.example/tidewater/internal/gossip"
 	"tidewater.example/tidewater/internal/identity"
+	"tidewater.example/tidewater/internal/receiver"
 	"tidewater.example/tidewater/internal/relay/relaytest"
 )
 
@@ -61,9 +63,14 @@ func (f *fleet) receiver(seeds ...string) *tidewater.Receiver {
 	if seeds == nil {
 		seeds = f.Addresses
 	}
-	r, err := tidewater.StartReceiver(f.ctx, tidewater.ReceiverConfig{
-		Credentials: f.File(identity.Receiver, f.name()), Seeds: seeds, Listen: "127.0.0.1:0",
-	})
+	return f.receiverWith(tidewater.ReceiverConfig{Seeds: seeds}, nil)
+}
+
+// receiverWith starts a receiver that has a policy, or the default one.
+func (f *fleet) receiverWith(config tidewater.ReceiverConfig, policy gossip.Policy, options ...tidewater.ReceiverOption) *tidewater.Receiver {
+	f.t.Helper()
+	config.Credentials, config.Listen = f.File(identity.Receiver, f.name()), "127.0.0.1:0"
+	r, err := tidewater.StartReceiver(f.ctx, config, append(options, func(c *receiver.Config) { c.Policy = policy })...)
 	if err != nil {
 		f.t.Fatal(err)
 	}

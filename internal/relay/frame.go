@@ -32,15 +32,16 @@ func messageFrame(m gossip.Message) []byte {
 
 // pieceFrameHead returns all of a piece's frame but its body.
 func pieceFrameHead(envelope gossip.Envelope, piece *stream.Piece) []byte {
-	return piece.AppendHead(envelope.Append(append(make([]byte, 0, 1+gossip.MaxEnvelopeBytes+stream.MaxHeadBytes), framePiece)))
+	const usualBytes = 384
+	return piece.AppendHead(envelope.Append(append(make([]byte, 0, usualBytes), framePiece)))
 }
 
 func tickFrame(t stream.Tick) []byte { return t.Append([]byte{frameTick}) }
 
-// parseFrame decodes and does not verify. Only a piece's body aliases b.
+// parseFrame decodes and does not verify. Only a piece's body aliases b. It may return codec.ErrUnknownKind.
 func parseFrame(b []byte) (f frame, err error) {
 	r := codec.NewReader(b)
-	switch r.Int(frameWarrant) {
+	switch r.Uint() {
 	case frameWarrant:
 		f.warrant = append([]byte{}, r.Rest()...)
 	case framePiece:
@@ -48,12 +49,14 @@ func parseFrame(b []byte) (f frame, err error) {
 		f.piece = stream.ReadPiece(r)
 	case frameTick:
 		f.tick = new(stream.ReadTick(r))
-	default:
+	case frameMessage:
 		if r.Err() != nil || r.Len() > gossip.MaxMessageBytes {
 			return f, codec.ErrMalformed
 		}
 		f.message, err = gossip.ParseMessage(r.Rest())
 		return f, err
+	default:
+		return f, codec.ErrUnknownKind
 	}
 	return f, r.Close()
 }

@@ -14,6 +14,14 @@ func BlockFrame(block *stream.Signed) []byte {
 	return append(pieceFrameHead(gossip.Envelope{}, &stream.Piece{Signed: *block}), block.Body...)
 }
 
+func MessageFrame(m gossip.Message) []byte { return messageFrame(m) }
+
+// MessageIn returns the message in a frame, or nil.
+func MessageIn(b []byte) gossip.Message {
+	f, _ := parseFrame(b)
+	return f.message
+}
+
 func TickFrame(t stream.Tick) []byte { return tickFrame(t) }
 
 func WarrantFrame(warrant []byte) []byte { return append([]byte{frameWarrant}, warrant...) }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"tidewater.example/tidewater/internal/codec"
 	"tidewater.example/tidewater/internal/gossip"
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/stream"
@@ -66,6 +67,9 @@ func (r *Relay) hangUp(id gossip.Conn, cause error, tell func(*gossip.Machine, t
 // neighbor's fault, unless it is identity.ErrLapsed.
 func (r *Relay) receive(id gossip.Conn, b []byte, memory *lease) error {
 	f, err := parseFrame(b)
+	if errors.Is(err, codec.ErrUnknownKind) {
+		return nil
+	}
 	if err != nil {
 		return err
 	}
@@ -97,6 +101,9 @@ func (r *Relay) receive(id gossip.Conn, b []byte, memory *lease) error {
 	default:
 		if status, ok := f.message.(*gossip.Status); ok {
 			r.remind(r.links[id], status.TickStamp)
+		}
+		if hello, ok := f.message.(*gossip.Hello); ok {
+			r.noteName(now, hello.Address, r.links[id].Peer().Name)
 		}
 		r.machine.Receive(now, id, f.message)
 	}

@@ -54,5 +54,6 @@ func (r *Relay) explain(at subscribe.Position, err error) error {
 	if admitted, _ := r.admits(at); !admitted {
 		return err
 	}
+	delete(r.stalls, at.Index)
 	return &subscribe.LostError{Index: at.Index, Next: lost.Next}
 }

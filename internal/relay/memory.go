@@ -26,6 +26,8 @@ const (
 	arenaBytes = gossip.MaxHeldBytes + maxTransitBytes
 	// minArenaBytes keeps small frames on the heap, where they cost less.
 	minArenaBytes = 16 << 10
+	// historyAfter is how long a core has had a piece when it may wait for agreement's bytes.
+	historyAfter = stream.Promise / 4
 )
 
 var errBacklog = errors.New("the neighbor holds up too much memory")
@@ -81,10 +83,10 @@ func hold(p *stream.Piece, memory *lease) gossip.Piece {
 	}
 }
 
-// holdAll is hold for a block that a core has just cut.
-func holdAll(pieces []*stream.Piece) (block gossip.Block) {
+// holdAll is hold for pieces that share their memory.
+func holdAll(pieces []*stream.Piece, memory *lease) (block gossip.Block) {
 	for _, p := range pieces {
-		block = append(block, hold(p, nil))
+		block = append(block, hold(p, memory))
 	}
 	return block
 }
@@ -134,7 +136,11 @@ func (r *Relay) queue(l *link, envelope gossip.Envelope, piece *held) {
 		r.shed()
 	}
 	piece.retain()
-	if !l.SendShared(outgoing{r, piece}, pieceFrameHead(envelope, piece.Piece), piece.Body) {
+	var pacer *transport.Pacer
+	if envelope.Waited > historyAfter || stream.IsChunk(piece.Number) {
+		pacer = r.config.Pacer
+	}
+	if !l.SendPaced(pacer, outgoing{r, piece}, pieceFrameHead(envelope, piece.Piece), piece.Body) {
 		l.Abort(errBacklog)
 	}
 }

@@ -4,11 +4,15 @@ import (
 	"bytes"
 	"context"
 	"net"
+	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"tidewater.example/tidewater"
+	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	view "tidewater.example/tidewater/internal/fleet"
 	"tidewater.example/tidewater/internal/gossip"
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/node"
@@ -48,7 +52,7 @@ func TestWhatTheCoresDidNotSignIsNeverDelivered(t *testing.T) {
 	redated.Epoch.Number++
 	tick := stream.SignTick(key, stream.Tick{Epoch: epoch, Last: 1, NextIndex: 2})
 	tick.Epoch.Number++
-	frames := [][]byte{relay.BlockFrame(altered), relay.BlockFrame(redated), relay.TickFrame(tick), {}, {9}, {0, 0xff},
+	frames := [][]byte{relay.BlockFrame(altered), relay.BlockFrame(redated), relay.TickFrame(tick), {}, {2}, {0, 0xff},
 		relay.BlockFrame(stream.Sign(f.Core(0).StreamSigner(), epoch, next)), relay.WarrantFrame([]byte("no warrant"))}
 
 	n := f.neighbor()
@@ -69,6 +73,26 @@ func TestWhatTheCoresDidNotSignIsNeverDelivered(t *testing.T) {
 	if a.at.Epoch != 1 {
 		t.Errorf("the receiver moved to epoch %d", a.at.Epoch)
 	}
+}
+
+func TestADecisionNamesANeighborThatHasGone(t *testing.T) {
+	f := newFleet(t, 1, 8)
+	r, n := f.receiver(), f.neighbor()
+	conn, err := n.Dial(f.ctx, r.Addr(), node.Gossip)
+	if err != nil {
+		t.Fatal(err)
+	}
+	conn.Send(relay.MessageFrame(&gossip.Hello{Address: n.Address()}))
+	conn.Send(relay.WarrantFrame([]byte("no warrant")))
+	f.await("a decision with the name", func() bool {
+		return slices.ContainsFunc(r.Status().GetDecisions(), func(d *v1.Decision) bool { return strings.HasPrefix(d.GetText(), "shunned "+n.Name()+":") })
+	})
+}
+
+func TestTheFleetsViewFindsTheUplinkAmongTheReadings(t *testing.T) {
+	f := newFleet(t, 1, 8)
+	r := f.receiver()
+	f.await("a reading of the uplink", func() bool { return view.UplinkOf(r.Status()) > 0 })
 }
 
 // stickyNetwork is TCP whose connections stop moving, both ways, on demand.

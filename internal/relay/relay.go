@@ -22,6 +22,7 @@ import (
 	"tidewater.example/tidewater/internal/node"
 	"tidewater.example/tidewater/internal/progress"
 	"tidewater.example/tidewater/internal/relay/arena"
+	"tidewater.example/tidewater/internal/relay/spool"
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/subscribe"
 	"tidewater.example/tidewater/internal/transport"
@@ -37,6 +38,10 @@ type Config struct {
 	Policy gossip.Policy
 	// History is a core's log, and nil on a receiver.
 	History History
+	// Pacer, on a core, holds back what is sent to those who are behind.
+	Pacer *transport.Pacer
+	// Spool is for a receiver.
+	Spool SpoolConfig
 }
 
 // Relay is one node's part in spreading the stream.
@@ -47,7 +52,8 @@ type Relay struct {
 	life    context.Context
 	end     context.CancelFunc
 	tasks   sync.WaitGroup
-	source  *source // nil on a receiver
+	source  *source      // nil on a receiver
+	spool   *spool.Spool // nil on a core, and without a disk
 	// progress is told how far the stream reaches.
 	progress *progress.Board
 	// transitBytes is what maxTransitBytes bounds.
@@ -55,6 +61,7 @@ type Relay struct {
 	// snapshotBytes counts the chunks that were sent.
 	snapshotBytes atomic.Uint64
 	loss          atomic.Pointer[loss]
+	claims        sealedClaims
 
 	mu       sync.Mutex // guards all below
 	closed   bool
@@ -62,8 +69,10 @@ type Relay struct {
 	timer    *time.Timer
 	timerDue time.Duration
 	links    map[gossip.Conn]*link
+	names    map[string]string // of neighbors, by address
 	cursors  map[gossip.Reader]*cursor
-	lastID   uint64 // of a connection or reader
+	stalls   map[uint64]*stall // by index
+	lastID   uint64            // of a connection or reader
 
 	epoch     stream.Epoch      // zero until known
 	branch    stream.Branch     // the newest of this epoch
@@ -75,6 +84,7 @@ type Relay struct {
 
 	rivals rivals
 	offer  offer
+	trim   stream.Trim    // the furthest known in this epoch
 	idle   *stream.Signed // the newest empty block, if any
 
 	retired        gossip.Counters // of the machines of earlier epochs
@@ -104,7 +114,9 @@ func Start(ctx context.Context, config Config) (*Relay, error) {
 		config:   config,
 		started:  time.Now(),
 		links:    map[gossip.Conn]*link{},
+		names:    map[string]string{},
 		cursors:  map[gossip.Reader]*cursor{},
+		stalls:   map[uint64]*stall{},
 	}
 	r.life, r.end = context.WithCancel(context.WithoutCancel(ctx))
 	if config.History != nil {
@@ -112,14 +124,18 @@ func Start(ctx context.Context, config Config) (*Relay, error) {
 	}
 	now := r.lock()
 	r.timer, r.timerDue = time.AfterFunc(never, r.advance), never
+	r.startSpool()
 	r.newMachine(now)
 	r.unlock()
 	if r.source != nil {
 		r.tasks.Go(r.source.run)
+	} else {
+		r.tasks.Go(r.timeHost)
 	}
+	r.tasks.Go(r.watchStalls)
 	config.Node.OnRevocation(r.forgetLapsed)
 	config.Node.Handle(node.Gossip, func(conn *transport.Conn) { r.serve(conn, nil, "") })
-	subscribe.Handler{Source: r, Snapshots: r, Stale: r.stale, Progress: r.progress}.Mount(config.Node)
+	subscribe.Handler{Source: r, Snapshots: r, Stale: r.stale, Stalled: r.stalled, Progress: r.progress}.Mount(config.Node)
 	return r, nil
 }
 
@@ -135,11 +151,21 @@ func (r *Relay) newMachine(now time.Duration) {
 	r.machine = gossip.New(now, gossip.Config{
 		Address: r.config.Node.Address(),
 		Seeds:   r.config.Seeds,
+		Zone:    r.config.Node.Zone(),
 		Source:  r.source != nil,
 		Policy:  r.config.Policy,
 		Rand:    newRand(),
 		Actions: actions{r},
+		Spool:   r.machineSpool(),
 	})
+}
+
+// SetSeeds replaces Config.Seeds.
+func (r *Relay) SetSeeds(seeds []string) {
+	r.lock()
+	defer r.unlock()
+	r.config.Seeds = seeds
+	r.machine.SetSeeds(seeds)
 }
 
 // lock takes the mutex and returns the time for the machine.
@@ -193,9 +219,13 @@ func (r *Relay) Close() {
 		actions{r}.Close(id)
 	}
 	r.closed = true
+	r.machine.Discard()
+	r.arena.Close()
 	r.timer.Stop()
 	r.signalCursors()
 	r.unlock()
-	r.end()
+	if r.end(); r.spool != nil {
+		r.spool.Close()
+	}
 	r.tasks.Wait()
 }

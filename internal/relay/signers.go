@@ -26,7 +26,7 @@ func (r *Relay) checkSigned(f frame) error {
 	case f.warrant != nil:
 		return r.credentials().AddWarrant(f.warrant)
 	case f.piece != nil:
-		return r.credentials().CheckSigned(f.piece.Signer, f.piece.Verify)
+		return r.checkPiece(f.piece)
 	case f.tick != nil:
 		return r.credentials().CheckSigned(f.tick.Signer, f.tick.Verify)
 	}
@@ -87,6 +87,7 @@ func (r *Relay) forgetLapsed() {
 	r.signalCursors()
 	if r.source == nil && slices.ContainsFunc(r.believed, r.lapsed) {
 		r.believed = slices.DeleteFunc(r.believed, r.lapsed)
+		r.clearSpool()
 		r.doubt()
 	}
 }

@@ -1,11 +1,12 @@
 package relay
 
-// Ticks name the newest snapshot that their core holds, and its chunks travel as
+// Ticks list the snapshots that the cluster keeps, and their chunks travel as
 // blocks do.
 
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"tidewater.example/tidewater/internal/stream"
@@ -13,55 +14,59 @@ import (
 	"tidewater.example/tidewater/internal/wake"
 )
 
-// offerStands is how long the word of one core outweighs that of others with an older snapshot.
+// offerStands is how long the word of one core outweighs that of others with an older catalog.
 const offerStands = 5 * tickInterval
 
-// goneAfter is how long a reader waits for a chunk of a snapshot that is not the newest.
+// goneAfter is how long a reader waits for a chunk of a snapshot that is no longer listed.
 const goneAfter = 3 * stream.Promise
 
-// offer is the newest snapshot that a node knows of. The relay's mutex guards it.
+// offer is the newest catalog that a node knows of. The relay's mutex guards it.
 type offer struct {
-	stream.Snapshot
-	// branch is the number of that of its last command.
-	branch uint64
+	stream.Catalog
 	// epoch is that of the last tick to name it, which came at heardAt. A core sets neither.
 	epoch   stream.Epoch
 	heardAt time.Duration
-	// outdated says that this core is fetching a newer one.
+	// outdated says that this core has yet to check it, or to fetch what it lists.
 	outdated bool
 }
 
 // hear takes a tick's word, on a receiver.
 func (o *offer) hear(now time.Duration, t stream.Tick) {
-	if t.Epoch != o.epoch || !o.Newer(t.Snapshot) || now-o.heardAt > offerStands {
-		*o = offer{Snapshot: t.Snapshot, branch: t.SnapshotBranch, epoch: t.Epoch, heardAt: now}
+	if !t.CatalogPending && (t.Epoch != o.epoch || t.Catalog.Version >= o.Version || now-o.heardAt > offerStands) {
+		*o = offer{Catalog: t.Catalog, epoch: t.Epoch, heardAt: now}
 	}
 }
 
-// Offer tells the fleet of a core's newest snapshot. While that is outdated, the core's
-// own readers wait for the next. It never blocks.
-func (r *Relay) Offer(s stream.Snapshot, branch uint64, outdated bool) {
+// OfferCatalog tells the fleet of a core's snapshots. While the catalog is outdated, the
+// core's own readers wait for the next, and receivers ignore it. It never blocks.
+func (r *Relay) OfferCatalog(catalog stream.Catalog, outdated bool) {
 	now := r.lock()
 	defer r.unlock()
-	if r.offer = (offer{Snapshot: s, branch: branch, outdated: outdated}); r.source.wasLive && !r.closed {
+	if r.offer = (offer{Catalog: catalog, outdated: outdated}); r.source.wasLive && !r.closed {
 		r.source.tick(now)
 	}
 }
 
-// NewestSnapshot waits until the node knows which snapshot is the newest, if any.
-func (r *Relay) NewestSnapshot(ctx context.Context) (subscribe.Snapshot, error) {
+// Line waits until the node knows an application's snapshots, and returns them, newest first.
+func (r *Relay) Line(ctx context.Context, application string) ([]subscribe.Snapshot, error) {
 	for {
 		r.lock()
 		offer, epoch, closed := r.offer, r.epoch, r.closed
 		r.unlock()
 		if closed {
-			return subscribe.Snapshot{}, subscribe.ErrClosed
+			return nil, subscribe.ErrClosed
 		}
 		if epoch.Number > 0 && !offer.outdated && (r.source != nil || offer.epoch == epoch) {
-			return subscribe.Snapshot{Snapshot: offer.Snapshot, Epoch: max(epoch.Number, offer.branch)}, nil
+			var line []subscribe.Snapshot
+			for _, o := range offer.Offers() {
+				if o.Application == application {
+					line = append(line, subscribe.Snapshot{Snapshot: o.Snapshot, Epoch: max(epoch.Number, o.Branch)})
+				}
+			}
+			return line, nil
 		}
 		if wake.After(ctx, stream.Promise/100) != nil {
-			return subscribe.Snapshot{}, ctx.Err()
+			return nil, ctx.Err()
 		}
 	}
 }
@@ -112,19 +117,20 @@ func (p *gossipedChunks) Block(ctx context.Context, at subscribe.Position) (*str
 	return nil, &subscribe.TrimmedError{Index: at.Index}
 }
 
-// offers reports whether the newest snapshot's chunks begin at a number.
+// offers reports whether a listed snapshot's chunks begin at a number.
 func (r *Relay) offers(first uint64) bool {
 	r.lock()
 	defer r.unlock()
-	return r.offer.ChunkHeader(0).Number == first
+	return slices.ContainsFunc(r.offer.Offers(), func(o stream.Offer) bool { return o.ChunkHeader(0).Number == first })
 }
 
 // storedChunks reads chunks from a core's own disk.
 type storedChunks struct{ source *source }
 
-func (p storedChunks) Block(_ context.Context, at subscribe.Position) (*stream.Signed, error) {
+func (p storedChunks) Block(ctx context.Context, at subscribe.Position) (*stream.Signed, error) {
 	block, _, err := p.source.load(p.source.history.Epoch(), at.Index)
 	if err == nil {
+		p.source.relay.config.Pacer.Wait(ctx.Done(), len(block.Body))
 		p.source.relay.snapshotBytes.Add(uint64(len(block.Body)))
 	}
 	return block, err

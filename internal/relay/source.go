@@ -2,6 +2,7 @@ package relay
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"sort"
@@ -18,8 +19,8 @@ import (
 // History is a core's log of blocks. All methods are safe for concurrent use.
 type History interface {
 	ReadBlock(number uint64) (stream.Block, error)
-	// BodyBytes returns the size of a block's body, without reading it.
-	BodyBytes(number uint64) (int, error)
+	// Parts returns how many pieces a block makes, without reading it.
+	Parts(number uint64) (int, error)
 	// FindBlock returns the number of the block that holds an index.
 	FindBlock(index uint64) (uint64, error)
 	// Last is the newest block, and Oldest the first that readers may have.
@@ -71,6 +72,9 @@ type source struct {
 	// withheld, if set, is why the log is not read.
 	withheld atomic.Pointer[error]
 
+	// trimmedBefore is what SetTrimmed was last told.
+	trimmedBefore atomic.Uint64
+
 	// mu guards the three fields below. It is all that the core's loop waits for.
 	mu       sync.Mutex
 	unsigned recent
@@ -87,7 +91,7 @@ type source struct {
 
 type blockSize struct {
 	number uint64
-	bytes  int
+	parts  int
 }
 
 func newSource(r *Relay) *source {
@@ -100,7 +104,7 @@ func (r *Relay) Publish(block stream.Block) {
 	s := r.source
 	s.mu.Lock()
 	s.unsigned.add(&stream.Signed{Block: block})
-	s.sizes[block.Number%uint64(len(s.sizes))] = blockSize{block.Number, len(block.Body)}
+	s.sizes[block.Number%uint64(len(s.sizes))] = blockSize{block.Number, block.Grain.PartsOf(len(block.Body))}
 	s.mu.Unlock()
 	s.wake.Raise()
 }
@@ -156,6 +160,7 @@ func (s *source) step(tick bool) {
 	waiting, live := s.unsigned.blocks, s.live
 	s.unsigned = recent{}
 	s.mu.Unlock()
+	trimmedBefore := s.trimmedBefore.Load() // first, so that oldest allows for it
 	last, oldest := s.history.Last(), s.history.Oldest()
 
 	now := r.lock()
@@ -164,6 +169,9 @@ func (s *source) step(tick bool) {
 		s.signed, s.wasLive = recent{}, false
 	}
 	r.machine.SetArchive(gossip.Archive{First: max(oldest.Number, 1), Last: last.Number, FirstIndex: max(oldest.FirstIndex, 1)})
+	was := r.trim
+	r.trim = stream.Trim{Before: trimmedBefore, Oldest: oldest.FirstIndex}
+	tick = tick || goneBefore(r.trim) != goneBefore(was)
 	if live != s.wasLive {
 		s.wasLive, tick = live, true
 		r.machine.SetLive(now, live)
@@ -179,7 +187,7 @@ func (s *source) step(tick bool) {
 		s.signed.add(block)
 		r.reach(now, block.Number, block.NextIndex(), block.Branch)
 		r.noteIdle(block)
-		r.machine.Publish(now, holdAll(pieces))
+		r.machine.Publish(now, holdAll(pieces, nil))
 		r.unlock()
 	}
 
@@ -215,33 +223,33 @@ func (s *source) load(epoch stream.Epoch, number uint64) (*stream.Signed, []*str
 // cut signs a block and cuts it into pieces. Its layout depends on the sizes of
 // the few blocks before it.
 func (s *source) cut(epoch stream.Epoch, block stream.Block) (*stream.Signed, []*stream.Piece) {
-	layout := stream.NewLayout(len(block.Body), func(n int) int {
+	layout := stream.NewLayout(block.Grain.PartsOf(len(block.Body)), func(n int) int {
 		number := block.Number - uint64(n)
 		if block.Number >= gossip.FirstRunNumber {
 			return 1
 		}
-		if bytes, ok := s.publishedSize(number); ok {
-			return stream.PartsOf(bytes)
+		if parts, ok := s.publishedParts(number); ok {
+			return parts
 		}
-		if bytes, err := s.history.BodyBytes(number); err == nil && number < block.Number {
-			return stream.PartsOf(bytes)
+		if parts, err := s.history.Parts(number); err == nil && number < block.Number {
+			return parts
 		}
 		return stream.MaxParts
 	})
 	return stream.Cut(s.relay.credentials().StreamSigner(), epoch, block, layout)
 }
 
-func (s *source) publishedSize(number uint64) (bytes int, ok bool) {
+func (s *source) publishedParts(number uint64) (parts int, ok bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	known := s.sizes[number%uint64(len(s.sizes))]
-	return known.bytes, known.number == number && number > 0
+	return known.parts, known.number == number && number > 0
 }
 
 // follows reports whether the sizes of the blocks right before one can be had.
 func (s *source) follows(number uint64) bool {
 	for before := max(number, stream.Lanes) - stream.Lanes + 1; before < number; before++ {
-		if _, ok := s.publishedSize(before); !ok && before > s.history.Last().Number {
+		if _, ok := s.publishedParts(before); !ok && before > s.history.Last().Number {
 			return false
 		}
 	}
@@ -250,7 +258,7 @@ func (s *source) follows(number uint64) bool {
 
 // read returns the block at a position for a local reader, or nil if a signal
 // will follow.
-func (s *source) read(at subscribe.Position) (*stream.Signed, error) {
+func (s *source) read(ctx context.Context, at subscribe.Position) (*stream.Signed, error) {
 	if err := s.refusal(); err != nil {
 		return nil, err
 	}
@@ -275,6 +283,7 @@ func (s *source) read(at subscribe.Position) (*stream.Signed, error) {
 	if err != nil {
 		return nil, cmp.Or(s.trimmed(at.Index), fmt.Errorf("read index %d from the log: %w", at.Index, err))
 	}
+	s.relay.config.Pacer.Wait(ctx.Done(), len(block.Body))
 	return block, nil
 }
 

@@ -3,6 +3,7 @@ package relay
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
 
@@ -16,12 +17,16 @@ import (
 // Progress knows how far each of the node's subscriptions has got.
 func (r *Relay) Progress() *progress.Board { return r.progress }
 
-// stale reports whether the node has had no word from a majority for stream.Promise. A node
-// that has just started gets that long too.
 func (r *Relay) stale() bool {
 	now := r.lock()
 	defer r.unlock()
-	return now-r.heardAt > stream.Promise
+	return r.outOfTouch(now)
+}
+
+// outOfTouch reports whether the node has had no word from a majority for stream.Promise, which one
+// that has just started gets too, or is a core that is cut off or still fetching the log.
+func (r *Relay) outOfTouch(now time.Duration) bool {
+	return now-r.heardAt > stream.Promise || r.source != nil && !r.source.wasLive
 }
 
 // counters adds up the machines of all epochs.
@@ -79,7 +84,7 @@ func (r *Relay) Describe(s *v1.NodeStatus) {
 	}
 	node.AddReadings(s, report.Readings)
 	for _, d := range report.Decisions {
-		s.Decisions = append(s.Decisions, &v1.Decision{Time: timestamppb.New(r.started.Add(d.At)), Text: d.What + ": " + d.Why})
+		s.Decisions = append(s.Decisions, &v1.Decision{Time: timestamppb.New(r.started.Add(d.At)), Text: r.named(d.What) + ": " + d.Why})
 	}
 	slices.SortStableFunc(s.Decisions, func(a, b *v1.Decision) int { return a.GetTime().AsTime().Compare(b.GetTime().AsTime()) })
 

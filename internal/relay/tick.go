@@ -28,6 +28,7 @@ func (r *Relay) receiveTick(now time.Duration, t stream.Tick) {
 	} else if t.Stamp > r.tick.Stamp {
 		r.offer.hear(now, t)
 		r.hearLoss(t.Lost)
+		r.hearTrim(t.Trim)
 		r.takeTick(now, t)
 	}
 }
@@ -51,5 +52,8 @@ func (r *Relay) remind(l *link, stamp uint64) {
 func (s *source) tick(now time.Duration) {
 	r := s.relay
 	stamp := max(uint64(time.Now().Add(s.clockLead).UnixNano()), r.tick.Stamp+1)
-	r.takeTick(now, stream.SignTick(r.credentials().StreamSigner(), stream.Tick{Epoch: r.epoch, Last: r.head, NextIndex: max(r.nextIndex, 1), Stamp: stamp, Branch: r.branch, SnapshotBranch: r.offer.branch, Snapshot: r.offer.Snapshot, Lost: r.lost()}))
+	r.takeTick(now, stream.SignTick(r.credentials().StreamSigner(), stream.Tick{
+		Epoch: r.epoch, Last: r.head, NextIndex: max(r.nextIndex, 1), Stamp: stamp, Branch: r.branch,
+		Catalog: r.offer.Catalog, CatalogPending: r.offer.outdated, Lost: r.lost(), Trim: r.trim,
+	}))
 }

@@ -8,7 +8,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"net/http"
 	"path/filepath"
@@ -16,7 +15,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tidewater.example/tidewater/internal/bounded"
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/quota"
 	"tidewater.example/tidewater/internal/vfs"
@@ -34,7 +32,9 @@ type Keeper struct {
 	connections *quota.Connections
 	dataDir     string
 	log         *slog.Logger
-	react       atomic.Pointer[func()]
+
+	mu        sync.Mutex // guards reactions
+	reactions []func()
 
 	saving  sync.Mutex            // orders writes of the file
 	saveErr atomic.Pointer[error] // of the last write
@@ -57,6 +57,9 @@ func (k *Keeper) SaveError() error { return *k.saveErr.Load() }
 func (k *Keeper) Learn(pem []byte) error {
 	news, err := k.credentials.AddRevocations(pem)
 	if len(news) == 0 {
+		if k.SaveError() != nil {
+			k.save()
+		}
 		return err
 	}
 	k.log.Info("learned of revoked credentials", "names", k.credentials.RevokedNames())
@@ -67,15 +70,22 @@ func (k *Keeper) Learn(pem []byte) error {
 			l.Cut(errors.New("no room to send a revocation")) // it gets all when it reconnects
 		}
 	}
-	if react := k.react.Load(); react != nil {
-		(*react)()
+	k.mu.Lock()
+	reactions := k.reactions
+	k.mu.Unlock()
+	for _, react := range reactions {
+		react()
 	}
 	k.save()
 	return err
 }
 
 // OnNews has react called whenever new revocations have come into force.
-func (k *Keeper) OnNews(react func()) { k.react.Store(&react) }
+func (k *Keeper) OnNews(react func()) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.reactions = append(k.reactions, react)
+}
 
 // ServeHTTP serves the revocations.
 func (k *Keeper) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -105,13 +115,12 @@ func (k *Keeper) load() error {
 	if k.dataDir == "" {
 		return nil
 	}
-	path := filepath.Join(k.dataDir, File)
-	pem, err := bounded.ReadFile(path, bounded.Text)
+	pem, err := read(k.dataDir)
 	if err == nil {
 		_, err = k.credentials.AddRevocations(pem)
 	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("read %s: %w", path, err)
+	if err != nil {
+		return fmt.Errorf("read %s: %w", filepath.Join(k.dataDir, File), err)
 	}
 	return nil
 }

@@ -15,6 +15,7 @@ import (
 	"sync"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/identity"
@@ -142,8 +143,12 @@ func (s *Server) deny(w http.ResponseWriter, r *http.Request, cause error) {
 // Refusal returns the error for a call that was turned down and had no effect, under
 // a code that gRPC libraries also make themselves. Its detail tells it from theirs.
 func Refusal(code connect.Code, cause error) error {
-	err := connect.NewError(code, cause)
-	if detail, invalid := connect.NewErrorDetail(&v1.Refused{}); invalid == nil {
+	return WithDetail(connect.NewError(code, cause), &v1.Refused{})
+}
+
+// WithDetail adds a detail to an error.
+func WithDetail(err *connect.Error, message proto.Message) error {
+	if detail, invalid := connect.NewErrorDetail(message); invalid == nil {
 		err.AddDetail(detail)
 	}
 	return err

@@ -106,7 +106,7 @@ func (a *windowServer) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		}
 	}()
 	w.Header().Set("X-Content-Type-Options", "nosniff")
-	a.api.mux.ServeHTTP(w, r)
+	a.api.route(w, r)
 }
 
 // take hands the server a session that has a place. A refused one is only told why.

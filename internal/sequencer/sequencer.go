@@ -4,15 +4,19 @@
 //
 // At the end of a block its state follows from the blocks alone: a dropped
 // entry changes nothing, registrations show in Header.LastClient and at the end of
-// the body, and clients are evicted only there. So a core that applies decided batches and one that
-// installs finished blocks arrive at the same table.
+// the body, motions follow them, and only there are motions judged and clients evicted.
+// So a core that applies decided batches and one that installs finished blocks arrive
+// at the same table.
 package sequencer
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
+	"slices"
 
 	"tidewater.example/tidewater/internal/codec"
+	"tidewater.example/tidewater/internal/facts"
 	"tidewater.example/tidewater/internal/record"
 	"tidewater.example/tidewater/internal/stream"
 )
@@ -62,12 +66,17 @@ type Sequencer struct {
 
 	// The open block.
 	time   stream.Time
+	lease  stream.LeaseClock
 	branch uint64
+	grain  stream.Grain
 	count  uint64
 	pieces
 	// registrations are its requests to register; owned says that some name an owner.
 	registrations pieces
 	owned         bool
+	motions       pieces
+	// reseats says that one of those may change the list of cores, which ends the block.
+	reseats bool
 
 	sinceCheckpointBytes int
 }
@@ -94,6 +103,23 @@ func Replay(limits Limits, state record.State, read func(number uint64) (stream.
 	return s, nil
 }
 
+// ReadDocket returns the facts that Replay would find, and spares the work on the clients.
+func ReadDocket(state record.State, read func(number uint64) (stream.Block, error)) (d facts.Docket, err error) {
+	if !isFormat1(state.Table) {
+		d, err = readTableHead(codec.NewReader(state.Table))
+	}
+	for n := state.Checkpoint.Number + 1; n <= state.Last.Number && err == nil; n++ {
+		var block stream.Block
+		block, err = read(n)
+		for r := codec.NewReader(block.Body); r.Len() > 0; {
+			if entry := stream.ReadEntry(r); facts.IsMotion(entry) {
+				d = d.Judge(entry, block.Header)
+			}
+		}
+	}
+	return d, cmp.Or(err, d.Err())
+}
+
 // Last returns the header of the last finished block.
 func (s *Sequencer) Last() stream.Header { return s.last }
 
@@ -113,9 +139,13 @@ func (s *Sequencer) Apply(batch record.Batch, outcomes []Outcome) []Outcome {
 			break
 		}
 		end, fresh := len(batch.Entries)-r.Len(), false
-		if entry.Client == 0 && entry.Seq == 0 {
+		switch {
+		case entry.Client == 0 && entry.Seq == 0:
 			from = senders{list: *codec.NewReader(entry.Data)}
-		} else {
+		case facts.IsMotion(entry):
+			s.motions.keep(batch, at, end)
+			s.reseats = s.reseats || facts.Reseats(batch.Entries)
+		default:
 			outcomes, fresh = s.table.admit(outcomes, Submitted{entry, from.next()}, s.nextIndex(), s.last.Number+1)
 			if entry.Client == 0 {
 				s.registrations.keep(batch, at, end)
@@ -150,14 +180,18 @@ func (p *pieces) keep(batch record.Batch, from, to int) {
 }
 
 // trailer returns what follows the commands in the open block: its requests to
-// register, from which a core that gets only blocks learns the owners. Requests of
-// format 1 name none, and their block must stay as a core of that format cut it.
+// register, from which a core that gets only blocks learns the owners, and its motions.
+// Requests of format 1 name no owner, and their block must stay as a core of that format cut it.
 func (s *Sequencer) trailer() pieces {
 	if !s.owned {
-		return pieces{}
+		return s.motions
 	}
-	return s.registrations
+	r, m := s.registrations, s.motions
+	return pieces{r.bytes + m.bytes, slices.Concat(r.extents, m.extents), slices.Concat(r.parts, m.parts)}
 }
+
+// Docket returns the facts as of the last finished block.
+func (s *Sequencer) Docket() facts.Docket { return s.table.docket }
 
 // Recall returns the commands of a holder's client that are committed, from a number
 // on or from the oldest that is remembered. The caller must not change them.
@@ -170,14 +204,19 @@ func (s *Sequencer) Recall(asker Holder, id stream.ClientID, from uint64) (first
 	return first, c.from(first)
 }
 
-// Advance takes the time and the branch of the next slot. A block has the latest of each so far.
+// Advance takes the time, the branch and the grain of the next slot. A block has the latest
+// time and branch so far, and the finest grain of its own slots.
 func (s *Sequencer) Advance(v record.Value) {
-	s.time, s.branch = max(s.time, v.Time), max(s.branch, v.Branch)
+	s.lease = v.Move(s.LeaseClock(), max(s.last.Time, s.time))
+	s.time, s.branch, s.grain = max(s.time, v.Time), max(s.branch, v.Branch), max(s.grain, v.Grain)
 }
+
+// LeaseClock returns the clock of leases as of the last slot.
+func (s *Sequencer) LeaseClock() stream.LeaseClock { return cmp.Or(s.lease, s.last.Lease) }
 
 // Full reports whether the open block must end with this slot.
 func (s *Sequencer) Full(slot uint64) bool {
-	return s.bytes+s.trailer().bytes >= fullBlockBytes || slot-s.last.LastSlot >= fullBlockSlots
+	return s.reseats || s.bytes+s.trailer().bytes >= fullBlockBytes || slot-s.last.LastSlot >= fullBlockSlots
 }
 
 // Seal ends the open block with this slot. It returns the block for the stream
@@ -186,20 +225,24 @@ func (s *Sequencer) Seal(slot uint64) (Cut, record.Block) {
 	header := stream.Header{
 		Number: s.last.Number + 1, FirstIndex: s.last.NextIndex(), Count: s.count,
 		LastSlot: slot, LastClient: s.table.lastID, Time: max(s.time, s.last.Time), Branch: s.last.Branch,
+		Lease: s.LeaseClock(), Grain: s.grain,
 	}
-	if was := s.last.Branch; s.branch > was.Number {
-		header.Branch = stream.Branch{Number: s.branch, Parent: was.Before(header.FirstIndex), FirstIndex: header.FirstIndex, FirstBlock: header.Number}
+	if s.branch > header.Branch.Number {
+		header.Branch = header.Branch.Next(s.branch, header)
 	}
 	trailer := s.trailer()
 	cut := Cut{Header: header, Parts: append(s.parts, trailer.parts...)}
 	stored := record.Block{Header: header, Extents: append(s.extents, trailer.extents...)}
+	for _, motion := range s.motions.parts {
+		s.table.docket = s.table.docket.Judge(stream.ReadEntry(codec.NewReader(motion)), header)
+	}
 	s.finish(header, s.bytes+trailer.bytes)
 	return cut, stored
 }
 
 // Install takes the next block, finished elsewhere, in place of the open one, and
 // appends the outcomes of its commands. An error means that the block belongs to
-// another history.
+// another history, or is facts.ErrLaterVersion.
 func (s *Sequencer) Install(block stream.Block, outcomes []Outcome) ([]Outcome, error) {
 	if block.Number != s.last.Number+1 || block.FirstIndex != s.last.NextIndex() ||
 		block.Count < s.count || block.LastClient < s.table.lastID {
@@ -217,7 +260,7 @@ func (s *Sequencer) Install(block stream.Block, outcomes []Outcome) ([]Outcome, 
 			return nil, fmt.Errorf("block %d: command %d of client %d is out of turn", block.Number, entry.Seq, entry.Client)
 		}
 	}
-	s.table.setOwners(s.last.LastClient, r)
+	s.table.takeTrailer(s.last.LastClient, block.Header, r)
 	if err := r.Close(); err != nil {
 		return nil, fmt.Errorf("block %d: %w", block.Number, err)
 	}
@@ -225,7 +268,7 @@ func (s *Sequencer) Install(block stream.Block, outcomes []Outcome) ([]Outcome, 
 		outcomes[i].Holder = s.table.clients[outcomes[i].Client].owner
 	}
 	s.finish(block.Header, len(block.Body))
-	return outcomes, nil
+	return outcomes, s.table.docket.Err()
 }
 
 // Rebase drops everything and continues from a checkpoint.

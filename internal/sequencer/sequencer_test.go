@@ -7,6 +7,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"tidewater.example/tidewater/internal/facts"
 	"tidewater.example/tidewater/internal/record"
 	"tidewater.example/tidewater/internal/sequencer"
 	"tidewater.example/tidewater/internal/stream"
@@ -109,6 +110,11 @@ func TestEveryWayLeadsToTheSameTable(t *testing.T) {
 		var restart record.State
 		for slot := range uint64(rapid.IntRange(1, 30).Draw(t, "blocks")) {
 			entries := rapid.SliceOfN(entry, 0, 40).Draw(t, "entries")
+			motions := drawMotions(t, byBatch.Docket())
+			byBatch.Apply(motions, nil)
+			if rapid.Bool().Draw(t, "motions applied") {
+				mixed.Apply(motions, nil)
+			}
 			byBatch.Apply(record.Batch{Entries: sequencer.EncodeBatch(entries)}, nil)
 			cut, _ := byBatch.Seal(slot + 1)
 			blocks = append(blocks, cut.Block())
@@ -128,6 +134,18 @@ func TestEveryWayLeadsToTheSameTable(t *testing.T) {
 			}
 		}
 	})
+}
+
+// drawMotions draws from so few ids that some are repeats.
+func drawMotions(t *rapid.T, d facts.Docket) (b record.Batch) {
+	var p facts.Proposer
+	for _, id := range rapid.SliceOfN(rapid.Uint64Range(1, 20), 0, 2).Draw(t, "motions") {
+		if err := p.Propose(id, facts.Trim{Before: id}, nil); err != nil {
+			t.Fatal(err)
+		}
+		b.Entries = append(b.Entries, p.Take(d)...)
+	}
+	return b
 }
 
 func tableAt(t fataler, blocks []stream.Block) []byte {

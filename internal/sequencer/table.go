@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"tidewater.example/tidewater/internal/codec"
+	"tidewater.example/tidewater/internal/facts"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -35,6 +36,7 @@ type table struct {
 	clients map[stream.ClientID]*client
 	lastID  stream.ClientID
 	indexes int // remembered over all clients
+	docket  facts.Docket
 }
 
 // admit judges one entry, and appends the outcome. If it is a fresh command, it takes the given index.
@@ -82,12 +84,15 @@ func (t *table) registerUpTo(id stream.ClientID, block uint64) {
 	}
 }
 
-// setOwners reads the requests to register that end a block, and whose ids follow an id.
-func (t *table) setOwners(after stream.ClientID, r *codec.Reader) {
+// takeTrailer reads what ends a block: the requests to register, whose ids follow an id, and the motions.
+func (t *table) takeTrailer(after stream.ClientID, block stream.Header, r *codec.Reader) {
 	for id := after + 1; r.Len() > 0; id++ {
-		if entry, c := stream.ReadEntry(r), t.clients[id]; entry.Client != 0 || c == nil {
+		switch entry, c := stream.ReadEntry(r), t.clients[id]; {
+		case facts.IsMotion(entry):
+			t.docket = t.docket.Judge(entry, block)
+		case entry.Client != 0 || c == nil:
 			r.Fail()
-		} else {
+		default:
 			c.owner = ownerIn(entry)
 		}
 	}
@@ -127,17 +132,18 @@ func sortByIdleness(all []client) []client {
 }
 
 // tableVersion follows a zero byte at the start of an encoded table. One of format 1
-// starts with an id, which is never zero, and has neither owners nor digests.
-const tableVersion = 2
+// starts with an id, which is never zero, and has neither owners nor digests. One of
+// version 2 has no docket.
+const tableVersion = 3
 
 // snapshot returns a function that encodes the table as it is now. After the
-// version comes, for each client:
+// version and the docket as bytes comes, for each client:
 //
 //	id | last seq | last block | count | owner (8) | for each command: index less the one before, digest (8)
 func (t *table) snapshot() func() []byte {
-	all := t.copyClients()
+	all, docket := t.copyClients(), t.docket
 	return func() []byte {
-		b := []byte{0, tableVersion}
+		b := codec.AppendBytes([]byte{0, tableVersion}, docket.Encode())
 		for _, c := range sortByIdleness(slices.Clone(all)) {
 			for _, v := range [...]uint64{uint64(c.id), c.lastSeq, c.lastBlock, uint64(len(c.latest))} {
 				b = codec.AppendUint(b, v)
@@ -154,14 +160,28 @@ func (t *table) snapshot() func() []byte {
 
 func isFormat1(encoded []byte) bool { return len(encoded) == 0 || encoded[0] != 0 }
 
+// readTableHead reads what comes before the clients in a table that is not of format 1.
+func readTableHead(r *codec.Reader) (facts.Docket, error) {
+	r.Take(1)
+	switch r.Uint() {
+	case 2:
+		return facts.Docket{}, nil
+	case tableVersion:
+		return facts.Decode(r.Bytes())
+	default:
+		return facts.Docket{}, codec.ErrMalformed
+	}
+}
+
 func decodeTable(limits Limits, lastID stream.ClientID, encoded []byte) (table, error) {
 	t := table{limits: limits, clients: map[stream.ClientID]*client{}, lastID: lastID}
 	r := codec.NewReader(encoded)
 	hash := r.Fixed
+	var err error
 	if isFormat1(encoded) {
 		hash = func() uint64 { return 0 }
-	} else if r.Take(1); r.Uint() != tableVersion {
-		r.Fail()
+	} else if t.docket, err = readTableHead(r); err != nil {
+		return t, err
 	}
 	for r.Len() > 0 {
 		c := &client{id: stream.ClientID(r.Uint()), lastSeq: r.Uint(), lastBlock: r.Uint(), latest: make([]Remembered, r.Count()), owner: Holder(hash())}

@@ -1,27 +1,23 @@
-// Package snapshot is how cores take, commit and keep snapshots.
+// Package snapshot is how cores take, keep and serve snapshots, and trim the log around them.
 //
-// A snapshot speaks of commands that are committed already, so it needs no place
-// in the order: the one with the highest index wins. The core that takes it first
-// has a majority store its bytes. Only then does it have a majority commit its hash,
-// and answer. Readers and trimming see only a committed snapshot, and a core that
-// learns of one that it lacks fetches it.
+// Which snapshots count, and how far the log may be trimmed, is decided in the log: see package
+// facts. The core that takes a snapshot has a majority store its bytes, and then proposes it.
+// A core that lacks the bytes of a snapshot that counts fetches them.
 package snapshot
 
 import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"net/http"
 	"slices"
 	"sync"
 	"time"
 
-	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/facts"
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/node"
-	"tidewater.example/tidewater/internal/paxos"
 	"tidewater.example/tidewater/internal/store"
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/subscribe"
@@ -30,283 +26,410 @@ import (
 )
 
 const (
-	// A snapshot that is not the newest stays this long after its last use, so that
-	// its readers can finish. At most maxLingering do.
+	// A replaced snapshot stays this long after its last use, so that its readers can
+	// finish. At most maxLingering do. Bytes wait as long for their publisher.
 	lingerFor    = time.Minute
 	maxLingering = 3
 	// maxUploads bounds the snapshots that a core takes from clients at one time.
 	maxUploads = 4
-	// pollEvery is how often a short wait looks again.
-	pollEvery = stream.Promise / 100
+	// pollEvery is how often a short wait looks again, and choresEvery how often the disk is looked after.
+	pollEvery, choresEvery = stream.Promise / 100, stream.Promise / 8
+	// patience is how long a caller waits for a verdict here, before it had better ask another core.
+	patience = 4 * stream.Promise
 )
 
 // Config describes a Keeper.
 type Config struct {
 	Node *node.Node
 	Log  *store.Log
-	// Self is this core's address as the others know it, and Peers are theirs.
-	Self  string
-	Peers []string
-	// ReserveBytes is how much of the disk snapshots leave to the log.
-	ReserveBytes int64
+	// Pacer holds back the bytes that peers fetch.
+	Pacer *transport.Pacer
+	// Self returns this core's address as the others know it, and Peers those of the other members.
+	Self  func() string
+	Peers func() []string
+	// Docket is the facts that Log held when it was opened.
+	Docket facts.Docket
+	// Stored returns the core's facts once Log holds them, and a channel that is closed when they may have changed.
+	Stored func(context.Context) (facts.Docket, <-chan struct{}, error)
+	// Decide has a motion judged, and returns when the core's facts show it.
+	Decide func(context.Context, facts.Motion) error
 	// Away says why the core cannot tell how far the log reaches, and is empty if it can.
 	Away func() string
-	// Progress says how far agreement has got on this core.
-	Progress func() paxos.Progress
-	// Announce is told of the core's newest snapshot, and whether the core has just started
-	// and is fetching a newer one. It must not block.
-	Announce func(own store.Commit, fetching bool)
+	// Announce is told of the snapshots, and whether that is not for readers yet: the core has
+	// just started, and has yet to check or fetch them. It must not block.
+	Announce func(catalog stream.Catalog, pending bool)
+	// ReserveBytes is how much of the disk snapshots leave to the log.
+	ReserveBytes int64
+	Retain       store.Retention
+	// RetainPastSnapshot lets Retain delete commands that a line needs, and Low says
+	// whether the disk is so full that it must not keep them for a line's fallback.
+	RetainPastSnapshot bool
+	Low                func() bool
 }
 
 // Keeper looks after one core's snapshots. It is safe for concurrent use.
 type Keeper struct {
 	Config
-	http *http.Client
+	http  *http.Client
+	start time.Time
 	// life ends with Run, and bounds the calls that outlast a publisher's.
 	life context.Context
 	end  context.CancelFunc
 	// fetching has room for the one fetch at a time, and uploads for maxUploads.
 	fetching, uploads chan struct{}
+	// news is raised when there may be bytes to fetch.
+	news wake.Signal
 	// writing is shared by all who write to the log's folder, and taken for good when Run ends.
 	writing sync.RWMutex
 
-	mu    sync.Mutex       // guards all below
-	files map[uint64]*file // by the number of the first chunk
-	// told has the snapshot that each peer last said it had committed.
-	told map[string]store.Commit
+	mu sync.Mutex // guards all below
+	// docket is on the core's disk, so no restart or backup goes back on what is done for it.
+	docket facts.Docket
+	shelf  Shelf
+	served map[uint64]*served // by the number of the first chunk
+	// naming counts the writes that are about to give a file its name.
+	naming int
 	// announced is what Announce was last told.
 	announced announcement
-	// settled says that the core has once caught up with a majority, or tried to.
+	// settled says that the core has once caught up, and fetched all snapshots or tried to.
 	settled bool
-	// problem is why the last attempt to catch up failed.
+	// problem is why the last attempt to fetch one failed.
 	problem error
+	trimming
 }
 
 type announcement struct {
-	own      store.Commit
-	fetching bool
+	catalog stream.Catalog
+	pending bool
 }
 
-// file is a snapshot on this core's disk. Its branch is set once it is committed.
-type file struct {
-	store.Commit
-	committed, damaged bool
-	usedAt             time.Time
+// served is a snapshot that readers may have.
+type served struct {
+	facts.Snapshot
+	// replaced says that its line has gone on, and it only lingers.
+	replaced bool
+	readAt   time.Time
 }
-
-func keyOf(s stream.Snapshot) uint64 { return s.ChunkHeader(0).Number }
 
 // New returns a Keeper, which does nothing before Mount and Run.
 func New(config Config) *Keeper {
 	k := &Keeper{
-		Config: config, http: transport.HTTPClient(config.Node.Credentials(), config.Node.Network(), identity.Core),
-		fetching: make(chan struct{}, 1), uploads: make(chan struct{}, maxUploads),
-		files: map[uint64]*file{}, told: map[string]store.Commit{},
+		Config: config, start: time.Now(),
+		fetching: make(chan struct{}, 1), uploads: make(chan struct{}, maxUploads), news: wake.New(), served: map[uint64]*served{},
 	}
 	k.life, k.end = context.WithCancel(context.Background())
-	if s := k.Log.Snapshot(); s.Index > 0 {
-		k.files[keyOf(s.Snapshot)] = &file{Commit: s, committed: true}
+	k.http = transport.HTTPClientUntil(k.life, k.Node.Credentials(), k.Node.Network(), identity.Core)
+	for _, s := range k.Log.FoundSnapshots() {
+		k.holdLocked(s)
+		k.shelf.SetGood(s, true)
 	}
+	k.take(k.Docket)
 	return k
 }
 
-// Run keeps up with the other cores and frees old snapshots, until ctx ends.
+// Run follows the facts, and looks after the disk, until ctx ends.
 func (k *Keeper) Run(ctx context.Context) {
-	defer k.http.CloseIdleConnections()
 	defer k.writing.Lock()
 	defer k.end()
-	for pause := pollEvery; ctx.Err() == nil; _ = wake.After(ctx, pause) {
-		if k.Log.Epoch().Number == 0 {
-			continue
+	var group sync.WaitGroup
+	group.Go(func() { k.follow(ctx) })
+	group.Go(func() { k.fetchAll(ctx) })
+	for k.inherit(ctx); ctx.Err() == nil; _ = wake.After(ctx, choresEvery) {
+		k.sweep(ctx)
+		k.retain(ctx)
+	}
+	group.Wait()
+}
+
+func (k *Keeper) follow(ctx context.Context) {
+	for {
+		changed, err := k.refresh(ctx)
+		if err != nil {
+			return
 		}
-		if pause = min(2*pause, stream.Promise/8); k.CatchUp(ctx) {
-			pause = stream.Promise
+		select {
+		case <-changed:
+		case <-ctx.Done():
 		}
-		k.sweep()
 	}
 }
 
-// CatchUp asks the other cores for their snapshots, and fetches the newest if this
-// core lacks it or has a damaged copy. It reports whether a majority has answered.
-func (k *Keeper) CatchUp(ctx context.Context) bool {
-	asking, cancel := context.WithTimeout(ctx, stream.Promise)
-	defer cancel()
-	heard := k.tellMajority(asking, asking, ask, store.Commit{}) == nil
-	k.mu.Lock()
-	newest, from := k.newest()
-	k.mu.Unlock()
-	var err error
-	if newest.Index > 0 {
-		err = k.commit(ctx, newest, from)
-	}
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	if err != nil && k.problem == nil && ctx.Err() == nil {
-		k.Node.Logger().Warn("cannot get a good copy of the newest snapshot; still trying", "index", newest.Index, "error", err)
-	}
-	k.problem, k.settled = err, k.settled || heard && !errors.Is(err, errLogBehind)
-	k.announce()
-	return heard
-}
-
-// newest returns the newest snapshot that any core is known to have committed, and
-// a peer that has it, if this core has not. The caller holds mu.
-func (k *Keeper) newest() (newest store.Commit, from string) {
-	newest = k.Log.Snapshot()
-	for peer, s := range k.told {
-		if s.Newer(newest.Snapshot) {
-			newest, from = s, peer
-		}
-	}
-	return newest, from
-}
-
-// write stores a snapshot, and has it linger.
-func (k *Keeper) write(index uint64, from source) (stream.Snapshot, error) {
-	if !k.writing.TryRLock() {
-		return stream.Snapshot{}, subscribe.ErrClosed
-	}
-	defer k.writing.RUnlock()
-	s, err := k.Log.WriteSnapshot(index, from, k.ReserveBytes, func(s stream.Snapshot) error {
-		k.mu.Lock()
-		defer k.mu.Unlock()
-		if f := k.files[keyOf(s)]; f != nil && f.Snapshot != s {
-			return fmt.Errorf("by a chance of one in a billion, its chunks' numbers are those of the snapshot at index %d; publish a later one", f.Index)
-		} else if f != nil {
-			f.usedAt = time.Now() // so that no sweep takes the new file for the old one of its name
-		}
-		return from.accept(s)
-	})
+// refresh acts on all that the core knows to be decided.
+func (k *Keeper) refresh(ctx context.Context) (changed <-chan struct{}, _ error) {
+	docket, changed, err := k.Stored(ctx)
 	if err != nil {
-		return s, err
+		return nil, err
 	}
 	k.mu.Lock()
-	defer k.mu.Unlock()
-	f := cmp.Or(k.files[keyOf(s)], &file{Commit: store.Commit{Snapshot: s}})
-	k.files[keyOf(s)], f.damaged, f.usedAt = f, false, time.Now()
-	return s, nil
-}
-
-// use has a snapshot linger on, and reports whether the core has a good copy.
-func (k *Keeper) use(s stream.Snapshot) bool {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	f := k.files[keyOf(s)]
-	if f == nil || f.Snapshot != s {
-		return false
-	}
-	f.usedAt = time.Now()
-	return !f.damaged
-}
-
-var errLogBehind = errors.New("the core's log has yet to reach the snapshot")
-
-// commit takes up a snapshot that a majority has stored. The log must reach it
-// first, or a backup could hold a state that includes commands which it lacks.
-func (k *Keeper) commit(ctx context.Context, s store.Commit, from string) error {
-	own := k.Log.Snapshot()
-	if own.Newer(s.Snapshot) {
-		return nil
-	}
-	if err := k.hold(ctx, s.Snapshot, from); err != nil {
-		return err
-	}
-	if !k.awaitLog(ctx, s.Index) {
-		return errLogBehind
-	}
-	if s != own { // it may be of commands that were undone, when old copies of the disks were put back
-		if _, err := k.branchFor(s.Index, k.epochOf(s), true); err != nil {
-			return err
-		}
-	}
-	if !k.writing.TryRLock() {
-		return subscribe.ErrClosed
-	}
-	defer k.writing.RUnlock()
-	if err := k.Log.CommitSnapshot(s); err != nil {
-		return err
-	}
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	if f := k.files[keyOf(s.Snapshot)]; f != nil && !f.committed {
-		f.Commit, f.committed = s, true
+	if docket.Count > k.docket.Count {
+		k.take(docket)
 		k.announce()
 	}
-	return nil
+	k.mu.Unlock()
+	k.noteTrimming(k.applyTrim())
+	return changed, nil
 }
 
-// epochOf returns what readers know as the epoch of a snapshot.
-func (k *Keeper) epochOf(s store.Commit) uint64 {
-	return k.Log.Epoch().NumberBefore(s.Branch, s.Index+1)
+// decide has a motion judged, and acts on the facts that follow.
+func (k *Keeper) decide(ctx context.Context, m facts.Motion) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, patience, errors.New("no majority of the cores has decided in time"))
+	defer cancel()
+	verdict := k.Decide(ctx, m)
+	_, err := k.refresh(ctx)
+	return cmp.Or(verdict, err)
+}
+
+// decideNow is decide for a caller who may turn to another core. In a healthy cluster every core
+// has acted on a granted motion when it returns.
+func (k *Keeper) decideNow(ctx context.Context, m facts.Motion) error {
+	if why := k.Away(); why != "" {
+		return errors.New(why)
+	}
+	err := k.decide(ctx, m)
+	if err == nil {
+		k.awaitPeers(ctx)
+	}
+	return err
+}
+
+func (k *Keeper) state() facts.State {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.docket.State
+}
+
+// take puts newer facts in force. The caller holds mu.
+func (k *Keeper) take(docket facts.Docket) {
+	k.docket = docket
+	for number, s := range k.served {
+		line := docket.State.Lines[s.Application]
+		if len(line) == stream.KeptPerLine && s.Index < line[len(line)-1].Index {
+			s.replaced = true
+		} else if line.At(s.Index) != s.Snapshot && (!s.replaced || len(line) == 0) {
+			delete(k.served, number)
+		}
+	}
+	for _, s := range docket.State.Snapshots() {
+		number := s.ChunkHeader(0).Number
+		if known := k.served[number]; known == nil || known.Snapshot != s || known.replaced {
+			k.served[number] = &served{Snapshot: s}
+			k.shelf.Published(s.Snapshot)
+			k.news.Raise()
+		}
+	}
 }
 
 // announce tells of any change. The caller holds mu.
 func (k *Keeper) announce() {
-	own := k.Log.Snapshot()
-	newest, _ := k.newest()
-	if now := (announcement{own, !k.settled && newest.Newer(own.Snapshot)}); now != k.announced {
+	var offers []stream.Offer
+	for _, s := range k.docket.State.Snapshots() {
+		offers = append(offers, stream.Offer{Snapshot: s.Snapshot, Branch: s.BranchNumber()})
+	}
+	// Until a snapshot of format 2 is inherited, readers would be told that there is none.
+	pending := !k.settled && len(offers) > 0 || k.Log.Legacy().Index > k.docket.State.Inherited
+	if now := (announcement{stream.NewCatalog(k.docket.State.LinesChangedIn, offers), pending}); now != k.announced {
 		k.announced = now
-		k.Announce(now.own, now.fetching)
+		k.Announce(now.catalog, now.pending)
 	}
 }
 
-// awaitLog waits a while for the log to hold an index.
-func (k *Keeper) awaitLog(ctx context.Context, index uint64) bool {
-	return await(ctx, func() bool { return k.Log.Last().NextIndex() > index })
+// lacking returns the snapshots of which the core has no good copy. The caller holds mu.
+func (k *Keeper) lacking() []facts.Snapshot {
+	return slices.DeleteFunc(k.docket.State.Snapshots(), func(s facts.Snapshot) bool { return k.shelf.Has(s.Snapshot) })
 }
 
-// await waits a while for a condition, and reports whether it holds.
-func await(ctx context.Context, holds func() bool) bool {
-	for began := time.Now(); !holds(); {
-		if time.Since(began) > stream.Promise || wake.After(ctx, pollEvery) != nil {
-			return false
-		}
-	}
-	return true
-}
-
-// sweep removes the snapshots that have lingered enough. Those that may yet be
-// committed do not count against maxLingering.
-func (k *Keeper) sweep() {
+// Lacks reports whether the core has yet to fetch one of some snapshots.
+func (k *Keeper) Lacks(snapshots []facts.Snapshot) bool {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	newest, older := k.Log.Snapshot().Snapshot, 0
-	for _, f := range slices.SortedFunc(maps.Values(k.files), func(a, b *file) int { return b.usedAt.Compare(a.usedAt) }) {
-		if newest.Newer(f.Snapshot) {
-			older++
+	return slices.ContainsFunc(snapshots, func(s facts.Snapshot) bool { return !k.shelf.Has(s.Snapshot) })
+}
+
+// fetchAll keeps a good copy of every snapshot on the disk.
+func (k *Keeper) fetchAll(ctx context.Context) {
+	for ctx.Err() == nil {
+		current := k.Away() == "" && k.Log.Legacy().Index == 0
+		if _, err := k.refresh(ctx); err != nil {
+			return
 		}
-		if f.Snapshot != newest && (time.Since(f.usedAt) > lingerFor || newest.Newer(f.Snapshot) && older > maxLingering) {
-			delete(k.files, keyOf(f.Snapshot))
-			if err := k.Log.RemoveSnapshot(f.Snapshot); err != nil {
-				k.Node.Logger().Warn("could not remove an old snapshot", "error", err)
-			}
+		current = current && k.confirm(ctx)
+		k.mu.Lock()
+		lacking := k.lacking()
+		k.mu.Unlock()
+		var err error
+		for _, s := range lacking {
+			err = errors.Join(err, k.fetchKept(ctx, s))
+		}
+		k.mu.Lock()
+		if err != nil && current && k.problem == nil && ctx.Err() == nil {
+			k.Node.Logger().Warn("cannot get a good copy of a snapshot; still trying", "error", err)
+		}
+		var again <-chan time.Time
+		if k.settled = k.settled || current; err != nil {
+			again = time.After(choresEvery)
+		} else if !k.settled {
+			again = time.After(pollEvery)
+		}
+		if current || err == nil {
+			k.problem = err
+		}
+		k.announce()
+		k.mu.Unlock()
+		select {
+		case <-again:
+		case <-k.news:
+		case <-ctx.Done():
 		}
 	}
 }
 
-// ReadBlock returns the chunk with a number, of a committed snapshot. Its error is a
-// *subscribe.TrimmedError if the core has no such snapshot.
+// confirm reports whether the core has heard of all that was withdrawn while it was down.
+func (k *Keeper) confirm(ctx context.Context) bool {
+	k.mu.Lock()
+	needless := k.settled || len(k.docket.State.Snapshots()) == 0
+	k.mu.Unlock()
+	return needless || k.decide(ctx, facts.Barrier{}) == nil
+}
+
+// fetchKept fails only if the snapshot still counts.
+func (k *Keeper) fetchKept(ctx context.Context, s facts.Snapshot) error {
+	err := k.hold(ctx, s.Snapshot, "")
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.shelf.Published(s.Snapshot); k.docket.State.Lines[s.Application].At(s.Index) != s {
+		return nil
+	}
+	return err
+}
+
+// holdLocked keeps a snapshot's bytes for a publisher, and reports whether the core has a good copy.
+func (k *Keeper) holdLocked(s stream.Snapshot) bool {
+	return k.shelf.Hold(s, time.Since(k.start)+lingerFor)
+}
+
+// use is holdLocked for a caller that does not hold mu.
+func (k *Keeper) use(s stream.Snapshot) bool {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.holdLocked(s)
+}
+
+// write stores a snapshot's bytes.
+func (k *Keeper) write(application string, index uint64, from source) (stream.Snapshot, error) {
+	if !k.writing.TryRLock() {
+		return stream.Snapshot{}, subscribe.ErrClosed
+	}
+	defer k.writing.RUnlock()
+	var accepted bool
+	s, err := k.Log.WriteSnapshot(index, from, k.spare, func(s stream.Snapshot) error {
+		s.Application = application
+		if err := from.accept(s); err != nil {
+			return err
+		}
+		k.mu.Lock()
+		defer k.mu.Unlock()
+		k.naming, accepted = k.naming+1, true
+		return nil
+	})
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if s.Application = application; accepted {
+		k.naming--
+	}
+	if err == nil {
+		k.holdLocked(s)
+		k.shelf.SetGood(s, true)
+	}
+	return s, err
+}
+
+// Headroom returns how much of the disk the next snapshot may be expected to take. Commands
+// must leave that free, or no snapshot could be published to let the log be trimmed.
+func (k *Keeper) Headroom() (bytes int64) {
+	for _, line := range k.state().Lines {
+		bytes = max(bytes, line.Newest().Size*5/4)
+	}
+	return bytes
+}
+
+// spare returns how much of the free disk a new snapshot leaves. On a full disk it may dip into the reserve.
+func (k *Keeper) spare(free int64) int64 {
+	if rest := free - k.Headroom(); rest <= k.ReserveBytes {
+		return max(rest/2, min(free/2, k.ReserveBytes/8))
+	}
+	return k.ReserveBytes
+}
+
+// inUse ends the snapshots that have lingered enough, and returns all others. The caller holds mu.
+func (k *Keeper) inUse() []facts.Snapshot {
+	all := k.docket.State.Snapshots()
+	if legacy := k.Log.Legacy(); legacy.Index > 0 {
+		all = append(all, legacy)
+	}
+	lingering := 0
+	for _, s := range slices.SortedFunc(maps.Values(k.served), func(a, b *served) int { return b.readAt.Compare(a.readAt) }) {
+		if !s.replaced {
+			continue
+		}
+		if lingering++; lingering > maxLingering || time.Since(s.readAt) > lingerFor {
+			delete(k.served, s.ChunkHeader(0).Number)
+		} else {
+			all = append(all, s.Snapshot)
+		}
+	}
+	return all
+}
+
+// sweep removes the bytes that nobody needs.
+func (k *Keeper) sweep(ctx context.Context) {
+	k.mu.Lock()
+	unwanted := k.shelf.Unwanted(time.Since(k.start), k.inUse())
+	k.mu.Unlock()
+	if len(unwanted) == 0 || k.decide(ctx, unwanted.Motion()) != nil {
+		return
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.naming > 0 { // a new file must not be taken for the old one of its name
+		return
+	}
+	for _, s := range k.shelf.Sweep(unwanted, k.inUse()) {
+		if err := k.Log.RemoveSnapshot(s); err != nil {
+			k.Node.Logger().Warn("could not remove an old snapshot", "error", err)
+		}
+	}
+}
+
+// ReadBlock returns the chunk with a number. Its error is a *subscribe.TrimmedError if the
+// cluster keeps no such snapshot.
 func (k *Keeper) ReadBlock(number uint64) (stream.Block, error) {
 	first, last := stream.ChunkRun(number)
 	k.mu.Lock()
-	f := k.files[first]
-	readable := f != nil && f.committed && number <= last
+	s := k.served[first]
+	if s != nil {
+		s.readAt = time.Now()
+	}
 	k.mu.Unlock()
-	if !readable {
+	if s == nil || number > last {
 		return stream.Block{}, &subscribe.TrimmedError{Index: number}
 	}
 	place := int(number - first)
-	block := stream.Block{Header: f.ChunkHeader(place)}
+	block := stream.Block{Header: s.ChunkHeader(place)}
 	var err error
-	block.Branch = f.Branch
-	block.Body, err = k.readChunk(f.Snapshot, place)
+	block.Branch = s.Branch
+	s.AddProof(&block.Header, s.Proof)
+	block.Body, err = k.readChunk(s.Snapshot.Snapshot, place)
 	return block, err
 }
 
 func (k *Keeper) readChunk(s stream.Snapshot, place int) ([]byte, error) {
-	k.use(s)
+	k.mu.Lock()
+	had := k.shelf.Has(s)
+	k.mu.Unlock()
 	chunk, err := k.Log.ReadChunk(s, place)
-	k.noteDamage(s, err)
+	if had {
+		k.noteDamage(s, err)
+	}
 	return chunk, err
 }
 
@@ -317,50 +440,21 @@ func (k *Keeper) noteDamage(s stream.Snapshot, err error) {
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if f := k.files[keyOf(s)]; f != nil && !f.damaged {
-		f.damaged = true
+	if k.shelf.Has(s) {
+		k.shelf.SetGood(s, false)
+		k.news.Raise()
 		k.Node.Logger().Warn("fetching a damaged snapshot from the other cores", "error", err)
 	}
 }
 
-// Scrub checks the newest snapshot. After each chunk it calls rest, whose error ends it.
+// Scrub checks the snapshots. After each chunk it calls rest, whose error ends it.
 func (k *Keeper) Scrub(rest func() error) {
-	if s := k.Log.Snapshot().Snapshot; s.Index > 0 {
-		k.noteDamage(s, k.Log.CheckSnapshot(s, rest))
+	for _, s := range k.state().Snapshots() {
+		k.noteDamage(s.Snapshot, k.Log.CheckSnapshot(s.Snapshot, rest))
 	}
 }
 
-// Floor returns the first index that the log must keep for the readers of the newest
-// snapshot, or 0 if the cluster has none. It is 1 until the core knows which that is.
-func (k *Keeper) Floor() uint64 {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	newest, _ := k.newest()
-	switch index := cmp.Or(k.Log.Snapshot().Index, newest.Index); {
-	case index > 0:
-		return index + 1
-	case k.settled:
-		return 0
-	default:
-		return 1
-	}
-}
-
-// Describe fills in the snapshots' part of a core's status. A core that has just
-// started is not ready without the newest one, since an operator takes "ready" as
-// leave to replace the next disk.
-func (k *Keeper) Describe(status *v1.NodeStatus) {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	own := k.Log.Snapshot()
-	status.SnapshotIndex, status.SnapshotBytes = own.Index, uint64(own.Size)
-	switch newest, _ := k.newest(); {
-	case !k.settled && newest != own:
-		status.WaitingFor = cmp.Or(status.WaitingFor, fmt.Sprintf("fetching the snapshot at index %d from the other cores", newest.Index))
-	case !k.settled:
-		status.WaitingFor = cmp.Or(status.WaitingFor, "asking the other cores for the newest snapshot")
-	case k.problem != nil:
-		status.Warnings = append(status.Warnings, fmt.Sprintf(
-			"there is no good copy here of the snapshot at index %d (%v); check the disk, or publish a new one", newest.Index, k.problem))
-	}
+// readers returns a snapshot as readers know it.
+func (k *Keeper) readers(s facts.Snapshot) subscribe.Snapshot {
+	return subscribe.Snapshot{Snapshot: s.Snapshot, Epoch: k.Log.Epoch().NumberBefore(s.Branch, s.Index+1)}
 }

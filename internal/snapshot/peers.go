@@ -6,98 +6,103 @@ package snapshot
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"reflect"
 	"slices"
 	"time"
 
-	"tidewater.example/tidewater/internal/codec"
-	"tidewater.example/tidewater/internal/store"
+	"tidewater.example/tidewater/internal/facts"
 	"tidewater.example/tidewater/internal/stream"
+	"tidewater.example/tidewater/internal/wake"
 )
 
 const (
 	peerPath = "/cores/snapshot"
 	// maxMessageBytes bounds a request, and any answer but a snapshot's bytes.
-	maxMessageBytes = 1 << 10
+	maxMessageBytes = 4 << 10
 	// stalledAfter is the silence after which a transfer is given up.
 	stalledAfter = 15 * stream.Promise
+	// stragglersFor is how long a core waits for peers that it does not need.
+	stragglersFor = stream.Promise / 4
 )
 
-// step is what a request asks for. The first three are answered with the core's committed snapshot.
-type step uint8
+// step is what a request asks for.
+type step string
 
 const (
-	ask      step = iota // Nothing more.
-	hold                 // Fetch the snapshot, and store it.
-	commit               // Hold it, and commit it.
-	read                 // Send its bytes, from a chunk on.
-	accepted             // Tell the highest slot of agreement that the core has accepted.
+	hold      step = "hold"      // Fetch the snapshot and store it, and then follow.
+	read      step = "read"      // Send its bytes, from an offset on.
+	follow    step = "follow"    // Answer once it has acted on so many motions.
+	inherited step = "inherited" // Answer once it has no snapshot of format 2 to inherit.
 )
 
-// request is encoded as: epoch | step | commit | place | the asker's address.
+// request travels as JSON.
 type request struct {
-	epoch    stream.Epoch
-	step     step
-	snapshot store.Commit
-	place    int
-	from     string
-}
-
-func (r request) encode() []byte {
-	return codec.AppendBytes(codec.AppendUint(r.snapshot.Append(codec.AppendUint(r.epoch.Append(nil), r.step)), r.place), r.from)
-}
-
-func decodeRequest(body io.Reader) (request, error) {
-	data, err := io.ReadAll(io.LimitReader(body, maxMessageBytes))
-	in := codec.NewReader(data)
-	r := request{epoch: stream.ReadEpoch(in), step: step(in.Int(int(accepted))), snapshot: store.ReadCommit(in)}
-	r.place, r.from = in.Int(r.snapshot.Chunks()-1), string(in.Bytes())
-	return r, errors.Join(err, in.Close())
+	Epoch    stream.Epoch   `json:"epoch"`
+	From     string         `json:"from"`
+	Step     step           `json:"step"`
+	Snapshot facts.Snapshot `json:"snapshot"`
+	Offset   int64          `json:"offset"`
+	Motions  uint64         `json:"motions"`
 }
 
 func (k *Keeper) servePeer(w http.ResponseWriter, asked *http.Request) {
-	r, err := decodeRequest(asked.Body)
-	switch epoch := k.Log.Epoch(); {
+	var r request
+	body, err := io.ReadAll(io.LimitReader(asked.Body, maxMessageBytes))
+	switch err = errors.Join(err, json.Unmarshal(body, &r)); {
 	case err != nil:
-	case epoch.Number == 0 || r.epoch != epoch:
+	case r.Epoch.Number == 0 || r.Epoch != k.Log.Epoch():
 		err = errors.New("the core is of another epoch, or of none yet")
-	case r.step == hold:
-		err = k.hold(asked.Context(), r.snapshot.Snapshot, r.from)
-	case r.step == commit:
-		err = k.commit(asked.Context(), r.snapshot, r.from)
-	case r.step == accepted:
-		var slot uint64
-		if slot, err = k.lastAccepted(); err == nil {
-			_, _ = w.Write(codec.AppendUint(nil, slot)) // the asker may be gone
-			return
+	case r.Step == hold:
+		if err = k.hold(asked.Context(), r.Snapshot.Snapshot, r.From); err == nil {
+			err = k.awaitMotions(asked.Context(), r.Motions)
 		}
-	case r.step == read:
-		for place := r.place; place < r.snapshot.Chunks(); place++ {
-			chunk, err := k.readChunk(r.snapshot.Snapshot, place)
-			if err != nil {
-				return // the asker turns to another core for the rest
-			}
-			if _, err := w.Write(chunk); err != nil {
-				return
-			}
-		}
-		return
+	case r.Step == follow:
+		err = k.awaitMotions(asked.Context(), r.Motions)
+	case r.Step == inherited:
+		err = k.awaitOwnInheritance(asked.Context())
+	case r.Step == read:
+		k.sendBytes(asked.Context(), w, r.Snapshot.Snapshot, r.Offset)
+	default:
+		err = fmt.Errorf("unknown step %q", r.Step)
 	}
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusConflict)
-		return
 	}
-	_, _ = w.Write(k.Log.Snapshot().Append(nil)) // the asker may be gone
+}
+
+func (k *Keeper) motions() uint64 {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.docket.Count
+}
+
+// awaitMotions waits until the core's disk has the block of the motion with a number.
+func (k *Keeper) awaitMotions(ctx context.Context, count uint64) error {
+	return await(ctx, func() bool { return k.motions() >= count })
+}
+
+// await waits for a condition.
+func await(ctx context.Context, holds func() bool) (err error) {
+	for err == nil && !holds() {
+		err = wake.After(ctx, pollEvery/4)
+	}
+	return err
 }
 
 // send returns the body of a peer's answer.
 func (k *Keeper) send(ctx context.Context, peer string, r request) (io.ReadCloser, error) {
-	r.epoch, r.from = k.Log.Epoch(), k.Self
-	post, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+peer+peerPath, bytes.NewReader(r.encode()))
+	r.Epoch, r.From = k.Log.Epoch(), k.Self()
+	body, err := json.Marshal(r)
+	if err != nil {
+		return nil, err
+	}
+	post, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+peer+peerPath, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}
@@ -112,51 +117,37 @@ func (k *Keeper) send(ctx context.Context, peer string, r request) (io.ReadClose
 	return answer.Body, nil
 }
 
-// call returns a peer's short answer, as decode reads it.
-func call[T any](ctx context.Context, k *Keeper, peer string, r request, decode func(*codec.Reader) T) (answer T, err error) {
-	body, err := k.send(ctx, peer, r)
-	if err != nil {
-		return answer, err
-	}
-	data, err := io.ReadAll(io.LimitReader(body, maxMessageBytes))
-	in := codec.NewReader(data)
-	answer = decode(in)
-	return answer, errors.Join(err, body.Close(), in.Close())
+// awaitPeers waits briefly for the other cores to act on all that this one has.
+func (k *Keeper) awaitPeers(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, stragglersFor)
+	defer cancel()
+	_ = k.askMajority(ctx, ctx, request{Step: follow, Motions: k.motions()}) // they will anyway
 }
 
-// tellMajority has all peers take a step that this core has taken, for as long as life
-// lasts, and notes which snapshot each then has.
-func (k *Keeper) tellMajority(ctx, life context.Context, step step, s store.Commit) error {
-	return k.fromMajority(ctx, func(peer string) error {
-		committed, err := call(life, k, peer, request{step: step, snapshot: s}, store.ReadCommit)
-		if err != nil {
-			return err
-		}
-		k.mu.Lock()
-		defer k.mu.Unlock()
-		k.told[peer] = committed
-		k.announce()
-		return nil
-	})
-}
-
-// fromMajority runs a task for each peer. It waits for as many as make a majority with this
-// core, and then briefly for the rest, so that in a healthy cluster the caller finds every core alike.
-func (k *Keeper) fromMajority(ctx context.Context, task func(peer string) error) error {
-	results := make(chan error, len(k.Peers))
-	for _, peer := range k.Peers {
-		go func() { results <- task(peer) }()
+// askMajority has each peer take a step, for as long as life lasts. It waits for as many as make a majority
+// with this core, and then briefly for the rest, so that in a healthy cluster the caller finds every core alike.
+func (k *Keeper) askMajority(ctx, life context.Context, r request) error {
+	peers := k.Peers()
+	results := make(chan error, len(peers))
+	for _, peer := range peers {
+		go func() {
+			answer, err := k.send(life, peer, r)
+			if err == nil {
+				err = answer.Close()
+			}
+			results <- err
+		}()
 	}
 	var failures []error
 	var enough <-chan time.Time
-	missing := (len(k.Peers) + 1) / 2
-	for range k.Peers {
+	missing := (len(peers) + 1) / 2
+	for range peers {
 		select {
 		case err := <-results:
 			if err != nil {
 				failures = append(failures, err)
 			} else if missing--; missing == 0 {
-				enough = time.After(stream.Promise / 4)
+				enough = time.After(stragglersFor)
 			}
 		case <-enough:
 			return nil
@@ -165,7 +156,7 @@ func (k *Keeper) fromMajority(ctx context.Context, task func(peer string) error)
 		}
 	}
 	if missing > 0 {
-		return fmt.Errorf("no majority of the cores has taken the snapshot: %w", errors.Join(failures...))
+		return fmt.Errorf("no majority of the cores has agreed: %w", errors.Join(failures...))
 	}
 	return nil
 }
@@ -184,86 +175,30 @@ func (k *Keeper) hold(ctx context.Context, s stream.Snapshot, first string) erro
 	if k.use(s) {
 		return nil
 	}
-	next := slices.Index(k.Peers, first)
-	if next < 0 {
-		next = rand.IntN(len(k.Peers) + 1)
+	peers := k.Peers()
+	rand.Shuffle(len(peers), reflect.Swapper(peers))
+	if i := slices.Index(peers, first); i > 0 {
+		peers[0], peers[i] = peers[i], peers[0]
 	}
-	f := &fetch{keeper: k, ctx: ctx, want: s, next: next}
+	f := newFetch(ctx, s, len(peers), func(ctx context.Context, peer int, offset int64) (io.ReadCloser, error) {
+		return k.send(ctx, peers[peer], request{Step: read, Snapshot: facts.Snapshot{Snapshot: s}, Offset: offset})
+	})
 	defer f.hangUp()
-	_, err := k.write(s.Index, f)
+	_, err := k.write(s.Application, s.Index, f)
 	return err
 }
 
-// fetch reads a snapshot from one peer after another. Each goes on at the chunk
-// where the last one failed, so no peer needs to have a whole copy.
-type fetch struct {
-	keeper *Keeper
-	ctx    context.Context
-	want   stream.Snapshot
-	next   int // among the peers
-	place  int
-	buffer []byte
-	unread []byte
-
-	body    io.ReadCloser // nil between peers
-	stalled *time.Timer   // ends the call
-	cancel  context.CancelFunc
-}
-
-func (f *fetch) Read(p []byte) (int, error) {
-	failure := errors.New("there is no other core")
-	for tries := 0; len(f.unread) == 0; {
-		if int64(f.place)*stream.ChunkBytes >= f.want.Size {
-			return 0, io.EOF
+// sendBytes answers a read. After any failure the asker turns to another core for the rest.
+func (k *Keeper) sendBytes(ctx context.Context, w io.Writer, s stream.Snapshot, offset int64) {
+	for offset >= 0 && offset < s.Size {
+		chunk, err := k.readChunk(s, int(offset/stream.ChunkBytes))
+		if err != nil {
+			return
 		}
-		if tries++; tries > len(f.keeper.Peers) {
-			return 0, fmt.Errorf("no core has sent chunk %d: %s", f.place, failure.Error())
-		}
-		if failure = f.receive(); failure != nil {
-			f.hangUp()
-			f.next++
+		k.Pacer.Wait(ctx.Done(), len(chunk))
+		n, err := w.Write(chunk[offset%stream.ChunkBytes:])
+		if offset += int64(n); err != nil {
+			return
 		}
 	}
-	n := copy(p, f.unread)
-	f.unread = f.unread[n:]
-	return n, nil
-}
-
-// receive reads the next chunk from the current peer.
-func (f *fetch) receive() (err error) {
-	if f.body == nil {
-		var ctx context.Context
-		ctx, f.cancel = context.WithCancel(f.ctx)
-		f.stalled = time.AfterFunc(stalledAfter, f.cancel)
-		peers := f.keeper.Peers
-		if f.body, err = f.keeper.send(ctx, peers[f.next%len(peers)], request{step: read, snapshot: store.Commit{Snapshot: f.want}, place: f.place}); err != nil {
-			return err
-		}
-	}
-	f.stalled.Reset(stalledAfter)
-	size := f.want.ChunkSize(f.place)
-	f.buffer = slices.Grow(f.buffer[:0], size)[:size]
-	if _, err := io.ReadFull(f.body, f.buffer); err != nil {
-		return err
-	}
-	f.unread, f.place = f.buffer, f.place+1
-	return nil
-}
-
-func (f *fetch) hangUp() {
-	if f.cancel != nil {
-		f.stalled.Stop()
-		f.cancel()
-	}
-	if f.body != nil {
-		_ = f.body.Close() // it was cancelled, so it can only say that
-		f.body = nil
-	}
-}
-
-func (f *fetch) accept(got stream.Snapshot) error {
-	if got != f.want {
-		return errors.New("the bytes that the other cores sent fail the snapshot's hash")
-	}
-	return nil
 }

@@ -2,15 +2,15 @@ package snapshot
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
 
-	"tidewater.example/tidewater/internal/codec"
+	"tidewater.example/tidewater/internal/facts"
 	"tidewater.example/tidewater/internal/publish"
-	"tidewater.example/tidewater/internal/store"
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/subscribe"
 	"tidewater.example/tidewater/internal/wake"
@@ -29,8 +29,8 @@ type upload struct {
 	// sha256 need only be set once the body has ended.
 	sha256 *[]byte
 	size   int64
-	// only, unless zero, is the snapshot that the cluster has at this index.
-	only stream.Snapshot
+	// admit says why the cluster has no place for it.
+	admit func(stream.Snapshot) error
 }
 
 func (u *upload) Read(p []byte) (int, error) {
@@ -50,94 +50,116 @@ func (u *upload) accept(got stream.Snapshot) error {
 		return fmt.Errorf("%w: it ended after %d bytes without its SHA-256, so it may be cut short", publish.ErrInvalid, got.Size)
 	case !bytes.Equal(want, got.Hash[:]):
 		return fmt.Errorf("%w: it is cut short or changed, for the %d bytes that came have the SHA-256 %x, not %x", publish.ErrInvalid, got.Size, got.Hash, want)
-	case u.only.Index == got.Index && u.only != got:
-		return fmt.Errorf("%w, with other bytes, at index %d", publish.ErrOutdated, got.Index)
 	}
-	return nil
+	return u.admit(got)
 }
 
-// check returns the branch for a snapshot at an index of an epoch, or why this core would not take one.
-func (k *Keeper) check(ctx context.Context, index, epoch uint64) (none stream.Branch, _ error) {
-	if index == 0 || epoch == 0 {
-		return none, publish.ErrUnnamed
-	}
-	if index >= stream.FirstChunkNumber {
-		return none, publish.ErrAhead
+// place returns the branch and the proof for a snapshot before a position, unless that is not in the log's history.
+// It leaves the core's facts current.
+func (k *Keeper) place(ctx context.Context, next subscribe.Position) (none facts.Snapshot, _ error) {
+	index := next.Index - 1
+	given, err := next.ReadProof()
+	if err != nil {
+		return none, fmt.Errorf("%w: %w", publish.ErrInvalid, err)
 	}
 	if why := k.Away(); why != "" {
 		return none, errors.New(why)
 	}
-	reached := k.awaitLog(ctx, index)
-	branch, err := k.branchFor(index, epoch, reached)
+	if err := k.decide(ctx, facts.Barrier{}); err != nil {
+		return none, err
+	}
+	last := k.Log.Last().NextIndex() - 1
+	branch, err := k.Log.BranchOf(index)
 	if err != nil {
 		return none, err
 	}
-	if !reached {
-		return none, k.whyUnreached(ctx, index)
-	}
-	if newest := k.Log.Snapshot(); newest.Index > index {
-		return none, fmt.Errorf("%w, at index %d", publish.ErrOutdated, newest.Index)
-	}
-	if oldest := k.Log.Oldest().FirstIndex; oldest > index+1 {
-		return none, fmt.Errorf("no reader could go on from the snapshot: %w", &subscribe.TrimmedError{Index: index + 1, Oldest: oldest})
-	}
-	return branch, nil
-}
-
-// branchFor returns the log's branch at an index, unless that rules out the command's epoch.
-func (k *Keeper) branchFor(index, epoch uint64, reached bool) (stream.Branch, error) {
-	branch, err := k.Log.BranchOf(index)
-	if err != nil {
-		return branch, err
-	}
 	current := k.Log.Epoch()
-	admitted, err := subscribe.Position{Index: index + 1, Epoch: epoch}.Admits(current, branch)
-	if err == nil && !admitted && reached {
-		err = &subscribe.EpochError{Was: epoch, Epoch: current.NumberBefore(branch, index+1), FirstIndex: 1}
+	logged := k.proofAt(index)
+	proof := cmp.Or(logged, given)
+	switch admitted, err := next.Admits(current, branch); {
+	case given.Trail != 0 && given == logged:
+	case err != nil:
+		return none, err
+	case index > last:
+		return none, fmt.Errorf("%w: it is at index %d, and the log ends at %d", publish.ErrAhead, index, last)
+	case !admitted || given.Trail != 0 && given != proof:
+		return none, &subscribe.EpochError{Was: next.Epoch, Epoch: current.NumberBefore(branch, index+1), FirstIndex: 1}
 	}
-	return branch, err
+	return facts.Snapshot{Branch: branch, Proof: proof}, nil
 }
 
-// whyUnreached tells an index that no command has from one that only this core lacks. A core
-// may be behind and not know it. But an acknowledged command was accepted by a majority, so it
-// is among those that this core has once it has applied all that any majority has accepted.
-func (k *Keeper) whyUnreached(ctx context.Context, index uint64) error {
-	ctx, cancel := context.WithTimeout(ctx, stream.Promise)
-	defer cancel()
-	own, err := k.lastAccepted()
+// proofAt returns the proof of a command's block, or the zero one if the log cannot give that.
+func (k *Keeper) proofAt(index uint64) stream.Proof {
+	number, err := k.Log.FindBlock(index)
 	if err != nil {
+		return stream.Proof{}
+	}
+	block, _ := k.Log.ReadBlock(number)
+	return block.Proof()
+}
+
+// heading is what a publisher says of a snapshot before its bytes.
+type heading interface {
+	GetApplication() string
+	GetIndex() uint64
+	GetEpoch() uint64
+	GetProof() string
+}
+
+// check is place for a publisher. It also says why the lines would not take the snapshot.
+func (k *Keeper) check(ctx context.Context, a heading) (none facts.Snapshot, _ error) {
+	application, index := a.GetApplication(), a.GetIndex()
+	if index == 0 || a.GetEpoch() == 0 {
+		return none, publish.ErrUnnamed
+	}
+	if err := stream.CheckApplication(application); err != nil {
+		return none, fmt.Errorf("%w: %w", publish.ErrInvalid, err)
+	}
+	if index >= stream.FirstChunkNumber {
+		return none, publish.ErrAhead
+	}
+	placed, err := k.place(ctx, subscribe.Position{Index: index + 1, Epoch: a.GetEpoch(), Proof: a.GetProof()})
+	if err != nil {
+		return none, err
+	}
+	state := k.state()
+	// Trims of format 2 are not among the facts.
+	state.ReleasedBefore = max(state.ReleasedBefore, k.Log.Oldest().FirstIndex)
+	return placed, k.explain(state.AdmitsIndex(application, index).Err(), stream.Snapshot{Application: application, Index: index})
+}
+
+// causes are the errors by which the API knows refusals.
+var causes = map[facts.Refusal]error{
+	facts.Outdated: publish.ErrOutdated, facts.Conflict: publish.ErrOutdated, facts.Ahead: publish.ErrAhead, facts.Clash: publish.ErrInvalid,
+	facts.Malformed: publish.ErrInvalid, facts.NotFound: publish.ErrNoSuchSnapshot, facts.NameTaken: publish.ErrNameTaken,
+}
+
+// explain returns the refusal of a motion about a snapshot as the API has it, and any other error as it is.
+func (k *Keeper) explain(err error, s stream.Snapshot) error {
+	refused, ok := errors.AsType[*facts.RefusedError](err)
+	if !ok {
 		return err
 	}
-	awaitSlot := func(slot uint64) error {
-		if !await(ctx, func() bool { return k.Progress().Applied >= slot }) {
-			return errLogBehind
-		}
-		return nil
+	state := k.state()
+	switch winner := state.Lines[s.Application].At(s.Index); {
+	case refused.Refusal == facts.Conflict && winner.Index > 0 && winner.Snapshot != s:
+		return &publish.ConflictError{Winner: k.readers(winner)}
+	case refused.Refusal == facts.Trimmed:
+		oldest := max(state.ReleasedBefore, k.Log.Oldest().FirstIndex)
+		return fmt.Errorf("no reader could go on from the snapshot: %w", &subscribe.TrimmedError{Index: s.Index + 1, Oldest: oldest})
+	case refused.Refusal == facts.TooManyLines:
+		return publish.ErrTooManyLines
+	case causes[refused.Refusal] != nil:
+		return fmt.Errorf("%w: %s", causes[refused.Refusal], refused.Text)
+	default:
+		return err
 	}
-	current := k.fromMajority(ctx, func(peer string) error {
-		slot, err := call(ctx, k, peer, request{step: accepted}, (*codec.Reader).Uint)
-		if err != nil {
-			return err
-		}
-		return awaitSlot(slot)
-	}) == nil && awaitSlot(own) == nil
-	if last := k.Progress().LastIndex; current && last < index {
-		return fmt.Errorf("%w: it is at index %d, and the log ends at %d", publish.ErrAhead, index, last)
-	}
-	return errLogBehind
 }
 
-// lastAccepted returns the core's highest slot, unless it may have forgotten a vote.
-func (k *Keeper) lastAccepted() (uint64, error) {
-	if p := k.Progress(); p.Sure {
-		return p.Accepted, nil
-	}
-	return 0, errors.New("the core is recovering")
-}
-
-// publish takes a client's snapshot, and returns once a majority has committed it.
-func (k *Keeper) publish(ctx context.Context, index, epoch uint64, u *upload) (subscribe.Snapshot, error) {
-	if _, err := k.check(ctx, index, epoch); err != nil {
+// publish takes a client's snapshot, and returns once the cores have decided on it.
+func (k *Keeper) publish(ctx context.Context, a heading, u *upload) (subscribe.Snapshot, error) {
+	published, err := k.check(ctx, a)
+	if err != nil {
 		return subscribe.Snapshot{}, err
 	}
 	select {
@@ -146,33 +168,38 @@ func (k *Keeper) publish(ctx context.Context, index, epoch uint64, u *upload) (s
 	default:
 		return subscribe.Snapshot{}, fmt.Errorf("this core is taking %d snapshots already", maxUploads)
 	}
-	u.only = k.Log.Snapshot().Snapshot
-	s, err := k.write(index, u)
+	u.admit = func(s stream.Snapshot) error { return k.explain(k.state().Admits(s).Err(), s) }
+	s, err := k.write(a.GetApplication(), a.GetIndex(), u)
 	if err != nil {
 		return subscribe.Snapshot{}, err
 	}
-	committed, err := k.replicate(ctx, s, epoch)
-	return subscribe.Snapshot{Snapshot: s, Epoch: k.epochOf(committed)}, err
+	published.Snapshot = s
+	told := k.readers(published)
+	told.Proof = subscribe.ProofText(published.Proof)
+	return told, k.explain(k.propose(ctx, published), s)
 }
 
-// replicate has a majority store a snapshot, and then commit it.
-func (k *Keeper) replicate(ctx context.Context, s stream.Snapshot, epoch uint64) (_ store.Commit, err error) {
+// propose has a majority hold a snapshot's bytes, and then the cores decide on it. That majority also stores
+// the blocks up to the barrier in check, so that no blackout can give the snapshot's commands another epoch.
+func (k *Keeper) propose(ctx context.Context, s facts.Snapshot) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	go func() { // it must linger however long the others take
-		for wake.After(ctx, stream.Promise) == nil {
-			k.use(s)
+	go func() { // it must stay however long the others take
+		for wake.After(ctx, lingerFor/2) == nil {
+			k.use(s.Snapshot)
 		}
 	}()
-	c := store.Commit{Snapshot: s}
-	if err := k.tellMajority(ctx, k.life, hold, c); err != nil {
-		return c, err
+	for checked := k.motions(); ; {
+		motion := facts.Publish{Snapshot: s, Sweeps: k.state().SweepsOf(s.Snapshot)}
+		if err := k.hold(ctx, s.Snapshot, ""); err != nil {
+			return err
+		}
+		if err := k.askMajority(ctx, k.life, request{Step: hold, Snapshot: s, Motions: checked}); err != nil {
+			return fmt.Errorf("the snapshot is not stored: %w", err)
+		}
+		err := k.decideNow(ctx, motion)
+		if refused, ok := errors.AsType[*facts.RefusedError](err); !ok || refused.Refusal != facts.Swept {
+			return err
+		}
 	}
-	if c.Branch, err = k.check(ctx, s.Index, epoch); err != nil { // much may have happened meanwhile
-		return c, err
-	}
-	if err := k.commit(ctx, c, ""); err != nil {
-		return c, err
-	}
-	return c, k.tellMajority(ctx, k.life, commit, c)
 }

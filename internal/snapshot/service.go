@@ -20,7 +20,6 @@ import (
 	"tidewater.example/tidewater/internal/rpc"
 	"tidewater.example/tidewater/internal/store"
 	"tidewater.example/tidewater/internal/stream"
-	"tidewater.example/tidewater/internal/subscribe"
 )
 
 const (
@@ -31,21 +30,16 @@ const (
 )
 
 func toConnect(err error) error {
-	for cause, code := range publish.Codes {
-		if errors.Is(err, cause) {
-			return connect.NewError(code, err)
-		}
-	}
 	if errors.Is(err, store.ErrNoRoom) {
 		return connect.NewError(connect.CodeResourceExhausted, err)
 	}
 	if e, ok := errors.AsType[*connect.Error](err); ok {
 		return connect.NewError(e.Code(), err)
 	}
-	return subscribe.ToConnect(err)
+	return publish.ToConnect(err)
 }
 
-// Mount announces the core's snapshot, and serves publishers and the other cores.
+// Mount announces the core's snapshots, and serves publishers, operators and the other cores.
 func (k *Keeper) Mount() {
 	k.mu.Lock()
 	k.announce()
@@ -53,9 +47,22 @@ func (k *Keeper) Mount() {
 	publishers := []identity.Role{identity.Client, identity.Operator}
 	path, handler := tidewaterv1connect.NewPublishServiceHandler(service{k},
 		connect.WithReadMaxBytes(maxRequestBytes), connect.WithCompression("gzip", nil, nil), rpc.StrictJSON())
-	k.Node.Mount(path, impatient(handler), rpc.Access{Roles: publishers, MaxCalls: maxCalls, Endless: tidewaterv1connect.PublishServicePublishProcedure})
-	k.Node.Mount("PUT "+putPath, impatient(http.HandlerFunc(k.servePut)), rpc.Access{Roles: publishers, MaxCalls: maxCalls, Endless: putPath})
+	k.Node.Mount(path, entitled(impatient(handler)), rpc.Access{Roles: publishers, MaxCalls: maxCalls, Endless: tidewaterv1connect.PublishServicePublishProcedure})
+	k.Node.Mount("PUT "+putPath, entitled(impatient(http.HandlerFunc(k.servePut))), rpc.Access{Roles: publishers, MaxCalls: maxCalls, Endless: putPath})
+	path, handler = tidewaterv1connect.NewSnapshotAdminServiceHandler(adminService{k}, connect.WithReadMaxBytes(maxMessageBytes), rpc.StrictJSON())
+	k.Node.Mount(path, handler, rpc.Access{Roles: []identity.Role{identity.Operator}, MaxCalls: maxCalls})
 	k.Node.Mount("POST "+peerPath, http.HandlerFunc(k.servePeer), rpc.Access{Roles: []identity.Role{identity.Core}})
+}
+
+// entitled refuses a caller whose credentials may not publish.
+func entitled(handler http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if rpc.Caller(r.Context()).NoPublish {
+			_ = connect.NewErrorWriter().Write(w, r, toConnect(publish.ErrNotAllowed)) // the caller may be gone
+			return
+		}
+		handler.ServeHTTP(w, r)
+	})
 }
 
 // impatient ends a request that has stalled, and would keep its place among the uploads.
@@ -82,7 +89,7 @@ func (b impatientBody) Read(p []byte) (int, error) {
 type service struct{ keeper *Keeper }
 
 func (v service) Check(ctx context.Context, r *connect.Request[v1.CheckRequest]) (*connect.Response[v1.CheckResponse], error) {
-	if _, err := v.keeper.check(ctx, r.Msg.GetIndex(), r.Msg.GetEpoch()); err != nil {
+	if _, err := v.keeper.check(ctx, r.Msg); err != nil {
 		return nil, toConnect(err)
 	}
 	return connect.NewResponse(&v1.CheckResponse{}), nil
@@ -93,7 +100,7 @@ func (v service) Publish(ctx context.Context, call *connect.ClientStream[v1.Publ
 	if err := parts.receive(); err != nil && call.Err() != nil {
 		return nil, err
 	}
-	s, err := v.keeper.publish(ctx, call.Msg().GetIndex(), call.Msg().GetEpoch(), &upload{body: parts, sha256: &parts.sha256})
+	s, err := v.keeper.publish(ctx, call.Msg(), &upload{body: parts, sha256: &parts.sha256})
 	if err != nil {
 		return nil, toConnect(err)
 	}
@@ -145,13 +152,15 @@ func (k *Keeper) put(r *http.Request) ([]byte, error) {
 	index, indexErr := strconv.ParseUint(query.Get("index"), 10, 64)
 	epoch, epochErr := strconv.ParseUint(query.Get("epoch"), 10, 64)
 	sum, sumErr := hex.DecodeString(query.Get("sha256"))
-	if errors.Join(indexErr, epochErr, sumErr) != nil || len(sum) == 0 || len(query) > 3 {
-		return nil, fmt.Errorf("%w: the query must be index=NUMBER&epoch=NUMBER&sha256=HEX", publish.ErrInvalid)
+	announced := &v1.CheckRequest{Application: query.Get("application"), Index: index, Epoch: epoch, Proof: query.Get("proof")}
+	query.Del("proof")
+	if query.Del("application"); errors.Join(indexErr, epochErr, sumErr) != nil || len(sum) == 0 || len(query) > 3 {
+		return nil, fmt.Errorf("%w: the query must be index=NUMBER&epoch=NUMBER&sha256=HEX&application=NAME&proof=TEXT", publish.ErrInvalid)
 	}
 	if r.ContentLength > stream.MaxSnapshotBytes {
 		return nil, publish.ErrTooLarge
 	}
-	s, err := k.publish(r.Context(), index, epoch, &upload{body: r.Body, sha256: &sum})
+	s, err := k.publish(r.Context(), announced, &upload{body: r.Body, sha256: &sum})
 	if err != nil {
 		return nil, err
 	}

@@ -141,6 +141,9 @@ func (l *Log) Append(records []record.Record) error {
 }
 
 func (l *Log) append(records []record.Record) error {
+	if err := l.names.err(); err != nil {
+		return l.distrust(err)
+	}
 	sure := false
 	for _, r := range records {
 		if s, ok := r.(record.Sure); ok {
@@ -253,12 +256,13 @@ func (l *Log) writeFrame(file vfs.File, salt uint64) error {
 	return l.w.frame.writeTo(file, salt)
 }
 
-// distrust removes the mark after a failed sync: the page cache may now show
-// data that the disk will never hold.
+// distrust removes the mark after a failed sync, which may have spoiled more
+// than it was to write.
 func (l *Log) distrust(err error) error { return errors.Join(err, l.mark.remove()) }
 
-// roll begins a segment that needs no earlier one, except for its blocks.
-func (l *Log) roll(rebased bool) error {
+// roll begins a segment that needs no earlier one, except for its blocks. Its
+// first frame ends with the blocks given.
+func (l *Log) roll(rebased bool, blocks ...stream.Block) error {
 	w := &l.w
 	next := following(w.last)
 	s := segment{number: l.nextSegment, firstBlock: next.Number, firstIndex: next.FirstIndex}
@@ -272,6 +276,12 @@ func (l *Log) roll(rebased bool) error {
 	for _, a := range w.sortedAccepts() {
 		w.frame.add(kindAccept, a.Append(nil))
 	}
+	w.index = nil
+	for _, b := range blocks {
+		if err := w.addBlock(record.Block{Header: b.Header, Body: b.Body}); err != nil {
+			return err
+		}
+	}
 	salt := randomID()
 	file, err := l.publish(s.name(), func(f vfs.File) error { return l.writeFrame(f, salt) })
 	if errors.Is(err, syscall.ENOSPC) {
@@ -282,7 +292,7 @@ func (l *Log) roll(rebased bool) error {
 	}
 	err = w.close()
 	s.bytes = w.frame.end
-	w.file, w.index, w.synced = file, nil, position{segment: s.number, salt: salt, end: s.bytes}
+	w.file, w.synced = file, position{segment: s.number, salt: salt, end: s.bytes}
 	// What is carried over stays a fraction of what is new. The cores' sizes
 	// differ, so that they do not all pay for a roll at the same moment.
 	w.rollAt = s.bytes + max(l.segmentBytes, s.bytes) + l.segmentBytes/32*int64(l.currentMeta().identity.Core)
@@ -307,7 +317,7 @@ func (l *Log) adopt(s segment, rebased bool) error {
 	if rebased {
 		l.meta, l.segments = l.meta.rebased(s.number, l.w.checkpoint), nil
 	}
-	l.segments, l.index, l.last = withSegment(l.segments, s), nil, l.w.last
+	l.segments, l.index, l.last = withSegment(l.segments, s), l.w.index, l.w.last
 	old := l.segments[max(len(l.segments)-2-cachedSegments, 0)]
 	cool := len(l.segments) >= 2+cachedSegments
 	l.mu.Unlock()

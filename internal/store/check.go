@@ -48,19 +48,13 @@ func (f folder) halvesDiffer(name string) (bool, error) {
 	return !bytes.Equal(first, second) || unseal(first).Err() != nil, err
 }
 
-// MendMeta writes the meta file and the commit file again if they are damaged, and
-// reports whether either was.
+// MendMeta writes the meta file again if it is damaged, and reports whether it was.
 func (l *Log) MendMeta() (bool, error) {
 	l.metaMu.Lock()
 	defer l.metaMu.Unlock()
 	damaged, err := l.halvesDiffer(metaName)
 	if damaged {
 		err = l.writeMeta(l.currentMeta())
-	}
-	if s := l.Snapshot(); s.Index > 0 && err == nil {
-		if bad, _ := l.halvesDiffer(commitName); bad { // Also if it cannot be read.
-			damaged, err = true, l.writeCommit(l.currentMeta().logID, s)
-		}
 	}
 	return damaged, l.explain(err)
 }

@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"math/rand/v2"
@@ -12,6 +13,7 @@ import (
 
 	"tidewater.example/tidewater/internal/record"
 	"tidewater.example/tidewater/internal/store"
+	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/vfs/faultfs"
 )
 
@@ -111,15 +113,7 @@ func TestFullDiskLosesNothing(t *testing.T) {
 
 func TestFailedSyncEndsTrust(t *testing.T) {
 	eachSeed(t, 100, func(r *rig) {
-		left := r.rng.IntN(40)
-		r.fs.SetHook(func(op faultfs.Op, _ string) error {
-			if op == faultfs.OpSync || op == faultfs.OpSyncDir {
-				if left--; left == -1 {
-					return syscall.EIO
-				}
-			}
-			return nil
-		})
+		r.fs.SetHook(faultfs.FailSync(r.rng.IntN(40), false))
 		for r.write() == nil {
 		}
 		if err := r.log.Append(nil); !errors.Is(err, syscall.EIO) {
@@ -128,14 +122,88 @@ func TestFailedSyncEndsTrust(t *testing.T) {
 		if r.restart().Sure {
 			r.t.Fatal("sure after a failed sync")
 		}
-		// The restart saw data that only the page cache had. Its votes must last.
-		before := r.model
-		r.fs.PowerCut()
-		if state := r.open(); state.Voter.Whole && !before.matches(state) {
-			r.t.Fatalf("found %+v, want %+v", state, before)
-		}
-		r.checkBlocks()
 	})
+}
+
+// A start may find what only the page cache has. The core will vote and answer from it.
+func TestWhatAStartFindsAfterAFailedSyncLasts(t *testing.T) {
+	eachSeed(t, 600, func(r *rig) {
+		r.rebases = true
+		for range 3 {
+			r.fs.SetHook(faultfs.FailSync(r.rng.IntN(40), r.rng.IntN(2) == 0))
+			if err := r.workUntilFailure(); !errors.Is(err, syscall.EIO) {
+				r.t.Fatal(err)
+			}
+			for r.rng.IntN(2) == 0 { // The same may happen to a start.
+				r.fs.Kill()
+				r.fs.SetHook(faultfs.FailSync(r.rng.IntN(6), r.rng.IntN(2) == 0))
+				_, _, _ = store.Open(r.config)
+				if r.rng.IntN(3) == 0 {
+					r.fs.DropCaches()
+				}
+			}
+			r.restart()
+			r.must(r.log.Append([]record.Record{record.Sure(true)}))
+			r.fill(r.rng.IntN(3))
+			r.fs.DropCaches()
+			r.checkIntact()
+			[]func(){r.fs.Remount, r.fs.PowerCut}[r.rng.IntN(2)]()
+			r.restart()
+			r.checkIntact()
+			r.must(r.log.Append([]record.Record{record.Sure(true)}))
+		}
+	})
+}
+
+func TestFilesThatAStartFindsAfterAFailedSyncLast(t *testing.T) {
+	eachSeed(t, 200, func(r *rig) {
+		r.fill(30)
+		files := r.fs.Snapshot("/data")
+		delete(files, slices.Sorted(maps.Keys(files))[1])
+		r.fs.Kill()
+		r.fs.Replace("/data", files)
+		r.open()
+		r.fs.SetHook(faultfs.FailSync(r.rng.IntN(10), r.rng.IntN(2) == 0))
+		var err error
+		for _, n := range r.checkBlocks() {
+			err = cmp.Or(err, r.log.Repair(r.blocks[n]))
+		}
+		for i := uint64(1); err == nil; i++ {
+			err = r.log.SetCharter(record.Charter{Stage: record.Founded, Epoch: stream.Epoch{Number: i}})
+		}
+		r.restart()
+		epoch, damaged := r.log.Epoch(), r.checkBlocks()
+		r.fs.Remount()
+		if r.restart(); r.log.Epoch() != epoch || !slices.Equal(r.checkBlocks(), damaged) {
+			r.t.Fatalf("a start found %+v and damage in %v, and the next %+v and %v", epoch, damaged, r.log.Epoch(), r.checkBlocks())
+		}
+	})
+}
+
+func TestASnapshotThatAStartFindsAfterAFailedSyncLasts(t *testing.T) {
+	eachSeed(t, 20, func(r *rig) {
+		r.fs.SetHook(faultfs.FailSync(1, true))
+		_, err := r.log.WriteSnapshot(1, strings.NewReader(strings.Repeat("state", 20_000)),
+			func(int64) int64 { return 0 }, func(stream.Snapshot) error { return nil })
+		wantError(r.t, err, syscall.EIO)
+		r.fs.SetCapacity(150_000) // There is no room for a second copy, and the core must start.
+		r.restart()
+		r.fs.SetCapacity(1 << 30)
+		r.restart()
+		r.fs.Remount()
+		if r.restart(); len(r.log.FoundSnapshots()) != 1 {
+			r.t.Fatal("the snapshot is gone")
+		}
+	})
+}
+
+// It may have covered the name of a new segment, whose own sync would then succeed.
+func TestFailedSyncOfTheFolderStopsTheLog(t *testing.T) {
+	r := newRig(t, 1)
+	r.fill(20)
+	r.fs.SetHook(faultfs.FailSync(1, false))
+	wantError(t, r.log.Trim(r.log.Last().NextIndex()), syscall.EIO)
+	wantError(t, r.write(), syscall.EIO)
 }
 
 func TestOldCopyIsNeverSure(t *testing.T) {

@@ -133,11 +133,7 @@ func (m *mark) remove() error {
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	err := m.fs.Remove(m.path)
-	if errors.Is(err, fs.ErrNotExist) {
-		err = nil
-	}
-	return errors.Join(err, closeFile(&m.file))
+	return errors.Join(ignoreMissing(m.fs.Remove(m.path)), closeFile(&m.file))
 }
 
 func (m *mark) close() error {

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	formatVersion = 2
+	formatVersion = 3
 	magic         = "tidewater log"
 	// metaSectorBytes keeps the two copies in the meta file apart.
 	metaSectorBytes = 4096
@@ -24,6 +24,7 @@ const (
 	segmentSuffix   = ".log"
 	patchSuffix     = ".patch"
 	temporarySuffix = ".tmp"
+	unsyncedSuffix  = ".unsynced"
 	damagedSuffix   = ".damaged"
 )
 

@@ -132,6 +132,7 @@ func (r *rig) block() record.Block {
 	}
 	b := record.Block{Header: stream.Header{
 		Number: m.last.Number + 1, FirstIndex: m.last.NextIndex(), Count: r.rng.Uint64N(4), LastSlot: m.last.LastSlot + 1 + r.rng.Uint64N(2),
+		Lease: stream.LeaseClock{Time: m.last.Lease.Time + 1, Trail: m.last.Number},
 	}}
 	var body []byte
 	for _, id := range r.someBatches() {

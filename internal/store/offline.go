@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io/fs"
 	"slices"
 	"time"
 
+	"tidewater.example/tidewater/internal/facts"
 	"tidewater.example/tidewater/internal/record"
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/vfs"
@@ -45,12 +45,14 @@ type Report struct {
 	Bytes        int64
 	// Whole is what the log says of itself, as in record.Voter.
 	Whole bool
+	// Stopped is true if Backup found that no core runs from the folder.
+	Stopped bool
 	// Torn is true if the last write is incomplete, as after a power cut.
 	Torn bool
 	// Lost says why the end of the log, which a start needs, is not all there.
 	Lost error
-	// Snapshot is the committed one, if any, and BadSnapshot says why it cannot be used.
-	Snapshot    stream.Snapshot
+	// Snapshots are those that count, and BadSnapshot says why one cannot be used.
+	Snapshots   []facts.Snapshot
 	BadSnapshot error
 	// HalfMeta is true if one of the two copies in the meta file is damaged.
 	HalfMeta bool
@@ -83,7 +85,7 @@ func Verify(fs vfs.FS, dir string) (Report, error) {
 	var report Report
 	if l.meta, err = l.readMeta(); err == nil {
 		var commitErr error
-		l.snapshot, commitErr = l.readCommit(l.meta.logID)
+		l.legacy, commitErr = l.readCommit(l.meta.logID)
 		report, err = l.verify()
 		report.BadSnapshot = cmp.Or(commitErr, report.BadSnapshot)
 	}
@@ -107,8 +109,9 @@ func (l *Log) verify() (Report, error) {
 	}
 	r := Report{
 		Identity: l.meta.identity, Charter: l.meta.charter, Oldest: l.meta.oldest, Last: l.last,
-		Whole: l.w.voter.Whole, Torn: t.torn, Lost: l.damage, Snapshot: l.snapshot.Snapshot, BadSnapshot: l.verifySnapshot(),
+		Whole: l.w.voter.Whole, Torn: t.torn, Lost: l.damage,
 	}
+	r.Snapshots, r.BadSnapshot = l.verifySnapshots()
 	if t.segment.number == 0 {
 		r.Lost = cmp.Or(r.Lost, errors.New("there is no segment"))
 	}
@@ -133,20 +136,29 @@ func (l *Log) verify() (Report, error) {
 // none, and verifies the copy. It has every block that the log had at the start.
 // Open refuses the copy: a core that ran from it would reuse the later indexes.
 func Backup(fs vfs.FS, dir, to string) (Report, error) {
-	return copyLog(fs, dir, to, func(l *Log, _ Report) error {
+	lock, err := fs.Lock(dir)
+	stopped := err == nil && lock.Close() == nil
+	r, err := copyLog(fs, dir, to, func(l *Log, _ Report) error {
 		l.meta.backup = true
 		return nil
 	})
+	r.Stopped = stopped
+	return r, err
 }
 
 // Restore drafts a core's log from a backup, in a folder that holds none. Cores that
 // were given equal backups found a new epoch when they have all met.
 func Restore(fs vfs.FS, backup, dir string, id Identity) (Report, error) {
+	return RestoreOf(fs, id.Cluster, backup, dir, id)
+}
+
+// RestoreOf is Restore from a backup of a given cluster, which may be another, and of any size.
+func RestoreOf(fs vfs.FS, cluster, backup, dir string, id Identity) (Report, error) {
 	from, err := folder{fs: fs, dir: backup}.readMeta()
 	switch {
 	case err != nil:
-	case from.identity.Cluster != id.Cluster:
-		err = fmt.Errorf("%w: it belongs to cluster %q, not %q", ErrIdentity, from.identity.Cluster, id.Cluster)
+	case from.identity.Cluster != cluster:
+		err = fmt.Errorf("%w: it belongs to cluster %q, not %q", ErrIdentity, from.identity.Cluster, cluster)
 	case from.charter.Stage != record.Founded:
 		err = ErrUnfounded
 	}
@@ -157,6 +169,7 @@ func Restore(fs vfs.FS, backup, dir string, id Identity) (Report, error) {
 		opener := following(r.Last)
 		// It takes a slot, because cores tell by slots whether they lack a block.
 		opener.LastSlot, opener.Time, opener.Branch = r.Last.LastSlot+1, r.Last.Time, r.Last.Branch
+		opener.Lease = r.Last.Lease
 		opener.LastClient = r.Last.LastClient + stream.RestoreClientGap
 		l.meta = l.meta.drafted(id, stream.Epoch{Parent: r.Charter.Epoch.Number, FirstIndex: opener.FirstIndex}, opener)
 		l.w.voter = record.Voter{Whole: true}
@@ -178,14 +191,14 @@ func copyLog(fs vfs.FS, dir, to string, adapt func(*Log, Report) error) (Report,
 		return Report{}, err
 	}
 	var r Report
-	if err = l.copyWithSnapshot(from); err == nil {
+	if err = l.copyWithSnapshots(from); err == nil {
 		r, err = l.verify()
 	}
 	if err = cmp.Or(err, r.Err()); err == nil {
 		err = adapt(l, r)
 	}
 	if err == nil {
-		err = l.writeCommit(l.meta.logID, l.snapshot)
+		err = l.writeCommit(l.meta.logID, l.legacy)
 	}
 	if err == nil {
 		err = l.writeMeta(l.meta)
@@ -215,7 +228,7 @@ func (l *Log) copyFrom(from folder) error {
 	}
 	for _, name := range names {
 		// A file that has vanished was trimmed, as the meta file will say.
-		if err := l.copyFile(from, name); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err := ignoreMissing(l.copyFile(from, name)); err != nil {
 			return err
 		}
 	}
@@ -237,7 +250,9 @@ func (f folder) copyFile(from folder, name string) (err error) {
 		buf := make([]byte, min(size, copyChunkBytes))
 		for at := int64(0); at < size; at += copyChunkBytes {
 			chunk := buf[:min(size-at, copyChunkBytes)]
-			if _, err := source.ReadAt(chunk, at); err != nil {
+			if _, err := source.ReadAt(chunk, at); isDamage(err) {
+				return fmt.Errorf("%s is %w: %w", from.path(name), ErrDamaged, err)
+			} else if err != nil {
 				return err
 			}
 			if err := file.WriteAt(at, chunk); err != nil {
@@ -256,7 +271,10 @@ func (f folder) copyFile(from folder, name string) (err error) {
 // next Open since this boot is sure. If that is false, a commit can be lost.
 // It refuses a log that is known not to be whole: only a restore may go on from
 // that, since it tells the readers.
-func Vouch(c Config) error {
+func Vouch(c Config) error { return VouchWith(c, stream.DrawEpoch(time.Now(), randomID())) }
+
+// VouchWith is Vouch for a caller that draws the number of the branch itself.
+func VouchWith(c Config, drawn uint64) error {
 	f := folder{fs: c.fs(), dir: c.Dir}
 	if _, err := f.readMeta(); err != nil {
 		return f.explain(err)
@@ -279,6 +297,8 @@ func Vouch(c Config) error {
 	state.Voter.Incarnations[c.Identity.Core]++
 	// And as after a blackout, readers must find out if the log was an old copy after all.
 	floor := max(l.Epoch().Number, state.Last.Branch.Number, state.Voter.Branch)
-	state.Voter.Branch = stream.DrawAbove(floor, stream.DrawEpoch(time.Now(), randomID()))
+	state.Voter.Branch = stream.DrawBranch(floor, drawn, stream.Vouch)
+	// A leader that has lived through it must not have its proposals decided as they are.
+	state.Voter.Promised = record.Ballot{Round: state.Voter.Promised.Round + 1, Core: c.Identity.Core}
 	return l.finish(l.append([]record.Record{state.Voter, record.Sure(true)}))
 }

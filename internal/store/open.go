@@ -45,7 +45,7 @@ func Load(c Config) (*Log, record.State, error) {
 
 // lockLog returns a Log that has read nothing yet.
 func lockLog(fs vfs.FS, dir string, create bool) (*Log, error) {
-	l := &Log{folder: folder{fs: fs, dir: dir}, w: newWriter(), segmentBytes: DefaultSegmentBytes, nextSegment: 1}
+	l := newLog(fs, dir)
 	var err error
 	if create {
 		err = fs.MakeDir(dir)
@@ -57,6 +57,11 @@ func lockLog(fs vfs.FS, dir string, create bool) (*Log, error) {
 		return nil, l.explain(err)
 	}
 	return l, nil
+}
+
+func newLog(fs vfs.FS, dir string) *Log {
+	names := &strictFS{FS: fs}
+	return &Log{folder: folder{fs: names, dir: dir}, names: names, w: newWriter(), segmentBytes: DefaultSegmentBytes, nextSegment: 1}
 }
 
 // finish closes the log, and returns err or any error of that.
@@ -79,7 +84,7 @@ func (l *Log) open(id Identity, markDir string) (state record.State, err error) 
 	if err := l.mark.place(l.fs, markDir, l.meta); err != nil {
 		return state, err
 	}
-	if err := l.loadCommit(); err != nil {
+	if err := l.loadLegacy(); err != nil {
 		return state, err
 	}
 	tail, err := l.load()
@@ -87,6 +92,9 @@ func (l *Log) open(id Identity, markDir string) (state record.State, err error) 
 		return state, err
 	}
 	marked, sure := l.mark.read()
+	if sure && marked == l.w.synced {
+		tail.unproven = nil // The mark moves only after a good sync.
+	}
 	if current := l.w.synced.reaches(marked) || tail.frames == 1 && tail.previous.reaches(marked); sure && !current {
 		if sure = false; l.damage == nil && !l.passed(marked) {
 			l.damage = errors.New("the log ends before the last write since this boot: it is an old copy, or damaged")
@@ -96,12 +104,19 @@ func (l *Log) open(id Identity, markDir string) (state record.State, err error) 
 		l.w.voter.Whole = false
 	}
 	sure = sure && l.w.voter.Whole
-	l.begin = func() error { return l.settle(tail, sure) }
+	if tail.frames == 1 {
+		marked = l.w.synced
+	}
+	l.begin = func() error { return l.settle(tail, marked, sure) }
 	return l.w.state(sure), nil
 }
 
 // Begin is the second half of Open. Nothing may rest on the state before it.
-func (l *Log) Begin() error { return l.explain(l.begin()) }
+func (l *Log) Begin() error {
+	begin := l.begin
+	l.begin = nil // It holds blocks.
+	return l.explain(begin())
+}
 
 // passed reports whether the log went on after a mark, as in a run that kept its
 // mark in another folder. Such a mark proves nothing either way.
@@ -134,9 +149,17 @@ func (f folder) checkEmpty() error {
 	return err
 }
 
-// settle makes what load found durable, and begins this run's first segment.
-func (l *Log) settle(t tail, sure bool) error {
+// settle makes what load found durable, and begins this run's first segment. If the
+// log is sure, marked is where the last sync that is known to be good ended.
+func (l *Log) settle(t tail, marked position, sure bool) error {
+	if err := errors.Join(l.removeTemporaries(), l.findSnapshots()); err != nil {
+		return err
+	}
+	if err := l.reinstall(); err != nil {
+		return err
+	}
 	if t.segment.number > 0 {
+		// This reports a failure that nobody has heard of. Its success proves nothing.
 		file, err := l.fs.Open(l.path(t.segment.name()))
 		if err != nil {
 			return err
@@ -146,7 +169,7 @@ func (l *Log) settle(t tail, sure bool) error {
 		}
 	}
 	if sure {
-		if err := l.mark.keep(l.w.synced); err != nil {
+		if err := l.mark.keep(marked); err != nil {
 			return err
 		}
 	}
@@ -156,11 +179,12 @@ func (l *Log) settle(t tail, sure bool) error {
 			return err
 		}
 	}
-	if err := errors.Join(l.removeTemporaries(), l.removeOtherSnapshots()); err != nil {
-		return err
+	// Every new segment repeats the votes in force. This one also repeats the last frame's blocks.
+	if w := &l.w; len(t.unproven) > 0 {
+		w.last, w.index = t.proven, w.index[:len(w.index)-len(t.unproven)]
 	}
 	// A mark that shows the log to be old stays until the log says so itself.
-	if err := l.roll(false); err != nil {
+	if err := l.roll(false, t.unproven...); err != nil {
 		return err
 	}
 	if !sure {
@@ -205,6 +229,10 @@ type tail struct {
 	frames   int // That are good.
 	torn     bool
 	rebasing bool // A Rebase has reached the segment but not the meta file.
+	// unproven are the blocks of the last frame, unless that is the first. No
+	// later frame proves that its sync succeeded. They follow the block proven.
+	unproven []stream.Block
+	proven   stream.Header
 }
 
 // load reads the state from the last segment, and writes nothing. What it has
@@ -245,7 +273,11 @@ func (l *Log) load() (t tail, err error) {
 	if err := l.checkRecent(); err != nil {
 		return t, err
 	}
-	return t, l.checkReplayable()
+	end := w.last
+	if err = l.checkReplayable(); w.last != end || len(w.index) == 0 {
+		t.unproven = nil // They are given up.
+	}
+	return t, err
 }
 
 // checkRecent reads back from the checkpoint through the blocks that may be the
@@ -298,13 +330,21 @@ func (l *Log) replay(s segment) (t tail, err error) {
 		}
 		return w.replay(it)
 	}
+	var last stream.Header
 	for err = frames.next(visit); err == nil; err = frames.next(visit) {
-		if t.frames++; t.frames == 1 && t.rebased && l.meta.firstSegment < s.number {
-			t.rebasing, l.meta = true, l.meta.rebased(s.number, w.checkpoint)
+		if t.frames++; t.frames == 1 {
+			last = w.last
+			if t.rebased && l.meta.firstSegment < s.number {
+				t.rebasing, l.meta = true, l.meta.rebased(s.number, w.checkpoint)
+			}
 		}
+		t.proven, last = last, w.last
 	}
 	w.synced = position{segment: s.number, salt: frames.salt, end: frames.end}
 	if err := w.loadBatches(file, sums); err != nil {
+		return t, fmt.Errorf("segment %s: %w", s.name(), err)
+	}
+	if err := t.loadUnproven(file, w.index); err != nil {
 		return t, fmt.Errorf("segment %s: %w", s.name(), err)
 	}
 	if errors.Is(err, io.EOF) {
@@ -324,6 +364,18 @@ func (l *Log) replay(s segment) (t tail, err error) {
 		l.damage = cmp.Or(l.damage, fmt.Errorf("segment %s is %w at byte %d", s.name(), ErrDamaged, frames.end))
 	}
 	return t, err
+}
+
+// loadUnproven reads the blocks of the segment that come after t.proven.
+func (t *tail) loadUnproven(file vfs.File, index []span) error {
+	for i := t.proven.Number - t.last.Number; i < uint64(len(index)); i++ {
+		block, _, err := readBlock(file, index[i], new([]byte))
+		if err != nil {
+			return err
+		}
+		t.unproven = append(t.unproven, block)
+	}
+	return nil
 }
 
 // replay applies an item that was read. It leaves the batches' entries to loadBatches.

@@ -28,11 +28,11 @@ func (l *Log) ReadBlock(number uint64) (stream.Block, error) {
 	return block, err
 }
 
-// BodyBytes returns the size of a block's body. It fails like ReadBlock, but does
+// Parts returns how many pieces a block makes. It fails like ReadBlock, but does
 // not read the body, nor notice damage in it.
-func (l *Log) BodyBytes(number uint64) (int, error) {
-	_, bytes, err := l.read(number, nil)
-	return bytes, err
+func (l *Log) Parts(number uint64) (int, error) {
+	block, bytes, err := l.read(number, nil)
+	return block.Grain.PartsOf(bytes), err
 }
 
 // BranchOf returns the branch of a command or, if the log does not hold that, the
@@ -195,12 +195,21 @@ func (l *Log) readAt(p place, number uint64, buffer *[]byte) (_ stream.Block, bo
 	if i >= uint64(len(p.index)) {
 		return stream.Block{}, 0, errBadFrame
 	}
-	encoded, err := gather(r.file, p.index[i:i+1], make([]byte, p.index[i].length))
+	block, bodyBytes, err := readBlock(r.file, p.index[i], buffer)
+	if err == nil && block.Number != number {
+		err = errChecksum
+	}
+	return block, bodyBytes, err
+}
+
+// readBlock reads the block whose entry lies at a span. It uses the buffer as Log.read does.
+func readBlock(file vfs.File, at span, buffer *[]byte) (_ stream.Block, bodyBytes int, _ error) {
+	encoded, err := gather(file, []span{at}, make([]byte, at.length))
 	if err != nil {
 		return stream.Block{}, 0, err
 	}
 	entry, err := decodeBlockEntry(encoded)
-	if err != nil || entry.header.Number != number {
+	if err != nil {
 		return stream.Block{}, 0, errChecksum
 	}
 	block := stream.Block{Header: entry.header}
@@ -209,7 +218,7 @@ func (l *Log) readAt(p place, number uint64, buffer *[]byte) (_ stream.Block, bo
 		if *buffer == nil || cap(*buffer) < size {
 			*buffer = make([]byte, size)
 		}
-		if block.Body, err = gather(r.file, entry.body, (*buffer)[:size]); err == nil && checksum(block.Body) != entry.bodySum {
+		if block.Body, err = gather(file, entry.body, (*buffer)[:size]); err == nil && checksum(block.Body) != entry.bodySum {
 			err = errChecksum
 		}
 	}

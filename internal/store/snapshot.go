@@ -1,24 +1,27 @@
 package store
 
 // A snapshot's bytes lie in a file of their own, each chunk with a checksum. They
-// count only once the commit file names them. That file also names the log, so a
-// snapshot never passes into another history but by Restore.
+// count only once the log's facts name them.
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"slices"
 	"strings"
+	"time"
 
 	"tidewater.example/tidewater/internal/codec"
+	"tidewater.example/tidewater/internal/facts"
+	"tidewater.example/tidewater/internal/sequencer"
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/vfs"
 )
 
 const (
-	commitName     = "snapshot"
 	snapshotSuffix = ".snapshot"
 	// storedChunkBytes is a whole chunk and its checksum.
 	storedChunkBytes = stream.ChunkBytes + 4
@@ -35,57 +38,29 @@ func snapshotName(s stream.Snapshot) string {
 
 func chunkSum(place int, data []byte) uint32 { return checksum(codec.AppendUint(nil, place), data) }
 
-// Commit names a snapshot and the history that it is of. The log cannot be asked for
-// that: it may be trimmed past the snapshot, or cut back by damage.
-type Commit struct {
-	stream.Snapshot
-	// Branch is that of the snapshot's last command, or one that begins right after it.
-	Branch stream.Branch
-}
-
-// BranchNumber returns the number of the branch of the snapshot's last command.
-func (c Commit) BranchNumber() uint64 { return c.Branch.Before(c.Index + 1) }
-
-// Append appends the encoding of c: snapshot | branch.
-func (c Commit) Append(b []byte) []byte { return c.Branch.Append(c.Snapshot.Append(b)) }
-
-// ReadCommit reads what Commit.Append wrote.
-func ReadCommit(r *codec.Reader) Commit { return Commit{stream.ReadSnapshot(r), stream.ReadBranch(r)} }
-
-// Snapshot returns the committed snapshot, if there is one.
-func (l *Log) Snapshot() Commit {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.snapshot
-}
-
 // WriteSnapshot makes all of r durable as the state at an index, unless accept
-// refuses it. It spares reserve bytes of the disk, or half of what is free if that
-// is less to begin with. The next Begin removes a snapshot that was not committed.
-func (l *Log) WriteSnapshot(index uint64, r io.Reader, reserve int64, accept func(stream.Snapshot) error) (stream.Snapshot, error) {
+// refuses it. spare says how much of the disk to leave, given how much is free.
+func (l *Log) WriteSnapshot(index uint64, r io.Reader, spare func(free int64) int64, accept func(stream.Snapshot) error) (stream.Snapshot, error) {
 	free, err := l.fs.Free(l.dir)
 	if err != nil {
 		return stream.Snapshot{}, err
-	}
-	if free <= reserve {
-		reserve = free / 2
 	}
 	temporary := l.path(fmt.Sprintf("%x%s%s", randomID(), snapshotSuffix, temporarySuffix))
 	file, err := l.fs.Create(temporary)
 	if err != nil {
 		return stream.Snapshot{}, err
 	}
-	s, err := l.writeChunks(file, r, reserve)
+	s, err := l.writeChunks(file, r, spare(free))
 	if s.Index, err = index, errors.Join(err, file.Close()); err == nil {
 		err = accept(s)
 	}
 	if err == nil {
-		err = l.fs.Rename(temporary, l.path(snapshotName(s)))
+		err = l.install(temporary, snapshotName(s))
 	}
 	if err != nil {
-		return stream.Snapshot{}, errors.Join(err, l.fs.Remove(temporary))
+		return stream.Snapshot{}, errors.Join(err, ignoreMissing(l.fs.Remove(temporary)))
 	}
-	return s, l.fs.SyncDir(l.dir)
+	return s, nil
 }
 
 func (f folder) writeChunks(file vfs.File, r io.Reader, reserve int64) (s stream.Snapshot, err error) {
@@ -169,107 +144,143 @@ func (f folder) CheckSnapshot(s stream.Snapshot, rest func() error) error {
 	return nil
 }
 
-// RemoveSnapshot frees a snapshot that is not the committed one.
-func (l *Log) RemoveSnapshot(s stream.Snapshot) error { return l.fs.Remove(l.path(snapshotName(s))) }
-
-// CommitSnapshot durably makes a snapshot that was written the log's, unless that has a newer one.
-func (l *Log) CommitSnapshot(s Commit) error {
-	l.metaMu.Lock()
-	defer l.metaMu.Unlock()
-	if !s.Newer(l.Snapshot().Snapshot) {
-		return nil
-	}
-	if err := l.writeCommit(l.currentMeta().logID, s); err != nil {
-		return l.explain(err)
-	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.snapshot = s
-	return nil
+// RemoveSnapshot frees a snapshot's bytes, if they were written.
+func (l *Log) RemoveSnapshot(s stream.Snapshot) error {
+	return ignoreMissing(l.fs.Remove(l.path(snapshotName(s))))
 }
 
-// writeCommit writes two equal halves, as in the meta file: log id | commit | padding | checksum.
-func (f folder) writeCommit(logID uint64, s Commit) error {
-	if s.Index == 0 {
-		return nil
-	}
-	b := s.Append(codec.AppendFixed(nil, logID))
-	half := sealed(append(b, make([]byte, metaSectorBytes-len(b)-4)...))
-	return f.writeFile(commitName, half, half)
-}
+// FoundSnapshots returns the Index and the Hash of each snapshot whose bytes Begin found.
+func (l *Log) FoundSnapshots() []stream.Snapshot { return l.shelved }
 
-// readCommit returns the snapshot that is committed to a log, if any.
-func (f folder) readCommit(logID uint64) (Commit, error) {
-	data, err := f.readTwice(commitName)
-	if errors.Is(err, fs.ErrNotExist) {
-		return Commit{}, nil
-	} else if err != nil {
-		return Commit{}, err
-	}
-	for _, half := range [][]byte{data[:len(data)/2], data[len(data)/2:]} {
-		r := unseal(half)
-		if owner, s := r.Fixed(), ReadCommit(r); r.Err() == nil && owner == logID {
-			return s, nil
-		} else if r.Err() == nil {
-			return Commit{}, nil
-		}
-	}
-	return Commit{}, fmt.Errorf("the file %s is %w", commitName, ErrDamaged)
-}
-
-// loadCommit takes a commit file that is damaged for none: other cores tell of the snapshot again.
-func (l *Log) loadCommit() (err error) {
-	if l.snapshot, err = l.readCommit(l.meta.logID); errors.Is(err, ErrDamaged) {
-		return nil
-	}
-	return err
-}
-
-// removeOtherSnapshots removes all but the committed one.
-func (l *Log) removeOtherSnapshots() error {
+// findSnapshots lists the snapshots' files, and removes the unfinished ones.
+func (l *Log) findSnapshots() error {
 	entries, err := l.fs.List(l.dir)
+	l.shelved = nil
 	for _, e := range entries {
-		ours := strings.HasSuffix(strings.TrimSuffix(e.Name, temporarySuffix), snapshotSuffix)
-		if ours && e.Name != snapshotName(l.snapshot.Snapshot) {
+		var s stream.Snapshot
+		var hash []byte
+		_, _ = fmt.Sscanf(e.Name, "%d-%x", &s.Index, &hash) // Another name fails the comparison.
+		if copy(s.Hash[:], hash); snapshotName(s) == e.Name {
+			l.shelved = append(l.shelved, s)
+		} else if strings.HasSuffix(e.Name, snapshotSuffix+temporarySuffix) {
 			err = errors.Join(err, l.fs.Remove(l.path(e.Name)))
 		}
 	}
 	return err
 }
 
-// verifySnapshot says what is wrong with the committed snapshot of a log that was loaded.
-func (l *Log) verifySnapshot() error {
-	switch s := l.snapshot.Snapshot; {
-	case s.Index == 0:
-		return nil
-	case s.Index >= l.last.NextIndex():
-		return fmt.Errorf("the log is %w: it ends before its snapshot, at index %d", ErrDamaged, s.Index)
-	default:
-		return l.CheckSnapshot(s, func() error { return nil })
+// snapshots returns those that count in a log that was loaded, and its facts.
+func (l *Log) snapshots() ([]facts.Snapshot, facts.State, error) {
+	docket, err := sequencer.ReadDocket(l.w.state(false), l.ReadBlock)
+	all := docket.State.Snapshots()
+	if l.legacy.Index > docket.State.Inherited {
+		all = append(all, l.legacy)
 	}
+	return all, docket.State, err
 }
 
-// copyWithSnapshot copies a snapshot and then the log, which so reaches it. If a newer one
-// let the log be trimmed meanwhile, it goes on to that, or readers would meet a gap.
-func (l *Log) copyWithSnapshot(from folder) error {
+// verifySnapshots returns the snapshots of a log that was loaded, and what is wrong with one.
+func (l *Log) verifySnapshots() ([]facts.Snapshot, error) {
+	all, _, err := l.snapshots()
+	for _, s := range all {
+		if s.Index >= l.last.NextIndex() {
+			return all, fmt.Errorf("the log is %w: it ends before its snapshot, at index %d", ErrDamaged, s.Index)
+		}
+		err = cmp.Or(err, l.CheckSnapshot(s.Snapshot, func() error { return nil }))
+	}
+	return all, err
+}
+
+// copyWithSnapshots copies a log, and then the snapshots that count at its end. If the core has
+// meanwhile removed one, or trimmed for a newer one, the copy goes on to where it did that.
+func (l *Log) copyWithSnapshots(from folder) error {
 	if err := l.checkEmpty(); err != nil {
 		return err
 	}
-	m, err := from.readMeta()
-	for copied := false; err == nil; copied = true {
-		var s Commit
-		if s, err = from.readCommit(m.logID); err != nil {
-			break
+	for lastMissing := []facts.Snapshot(nil); ; {
+		before, err := from.readMeta()
+		if err != nil {
+			return err
 		}
-		if copied && (s == l.snapshot || l.meta.oldest.FirstIndex <= l.snapshot.Index+1) {
-			return l.removeOtherSnapshots()
+		if l.legacy, err = from.readCommit(before.logID); err != nil {
+			return err
 		}
-		if l.snapshot = s; s.Index > 0 {
-			err = l.copyFile(from, snapshotName(s.Snapshot))
+		if err := l.copyFrom(from); err != nil {
+			return err
 		}
-		if err == nil {
-			err = l.copyFrom(from)
+		wanted, state, err := l.snapshotsOfCopy()
+		if err != nil {
+			return err
+		}
+		missing, err := l.copySnapshots(from, wanted)
+		if err != nil {
+			return err
+		}
+		overtaken := l.meta.oldest.FirstIndex > max(before.oldest.FirstIndex, state.ReleasedBefore)
+		if !overtaken && len(missing) == 0 {
+			return nil
+		}
+		if !overtaken && slices.Equal(missing, lastMissing) && !from.isFetching() {
+			return fmt.Errorf("the core lacks the snapshot at index %d; let it fetch that, or take another core", missing[0].Index)
+		}
+		lastMissing = missing
+	}
+}
+
+// isFetching watches the folder for a while, and reports whether a snapshot is being written to it.
+func (f folder) isFetching() bool {
+	look := func() (bytes int64) {
+		entries, _ := f.fs.List(f.dir) // Then nothing is seen to change.
+		for _, e := range entries {
+			if strings.Contains(e.Name, snapshotSuffix) {
+				bytes += e.Size + int64(len(e.Name))
+			}
+		}
+		return bytes
+	}
+	before := look()
+	time.Sleep(stream.Promise)
+	return look() != before
+}
+
+// snapshotsOfCopy reads the files that were copied so far, and leaves l to be loaded later.
+// Damage is for verify to report.
+func (l *Log) snapshotsOfCopy() (all []facts.Snapshot, state facts.State, err error) {
+	trial := newLog(l.fs, l.dir)
+	trial.meta, trial.legacy = l.meta, l.legacy
+	defer trial.readers.close()
+	if _, err = trial.load(); err == nil {
+		all, state, _ = trial.snapshots()
+	}
+	return all, state, err
+}
+
+// copySnapshots leaves the folder with the wanted snapshots and no others, and returns those that it could not find.
+func (l *Log) copySnapshots(from folder, wanted []facts.Snapshot) (missing []facts.Snapshot, _ error) {
+	if err := l.findSnapshots(); err != nil {
+		return nil, err
+	}
+	have, keep := map[string]bool{}, map[string]bool{}
+	for _, s := range l.shelved {
+		have[snapshotName(s)] = true
+	}
+	for _, s := range wanted {
+		name := snapshotName(s.Snapshot)
+		if !have[name] && !keep[name] {
+			if err := l.copyFile(from, name); errors.Is(err, fs.ErrNotExist) {
+				missing = append(missing, s)
+			} else if err != nil {
+				return nil, err
+			}
+		}
+		keep[name] = true
+	}
+	for _, s := range l.shelved {
+		if !keep[snapshotName(s)] {
+			if err := l.RemoveSnapshot(s); err != nil {
+				return nil, err
+			}
 		}
 	}
-	return err
+	return missing, nil
 }

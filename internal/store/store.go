@@ -14,6 +14,9 @@
 //     synced, so it is damage, and the log is no longer whole.
 //   - An unreadable last frame without the mark may be either. The core is not
 //     sure then, and at worst this is one of the old disks that recovery allows for.
+//   - What a failed sync covered reads well for a while, and no later sync writes it.
+//     A process may die before it learns of the failure. So every start writes again
+//     all that may be so: the last frame, and the names that were being given.
 package store
 
 import (
@@ -24,6 +27,7 @@ import (
 	"sync"
 	"time"
 
+	"tidewater.example/tidewater/internal/facts"
 	"tidewater.example/tidewater/internal/record"
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/vfs"
@@ -84,10 +88,14 @@ func (*DamageError) Is(target error) bool { return target == ErrDamaged }
 type Identity struct {
 	Cluster string
 	Core    record.Core
-	Cores   int
+	// Cores is how many founded the cluster.
+	Cores int
 }
 
 func (id Identity) String() string {
+	if int(id.Core) >= id.Cores {
+		return fmt.Sprintf("core %d in cluster %q", id.Core+1, id.Cluster)
+	}
 	return fmt.Sprintf("core %d of %d in cluster %q", id.Core+1, id.Cores, id.Cluster)
 }
 
@@ -115,9 +123,11 @@ func (c Config) fs() vfs.FS {
 type Log struct {
 	folder
 	lock         io.Closer
+	names        *strictFS // The folder's file system.
 	segmentBytes int64
 	recentBytes  int64 // Zero for offline work, which reads all blocks.
 	damage       error
+	shelved      []stream.Snapshot // The snapshots' files at Begin.
 
 	// These belong to the goroutine that appends.
 	begin       func() error // Set by Load.
@@ -134,10 +144,10 @@ type Log struct {
 
 	mu       sync.Mutex // Guards the fields below.
 	meta     meta
-	snapshot Commit
-	segments []segment     // By rising number. The last is being written.
-	index    []span        // Of the last segment. It only grows.
-	last     stream.Header // Of the last block that is synced.
+	legacy   facts.Snapshot // See legacy.go.
+	segments []segment      // By rising number. The last is being written.
+	index    []span         // Of the last segment. It only grows.
+	last     stream.Header  // Of the last block that is synced.
 
 	mark    mark
 	readers readerCache
@@ -166,37 +176,6 @@ func (f folder) hold() (io.Closer, error) {
 		err = ErrInUse
 	}
 	return lock, err
-}
-
-// publish creates a file that is never seen without all that fill wrote.
-func (f folder) publish(name string, fill func(vfs.File) error) (vfs.File, error) {
-	temporary := f.path(name + temporarySuffix)
-	file, err := f.fs.Create(temporary)
-	if err != nil {
-		return nil, err
-	}
-	if err = fill(file); err == nil {
-		err = file.Sync()
-	}
-	if err != nil {
-		return nil, errors.Join(err, file.Close(), f.fs.Remove(temporary))
-	}
-	if err = f.fs.Rename(temporary, f.path(name)); err == nil {
-		err = f.fs.SyncDir(f.dir)
-	}
-	if err != nil {
-		return nil, errors.Join(err, file.Close())
-	}
-	return file, nil
-}
-
-// writeFile atomically and durably gives a file its content.
-func (f folder) writeFile(name string, parts ...[]byte) error {
-	file, err := f.publish(name, func(file vfs.File) error { return file.WriteAt(0, parts...) })
-	if err != nil {
-		return err
-	}
-	return file.Close()
 }
 
 // Damage says what Open found lost, because of which the log was no longer

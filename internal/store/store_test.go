@@ -16,7 +16,7 @@ import (
 	"tidewater.example/tidewater/internal/vfs"
 )
 
-func wantError(t *testing.T, got, want error) {
+func wantError(t testing.TB, got, want error) {
 	t.Helper()
 	if !errors.Is(got, want) {
 		t.Fatalf("got error %v, want %v", got, want)
@@ -76,7 +76,7 @@ func TestWrongFoldersAreRefused(t *testing.T) {
 	}
 	files := r.fs.Snapshot("/data")
 	half := files["meta"][:len(files["meta"])/2]
-	half[len("tidewater log")] = 3
+	half[len("tidewater log")] = 4
 	r.fs.Replace("/data", files)
 	r.must(openError(r.config)) // The second copy is good.
 
@@ -208,7 +208,7 @@ func TestScatteredBlock(t *testing.T) {
 // retain reports whether floor held the retention back.
 func (r *rig) retain(limits store.Retention, now time.Time, floor uint64) bool {
 	r.t.Helper()
-	held, err := r.log.Retain(limits, now, floor)
+	wanted, err := r.log.Retain(limits, now, floor)
 	r.must(err)
-	return held
+	return wanted > 0
 }

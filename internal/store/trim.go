@@ -22,29 +22,34 @@ type Retention struct {
 func (l *Log) Trim(beforeIndex uint64) error {
 	l.metaMu.Lock()
 	defer l.metaMu.Unlock()
-	oldest := following(l.Last())
-	if beforeIndex <= l.Oldest().FirstIndex {
-		return nil
-	}
-	if beforeIndex < oldest.FirstIndex {
-		number, err := l.FindBlock(beforeIndex)
-		if err != nil {
-			return err
-		}
-		block, _, err := l.read(number, nil)
-		if err != nil {
-			return err
-		}
-		oldest = stream.Header{Number: block.Number, FirstIndex: block.FirstIndex}
+	oldest, err := l.OldestAfterTrim(beforeIndex)
+	if err != nil {
+		return err
 	}
 	return l.explain(l.trim(oldest))
 }
 
+// OldestAfterTrim returns what Trim would make Oldest.
+func (l *Log) OldestAfterTrim(beforeIndex uint64) (stream.Header, error) {
+	if oldest := l.Oldest(); beforeIndex <= oldest.FirstIndex {
+		return oldest, nil
+	}
+	if next := following(l.Last()); beforeIndex >= next.FirstIndex {
+		return next, nil
+	}
+	number, err := l.FindBlock(beforeIndex)
+	if err != nil {
+		return stream.Header{}, err
+	}
+	block, _, err := l.read(number, nil)
+	return stream.Header{Number: block.Number, FirstIndex: block.FirstIndex}, err
+}
+
 // Retain trims the segments that are past either limit, but keeps the index floor,
-// unless that is 0. It reports whether that held it back.
-func (l *Log) Retain(r Retention, now time.Time, floor uint64) (held bool, err error) {
+// unless that is 0. If that held it back, it returns the index before which it would have trimmed.
+func (l *Log) Retain(r Retention, now time.Time, floor uint64) (wanted uint64, err error) {
 	if r == (Retention{}) {
-		return false, nil
+		return 0, nil
 	}
 	l.metaMu.Lock()
 	defer l.metaMu.Unlock()
@@ -53,7 +58,7 @@ func (l *Log) Retain(r Retention, now time.Time, floor uint64) (held bool, err e
 	if last := segments[len(segments)-1].number; r.Age > 0 && l.listedAt != last {
 		files, err := l.list()
 		if err != nil {
-			return false, l.explain(err)
+			return 0, l.explain(err)
 		}
 		l.modified, l.listedAt = files.modified, last
 	}
@@ -63,12 +68,14 @@ func (l *Log) Retain(r Retention, now time.Time, floor uint64) (held bool, err e
 		modified, listed := l.modified[segments[i-1].number]
 		if r.Bytes > 0 && kept >= r.Bytes || r.Age > 0 && listed && now.Sub(modified) > r.Age {
 			if floor == 0 || s.firstIndex <= floor {
-				return held, l.explain(l.trim(stream.Header{Number: s.firstBlock, FirstIndex: s.firstIndex}))
+				return wanted, l.explain(l.trim(stream.Header{Number: s.firstBlock, FirstIndex: s.firstIndex}))
 			}
-			held = held || s.firstBlock > l.Oldest().Number
+			if s.firstBlock > l.Oldest().Number {
+				wanted = max(wanted, s.firstIndex)
+			}
 		}
 	}
-	return held, nil
+	return wanted, nil
 }
 
 func (l *Log) currentSegments() []segment {

@@ -1,12 +1,16 @@
 package stream
 
-import "tidewater.example/tidewater/internal/codec"
+import (
+	"encoding/binary"
+
+	"tidewater.example/tidewater/internal/codec"
+)
 
 // Branch is a stretch of a history that goes by a number of its own.
 //
 // When most cores have rebooted, nothing tells their disks from older copies that
-// were put back. So the commands that follow begin a new branch, and a reader stores
-// the number of its last command's branch as its epoch. That number and the index
+// were put back. So all commands that the disks do not prove decided begin a new branch, and a
+// reader stores the number of its last command's branch as its epoch. That number and the index
 // identify all commands before it, as a term and an index do in Raft. The block at
 // the reader's index is then enough to check its position, however many blackouts
 // it has missed.
@@ -19,30 +23,127 @@ type Branch struct {
 	Parent     uint64
 	FirstIndex uint64
 	FirstBlock uint64
+	// earlier holds the forks before this branch's own, newest first, as pairs of uvarints.
+	// They check the position of a reader whose block is trimmed.
+	earlier string
 }
 
-// Before returns the number of the branch of the command before an index, which
-// is not below FirstIndex. So a branch of only empty blocks names no position.
-func (b Branch) Before(index uint64) uint64 {
-	if index > b.FirstIndex {
-		return b.Number
+// Fork is where a branch begins.
+type Fork struct {
+	FirstIndex uint64
+	// Parent is the number of the branch of the command before FirstIndex.
+	Parent uint64
+}
+
+const (
+	// MaxForks is the most forks that a Branch recalls, its own included.
+	MaxForks = 8
+	// maxEarlierBytes is the most that the earlier ones add to its encoding.
+	maxEarlierBytes = 3 + (MaxForks-1)*2*binary.MaxVarintLen64
+)
+
+// Cause is why a branch was drawn. It is the lowest bit of the number.
+type Cause uint64
+
+const (
+	// Blackout is a recovery with no majority of proven disks, which all cores attend.
+	Blackout Cause = iota
+	// Vouch is an operator's word that a disk is current. Other cores may be gone for good.
+	Vouch
+)
+
+// DrawBranch is DrawAbove for a branch's number.
+func DrawBranch(floor, drawn uint64, cause Cause) uint64 {
+	number := DrawAbove(floor, drawn)
+	return number + uint64(CauseOf(number)^cause)
+}
+
+// CauseOf returns why a branch's number was drawn.
+func CauseOf(number uint64) Cause { return Cause(number & 1) }
+
+// Next returns the branch that follows b, from the block with header first. One that
+// has no LeaseClock may have been cut by a core of format 2 as well, and so recalls no earlier fork.
+func (b Branch) Next(number uint64, first Header) Branch {
+	var earlier []byte
+	kept := 1
+	for f := range b.Forks {
+		if f.FirstIndex < first.FirstIndex && kept < MaxForks && first.Lease != (LeaseClock{}) {
+			earlier, kept = codec.AppendUint(codec.AppendUint(earlier, f.FirstIndex), f.Parent), kept+1
+		}
 	}
-	return b.Parent
+	return Branch{Number: number, Parent: b.Before(first.FirstIndex), FirstIndex: first.FirstIndex, FirstBlock: first.Number, earlier: string(earlier)}
 }
 
-// Append appends the encoding of b: its four fields as uvarints, or a zero for none.
+// Forks yields the forks that b recalls, from its own back.
+func (b Branch) Forks(yield func(Fork) bool) {
+	if b.Number == 0 || !yield(Fork{b.FirstIndex, b.Parent}) {
+		return
+	}
+	for r := codec.NewReader([]byte(b.earlier)); r.Len() > 0 && r.Err() == nil; {
+		if !yield(Fork{r.Uint(), r.Uint()}) {
+			return
+		}
+	}
+}
+
+// Before returns the number of the branch of the command before an index, so a branch
+// of only empty blocks names no position. Below the oldest fork it returns that one's Parent.
+func (b Branch) Before(index uint64) uint64 {
+	number := b.Number
+	for f := range b.Forks {
+		if index > f.FirstIndex {
+			break
+		}
+		number = f.Parent
+	}
+	return number
+}
+
+// Replaces reports whether a history that is in the branch b has other headers than one that ends
+// with last, for blocks that both have. It is false if b does not recall enough to tell.
+func (b Branch) Replaces(last Header) bool {
+	switch own := last.Branch; {
+	case b.Number < own.Number || b.Number == 0:
+		return false
+	case b.Number == own.Number: // which began the branch after blocks that are not in it?
+		return b.FirstBlock < own.FirstBlock || b.Parent > own.Parent
+	case b.FirstBlock <= last.Number:
+		return true
+	}
+	number := b.Number
+	for f := range b.Forks {
+		if number > last.Branch.Number && f.FirstIndex < last.NextIndex() {
+			return true
+		}
+		number = f.Parent
+	}
+	return false
+}
+
+// Append appends the encoding of b: its four numbers as uvarints, or a zero for none. Any
+// earlier forks go before FirstIndex, which is never 0: a zero, their size, and their bytes.
 func (b Branch) Append(to []byte) []byte {
 	if to = codec.AppendUint(to, b.Number); b.Number == 0 {
 		return to
 	}
-	return codec.AppendUint(codec.AppendUint(codec.AppendUint(to, b.Parent), b.FirstIndex), b.FirstBlock)
+	if to = codec.AppendUint(to, b.Parent); b.earlier != "" {
+		to = append(codec.AppendUint(append(to, 0), len(b.earlier)), b.earlier...)
+	}
+	return codec.AppendUint(codec.AppendUint(to, b.FirstIndex), b.FirstBlock)
 }
 
 // ReadBranch reads what Branch.Append wrote.
 func ReadBranch(r *codec.Reader) (b Branch) {
-	if b.Number = r.Uint(); b.Number > 0 {
-		b.Parent, b.FirstIndex, b.FirstBlock = r.Uint(), r.Uint(), r.Uint()
+	if b.Number = r.Uint(); b.Number == 0 {
+		return b
 	}
+	if b.Parent, b.FirstIndex = r.Uint(), r.Uint(); b.FirstIndex == 0 {
+		b.earlier = string(r.Take(r.Int(maxEarlierBytes - 3)))
+		if b.FirstIndex = r.Uint(); b.earlier == "" {
+			r.Fail()
+		}
+	}
+	b.FirstBlock = r.Uint()
 	return b
 }
 

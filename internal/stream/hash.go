@@ -20,12 +20,15 @@ func rootHash(root guts.Node) Hash {
 }
 
 // hashTree returns the top of BLAKE3's tree over data, which begins at the given
-// chunk of the input. The left branch takes the largest power of two it can.
+// chunk of the input.
 func hashTree(data []byte, chunk uint64) guts.Node {
 	if len(data) <= guts.MaxSIMD*guts.ChunkSize {
 		return guts.CompressSlice(data, &guts.IV, chunk, 0)
 	}
-	split := 1 << (bits.Len(uint(len(data)-1)) - 1)
+	split := leftShare(len(data))
 	left, right := hashTree(data[:split], chunk), hashTree(data[split:], chunk+uint64(split/guts.ChunkSize))
 	return guts.ParentNode(guts.ChainingValue(left), guts.ChainingValue(right), &guts.IV, 0)
 }
+
+// leftShare returns how much of two or more goes into the left branch: the largest power of two that leaves some.
+func leftShare(n int) int { return 1 << (bits.Len(uint(n-1)) - 1) }

@@ -2,11 +2,10 @@ package stream
 
 // A block travels between nodes whole if it is small, and in pieces otherwise.
 // Each piece can be checked and passed on by itself: it is a branch of the BLAKE3
-// tree whose root the core signed, and it carries the tops of all such branches.
+// tree whose root the core signed, and it carries the path from there to the root.
 
 import (
 	"encoding/binary"
-	"math/bits"
 
 	"lukechampine.com/blake3/guts"
 
@@ -14,134 +13,110 @@ import (
 )
 
 const (
-	// Lanes is the number of lanes that pieces are dealt into.
-	Lanes = 4
-	// MaxPieceBytes is the largest body that is one piece. A larger one is cut into parts of partBytes.
-	MaxPieceBytes = 256 << 10
-	partBytes     = 128 << 10
-	// MaxParts is the most pieces that a block has.
-	MaxParts = MaxBodyBytes / partBytes
+	// maxPathLength is the height of a tree of MaxParts.
+	maxPathLength = 7
 	// MaxPieceHeadBytes is the size of the longest result of Piece.AppendHead.
-	MaxPieceHeadBytes = MaxHeadBytes + 1 + MaxParts*len(Hash{})
+	MaxPieceHeadBytes = MaxHeadBytes + 1 + maxPathLength*len(Hash{})
 )
 
-// Lane returns the lane of a block's part.
-func Lane(number uint64, part int) int { return int((number + uint64(part)) % Lanes) }
-
-// PartsOf returns how many pieces a body of some size makes.
-func PartsOf(bodyBytes int) int {
-	if bodyBytes <= MaxPieceBytes {
-		return 1
-	}
-	return (bodyBytes + partBytes - 1) / partBytes
-}
-
-// PartRange returns which bytes of a body are a part.
-func PartRange(bodyBytes, part int) (from, to int) {
-	if bodyBytes <= MaxPieceBytes {
-		return 0, bodyBytes
-	}
-	return part * partBytes, min((part+1)*partBytes, bodyBytes)
-}
-
-// Layout says how a block lies in the lanes. It is signed with the block, so a
-// relay cannot leave a piece out of a lane unnoticed.
-type Layout struct {
-	Parts int
-	// skips holds Skips for the first Lanes parts, in two bits each.
-	skips uint8
-}
-
-// NewLayout lays out a body. partsBefore(n) is the parts of the block n places
-// before it, or MaxParts if there is none, or that is not known.
-func NewLayout(bodyBytes int, partsBefore func(n int) int) Layout {
-	l := Layout{Parts: PartsOf(bodyBytes)}
-	for part := range min(l.Parts, Lanes) {
-		skips := 0
-		for (part+skips+1)%Lanes > 0 && partsBefore(skips+1) <= (part+skips+1)%Lanes {
-			skips++
-		}
-		l.skips |= uint8(skips) << (2 * part)
-	}
-	return l
-}
-
-// Skips returns how many blocks right before this one have no piece in a part's lane.
-func (l Layout) Skips(part int) int { return int(l.skips >> (2 * part) % Lanes) }
-
-func (l Layout) append(b []byte) []byte { return append(b, byte(l.Parts), l.skips) }
-
-func readLayout(r *codec.Reader) (l Layout) {
-	if b := r.Take(2); b != nil && b[0] >= 1 && b[0] <= MaxParts {
-		return Layout{Parts: int(b[0]), skips: b[1]}
-	}
-	r.Fail()
-	return l
-}
+// chainingValue stands for a branch of the tree.
+type chainingValue = [8]uint32
 
 // Piece is a part of a signed block. Its Body is that part's bytes alone.
 //
-//	the head of Signed | part | each part's chaining value, 32 bytes, if there are several | bytes, to the end
+//	the head of Signed | part | path: chaining values of 32 bytes | bytes, to the end
 type Piece struct {
 	Signed
 	Part int
-	tops [][8]uint32
+	// path has the sibling of each branch that holds the part, from the lowest up.
+	path []chainingValue
 }
 
 // Cut signs a block, and returns it whole and in pieces, which share its body.
 func Cut(signer *Signer, epoch Epoch, block Block, layout Layout) (*Signed, []*Piece) {
-	pieces := make([]*Piece, layout.Parts)
-	var tops [][8]uint32
-	for part := range pieces {
-		from, to := PartRange(len(block.Body), part)
-		pieces[part] = &Piece{Signed: Signed{Block: Block{Body: block.Body[from:to]}}, Part: part}
-		if layout.Parts > 1 {
-			tops = append(tops, pieces[part].top())
-		}
-	}
-	pieces[0].tops = tops
 	whole := &Signed{Block: block, Epoch: epoch, Layout: layout}
-	whole.Seal = signer.seal(whole.statement(pieces[0].root()))
+	pieces := make([]*Piece, layout.Parts)
+	for part := range pieces {
+		from, to := block.Grain.PartRange(len(block.Body), part)
+		pieces[part] = &Piece{Signed: *whole, Part: part, path: make([]chainingValue, 0, pathLength(layout.Parts, part))}
+		pieces[part].Body = block.Body[from:to]
+	}
+	whole.Seal = signer.seal(whole.statement(rootHash(linkPaths(pieces))))
 	for _, p := range pieces {
-		p.Header, p.Epoch, p.Layout, p.Seal, p.tops = block.Header, epoch, layout, whole.Seal, tops
+		p.Seal = whole.Seal
 	}
 	return whole, pieces
 }
 
-func (p *Piece) top() [8]uint32 {
-	return guts.ChainingValue(hashTree(p.Body, uint64(p.Part*partBytes/guts.ChunkSize)))
-}
-
-// root returns the hash of the whole body, if the piece is what it says.
-func (p *Piece) root() Hash {
-	if len(p.tops) == 0 {
-		return HashBody(p.Body)
+// linkPaths returns the top of the branch over some pieces, and extends their paths up to it.
+func linkPaths(pieces []*Piece) guts.Node {
+	if len(pieces) == 1 {
+		return pieces[0].leaf()
 	}
-	return rootHash(joinTops(p.tops))
+	split := leftShare(len(pieces))
+	left, right := guts.ChainingValue(linkPaths(pieces[:split])), guts.ChainingValue(linkPaths(pieces[split:]))
+	for _, p := range pieces[:split] {
+		p.path = append(p.path, right)
+	}
+	for _, p := range pieces[split:] {
+		p.path = append(p.path, left)
+	}
+	return guts.ParentNode(left, right, &guts.IV, 0)
 }
 
-// joinTops returns the node above two or more neighboring branches.
-func joinTops(tops [][8]uint32) guts.Node {
-	top := func(tops [][8]uint32) [8]uint32 {
-		if len(tops) == 1 {
-			return tops[0]
+// pathLength returns how far below the root a part lies.
+func pathLength(parts, part int) (length int) {
+	for ; parts > 1; length++ {
+		if split := leftShare(parts); part < split {
+			parts = split
+		} else {
+			parts, part = parts-split, part-split
 		}
-		return guts.ChainingValue(joinTops(tops))
 	}
-	split := 1 << (bits.Len(uint(len(tops)-1)) - 1)
-	return guts.ParentNode(top(tops[:split]), top(tops[split:]), &guts.IV, 0)
+	return length
 }
 
-// Verify reports whether the holder of key signed a block with exactly this part.
-func (p *Piece) Verify(key *Key) bool {
-	return (len(p.tops) == 0 || p.top() == p.tops[p.Part]) && key.verify(p.statement(p.root()), &p.Signature)
+func (p *Piece) leaf() guts.Node {
+	return hashTree(p.Body, uint64(p.Part*p.Grain.PartBytes()/guts.ChunkSize))
+}
+
+// climb returns the top of a branch of so many parts, of which the piece is one.
+func (p *Piece) climb(parts, part int, path []chainingValue) guts.Node {
+	if parts == 1 {
+		return p.leaf()
+	}
+	split, below, sibling := leftShare(parts), path[:len(path)-1], path[len(path)-1]
+	if part < split {
+		return guts.ParentNode(guts.ChainingValue(p.climb(split, part, below)), sibling, &guts.IV, 0)
+	}
+	return guts.ParentNode(sibling, guts.ChainingValue(p.climb(parts-split, part-split, below)), &guts.IV, 0)
+}
+
+// Claim is all that a block's signature covers. The pieces of one block make the same.
+type Claim struct {
+	epoch     Epoch
+	header    Header
+	layout    Layout
+	additions Additions
+	body      Hash
+}
+
+// Claim hashes the piece, and returns what a core must have signed for it to be true.
+func (p *Piece) Claim() Claim {
+	return Claim{p.Epoch, p.Header, p.Layout, p.Additions, rootHash(p.climb(p.Parts, p.Part, p.path))}
+}
+
+// Verify reports whether the holder of key signed the claim.
+func (c *Claim) Verify(key *Key, signature *Signature) bool {
+	block := Signed{Block: Block{Header: c.header}, Epoch: c.epoch, Layout: c.layout, Additions: c.additions}
+	return key.verify(block.statement(c.body), signature)
 }
 
 // AppendHead appends all of the encoding but the bytes of the part.
 func (p *Piece) AppendHead(b []byte) []byte {
 	b = codec.AppendUint(p.Signed.AppendHead(b), p.Part)
-	for _, top := range p.tops {
-		for _, word := range top {
+	for _, sibling := range p.path {
+		for _, word := range sibling {
 			b = binary.LittleEndian.AppendUint32(b, word)
 		}
 	}
@@ -152,10 +127,12 @@ func (p *Piece) AppendHead(b []byte) []byte {
 // copying it. It does not verify.
 func ReadPiece(r *codec.Reader) *Piece {
 	p := &Piece{Signed: readHead(r)}
-	if p.Part = r.Int(max(p.Parts-1, 0)); p.Parts > 1 {
-		p.tops = make([][8]uint32, p.Parts)
-		if _, err := binary.Decode(r.Take(p.Parts*len(Hash{})), binary.LittleEndian, p.tops); err != nil {
-			r.Fail()
+	p.Part = r.Int(max(p.Parts-1, 0))
+	p.path = make([]chainingValue, pathLength(p.Parts, p.Part))
+	for i := range p.path {
+		for word := 0; word < len(p.path[i]); word += 2 {
+			two := r.Fixed()
+			p.path[i][word], p.path[i][word+1] = uint32(two), uint32(two>>32)
 		}
 	}
 	if p.Body = r.Rest(); len(p.Body) > MaxPieceBytes {

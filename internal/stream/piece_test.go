@@ -11,12 +11,12 @@ import (
 )
 
 // cutBlock signs a body of random bytes, which follows small blocks.
-func cutBlock(bodyBytes int) (*stream.Signed, []*stream.Piece) {
+func cutBlock(grain stream.Grain, bodyBytes int) (*stream.Signed, []*stream.Piece) {
 	signer, _ := keys(1)
 	body := make([]byte, bodyBytes)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(body) // it never fails
-	block := stream.Block{Header: stream.Header{Number: 7, FirstIndex: 61, Count: 10}, Body: body}
-	return stream.Cut(signer, stream.Epoch{Number: 1}, block, stream.NewLayout(bodyBytes, func(int) int { return 1 }))
+	block := stream.Block{Header: stream.Header{Number: 7, FirstIndex: 61, Count: 10, Grain: grain}, Body: body}
+	return stream.Cut(signer, stream.Epoch{Number: 1}, block, stream.NewLayout(grain.PartsOf(bodyBytes), func(int) int { return 1 }))
 }
 
 func encodePiece(p *stream.Piece) []byte { return append(p.AppendHead(nil), p.Body...) }
@@ -24,28 +24,34 @@ func encodePiece(p *stream.Piece) []byte { return append(p.AppendHead(nil), p.Bo
 // checkPiece returns the piece that some bytes encode, if a core signed it.
 func checkPiece(key *stream.Key, wire []byte) *stream.Piece {
 	r := codec.NewReader(wire)
-	if p := stream.ReadPiece(r); r.Close() == nil && p.Verify(key) {
+	if p := stream.ReadPiece(r); r.Close() == nil && new(p.Claim()).Verify(key, &p.Signature) {
 		return p
 	}
 	return nil
 }
 
 func TestPiecesOfEverySizeVerifyAloneAndJoinToTheSignedBlock(t *testing.T) {
+	for grain := range stream.FinestGrain + 1 {
+		cutEverySize(t, grain)
+	}
+}
+
+func cutEverySize(t *testing.T, grain stream.Grain) {
 	_, key := keys(1)
 	_, otherKey := keys(2)
-	sizes := []int{0, 1, 1024, 1025, stream.MaxBodyBytes}
-	for size := stream.MaxPieceBytes; size < stream.MaxBodyBytes; size += stream.MaxPieceBytes / 2 {
+	sizes := []int{0, 1, 1024, 1025, stream.MaxBodyBytes - 5*grain.PartBytes() - 1, stream.MaxBodyBytes}
+	for size := 2 * grain.PartBytes(); size < 16*grain.PartBytes(); size += grain.PartBytes() {
 		sizes = append(sizes, size-1, size, size+1, size+1025)
 	}
 	for _, size := range sizes {
-		whole, pieces := cutBlock(size)
+		whole, pieces := cutBlock(grain, size)
 		var got []*stream.Piece
 		for _, p := range pieces {
 			wire := encodePiece(p)
 			if got = append(got, checkPiece(key, wire)); got[p.Part] == nil || checkPiece(otherKey, wire) != nil {
 				t.Fatalf("part %d of %d bytes does not verify with its own key alone", p.Part, size)
 			}
-			if len(p.Body) > stream.MaxPieceBytes || len(wire)-len(p.Body) > stream.MaxPieceHeadBytes {
+			if len(p.Body) > 2*grain.PartBytes() || len(wire)-len(p.Body) > stream.MaxPieceHeadBytes {
 				t.Errorf("part %d of %d bytes takes %d", p.Part, size, len(wire))
 			}
 		}
@@ -59,7 +65,7 @@ func TestPiecesOfEverySizeVerifyAloneAndJoinToTheSignedBlock(t *testing.T) {
 func TestAPiecesSignatureCoversEveryByte(t *testing.T) {
 	_, key := keys(1)
 	for _, size := range []int{100, stream.MaxPieceBytes + 100, 3*stream.MaxPieceBytes + 100} {
-		_, pieces := cutBlock(size)
+		_, pieces := cutBlock(2, size)
 		for _, p := range []*stream.Piece{pieces[0], pieces[len(pieces)-1]} {
 			wire := encodePiece(p)
 			head := len(wire) - len(p.Body)
@@ -86,7 +92,7 @@ func TestAPiecesSignatureCoversEveryByte(t *testing.T) {
 // could have a receiver join pieces of both, and deliver bytes twice or not at all.
 func TestNoOtherCutOfTheSameBodyVerifies(t *testing.T) {
 	_, key := keys(1)
-	whole, pieces := cutBlock(2 * stream.MaxPieceBytes)
+	whole, pieces := cutBlock(0, 2*stream.MaxPieceBytes)
 	for _, p := range pieces {
 		for part := range pieces {
 			for _, body := range [][]byte{pieces[part].Body, whole.Body[:stream.MaxPieceBytes], whole.Body[stream.MaxPieceBytes:], nil} {
@@ -105,8 +111,14 @@ func TestNoOtherCutOfTheSameBodyVerifies(t *testing.T) {
 			_, other := stream.Cut(signer, whole.Epoch, whole.Block, stream.Layout{Parts: parts})
 			forged = other[0]
 		}
-		if forged.Seal, forged.Parts = whole.Seal, parts; forged.Verify(key) {
+		if forged.Seal, forged.Parts = whole.Seal, parts; checkPiece(key, encodePiece(forged)) != nil {
 			t.Errorf("it verifies in %d parts", parts)
+		}
+	}
+	for grain := stream.Grain(1); grain <= stream.FinestGrain; grain++ {
+		_, finer := cutBlock(grain, len(whole.Body))
+		if finer[0].Seal = whole.Seal; checkPiece(key, encodePiece(finer[0])) != nil {
+			t.Errorf("it verifies at grain %d", grain)
 		}
 	}
 	if checkPiece(key, encodePiece(&stream.Piece{Signed: *whole})) != nil {
@@ -122,7 +134,7 @@ func TestSkipsLeadBackToTheLanesLastPiece(t *testing.T) {
 	var last [stream.Lanes]int
 	for number := 1; number < 10_000; number++ {
 		size := 1 + random.IntN(stream.MaxBodyBytes>>random.IntN(5))
-		layout := stream.NewLayout(size, func(n int) int { return parts[max(number-n, 0)] })
+		layout := stream.NewLayout(stream.Grain(random.IntN(4)).PartsOf(size), func(n int) int { return parts[max(number-n, 0)] })
 		parts = append(parts, layout.Parts)
 		for part := range layout.Parts {
 			lane := stream.Lane(uint64(number), part)
@@ -138,7 +150,7 @@ func FuzzReadPiece(f *testing.F) {
 	_, key := keys(1)
 	var signed [][]byte
 	for _, size := range []int{100, stream.MaxPieceBytes + 100} {
-		_, pieces := cutBlock(size)
+		_, pieces := cutBlock(stream.FinestGrain, size)
 		for _, p := range pieces {
 			signed = append(signed, p.Body)
 		}

@@ -14,6 +14,11 @@ type SignerID uint32
 // Signature is an Ed25519 signature.
 type Signature [ed25519.SignatureSize]byte
 
+// Additions are the fields that later versions have added to something signed, written as by
+// codec.AppendFields. A node passes them on as they came, so the signature holds after any
+// relay, whichever of them that one knows.
+type Additions string
+
 // Seal is one core's signature. Two cores' copies of a block differ in this alone.
 //
 //	signer, 4 bytes | signature, 64 bytes

@@ -10,26 +10,30 @@ const (
 	tickDomain  = "tidewater tick 2\x00"
 )
 
+// maxAdditionsBytes bounds those of a block.
+const maxAdditionsBytes = 127
+
 // MaxHeadBytes is the size of the longest result of Signed.AppendHead.
-const MaxHeadBytes = 13*10 + 2 + sealBytes
+const MaxHeadBytes = 13*10 + 2 + maxFormat3Bytes + maxEarlierBytes + 1 + maxAdditionsBytes + sealBytes
 
 // Signed is a block as it travels between nodes.
 //
-//	epoch | header | layout | seal | body, to the end
+//	epoch | header | layout | additions | seal | body, to the end
 //
-// The signature covers the epoch, the header, the layout and the body's BLAKE3-256 hash.
+// The signature covers all that is before it, and the body's BLAKE3-256 hash.
 type Signed struct {
 	Block
 	// Epoch is the history that the signing core was in. After a restore the
 	// older blocks are signed again, under the new epoch.
 	Epoch Epoch
 	Layout
+	Additions Additions
 	Seal
 }
 
 // Sign signs a block that is to be read whole. Cut signs one that is to be relayed.
 func Sign(signer *Signer, epoch Epoch, block Block) *Signed {
-	whole, _ := Cut(signer, epoch, block, Layout{Parts: PartsOf(len(block.Body))})
+	whole, _ := Cut(signer, epoch, block, Layout{Parts: block.Grain.PartsOf(len(block.Body))})
 	return whole
 }
 
@@ -45,7 +49,7 @@ func (s *Signed) statement(body Hash) []byte {
 
 func (s *Signed) appendPlace(b []byte) []byte {
 	epoch, header := s.Epoch, s.Header
-	return s.append(header.Append(epoch.Append(b)))
+	return codec.AppendBytes(s.append(header.Append(epoch.Append(b))), s.Additions)
 }
 
 // AppendHead appends all of the encoding but the body, which a sender can then
@@ -65,5 +69,8 @@ func ReadSigned(r *codec.Reader) *Signed {
 }
 
 func readHead(r *codec.Reader) Signed {
-	return Signed{Epoch: ReadEpoch(r), Block: Block{Header: ReadHeader(r)}, Layout: readLayout(r), Seal: readSeal(r)}
+	return Signed{
+		Epoch: ReadEpoch(r), Block: Block{Header: ReadHeader(r)}, Layout: readLayout(r),
+		Additions: Additions(r.Take(r.Int(maxAdditionsBytes))), Seal: readSeal(r),
+	}
 }

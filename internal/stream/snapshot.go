@@ -29,6 +29,8 @@ const (
 
 // Snapshot names an application's state as of a command. The zero Snapshot is none.
 type Snapshot struct {
+	// Application names the snapshot's line. It is empty in the unnamed line.
+	Application string
 	// Index is that of the last command that the state includes.
 	Index uint64
 	Size  int64
@@ -49,14 +51,15 @@ func (s Snapshot) ChunkSize(place int) int {
 	return int(min(s.Size-int64(place)*ChunkBytes, ChunkBytes))
 }
 
-// ChunkHeader returns the header of the chunk at a place. It repeats the
-// snapshot's index and the start of its hash, so that a signature covers them.
+// ChunkHeader returns the header of the chunk at a place. It holds a digest of all
+// that names the snapshot, so that a signature covers that, and the application's name too.
 // A core adds the branch of the snapshot's last command.
 func (s Snapshot) ChunkHeader(place int) Header {
-	sum := sha256.Sum256(s.Append(nil))
+	sum := sha256.Sum256(s.Append(codec.AppendBytes(nil, s.Application)))
 	id := binary.LittleEndian.Uint64(sum[:]) % chunkNumbers >> (2 * placeBits)
 	number := FirstChunkNumber + (id<<placeBits+uint64(s.Chunks()-1))<<placeBits + uint64(place)
-	return Header{Number: number, FirstIndex: number, Count: 1, LastSlot: s.Index, LastClient: ClientID(binary.LittleEndian.Uint64(s.Hash[:]))}
+	return Header{Number: number, FirstIndex: number, Count: 1,
+		LastSlot: binary.LittleEndian.Uint64(sum[8:]), LastClient: ClientID(binary.LittleEndian.Uint64(sum[16:]))}
 }
 
 // IsChunk reports whether a block's number, or an index, is that of a chunk.
@@ -68,7 +71,7 @@ func ChunkRun(number uint64) (first, last uint64) {
 	return first, first + number>>placeBits&placeMask
 }
 
-// Append appends the encoding of s: index uvarint | size uvarint | hash, or a zero for none.
+// Append appends the encoding of s within its line: index uvarint | size uvarint | hash, or a zero for none.
 func (s Snapshot) Append(b []byte) []byte {
 	if b = codec.AppendUint(b, s.Index); s.Index == 0 {
 		return b

@@ -5,7 +5,7 @@ import "tidewater.example/tidewater/internal/codec"
 // Tick says how far the stream reaches. Cores that are in touch with a majority
 // sign one now and then, so that a node can tell an idle stream from a lost one.
 //
-//	epoch | last uvarint | next index uvarint | stamp uvarint | branch | snapshot | its branch uvarint | lost: first, next uvarint | seal
+//	epoch | last uvarint | next index uvarint | stamp uvarint | branch | catalog | catalog pending bool | lost: first, next uvarint | trim: before, oldest uvarint | additions | seal
 type Tick struct {
 	Epoch Epoch
 	// Last is the number of the newest block, or 0 before the first.
@@ -17,17 +17,27 @@ type Tick struct {
 	Stamp uint64
 	// Branch is that of the newest block.
 	Branch Branch
-	// Snapshot is the newest that the core holds, if any, and SnapshotBranch the
-	// number of its last command's branch.
-	Snapshot       Snapshot
-	SnapshotBranch uint64
+	// Catalog has the snapshots that the cluster keeps.
+	Catalog Catalog
+	// CatalogPending says that the core has just started, and does not answer for Catalog yet.
+	CatalogPending bool
+	Trim           Trim
 	// Lost are commands, if any, that a reader has lately wanted and no core has.
-	Lost Indexes
+	Lost      Indexes
+	Additions Additions
 	Seal
 }
 
 // Indexes are those from First up to, but without, Next.
 type Indexes struct{ First, Next uint64 }
+
+// Trim is how far a core's log is trimmed.
+type Trim struct {
+	// Before is the index before which an operator has given up the commands, on every core.
+	Before uint64
+	// Oldest is the first that this core serves. Retention may have taken it further.
+	Oldest uint64
+}
 
 // SignTick returns t with its signature.
 func SignTick(signer *Signer, t Tick) Tick {
@@ -42,8 +52,9 @@ func (t Tick) Verify(key *Key) bool {
 
 func (t Tick) appendFields(b []byte) []byte {
 	b = codec.AppendUint(codec.AppendUint(codec.AppendUint(t.Epoch.Append(b), t.Last), t.NextIndex), t.Stamp)
-	b = codec.AppendUint(t.Snapshot.Append(t.Branch.Append(b)), t.SnapshotBranch)
-	return codec.AppendUint(codec.AppendUint(b, t.Lost.First), t.Lost.Next)
+	b = codec.AppendBool(t.Catalog.Append(t.Branch.Append(b)), t.CatalogPending)
+	b = codec.AppendUint(codec.AppendUint(b, t.Lost.First), t.Lost.Next)
+	return codec.AppendBytes(codec.AppendUint(codec.AppendUint(b, t.Trim.Before), t.Trim.Oldest), t.Additions)
 }
 
 // Append appends the encoding of t.
@@ -52,7 +63,8 @@ func (t Tick) Append(b []byte) []byte { return t.appendSeal(t.appendFields(b)) }
 // ReadTick reads what Tick.Append wrote. It does not verify.
 func ReadTick(r *codec.Reader) Tick {
 	t := Tick{Epoch: ReadEpoch(r), Last: r.Uint(), NextIndex: r.Uint(), Stamp: r.Uint(), Branch: ReadBranch(r)}
-	t.Snapshot, t.SnapshotBranch, t.Lost = ReadSnapshot(r), r.Uint(), Indexes{r.Uint(), r.Uint()}
-	t.Seal = readSeal(r)
+	t.Catalog, t.CatalogPending = ReadCatalog(r), r.Bool()
+	t.Lost, t.Trim = Indexes{r.Uint(), r.Uint()}, Trim{r.Uint(), r.Uint()}
+	t.Additions, t.Seal = Additions(r.Bytes()), readSeal(r)
 	return t
 }

@@ -1,6 +1,10 @@
 package stream
 
-import "time"
+import (
+	"time"
+
+	"tidewater.example/tidewater/internal/codec"
+)
 
 // Time counts microseconds since the Unix epoch. 0 is no time, which is what
 // the blocks of format 1 have.
@@ -18,4 +22,23 @@ func (t Time) UTC() time.Time {
 		return time.Time{}
 	}
 	return time.UnixMicro(int64(t)).UTC()
+}
+
+// LeaseClock is the clock that leases run on, as of some slot. It is zero until a core
+// of format 3 has led. internal/paxos/lease.go says how it moves, and why that is safe.
+type LeaseClock struct {
+	// Time starts from the stream's time, and then counts only time that has really passed.
+	Time Time
+	// Trail is a digest of all values since the clock started.
+	Trail uint64
+}
+
+// Append appends the encoding of c: time uvarint | trail 8 bytes.
+func (c LeaseClock) Append(b []byte) []byte {
+	return codec.AppendFixed(codec.AppendUint(b, c.Time), c.Trail)
+}
+
+// ReadLeaseClock reads what LeaseClock.Append wrote.
+func ReadLeaseClock(r *codec.Reader) LeaseClock {
+	return LeaseClock{Time: Time(r.Uint()), Trail: r.Fixed()}
 }

@@ -28,7 +28,7 @@ import (
 type Config struct {
 	// Credentials is the file of a client's or an operator's credentials.
 	Credentials string
-	// Cores are the host:port of some or all cores.
+	// Cores are the host:port of some or all cores. Once an operator has changed them, the client learns the rest.
 	Cores []string
 	// Client and NextSeq resume an identity. If Client is 0 a new one is registered.
 	Client, NextSeq uint64
@@ -72,12 +72,16 @@ type Client struct {
 	// failure ends the client for good.
 	failure error
 
-	links  []*link
-	policy route.Policy
-	use    int
-	linger time.Duration
+	links []*link
+	// addLink starts a link, and is nil for a client that learns no addresses.
+	addLink func(address string) *link
+	policy  route.Policy
+	use     int
+	linger  time.Duration
 	// refusing is the cores' reason, while the plan is to refuse.
 	refusing error
+	// registerAt is when a core that refuses may next be asked for an id.
+	registerAt time.Duration
 	// rewoundTo is where the window ended at the last resend after an Early
 	// verdict. Until that much is answered, further such verdicts are echoes.
 	rewoundTo uint64
@@ -99,7 +103,8 @@ func Start(config Config) (*Client, error) {
 	if (config.Client == 0) != (config.NextSeq == 0) {
 		return nil, errors.New("resuming takes a client id and a sequence number, both from 1")
 	}
-	if config.Open == nil {
+	learns := config.Open == nil
+	if learns {
 		err := transport.CheckAddresses(config.Cores)
 		if err != nil {
 			return nil, err
@@ -123,25 +128,29 @@ func Start(config Config) (*Client, error) {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for place, address := range config.Cores {
-		l := &link{place: place, address: address, wake: wake.New()}
+	addLink := func(address string) *link {
+		l := &link{place: len(c.links), address: address, wake: wake.New()}
 		c.links = append(c.links, l)
 		c.running.Go(func() { c.connect(ctx, l, config.Open) })
+		return l
+	}
+	for _, address := range config.Cores {
+		addLink(address)
+	}
+	if learns {
+		c.addLink = addLink
 	}
 	c.running.Go(c.deliver)
 	c.timer = time.AfterFunc(0, c.tick)
 	return c, nil
 }
 
-// Ready waits until the client has an identity and a core to send to.
+// Ready waits until the client has an identity and a core to send to or one that refuses.
 func (c *Client) Ready(ctx context.Context) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for c.failure == nil {
-		if c.refusing != nil {
-			return refusal(c.refusing)
-		}
-		if c.id != 0 && c.use != route.None {
+		if c.id != 0 && (c.use != route.None || c.refusing != nil) {
 			return nil
 		}
 		if err := c.denied(); err != nil {
@@ -162,7 +171,7 @@ func (c *Client) ID() uint64 {
 }
 
 // Send queues a copy of data, and later calls done, if not nil, exactly once.
-// If Send returns an error, the command is refused and done is not called.
+// If Send returns an error, done is not called, and the command is refused unless turnDown says otherwise.
 func (c *Client) Send(ctx context.Context, data []byte, done func(Result)) error {
 	_, err := c.enqueue(ctx, data, done)
 	return err
@@ -231,7 +240,7 @@ func (c *Client) enqueue(ctx context.Context, data []byte, done func(Result)) (*
 		}
 	}
 	if c.failure != nil {
-		return nil, refusal(c.failure)
+		return nil, c.turnDown()
 	}
 	if c.window.full() {
 		return nil, refusal(c.refusing)
@@ -244,6 +253,16 @@ func (c *Client) enqueue(ctx context.Context, data []byte, done func(Result)) (*
 		c.steer(cmd.queuedAt)
 	}
 	return cmd, nil
+}
+
+// turnDown returns the error of a command that comes after the client has ended. A predecessor may have had it committed.
+func (c *Client) turnDown() error {
+	seq := c.window.base
+	if seq >= c.window.inherited {
+		return refusal(c.failure)
+	}
+	c.window.base++
+	return &UnknownError{Client: c.id, Seq: seq, Cause: c.failure}
 }
 
 func (c *Client) wakeWriter() {

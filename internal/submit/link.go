@@ -35,6 +35,8 @@ type link struct {
 	place   int
 	address string
 	wake    wake.Signal // for the writer
+	// learned says that a core told of the address.
+	learned bool
 
 	// What the next request owes the core.
 	ping, withdraw, register, recall bool
@@ -69,7 +71,10 @@ func (c *Client) connect(ctx context.Context, l *link, open Opener) {
 func (c *Client) converse(ctx context.Context, l *link, open Opener) error {
 	ctx, drop := context.WithCancelCause(ctx)
 	defer drop(nil)
-	call, err := open(ctx, l.address)
+	c.mu.Lock()
+	address := l.address
+	c.mu.Unlock()
+	call, err := open(ctx, address)
 	if err != nil {
 		return err
 	}
@@ -127,7 +132,7 @@ func (c *Client) fill(l *link, r *v1.PipelineRequest) (linger time.Duration, ok 
 	defer c.mu.Unlock()
 	inUse := c.use == l.place
 	r.Client, r.FirstSeq, r.Commands = c.id, c.window.cursor, r.Commands[:0]
-	r.Ping, r.Withdraw, r.Register = l.ping, l.withdraw, l.register && inUse && c.id == 0
+	r.Ping, r.Withdraw, r.Register = l.ping, l.withdraw, l.register && (inUse || c.refusing != nil) && c.id == 0
 	if r.RecallFrom = 0; l.recall {
 		r.RecallFrom = c.window.base
 	}

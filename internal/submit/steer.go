@@ -3,11 +3,14 @@ package submit
 import (
 	"errors"
 	"fmt"
+	"math"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"time"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/tune/route"
 )
 
@@ -45,6 +48,7 @@ func (c *Client) steer(now time.Duration) {
 	c.linger, c.refusing = plan.Linger, nil
 	if plan.Refuse {
 		c.refuse()
+		plan.Wake = min(plan.Wake, c.registerAnyway(now))
 	}
 	plan.Wake = c.askToRecall(now, plan)
 	// A timer that fires early costs less than moving it at every answer.
@@ -82,6 +86,23 @@ func (c *Client) refuse() {
 	c.broadcast()
 }
 
+// registerAnyway asks one of the cores that refuse commands for an id, if the client lacks
+// one, and returns when to ask again.
+func (c *Client) registerAnyway(now time.Duration) time.Duration {
+	if c.id != 0 {
+		return math.MaxInt64
+	}
+	if now >= c.registerAt {
+		c.registerAt = now + stream.Promise/4
+		if refusing := slices.DeleteFunc(slices.Clone(c.links), func(l *link) bool { return l.state != route.Refusing }); len(refusing) > 0 {
+			l := refusing[rand.IntN(len(refusing))]
+			l.register = true
+			l.wake.Raise()
+		}
+	}
+	return c.registerAt
+}
+
 var states = map[v1.CoreState]route.State{
 	v1.CoreState_CORE_STATE_SERVING:  route.Serving,
 	v1.CoreState_CORE_STATE_AWAY:     route.Away,
@@ -102,6 +123,7 @@ func (c *Client) handle(l *link, response *v1.PipelineResponse) {
 		State: l.state, Pong: response.GetPong(), Holding: response.GetHolding(), LastIndex: response.GetLastIndex(),
 		Backlog: time.Duration(response.GetBacklogMicros()) * time.Microsecond,
 	})
+	c.learnCores(response.GetCores())
 	if c.id == 0 && response.GetRegistered() != 0 {
 		c.id = response.GetRegistered()
 		c.policy.Answered(now, 0)

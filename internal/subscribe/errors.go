@@ -2,23 +2,34 @@ package subscribe
 
 import (
 	"errors"
+	"slices"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/rpc"
 )
+
+// ErrStalled ends a subscription that has waited too long for a command that exists.
+var ErrStalled = errors.New("the cores have committed it and are in touch, but it does not arrive; see tidewater status --fleet")
 
 // ToConnect gives an error its code and detail on the network.
 func ToConnect(err error) error {
 	if e, ok := errors.AsType[*TrimmedError](err); ok {
-		return withDetail(connect.NewError(connect.CodeOutOfRange, e), &v1.Trimmed{OldestIndex: e.Oldest})
+		return rpc.WithDetail(connect.NewError(connect.CodeOutOfRange, e), &v1.Trimmed{OldestIndex: e.Oldest})
 	}
 	if e, ok := errors.AsType[*EpochError](err); ok {
-		return withDetail(connect.NewError(connect.CodeFailedPrecondition, e), &v1.EpochChanged{Epoch: e.Epoch, FirstIndex: e.FirstIndex})
+		return rpc.WithDetail(connect.NewError(connect.CodeFailedPrecondition, e), &v1.EpochChanged{Epoch: e.Epoch, FirstIndex: e.FirstIndex})
 	}
 	if e, ok := errors.AsType[*LostError](err); ok {
-		return withDetail(connect.NewError(connect.CodeDataLoss, e), &v1.Lost{NextIndex: e.Next})
+		return rpc.WithDetail(connect.NewError(connect.CodeDataLoss, e), &v1.Lost{NextIndex: e.Next})
+	}
+	if errors.Is(err, ErrStalled) {
+		return rpc.WithDetail(connect.NewError(connect.CodeUnavailable, err), &v1.Stalled{})
+	}
+	if errors.Is(err, ErrBadProof) {
+		return connect.NewError(connect.CodeInvalidArgument, err)
 	}
 	if errors.Is(err, ErrTooMany) {
 		return connect.NewError(connect.CodeResourceExhausted, err)
@@ -26,13 +37,12 @@ func ToConnect(err error) error {
 	return connect.NewError(connect.CodeUnavailable, err)
 }
 
-func withDetail(e *connect.Error, message proto.Message) error {
-	detail, err := connect.NewErrorDetail(message)
-	if err != nil {
-		return errors.Join(e, err)
-	}
-	e.AddDetail(detail)
-	return e
+// gaveUp reports whether a node ended a call with ErrStalled.
+func gaveUp(err error) bool {
+	e, ok := errors.AsType[*connect.Error](err)
+	return ok && slices.ContainsFunc(e.Details(), func(d *connect.ErrorDetail) bool {
+		return d.Type() == string(proto.MessageName(&v1.Stalled{}))
+	})
 }
 
 // FinalError returns the error that a subscriber at the given position would

@@ -2,7 +2,6 @@ package subscribe
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -35,6 +34,8 @@ type Handler struct {
 	Snapshots Snapshots
 	// Stale reports whether the node has lost touch with the cores.
 	Stale func() bool
+	// Stalled reports whether the command at an index exists, and is overdue. It may be nil.
+	Stalled func(index uint64) bool
 	// Progress is told how far each subscription has got.
 	Progress *progress.Board
 
@@ -78,15 +79,16 @@ func (h Handler) Subscribe(ctx context.Context, req *connect.Request[v1.Subscrib
 		cancel()
 		switch {
 		case errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil:
-			err = out.Send(&v1.SubscribeResponse{Stale: h.Stale()})
+			stale, stalled := h.doubt(subscription)
+			err = out.Send(&v1.SubscribeResponse{Stale: stale, Stalled: stalled})
 		case err != nil:
 			err = ToConnect(err)
 		case run.Chunk != nil:
-			err = out.Send(&v1.SubscribeResponse{Epoch: run.Chunk.Epoch, SnapshotChunk: run.Chunk.proto()})
+			err = out.Send(&v1.SubscribeResponse{Epoch: run.Chunk.Epoch, Proof: run.Chunk.Proof, SnapshotChunk: run.Chunk.proto()})
 		case req.Msg.GetSignedBlocks():
 			err = signed.sendBlock(run.Signed)
 		case run.Count == 0:
-			err = out.Send(&v1.SubscribeResponse{Epoch: run.EpochNumber(), Time: timestamp(run.Time)})
+			err = out.Send(&v1.SubscribeResponse{Epoch: run.EpochNumber(), Proof: run.Proof, Time: timestamp(run.Time), LeaseTimeUs: uint64(run.Lease.Time)})
 		default:
 			err = sendCommands(out, run, &commands)
 		}
@@ -94,6 +96,12 @@ func (h Handler) Subscribe(ctx context.Context, req *connect.Request[v1.Subscrib
 			return err
 		}
 	}
+}
+
+// doubt says whether a subscription that has got nothing may be missing commands.
+func (h Handler) doubt(s *Subscription) (stale, stalled bool) {
+	stalled = h.Stalled != nil && h.Stalled(s.at.Index)
+	return stalled || h.Stale(), stalled
 }
 
 // timestamp returns nil for no time.
@@ -105,10 +113,10 @@ func timestamp(t stream.Time) *timestamppb.Timestamp {
 }
 
 func sendCommands(out *connect.ServerStream[v1.SubscribeResponse], run Run, p *page) error {
-	p.time = timestamp(run.Time)
+	p.setTimes(run)
 	for index, e := range run.Commands {
 		if p.add(index, e); p.full() || index+1 == run.NextIndex() {
-			if err := out.Send(&v1.SubscribeResponse{Epoch: run.EpochNumber(), Commands: p.commands, Time: p.time}); err != nil {
+			if err := out.Send(&v1.SubscribeResponse{Epoch: run.EpochNumber(), Proof: run.Proof, Commands: p.commands, Time: p.time, LeaseTimeUs: p.leaseTime}); err != nil {
 				return err
 			}
 			p.reset()
@@ -122,9 +130,12 @@ type page struct {
 	limit    int
 	commands []*v1.Command
 	bytes    int
-	// time is that of the commands that are being added.
-	time *timestamppb.Timestamp
+	// The times are those of the commands that are being added.
+	time      *timestamppb.Timestamp
+	leaseTime uint64
 }
+
+func (p *page) setTimes(run Run) { p.time, p.leaseTime = timestamp(run.Time), uint64(run.Lease.Time) }
 
 func (p *page) add(index uint64, e stream.Entry) {
 	n := len(p.commands)
@@ -132,8 +143,18 @@ func (p *page) add(index uint64, e stream.Entry) {
 		p.commands[n] = &v1.Command{}
 	}
 	c := p.commands[n]
-	c.Index, c.Client, c.Seq, c.Data, c.Time = index, uint64(e.Client), e.Seq, e.Data, p.time
+	c.Index, c.Client, c.Seq, c.Data = index, uint64(e.Client), e.Seq, e.Data
+	c.Time, c.LeaseTimeUs = p.time, p.leaseTime
 	p.bytes += len(e.Data)
+}
+
+// omitProof leaves only the proofs that differ from the response's own.
+func (p *page) omitProof(shared string) {
+	for _, c := range p.commands {
+		if c.Proof == shared {
+			c.Proof = ""
+		}
+	}
 }
 
 func (p *page) full() bool { return len(p.commands) >= p.limit || p.bytes >= responseBytes }
@@ -164,17 +185,17 @@ func (h Handler) Read(ctx context.Context, req *connect.Request[v1.ReadRequest])
 	wait, cancel := context.WithTimeout(ctx, stream.Promise)
 	defer cancel()
 	for !p.full() {
-		run, err := subscription.Next(wait)
-		if err != nil && len(p.commands) == 0 && wait.Err() == nil {
+		run, err := h.nextOrVerdict(ctx, wait, subscription)
+		if err != nil && len(p.commands) == 0 && !errors.Is(err, context.DeadlineExceeded) {
 			return nil, ToConnect(err)
 		}
 		if run.Chunk != nil && len(p.commands) == 0 {
-			return connect.NewResponse(&v1.ReadResponse{Epoch: run.Chunk.Epoch, SnapshotChunk: run.Chunk.kept()}), nil
+			return connect.NewResponse(&v1.ReadResponse{Epoch: run.Chunk.Epoch, Proof: run.Chunk.Proof, SnapshotChunk: run.Chunk.kept()}), nil
 		}
 		if err != nil || run.Chunk != nil || (res.Epoch != 0 && res.Epoch != run.EpochNumber()) {
 			break
 		}
-		if p.time = timestamp(run.Time); res.Epoch == 0 && run.Count > 0 {
+		if p.setTimes(run); res.Epoch == 0 && run.Count > 0 {
 			res.Epoch = run.EpochNumber()
 			more, cancel := context.WithTimeout(wait, stream.Promise/100)
 			defer cancel()
@@ -182,12 +203,29 @@ func (h Handler) Read(ctx context.Context, req *connect.Request[v1.ReadRequest])
 		}
 		for index, e := range run.Commands {
 			e.Data = bytes.Clone(e.Data) // the block is only lent
-			if p.add(index, e); p.full() {
+			p.add(index, e)
+			if p.commands[len(p.commands)-1].Proof, res.Proof = run.Proof, run.Proof; p.full() {
 				break
 			}
 		}
 	}
-	res.Commands, res.Time = p.commands, p.time
-	res.Epoch = cmp.Or(res.Epoch, req.Msg.GetEpoch()) // the caller gives it next, and 0 would accept any history
+	p.omitProof(res.Proof)
+	if res.Commands, res.Time, res.LeaseTimeUs = p.commands, p.time, p.leaseTime; len(p.commands) == 0 {
+		res.Stale, res.Stalled = h.doubt(subscription)
+		// The caller gives these next, and without them would accept any history.
+		res.Epoch, res.Proof = req.Msg.GetEpoch(), req.Msg.GetProof()
+	}
 	return connect.NewResponse(res), nil
+}
+
+// nextOrVerdict is Next until wait ends. A search for the proof goes on for as long as the call
+// does and the node hears the cores, since the next call would begin it anew.
+func (h Handler) nextOrVerdict(call, wait context.Context, s *Subscription) (Run, error) {
+	run, err := s.Next(wait)
+	for errors.Is(err, context.DeadlineExceeded) && s.search != nil && call.Err() == nil && !h.Stale() {
+		more, cancel := context.WithTimeout(call, keepalive)
+		run, err = s.Next(more)
+		cancel()
+	}
+	return run, err
 }

@@ -20,20 +20,25 @@ type jsonCodec string
 // jsonResponse has the fields of a SubscribeResponse, and so of a ReadResponse.
 type jsonResponse struct {
 	Epoch       uint64        `json:"epoch,string,omitempty"`
+	Proof       string        `json:"proof,omitempty"`
 	Commands    []jsonCommand `json:"commands,omitempty"`
 	SignedBlock []byte        `json:"signedBlock,omitempty"`
 	Stale       bool          `json:"stale,omitempty"`
+	Stalled     bool          `json:"stalled,omitempty"`
 	Warrant     []byte        `json:"warrant,omitempty"`
 	Revocations []byte        `json:"revocations,omitempty"`
 	Time        string        `json:"time,omitempty"`
+	LeaseTime   uint64        `json:"leaseTimeUs,string,omitempty"`
 }
 
 type jsonCommand struct {
-	Index  uint64 `json:"index,string,omitempty"`
-	Client uint64 `json:"client,string,omitempty"`
-	Seq    uint64 `json:"seq,string,omitempty"`
-	Data   []byte `json:"data,omitempty"`
-	Time   string `json:"time,omitempty"`
+	Index     uint64 `json:"index,string,omitempty"`
+	Client    uint64 `json:"client,string,omitempty"`
+	Seq       uint64 `json:"seq,string,omitempty"`
+	Data      []byte `json:"data,omitempty"`
+	Time      string `json:"time,omitempty"`
+	LeaseTime uint64 `json:"leaseTimeUs,string,omitempty"`
+	Proof     string `json:"proof,omitempty"`
 }
 
 // TimeLayout is RFC 3339 for a time in UTC, with a fixed width so that times sort as text.
@@ -53,7 +58,7 @@ func jsonCommands(commands []*v1.Command) []jsonCommand {
 		if i == 0 || c.GetTime() != commands[i-1].GetTime() { // a block's commands share one
 			at = jsonTime(c.GetTime())
 		}
-		all[i] = jsonCommand{c.GetIndex(), c.GetClient(), c.GetSeq(), c.GetData(), at}
+		all[i] = jsonCommand{c.GetIndex(), c.GetClient(), c.GetSeq(), c.GetData(), at, c.GetLeaseTimeUs(), c.GetProof()}
 	}
 	return all
 }
@@ -70,10 +75,11 @@ func (jsonCodec) MarshalAppend(to []byte, message any) ([]byte, error) {
 	var response jsonResponse
 	switch m := message.(type) {
 	case *v1.ReadResponse:
-		response = jsonResponse{Epoch: m.GetEpoch(), Commands: jsonCommands(m.GetCommands()), Time: jsonTime(m.GetTime())}
+		response = jsonResponse{Epoch: m.GetEpoch(), Proof: m.GetProof(), Commands: jsonCommands(m.GetCommands()), Time: jsonTime(m.GetTime()),
+			LeaseTime: m.GetLeaseTimeUs(), Stale: m.GetStale(), Stalled: m.GetStalled()}
 	case *v1.SubscribeResponse:
-		response = jsonResponse{m.GetEpoch(), jsonCommands(m.GetCommands()), m.GetSignedBlock(), m.GetStale(),
-			m.GetWarrant(), m.GetRevocations(), jsonTime(m.GetTime())}
+		response = jsonResponse{m.GetEpoch(), m.GetProof(), jsonCommands(m.GetCommands()), m.GetSignedBlock(), m.GetStale(), m.GetStalled(),
+			m.GetWarrant(), m.GetRevocations(), jsonTime(m.GetTime()), m.GetLeaseTimeUs()}
 	case *v1.ReportResponse:
 	default:
 		return protojson.MarshalOptions{}.MarshalAppend(to, message.(proto.Message))

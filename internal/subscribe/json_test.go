@@ -33,6 +33,8 @@ func filled(m proto.Message) proto.Message {
 			list.AppendMutable()
 		case protoreflect.BytesKind:
 			r.Set(f, protoreflect.ValueOf([]byte("\xff\xfe\xfb\"<")))
+		case protoreflect.StringKind:
+			r.Set(f, protoreflect.ValueOf("AQ-_"))
 		case protoreflect.BoolKind:
 			r.Set(f, protoreflect.ValueOf(true))
 		default:

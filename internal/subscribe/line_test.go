@@ -1,18 +1,27 @@
 package subscribe_test
 
 import (
+	"bytes"
 	"context"
+	"io"
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"connectrpc.com/connect"
+
+	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/identity/identitytest"
 	"tidewater.example/tidewater/internal/node"
 	"tidewater.example/tidewater/internal/progress"
+	"tidewater.example/tidewater/internal/publish"
+	"tidewater.example/tidewater/internal/rpc"
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/subscribe"
 	"tidewater.example/tidewater/internal/transport"
@@ -161,4 +170,40 @@ func TestEveryHangOfANodeCostsLessThanThePromise(t *testing.T) {
 		}
 		next(stream.Promise * 6 / 10)
 	})
+}
+
+// taker is a PublishService that only counts.
+type taker struct {
+	tidewaterv1connect.UnimplementedPublishServiceHandler
+	bytes atomic.Int64
+}
+
+func (*taker) Check(context.Context, *connect.Request[v1.CheckRequest]) (*connect.Response[v1.CheckResponse], error) {
+	return connect.NewResponse(new(v1.CheckResponse)), nil
+}
+
+func (k *taker) Publish(_ context.Context, call *connect.ClientStream[v1.PublishRequest]) (*connect.Response[v1.PublishResponse], error) {
+	for call.Receive() {
+		k.bytes.Add(int64(len(call.Msg().GetData())))
+	}
+	return connect.NewResponse(new(v1.PublishResponse)), call.Err()
+}
+
+// This runs on the real clock, since a fake one stands still while a goroutine waits for a writer's mutex.
+func TestASnapshotGetsThroughAThinUplinkAtTheFirstTry(t *testing.T) {
+	const size = stream.ChunkBytes
+	cluster, uplink, core := identitytest.New(t, 1), &line{bitsPerSecond: 400_000, arrivals: make(chan net.Conn, 16)}, new(taker)
+	n, err := node.New(node.Config{Credentials: cluster.Core(0), Network: uplink})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(n.Close)
+	path, handler := tidewaterv1connect.NewPublishServiceHandler(core)
+	n.Mount(path, handler, rpc.Access{Roles: []identity.Role{identity.Client}})
+	n.Serve()
+	publisher := publish.Publisher{Credentials: cluster.File(identity.Client, "app"), Cores: []string{"a:1"}, Network: lines{"a:1": uplink}}
+	once := io.MultiReader(bytes.NewReader(make([]byte, size))) // it cannot seek
+	if _, err = publisher.Publish(t.Context(), "app", subscribe.Position{Index: 2, Epoch: 1}, once); err != nil || core.bytes.Load() != size {
+		t.Errorf("after %d bytes: %v", core.bytes.Load(), err)
+	}
 }

@@ -23,6 +23,7 @@ import (
 var (
 	errSilent = errors.New("it has gone silent")
 	errStale  = errors.New("it has lost touch with the cores")
+	errBehind = errors.New("it knows that the next command exists, and does not deliver it")
 	errForged = errors.New("it sent a block that is not the next one the cores signed")
 	errEnded  = errors.New("it ended the subscription")
 )
@@ -51,6 +52,13 @@ func (r *Remote) Open() (Cursor, error) {
 	return &remoteCursor{Remote: r, patience: r.leastPatience()}, nil
 }
 
+// sameNode is a Source whose cursors begin at the node that another has reached.
+type sameNode struct{ *remoteCursor }
+
+func (n sameNode) Open() (Cursor, error) {
+	return &remoteCursor{Remote: n.Remote, node: n.node, patience: n.patience}, nil
+}
+
 type remoteCursor struct {
 	*Remote
 	node int // in URLs
@@ -67,6 +75,10 @@ type remoteCursor struct {
 	patience time.Duration
 	failures int // since a node last answered
 	refusals int // of those, how many in a row were about credentials
+	// Since the last block: how often a stalled node was left, and how often one gave up.
+	stalls, surrenders int
+	// doubt is what was last logged of a node that is waited at, or nil.
+	doubt error
 }
 
 func (c *remoteCursor) Block(ctx context.Context, at Position) (*stream.Signed, error) {
@@ -75,7 +87,7 @@ func (c *remoteCursor) Block(ctx context.Context, at Position) (*stream.Signed, 
 		if err == nil {
 			c.failures, c.refusals = 0, 0
 			if block != nil {
-				c.patience = c.leastPatience()
+				c.patience, c.stalls, c.surrenders = c.leastPatience(), 0, 0
 				return block, nil
 			}
 			continue
@@ -100,7 +112,8 @@ func (c *remoteCursor) receive(ctx context.Context, at Position) (*stream.Signed
 	if c.call == nil {
 		client := tidewaterv1connect.NewSubscribeServiceClient(c.HTTP, c.URLs[c.node],
 			connect.WithReadMaxBytes(transport.MaxFrameBytes), connect.WithAcceptCompression("gzip", nil, nil))
-		call, err := client.Subscribe(c.ctx, connect.NewRequest(&v1.SubscribeRequest{FromIndex: at.Index, Epoch: at.Epoch, SignedBlocks: true, Subscriber: c.reporter.moveTo(c.node)}))
+		call, err := client.Subscribe(c.ctx, connect.NewRequest(&v1.SubscribeRequest{FromIndex: at.Index, Epoch: at.Epoch, Proof: at.Proof,
+			SignedBlocks: true, Subscriber: c.reporter.moveTo(c.node)}))
 		if err != nil {
 			return nil, c.cause(err)
 		}
@@ -120,10 +133,7 @@ func (c *remoteCursor) receive(ctx context.Context, at Position) (*stream.Signed
 		return nil, errForged
 	}
 	if len(res.GetSignedBlock()) == 0 {
-		if res.GetStale() && len(c.URLs) > 1 {
-			return nil, errStale
-		}
-		return nil, nil
+		return nil, c.heed(res, at)
 	}
 	r := codec.NewReader(res.GetSignedBlock())
 	block := stream.ReadSigned(r)
@@ -131,6 +141,32 @@ func (c *remoteCursor) receive(ctx context.Context, at Position) (*stream.Signed
 		return nil, errForged
 	}
 	return block, c.Credentials.CheckSigned(block.Signer, block.Verify)
+}
+
+// heed takes a keepalive, and returns why to leave the node, if so. Once each node has been
+// left for a stall, the cause may be thin lines, on which leaving only starts a block over.
+func (c *remoteCursor) heed(res *v1.SubscribeResponse, at Position) error {
+	var doubt error
+	switch {
+	case res.GetStalled():
+		if doubt = errBehind; len(c.URLs) > 1 && c.stalls < len(c.URLs) {
+			c.stalls++
+			return doubt
+		}
+	case res.GetStale():
+		if doubt = errStale; len(c.URLs) > 1 {
+			return doubt
+		}
+	}
+	if doubt != nil && !errors.Is(doubt, c.doubt) {
+		c.warn(at, doubt)
+	}
+	c.doubt = doubt
+	return nil
+}
+
+func (c *remoteCursor) warn(at Position, cause error) {
+	c.Logger.Warn("cannot read from a node; still trying", "node", c.URLs[c.node], "index", at.Index, "error", cause)
 }
 
 // cause says why a call ended.
@@ -155,13 +191,18 @@ func (c *remoteCursor) moveOn(ctx context.Context, at Position, err error) error
 	if final := FinalError(err, at); final != nil {
 		return final
 	}
+	if gaveUp(err) {
+		if c.surrenders++; c.surrenders >= len(c.URLs) {
+			return fmt.Errorf("index %d at %s: %w", at.Index, c.URLs[c.node], ErrStalled)
+		}
+	}
 	if c.refusals++; !AboutCredentials(err) {
 		c.refusals = 0
 	} else if c.refusals == len(c.URLs) {
 		return fmt.Errorf("subscribe at %s: %w", c.URLs[c.node], err)
 	}
 	if c.failures < len(c.URLs) {
-		c.Logger.Warn("cannot read from a node; still trying", "node", c.URLs[c.node], "index", at.Index, "error", err)
+		c.warn(at, err)
 	}
 	c.failures++
 	if c.node = (c.node + 1) % len(c.URLs); c.failures%len(c.URLs) != 0 {

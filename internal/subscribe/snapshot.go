@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"hash"
+	"slices"
 	"time"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
@@ -13,10 +14,11 @@ import (
 	"tidewater.example/tidewater/internal/wake"
 )
 
-// Snapshot is a snapshot with the epoch of its last command.
+// Snapshot is a snapshot with the epoch of its last command. Its chunks and its publisher also know the proof.
 type Snapshot struct {
 	stream.Snapshot
 	Epoch uint64
+	Proof string
 }
 
 // Proto returns s as the API has it, which is nil for none.
@@ -24,7 +26,7 @@ func (s Snapshot) Proto() *v1.Snapshot {
 	if s.Index == 0 {
 		return nil
 	}
-	return &v1.Snapshot{Index: s.Index, Epoch: s.Epoch, Size: uint64(s.Size), Sha256: s.Hash[:]}
+	return &v1.Snapshot{Application: s.Application, Index: s.Index, Epoch: s.Epoch, Proof: s.Proof, Size: uint64(s.Size), Sha256: s.Hash[:]}
 }
 
 // SnapshotOf is the inverse of Snapshot.Proto.
@@ -35,13 +37,22 @@ func SnapshotOf(p *v1.Snapshot) (Snapshot, error) {
 	if p.GetIndex() == 0 || p.GetEpoch() == 0 || p.GetSize() > stream.MaxSnapshotBytes || len(p.GetSha256()) != sha256.Size {
 		return Snapshot{}, errors.New("a snapshot is named by its index, epoch, size of up to 4 GiB, and sha256 of 32 bytes")
 	}
-	return Snapshot{stream.Snapshot{Index: p.GetIndex(), Size: int64(p.GetSize()), Hash: [sha256.Size]byte(p.GetSha256())}, p.GetEpoch()}, nil
+	return Snapshot{stream.Snapshot{Application: p.GetApplication(), Index: p.GetIndex(), Size: int64(p.GetSize()), Hash: [sha256.Size]byte(p.GetSha256())},
+		p.GetEpoch(), p.GetProof()}, nil
+}
+
+// nth returns a line's snapshot at a place, or the zero one.
+func nth(line []Snapshot, place int) Snapshot {
+	if place < len(line) {
+		return line[place]
+	}
+	return Snapshot{}
 }
 
 // Snapshots is a place to read snapshots from.
 type Snapshots interface {
-	// NewestSnapshot returns the zero Snapshot if the cluster has none.
-	NewestSnapshot(ctx context.Context) (Snapshot, error)
+	// Line returns the snapshots that the cluster keeps of an application, newest first.
+	Line(ctx context.Context, application string) ([]Snapshot, error)
 	// OpenChunks returns a cursor whose indexes are the numbers of one snapshot's
 	// chunks. It fails with a *TrimmedError if that snapshot is not to be had.
 	OpenChunks() (Cursor, error)
@@ -71,6 +82,9 @@ func readChunk(ctx context.Context, cursor Cursor, s Snapshot, place int) (*Chun
 	if epoch := block.Epoch.NumberBefore(block.Branch, s.Index+1); epoch != s.Epoch {
 		return nil, nil, &EpochError{Was: s.Epoch, Epoch: epoch, FirstIndex: 1}
 	}
+	proof := s.ProofIn(block.Header)
+	s.AddProof(&want, proof)
+	s.Proof = ProofText(proof)
 	if want.Branch = block.Branch; block.Header != want || len(block.Body) != s.ChunkSize(place) {
 		return nil, nil, fmt.Errorf("tidewater: wanted chunk %+v of a snapshot, got %+v", want, block.Header)
 	}
@@ -79,7 +93,8 @@ func readChunk(ctx context.Context, cursor Cursor, s Snapshot, place int) (*Chun
 
 // loader lets a subscription leap over commands by way of a snapshot.
 type loader struct {
-	from Snapshots
+	from        Snapshots
+	application string
 	// choosing says that the newest snapshot is to be considered before any command.
 	choosing bool
 	// gap, since gapAt, is why commands will not do before the index gapEnd. It is nil if they would.
@@ -87,9 +102,17 @@ type loader struct {
 	gapEnd uint64
 	gapAt  time.Time
 
-	// witness reads the block at the reader's index, and vetted is the last position that one has passed.
-	witness *Subscription
-	vetted  Position
+	// unusable are the snapshots that the application has turned down.
+	unusable []Snapshot
+	// loading is the snapshot of the last chunk returned, and left is where the reader stood before it.
+	loading Snapshot
+	left    Position
+	backlog *backlog // nil unless one is kept
+
+	// witness reads the block at the reader's index, and vetted is the last position that one was sought for.
+	// witnessed is the last that such a block has proved.
+	witness           *Subscription
+	vetted, witnessed Position
 
 	// The snapshot being loaded, its next chunk, and the hash of those before.
 	snapshot Snapshot
@@ -101,10 +124,20 @@ type loader struct {
 // UseSnapshots has a new subscription's Next return the chunks of a snapshot, in
 // order, when use says so. After the last chunk it goes on with the next command.
 // Any other run before that, or a chunk at offset 0, voids the chunks so far.
-func (s *Subscription) UseSnapshots(from Snapshots, use v1.SnapshotUse) {
+func (s *Subscription) UseSnapshots(from Snapshots, application string, use v1.SnapshotUse) {
 	if use != v1.SnapshotUse_SNAPSHOT_USE_UNSPECIFIED {
-		s.loader = &loader{from: from, choosing: use == v1.SnapshotUse_SNAPSHOT_USE_NEWEST}
+		s.loader = &loader{from: from, application: application, choosing: use == v1.SnapshotUse_SNAPSHOT_USE_NEWEST}
 	}
+}
+
+// TurnDown says that the application cannot use the snapshot whose chunk Next has just
+// returned. The subscription goes on from where it stood before, by the snapshot before
+// that one or by the log.
+func (s *Subscription) TurnDown() {
+	l := s.loader
+	l.backlog.drop()
+	l.unusable = append(l.unusable, l.loading)
+	s.at, l.choosing, l.gapAt = l.left, true, time.Now()
 }
 
 // nextOrChunk is next, for a subscription that may use snapshots.
@@ -120,11 +153,12 @@ func (s *Subscription) nextOrChunk(ctx context.Context) (Run, error) {
 				return Run{}, err
 			}
 		case l.snapshot.Index > 0 && l.gap == nil && s.at != l.vetted:
-			if err := l.vet(ctx, s.source, s.at); err != nil {
+			if err := l.vet(ctx, s.source, &s.at); err != nil {
 				return Run{}, err
 			}
 		case l.snapshot.Index > 0:
 			if chunk, err := l.load(ctx, &s.at); chunk != nil || err != nil {
+				s.unproved = s.unproved && err != nil // vet has checked all that can be
 				return Run{Chunk: chunk}, err
 			}
 		default:
@@ -142,13 +176,14 @@ func (s *Subscription) nextOrChunk(ctx context.Context) (Run, error) {
 	}
 }
 
-// choose looks at the newest snapshot. Word of a trim may come before word of the snapshot
+// choose looks at the newest usable snapshot. Word of a trim may come before word of the snapshot
 // that allowed it, so it keeps looking for stream.Promise.
 func (l *loader) choose(ctx context.Context, at Position) error {
-	newest, err := l.from.NewestSnapshot(ctx)
+	line, err := l.from.Line(ctx, l.application)
 	if err != nil {
 		return err
 	}
+	newest := nth(slices.DeleteFunc(line, func(s Snapshot) bool { return slices.Contains(l.unusable, s) }), 0)
 	if newest.Index < at.Index || newest.Epoch < at.Epoch || newest.Index+1 < l.gapEnd {
 		if l.gap != nil && time.Since(l.gapAt) > stream.Promise {
 			return l.gap
@@ -158,27 +193,30 @@ func (l *loader) choose(ctx context.Context, at Position) error {
 		newest = Snapshot{}
 	}
 	if l.choosing = false; newest != l.snapshot {
+		l.backlog.drop()
 		l.snapshot, l.place, l.hash = newest, 0, sha256.New()
 	}
 	l.close()
 	return nil
 }
 
-// vet checks the position of a reader that is about to leap into another epoch. A snapshot
-// knows only the branch before its own, but the block at the reader's index is exact.
-func (l *loader) vet(ctx context.Context, source Source, at Position) (err error) {
-	if at.Index > 1 && at.Epoch != 0 && at.Epoch != l.snapshot.Epoch {
+// vet checks the position of a reader that is about to leap, if it has a proof or another epoch. A snapshot
+// recalls only the latest forks, but the blocks at the reader's index are exact.
+func (l *loader) vet(ctx context.Context, source Source, at *Position) (err error) {
+	if at.Index > 1 && at.Epoch != 0 && (at.Epoch != l.snapshot.Epoch || at.Proof != "") {
 		if l.witness == nil {
-			if l.witness, err = Open(source, at); err != nil {
+			if l.witness, err = Open(source, *at); err != nil {
 				return err
 			}
 		}
-		if _, err := l.witness.next(ctx); err != nil && !isA[*TrimmedError](err) && !isA[*LostError](err) {
+		if _, err := l.witness.block(ctx); err == nil {
+			*at, l.witnessed = l.witness.at, l.witness.at
+		} else if !isA[*TrimmedError](err) && !isA[*LostError](err) {
 			return err
 		}
 	}
 	l.close()
-	l.vetted = at
+	l.vetted = *at
 	return nil
 }
 
@@ -195,18 +233,25 @@ func (l *loader) load(ctx context.Context, at *Position) (_ *Chunk, err error) {
 		l.choosing, l.gapAt = true, time.Now()
 		return nil, wake.After(ctx, stream.Promise/20)
 	}
-	if err == nil {
-		_, err = at.Admits(signed.Epoch, signed.Branch) // a snapshot must not hide that the reader's effects were undone
+	if err == nil && *at == l.witnessed {
+		_, err = at.Admits(signed.Epoch, signed.Branch)
+	} else if err == nil {
+		err = at.Prove(signed.Epoch, signed.Branch) // a snapshot must not hide that the reader's effects were undone
 	}
 	if err != nil {
-		return nil, err
+		return nil, told(err)
+	}
+	after := Position{Index: chunk.Index + 1, Epoch: chunk.Epoch, Proof: chunk.Proof}
+	if l.place == 0 {
+		l.loading, l.left = l.snapshot, *at
+		l.backlog.begin(after)
 	}
 	l.hash.Write(chunk.Data)
 	if l.place++; chunk.Last() {
 		if [sha256.Size]byte(l.hash.Sum(nil)) != chunk.Hash {
 			return nil, fmt.Errorf("tidewater: the snapshot at index %d fails its hash", chunk.Index)
 		}
-		*at, l.snapshot = Position{Index: chunk.Index + 1, Epoch: chunk.Epoch}, Snapshot{}
+		*at, l.snapshot = after, Snapshot{}
 	}
 	return chunk, nil
 }

@@ -30,7 +30,9 @@ func (p chunks) Open() (Cursor, error) { return p.OpenChunks() }
 type readRequest interface {
 	GetFromIndex() uint64
 	GetEpoch() uint64
+	GetProof() string
 	GetSnapshot() v1.SnapshotUse
+	GetApplication() string
 }
 
 // open starts a caller's subscription. One that checks signatures reads a snapshot
@@ -39,15 +41,21 @@ func (h Handler) open(r readRequest, signed bool) (*Subscription, error) {
 	if use := r.GetSnapshot(); v1.SnapshotUse_name[int32(use)] == "" || signed && use != 0 {
 		return nil, connect.NewError(connect.CodeInvalidArgument, errors.New("snapshot must be a value of SnapshotUse, and does not go with signed_blocks"))
 	}
+	if err := stream.CheckApplication(r.GetApplication()); err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	if r.GetProof() != "" && r.GetEpoch() == 0 {
+		return nil, connect.NewError(connect.CodeInvalidArgument, errors.New("a proof needs the epoch that came with it"))
+	}
 	source := h.Source
 	if signed && stream.IsChunk(r.GetFromIndex()) {
 		source = chunks{h.Snapshots}
 	}
-	subscription, err := Open(source, Position{Index: r.GetFromIndex(), Epoch: r.GetEpoch()})
+	subscription, err := Open(source, Position{Index: r.GetFromIndex(), Epoch: r.GetEpoch(), Proof: r.GetProof()})
 	if err != nil {
 		return nil, ToConnect(err)
 	}
-	subscription.UseSnapshots(h.Snapshots, r.GetSnapshot())
+	subscription.UseSnapshots(h.Snapshots, r.GetApplication(), r.GetSnapshot())
 	return subscription, nil
 }
 
@@ -58,15 +66,18 @@ func (p *Chunk) kept() *v1.SnapshotChunk {
 	return own
 }
 
-// NewestSnapshot names the newest snapshot that the node knows of.
-func (h Handler) NewestSnapshot(ctx context.Context, _ *connect.Request[v1.NewestSnapshotRequest]) (*connect.Response[v1.NewestSnapshotResponse], error) {
+// NewestSnapshot names the snapshots of an application that the node knows of.
+func (h Handler) NewestSnapshot(ctx context.Context, req *connect.Request[v1.NewestSnapshotRequest]) (*connect.Response[v1.NewestSnapshotResponse], error) {
+	if err := stream.CheckApplication(req.Msg.GetApplication()); err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err)
+	}
 	wait, cancel := context.WithTimeout(ctx, stream.Promise)
 	defer cancel()
-	newest, err := h.Snapshots.NewestSnapshot(wait)
+	line, err := h.Snapshots.Line(wait, req.Msg.GetApplication())
 	if err != nil {
 		return nil, ToConnect(fmt.Errorf("the node has no word of snapshots from the cores: %w", err))
 	}
-	return connect.NewResponse(&v1.NewestSnapshotResponse{Snapshot: newest.Proto(), Stale: h.Stale()}), nil
+	return connect.NewResponse(&v1.NewestSnapshotResponse{Snapshot: nth(line, 0).Proto(), Earlier: nth(line, 1).Proto(), Stale: h.Stale()}), nil
 }
 
 // ReadSnapshot returns the rest of the chunk that holds an offset.
@@ -99,50 +110,60 @@ func (h Handler) ReadSnapshot(ctx context.Context, req *connect.Request[v1.ReadS
 // OpenChunks returns a cursor, which takes chunks as it would any signed blocks.
 func (r *Remote) OpenChunks() (Cursor, error) { return r.Open() }
 
-// NewestSnapshot asks the nodes in turn, and prefers one that is in touch with the
+// Line asks the nodes in turn, and prefers one that is in touch with the
 // cores. It need not trust the answer: the chunks' signatures cover it. Each call begins
 // at another node, so one that names a snapshot which nobody has holds up no reader.
-func (r *Remote) NewestSnapshot(ctx context.Context) (Snapshot, error) {
+func (r *Remote) Line(ctx context.Context, application string) ([]Snapshot, error) {
 	first := int((r.asked.Add(1) - 1) % uint32(len(r.URLs)))
 	for round := 0; ; round++ {
-		var best *Snapshot
+		var best []Snapshot
+		answered := false
 		refusals := 0
 		for _, url := range slices.Concat(r.URLs[first:], r.URLs[:first]) {
-			newest, stale, err := r.askNewest(ctx, url)
+			line, stale, err := r.askLine(ctx, url, application)
 			switch {
 			case ctx.Err() != nil:
-				return Snapshot{}, ctx.Err()
+				return nil, ctx.Err()
 			case r.Life.Err() != nil:
-				return Snapshot{}, ErrClosed
+				return nil, ErrClosed
 			case err == nil && !stale:
-				return newest, nil
-			case err == nil && (best == nil || newest.Newer(best.Snapshot)):
-				best = &newest
+				return line, nil
+			case err == nil && (!answered || nth(line, 0).Newer(nth(best, 0).Snapshot)):
+				best, answered = line, true
 			case AboutCredentials(err):
 				if refusals++; refusals == len(r.URLs) {
-					return Snapshot{}, fmt.Errorf("subscribe at %s: %w", url, err)
+					return nil, fmt.Errorf("subscribe at %s: %w", url, err)
 				}
 			case err != nil && round == 0:
 				r.Logger.Warn("cannot ask a node for its snapshot; still trying", "node", url, "error", err)
 			}
 		}
-		if best != nil {
-			return *best, nil
+		if answered {
+			return best, nil
 		}
 		_ = wake.After(ctx, stream.Promise/10) // the next round sees that ctx has ended
 	}
 }
 
-func (r *Remote) askNewest(ctx context.Context, url string) (newest Snapshot, stale bool, err error) {
+func (r *Remote) askLine(ctx context.Context, url, application string) (line []Snapshot, stale bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, 5*stream.Promise)
 	defer cancel()
 	defer context.AfterFunc(r.Life, cancel)()
 	ctx, watch := newWatch(ctx, r.Credentials)
 	answer, err := tidewaterv1connect.NewSubscribeServiceClient(r.HTTP, url, connect.WithReadMaxBytes(1<<10)).
-		NewestSnapshot(ctx, connect.NewRequest(&v1.NewestSnapshotRequest{}))
+		NewestSnapshot(ctx, connect.NewRequest(&v1.NewestSnapshotRequest{Application: application}))
 	if err := cmp.Or(watch.checkRevoked(), err); err != nil {
-		return Snapshot{}, false, err
+		return nil, false, err
 	}
-	newest, err = SnapshotOf(answer.Msg.GetSnapshot())
-	return newest, answer.Msg.GetStale(), err
+	for _, p := range []*v1.Snapshot{answer.Msg.GetSnapshot(), answer.Msg.GetEarlier()} {
+		s, err := SnapshotOf(p)
+		if err != nil {
+			return nil, false, err
+		}
+		if s.Index > 0 {
+			s.Application = application // if it is another's, no core has signed such chunks
+			line = append(line, s)
+		}
+	}
+	return line, answer.Msg.GetStale(), nil
 }

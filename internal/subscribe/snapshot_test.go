@@ -23,8 +23,8 @@ type offered struct {
 }
 
 func (o offered) OpenChunks() (subscribe.Cursor, error) { return o.fixed, nil }
-func (o offered) NewestSnapshot(context.Context) (subscribe.Snapshot, error) {
-	return subscribe.Snapshot{Snapshot: o.newest, Epoch: 1}, nil
+func (o offered) Line(context.Context, string) ([]subscribe.Snapshot, error) {
+	return []subscribe.Snapshot{{Snapshot: o.newest, Epoch: 1}}, nil
 }
 
 func TestAForgedSnapshotIsNeverRestored(t *testing.T) {
@@ -33,15 +33,18 @@ func TestAForgedSnapshotIsNeverRestored(t *testing.T) {
 	chunk := func(s stream.Snapshot, body string) *stream.Signed {
 		return stream.Sign(core.StreamSigner(), stream.Epoch{Number: 1}, stream.Block{Header: s.ChunkHeader(0), Body: []byte(body)})
 	}
-	published := stream.Snapshot{Index: 7, Size: 4, Hash: sha256.Sum256([]byte("open"))}
-	invented := stream.Snapshot{Index: 7, Size: 4, Hash: sha256.Sum256([]byte("shut"))}
+	published := stream.Snapshot{Application: "locks", Index: 7, Size: 4, Hash: sha256.Sum256([]byte("open"))}
+	invented := stream.Snapshot{Application: "locks", Index: 7, Size: 4, Hash: sha256.Sum256([]byte("shut"))}
+	foreign := invented
+	foreign.Application = "counter"
 	genuine := chunk(published, "open")
 	changed, renamed := *genuine, *genuine
 	changed.Body = []byte("shut")
 	renamed.Header, renamed.Body = invented.ChunkHeader(0), changed.Body
 	for name, first := range map[string]offered{
-		"other bytes":      {fixed{&changed}, published},
-		"another snapshot": {fixed{&renamed}, invented},
+		"other bytes":           {fixed{&changed}, published},
+		"another application's": {fixed{chunk(foreign, "shut")}, foreign},
+		"another snapshot":      {fixed{&renamed}, invented},
 	} {
 		t.Run(name, func(t *testing.T) {
 			remote := &subscribe.Remote{HTTP: transport.HTTPClient(app, nil, identity.Core), Credentials: app, Logger: slog.New(slog.DiscardHandler), Life: t.Context()}
@@ -57,7 +60,7 @@ func TestAForgedSnapshotIsNeverRestored(t *testing.T) {
 			}
 			s, _ := subscribe.Open(remote, subscribe.Position{})
 			defer s.Close()
-			s.UseSnapshots(remote, v1.SnapshotUse_SNAPSHOT_USE_NEWEST)
+			s.UseSnapshots(remote, "locks", v1.SnapshotUse_SNAPSHOT_USE_NEWEST)
 			if run, err := s.Next(t.Context()); err != nil || string(run.Chunk.Data) != "open" || run.Chunk.Snapshot.Snapshot != published {
 				t.Errorf("got %+v, %v", run.Chunk, err)
 			}

@@ -59,45 +59,6 @@ func (e *EpochError) Error() string {
 		"undo their effects and subscribe again from there", e.Epoch, e.Was, e.FirstIndex)
 }
 
-// Position is where a subscriber stands.
-type Position struct {
-	// Index is the next index wanted, at least 1.
-	Index uint64
-	// Epoch is that of the commands before Index, or 0 if unknown.
-	Epoch uint64
-}
-
-// Admits reports whether a subscriber at p may read on in a history, of which an epoch
-// and a branch are known. It may not yet if they are older than its own, and never,
-// which is an error, if it has read past the point where the two part. A position
-// from before the branch's parent passes for now: the block at its index will tell.
-func (p Position) Admits(epoch stream.Epoch, branch stream.Branch) (bool, error) {
-	if p.Epoch == 0 || p.Epoch == stream.FirstEpoch && epoch.Parent == 0 && epoch.Number != stream.FirstEpoch {
-		return true, nil
-	}
-	newest := max(epoch.Number, branch.Number)
-	if p.Epoch > newest {
-		return false, nil
-	}
-	// shares reports whether the commands before an index are those of the subscriber's epoch.
-	shares := func(index uint64) bool {
-		before := branch.Before(index)
-		restored := before < epoch.Number && index <= epoch.FirstIndex
-		return p.Epoch == max(epoch.Number, before) || restored && p.Epoch == max(epoch.Parent, before)
-	}
-	mayShare := p.Epoch >= epoch.Number || p.Epoch >= epoch.Parent && p.Index <= epoch.FirstIndex
-	if p.Index <= 1 || p.Index < branch.FirstIndex && p.Epoch < branch.Parent && mayShare || shares(p.Index) {
-		return true, nil
-	}
-	parts := uint64(1) // an epoch or a branch only knows where it parts from its parent
-	for _, index := range [...]uint64{epoch.FirstIndex, branch.FirstIndex} {
-		if index < p.Index && shares(index) {
-			parts = max(parts, index)
-		}
-	}
-	return false, &EpochError{Was: p.Epoch, Epoch: newest, FirstIndex: parts}
-}
-
 // Cursor is one reader's view of the stream. It is not safe for concurrent use.
 type Cursor interface {
 	// Block waits for the verified block that holds at.Index, in an epoch that
@@ -117,30 +78,46 @@ type Source interface {
 // Subscription reads a Source in order. Whatever the source does, it passes on
 // no gap, no repeat and no second history.
 type Subscription struct {
-	source  Source
-	cursor  Cursor
-	at      Position
-	time    stream.Time // of the last run
-	tracker tracker
-	loader  *loader // nil unless it uses snapshots
+	source, beside  Source // beside reads from where cursor does
+	cursor          Cursor
+	at              Position
+	time, leaseTime stream.Time // of the last run
+	tracker         tracker
+	loader          *loader // nil unless it uses snapshots
+	// unproved says that the proof with which it began is yet to be checked. search is nil unless one is being.
+	unproved bool
+	search   *search
 }
 
 // Open starts a subscription. Index 0 means 1.
 func Open(source Source, from Position) (*Subscription, error) {
+	proof, err := from.ReadProof()
+	if err != nil {
+		return nil, err
+	}
+	if proof.Trail == 0 {
+		from.Proof = ""
+	}
 	cursor, err := source.Open()
 	if err != nil {
 		return nil, err
 	}
 	from.Index = max(from.Index, 1)
-	return &Subscription{source: source, cursor: cursor, at: from, tracker: untracked{}}, nil
+	s := &Subscription{source: source, beside: source, cursor: cursor, at: from, tracker: untracked{}, unproved: from.Proof != ""}
+	if remote, is := cursor.(*remoteCursor); is {
+		s.beside = sameNode{remote}
+	}
+	return s, nil
 }
 
 // Run is the part of a block that is new to a subscriber. It is empty if the
-// stream is idle, and then only its Time is new.
+// stream is idle, and then only its times are new.
 type Run struct {
 	*stream.Signed
 	// From is the first new index.
 	From uint64
+	// Proof is that of the position after each of its commands, and after the run.
+	Proof string
 	// Chunk is set in place of all else, and only after UseSnapshots.
 	Chunk *Chunk
 }
@@ -155,8 +132,8 @@ func (s *Subscription) Next(ctx context.Context) (Run, error) {
 		if err != nil || run.Chunk != nil {
 			return run, err
 		}
-		if run.Count > 0 || run.Time > s.time {
-			s.time = run.Time
+		if run.Count > 0 || run.Time > s.time || run.Lease.Time > s.leaseTime {
+			s.time, s.leaseTime = run.Time, run.Lease.Time
 			return run, nil
 		}
 	}
@@ -166,21 +143,19 @@ func (s *Subscription) next(ctx context.Context) (Run, error) {
 	if err := ctx.Err(); err != nil {
 		return Run{}, err
 	}
-	block, err := s.cursor.Block(ctx, s.at)
+	block, err := s.block(ctx)
 	if err != nil {
 		return Run{}, err
-	}
-	if admitted, err := s.at.Admits(block.Epoch, block.Branch); err != nil {
-		return Run{}, err
-	} else if !admitted && s.at.Index > 1 { // the node is past the subscriber's epoch, and this history never was in it
-		return Run{}, &EpochError{Was: s.at.Epoch, Epoch: block.EpochNumber(), FirstIndex: 1}
 	}
 	if !Continues(block.Header, s.at.Index) {
 		return Run{}, fmt.Errorf("tidewater: wanted index %d of epoch %d, got block %+v of epoch %d",
 			s.at.Index, s.at.Epoch, block.Header, block.EpochNumber())
 	}
-	run := Run{Signed: block, From: s.at.Index}
-	s.at = Position{Index: block.NextIndex(), Epoch: block.EpochNumber()}
+	run := Run{Signed: block, From: s.at.Index, Proof: s.at.Proof}
+	if block.Count > 0 {
+		run.Proof = ProofText(block.Proof())
+	}
+	s.at = Position{Index: block.NextIndex(), Epoch: block.EpochNumber(), Proof: run.Proof}
 	return run, nil
 }
 
@@ -188,6 +163,7 @@ func (s *Subscription) next(ctx context.Context) (Run, error) {
 func (s *Subscription) Close() {
 	s.tracker.Close()
 	s.loader.close()
+	s.search.close()
 	s.cursor.Close()
 }
 

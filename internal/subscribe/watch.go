@@ -14,9 +14,9 @@ import (
 
 const (
 	mostPatience = 16 * stream.Promise
-	// starvedAfter gives up a node whose line is busy with other things than this
-	// call's answer. The largest block takes that long at 56 kbit/s.
-	starvedAfter = 5 * time.Minute
+	// SlowestBlock is how long the largest block takes at 56 kbit/s. After that, a
+	// busy line is busy with other things than the block that is waited for.
+	SlowestBlock = 5 * time.Minute
 )
 
 // errRevoked is no identity.ErrUntrusted, since the node may have been renewed. A new handshake tells.
@@ -61,7 +61,7 @@ func (w *watch) await(patience time.Duration, hangUp context.CancelCauseFunc) (s
 		line := w.line.Load()
 		switch {
 		case stopped.Load():
-		case line == nil || time.Since(began) > starvedAfter:
+		case line == nil || time.Since(began) > SlowestBlock:
 			hangUp(errSilent)
 		case line.Silence() >= patience:
 			hangUp(errSilent)

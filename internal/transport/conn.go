@@ -105,8 +105,9 @@ func (c *Conn) Receive(alloc func(n int) []byte) ([]byte, error) {
 			err = c.onNotice(body)
 		case k == kindBusy:
 			err = fmt.Errorf("%w: %.300q", ErrBusy, body)
-		default:
+		case k == kindRefusal:
 			err = fmt.Errorf("%w: %.300q", ErrRefused, body)
+		default: // a later version's
 		}
 		if err != nil {
 			c.Abort(fmt.Errorf("%s: %w", c.Peer(), err))
@@ -152,10 +153,7 @@ func (c *Conn) readFrame(alloc func(n int) []byte) (k kind, body []byte, err err
 func parseHeader(header [headerBytes]byte) (kind, int, error) {
 	word := binary.LittleEndian.Uint32(header[:])
 	k, size := kind(word>>kindShift), int(word&(1<<kindShift-1))
-	switch {
-	case k > kindRenewed:
-		return 0, 0, fmt.Errorf("%w: unknown kind %d", ErrMalformedFrame, k)
-	case size > MaxFrameBytes:
+	if size > MaxFrameBytes {
 		return 0, 0, fmt.Errorf("%w: %d bytes, over the limit of %d", ErrMalformedFrame, size, MaxFrameBytes)
 	}
 	return k, size, nil

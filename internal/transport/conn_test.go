@@ -232,7 +232,7 @@ func receiveRaw(t testing.TB, raw []byte) (received [][]byte, err error) {
 func TestBadFramesNameTheirCauseAndTheirSender(t *testing.T) {
 	for want, raw := range map[string][]byte{
 		"core core-1: malformed frame: 4194305 bytes, over the limit": header(kindData, MaxFrameBytes+1),
-		"core core-1: malformed frame: unknown kind 32":               []byte("GET / HTTP/1.1\r\n"),
+		"core core-1: malformed frame: 5522759 bytes":                 []byte("GET / HTTP/1.1\r\n"),
 		"core core-1: unexpected EOF":                                 header(kindData, 10),
 		`core core-1: refused: "\x1b[2J"`:                             append(header(kindRefusal, 4), "\x1b[2J"...),
 	} {

@@ -8,6 +8,9 @@ import (
 	"tidewater.example/tidewater/internal/identity"
 )
 
+// ErrOtherVersion is the cause of a dial to a node that does not know the protocol.
+var ErrOtherVersion = errors.New("that node runs another version of tidewater; upgrade all nodes to one")
+
 // Distrusted reports whether one end rejected the other's certificate or role,
 // which trying again does not cure.
 func Distrusted(err error) bool {

@@ -65,7 +65,7 @@ func (e *Endpoint) Dial(ctx context.Context, addr, protocol string, servers []id
 	s := &Session{dialed: true, secure: func(c net.Conn) *tls.Conn { return tls.Client(c, config) }}
 	if err := e.handshake(ctx, plain, s); err != nil {
 		if strings.Contains(err.Error(), "no application protocol") { // a TLS alert has no exported type
-			err = fmt.Errorf("%w: that node runs another version of tidewater; upgrade all nodes to one", err)
+			err = fmt.Errorf("%w: %w", err, ErrOtherVersion)
 		}
 		return nil, fmt.Errorf("handshake with %s for %s: %w", addr, protocol, err)
 	}
@@ -109,6 +109,10 @@ const WideWindowBytes = 4<<20 - 1
 // say why, whereas at this one a client's library waits without a word.
 const maxStreams = 1 << 16
 
+// uploadFrameBytes is the least that HTTP/2 allows. A server answers only whole frames, and a ping waits
+// behind one. So a caller on a thin uplink hears nothing for as long as a frame takes: 2.3 s at 56 kbit/s.
+const uploadFrameBytes = 16 << 10
+
 // StreamWindow is the part of a connection's window that one call may fill. The rest
 // lets other calls through while that one is not read.
 func StreamWindow(windowBytes int) int { return windowBytes - windowBytes/16 }
@@ -117,7 +121,7 @@ func StreamWindow(windowBytes int) int { return windowBytes - windowBytes/16 }
 // window of 64 KiB or more.
 func HTTP2(windowBytes int) *http.HTTP2Config {
 	return &http.HTTP2Config{
-		MaxReadFrameSize:              min(windowBytes/4, 256<<10), // a connection keeps a buffer of this size
+		MaxReadFrameSize:              uploadFrameBytes,
 		MaxReceiveBufferPerConnection: windowBytes,
 		MaxReceiveBufferPerStream:     StreamWindow(windowBytes),
 		MaxConcurrentStreams:          maxStreams,
@@ -129,14 +133,23 @@ func HTTP2(windowBytes int) *http.HTTP2Config {
 // HTTPClient returns a client for the API at https://host:port of nodes that
 // have one of these roles. A nil network is TCP.
 func HTTPClient(credentials *identity.Credentials, network Network, servers ...identity.Role) *http.Client {
+	return HTTPClientUntil(context.Background(), credentials, network, servers...)
+}
+
+// HTTPClientUntil is HTTPClient, and closes all its connections when life ends. CloseIdleConnections
+// would miss those that are being dialed, and those whose last call has only just been cancelled.
+func HTTPClientUntil(life context.Context, credentials *identity.Credentials, network Network, servers ...identity.Role) *http.Client {
 	e := NewEndpoint(credentials, network)
 	t := &http.Transport{
 		DialTLSContext: func(ctx context.Context, _, addr string) (net.Conn, error) {
+			ctx, cancel := context.WithCancel(ctx)
+			defer cancel()
+			defer context.AfterFunc(life, cancel)()
 			s, err := e.Dial(ctx, addr, "h2", servers)
 			if err != nil {
 				return nil, err
 			}
-			s.wire.Conn = &watched{Conn: s.wire.Conn}
+			s.wire.Conn = watch(life, s.wire.Conn)
 			return s.TLS, nil
 		},
 		Protocols:          new(http.Protocols),

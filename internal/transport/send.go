@@ -18,6 +18,8 @@ const (
 	// batchBytes is how much the writer takes at a time, and so how much a
 	// notice can find ahead of it, beyond one frame.
 	batchBytes = 256 << 10
+	// pacedBytes is the same where frames wait for a Pacer, and so how much it lets go at once.
+	pacedBytes = 32 << 10
 	// inlineParts is how many parts a frame can have without an allocation.
 	inlineParts = 3
 )
@@ -34,6 +36,7 @@ type frame struct {
 	parts  [inlineParts][]byte
 	more   [][]byte
 	shared Shared
+	pacer  *Pacer // nil for most
 	// next is the session that carries what follows a frame of kindRenewed.
 	next *tls.Conn
 }
@@ -52,8 +55,13 @@ func (q *queue) take(batch []frame) []frame {
 	batch = append(batch, q.notices...)
 	q.notices = slices.Delete(q.notices, 0, len(q.notices))
 	n := 0
-	for size := 0; n < len(q.usual) && (n == 0 || size+q.usual[n].size <= batchBytes); n++ {
-		size += q.usual[n].size
+	for size, limit := 0, batchBytes; n < len(q.usual); n++ {
+		if q.usual[n].pacer != nil {
+			limit = pacedBytes
+		}
+		if size += q.usual[n].size; n > 0 && size > limit {
+			break
+		}
 	}
 	batch = append(batch, q.usual[:n]...)
 	q.usual = slices.Delete(q.usual, 0, n)
@@ -70,7 +78,13 @@ func (c *Conn) Send(parts ...[]byte) bool { return c.enqueue(frame{}, parts...) 
 // SendShared is Send for parts that are to be reused. It releases them exactly
 // once, even if it returns false.
 func (c *Conn) SendShared(shared Shared, parts ...[]byte) bool {
-	queued := c.enqueue(frame{shared: shared}, parts...)
+	return c.SendPaced(nil, shared, parts...)
+}
+
+// SendPaced is SendShared for a frame that waits for the pacer, unless that is nil.
+// So do the frames behind it.
+func (c *Conn) SendPaced(pacer *Pacer, shared Shared, parts ...[]byte) bool {
+	queued := c.enqueue(frame{shared: shared, pacer: pacer}, parts...)
 	if !queued {
 		shared.Release()
 	}
@@ -163,6 +177,7 @@ func (c *Conn) writeLoop() {
 		switch {
 		case len(batch) > 0:
 			if !ended {
+				c.awaitTurn(batch)
 				c.abortOn(c.write(batch))
 			}
 			written = retire(batch)
@@ -178,6 +193,17 @@ func (c *Conn) writeLoop() {
 			}
 		}
 	}
+}
+
+func (c *Conn) awaitTurn(batch []frame) {
+	var pacer *Pacer
+	bytes := 0
+	for i := range batch {
+		if f := &batch[i]; f.pacer != nil {
+			pacer, bytes = f.pacer, bytes+f.size
+		}
+	}
+	pacer.Wait(c.done, bytes)
 }
 
 func (c *Conn) closeWrite() error {

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"context"
 	"crypto/tls"
 	"net"
 	"sync/atomic"
@@ -19,6 +20,17 @@ const deadAfter = 2 * stream.Promise
 type watched struct {
 	net.Conn
 	asked atomic.Pointer[time.Time]
+	// release stops waiting for the end of the client's life.
+	release func() bool
+}
+
+func watch(life context.Context, conn net.Conn) *watched {
+	return &watched{Conn: conn, release: context.AfterFunc(life, func() { _ = conn.Close() })}
+}
+
+func (w *watched) Close() error {
+	w.release()
+	return w.Conn.Close()
 }
 
 func (w *watched) Read(p []byte) (int, error) {

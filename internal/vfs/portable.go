@@ -27,7 +27,10 @@ func (o OS) MakeDir(dir string) error {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
-	return o.SyncDir(parent)
+	if err := o.SyncDir(parent); err != nil {
+		return errors.Join(err, os.Remove(dir)) // The next try must write the name again.
+	}
+	return nil
 }
 
 // Rename implements FS.

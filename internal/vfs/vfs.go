@@ -36,7 +36,7 @@ type FS interface {
 	MakePrivateDir(dir string) error
 	// List returns the files in a folder, sorted by name.
 	List(dir string) ([]Entry, error)
-	// SyncDir makes the folder's names durable.
+	// SyncDir makes the folder's names durable, but not those of one that failed.
 	SyncDir(dir string) error
 	// Lock holds a folder until the result is closed or the process ends.
 	Lock(dir string) (io.Closer, error)
@@ -52,7 +52,8 @@ type File interface {
 	io.Closer
 	// WriteAt writes the parts one after another, from offset on.
 	WriteAt(offset int64, parts ...[]byte) error
-	// Sync makes the content and the size durable.
+	// Sync makes the content and the size durable. What a failed one covered may
+	// still read well, also in another process, and no later one writes it.
 	Sync() error
 	// Size returns the size in bytes.
 	Size() (int64, error)

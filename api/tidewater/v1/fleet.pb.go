@@ -62,9 +62,11 @@ type FleetResponse struct {
 	Roster    []*RosterEntry         `protobuf:"bytes,1,rep,name=roster,proto3" json:"roster,omitempty"`
 	Sightings []*Sighting            `protobuf:"bytes,2,rep,name=sightings,proto3" json:"sightings,omitempty"`
 	// One sample for each 10 s of the last hour, the newest first.
-	History       []*LagSample `protobuf:"bytes,3,rep,name=history,proto3" json:"history,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	History []*LagSample `protobuf:"bytes,3,rep,name=history,proto3" json:"history,omitempty"`
+	// For each core that this one misses, the time since its last word. Names are in lower case.
+	MissingCoreSeconds map[string]float64 `protobuf:"bytes,4,rep,name=missing_core_seconds,json=missingCoreSeconds,proto3" json:"missing_core_seconds,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *FleetResponse) Reset() {
@@ -114,6 +116,13 @@ func (x *FleetResponse) GetSightings() []*Sighting {
 func (x *FleetResponse) GetHistory() []*LagSample {
 	if x != nil {
 		return x.History
+	}
+	return nil
+}
+
+func (x *FleetResponse) GetMissingCoreSeconds() map[string]float64 {
+	if x != nil {
+		return x.MissingCoreSeconds
 	}
 	return nil
 }
@@ -224,7 +233,9 @@ type RosterEntry struct {
 	// Empty for the receiver itself.
 	Subscription string `protobuf:"bytes,2,opt,name=subscription,proto3" json:"subscription,omitempty"`
 	// Odd while it is expected, even once it is retired. The highest one counts.
-	Generation    uint64 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
+	Generation uint64 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
+	// The time since the roster last had word of the receiver. Unset if it has none.
+	AgeSeconds    *float64 `protobuf:"fixed64,4,opt,name=age_seconds,json=ageSeconds,proto3,oneof" json:"age_seconds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -280,6 +291,13 @@ func (x *RosterEntry) GetGeneration() uint64 {
 	return 0
 }
 
+func (x *RosterEntry) GetAgeSeconds() float64 {
+	if x != nil && x.AgeSeconds != nil {
+		return *x.AgeSeconds
+	}
+	return 0
+}
+
 // Sighting is the last report of one receiver's process.
 type Sighting struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -291,6 +309,8 @@ type Sighting struct {
 	UptimeSeconds float64 `protobuf:"fixed64,3,opt,name=uptime_seconds,json=uptimeSeconds,proto3" json:"uptime_seconds,omitempty"`
 	// How many neighbors it has in all.
 	Neighbors uint32 `protobuf:"varint,4,opt,name=neighbors,proto3" json:"neighbors,omitempty"`
+	// Of the last whole minute. Unset before the first.
+	Room *Room `protobuf:"bytes,9,opt,name=room,proto3" json:"room,omitempty"`
 	// The core fills in the rest.
 	AgeSeconds float64 `protobuf:"fixed64,5,opt,name=age_seconds,json=ageSeconds,proto3" json:"age_seconds,omitempty"`
 	// Whether it still reports to this core.
@@ -361,6 +381,13 @@ func (x *Sighting) GetNeighbors() uint32 {
 	return 0
 }
 
+func (x *Sighting) GetRoom() *Room {
+	if x != nil {
+		return x.Room
+	}
+	return nil
+}
+
 func (x *Sighting) GetAgeSeconds() float64 {
 	if x != nil {
 		return x.AgeSeconds
@@ -389,6 +416,77 @@ func (x *Sighting) GetRecentLagSeconds() []float32 {
 	return nil
 }
 
+// Room is the best that a receiver has measured of its place during one minute.
+type Room struct {
+	state                protoimpl.MessageState `protogen:"open.v1"`
+	UplinkBytesPerSecond float32                `protobuf:"fixed32,1,opt,name=uplink_bytes_per_second,json=uplinkBytesPerSecond,proto3" json:"uplink_bytes_per_second,omitempty"`
+	// The mean rate at which the stream came.
+	StreamBytesPerSecond float32 `protobuf:"fixed32,2,opt,name=stream_bytes_per_second,json=streamBytesPerSecond,proto3" json:"stream_bytes_per_second,omitempty"`
+	// The round trips to its nearest neighbor, and to its farthest parent.
+	NearestSeconds float32 `protobuf:"fixed32,3,opt,name=nearest_seconds,json=nearestSeconds,proto3" json:"nearest_seconds,omitempty"`
+	ParentSeconds  float32 `protobuf:"fixed32,4,opt,name=parent_seconds,json=parentSeconds,proto3" json:"parent_seconds,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Room) Reset() {
+	*x = Room{}
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Room) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Room) ProtoMessage() {}
+
+func (x *Room) ProtoReflect() protoreflect.Message {
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Room.ProtoReflect.Descriptor instead.
+func (*Room) Descriptor() ([]byte, []int) {
+	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Room) GetUplinkBytesPerSecond() float32 {
+	if x != nil {
+		return x.UplinkBytesPerSecond
+	}
+	return 0
+}
+
+func (x *Room) GetStreamBytesPerSecond() float32 {
+	if x != nil {
+		return x.StreamBytesPerSecond
+	}
+	return 0
+}
+
+func (x *Room) GetNearestSeconds() float32 {
+	if x != nil {
+		return x.NearestSeconds
+	}
+	return 0
+}
+
+func (x *Room) GetParentSeconds() float32 {
+	if x != nil {
+		return x.ParentSeconds
+	}
+	return 0
+}
+
 // LagSample sums up the receivers that reported to a core during 10 s.
 type LagSample struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -396,14 +494,17 @@ type LagSample struct {
 	// The receiver with that lag, if it was late.
 	Worst string `protobuf:"bytes,2,opt,name=worst,proto3" json:"worst,omitempty"`
 	// How many were late.
-	Late          uint32 `protobuf:"varint,3,opt,name=late,proto3" json:"late,omitempty"`
+	Late uint32 `protobuf:"varint,3,opt,name=late,proto3" json:"late,omitempty"`
+	// How many reported at its end, and how many in the whole fleet were expected and had ever reported.
+	Reporting     uint32 `protobuf:"varint,4,opt,name=reporting,proto3" json:"reporting,omitempty"`
+	Known         uint32 `protobuf:"varint,5,opt,name=known,proto3" json:"known,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LagSample) Reset() {
 	*x = LagSample{}
-	mi := &file_tidewater_v1_fleet_proto_msgTypes[6]
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -415,7 +516,7 @@ func (x *LagSample) String() string {
 func (*LagSample) ProtoMessage() {}
 
 func (x *LagSample) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_fleet_proto_msgTypes[6]
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -428,7 +529,7 @@ func (x *LagSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LagSample.ProtoReflect.Descriptor instead.
 func (*LagSample) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{6}
+	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LagSample) GetWorstLagSeconds() float32 {
@@ -452,23 +553,37 @@ func (x *LagSample) GetLate() uint32 {
 	return 0
 }
 
+func (x *LagSample) GetReporting() uint32 {
+	if x != nil {
+		return x.Reporting
+	}
+	return 0
+}
+
+func (x *LagSample) GetKnown() uint32 {
+	if x != nil {
+		return x.Known
+	}
+	return 0
+}
+
 // Poll is a core's frame in the protocol between nodes. A receiver answers it with a Sighting.
 type Poll struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The cores' addresses, in a connection's first frame.
+	// The cores' addresses, in a connection's first frame and after each change.
 	Cores []string `protobuf:"bytes,1,rep,name=cores,proto3" json:"cores,omitempty"`
 	// Subscriptions that the receiver should miss, and those that it should no longer.
 	Expect []string `protobuf:"bytes,2,rep,name=expect,proto3" json:"expect,omitempty"`
 	Forget []string `protobuf:"bytes,3,rep,name=forget,proto3" json:"forget,omitempty"`
-	// To another core: the entries that it has not been sent yet.
-	Roster        []*RosterEntry `protobuf:"bytes,4,rep,name=roster,proto3" json:"roster,omitempty"`
+	// Whether the addresses are those in the log, and not the sender's own configuration.
+	CoresListed   bool `protobuf:"varint,5,opt,name=cores_listed,json=coresListed,proto3" json:"cores_listed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Poll) Reset() {
 	*x = Poll{}
-	mi := &file_tidewater_v1_fleet_proto_msgTypes[7]
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -480,7 +595,7 @@ func (x *Poll) String() string {
 func (*Poll) ProtoMessage() {}
 
 func (x *Poll) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_fleet_proto_msgTypes[7]
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -493,7 +608,7 @@ func (x *Poll) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Poll.ProtoReflect.Descriptor instead.
 func (*Poll) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{7}
+	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Poll) GetCores() []string {
@@ -517,11 +632,11 @@ func (x *Poll) GetForget() []string {
 	return nil
 }
 
-func (x *Poll) GetRoster() []*RosterEntry {
+func (x *Poll) GetCoresListed() bool {
 	if x != nil {
-		return x.Roster
+		return x.CoresListed
 	}
-	return nil
+	return false
 }
 
 var File_tidewater_v1_fleet_proto protoreflect.FileDescriptor
@@ -529,41 +644,56 @@ var File_tidewater_v1_fleet_proto protoreflect.FileDescriptor
 const file_tidewater_v1_fleet_proto_rawDesc = "" +
 	"\n" +
 	"\x18tidewater/v1/fleet.proto\x12\ftidewater.v1\x1a\x19tidewater/v1/status.proto\"\x0e\n" +
-	"\fFleetRequest\"\xab\x01\n" +
+	"\fFleetRequest\"\xd9\x02\n" +
 	"\rFleetResponse\x121\n" +
 	"\x06roster\x18\x01 \x03(\v2\x19.tidewater.v1.RosterEntryR\x06roster\x124\n" +
 	"\tsightings\x18\x02 \x03(\v2\x16.tidewater.v1.SightingR\tsightings\x121\n" +
-	"\ahistory\x18\x03 \x03(\v2\x17.tidewater.v1.LagSampleR\ahistory\"E\n" +
+	"\ahistory\x18\x03 \x03(\v2\x17.tidewater.v1.LagSampleR\ahistory\x12e\n" +
+	"\x14missing_core_seconds\x18\x04 \x03(\v23.tidewater.v1.FleetResponse.MissingCoreSecondsEntryR\x12missingCoreSeconds\x1aE\n" +
+	"\x17MissingCoreSecondsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"E\n" +
 	"\x13ChangeRosterRequest\x12\x16\n" +
 	"\x06expect\x18\x01 \x03(\tR\x06expect\x12\x16\n" +
 	"\x06retire\x18\x02 \x03(\tR\x06retire\"2\n" +
 	"\x14ChangeRosterResponse\x12\x1a\n" +
-	"\bexpected\x18\x01 \x01(\rR\bexpected\"m\n" +
+	"\bexpected\x18\x01 \x01(\rR\bexpected\"\xa3\x01\n" +
 	"\vRosterEntry\x12\x1a\n" +
 	"\breceiver\x18\x01 \x01(\tR\breceiver\x12\"\n" +
 	"\fsubscription\x18\x02 \x01(\tR\fsubscription\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x03 \x01(\x04R\n" +
-	"generation\"\x92\x02\n" +
+	"generation\x12$\n" +
+	"\vage_seconds\x18\x04 \x01(\x01H\x00R\n" +
+	"ageSeconds\x88\x01\x01B\x0e\n" +
+	"\f_age_seconds\"\xba\x02\n" +
 	"\bSighting\x120\n" +
 	"\x06status\x18\x01 \x01(\v2\x18.tidewater.v1.NodeStatusR\x06status\x12\x18\n" +
 	"\aprocess\x18\x02 \x01(\x06R\aprocess\x12%\n" +
 	"\x0euptime_seconds\x18\x03 \x01(\x01R\ruptimeSeconds\x12\x1c\n" +
-	"\tneighbors\x18\x04 \x01(\rR\tneighbors\x12\x1f\n" +
+	"\tneighbors\x18\x04 \x01(\rR\tneighbors\x12&\n" +
+	"\x04room\x18\t \x01(\v2\x12.tidewater.v1.RoomR\x04room\x12\x1f\n" +
 	"\vage_seconds\x18\x05 \x01(\x01R\n" +
 	"ageSeconds\x12\x12\n" +
 	"\x04live\x18\x06 \x01(\bR\x04live\x12\x12\n" +
 	"\x04host\x18\a \x01(\tR\x04host\x12,\n" +
-	"\x12recent_lag_seconds\x18\b \x03(\x02R\x10recentLagSeconds\"a\n" +
+	"\x12recent_lag_seconds\x18\b \x03(\x02R\x10recentLagSeconds\"\xc4\x01\n" +
+	"\x04Room\x125\n" +
+	"\x17uplink_bytes_per_second\x18\x01 \x01(\x02R\x14uplinkBytesPerSecond\x125\n" +
+	"\x17stream_bytes_per_second\x18\x02 \x01(\x02R\x14streamBytesPerSecond\x12'\n" +
+	"\x0fnearest_seconds\x18\x03 \x01(\x02R\x0enearestSeconds\x12%\n" +
+	"\x0eparent_seconds\x18\x04 \x01(\x02R\rparentSeconds\"\x95\x01\n" +
 	"\tLagSample\x12*\n" +
 	"\x11worst_lag_seconds\x18\x01 \x01(\x02R\x0fworstLagSeconds\x12\x14\n" +
 	"\x05worst\x18\x02 \x01(\tR\x05worst\x12\x12\n" +
-	"\x04late\x18\x03 \x01(\rR\x04late\"\x7f\n" +
+	"\x04late\x18\x03 \x01(\rR\x04late\x12\x1c\n" +
+	"\treporting\x18\x04 \x01(\rR\treporting\x12\x14\n" +
+	"\x05known\x18\x05 \x01(\rR\x05known\"}\n" +
 	"\x04Poll\x12\x14\n" +
 	"\x05cores\x18\x01 \x03(\tR\x05cores\x12\x16\n" +
 	"\x06expect\x18\x02 \x03(\tR\x06expect\x12\x16\n" +
-	"\x06forget\x18\x03 \x03(\tR\x06forget\x121\n" +
-	"\x06roster\x18\x04 \x03(\v2\x19.tidewater.v1.RosterEntryR\x06roster2U\n" +
+	"\x06forget\x18\x03 \x03(\tR\x06forget\x12!\n" +
+	"\fcores_listed\x18\x05 \x01(\bR\vcoresListedJ\x04\b\x04\x10\x05R\x06roster2U\n" +
 	"\fFleetService\x12E\n" +
 	"\x05Fleet\x12\x1a.tidewater.v1.FleetRequest\x1a\x1b.tidewater.v1.FleetResponse\"\x03\x90\x02\x012f\n" +
 	"\rRosterService\x12U\n" +
@@ -581,7 +711,7 @@ func file_tidewater_v1_fleet_proto_rawDescGZIP() []byte {
 	return file_tidewater_v1_fleet_proto_rawDescData
 }
 
-var file_tidewater_v1_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_tidewater_v1_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_tidewater_v1_fleet_proto_goTypes = []any{
 	(*FleetRequest)(nil),         // 0: tidewater.v1.FleetRequest
 	(*FleetResponse)(nil),        // 1: tidewater.v1.FleetResponse
@@ -589,25 +719,28 @@ var file_tidewater_v1_fleet_proto_goTypes = []any{
 	(*ChangeRosterResponse)(nil), // 3: tidewater.v1.ChangeRosterResponse
 	(*RosterEntry)(nil),          // 4: tidewater.v1.RosterEntry
 	(*Sighting)(nil),             // 5: tidewater.v1.Sighting
-	(*LagSample)(nil),            // 6: tidewater.v1.LagSample
-	(*Poll)(nil),                 // 7: tidewater.v1.Poll
-	(*NodeStatus)(nil),           // 8: tidewater.v1.NodeStatus
+	(*Room)(nil),                 // 6: tidewater.v1.Room
+	(*LagSample)(nil),            // 7: tidewater.v1.LagSample
+	(*Poll)(nil),                 // 8: tidewater.v1.Poll
+	nil,                          // 9: tidewater.v1.FleetResponse.MissingCoreSecondsEntry
+	(*NodeStatus)(nil),           // 10: tidewater.v1.NodeStatus
 }
 var file_tidewater_v1_fleet_proto_depIdxs = []int32{
-	4, // 0: tidewater.v1.FleetResponse.roster:type_name -> tidewater.v1.RosterEntry
-	5, // 1: tidewater.v1.FleetResponse.sightings:type_name -> tidewater.v1.Sighting
-	6, // 2: tidewater.v1.FleetResponse.history:type_name -> tidewater.v1.LagSample
-	8, // 3: tidewater.v1.Sighting.status:type_name -> tidewater.v1.NodeStatus
-	4, // 4: tidewater.v1.Poll.roster:type_name -> tidewater.v1.RosterEntry
-	0, // 5: tidewater.v1.FleetService.Fleet:input_type -> tidewater.v1.FleetRequest
-	2, // 6: tidewater.v1.RosterService.ChangeRoster:input_type -> tidewater.v1.ChangeRosterRequest
-	1, // 7: tidewater.v1.FleetService.Fleet:output_type -> tidewater.v1.FleetResponse
-	3, // 8: tidewater.v1.RosterService.ChangeRoster:output_type -> tidewater.v1.ChangeRosterResponse
-	7, // [7:9] is the sub-list for method output_type
-	5, // [5:7] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	4,  // 0: tidewater.v1.FleetResponse.roster:type_name -> tidewater.v1.RosterEntry
+	5,  // 1: tidewater.v1.FleetResponse.sightings:type_name -> tidewater.v1.Sighting
+	7,  // 2: tidewater.v1.FleetResponse.history:type_name -> tidewater.v1.LagSample
+	9,  // 3: tidewater.v1.FleetResponse.missing_core_seconds:type_name -> tidewater.v1.FleetResponse.MissingCoreSecondsEntry
+	10, // 4: tidewater.v1.Sighting.status:type_name -> tidewater.v1.NodeStatus
+	6,  // 5: tidewater.v1.Sighting.room:type_name -> tidewater.v1.Room
+	0,  // 6: tidewater.v1.FleetService.Fleet:input_type -> tidewater.v1.FleetRequest
+	2,  // 7: tidewater.v1.RosterService.ChangeRoster:input_type -> tidewater.v1.ChangeRosterRequest
+	1,  // 8: tidewater.v1.FleetService.Fleet:output_type -> tidewater.v1.FleetResponse
+	3,  // 9: tidewater.v1.RosterService.ChangeRoster:output_type -> tidewater.v1.ChangeRosterResponse
+	8,  // [8:10] is the sub-list for method output_type
+	6,  // [6:8] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_tidewater_v1_fleet_proto_init() }
@@ -616,13 +749,14 @@ func file_tidewater_v1_fleet_proto_init() {
 		return
 	}
 	file_tidewater_v1_status_proto_init()
+	file_tidewater_v1_fleet_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tidewater_v1_fleet_proto_rawDesc), len(file_tidewater_v1_fleet_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

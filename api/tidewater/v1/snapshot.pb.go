@@ -83,7 +83,11 @@ type PublishRequest struct {
 	// The next part of the state.
 	Data []byte `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
 	// In any request, such as the last: the SHA-256 of the whole state.
-	Sha256        []byte `protobuf:"bytes,4,opt,name=sha256,proto3" json:"sha256,omitempty"`
+	Sha256 []byte `protobuf:"bytes,4,opt,name=sha256,proto3" json:"sha256,omitempty"`
+	// In the first request: whose state it is, as in Snapshot.
+	Application string `protobuf:"bytes,5,opt,name=application,proto3" json:"application,omitempty"`
+	// In the first request: the last command's proof, if the publisher has it.
+	Proof         string `protobuf:"bytes,6,opt,name=proof,proto3" json:"proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -146,6 +150,20 @@ func (x *PublishRequest) GetSha256() []byte {
 	return nil
 }
 
+func (x *PublishRequest) GetApplication() string {
+	if x != nil {
+		return x.Application
+	}
+	return ""
+}
+
+func (x *PublishRequest) GetProof() string {
+	if x != nil {
+		return x.Proof
+	}
+	return ""
+}
+
 type PublishResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Snapshot      *Snapshot              `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
@@ -194,6 +212,8 @@ type CheckRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
 	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Application   string                 `protobuf:"bytes,3,opt,name=application,proto3" json:"application,omitempty"`
+	Proof         string                 `protobuf:"bytes,4,opt,name=proof,proto3" json:"proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -242,6 +262,20 @@ func (x *CheckRequest) GetEpoch() uint64 {
 	return 0
 }
 
+func (x *CheckRequest) GetApplication() string {
+	if x != nil {
+		return x.Application
+	}
+	return ""
+}
+
+func (x *CheckRequest) GetProof() string {
+	if x != nil {
+		return x.Proof
+	}
+	return ""
+}
+
 type CheckResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -278,6 +312,373 @@ func (*CheckResponse) Descriptor() ([]byte, []int) {
 	return file_tidewater_v1_snapshot_proto_rawDescGZIP(), []int{3}
 }
 
+// SnapshotConflict says that the line has other bytes at the same index. That alone
+// does not prove that the states differ: one state may have many encodings.
+type SnapshotConflict struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The snapshot that the cluster keeps.
+	Winner        *Snapshot `protobuf:"bytes,1,opt,name=winner,proto3" json:"winner,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SnapshotConflict) Reset() {
+	*x = SnapshotConflict{}
+	mi := &file_tidewater_v1_snapshot_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SnapshotConflict) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SnapshotConflict) ProtoMessage() {}
+
+func (x *SnapshotConflict) ProtoReflect() protoreflect.Message {
+	mi := &file_tidewater_v1_snapshot_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SnapshotConflict.ProtoReflect.Descriptor instead.
+func (*SnapshotConflict) Descriptor() ([]byte, []int) {
+	return file_tidewater_v1_snapshot_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *SnapshotConflict) GetWinner() *Snapshot {
+	if x != nil {
+		return x.Winner
+	}
+	return nil
+}
+
+type WithdrawSnapshotRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Application   string                 `protobuf:"bytes,1,opt,name=application,proto3" json:"application,omitempty"`
+	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WithdrawSnapshotRequest) Reset() {
+	*x = WithdrawSnapshotRequest{}
+	mi := &file_tidewater_v1_snapshot_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WithdrawSnapshotRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WithdrawSnapshotRequest) ProtoMessage() {}
+
+func (x *WithdrawSnapshotRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tidewater_v1_snapshot_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WithdrawSnapshotRequest.ProtoReflect.Descriptor instead.
+func (*WithdrawSnapshotRequest) Descriptor() ([]byte, []int) {
+	return file_tidewater_v1_snapshot_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *WithdrawSnapshotRequest) GetApplication() string {
+	if x != nil {
+		return x.Application
+	}
+	return ""
+}
+
+func (x *WithdrawSnapshotRequest) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+type WithdrawSnapshotResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WithdrawSnapshotResponse) Reset() {
+	*x = WithdrawSnapshotResponse{}
+	mi := &file_tidewater_v1_snapshot_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WithdrawSnapshotResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WithdrawSnapshotResponse) ProtoMessage() {}
+
+func (x *WithdrawSnapshotResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tidewater_v1_snapshot_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WithdrawSnapshotResponse.ProtoReflect.Descriptor instead.
+func (*WithdrawSnapshotResponse) Descriptor() ([]byte, []int) {
+	return file_tidewater_v1_snapshot_proto_rawDescGZIP(), []int{6}
+}
+
+type RetireLineRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Application   string                 `protobuf:"bytes,1,opt,name=application,proto3" json:"application,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RetireLineRequest) Reset() {
+	*x = RetireLineRequest{}
+	mi := &file_tidewater_v1_snapshot_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetireLineRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetireLineRequest) ProtoMessage() {}
+
+func (x *RetireLineRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tidewater_v1_snapshot_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetireLineRequest.ProtoReflect.Descriptor instead.
+func (*RetireLineRequest) Descriptor() ([]byte, []int) {
+	return file_tidewater_v1_snapshot_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *RetireLineRequest) GetApplication() string {
+	if x != nil {
+		return x.Application
+	}
+	return ""
+}
+
+type RetireLineResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RetireLineResponse) Reset() {
+	*x = RetireLineResponse{}
+	mi := &file_tidewater_v1_snapshot_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetireLineResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetireLineResponse) ProtoMessage() {}
+
+func (x *RetireLineResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tidewater_v1_snapshot_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetireLineResponse.ProtoReflect.Descriptor instead.
+func (*RetireLineResponse) Descriptor() ([]byte, []int) {
+	return file_tidewater_v1_snapshot_proto_rawDescGZIP(), []int{8}
+}
+
+type NameLineRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Application   string                 `protobuf:"bytes,1,opt,name=application,proto3" json:"application,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NameLineRequest) Reset() {
+	*x = NameLineRequest{}
+	mi := &file_tidewater_v1_snapshot_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NameLineRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NameLineRequest) ProtoMessage() {}
+
+func (x *NameLineRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tidewater_v1_snapshot_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NameLineRequest.ProtoReflect.Descriptor instead.
+func (*NameLineRequest) Descriptor() ([]byte, []int) {
+	return file_tidewater_v1_snapshot_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *NameLineRequest) GetApplication() string {
+	if x != nil {
+		return x.Application
+	}
+	return ""
+}
+
+type NameLineResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NameLineResponse) Reset() {
+	*x = NameLineResponse{}
+	mi := &file_tidewater_v1_snapshot_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NameLineResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NameLineResponse) ProtoMessage() {}
+
+func (x *NameLineResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tidewater_v1_snapshot_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NameLineResponse.ProtoReflect.Descriptor instead.
+func (*NameLineResponse) Descriptor() ([]byte, []int) {
+	return file_tidewater_v1_snapshot_proto_rawDescGZIP(), []int{10}
+}
+
+// SnapshotLine is what the cluster keeps of one application.
+type SnapshotLine struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Application string                 `protobuf:"bytes,1,opt,name=application,proto3" json:"application,omitempty"`
+	// The newest, and the one before it, if any.
+	Snapshots []*Snapshot `protobuf:"bytes,2,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
+	// No other line's newest snapshot is older, so a trim stops at this one's.
+	HoldsTrims bool `protobuf:"varint,3,opt,name=holds_trims,json=holdsTrims,proto3" json:"holds_trims,omitempty"`
+	// The core's retention would delete more of the log but for this line.
+	HoldsRetention bool `protobuf:"varint,4,opt,name=holds_retention,json=holdsRetention,proto3" json:"holds_retention,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *SnapshotLine) Reset() {
+	*x = SnapshotLine{}
+	mi := &file_tidewater_v1_snapshot_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SnapshotLine) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SnapshotLine) ProtoMessage() {}
+
+func (x *SnapshotLine) ProtoReflect() protoreflect.Message {
+	mi := &file_tidewater_v1_snapshot_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SnapshotLine.ProtoReflect.Descriptor instead.
+func (*SnapshotLine) Descriptor() ([]byte, []int) {
+	return file_tidewater_v1_snapshot_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *SnapshotLine) GetApplication() string {
+	if x != nil {
+		return x.Application
+	}
+	return ""
+}
+
+func (x *SnapshotLine) GetSnapshots() []*Snapshot {
+	if x != nil {
+		return x.Snapshots
+	}
+	return nil
+}
+
+func (x *SnapshotLine) GetHoldsTrims() bool {
+	if x != nil {
+		return x.HoldsTrims
+	}
+	return false
+}
+
+func (x *SnapshotLine) GetHoldsRetention() bool {
+	if x != nil {
+		return x.HoldsRetention
+	}
+	return false
+}
+
 // Snapshot names an application's state as of a command.
 type Snapshot struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -285,15 +686,20 @@ type Snapshot struct {
 	Index uint64 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
 	Epoch uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// In bytes.
-	Size          uint64 `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
-	Sha256        []byte `protobuf:"bytes,4,opt,name=sha256,proto3" json:"sha256,omitempty"`
+	Size   uint64 `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
+	Sha256 []byte `protobuf:"bytes,4,opt,name=sha256,proto3" json:"sha256,omitempty"`
+	// Whose state it is: 1 to 63 letters, digits, '.', '_' or '-', starting with a letter
+	// or digit. It is empty in the unnamed line, which only readers without a name load.
+	Application string `protobuf:"bytes,5,opt,name=application,proto3" json:"application,omitempty"`
+	// The last command's proof, as in SubscribeResponse. It comes with chunks, and to the publisher.
+	Proof         string `protobuf:"bytes,6,opt,name=proof,proto3" json:"proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_tidewater_v1_snapshot_proto_msgTypes[4]
+	mi := &file_tidewater_v1_snapshot_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -305,7 +711,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_snapshot_proto_msgTypes[4]
+	mi := &file_tidewater_v1_snapshot_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -318,7 +724,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_snapshot_proto_rawDescGZIP(), []int{4}
+	return file_tidewater_v1_snapshot_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Snapshot) GetIndex() uint64 {
@@ -349,6 +755,20 @@ func (x *Snapshot) GetSha256() []byte {
 	return nil
 }
 
+func (x *Snapshot) GetApplication() string {
+	if x != nil {
+		return x.Application
+	}
+	return ""
+}
+
+func (x *Snapshot) GetProof() string {
+	if x != nil {
+		return x.Proof
+	}
+	return ""
+}
+
 // SnapshotChunk is up to 256 KiB of a snapshot. It is the last if it reaches the size.
 type SnapshotChunk struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -361,7 +781,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_tidewater_v1_snapshot_proto_msgTypes[5]
+	mi := &file_tidewater_v1_snapshot_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -373,7 +793,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_snapshot_proto_msgTypes[5]
+	mi := &file_tidewater_v1_snapshot_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -386,7 +806,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_snapshot_proto_rawDescGZIP(), []int{5}
+	return file_tidewater_v1_snapshot_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SnapshotChunk) GetSnapshot() *Snapshot {
@@ -414,23 +834,47 @@ var File_tidewater_v1_snapshot_proto protoreflect.FileDescriptor
 
 const file_tidewater_v1_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x1btidewater/v1/snapshot.proto\x12\ftidewater.v1\"h\n" +
+	"\x1btidewater/v1/snapshot.proto\x12\ftidewater.v1\"\xa0\x01\n" +
 	"\x0ePublishRequest\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12\x16\n" +
-	"\x06sha256\x18\x04 \x01(\fR\x06sha256\"E\n" +
+	"\x06sha256\x18\x04 \x01(\fR\x06sha256\x12 \n" +
+	"\vapplication\x18\x05 \x01(\tR\vapplication\x12\x14\n" +
+	"\x05proof\x18\x06 \x01(\tR\x05proof\"E\n" +
 	"\x0fPublishResponse\x122\n" +
-	"\bsnapshot\x18\x01 \x01(\v2\x16.tidewater.v1.SnapshotR\bsnapshot\":\n" +
+	"\bsnapshot\x18\x01 \x01(\v2\x16.tidewater.v1.SnapshotR\bsnapshot\"r\n" +
 	"\fCheckRequest\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\x0f\n" +
-	"\rCheckResponse\"b\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12 \n" +
+	"\vapplication\x18\x03 \x01(\tR\vapplication\x12\x14\n" +
+	"\x05proof\x18\x04 \x01(\tR\x05proof\"\x0f\n" +
+	"\rCheckResponse\"B\n" +
+	"\x10SnapshotConflict\x12.\n" +
+	"\x06winner\x18\x01 \x01(\v2\x16.tidewater.v1.SnapshotR\x06winner\"Q\n" +
+	"\x17WithdrawSnapshotRequest\x12 \n" +
+	"\vapplication\x18\x01 \x01(\tR\vapplication\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\x1a\n" +
+	"\x18WithdrawSnapshotResponse\"5\n" +
+	"\x11RetireLineRequest\x12 \n" +
+	"\vapplication\x18\x01 \x01(\tR\vapplication\"\x14\n" +
+	"\x12RetireLineResponse\"3\n" +
+	"\x0fNameLineRequest\x12 \n" +
+	"\vapplication\x18\x01 \x01(\tR\vapplication\"\x12\n" +
+	"\x10NameLineResponse\"\xb0\x01\n" +
+	"\fSnapshotLine\x12 \n" +
+	"\vapplication\x18\x01 \x01(\tR\vapplication\x124\n" +
+	"\tsnapshots\x18\x02 \x03(\v2\x16.tidewater.v1.SnapshotR\tsnapshots\x12\x1f\n" +
+	"\vholds_trims\x18\x03 \x01(\bR\n" +
+	"holdsTrims\x12'\n" +
+	"\x0fholds_retention\x18\x04 \x01(\bR\x0eholdsRetention\"\x9a\x01\n" +
 	"\bSnapshot\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04size\x18\x03 \x01(\x04R\x04size\x12\x16\n" +
-	"\x06sha256\x18\x04 \x01(\fR\x06sha256\"o\n" +
+	"\x06sha256\x18\x04 \x01(\fR\x06sha256\x12 \n" +
+	"\vapplication\x18\x05 \x01(\tR\vapplication\x12\x14\n" +
+	"\x05proof\x18\x06 \x01(\tR\x05proof\"o\n" +
 	"\rSnapshotChunk\x122\n" +
 	"\bsnapshot\x18\x01 \x01(\v2\x16.tidewater.v1.SnapshotR\bsnapshot\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x12\n" +
@@ -441,7 +885,12 @@ const file_tidewater_v1_snapshot_proto_rawDesc = "" +
 	"\x13SNAPSHOT_USE_NEWEST\x10\x022\x9c\x01\n" +
 	"\x0ePublishService\x12H\n" +
 	"\aPublish\x12\x1c.tidewater.v1.PublishRequest\x1a\x1d.tidewater.v1.PublishResponse(\x01\x12@\n" +
-	"\x05Check\x12\x1a.tidewater.v1.CheckRequest\x1a\x1b.tidewater.v1.CheckResponseB:Z8tidewater.example/tidewater/api/tidewater/v1;tidewaterv1b\x06proto3"
+	"\x05Check\x12\x1a.tidewater.v1.CheckRequest\x1a\x1b.tidewater.v1.CheckResponse2\x95\x02\n" +
+	"\x14SnapshotAdminService\x12a\n" +
+	"\x10WithdrawSnapshot\x12%.tidewater.v1.WithdrawSnapshotRequest\x1a&.tidewater.v1.WithdrawSnapshotResponse\x12O\n" +
+	"\n" +
+	"RetireLine\x12\x1f.tidewater.v1.RetireLineRequest\x1a .tidewater.v1.RetireLineResponse\x12I\n" +
+	"\bNameLine\x12\x1d.tidewater.v1.NameLineRequest\x1a\x1e.tidewater.v1.NameLineResponseB:Z8tidewater.example/tidewater/api/tidewater/v1;tidewaterv1b\x06proto3"
 
 var (
 	file_tidewater_v1_snapshot_proto_rawDescOnce sync.Once
@@ -456,28 +905,44 @@ func file_tidewater_v1_snapshot_proto_rawDescGZIP() []byte {
 }
 
 var file_tidewater_v1_snapshot_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tidewater_v1_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_tidewater_v1_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_tidewater_v1_snapshot_proto_goTypes = []any{
-	(SnapshotUse)(0),        // 0: tidewater.v1.SnapshotUse
-	(*PublishRequest)(nil),  // 1: tidewater.v1.PublishRequest
-	(*PublishResponse)(nil), // 2: tidewater.v1.PublishResponse
-	(*CheckRequest)(nil),    // 3: tidewater.v1.CheckRequest
-	(*CheckResponse)(nil),   // 4: tidewater.v1.CheckResponse
-	(*Snapshot)(nil),        // 5: tidewater.v1.Snapshot
-	(*SnapshotChunk)(nil),   // 6: tidewater.v1.SnapshotChunk
+	(SnapshotUse)(0),                 // 0: tidewater.v1.SnapshotUse
+	(*PublishRequest)(nil),           // 1: tidewater.v1.PublishRequest
+	(*PublishResponse)(nil),          // 2: tidewater.v1.PublishResponse
+	(*CheckRequest)(nil),             // 3: tidewater.v1.CheckRequest
+	(*CheckResponse)(nil),            // 4: tidewater.v1.CheckResponse
+	(*SnapshotConflict)(nil),         // 5: tidewater.v1.SnapshotConflict
+	(*WithdrawSnapshotRequest)(nil),  // 6: tidewater.v1.WithdrawSnapshotRequest
+	(*WithdrawSnapshotResponse)(nil), // 7: tidewater.v1.WithdrawSnapshotResponse
+	(*RetireLineRequest)(nil),        // 8: tidewater.v1.RetireLineRequest
+	(*RetireLineResponse)(nil),       // 9: tidewater.v1.RetireLineResponse
+	(*NameLineRequest)(nil),          // 10: tidewater.v1.NameLineRequest
+	(*NameLineResponse)(nil),         // 11: tidewater.v1.NameLineResponse
+	(*SnapshotLine)(nil),             // 12: tidewater.v1.SnapshotLine
+	(*Snapshot)(nil),                 // 13: tidewater.v1.Snapshot
+	(*SnapshotChunk)(nil),            // 14: tidewater.v1.SnapshotChunk
 }
 var file_tidewater_v1_snapshot_proto_depIdxs = []int32{
-	5, // 0: tidewater.v1.PublishResponse.snapshot:type_name -> tidewater.v1.Snapshot
-	5, // 1: tidewater.v1.SnapshotChunk.snapshot:type_name -> tidewater.v1.Snapshot
-	1, // 2: tidewater.v1.PublishService.Publish:input_type -> tidewater.v1.PublishRequest
-	3, // 3: tidewater.v1.PublishService.Check:input_type -> tidewater.v1.CheckRequest
-	2, // 4: tidewater.v1.PublishService.Publish:output_type -> tidewater.v1.PublishResponse
-	4, // 5: tidewater.v1.PublishService.Check:output_type -> tidewater.v1.CheckResponse
-	4, // [4:6] is the sub-list for method output_type
-	2, // [2:4] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	13, // 0: tidewater.v1.PublishResponse.snapshot:type_name -> tidewater.v1.Snapshot
+	13, // 1: tidewater.v1.SnapshotConflict.winner:type_name -> tidewater.v1.Snapshot
+	13, // 2: tidewater.v1.SnapshotLine.snapshots:type_name -> tidewater.v1.Snapshot
+	13, // 3: tidewater.v1.SnapshotChunk.snapshot:type_name -> tidewater.v1.Snapshot
+	1,  // 4: tidewater.v1.PublishService.Publish:input_type -> tidewater.v1.PublishRequest
+	3,  // 5: tidewater.v1.PublishService.Check:input_type -> tidewater.v1.CheckRequest
+	6,  // 6: tidewater.v1.SnapshotAdminService.WithdrawSnapshot:input_type -> tidewater.v1.WithdrawSnapshotRequest
+	8,  // 7: tidewater.v1.SnapshotAdminService.RetireLine:input_type -> tidewater.v1.RetireLineRequest
+	10, // 8: tidewater.v1.SnapshotAdminService.NameLine:input_type -> tidewater.v1.NameLineRequest
+	2,  // 9: tidewater.v1.PublishService.Publish:output_type -> tidewater.v1.PublishResponse
+	4,  // 10: tidewater.v1.PublishService.Check:output_type -> tidewater.v1.CheckResponse
+	7,  // 11: tidewater.v1.SnapshotAdminService.WithdrawSnapshot:output_type -> tidewater.v1.WithdrawSnapshotResponse
+	9,  // 12: tidewater.v1.SnapshotAdminService.RetireLine:output_type -> tidewater.v1.RetireLineResponse
+	11, // 13: tidewater.v1.SnapshotAdminService.NameLine:output_type -> tidewater.v1.NameLineResponse
+	9,  // [9:14] is the sub-list for method output_type
+	4,  // [4:9] is the sub-list for method input_type
+	4,  // [4:4] is the sub-list for extension type_name
+	4,  // [4:4] is the sub-list for extension extendee
+	0,  // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_tidewater_v1_snapshot_proto_init() }
@@ -491,9 +956,9 @@ func file_tidewater_v1_snapshot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tidewater_v1_snapshot_proto_rawDesc), len(file_tidewater_v1_snapshot_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   6,
+			NumMessages:   14,
 			NumExtensions: 0,
-			NumServices:   1,
+			NumServices:   2,
 		},
 		GoTypes:           file_tidewater_v1_snapshot_proto_goTypes,
 		DependencyIndexes: file_tidewater_v1_snapshot_proto_depIdxs,

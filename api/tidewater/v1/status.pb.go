@@ -106,7 +106,7 @@ type TrimRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Commands below this index may go.
 	BeforeIndex uint64 `protobuf:"varint,1,opt,name=before_index,json=beforeIndex,proto3" json:"before_index,omitempty"`
-	// Lets commands after the newest snapshot go. Without it, such a request is refused.
+	// Lets commands after a line's newest snapshot go. Without it, such a request is refused.
 	PastSnapshot  bool `protobuf:"varint,2,opt,name=past_snapshot,json=pastSnapshot,proto3" json:"past_snapshot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -330,9 +330,10 @@ type NodeStatus struct {
 	HeldBytes uint64 `protobuf:"varint,18,opt,name=held_bytes,json=heldBytes,proto3" json:"held_bytes,omitempty"`
 	// Subscriptions open on this node.
 	Subscriptions uint32 `protobuf:"varint,19,opt,name=subscriptions,proto3" json:"subscriptions,omitempty"`
-	// The newest snapshot that a core holds: its index, or 0, and its size.
-	SnapshotIndex uint64 `protobuf:"varint,30,opt,name=snapshot_index,json=snapshotIndex,proto3" json:"snapshot_index,omitempty"`
-	SnapshotBytes uint64 `protobuf:"varint,31,opt,name=snapshot_bytes,json=snapshotBytes,proto3" json:"snapshot_bytes,omitempty"`
+	// On a core, of each line's newest snapshot: the lowest index, or 0, and the sum of the sizes.
+	SnapshotIndex uint64          `protobuf:"varint,30,opt,name=snapshot_index,json=snapshotIndex,proto3" json:"snapshot_index,omitempty"`
+	SnapshotBytes uint64          `protobuf:"varint,31,opt,name=snapshot_bytes,json=snapshotBytes,proto3" json:"snapshot_bytes,omitempty"`
+	SnapshotLines []*SnapshotLine `protobuf:"bytes,32,rep,name=snapshot_lines,json=snapshotLines,proto3" json:"snapshot_lines,omitempty"`
 	// Set on cores only.
 	Agreement *Agreement  `protobuf:"bytes,20,opt,name=agreement,proto3" json:"agreement,omitempty"`
 	Neighbors []*Neighbor `protobuf:"bytes,21,rep,name=neighbors,proto3" json:"neighbors,omitempty"`
@@ -531,6 +532,13 @@ func (x *NodeStatus) GetSnapshotBytes() uint64 {
 	return 0
 }
 
+func (x *NodeStatus) GetSnapshotLines() []*SnapshotLine {
+	if x != nil {
+		return x.SnapshotLines
+	}
+	return nil
+}
+
 func (x *NodeStatus) GetAgreement() *Agreement {
 	if x != nil {
 		return x.Agreement
@@ -612,10 +620,13 @@ type Progress struct {
 	// receiver has been cut off from the cores.
 	LagSeconds float64 `protobuf:"fixed64,6,opt,name=lag_seconds,json=lagSeconds,proto3" json:"lag_seconds,omitempty"`
 	// "line" if commands do not reach the node fast enough, "application" if they
-	// wait there to be applied, and empty while the subscription is on time.
+	// wait there to be applied, and empty while the subscription is on time. The status
+	// command gives "cores" in place of "line" while they have no majority.
 	Cause string `protobuf:"bytes,7,opt,name=cause,proto3" json:"cause,omitempty"`
 	// Whether the node only stands in for another, and will not miss the application.
-	Guest         bool `protobuf:"varint,8,opt,name=guest,proto3" json:"guest,omitempty"`
+	Guest bool `protobuf:"varint,8,opt,name=guest,proto3" json:"guest,omitempty"`
+	// Set if it has no subscriber, and the last one fell silent before its connection ended.
+	Unresponsive  bool `protobuf:"varint,9,opt,name=unresponsive,proto3" json:"unresponsive,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -702,6 +713,13 @@ func (x *Progress) GetCause() string {
 func (x *Progress) GetGuest() bool {
 	if x != nil {
 		return x.Guest
+	}
+	return false
+}
+
+func (x *Progress) GetUnresponsive() bool {
+	if x != nil {
+		return x.Unresponsive
 	}
 	return false
 }
@@ -797,7 +815,7 @@ type Agreement struct {
 	Ballot uint64 `protobuf:"varint,3,opt,name=ballot,proto3" json:"ballot,omitempty"`
 	// Whether this core leads.
 	Leading bool `protobuf:"varint,4,opt,name=leading,proto3" json:"leading,omitempty"`
-	// Whether the core is sure of its disk, and so votes.
+	// Whether the core is sure of its disk and its votes count.
 	Voting bool `protobuf:"varint,5,opt,name=voting,proto3" json:"voting,omitempty"`
 	// Every core, this one included, by place.
 	Cores         []*CorePeer `protobuf:"bytes,6,rep,name=cores,proto3" json:"cores,omitempty"`
@@ -806,7 +824,11 @@ type Agreement struct {
 	// The free space below which the core refuses submits.
 	DiskReserveBytes uint64 `protobuf:"varint,40,opt,name=disk_reserve_bytes,json=diskReserveBytes,proto3" json:"disk_reserve_bytes,omitempty"`
 	// Whether it refuses them now, for want of space.
-	DiskLow       bool `protobuf:"varint,41,opt,name=disk_low,json=diskLow,proto3" json:"disk_low,omitempty"`
+	DiskLow bool `protobuf:"varint,41,opt,name=disk_low,json=diskLow,proto3" json:"disk_low,omitempty"`
+	// Counts the changes of the list of cores.
+	Generation uint64 `protobuf:"varint,42,opt,name=generation,proto3" json:"generation,omitempty"`
+	// Whether the cores' addresses are those in the log, and not this core's own configuration.
+	Listed        bool `protobuf:"varint,43,opt,name=listed,proto3" json:"listed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -911,6 +933,20 @@ func (x *Agreement) GetDiskLow() bool {
 	return false
 }
 
+func (x *Agreement) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *Agreement) GetListed() bool {
+	if x != nil {
+		return x.Listed
+	}
+	return false
+}
+
 // CorePeer is one core as another sees it.
 type CorePeer struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -919,7 +955,9 @@ type CorePeer struct {
 	Connected        bool                   `protobuf:"varint,3,opt,name=connected,proto3" json:"connected,omitempty"`
 	RoundTripSeconds float64                `protobuf:"fixed64,4,opt,name=round_trip_seconds,json=roundTripSeconds,proto3" json:"round_trip_seconds,omitempty"`
 	// Why the last attempt to connect failed, while not connected.
-	Error         string `protobuf:"bytes,5,opt,name=error,proto3" json:"error,omitempty"`
+	Error string `protobuf:"bytes,5,opt,name=error,proto3" json:"error,omitempty"`
+	// As in a Seat.
+	Role          string `protobuf:"bytes,6,opt,name=role,proto3" json:"role,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -985,6 +1023,13 @@ func (x *CorePeer) GetRoundTripSeconds() float64 {
 func (x *CorePeer) GetError() string {
 	if x != nil {
 		return x.Error
+	}
+	return ""
+}
+
+func (x *CorePeer) GetRole() string {
+	if x != nil {
+		return x.Role
 	}
 	return ""
 }
@@ -1348,7 +1393,7 @@ var File_tidewater_v1_status_proto protoreflect.FileDescriptor
 
 const file_tidewater_v1_status_proto_rawDesc = "" +
 	"\n" +
-	"\x19tidewater/v1/status.proto\x12\ftidewater.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x0f\n" +
+	"\x19tidewater/v1/status.proto\x12\ftidewater.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1btidewater/v1/snapshot.proto\"\x0f\n" +
 	"\rStatusRequest\"B\n" +
 	"\x0eStatusResponse\x120\n" +
 	"\x06status\x18\x01 \x01(\v2\x18.tidewater.v1.NodeStatusR\x06status\"U\n" +
@@ -1360,7 +1405,7 @@ const file_tidewater_v1_status_proto_rawDesc = "" +
 	"\rRevokeRequest\x12 \n" +
 	"\vrevocations\x18\x01 \x01(\fR\vrevocations\"$\n" +
 	"\x0eRevokeResponse\x12\x12\n" +
-	"\x04held\x18\x01 \x01(\rR\x04held\"\xdb\b\n" +
+	"\x04held\x18\x01 \x01(\rR\x04held\"\x9e\t\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -1390,7 +1435,8 @@ const file_tidewater_v1_status_proto_rawDesc = "" +
 	"held_bytes\x18\x12 \x01(\x04R\theldBytes\x12$\n" +
 	"\rsubscriptions\x18\x13 \x01(\rR\rsubscriptions\x12%\n" +
 	"\x0esnapshot_index\x18\x1e \x01(\x04R\rsnapshotIndex\x12%\n" +
-	"\x0esnapshot_bytes\x18\x1f \x01(\x04R\rsnapshotBytes\x125\n" +
+	"\x0esnapshot_bytes\x18\x1f \x01(\x04R\rsnapshotBytes\x12A\n" +
+	"\x0esnapshot_lines\x18  \x03(\v2\x1a.tidewater.v1.SnapshotLineR\rsnapshotLines\x125\n" +
 	"\tagreement\x18\x14 \x01(\v2\x17.tidewater.v1.AgreementR\tagreement\x124\n" +
 	"\tneighbors\x18\x15 \x03(\v2\x16.tidewater.v1.NeighborR\tneighbors\x122\n" +
 	"\bcounters\x18\x16 \x01(\v2\x16.tidewater.v1.CountersR\bcounters\x121\n" +
@@ -1399,7 +1445,7 @@ const file_tidewater_v1_status_proto_rawDesc = "" +
 	"\x05state\x18( \x01(\tR\x05state\x12\x16\n" +
 	"\x06advice\x18) \x03(\tR\x06advice\x122\n" +
 	"\bprogress\x18* \x03(\v2\x16.tidewater.v1.ProgressR\bprogress\x12/\n" +
-	"\x05fleet\x18+ \x01(\v2\x19.tidewater.v1.FleetCountsR\x05fleet\"\xe7\x01\n" +
+	"\x05fleet\x18+ \x01(\v2\x19.tidewater.v1.FleetCountsR\x05fleet\"\x8b\x02\n" +
 	"\bProgress\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12 \n" +
@@ -1410,13 +1456,14 @@ const file_tidewater_v1_status_proto_rawDesc = "" +
 	"\vlag_seconds\x18\x06 \x01(\x01R\n" +
 	"lagSeconds\x12\x14\n" +
 	"\x05cause\x18\a \x01(\tR\x05cause\x12\x14\n" +
-	"\x05guest\x18\b \x01(\bR\x05guest\"\xa9\x01\n" +
+	"\x05guest\x18\b \x01(\bR\x05guest\x12\"\n" +
+	"\funresponsive\x18\t \x01(\bR\funresponsive\"\xa9\x01\n" +
 	"\vFleetCounts\x12\x1a\n" +
 	"\bexpected\x18\x01 \x01(\rR\bexpected\x12\x1c\n" +
 	"\treporting\x18\x02 \x01(\rR\treporting\x12\x1a\n" +
 	"\btroubled\x18\x03 \x01(\rR\btroubled\x12\x18\n" +
 	"\awarning\x18\x04 \x01(\rR\awarning\x12*\n" +
-	"\x11worst_lag_seconds\x18\x05 \x01(\x01R\x0fworstLagSeconds\"\xca\x02\n" +
+	"\x11worst_lag_seconds\x18\x05 \x01(\x01R\x0fworstLagSeconds\"\x82\x03\n" +
 	"\tAgreement\x12\x14\n" +
 	"\x05place\x18\x01 \x01(\rR\x05place\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x16\n" +
@@ -1427,13 +1474,18 @@ const file_tidewater_v1_status_proto_rawDesc = "" +
 	"\x0fdisk_used_bytes\x18\a \x01(\x04R\rdiskUsedBytes\x12&\n" +
 	"\x0fdisk_free_bytes\x18\b \x01(\x04R\rdiskFreeBytes\x12,\n" +
 	"\x12disk_reserve_bytes\x18( \x01(\x04R\x10diskReserveBytes\x12\x19\n" +
-	"\bdisk_low\x18) \x01(\bR\adiskLow\"\x9a\x01\n" +
+	"\bdisk_low\x18) \x01(\bR\adiskLow\x12\x1e\n" +
+	"\n" +
+	"generation\x18* \x01(\x04R\n" +
+	"generation\x12\x16\n" +
+	"\x06listed\x18+ \x01(\bR\x06listed\"\xae\x01\n" +
 	"\bCorePeer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1c\n" +
 	"\tconnected\x18\x03 \x01(\bR\tconnected\x12,\n" +
 	"\x12round_trip_seconds\x18\x04 \x01(\x01R\x10roundTripSeconds\x12\x14\n" +
-	"\x05error\x18\x05 \x01(\tR\x05error\"\xc1\x01\n" +
+	"\x05error\x18\x05 \x01(\tR\x05error\x12\x12\n" +
+	"\x04role\x18\x06 \x01(\tR\x04role\"\xc1\x01\n" +
 	"\bNeighbor\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12,\n" +
@@ -1502,31 +1554,33 @@ var file_tidewater_v1_status_proto_goTypes = []any{
 	(*Reading)(nil),               // 13: tidewater.v1.Reading
 	(*Decision)(nil),              // 14: tidewater.v1.Decision
 	(*timestamppb.Timestamp)(nil), // 15: google.protobuf.Timestamp
+	(*SnapshotLine)(nil),          // 16: tidewater.v1.SnapshotLine
 }
 var file_tidewater_v1_status_proto_depIdxs = []int32{
 	6,  // 0: tidewater.v1.StatusResponse.status:type_name -> tidewater.v1.NodeStatus
 	15, // 1: tidewater.v1.NodeStatus.started:type_name -> google.protobuf.Timestamp
 	15, // 2: tidewater.v1.NodeStatus.certificate_expiry:type_name -> google.protobuf.Timestamp
-	9,  // 3: tidewater.v1.NodeStatus.agreement:type_name -> tidewater.v1.Agreement
-	11, // 4: tidewater.v1.NodeStatus.neighbors:type_name -> tidewater.v1.Neighbor
-	12, // 5: tidewater.v1.NodeStatus.counters:type_name -> tidewater.v1.Counters
-	13, // 6: tidewater.v1.NodeStatus.readings:type_name -> tidewater.v1.Reading
-	14, // 7: tidewater.v1.NodeStatus.decisions:type_name -> tidewater.v1.Decision
-	7,  // 8: tidewater.v1.NodeStatus.progress:type_name -> tidewater.v1.Progress
-	8,  // 9: tidewater.v1.NodeStatus.fleet:type_name -> tidewater.v1.FleetCounts
-	10, // 10: tidewater.v1.Agreement.cores:type_name -> tidewater.v1.CorePeer
-	15, // 11: tidewater.v1.Decision.time:type_name -> google.protobuf.Timestamp
-	0,  // 12: tidewater.v1.StatusService.Status:input_type -> tidewater.v1.StatusRequest
-	2,  // 13: tidewater.v1.AdminService.Trim:input_type -> tidewater.v1.TrimRequest
-	4,  // 14: tidewater.v1.AdminService.Revoke:input_type -> tidewater.v1.RevokeRequest
-	1,  // 15: tidewater.v1.StatusService.Status:output_type -> tidewater.v1.StatusResponse
-	3,  // 16: tidewater.v1.AdminService.Trim:output_type -> tidewater.v1.TrimResponse
-	5,  // 17: tidewater.v1.AdminService.Revoke:output_type -> tidewater.v1.RevokeResponse
-	15, // [15:18] is the sub-list for method output_type
-	12, // [12:15] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	16, // 3: tidewater.v1.NodeStatus.snapshot_lines:type_name -> tidewater.v1.SnapshotLine
+	9,  // 4: tidewater.v1.NodeStatus.agreement:type_name -> tidewater.v1.Agreement
+	11, // 5: tidewater.v1.NodeStatus.neighbors:type_name -> tidewater.v1.Neighbor
+	12, // 6: tidewater.v1.NodeStatus.counters:type_name -> tidewater.v1.Counters
+	13, // 7: tidewater.v1.NodeStatus.readings:type_name -> tidewater.v1.Reading
+	14, // 8: tidewater.v1.NodeStatus.decisions:type_name -> tidewater.v1.Decision
+	7,  // 9: tidewater.v1.NodeStatus.progress:type_name -> tidewater.v1.Progress
+	8,  // 10: tidewater.v1.NodeStatus.fleet:type_name -> tidewater.v1.FleetCounts
+	10, // 11: tidewater.v1.Agreement.cores:type_name -> tidewater.v1.CorePeer
+	15, // 12: tidewater.v1.Decision.time:type_name -> google.protobuf.Timestamp
+	0,  // 13: tidewater.v1.StatusService.Status:input_type -> tidewater.v1.StatusRequest
+	2,  // 14: tidewater.v1.AdminService.Trim:input_type -> tidewater.v1.TrimRequest
+	4,  // 15: tidewater.v1.AdminService.Revoke:input_type -> tidewater.v1.RevokeRequest
+	1,  // 16: tidewater.v1.StatusService.Status:output_type -> tidewater.v1.StatusResponse
+	3,  // 17: tidewater.v1.AdminService.Trim:output_type -> tidewater.v1.TrimResponse
+	5,  // 18: tidewater.v1.AdminService.Revoke:output_type -> tidewater.v1.RevokeResponse
+	16, // [16:19] is the sub-list for method output_type
+	13, // [13:16] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_tidewater_v1_status_proto_init() }
@@ -1534,6 +1588,7 @@ func file_tidewater_v1_status_proto_init() {
 	if File_tidewater_v1_status_proto != nil {
 		return
 	}
+	file_tidewater_v1_snapshot_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

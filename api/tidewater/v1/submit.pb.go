@@ -518,7 +518,9 @@ type PipelineResponse struct {
 	// For how long the core has not got through its queue, of all its clients.
 	BacklogMicros uint64 `protobuf:"varint,9,opt,name=backlog_micros,json=backlogMicros,proto3" json:"backlog_micros,omitempty"`
 	// The answer to recall_from. A core that is away gives none.
-	Recalled      *Recalled `protobuf:"bytes,10,opt,name=recalled,proto3" json:"recalled,omitempty"`
+	Recalled *Recalled `protobuf:"bytes,10,opt,name=recalled,proto3" json:"recalled,omitempty"`
+	// The cores' addresses, once an operator has changed them: in the first response, and after each change.
+	Cores         []string `protobuf:"bytes,11,rep,name=cores,proto3" json:"cores,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -619,6 +621,13 @@ func (x *PipelineResponse) GetBacklogMicros() uint64 {
 func (x *PipelineResponse) GetRecalled() *Recalled {
 	if x != nil {
 		return x.Recalled
+	}
+	return nil
+}
+
+func (x *PipelineResponse) GetCores() []string {
+	if x != nil {
+		return x.Cores
 	}
 	return nil
 }
@@ -781,7 +790,7 @@ const file_tidewater_v1_submit_proto_rawDesc = "" +
 	"\x04ping\x18\x05 \x01(\bR\x04ping\x12\x1a\n" +
 	"\bwithdraw\x18\x06 \x01(\bR\bwithdraw\x12\x1f\n" +
 	"\vrecall_from\x18\a \x01(\x04R\n" +
-	"recallFrom\"\xe9\x02\n" +
+	"recallFrom\"\xff\x02\n" +
 	"\x10PipelineResponse\x12.\n" +
 	"\aanswers\x18\x01 \x03(\v2\x14.tidewater.v1.AnswerR\aanswers\x12\x1e\n" +
 	"\n" +
@@ -796,7 +805,8 @@ const file_tidewater_v1_submit_proto_rawDesc = "" +
 	"last_index\x18\b \x01(\x04R\tlastIndex\x12%\n" +
 	"\x0ebacklog_micros\x18\t \x01(\x04R\rbacklogMicros\x122\n" +
 	"\brecalled\x18\n" +
-	" \x01(\v2\x16.tidewater.v1.RecalledR\brecalled\"[\n" +
+	" \x01(\v2\x16.tidewater.v1.RecalledR\brecalled\x12\x14\n" +
+	"\x05cores\x18\v \x03(\tR\x05cores\"[\n" +
 	"\bRecalled\x12\x1b\n" +
 	"\tfirst_seq\x18\x01 \x01(\x04R\bfirstSeq\x12\x18\n" +
 	"\aindexes\x18\x02 \x03(\x04R\aindexes\x12\x18\n" +

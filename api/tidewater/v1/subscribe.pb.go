@@ -28,6 +28,9 @@ type SubscribeRequest struct {
 	FromIndex uint64 `protobuf:"varint,1,opt,name=from_index,json=fromIndex,proto3" json:"from_index,omitempty"`
 	// The epoch of the command before from_index, or 0 to accept any history.
 	Epoch uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The proof that came with that command, if any. With it and the epoch, the call goes on
+	// in any history that has the same commands, and in no other.
+	Proof string `protobuf:"bytes,4,opt,name=proof,proto3" json:"proof,omitempty"`
 	// Asks for signed_block in place of commands, so that the caller can check
 	// the cores' signature and need not trust the node.
 	SignedBlocks bool `protobuf:"varint,3,opt,name=signed_blocks,json=signedBlocks,proto3" json:"signed_blocks,omitempty"`
@@ -35,7 +38,9 @@ type SubscribeRequest struct {
 	// and moves only by calls of Report.
 	Subscriber *Subscriber `protobuf:"bytes,40,opt,name=subscriber,proto3" json:"subscriber,omitempty"`
 	// Asks for a snapshot in place of commands. It does not go with signed_blocks.
-	Snapshot      SnapshotUse `protobuf:"varint,20,opt,name=snapshot,proto3,enum=tidewater.v1.SnapshotUse" json:"snapshot,omitempty"`
+	Snapshot SnapshotUse `protobuf:"varint,20,opt,name=snapshot,proto3,enum=tidewater.v1.SnapshotUse" json:"snapshot,omitempty"`
+	// Whose snapshots those are, as in Snapshot.
+	Application   string `protobuf:"bytes,21,opt,name=application,proto3" json:"application,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -84,6 +89,13 @@ func (x *SubscribeRequest) GetEpoch() uint64 {
 	return 0
 }
 
+func (x *SubscribeRequest) GetProof() string {
+	if x != nil {
+		return x.Proof
+	}
+	return ""
+}
+
 func (x *SubscribeRequest) GetSignedBlocks() bool {
 	if x != nil {
 		return x.SignedBlocks
@@ -105,16 +117,28 @@ func (x *SubscribeRequest) GetSnapshot() SnapshotUse {
 	return SnapshotUse_SNAPSHOT_USE_UNSPECIFIED
 }
 
+func (x *SubscribeRequest) GetApplication() string {
+	if x != nil {
+		return x.Application
+	}
+	return ""
+}
+
 type SubscribeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The commands' epoch. Store it with the index.
+	// The commands' epoch and proof. Store both with the index. A proof is up to 64 letters,
+	// digits, '-' or '_'. Commands from a log of format 1 or 2 have none.
 	Epoch    uint64     `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Proof    string     `protobuf:"bytes,5,opt,name=proof,proto3" json:"proof,omitempty"`
 	Commands []*Command `protobuf:"bytes,2,rep,name=commands,proto3" json:"commands,omitempty"`
 	// A block as in docs/formats.md. The first may begin before from_index.
 	SignedBlock []byte `protobuf:"bytes,3,opt,name=signed_block,json=signedBlock,proto3" json:"signed_block,omitempty"`
-	// Set in an empty response when the node has lost touch with the cores, so
-	// that another node may know more.
+	// Set in an empty response when the stream may not be idle, so that another node
+	// may have more: this one has lost touch with the cores, or is stalled.
 	Stale bool `protobuf:"varint,4,opt,name=stale,proto3" json:"stale,omitempty"`
+	// Set beside stale when the node knows that the next command exists, and has not
+	// got it in two seconds. If that lasts, the call ends with a Stalled detail.
+	Stalled bool `protobuf:"varint,50,opt,name=stalled,proto3" json:"stalled,omitempty"`
 	// Only if asked for. Chunks come in order, and after the last one commands go on
 	// from the snapshot's next index. Commands before that, or a chunk at offset 0, void
 	// the chunks so far.
@@ -127,7 +151,9 @@ type SubscribeResponse struct {
 	Revocations []byte `protobuf:"bytes,11,opt,name=revocations,proto3" json:"revocations,omitempty"`
 	// The stream's time: no later command has an earlier one. In an idle stream it
 	// comes without commands, every 1 to 10 s. With signed_blocks, empty blocks bring it.
-	Time          *timestamppb.Timestamp `protobuf:"bytes,15,opt,name=time,proto3" json:"time,omitempty"`
+	Time *timestamppb.Timestamp `protobuf:"bytes,15,opt,name=time,proto3" json:"time,omitempty"`
+	// With time: the time of leases, as in Command.
+	LeaseTimeUs   uint64 `protobuf:"varint,16,opt,name=lease_time_us,json=leaseTimeUs,proto3" json:"lease_time_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -169,6 +195,13 @@ func (x *SubscribeResponse) GetEpoch() uint64 {
 	return 0
 }
 
+func (x *SubscribeResponse) GetProof() string {
+	if x != nil {
+		return x.Proof
+	}
+	return ""
+}
+
 func (x *SubscribeResponse) GetCommands() []*Command {
 	if x != nil {
 		return x.Commands
@@ -186,6 +219,13 @@ func (x *SubscribeResponse) GetSignedBlock() []byte {
 func (x *SubscribeResponse) GetStale() bool {
 	if x != nil {
 		return x.Stale
+	}
+	return false
+}
+
+func (x *SubscribeResponse) GetStalled() bool {
+	if x != nil {
+		return x.Stalled
 	}
 	return false
 }
@@ -218,17 +258,26 @@ func (x *SubscribeResponse) GetTime() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *SubscribeResponse) GetLeaseTimeUs() uint64 {
+	if x != nil {
+		return x.LeaseTimeUs
+	}
+	return 0
+}
+
 type ReadRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As in SubscribeRequest.
 	FromIndex uint64 `protobuf:"varint,1,opt,name=from_index,json=fromIndex,proto3" json:"from_index,omitempty"`
 	Epoch     uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Proof     string `protobuf:"bytes,4,opt,name=proof,proto3" json:"proof,omitempty"`
 	// The most commands to return. 0 means the most allowed: 1,024, or about 1 MiB.
 	Limit uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
 	// Names the reader in status, and reports that it has applied all before from_index.
 	Subscriber *Subscriber `protobuf:"bytes,40,opt,name=subscriber,proto3" json:"subscriber,omitempty"`
 	// As in SubscribeRequest.
 	Snapshot      SnapshotUse `protobuf:"varint,20,opt,name=snapshot,proto3,enum=tidewater.v1.SnapshotUse" json:"snapshot,omitempty"`
+	Application   string      `protobuf:"bytes,21,opt,name=application,proto3" json:"application,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -277,6 +326,13 @@ func (x *ReadRequest) GetEpoch() uint64 {
 	return 0
 }
 
+func (x *ReadRequest) GetProof() string {
+	if x != nil {
+		return x.Proof
+	}
+	return ""
+}
+
 func (x *ReadRequest) GetLimit() uint32 {
 	if x != nil {
 		return x.Limit
@@ -298,15 +354,29 @@ func (x *ReadRequest) GetSnapshot() SnapshotUse {
 	return SnapshotUse_SNAPSHOT_USE_UNSPECIFIED
 }
 
+func (x *ReadRequest) GetApplication() string {
+	if x != nil {
+		return x.Application
+	}
+	return ""
+}
+
 type ReadResponse struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Epoch    uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Commands []*Command             `protobuf:"bytes,2,rep,name=commands,proto3" json:"commands,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in SubscribeResponse. The proof is that of each command that has none of its own, as the last.
+	Epoch    uint64     `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Proof    string     `protobuf:"bytes,5,opt,name=proof,proto3" json:"proof,omitempty"`
+	Commands []*Command `protobuf:"bytes,2,rep,name=commands,proto3" json:"commands,omitempty"`
 	// Only if asked for, in place of commands: a snapshot's first chunk. Get the others
 	// with ReadSnapshot, and then read on from its next index.
 	SnapshotChunk *SnapshotChunk `protobuf:"bytes,20,opt,name=snapshot_chunk,json=snapshotChunk,proto3" json:"snapshot_chunk,omitempty"`
+	// As in SubscribeResponse: ask another node, if there is one.
+	Stale   bool `protobuf:"varint,51,opt,name=stale,proto3" json:"stale,omitempty"`
+	Stalled bool `protobuf:"varint,50,opt,name=stalled,proto3" json:"stalled,omitempty"`
 	// The stream's time, if known: no later command has an earlier one.
-	Time          *timestamppb.Timestamp `protobuf:"bytes,15,opt,name=time,proto3" json:"time,omitempty"`
+	Time *timestamppb.Timestamp `protobuf:"bytes,15,opt,name=time,proto3" json:"time,omitempty"`
+	// With time: the time of leases, as in Command.
+	LeaseTimeUs   uint64 `protobuf:"varint,16,opt,name=lease_time_us,json=leaseTimeUs,proto3" json:"lease_time_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -348,6 +418,13 @@ func (x *ReadResponse) GetEpoch() uint64 {
 	return 0
 }
 
+func (x *ReadResponse) GetProof() string {
+	if x != nil {
+		return x.Proof
+	}
+	return ""
+}
+
 func (x *ReadResponse) GetCommands() []*Command {
 	if x != nil {
 		return x.Commands
@@ -362,11 +439,32 @@ func (x *ReadResponse) GetSnapshotChunk() *SnapshotChunk {
 	return nil
 }
 
+func (x *ReadResponse) GetStale() bool {
+	if x != nil {
+		return x.Stale
+	}
+	return false
+}
+
+func (x *ReadResponse) GetStalled() bool {
+	if x != nil {
+		return x.Stalled
+	}
+	return false
+}
+
 func (x *ReadResponse) GetTime() *timestamppb.Timestamp {
 	if x != nil {
 		return x.Time
 	}
 	return nil
+}
+
+func (x *ReadResponse) GetLeaseTimeUs() uint64 {
+	if x != nil {
+		return x.LeaseTimeUs
+	}
+	return 0
 }
 
 // Subscriber names an application, so that a node shows its lag and misses it when it has gone.
@@ -525,6 +623,7 @@ func (*ReportResponse) Descriptor() ([]byte, []int) {
 
 type NewestSnapshotRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Application   string                 `protobuf:"bytes,1,opt,name=application,proto3" json:"application,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -559,10 +658,19 @@ func (*NewestSnapshotRequest) Descriptor() ([]byte, []int) {
 	return file_tidewater_v1_subscribe_proto_rawDescGZIP(), []int{7}
 }
 
+func (x *NewestSnapshotRequest) GetApplication() string {
+	if x != nil {
+		return x.Application
+	}
+	return ""
+}
+
 type NewestSnapshotResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Absent if the cluster has none.
+	// Absent if the application has none.
 	Snapshot *Snapshot `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// The one before, if any, for a reader that cannot use the newest.
+	Earlier *Snapshot `protobuf:"bytes,3,opt,name=earlier,proto3" json:"earlier,omitempty"`
 	// As in SubscribeResponse.
 	Stale         bool `protobuf:"varint,2,opt,name=stale,proto3" json:"stale,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -602,6 +710,13 @@ func (*NewestSnapshotResponse) Descriptor() ([]byte, []int) {
 func (x *NewestSnapshotResponse) GetSnapshot() *Snapshot {
 	if x != nil {
 		return x.Snapshot
+	}
+	return nil
+}
+
+func (x *NewestSnapshotResponse) GetEarlier() *Snapshot {
+	if x != nil {
+		return x.Earlier
 	}
 	return nil
 }
@@ -720,8 +835,13 @@ type Command struct {
 	Seq    uint64 `protobuf:"varint,3,opt,name=seq,proto3" json:"seq,omitempty"`
 	Data   []byte `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
 	// When the cores ordered it. It is the same at every receiver, and never falls
-	// from one command to the next. Absent in commands from a log of format 1.
-	Time          *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=time,proto3" json:"time,omitempty"`
+	// from one command to the next. Absent in commands from v0.1.0.
+	Time *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=time,proto3" json:"time,omitempty"`
+	// The time of leases, in microseconds. It counts only time that has really passed, so
+	// it is no date. It never falls. 0 in commands from before v0.3.0.
+	LeaseTimeUs uint64 `protobuf:"varint,6,opt,name=lease_time_us,json=leaseTimeUs,proto3" json:"lease_time_us,omitempty"`
+	// Only in a ReadResponse, and only if it is not the response's own.
+	Proof         string `protobuf:"bytes,7,opt,name=proof,proto3" json:"proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -789,6 +909,20 @@ func (x *Command) GetTime() *timestamppb.Timestamp {
 		return x.Time
 	}
 	return nil
+}
+
+func (x *Command) GetLeaseTimeUs() uint64 {
+	if x != nil {
+		return x.LeaseTimeUs
+	}
+	return 0
+}
+
+func (x *Command) GetProof() string {
+	if x != nil {
+		return x.Proof
+	}
+	return ""
 }
 
 // Trimmed says that an operator has deleted the index that was asked for.
@@ -882,6 +1016,44 @@ func (x *Lost) GetNextIndex() uint64 {
 	return 0
 }
 
+// Stalled says that the node hears the cores, and yet has not got the next command for a
+// minute or more. It comes with UNAVAILABLE: another node may have it.
+type Stalled struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Stalled) Reset() {
+	*x = Stalled{}
+	mi := &file_tidewater_v1_subscribe_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Stalled) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Stalled) ProtoMessage() {}
+
+func (x *Stalled) ProtoReflect() protoreflect.Message {
+	mi := &file_tidewater_v1_subscribe_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Stalled.ProtoReflect.Descriptor instead.
+func (*Stalled) Descriptor() ([]byte, []int) {
+	return file_tidewater_v1_subscribe_proto_rawDescGZIP(), []int{14}
+}
+
 // EpochChanged says that the cluster was restored, formatted again, or put back from copies of
 // its disks.
 type EpochChanged struct {
@@ -896,7 +1068,7 @@ type EpochChanged struct {
 
 func (x *EpochChanged) Reset() {
 	*x = EpochChanged{}
-	mi := &file_tidewater_v1_subscribe_proto_msgTypes[14]
+	mi := &file_tidewater_v1_subscribe_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -908,7 +1080,7 @@ func (x *EpochChanged) String() string {
 func (*EpochChanged) ProtoMessage() {}
 
 func (x *EpochChanged) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_subscribe_proto_msgTypes[14]
+	mi := &file_tidewater_v1_subscribe_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -921,7 +1093,7 @@ func (x *EpochChanged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochChanged.ProtoReflect.Descriptor instead.
 func (*EpochChanged) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_subscribe_proto_rawDescGZIP(), []int{14}
+	return file_tidewater_v1_subscribe_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *EpochChanged) GetEpoch() uint64 {
@@ -942,40 +1114,51 @@ var File_tidewater_v1_subscribe_proto protoreflect.FileDescriptor
 
 const file_tidewater_v1_subscribe_proto_rawDesc = "" +
 	"\n" +
-	"\x1ctidewater/v1/subscribe.proto\x12\ftidewater.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1btidewater/v1/snapshot.proto\"\xdd\x01\n" +
+	"\x1ctidewater/v1/subscribe.proto\x12\ftidewater.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1btidewater/v1/snapshot.proto\"\x95\x02\n" +
 	"\x10SubscribeRequest\x12\x1d\n" +
 	"\n" +
 	"from_index\x18\x01 \x01(\x04R\tfromIndex\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12#\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
+	"\x05proof\x18\x04 \x01(\tR\x05proof\x12#\n" +
 	"\rsigned_blocks\x18\x03 \x01(\bR\fsignedBlocks\x128\n" +
 	"\n" +
 	"subscriber\x18( \x01(\v2\x18.tidewater.v1.SubscriberR\n" +
 	"subscriber\x125\n" +
-	"\bsnapshot\x18\x14 \x01(\x0e2\x19.tidewater.v1.SnapshotUseR\bsnapshot\"\xc5\x02\n" +
+	"\bsnapshot\x18\x14 \x01(\x0e2\x19.tidewater.v1.SnapshotUseR\bsnapshot\x12 \n" +
+	"\vapplication\x18\x15 \x01(\tR\vapplication\"\x99\x03\n" +
 	"\x11SubscribeResponse\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x121\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
+	"\x05proof\x18\x05 \x01(\tR\x05proof\x121\n" +
 	"\bcommands\x18\x02 \x03(\v2\x15.tidewater.v1.CommandR\bcommands\x12!\n" +
 	"\fsigned_block\x18\x03 \x01(\fR\vsignedBlock\x12\x14\n" +
-	"\x05stale\x18\x04 \x01(\bR\x05stale\x12B\n" +
+	"\x05stale\x18\x04 \x01(\bR\x05stale\x12\x18\n" +
+	"\astalled\x182 \x01(\bR\astalled\x12B\n" +
 	"\x0esnapshot_chunk\x18\x14 \x01(\v2\x1b.tidewater.v1.SnapshotChunkR\rsnapshotChunk\x12\x18\n" +
 	"\awarrant\x18\n" +
 	" \x01(\fR\awarrant\x12 \n" +
 	"\vrevocations\x18\v \x01(\fR\vrevocations\x12.\n" +
-	"\x04time\x18\x0f \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"\xc9\x01\n" +
+	"\x04time\x18\x0f \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\"\n" +
+	"\rlease_time_us\x18\x10 \x01(\x04R\vleaseTimeUs\"\x81\x02\n" +
 	"\vReadRequest\x12\x1d\n" +
 	"\n" +
 	"from_index\x18\x01 \x01(\x04R\tfromIndex\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
+	"\x05proof\x18\x04 \x01(\tR\x05proof\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x128\n" +
 	"\n" +
 	"subscriber\x18( \x01(\v2\x18.tidewater.v1.SubscriberR\n" +
 	"subscriber\x125\n" +
-	"\bsnapshot\x18\x14 \x01(\x0e2\x19.tidewater.v1.SnapshotUseR\bsnapshot\"\xcb\x01\n" +
+	"\bsnapshot\x18\x14 \x01(\x0e2\x19.tidewater.v1.SnapshotUseR\bsnapshot\x12 \n" +
+	"\vapplication\x18\x15 \x01(\tR\vapplication\"\xb5\x02\n" +
 	"\fReadResponse\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x121\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
+	"\x05proof\x18\x05 \x01(\tR\x05proof\x121\n" +
 	"\bcommands\x18\x02 \x03(\v2\x15.tidewater.v1.CommandR\bcommands\x12B\n" +
-	"\x0esnapshot_chunk\x18\x14 \x01(\v2\x1b.tidewater.v1.SnapshotChunkR\rsnapshotChunk\x12.\n" +
-	"\x04time\x18\x0f \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"R\n" +
+	"\x0esnapshot_chunk\x18\x14 \x01(\v2\x1b.tidewater.v1.SnapshotChunkR\rsnapshotChunk\x12\x14\n" +
+	"\x05stale\x183 \x01(\bR\x05stale\x12\x18\n" +
+	"\astalled\x182 \x01(\bR\astalled\x12.\n" +
+	"\x04time\x18\x0f \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\"\n" +
+	"\rlease_time_us\x18\x10 \x01(\x04R\vleaseTimeUs\"R\n" +
 	"\n" +
 	"Subscriber\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
@@ -987,27 +1170,32 @@ const file_tidewater_v1_subscribe_proto_rawDesc = "" +
 	"subscriber\x12\x1d\n" +
 	"\n" +
 	"next_index\x18\x02 \x01(\x04R\tnextIndex\"\x10\n" +
-	"\x0eReportResponse\"\x17\n" +
-	"\x15NewestSnapshotRequest\"b\n" +
+	"\x0eReportResponse\"9\n" +
+	"\x15NewestSnapshotRequest\x12 \n" +
+	"\vapplication\x18\x01 \x01(\tR\vapplication\"\x94\x01\n" +
 	"\x16NewestSnapshotResponse\x122\n" +
-	"\bsnapshot\x18\x01 \x01(\v2\x16.tidewater.v1.SnapshotR\bsnapshot\x12\x14\n" +
+	"\bsnapshot\x18\x01 \x01(\v2\x16.tidewater.v1.SnapshotR\bsnapshot\x120\n" +
+	"\aearlier\x18\x03 \x01(\v2\x16.tidewater.v1.SnapshotR\aearlier\x12\x14\n" +
 	"\x05stale\x18\x02 \x01(\bR\x05stale\"a\n" +
 	"\x13ReadSnapshotRequest\x122\n" +
 	"\bsnapshot\x18\x01 \x01(\v2\x16.tidewater.v1.SnapshotR\bsnapshot\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\"Z\n" +
 	"\x14ReadSnapshotResponse\x12B\n" +
-	"\x0esnapshot_chunk\x18\x01 \x01(\v2\x1b.tidewater.v1.SnapshotChunkR\rsnapshotChunk\"\x8d\x01\n" +
+	"\x0esnapshot_chunk\x18\x01 \x01(\v2\x1b.tidewater.v1.SnapshotChunkR\rsnapshotChunk\"\xc7\x01\n" +
 	"\aCommand\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06client\x18\x02 \x01(\x04R\x06client\x12\x10\n" +
 	"\x03seq\x18\x03 \x01(\x04R\x03seq\x12\x12\n" +
 	"\x04data\x18\x04 \x01(\fR\x04data\x12.\n" +
-	"\x04time\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\",\n" +
+	"\x04time\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\"\n" +
+	"\rlease_time_us\x18\x06 \x01(\x04R\vleaseTimeUs\x12\x14\n" +
+	"\x05proof\x18\a \x01(\tR\x05proof\",\n" +
 	"\aTrimmed\x12!\n" +
 	"\foldest_index\x18\x01 \x01(\x04R\voldestIndex\"%\n" +
 	"\x04Lost\x12\x1d\n" +
 	"\n" +
-	"next_index\x18\x01 \x01(\x04R\tnextIndex\"E\n" +
+	"next_index\x18\x01 \x01(\x04R\tnextIndex\"\t\n" +
+	"\aStalled\"E\n" +
 	"\fEpochChanged\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vfirst_index\x18\x02 \x01(\x04R\n" +
@@ -1031,7 +1219,7 @@ func file_tidewater_v1_subscribe_proto_rawDescGZIP() []byte {
 	return file_tidewater_v1_subscribe_proto_rawDescData
 }
 
-var file_tidewater_v1_subscribe_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_tidewater_v1_subscribe_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_tidewater_v1_subscribe_proto_goTypes = []any{
 	(*SubscribeRequest)(nil),       // 0: tidewater.v1.SubscribeRequest
 	(*SubscribeResponse)(nil),      // 1: tidewater.v1.SubscribeResponse
@@ -1047,43 +1235,45 @@ var file_tidewater_v1_subscribe_proto_goTypes = []any{
 	(*Command)(nil),                // 11: tidewater.v1.Command
 	(*Trimmed)(nil),                // 12: tidewater.v1.Trimmed
 	(*Lost)(nil),                   // 13: tidewater.v1.Lost
-	(*EpochChanged)(nil),           // 14: tidewater.v1.EpochChanged
-	(SnapshotUse)(0),               // 15: tidewater.v1.SnapshotUse
-	(*SnapshotChunk)(nil),          // 16: tidewater.v1.SnapshotChunk
-	(*timestamppb.Timestamp)(nil),  // 17: google.protobuf.Timestamp
-	(*Snapshot)(nil),               // 18: tidewater.v1.Snapshot
+	(*Stalled)(nil),                // 14: tidewater.v1.Stalled
+	(*EpochChanged)(nil),           // 15: tidewater.v1.EpochChanged
+	(SnapshotUse)(0),               // 16: tidewater.v1.SnapshotUse
+	(*SnapshotChunk)(nil),          // 17: tidewater.v1.SnapshotChunk
+	(*timestamppb.Timestamp)(nil),  // 18: google.protobuf.Timestamp
+	(*Snapshot)(nil),               // 19: tidewater.v1.Snapshot
 }
 var file_tidewater_v1_subscribe_proto_depIdxs = []int32{
 	4,  // 0: tidewater.v1.SubscribeRequest.subscriber:type_name -> tidewater.v1.Subscriber
-	15, // 1: tidewater.v1.SubscribeRequest.snapshot:type_name -> tidewater.v1.SnapshotUse
+	16, // 1: tidewater.v1.SubscribeRequest.snapshot:type_name -> tidewater.v1.SnapshotUse
 	11, // 2: tidewater.v1.SubscribeResponse.commands:type_name -> tidewater.v1.Command
-	16, // 3: tidewater.v1.SubscribeResponse.snapshot_chunk:type_name -> tidewater.v1.SnapshotChunk
-	17, // 4: tidewater.v1.SubscribeResponse.time:type_name -> google.protobuf.Timestamp
+	17, // 3: tidewater.v1.SubscribeResponse.snapshot_chunk:type_name -> tidewater.v1.SnapshotChunk
+	18, // 4: tidewater.v1.SubscribeResponse.time:type_name -> google.protobuf.Timestamp
 	4,  // 5: tidewater.v1.ReadRequest.subscriber:type_name -> tidewater.v1.Subscriber
-	15, // 6: tidewater.v1.ReadRequest.snapshot:type_name -> tidewater.v1.SnapshotUse
+	16, // 6: tidewater.v1.ReadRequest.snapshot:type_name -> tidewater.v1.SnapshotUse
 	11, // 7: tidewater.v1.ReadResponse.commands:type_name -> tidewater.v1.Command
-	16, // 8: tidewater.v1.ReadResponse.snapshot_chunk:type_name -> tidewater.v1.SnapshotChunk
-	17, // 9: tidewater.v1.ReadResponse.time:type_name -> google.protobuf.Timestamp
+	17, // 8: tidewater.v1.ReadResponse.snapshot_chunk:type_name -> tidewater.v1.SnapshotChunk
+	18, // 9: tidewater.v1.ReadResponse.time:type_name -> google.protobuf.Timestamp
 	4,  // 10: tidewater.v1.ReportRequest.subscriber:type_name -> tidewater.v1.Subscriber
-	18, // 11: tidewater.v1.NewestSnapshotResponse.snapshot:type_name -> tidewater.v1.Snapshot
-	18, // 12: tidewater.v1.ReadSnapshotRequest.snapshot:type_name -> tidewater.v1.Snapshot
-	16, // 13: tidewater.v1.ReadSnapshotResponse.snapshot_chunk:type_name -> tidewater.v1.SnapshotChunk
-	17, // 14: tidewater.v1.Command.time:type_name -> google.protobuf.Timestamp
-	0,  // 15: tidewater.v1.SubscribeService.Subscribe:input_type -> tidewater.v1.SubscribeRequest
-	2,  // 16: tidewater.v1.SubscribeService.Read:input_type -> tidewater.v1.ReadRequest
-	5,  // 17: tidewater.v1.SubscribeService.Report:input_type -> tidewater.v1.ReportRequest
-	7,  // 18: tidewater.v1.SubscribeService.NewestSnapshot:input_type -> tidewater.v1.NewestSnapshotRequest
-	9,  // 19: tidewater.v1.SubscribeService.ReadSnapshot:input_type -> tidewater.v1.ReadSnapshotRequest
-	1,  // 20: tidewater.v1.SubscribeService.Subscribe:output_type -> tidewater.v1.SubscribeResponse
-	3,  // 21: tidewater.v1.SubscribeService.Read:output_type -> tidewater.v1.ReadResponse
-	6,  // 22: tidewater.v1.SubscribeService.Report:output_type -> tidewater.v1.ReportResponse
-	8,  // 23: tidewater.v1.SubscribeService.NewestSnapshot:output_type -> tidewater.v1.NewestSnapshotResponse
-	10, // 24: tidewater.v1.SubscribeService.ReadSnapshot:output_type -> tidewater.v1.ReadSnapshotResponse
-	20, // [20:25] is the sub-list for method output_type
-	15, // [15:20] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	19, // 11: tidewater.v1.NewestSnapshotResponse.snapshot:type_name -> tidewater.v1.Snapshot
+	19, // 12: tidewater.v1.NewestSnapshotResponse.earlier:type_name -> tidewater.v1.Snapshot
+	19, // 13: tidewater.v1.ReadSnapshotRequest.snapshot:type_name -> tidewater.v1.Snapshot
+	17, // 14: tidewater.v1.ReadSnapshotResponse.snapshot_chunk:type_name -> tidewater.v1.SnapshotChunk
+	18, // 15: tidewater.v1.Command.time:type_name -> google.protobuf.Timestamp
+	0,  // 16: tidewater.v1.SubscribeService.Subscribe:input_type -> tidewater.v1.SubscribeRequest
+	2,  // 17: tidewater.v1.SubscribeService.Read:input_type -> tidewater.v1.ReadRequest
+	5,  // 18: tidewater.v1.SubscribeService.Report:input_type -> tidewater.v1.ReportRequest
+	7,  // 19: tidewater.v1.SubscribeService.NewestSnapshot:input_type -> tidewater.v1.NewestSnapshotRequest
+	9,  // 20: tidewater.v1.SubscribeService.ReadSnapshot:input_type -> tidewater.v1.ReadSnapshotRequest
+	1,  // 21: tidewater.v1.SubscribeService.Subscribe:output_type -> tidewater.v1.SubscribeResponse
+	3,  // 22: tidewater.v1.SubscribeService.Read:output_type -> tidewater.v1.ReadResponse
+	6,  // 23: tidewater.v1.SubscribeService.Report:output_type -> tidewater.v1.ReportResponse
+	8,  // 24: tidewater.v1.SubscribeService.NewestSnapshot:output_type -> tidewater.v1.NewestSnapshotResponse
+	10, // 25: tidewater.v1.SubscribeService.ReadSnapshot:output_type -> tidewater.v1.ReadSnapshotResponse
+	21, // [21:26] is the sub-list for method output_type
+	16, // [16:21] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_tidewater_v1_subscribe_proto_init() }
@@ -1098,7 +1288,7 @@ func file_tidewater_v1_subscribe_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tidewater_v1_subscribe_proto_rawDesc), len(file_tidewater_v1_subscribe_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -41,11 +41,12 @@ type checker struct {
 	// failed counts the timed commands that were not committed, by slot.
 	failed []uint64
 
-	mu      sync.Mutex // guards the rest while nodes are read in parallel
-	result  *Result
-	regions []regionWaits
-	usage   usage
-	course  course
+	mu        sync.Mutex // guards the rest while nodes are read in parallel
+	result    *Result
+	regions   []regionWaits
+	witnessed regionWaits
+	usage     usage
+	course    course
 }
 
 type regionWaits struct{ commit, endToEnd, delivery histogram }
@@ -82,6 +83,7 @@ func Run(s *scenario.Scenario, dirs ...string) (*Result, error) {
 	c.sumCourse()
 	c.sumMachines()
 	c.sumLate()
+	c.sumWitness()
 	c.result.FloorMs = c.floor()
 	c.result.Violations = c.found.list()
 	c.result.Detail.CheckerCPUS = inUnits(ProcessCPU()-began, time.Second)
@@ -229,6 +231,7 @@ func (c *checker) checkNodes() (endToEnd, delivery slotted, err error) {
 			if r.LatePairs += t.late; t.firstLate != (run{}) {
 				c.addLate(m, h, t.firstLate)
 			}
+			c.addWitnessed(t)
 			r.CatchUpS = max(r.CatchUpS, receiver.CatchUpS)
 			r.WorstReceiverP99Ms = max(r.WorstReceiverP99Ms, receiver.EndToEndMs.P99)
 			c.regions[m.Region].endToEnd.merge(&t.own.endToEnd)

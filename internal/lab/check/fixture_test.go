@@ -51,6 +51,8 @@ type play struct {
 	// skew is how far ahead the clock of the west receiver's machine is at the end
 	// of the warm-up, and drift how much it gains in each second.
 	skew, drift time.Duration
+	// west holds the stalls of that machine.
+	west Host
 }
 
 type sent struct {
@@ -130,7 +132,7 @@ func (p *play) judge() *Result {
 		}
 	}
 	end := p.scenario.Duration + 20*time.Second
-	west := Host{Place: 1, Name: "there", Start: p.westClock(0), End: p.westClock(end), NotReady: "receiver-2 has not reported"}
+	west := Host{Place: 1, Name: "there", Stalls: p.west.Stalls, Start: p.westClock(0), End: p.westClock(end), NotReady: "receiver-2 has not reported"}
 	for at := -10 * time.Second; at <= end; at += 10 * time.Second {
 		west.Clock = append(west.Clock, Offset{p.westClock(at).UnixNano(), start.Add(at).Sub(p.westClock(at))})
 	}

@@ -38,6 +38,9 @@ type Host struct {
 	Changes []Change
 	// Seconds run from the start of the warm-up.
 	Seconds []Second
+	// Stalls has, for each second from Start on, the longest time that touches it in
+	// which the machine was out of touch.
+	Stalls []time.Duration
 	// CPUWait is the share of the duration in which work waited for a processor.
 	// It is 0 where the system does not tell.
 	CPUWait float64

@@ -16,6 +16,9 @@ type Machine struct {
 	FirstLateS    *float64 `json:"first_late_s,omitempty"`
 	// NotReady says what it still waited for when the load began, if anything.
 	NotReady string `json:"not_ready,omitempty"`
+	// LongestStallMs is the longest that its witness saw, and RuledOutS are the seconds that it rules out.
+	LongestStallMs float64 `json:"longest_stall_ms"`
+	RuledOutS      []int   `json:"ruled_out_s,omitempty"`
 	// Load is over the duration.
 	Load
 }
@@ -50,7 +53,10 @@ func (h *Host) over(from, to time.Duration) Load {
 func (c *checker) sumMachines() {
 	detail := &c.result.Detail
 	for _, h := range c.records.hosts {
-		detail.Machines = append(detail.Machines, Machine{Place: h.Place, Host: h.Name, Nodes: h.Nodes, NotReady: h.NotReady, Load: h.over(0, c.scenario.Duration)})
+		detail.Machines = append(detail.Machines, Machine{
+			Place: h.Place, Host: h.Name, Nodes: h.Nodes, NotReady: h.NotReady, Load: h.over(0, c.scenario.Duration),
+			LongestStallMs: inUnits(c.longestStall(&h), time.Millisecond), RuledOutS: c.ruledOut(&h),
+		})
 	}
 	slices.SortStableFunc(detail.Machines, func(a, b Machine) int { return cmp.Compare(a.Place, b.Place) })
 	regions := len(c.scenario.Regions)

@@ -22,6 +22,11 @@ type pairTimer struct {
 	firstBroken run
 	// firstLate may lie in the warm-up, where a bad run often begins.
 	firstLate run
+	// stalled are the seconds that its machine's witness rules out. If there are any,
+	// witnessed and witnessedLate count the pairs that do not touch them.
+	stalled       spans
+	witnessed     regionWaits
+	witnessedLate uint64
 }
 
 // checkOrder checks the second promise at one receiver.
@@ -100,6 +105,7 @@ func (c *checker) reachesLive(runs []run, lag time.Duration) time.Duration {
 func (t *pairTimer) timeReceiver(m scenario.Member, h *history) Receiver {
 	owed, catchUp := t.owedSpans(m.ID, h)
 	t.own, t.owed, t.current, t.late, t.broken, t.firstLate = regionWaits{}, owed, span{}, 0, 0, run{}
+	t.stalled, t.witnessed, t.witnessedLate = t.ruledOutSpans(&t.records.hosts[t.records.hostOf[m.ID]]), regionWaits{}, 0
 	next, end := uint64(1), t.ledger.end()
 	for _, r := range h.runs {
 		if r.end > next {
@@ -114,6 +120,7 @@ func (t *pairTimer) timeReceiver(m scenario.Member, h *history) Receiver {
 	for slot, n := range t.failed {
 		t.endToEnd[slot].add(endless, n)
 		t.own.endToEnd.add(endless, n)
+		t.witnessed.endToEnd.add(endless, n)
 	}
 	if t.broken > 0 {
 		commit, wait := t.ledger.entries[t.firstBroken.first].commit, "never"
@@ -140,6 +147,9 @@ func (t *pairTimer) timeRun(r run) {
 		}
 		if e.slot < 0 {
 			continue
+		}
+		if len(t.stalled) > 0 {
+			t.timeWitnessed(e, r.at)
 		}
 		bucket := bucketOf(wait)
 		t.delivery[e.slot].count(bucket, wait, 1)

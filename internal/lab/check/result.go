@@ -44,6 +44,7 @@ type Result struct {
 	CoreRSSMiB         Memory      `json:"core_rss_mib"`
 	CPUSPerGB          float64     `json:"cpu_s_per_gb"`
 	HostCPUShare       float64     `json:"host_cpu_share"`
+	Witness            Witness     `json:"witness"`
 	Snapshots          *Snapshots  `json:"snapshots,omitempty"`
 	Violations         []Violation `json:"violations"`
 	Targets            []Verdict   `json:"targets"`

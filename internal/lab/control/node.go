@@ -20,8 +20,8 @@ const (
 
 const (
 	// queuedBlocks is how many blocks of a lane may wait for a child, or for the
-	// other lanes, before the node stops reading that lane. At peak it is 3 s.
-	queuedBlocks = 200
+	// other lanes, before that taker is given up. At peak it is 15 s.
+	queuedBlocks = 1000
 	redialAfter  = 100 * time.Millisecond
 )
 
@@ -48,7 +48,8 @@ type Node struct {
 	Undialed                         atomic.Int64
 
 	endpoint *transport.Endpoint
-	// queues has one for each child of a lane, after the application's.
+	// queues has one for each child of a lane, after the application's. Only the
+	// lane's one feeder touches it, and leaves nil for a taker that it has given up.
 	queues  [Lanes][]chan *block
 	batches chan batch
 	failed  chan error
@@ -61,8 +62,10 @@ func Start(ctx context.Context, endpoint *transport.Endpoint, listen string, rol
 		return nil, err
 	}
 	n := &Node{endpoint: endpoint, batches: make(chan batch, queuedBatches), failed: make(chan error)}
+	var own [Lanes]chan *block
 	for lane, children := range role.Children {
-		n.queues[lane] = append(n.queues[lane], make(chan *block, queuedBlocks))
+		own[lane] = make(chan *block, queuedBlocks)
+		n.queues[lane] = append(n.queues[lane], own[lane])
 		for _, address := range children {
 			queue := make(chan *block, queuedBlocks)
 			n.queues[lane] = append(n.queues[lane], queue)
@@ -70,7 +73,7 @@ func Start(ctx context.Context, endpoint *transport.Endpoint, listen string, rol
 			go n.feed(ctx, address, queue)
 		}
 	}
-	go n.deliver(application)
+	go n.deliver(own, application)
 	if role.Sequences {
 		go n.sequence()
 	}
@@ -133,12 +136,18 @@ func (n *Node) takeBlocks(parent *transport.Conn) {
 	}
 }
 
-// pass hands a block to the application and to the children of its lane.
+// pass hands a block to the application and to the children of its lane. It waits
+// for none of them.
 func (n *Node) pass(b *block) {
 	queues := n.queues[b.lane()]
 	b.holders.Store(int32(len(queues)))
-	for _, queue := range queues {
-		queue <- b
+	for i, queue := range queues {
+		select {
+		case queue <- b:
+		default:
+			queues[i] = nil
+			b.release()
+		}
 	}
 }
 
@@ -155,9 +164,9 @@ func (n *Node) feed(ctx context.Context, address string, queue <-chan *block) {
 	}
 }
 
-func (n *Node) deliver(application Application) {
+func (n *Node) deliver(own [Lanes]chan *block, application Application) {
 	for lane := 0; ; lane = (lane + 1) % Lanes {
-		b := <-n.queues[lane][0]
+		b := <-own[lane]
 		index := b.first()
 		for data := range eachCommand(b.bytes[commandsAt:]) {
 			if application != nil {

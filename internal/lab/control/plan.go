@@ -3,8 +3,8 @@
 //
 // One core gives the commands their order, alone and without a disk, and signs
 // blocks. Each node hashes a block, checks its signature and writes it to its
-// children over TLS. Nothing is measured, repaired or moved, so a slow node holds
-// up those below it and at last everybody, and no node may fail.
+// children over TLS. A parent waits for no child. But nothing is measured, repaired
+// or moved, so a slow relay delays those below it, and no node may fail.
 package control
 
 import (

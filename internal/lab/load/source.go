@@ -5,7 +5,6 @@ package load
 import (
 	"encoding/binary"
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -25,11 +24,10 @@ type Plan struct {
 
 // NewPlan prepares the load of s.
 func NewPlan(s *scenario.Scenario) *Plan {
-	zipf := func(rank int) float64 { return math.Pow(float64(rank+1), -s.Load.Skew) }
 	return &Plan{
 		scenario: s,
-		clients:  newWeights(s.Load.Clients, zipf),
-		keys:     newWeights(keys, zipf),
+		clients:  newWeights(s.Load.Clients, s.Load.Popularity),
+		keys:     newWeights(keys, s.Load.Popularity),
 		sizes:    newWeights(len(s.Load.Sizes), func(i int) float64 { return s.Load.Sizes[i].Share }),
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"tidewater.example/tidewater/internal/bounded"
+	"tidewater.example/tidewater/internal/yamlhint"
 )
 
 // Read reads and checks the scenario file at path.
@@ -37,7 +38,7 @@ func Parse(text []byte) (*Scenario, error) {
 	if err := decoder.Decode(&document); errors.Is(err, io.EOF) {
 		return nil, errors.New("the file is empty")
 	} else if err != nil {
-		return nil, explain(err, text)
+		return nil, yamlhint.Explain(err, text)
 	}
 	if err := decoder.Decode(&extra); !errors.Is(err, io.EOF) && (err != nil || extra.Content[0].Tag != "!!null") {
 		return nil, errors.Join(errors.New("the file goes on after the scenario; it may hold only one"), err)
@@ -53,21 +54,6 @@ func Parse(text []byte) (*Scenario, error) {
 		return nil, err
 	}
 	return s, nil
-}
-
-// explain adds to a syntax error what a reader may not see in the file.
-func explain(err error, text []byte) error {
-	for n, line := range strings.Split(string(text), "\n") {
-		switch {
-		case strings.HasPrefix(strings.TrimLeft(line, " "), "\t"):
-			return fmt.Errorf("%w (line %d is indented with a tab; use spaces)", err, n+1)
-		case strings.Contains(line, "\u00a0"):
-			return fmt.Errorf("%w (line %d has a no-break space; use a plain one)", err, n+1)
-		case strings.HasPrefix(line, "```"):
-			return fmt.Errorf("%w (line %d is a Markdown fence; remove it)", err, n+1)
-		}
-	}
-	return err
 }
 
 // UnmarshalYAML keeps the file's order, by which clients are dealt.

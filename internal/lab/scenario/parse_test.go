@@ -47,6 +47,7 @@ func TestEveryFileReadsTheSameAsWindowsSavesIt(t *testing.T) {
 func TestErrorsNameTheCause(t *testing.T) {
 	for more, want := range map[string]string{
 		"colour: red":    `line 6: unknown key "colour"`,
+		"zones: named":   `zones is "named"`,
 		"warmup:":        "warmup has no value",
 		"links:\n\t- {}": "line 7 is indented with a tab",
 		"warmup: 10":     "warmup must be a time with its unit",
@@ -74,6 +75,14 @@ func TestErrorsNameTheCause(t *testing.T) {
 	} {
 		if _, err := Parse([]byte(base + more)); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%s: got %v, want %s", more, err, want)
+		}
+	}
+}
+
+func TestANodeIsToldItsRegionOnlyIfZonesAreGiven(t *testing.T) {
+	for more, want := range map[string]string{"": "", "zones: given": "west"} {
+		if s := parse(t, more); s.Zone(s.Members()[3]) != want {
+			t.Errorf("%q: the fourth core is told %q, want %q", more, s.Zone(s.Members()[3]), want)
 		}
 	}
 }

@@ -4,6 +4,7 @@
 package scenario
 
 import (
+	"math"
 	"slices"
 	"time"
 )
@@ -17,8 +18,10 @@ type Scenario struct {
 	// Duration counts from the end of the warm-up, like every At.
 	Duration time.Duration `yaml:"duration"`
 	Regions  Regions       `yaml:"regions"`
-	Links    []Link        `yaml:"links"`
-	Nodes    []Line        `yaml:"nodes"`
+	// Zones is ZonesGiven if each node is told its region's name.
+	Zones Zones  `yaml:"zones"`
+	Links []Link `yaml:"links"`
+	Nodes []Line `yaml:"nodes"`
 	// SharedLines puts groups of nodes behind one more line.
 	SharedLines []SharedLine `yaml:"shared_lines"`
 	Load        Load         `yaml:"load"`
@@ -28,6 +31,20 @@ type Scenario struct {
 	Retain Retain `yaml:"retain"`
 	// Snapshots has applications publish and load their state. The zero value has none do so.
 	Snapshots Snapshots `yaml:"snapshots"`
+}
+
+// Zones says what the nodes are told of their regions. The zero value is nothing.
+type Zones string
+
+// ZonesGiven tells each node its region's name.
+const ZonesGiven Zones = "given"
+
+// Zone returns the name that a node is given for its zone, or "".
+func (s *Scenario) Zone(m Member) string {
+	if s.Zones != ZonesGiven {
+		return ""
+	}
+	return s.Regions[m.Region].Name
 }
 
 // Regions lists the regions in the file's order.
@@ -120,6 +137,9 @@ func (l Load) RateAt(t time.Duration) float64 {
 	}
 	return rate
 }
+
+// Popularity returns the weight of the client or the key of a rank, counted from 0.
+func (l Load) Popularity(rank int) float64 { return math.Pow(float64(rank+1), -l.Skew) }
 
 // PeakRate returns the highest rate that the load names.
 func (l Load) PeakRate() float64 {

@@ -27,6 +27,8 @@ func (s *Scenario) validate() error {
 		return errors.New("duration and warmup may be a year at most")
 	case s.Regions.Cores() == 0:
 		return errors.New("regions must hold at least one core")
+	case s.Zones != "" && s.Zones != ZonesGiven:
+		return fmt.Errorf("zones is %q, but must be %s or left out", s.Zones, ZonesGiven)
 	case s.Snapshots != Snapshots{} && (s.Snapshots.MiB == 0 || s.Snapshots.MiB > maxSnapshotMiB || s.Snapshots.Every == 0):
 		return fmt.Errorf("snapshots needs every, and mib from 1 to %d", maxSnapshotMiB)
 	}

@@ -39,7 +39,7 @@ func startCore(ctx context.Context, env environment) (server, error) {
 	}
 	s.core, err = core.Start(ctx, core.Config{
 		Node: node.Config{
-			Credentials: credentials, Listen: env.Listen, Advertise: env.Advertise,
+			Credentials: credentials, Listen: env.Listen, Advertise: env.Advertise, Zone: env.Zone,
 			Network: env.table.Network(shape.ID(env.Member.ID)), Logger: env.logger,
 		},
 		Cores:   env.Cores,

@@ -49,10 +49,12 @@ func startReceiver(ctx context.Context, env environment) (_ server, err error) {
 		return nil, err
 	}
 	a.receiver, err = tidewater.StartReceiver(ctx, tidewater.ReceiverConfig{
-		Credentials: env.Credentials, Seeds: env.Cores, Listen: env.Listen, Advertise: env.Advertise, Logger: env.logger,
+		Credentials: env.Credentials, Seeds: env.Cores, Listen: env.Listen, Advertise: env.Advertise, Zone: env.Zone, Logger: env.logger,
+		// Real receivers have disks of their own. On the machine's one, they would hold up the cores' syncs.
+		DataDir: env.Disk.Memory,
 	}, func(c *receiver.Config) {
 		c.Node.Network = env.table.Network(shape.ID(env.Member.ID))
-		c.Policy = a.policy
+		c.Policy, c.Spool.Bytes = a.policy, env.SpoolBytes
 		c.Watch = func(counters func() *v1.Counters) { a.counters = counters }
 	})
 	if err != nil {
@@ -71,9 +73,9 @@ func (a *application) read(ctx context.Context, from uint64, echo bool) error {
 	var next time.Time // when a slow reader takes its next command
 	source := a.receiver.Reader
 	if a.waitingSince = time.Now(); a.snapshots.Bytes() > 0 && from == 1 {
-		source = source.FromSnapshot(a.restore)
+		source = source.ForApplication(applicationName).FromSnapshot(a.restore)
 	} else if a.snapshots.Bytes() > 0 {
-		source = source.SnapshotIfTrimmed(a.restore)
+		source = source.ForApplication(applicationName).SnapshotIfTrimmed(a.restore)
 	}
 	for batch, err := range source.SubscribeBatches(ctx, tidewater.From(from)) {
 		if err != nil {

@@ -22,6 +22,9 @@ import (
 	"tidewater.example/tidewater/internal/wake"
 )
 
+// applicationName is that of the lab's line of snapshots.
+const applicationName = "lab"
+
 // image is the bytes of a state's snapshot, as an io.ReaderAt: the digest in a word
 // of 8 bytes, and then words that follow from it and from their place.
 type image check.State
@@ -86,7 +89,7 @@ func (a *application) publish(ctx context.Context, env environment) error {
 			continue
 		}
 		next := tidewater.Position{Index: state.Next, Epoch: stream.FirstEpoch} // the lab never restores
-		_, err := client.PublishSnapshot(ctx, next, io.NewSectionReader(image(state), 0, a.snapshots.Bytes()))
+		_, err := client.PublishSnapshotFor(ctx, applicationName, next, io.NewSectionReader(image(state), 0, a.snapshots.Bytes()))
 		if _, trimmed := errors.AsType[*tidewater.TrimmedError](err); trimmed || errors.Is(err, tidewater.ErrSnapshotOutdated) {
 			continue // after a restart from an old disk, or under a short retention
 		} else if err != nil {

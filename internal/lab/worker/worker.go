@@ -32,6 +32,7 @@ type Spec struct {
 	// Credentials is a file.
 	Credentials       string
 	Listen, Advertise string
+	Zone              string
 	Cores             []string
 	Retain            scenario.Retain
 	Snapshots         scenario.Snapshots
@@ -41,6 +42,8 @@ type Spec struct {
 	Table   string
 	Records string
 	Disk    Disk
+	// SpoolBytes bounds a receiver's spool.
+	SpoolBytes int64
 	// Profile is the start of the names of the profiles to write, if any.
 	Profile string
 	// Echo makes an application report the last command that it took.

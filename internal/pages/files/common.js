@@ -18,6 +18,29 @@ export function shape(tag, attributes, ...children) {
   return made;
 }
 
+// The stream is split evenly into so many lanes, each with a tree of its own.
+export const lanes = 4;
+
+// fill gives an element new children. While the reader has selected text in it, it stays as it is and says so.
+export function fill(parent, ...children) {
+  const selection = getSelection();
+  const held = !selection.isCollapsed && selection.getRangeAt(0).intersectsNode(parent);
+  const fresh = parent.cloneNode(false);
+  fresh.append(...children);
+  const changed = !fresh.isEqualNode(parent);
+  parent.classList.toggle("held", held && changed);
+  if (held || !changed) return;
+  const focused = parent.contains(document.activeElement) && document.activeElement.dataset.name;
+  parent.replaceChildren(...fresh.childNodes);
+  if (focused) parent.querySelector(`[data-name="${CSS.escape(focused)}"]`)?.focus({ preventScroll: true });
+}
+
+// about marks a link or a button as that of a node, so that it keeps the focus through a refresh.
+export function about(name, control) {
+  control.dataset.name = name;
+  return control;
+}
+
 // Protobuf's JSON leaves zeros out, and writes 64-bit numbers as strings.
 export const count = (value = 0) => BigInt(value).toLocaleString("en");
 export const round = (value = 0) => Number(value).toLocaleString("en", { maximumSignificantDigits: 3 });
@@ -47,30 +70,38 @@ export const badge = (state) => styled(`badge ${tone(state)}`, state);
 
 // cause says in a few words why a subscription is late.
 export function cause(progress) {
+  if (progress.unresponsive) return "application has stopped answering";
   if (!progress.subscribers) return "application has gone";
-  return { line: "slow or cut line", application: "slow or stuck application" }[progress.cause] ?? "";
+  return { line: "slow or cut line", application: "slow or stuck application", cores: "no word from the cores" }[progress.cause] ?? "";
 }
 
+// showTable gives each cell its heading, which a narrow screen shows beside it.
 export function showTable(id, headings, rows, empty = "none") {
-  const row = (tag, cells) => element("tr", ...cells.map((cell) => element(tag, cell ?? "")));
+  const cell = (content, i) => {
+    const made = element("td", content ?? "");
+    made.dataset.heading = headings[i];
+    return made;
+  };
   const nothing = element("tr", Object.assign(element("td", empty), { colSpan: headings.length }));
-  byId(id).replaceChildren(row("th", headings), ...(rows.length ? rows.map((cells) => row("td", cells)) : [nothing]));
+  fill(byId(id), element("tr", ...headings.map((heading) => element("th", heading))),
+    ...(rows.length ? rows.map((cells) => element("tr", ...cells.map(cell))) : [nothing]));
 }
 
-export function showState(text, colour, troubles) {
-  byId("state").textContent = text;
+// showState puts the verdict in the tab too, which is all that shows of a page in the background.
+export function showState(text, colour, troubles, warnings = []) {
+  document.title = `${text} · ${byId("name").textContent}`;
+  if (byId("state").textContent !== text) byId("state").textContent = text;
   byId("state").className = `badge ${colour}`;
-  byId("troubles").replaceChildren(...troubles.map((trouble) => element("li", trouble)));
+  const item = (className) => (words) => Object.assign(element("li", words), { className });
+  fill(byId("troubles"), ...troubles.map(item("bad")), ...warnings.map(item("warn")));
 }
 
 export function showFigures(figures) {
-  byId("figures").replaceChildren(
-    ...Object.entries(figures).map(([name, value]) => element("div", element("dt", name), element("dd", value))),
-  );
+  fill(byId("figures"), ...Object.entries(figures).map(([name, value]) => element("div", element("dt", name), element("dd", value))));
 }
 
 // watch shows what a URL answers, again and again. Without an answer it fades what it last showed.
-export async function watch(url, everyMs, show) {
+export async function watch(url, everyMs, show, shown = false) {
   let stale = false;
   try {
     const response = await fetch(url, { cache: "no-store", signal: AbortSignal.timeout(3 * everyMs) });
@@ -78,8 +109,8 @@ export async function watch(url, everyMs, show) {
     show(await response.json());
   } catch (error) {
     stale = true;
-    showState("no answer", "bad", [`What you see is out of date: ${error.message}`]);
+    showState("no answer", "bad", [`${shown ? "What you see is out of date" : "There is nothing to show"}: ${error.message}`]);
   }
   document.body.classList.toggle("stale", stale);
-  setTimeout(watch, everyMs, url, everyMs, show);
+  setTimeout(watch, everyMs, url, everyMs, show, shown || !stale);
 }

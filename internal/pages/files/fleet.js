@@ -1,7 +1,8 @@
 // Shows what "tidewater status --fleet --json" prints, anew every few seconds.
 
-import { badge, byId, bytes, cause, count, element, plural, seconds, showFigures, showState, showTable, tone, watch } from "./common.js";
-import { plotLag, plotLate, plotTree, spark } from "./charts.js";
+import { about, badge, byId, bytes, cause, count, element, fill, lanes, plural, seconds, showFigures, showState, showTable, tone, watch } from "./common.js";
+import { plotLag, plotLate, spark } from "./charts.js";
+import { showTree } from "./tree.js";
 
 const depotsShown = 12;
 const matchesShown = 100;
@@ -11,75 +12,85 @@ let report = { nodes: [] };
 
 const ofRole = (role) => report.nodes.filter((n) => n.role === role);
 
-// why says in a few words what is wrong with a depot. The full advice is at the top of the page.
-function why({ state, detail, reported, problems = [] }, worst) {
-  if (state === "silent") return reported ? `last report ${seconds(Math.round(reported.age_seconds))} ago` : "no core holds a report from it";
-  if (state === "duplicate") return `runs at ${reported.processes.map((p) => p.address).join(" and ")}`;
-  return detail?.waiting_for || (worst && cause(worst)) || problems[0];
+const stateOf = (node) => (node.never_heard ? "never reported" : node.state);
+
+const link = ({ name, address }) => (address ? about(name, Object.assign(element("a", name), { href: `node/${encodeURIComponent(name)}/` })) : name);
+
+function since({ silent_seconds }) {
+  if (silent_seconds === undefined) return "";
+  const then = new Date(Date.now() - 1000 * silent_seconds);
+  const day = silent_seconds > 12 * 3600 ? { day: "numeric", month: "short" } : {};
+  return `no word for ${seconds(Math.max(1, Math.round(silent_seconds)))}, since ${then.toLocaleString("en-GB", { ...day, hour: "2-digit", minute: "2-digit" })}`;
 }
 
-function depotRow(depot) {
-  const { name, state, detail, reported } = depot;
-  const worst = detail?.progress?.[0];
-  const unknown = !detail || (worst && !worst.next_index);
-  return [
-    name,
-    badge(state),
-    unknown ? "unknown" : seconds(detail.lag_seconds),
-    unknown || !worst ? "" : count(worst.lag_commands),
-    reported?.recent_lag_seconds && spark(reported.recent_lag_seconds),
-    detail && (worst ? worst.name ?? "no name" : "none"),
-    why(depot, worst),
-  ];
+// why says in a few words what is wrong with a depot. The full advice is at the top of the page.
+function why(depot, application) {
+  const { state, reported, problems = [] } = depot;
+  if (depot.never_heard) return "no report is on record";
+  if (state === "duplicate") return `runs at ${reported.processes.map((p) => p.address).join(" and ")}`;
+  return since(depot) || (state !== "waiting" && application && cause(application)) || problems[0];
+}
+
+// depotRows has one row for each application in trouble, or else for the slowest. Its figures are that application's.
+function depotRows(depot) {
+  const { detail, reported } = depot;
+  const all = detail?.progress ?? [];
+  const troubled = depot.state === "waiting" ? [] : all.filter(cause);
+  return (troubled.length ? troubled : [all[0]]).map((application, i) => [
+    link(depot),
+    i ? "" : badge(stateOf(depot)),
+    detail && (application ? application.name ?? "no name" : "none"),
+    !detail ? "" : !application ? seconds(detail.lag_seconds) : application.next_index ? seconds(application.lag_seconds) : "unknown",
+    application?.next_index && count(application.lag_commands),
+    !i && reported?.recent_lag_seconds ? spark(reported.recent_lag_seconds) : "",
+    why(depot, application),
+  ]);
 }
 
 function showDepots() {
   const wanted = byId("search").value.trim().toLowerCase();
-  const matches = ofRole("receiver").filter((n) => n.name.toLowerCase().includes(wanted) || n.state === wanted);
+  const matches = ofRole("receiver").filter((n) => n.name.toLowerCase().includes(wanted) || stateOf(n).startsWith(wanted));
   // The worst few of every state show, so that a silent region does not push the others off the page.
-  const states = [...Map.groupBy(matches, (n) => n.state).values()];
-  const room = (same) => (same[0].state === "ready" && states.length > 1 ? 3 : Math.max(5, depotsShown / Math.max(1, states.length - 1)));
+  const states = [...Map.groupBy(matches, stateOf).values()];
+  const room = (same) => ((same[0].state === "ready" || same[0].never_heard) && states.length > 1 ? 3 : Math.max(5, depotsShown / Math.max(1, states.length - 1)));
   const shown = wanted ? matches.slice(0, matchesShown) : states.flatMap((same) => same.slice(0, room(same)));
-  showTable("depots", ["depot", "state", "behind by", "commands behind", "last 5 min", "application", "why"], shown.map(depotRow),
+  showTable("depots", ["depot", "state", "application", "behind by", "commands behind", "last 5 min", "why"], shown.flatMap(depotRows),
     report.fleet ? "none" : "No core has told of the depots.");
   const hidden = matches.length - shown.length;
-  byId("more").textContent = hidden ? `${plural(hidden, "more depot")}. Type a name or a state to find them.` : "";
+  fill(byId("more"), hidden ? `${plural(hidden, "more depot")}. Type a name or a state to find them.` : "");
 }
 
 function showCores() {
-  showTable("cores", ["core", "state", "newest command", "log", "disk free"], ofRole("core").map(({ name, state, last_index, detail }) => [
-    name, badge(state), ...(detail ? [count(last_index), bytes(detail.agreement.disk_used_bytes), bytes(detail.agreement.disk_free_bytes)] : ["", "", ""]),
-  ]));
+  showTable("cores", ["core", "state", "newest command", "log", "disk free"], ofRole("core").map((core) => {
+    const disk = core.detail?.agreement;
+    return [link(core), badge(core.state), ...(disk ? [count(core.last_index), bytes(disk.disk_used_bytes), bytes(disk.disk_free_bytes)] : [since(core), "", ""])];
+  }));
 }
 
-function showTree() {
-  const depots = ofRole("receiver").filter((n) => n.detail);
-  const lanes = [...new Set(depots.flatMap((n) => n.detail.neighbors ?? []).flatMap((f) => f.lanes_in ?? []))].sort((a, b) => a - b);
-  const choice = byId("lane");
-  if (choice.options.length !== lanes.length) {
-    choice.replaceChildren(...lanes.map((lane, i) => Object.assign(element("option", `tree ${i + 1} of ${lanes.length}`), { value: lane })));
-  }
-  choice.hidden = !lanes.length;
-  const outside = depots.length - plotTree(byId("tree"), report.nodes, Number(choice.value));
-  byId("unfed").textContent = outside ? `Not drawn: ${plural(outside, "depot")} with no known way from a core in this tree.` : "";
+function draw() {
+  const { history = [], sample_seconds = 10 } = report.fleet ?? {};
+  plotLag(byId("worst"), history, sample_seconds);
+  plotLate(byId("late"), history, sample_seconds);
+  showTree(report.nodes, Number(byId("lane").value));
 }
 
 function showSummary() {
-  const { cluster, leader, cores, voting, problems, last_index, fleet } = report;
+  const { cluster, leader, cores, voting, problems, warnings = [], last_index, fleet } = report;
   const troubled = ofRole("receiver").filter((n) => tone(n.state) !== "good");
   const tones = report.nodes.map((n) => tone(n.state));
   const [state, colour] =
     !report.nodes.some((n) => n.detail) ? ["no core answers", "bad"] :
     !leader || 2 * voting <= cores ? ["nothing commits", "bad"] :
-    problems.length ? ["needs attention", tones.includes("bad") ? "bad" : "warn"] : ["all is well", "good"];
+    problems.length ? ["needs attention", tones.includes("bad") ? "bad" : "warn"] :
+    !fleet?.expected ? ["no depot has reported", "warn"] :
+    warnings.length ? ["little room", "warn"] : ["all is well", "good"];
   const more = problems.length - problemsShown;
-  showState(state, colour, [...problems.slice(0, problemsShown), ...(more > 0 ? [`And ${more} more, which "tidewater status --fleet" lists.`] : [])]);
-  document.title = `${state} · Tidewater`;
-  byId("name").textContent = "The fleet";
-  byId("about").textContent = `cluster ${cluster} · as of ${new Date().toLocaleTimeString("en-GB")}`;
+  showState(state, colour, [...problems.slice(0, problemsShown), ...(more > 0 ? [`And ${more} more, which "tidewater status --fleet" lists.`] : [])], warnings);
+  fill(byId("about"), `cluster ${cluster}`);
+  fill(byId("time"), `as of ${new Date().toLocaleTimeString("en-GB")}`);
   showFigures({
     "depots on time": fleet ? `${count(fleet.expected - troubled.length)} of ${count(fleet.expected)}` : "unknown",
-    ...Object.fromEntries([...Map.groupBy(troubled, (n) => n.state)].map(([name, same]) => [name, count(same.length)])),
+    ...Object.fromEntries([...Map.groupBy(troubled, stateOf)].map(([name, same]) => [name, count(same.length)])),
     "cores voting": `${voting} of ${cores}`,
     "leader": leader || "none",
     "newest command": last_index ? count(last_index) : "none",
@@ -87,15 +98,14 @@ function showSummary() {
 }
 
 byId("search").addEventListener("input", showDepots);
-byId("lane").addEventListener("change", showTree);
+byId("lane").append(...Array.from({ length: lanes }, (_, lane) => new Option(`tree ${lane + 1} of ${lanes}`, lane)));
+byId("lane").addEventListener("change", draw);
+addEventListener("resize", draw);
 
 watch("fleet.json", 3000, (answer) => {
   report = answer;
   showSummary();
   showDepots();
   showCores();
-  const { history = [], sample_seconds = 10 } = report.fleet ?? {};
-  plotLag(byId("worst"), history, sample_seconds);
-  plotLate(byId("late"), history, sample_seconds);
-  showTree();
+  draw();
 });

@@ -1,6 +1,6 @@
 // Shows one node's status, anew every second.
 
-import { byId, bytes, cause, count, round, seconds, shape, showFigures, showState, showTable, tone, watch } from "./common.js";
+import { byId, bytes, cause, count, fill, lanes, round, seconds, shape, showFigures, showState, showTable, tone, watch } from "./common.js";
 
 const statusURL = "tidewater.v1.StatusService/Status?connect=v1&encoding=json&message=%7B%7D";
 
@@ -33,12 +33,12 @@ function figuresOf(status) {
   return figures;
 }
 
-function showApplications(progress) {
+function showApplications(progress, waiting) {
   showTable("applications", ["subscription", "connected", "applied up to", "commands behind", "behind by", "why"], progress.map((p) => [
     p.name ?? `no name (${p.holder ?? "embedded"})`,
     p.subscribers > 1 ? `${p.subscribers} times` : p.subscribers ? "yes" : "no",
     ...(p.nextIndex ? [count(BigInt(p.nextIndex) - 1n), count(p.lagCommands), seconds(p.lagSeconds)] : ["unknown", "", ""]),
-    cause(p) || "on time",
+    cause(waiting && p.cause === "line" ? { ...p, cause: "cores" } : p) || "on time",
   ]), "No application reads from this node.");
 }
 
@@ -56,7 +56,7 @@ function showFlow(name, neighbors, share) {
     shape("path", { class: "head", d: `M${x2} ${y2 - 6} l9 6 l-9 6z` }),
   ];
   byId("flow").setAttribute("viewBox", `0 0 600 ${height}`);
-  byId("flow").replaceChildren(
+  fill(byId("flow"),
     shape("text", { class: "self", x: 300, y: middle, "text-anchor": "middle" }, name),
     ...sources.flatMap((n, i) => [
       shape("text", { x: 125, y: rowOf(i, sources), "text-anchor": "end" }, n.name),
@@ -71,19 +71,16 @@ function showFlow(name, neighbors, share) {
 
 function show({ status }) {
   const { name, agreement, state, advice = [], progress = [], warnings = [], neighbors = [], readings = [], decisions = [] } = status;
-  document.title = `${name} · Tidewater`;
-  byId("name").textContent = name;
-  byId("about").textContent = [
+  fill(byId("name"), name);
+  fill(byId("about"), [
     `${agreement?.leading ? "leading " : ""}${status.role} of ${status.cluster}`,
     status.address,
     `version ${status.version}`,
     `certificate until ${status.certificateExpiry.slice(0, 10)}`,
-  ].join(" · ");
+  ].join(" · "));
   showState(state, tone(state), [...advice, ...warnings]);
   showFigures(figuresOf(status));
-  showApplications(progress);
-  // The stream is split evenly into lanes, each with a tree of its own.
-  const lanes = 1 + Math.max(0, ...neighbors.flatMap((n) => [...(n.lanesIn ?? []), ...(n.lanesOut ?? [])]));
+  showApplications(progress, status.waitingFor);
   const share = (list = []) => list.length / lanes;
   const percent = (list) => (list ? `${Math.round(100 * share(list))}%` : "–");
   showFlow(name, neighbors, share);

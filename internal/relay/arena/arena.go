@@ -5,7 +5,6 @@ package arena
 
 import (
 	"fmt"
-	"runtime"
 	"slices"
 	"sync"
 	"unsafe"
@@ -21,21 +20,33 @@ type extent struct{ from, to int }
 type Arena struct {
 	memory []byte
 
-	mu   sync.Mutex // guards free
-	free []extent   // rising, and none touches the next
+	mu     sync.Mutex // guards the fields below
+	free   []extent   // rising, and none touches the next
+	closed bool
 }
 
-// New reserves address space, and takes memory only as it is used. All of it is
-// given back once the Arena is unreachable, so whoever holds a buffer must also
-// hold the Arena.
+// New reserves address space, and takes memory only as it is used.
 func New(bytes int) (*Arena, error) {
 	memory, err := reserve(bytes)
 	if err != nil {
 		return nil, fmt.Errorf("reserve %d MiB for blocks: %w", bytes>>20, err)
 	}
-	a := &Arena{memory: memory, free: []extent{{0, bytes}}}
-	runtime.AddCleanup(a, unreserve, memory)
-	return a, nil
+	return &Arena{memory: memory, free: []extent{{0, bytes}}}, nil
+}
+
+// Close lends no more, and gives the memory back as soon as all buffers have returned.
+func (a *Arena) Close() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.closed = true
+	a.unreserveIfDone()
+}
+
+func (a *Arena) unreserveIfDone() {
+	if a.closed && len(a.free) == 1 && a.free[0] == (extent{0, len(a.memory)}) {
+		unreserve(a.memory)
+		a.free = nil
+	}
 }
 
 // Get returns a buffer with stale contents, or nil if there is no room.
@@ -44,7 +55,7 @@ func (a *Arena) Get(bytes int) []byte {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	i := slices.IndexFunc(a.free, func(e extent) bool { return e.to-e.from >= size })
-	if i < 0 || size == 0 {
+	if i < 0 || size == 0 || a.closed {
 		return nil
 	}
 	from := a.free[i].from
@@ -74,4 +85,5 @@ func (a *Arena) Put(buffer []byte) {
 		j++
 	}
 	a.free = slices.Replace(a.free, i, j, e)
+	a.unreserveIfDone()
 }

@@ -37,8 +37,14 @@ func TestBuffersNeverOverlapAndAllComeBack(t *testing.T) {
 		for len(lent) > 0 {
 			put(0)
 		}
-		if len(a.Get(size)) != size || a.Get(1) != nil {
+		all := a.Get(size)
+		if len(all) != size || a.Get(1) != nil {
 			t.Fatal("the empty arena does not hold exactly its size")
+		}
+		a.Close()
+		clear(all) // what is lent stays good
+		if a.Put(all); a.Get(1) != nil {
+			t.Fatal("a closed arena lends")
 		}
 	})
 }

@@ -5,6 +5,7 @@ package relaytest
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sort"
 	"sync"
@@ -12,12 +13,14 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/internal/admin"
+	"tidewater.example/tidewater/internal/facts"
 	"tidewater.example/tidewater/internal/fleet"
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/identity/identitytest"
 	"tidewater.example/tidewater/internal/node"
 	"tidewater.example/tidewater/internal/relay"
 	"tidewater.example/tidewater/internal/stream"
+	"tidewater.example/tidewater/internal/transport"
 )
 
 // Cores is a set of sources that share one log. One goroutine changes it.
@@ -25,6 +28,8 @@ type Cores struct {
 	*identitytest.Cluster
 	// Addresses are the sources', for use as seeds.
 	Addresses []string
+	// Pacer is that of all sources.
+	Pacer transport.Pacer
 
 	t       testing.TB
 	log     history
@@ -39,7 +44,9 @@ type source struct {
 // Start starts that many sources, with an empty log, until the test ends.
 func Start(t testing.TB, count int) *Cores {
 	t.Helper()
-	c := &Cores{Cluster: identitytest.New(t, count), t: t, Addresses: slices.Repeat([]string{"127.0.0.1:0"}, count)}
+	// On an address of their own, nobody takes their ports between Stop and Resume.
+	anyPort := fmt.Sprintf("127.%d.%d.2:0", rand.IntN(256), rand.IntN(256))
+	c := &Cores{Cluster: identitytest.New(t, count), t: t, Addresses: slices.Repeat([]string{anyPort}, count)}
 	c.log.epoch = stream.Epoch{Number: 1, FirstIndex: 1}
 	t.Cleanup(c.Stop)
 	c.Resume()
@@ -58,17 +65,19 @@ func (c *Cores) Resume() {
 		nodes[i], c.Addresses[i] = n, n.Address()
 	}
 	for _, n := range nodes {
-		r, err := relay.Start(c.t.Context(), relay.Config{Node: n, Seeds: slices.Clone(c.Addresses), History: &c.log})
+		r, err := relay.Start(c.t.Context(), relay.Config{Node: n, Seeds: slices.Clone(c.Addresses), History: &c.log, Pacer: &c.Pacer})
 		if err != nil {
 			c.t.Fatal(err)
 		}
 		n.Describe(r.Describe)
-		fleet.NewView(n, fleet.ViewConfig{DataDir: c.t.TempDir(), Progress: r.Progress()}) // or receivers' reports would count as refusals
+		fleet.NewView(n, fleet.ViewConfig{DataDir: c.t.TempDir(), Progress: r.Progress(), Facts: noFacts}) // or receivers' reports would count as refusals
 		r.SetLive(true)
 		n.Serve()
 		c.sources = append(c.sources, source{n, r})
 	}
 }
+
+func noFacts() (facts.State, <-chan struct{}) { return facts.State{}, nil }
 
 // Stop ends the sources without a handover.
 func (c *Cores) Stop() {
@@ -86,6 +95,7 @@ func (c *Cores) Stop() {
 func (c *Cores) Commit(commands ...[]byte) uint64 {
 	last := c.log.Last()
 	block := stream.Block{Header: stream.Header{Number: last.Number + 1, FirstIndex: last.NextIndex(), Count: uint64(len(commands)), LastClient: 1, Branch: last.Branch}}
+	block.Grain = stream.Grain(block.Number/3) % (stream.FinestGrain + 1) // as a leader that keeps changing its mind
 	for i, data := range commands {
 		block.Body = stream.AppendEntry(block.Body, stream.Entry{Client: 1, Seq: block.FirstIndex + uint64(i), Data: data})
 	}
@@ -108,6 +118,13 @@ func (c *Cores) Revoke(name string) {
 	}
 	if err != nil {
 		c.t.Fatal(err)
+	}
+}
+
+// LeaveHistoryToFirst has the other sources refuse to read the log, until they are stopped.
+func (c *Cores) LeaveHistoryToFirst() {
+	for _, s := range c.sources[1:] {
+		s.relay.Withhold(errAbsent)
 	}
 }
 
@@ -135,7 +152,7 @@ func (c *Cores) Blackout(blocks int, branch uint64) {
 	c.log.mu.Lock()
 	last := c.log.blocks[blocks-1].Header
 	next := stream.Header{Number: last.Number + 1, FirstIndex: last.NextIndex(), LastClient: 1}
-	next.Branch = stream.Branch{Number: branch, Parent: last.Branch.Before(next.FirstIndex), FirstIndex: next.FirstIndex, FirstBlock: next.Number}
+	next.Branch = last.Branch.Next(branch, next)
 	c.log.blocks = append(c.log.blocks[:blocks:blocks], stream.Block{Header: next})
 	c.log.mu.Unlock()
 	c.Resume()
@@ -173,9 +190,9 @@ func (h *history) ReadBlock(number uint64) (stream.Block, error) {
 	return h.blocks[number-1], nil
 }
 
-func (h *history) BodyBytes(number uint64) (int, error) {
+func (h *history) Parts(number uint64) (int, error) {
 	block, err := h.ReadBlock(number)
-	return len(block.Body), err
+	return block.Grain.PartsOf(len(block.Body)), err
 }
 
 func (h *history) FindBlock(index uint64) (uint64, error) {

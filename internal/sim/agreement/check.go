@@ -3,10 +3,11 @@ package agreement
 import (
 	"bytes"
 	"errors"
-	"slices"
+	"math"
 	"time"
 
 	"tidewater.example/tidewater/internal/codec"
+	"tidewater.example/tidewater/internal/facts"
 	"tidewater.example/tidewater/internal/paxos"
 	"tidewater.example/tidewater/internal/record"
 	"tidewater.example/tidewater/internal/sequencer"
@@ -26,12 +27,22 @@ type checker struct {
 	// the highest that any client was told.
 	highestIndex, highestAcked uint64
 
+	// beforeChange is the last index of the last block that may have changed the cores.
+	beforeChange uint64
+
 	// decidedAt has each time at which a core told of decisions.
 	decidedAt []time.Duration
+	leases    leaseClock
 
 	nonces    map[stream.ClientID]uint64
 	proposals map[proposalName]record.Value
-	disks     [record.MaxCores]contents
+
+	// promises has the highest ballot that was stored along with each number of a branch.
+	promises map[uint64]record.Ballot
+	// vouchedBlocks is the most blocks that a core had, of those that were there when the operator vouched.
+	vouchedBlocks uint64
+	// rolledBack says that the cores began from copies. Only their blocks are checked then.
+	rolledBack bool
 }
 
 type proposalName struct {
@@ -45,10 +56,13 @@ type contents struct {
 	batched map[commandName]bool
 }
 
+func (c contents) has(cmd *command) bool { return cmd.index < c.below || c.batched[cmd.name] }
+
 func newChecker(w *world) checker {
 	return checker{
 		w: w, commands: map[commandName]*command{},
 		nonces: map[stream.ClientID]uint64{}, proposals: map[proposalName]record.Value{},
+		promises: map[uint64]record.Ballot{},
 	}
 }
 
@@ -56,32 +70,35 @@ func eachEntry(entries []byte, visit func(name commandName, encoded []byte)) {
 	for r := codec.NewReader(entries); r.Len() > 0; {
 		from := len(entries) - r.Len()
 		e := stream.ReadEntry(r)
-		visit(commandName{e.Client, e.Seq}, entries[from:len(entries)-r.Len()])
+		if !facts.IsMotion(e) {
+			visit(commandName{e.Client, e.Seq}, entries[from:len(entries)-r.Len()])
+		}
 	}
 }
 
-func (k *checker) opened(c record.Core, state record.State) {
-	k.disks[c] = contents{below: state.Last.NextIndex(), batched: map[commandName]bool{}}
+func (d *disk) opened(state record.State) {
+	d.contents = contents{below: state.Last.NextIndex(), batched: map[commandName]bool{}}
 	for _, b := range state.Batches {
-		k.synced(c, []record.Record{b})
+		d.synced([]record.Record{b})
 	}
 	if state.Sure {
-		k.w.cores[c].disk.trusted()
+		d.trusted()
 	}
-	k.allDurable()
+	d.core.w.check.allDurable()
 }
 
-func (k *checker) synced(c record.Core, records []record.Record) {
-	d := &k.disks[c]
+func (d *disk) synced(records []record.Record) {
 	for _, r := range records {
 		switch r := r.(type) {
 		case record.Batch:
 			eachEntry(r.Entries, func(name commandName, _ []byte) { d.batched[name] = true })
+		case record.Accept:
+			d.noteVote(r)
 		case record.Block:
 			d.below = r.Header.NextIndex()
 		case record.Rebase:
 			d.below = r.Header.NextIndex()
-			k.w.result.Rebases++
+			d.core.w.result.Rebases++
 		}
 	}
 }
@@ -91,11 +108,11 @@ func (k *checker) synced(c record.Core, records []record.Record) {
 func (k *checker) durable(cmd *command) {
 	var lacking []record.Core
 	for _, c := range k.w.cores {
-		if d := &k.disks[c.id]; !c.disk.bad && cmd.index >= d.below && !d.batched[cmd.name] {
+		if d := c.disk; c.memberOf(k.w.list()) && !d.bad && !d.has(cmd) {
 			lacking = append(lacking, c.id)
 		}
 	}
-	if len(lacking) >= k.w.majority() {
+	if len(lacking) > 0 && len(lacking) >= k.w.majority() {
 		k.w.fail(Durable, "index %d is committed, and the good disks of cores %v lack it\n%s", cmd.index, lacking, k.w.describe())
 	}
 }
@@ -107,7 +124,14 @@ func (k *checker) allDurable() {
 }
 
 func (k *checker) effects(c record.Core, e paxos.Effects) {
+	if k.rolledBack {
+		for _, cut := range e.Blocks {
+			k.copiedBlock(c, cut.Block())
+		}
+		return
+	}
 	for _, r := range e.Records {
+		k.notePromise(r)
 		if a, ok := r.(record.Accept); ok {
 			k.accept(c, a)
 		}
@@ -126,9 +150,13 @@ func (k *checker) effects(c record.Core, e paxos.Effects) {
 func (k *checker) accept(c record.Core, a record.Accept) {
 	name := proposalName{a.Slot, a.Ballot}
 	first, seen := k.proposals[name]
+	if seen && a.Ballot.Round == math.MaxUint64 { // known to be decided; allowRenaming judges a later branch
+		first.Branch = max(first.Branch, a.Value.Branch)
+		k.proposals[name] = first
+	}
 	if !seen {
 		k.proposals[name] = a.Value
-	} else if first.Seal != a.Value.Seal || first.Time != a.Value.Time || first.Branch != a.Value.Branch || !slices.Equal(first.Batches, a.Value.Batches) {
+	} else if !first.Equal(a.Value) {
 		k.w.fail(OneOrder, "core %d accepts %+v, and another accepted %+v there", c, a, first)
 	}
 }
@@ -173,12 +201,14 @@ func (k *checker) place(c record.Core, name commandName, index uint64) *command 
 	cmd.committedAt = w.Now()
 	w.result.Commits++
 	k.durable(cmd)
+	k.onMajority(cmd)
 	return cmd
 }
 
 func (k *checker) block(c record.Core, b stream.Block) {
 	w, known := k.w, uint64(len(k.blocks))
 	if b.Number <= known {
+		k.allowRenaming(b)
 		if first := k.blocks[b.Number-1]; first.Header != b.Header || !bytes.Equal(first.Body, b.Body) {
 			w.fail(OneOrder, "core %d has block %+v, which differs from another's %+v", c, b.Header, first.Header)
 		}
@@ -200,7 +230,13 @@ func (k *checker) block(c record.Core, b stream.Block) {
 		w.fail(OneOrder, "core %d has block %+v, with entries up to %d, after %+v", c, b.Header, index, previous)
 	}
 	k.blockTime(previous, b)
+	k.leaseTime(previous, b)
 	k.blocks = append(k.blocks, b)
+	for r := codec.NewReader(b.Body); r.Len() > 0; {
+		if facts.Reseats(stream.AppendEntry(nil, stream.ReadEntry(r))) {
+			k.beforeChange = b.NextIndex() - 1
+		}
+	}
 }
 
 // logs reads back what the running cores have stored.

@@ -32,6 +32,8 @@ type client struct {
 
 // command is all that is known of one command.
 type command struct {
+	// askedAt is when it was first sent, by world.fastestClock.
+	askedAt time.Duration
 	name    commandName
 	encoded []byte
 	// It was first sent to firstCore, at sentAt.
@@ -102,7 +104,7 @@ func (c *client) newCommand() *command {
 	}
 	c.lastSeq++
 	next := &command{
-		name: commandName{c.id, c.lastSeq}, firstCore: c.home.id, sentAt: w.Now(), after: w.check.highestAcked,
+		name: commandName{c.id, c.lastSeq}, firstCore: c.home.id, sentAt: w.Now(), askedAt: w.fastestClock(), after: w.check.highestAcked,
 		encoded: stream.AppendEntry(nil, stream.Entry{Client: c.id, Seq: c.lastSeq, Data: data}),
 	}
 	c.open, w.check.commands[next.name] = append(c.open, next), next

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"tidewater.example/tidewater/internal/facts"
 	"tidewater.example/tidewater/internal/forced"
 	"tidewater.example/tidewater/internal/paxos"
 	"tidewater.example/tidewater/internal/record"
@@ -22,18 +23,23 @@ const maxWaitingEntries = 256
 type core struct {
 	w          *world
 	id         record.Core
+	ticket     uint64
 	disk       *disk
 	clock      clock
 	wallOffset time.Duration // of a wrong wall clock
 	settings   forced.Settings
 	process    *process // nil while the core is down
 	gone       bool     // for good
+	left       bool     // it has lost its seat
+	doomed     bool     // its removal was asked for
+	givenUp    bool     // an operator has vouched for others, and it has yet to recover
 }
 
 // clock runs at its own rate, and may jump ahead.
 type clock struct {
 	rate         float64
 	since, shown time.Duration
+	gained       time.Duration // by since
 }
 
 func (k *clock) read(now time.Duration) time.Duration {
@@ -41,7 +47,12 @@ func (k *clock) read(now time.Duration) time.Duration {
 }
 
 func (k *clock) set(now, jump time.Duration, rate float64) {
-	*k = clock{rate: rate, since: now, shown: k.read(now) + jump}
+	*k = clock{rate: rate, since: now, shown: k.read(now) + jump, gained: k.gain(now) + jump}
+}
+
+// gain is the sum of its jumps and of the time that it made up while it ran fast.
+func (k *clock) gain(now time.Duration) time.Duration {
+	return k.gained + time.Duration(float64(now-k.since)*max(k.rate-1, 0))
 }
 
 // process drives a paxos.Node as the core server does.
@@ -69,6 +80,7 @@ type process struct {
 	feeds [record.MaxCores]paxos.Feed
 
 	standing standing
+	keeper
 }
 
 // standing is what a trace reports when it changes.
@@ -80,9 +92,18 @@ type standing struct {
 	incarnations  record.Incarnations
 }
 
+// newCore returns a founder.
 func newCore(w *world, id record.Core) *core {
-	c := &core{w: w, id: id, clock: clock{rate: 1}}
-	c.disk = newDisk(c)
+	c := newMachine(w, id, 0)
+	c.disk.draft()
+	w.lists = []facts.Cores{w.founders()}
+	return c
+}
+
+// newMachine returns a core with an empty disk.
+func newMachine(w *world, id record.Core, ticket uint64) *core {
+	c := &core{w: w, id: id, ticket: ticket, clock: clock{rate: 1}}
+	c.disk, w.machines = newDisk(c), append(w.machines, c)
 	return c
 }
 
@@ -100,12 +121,13 @@ func (c *core) start() {
 	p := &process{core: c, log: log, started: c.clock.read(w.Now())}
 	p.policy = forced.Agreement(c.settings, rand.New(rand.NewPCG(w.rng.Uint64(), 0)))
 	p.node = paxos.New(0, paxos.Config{
-		Self: c.id, Cores: w.shape.cores, Run: record.Run(w.rng.Uint64() | 1),
-		Charter: log.Charter(), Draw: stream.DrawEpoch(time.Time{}, uint64(w.Now())+uint64(c.id)),
-		State: state, Sequencer: seq, Policy: p.policy, KeepBytes: w.shape.keepBytes,
+		Self: c.id, Ticket: c.ticket, Cores: w.founders(), Run: record.Run(w.rng.Uint64() | 1),
+		Charter: log.Charter(), Draw: stream.DrawEpoch(w.drawnAt, uint64(w.Now())+uint64(c.id)),
+		State: state, Sequencer: seq, Policy: benchingPolicy{p.policy, w}, KeepBytes: w.shape.keepBytes,
 	})
 	c.process = p
-	p.node.SetReceivers(w.shape.receivers)
+	p.startKeeper(seq)
+	p.node.SetFleet(w.shape.fleet)
 	p.reportDisk()
 	p.pollAfter(0)
 }
@@ -124,9 +146,13 @@ func (c *core) tune(settings forced.Settings) {
 	}
 }
 
-func (c *core) receive(from record.Core, m paxos.Message) {
+func (c *core) receive(from *core, m paxos.Message) {
 	if p := c.process; p != nil {
-		p.do(func() { p.node.Receive(p.now(), from, m) })
+		p.do(func() {
+			if _, seating := m.(paxos.Seating); seating || p.node.Cores().Holds(from.id, from.ticket) {
+				p.node.Receive(p.now(), from.id, m)
+			}
+		})
 	}
 }
 
@@ -154,12 +180,12 @@ func (c *core) caughtUp() bool {
 func (c *core) describe() string {
 	p := c.process
 	if p == nil {
-		return fmt.Sprintf("core %d: down", c.id)
+		return fmt.Sprintf("core %d/%d: down", c.id, c.ticket)
 	}
 	s := p.node.View().Me()
-	return fmt.Sprintf("core %d: sure %v, leading %v, ballot %s, proposed %d, vote %s:%d, chosen %s:%d, applied %d, dropped %d, "+
+	return fmt.Sprintf("core %d/%d: generation %d, voted in %d, sure %v, leading %v, ballot %s, proposed %d, vote %s:%d, chosen %s:%d, applied %d, dropped %d, "+
 		"block %d, base %d, have %v, closed %d, incarnations %v, recovery %+v, transferring %v, blocked %v, %+v",
-		c.id, s.Sure, s.Leading, short(s.Ballot), s.Proposed, short(s.Vote.Ballot), s.Vote.To, short(s.Chosen.Ballot), s.Chosen.To,
+		c.id, c.ticket, s.Generation, s.VotedIn, s.Sure, s.Leading, short(s.Ballot), s.Proposed, short(s.Vote.Ballot), s.Vote.To, short(s.Chosen.Ballot), s.Chosen.To,
 		s.Applied, s.Dropped, p.log.Last().Number, s.Disk.Base, s.Have, s.Closed, s.Incarnations, p.node.Recovery(),
 		p.node.Transferring(), p.node.View().BlockedFor, s.Opinion)
 }
@@ -216,16 +242,20 @@ func (p *process) poll() {
 	}
 	w, now := p.w, p.now()
 	p.node.SetClock(p.wallClock())
+	p.submitMotions(now)
 	p.submit(now)
 	effects := p.node.Poll(now)
 	if effects.Err != nil {
-		w.fail(OneOrder, "core %d: %v", p.id, effects.Err)
+		p.stops(effects.Err)
+		return
 	}
 	p.noteStanding()
-	w.check.effects(p.id, effects)
+	w.check.effects(p.id, p.answerable(effects))
+	p.settleMotions(effects.Abandoned)
 	for _, send := range effects.Sends {
-		w.net.send(p.id, send.To, send.Message)
+		w.net.send(p, send.To, send.Message)
 	}
+	w.springTrap(p, effects.Records)
 	for _, serve := range effects.Serves {
 		p.feeds[serve.To].Move(serve.FetchBlocks)
 		p.feed(serve.To)
@@ -273,6 +303,7 @@ func (p *process) noteStanding() {
 		p.w.result.Ballots++
 	}
 	if is.sure && !was.sure {
+		p.givenUp = false
 		p.disk.trusted()
 	}
 }
@@ -287,7 +318,7 @@ func (p *process) feed(to record.Core) {
 		if m == nil {
 			return
 		}
-		p.w.net.send(p.id, paxos.Only(to), m)
+		p.w.net.send(p, paxos.Only(to), m)
 	}
 }
 
@@ -298,7 +329,7 @@ func (p *process) repairs(err error) bool {
 	if !ok {
 		return false
 	}
-	for _, c := range p.w.cores {
+	for _, c := range p.w.machines {
 		if c.process == nil {
 			continue
 		}
@@ -328,7 +359,7 @@ func (p *process) write() {
 		if p.charter != nil && !p.disk.try(p.log.SetCharter(*p.charter)) || !p.disk.try(p.log.Append(records)) {
 			return
 		}
-		p.w.check.synced(p.id, records)
+		p.disk.synced(records)
 		p.writing, p.charter = nil, nil
 		p.do(func() {
 			p.node.Synced(p.now(), len(records))

@@ -23,32 +23,40 @@ type disk struct {
 	core   *core
 	fs     *faultfs.Memory
 	config store.Config
+	contents
 	// A sync takes up to latency, and stall more.
 	latency, stall time.Duration
 	// copies are what the disk can be rolled back to.
 	copies []faultfs.Snapshot
 	// bad is true from when the disk may have lost something until its core has
-	// recovered. A rotten one has failed a sync, which shows only at a power cut.
-	bad, rotten bool
+	// recovered. A failed sync does not make it so: nothing in that was reported as stored.
+	bad bool
+	// trustedAt is when it was last bad.
+	trustedAt time.Duration
 	// scarred is true for good once old blocks may be damaged, unknown to the core.
 	scarred bool
+	// votes is by slot.
+	votes map[uint64]vote
 }
 
 func newDisk(c *core) *disk {
 	w := c.w
 	d := &disk{core: c, fs: faultfs.NewMemory(rand.New(rand.NewPCG(w.rng.Uint64(), 0)))}
-	d.latency = w.between(100*time.Microsecond, 10*time.Millisecond)
+	d.latency = w.between(100*time.Microsecond, maxSyncLatency)
 	d.config = store.Config{
 		FS: d.fs, Dir: dataDir, MarkDir: "/mark", SegmentBytes: w.shape.segmentBytes,
 		Identity: store.Identity{Cluster: "simulated", Core: c.id, Cores: w.shape.cores},
 	}
-	if w.shape.restored {
+	return d
+}
+
+func (d *disk) draft() {
+	if d.core.w.shape.restored {
 		d.restore()
 	} else {
 		d.try(store.Format(d.fs, dataDir, d.config.Identity))
 	}
 	d.copy()
-	return d
 }
 
 // restore drafts the log from a backup of an epoch in which nothing was committed.
@@ -78,7 +86,7 @@ func (d *disk) open() (*store.Log, record.State) {
 	if !state.Sure {
 		w.result.Recoveries++
 	}
-	w.check.opened(d.core.id, state)
+	d.opened(state)
 	return log, state
 }
 
@@ -99,11 +107,18 @@ func (d *disk) try(err error) bool {
 	return false
 }
 
-// failNext makes the next operation of a kind in the data folder fail.
-func (d *disk) failNext(kind faultfs.Op, err error) {
+// fail has the disk fill up, or fail one of the next syncs. The process may die before it
+// notices that, and what only the page cache holds may go at any time afterwards.
+func (d *disk) fail() {
+	w := d.core.w
+	if w.chance(0.5) {
+		d.fs.SetHook(faultfs.FailSync(w.rng.IntN(3), w.chance(0.5)))
+		w.After(w.lasting(), d.fs.DropCaches)
+		return
+	}
 	d.fs.SetHook(func(op faultfs.Op, name string) error {
-		if op == kind && strings.HasPrefix(name, dataDir) {
-			return err
+		if op == faultfs.OpWrite && strings.HasPrefix(name, dataDir) {
+			return syscall.ENOSPC
 		}
 		return nil
 	})
@@ -127,12 +142,11 @@ func (d *disk) interrupt(log *store.Log, writing []record.Record) {
 func (d *disk) cutPower() {
 	d.core.kill()
 	d.fs.PowerCut()
-	d.rotten = false
 }
 
 func (d *disk) trusted() {
-	if d.bad && !d.rotten {
-		d.bad = false
+	if d.bad {
+		d.bad, d.trustedAt = false, d.core.w.Now()
 		d.core.w.check.allDurable()
 	}
 }
@@ -140,16 +154,11 @@ func (d *disk) trusted() {
 // mayGoBad reports whether the disk can be bad with a majority still good, and
 // if so counts it as bad.
 func (d *disk) mayGoBad() bool {
-	w, good := d.core.w, 0
-	for _, c := range w.cores {
-		if c.disk != d && !c.disk.bad && !c.disk.scarred {
-			good++
-		}
-	}
-	if good < w.majority() {
+	w, was := d.core.w, d.bad
+	if d.bad = true; !w.goodMajority() {
+		d.bad = was
 		return false
 	}
-	d.bad = true
 	w.result.BadDisks++
 	return true
 }
@@ -190,7 +199,7 @@ func (d *disk) corrupt(files faultfs.Snapshot) {
 		_, _ = fmt.Sscanf(names[i+1], "%d-%d-%d", &number, &block, &end) // It stays 0 otherwise.
 	}
 	d.config.RecentBytes = 0
-	if end > 0 && all(w.cores, func(c *core) bool { return w.check.disks[c.id].below > end }) {
+	if end > 0 && all(w.machines, func(c *core) bool { return c.disk.below > end }) {
 		d.config.RecentBytes, d.scarred = 1, true
 	}
 	switch at := rng.IntN(len(files[name])); rng.IntN(4) {

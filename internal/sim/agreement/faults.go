@@ -2,21 +2,20 @@ package agreement
 
 import (
 	"slices"
-	"syscall"
 	"time"
 
 	"tidewater.example/tidewater/internal/forced"
 	"tidewater.example/tidewater/internal/paxos"
 	"tidewater.example/tidewater/internal/record"
-	"tidewater.example/tidewater/internal/vfs/faultfs"
 )
 
 // unleash starts the cores and the faults. Each seed uses some kinds of fault
 // and not others, which reaches more states than always using all.
 func (w *world) unleash() {
 	kinds := []func(){
-		w.partition, w.cutLinks, w.changeWeather, w.slowLink, w.pause, w.bendClock, w.slowDisk, w.failDisk,
-		w.crash, w.loseDisks, w.blackout, w.trim, w.retune, w.handOver, w.ambush,
+		w.partition, w.cutLinks, w.changeWeather, w.slowLink, w.pause, w.freeze, w.bendClock, w.slowDisk, w.failDisk,
+		w.crash, w.loseDisks, w.blackout, w.trim, w.retune, w.handOver, w.ambush, w.copyAll,
+		w.changeCores, w.changeCores, w.haunt, w.setAside, w.layTrap,
 	}
 	share := pick(w.rng, 0.2, 0.5, 1)
 	kinds = append(slices.DeleteFunc(kinds, func(func()) bool { return !w.chance(share) }), w.copyDisk)
@@ -91,12 +90,13 @@ func setOf(cores []*core) (set paxos.Set) {
 
 // blockLinks cuts or stalls the links that picked picks, each for its own time.
 func (w *world) blockLinks(stall bool, lasting func() time.Duration, picked func(from, to record.Core) bool) {
-	for _, from := range w.cores {
-		for _, to := range w.cores {
-			if from != to && picked(from.id, to.id) {
+	places := setOf(w.machines)
+	for from := range places.All() {
+		for to := range places.All() {
+			if from != to && picked(from, to) {
 				d := lasting()
-				w.tracef("link %d to %d is blocked for %v, stall %v", from.id, to.id, d, stall)
-				w.undoAfter(d, w.net.block(from.id, to.id, stall))
+				w.tracef("link %d to %d is blocked for %v, stall %v", from, to, d, stall)
+				w.undoAfter(d, w.net.block(from, to, stall))
 			}
 		}
 	}
@@ -140,6 +140,8 @@ func (w *world) pause() {
 	}
 }
 
+func (w *world) freeze() { w.pauseAll(min(w.lasting(), w.shape.faultsFor-w.Now())) }
+
 func (w *world) bendClock() {
 	c, jump, rate := w.victim(), pick(w.rng, 0, w.lasting(), time.Hour), pick(w.rng, 0.1, 0.9, 1, 1.1, 4)
 	w.tracef("core %d's clock jumps by %v and runs at %v", c.id, jump, rate)
@@ -154,14 +156,7 @@ func (w *world) slowDisk() {
 	w.undoAfter(w.lasting(), func() { c.disk.stall -= stall })
 }
 
-func (w *world) failDisk() {
-	if d := w.victim().disk; w.chance(0.5) && d.mayGoBad() {
-		d.rotten = true
-		d.failNext(faultfs.OpSync, syscall.EIO)
-	} else {
-		d.failNext(faultfs.OpWrite, syscall.ENOSPC)
-	}
-}
+func (w *world) failDisk() { w.victim().disk.fail() }
 
 // takeDown kills a core or cuts its power, and starts it again later.
 func (w *world) takeDown(c *core, powerCut bool, lasting time.Duration) {
@@ -268,7 +263,7 @@ func (w *world) handOver() {
 func (w *world) mend() {
 	w.tracef("all is mended")
 	w.faulty, w.net.weather = false, weather{}
-	for _, c := range w.cores {
+	for _, c := range w.machines {
 		c.disk.fs.SetHook(nil)
 		c.clock.set(w.Now(), 0, 1)
 		c.tune(forced.Settings{})
@@ -280,7 +275,7 @@ func (w *world) mend() {
 // left with the fewest links that join them, or have to refill an empty disk.
 func (w *world) loseMinority() {
 	cores := w.some(w.victim(), len(w.cores))
-	lost := w.rng.IntN(w.majority())
+	lost := w.rng.IntN(len(cores) - w.majority() + 1)
 	for _, c := range cores[:lost] {
 		w.tracef("core %d is gone", c.id)
 		c.gone = true

@@ -36,7 +36,7 @@ type link struct {
 	delay, extra time.Duration
 	// cuts lose all messages. stalls keep the first few until the last one ends.
 	cuts, stalls int
-	held         []paxos.Message
+	held         []func()
 	// pipes limit its rate.
 	pipes []*pipe
 	// These are for TCP. The last connection is for messages without a payload.
@@ -63,7 +63,7 @@ func (n *network) lay(w *world) {
 	}
 }
 
-func (n *network) send(from record.Core, to paxos.Set, m paxos.Message) {
+func (n *network) send(from *process, to paxos.Set, m paxos.Message) {
 	if n.w.shape.encoded {
 		payload, _ := paxos.Payload(m)
 		decoded, err := paxos.Decode(append(m.Append(nil), payload...))
@@ -72,19 +72,20 @@ func (n *network) send(from record.Core, to paxos.Set, m paxos.Message) {
 		}
 		m = decoded
 	}
-	for c := range to.All() {
-		n.carry(from, c, m)
+	list := from.node.Cores()
+	for c := range (to & from.node.View().All).All() {
+		n.carry(from.core, n.w.holder(list, c), m)
 	}
 }
 
-func (n *network) carry(from, to record.Core, m paxos.Message) {
-	w, l := n.w, &n.links[from][to]
+func (n *network) carry(from, to *core, m paxos.Message) {
+	w, l := n.w, &n.links[from.id][to.id]
 	if l.cuts > 0 || w.chance(n.loss) {
 		return
 	}
 	if l.stalls > 0 {
 		if len(l.held) < maxHeld {
-			l.held = append(l.held, m)
+			l.held = append(l.held, func() { n.carry(from, to, m) })
 		}
 		return
 	}
@@ -92,7 +93,7 @@ func (n *network) carry(from, to record.Core, m paxos.Message) {
 		n.crossedBytes += len(payload)
 	}
 	if n.buffer > 0 {
-		n.transmit(l, m, func() { w.cores[to].receive(from, m) })
+		n.transmit(l, m, func() { to.receive(from, m) })
 		return
 	}
 	for again := true; again; again = w.chance(n.repeats) {
@@ -106,7 +107,7 @@ func (n *network) carry(from, to record.Core, m paxos.Message) {
 		if w.result.Messages++; w.Len() > maxInFlight || w.result.Messages > maxMessages {
 			w.fail(Progress, "a storm: %d events wait, %d messages were sent, the last %+v\n%s", w.Len(), w.result.Messages, m, w.describe())
 		}
-		l.squeeze(m, l.pipes, func() { w.After(delay, func() { w.cores[to].receive(from, m) }) })
+		l.squeeze(m, l.pipes, func() { w.After(delay, func() { to.receive(from, m) }) })
 	}
 }
 
@@ -122,8 +123,8 @@ func (n *network) block(from, to record.Core, stall bool) (undo func()) {
 		if l.stalls--; l.stalls == 0 {
 			held := l.held
 			l.held = nil
-			for _, m := range held {
-				n.carry(from, to, m)
+			for _, carry := range held {
+				carry()
 			}
 		}
 	}

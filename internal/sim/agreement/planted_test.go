@@ -18,16 +18,16 @@ var verdict = regexp.MustCompile(`seed \d+: ([a-z -]+) broken at .*`)
 // TestPlantedDefects builds the cores with one defect at a time, and requires
 // that the simulator shows it as a breach of safety.
 func TestPlantedDefects(t *testing.T) {
-	safety := []agreement.Rule{agreement.OneOrder, agreement.ExactlyOnce, agreement.RealTime, agreement.Durable, agreement.AgreedTime}
+	safety := []agreement.Rule{agreement.OneOrder, agreement.ExactlyOnce, agreement.RealTime, agreement.Durable, agreement.OneSnapshot, agreement.AgreedTime, agreement.LeaseTime, agreement.OneHistory, agreement.OneList}
 	for name, edit := range map[string]plant.Edit{
 		"a quorum one short, 3 of 7": {
-			File: "internal/paxos/slots.go", Old: "quorum := n.view.Majority()", New: "quorum := n.view.Majority() - n.view.All.Len()/7",
+			File: "internal/paxos/slots.go", Old: "quorum := n.members.counted.majority()", New: "quorum := n.members.counted.majority() - n.view.All.Len()/7",
 		},
 		"an acknowledgment before fsync": {
 			File: "internal/paxos/disk.go", Old: "if len(n.disk.unsynced) == 0 {", New: "if true {",
 		},
 		"a new leader ignores accepted values": {
-			File: "internal/paxos/leader.go", Old: "range n.highestAccepts(promised)", New: "range n.highestAccepts(0)",
+			File: "internal/paxos/leader.go", Old: "n.highestAccepts(promised)", New: "n.highestAccepts(0)",
 		},
 		"repeats are not dropped": {
 			File: "internal/sequencer/table.go", Old: "case entry.Seq == c.lastSeq+1:", New: "case entry.Seq <= c.lastSeq+1:",
@@ -39,7 +39,34 @@ func TestPlantedDefects(t *testing.T) {
 			File: "internal/paxos/slots.go", Old: " && n.current(&p.Status)", New: "",
 		},
 		"recovery settles for a sure core less": {
-			File: "internal/paxos/recovery.go", Old: "r.Sure.Len() >= majority", New: "r.Sure.Len() >= max(majority-1, 1)",
+			File: "internal/paxos/recovery.go", Old: "r.Needed = roles.majority()", New: "r.Needed = max(roles.majority()-1, 1)",
+		},
+		"a core votes past a change": {
+			File: "internal/paxos/slots.go", Old: " && !n.log.slots[to].reseats", New: "",
+		},
+		"votes of any generation count": {
+			File: "internal/paxos/slots.go", Old: " && p.VotedIn == n.members.applied.Generation", New: "",
+		},
+		"the votes of a learner count": {
+			File: "internal/paxos/slots.go", Old: "range n.members.counted.members().All()", New: "range n.view.All.All()",
+		},
+		"a commit needs no witness": {
+			File: "internal/paxos/slots.go", Old: "n.members.counted.witnesses.Has(c)", New: "true",
+		},
+		"a leader needs no witness": {
+			File: "internal/paxos/members.go", Old: " && cores&r.witnesses != 0", New: "",
+		},
+		"setting a core aside makes quorums smaller": {
+			File: "internal/paxos/members.go", Old: "return r.members().Len()/2 + 1", New: "return r.members().Len()/2 + 1 - min(r.aside.Len(), r.members().Len()/2)",
+		},
+		"a core comes back in one step": {
+			File: "internal/paxos/members.go", Old: "list.Frozen = false\n\t\t\treturn list", New: "next.Frozen = false",
+		},
+		"some of the witnesses vouch for a covered core": {
+			File: "internal/paxos/recovery.go", Old: "r.Witnesses&^r.Sure == 0", New: "r.Witnesses&r.Sure != 0",
+		},
+		"a change made from an old list is granted": {
+			File: "internal/facts/cores.go", Old: "if r.Cores.Generation != s.Cores.Generation+1 {", New: "if r.Cores.Generation = s.Cores.Generation + 1; false {",
 		},
 		"recovery adopts no accepts": {
 			File: "internal/paxos/recovery.go", Old: "range n.highestAccepts(absorbed)", New: "range n.highestAccepts(0)",
@@ -47,21 +74,67 @@ func TestPlantedDefects(t *testing.T) {
 		"a leader takes the first value, not that of the highest ballot": {
 			File: "internal/paxos/ledger.go", Old: "a.Ballot.Compare(highest[i].Ballot) > 0", New: "highest[i].Ballot.Round == 0",
 		},
+		"undecided proposals keep their branch after a blackout": {
+			File: "internal/paxos/blackout.go", Old: "open[i].Value.Branch = n.me.Branch", New: "_ = i",
+		},
+		"undecided proposals keep their branch after a vouch": {
+			File: "internal/paxos/blackout.go", Old: "for i := range open {", New: "for i := range open { if n.afterVouch() { break }",
+		},
+		"a blackout renames what the disks prove decided": {
+			File: "internal/paxos/blackout.go", Old: "n.learn(n.proven()...)", New: "",
+		},
 		"the leader's fast clock is believed": {
 			File: "internal/paxos/clock.go", Old: "median.Add(MaxClockLead)", New: "median.Add(time.Minute)",
 		},
 		"the leader's slow clock is believed": {
 			File: "internal/paxos/clock.go", Old: "max(n.me.Clock, median)", New: "n.me.Clock",
 		},
+		"a status that was long under way is a fresh reading": {
+			File: "internal/paxos/clock.go", Old: ".Abs()-returnGrace", New: ".Abs()-time.Hour",
+		},
+		"leases run on the wall clocks": {
+			File: "internal/record/step.go", Old: "clock.Time += stream.Time(v.Step.Micros)", New: "clock.Time = max(clock.Time, v.Time)",
+		},
+		"a step counts after any values": {
+			File: "internal/record/step.go", Old: "case v.Step.After == clock.Trail:", New: "default:",
+		},
+		"a new leader's step overlaps those that it proposes again": {
+			File: "internal/paxos/leader.go", Old: "n.lead.unsealed = true", New: "n.lead.unsealed, n.lead.steps.knownAt = true, n.log.knownAt",
+		},
+		"a new leader counts from its election": {
+			File: "internal/paxos/leader.go", Old: "n.lead.unsealed = true", New: "n.lead.unsealed, n.lead.steps.knownAt = true, n.now",
+		},
+		"two states at one index are granted": {
+			File: "internal/facts/snapshots.go", Old: "kept.Index > 0 && kept.Snapshot != next", New: "kept.Index > 0 && false",
+		},
+		"a snapshot is granted behind a trim": {
+			File: "internal/facts/snapshots.go", Old: "case index+1 < s.ReleasedBefore:", New: "case false:",
+		},
+		"a publish outlives a sweep": {
+			File: "internal/facts/snapshots.go", Old: "p.Sweeps != s.SweepsOf(next.Snapshot)", New: "false",
+		},
+		"a sweep takes bytes that were asked for since": {
+			File: "internal/snapshot/shelf.go", Old: "f.hold == hold", New: "f.hold >= hold",
+		},
+		"a motion is judged again": {
+			File: "internal/facts/facts.go", Old: "; repeat || !d.covers(seen)", New: "; repeat && !d.covers(seen)",
+		},
+		"a checkpoint forgets the facts": {
+			File: "internal/sequencer/table.go", Old: "t.copyClients(), t.docket", New: "t.copyClients(), facts.Docket{}",
+		},
 		"time may go back": {
 			File: "internal/sequencer/sequencer.go", Old: "max(s.time, s.last.Time)", New: "s.time",
 		},
 		"a new segment's name is not synced": {
-			File: "internal/store/store.go", Old: "err = f.fs.SyncDir(f.dir)", New: "if name == metaName { err = f.fs.SyncDir(f.dir) }",
+			File: "internal/store/publish.go", Old: "err = f.fs.SyncDir(f.dir)", New: "if name == metaName { err = f.fs.SyncDir(f.dir) }",
+		},
+		"a start trusts the blocks of the last frame": {
+			File: "internal/store/open.go", Old: "w.last != end || len(w.index) == 0", New: "w.last != end || true",
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			args := []string{"./internal/sim/agreement", "-vet=off", "-run", "TestSeeds", "-seeds", "10000", "-failures", "1"}
+			t.Parallel() // most of a short search is its build
+			args := []string{"./internal/sim/agreement", "-vet=off", "-cpu", "8", "-run", "TestSeeds", "-seeds", "10000", "-failures", "1", "-safety"}
 			output, _ := plant.Go(t, []plant.Edit{edit}, "test", args...).CombinedOutput()
 			for _, found := range verdict.FindAllSubmatch(output, -1) {
 				if slices.Contains(safety, agreement.Rule(found[1])) {
@@ -83,7 +156,7 @@ func TestPlantedTinyBounds(t *testing.T) {
 		{"paxos/slots.go", "maxAheadSlots", "16"},
 		{"paxos/slots.go", "maxAheadBytes", "4096"},
 		{"paxos/repair.go", "maxFetchSlots", "4"},
-		{"paxos/repair.go", "wantBytes, minWants, maxWants", "4096, 8, 14 //"},
+		{"paxos/repair.go", "maxWantBytes, minWants, maxWants", "4096, 8, 14 //"},
 		{"paxos/spread.go", "maxOpenBytes", "2048"},
 		{"paxos/transfer.go", "maxWindowBytes", "4096"},
 		{"paxos/feed.go", "basePieceBytes", "64"},

@@ -4,7 +4,8 @@
 //
 // A run has three parts. Faults come first. Then all is mended, and the cluster
 // must answer every client and bring every core to the same end. Then it must do
-// so again with a minority gone for good. Safety is checked throughout.
+// so again with a minority gone for good. Safety is checked throughout. If all disks
+// were copied, the copies are put back at the end.
 package agreement
 
 import (
@@ -15,9 +16,11 @@ import (
 	"runtime/debug"
 	"time"
 
+	"tidewater.example/tidewater/internal/paxos"
 	"tidewater.example/tidewater/internal/record"
 	"tidewater.example/tidewater/internal/sequencer"
 	"tidewater.example/tidewater/internal/sim"
+	"tidewater.example/tidewater/internal/vfs/faultfs"
 )
 
 const (
@@ -48,11 +51,21 @@ const (
 	ExactlyOnce Rule = "exactly once"
 	// RealTime: a command sent after another's acknowledgment comes after it.
 	RealTime Rule = "real-time order"
-	// Durable: every majority of good disks holds each committed command.
+	// Durable: a command is committed on a majority's disks, and every majority of good disks holds it from then on.
 	Durable Rule = "durability"
 	// AgreedTime: the stream's time never goes back, advances while it is idle, and
 	// stays near the truth whatever one core's clock says.
 	AgreedTime Rule = "agreed time"
+	// LeaseTime: the clock of leases counts no more time since a command than has passed since
+	// it was sent, and keeps pace through elections, whatever any wall clocks say.
+	LeaseTime Rule = "lease time"
+	// OneHistory: once copies of all disks are put back, a reader that has seen a
+	// command which is lost gets an error that undoes it.
+	OneHistory Rule = "one history"
+	// OneSnapshot: a line acknowledges one state at an index, never goes back on that, and keeps the commands after its newest.
+	OneSnapshot Rule = "one snapshot"
+	// OneList: a core leaves the list of cores only if that was asked for, and no change undoes another.
+	OneList Rule = "one list"
 	// Progress: a mended cluster answers all clients, and its cores catch up.
 	Progress Rule = "progress"
 	// NoFailure: nothing panics or fails but what the simulator made fail.
@@ -77,7 +90,15 @@ type Result struct {
 	Commits, FaultyCommits int
 	Ballots, Recoveries    int
 	BadDisks, Rebases      int
+	Motions, Snapshots     int
 	Forgotten              int
+	// Rollbacks counts the runs that ended with copies of all disks, and Renamed the
+	// blocks that a blackout moved to a new branch after a core had cut them.
+	Rollbacks, Renamed int
+	// Vouchings counts the starts from vouched disks, and Stopped the other cores that had to be emptied after one.
+	Vouchings, Stopped int
+	// Generations counts the changes of the cores, and Regions the power cuts with a core set aside.
+	Generations, Regions int
 	// Settled is how long the cluster took after the mending, and Survived how
 	// long after it lost a minority.
 	Settled, Survived time.Duration
@@ -89,12 +110,20 @@ type world struct {
 	options Options
 	rng     *rand.Rand
 	shape   shape
-	cores   []*core
+	// cores are the machines that the latest list has.
+	cores []*core
+	seating
 	clients []*client
 	net     network
 	check   checker
+	lines   *lines // nil where nobody publishes
 	walls   wallClocks
 	result  Result
+	// copies has one of each disk, or none. drawnAt is the time in the numbers that cores draw.
+	copies  []faultfs.Snapshot
+	drawnAt time.Time
+	// copiesShareList says that the cores did not change while they were copied, and that all voted.
+	copiesShareList bool
 	// faulty is true in the first part. Clients send new commands while loaded.
 	faulty, loaded bool
 }
@@ -102,8 +131,8 @@ type world struct {
 // shape is what a seed fixes for a whole run.
 type shape struct {
 	cores, clients int
-	// receivers is the number that the cores are told of. None is simulated.
-	receivers int
+	// fleet is what the cores are told of the receivers. None is simulated.
+	fleet paxos.Fleet
 	// beat is the time scale: about that of one commit.
 	beat                 time.Duration
 	faultsFor, sendEvery time.Duration
@@ -128,8 +157,6 @@ func (w *world) between(low, high time.Duration) time.Duration {
 
 func (w *world) upTo(d time.Duration) time.Duration { return time.Duration(w.rng.Int64N(int64(d) + 1)) }
 
-func (w *world) majority() int { return len(w.cores)/2 + 1 }
-
 func (w *world) drawShape() {
 	r := w.rng
 	w.shape = shape{
@@ -140,7 +167,7 @@ func (w *world) drawShape() {
 		keepBytes: pick(r, 1, 2<<10, 20<<10, 0), segmentBytes: pick[int64](r, 1<<10, 8<<10, 1<<20),
 		largeShare: pick(r, 0, 0, 0, 0, 0.02), encoded: r.IntN(4) == 0, restored: r.IntN(8) == 0,
 	}
-	w.shape.receivers = int(w.options.Seed % 3 * 60)
+	w.shape.fleet = paxos.Fleet{Uplink: 4 << 20 << (w.options.Seed % 5), HostDelay: time.Duration(w.options.Seed%3) * time.Millisecond}
 	w.shape.manyWrongClocks = w.options.Seed%4 == 0
 	w.shape.limits.CheckpointBytes = pick(r, 1, 20<<10, 200<<10)
 	if r.IntN(3) == 0 {
@@ -181,16 +208,25 @@ func (w *world) run() {
 	for range w.shape.clients {
 		w.clients = append(w.clients, newClient(w))
 	}
+	w.startLines()
 	w.unleash()
 	w.RunUntil(w.shape.faultsFor)
 	w.result.FaultyCommits = w.result.Commits
 
 	w.mend()
 	w.result.Settled = w.settle()
+	w.tryTime()
+	if len(w.cores)%2 == 1 && len(w.cores) > 1 && w.shape.beat < 20*time.Millisecond && w.chance(0.1) {
+		w.loseRegion()
+	}
+	if w.chance(0.3) {
+		w.blackoutWithVouching()
+	}
 	w.loseMinority()
 	w.result.Survived = w.settle()
 	w.idle()
 	w.check.logs()
+	w.rollBack()
 }
 
 // settle runs until every client has had a new command committed and has none
@@ -209,9 +245,15 @@ func (w *world) settle() time.Duration {
 	await("a client has had no new command committed", func() bool {
 		return all(w.clients, func(c *client) bool { return c.lastAckedWasSentAt > start })
 	})
+	await("the cores are still changing", w.seatsSettled)
 	w.loaded = false
 	await("a client still waits", func() bool { return all(w.clients, (*client).idle) })
-	await("a core has not caught up", func() bool { return all(w.cores, (*core).caughtUp) })
+	for generation := -1; generation != w.result.Generations; {
+		generation = w.result.Generations
+		await("the cores are still changing", w.seatsSettled)
+		await("a core has not caught up", func() bool { return all(w.cores, (*core).caughtUp) })
+		await("a core lacks a verdict or a snapshot, or has one too many", func() bool { return all(w.cores, w.lines.settled) })
+	}
 	return w.Now() - start
 }
 
@@ -236,8 +278,8 @@ func (w *world) tracef(format string, args ...any) {
 }
 
 func (w *world) describe() (text string) {
-	for _, c := range w.cores {
+	for _, c := range w.machines {
 		text += c.describe() + "\n"
 	}
-	return text
+	return text + string(w.list().Encode())
 }

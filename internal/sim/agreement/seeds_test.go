@@ -21,6 +21,7 @@ var (
 	random    = flag.Bool("random", false, "give every core the random policy")
 	trace     = flag.Bool("story", false, "print each fault and each change in a core's standing")
 	failures  = flag.Int64("failures", 5, "stop after this many failures")
+	safety    = flag.Bool("safety", false, "count no stall or crash among those failures")
 )
 
 func seedsToRun() int {
@@ -47,7 +48,9 @@ func TestSeeds(t *testing.T) {
 				}
 				var err error
 				if results[i], err = agreement.Run(options); err != nil {
-					failed.Add(1)
+					if breach, _ := errors.AsType[*agreement.RuleError](err); !*safety || breach.Rule != agreement.Progress && breach.Rule != agreement.NoFailure {
+						failed.Add(1)
+					}
 					t.Errorf("seed %d: %v\nreplay: go test ./internal/sim/agreement -run TestSeeds -v -seed %d -seeds 1 -random=%v -story",
 						options.Seed, err, options.Seed, *random)
 				}
@@ -72,7 +75,15 @@ func summarize(results []agreement.Result) string {
 		sum.Recoveries += r.Recoveries
 		sum.BadDisks += r.BadDisks
 		sum.Rebases += r.Rebases
+		sum.Motions += r.Motions
+		sum.Snapshots += r.Snapshots
 		sum.Forgotten += r.Forgotten
+		sum.Rollbacks += r.Rollbacks
+		sum.Renamed += r.Renamed
+		sum.Vouchings += r.Vouchings
+		sum.Stopped += r.Stopped
+		sum.Generations += r.Generations
+		sum.Regions += r.Regions
 		settled, survived = append(settled, r.Settled), append(survived, r.Survived)
 	}
 	sum.Settled, sum.Survived = slices.Max(settled), slices.Max(survived)

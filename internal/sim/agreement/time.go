@@ -5,6 +5,7 @@ package agreement
 import (
 	"time"
 
+	"tidewater.example/tidewater/internal/facts"
 	"tidewater.example/tidewater/internal/paxos"
 	"tidewater.example/tidewater/internal/stream"
 )
@@ -57,7 +58,7 @@ func (k *checker) blockTime(previous stream.Header, b stream.Block) {
 	if b.Time < previous.Time || b.Time == 0 && b.Count > 0 {
 		w.fail(AgreedTime, "block %+v follows %+v", b.Header, previous)
 	}
-	if !w.walls.outvoted(len(w.cores)) {
+	if !all(w.lists, func(list facts.Cores) bool { return w.walls.outvoted(len(w.membersOf(&list))) }) {
 		return
 	}
 	if now := startTime.Add(w.Now()); b.Time > now.Add(paxos.MaxClockLead) {

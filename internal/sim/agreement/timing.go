@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/internal/forced"
+	"tidewater.example/tidewater/internal/paxos"
 )
 
 // The course of a timed run. Its figures are of the commands sent from timedFrom to timedUntil.
@@ -18,8 +19,8 @@ type Timed struct {
 	Options
 	// Settings are the same on all cores. They tune themselves if it is zero.
 	Settings forced.Settings
-	// Receivers is how many the cores are told of.
-	Receivers int
+	// Fleet is what the cores are told of the receivers.
+	Fleet paxos.Fleet
 	// Stall is for how long the leader pauses, once.
 	Stall time.Duration
 }
@@ -50,7 +51,7 @@ func RunTimed(timed Timed) (timings Timings, err error) {
 	err = w.guard(func() {
 		w.startThin(Layout{East, East, East, Central, Central, West, West})
 		for _, c := range w.cores {
-			c.process.node.SetReceivers(timed.Receivers)
+			c.process.node.SetFleet(timed.Fleet)
 			c.tune(timed.Settings)
 		}
 		w.shape.leastBytes, w.shape.sendEvery = 0, w.shape.sendEvery/8

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater.example/tidewater/internal/paxos"
 	"tidewater.example/tidewater/internal/sim/agreement"
 )
 
@@ -18,13 +19,17 @@ func timingsOf(t *testing.T, timed agreement.Timed) agreement.Timings {
 	return timings
 }
 
-func TestOnlyALargeFleetWaitsForBlocks(t *testing.T) {
+func TestBlocksWaitLongOnlyForShortHosts(t *testing.T) {
 	t.Parallel()
-	if small := timingsOf(t, agreement.Timed{Receivers: 6}); small.Block != small.Commit {
-		t.Error("blocks for six receivers end after their commands are decided")
+	const thin, wide = 1 << 20, 100 << 20
+	for _, uplink := range []int{thin, wide} {
+		usual := timingsOf(t, agreement.Timed{Fleet: paxos.Fleet{Uplink: uplink}})
+		if usual.Blocks > 50 || usual.Block.P99 > usual.Commit.P99+20*time.Millisecond {
+			t.Errorf("a thin stream on lines of %d bytes a second makes over 50 blocks a second, or waits over 20 ms for one", uplink)
+		}
 	}
-	if large := timingsOf(t, agreement.Timed{Receivers: 1000}); large.Blocks > 50 || large.Block.P99 > large.Commit.P99+20*time.Millisecond {
-		t.Error("a thousand receivers get over 50 blocks a second, or wait over 20 ms for one")
+	if short := timingsOf(t, agreement.Timed{Fleet: paxos.Fleet{Uplink: thin, HostDelay: 6 * time.Millisecond}}); short.Blocks > 21 {
+		t.Error("hosts that wait 6 ms for a processor get over 21 blocks a second")
 	}
 }
 

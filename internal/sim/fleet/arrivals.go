@@ -9,8 +9,14 @@ import (
 	"tidewater.example/tidewater/internal/lab/scenario"
 )
 
-// commandOverhead is what a block holds for each command besides its payload.
-const commandOverhead = 6
+const (
+	// commandOverhead is what a block holds for each command besides its payload.
+	commandOverhead = 6
+	// The load is drawn, and capacities are reckoned, in steps of usualBlockBytes
+	// and at most slowestBlocks.
+	usualBlockBytes = 160 << 10
+	slowestBlocks   = 20 * time.Millisecond
+)
 
 // arrivals draws the load. It has random numbers of its own, so that a seed offers
 // the same commands to any protocol, and to Feasible.

@@ -66,7 +66,7 @@ events:
   - {at: 14s, for: 10s, do: pause, who: {role: receiver, count: 6}}
   - {at: 21s, for: 3s, do: pause, who: {role: receiver, count: 6}}
 `
-	if r := run(t, parse(t, text), fleet.Options{BlockBytes: 256 << 10}); len(r.Violations) > 0 || r.CatchUpSeconds == 0 {
+	if r := run(t, parse(t, text), fleet.Options{BlockBytes: 256 << 10, Diskless: true}); len(r.Violations) > 0 || r.CatchUpSeconds == 0 {
 		t.Error(r)
 	}
 }

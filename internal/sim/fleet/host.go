@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"tidewater.example/tidewater/internal/gossip"
 	"tidewater.example/tidewater/internal/lab/scenario"
 )
 
@@ -29,8 +30,9 @@ type host struct {
 	fleet      *fleet
 	processors float64
 	// busyUntil is when the work that it has taken on is done.
-	busyUntil time.Duration
-	runnable  []*node
+	busyUntil    time.Duration
+	stalledUntil time.Duration
+	runnable     []*node
 	// dispatching says that the next turn is scheduled.
 	dispatching bool
 }
@@ -76,8 +78,11 @@ func (n *node) charge(cost time.Duration) {
 	n.host.busyUntil = max(n.host.busyUntil, n.fleet.Now()) + time.Duration(float64(cost)/n.host.processors)
 }
 
-// runsAt returns now, or when the node's throttle lets it run again.
-func (n *node) runsAt() time.Duration { return n.fleet.Now() + n.throttle.StoppedFor(n.fleet.Now()) }
+// runsAt returns now, or when the node's host and its throttle let it run again.
+func (n *node) runsAt() time.Duration {
+	at := max(n.fleet.Now(), n.host.stalledUntil)
+	return at + n.throttle.StoppedFor(at)
+}
 
 // mustWait reports that the node cannot handle an input before its turn has come.
 func (n *node) mustWait() bool {
@@ -121,6 +126,18 @@ func (h *host) dispatch() {
 	if h.dispatching = len(h.runnable) > 0; h.dispatching {
 		f.at(h.busyUntil, h.dispatch)
 	}
+}
+
+// timeHost tells a life's machine now and then how long a timer waits for its turn.
+func (n *node) timeHost(l *life) {
+	f := n.fleet
+	due := f.Now() + gossip.TimeHostEvery
+	f.at(due, func() {
+		n.input(l, func() {
+			l.NoteHostDelay(f.Now() - due)
+			n.timeHost(l)
+		})
+	})
 }
 
 // cost returns the processor time for one end of a frame.

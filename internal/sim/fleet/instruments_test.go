@@ -37,7 +37,7 @@ func TestEachLimitBinds(t *testing.T) {
 		"a host for each":        {"", fleet.Options{HostProcessors: 0.015}, 0, 2000},
 		"that host for all four": {"shared_lines: [{who: {role: receiver}, nodes: 4}]", fleet.Options{HostProcessors: 0.015}, 1000, 1e9},
 	} {
-		c.options.FailFast = true
+		c.options.FailFast, c.options.BlockBytes = true, 160<<10 // the hosts are sized for 50 blocks a second
 		r := run(t, parse(t, small+c.more), c.options)
 		if r.LatePairs > 0 {
 			r.Delivery.Max = max(r.Delivery.Max, 2001)

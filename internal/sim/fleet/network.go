@@ -28,7 +28,8 @@ const (
 // line is one direction of a capped line.
 type line struct {
 	nanosPerByte float64
-	booked       time.Duration
+	// booked is how far the line is taken, and express its lane for small frames.
+	booked, express time.Duration
 	// carried counts bytes, until a trace clears it.
 	carried int
 }
@@ -39,12 +40,15 @@ func (l *line) setMbit(mbit float64) {
 	}
 }
 
-// book returns when some bytes have passed. Few may overtake the queue.
+// book returns when some bytes have passed. Few may overtake the queue, in a lane
+// of half the rate.
 func (l *line) book(now time.Duration, bytes int) time.Duration {
 	l.carried += bytes
 	cost := time.Duration(l.nanosPerByte * float64(bytes))
-	if l.booked = max(l.booked, now) + cost; bytes <= expressBytes {
-		return min(l.booked, now+2*cost)
+	l.booked = max(l.booked, now) + cost
+	if sooner := max(l.express, now) + 2*cost; bytes <= expressBytes && sooner < l.booked {
+		l.express = sooner
+		return sooner
 	}
 	return l.booked
 }

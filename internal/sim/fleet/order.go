@@ -12,10 +12,7 @@ import (
 
 // The stand-in for agreement, with figures taken from the lab.
 const (
-	slowestBlocks = 20 * time.Millisecond
-	// usualBlockBytes sets the block rate under load. A backlog is cut at twice that.
-	usualBlockBytes = 160 << 10
-	signatureBytes  = 100
+	signatureBytes = 100
 	// takeover is the gap in the stream when a leader fails.
 	takeover = 120 * time.Millisecond
 	// replayRate is the bytes a second at which a core makes up a backlog.
@@ -26,12 +23,22 @@ const (
 type order struct {
 	blocks    []decided
 	nextIndex uint64
-	leader    *node
-	// resumesAt is when a takeover ends. pending are the sizes of the commands
-	// that wait.
+	// trimmed counts the blocks that the cores have given up.
+	trimmed uint64
+	leader  *node
+	// resumesAt is when a takeover ends.
 	resumesAt time.Duration
-	pending   []int
 	arrivals  arrivals
+	sizes     []int
+	origins   [approaches]int
+	// pending are the commands that are in no block. The first so many are open:
+	// proposed, in a block that has not ended.
+	pending         []command
+	open, openBytes int
+	// proposing says that the next round is scheduled.
+	proposing            bool
+	proposedAt, sealedAt time.Duration
+	pace
 	// flows are the copies of the stream that agreement sends from region to region.
 	flows [][]float64
 }
@@ -42,6 +49,9 @@ type decided struct {
 	pieces                    gossip.Block
 	// at is when the first core learns of it.
 	at time.Duration
+	// firstAt and lastAt are when its commands reached the leader.
+	firstAt, lastAt time.Duration
+	approach        *[approaches]time.Duration
 }
 
 // core is a core's part of the stand-in.
@@ -69,41 +79,13 @@ func (f *fleet) conformCores() {
 		f.leader, f.resumesAt = f.cores[i], f.Now()+takeover
 	}
 	f.flows = agreementFlows(f.world.Members(), len(f.links), f.leader.ID, func(id scenario.ID) bool { return f.nodes[id].live })
-	for _, c := range f.cores {
-		c.learn()
-	}
-}
-
-// cutBlocks draws the commands of one interval, and decides all that wait.
-func (f *fleet) cutBlocks() {
-	offered, interval, bytes := f.arrivals.next(f.Now()-f.start, f.pending)
-	if f.Now() < f.stop {
-		f.at(f.Now()+interval, f.cutBlocks)
-	}
-	if !f.leader.live {
-		return // clients cannot submit either
-	}
-	f.chargeAgreement(interval, len(offered)-len(f.pending), bytes)
-	f.pending = offered
-	for len(f.pending) > 0 && f.Now() >= f.resumesAt {
-		block := decided{at: f.Now(), Number: uint64(len(f.blocks) + 1), FirstIndex: f.nextIndex, Size: signatureBytes}
-		for ; len(f.pending) > 0 && block.Size < 2*f.arrivals.blockBytes; f.pending = f.pending[1:] {
-			block.Count, block.Size = block.Count+1, block.Size+f.pending[0]
-		}
-		f.blocks, f.nextIndex = append(f.blocks, f.dealt(block)), f.nextIndex+block.Count
-		if f.timing() {
-			f.streamBytes += uint64(block.Size)
-		}
-	}
-	for _, c := range f.cores {
-		c.learn()
-	}
+	f.spreadDecisions()
 }
 
 // dealt returns the next block with its pieces.
 func (f *fleet) dealt(block decided) decided {
 	body := block.Size - signatureBytes
-	layout := stream.NewLayout(body, func(n int) int {
+	layout := stream.NewLayout(f.plan.Grain.PartsOf(body), func(n int) int {
 		if n > len(f.blocks) {
 			return stream.MaxParts
 		}
@@ -111,7 +93,7 @@ func (f *fleet) dealt(block decided) decided {
 	})
 	block.Size = 0
 	for part := range layout.Parts {
-		from, to := stream.PartRange(body, part)
+		from, to := f.plan.Grain.PartRange(body, part)
 		block.pieces = append(block.pieces, gossip.Piece{
 			Number: block.Number, FirstIndex: block.FirstIndex, Count: block.Count,
 			Part: part, Parts: layout.Parts, Skips: layout.Skips(part), Size: to - from + signatureBytes,
@@ -148,7 +130,12 @@ func (n *node) learn() {
 }
 
 func (n *node) archive(last uint64) {
-	n.life.SetArchive(gossip.Archive{First: 1, Last: last, FirstIndex: 1})
+	archive := gossip.Archive{First: 1, Last: last, FirstIndex: 1}
+	if gone := min(n.fleet.trimmed, last); gone > 0 {
+		block := &n.fleet.blocks[gone-1]
+		archive.First, archive.FirstIndex = gone+1, block.FirstIndex+block.Count
+	}
+	n.life.SetArchive(archive)
 }
 
 func (n *node) locate(index uint64) uint64 {

@@ -202,6 +202,11 @@ func (o Overload) supplier(f *fleet, processors float64) func(times float64) {
 	}
 }
 
+// InTime reports that the fleet recovered within what is Allowed.
+func (r *Recovery) InTime() bool {
+	return r.Recovered && r.Took.Seconds() <= Allowed(r.Least().Seconds())
+}
+
 // Fault names the first bound that the recovery broke, or is empty.
 func (r *Recovery) Fault() string {
 	switch {
@@ -209,7 +214,7 @@ func (r *Recovery) Fault() string {
 		return r.Violations[0]
 	case !r.Recovered:
 		return "no recovery"
-	case r.Took.Seconds() > Allowed(r.Least().Seconds()):
+	case !r.InTime():
 		return "slow"
 	case max(r.Bytes, r.Work) > mostCostFactor:
 		return "costly"

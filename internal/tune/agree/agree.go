@@ -32,19 +32,22 @@ type Tuner struct {
 	// applied is the rate of this core's own batches, and foreign that of all
 	// others, in bytes.
 	applied, foreign estimate.Rate
-	// receivers is how many the core knew of at the last plan.
-	receivers int
+	pacer            pacer
 
 	// beat is the last plan's.
 	beat      time.Duration
 	takeovers takeovers
 	placement placement
+	// loneSince is from when one core, and no other, has been absent.
+	loneSince time.Duration
 	inlets    [record.MaxCores]inlet
 	// sites has each core's, as seen from here, and site the others at this core's own.
 	sites      [record.MaxCores]paxos.Set
 	site       paxos.Set
 	throttle   throttle
 	catchUp    catchUp
+	refill     refill
+	yield      yield
 	lastPlan   paxos.Plan
 	lastDetail detail
 }
@@ -54,6 +57,7 @@ func New() *Tuner {
 	t := &Tuner{
 		commit: estimate.NewWindow(manySamples), trail: estimate.NewWindow(manySamples), sync: estimate.NewWindow(fewSamples),
 		applied: estimate.Rate{Memory: stream.Promise}, foreign: estimate.Rate{Memory: stream.Promise}, beat: minBeat,
+		yield: newYield(),
 	}
 	for c := range t.links {
 		t.links[c] = link{
@@ -66,20 +70,22 @@ func New() *Tuner {
 
 // Observe implements paxos.Policy.
 func (t *Tuner) Observe(v *paxos.View, s paxos.Sample) {
-	if s.Kind != paxos.Transit {
+	if s.Kind != paxos.Transit && s.Kind != paxos.StatusTransit {
 		s.Time = min(s.Time, stream.Promise) // anything longer is an outage or a jump of the clock
 	}
 	switch s.Kind {
 	case paxos.Transit:
 		if queue, ok := t.inlets[s.Peer].arrived(v, s); ok && v.Me().Opinion.Parent.Has(s.Peer) {
-			t.catchUp.arrived(v.Now, flow.Sample{FlightBytes: s.FlightBytes, Queue: queue, RoundTrip: t.links[s.Peer].roundTrips.Quantile(0)})
+			t.catchUp.arrived(v.Now, s.Bytes, flow.Sample{FlightBytes: s.FlightBytes, Queue: queue, RoundTrip: t.links[s.Peer].roundTrips.Quantile(0)})
 		}
+	case paxos.StatusTransit:
+		t.inlets[s.Peer].overEmpty(v, s)
 	case paxos.Gap:
 		t.links[s.Peer].addGap(v.Now, s.Time)
 	case paxos.Pause:
 		// What a core does while it starts or catches up says nothing of how it leads.
-		if l := &t.links[s.Peer]; v.Peers[s.Peer].Opinion.Fit && !l.justBack(v.Now) {
-			l.pauses.add(v.Now, s.Time-paceOf(&v.Peers[s.Peer].Status, l.beat))
+		if l, p := &t.links[s.Peer], &v.Peers[s.Peer]; p.Sure && !p.Opinion.Late && !l.justBack(v.Now) {
+			l.stalls.add(v.Now, l.stall(s.Time)-paceOf(&p.Status, l.beat))
 		}
 	case paxos.RoundTrip:
 		t.links[s.Peer].addRoundTrip(v.Now, s.Time)
@@ -110,15 +116,16 @@ func (t *Tuner) PlanWith(v *paxos.View, override Override) paxos.Plan {
 	t.judgeLinks(v, override, &plan.Opinion)
 	for c := range v.Others().All() {
 		if t.catchUp.cutOff {
-			t.inlets[c].raise(v.Now, untriedPrice)
+			t.inlets[c].raise(v.Now, untriedPrice, 1)
 		}
-		plan.Opinion.Price[c] = t.inlets[c].price(v.Now)
+		plan.Opinion.Price[c], plan.Opinion.Delay[c] = t.inlets[c].price(v.Now), t.inlets[c].delay.read(v.Now)
 	}
 	ways := newWays(v, plan.Opinion)
 	majorityTrip := min(ways.majorityTrip(v.Self), stream.Promise)
 	t.beat = beatFor(majorityTrip)
 	plan.Beat = paceOf(v.Me(), t.beat)
 	t.noteTrips(v, ways)
+	t.noteStalls(v, ways)
 
 	t.findSites(v, ways)
 	plan.Opinion.Fit = t.fit(v, majorityTrip)
@@ -137,13 +144,17 @@ func (t *Tuner) PlanWith(v *paxos.View, override Override) paxos.Plan {
 		plan.Reason = cmp.Or(complaint, "a majority complains of the leader")
 	}
 	plan.Nominate = plan.Reason != ""
+	plan.Benched, plan.Covered = t.setAside(v, ways)
+	plan.Benched |= unready(v, ways)
 
 	t.planCatchUp(v, &plan, ways)
 	t.planRoutes(v, &plan, ways)
-	t.pace(&plan, v.Receivers)
+	t.pace(v, &plan)
+	streamRate := t.lastDetail.bytesPerSecond + t.foreign.PerSecond(v.Now)
+	plan.HistoryRate, plan.WantBytes = t.yield.plan(v, ways, streamRate), t.refill.plan(v, ways, streamRate)
 	// Until a majority is up to date, more batches and proposals would only compete
 	// with their catching up.
-	if ways.voters.Len() < v.Majority() || !v.Deciding() && foremost(v, ways.voters).Len() < v.Majority() {
+	if !v.Quorum(ways.voters) || !v.Deciding() && foremost(v, ways.voters).Len() < v.Majority() {
 		plan.OpenBytes, plan.FlightBytes = 0, 0
 	}
 	t.lastPlan = plan
@@ -164,7 +175,7 @@ func (t *Tuner) planCatchUp(v *paxos.View, plan *paxos.Plan, w *ways) {
 		queue = max(queue, longest)
 	}
 	u, trip := &t.catchUp, slices.Max(plan.Opinion.RoundTrip[:])
-	u.judge(v, trip, queue)
+	u.judge(v, trip, queue, t.refill.owed)
 	// Prices are left out: they come of pushes, which have stopped.
 	u.choose(v, w, func(c record.Core) time.Duration { return sourceCost(v, c) }, outage+2*(trip+queue))
 	plan.Opinion.Late, plan.Opinion.Parent, plan.WindowBytes = u.late, paxos.Only(u.parent)&v.Others(), u.window.Bytes()
@@ -215,13 +226,16 @@ func (t *Tuner) Readings() []estimate.Reading {
 	}
 	trail := t.trail.Quantile(0.9)
 	return []estimate.Reading{
-		seconds("leader_patience", d.heirPatience, "leader_longest_pause", t.links[d.leader].pauses.longest()),
+		seconds("leader_patience", d.heirPatience, "stall_to_expect", t.stallToExpect(d.leader)),
 		seconds("core_beat", plan.Beat, "majority_round_trip", d.majorityTrip),
 		seconds("takeover_allowance", t.allowance(d), "sync_p90", t.sync.Quantile(0.9)),
+		seconds("long_absence", t.longAbsence(), "majority_round_trip", d.majorityTrip),
 		seconds("batch_every", plan.BatchEvery, "sync_p50", t.sync.Quantile(0.5)),
-		{Name: "seal_every_seconds", Value: plan.SealEvery.Seconds(), Basis: "known_receivers", BasisValue: float64(t.receivers)},
+		seconds("seal_every", plan.SealEvery, "receivers_host_delay", t.pacer.fleet.HostDelay),
+		{Name: "part_bytes", Value: float64(plan.Grain.PartBytes()), Basis: "receivers_uplink_bytes_per_second", BasisValue: float64(t.pacer.fleet.Uplink)},
 		seconds("batch_pull_wait", d.trailWait, "batch_trail_p90", trail),
 		seconds("link_price", slices.Max(plan.Opinion.Price[:]), "leader_link_queue", d.queue),
+		{Name: "history_bytes_per_second", Value: plan.HistoryRate, Basis: "uplink_delay_seconds", BasisValue: t.yield.delay.Seconds()},
 		{Name: "open_bytes", Value: float64(plan.OpenBytes), Basis: "own_bytes_per_second", BasisValue: d.bytesPerSecond},
 	}
 }

@@ -54,11 +54,13 @@ type catchUp struct {
 //
 // Once the window has filled the link it grows by an eighth in a round trip, not twofold.
 // Each overshoot makes the other windows on the link shrink too, and gossip's carry the live stream.
-func (u *catchUp) arrived(now time.Duration, s flow.Sample) {
+func (u *catchUp) arrived(now time.Duration, bytes int, s flow.Sample) {
 	if s.FlightBytes == 0 {
 		u.progressAt = now
 		return
 	}
+	// A block is not in its own way, however long it takes on a slow link.
+	s.Queue = max(s.Queue-s.RoundTrip*time.Duration(bytes)/time.Duration(s.FlightBytes), 0)
 	if u.filled = u.filled || u.window.Standing() > cursorQueue; u.filled {
 		s.Queue = max(s.Queue, cursorQueue-cursorQueue/slowGrowth)
 	}
@@ -80,12 +82,14 @@ func firstWindow(v *paxos.View, parent record.Core) flow.Window {
 
 // judge calls a core late once it lags by more than a queue and two lost packets
 // explain, or has heard no sure majority for that long. It is on time again once it lags by
-// little more than the queue, since it must pull the batches in between.
-func (u *catchUp) judge(v *paxos.View, trip, queue time.Duration) {
+// little more than the queue, since it must pull the batches in between. A refill gets time to end.
+func (u *catchUp) judge(v *paxos.View, trip, queue time.Duration, refilling bool) {
 	limit := standsFor + 2*trip + min(queue, 2*standsFor)
 	heard := v.All.Where(func(c record.Core) bool { return v.Peers[c].Sure && (c == v.Self || v.Now-v.Peers[c].HeardAt < limit) })
 	if u.late {
 		limit = standsFor/2 + min(queue, standsFor/2)
+	} else if refilling {
+		limit += outage
 	}
 	u.cutOff = heard.Len() < v.Majority()
 	if u.late = v.Lag > limit || u.cutOff; u.late {

@@ -125,3 +125,17 @@ func TestTheWindowGrowsOnAnEmptyLinkAndShrinksOnAFullOne(t *testing.T) {
 		t.Errorf("the window went from %d to %d and %d", first, wide, narrow)
 	}
 }
+
+func TestTheWindowSeesAQueueThatWasThereBeforeTheFirstBlock(t *testing.T) {
+	s := behind(5, west)
+	s.Observe(&s.view, paxos.Sample{Kind: paxos.StatusTransit, Peer: 4, Time: time.Hour})
+	first := s.plan.WindowBytes
+	for range 3 {
+		s.view.Me().LastBlock++
+		s.Observe(&s.view, paxos.Sample{Kind: paxos.Transit, Peer: 4, Time: time.Hour + 50*ms, Bytes: 10_000, FlightBytes: s.plan.WindowBytes})
+		s.run(100*ms, nil)
+	}
+	if s.plan.WindowBytes >= first {
+		t.Errorf("the window went from %d to %d", first, s.plan.WindowBytes)
+	}
+}

@@ -16,27 +16,74 @@ func withHeir(self record.Core, scale float64) *scene {
 	return s
 }
 
-func TestPatienceFollowsTheLeadersPauses(t *testing.T) {
+// stall has some cores pause, and returns the heir's patience afterwards.
+func (s *scene) stall(pause time.Duration, cores ...record.Core) time.Duration {
+	for _, c := range cores {
+		s.Observe(&s.view, paxos.Sample{Kind: paxos.Gap, Peer: c, Time: pause})
+		s.Observe(&s.view, paxos.Sample{Kind: paxos.Pause, Peer: c, Time: pause})
+	}
+	s.run(time.Second, nil)
+	return s.plan.Expires - s.view.Peers[3].HeardAt
+}
+
+func TestPatienceFollowsStallsThatRecur(t *testing.T) {
+	for name, c := range map[string]struct {
+		pause, want time.Duration
+		cores       []record.Core
+	}{
+		"of the leader":                {20 * ms, 40 * ms, []record.Core{3, 3}},
+		"long ones too":                {150 * ms, 300 * ms, []record.Core{3, 3}},
+		"of two followers":             {105 * ms, 200 * ms, []record.Core{0, 5}},
+		"but not a single one":         {150 * ms, 10 * ms, []record.Core{3}},
+		"nor those of one follower":    {150 * ms, 10 * ms, []record.Core{0, 0, 0}},
+		"nor those that were failures": {800 * ms, 10 * ms, []record.Core{3, 3, 0, 5}},
+	} {
+		if got := withHeir(4, 0.01).stall(c.pause, c.cores...); got != c.want {
+			t.Errorf("%s: the heir waits for %v, want %v", name, got, c.want)
+		}
+	}
+}
+
+func TestStallsAreForgotten(t *testing.T) {
 	s := withHeir(4, 0.01)
-	after := func(pause, calm time.Duration) time.Duration {
-		s.Observe(&s.view, paxos.Sample{Kind: paxos.Pause, Peer: 3, Time: pause})
-		s.run(calm, nil)
-		s.Observe(&s.view, paxos.Sample{Kind: paxos.Pause, Peer: 3, Time: ms})
-		s.run(ms, nil)
-		return s.plan.Expires - s.view.Peers[3].HeardAt
+	calm := s.stall(ms)
+	s.stall(150*ms, 3, 3)
+	for range 2 {
+		s.view.Now += 6 * time.Minute
+		s.run(time.Second, nil)
+		s.stall(ms, 3)
 	}
-	calm := after(ms, time.Second)
-	if got := after(800*ms, time.Second); got != calm {
-		t.Errorf("a failure took patience from %v to %v", calm, got)
+	if got := s.stall(ms); got != calm {
+		t.Errorf("patience went from %v to %v", calm, got)
 	}
-	if got := after(20*ms, time.Second); got != 40*ms || calm != 10*ms {
-		t.Errorf("patience went from %v to %v after a pause of 20 ms", calm, got)
+}
+
+func TestOnlyANearLeadersNetworkIsSeenToStall(t *testing.T) {
+	for self, learns := range map[record.Core]bool{4: true, 0: false} {
+		s := withHeir(self, 1)
+		for range 2 {
+			s.Observe(&s.view, paxos.Sample{Kind: paxos.Gap, Peer: 3, Time: 60 * ms})
+			s.Observe(&s.view, paxos.Sample{Kind: paxos.Pause, Peer: 3, Time: 5 * ms})
+		}
+		if got := s.stall(0); (got == 120*ms) != learns {
+			t.Errorf("core %d waits for %v", self, got)
+		}
 	}
-	if got := after(150*ms, time.Second); got > 50*ms || s.Patience(3) >= 100*ms {
-		t.Errorf("a long pause bought %v from the heir, and %v from all", got, s.Patience(3))
+}
+
+func TestNoCoreComplainsOfAStallThatIsToBeExpected(t *testing.T) {
+	s := withHeir(0, 1)
+	s.stall(150*ms, 3, 3)
+	if after := s.timeToSuspect(3); after < 290*ms || s.Patience(3) >= 100*ms {
+		t.Errorf("complains after %v, and routes round the leader after %v", after, s.Patience(3))
 	}
-	if after(ms, 61*time.Second); after(ms, 61*time.Second) != calm {
-		t.Error("the pause is never forgotten")
+}
+
+func TestTheLeadIsNotHandedToACoreThatStalls(t *testing.T) {
+	s := newScene(0, 0, 1)
+	s.run(900*ms, nil)
+	if s.stall(150*ms, 3, 3); s.plan.Opinion.Heir != 4 {
+		t.Errorf("the heir is %d", s.plan.Opinion.Heir)
 	}
 }
 

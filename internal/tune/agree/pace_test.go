@@ -7,13 +7,51 @@ import (
 	"tidewater.example/tidewater/internal/paxos"
 )
 
-func TestALargeFleetGetsFewerBlocksWhenCommitsAreSlow(t *testing.T) {
-	for commit, want := range map[time.Duration]time.Duration{33 * ms: 20 * ms, 100 * ms: 50 * ms, time.Second: 80 * ms} {
+const mbit = 1_000_000 / 8
+
+// flow has the scene's core lead a stream of so many bytes a second for some time.
+func (s *scene) flow(bytesPerSecond int, length time.Duration) {
+	const step = 100 * ms
+	for range length / step {
+		s.Observe(&s.view, paxos.Sample{Kind: paxos.Commit, Time: 40 * ms, Bytes: bytesPerSecond / int(time.Second/step)})
+		s.run(step, nil)
+	}
+}
+
+func TestPartsFollowTheUplinks(t *testing.T) {
+	for uplink, want := range map[int]int{0: 128 << 10, 6 * mbit: 16 << 10, 125 * mbit: 32 << 10, 250 * mbit: 64 << 10, 10_000 * mbit: 128 << 10} {
 		s := newScene(3, 3, 1)
-		s.view.Receivers = 128
-		s.Observe(&s.view, paxos.Sample{Kind: paxos.Commit, Time: commit})
-		if s.run(ms, nil); s.plan.SealEvery != want {
-			t.Errorf("with commits of %v a block waits %v, want %v", commit, s.plan.SealEvery, want)
+		s.view.Fleet.Uplink = uplink
+		if s.flow(1<<20, time.Second); s.plan.Grain.PartBytes() != want || s.plan.SealBytes != want/2 {
+			t.Errorf("on %d Mbit/s parts have %d bytes, and blocks end at %d", uplink/mbit, s.plan.Grain.PartBytes(), s.plan.SealBytes)
 		}
+	}
+}
+
+func TestBlocksAndPartsGrowWhileHostsAreShort(t *testing.T) {
+	s := newScene(3, 3, 1)
+	s.view.Fleet.Uplink = 125 * mbit
+	s.flow(5<<20, 5*time.Second)
+	usual := s.plan
+
+	s.view.Fleet.HostDelay = time.Second
+	if s.flow(5<<20, 3*time.Second); s.plan.SealEvery < 70*ms || s.plan.SealEvery > 80*ms || s.plan.Grain != 0 || s.plan.SealBytes < 128<<10 {
+		t.Errorf("short hosts get blocks of %v or %d bytes, at grain %d", s.plan.SealEvery, s.plan.SealBytes, s.plan.Grain)
+	}
+	s.view.Fleet.HostDelay = 0
+	if s.flow(5<<20, time.Second); s.plan.SealEvery < 60*ms {
+		t.Errorf("a second of relief takes blocks back to %v", s.plan.SealEvery)
+	}
+	if s.flow(5<<20, time.Minute); s.plan.SealEvery != usual.SealEvery || s.plan.Grain != usual.Grain || s.plan.SealBytes != usual.SealBytes {
+		t.Errorf("long after, blocks still have %v or %d bytes, at grain %d", s.plan.SealEvery, s.plan.SealBytes, s.plan.Grain)
+	}
+}
+
+func TestQuickCommitsDoNotMakeABlockOfEachRound(t *testing.T) {
+	s := newScene(3, 3, 1)
+	s.view.Fleet.Uplink = 125 * mbit
+	s.Observe(&s.view, paxos.Sample{Kind: paxos.Commit, Time: ms})
+	if s.run(ms, nil); s.plan.SealEvery < 3*ms {
+		t.Errorf("a block waits for %v", s.plan.SealEvery)
 	}
 }

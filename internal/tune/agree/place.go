@@ -27,7 +27,7 @@ func (t *Tuner) trouble(v *paxos.View, majorityTrip time.Duration) paxos.Reason 
 		return standing > standsFor/2
 	})
 	switch {
-	case !v.Me().Sure || v.Voters().Len() < v.Majority():
+	case !v.Me().Sure || !v.Quorum(v.Voters()):
 		return "this core was out of touch"
 	case v.Backlog >= heavyBacklog:
 		return "this core's disk does not keep up"
@@ -112,7 +112,7 @@ type placement struct {
 // that where links were full, since queues pass for distance.
 func (p *placement) handOver(v *paxos.View, mine paxos.Opinion, w *ways) paxos.Reason {
 	heir := mine.Heir
-	possible := v.Me().Leading && heir != v.Self && (v.Leaving && !p.left || w.fit.Has(heir)) && v.Voters().Has(heir) && v.Voters().Len() >= v.Majority()
+	possible := v.Me().Leading && heir != v.Self && (v.Leaving && !p.left || w.fit.Has(heir)) && v.Voters().Has(heir) && v.Quorum(v.Voters())
 	switch {
 	case !possible || mine.Fit && !clearlyBetter(w.cost(heir), w.cost(v.Self)):
 		p.stayedAt = v.Now

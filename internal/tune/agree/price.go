@@ -3,6 +3,7 @@ package agree
 import (
 	"time"
 
+	"tidewater.example/tidewater/internal/estimate"
 	"tidewater.example/tidewater/internal/flow"
 	"tidewater.example/tidewater/internal/paxos"
 	"tidewater.example/tidewater/internal/record"
@@ -17,7 +18,8 @@ const (
 	// untriedPrice is that of every link into a core that has been cut off, or has just started.
 	// The backlog that follows then crosses once, and spare copies come back one by one.
 	untriedPrice = 2 * leastPrice
-	// A price falls to nothing in priceMemory times itself, and in longestPrice at most.
+	// A price falls to nothing in priceMemory times itself, and in longestPrice at most. That is
+	// for a link that has had a queue for an outage's time of late. A burst is forgotten sooner.
 	priceMemory, longestPrice = 256, 16 * stream.Promise
 	// A delay that lasts this long is taken for a longer route. A cursor keeps a queue of
 	// its own making for as long as it runs.
@@ -35,16 +37,25 @@ type inlet struct {
 	run       record.Run
 	queue     flow.Queue
 	meanBytes int
-	// peak was the price at peakAt.
-	peak, peakAt time.Duration
+	// delay is that of batches of any size, above the least transit.
+	delay    meanDelay
+	quickest estimate.Least
+	// empty is the least transit of any message.
+	empty estimate.Least
+	// peak was the price at peakAt, which is gone after its lifetime.
+	peak, peakAt, lifetime time.Duration
+	// stood measures the seconds for which a queue has stood, up to arrivedAt.
+	stood     estimate.Rate
+	arrivedAt time.Duration
 }
 
 // arrived returns the queue that a payload met, and whether that is the link's. A router
 // that is fair to each connection lets small payloads pass, so only the larger ones count.
 func (l *inlet) arrived(v *paxos.View, s paxos.Sample) (time.Duration, bool) {
 	const sizeMemory = 16
-	if run := v.Peers[s.Peer].Run; run != l.run {
-		l.run, l.queue = run, flow.Queue{}
+	overEmpty := l.overEmpty(v, s)
+	if s.FlightBytes == 0 {
+		l.delay.add(v.Now, s.Time-l.quickest.Add(v.Now, s.Time, stream.Promise), s.Bytes)
 	}
 	if l.meanBytes += (s.Bytes - l.meanBytes) / sizeMemory; s.Bytes < l.meanBytes*3/4 {
 		return 0, false
@@ -53,17 +64,35 @@ func (l *inlet) arrived(v *paxos.View, s paxos.Sample) (time.Duration, bool) {
 	if v.Me().Opinion.Parent.Has(s.Peer) {
 		memory = cursorMemory
 	}
-	met := l.queue.Add(v.Now, s.Time, v.Me().Opinion.RoundTrip[s.Peer], memory)
+	l.queue.Add(v.Now, s.Time, v.Me().Opinion.RoundTrip[s.Peer], memory)
 	if standing, _ := l.recent(v.Now); standing >= leastPrice {
-		l.raise(v.Now, min(standing, mostPrice))
+		l.stood.Memory = longestPrice
+		l.stood.Add(v.Now, min(v.Now-l.arrivedAt, standing).Seconds())
+		l.raise(v.Now, min(standing, mostPrice), l.stood.PerSecond(v.Now)*float64(longestPrice/outage))
 	}
-	return met, true
+	l.arrivedAt = v.Now
+	return overEmpty, true
 }
 
-func (l *inlet) raise(now, price time.Duration) {
-	if price >= l.price(now) {
-		l.peak, l.peakAt = price, now
+// overEmpty returns how much longer a message took than the quickest of any kind. The first
+// payloads on a link may all meet a queue, which they would take for its length. Statuses come earlier.
+func (l *inlet) overEmpty(v *paxos.View, s paxos.Sample) time.Duration {
+	if run := v.Peers[s.Peer].Run; run != l.run {
+		l.run, l.queue, l.quickest, l.empty = run, flow.Queue{}, estimate.Least{}, estimate.Least{}
 	}
+	memory := routeMemory
+	if me := &v.Me().Opinion; me.Late || me.Parent != 0 {
+		memory = cursorMemory
+	}
+	return s.Time - l.empty.Add(v.Now, s.Time, memory)
+}
+
+// raise takes a price, and the share of its whole lifetime that it has earned.
+func (l *inlet) raise(now, price time.Duration, earned float64) {
+	if price >= l.price(now) {
+		l.peak, l.peakAt, l.lifetime = price, now, l.lifetime-(now-l.peakAt)
+	}
+	l.lifetime = max(l.lifetime, time.Duration(min(earned, 1)*float64(min(priceMemory*l.peak, longestPrice))))
 }
 
 // recent returns the standing queue and the longest recent one. Anything above half
@@ -74,8 +103,7 @@ func (l *inlet) recent(now time.Duration) (standing, longest time.Duration) {
 }
 
 func (l *inlet) price(now time.Duration) time.Duration {
-	lifetime := max(min(priceMemory*l.peak, longestPrice), 1)
-	return time.Duration(float64(l.peak) * max(1-float64(now-l.peakAt)/float64(lifetime), 0))
+	return time.Duration(float64(l.peak) * max(1-float64(now-l.peakAt)/float64(max(l.lifetime, 1)), 0))
 }
 
 // queueFrom returns the standing queue on the way from a core, and the longest recent

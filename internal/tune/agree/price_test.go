@@ -8,24 +8,27 @@ import (
 )
 
 // queue has payloads from some cores come on time, and then late for a while.
-func (s *scene) queue(from paxos.Set, delay time.Duration) {
-	for i := range 100 {
+func (s *scene) queue(from paxos.Set, delay time.Duration) { s.queueFor(100*ms, from, delay) }
+
+func (s *scene) queueFor(lasting time.Duration, from paxos.Set, delay time.Duration) {
+	for i := range 50 + int(lasting/(2*ms)) {
 		for c := range from.All() {
-			s.Observe(&s.view, paxos.Sample{Kind: paxos.Transit, Peer: c, Time: time.Duration(i/50) * delay})
+			s.Observe(&s.view, paxos.Sample{Kind: paxos.Transit, Peer: c, Time: time.Duration(min(i/50, 1)) * delay})
 		}
 		s.run(2*ms, nil)
 	}
 }
 
 func TestALongerQueueKeepsItsPriceLonger(t *testing.T) {
-	for _, c := range []struct{ queue, least, most time.Duration }{
-		{5 * ms, 0, ms}, {20 * ms, 2 * time.Second, 10 * time.Second}, {time.Hour, 30 * time.Second, 2 * time.Minute},
+	for _, c := range []struct{ queue, lasting, least, most time.Duration }{
+		{5 * ms, 600 * ms, 0, ms}, {20 * ms, 600 * ms, 2 * time.Second, 10 * time.Second}, {time.Hour, 600 * ms, 30 * time.Second, 2 * time.Minute},
+		{20 * ms, 100 * ms, 100 * ms, time.Second}, // a burst
 	} {
 		s := newScene(6, 3, 1)
 		s.run(time.Second, nil)
-		s.queue(paxos.Only(3), c.queue)
+		s.queueFor(c.lasting, paxos.Only(3), c.queue)
 		if kept := s.run(time.Hour, func(p paxos.Plan) bool { return p.Opinion.Price[3] == 0 }); kept < c.least || kept > c.most {
-			t.Errorf("a queue of %v has a price for %v", c.queue, kept)
+			t.Errorf("a queue of %v for %v has a price for %v", c.queue, c.lasting, kept)
 		}
 	}
 }

@@ -19,6 +19,8 @@ func (t *Tuner) Pull(v *paxos.View, lack paxos.Lack) (record.Core, time.Duration
 		case lack.Asked.Has(c):
 			// Repeats take the holders in turn.
 			return noWay + time.Duration((int(c)+lack.Tries)%v.All.Len())
+		case lack.Pusher.Has(c) && t.refill.owed && t.sitePrice(v, c) == 0:
+			return 0
 		case lack.Pusher.Has(c):
 			return cost(c) + standsFor
 		default:
@@ -28,9 +30,9 @@ func (t *Tuner) Pull(v *paxos.View, lack paxos.Lack) (record.Core, time.Duration
 	_, queue := t.queueFrom(v, from)
 	wait := t.lastDetail.trailWait + trips[from]/2 + 2*queue
 	switch {
-	case v.Now-lack.Age <= t.catchUp.lateAt+trips[from]+2*t.beat:
-		wait = 0 // it was made while nothing was pushed here
-	case lack.Pusher.Has(from):
+	case lack.Stray || v.Now-lack.Age <= t.catchUp.lateAt+trips[from]+2*t.beat:
+		wait = 0 // its maker is no more, or it was made while nothing was pushed here
+	case lack.Pusher.Has(from) && !t.refill.owed:
 		wait += standsFor // what its maker has not delivered is as a rule in its queue
 	}
 	if !t.site.Has(from) && t.lastDetail.sharing {
@@ -40,9 +42,28 @@ func (t *Tuner) Pull(v *paxos.View, lack paxos.Lack) (record.Core, time.Duration
 	}
 	// A holder that is far better than those that were asked need not wait for them.
 	if lack.Asked != 0 && cost(least(lack.Asked, cost)) < 2*cost(from)+negligible {
-		wait = (wait+2*trips[from]+2*queue+t.beat)<<min(lack.Tries-1, mostDoublings) + min(lack.Busy, outage)
+		// Tries that were not waited out earn no doubling: a wait is at most twice the time before it.
+		first := wait + 2*trips[from] + 2*queue + t.beat
+		wait = min(first<<min(lack.Tries-1, mostDoublings), max(first, lack.Age*2/3)) + min(lack.Busy, outage)
 	}
 	return from, wait
+}
+
+// refill is the state of a core that the others gave up for a while, as after a pause. It lacks
+// all the batches of that time. Pulled at once from next door, they would fill that
+// core's uplink. So they come as they would have, each from its maker, at a few times the stream's rate.
+type refill struct{ owed bool }
+
+// plan returns Plan.WantBytes. There is no limit if commits need this core.
+func (r *refill) plan(v *paxos.View, w *ways, streamRate float64) (wantBytes int) {
+	const fewSlots, streams, leastBytes = 8, 4, 128 << 10
+	others := w.alive & v.Others()
+	ahead := others.Where(func(c record.Core) bool { return v.Peers[c].Applied > v.Me().Applied+fewSlots })
+	givenUp := others.Where(func(c record.Core) bool { return v.Peers[c].Opinion.Gone.Has(v.Self) }) != 0
+	if r.owed = (r.owed || givenUp) && ahead.Len() >= v.Majority() && !v.Me().Opinion.Late; !r.owed {
+		return 0
+	}
+	return max(int(streams*streamRate*(w.majorityTrip(v.Self)+negligible).Seconds()), leastBytes)
 }
 
 // sitePrice returns the highest price of the links from a core's site.

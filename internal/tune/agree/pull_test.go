@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/internal/paxos"
+	"tidewater.example/tidewater/internal/record"
 )
 
 func TestANearHolderIsAskedThoughAFarOneWas(t *testing.T) {
@@ -56,5 +57,49 @@ func TestRepeatsReachEveryHolder(t *testing.T) {
 	}
 	if asked != east|middle {
 		t.Errorf("asked %07b", asked)
+	}
+}
+
+func TestAfterAPauseBatchesComeFromTheirMakersAndInPortions(t *testing.T) {
+	s := newScene(4, 3, 1)
+	s.run(time.Second, nil)
+	lack := paxos.Lack{Holders: east | paxos.Only(3), Pusher: paxos.Only(1)}
+	pull := func(applied uint64, gone paxos.Set) (from record.Core) {
+		for c := range s.view.Others().All() {
+			s.view.Peers[c].Applied, s.view.Peers[c].Opinion.Gone = applied, gone
+		}
+		s.run(ms, nil)
+		from, _ = s.Pull(&s.view, lack)
+		return from
+	}
+	if from := pull(100, 0); from != 3 {
+		t.Errorf("a batch that was pushed is asked of core %d, and not next door", from)
+	}
+	pull(100, paxos.Only(4))
+	s.view.Lag = 400 * ms
+	if from := pull(100, 0); from != 1 || s.plan.WantBytes == 0 || s.plan.Opinion.Late {
+		t.Errorf("asks core %d, under the plan %+v", from, s.plan)
+	}
+	s.view.Me().Applied, s.view.Lag = 100, 0
+	if from := pull(100, 0); from != 3 || s.plan.WantBytes != 0 {
+		t.Errorf("once level it asks core %d, for %d bytes", from, s.plan.WantBytes)
+	}
+}
+
+func TestQuickTriesDoNotPutOffTheNext(t *testing.T) {
+	s := newScene(6, 3, 1)
+	s.run(time.Second, nil)
+	lack := paxos.Lack{Holders: middle, Asked: middle, Tries: 29, Age: 3 * time.Second}
+	if _, wait := s.Pull(&s.view, lack); wait > lack.Age {
+		t.Errorf("what has been missing for %v is asked for again after %v", lack.Age, wait)
+	}
+}
+
+func TestNoPushIsAwaitedFromAMakerThatIsNoMore(t *testing.T) {
+	s := newScene(6, 3, 1)
+	s.run(time.Second, nil)
+	s.queue(paxos.Only(3), 900*ms)
+	if _, wait := s.Pull(&s.view, paxos.Lack{Holders: paxos.Only(5), Stray: true}); wait > 0 {
+		t.Errorf("asks next door after %v", wait)
 	}
 }

@@ -20,17 +20,14 @@ const (
 	// A lost packet takes a round trip to make up for, so patience is at least this
 	// many times the round trip to a majority.
 	patienceTrips = 1.25
-	// Pauses buy no more patience than this share of the promise, and two beats.
-	// One that is longer than pauseOutage was a failure, and buys none.
-	mostForPauses, pauseOutage = stream.Promise * 3 / 100, stream.Promise / 10
-	// A pause is remembered for once to twice this multiple of the promise.
-	pauseMemory = 30 * stream.Promise
+	// Routes go round a core that stalls for longer than this share of the promise, and two beats.
+	mostForPauses = stream.Promise * 3 / 100
 	// The leader beats so many times as often as the others, so that its silence shows soon.
 	leaderBeats = 2
-	// Its heir waits for heirGaps times the longest gap that the leader's recent delays
-	// could make, up to mostForHeir. It waits for heirTrips of the leader's round trip to
-	// a majority at least, which is the most that a needless takeover can lose.
-	heirGaps, heirTrips, mostForHeir = 2, 0.75, 50 * time.Millisecond
+	// Its heir waits for heirGaps times the longest gap that the cores' recent stalls
+	// could make. It waits for heirTrips of the leader's round trip to a majority at
+	// least, which is the most that a needless takeover can lose.
+	heirGaps, heirTrips = 2, 0.75
 	// Others are asked to pass a core's statuses on after so many beats at least.
 	deafBeats = 2.5
 	// gapSpan is the share of the promise over which the longest gap makes one
@@ -50,9 +47,10 @@ type link struct {
 	tripAt           time.Duration
 	// longestGap is the longest since spanAt.
 	longestGap, spanAt time.Duration
+	lastGap            time.Duration
 	// backAt is the end of the last outage, or else when the core was first heard.
 	backAt     time.Duration
-	pauses     pauses
+	stalls     stalls
 	gone, deaf silence
 	// majorityTrip and beat are that core's, as of its status at notedAt.
 	majorityTrip, beat, notedAt time.Duration
@@ -70,24 +68,6 @@ func (s *silence) judge(now, heardAt, patience time.Duration) bool {
 	return s.tooLong
 }
 
-// pauses keeps the longest by which a core's own process was late for a beat. That is
-// what patience must outlast: all cores see it at once, and none can cover for it.
-type pauses struct {
-	// latest is the longest since startAt, and earlier that of the span before.
-	latest, earlier, startAt time.Duration
-}
-
-func (p *pauses) add(now, pause time.Duration) {
-	if now-p.startAt > pauseMemory {
-		*p = pauses{earlier: p.latest, startAt: now}
-	}
-	if pause <= pauseOutage {
-		p.latest = max(p.latest, pause)
-	}
-}
-
-func (p *pauses) longest() time.Duration { return max(p.latest, p.earlier) }
-
 func (l *link) justBack(now time.Duration) bool { return now-l.backAt < outage }
 
 func (l *link) addRoundTrip(now, trip time.Duration) {
@@ -98,7 +78,7 @@ func (l *link) addRoundTrip(now, trip time.Duration) {
 }
 
 func (l *link) addGap(now, gap time.Duration) {
-	if l.longestGap = max(l.longestGap, gap); gap >= outage {
+	if l.longestGap, l.lastGap = max(l.longestGap, gap), gap; gap >= outage {
 		l.backAt = now
 	}
 	if now-l.spanAt >= gapSpan {
@@ -115,16 +95,16 @@ func (l *link) usualGap() time.Duration { return l.gaps.Quantile(0.75) }
 // Patience returns the silence after which a core counts as gone.
 func (t *Tuner) Patience(c record.Core) time.Duration {
 	l := &t.links[c]
-	return max(t.linkPatience(l), min(patienceGaps*(l.beat+l.pauses.longest()), mostForPauses+2*t.beat))
+	return max(t.linkPatience(l), min(patienceGaps*(l.beat+l.stalls.longest().first), mostForPauses+2*t.beat))
 }
 
-// heirPatience returns the silence of a leader after which its heir complains. That is
+// heirPatience returns the silence of a leader after which its heir complains. As a rule that is
 // well before the leader counts as gone, since it need not allow for lost packets: one
 // that stalls the heir's link leaves the others' alone, and they will not join in.
 func (t *Tuner) heirPatience(leader record.Core) time.Duration {
 	l := &t.links[leader]
 	beat, trip := l.beat/leaderBeats, min(l.majorityTrip, beatsPerTrip*maxBeat)
-	return max(min(heirGaps*(beat+l.pauses.longest()), mostForHeir), heirGaps*max(beat, l.usualGap()), time.Duration(heirTrips*float64(trip)))
+	return max(heirGaps*max(beat+t.stallToExpect(leader), l.usualGap()), time.Duration(heirTrips*float64(trip)))
 }
 
 // paceOf returns the time between the statuses of a core that has nothing new to say.
@@ -188,7 +168,7 @@ type takeovers struct {
 // candidate that cannot win in place for half a minute.
 func (t *Tuner) allowance(d detail) time.Duration {
 	const trips, syncs, mostDoublings = 3, 4, 8
-	once := d.patience + t.beat + trips*(d.majorityTrip+d.queue) + syncs*t.sync.Quantile(0.9)
+	once := max(d.patience, d.heirPatience) + t.beat + trips*(d.majorityTrip+d.queue) + syncs*t.sync.Quantile(0.9)
 	return min(once<<min(t.takeovers.failed, mostDoublings), max(4*once, 2*stream.Promise))
 }
 
@@ -209,7 +189,7 @@ func (t *Tuner) complaint(v *paxos.View, o paxos.Opinion, d detail) paxos.Reason
 		return ""
 	case p.Run != ballot.Run || !p.Sure:
 		return "no running core owns the ballot"
-	case o.Gone.Has(owner), won && overdue && (o.Heir == v.Self || complains(v, o.Heir)):
+	case overdue && (o.Gone.Has(owner) || won && (o.Heir == v.Self || complains(v, o.Heir))):
 		return "the leader is silent"
 	case !won && v.Now-v.BallotAt > allowance:
 		return "the last core to be asked has not taken over"

@@ -29,11 +29,13 @@ type ways struct {
 	dearest time.Duration
 	// sharing are the cores at sites into which a long link has a price.
 	sharing paxos.Set
+	// stalls has what each other core stalls for again and again, beyond what they all do.
+	stalls [record.MaxCores]time.Duration
 }
 
 func newWays(v *paxos.View, mine paxos.Opinion) *ways {
 	w := &ways{alive: v.All &^ mine.Gone, majority: v.Majority()}
-	w.voters = w.alive.Where(func(c record.Core) bool { return v.Peers[c].Sure })
+	w.voters = (w.alive & v.Counted()).Where(func(c record.Core) bool { return v.Peers[c].Sure })
 	w.fit = w.voters.Where(func(c record.Core) bool { return opinionOf(v, &mine, c).Fit && !lags(v, c) })
 	for a := range v.All.All() {
 		fromA := opinionOf(v, &mine, a)
@@ -130,5 +132,5 @@ func (w *ways) cost(leader record.Core) time.Duration {
 	for c := range w.voters.All() {
 		farthest = max(farthest, w.trip(leader, c))
 	}
-	return farthest + w.majorityTrip(leader)
+	return farthest + w.majorityTrip(leader) + w.stalls[leader]
 }

@@ -56,21 +56,28 @@ type Chooser struct {
 
 // NewChooser returns a Chooser among so many cores. Its time starts at zero.
 func NewChooser(cores int, random *rand.Rand) *Chooser {
-	c := &Chooser{cores: make([]core, cores), random: random, commits: estimate.NewWindow(commitSamples), use: None}
+	c := &Chooser{random: random, commits: estimate.NewWindow(commitSamples), use: None}
 	c.uplink.transfer = leastTransfer
-	for i := range c.cores {
-		c.cores[i] = core{rank: random.Uint64(), distances: estimate.NewWindow(roundTripSamples)}
-	}
+	c.grow(cores)
 	return c
+}
+
+// grow makes room for cores that the client has learned of.
+func (c *Chooser) grow(cores int) {
+	for len(c.cores) < cores {
+		c.cores = append(c.cores, core{rank: c.random.Uint64(), distances: estimate.NewWindow(roundTripSamples)})
+	}
 }
 
 // Connected implements Policy.
 func (c *Chooser) Connected(now time.Duration, core int) {
+	c.grow(core + 1)
 	c.cores[core].connected, c.cores[core].nextPingAt = true, now
 }
 
 // Lost implements Policy.
 func (c *Chooser) Lost(now time.Duration, core int) {
+	c.grow(core + 1)
 	k := &c.cores[core]
 	k.connected, k.tried, k.pinging, k.holding, k.flowing = false, true, false, false, false
 	k.state, k.stateAt, k.dropped = Down, now, false

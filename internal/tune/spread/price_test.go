@@ -15,13 +15,6 @@ func fairQuote() gossip.Quote {
 
 func margin() time.Duration { return spread.New().Tune(&gossip.View{}).Margin }
 
-// toll returns that of a link between nodes whose shortest links take nearest.
-func toll(roundTrip, nearest time.Duration) time.Duration {
-	p := &gossip.Peer{Status: gossip.Status{Nearest: time.Millisecond}}
-	p.Distance = roundTrip
-	return spread.New().Toll(&gossip.View{Nearest: nearest}, p)
-}
-
 func TestWhateverMakesAParentWorseMakesItDearer(t *testing.T) {
 	policy := spread.New()
 	for name, worsen := range map[string]func(*gossip.Quote){
@@ -76,24 +69,19 @@ func TestANodeWithAWideUplinkBidsHigherInItsHomeLane(t *testing.T) {
 	}
 }
 
-func TestALongLinkCostsMoreThanABusyNeighborAndAShortOneNearlyNothing(t *testing.T) {
-	busy := fairQuote()
-	busy.Load, busy.Away = 3*busy.Share, true
-	if long, price := toll(40*time.Millisecond, time.Millisecond), spread.New().Price(busy, 1); long < price {
-		t.Errorf("the long link costs %v, and the busy neighbor %v", long, price)
-	}
-	if short := toll(2*time.Millisecond, time.Millisecond); short > margin() {
-		t.Errorf("the short link costs %v", short)
+func TestAnotherZoneCostsMoreThanABusyNeighbor(t *testing.T) {
+	busy, far := fairQuote(), fairQuote()
+	busy.Load, busy.Away, far.Far, far.Distance = 3*busy.Share, true, true, 40*time.Millisecond
+	if policy := spread.New(); policy.Price(far, 1) < policy.Price(busy, 1) {
+		t.Errorf("the other zone costs %v, and the busy neighbor %v", policy.Price(far, 1), policy.Price(busy, 1))
 	}
 }
 
-func TestTheTollRisesWithTheLengthThatANodeCouldAvoid(t *testing.T) {
-	for roundTrip := 2 * time.Millisecond; roundTrip < time.Second; roundTrip *= 2 {
-		if shorter, longer := toll(roundTrip, time.Millisecond), toll(2*roundTrip, time.Millisecond); longer <= shorter {
-			t.Errorf("it is %v at %v, and %v at twice that", shorter, roundTrip, longer)
-		}
-		if own := toll(roundTrip, roundTrip); own != 0 {
-			t.Errorf("a node with %v on all its links pays %v", roundTrip, own)
-		}
+func TestAChildThatIsCatchingUpPrefersSpareUplinkToAShortPath(t *testing.T) {
+	crowded, free := fairQuote(), fairQuote()
+	crowded.Load, crowded.Laggards, crowded.Pace = 1000, 10, 1000
+	free.Laggards, free.Pace, free.Delay = 1, 1000, free.Delay+100*time.Millisecond
+	if policy := spread.New(); policy.Price(free, 0) >= policy.Price(crowded, 0) {
+		t.Errorf("the free parent costs %v, and the crowded one %v", policy.Price(free, 0), policy.Price(crowded, 0))
 	}
 }

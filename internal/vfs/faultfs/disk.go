@@ -18,7 +18,8 @@ const ledgerDir = ".synced"
 
 // Disk is the real file system, with one folder of append-only files in which
 // syncs can be slowed, and unsynced writes dropped by PowerCut.
-// Files elsewhere are left alone.
+// What a process left unsynced stays so, whoever syncs it later, as if its sync had
+// failed. Files elsewhere are left alone.
 type Disk struct {
 	vfs.OS
 	dir   string
@@ -60,15 +61,6 @@ func (d *Disk) Create(name string) (vfs.File, error) {
 		return nil, errors.Join(err, f.Close())
 	}
 	return &writtenFile{File: f, disk: d, name: name, ledger: ledger}, nil
-}
-
-// Open implements vfs.FS.
-func (d *Disk) Open(name string) (vfs.File, error) {
-	f, err := d.OS.Open(name)
-	if err != nil || !d.holds(name) {
-		return f, err
-	}
-	return &foundFile{File: f, disk: d, name: name}, nil
 }
 
 // Rename implements vfs.FS.
@@ -121,21 +113,6 @@ func (f *writtenFile) Sync() error {
 }
 
 func (f *writtenFile) Close() error { return errors.Join(f.File.Close(), f.ledger.Close()) }
-
-// foundFile is a file in which a killed process may have left unsynced writes.
-type foundFile struct {
-	vfs.File
-	disk *Disk
-	name string
-}
-
-func (f *foundFile) Sync() error {
-	f.disk.stall()
-	if err := f.File.Sync(); err != nil {
-		return err
-	}
-	return ignoreMissing(os.Remove(ledgerOf(f.name)))
-}
 
 func syncedLength(name string) (int64, error) {
 	b, err := os.ReadFile(ledgerOf(name))

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"tidewater.example/tidewater/internal/vfs"
@@ -48,6 +49,35 @@ func TestMemoryKeepsOnlyWhatIsSyncedForCertain(t *testing.T) {
 	}
 }
 
+func TestFailedSyncsAreReportedOnceAndNeverMadeUpFor(t *testing.T) {
+	namesLost := 0
+	for seed := range uint64(20) {
+		m := faultfs.NewMemory(rand.New(rand.NewPCG(seed, 0)))
+		halfSynced(t, m, "/d/f")
+		f, err := m.Open("/d/f")
+		must(t, err)
+		for _, sync := range []func() error{f.Sync, func() error { return m.SyncDir("/d") }} {
+			m.SetHook(faultfs.FailSync(0, false))
+			if err := sync(); !errors.Is(err, syscall.EIO) {
+				t.Fatalf("the sync returned %v", err)
+			}
+			must(t, sync())
+		}
+		for _, want := range []string{"synced-later", "synced\x00\x00\x00\x00\x00\x00"} {
+			if got := string(m.Snapshot("/d")["f"]); got != want {
+				t.Fatalf("found %q, want %q", got, want)
+			}
+			f.Evict(0, 0)
+		}
+		if m.Remount(); m.Snapshot("/d")["f"] == nil {
+			namesLost++
+		}
+	}
+	if namesLost == 0 {
+		t.Error("no remount lost a name whose sync had failed")
+	}
+}
+
 func TestDiskDropsWhatWasNotSynced(t *testing.T) {
 	dir := t.TempDir()
 	d := faultfs.NewDisk(dir)
@@ -56,7 +86,7 @@ func TestDiskDropsWhatWasNotSynced(t *testing.T) {
 	f, err := d.Open(filepath.Join(dir, "reopened"))
 	must(t, err)
 	must(t, errors.Join(f.Sync(), f.Close(), faultfs.PowerCut(dir)))
-	for name, want := range map[string]string{"cut": "synced", "reopened": "synced-later"} {
+	for name, want := range map[string]string{"cut": "synced", "reopened": "synced"} {
 		if got, err := vfs.ReadFile(d, filepath.Join(dir, name)); string(got) != want {
 			t.Errorf("%s holds %q, %v; want %q", name, got, err, want)
 		}

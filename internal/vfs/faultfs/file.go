@@ -1,6 +1,7 @@
 package faultfs
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"io/fs"
@@ -15,13 +16,23 @@ const sectorBytes = 32
 type inode struct {
 	data     []byte
 	synced   int      // data[:synced] survives a power cut, except for lost.
-	lost     [][2]int // Ranges whose sync failed. As on Linux, no later sync writes them.
+	lost     [][2]int // Ranges whose sync failed. They are clean, and only in the page cache.
 	modified time.Time
 }
 
-func (n *inode) cut(rng *rand.Rand) {
+// evict drops the lost ranges that lie between two offsets. The disk has zeros there.
+func (n *inode) evict(from, to int) {
 	for _, r := range n.lost {
-		clear(n.data[r[0]:r[1]])
+		if start, end := max(r[0], from), min(r[1], to); start < end {
+			clear(n.data[start:end])
+		}
+	}
+}
+
+func (n *inode) cut(rng *rand.Rand) {
+	n.evict(0, len(n.data))
+	if last := len(n.lost) - 1; last >= 0 && n.lost[last][1] == len(n.data) {
+		n.synced = n.lost[last][0] // Not even the size is certain.
 	}
 	if unsynced := len(n.data) - n.synced; unsynced > 0 {
 		if rng.IntN(2) == 0 {
@@ -107,7 +118,11 @@ func (f *memoryFile) Size() (int64, error) {
 	return int64(len(f.inode.data)), nil
 }
 
-func (*memoryFile) Evict(_, _ int64) {}
+func (f *memoryFile) Evict(offset, length int64) {
+	f.fs.mu.Lock()
+	defer f.fs.mu.Unlock()
+	f.inode.evict(int(offset), int(offset)+cmp.Or(int(length), len(f.inode.data)))
+}
 
 func (f *memoryFile) Close() error {
 	f.fs.mu.Lock()

@@ -26,13 +26,31 @@ var ErrDead = errors.New("the process is dead")
 // Op is a kind of operation that changes the disk.
 type Op int
 
-// The operations that a Memory's hook sees.
+// The operations that a Memory's hook sees. A failed sync is as on Linux: what it
+// should have written stays readable but counts as clean, so the next sync succeeds
+// without writing it. Data goes at an eviction, and names at a remount.
 const (
-	OpName    Op = iota // Create, Rename or Remove.
-	OpWrite             // A failed one may write a part.
-	OpSync              // A failed one leaves data that reads well and is never durable.
-	OpSyncDir           // A failed one does nothing.
+	OpName  Op = iota // Create, Rename or Remove.
+	OpWrite           // A failed one may write a part.
+	OpSync
+	OpSyncDir
 )
+
+// FailSync returns a hook that lets so many syncs of files and folders pass, and fails the
+// next with EIO. If fatal, the process dies before it can act on that.
+func FailSync(after int, fatal bool) func(Op, string) error {
+	return func(op Op, _ string) error {
+		if after < 0 && fatal {
+			return ErrDead
+		}
+		if op == OpSync || op == OpSyncDir {
+			if after--; after == -1 {
+				return syscall.EIO
+			}
+		}
+		return nil
+	}
+}
 
 // Memory is a file system in memory that knows what is durable. Given the same
 // calls and random source, it does the same.
@@ -104,17 +122,47 @@ func (m *Memory) Kill() {
 func (m *Memory) PowerCut() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	m.keepSomeNames(m.unsynced)
+	m.mount()
+	m.boots++
+}
+
+// Remount writes all that is dirty, drops what failed to sync, and releases all locks.
+func (m *Memory) Remount() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
 	for _, c := range m.unsynced {
+		c.apply(m.durable)
+	}
+	for _, n := range m.durable {
+		n.synced = len(n.data)
+	}
+	m.mount()
+}
+
+// DropCaches evicts every file, as a lack of memory may at any time.
+func (m *Memory) DropCaches() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, n := range m.names {
+		n.evict(0, len(n.data))
+	}
+}
+
+func (m *Memory) keepSomeNames(changes []nameChange) {
+	for _, c := range changes {
 		if m.rng.IntN(2) == 0 {
 			c.apply(m.durable)
 		}
 	}
+}
+
+func (m *Memory) mount() {
 	m.names, m.unsynced = maps.Clone(m.durable), nil
 	for _, name := range slices.Sorted(maps.Keys(m.names)) {
 		m.names[name].cut(m.rng)
 	}
 	clear(m.locked)
-	m.boots++
 }
 
 // Snapshot is the content of a folder, by file name.
@@ -138,10 +186,8 @@ func (m *Memory) Replace(dir string, s Snapshot) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.syncNames(dir)
-	for name := range m.names {
-		if filepath.Dir(name) == dir {
-			m.change(nameChange{dir: dir, remove: name})
-		}
+	for _, names := range []map[string]*inode{m.names, m.durable} {
+		maps.DeleteFunc(names, func(name string, _ *inode) bool { return filepath.Dir(name) == dir })
 	}
 	for name, data := range s {
 		n := &inode{data: slices.Clone(data), synced: len(data), modified: m.now}
@@ -163,12 +209,19 @@ func (m *Memory) change(c nameChange) {
 }
 
 func (m *Memory) syncNames(dir string) {
+	for _, c := range m.takeUnsynced(dir) {
+		c.apply(m.durable)
+	}
+}
+
+func (m *Memory) takeUnsynced(dir string) (taken []nameChange) {
 	m.unsynced = slices.DeleteFunc(m.unsynced, func(c nameChange) bool {
 		if c.dir == dir {
-			c.apply(m.durable)
+			taken = append(taken, c)
 		}
 		return c.dir == dir
 	})
+	return taken
 }
 
 func (m *Memory) fault(op Op, name string) error {
@@ -242,11 +295,13 @@ func (m *Memory) List(dir string) ([]vfs.Entry, error) {
 func (m *Memory) SyncDir(dir string) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if err := m.fault(OpSyncDir, dir); err != nil {
-		return err
+	err := m.fault(OpSyncDir, dir)
+	if err == nil {
+		m.syncNames(dir)
+	} else if !errors.Is(err, ErrDead) {
+		m.keepSomeNames(m.takeUnsynced(dir))
 	}
-	m.syncNames(dir)
-	return nil
+	return err
 }
 
 type memoryLock struct {

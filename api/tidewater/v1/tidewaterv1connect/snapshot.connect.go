@@ -23,6 +23,8 @@ const _ = connect.IsAtLeastVersion1_13_0
 const (
 	// PublishServiceName is the fully-qualified name of the PublishService service.
 	PublishServiceName = "tidewater.v1.PublishService"
+	// SnapshotAdminServiceName is the fully-qualified name of the SnapshotAdminService service.
+	SnapshotAdminServiceName = "tidewater.v1.SnapshotAdminService"
 )
 
 // These constants are the fully-qualified names of the RPCs defined in this package. They're
@@ -37,6 +39,15 @@ const (
 	PublishServicePublishProcedure = "/tidewater.v1.PublishService/Publish"
 	// PublishServiceCheckProcedure is the fully-qualified name of the PublishService's Check RPC.
 	PublishServiceCheckProcedure = "/tidewater.v1.PublishService/Check"
+	// SnapshotAdminServiceWithdrawSnapshotProcedure is the fully-qualified name of the
+	// SnapshotAdminService's WithdrawSnapshot RPC.
+	SnapshotAdminServiceWithdrawSnapshotProcedure = "/tidewater.v1.SnapshotAdminService/WithdrawSnapshot"
+	// SnapshotAdminServiceRetireLineProcedure is the fully-qualified name of the SnapshotAdminService's
+	// RetireLine RPC.
+	SnapshotAdminServiceRetireLineProcedure = "/tidewater.v1.SnapshotAdminService/RetireLine"
+	// SnapshotAdminServiceNameLineProcedure is the fully-qualified name of the SnapshotAdminService's
+	// NameLine RPC.
+	SnapshotAdminServiceNameLineProcedure = "/tidewater.v1.SnapshotAdminService/NameLine"
 )
 
 // PublishServiceClient is a client for the tidewater.v1.PublishService service.
@@ -137,4 +148,135 @@ func (UnimplementedPublishServiceHandler) Publish(context.Context, *connect.Clie
 
 func (UnimplementedPublishServiceHandler) Check(context.Context, *connect.Request[v1.CheckRequest]) (*connect.Response[v1.CheckResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidewater.v1.PublishService.Check is not implemented"))
+}
+
+// SnapshotAdminServiceClient is a client for the tidewater.v1.SnapshotAdminService service.
+type SnapshotAdminServiceClient interface {
+	// WithdrawSnapshot takes back one snapshot, so that readers get the one before.
+	WithdrawSnapshot(context.Context, *connect.Request[v1.WithdrawSnapshotRequest]) (*connect.Response[v1.WithdrawSnapshotResponse], error)
+	// RetireLine deletes an application's snapshots, which then hold back no trim.
+	RetireLine(context.Context, *connect.Request[v1.RetireLineRequest]) (*connect.Response[v1.RetireLineResponse], error)
+	// NameLine gives the unnamed snapshots to an application. It fails with
+	// ALREADY_EXISTS if that has a line.
+	NameLine(context.Context, *connect.Request[v1.NameLineRequest]) (*connect.Response[v1.NameLineResponse], error)
+}
+
+// NewSnapshotAdminServiceClient constructs a client for the tidewater.v1.SnapshotAdminService
+// service. By default, it uses the Connect protocol with the binary Protobuf Codec, asks for
+// gzipped responses, and sends uncompressed requests. To use the gRPC or gRPC-Web protocols, supply
+// the connect.WithGRPC() or connect.WithGRPCWeb() options.
+//
+// The URL supplied here should be the base URL for the Connect or gRPC server (for example,
+// http://api.acme.com or https://acme.com/grpc).
+func NewSnapshotAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts ...connect.ClientOption) SnapshotAdminServiceClient {
+	baseURL = strings.TrimRight(baseURL, "/")
+	snapshotAdminServiceMethods := v1.File_tidewater_v1_snapshot_proto.Services().ByName("SnapshotAdminService").Methods()
+	return &snapshotAdminServiceClient{
+		withdrawSnapshot: connect.NewClient[v1.WithdrawSnapshotRequest, v1.WithdrawSnapshotResponse](
+			httpClient,
+			baseURL+SnapshotAdminServiceWithdrawSnapshotProcedure,
+			connect.WithSchema(snapshotAdminServiceMethods.ByName("WithdrawSnapshot")),
+			connect.WithClientOptions(opts...),
+		),
+		retireLine: connect.NewClient[v1.RetireLineRequest, v1.RetireLineResponse](
+			httpClient,
+			baseURL+SnapshotAdminServiceRetireLineProcedure,
+			connect.WithSchema(snapshotAdminServiceMethods.ByName("RetireLine")),
+			connect.WithClientOptions(opts...),
+		),
+		nameLine: connect.NewClient[v1.NameLineRequest, v1.NameLineResponse](
+			httpClient,
+			baseURL+SnapshotAdminServiceNameLineProcedure,
+			connect.WithSchema(snapshotAdminServiceMethods.ByName("NameLine")),
+			connect.WithClientOptions(opts...),
+		),
+	}
+}
+
+// snapshotAdminServiceClient implements SnapshotAdminServiceClient.
+type snapshotAdminServiceClient struct {
+	withdrawSnapshot *connect.Client[v1.WithdrawSnapshotRequest, v1.WithdrawSnapshotResponse]
+	retireLine       *connect.Client[v1.RetireLineRequest, v1.RetireLineResponse]
+	nameLine         *connect.Client[v1.NameLineRequest, v1.NameLineResponse]
+}
+
+// WithdrawSnapshot calls tidewater.v1.SnapshotAdminService.WithdrawSnapshot.
+func (c *snapshotAdminServiceClient) WithdrawSnapshot(ctx context.Context, req *connect.Request[v1.WithdrawSnapshotRequest]) (*connect.Response[v1.WithdrawSnapshotResponse], error) {
+	return c.withdrawSnapshot.CallUnary(ctx, req)
+}
+
+// RetireLine calls tidewater.v1.SnapshotAdminService.RetireLine.
+func (c *snapshotAdminServiceClient) RetireLine(ctx context.Context, req *connect.Request[v1.RetireLineRequest]) (*connect.Response[v1.RetireLineResponse], error) {
+	return c.retireLine.CallUnary(ctx, req)
+}
+
+// NameLine calls tidewater.v1.SnapshotAdminService.NameLine.
+func (c *snapshotAdminServiceClient) NameLine(ctx context.Context, req *connect.Request[v1.NameLineRequest]) (*connect.Response[v1.NameLineResponse], error) {
+	return c.nameLine.CallUnary(ctx, req)
+}
+
+// SnapshotAdminServiceHandler is an implementation of the tidewater.v1.SnapshotAdminService
+// service.
+type SnapshotAdminServiceHandler interface {
+	// WithdrawSnapshot takes back one snapshot, so that readers get the one before.
+	WithdrawSnapshot(context.Context, *connect.Request[v1.WithdrawSnapshotRequest]) (*connect.Response[v1.WithdrawSnapshotResponse], error)
+	// RetireLine deletes an application's snapshots, which then hold back no trim.
+	RetireLine(context.Context, *connect.Request[v1.RetireLineRequest]) (*connect.Response[v1.RetireLineResponse], error)
+	// NameLine gives the unnamed snapshots to an application. It fails with
+	// ALREADY_EXISTS if that has a line.
+	NameLine(context.Context, *connect.Request[v1.NameLineRequest]) (*connect.Response[v1.NameLineResponse], error)
+}
+
+// NewSnapshotAdminServiceHandler builds an HTTP handler from the service implementation. It returns
+// the path on which to mount the handler and the handler itself.
+//
+// By default, handlers support the Connect, gRPC, and gRPC-Web protocols with the binary Protobuf
+// and JSON codecs. They also support gzip compression.
+func NewSnapshotAdminServiceHandler(svc SnapshotAdminServiceHandler, opts ...connect.HandlerOption) (string, http.Handler) {
+	snapshotAdminServiceMethods := v1.File_tidewater_v1_snapshot_proto.Services().ByName("SnapshotAdminService").Methods()
+	snapshotAdminServiceWithdrawSnapshotHandler := connect.NewUnaryHandler(
+		SnapshotAdminServiceWithdrawSnapshotProcedure,
+		svc.WithdrawSnapshot,
+		connect.WithSchema(snapshotAdminServiceMethods.ByName("WithdrawSnapshot")),
+		connect.WithHandlerOptions(opts...),
+	)
+	snapshotAdminServiceRetireLineHandler := connect.NewUnaryHandler(
+		SnapshotAdminServiceRetireLineProcedure,
+		svc.RetireLine,
+		connect.WithSchema(snapshotAdminServiceMethods.ByName("RetireLine")),
+		connect.WithHandlerOptions(opts...),
+	)
+	snapshotAdminServiceNameLineHandler := connect.NewUnaryHandler(
+		SnapshotAdminServiceNameLineProcedure,
+		svc.NameLine,
+		connect.WithSchema(snapshotAdminServiceMethods.ByName("NameLine")),
+		connect.WithHandlerOptions(opts...),
+	)
+	return "/tidewater.v1.SnapshotAdminService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch r.URL.Path {
+		case SnapshotAdminServiceWithdrawSnapshotProcedure:
+			snapshotAdminServiceWithdrawSnapshotHandler.ServeHTTP(w, r)
+		case SnapshotAdminServiceRetireLineProcedure:
+			snapshotAdminServiceRetireLineHandler.ServeHTTP(w, r)
+		case SnapshotAdminServiceNameLineProcedure:
+			snapshotAdminServiceNameLineHandler.ServeHTTP(w, r)
+		default:
+			http.NotFound(w, r)
+		}
+	})
+}
+
+// UnimplementedSnapshotAdminServiceHandler returns CodeUnimplemented from all methods.
+type UnimplementedSnapshotAdminServiceHandler struct{}
+
+func (UnimplementedSnapshotAdminServiceHandler) WithdrawSnapshot(context.Context, *connect.Request[v1.WithdrawSnapshotRequest]) (*connect.Response[v1.WithdrawSnapshotResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidewater.v1.SnapshotAdminService.WithdrawSnapshot is not implemented"))
+}
+
+func (UnimplementedSnapshotAdminServiceHandler) RetireLine(context.Context, *connect.Request[v1.RetireLineRequest]) (*connect.Response[v1.RetireLineResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidewater.v1.SnapshotAdminService.RetireLine is not implemented"))
+}
+
+func (UnimplementedSnapshotAdminServiceHandler) NameLine(context.Context, *connect.Request[v1.NameLineRequest]) (*connect.Response[v1.NameLineResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidewater.v1.SnapshotAdminService.NameLine is not implemented"))
 }

@@ -119,7 +119,7 @@ func (UnimplementedStatusServiceHandler) Status(context.Context, *connect.Reques
 
 // AdminServiceClient is a client for the tidewater.v1.AdminService service.
 type AdminServiceClient interface {
-	// Trim deletes old commands from the log of the core that answers.
+	// Trim has all cores delete old commands. It takes a majority of them.
 	Trim(context.Context, *connect.Request[v1.TrimRequest]) (*connect.Response[v1.TrimResponse], error)
 	// Revoke hands a node signed revocations, which it spreads to the fleet.
 	Revoke(context.Context, *connect.Request[v1.RevokeRequest]) (*connect.Response[v1.RevokeResponse], error)
@@ -169,7 +169,7 @@ func (c *adminServiceClient) Revoke(ctx context.Context, req *connect.Request[v1
 
 // AdminServiceHandler is an implementation of the tidewater.v1.AdminService service.
 type AdminServiceHandler interface {
-	// Trim deletes old commands from the log of the core that answers.
+	// Trim has all cores delete old commands. It takes a majority of them.
 	Trim(context.Context, *connect.Request[v1.TrimRequest]) (*connect.Response[v1.TrimResponse], error)
 	// Revoke hands a node signed revocations, which it spreads to the fleet.
 	Revoke(context.Context, *connect.Request[v1.RevokeRequest]) (*connect.Response[v1.RevokeResponse], error)

@@ -60,10 +60,10 @@ type SubscribeServiceClient interface {
 	// Report says how far the application behind a named subscription has got.
 	// Call it about once a second. It changes only what status and metrics show.
 	Report(context.Context, *connect.Request[v1.ReportRequest]) (*connect.Response[v1.ReportResponse], error)
-	// NewestSnapshot names the newest snapshot.
+	// NewestSnapshot names an application's newest snapshot, and the one before.
 	NewestSnapshot(context.Context, *connect.Request[v1.NewestSnapshotRequest]) (*connect.Response[v1.NewestSnapshotResponse], error)
-	// ReadSnapshot returns a chunk of a snapshot. It fails with NOT_FOUND once a newer
-	// one has replaced that, and nobody has read it for a minute.
+	// ReadSnapshot returns a chunk of a snapshot. It fails with NOT_FOUND once the
+	// cluster no longer keeps that.
 	ReadSnapshot(context.Context, *connect.Request[v1.ReadSnapshotRequest]) (*connect.Response[v1.ReadSnapshotResponse], error)
 }
 
@@ -160,10 +160,10 @@ type SubscribeServiceHandler interface {
 	// Report says how far the application behind a named subscription has got.
 	// Call it about once a second. It changes only what status and metrics show.
 	Report(context.Context, *connect.Request[v1.ReportRequest]) (*connect.Response[v1.ReportResponse], error)
-	// NewestSnapshot names the newest snapshot.
+	// NewestSnapshot names an application's newest snapshot, and the one before.
 	NewestSnapshot(context.Context, *connect.Request[v1.NewestSnapshotRequest]) (*connect.Response[v1.NewestSnapshotResponse], error)
-	// ReadSnapshot returns a chunk of a snapshot. It fails with NOT_FOUND once a newer
-	// one has replaced that, and nobody has read it for a minute.
+	// ReadSnapshot returns a chunk of a snapshot. It fails with NOT_FOUND once the
+	// cluster no longer keeps that.
 	ReadSnapshot(context.Context, *connect.Request[v1.ReadSnapshotRequest]) (*connect.Response[v1.ReadSnapshotResponse], error)
 }
 

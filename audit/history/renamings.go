@@ -1,0 +1,37 @@
+package history
+
+import "slices"
+
+// Renaming is a stretch of indexes that readers got in two epochs. An unsettled blackout may do that to the
+// commands of its last moment. That they are the same commands is for the readings to show.
+type Renaming struct{ First, Last uint64 }
+
+// recoveryLimit is how long after a power cut a core may still count towards a blackout, as one that is unsure of its disk.
+const recoveryLimit = 5 * DeliveryLimit
+
+func (c *checker) checkRenamings() {
+	for _, r := range c.Renamings {
+		first, hasFirst := c.order[r.First]
+		last, hasLast := c.order[r.Last]
+		ends := func(f Fault) bool { // a time may lead the recorder's by an eighth of the limit
+			return last.Stamp <= f.From+DeliveryLimit/4 && f.From <= first.Stamp+DeliveryLimit && f.Unsettled && c.isBlackout(f)
+		}
+		if !hasFirst || !hasLast || !slices.ContainsFunc(c.History.Faults, ends) {
+			c.breach(KeptEpoch, "indexes %d to %d, ordered from %s to %s, were read in two epochs", r.First, r.Last, clock(first.Stamp), clock(last.Stamp))
+		}
+		c.Renamed = max(c.Renamed, int(r.Last-r.First+1))
+	}
+}
+
+// isBlackout reports whether a fault cuts the power of some cores, and so leaves most of them unsure of their disks.
+func (c *checker) isBlackout(cut Fault) bool {
+	unsure := map[string]bool{}
+	for _, f := range c.History.Faults {
+		if f.From <= cut.From && cut.From-f.From < recoveryLimit {
+			for _, core := range f.Unpowered {
+				unsure[core] = true
+			}
+		}
+	}
+	return len(cut.Unpowered) > 0 && len(unsure) > len(c.Cores)/2
+}

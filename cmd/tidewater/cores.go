@@ -1,0 +1,153 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"text/tabwriter"
+	"time"
+
+	"tidewater.example/tidewater/internal/admin"
+	"tidewater.example/tidewater/internal/identity"
+)
+
+type coresCommand struct {
+	List   listCoresCommand  `cmd:"" default:"withargs" help:"List the cores, with their roles."`
+	Add    addCoreCommand    `cmd:"" help:"Add a core, and issue its credentials. It votes once it runs and has caught up."`
+	Remove removeCoreCommand `cmd:"" help:"Remove a core, running or not, and revoke its credentials."`
+	Move   moveCoreCommand   `cmd:"" help:"Give a stopped core another address."`
+}
+
+func (f clusterFlags) changer(ctx context.Context) (*admin.Changer, *identity.Credentials, error) {
+	cluster, client, err := f.adminClient()
+	if err != nil {
+		return nil, nil, err
+	}
+	if len(cluster.cores) == 0 {
+		return nil, nil, errors.New("give --cores")
+	}
+	changer, err := client.NewChanger(ctx, cluster.cores)
+	return changer, client.Credentials, err
+}
+
+// ownerFlags are for a change that also issues or revokes.
+type ownerFlags struct {
+	Authority string `help:"The folder of the cluster's authority. A local cluster is its own." type:"path" placeholder:"DIR" env:"TIDEWATER_AUTHORITY"`
+	clusterFlags
+}
+
+// open also returns a name as the authority's folder spells it.
+func (f ownerFlags) open(ctx context.Context, name string) (*admin.Changer, *admin.Folder, string, error) {
+	if f.Authority = cmp.Or(f.Dir, f.Authority); f.Authority == "" {
+		return nil, nil, "", errors.New("give --authority")
+	}
+	folder, err := admin.OpenFolder(f.Authority)
+	if err != nil {
+		return nil, nil, "", err
+	}
+	names, err := folder.Spelled([]string{name})
+	if err != nil {
+		return nil, nil, "", err
+	}
+	changer, credentials, err := f.changer(ctx)
+	if err == nil && credentials.Cluster() != folder.Cluster() {
+		err = fmt.Errorf("%s is the authority of %s, and the credentials are of %s", f.Authority, folder.Cluster(), credentials.Cluster())
+	}
+	return changer, folder, names[0], err
+}
+
+// address is an argument that is one host:port.
+type address struct {
+	Address addresses `arg:"" name:"address" help:"Where the other nodes and clients reach it, as HOST:PORT."`
+}
+
+// Validate is called by the parser.
+func (a address) Validate() error {
+	if len(a.Address) > 1 {
+		return errors.New("a core has one address")
+	}
+	return nil
+}
+
+func printSeats(changer *admin.Changer) error {
+	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "CORE\tADDRESS\tROLE")
+	for _, seat := range changer.Seats() {
+		role := seat.GetRole()
+		if seat.GetLeaving() {
+			role += ", leaving"
+		}
+		fmt.Fprintf(table, "%s\t%s\t%s\n", admin.Plain(seat.GetName()), admin.Plain(cmp.Or(seat.GetAddress(), "as configured")), admin.Plain(role))
+	}
+	return table.Flush()
+}
+
+type listCoresCommand struct{ clusterFlags }
+
+func (c *listCoresCommand) Run(ctx context.Context) error {
+	changer, _, err := c.changer(ctx)
+	if err != nil {
+		return err
+	}
+	return printSeats(changer)
+}
+
+type addCoreCommand struct {
+	ownerFlags
+	Name string `arg:"" help:"The new core's name."`
+	address
+	Valid time.Duration `help:"How long its credentials last." default:"365d"`
+	Host  []string      `help:"A further host name or IP address for its certificate, for curl and browsers."`
+}
+
+func (c *addCoreCommand) Run(ctx context.Context) error {
+	if c.Valid <= 0 {
+		return errors.New("--valid must be more than zero")
+	}
+	changer, folder, name, err := c.open(ctx, c.Name)
+	if err == nil {
+		err = changer.Add(ctx, folder, identity.Request{Name: name, Hosts: c.Host, Validity: c.Valid}, c.Address[0])
+	}
+	if err != nil {
+		return err
+	}
+	fmt.Printf("added %s; start it at %s with an empty data folder and %s\n", name, c.Address[0], folder.CredentialsFile(name))
+	return nil
+}
+
+type removeCoreCommand struct {
+	ownerFlags
+	Name string `arg:"" help:"The core's name."`
+}
+
+func (c *removeCoreCommand) Run(ctx context.Context) error {
+	changer, folder, name, err := c.open(ctx, c.Name)
+	if err == nil {
+		err = changer.Remove(ctx, folder, name)
+	}
+	if err != nil {
+		return err
+	}
+	fmt.Printf("removed %s and revoked its credentials; stop it if it still runs\n", name)
+	return printSeats(changer)
+}
+
+type moveCoreCommand struct {
+	clusterFlags
+	Name string `arg:"" help:"The core's name."`
+	address
+}
+
+func (c *moveCoreCommand) Run(ctx context.Context) error {
+	changer, _, err := c.changer(ctx)
+	if err == nil {
+		err = changer.Move(ctx, c.Name, c.Address[0])
+	}
+	if err != nil {
+		return err
+	}
+	fmt.Printf("moved %s; start it at %s with its credentials, and with its data folder or an empty one\n", c.Name, c.Address[0])
+	return nil
+}

@@ -1,0 +1,101 @@
+package main
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"regexp"
+	"unicode/utf8"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"tidewater.example/tidewater"
+)
+
+var (
+	errWideText  = errors.New("every other byte is NUL, as in UTF-16 without a byte order mark or in UTF-32; save the input as UTF-8")
+	errBadUTF16  = errors.New("the input is UTF-16, and is damaged or cut short here")
+	errBareCR    = errors.New("the input's lines end in CR alone; save it with LF or CRLF")
+	errLongInput = fmt.Errorf("%w: %w, and this one is larger", tidewater.ErrRefused, tidewater.ErrTooLarge)
+)
+
+// lines yields each line without its LF or CRLF. A byte order mark is dropped, and UTF-16 after
+// one becomes UTF-8. Other bytes go as they are. A line is valid only until the next.
+func lines(r io.Reader) iter.Seq2[[]byte, error] { return linesUpTo(r, tidewater.MaxCommandBytes) }
+
+func linesUpTo(r io.Reader, maxBytes int) iter.Seq2[[]byte, error] {
+	return func(yield func([]byte, error) bool) {
+		buffered := bufio.NewReader(r)
+		start, err := buffered.Peek(1)
+		if err != nil {
+			if !errors.Is(err, io.EOF) {
+				yield(nil, err)
+			}
+			return
+		}
+		// The decoder waits for three bytes, which a short line from a terminal does not have.
+		text, decoded := io.Reader(buffered), false
+		if start[0] >= utf8.RuneSelf {
+			start, _ = buffered.Peek(2) // the scanner meets the end again
+			decoded = string(start) == "\xff\xfe" || string(start) == "\xfe\xff"
+			text = transform.NewReader(buffered, unicode.BOMOverride(transform.Nop))
+		}
+		scanner := bufio.NewScanner(text)
+		scanner.Buffer(make([]byte, 256<<10), maxBytes+len("\r\n"))
+		var sawLF bool
+		scanner.Split(func(data []byte, atEOF bool) (advance int, line []byte, err error) {
+			advance, line, err = bufio.ScanLines(data, atEOF)
+			sawLF = sawLF || advance > 0 && data[advance-1] == '\n'
+			return advance, line, err
+		})
+		for scanner.Scan() {
+			line := scanner.Bytes()
+			switch {
+			case isWide(line):
+				err = errWideText
+			case decoded && bytes.ContainsRune(line, utf8.RuneError):
+				err = errBadUTF16
+			case !sawLF && bytes.IndexByte(line, '\r') >= 0 && utf8.Valid(line):
+				err = errBareCR
+			}
+			if !yield(line, err) || err != nil {
+				return
+			}
+		}
+		if err := scanner.Err(); errors.Is(err, bufio.ErrTooLong) {
+			yield(nil, errLongInput)
+		} else if err != nil {
+			yield(nil, err)
+		}
+	}
+}
+
+// dataOfLines yields the commands in the output of tail --json.
+func dataOfLines(r io.Reader) iter.Seq2[[]byte, error] {
+	return func(yield func([]byte, error) bool) {
+		for line, err := range linesUpTo(r, 2*tidewater.MaxCommandBytes) {
+			var command struct{ Data []byte }
+			if err == nil && (json.Unmarshal(line, &command) != nil || command.Data == nil) {
+				err = fmt.Errorf(`%.40q is not a JSON object with "data" in base64, as tail --json prints`, line)
+			}
+			if !yield(command.Data, err) || err != nil {
+				return
+			}
+		}
+	}
+}
+
+// isWide reports whether a line starts with two characters of ASCII text that take two or four bytes each.
+func isWide(line []byte) bool {
+	for _, mark := range [...]string{"\x00\x00\xfe\xff", "\xff\xfe", "\xfe\xff"} { // UTF-32's, or that of a file that was appended
+		line = bytes.TrimPrefix(line, []byte(mark))
+	}
+	return bytes.IndexByte(line[:min(len(line), 2)], 0) >= 0 && wideStart.Match(line[:min(len(line), 8)])
+}
+
+var wideStart = regexp.MustCompile(`^(\x00{0,3}[\t\r -~]\x00{1,3}[\t\r -~]\x00|\x00{1,3}[\t\r -~]\x00{1,3}[\t\r -~])`)

@@ -1,0 +1,93 @@
+package main
+
+import (
+	"errors"
+	"io"
+	"slices"
+	"strings"
+	"testing"
+	"testing/iotest"
+
+	"golang.org/x/text/encoding"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/encoding/unicode/utf32"
+
+	"tidewater.example/tidewater"
+)
+
+func TestLinesAreReadAsSavedOrRefused(t *testing.T) {
+	const text = "close depot 7\r\nöffne 🚚 上\r\n\r\nend"
+	want := strings.Split(text, "\r\n")
+	as := func(e encoding.Encoding) string { return must(e.NewEncoder().String(text))(t) }
+	marked := as(unicode.UTF16(unicode.LittleEndian, unicode.UseBOM))
+	for name, c := range map[string]struct {
+		input string
+		want  []string
+		err   error
+	}{
+		"UTF-8":               {text, want, nil},
+		"marked UTF-8":        {as(unicode.UTF8BOM), want, nil},
+		"UTF-16LE":            {marked, want, nil},
+		"UTF-16BE":            {as(unicode.UTF16(unicode.BigEndian, unicode.UseBOM)), want, nil},
+		"a mark alone":        {"\xff\xfe", nil, nil},
+		"other bytes":         {"\xff\x00\n\x00\x01\x00\x02\na\rb\nk\x00value", []string{"\xff\x00", "\x00\x01\x00\x02", "a\rb", "k\x00value"}, nil},
+		"Latin-1 when marked": {"\ufeff\xe9\n", []string{"\xe9"}, nil},
+		"UTF-16 cut short":    {marked[:len(marked)-1], want[:3], errBadUTF16},
+		"unmarked UTF-16LE":   {as(unicode.UTF16(unicode.LittleEndian, unicode.IgnoreBOM)), nil, errWideText},
+		"unmarked UTF-16BE":   {as(unicode.UTF16(unicode.BigEndian, unicode.IgnoreBOM)), nil, errWideText},
+		"UTF-16 appended":     {"first\n" + marked[2:], []string{"first"}, errWideText},
+		"two files joined":    {"first\n" + marked, []string{"first"}, errWideText},
+		"UTF-32LE":            {as(utf32.UTF32(utf32.LittleEndian, utf32.UseBOM)), nil, errWideText},
+		"UTF-32BE":            {as(utf32.UTF32(utf32.BigEndian, utf32.UseBOM)), nil, errWideText},
+		"CR alone":            {"a\rb\r", nil, errBareCR},
+	} {
+		var got []string
+		var last error
+		for line, err := range lines(iotest.OneByteReader(strings.NewReader(c.input))) {
+			if last = err; err == nil {
+				got = append(got, string(line))
+			}
+		}
+		if !slices.Equal(got, c.want) || !errors.Is(last, c.err) {
+			t.Errorf("%s: got %q and %v, want %q and %v", name, got, last, c.want, c.err)
+		}
+	}
+}
+
+func TestAShortFirstLineIsNotHeldBack(t *testing.T) {
+	for _, first := range []string{"", "a", "é"} {
+		for line, err := range lines(io.MultiReader(strings.NewReader(first+"\n"), readerFunc(func([]byte) (int, error) {
+			t.Errorf("it read on after %q", first)
+			return 0, io.EOF
+		}))) {
+			if string(line) != first || err != nil {
+				t.Errorf("got %q and %v, want %q", line, err, first)
+			}
+			break
+		}
+	}
+}
+
+type readerFunc func([]byte) (int, error)
+
+func (f readerFunc) Read(p []byte) (int, error) { return f(p) }
+
+func TestSubmitReadsWhatTailPrintsAsJSON(t *testing.T) {
+	line := func(data string) string {
+		return string(new(jsonLines).append(nil, tidewater.Command{Data: []byte(data)}))
+	}
+	want := []string{"", "two\nlines", strings.Repeat("\xff", tidewater.MaxCommandBytes)}
+	saved := "\ufeff" + line(want[0]) + "\r\n" + line(want[1]) + "\r\n" + line(want[2]) + "\r\n"
+	for _, bad := range []string{"close depot 7", `{"snapshot":{"index":4}}`, `{"data":"not base64"}`, line("cut short")[:50]} {
+		var got []string
+		var last error
+		for data, err := range dataOfLines(strings.NewReader(saved + bad + "\n" + line("never"))) {
+			if last = err; err == nil {
+				got = append(got, string(data))
+			}
+		}
+		if !slices.Equal(got, want) || last == nil || !strings.Contains(last.Error(), "tail --json") {
+			t.Errorf("before %q came %.20q, and then %v", bad, got, last)
+		}
+	}
+}

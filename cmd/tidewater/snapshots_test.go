@@ -1,0 +1,81 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"tidewater.example/tidewater"
+	"tidewater.example/tidewater/internal/devcluster"
+	"tidewater.example/tidewater/internal/identity"
+)
+
+func TestAnOperatorKeepsTheLinesOfSnapshots(t *testing.T) {
+	d := startDev(t, t.TempDir(), "--cores", "1", "--receivers", "1")
+	in := func(args ...string) []string { return append(args, "--dir", d.dir) }
+	succeeds(t, "a\nb\nc\nd\n", in("submit")...)
+	var command struct{ Epoch uint64 }
+	equal(t, "the error of reading the epoch", json.Unmarshal([]byte(succeeds(t, "", in("tail", "--json", "--count", "1")...)), &command), nil)
+	publish := func(application, index string, flags ...string) []string {
+		return in(append([]string{"publish", "-", "--application", application, "--index", index, "--epoch", fmt.Sprint(command.Epoch)}, flags...)...)
+	}
+	rows := func(args ...string) string { return strings.Join(strings.Fields(succeeds(t, "", in(args...)...)), " ") }
+	file := filepath.Join(t.TempDir(), "state")
+	load := func(application string) string { // from the core, since a receiver hears of a change a moment later
+		succeeds(t, "", in("tail", "--node", d.nodes[0].Name, "--application", application, "--from-snapshot", file, "--count", "0")...)
+		return string(must(os.ReadFile(file))(t))
+	}
+	contains(t, "the list", rows("snapshots"), "no snapshots")
+
+	fails(t, "the state is empty", "", publish("locks", "1")...)
+	fails(t, "no application's name", "x", publish("two words", "1")...)
+	succeeds(t, "", publish("counter", "1", "--allow-empty")...)
+	succeeds(t, "good", publish("locks", "2")...)
+	succeeds(t, "wrong", publish("locks", "3")...)
+	fails(t, "other bytes at index 3", "right", publish("locks", "3")...)
+	equal(t, "the states", load("counter")+load("locks"), "wrong")
+	contains(t, "the status", rows("status"), "counter 1 0 B - trims locks 3 5 B 2 -")
+
+	fails(t, "--application or --unnamed", "", in("snapshots", "retire", "--application", "")...)
+	fails(t, "no such snapshot", "", in("snapshots", "withdraw", "--application", "locks", "--index", "1")...)
+	fails(t, "may not call", "", in("snapshots", "retire", "--application", "locks", "--credentials", devcluster.CredentialsFile(d.dir, devcluster.Client))...)
+	succeeds(t, "", in("snapshots", "withdraw", "--application", "locks", "--index", "3")...)
+	equal(t, "the state after a withdrawal", load("locks"), "good")
+	succeeds(t, "right", publish("locks", "3")...)
+
+	contains(t, "the refusal", fmt.Sprint(finish(t, program(t, in("trim", "--before", "4")...), "")), "counter")
+	succeeds(t, "", in("snapshots", "retire", "--application", "counter")...)
+	contains(t, "the list", rows("snapshots"), "HOLDS BACK locks 3 5 B 2 trims")
+	succeeds(t, "", in("trim", "--before", "4")...)
+	equal(t, "the state after a trim", load("locks"), "right")
+
+	succeeds(t, "e", in("submit")...) // in a block of its own, which a trim can begin at
+	succeeds(t, "at 4", publish("locks", "4")...)
+	succeeds(t, "", in("trim", "--before", "5")...)
+	succeeds(t, "", in("snapshots", "withdraw", "--application", "locks", "--index", "4")...)
+	contains(t, "the status", rows("status"), `no new depot can start from the line "locks"`)
+}
+
+func TestCredentialsWithoutTheRightToPublish(t *testing.T) {
+	d := startDev(t, t.TempDir(), "--cores", "1", "--receivers", "0")
+	publish := func(flags ...string) error {
+		file := strings.TrimSpace(succeeds(t, "", append([]string{"issue", "--authority", d.dir, "client", "till"}, flags...)...))
+		client := must(tidewater.Dial(testContext(t), file, d.nodes.Addresses(identity.Core)))(t)
+		defer client.Close()
+		index := must(client.Submit(testContext(t), nil))(t)
+		command := must(first(testContext(t), t, file, d.nodes[0].Address(), tidewater.From(index)))(t)
+		_, err := client.PublishSnapshotFor(testContext(t), "till", command.Next(), strings.NewReader("state"))
+		return err
+	}
+	for _, flag := range []string{"--no-publish", "--renew"} {
+		if err := publish(flag); !errors.Is(err, tidewater.ErrMayNotPublish) {
+			t.Errorf("after issue %s: %v", flag, err)
+		}
+	}
+	equal(t, "the error once the right is given", publish("--renew", "--publish"), nil)
+	fails(t, "only a client's right", "", "issue", "--authority", d.dir, "receiver", "depot", "--no-publish")
+}

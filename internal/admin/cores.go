@@ -1,0 +1,219 @@
+package admin
+
+// Adding, removing and moving cores.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+
+	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
+	"tidewater.example/tidewater/internal/bounded"
+	"tidewater.example/tidewater/internal/identity"
+	"tidewater.example/tidewater/internal/record"
+	"tidewater.example/tidewater/internal/stream"
+	"tidewater.example/tidewater/internal/wake"
+)
+
+const (
+	// listGrace is how long the other cores have to tell of a later list, once one has answered.
+	listGrace = stream.Promise / 8
+	// changeTimeout bounds all tries to have a change decided.
+	changeTimeout = 2 * callTimeout
+)
+
+// ListCores returns the latest list that any of the cores tells of.
+func (c Client) ListCores(ctx context.Context, cores []string) (latest *v1.ListCoresResponse, _ error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	lists := make(chan *v1.ListCoresResponse, len(cores))
+	outcomes := callEach(ctx, c, cores, tidewaterv1connect.NewCoreListServiceClient, func(ctx context.Context, core tidewaterv1connect.CoreListServiceClient) (uint64, error) {
+		r, err := core.ListCores(ctx, connect.NewRequest(&v1.ListCoresRequest{}))
+		if err == nil {
+			lists <- r.Msg
+			time.AfterFunc(listGrace, cancel)
+		}
+		return 0, err
+	})
+	for close(lists); len(lists) > 0; {
+		if list := <-lists; latest == nil || list.GetGeneration() > latest.GetGeneration() {
+			latest = list
+		}
+	}
+	if latest == nil {
+		return nil, fmt.Errorf("no core answers: %s", failures(outcomes))
+	}
+	return latest, nil
+}
+
+func failures(outcomes []Outcome) string {
+	var texts []string
+	for _, o := range outcomes {
+		texts = append(texts, fmt.Sprintf("%s: %s", o.Address, Plain(o.Err.Error())))
+	}
+	return strings.Join(texts, "; ")
+}
+
+// Changer changes the cores of a running cluster.
+type Changer struct {
+	client Client
+	cores  []string
+	list   *v1.ListCoresResponse
+}
+
+// NewChanger finds the cluster through some of its cores.
+func (c Client) NewChanger(ctx context.Context, cores []string) (*Changer, error) {
+	changer := &Changer{client: c, cores: slices.Clone(cores)}
+	return changer, changer.refresh(ctx)
+}
+
+func (c *Changer) refresh(ctx context.Context) (err error) {
+	if c.list, err = c.client.ListCores(ctx, c.cores); err != nil {
+		return err
+	}
+	for _, seat := range c.list.GetSeats() {
+		if address := seat.GetAddress(); address != "" && !slices.Contains(c.cores, address) {
+			c.cores = append(c.cores, address)
+		}
+	}
+	return nil
+}
+
+// Seats returns the list as it was last seen.
+func (c *Changer) Seats() []*v1.Seat { return c.list.GetSeats() }
+
+func (c *Changer) seat(name string) *v1.Seat {
+	for _, seat := range c.Seats() {
+		if strings.EqualFold(seat.GetName(), name) {
+			return seat
+		}
+	}
+	return nil
+}
+
+// change asks one core after another, until one has a verdict.
+func (c *Changer) change(ctx context.Context, r *v1.ChangeCoresRequest) error {
+	var failed []Outcome
+	for start := time.Now(); time.Since(start) < changeTimeout && ctx.Err() == nil; _ = wake.After(ctx, listGrace) {
+		failed = nil
+		for _, address := range c.cores {
+			var refused bool
+			o := callEach(ctx, c.client, []string{address}, tidewaterv1connect.NewCoreListServiceClient, func(ctx context.Context, core tidewaterv1connect.CoreListServiceClient) (uint64, error) {
+				_, err := core.ChangeCores(ctx, connect.NewRequest(r))
+				refused = connect.CodeOf(err) == connect.CodeInvalidArgument || connect.CodeOf(err) == connect.CodeFailedPrecondition
+				return 0, err
+			})[0]
+			if refused {
+				return &RefusedError{Plain(o.Err.Error())}
+			}
+			if o.Err == nil {
+				return c.refresh(ctx)
+			}
+			failed = append(failed, o)
+		}
+	}
+	return fmt.Errorf("no core has confirmed the change, and it is safe to run this again: %s", failures(failed))
+}
+
+// RefusedError is a change that was not made.
+type RefusedError struct{ Reason string }
+
+func (e *RefusedError) Error() string { return "refused: " + e.Reason }
+
+// Add issues a new core's credentials, and puts it on the list. The credentials come first, so that
+// whatever fails, a core that is on the list can be started.
+func (c *Changer) Add(ctx context.Context, folder *Folder, request identity.Request, address string) error {
+	if err := identity.CheckName(request.Name); err != nil {
+		return err
+	}
+	if _, err := os.Stat(folder.CredentialsFile(request.Name)); err == nil && !folder.issuedCore(request.Name) {
+		return fmt.Errorf("%s has credentials in another role; choose another name", request.Name)
+	}
+	for request.Role = identity.Core; ; {
+		if listed := c.seat(request.Name); listed != nil {
+			return confirm(folder, request, listed, address)
+		}
+		place := c.freePlace()
+		if place == record.MaxCores {
+			return &RefusedError{fmt.Sprintf("a cluster has at most %d cores; remove one first, or move one", record.MaxCores)}
+		}
+		request.Seat = identity.Seat{Place: place, Ticket: rand.Uint64() | 1}
+		if err := folder.Issue(request, []string{request.Name}, true); err != nil {
+			return err
+		}
+		add := &v1.AddCore{Address: address, Place: uint32(place), Ticket: request.Seat.Ticket}
+		err := c.change(ctx, &v1.ChangeCoresRequest{Name: request.Name, Change: &v1.ChangeCoresRequest_Add{Add: add}})
+		// A refusal stands unless another request has just taken the place or the name.
+		if _, refused := errors.AsType[*RefusedError](err); !refused || c.refresh(ctx) != nil || c.freePlace() == place && c.seat(request.Name) == nil {
+			return err
+		}
+	}
+}
+
+// confirm accepts a core that an earlier try has added, and sees to it that the folder has its credentials.
+func confirm(folder *Folder, request identity.Request, listed *v1.Seat, address string) error {
+	if listed.GetTicket() == 0 || listed.GetLeaving() || listed.GetAddress() != address {
+		return &RefusedError{request.Name + " is a core already"}
+	}
+	if request.Seat = (identity.Seat{Place: record.Core(listed.GetPlace()), Ticket: listed.GetTicket()}); folder.seatOf(request.Name) == request.Seat {
+		return nil
+	}
+	return folder.Issue(request, []string{request.Name}, true)
+}
+
+// freePlace returns record.MaxCores if there is none.
+func (c *Changer) freePlace() (place record.Core) {
+	for place < record.MaxCores && slices.ContainsFunc(c.Seats(), func(s *v1.Seat) bool { return s.GetPlace() == uint32(place) }) {
+		place++
+	}
+	return place
+}
+
+// Remove returns once a core has left the list, and its credentials are revoked.
+func (c *Changer) Remove(ctx context.Context, folder *Folder, name string) error {
+	if c.seat(name) == nil && !folder.issuedCore(name) {
+		return &RefusedError{name + " is not among the cores"}
+	}
+	revocation, err := folder.Authority.Revoke(name, time.Now())
+	if err != nil {
+		return err
+	}
+	if err := c.change(ctx, &v1.ChangeCoresRequest{Name: name, Change: &v1.ChangeCoresRequest_Remove{Remove: &v1.RemoveCore{Revocation: revocation}}}); err != nil {
+		return err
+	}
+	for start := time.Now(); c.seat(name) != nil; {
+		if time.Since(start) > changeTimeout {
+			return fmt.Errorf("%s is yet to leave, and does once the others are a live majority without it; see tidewater status, and run this again", name)
+		}
+		if err := errors.Join(wake.After(ctx, listGrace/8), c.refresh(ctx)); err != nil {
+			return err
+		}
+	}
+	_, err = folder.Revoke(c.client.Credentials, []string{name}, false)
+	return err
+}
+
+// issuedCore reports whether the folder has a core's credentials for a name.
+func (f *Folder) issuedCore(name string) bool {
+	return f.seatOf(name).Ticket != 0 || slices.Contains(f.CoreNames(), name)
+}
+
+// seatOf returns the seat in a name's credentials, or none if they cannot be read.
+func (f *Folder) seatOf(name string) identity.Seat {
+	file, _ := bounded.ReadFile(f.CredentialsFile(name), bounded.Text)
+	seat, _ := identity.SeatOf(file)
+	return seat
+}
+
+// Move gives a stopped core another address.
+func (c *Changer) Move(ctx context.Context, name, address string) error {
+	return c.change(ctx, &v1.ChangeCoresRequest{Name: name, Change: &v1.ChangeCoresRequest_Move{Move: &v1.MoveCore{Address: address}}})
+}

@@ -1,0 +1,60 @@
+package admin
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"tidewater.example/tidewater/internal/facts"
+	"tidewater.example/tidewater/internal/identity"
+)
+
+// Stranded says whom a trim would leave with no way to go on, as far as the report shows. It
+// says nothing of a trim that the cores will refuse, or that takes nothing.
+func (r Report) Stranded(before uint64, pastSnapshot bool) (whom []string) {
+	takes := func(n Node) bool {
+		return n.Role == identity.Core && n.Detail.NodeStatus != nil && max(n.Detail.GetOldestIndex(), 1) < before
+	}
+	if before > r.LastIndex+1 || !slices.ContainsFunc(r.Nodes, takes) {
+		return nil
+	}
+	lines := r.SnapshotLines()
+	for _, line := range lines {
+		var newest uint64
+		for _, s := range line.GetSnapshots() {
+			newest = max(newest, s.GetIndex())
+		}
+		if newest+1 < before {
+			whom = append(whom, fmt.Sprintf("every new replica or depot of %s, which has no snapshot at index %d or later", facts.LineName(line.GetApplication()), before-1))
+		}
+	}
+	switch {
+	case len(lines) == 0:
+		whom = []string{"every new replica or depot, since no application has published a snapshot"}
+	case len(whom) == 0 || !pastSnapshot:
+		return nil
+	}
+	if behind := r.behind(before); len(behind) > 0 {
+		const namesShown = 10
+		if more := len(behind) - namesShown; more > 0 {
+			behind = append(behind[:namesShown], fmt.Sprintf("and %d more", more))
+		}
+		whom = append(whom, "those who may still need these commands: "+strings.Join(behind, ", "))
+	}
+	return whom
+}
+
+// behind names the subscriptions that have not reached an index, and the receivers that were last heard short of it.
+func (r Report) behind(index uint64) (names []string) {
+	for _, n := range r.Nodes {
+		if n.Role == identity.Receiver && n.Detail.NodeStatus == nil && n.LastIndex+1 < index {
+			names = append(names, fmt.Sprintf("%s (%s)", Plain(n.Name), n.State))
+		}
+		for _, p := range n.Detail.GetProgress() {
+			if p.GetNextIndex() < index {
+				names = append(names, fmt.Sprintf("%s (at index %d)", Plain(strings.TrimSuffix(n.Name+"/"+p.GetName(), "/")), p.GetNextIndex()))
+			}
+		}
+	}
+	return names
+}

@@ -1,0 +1,36 @@
+package core_test
+
+import (
+	"sync"
+
+	"tidewater.example/tidewater/internal/vfs"
+)
+
+// hookedDisk calls beforeSync before each sync of a new file. Unlike a hook of faultfs, that may block and use the disk.
+type hookedDisk struct {
+	vfs.FS
+	beforeSync func()
+}
+
+func (d hookedDisk) Create(name string) (vfs.File, error) {
+	file, err := d.FS.Create(name)
+	return hookedFile{file, d.beforeSync}, err
+}
+
+type hookedFile struct {
+	vfs.File
+	beforeSync func()
+}
+
+func (f hookedFile) Sync() error {
+	f.beforeSync()
+	return f.File.Sync()
+}
+
+// heldDisk returns a disk that syncs no file while syncs is locked, and can still be read.
+func heldDisk(disk vfs.FS, syncs *sync.RWMutex) vfs.FS {
+	return hookedDisk{disk, func() {
+		syncs.RLock()
+		defer syncs.RUnlock()
+	}}
+}

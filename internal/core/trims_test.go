@@ -1,0 +1,112 @@
+package core_test
+
+import (
+	"errors"
+	"iter"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"tidewater.example/tidewater"
+	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/admin"
+	"tidewater.example/tidewater/internal/core"
+	"tidewater.example/tidewater/internal/identity"
+	"tidewater.example/tidewater/internal/record"
+	"tidewater.example/tidewater/internal/store"
+)
+
+// trimWithout commits six commands, stops a core that has them, and trims five at another.
+func (c *cluster) trimWithout(absent int) {
+	c.t.Helper()
+	c.submitApart(c.dial(), 6)
+	c.check(absent, 1)
+	c.stop(absent)
+	operator := admin.Client{Credentials: c.authority.Credentials(identity.Operator, "operator")}
+	c.check(0, 1)
+	c.must(operator.Trim(c.ctx, c.addresses[:1], 6, false)[0].Err)
+}
+
+func (c *cluster) wantTrimmed(i int) {
+	c.t.Helper()
+	c.await(i, "it knows of the trim", func(s *v1.NodeStatus) bool { return s.GetOldestIndex() == 6 })
+	if err := c.read(i); err == nil || !strings.Contains(err.Error(), "the oldest index left is 6") {
+		c.t.Fatalf("a reader of index 1 got the error %v", err)
+	}
+}
+
+func TestAReplacedCoreServesNothingThatWasTrimmed(t *testing.T) {
+	c := newCluster(t, 3)
+	c.trimWithout(2)
+	c.disks[2].Replace(dataDir, nil)
+	c.start(2)
+	c.wantTrimmed(2)
+	c.check(2, 6)
+}
+
+func TestAReplacedCoreServesNothingThatAnEarlierReleaseTrimmed(t *testing.T) {
+	c := newCluster(t, 3)
+	c.submitApart(c.dial(), 8)
+	c.stop(0, 1, 2)
+	for i := range 2 { // as that did it: each core by itself
+		id := store.Identity{Cluster: c.authority.Core(i).Cluster(), Core: record.Core(i), Cores: 3}
+		log, _, err := store.Open(store.Config{FS: c.disks[i], Dir: dataDir, MarkDir: markDir, Identity: id})
+		c.must(err)
+		c.must(errors.Join(log.Trim(6), log.Close()))
+		c.start(i)
+	}
+	c.disks[2].Replace(dataDir, nil)
+	c.start(2)
+	c.wantTrimmed(2)
+	c.check(2, 6)
+	c.awaitReady(2)
+	c.stop(0, 1, 2)
+	for i := range 3 {
+		c.start(i)
+	}
+	c.wantTrimmed(2)
+}
+
+func TestACoreThatMissedATrimHidesItsCommandsBeforeItHasCaughtUp(t *testing.T) {
+	c := newCluster(t, 3)
+	c.trimWithout(2)
+	c.stop(0, 1)
+	syncs, config := new(sync.RWMutex), c.config(2)
+	config.FS = heldDisk(c.disks[2], syncs)
+	var err error
+	c.cores[2], err = core.Start(c.ctx, config)
+	c.must(err)
+	syncs.Lock()
+	defer syncs.Unlock()
+	c.start(0)
+	c.start(1)
+	c.wantTrimmed(2)
+}
+
+func TestAReceiverTakesNoNewReaderForTrimmedCommandsThatItStillHas(t *testing.T) {
+	c := newCluster(t, 3)
+	receiver := c.receiver()
+	running, stop := iter.Pull2(receiver.Subscribe(c.ctx, tidewater.From(1)))
+	defer stop()
+	c.submitApart(c.dial(), 6)
+	c.checkNode(receiver.Addr(), 1)
+	_, err, _ := running()
+	c.must(errors.Join(err, c.trim(6, false)))
+	for _, source := range []tidewater.Reader{receiver.Reader, c.subscriber(receiver.Addr()).Reader} {
+		for err = nil; err == nil; time.Sleep(time.Millisecond) { // until the word has come
+			for _, err = range source.Subscribe(c.ctx, tidewater.From(5)) {
+				break
+			}
+		}
+		if trimmed, ok := errors.AsType[*tidewater.TrimmedError](err); !ok || trimmed.Oldest != 6 {
+			t.Fatalf("a new reader got %v", err)
+		}
+	}
+	c.checkNode(receiver.Addr(), 6)
+	for index := uint64(2); index <= 6; index++ {
+		if command, err, _ := running(); err != nil || command.Index != index {
+			t.Fatalf("a reader that was under way got index %d in place of %d: %v", command.Index, index, err)
+		}
+	}
+}

@@ -1,0 +1,205 @@
+// Package facts is what the cores agree on apart from the commands. A core proposes a
+// Motion, which is ordered like a command but takes no index and reaches no application.
+// Every core judges it at the end of its block, so the State follows from the blocks
+// alone, and goes wherever the client table goes: into checkpoints, refills and backups.
+//
+// The package has no I/O, clock or goroutine. To add a kind of motion, give State a
+// field, write a type with the methods of Motion, and list it in kinds. Both are stored
+// as JSON, so their names are part of the format. A core that lacks a kind or a field cannot
+// skip it, and stops: so propose it only once every core's status says that it knows it.
+package facts
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+
+	"tidewater.example/tidewater/internal/stream"
+)
+
+// State is the facts as of the end of a block. Nobody changes one that a Docket has returned.
+type State struct {
+	// Cores is the list of cores, or zero until it first changes.
+	Cores Cores `json:"cores,omitzero"`
+	// Revoked are the credentials that no node may accept.
+	Revoked Revocations `json:"revoked,omitempty"`
+	// TrimmedBefore is the index before which an operator has given up the commands for good.
+	TrimmedBefore uint64 `json:"trimmedBefore,omitempty"`
+	// ReleasedBefore is the index before which any core may have given them up. It is no less.
+	ReleasedBefore uint64 `json:"releasedBefore,omitempty"`
+	// Lines has the snapshots by application, and LinesChangedIn is the block that last changed it.
+	Lines          map[string]Line `json:"lines,omitempty"`
+	LinesChangedIn uint64          `json:"linesChangedIn,omitempty"`
+	// Sweeps counts the motions of that kind by bin, and Inherited is the highest index of an Inherit.
+	Sweeps    map[Bin]uint64 `json:"sweeps,omitempty"`
+	Inherited uint64         `json:"inherited,omitempty"`
+	// Roster has the receivers and subscriptions to expect.
+	Roster Roster `json:"roster,omitempty"`
+}
+
+// Motion is a request to change the State.
+type Motion interface {
+	// Kind is its name in the log.
+	Kind() string
+	// apply judges it at the end of a block, from its arguments alone. It may change the
+	// State and all that this points to but Revoked and Roster. The changes are dropped if it refuses.
+	apply(s *State, block stream.Header) Verdict
+}
+
+// kinds has a decoder for each kind of motion.
+var kinds = index(
+	kindOf[Barrier](),
+	kindOf[Revoke](),
+	kindOf[Enrol](),
+	kindOf[Attend](),
+	kindOf[Trim](),
+	kindOf[Release](),
+	kindOf[Publish](),
+	kindOf[Sweep](),
+	kindOf[Inherit](),
+	kindOf[Withdraw](),
+	kindOf[Retire](),
+	kindOf[Name](),
+	kindOf[Reseat](),
+)
+
+// Refusal is why a motion changed nothing.
+type Refusal string
+
+// Malformed is the refusal of a motion that no core would propose.
+const Malformed Refusal = "malformed"
+
+// Verdict is what became of a motion. The zero Verdict grants it.
+type Verdict struct {
+	Refusal Refusal `json:"refusal,omitempty"`
+	// Text explains a refusal to a person.
+	Text string `json:"text,omitempty"`
+}
+
+func refuse(why Refusal, format string, args ...any) Verdict {
+	return Verdict{why, fmt.Sprintf(format, args...)}
+}
+
+// Err returns a refusal as a *RefusedError, and otherwise nil.
+func (v Verdict) Err() error {
+	if v.Refusal == "" {
+		return nil
+	}
+	return &RefusedError{v}
+}
+
+// RefusedError is a motion that was decided, and changed nothing.
+type RefusedError struct{ Verdict }
+
+func (e *RefusedError) Error() string { return e.Text }
+
+// Barrier changes nothing. A core that has its verdict knows all that was decided before it asked.
+type Barrier struct{}
+
+// Kind implements Motion.
+func (Barrier) Kind() string { return "barrier" }
+
+func (Barrier) apply(*State, stream.Header) Verdict { return Verdict{} }
+
+// Window is how many of the latest verdicts a Docket keeps.
+const Window = 256
+
+// Docket is the State, and the verdicts that led to it. The zero Docket is that of an
+// empty log. Its methods leave it unchanged, so any goroutine may read a copy.
+type Docket struct {
+	State State `json:"state"`
+	// Count is how many motions were ever judged, and Latest has the last of them.
+	Count  uint64   `json:"count,omitempty"`
+	Latest []Ruling `json:"latest,omitempty"`
+
+	err error
+}
+
+// ErrLaterVersion is the cause of an error about a motion or a fact that this version lacks.
+var ErrLaterVersion = errors.New("a later version of tidewater has written to the log; install that version on this core, whose data is whole")
+
+// Err returns why the docket stands still: it has met a motion that it cannot judge as the other
+// cores do. It is then that of an earlier block, and its core must stop without storing it.
+func (d Docket) Err() error { return d.err }
+
+// Ruling is the verdict on the proposal with an id.
+type Ruling struct {
+	ID uint64 `json:"id"`
+	Verdict
+}
+
+// Verdict returns that on a proposal, if it is among the latest.
+func (d Docket) Verdict(id uint64) (_ Verdict, found bool) {
+	i := slices.IndexFunc(d.Latest, func(r Ruling) bool { return r.ID == id })
+	if i < 0 {
+		return Verdict{}, false
+	}
+	return d.Latest[i].Verdict, true
+}
+
+// covers reports whether Latest has all verdicts after the first seen.
+func (d Docket) covers(seen uint64) bool { return d.Count <= seen+Window }
+
+// Judge returns the docket after an entry for which IsMotion holds. A proposal is judged at
+// most once: a repeat is either among the latest, or so old that it is dropped unread.
+func (d Docket) Judge(entry stream.Entry, block stream.Header) Docket {
+	seen, motion, err := decodeProposal(entry)
+	if _, repeat := d.Verdict(entry.Seq); repeat || !d.covers(seen) || d.err != nil {
+		return d
+	}
+	if errors.Is(err, ErrLaterVersion) {
+		d.err = fmt.Errorf("block %d: %w", block.Number, err)
+		return d
+	}
+	verdict := refuse(Malformed, "the cores cannot read the motion")
+	if _, barrier := motion.(Barrier); barrier && err == nil {
+		verdict = Verdict{} // which spares the copy
+	} else if err == nil {
+		next := d.State.clone()
+		if verdict = motion.apply(&next, block); verdict.Refusal == "" {
+			d.State = next
+		}
+	}
+	d.Count, d.Latest = d.Count+1, append(slices.Clone(d.Latest[max(len(d.Latest)+1-Window, 0):]), Ruling{entry.Seq, verdict})
+	return d
+}
+
+// clone goes by way of the encoding, so a core that runs on has only what a checkpoint would give it.
+func (s State) clone() (c State) {
+	revoked, roster := s.Revoked, s.Roster // which are too large for that, and are replaced, never changed
+	s.Revoked, s.Roster = nil, nil
+	if err := decode(encode(s), &c); err != nil {
+		panic(err)
+	}
+	c.Revoked, c.Roster = revoked, roster
+	return c
+}
+
+// Encode returns the docket as it is stored.
+func (d Docket) Encode() []byte { return encode(d) }
+
+// Decode reads what Docket.Encode returned.
+func Decode(data []byte) (d Docket, err error) {
+	err = decode(data, &d)
+	return d, err
+}
+
+func encode(v any) []byte {
+	data, err := json.Marshal(v)
+	if err != nil {
+		panic(err) // the types of this package are all plain data
+	}
+	return data
+}
+
+func decode(data []byte, to any) error {
+	d := json.NewDecoder(bytes.NewReader(data))
+	d.DisallowUnknownFields()
+	err := d.Decode(to)
+	if err != nil && json.Unmarshal(data, to) == nil { // so all that is wrong is an unknown field
+		return fmt.Errorf("%w: %w", err, ErrLaterVersion)
+	}
+	return err
+}

@@ -1,0 +1,119 @@
+package facts
+
+import (
+	"maps"
+	"slices"
+	"strings"
+
+	"tidewater.example/tidewater/internal/stream"
+)
+
+// MaxSubscriptions bounds those in the Roster for one receiver, which is not trusted.
+const MaxSubscriptions = 128
+
+// Roster says whom the cluster expects, and since when a node is missing. It has the nodes by name, in lower case.
+type Roster map[string]Member
+
+// Generation counts the changes to what is expected of a name. It is 0 for a name that nobody has given.
+type Generation uint64
+
+// Expected reports whether the name is missed when it does not run.
+func (g Generation) Expected() bool { return g%2 == 1 }
+
+// Retired reports whether it was once expected, and is no longer.
+func (g Generation) Retired() bool { return g > 0 && !g.Expected() }
+
+// Member is what the Roster has on a receiver. Of a core it has only Heard, and only while the core is missing.
+type Member struct {
+	Generation    Generation            `json:"generation,omitempty"`
+	Subscriptions map[string]Generation `json:"subscriptions,omitempty"`
+	// ReportsTo is the core that the receiver last turned to, until that core has lost it.
+	ReportsTo string `json:"reportsTo,omitempty"`
+	// Heard is when it turned to that core, or else when it was last heard, in Unix seconds.
+	Heard int64 `json:"heard,omitempty"`
+}
+
+// Of returns the generation of a receiver, or of a subscription written as RECEIVER/NAME.
+func (r Roster) Of(name string) Generation {
+	receiver, subscription, has := strings.Cut(name, "/")
+	if has {
+		return r[receiver].Subscriptions[subscription]
+	}
+	return r[receiver].Generation
+}
+
+// IsNews reports whether an Enrol of a name with a generation would change the roster.
+func (r Roster) IsNews(name string, g Generation) bool {
+	receiver, _, isSubscription := strings.Cut(name, "/")
+	old := r.Of(name)
+	return g > old && (old > 0 || !isSubscription || len(r[receiver].Subscriptions) < MaxSubscriptions)
+}
+
+// Enrol expects and retires names. The higher generation counts, so a motion
+// that was made before a retirement cannot undo it.
+type Enrol struct {
+	Names map[string]Generation `json:"names"`
+}
+
+// Kind implements Motion.
+func (Enrol) Kind() string { return "enrol" }
+
+func (e Enrol) apply(s *State, _ stream.Header) Verdict {
+	r := s.Roster.copy()
+	for _, name := range slices.Sorted(maps.Keys(e.Names)) { // the order says who gets the last places
+		if !r.IsNews(name, e.Names[name]) {
+			continue
+		}
+		receiver, subscription, isSubscription := strings.Cut(name, "/")
+		m := r[receiver]
+		if isSubscription {
+			all := map[string]Generation{}
+			maps.Copy(all, m.Subscriptions)
+			all[subscription], m.Subscriptions = e.Names[name], all
+		} else {
+			m.Generation = e.Names[name]
+		}
+		r[receiver] = m
+	}
+	s.Roster = r
+	return Verdict{}
+}
+
+// Attend is a core's word of who has come and gone. Times are Unix seconds.
+type Attend struct {
+	Core string `json:"core"`
+	// Came has the receivers that have turned to the core, and Left the nodes that it has lost, with their last word.
+	Came map[string]int64 `json:"came,omitempty"`
+	Left map[string]int64 `json:"left,omitempty"`
+	// Back says that the core itself is no longer missing.
+	Back bool `json:"back,omitempty"`
+}
+
+// Kind implements Motion.
+func (Attend) Kind() string { return "attend" }
+
+func (a Attend) apply(s *State, _ stream.Header) Verdict {
+	r := s.Roster.copy()
+	for name, at := range a.Came {
+		m := r[name]
+		m.ReportsTo, m.Heard = a.Core, max(m.Heard, at)
+		r[name] = m
+	}
+	for name, at := range a.Left {
+		if m := r[name]; m.ReportsTo == a.Core || m.ReportsTo == "" { // or it has moved on
+			m.ReportsTo, m.Heard = "", max(m.Heard, at)
+			r[name] = m
+		}
+	}
+	if a.Back {
+		delete(r, a.Core)
+	}
+	s.Roster = r
+	return Verdict{}
+}
+
+func (r Roster) copy() Roster {
+	all := make(Roster, len(r))
+	maps.Copy(all, r)
+	return all
+}

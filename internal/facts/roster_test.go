@@ -1,0 +1,53 @@
+package facts
+
+import (
+	"fmt"
+	"reflect"
+	"testing"
+)
+
+func TestTheRosterKeepsTheLatestWord(t *testing.T) {
+	var d Docket
+	for _, m := range []Motion{
+		Enrol{map[string]Generation{"a": 1, "a/app": 1, "b": 1}},
+		Attend{Core: "one", Came: map[string]int64{"a": 10, "b": 10}},
+		Attend{Core: "two", Came: map[string]int64{"a": 21}, Left: map[string]int64{"three": 5}},
+	} {
+		if err := decide(t, &d, m); err != nil {
+			t.Fatal(err)
+		}
+	}
+	earlier, stored := d, string(d.Encode())
+	for _, m := range []Motion{
+		Enrol{map[string]Generation{"a/app": 2}},
+		Enrol{map[string]Generation{"a/app": 1}}, // made before the retirement
+		Attend{Core: "one", Left: map[string]int64{"a": 20, "b": 20}},
+		Attend{Core: "three", Back: true},
+	} {
+		if err := decide(t, &d, m); err != nil {
+			t.Fatal(err)
+		}
+	}
+	want := Roster{"a": {Generation: 1, Subscriptions: map[string]Generation{"app": 2}, ReportsTo: "two", Heard: 21}, "b": {Generation: 1, Heard: 20}}
+	if read, err := Decode(d.Encode()); err != nil || !reflect.DeepEqual(read.State.Roster, want) {
+		t.Errorf("got %+v, %v", read.State.Roster, err)
+	}
+	if string(earlier.Encode()) != stored {
+		t.Error("a motion changed an earlier docket")
+	}
+}
+
+func TestAReceiverCannotFillTheRoster(t *testing.T) {
+	names := map[string]Generation{}
+	for i := range 2 * MaxSubscriptions {
+		names[fmt.Sprintf("a/%03d", i)] = 1
+	}
+	var d Docket
+	if err := decide(t, &d, Enrol{names}); err != nil {
+		t.Fatal(err)
+	}
+	r := d.State.Roster
+	if len(r["a"].Subscriptions) != MaxSubscriptions || r.Of("a/127") != 1 || r.IsNews("a/128", 1) || !r.IsNews("a/000", 2) {
+		t.Errorf("the roster has %v", r)
+	}
+}

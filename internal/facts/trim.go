@@ -1,0 +1,90 @@
+package facts
+
+import (
+	"math"
+
+	"tidewater.example/tidewater/internal/stream"
+)
+
+// Needed is the refusal of a trim that would take commands which a line's readers need.
+const Needed Refusal = "needed"
+
+// Reach is how far into the lines' commands a trim may go.
+type Reach uint8
+
+const (
+	// ToFallback keeps what a reader needs who cannot use a line's newest snapshot: all after the one
+	// before or, if there is none, the whole log. Once part of that is gone, it is ToNewest.
+	ToFallback Reach = iota
+	// ToNewest keeps all after each line's newest snapshot.
+	ToNewest
+	// PastSnapshots keeps nothing.
+	PastSnapshots
+)
+
+// FloorOf returns the first index that a line needs.
+func (s State) FloorOf(application string, reach Reach) uint64 {
+	line := s.Lines[application]
+	switch fallback := line[min(len(line), 1):].Newest().Index + 1; {
+	case reach == PastSnapshots:
+		return math.MaxUint64
+	case reach == ToFallback && fallback >= s.ReleasedBefore:
+		return fallback
+	default:
+		return line.Newest().Index + 1
+	}
+}
+
+// Floor returns the first index that any line needs, and the lines that need it.
+func (s State) Floor(reach Reach) (floor uint64, holders []string) {
+	floor = math.MaxUint64
+	for _, name := range s.Applications() {
+		if own := s.FloorOf(name, reach); own < floor {
+			floor, holders = own, []string{name}
+		} else if own == floor && reach != PastSnapshots {
+			holders = append(holders, name)
+		}
+	}
+	return floor, holders
+}
+
+// Trim gives up the commands before an index for good, or all so far if it is past the end.
+type Trim struct {
+	Before uint64 `json:"before"`
+	// PastSnapshot lets it take commands after a line's newest snapshot.
+	PastSnapshot bool `json:"pastSnapshot,omitempty"`
+}
+
+// Kind implements Motion.
+func (Trim) Kind() string { return "trim" }
+
+func (t Trim) apply(s *State, block stream.Header) Verdict {
+	before := min(t.Before, block.NextIndex())
+	floor, holders := s.Floor(ToNewest)
+	switch {
+	case t.PastSnapshot || before <= max(floor, s.TrimmedBefore):
+		s.TrimmedBefore, s.ReleasedBefore = max(s.TrimmedBefore, before), max(s.ReleasedBefore, before)
+		return Verdict{}
+	case floor == 1:
+		return refuse(Needed, "nothing was trimmed: %s has no snapshot left, and new depots need the whole log; "+
+			"publish one, run 'tidewater snapshots retire', or add --past-snapshot", LineName(holders[0]))
+	default:
+		return refuse(Needed, "nothing was trimmed: in %s the newest snapshot here is at index %d, and new depots need all after it; "+
+			"trim before %d, publish a newer snapshot, run 'tidewater snapshots retire', or add --past-snapshot", LineName(holders[0]), floor-1, floor)
+	}
+}
+
+// Release lets retention take the commands before an index, or as many of them as the lines can spare.
+type Release struct {
+	Before uint64 `json:"before"`
+	Reach  Reach  `json:"reach,omitempty"`
+}
+
+// Kind implements Motion.
+func (Release) Kind() string { return "release" }
+
+func (r Release) apply(s *State, block stream.Header) Verdict {
+	floor, _ := s.Floor(r.Reach)
+	s.ReleasedBefore = max(s.ReleasedBefore, min(r.Before, floor, block.NextIndex()))
+	return Verdict{}
+}

@@ -1,0 +1,98 @@
+package fleet
+
+// Since when a node is missing goes into the roster, so that it outlasts the core that noticed.
+
+import (
+	"cmp"
+	"time"
+
+	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/facts"
+	"tidewater.example/tidewater/internal/identity"
+)
+
+// contact is this core's with another.
+type contact struct {
+	// at is when they were last connected, or else when this core started.
+	at time.Time
+	// lost says that they are not connected, and recorded that the roster has shown it since.
+	lost, recorded bool
+}
+
+// noteContacts takes a core's word of the others.
+func (v *View) noteContacts(cores []*v1.CorePeer) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	contacts := map[string]*contact{}
+	for _, core := range cores {
+		name := identity.FoldName(core.GetName())
+		c := &contact{at: time.Now()}
+		if !core.GetConnected() {
+			c = cmp.Or(v.contacts[name], &contact{at: v.started})
+			c.lost = true
+		}
+		contacts[name] = c
+	}
+	delete(contacts, v.name)
+	v.contacts = contacts
+}
+
+// missingSince returns the last word of a core that this one misses, or else 0. It needs the mutex.
+func (v *View) missingSince(roster facts.Roster, core string) int64 {
+	c, onRecord := v.contacts[core], roster[core].Heard
+	switch {
+	case c == nil: // such as one that is a core no longer
+		return onRecord
+	case !c.lost:
+		return 0
+	case c.at.Equal(v.started):
+		return cmp.Or(onRecord, c.at.Unix())
+	}
+	return c.at.Unix()
+}
+
+// lastHeard returns when a receiver last reported, as far as the roster tells, or 0. One that
+// reported to a core until that core went is dated with it. It needs the mutex.
+func (v *View) lastHeard(roster facts.Roster, receiver string) int64 {
+	m := roster[receiver]
+	if m.ReportsTo == v.name && v.sources[receiver] == nil { // it reported to this core's previous process
+		return max(m.Heard, cmp.Or(roster[v.name].Heard, v.started.Unix()))
+	}
+	return max(m.Heard, v.missingSince(roster, m.ReportsTo))
+}
+
+// attendance returns what the roster lacks of who has come and gone, or nil. It needs the mutex.
+func (v *View) attendance(roster facts.Roster) *facts.Attend {
+	a := facts.Attend{Core: v.name, Came: map[string]int64{}, Left: map[string]int64{}}
+	put := func(list map[string]int64, name string, at int64) {
+		if len(a.Came)+len(a.Left) < namesPerMotion {
+			list[name] = at
+		}
+	}
+	for name, sources := range v.sources {
+		m, src := roster[name], sources[len(sources)-1]
+		here, nowhere := m.ReportsTo == v.name, m.ReportsTo == ""
+		// Each connection is claimed once, or two processes of one name would take turns for ever.
+		switch src.claimed = src.claimed || here; {
+		case src.live && (nowhere || !src.claimed):
+			put(a.Came, name, src.heardAt.Unix())
+		case !src.live && (here || nowhere && src.heardAt.Unix() > m.Heard):
+			put(a.Left, name, src.heardAt.Unix())
+		}
+	}
+	for name, m := range roster {
+		if m.ReportsTo == v.name && v.sources[name] == nil {
+			put(a.Left, name, v.lastHeard(roster, name))
+		}
+	}
+	for name, c := range v.contacts {
+		if c.recorded = c.recorded || c.lost && roster[name].Heard != 0; c.lost && !c.recorded && time.Since(c.at) > patience {
+			put(a.Left, name, c.at.Unix())
+		}
+	}
+	// The core's own absence dates the receivers that it lost by it, so it is cleared after them.
+	if a.Back = roster[v.name].Heard != 0 && len(a.Came)+len(a.Left) < namesPerMotion; !a.Back && len(a.Came)+len(a.Left) == 0 {
+		return nil
+	}
+	return &a
+}

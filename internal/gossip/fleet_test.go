@@ -1,0 +1,31 @@
+package gossip_test
+
+import (
+	"testing"
+	"time"
+
+	"tidewater.example/tidewater/internal/gossip"
+)
+
+func TestASourceHearsOfHostsThatAreShortButNotOfAStall(t *testing.T) {
+	const delay = 7 * time.Millisecond
+	r := newRig(t, 8)
+	report := func(hosts, samples int) gossip.Fleet {
+		for _, n := range r.receivers()[:hosts] {
+			for range samples {
+				n.NoteHostDelay(delay)
+			}
+		}
+		r.run(5 * time.Second)
+		return r.source.Fleet()
+	}
+	if fleet := report(8, 1); fleet.HostDelay != 0 || fleet.Uplink == 0 {
+		t.Errorf("after one stall of each host: %+v", fleet)
+	}
+	if fleet := report(1, 5); fleet.HostDelay != 0 {
+		t.Errorf("with one short host: %+v", fleet)
+	}
+	if fleet := report(4, 5); fleet.HostDelay != delay {
+		t.Errorf("with half of the hosts short: %+v", fleet)
+	}
+}

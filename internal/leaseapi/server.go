@@ -1,0 +1,190 @@
+// Package leaseapi serves leases over gRPC and JSON at a receiver. It is an application like
+// any other: a replica of a lease.Table, with a client's credentials and a line of snapshots.
+package leaseapi
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tidewater.example/tidewater"
+	"tidewater.example/tidewater/internal/stream"
+	"tidewater.example/tidewater/internal/wake"
+	"tidewater.example/tidewater/lease"
+	"tidewater.example/tidewater/replica"
+)
+
+// Application names the table's line of snapshots.
+const Application = "leases"
+
+// Config describes a Server.
+type Config struct {
+	// Credentials is the path of a client's credentials, under which all requests are submitted.
+	Credentials string
+	Cores       []string
+	// PublishEvery is how often the table is published, or 0 for never.
+	PublishEvery time.Duration
+	Logger       *slog.Logger
+}
+
+// Server is the lease service of one receiver. It answers only while its table is current.
+type Server struct {
+	config Config
+
+	mu      sync.Mutex
+	current *spell
+}
+
+// spell is a time during which the Server answers from one table, or cannot answer for one reason.
+type spell struct {
+	// life's cause is why the spell is over.
+	life context.Context
+	end  context.CancelCauseFunc
+	// trouble, unless nil, is why there is no table.
+	trouble error
+	table   *table
+}
+
+// table is a running replica of the leases.
+type table struct {
+	state   state
+	replica *replica.Replica[error]
+	leases  *lease.Client
+	// discard has the Server start anew.
+	discard context.CancelCauseFunc
+}
+
+// state publishes without holding up verdicts.
+type state struct {
+	lease.Table
+	// restored is set once a snapshot is loaded.
+	restored atomic.Bool
+}
+
+func (s *state) Restore(r io.Reader) error {
+	err := s.Table.Restore(r)
+	if err == nil {
+		s.restored.Store(true)
+	}
+	return err
+}
+
+func (s *state) Freeze() func(io.Writer) error { return s.Clone().Snapshot }
+
+var (
+	errStarting = errors.New("the table of leases is being loaded")
+	errNoTable  = errors.New("the log is trimmed, so the leases in force are not known: publish their table with \"tidewater publish --application " + Application + "\"")
+)
+
+// New returns a Server that refuses calls until it runs.
+func New(config Config) *Server {
+	s := &Server{config: config}
+	s.begin(nil, errStarting)
+	return s
+}
+
+// begin ends the current spell, and with it all calls in progress, unless nothing has changed.
+func (s *Server) begin(t *table, trouble error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if was := s.current; was != nil && was.table == t && fmt.Sprint(was.trouble) == fmt.Sprint(trouble) {
+		return
+	} else if was != nil {
+		was.end(trouble)
+	}
+	s.current = &spell{table: t, trouble: trouble}
+	s.current.life, s.current.end = context.WithCancelCause(context.Background())
+}
+
+// Run keeps the table until ctx ends. After a restore, or any other end of its replica, it starts anew.
+func (s *Server) Run(ctx context.Context, receiver *tidewater.Receiver) {
+	for pause := stream.Promise / 16; ; pause = min(2*pause, 8*stream.Promise) {
+		began := time.Now()
+		err := s.keep(ctx, receiver)
+		if _, trimmed := errors.AsType[*tidewater.TrimmedError](err); trimmed {
+			err = fmt.Errorf("%w (%w)", errNoTable, err)
+		}
+		if s.begin(nil, err); ctx.Err() != nil {
+			return
+		}
+		if time.Since(began) > 8*stream.Promise {
+			pause = stream.Promise / 16
+		}
+		s.config.Logger.Warn("cannot serve leases", "error", err, "next_try_in", pause)
+		if wake.After(ctx, pause) != nil {
+			return
+		}
+	}
+}
+
+// keep serves from one replica, and returns why it no longer can.
+func (s *Server) keep(ctx context.Context, receiver *tidewater.Receiver) error {
+	ctx, discard := context.WithCancelCause(ctx)
+	defer discard(nil)
+	client, err := tidewater.Dial(ctx, s.config.Credentials, s.config.Cores)
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	t := &table{discard: discard}
+	t.replica, err = replica.Start(&t.state, replica.Config{
+		Source: receiver.Named(Application), Application: Application, Client: client, PublishEvery: s.config.PublishEvery, Logger: s.config.Logger,
+	})
+	if err != nil {
+		return err
+	}
+	defer t.replica.Close()
+	t.leases = lease.NewClient(t.replica, &t.state.Table)
+
+	// A verdict proves that the table has caught up. This request changes nothing.
+	if err := t.leases.Withdraw(ctx, Application, rand.Text()); err != nil {
+		return err
+	}
+	// Until its line exists, nothing keeps a trim from taking the grants with it.
+	if s.config.PublishEvery > 0 && !t.state.restored.Load() {
+		err := t.replica.Publish(ctx)
+		if err != nil && !errors.Is(err, tidewater.ErrSnapshotOutdated) {
+			return fmt.Errorf("publishing the first table of leases: %w", err)
+		}
+	}
+	for {
+		// A receiver that is cut off would show a lease that is long gone, and keep its waiters waiting.
+		if missing := receiver.Status().GetWaitingFor(); missing != "" {
+			s.begin(nil, errors.New("the receiver is "+missing))
+		} else {
+			s.begin(t, nil)
+		}
+		select {
+		case <-time.After(stream.Promise / 8):
+		case <-t.replica.Done():
+			return t.replica.Err()
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}
+
+// serving returns the current spell. It waits a moment for a table, as after a start.
+func (s *Server) serving(ctx context.Context) *spell {
+	ctx, cancel := context.WithTimeout(ctx, stream.Promise)
+	defer cancel()
+	for {
+		s.mu.Lock()
+		now := s.current
+		s.mu.Unlock()
+		if now.table != nil {
+			return now
+		}
+		select {
+		case <-now.life.Done():
+		case <-ctx.Done():
+			return now
+		}
+	}
+}

@@ -1,0 +1,139 @@
+package leaseapi
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/durationpb"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"tidewater.example/tidewater"
+	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
+	"tidewater.example/tidewater/internal/identity"
+	"tidewater.example/tidewater/internal/node"
+	"tidewater.example/tidewater/internal/rpc"
+	"tidewater.example/tidewater/lease"
+	"tidewater.example/tidewater/replica"
+)
+
+const (
+	// maxCalls lets a whole line wait at one receiver.
+	maxCalls = lease.MaxWaiters
+	// maxRequestBytes fits a name, a holder and an id, with each byte escaped.
+	maxRequestBytes = 32 * lease.MaxNameBytes
+)
+
+// Mount serves LeaseService on a node.
+func (s *Server) Mount(n *node.Node) {
+	path, handler := tidewaterv1connect.NewLeaseServiceHandler(service{s}, connect.WithReadMaxBytes(maxRequestBytes), rpc.StrictJSON())
+	// Each has its own limit, so that callers who wait cannot keep a holder from renewing.
+	submitters := rpc.Access{Roles: []identity.Role{identity.Client, identity.Operator}, MaxCalls: maxCalls}
+	n.Mount(path, handler, submitters)
+	n.Mount(tidewaterv1connect.LeaseServiceAcquireProcedure, handler, submitters)
+	// A lease's name, holder and token come from commands, which a monitor may not read.
+	readers := rpc.Access{Roles: []identity.Role{identity.Client, identity.Operator, identity.Receiver, identity.Core}, MaxCalls: maxCalls}
+	n.Mount(tidewaterv1connect.LeaseServiceWatchProcedure, handler, readers)
+}
+
+type service struct{ *Server }
+
+// answer runs a call on the table, for as long as that is current.
+func answer[T any](ctx context.Context, s service, call func(context.Context, *table) (*T, error)) (*connect.Response[T], error) {
+	spell := s.serving(ctx)
+	if spell.table == nil {
+		return nil, unavailable(spell.trouble)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(spell.life, cancel)()
+	response, err := call(ctx, spell.table)
+	if errors.Is(err, tidewater.ErrForgotten) || errors.Is(err, tidewater.ErrDenied) {
+		spell.table.discard(err)
+	}
+	held, taken := errors.AsType[*lease.HeldError](err)
+	switch {
+	case err == nil:
+		return connect.NewResponse(response), nil
+	case taken:
+		return nil, rpc.WithDetail(connect.NewError(connect.CodeAlreadyExists, err), leaseOf(held.Lease))
+	case errors.Is(err, lease.ErrEnded):
+		return nil, connect.NewError(connect.CodeNotFound, err)
+	case errors.Is(err, lease.ErrInvalid):
+		return nil, connect.NewError(connect.CodeInvalidArgument, err)
+	case spell.life.Err() != nil:
+		return nil, connect.NewError(connect.CodeUnavailable, context.Cause(spell.life))
+	case errors.Is(err, tidewater.ErrRefused):
+		return nil, connect.NewError(connect.CodeAborted, err)
+	}
+	return nil, unavailable(err)
+}
+
+func unavailable(err error) error {
+	if errors.Is(err, errNoTable) {
+		return connect.NewError(connect.CodeFailedPrecondition, err)
+	}
+	return connect.NewError(connect.CodeUnavailable, err)
+}
+
+func leaseOf(l lease.Lease) *v1.Lease {
+	return &v1.Lease{Name: l.Name, Holder: l.Holder, Token: l.Token, Expires: timestamppb.New(l.Expires)}
+}
+
+func (s service) Acquire(ctx context.Context, request *connect.Request[v1.AcquireRequest]) (*connect.Response[v1.AcquireResponse], error) {
+	r, came := request.Msg, time.Now()
+	claim := lease.Claim{Name: r.GetName(), Holder: r.GetHolder(), TTL: r.GetTtl().AsDuration(), ID: r.GetId(), Patience: r.GetWait().AsDuration()}
+	return answer(ctx, s, func(ctx context.Context, t *table) (*v1.AcquireResponse, error) {
+		grant, err := t.leases.Claim(ctx, claim)
+		// The wait was measured by this machine's clock, which may drift against the caller's.
+		waited := time.Duration(float64(grant.Asked.Sub(came)) * (1 - 2*tidewater.MaxLeaseDrift)).Truncate(time.Millisecond)
+		return &v1.AcquireResponse{Lease: leaseOf(grant.Lease), SafeFor: durationpb.New(waited + lease.SafeFor(claim.TTL))}, err
+	})
+}
+
+func (s service) Renew(ctx context.Context, request *connect.Request[v1.RenewRequest]) (*connect.Response[v1.RenewResponse], error) {
+	r := request.Msg
+	return answer(ctx, s, func(ctx context.Context, t *table) (*v1.RenewResponse, error) {
+		l, err := t.leases.Renew(ctx, lease.Lease{Name: r.GetName(), Token: r.GetToken()}, r.GetTtl().AsDuration())
+		return &v1.RenewResponse{Expires: timestamppb.New(l.Expires), SafeFor: durationpb.New(lease.SafeFor(r.GetTtl().AsDuration()))}, err
+	})
+}
+
+func (s service) Release(ctx context.Context, request *connect.Request[v1.ReleaseRequest]) (*connect.Response[v1.ReleaseResponse], error) {
+	return answer(ctx, s, func(ctx context.Context, t *table) (*v1.ReleaseResponse, error) {
+		return new(v1.ReleaseResponse), t.leases.Release(ctx, lease.Lease{Name: request.Msg.GetName(), Token: request.Msg.GetToken()})
+	})
+}
+
+func (s service) Withdraw(ctx context.Context, request *connect.Request[v1.WithdrawRequest]) (*connect.Response[v1.WithdrawResponse], error) {
+	return answer(ctx, s, func(ctx context.Context, t *table) (*v1.WithdrawResponse, error) {
+		return new(v1.WithdrawResponse), t.leases.Withdraw(ctx, request.Msg.GetName(), request.Msg.GetId())
+	})
+}
+
+func (s service) Watch(ctx context.Context, request *connect.Request[v1.WatchRequest]) (*connect.Response[v1.WatchResponse], error) {
+	r := request.Msg
+	return answer(ctx, s, func(ctx context.Context, t *table) (*v1.WatchResponse, error) {
+		if r.GetName() == "" {
+			return nil, fmt.Errorf("%w: to watch takes a name", lease.ErrInvalid)
+		}
+		// However the wait ends, the answer is the table as it is then, or why that cannot be read.
+		patient, cancel := context.WithTimeout(ctx, r.GetWait().AsDuration())
+		defer cancel()
+		if r.GetToken() == 0 {
+			_ = t.leases.AwaitGrant(patient, r.GetName())
+		} else {
+			_ = t.leases.AwaitEnd(patient, lease.Lease{Name: r.GetName(), Token: r.GetToken()})
+		}
+		response := new(v1.WatchResponse)
+		err := t.replica.Read(ctx, func(p replica.Progress) {
+			if l, held := t.state.Current(r.GetName(), p); held {
+				response.Lease = leaseOf(l)
+			}
+		})
+		return response, errors.Join(err, ctx.Err())
+	})
+}

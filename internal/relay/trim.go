@@ -1,0 +1,36 @@
+package relay
+
+// Ticks tell of an operator's trim, so that a receiver takes no new reader for commands that it still
+// has in memory. One that is under way reads on: a tick may overtake the blocks before a trim at the head.
+
+import (
+	"tidewater.example/tidewater/internal/stream"
+	"tidewater.example/tidewater/internal/subscribe"
+)
+
+// SetTrimmed tells a core's relay of the operators' furthest trim, for which History.Oldest
+// already allows. It is cheap and never blocks.
+func (r *Relay) SetTrimmed(before uint64) {
+	if r.source.trimmedBefore.Swap(before) != before {
+		r.source.wake.Raise()
+	}
+}
+
+// goneBefore returns the first index that a trim leaves. Cores keep the whole block at its index.
+func goneBefore(t stream.Trim) uint64 { return min(t.Before, t.Oldest) }
+
+// hearTrim takes a tick's word, unless its core is behind. The caller holds the mutex, as for all below.
+func (r *Relay) hearTrim(t stream.Trim) {
+	if goneBefore(t) >= goneBefore(r.trim) {
+		r.trim = t
+		r.trimSpool()
+	}
+}
+
+// refuseTrimmed leaves the cursor so that the subscriber may go on after a snapshot.
+func (c *cursor) refuseTrimmed(at subscribe.Position, oldest uint64) error {
+	c.opened = false
+	c.relay.machine.CloseReader(c.id)
+	delete(c.relay.stalls, at.Index)
+	return &subscribe.TrimmedError{Index: at.Index, Oldest: oldest}
+}

@@ -1,0 +1,33 @@
+package revocation
+
+import (
+	"errors"
+	"io/fs"
+	"path/filepath"
+
+	"tidewater.example/tidewater/internal/bounded"
+	"tidewater.example/tidewater/internal/vfs"
+)
+
+// Copy adds the revocations of one folder to those of another, from which no node runs. The
+// log lacks those that were made without a majority, and all of a folder of format 2.
+func Copy(from, to string) error {
+	added, err := read(from)
+	if len(added) == 0 {
+		return err
+	}
+	held, err := read(to)
+	if err != nil {
+		return err
+	}
+	return vfs.WriteFile(filepath.Join(to, File), append(append(held, '\n'), added...))
+}
+
+// read returns nothing if the folder has no revocations.
+func read(dir string) ([]byte, error) {
+	pem, err := bounded.ReadFile(filepath.Join(dir, File), bounded.Text)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return pem, err
+}

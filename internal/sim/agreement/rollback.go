@@ -1,0 +1,183 @@
+package agreement
+
+// Copies of all disks, and the second history that begins when they are put back.
+
+import (
+	"bytes"
+	"errors"
+	"sort"
+	"time"
+
+	"tidewater.example/tidewater/internal/record"
+	"tidewater.example/tidewater/internal/stream"
+	"tidewater.example/tidewater/internal/subscribe"
+	"tidewater.example/tidewater/internal/vfs/faultfs"
+)
+
+// copyAll copies the disks one after another, or all at once. Cold copies are
+// of stopped cores, which start again one after another.
+func (w *world) copyAll() {
+	if w.asked {
+		return
+	}
+	cold, gap := w.chance(0.5), pick(w.rng, 0, w.shape.beat, w.shape.sendEvery)
+	copies, good, generation := make([]faultfs.Snapshot, len(w.cores)), 0, w.list().Generation
+	for i, c := range w.some(w.victim(), len(w.cores)) {
+		w.After(time.Duration(i)*gap, func() {
+			if !w.faulty || w.asked {
+				return
+			}
+			if p := c.process; p != nil && p.standing.sure && !c.disk.bad && !c.disk.scarred {
+				good++
+			}
+			if cold {
+				w.takeDown(c, false, time.Duration(len(w.cores)+i)*gap)
+			}
+			w.tracef("core %d's disk is copied", c.id)
+			if copies[c.id] = c.disk.fs.Snapshot(dataDir); good == len(w.cores) {
+				w.copies, w.copiesShareList = copies, w.list().Generation == generation && w.seatsSettled()
+			}
+		})
+	}
+}
+
+// rollBack starts new machines from the copies, and checks every position that a reader of
+// the first history may hold against the second.
+func (w *world) rollBack() {
+	if w.copies == nil {
+		return
+	}
+	w.tracef("the copies are put back")
+	w.result.Rollbacks++
+	epoch := w.anyRunning().log.Epoch()
+	next := &world{options: w.options, rng: w.rng, shape: w.shape, loaded: true, drawnAt: startTime.UTC()}
+	next.check = newChecker(next)
+	next.check.rolledBack = true
+	next.net.lay(next)
+	for id, files := range w.copies {
+		c := newCore(next, record.Core(id))
+		c.disk.fs.Replace(dataDir, files)
+		next.cores = append(next.cores, c)
+	}
+	if w.copiesShareList && w.chance(0.5) {
+		next.vouchForCopies()
+	}
+	for _, c := range next.cores {
+		next.After(w.upTo(4*w.shape.beat), c.start)
+		next.clients = append(next.clients, newClient(next))
+	}
+	for goesOn := false; !goesOn; next.RunUntil(next.Now() + settleStep) {
+		if next.Now() > settleLimit {
+			next.fail(Progress, "the copies commit nothing\n%s", next.describe())
+		}
+		if blocks := next.check.blocks; len(blocks) > 0 {
+			last := blocks[len(blocks)-1]
+			goesOn = last.Count > 0 && all(next.clients, func(c *client) bool { return c.lastAckedWasSentAt > 0 })
+		}
+	}
+	w.checkPositions(epoch, next.check.blocks)
+	w.result.Vouchings += next.result.Vouchings
+}
+
+// copiedBlock takes a block of the second history. Those that no core cuts again stay zero.
+func (k *checker) copiedBlock(c record.Core, b stream.Block) {
+	for uint64(len(k.blocks)) < b.Number {
+		k.blocks = append(k.blocks, stream.Block{})
+	}
+	if first := k.blocks[b.Number-1]; first.Number != 0 && (first.Header != b.Header || !bytes.Equal(first.Body, b.Body)) {
+		k.w.fail(OneOrder, "core %d has block %+v from the copies, which differs from another's %+v", c, b.Header, first.Header)
+	}
+	k.blocks[b.Number-1] = b
+}
+
+// seen is a command as a reader gets it.
+type seen struct {
+	encoded string
+	header  stream.Header
+}
+
+func (s seen) same(o seen) bool {
+	return s.encoded == o.encoded && s.header.Time == o.header.Time && s.header.Lease.Time == o.header.Lease.Time
+}
+
+func commandsOf(blocks []stream.Block) map[uint64]seen {
+	commands := map[uint64]seen{}
+	for _, b := range blocks {
+		index := b.FirstIndex
+		eachEntry(b.Body, func(_ commandName, encoded []byte) { commands[index], index = seen{string(encoded), b.Header}, index+1 })
+	}
+	return commands
+}
+
+func (w *world) checkPositions(epoch stream.Epoch, second []stream.Block) {
+	was, is := commandsOf(w.check.blocks), commandsOf(second)
+	last := second[len(second)-1].Header
+	var differs uint64
+	for index := uint64(1); index <= uint64(len(was)); index++ {
+		old := was[index]
+		if now, held := is[index]; differs == 0 && (index >= last.NextIndex() || held && !now.same(old)) {
+			differs = index
+		}
+		if differs == 0 {
+			continue
+		}
+		witness := last
+		if next, held := is[index+1]; held {
+			witness = next.header
+		}
+		at := subscribe.Position{Index: index + 1, Epoch: epoch.NumberBefore(old.header.Branch, index+1)}
+		admitted, err := at.Admits(epoch, witness.Branch)
+		if undo, told := errors.AsType[*subscribe.EpochError](err); admitted || told && undo.FirstIndex > differs {
+			w.fail(OneHistory, "the histories differ from index %d, and a reader at %+v gets %v from %+v", differs, at, err, witness)
+		}
+	}
+}
+
+// branchAt returns the branch of the block that holds an index, which must have one.
+func (k *checker) branchAt(index uint64) stream.Branch {
+	return k.blocks[sort.Search(len(k.blocks), func(i int) bool { return k.blocks[i].NextIndex() > index })].Branch
+}
+
+// vote is an accept that a disk has synced.
+type vote struct {
+	ballot record.Ballot
+	at     time.Duration
+}
+
+// noteVote keeps those that may have decided a slot. Once that is in a block, a recovery may copy a vote that was never cast.
+func (d *disk) noteVote(a record.Accept) {
+	if d.votes == nil {
+		d.votes = map[uint64]vote{}
+	}
+	if blocks := d.core.w.check.blocks; len(blocks) == 0 || a.Slot > blocks[len(blocks)-1].LastSlot {
+		d.votes[a.Slot] = vote{a.Ballot, d.core.w.Now()}
+	}
+}
+
+func (k *checker) notePromise(r record.Record) {
+	if r, ok := r.(record.Voter); ok && r.Promised.Compare(k.promises[r.Branch]) > 0 {
+		k.promises[r.Branch] = r.Promised
+	}
+}
+
+// allowRenaming takes a block in place of its first cut, if a blackout has moved it to a later branch and
+// changed nothing else. That is right only if the disks may look like old copies: for a lost disk or an
+// unfinished election, no quorum still has its vote for the block's last slot, under the highest ballot that was
+// promised. A core that still has the first cut breaks OneOrder.
+func (k *checker) allowRenaming(b stream.Block) {
+	first := &k.blocks[b.Number-1]
+	if b.Branch.Number <= first.Branch.Number {
+		return
+	}
+	if stream.CauseOf(b.Branch.Number) == stream.Vouch {
+		k.allowRenamingByVouch(first, b)
+		return
+	}
+	if !k.w.quorum(func(c *core) bool {
+		v, voted := c.disk.votes[b.LastSlot]
+		return voted && !c.disk.bad && c.disk.trustedAt <= v.at && v.ballot.Compare(k.promises[first.Branch.Number]) >= 0
+	}) {
+		first.Branch = b.Branch
+		k.w.result.Renamed++
+	}
+}

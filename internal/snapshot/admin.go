@@ -1,0 +1,41 @@
+package snapshot
+
+import (
+	"context"
+	"fmt"
+
+	"connectrpc.com/connect"
+
+	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/facts"
+	"tidewater.example/tidewater/internal/publish"
+	"tidewater.example/tidewater/internal/stream"
+)
+
+// adminService is SnapshotAdminService.
+type adminService struct{ keeper *Keeper }
+
+func (v adminService) WithdrawSnapshot(ctx context.Context, r *connect.Request[v1.WithdrawSnapshotRequest]) (*connect.Response[v1.WithdrawSnapshotResponse], error) {
+	name := r.Msg.GetApplication()
+	return changeLine[v1.WithdrawSnapshotResponse](ctx, v.keeper, name, facts.Withdraw{Application: name, Index: r.Msg.GetIndex()})
+}
+
+func (v adminService) RetireLine(ctx context.Context, r *connect.Request[v1.RetireLineRequest]) (*connect.Response[v1.RetireLineResponse], error) {
+	name := r.Msg.GetApplication()
+	return changeLine[v1.RetireLineResponse](ctx, v.keeper, name, facts.Retire{Application: name})
+}
+
+func (v adminService) NameLine(ctx context.Context, r *connect.Request[v1.NameLineRequest]) (*connect.Response[v1.NameLineResponse], error) {
+	name := r.Msg.GetApplication()
+	return changeLine[v1.NameLineResponse](ctx, v.keeper, name, facts.Name{Application: name})
+}
+
+func changeLine[Response any](ctx context.Context, k *Keeper, application string, m facts.Motion) (*connect.Response[Response], error) {
+	if err := stream.CheckApplication(application); err != nil {
+		return nil, toConnect(fmt.Errorf("%w: %w", publish.ErrInvalid, err))
+	}
+	if err := k.decideNow(ctx, m); err != nil {
+		return nil, toConnect(k.explain(err, stream.Snapshot{}))
+	}
+	return connect.NewResponse(new(Response)), nil
+}

@@ -1,0 +1,57 @@
+package snapshot
+
+// In format 2 each core noted its newest snapshot in a file, and the log knew of none.
+
+import (
+	"context"
+	"errors"
+
+	"tidewater.example/tidewater/internal/facts"
+	"tidewater.example/tidewater/internal/publish"
+	"tidewater.example/tidewater/internal/subscribe"
+	"tidewater.example/tidewater/internal/wake"
+)
+
+// inherit puts the core's snapshot of format 2, if it has one, into the log.
+func (k *Keeper) inherit(ctx context.Context) {
+	for old := k.Log.Legacy(); old.Index > 0; {
+		err := await(ctx, func() bool { return k.Away() == "" }) // by when it has an epoch
+		if err == nil {
+			_, err = k.place(ctx, subscribe.Position{Index: old.Index + 1, Epoch: k.readers(old).Epoch})
+		}
+		if err == nil {
+			err = k.decide(ctx, facts.Inherit{Snapshot: old})
+		}
+		if _, undone := errors.AsType[*subscribe.EpochError](err); undone || errors.Is(err, publish.ErrAhead) {
+			k.Node.Logger().Warn("dropping a snapshot of commands that the cluster's history does not have", "index", old.Index)
+			err = nil
+		}
+		if err == nil && k.Log.DropLegacy() == nil || wake.After(ctx, choresEvery) != nil {
+			return
+		}
+	}
+}
+
+// awaitInheritance keeps a trim from overtaking a snapshot of format 2 that only other cores know
+// of. One that was acknowledged is on a majority, and any majority has one of those.
+func (k *Keeper) awaitInheritance(ctx context.Context) error {
+	k.mu.Lock()
+	informed := k.informed
+	k.mu.Unlock()
+	if informed {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	if err := errors.Join(k.awaitOwnInheritance(ctx), k.askMajority(ctx, ctx, request{Step: inherited})); err != nil {
+		return err
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.informed = true
+	return nil
+}
+
+func (k *Keeper) awaitOwnInheritance(ctx context.Context) error {
+	return await(ctx, func() bool { return k.Log.Legacy().Index == 0 })
+}

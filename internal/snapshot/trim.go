@@ -1,0 +1,92 @@
+package snapshot
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"tidewater.example/tidewater/internal/facts"
+	"tidewater.example/tidewater/internal/subscribe"
+)
+
+// trimming is how far the log has followed the facts. Keeper.mu guards it.
+type trimming struct {
+	// trimmedBefore is the last facts.State.TrimmedBefore that the log was given.
+	trimmedBefore uint64
+	// wanted is the index before which the retention would delete more, and holders the lines that keep it from that.
+	wanted  uint64
+	holders []string
+	failing bool
+	// informed says that a majority has been found to have no snapshot of format 2 left to inherit.
+	informed bool
+}
+
+// Trim has every core give up the commands before an index, unless a line needs them.
+func (k *Keeper) Trim(ctx context.Context, beforeIndex uint64, pastSnapshot bool) (oldestIndex uint64, err error) {
+	if !pastSnapshot {
+		err = k.awaitInheritance(ctx)
+	}
+	if err != nil {
+		return 0, fmt.Errorf("nothing was trimmed: this core cannot hear from a majority whether there is a snapshot; try again: %w", err)
+	}
+	if err := k.decide(ctx, facts.Trim{Before: beforeIndex, PastSnapshot: pastSnapshot}); err != nil {
+		return 0, err
+	}
+	err = k.applyTrim()
+	return k.Log.Oldest().FirstIndex, err
+}
+
+// applyTrim has the log follow the operators' trims.
+func (k *Keeper) applyTrim() error {
+	if !k.writing.TryRLock() {
+		return subscribe.ErrClosed
+	}
+	defer k.writing.RUnlock()
+	k.mu.Lock()
+	before, done := k.docket.State.TrimmedBefore, k.trimmedBefore
+	k.mu.Unlock()
+	if before <= done {
+		return nil
+	}
+	if err := k.Log.Trim(before); err != nil {
+		return err
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.trimmedBefore = max(k.trimmedBefore, before)
+	return nil
+}
+
+// retain applies the retention, as far as the cores have released the log for it. The snapshot
+// before the newest is kept usable, unless that would keep a full disk from taking commands.
+func (k *Keeper) retain(ctx context.Context) {
+	reach := facts.ToFallback
+	if k.RetainPastSnapshot {
+		reach = facts.PastSnapshots
+	} else if k.Low() {
+		reach = facts.ToNewest
+	}
+	state := k.state()
+	floor, holders := state.Floor(reach)
+	wanted, err := k.Log.Retain(k.Retain, time.Now(), max(min(floor, state.ReleasedBefore), 1))
+	if wanted <= floor {
+		holders = nil
+	}
+	k.mu.Lock()
+	k.wanted, k.holders = wanted, holders
+	k.mu.Unlock()
+	k.noteTrimming(errors.Join(err, k.applyTrim()))
+	if min(wanted, floor) > max(state.ReleasedBefore, 1) && k.awaitInheritance(ctx) == nil {
+		_ = k.decide(ctx, facts.Release{Before: wanted, Reach: reach}) // the next round goes by the facts, or asks again
+	}
+}
+
+func (k *Keeper) noteTrimming(err error) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if err != nil && !k.failing {
+		k.Node.Logger().Warn("could not trim the log", "error", err)
+	}
+	k.failing = err != nil
+}

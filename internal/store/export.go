@@ -1,0 +1,42 @@
+package store
+
+import (
+	"cmp"
+	"fmt"
+
+	"tidewater.example/tidewater/internal/stream"
+	"tidewater.example/tidewater/internal/vfs"
+)
+
+// Export visits the blocks of a log that is not in use, from the one with an index to the last.
+// It changes nothing. If the log's end is lost, it says so after the blocks before that.
+func Export(fs vfs.FS, dir string, from uint64, visit func(stream.Epoch, stream.Block) error) error {
+	l, err := lockLog(fs, dir, false)
+	if err != nil {
+		return err
+	}
+	return l.finish(l.export(from, visit))
+}
+
+func (l *Log) export(from uint64, visit func(stream.Epoch, stream.Block) error) (err error) {
+	if l.meta, err = l.readMeta(); err != nil {
+		return err
+	}
+	if _, err = l.load(); err != nil {
+		return err
+	}
+	lost := Report{Lost: l.damage}.Err()
+	if next := l.last.NextIndex(); from > next {
+		return cmp.Or(lost, fmt.Errorf("index %d is beyond the log, whose last is %d", from, next-1))
+	} else if from == next {
+		return lost
+	}
+	number, err := l.FindBlock(from)
+	for ; err == nil && number <= l.last.Number; number++ {
+		var block stream.Block
+		if block, err = l.ReadBlock(number); err == nil {
+			err = visit(l.meta.epoch(), block)
+		}
+	}
+	return cmp.Or(err, lost)
+}

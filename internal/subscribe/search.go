@@ -1,0 +1,129 @@
+package subscribe
+
+// A subscription looks for the block that its proof names: once before it returns anything, and
+// again whenever its epoch is refused.
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"tidewater.example/tidewater/internal/stream"
+)
+
+// searchPatience is how long a search follows a history that has gone idle short of the
+// reader's index. It is of use only if the clocks have gone back: else the first new block ends it.
+const searchPatience = 5 * stream.Promise
+
+// search is a look for the block of a position's last command. It outlasts a context.
+type search struct {
+	// last is that command's index.
+	last  uint64
+	proof stream.Proof
+	// doubt is what the epoch says, or nil if it has passed.
+	doubt *doubt
+	// held is the block at the position, if that has come. The cursor has lent it.
+	held    *stream.Signed
+	witness *Subscription
+	idleAt  time.Time
+}
+
+// block returns the next block of the subscriber's own history.
+func (s *Subscription) block(ctx context.Context) (*stream.Signed, error) {
+	for {
+		if s.search != nil {
+			if held, err := s.finishSearch(ctx); held != nil || err != nil {
+				return held, err
+			}
+		}
+		block, err := s.cursor.Block(ctx, s.at)
+		if err == nil {
+			err = s.admit(block)
+		}
+		d, doubted := errors.AsType[*doubt](err) // another node's error is none, for that has had the proof
+		if sought := s.at.Proof != "" && (doubted || err == nil && s.unproved); !sought {
+			return block, told(err)
+		}
+		proof, _ := s.at.ReadProof() // Open has checked it
+		s.search = &search{last: s.at.Index - 1, proof: proof, doubt: d, held: block}
+	}
+}
+
+func (s *Subscription) admit(block *stream.Signed) error {
+	admitted, err := s.at.Admits(block.Epoch, block.Branch)
+	if err == nil && !admitted && s.at.Index > 1 { // the node is past the subscriber's epoch, and this history never was in it
+		return &doubt{EpochError: EpochError{Was: s.at.Epoch, Epoch: block.EpochNumber(), FirstIndex: 1}}
+	}
+	return err
+}
+
+// finishSearch gives the position the epoch that its last command has now, or returns what to undo.
+func (s *Subscription) finishSearch(ctx context.Context) (held *stream.Signed, err error) {
+	q := s.search
+	found, err := q.find(ctx, s.beside)
+	gone := isA[*TrimmedError](err) || isA[*LostError](err)
+	if err != nil && !gone {
+		return nil, err
+	}
+	defer q.close()
+	s.search = nil
+	proved := found != nil && found.Lease.Trail == q.proof.Trail
+	switch {
+	case q.doubt == nil && (proved || gone):
+	case q.doubt == nil: // nothing tells where the histories part
+		return nil, &EpochError{Was: s.at.Epoch, Epoch: q.held.EpochNumber(), FirstIndex: 1}
+	case proved && found.EpochNumber() != s.at.Epoch:
+		s.at.Epoch = found.EpochNumber()
+	default:
+		return nil, told(q.doubt)
+	}
+	s.unproved = false
+	return q.held, nil
+}
+
+// find returns the block that holds the last command's index, or nil if the history has gone on without it.
+func (q *search) find(ctx context.Context, source Source) (_ *stream.Signed, err error) {
+	if q.held != nil && Holds(q.held.Header, q.last) {
+		return q.held, nil
+	}
+	from := q.last
+	if q.held == nil { // the history may end sooner, which only its newest blocks can show
+		from = min(from, max(q.doubt.FirstIndex, q.doubt.newestFork))
+	}
+	for {
+		if q.witness == nil {
+			if q.witness, err = Open(source, Position{Index: from}); err != nil {
+				return nil, err
+			}
+		}
+		q.witness.at = Position{Index: q.witness.at.Index} // it takes any history
+		run, err := q.witness.next(ctx)
+		if trimmed, is := errors.AsType[*TrimmedError](err); is && trimmed.Oldest <= q.last {
+			q.close()
+			from = trimmed.Oldest
+			continue
+		}
+		switch {
+		case err != nil:
+			return nil, err
+		case Holds(run.Header, q.last):
+			return run.Signed, nil
+		case q.held != nil: // the block exists, and is yet to come
+		case run.Time > q.proof.Time:
+			return nil, nil
+		case run.Count == 0:
+			if q.idleAt = cmp.Or(q.idleAt, time.Now()); time.Since(q.idleAt) > searchPatience {
+				return nil, nil
+			}
+		}
+	}
+}
+
+// close frees the witness. q may be nil.
+func (q *search) close() {
+	if q != nil && q.witness != nil {
+		q.witness.Close()
+		q.witness = nil
+	}
+}

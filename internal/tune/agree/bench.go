@@ -1,0 +1,87 @@
+package agree
+
+import (
+	"time"
+
+	"tidewater.example/tidewater/internal/paxos"
+	"tidewater.example/tidewater/internal/record"
+	"tidewater.example/tidewater/internal/stream"
+)
+
+// Setting a core aside takes two commits, and so does its return. So it must have been away
+// for this many commits' time, within these multiples of the promise.
+const (
+	absenceCommits            = 512
+	leastAbsence, mostAbsence = 2 * stream.Promise, 15 * stream.Promise
+)
+
+// longAbsence returns the silence after which a core is set aside.
+func (t *Tuner) longAbsence() time.Duration {
+	return min(max(absenceCommits*(t.lastDetail.majorityTrip+t.sync.Quantile(0.5)), leastAbsence), mostAbsence)
+}
+
+// setAside returns the member to set aside, if any, and the region to cover against a power cut meanwhile.
+// The price is that those together cannot commit should all the others die. So it is paid only while that core
+// has long been the only one away, and it ends as soon as that core can vote or one of the witnesses is absent too.
+func (t *Tuner) setAside(v *paxos.View, w *ways) (aside, covered paxos.Set) {
+	away := v.Counted() &^ w.voters
+	absent := away.Where(func(c record.Core) bool { return c != v.Self && v.Now-v.Peers[c].HeardAt > outage })
+	if absent.Len() != 1 {
+		t.loneSince = v.Now
+	}
+	switch {
+	case v.Aside != 0 && absent&v.Witnesses() == 0:
+		return v.Aside & away, v.Covered
+	case away == absent && v.Now-t.loneSince > t.longAbsence():
+		if region := w.region(v.Counted()); region != 0 {
+			return absent, region
+		}
+	}
+	return 0, 0
+}
+
+// region returns the voters that are likely to lose power together, if that would leave too few to vouch for them
+// and the rest are not as likely to die together. Where round trips show no sites, it is the first of the members.
+func (w *ways) region(members paxos.Set) paxos.Set {
+	size := (members.Len() - 1) / 2
+	if w.voters.Len()-size < 2 {
+		return 0 // one machine's death would be the price
+	}
+	sited := false
+	for site := (w.voters - 1) & w.voters; site != 0; site = (site - 1) & w.voters {
+		rest := w.voters &^ site
+		_, width := w.span(site, site)
+		if gap, _ := w.span(site, rest); site.Len() < 2 || !besides(width, gap) {
+			continue
+		}
+		if _, spread := w.span(rest, rest); site.Len() == size && besides(width, spread) {
+			return site
+		}
+		sited = true
+	}
+	first := members.Where(func(c record.Core) bool { return (members & (paxos.Only(c) - 1)).Len() < size })
+	if sited || first&^w.voters != 0 {
+		return 0
+	}
+	return first
+}
+
+// span returns the shortest and the longest round trip between two sets of cores.
+func (w *ways) span(from, to paxos.Set) (shortest, longest time.Duration) {
+	shortest = noWay
+	for a := range from.All() {
+		for b := range to.All() {
+			shortest, longest = min(shortest, w.apart[a][b]), max(longest, w.apart[a][b])
+		}
+	}
+	return shortest, longest
+}
+
+// unready returns the learners that have yet to catch up, also on the snapshots that others have.
+func unready(v *paxos.View, w *ways) paxos.Set {
+	stocked := w.voters.Where(func(c record.Core) bool { return !v.Peers[c].Disk.Fetching }) != 0
+	return v.Learners.Where(func(c record.Core) bool {
+		p := &v.Peers[c]
+		return !w.alive.Has(c) || !p.Sure || p.Opinion.Late || p.Opinion.Parent != 0 || p.Disk.Fetching && stocked
+	})
+}

@@ -1,0 +1,137 @@
+package spread
+
+// The uplink's capacity is timed with fillers.
+//
+// Signal: how long a train of fillers takes. It goes to several neighbors at once, so
+// that no one neighbor's downlink passes for this uplink.
+// Action: the capacity is the second best of the latest trains, or what the uplink has carried if that is more.
+// Bound: trains take a hundredth of the node's intake.
+// It settles because a train moves it only by more than the noise of its timing.
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"tidewater.example/tidewater/internal/estimate"
+	"tidewater.example/tidewater/internal/gossip"
+	"tidewater.example/tidewater/internal/stream"
+)
+
+const (
+	trainSamples = 4
+	pieceMemory  = time.Second
+	// No shorter time than leastNoise can be measured.
+	leastNoise = 200 * time.Microsecond
+	// firstGuess is the capacity of an uplink that is not measured yet, in bytes a second.
+	firstGuess = 8 << 10
+	// Trains take fillerShare of the node's intake. One goes at least each fillEvery, and
+	// each doubtEvery while the uplink seems too narrow.
+	fillerShare           = 0.01
+	fillEvery, doubtEvery = time.Minute, 500 * time.Millisecond
+	// A train occupies the uplink for about fillFor, and the next waits restFactor times as long as it took.
+	restFactor       = 8
+	fillFor          = 20 * time.Millisecond
+	leastFillerBytes = 1 << 10
+	// A piece and its Ack wait for the neighbor's processor up to ackWaits times.
+	ackWaits = 4
+	// mostDoubt bounds the benefit of the doubt that a badly timed uplink gets.
+	mostDoubt = 1.5
+)
+
+type sample struct {
+	to   gossip.Name
+	at   time.Duration
+	rate float64
+}
+
+type uplink struct {
+	// samples are the rates of the latest trains, since the estimate last leapt.
+	samples []float64
+	// pieces are those of the latest piece to each child.
+	pieces   []sample
+	capacity float64
+	// doubt is by how much more than the capacity, as a part of it, the latest trains leave possible.
+	doubt float64
+	// carried is the rate at which acknowledgments come.
+	carried estimate.Rate
+	// noise is how much round trips vary. No shorter time can be measured.
+	noise               time.Duration
+	filledAt, restUntil time.Duration
+}
+
+func (u *uplink) add(now time.Duration, to *gossip.Peer, d gossip.Delivery) {
+	if u.carried.Add(now, float64(d.Bytes)); d.AheadBytes == 0 || d.Subscribed && to.Far {
+		return
+	}
+	// A train only shows that the uplink lies between two rates. The sample is the
+	// one nearest to the estimate, or noise would pass for a slow line.
+	bytes := float64(d.AheadBytes)
+	least, most := bytes/(max(d.Took, 0)+u.noise/2+d.Longer/2).Seconds(), math.Inf(1)
+	elsewhere := 2*u.noise + d.Shared + ackWaits*to.Status.HostDelay
+	if d.Waited >= stream.Promise/2 { // a laggard's window keeps up such a queue wherever the way is narrowest
+		elsewhere += streamQueue
+	}
+	if own := d.Took - elsewhere; own > 0 {
+		most = bytes / own.Seconds()
+	}
+	rate := min(max(u.capacity, least), most)
+	if d.Subscribed { // the bytes ahead of a piece are themselves an estimate
+		u.pieces = append(slices.DeleteFunc(u.pieces, func(s sample) bool { return s.to == to.Name || now-s.at > pieceMemory }), sample{to.Name, now, min(rate, 2*u.capacity)})
+		return
+	}
+	if len(u.samples) >= trainSamples-1 { // Acks and credits wait behind a train, and the noise that they then show is its doing
+		u.restUntil = now + min(restFactor*d.Took, fillEvery/10)
+	}
+	hidden := 2 * (u.noise - leastNoise)
+	possible := bytes / max(d.Took-hidden, time.Microsecond).Seconds()
+	u.doubt += (min(max(possible/rate-tolerance, 0), mostDoubt) - u.doubt) / trainSamples
+	if rate > 2*u.capacity { // a longer train will tell more
+		u.samples, rate = nil, min(rate, 8*u.capacity)
+	}
+	u.samples = append(u.samples[max(len(u.samples)+1-trainSamples, 0):], rate)
+}
+
+func (u *uplink) tune(v *gossip.View, t *gossip.Tuning) {
+	if len(u.pieces) >= 2 && len(u.samples) >= trainSamples { // one child may be slow by itself
+		rates := make([]float64, len(u.pieces))
+		for i, s := range u.pieces {
+			rates[i] = s.rate
+		}
+		slices.Sort(rates)
+		if rate := rates[len(rates)*3/4]; v.Now-u.pieces[len(u.pieces)-1].at < pieceMemory && u.capacity > tolerance*rate {
+			u.samples, u.pieces, u.doubt = append(u.samples[2:], rate, rate), nil, 0
+		}
+	}
+	u.noise = noiseOf(v)
+	timed := float64(firstGuess)
+	if n := len(u.samples); n > 0 {
+		timed = slices.Sorted(slices.Values(u.samples))[n*2/3]
+	}
+	u.capacity = sticky(u.capacity, max(timed, u.carried.PerSecond(v.Now)))
+	if v.Now-u.filledAt < 4*fillFor || v.Now < u.restUntil {
+		return
+	}
+	bytes := min(max(u.capacity*min(max(fillFor, 4*u.noise), 2*fillFor).Seconds(), leastFillerBytes), gossip.MaxTrainBytes)
+	every := time.Duration(min(bytes/max(fillerShare*v.IntakeRate, 1), fillEvery.Seconds()) * float64(time.Second))
+	if len(u.samples) < trainSamples || 2*u.samples[trainSamples-1] < u.capacity { // it is new, or may have shrunk
+		every = 0
+	}
+	inDoubt := float64(v.Load+100)*v.StreamRate > 100*gossip.Lanes*u.capacity && v.Backlog == 0 && v.Now-u.filledAt > doubtEvery
+	if inDoubt || v.Now-u.filledAt >= every && v.Backlog == 0 {
+		t.FillerBytes, u.filledAt = int(bytes), v.Now
+	}
+}
+
+func noiseOf(v *gossip.View) time.Duration {
+	spreads := make([]time.Duration, 0, 64)
+	for _, p := range v.Peers {
+		if !p.Far || !slices.ContainsFunc(v.Peers, func(p *gossip.Peer) bool { return !p.Far }) {
+			spreads = append(spreads, p.RoundTrips.Mean()-p.Distance)
+		}
+	}
+	if slices.Sort(spreads); len(spreads) == 0 {
+		return leastNoise
+	}
+	return max(spreads[len(spreads)/2], 0) + leastNoise
+}

@@ -1,0 +1,87 @@
+package spread_test
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"tidewater.example/tidewater/internal/gossip"
+)
+
+func (r *relay) capacity() float64 { return float64(r.tuning.Capacity) }
+
+func TestTheUplinkEstimateFallsAndRisesWithTheLine(t *testing.T) {
+	for seed := range uint64(10) {
+		r := newRelay(1e7)
+		r.random = rand.New(rand.NewPCG(seed, 0))
+		for _, times := range []float64{1, 0.05, 1, 0.4, 5, 1} {
+			if r.run(times*typicalUplink, 30*time.Second); !about(r.capacity(), times*typicalUplink) {
+				t.Errorf("seed %d: it takes %.0f bytes a second for %.0f", seed, times*typicalUplink, r.capacity())
+			}
+		}
+	}
+}
+
+// Fillers are rare at night, so it would otherwise refuse children for long at dawn.
+func TestAnUplinkThatSeemsTooNarrowIsTimedAgainSoon(t *testing.T) {
+	const streamRate = 1e6
+	r := newRelay(streamRate)
+	r.view.IntakeRate, r.view.Load = streamRate/100, 100*gossip.Lanes
+	r.run(streamRate/2, 5*time.Second)
+	if r.run(typicalUplink, 3*time.Second); !about(r.capacity(), typicalUplink) {
+		t.Errorf("it still takes its uplink for %.0f bytes a second", r.capacity())
+	}
+}
+
+// feed has each of some children acknowledge a piece, every 50 ms, that came at a rate of its own.
+func (r *relay) feed(d, waited time.Duration, rates ...float64) {
+	const bytes = 128 << 10
+	for end := r.view.Now + d; r.view.Now < end; r.view.Now += 50 * time.Millisecond {
+		for i, rate := range rates {
+			child := r.view.Peers[i]
+			child.Name = gossip.Name(1 + i)
+			took := time.Duration(bytes / rate * float64(time.Second))
+			r.policy.Acked(&r.view, child, gossip.Delivery{Need: gossip.Need{Subscribed: true, Waited: waited}, Took: took, AheadBytes: bytes, Bytes: bytes / 8})
+		}
+		r.tuning = r.policy.Tune(&r.view)
+	}
+}
+
+func TestABusyUplinkIsTimedByItsPiecesAndNotByOneSlowChild(t *testing.T) {
+	const narrow = typicalUplink / 5
+	for name, c := range map[string]struct {
+		rates []float64
+		want  float64
+	}{
+		"all children are slow":  {[]float64{narrow, narrow, narrow, narrow}, narrow},
+		"one child is slow":      {[]float64{narrow, typicalUplink, typicalUplink, typicalUplink}, typicalUplink},
+		"the only child is slow": {[]float64{narrow}, typicalUplink},
+	} {
+		r := newRelay(1e6)
+		r.run(typicalUplink, 3*time.Second)
+		if r.feed(time.Second, 0, c.rates...); !about(r.capacity(), c.want) {
+			t.Errorf("%s: it takes %.0f bytes a second for %.0f", name, c.want, r.capacity())
+		}
+	}
+}
+
+func TestTheQueueThatLaggardsWindowsKeepUpIsNotTheUplinks(t *testing.T) {
+	const rate = typicalUplink / 3
+	r := newRelay(1e6)
+	r.run(typicalUplink, 3*time.Second)
+	if r.feed(time.Second, 3*time.Second, rate, rate, rate, rate); !about(r.capacity(), typicalUplink) {
+		t.Errorf("it takes its uplink for %.0f bytes a second", r.capacity())
+	}
+}
+
+func TestTheUplinkIsAtLeastWhatItHasCarried(t *testing.T) {
+	r := newRelay(1e6)
+	r.run(typicalUplink/10, 3*time.Second)
+	for end := r.view.Now + 2*time.Second; r.view.Now < end; r.view.Now += 10 * time.Millisecond {
+		r.policy.Acked(&r.view, r.view.Peers[0], gossip.Delivery{Need: gossip.Need{Subscribed: true}, Bytes: typicalUplink / 100})
+		r.tuning = r.policy.Tune(&r.view)
+	}
+	if !about(r.capacity(), typicalUplink) {
+		t.Errorf("it takes its uplink for %.0f bytes a second", r.capacity())
+	}
+}

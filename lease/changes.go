@@ -1,0 +1,66 @@
+package lease
+
+import (
+	"cmp"
+	"slices"
+
+	"tidewater.example/tidewater"
+)
+
+// keptChanges is the least that a Table remembers: a client's whole window, twice.
+const keptChanges = 2 * tidewater.RetryWindow
+
+// change is what one command did to a name.
+type change struct {
+	index uint64
+	name  string
+	// token and granted are the lease's Token and Index, if the command was to acquire it.
+	token, granted uint64
+}
+
+// changes are a Table's latest. They tell a Client which token a verdict gave, and
+// which waiters to look at. A Table that is loaded gets new ones.
+type changes struct {
+	list    []change
+	dropped int
+}
+
+func (t *Table) note(c change) {
+	if t.recent == nil {
+		t.recent = new(changes)
+	}
+	r := t.recent
+	if len(r.list) == 2*keptChanges {
+		r.list, r.dropped = slices.Delete(r.list, 0, keptChanges), r.dropped+keptChanges
+	}
+	r.list = append(r.list, c)
+}
+
+// changeAt returns what the command at an index did, if that is still known.
+func (t *Table) changeAt(index uint64) (change, bool) {
+	if t.recent != nil {
+		if i, ok := slices.BinarySearchFunc(t.recent.list, index, func(c change, index uint64) int { return cmp.Compare(c.index, index) }); ok {
+			return t.recent.list[i], true
+		}
+	}
+	return change{}, false
+}
+
+// cursor is a place in a Table's changes.
+type cursor struct {
+	in   *changes
+	next int
+}
+
+// advance returns the changes since the last call. If they are not all known, any name may have changed.
+func (c *cursor) advance(t *Table) (news []change, all bool) {
+	was := *c
+	if *c = (cursor{in: t.recent}); c.in == nil {
+		return nil, was.in == nil
+	}
+	c.next = c.in.dropped + len(c.in.list)
+	if was.in != c.in || was.next < c.in.dropped {
+		return nil, false
+	}
+	return c.in.list[was.next-c.in.dropped:], true
+}

@@ -1,0 +1,124 @@
+package lease
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"time"
+
+	"tidewater.example/tidewater"
+	"tidewater.example/tidewater/replica"
+)
+
+// delivery is how long the cluster promises that a command takes to reach a replica, at most.
+const delivery = 2 * time.Second
+
+// Claim is one caller's attempt to get a name.
+type Claim struct {
+	Name, Holder string
+	TTL          time.Duration
+	// ID, if set, is unique to the attempt. A Claim with the same ID, at any replica, keeps
+	// its place in line or renews its lease. It is then up to the caller to [Client.Withdraw].
+	ID string
+	// Patience is how long to wait in line. With 0 the Claim fails at once if the name is
+	// taken, and with [Forever] only the context bounds it.
+	Patience time.Duration
+}
+
+func (c Claim) request() request {
+	return request{Op: acquire, Name: c.Name, Holder: c.Holder, Millis: millis(c.TTL), ID: cmp.Or(c.ID, rand.Text())}
+}
+
+// Forever is the Patience of a caller who does not give up.
+const Forever time.Duration = 1<<63 - 1
+
+// Grant is a lease, and when it was asked for. Its time to live began no sooner.
+type Grant struct {
+	Lease
+	Asked time.Time
+}
+
+// Claim waits in line for a name and takes it, or fails with a [*HeldError] when its
+// patience ends. Callers are served in the order of their first requests. One that is too
+// slow to take its turn goes to the end of the line.
+//
+// A Claim without an ID that fails withdraws itself, and so leaves neither a place nor a lease.
+// It waits a moment for that. Through an outage the withdrawal goes on in the background.
+func (c *Client) Claim(ctx context.Context, claim Claim) (Grant, error) {
+	r := claim.request()
+	if err := cmp.Or(r.check(), ctx.Err()); err != nil {
+		return Grant{}, err
+	}
+	patient, cancel := context.WithTimeout(ctx, claim.Patience)
+	defer cancel()
+	grant, err := c.takeInTurn(ctx, patient, &r)
+	if _, rejected := errors.AsType[*HeldError](err); err != nil && claim.ID == "" && (r.TurnMillis > 0 || !rejected) {
+		c.abandon(r.Name, r.ID, claim.TTL)
+	}
+	return grant, err
+}
+
+func (c *Client) takeInTurn(ctx, patient context.Context, r *request) (Grant, error) {
+	for {
+		if patient.Err() == nil {
+			// To take its turn, a caller must learn of it and get a command through.
+			r.TurnMillis = millis(min(max(delivery, 2*time.Duration(c.lag.Load())), maxTurn))
+		}
+		asked := time.Now()
+		l, err := c.acquire(ctx, *r)
+		if errors.Is(err, errOvertaken) && c.running(ctx) {
+			continue
+		}
+		if _, rejected := errors.AsType[*HeldError](err); !rejected || r.TurnMillis == 0 {
+			return Grant{l, asked}, err
+		}
+		if failure := c.awaitTurn(patient, r.Name, r.ID); failure != nil && patient.Err() != nil && ctx.Err() == nil {
+			return Grant{}, err
+		} else if failure != nil {
+			return Grant{}, failure
+		}
+	}
+}
+
+// awaitTurn waits until a caller may take a name, or must ask for a place again.
+func (c *Client) awaitTurn(ctx context.Context, name, id string) error {
+	return c.watcher.await(ctx, &watch{name: name, eager: true, when: func(p replica.Progress) time.Time {
+		if e := c.table.byName[name]; e != nil && (e.byID[id] != nil || len(e.Line) > MaxWaiters/2 && e.ID != id) {
+			return e.turnOf(id)
+		}
+		return now(p)
+	}})
+}
+
+// Withdraw gives up the place in line, or the lease, of the Claim with an ID, if it has one.
+func (c *Client) Withdraw(ctx context.Context, name, id string) error {
+	_, err := c.submit(ctx, request{Op: withdraw, Name: name, ID: id})
+	return err
+}
+
+// abandon withdraws whatever an attempt has got, or will get: the cores order that after the
+// attempt's own requests. A refusal is tried again until the lease has expired anyway.
+func (c *Client) abandon(name, id string, ttl time.Duration) {
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		ctx, cancel := context.WithTimeout(context.Background(), max(ttl, delivery))
+		defer cancel()
+		for pause := delivery / 16; ctx.Err() == nil; pause = min(2*pause, delivery) {
+			if !errors.Is(c.Withdraw(ctx, name, id), tidewater.ErrRefused) || !c.running(ctx) {
+				return
+			}
+			time.Sleep(pause)
+		}
+	}()
+	select {
+	case <-done:
+	case <-time.After(delivery):
+	}
+}
+
+// running reports whether neither the replica nor ctx has ended.
+func (c *Client) running(ctx context.Context) bool {
+	return ctx.Err() == nil && c.replica.Await(ctx, func(replica.Progress) bool { return true }) == nil
+}

@@ -1,0 +1,210 @@
+package lease
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"time"
+)
+
+const (
+	// MinHoldTTL is the shortest time to live that Hold takes.
+	MinHoldTTL = 2 * time.Second
+	// maxRenewals is how many renewals of one lease may await their verdicts.
+	maxRenewals = 16
+	// maxLateRounds is how often in a row a verdict may come too late for work to begin.
+	// An outage explains one, and a replica that catches up another.
+	maxLateRounds = 4
+)
+
+// ErrTooSlow is why Hold does not begin: each verdict comes when the lease is as good as over.
+var ErrTooSlow = errors.New("verdicts take too long for this time to live")
+
+// SafeFor returns for how long a holder may count on a lease, by its own monotonic clock,
+// from when it asked for it. A time service may slew that clock, and the leader's, by a tenth each.
+func SafeFor(ttl time.Duration) time.Duration { return max(ttl-max(500*time.Millisecond, ttl/5), 0) }
+
+// Hold waits in line for a name, runs work while it renews the lease, and then releases it.
+// It returns work's error, joined with [ErrEnded] if the lease was lost meanwhile.
+//
+// work's context ends once the replica sees that the lease was released, or if no renewal
+// has succeeded for [SafeFor] the time to live. So unless its process stalls, work is told
+// to stop before the lease can expire.
+func (c *Client) Hold(ctx context.Context, name, holder string, ttl time.Duration, work func(context.Context, Lease) error) error {
+	if ttl < MinHoldTTL {
+		return fmt.Errorf("%w: Hold takes a time to live of %v or more, not %v", ErrInvalid, MinHoldTTL, ttl)
+	}
+	claim := Claim{Name: name, Holder: holder, TTL: ttl, ID: rand.Text(), Patience: Forever}
+	if err := cmp.Or(claim.request().check(), ctx.Err()); err != nil {
+		return err
+	}
+	defer c.abandon(name, claim.ID, ttl)
+	defer c.useStandIns()()
+	k := keeper{client: c, ttl: ttl}
+	for {
+		grant, err := c.Claim(ctx, claim)
+		if err != nil {
+			return err
+		}
+		// A lease that ended before the work could begin is asked for again.
+		if began, err := k.run(ctx, grant, work); began || !errors.Is(err, ErrEnded) {
+			return err
+		}
+	}
+}
+
+// keeper renews the leases of one Hold.
+type keeper struct {
+	client *Client
+	ttl    time.Duration
+	// lateRounds counts verdicts that came too late, each asked for after the one before had come.
+	lateRounds int
+	lastLate   time.Time
+}
+
+// run keeps a lease, and runs work once that can count on it.
+func (k *keeper) run(ctx context.Context, grant Grant, work func(context.Context, Lease) error) (began bool, err error) {
+	held, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	// The lease is kept until work returns, also if that is a while after ctx ends.
+	working, finish := context.WithCancel(context.WithoutCancel(ctx))
+	defer finish()
+	steady, lost := make(chan Lease, 1), make(chan error, 1)
+	go func() {
+		err := k.keep(working, grant, steady)
+		stop(err)
+		lost <- err
+	}()
+	select {
+	case l := <-steady:
+		began, err = true, work(held, l)
+	case <-held.Done():
+		err = ctx.Err()
+	}
+	finish()
+	if loss := <-lost; began || err == nil {
+		err = errors.Join(err, loss)
+	}
+	return began, err
+}
+
+// renewal is the outcome of one request.
+type renewal struct {
+	Grant
+	err error
+}
+
+// keep renews a lease until ctx ends, and sends it to steady once each verdict comes in time for the
+// next. From then on it fails as soon as the lease cannot be counted on. The lease's time began
+// after it was asked for, so no clock need be compared with the cores'.
+//
+// A renewal does not wait for the verdict on the one before, and they get more frequent as verdicts get slower.
+func (k *keeper) keep(ctx context.Context, grant Grant, steady chan<- Lease) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	ended := make(chan error, 1)
+	go func() { report(ended, k.client.AwaitEnd(ctx, grant.Lease)) }()
+	// watchStandIn returns what to wait on for the next stand-in. That one fails is no loss.
+	watchStandIn := func() <-chan struct{} {
+		standIn, next := k.client.standIn()
+		if standIn != nil {
+			go func() {
+				if standIn.AwaitEnd(ctx, grant.Lease) == nil {
+					report(ended, nil)
+				}
+			}()
+		}
+		return next
+	}
+	paused := watchStandIn()
+
+	window := SafeFor(k.ttl)
+	least := window / maxRenewals // between two renewals
+	outcomes := make(chan renewal, maxRenewals)
+	outcomes <- renewal{Grant: grant}
+	pending, period, lastAsked, safe := 1, k.ttl/3, grant.Asked, grant.Asked.Add(window)
+	trouble := errors.New("no verdict came in time")
+	for {
+		var due, unsafe <-chan time.Time
+		if pending < maxRenewals {
+			due = time.After(time.Until(lastAsked.Add(period)))
+		}
+		if steady == nil {
+			unsafe = time.After(time.Until(safe))
+		}
+		var failure error
+		select {
+		case <-ctx.Done():
+		case <-unsafe:
+			failure = fmt.Errorf("%w, or will soon: it could not be renewed: %w", ErrEnded, trouble)
+		case err := <-ended:
+			if failure = ErrEnded; err != nil {
+				failure = fmt.Errorf("%w, or will soon: %w", ErrEnded, err)
+			}
+		case <-paused:
+			if paused = watchStandIn(); pending > 0 {
+				period = least // their verdicts wait for the snapshot
+			}
+		case <-due:
+			asked := time.Now()
+			standIn, _ := k.client.standIn()
+			pending, lastAsked = pending+1, asked
+			go func() {
+				l, err := cmp.Or(standIn, k.client).Renew(ctx, grant.Lease, k.ttl)
+				outcomes <- renewal{Grant{l, asked}, err}
+			}()
+		case r := <-outcomes:
+			pending--
+			if errors.Is(r.err, ErrEnded) {
+				failure = r.err
+				break
+			} else if r.err != nil {
+				trouble, period = r.err, least
+				break
+			}
+			if r.Asked.Add(window).Before(safe) {
+				break // a later one has overtaken it
+			}
+			safe = r.Asked.Add(window)
+			// The next verdict will take as long as this one, from now or from when it was asked for.
+			lag := time.Since(r.Asked)
+			gap := lag
+			if pending > 0 {
+				gap = period
+			}
+			period = max(least, min(k.ttl/3, (window-lag)/2))
+			if steady != nil && lag+gap < window {
+				steady <- r.Lease
+				steady = nil
+			} else if steady != nil {
+				failure = k.late(r.Asked, lag)
+			}
+		}
+		if ctx.Err() != nil {
+			return nil
+		} else if failure != nil {
+			return failure
+		}
+	}
+}
+
+// report sends to a channel, unless that is full.
+func report[T any](to chan<- T, value T) {
+	select {
+	case to <- value:
+	default:
+	}
+}
+
+// late notes a verdict that came too late for work to begin, and fails if they keep doing so.
+func (k *keeper) late(asked time.Time, lag time.Duration) error {
+	if !asked.Before(k.lastLate) {
+		k.lateRounds, k.lastLate = k.lateRounds+1, time.Now()
+	}
+	if k.lateRounds < maxLateRounds {
+		return nil
+	}
+	return fmt.Errorf("%w: they take %v, and one of %v can be counted on for %v", ErrTooSlow, lag.Round(time.Millisecond), k.ttl, SafeFor(k.ttl))
+}

@@ -1,0 +1,63 @@
+package lease_test
+
+import (
+	"context"
+	"errors"
+	"io"
+	"testing"
+	"time"
+
+	"tidewater.example/tidewater/internal/core/coretest"
+	"tidewater.example/tidewater/lease"
+	"tidewater.example/tidewater/replica"
+)
+
+// slowState takes as long over a snapshot as the test likes.
+type slowState struct {
+	lease.Table
+	saving, saved chan struct{}
+}
+
+func (s *slowState) Snapshot(w io.Writer) error {
+	close(s.saving)
+	<-s.saved
+	return s.Table.Snapshot(w)
+}
+
+func TestHoldGoesOnThroughASlowSnapshot(t *testing.T) {
+	t.Parallel()
+	cluster := coretest.Start(t)
+	state := &slowState{saving: make(chan struct{}), saved: make(chan struct{})}
+	r, err := replica.Start(state, replica.Config{Source: cluster.Subscriber(), Client: cluster.Client(), Application: "slow"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer r.Close()
+	other, published := join(t, cluster), make(chan error, 1)
+	const ttl = 5 * time.Second
+	err = lease.NewClient(r, &state.Table).Hold(t.Context(), "route", "ada", ttl, func(ctx context.Context, l lease.Lease) error {
+		defer close(state.saved)
+		go func() { published <- r.Publish(t.Context()) }()
+		<-state.saving
+		select {
+		case <-ctx.Done():
+			t.Errorf("the work was stopped: %v", context.Cause(ctx))
+		case <-time.After(ttl + time.Second):
+		}
+		// Nor is the holder blind meanwhile.
+		if err := other.Release(t.Context(), l); err != nil {
+			t.Error(err)
+		}
+		<-ctx.Done()
+		if cause := context.Cause(ctx); cause.Error() != lease.ErrEnded.Error() {
+			t.Errorf("after a release the work was told: %v", cause)
+		}
+		return nil
+	})
+	if !errors.Is(err, lease.ErrEnded) {
+		t.Errorf("Hold: %v", err)
+	}
+	if err := <-published; err != nil {
+		t.Errorf("Publish: %v", err)
+	}
+}
