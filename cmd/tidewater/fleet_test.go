@@ -97,11 +97,6 @@ func TestTheRosterAndItsTimesOutlastAllCores(t *testing.T) {
 			}
 		}
 	}
-	kill := func(pid int) {
-		for err := syscall.Kill(pid, syscall.SIGKILL); err == nil; err = syscall.Kill(pid, 0) {
-			time.Sleep(time.Millisecond)
-		}
-	}
 	app := background(t, "tail", "--dir", dir, "--node", "receiver-1", "--name", "billing")
 	await(`receiver-1 +billing +1 `)
 	kill(d.nodes[2].PID)
@@ -151,11 +146,11 @@ func TestStatusNamesADepotThatMissedTheUpgrade(t *testing.T) {
 		}
 		return err
 	}
+	// A receiver is ready before its first report has put it on the roster.
+	succeeds(t, "", "expect", "--dir", d.dir, d.nodes[1].Name, d.nodes[2].Name)
 	for i, protocol := range []node.Protocol{"tidewater-gossip/1", "tidewater-fleet/2"} {
 		depot := d.nodes[1+i]
-		for err := syscall.Kill(depot.PID, syscall.SIGKILL); err == nil; err = syscall.Kill(depot.PID, 0) {
-			time.Sleep(time.Millisecond)
-		}
+		kill(depot.PID)
 		succeeds(t, "", "retire", "--dir", d.dir, depot.Name) // so that the roster does not miss it
 		if err := dial(depot.Name, protocol); err == nil || !strings.Contains(err.Error(), "older version") {
 			t.Errorf("a dial for %s: %v", protocol, err)

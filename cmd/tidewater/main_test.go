@@ -77,7 +77,7 @@ func succeeds(t *testing.T, stdin string, args ...string) string {
 	t.Helper()
 	o := finish(t, program(t, args...), stdin)
 	if o.status != 0 {
-		t.Fatalf("tidewater %s: status %d: %s", args[0], o.status, o.stderr)
+		t.Fatalf("tidewater %s: status %d: %s%s", args[0], o.status, o.stdout, o.stderr)
 	}
 	return o.stdout
 }
@@ -119,6 +119,13 @@ func startDev(t *testing.T, dir string, flags ...string) *devRun {
 	}
 	d.nodes = must(devcluster.Load(dir))(t)
 	return d
+}
+
+// kill ends a process, and waits until its parent has seen that.
+func kill(pid int) {
+	for err := syscall.Kill(pid, syscall.SIGKILL); err == nil; err = syscall.Kill(pid, 0) {
+		time.Sleep(time.Millisecond)
+	}
 }
 
 // stop interrupts dev, which must exit cleanly and leave none of its nodes behind.

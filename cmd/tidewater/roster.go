@@ -4,8 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+
+	"connectrpc.com/connect"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/admin"
 )
 
 type expectCommand struct {
@@ -39,8 +43,14 @@ func (f clusterFlags) changeRoster(ctx context.Context, change *v1.ChangeRosterR
 		return errors.New("give --cores")
 	}
 	// One answer is enough for the roster. The others are asked for the subscriptions on them.
-	if printOutcomes(client.ChangeRoster(ctx, cluster.cores, change), "expects %d receivers") == len(cluster.cores) {
-		return fmt.Errorf("none of %d cores made the change, which takes a majority of them", len(cluster.cores))
+	outcomes := client.ChangeRoster(ctx, cluster.cores, change)
+	if printOutcomes(outcomes, "expects %d receivers") < len(outcomes) {
+		return nil
 	}
-	return nil
+	if slices.ContainsFunc(outcomes, func(o admin.Outcome) bool {
+		return o.Code != connect.CodeInvalidArgument && o.Code != connect.CodePermissionDenied
+	}) {
+		return errors.New("no core confirmed the change, so it is not known whether it was made; it is safe to run this again")
+	}
+	return fmt.Errorf("no core made the change: %s", admin.Plain(outcomes[0].Err.Error()))
 }
