@@ -78,7 +78,7 @@ func run() int {
 	command, err := newParser(ctx, &commandLine{}).Parse(os.Args[1:])
 	if err != nil {
 		err = exitError{fmt.Errorf("%w (see tidewater --help)", err), 2}
-	} else if err = command.Run(); err == nil {
+	} else if err = runCommand(command); err == nil {
 		return 0
 	}
 	fmt.Fprintln(os.Stderr, "tidewater:", err)
@@ -86,6 +86,21 @@ func run() int {
 		return exit.status
 	}
 	return 1
+}
+
+// runCommand sees to it that a node outlives the reader of its log, and that one which has
+// failed exits, to be started again, even if nobody reads its last words.
+func runCommand(command *kong.Context) error {
+	const lastWords = 2 * time.Second
+	if name := command.Command(); name != "core" && name != "receiver" {
+		return command.Run()
+	}
+	signal.Ignore(syscall.SIGPIPE)
+	err := command.Run()
+	if err != nil {
+		time.AfterFunc(lastWords, func() { os.Exit(1) })
+	}
+	return err
 }
 
 func newParser(ctx context.Context, line *commandLine) *kong.Kong {

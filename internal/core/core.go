@@ -78,7 +78,6 @@ type Core struct {
 	writes *queue[write]
 	synced chan int
 	blocks chan sequencer.Cut
-	news   chan news
 	// wanted has a damaged block that a reader waits for.
 	wanted chan uint64
 	// unwritten, held back since unwrittenAt, belongs to the machine's goroutine.
@@ -116,7 +115,7 @@ func Start(ctx context.Context, config Config) (_ *Core, err error) {
 	c := &Core{
 		config: config, self: credentials.Self().Core, ticket: credentials.Self().Ticket, start: time.Now(), motions: newMotions(),
 		inbox: make(chan received, inboxMessages), writes: newQueue[write](), synced: make(chan int, 1),
-		blocks: make(chan sequencer.Cut, publishBlocks), news: make(chan news, newsLines), wanted: make(chan uint64, 1), done: make(chan struct{}),
+		blocks: make(chan sequencer.Cut, publishBlocks), wanted: make(chan uint64, 1), done: make(chan struct{}),
 	}
 	whole, err := c.openLog()
 	if err != nil {
@@ -213,8 +212,9 @@ func (c *Core) now() time.Duration { return time.Since(c.start) }
 // run runs the core's goroutines until it must stop, and then takes it apart.
 func (c *Core) run() {
 	defer close(c.done)
+	defer c.node.FlushLog()
 	var group sync.WaitGroup
-	for _, job := range []func(context.Context){c.agree, c.write, c.publish, c.keepHouse, c.recordRevocations, c.logNews, c.links.run, c.history.run, c.keeper.Run, c.scrubSnapshots, c.watchLosses, c.fleet.Run} {
+	for _, job := range []func(context.Context){c.agree, c.write, c.publish, c.keepHouse, c.recordRevocations, c.links.run, c.history.run, c.keeper.Run, c.scrubSnapshots, c.watchLosses, c.fleet.Run} {
 		group.Go(func() { job(c.ctx) })
 	}
 	<-c.ctx.Done()

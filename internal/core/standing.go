@@ -19,8 +19,7 @@ const (
 	// clients away. An ordinary takeover is shorter.
 	lostFor = stream.Promise / 8
 	// logAfter is how long a wait must last to be worth a line in the log.
-	logAfter  = stream.Promise
-	newsLines = 64
+	logAfter = stream.Promise
 )
 
 // standing is what the core last concluded about itself.
@@ -88,30 +87,9 @@ func (c *Core) review() {
 	}
 }
 
-// news is a line for the log, which may be a pipe that nobody reads: the machine
-// must not wait for it.
-type news struct {
-	level slog.Level
-	text  string
-}
-
 func (c *Core) announce(level slog.Level, text string) {
 	c.node.Decided(text)
-	select {
-	case c.news <- news{level, text}:
-	default:
-	}
-}
-
-func (c *Core) logNews(ctx context.Context) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case n := <-c.news:
-			c.node.Logger().Log(ctx, n.level, n.text)
-		}
-	}
+	c.node.Logger().Log(context.Background(), level, text)
 }
 
 func (c *Core) whyAway(v *paxos.View) string {

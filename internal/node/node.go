@@ -20,6 +20,7 @@ import (
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/identity"
+	"tidewater.example/tidewater/internal/logqueue"
 	"tidewater.example/tidewater/internal/operations"
 	"tidewater.example/tidewater/internal/quota"
 	"tidewater.example/tidewater/internal/revocation"
@@ -48,7 +49,7 @@ type Config struct {
 	DataDir string
 	// Network defaults to TCP.
 	Network transport.Network
-	// Logger defaults to none.
+	// Logger defaults to none. The node never waits for it, and drops what it does not take.
 	Logger *slog.Logger
 }
 
@@ -59,6 +60,7 @@ type Node struct {
 	address     string
 	zone        string
 	log         *slog.Logger
+	logQueue    logqueue.Handler
 	started     time.Time
 	api         *rpc.Server
 	sessions    *quota.Connections
@@ -97,9 +99,11 @@ func New(cfg Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
+	logQueue := logqueue.New(cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)).Handler())
 	n := &Node{
 		endpoint: transport.NewEndpoint(cfg.Credentials, cfg.Network),
-		log:      cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)).With("node", self.Name),
+		log:      slog.New(logQueue).With("node", self.Name),
+		logQueue: logQueue,
 		zone:     cfg.Zone,
 		started:  time.Now(),
 		sessions: quota.NewConnections(limits),
@@ -137,7 +141,11 @@ func (n *Node) Close() {
 	n.sessions.Close()
 	n.api.Close()
 	n.tasks.Wait()
+	n.FlushLog()
 }
+
+// FlushLog waits for the lines that have been logged, unless the log has stalled.
+func (n *Node) FlushLog() { n.logQueue.Flush() }
 
 // Mount serves a part of the API, as rpc.Server.Mount does.
 func (n *Node) Mount(pattern string, handler http.Handler, access rpc.Access) {

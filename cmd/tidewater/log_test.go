@@ -1,0 +1,69 @@
+package main
+
+import (
+	"errors"
+	"os"
+	"os/exec"
+	"syscall"
+	"testing"
+	"time"
+
+	"tidewater.example/tidewater/internal/devcluster"
+)
+
+// unreadLog returns a pipe that is full, or whose reader has gone.
+func unreadLog(t *testing.T, gone bool) *os.File {
+	r, w, err := os.Pipe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _, _ = r.Close(), w.Close() })
+	if gone {
+		_ = r.Close()
+		return w
+	}
+	for full := false; !full; {
+		_ = w.SetWriteDeadline(time.Now().Add(time.Second))
+		n, err := w.Write(make([]byte, 1<<20))
+		full = n > 0 && errors.Is(err, os.ErrDeadlineExceeded)
+	}
+	return w
+}
+
+func startWithLog(t *testing.T, log *os.File, args ...string) *exec.Cmd {
+	command := program(t, args...)
+	command.Stderr = log
+	if err := command.Start(); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = command.Wait() })
+	return command
+}
+
+func TestNoNodeDependsOnTheReaderOfItsLog(t *testing.T) {
+	for name, gone := range map[string]bool{"hangs": false, "has gone": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			d := startDev(t, t.TempDir(), "--cores", "1", "--receivers", "1")
+			log := unreadLog(t, gone)
+			var nodes []*exec.Cmd
+			for _, n := range d.nodes {
+				kill(n.PID)
+				nodes = append(nodes, startWithLog(t, log, append(n.Argv[1:], "--log-level=debug")...))
+			}
+			succeeds(t, "", "submit", "--dir", d.dir, "a")
+			equal(t, "the delivery", succeeds(t, "", "tail", "--dir", d.dir, "--node", "receiver-1", "--count", "1"), "a\n")
+			succeeds(t, "", "revoke", "--dir", d.dir, "--authority", d.dir, devcluster.Client)
+			fails(t, "revoked", "", "submit", "--dir", d.dir, "b")
+			for _, node := range nodes {
+				if err := errors.Join(node.Process.Signal(syscall.SIGTERM), node.Wait()); err != nil {
+					t.Errorf("the %s ended with: %v", node.Args[1], err)
+				}
+			}
+			failing := startWithLog(t, log, "core", "--credentials", d.dir+"/none.pem", "--cores", "127.0.0.1:1", "--data-dir", t.TempDir())
+			if _ = failing.Wait(); failing.ProcessState.ExitCode() != 1 {
+				t.Errorf("a core that cannot start ended with: %v", failing.ProcessState)
+			}
+		})
+	}
+}
