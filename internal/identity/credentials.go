@@ -57,6 +57,17 @@ func Load(path string) (*Credentials, error) {
 
 // Parse reads what Authority.Issue returned, and any revocations that follow it.
 func Parse(file []byte) (*Credentials, error) {
+	c, err := parseHolder(file)
+	if err != nil {
+		return nil, err
+	}
+	if _, err = c.AddRevocations(file); err != nil {
+		return nil, err
+	}
+	return c, nil
+}
+
+func parseHolder(file []byte) (*Credentials, error) {
 	b, err := readBundle(file)
 	if err != nil {
 		return nil, err
@@ -78,9 +89,6 @@ func Parse(file []byte) (*Credentials, error) {
 			return nil, err
 		}
 	}
-	if _, err = c.AddRevocations(file); err != nil {
-		return nil, err
-	}
 	return c, nil
 }
 
@@ -101,22 +109,37 @@ func (c *Credentials) Reload() error {
 	if err != nil {
 		return err
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.self.Role.isPowerful() {
-		if err := checkPrivate(c.path); err != nil {
-			return fmt.Errorf("%s: %w", c.path, err)
-		}
+	if c.Self().Role.isPowerful() {
+		err = checkPrivate(c.path)
 	}
-	if bytes.Equal(file, c.file) {
-		return nil
+	if err == nil {
+		err = c.renew(file)
 	}
-	next, err := Parse(file)
 	if err != nil {
 		return fmt.Errorf("%s: %w", c.path, err)
 	}
-	if !next.root.Equal(c.root) || next.self.Name != c.self.Name || next.self.Role != c.self.Role || next.self.Ticket != c.self.Ticket {
-		return fmt.Errorf("%s is for %s of %s, not for %s of %s", c.path, next.self, next.id, c.self, c.id)
+	return nil
+}
+
+// renew checks a file outside the mutex, which the check of every block needs.
+func (c *Credentials) renew(file []byte) error {
+	c.mu.Lock()
+	self, inForce := c.self, bytes.Equal(file, c.file)
+	c.mu.Unlock()
+	if inForce {
+		return nil
+	}
+	next, err := parseHolder(file)
+	if err != nil {
+		return err
+	}
+	if !next.root.Equal(c.root) || next.self.Name != self.Name || next.self.Role != self.Role || next.self.Ticket != self.Ticket {
+		return fmt.Errorf("it is for %s of %s, not for %s of %s", next.self, next.id, self, c.id)
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if err := c.checkRevoked(next.self); err != nil {
+		return err
 	}
 	c.file, c.cert, c.self, c.signer = file, next.cert, next.self, next.signer
 	maps.Copy(c.signers, next.signers)

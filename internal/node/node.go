@@ -110,9 +110,7 @@ func New(cfg Config) (*Node, error) {
 		outdated: outdated{dialedAt: map[string]time.Time{}},
 		handlers: map[Protocol]func(*transport.Conn){},
 	}
-	if n.revocations, err = revocation.Open(cfg.Credentials, n.sessions, cfg.DataDir, n.log); err != nil {
-		return nil, err
-	}
+	n.revocations = revocation.Open(cfg.Credentials, n.sessions, cfg.DataDir, n.log)
 	if n.listener, err = n.endpoint.Network.Listen(cmp.Or(cfg.Listen, ":0")); err != nil {
 		return nil, err
 	}
@@ -132,6 +130,7 @@ func (n *Node) Zone() string { return n.zone }
 func (n *Node) Serve() {
 	n.tasks.Go(n.api.Serve)
 	n.tasks.Go(n.acceptLoop)
+	n.tasks.Go(func() { n.revocations.Run(n.ctx) })
 }
 
 // Close drops the port and every connection, and waits for the protocols' handlers.

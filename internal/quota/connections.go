@@ -7,9 +7,11 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"net"
 	"slices"
 	"sync"
+	"time"
 
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/transport"
@@ -43,6 +45,8 @@ func ProcessLimits() (Limits, error) {
 type Link struct {
 	*transport.Session
 	Conn *transport.Conn // nil for the API
+
+	expiry *time.Timer
 }
 
 // Cut closes the link.
@@ -98,7 +102,7 @@ func (c *Connections) Greet(plain net.Conn) (done func()) {
 
 // Add admits a session, with its Conn if it is framed, unless a limit is reached.
 func (c *Connections) Add(s *transport.Session, conn *transport.Conn) error {
-	l := Link{s, conn}
+	l := Link{Session: s, Conn: conn}
 	all, own := l.tallies()
 	allLimit, ownLimit := c.Limits.Users, c.Limits.PerUser
 	if all.node {
@@ -114,10 +118,19 @@ func (c *Connections) Add(s *transport.Session, conn *transport.Conn) error {
 	case c.counts[all] >= allLimit:
 		return fmt.Errorf("%w of %d connections to one node", ErrFull, allLimit)
 	}
+	l.expiry = time.AfterFunc(time.Until(endOf(s.Peer)), func() {
+		Link{Session: s, Conn: conn}.Cut(fmt.Errorf("the certificate that %s showed has expired", s.Peer))
+	})
 	c.links[s.TLS] = l
 	c.counts[all]++
 	c.counts[own]++
 	return nil
+}
+
+// endOf returns when to cut a holder's connection, so that it must show a certificate again. Those
+// of a fleet expire together, so the cuts are spread over a hundredth of their life, or a minute.
+func endOf(p identity.Peer) time.Time {
+	return p.Expiry.Add(rand.N(1 + min(p.Expiry.Sub(p.Issued).Abs()/100, time.Minute)))
 }
 
 // Remove forgets the session of a TLS connection, if it is known.
@@ -128,6 +141,7 @@ func (c *Connections) Remove(tls net.Conn) {
 	if !ok {
 		return
 	}
+	l.expiry.Stop()
 	delete(c.links, tls)
 	all, own := l.tallies()
 	c.counts[all]--

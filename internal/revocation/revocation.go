@@ -5,7 +5,10 @@ package revocation
 
 import (
 	"bytes"
+	"cmp"
+	"context"
 	"crypto/sha256"
+	"encoding/pem"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -18,6 +21,7 @@ import (
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/quota"
 	"tidewater.example/tidewater/internal/vfs"
+	"tidewater.example/tidewater/internal/wake"
 )
 
 // File is the name of the revocations in a data folder.
@@ -25,6 +29,8 @@ const File = "revocations.pem"
 
 // Path is where a node serves the revocations that it holds, in PEM.
 const Path = "/" + File
+
+const retryEvery = time.Second
 
 // Keeper is safe for concurrent use.
 type Keeper struct {
@@ -41,10 +47,22 @@ type Keeper struct {
 }
 
 // Open puts in force what dataDir holds. Without a dataDir nothing is saved.
-func Open(credentials *identity.Credentials, connections *quota.Connections, dataDir string, log *slog.Logger) (*Keeper, error) {
+func Open(credentials *identity.Credentials, connections *quota.Connections, dataDir string, log *slog.Logger) *Keeper {
 	k := &Keeper{credentials: credentials, connections: connections, dataDir: dataDir, log: log}
 	k.saveErr.Store(new(error))
-	return k, k.load()
+	if err := k.load(); err != nil {
+		log.Warn("not all saved revocations can be read, so the rest must come from other nodes", "file", filepath.Join(dataDir, File), "cause", err)
+	}
+	return k
+}
+
+// Run tries again to save what could not be, until ctx ends.
+func (k *Keeper) Run(ctx context.Context) {
+	for wake.After(ctx, retryEvery) == nil {
+		if k.SaveError() != nil {
+			k.save()
+		}
+	}
 }
 
 // Held returns how many names are revoked.
@@ -53,13 +71,10 @@ func (k *Keeper) Held() int { return k.credentials.RevokedNames() }
 // SaveError returns why the last write of the file failed, or nil.
 func (k *Keeper) SaveError() error { return *k.saveErr.Load() }
 
-// Learn puts revocations in force, passes them on and saves them.
-func (k *Keeper) Learn(pem []byte) error {
-	news, err := k.credentials.AddRevocations(pem)
+// Learn puts the revocations in a PEM text in force, passes them on and saves them.
+func (k *Keeper) Learn(text []byte) error {
+	news, err := k.credentials.AddRevocations(text)
 	if len(news) == 0 {
-		if k.SaveError() != nil {
-			k.save()
-		}
 		return err
 	}
 	k.log.Info("learned of revoked credentials", "names", k.credentials.RevokedNames())
@@ -89,10 +104,10 @@ func (k *Keeper) OnNews(react func()) {
 
 // ServeHTTP serves the revocations.
 func (k *Keeper) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	pem := k.credentials.Revocations()
-	w.Header().Set("ETag", fmt.Sprintf(`"%x"`, sha256.Sum256(pem)))
+	text := k.credentials.Revocations()
+	w.Header().Set("ETag", fmt.Sprintf(`"%x"`, sha256.Sum256(text)))
 	w.Header().Set("Content-Type", "application/x-pem-file")
-	http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(pem))
+	http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(text))
 }
 
 func (k *Keeper) save() {
@@ -105,22 +120,21 @@ func (k *Keeper) save() {
 	if err == nil {
 		err = vfs.WriteFile(filepath.Join(k.dataDir, File), k.credentials.Revocations())
 	}
-	if err != nil {
+	if err != nil && k.SaveError() == nil {
 		k.log.Error("cannot save revocations", "cause", err)
 	}
 	k.saveErr.Store(&err)
 }
 
+// load takes each revocation by itself, so that a damaged one costs no other.
 func (k *Keeper) load() error {
 	if k.dataDir == "" {
 		return nil
 	}
-	pem, err := read(k.dataDir)
-	if err == nil {
-		_, err = k.credentials.AddRevocations(pem)
+	text, failure := read(k.dataDir)
+	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
+		_, err := k.credentials.AddRevocations(pem.EncodeToMemory(block))
+		failure = cmp.Or(failure, err)
 	}
-	if err != nil {
-		return fmt.Errorf("read %s: %w", filepath.Join(k.dataDir, File), err)
-	}
-	return nil
+	return failure
 }
