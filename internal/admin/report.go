@@ -24,7 +24,7 @@ type Report struct {
 	Leader    string `json:"leader"`
 	LastIndex uint64 `json:"last_index"`
 	Cores     int    `json:"cores"`
-	// Voting counts the cores that answered and are sure of their disks.
+	// Voting counts the cores that answered and are sure of their disks, unless those hang.
 	Voting int `json:"voting"`
 	// Problems say what is wrong and what to do, the gravest first.
 	Problems []string `json:"problems"`
@@ -99,7 +99,7 @@ func newReport(credentials *identity.Credentials, answers []answer, now time.Tim
 		r.Nodes = append(r.Nodes, n)
 		if agreement := a.status.GetAgreement(); agreement != nil {
 			r.LastIndex = max(r.LastIndex, n.LastIndex)
-			if agreement.GetVoting() {
+			if health.Votes(agreement) {
 				r.Voting++
 			}
 			if inTouchWithLeader(agreement) && agreement.GetBallot() >= ballot {
@@ -260,7 +260,9 @@ func troubles(a answer, up map[string]bool) (texts []string) {
 		texts = append(texts, fmt.Sprintf("did not tell of its receivers, so they may show as silent: %v", a.viewErr))
 	}
 	for _, core := range a.status.GetAgreement().GetCores() {
-		if !core.GetConnected() && core.GetName() != a.Name && up[core.GetName()] {
+		if isUp, asked := up[core.GetName()]; !asked {
+			texts = append(texts, fmt.Sprintf("%s is a core too, but no address that was given leads to it. Check the list of cores.", core.GetName()))
+		} else if !core.GetConnected() && core.GetName() != a.Name && isUp {
 			texts = append(texts, fmt.Sprintf("cannot reach %s, which is up, at %s (%s). Check that address and the network between them.",
 				core.GetName(), core.GetAddress(), cmp.Or(core.GetError(), "no answer")))
 		}

@@ -2,8 +2,10 @@ package admin
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
 	"net/http"
+	"net/http/httptrace"
 	"sync"
 	"time"
 
@@ -51,13 +53,13 @@ func (c Client) Survey(ctx context.Context, targets []Target, fleet bool) Report
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	s := &survey{client: c, fleet: fleet, asked: map[string]bool{}}
-	cores := 0
+	cores := map[string]bool{}
 	for _, t := range targets {
 		if t.Role == identity.Core {
-			cores++
+			cores[t.Address] = true
 		}
 	}
-	s.findCores = cores < c.Credentials.Cores()
+	s.findCores = len(cores) < c.Credentials.Cores()
 	s.ask(ctx, targets)
 	s.calls.Wait()
 	return newReport(c.Credentials, s.answers, time.Now())
@@ -118,18 +120,18 @@ func (s *survey) visit(ctx context.Context, t Target) answer {
 func (c Client) status(ctx context.Context, client *http.Client, t Target) (*v1.NodeStatus, error) {
 	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
+	var certified string
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) {
+		certified = got.Conn.(*tls.Conn).ConnectionState().PeerCertificates[0].Subject.CommonName
+	}})
 	r, err := tidewaterv1connect.NewStatusServiceClient(client, "https://"+t.Address, connect.WithReadMaxBytes(maxAnswerBytes)).
 		Status(ctx, connect.NewRequest(&v1.StatusRequest{}))
 	if err != nil {
 		return nil, cause(err)
 	}
 	status := r.Msg.GetStatus()
-	check := c.Credentials.CheckHolder(status.GetName(), t.Role)
-	if t.Role == identity.Core { // which may have been added
-		check = identity.CheckName(status.GetName())
-	}
-	if err := check; err != nil {
-		return nil, fmt.Errorf("its status is false: %w", err)
+	if status.GetName() != certified {
+		return nil, fmt.Errorf("its status is false: it has the credentials of %s, and gives the name %.70q", certified, status.GetName())
 	}
 	if t.Role != identity.Core {
 		status.Agreement = nil

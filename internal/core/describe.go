@@ -18,11 +18,13 @@ func (c *Core) describe(status *v1.NodeStatus) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	v, s, list := c.machine.View(), &c.standing, c.seats.Load()
+	// A core that has lost the majority cannot know who leads, and does not itself.
+	inTouch := v.Now-s.inTouchAt <= stallAfter
 	a := &v1.Agreement{
 		Place: uint32(c.self), Ballot: v.Me().Ballot.Round*record.MaxCores + uint64(v.Me().Ballot.Core),
-		Leading: v.Me().Leading, Voting: v.Voters().Has(c.self) && c.machine.Seated(), Generation: list.Generation, Listed: list.listed,
+		Leading: v.Me().Leading && inTouch, Voting: v.Voters().Has(c.self) && c.machine.Seated(), Generation: list.Generation, Listed: list.listed,
 		DiskUsedBytes: uint64(s.space.used), DiskFreeBytes: uint64(s.space.free),
-		DiskReserveBytes: uint64(s.space.reserve), DiskLow: s.space.low,
+		DiskReserveBytes: uint64(s.space.reserve), DiskLow: s.space.low, DiskHangs: s.stalls.disk.stalled,
 	}
 	status.Agreement, status.LastIndex, status.Counters.BallotsWon = a, c.machine.LastIndex(), s.ballotsWon
 	if status.WaitingFor = s.waiting; s.reviewedAt == 0 {
@@ -32,7 +34,7 @@ func (c *Core) describe(status *v1.NodeStatus) {
 	for p := range v.Others().All() {
 		status.LagBlocks = max(status.LagBlocks, v.Peers[p].LastBlock-min(v.Peers[p].LastBlock, v.Me().LastBlock))
 	}
-	if owner, won := v.Leader(); won && !v.Me().Opinion.Gone.Has(owner) {
+	if owner, won := v.Leader(); won && inTouch && !v.Me().Opinion.Gone.Has(owner) {
 		a.Leader = c.name(owner)
 	} else if status.WaitingFor == "" {
 		status.WaitingFor = "waiting for a leader to take over"

@@ -84,6 +84,7 @@ func (c *Core) turn(arrived []received, synced int) (effects paxos.Effects, held
 	defer c.mu.Unlock()
 	now := c.now()
 	c.machine.Synced(now, synced)
+	c.syncedRecords += uint64(synced)
 	for _, r := range arrived {
 		if _, seating := r.message.(paxos.Seating); seating || c.machine.Cores().Holds(r.from, r.ticket) {
 			c.machine.Receive(now, r.from, r.message)

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -34,6 +35,7 @@ type standing struct {
 	recovering      bool
 	ballotsWon      uint64
 	space           space
+	stalls          stalls
 }
 
 // review tells the clients, gossip and the log of any change in the core's standing.
@@ -62,20 +64,21 @@ func (c *Core) review() {
 		s.inTouchAt = v.Now
 	}
 	c.links.watch(v)
+	s.stalls.note(v, c.syncedRecords, c.handedRecords)
 	away, refusal := c.whyAway(v), c.whyRefuse(v)
 	c.relay.SetLive(away == "" && !c.machine.Transferring() || v.Leaving && c.machine.Seated())
 	c.relay.Withhold(c.whyWithhold(v))
 	c.relay.SetTrimmed(c.trim.before.Load())
 	switch {
 	case away != "":
-		s.waiting = away
 		c.intake.SetState(intake.Away(away))
 	case refusal != "":
-		s.waiting = refusal
 		c.intake.SetState(intake.Refusing(refusal))
 	default:
-		s.waiting, s.readyAt = "", v.Now
 		c.intake.SetState(intake.Serving)
+	}
+	if s.waiting = cmp.Or(away, refusal, s.stalls.why()); s.waiting == "" {
+		s.readyAt = v.Now
 	}
 	if s.waiting != s.logged && (s.waiting == "" || v.Now-s.readyAt > logAfter) {
 		s.logged, s.readyAt = s.waiting, v.Now

@@ -34,7 +34,7 @@ func (c *Core) handToWriter(effects paxos.Effects) {
 	})
 	if hurry || effects.Charter != nil || len(c.unwritten) > 0 && c.now()-c.unwrittenAt > unhurriedFor {
 		c.writes.put(write{effects.Charter, c.unwritten})
-		c.unwritten = nil
+		c.unwritten, c.handedRecords = nil, c.handedRecords+uint64(len(c.unwritten))
 	}
 }
 

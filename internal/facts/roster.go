@@ -8,7 +8,7 @@ import (
 	"tidewater.example/tidewater/internal/stream"
 )
 
-// MaxSubscriptions bounds those in the Roster for one receiver, which is not trusted.
+// MaxSubscriptions bounds those in the Roster for one receiver, which is not trusted. A retired one makes way for a new one.
 const MaxSubscriptions = 128
 
 // Roster says whom the cluster expects, and since when a node is missing. It has the nodes by name, in lower case.
@@ -46,7 +46,18 @@ func (r Roster) Of(name string) Generation {
 func (r Roster) IsNews(name string, g Generation) bool {
 	receiver, _, isSubscription := strings.Cut(name, "/")
 	old := r.Of(name)
-	return g > old && (old > 0 || !isSubscription || len(r[receiver].Subscriptions) < MaxSubscriptions)
+	m := r[receiver]
+	return g > old && (old > 0 || !isSubscription || len(m.Subscriptions) < MaxSubscriptions || m.firstRetired() != "")
+}
+
+// firstRetired returns the retired subscription that is first in the alphabet, or "".
+func (m Member) firstRetired() (first string) {
+	for name, g := range m.Subscriptions {
+		if g.Retired() && (first == "" || name < first) {
+			first = name
+		}
+	}
+	return first
 }
 
 // Enrol expects and retires names. The higher generation counts, so a motion
@@ -69,7 +80,10 @@ func (e Enrol) apply(s *State, _ stream.Header) Verdict {
 		if isSubscription {
 			all := map[string]Generation{}
 			maps.Copy(all, m.Subscriptions)
-			all[subscription], m.Subscriptions = e.Names[name], all
+			if all[subscription] = e.Names[name]; len(all) > MaxSubscriptions {
+				delete(all, m.firstRetired())
+			}
+			m.Subscriptions = all
 		} else {
 			m.Generation = e.Names[name]
 		}

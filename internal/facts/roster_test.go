@@ -51,3 +51,18 @@ func TestAReceiverCannotFillTheRoster(t *testing.T) {
 		t.Errorf("the roster has %v", r)
 	}
 }
+
+func TestRetiredSubscriptionsMakeWayForNewOnes(t *testing.T) {
+	var d Docket
+	for i := range 2 * MaxSubscriptions {
+		name := fmt.Sprintf("a/%03d", i)
+		for _, g := range []Generation{1, 2} {
+			if err := decide(t, &d, Enrol{map[string]Generation{name: g}}); err != nil || d.State.Roster.Of(name) != g {
+				t.Fatalf("%s is at generation %d, want %d: %v", name, d.State.Roster.Of(name), g, err)
+			}
+		}
+	}
+	if held := len(d.State.Roster["a"].Subscriptions); held != MaxSubscriptions {
+		t.Errorf("the roster has %d subscriptions", held)
+	}
+}

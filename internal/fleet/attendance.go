@@ -96,3 +96,14 @@ func (v *View) attendance(roster facts.Roster) *facts.Attend {
 	}
 	return &a
 }
+
+// noteClaims takes those whom the roster has just shown here. By the next round another core may have claimed the name.
+func (v *View) noteClaims(came map[string]int64) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	for name := range came {
+		for _, src := range v.sources[name] {
+			src.claimed = true
+		}
+	}
+}

@@ -143,8 +143,8 @@ func (v *View) record(ctx context.Context) {
 		case !current: // the facts of a core that has just started may be old
 			current = v.config.Decide(ctx, facts.Barrier{}) == nil
 		default: // the next round finds what did not get through
-			if _ = v.enrol(ctx, names); attendance != nil {
-				_ = v.config.Decide(ctx, *attendance)
+			if _ = v.enrol(ctx, names); attendance != nil && v.config.Decide(ctx, *attendance) == nil {
+				v.noteClaims(attendance.Came)
 			}
 			_ = wake.After(ctx, pollEvery)
 		}

@@ -149,7 +149,11 @@ func distrust(report *v1.Sighting, from identity.Peer) {
 		return min(max(seconds, 0), century)
 	}
 	s := report.GetStatus()
-	s.Name, s.Role, s.CertificateExpiry = from.Name, string(from.Role), timestamppb.New(from.Expiry)
+	s.Name, s.Role = from.Name, string(from.Role)
+	// A renewal since the handshake can only have moved the date on.
+	if end := s.GetCertificateExpiry(); !end.IsValid() || end.AsTime().Before(from.Expiry) {
+		s.CertificateExpiry = timestamppb.New(from.Expiry)
+	}
 	s.Agreement, s.Fleet, s.Readings, s.Decisions = nil, nil, nil, nil
 	if !s.GetStarted().IsValid() {
 		s.Started = nil
@@ -206,7 +210,8 @@ func (v *View) lose(name string, src *source) {
 }
 
 func (v *View) describe(s *v1.NodeStatus) {
-	counts := &v1.FleetCounts{Expected: expectedReceivers(v.roster())}
+	roster := v.roster()
+	counts := &v1.FleetCounts{Expected: expectedReceivers(roster)}
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	for src := range v.eachSource {
@@ -216,7 +221,7 @@ func (v *View) describe(s *v1.NodeStatus) {
 		reported := src.last.GetStatus()
 		counts.Reporting++
 		counts.WorstLagSeconds = max(counts.WorstLagSeconds, reported.GetLagSeconds())
-		if !health.State(reported.GetState()).Good() {
+		if !health.State(reported.GetState()).Good() || v.doubled(roster, src) {
 			counts.Troubled++
 		}
 		if len(reported.GetWarnings()) > 0 {
@@ -224,6 +229,14 @@ func (v *View) describe(s *v1.NodeStatus) {
 		}
 	}
 	s.Fleet = counts
+}
+
+// doubled reports whether another process runs under a source's name: one that reports here, or
+// one that has since turned to another running core. It needs the mutex.
+func (v *View) doubled(roster facts.Roster, src *source) bool {
+	name := identity.FoldName(src.last.GetStatus().GetName())
+	elsewhere := v.contacts[roster[name].ReportsTo]
+	return len(v.sources[name]) > 1 || src.claimed && elsewhere != nil && !elsewhere.lost
 }
 
 // eachSource needs the mutex.

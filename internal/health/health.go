@@ -49,6 +49,9 @@ func Late(lagSeconds float64) bool { return lagSeconds > stream.Promise.Seconds(
 // Gone reports whether a subscription has lost its application.
 func Gone(p *v1.Progress) bool { return p.GetSubscribers() == 0 }
 
+// Votes reports whether a core adds to a majority now.
+func Votes(a *v1.Agreement) bool { return a.GetVoting() && !a.GetDiskHangs() }
+
 // StateOf judges a status, which is nil if the node gave none.
 func StateOf(s *v1.NodeStatus) State {
 	switch {

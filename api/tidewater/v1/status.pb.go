@@ -813,7 +813,7 @@ type Agreement struct {
 	Leader string `protobuf:"bytes,2,opt,name=leader,proto3" json:"leader,omitempty"`
 	// The leader's ballot. A later ballot is a higher number.
 	Ballot uint64 `protobuf:"varint,3,opt,name=ballot,proto3" json:"ballot,omitempty"`
-	// Whether this core leads.
+	// Whether this core leads, and has been in touch with a majority in the last 2 s.
 	Leading bool `protobuf:"varint,4,opt,name=leading,proto3" json:"leading,omitempty"`
 	// Whether the core is sure of its disk and its votes count.
 	Voting bool `protobuf:"varint,5,opt,name=voting,proto3" json:"voting,omitempty"`
@@ -828,7 +828,9 @@ type Agreement struct {
 	// Counts the changes of the list of cores.
 	Generation uint64 `protobuf:"varint,42,opt,name=generation,proto3" json:"generation,omitempty"`
 	// Whether the cores' addresses are those in the log, and not this core's own configuration.
-	Listed        bool `protobuf:"varint,43,opt,name=listed,proto3" json:"listed,omitempty"`
+	Listed bool `protobuf:"varint,43,opt,name=listed,proto3" json:"listed,omitempty"`
+	// Whether a write has waited for the disk for over 2 s. The core's votes wait with it.
+	DiskHangs     bool `protobuf:"varint,44,opt,name=disk_hangs,json=diskHangs,proto3" json:"disk_hangs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -943,6 +945,13 @@ func (x *Agreement) GetGeneration() uint64 {
 func (x *Agreement) GetListed() bool {
 	if x != nil {
 		return x.Listed
+	}
+	return false
+}
+
+func (x *Agreement) GetDiskHangs() bool {
+	if x != nil {
+		return x.DiskHangs
 	}
 	return false
 }
@@ -1463,7 +1472,7 @@ const file_tidewater_v1_status_proto_rawDesc = "" +
 	"\treporting\x18\x02 \x01(\rR\treporting\x12\x1a\n" +
 	"\btroubled\x18\x03 \x01(\rR\btroubled\x12\x18\n" +
 	"\awarning\x18\x04 \x01(\rR\awarning\x12*\n" +
-	"\x11worst_lag_seconds\x18\x05 \x01(\x01R\x0fworstLagSeconds\"\x82\x03\n" +
+	"\x11worst_lag_seconds\x18\x05 \x01(\x01R\x0fworstLagSeconds\"\xa1\x03\n" +
 	"\tAgreement\x12\x14\n" +
 	"\x05place\x18\x01 \x01(\rR\x05place\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x16\n" +
@@ -1478,7 +1487,9 @@ const file_tidewater_v1_status_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18* \x01(\x04R\n" +
 	"generation\x12\x16\n" +
-	"\x06listed\x18+ \x01(\bR\x06listed\"\xae\x01\n" +
+	"\x06listed\x18+ \x01(\bR\x06listed\x12\x1d\n" +
+	"\n" +
+	"disk_hangs\x18, \x01(\bR\tdiskHangs\"\xae\x01\n" +
 	"\bCorePeer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1c\n" +
