@@ -99,7 +99,7 @@ func (m *Machine) leaveParent(l *lane) {
 	}
 	l.debt = debt{owed: l.sharedDebt()}
 	m.counters.Switches++
-	m.decide("left the parent "+p.Address, why)
+	m.decide("left the parent "+p.title(), why)
 }
 
 // fallsBehind reports that a lane is late, and does not gain on the stream.

@@ -72,7 +72,7 @@ func TestConnectionsThatSayNothingAreBoundedAndClosed(t *testing.T) {
 		r.conns++
 		mute := &puppet{node: &rigNode{rig: r, peers: map[gossip.Conn]*rigNode{r.conns: {gone: true}}}, conn: r.conns}
 		mute.node.puppet, n.peers[r.conns], mutes = mute, mute.node, append(mutes, mute)
-		n.Connected(r.Now(), r.conns, "", false)
+		n.Connected(r.Now(), r.conns, "", "", false)
 	}
 	open := func() int {
 		return len(slices.DeleteFunc(slices.Clone(mutes), func(p *puppet) bool { return p.closed }))

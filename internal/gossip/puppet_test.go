@@ -30,7 +30,7 @@ func (r *rig) addPuppet(to *rigNode, offers ...gossip.Offer) *puppet {
 	p := &puppet{conn: r.conns, offers: offers}
 	p.node = &rigNode{rig: r, name: fmt.Sprint("puppet-", p.conn), puppet: p, peers: map[gossip.Conn]*rigNode{p.conn: to}}
 	to.peers[p.conn] = p.node
-	to.Connected(r.Now(), p.conn, "", false)
+	to.Connected(r.Now(), p.conn, "", "", false)
 	p.send(&gossip.Hello{Address: p.node.name})
 	r.run(10 * r.delay)
 	return p

@@ -345,8 +345,8 @@ func (n *rigNode) Dial(address string) {
 		r.conns++
 		to := r.nodes[i]
 		n.peers[r.conns], to.peers[r.conns] = to, n
-		n.Connected(r.Now(), r.conns, address, to == r.source)
-		to.Connected(r.Now(), r.conns, "", n == r.source)
+		n.Connected(r.Now(), r.conns, address, "", to == r.source)
+		to.Connected(r.Now(), r.conns, "", "", n == r.source)
 	})
 }
 

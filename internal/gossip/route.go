@@ -26,7 +26,7 @@ func (m *Machine) follow(l *lane) {
 	p := up.peer
 	q, _ := m.coveringRoute(p.Status.Offers, l.number, l.cursor, m.since(p))
 	if slices.Contains(q.Path, m.Name) {
-		m.decide("left the parent "+p.Address, "the lane went round in a loop")
+		m.decide("left the parent "+p.title(), "the lane went round in a loop")
 		m.unsubscribe(l, func(s *subscription) bool { return s == up })
 		return
 	}

@@ -97,7 +97,7 @@ func TestAStrangerCannotPassForATwin(t *testing.T) {
 	stranger := &puppet{conn: r.conns}
 	stranger.node = &rigNode{rig: r, puppet: stranger, peers: map[gossip.Conn]*rigNode{stranger.conn: r.source}}
 	r.source.peers[stranger.conn] = stranger.node
-	r.source.Connected(r.Now(), stranger.conn, "", false)
+	r.source.Connected(r.Now(), stranger.conn, "", "", false)
 	stranger.send(&gossip.Hello{Address: r.receivers()[0].name, Twin: 1})
 	r.run(10 * r.delay)
 	if neighbor, _ := r.source.neighbor(r.receivers()[0]); !stranger.closed || neighbor.Conn != firstConn {
@@ -116,12 +116,12 @@ func (r *rig) hoard(n *rigNode) (push func(bytes int)) {
 	}}
 	liar.node = &rigNode{rig: r, name: "liar", puppet: liar, peers: map[gossip.Conn]*rigNode{liar.conn: n}}
 	n.peers[liar.conn] = liar.node
-	n.Connected(r.Now(), liar.conn, "", false)
+	n.Connected(r.Now(), liar.conn, "", "", false)
 	liar.send(&gossip.Hello{Address: liar.node.name, Key: 1})
 	r.publish(40)
 	r.conns++
 	n.peers[r.conns] = &rigNode{rig: r, gone: true}
-	n.Connected(r.Now(), r.conns, "", false)
+	n.Connected(r.Now(), r.conns, "", "", false)
 	n.Receive(r.Now(), r.conns, &gossip.Hello{Twin: key})
 	sequence := uint64(1 << 40)
 	return func(bytes int) {

@@ -85,6 +85,8 @@ type entry struct {
 	// shunnedSource says that it was a source that earned the shun. Anybody may
 	// have claimed a source's address.
 	shunnedSource bool
+	// shunnedHolder is the one whose calls are turned away.
+	shunnedHolder string
 }
 
 func (e *entry) pinned() bool { return e.seed || e.Source }

@@ -14,7 +14,7 @@ import (
 var goal = membership.Goal{Near: 4, Random: 2, Most: 12, ExploreEvery: 5 * time.Second, SeedEvery: time.Second}
 
 func newOverlay(self string) *membership.Overlay {
-	return membership.New(0, self, 0, []string{"seed"}, rand.New(rand.NewPCG(1, 2)))
+	return membership.New(0, self, "", 0, []string{"seed"}, rand.New(rand.NewPCG(1, 2)))
 }
 
 func link(address, dialed string, distance time.Duration) *membership.Link {

@@ -25,7 +25,7 @@ func (r *Relay) serve(conn *transport.Conn, asker *gossip.Machine, dialed string
 	l := &link{Conn: conn}
 	r.links[id] = l
 	r.tellEpoch(l)
-	r.machine.Connected(now, id, dialed, conn.Peer().Role == identity.Core)
+	r.machine.Connected(now, id, dialed, conn.Peer().Name, conn.Peer().Role == identity.Core)
 	r.unlock()
 
 	for {
@@ -101,9 +101,6 @@ func (r *Relay) receive(id gossip.Conn, b []byte, memory *lease) error {
 	default:
 		if status, ok := f.message.(*gossip.Status); ok {
 			r.remind(r.links[id], status.TickStamp)
-		}
-		if hello, ok := f.message.(*gossip.Hello); ok {
-			r.noteName(now, hello.Address, r.links[id].Peer().Name)
 		}
 		r.machine.Receive(now, id, f.message)
 	}

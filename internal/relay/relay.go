@@ -69,7 +69,6 @@ type Relay struct {
 	timer    *time.Timer
 	timerDue time.Duration
 	links    map[gossip.Conn]*link
-	names    map[string]string // of neighbors, by address
 	cursors  map[gossip.Reader]*cursor
 	stalls   map[uint64]*stall // by index
 	lastID   uint64            // of a connection or reader
@@ -114,7 +113,6 @@ func Start(ctx context.Context, config Config) (*Relay, error) {
 		config:   config,
 		started:  time.Now(),
 		links:    map[gossip.Conn]*link{},
-		names:    map[string]string{},
 		cursors:  map[gossip.Reader]*cursor{},
 		stalls:   map[uint64]*stall{},
 	}
@@ -150,6 +148,7 @@ func newRand() *rand.Rand { return rand.New(rand.NewPCG(rand.Uint64(), rand.Uint
 func (r *Relay) newMachine(now time.Duration) {
 	r.machine = gossip.New(now, gossip.Config{
 		Address: r.config.Node.Address(),
+		Holder:  r.config.Node.Name(),
 		Seeds:   r.config.Seeds,
 		Zone:    r.config.Node.Zone(),
 		Source:  r.source != nil,

@@ -84,7 +84,7 @@ func (r *Relay) Describe(s *v1.NodeStatus) {
 	}
 	node.AddReadings(s, report.Readings)
 	for _, d := range report.Decisions {
-		s.Decisions = append(s.Decisions, &v1.Decision{Time: timestamppb.New(r.started.Add(d.At)), Text: r.named(d.What) + ": " + d.Why})
+		s.Decisions = append(s.Decisions, &v1.Decision{Time: timestamppb.New(r.started.Add(d.At)), Text: d.What + ": " + d.Why})
 	}
 	slices.SortStableFunc(s.Decisions, func(a, b *v1.Decision) int { return a.GetTime().AsTime().Compare(b.GetTime().AsTime()) })
 

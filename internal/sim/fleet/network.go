@@ -105,8 +105,8 @@ func (f *fleet) dial(from *node, address string) {
 			near, far := &end{conn: f.conns, node: from, life: caller}, &end{conn: f.conns, node: to, life: to.life}
 			near.far, far.far = far, near
 			caller.ends[f.conns], to.life.ends[f.conns] = near, far
-			from.input(caller, func() { caller.Connected(from.clock(), near.conn, address, to.Kind == scenario.Core) })
-			to.input(far.life, func() { far.life.Connected(to.clock(), far.conn, "", from.Kind == scenario.Core) })
+			from.input(caller, func() { caller.Connected(from.clock(), near.conn, address, "", to.Kind == scenario.Core) })
+			to.input(far.life, func() { far.life.Connected(to.clock(), far.conn, "", "", from.Kind == scenario.Core) })
 		}
 	})
 }
