@@ -126,6 +126,29 @@ func TestCancellation(t *testing.T) {
 	})
 }
 
+// An errgroup cancels its context with the error of the first command that fails.
+func TestAnotherCommandsEndIsNotTakenForOnesOwn(t *testing.T) {
+	ends := []error{submit.ErrRefused, submit.ErrUnknown, submit.ErrExpired}
+	for _, cause := range append(ends, errors.New("the caller's own")) {
+		synctest.Test(t, func(t *testing.T) {
+			client := newCluster(t, 1, sequencer.DefaultLimits).registered()
+			ctx, cancel := context.WithCancelCause(t.Context())
+			time.AfterFunc(time.Second, func() { cancel(cause) })
+			for _, want := range []error{submit.ErrUnknown, submit.ErrRefused} { // sent, and then too late
+				err := client.Submit(ctx, nil).Err
+				for _, end := range ends {
+					if errors.Is(err, end) != errors.Is(want, end) {
+						t.Errorf("got %v, want only %v", err, want)
+					}
+				}
+				if !errors.Is(err, context.Canceled) || !strings.Contains(err.Error(), cause.Error()) {
+					t.Errorf("%v does not say that the context was cancelled, and why", err)
+				}
+			}
+		})
+	}
+}
+
 // The caller of an unknown command knows its name, and may ask for it again.
 func TestTheNameOfAnUnknownCommandGoesToNoOther(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

@@ -191,7 +191,7 @@ func (c *Client) Submit(ctx context.Context, data []byte) Result {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	cause := c.explain(context.Cause(ctx))
+	cause := c.explain(whyEnded(ctx))
 	if c.window.moveLast(cmd) {
 		c.finish(c.window.refuse(1, cause, time.Now(), c.finished))
 	}
@@ -229,7 +229,7 @@ func (c *Client) enqueue(ctx context.Context, data []byte, done func(Result)) (*
 		return nil, err
 	}
 	if ctx.Err() != nil {
-		return nil, refusal(context.Cause(ctx))
+		return nil, refusal(whyEnded(ctx))
 	}
 	cmd := &command{data: bytes.Clone(data), done: done}
 	c.mu.Lock()
@@ -284,7 +284,7 @@ func (c *Client) wait(ctx context.Context) error {
 		return nil
 	case <-ctx.Done():
 		c.mu.Lock()
-		return c.explain(context.Cause(ctx))
+		return c.explain(whyEnded(ctx))
 	}
 }
 

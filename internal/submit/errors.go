@@ -1,6 +1,7 @@
 package submit
 
 import (
+	"context"
 	"errors"
 	"fmt"
 
@@ -37,6 +38,19 @@ func (e *UnknownError) Error() string {
 func (e *UnknownError) Unwrap() []error { return []error{ErrUnknown, e.Cause} }
 
 func refusal(cause error) error { return fmt.Errorf("%w: %w", ErrRefused, cause) }
+
+// whyEnded returns the error of a context that has ended, with its cause. A cause that is how
+// another command ended, as in an errgroup, is only quoted: it would pass for this one's end.
+func whyEnded(ctx context.Context) error {
+	err, cause := ctx.Err(), context.Cause(ctx)
+	switch {
+	case errors.Is(cause, ErrRefused) || errors.Is(cause, ErrUnknown) || errors.Is(cause, ErrExpired):
+		return fmt.Errorf("%w: %s", err, cause.Error())
+	case errors.Is(cause, err):
+		return cause
+	}
+	return fmt.Errorf("%w: %w", err, cause)
+}
 
 // CheckSize refuses a command that is too large.
 func CheckSize(data []byte) error {
