@@ -32,11 +32,16 @@ func (h *history) scrubOnce(ctx context.Context) bool {
 	} else if mended {
 		h.logger.Warn("the file meta was damaged, and has been written again; check the disk")
 	}
+	pace := newScrubPace()
+	if mended, err := h.MendTail(func() error { return pace.rest(ctx) }); err != nil && ctx.Err() == nil {
+		h.logger.Error("could not check or repair the last segment", "error", err)
+	} else if mended {
+		h.logger.Warn("the last segment was damaged, and the log goes on in another; check the disk")
+	}
 	base := h.Base().Header.Number
 	count := max(h.Last().Number, base) - base
 	// Starting anywhere covers a log whose pass takes longer than the process lives.
 	start := rand.Uint64N(count + 1)
-	pace := newScrubPace()
 	var coldFrom, coldTo uint64
 	for i := range count {
 		number := base + 1 + (start+i)%count

@@ -134,8 +134,15 @@ func (w *writer) close() error { return errors.Join(closeFile(&w.file), closeFil
 // Append makes records durable, as a rule with one write and one sync. It keeps
 // the slices in them, which nobody may change. After a failure every call fails.
 func (l *Log) Append(records []record.Record) error {
+	return l.change(func() error { return l.append(records) })
+}
+
+// change runs a step that uses the writer, unless an earlier one has failed.
+func (l *Log) change(step func() error) error {
+	l.appendMu.Lock()
+	defer l.appendMu.Unlock()
 	if l.failed == nil {
-		l.failed = l.explain(l.append(records))
+		l.failed = l.explain(step())
 	}
 	return l.failed
 }

@@ -225,30 +225,6 @@ func readBlock(file vfs.File, at span, buffer *[]byte) (_ stream.Block, bodyByte
 	return block, entry.bodyBytes(), err
 }
 
-// Repair stores a good copy of a block in place of a damaged one. It does
-// nothing for a block that is good, trimmed or not in the log.
-func (l *Log) Repair(b stream.Block) error {
-	l.metaMu.Lock()
-	defer l.metaMu.Unlock()
-	if _, err := l.ReadBlock(b.Number); !errors.Is(err, ErrDamaged) {
-		return nil
-	}
-	return l.explain(l.writeFile(patchName(b.Number), sealed(append(b.Append(nil), b.Body...))))
-}
-
-func (f folder) readPatch(number uint64) (stream.Block, error) {
-	data, err := vfs.ReadFile(f.fs, f.path(patchName(number)))
-	if err != nil {
-		return stream.Block{}, err
-	}
-	r := unseal(data)
-	b := stream.Block{Header: stream.ReadHeader(r), Body: r.Rest()}
-	if b.Number != number {
-		r.Fail()
-	}
-	return b, r.Err()
-}
-
 // openingFrame is the part of a segment's first frame that later readers need.
 type openingFrame struct {
 	opening

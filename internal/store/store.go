@@ -118,8 +118,7 @@ func (c Config) fs() vfs.FS {
 	return c.FS
 }
 
-// Log is an open log. One goroutine at a time may call Append and Close; the
-// other methods are safe for any.
+// Log is an open log. Once it has begun, its methods are safe for any goroutine.
 type Log struct {
 	folder
 	lock         io.Closer
@@ -128,9 +127,10 @@ type Log struct {
 	recentBytes  int64 // Zero for offline work, which reads all blocks.
 	damage       error
 	shelved      []stream.Snapshot // The snapshots' files at Begin.
+	begin        func() error      // Set by Load.
 
-	// These belong to the goroutine that appends.
-	begin       func() error // Set by Load.
+	// appendMu guards the fields below, and comes before metaMu.
+	appendMu    sync.Mutex
 	w           writer
 	failed      error
 	nextSegment uint64
@@ -231,6 +231,8 @@ func (l *Log) Space() (used, free int64, err error) {
 
 // Close releases the folder. The mark stays, so the next Open can be sure.
 func (l *Log) Close() error {
+	l.appendMu.Lock()
+	defer l.appendMu.Unlock()
 	if errors.Is(l.failed, errClosed) {
 		return nil
 	}
