@@ -198,6 +198,9 @@ func copyLog(fs vfs.FS, dir, to string, adapt func(*Log, Report) error) (Report,
 		err = adapt(l, r)
 	}
 	if err == nil {
+		err = l.dropLaterPatches()
+	}
+	if err == nil {
 		err = l.writeCommit(l.meta.logID, l.legacy)
 	}
 	if err == nil {

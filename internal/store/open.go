@@ -192,7 +192,7 @@ func (l *Log) settle(t tail, marked position, sure bool) error {
 			return err
 		}
 	}
-	if err := l.setAside(t.skipped); err != nil {
+	if err := errors.Join(l.setAside(t.skipped), l.dropLaterPatches()); err != nil {
 		return err
 	}
 	return l.sweep()

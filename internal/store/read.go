@@ -165,8 +165,9 @@ func (l *Log) read(number uint64, buffer *[]byte) (_ stream.Block, bodyBytes int
 	if err == nil || !isDamage(err) {
 		return block, bodyBytes, l.explain(err)
 	}
-	if block, patchErr := l.readPatch(number); patchErr == nil {
-		return block, len(block.Body), nil
+	// What is left of the block may show that the patch is of another history.
+	if patch, patchErr := l.readPatch(number); patchErr == nil && (block.Number != number || block.Header == patch.Header) {
+		return patch, len(patch.Body), nil
 	}
 	if _, err := l.locate(number); err != nil {
 		return stream.Block{}, 0, err // It was trimmed meanwhile.

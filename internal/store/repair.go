@@ -5,6 +5,7 @@ package store
 
 import (
 	"errors"
+	"slices"
 
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/vfs"
@@ -40,6 +41,19 @@ func (f folder) readPatch(number uint64) (stream.Block, error) {
 		r.Fail()
 	}
 	return b, r.Err()
+}
+
+// dropLaterPatches durably removes the patches past the end of the log. Other blocks may get their numbers.
+func (l *Log) dropLaterPatches() error {
+	files, err := l.list()
+	later := slices.DeleteFunc(files.patches, func(block uint64) bool { return block <= l.last.Number })
+	if len(later) == 0 {
+		return err
+	}
+	for _, block := range later {
+		err = errors.Join(err, l.fs.Remove(l.path(patchName(block))))
+	}
+	return errors.Join(err, l.fs.SyncDir(l.dir))
 }
 
 func (l *Log) lastSegment() segment {

@@ -1,12 +1,15 @@
 package store_test
 
 import (
+	"bytes"
 	"maps"
 	"slices"
 	"strings"
 	"testing"
 
+	"tidewater.example/tidewater/internal/record"
 	"tidewater.example/tidewater/internal/store"
+	"tidewater.example/tidewater/internal/stream"
 )
 
 // files returns the names in the data folder that have a suffix, in order.
@@ -76,4 +79,60 @@ func TestDamageBetweenTheBlocksOfTheLastSegmentIsMended(t *testing.T) {
 		r.repairAll()
 		r.checkSound()
 	})
+}
+
+// appendBlock appends a block that has a text as its body.
+func (r *rig) appendBlock(text string, at stream.Time) stream.Block {
+	last := r.log.Last()
+	b := stream.Block{Header: stream.Header{Number: last.Number + 1, FirstIndex: last.NextIndex(), Count: 1, LastSlot: last.LastSlot + 1, Time: at}, Body: []byte(text)}
+	r.must(r.log.Append([]record.Record{record.Block{Header: b.Header, Body: b.Body}}))
+	r.blocks[b.Number] = b
+	r.advance(b.Header)
+	return b
+}
+
+// spoilBlock changes the byte that lies so far after the start of a text.
+func (r *rig) spoilBlock(text string, after int) {
+	for name, data := range r.fs.Snapshot(r.config.Dir) {
+		if at := bytes.Index(data, []byte(text)); at >= 0 && strings.HasSuffix(name, ".log") {
+			r.fs.Spoil(r.config.Dir+"/"+name, at+after)
+		}
+	}
+}
+
+func TestPatchOfAnUndoneBlockIsNeverServed(t *testing.T) {
+	const inBody, inHeader = 0, len("new command") + 5
+	for _, way := range []string{"start", "restore", "left by an earlier version"} {
+		t.Run(way, func(t *testing.T) {
+			r := newFoundedRig(t)
+			r.useOneSegment()
+			r.appendBlock("kept", 1)
+			old := r.fs.Snapshot("/data")
+			undone := r.appendBlock("undone command", 2)
+			r.spoilBlock("undone command", inBody)
+			r.repairAll()
+			name := r.files(".patch")[0]
+			old[name] = r.fs.Snapshot("/data")[name]
+			r.fs.PowerCut()
+			if r.fs.Replace("/data", old); way == "restore" {
+				r.config.Dir = "/restored"
+				_, err := store.Restore(r.fs, "/data", r.config.Dir, identity)
+				r.must(err)
+			}
+			r.open()
+			r.appendBlock("new command", 3)
+			if way == "left by an earlier version" {
+				files := r.fs.Snapshot("/data")
+				files[name] = old[name]
+				r.fs.Replace("/data", files)
+				r.spoilBlock("new command", inBody)
+			} else {
+				r.spoilBlock("new command", inHeader)
+			}
+			_, err := r.log.ReadBlock(undone.Number)
+			wantError(t, err, store.ErrDamaged)
+			r.repairAll()
+			r.checkIntact()
+		})
+	}
 }
