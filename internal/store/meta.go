@@ -169,21 +169,42 @@ type listing struct {
 	temporaries []string
 }
 
+// parseSegment and parsePatch take only the names that this package gives, and no look-alike such as 2027-01-07.log.
+func parseSegment(name string) (s segment, ok bool) {
+	if n, ok := parseName(name, segmentSuffix, 3); ok {
+		s = segment{number: n[0], firstBlock: n[1], firstIndex: n[2]}
+	}
+	return s, s.number > 0 && s.name() == name
+}
+
+func parsePatch(name string) (block uint64, ok bool) {
+	n, ok := parseName(name, patchSuffix, 1)
+	return n[0], ok && patchName(n[0]) == name
+}
+
+// isOwn reports whether this package writes files of a name.
+func isOwn(name string) bool {
+	_, isSegment := parseSegment(name)
+	_, isPatch := parsePatch(name)
+	_, isSnapshot := parseSnapshot(name)
+	return isSegment || isPatch || isSnapshot || name == metaName || name == commitName
+}
+
 func (f folder) list() (listing, error) {
 	entries, err := f.fs.List(f.dir)
 	found := listing{modified: map[uint64]time.Time{}}
 	for _, e := range entries {
 		name, temporary := strings.CutSuffix(e.Name, temporarySuffix)
-		s, isSegment := parseName(name, segmentSuffix, 3)
-		p, isPatch := parseName(name, patchSuffix, 1)
+		s, isSegment := parseSegment(e.Name)
+		block, isPatch := parsePatch(e.Name)
 		switch {
-		case temporary && (isSegment || isPatch || name == metaName || name == commitName):
+		case temporary && (isOwn(name) || isUpload(name)):
 			found.temporaries = append(found.temporaries, e.Name)
 		case isSegment:
-			found.segments = append(found.segments, segment{number: s[0], firstBlock: s[1], firstIndex: s[2], bytes: e.Size})
-			found.modified[s[0]] = e.Modified
+			s.bytes = e.Size
+			found.segments, found.modified[s.number] = append(found.segments, s), e.Modified
 		case isPatch:
-			found.patches = append(found.patches, p[0])
+			found.patches = append(found.patches, block)
 		}
 	}
 	return found, err

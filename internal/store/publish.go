@@ -95,7 +95,7 @@ func (f folder) reinstall() error {
 	}
 	for _, e := range entries {
 		name, flagged := strings.CutSuffix(e.Name, unsyncedSuffix)
-		if !flagged {
+		if !flagged || !isOwn(name) {
 			continue
 		}
 		err := f.copyFile(f, name)

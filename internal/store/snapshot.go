@@ -10,7 +10,9 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -36,6 +38,23 @@ func snapshotName(s stream.Snapshot) string {
 	return fmt.Sprintf("%d-%x%s", s.Index, s.Hash, snapshotSuffix)
 }
 
+// parseSnapshot returns the Index and the Hash in a snapshotName.
+func parseSnapshot(name string) (s stream.Snapshot, ok bool) {
+	var hash []byte
+	_, _ = fmt.Sscanf(name, "%d-%x", &s.Index, &hash) // Another name fails the comparison.
+	copy(s.Hash[:], hash)
+	return s, snapshotName(s) == name
+}
+
+// uploadName is that of a snapshot whose hash is not known yet, before temporarySuffix.
+func uploadName(id uint64) string { return fmt.Sprintf("%x%s", id, snapshotSuffix) }
+
+// isUpload takes a short number for none of randomID's.
+func isUpload(name string) bool {
+	id, err := strconv.ParseUint(strings.TrimSuffix(name, snapshotSuffix), 16, 64)
+	return err == nil && id > math.MaxUint32 && uploadName(id) == name
+}
+
 func chunkSum(place int, data []byte) uint32 { return checksum(codec.AppendUint(nil, place), data) }
 
 // WriteSnapshot makes all of r durable as the state at an index, unless accept
@@ -45,7 +64,7 @@ func (l *Log) WriteSnapshot(index uint64, r io.Reader, spare func(free int64) in
 	if err != nil {
 		return stream.Snapshot{}, err
 	}
-	temporary := l.path(fmt.Sprintf("%x%s%s", randomID(), snapshotSuffix, temporarySuffix))
+	temporary := l.path(uploadName(randomID()|1<<63) + temporarySuffix)
 	file, err := l.fs.Create(temporary)
 	if err != nil {
 		return stream.Snapshot{}, err
@@ -152,18 +171,13 @@ func (l *Log) RemoveSnapshot(s stream.Snapshot) error {
 // FoundSnapshots returns the Index and the Hash of each snapshot whose bytes Begin found.
 func (l *Log) FoundSnapshots() []stream.Snapshot { return l.shelved }
 
-// findSnapshots lists the snapshots' files, and removes the unfinished ones.
+// findSnapshots lists the snapshots' files.
 func (l *Log) findSnapshots() error {
 	entries, err := l.fs.List(l.dir)
 	l.shelved = nil
 	for _, e := range entries {
-		var s stream.Snapshot
-		var hash []byte
-		_, _ = fmt.Sscanf(e.Name, "%d-%x", &s.Index, &hash) // Another name fails the comparison.
-		if copy(s.Hash[:], hash); snapshotName(s) == e.Name {
+		if s, ok := parseSnapshot(e.Name); ok {
 			l.shelved = append(l.shelved, s)
-		} else if strings.HasSuffix(e.Name, snapshotSuffix+temporarySuffix) {
-			err = errors.Join(err, l.fs.Remove(l.path(e.Name)))
 		}
 	}
 	return err
@@ -197,6 +211,10 @@ func (l *Log) copyWithSnapshots(from folder) error {
 	if err := l.checkEmpty(); err != nil {
 		return err
 	}
+	if err := l.findSnapshots(); err != nil {
+		return err
+	}
+	foreign := l.shelved
 	for lastMissing := []facts.Snapshot(nil); ; {
 		before, err := from.readMeta()
 		if err != nil {
@@ -212,7 +230,7 @@ func (l *Log) copyWithSnapshots(from folder) error {
 		if err != nil {
 			return err
 		}
-		missing, err := l.copySnapshots(from, wanted)
+		missing, err := l.copySnapshots(from, wanted, foreign)
 		if err != nil {
 			return err
 		}
@@ -255,8 +273,9 @@ func (l *Log) snapshotsOfCopy() (all []facts.Snapshot, state facts.State, err er
 	return all, state, err
 }
 
-// copySnapshots leaves the folder with the wanted snapshots and no others, and returns those that it could not find.
-func (l *Log) copySnapshots(from folder, wanted []facts.Snapshot) (missing []facts.Snapshot, _ error) {
+// copySnapshots leaves the folder with the wanted snapshots and the foreign ones, which it had
+// before the copy, and returns those that it could not find.
+func (l *Log) copySnapshots(from folder, wanted []facts.Snapshot, foreign []stream.Snapshot) (missing []facts.Snapshot, _ error) {
 	if err := l.findSnapshots(); err != nil {
 		return nil, err
 	}
@@ -276,7 +295,7 @@ func (l *Log) copySnapshots(from folder, wanted []facts.Snapshot) (missing []fac
 		keep[name] = true
 	}
 	for _, s := range l.shelved {
-		if !keep[snapshotName(s)] {
+		if !keep[snapshotName(s)] && !slices.Contains(foreign, s) {
 			if err := l.RemoveSnapshot(s); err != nil {
 				return nil, err
 			}
