@@ -42,8 +42,12 @@ type ClientOption = func(*submit.Config)
 // The caller must submit again, in their order, all commands after that one but those
 // whose refusal is stored. The ones that were committed get their first index, and are
 // not delivered twice. One that was refused, and whose number went to a later one, is
-// refused again, with [ErrConflict]. After any other refusal, submit that command again
+// refused again, with [ErrConflict]; that comes with [ErrUnknown] if the cores no longer
+// remember all the client's commands. After any other refusal, submit that command again
 // before the next.
+//
+// nextSeq may instead be one more than the number of stored commits. The caller then also
+// submits again, first, the earlier commands that it has stored no end of.
 func Resume(client, nextSeq uint64) ClientOption {
 	return func(c *submit.Config) { c.Client, c.NextSeq = client, nextSeq }
 }

@@ -121,7 +121,7 @@ func Start(config Config) (*Client, error) {
 	c := &Client{
 		started: time.Now(), stop: stop, deliverable: wake.New(),
 		id: config.Client, window: window{base: first, cursor: first},
-		policy: config.Policy, use: route.None, resumed: resumption{at: config.NextSeq, probe: NewProbe()},
+		policy: config.Policy, use: route.None, resumed: resumption{at: config.NextSeq, probe: NewProbe(), matched: map[uint64]bool{}},
 	}
 	if config.Client != 0 {
 		c.window.inherited = first + sequencer.RetryWindow

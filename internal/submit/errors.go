@@ -24,7 +24,7 @@ var (
 
 // UnknownError ends a command that may yet be delivered, at most once.
 type UnknownError struct {
-	// Client and Seq name the command.
+	// Client and Seq name the command. Seq is 0 if its number is not known.
 	Client, Seq uint64
 	// Cause says why the wait ended.
 	Cause error

@@ -133,7 +133,9 @@ func (c *Client) fill(l *link, r *v1.PipelineRequest) (linger time.Duration, ok 
 	inUse := c.use == l.place
 	r.Client, r.FirstSeq, r.Commands = c.id, c.window.cursor, r.Commands[:0]
 	r.Ping, r.Withdraw, r.Register = l.ping, l.withdraw, l.register && (inUse || c.refusing != nil) && c.id == 0
-	if r.RecallFrom = 0; l.recall {
+	if r.RecallFrom = 0; l.recall && c.resuming() {
+		r.RecallFrom = 1
+	} else if l.recall {
 		r.RecallFrom = c.window.base
 	}
 	l.ping, l.withdraw, l.register, l.recall = false, false, false, false

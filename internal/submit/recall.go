@@ -2,6 +2,7 @@ package submit
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
@@ -16,7 +17,9 @@ import (
 //   - They refuse every attempt, and some earlier one may have been logged.
 //   - It has resumed. Its predecessor may have given the number of a refused command
 //     to the next, and crashed before it had stored that refusal. Sent as they come,
-//     all later commands would be off by one, and the last be committed twice.
+//     all later commands would be off by one, and the last be committed twice. Or a
+//     Submit of the predecessor's timed out and was committed, as were later commands.
+//     An application that counts its commits then resumes one number too low.
 //
 // Everything in this file runs with Client.mu held.
 
@@ -32,6 +35,8 @@ type resumption struct {
 	probe Probe
 	// probing says that the probe is to be sent.
 	probing bool
+	// matched holds the numbers whose commands were recognized.
+	matched map[uint64]bool
 }
 
 // resuming reports whether the oldest number in the window may be a predecessor's.
@@ -90,16 +95,44 @@ func (c *Client) settleRecalled(at time.Time) {
 		case w.base < known.GetFirstSeq() || !sequencer.Digest(known.GetDigests()[i]).Known():
 			cmd.end(0, ErrExpired, at)
 		case sequencer.Digest(known.GetDigests()[i]) == sequencer.DigestOf(cmd.data):
-			cmd.end(known.GetIndexes()[i], nil, at)
-		case !w.attempted:
-			w.rotate(0)
-			c.finish(w.refuse(1, ErrConflict, at, c.finished))
-			continue
-		default:
+			c.match(cmd, w.base, at)
+		case w.attempted:
 			c.conflict(cmd, at)
 			return
+		default:
+			c.settleMisplaced(cmd, at)
 		}
 		c.finish(w.shiftAnswered(c.finished))
+	}
+}
+
+// match ends a command as the one that is committed under a recalled number.
+func (c *Client) match(cmd *command, seq uint64, at time.Time) {
+	if c.resuming() {
+		c.resumed.matched[seq] = true
+	}
+	cmd.result.Seq = seq
+	cmd.end(c.recalled.GetIndexes()[seq-c.recalled.GetFirstSeq()], nil, at)
+}
+
+// settleMisplaced ends the oldest command, which is not the one that is committed under its number.
+// If an earlier number has its bytes, the application has not counted that one. The number here is then
+// of a command that it has counted, and is passed over. Otherwise the number goes to the next command.
+func (c *Client) settleMisplaced(cmd *command, at time.Time) {
+	w, first := &c.window, c.recalled.GetFirstSeq()
+	digest, whole := sequencer.DigestOf(cmd.data), first == 1
+	for i, d := range slices.Backward(c.recalled.GetDigests()[:w.base-first]) {
+		seq := first + uint64(i)
+		if c.resuming() && sequencer.Digest(d) == digest && !c.resumed.matched[seq] {
+			c.match(cmd, seq, at)
+			return
+		}
+		whole = whole && sequencer.Digest(d).Known()
+	}
+	w.rotate(0)
+	c.finish(w.refuse(1, ErrConflict, at, c.finished))
+	if c.resuming() && !whole { // it may have a number that is no longer remembered
+		cmd.result.Err = &UnknownError{Client: c.id, Cause: ErrConflict}
 	}
 }
 
