@@ -65,6 +65,7 @@ func TestRefusalSparesWhatMayBeLogged(t *testing.T) {
 		}
 		c.order(batch)
 		c.setState(intake.Serving)
+		synctest.Wait() // until the client has heard that
 		c.serve()
 		expectCommit(t, <-logged, 1, 1)
 		expectCommit(t, <-c.send(client, "later"), 2, 2)

@@ -1,11 +1,14 @@
 package intake_test
 
 import (
+	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"tidewater.example/tidewater/internal/knownbug"
 	"tidewater.example/tidewater/internal/sequencer"
 	"tidewater.example/tidewater/internal/submit"
 )
@@ -56,4 +59,58 @@ func TestACommandThatMayBeOlderThanTheWindowIsNotCalledRefused(t *testing.T) {
 		expectError(t, (<-c.send(resumed, "A")).Err, submit.ErrUnknown, submit.ErrConflict)
 		c.expectLog("A", "B", "C", "D")
 	})
+}
+
+// lateAttempts plays a client that sends A, is refused B, sends C and D, and dies before it has stored any end.
+// It returns its successor, which has had A answered, and the batch with C and D, which is yet to be ordered.
+func (c *cluster) lateAttempts(t *testing.T) (resumed *submit.Client, late []byte) {
+	first := c.registered()
+	c.commit(t, first, "A")
+	expectError(t, first.Send(within(t, 0), []byte("B"), nil), submit.ErrRefused)
+	c.send(first, "C")
+	c.send(first, "D")
+	late = c.takeAll()
+	first.Close()
+	resumed = c.client(submit.Config{Client: first.ID(), NextSeq: 1})
+	c.commit(t, resumed, "A")
+	return resumed, late
+}
+
+func TestAPredecessorsAttemptsThatFollowTheProbeAreNotRepeated(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1, sequencer.DefaultLimits)
+		resumed, late := c.lateAttempts(t)
+		var results []<-chan submit.Result
+		for _, data := range []string{"B", "C", "D", "E", "F"} {
+			results = append(results, c.send(resumed, data))
+		}
+		own := c.takeAll()
+		c.order(late)
+		c.order(own)
+		c.serve()
+		expectError(t, (<-results[0]).Err, submit.ErrRefused, submit.ErrConflict)
+		for i, result := range results[1:] {
+			expectCommit(t, <-result, uint64(i+2), uint64(i+2))
+		}
+		c.expectLog("A", "C", "D", "E", "F")
+	})
+}
+
+func TestAPredecessorsAttemptsThatFollowItsSuccessorsAreNotRepeated(t *testing.T) {
+	var failure error
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1, sequencer.DefaultLimits)
+		resumed, late := c.lateAttempts(t)
+		c.commit(t, resumed, "B")
+		c.send(resumed, "C")
+		c.send(resumed, "D")
+		c.order(c.takeAll()) // its second probe
+		own := c.takeAll()
+		c.order(late)
+		c.order(own)
+		if log := c.delivered(); len(slices.Compact(slices.Sorted(slices.Values(log)))) != len(log) {
+			failure = fmt.Errorf("delivered %q", log)
+		}
+	})
+	knownbug.Always(t, "A refusal that is stored late can repeat a command", failure)
 }

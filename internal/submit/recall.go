@@ -37,6 +37,8 @@ type resumption struct {
 	probing bool
 	// matched holds the numbers whose commands were recognized.
 	matched map[uint64]bool
+	// joined says that a command which this client sent has been committed.
+	joined bool
 }
 
 // resuming reports whether the oldest number in the window may be a predecessor's.
@@ -51,8 +53,29 @@ func (c *Client) probed(next uint64) {
 		c.fail(fmt.Errorf("%w: it resumed at %d, and the cores expect %d", ErrSequenceGap, r.at, next))
 	default:
 		r.next, c.recallAt = next, 0
+		if !r.joined {
+			c.window.alone = next
+		}
 		c.policy.Answered(time.Since(c.started), 0)
 		c.wakeWriter()
+	}
+}
+
+// probeAgain has a resumed client learn anew what is committed. Its predecessor's attempts may
+// be ordered long after the first probe, and ahead of its own. So its first command goes
+// alone, and it sends no other until it has seen what came before that one.
+func (c *Client) probeAgain() {
+	r, w := &c.resumed, &c.window
+	r.next, r.probe, r.probing = 0, NewProbe(), true
+	w.alone, w.attempted, w.cursor = 0, false, w.base
+	c.wakeWriter()
+}
+
+// passAlone probes again once the number of the command that goes alone is used.
+func (c *Client) passAlone() {
+	if w := &c.window; w.alone != 0 && w.base > w.alone {
+		c.resumed.joined = w.attempted
+		c.probeAgain()
 	}
 }
 
@@ -140,8 +163,12 @@ func recalledEnd(r *v1.Recalled) uint64 {
 	return r.GetFirstSeq() + uint64(min(len(r.GetIndexes()), len(r.GetDigests())))
 }
 
-// conflict ends a client whose id another process is using too.
+// conflict ends a client whose id another process is using too, unless that may be its predecessor.
 func (c *Client) conflict(cmd *command, at time.Time) {
+	if c.resumed.at != 0 && !c.resumed.joined {
+		c.probeAgain()
+		return
+	}
 	cmd.answered, cmd.result = true, Result{At: at, Err: refusal(ErrConflict)}
 	c.fail(ErrConflict)
 }

@@ -28,6 +28,7 @@ func (c *Client) steer(now time.Duration) {
 	if c.failure != nil {
 		return
 	}
+	c.passAlone()
 	work := route.Work{Waiting: c.id == 0}
 	if c.id != 0 && len(c.window.commands) > 0 {
 		work = route.Work{Waiting: true, Since: c.window.commands[0].queuedAt, Bytes: len(c.window.commands[0].data)}

@@ -42,7 +42,9 @@ type window struct {
 	cursor uint64
 	// inherited is the end of the numbers that an earlier process may have sent.
 	inherited uint64
-	// attempted says that this process has sent some command.
+	// alone, if not 0, is the last number that may be sent for now.
+	alone uint64
+	// attempted says that this process has sent some command since it last learned where to go on.
 	attempted bool
 	// unreported counts the refusals that the application has yet to hear of. Until it
 	// has, no command is sent under their numbers, which start at reusedFrom, if not 0: else a
@@ -78,6 +80,9 @@ func (w *window) attempt(to [][]byte) (commands [][]byte, more bool) {
 	end := w.end()
 	if w.reusedFrom != 0 {
 		end = min(end, w.reusedFrom)
+	}
+	if w.alone != 0 {
+		end = min(end, w.alone+1)
 	}
 	for bytes := 0; w.cursor < end && bytes < fullRequestBytes; w.cursor++ {
 		c := w.commands[w.cursor-w.base]
