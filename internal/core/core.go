@@ -197,6 +197,7 @@ func (c *Core) openLog() (whole bool, _ error) {
 		Self: c.self, Ticket: c.ticket, Cores: facts.Founders(credentials.Cluster(), credentials.CoreNames()...), Run: record.Run(rand.Uint64() | 1),
 		Charter: log.Charter(), Draw: stream.DrawEpoch(time.Now(), rand.Uint64()),
 		State: state, Sequencer: seq, Policy: c.config.Policy,
+		Retention: paxos.Retention{Bytes: uint64(c.config.Retain.Bytes), Age: c.config.Retain.Age, PastSnapshot: c.config.RetainPastSnapshot},
 	})
 	c.seats.Store(c.seatsOf(*c.machine.Cores()))
 	return state.Voter.Whole, nil

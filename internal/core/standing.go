@@ -107,6 +107,9 @@ func (c *Core) whyAway(v *paxos.View) string {
 		return c.strangersText(strangers)
 	case v.Me().Epoch.Number == 0:
 		return c.whyUnfounded(v)
+	case v.Stranded() != 0:
+		return fmt.Sprintf("the commands that this core lacks are deleted on %s, and it is set to keep more than they do; "+
+			"start or reconnect a core that has them, or give it their retention, which deletes its log", c.list(v.Stranded()))
 	case !v.Me().Sure:
 		return c.whyRecovering(v)
 	case v.Learners.Has(c.self):

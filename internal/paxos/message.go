@@ -69,6 +69,8 @@ type Status struct {
 	// InBranch is that of LastBlock.
 	InBranch stream.Branch
 	Disk     Disk
+	// Retention stays the same for a run.
+	Retention Retention
 
 	// The sender's own batches up to Closed need no ordering. It holds all of
 	// each core's later batches up to Have.
@@ -91,7 +93,7 @@ type Disk struct {
 	Fetching bool
 	// Base is the last block that was trimmed away.
 	Base uint64
-	// TrimmedBefore is as in facts.State, and Oldest the first index that readers may have. Only the caller reads them.
+	// TrimmedBefore is as in facts.State, and Oldest the first index that readers may have.
 	TrimmedBefore, Oldest uint64
 }
 

@@ -33,6 +33,7 @@ type Config struct {
 	State     record.State
 	Sequencer *sequencer.Sequencer
 	Policy    Policy
+	Retention Retention
 	// KeepBytes is how much of the applied stream stays in memory for peers
 	// that lag a little. 0 means the default.
 	KeepBytes int
@@ -126,7 +127,7 @@ func New(now time.Duration, cfg Config) *Node {
 	n.me = n.view.Me()
 	voter, applied := cfg.State.Voter, n.seq.Last().LastSlot
 	*n.me = Status{
-		From: cfg.Self, Ticket: cfg.Ticket, Run: cfg.Run, Sure: cfg.State.Sure,
+		From: cfg.Self, Ticket: cfg.Ticket, Run: cfg.Run, Sure: cfg.State.Sure, Retention: cfg.Retention,
 		Incarnations: voter.Incarnations, Branch: voter.Branch, Ballot: voter.Promised, Applied: applied, Dropped: applied,
 	}
 	n.founding = founding{charter: cfg.Charter, told: cfg.Charter, draw: cfg.Draw}
@@ -240,6 +241,7 @@ func (n *Node) takeEffects() Effects {
 
 func (n *Node) agree() {
 	n.openEpoch()
+	n.installBase()
 	n.installBlocks()
 	n.vote()
 	installed := n.me.Applied
@@ -269,7 +271,7 @@ func (n *Node) planEvery() time.Duration { return min(max(n.plan.Beat/2, minPlan
 func (n *Node) replan() {
 	n.measureBlockage()
 	n.measureLag()
-	n.view.Reachable, n.me.LastBlock = n.reachable(), n.seq.Last().Number
+	n.view.Reachable, n.me.LastBlock, n.view.LastIndex = n.reachable(), n.seq.Last().Number, n.seq.LastIndex()
 	n.view.Backlog = float64(n.disk.unsyncedBytes) / maxUnsyncedBytes
 	n.plan = n.policy.Plan(&n.view)
 	if heir := n.plan.Opinion.Heir; n.plan.Nominate && n.me.Sure && n.view.All.Has(heir) {

@@ -51,6 +51,8 @@ type View struct {
 	All, Learners, Aside, Covered Set
 	// Peers holds each core's latest status, this one's too.
 	Peers [record.MaxCores]Peer
+	// LastIndex is the highest that this core has applied.
+	LastIndex uint64
 	// BallotAt is when the ballot last rose.
 	BallotAt time.Duration
 	// BlockedFor is how long nothing has been decided while this core had work

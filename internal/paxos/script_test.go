@@ -57,6 +57,8 @@ type script struct {
 	now   time.Duration
 	runs  record.Run
 	cores []*member
+	// retentions are those with which the cores boot.
+	retentions [record.MaxCores]paxos.Retention
 }
 
 func newScript(t *testing.T, size int) *script {
@@ -79,7 +81,7 @@ func (s *script) boot(c record.Core, state record.State) {
 	m := &member{}
 	m.Node = paxos.New(s.now, paxos.Config{
 		Self: c, Cores: facts.Founders("scripted", []string{"a", "b", "c", "d", "e", "f", "g"}[:len(s.cores)]...), Run: s.runs, Charter: record.Charter{Stage: record.Founded, Epoch: stream.Epoch{Number: 1}},
-		State: state, Sequencer: seq, Policy: &m.policy,
+		State: state, Sequencer: seq, Policy: &m.policy, Retention: s.retentions[c],
 	})
 	s.cores[c] = m
 }

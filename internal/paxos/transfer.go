@@ -27,7 +27,9 @@ type transfer struct {
 
 	early      map[uint64]stream.Block
 	earlyBytes int
-	base       record.Rebase // as far as it has come
+	// base is a checkpoint as far as it has come, and baseFrom its sender once it is whole.
+	base     record.Rebase
+	baseFrom Set
 }
 
 // Transferring reports whether the core is far behind, and fetching blocks.
@@ -101,18 +103,26 @@ func (n *Node) receiveBase(from record.Core, m Base) {
 	t := &n.transfer
 	n.observe(Sample{Kind: Transit, Peer: from, Time: n.view.Now - m.SentAt, Bytes: len(m.Piece)})
 	if m.Offset == 0 {
-		t.base = record.Rebase{Header: m.Header}
+		t.base, t.baseFrom = record.Rebase{Header: m.Header}, 0
 	}
 	if m.Header != t.base.Header || m.Offset != len(t.base.Table) {
 		return
 	}
-	if t.base.Table = append(t.base.Table, m.Piece...); len(t.base.Table) < m.Total {
+	if t.base.Table = append(t.base.Table, m.Piece...); len(t.base.Table) >= m.Total {
+		t.baseFrom = Only(from)
+	}
+}
+
+// installBase judges a whole checkpoint, once its sender's status tells of the trim that led to it.
+func (n *Node) installBase() {
+	t := &n.transfer
+	base, from := t.base, t.baseFrom.First()
+	if t.baseFrom == 0 || n.Transferring() && n.view.Peers[from].Disk.Base < base.Header.Number {
 		return
 	}
-	base := t.base
-	t.base = record.Rebase{}
+	t.base, t.baseFrom, n.view.LastIndex = record.Rebase{}, 0, n.seq.LastIndex()
 	// A checkpoint that blocks could have led to is not worth the history before it.
-	if base.Header.Number <= n.seq.Last().Number || !n.Transferring() {
+	if base.Header.Number <= n.seq.Last().Number || !n.Transferring() || !n.view.MayRebase(from) {
 		return
 	}
 	if err := n.seq.Rebase(base.Header, base.Table); err != nil {

@@ -167,7 +167,8 @@ func (s *Status) append(b []byte) []byte {
 	if s.Ledger != nil {
 		b = codec.AppendFields(b, s.Ledger.append)
 	}
-	return s.InBranch.Append(codec.AppendBool(appendUints(b, s.Ticket, s.Generation, s.VotedIn), s.Disk.Fetching))
+	b = s.InBranch.Append(codec.AppendBool(appendUints(b, s.Ticket, s.Generation, s.VotedIn), s.Disk.Fetching))
+	return codec.AppendBool(appendTimes(codec.AppendUint(b, s.Retention.Bytes), s.Retention.Age), s.Retention.PastSnapshot)
 }
 
 func readStatus(r *codec.Reader) *Status {
@@ -188,6 +189,7 @@ func readStatus(r *codec.Reader) *Status {
 	}
 	s.Ticket, s.Generation, s.VotedIn, s.Disk.Fetching = r.Uint(), r.Uint(), r.Uint(), r.Bool()
 	s.InBranch = stream.ReadBranch(r)
+	s.Retention = Retention{Bytes: r.Uint(), Age: readTime(r), PastSnapshot: r.Bool()}
 	return s
 }
 

@@ -28,6 +28,7 @@ type core struct {
 	clock      clock
 	wallOffset time.Duration // of a wrong wall clock
 	settings   forced.Settings
+	retention  paxos.Retention
 	process    *process // nil while the core is down
 	gone       bool     // for good
 	left       bool     // it has lost its seat
@@ -80,6 +81,7 @@ type process struct {
 	feeds [record.MaxCores]paxos.Feed
 
 	standing standing
+	afloatAt time.Duration // when it was last not stranded
 	keeper
 }
 
@@ -102,7 +104,7 @@ func newCore(w *world, id record.Core) *core {
 
 // newMachine returns a core with an empty disk.
 func newMachine(w *world, id record.Core, ticket uint64) *core {
-	c := &core{w: w, id: id, ticket: ticket, clock: clock{rate: 1}}
+	c := &core{w: w, id: id, ticket: ticket, clock: clock{rate: 1}, retention: w.retentionOf(id)}
 	c.disk, w.machines = newDisk(c), append(w.machines, c)
 	return c
 }
@@ -123,7 +125,7 @@ func (c *core) start() {
 	p.node = paxos.New(0, paxos.Config{
 		Self: c.id, Ticket: c.ticket, Cores: w.founders(), Run: record.Run(w.rng.Uint64() | 1),
 		Charter: log.Charter(), Draw: stream.DrawEpoch(w.drawnAt, uint64(w.Now())+uint64(c.id)),
-		State: state, Sequencer: seq, Policy: benchingPolicy{p.policy, w}, KeepBytes: w.shape.keepBytes,
+		State: state, Sequencer: seq, Policy: benchingPolicy{p.policy, w}, KeepBytes: w.shape.keepBytes, Retention: c.retention,
 	})
 	c.process = p
 	p.startKeeper(seq)
@@ -241,6 +243,9 @@ func (p *process) poll() {
 		return
 	}
 	w, now := p.w, p.now()
+	if p.tendStranded(now); !p.alive() {
+		return
+	}
 	p.node.SetClock(p.wallClock())
 	p.submitMotions(now)
 	p.submit(now)
@@ -342,7 +347,9 @@ func (p *process) repairs(err error) bool {
 }
 
 func (p *process) reportDisk() {
-	p.node.SetDisk(paxos.Disk{Base: p.log.Base().Header.Number})
+	trimmed := p.stored.State.TrimmedBefore
+	p.w.check.trimmedBefore = max(p.w.check.trimmedBefore, trimmed)
+	p.node.SetDisk(paxos.Disk{Base: p.log.Base().Header.Number, Oldest: p.log.Oldest().FirstIndex, TrimmedBefore: trimmed})
 }
 
 // write is group commit: what gathers during one sync goes into the next.
@@ -351,6 +358,7 @@ func (p *process) write() {
 		return
 	}
 	p.writing, p.queued = p.queued, nil
+	p.checkRebases(p.writing)
 	p.w.After(p.disk.syncTime(), func() {
 		if !p.alive() {
 			return

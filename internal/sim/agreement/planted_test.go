@@ -122,6 +122,9 @@ func TestPlantedDefects(t *testing.T) {
 		"a checkpoint forgets the facts": {
 			File: "internal/sequencer/table.go", Old: "t.copyClients(), t.docket", New: "t.copyClients(), facts.Docket{}",
 		},
+		"a core with no retention takes any checkpoint": {
+			File: "internal/paxos/retention.go", Old: "case me.Retention.within(theirs.Retention),", New: "case true,",
+		},
 		"time may go back": {
 			File: "internal/sequencer/sequencer.go", Old: "max(s.time, s.last.Time)", New: "s.time",
 		},

@@ -151,13 +151,13 @@ func (u *catchUp) review(v *paxos.View, w *ways, timeout time.Duration) {
 func (u *catchUp) candidates(v *paxos.View, alive paxos.Set, slotsWillDo bool, cost func(record.Core) time.Duration) paxos.Set {
 	last := v.Me().LastBlock
 	others := alive.Where(func(c record.Core) bool { return !descends(v, c) })
-	holders := others.Where(func(c record.Core) bool { return v.Peers[c].LastBlock > last })
+	holders := v.Holders(others)
 	// One that has trimmed it would send a checkpoint, which leaves a hole in this core's log.
-	whole := holders.Where(func(c record.Core) bool { return v.Peers[c].Disk.Base <= last })
+	whole := holders.Where(v.HasNext)
 	if slotsWillDo || whole != 0 && u.rounds < roundsBeforeCheckpoint {
 		holders = whole
 	}
-	if holders == 0 {
+	if holders = whole | holders.Where(v.MayRebase); holders == 0 {
 		return 0
 	}
 	distance := cost(least(holders, cost))

@@ -83,7 +83,8 @@ func TestAParentIsLeftIfItLosesGround(t *testing.T) {
 	}
 }
 
-func TestACheckpointIsTheLastResort(t *testing.T) {
+// behindTrims returns a scene in which only the two farthest cores have the next block.
+func behindTrims() *scene {
 	s := newScene(6, 3, 1)
 	s.run(time.Second, nil)
 	for c := range s.view.Others().All() {
@@ -92,12 +93,27 @@ func TestACheckpointIsTheLastResort(t *testing.T) {
 			s.view.Peers[c].Disk.Base = 50
 		}
 	}
-	var asked paxos.Set
+	return s
+}
+
+func (s *scene) askUntilTrimmed() (asked paxos.Set) {
 	s.run(time.Minute, func(p paxos.Plan) bool {
 		asked |= p.Opinion.Parent
 		return p.Opinion.Parent > 0b11
 	})
-	if asked != 0b0100011 {
+	return asked
+}
+
+func TestACoreThatKeepsAllAsksOnlyThoseThatDoToo(t *testing.T) {
+	if asked := behindTrims().askUntilTrimmed(); asked != 0b11 {
+		t.Errorf("asked %07b", asked)
+	}
+}
+
+func TestACheckpointIsTheLastResort(t *testing.T) {
+	s := behindTrims()
+	s.view.Me().Retention.Age = time.Hour
+	if asked := s.askUntilTrimmed(); asked != 0b0100011 {
 		t.Errorf("asked %07b, want the two that have the blocks, and then the nearest", asked)
 	}
 }

@@ -1,0 +1,72 @@
+package paxos
+
+// A peer's checkpoint takes the place of a core's whole log, and the core never gets the blocks
+// before it. Its copy may be the last. So no answer of the Policy makes a core take one that
+// gives up more than its own retention, or an operator's trim, allows.
+
+import (
+	"time"
+
+	"tidewater.example/tidewater/internal/record"
+	"tidewater.example/tidewater/internal/stream"
+)
+
+// holderPatience is how long a core with nothing to lose waits for a silent one, which may keep more than the others.
+const holderPatience = 5 * stream.Promise
+
+// Retention is what a core is set to delete by itself. A zero field sets no limit.
+type Retention struct {
+	Bytes uint64
+	Age   time.Duration
+	// PastSnapshot says that the limits hold even for commands that a snapshot needs.
+	PastSnapshot bool
+}
+
+// within reports whether r has a limit, and deletes all that other does.
+func (r Retention) within(other Retention) bool {
+	return (r.Bytes > 0 || r.Age > 0) && (r.PastSnapshot || !other.PastSnapshot) &&
+		(other.Bytes == 0 || 0 < r.Bytes && r.Bytes <= other.Bytes) && (other.Age == 0 || 0 < r.Age && r.Age <= other.Age)
+}
+
+// Holders returns those of the cores that are past this one's last block.
+func (v *View) Holders(cores Set) Set {
+	return cores.Where(func(c record.Core) bool { return v.Peers[c].LastBlock > v.Me().LastBlock })
+}
+
+// HasNext reports whether a holder still has the block after this core's last.
+func (v *View) HasNext(c record.Core) bool { return v.Peers[c].Disk.Base <= v.Me().LastBlock }
+
+// MayRebase reports whether this core may give up its log for a holder's checkpoint.
+func (v *View) MayRebase(c record.Core) bool {
+	me, theirs := v.Me(), &v.Peers[c]
+	trimmed := uint64(1)
+	for p := range v.All.All() {
+		trimmed = max(trimmed, v.Peers[p].Disk.TrimmedBefore)
+	}
+	switch {
+	case me.Retention.within(theirs.Retention), 0 < theirs.Disk.Oldest && theirs.Disk.Oldest <= trimmed:
+		return true
+	case max(me.Disk.Oldest, trimmed) <= v.LastIndex:
+		return false
+	default:
+		return v.keepsMost(c)
+	}
+}
+
+// keepsMost reports whether no other core can be expected to have earlier blocks than this holder.
+func (v *View) keepsMost(c record.Core) bool {
+	awaited := v.Others().Where(func(p record.Core) bool { return v.Now-v.Peers[p].HeardAt < holderPatience })
+	sure := (awaited | Only(v.Self)).Where(func(p record.Core) bool { return v.Peers[p].Sure })
+	unknown := awaited.Where(func(p record.Core) bool { return v.Peers[p].Run == 0 })
+	earlier := v.Holders(awaited).Where(func(p record.Core) bool { return v.Peers[p].Disk.Base < v.Peers[c].Disk.Base })
+	return unknown|earlier == 0 && (awaited == v.Others() || v.majorityIn(sure))
+}
+
+// Stranded returns the holders in reach if none of them has the next block, or a checkpoint that this core may take.
+func (v *View) Stranded() Set {
+	holders := v.Holders(v.Reachable)
+	if holders.Where(func(c record.Core) bool { return v.HasNext(c) || v.MayRebase(c) }) != 0 {
+		return 0
+	}
+	return holders
+}
