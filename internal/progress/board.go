@@ -115,8 +115,9 @@ func (b *Board) Open(who Subscriber, nextIndex uint64) *Reader {
 	return r
 }
 
-// Report notes that a subscriber has applied all before an index.
-func (b *Board) Report(who Subscriber, nextIndex uint64) {
+// Report notes that a subscriber has applied all before an index. It returns the reader if that
+// is stuck at a command whose age only the command's block can tell, which Date then takes.
+func (b *Board) Report(who Subscriber, nextIndex uint64) (undated *Reader) {
 	now := b.lock()
 	defer b.mu.Unlock()
 	r := b.find(now, who)
@@ -124,10 +125,15 @@ func (b *Board) Report(who Subscriber, nextIndex uint64) {
 		who.Name = ""
 		r = b.entry(who)
 	}
-	if r != nil {
-		r.applied.Store(nextIndex)
-		r.heardAt, r.reports, r.unresponsive, r.forgotten = now, true, false, false
+	if r == nil {
+		return nil
 	}
+	stuck := r.applied.Swap(nextIndex) == nextIndex
+	r.heardAt, r.reports, r.unresponsive, r.forgotten = now, true, false, false
+	if _, dated := r.backlog.find(nextIndex); !stuck || dated || r.open > 0 || nextIndex >= b.inherited {
+		return nil
+	}
+	return r
 }
 
 // Expect has the board miss a name until it is used, unless it knows the name.

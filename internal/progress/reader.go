@@ -50,9 +50,20 @@ func (r *Reader) Handed(block *stream.Signed) {
 	if block != nil {
 		r.handed, r.block = block.NextIndex(), block.Number
 		r.sent.add(now, r.handed)
-		if block.FirstIndex < r.board.inherited {
-			r.backlog.add(sinceUnixEpoch(block.Time), block.NextIndex())
-		}
+		r.date(block.Header)
+	}
+}
+
+// Date takes the header of a block that the subscriber has got from elsewhere.
+func (r *Reader) Date(block stream.Header) {
+	r.board.lock()
+	defer r.board.mu.Unlock()
+	r.date(block)
+}
+
+func (r *Reader) date(block stream.Header) {
+	if block.FirstIndex < r.board.inherited {
+		r.backlog.add(sinceUnixEpoch(block.Time), block.NextIndex())
 	}
 }
 

@@ -36,6 +36,8 @@ type Receiver struct {
 	node     *node.Node
 	relay    *relay.Relay
 	reporter *fleet.Reporter
+	// own serves the readers in this process.
+	own subscribe.Source
 }
 
 // Start listens, and joins the overlay in the background. The context bounds
@@ -69,11 +71,11 @@ func Start(ctx context.Context, config Config) (*Receiver, error) {
 		config.Mount(n)
 	}
 	n.Serve()
-	return &Receiver{node: n, relay: r, reporter: reporter}, nil
+	return &Receiver{node: n, relay: r, reporter: reporter, own: subscribe.NewPlaces().For(n.Name(), r)}, nil
 }
 
 // Open starts a reader of the stream.
-func (r *Receiver) Open() (subscribe.Cursor, error) { return r.relay.Open() }
+func (r *Receiver) Open() (subscribe.Cursor, error) { return r.own.Open() }
 
 // Progress knows how far each subscription has got.
 func (r *Receiver) Progress() *progress.Board { return r.relay.Progress() }

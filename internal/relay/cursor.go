@@ -34,19 +34,16 @@ type cursor struct {
 	awaited, givenUp atomic.Uint64
 }
 
-// Open returns a cursor, or subscribe.ErrTooMany.
-func (r *Relay) Open() (subscribe.Cursor, error) { return r.openCursor() }
+// Open returns a cursor. The caller bounds their number.
+func (r *Relay) Open() (subscribe.Cursor, error) { return r.openCursor(), nil }
 
-func (r *Relay) openCursor() (*cursor, error) {
+func (r *Relay) openCursor() *cursor {
 	r.lock()
 	defer r.unlock()
-	if len(r.cursors) >= subscribe.MaxSubscriptions {
-		return nil, subscribe.ErrTooMany
-	}
 	r.lastID++
 	c := &cursor{relay: r, id: gossip.Reader(r.lastID), wake: wake.New()}
 	r.cursors[c.id] = c
-	return c, nil
+	return c
 }
 
 func (c *cursor) Block(ctx context.Context, at subscribe.Position) (*stream.Signed, error) {

@@ -76,11 +76,7 @@ func (r *Relay) OpenChunks() (subscribe.Cursor, error) {
 	if r.source != nil {
 		return storedChunks{r.source}, nil
 	}
-	c, err := r.openCursor()
-	if err != nil {
-		return nil, err
-	}
-	return &gossipedChunks{cursor: c}, nil
+	return &gossipedChunks{cursor: r.openCursor()}, nil
 }
 
 // gossipedChunks reads chunks from neighbors. They do not say that no core has a

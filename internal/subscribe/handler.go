@@ -40,12 +40,13 @@ type Handler struct {
 	Progress *progress.Board
 
 	credentials *identity.Credentials
+	places      Places
 }
 
 // Mount serves the API on a node, to every role that may read commands.
 func (h Handler) Mount(n *node.Node) {
 	const maxRequestBytes = 1 << 10
-	h.credentials = n.Credentials()
+	h.credentials, h.places = n.Credentials(), NewPlaces()
 	// Compressing would cost a relay far more than relaying does.
 	path, handler := tidewaterv1connect.NewSubscribeServiceHandler(h,
 		connect.WithReadMaxBytes(maxRequestBytes), connect.WithCompressMinBytes(math.MaxInt),
@@ -55,7 +56,7 @@ func (h Handler) Mount(n *node.Node) {
 
 // Subscribe streams commands until the caller leaves.
 func (h Handler) Subscribe(ctx context.Context, req *connect.Request[v1.SubscribeRequest], out *connect.ServerStream[v1.SubscribeResponse]) error {
-	subscription, err := h.open(req.Msg, req.Msg.GetSignedBlocks())
+	subscription, err := h.open(ctx, req.Msg, req.Msg.GetSignedBlocks())
 	if err != nil {
 		return err
 	}
@@ -169,7 +170,7 @@ func (p *page) reset() {
 // Read waits up to stream.Promise for a first command, and adds those that
 // follow without a pause.
 func (h Handler) Read(ctx context.Context, req *connect.Request[v1.ReadRequest]) (*connect.Response[v1.ReadResponse], error) {
-	subscription, err := h.open(req.Msg, false)
+	subscription, err := h.open(ctx, req.Msg, false)
 	if err != nil {
 		return nil, err
 	}

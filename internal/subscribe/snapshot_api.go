@@ -14,6 +14,7 @@ import (
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
+	"tidewater.example/tidewater/internal/rpc"
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/wake"
 )
@@ -37,7 +38,7 @@ type readRequest interface {
 
 // open starts a caller's subscription. One that checks signatures reads a snapshot
 // by the numbers of its chunks.
-func (h Handler) open(r readRequest, signed bool) (*Subscription, error) {
+func (h Handler) open(ctx context.Context, r readRequest, signed bool) (*Subscription, error) {
 	if use := r.GetSnapshot(); v1.SnapshotUse_name[int32(use)] == "" || signed && use != 0 {
 		return nil, connect.NewError(connect.CodeInvalidArgument, errors.New("snapshot must be a value of SnapshotUse, and does not go with signed_blocks"))
 	}
@@ -51,7 +52,7 @@ func (h Handler) open(r readRequest, signed bool) (*Subscription, error) {
 	if signed && stream.IsChunk(r.GetFromIndex()) {
 		source = chunks{h.Snapshots}
 	}
-	subscription, err := Open(source, Position{Index: r.GetFromIndex(), Epoch: r.GetEpoch(), Proof: r.GetProof()})
+	subscription, err := Open(h.places.For(rpc.Caller(ctx).Name, source), Position{Index: r.GetFromIndex(), Epoch: r.GetEpoch(), Proof: r.GetProof()})
 	if err != nil {
 		return nil, ToConnect(err)
 	}

@@ -17,7 +17,7 @@ var ErrClosed = errors.New("tidewater: closed")
 // ErrTooMany refuses a subscription past MaxSubscriptions.
 var ErrTooMany = fmt.Errorf("tidewater: this node already serves %d subscriptions", MaxSubscriptions)
 
-// MaxSubscriptions is the most readers that one node serves at a time.
+// MaxSubscriptions is the most readers that one holder has at a node at a time.
 const MaxSubscriptions = 256
 
 // TrimmedError says that an operator has deleted the index that was asked for.

@@ -65,8 +65,25 @@ func (h Handler) Report(ctx context.Context, req *connect.Request[v1.ReportReque
 	if err != nil {
 		return nil, err
 	}
-	h.Progress.Report(who, max(req.Msg.GetNextIndex(), 1))
+	next := max(req.Msg.GetNextIndex(), 1)
+	if undated := h.Progress.Report(who, next); undated != nil {
+		h.date(ctx, undated, who.Holder, next)
+	}
 	return connect.NewResponse(&v1.ReportResponse{}), nil
+}
+
+// date looks up the block of a command that is older than the node's process. After a failure, the next report tries again.
+func (h Handler) date(ctx context.Context, reader *progress.Reader, holder string, index uint64) {
+	cursor, err := h.places.For(holder, h.Source).Open()
+	if err != nil {
+		return
+	}
+	defer cursor.Close()
+	ctx, cancel := context.WithTimeout(ctx, stream.Promise)
+	defer cancel()
+	if block, err := cursor.Block(ctx, Position{Index: index}); err == nil {
+		reader.Date(block.Header)
+	}
 }
 
 // reporter tells other nodes how far a subscription has got: the one that it reads
