@@ -100,21 +100,29 @@ func (c *Client) Withdraw(ctx context.Context, name, id string) error {
 // abandon withdraws whatever an attempt has got, or will get: the cores order that after the
 // attempt's own requests. A refusal is tried again until the lease has expired anyway.
 func (c *Client) abandon(name, id string, ttl time.Duration) {
-	done := make(chan struct{})
+	_ = c.giveUp(request{Op: withdraw, Name: name, ID: id}, ttl) // its verdict is always nil
+}
+
+// giveUp makes a request that ends a lease, and returns its outcome if that comes in a moment.
+func (c *Client) giveUp(r request, ttl time.Duration) error {
+	done := make(chan error, 1)
 	go func() {
 		defer close(done)
 		ctx, cancel := context.WithTimeout(context.Background(), max(ttl, delivery))
 		defer cancel()
 		for pause := delivery / 16; ctx.Err() == nil; pause = min(2*pause, delivery) {
-			if !errors.Is(c.Withdraw(ctx, name, id), tidewater.ErrRefused) || !c.running(ctx) {
+			if _, err := c.submit(ctx, r); !errors.Is(err, tidewater.ErrRefused) || !c.running(ctx) {
+				done <- err
 				return
 			}
 			time.Sleep(pause)
 		}
 	}()
 	select {
-	case <-done:
+	case err := <-done:
+		return err
 	case <-time.After(delivery):
+		return nil
 	}
 }
 

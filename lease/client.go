@@ -76,6 +76,9 @@ func (c *Client) Renew(ctx context.Context, l Lease, ttl time.Duration) (Lease, 
 
 // Release ends a lease, or fails with [ErrEnded].
 func (c *Client) Release(ctx context.Context, l Lease) error {
+	if released, ok := ctx.Value(heldKey{l.Name, l.Token}).(*atomic.Bool); ok {
+		released.Store(true)
+	}
 	_, err := c.submit(ctx, request{Op: release, Name: l.Name, Token: l.Token})
 	return err
 }

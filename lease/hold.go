@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 )
 
@@ -27,7 +28,8 @@ var ErrTooSlow = errors.New("verdicts take too long for this time to live")
 func SafeFor(ttl time.Duration) time.Duration { return max(ttl-max(500*time.Millisecond, ttl/5), 0) }
 
 // Hold waits in line for a name, runs work while it renews the lease, and then releases it.
-// It returns work's error, joined with [ErrEnded] if the lease was lost meanwhile.
+// It returns work's error, joined with [ErrEnded] if the lease was lost meanwhile, or may have been.
+// It is no loss if work releases the lease itself, with its own context.
 //
 // work's context ends once the replica sees that the lease was released, or if no renewal
 // has succeeded for [SafeFor] the time to live. So unless its process stalls, work is told
@@ -40,19 +42,27 @@ func (c *Client) Hold(ctx context.Context, name, holder string, ttl time.Duratio
 	if err := cmp.Or(claim.request().check(), ctx.Err()); err != nil {
 		return err
 	}
-	defer c.abandon(name, claim.ID, ttl)
 	defer c.useStandIns()()
 	k := keeper{client: c, ttl: ttl}
 	for {
 		grant, err := c.Claim(ctx, claim)
-		if err != nil {
-			return err
+		if err == nil {
+			var began bool
+			if began, err = k.run(ctx, grant, work); began {
+				return err
+			} else if errors.Is(err, ErrEnded) {
+				continue // a lease that ended before the work could begin is asked for again
+			}
 		}
-		// A lease that ended before the work could begin is asked for again.
-		if began, err := k.run(ctx, grant, work); began || !errors.Is(err, ErrEnded) {
-			return err
-		}
+		c.abandon(name, claim.ID, ttl)
+		return err
 	}
+}
+
+// heldKey finds, in the context of a Hold's work, whether that has released its own lease.
+type heldKey struct {
+	name  string
+	token uint64
 }
 
 // keeper renews the leases of one Hold.
@@ -64,9 +74,10 @@ type keeper struct {
 	lastLate   time.Time
 }
 
-// run keeps a lease, and runs work once that can count on it.
+// run keeps a lease, and runs work once that can count on it. If work began, it releases the lease.
 func (k *keeper) run(ctx context.Context, grant Grant, work func(context.Context, Lease) error) (began bool, err error) {
-	held, stop := context.WithCancelCause(ctx)
+	var released atomic.Bool
+	held, stop := context.WithCancelCause(context.WithValue(ctx, heldKey{grant.Name, grant.Token}, &released))
 	defer stop(nil)
 	// The lease is kept until work returns, also if that is a while after ctx ends.
 	working, finish := context.WithCancel(context.WithoutCancel(ctx))
@@ -78,16 +89,23 @@ func (k *keeper) run(ctx context.Context, grant Grant, work func(context.Context
 		lost <- err
 	}()
 	select {
-	case l := <-steady:
-		began, err = true, work(held, l)
 	case <-held.Done():
-		err = ctx.Err()
+		finish()
+		return false, cmp.Or(ctx.Err(), <-lost)
+	case l := <-steady:
+		defer func() { // also if work panics
+			finish()
+			loss := <-lost
+			// Only the cores know of an end that the replica has yet to see.
+			if verdict := k.client.giveUp(request{Op: release, Name: l.Name, Token: l.Token}, k.ttl); errors.Is(verdict, ErrEnded) {
+				loss = cmp.Or(loss, verdict)
+			}
+			if !released.Load() {
+				err = errors.Join(err, loss)
+			}
+		}()
+		return true, work(held, l)
 	}
-	finish()
-	if loss := <-lost; began || err == nil {
-		err = errors.Join(err, loss)
-	}
-	return began, err
 }
 
 // renewal is the outcome of one request.
@@ -138,9 +156,10 @@ func (k *keeper) keep(ctx context.Context, grant Grant, steady chan<- Lease) err
 		select {
 		case <-ctx.Done():
 		case <-unsafe:
-			failure = fmt.Errorf("%w, or will soon: it could not be renewed: %w", ErrEnded, trouble)
 		case err := <-ended:
-			if failure = ErrEnded; err != nil {
+			if err == nil {
+				failure = ErrEnded
+			} else if ctx.Err() == nil {
 				failure = fmt.Errorf("%w, or will soon: %w", ErrEnded, err)
 			}
 		case <-paused:
@@ -182,9 +201,10 @@ func (k *keeper) keep(ctx context.Context, grant Grant, steady chan<- Lease) err
 				failure = k.late(r.Asked, lag)
 			}
 		}
-		if ctx.Err() != nil {
-			return nil
-		} else if failure != nil {
+		if failure == nil && steady == nil && !time.Now().Before(safe) {
+			failure = fmt.Errorf("%w, or will soon: it could not be renewed: %w", ErrEnded, trouble)
+		}
+		if failure != nil || ctx.Err() != nil {
 			return failure
 		}
 	}

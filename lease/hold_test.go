@@ -177,6 +177,40 @@ func TestHoldStopsAtOnceWhenAnotherReleasesItsLease(t *testing.T) {
 	})
 }
 
+// The work returns before anything has told it of the loss, as it does when its process wakes from a stall.
+func TestHoldReportsALossThatComesAsItsWorkReturns(t *testing.T) {
+	const ttl = 3 * time.Second
+	for name, lose := range map[string]func(*simulated, lease.Lease){
+		"cut off": func(s *simulated, _ lease.Lease) {
+			s.cut.Store(true)
+			time.Sleep(lease.SafeFor(ttl))
+		},
+		"expired while the machine slept": func(s *simulated, l lease.Lease) {
+			synctest.Wait()
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			_ = s.table.Apply(tidewater.Command{Time: l.Expires, LeaseTime: l.Deadline}) // and wakes nobody
+		},
+	} {
+		for range 20 {
+			simulate(t, func(t *testing.T, s *simulated, client *lease.Client) {
+				err := client.Hold(t.Context(), "route", "ada", ttl, func(_ context.Context, l lease.Lease) error { lose(s, l); return nil })
+				if !errors.Is(err, lease.ErrEnded) {
+					t.Errorf("%s: %v", name, err)
+				}
+			})
+		}
+	}
+}
+
+func TestWorkMayReleaseItsOwnLease(t *testing.T) {
+	simulate(t, func(t *testing.T, _ *simulated, client *lease.Client) {
+		if err := client.Hold(t.Context(), "route", "ada", time.Minute, client.Release); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
 func TestHoldRidesOutRefusals(t *testing.T) {
 	simulate(t, func(t *testing.T, s *simulated, client *lease.Client) {
 		time.AfterFunc(time.Second, func() { s.refusals.Store(8) })
