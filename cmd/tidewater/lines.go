@@ -3,18 +3,22 @@ package main
 import (
 	"bufio"
 	"bytes"
+	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"iter"
 	"regexp"
+	"time"
 	"unicode/utf8"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
 	"tidewater.example/tidewater"
+	"tidewater.example/tidewater/internal/wake"
 )
 
 var (
@@ -24,13 +28,49 @@ var (
 	errLongInput = fmt.Errorf("%w: %w, and this one is larger", tidewater.ErrRefused, tidewater.ErrTooLarge)
 )
 
+// interruptLag is how long a signal may take to arrive, after it has ended the input's producer.
+const interruptLag = 250 * time.Millisecond
+
+// pipedInput is an input whose end counts only if no interrupt comes with it. Ctrl-C also ends the
+// program that writes to the pipe, as a rule in the middle of a line.
+type pipedInput struct {
+	ctx context.Context
+	io.Reader
+	inLine bool
+}
+
+func (r *pipedInput) Read(p []byte) (int, error) {
+	n, err := r.Reader.Read(p)
+	if n > 0 {
+		r.inLine = p[n-1] != '\n'
+	}
+	if errors.Is(err, io.EOF) && r.inLine {
+		r.inLine, err = false, cmp.Or(wake.After(r.ctx, interruptLag), err)
+	}
+	return n, err
+}
+
+// lasting repeats a reader's first error, which a bufio.Reader reports only once.
+type lasting struct {
+	io.Reader
+	err error
+}
+
+func (r *lasting) Read(p []byte) (n int, err error) {
+	if r.err == nil {
+		n, r.err = r.Reader.Read(p)
+	}
+	return n, r.err
+}
+
 // lines yields each line without its LF or CRLF. A byte order mark is dropped, and UTF-16 after
-// one becomes UTF-8. Other bytes go as they are. A line is valid only until the next.
+// one becomes UTF-8. Other bytes go as they are. A line that an error cuts short is not yielded.
+// A line is valid only until the next.
 func lines(r io.Reader) iter.Seq2[[]byte, error] { return linesUpTo(r, tidewater.MaxCommandBytes) }
 
 func linesUpTo(r io.Reader, maxBytes int) iter.Seq2[[]byte, error] {
 	return func(yield func([]byte, error) bool) {
-		buffered := bufio.NewReader(r)
+		buffered := bufio.NewReader(&lasting{Reader: r})
 		start, err := buffered.Peek(1)
 		if err != nil {
 			if !errors.Is(err, io.EOF) {
@@ -49,8 +89,11 @@ func linesUpTo(r io.Reader, maxBytes int) iter.Seq2[[]byte, error] {
 		scanner.Buffer(make([]byte, 256<<10), maxBytes+len("\r\n"))
 		var sawLF bool
 		scanner.Split(func(data []byte, atEOF bool) (advance int, line []byte, err error) {
-			advance, line, err = bufio.ScanLines(data, atEOF)
-			sawLF = sawLF || advance > 0 && data[advance-1] == '\n'
+			if advance, line, err = bufio.ScanLines(data, false); advance > 0 {
+				sawLF = true
+			} else if atEOF && len(data) > 0 && scanner.Err() == nil {
+				return len(data), data, nil
+			}
 			return advance, line, err
 		})
 		for scanner.Scan() {

@@ -1,12 +1,16 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"io"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"testing/iotest"
+	"testing/synctest"
+	"time"
 
 	"golang.org/x/text/encoding"
 	"golang.org/x/text/encoding/unicode"
@@ -39,6 +43,7 @@ func TestLinesAreReadAsSavedOrRefused(t *testing.T) {
 		"two files joined":    {"first\n" + marked, []string{"first"}, errWideText},
 		"UTF-32LE":            {as(utf32.UTF32(utf32.LittleEndian, utf32.UseBOM)), nil, errWideText},
 		"UTF-32BE":            {as(utf32.UTF32(utf32.BigEndian, utf32.UseBOM)), nil, errWideText},
+		"a last CR":           {"a\nb\r", []string{"a", "b\r"}, nil},
 		"CR alone":            {"a\rb\r", nil, errBareCR},
 	} {
 		var got []string
@@ -51,6 +56,30 @@ func TestLinesAreReadAsSavedOrRefused(t *testing.T) {
 		if !slices.Equal(got, c.want) || !errors.Is(last, c.err) {
 			t.Errorf("%s: got %q and %v, want %q and %v", name, got, last, c.want, c.err)
 		}
+	}
+}
+
+func TestALineThatIsCutShortIsNotSubmitted(t *testing.T) {
+	for _, text := range []string{"close depot 16\nclose depot 1", "\ufeffclose depot 16\nclose depot 1"} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, interrupt := context.WithCancel(t.Context())
+			time.AfterFunc(time.Millisecond, interrupt) // the producer has ended first
+			for want, input := range map[error]io.Reader{
+				syscall.ECONNRESET: io.MultiReader(strings.NewReader(text), iotest.ErrReader(syscall.ECONNRESET)),
+				context.Canceled:   &pipedInput{ctx: ctx, Reader: strings.NewReader(text)},
+			} {
+				var got []string
+				var last error
+				for line, err := range lines(input) {
+					if last = err; err == nil {
+						got = append(got, string(line))
+					}
+				}
+				if !slices.Equal(got, []string{"close depot 16"}) || !errors.Is(last, want) {
+					t.Errorf("got %q and %v, want one line and %v", got, last, want)
+				}
+			}
+		})
 	}
 }
 

@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/alecthomas/kong"
+
 	"tidewater.example/tidewater"
 	"tidewater.example/tidewater/internal/devcluster"
 	"tidewater.example/tidewater/internal/submit"
@@ -24,7 +26,7 @@ type submitCommand struct {
 	clusterFlags
 	Timeout  time.Duration `help:"Give up after this long without any answer; 0 never does." default:"1m"`
 	JSON     bool          `help:"Standard input is what \"tail --json\" printed: submit each line's data."`
-	Commands []string      `arg:"" optional:"" sep:"none" help:"The commands. Default: each line of standard input."`
+	Commands []argument    `arg:"" optional:"" sep:"none" help:"The commands. Default: each line of standard input."`
 }
 
 // submission is one run of the command. One goroutine sends, and another prints.
@@ -52,16 +54,17 @@ func (c *submitCommand) Run(ctx context.Context) error {
 	if c.JSON && len(c.Commands) > 0 {
 		return errors.New("--json reads standard input, and takes no commands as arguments")
 	}
-	client, err := submit.Start(submit.Config{Credentials: cluster.credentials, Cores: cluster.cores})
+	client, err := submit.Start(submit.Config{Credentials: cluster.credentials, Cores: cluster.cores, StopAtRefusal: true})
 	if err != nil {
 		return err
 	}
 	s := &submission{client: client, results: make(chan numberedResult, tidewater.RetryWindow)}
-	commands := lines(os.Stdin)
+	stdin := &pipedInput{ctx: ctx, Reader: os.Stdin}
+	commands := lines(stdin)
 	if len(c.Commands) > 0 {
 		commands = arguments(c.Commands)
 	} else if c.JSON {
-		commands = dataOfLines(os.Stdin)
+		commands = dataOfLines(stdin)
 	}
 	// Ending input stops the sending. Ending ctx ends the client as well, and so
 	// gives every command its result.
@@ -142,10 +145,19 @@ func (s *submission) print(timeout time.Duration) error {
 	}
 }
 
-func arguments(list []string) iter.Seq2[[]byte, error] {
+// argument is a command as it was given. In a plain string, the parser replaces what is not UTF-8.
+type argument string
+
+func (a *argument) Decode(ctx *kong.DecodeContext) error {
+	token, err := ctx.Scan.PopValue("command")
+	*a = argument(fmt.Sprint(token.Value))
+	return err
+}
+
+func arguments(list []argument) iter.Seq2[[]byte, error] {
 	return func(yield func([]byte, error) bool) {
-		for _, argument := range list {
-			if !yield([]byte(argument), nil) {
+		for _, a := range list {
+			if !yield([]byte(a), nil) {
 				return
 			}
 		}

@@ -73,6 +73,21 @@ func TestRefusalSparesWhatMayBeLogged(t *testing.T) {
 	})
 }
 
+func TestAClientCanStopAtItsFirstRefusal(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1, sequencer.DefaultLimits)
+		c.serve()
+		client := c.client(submit.Config{StopAtRefusal: true})
+		expectCommit(t, <-c.send(client, "first"), 1, 1)
+		c.setState(intake.Refusing("disk"))
+		expectError(t, (<-c.send(client, "refused")).Err, submit.ErrRefused)
+		c.setState(intake.Serving)
+		synctest.Wait()
+		expectError(t, (<-c.send(client, "later")).Err, submit.ErrRefused)
+		c.expectLog("first")
+	})
+}
+
 func TestOneRefusingCoreRefusesNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t, 3, sequencer.DefaultLimits)

@@ -32,6 +32,8 @@ type Config struct {
 	Cores []string
 	// Client and NextSeq resume an identity. If Client is 0 a new one is registered.
 	Client, NextSeq uint64
+	// StopAtRefusal refuses all commands that follow a refused one, so that the committed ones have no hole.
+	StopAtRefusal bool
 	// Network is the real one if nil.
 	Network transport.Network
 	// Open replaces framed TLS over Network as the way to a core.
@@ -59,7 +61,8 @@ type Client struct {
 	stop    context.CancelFunc
 	running sync.WaitGroup
 	// deliverable wakes the goroutine that runs callbacks.
-	deliverable wake.Signal
+	deliverable   wake.Signal
+	stopAtRefusal bool
 
 	mu     sync.Mutex // guards all below, and the fields of links and commands
 	id     uint64     // 0 until registered
@@ -119,7 +122,7 @@ func Start(config Config) (*Client, error) {
 	ctx, stop := context.WithCancel(context.Background())
 	first := max(config.NextSeq, 1)
 	c := &Client{
-		started: time.Now(), stop: stop, deliverable: wake.New(),
+		started: time.Now(), stop: stop, deliverable: wake.New(), stopAtRefusal: config.StopAtRefusal,
 		id: config.Client, window: window{base: first, cursor: first},
 		policy: config.Policy, use: route.None, resumed: resumption{at: config.NextSeq, probe: NewProbe(), matched: map[uint64]bool{}},
 	}
@@ -241,6 +244,9 @@ func (c *Client) enqueue(ctx context.Context, data []byte, done func(Result)) (*
 	}
 	if c.failure != nil {
 		return nil, c.turnDown()
+	}
+	if c.stopAtRefusal && c.window.refused {
+		return nil, refusal(errFollowsRefusal)
 	}
 	if c.window.full() {
 		return nil, refusal(c.refusing)

@@ -22,6 +22,8 @@ var (
 	ErrClosed      = errors.New("the client is closed")
 )
 
+var errFollowsRefusal = errors.New("an earlier command was refused")
+
 // UnknownError ends a command that may yet be delivered, at most once.
 type UnknownError struct {
 	// Client and Seq name the command. Seq is 0 if its number is not known.

@@ -46,6 +46,8 @@ type window struct {
 	alone uint64
 	// attempted says that this process has sent some command since it last learned where to go on.
 	attempted bool
+	// refused says that some command was refused after it was queued.
+	refused bool
 	// unreported counts the refusals that the application has yet to hear of. Until it
 	// has, no command is sent under their numbers, which start at reusedFrom, if not 0: else a
 	// crash could leave it with a numbering that it cannot know.
@@ -167,7 +169,7 @@ func (w *window) refuse(n int, cause error, at time.Time, to []*command) []*comm
 	keep, err := len(w.commands)-n, refusal(cause)
 	for _, c := range w.commands[keep:] {
 		w.reuse(c.result.Seq)
-		w.unreported++
+		w.unreported, w.refused = w.unreported+1, true
 		c.answered, c.result = true, Result{At: at, Err: err}
 		w.bytes -= len(c.data)
 		to, c.data = append(to, c), nil
