@@ -89,6 +89,22 @@ func TestNodeClientLeavesACutOffReceiver(t *testing.T) {
 	equal(t, "what the client read", o, outcome{stdout: "a\n"})
 }
 
+func TestNodeClientReadsFromZero(t *testing.T) {
+	needs(t, "node")
+	d := startDev(t, t.TempDir(), "--cores", "1", "--receivers", "1")
+	succeeds(t, "", "submit", "--dir", d.dir, "a")
+	const script = `import { Tidewater } from "../../examples/node/tidewater.mjs";
+		const [credentials, ...cores] = process.argv.slice(1);
+		const client = new Tidewater({ credentials, cores });
+		for await (const { index, data } of client.subscribe(0n)) {
+			console.log(index + ": " + data);
+			if (String(data) === "b") process.exit();
+			await client.submit("b");
+		}`
+	o := finish(t, exec.CommandContext(testContext(t), "node", "--input-type=module", "-e", script, devcluster.CredentialsFile(d.dir, devcluster.Client), d.nodes[0].Address()), "")
+	equal(t, "what the client read", o, outcome{stdout: "1: a\n2: b\n"})
+}
+
 func TestNodeClientFailsOver(t *testing.T) {
 	needs(t, "node")
 	d := startDev(t, t.TempDir(), "--cores", "3", "--receivers", "2")

@@ -48,7 +48,9 @@ export class Tidewater {
       for (const command of page.commands ?? []) {
         epoch = page.epoch;
         proof = command.proof ?? page.proof;
-        yield { index: next++, epoch, proof, data: Buffer.from(command.data ?? "", "base64") };
+        const index = BigInt(command.index);
+        next = index + 1n;
+        yield { index, epoch, proof, data: Buffer.from(command.data ?? "", "base64") };
       }
     }
   }
