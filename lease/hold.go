@@ -157,11 +157,7 @@ func (k *keeper) keep(ctx context.Context, grant Grant, steady chan<- Lease) err
 		case <-ctx.Done():
 		case <-unsafe:
 		case err := <-ended:
-			if err == nil {
-				failure = ErrEnded
-			} else if ctx.Err() == nil {
-				failure = fmt.Errorf("%w, or will soon: %w", ErrEnded, err)
-			}
+			failure = lossOf(ctx, err)
 		case <-paused:
 			if paused = watchStandIn(); pending > 0 {
 				period = least // their verdicts wait for the snapshot
@@ -208,6 +204,17 @@ func (k *keeper) keep(ctx context.Context, grant Grant, steady chan<- Lease) err
 			return failure
 		}
 	}
+}
+
+// lossOf returns what it means for a lease that the wait for its end has returned.
+func lossOf(ctx context.Context, err error) error {
+	switch {
+	case err == nil:
+		return ErrEnded
+	case ctx.Err() != nil:
+		return nil
+	}
+	return fmt.Errorf("%w, or will soon: %w", ErrEnded, err)
 }
 
 // report sends to a channel, unless that is full.
