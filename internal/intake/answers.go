@@ -29,8 +29,8 @@ type Recall func(asker sequencer.Holder, client stream.ClientID, from uint64) (f
 // under which another caller may have sent other bytes.
 type unanswered struct {
 	digest sequencer.Digest
-	// attempts counts those that were not refused.
-	attempts int
+	// attempts counts those that were not refused, and due those of them that have no verdict.
+	attempts, due int
 }
 
 func digestsOf(commands [][]byte) []sequencer.Digest {
@@ -52,14 +52,12 @@ func (s *session) expect(first uint64, digests []sequencer.Digest) error {
 		if again && earlier.digest != digest {
 			return connect.NewError(connect.CodeAlreadyExists, fmt.Errorf("this call has sent other bytes under seq %d", seq))
 		}
-		if !submit.IsProbe(seq) {
-			s.sent[seq] = unanswered{digest, earlier.attempts + 1}
-			if !again {
-				s.holder.unanswered++
-			}
+		s.sent[seq] = unanswered{digest, earlier.attempts + 1, earlier.due + 1}
+		if s.due++; !again {
+			s.holder.unanswered++
 		}
 	}
-	s.sentEnd, s.answeredEnd = max(s.sentEnd, first+uint64(len(digests))), min(s.answeredEnd, first)
+	s.sentEnd = max(s.sentEnd, first+uint64(len(digests)))
 	return nil
 }
 
@@ -68,8 +66,17 @@ func (s *session) settle(seq uint64) (command unanswered, sent bool) {
 	if command, sent = s.sent[seq]; sent {
 		delete(s.sent, seq)
 		s.holder.unanswered--
+		s.due -= command.due
 	}
 	return command, sent
+}
+
+// judged notes a verdict on one attempt at a command that another may yet get committed.
+func (s *session) judged(seq uint64) {
+	if command := s.sent[seq]; command.due > 0 {
+		command.due--
+		s.sent[seq], s.due = command, s.due-1
+	}
 }
 
 var verdicts = [...]v1.Verdict{
@@ -84,10 +91,13 @@ func (s *session) hear(o *sequencer.Outcome) {
 	if o.Holder != 0 && o.Holder != s.holder.id {
 		return
 	}
-	for seq := o.Seq; seq < min(o.Seq+o.Count, s.sentEnd) && o.Verdict != sequencer.Early; seq++ {
-		if i := seq - o.Seq; o.Verdict == sequencer.Committed {
+	for seq := o.Seq; seq < min(o.Seq+o.Count, s.sentEnd); seq++ {
+		switch i := seq - o.Seq; {
+		case o.Verdict == sequencer.Committed:
 			s.committed(seq, sequencer.Remembered{Index: o.Index + i, Digest: o.Digests[i]})
-		} else {
+		case o.Verdict == sequencer.Early && !submit.IsProbe(seq):
+			s.judged(seq)
+		default:
 			s.settle(seq)
 		}
 	}
@@ -111,7 +121,7 @@ func (s *session) committed(seq uint64, command sequencer.Remembered) {
 	if answers := s.next.GetAnswers(); len(answers) > 0 {
 		last := answers[len(answers)-1]
 		if last.Verdict == verdict && last.FirstSeq+last.Count == seq && (index == 0 || last.Index+last.Count == index) {
-			last.Count, s.answeredEnd = last.Count+1, max(s.answeredEnd, seq+1)
+			last.Count++
 			return
 		}
 	}
@@ -119,7 +129,6 @@ func (s *session) committed(seq uint64, command sequencer.Remembered) {
 }
 
 func (s *session) answer(verdict v1.Verdict, first, count, index uint64) {
-	s.answeredEnd = max(s.answeredEnd, first+count)
 	r := s.response()
 	if n := len(r.Answers); n >= maxAnswers || n >= floorAnswers && s.holder.answers >= holderAnswers {
 		r.Resend = true
@@ -133,7 +142,9 @@ func (s *session) answer(verdict v1.Verdict, first, count, index uint64) {
 func (s *session) drop(verdict v1.Verdict, first uint64, count int) {
 	for seq := first; seq < first+uint64(count); seq++ {
 		if command := s.sent[seq]; command.attempts > 1 {
-			s.sent[seq] = unanswered{command.digest, command.attempts - 1}
+			command.attempts--
+			s.sent[seq] = command
+			s.judged(seq)
 		} else {
 			s.settle(seq)
 		}

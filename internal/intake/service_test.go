@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
@@ -17,6 +18,7 @@ import (
 	"tidewater.example/tidewater/internal/record"
 	"tidewater.example/tidewater/internal/sequencer"
 	"tidewater.example/tidewater/internal/stream"
+	"tidewater.example/tidewater/internal/submit"
 	"tidewater.example/tidewater/internal/transport"
 )
 
@@ -202,6 +204,44 @@ func TestPipelineAnswersAllAfterTheLastRequest(t *testing.T) {
 	}
 	if !errors.Is(err, io.EOF) || answered != 3 {
 		t.Errorf("the call ended with %v, after %d answers", err, answered)
+	}
+}
+
+func TestPipelineEndsWhenItHasAnsweredProbesAndRepeats(t *testing.T) {
+	probe := uint64(submit.NewProbe())
+	// Each step is a request. A batch is ordered for each, once the last has been sent, or at a 0.
+	for _, steps := range [][]uint64{{probe, 0, 1, 2}, {1, 2, 3, 0, 1}, {1, probe, 2, 3}, {2, 1, 2}, {2}} {
+		c := newCluster(t, 1, sequencer.DefaultLimits)
+		id := c.registered().ID()
+		call := c.listen()(identity.Client).Pipeline(within(t, 30*time.Second))
+		var waiting []uint64
+		var batches [][]byte
+		answer := func() {
+			for i, seq := range waiting {
+				c.order(batches[i])
+				if r, err := call.Receive(); len(r.GetAnswers()) != 1 || r.GetAnswers()[0].GetFirstSeq() != seq {
+					t.Fatalf("%v: for %d came %v, %v", steps, seq, r, err)
+				}
+			}
+			waiting, batches = nil, nil
+		}
+		for _, seq := range steps {
+			if seq == 0 {
+				answer()
+			} else if err := call.Send(&v1.PipelineRequest{Client: id, FirstSeq: seq, Commands: [][]byte{nil}}); err != nil {
+				t.Fatal(err)
+			} else {
+				waiting, batches = append(waiting, seq), append(batches, c.taken())
+			}
+		}
+		if err := call.CloseRequest(); err != nil {
+			t.Fatal(err)
+		}
+		answer()
+		if r, err := call.Receive(); !errors.Is(err, io.EOF) {
+			t.Errorf("%v: after the last answer came %v, %v", steps, r, err)
+		}
+		_ = call.CloseResponse()
 	}
 }
 

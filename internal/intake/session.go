@@ -49,8 +49,9 @@ type session struct {
 	listening bool
 	// sent holds the commands that wait for an answer, by number.
 	sent map[uint64]unanswered
-	// sentEnd and answeredEnd are one past the highest number of each kind.
-	sentEnd, answeredEnd uint64
+	// sentEnd is one past the highest number sent, and due counts the attempts that have no verdict.
+	sentEnd uint64
+	due     int
 	// registration is the number of the request for an id, or 0.
 	registration uint64
 	// holding says that the session waits for room; toldHolding, that the
@@ -71,7 +72,7 @@ func (s *session) response() *v1.PipelineResponse {
 }
 
 // owed reports whether the caller waits for anything.
-func (s *session) owed() bool { return s.answeredEnd < s.sentEnd || s.registration != 0 }
+func (s *session) owed() bool { return s.due > 0 || s.registration != 0 }
 
 // open starts a session for a holder.
 func (in *Intake) open(id sequencer.Holder) *session {
@@ -112,7 +113,7 @@ func (in *Intake) withdraw(s *session) {
 	}
 	in.dropQueued(s, v1.Verdict_VERDICT_WITHDRAWN)
 	s.holder.unanswered -= len(s.sent)
-	s.listening, s.sent, s.sentEnd, s.answeredEnd = false, nil, 0, 0
+	s.listening, s.sent, s.sentEnd, s.due = false, nil, 0, 0
 	in.listeners[s.client] = slices.DeleteFunc(in.listeners[s.client], func(other *session) bool { return other == s })
 	if len(in.listeners[s.client]) == 0 {
 		delete(in.listeners, s.client)
