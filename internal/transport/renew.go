@@ -11,6 +11,7 @@ package transport
 
 import (
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -19,6 +20,11 @@ import (
 
 // renewAfterBytes counts both directions, and is a third of the limit for one.
 const renewAfterBytes = 128 << 30
+
+// wornOutBytes ends a connection that has not renewed its keys, as one of HTTP cannot.
+const wornOutBytes = 2 * renewAfterBytes
+
+var errWornOut = errors.New("the connection's keys have carried all that is safe; connect again")
 
 // renewal is the connection below the next session: frames of the old one during
 // the handshake, and then the wire. Only Receive's goroutine starts and ends one.

@@ -102,3 +102,15 @@ func TestARenewalOutOfTurnEndsTheConnection(t *testing.T) {
 		t.Errorf("a dialer's request ended with %v", err)
 	}
 }
+
+func TestAConnectionThatCannotRenewItsKeysEndsBeforeTheyAreUnsafe(t *testing.T) {
+	const safeBytes = 390e9
+	dialed, accepted := sessions(t, nil)
+	accepted.wire.carried.Store(safeBytes - 1)
+	if _, err := accepted.TLS.Write([]byte("too much")); err == nil {
+		t.Fatal("the keys sealed more than is safe")
+	}
+	if n, err := dialed.TLS.Read(make([]byte, 16)); err == nil {
+		t.Errorf("the other end read %d bytes, and does not know that the connection is over", n)
+	}
+}

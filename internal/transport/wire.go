@@ -137,6 +137,10 @@ func (w *wire) Write(p []byte) (int, error) {
 }
 
 func (w *wire) write(p []byte) (int, error) {
+	if w.carried.Load() >= wornOutBytes {
+		_ = w.Close() // the error to report is the next
+		return 0, errWornOut
+	}
 	n, err := w.Conn.Write(p)
 	w.meter.Out.Add(uint64(n))
 	w.carried.Add(uint64(n))
