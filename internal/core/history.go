@@ -111,15 +111,23 @@ func (h *history) repair(block paxos.Block) bool {
 	}
 	h.mu.Lock()
 	_, damaged := h.damaged[block.Number]
-	delete(h.damaged, block.Number)
 	h.mu.Unlock()
-	if damaged {
-		if err := h.Repair(block.Block); err != nil {
-			h.logger.Error("could not repair a block", "block", block.Number, "error", err)
-		}
-		h.askForRepair()
+	if !damaged {
+		return false
 	}
-	return damaged
+	if err := h.Repair(block.Block); err != nil {
+		h.logger.Error("could not repair a block", "block", block.Number, "error", err)
+		return true
+	}
+	// Damage comes in runs, and the status must not be clean before a run's end.
+	_, err := h.Log.ReadBlock(block.Number + 1)
+	h.mu.Lock()
+	if delete(h.damaged, block.Number); errors.Is(err, store.ErrDamaged) {
+		h.damaged[block.Number+1] = struct{}{}
+	}
+	h.mu.Unlock()
+	h.askForRepair()
+	return true
 }
 
 func (h *history) serve(s paxos.Serve) {

@@ -167,6 +167,7 @@ type listing struct {
 	modified    map[uint64]time.Time
 	patches     []uint64
 	temporaries []string
+	hasMeta     bool
 }
 
 // parseSegment and parsePatch take only the names that this package gives, and no look-alike such as 2027-01-07.log.
@@ -200,6 +201,8 @@ func (f folder) list() (listing, error) {
 		switch {
 		case temporary && (isOwn(name) || isUpload(name)):
 			found.temporaries = append(found.temporaries, e.Name)
+		case e.Name == metaName:
+			found.hasMeta = true
 		case isSegment:
 			s.bytes = e.Size
 			found.segments, found.modified[s.number] = append(found.segments, s), e.Modified

@@ -245,6 +245,13 @@ func (f folder) copyFile(from folder, name string) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, source.Close()) }()
+	if err = f.copyOpenFile(source, name); errors.Is(err, ErrDamaged) {
+		return fmt.Errorf("%s is %w", from.path(name), err)
+	}
+	return err
+}
+
+func (f folder) copyOpenFile(source vfs.File, name string) error {
 	size, err := source.Size()
 	if err != nil {
 		return err
@@ -254,7 +261,7 @@ func (f folder) copyFile(from folder, name string) (err error) {
 		for at := int64(0); at < size; at += copyChunkBytes {
 			chunk := buf[:min(size-at, copyChunkBytes)]
 			if _, err := source.ReadAt(chunk, at); isDamage(err) {
-				return fmt.Errorf("%s is %w: %w", from.path(name), ErrDamaged, err)
+				return fmt.Errorf("%w: %w", ErrDamaged, err)
 			} else if err != nil {
 				return err
 			}

@@ -61,7 +61,7 @@ func lockLog(fs vfs.FS, dir string, create bool) (*Log, error) {
 
 func newLog(fs vfs.FS, dir string) *Log {
 	names := &strictFS{FS: fs}
-	return &Log{folder: folder{fs: names, dir: dir}, names: names, w: newWriter(), segmentBytes: DefaultSegmentBytes, nextSegment: 1}
+	return &Log{folder: folder{fs: names, dir: dir}, names: names, w: newWriter(), segmentBytes: DefaultSegmentBytes, nextSegment: 1, shrunk: map[uint64]int64{}}
 }
 
 // finish closes the log, and returns err or any error of that.

@@ -149,6 +149,7 @@ type Log struct {
 	index    []span         // Of the last segment. It only grows.
 	last     stream.Header  // Of the last block that is synced.
 
+	shrunk  map[uint64]int64 // The sizes of the segments that CheckFiles has reported.
 	mark    mark
 	readers readerCache
 }

@@ -1,0 +1,94 @@
+package store
+
+// Writes to a file whose name was deleted go on succeeding, so the names must be watched.
+
+import (
+	"errors"
+	"slices"
+)
+
+// Vanished is what CheckFiles found deleted, replaced or cut short.
+type Vanished struct {
+	// Names are the files. The meta file and the last segment are there again, as far as the log still had them.
+	Names []string
+	// Blocks has the first block that needs Repair in each segment that has one.
+	Blocks []uint64
+}
+
+// CheckFiles compares the folder with what the log has written. It reports each loss once.
+// One goroutine at a time may call it.
+func (l *Log) CheckFiles() (v Vanished, _ error) {
+	segments := l.currentSegments() // Before the listing, in which they can only have grown.
+	files, err := l.list()
+	if err != nil {
+		return v, l.explain(err)
+	}
+	if !files.hasMeta {
+		v.Names = append(v.Names, metaName)
+		_, err = l.MendMeta()
+	}
+	sizes := map[string]int64{}
+	for _, s := range files.segments {
+		sizes[s.name()] = s.bytes
+	}
+	for i, s := range segments {
+		size, last := sizes[s.name()], i == len(segments)-1
+		if known, ok := l.shrunk[s.number]; ok && size >= known || s.number < l.currentMeta().firstSegment {
+			continue
+		}
+		if size >= s.bytes && (!last || l.beginsWell(s)) {
+			continue
+		}
+		v.Names = append(v.Names, s.name())
+		rescued, rescueErr := l.rescue(s)
+		if err = errors.Join(err, rescueErr); !rescued {
+			l.shrunk[s.number] = min(size, s.bytes)
+		}
+		if block, damaged := l.firstDamage(s); damaged {
+			v.Blocks = append(v.Blocks, block)
+		}
+	}
+	return v, err
+}
+
+// beginsWell is false for a segment that was emptied, and has grown again behind a hole.
+func (l *Log) beginsWell(s segment) bool {
+	file, err := l.fs.Open(l.path(s.name()))
+	if err != nil {
+		return !isDamage(err)
+	}
+	header, err := gather(file, []span{{length: frameHeaderBytes}}, make([]byte, frameHeaderBytes))
+	_, good := parseFrameHeader(header)
+	_ = file.Close() // It was only read.
+	return good || err != nil && !isDamage(err)
+}
+
+// rescue gives the segment that is being written its name again, and goes on in another.
+// A cleaner may have struck on all cores, so the open file can be the last copy.
+func (l *Log) rescue(s segment) (rescued bool, err error) {
+	defer l.readers.drop(func(_ int, r *reader) bool { return r.segment.number == s.number })
+	err = l.change(func() error {
+		if l.w.synced.segment != s.number {
+			return nil
+		}
+		if err := l.copyOpenFile(l.w.file, s.name()); err != nil && !errors.Is(err, ErrDamaged) {
+			return err
+		}
+		rescued = true
+		return l.roll(false)
+	})
+	return rescued, err
+}
+
+// firstDamage returns the first block of a segment that needs Repair.
+func (l *Log) firstDamage(s segment) (uint64, bool) {
+	segments := l.currentSegments()
+	i := slices.IndexFunc(segments, func(next segment) bool { return next.number > s.number })
+	var buffer []byte
+	for n := s.firstBlock; i > 0 && n < segments[i].firstBlock; n++ {
+		if _, _, err := l.read(n, &buffer); errors.Is(err, ErrDamaged) {
+			return n, true
+		}
+	}
+	return 0, false
+}

@@ -1,0 +1,69 @@
+package store_test
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"tidewater.example/tidewater/internal/record"
+	"tidewater.example/tidewater/internal/store"
+)
+
+func TestFilesThatVanishUnderTheLogAreMended(t *testing.T) {
+	for name, harm := range map[string]func(path string) error{
+		"deleted": os.Remove,
+		"emptied": func(path string) error { return os.Truncate(path, 0) },
+		"rotated": func(path string) error {
+			if err := os.Rename(path, path+".1"); err != nil {
+				return err
+			}
+			return os.WriteFile(path, nil, 0o600)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newDiskRig(t)
+			r.fill(20)
+			r.must(r.log.Close())
+			r.config.SegmentBytes, r.config.RecentBytes = 1<<20, 0
+			r.open()
+			r.must(r.log.Append([]record.Record{record.Sure(true)}))
+			old := r.log.Last().Number
+			r.fill(10)
+			check := func() store.Vanished {
+				vanished, err := r.log.CheckFiles()
+				r.must(err)
+				return vanished
+			}
+			if vanished := check(); vanished.Names != nil {
+				t.Fatalf("before any harm: %+v", vanished)
+			}
+			paths, err := filepath.Glob(r.config.Dir + "/*.log")
+			r.must(err)
+			for _, path := range paths {
+				r.must(harm(path))
+			}
+			r.must(os.Remove(r.config.Dir + "/meta"))
+			r.fill(3)
+			vanished, damaged := check(), r.checkBlocks()
+			if len(vanished.Names) != len(paths)+1 || len(vanished.Blocks) == 0 || vanished.Blocks[0] != damaged[0] {
+				t.Fatalf("found %+v, with %d segments harmed and the blocks %v damaged", vanished, len(paths), damaged)
+			}
+			if name != "emptied" && slices.Max(damaged) > old {
+				t.Fatalf("block %d, which the open segment had, is lost", slices.Max(damaged))
+			}
+			r.repairAll()
+			if vanished := check(); vanished.Names != nil {
+				t.Fatalf("found again: %+v", vanished)
+			}
+			before := r.model
+			_, err = store.Backup(r.config.FS, r.config.Dir, t.TempDir())
+			r.must(err)
+			r.must(r.log.Close())
+			if state := r.open(); !before.matches(state) || !state.Sure {
+				t.Fatalf("a start found %+v, want %+v: %v", state, before, r.log.Damage())
+			}
+			r.checkIntact()
+		})
+	}
+}
