@@ -83,8 +83,16 @@ func printReport(w io.Writer, r store.Report) {
 	if r.Torn {
 		fmt.Fprintln(w, "note      the last write is incomplete, as after a power cut or in a copy of a running core; it is ignored")
 	}
-	if r.Stopped {
-		fmt.Fprintln(w, "note      the core is stopped, so the copy lacks whatever the others have committed since its end")
+	for _, s := range r.Stranded {
+		fmt.Fprintf(w, "warning   the log begins at %d, so no new depot can start from the snapshot at index %d\n", r.Oldest.FirstIndex, s.Index)
+	}
+	switch {
+	case r.Current:
+		fmt.Fprintln(w, "holds     all that was acknowledged before the backup began")
+	case r.Bounded:
+		fmt.Fprintln(w, "note      it may lack commands that were acknowledged before it began: no proof of that can be had while the core is stopped, or from v0.2.0 and earlier")
+	case r.Backup || r.Version == 1:
+		fmt.Fprintln(w, "unchecked a backup from before v0.3.0 does not record its end or its snapshot, so their loss cannot be seen; compare this with what backup printed")
 	}
 	if !r.Whole {
 		fmt.Fprintln(w, "note      the core had not finished refilling this log from its peers")
@@ -126,24 +134,12 @@ type verifyCommand struct{ dataFlag }
 func (c *verifyCommand) Run(ctx context.Context) error {
 	return interruptible(ctx, func() (store.Report, error) {
 		report, err := store.Verify(vfs.OS{}, c.DataDir)
-		if err == nil && report.Err() != nil {
+		if err == nil && report.Backup {
+			err = report.Err()
+		} else if err == nil && report.Err() != nil {
 			err = fmt.Errorf("%w; a core that is started on this folder repairs it from its peers", report.Err())
 		}
 		return report, err
-	})
-}
-
-type backupCommand struct {
-	dataFlag
-	To string `help:"A new or empty folder for the copy." type:"path" required:"" placeholder:"DIR"`
-}
-
-func (c *backupCommand) Run(ctx context.Context) error {
-	return interruptible(ctx, func() (store.Report, error) {
-		// A restore keeps only finished blocks, and a command is acknowledged before its block is
-		// stored. A core that is in touch has them all within stream.Promise.
-		time.Sleep(stream.Promise)
-		return copyFolder(c.DataDir, c.To, func() (store.Report, error) { return store.Backup(vfs.OS{}, c.DataDir, c.To) })
 	})
 }
 

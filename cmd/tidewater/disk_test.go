@@ -60,7 +60,7 @@ func TestBackupHoldsWhatWasAcknowledgedBeforeIt(t *testing.T) {
 	client := must(tidewater.Dial(ctx, devcluster.CredentialsFile(d.dir, devcluster.Client), d.nodes.Addresses(identity.Core)))(t)
 	defer client.Close()
 	index := must(client.Submit(ctx, []byte("last")))(t)
-	command := backupCommand{dataFlag{d.nodes[1].DataDir}, backup}
+	command := backupCommand{dataFlag: dataFlag{d.nodes[1].DataDir}, To: backup}
 	equal(t, "the backup's error", command.Run(ctx), nil)
 	equal(t, "the index after the backup's last", must(store.Verify(vfs.OS{}, backup))(t).Last.NextIndex(), index+1)
 }

@@ -31,13 +31,23 @@ const (
 // meta is what changes seldom, and not through Append.
 type meta struct {
 	identity     Identity
-	logID        uint64 // Drawn when the folder was founded, restored or found empty.
-	version      uint64 // That of the file as it was read.
-	backup       bool   // It is a copy, from which no core may run.
+	logID        uint64  // Drawn when the folder was founded, restored or found empty.
+	version      uint64  // That of the file as it was read.
+	backup       bool    // It is a copy, from which no core may run.
+	content      content // Of a backup, from version 3 on.
 	charter      record.Charter
 	firstSegment uint64 // Any segment below it is left over.
 	oldest       stream.Header
 	base         record.Rebase
+}
+
+// content is what a backup had when it was made. The facts at its last block name its other snapshots.
+type content struct {
+	last stream.Header
+	// legacy is the index of the snapshot in the commit file.
+	legacy uint64
+	// current says that it was proven to have all that was acknowledged before it began.
+	current bool
 }
 
 func newMeta(id Identity) meta {
@@ -76,6 +86,9 @@ func (m meta) encode() []byte {
 	b = m.charter.Append(codec.AppendBool(codec.AppendFixed(b, m.logID), m.backup))
 	b = m.base.Header.Append(m.oldest.Append(codec.AppendUint(b, m.firstSegment)))
 	b = codec.AppendBytes(b, m.base.Table)
+	if m.backup {
+		b = codec.AppendBool(codec.AppendUint(m.content.last.Append(b), m.content.legacy), m.content.current)
+	}
 	return sealed(append(b, make([]byte, metaSectorBytes-(len(b)+4)%metaSectorBytes)...))
 }
 
@@ -97,6 +110,9 @@ func decodeMeta(file []byte) (meta, error) {
 		}
 		m.firstSegment, m.oldest = r.Uint(), stream.ReadHeader(r)
 		m.base = record.Rebase{Header: stream.ReadHeader(r), Table: cloneOrNil(r.Bytes())}
+		if m.backup && m.version >= 3 {
+			m.content = content{last: stream.ReadHeader(r), legacy: r.Uint(), current: r.Bool()}
+		}
 		if r.Err() == nil {
 			return m, nil
 		}

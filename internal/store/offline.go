@@ -45,8 +45,11 @@ type Report struct {
 	Bytes        int64
 	// Whole is what the log says of itself, as in record.Voter.
 	Whole bool
-	// Stopped is true if Backup found that no core runs from the folder.
-	Stopped bool
+	// Version is that of the folder's format. A backup of version 1 looks like a core's folder.
+	Version uint64
+	// Backup is true for a backup, Bounded if that records its end and its snapshots, and
+	// Current if it was proven to have all that was acknowledged before it began.
+	Backup, Bounded, Current bool
 	// Torn is true if the last write is incomplete, as after a power cut.
 	Torn bool
 	// Lost says why the end of the log, which a start needs, is not all there.
@@ -54,6 +57,8 @@ type Report struct {
 	// Snapshots are those that count, and BadSnapshot says why one cannot be used.
 	Snapshots   []facts.Snapshot
 	BadSnapshot error
+	// Stranded are the newest snapshots whose next commands were trimmed, perhaps on purpose.
+	Stranded []facts.Snapshot
 	// HalfMeta is true if one of the two copies in the meta file is damaged.
 	HalfMeta bool
 	// DamagedBlocks counts the blocks that need Repair, and Damaged has the first few.
@@ -74,6 +79,11 @@ func (r Report) Err() error {
 		return fmt.Errorf("one of the two copies in the file %s is %w", metaName, ErrDamaged)
 	}
 	return nil
+}
+
+func (r *Report) describe(m meta) {
+	r.Identity, r.Charter, r.Oldest, r.Version = m.identity, m.charter, m.oldest, m.version
+	r.Backup, r.Bounded, r.Current = m.backup, m.backup && m.version >= 3, m.backup && m.content.current
 }
 
 // Verify reads every block of a log that is not in use, and changes nothing.
@@ -108,10 +118,14 @@ func (l *Log) verify() (Report, error) {
 		return Report{}, err
 	}
 	r := Report{
-		Identity: l.meta.identity, Charter: l.meta.charter, Oldest: l.meta.oldest, Last: l.last,
-		Whole: l.w.voter.Whole, Torn: t.torn, Lost: l.damage,
+		Last: l.last, Whole: l.w.voter.Whole, Torn: t.torn, Lost: l.damage,
 	}
-	r.Snapshots, r.BadSnapshot = l.verifySnapshots()
+	r.describe(l.meta)
+	if end := l.meta.content.last; r.Bounded && l.last != end {
+		r.Lost = cmp.Or(r.Lost, fmt.Errorf("the backup was made with the commands before %d, in %d blocks, and this copy of it has those before %d, in %d",
+			end.NextIndex(), end.Number, l.last.NextIndex(), l.last.Number))
+	}
+	r.BadSnapshot = l.verifySnapshots(&r)
 	if t.segment.number == 0 {
 		r.Lost = cmp.Or(r.Lost, errors.New("there is no segment"))
 	}
@@ -136,14 +150,17 @@ func (l *Log) verify() (Report, error) {
 // none, and verifies the copy. It has every block that the log had at the start.
 // Open refuses the copy: a core that ran from it would reuse the later indexes.
 func Backup(fs vfs.FS, dir, to string) (Report, error) {
-	lock, err := fs.Lock(dir)
-	stopped := err == nil && lock.Close() == nil
-	r, err := copyLog(fs, dir, to, func(l *Log, _ Report) error {
-		l.meta.backup = true
-		return nil
+	return BackupIf(fs, dir, to, func(Report) (bool, error) { return false, nil })
+}
+
+// BackupIf is Backup, but finishes the copy only if judge has no error for it. That also
+// says whether the copy has all that was acknowledged before it began.
+func BackupIf(fs vfs.FS, dir, to string, judge func(Report) (current bool, _ error)) (Report, error) {
+	return copyLog(fs, dir, to, func(l *Log, r Report) error {
+		current, err := judge(r)
+		l.meta.backup, l.meta.content = true, content{last: r.Last, legacy: l.legacy.Index, current: current}
+		return err
 	})
-	r.Stopped = stopped
-	return r, err
 }
 
 // Restore drafts a core's log from a backup, in a folder that holds none. Cores that
@@ -172,6 +189,10 @@ func RestoreOf(fs vfs.FS, cluster, backup, dir string, id Identity) (Report, err
 		opener.Lease = r.Last.Lease
 		opener.LastClient = r.Last.LastClient + stream.RestoreClientGap
 		l.meta = l.meta.drafted(id, stream.Epoch{Parent: r.Charter.Epoch.Number, FirstIndex: opener.FirstIndex}, opener)
+		// A trim may have overtaken a backup of version 2. It must not take the new commands.
+		if l.meta.oldest.Number > opener.Number {
+			l.meta.oldest = following(r.Last)
+		}
 		l.w.voter = record.Voter{Whole: true}
 		clear(l.w.accepts)
 		clear(l.w.batches)
@@ -206,7 +227,10 @@ func copyLog(fs vfs.FS, dir, to string, adapt func(*Log, Report) error) (Report,
 	if err == nil {
 		err = l.writeMeta(l.meta)
 	}
-	r.Identity, r.Charter = l.meta.identity, l.meta.charter
+	if r.Identity, r.Charter = l.meta.identity, l.meta.charter; err == nil && l.meta.backup {
+		l.meta.version = formatVersion
+		r.describe(l.meta)
+	}
 	return r, l.finish(err)
 }
 

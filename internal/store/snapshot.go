@@ -193,16 +193,28 @@ func (l *Log) snapshots() ([]facts.Snapshot, facts.State, error) {
 	return all, docket.State, err
 }
 
-// verifySnapshots returns the snapshots of a log that was loaded, and what is wrong with one.
-func (l *Log) verifySnapshots() ([]facts.Snapshot, error) {
-	all, _, err := l.snapshots()
+// verifySnapshots reports on the snapshots of a log that was loaded, and returns what is wrong with one.
+func (l *Log) verifySnapshots(r *Report) error {
+	all, state, err := l.snapshots()
+	r.Snapshots = all
+	if want := l.meta.content.legacy; r.Bounded && l.legacy.Index != want {
+		return fmt.Errorf("the backup is %w: it lacks the file %s, which names its snapshot at index %d", ErrDamaged, commitName, want)
+	}
 	for _, s := range all {
 		if s.Index >= l.last.NextIndex() {
-			return all, fmt.Errorf("the log is %w: it ends before its snapshot, at index %d", ErrDamaged, s.Index)
+			return fmt.Errorf("the log is %w: it ends before its snapshot, at index %d", ErrDamaged, s.Index)
+		}
+		if s.Index+1 < l.meta.oldest.FirstIndex && s.Index >= state.Lines[s.Application].Newest().Index {
+			// Format 2 did not record that an operator had trimmed past a snapshot.
+			if s.Index+1 >= state.ReleasedBefore && s.Index > max(state.Inherited, l.legacy.Index) {
+				return fmt.Errorf("the log is %w: it begins at index %d, and the newest snapshot in %s is at %d, so nothing stands for the commands between",
+					ErrDamaged, l.meta.oldest.FirstIndex, facts.LineName(s.Application), s.Index)
+			}
+			r.Stranded = append(r.Stranded, s)
 		}
 		err = cmp.Or(err, l.CheckSnapshot(s.Snapshot, func() error { return nil }))
 	}
-	return all, err
+	return err
 }
 
 // copyWithSnapshots copies a log, and then the snapshots that count at its end. If the core has
@@ -210,6 +222,9 @@ func (l *Log) verifySnapshots() ([]facts.Snapshot, error) {
 func (l *Log) copyWithSnapshots(from folder) error {
 	if err := l.checkEmpty(); err != nil {
 		return err
+	}
+	if files, err := l.list(); err != nil || len(files.patches) > 0 { // They would pass for the copy's.
+		return cmp.Or(err, fmt.Errorf("%w, or its %s files; move those away", ErrNotEmpty, patchSuffix))
 	}
 	if err := l.findSnapshots(); err != nil {
 		return err

@@ -1,0 +1,90 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"tidewater.example/tidewater/internal/admin"
+	"tidewater.example/tidewater/internal/identity"
+	"tidewater.example/tidewater/internal/store"
+	"tidewater.example/tidewater/internal/stream"
+	"tidewater.example/tidewater/internal/vfs"
+)
+
+// proofPatience is how long a running core has to prove its log current.
+const proofPatience = 8 * stream.Promise
+
+type backupCommand struct {
+	dataFlag
+	To          string    `help:"A new or empty folder for the copy." type:"path" required:"" placeholder:"DIR"`
+	Credentials string    `help:"Any credentials of the cluster. If the core is stopped, the other cores are asked whether they have gone on." type:"path" placeholder:"FILE" env:"TIDEWATER_CREDENTIALS"`
+	Cores       addresses `help:"The cores' addresses, for the same." placeholder:"HOST:PORT,..." env:"TIDEWATER_CORES"`
+}
+
+// Help is the long text of the command.
+func (backupCommand) Help() string {
+	return "A running core must first prove that its log has all that was acknowledged, which takes a majority. " +
+		"If no majority is left, stop the core, and back up what it has."
+}
+
+func (c *backupCommand) Run(ctx context.Context) error {
+	return interruptible(ctx, func() (store.Report, error) {
+		judge, err := c.learnEnd(ctx)
+		if err != nil {
+			return store.Report{}, err
+		}
+		return copyFolder(c.DataDir, c.To, func() (store.Report, error) { return store.BackupIf(vfs.OS{}, c.DataDir, c.To, judge) })
+	})
+}
+
+// learnEnd finds out how far the copy must reach, and returns the judge for store.BackupIf.
+func (c *backupCommand) learnEnd(ctx context.Context) (func(store.Report) (bool, error), error) {
+	waiting, cancel := context.WithTimeout(ctx, proofPatience)
+	defer cancel()
+	switch block, err := store.AwaitCurrent(waiting, vfs.OS{}, c.DataDir); {
+	case err == nil:
+		return func(r store.Report) (bool, error) {
+			if r.Last.Number < block {
+				return false, fmt.Errorf("the copy ends at block %d, and the core had %d before it began; check its disk, and back up another core", r.Last.Number, block)
+			}
+			return true, nil
+		}, nil
+	case errors.Is(err, context.DeadlineExceeded):
+		return nil, fmt.Errorf("the core has not proved in %v that its log has all that was acknowledged: it is behind, cut off from a majority, or its disk hangs; "+
+			"back up another core or, if no majority is left, stop this one and back up what it has", proofPatience)
+	case !errors.Is(err, store.ErrStopped) && !errors.Is(err, store.ErrCannotAsk):
+		return nil, err
+	default:
+		cluster, ahead := c.furthestCore(ctx)
+		if errors.Is(err, store.ErrCannotAsk) {
+			time.Sleep(stream.Promise) // A core that is in touch stores a command's block within that.
+		}
+		return func(r store.Report) (bool, error) {
+			if last := r.Last.NextIndex() - 1; r.Identity.Cluster == cluster && last < ahead.LastIndex {
+				return false, fmt.Errorf("this folder ends at index %d, and %s serves up to %d; back up a core that is ready or, to copy just what this folder has, give only --data-dir and --to",
+					last, ahead.Name, ahead.LastIndex)
+			}
+			return false, nil
+		}, nil
+	}
+}
+
+// furthestCore returns the one with the most commands among the cores that serve, if any can be asked.
+func (c *backupCommand) furthestCore(ctx context.Context) (cluster string, furthest admin.Node) {
+	credentials, err := identity.Load(c.Credentials)
+	if err != nil {
+		return "", furthest
+	}
+	var targets []admin.Target
+	for _, address := range c.Cores {
+		targets = append(targets, admin.Target{Role: identity.Core, Address: address})
+	}
+	for _, n := range (admin.Client{Credentials: credentials}).Survey(ctx, targets, false).Nodes {
+		if n.Detail.NodeStatus != nil && n.Detail.GetWaitingFor() == "" && n.LastIndex > furthest.LastIndex {
+			furthest = n
+		}
+	}
+	return credentials.Cluster(), furthest
+}

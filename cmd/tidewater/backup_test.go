@@ -1,0 +1,40 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"tidewater.example/tidewater/internal/devcluster"
+	"tidewater.example/tidewater/internal/identity"
+)
+
+func TestBackupThatLacksAcknowledgedCommandsFails(t *testing.T) {
+	d := startDev(t, t.TempDir(), "--cores", "3", "--receivers", "0")
+	backup := func(core int, more ...string) []string {
+		return append([]string{"backup", "--data-dir", d.nodes[core].DataDir, "--to", t.TempDir()}, more...)
+	}
+	succeeds(t, "", "submit", "--dir", d.dir, "first")
+	contains(t, "the report", succeeds(t, "", backup(0)...), "holds     all that was acknowledged")
+
+	kill(d.nodes[0].PID)
+	succeeds(t, "", "submit", "--dir", d.dir, "second")
+	configured := []string{"--credentials", devcluster.CredentialsFile(d.dir, d.nodes[0].Name), "--cores", strings.Join(d.nodes.Addresses(identity.Core), ",")}
+	fails(t, "this folder ends at index 1", "", backup(0, configured...)...)
+
+	kill(d.nodes[1].PID)
+	fails(t, "has not proved", "", backup(2)...)
+	kill(d.nodes[2].PID)
+	contains(t, "the report", succeeds(t, "", backup(0, configured...)...), "it may lack commands")
+}
+
+func TestVerifySaysWhatItCannotCheckInAnOldBackup(t *testing.T) {
+	old, renewed := filepath.Join(copyOfRelease(t, "format-2"), "backup"), t.TempDir()
+	contains(t, "the report", succeeds(t, "", "verify", "--data-dir", old), "does not record its end")
+
+	succeeds(t, "", "backup", "--data-dir", old, "--to", renewed)
+	succeeds(t, "", "verify", "--data-dir", renewed)
+	equal(t, "the error of removing", os.Remove(filepath.Join(renewed, "snapshot")), nil)
+	fails(t, "names its snapshot at index 8", "", "verify", "--data-dir", renewed)
+}

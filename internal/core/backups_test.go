@@ -1,0 +1,78 @@
+package core_test
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"sync"
+	"testing"
+
+	"tidewater.example/tidewater/internal/core"
+	"tidewater.example/tidewater/internal/store"
+	"tidewater.example/tidewater/internal/stream"
+)
+
+func TestCoreWhoseDiskHangsDoesNotProveItsLogCurrent(t *testing.T) {
+	c := newCluster(t, 3)
+	var hung sync.Mutex
+	c.must(c.cores[2].Close())
+	config := c.config(2)
+	config.FS = hookedDisk{c.disks[2], func() { hung.Lock(); defer hung.Unlock() }}
+	var err error
+	c.cores[2], err = core.Start(c.ctx, config)
+	c.must(err)
+	c.awaitReady(2)
+
+	client := c.dial()
+	hung.Lock()
+	thaw := sync.OnceFunc(hung.Unlock)
+	defer thaw()
+	c.submit(client, 10, 1)
+	brief, cancel := context.WithTimeout(c.ctx, stream.Promise)
+	defer cancel()
+	if block, err := store.AwaitCurrent(brief, c.disks[2], dataDir); !errors.Is(err, context.DeadlineExceeded) {
+		t.Fatalf("while the disk hangs, the log is said to be current at block %d: %v", block, err)
+	}
+	thaw()
+	block, err := store.AwaitCurrent(c.ctx, c.disks[2], dataDir)
+	c.must(err)
+	if report, err := store.Backup(c.disks[2], dataDir, "/backup"); err != nil || report.Last.Number < block || report.Last.NextIndex() != 11 {
+		t.Fatalf("the log is current at block %d, and the backup ends at %+v: %v", block, report.Last, err)
+	}
+}
+
+func TestBackupNeedsItsSnapshotAndTheCommandsAfterIt(t *testing.T) {
+	c := newCluster(t, 1)
+	client, disk := c.dial(), c.disks[0]
+	c.submitApart(client, 6)
+	c.publish(client, 2, []byte("state"))
+	_, err := store.AwaitCurrent(c.ctx, disk, dataDir)
+	c.must(err)
+	c.must(c.cores[0].Close())
+	_, err = store.Backup(disk, dataDir, "/backup")
+	c.must(err)
+	for name := range disk.Snapshot("/backup") {
+		if strings.HasSuffix(name, ".snapshot") {
+			c.must(disk.Remove("/backup/" + name))
+		}
+	}
+	report, err := store.Verify(disk, "/backup")
+	if c.must(err); !errors.Is(report.Err(), store.ErrDamaged) {
+		t.Fatalf("without its snapshot, verify says %v", report.Err())
+	}
+
+	log, _, err := store.Open(store.Config{FS: disk, Dir: dataDir, MarkDir: markDir, Identity: report.Identity})
+	c.must(err)
+	c.must(errors.Join(log.Trim(5), log.Close()))
+	if _, err := store.Backup(disk, dataDir, "/gap"); !errors.Is(err, store.ErrDamaged) {
+		t.Fatalf("with a gap after its snapshot, the backup ends with %v", err)
+	}
+
+	c.start(0)
+	c.awaitReady(0)
+	c.must(c.trim(5, true))
+	report, err = store.Backup(disk, dataDir, "/meant")
+	if err != nil || len(report.Stranded) != 1 {
+		t.Fatalf("after a trim past the snapshot, the backup has %+v: %v", report, err)
+	}
+}

@@ -1,0 +1,57 @@
+package store_test
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+
+	"tidewater.example/tidewater/internal/record"
+	"tidewater.example/tidewater/internal/store"
+	"tidewater.example/tidewater/internal/stream"
+)
+
+func TestCopyOfABackupThatLacksItsEndIsRefused(t *testing.T) {
+	eachSeed(t, 200, func(r *rig) {
+		r.must(r.log.SetCharter(record.Charter{Stage: record.Founded, Epoch: stream.Epoch{Number: 70, FirstIndex: 1}}))
+		r.fill(30)
+		made, err := store.Backup(r.fs, "/data", "/backup")
+		r.must(err)
+		files := r.fs.Snapshot("/backup")
+		names := slices.DeleteFunc(slices.Sorted(maps.Keys(files)), func(name string) bool { return !strings.HasSuffix(name, ".log") })
+		if last := slices.Max(names); r.rng.IntN(2) == 0 {
+			delete(files, last)
+		} else {
+			files[last] = files[last][:r.rng.IntN(len(files[last]))]
+		}
+		r.fs.Replace("/backup", files)
+		report, err := store.Verify(r.fs, "/backup")
+		r.must(err)
+		_, restoreErr := store.Restore(r.fs, "/backup", "/restored", identity)
+		if report.Last != made.Last && (!errors.Is(report.Err(), store.ErrDamaged) || !errors.Is(restoreErr, store.ErrDamaged)) {
+			r.t.Fatalf("it ended at %+v and now at %+v; verify says %v, and restore %v", made.Last, report.Last, report.Err(), restoreErr)
+		}
+	})
+}
+
+// Version 2 copied the meta file last, so that can tell of a trim past the copy's end.
+func TestRestoreKeepsNewCommandsFromATrimThatOvertookTheBackup(t *testing.T) {
+	r := newFoundedRig(t)
+	r.useOneSegment()
+	r.appendBlock("copied", 1)
+	files := r.fs.Snapshot("/data")
+	r.appendBlock("undone", 2)
+	r.must(r.log.Trim(r.appendBlock("undone too", 3).FirstIndex))
+	files["meta"] = r.fs.Snapshot("/data")["meta"]
+	r.must(r.log.Close())
+	r.fs.Replace("/data", files)
+	r.config.Dir = "/restored"
+	_, err := store.Restore(r.fs, "/data", r.config.Dir, identity)
+	r.must(err)
+	r.open()
+	fresh := r.appendBlock("new", 4)
+	if number, err := r.log.FindBlock(fresh.FirstIndex); number != fresh.Number || err != nil {
+		t.Fatalf("the first new command is in block %d: %v", number, err)
+	}
+}
