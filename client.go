@@ -93,8 +93,8 @@ func (c *Client) Submit(ctx context.Context, data []byte) (index uint64, err err
 
 // Send submits a copy of data without waiting for its commit. It waits only
 // while [RetryWindow] commands or 16 MiB are unanswered, and ctx bounds only
-// that wait. If it returns an error, the command is refused. Only a resumed Client that
-// has ended returns [ErrUnknown], since its predecessor may have sent the command.
+// that wait. If it returns an error, this Client never sends the command. The error is
+// [ErrRefused], or [ErrUnknown] from a resumed Client whose predecessor may have sent it.
 //
 // Otherwise done, unless nil, is called once with the result. All calls are made
 // on one goroutine, in the order of the commands, except that a refusal does not

@@ -9,6 +9,7 @@ If it is not, and the cores no longer remember all numbers, `ErrConflict` comes 
 command once a later one is committed, which is exact at any age. A resume reads up to 8,192 more digests.
 
 A refusal that was never stored, of bytes that equal an earlier command's, looks the same to the client as a timeout. Looking at the next command does not tell them apart either.
-The client decides for the application that follows the recipe.
+The client decides for the application that follows the recipe. So this fix made one case worse, as a tester of applications showed: such a refusal is acknowledged, and the next
+command repeated. That is a known issue. The fix stays, because the old fault took only a timeout and any later restart, and the new one takes a crash between a refusal and its storing.
 
 **Test.** `TestResumingAfterSubmitsThatTimedOut`, `TestACommandThatMayBeOlderThanTheWindowIsNotCalledRefused`.

@@ -1,6 +1,7 @@
 package intake_test
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -59,6 +60,56 @@ func TestACommandThatMayBeOlderThanTheWindowIsNotCalledRefused(t *testing.T) {
 		expectError(t, (<-c.send(resumed, "A")).Err, submit.ErrUnknown, submit.ErrConflict)
 		c.expectLog("A", "B", "C", "D")
 	})
+}
+
+// A slow done function lets a client get more than a window ahead of what its application has stored.
+func TestAResumedClientThatIsForgottenRefusesNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1, sequencer.DefaultLimits)
+		c.serve()
+		resumed := c.client(submit.Config{Client: 7, NextSeq: 1})
+		for i := 0; i < 3*sequencer.RetryWindow && !t.Failed(); i++ {
+			expectError(t, resumed.Submit(t.Context(), nil).Err, submit.ErrUnknown, submit.ErrForgotten)
+		}
+	})
+}
+
+func TestAContextsEndDoesNotRefuseAPredecessorsCommand(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1, sequencer.DefaultLimits)
+		first := c.registered()
+		c.commit(t, first, "A", "B")
+		resumed := c.client(submit.Config{Client: first.ID(), NextSeq: 1})
+		expectError(t, resumed.Submit(within(t, 0), []byte("A")).Err, submit.ErrUnknown, context.DeadlineExceeded)
+		stop := c.serve()
+		expectCommit(t, <-c.send(resumed, "B"), 2, 2)
+		stop()
+
+		waiting := c.client(submit.Config{Client: first.ID(), NextSeq: 1})
+		for range sequencer.RetryWindow {
+			c.send(waiting, "")
+		}
+		expectError(t, waiting.Send(within(t, time.Second), nil, nil), submit.ErrUnknown, context.DeadlineExceeded)
+	})
+}
+
+// The cores hold A and B, as they would if the first A had timed out and B were stored.
+func TestALateRefusalIsNotTakenForAnEarlierCommand(t *testing.T) {
+	var failure error
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1, sequencer.DefaultLimits)
+		first := c.registered()
+		c.commit(t, first, "A")
+		expectError(t, first.Send(within(t, 0), []byte("A"), nil), submit.ErrRefused)
+		c.commit(t, first, "B")
+		c.serve()
+		resumed := c.client(submit.Config{Client: first.ID(), NextSeq: 2})
+		again, _ := <-c.send(resumed, "A"), <-c.send(resumed, "B")
+		if log := c.delivered(); again.Err == nil || len(log) != 2 {
+			failure = fmt.Errorf("the second A got %+v, and %q were delivered", again, log)
+		}
+	})
+	knownbug.Always(t, "A refusal that is stored late can repeat a command", failure)
 }
 
 // lateAttempts plays a client that sends A, is refused B, sends C and D, and dies before it has stored any end.

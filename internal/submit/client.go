@@ -13,6 +13,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -127,7 +128,7 @@ func Start(config Config) (*Client, error) {
 		policy: config.Policy, use: route.None, resumed: resumption{at: config.NextSeq, probe: NewProbe(), matched: map[uint64]bool{}},
 	}
 	if config.Client != 0 {
-		c.window.inherited = first + sequencer.RetryWindow
+		c.window.inherited = math.MaxUint64 // until the cores have said how far the predecessor got
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -174,7 +175,7 @@ func (c *Client) ID() uint64 {
 }
 
 // Send queues a copy of data, and later calls done, if not nil, exactly once.
-// If Send returns an error, done is not called, and the command is refused unless turnDown says otherwise.
+// If Send returns an error, done is not called, and the command is refused unless a predecessor may have sent it.
 func (c *Client) Send(ctx context.Context, data []byte, done func(Result)) error {
 	_, err := c.enqueue(ctx, data, done)
 	return err
@@ -231,15 +232,15 @@ func (c *Client) enqueue(ctx context.Context, data []byte, done func(Result)) (*
 	if err := CheckSize(data); err != nil {
 		return nil, err
 	}
-	if ctx.Err() != nil {
-		return nil, refusal(whyEnded(ctx))
-	}
 	cmd := &command{data: bytes.Clone(data), done: done}
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if ctx.Err() != nil && !c.window.inherits() {
+		return nil, refusal(whyEnded(ctx))
+	}
 	for c.failure == nil && (len(c.finished) >= sequencer.RetryWindow || c.window.full() && c.refusing == nil) {
 		if err := c.wait(ctx); err != nil {
-			return nil, refusal(err)
+			return nil, c.noRoom(err)
 		}
 	}
 	if c.failure != nil {
@@ -249,7 +250,7 @@ func (c *Client) enqueue(ctx context.Context, data []byte, done func(Result)) (*
 		return nil, refusal(errFollowsRefusal)
 	}
 	if c.window.full() {
-		return nil, refusal(c.refusing)
+		return nil, c.noRoom(c.refusing)
 	}
 	cmd.queuedAt = time.Since(c.started)
 	c.window.push(cmd)
@@ -259,6 +260,14 @@ func (c *Client) enqueue(ctx context.Context, data []byte, done func(Result)) (*
 		c.steer(cmd.queuedAt)
 	}
 	return cmd, nil
+}
+
+// noRoom returns the error of a command that was not queued. A predecessor may have had it committed.
+func (c *Client) noRoom(cause error) error {
+	if c.window.inherits() {
+		return &UnknownError{Client: c.id, Cause: cause}
+	}
+	return refusal(cause)
 }
 
 // turnDown returns the error of a command that comes after the client has ended. A predecessor may have had it committed.

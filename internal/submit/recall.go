@@ -54,7 +54,7 @@ func (c *Client) probed(next uint64) {
 	default:
 		r.next, c.recallAt = next, 0
 		if !r.joined {
-			c.window.alone = next
+			c.window.alone, c.window.inherited = next, next+sequencer.RetryWindow
 		}
 		c.policy.Answered(time.Since(c.started), 0)
 		c.wakeWriter()

@@ -61,9 +61,12 @@ func (w *window) full() bool {
 	return len(w.commands) >= sequencer.RetryWindow || w.bytes >= maxWindowBytes
 }
 
+// inherits reports whether an earlier process may have sent the next command.
+func (w *window) inherits() bool { return w.end() < w.inherited }
+
 func (w *window) push(c *command) {
 	c.result.Seq = w.end()
-	if c.result.Seq < w.inherited {
+	if w.inherits() {
 		c.attempts = 1
 	}
 	w.commands = append(w.commands, c)
