@@ -21,6 +21,12 @@
 // name. For each later slot it proposes the value of the highest ballot among
 // them, or nothing. So it never proposes a batch that it cannot hand out.
 //
+// Batches. None is applied twice, or after a later one of its run, so a refusal
+// stands. A value orders its batches only if it is decided after the very values
+// that its leader took to be the earlier ones: see record.Value.BatchesAfter. And
+// the leader knows which batches those order. It has seen that slot by slot, and
+// for the slots that it has not, it waits until the batches' own core has applied them.
+//
 // Votes. A core votes in slot order, under its current ballot only, after the
 // value and its batches are on its disk. A vote is therefore a Prefix. It also
 // covers slots that the core knows to be decided: it could have voted for the

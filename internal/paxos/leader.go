@@ -56,7 +56,7 @@ func (n *Node) campaign() {
 	n.lead = leadership{won: n.me.Ballot, wonAt: n.now, busyAt: n.now, steps: stepOrigin{n.seq.LeaseClock().Trail, n.log.knownAt}}
 	n.me.Leading, n.me.Proposed, n.gossip.due = true, n.me.Applied, true
 	for c := range n.origins {
-		n.origins[c].proposed = 0
+		n.origins[c].proposed, n.origins[c].blindTo = 0, min(n.origins[c].blindTo, n.me.Applied)
 	}
 	for _, a := range accepts {
 		if a.Ballot.Round == 0 {
@@ -123,8 +123,9 @@ func (n *Node) gather() (value record.Value, bytes int, more bool) {
 	var taken [record.MaxCores]uint64
 	for i, idle := int(n.lead.turn), 0; idle < record.MaxCores; i++ {
 		c := record.Core(i % record.MaxCores)
-		b := n.pool.batches[n.batchOf(c, max(n.origins[c].proposed, n.settled(c))+taken[c]+1)]
-		if b == nil {
+		next, known := n.nextInLine(c)
+		b := n.pool.batches[n.batchOf(c, next+taken[c])]
+		if b == nil || !known {
 			idle++
 			continue
 		}
@@ -150,7 +151,7 @@ func (n *Node) proposeValue(value record.Value) {
 	if value.Seal {
 		n.lead.sealedAt, n.lead.openBytes = n.now, 0
 	}
-	for _, id := range value.Batches {
+	for _, id := range value.BatchesAfter(n.lead.steps.trail) {
 		if c, ok := n.originOf(id); ok {
 			n.origins[c].proposed, n.lead.turn = max(n.origins[c].proposed, id.Seq), c+1
 		}

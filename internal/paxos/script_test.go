@@ -49,6 +49,7 @@ type member struct {
 	// clockOffset is the error of its wall clock.
 	clockOffset time.Duration
 	blocks      []stream.Header
+	cuts        []stream.Block
 }
 
 // script steps a cluster by hand. Every message goes through the wire format.
@@ -103,7 +104,7 @@ func (s *script) step(c record.Core, heardBy ...record.Core) {
 	m.SetClock(stream.TimeOf(s.trueTime().UTC().Add(m.clockOffset)))
 	effects := m.Poll(s.now)
 	for _, cut := range effects.Blocks {
-		m.blocks = append(m.blocks, cut.Header)
+		m.blocks, m.cuts = append(m.blocks, cut.Header), append(m.cuts, cut.Block())
 	}
 	if m.unsynced += len(effects.Records); !m.hangs {
 		m.Synced(s.now, m.unsynced)

@@ -233,7 +233,7 @@ func (n *Node) apply() {
 		n.accept(s, s.proposal)
 		n.me.Applied, n.log.knownAt = n.me.Applied+1, max(n.log.knownAt, s.knownAt)
 		n.log.aheadBytes, n.log.keptBytes = n.log.aheadBytes-s.bytes, n.log.keptBytes+s.bytes
-		for _, id := range s.proposal.Value.Batches {
+		for _, id := range s.proposal.Value.BatchesAfter(n.seq.LeaseClock().Trail) {
 			batch := n.pool.batches[id].Batch
 			n.out.Outcomes = n.seq.Apply(batch, n.out.Outcomes)
 			n.noteApplied(batch)
@@ -278,6 +278,9 @@ func (n *Node) skipTo(last uint64) {
 	n.discard(freed)
 	// Blocks do not say which batches they came from.
 	n.abandonOwn(len(n.own.madeAt))
+	for c := range n.origins {
+		n.origins[c].blindTo = max(n.origins[c].blindTo, last)
+	}
 }
 
 func (n *Node) dropSlot(at uint64, freed []*pooled) []*pooled {

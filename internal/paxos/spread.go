@@ -22,6 +22,9 @@ type origin struct {
 	applied uint64
 	// proposed is the highest that this core has proposed under its ballot.
 	proposed uint64
+	// blindTo is the last slot that may order batches of which those two know nothing:
+	// it came in a block, or before this core had heard of the run.
+	blindTo uint64
 }
 
 // ownBatches are this core's batches after Status.Closed.
@@ -98,6 +101,11 @@ func (n *Node) originOf(id record.BatchID) (record.Core, bool) {
 // settled returns the number up to which a core's batches need no ordering.
 func (n *Node) settled(c record.Core) uint64 {
 	return max(n.origins[c].applied, n.view.Peers[c].Closed)
+}
+
+// nextInLine returns a core's first batch that no slot orders, as far as this leader has proposed, if it can tell.
+func (n *Node) nextInLine(c record.Core) (seq uint64, known bool) {
+	return max(n.origins[c].proposed, n.settled(c)) + 1, n.view.Peers[c].Applied >= n.origins[c].blindTo
 }
 
 func (n *Node) batchOf(c record.Core, seq uint64) record.BatchID {

@@ -108,7 +108,7 @@ func (n *Node) adoptStatus(s *Status) bool {
 		return false
 	case s.Run != peer.Run:
 		l.retire(&peer.Status)
-		n.origins[s.From], n.me.Have[s.From] = origin{}, 0
+		n.origins[s.From], n.me.Have[s.From] = origin{blindTo: max(n.me.Applied, n.me.Proposed)}, 0
 		n.planAt, n.gossip.due, n.gossip.ledgerDue = n.now, true, true
 	case s.Opinion.Complains != peer.Opinion.Complains, s.Sure != peer.Sure:
 		n.planAt = n.now

@@ -34,6 +34,15 @@ func (v Value) Trail(before uint64) uint64 {
 	return max(digest.Sum64(), 1)
 }
 
+// BatchesAfter returns the batches that v orders if it is decided after the values with this trail.
+// It orders none if its leader took others to be the earlier ones, since those may have the same batches.
+func (v Value) BatchesAfter(trail uint64) []BatchID {
+	if max(v.Step.After, 1) != max(trail, 1) {
+		return nil
+	}
+	return v.Batches
+}
+
 // Move returns the clock of leases once v is decided. The first Step sets it to the
 // stream's time before v, by which all leases were counted until then.
 func (v Value) Move(clock stream.LeaseClock, timeBefore stream.Time) stream.LeaseClock {

@@ -71,6 +71,7 @@ type process struct {
 
 	waiting      [][]byte // encoded entries
 	waitingBytes int
+	stamps       stamps
 	// callers are the clients that have sent something to this process.
 	callers []*client
 
@@ -127,7 +128,7 @@ func (c *core) start() {
 		Charter: log.Charter(), Draw: stream.DrawEpoch(w.drawnAt, uint64(w.Now())+uint64(c.id)),
 		State: state, Sequencer: seq, Policy: benchingPolicy{p.policy, w}, KeepBytes: w.shape.keepBytes, Retention: c.retention,
 	})
-	c.process = p
+	c.process, p.stamps = p, newStamps(p.node.View().Me().Run)
 	p.startKeeper(seq)
 	p.node.SetFleet(w.shape.fleet)
 	p.reportDisk()
@@ -255,6 +256,7 @@ func (p *process) poll() {
 		return
 	}
 	p.noteStanding()
+	effects.Outcomes = p.takeStamps(effects.Outcomes)
 	w.check.effects(p.id, p.answerable(effects))
 	p.settleMotions(effects.Abandoned)
 	for _, send := range effects.Sends {
@@ -291,7 +293,7 @@ func (p *process) submit(now time.Duration) {
 			batch, p.waiting = append(batch, p.waiting[0]...), p.waiting[1:]
 		}
 		p.waitingBytes -= len(batch)
-		p.node.Submit(now, batch)
+		p.node.Submit(now, p.stamps.stamp(batch))
 	}
 }
 

@@ -125,6 +125,12 @@ func TestPlantedDefects(t *testing.T) {
 		"a core with no retention takes any checkpoint": {
 			File: "internal/paxos/retention.go", Old: "case me.Retention.within(theirs.Retention),", New: "case true,",
 		},
+		"a value orders its batches after any others": {
+			File: "internal/record/step.go", Old: "max(v.Step.After, 1) != max(trail, 1)", New: "false",
+		},
+		"a leader orders batches that blocks may have had": {
+			File: "internal/paxos/slots.go", Old: "max(n.origins[c].blindTo, last)", New: "0",
+		},
 		"time may go back": {
 			File: "internal/sequencer/sequencer.go", Old: "max(s.time, s.last.Time)", New: "s.time",
 		},
