@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
 	"time"
 
 	"tidewater.example/tidewater/internal/paxos"
@@ -88,7 +89,7 @@ func (c *Core) mayLackSnapshots() bool {
 	c.mu.Lock()
 	sure, state := c.machine.View().Me().Sure, c.seq.Docket().State
 	c.mu.Unlock()
-	return !sure || c.keeper.Lacks(state.Snapshots())
+	return !sure || slices.ContainsFunc(state.Snapshots(), c.keeper.Owes)
 }
 
 func (c *Core) surveyFleet() {

@@ -1,15 +1,16 @@
 package core
 
 import (
+	"tidewater.example/tidewater/internal/facts"
 	"tidewater.example/tidewater/internal/snapshot"
 	"tidewater.example/tidewater/internal/store"
 	"tidewater.example/tidewater/internal/stream"
 )
 
 func (c *Core) newKeeper() *snapshot.Keeper {
-	return snapshot.New(snapshot.Config{
-		Node: c.node, Log: c.log, Pacer: &c.history.pacer, Self: func() string { return c.seats.Load().Seats[c.self].Address }, Peers: c.otherMembers,
-		Docket: c.seq.Docket(), Stored: c.storedFacts, Decide: c.decide,
+	keeper := snapshot.New(snapshot.Config{
+		Node: c.node, Log: c.log, Pacer: &c.history.pacer, Cores: func() facts.Cores { return c.seats.Load().Cores },
+		Docket: c.seq.Docket(), Recovering: !c.machine.View().Me().Sure, Stored: c.storedFacts, Decide: c.decide,
 		ReserveBytes: reserveBytes + reserveBytes/8, // so that no snapshot makes the core refuse submits
 		Retain:       c.config.Retain, RetainPastSnapshot: c.config.RetainPastSnapshot,
 		Announce: func(catalog stream.Catalog, fetching bool) { c.relay.OfferCatalog(catalog, fetching) },
@@ -24,6 +25,8 @@ func (c *Core) newKeeper() *snapshot.Keeper {
 			return c.standing.space.low
 		},
 	})
+	c.machine.AwaitSnapshots(keeper.Owes)
+	return keeper
 }
 
 // readerHistory is the history as gossip and subscribers see it, in which snapshots' chunks are blocks.

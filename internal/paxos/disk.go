@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"tidewater.example/tidewater/internal/facts"
 	"tidewater.example/tidewater/internal/record"
 )
 
@@ -25,6 +26,8 @@ type disk struct {
 	whole bool
 	// The slots that keepProven has applied are on disk up to syncedTo, and will be up to syncingTo.
 	syncingTo, syncedTo uint64
+	// lacks is nil, or as given to AwaitSnapshots.
+	lacks func(facts.Snapshot) bool
 }
 
 type write struct {

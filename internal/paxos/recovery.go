@@ -1,12 +1,19 @@
 package paxos
 
-import "tidewater.example/tidewater/internal/record"
+import (
+	"slices"
+
+	"tidewater.example/tidewater/internal/facts"
+	"tidewater.example/tidewater/internal/record"
+)
 
 // recovery is a core's way from an unproven disk to being sure.
 type recovery struct {
 	// incarnation is the number under which the core votes, or will. In recovery
 	// it is 0 until enough cores have told the earlier ones.
 	incarnation uint64
+	// learnedBefore is the next index as of when the core had learned all decisions, and 0 until then.
+	learnedBefore uint64
 	// finishing says that all is learned and on its way to the disk.
 	finishing bool
 }
@@ -68,6 +75,15 @@ func (n *Node) mergeIncarnations(told record.Incarnations) {
 	n.storeVoter()
 }
 
+// AwaitSnapshots has a recovery last until the core has the snapshots that its lost disk may have been
+// counted for, as it must have the commands. Poll asks lacks, which must not block.
+func (n *Node) AwaitSnapshots(lacks func(facts.Snapshot) bool) { n.disk.lacks = lacks }
+
+// owes leaves out the snapshots of later commands, or a core on a thin line might never be done.
+func (n *Node) owes(s facts.Snapshot) bool {
+	return s.Index < n.recovery.learnedBefore && n.disk.lacks != nil && n.disk.lacks(s)
+}
+
 func (n *Node) recover() {
 	if n.me.Sure || n.recovery.finishing {
 		return
@@ -88,6 +104,12 @@ func (n *Node) recover() {
 	}
 	absorbed := n.absorbed(n.answered())
 	if !n.judge(absorbed).Enough || n.pastVouched() {
+		return
+	}
+	if n.recovery.learnedBefore == 0 {
+		n.recovery.learnedBefore = n.LastIndex() + 1
+	}
+	if slices.ContainsFunc(n.seq.Docket().State.Snapshots(), n.owes) {
 		return
 	}
 	for _, a := range n.highestAccepts(absorbed) {

@@ -4,14 +4,14 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/facts"
 )
 
-// Describe fills in the snapshots' part of a core's status. A core that has just
-// started is not ready without them, since an operator takes "ready" as leave to
-// replace the next disk.
+// Describe fills in the snapshots' part of a core's status. An operator takes
+// "ready" as leave to back the core up, or to replace the next disk.
 func (k *Keeper) Describe(status *v1.NodeStatus) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
@@ -29,14 +29,18 @@ func (k *Keeper) Describe(status *v1.NodeStatus) {
 			status.Warnings = append(status.Warnings, warning)
 		}
 	}
-	switch lacking := k.lacking(); {
-	case !k.settled && len(lacking) > 0:
-		status.WaitingFor = cmp.Or(status.WaitingFor, fmt.Sprintf("fetching the snapshot at index %d from the other cores", lacking[0].Index))
-	case !k.settled:
+	if awaited := k.awaited(); awaited.Index > 0 {
+		fetching := fmt.Sprintf("fetching the snapshot at index %d from the other cores", awaited.Index)
+		status.WaitingFor = strings.TrimPrefix(status.GetWaitingFor()+"; "+fetching, "; ")
+	} else if !k.settled {
 		status.WaitingFor = cmp.Or(status.WaitingFor, "checking that it has every snapshot")
-	case k.problem != nil && len(lacking) > 0:
-		status.Warnings = append(status.Warnings, fmt.Sprintf("there is no good copy here of the snapshot at index %d of %s (%v); "+
-			"check the disk, publish a new one, or withdraw it", lacking[0].Index, facts.LineName(lacking[0].Application), k.problem))
+	}
+	for _, s := range k.lacking() {
+		if problem := k.problems[s.Snapshot]; problem != nil {
+			status.Warnings = append(status.Warnings, fmt.Sprintf("there is no good copy here of the snapshot at index %d of %s (%v); "+
+				"check the disk and the other cores, publish it again, or withdraw it", s.Index, facts.LineName(s.Application), problem))
+			break
+		}
 	}
 }
 

@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,7 +19,11 @@ import (
 // trial is the time over which a peer's rate is measured. It covers a handshake and TCP's start on a long link.
 const trial = stream.Promise / 2
 
-var errSlow = errors.New("another core may be faster")
+var (
+	errSlow = errors.New("another core may be faster")
+	// errNowhere says that every other core has answered, so that waiting is of no use.
+	errNowhere = errors.New("no other core has a good copy")
+)
 
 // rates is what a fetch knows of its peers. Times count from its start.
 type rates []rate
@@ -67,8 +72,9 @@ type fetch struct {
 	began time.Time
 
 	offset atomic.Int64
-	// failed are the peers that have failed at this offset.
-	failed map[int]bool
+	// failed are the peers that have failed at this offset. unanswered is why one has, unless all said that they lack the bytes.
+	failed     map[int]bool
+	unanswered error
 
 	// A call is under way while cancel is set.
 	peer    int
@@ -90,19 +96,22 @@ func newFetch(ctx context.Context, want stream.Snapshot, peers int, open func(co
 func (f *fetch) left() int64 { return f.want.Size - f.offset.Load() }
 
 func (f *fetch) Read(p []byte) (int, error) {
-	for failure := errors.New("there is no other core"); f.left() > 0; {
+	for f.left() > 0 {
 		if f.cancel == nil && !f.choose() {
-			return 0, fmt.Errorf("no core has sent more than %d bytes: %s", f.offset.Load(), failure.Error())
+			return 0, fmt.Errorf("no core has sent more than %d bytes: %w", f.offset.Load(), cmp.Or(f.unanswered, errNowhere))
 		}
 		n, err := f.receive(p[:min(int64(len(p)), f.left())])
 		if n > 0 || err == nil { // an error comes again
 			f.offset.Add(int64(n))
 			clear(f.failed)
+			f.unanswered = nil
 			return n, nil
 		}
 		if f.hangUp(); !errors.Is(context.Cause(f.call), errSlow) {
 			f.rates.note(time.Since(f.began), f.peer, 0)
-			failure, f.failed[f.peer] = err, true
+			if f.failed[f.peer] = true; err != io.EOF { //nolint:errorlint // a wrapped EOF is a lost connection
+				f.unanswered = errors.New(err.Error())
+			}
 		}
 	}
 	return 0, io.EOF

@@ -43,7 +43,7 @@ func (k *Keeper) awaitInheritance(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	if err := errors.Join(k.awaitOwnInheritance(ctx), k.askMajority(ctx, ctx, request{Step: inherited})); err != nil {
+	if err := errors.Join(k.awaitOwnInheritance(ctx), k.askMajority(ctx, ctx, request{Step: inherited}, stragglersFor)); err != nil {
 		return err
 	}
 	k.mu.Lock()

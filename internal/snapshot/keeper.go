@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tidewater.example/tidewater/internal/facts"
@@ -44,11 +45,11 @@ type Config struct {
 	Log  *store.Log
 	// Pacer holds back the bytes that peers fetch.
 	Pacer *transport.Pacer
-	// Self returns this core's address as the others know it, and Peers those of the other members.
-	Self  func() string
-	Peers func() []string
-	// Docket is the facts that Log held when it was opened.
-	Docket facts.Docket
+	// Cores returns the list of cores, with their addresses.
+	Cores func() facts.Cores
+	// Docket is the facts that Log held when it was opened, and Recovering says that Log may have forgotten some.
+	Docket     facts.Docket
+	Recovering bool
 	// Stored returns the core's facts once Log holds them, and a channel that is closed when they may have changed.
 	Stored func(context.Context) (facts.Docket, <-chan struct{}, error)
 	// Decide has a motion judged, and returns when the core's facts show it.
@@ -81,6 +82,8 @@ type Keeper struct {
 	news wake.Signal
 	// writing is shared by all who write to the log's folder, and taken for good when Run ends.
 	writing sync.RWMutex
+	// accounted has the snapshots that the core holds, or that no core does. It is replaced, never changed.
+	accounted atomic.Pointer[map[stream.Snapshot]bool]
 
 	mu sync.Mutex // guards all below
 	// docket is on the core's disk, so no restart or backup goes back on what is done for it.
@@ -93,8 +96,9 @@ type Keeper struct {
 	announced announcement
 	// settled says that the core has once caught up, and fetched all snapshots or tried to.
 	settled bool
-	// problem is why the last attempt to fetch one failed.
-	problem error
+	// problems says why the last attempts to fetch snapshots failed, and warned that the log has been told of those.
+	problems map[stream.Snapshot]error
+	warned   bool
 	trimming
 }
 
@@ -225,81 +229,13 @@ func (k *Keeper) announce() {
 	for _, s := range k.docket.State.Snapshots() {
 		offers = append(offers, stream.Offer{Snapshot: s.Snapshot, Branch: s.BranchNumber()})
 	}
-	// Until a snapshot of format 2 is inherited, readers would be told that there is none.
-	pending := !k.settled && len(offers) > 0 || k.Log.Legacy().Index > k.docket.State.Inherited
+	k.account()
+	// Until the facts are learned back, or a snapshot of format 2 is inherited, readers would be told that there is none.
+	pending := !k.settled && (len(offers) > 0 || k.Recovering) || k.Log.Legacy().Index > k.docket.State.Inherited
 	if now := (announcement{stream.NewCatalog(k.docket.State.LinesChangedIn, offers), pending}); now != k.announced {
 		k.announced = now
 		k.Announce(now.catalog, now.pending)
 	}
-}
-
-// lacking returns the snapshots of which the core has no good copy. The caller holds mu.
-func (k *Keeper) lacking() []facts.Snapshot {
-	return slices.DeleteFunc(k.docket.State.Snapshots(), func(s facts.Snapshot) bool { return k.shelf.Has(s.Snapshot) })
-}
-
-// Lacks reports whether the core has yet to fetch one of some snapshots.
-func (k *Keeper) Lacks(snapshots []facts.Snapshot) bool {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	return slices.ContainsFunc(snapshots, func(s facts.Snapshot) bool { return !k.shelf.Has(s.Snapshot) })
-}
-
-// fetchAll keeps a good copy of every snapshot on the disk.
-func (k *Keeper) fetchAll(ctx context.Context) {
-	for ctx.Err() == nil {
-		current := k.Away() == "" && k.Log.Legacy().Index == 0
-		if _, err := k.refresh(ctx); err != nil {
-			return
-		}
-		current = current && k.confirm(ctx)
-		k.mu.Lock()
-		lacking := k.lacking()
-		k.mu.Unlock()
-		var err error
-		for _, s := range lacking {
-			err = errors.Join(err, k.fetchKept(ctx, s))
-		}
-		k.mu.Lock()
-		if err != nil && current && k.problem == nil && ctx.Err() == nil {
-			k.Node.Logger().Warn("cannot get a good copy of a snapshot; still trying", "error", err)
-		}
-		var again <-chan time.Time
-		if k.settled = k.settled || current; err != nil {
-			again = time.After(choresEvery)
-		} else if !k.settled {
-			again = time.After(pollEvery)
-		}
-		if current || err == nil {
-			k.problem = err
-		}
-		k.announce()
-		k.mu.Unlock()
-		select {
-		case <-again:
-		case <-k.news:
-		case <-ctx.Done():
-		}
-	}
-}
-
-// confirm reports whether the core has heard of all that was withdrawn while it was down.
-func (k *Keeper) confirm(ctx context.Context) bool {
-	k.mu.Lock()
-	needless := k.settled || len(k.docket.State.Snapshots()) == 0
-	k.mu.Unlock()
-	return needless || k.decide(ctx, facts.Barrier{}) == nil
-}
-
-// fetchKept fails only if the snapshot still counts.
-func (k *Keeper) fetchKept(ctx context.Context, s facts.Snapshot) error {
-	err := k.hold(ctx, s.Snapshot, "")
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	if k.shelf.Published(s.Snapshot); k.docket.State.Lines[s.Application].At(s.Index) != s {
-		return nil
-	}
-	return err
 }
 
 // holdLocked keeps a snapshot's bytes for a publisher, and reports whether the core has a good copy.
@@ -339,6 +275,7 @@ func (k *Keeper) write(application string, index uint64, from source) (stream.Sn
 	if err == nil {
 		k.holdLocked(s)
 		k.shelf.SetGood(s, true)
+		k.account()
 	}
 	return s, err
 }
@@ -442,6 +379,7 @@ func (k *Keeper) noteDamage(s stream.Snapshot, err error) {
 	defer k.mu.Unlock()
 	if k.shelf.Has(s) {
 		k.shelf.SetGood(s, false)
+		k.account()
 		k.news.Raise()
 		k.Node.Logger().Warn("fetching a damaged snapshot from the other cores", "error", err)
 	}

@@ -17,6 +17,10 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/internal/facts"
+	"tidewater.example/tidewater/internal/identity"
+	"tidewater.example/tidewater/internal/record"
+	"tidewater.example/tidewater/internal/rpc"
+	"tidewater.example/tidewater/internal/store"
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/wake"
 )
@@ -36,6 +40,7 @@ type step string
 
 const (
 	hold      step = "hold"      // Fetch the snapshot and store it, and then follow.
+	keep      step = "keep"      // Follow, and then answer once it has the snapshot, if that still counts.
 	read      step = "read"      // Send its bytes, from an offset on.
 	follow    step = "follow"    // Answer once it has acted on so many motions.
 	inherited step = "inherited" // Answer once it has no snapshot of format 2 to inherit.
@@ -43,24 +48,56 @@ const (
 
 // request travels as JSON.
 type request struct {
-	Epoch    stream.Epoch   `json:"epoch"`
-	From     string         `json:"from"`
+	Epoch stream.Epoch `json:"epoch"`
+	// To is whom the asker takes the address for. A wrong one must not make a core count twice.
+	To       seatHolder     `json:"to"`
 	Step     step           `json:"step"`
 	Snapshot facts.Snapshot `json:"snapshot"`
 	Offset   int64          `json:"offset"`
 	Motions  uint64         `json:"motions"`
 }
 
+// seatHolder tells a core from all others, past and present.
+type seatHolder struct {
+	Place  record.Core `json:"place"`
+	Ticket uint64      `json:"ticket"`
+}
+
+func holderOf(p identity.Peer) seatHolder { return seatHolder{p.Core, p.Ticket} }
+
+// member is another core of those that a majority is taken from.
+type member struct {
+	seatHolder
+	address string
+}
+
+func (k *Keeper) otherMembers() (others []member) {
+	self := k.Node.Credentials().Self().Core
+	for place, seat := range k.Cores().Seats {
+		if p := record.Core(place); p != self && seat.Role != "" && seat.Role != facts.Learner {
+			others = append(others, member{seatHolder{p, seat.Ticket}, seat.Address})
+		}
+	}
+	return others
+}
+
 func (k *Keeper) servePeer(w http.ResponseWriter, asked *http.Request) {
 	var r request
 	body, err := io.ReadAll(io.LimitReader(asked.Body, maxMessageBytes))
+	self := k.Node.Credentials().Self()
 	switch err = errors.Join(err, json.Unmarshal(body, &r)); {
 	case err != nil:
+	case r.To != holderOf(self):
+		err = fmt.Errorf("%s answers there, so the address is wrong", self.Name)
 	case r.Epoch.Number == 0 || r.Epoch != k.Log.Epoch():
 		err = errors.New("the core is of another epoch, or of none yet")
 	case r.Step == hold:
-		if err = k.hold(asked.Context(), r.Snapshot.Snapshot, r.From); err == nil {
+		if err = k.hold(asked.Context(), r.Snapshot.Snapshot, holderOf(rpc.Caller(asked.Context()))); err == nil {
 			err = k.awaitMotions(asked.Context(), r.Motions)
+		}
+	case r.Step == keep:
+		if err = k.awaitMotions(asked.Context(), r.Motions); err == nil {
+			err = k.fetchKept(asked.Context(), r.Snapshot)
 		}
 	case r.Step == follow:
 		err = k.awaitMotions(asked.Context(), r.Motions)
@@ -96,8 +133,9 @@ func await(ctx context.Context, holds func() bool) (err error) {
 }
 
 // send returns the body of a peer's answer.
-func (k *Keeper) send(ctx context.Context, peer string, r request) (io.ReadCloser, error) {
-	r.Epoch, r.From = k.Log.Epoch(), k.Self()
+func (k *Keeper) send(ctx context.Context, to member, r request) (io.ReadCloser, error) {
+	peer := to.address
+	r.Epoch, r.To = k.Log.Epoch(), to.seatHolder
 	body, err := json.Marshal(r)
 	if err != nil {
 		return nil, err
@@ -121,13 +159,13 @@ func (k *Keeper) send(ctx context.Context, peer string, r request) (io.ReadClose
 func (k *Keeper) awaitPeers(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, stragglersFor)
 	defer cancel()
-	_ = k.askMajority(ctx, ctx, request{Step: follow, Motions: k.motions()}) // they will anyway
+	_ = k.askMajority(ctx, ctx, request{Step: follow, Motions: k.motions()}, stragglersFor) // they will anyway
 }
 
 // askMajority has each peer take a step, for as long as life lasts. It waits for as many as make a majority
-// with this core, and then briefly for the rest, so that in a healthy cluster the caller finds every core alike.
-func (k *Keeper) askMajority(ctx, life context.Context, r request) error {
-	peers := k.Peers()
+// with this core, and then so long for the rest, so that in a healthy cluster the caller finds every core alike.
+func (k *Keeper) askMajority(ctx, life context.Context, r request, restFor time.Duration) error {
+	peers := k.otherMembers()
 	results := make(chan error, len(peers))
 	for _, peer := range peers {
 		go func() {
@@ -147,7 +185,7 @@ func (k *Keeper) askMajority(ctx, life context.Context, r request) error {
 			if err != nil {
 				failures = append(failures, err)
 			} else if missing--; missing == 0 {
-				enough = time.After(stragglersFor)
+				enough = time.After(restFor)
 			}
 		case <-enough:
 			return nil
@@ -161,8 +199,8 @@ func (k *Keeper) askMajority(ctx, life context.Context, r request) error {
 	return nil
 }
 
-// hold gets a good copy of a snapshot onto this core's disk. It tries a given peer first.
-func (k *Keeper) hold(ctx context.Context, s stream.Snapshot, first string) error {
+// hold gets a good copy of a snapshot onto this core's disk. It tries the given peers first.
+func (k *Keeper) hold(ctx context.Context, s stream.Snapshot, first ...seatHolder) error {
 	if k.use(s) {
 		return nil
 	}
@@ -175,9 +213,9 @@ func (k *Keeper) hold(ctx context.Context, s stream.Snapshot, first string) erro
 	if k.use(s) {
 		return nil
 	}
-	peers := k.Peers()
+	peers := k.otherMembers()
 	rand.Shuffle(len(peers), reflect.Swapper(peers))
-	if i := slices.Index(peers, first); i > 0 {
+	if i := slices.IndexFunc(peers, func(m member) bool { return slices.Contains(first, m.seatHolder) }); i > 0 {
 		peers[0], peers[i] = peers[i], peers[0]
 	}
 	f := newFetch(ctx, s, len(peers), func(ctx context.Context, peer int, offset int64) (io.ReadCloser, error) {
@@ -189,11 +227,14 @@ func (k *Keeper) hold(ctx context.Context, s stream.Snapshot, first string) erro
 }
 
 // sendBytes answers a read. After any failure the asker turns to another core for the rest.
+// An answer that merely ends says that this core has no more.
 func (k *Keeper) sendBytes(ctx context.Context, w io.Writer, s stream.Snapshot, offset int64) {
 	for offset >= 0 && offset < s.Size {
 		chunk, err := k.readChunk(s, int(offset/stream.ChunkBytes))
-		if err != nil {
+		if errors.Is(err, store.ErrDamaged) {
 			return
+		} else if err != nil {
+			panic(http.ErrAbortHandler)
 		}
 		k.Pacer.Wait(ctx.Done(), len(chunk))
 		n, err := w.Write(chunk[offset%stream.ChunkBytes:])

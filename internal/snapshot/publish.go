@@ -191,15 +191,30 @@ func (k *Keeper) propose(ctx context.Context, s facts.Snapshot) error {
 	}()
 	for checked := k.motions(); ; {
 		motion := facts.Publish{Snapshot: s, Sweeps: k.state().SweepsOf(s.Snapshot)}
-		if err := k.hold(ctx, s.Snapshot, ""); err != nil {
+		if err := k.hold(ctx, s.Snapshot); err != nil {
 			return err
 		}
-		if err := k.askMajority(ctx, k.life, request{Step: hold, Snapshot: s, Motions: checked}); err != nil {
+		if err := k.askMajority(ctx, k.life, request{Step: hold, Snapshot: s, Motions: checked}, stragglersFor); err != nil {
 			return fmt.Errorf("the snapshot is not stored: %w", err)
 		}
 		err := k.decideNow(ctx, motion)
+		if err == nil {
+			return k.recount(ctx, s)
+		}
 		if refused, ok := errors.AsType[*facts.RefusedError](err); !ok || refused.Refusal != facts.Swept {
 			return err
 		}
 	}
+}
+
+// recount returns once a majority holds a snapshot that is decided. An earlier answer may be that of a disk which has
+// since been lost, and refilled before the decision. But once a majority has the decision, every recovery learns of it.
+func (k *Keeper) recount(ctx context.Context, s facts.Snapshot) error {
+	decided := k.motions()
+	for _, step := range []step{follow, keep} {
+		if err := k.askMajority(ctx, ctx, request{Step: step, Snapshot: s, Motions: decided}, 0); err != nil {
+			return fmt.Errorf("the snapshot is not known to be stored: %w", err)
+		}
+	}
+	return nil
 }

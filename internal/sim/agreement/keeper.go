@@ -44,6 +44,7 @@ func (p *process) startKeeper(seq *sequencer.Sequencer) {
 		return
 	}
 	p.w.lines.docket(p.id, p.stored)
+	p.node.AwaitSnapshots(p.lacks)
 	for _, s := range p.log.FoundSnapshots() {
 		p.shelf.Hold(s, 0)
 		p.shelf.SetGood(s, true)
@@ -153,11 +154,13 @@ func (p *process) onceStored(index uint64, beats int, then func()) {
 	}
 }
 
-// lacking returns the snapshots that the core could fetch from another.
+// lacks reports whether the core could fetch a snapshot from another.
+func (p *process) lacks(s facts.Snapshot) bool {
+	return !p.shelf.Has(s.Snapshot) && !all(p.w.cores, func(c *core) bool { return c.process == nil || !c.process.shelf.Has(s.Snapshot) })
+}
+
 func (p *process) lacking() []facts.Snapshot {
-	return slices.DeleteFunc(p.stored.State.Snapshots(), func(s facts.Snapshot) bool {
-		return p.shelf.Has(s.Snapshot) || all(p.w.cores, func(c *core) bool { return c.process == nil || !c.process.shelf.Has(s.Snapshot) })
-	})
+	return slices.DeleteFunc(p.stored.State.Snapshots(), func(s facts.Snapshot) bool { return !p.lacks(s) })
 }
 
 // doChores fetches, sweeps and trims.

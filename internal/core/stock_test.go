@@ -1,0 +1,249 @@
+package core_test
+
+// Who counts as holding a snapshot, and what a core does not do while it lacks one.
+
+import (
+	"context"
+	"errors"
+	"net"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"tidewater.example/tidewater"
+	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
+	"tidewater.example/tidewater/internal/core"
+	"tidewater.example/tidewater/internal/identity"
+	"tidewater.example/tidewater/internal/stream"
+	"tidewater.example/tidewater/internal/transport"
+	"tidewater.example/tidewater/internal/vfs/faultfs"
+)
+
+// startStarved starts a core that takes no snapshot until feed is called.
+func (c *cluster) startStarved(i int) (feed func()) {
+	c.t.Helper()
+	starving, feed := context.WithCancel(c.ctx)
+	config := c.config(i)
+	config.FS = slowSnapshots{config.FS, starving.Done()}
+	var err error
+	c.cores[i], err = core.Start(c.ctx, config)
+	c.must(err)
+	return feed
+}
+
+// never watches a core for long enough that it would have done something wrong.
+func (c *cluster) never(i int, what string, wrong func(*v1.NodeStatus) bool) {
+	c.t.Helper()
+	for until := time.Now().Add(stream.Promise / 2); time.Now().Before(until); time.Sleep(5 * time.Millisecond) {
+		if status := c.cores[i].Status(); wrong(status) {
+			c.t.Fatalf("core %d %s: %v", i, what, status)
+		}
+	}
+}
+
+func isReady(s *v1.NodeStatus) bool { return s.GetWaitingFor() == "" }
+
+func votesOrIsReady(s *v1.NodeStatus) bool { return s.GetAgreement().GetVoting() || isReady(s) }
+
+func (c *cluster) awaitSnapshotWarning(i int) {
+	c.t.Helper()
+	c.await(i, "it warns of the snapshot", func(s *v1.NodeStatus) bool {
+		return strings.Contains(strings.Join(s.GetWarnings(), ""), "no good copy")
+	})
+}
+
+func TestALostDiskCountsAgainOnlyWithItsSnapshots(t *testing.T) {
+	for _, loss := range []string{"empty", "old copy"} {
+		t.Run(loss, func(t *testing.T) {
+			c := newCluster(t, 3)
+			next := c.advance()
+			c.stop(0)
+			folder := map[string]faultfs.Snapshot{"old copy": c.disks[0].Snapshot(dataDir)}[loss]
+			c.start(0)
+			c.awaitReady(0)
+			c.publishAt(next)
+			c.stop(0)
+			c.disks[0].PowerCut()
+			c.disks[0].Replace(dataDir, folder)
+			// No fetch succeeds, before a restart or after it.
+			c.disks[0].SetHook(func(_ faultfs.Op, name string) error {
+				if strings.Contains(name, ".snapshot") {
+					return errors.New("no snapshot today")
+				}
+				return nil
+			})
+			for range 2 {
+				c.stop(0)
+				c.start(0)
+				c.awaitSnapshotWarning(0)
+				c.never(0, "counts without the snapshot", votesOrIsReady)
+			}
+			c.disks[0].SetHook(nil)
+			if c.await(0, "it votes", votesOrIsReady); c.snapshotFiles(0) != 1 {
+				t.Error("it votes, and its disk has no snapshot")
+			}
+		})
+	}
+}
+
+func TestACoreThatFetchesASnapshotAfterABlackoutHoldsUpNoCommit(t *testing.T) {
+	c := newCluster(t, 3)
+	next := c.advance()
+	c.stop(2)
+	_, err := c.dial().PublishSnapshot(c.ctx, next, strings.NewReader("state"))
+	c.must(err)
+	c.stop(0, 1)
+	for _, disk := range c.disks {
+		disk.PowerCut()
+	}
+	c.start(0)
+	c.start(1)
+	feed := c.startStarved(2)
+	defer feed()
+	c.awaitWaiting(2, "fetching the snapshot")
+	c.submit(c.dial(), 1, 1)
+	feed()
+	c.awaitReady(2)
+}
+
+func TestNoCoreWaitsForASnapshotThatAllHaveLost(t *testing.T) {
+	c := newCluster(t, 3)
+	next := c.advance()
+	c.publishAt(next)
+	c.must(c.trim(next.Index, false))
+	c.stop(0, 1, 2)
+	for i, disk := range c.disks {
+		files := disk.Snapshot(dataDir)
+		for name := range files {
+			if strings.HasSuffix(name, ".snapshot") {
+				delete(files, name)
+			}
+		}
+		disk.PowerCut()
+		disk.Replace(dataDir, files)
+		c.start(i)
+	}
+	for i := range c.cores {
+		c.awaitReady(i)
+		c.awaitSnapshotWarning(i)
+	}
+	c.publishAt(next)
+	c.wantLeap(c.addresses[0], tidewater.Position{}, next)
+}
+
+// publishBehind publishes at the first core, and returns a channel for the answer.
+func (c *cluster) publishBehind(index uint64) <-chan error {
+	answer, publish := make(chan error, 1), c.publisher(0)
+	go func() { answer <- publish("", index, "state") }()
+	return answer
+}
+
+func (c *cluster) wantNoAnswer(answer <-chan error) {
+	c.t.Helper()
+	select {
+	case err := <-answer:
+		c.t.Fatalf("with the snapshot on two disks of five, the publisher got the answer %v", err)
+	case <-time.After(stream.Promise):
+	}
+}
+
+// starve restarts some cores so that they take no snapshot, and returns what ends that for each.
+func (c *cluster) starve(cores ...int) (feeds []func()) {
+	for _, i := range cores {
+		c.stop(i)
+		feed := c.startStarved(i)
+		c.t.Cleanup(feed)
+		c.awaitReady(i)
+		feeds = append(feeds, feed)
+	}
+	return feeds
+}
+
+func TestAWrongAddressMakesNoCoreCountTwiceForASnapshot(t *testing.T) {
+	c := newCluster(t, 5)
+	c.advance()
+	feeds := c.starve(2, 3, 4)
+	c.stop(0)
+	config := c.config(0)
+	config.Cores = slices.Clone(c.addresses)
+	config.Cores[4] = "second-name:1"
+	config.Node.Network = aliasNetwork{alias: config.Cores[4], address: c.addresses[1]}
+	var err error
+	c.cores[0], err = core.Start(c.ctx, config)
+	c.must(err)
+	c.awaitReady(0)
+	answer := c.publishBehind(1)
+	c.wantNoAnswer(answer)
+	feeds[0]()
+	c.must(<-answer)
+}
+
+// aliasNetwork has a second name for one address.
+type aliasNetwork struct {
+	transport.TCP
+	alias, address string
+}
+
+func (n aliasNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
+	return n.TCP.Dial(ctx, strings.Replace(address, n.alias, n.address, 1))
+}
+
+func TestADiskThatIsLostWhileASnapshotTravelsDoesNotCountForIt(t *testing.T) {
+	c := newCluster(t, 5)
+	c.advance()
+	feeds := c.starve(2, 3, 4)
+	answer := c.publishBehind(1)
+	c.await(1, "it has the bytes", func(*v1.NodeStatus) bool { return c.snapshotFiles(1) > 0 })
+	c.wantNoAnswer(answer)
+	c.stop(1)
+	c.disks[1].Replace(dataDir, nil)
+	feed := c.startStarved(1)
+	defer feed()
+	c.awaitReady(1)
+	feeds[0]()
+	c.wantNoAnswer(answer)
+	feed()
+	c.must(<-answer)
+}
+
+func TestACoreIsNotReadyWhileItsLogGoesOnFromASnapshotThatItLacks(t *testing.T) {
+	c := newCluster(t, 3)
+	c.publishAt(c.advance())
+	feed := c.starve(2)[0]
+	c.advance()
+	next := c.advance()
+	c.publishAt(next)
+	c.awaitReady(2) // with the snapshot before, and the log after that
+	c.must(c.trim(next.Index, false))
+	c.never(2, "is ready with a gap before its log", isReady)
+	feed()
+	c.awaitReady(2)
+	c.wantLeap(c.addresses[2], tidewater.Position{}, next)
+}
+
+func TestARecoveringCoreDoesNotSayThatThereIsNoSnapshot(t *testing.T) {
+	c := newCluster(t, 3)
+	c.advance()
+	c.stop(2)
+	folder := c.disks[2].Snapshot(dataDir)
+	c.start(2)
+	next := c.advance()
+	c.publishAt(next)
+	c.stop(0, 1, 2)
+	c.disks[2].PowerCut()
+	c.disks[2].Replace(dataDir, folder)
+	c.start(2)
+	client := transport.HTTPClientUntil(c.ctx, c.authority.Credentials(identity.Client, "reader"), nil, identity.Core)
+	answer, err := tidewaterv1connect.NewSubscribeServiceClient(client, "https://"+c.addresses[2]).
+		NewestSnapshot(c.ctx, connect.NewRequest(&v1.NewestSnapshotRequest{}))
+	if err == nil {
+		t.Errorf("before it has heard from any other core, it says that the snapshots are {%v}", answer.Msg)
+	}
+	c.start(0)
+	c.start(1)
+	c.wantLeap(c.addresses[2], tidewater.Position{}, next)
+}

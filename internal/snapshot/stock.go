@@ -1,0 +1,104 @@
+package snapshot
+
+// How a core comes to have every snapshot, and what it must not do until then.
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"tidewater.example/tidewater/internal/facts"
+	"tidewater.example/tidewater/internal/stream"
+)
+
+// lacking returns the snapshots of which the core has no good copy. The caller holds mu.
+func (k *Keeper) lacking() []facts.Snapshot {
+	return slices.DeleteFunc(k.docket.State.Snapshots(), func(s facts.Snapshot) bool { return k.shelf.Has(s.Snapshot) })
+}
+
+// account notes which snapshots there is no need or no use to wait for. The caller holds mu.
+func (k *Keeper) account() {
+	accounted := map[stream.Snapshot]bool{}
+	for _, s := range k.docket.State.Snapshots() {
+		accounted[s.Snapshot] = k.shelf.Has(s.Snapshot) || errors.Is(k.problems[s.Snapshot], errNowhere)
+	}
+	k.accounted.Store(&accounted)
+}
+
+// Owes reports whether the core has yet to fetch a snapshot that another may have. It never blocks.
+func (k *Keeper) Owes(s facts.Snapshot) bool { return !(*k.accounted.Load())[s.Snapshot] }
+
+// awaited returns a snapshot without which the core is not ready, or the zero one. That is any while it
+// starts. Later it is one that its log goes on from, unless it has another such. The caller holds mu.
+func (k *Keeper) awaited() facts.Snapshot {
+	oldest := k.Log.Oldest().FirstIndex
+	bridges := func(s facts.Snapshot) bool { return s.Index+1 >= oldest }
+	serves := func(s facts.Snapshot) bool { return bridges(s) && k.shelf.Has(s.Snapshot) }
+	for _, s := range k.lacking() {
+		needed := oldest > 1 && bridges(s) && !slices.ContainsFunc(k.docket.State.Lines[s.Application], serves)
+		if k.Owes(s) && (needed || !k.settled) {
+			return s
+		}
+	}
+	return facts.Snapshot{}
+}
+
+// fetchAll keeps a good copy of every snapshot on the disk.
+func (k *Keeper) fetchAll(ctx context.Context) {
+	for ctx.Err() == nil {
+		current := k.Away() == "" && k.Log.Legacy().Index == 0
+		if _, err := k.refresh(ctx); err != nil {
+			return
+		}
+		current = current && k.confirm(ctx)
+		k.mu.Lock()
+		lacking := k.lacking()
+		k.mu.Unlock()
+		problems := map[stream.Snapshot]error{}
+		for _, s := range lacking {
+			if err := k.fetchKept(ctx, s); err != nil {
+				problems[s.Snapshot] = err
+			}
+		}
+		k.mu.Lock()
+		err := errors.Join(slices.Collect(maps.Values(problems))...)
+		if err != nil && current && !k.warned && ctx.Err() == nil {
+			k.Node.Logger().Warn("cannot get a good copy of a snapshot; still trying", "error", err)
+		}
+		k.problems, k.warned = problems, err != nil && (current || k.warned)
+		var again <-chan time.Time
+		if k.settled = k.settled || current; err != nil {
+			again = time.After(choresEvery)
+		} else if !k.settled {
+			again = time.After(pollEvery)
+		}
+		k.announce()
+		k.mu.Unlock()
+		select {
+		case <-again:
+		case <-k.news:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// confirm reports whether the core has heard of all that was withdrawn while it was down.
+func (k *Keeper) confirm(ctx context.Context) bool {
+	k.mu.Lock()
+	needless := k.settled || len(k.docket.State.Snapshots()) == 0
+	k.mu.Unlock()
+	return needless || k.decide(ctx, facts.Barrier{}) == nil
+}
+
+// fetchKept fails only if the snapshot still counts.
+func (k *Keeper) fetchKept(ctx context.Context, s facts.Snapshot) error {
+	err := k.hold(ctx, s.Snapshot)
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.shelf.Published(s.Snapshot); k.docket.State.Lines[s.Application].At(s.Index).Snapshot != s.Snapshot {
+		return nil
+	}
+	return err
+}
