@@ -29,9 +29,18 @@ func (r *Replica[V]) restore(s tidewater.Snapshot, state io.Reader) error {
 }
 
 // Publish gives the cluster a snapshot of the state, and waits until that is durable.
-// It does nothing if the application has a later one, or the same. If it has other bytes
-// at the same index, Publish returns a [*tidewater.SnapshotConflictError].
+// That changes nothing if the application has a later one, or the same. If it has other bytes
+// at the same index, which this replica has not loaded or published, Publish returns a
+// [*tidewater.SnapshotConflictError].
 func (r *Replica[V]) Publish(ctx context.Context) error {
+	return r.publish(ctx, func(p Progress) bool { return p.Next.Index > 1 })
+}
+
+// hasMoved reports whether the state has commands that no snapshot was known to include. That
+// snapshot may be gone since, by a restore or a withdrawal. The caller has the turn.
+func (r *Replica[V]) hasMoved(p Progress) bool { return p.Next.Index > r.published }
+
+func (r *Replica[V]) publish(ctx context.Context, due func(Progress) bool) error {
 	if r.config.Client == nil {
 		return errNoClient
 	}
@@ -44,7 +53,8 @@ func (r *Replica[V]) Publish(ctx context.Context) error {
 		return err
 	}
 	defer func() { _ = file.Close() }() // nothing in it is wanted any more
-	next, err := r.save(ctx, file)
+	var moved bool
+	next, err := r.save(ctx, file, func(p Progress) bool { moved = r.hasMoved(p); return due(p) })
 	if err != nil || next.Index == 0 {
 		return err
 	}
@@ -52,18 +62,18 @@ func (r *Replica[V]) Publish(ctx context.Context) error {
 		return err
 	}
 	_, err = r.config.Client.PublishSnapshotFor(ctx, r.config.Application, next, file)
-	if _, conflict := errors.AsType[*tidewater.SnapshotConflictError](err); conflict || err != nil && !errors.Is(err, tidewater.ErrSnapshotOutdated) {
+	if _, conflict := errors.AsType[*tidewater.SnapshotConflictError](err); conflict && moved || err != nil && !errors.Is(err, tidewater.ErrSnapshotOutdated) {
 		return err
 	}
 	return r.Read(ctx, func(Progress) { r.published = max(r.published, next.Index) })
 }
 
-// save writes the state and returns its position, or the zero one if there is nothing new.
-func (r *Replica[V]) save(ctx context.Context, to io.Writer) (next tidewater.Position, err error) {
+// save writes the state and returns its position, or the zero one if that is not due.
+func (r *Replica[V]) save(ctx context.Context, to io.Writer, due func(Progress) bool) (next tidewater.Position, err error) {
 	buffer := bufio.NewWriterSize(to, 1<<16)
 	var finish func() error
 	err = r.Read(ctx, func(p Progress) {
-		if p.Next.Index > r.published {
+		if due(p) {
 			next, finish = p.Next, r.capture(buffer)
 		}
 	})
@@ -83,7 +93,7 @@ func (r *Replica[V]) publishEvery(period time.Duration) {
 			return
 		case <-time.After(period):
 		}
-		err := r.Publish(r.life)
+		err := r.publish(r.life, r.hasMoved)
 		if conflict, ok := errors.AsType[*tidewater.SnapshotConflictError](err); ok {
 			r.config.Logger.Info("another replica has published first", "detail", err)
 			// Sending the state again could not change that.
