@@ -52,8 +52,10 @@ func (m *inMemory[V]) Restore(_ context.Context, _ tidewater.Snapshot, state io.
 		before := m.digest()
 		intact = func() bool { return m.digest() == before }
 	}
-	if err = m.State.Restore(buffered); err == nil && blank && !m.writesBlank() {
-		err = errors.New("it is an empty JSON value, which this state does not write")
+	if blank {
+		err = m.restoreBlank(buffered)
+	} else {
+		err = m.State.Restore(buffered)
 	}
 	switch {
 	case err == nil:
@@ -66,6 +68,19 @@ func (m *inMemory[V]) Restore(_ context.Context, _ tidewater.Snapshot, state io.
 	default:
 		return fmt.Errorf("%w: %w", tidewater.ErrSnapshotUnusable, err)
 	}
+}
+
+// restoreBlank tries an empty JSON value, and puts the state back unless that is how it writes itself.
+func (m *inMemory[V]) restoreBlank(blank io.Reader) error {
+	var was bytes.Buffer
+	unsaved := m.Snapshot(&was)
+	if err := m.State.Restore(blank); err != nil || m.writesBlank() {
+		return err
+	}
+	if unsaved == nil {
+		_ = m.State.Restore(&was) // the caller checks what has become of the state
+	}
+	return errors.New("it is an empty JSON value, which this state does not write")
 }
 
 func (m *inMemory[V]) digest() string {

@@ -16,9 +16,12 @@ import (
 func (r *Replica[V]) restore(s tidewater.Snapshot, state io.Reader) error {
 	<-r.turn
 	defer r.yieldTurn()
-	err := r.state.Restore(r.life, s, state)
+	source := &watchedReader{Reader: state}
+	err := r.state.Restore(r.life, s, source)
 	if errors.Is(err, tidewater.ErrSnapshotUnusable) {
 		r.config.Logger.Warn("cannot restore a snapshot; trying the one before, or the log", "application", s.Application, "index", s.Index, "error", err)
+	} else if err != nil && !source.failed {
+		r.end(fmt.Errorf("restoring the snapshot at index %d: %w", s.Index, err)) // before anybody reads a state that may have changed
 	}
 	if err != nil {
 		return err
