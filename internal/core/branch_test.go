@@ -102,7 +102,7 @@ func TestASnapshotKeepsItsEpochAtACoreWhoseLogWasCutBack(t *testing.T) {
 	c.stop(0, 1, 2)
 	c.disks[0].Replace(dataDir, c.cutBack(0, earlier))
 	c.start(0)
-	c.wantNoSnapshot(0) // its log no longer says whose the bytes are
+	c.wantNoWordOfSnapshots(0) // its log no longer says whose the bytes are
 
 	// It offers them again once its log has caught up.
 	c.start(1)

@@ -225,6 +225,17 @@ func TestACoreIsNotReadyWhileItsLogGoesOnFromASnapshotThatItLacks(t *testing.T) 
 	c.wantLeap(c.addresses[2], tidewater.Position{}, next)
 }
 
+// wantNoWordOfSnapshots requires that a core neither offers one, nor says that there is none.
+func (c *cluster) wantNoWordOfSnapshots(i int) {
+	c.t.Helper()
+	client := transport.HTTPClientUntil(c.ctx, c.authority.Credentials(identity.Client, "reader"), nil, identity.Core)
+	answer, err := tidewaterv1connect.NewSubscribeServiceClient(client, "https://"+c.addresses[i]).
+		NewestSnapshot(c.ctx, connect.NewRequest(&v1.NewestSnapshotRequest{}))
+	if err == nil {
+		c.t.Errorf("core %d says that the snapshots are {%v}", i, answer.Msg)
+	}
+}
+
 func TestARecoveringCoreDoesNotSayThatThereIsNoSnapshot(t *testing.T) {
 	c := newCluster(t, 3)
 	c.advance()
@@ -237,12 +248,7 @@ func TestARecoveringCoreDoesNotSayThatThereIsNoSnapshot(t *testing.T) {
 	c.disks[2].PowerCut()
 	c.disks[2].Replace(dataDir, folder)
 	c.start(2)
-	client := transport.HTTPClientUntil(c.ctx, c.authority.Credentials(identity.Client, "reader"), nil, identity.Core)
-	answer, err := tidewaterv1connect.NewSubscribeServiceClient(client, "https://"+c.addresses[2]).
-		NewestSnapshot(c.ctx, connect.NewRequest(&v1.NewestSnapshotRequest{}))
-	if err == nil {
-		t.Errorf("before it has heard from any other core, it says that the snapshots are {%v}", answer.Msg)
-	}
+	c.wantNoWordOfSnapshots(2)
 	c.start(0)
 	c.start(1)
 	c.wantLeap(c.addresses[2], tidewater.Position{}, next)
