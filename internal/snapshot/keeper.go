@@ -82,6 +82,9 @@ type Keeper struct {
 	news wake.Signal
 	// writing is shared by all who write to the log's folder, and taken for good when Run ends.
 	writing sync.RWMutex
+	// naming is shared by the writes that give a file its name, and taken to remove files: a new one must
+	// not be taken for the old one of its name. It is not mu, so that a disk that hangs holds up no status.
+	naming sync.RWMutex
 	// accounted has the snapshots that the core holds, or that no core does. It is replaced, never changed.
 	accounted atomic.Pointer[map[stream.Snapshot]bool]
 
@@ -90,8 +93,6 @@ type Keeper struct {
 	docket facts.Docket
 	shelf  Shelf
 	served map[uint64]*served // by the number of the first chunk
-	// naming counts the writes that are about to give a file its name.
-	naming int
 	// announced is what Announce was last told.
 	announced announcement
 	// settled says that the core has once caught up, and fetched all snapshots or tried to.
@@ -262,16 +263,15 @@ func (k *Keeper) write(application string, index uint64, from source) (stream.Sn
 		if err := from.accept(s); err != nil {
 			return err
 		}
-		k.mu.Lock()
-		defer k.mu.Unlock()
-		k.naming, accepted = k.naming+1, true
+		k.naming.RLock()
+		accepted = true
 		return nil
 	})
+	if s.Application = application; accepted {
+		defer k.naming.RUnlock()
+	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if s.Application = application; accepted {
-		k.naming--
-	}
 	if err == nil {
 		k.holdLocked(s)
 		k.shelf.SetGood(s, true)
@@ -325,12 +325,14 @@ func (k *Keeper) sweep(ctx context.Context) {
 	if len(unwanted) == 0 || k.decide(ctx, unwanted.Motion()) != nil {
 		return
 	}
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	if k.naming > 0 { // a new file must not be taken for the old one of its name
+	if !k.naming.TryLock() {
 		return
 	}
-	for _, s := range k.shelf.Sweep(unwanted, k.inUse()) {
+	defer k.naming.Unlock()
+	k.mu.Lock()
+	gone := k.shelf.Sweep(unwanted, k.inUse())
+	k.mu.Unlock()
+	for _, s := range gone {
 		if err := k.Log.RemoveSnapshot(s); err != nil {
 			k.Node.Logger().Warn("could not remove an old snapshot", "error", err)
 		}

@@ -1,10 +1,8 @@
 package snapshot
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -21,37 +19,6 @@ type source interface {
 	io.Reader
 	// accept judges what was read.
 	accept(stream.Snapshot) error
-}
-
-// upload is a snapshot on its way from a client.
-type upload struct {
-	body io.Reader
-	// sha256 need only be set once the body has ended.
-	sha256 *[]byte
-	size   int64
-	// admit says why the cluster has no place for it.
-	admit func(stream.Snapshot) error
-}
-
-func (u *upload) Read(p []byte) (int, error) {
-	n, err := u.body.Read(p)
-	if u.size += int64(n); u.size > stream.MaxSnapshotBytes {
-		return 0, publish.ErrTooLarge
-	}
-	if err != nil && err != io.EOF { //nolint:errorlint // a wrapped EOF is a lost connection
-		err = fmt.Errorf("the snapshot was cut short after %d bytes: %w", u.size, err)
-	}
-	return n, err
-}
-
-func (u *upload) accept(got stream.Snapshot) error {
-	switch want := *u.sha256; {
-	case len(want) != sha256.Size:
-		return fmt.Errorf("%w: it ended after %d bytes without its SHA-256, so it may be cut short", publish.ErrInvalid, got.Size)
-	case !bytes.Equal(want, got.Hash[:]):
-		return fmt.Errorf("%w: it is cut short or changed, for the %d bytes that came have the SHA-256 %x, not %x", publish.ErrInvalid, got.Size, got.Hash, want)
-	}
-	return u.admit(got)
 }
 
 // place returns the branch and the proof for a snapshot before a position, unless that is not in the log's history.
@@ -158,25 +125,30 @@ func (k *Keeper) explain(err error, s stream.Snapshot) error {
 
 // publish takes a client's snapshot, and returns once the cores have decided on it.
 func (k *Keeper) publish(ctx context.Context, a heading, u *upload) (subscribe.Snapshot, error) {
-	published, err := k.check(ctx, a)
+	published, err := u.storeBy(func() (facts.Snapshot, error) { return k.store(ctx, a, u) })
 	if err != nil {
 		return subscribe.Snapshot{}, err
+	}
+	told := k.readers(published)
+	told.Proof = subscribe.ProofText(published.Proof)
+	return told, k.explain(k.propose(ctx, published), published.Snapshot)
+}
+
+// store checks a client's snapshot, and writes it to this core's disk.
+func (k *Keeper) store(ctx context.Context, a heading, u *upload) (facts.Snapshot, error) {
+	placed, err := k.check(ctx, a)
+	if err != nil {
+		return placed, err
 	}
 	select {
 	case k.uploads <- struct{}{}:
 		defer func() { <-k.uploads }()
 	default:
-		return subscribe.Snapshot{}, fmt.Errorf("this core is taking %d snapshots already", maxUploads)
+		return placed, fmt.Errorf("this core is taking %d snapshots already", maxUploads)
 	}
 	u.admit = func(s stream.Snapshot) error { return k.explain(k.state().Admits(s).Err(), s) }
-	s, err := k.write(a.GetApplication(), a.GetIndex(), u)
-	if err != nil {
-		return subscribe.Snapshot{}, err
-	}
-	published.Snapshot = s
-	told := k.readers(published)
-	told.Proof = subscribe.ProofText(published.Proof)
-	return told, k.explain(k.propose(ctx, published), s)
+	placed.Snapshot, err = k.write(a.GetApplication(), a.GetIndex(), u)
+	return placed, err
 }
 
 // propose has a majority hold a snapshot's bytes, and then the cores decide on it. That majority also stores
