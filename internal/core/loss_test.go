@@ -3,6 +3,7 @@ package core_test
 import (
 	"bytes"
 	"errors"
+	"io"
 	"strings"
 	"testing"
 
@@ -45,6 +46,10 @@ func TestHistoryThatNoCoreHasIsAnError(t *testing.T) {
 		if state, first, err := c.firstCommand(address, tidewater.From(3), tidewater.Reader.SnapshotIfTrimmed); string(state) != "state" || first != 5 || err != nil {
 			t.Fatalf("a reader that takes snapshots got %q, index %d, %v", state, first, err)
 		}
+	}
+	embedded := receiver.SnapshotIfTrimmed(func(tidewater.Snapshot, io.Reader) error { return nil })
+	if command, err := c.first(embedded, tidewater.From(3)); command.Index != 5 || err != nil {
+		t.Fatalf("after the snapshot, a reader in the receiver got index %d, %v", command.Index, err)
 	}
 	c.check(0, 4)
 }

@@ -64,7 +64,7 @@ func (c *cursor) Block(ctx context.Context, at subscribe.Position) (*stream.Sign
 			block = c.idle(at)
 		}
 		if block == nil {
-			err = r.explain(at, err)
+			err = c.explain(at, err)
 		}
 		if block != nil || err != nil {
 			return block, err
@@ -112,6 +112,13 @@ func (c *cursor) take(at subscribe.Position) (*stream.Signed, error) {
 			return c.lend(next), nil
 		}
 	}
+}
+
+// abandon ends the wait at a position, so that the subscriber may go on after a snapshot. The caller holds the mutex.
+func (c *cursor) abandon(at subscribe.Position) {
+	c.opened = false
+	c.relay.machine.CloseReader(c.id)
+	delete(c.relay.stalls, at.Index)
 }
 
 // lend returns a block whole. It is the subscriber's until giveBack.

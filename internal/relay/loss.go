@@ -44,7 +44,8 @@ func (r *Relay) lost() stream.Indexes {
 }
 
 // explain takes why a reader has got no block, if anything says why, and puts a loss in its place.
-func (r *Relay) explain(at subscribe.Position, err error) error {
+func (c *cursor) explain(at subscribe.Position, err error) error {
+	r := c.relay
 	lost := r.lost()
 	if at.Index < lost.First || at.Index >= lost.Next {
 		return err
@@ -54,6 +55,6 @@ func (r *Relay) explain(at subscribe.Position, err error) error {
 	if admitted, _ := r.admits(at); !admitted {
 		return err
 	}
-	delete(r.stalls, at.Index)
+	c.abandon(at)
 	return &subscribe.LostError{Index: at.Index, Next: lost.Next}
 }

@@ -27,10 +27,7 @@ func (r *Relay) hearTrim(t stream.Trim) {
 	}
 }
 
-// refuseTrimmed leaves the cursor so that the subscriber may go on after a snapshot.
 func (c *cursor) refuseTrimmed(at subscribe.Position, oldest uint64) error {
-	c.opened = false
-	c.relay.machine.CloseReader(c.id)
-	delete(c.relay.stalls, at.Index)
+	c.abandon(at)
 	return &subscribe.TrimmedError{Index: at.Index, Oldest: oldest}
 }
