@@ -48,13 +48,14 @@ func (r *Relay) OfferCatalog(catalog stream.Catalog, outdated bool) {
 }
 
 // Line waits until the node knows an application's snapshots, and returns them, newest first.
-func (r *Relay) Line(ctx context.Context, application string) ([]subscribe.Snapshot, error) {
+func (r *Relay) Line(ctx context.Context, application string) (_ []subscribe.Snapshot, stale bool, _ error) {
 	for {
-		r.lock()
+		now := r.lock()
 		offer, epoch, closed := r.offer, r.epoch, r.closed
+		stale = r.outOfTouch(now) || r.source == nil && now-offer.heardAt > stream.Promise
 		r.unlock()
 		if closed {
-			return nil, subscribe.ErrClosed
+			return nil, false, subscribe.ErrClosed
 		}
 		if epoch.Number > 0 && !offer.outdated && (r.source != nil || offer.epoch == epoch) {
 			var line []subscribe.Snapshot
@@ -63,10 +64,10 @@ func (r *Relay) Line(ctx context.Context, application string) ([]subscribe.Snaps
 					line = append(line, subscribe.Snapshot{Snapshot: o.Snapshot, Epoch: max(epoch.Number, o.Branch)})
 				}
 			}
-			return line, nil
+			return line, stale, nil
 		}
 		if wake.After(ctx, stream.Promise/100) != nil {
-			return nil, ctx.Err()
+			return nil, false, ctx.Err()
 		}
 	}
 }

@@ -102,7 +102,7 @@ func (h Handler) Subscribe(ctx context.Context, req *connect.Request[v1.Subscrib
 // doubt says whether a subscription that has got nothing may be missing commands.
 func (h Handler) doubt(s *Subscription) (stale, stalled bool) {
 	stalled = h.Stalled != nil && h.Stalled(s.at.Index)
-	return stalled || h.Stale(), stalled
+	return stalled || h.Stale() || s.loader.isUninformed(), stalled
 }
 
 // timestamp returns nil for no time.
@@ -186,7 +186,11 @@ func (h Handler) Read(ctx context.Context, req *connect.Request[v1.ReadRequest])
 	wait, cancel := context.WithTimeout(ctx, stream.Promise)
 	defer cancel()
 	for !p.full() {
-		run, err := h.nextOrVerdict(ctx, wait, subscription)
+		patient := ctx
+		if len(p.commands) > 0 {
+			patient = wait
+		}
+		run, err := h.nextOrVerdict(patient, wait, subscription)
 		if err != nil && len(p.commands) == 0 && !errors.Is(err, context.DeadlineExceeded) {
 			return nil, ToConnect(err)
 		}
@@ -212,18 +216,21 @@ func (h Handler) Read(ctx context.Context, req *connect.Request[v1.ReadRequest])
 	}
 	p.omitProof(res.Proof)
 	if res.Commands, res.Time, res.LeaseTimeUs = p.commands, p.time, p.leaseTime; len(p.commands) == 0 {
-		res.Stale, res.Stalled = h.doubt(subscription)
+		if res.Stale, res.Stalled = h.doubt(subscription); !res.Stale && subscription.loader.isLoading() {
+			res.Stale, res.Stalled = true, true
+		}
 		// The caller gives these next, and without them would accept any history.
 		res.Epoch, res.Proof = req.Msg.GetEpoch(), req.Msg.GetProof()
 	}
 	return connect.NewResponse(res), nil
 }
 
-// nextOrVerdict is Next until wait ends. A search for the proof goes on for as long as the call
-// does and the node hears the cores, since the next call would begin it anew.
+// nextOrVerdict is Next until wait ends. A search for the proof, or for a snapshot, goes on for as long
+// as the call does and the node hears the cores, since the next call would begin it anew.
 func (h Handler) nextOrVerdict(call, wait context.Context, s *Subscription) (Run, error) {
 	run, err := s.Next(wait)
-	for errors.Is(err, context.DeadlineExceeded) && s.search != nil && call.Err() == nil && !h.Stale() {
+	searching := func() bool { return s.search != nil || s.loader.isChoosing() && !s.loader.isUninformed() }
+	for errors.Is(err, context.DeadlineExceeded) && searching() && call.Err() == nil && !h.Stale() {
 		more, cancel := context.WithTimeout(call, keepalive)
 		run, err = s.Next(more)
 		cancel()

@@ -51,8 +51,9 @@ func nth(line []Snapshot, place int) Snapshot {
 
 // Snapshots is a place to read snapshots from.
 type Snapshots interface {
-	// Line returns the snapshots that the cluster keeps of an application, newest first.
-	Line(ctx context.Context, application string) ([]Snapshot, error)
+	// Line returns the snapshots that the cluster keeps of an application, newest first. stale says
+	// that no majority has confirmed them for stream.Promise, so that there may be others.
+	Line(ctx context.Context, application string) (line []Snapshot, stale bool, err error)
 	// OpenChunks returns a cursor whose indexes are the numbers of one snapshot's
 	// chunks. It fails with a *TrimmedError if that snapshot is not to be had.
 	OpenChunks() (Cursor, error)
@@ -97,7 +98,9 @@ type loader struct {
 	application string
 	// choosing says that the newest snapshot is to be considered before any command.
 	choosing bool
-	// gap, since gapAt, is why commands will not do before the index gapEnd. It is nil if they would.
+	// uninformed says that the choice waits for word from the cores.
+	uninformed bool
+	// gap is why commands will not do before the index gapEnd. It is nil if they would. Since gapAt, fresh word has named no bridge.
 	gap    error
 	gapEnd uint64
 	gapAt  time.Time
@@ -177,9 +180,13 @@ func (s *Subscription) nextOrChunk(ctx context.Context) (Run, error) {
 }
 
 // choose looks at the newest usable snapshot. Word of a trim may come before word of the snapshot
-// that allowed it, so it keeps looking for stream.Promise.
+// that allowed it, so it keeps looking until it has been in touch with the cores for stream.Promise.
 func (l *loader) choose(ctx context.Context, at Position) error {
-	line, err := l.from.Line(ctx, l.application)
+	line, stale, err := l.from.Line(ctx, l.application)
+	if l.uninformed || stale {
+		l.gapAt = time.Now()
+	}
+	l.uninformed = stale || err != nil
 	if err != nil {
 		return err
 	}
@@ -199,6 +206,13 @@ func (l *loader) choose(ctx context.Context, at Position) error {
 	l.close()
 	return nil
 }
+
+// isChoosing reports whether the loader looks for a snapshot, and isUninformed whether it cannot tell of one. l may be nil.
+func (l *loader) isChoosing() bool   { return l != nil && l.choosing }
+func (l *loader) isUninformed() bool { return l.isChoosing() && l.uninformed }
+
+// isLoading reports whether it has chosen one, and has yet to return its last chunk. l may be nil.
+func (l *loader) isLoading() bool { return l != nil && !l.choosing && l.snapshot.Index > 0 }
 
 // vet checks the position of a reader that is about to leap, if it has a proof or another epoch. A snapshot
 // recalls only the latest forks, but the blocks at the reader's index are exact.

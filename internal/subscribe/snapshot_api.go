@@ -74,11 +74,11 @@ func (h Handler) NewestSnapshot(ctx context.Context, req *connect.Request[v1.New
 	}
 	wait, cancel := context.WithTimeout(ctx, stream.Promise)
 	defer cancel()
-	line, err := h.Snapshots.Line(wait, req.Msg.GetApplication())
+	line, stale, err := h.Snapshots.Line(wait, req.Msg.GetApplication())
 	if err != nil {
 		return nil, ToConnect(fmt.Errorf("the node has no word of snapshots from the cores: %w", err))
 	}
-	return connect.NewResponse(&v1.NewestSnapshotResponse{Snapshot: nth(line, 0).Proto(), Earlier: nth(line, 1).Proto(), Stale: h.Stale()}), nil
+	return connect.NewResponse(&v1.NewestSnapshotResponse{Snapshot: nth(line, 0).Proto(), Earlier: nth(line, 1).Proto(), Stale: stale || h.Stale()}), nil
 }
 
 // ReadSnapshot returns the rest of the chunk that holds an offset.
@@ -114,7 +114,7 @@ func (r *Remote) OpenChunks() (Cursor, error) { return r.Open() }
 // Line asks the nodes in turn, and prefers one that is in touch with the
 // cores. It need not trust the answer: the chunks' signatures cover it. Each call begins
 // at another node, so one that names a snapshot which nobody has holds up no reader.
-func (r *Remote) Line(ctx context.Context, application string) ([]Snapshot, error) {
+func (r *Remote) Line(ctx context.Context, application string) ([]Snapshot, bool, error) {
 	first := int((r.asked.Add(1) - 1) % uint32(len(r.URLs)))
 	for round := 0; ; round++ {
 		var best []Snapshot
@@ -124,23 +124,23 @@ func (r *Remote) Line(ctx context.Context, application string) ([]Snapshot, erro
 			line, stale, err := r.askLine(ctx, url, application)
 			switch {
 			case ctx.Err() != nil:
-				return nil, ctx.Err()
+				return nil, false, ctx.Err()
 			case r.Life.Err() != nil:
-				return nil, ErrClosed
+				return nil, false, ErrClosed
 			case err == nil && !stale:
-				return line, nil
+				return line, false, nil
 			case err == nil && (!answered || nth(line, 0).Newer(nth(best, 0).Snapshot)):
 				best, answered = line, true
 			case AboutCredentials(err):
 				if refusals++; refusals == len(r.URLs) {
-					return nil, fmt.Errorf("subscribe at %s: %w", url, err)
+					return nil, false, fmt.Errorf("subscribe at %s: %w", url, err)
 				}
 			case err != nil && round == 0:
 				r.Logger.Warn("cannot ask a node for its snapshot; still trying", "node", url, "error", err)
 			}
 		}
 		if answered {
-			return best, nil
+			return best, true, nil
 		}
 		_ = wake.After(ctx, stream.Promise/10) // the next round sees that ctx has ended
 	}

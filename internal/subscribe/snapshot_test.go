@@ -23,8 +23,8 @@ type offered struct {
 }
 
 func (o offered) OpenChunks() (subscribe.Cursor, error) { return o.fixed, nil }
-func (o offered) Line(context.Context, string) ([]subscribe.Snapshot, error) {
-	return []subscribe.Snapshot{{Snapshot: o.newest, Epoch: 1}}, nil
+func (o offered) Line(context.Context, string) ([]subscribe.Snapshot, bool, error) {
+	return []subscribe.Snapshot{{Snapshot: o.newest, Epoch: 1}}, false, nil
 }
 
 func TestAForgedSnapshotIsNeverRestored(t *testing.T) {
