@@ -216,7 +216,8 @@ func TestACoreIsNotReadyWhileItsLogGoesOnFromASnapshotThatItLacks(t *testing.T) 
 	feed := c.starve(2)[0]
 	c.advance()
 	next := c.advance()
-	c.publishAt(next)
+	c.must(c.publisher(0)("", next.Index-1, "state"))
+	c.awaitSnapshot(next.Index - 1)
 	c.awaitReady(2) // with the snapshot before, and the log after that
 	c.must(c.trim(next.Index, false))
 	c.never(2, "is ready with a gap before its log", isReady)
