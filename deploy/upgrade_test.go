@@ -28,7 +28,8 @@ var earlierProgram = flag.String("earlier", "", "the program of the release to u
 
 const (
 	keptFolder = "/var/lib/tidewater/before-upgrade"
-	setAside   = "find /var/lib/tidewater -maxdepth 1 -type f ! -name revocations.pem -exec mv {} /var/lib/tidewater/failed-upgrade/ ';'"
+	setAside   = `find /var/lib/tidewater -maxdepth 1 -type f ! -name revocations.pem -exec mv -t "$(mktemp -d /var/lib/tidewater/failed-upgrade.XXXXXX)" {} +`
+	retire     = `mv -T /var/lib/tidewater/before-upgrade "$(mktemp -d /var/lib/tidewater/failed-upgrade.XXXXXX)"`
 )
 
 // TestUpgradeAndGoBack follows the guide to this version and back, once by each way.
@@ -91,7 +92,7 @@ func (s *site) installProgram(earlier bool, machines ...string) {
 // upgrade starts some of the stopped nodes on this version. It returns keptFiles as of before that.
 func (s *site) upgrade(machines ...string) map[string]string {
 	for _, core := range cores {
-		s.follow(core, "install -d -o tidewater "+keptFolder, "find /var/lib/tidewater -maxdepth 1 -type f -exec ln {} "+keptFolder+"/ ';'")
+		s.follow(core, "mkdir "+keptFolder, "install -d -o tidewater "+keptFolder, "find /var/lib/tidewater -maxdepth 1 -type f -exec ln -t "+keptFolder+" {} +")
 	}
 	kept := s.keptFiles()
 	s.installProgram(false, append(nodes, adminMachine)...)
@@ -112,14 +113,14 @@ func (s *site) keptFiles() map[string]string {
 func (s *site) putBack() {
 	s.installProgram(true, append(nodes, adminMachine)...)
 	for _, core := range cores {
-		s.follow(core, "mkdir /var/lib/tidewater/failed-upgrade", setAside,
-			"find "+keptFolder+" -type f ! -name revocations.pem -exec mv {} /var/lib/tidewater/ ';'",
-			"rm -f /run/tidewater/*.mark")
+		s.follow(core, "ls "+keptFolder+"/meta", setAside,
+			"find "+keptFolder+" -type f ! -name revocations.pem -exec mv -t /var/lib/tidewater {} +",
+			retire, "rm -f /run/tidewater/*.mark")
 	}
 	s.start(nodes...)
 	s.awaitHealth()
 	for _, core := range cores {
-		s.follow(core, "rm -rf "+keptFolder+" /var/lib/tidewater/failed-upgrade")
+		s.follow(core, "rm -rf "+keptFolder+" /var/lib/tidewater/failed-upgrade.*")
 	}
 }
 
@@ -141,7 +142,7 @@ func (s *site) restoreAndResubmit() uint64 {
 	s.installProgram(true, nodes...)
 	s.check(os.CopyFS(s.local("", "/mnt/backup/before-upgrade"), os.DirFS(s.local("east-1", keptFolder))))
 	for _, core := range cores {
-		s.follow(core, "mkdir /var/lib/tidewater/failed-upgrade", setAside, "tidewater restore"+withConfig+" --from /mnt/backup/before-upgrade")
+		s.follow(core, setAside, "tidewater restore"+withConfig+" --from /mnt/backup/before-upgrade", retire)
 	}
 	s.start(nodes...)
 	s.awaitHealth()

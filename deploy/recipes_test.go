@@ -1,0 +1,93 @@
+package deploy_test
+
+import (
+	"fmt"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+// shelf is a data folder of plain files, on which whole blocks of the guide are run.
+type shelf struct {
+	t       *testing.T
+	dir     string
+	written []string
+}
+
+func (s *shelf) check(err error) {
+	s.t.Helper()
+	if err != nil {
+		s.t.Fatal(err)
+	}
+}
+
+// write stands for a core's run or a restore, which give the same names to other files.
+func (s *shelf) write() string {
+	text := fmt.Sprint("log ", len(s.written))
+	for _, name := range []string{"meta", "1.log"} {
+		s.check(os.WriteFile(filepath.Join(s.dir, "new"), []byte(name+" of "+text), 0o600))
+		s.check(os.Rename(filepath.Join(s.dir, "new"), filepath.Join(s.dir, name)))
+	}
+	s.written = append(s.written, text)
+	return text
+}
+
+// run runs the block that has a text, and reports whether it succeeded.
+func (s *shelf) run(text string) bool {
+	guide, err := os.ReadFile("../docs/operations.md")
+	s.check(err)
+	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(string(guide), -1) {
+		if strings.Contains(block[1], text) {
+			script := strings.NewReplacer(" -o tidewater", "", "/var/lib/tidewater", s.dir, "/run/tidewater", s.dir+"/run", "systemctl", ":", "runuser", ":").Replace(block[1])
+			return exec.CommandContext(s.t.Context(), "sh", "-c", script).Run() == nil
+		}
+	}
+	s.t.Fatalf("the guide has no block with %q", text)
+	return false
+}
+
+// holds reports whether a log is whole in the folder itself or, if deep, in any below it.
+func (s *shelf) holds(log string, deep bool) (found bool) {
+	s.check(filepath.WalkDir(s.dir, func(path string, _ fs.DirEntry, err error) error {
+		meta, _ := os.ReadFile(filepath.Join(path, "meta"))
+		segment, _ := os.ReadFile(filepath.Join(path, "1.log"))
+		found = found || (deep || path == s.dir) && string(meta) == "meta of "+log && string(segment) == "1.log of "+log
+		return err
+	}))
+	return found
+}
+
+func TestRecipesThatAreRunAgainDestroyNoLog(t *testing.T) {
+	const restore, keep, putBack, goBack = "/before-restore", "-exec ln", "*.mark", "--from /mnt/backup/before-upgrade"
+	s := &shelf{t: t, dir: t.TempDir()}
+	for _, recipes := range [][]string{{restore, restore}, {keep, goBack, goBack}} {
+		for _, recipe := range recipes {
+			s.write()
+			s.run(recipe)
+		}
+	}
+	for range 2 {
+		before := s.write()
+		if !s.run(keep) {
+			t.Fatal("the folder cannot be kept")
+		}
+		if s.write(); s.run(keep) {
+			t.Fatal("a folder of an earlier try passes for this one's")
+		}
+		for range 2 {
+			if s.run(putBack); !s.holds(before, false) {
+				t.Fatalf("%s is not back in place", before)
+			}
+		}
+		s.written = append(s.written[:len(s.written)-2], "", s.written[len(s.written)-1]) // The next run goes on from it.
+	}
+	for _, log := range s.written {
+		if log != "" && !s.holds(log, true) {
+			t.Errorf("%s is gone", log)
+		}
+	}
+}
