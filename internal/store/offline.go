@@ -323,6 +323,9 @@ func VouchWith(c Config, drawn uint64) error {
 	if !state.Voter.Whole {
 		return l.finish(ErrNotWhole)
 	}
+	if l.meta.version < formatVersion {
+		return l.finish(ErrNeverRun)
+	}
 	if err := l.begin(); err != nil {
 		return l.finish(err)
 	}
