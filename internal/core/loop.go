@@ -96,6 +96,7 @@ func (c *Core) turn(arrived []received, synced int) (effects paxos.Effects, held
 		if room == 0 {
 			break
 		}
+		c.intake.SetClientFloor(c.machine.ClientFloor(stream.TimeOf(c.config.Clock())))
 		entries := c.intake.Take(room)
 		if entries == nil {
 			break

@@ -31,7 +31,11 @@ var (
 // client 0, the proposal's id as its number, and as its data:
 //
 //	motions that the proposer had seen (8) | kind as bytes | the motion as JSON
-func IsMotion(e stream.Entry) bool { return e.Client == 0 && e.Seq != 0 && len(e.Data) > holderBytes }
+//
+// A request to register ends after 8 bytes, or goes on with a zero, which is the length of no kind.
+func IsMotion(e stream.Entry) bool {
+	return e.Client == 0 && e.Seq != 0 && len(e.Data) > holderBytes && e.Data[holderBytes] != 0
+}
 
 type kind struct {
 	name   string

@@ -47,6 +47,8 @@ type Intake struct {
 	mu        sync.Mutex // guards all below, and the fields of every session and holder
 	state     State
 	lastIndex uint64
+	// clientFloor is below the ids that are asked for now.
+	clientFloor stream.ClientID
 	// cores is what clients are told, and coresCount how often it has changed.
 	cores      []string
 	coresCount int
@@ -96,12 +98,19 @@ func (in *Intake) Waiting() int {
 // keep their order. The batch is over maxBytes only if it is a single entry.
 func (in *Intake) Take(maxBytes int) []byte {
 	in.mu.Lock()
-	entries := in.queue.take(maxBytes)
+	entries, floor := in.queue.take(maxBytes), in.clientFloor
 	in.mu.Unlock()
 	if len(entries) == 0 {
 		return nil
 	}
-	return sequencer.EncodeBatch(entries)
+	return sequencer.EncodeBatchAbove(entries, floor)
+}
+
+// SetClientFloor has the requests to register that are taken from now on ask for ids above a floor.
+func (in *Intake) SetClientFloor(floor stream.ClientID) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.clientFloor = floor
 }
 
 // Resolve answers the clients that wait here. It takes the outcomes of all

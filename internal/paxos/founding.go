@@ -205,6 +205,18 @@ func (n *Node) drawNumber() {
 	n.setCharter(next)
 }
 
+// ClientFloor returns an id above all that a lost history may have handed out. Formatted disks and old copies
+// know nothing of those, so ids follow the clocks, as the numbers of epochs do, and that is faster than clients can
+// register. It keeps the lead over the clocks that a restore has given them. clock is this core's.
+func (n *Node) ClientFloor(clock stream.Time) stream.ClientID {
+	if n.medianClock() != 0 { // else it has yet to read most clocks
+		clock = n.agreedTime()
+	}
+	charter := n.founding.charter
+	lead := max(uint64(charter.Opener.LastClient), charter.Epoch.Number) - charter.Epoch.Number
+	return stream.ClientID(lead + stream.DrawEpoch(clock.UTC(), n.founding.draw))
+}
+
 // setCharter stores a charter. A pledge is told only once it is on disk, while a
 // founding is true whether this core remembers it or not.
 func (n *Node) setCharter(c record.Charter) {

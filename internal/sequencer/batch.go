@@ -30,7 +30,11 @@ type Submitted struct {
 // commands thus stay in one piece, for a block to point to.
 //
 // A request to register gets its sender as its data, because it goes into the block.
-func EncodeBatch(entries []Submitted) []byte {
+func EncodeBatch(entries []Submitted) []byte { return EncodeBatchAbove(entries, 0) }
+
+// EncodeBatchAbove is EncodeBatch for requests to register whose ids must be above a floor. That goes into
+// their data too, so every core gives the same id, whichever leader orders the request and in whichever branch.
+func EncodeBatchAbove(entries []Submitted, floor stream.ClientID) []byte {
 	var senders []byte
 	size, from := 0, 0
 	for i, e := range entries {
@@ -42,7 +46,9 @@ func EncodeBatch(entries []Submitted) []byte {
 	batch := stream.AppendEntry(make([]byte, 0, EntryOverhead+len(senders)+size), stream.Entry{Data: senders})
 	for _, e := range entries {
 		if e.Client == 0 {
-			e.Data = codec.AppendFixed(nil, uint64(e.From))
+			if e.Data = codec.AppendFixed(nil, uint64(e.From)); floor != 0 && e.From != 0 {
+				e.Data = codec.AppendUint(append(e.Data, 0), floor) // see facts.IsMotion
+			}
 		}
 		batch = stream.AppendEntry(batch, e.Entry)
 	}
@@ -68,7 +74,11 @@ func (s *senders) next() Holder {
 	return s.current
 }
 
-// ownerIn returns whose request to register an entry is.
-func ownerIn(registration stream.Entry) Holder {
-	return Holder(codec.NewReader(registration.Data).Fixed())
+// readRegistration returns whose request to register an entry is, and its floor. Those of formats 1 and 2 have none.
+func readRegistration(e stream.Entry) (owner Holder, floor stream.ClientID) {
+	r := codec.NewReader(e.Data)
+	if owner = Holder(r.Fixed()); r.Skip(0) {
+		floor = stream.ClientID(r.Uint())
+	}
+	return owner, floor
 }

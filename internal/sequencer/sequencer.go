@@ -149,7 +149,8 @@ func (s *Sequencer) Apply(batch record.Batch, outcomes []Outcome) []Outcome {
 			outcomes, fresh = s.table.admit(outcomes, Submitted{entry, from.next()}, s.nextIndex(), s.last.Number+1)
 			if entry.Client == 0 {
 				s.registrations.keep(batch, at, end)
-				s.owned = s.owned || ownerIn(entry) != 0
+				owner, _ := readRegistration(entry)
+				s.owned = s.owned || owner != 0
 			}
 		}
 		if fresh {
@@ -180,7 +181,7 @@ func (p *pieces) keep(batch record.Batch, from, to int) {
 }
 
 // trailer returns what follows the commands in the open block: its requests to
-// register, from which a core that gets only blocks learns the owners, and its motions.
+// register, from which a core that gets only blocks learns their ids and owners, and its motions.
 // Requests of format 1 name no owner, and their block must stay as a core of that format cut it.
 func (s *Sequencer) trailer() pieces {
 	if !s.owned {
@@ -248,8 +249,10 @@ func (s *Sequencer) Install(block stream.Block, outcomes []Outcome) ([]Outcome, 
 		block.Count < s.count || block.LastClient < s.table.lastID {
 		return nil, fmt.Errorf("block %+v does not follow %+v", block.Header, s.last)
 	}
-	s.table.registerUpTo(block.LastClient, block.Number)
-	r, known := codec.NewReader(block.Body), len(outcomes)
+	if !s.table.takeRegistrations(block, len(s.registrations.parts)) {
+		return nil, fmt.Errorf("block %d: its requests to register do not end with the id %d", block.Number, block.LastClient)
+	}
+	r := codec.NewReader(block.Body)
 	for i := range block.Count {
 		entry := stream.ReadEntry(r)
 		if i < s.count {
@@ -260,12 +263,9 @@ func (s *Sequencer) Install(block stream.Block, outcomes []Outcome) ([]Outcome, 
 			return nil, fmt.Errorf("block %d: command %d of client %d is out of turn", block.Number, entry.Seq, entry.Client)
 		}
 	}
-	s.table.takeTrailer(s.last.LastClient, block.Header, r)
+	s.table.takeMotions(block.Header, r)
 	if err := r.Close(); err != nil {
 		return nil, fmt.Errorf("block %d: %w", block.Number, err)
-	}
-	for i := known; i < len(outcomes); i++ { // some owners were not known until now
-		outcomes[i].Holder = s.table.clients[outcomes[i].Client].owner
 	}
 	s.finish(block.Header, len(block.Body))
 	return outcomes, s.table.docket.Err()

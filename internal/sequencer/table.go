@@ -48,8 +48,7 @@ func (t *table) admit(outcomes []Outcome, entry Submitted, index, block uint64) 
 	}
 	switch known := c.from(entry.Seq); {
 	case entry.Client == 0:
-		t.registerUpTo(t.lastID+1, block)
-		t.clients[t.lastID].owner = ownerIn(entry.Entry)
+		t.register(entry.Entry, block)
 		outcome.Verdict, outcome.Client = Registered, t.lastID
 	case c == nil:
 		outcome.Verdict = Forgotten
@@ -73,6 +72,14 @@ func (t *table) admit(outcomes []Outcome, entry Submitted, index, block uint64) 
 	return appendOutcome(outcomes, outcome, digest), fresh
 }
 
+// register grants a request for an id.
+func (t *table) register(request stream.Entry, block uint64) {
+	owner, floor := readRegistration(request)
+	t.lastID = max(t.lastID, floor) + 1
+	t.clients[t.lastID] = &client{id: t.lastID, owner: owner, lastBlock: block}
+}
+
+// registerUpTo follows a block that holds no requests to register: one of format 1, or one that opens a restored epoch.
 func (t *table) registerUpTo(id stream.ClientID, block uint64) {
 	if id-t.lastID >= stream.RestoreClientGap {
 		clear(t.clients)
@@ -84,16 +91,34 @@ func (t *table) registerUpTo(id stream.ClientID, block uint64) {
 	}
 }
 
-// takeTrailer reads what ends a block: the requests to register, whose ids follow an id, and the motions.
-func (t *table) takeTrailer(after stream.ClientID, block stream.Header, r *codec.Reader) {
-	for id := after + 1; r.Len() > 0; id++ {
-		switch entry, c := stream.ReadEntry(r), t.clients[id]; {
+// takeRegistrations grants a block's requests to register, but for the first few, which it has granted from their
+// batches. It reports whether that leads to the header's last id.
+func (t *table) takeRegistrations(block stream.Block, granted int) bool {
+	if block.LastClient == t.lastID {
+		return true
+	}
+	requests := 0
+	for r := codec.NewReader(block.Body); r.Len() > 0 && r.Err() == nil; {
+		if entry := stream.ReadEntry(r); entry.Client == 0 && !facts.IsMotion(entry) {
+			if requests++; requests > granted {
+				t.register(entry, block.Number)
+			}
+		}
+	}
+	if requests == 0 {
+		t.registerUpTo(block.LastClient, block.Number)
+	}
+	return t.lastID == block.LastClient
+}
+
+// takeMotions reads what ends a block, and judges the motions there.
+func (t *table) takeMotions(block stream.Header, r *codec.Reader) {
+	for r.Len() > 0 {
+		switch entry := stream.ReadEntry(r); {
 		case facts.IsMotion(entry):
 			t.docket = t.docket.Judge(entry, block)
-		case entry.Client != 0 || c == nil:
+		case entry.Client != 0:
 			r.Fail()
-		default:
-			c.owner = ownerIn(entry)
 		}
 	}
 }
