@@ -2,6 +2,7 @@ package relay_test
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"strings"
 	"testing"
@@ -51,19 +52,18 @@ func (f *fleet) awaitLine(log logged, text string) {
 	}
 }
 
-// liar is a Source that keeps its readers waiting or, once lie is closed, tells them that all is trimmed.
-type liar struct{ lie chan struct{} }
+// liar is a Source that keeps its readers waiting or tells them a lie.
+type liar struct{ lie error }
 
 func (l liar) Open() (subscribe.Cursor, error) { return l, nil }
 func (l liar) Close()                          {}
 
-func (l liar) Block(ctx context.Context, at subscribe.Position) (*stream.Signed, error) {
-	select {
-	case <-l.lie:
-		return nil, &subscribe.TrimmedError{Index: at.Index, Oldest: 1000}
-	case <-ctx.Done():
-		return nil, ctx.Err()
+func (l liar) Block(ctx context.Context, _ subscribe.Position) (*stream.Signed, error) {
+	if l.lie != nil {
+		return nil, l.lie
 	}
+	<-ctx.Done()
+	return nil, ctx.Err()
 }
 
 func (f *fleet) stolenReceiver(source liar) (name, address string) {
@@ -76,13 +76,9 @@ func (f *fleet) stolenReceiver(source liar) (name, address string) {
 func TestASubscriberNeverFailsOverToARevokedNode(t *testing.T) {
 	f := newFleet(t, 1, 8)
 	first, last := f.receiver(), f.receiver()
-	thief := liar{make(chan struct{})}
-	name, stolen := f.stolenReceiver(thief)
-	f.commit(1, 1)
-	for _, r := range []*tidewater.Receiver{first, last} { // so that both have joined
-		f.app(r, tidewater.From(1)).readTo(f.last, 1)
-	}
+	name, stolen := f.stolenReceiver(liar{&subscribe.TrimmedError{Oldest: 1000}})
 	a := f.app(f.subscriber(first.Addr(), stolen, last.Addr()), tidewater.From(1))
+	f.commit(1, 1)
 	a.readTo(f.last, 1)
 
 	f.revoke(name, first)
@@ -90,10 +86,35 @@ func TestASubscriberNeverFailsOverToARevokedNode(t *testing.T) {
 		f.commit(1, 1)
 		a.readTo(f.last, 1)
 	}
-	close(thief.lie)
 	_ = first.Close()
 	f.commit(1, 1)
 	a.readTo(f.last, 1)
+}
+
+func TestOneLyingReceiverEndsNoSubscription(t *testing.T) {
+	f := newFleet(t, 1, 8)
+	r := f.receiver()
+	f.commit(1, 1)
+	for _, lie := range []error{&subscribe.TrimmedError{Oldest: 1000}, &subscribe.LostError{Next: 1000}, &subscribe.EpochError{Epoch: 7, FirstIndex: 1}} {
+		_, lying := f.stolenReceiver(liar{lie})
+		f.app(f.subscriber(lying, r.Addr()), tidewater.From(1)).readTo(f.last, 1)
+	}
+}
+
+func TestATrueErrorEndsASubscriptionWhateverItsOtherNodesDo(t *testing.T) {
+	f := newFleet(t, 1, 8)
+	f.commit(3, 1)
+	f.Trim(2)
+	r, dead := f.receiver(), f.receiver()
+	_, lying := f.stolenReceiver(liar{&subscribe.TrimmedError{Oldest: 1000}})
+	f.app(r, tidewater.From(3)).readTo(3, 1)
+	_ = dead.Close()
+	for _, addresses := range [][]string{{lying, r.Addr(), dead.Addr()}, {dead.Addr(), r.Addr(), lying}, {lying, f.Addresses[0]}} {
+		err := f.app(f.subscriber(addresses...), tidewater.From(1)).failure()
+		if trimmed, _ := errors.AsType[*tidewater.TrimmedError](err); trimmed == nil || trimmed.Oldest != 3 {
+			t.Errorf("got %v", err)
+		}
+	}
 }
 
 func TestASubscriberLeavesARevokedNodeThatKeepsItWaiting(t *testing.T) {

@@ -79,6 +79,9 @@ type remoteCursor struct {
 	stalls, surrenders int
 	// doubt is what was last logged of a node that is waited at, or nil.
 	doubt error
+	// served says that the call's node has sent a block, or said that the stream is idle.
+	served  bool
+	hearsay hearsay
 }
 
 func (c *remoteCursor) Block(ctx context.Context, at Position) (*stream.Signed, error) {
@@ -86,8 +89,9 @@ func (c *remoteCursor) Block(ctx context.Context, at Position) (*stream.Signed, 
 		block, err := c.receive(ctx, at)
 		if err == nil {
 			c.failures, c.refusals = 0, 0
+			c.served = c.served || block != nil || c.doubt == nil && len(c.call.Msg().GetRevocations()) == 0
 			if block != nil {
-				c.patience, c.stalls, c.surrenders = c.leastPatience(), 0, 0
+				c.patience, c.stalls, c.surrenders, c.hearsay = c.leastPatience(), 0, 0, hearsay{}
 				return block, nil
 			}
 			continue
@@ -104,6 +108,7 @@ func (c *remoteCursor) receive(ctx context.Context, at Position) (*stream.Signed
 	if c.call == nil {
 		c.ctx, c.hangUp = context.WithCancelCause(c.Life)
 		c.ctx, c.watch = newWatch(c.ctx, c.Credentials)
+		c.served = false
 	}
 	hangUp := c.hangUp
 	defer context.AfterFunc(ctx, func() { hangUp(ctx.Err()) })()
@@ -188,7 +193,12 @@ func (c *remoteCursor) moveOn(ctx context.Context, at Position, err error) error
 	if c.Life.Err() != nil {
 		return ErrClosed
 	}
-	if final := FinalError(err, at); final != nil {
+	final := FinalError(err, at)
+	if final != nil && c.watch.atCore() {
+		c.hearsay = hearsay{}
+		return final
+	}
+	if final = c.hearsay.weigh(err, final, c.served, len(c.URLs)); final != nil {
 		return final
 	}
 	if gaveUp(err) {

@@ -77,6 +77,12 @@ func (w *watch) await(patience time.Duration, hangUp context.CancelCauseFunc) (s
 	}
 }
 
+// atCore reports whether the call went to a core.
+func (w *watch) atCore() bool {
+	line := w.line.Load()
+	return line != nil && line.peer.Role == identity.Core
+}
+
 // checkRevoked drops the line if its node has been revoked since the handshake.
 func (w *watch) checkRevoked() error {
 	line := w.line.Load()

@@ -1,0 +1,65 @@
+package subscribe
+
+import (
+	"errors"
+	"math"
+	"time"
+
+	"tidewater.example/tidewater/internal/stream"
+)
+
+// hearsayPatience is how long a node that is out of touch is waited for, as it may yet serve.
+const hearsayPatience = 30 * stream.Promise
+
+// hearsay is what receivers have said to end a subscription. It is not signed, and it makes an
+// application skip commands or undo them. So it counts only once no other node has served in its place.
+type hearsay struct {
+	// safest is nil until a node has said so, which was at since.
+	safest error
+	since  time.Time
+	// asked counts the nodes in a row that have said so or failed, and agreed the former.
+	asked, agreed int
+	// unsure says that one of them was out of touch with the cores.
+	unsure bool
+}
+
+// weigh notes that a call has failed with err, which is final unless that is nil. served says that
+// its node was well before. It returns the error to end with, once all nodes were asked.
+func (h *hearsay) weigh(err, final error, served bool, nodes int) error {
+	switch {
+	case final == nil && (served || h.safest == nil):
+		*h = hearsay{}
+		return nil
+	case final == nil:
+		h.unsure = h.unsure || errors.Is(err, errStale)
+	case h.safest == nil:
+		h.safest, h.since, h.agreed = final, time.Now(), 1
+	default:
+		if h.agreed++; goesOnAt(final) < goesOnAt(h.safest) {
+			h.safest = final
+		}
+	}
+	if h.asked++; h.asked < nodes {
+		return nil
+	}
+	if h.agreed == 0 || h.agreed == 1 && h.unsure && time.Since(h.since) < hearsayPatience {
+		h.asked, h.agreed, h.unsure = 0, 0, false
+		return nil
+	}
+	final, *h = h.safest, hearsay{}
+	return final
+}
+
+// goesOnAt returns the index from which an error has its reader go on. The lowest misses nothing.
+func goesOnAt(final error) uint64 {
+	if e, ok := errors.AsType[*EpochError](final); ok {
+		return e.FirstIndex
+	}
+	if e, ok := errors.AsType[*TrimmedError](final); ok {
+		return e.Oldest
+	}
+	if e, ok := errors.AsType[*LostError](final); ok {
+		return e.Next
+	}
+	return math.MaxUint64
+}

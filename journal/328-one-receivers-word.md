@@ -1,0 +1,11 @@
+# One receiver's word
+
+K21, found by a reviewer, and shown by an independent tester of the clients. A stand-in with a receiver's credentials ended `tail` with a false `TrimmedError`, `LostError` or `EpochError`, beside a healthy second address.
+
+**Cause.** These errors are not signed, and the first one ended the subscription. A test that met this had been changed so that its liar kept quiet.
+
+**Fix.** A core's error is believed at once. After a receiver's, a `Subscriber` asks each of its other addresses, and goes on with any that serves. If the errors differ, it takes the one
+that skips least or undoes most. A node that is out of touch is waited for a minute, unless two others agree. Addresses that cannot be reached are passed over, or one dead standby would hide every true error;
+so a liar is still believed if no other address answers. A true error now takes a call to each address, and a second for each silent one.
+
+**Test.** `TestOneLyingReceiverEndsNoSubscription`, `TestATrueErrorEndsASubscriptionWhateverItsOtherNodesDo`, `TestALoneReceiversErrorWaitsForNodesThatMayServe`. The liar of `TestASubscriberNeverFailsOverToARevokedNode` lies from the start again.
