@@ -25,6 +25,8 @@ type repair struct {
 	// missing is this Poll's list, and round its number.
 	missing []*want
 	round   uint64
+	// sources are the cores that it can ask.
+	sources Set
 	// slots is the want for the value of the slot slotsFrom.
 	slots     want
 	slotsFrom uint64
@@ -48,7 +50,7 @@ func (n *Node) pullMissing() {
 		return
 	}
 	r := &n.repair
-	r.round, r.missing = r.round+1, r.missing[:0]
+	r.round, r.missing, r.sources = r.round+1, r.missing[:0], n.reachable()
 	switch {
 	case !n.Transferring():
 		n.missAfter(n.me.Applied)
@@ -93,7 +95,7 @@ func (n *Node) reachable() Set {
 
 // ask reports whether it is time to ask for w, and whom.
 func (n *Node) ask(w *want) (record.Core, bool) {
-	holders := w.holders & n.reachable()
+	holders := w.holders & n.repair.sources
 	if holders == 0 {
 		return 0, false
 	}
@@ -121,9 +123,10 @@ func (n *Node) wantsFull() bool {
 	return len(n.repair.missing) >= min(max(wantBytes/max(n.pool.meanBytes, 1), minWants), maxWants)
 }
 
+// miss leaves out a batch that no core in reach has, since it would keep the room of those that can come.
 func (n *Node) miss(id record.BatchID, holders Set) {
 	r := &n.repair
-	if n.pool.holds(id) {
+	if n.pool.holds(id) || holders&r.sources == 0 {
 		return
 	}
 	w := r.wants[id]
@@ -183,7 +186,7 @@ func (n *Node) missOriginBatches() {
 	// The others may count the batches of a run that this core never heard of.
 	for o := range (n.view.Others() &^ n.me.Opinion.Gone).All() {
 		for seq := n.me.Have[o] + 1; seq <= n.me.Have[o]+maxWants/record.MaxCores && !n.wantsFull(); seq++ {
-			holders := n.view.Others().Where(func(c record.Core) bool { return n.view.Peers[c].Have[o] >= seq })
+			holders := n.repair.sources.Where(func(c record.Core) bool { return n.view.Peers[c].Have[o] >= seq })
 			if holders == 0 {
 				break
 			}

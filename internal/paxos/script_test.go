@@ -15,18 +15,19 @@ import (
 
 // puppet is a policy that does nothing unless the script says so.
 type puppet struct {
-	nominate bool
-	parent   paxos.Set
-	gone     paxos.Set
+	nominate   bool
+	parent     paxos.Set
+	gone, deaf paxos.Set
+	wantBytes  int
 }
 
 func (*puppet) Observe(*paxos.View, paxos.Sample) {}
 func (*puppet) Readings() []estimate.Reading      { return nil }
 
 func (p *puppet) Plan(v *paxos.View) paxos.Plan {
-	plan := paxos.Plan{Opinion: paxos.Opinion{Heir: v.Self, Parent: p.parent, Gone: p.gone}, Nominate: p.nominate, OpenBytes: 1 << 20, FlightBytes: 1 << 20}
+	plan := paxos.Plan{Opinion: paxos.Opinion{Heir: v.Self, Parent: p.parent, Gone: p.gone, Deaf: p.deaf}, Nominate: p.nominate, OpenBytes: 1 << 20, FlightBytes: 1 << 20}
 	plan.Tree[v.Self] = v.All
-	p.nominate = false
+	plan.WantBytes, p.nominate = p.wantBytes, false
 	return plan
 }
 
