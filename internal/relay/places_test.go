@@ -1,12 +1,16 @@
 package relay_test
 
 import (
+	"context"
+	"iter"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 
 	"tidewater.example/tidewater"
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/core/coretest"
 	"tidewater.example/tidewater/internal/subscribe"
 )
 
@@ -29,4 +33,33 @@ func TestOneHolderCannotTakeEverySubscription(t *testing.T) {
 		t.Fatalf("another holder's read: %v", err)
 	}
 	f.app(r, tidewater.From(1)).readTo(1, 1)
+}
+
+func TestProvingItsPositionTakesASubscriptionNoSecondPlace(t *testing.T) {
+	c := coretest.Start(t)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	r, err := tidewater.StartReceiver(ctx, c.ReceiverConfig("depot"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = r.Close() }()
+	const last = subscribe.MaxSubscriptions - 1
+	client, from := c.Client(), tidewater.From(1)
+	for i := range subscribe.MaxSubscriptions {
+		if i == 0 || i == last {
+			if _, err := client.Submit(ctx, []byte("one block")); err != nil {
+				t.Fatal(err)
+			}
+		}
+		next, stop := iter.Pull2(r.Subscribe(ctx, from))
+		defer stop()
+		command, err, _ := next()
+		if err != nil {
+			t.Fatalf("subscription %d, from %+v: %v", i+1, from, err)
+		}
+		if i == last-1 { // so that the last one's proof is in the block before its first command
+			from = command.Next()
+		}
+	}
 }

@@ -31,12 +31,13 @@ func (p placed) Open() (Cursor, error) {
 		leave()
 		return nil, err
 	}
-	return placedCursor{cursor, leave}, nil
+	return placedCursor{cursor, p.source, leave}, nil
 }
 
 type placedCursor struct {
 	Cursor
-	leave func()
+	source Source
+	leave  func()
 }
 
 func (c placedCursor) Close() {

@@ -104,8 +104,11 @@ func Open(source Source, from Position) (*Subscription, error) {
 	}
 	from.Index = max(from.Index, 1)
 	s := &Subscription{source: source, beside: source, cursor: cursor, at: from, tracker: untracked{}, unproved: from.Proof != ""}
-	if remote, is := cursor.(*remoteCursor); is {
-		s.beside = sameNode{remote}
+	switch cursor := cursor.(type) {
+	case *remoteCursor:
+		s.beside = sameNode{cursor}
+	case placedCursor: // the few that it needs beside that one share its place
+		s.source, s.beside = cursor.source, cursor.source
 	}
 	return s, nil
 }
