@@ -14,11 +14,11 @@ const keptChanges = 2 * tidewater.RetryWindow
 type change struct {
 	index uint64
 	name  string
-	// token and granted are the lease's Token and Index, if the command was to acquire it.
-	token, granted uint64
+	// lease is what the command left, if it granted one or set its end.
+	lease Lease
 }
 
-// changes are a Table's latest. They tell a Client which token a verdict gave, and
+// changes are a Table's latest. They tell a Client which lease a verdict gave, and
 // which waiters to look at. A Table that is loaded gets new ones.
 type changes struct {
 	list    []change

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"encoding/json"
 	"errors"
 	"time"
 
@@ -19,7 +20,7 @@ type Claim struct {
 	Name, Holder string
 	TTL          time.Duration
 	// ID, if set, is unique to the attempt. A Claim with the same ID, at any replica, keeps
-	// its place in line or renews its lease. It is then up to the caller to [Client.Withdraw].
+	// its place in line or extends its lease. It is then up to the caller to [Client.Withdraw].
 	ID string
 	// Patience is how long to wait in line. With 0 the Claim fails at once if the name is
 	// taken, and with [Forever] only the context bounds it.
@@ -66,7 +67,7 @@ func (c *Client) takeInTurn(ctx, patient context.Context, r *request) (Grant, er
 			r.TurnMillis = millis(min(max(delivery, 2*time.Duration(c.lag.Load())), maxTurn))
 		}
 		asked := time.Now()
-		l, err := c.acquire(ctx, *r)
+		l, err := c.obtain(ctx, *r)
 		if errors.Is(err, errOvertaken) && c.running(ctx) {
 			continue
 		}
@@ -91,7 +92,8 @@ func (c *Client) awaitTurn(ctx context.Context, name, id string) error {
 	}})
 }
 
-// Withdraw gives up the place in line, or the lease, of the Claim with an ID, if it has one.
+// Withdraw gives up the place in line, or the lease, of the Claim with an ID, if it has one. That
+// Claim then fails with [ErrEnded], also if it is made again.
 func (c *Client) Withdraw(ctx context.Context, name, id string) error {
 	_, err := c.submit(ctx, request{Op: withdraw, Name: name, ID: id})
 	return err
@@ -108,10 +110,14 @@ func (c *Client) giveUp(r request, ttl time.Duration) error {
 	done := make(chan error, 1)
 	go func() {
 		defer close(done)
-		ctx, cancel := context.WithTimeout(context.Background(), max(ttl, delivery))
-		defer cancel()
-		for pause := delivery / 16; ctx.Err() == nil; pause = min(2*pause, delivery) {
-			if _, err := c.submit(ctx, r); !errors.Is(err, tidewater.ErrRefused) || !c.running(ctx) {
+		patience := max(ttl, delivery)
+		for until, pause := time.Now().Add(patience), delivery/16; time.Now().Before(until); pause = min(2*pause, delivery) {
+			ctx, cancel := context.WithTimeout(context.Background(), patience)
+			again, err := c.sendEnd(ctx, r)
+			if ctx.Err() != nil { // It found no room behind requests that may yet be granted.
+				until = time.Now().Add(patience + delivery)
+			}
+			if cancel(); !again {
 				done <- err
 				return
 			}
@@ -124,6 +130,20 @@ func (c *Client) giveUp(r request, ttl time.Duration) error {
 	case <-time.After(delivery):
 		return nil
 	}
+}
+
+// sendEnd tries once to end a lease, and reports whether another try may help. That needs no
+// verdict, so it outlasts the replica.
+func (c *Client) sendEnd(ctx context.Context, r request) (again bool, err error) {
+	if _, err = c.submit(ctx, r); errors.Is(err, tidewater.ErrRefused) && !c.running(context.Background()) {
+		through, ok := c.replica.(interface{ Client() *tidewater.Client })
+		if !ok || through.Client() == nil {
+			return false, err
+		}
+		data, _ := json.Marshal(r) // submit has done it once
+		_, err = through.Client().Submit(ctx, data)
+	}
+	return errors.Is(err, tidewater.ErrRefused) && !errors.Is(err, tidewater.ErrClientClosed), err
 }
 
 // running reports whether neither the replica nor ctx has ended.

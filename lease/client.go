@@ -41,10 +41,11 @@ func NewClient(r Replica, table *Table) *Client {
 
 // Acquire takes a name for a time to live, or fails with a [*HeldError].
 func (c *Client) Acquire(ctx context.Context, name, holder string, ttl time.Duration) (Lease, error) {
-	return c.acquire(ctx, Claim{Name: name, Holder: holder, TTL: ttl}.request())
+	return c.obtain(ctx, Claim{Name: name, Holder: holder, TTL: ttl}.request())
 }
 
-func (c *Client) acquire(ctx context.Context, r request) (Lease, error) {
+// obtain makes a request, and returns the lease as that has left it.
+func (c *Client) obtain(ctx context.Context, r request) (Lease, error) {
 	result, err := c.submit(ctx, r)
 	if err != nil {
 		return Lease{}, err
@@ -56,11 +57,9 @@ func (c *Client) acquire(ctx context.Context, r request) (Lease, error) {
 		err = errOvertaken
 	}
 	if err != nil {
-		return Lease{}, fmt.Errorf("%w: reading the token that command %d was given: %w", tidewater.ErrUnknown, result.Index, err)
+		return Lease{}, fmt.Errorf("%w: reading the lease that command %d was given: %w", tidewater.ErrUnknown, result.Index, err)
 	}
-	l := Lease{Name: r.Name, Holder: r.Holder, Token: grant.token, Index: grant.granted}
-	r.extend(&l, result.Time, result.LeaseTime)
-	return l, nil
+	return grant.lease, nil
 }
 
 // Renew has a lease end a time to live from now, or fails with [ErrEnded]. The token
@@ -69,9 +68,19 @@ func (c *Client) Renew(ctx context.Context, l Lease, ttl time.Duration) (Lease, 
 	r := request{Op: renew, Name: l.Name, Token: l.Token, Millis: millis(ttl)}
 	result, err := c.submit(ctx, r)
 	if err == nil {
-		r.extend(&l, result.Time, result.LeaseTime)
+		r.setEnd(&l, result.Time, result.LeaseTime)
 	}
 	return l, err
+}
+
+// Extend is Renew, but never brings the end nearer. Use it where a call that ended with
+// [tidewater.ErrUnknown] is repeated at another replica, since the first may take effect later.
+func (c *Client) Extend(ctx context.Context, l Lease, ttl time.Duration) (Lease, error) {
+	extended, err := c.obtain(ctx, request{Op: extend, Name: l.Name, Token: l.Token, Millis: millis(ttl)})
+	if err != nil {
+		return l, err
+	}
+	return extended, nil
 }
 
 // Release ends a lease, or fails with [ErrEnded].

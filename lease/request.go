@@ -24,6 +24,7 @@ type operation string
 const (
 	acquire  operation = "acquire"
 	renew    operation = "renew"
+	extend   operation = "extend"
 	release  operation = "release"
 	withdraw operation = "withdraw"
 )
@@ -43,9 +44,13 @@ type request struct {
 
 func millis(d time.Duration) uint64 { return uint64(max(d.Milliseconds(), 0)) }
 
-// extend has a lease last for the request's time to live, from a command's two times.
-func (r request) extend(l *Lease, wall, leaseTime time.Time) {
+// setEnd has a lease last for the request's time to live, from a command's two times. Only a
+// renewal may bring the end nearer: any other request may be a late repeat of an earlier one.
+func (r request) setEnd(l *Lease, wall, leaseTime time.Time) {
 	ttl := time.Duration(r.Millis) * time.Millisecond
+	if r.Op != renew && l.end().After(leaseTime.Add(ttl)) {
+		return
+	}
 	if l.Expires = wall.Add(ttl); !leaseTime.IsZero() {
 		l.Deadline = leaseTime.Add(ttl)
 	}
@@ -96,15 +101,15 @@ func (i *integer) UnmarshalJSON(text []byte) error {
 
 func (r request) check() error {
 	switch {
-	case r.Op != acquire && r.Op != renew && r.Op != release && r.Op != withdraw:
-		return fmt.Errorf("%w: %.40q is not acquire, renew, release or withdraw", ErrInvalid, r.Op)
+	case r.Op != acquire && r.Op != renew && r.Op != extend && r.Op != release && r.Op != withdraw:
+		return fmt.Errorf("%w: %.40q is not acquire, renew, extend, release or withdraw", ErrInvalid, r.Op)
 	case !validName(r.Name):
 		return fmt.Errorf("%w: a name is 1 to %d bytes of UTF-8", ErrInvalid, MaxNameBytes)
 	case r.Op == acquire && !validName(r.Holder):
 		return fmt.Errorf("%w: a holder is 1 to %d bytes of UTF-8", ErrInvalid, MaxNameBytes)
-	case (r.Op == renew || r.Op == release) && r.Token == 0:
+	case (r.Op == renew || r.Op == extend || r.Op == release) && r.Token == 0:
 		return fmt.Errorf("%w: to %s takes the lease's token", ErrInvalid, r.Op)
-	case (r.Op == acquire || r.Op == renew) && (r.Millis < 1 || r.Millis > millis(MaxTTL)):
+	case (r.Op == acquire || r.Op == renew || r.Op == extend) && (r.Millis < 1 || r.Millis > millis(MaxTTL)):
 		return fmt.Errorf("%w: a time to live is from 1 ms to 365 days, not %d ms", ErrInvalid, r.Millis)
 	case (r.ID != "" || r.Op == withdraw || r.TurnMillis > 0) && !validName(r.ID):
 		return fmt.Errorf("%w: an id is 1 to %d bytes of UTF-8, and to wait or to withdraw takes one", ErrInvalid, MaxNameBytes)

@@ -128,9 +128,16 @@ func TestNoTokenComesAgainAfterARestore(t *testing.T) {
 func TestLinesAndTokensSurviveSnapshots(t *testing.T) {
 	random := rand.New(rand.NewPCG(3, 4))
 	var tables [2]lease.Table
+	var attempts [12]int // an id is not used again once it is withdrawn
 	kept := 0
 	for index := range 5000 {
-		data := []func(string) string{wait, wait, withdraw}[random.IntN(3)](fmt.Sprint(random.IntN(12)))
+		withdraws, caller := random.IntN(3) == 2, random.IntN(12)
+		id := fmt.Sprint(caller, "-", attempts[caller])
+		data := wait(id)
+		if withdraws {
+			data = withdraw(id)
+			attempts[caller]++
+		}
 		command := tidewater.Command{Index: uint64(index + 1), Time: at(index / 50), LeaseTime: at(15 * index), Data: []byte(data)}
 		a, b := tables[0].Apply(command), tables[1].Apply(command)
 		want, _ := tables[0].MarshalJSON()

@@ -58,7 +58,7 @@ func (e *HeldError) Error() string {
 }
 
 var (
-	// ErrEnded rejects a renewal or a release of a lease that has expired or was released.
+	// ErrEnded rejects a renewal or a release of a lease that has expired or was released, and a Claim that was withdrawn.
 	ErrEnded = errors.New("the lease has ended")
 	// ErrInvalid rejects a request that is malformed.
 	ErrInvalid = errors.New("invalid lease request")
@@ -74,10 +74,11 @@ type Table struct {
 	// command whose lease time is not before its end. All replicas make the same calls.
 	OnExpire func(Lease)
 
-	byName map[string]*entry
-	byEnd  queue
-	tokens tokens
-	recent *changes // is no part of the replicated state
+	byName    map[string]*entry
+	byEnd     queue
+	tokens    tokens
+	withdrawn withdrawals
+	recent    *changes // is no part of the replicated state
 }
 
 // Apply ends the leases that have run out by the command's time, and then obeys the
@@ -107,7 +108,12 @@ func (t *Table) Apply(command tidewater.Command) error {
 	if command.Time.IsZero() {
 		return fmt.Errorf("%w: the command has no time", ErrInvalid)
 	}
+	if r.Op == withdraw {
+		t.withdrawn.add(r)
+	}
 	switch e := t.byName[r.Name]; {
+	case r.Op == acquire && t.withdrawn.has(r):
+		return errWithdrawn
 	case r.Op == acquire:
 		return t.acquire(r, command)
 	case r.Op == withdraw && e == nil:
@@ -117,9 +123,9 @@ func (t *Table) Apply(command tidewater.Command) error {
 		t.settle(e)
 	case r.Op != withdraw && !t.Holds(r.Name, r.Token):
 		return ErrEnded
-	case r.Op == renew:
-		r.extend(&e.Lease, command.Time, command.LeaseTime)
-		t.settle(e)
+	case r.Op == renew || r.Op == extend:
+		t.prolong(e, r, command)
+		return nil
 	default:
 		t.vacate(e, at)
 	}
@@ -133,7 +139,7 @@ func (t *Table) acquire(r request, command tidewater.Command) error {
 	case e == nil:
 		e = &entry{Lease: Lease{Name: r.Name}}
 		t.add(e)
-	case r.ID != "" && r.ID == e.ID: // asked again, so it counts as a renewal
+	case r.ID != "" && r.ID == e.ID: // asked again, so it extends the lease
 	case e.held() || e.turnOf(r.ID).After(command.LeaseTime):
 		if r.TurnMillis > 0 {
 			e.join(r.ID, r.TurnMillis)
@@ -154,10 +160,14 @@ func (t *Table) acquire(r request, command tidewater.Command) error {
 			e.Token, e.Index = t.tokens.draw(command), command.Index
 		}
 	}
-	r.extend(&e.Lease, command.Time, command.LeaseTime)
-	t.settle(e)
-	t.note(change{index: command.Index, name: r.Name, token: e.Token, granted: e.Index})
+	t.prolong(e, r, command)
 	return nil
+}
+
+func (t *Table) prolong(e *entry, r request, command tidewater.Command) {
+	r.setEnd(&e.Lease, command.Time, command.LeaseTime)
+	t.settle(e)
+	t.note(change{index: command.Index, name: r.Name, lease: e.Lease})
 }
 
 // Holds reports whether a token is that of a name's lease, as of the last command applied.

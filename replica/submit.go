@@ -46,6 +46,9 @@ func (r *Replica[V]) Submit(ctx context.Context, data []byte) (Result[V], error)
 	return r.verdicts.outcome(c, cause)
 }
 
+// Client returns the one in the replica's Config. It can still commit once the replica has ended.
+func (r *Replica[V]) Client() *tidewater.Client { return r.config.Client }
+
 // call is one Submit. The mutex of its verdicts guards it.
 type call[V any] struct {
 	result Result[V]

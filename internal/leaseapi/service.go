@@ -97,7 +97,7 @@ func (s service) Acquire(ctx context.Context, request *connect.Request[v1.Acquir
 func (s service) Renew(ctx context.Context, request *connect.Request[v1.RenewRequest]) (*connect.Response[v1.RenewResponse], error) {
 	r := request.Msg
 	return answer(ctx, s, func(ctx context.Context, t *table) (*v1.RenewResponse, error) {
-		l, err := t.leases.Renew(ctx, lease.Lease{Name: r.GetName(), Token: r.GetToken()}, r.GetTtl().AsDuration())
+		l, err := t.leases.Extend(ctx, lease.Lease{Name: r.GetName(), Token: r.GetToken()}, r.GetTtl().AsDuration())
 		return &v1.RenewResponse{Expires: timestamppb.New(l.Expires), SafeFor: durationpb.New(lease.SafeFor(r.GetTtl().AsDuration()))}, err
 	})
 }

@@ -105,7 +105,7 @@ type AcquireRequest struct {
 	// How long to wait in line if the name is taken.
 	Wait *durationpb.Duration `protobuf:"bytes,4,opt,name=wait,proto3" json:"wait,omitempty"`
 	// Up to 1,024 bytes that are unique to this attempt. The call can then be repeated: it keeps
-	// its place in line, or renews its lease. Without one, a call that fails leaves the line.
+	// its place in line, or renews its lease as Renew does. Without one, a call that fails leaves the line.
 	Id            string `protobuf:"bytes,5,opt,name=id,proto3" json:"id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -49,11 +49,12 @@ const (
 type LeaseServiceClient interface {
 	// Acquire takes a name, and waits in line for it if asked to.
 	Acquire(context.Context, *connect.Request[v1.AcquireRequest]) (*connect.Response[v1.AcquireResponse], error)
-	// Renew has a lease end a time to live from now. The token stays.
+	// Renew has a lease end a time to live from now, or later if it was to. The token stays.
 	Renew(context.Context, *connect.Request[v1.RenewRequest]) (*connect.Response[v1.RenewResponse], error)
 	// Release ends a lease. Anyone who has the token may.
 	Release(context.Context, *connect.Request[v1.ReleaseRequest]) (*connect.Response[v1.ReleaseResponse], error)
 	// Withdraw gives up the place in line, or the lease, of an Acquire with an id, if it has one.
+	// That Acquire then fails, also if it is made again.
 	Withdraw(context.Context, *connect.Request[v1.WithdrawRequest]) (*connect.Response[v1.WithdrawResponse], error)
 	// Watch tells who holds a name, once that is not who the caller thinks. It takes no command.
 	Watch(context.Context, *connect.Request[v1.WatchRequest]) (*connect.Response[v1.WatchResponse], error)
@@ -141,11 +142,12 @@ func (c *leaseServiceClient) Watch(ctx context.Context, req *connect.Request[v1.
 type LeaseServiceHandler interface {
 	// Acquire takes a name, and waits in line for it if asked to.
 	Acquire(context.Context, *connect.Request[v1.AcquireRequest]) (*connect.Response[v1.AcquireResponse], error)
-	// Renew has a lease end a time to live from now. The token stays.
+	// Renew has a lease end a time to live from now, or later if it was to. The token stays.
 	Renew(context.Context, *connect.Request[v1.RenewRequest]) (*connect.Response[v1.RenewResponse], error)
 	// Release ends a lease. Anyone who has the token may.
 	Release(context.Context, *connect.Request[v1.ReleaseRequest]) (*connect.Response[v1.ReleaseResponse], error)
 	// Withdraw gives up the place in line, or the lease, of an Acquire with an id, if it has one.
+	// That Acquire then fails, also if it is made again.
 	Withdraw(context.Context, *connect.Request[v1.WithdrawRequest]) (*connect.Response[v1.WithdrawResponse], error)
 	// Watch tells who holds a name, once that is not who the caller thinks. It takes no command.
 	Watch(context.Context, *connect.Request[v1.WatchRequest]) (*connect.Response[v1.WatchResponse], error)
