@@ -5,8 +5,11 @@ package core
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
+	"math"
 	"net/http"
 	"strconv"
 
@@ -18,8 +21,11 @@ import (
 	"tidewater.example/tidewater/internal/wake"
 )
 
-// blockPath is followed by an epoch's number and a block's. It answers 410 Gone if the core lacks that block.
+// blockPath is followed by an epoch's number and a block's. It answers 410 Gone if the core lacks
+// that block, with the store.Gap around it as JSON.
 const blockPath = "/cores/block/"
+
+const maxGapBytes = 1 << 10
 
 func (c *Core) mountLoss() {
 	c.node.Mount("GET "+blockPath+"{epoch}/{number}", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -28,8 +34,9 @@ func (c *Core) mountLoss() {
 			return
 		}
 		// A core that has yet to get the block can only get it from one that has it.
-		if _, err := c.log.ReadBlock(number); errors.Is(err, store.ErrDamaged) || errors.Is(err, store.ErrTrimmed) || errors.Is(err, store.ErrNotYet) {
+		if gap, lacks := c.log.GapAt(number); lacks {
 			w.WriteHeader(http.StatusGone)
+			_ = json.NewEncoder(w).Encode(gap) // The asker takes a broken answer for none.
 		}
 	}), rpc.Access{Roles: []identity.Role{identity.Core}})
 }
@@ -53,14 +60,16 @@ func (c *Core) watchLosses(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case number := <-c.wanted:
-			if !c.allLack(ctx, client, number) {
+			lost, ok := c.allLack(ctx, client, number)
+			if !ok {
 				continue
 			}
-			lost, damaged := c.log.Unreadable(number)
-			if !damaged {
+			// The damage here may go on, and a search for any later index in it names its first block.
+			_, _ = c.history.ReadBlock(lost.NextBlock)
+			if lost.First >= lost.Next {
 				continue
 			}
-			if c.relay.Lose(lost); number != logged {
+			if c.relay.Lose(lost.Indexes); number != logged {
 				c.node.Logger().Error("no core has a good copy of some commands; trim past them, or restore a backup", "from", lost.First, "before", lost.Next)
 			}
 			logged = number
@@ -68,18 +77,27 @@ func (c *Core) watchLosses(ctx context.Context) {
 	}
 }
 
-func (c *Core) allLack(ctx context.Context, client *http.Client, number uint64) bool {
+// allLack returns what every core lacks around a block that is damaged here, if all lack that one.
+func (c *Core) allLack(ctx context.Context, client *http.Client, number uint64) (lost store.Gap, _ bool) {
 	ctx, cancel := context.WithTimeout(ctx, 2*stream.Promise)
 	defer cancel()
+	lost.Next, lost.NextBlock = math.MaxUint64, math.MaxUint64
 	for _, address := range c.links.addresses() {
 		ask, err := http.NewRequestWithContext(ctx, http.MethodGet, fmt.Sprintf("https://%s%s%d/%d", address, blockPath, c.log.Epoch().Number, number), nil)
 		if err != nil {
-			return false
+			return lost, false
 		}
 		answer, err := client.Do(ask)
-		if err != nil || answer.Body.Close() != nil || answer.StatusCode != http.StatusGone {
-			return false
+		if err != nil {
+			return lost, false
 		}
+		var theirs store.Gap
+		err = json.NewDecoder(io.LimitReader(answer.Body, maxGapBytes)).Decode(&theirs)
+		if errors.Join(err, answer.Body.Close()) != nil || answer.StatusCode != http.StatusGone {
+			return lost, false
+		}
+		lost = lost.Within(theirs)
 	}
-	return true
+	own, lacks := c.log.GapAt(number)
+	return lost.Within(own), lacks && own.First > 0 // A gap from 0 was trimmed meanwhile.
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math"
 	"slices"
 	"sort"
 	"sync"
@@ -127,6 +128,35 @@ func (l *Log) Unreadable(number uint64) (lost stream.Indexes, damaged bool) {
 	// A reader at the next index cannot get past an empty block either.
 	lost.Next = max(lost.Next, lost.First+1)
 	return lost, beforeErr == nil && afterErr == nil
+}
+
+// Gap is a run of blocks that a log cannot give.
+type Gap struct {
+	stream.Indexes
+	// NextBlock is the first block after it that may be good.
+	NextBlock uint64
+}
+
+// GapAt returns the gap that a block lies in, whether that is damaged, trimmed or yet to come.
+func (l *Log) GapAt(number uint64) (gap Gap, lacks bool) {
+	switch _, err := l.ReadBlock(number); {
+	case errors.Is(err, ErrTrimmed):
+		first := following(l.Base().Header)
+		return Gap{stream.Indexes{Next: first.FirstIndex}, first.Number}, true
+	case errors.Is(err, ErrNotYet):
+		return Gap{stream.Indexes{First: l.Last().NextIndex(), Next: math.MaxUint64}, math.MaxUint64}, true
+	}
+	lost, damaged := l.Unreadable(number)
+	if !damaged {
+		return Gap{}, false
+	}
+	after, err := l.nearest(number, +1, l.Last().Number)
+	return Gap{lost, max(cmp.Or(after.Number, l.Last().Number+1), number+1)}, err == nil
+}
+
+// Within returns the part of a gap that lies in another too.
+func (g Gap) Within(o Gap) Gap {
+	return Gap{stream.Indexes{First: max(g.First, o.First), Next: min(g.Next, o.Next)}, min(g.NextBlock, o.NextBlock)}
 }
 
 // place is where to look for a block.
