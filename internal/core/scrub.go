@@ -12,11 +12,13 @@ import (
 )
 
 const (
-	// scrubEvery is the pause between two passes over the log.
+	// scrubEvery is the time from the start of one pass over the log to that of the next.
 	scrubEvery = 24 * time.Hour
 	// scrubRestRatio is how many times as long as it has read a pass rests, so it
 	// takes a hundredth of any disk's time, and yields to a busy one.
 	scrubRestRatio = 100
+	// lateRestRatio takes its place while a pass is too far behind to end within scrubEvery.
+	lateRestRatio = 4
 	// watchFilesAtLeast is the longest pause between two looks at the folder.
 	watchFilesAtLeast = 5 * stream.Promise
 )
@@ -24,7 +26,8 @@ const (
 // scrub reads the blocks that nobody asks for, so that damage is repaired while
 // other cores still have good copies.
 func (h *history) scrub(ctx context.Context) {
-	for h.scrubOnce(ctx) && wake.After(ctx, scrubEvery) == nil {
+	for began := time.Now(); h.scrubOnce(ctx) && wake.After(ctx, max(scrubEvery-time.Since(began), houseEvery)) == nil; {
+		began = time.Now()
 	}
 }
 
@@ -54,6 +57,7 @@ func (h *history) scrubOnce(ctx context.Context) bool {
 		if _, err := h.ReadBlock(number); errors.Is(err, store.ErrDamaged) {
 			pace.owed += houseEvery // so that repairs keep up
 		}
+		pace.done = float64(i) / float64(count)
 		if pace.rest(ctx) != nil {
 			return false
 		}
@@ -91,15 +95,21 @@ func (c *Core) scrubSnapshots(ctx context.Context) {
 
 // scrubPace keeps a pass to its share of the disk's time.
 type scrubPace struct {
-	since time.Time
-	owed  time.Duration
+	began, since time.Time
+	owed         time.Duration
+	// done is the share of the pass that lies behind it, if that is known.
+	done float64
 }
 
-func newScrubPace() *scrubPace { return &scrubPace{since: time.Now()} }
+func newScrubPace() *scrubPace { return &scrubPace{began: time.Now(), since: time.Now(), done: 1} }
 
 // rest counts the time since the last call as work, and sleeps once enough rest is owed.
 func (p *scrubPace) rest(ctx context.Context) (err error) {
-	if p.owed += scrubRestRatio * time.Since(p.since); p.owed >= houseEvery {
+	rest := scrubRestRatio * time.Since(p.since)
+	if time.Since(p.began) > time.Duration(p.done*float64(scrubEvery))+time.Minute {
+		rest = lateRestRatio * time.Since(p.since)
+	}
+	if p.owed += rest; p.owed >= houseEvery {
 		p.owed, err = 0, wake.After(ctx, p.owed)
 	}
 	p.since = time.Now()
