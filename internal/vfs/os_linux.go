@@ -37,4 +37,13 @@ func (f osFile) Evict(offset, length int64) {
 
 // freeBytes counts in fragments. Bsize is the best size for a write, which a network
 // or FUSE file system may make far larger.
-func freeBytes(s *unix.Statfs_t) int64 { return int64(s.Bavail * uint64(s.Frsize)) }
+// No byte is of use without a file to put it in. Some file systems have no limit on those, and report none.
+func freeBytes(s *unix.Statfs_t) int64 {
+	if s.Files > 0 && s.Ffree < spareInodes {
+		return 0
+	}
+	return int64(s.Bavail * uint64(s.Frsize))
+}
+
+// spareInodes are for the segments, flags and temporary files of all that is under way.
+const spareInodes = 32
