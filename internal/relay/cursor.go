@@ -56,6 +56,7 @@ func (c *cursor) Block(ctx context.Context, at subscribe.Position) (*stream.Sign
 			err   error
 		)
 		if r.source != nil {
+			c.awaited.Store(at.Index) // the wait may be for the disk
 			block, err = r.source.read(ctx, at)
 		} else {
 			block, err = c.take(at)

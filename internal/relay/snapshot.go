@@ -75,7 +75,7 @@ func (r *Relay) Line(ctx context.Context, application string) (_ []subscribe.Sna
 // OpenChunks returns a cursor over a snapshot's chunks.
 func (r *Relay) OpenChunks() (subscribe.Cursor, error) {
 	if r.source != nil {
-		return storedChunks{r.source}, nil
+		return &storedChunks{source: r.source}, nil
 	}
 	return &gossipedChunks{cursor: r.openCursor()}, nil
 }
@@ -122,15 +122,37 @@ func (r *Relay) offers(first uint64) bool {
 }
 
 // storedChunks reads chunks from a core's own disk.
-type storedChunks struct{ source *source }
+type storedChunks struct {
+	source *source
+	// waitingSince is zero unless the last wait was in vain.
+	waitingSince time.Time
+}
 
-func (p storedChunks) Block(ctx context.Context, at subscribe.Position) (*stream.Signed, error) {
-	block, _, err := p.source.load(p.source.history.Epoch(), at.Index)
-	if err == nil {
+// diskPatience is how long a reader of a snapshot waits for the disk, before it is sent to another node.
+const diskPatience = 2 * stream.Promise
+
+var errDiskHangs = errors.New("this core's disk does not answer")
+
+func (p *storedChunks) Block(ctx context.Context, at subscribe.Position) (*stream.Signed, error) {
+	if p.waitingSince.IsZero() {
+		p.waitingSince = time.Now()
+	}
+	epoch := p.source.history.Epoch()
+	block, err := p.source.fetch(ctx, epoch, at.Index, func() (*stream.Signed, error) {
+		block, _, err := p.source.loadInPlace(epoch, at.Index)
+		return block, err
+	})
+	if block == nil && err == nil {
+		if time.Since(p.waitingSince) > diskPatience {
+			return nil, errDiskHangs
+		}
+		return nil, ctx.Err()
+	}
+	if p.waitingSince = (time.Time{}); err == nil {
 		p.source.relay.config.Pacer.Wait(ctx.Done(), len(block.Body))
 		p.source.relay.snapshotBytes.Add(uint64(len(block.Body)))
 	}
 	return block, err
 }
 
-func (storedChunks) Close() {}
+func (*storedChunks) Close() {}

@@ -68,6 +68,7 @@ type source struct {
 	history History
 	wake    wake.Signal
 	reads   chan struct{} // a place for each of logReaders
+	fetches fetches
 
 	// withheld, if set, is why the log is not read.
 	withheld atomic.Pointer[error]
@@ -204,11 +205,16 @@ var errEpochMoved = errors.New("the log is in another epoch now")
 
 // load reads a block from the log and signs it.
 func (s *source) load(epoch stream.Epoch, number uint64) (*stream.Signed, []*stream.Piece, error) {
+	s.reads <- struct{}{}
+	defer func() { <-s.reads }()
+	return s.loadInPlace(epoch, number)
+}
+
+// loadInPlace is load for a caller that has a place in reads.
+func (s *source) loadInPlace(epoch stream.Epoch, number uint64) (*stream.Signed, []*stream.Piece, error) {
 	if err := s.refusal(); err != nil {
 		return nil, nil, err
 	}
-	s.reads <- struct{}{}
-	defer func() { <-s.reads }()
 	block, err := s.history.ReadBlock(number)
 	if err != nil {
 		return nil, nil, err
@@ -257,7 +263,7 @@ func (s *source) follows(number uint64) bool {
 }
 
 // read returns the block at a position for a local reader, or nil if a signal
-// will follow.
+// will follow or ctx has ended.
 func (s *source) read(ctx context.Context, at subscribe.Position) (*stream.Signed, error) {
 	if err := s.refusal(); err != nil {
 		return nil, err
@@ -276,14 +282,22 @@ func (s *source) read(ctx context.Context, at subscribe.Position) (*stream.Signe
 	if block != nil || at.Index >= s.history.Last().NextIndex() {
 		return block, nil
 	}
-	number, err := s.history.FindBlock(at.Index)
-	if err == nil {
-		block, _, err = s.load(epoch, number)
-	}
+	block, err = s.fetch(ctx, epoch, at.Index, func() (block *stream.Signed, err error) {
+		number, err := s.history.FindBlock(at.Index)
+		if err == nil {
+			block, _, err = s.loadInPlace(epoch, number)
+		}
+		return block, err
+	})
 	if err != nil {
 		return nil, cmp.Or(s.trimmed(at.Index), fmt.Errorf("read index %d from the log: %w", at.Index, err))
 	}
-	s.relay.config.Pacer.Wait(ctx.Done(), len(block.Body))
+	if block != nil {
+		r.config.Pacer.Wait(ctx.Done(), len(block.Body))
+		r.lock()
+		delete(r.stalls, at.Index)
+		r.unlock()
+	}
 	return block, nil
 }
 

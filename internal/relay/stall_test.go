@@ -88,6 +88,19 @@ func TestASubscriberLeavesAStalledNode(t *testing.T) {
 	f.app(f.subscriber(f.stalled().address, f.receiver().Addr()), tidewater.From(1)).readTo(1, 1)
 }
 
+func TestASubscriberLeavesACoreWhoseDiskHangsOnReads(t *testing.T) {
+	f := newFleet(t, 3, 8)
+	f.commit(1, 1)
+	f.Stop() // so that the block is only on the disks
+	f.Resume()
+	resume := f.HangFirstDisk()
+	defer resume()
+	f.app(f.subscriber(f.Addresses...), tidewater.From(1)).readTo(1, 1)
+
+	time.AfterFunc(3*time.Second, resume) // with nowhere to go, it outwaits the disk
+	f.app(f.subscriber(f.Addresses[0]), tidewater.From(1)).readTo(1, 1)
+}
+
 func TestASubscriberEndsOnceAllNodesHaveStalled(t *testing.T) {
 	f := newFleet(t, 1, 8)
 	a, b := f.stalled(), f.stalled()

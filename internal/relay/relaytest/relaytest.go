@@ -39,6 +39,26 @@ type Cores struct {
 type source struct {
 	node  *node.Node
 	relay *relay.Relay
+	hung  *sync.RWMutex
+}
+
+// disk is one source's way to the log. Its reads wait while hung is locked.
+type disk struct {
+	*history
+	hung *sync.RWMutex
+}
+
+func (d disk) ReadBlock(number uint64) (stream.Block, error) {
+	d.hung.RLock()
+	defer d.hung.RUnlock()
+	return d.history.ReadBlock(number)
+}
+
+// HangFirstDisk has the first source's reads of blocks wait, until resume is called.
+func (c *Cores) HangFirstDisk() (resume func()) {
+	hung := c.sources[0].hung
+	hung.Lock()
+	return sync.OnceFunc(hung.Unlock)
 }
 
 // Start starts that many sources, with an empty log, until the test ends.
@@ -65,7 +85,8 @@ func (c *Cores) Resume() {
 		nodes[i], c.Addresses[i] = n, n.Address()
 	}
 	for _, n := range nodes {
-		r, err := relay.Start(c.t.Context(), relay.Config{Node: n, Seeds: slices.Clone(c.Addresses), History: &c.log, Pacer: &c.Pacer})
+		s := source{node: n, hung: new(sync.RWMutex)}
+		r, err := relay.Start(c.t.Context(), relay.Config{Node: n, Seeds: slices.Clone(c.Addresses), History: disk{&c.log, s.hung}, Pacer: &c.Pacer})
 		if err != nil {
 			c.t.Fatal(err)
 		}
@@ -73,7 +94,8 @@ func (c *Cores) Resume() {
 		fleet.NewView(n, fleet.ViewConfig{DataDir: c.t.TempDir(), Progress: r.Progress(), Facts: noFacts}) // or receivers' reports would count as refusals
 		r.SetLive(true)
 		n.Serve()
-		c.sources = append(c.sources, source{n, r})
+		s.relay = r
+		c.sources = append(c.sources, s)
 	}
 }
 
