@@ -25,6 +25,7 @@ import (
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/subscribe"
 	"tidewater.example/tidewater/internal/transport"
+	"tidewater.example/tidewater/internal/wake"
 )
 
 // line is the way to one node, in memory, so that tests can run on a fake clock.
@@ -118,6 +119,12 @@ func (p paced) Block(_ context.Context, at subscribe.Position) (*stream.Signed, 
 
 // overLines subscribes to two nodes, a:1 and b:1, and returns a function that waits for the next command.
 func overLines(t *testing.T, bitsPerSecond, commandBytes int) (network lines, next func(within time.Duration)) {
+	return overSource(t, bitsPerSecond, func(signer *stream.Signer) subscribe.Handler {
+		return subscribe.Handler{Source: paced{signer, commandBytes}}
+	})
+}
+
+func overSource(t *testing.T, bitsPerSecond int, serve func(*stream.Signer) subscribe.Handler) (network lines, next func(within time.Duration)) {
 	t.Cleanup(func() { time.Sleep(time.Hour) }) // for what is still on the lines
 	cluster, network := identitytest.New(t, 1), lines{}
 	core, app := cluster.Core(0), cluster.Credentials(identity.Client, "app")
@@ -129,7 +136,9 @@ func overLines(t *testing.T, bitsPerSecond, commandBytes int) (network lines, ne
 			t.Fatal(err)
 		}
 		t.Cleanup(n.Close)
-		subscribe.Handler{Source: paced{core.StreamSigner(), commandBytes}, Progress: progress.NewBoard()}.Mount(n)
+		handler := serve(core.StreamSigner())
+		handler.Progress = progress.NewBoard()
+		handler.Mount(n)
 		n.Serve()
 		remote.URLs = append(remote.URLs, "https://"+address)
 	}
@@ -170,6 +179,35 @@ func TestEveryHangOfANodeCostsLessThanThePromise(t *testing.T) {
 		}
 		next(stream.Promise * 6 / 10)
 	})
+}
+
+// outage is a paced Source whose blocks come only from some time on.
+type outage struct {
+	paced
+	until time.Time
+}
+
+func (o outage) Open() (subscribe.Cursor, error) { return o, nil }
+func (o outage) stale() bool                     { return time.Now().Before(o.until) }
+
+func (o outage) Block(ctx context.Context, at subscribe.Position) (*stream.Signed, error) {
+	if err := wake.After(ctx, time.Until(o.until)); err != nil {
+		return nil, err
+	}
+	return o.paced.Block(ctx, at)
+}
+
+func TestADeadNodeDoesNotDelayTheEndOfAnOutage(t *testing.T) {
+	for lasts := 20 * time.Second; lasts < 35*time.Second; lasts += 1700 * time.Millisecond {
+		synctest.Test(t, func(t *testing.T) {
+			network, next := overSource(t, 1e8, func(signer *stream.Signer) subscribe.Handler {
+				source := outage{paced{signer, 1}, time.Now().Add(lasts)}
+				return subscribe.Handler{Source: source, Stale: source.stale}
+			})
+			network["b:1"].hang(time.Minute)
+			next(lasts + stream.Promise)
+		})
+	}
 }
 
 // taker is a PublishService that only counts.

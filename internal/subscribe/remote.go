@@ -71,8 +71,9 @@ type remoteCursor struct {
 	watch  *watch // of the call
 
 	// patience is the silence after which a node is given up. It doubles when
-	// every node has failed, since the fault may be this end's own line.
+	// every node has been silent, since the fault may be this end's own line.
 	patience time.Duration
+	silences int // in a row
 	failures int // since a node last answered
 	refusals int // of those, how many in a row were about credentials
 	// Since the last block: how often a stalled node was left, and how often one gave up.
@@ -88,7 +89,7 @@ func (c *remoteCursor) Block(ctx context.Context, at Position) (*stream.Signed, 
 	for {
 		block, err := c.receive(ctx, at)
 		if err == nil {
-			c.failures, c.refusals = 0, 0
+			c.failures, c.refusals, c.silences = 0, 0, 0
 			c.served = c.served || block != nil || c.doubt == nil && len(c.call.Msg().GetRevocations()) == 0
 			if block != nil {
 				c.patience, c.stalls, c.surrenders, c.hearsay = c.leastPatience(), 0, 0, hearsay{}
@@ -112,7 +113,7 @@ func (c *remoteCursor) receive(ctx context.Context, at Position) (*stream.Signed
 	}
 	hangUp := c.hangUp
 	defer context.AfterFunc(ctx, func() { hangUp(ctx.Err()) })()
-	defer c.watch.await(c.patience, hangUp)()
+	defer c.watch.await(c.leastPatience(), c.patience, hangUp)()
 
 	if c.call == nil {
 		client := tidewaterv1connect.NewSubscribeServiceClient(c.HTTP, c.URLs[c.node],
@@ -214,12 +215,16 @@ func (c *remoteCursor) moveOn(ctx context.Context, at Position, err error) error
 	if c.failures < len(c.URLs) {
 		c.warn(at, err)
 	}
+	if c.silences++; !errors.Is(err, errSilent) {
+		c.patience, c.silences = c.leastPatience(), 0
+	} else if c.silences%len(c.URLs) == 0 {
+		c.patience = min(2*c.patience, mostPatience)
+	}
 	c.failures++
 	if c.node = (c.node + 1) % len(c.URLs); c.failures%len(c.URLs) != 0 {
 		return nil
 	}
-	c.patience = min(2*c.patience, mostPatience) // every node has failed
-	select {
+	select { // every node has failed
 	case <-time.After(min(time.Duration(c.failures)*stream.Promise/100, stream.Promise/4)):
 	case <-ctx.Done():
 	case <-c.Life.Done():

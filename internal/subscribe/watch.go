@@ -52,8 +52,9 @@ func newWatch(ctx context.Context, credentials *identity.Credentials) (context.C
 	}}), w
 }
 
-// await hangs up once the node has been silent for so long, unless stop is called first.
-func (w *watch) await(patience time.Duration, hangUp context.CancelCauseFunc) (stop func()) {
+// await hangs up once the node has been silent for so long, unless stop is called first. A dial gets
+// no longer than dialing, since it goes on without its call, and the next call gets its connection.
+func (w *watch) await(dialing, patience time.Duration, hangUp context.CancelCauseFunc) (stop func()) {
 	var stopped atomic.Bool
 	var check func()
 	began := time.Now()
@@ -70,7 +71,7 @@ func (w *watch) await(patience time.Duration, hangUp context.CancelCauseFunc) (s
 			time.AfterFunc(patience-line.Silence(), check)
 		}
 	}
-	timer := time.AfterFunc(patience, check)
+	timer := time.AfterFunc(dialing, check)
 	return func() {
 		stopped.Store(true)
 		timer.Stop()
