@@ -34,7 +34,7 @@ func TestOperatorsCommandsRideOutTheLeadersDeath(t *testing.T) {
 			var leader devcluster.Node
 			for ctx := testContext(t); leader.Name == "" && ctx.Err() == nil; {
 				var report struct{ Leader string }
-				_ = json.Unmarshal([]byte(succeeds(t, "", "status", "--json", "--dir", d.dir)), &report)
+				_ = json.Unmarshal([]byte(finish(t, program(t, "status", "--json", "--dir", d.dir), "").stdout), &report)
 				leader, _ = d.nodes.Find(report.Leader)
 			}
 			if leader.Name == "" {

@@ -101,6 +101,9 @@ func (c *Changer) seat(name string) *v1.Seat {
 
 // change asks one core after another, until one has a verdict.
 func (c *Changer) change(ctx context.Context, r *v1.ChangeCoresRequest) error {
+	if err := c.checkAddresses(ctx); err != nil {
+		return err
+	}
 	var failed []Outcome
 	for start := time.Now(); time.Since(start) < changeTimeout && ctx.Err() == nil; _ = wake.After(ctx, listGrace) {
 		failed = nil
@@ -121,6 +124,57 @@ func (c *Changer) change(ctx context.Context, r *v1.ChangeCoresRequest) error {
 		}
 	}
 	return fmt.Errorf("no core has confirmed the change, and it is safe to run this again: %s", failures(failed))
+}
+
+// checkAddresses refuses the first change unless the running cores are configured alike. That change
+// puts one core's addresses in the log, and from then on no configuration can mend a wrong one.
+func (c *Changer) checkAddresses(ctx context.Context) error {
+	if slices.ContainsFunc(c.Seats(), func(s *v1.Seat) bool { return s.GetAddress() != "" }) {
+		return nil
+	}
+	var targets []Target
+	for _, address := range c.cores {
+		targets = append(targets, Target{Role: identity.Core, Address: address})
+	}
+	for start := time.Now(); ; _ = wake.After(ctx, listGrace) {
+		unasked, err := compareAddresses(c.client.Survey(ctx, targets, false).Nodes)
+		if err != nil || unasked == "" {
+			return err
+		}
+		if time.Since(start) > changeTimeout || ctx.Err() != nil {
+			return &RefusedError{fmt.Sprintf("the first change compares the addresses of all running cores, and has no answer from %s", Plain(unasked))}
+		}
+	}
+}
+
+// compareAddresses returns a core that may run and has given no list, if the lists that were given agree.
+func compareAddresses(nodes []Node) (unasked string, _ error) {
+	type word struct{ by, address string }
+	first, answered, running := map[string]word{}, map[string]bool{}, []string(nil)
+	for _, n := range nodes {
+		agreement := n.Detail.GetAgreement()
+		if answered[n.Name] = agreement != nil; agreement.GetListed() {
+			return "", nil
+		}
+		for _, core := range agreement.GetCores() {
+			if core.GetConnected() {
+				running = append(running, core.GetName())
+			}
+			if w, said := first[core.GetName()]; !said {
+				first[core.GetName()] = word{n.Name, core.GetAddress()}
+			} else if w.address != core.GetAddress() {
+				return "", &RefusedError{fmt.Sprintf("%s has %s at %s, and %s has it at %s; the first change puts one list in the log for all, so restart the cores with the same --cores",
+					w.by, Plain(core.GetName()), Plain(w.address), n.Name, Plain(core.GetAddress()))}
+			}
+		}
+	}
+	if len(first) == 0 {
+		return "any of them", nil
+	}
+	if i := slices.IndexFunc(running, func(name string) bool { return !answered[name] }); i >= 0 {
+		return running[i], nil
+	}
+	return "", nil
 }
 
 // RefusedError is a change that was not made.
