@@ -79,6 +79,15 @@ type Sequencer struct {
 	reseats bool
 
 	sinceCheckpointBytes int
+	// checkpointed are the facts as of the last checkpoint.
+	checkpointed trims
+}
+
+// trims is how far the log may be given up.
+type trims struct{ trimmedBefore, releasedBefore uint64 }
+
+func (t *table) trims() trims {
+	return trims{t.docket.State.TrimmedBefore, t.docket.State.ReleasedBefore}
 }
 
 // Replay rebuilds a Sequencer from a log's checkpoint and the blocks after it.
@@ -277,23 +286,27 @@ func (s *Sequencer) Rebase(header stream.Header, encoded []byte) error {
 	if err != nil {
 		return fmt.Errorf("client table at block %d: %w", header.Number, err)
 	}
-	*s = Sequencer{table: restored, last: header}
+	*s = Sequencer{table: restored, last: header, checkpointed: restored.trims()}
 	return nil
 }
 
 func (s *Sequencer) finish(header stream.Header, bodyBytes int) {
 	s.table.evict()
-	*s = Sequencer{table: s.table, last: header, sinceCheckpointBytes: s.sinceCheckpointBytes + bodyBytes + replayCostBytes}
+	*s = Sequencer{table: s.table, last: header, checkpointed: s.checkpointed, sinceCheckpointBytes: s.sinceCheckpointBytes + bodyBytes + replayCostBytes}
 }
 
 // Checkpoint returns a checkpoint if one is due. Call it right after a block
 // was finished. Checkpoints stay a small share of the log however large the
-// table is.
+// table is. The log can be freed only up to a checkpoint, so they come sooner while it is being given up.
 func (s *Sequencer) Checkpoint() (record.Checkpoint, bool) {
-	const streamBytesPerIndex = 128
-	if s.sinceCheckpointBytes < max(s.table.limits.CheckpointBytes, streamBytesPerIndex*s.table.indexes) {
+	const streamBytesPerIndex, leastBytesPerIndex = 128, 16
+	now, due := s.table.trims(), max(s.table.limits.CheckpointBytes, streamBytesPerIndex*s.table.indexes)
+	if now != s.checkpointed {
+		due = leastBytesPerIndex * s.table.indexes
+	}
+	if s.sinceCheckpointBytes < due {
 		return record.Checkpoint{}, false
 	}
-	s.sinceCheckpointBytes = 0
+	s.sinceCheckpointBytes, s.checkpointed = 0, now
 	return record.Checkpoint{Header: s.last, Table: s.table.snapshot()}, true
 }

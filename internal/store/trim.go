@@ -3,19 +3,10 @@ package store
 import (
 	"errors"
 	"slices"
-	"time"
 
 	"tidewater.example/tidewater/internal/record"
 	"tidewater.example/tidewater/internal/stream"
 )
-
-// Retention says what to keep. A zero field sets no limit.
-type Retention struct {
-	// Bytes is how much of the newest log to keep, at least.
-	Bytes int64
-	// Age is how long to keep a block, at least.
-	Age time.Duration
-}
 
 // Trim gives up the blocks that end before an index, or all if it is past the
 // end. Their space is freed by whole segments, up to the last checkpoint among them.
@@ -43,39 +34,6 @@ func (l *Log) OldestAfterTrim(beforeIndex uint64) (stream.Header, error) {
 	}
 	block, _, err := l.read(number, nil)
 	return stream.Header{Number: block.Number, FirstIndex: block.FirstIndex}, err
-}
-
-// Retain trims the segments that are past either limit, but keeps the index floor,
-// unless that is 0. If that held it back, it returns the index before which it would have trimmed.
-func (l *Log) Retain(r Retention, now time.Time, floor uint64) (wanted uint64, err error) {
-	if r == (Retention{}) {
-		return 0, nil
-	}
-	l.metaMu.Lock()
-	defer l.metaMu.Unlock()
-	segments, kept := l.currentSegments(), int64(0)
-	// Only the last segment changes, and a long log has too many to list at each call.
-	if last := segments[len(segments)-1].number; r.Age > 0 && l.listedAt != last {
-		files, err := l.list()
-		if err != nil {
-			return 0, l.explain(err)
-		}
-		l.modified, l.listedAt = files.modified, last
-	}
-	for i := len(segments) - 1; i > 0; i-- {
-		s := segments[i]
-		kept += s.bytes
-		modified, listed := l.modified[segments[i-1].number]
-		if r.Bytes > 0 && kept >= r.Bytes || r.Age > 0 && listed && now.Sub(modified) > r.Age {
-			if floor == 0 || s.firstIndex <= floor {
-				return wanted, l.explain(l.trim(stream.Header{Number: s.firstBlock, FirstIndex: s.firstIndex}))
-			}
-			if s.firstBlock > l.Oldest().Number {
-				wanted = max(wanted, s.firstIndex)
-			}
-		}
-	}
-	return wanted, nil
 }
 
 func (l *Log) currentSegments() []segment {

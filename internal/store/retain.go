@@ -1,0 +1,86 @@
+package store
+
+import (
+	"sort"
+	"time"
+
+	"tidewater.example/tidewater/internal/stream"
+)
+
+// With a limit of age, a segment takes commands for this share of it, or for leastSegmentAge.
+const (
+	segmentsPerAge  = 8
+	leastSegmentAge = 5 * stream.Promise
+)
+
+// Retention says what to keep. A zero field sets no limit.
+type Retention struct {
+	// Bytes is how much of the newest log to keep, at least.
+	Bytes int64
+	// Age is how long to keep a block, at least.
+	Age time.Duration
+}
+
+// Retain trims the segments that are past either limit, but keeps the index floor,
+// unless that is 0. If that held it back, it returns the index before which it would have trimmed.
+func (l *Log) Retain(r Retention, now time.Time, floor uint64) (wanted uint64, err error) {
+	if r == (Retention{}) {
+		return 0, nil
+	}
+	// Only whole segments go, and a quiet stream takes days to fill one.
+	if s := l.lastSegment(); r.Age > 0 && l.Last().NextIndex() > s.firstIndex {
+		if began, ok := l.timeOf(s.firstBlock); ok && now.Sub(began) > max(r.Age/segmentsPerAge, leastSegmentAge) {
+			if err := l.leave(s); err != nil {
+				return 0, err
+			}
+		}
+	}
+	l.metaMu.Lock()
+	defer l.metaMu.Unlock()
+	segments, kept := l.currentSegments(), int64(0)
+	aged, err := l.countAged(segments, r.Age, now)
+	if err != nil {
+		return 0, err
+	}
+	for i := len(segments) - 1; i > 0; i-- {
+		s := segments[i]
+		if kept += s.bytes; r.Bytes > 0 && kept >= r.Bytes || i <= aged {
+			if floor == 0 || s.firstIndex <= floor {
+				return wanted, l.explain(l.trim(stream.Header{Number: s.firstBlock, FirstIndex: s.firstIndex}))
+			}
+			if s.firstBlock > l.Oldest().Number {
+				wanted = max(wanted, s.firstIndex)
+			}
+		}
+	}
+	return wanted, nil
+}
+
+// countAged returns how many of the first segments are past an age. The caller holds metaMu.
+// A refill or a restore makes new files of old blocks, and blocks of format 1 have no time, so the earlier of the two counts.
+func (l *Log) countAged(segments []segment, age time.Duration, now time.Time) (int, error) {
+	if age == 0 {
+		return 0, nil
+	}
+	// Only the last segment changes, and a long log has too many to list at each call.
+	if last := segments[len(segments)-1].number; l.listedAt != last {
+		files, err := l.list()
+		if err != nil {
+			return 0, l.explain(err)
+		}
+		l.modified, l.listedAt = files.modified, last
+	}
+	return sort.Search(len(segments)-1, func(i int) bool {
+		if modified, listed := l.modified[segments[i].number]; listed && now.Sub(modified) > age || segments[i+1].firstBlock <= l.Oldest().Number {
+			return false
+		}
+		ended, ok := l.timeOf(segments[i+1].firstBlock - 1)
+		return !ok || now.Sub(ended) <= age
+	}), nil
+}
+
+// timeOf returns a block's time, if it has one and can be read.
+func (l *Log) timeOf(number uint64) (time.Time, bool) {
+	block, _, err := l.read(number, nil)
+	return block.Time.UTC(), err == nil && block.Time != 0
+}

@@ -1,0 +1,40 @@
+package store_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"tidewater.example/tidewater/internal/store"
+	"tidewater.example/tidewater/internal/stream"
+)
+
+func TestAgeIsThatOfTheCommands(t *testing.T) {
+	const age = 24 * time.Hour
+	start := time.Unix(1e9, 0)
+	at := func(hour int) time.Time { return start.Add(time.Duration(hour) * time.Hour) }
+	check := func(r *rig, hour int) { // The block with the number n was cut at the hour n.
+		r.t.Helper()
+		r.retain(store.Retention{Age: age}, at(hour), 0)
+		if oldest := int(r.log.Oldest().Number); oldest > max(hour-24, 1) || oldest < hour-24-6 {
+			r.t.Fatalf("at hour %d, the commands are kept from hour %d", hour, oldest)
+		}
+	}
+	t.Run("refilled", func(t *testing.T) {
+		r := newRig(t, 1)
+		r.fs.SetTime(at(100))
+		for hour := 1; hour <= 100; hour++ {
+			r.appendBlock(strings.Repeat("x", 400), stream.TimeOf(at(hour)))
+		}
+		check(r, 100)
+	})
+	t.Run("quiet", func(t *testing.T) {
+		r := newRig(t, 1)
+		r.useOneSegment()
+		for hour := 1; hour <= 100; hour++ {
+			r.fs.SetTime(at(hour))
+			r.appendBlock("x", stream.TimeOf(at(hour)))
+			check(r, hour)
+		}
+	})
+}
