@@ -11,11 +11,20 @@ import (
 	"testing"
 )
 
+// Each of these is in one block of the guide.
+const restore, keep, putBack, goBack = "/before-restore", "-exec ln", "*.mark", "--from /mnt/backup/before-upgrade"
+
 // shelf is a data folder of plain files, on which whole blocks of the guide are run.
 type shelf struct {
-	t       *testing.T
-	dir     string
-	written []string
+	t            *testing.T
+	dir, backups string
+	written      []string
+}
+
+func newShelf(t *testing.T) *shelf {
+	s := &shelf{t: t, dir: t.TempDir(), backups: t.TempDir()}
+	s.check(os.Mkdir(s.backups+"/before-upgrade", 0o700))
+	return s
 }
 
 func (s *shelf) check(err error) {
@@ -42,7 +51,8 @@ func (s *shelf) run(text string) bool {
 	s.check(err)
 	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(string(guide), -1) {
 		if strings.Contains(block[1], text) {
-			script := strings.NewReplacer(" -o tidewater", "", "/var/lib/tidewater", s.dir, "/run/tidewater", s.dir+"/run", "systemctl", ":", "runuser", ":").Replace(block[1])
+			script := strings.NewReplacer(" -o tidewater", "", "/var/lib/tidewater", s.dir, "/run/tidewater", s.dir+"/run", "/mnt/backup", s.backups,
+				"systemctl", ":", "runuser", ":").Replace(block[1])
 			return exec.CommandContext(s.t.Context(), "sh", "-c", script).Run() == nil
 		}
 	}
@@ -62,8 +72,7 @@ func (s *shelf) holds(log string, deep bool) (found bool) {
 }
 
 func TestRecipesThatAreRunAgainDestroyNoLog(t *testing.T) {
-	const restore, keep, putBack, goBack = "/before-restore", "-exec ln", "*.mark", "--from /mnt/backup/before-upgrade"
-	s := &shelf{t: t, dir: t.TempDir()}
+	s := newShelf(t)
 	for _, recipes := range [][]string{{restore, restore}, {keep, goBack, goBack}} {
 		for _, recipe := range recipes {
 			s.write()
@@ -89,5 +98,17 @@ func TestRecipesThatAreRunAgainDestroyNoLog(t *testing.T) {
 		if log != "" && !s.holds(log, true) {
 			t.Errorf("%s is gone", log)
 		}
+	}
+}
+
+func TestTheWayBackByRestoreKeepsTheRoster(t *testing.T) {
+	s := newShelf(t)
+	s.write()
+	s.check(os.WriteFile(s.backups+"/before-upgrade/roster.json", []byte("depots"), 0o600))
+	if !s.run(keep) || !s.run(goBack) {
+		t.Fatal("a recipe failed")
+	}
+	if roster, err := os.ReadFile(s.dir + "/roster.json"); string(roster) != "depots" {
+		t.Fatalf("the roster is %q: %v", roster, err)
 	}
 }

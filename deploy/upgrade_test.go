@@ -29,6 +29,7 @@ var earlierProgram = flag.String("earlier", "", "the program of the release to u
 const (
 	keptFolder = "/var/lib/tidewater/before-upgrade"
 	setAside   = `find /var/lib/tidewater -maxdepth 1 -type f ! -name revocations.pem -exec mv -t "$(mktemp -d /var/lib/tidewater/failed-upgrade.XXXXXX)" {} +`
+	keepRoster = "find /mnt/backup/before-upgrade -name roster.json -exec install -m 600 -o tidewater {} /var/lib/tidewater/ ';'"
 	retire     = `mv -T /var/lib/tidewater/before-upgrade "$(mktemp -d /var/lib/tidewater/failed-upgrade.XXXXXX)"`
 )
 
@@ -142,7 +143,7 @@ func (s *site) restoreAndResubmit() uint64 {
 	s.installProgram(true, nodes...)
 	s.check(os.CopyFS(s.local("", "/mnt/backup/before-upgrade"), os.DirFS(s.local("east-1", keptFolder))))
 	for _, core := range cores {
-		s.follow(core, setAside, "tidewater restore"+withConfig+" --from /mnt/backup/before-upgrade", retire)
+		s.follow(core, setAside, "tidewater restore"+withConfig+" --from /mnt/backup/before-upgrade", keepRoster, retire)
 	}
 	s.start(nodes...)
 	s.awaitHealth()
