@@ -7,8 +7,8 @@ import (
 	"tidewater.example/tidewater/internal/stream"
 )
 
-// basePieceBytes is the size of the pieces of a checkpoint.
-const basePieceBytes = 1 << 20
+// basePieceBytes is the size of the pieces of a checkpoint. Each is a sign of progress, so it must not take a thin line long.
+const basePieceBytes = 32 << 10
 
 // History is the part of the log that a Feed reads.
 type History interface {

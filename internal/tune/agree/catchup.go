@@ -1,6 +1,7 @@
 package agree
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -42,7 +43,7 @@ type catchUp struct {
 	// progressAt is when the parent was chosen or sent a piece of a checkpoint, or lastBlock rose.
 	progressAt time.Duration
 	lastBlock  uint64
-	// leastLag is the least under this parent.
+	// leastLag is the least under this parent, since its checkpoint.
 	leastLag time.Duration
 	// failed are the parents that timed out or lost ground. rounds counts how often all
 	// have since the last block, and losses how many lost ground.
@@ -56,7 +57,7 @@ type catchUp struct {
 // Each overshoot makes the other windows on the link shrink too, and gossip's carry the live stream.
 func (u *catchUp) arrived(now time.Duration, bytes int, s flow.Sample) {
 	if s.FlightBytes == 0 {
-		u.progressAt = now
+		u.progressAt, u.leastLag = now, math.MaxInt64 // nothing is applied while a checkpoint comes
 		return
 	}
 	// A block is not in its own way, however long it takes on a slow link.

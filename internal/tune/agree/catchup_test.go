@@ -155,3 +155,18 @@ func TestTheWindowSeesAQueueThatWasThereBeforeTheFirstBlock(t *testing.T) {
 		t.Errorf("the window went from %d to %d", first, s.plan.WindowBytes)
 	}
 }
+
+func TestAParentIsKeptWhileItsCheckpointComes(t *testing.T) {
+	s := behind(5, west)
+	parent := s.plan.Opinion.Parent
+	for range 100 {
+		s.Observe(&s.view, paxos.Sample{Kind: paxos.Transit, Peer: parent.First(), Bytes: 32 << 10})
+		s.view.Lag += 200 * ms
+		if s.run(200*ms, nil); s.plan.Opinion.Parent != parent {
+			t.Fatalf("it left its parent at a lag of %v", s.view.Lag)
+		}
+	}
+	if s.run(2*time.Second, func(p paxos.Plan) bool { return p.Opinion.Parent != parent }); s.plan.Opinion.Parent == parent {
+		t.Error("it keeps a parent whose pieces have stopped")
+	}
+}
