@@ -19,6 +19,10 @@ const (
 	MaxClockLead = 250 * time.Millisecond
 	// maxReadingAge is the age of its reading from which a core's clock no longer counts.
 	maxReadingAge = 250 * time.Millisecond
+	// MaxBlockSpan is how much later a block's time may be than that of its first commands' slot.
+	MaxBlockSpan = 250 * time.Millisecond
+	// longAgo stands for the time of an earlier leader's slots.
+	longAgo stream.Time = 1
 
 	// In an idle stream the leader seals empty blocks, which carry the time. Their
 	// distance is a share of the time since the last command, so that a short lease
@@ -51,6 +55,15 @@ func (n *Node) readAt(s *Status) time.Duration {
 // after. It ends the block once they are: the votes then have brought later readings.
 func (n *Node) maySeal(value record.Value) bool {
 	return n.inTouch() || len(value.Batches) == 0 && n.me.Proposed <= n.me.Applied
+}
+
+// endOldBlock ends the open block with the time that it has, if the next value could have a much later one.
+// A block has the latest time of its slots, and its commands may have been acknowledged before an outage.
+func (n *Node) endOldBlock() {
+	if open := n.lead.openTime; open != 0 && (!n.inTouch() || n.agreedTime() > open.Add(MaxBlockSpan)) {
+		n.proposeDated(record.Value{Seal: true})
+		n.lead.unsealed = true // the present is still owed
+	}
 }
 
 // awaitReadings reports whether batches must wait for later readings. Any of them may fill

@@ -97,3 +97,35 @@ func TestStatusesThatWaitOutAPauseAreNoReadings(t *testing.T) {
 		}
 	}
 }
+
+func TestWhatWasAcknowledgedBeforeAnOutageIsNotOfItsEnd(t *testing.T) {
+	for name, resume := range map[string]func(*script){
+		"the leader was cut off": func(s *script) { s.talk(0) },
+		"all cores were paused":  func(*script) {},
+		"another core leads":     func(s *script) { s.elect(1, 2) },
+	} {
+		s := newScript(t, 3)
+		s.elect(0, s.all()...)
+		s.cores[0].policy.lingers = true
+		s.now += 5 * time.Millisecond
+		s.submit(0, 11)
+		for len(s.cores[1].decided) == 0 {
+			for _, c := range s.all() {
+				s.step(c, s.all()...)
+			}
+		}
+		acknowledged := s.trueTime()
+		s.now += time.Minute
+		resume(s)
+		for range 3 {
+			s.talk(s.all()...)
+		}
+		blocks := s.cores[1].blocks
+		if got := blocks[slices.IndexFunc(blocks, func(h stream.Header) bool { return h.LastClient > 0 })].Time; got > acknowledged {
+			t.Errorf("%s: its time is %v after it was acknowledged", name, got.UTC().Sub(acknowledged.UTC()))
+		}
+		if blocks[len(blocks)-1].Time < acknowledged.Add(time.Minute) {
+			t.Errorf("%s: the time stands still", name)
+		}
+	}
+}

@@ -24,6 +24,8 @@ type leadership struct {
 	// unsealed says that a seal is owed, for openBytes.
 	unsealed  bool
 	openBytes int
+	// openTime is that of the open block's first batches, and 0 if it has none that were proposed in touch.
+	openTime stream.Time
 	// turn is the core whose batches go first into the next slot.
 	turn record.Core
 	// steps is where the next value's step is measured from.
@@ -72,6 +74,9 @@ func (n *Node) campaign() {
 		}
 	}
 	n.backdateOrigin(promised)
+	if n.lead.unsealed || len(accepts) == 0 && n.me.Applied > n.seq.Last().LastSlot {
+		n.lead.openTime = longAgo
+	}
 	// It owes a block of its own at once, so that time passes however short each leader's term is.
 	n.lead.unsealed = true
 	n.ledgers = [record.MaxCores]*heldLedger{}
@@ -88,6 +93,7 @@ func (n *Node) propose() {
 		n.lead.probe = 0
 	}
 	for ending := false; n.hasFlightRoom(); {
+		n.endOldBlock()
 		value, bytes, more := n.gather()
 		if len(value.Batches) > 0 && n.awaitReadings() {
 			return
@@ -140,7 +146,15 @@ func (n *Node) gather() (value record.Value, bytes int, more bool) {
 
 // proposeNew proposes a value that no earlier leader has.
 func (n *Node) proposeNew(value record.Value) {
-	value.Time, value.Branch, value.Step = n.agreedTime(), n.newBranch(), n.lead.steps.until(n.now)
+	if value.Time = n.agreedTime(); len(value.Batches) > 0 && n.lead.openTime == 0 && n.inTouch() {
+		n.lead.openTime = value.Time
+	}
+	n.proposeDated(value)
+}
+
+// proposeDated is proposeNew for a value that has all the time that it is to have.
+func (n *Node) proposeDated(value record.Value) {
+	value.Branch, value.Step = n.newBranch(), n.lead.steps.until(n.now)
 	value.Grain = min(n.plan.Grain, stream.FinestGrain)
 	n.proposeValue(value)
 }
@@ -149,7 +163,7 @@ func (n *Node) proposeValue(value record.Value) {
 	n.me.Proposed = max(n.me.Proposed, n.me.Applied) + 1
 	n.lead.proposedAt, n.lead.unsealed = n.now, !value.Seal
 	if value.Seal {
-		n.lead.sealedAt, n.lead.openBytes = n.now, 0
+		n.lead.sealedAt, n.lead.openBytes, n.lead.openTime = n.now, 0, 0
 	}
 	for _, id := range value.BatchesAfter(n.lead.steps.trail) {
 		if c, ok := n.originOf(id); ok {

@@ -19,6 +19,8 @@ type puppet struct {
 	parent     paxos.Set
 	gone, deaf paxos.Set
 	wantBytes  int
+	// lingers has a leader keep its blocks open.
+	lingers bool
 }
 
 func (*puppet) Observe(*paxos.View, paxos.Sample) {}
@@ -26,7 +28,9 @@ func (*puppet) Readings() []estimate.Reading      { return nil }
 
 func (p *puppet) Plan(v *paxos.View) paxos.Plan {
 	plan := paxos.Plan{Opinion: paxos.Opinion{Heir: v.Self, Parent: p.parent, Gone: p.gone, Deaf: p.deaf}, Nominate: p.nominate, OpenBytes: 1 << 20, FlightBytes: 1 << 20}
-	plan.Tree[v.Self] = v.All
+	if plan.Tree[v.Self] = v.All; p.lingers {
+		plan.SealEvery, plan.SealBytes = 2*time.Second, 1<<20
+	}
 	plan.WantBytes, p.nominate = p.wantBytes, false
 	return plan
 }

@@ -131,6 +131,9 @@ func TestPlantedDefects(t *testing.T) {
 		"a leader orders batches that blocks may have had": {
 			File: "internal/paxos/slots.go", Old: "max(n.origins[c].blindTo, last)", New: "0",
 		},
+		"an open block gets the time after an outage": {
+			File: "internal/paxos/leader.go", Old: "n.endOldBlock()", New: "",
+		},
 		"time may go back": {
 			File: "internal/sequencer/sequencer.go", Old: "max(s.time, s.last.Time)", New: "s.time",
 		},

@@ -64,6 +64,12 @@ func (k *checker) blockTime(previous stream.Header, b stream.Block) {
 	if now := startTime.Add(w.Now()); b.Time > now.Add(paxos.MaxClockLead) {
 		w.fail(AgreedTime, "block %d is of %v, and it is only %v", b.Number, b.Time.UTC(), now.UTC())
 	}
+	if b.Count > 0 {
+		committed := startTime.Add(k.committed[b.FirstIndex-1].committedAt)
+		if b.Time > committed.Add(paxos.MaxClockLead+paxos.MaxBlockSpan) {
+			w.fail(AgreedTime, "block %d is of %v, and has a command that was committed at %v", b.Number, b.Time.UTC(), committed.UTC())
+		}
+	}
 	for index := b.FirstIndex; index < b.NextIndex() && w.walls.calmSince > 0; index++ {
 		sentAt := k.committed[index-1].sentAt
 		if sent := startTime.Add(sentAt); sentAt > w.walls.calmSince && b.Time.Add(maxTimeLag) < sent {
