@@ -76,8 +76,9 @@ func told(err error) error {
 	return err
 }
 
+// acceptsAny is also for a chunk's number, which is no place in a history: readChunk checks the chunk's epoch.
 func (p Position) acceptsAny(epoch stream.Epoch) bool {
-	return p.Epoch == 0 || p.Epoch == stream.FirstEpoch && epoch.Parent == 0 && epoch.Number != stream.FirstEpoch
+	return p.Epoch == 0 || stream.IsChunk(p.Index) || p.Epoch == stream.FirstEpoch && epoch.Parent == 0 && epoch.Number != stream.FirstEpoch
 }
 
 // predates reports whether p may lie in a branch of the history that is too old to be recalled.
