@@ -12,8 +12,13 @@ package paxos
 // by a process and not kept in a draft, so a copy of a draft founds another. And a
 // log that was drafted later is not among the founders, so it never passes for a
 // whole log of an epoch in which its core may have voted.
+//
+// Two numbers would split the pledges for good. A second is drawn only if the first's core has turned Blank, and only
+// on the others' word since. They in turn take no pledge that the lost log sent before it was lost.
 
 import (
+	"time"
+
 	"tidewater.example/tidewater/internal/record"
 	"tidewater.example/tidewater/internal/stream"
 )
@@ -26,6 +31,8 @@ type founding struct {
 	// charters has the latest word of each core that was heard.
 	charters [record.MaxCores]record.Charter
 	heard    Set
+	// blankAt is when a core was last found to be Blank.
+	blankAt time.Duration
 }
 
 // Founding says what a core that has no epoch yet waits for.
@@ -95,7 +102,13 @@ func (n *Node) shareEpoch(s *Status) bool {
 	f := &n.founding
 	switch theirs := &f.charters[s.From]; {
 	case s.Charter != nil:
-		*theirs = *s.Charter
+		stage, wasBlank := s.Charter.Stage, n.inStage(record.Blank).Has(s.From)
+		if wasBlank && (stage == record.Drafted || stage == record.Pledged) && !n.founded() && !n.sentSinceBlank(s) {
+			return false
+		}
+		if *theirs = *s.Charter; stage == record.Blank && !wasBlank {
+			f.blankAt = n.now
+		}
 	case n.founded():
 		*theirs = record.Charter{Stage: record.Founded, Epoch: s.Epoch}
 	default:
@@ -108,6 +121,9 @@ func (n *Node) shareEpoch(s *Status) bool {
 	n.view.Peers[s.From] = Peer{}
 	return false
 }
+
+// sentSinceBlank reports whether a status's echo shows that it was sent after blankAt.
+func (n *Node) sentSinceBlank(s *Status) bool { return s.Echo[n.view.Self] >= n.founding.blankAt }
 
 // charterToTell returns the charter for a status, or nil if no core is known to need it.
 func (n *Node) charterToTell() *record.Charter {
@@ -192,7 +208,10 @@ func (n *Node) drawNumber() {
 	}
 	n.gossip.due = n.gossip.due || next != f.told
 	f.told = next
-	agreed := alike.Where(func(c record.Core) bool { return f.charters[c] == next })
+	agreed := alike.Where(func(c record.Core) bool {
+		latest := &n.view.Peers[c].Status
+		return latest.Charter != nil && *latest.Charter == next && n.sentSinceBlank(latest)
+	})
 	if agreed|n.inStage(record.Blank) != n.view.Others() || !n.view.majorityIn(agreed|Only(self)) || (agreed|Only(self)).First() != self {
 		return
 	}
