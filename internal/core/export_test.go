@@ -8,3 +8,10 @@ import (
 
 // Decide lets the tests outside the package propose any motion.
 func (c *Core) Decide(ctx context.Context, m facts.Motion) error { return c.decide(ctx, m) }
+
+// BeginLeaving is the start of Close, which lasts as long as the hand-over does.
+func (c *Core) BeginLeaving() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.machine.Leave()
+}

@@ -33,6 +33,7 @@ type standing struct {
 	readyAt         time.Duration
 	leader          record.Ballot
 	recovering      bool
+	live            bool // as gossip was told
 	ballotsWon      uint64
 	space           space
 	stalls          stalls
@@ -66,7 +67,9 @@ func (c *Core) review() {
 	c.links.watch(v)
 	s.stalls.note(v, c.syncedRecords, c.handedRecords)
 	away, refusal := c.whyAway(v), c.whyRefuse(v)
-	c.relay.SetLive(away == "" && !c.machine.Transferring() || v.Leaving && c.machine.Seated())
+	// One that leaves goes on as it was, until its neighbors have other parents.
+	s.live = away == "" && !c.machine.Transferring() || s.live && v.Leaving && c.machine.Seated()
+	c.relay.SetLive(s.live)
 	c.relay.Withhold(c.whyWithhold(v))
 	c.relay.SetTrimmed(c.trim.before.Load())
 	switch {

@@ -30,7 +30,8 @@ type rivals struct {
 	// abandonedBranch is the same for a branch of its own epoch.
 	abandonedBranch stream.Branch
 	// enteredAt is when the node last started afresh, and tickedAt when it last took a tick.
-	enteredAt, tickedAt time.Duration
+	// Ticks have come with no long gap since tickingAt.
+	enteredAt, tickedAt, tickingAt time.Duration
 	// askedAt has when a reader first asked for each later epoch.
 	askedAt map[uint64]time.Duration
 }
@@ -125,12 +126,15 @@ func (r *Relay) admits(at subscribe.Position) (bool, error) {
 	if r.epoch.Number == 0 {
 		return false, nil
 	}
-	if ok, err := at.Admits(r.epoch, r.branch); ok || err != nil {
+	switch ok, err := at.Admits(r.epoch, r.branch); {
+	case err != nil && max(r.nextIndex, 1) < r.epoch.FirstIndex:
+		return false, nil // it has yet to see the branches that the epoch goes on from
+	case ok || err != nil:
 		return ok, err
 	}
 	askedAt, known := r.rivals.askedAt[at.Epoch]
 	switch {
-	case at.Epoch == r.rivals.abandoned.Number, at.Epoch == r.rivals.abandonedBranch.Number, known && r.rivals.tickedAt-askedAt > rivalPatience:
+	case at.Epoch == r.rivals.abandoned.Number, at.Epoch == r.rivals.abandonedBranch.Number, known && r.rivals.tickedAt-max(askedAt, r.rivals.tickingAt) > rivalPatience:
 		return false, &subscribe.EpochError{Was: at.Epoch, Epoch: max(r.epoch.Number, r.branch.Number), FirstIndex: 1}
 	case !known:
 		if len(r.rivals.askedAt) == 0 || len(r.rivals.askedAt) >= maxAskedEpochs {
@@ -141,8 +145,12 @@ func (r *Relay) admits(at subscribe.Position) (bool, error) {
 	return false, nil
 }
 
-// remindAskers has the readers that wait for a later epoch look again, after a tick.
+// remindAskers has the readers that wait for a later epoch look again, after a tick. One
+// that ends a silence proves little, for it may be as old as that.
 func (r *Relay) remindAskers(now time.Duration) {
+	if now-r.rivals.tickedAt > stream.Promise {
+		r.rivals.tickingAt = now
+	}
 	if r.rivals.tickedAt = now; len(r.rivals.askedAt) > 0 {
 		r.signalCursors()
 	}

@@ -195,6 +195,9 @@ func (r *Relay) advance() {
 
 // reach notes that a block exists.
 func (r *Relay) reach(now time.Duration, number, nextIndex uint64, branch stream.Branch) {
+	if max(r.nextIndex, 1) < r.epoch.FirstIndex && nextIndex >= r.epoch.FirstIndex {
+		r.signalCursors() // see admits
+	}
 	if branch.Number > r.branch.Number {
 		r.branch = branch
 		r.signalCursors()

@@ -188,7 +188,7 @@ func RestoreOf(fs vfs.FS, cluster, backup, dir string, id Identity) (Report, err
 		opener.LastSlot, opener.Time, opener.Branch = r.Last.LastSlot+1, r.Last.Time, r.Last.Branch
 		opener.Lease = r.Last.Lease
 		opener.LastClient = r.Last.LastClient + stream.RestoreClientGap
-		l.meta = l.meta.drafted(id, stream.Epoch{Parent: r.Charter.Epoch.Number, FirstIndex: opener.FirstIndex}, opener)
+		l.meta = l.meta.drafted(id, r.Charter.Epoch.Restored(opener.FirstIndex), opener)
 		// A trim may have overtaken a backup of version 2. It must not take the new commands.
 		if l.meta.oldest.Number > opener.Number {
 			l.meta.oldest = following(r.Last)

@@ -1,10 +1,6 @@
 package stream
 
-import (
-	"encoding/binary"
-
-	"tidewater.example/tidewater/internal/codec"
-)
+import "tidewater.example/tidewater/internal/codec"
 
 // Branch is a stretch of a history that goes by a number of its own.
 //
@@ -27,20 +23,6 @@ type Branch struct {
 	// They check the position of a reader whose block is trimmed.
 	earlier string
 }
-
-// Fork is where a branch begins.
-type Fork struct {
-	FirstIndex uint64
-	// Parent is the number of the branch of the command before FirstIndex.
-	Parent uint64
-}
-
-const (
-	// MaxForks is the most forks that a Branch recalls, its own included.
-	MaxForks = 8
-	// maxEarlierBytes is the most that the earlier ones add to its encoding.
-	maxEarlierBytes = 3 + (MaxForks-1)*2*binary.MaxVarintLen64
-)
 
 // Cause is why a branch was drawn. It is the lowest bit of the number.
 type Cause uint64
@@ -68,7 +50,7 @@ func (b Branch) Next(number uint64, first Header) Branch {
 	kept := 1
 	for f := range b.Forks {
 		if f.FirstIndex < first.FirstIndex && kept < MaxForks && first.Lease != (LeaseClock{}) {
-			earlier, kept = codec.AppendUint(codec.AppendUint(earlier, f.FirstIndex), f.Parent), kept+1
+			earlier, kept = f.append(earlier), kept+1
 		}
 	}
 	return Branch{Number: number, Parent: b.Before(first.FirstIndex), FirstIndex: first.FirstIndex, FirstBlock: first.Number, earlier: string(earlier)}
@@ -76,13 +58,8 @@ func (b Branch) Next(number uint64, first Header) Branch {
 
 // Forks yields the forks that b recalls, from its own back.
 func (b Branch) Forks(yield func(Fork) bool) {
-	if b.Number == 0 || !yield(Fork{b.FirstIndex, b.Parent}) {
-		return
-	}
-	for r := codec.NewReader([]byte(b.earlier)); r.Len() > 0 && r.Err() == nil; {
-		if !yield(Fork{r.Uint(), r.Uint()}) {
-			return
-		}
+	if b.Number != 0 {
+		yieldForks(Fork{b.FirstIndex, b.Parent}, b.earlier, yield)
 	}
 }
 
@@ -110,26 +87,28 @@ func (b Branch) Replaces(last Header) bool {
 	case b.FirstBlock <= last.Number:
 		return true
 	}
-	number := b.Number
+	// The last command must be of the same branch in both. Below the oldest fork, Before is only a bound.
+	next := last.NextIndex()
+	theirs, own := b.Before(next), last.Branch.Before(next)
 	for f := range b.Forks {
-		if number > last.Branch.Number && f.FirstIndex < last.NextIndex() {
-			return true
+		if f.FirstIndex <= next {
+			return theirs != own
 		}
-		number = f.Parent
 	}
-	return false
+	return theirs < own
 }
 
-// Append appends the encoding of b: its four numbers as uvarints, or a zero for none. Any
-// earlier forks go before FirstIndex, which is never 0: a zero, their size, and their bytes.
+// Contradicts reports whether two headers of one epoch are known to be of different histories.
+func (h Header) Contradicts(other Header) bool {
+	return h.Branch.Replaces(other) || other.Branch.Replaces(h)
+}
+
+// Append appends the encoding of b: its four numbers as uvarints, with any earlier forks, or a zero for none.
 func (b Branch) Append(to []byte) []byte {
 	if to = codec.AppendUint(to, b.Number); b.Number == 0 {
 		return to
 	}
-	if to = codec.AppendUint(to, b.Parent); b.earlier != "" {
-		to = append(codec.AppendUint(append(to, 0), len(b.earlier)), b.earlier...)
-	}
-	return codec.AppendUint(codec.AppendUint(to, b.FirstIndex), b.FirstBlock)
+	return codec.AppendUint(appendFirstIndex(codec.AppendUint(to, b.Parent), b.earlier, b.FirstIndex), b.FirstBlock)
 }
 
 // ReadBranch reads what Branch.Append wrote.
@@ -137,12 +116,8 @@ func ReadBranch(r *codec.Reader) (b Branch) {
 	if b.Number = r.Uint(); b.Number == 0 {
 		return b
 	}
-	if b.Parent, b.FirstIndex = r.Uint(), r.Uint(); b.FirstIndex == 0 {
-		b.earlier = string(r.Take(r.Int(maxEarlierBytes - 3)))
-		if b.FirstIndex = r.Uint(); b.earlier == "" {
-			r.Fail()
-		}
-	}
+	b.Parent = r.Uint()
+	b.earlier, b.FirstIndex = readFirstIndex(r)
 	b.FirstBlock = r.Uint()
 	return b
 }

@@ -1,6 +1,7 @@
 package stream
 
 import (
+	"iter"
 	"time"
 
 	"tidewater.example/tidewater/internal/codec"
@@ -15,6 +16,41 @@ type Epoch struct {
 	Parent uint64
 	// FirstIndex is the first index at which this history may differ from Parent's.
 	FirstIndex uint64
+	// earlier holds the restores that led to Parent, newest first, as a Branch holds its forks.
+	earlier string
+}
+
+// Restored returns the epoch, as yet without a number, that goes on from e's commands before an index.
+func (e Epoch) Restored(firstIndex uint64) Epoch {
+	var earlier []byte
+	kept := 1
+	for f := range e.Forks {
+		if f.FirstIndex > 1 && kept < MaxForks {
+			earlier, kept = f.append(earlier), kept+1
+		}
+	}
+	return Epoch{Parent: e.Number, FirstIndex: firstIndex, earlier: string(earlier)}
+}
+
+// Forks yields the restores that e recalls, from its own back. Each one's Parent is an epoch's number.
+func (e Epoch) Forks(yield func(Fork) bool) {
+	if e.Parent != 0 {
+		yieldForks(Fork{e.FirstIndex, e.Parent}, e.earlier, yield)
+	}
+}
+
+// Sharing yields e's number, and then those of the earlier epochs that have the same commands before an index.
+func (e Epoch) Sharing(index uint64) iter.Seq[uint64] {
+	return func(yield func(uint64) bool) {
+		if !yield(e.Number) {
+			return
+		}
+		for f := range e.Forks {
+			if index > f.FirstIndex || !yield(f.Parent) {
+				return
+			}
+		}
+	}
 }
 
 // FirstEpoch is the number that the first release gave to every formatted cluster.
@@ -37,14 +73,20 @@ func DrawEpoch(now time.Time, random uint64) uint64 {
 // it is not, it returns one just above floor, with the same randomness.
 func DrawAbove(floor, drawn uint64) uint64 { return max(drawn, floor+1+drawn%(1<<EpochRandomBits)) }
 
-// Append appends the encoding of e: its three fields as uvarints.
+// Append appends the encoding of e: its three numbers as uvarints, and any earlier forks as in a Branch.
 func (e Epoch) Append(b []byte) []byte {
-	return codec.AppendUint(codec.AppendUint(codec.AppendUint(b, e.Number), e.Parent), e.FirstIndex)
+	return appendFirstIndex(codec.AppendUint(codec.AppendUint(b, e.Number), e.Parent), e.earlier, e.FirstIndex)
 }
 
 // ReadEpoch reads what Epoch.Append wrote.
 func ReadEpoch(r *codec.Reader) Epoch {
-	return Epoch{Number: r.Uint(), Parent: r.Uint(), FirstIndex: r.Uint()}
+	e := Epoch{Number: r.Uint(), Parent: r.Uint()}
+	if e.Parent == 0 {
+		e.FirstIndex = r.Uint()
+	} else {
+		e.earlier, e.FirstIndex = readFirstIndex(r)
+	}
+	return e
 }
 
 // RestoreClientGap is the least that the empty block which opens a restored epoch

@@ -39,8 +39,12 @@ func (p Position) Prove(epoch stream.Epoch, branch stream.Branch) error {
 	// shares reports whether the commands before an index are those of the subscriber's epoch.
 	shares := func(index uint64) bool {
 		before := branch.Before(index)
-		restored := before < epoch.Number && index <= epoch.FirstIndex
-		return p.Epoch == max(epoch.Number, before) || restored && p.Epoch == max(epoch.Parent, before)
+		for number := range epoch.Sharing(index) {
+			if p.Epoch == max(number, before) {
+				return true
+			}
+		}
+		return false
 	}
 	if p.acceptsAny(epoch) || p.Index <= 1 || shares(p.Index) {
 		return nil
@@ -52,7 +56,9 @@ func (p Position) Prove(epoch stream.Epoch, branch stream.Branch) error {
 			undo.FirstIndex = index
 		}
 	}
-	consider(epoch.FirstIndex)
+	for f := range epoch.Forks {
+		consider(f.FirstIndex)
+	}
 	for f := range branch.Forks {
 		consider(f.FirstIndex)
 	}
@@ -87,6 +93,9 @@ func (p Position) predates(epoch stream.Epoch, branch stream.Branch) bool {
 	for f := range branch.Forks {
 		oldest = f
 	}
-	mayShare := p.Epoch >= epoch.Number || p.Epoch >= epoch.Parent && p.Index <= epoch.FirstIndex
-	return mayShare && p.Index < oldest.FirstIndex && p.Epoch < oldest.Parent
+	first := epoch.Number
+	for number := range epoch.Sharing(p.Index) {
+		first = number
+	}
+	return p.Epoch >= first && p.Index < oldest.FirstIndex && p.Epoch < oldest.Parent
 }

@@ -150,6 +150,13 @@ func (c *Cores) LeaveHistoryToFirst() {
 	}
 }
 
+// SetLive says whether the sources are in touch with a majority, until they are stopped.
+func (c *Cores) SetLive(live bool) {
+	for _, s := range c.sources {
+		s.relay.SetLive(live)
+	}
+}
+
 // Trim deletes the first blocks of the log.
 func (c *Cores) Trim(blocks int) {
 	c.log.mu.Lock()
@@ -184,10 +191,17 @@ func (c *Cores) Blackout(blocks int, branch uint64) {
 // blocks, at least one.
 func (c *Cores) Restore(blocks int) {
 	c.t.Helper()
+	c.RestoreAs(blocks, c.log.Epoch().Number+1)
+}
+
+// RestoreAs is Restore with the new epoch's number.
+func (c *Cores) RestoreAs(blocks int, number uint64) {
+	c.t.Helper()
 	c.Stop()
 	c.log.mu.Lock()
 	c.log.blocks = c.log.blocks[:blocks:blocks]
-	c.log.epoch = stream.Epoch{Number: c.log.epoch.Number + 1, Parent: c.log.epoch.Number, FirstIndex: c.log.blocks[blocks-1].NextIndex()}
+	c.log.epoch = c.log.epoch.Restored(c.log.blocks[blocks-1].NextIndex())
+	c.log.epoch.Number = number
 	c.log.mu.Unlock()
 	c.Commit()
 	c.Resume()
