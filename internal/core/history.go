@@ -104,9 +104,9 @@ func (h *history) askForRepair() int {
 }
 
 // repair takes a block from another core, and reports whether it was a damaged one.
-// It may answer a request that an earlier process made, before a restore.
+// It may answer a request that an earlier process made, before a restore or a rollback.
 func (h *history) repair(block paxos.Block) bool {
-	if block.Epoch != h.Epoch().Number {
+	if block.Epoch != h.Epoch().Number || block.Contradicts(h.Last()) {
 		return false
 	}
 	h.mu.Lock()

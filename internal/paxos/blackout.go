@@ -16,7 +16,6 @@ package paxos
 // the policy calls gone can change an epoch, or which core must be emptied, but no command.
 
 import (
-	"fmt"
 	"slices"
 
 	"tidewater.example/tidewater/internal/record"
@@ -181,18 +180,4 @@ func (l *heldLedger) lastDecided() uint64 {
 		}
 	}
 	return last
-}
-
-// checkBranch returns an error if another core's branch has replaced blocks that this one has finished. That
-// takes a disk or a message which the cores had given up for lost when they began the branch. A log cannot take
-// a block back, and must not go on from it: the same commands would have two epochs.
-func (n *Node) checkBranch() error {
-	last := n.seq.Last()
-	for c := range n.view.Others().All() {
-		if theirs := n.view.Peers[c].InBranch; theirs.Replaces(last) {
-			return fmt.Errorf("the cores decided the last blocks of this log anew, in epoch %d or before, while its disk was away; "+
-				"empty its data folder, and it refills from the others", theirs.Number)
-		}
-	}
-	return nil
 }

@@ -97,7 +97,7 @@ func mayJoin(c record.Core, own, other record.Charter) bool {
 }
 
 // shareEpoch notes the sender's charter, and reports whether its status is of use:
-// it is if both are in one epoch or in none, and that of a Blank core always is.
+// it is if both are in one epoch or in none, unless its log is undone. That of a Blank core always is.
 func (n *Node) shareEpoch(s *Status) bool {
 	f := &n.founding
 	switch theirs := &f.charters[s.From]; {
@@ -115,7 +115,7 @@ func (n *Node) shareEpoch(s *Status) bool {
 		return false // It sends its charter once it hears that this core lacks one.
 	}
 	f.heard |= Only(s.From)
-	if s.Epoch == n.me.Epoch || f.charters[s.From].Stage == record.Blank {
+	if s.Epoch == n.me.Epoch && !n.undone(s.last()) || f.charters[s.From].Stage == record.Blank {
 		return true
 	}
 	n.view.Peers[s.From] = Peer{}

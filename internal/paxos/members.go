@@ -188,7 +188,7 @@ func (n *Node) receiveSeating(s Seating) {
 	later, own, epoch := s.Cores.Generation > m.known.Generation, n.founding.charter, s.Charter.Epoch.Number
 	switch {
 	case n.founded():
-		later = later && epoch == own.Epoch.Number
+		later = later && epoch == own.Epoch.Number && !n.undone(s.Last)
 	case own.Stage != record.Blank:
 		later = later && s.Charter.Stage == record.Founded && mayJoin(n.view.Self, own, s.Charter)
 	case epoch != m.knownIn:
@@ -209,7 +209,7 @@ func (n *Node) tellSeating() {
 	}
 	behind := n.view.Others().Where(func(c record.Core) bool { return !n.Seated() || n.view.Peers[c].Generation < m.known.Generation })
 	if to := behind | n.me.Opinion.Gone; to != 0 {
-		n.send(to, Seating{Charter: n.founding.told, Cores: m.known})
+		n.send(to, Seating{Charter: n.founding.told, Cores: m.known, Last: n.seq.Last()})
 	}
 	m.toldAt = n.now
 }

@@ -66,9 +66,10 @@ type Status struct {
 	// their batches; for the others the sender has only blocks.
 	Applied, Dropped uint64
 	LastBlock        uint64
-	// InBranch is that of LastBlock.
-	InBranch stream.Branch
-	Disk     Disk
+	// InBranch and NextIndex are those of LastBlock.
+	InBranch  stream.Branch
+	NextIndex uint64
+	Disk      Disk
 	// Retention stays the same for a run.
 	Retention Retention
 
@@ -112,10 +113,11 @@ type Ledger struct {
 	Unsynced uint64
 }
 
-// Seating tells of a list of cores that was decided in the history with a charter.
+// Seating tells of a list of cores that was decided in the history with a charter. Last ends the sender's log.
 type Seating struct {
 	Charter record.Charter
 	Cores   facts.Cores
+	Last    stream.Header
 }
 
 // Tree has, for each core, those to which it passes a batch on.

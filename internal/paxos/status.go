@@ -136,6 +136,7 @@ func (n *Node) sendStatus() {
 		return
 	}
 	n.me.Seq, n.me.LastBlock, n.me.InBranch = n.me.Seq+1, n.seq.Last().Number, n.seq.Last().Branch
+	n.me.NextIndex = n.seq.Last().NextIndex()
 	s := *n.me
 	s.SentAt, s.Proposals, s.Charter = n.now, g.proposals, n.charterToTell()
 	for c, l := range g.links {

@@ -56,7 +56,7 @@ func blockCost(b stream.Block) int { return len(b.Body) + recordCostBytes }
 
 func (n *Node) receiveBlock(from record.Core, m Block) {
 	n.observe(Sample{Kind: Transit, Peer: from, Time: n.view.Now - m.SentAt, Bytes: len(m.Body), FlightBytes: m.FlightBytes})
-	if m.Number > n.seq.Last().Number && m.Epoch == n.me.Epoch.Number {
+	if m.Number > n.seq.Last().Number && m.Epoch == n.me.Epoch.Number && !n.undone(m.Header) {
 		n.transfer.keep(m.Block)
 	}
 }
@@ -81,6 +81,15 @@ func (n *Node) installBlocks() {
 		block, held := t.early[n.seq.Last().Number+1]
 		if !held {
 			break
+		}
+		if n.undone(block.Header) { // by the blocks that have come since
+			t.earlyBytes -= blockCost(block)
+			delete(t.early, block.Number)
+			break
+		}
+		if block.Branch.Replaces(n.seq.Last()) {
+			n.out.Err = errReplacedBy(block.Branch)
+			return
 		}
 		if n.out.Outcomes, n.out.Err = n.seq.Install(block, n.out.Outcomes); n.out.Err != nil {
 			return
@@ -122,7 +131,7 @@ func (n *Node) installBase() {
 	}
 	t.base, t.baseFrom, n.view.LastIndex = record.Rebase{}, 0, n.seq.LastIndex()
 	// A checkpoint that blocks could have led to is not worth the history before it.
-	if base.Header.Number <= n.seq.Last().Number || !n.Transferring() || !n.view.MayRebase(from) {
+	if base.Header.Number <= n.seq.Last().Number || !n.Transferring() || !n.view.MayRebase(from) || n.undone(base.Header) {
 		return
 	}
 	if err := n.seq.Rebase(base.Header, base.Table); err != nil {

@@ -137,7 +137,7 @@ func (m Base) Append(b []byte) []byte {
 // Append implements Message.
 func (m Seating) Append(b []byte) []byte {
 	return codec.AppendFields(append(b, kindSeating), func(b []byte) []byte {
-		return codec.AppendBytes(m.Charter.Append(b), m.Cores.Encode())
+		return m.Last.Append(codec.AppendBytes(m.Charter.Append(b), m.Cores.Encode()))
 	})
 }
 
@@ -147,7 +147,7 @@ func readSeating(r *codec.Reader) Seating {
 	if err != nil {
 		r.Fail()
 	}
-	return Seating{Charter: charter, Cores: cores}
+	return Seating{Charter: charter, Cores: cores, Last: stream.ReadHeader(r)}
 }
 
 // Append implements Message.
@@ -168,7 +168,8 @@ func (s *Status) append(b []byte) []byte {
 		b = codec.AppendFields(b, s.Ledger.append)
 	}
 	b = s.InBranch.Append(codec.AppendBool(appendUints(b, s.Ticket, s.Generation, s.VotedIn), s.Disk.Fetching))
-	return codec.AppendBool(appendTimes(codec.AppendUint(b, s.Retention.Bytes), s.Retention.Age), s.Retention.PastSnapshot)
+	b = codec.AppendBool(appendTimes(codec.AppendUint(b, s.Retention.Bytes), s.Retention.Age), s.Retention.PastSnapshot)
+	return codec.AppendUint(b, s.NextIndex)
 }
 
 func readStatus(r *codec.Reader) *Status {
@@ -190,6 +191,7 @@ func readStatus(r *codec.Reader) *Status {
 	s.Ticket, s.Generation, s.VotedIn, s.Disk.Fetching = r.Uint(), r.Uint(), r.Uint(), r.Bool()
 	s.InBranch = stream.ReadBranch(r)
 	s.Retention = Retention{Bytes: r.Uint(), Age: readTime(r), PastSnapshot: r.Bool()}
+	s.NextIndex = r.Uint()
 	return s
 }
 
