@@ -151,7 +151,7 @@ func Start(ctx context.Context, config Config) (_ *Core, err error) {
 		c.node.Close()
 		return nil, err
 	}
-	c.relay.Withhold(c.whyWithhold(c.machine.View()))
+	c.relay.Withhold(c.whyWithhold())
 	c.intake = intake.New(c.recall)
 	c.intake.Mount(c.node)
 	c.node.Describe(c.relay.Describe)
@@ -191,7 +191,7 @@ func (c *Core) openLog() (whole bool, _ error) {
 	if err != nil {
 		return false, errors.Join(fmt.Errorf("%s: %w", c.config.DataDir, err), log.Close())
 	}
-	c.log, c.seq = log, seq
+	c.log, c.seq, c.standing.unconfirmed = log, seq, log.Charter().Stage == record.Founded
 	c.trim.refilling = !state.Voter.Whole && log.Oldest().FirstIndex >= state.Last.NextIndex()
 	c.machine = paxos.New(c.now(), paxos.Config{
 		Self: c.self, Ticket: c.ticket, Cores: facts.Founders(credentials.Cluster(), credentials.CoreNames()...), Run: record.Run(rand.Uint64() | 1),

@@ -8,22 +8,19 @@ import (
 
 	"tidewater.example/tidewater/internal/paxos"
 	"tidewater.example/tidewater/internal/record"
-	"tidewater.example/tidewater/internal/stream"
 )
 
 var (
 	errUnfounded  = errors.New("this core was formatted or restored, and has yet to found an epoch with the others")
 	errSuperseded = errors.New("this core's history is of an earlier epoch than another's, so a restore may have undone it")
 	errUnseated   = errors.New("this core was removed, or has yet to hear that it was added")
-	errUnchecked  = errors.New("this core is starting, and has yet to ask the others whether its history is current")
+	errUnchecked  = errors.New("this core has yet to hear from a majority that its history is current")
 )
 
-// whyWithhold keeps readers from a history that no majority has founded, or that a restore has
-// undone. A core that is not sure of its disk first waits stream.Promise for word of such a
-// restore.
-func (c *Core) whyWithhold(v *paxos.View) error {
-	me := v.Me()
-	alike := v.Others().Where(func(p record.Core) bool { return v.Peers[p].Run != 0 })
+// whyWithhold keeps readers from a history that no majority has founded, or that a restore or a rollback
+// has undone. A log that the core has started with may be such a one, until the others have confirmed it.
+func (c *Core) whyWithhold() error {
+	c.standing.unconfirmed = c.standing.unconfirmed && !c.machine.Confirmed()
 	switch stage := c.machine.Founding().Stage; {
 	case stage == record.Drafted || stage == record.Pledged:
 		return errUnfounded
@@ -31,7 +28,7 @@ func (c *Core) whyWithhold(v *paxos.View) error {
 		return errUnseated
 	case c.machine.Superseded():
 		return errSuperseded
-	case !me.Sure && stage == record.Founded && alike.Len()+1 < v.Majority() && v.Now < stream.Promise:
+	case c.standing.unconfirmed:
 		return errUnchecked
 	default:
 		return nil

@@ -34,6 +34,7 @@ type standing struct {
 	leader          record.Ballot
 	recovering      bool
 	live            bool // as gossip was told
+	unconfirmed     bool // see whyWithhold
 	ballotsWon      uint64
 	space           space
 	stalls          stalls
@@ -70,7 +71,7 @@ func (c *Core) review() {
 	// One that leaves goes on as it was, until its neighbors have other parents.
 	s.live = away == "" && !c.machine.Transferring() || s.live && v.Leaving && c.machine.Seated()
 	c.relay.SetLive(s.live)
-	c.relay.Withhold(c.whyWithhold(v))
+	c.relay.Withhold(c.whyWithhold())
 	c.relay.SetTrimmed(c.trim.before.Load())
 	switch {
 	case away != "":
