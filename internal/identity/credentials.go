@@ -18,6 +18,9 @@ import (
 // ErrUntrusted is the cause of every refusal of a certificate. Trying again does not help.
 var ErrUntrusted = errors.New("untrusted certificate")
 
+// ErrNoLongerTrusted is the ErrUntrusted of a certificate of this cluster that has expired or is revoked. Its holder can get a new one.
+var ErrNoLongerTrusted = fmt.Errorf("%w", ErrUntrusted)
+
 // Credentials are one holder's proof of who it is, and what it needs to check
 // others. They are safe for concurrent use.
 type Credentials struct {
@@ -167,7 +170,7 @@ func (c *Credentials) verifyAt(cert *x509.Certificate, now time.Time) (Peer, err
 		return Peer{}, fmt.Errorf("%w: %w", ErrUntrusted, err)
 	}
 	if now.After(p.Expiry) {
-		return Peer{}, fmt.Errorf("%w: that of %s expired at %s; get a new one with tidewater issue --renew", ErrUntrusted, p, p.Expiry.Format(time.RFC3339))
+		return Peer{}, fmt.Errorf("%w: that of %s expired at %s; get a new one with tidewater issue --renew", ErrNoLongerTrusted, p, p.Expiry.Format(time.RFC3339))
 	}
 	if _, err := cert.Verify(x509.VerifyOptions{Roots: c.roots, CurrentTime: now, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}); err != nil {
 		return Peer{}, fmt.Errorf("%w: %s: %w", ErrUntrusted, p, err)

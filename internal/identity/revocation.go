@@ -177,7 +177,7 @@ func (c *Credentials) CheckRevoked(p Peer) error {
 
 func (c *Credentials) checkRevoked(p Peer) error {
 	if r, ok := c.revoked[FoldName(p.Name)]; ok && r.voids(p) {
-		return fmt.Errorf("%w: that of %s is revoked; get a new one with tidewater issue --renew", ErrUntrusted, p)
+		return fmt.Errorf("%w: that of %s is revoked; get a new one with tidewater issue --renew", ErrNoLongerTrusted, p)
 	}
 	return nil
 }

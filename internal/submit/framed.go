@@ -98,7 +98,8 @@ func framedOpener(credentialsFile string, network transport.Network) (Opener, er
 	}, nil
 }
 
-// turnedDown reports whether a link failed for a reason that does not pass.
+// turnedDown reports whether a link failed for a reason that does not pass. A core whose own
+// certificate has lapsed says nothing of the client's, and is as good as out of reach.
 func turnedDown(err error) bool {
-	return errors.Is(err, identity.ErrUntrusted) || errors.Is(err, transport.ErrRefused)
+	return errors.Is(err, identity.ErrUntrusted) && !errors.Is(err, identity.ErrNoLongerTrusted) || errors.Is(err, transport.ErrRefused)
 }
