@@ -1,13 +1,13 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net"
+	"net/netip"
 	"slices"
 	"sync"
-	"sync/atomic"
-	"syscall"
 	"time"
 
 	"tidewater.example/tidewater/internal/stream"
@@ -19,54 +19,97 @@ const (
 	askAllAfter = stream.Promise / 20
 	// nameServers is the most that resolv.conf can list.
 	nameServers = 3
+	// nextAddressAfter is how long one of a host's addresses has to itself, as in RFC 8305.
+	nextAddressAfter = 250 * time.Millisecond
 )
 
-var errOvertaken = errors.New("another name server was asked instead")
+var (
+	errOvertaken = errors.New("another name server was asked instead")
+	errNoAddress = errors.New("the host has no address")
+)
 
-// DialAsking is d.DialContext, except that a slow lookup is also put to each of the
-// system's name servers at once. Whichever first finds an address makes the connection.
-// Only the system's resolver may say that there is none.
+// DialAsking is d.DialContext, except that neither a silent name server nor a silent address holds it up.
 func DialAsking(ctx context.Context, d net.Dialer, network, address string) (net.Conn, error) {
-	type attempt struct {
-		resolver *net.Resolver
-		conn     net.Conn
-		err      error
+	host, port, err := net.SplitHostPort(address)
+	if _, notIP := netip.ParseAddr(host); err != nil || host == "" || notIP == nil {
+		return d.DialContext(ctx, network, address)
+	}
+	ips, err := lookUp(ctx, host)
+	if err != nil {
+		return nil, &net.OpError{Op: "dial", Net: network, Err: err}
+	}
+	return dialAny(ctx, d, network, ips, port)
+}
+
+// lookUp also puts a slow lookup to each of the system's name servers at once, and takes the first
+// addresses that any finds. Only the system's resolver may say that there are none.
+func lookUp(ctx context.Context, host string) ([]net.IPAddr, error) {
+	type answer struct {
+		from *net.Resolver
+		ips  []net.IPAddr
+		err  error
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	var first atomic.Pointer[net.Resolver]
-	isFirst := func(r *net.Resolver) bool { return first.CompareAndSwap(nil, r) || first.Load() == r }
-	ended := make(chan attempt, 1+nameServers)
-	dial := func(resolver *net.Resolver) {
-		own := d
-		own.Resolver = resolver
-		own.Control = func(network, address string, raw syscall.RawConn) error {
-			if !isFirst(resolver) {
-				return errOvertaken
-			}
-			if d.Control == nil {
-				return nil
-			}
-			return d.Control(network, address, raw)
-		}
-		conn, err := own.DialContext(ctx, network, address)
-		ended <- attempt{resolver, conn, err}
+	answers := make(chan answer, 1+nameServers)
+	ask := func(resolver *net.Resolver) {
+		ips, err := resolver.LookupIPAddr(ctx, host)
+		answers <- answer{resolver, ips, err}
 	}
 	system := net.DefaultResolver
-	go dial(system)
+	go ask(system)
 	for slow := time.After(askAllAfter); ; {
 		select {
 		case <-slow:
 			servers := new(serverList)
-			for place := 0; place < nameServers && first.Load() == nil; place++ {
-				go dial(servers.only(place))
+			for place := range nameServers {
+				go ask(servers.only(place))
 			}
-		case a := <-ended:
-			if first.Load() == a.resolver || a.resolver == system && isFirst(system) {
-				return a.conn, a.err
+		case a := <-answers:
+			if a.err == nil || a.from == system {
+				return a.ips, a.err
 			}
 		}
 	}
+}
+
+// dialAny returns the first connection to any of a host's addresses. It dials each once the one
+// before has failed or is slow, and gives none up for the next.
+func dialAny(ctx context.Context, d net.Dialer, network string, ips []net.IPAddr, port string) (net.Conn, error) {
+	type attempt struct {
+		conn net.Conn
+		err  error
+	}
+	dialing, cancel := context.WithCancel(ctx)
+	defer cancel()
+	ended, returned := make(chan attempt), make(chan struct{})
+	defer close(returned)
+	var failure error
+	for begun, failed := 0, 0; failed < len(ips); {
+		var slow <-chan time.Time
+		if begun < len(ips) {
+			go func(ip net.IPAddr) {
+				conn, err := d.DialContext(dialing, network, net.JoinHostPort(ip.String(), port))
+				select {
+				case ended <- attempt{conn, err}:
+				case <-returned:
+					if err == nil {
+						_ = conn.Close()
+					}
+				}
+			}(ips[begun])
+			begun, slow = begun+1, time.After(nextAddressAfter)
+		}
+		select {
+		case <-slow:
+		case a := <-ended:
+			if a.err == nil {
+				return a.conn, nil
+			}
+			failed, failure = failed+1, cmp.Or(failure, a.err)
+		}
+	}
+	return nil, cmp.Or(failure, errNoAddress)
 }
 
 // serverList learns the system's name servers from the resolvers that try them.
