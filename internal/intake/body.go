@@ -36,7 +36,8 @@ func (in *Intake) withSession(handler http.Handler) http.Handler {
 		v, ctx := visit{session: in.open(sequencer.HolderOf(rpc.Caller(r.Context()).Name))}, r.Context()
 		defer in.end(v.session)
 		defer in.join(v.session, r.RemoteAddr)()
-		body := r.Body
+		body := newUpload(w, r.Body, in.uploadPatience)
+		defer body.end()
 		// admit's error ends the call, as the error of a read.
 		admit := func(bytes int64) error {
 			err := tooLarge(bytes)
@@ -44,14 +45,14 @@ func (in *Intake) withSession(handler http.Handler) http.Handler {
 				err = in.claim(ctx, v.session, int(bytes))
 			}
 			if err != nil && r.ProtoMajor == 1 {
-				drain(w, body)
+				drain(w, body.ReadCloser)
 			}
 			return err
 		}
 		pipeline := r.URL.Path == tidewaterv1connect.SubmitServicePipelineProcedure
 		switch {
 		case pipeline || strings.HasPrefix(strings.ToLower(r.Header.Get("Content-Type")), "application/grpc"):
-			v.body = &envelopes{ReadCloser: body, claim: admit}
+			v.body = &envelopes{ReadCloser: body, between: body.ReadCloser, claim: admit}
 			if r.Body = v.body; !pipeline {
 				v.body.await()
 			}
@@ -116,7 +117,9 @@ func (c httpCall) Receive() (*v1.PipelineRequest, error) {
 // message in it follows a byte of flags and its size in 4 big-endian bytes.
 type envelopes struct {
 	io.ReadCloser
-	claim func(bytes int64) error
+	// between is the body without a limit on silence, which may be of any length between messages.
+	between io.Reader
+	claim   func(bytes int64) error
 
 	prefix [5]byte
 	// What is yet to be passed on, of the prefix and of the message.
@@ -131,7 +134,7 @@ func (e *envelopes) await() {
 	if len(e.unread) > 0 || e.left > 0 || e.err != nil {
 		return
 	}
-	if _, e.err = io.ReadFull(e.ReadCloser, e.prefix[:]); e.err == nil {
+	if _, e.err = io.ReadFull(e.between, e.prefix[:]); e.err == nil {
 		e.unread, e.left = e.prefix[:], int64(binary.BigEndian.Uint32(e.prefix[1:]))
 		e.err = e.claim(e.left)
 	}

@@ -1,5 +1,7 @@
 package intake
 
+import "time"
+
 // The limits that tests reach.
 const (
 	HolderAnswers = holderAnswers
@@ -8,6 +10,9 @@ const (
 
 // SetClaimBytes replaces claimBytes, before any call.
 func (in *Intake) SetClaimBytes(limit int) { in.queue.memory.limit = limit }
+
+// SetUploadPatience replaces uploadPatience, before any call.
+func (in *Intake) SetUploadPatience(d time.Duration) { in.uploadPatience = d }
 
 // Claims returns the bytes that are claimed, and how many claims wait.
 func (in *Intake) Claims() (bytes, waiting int) {

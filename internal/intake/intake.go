@@ -43,6 +43,8 @@ type Intake struct {
 	closed    chan struct{}
 	close     sync.Once
 	anonymous anonymous
+	// uploadPatience is the constant of that name, but in tests.
+	uploadPatience time.Duration
 
 	mu        sync.Mutex // guards all below, and the fields of every session and holder
 	state     State
@@ -68,17 +70,18 @@ type Intake struct {
 // New returns an Intake that is Away until SetState says otherwise.
 func New(recall Recall) *Intake {
 	return &Intake{
-		recall:      recall,
-		ready:       wake.New(),
-		closed:      make(chan struct{}),
-		anonymous:   anonymous{standIns: map[sequencer.Holder]standIn{}},
-		state:       Away("the core is starting"),
-		queue:       queue{memory: memory{limit: claimBytes}},
-		holders:     map[sequencer.Holder]*holder{},
-		connections: map[string]*connection{},
-		sessions:    map[*session]struct{}{},
-		listeners:   map[stream.ClientID][]*session{},
-		registering: map[uint64]*session{},
+		recall:         recall,
+		uploadPatience: uploadPatience,
+		ready:          wake.New(),
+		closed:         make(chan struct{}),
+		anonymous:      anonymous{standIns: map[sequencer.Holder]standIn{}},
+		state:          Away("the core is starting"),
+		queue:          queue{memory: memory{limit: claimBytes}},
+		holders:        map[sequencer.Holder]*holder{},
+		connections:    map[string]*connection{},
+		sessions:       map[*session]struct{}{},
+		listeners:      map[stream.ClientID][]*session{},
+		registering:    map[uint64]*session{},
 	}
 }
 

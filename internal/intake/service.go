@@ -26,7 +26,7 @@ func (in *Intake) Mount(n *node.Node) {
 	// Commands are opaque, and compressing an answer costs more than sending it.
 	// Connect would also inflate a request to its end, however far past the limit.
 	path, handler := tidewaterv1connect.NewSubmitServiceHandler(service{in},
-		connect.WithCompression("gzip", nil, nil), rpc.StrictJSON())
+		connect.WithCompression("gzip", nil, nil), countingCodecs())
 	n.Mount(path, in.withSession(handler), rpc.Access{
 		Roles: []identity.Role{identity.Client, identity.Operator}, MaxCalls: maxCalls,
 		Endless: path, // withSession bounds each message

@@ -144,7 +144,7 @@ func validate(r *v1.PipelineRequest) error {
 	case r.GetClient() == 0 || r.GetFirstSeq() == 0 || r.GetFirstSeq() > math.MaxInt64:
 		return errors.New("commands need a client id from Register, and a sequence number from 1")
 	case len(commands) > sequencer.RetryWindow:
-		return fmt.Errorf("a request holds at most %d commands", sequencer.RetryWindow)
+		return submit.ErrTooManyCommands
 	}
 	for _, data := range commands {
 		if err := submit.CheckSize(data); err != nil {

@@ -68,7 +68,7 @@ func (f *Framed[Out, In, InPointer]) Receive() (*In, error) {
 		return nil, err
 	}
 	message := new(In)
-	return message, proto.Unmarshal(frame, InPointer(message))
+	return message, Unmarshal(frame, InPointer(message))
 }
 
 func (f *Framed[Out, In, InPointer]) admit(bytes int) error {
