@@ -18,7 +18,7 @@ import (
 func TestACoresLapsedCertificateDeniesNoClient(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := identitytest.New(t, 1)
-		short, err := cluster.Authority.Issue(identity.Request{Role: identity.Receiver, Name: "old", Validity: time.Hour})
+		short, err := cluster.Issue(identity.Request{Role: identity.Receiver, Name: "old", Validity: time.Hour})
 		if err != nil {
 			t.Fatal(err)
 		}
