@@ -45,17 +45,35 @@ func TestAReplacedCoreServesNothingThatWasTrimmed(t *testing.T) {
 	c.check(2, 6)
 }
 
-func TestAReplacedCoreServesNothingThatAnEarlierReleaseTrimmed(t *testing.T) {
-	c := newCluster(t, 3)
+// trimAsBefore commits eight commands, and has two cores trim five as v0.2.0 did: each by itself. It leaves the third stopped.
+func (c *cluster) trimAsBefore() {
+	c.t.Helper()
 	c.submitApart(c.dial(), 8)
 	c.stop(0, 1, 2)
-	for i := range 2 { // as that did it: each core by itself
+	for i := range 2 {
 		id := store.Identity{Cluster: c.authority.Core(i).Cluster(), Core: record.Core(i), Cores: 3}
 		log, _, err := store.Open(store.Config{FS: c.disks[i], Dir: dataDir, MarkDir: markDir, Identity: id})
 		c.must(err)
 		c.must(errors.Join(log.Trim(6), log.Close()))
 		c.start(i)
 	}
+}
+
+func TestNoSnapshotIsTakenBehindTheTrimsOfAnEarlierRelease(t *testing.T) {
+	c := newCluster(t, 3)
+	c.trimAsBefore()
+	c.start(2)
+	c.awaitReady(0)
+	err := c.publisher(2)("locks", 2, "state")
+	if _, trimmed := errors.AsType[*tidewater.TrimmedError](err); !trimmed {
+		t.Errorf("the only core that has the next command answered %v", err)
+	}
+	c.must(c.publisher(2)("locks", 5, "state"))
+}
+
+func TestAReplacedCoreServesNothingThatAnEarlierReleaseTrimmed(t *testing.T) {
+	c := newCluster(t, 3)
+	c.trimAsBefore()
 	c.disks[2].Replace(dataDir, nil)
 	c.start(2)
 	c.wantTrimmed(2)

@@ -1,6 +1,6 @@
 package snapshot
 
-// In format 2 each core noted its newest snapshot in a file, and the log knew of none.
+// In format 2 each core noted its newest snapshot in a file, and trimmed by itself. The log knew of neither.
 
 import (
 	"context"
@@ -12,8 +12,20 @@ import (
 	"tidewater.example/tidewater/internal/wake"
 )
 
-// inherit puts the core's snapshot of format 2, if it has one, into the log.
+// inherit puts what the core has of format 2 into the log.
 func (k *Keeper) inherit(ctx context.Context) {
+	k.inheritSnapshot(ctx)
+	release := facts.Release{Before: k.Log.Oldest().FirstIndex, Reach: facts.PastSnapshots}
+	for release.Before > max(k.state().ReleasedBefore, 1) && ctx.Err() == nil {
+		if k.decide(ctx, release) == nil {
+			break
+		}
+		_ = wake.After(ctx, choresEvery) // the loop sees that ctx has ended
+	}
+	k.inherited.Store(ctx.Err() == nil)
+}
+
+func (k *Keeper) inheritSnapshot(ctx context.Context) {
 	for old := k.Log.Legacy(); old.Index > 0; {
 		err := await(ctx, func() bool { return k.Away() == "" }) // by when it has an epoch
 		if err == nil {
@@ -33,7 +45,8 @@ func (k *Keeper) inherit(ctx context.Context) {
 }
 
 // awaitInheritance keeps a trim from overtaking a snapshot of format 2 that only other cores know
-// of. One that was acknowledged is on a majority, and any majority has one of those.
+// of. One that was acknowledged is on a majority, and any majority has one of those. Likewise it
+// keeps a snapshot from being taken whose next command a majority has trimmed.
 func (k *Keeper) awaitInheritance(ctx context.Context) error {
 	k.mu.Lock()
 	informed := k.informed
@@ -53,5 +66,5 @@ func (k *Keeper) awaitInheritance(ctx context.Context) error {
 }
 
 func (k *Keeper) awaitOwnInheritance(ctx context.Context) error {
-	return await(ctx, func() bool { return k.Log.Legacy().Index == 0 })
+	return await(ctx, k.inherited.Load)
 }

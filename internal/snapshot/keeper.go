@@ -85,6 +85,8 @@ type Keeper struct {
 	// naming is shared by the writes that give a file its name, and taken to remove files: a new one must
 	// not be taken for the old one of its name. It is not mu, so that a disk that hangs holds up no status.
 	naming sync.RWMutex
+	// inherited says that the log has all that the core had of format 2.
+	inherited atomic.Bool
 	// accounted has the snapshots that the core holds, or that no core does. It is replaced, never changed.
 	accounted atomic.Pointer[map[stream.Snapshot]bool]
 

@@ -43,7 +43,7 @@ const (
 	keep      step = "keep"      // Follow, and then answer once it has the snapshot, if that still counts.
 	read      step = "read"      // Send its bytes, from an offset on.
 	follow    step = "follow"    // Answer once it has acted on so many motions.
-	inherited step = "inherited" // Answer once it has no snapshot of format 2 to inherit.
+	inherited step = "inherited" // Answer once it has nothing of format 2 to inherit.
 )
 
 // request travels as JSON.

@@ -29,9 +29,6 @@ func (k *Keeper) place(ctx context.Context, next subscribe.Position) (none facts
 	if err != nil {
 		return none, fmt.Errorf("%w: %w", publish.ErrInvalid, err)
 	}
-	if why := k.Away(); why != "" {
-		return none, errors.New(why)
-	}
 	if err := k.decide(ctx, facts.Barrier{}); err != nil {
 		return none, err
 	}
@@ -85,14 +82,17 @@ func (k *Keeper) check(ctx context.Context, a heading) (none facts.Snapshot, _ e
 	if index >= stream.FirstChunkNumber {
 		return none, publish.ErrAhead
 	}
+	if why := k.Away(); why != "" {
+		return none, errors.New(why)
+	}
+	if err := k.awaitInheritance(ctx); err != nil {
+		return none, err
+	}
 	placed, err := k.place(ctx, subscribe.Position{Index: index + 1, Epoch: a.GetEpoch(), Proof: a.GetProof()})
 	if err != nil {
 		return none, err
 	}
-	state := k.state()
-	// Trims of format 2 are not among the facts.
-	state.ReleasedBefore = max(state.ReleasedBefore, k.Log.Oldest().FirstIndex)
-	return placed, k.explain(state.AdmitsIndex(application, index).Err(), stream.Snapshot{Application: application, Index: index})
+	return placed, k.explain(k.state().AdmitsIndex(application, index).Err(), stream.Snapshot{Application: application, Index: index})
 }
 
 // causes are the errors by which the API knows refusals.

@@ -18,7 +18,7 @@ type trimming struct {
 	wanted  uint64
 	holders []string
 	failing bool
-	// informed says that a majority has been found to have no snapshot of format 2 left to inherit.
+	// informed says that a majority has been found to have nothing of format 2 left to inherit.
 	informed bool
 }
 
