@@ -7,6 +7,7 @@ package core
 // what none of the others serves. No other core does that: it may be the one to keep more.
 
 import (
+	"cmp"
 	"math"
 	"sync/atomic"
 
@@ -20,8 +21,10 @@ import (
 type knownTrim struct {
 	before atomic.Uint64
 	found  atomic.Pointer[foundTrim]
-	// refilling, which Core.mu guards, says that the core began with no command to serve, and has yet to ask.
-	refilling bool
+	// refilling says that the core began with no command to serve, and has yet to hear from all others. oldestTold
+	// is the least index that any has served meanwhile. Core.mu guards both.
+	refilling  bool
+	oldestTold uint64
 	// unserved is the index before which no other core served a command then, until the log is trimmed to it.
 	unserved atomic.Uint64
 }
@@ -35,22 +38,33 @@ type foundTrim struct {
 // noteTrims is for the machine's goroutine, or for a core that has none yet. It reports whether it has heard of a further trim.
 func (c *Core) noteTrims(v *paxos.View) (news bool) {
 	before := c.seq.Docket().State.TrimmedBefore
-	for p := range v.Others().All() {
+	// Cores that have no epoch yet also hear those of other histories.
+	epoch := v.Me().Epoch
+	fellows := v.Others().Where(func(p record.Core) bool { return epoch.Number > 0 && v.Peers[p].Epoch == epoch })
+	for p := range fellows.All() {
 		before = max(before, v.Peers[p].Disk.TrimmedBefore)
 	}
-	told := v.Others().Where(func(p record.Core) bool { return v.Peers[p].Disk.Oldest > 0 })
-	if c.trim.refilling && told != 0 && (told.Len() >= v.Majority() || told == v.Others()) {
-		unserved := uint64(math.MaxUint64)
-		for p := range told.All() {
-			unserved = min(unserved, v.Peers[p].Disk.Oldest)
-		}
-		c.trim.refilling, before = false, max(before, unserved)
-		c.trim.unserved.Store(unserved)
+	if c.trim.refilling {
+		before = max(before, c.trim.survey(v, fellows))
 	}
 	if news = before > c.trim.before.Load(); news {
 		c.trim.before.Store(before)
 	}
 	return news
+}
+
+// survey returns the index before which no other core has served a command, once all have told. Any one may keep more than the rest.
+func (t *knownTrim) survey(v *paxos.View, fellows paxos.Set) (unserved uint64) {
+	told := fellows.Where(func(p record.Core) bool { return v.Peers[p].Disk.Oldest > 0 })
+	for p := range told.All() {
+		t.oldestTold = min(cmp.Or(t.oldestTold, math.MaxUint64), v.Peers[p].Disk.Oldest)
+	}
+	if told == 0 || told != v.Others() {
+		return 0
+	}
+	t.refilling = false
+	t.unserved.Store(t.oldestTold)
+	return t.oldestTold
 }
 
 // catchUp has a log that is being refilled give up what the others do not serve.

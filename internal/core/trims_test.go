@@ -51,12 +51,18 @@ func (c *cluster) trimAsBefore() {
 	c.submitApart(c.dial(), 8)
 	c.stop(0, 1, 2)
 	for i := range 2 {
-		id := store.Identity{Cluster: c.authority.Core(i).Cluster(), Core: record.Core(i), Cores: 3}
-		log, _, err := store.Open(store.Config{FS: c.disks[i], Dir: dataDir, MarkDir: markDir, Identity: id})
-		c.must(err)
-		c.must(errors.Join(log.Trim(6), log.Close()))
+		c.trimAlone(i, 6)
 		c.start(i)
 	}
+}
+
+// trimAlone trims the log of a stopped core, unknown to the others.
+func (c *cluster) trimAlone(i int, before uint64) {
+	c.t.Helper()
+	id := store.Identity{Cluster: c.authority.Core(i).Cluster(), Core: record.Core(i), Cores: len(c.cores)}
+	log, _, err := store.Open(store.Config{FS: c.disks[i], Dir: dataDir, MarkDir: markDir, Identity: id})
+	c.must(err)
+	c.must(errors.Join(log.Trim(before), log.Close()))
 }
 
 func TestNoSnapshotIsTakenBehindTheTrimsOfAnEarlierRelease(t *testing.T) {
@@ -84,6 +90,44 @@ func TestAReplacedCoreServesNothingThatAnEarlierReleaseTrimmed(t *testing.T) {
 		c.start(i)
 	}
 	c.wantTrimmed(2)
+}
+
+func TestTheTrimOfAWrongBackupHidesNothingInTheRestoredHistory(t *testing.T) {
+	c := newCluster(t, 3)
+	c.submitApart(c.dial(), 3)
+	right := c.backUp()
+	c.must(c.trim(4, false))
+	wrong := c.backUp()
+	c.stop(0, 1, 2)
+	c.restore(right, 0, 1)
+	c.restore(wrong, 2)
+	for i := range 2 {
+		c.await(i, "it hears of the other backup", func(s *v1.NodeStatus) bool { return len(s.GetWarnings()) > 0 })
+		c.never(i, "has taken the other backup's trim", func(s *v1.NodeStatus) bool { return s.GetOldestIndex() > 1 })
+	}
+	c.stop(2)
+	c.disks[2].Replace(dataDir, nil)
+	c.start(2)
+	c.submitApart(c.dial(), 1)
+	for i := range c.cores {
+		c.check(i, 1)
+	}
+}
+
+func TestARefilledCoreGivesUpNothingThatAnAbsentCoreMayKeep(t *testing.T) {
+	c := newCluster(t, 5)
+	c.submitApart(c.dial(), 8)
+	c.stop(0, 1, 2, 3, 4)
+	for i := range 3 {
+		c.trimAlone(i, 6)
+		c.start(i)
+	}
+	c.disks[3].Replace(dataDir, nil)
+	c.start(3)
+	c.awaitReady(3)
+	c.start(4)
+	c.awaitReady(4)
+	c.check(3, 1)
 }
 
 func TestACoreThatMissedATrimHidesItsCommandsBeforeItHasCaughtUp(t *testing.T) {
