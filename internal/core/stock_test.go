@@ -5,6 +5,7 @@ package core_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"slices"
 	"strings"
@@ -131,8 +132,55 @@ func TestNoCoreWaitsForASnapshotThatAllHaveLost(t *testing.T) {
 		c.awaitReady(i)
 		c.awaitSnapshotWarning(i)
 	}
-	c.publishAt(next)
+	c.must(c.publisher(0)("", next.Index-1, "state"))
 	c.wantLeap(c.addresses[0], tidewater.Position{}, next)
+}
+
+// spoilSnapshot damages one chunk of a running core's snapshot at an index.
+func (c *cluster) spoilSnapshot(i int, index uint64, place int) {
+	c.t.Helper()
+	c.await(i, "it has the snapshot", func(*v1.NodeStatus) bool {
+		for name := range c.disks[i].Snapshot(dataDir) {
+			if strings.HasPrefix(name, fmt.Sprint(index, "-")) && strings.HasSuffix(name, ".snapshot") {
+				c.disks[i].Spoil(dataDir+"/"+name, place*stream.ChunkBytes+100)
+				return true
+			}
+		}
+		return false
+	})
+}
+
+func TestReadersFallBackFromASnapshotThatIsDamagedOnEveryCore(t *testing.T) {
+	for _, at := range []string{"core", "receiver"} {
+		t.Run(at, func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, 3)
+			client := c.dial()
+			c.submitApart(client, 3)
+			c.publish(client, 1, []byte("the one before"))
+			c.publish(client, 2, randomState(3*stream.ChunkBytes))
+			for i := range c.cores {
+				c.spoilSnapshot(i, 2, 1)
+			}
+			address := c.addresses[0]
+			if at == "receiver" {
+				address = c.receiver().Addr()
+			}
+			c.wantSnapshot(address, 1, []byte("the one before"))
+		})
+	}
+}
+
+func TestTwoCoresMendASnapshotFromWhatEachHasLeft(t *testing.T) {
+	c := newCluster(t, 3)
+	client, state := c.dial(), randomState(3*stream.ChunkBytes)
+	c.submitApart(client, 2)
+	c.publish(client, 1, state)
+	for i := range 2 {
+		c.spoilSnapshot(i, 1, i)
+	}
+	c.stop(2)
+	c.wantSnapshot(c.addresses[0], 1, state)
 }
 
 // publishBehind publishes at the first core, and returns a channel for the answer.

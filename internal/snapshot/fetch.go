@@ -21,8 +21,8 @@ const trial = stream.Promise / 2
 
 var (
 	errSlow = errors.New("another core may be faster")
-	// errNowhere says that every other core has answered, so that waiting is of no use.
-	errNowhere = errors.New("no other core has a good copy")
+	// errNowhere says that every core has answered, so that waiting is of no use.
+	errNowhere = errors.New("no core has a good copy")
 )
 
 // rates is what a fetch knows of its peers. Times count from its start.

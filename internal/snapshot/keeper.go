@@ -230,7 +230,9 @@ func (k *Keeper) take(docket facts.Docket) {
 func (k *Keeper) announce() {
 	var offers []stream.Offer
 	for _, s := range k.docket.State.Snapshots() {
-		offers = append(offers, stream.Offer{Snapshot: s.Snapshot, Branch: s.BranchNumber()})
+		if !k.isLost(s.Snapshot) { // or readers would wait for it, and never try the one before
+			offers = append(offers, stream.Offer{Snapshot: s.Snapshot, Branch: s.BranchNumber()})
+		}
 	}
 	k.account()
 	// Until the facts are learned back, or a snapshot of format 2 is inherited, readers would be told that there is none.
@@ -277,7 +279,7 @@ func (k *Keeper) write(application string, index uint64, from source) (stream.Sn
 	if err == nil {
 		k.holdLocked(s)
 		k.shelf.SetGood(s, true)
-		k.account()
+		k.announce()
 	}
 	return s, err
 }
@@ -347,11 +349,12 @@ func (k *Keeper) ReadBlock(number uint64) (stream.Block, error) {
 	first, last := stream.ChunkRun(number)
 	k.mu.Lock()
 	s := k.served[first]
-	if s != nil {
+	kept := s != nil && !k.isLost(s.Snapshot.Snapshot)
+	if kept {
 		s.readAt = time.Now()
 	}
 	k.mu.Unlock()
-	if s == nil || number > last {
+	if !kept || number > last {
 		return stream.Block{}, &subscribe.TrimmedError{Index: number}
 	}
 	place := int(number - first)

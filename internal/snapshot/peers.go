@@ -218,7 +218,11 @@ func (k *Keeper) hold(ctx context.Context, s stream.Snapshot, first ...seatHolde
 	if i := slices.IndexFunc(peers, func(m member) bool { return slices.Contains(first, m.seatHolder) }); i > 0 {
 		peers[0], peers[i] = peers[i], peers[0]
 	}
-	f := newFetch(ctx, s, len(peers), func(ctx context.Context, peer int, offset int64) (io.ReadCloser, error) {
+	// The last to be asked is this core's own damaged copy, which may have the one chunk that all others lack.
+	f := newFetch(ctx, s, len(peers)+1, func(ctx context.Context, peer int, offset int64) (io.ReadCloser, error) {
+		if peer == len(peers) {
+			return io.NopCloser(&storedBytes{k, s, offset, nil}), nil
+		}
 		return k.send(ctx, peers[peer], request{Step: read, Snapshot: facts.Snapshot{Snapshot: s}, Offset: offset})
 	})
 	defer f.hangUp()
@@ -229,17 +233,49 @@ func (k *Keeper) hold(ctx context.Context, s stream.Snapshot, first ...seatHolde
 // sendBytes answers a read. After any failure the asker turns to another core for the rest.
 // An answer that merely ends says that this core has no more.
 func (k *Keeper) sendBytes(ctx context.Context, w io.Writer, s stream.Snapshot, offset int64) {
-	for offset >= 0 && offset < s.Size {
-		chunk, err := k.readChunk(s, int(offset/stream.ChunkBytes))
-		if errors.Is(err, store.ErrDamaged) {
+	for stored := (storedBytes{k, s, offset, nil}); ; {
+		chunk, err := stored.next()
+		if errors.Is(err, io.EOF) {
 			return
 		} else if err != nil {
 			panic(http.ErrAbortHandler)
 		}
 		k.Pacer.Wait(ctx.Done(), len(chunk))
-		n, err := w.Write(chunk[offset%stream.ChunkBytes:])
-		if offset += int64(n); err != nil {
+		if _, err := w.Write(chunk); err != nil {
 			return
 		}
 	}
+}
+
+// storedBytes reads the core's copy of a snapshot from an offset, and ends where that is missing or damaged.
+type storedBytes struct {
+	keeper   *Keeper
+	snapshot stream.Snapshot
+	offset   int64
+	unread   []byte
+}
+
+// next returns the rest of a chunk.
+func (b *storedBytes) next() ([]byte, error) {
+	if b.offset < 0 || b.offset >= b.snapshot.Size {
+		return nil, io.EOF
+	}
+	chunk, err := b.keeper.readChunk(b.snapshot, int(b.offset/stream.ChunkBytes))
+	if errors.Is(err, store.ErrDamaged) {
+		return nil, io.EOF
+	} else if err != nil {
+		return nil, err
+	}
+	chunk = chunk[b.offset%stream.ChunkBytes:]
+	b.offset += int64(len(chunk))
+	return chunk, nil
+}
+
+func (b *storedBytes) Read(p []byte) (n int, err error) {
+	if len(b.unread) == 0 {
+		b.unread, err = b.next()
+	}
+	n = copy(p, b.unread)
+	b.unread = b.unread[n:]
+	return n, err
 }

@@ -18,11 +18,16 @@ func (k *Keeper) lacking() []facts.Snapshot {
 	return slices.DeleteFunc(k.docket.State.Snapshots(), func(s facts.Snapshot) bool { return k.shelf.Has(s.Snapshot) })
 }
 
+// isLost reports whether every core has said that it lacks some part of a snapshot. The caller holds mu.
+func (k *Keeper) isLost(s stream.Snapshot) bool {
+	return !k.shelf.Has(s) && errors.Is(k.problems[s], errNowhere)
+}
+
 // account notes which snapshots there is no need or no use to wait for. The caller holds mu.
 func (k *Keeper) account() {
 	accounted := map[stream.Snapshot]bool{}
 	for _, s := range k.docket.State.Snapshots() {
-		accounted[s.Snapshot] = k.shelf.Has(s.Snapshot) || errors.Is(k.problems[s.Snapshot], errNowhere)
+		accounted[s.Snapshot] = k.shelf.Has(s.Snapshot) || k.isLost(s.Snapshot)
 	}
 	k.accounted.Store(&accounted)
 }
