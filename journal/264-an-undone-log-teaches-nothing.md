@@ -11,6 +11,9 @@ ended before the newest fork, in a branch that had been left, did not stop at al
 **Fix.** One rule, `Branch.Replaces`, now also compares the branches of the last command. `paxos/lineage.go` applies it to statuses, lists of cores, blocks and checkpoints, against the core's
 own branch and every peer's. A block for a repair must pass it too. A core stops at a block that does not go on from its log, which covers forks that no header recalls.
 
+Gossip had a rule of its own, which looked at the newest fork alone. So after a rollback and one more blackout, a receiver took an undone block from a neighbor. It now uses the same rule.
+
 **Cost.** A status has one more number, and a list of cores has its sender's last header.
 
-**Tests.** `TestALogThatWasUndoneTeachesNothingAndStopsItsCore`, `TestACoreFromBeforeTheForkTakesOnlyTheClustersBlocks`, `TestACoreStopsAtABlockThatDoesNotGoOnFromItsLog`.
+**Tests.** `TestALogThatWasUndoneTeachesNothingAndStopsItsCore`, `TestACoreFromBeforeTheForkTakesOnlyTheClustersBlocks`, `TestACoreStopsAtABlockThatDoesNotGoOnFromItsLog`,
+`TestAnUndoneBlockIsRefusedAlsoAfterALaterBlackout`.

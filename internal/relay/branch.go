@@ -11,11 +11,11 @@ import (
 	"tidewater.example/tidewater/internal/stream"
 )
 
-// inBranch is inEpoch for a block of the node's epoch, or for a tick and its last block.
-func (r *Relay) inBranch(now time.Duration, id gossip.Conn, branch stream.Branch, number uint64) bool {
-	switch {
-	case stream.IsChunk(number):
-	case r.undone(branch, number):
+// inBranch is inEpoch for a block of the node's epoch, or for a tick's last block.
+func (r *Relay) inBranch(now time.Duration, id gossip.Conn, block stream.Header) bool {
+	switch branch := block.Branch; {
+	case stream.IsChunk(block.Number):
+	case r.undone(block):
 		r.dismiss(now, id)
 	case r.source == nil && branch.Number > r.branch.Number && !r.leadsTo(branch):
 		r.config.Node.Logger().Warn("the cores went on from other blocks than this node holds: were old copies of their disks put back?",
@@ -27,11 +27,20 @@ func (r *Relay) inBranch(now time.Duration, id gossip.Conn, branch stream.Branch
 }
 
 // undone reports whether the node's branch rules out a block of another.
-func (r *Relay) undone(branch stream.Branch, number uint64) bool {
-	if branch.Number > r.branch.Number {
-		return branch == r.rivals.abandonedBranch
+func (r *Relay) undone(block stream.Header) bool {
+	switch own := r.branch; {
+	case block.Branch.Number > own.Number:
+		return block.Branch == r.rivals.abandonedBranch
+	case block.Branch.Number == own.Number:
+		return block.Branch != own && block.Number >= own.FirstBlock
+	default:
+		return own.Replaces(block)
 	}
-	return branch != r.branch && number >= r.branch.FirstBlock
+}
+
+// lastOf returns as much of a tick's last block as tells its history.
+func lastOf(t stream.Tick) stream.Header {
+	return stream.Header{Number: t.Last, FirstIndex: t.NextIndex, Branch: t.Branch}
 }
 
 // leadsTo reports whether a later branch is known to go on from the node's head.

@@ -70,7 +70,7 @@ func (r *Relay) tellEpoch(l *link) {
 // time. It follows a core's. Another receiver could be replaying old ticks, so on its word
 // this one only joins afresh, which takes it to the cores.
 func (r *Relay) followMajority(now time.Duration, id gossip.Conn, t stream.Tick) {
-	if r.source != nil || r.links[id] == nil || t.Epoch == r.epoch && !r.undone(t.Branch, t.Last) {
+	if r.source != nil || r.links[id] == nil || t.Epoch == r.epoch && !r.undone(lastOf(t)) {
 		return
 	}
 	own, heardAt, fromCore := r.epoch, r.heardAt, r.links[id].Peer().Role == identity.Core

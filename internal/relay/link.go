@@ -86,7 +86,7 @@ func (r *Relay) receive(id gossip.Conn, b []byte, memory *lease) error {
 	case r.links[id] == nil:
 	case f.piece != nil:
 		r.believe(f.piece.Signer)
-		if r.inEpoch(now, id, f.piece.Epoch) && r.inBranch(now, id, f.piece.Branch, f.piece.Number) {
+		if r.inEpoch(now, id, f.piece.Epoch) && r.inBranch(now, id, f.piece.Header) {
 			if !stream.IsChunk(f.piece.Number) {
 				r.reach(now, f.piece.Number, f.piece.NextIndex(), f.piece.Branch)
 				r.noteIdle(&f.piece.Signed)
@@ -95,7 +95,7 @@ func (r *Relay) receive(id gossip.Conn, b []byte, memory *lease) error {
 		}
 	case f.tick != nil:
 		r.believe(f.tick.Signer)
-		if r.followMajority(now, id, *f.tick); r.inEpoch(now, id, f.tick.Epoch) && r.inBranch(now, id, f.tick.Branch, f.tick.Last) {
+		if r.followMajority(now, id, *f.tick); r.inEpoch(now, id, f.tick.Epoch) && r.inBranch(now, id, lastOf(*f.tick)) {
 			r.receiveTick(now, *f.tick)
 		}
 	default:

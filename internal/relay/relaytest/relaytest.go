@@ -30,6 +30,8 @@ type Cores struct {
 	Addresses []string
 	// Pacer is that of all sources.
 	Pacer transport.Pacer
+	// Lease is that of a block that begins a branch. Unless it is set, the branch recalls no earlier one, as in format 2.
+	Lease stream.LeaseClock
 
 	t       testing.TB
 	log     history
@@ -180,7 +182,7 @@ func (c *Cores) Blackout(blocks int, branch uint64) {
 	c.Stop()
 	c.log.mu.Lock()
 	last := c.log.blocks[blocks-1].Header
-	next := stream.Header{Number: last.Number + 1, FirstIndex: last.NextIndex(), LastClient: 1}
+	next := stream.Header{Number: last.Number + 1, FirstIndex: last.NextIndex(), LastClient: 1, Lease: c.Lease}
 	next.Branch = last.Branch.Next(branch, next)
 	c.log.blocks = append(c.log.blocks[:blocks:blocks], stream.Block{Header: next})
 	c.log.mu.Unlock()
