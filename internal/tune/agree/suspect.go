@@ -160,6 +160,8 @@ type takeovers struct {
 	failed int
 	// workedAt is when the ballot was last seen to work with no complaint due.
 	workedAt time.Duration
+	// heardAt is when its owner was last seen to hear a quorum, or this core heard none itself.
+	heardAt time.Duration
 }
 
 // allowance is how long a ballot may take to win, or to get work decided: the
@@ -182,6 +184,9 @@ func (t *Tuner) complaint(v *paxos.View, o paxos.Opinion, d detail) paxos.Reason
 		}
 		k.ballot, k.workedAt = ballot, 0
 	}
+	if v.Quorum(v.All&^opinionOf(v, &o, owner).Gone) || !v.Quorum(v.All&^o.Gone) {
+		k.heardAt = v.Now
+	}
 	allowance := t.allowance(d)
 	overdue := owner != v.Self && v.Now-v.Peers[owner].HeardAt >= d.heirPatience
 	switch p := &v.Peers[owner]; {
@@ -197,6 +202,8 @@ func (t *Tuner) complaint(v *paxos.View, o paxos.Opinion, d detail) paxos.Reason
 		return ""
 	case v.BlockedFor > allowance:
 		return "the leader gets nothing decided"
+	case v.Now-max(k.heardAt, v.BallotAt) > allowance+outage:
+		return "the leader hears no majority" // nothing is blocked in an idle stream, but its time stands still
 	}
 	// Back-off comes down one step for each allowance in which the ballot works.
 	if v.Now-max(k.workedAt, v.BallotAt) > allowance {
