@@ -216,7 +216,10 @@ func (c *Core) run() {
 	defer close(c.done)
 	defer c.node.FlushLog()
 	var group sync.WaitGroup
-	for _, job := range []func(context.Context){c.agree, c.write, c.publish, c.keepHouse, c.recordRevocations, c.links.run, c.history.run, c.history.watchFiles, c.keeper.Run, c.scrubSnapshots, c.watchLosses, c.answerBackups, c.fleet.Run} {
+	for _, job := range []func(context.Context){
+		c.agree, c.write, c.publish, c.keepHouse, c.recordRevocations, c.links.run, c.history.run, c.history.watchFiles, c.history.tendBase,
+		c.keeper.Run, c.scrubSnapshots, c.watchLosses, c.answerBackups, c.fleet.Run,
+	} {
 		group.Go(func() { job(c.ctx) })
 	}
 	<-c.ctx.Done()

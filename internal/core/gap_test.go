@@ -8,6 +8,7 @@ import (
 
 	"tidewater.example/tidewater"
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/store"
 )
 
 // restartAll gives every core a new segment, and empties gossip's memory.
@@ -57,4 +58,55 @@ func TestOnlyWhatAllCoresLackIsCalledLost(t *testing.T) {
 		}
 	}
 	c.check(0, 4)
+}
+
+func TestBlockThatNoCoreHasTakesNoOtherWithIt(t *testing.T) {
+	for _, way := range []string{"trim", "restart and trim"} {
+		t.Run(way, func(t *testing.T) {
+			c := newCluster(t, 3)
+			client := c.dial()
+			c.submitApart(client, 2)
+			c.submit(client, 1, 77)
+			c.submitApart(client, 6)
+			for i := range c.cores {
+				c.awaitOnDisk(i, 1)
+				_, err := store.AwaitCurrent(c.ctx, c.disks[i], dataDir)
+				c.must(err)
+			}
+			c.restartAll()
+			for i := range c.cores {
+				c.spoilCommand(i, 3, false)
+			}
+			if way != "trim" {
+				for _, err := range c.subscriber(c.addresses[0]).Subscribe(c.ctx, tidewater.From(3)) {
+					if _, lost := errors.AsType[*tidewater.LostError](err); !lost {
+						t.Fatalf("a reader of the lost command got %v", err)
+					}
+				}
+				for i := range c.cores {
+					c.await(i, "it is safe to restart", func(*v1.NodeStatus) bool { return c.cores[i].OutlivesLoss() })
+				}
+				c.restartAll()
+				c.check(1, 4)
+			}
+			c.must(c.trim(4, true))
+			for i := range c.cores {
+				c.await(i, "it can be backed up", func(s *v1.NodeStatus) bool {
+					c.disks[i].Replace("/backup", nil)
+					_, err := store.Backup(c.disks[i], dataDir, "/backup")
+					return err == nil && len(s.GetWarnings()) == 0
+				})
+			}
+			c.restartAll()
+			for i := range c.cores { // In the end no disk is left that ever had the commands in its segments.
+				c.must(c.cores[i].Close())
+				c.disks[i].Replace(dataDir, nil)
+				c.start(i)
+				c.awaitReady(i)
+				c.awaitOnDisk(i, 4)
+				c.check(i, 4)
+			}
+			c.submit(client, 1, 1)
+		})
+	}
 }

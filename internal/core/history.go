@@ -92,7 +92,7 @@ func (h *history) noteDamage(err error) {
 // askForRepair asks all other cores for a damaged block, and returns how many are
 // damaged. It picks any, so that one which no core has holds up no other.
 func (h *history) askForRepair() int {
-	base := h.Base().Header.Number
+	base := h.Base().Gone()
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	maps.DeleteFunc(h.damaged, func(number uint64, _ struct{}) bool { return number <= base })

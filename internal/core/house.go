@@ -67,7 +67,7 @@ func (c *Core) keepHouse(ctx context.Context) {
 		}
 		if failing = err != nil; spaceErr == nil {
 			disk.judge(last, max(now-lastAt, houseEvery), c.keeper.Headroom())
-			base, oldest := c.log.Base().Header.Number, c.log.Oldest().FirstIndex
+			base, oldest := c.log.Base().Gone(), c.log.Oldest().FirstIndex
 			fetching := c.mayLackSnapshots()
 			c.mu.Lock()
 			c.standing.space = disk

@@ -35,6 +35,10 @@ func (c *Core) mountLoss() {
 		}
 		// A core that has yet to get the block can only get it from one that has it.
 		if gap, lacks := c.log.GapAt(number); lacks {
+			if number > c.log.Common() { // This core must outlive the loss too.
+				_, err := c.history.ReadBlock(number)
+				c.noteWanted(err)
+			}
 			w.WriteHeader(http.StatusGone)
 			_ = json.NewEncoder(w).Encode(gap) // The asker takes a broken answer for none.
 		}
@@ -60,9 +64,14 @@ func (c *Core) watchLosses(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case number := <-c.wanted:
-			lost, ok := c.allLack(ctx, client, number)
+			lost, stored, ok := c.allLack(ctx, client, number)
 			if !ok {
 				continue
+			}
+			if last := lost.NextBlock - 1; stored && last > c.log.Common() {
+				if err := c.outlive(ctx, last); err != nil && ctx.Err() == nil {
+					c.node.Logger().Warn("do not restart this core: it would give up the commands after those that no core has", "error", err)
+				}
 			}
 			// The damage here may go on, and a search for any later index in it names its first block.
 			_, _ = c.history.ReadBlock(lost.NextBlock)
@@ -77,27 +86,39 @@ func (c *Core) watchLosses(ctx context.Context) {
 	}
 }
 
+// outlive stores a checkpoint, so that a start needs no block up to a lost one.
+func (c *Core) outlive(ctx context.Context, lost uint64) error {
+	c.mu.Lock()
+	c.seq.Hurry()
+	c.mu.Unlock()
+	if err := c.storeBarrier(ctx); err != nil {
+		return err
+	}
+	return c.log.Outlive(lost)
+}
+
 // allLack returns what every core lacks around a block that is damaged here, if all lack that one.
-func (c *Core) allLack(ctx context.Context, client *http.Client, number uint64) (lost store.Gap, _ bool) {
+// stored says that all of them once had it.
+func (c *Core) allLack(ctx context.Context, client *http.Client, number uint64) (lost store.Gap, stored, ok bool) {
 	ctx, cancel := context.WithTimeout(ctx, 2*stream.Promise)
 	defer cancel()
-	lost.Next, lost.NextBlock = math.MaxUint64, math.MaxUint64
+	lost.Next, lost.NextBlock, stored = math.MaxUint64, math.MaxUint64, true
 	for _, address := range c.links.addresses() {
 		ask, err := http.NewRequestWithContext(ctx, http.MethodGet, fmt.Sprintf("https://%s%s%d/%d", address, blockPath, c.log.Epoch().Number, number), nil)
 		if err != nil {
-			return lost, false
+			return lost, false, false
 		}
 		answer, err := client.Do(ask)
 		if err != nil {
-			return lost, false
+			return lost, false, false
 		}
 		var theirs store.Gap
 		err = json.NewDecoder(io.LimitReader(answer.Body, maxGapBytes)).Decode(&theirs)
 		if errors.Join(err, answer.Body.Close()) != nil || answer.StatusCode != http.StatusGone {
-			return lost, false
+			return lost, false, false
 		}
-		lost = lost.Within(theirs)
+		lost, stored = lost.Within(theirs), stored && theirs.NextBlock < math.MaxUint64
 	}
 	own, lacks := c.log.GapAt(number)
-	return lost.Within(own), lacks && own.First > 0 // A gap from 0 was trimmed meanwhile.
+	return lost.Within(own), stored, lacks && own.First > 0 // A gap from 0 was trimmed meanwhile.
 }

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/internal/store"
-	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/wake"
 )
 
@@ -19,8 +18,6 @@ const (
 	scrubRestRatio = 100
 	// lateRestRatio takes its place while a pass is too far behind to end within scrubEvery.
 	lateRestRatio = 4
-	// watchFilesAtLeast is the longest pause between two looks at the folder.
-	watchFilesAtLeast = 5 * stream.Promise
 )
 
 // scrub reads the blocks that nobody asks for, so that damage is repaired while
@@ -44,7 +41,7 @@ func (h *history) scrubOnce(ctx context.Context) bool {
 	} else if mended {
 		h.logger.Warn("the last segment was damaged, and the log goes on in another; check the disk")
 	}
-	base := h.Base().Header.Number
+	base := h.Base().Gone()
 	count := max(h.Last().Number, base) - base
 	// Starting anywhere covers a log whose pass takes longer than the process lives.
 	start := rand.Uint64N(count + 1)
@@ -63,26 +60,6 @@ func (h *history) scrubOnce(ctx context.Context) bool {
 		}
 	}
 	return true
-}
-
-// watchFiles mends what somebody deletes under the running core, as a cleaner of *.log files would.
-func (h *history) watchFiles(ctx context.Context) {
-	for failing, rest := false, houseEvery; wake.After(ctx, rest) == nil; {
-		began := time.Now()
-		vanished, err := h.CheckFiles()
-		if len(vanished.Names) > 0 {
-			h.logger.Error("files of the log were deleted or cut short, and are being mended; find what did it, and stop that", "files", vanished.Names)
-		} else { // A long log has many files to list.
-			rest = min(max(houseEvery, scrubRestRatio*time.Since(began)), watchFilesAtLeast)
-		}
-		if err != nil && !failing {
-			h.logger.Error("could not check or mend the files of the log", "error", err)
-		}
-		failing = err != nil
-		for _, number := range vanished.Blocks {
-			_, _ = h.ReadBlock(number) // which starts the repair
-		}
-	}
 }
 
 // scrubSnapshots does for the snapshots what scrub does for the blocks.

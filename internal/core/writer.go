@@ -63,7 +63,7 @@ type writer struct {
 	log *store.Log
 	// checkpoint yields one that is being encoded, and is nil if none is. All
 	// cores make theirs at about the same block, so no sync may wait for that.
-	// Nothing depends on a checkpoint: it only shortens a restart.
+	// Unless it is urgent, a checkpoint only shortens a restart.
 	checkpoint chan record.Checkpoint
 }
 
@@ -85,8 +85,10 @@ func (w *writer) store(waiting []write) (count int, err error) {
 		for _, r := range next.records {
 			switch r := r.(type) {
 			case record.Checkpoint:
-				w.encode(r)
-				continue
+				if !r.Urgent {
+					w.encode(r)
+					continue
+				}
 			case record.Rebase:
 				w.checkpoint = nil
 			}

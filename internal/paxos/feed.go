@@ -60,7 +60,7 @@ func (f *Feed) Next(log History, now time.Duration) (Message, error) {
 		return nil, nil
 	}
 	if f.base == nil {
-		if base := log.Base(); next <= base.Header.Number {
+		if base := log.Base(); next <= base.Gone() {
 			f.base, f.baseAt = &base, 0
 		}
 	}
@@ -78,7 +78,7 @@ func (f *Feed) Next(log History, now time.Duration) (Message, error) {
 // nextPiece goes on with a checkpoint, which takes the place of all blocks up to it.
 func (f *Feed) nextPiece(now time.Duration) Base {
 	table := f.base.Table
-	m := Base{Header: f.base.Header, Offset: f.baseAt, Total: len(table), SentAt: now, Piece: table[f.baseAt:min(f.baseAt+basePieceBytes, len(table))]}
+	m := Base{Header: f.base.Header, Oldest: f.base.Oldest, Offset: f.baseAt, Total: len(table), SentAt: now, Piece: table[f.baseAt:min(f.baseAt+basePieceBytes, len(table))]}
 	if f.baseAt += basePieceBytes; f.baseAt >= len(table) {
 		f.Move(FetchBlocks{Cursor: f.request.Cursor, From: m.Header.Number + 1, WindowBytes: f.request.WindowBytes})
 		f.base = nil

@@ -164,10 +164,11 @@ type Block struct {
 // Base is a piece of a checkpoint. The pieces, in order, precede the blocks
 // when those that were asked for are trimmed.
 type Base struct {
-	Header        stream.Header
-	Offset, Total int
-	SentAt        time.Duration
-	Piece         []byte
+	// Header and Oldest are those of the record.Rebase.
+	Header, Oldest stream.Header
+	Offset, Total  int
+	SentAt         time.Duration
+	Piece          []byte
 }
 
 // Payload returns the bulk of a message, and whether it is of a kind that has

@@ -112,7 +112,7 @@ func (n *Node) receiveBase(from record.Core, m Base) {
 	t := &n.transfer
 	n.observe(Sample{Kind: Transit, Peer: from, Time: n.view.Now - m.SentAt, Bytes: len(m.Piece)})
 	if m.Offset == 0 {
-		t.base, t.baseFrom = record.Rebase{Header: m.Header}, 0
+		t.base, t.baseFrom = record.Rebase{Header: m.Header, Oldest: m.Oldest}, 0
 	}
 	if m.Header != t.base.Header || m.Offset != len(t.base.Table) {
 		return
@@ -126,7 +126,7 @@ func (n *Node) receiveBase(from record.Core, m Base) {
 func (n *Node) installBase() {
 	t := &n.transfer
 	base, from := t.base, t.baseFrom.First()
-	if t.baseFrom == 0 || n.Transferring() && n.view.Peers[from].Disk.Base < base.Header.Number {
+	if t.baseFrom == 0 || n.Transferring() && n.view.Peers[from].Disk.Base < base.Gone() {
 		return
 	}
 	t.base, t.baseFrom, n.view.LastIndex = record.Rebase{}, 0, n.seq.LastIndex()

@@ -62,7 +62,10 @@ func readFields(r *codec.Reader, kind byte) Message {
 	case kindBlock:
 		return Block{Block: stream.Block{Header: stream.ReadHeader(r)}, Epoch: r.Uint(), SentAt: readTime(r), FlightBytes: r.Int(math.MaxInt32)}
 	case kindBase:
-		return Base{Header: stream.ReadHeader(r), Offset: r.Int(maxTableBytes), Total: r.Int(maxTableBytes), SentAt: readTime(r)}
+		return Base{
+			Header: stream.ReadHeader(r), Offset: r.Int(maxTableBytes), Total: r.Int(maxTableBytes), SentAt: readTime(r),
+			Oldest: stream.Header{Number: r.Uint(), FirstIndex: r.Uint()},
+		}
 	case kindSeating:
 		return readSeating(r)
 	default:
@@ -130,7 +133,8 @@ func (m Block) Append(b []byte) []byte {
 // Append implements Message.
 func (m Base) Append(b []byte) []byte {
 	return codec.AppendFields(append(b, kindBase), func(b []byte) []byte {
-		return appendTimes(codec.AppendUint(codec.AppendUint(m.Header.Append(b), m.Offset), m.Total), m.SentAt)
+		b = appendTimes(codec.AppendUint(codec.AppendUint(m.Header.Append(b), m.Offset), m.Total), m.SentAt)
+		return appendUints(b, m.Oldest.Number, m.Oldest.FirstIndex)
 	})
 }
 

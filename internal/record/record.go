@@ -64,6 +64,8 @@ type Checkpoint struct {
 	Header stream.Header
 	// Table returns the encoded table. It is slow, and safe on any goroutine.
 	Table func() []byte
+	// Urgent says that it must be stored with its block.
+	Urgent bool
 }
 
 // Rebase drops all blocks and continues after a peer's checkpoint, for a core
@@ -71,6 +73,17 @@ type Checkpoint struct {
 type Rebase struct {
 	Header stream.Header
 	Table  []byte
+	// Oldest is zero as a rule. If a trim has passed a damaged block, no checkpoint can be had at the trim,
+	// and this is a later one. Oldest is then the first block that is kept, and those up to Header are fetched as repairs.
+	Oldest stream.Header
+}
+
+// Gone returns the last block that is not kept.
+func (r Rebase) Gone() uint64 {
+	if r.Oldest.Number > 0 {
+		return r.Oldest.Number - 1
+	}
+	return r.Header.Number
 }
 
 func (Batch) isRecord()      {}

@@ -81,6 +81,7 @@ type Sequencer struct {
 	sinceCheckpointBytes int
 	// checkpointed are the facts as of the last checkpoint.
 	checkpointed trims
+	hurried      bool
 }
 
 // trims is how far the log may be given up.
@@ -292,7 +293,10 @@ func (s *Sequencer) Rebase(header stream.Header, encoded []byte) error {
 
 func (s *Sequencer) finish(header stream.Header, bodyBytes int) {
 	s.table.evict()
-	*s = Sequencer{table: s.table, last: header, checkpointed: s.checkpointed, sinceCheckpointBytes: s.sinceCheckpointBytes + bodyBytes + replayCostBytes}
+	*s = Sequencer{
+		table: s.table, last: header, checkpointed: s.checkpointed, hurried: s.hurried,
+		sinceCheckpointBytes: s.sinceCheckpointBytes + bodyBytes + replayCostBytes,
+	}
 }
 
 // Checkpoint returns a checkpoint if one is due. Call it right after a block
@@ -304,9 +308,14 @@ func (s *Sequencer) Checkpoint() (record.Checkpoint, bool) {
 	if now != s.checkpointed {
 		due = leastBytesPerIndex * s.table.indexes
 	}
-	if s.sinceCheckpointBytes < due {
+	// A trim may pass a block that no core has, and then only a later checkpoint lets the log be opened.
+	urgent := s.hurried || now.trimmedBefore != s.checkpointed.trimmedBefore
+	if !urgent && s.sinceCheckpointBytes < due {
 		return record.Checkpoint{}, false
 	}
-	s.sinceCheckpointBytes, s.checkpointed = 0, now
-	return record.Checkpoint{Header: s.last, Table: s.table.snapshot()}, true
+	s.sinceCheckpointBytes, s.checkpointed, s.hurried = 0, now, false
+	return record.Checkpoint{Header: s.last, Table: s.table.snapshot(), Urgent: urgent}, true
 }
+
+// Hurry makes an urgent checkpoint due after the next block.
+func (s *Sequencer) Hurry() { s.hurried = true }

@@ -47,14 +47,22 @@ type opening struct {
 	previous position
 	last     stream.Header // The block before the segment's first.
 	rebased  bool          // No earlier segment counts.
+	oldest   stream.Header // As in the record.Rebase.
 }
 
 func (o opening) append(b []byte) []byte {
-	return codec.AppendBool(o.last.Append(o.previous.append(b)), o.rebased)
+	if b = codec.AppendBool(o.last.Append(o.previous.append(b)), o.rebased); o.rebased && o.oldest.Number > 0 {
+		b = o.oldest.Append(b)
+	}
+	return b
 }
 
 func readOpening(r *codec.Reader) opening {
-	return opening{previous: readPosition(r), last: stream.ReadHeader(r), rebased: r.Bool()}
+	o := opening{previous: readPosition(r), last: stream.ReadHeader(r), rebased: r.Bool()}
+	if r.Len() > 0 {
+		o.oldest = stream.ReadHeader(r)
+	}
+	return o
 }
 
 func appendVoter(b []byte, v record.Voter) []byte {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -39,6 +40,8 @@ type meta struct {
 	firstSegment uint64 // Any segment below it is left over.
 	oldest       stream.Header
 	base         record.Rebase
+	// common is a block that all cores are known to have stored, and that a checkpoint follows.
+	common uint64
 }
 
 // content is what a backup had when it was made. The facts at its last block name its other snapshots.
@@ -62,9 +65,24 @@ func (m meta) epoch() stream.Epoch {
 	return m.charter.Epoch
 }
 
+// fullBase returns the base with its Oldest, which the file has only once.
+func (m meta) fullBase() record.Rebase {
+	if m.base.Header.Number >= m.oldest.Number {
+		m.base.Oldest = m.oldest
+	}
+	return m.base
+}
+
+// first returns the Number and FirstIndex of the first block that can be read.
+func (m meta) first() stream.Header { return cmp.Or(m.fullBase().Oldest, following(m.base.Header)) }
+
+// gone returns the last block that cannot be read.
+func (m meta) gone() uint64 { return m.fullBase().Gone() }
+
 // drafted returns m for a new log, whose epoch the cores have yet to found.
 func (m meta) drafted(id Identity, epoch stream.Epoch, opener stream.Header) meta {
 	m.identity, m.logID, m.backup = id, randomID()|1, false // 0 stands for no founder.
+	m.common = 0
 	m.charter = record.Charter{Stage: record.Drafted, Epoch: epoch, Opener: opener}
 	m.charter.Founders[id.Core] = m.logID
 	return m
@@ -89,6 +107,7 @@ func (m meta) encode() []byte {
 	if m.backup {
 		b = codec.AppendBool(codec.AppendUint(m.content.last.Append(b), m.content.legacy), m.content.current)
 	}
+	b = codec.AppendUint(b, m.common)
 	return sealed(append(b, make([]byte, metaSectorBytes-(len(b)+4)%metaSectorBytes)...))
 }
 
@@ -112,6 +131,9 @@ func decodeMeta(file []byte) (meta, error) {
 		m.base = record.Rebase{Header: stream.ReadHeader(r), Table: cloneOrNil(r.Bytes())}
 		if m.backup && m.version >= 3 {
 			m.content = content{last: stream.ReadHeader(r), legacy: r.Uint(), current: r.Bool()}
+		}
+		if m.version >= 3 {
+			m.common = r.Uint()
 		}
 		if r.Err() == nil {
 			return m, nil
@@ -240,6 +262,7 @@ func withSegment(segments []segment, s segment) []segment {
 
 // rebased returns m for a log that begins anew at a segment, after base.
 func (m meta) rebased(segment uint64, base record.Rebase) meta {
-	m.firstSegment, m.base, m.oldest = segment, base, following(base.Header)
+	m.firstSegment, m.oldest = segment, cmp.Or(base.Oldest, following(base.Header))
+	m.base = record.Rebase{Header: base.Header, Table: base.Table}
 	return m
 }

@@ -208,11 +208,11 @@ func (r *rig) fill(appends int) {
 // checkBlocks reads all blocks and indexes, and returns the damaged blocks.
 func (r *rig) checkBlocks() (damaged []uint64) {
 	r.t.Helper()
-	base, oldest := r.log.Base().Header, r.log.Oldest()
-	if base.Number >= oldest.Number {
+	base, oldest := r.log.Base(), r.log.Oldest()
+	if base.Gone() >= oldest.Number {
 		r.t.Fatalf("base %+v is not before the oldest block %+v", base, oldest)
 	}
-	for n := base.Number + 1; n <= r.log.Last().Number; n++ {
+	for n := base.Gone() + 1; n <= r.log.Last().Number; n++ {
 		got, err := r.log.ReadBlock(n)
 		if damage, ok := errors.AsType[*store.DamageError](err); ok && damage.Block == n {
 			damaged = append(damaged, n)

@@ -133,7 +133,7 @@ func (l *Log) verify() (Report, error) {
 		r.Bytes += s.bytes
 	}
 	var buffer []byte
-	for n := l.meta.base.Header.Number + 1; n <= l.last.Number; n++ {
+	for n := l.meta.gone() + 1; n <= l.last.Number; n++ {
 		_, _, err := l.read(n, &buffer)
 		if damage, ok := errors.AsType[*DamageError](err); ok {
 			if r.DamagedBlocks++; r.DamagedBlocks <= maxReportedBlocks {

@@ -174,7 +174,9 @@ func (l *Log) settle(t tail, marked position, sure bool) error {
 		}
 	}
 	// An earlier program must refuse the folder before it meets a segment of this version.
-	if t.rebasing || l.meta.version < formatVersion {
+	cut := l.meta.common > l.last.Number // Other blocks may get those numbers.
+	if t.rebasing || l.meta.version < formatVersion || cut {
+		l.meta.common = min(l.meta.common, l.last.Number)
 		if err := l.writeMeta(l.meta); err != nil {
 			return err
 		}
@@ -287,7 +289,7 @@ func (l *Log) checkRecent() error {
 	w, left := &l.w, l.recentBytes
 	n := min(w.checkpoint.Header.Number, w.last.Number-uint64(len(w.index)))
 	var buffer []byte
-	for ; n > l.meta.base.Header.Number && left > 0; n-- {
+	for ; n > max(l.meta.base.Header.Number, l.meta.common) && left > 0; n-- {
 		block, _, err := l.read(n, &buffer)
 		left -= max(int64(len(block.Body)), leastBlockBytes)
 		if errors.Is(err, ErrDamaged) {
@@ -335,6 +337,7 @@ func (l *Log) replay(s segment) (t tail, err error) {
 		if t.frames++; t.frames == 1 {
 			last = w.last
 			if t.rebased && l.meta.firstSegment < s.number {
+				w.checkpoint.Oldest = t.oldest
 				t.rebasing, l.meta = true, l.meta.rebased(s.number, w.checkpoint)
 			}
 		}

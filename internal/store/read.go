@@ -22,7 +22,7 @@ const maxReaders = 32
 
 var errChecksum = errors.New("wrong checksum")
 
-// ReadBlock returns a block. Its error matches ErrTrimmed up to Base, ErrNotYet
+// ReadBlock returns a block. Its error matches ErrTrimmed up to Base's Gone, ErrNotYet
 // after Last, and is a *DamageError for a block that needs Repair.
 func (l *Log) ReadBlock(number uint64) (stream.Block, error) {
 	block, _, err := l.read(number, new([]byte))
@@ -119,10 +119,13 @@ func (l *Log) Unreadable(number uint64) (lost stream.Indexes, damaged bool) {
 	if _, err := l.ReadBlock(number); !errors.Is(err, ErrDamaged) {
 		return lost, false
 	}
-	base, last := l.Base().Header, l.Last()
-	before, beforeErr := l.nearest(number, -1, base.Number+1)
+	first, last := l.currentMeta().first(), l.Last()
+	before, beforeErr := l.nearest(number, -1, first.Number)
 	after, afterErr := l.nearest(number, +1, last.Number)
-	if lost = (stream.Indexes{First: cmp.Or(before, base).NextIndex(), Next: cmp.Or(after.FirstIndex, last.NextIndex())}); after.Number == number {
+	if before.Number > 0 {
+		first = following(before)
+	}
+	if lost = (stream.Indexes{First: first.FirstIndex, Next: cmp.Or(after.FirstIndex, last.NextIndex())}); after.Number == number {
 		lost = stream.Indexes{First: after.FirstIndex, Next: after.NextIndex()}
 	}
 	// A reader at the next index cannot get past an empty block either.
@@ -141,7 +144,7 @@ type Gap struct {
 func (l *Log) GapAt(number uint64) (gap Gap, lacks bool) {
 	switch _, err := l.ReadBlock(number); {
 	case errors.Is(err, ErrTrimmed):
-		first := following(l.Base().Header)
+		first := l.currentMeta().first()
 		return Gap{stream.Indexes{Next: first.FirstIndex}, first.Number}, true
 	case errors.Is(err, ErrNotYet):
 		return Gap{stream.Indexes{First: l.Last().NextIndex(), Next: math.MaxUint64}, math.MaxUint64}, true
@@ -169,7 +172,7 @@ type place struct {
 func (l *Log) locate(number uint64) (place, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if number <= l.meta.base.Header.Number {
+	if number <= l.meta.gone() {
 		return place{}, fmt.Errorf("block %d is %w", number, ErrTrimmed)
 	}
 	if number > l.last.Number {

@@ -197,9 +197,9 @@ func (l *Log) Last() stream.Header {
 // have, which need not exist yet.
 func (l *Log) Oldest() stream.Header { return l.currentMeta().oldest }
 
-// Base returns the oldest checkpoint. Every block after it can be read, even
+// Base returns the oldest checkpoint. Every block after its Gone can be read, even
 // below Oldest. It is zero if no block was ever removed.
-func (l *Log) Base() record.Rebase { return l.currentMeta().base }
+func (l *Log) Base() record.Rebase { return l.currentMeta().fullBase() }
 
 // Epoch returns the epoch, which is zero until it is founded.
 func (l *Log) Epoch() stream.Epoch { return l.currentMeta().epoch() }

@@ -11,6 +11,13 @@ import (
 // Trim gives up the blocks that end before an index, or all if it is past the
 // end. Their space is freed by whole segments, up to the last checkpoint among them.
 func (l *Log) Trim(beforeIndex uint64) error {
+	if err := l.trimBefore(beforeIndex); err != nil {
+		return err
+	}
+	return l.ShedDamage()
+}
+
+func (l *Log) trimBefore(beforeIndex uint64) error {
 	l.metaMu.Lock()
 	defer l.metaMu.Unlock()
 	oldest, err := l.OldestAfterTrim(beforeIndex)
@@ -53,8 +60,13 @@ func (l *Log) trim(oldest stream.Header) error {
 		return err
 	}
 	m.oldest = oldest
+	return l.giveUp(m)
+}
+
+// giveUp puts a higher Oldest or Base in force, and removes what neither needs. The caller holds metaMu.
+func (l *Log) giveUp(m meta) error {
 	for _, s := range l.currentSegments() {
-		if s.firstBlock <= m.base.Header.Number+1 {
+		if s.firstBlock <= m.gone()+1 {
 			m.firstSegment = max(m.firstSegment, s.number)
 		}
 	}
@@ -67,7 +79,7 @@ func (l *Log) trim(oldest stream.Header) error {
 // checkpointBefore returns the latest checkpoint before a block that a segment
 // opens with, or else Base.
 func (l *Log) checkpointBefore(number uint64) (record.Rebase, error) {
-	base, segments := l.Base(), l.currentSegments()
+	base, segments := l.currentMeta().base, l.currentSegments()
 	for i, s := range slices.Backward(segments) {
 		// As a rule, a segment opens with a checkpoint from the one before it.
 		if i == 0 || segments[i-1].firstBlock >= number {
@@ -99,7 +111,7 @@ func (l *Log) sweep() error {
 		}
 	}
 	for _, block := range files.patches {
-		if block <= m.base.Header.Number {
+		if block <= m.gone() {
 			err = errors.Join(err, l.fs.Remove(l.path(patchName(block))))
 		}
 	}

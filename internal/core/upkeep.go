@@ -1,0 +1,54 @@
+package core
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"tidewater.example/tidewater/internal/stream"
+	"tidewater.example/tidewater/internal/wake"
+)
+
+// watchFilesAtLeast is the longest pause between two looks at the folder.
+const watchFilesAtLeast = 5 * stream.Promise
+
+// watchFiles mends what somebody deletes under the running core, as a cleaner of *.log files would.
+func (h *history) watchFiles(ctx context.Context) {
+	for failing, rest := false, houseEvery; wake.After(ctx, rest) == nil; {
+		began := time.Now()
+		vanished, err := h.CheckFiles()
+		if len(vanished.Names) > 0 {
+			h.logger.Error("files of the log were deleted or cut short, and are being mended; find what did it, and stop that", "files", vanished.Names)
+		} else { // A long log has many files to list.
+			rest = min(max(houseEvery, scrubRestRatio*time.Since(began)), watchFilesAtLeast)
+		}
+		if err != nil && !failing {
+			h.logger.Error("could not check or mend the files of the log", "error", err)
+		}
+		failing = err != nil
+		for _, number := range vanished.Blocks {
+			_, _ = h.ReadBlock(number) // which starts the repair
+		}
+	}
+}
+
+// tendBase looks after the blocks around the log's start. It gives up a damaged one that is trimmed,
+// and fetches those that came without a peer's checkpoint.
+func (h *history) tendBase(ctx context.Context) {
+	for whole := uint64(0); wake.After(ctx, houseEvery) == nil; {
+		oldest := h.Oldest().Number
+		h.mu.Lock()
+		trimmed := slices.ContainsFunc(slices.Collect(maps.Keys(h.damaged)), func(number uint64) bool { return number < oldest })
+		h.mu.Unlock()
+		if trimmed {
+			_ = h.ShedDamage() // The status goes on warning of the block.
+		}
+		base := h.Base()
+		for whole = max(whole, base.Gone()); whole < base.Header.Number && ctx.Err() == nil; whole++ {
+			if _, err := h.ReadBlock(whole + 1); err != nil {
+				break
+			}
+		}
+	}
+}

@@ -1,0 +1,74 @@
+package store_test
+
+import (
+	"slices"
+	"testing"
+
+	"tidewater.example/tidewater/internal/record"
+	"tidewater.example/tidewater/internal/store"
+)
+
+// checkpoint appends one at the last block.
+func (r *rig) checkpoint() {
+	if r.model.last.Number > r.model.checkpoint.Header.Number {
+		table := r.bytes()
+		r.model.checkpoint = record.Rebase{Header: r.model.last, Table: table}
+		r.must(r.log.Append([]record.Record{record.Checkpoint{Header: r.model.last, Table: func() []byte { return table }}}))
+	}
+	r.possible = []model{r.model.clone()}
+}
+
+func TestTrimPastDamageLeavesASoundLog(t *testing.T) {
+	eachSeed(t, 200, func(r *rig) {
+		r.config.SegmentBytes, r.config.RecentBytes = 1<<(10+r.rng.IntN(6)), 0
+		r.restart()
+		r.fill(10)
+		lost := r.appendBlock("no core has this", 0)
+		r.appendBlock("the next", 0)
+		r.fill(r.rng.IntN(20))
+		r.checkpoint()
+		r.spoilBlock("no core has this", 0)
+		r.must(r.log.Trim(lost.NextIndex()))
+		if oldest := r.log.Oldest(); oldest.Number != lost.Number+1 {
+			r.t.Fatalf("the oldest block is %+v, want the one after %+v", oldest, lost.Header)
+		}
+		r.checkSound()
+
+		// A core that is refilled from that log gets all that it serves.
+		base, kept := r.log.Base(), r.log.Oldest()
+		r.config.Dir, r.config.MarkDir = "/refilled", "/other-mark"
+		r.open()
+		r.dieSoon(30)
+		_ = r.log.Append([]record.Record{base})
+		r.fs.SetHook(nil)
+		if r.fs.PowerCut(); r.open().Last != base.Header {
+			r.must(r.log.Append([]record.Record{base}))
+		}
+		if oldest := r.log.Oldest(); oldest != kept {
+			r.t.Fatalf("the refilled log begins at %+v, want %+v", oldest, kept)
+		}
+		if missing := r.repairAll(); uint64(missing) != base.Header.Number-base.Gone() {
+			r.t.Fatalf("%d blocks were missing before %+v", missing, base)
+		}
+		r.checkIntact()
+		_, err := store.Backup(r.fs, "/refilled", "/second")
+		r.must(err)
+	})
+}
+
+func TestStartKeepsWhatFollowsABlockThatAllCoresLost(t *testing.T) {
+	eachSeed(t, 100, func(r *rig) {
+		r.config.SegmentBytes, r.config.RecentBytes = 1<<(10+r.rng.IntN(6)), 0
+		r.restart()
+		r.fill(10)
+		lost := r.appendBlock("no core has this", 0)
+		r.fill(r.rng.IntN(20))
+		r.checkpoint()
+		r.spoilBlock("no core has this", 0)
+		r.must(r.log.Outlive(lost.Number))
+		r.fill(r.rng.IntN(3))
+		if state := r.restart(); !state.Sure || !slices.Equal(r.checkBlocks(), []uint64{lost.Number}) {
+			r.t.Fatalf("a start found %+v: %v", state, r.log.Damage())
+		}
+	})
+}
