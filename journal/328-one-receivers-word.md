@@ -8,4 +8,7 @@ K21, found by a reviewer, and shown by an independent tester of the clients. A s
 that skips least or undoes most. A node that is out of touch is waited for a minute, unless two others agree. Addresses that cannot be reached are passed over, or one dead standby would hide every true error;
 so a liar is still believed if no other address answers. A true error now takes a call to each address, and a second for each silent one.
 
+**A new bug.** A tester of applications found that the minute also held up a reader that only looked for its proof, or had a snapshot to load. Those now act on the one receiver's word,
+since what they go on with is signed. Only an error that ends the subscription waits: `TestACutOffStandbyHoldsUpNoReaderThatCanGoOn`.
+
 **Test.** `TestOneLyingReceiverEndsNoSubscription`, `TestATrueErrorEndsASubscriptionWhateverItsOtherNodesDo`, `TestALoneReceiversErrorWaitsForNodesThatMayServe`. The liar of `TestASubscriberNeverFailsOverToARevokedNode` lies from the start again.

@@ -14,8 +14,9 @@ const hearsayPatience = 30 * stream.Promise
 // hearsay is what receivers have said to end a subscription. It is not signed, and it makes an
 // application skip commands or undo them. So it counts only once no other node has served in its place.
 type hearsay struct {
-	// safest is nil until a node has said so, which was at since.
+	// safest is nil until a node has said so of index, which was at since.
 	safest error
+	index  uint64
 	since  time.Time
 	// asked counts the nodes in a row that have said so or failed, and agreed the former.
 	asked, agreed int
@@ -23,9 +24,18 @@ type hearsay struct {
 	unsure bool
 }
 
-// weigh notes that a call has failed with err, which is final unless that is nil. served says that
-// its node was well before. It returns the error to end with, once all nodes were asked.
-func (h *hearsay) weigh(err, final error, served bool, nodes int) error {
+// unconfirmed is the error of one receiver, while another that may yet serve is out of touch. It ends no
+// subscription, but it is reason enough to load a snapshot, which is signed, or to stop looking for a proof.
+type unconfirmed struct{ error }
+
+func (u unconfirmed) Unwrap() error { return u.error }
+
+// weigh notes that a call for an index has failed with err, which is final unless that is nil.
+// served says that its node was well before. It returns the error to end with, once all nodes were asked.
+func (h *hearsay) weigh(index uint64, err, final error, served bool, nodes int) error {
+	if h.index != index {
+		*h = hearsay{index: index}
+	}
 	switch {
 	case final == nil && (served || h.safest == nil):
 		*h = hearsay{}
@@ -42,12 +52,16 @@ func (h *hearsay) weigh(err, final error, served bool, nodes int) error {
 	if h.asked++; h.asked < nodes {
 		return nil
 	}
-	if h.agreed == 0 || h.agreed == 1 && h.unsure && time.Since(h.since) < hearsayPatience {
-		h.asked, h.agreed, h.unsure = 0, 0, false
+	round := *h
+	h.asked, h.agreed, h.unsure = 0, 0, false
+	switch {
+	case round.agreed == 0:
 		return nil
+	case round.agreed == 1 && round.unsure && time.Since(h.since) < hearsayPatience:
+		return unconfirmed{round.safest}
 	}
-	final, *h = h.safest, hearsay{}
-	return final
+	*h = hearsay{}
+	return round.safest
 }
 
 // goesOnAt returns the index from which an error has its reader go on. The lowest misses nothing.

@@ -199,7 +199,8 @@ func (c *remoteCursor) moveOn(ctx context.Context, at Position, err error) error
 		c.hearsay = hearsay{}
 		return final
 	}
-	if final = c.hearsay.weigh(err, final, c.served, len(c.URLs)); final != nil {
+	if final = c.hearsay.weigh(at.Index, err, final, c.served, len(c.URLs)); final != nil {
+		c.node = (c.node + 1) % len(c.URLs) // the first that said so, should the caller go on
 		return final
 	}
 	if gaveUp(err) {

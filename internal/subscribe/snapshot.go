@@ -192,10 +192,14 @@ func (l *loader) choose(ctx context.Context, at Position) error {
 	}
 	newest := nth(slices.DeleteFunc(line, func(s Snapshot) bool { return slices.Contains(l.unusable, s) }), 0)
 	if newest.Index < at.Index || newest.Epoch < at.Epoch || newest.Index+1 < l.gapEnd {
-		if l.gap != nil && time.Since(l.gapAt) > stream.Promise {
-			return l.gap
-		} else if l.gap != nil {
+		switch {
+		case l.gap == nil:
+		case time.Since(l.gapAt) <= stream.Promise:
 			return wake.After(ctx, stream.Promise/20)
+		case isA[unconfirmed](l.gap): // the log is asked again
+			l.gap, l.gapEnd = nil, 0
+		default:
+			return l.gap
 		}
 		newest = Snapshot{}
 	}

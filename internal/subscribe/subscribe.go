@@ -132,6 +132,9 @@ func (s *Subscription) Next(ctx context.Context) (Run, error) {
 		s.tracker.Waiting()
 		run, err := s.nextOrChunk(ctx)
 		s.tracker.Handed(run.Signed)
+		if isA[unconfirmed](err) {
+			continue
+		}
 		if err != nil || run.Chunk != nil {
 			return run, err
 		}
