@@ -5,6 +5,14 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"connectrpc.com/connect"
+
+	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
+	"tidewater.example/tidewater/internal/devcluster"
+	"tidewater.example/tidewater/internal/identity"
+	"tidewater.example/tidewater/internal/transport"
 )
 
 func TestALocalClusterLosesACoreAndReopens(t *testing.T) {
@@ -33,4 +41,22 @@ func TestTheFirstChangeSpreadsNoWrongAddress(t *testing.T) {
 	}
 	fails(t, "core-1 has core-3 at 127.0.0.1:1, and", "", "cores", "remove", "core-2", "--dir", d.dir)
 	succeeds(t, "", "submit", "--dir", d.dir, "a")
+}
+
+func TestARemovedCoreThatStillRunsIsNoIdleStream(t *testing.T) {
+	t.Parallel()
+	d := startDev(t, t.TempDir(), "--cores", "5", "--receivers", "0")
+	succeeds(t, "", "submit", "--dir", d.dir, "a")
+	client := transport.HTTPClient(must(identity.Load(devcluster.CredentialsFile(d.dir, devcluster.Client)))(t), nil, identity.Core)
+	defer client.CloseIdleConnections()
+	removed := tidewaterv1connect.NewSubscribeServiceClient(client, d.nodes[0].API)
+	succeeds(t, "", "cores", "remove", "core-1", "--dir", d.dir)
+	for ctx := testContext(t); ; {
+		answer, err := removed.Read(ctx, connect.NewRequest(&v1.ReadRequest{FromIndex: 2}))
+		if ctx.Err() != nil {
+			t.Fatal("its readers are never told that it is out of touch")
+		} else if err != nil || answer.Msg.GetStale() {
+			return
+		}
+	}
 }

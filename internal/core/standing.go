@@ -68,8 +68,8 @@ func (c *Core) review() {
 	c.links.watch(v)
 	s.stalls.note(v, c.syncedRecords, c.handedRecords)
 	away, refusal := c.whyAway(v), c.whyRefuse(v)
-	// One that leaves goes on as it was, until its neighbors have other parents.
-	s.live = away == "" && !c.machine.Transferring() || s.live && v.Leaving && c.machine.Seated()
+	// One that leaves goes on as it was, until its neighbors have other parents or the cores have dropped it.
+	s.live = away == "" && !c.machine.Transferring() || s.live && v.Leaving && c.machine.Seated() && v.Now-s.inTouchAt <= lostFor
 	c.relay.SetLive(s.live)
 	c.relay.Withhold(c.whyWithhold())
 	c.relay.SetTrimmed(c.trim.before.Load())
@@ -104,7 +104,7 @@ func (c *Core) whyAway(v *paxos.View) string {
 	case !c.machine.Seated():
 		return "this core is not in the list of cores that it knows. If it was removed, stop it. If it was just added, it waits for another core to reach it"
 	case (v.Leaving || v.Learners.Has(c.self)) && c.machine.Cores().Seats[c.self].Leaving:
-		return "the core is being removed"
+		return "the core is being removed; stop it once 'tidewater cores' no longer lists it"
 	case v.Leaving:
 		return "the core is shutting down"
 	case strangers != 0 && v.Voters().Len() < v.Majority():

@@ -50,8 +50,6 @@ package paxos
 // gone, so it is still heard by those that have yet to decide that it no longer votes.
 
 import (
-	"fmt"
-	"strings"
 	"time"
 
 	"tidewater.example/tidewater/internal/facts"
@@ -227,6 +225,15 @@ func (n *Node) holdsChange(v record.Value) bool {
 // live returns the sure cores with which this one can exchange messages.
 func (n *Node) live() Set { return n.view.inTouch(n.view.All) }
 
+// level returns those of them that can take over from a member that leaves: they could vote for the next
+// slot without reading a log, and have every snapshot, which may else be on the leaving one alone.
+func (n *Node) level() Set {
+	return n.live().Where(func(c record.Core) bool {
+		p := &n.view.Peers[c]
+		return p.Opinion.Parent == 0 && p.Applied >= n.me.Dropped && !p.Disk.Fetching
+	})
+}
+
 // reseat has the leader propose the next step towards the roles that are wanted.
 func (n *Node) reseat() {
 	m := &n.members
@@ -268,7 +275,11 @@ func (n *Node) nextStep() facts.Cores {
 		}
 	}
 	for _, next := range n.wantedLists() {
-		if next == list || !rolesOf(&next).quorum(n.live()) {
+		able := n.live()
+		if rolesOf(&next).learners&^n.view.Learners != 0 {
+			able = n.level()
+		}
+		if next == list || !rolesOf(&next).quorum(able) {
 			continue
 		}
 		if list.Frozen {
@@ -299,30 +310,4 @@ func (n *Node) wantedLists() (wanted []facts.Cores) {
 		list = assign(assign(list, aside, facts.Aside), covered, facts.Covered)
 	}
 	return append(wanted, list)
-}
-
-// Amend returns the motion that puts a seat in a place: a new learner, or the seat that is there with
-// another address or Leaving. It refuses one that would leave too few live cores once all that
-// leave are gone. It refuses to move a core that runs, lest two processes run as one, unless no other could decide that.
-func (n *Node) Amend(list facts.Cores, place record.Core, seat facts.Seat) (facts.Reseat, error) {
-	// A policy may be patient with a core that has just stopped.
-	live := n.live().Where(func(c record.Core) bool { return c == n.view.Self || n.view.Now-n.view.Peers[c].HeardAt < returnGrace })
-	if was := list.Seats[place]; was.Role != "" && was.Address != seat.Address && live.Has(place) && n.view.Others() != 0 {
-		return facts.Reseat{}, fmt.Errorf("%s still runs; stop it first, so that it hands over, and never runs in two places", seat.Name)
-	}
-	list.Seats[place] = seat
-	list.Generation++
-	staying := rolesOf(&list).members().Where(func(c record.Core) bool { return !list.Seats[c].Leaving })
-	if staying == 0 {
-		return facts.Reseat{}, fmt.Errorf("%s is the last core; add another first", seat.Name)
-	}
-	if running, majority := (live & staying).Len(), staying.Len()/2+1; running < majority {
-		var away []string
-		for c := range (staying &^ live).All() {
-			away = append(away, list.Seats[c].Name)
-		}
-		return facts.Reseat{}, fmt.Errorf("that would leave no live majority: %d of %d cores must vote, and without %s only %d can",
-			majority, staying.Len(), strings.Join(away, ", "), running)
-	}
-	return facts.Reseat{Cores: list}, nil
 }
