@@ -23,9 +23,11 @@ func (l *Log) CheckFiles() (v Vanished, _ error) {
 	if err != nil {
 		return v, l.explain(err)
 	}
-	if !files.hasMeta {
-		v.Names = append(v.Names, metaName)
-		_, err = l.MendMeta()
+	if !files.hasMeta { // A listing may also miss a file that is being replaced.
+		var mended bool
+		if mended, err = l.MendMeta(); mended {
+			v.Names = append(v.Names, metaName)
+		}
 	}
 	sizes := map[string]int64{}
 	for _, s := range files.segments {
