@@ -27,12 +27,9 @@ func (l *Log) Retain(r Retention, now time.Time, floor uint64) (wanted uint64, e
 	if r == (Retention{}) {
 		return 0, nil
 	}
-	// Only whole segments go, and a quiet stream takes days to fill one.
-	if s := l.lastSegment(); r.Age > 0 && l.Last().NextIndex() > s.firstIndex {
-		if began, ok := l.timeOf(s.firstBlock); ok && now.Sub(began) > max(r.Age/segmentsPerAge, leastSegmentAge) {
-			if err := l.leave(s); err != nil {
-				return 0, err
-			}
+	if s := l.lastSegment(); r.Age > 0 && l.isStale(s, r.Age, now) {
+		if err := l.leave(s); err != nil {
+			return 0, err
 		}
 	}
 	l.metaMu.Lock()
@@ -54,6 +51,18 @@ func (l *Log) Retain(r Retention, now time.Time, floor uint64) (wanted uint64, e
 		}
 	}
 	return wanted, nil
+}
+
+// isStale reports whether the last segment has taken commands for long enough. Only whole segments
+// go, and a quiet stream takes days to fill one. The old commands of a refill end none early.
+func (l *Log) isStale(s segment, age time.Duration, now time.Time) bool {
+	l.metaMu.Lock()
+	defer l.metaMu.Unlock()
+	if l.seen != s.number || l.Last().NextIndex() == s.firstIndex {
+		l.seen, l.seenAt = s.number, now
+	}
+	began, ok := l.timeOf(s.firstBlock)
+	return ok && now.Sub(l.seenAt) >= leastSegmentAge && now.Sub(began) > age/segmentsPerAge
 }
 
 // countAged returns how many of the first segments are past an age. The caller holds metaMu.

@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -20,6 +21,18 @@ func TestAgeIsThatOfTheCommands(t *testing.T) {
 			r.t.Fatalf("at hour %d, the commands are kept from hour %d", hour, oldest)
 		}
 	}
+	t.Run("being refilled", func(t *testing.T) {
+		r := newRig(t, 1)
+		r.useOneSegment()
+		before := r.files(".log")
+		for hour := 1; hour <= 100; hour++ {
+			r.appendBlock("x", stream.TimeOf(at(hour)))
+			r.retain(store.Retention{Age: age}, at(100), 1)
+		}
+		if after := r.files(".log"); slices.Max(after) != slices.Max(before) {
+			t.Fatalf("the segments were %v, and are %v", before, after)
+		}
+	})
 	t.Run("refilled", func(t *testing.T) {
 		r := newRig(t, 1)
 		r.fs.SetTime(at(100))

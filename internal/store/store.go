@@ -144,6 +144,9 @@ type Log struct {
 	metaMu   sync.Mutex
 	modified map[uint64]time.Time
 	listedAt uint64
+	// seenAt is when Retain first saw the segment seen, or last saw it without commands.
+	seen   uint64
+	seenAt time.Time
 
 	mu       sync.Mutex // Guards the fields below.
 	meta     meta
