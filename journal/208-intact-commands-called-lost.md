@@ -6,6 +6,6 @@
 
 **Fix.** Each peer answers with the run that it lacks around that block, and only what lies in all runs is announced. The core also repairs its run from the first block that some peer has, which it never reached before.
 
-**What stays.** If the header of a block without commands is damaged on every core, the error still names the next command, since a reader cannot be told to skip nothing.
+The same mistake was made for a lost block without commands, which was said to take the next command with it. The error's `Next` is now that command.
 
-**Test.** `TestOnlyWhatAllCoresLackIsCalledLost`.
+**Tests.** `TestOnlyWhatAllCoresLackIsCalledLost` and `TestLostBlockWithoutCommandsCostsNone`.

@@ -75,9 +75,6 @@ func (c *Core) watchLosses(ctx context.Context) {
 			}
 			// The damage here may go on, and a search for any later index in it names its first block.
 			_, _ = c.history.ReadBlock(lost.NextBlock)
-			if lost.First >= lost.Next {
-				continue
-			}
 			if c.relay.Lose(lost.Indexes); number != logged {
 				c.node.Logger().Error("no core has a good copy of some commands; trim past them, or restore a backup", "from", lost.First, "before", lost.Next)
 			}

@@ -47,7 +47,8 @@ func (r *Relay) lost() stream.Indexes {
 func (c *cursor) explain(at subscribe.Position, err error) error {
 	r := c.relay
 	lost := r.lost()
-	if at.Index < lost.First || at.Index >= lost.Next {
+	// A reader cannot get past a lost block without commands either, but can begin anew after it.
+	if lost.First == 0 || at.Index < lost.First || at.Index >= max(lost.Next, lost.First+1) {
 		return err
 	}
 	r.lock()

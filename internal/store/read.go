@@ -114,7 +114,7 @@ func (l *Log) nearest(number uint64, step int64, end uint64) (stream.Header, err
 }
 
 // Unreadable returns the indexes that a damaged block takes with it: its own, or, if
-// not even its header is left, all between the good headers around it.
+// not even its header is left, all between the good headers around it. There may be none.
 func (l *Log) Unreadable(number uint64) (lost stream.Indexes, damaged bool) {
 	if _, err := l.ReadBlock(number); !errors.Is(err, ErrDamaged) {
 		return lost, false
@@ -128,8 +128,6 @@ func (l *Log) Unreadable(number uint64) (lost stream.Indexes, damaged bool) {
 	if lost = (stream.Indexes{First: first.FirstIndex, Next: cmp.Or(after.FirstIndex, last.NextIndex())}); after.Number == number {
 		lost = stream.Indexes{First: after.FirstIndex, Next: after.NextIndex()}
 	}
-	// A reader at the next index cannot get past an empty block either.
-	lost.Next = max(lost.Next, lost.First+1)
 	return lost, beforeErr == nil && afterErr == nil
 }
 
