@@ -1,11 +1,14 @@
 package store_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"tidewater.example/tidewater/internal/knownbug"
+	"tidewater.example/tidewater/internal/record"
 	"tidewater.example/tidewater/internal/store"
 	"tidewater.example/tidewater/internal/stream"
 )
@@ -50,4 +53,28 @@ func TestAgeIsThatOfTheCommands(t *testing.T) {
 			check(r, hour)
 		}
 	})
+}
+
+// A byte here stands for 1 kB. 1,500 busy clients make a table of 125 MB, and a checkpoint after each 200 MB of commands.
+func TestLargeClientTableStaysWithinTheRetention(t *testing.T) {
+	const mb = 1000
+	r := newRig(t, 1)
+	r.config.SegmentBytes = 128 * mb
+	r.restart()
+	most, table := int64(0), make([]byte, 125*mb)
+	for i := range 1000 {
+		last := r.appendBlock(strings.Repeat("x", 5*mb), 0).Header
+		if i%40 == 0 {
+			r.must(r.log.Append([]record.Record{record.Checkpoint{Header: last, Table: func() []byte { return table }}}))
+		}
+		r.retain(store.Retention{Bytes: 100 * mb}, time.Time{}, 0)
+		used, _, err := r.log.Space()
+		r.must(err)
+		most = max(most, used)
+	}
+	var failure error
+	if most > 1000*mb {
+		failure = fmt.Errorf("with a retention of 100 MB, the log took %d MB", most/mb)
+	}
+	knownbug.Always(t, "Very many busy clients overfill a small retention.", failure)
 }
