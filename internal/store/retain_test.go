@@ -58,14 +58,15 @@ func TestAgeIsThatOfTheCommands(t *testing.T) {
 // A byte here stands for 1 kB. 1,500 busy clients make a table of 125 MB, and a checkpoint after each 200 MB of commands.
 func TestLargeClientTableStaysWithinTheRetention(t *testing.T) {
 	const mb = 1000
+	const encodingBlocks = 24 // A checkpoint is stored once it is encoded, about a second of stream later.
 	r := newRig(t, 1)
 	r.config.SegmentBytes = 128 * mb
 	r.restart()
 	most, table := int64(0), make([]byte, 125*mb)
 	for i := range 1000 {
 		last := r.appendBlock(strings.Repeat("x", 5*mb), 0).Header
-		if i%40 == 0 {
-			r.must(r.log.Append([]record.Record{record.Checkpoint{Header: last, Table: func() []byte { return table }}}))
+		if i%40 == 39 {
+			r.must(r.log.Append([]record.Record{record.Checkpoint{Header: r.blocks[last.Number-encodingBlocks].Header, Table: func() []byte { return table }}}))
 		}
 		r.retain(store.Retention{Bytes: 100 * mb}, time.Time{}, 0)
 		used, _, err := r.log.Space()
