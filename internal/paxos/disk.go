@@ -33,6 +33,7 @@ type disk struct {
 type write struct {
 	at    time.Duration
 	bytes int
+	block bool
 	then  func() // runs once this record is synced
 }
 
@@ -40,7 +41,11 @@ func (n *Node) backlogged() bool { return n.disk.unsyncedBytes >= maxUnsyncedByt
 
 func (n *Node) store(r record.Record, payloadBytes int) {
 	n.out.Records = append(n.out.Records, r)
-	n.disk.unsynced = append(n.disk.unsynced, write{at: n.now, bytes: payloadBytes + recordCostBytes})
+	_, block := r.(record.Block)
+	if block {
+		n.me.UnsyncedBlocks++
+	}
+	n.disk.unsynced = append(n.disk.unsynced, write{at: n.now, bytes: payloadBytes + recordCostBytes, block: block})
 	n.disk.unsyncedBytes += payloadBytes + recordCostBytes
 }
 
@@ -72,7 +77,9 @@ func (n *Node) Synced(now time.Duration, count int) {
 		n.observe(Sample{Kind: Sync, Time: now - done[i].at})
 	}
 	for _, w := range done {
-		n.disk.unsyncedBytes -= w.bytes
+		if n.disk.unsyncedBytes -= w.bytes; w.block {
+			n.me.UnsyncedBlocks--
+		}
 		if w.then != nil {
 			w.then()
 		}

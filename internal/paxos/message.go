@@ -66,6 +66,8 @@ type Status struct {
 	// their batches; for the others the sender has only blocks.
 	Applied, Dropped uint64
 	LastBlock        uint64
+	// UnsyncedBlocks of those are not in its log yet, so it cannot feed them.
+	UnsyncedBlocks uint64
 	// InBranch and NextIndex are those of LastBlock.
 	InBranch  stream.Branch
 	NextIndex uint64

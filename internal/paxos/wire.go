@@ -173,7 +173,8 @@ func (s *Status) append(b []byte) []byte {
 	}
 	b = s.InBranch.Append(codec.AppendBool(appendUints(b, s.Ticket, s.Generation, s.VotedIn), s.Disk.Fetching))
 	b = codec.AppendBool(appendTimes(codec.AppendUint(b, s.Retention.Bytes), s.Retention.Age), s.Retention.PastSnapshot)
-	return codec.AppendUint(b, s.NextIndex)
+	b = codec.AppendUint(b, s.NextIndex)
+	return codec.AppendUint(b, s.UnsyncedBlocks)
 }
 
 func readStatus(r *codec.Reader) *Status {
@@ -196,6 +197,7 @@ func readStatus(r *codec.Reader) *Status {
 	s.InBranch = stream.ReadBranch(r)
 	s.Retention = Retention{Bytes: r.Uint(), Age: readTime(r), PastSnapshot: r.Bool()}
 	s.NextIndex = r.Uint()
+	s.UnsyncedBlocks = r.Uint()
 	return s
 }
 

@@ -33,3 +33,25 @@ func TestTimeGoesOnIfNobodyCanReachTheLeader(t *testing.T) {
 		}
 	}
 }
+
+func TestACoreCatchesUpBesideASlowDisk(t *testing.T) {
+	t.Parallel()
+	for _, latency := range []time.Duration{250 * time.Millisecond, time.Second} {
+		play(t, 20*time.Millisecond, func(w *world) {
+			w.cores[5].disk.latency = latency
+			w.awaitOnTime(t, w.cores[6])
+		})
+	}
+}
+
+// awaitOnTime restarts a core, and requires that it is on time 5 s later, and stays so.
+func (w *world) awaitOnTime(t *testing.T, c *core) {
+	t.Helper()
+	w.takeDown(c, false, time.Second)
+	w.RunUntil(w.Now() + 6*time.Second)
+	for range 20 {
+		if w.RunUntil(w.Now() + 100*time.Millisecond); c.process.standing.late || c.process.standing.parent != 0 {
+			t.Fatalf("it lags by %v: %s", c.lag(), c.describe())
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package agree
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -33,6 +34,8 @@ type catchUp struct {
 	late, cutOff bool
 	// lateAt is when it last was.
 	lateAt time.Duration
+	// excused is the lag that blocks could not make up, while it pulls the batches of that time.
+	excused time.Duration
 
 	// begun says that it has looked for a parent since it was last level.
 	begun bool
@@ -45,6 +48,8 @@ type catchUp struct {
 	lastBlock  uint64
 	// leastLag is the least under this parent, since its checkpoint.
 	leastLag time.Duration
+	// drainedAt is when it first had all that this parent's log held, or 0.
+	drainedAt time.Duration
 	// failed are the parents that timed out or lost ground. rounds counts how often all
 	// have since the last block, and losses how many lost ground.
 	failed         paxos.Set
@@ -84,13 +89,22 @@ func firstWindow(v *paxos.View, parent record.Core) flow.Window {
 // judge calls a core late once it lags by more than a queue and two lost packets
 // explain, or has heard no sure majority for that long. It is on time again once it lags by
 // little more than the queue, since it must pull the batches in between. A refill gets time to end.
+// So does the rest of a lag that lies with the parent, whose disk is slow or which learns decisions late.
 func (u *catchUp) judge(v *paxos.View, trip, queue time.Duration, refilling bool) {
 	limit := standsFor + 2*trip + min(queue, 2*standsFor)
 	heard := v.All.Where(func(c record.Core) bool { return v.Peers[c].Sure && (c == v.Self || v.Now-v.Peers[c].HeardAt < limit) })
-	if u.late {
+	if v.Lag <= standsFor/2 || u.late {
+		u.excused = 0
+	}
+	switch {
+	case u.late && u.outranParent(v) && inMemory(v) != 0:
+		u.excused, limit = v.Lag+outage, v.Lag
+	case u.late:
 		limit = standsFor/2 + min(queue, standsFor/2)
-	} else if refilling {
-		limit += outage
+	case refilling:
+		limit += max(u.excused, outage)
+	default:
+		limit += u.excused
 	}
 	u.cutOff = heard.Len() < v.Majority()
 	if u.late = v.Lag > limit || u.cutOff; u.late {
@@ -98,19 +112,34 @@ func (u *catchUp) judge(v *paxos.View, trip, queue time.Duration, refilling bool
 	}
 }
 
+// outranParent reports whether the core has all that its parent can send, and has gained all that it could by that.
+func (u *catchUp) outranParent(v *paxos.View) bool {
+	p := &v.Peers[u.parent]
+	if !u.begun || u.parent == v.Self || p.Opinion.Late || v.Me().LastBlock+p.UnsyncedBlocks < p.LastBlock {
+		return false
+	}
+	u.drainedAt = cmp.Or(u.drainedAt, v.Now)
+	return v.Now-u.drainedAt > outage
+}
+
+// inMemory returns the cores in reach that are further on, and could send the next slots.
+func inMemory(v *paxos.View) paxos.Set {
+	applied := v.Me().Applied
+	return v.Reachable.Where(func(c record.Core) bool { return v.Peers[c].Dropped <= applied && applied < v.Peers[c].Applied })
+}
+
 // choose keeps the parent unless it fails, or one at half the distance turns up.
 func (u *catchUp) choose(v *paxos.View, w *ways, cost func(record.Core) time.Duration, timeout time.Duration) {
-	me := v.Me()
-	inMemory := v.Reachable.Where(func(c record.Core) bool { return v.Peers[c].Dropped <= me.Applied && me.Applied < v.Peers[c].Applied })
-	if !u.late && (inMemory != 0 || headOf(v, v.Reachable) <= me.Applied) {
-		*u = catchUp{lateAt: u.lateAt, parent: v.Self}
+	me, slotsWillDo := v.Me(), inMemory(v) != 0
+	if !u.late && (slotsWillDo || headOf(v, v.Reachable) <= me.Applied) {
+		*u = catchUp{lateAt: u.lateAt, excused: u.excused, parent: v.Self}
 		return
 	}
 	if !u.begun {
 		u.begun, u.parent, u.progressAt = true, v.Self, v.Now
 	}
 	u.review(v, w, timeout)
-	candidates := u.candidates(v, w.alive, inMemory != 0, cost)
+	candidates := u.candidates(v, w.alive, slotsWillDo, cost)
 	if u.failed.Has(v.Self) && candidates&^u.failed == 0 {
 		u.failed, u.rounds = 0, u.rounds+1
 	}
@@ -122,12 +151,12 @@ func (u *catchUp) choose(v *paxos.View, w *ways, cost func(record.Core) time.Dur
 	useless := u.failed.Has(u.parent) || descends(v, u.parent) || p.Opinion.Late && p.Opinion.Parent == 0 && !candidates.Has(u.parent)
 	nearer := best != v.Self && trips[best] > 0 && 2*trips[best]+negligible < trips[u.parent]
 	if (useless || nearer) && best != u.parent {
-		u.parent, u.progressAt, u.leastLag = best, v.Now, v.Lag
+		u.parent, u.progressAt, u.leastLag, u.drainedAt = best, v.Now, v.Lag, 0
 		u.window, u.filled = firstWindow(v, best), false
 	}
 }
 
-// review notes a parent that has timed out or lost ground.
+// review notes a parent that has timed out, lost ground, or whose log ends too far back for slots to follow.
 func (u *catchUp) review(v *paxos.View, w *ways, timeout time.Duration) {
 	if last := v.Me().LastBlock; last > u.lastBlock {
 		u.lastBlock, u.progressAt, u.rounds = last, v.Now, 0
@@ -140,7 +169,7 @@ func (u *catchUp) review(v *paxos.View, w *ways, timeout time.Duration) {
 		losses = mostLossDoublings
 	}
 	switch u.leastLag = min(u.leastLag, v.Lag); {
-	case v.Now-u.progressAt > timeout:
+	case v.Now-u.progressAt > timeout, u.outranParent(v) && headOf(v, v.Reachable) > v.Me().Applied && inMemory(v) == 0:
 		u.failed, u.progressAt = u.failed|paxos.Only(u.parent), v.Now
 	case v.Lag-u.leastLag > mostLoss<<losses:
 		u.failed, u.losses, u.leastLag = w.site(u.parent, distance), min(u.losses+1, mostLossDoublings), v.Lag

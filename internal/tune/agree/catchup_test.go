@@ -170,3 +170,31 @@ func TestAParentIsKeptWhileItsCheckpointComes(t *testing.T) {
 		t.Error("it keeps a parent whose pieces have stopped")
 	}
 }
+
+func TestALagThatLiesWithTheParentIsMadeUpBySlots(t *testing.T) {
+	for name, c := range map[string]struct {
+		// unsynced and unsent are the parent's blocks that the core lacks, and dropped the last slot that is in no memory.
+		unsynced, unsent, dropped uint64
+		late, stays               bool
+	}{
+		"the parent learns late":        {},
+		"its disk is slow":              {unsynced: 50},
+		"the link is at fault":          {unsent: 50, late: true, stays: true},
+		"no memory reaches back so far": {unsynced: 50, dropped: 9_500, late: true},
+	} {
+		s := behind(5, paxos.Only(5))
+		parent := s.plan.Opinion.Parent
+		s.view.Lag, s.view.Me().Applied, s.view.Me().LastBlock = 400*ms, 9_400, 10_000-c.unsynced-c.unsent
+		s.view.Peers[parent.First()].UnsyncedBlocks = c.unsynced
+		for range 900 {
+			for core := range s.view.All.All() {
+				p := &s.view.Peers[core]
+				p.LastBlock, p.Dropped = p.LastBlock+1, c.dropped
+			}
+			s.run(ms, nil)
+		}
+		if o := s.plan.Opinion; o.Late != c.late || o.Parent == parent != c.stays {
+			t.Errorf("%s: late is %v, and the parent went from %07b to %07b", name, o.Late, parent, o.Parent)
+		}
+	}
+}
