@@ -153,6 +153,14 @@ type FetchBlocks struct {
 	WindowBytes int
 }
 
+// Detour carries a FetchBatches, a FetchSlots or a FetchBlocks to a core that does not hear its sender.
+type Detour struct {
+	From, To record.Core
+	// Passed are the cores that have had it.
+	Passed  Set
+	Request Message
+}
+
 // Block is a finished block, for a cursor.
 type Block struct {
 	stream.Block

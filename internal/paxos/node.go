@@ -198,6 +198,8 @@ func (n *Node) Receive(now time.Duration, from record.Core, m Message) {
 		n.learn(m.Values...)
 	case FetchBlocks:
 		n.out.Serves = append(n.out.Serves, Serve{To: from, FetchBlocks: m})
+	case Detour:
+		n.receiveDetour(m)
 	case Block:
 		n.receiveBlock(from, m)
 	case Base:

@@ -61,7 +61,7 @@ type View struct {
 	BlockedFor time.Duration
 	// Lag is how long ago another core had applied what this one has yet to.
 	Lag time.Duration
-	// Reachable are the cores that have a working direct link with this one.
+	// Reachable are the cores that this one can fetch from.
 	Reachable Set
 	// Backlog is the unsynced data as a share of the most that may be unsynced.
 	Backlog float64

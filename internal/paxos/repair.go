@@ -71,7 +71,7 @@ func (n *Node) pullMissing() {
 	}
 	for c := range n.view.Others().All() {
 		if len(asks[c]) > 0 {
-			n.send(Only(c), FetchBatches{IDs: asks[c]})
+			n.request(Only(c), FetchBatches{IDs: asks[c]})
 		}
 	}
 }
@@ -83,13 +83,14 @@ func (n *Node) missAfter(last uint64) {
 	n.missLedgerBatches(last)
 }
 
-// reachable returns the cores that have a working direct link with this one. A
+// reachable returns the cores that this one hears directly, and that hear it by any way. A
 // link that has just come back is taken to work both ways, since waiting to be
 // told so would cost a round trip.
 func (n *Node) reachable() Set {
 	return (n.view.Others() &^ n.me.Opinion.Deaf).Where(func(c record.Core) bool {
 		p := &n.view.Peers[c]
-		return p.Run != 0 && (!p.Opinion.Deaf.Has(n.view.Self) || n.now-n.gossip.links[c].backAt < returnGrace)
+		return p.Run != 0 && (!p.Opinion.Deaf.Has(n.view.Self) || !p.Opinion.Gone.Has(n.view.Self) && n.nextHop(c, Only(n.view.Self)) != 0 ||
+			n.now-n.gossip.links[c].backAt < returnGrace)
 	})
 }
 
@@ -218,7 +219,7 @@ func (n *Node) pullSlots(from uint64) {
 	}
 	r.slots.holders = holders
 	if c, ok := n.ask(&r.slots); ok {
-		n.send(Only(c), FetchSlots{From: from})
+		n.request(Only(c), FetchSlots{From: from})
 	}
 }
 

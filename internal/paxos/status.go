@@ -77,7 +77,11 @@ func (n *Node) receiveStatus(via record.Core, s *Status) {
 	}
 	n.tally(s.Vote.Ballot)
 	deaf := n.view.Others().Where(func(c record.Core) bool { return n.view.Peers[c].Opinion.Deaf.Has(s.From) })
-	n.send(deaf&^n.me.Opinion.Gone&^Only(s.From)&^Only(via), s)
+	// A silent core may hear this one all the same, and be the only way on.
+	if deaf &^= n.me.Opinion.Gone; !n.view.Quorum(n.view.Voters()) {
+		deaf |= n.me.Opinion.Gone
+	}
+	n.send(deaf&^Only(s.From)&^Only(via), s)
 }
 
 func (n *Node) measureLink(s *Status) {

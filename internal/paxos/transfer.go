@@ -40,7 +40,7 @@ func (n *Node) moveCursor() {
 	t := &n.transfer
 	request := FetchBlocks{Cursor: t.request.Cursor, From: n.seq.Last().Number + 1}
 	if parent := n.me.Opinion.Parent; parent != t.parent {
-		n.send(t.parent, request)
+		n.request(t.parent, request)
 		t.parent, t.earlyBytes, n.gossip.due = parent, 0, true
 		clear(t.early)
 		request.Cursor = uint64(n.me.Run) + uint64(n.now)
@@ -48,7 +48,7 @@ func (n *Node) moveCursor() {
 	request.EarlyBytes, request.WindowBytes = min(t.earlyBytes, maxWindowBytes), min(max(n.plan.WindowBytes, 1), maxWindowBytes)
 	if t.parent != 0 && (request != t.request || n.due(t.requestAt, n.planEvery())) {
 		t.request, t.requestAt = request, n.now
-		n.send(t.parent, request)
+		n.request(t.parent, request)
 	}
 }
 

@@ -25,6 +25,7 @@ const (
 	kindBlock
 	kindBase
 	kindSeating
+	kindDetour
 )
 
 const maxTableBytes = 256 << 20
@@ -68,6 +69,8 @@ func readFields(r *codec.Reader, kind byte) Message {
 		}
 	case kindSeating:
 		return readSeating(r)
+	case kindDetour:
+		return readDetour(r)
 	default:
 		return nil
 	}
@@ -143,6 +146,24 @@ func (m Seating) Append(b []byte) []byte {
 	return codec.AppendFields(append(b, kindSeating), func(b []byte) []byte {
 		return m.Last.Append(codec.AppendBytes(m.Charter.Append(b), m.Cores.Encode()))
 	})
+}
+
+// Append implements Message.
+func (m Detour) Append(b []byte) []byte {
+	return codec.AppendFields(append(b, kindDetour), func(b []byte) []byte {
+		return m.Request.Append(appendUints(b, uint64(m.From), uint64(m.To), uint64(m.Passed)))
+	})
+}
+
+func readDetour(r *codec.Reader) Detour {
+	d := Detour{From: record.ReadCore(r), To: record.ReadCore(r), Passed: readSet(r)}
+	switch kind := byte(r.Int(math.MaxInt8)); kind {
+	case kindFetchBatches, kindFetchSlots, kindFetchBlocks:
+		r.Fields(func() { d.Request = readFields(r, kind) })
+	default:
+		r.Fail()
+	}
+	return d
 }
 
 func readSeating(r *codec.Reader) Seating {

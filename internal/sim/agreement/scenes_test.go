@@ -1,9 +1,11 @@
 package agreement
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"tidewater.example/tidewater/internal/paxos"
 	"tidewater.example/tidewater/internal/record"
 )
 
@@ -53,5 +55,26 @@ func (w *world) awaitOnTime(t *testing.T, c *core) {
 		if w.RunUntil(w.Now() + 100*time.Millisecond); c.process.standing.late || c.process.standing.parent != 0 {
 			t.Fatalf("it lags by %v: %s", c.lag(), c.describe())
 		}
+	}
+}
+
+func TestCoresInAOneWayRingCommit(t *testing.T) {
+	t.Parallel()
+	for _, size := range []record.Core{4, 7} {
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			t.Parallel()
+			play(t, 200*time.Millisecond, func(w *world) {
+				for c := range (allCores &^ (paxos.Only(size) - 1)).All() {
+					w.cores[c].gone = true
+					w.cores[c].kill()
+				}
+				w.blockLinks(false, forGood, func(from, to record.Core) bool { return to != (from+1)%size })
+				w.settle()
+				w.loaded = true
+				w.takeDown(w.leader(), false, time.Second)
+				w.RunUntil(w.Now() + time.Second)
+				w.settle()
+			})
+		})
 	}
 }
