@@ -111,7 +111,7 @@ func TestProgressOverJSONAndGRPC(t *testing.T) {
 	f := newFleet(t, 1, 8)
 	r := f.receiver()
 	f.commit(1, 10)
-	f.await("the block", func() bool { return r.Status().GetLastIndex() == 10 })
+	f.app(r, tidewater.From(1)).readTo(10, 1) // a tick alone would tell of the index, and leave the block to be fetched
 	client := transport.HTTPClient(f.Credentials(identity.Client, "app"), nil, identity.Receiver)
 	t.Cleanup(client.CloseIdleConnections)
 	call := func(method, path, body, want string) {
