@@ -1,6 +1,6 @@
 # A founding never ended if its proposer lost its disk (K38)
 
-**Found by** reading (entry 25), and shown on five real cores by an independent tester of the whole cluster.
+**Found by** reading (entry 25), and shown on five real cores by an independent tester of snapshots and recipes.
 
 **Cause.** The proposer's last message arrived after its empty successor had been heard, and after a second core had drawn a number. Two cores pledged each number.
 

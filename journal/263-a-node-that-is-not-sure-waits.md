@@ -1,6 +1,6 @@
 # Readers that had lost nothing were told to undo everything (K112)
 
-**Found by** three independent testers: of clients, of the operator's tools, and of delivery.
+**Found by** three independent testers: of clients, of the operator's tools, and of the whole cluster.
 
 **How it showed.** An `EpochError` with `FirstIndex` 1: at a restore after any earlier blackout, at SIGTERM to a core that was catching up, and after two restores.
 
