@@ -209,6 +209,8 @@ func (c *vouchCommand) Run() error {
 	}
 	if err := store.Vouch(store.Config{Dir: c.DataDir, MarkDir: c.MarkDir, Identity: id}); errors.Is(err, store.ErrNotWhole) {
 		return fmt.Errorf("%w; vouch for other cores, or back up the core that has the most and restore from that", err)
+	} else if errors.Is(err, store.ErrElsewhere) {
+		return fmt.Errorf("%w; start it as it is, and a spare with an empty folder for each core that cannot return", err)
 	} else if err != nil {
 		return err
 	}

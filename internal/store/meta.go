@@ -42,6 +42,8 @@ type meta struct {
 	base         record.Rebase
 	// common is a block that all cores are known to have stored, and that a checkpoint follows.
 	common uint64
+	// home is zero until a core of version 3 has been sure of the log.
+	home home
 }
 
 // content is what a backup had when it was made. The facts at its last block name its other snapshots.
@@ -82,7 +84,7 @@ func (m meta) gone() uint64 { return m.fullBase().Gone() }
 // drafted returns m for a new log, whose epoch the cores have yet to found.
 func (m meta) drafted(id Identity, epoch stream.Epoch, opener stream.Header) meta {
 	m.identity, m.logID, m.backup = id, randomID()|1, false // 0 stands for no founder.
-	m.common = 0
+	m.common, m.home = 0, home{}
 	m.charter = record.Charter{Stage: record.Drafted, Epoch: epoch, Opener: opener}
 	m.charter.Founders[id.Core] = m.logID
 	return m
@@ -107,7 +109,7 @@ func (m meta) encode() []byte {
 	if m.backup {
 		b = codec.AppendBool(codec.AppendUint(m.content.last.Append(b), m.content.legacy), m.content.current)
 	}
-	b = codec.AppendUint(b, m.common)
+	b = m.home.append(codec.AppendUint(b, m.common))
 	return sealed(append(b, make([]byte, metaSectorBytes-(len(b)+4)%metaSectorBytes)...))
 }
 
@@ -133,7 +135,7 @@ func decodeMeta(file []byte) (meta, error) {
 			m.content = content{last: stream.ReadHeader(r), legacy: r.Uint(), current: r.Bool()}
 		}
 		if m.version >= 3 {
-			m.common = r.Uint()
+			m.common, m.home = r.Uint(), readHome(r)
 		}
 		if r.Err() == nil {
 			return m, nil

@@ -326,6 +326,9 @@ func VouchWith(c Config, drawn uint64) error {
 	if l.meta.version < formatVersion {
 		return l.finish(ErrNeverRun)
 	}
+	if err := l.voidFormerMark(); err != nil {
+		return l.finish(err)
+	}
 	if err := l.begin(); err != nil {
 		return l.finish(err)
 	}
