@@ -14,8 +14,10 @@ Three of the tester's scripts passed before the fix, two of them for no good rea
 A recovery does not wait for a snapshot that every other core says it lacks too, or none would ever vote again. Nor does it wait for those of later
 commands, which a thin line might never catch up with.
 
-It costs time without a vote: the length of the fetch, after a replacement, or after a reboot during which a snapshot was published. A core with no room for the
-snapshot does not vote until it has. A publish takes two more round trips.
+The first fix waited for all other snapshots, and an independent tester showed that a rebooted core with no room for one then never voted again. So it does not wait
+either for one that a majority has without it, which is the usual case.
+
+It costs time without a vote, the length of the fetch, if a core is replaced or rebooted while too few others have a snapshot or can be reached. A publish takes two more round trips.
 
 Tests: `TestALostDiskCountsAgainOnlyWithItsSnapshots`, `TestAWrongAddressMakesNoCoreCountTwiceForASnapshot` and `TestADiskThatIsLostWhileASnapshotTravelsDoesNotCountForIt` fail without it.
-`TestNoCoreWaitsForASnapshotThatAllHaveLost` and `TestACoreThatFetchesASnapshotAfterABlackoutHoldsUpNoCommit` bound the cost. The simulator's cores wait in the same way.
+`TestNoCoreWaitsForASnapshotThatAllHaveLost`, `TestARebootedCoreVotesWithoutASnapshotThatAMajorityHasAndIsNotReady` and `TestACoreThatFetchesASnapshotAfterABlackoutHoldsUpNoCommit` bound the cost. The simulator's cores wait for their snapshots too.

@@ -25,7 +25,7 @@ func (c *Core) newKeeper() *snapshot.Keeper {
 			return c.standing.space.low
 		},
 	})
-	c.machine.AwaitSnapshots(keeper.Owes)
+	c.machine.AwaitSnapshots(keeper.OwesMajority)
 	return keeper
 }
 

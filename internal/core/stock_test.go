@@ -57,6 +57,13 @@ func (c *cluster) awaitSnapshotWarning(i int) {
 	})
 }
 
+func refuseSnapshots(_ faultfs.Op, name string) error {
+	if strings.Contains(name, ".snapshot") {
+		return errors.New("no snapshot today")
+	}
+	return nil
+}
+
 func TestALostDiskCountsAgainOnlyWithItsSnapshots(t *testing.T) {
 	for _, loss := range []string{"empty", "old copy"} {
 		t.Run(loss, func(t *testing.T) {
@@ -66,17 +73,13 @@ func TestALostDiskCountsAgainOnlyWithItsSnapshots(t *testing.T) {
 			folder := map[string]faultfs.Snapshot{"old copy": c.disks[0].Snapshot(dataDir)}[loss]
 			c.start(0)
 			c.awaitReady(0)
-			c.publishAt(next)
+			c.starve(2) // so that the first core is one of the majority
+			c.must(c.publisher(0)("", next.Index-1, "state"))
 			c.stop(0)
 			c.disks[0].PowerCut()
 			c.disks[0].Replace(dataDir, folder)
 			// No fetch succeeds, before a restart or after it.
-			c.disks[0].SetHook(func(_ faultfs.Op, name string) error {
-				if strings.Contains(name, ".snapshot") {
-					return errors.New("no snapshot today")
-				}
-				return nil
-			})
+			c.disks[0].SetHook(refuseSnapshots)
 			for range 2 {
 				c.stop(0)
 				c.start(0)
@@ -89,6 +92,20 @@ func TestALostDiskCountsAgainOnlyWithItsSnapshots(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestARebootedCoreVotesWithoutASnapshotThatAMajorityHasAndIsNotReady(t *testing.T) {
+	c := newCluster(t, 3)
+	next := c.advance()
+	c.stop(2)
+	c.must(c.publisher(0)("", next.Index-1, "state"))
+	c.disks[2].PowerCut()
+	c.disks[2].SetHook(refuseSnapshots)
+	c.start(2)
+	c.await(2, "it votes", func(s *v1.NodeStatus) bool { return s.GetAgreement().GetVoting() })
+	c.never(2, "is ready without the snapshot", isReady)
+	c.disks[2].SetHook(nil)
+	c.awaitReady(2)
 }
 
 func TestACoreThatFetchesASnapshotAfterABlackoutHoldsUpNoCommit(t *testing.T) {

@@ -87,8 +87,8 @@ type Keeper struct {
 	naming sync.RWMutex
 	// inherited says that the log has all that the core had of format 2.
 	inherited atomic.Bool
-	// accounted has the snapshots that the core holds, or that no core does. It is replaced, never changed.
-	accounted atomic.Pointer[map[stream.Snapshot]bool]
+	// standings is replaced, never changed.
+	standings atomic.Pointer[map[stream.Snapshot]standing]
 
 	mu sync.Mutex // guards all below
 	// docket is on the core's disk, so no restart or backup goes back on what is done for it.
@@ -97,8 +97,10 @@ type Keeper struct {
 	served map[uint64]*served // by the number of the first chunk
 	// announced is what Announce was last told.
 	announced announcement
-	// settled says that the core has once caught up, and fetched all snapshots or tried to.
-	settled bool
+	// settled says that the core has once caught up, and fetched all snapshots or tried to. stocked says that it has succeeded.
+	settled, stocked bool
+	// elsewhere has the snapshots that a majority was found to have without this core.
+	elsewhere map[stream.Snapshot]bool
 	// problems says why the last attempts to fetch snapshots failed, and warned that the log has been told of those.
 	problems map[stream.Snapshot]error
 	warned   bool
@@ -366,10 +368,14 @@ func (k *Keeper) ReadBlock(number uint64) (stream.Block, error) {
 	return block, err
 }
 
-func (k *Keeper) readChunk(s stream.Snapshot, place int) ([]byte, error) {
+func (k *Keeper) has(s stream.Snapshot) bool {
 	k.mu.Lock()
-	had := k.shelf.Has(s)
-	k.mu.Unlock()
+	defer k.mu.Unlock()
+	return k.shelf.Has(s)
+}
+
+func (k *Keeper) readChunk(s stream.Snapshot, place int) ([]byte, error) {
+	had := k.has(s)
 	chunk, err := k.Log.ReadChunk(s, place)
 	if had {
 		k.noteDamage(s, err)

@@ -41,6 +41,7 @@ type step string
 const (
 	hold      step = "hold"      // Fetch the snapshot and store it, and then follow.
 	keep      step = "keep"      // Follow, and then answer once it has the snapshot, if that still counts.
+	has       step = "has"       // Fail unless it has the snapshot.
 	read      step = "read"      // Send its bytes, from an offset on.
 	follow    step = "follow"    // Answer once it has acted on so many motions.
 	inherited step = "inherited" // Answer once it has nothing of format 2 to inherit.
@@ -98,6 +99,10 @@ func (k *Keeper) servePeer(w http.ResponseWriter, asked *http.Request) {
 	case r.Step == keep:
 		if err = k.awaitMotions(asked.Context(), r.Motions); err == nil {
 			err = k.fetchKept(asked.Context(), r.Snapshot)
+		}
+	case r.Step == has:
+		if !k.has(r.Snapshot.Snapshot) {
+			err = errors.New("it lacks the snapshot")
 		}
 	case r.Step == follow:
 		err = k.awaitMotions(asked.Context(), r.Motions)
@@ -162,10 +167,18 @@ func (k *Keeper) awaitPeers(ctx context.Context) {
 	_ = k.askMajority(ctx, ctx, request{Step: follow, Motions: k.motions()}, stragglersFor) // they will anyway
 }
 
-// askMajority has each peer take a step, for as long as life lasts. It waits for as many as make a majority
-// with this core, and then so long for the rest, so that in a healthy cluster the caller finds every core alike.
+// majorityOf returns how many cores make a majority of some peers and this core.
+func majorityOf(peers []member) int { return (len(peers)+1)/2 + 1 }
+
+// askMajority is ask, for as many as make a majority with this core.
 func (k *Keeper) askMajority(ctx, life context.Context, r request, restFor time.Duration) error {
 	peers := k.otherMembers()
+	return k.ask(ctx, life, peers, majorityOf(peers)-1, r, restFor)
+}
+
+// ask has each peer take a step, for as long as life lasts. It waits for as many as are missing,
+// and then so long for the rest, so that in a healthy cluster the caller finds every core alike.
+func (k *Keeper) ask(ctx, life context.Context, peers []member, missing int, r request, restFor time.Duration) error {
 	results := make(chan error, len(peers))
 	for _, peer := range peers {
 		go func() {
@@ -178,7 +191,6 @@ func (k *Keeper) askMajority(ctx, life context.Context, r request, restFor time.
 	}
 	var failures []error
 	var enough <-chan time.Time
-	missing := (len(peers) + 1) / 2
 	for range peers {
 		select {
 		case err := <-results:

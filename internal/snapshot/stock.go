@@ -23,27 +23,63 @@ func (k *Keeper) isLost(s stream.Snapshot) bool {
 	return !k.shelf.Has(s) && errors.Is(k.problems[s], errNowhere)
 }
 
-// account notes which snapshots there is no need or no use to wait for. The caller holds mu.
+// standing is how a core stands with a snapshot.
+type standing uint8
+
+const (
+	// countedOn: it has yet to fetch it, and a lost disk of its own may have been one of the majority.
+	countedOn standing = iota
+	// spared: it has yet to fetch it, but enough others have it to make a majority without this core.
+	spared
+	// done: it has it, or no core does.
+	done
+)
+
+// account notes the standings. The caller holds mu.
 func (k *Keeper) account() {
-	accounted := map[stream.Snapshot]bool{}
+	standings := map[stream.Snapshot]standing{}
 	for _, s := range k.docket.State.Snapshots() {
-		accounted[s.Snapshot] = k.shelf.Has(s.Snapshot) || k.isLost(s.Snapshot)
+		if k.shelf.Has(s.Snapshot) || k.isLost(s.Snapshot) {
+			standings[s.Snapshot] = done
+		} else if k.elsewhere[s.Snapshot] {
+			standings[s.Snapshot] = spared
+		}
 	}
-	k.accounted.Store(&accounted)
+	k.standings.Store(&standings)
 }
 
+func (k *Keeper) standingWith(s facts.Snapshot) standing { return (*k.standings.Load())[s.Snapshot] }
+
 // Owes reports whether the core has yet to fetch a snapshot that another may have. It never blocks.
-func (k *Keeper) Owes(s facts.Snapshot) bool { return !(*k.accounted.Load())[s.Snapshot] }
+func (k *Keeper) Owes(s facts.Snapshot) bool { return k.standingWith(s) != done }
+
+// OwesMajority is Owes, unless a majority has the snapshot without this core.
+func (k *Keeper) OwesMajority(s facts.Snapshot) bool { return k.standingWith(s) == countedOn }
+
+// countElsewhere finds those of some snapshots that a majority has without this core. Should one of
+// those disks be lost afterwards, its own recovery makes up for it.
+func (k *Keeper) countElsewhere(ctx context.Context, snapshots []facts.Snapshot) {
+	ctx, cancel := context.WithTimeout(ctx, stream.Promise)
+	defer cancel()
+	peers, elsewhere := k.otherMembers(), map[stream.Snapshot]bool{}
+	for _, s := range snapshots {
+		elsewhere[s.Snapshot] = k.standingWith(s) == spared || k.ask(ctx, ctx, peers, majorityOf(peers), request{Step: has, Snapshot: s}, 0) == nil
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.elsewhere = elsewhere
+	k.account()
+}
 
 // awaited returns a snapshot without which the core is not ready, or the zero one. That is any while it
-// starts. Later it is one that its log goes on from, unless it has another such. The caller holds mu.
+// starts or refills. Later it is one that its log goes on from, unless it has another such. The caller holds mu.
 func (k *Keeper) awaited() facts.Snapshot {
 	oldest := k.Log.Oldest().FirstIndex
 	bridges := func(s facts.Snapshot) bool { return s.Index+1 >= oldest }
 	serves := func(s facts.Snapshot) bool { return bridges(s) && k.shelf.Has(s.Snapshot) }
 	for _, s := range k.lacking() {
 		needed := oldest > 1 && bridges(s) && !slices.ContainsFunc(k.docket.State.Lines[s.Application], serves)
-		if k.Owes(s) && (needed || !k.settled) {
+		if k.Owes(s) && (needed || !k.settled || k.Recovering && !k.stocked) {
 			return s
 		}
 	}
@@ -61,6 +97,9 @@ func (k *Keeper) fetchAll(ctx context.Context) {
 		k.mu.Lock()
 		lacking := k.lacking()
 		k.mu.Unlock()
+		if !current {
+			k.countElsewhere(ctx, lacking)
+		}
 		problems := map[stream.Snapshot]error{}
 		for _, s := range lacking {
 			if err := k.fetchKept(ctx, s); err != nil {
@@ -73,6 +112,8 @@ func (k *Keeper) fetchAll(ctx context.Context) {
 			k.Node.Logger().Warn("cannot get a good copy of a snapshot; still trying", "error", err)
 		}
 		k.problems, k.warned = problems, err != nil && (current || k.warned)
+		failed := func(s facts.Snapshot) bool { return problems[s.Snapshot] != nil && !k.isLost(s.Snapshot) }
+		k.stocked = k.stocked || current && !slices.ContainsFunc(lacking, failed)
 		var again <-chan time.Time
 		if k.settled = k.settled || current; err != nil {
 			again = time.After(choresEvery)
