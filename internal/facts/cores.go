@@ -86,7 +86,7 @@ func DecodeCores(data []byte) (c Cores, err error) {
 	return c, err
 }
 
-// Overtaken is the refusal of a Reseat that was made from a list which has changed since.
+// Overtaken is the refusal of a motion that was made from facts which have changed since.
 const Overtaken Refusal = "overtaken"
 
 // Reseat replaces the list of cores by its next generation.

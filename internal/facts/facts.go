@@ -62,6 +62,10 @@ var kinds = index(
 	kindOf[Withdraw](),
 	kindOf[Retire](),
 	kindOf[Name](),
+	kindOf[AsSeen[Trim]](),
+	kindOf[AsSeen[Withdraw]](),
+	kindOf[AsSeen[Retire]](),
+	kindOf[AsSeen[Name]](),
 	kindOf[Reseat](),
 )
 

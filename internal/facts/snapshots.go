@@ -223,6 +223,13 @@ func (w Sweep) apply(s *State, _ stream.Header) Verdict {
 	return Verdict{}
 }
 
+// void keeps a late copy of their Publish from bringing back snapshots that an operator takes away.
+func (s *State) void(snapshots ...Snapshot) {
+	for _, gone := range snapshots {
+		Sweep{Bins: []Bin{BinOf(gone.Snapshot)}}.apply(s, stream.Header{})
+	}
+}
+
 // Inherit puts the snapshot that a folder of format 2 holds into the unnamed line. Each core
 // proposes its own, and one that is no newer than an earlier one changes nothing.
 type Inherit struct {
@@ -259,6 +266,7 @@ func (w Withdraw) apply(s *State, block stream.Header) Verdict {
 	if line.At(w.Index).Index == 0 {
 		return refuse(NotFound, "%s has none at index %d", LineName(w.Application), w.Index)
 	}
+	s.void(line.At(w.Index))
 	return s.setLine(w.Application, slices.DeleteFunc(line, func(kept Snapshot) bool { return kept.Index == w.Index }), block)
 }
 
@@ -274,6 +282,7 @@ func (r Retire) apply(s *State, block stream.Header) Verdict {
 	if _, exists := s.Lines[r.Application]; !exists {
 		return refuse(NotFound, "%s does not exist", LineName(r.Application))
 	}
+	s.void(s.Lines[r.Application]...)
 	delete(s.Lines, r.Application)
 	s.LinesChangedIn = block.Number
 	return Verdict{}

@@ -88,6 +88,14 @@ func TestMotionsAboutSnapshots(t *testing.T) {
 			{put("b", 6, 1), "", "b[ 6 ] from 0"},
 			{Publish{Snapshot: snap("a", 5, 1), Sweeps: 1}, "", "a[ 5 ] b[ 6 ] from 0"},
 		},
+		"a late copy of a publish brings nothing back": {
+			{put("a", 5, 1), "", "a[ 5 ] from 0"},
+			{put("b", 6, 1), "", "a[ 5 ] b[ 6 ] from 0"},
+			{Withdraw{"a", 5}, "", "a[ ] b[ 6 ] from 0"},
+			{Retire{"b"}, "", "a[ ] from 0"},
+			{put("a", 5, 1), Swept, "a[ ] from 0"},
+			{put("b", 6, 1), Swept, "a[ ] from 0"},
+		},
 		"a snapshot of format 2 is inherited once, and can be named": {
 			{Name{"a"}, NotFound, "from 0"},
 			{Inherit{snap("", 5, 1)}, "", "[ 5 ] from 0"},

@@ -2,6 +2,7 @@ package snapshot
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"connectrpc.com/connect"
@@ -30,11 +31,24 @@ func (v adminService) NameLine(ctx context.Context, r *connect.Request[v1.NameLi
 	return changeLine[v1.NameLineResponse](ctx, v.keeper, name, facts.Name{Application: name})
 }
 
-func changeLine[Response any](ctx context.Context, k *Keeper, application string, m facts.Motion) (*connect.Response[Response], error) {
+// decideAsSeen has an operator's motion judged by the lines as they are during the call, and by no later ones.
+func decideAsSeen[M facts.Motion](ctx context.Context, k *Keeper, m M) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, patience, errUndecided)
+	defer cancel()
+	for ctx.Err() == nil {
+		err := k.decide(ctx, facts.AsSeen[M]{LinesChangedIn: k.state().LinesChangedIn, Motion: m})
+		if refused, ok := errors.AsType[*facts.RefusedError](err); !ok || refused.Refusal != facts.Overtaken {
+			return err
+		}
+	}
+	return context.Cause(ctx)
+}
+
+func changeLine[Response any, M facts.Motion](ctx context.Context, k *Keeper, application string, m M) (*connect.Response[Response], error) {
 	if err := stream.CheckApplication(application); err != nil {
 		return nil, toConnect(fmt.Errorf("%w: %w", publish.ErrInvalid, err))
 	}
-	if err := k.decideNow(ctx, m); err != nil {
+	if err := k.decideNow(ctx, func() error { return decideAsSeen(ctx, k, m) }); err != nil {
 		return nil, toConnect(k.explain(err, stream.Snapshot{}))
 	}
 	return connect.NewResponse(new(Response)), nil

@@ -39,6 +39,8 @@ const (
 	patience = 4 * stream.Promise
 )
 
+var errUndecided = errors.New("no majority of the cores has decided in time")
+
 // Config describes a Keeper.
 type Config struct {
 	Node *node.Node
@@ -181,20 +183,20 @@ func (k *Keeper) refresh(ctx context.Context) (changed <-chan struct{}, _ error)
 
 // decide has a motion judged, and acts on the facts that follow.
 func (k *Keeper) decide(ctx context.Context, m facts.Motion) error {
-	ctx, cancel := context.WithTimeoutCause(ctx, patience, errors.New("no majority of the cores has decided in time"))
+	ctx, cancel := context.WithTimeoutCause(ctx, patience, errUndecided)
 	defer cancel()
 	verdict := k.Decide(ctx, m)
 	_, err := k.refresh(ctx)
 	return cmp.Or(verdict, err)
 }
 
-// decideNow is decide for a caller who may turn to another core. In a healthy cluster every core
+// decideNow calls decide for a caller who may turn to another core. In a healthy cluster every core
 // has acted on a granted motion when it returns.
-func (k *Keeper) decideNow(ctx context.Context, m facts.Motion) error {
+func (k *Keeper) decideNow(ctx context.Context, decide func() error) error {
 	if why := k.Away(); why != "" {
 		return errors.New(why)
 	}
-	err := k.decide(ctx, m)
+	err := decide()
 	if err == nil {
 		k.awaitPeers(ctx)
 	}

@@ -169,7 +169,7 @@ func (k *Keeper) propose(ctx context.Context, s facts.Snapshot) error {
 		if err := k.askMajority(ctx, k.life, request{Step: hold, Snapshot: s, Motions: checked}, stragglersFor); err != nil {
 			return fmt.Errorf("the snapshot is not stored: %w", err)
 		}
-		err := k.decideNow(ctx, motion)
+		err := k.decideNow(ctx, func() error { return k.decide(ctx, motion) })
 		if err == nil {
 			return k.recount(ctx, s)
 		}

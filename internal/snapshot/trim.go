@@ -30,7 +30,7 @@ func (k *Keeper) Trim(ctx context.Context, beforeIndex uint64, pastSnapshot bool
 	if err != nil {
 		return 0, fmt.Errorf("nothing was trimmed: this core cannot hear from a majority whether there is a snapshot; try again: %w", err)
 	}
-	if err := k.decide(ctx, facts.Trim{Before: beforeIndex, PastSnapshot: pastSnapshot}); err != nil {
+	if err := decideAsSeen(ctx, k, facts.Trim{Before: beforeIndex, PastSnapshot: pastSnapshot}); err != nil {
 		return 0, err
 	}
 	err = k.applyTrim()
