@@ -8,9 +8,9 @@ import (
 
 const (
 	// The time allowed for the largest command to reach a core starts at the
-	// least, which is 52 Mbit/s. The most is a quarter of 1 Mbit/s.
+	// least, which is 52 Mbit/s. The most is half of 56 kbit/s.
 	leastTransfer = 16 * leastPatience
-	mostTransfer  = 16 * stream.Promise
+	mostTransfer  = 150 * stream.Promise
 	// largeBytes is the least that tells a thin line from a failed core.
 	largeBytes = stream.MaxCommandBytes / 64
 )
