@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"tidewater.example/tidewater"
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/admin"
@@ -31,7 +33,12 @@ func (c *cluster) trimWithout(absent int) {
 func (c *cluster) wantTrimmed(i int) {
 	c.t.Helper()
 	c.await(i, "it knows of the trim", func(s *v1.NodeStatus) bool { return s.GetOldestIndex() == 6 })
-	if err := c.read(i); err == nil || !strings.Contains(err.Error(), "the oldest index left is 6") {
+	err := c.read(i)
+	for connect.CodeOf(err) == connect.CodeUnavailable { // it serves nothing until it knows that its history is current
+		time.Sleep(5 * time.Millisecond)
+		err = c.read(i)
+	}
+	if err == nil || !strings.Contains(err.Error(), "the oldest index left is 6") {
 		c.t.Fatalf("a reader of index 1 got the error %v", err)
 	}
 }
