@@ -319,3 +319,21 @@ func TestARecoveringCoreDoesNotSayThatThereIsNoSnapshot(t *testing.T) {
 	c.start(1)
 	c.wantLeap(c.addresses[2], tidewater.Position{}, next)
 }
+
+func TestCoresPassOnSnapshotsAfterAnyNumberOfRestores(t *testing.T) {
+	c := newCluster(t, 3)
+	c.advance()
+	var next tidewater.Position
+	for range 3 {
+		backup := c.backUp()
+		c.stop(0, 1, 2)
+		c.restore(backup, 0, 1, 2)
+		next = c.advance()
+		c.publishAt(next)
+	}
+	c.stop(2)
+	c.disks[2].Replace(dataDir, nil)
+	c.start(2)
+	c.awaitReady(2)
+	c.wantLeap(c.addresses[2], tidewater.Position{}, next)
+}

@@ -49,7 +49,8 @@ const (
 
 // request travels as JSON.
 type request struct {
-	Epoch stream.Epoch `json:"epoch"`
+	// Epoch is encoded as in the log, since JSON would drop part of it.
+	Epoch []byte `json:"epoch"`
 	// To is whom the asker takes the address for. A wrong one must not make a core count twice.
 	To       seatHolder     `json:"to"`
 	Step     step           `json:"step"`
@@ -85,12 +86,12 @@ func (k *Keeper) otherMembers() (others []member) {
 func (k *Keeper) servePeer(w http.ResponseWriter, asked *http.Request) {
 	var r request
 	body, err := io.ReadAll(io.LimitReader(asked.Body, maxMessageBytes))
-	self := k.Node.Credentials().Self()
+	self, epoch := k.Node.Credentials().Self(), k.Log.Epoch()
 	switch err = errors.Join(err, json.Unmarshal(body, &r)); {
 	case err != nil:
 	case r.To != holderOf(self):
 		err = fmt.Errorf("%s answers there, so the address is wrong", self.Name)
-	case r.Epoch.Number == 0 || r.Epoch != k.Log.Epoch():
+	case epoch.Number == 0 || !bytes.Equal(r.Epoch, epoch.Append(nil)):
 		err = errors.New("the core is of another epoch, or of none yet")
 	case r.Step == hold:
 		if err = k.hold(asked.Context(), r.Snapshot.Snapshot, holderOf(rpc.Caller(asked.Context()))); err == nil {
@@ -140,7 +141,7 @@ func await(ctx context.Context, holds func() bool) (err error) {
 // send returns the body of a peer's answer.
 func (k *Keeper) send(ctx context.Context, to member, r request) (io.ReadCloser, error) {
 	peer := to.address
-	r.Epoch, r.To = k.Log.Epoch(), to.seatHolder
+	r.Epoch, r.To = k.Log.Epoch().Append(nil), to.seatHolder
 	body, err := json.Marshal(r)
 	if err != nil {
 		return nil, err
