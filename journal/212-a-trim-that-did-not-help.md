@@ -4,7 +4,7 @@
 
 **Cause.** A trim moved the base only to a checkpoint before the oldest block, and starts, backups and refills need every block from the base. No checkpoint at the trim can be worked out, since the client table cannot be replayed across the lost block.
 
-**Fix.** Every trim now stores a checkpoint with its block. If a trimmed block is damaged, the base moves past it, also beyond the oldest block. A core that is refilled from such a base is told where the log begins, and fetches the blocks between as repairs.
+**Fix.** Every trim now stores a checkpoint with its block. If a trimmed block is damaged, the base moves past it, also beyond the oldest block. A core that is refilled from such a base is told where the log begins, and fetches the blocks between as repairs, before it votes.
 
 The same cut struck an operator who restarted before trimming. A start gives up the end of its log at recent damage, since it may be the only core to have cut that block. Once all cores have said that they lost it, that is known to be false. Each then stores a checkpoint, and notes the block in `meta`.
 

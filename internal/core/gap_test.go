@@ -103,7 +103,11 @@ func TestBlockThatNoCoreHasTakesNoOtherWithIt(t *testing.T) {
 				c.disks[i].Replace(dataDir, nil)
 				c.start(i)
 				c.awaitReady(i)
-				c.awaitOnDisk(i, 4)
+				if _, err := store.Backup(c.disks[i], dataDir, "/refilled"); err != nil {
+					t.Fatalf("core %d is ready, and its backup fails: %v", i, err)
+				}
+			}
+			for i := range c.cores {
 				c.check(i, 4)
 			}
 			c.submit(client, 1, 1)

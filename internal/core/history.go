@@ -44,6 +44,8 @@ type history struct {
 	// requests holds each core's latest.
 	requests [record.MaxCores]atomic.Pointer[paxos.FetchBlocks]
 	asked    [record.MaxCores]wake.Signal
+	// filled is the block up to which tendBase has found all that the log keeps.
+	filled atomic.Uint64
 
 	mu      sync.Mutex // guards damaged
 	damaged map[uint64]struct{}

@@ -27,7 +27,9 @@ const blockPath = "/cores/block/"
 
 const maxGapBytes = 1 << 10
 
+// mountLoss readies the core for losses: those that peers ask about, and those that a base has passed.
 func (c *Core) mountLoss() {
+	c.machine.AwaitPatches(c.log.Base(), c.history.filled.Load)
 	c.node.Mount("GET "+blockPath+"{epoch}/{number}", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		number, err := strconv.ParseUint(r.PathValue("number"), 10, 64)
 		if err != nil || r.PathValue("epoch") != strconv.FormatUint(c.log.Epoch().Number, 10) {

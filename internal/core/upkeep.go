@@ -50,5 +50,6 @@ func (h *history) tendBase(ctx context.Context) {
 				break
 			}
 		}
+		h.filled.Store(whole)
 	}
 }
