@@ -158,7 +158,10 @@ func TestTheAPIsTellAStallAndThenGiveUp(t *testing.T) {
 	f.await("Subscribe to tell", func() bool { return call.Receive() && call.Msg().GetStale() && call.Msg().GetStalled() })
 	f.hurry(r)
 	f.await("Subscribe to end", func() bool { return !call.Receive() })
-	f.await("Read to fail", func() bool { _, err = read(); return err != nil })
+	f.await("Read to fail", func() bool { // a machine that is far too busy times the connection out
+		_, err = read()
+		return err != nil && connect.CodeOf(err) != connect.CodeDeadlineExceeded
+	})
 	for _, err := range []error{call.Err(), err} {
 		if e, ok := errors.AsType[*connect.Error](err); !ok || e.Code() != connect.CodeUnavailable || len(e.Details()) != 1 || e.Details()[0].Type() != "tidewater.v1.Stalled" {
 			t.Errorf("got %v", err)
