@@ -36,3 +36,29 @@ func TestRetentionFreesTheDiskWithoutWaitingForMuchStream(t *testing.T) {
 		t.Fatal("the first command is still on the disk")
 	}
 }
+
+func TestRetentionWorksOnACoreThatHasNotCaughtUp(t *testing.T) {
+	c := newCluster(t, 3)
+	client := c.dial()
+	for range 3 { // Each start begins a segment.
+		c.submitApart(client, 2)
+		_, err := store.AwaitCurrent(c.ctx, c.disks[2], dataDir)
+		c.must(err)
+		c.retainOn(2, store.Retention{})
+		c.awaitReady(2)
+	}
+	c.must(c.cores[2].Close())
+	c.publish(client, 2, []byte("state"))
+	c.publish(client, 4, []byte("state"))
+
+	// Nobody reaches it at this port, so it stays behind as in a long refill.
+	config := c.config(2)
+	config.Retain, config.Node.Listen = store.Retention{Bytes: 1}, "127.0.0.1:0"
+	var err error
+	c.cores[2], err = core.Start(c.ctx, config)
+	c.must(err)
+	c.await(2, "it has trimmed", func(s *v1.NodeStatus) bool { return s.GetOldestIndex() > 1 })
+	if oldest := c.cores[2].Status().GetOldestIndex(); oldest != 3 {
+		t.Fatalf("the log begins at %d, and the snapshots, of which the core has not heard, need it from 3", oldest)
+	}
+}

@@ -44,6 +44,7 @@ const (
 	has       step = "has"       // Fail unless it has the snapshot.
 	read      step = "read"      // Send its bytes, from an offset on.
 	follow    step = "follow"    // Answer once it has acted on so many motions.
+	release   step = "release"   // Have the log released for a retention, and say how far it is.
 	inherited step = "inherited" // Answer once it has nothing of format 2 to inherit.
 )
 
@@ -57,6 +58,7 @@ type request struct {
 	Snapshot facts.Snapshot `json:"snapshot"`
 	Offset   int64          `json:"offset"`
 	Motions  uint64         `json:"motions"`
+	Release  facts.Release  `json:"release,omitzero"`
 }
 
 // seatHolder tells a core from all others, past and present.
@@ -109,6 +111,8 @@ func (k *Keeper) servePeer(w http.ResponseWriter, asked *http.Request) {
 		err = k.awaitMotions(asked.Context(), r.Motions)
 	case r.Step == inherited:
 		err = k.awaitOwnInheritance(asked.Context())
+	case r.Step == release:
+		err = k.serveRelease(asked.Context(), w, r.Release)
 	case r.Step == read:
 		k.sendBytes(asked.Context(), w, r.Snapshot.Snapshot, r.Offset)
 	default:

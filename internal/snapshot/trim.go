@@ -77,8 +77,11 @@ func (k *Keeper) retain(ctx context.Context) {
 	k.wanted, k.holders = wanted, holders
 	k.mu.Unlock()
 	k.noteTrimming(errors.Join(err, k.applyTrim()))
-	if min(wanted, floor) > max(state.ReleasedBefore, 1) && k.awaitInheritance(ctx) == nil {
-		_ = k.decide(ctx, facts.Release{Before: wanted, Reach: reach}) // the next round goes by the facts, or asks again
+	if asked := (facts.Release{Before: wanted, Reach: reach}); wanted == 0 || k.Away() == "" {
+		k.release(ctx, asked) // the next round goes by the facts, or asks again
+	} else if floor := k.askRelease(ctx, asked); floor > 1 {
+		_, err := k.Log.Retain(k.Retain, time.Now(), floor)
+		k.noteTrimming(err)
 	}
 }
 
