@@ -130,8 +130,21 @@ func TestRemotePassesOverANodeThatInventsBlocks(t *testing.T) {
 	}
 }
 
+func TestAMalformedBlockIsAnError(t *testing.T) {
+	body := stream.AppendEntry(nil, stream.Entry{Data: []byte("the only one")})
+	s, err := subscribe.Open(fixed{&stream.Signed{Block: stream.Block{Header: stream.Header{Number: 1, FirstIndex: 1, Count: 2}, Body: body}}}, subscribe.Position{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer s.Close()
+	if _, err := s.Next(t.Context()); err == nil {
+		t.Error("it was handed on")
+	}
+}
+
 func TestSubscriptionRejectsAGapOrARepeat(t *testing.T) {
-	source := fixed{&stream.Signed{Block: stream.Block{Header: stream.Header{Number: 2, FirstIndex: 5, Count: 2}}}}
+	body := stream.AppendEntry(stream.AppendEntry(nil, stream.Entry{}), stream.Entry{})
+	source := fixed{&stream.Signed{Block: stream.Block{Header: stream.Header{Number: 2, FirstIndex: 5, Count: 2}, Body: body}}}
 	for from, ok := range map[uint64]bool{4: false, 5: true, 6: true, 7: false} {
 		s, _ := subscribe.Open(source, subscribe.Position{Index: from})
 		if _, err := s.Next(t.Context()); (err == nil) != ok {
