@@ -3,12 +3,13 @@ package subscribe
 import (
 	"errors"
 	"math"
+	"syscall"
 	"time"
 
 	"tidewater.example/tidewater/internal/stream"
 )
 
-// hearsayPatience is how long a node that is out of touch is waited for, as it may yet serve.
+// hearsayPatience is how long a node that is out of touch, or slow to answer, is waited for, as it may yet serve.
 const hearsayPatience = 30 * stream.Promise
 
 // hearsay is what receivers have said to end a subscription. It is not signed, and it makes an
@@ -20,11 +21,11 @@ type hearsay struct {
 	since  time.Time
 	// asked counts the nodes in a row that have said so or failed, and agreed the former.
 	asked, agreed int
-	// unsure says that one of them was out of touch with the cores.
+	// unsure says that one of them may yet serve: it was not plainly down, or closed to this reader.
 	unsure bool
 }
 
-// unconfirmed is the error of one receiver, while another that may yet serve is out of touch. It ends no
+// unconfirmed is the error of one receiver, while another may yet serve. It ends no
 // subscription, but it is reason enough to load a snapshot, which is signed, or to stop looking for a proof.
 type unconfirmed struct{ error }
 
@@ -41,7 +42,7 @@ func (h *hearsay) weigh(index uint64, err, final error, served bool, nodes int) 
 		*h = hearsay{}
 		return nil
 	case final == nil:
-		h.unsure = h.unsure || errors.Is(err, errStale)
+		h.unsure = h.unsure || !errors.Is(err, syscall.ECONNREFUSED) && !AboutCredentials(err)
 	case h.safest == nil:
 		h.safest, h.since, h.agreed = final, time.Now(), 1
 	default:

@@ -1,6 +1,7 @@
 package subscribe
 
 import (
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -19,12 +20,14 @@ func TestALoneReceiversErrorWaitsForNodesThatMayServe(t *testing.T) {
 		if round(errEnded, true) != nil {
 			t.Error("it was believed after the other node had served")
 		}
-		began := time.Now()
-		for isA[unconfirmed](round(errStale, false)) && time.Since(began) < time.Hour {
-			time.Sleep(time.Second)
-		}
-		if took := time.Since(began); took != time.Minute {
-			t.Errorf("a node that is out of touch was waited for %v", took)
+		for other, want := range map[error]time.Duration{errStale: time.Minute, errSilent: time.Minute, syscall.ECONNREFUSED: 0} {
+			began := time.Now()
+			for isA[unconfirmed](round(other, false)) && time.Since(began) < time.Hour {
+				time.Sleep(time.Second)
+			}
+			if took := time.Since(began); took != want {
+				t.Errorf("after %q it waited for %v, want %v", other, took, want)
+			}
 		}
 	})
 }
