@@ -64,7 +64,7 @@ func (r *rewritten) set(to history) {
 		if n >= 3 && to.branch > 0 {
 			h.Branch = stream.Branch{Number: to.branch, FirstIndex: 3, FirstBlock: 3}
 		}
-		r.blocks = append(r.blocks, &stream.Signed{Epoch: stream.Epoch{Number: 20, FirstIndex: 1}, Block: stream.Block{Header: h}})
+		r.blocks = append(r.blocks, &stream.Signed{Epoch: stream.Epoch{Number: 20, FirstIndex: 1}, Block: stream.Block{Header: h, Body: stream.AppendEntry(nil, stream.Entry{})}})
 	}
 }
 
