@@ -15,3 +15,6 @@ func (c *Core) BeginLeaving() {
 	defer c.mu.Unlock()
 	c.machine.Leave()
 }
+
+// Frozen reports whether the list of cores that this one knows is.
+func (c *Core) Frozen() bool { return c.seats.Load().Frozen }

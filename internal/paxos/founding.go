@@ -31,6 +31,8 @@ type founding struct {
 	// charters has the latest word of each core that was heard.
 	charters [record.MaxCores]record.Charter
 	heard    Set
+	// sure are those of them that were sure by that word.
+	sure Set
 	// blankAt is when a core was last found to be Blank.
 	blankAt time.Duration
 }
@@ -114,7 +116,9 @@ func (n *Node) shareEpoch(s *Status) bool {
 	default:
 		return false // It sends its charter once it hears that this core lacks one.
 	}
-	f.heard |= Only(s.From)
+	if f.heard, f.sure = f.heard|Only(s.From), f.sure&^Only(s.From); s.Sure {
+		f.sure |= Only(s.From)
+	}
 	if s.Epoch == n.me.Epoch && !n.undone(s.last()) || f.charters[s.From].Stage == record.Blank {
 		return true
 	}
@@ -161,17 +165,26 @@ func (n *Node) found() {
 	}
 }
 
-// foundedByOthers returns the epoch of a majority, or that of all cores that have
+// foundedByOthers returns the epoch of a majority, that of this core's witnesses, or that of all cores that have
 // one. The first that this core hears of may be that of a core which missed a restore.
 func (n *Node) foundedByOthers() (record.Charter, bool) {
 	for c := range n.inStage(record.Founded).All() {
 		charter := n.founding.charters[c]
 		alike := n.heardWhere(func(_ record.Core, theirs record.Charter) bool { return theirs == charter })
-		if n.view.majorityIn(alike) || alike|n.inStage(record.Blank) == n.view.Others() {
+		if n.view.majorityIn(alike) || n.witnessedBy(alike, charter.Epoch) || alike|n.inStage(record.Blank) == n.view.Others() {
 			return charter, true
 		}
 	}
 	return record.Charter{}, false
+}
+
+// witnessedBy reports whether some cores of an epoch are sure, and are all the witnesses of a list that covers this core.
+// A later founding met each of them with another log. So if they had missed one, their disks and this core's
+// would all be lost at once, and those are half or more. Whether the list is current is for the recovery to find out.
+func (n *Node) witnessedBy(cores Set, epoch stream.Epoch) bool {
+	m, r := &n.members, rolesOf(&n.members.known)
+	later := n.heardWhere(func(_ record.Core, theirs record.Charter) bool { return theirs.Epoch.Number > epoch.Number })
+	return m.knownIn == epoch.Number && m.known.Frozen && r.covered.Has(n.view.Self) && r.witnesses&^(cores&n.founding.sure) == 0 && later == 0
 }
 
 // joinLate is for a draft that was away while its core met the founders with an empty
