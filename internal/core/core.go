@@ -142,7 +142,7 @@ func Start(ctx context.Context, config Config) (_ *Core, err error) {
 	if damage := c.log.Damage(); damage != nil {
 		c.node.Logger().Warn("part of the log is damaged, and will be fetched from the other cores", "error", damage)
 	}
-	c.links = newLinks(c.node, c.receive)
+	c.links = newLinks(c.node, c.receive, c.answer)
 	c.noteTrims(c.machine.View())
 	c.history = newHistory(c.log, c.links, c.node.Logger(), c.now)
 	c.keeper = c.newKeeper()
@@ -195,7 +195,7 @@ func (c *Core) openLog() (whole bool, _ error) {
 	c.trim.refilling = !state.Voter.Whole && log.Oldest().FirstIndex >= state.Last.NextIndex()
 	c.machine = paxos.New(c.now(), paxos.Config{
 		Self: c.self, Ticket: c.ticket, Cores: facts.Founders(credentials.Cluster(), credentials.CoreNames()...), Run: record.Run(rand.Uint64() | 1),
-		Charter: log.Charter(), Draw: stream.DrawEpoch(time.Now(), rand.Uint64()),
+		Charter: log.Charter(), Draw: stream.DrawEpoch(time.Now(), rand.Uint64()), ListenFor: listenFor,
 		State: state, Sequencer: seq, Policy: c.config.Policy,
 		Retention: paxos.Retention{Bytes: uint64(c.config.Retain.Bytes), Age: c.config.Retain.Age, PastSnapshot: c.config.RetainPastSnapshot},
 	})

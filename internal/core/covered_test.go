@@ -20,7 +20,7 @@ func TestACoveredCoreWithAnEmptyDiskRecoversFromTheWitnesses(t *testing.T) {
 				covered = append(covered, i)
 			}
 		}
-		return covered != nil && c.cores[0].Frozen()
+		return covered != nil && c.cores[0].Seats().Frozen
 	})
 	c.submit(client, 10, 10)
 	c.stop(covered...)

@@ -5,6 +5,7 @@ package core
 import (
 	"errors"
 	"fmt"
+	"strings"
 
 	"tidewater.example/tidewater/internal/paxos"
 	"tidewater.example/tidewater/internal/record"
@@ -26,7 +27,7 @@ func (c *Core) whyWithhold() error {
 		return errUnfounded
 	case !c.machine.Seated():
 		return errUnseated
-	case c.machine.Superseded():
+	case c.machine.Superseded() || c.machine.Ousted():
 		return errSuperseded
 	case c.standing.unconfirmed:
 		return errUnchecked
@@ -61,4 +62,14 @@ func (c *Core) strangersText(strangers paxos.Set) string {
 	}
 	return fmt.Sprintf("the history of %s is of another epoch: a format or a restore was done on some cores only. "+
 		"Empty the data folders that are out of date, or restore the same backup on every core", c.list(strangers))
+}
+
+func (c *Core) rivalsText(rivals []string) string {
+	names := strings.Join(rivals, ", ")
+	if c.machine.Ousted() {
+		return fmt.Sprintf("the history of %s is of another epoch, which goes on without this core: a format, a restore or a rollback has left it out. "+
+			"Stop this core, and empty its data folder if they list it. If that was a mistake, empty theirs instead, and restart this one", names)
+	}
+	return fmt.Sprintf("this log was formatted or restored, but the history of %s, which its list of cores lacks, is of another epoch. To replace only this core, "+
+		"empty its data folder; to start the cluster over, stop those cores, and restart this one", names)
 }

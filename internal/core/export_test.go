@@ -16,5 +16,5 @@ func (c *Core) BeginLeaving() {
 	c.machine.Leave()
 }
 
-// Frozen reports whether the list of cores that this one knows is.
-func (c *Core) Frozen() bool { return c.seats.Load().Frozen }
+// Seats returns the list of cores that this one knows.
+func (c *Core) Seats() facts.Cores { return c.seats.Load().Cores }

@@ -32,24 +32,25 @@ const (
 )
 
 // links are the connections between this core and the others. Each carries
-// messages one way, from the core that dialed it.
+// messages from the core that dialed it. Only the answer to a Seating goes back.
 type links struct {
 	node  *node.Node
 	peers [record.MaxCores]*peer // nil for this core
 	// others are all other places, also the empty ones.
 	others  paxos.Set
 	deliver func(identity.Peer, paxos.Message)
+	answer  func(paxos.Seating) (paxos.Seating, bool)
 }
 
-func newLinks(n *node.Node, deliver func(identity.Peer, paxos.Message)) *links {
-	l := &links{node: n, deliver: deliver}
+func newLinks(n *node.Node, deliver func(identity.Peer, paxos.Message), answer func(paxos.Seating) (paxos.Seating, bool)) *links {
+	l := &links{node: n, deliver: deliver, answer: answer}
 	width := leastWidth
 	if !transport.BBR() {
 		width = leastWidthWithoutBBR
 	}
 	for c := range record.Core(record.MaxCores) {
 		if c != n.Credentials().Self().Core {
-			l.peers[c] = newPeer(n, c, width)
+			l.peers[c] = newPeer(n, c, width, l.read)
 			l.others |= paxos.Only(c)
 		}
 	}
@@ -99,10 +100,15 @@ func (l *links) accept(conn *transport.Conn) {
 		return
 	}
 	defer l.peers[from].admit(conn)()
+	_ = l.read(conn, false) // whoever dialed reports the end
+}
+
+// read delivers what comes on a connection, and returns why that has ended. dialed says that this core opened it.
+func (l *links) read(conn *transport.Conn, dialed bool) error {
 	for {
 		frame, err := conn.Receive(nil)
 		if err != nil {
-			return
+			return err
 		}
 		message, err := paxos.Decode(frame)
 		if errors.Is(err, codec.ErrUnknownKind) {
@@ -110,7 +116,12 @@ func (l *links) accept(conn *transport.Conn) {
 		}
 		if err != nil {
 			l.node.Logger().Warn("dropping a connection for a bad message", "core", conn.Peer().Name, "error", err)
-			return
+			return err
+		}
+		if seating, ok := message.(paxos.Seating); ok && !dialed {
+			if answer, due := l.answer(seating); due {
+				conn.Send(answer.Append(nil))
+			}
 		}
 		l.deliver(conn.Peer(), message)
 	}

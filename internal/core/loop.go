@@ -40,6 +40,13 @@ func (c *Core) receive(from identity.Peer, message paxos.Message) {
 	}
 }
 
+// answer also runs on the goroutine of a connection.
+func (c *Core) answer(s paxos.Seating) (paxos.Seating, bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.machine.Answer(s)
+}
+
 // agree runs the machine. Each turn takes in all that has arrived, so the more
 // there is to do, the fewer messages and syncs each piece of it costs.
 func (c *Core) agree(ctx context.Context) {

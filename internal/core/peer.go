@@ -28,6 +28,8 @@ const (
 	// so often that waiting for the next adds 1/outageShare to the outage. The extra
 	// ones are given up after two of the usual periods.
 	urgentDials, outageShare = 8, 512
+	// listenFor covers a period of the dials, and then a handshake and a message over a long link.
+	listenFor = 5 * dialEvery
 )
 
 // target is the core that has a place. The zero target is none.
@@ -39,6 +41,7 @@ type target struct {
 // peer keeps the connections to the core in one other place open.
 type peer struct {
 	node    *node.Node
+	read    func(conn *transport.Conn, dialed bool) error
 	place   record.Core
 	target  atomic.Pointer[target]
 	moved   wake.Signal
@@ -107,8 +110,8 @@ type socket struct {
 	workedAt time.Duration
 }
 
-func newPeer(n *node.Node, place record.Core, width int) *peer {
-	p := &peer{node: n, place: place, moved: wake.New(), control: &socket{protocol: node.Control, retry: wake.New()}, width: agree.NewWidth(width)}
+func newPeer(n *node.Node, place record.Core, width int, read func(*transport.Conn, bool) error) *peer {
+	p := &peer{node: n, read: read, place: place, moved: wake.New(), control: &socket{protocol: node.Control, retry: wake.New()}, width: agree.NewWidth(width)}
 	for i := range p.payload {
 		p.payload[i] = &socket{protocol: node.Payload, number: i, retry: wake.New()}
 	}
@@ -178,7 +181,7 @@ func (p *peer) connect(ctx context.Context, s *socket) {
 		p.prompt()
 	}
 	opened := time.After(dialEvery)
-	_, err := conn.Receive(nil) // the peer sends nothing but its refusal
+	err := p.read(conn, true)
 	s.conn.Store(nil)
 	conn.Close()
 	p.noteProblem(s, err)

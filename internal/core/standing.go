@@ -107,6 +107,8 @@ func (c *Core) whyAway(v *paxos.View) string {
 		return "the core is being removed; stop it once 'tidewater cores' no longer lists it"
 	case v.Leaving:
 		return "the core is shutting down"
+	case c.machine.Rivals() != nil:
+		return c.rivalsText(c.machine.Rivals())
 	case strangers != 0 && v.Voters().Len() < v.Majority():
 		return c.strangersText(strangers)
 	case v.Me().Epoch.Number == 0:
@@ -116,6 +118,8 @@ func (c *Core) whyAway(v *paxos.View) string {
 			"start or reconnect a core that has them, or give it their retention, which deletes its log", c.list(v.Stranded()))
 	case !v.Me().Sure:
 		return c.whyRecovering(v)
+	case c.machine.AwaitsRivals():
+		return "the core is starting, and has yet to hear a founder of the cluster"
 	case v.Learners.Has(c.self):
 		return "joining: catching up with the other cores before it votes"
 	case v.Now-c.standing.inTouchAt > lostFor || c.standing.inTouchAt == 0:

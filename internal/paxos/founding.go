@@ -35,6 +35,9 @@ type founding struct {
 	sure Set
 	// blankAt is when a core was last found to be Blank.
 	blankAt time.Duration
+	// rivals.go has the rules for these.
+	rivals    [record.MaxCores]rival
+	listenFor time.Duration
 }
 
 // Founding says what a core that has no epoch yet waits for.
@@ -215,6 +218,10 @@ func (n *Node) joinLate() bool {
 func (n *Node) drawNumber() {
 	f, self := &n.founding, n.view.Self
 	next := f.charter
+	if n.listening() || n.hasRival() {
+		f.told = next
+		return
+	}
 	alike := n.inStage(record.Drafted) &^ n.Strangers()
 	for c := range alike.All() {
 		next.Founders[c] = f.charters[c].Founders[c]
@@ -253,7 +260,7 @@ func (n *Node) ClientFloor(clock stream.Time) stream.ClientID {
 // founding is true whether this core remembers it or not.
 func (n *Node) setCharter(c record.Charter) {
 	f := &n.founding
-	f.charter, n.out.Charter = c, &c
+	f.charter, n.out.Charter, f.rivals = c, &c, [record.MaxCores]rival{}
 	n.storeVoter()
 	if c.Stage == record.Pledged {
 		n.afterSync(func() { f.told = f.charter })

@@ -51,7 +51,12 @@ func errReplacedBy(branch stream.Branch) error {
 // Confirmed reports whether the others bear out that this core's history is the cluster's: a majority shares
 // it, or all others do that have any. No restore or rollback can have passed all of those by.
 func (n *Node) Confirmed() bool {
-	alike := n.view.Others().Where(func(c record.Core) bool { return n.view.Peers[c].Run != 0 && n.view.Peers[c].Epoch == n.me.Epoch })
-	return n.founded() && n.checkBranch() == nil &&
+	alike := n.alike()
+	return n.founded() && n.checkBranch() == nil && !n.AwaitsRivals() &&
 		(n.view.majorityIn(alike|Only(n.view.Self)) || n.view.Others()&^alike&^n.inStage(record.Blank) == 0)
+}
+
+// alike returns the other cores that were heard with this one's history.
+func (n *Node) alike() Set {
+	return n.view.Others().Where(func(c record.Core) bool { return n.view.Peers[c].Run != 0 && n.view.Peers[c].Epoch == n.me.Epoch })
 }

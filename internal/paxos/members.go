@@ -207,7 +207,7 @@ func (n *Node) tellSeating() {
 	}
 	behind := n.view.Others().Where(func(c record.Core) bool { return !n.Seated() || n.view.Peers[c].Generation < m.known.Generation })
 	if to := behind | n.me.Opinion.Gone; to != 0 {
-		n.send(to, Seating{Charter: n.founding.told, Cores: m.known, Last: n.seq.Last()})
+		n.send(to, n.seating())
 	}
 	m.toldAt = n.now
 }

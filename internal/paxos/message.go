@@ -120,6 +120,9 @@ type Seating struct {
 	Charter record.Charter
 	Cores   facts.Cores
 	Last    stream.Header
+	// Ticket is that of the sender's seat. Quorate says that it is in touch with a quorum.
+	Ticket  uint64
+	Quorate bool
 }
 
 // Tree has, for each core, those to which it passes a batch on.

@@ -29,6 +29,8 @@ type Config struct {
 	// and becomes the number of any epoch or branch that it falls to this core to propose.
 	Charter record.Charter
 	Draw    uint64
+	// ListenFor is how long it takes, from the start and without stalls, to hear a core that dials this one.
+	ListenFor time.Duration
 	// State is what the log held, and Sequencer its replay.
 	State     record.State
 	Sequencer *sequencer.Sequencer
@@ -130,7 +132,7 @@ func New(now time.Duration, cfg Config) *Node {
 		From: cfg.Self, Ticket: cfg.Ticket, Run: cfg.Run, Sure: cfg.State.Sure, Retention: cfg.Retention,
 		Incarnations: voter.Incarnations, Branch: voter.Branch, Ballot: voter.Promised, Applied: applied, Dropped: applied,
 	}
-	n.founding = founding{charter: cfg.Charter, told: cfg.Charter, draw: cfg.Draw}
+	n.founding = founding{charter: cfg.Charter, told: cfg.Charter, draw: cfg.Draw, listenFor: cfg.ListenFor}
 	if n.founded() {
 		n.me.Epoch = cfg.Charter.Epoch
 	}
@@ -174,6 +176,7 @@ func (n *Node) Leave() { n.view.Leaving, n.planAt = true, n.now }
 func (n *Node) Receive(now time.Duration, from record.Core, m Message) {
 	n.setTime(now)
 	if seating, ok := m.(Seating); ok {
+		n.noteRival(from, seating)
 		n.receiveSeating(seating)
 		return
 	}
@@ -184,7 +187,7 @@ func (n *Node) Receive(now time.Duration, from record.Core, m Message) {
 		n.receiveStatus(from, status)
 		return
 	}
-	if n.view.Peers[from].Run == 0 || !n.founded() || n.afterVouch() && n.me.Opinion.Gone.Has(from) {
+	if n.view.Peers[from].Run == 0 || !n.founded() || n.Ousted() || n.afterVouch() && n.me.Opinion.Gone.Has(from) {
 		return // not known to share this history
 	}
 	switch m := m.(type) {
@@ -228,7 +231,9 @@ func (n *Node) Poll(now time.Duration) Effects {
 		if err := n.checkBranch(); err != nil {
 			return Effects{Err: err}
 		}
-		n.agree()
+		if !n.Ousted() {
+			n.agree()
+		}
 	}
 	n.tellSeating()
 	n.sendStatus()

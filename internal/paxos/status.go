@@ -60,6 +60,7 @@ func (n *Node) receiveStatus(via record.Core, s *Status) {
 	if s.From == n.view.Self || !n.members.known.Holds(s.From, s.Ticket) || !n.shareEpoch(s) || n.comesTooLate(s) {
 		return
 	}
+	n.dropRival(s.From, s.Ticket)
 	// However old the status, these parts of it are true.
 	n.mergeIncarnations(s.Incarnations)
 	n.mergeBranch(s.Branch)

@@ -144,7 +144,8 @@ func (m Base) Append(b []byte) []byte {
 // Append implements Message.
 func (m Seating) Append(b []byte) []byte {
 	return codec.AppendFields(append(b, kindSeating), func(b []byte) []byte {
-		return m.Last.Append(codec.AppendBytes(m.Charter.Append(b), m.Cores.Encode()))
+		b = m.Last.Append(codec.AppendBytes(m.Charter.Append(b), m.Cores.Encode()))
+		return codec.AppendBool(codec.AppendUint(b, m.Ticket), m.Quorate)
 	})
 }
 
@@ -172,7 +173,7 @@ func readSeating(r *codec.Reader) Seating {
 	if err != nil {
 		r.Fail()
 	}
-	return Seating{Charter: charter, Cores: cores, Last: stream.ReadHeader(r)}
+	return Seating{Charter: charter, Cores: cores, Last: stream.ReadHeader(r), Ticket: r.Uint(), Quorate: r.Bool()}
 }
 
 // Append implements Message.
