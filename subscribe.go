@@ -50,7 +50,8 @@ type Update struct {
 	Commands []Command
 	// Time is the stream's time, and that of Commands. No later command has an earlier one.
 	Time time.Time
-	// LeaseTime is likewise, as in [Command].
+	// LeaseTime is likewise, as in [Command], within an epoch. A restore, or copies of the disks,
+	// take it back to the last block that they have, also if no command is lost.
 	LeaseTime time.Time
 	// Next is the position after the update.
 	Next Position

@@ -1,0 +1,57 @@
+package core_test
+
+import (
+	"errors"
+	"io"
+	"testing"
+	"time"
+
+	"tidewater.example/tidewater"
+	"tidewater.example/tidewater/replica"
+)
+
+// lastLease is a state that knows the lease time of its last command.
+type lastLease struct{ at time.Time }
+
+func (l *lastLease) Apply(command tidewater.Command) bool { l.at = command.LeaseTime; return true }
+func (*lastLease) Snapshot(io.Writer) error               { return nil }
+func (*lastLease) Restore(io.Reader) error                { return nil }
+
+func TestARestoreTakesNoLeaseTimeFromAReplicaUnnoticed(t *testing.T) {
+	t.Parallel()
+	for _, idle := range []bool{false, true} {
+		c := newCluster(t, 1)
+		c.submit(c.dial(), 1, 10)
+		backup, state := c.backUp(), &lastLease{}
+		r, err := replica.Start(state, replica.Config{Source: c.subscriber(c.addresses[0])})
+		c.must(err)
+		t.Cleanup(r.Close)
+		var seen replica.Progress
+		await := func(ready func(replica.Progress) bool) error {
+			return r.Await(c.ctx, func(p replica.Progress) bool {
+				if p.LeaseTime.Before(seen.LeaseTime) {
+					t.Errorf("lease time fell by %v", seen.LeaseTime.Sub(p.LeaseTime))
+				}
+				seen = p
+				return ready(p)
+			})
+		}
+		c.must(await(func(p replica.Progress) bool { return p.Next.Index == 2 && p.LeaseTime.Sub(state.at) > 3*time.Second }))
+		c.stop(0)
+		before := seen
+		c.restore(backup, 0)
+		if idle {
+			c.must(await(func(p replica.Progress) bool {
+				return p.Next.Epoch != before.Next.Epoch && p.LeaseTime.After(before.LeaseTime)
+			}))
+		}
+		c.submit(c.dial(), 1, 10)
+		err = await(func(p replica.Progress) bool { return p.Next.Index == 3 })
+		if undo, is := errors.AsType[*tidewater.EpochError](err); is && !idle && undo.FirstIndex == 2 && undo.Was == before.Next.Epoch {
+			continue
+		}
+		if r.Close(); err != nil || state.at.Before(before.LeaseTime) {
+			t.Errorf("after the lease time %v came a command with %v, and the error %v", before.LeaseTime, state.at, err)
+		}
+	}
+}
