@@ -3,6 +3,7 @@ package admin
 // Adding, removing and moving cores.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -212,15 +213,21 @@ func (c *Changer) Add(ctx context.Context, folder *Folder, request identity.Requ
 	}
 }
 
-// confirm accepts a core that an earlier try has added, and sees to it that the folder has its credentials.
+// confirm accepts a core that is on the list, by an earlier try or by a restore, and sees to it that
+// the folder has its credentials. Those in the folder may be of a later add, which the restore has undone.
 func confirm(folder *Folder, request identity.Request, listed *v1.Seat, address string) error {
-	if listed.GetTicket() == 0 || listed.GetLeaving() || listed.GetAddress() != address {
+	var seat identity.Seat // a founder's
+	if listed.GetTicket() != 0 {
+		seat = identity.Seat{Place: record.Core(listed.GetPlace()), Ticket: listed.GetTicket()}
+	}
+	issued := folder.seatOf(request.Name) == seat
+	if issued && seat.Ticket == 0 || listed.GetLeaving() || cmp.Or(listed.GetAddress(), address) != address {
 		return &RefusedError{request.Name + " is a core already"}
 	}
-	if request.Seat = (identity.Seat{Place: record.Core(listed.GetPlace()), Ticket: listed.GetTicket()}); folder.seatOf(request.Name) == request.Seat {
+	if issued {
 		return nil
 	}
-	return folder.Issue(request, []string{request.Name}, true)
+	return folder.issue(request, []string{request.Name}, true, func(string) identity.Seat { return seat })
 }
 
 // freePlace returns record.MaxCores if there is none.

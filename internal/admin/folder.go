@@ -106,10 +106,9 @@ func (f *Folder) Spelled(names []string) (spelled []string, err error) {
 	return spelled, nil
 }
 
-// complete checks a request, and adds to a renewal the seat, the hosts and the rights that the name has.
+// complete checks a request, and adds to a renewal the hosts and the rights that the name has.
 func (f *Folder) complete(r identity.Request, renew bool) (identity.Request, error) {
 	path := f.CredentialsFile(r.Name)
-	r.Seat = cmp.Or(r.Seat, f.seatOf(r.Name))
 	if err := f.CheckRequest(r); err != nil {
 		return r, err
 	}
@@ -149,14 +148,19 @@ func (f *Folder) complete(r identity.Request, renew bool) (identity.Request, err
 // is to renew, it writes none if a name has some already. Each file carries the
 // revocations so far, so that its holder knows of them from the start.
 func (f *Folder) Issue(request identity.Request, names []string, renew bool) error {
+	return f.issue(request, names, renew, func(name string) identity.Seat { return cmp.Or(request.Seat, f.seatOf(name)) })
+}
+
+func (f *Folder) issue(request identity.Request, names []string, renew bool, seatOf func(name string) identity.Seat) error {
 	names, err := f.Spelled(names)
 	if err != nil {
 		return err
 	}
 	requests := make([]identity.Request, len(names))
 	for i, name := range names {
-		request.Name = name
-		if requests[i], err = f.complete(request, renew); err != nil {
+		r := request
+		r.Name, r.Seat = name, seatOf(name)
+		if requests[i], err = f.complete(r, renew); err != nil {
 			return err
 		}
 	}

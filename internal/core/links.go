@@ -78,7 +78,7 @@ func (l *links) setSeats(list *facts.Cores) {
 	for c := range l.others.All() {
 		p, seat := l.peers[c], list.Seats[c]
 		p.expendable.Store(seat.Leaving || seat.Role == "")
-		if next := (target{seat.Address, seat.Ticket}); *p.target.Load() != next {
+		if next := (target{seat.Name, seat.Address, seat.Ticket}); *p.target.Load() != next {
 			p.target.Store(&next)
 			p.moved.Raise()
 		}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -34,8 +35,8 @@ const (
 
 // target is the core that has a place. The zero target is none.
 type target struct {
-	address string
-	ticket  uint64
+	name, address string
+	ticket        uint64
 }
 
 // peer keeps the connections to the core in one other place open.
@@ -246,6 +247,10 @@ func (p *peer) attempt(ctx context.Context, s *socket, timeout time.Duration, wo
 	if err == nil && (conn.Peer().Core != p.place || conn.Peer().Ticket != to.ticket) {
 		conn.Close()
 		err = fmt.Errorf("%w: %s answers there, so the addresses of the cores are in the wrong order", identity.ErrUntrusted, conn.Peer().Name)
+		if strings.EqualFold(conn.Peer().Name, to.name) {
+			err = fmt.Errorf("%w: %s has the credentials of another 'cores add' than this list knows; after a restore, run 'tidewater cores add %[2]s %s' again, "+
+				"and start it with that file and an empty data folder", identity.ErrUntrusted, to.name, to.address)
+		}
 	}
 	if err != nil {
 		if ctx.Err() == nil {
