@@ -10,6 +10,8 @@ The same cut struck an operator who restarted before trimming. A start gives up 
 
 **The wrong guess** was to move the base, and the oldest block with it, to the later checkpoint. That deletes commands which nobody trimmed, once every core has been replaced.
 
+**A new bug.** At first a refilled core voted while it still fetched those blocks, so replacing each core in turn lost them. A tester of the fix showed that on real processes. Its recovery now waits for them, and so does a change of the cores.
+
 **Cost.** A trim holds up one sync while the client table is encoded. There are new fields in `meta`, in a rebased opening, and in the message with a checkpoint.
 
 **What stays.** If all cores restart with recent damage that no reader has met, each is a lost disk, which is more than the guarantees allow.

@@ -68,7 +68,7 @@ func (c *Core) keepHouse(ctx context.Context) {
 		if failing = err != nil; spaceErr == nil {
 			disk.judge(last, max(now-lastAt, houseEvery), c.keeper.Headroom())
 			base, oldest := c.log.Base().Gone(), c.log.Oldest().FirstIndex
-			fetching := c.mayLackSnapshots()
+			fetching := c.mayLackSnapshots() || c.history.isFilling()
 			c.mu.Lock()
 			c.standing.space = disk
 			c.machine.SetDisk(paxos.Disk{Low: disk.low, Fetching: fetching, Base: base, Oldest: oldest, TrimmedBefore: c.seq.Docket().State.TrimmedBefore})

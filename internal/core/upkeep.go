@@ -33,6 +33,12 @@ func (h *history) watchFiles(ctx context.Context) {
 	}
 }
 
+// isFilling reports whether blocks that came without a peer's checkpoint may still be missing.
+func (h *history) isFilling() bool {
+	base := h.Base()
+	return base.Oldest.Number > 0 && h.filled.Load() < base.Header.Number
+}
+
 // tendBase looks after the blocks around the log's start. It gives up a damaged one that is trimmed,
 // and fetches those that came without a peer's checkpoint.
 func (h *history) tendBase(ctx context.Context) {

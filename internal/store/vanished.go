@@ -20,10 +20,13 @@ type Vanished struct {
 func (l *Log) CheckFiles() (v Vanished, _ error) {
 	segments := l.currentSegments() // Before the listing, in which they can only have grown.
 	files, err := l.list()
-	if err != nil {
+	if ignoreMissing(err) != nil {
 		return v, l.explain(err)
 	}
 	if !files.hasMeta { // A listing may also miss a file that is being replaced.
+		if err := l.change(l.regainFolder); err != nil {
+			return v, err
+		}
 		var mended bool
 		if mended, err = l.MendMeta(); mended {
 			v.Names = append(v.Names, metaName)
@@ -51,6 +54,22 @@ func (l *Log) CheckFiles() (v Vanished, _ error) {
 		}
 	}
 	return v, err
+}
+
+// regainFolder makes and locks the folder again, if it is gone or another has taken its place.
+// A failure ends the log, whose writes would go nowhere.
+func (l *Log) regainFolder() error {
+	if err := l.fs.MakeDir(l.dir); err != nil {
+		return err
+	}
+	lock, err := l.hold()
+	if errors.Is(err, ErrInUse) { // By this log.
+		return nil
+	} else if err != nil {
+		return err
+	}
+	lock, l.lock = l.lock, lock
+	return lock.Close()
 }
 
 // beginsWell is false for a segment that was emptied, and has grown again behind a hole.

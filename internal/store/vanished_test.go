@@ -67,3 +67,27 @@ func TestFilesThatVanishUnderTheLogAreMended(t *testing.T) {
 		})
 	}
 }
+
+func TestFolderThatVanishesUnderTheLogIsMadeAgainOrEndsIt(t *testing.T) {
+	r := newDiskRig(t)
+	r.must(r.log.Close())
+	r.config.SegmentBytes = 1 << 20
+	r.open()
+	r.must(os.RemoveAll(r.config.Dir))
+	r.fill(10)
+	_, err := r.log.CheckFiles()
+	r.must(err)
+	wantError(t, openError(r.config), store.ErrInUse)
+	before := r.model
+	r.must(r.log.Close())
+	if state := r.open(); !before.matches(state) {
+		t.Fatalf("a start found %+v, want %+v: %v", state, before, r.log.Damage())
+	}
+	r.checkIntact()
+
+	r.must(os.RemoveAll(r.config.Dir))
+	r.must(os.Symlink("nowhere", r.config.Dir))
+	if _, err := r.log.CheckFiles(); err == nil || r.write() == nil {
+		t.Fatalf("the log takes writes that are in no folder; the check said %v", err)
+	}
+}
