@@ -47,8 +47,9 @@ type history struct {
 	// filled is the block up to which tendBase has found all that the log keeps.
 	filled atomic.Uint64
 
-	mu      sync.Mutex // guards damaged
+	mu      sync.Mutex // guards damaged and latest
 	damaged map[uint64]struct{}
+	latest  uint64
 }
 
 func newHistory(log *store.Log, l *links, logger *slog.Logger, now func() time.Duration) *history {
@@ -80,29 +81,37 @@ func (h *history) noteDamage(err error) {
 	}
 	h.mu.Lock()
 	_, known := h.damaged[damage.Block]
-	fresh := !known && len(h.damaged) < maxDamaged
-	if fresh {
-		h.damaged[damage.Block] = struct{}{}
+	for number := range h.damaged { // Any, or blocks that no core has would keep all others out.
+		if known || len(h.damaged) < maxDamaged {
+			break
+		}
+		delete(h.damaged, number)
 	}
+	h.damaged[damage.Block], h.latest = struct{}{}, damage.Block
 	h.mu.Unlock()
-	if fresh {
+	if !known {
 		h.logger.Warn("fetching a damaged block from the other cores", "error", err)
-		h.askForRepair()
+		h.askFor(damage.Block)
 	}
 }
 
 // askForRepair asks all other cores for a damaged block, and returns how many are
-// damaged. It picks any, so that one which no core has holds up no other.
+// damaged. It picks the latest to be met or else any, so that those which no core has hold up no other.
 func (h *history) askForRepair() int {
 	base := h.Base().Gone()
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	maps.DeleteFunc(h.damaged, func(number uint64, _ struct{}) bool { return number <= base })
-	if numbers := slices.Collect(maps.Keys(h.damaged)); len(numbers) > 0 {
-		request := paxos.FetchBlocks{Cursor: rand.Uint64(), From: numbers[rand.N(len(numbers))], WindowBytes: 1}
-		h.links.send(paxos.Send{To: h.links.others, Message: request})
+	if _, waits := h.damaged[h.latest]; waits && rand.N(2) == 0 {
+		h.askFor(h.latest)
+	} else if numbers := slices.Collect(maps.Keys(h.damaged)); len(numbers) > 0 {
+		h.askFor(numbers[rand.N(len(numbers))])
 	}
 	return len(h.damaged)
+}
+
+func (h *history) askFor(number uint64) {
+	h.links.send(paxos.Send{To: h.links.others, Message: paxos.FetchBlocks{Cursor: rand.Uint64(), From: number, WindowBytes: 1}})
 }
 
 // repair takes a block from another core, and reports whether it was a damaged one.
@@ -123,12 +132,17 @@ func (h *history) repair(block paxos.Block) bool {
 	}
 	// Damage comes in runs, and the status must not be clean before a run's end.
 	_, err := h.Log.ReadBlock(block.Number + 1)
+	goesOn := errors.Is(err, store.ErrDamaged)
 	h.mu.Lock()
-	if delete(h.damaged, block.Number); errors.Is(err, store.ErrDamaged) {
-		h.damaged[block.Number+1] = struct{}{}
+	if delete(h.damaged, block.Number); goesOn {
+		h.damaged[block.Number+1], h.latest = struct{}{}, block.Number+1
 	}
 	h.mu.Unlock()
-	h.askForRepair()
+	if goesOn {
+		h.askFor(block.Number + 1)
+	} else {
+		h.askForRepair()
+	}
 	return true
 }
 
