@@ -61,7 +61,7 @@ func TestOnlyAMajorityCanTellThatASnapshotIsAhead(t *testing.T) {
 		if code := connect.CodeOf(err); err != nil && code != connect.CodeUnavailable && code != connect.CodeDeadlineExceeded {
 			t.Errorf("behind its %s, at an index that was acknowledged: %v", fault, err)
 		}
-		for err != nil && c.ctx.Err() == nil {
+		for c.ctx.Err() == nil && (connect.CodeOf(err) == connect.CodeUnavailable || connect.CodeOf(err) == connect.CodeDeadlineExceeded) {
 			err = c.checkSnapshot(2, c.after(2), time.Minute)
 		}
 		c.must(err)

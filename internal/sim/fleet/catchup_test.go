@@ -66,7 +66,9 @@ events:
   - {at: 14s, for: 10s, do: pause, who: {role: receiver, count: 6}}
   - {at: 21s, for: 3s, do: pause, who: {role: receiver, count: 6}}
 `
-	if r := run(t, parse(t, text), fleet.Options{BlockBytes: 256 << 10, Diskless: true}); len(r.Violations) > 0 || r.CatchUpSeconds == 0 {
-		t.Error(r)
+	for _, diskless := range []bool{false, true} {
+		if r := run(t, parse(t, text), fleet.Options{BlockBytes: 256 << 10, Diskless: diskless}); len(r.Violations) > 0 || r.CatchUpSeconds == 0 {
+			t.Errorf("diskless %t: %v", diskless, r)
+		}
 	}
 }
