@@ -107,6 +107,16 @@ func TestHonestRecordPasses(t *testing.T) {
 	}
 }
 
+func TestALateDeliveryThatAFaultExcusesIsReported(t *testing.T) {
+	h := honest()
+	late := &h.Readings[0].Deliveries[1]
+	h.Faults = append(h.Faults, Fault{Kind: "thin links", From: late.At, To: late.At, Stalls: true})
+	late.At += 2 * time.Second
+	if r := Check(h, true); len(r.Broken) > 0 || r.ExcusedLate != 1 || r.SlowestExcused != 3*time.Second {
+		t.Error(r)
+	}
+}
+
 func TestDoctoredRecordIsCaught(t *testing.T) {
 	const retry, refusal = 6, 7
 	for name, test := range map[string]struct {

@@ -80,13 +80,20 @@ func (c *checker) checkTiming(timed bool) {
 		})
 		for _, d := range r.Deliveries {
 			cmd := c.at[d.Index]
-			if cmd == nil || slices.ContainsFunc(excuses, func(f Fault) bool {
+			if cmd == nil {
+				continue
+			}
+			wait := d.At - cmd.known
+			if slices.ContainsFunc(excuses, func(f Fault) bool {
 				return f.From < cmd.known+DeliveryLimit && cmd.known < f.To+catchUpTime
 			}) {
+				if wait > DeliveryLimit {
+					c.ExcusedLate++
+					c.SlowestExcused = max(c.SlowestExcused, wait)
+				}
 				continue
 			}
 			c.Owed++
-			wait := d.At - cmd.known
 			c.Slowest = max(c.Slowest, wait)
 			if timed && wait > DeliveryLimit {
 				c.breach(Timely, "%s delivered %d after %v, at %s", r.Live, d.Index, wait, clock(d.At))

@@ -78,6 +78,9 @@ type Report struct {
 	// Owed counts the deliveries that were due within DeliveryLimit.
 	Owed    int
 	Slowest time.Duration
+	// ExcusedLate counts the deliveries that took longer while a fault excused them.
+	ExcusedLate    int
+	SlowestExcused time.Duration
 	// Stall is the longest that the recorder was held up.
 	Stall time.Duration
 	// Late has, for each second in which late commands were committed, the longest wait at each receiver.
@@ -114,6 +117,7 @@ func (r *Report) String() string {
 	fmt.Fprintf(&b, "lies:    %d forged frames, %d refusals of other bytes under a used name\n", r.Forged, r.Conflicting)
 	fmt.Fprintf(&b, "timing:  %d deliveries owed, the slowest after %v; up to %d neighbors; status within %v; the recorder stalled for up to %v\n",
 		r.Owed, r.Slowest.Round(time.Millisecond), r.Neighbors, r.SlowestSurvey.Round(time.Millisecond), r.Stall.Round(time.Millisecond))
+	fmt.Fprintf(&b, "excused: %d late deliveries during or just after a fault, the slowest after %v\n", r.ExcusedLate, r.SlowestExcused.Round(time.Millisecond))
 	for _, p := range slices.Sorted(maps.Keys(r.Broken)) {
 		fmt.Fprintf(&b, "BROKEN %d times: %s\n", r.Broken[p].Count, p)
 		for _, example := range r.Broken[p].Examples {

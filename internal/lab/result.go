@@ -70,6 +70,7 @@ func Summarize(out io.Writer, r *check.Result) {
 		summarizeMachines(w, r.Detail.Machines)
 	}
 	if len(r.Detail.FirstLate) > 0 {
+		fmt.Fprintf(w, "late pairs\t%d, and %d more in the warm-up\n", r.LatePairs, r.WarmupLatePairs)
 		late := r.Detail.FirstLate[0]
 		fmt.Fprintf(w, "first late\t%s in %s, on machine %s, with a command committed at %.2f s that took %s\n",
 			late.Name, late.Region, strings.TrimSpace(fmt.Sprint(late.Place, " ", late.Host)), late.AtS, millis(late.WaitMs))

@@ -228,6 +228,7 @@ func (c *checker) checkNodes() (endToEnd, delivery slotted, err error) {
 		c.addToCourse(m, h)
 		if m.Kind == scenario.Receiver {
 			r.Detail.Slowest = append(r.Detail.Slowest, receiver)
+			r.WarmupLatePairs += t.lateInWarmup
 			if r.LatePairs += t.late; t.firstLate != (run{}) {
 				c.addLate(m, h, t.firstLate)
 			}

@@ -16,7 +16,8 @@ type pairTimer struct {
 	own     regionWaits
 	owed    spans
 	current span // the span of owed that the last commit looked at fell before or in
-	late    uint64
+	// late leaves out the commands of the warm-up, which lateInWarmup counts.
+	late, lateInWarmup uint64
 	// broken counts the late pairs that no tune event excuses.
 	broken      uint64
 	firstBroken run
@@ -104,7 +105,7 @@ func (c *checker) reachesLive(runs []run, lag time.Duration) time.Duration {
 // timeReceiver counts every owed pair of a receiver, by its first delivery.
 func (t *pairTimer) timeReceiver(m scenario.Member, h *history) Receiver {
 	owed, catchUp := t.owedSpans(m.ID, h)
-	t.own, t.owed, t.current, t.late, t.broken, t.firstLate = regionWaits{}, owed, span{}, 0, 0, run{}
+	t.own, t.owed, t.current, t.late, t.lateInWarmup, t.broken, t.firstLate = regionWaits{}, owed, span{}, 0, 0, 0, run{}
 	t.stalled, t.witnessed, t.witnessedLate = t.ruledOutSpans(&t.records.hosts[t.records.hostOf[m.ID]]), regionWaits{}, 0
 	next, end := uint64(1), t.ledger.end()
 	for _, r := range h.runs {
@@ -146,6 +147,9 @@ func (t *pairTimer) timeRun(r run) {
 			t.firstLate = run{index, index + 1, r.at}
 		}
 		if e.slot < 0 {
+			if wait > promise {
+				t.lateInWarmup++
+			}
 			continue
 		}
 		if len(t.stalled) > 0 {

@@ -68,6 +68,14 @@ func TestAViolationGivesItsFirstEvidence(t *testing.T) {
 	}
 }
 
+func TestLatePairsOfTheWarmUpAreCountedApart(t *testing.T) {
+	p := newPlay(t, "")
+	p.stall(westReceiver, -900*ms, 1500*ms) // those committed from -0.91 to -0.51 s wait for over 2 s
+	if r := p.judge(); r.WarmupLatePairs != 41 || r.LatePairs != 0 {
+		t.Errorf("%d late pairs in the warm-up, and %d after it", r.WarmupLatePairs, r.LatePairs)
+	}
+}
+
 func TestTheResultNamesWhoWentLateFirst(t *testing.T) {
 	p := newPlay(t, "")
 	p.stall(eastReceiver, 20*time.Second, 23*time.Second)

@@ -30,6 +30,7 @@ type Result struct {
 	DeliveryMs         Waits       `json:"delivery_ms"`
 	FloorMs            Floor       `json:"floor_ms"`
 	LatePairs          uint64      `json:"late_pairs"`
+	WarmupLatePairs    uint64      `json:"warmup_late_pairs"`
 	MaxCommitGapMs     float64     `json:"max_commit_gap_ms"`
 	LeaderChanges      uint64      `json:"leader_changes"`
 	CatchUpS           float64     `json:"catch_up_s"`
