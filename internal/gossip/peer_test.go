@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/internal/gossip"
+	"tidewater.example/tidewater/internal/knownbug"
 	"tidewater.example/tidewater/internal/membership"
 	"tidewater.example/tidewater/internal/stream"
 )
@@ -17,7 +18,10 @@ func TestALeavingRelayHandsOverWithoutGapOrDelay(t *testing.T) {
 		n.open(1, 1)
 	}
 	r.publish(300)
-	before, began := r.total(), r.Now()
+	before, began, copies := r.total(), r.Now(), map[*rigNode]uint64{}
+	for _, n := range r.receivers() {
+		copies[n] = n.Counters().DuplicateBytes
+	}
 	relay := slices.MaxFunc(r.receivers(), func(a, b *rigNode) int { return a.View.Load - b.View.Load })
 	if relay.Leave(r.Now()); relay.Left() {
 		t.Fatal("the busiest relay had no children")
@@ -26,23 +30,26 @@ func TestALeavingRelayHandsOverWithoutGapOrDelay(t *testing.T) {
 	if relay.gone = relay.Left(); !relay.gone {
 		t.Fatal("it still has children")
 	}
+	if after := r.total(); after.DuplicateBytes > before.DuplicateBytes {
+		t.Errorf("the handover cost %d bytes of copies", after.DuplicateBytes-before.DuplicateBytes)
+	}
 	r.publish(40)
 	r.run(2 * blockGap)
-	// The handover costs no copy. A move between two parents that stay costs the piece that proves the new one.
-	allowed := before.DuplicateBytes
-	for _, n := range r.receivers() {
-		for _, d := range n.report().Decisions {
-			if d.At >= began && d.What != "left the parent "+relay.name && d.Why == "another is better" {
-				allowed += blockBytes
-			}
-		}
-	}
-	if after := r.total(); after.DuplicateBytes > allowed || after.PullsSent > before.PullsSent {
+	if after := r.total(); after.PullsSent > before.PullsSent {
 		t.Errorf("the counters went from %+v to %+v", before, after)
 	}
 	for _, n := range r.receivers() {
 		if n == relay {
 			continue
+		}
+		// A later move between two parents that stay costs that node the piece which proves the new one.
+		for _, d := range n.report().Decisions {
+			if d.At >= began && d.What != "left the parent "+relay.name && d.Why == "another is better" {
+				copies[n] += blockBytes
+			}
+		}
+		if got := n.Counters().DuplicateBytes; got > copies[n] {
+			t.Errorf("%s got %d bytes of copies that no move explains", n.name, got-copies[n])
 		}
 		if n.expect(1, 1, 380); n.readers[1].longestGap > 5*blockGap {
 			t.Errorf("%s waited %v for a block", n.name, n.readers[1].longestGap)
@@ -168,6 +175,36 @@ func TestANeighborsSubscriptionsAreBoundedAndShutNobodyOut(t *testing.T) {
 	n.expect(1, 1, 200)
 }
 
+const greedyNeighbor = "A hostile receiver can slow others down"
+
+// Each answer to a Find takes a walk over the pieces in memory.
+func TestRepeatsOfAFindAreNotEachLookedUp(t *testing.T) {
+	const repeats = 1000
+	r := newRig(t, 1)
+	r.nodes[1].open(1, 1)
+	r.publish(20)
+	pest, answers := r.addPuppet(r.nodes[1]), 0
+	pest.onMessage = func(message gossip.Message) {
+		if found, ok := message.(*gossip.Found); ok {
+			if answers++; found.Number != 20 {
+				t.Fatalf("the answer is %+v", found)
+			}
+		}
+	}
+	for range repeats {
+		pest.send(&gossip.Find{Index: firstIndexOf(20)})
+	}
+	r.run(blockGap)
+	var unbounded error
+	switch answers {
+	case 0:
+		t.Error("none was answered")
+	case repeats:
+		unbounded = fmt.Errorf("all %d that came at once were looked up", repeats)
+	}
+	knownbug.Always(t, greedyNeighbor, unbounded)
+}
+
 func TestANeighborWithManySubscriptionsDoesNotStarveALaggard(t *testing.T) {
 	for _, bytes := range []int{blockBytes, stream.MaxBodyBytes} {
 		t.Run(fmt.Sprint(bytes), func(t *testing.T) { shareHistory(t, bytes) })
@@ -185,8 +222,14 @@ func shareHistory(t *testing.T, bytes int) {
 		greedy.subscribe(gossip.ID(1+i*gossip.Lanes), 1+1000*i)
 	}
 	reader := r.add().open(1, firstIndexOf(90_000))
-	if r.run(seconds * time.Second); len(reader.numbers)*bytes < seconds*uplink/30 {
-		t.Errorf("the laggard got %d blocks, and the other %d pieces", len(reader.numbers), len(greedy.pieces))
+	r.run(seconds * time.Second)
+	var starved error
+	if len(reader.numbers)*bytes < seconds*uplink/6 {
+		starved = fmt.Errorf("the laggard got %d blocks, and the other %d pieces", len(reader.numbers), len(greedy.pieces))
+	}
+	knownbug.Always(t, greedyNeighbor, starved)
+	if len(reader.numbers)*bytes < seconds*uplink/30 {
+		t.Errorf("it is worse than is known: %v", starved)
 	}
 	if r.source.loads > 1000*seconds {
 		t.Errorf("the source read its log %d times", r.source.loads)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/internal/gossip"
+	"tidewater.example/tidewater/internal/stream"
 )
 
 func TestATrimUpToTheHeadStrandsNobodyWhoHasEveryBlock(t *testing.T) {
@@ -41,4 +42,30 @@ func TestAReaderThatMissedOnlyEmptyBlocksGoesOnAfterTheirTrim(t *testing.T) {
 	if len(reader.numbers) != 25 || reader.numbers[10] != 17 || reader.err != nil {
 		t.Errorf("the reader got the blocks %v and %v", reader.numbers, reader.err)
 	}
+}
+
+// A core that has trimmed the blocks before one cannot say that they had no piece in its lane.
+func TestABlockThatWasCutAfterATrimServesALaneFromBeforeIt(t *testing.T) {
+	r := newRig(t, 1)
+	n := r.nodes[1]
+	n.open(1, 1)
+	r.publish(8)
+	r.source.gone = true
+	relay, blocks := r.addPuppet(n), []gossip.Block{r.block(9), r.block(10)}
+	r.archive.First = 11
+	for number := range uint64(10) {
+		blocks = append(blocks, r.block(11+number))
+	}
+	blocks[0], blocks[2] = blocks[2], blocks[0]
+	for _, block := range blocks {
+		for _, piece := range block {
+			relay.push(0, piece)
+		}
+		r.run(blockGap)
+	}
+	r.archive.Last, r.source.gone = 20, false
+	r.trim(11)
+	r.publish(20)
+	r.run(stream.Promise)
+	n.expect(1, 1, 40)
 }

@@ -1,0 +1,141 @@
+package fleet_test
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"tidewater.example/tidewater/internal/knownbug"
+	"tidewater.example/tidewater/internal/lab/scenario"
+	"tidewater.example/tidewater/internal/sim/fleet"
+)
+
+// These cases show the README's known issues. Any change to gossip draws their random choices
+// anew. If one then passes, try other seeds of it before taking the issue for mended.
+
+// expectLate runs a case whose capacities allow every promise. Lateness is its one expected failure.
+func expectLate(t *testing.T, issue string, s *scenario.Scenario, options fleet.Options) {
+	t.Helper()
+	if err := fleet.Feasible(s, options); err != nil {
+		t.Fatal(err)
+	}
+	options.LateUntil = time.Hour // late blocks are counted, and leave the list of violations to the other promises
+	r := run(t, s, options)
+	if len(r.Violations) > 0 {
+		t.Error(r)
+	}
+	var late error
+	if r.LatePairs > 0 {
+		late = fmt.Errorf("%d deliveries were late, the worst after %.0f ms", r.LatePairs, r.Delivery.Max)
+	}
+	knownbug.Always(t, issue, late)
+}
+
+func expectLateDraw(t *testing.T, issue string, seed int64) {
+	t.Helper()
+	text, options := fleet.Wide(seed)
+	expectLate(t, issue, parse(t, text), options)
+}
+
+func TestFleetsWithRoomToSpareAreOnTime(t *testing.T) {
+	for name, seed := range map[string]int64{"no fault": 300103, "a load that steps up": 200016, "a cold start": 200029, "a very long link": 176} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			expectLateDraw(t, "Some fleets get late deliveries although they have room", seed)
+		})
+	}
+}
+
+func TestThePeakCrossesALongLinkThatLosesPackets(t *testing.T) {
+	t.Parallel()
+	expectLate(t, "A heavy stream is late behind a long link that loses packets", parse(t, `
+name: lossy
+seed: 1
+warmup: 4s
+duration: 10s
+regions: {home: {cores: 3, receivers: 2}, far: {cores: 0, receivers: 6}}
+links:
+  - {between: [far, far], rtt: 2ms}
+  - {between: [home, far], rtt: 200ms, loss_percent: 0.3, mbit: 2000}
+nodes: [{who: {role: any}, up_mbit: 2000, down_mbit: 2000}]
+load: {clients: 1, regions: [home], sizes: [{bytes: 1024, share: 1}], rate: [{at: 0s, per_s: 40000}]}
+`), fleet.Options{})
+}
+
+func TestMostOfARegionReturnsAndNobodyIsLate(t *testing.T) {
+	t.Parallel()
+	s := parse(t, strings.Replace(crowdBehindAThinLink, "count: 6", "count: 30", 1))
+	s.Duration = 56 * time.Second
+	expectLate(t, "Deliveries are late when a crowd of receivers returns", s, fleet.Options{})
+}
+
+func TestAFleetRecoversFromAShortageOfItsLines(t *testing.T) {
+	for _, load := range []float64{0.7, 0.85, 0.95} {
+		t.Run(fmt.Sprint(load), func(t *testing.T) {
+			t.Parallel()
+			o := fleet.Overload{Resource: fleet.Lines, Load: load, Depth: 0.1, Length: time.Second, Receivers: 30, PerSecond: 4000, Seed: 1}
+			r, err := o.Run(fleet.Options{})
+			if err != nil || len(r.Violations) > 0 {
+				t.Fatal(r, err)
+			}
+			var slow error
+			if r.Fault() != "" {
+				slow = errors.New(r.String())
+			}
+			knownbug.Always(t, "A fleet with nearly full lines stays behind after a short overload", slow)
+		})
+	}
+}
+
+// With processors to spare, the same draw's worst wait is 0.7 s.
+func TestHostsWithLittleTimeToSpareAreOnTime(t *testing.T) {
+	t.Parallel()
+	expectLateDraw(t, "Receivers on busy machines are late", 380)
+}
+
+func TestTheLargestCommandsAreOnTimeOnThinUplinks(t *testing.T) {
+	t.Parallel()
+	expectLateDraw(t, "Bursts and very large commands can be late", 182)
+}
+
+func TestALargeFleetThatFewCanDialIsOnTime(t *testing.T) {
+	t.Parallel()
+	s := shortened(t, "fleet-night", 1000, 5*time.Second)
+	s.Events[0].At, s.Load.Rate[0].PerS = time.Second, 40
+	r := run(t, s, fleet.Options{Undialable: 0.9, StayDead: true, LateUntil: time.Hour})
+	// A receiver is called stuck only if no other promise was broken.
+	if len(r.Violations) > 0 && !strings.Contains(r.Violations[0], "is stuck") {
+		t.Error(r)
+	}
+	var starved error
+	if r.LatePairs > 0 || len(r.Violations) > 0 {
+		starved = errors.New(r.String())
+	}
+	knownbug.Always(t, "A large fleet that is mostly behind NAT is late", starved)
+}
+
+// Without its two liars, the same run's worst wait is 1.4 s.
+func TestLiarsBehindALongLinkMakeNobodyLate(t *testing.T) {
+	t.Parallel()
+	text, options := fleet.Chaos(192)
+	s := parse(t, text)
+	s.Seed, s.Events = 1, slices.DeleteFunc(s.Events, func(e scenario.Event) bool { return e.Do == scenario.Tune })
+	expectLate(t, "A hostile receiver can slow others down", s, options)
+}
+
+func TestFewReceiversMoveAtOnceWhenAllUplinksNarrow(t *testing.T) {
+	t.Parallel()
+	const mostShare = 0.25 // the scenario's own target
+	r := run(t, shortened(t, "herd", 60, 24*time.Second), fleet.Options{})
+	if len(r.Violations) > 0 {
+		t.Error(r)
+	}
+	var stampede error
+	if r.PeakSwitchShare > mostShare {
+		stampede = fmt.Errorf("%.0f%% of the receivers moved at once", 100*r.PeakSwitchShare)
+	}
+	knownbug.Always(t, "Deliveries are late when every uplink narrows at once", stampede)
+}
