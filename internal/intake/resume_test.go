@@ -62,6 +62,22 @@ func TestACommandThatMayBeOlderThanTheWindowIsNotCalledRefused(t *testing.T) {
 	})
 }
 
+func TestAClientGoesOnAfterATimeoutThatIsOlderThanTheWindow(t *testing.T) {
+	var failure error
+	synctest.Test(t, func(t *testing.T) {
+		limits := sequencer.DefaultLimits
+		limits.Window = 2
+		c := newCluster(t, 1, limits)
+		first := c.registered()
+		c.commit(t, first, "A?", "B", "C", "D")
+		c.serve()
+		resumed := c.client(submit.Config{Client: first.ID(), NextSeq: 4})
+		<-c.send(resumed, "A")
+		failure = (<-c.send(resumed, "E")).Err
+	})
+	knownbug.Always(t, "An old timeout that was never counted stops a resumed client", failure)
+}
+
 // A slow done function lets a client get more than a window ahead of what its application has stored.
 func TestAResumedClientThatIsForgottenRefusesNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

@@ -33,6 +33,9 @@ type UnknownError struct {
 }
 
 func (e *UnknownError) Error() string {
+	if e.Seq == 0 {
+		return fmt.Sprintf("%v for a command of client %d: %v", ErrUnknown, e.Client, e.Cause)
+	}
 	return fmt.Sprintf("%v for command %d of client %d: %v", ErrUnknown, e.Seq, e.Client, e.Cause)
 }
 
