@@ -16,4 +16,4 @@ exclusion rest on wall clocks. Going on from the backup can only revive a lease 
 
 **Still so.** The lease does come back. A reader that is no running replica gets no error, and must compare lease times itself.
 
-**Test.** `TestARestoreTakesNoLeaseTimeFromAReplicaUnnoticed`.
+**Tests.** `TestARestoreTakesNoLeaseTimeFromAReplicaUnnoticed`; and for what is open, `TestARestoreRevivesNoExpiredLease`.

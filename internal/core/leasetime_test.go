@@ -2,11 +2,13 @@ package core_test
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"testing"
 	"time"
 
 	"tidewater.example/tidewater"
+	"tidewater.example/tidewater/internal/knownbug"
 	"tidewater.example/tidewater/replica"
 )
 
@@ -54,4 +56,31 @@ func TestARestoreTakesNoLeaseTimeFromAReplicaUnnoticed(t *testing.T) {
 			t.Errorf("after the lease time %v came a command with %v, and the error %v", before.LeaseTime, state.at, err)
 		}
 	}
+}
+
+func TestARestoreRevivesNoExpiredLease(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1)
+	c.submit(c.dial(), 1, 10)
+	backup, reader := c.backUp(), c.subscriber(c.addresses[0]).Reader
+	granted, err := c.first(reader, tidewater.From(1))
+	c.must(err)
+	deadline := granted.LeaseTime.Add(3 * time.Second)
+	for update, err := range reader.SubscribeUpdates(c.ctx, granted.Next()) {
+		if c.must(err); update.LeaseTime.After(deadline) {
+			break
+		}
+	}
+	c.stop(0)
+	c.restore(backup, 0)
+	c.submit(c.dial(), 1, 10)
+	renewal, err := c.first(reader, granted.Next())
+	if _, told := errors.AsType[*tidewater.EpochError](err); told {
+		return
+	}
+	var failure error
+	if c.must(err); renewal.LeaseTime.Before(deadline) {
+		failure = fmt.Errorf("the next command comes %v before a deadline that had passed", deadline.Sub(renewal.LeaseTime))
+	}
+	knownbug.Sometimes(t, "A restore revives a lease that expired after its backup.", failure)
 }
