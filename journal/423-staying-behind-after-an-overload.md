@@ -12,6 +12,9 @@ The gossip did that, and not the simulator. `lines/load=0.70/depth=0.10/for=3s` 
 nor without spools, nor with named zones. Blocks of 160 KiB do not help at 85%.
 
 Copies are not the cause: laggards take in 1.02 times what they deliver. Most receivers gain on the stream, while the last go on losing ground for 17 s, and the fleet makes about 20 moves a second.
-Which rule holds them back was not found. No fix was tried.
+
+Six rules were changed in turn, on the three deepest points at 70%, of which one recovers as it is. Only without `atOwnLimit` did all three: in 20, 27 and 35 s, which is still far too slow.
+That rule keeps a lane with its parent while the node's own line seems to be the limit, and a receiver that really is too slow needs it, so it stays.
+Without `staysCalm` or without shedding two recover, and without the pause on a jammed uplink one. With a lower `gainingPace`, or free imports, none does.
 
 Test: `TestAFleetRecoversFromAShortageOfItsLines`, expected to fail.
