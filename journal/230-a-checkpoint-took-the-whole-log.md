@@ -9,7 +9,7 @@ After the same on the third core, the early commands were nowhere.
 
 **Fix.** Statuses tell each core's retention, and the machine takes a checkpoint only if one of these holds (`paxos/retention.go`):
 
-- The core's own retention deletes all that the sender's does.
+- The core's own retention would delete all before it: the checkpoint is older than its age, or the sender's log has its size. That size may count up to a segment from before the checkpoint.
 - An operator's trim covers the checkpoint.
 - The core has no command to lose, and no other core has earlier blocks. It hears a sure majority for that, and waits 10 s for the rest.
 
@@ -18,5 +18,7 @@ for another core or for the operator. An empty core can still begin with a hole 
 
 **Tests.** `TestACheckpointGivesUpOnlyWhatTheCoreMayDelete` and `TestACoreThatKeepsAllAsksOnlyThoseThatDoToo`. Every second seed of the simulator
 now deals unequal retentions, and a planted defect shows that it sees the loss.
+
+**Wrong guess.** The first fix compared the two cores' settings. A tester of the fix showed that a sender with the same setting may have been refilled, and hold far less.
 
 **Rejected.** Taking the checkpoint once all others lack the next block: that is just when this core's copy is the last.

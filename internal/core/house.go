@@ -67,11 +67,14 @@ func (c *Core) keepHouse(ctx context.Context) {
 		}
 		if failing = err != nil; spaceErr == nil {
 			disk.judge(last, max(now-lastAt, houseEvery), c.keeper.Headroom())
-			base, oldest := c.log.Base().Gone(), c.log.Oldest().FirstIndex
+			base, oldest := c.log.Base(), c.log.Oldest().FirstIndex
 			fetching := c.mayLackSnapshots() || c.history.isFilling()
 			c.mu.Lock()
 			c.standing.space = disk
-			c.machine.SetDisk(paxos.Disk{Low: disk.low, Fetching: fetching, Base: base, Oldest: oldest, TrimmedBefore: c.seq.Docket().State.TrimmedBefore})
+			c.machine.SetDisk(paxos.Disk{
+				Low: disk.low, Fetching: fetching, Base: base.Gone(), BaseTime: base.Header.Time, Bytes: uint64(disk.used),
+				Oldest: oldest, TrimmedBefore: c.seq.Docket().State.TrimmedBefore,
+			})
 			c.mu.Unlock()
 			last, lastAt = disk, now
 		}

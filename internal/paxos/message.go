@@ -96,6 +96,9 @@ type Disk struct {
 	Fetching bool
 	// Base is the last block that was trimmed away.
 	Base uint64
+	// BaseTime is that of the checkpoint with which the log begins, and Bytes the log's size.
+	BaseTime stream.Time
+	Bytes    uint64
 	// TrimmedBefore is as in facts.State, and Oldest the first index that readers may have.
 	TrimmedBefore, Oldest uint64
 }

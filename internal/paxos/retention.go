@@ -22,10 +22,12 @@ type Retention struct {
 	PastSnapshot bool
 }
 
-// within reports whether r has a limit, and deletes all that other does.
-func (r Retention) within(other Retention) bool {
-	return (r.Bytes > 0 || r.Age > 0) && (r.PastSnapshot || !other.PastSnapshot) &&
-		(other.Bytes == 0 || 0 < r.Bytes && r.Bytes <= other.Bytes) && (other.Age == 0 || 0 < r.Age && r.Age <= other.Age)
+// wouldDelete reports whether a core's own retention would delete all that comes before another's checkpoint.
+// That one's setting proves nothing, since its log may have begun late.
+func (s *Status) wouldDelete(other *Status) bool {
+	r := s.Retention
+	return (r.PastSnapshot || !other.Retention.PastSnapshot) &&
+		(0 < r.Bytes && r.Bytes <= other.Disk.Bytes || r.Age > 0 && other.Disk.BaseTime.Add(r.Age) < s.Clock)
 }
 
 // Holders returns those of the cores that are past this one's last block.
@@ -38,13 +40,13 @@ func (v *View) HasNext(c record.Core) bool { return v.Peers[c].Disk.Base <= v.Me
 
 // MayRebase reports whether this core may give up its log for a holder's checkpoint.
 func (v *View) MayRebase(c record.Core) bool {
-	me, theirs := v.Me(), &v.Peers[c]
+	me, theirs := v.Me(), &v.Peers[c].Status
 	trimmed := uint64(1)
 	for p := range v.All.All() {
 		trimmed = max(trimmed, v.Peers[p].Disk.TrimmedBefore)
 	}
 	switch {
-	case me.Retention.within(theirs.Retention), 0 < theirs.Disk.Oldest && theirs.Disk.Oldest <= trimmed:
+	case me.wouldDelete(theirs), 0 < theirs.Disk.Oldest && theirs.Disk.Oldest <= trimmed:
 		return true
 	case max(me.Disk.Oldest, trimmed) <= v.LastIndex:
 		return false

@@ -23,20 +23,24 @@ func TestACheckpointGivesUpOnlyWhatTheCoreMayDelete(t *testing.T) {
 		thirdBase uint64
 		takes     bool
 	}{
-		"no retention":                           {theirs: small},
-		"no retention, and the last copy":        {theirs: small, thirdBase: 500},
-		"no retention, after a long wait":        {theirs: small, away: true, waited: time.Minute},
-		"a larger retention":                     {own: large, theirs: small},
-		"a retention of another kind":            {own: R{Age: time.Hour}, theirs: small},
-		"a retention that stops at the snapshot": {own: small, theirs: R{Bytes: small.Bytes, PastSnapshot: true}},
-		"the same retention":                     {own: small, theirs: small, takes: true},
-		"a smaller retention":                    {own: small, theirs: large, takes: true},
-		"a trim":                                 {trimmed: 900, away: true, takes: true},
-		"an earlier trim":                        {theirs: small, trimmed: 800},
-		"empty, and another has more":            {theirs: small, empty: true},
-		"empty, and another may have more":       {theirs: small, empty: true, away: true},
-		"empty, and the other stays away":        {theirs: small, empty: true, away: true, waited: time.Minute, takes: true},
-		"empty, and no other has more":           {theirs: small, empty: true, thirdBase: 500, takes: true},
+		"no retention":                             {theirs: small},
+		"no retention, and the last copy":          {theirs: small, thirdBase: 500},
+		"no retention, after a long wait":          {theirs: small, away: true, waited: time.Minute},
+		"a larger retention":                       {own: large, theirs: small},
+		"a retention of another kind":              {own: R{Age: time.Hour}, theirs: small},
+		"a retention that stops at the snapshot":   {own: small, theirs: R{Bytes: small.Bytes, PastSnapshot: true}},
+		"the same size, and a log that began late": {own: large, theirs: large},
+		"the same age, and a log that began late":  {own: R{Age: time.Hour}, theirs: R{Age: time.Hour}},
+		"a log that began late, with no retention": {own: large},
+		"an age that the checkpoint is past":       {own: R{Age: time.Second}, theirs: small, takes: true},
+		"the same retention":                       {own: small, theirs: small, takes: true},
+		"a smaller retention":                      {own: small, theirs: large, takes: true},
+		"a trim":                                   {trimmed: 900, away: true, takes: true},
+		"an earlier trim":                          {theirs: small, trimmed: 800},
+		"empty, and another has more":              {theirs: small, empty: true},
+		"empty, and another may have more":         {theirs: small, empty: true, away: true},
+		"empty, and the other stays away":          {theirs: small, empty: true, away: true, waited: time.Minute, takes: true},
+		"empty, and no other has more":             {theirs: small, empty: true, thirdBase: 500, takes: true},
 	} {
 		s := newScript(t, 3)
 		s.retentions[0], s.retentions[1] = c.own, c.theirs
@@ -48,6 +52,7 @@ func TestACheckpointGivesUpOnlyWhatTheCoreMayDelete(t *testing.T) {
 			s.cores[0].Submit(s.now, stream.AppendEntry(nil, stream.Entry{Client: 1, Seq: 1}))
 		}
 		s.talk(s.all()...)
+		baseTime := s.trueTime().Add(-time.Minute)
 		s.cores[0].policy.parent = paxos.Only(1)
 		tell := func(from record.Core, disk paxos.Disk) {
 			status := *s.cores[from].said
@@ -55,7 +60,7 @@ func TestACheckpointGivesUpOnlyWhatTheCoreMayDelete(t *testing.T) {
 			s.deliver(from, 0, &status)
 		}
 		for began := s.now; s.now < began+c.waited+time.Second; s.now += 5 * time.Millisecond {
-			if tell(1, paxos.Disk{Base: base.Number, Oldest: 900, TrimmedBefore: c.trimmed}); !c.away || s.now == began {
+			if tell(1, paxos.Disk{Base: base.Number, BaseTime: baseTime, Bytes: small.Bytes, Oldest: 900, TrimmedBefore: c.trimmed}); !c.away || s.now == began {
 				tell(2, paxos.Disk{Base: c.thirdBase})
 			}
 			s.step(0)

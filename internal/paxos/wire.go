@@ -196,7 +196,7 @@ func (s *Status) append(b []byte) []byte {
 	b = s.InBranch.Append(codec.AppendBool(appendUints(b, s.Ticket, s.Generation, s.VotedIn), s.Disk.Fetching))
 	b = codec.AppendBool(appendTimes(codec.AppendUint(b, s.Retention.Bytes), s.Retention.Age), s.Retention.PastSnapshot)
 	b = codec.AppendUint(b, s.NextIndex)
-	return codec.AppendUint(b, s.UnsyncedBlocks)
+	return appendUints(b, s.UnsyncedBlocks, uint64(s.Disk.BaseTime), s.Disk.Bytes)
 }
 
 func readStatus(r *codec.Reader) *Status {
@@ -219,7 +219,7 @@ func readStatus(r *codec.Reader) *Status {
 	s.InBranch = stream.ReadBranch(r)
 	s.Retention = Retention{Bytes: r.Uint(), Age: readTime(r), PastSnapshot: r.Bool()}
 	s.NextIndex = r.Uint()
-	s.UnsyncedBlocks = r.Uint()
+	s.UnsyncedBlocks, s.Disk.BaseTime, s.Disk.Bytes = r.Uint(), stream.Time(r.Uint()), r.Uint()
 	return s
 }
 

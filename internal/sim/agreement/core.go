@@ -351,7 +351,7 @@ func (p *process) repairs(err error) bool {
 func (p *process) reportDisk() {
 	trimmed := p.stored.State.TrimmedBefore
 	p.w.check.trimmedBefore = max(p.w.check.trimmedBefore, trimmed)
-	p.node.SetDisk(paxos.Disk{Base: p.log.Base().Gone(), Oldest: p.log.Oldest().FirstIndex, TrimmedBefore: trimmed})
+	p.node.SetDisk(paxos.Disk{Base: p.log.Base().Gone(), Bytes: leastRetention.Bytes, Oldest: p.log.Oldest().FirstIndex, TrimmedBefore: trimmed})
 }
 
 // write is group commit: what gathers during one sync goes into the next.

@@ -123,7 +123,7 @@ func TestPlantedDefects(t *testing.T) {
 			File: "internal/sequencer/table.go", Old: "t.copyClients(), t.docket", New: "t.copyClients(), facts.Docket{}",
 		},
 		"a core with no retention takes any checkpoint": {
-			File: "internal/paxos/retention.go", Old: "case me.Retention.within(theirs.Retention),", New: "case true,",
+			File: "internal/paxos/retention.go", Old: "case me.wouldDelete(theirs),", New: "case true,",
 		},
 		"a value orders its batches after any others": {
 			File: "internal/record/step.go", Old: "max(v.Step.After, 1) != max(trail, 1)", New: "false",

@@ -13,6 +13,7 @@ import (
 // operatorPatience is how long a core of a mended cluster says that it is stranded before an operator acts.
 const operatorPatience = stream.Promise
 
+// leastRetention is what every log is said to hold.
 var leastRetention = paxos.Retention{Bytes: 1}
 
 // retentionOf gives all cores the same in one run of two. Otherwise each has none, the least or a larger one.

@@ -112,7 +112,7 @@ func TestACoreThatKeepsAllAsksOnlyThoseThatDoToo(t *testing.T) {
 
 func TestACheckpointIsTheLastResort(t *testing.T) {
 	s := behindTrims()
-	s.view.Me().Retention.Age = time.Hour
+	s.view.Me().Retention.Age, s.view.Me().Clock = time.Hour, 1<<50
 	if asked := s.askUntilTrimmed(); asked != 0b0100011 {
 		t.Errorf("asked %07b, want the two that have the blocks, and then the nearest", asked)
 	}
