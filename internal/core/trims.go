@@ -41,10 +41,7 @@ func (c *Core) noteTrims(v *paxos.View) (news bool) {
 	// Cores that have no epoch yet also hear those of other histories.
 	epoch := v.Me().Epoch
 	fellows := v.Others().Where(func(p record.Core) bool { return epoch.Number > 0 && v.Peers[p].Epoch == epoch })
-	for p := range fellows.All() {
-		before = max(before, v.Peers[p].Disk.TrimmedBefore)
-	}
-	if c.trim.refilling {
+	if before = max(before, v.TrimmedBefore(fellows)); c.trim.refilling {
 		before = max(before, c.trim.survey(v, fellows))
 	}
 	if news = before > c.trim.before.Load(); news {

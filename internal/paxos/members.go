@@ -186,7 +186,8 @@ func (n *Node) receiveSeating(s Seating) {
 	later, own, epoch := s.Cores.Generation > m.known.Generation, n.founding.charter, s.Charter.Epoch.Number
 	switch {
 	case n.founded():
-		later = later && epoch == own.Epoch.Number && !n.undone(s.Last)
+		later = later && epoch == own.Epoch.Number && !n.undone(s.Last) &&
+			s.Last.Branch.Number >= n.seq.Last().Branch.Number // see View.TrimmedBefore
 	case own.Stage != record.Blank:
 		later = later && s.Charter.Stage == record.Founded && mayJoin(n.view.Self, own, s.Charter)
 	case epoch != m.knownIn:

@@ -41,10 +41,7 @@ func (v *View) HasNext(c record.Core) bool { return v.Peers[c].Disk.Base <= v.Me
 // MayRebase reports whether this core may give up its log for a holder's checkpoint.
 func (v *View) MayRebase(c record.Core) bool {
 	me, theirs := v.Me(), &v.Peers[c].Status
-	trimmed := uint64(1)
-	for p := range v.All.All() {
-		trimmed = max(trimmed, v.Peers[p].Disk.TrimmedBefore)
-	}
+	trimmed := max(v.TrimmedBefore(v.All), 1)
 	switch {
 	case me.wouldDelete(theirs), 0 < theirs.Disk.Oldest && theirs.Disk.Oldest <= trimmed:
 		return true
