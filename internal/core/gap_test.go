@@ -152,3 +152,26 @@ func TestLostBlockWithoutCommandsCostsNone(t *testing.T) {
 		}
 	}
 }
+
+func TestTrimThatLandsInOneCoresDamageIsMade(t *testing.T) {
+	c := newCluster(t, 3)
+	client := c.dial()
+	c.submitApart(client, 2)
+	c.submit(client, 1, 77)
+	c.submitApart(client, 6)
+	for i := range c.cores {
+		_, err := store.AwaitCurrent(c.ctx, c.disks[i], dataDir)
+		c.must(err)
+	}
+	c.restartAll()
+	for i := range c.cores {
+		c.spoilCommand(i, 3, i == 0)
+	}
+	c.must(c.cores[0].MeetDamage(6))
+	_ = c.trim(6, true) // The core with the longer damage cannot follow at once.
+	c.await(0, "it can be backed up", func(s *v1.NodeStatus) bool {
+		c.disks[0].Replace("/backup", nil)
+		report, err := store.Backup(c.disks[0], dataDir, "/backup")
+		return err == nil && report.Oldest.FirstIndex == 6 && len(s.GetWarnings()) == 0
+	})
+}

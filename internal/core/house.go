@@ -68,7 +68,7 @@ func (c *Core) keepHouse(ctx context.Context) {
 		if failing = err != nil; spaceErr == nil {
 			disk.judge(last, max(now-lastAt, houseEvery), c.keeper.Headroom())
 			base, oldest := c.log.Base(), c.log.Oldest().FirstIndex
-			fetching := c.mayLackSnapshots() || c.history.isFilling()
+			fetching := c.mayLackSnapshots() || c.history.isFilling() || disk.damaged > 0
 			c.mu.Lock()
 			c.standing.space = disk
 			c.machine.SetDisk(paxos.Disk{
@@ -77,6 +77,9 @@ func (c *Core) keepHouse(ctx context.Context) {
 			})
 			c.mu.Unlock()
 			last, lastAt = disk, now
+		}
+		if disk.damaged > 0 {
+			c.repairFromPeersBases()
 		}
 		c.surveyFleet()
 		select {

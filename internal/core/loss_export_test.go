@@ -1,4 +1,19 @@
 package core
 
+import (
+	"errors"
+	"fmt"
+
+	"tidewater.example/tidewater/internal/store"
+)
+
 // OutlivesLoss reports whether the log has been told of a block that all cores lost.
 func (c *Core) OutlivesLoss() bool { return c.log.Common() > 0 }
+
+// MeetDamage looks for an index as the scrub would come upon it, with no reader who waits.
+func (c *Core) MeetDamage(index uint64) error {
+	if _, err := c.history.FindBlock(index); !errors.Is(err, store.ErrDamaged) {
+		return fmt.Errorf("index %d is not damaged: %w", index, err)
+	}
+	return nil
+}

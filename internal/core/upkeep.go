@@ -33,6 +33,23 @@ func (h *history) watchFiles(ctx context.Context) {
 	}
 }
 
+// repairFromPeersBases has a run of damage mended from where each peer's log begins. The peers may have
+// trimmed the start of the run, and this log can follow that trim only once it has the block there.
+func (c *Core) repairFromPeersBases() {
+	bases := map[uint64]bool{}
+	c.mu.Lock()
+	v := c.machine.View()
+	for p := range v.Others().All() {
+		bases[v.Peers[p].Disk.Base] = true
+	}
+	c.mu.Unlock()
+	for base := range bases {
+		if base > c.log.Base().Gone() {
+			_, _ = c.history.ReadBlock(base + 1) // which starts the repair
+		}
+	}
+}
+
 // isFilling reports whether blocks that came without a peer's checkpoint may still be missing.
 func (h *history) isFilling() bool {
 	base := h.Base()
