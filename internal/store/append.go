@@ -234,6 +234,9 @@ func (l *Log) flush() error {
 	if w.frame.empty() {
 		return nil
 	}
+	if size, err := w.file.Size(); err == nil && size < w.synced.end {
+		l.holed.Store(w.synced.segment) // This write will hide it from a listing.
+	}
 	if err := l.writeFrame(w.file, w.synced.salt); err != nil {
 		return err
 	}

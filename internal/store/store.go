@@ -25,6 +25,7 @@ import (
 	"io"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tidewater.example/tidewater/internal/facts"
@@ -155,6 +156,7 @@ type Log struct {
 	index    []span         // Of the last segment. It only grows.
 	last     stream.Header  // Of the last block that is synced.
 
+	holed   atomic.Uint64    // The last segment that was found cut short before a write, until CheckFiles has seen it.
 	shrunk  map[uint64]int64 // The sizes of the segments that CheckFiles has reported.
 	mark    mark
 	readers readerCache

@@ -36,12 +36,12 @@ func (l *Log) CheckFiles() (v Vanished, _ error) {
 	for _, s := range files.segments {
 		sizes[s.name()] = s.bytes
 	}
-	for i, s := range segments {
-		size, last := sizes[s.name()], i == len(segments)-1
+	for _, s := range segments {
+		size := sizes[s.name()]
 		if known, ok := l.shrunk[s.number]; ok && size >= known || s.number < l.currentMeta().firstSegment {
 			continue
 		}
-		if size >= s.bytes && (!last || l.beginsWell(s)) {
+		if size >= s.bytes && !l.holed.CompareAndSwap(s.number, 0) {
 			continue
 		}
 		v.Names = append(v.Names, s.name())
@@ -70,18 +70,6 @@ func (l *Log) regainFolder() error {
 	}
 	lock, l.lock = l.lock, lock
 	return lock.Close()
-}
-
-// beginsWell is false for a segment that was emptied, and has grown again behind a hole.
-func (l *Log) beginsWell(s segment) bool {
-	file, err := l.fs.Open(l.path(s.name()))
-	if err != nil {
-		return !isDamage(err)
-	}
-	header, err := gather(file, []span{{length: frameHeaderBytes}}, make([]byte, frameHeaderBytes))
-	_, good := parseFrameHeader(header)
-	_ = file.Close() // It was only read.
-	return good || err != nil && !isDamage(err)
 }
 
 // rescue gives the segment that is being written its name again, and goes on in another.

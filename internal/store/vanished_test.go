@@ -14,6 +14,13 @@ func TestFilesThatVanishUnderTheLogAreMended(t *testing.T) {
 	for name, harm := range map[string]func(path string) error{
 		"deleted": os.Remove,
 		"emptied": func(path string) error { return os.Truncate(path, 0) },
+		"halved": func(path string) error {
+			info, err := os.Stat(path)
+			if err != nil {
+				return err
+			}
+			return os.Truncate(path, info.Size()/2)
+		},
 		"rotated": func(path string) error {
 			if err := os.Rename(path, path+".1"); err != nil {
 				return err
@@ -49,7 +56,7 @@ func TestFilesThatVanishUnderTheLogAreMended(t *testing.T) {
 			if len(vanished.Names) != len(paths)+1 || len(vanished.Blocks) == 0 || vanished.Blocks[0] != damaged[0] {
 				t.Fatalf("found %+v, with %d segments harmed and the blocks %v damaged", vanished, len(paths), damaged)
 			}
-			if name != "emptied" && slices.Max(damaged) > old {
+			if name != "emptied" && name != "halved" && slices.Max(damaged) > old {
 				t.Fatalf("block %d, which the open segment had, is lost", slices.Max(damaged))
 			}
 			r.repairAll()
