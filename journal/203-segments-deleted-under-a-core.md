@@ -8,6 +8,6 @@
 
 **The wrong guess** was to stop as after a failed sync. A cleaner's rule is on every core, so the open files can be the last copies, and an exit would close them. Segments that were not open on any core are lost all the same.
 
-A tester of this fix found that it gave up if the folder itself was deleted. The core now makes and locks that again, and stops if it cannot. That tester also cut the open segment in half, which the next write hid behind a hole, so each write now checks the size first.
+A tester of this fix found that it gave up if the folder itself was deleted. The core now makes and locks that again, and stops if it cannot. That tester also cut the open segment in half, which the next write hid behind a hole, so each write now checks the size first. And a deleted segment takes the index of the one before with it, which is now checked too.
 
-**Tests.** `TestFolderThatVanishesUnderTheLogIsMadeAgainOrEndsIt`, `TestFilesThatVanishUnderTheLogAreMended` (deleted, emptied and rotated files) and `TestSegmentsDeletedUnderARunningCoreComeBack`.
+**Tests.** `TestSegmentThatVanishesWithAnIndexHidesNoBlock`, `TestFolderThatVanishesUnderTheLogIsMadeAgainOrEndsIt`, `TestFilesThatVanishUnderTheLogAreMended` (deleted, emptied and rotated files) and `TestSegmentsDeletedUnderARunningCoreComeBack`.

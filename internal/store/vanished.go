@@ -36,7 +36,7 @@ func (l *Log) CheckFiles() (v Vanished, _ error) {
 	for _, s := range files.segments {
 		sizes[s.name()] = s.bytes
 	}
-	for _, s := range segments {
+	for i, s := range segments {
 		size := sizes[s.name()]
 		if known, ok := l.shrunk[s.number]; ok && size >= known || s.number < l.currentMeta().firstSegment {
 			continue
@@ -49,8 +49,12 @@ func (l *Log) CheckFiles() (v Vanished, _ error) {
 		if err = errors.Join(err, rescueErr); !rescued {
 			l.shrunk[s.number] = min(size, s.bytes)
 		}
-		if block, damaged := l.firstDamage(s); damaged {
-			v.Blocks = append(v.Blocks, block)
+		// The segment before it has lost its index, and without that a bad frame hides the blocks after it.
+		for _, harmed := range segments[max(i-1, 0) : i+1] {
+			l.readers.drop(func(_ int, r *reader) bool { return r.segment.number == harmed.number })
+			if block, damaged := l.firstDamage(harmed); damaged && !slices.Contains(v.Blocks, block) {
+				v.Blocks = append(v.Blocks, block)
+			}
 		}
 	}
 	return v, err
@@ -75,7 +79,6 @@ func (l *Log) regainFolder() error {
 // rescue gives the segment that is being written its name again, and goes on in another.
 // A cleaner may have struck on all cores, so the open file can be the last copy.
 func (l *Log) rescue(s segment) (rescued bool, err error) {
-	defer l.readers.drop(func(_ int, r *reader) bool { return r.segment.number == s.number })
 	err = l.change(func() error {
 		if l.w.synced.segment != s.number {
 			return nil

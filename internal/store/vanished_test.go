@@ -98,3 +98,24 @@ func TestFolderThatVanishesUnderTheLogIsMadeAgainOrEndsIt(t *testing.T) {
 		t.Fatalf("the log takes writes that are in no folder; the check said %v", err)
 	}
 }
+
+func TestSegmentThatVanishesWithAnIndexHidesNoBlock(t *testing.T) {
+	r := newRig(t, 1)
+	r.useOneSegment()
+	r.appendBlock("repaired", 1)
+	r.appendBlock("good", 2)
+	r.spoilBlock("repaired", 0)
+	r.repairAll()
+	indexing := slices.Max(r.files(".log"))
+	r.appendBlock("deleted", 3)
+	r.must(r.log.Close())
+	r.open()
+	r.checkIntact()
+	r.must(r.fs.Remove("/data/" + indexing))
+	vanished, err := r.log.CheckFiles()
+	r.must(err)
+	for _, n := range vanished.Blocks {
+		r.must(r.log.Repair(r.blocks[n]))
+	}
+	r.checkSound()
+}
