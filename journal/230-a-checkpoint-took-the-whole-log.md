@@ -21,4 +21,7 @@ now deals unequal retentions, and a planted defect shows that it sees the loss.
 
 **Wrong guess.** The first fix compared the two cores' settings. A tester of the fix showed that a sender with the same setting may have been refilled, and hold far less.
 
+**A bug of the fix.** The same tester found that readers hung at a waiting core, and at receivers that counted on its log. Such a core now serves no reader and
+offers its neighbors nothing. `TestACoreThatCannotCatchUpKeepsItsLogAndHoldsUpNoReader` shows the first; only the tester's script shows the second.
+
 **Rejected.** Taking the checkpoint once all others lack the next block: that is just when this core's copy is the last.

@@ -245,7 +245,7 @@ func (m *Machine) orphaned(r *reader) bool {
 func (m *Machine) trimmedAround(r *reader) bool {
 	return slices.ContainsFunc(m.Peers, func(p *Peer) bool {
 		s := &p.Status
-		return p.Source && len(s.Offers) > 0 && s.Offers[0][0].From.block() > r.number && s.OldestIndex <= r.index
+		return p.Source && len(s.Offers) > 0 && s.Offers[0][0].From.block() > r.number && 0 < s.OldestIndex && s.OldestIndex <= r.index
 	})
 }
 

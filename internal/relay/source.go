@@ -169,7 +169,11 @@ func (s *source) step(tick bool) {
 		r.enterEpoch(now, epoch)
 		s.signed, s.wasLive = recent{}, false
 	}
-	r.machine.SetArchive(gossip.Archive{First: max(oldest.Number, 1), Last: last.Number, FirstIndex: max(oldest.FirstIndex, 1)})
+	archive := gossip.Archive{First: max(oldest.Number, 1), Last: last.Number, FirstIndex: max(oldest.FirstIndex, 1)}
+	if s.refusal() != nil {
+		archive.FirstIndex = 0 // so that no neighbor's reader waits for this log
+	}
+	r.machine.SetArchive(archive)
 	was := r.trim
 	r.trim = stream.Trim{Before: trimmedBefore, Oldest: oldest.FirstIndex}
 	tick = tick || goneBefore(r.trim) != goneBefore(was)
