@@ -15,3 +15,6 @@ A failed command's standard output is now in a test's message.
 
 **Tests.** `TestRetireSaysWhatIsKnownOfAChangeThatFailed` fails without the fix. `TestOperatorsCommandsRideOutTheLeadersDeath` runs five commands just after a start, with the leader killed.
 It passed before too.
+
+**The same mistake** was in `TestTheRosterAndItsTimesOutlastAllCores`, which failed once on a busy machine. It killed a core as soon as status showed a subscription, which only that core had heard of.
+It now waits until the names are in the log.
