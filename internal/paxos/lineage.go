@@ -64,10 +64,12 @@ func errReplacedBy(branch stream.Branch) error {
 }
 
 // Confirmed reports whether the others bear out that this core's history is the cluster's: a majority shares
-// it, or all others do that have any. No restore or rollback can have passed all of those by.
+// it, or all others do that have any. No restore or rollback can have passed all of those by. Where they do not
+// recall enough to tell, this core must first have gone on with their blocks.
 func (n *Node) Confirmed() bool {
 	alike := n.alike()
-	return n.founded() && n.checkBranch() == nil && !n.AwaitsRivals() &&
+	unsure := alike.Where(func(c record.Core) bool { return n.view.Peers[c].InBranch.Forgets(n.seq.Last()) })
+	return n.founded() && n.checkBranch() == nil && !n.AwaitsRivals() && unsure == 0 &&
 		(n.view.majorityIn(alike|Only(n.view.Self)) || n.view.Others()&^alike&^n.inStage(record.Blank) == 0)
 }
 

@@ -98,6 +98,18 @@ func (b Branch) Replaces(last Header) bool {
 	return theirs < own
 }
 
+// Forgets reports whether b is too far on to tell if it replaces a history that ends with last: the
+// oldest fork that it recalls is beyond that end, and already of a later branch.
+func (b Branch) Forgets(last Header) bool {
+	next := last.NextIndex()
+	for f := range b.Forks {
+		if f.FirstIndex <= next {
+			return false
+		}
+	}
+	return b.Before(next) > last.Branch.Number
+}
+
 // Contradicts reports whether two headers of one epoch are known to be of different histories.
 func (h Header) Contradicts(other Header) bool {
 	return h.Branch.Replaces(other) || other.Branch.Replaces(h)
