@@ -16,5 +16,5 @@ A failed command's standard output is now in a test's message.
 **Tests.** `TestRetireSaysWhatIsKnownOfAChangeThatFailed` fails without the fix. `TestOperatorsCommandsRideOutTheLeadersDeath` runs five commands just after a start, with the leader killed.
 It passed before too.
 
-**The same mistake** was in `TestTheRosterAndItsTimesOutlastAllCores`, which failed once on a busy machine. It killed a core as soon as status showed a subscription, which only that core had heard of.
-It now waits until the names are in the log.
+**The same mistake** was in `TestTheRosterAndItsTimesOutlastAllCores`, which began to fail once a founding took a second longer. It retired a subscription as soon as status showed it. The first guess, that only
+the killed core had heard of it, was wrong: with `--dir`, status asks the receiver itself, up to 2 s before its next report. The test now waits until the names are in the roster.

@@ -86,17 +86,17 @@ func TestFleetStatusFindsEveryStaleDepot(t *testing.T) {
 	await(false, `2 expected, 2 ready`)
 }
 
-// awaitOnRecord waits until the log tells when a receiver was heard.
-func awaitOnRecord(t *testing.T, d *devRun, receiver string) {
+// awaitOnRecord waits until the first core has such an entry in its roster.
+func awaitOnRecord(t *testing.T, d *devRun, wanted func(*v1.RosterEntry) bool) {
 	client := transport.HTTPClient(must(identity.Load(devcluster.CredentialsFile(d.dir, devcluster.Operator)))(t), nil, identity.Core)
 	defer client.CloseIdleConnections()
 	for ctx := testContext(t); ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
 		fleet, err := tidewaterv1connect.NewFleetServiceClient(client, d.nodes[0].API).Fleet(ctx, connect.NewRequest(&v1.FleetRequest{}))
-		if err == nil && slices.ContainsFunc(fleet.Msg.GetRoster(), func(e *v1.RosterEntry) bool { return e.GetReceiver() == receiver && e.AgeSeconds != nil }) {
+		if err == nil && slices.ContainsFunc(fleet.Msg.GetRoster(), wanted) {
 			return
 		}
 	}
-	t.Fatalf("no report of %s is on record", receiver)
+	t.Fatal("the roster never has the entry")
 }
 
 func TestTheRosterAndItsTimesOutlastAllCores(t *testing.T) {
@@ -116,9 +116,9 @@ func TestTheRosterAndItsTimesOutlastAllCores(t *testing.T) {
 	}
 	app := background(t, "tail", "--dir", dir, "--node", "receiver-1", "--name", "billing")
 	await(`receiver-1 +billing +1 `)
-	// Status also shows what only one core has heard, which would die with that core.
-	succeeds(t, "", "expect", "--dir", dir, "receiver-1")
-	awaitOnRecord(t, d, "receiver-2")
+	// With --dir, status asks the receivers themselves, and may know more than any core.
+	awaitOnRecord(t, d, func(e *v1.RosterEntry) bool { return e.GetSubscription() == "billing" })
+	awaitOnRecord(t, d, func(e *v1.RosterEntry) bool { return e.GetReceiver() == "receiver-2" && e.AgeSeconds != nil })
 	kill(d.nodes[2].PID)
 	kill(d.nodes[4].PID)
 	sendSignal(t, app.Process.Pid, syscall.SIGKILL)
