@@ -6,7 +6,7 @@ K114, found by an independent tester of the clients. One `Submit` timed out, and
 
 **Fix.** A command that is not the one under its number is looked for among the client's earlier numbers. If it is there, it gets that index, and one number is passed over.
 If it is not, and the cores no longer remember all numbers, `ErrConflict` comes with `ErrUnknown`, since a refusal might be false. The recipe now says to count such a
-command once a later one is committed, which is exact at any age. A resume reads up to 8,192 more digests.
+command once a later one is committed, which is exact at any age. A resume that meets such a command reads up to 8,192 more digests.
 
 A refusal that was never stored, of bytes that equal an earlier command's, looks the same to the client as a timeout. Looking at the next command does not tell them apart either.
 The client decides for the application that follows the recipe. So this fix made one case worse, as a tester of applications showed: such a refusal is acknowledged, and the next

@@ -22,6 +22,9 @@ func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
 // cluster is real intakes and a real sequencer, with the test in place of agreement.
 type cluster struct {
+	// mostRecalled is the longest list of commands that a core was asked for.
+	mostRecalled int
+
 	t     testing.TB
 	cores []*intake.Intake
 
@@ -49,7 +52,9 @@ func newCluster(t testing.TB, cores int, limits sequencer.Limits) *cluster {
 func (c *cluster) recall(asker sequencer.Holder, client stream.ClientID, from uint64) (uint64, []sequencer.Remembered) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.sequencer.Recall(asker, client, from)
+	first, commands := c.sequencer.Recall(asker, client, from)
+	c.mostRecalled = max(c.mostRecalled, len(commands))
+	return first, commands
 }
 
 // order commits a batch.

@@ -181,3 +181,20 @@ func TestAPredecessorsAttemptsThatFollowItsSuccessorsAreNotRepeated(t *testing.T
 	})
 	knownbug.Always(t, "A refusal that is stored late can repeat a command", failure)
 }
+
+// A whole window of them takes a thin line longer than a client waits for a core.
+func TestAPlainResumeRecallsOnlyWhatWasNotStored(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1, sequencer.DefaultLimits)
+		first := c.registered()
+		c.commit(t, first, "A", "B", "C", "D")
+		c.serve()
+		first.Close()
+		expectCommit(t, <-c.send(c.client(submit.Config{Client: first.ID(), NextSeq: 4}), "D"), 4, 4)
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if c.mostRecalled != 1 {
+			t.Errorf("%d commands were recalled", c.mostRecalled)
+		}
+	})
+}

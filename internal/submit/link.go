@@ -134,7 +134,7 @@ func (c *Client) fill(l *link, r *v1.PipelineRequest) (linger time.Duration, ok 
 	r.Client, r.FirstSeq, r.Commands = c.id, c.window.cursor, r.Commands[:0]
 	r.Ping, r.Withdraw, r.Register = l.ping, l.withdraw, l.register && (inUse || c.refusing != nil) && c.id == 0
 	if r.RecallFrom = 0; l.recall && c.resuming() {
-		r.RecallFrom = 1
+		r.RecallFrom = c.resumed.recallFrom()
 	} else if l.recall {
 		r.RecallFrom = c.window.base
 	}

@@ -39,6 +39,21 @@ type resumption struct {
 	matched map[uint64]bool
 	// joined says that a command which this client sent has been committed.
 	joined bool
+	// looksBack says that a command was not under its number. Only then are those before at asked for, which take 100 KB.
+	looksBack bool
+}
+
+func (r *resumption) recallFrom() uint64 {
+	if r.looksBack {
+		return 1
+	}
+	return r.at
+}
+
+// lacksEarlier reports whether the cores may remember numbers before those that are recalled.
+func (c *Client) lacksEarlier() bool {
+	first := c.recalled.GetFirstSeq()
+	return first == c.resumed.at && first > 1 && len(c.recalled.GetIndexes()) < sequencer.RetryWindow
 }
 
 // resuming reports whether the oldest number in the window may be a predecessor's.
@@ -98,7 +113,7 @@ func (c *Client) askToRecall(now time.Duration, plan route.Plan) (wake time.Dura
 
 // learn takes in what a core recalls.
 func (c *Client) learn(recalled *v1.Recalled, at time.Time) {
-	if recalledEnd(recalled) > recalledEnd(c.recalled) {
+	if end, known := recalledEnd(recalled), recalledEnd(c.recalled); end > known || end == known && recalled.GetFirstSeq() < c.recalled.GetFirstSeq() {
 		c.recalled = recalled
 	}
 	if recalledEnd(c.recalled) < c.resumed.next { // the core lags, or the client has been forgotten since
@@ -121,6 +136,9 @@ func (c *Client) settleRecalled(at time.Time) {
 			c.match(cmd, w.base, at)
 		case w.attempted:
 			c.conflict(cmd, at)
+			return
+		case c.resuming() && c.lacksEarlier():
+			c.resumed.looksBack = true
 			return
 		default:
 			c.settleMisplaced(cmd, at)
