@@ -85,10 +85,17 @@ func (c *Client) Extend(ctx context.Context, l Lease, ttl time.Duration) (Lease,
 
 // Release ends a lease, or fails with [ErrEnded].
 func (c *Client) Release(ctx context.Context, l Lease) error {
-	if released, ok := ctx.Value(heldKey{l.Name, l.Token}).(*atomic.Bool); ok {
-		released.Store(true)
+	released, own := ctx.Value(heldKey{l.Name, l.Token}).(*atomic.Bool)
+	if own { // This very release ends the work's context, and may do so before its verdict comes.
+		patient, cancel := context.WithCancel(context.WithoutCancel(ctx))
+		defer cancel()
+		defer context.AfterFunc(ctx, func() { time.AfterFunc(delivery, cancel) })()
+		ctx = patient
 	}
 	_, err := c.submit(ctx, request{Op: release, Name: l.Name, Token: l.Token})
+	if own && err == nil {
+		released.Store(true)
+	}
 	return err
 }
 

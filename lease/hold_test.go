@@ -211,6 +211,37 @@ func TestWorkMayReleaseItsOwnLease(t *testing.T) {
 	})
 }
 
+func TestWorkGetsTheVerdictOnItsOwnRelease(t *testing.T) {
+	simulate(t, func(t *testing.T, s *simulated, client *lease.Client) {
+		s.lag = 100 * time.Millisecond // the replica sees the release sooner
+		if err := client.Hold(t.Context(), "route", "ada", time.Minute, client.Release); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+func TestAReleaseAfterALossDoesNotHideIt(t *testing.T) {
+	for _, seen := range []bool{true, false} {
+		simulate(t, func(t *testing.T, s *simulated, client *lease.Client) {
+			err := client.Hold(t.Context(), "route", "ada", time.Minute, func(ctx context.Context, l lease.Lease) error {
+				defer func() { _ = client.Release(ctx, l) }()
+				if synctest.Wait(); seen {
+					_ = client.Release(t.Context(), l)
+					<-ctx.Done()
+					return nil
+				}
+				s.mu.Lock()
+				defer s.mu.Unlock()
+				_ = s.table.Apply(tidewater.Command{Time: l.Expires, LeaseTime: l.Deadline}) // it expires, and wakes nobody
+				return nil
+			})
+			if !errors.Is(err, lease.ErrEnded) {
+				t.Errorf("with the loss seen: %t, Hold returned %v", seen, err)
+			}
+		})
+	}
+}
+
 func TestHoldRidesOutRefusals(t *testing.T) {
 	simulate(t, func(t *testing.T, s *simulated, client *lease.Client) {
 		time.AfterFunc(time.Second, func() { s.refusals.Store(8) })
