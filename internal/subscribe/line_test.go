@@ -8,6 +8,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -37,6 +38,9 @@ type line struct {
 
 	mu        sync.Mutex
 	hungUntil time.Time
+	// latency is added to each packet's time, and refuses says that nothing listens.
+	latency time.Duration
+	refuses bool
 }
 
 func (l *line) Listen(string) (net.Listener, error) { return l, nil }
@@ -77,7 +81,7 @@ func (l *line) carry(to, from net.Conn) {
 	defer func() { _ = to.Close() }()
 	for packet := range packets {
 		l.mu.Lock()
-		wait := max(time.Until(l.hungUntil), 0) + time.Duration(8*len(packet))*time.Second/time.Duration(l.bitsPerSecond)
+		wait := max(time.Until(l.hungUntil), 0) + l.latency + time.Duration(8*len(packet))*time.Second/time.Duration(l.bitsPerSecond)
 		l.mu.Unlock()
 		time.Sleep(wait)
 		if _, err := to.Write(packet); err != nil {
@@ -92,9 +96,14 @@ type lines map[string]*line
 func (lines) Listen(string) (net.Listener, error) { return nil, net.ErrClosed }
 
 func (all lines) Dial(_ context.Context, address string) (net.Conn, error) {
+	l := all[address]
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.refuses {
+		return nil, syscall.ECONNREFUSED
+	}
 	near, a := net.Pipe()
 	b, far := net.Pipe()
-	l := all[address]
 	go l.carry(a, b)
 	go l.carry(b, a)
 	l.arrivals <- far
@@ -208,6 +217,19 @@ func TestADeadNodeDoesNotDelayTheEndOfAnOutage(t *testing.T) {
 			next(lasts + stream.Promise)
 		})
 	}
+}
+
+func TestAStoppedStandbyDoesNotKeepAReaderFromASlowNode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, next := overLines(t, 1e8, 1)
+		slow, stopped := network["a:1"], network["b:1"]
+		slow.mu.Lock()
+		stopped.mu.Lock()
+		slow.latency, stopped.refuses = 750*time.Millisecond, true
+		stopped.mu.Unlock()
+		slow.mu.Unlock()
+		next(time.Minute)
+	})
 }
 
 // taker is a PublishService that only counts.

@@ -70,12 +70,13 @@ type remoteCursor struct {
 	hangUp context.CancelCauseFunc
 	watch  *watch // of the call
 
-	// patience is the silence after which a node is given up. It doubles when
-	// every node has been silent, since the fault may be this end's own line.
+	// patience is the silence after which a node is given up. It doubles after a round in which
+	// some node was silent and none answered, since the fault may be this end's own line.
 	patience time.Duration
-	silences int // in a row
-	failures int // since a node last answered
-	refusals int // of those, how many in a row were about credentials
+	silences int  // calls in a row that got no answer
+	waited   bool // says that one of this round's was given up
+	failures int  // since a node last answered
+	refusals int  // of those, how many in a row were about credentials
 	// Since the last block: how often a stalled node was left, and how often one gave up.
 	stalls, surrenders int
 	// doubt is what was last logged of a node that is waited at, or nil.
@@ -89,7 +90,7 @@ func (c *remoteCursor) Block(ctx context.Context, at Position) (*stream.Signed, 
 	for {
 		block, err := c.receive(ctx, at)
 		if err == nil {
-			c.failures, c.refusals, c.silences = 0, 0, 0
+			c.failures, c.refusals, c.silences, c.waited = 0, 0, 0, false
 			c.served = c.served || block != nil || c.doubt == nil && len(c.call.Msg().GetRevocations()) == 0
 			if block != nil {
 				c.patience, c.stalls, c.surrenders, c.hearsay = c.leastPatience(), 0, 0, hearsay{}
@@ -216,11 +217,7 @@ func (c *remoteCursor) moveOn(ctx context.Context, at Position, err error) error
 	if c.failures < len(c.URLs) {
 		c.warn(at, err)
 	}
-	if c.silences++; !errors.Is(err, errSilent) {
-		c.patience, c.silences = c.leastPatience(), 0
-	} else if c.silences%len(c.URLs) == 0 {
-		c.patience = min(2*c.patience, mostPatience)
-	}
+	c.adjustPatience(err)
 	c.failures++
 	if c.node = (c.node + 1) % len(c.URLs); c.failures%len(c.URLs) != 0 {
 		return nil
@@ -231,6 +228,17 @@ func (c *remoteCursor) moveOn(ctx context.Context, at Position, err error) error
 	case <-c.Life.Done():
 	}
 	return nil
+}
+
+func (c *remoteCursor) adjustPatience(failure error) {
+	if errors.Is(failure, errStale) || errors.Is(failure, errBehind) || connect.IsWireError(failure) {
+		c.patience, c.silences, c.waited = c.leastPatience(), 0, false
+		return
+	}
+	c.silences, c.waited = c.silences+1, c.waited || errors.Is(failure, errSilent)
+	if c.waited && c.silences%len(c.URLs) == 0 {
+		c.patience, c.waited = min(2*c.patience, mostPatience), false
+	}
 }
 
 // AboutCredentials reports whether one end rejected the other's certificate or
