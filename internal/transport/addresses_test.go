@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"io"
 	"net"
+	"slices"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -62,4 +64,34 @@ func TestSilentAddressesOfAHostHideNoOther(t *testing.T) {
 		t.Fatal(err)
 	}
 	_ = conn.Close()
+}
+
+func TestAnAddressThatTakesConnectionsHidesNoOther(t *testing.T) {
+	hung, err := net.Listen("tcp", "127.0.0.2:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = hung.Close() }()
+	_, port, _ := net.SplitHostPort(hung.Addr().String())
+	resolveTo(t, [4]byte{127, 0, 0, 2}, [4]byte{127, 0, 0, 3})
+	var mu sync.Mutex
+	var tried []string
+	note := func(_, address string, _ syscall.RawConn) error {
+		mu.Lock()
+		defer mu.Unlock()
+		tried = append(tried, address)
+		return nil
+	}
+	for range 2 {
+		conn, err := DialAsking(t.Context(), net.Dialer{Control: note}, "tcp", "hung.test.:"+port)
+		if err != nil {
+			t.Fatal(err)
+		}
+		_ = conn.Close()
+	}
+	mu.Lock()
+	defer mu.Unlock()
+	if !slices.Contains(tried, "127.0.0.3:"+port) {
+		t.Errorf("two dials tried only %v", tried)
+	}
 }

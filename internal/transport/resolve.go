@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"hash/crc32"
 	"net"
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tidewater.example/tidewater/internal/stream"
@@ -38,7 +40,19 @@ func DialAsking(ctx context.Context, d net.Dialer, network, address string) (net
 	if err != nil {
 		return nil, &net.OpError{Op: "dial", Net: network, Err: err}
 	}
+	if network == "tcp" {
+		ips = inTurn(host, ips)
+	}
 	return dialAny(ctx, d, network, ips, port)
+}
+
+// turns counts the dials of hosts, by a hash of their names.
+var turns [256]atomic.Uint32
+
+// inTurn has each dial of a host begin at its next address. One may take connections and then say nothing.
+func inTurn(host string, ips []net.IPAddr) []net.IPAddr {
+	first := int((turns[byte(crc32.ChecksumIEEE([]byte(host)))].Add(1) - 1) % uint32(max(len(ips), 1)))
+	return slices.Concat(ips[first:], ips[:first])
 }
 
 // lookUp also puts a slow lookup to each of the system's name servers at once, and takes the first
