@@ -40,3 +40,24 @@ Its replacement pooled an allowance over all nodes and the whole run. Now no cop
 ## Worse than f31d17d, where no test looked
 
 [Recovery from an overload of lines](423-staying-behind-after-an-overload.md) is slower. Of 60 wide draws, 12 are late against 11, but [not the same ones](422-fleets-with-room.md).
+
+## Tests that were changed with this round's fixes
+
+The same developer read these, from a658ddf to 61465d0, and did not run them again. No test is gone, and no limit or seed changed.
+
+| test | as strict as before? |
+| --- | --- |
+| `TestASubscriberNeverFailsOverToARevokedNode` | Stricter: its liar lies from the start again (K21) |
+| `TestASnapshotKeepsItsEpochAtACoreWhoseLogWasCutBack` | Yes. The old one asked for a false "no snapshot". The new one takes any error, and the right snapshot must still follow |
+| `TestStatusNamesADepotThatMissedTheUpgrade`, `TestTheRosterAndItsTimesOutlastAllCores`, `TestRefusalSparesWhatMayBeLogged`, `TestProgressOverJSONAndGRPC` | Yes. Each now sets up or awaits what it had assumed, and keeps its assertions |
+| `wantTrimmed`, `TestTheAPIsTellAStallAndThenGiveUp` | For answers, yes. They ask again after `unavailable` and after a timeout. So the first no longer requires a restarted core to answer at once, which it [no longer does](265-a-log-is-confirmed-before-it-is-served.md) |
+| `TestLinesAndTokensSurviveSnapshots` | Yes. Its callers take a new id after a withdrawal, and the old use has a test of its own |
+| `TestACheckpointIsTheLastResort` | Yes, for a core with a retention. One without must now take no checkpoint |
+| `TestSubscriptionRejectsAGapOrARepeat`, the proofs' fixture, the store's `checkBlocks`, the guide's and the upgrade's tests | Yes. They follow changed types and recipes |
+| `TestACheckpointGivesUpOnlyWhatTheCoreMayDelete`, `TestFilesThatVanishUnderTheLogAreMended`, `TestHistoryThatNoCoreHasIsAnError`, `TestMotionsAboutSnapshots`, `TestLinesAreReadAsSavedOrRefused`, `FuzzDecode` | Stricter: they have more cases |
+| The agreement's simulator | Stricter for safety, with more rules and four more planted defects. **Weaker for progress on odd seeds:** an operator gives a stranded core a retention, where it used to take a checkpoint by itself |
+
+That simulator has two gaps. No seed with several cores leaves all without a retention, which is the default; 150 seeds passed when that was tried by hand.
+And its cores report a fixed size and no age of their logs, so only the scripted test above covers the comparison of those.
+
+The changes under "Put back", and the new form of the leaving relay's test, have had no second reader.
