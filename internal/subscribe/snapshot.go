@@ -122,6 +122,8 @@ type loader struct {
 	place    int
 	hash     hash.Hash
 	cursor   Cursor // nil while none is being loaded
+	// misses counts the times that a chunk was not to be had since a snapshot was last loaded.
+	misses int
 }
 
 // UseSnapshots has a new subscription's Next return the chunks of a snapshot, in
@@ -245,10 +247,15 @@ func (l *loader) load(ctx context.Context, at *Position) (_ *Chunk, err error) {
 		if l.cursor, err = l.from.OpenChunks(); err != nil {
 			return nil, err
 		}
+		// A core that is cut off denies a snapshot that the others have, so each try begins at another node.
+		if remote, ok := l.cursor.(*remoteCursor); ok {
+			remote.node = l.misses % len(remote.URLs)
+		}
 	}
 	chunk, signed, err := readChunk(ctx, l.cursor, l.snapshot, l.place)
 	if isA[*TrimmedError](err) || isA[*EpochError](err) {
 		l.choosing, l.gapAt = true, time.Now()
+		l.misses++
 		return nil, wake.After(ctx, stream.Promise/20)
 	}
 	if err == nil && *at == l.witnessed {
@@ -269,7 +276,7 @@ func (l *loader) load(ctx context.Context, at *Position) (_ *Chunk, err error) {
 		if [sha256.Size]byte(l.hash.Sum(nil)) != chunk.Hash {
 			return nil, fmt.Errorf("tidewater: the snapshot at index %d fails its hash", chunk.Index)
 		}
-		*at, l.snapshot = after, Snapshot{}
+		*at, l.snapshot, l.misses = after, Snapshot{}, 0
 	}
 	return chunk, nil
 }
