@@ -84,16 +84,22 @@ type remoteCursor struct {
 	// served says that the call's node has sent a block, or said that the stream is idle.
 	served  bool
 	hearsay hearsay
+	// latest is the time of the newest block so far.
+	latest stream.Time
 }
 
 func (c *remoteCursor) Block(ctx context.Context, at Position) (*stream.Signed, error) {
 	for {
 		block, err := c.receive(ctx, at)
+		if err == nil && block != nil && block.Count == 0 && block.Time <= c.latest {
+			return block, nil // A node that is cut off has its last empty block for every new call.
+		}
 		if err == nil {
 			c.failures, c.refusals, c.silences, c.waited = 0, 0, 0, false
 			c.served = c.served || block != nil || c.doubt == nil && len(c.call.Msg().GetRevocations()) == 0
 			if block != nil {
 				c.patience, c.stalls, c.surrenders, c.hearsay = c.leastPatience(), 0, 0, hearsay{}
+				c.latest = max(c.latest, block.Time)
 				return block, nil
 			}
 			continue
