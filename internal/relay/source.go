@@ -177,7 +177,8 @@ func (s *source) step(tick bool) {
 	was := r.trim
 	r.trim = stream.Trim{Before: trimmedBefore, Oldest: oldest.FirstIndex}
 	tick = tick || goneBefore(r.trim) != goneBefore(was)
-	if live != s.wasLive {
+	changed := live != s.wasLive
+	if changed {
 		s.wasLive, tick = live, true
 		r.machine.SetLive(now, live)
 	}
@@ -202,6 +203,11 @@ func (s *source) step(tick bool) {
 	r.signalCursors()
 	if tick && live {
 		s.tick(now)
+	}
+	if changed { // Those that came meanwhile may know no epoch, and would wait for their next status.
+		for _, l := range r.links {
+			r.tellEpoch(l)
+		}
 	}
 }
 
