@@ -174,11 +174,19 @@ func (n *Node) foundedByOthers() (record.Charter, bool) {
 	for c := range n.inStage(record.Founded).All() {
 		charter := n.founding.charters[c]
 		alike := n.heardWhere(func(_ record.Core, theirs record.Charter) bool { return theirs == charter })
-		if n.view.majorityIn(alike) || n.witnessedBy(alike, charter.Epoch) || alike|n.inStage(record.Blank) == n.view.Others() {
+		if n.view.majorityIn(alike) || n.outdatesList(alike, charter.Epoch) || n.witnessedBy(alike, charter.Epoch) || alike|n.inStage(record.Blank) == n.view.Others() {
 			return charter, true
 		}
 	}
 	return record.Charter{}, false
+}
+
+// outdatesList reports whether some cores have a later epoch than the list that this one was told, and are a majority of
+// the list that it began with. It would have joined them, had no core that missed their founding been heard first.
+func (n *Node) outdatesList(cores Set, epoch stream.Epoch) bool {
+	m, r := &n.members, rolesOf(&n.members.applied)
+	seated := (cores & r.members()).Where(func(c record.Core) bool { return m.applied.Holds(c, m.known.Seats[c].Ticket) })
+	return epoch.Number > m.knownIn && seated.Len() >= r.majority()
 }
 
 // witnessedBy reports whether some cores of an epoch are sure, and are all the witnesses of a list that covers this core.

@@ -95,3 +95,38 @@ func TestAddedCoresListenBeforeTheyConfirmEachOther(t *testing.T) {
 		}
 	}
 }
+
+// emptyBesideLeftovers starts the first of three cores empty. A core that a restore has left behind tells it its list first.
+func emptyBesideLeftovers(t *testing.T, word paxos.Seating) *script {
+	s := &script{t: t, cores: make([]*member, 3)}
+	founders := facts.Founders("scripted", "a", "b", "c")
+	s.bootListening(0, paxos.Config{Cores: founders})
+	for _, c := range []record.Core{1, 2} {
+		s.bootListening(c, paxos.Config{Cores: founders, Charter: wordOfAdded(2, false).Charter, State: record.State{Sure: true, Voter: record.Voter{Whole: true}}})
+	}
+	s.talk(1, 2)
+	s.deliver(3, 0, word)
+	return s
+}
+
+func TestAnEmptyCoreIsNotStrandedByTheListOfAnUndoneHistory(t *testing.T) {
+	for _, c := range []struct {
+		listOf uint64
+		heard  []record.Core
+		joins  bool
+	}{
+		{1, []record.Core{0, 1, 2}, true},
+		{1, []record.Core{0, 1}, false},
+		{2, []record.Core{0, 1, 2}, false}, // The list is their own, and two are no majority of it.
+		{3, []record.Core{0, 1, 2}, false},
+	} {
+		s := emptyBesideLeftovers(t, wordOfAdded(c.listOf, false))
+		for range 3 {
+			s.talk(c.heard...)
+		}
+		m := s.cores[0]
+		if joined := m.Founding().Stage == record.Founded; joined != c.joins || (m.Cores().Generation == 0) != c.joins {
+			t.Errorf("%+v: the empty core is at %+v, with a list of generation %d", c, m.Founding(), m.Cores().Generation)
+		}
+	}
+}
