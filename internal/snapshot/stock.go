@@ -138,12 +138,20 @@ func (k *Keeper) confirm(ctx context.Context) bool {
 	return needless || k.decide(ctx, facts.Barrier{}) == nil
 }
 
-// fetchKept fails only if the snapshot still counts.
+// fetchKept fails only if the snapshot still counts, and ends when it no longer does. The others
+// remove such bytes, so the fetch would wait for any silent core, and hold up those that are needed.
 func (k *Keeper) fetchKept(ctx context.Context, s facts.Snapshot) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	counts := func(state facts.State) bool { return state.Lines[s.Application].At(s.Index).Snapshot == s.Snapshot }
+	go func() {
+		defer cancel()
+		_ = await(ctx, func() bool { return !counts(k.state()) }) // or the fetch has ended
+	}()
 	err := k.hold(ctx, s.Snapshot)
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if k.shelf.Published(s.Snapshot); k.docket.State.Lines[s.Application].At(s.Index).Snapshot != s.Snapshot {
+	if k.shelf.Published(s.Snapshot); !counts(k.docket.State) {
 		return nil
 	}
 	return err
