@@ -61,4 +61,11 @@ func TestRetentionWorksOnACoreThatHasNotCaughtUp(t *testing.T) {
 	if oldest := c.cores[2].Status().GetOldestIndex(); oldest != 3 {
 		t.Fatalf("the log begins at %d, and the snapshots, of which the core has not heard, need it from 3", oldest)
 	}
+
+	// Its log now begins later than its own facts allow, and a restart must not end the retention.
+	c.stop(2)
+	c.publish(client, 6, []byte("state"))
+	c.cores[2], err = core.Start(c.ctx, config)
+	c.must(err)
+	c.await(2, "it has trimmed after a restart", func(s *v1.NodeStatus) bool { return s.GetOldestIndex() == 5 })
 }

@@ -12,10 +12,10 @@ import (
 	"tidewater.example/tidewater/internal/wake"
 )
 
-// inherit puts what the core has of format 2 into the log.
-func (k *Keeper) inherit(ctx context.Context) {
-	k.inheritSnapshot(ctx)
-	release := facts.Release{Before: k.Log.Oldest().FirstIndex, Reach: facts.PastSnapshots}
+// inheritTrims follows inheritSnapshot, and puts on record where the core's log began. The retention must not wait
+// for it: a refill also leaves a log that begins later than its own facts allow, and can have nothing decided.
+func (k *Keeper) inheritTrims(ctx context.Context, oldest uint64) {
+	release := facts.Release{Before: oldest, Reach: facts.PastSnapshots}
 	for release.Before > max(k.state().ReleasedBefore, 1) && ctx.Err() == nil {
 		if k.decide(ctx, release) == nil {
 			break
@@ -25,6 +25,7 @@ func (k *Keeper) inherit(ctx context.Context) {
 	k.inherited.Store(ctx.Err() == nil)
 }
 
+// inheritSnapshot puts the core's snapshot of format 2, if it has one, into the log.
 func (k *Keeper) inheritSnapshot(ctx context.Context) {
 	for old := k.Log.Legacy(); old.Index > 0; {
 		err := await(ctx, func() bool { return k.Away() == "" }) // by when it has an epoch

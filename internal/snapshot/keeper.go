@@ -145,7 +145,10 @@ func (k *Keeper) Run(ctx context.Context) {
 	var group sync.WaitGroup
 	group.Go(func() { k.follow(ctx) })
 	group.Go(func() { k.fetchAll(ctx) })
-	for k.inherit(ctx); ctx.Err() == nil; _ = wake.After(ctx, choresEvery) {
+	k.inheritSnapshot(ctx)
+	oldest := k.Log.Oldest().FirstIndex
+	group.Go(func() { k.inheritTrims(ctx, oldest) })
+	for ; ctx.Err() == nil; _ = wake.After(ctx, choresEvery) {
 		k.sweep(ctx)
 		k.retain(ctx)
 	}
