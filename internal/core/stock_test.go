@@ -188,6 +188,28 @@ func TestReadersFallBackFromASnapshotThatIsDamagedOnEveryCore(t *testing.T) {
 	}
 }
 
+func TestATrimStopsAtTheNewestSnapshotThatIsNotLost(t *testing.T) {
+	c := newCluster(t, 3)
+	client, state := c.dial(), randomState(3*stream.ChunkBytes)
+	c.submitApart(client, 4)
+	c.publish(client, 1, []byte("the one before"))
+	c.publish(client, 3, state)
+	for i := range c.cores {
+		c.spoilSnapshot(i, 3, 1)
+	}
+	for _, address := range c.addresses {
+		c.wantSnapshot(address, 1, []byte("the one before"))
+	}
+	if err := c.trim(4, false); err == nil || !strings.Contains(err.Error(), "no core has a good copy") {
+		t.Fatalf("a trim of the only way to the state got %v", err)
+	}
+	c.must(c.trim(2, false))
+	c.wantSnapshot(c.addresses[0], 1, []byte("the one before"))
+	c.publish(client, 3, state)
+	c.awaitSnapshot(3)
+	c.must(c.trim(4, false))
+}
+
 func TestTwoCoresMendASnapshotFromWhatEachHasLeft(t *testing.T) {
 	c := newCluster(t, 3)
 	client, state := c.dial(), randomState(3*stream.ChunkBytes)

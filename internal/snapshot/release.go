@@ -16,6 +16,9 @@ import (
 
 // release has the cores release as much as the lines can spare, if that is more than they have.
 func (k *Keeper) release(ctx context.Context, r facts.Release) {
+	if floor, _ := k.floorOfLost(); r.Reach != facts.PastSnapshots {
+		r.Before = min(r.Before, floor)
+	}
 	state := k.state()
 	if floor, _ := state.Floor(r.Reach); min(r.Before, floor) > max(state.ReleasedBefore, 1) && k.awaitInheritance(ctx) == nil {
 		_ = k.decide(ctx, r) // The facts tell what came of it.

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
+	"slices"
 	"time"
 
 	"tidewater.example/tidewater/internal/facts"
@@ -30,11 +32,31 @@ func (k *Keeper) Trim(ctx context.Context, beforeIndex uint64, pastSnapshot bool
 	if err != nil {
 		return 0, fmt.Errorf("nothing was trimmed: this core cannot hear from a majority whether there is a snapshot; try again: %w", err)
 	}
+	if floor, lost := k.floorOfLost(); beforeIndex > floor && !pastSnapshot {
+		return 0, facts.Verdict{Refusal: facts.Needed, Text: fmt.Sprintf("nothing was trimmed: in %s no core has a good copy of the snapshot at index %d, "+
+			"and new depots need the log from index %d; publish it again or a newer one, or add --past-snapshot", facts.LineName(lost.Application), lost.Index, floor)}.Err()
+	}
 	if err := decideAsSeen(ctx, k, facts.Trim{Before: beforeIndex, PastSnapshot: pastSnapshot}); err != nil {
 		return 0, err
 	}
 	err = k.applyTrim()
 	return k.Log.Oldest().FirstIndex, err
+}
+
+// floorOfLost returns the first index that readers need because a line's newest snapshot is lost, and
+// that snapshot. The facts know of no loss. A line whose other way is already broken holds nothing.
+func (k *Keeper) floorOfLost() (floor uint64, lost facts.Snapshot) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	state := k.docket.State
+	floor = math.MaxUint64
+	for _, line := range state.Lines {
+		good := slices.DeleteFunc(slices.Clone(line), func(s facts.Snapshot) bool { return k.isLost(s.Snapshot) }).Newest()
+		if good.Index < line.Newest().Index && good.Index+1 >= state.ReleasedBefore && good.Index+1 < floor {
+			floor, lost = good.Index+1, line.Newest()
+		}
+	}
+	return floor, lost
 }
 
 // applyTrim has the log follow the operators' trims.
