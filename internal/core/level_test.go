@@ -1,0 +1,54 @@
+package core_test
+
+import (
+	"testing"
+
+	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/facts"
+	"tidewater.example/tidewater/internal/store"
+)
+
+func TestRemovalsWaitForTheBlocksBeforeAReturnedCoresCheckpoint(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	c.stop(2)
+	client := c.dial()
+	for index := uint64(1); index <= 60; index++ { // Each is read, and so in a block, before the next.
+		c.submit(client, 1, 77+int(index))
+		c.check(0, index)
+	}
+	for i := range 2 {
+		_, err := store.AwaitCurrent(c.ctx, c.disks[i], dataDir)
+		c.must(err)
+	}
+	c.stop(0, 1)
+	c.start(0)
+	c.start(1)
+	for i := range 2 {
+		c.awaitReady(i)
+		c.spoilCommand(i, 3, false)
+	}
+	_ = c.trim(4, true) // The core that is down cannot answer.
+	for i := range 2 { // Its base is then a checkpoint after the commands that are left.
+		c.await(i, "it has shed the damage", func(s *v1.NodeStatus) bool {
+			c.disks[i].Replace("/backup", nil)
+			report, err := store.Backup(c.disks[i], dataDir, "/backup")
+			return err == nil && report.Oldest.FirstIndex == 4
+		})
+	}
+
+	c.start(2)
+	c.awaitReady(2)
+	for i := range 2 {
+		list := c.cores[2].Seats()
+		list.Generation++
+		list.Seats[i].Leaving = true
+		c.must(c.cores[2].Decide(c.ctx, facts.Reseat{Cores: list}))
+		c.await(2, "a core is removed", func(*v1.NodeStatus) bool { return c.cores[2].Seats().Seats[i].Role == "" })
+		c.stop(i)
+	}
+	if _, err := store.Backup(c.disks[2], dataDir, "/backup"); err != nil {
+		t.Fatalf("the only core that is left lacks commands: %v", err)
+	}
+	c.check(2, 4)
+}
