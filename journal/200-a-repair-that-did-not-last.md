@@ -6,6 +6,6 @@
 
 **Fix.** A repair in the last segment first begins another, which has all votes again. The same damage between blocks, in a vote or a frame's header, was never seen before a start, so the scrub now reads the last segment's frames too. It costs one early segment for each such repair, and a mutex around appends.
 
-**Not mended.** A folder that v0.2.0 left with a patch in its last segment is still cut at its first start, and counts as one lost disk.
+**Folders that v0.2.0 left** with a patch in their last segment are the subject of journal 460.
 
 **Tests.** `TestRepairInTheLastSegmentLasts` and `TestDamageBetweenTheBlocksOfTheLastSegmentIsMended`, which end with a backup and a restart.

@@ -162,26 +162,35 @@ func (s *frameScanner) read(offset, length int64) ([]byte, error) {
 // next visits the items of the next frame, if all of it is good. It returns
 // io.EOF at the end of the file, and errBadFrame for a frame that is not.
 func (s *frameScanner) next(visit func(item) error) error {
-	if s.end == s.size && s.end > 0 {
-		return io.EOF
-	}
-	b, err := s.read(s.end, frameHeaderBytes)
+	h, payload, err := s.peek()
 	if err != nil {
 		return err
 	}
+	if checksum(payload) != h.sum {
+		return errBadFrame
+	}
+	s.pass(h)
+	return eachItem(payload, h.payload.offset, visit)
+}
+
+// peek reads the next frame, and checks only its header.
+func (s *frameScanner) peek() (h frameHeader, payload []byte, _ error) {
+	if s.end == s.size && s.end > 0 {
+		return h, nil, io.EOF
+	}
+	b, err := s.read(s.end, frameHeaderBytes)
+	if err != nil {
+		return h, nil, err
+	}
 	h, ok := parseFrameHeader(b)
 	if !ok || int64(h.payload.offset) != s.end+frameHeaderBytes || s.end > 0 && h.salt != s.salt {
-		return errBadFrame
+		return h, nil, errBadFrame
 	}
-	if b, err = s.read(int64(h.payload.offset), int64(h.payload.length)); err != nil {
-		return err
-	}
-	if checksum(b) != h.sum {
-		return errBadFrame
-	}
-	s.salt, s.end = h.salt, h.payload.end()
-	return eachItem(b, h.payload.offset, visit)
+	payload, err = s.read(int64(h.payload.offset), int64(h.payload.length))
+	return h, payload, err
 }
+
+func (s *frameScanner) pass(h frameHeader) { s.salt, s.end = h.salt, h.payload.end() }
 
 // followed reports whether any frame may begin after the bad one at which next stopped.
 func (s *frameScanner) followed() (bool, error) {

@@ -316,6 +316,9 @@ func (l *Log) replay(s segment) (t tail, err error) {
 		return t, err
 	}
 	defer func() { err = errors.Join(err, file.Close()) }()
+	if file, err = l.throughPatches(s, file); err != nil {
+		return t, err
+	}
 	frames, err := newFrameScanner(file)
 	if err != nil {
 		return t, err

@@ -1,6 +1,6 @@
 package store
 
-// A start needs every frame of the last segment, and knows nothing of patches. So
+// A start needs every frame of the last segment, and a patch has only a block. So
 // damage in that segment is mended only once another follows it.
 
 import (
