@@ -158,6 +158,7 @@ type Log struct {
 
 	holed   atomic.Uint64    // The last segment that was found cut short before a write, until CheckFiles has seen it.
 	shrunk  map[uint64]int64 // The sizes of the segments that CheckFiles has reported.
+	patched patchSet
 	mark    mark
 	readers readerCache
 }

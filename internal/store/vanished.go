@@ -11,14 +11,20 @@ import (
 type Vanished struct {
 	// Names are the files. The meta file and the last segment are there again, as far as the log still had them.
 	Names []string
-	// Blocks has the first block that needs Repair in each segment that has one.
+	// Blocks has the first block that needs Repair in each segment that has one, and in each run of patches.
 	Blocks []uint64
+}
+
+func (v *Vanished) addBlock(block uint64) {
+	if !slices.Contains(v.Blocks, block) {
+		v.Blocks = append(v.Blocks, block)
+	}
 }
 
 // CheckFiles compares the folder with what the log has written. It reports each loss once.
 // One goroutine at a time may call it.
 func (l *Log) CheckFiles() (v Vanished, _ error) {
-	segments := l.currentSegments() // Before the listing, in which they can only have grown.
+	segments, patches := l.currentSegments(), l.patched.clone() // Before the listing, in which they can only have grown.
 	files, err := l.list()
 	if ignoreMissing(err) != nil {
 		return v, l.explain(err)
@@ -52,11 +58,12 @@ func (l *Log) CheckFiles() (v Vanished, _ error) {
 		// The segment before it has lost its index, and without that a bad frame hides the blocks after it.
 		for _, harmed := range segments[max(i-1, 0) : i+1] {
 			l.readers.drop(func(_ int, r *reader) bool { return r.segment.number == harmed.number })
-			if block, damaged := l.firstDamage(harmed); damaged && !slices.Contains(v.Blocks, block) {
-				v.Blocks = append(v.Blocks, block)
+			if block, damaged := l.firstDamage(harmed); damaged {
+				v.addBlock(block)
 			}
 		}
 	}
+	l.checkPatches(patches, files.patches, &v)
 	return v, err
 }
 

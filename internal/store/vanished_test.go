@@ -119,3 +119,34 @@ func TestSegmentThatVanishesWithAnIndexHidesNoBlock(t *testing.T) {
 	}
 	r.checkSound()
 }
+
+// repairedRig returns a log whose oldest segment was deleted and mended, and the blocks of that.
+func repairedRig(t *testing.T) (r *rig, patched []uint64) {
+	r = newRig(t, 1)
+	r.fill(60)
+	r.must(r.fs.Remove("/data/" + slices.Min(r.files(".log"))))
+	for len(patched) < 2 {
+		_, err := r.log.CheckFiles()
+		r.must(err)
+		if patched = r.checkBlocks(); len(patched) < 2 {
+			r.must(r.fs.Remove("/data/" + slices.Min(r.files(".log"))))
+		}
+	}
+	r.repairAll()
+	return r, patched
+}
+
+func TestPatchesThatVanishAreReportedOnce(t *testing.T) {
+	r, patched := repairedRig(t)
+	for range 2 {
+		for _, name := range r.files(".patch") {
+			r.must(r.fs.Remove("/data/" + name))
+		}
+		for _, want := range [][]uint64{patched[:1], nil} {
+			if vanished, err := r.log.CheckFiles(); err != nil || !slices.Equal(vanished.Blocks, want) {
+				t.Fatalf("found %+v, %v; want the blocks %v", vanished, err, want)
+			}
+		}
+		r.repairAll()
+	}
+}
