@@ -1,0 +1,89 @@
+package core_test
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"tidewater.example/tidewater"
+	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/core"
+	"tidewater.example/tidewater/internal/knownbug"
+	"tidewater.example/tidewater/internal/store"
+)
+
+func TestABlockThatNoCoreHasForbidsNoRemoval(t *testing.T) {
+	c := newCluster(t, 3)
+	client := c.dial()
+	c.submitApart(client, 2)
+	c.submit(client, 1, 77)
+	c.submitApart(client, 2)
+	for i := range c.cores {
+		c.awaitOnDisk(i, 1)
+		_, err := store.AwaitCurrent(c.ctx, c.disks[i], dataDir)
+		c.must(err)
+	}
+	c.restartAll()
+	c.await(0, "a core may be removed", func(*v1.NodeStatus) bool { return c.cores[0].MayRemove(2) == nil })
+	for i := range c.cores {
+		c.spoilCommand(i, 3, false)
+	}
+	for _, err := range c.subscriber(c.addresses[0]).Subscribe(c.ctx, tidewater.From(3)) {
+		if _, lost := errors.AsType[*tidewater.LostError](err); !lost {
+			t.Fatalf("a reader of the lost command got %v", err)
+		}
+	}
+	c.await(0, "it warns of the damage", func(s *v1.NodeStatus) bool {
+		return strings.Contains(strings.Join(s.GetWarnings(), ""), "damaged")
+	})
+	// Agreement hears of the damage a moment after the status does.
+	refusal := c.cores[0].MayRemove(2)
+	for end := time.Now().Add(10 * time.Second); refusal == nil && time.Now().Before(end); refusal = c.cores[0].MayRemove(2) {
+		time.Sleep(10 * time.Millisecond)
+	}
+	for end := time.Now().Add(3 * time.Second); refusal != nil && time.Now().Before(end); refusal = c.cores[0].MayRemove(2) {
+		time.Sleep(10 * time.Millisecond)
+	}
+	knownbug.Always(t, "A block that no core has forbids removing a core", refusal)
+}
+
+func TestACheckpointPassesNoSnapshotAfterItsSenderDropsTheFlag(t *testing.T) {
+	c := newCluster(t, 3)
+	client := c.dial()
+	start := func(i int, pastSnapshot bool) {
+		config := c.config(i)
+		config.Retain, config.RetainPastSnapshot = store.Retention{Bytes: 1}, pastSnapshot
+		var err error
+		c.cores[i], err = core.Start(c.ctx, config)
+		c.must(err)
+	}
+	restartPeers := func(pastSnapshot bool) {
+		for i := range 2 {
+			c.must(c.cores[i].Close())
+			start(i, pastSnapshot)
+			c.awaitReady(i)
+		}
+	}
+	c.submitApart(client, 4)
+	c.publish(client, 2, []byte("state"))
+	c.awaitSnapshot(2)
+	c.awaitOnDisk(2, 1)
+	c.must(c.cores[2].Close())
+	for min(c.cores[0].Status().GetOldestIndex(), c.cores[1].Status().GetOldestIndex()) <= 6 {
+		restartPeers(true) // Each start begins a segment.
+		c.submit(client, 1, 1)
+	}
+	restartPeers(false)
+
+	start(2, false)
+	c.await(2, "it has caught up or is stranded", func(s *v1.NodeStatus) bool {
+		return s.GetOldestIndex() > 3 || strings.Contains(s.GetWaitingFor(), "keep more")
+	})
+	var failure error
+	if oldest := c.cores[2].Status().GetOldestIndex(); oldest > 3 {
+		failure = fmt.Errorf("the log begins at %d, and had the last copy of what the snapshot needs from 3", oldest)
+	}
+	knownbug.Always(t, "A returning core can follow its peers past a snapshot", failure)
+}
