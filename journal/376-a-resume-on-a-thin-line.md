@@ -8,6 +8,7 @@
 
 **Fix.** It asks from the number that it resumed at, and goes further back only if a command is not under its number.
 
-**What stays.** By the code, such a look back, or a resume with thousands of commits that were not stored, still fails on a line under about 400 kbit/s. Sending the answer in pages would mend that.
+**What stays.** Such a look back still hangs at 256 kbit/s, as the tester then showed, and by the code so does a resume with thousands of commits that were not stored. It is a known issue, with
+`TestAClientResumesAfterATimeoutOnAThinDownlink`. Sending the answer in pages would mend it, and was not tried.
 
 **Test.** `TestAPlainResumeRecallsOnlyWhatWasNotStored`.

@@ -104,3 +104,144 @@ that it names. [The manual](../README.md#documentation) describes today's produc
 - [189](189-four-doubts.md): Four doubts, and which were wrong answers
 - [190](190-what-fills-the-machine-at-night.md): What fills the machine at night
 - [193](193-the-fifth-independent-check.md): The fifth independent check
+
+### Bugs of v0.2.0, and of their fixes
+
+- [200](200-a-repair-that-did-not-last.md): A repair that did not last (K100)
+- [201](201-a-patch-of-an-undone-block.md): A patch of an undone block (K118)
+- [202](202-other-peoples-files.md): Other people's files (K108)
+- [203](203-segments-deleted-under-a-core.md): Segments deleted under a core (K160)
+- [204](204-a-backup-that-did-not-know-its-end.md): A backup that did not know its end (K104, K105, K103)
+- [205](205-a-backup-proves-that-it-is-current.md): A backup proves that it is current (K2)
+- [206](206-recipes-that-were-run-twice.md): Recipes that were run twice (K107)
+- [207](207-two-recipes-chose-the-wrong-copy.md): Two recipes chose the wrong copy (K161)
+- [208](208-intact-commands-called-lost.md): Intact commands called lost (K117)
+- [209](209-a-scrub-that-fell-behind.md): A scrub that fell behind (K6)
+- [210](210-no-inodes-left.md): No inodes left (K145)
+- [211](211-the-way-back-lost-the-roster.md): The way back lost the roster
+- [212](212-a-trim-that-did-not-help.md): A trim that did not help (K106)
+- [213](213-retentions-that-kept-too-much.md): Retentions that kept too much (K136)
+- [214](214-what-deletes-stored-bytes.md): What deletes, cuts or overwrites stored bytes
+- [215](215-two-bugs-that-were-already-fixed.md): A failed sync, and a disk that stayed low (K1, K135)
+- [216](216-lost-blocks-starved-repairs.md): Lost blocks starved repairs
+- [217](217-a-trim-that-landed-in-damage.md): A trim that landed in damage
+- [230](230-a-checkpoint-took-the-whole-log.md): A neighbor's checkpoint took a core's whole log (K101)
+- [231](231-a-batch-was-ordered-twice.md): A batch was ordered twice, and a refused command delivered (K111)
+- [232](232-wants-that-only-a-dead-core-could-fill.md): A ready core never committed again (K130)
+- [233](233-a-checkpoint-that-began-again.md): A checkpoint's transfer began again for ever (K143)
+- [234](234-dated-after-the-outage.md): An acknowledged command was dated after the outage that followed (K125)
+- [235](235-a-leader-that-heard-nobody.md): A leader that nobody could reach stopped the time (K134)
+- [236](236-holders-after-a-pause.md): Two holders after a pause of all cores (K13)
+- [237](237-time-under-rapid-elections.md): No lease expired under rapid elections, or after a jump of the clocks (K16)
+- [238](238-one-slow-clock.md): One slow clock let two holders overlap (K126)
+- [239](239-a-lag-that-lay-with-the-parent.md): A restarted core stayed "catching up" (K133)
+- [240](240-a-one-way-ring.md): Cores in a one-way ring committed nothing (K139)
+- [241](241-a-trim-from-an-undone-log.md): An undone trim or list of cores was believed (K110, by another way)
+- [260](260-client-ids-follow-the-clocks.md): A client id was handed out twice (K102)
+- [261](261-chunks-have-no-epoch.md): After a blackout, a snapshot crawled through a receiver, or never came (K138)
+- [262](262-a-founding-draws-one-number.md): A founding never ended if its proposer lost its disk (K38)
+- [263](263-a-node-that-is-not-sure-waits.md): Readers that had lost nothing were told to undo everything (K112)
+- [264](264-an-undone-log-teaches-nothing.md): A disk that returned after a rollback was spliced into the new history (K110)
+- [265](265-a-log-is-confirmed-before-it-is-served.md): A core that had missed a restore served the undone history (K22)
+- [266](266-a-vouch-stays-on-its-machine.md): After a vouch for a copy, the former machine undid a commit (K7)
+- [267](267-undecided-proposals-in-copies.md): After a rollback, readers were told to undo too little (K10)
+- [268](268-a-leap-hid-an-undo.md): A reader whose commands were undone leapt by a snapshot, and was not told (K11)
+- [269](269-tokens-after-a-restore.md): After a restore, two holders got one token (K15)
+- [270](270-a-region-returns-while-a-core-is-away.md): Six of seven cores ran, and nothing committed (K35)
+- [290](290-a-lost-disk-and-its-snapshots.md): A lost disk and its snapshots (K109)
+- [291](291-ready-without-the-snapshot.md): Ready without the snapshot (K103)
+- [292](292-publish-that-published-nothing.md): A `Publish` that published nothing
+- [293](293-a-blank-snapshot-and-a-running-replica.md): A blank snapshot and a running replica
+- [294](294-a-publisher-and-a-hung-disk.md): A publisher and a hung disk (K131)
+- [295](295-a-trim-that-read-hid.md): A trim that `Read` hid (K119)
+- [296](296-a-gap-judged-on-old-word.md): A gap judged on old word (K122)
+- [297](297-a-leap-over-lost-commands.md): A leap over lost commands (K137)
+- [298](298-a-snapshot-behind-a-trim.md): A snapshot behind a trim (K3)
+- [299](299-trims-taken-on-hearsay.md): Trims taken on hearsay
+- [300](300-a-snapshot-that-no-core-has.md): A snapshot that no core has
+- [301](301-an-operators-request-made-late.md): An operator's request, made late
+- [302](302-bad-and-foreign-snapshots.md): Bad and foreign snapshots, and replicas that skipped (K4, K12, K18)
+- [303](303-trims-that-stranded-or-came-undone.md): Trims that stranded readers, or came undone (K5, K19, K30)
+- [304](304-full-disks-slow-loaders-and-thin-lines.md): Full disks, slow loaders and thin lines (K33, K34, K37)
+- [305](305-a-large-command-on-a-thin-uplink.md): A large command on a thin uplink (K37)
+- [306](306-an-epoch-through-json.md): An epoch through JSON
+- [320](320-another-commands-refusal.md): Another command's refusal
+- [321](321-resuming-after-a-timeout.md): Resuming after a timeout
+- [322](322-a-predecessors-late-attempts.md): A predecessor's late attempts
+- [323](323-a-loss-as-the-work-returns.md): A loss as the work returns
+- [324](324-what-submit-commits.md): What submit commits
+- [325](325-when-a-pipeline-ends.md): When a Pipeline ends
+- [326](326-the-node-example-from-zero.md): The Node example from index 0
+- [327](327-refusing-a-predecessors-command.md): Refusing a predecessor's command
+- [328](328-one-receivers-word.md): One receiver's word
+- [329](329-a-disk-that-hangs-on-reads.md): A disk that hangs on reads
+- [330](330-patience-with-a-dead-node.md): Patience with a dead node
+- [331](331-a-cores-expired-certificate.md): A core's expired certificate
+- [332](332-a-name-with-silent-addresses.md): A name with silent addresses
+- [333](333-hung-uploads.md): Hung uploads, and a million empty commands
+- [334](334-a-signed-block-that-is-malformed.md): A signed block that is malformed
+- [335](335-a-release-by-another.md): A release by another
+- [336](336-lease-requests-by-a-rule.md): Lease requests by a rule
+- [337](337-misread-input-and-output.md): Misread input and output
+- [338](338-a-cut-off-receiver-and-read.md): A cut-off receiver and Read
+- [339](339-hold-under-strain.md): Hold under strain
+- [340](340-what-close-left-behind.md): What Close left behind
+- [350](350-retire-and-a-receiver-that-never-reported.md): `retire`, and a receiver that had never reported (K71)
+- [351](351-a-log-that-nobody-reads.md): A log that nobody reads (K144, K153)
+- [352](352-all-is-well-while-disks-hang.md): "All is well" while nothing commits (K123)
+- [353](353-a-dead-depot-and-a-doubled-one.md): A dead depot and a doubled one cancel out (K124)
+- [354](354-the-date-of-a-renewed-certificate.md): The fleet's view shows a renewed certificate's old date (K124)
+- [355](355-the-129th-name.md): No subscription is expected after a depot's 128th name (K124)
+- [356](356-status-under-another-name.md): A receiver answers `status --receivers` under another's name (K152)
+- [357](357-a-revoked-file-replaces-a-good-one.md): A node swaps its good certificate for a revoked one (K150)
+- [358](358-a-damaged-revocation-stops-a-start.md): One flipped bit in the revocations stops a node's start (K142)
+- [359](359-a-revocation-that-met-a-full-disk.md): A revocation that met a full disk is never saved (K151)
+- [360](360-a-connection-outlives-its-certificate.md): An expired certificate keeps its connection (K52)
+- [361](361-depots-with-one-private-address.md): Depots with one private address (K140)
+- [362](362-one-holder-takes-all-subscriptions.md): One holder takes all of a node's subscriptions (K51)
+- [363](363-a-lag-starts-over.md): A lag starts over with its receiver (K124)
+- [364](364-keys-of-an-http-connection.md): An HTTP connection never gets new keys (K52)
+- [365](365-a-late-repeat-shortens-a-lease.md): A late repeat shortens a lease
+- [366](366-a-withdrawn-claim-is-granted.md): A withdrawn claim is granted
+- [367](367-hold-outlives-its-replica.md): `Hold` leaves its lease behind when its replica ends
+- [368](368-a-proof-takes-a-second-place.md): Proving a position takes a second subscription
+- [369](369-the-first-change-spreads-a-wrong-address.md): The first change of cores spreads a wrong address
+- [370](370-a-removal-beside-a-laggard.md): A removal loses a snapshot, or stops the commits
+- [371](371-a-running-core-is-moved.md): A running core is moved
+- [372](372-a-removed-core-looks-idle.md): A removed core looks like an idle stream
+- [373](373-holes-in-access-that-stay.md): Four holes in access that stay open (K51, K52)
+- [374](374-promises-of-the-new-work.md): What v0.3.0 promises beyond v0.2.0
+- [375](375-a-fork-that-nobody-recalls.md): A fork that nobody recalls (K22, by another way)
+- [376](376-a-resume-on-a-thin-line.md): A resume on a thin line never ends
+- [377](377-a-release-hides-a-loss.md): A deferred release hides a loss (K115, by another way)
+- [378](378-a-stopped-standby-on-a-slow-line.md): A stopped standby keeps a reader from its slow node
+- [379](379-a-name-whose-first-address-hangs.md): A name whose first address hangs (K145, by another way)
+- [380](380-a-standbys-last-empty-block.md): A standby's last empty block hides a trim
+- [381](381-a-receiver-that-came-before-the-founding.md): A receiver that came before the founding
+- [382](382-a-refill-that-is-overtaken.md): A refill that a retention overtakes (open)
+- [400](400-two-histories-of-a-grown-cluster.md): Two histories of a cluster that had grown
+- [401](401-lease-time-after-a-restore.md): A restore took lease time back unnoticed
+- [402](402-a-covered-core-with-an-empty-disk.md): A covered core with an empty disk waited for ever
+- [403](403-restoring-a-core-that-was-added-again.md): A backup could not be restored once a core had been removed and added again
+- [404](404-a-leftover-core-stranded-an-empty-one.md): A leftover core stranded a core that started empty
+- [420](420-what-had-become-weaker.md): What had become weaker
+- [421](421-a-crowd-returns.md): A crowd returns
+- [422](422-fleets-with-room.md): Fleets with room that are late
+- [423](423-staying-behind-after-an-overload.md): Staying behind after an overload
+- [424](424-cores-behind-a-thin-link.md): Cores behind a thin link
+- [425](425-busy-hosts.md): Busy hosts
+- [426](426-large-commands-and-nat.md): Large commands, and fleets behind NAT
+- [427](427-leaders-and-herds.md): Leaders that change, and herds
+- [428](428-a-hostile-neighbor.md): A hostile neighbor
+- [429](429-a-reader-after-a-blackout.md): A reader after a blackout
+- [430](430-the-first-block-after-a-trim.md): The first block after a trim
+- [431](431-what-the-checkers-excuse.md): What the checkers excuse
+- [450](450-a-cut-off-core-hides-a-snapshot.md): A cut-off core hides a snapshot
+- [460](460-a-repair-from-before-the-upgrade.md): A repair from before the upgrade (the rest of K100)
+- [461](461-removals-beside-a-core-that-still-fills.md): Removals beside a core that still fetches blocks
+- [470](470-a-silent-core-holds-up-a-refill.md): A silent core held up a refill
+- [470](470-patches-that-are-deleted.md): Patches that are deleted under a core
+- [471](471-a-restart-in-a-refill-ends-the-retention.md): A restart during a refill ended the retention
+- [472](472-a-trim-goes-by-a-lost-snapshot.md): A trim went by a lost snapshot
+- [486](486-a-lost-block-forbids-a-removal.md): A lost block forbids a removal
+- [487](487-a-checkpoint-judged-by-a-setting.md): A checkpoint judged by its sender's setting
