@@ -240,8 +240,8 @@ that it names. [The manual](../README.md#documentation) describes today's produc
 - [460](460-a-repair-from-before-the-upgrade.md): A repair from before the upgrade (the rest of K100)
 - [461](461-removals-beside-a-core-that-still-fills.md): Removals beside a core that still fetches blocks
 - [470](470-a-silent-core-holds-up-a-refill.md): A silent core held up a refill
-- [470](470-patches-that-are-deleted.md): Patches that are deleted under a core
 - [471](471-a-restart-in-a-refill-ends-the-retention.md): A restart during a refill ended the retention
 - [472](472-a-trim-goes-by-a-lost-snapshot.md): A trim went by a lost snapshot
 - [486](486-a-lost-block-forbids-a-removal.md): A lost block forbids a removal
 - [487](487-a-checkpoint-judged-by-a-setting.md): A checkpoint judged by its sender's setting
+- [490](490-patches-that-are-deleted.md): Patches that are deleted under a core

@@ -29,7 +29,7 @@ func TestRemovalsWaitForTheBlocksBeforeAReturnedCoresCheckpoint(t *testing.T) {
 		c.spoilCommand(i, 3, false)
 	}
 	_ = c.trim(4, true) // The core that is down cannot answer.
-	for i := range 2 { // Its base is then a checkpoint after the commands that are left.
+	for i := range 2 {  // Its base is then a checkpoint after the commands that are left.
 		c.await(i, "it has shed the damage", func(s *v1.NodeStatus) bool {
 			c.disks[i].Replace("/backup", nil)
 			report, err := store.Backup(c.disks[i], dataDir, "/backup")

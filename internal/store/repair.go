@@ -27,7 +27,11 @@ func (l *Log) Repair(b stream.Block) error {
 	if _, err := l.ReadBlock(b.Number); !errors.Is(err, ErrDamaged) {
 		return nil
 	}
-	return l.explain(l.writeFile(patchName(b.Number), sealed(append(b.Append(nil), b.Body...))))
+	if err := l.writeFile(patchName(b.Number), sealed(append(b.Append(nil), b.Body...))); err != nil {
+		return l.explain(err)
+	}
+	l.patched.set(b.Number, true)
+	return nil
 }
 
 func (f folder) readPatch(number uint64) (stream.Block, error) {
