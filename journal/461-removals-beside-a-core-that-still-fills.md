@@ -6,4 +6,6 @@
 
 **Fix.** So do blocks that it still fetches, and damage. See journal 212.
 
-**Test.** `TestRemovalsWaitForTheBlocksBeforeAReturnedCoresCheckpoint`. Without the fix, the last core lacks 63 blocks.
+**Still open.** With that fix the last core lacked its blocks in 4 of 20 runs, and without it in 3 of 3. The likely cause, from reading: a core says that it is fetching only at its next round of housekeeping, up to 250 ms after it takes the checkpoint.
+
+**Test.** `TestRemovalsWaitForTheBlocksBeforeAReturnedCoresCheckpoint`, marked as a known issue.
