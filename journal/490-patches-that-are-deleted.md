@@ -6,8 +6,4 @@
 
 **Fix.** The log remembers the patches that it has listed, and hands each run of missing ones to the repair. The test is in `internal/store/vanished_test.go`.
 
-**Still open,** from the same tester, and with no test in CI:
-
-- Deleted snapshots are not missed, since the shelf answers from memory. `CheckFiles` has the listing, and could report them.
-- The mending of a deleted segment stops at an earlier patch, because a repair goes on only while the very next block is damaged.
-- A start builds its segments from the listing, so one that was deleted while the core was stopped is not missed until the scrub reaches it.
+The same tester's other finds about deleted files are in [journal 500](500-deleted-files-that-went-unnoticed.md).

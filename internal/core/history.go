@@ -46,6 +46,8 @@ type history struct {
 	asked    [record.MaxCores]wake.Signal
 	// filled is the block up to which tendBase has found all that the log keeps.
 	filled atomic.Uint64
+	// missing says that blocks of a deleted file were still to be fetched when fileWatch last looked.
+	missing atomic.Bool
 
 	mu      sync.Mutex // guards damaged and latest
 	damaged map[uint64]struct{}
@@ -75,24 +77,25 @@ func (h *history) FindBlock(index uint64) (uint64, error) {
 }
 
 func (h *history) noteDamage(err error) {
-	damage, ok := errors.AsType[*store.DamageError](err)
-	if !ok {
-		return
+	if damage, ok := errors.AsType[*store.DamageError](err); ok && !h.enlist(damage.Block) {
+		h.logger.Warn("fetching a damaged block from the other cores", "error", err)
+		h.askFor(damage.Block)
 	}
+}
+
+// enlist puts a block under repair, and reports whether it was already.
+func (h *history) enlist(block uint64) (known bool) {
 	h.mu.Lock()
-	_, known := h.damaged[damage.Block]
+	defer h.mu.Unlock()
+	_, known = h.damaged[block]
 	for number := range h.damaged { // Any, or blocks that no core has would keep all others out.
 		if known || len(h.damaged) < maxDamaged {
 			break
 		}
 		delete(h.damaged, number)
 	}
-	h.damaged[damage.Block], h.latest = struct{}{}, damage.Block
-	h.mu.Unlock()
-	if !known {
-		h.logger.Warn("fetching a damaged block from the other cores", "error", err)
-		h.askFor(damage.Block)
-	}
+	h.damaged[block], h.latest = struct{}{}, block
+	return known
 }
 
 // askForRepair asks all other cores for a damaged block, and returns how many are
@@ -106,6 +109,9 @@ func (h *history) askForRepair() int {
 		h.askFor(h.latest)
 	} else if numbers := slices.Collect(maps.Keys(h.damaged)); len(numbers) > 0 {
 		h.askFor(numbers[rand.N(len(numbers))])
+	}
+	if h.missing.Load() { // between the end of one run of repairs and the next
+		return max(len(h.damaged), 1)
 	}
 	return len(h.damaged)
 }

@@ -4,34 +4,9 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"time"
 
-	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/wake"
 )
-
-// watchFilesAtLeast is the longest pause between two looks at the folder.
-const watchFilesAtLeast = 5 * stream.Promise
-
-// watchFiles mends what somebody deletes under the running core, as a cleaner of *.log files would.
-func (h *history) watchFiles(ctx context.Context) {
-	for failing, rest := false, houseEvery; wake.After(ctx, rest) == nil; {
-		began := time.Now()
-		vanished, err := h.CheckFiles()
-		if len(vanished.Names) > 0 {
-			h.logger.Error("files of the log were deleted or cut short, and are being mended; find what did it, and stop that", "files", vanished.Names)
-		} else { // A long log has many files to list.
-			rest = min(max(houseEvery, scrubRestRatio*time.Since(began)), watchFilesAtLeast)
-		}
-		if err != nil && !failing {
-			h.logger.Error("could not check or mend the files of the log", "error", err)
-		}
-		failing = err != nil
-		for _, number := range vanished.Blocks {
-			_, _ = h.ReadBlock(number) // which starts the repair
-		}
-	}
-}
 
 // repairFromPeersBases has a run of damage mended from where each peer's log begins. The peers may have
 // trimmed the start of the run, and this log can follow that trim only once it has the block there.

@@ -41,6 +41,11 @@ func (k *Keeper) Describe(status *v1.NodeStatus) {
 				"check the disk and the other cores, publish it again, or withdraw it", s.Index, facts.LineName(s.Application), problem))
 			break
 		}
+		if slices.Contains(k.spoiled, s.Snapshot) {
+			status.Warnings = append(status.Warnings, fmt.Sprintf("the snapshot at index %d of %s was damaged or deleted, "+
+				"and waits for a copy from other cores; check the disk", s.Index, facts.LineName(s.Application)))
+			break
+		}
 	}
 }
 

@@ -106,6 +106,8 @@ type Keeper struct {
 	// problems says why the last attempts to fetch snapshots failed, and warned that the log has been told of those.
 	problems map[stream.Snapshot]error
 	warned   bool
+	// spoiled has the snapshots whose copies were found damaged, until they are fetched again.
+	spoiled []stream.Snapshot
 	trimming
 }
 
@@ -397,6 +399,7 @@ func (k *Keeper) noteDamage(s stream.Snapshot, err error) {
 	defer k.mu.Unlock()
 	if k.shelf.Has(s) {
 		k.shelf.SetGood(s, false)
+		k.spoiled = append(k.spoiled, s)
 		k.account()
 		k.news.Raise()
 		k.Node.Logger().Warn("fetching a damaged snapshot from the other cores", "error", err)

@@ -46,6 +46,9 @@ func (k *Keeper) account() {
 		}
 	}
 	k.standings.Store(&standings)
+	k.spoiled = slices.DeleteFunc(k.spoiled, func(s stream.Snapshot) bool {
+		return k.shelf.Has(s) || k.docket.State.Lines[s.Application].At(s.Index).Snapshot != s
+	})
 }
 
 func (k *Keeper) standingWith(s facts.Snapshot) standing { return (*k.standings.Load())[s.Snapshot] }

@@ -206,6 +206,7 @@ type listing struct {
 	segments    []segment // By rising number.
 	modified    map[uint64]time.Time
 	patches     []uint64
+	patchSizes  map[uint64]int64
 	temporaries []string
 	hasMeta     bool
 }
@@ -233,7 +234,7 @@ func isOwn(name string) bool {
 
 func (f folder) list() (listing, error) {
 	entries, err := f.fs.List(f.dir)
-	found := listing{modified: map[uint64]time.Time{}}
+	found := listing{modified: map[uint64]time.Time{}, patchSizes: map[uint64]int64{}}
 	for _, e := range entries {
 		name, temporary := strings.CutSuffix(e.Name, temporarySuffix)
 		s, isSegment := parseSegment(e.Name)
@@ -247,7 +248,7 @@ func (f folder) list() (listing, error) {
 			s.bytes = e.Size
 			found.segments, found.modified[s.number] = append(found.segments, s), e.Modified
 		case isPatch:
-			found.patches = append(found.patches, block)
+			found.patches, found.patchSizes[block] = append(found.patches, block), e.Size
 		}
 	}
 	return found, err

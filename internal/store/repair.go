@@ -27,10 +27,11 @@ func (l *Log) Repair(b stream.Block) error {
 	if _, err := l.ReadBlock(b.Number); !errors.Is(err, ErrDamaged) {
 		return nil
 	}
-	if err := l.writeFile(patchName(b.Number), sealed(append(b.Append(nil), b.Body...))); err != nil {
+	patch := sealed(append(b.Append(nil), b.Body...))
+	if err := l.writeFile(patchName(b.Number), patch); err != nil {
 		return l.explain(err)
 	}
-	l.patched.set(b.Number, true)
+	l.patched.set(b.Number, int64(len(patch)))
 	return nil
 }
 

@@ -142,6 +142,22 @@ func (f folder) ReadChunk(s stream.Snapshot, place int) ([]byte, error) {
 	return data[:size], err
 }
 
+// CheckSnapshotSize returns an error that matches ErrDamaged if a snapshot's file is gone or short. It reads nothing.
+func (f folder) CheckSnapshotSize(s stream.Snapshot) error {
+	file, err := f.fs.Open(f.path(snapshotName(s)))
+	if err == nil {
+		var size int64
+		if size, err = file.Size(); err == nil && size < s.Size+4*int64(s.Chunks()) {
+			err = io.EOF
+		}
+		err = errors.Join(err, file.Close())
+	}
+	if isDamage(err) {
+		err = fmt.Errorf("the snapshot at index %d is %w: its file was deleted or cut short", s.Index, ErrDamaged)
+	}
+	return err
+}
+
 // CheckSnapshot reads a snapshot from the disk itself, and compares it with its
 // hash. After each chunk it calls rest, whose error ends it.
 func (f folder) CheckSnapshot(s stream.Snapshot, rest func() error) error {

@@ -158,6 +158,8 @@ type Log struct {
 
 	holed   atomic.Uint64    // The last segment that was found cut short before a write, until CheckFiles has seen it.
 	shrunk  map[uint64]int64 // The sizes of the segments that CheckFiles has reported.
+	missing []run            // The blocks that CheckFiles has missed, and Missing has not found again.
+	checked bool             // CheckFiles has run.
 	patched patchSet
 	mark    mark
 	readers readerCache

@@ -13,6 +13,8 @@ type Vanished struct {
 	Names []string
 	// Blocks has the first block that needs Repair in each segment that has one, and in each run of patches.
 	Blocks []uint64
+	// Files is how many segments and patches are there.
+	Files int
 }
 
 func (v *Vanished) addBlock(block uint64) {
@@ -21,7 +23,7 @@ func (v *Vanished) addBlock(block uint64) {
 	}
 }
 
-// CheckFiles compares the folder with what the log has written. It reports each loss once.
+// CheckFiles compares the folder with what the log has written, also before its start. It reports each loss once.
 // One goroutine at a time may call it.
 func (l *Log) CheckFiles() (v Vanished, _ error) {
 	segments, patches := l.currentSegments(), l.patched.clone() // Before the listing, in which they can only have grown.
@@ -38,6 +40,7 @@ func (l *Log) CheckFiles() (v Vanished, _ error) {
 			v.Names = append(v.Names, metaName)
 		}
 	}
+	l.checkPatches(patches, files.patchSizes, &v)
 	sizes := map[string]int64{}
 	for _, s := range files.segments {
 		sizes[s.name()] = s.bytes
@@ -58,12 +61,13 @@ func (l *Log) CheckFiles() (v Vanished, _ error) {
 		// The segment before it has lost its index, and without that a bad frame hides the blocks after it.
 		for _, harmed := range segments[max(i-1, 0) : i+1] {
 			l.readers.drop(func(_ int, r *reader) bool { return r.segment.number == harmed.number })
-			if block, damaged := l.firstDamage(harmed); damaged {
-				v.addBlock(block)
-			}
+			l.miss(l.blocksOf(harmed), &v)
 		}
 	}
-	l.checkPatches(patches, files.patches, &v)
+	if !l.checked {
+		l.checkJoints(segments, &v)
+	}
+	l.checked, v.Files = true, len(files.segments)+len(files.patches)
 	return v, err
 }
 
@@ -97,17 +101,4 @@ func (l *Log) rescue(s segment) (rescued bool, err error) {
 		return l.roll(false)
 	})
 	return rescued, err
-}
-
-// firstDamage returns the first block of a segment that needs Repair.
-func (l *Log) firstDamage(s segment) (uint64, bool) {
-	segments := l.currentSegments()
-	i := slices.IndexFunc(segments, func(next segment) bool { return next.number > s.number })
-	var buffer []byte
-	for n := s.firstBlock; i > 0 && n < segments[i].firstBlock; n++ {
-		if _, _, err := l.read(n, &buffer); errors.Is(err, ErrDamaged) {
-			return n, true
-		}
-	}
-	return 0, false
 }
