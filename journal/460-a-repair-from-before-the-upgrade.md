@@ -6,6 +6,6 @@
 
 **Fix.** A start lays each patch over the bytes of its block's body, if the block's entry has the patch's header and checksum. Every frame's own checksum must still hold. It costs a second pass over the last segment, only if that has a patch.
 
-**Still open.** Damage to a block's entry, a vote or a frame's header, as from a bad sector. A patch does not hold those bytes. It is a known issue.
+**Damage beyond a body** is the subject of [journal 501](501-a-bad-sector-from-before-the-upgrade.md).
 
-**Tests.** `TestAnEarlierReleasesRepairInTheLastSegmentLasts`, and `TestAnEarlierReleasesRepairOfABlocksHeaderLasts` for what is open.
+**Test.** `TestAnEarlierReleasesRepairInTheLastSegmentLasts`.

@@ -254,13 +254,6 @@ func (l *Log) load() (t tail, err error) {
 			return t, err
 		}
 	}
-	for _, s := range files.segments {
-		if s.number >= l.meta.firstSegment && s.number <= t.segment.number {
-			l.segments = withSegment(l.segments, s)
-		} else if s.number >= l.meta.firstSegment {
-			t.skipped = append(t.skipped, s)
-		}
-	}
 	w := &l.w
 	if base := l.meta.base; w.checkpoint.Header.Number < base.Header.Number {
 		w.checkpoint = base
@@ -269,6 +262,16 @@ func (l *Log) load() (t tail, err error) {
 		l.damage = cmp.Or(l.damage, errors.New("the segments after the last trim are missing"))
 		w.index = nil
 		w.advance(w.checkpoint.Header)
+	}
+	if err := l.salvage(&t, files); err != nil {
+		return t, err
+	}
+	for _, s := range files.segments {
+		if s.number >= l.meta.firstSegment && s.number <= t.segment.number {
+			l.segments = withSegment(l.segments, s)
+		} else if s.number >= l.meta.firstSegment {
+			t.skipped = append(t.skipped, s)
+		}
 	}
 	w.releaseUnused()
 	l.index, l.last = w.index, w.last

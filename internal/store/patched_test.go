@@ -1,9 +1,9 @@
 package store_test
 
 import (
+	"slices"
 	"testing"
 
-	"tidewater.example/tidewater/internal/knownbug"
 	"tidewater.example/tidewater/internal/store"
 )
 
@@ -46,15 +46,58 @@ func TestAnEarlierReleasesRepairInTheLastSegmentLasts(t *testing.T) {
 	})
 }
 
+// checkSalvaged checks that a folder keeps its blocks up to one through a verify and two starts, and claims no votes that it has lost.
+func (r *rig) checkSalvaged(before model, least uint64) {
+	r.t.Helper()
+	report, err := store.Verify(r.fs, "/data")
+	r.must(err)
+	for range 2 {
+		state := r.open()
+		if state.Last.Number < least || state.Last != r.blocks[state.Last.Number].Header || state.Last != report.Last {
+			r.t.Fatalf("the log ends at %+v, and verify at %+v; want block %d or later: %v", state.Last, report.Last, least, r.log.Damage())
+		}
+		if state.Voter.Whole && !before.matches(state) {
+			r.t.Fatalf("a start calls %+v whole, and the log had %+v", state, before)
+		}
+		r.checkIntact()
+		r.fs.PowerCut()
+	}
+}
+
 func TestAnEarlierReleasesRepairOfABlocksHeaderLasts(t *testing.T) {
 	r := newFoundedRig(t)
 	r.useOneSegment()
 	r.appendBlock("victim", 1)
-	r.appendBlock("later", 2)
+	later := r.appendBlock("later", 2)
 	r.spoilBlock("victim", len("victim")+5)
+	before := r.model
 	r.repairInPlace()
-	log, _, err := store.Open(r.config)
-	r.must(err)
-	knownbug.Always(t, "Damage that v0.2.0 repaired can still cut a core's log at the upgrade", log.Damage())
-	r.must(log.Close())
+	r.checkSalvaged(before, later.Number)
+}
+
+func TestAnEarlierReleasesRepairOfABadSectorLasts(t *testing.T) {
+	eachSeed(t, 200, func(r *rig) {
+		r.fill(r.rng.IntN(10))
+		r.useOneSegment()
+		r.appendBlock("first", 0)
+		r.fill(20)
+		name := slices.Max(r.files(".log"))
+		size := len(r.fs.Snapshot("/data")[name])
+		from := max(0, r.rng.IntN(size+200)-200)
+		for at := from; at < size && (at < from+512 || r.checkBlocks() == nil); at++ {
+			r.fs.Spoil("/data/"+name, at)
+		}
+		damaged := r.checkBlocks()
+		if damaged == nil {
+			return
+		}
+		least := slices.Max(damaged)
+		if r.rng.IntN(2) == 0 {
+			r.fill(3)
+			least = r.appendBlock("last", 0).Number
+		}
+		before := r.model
+		r.repairInPlace()
+		r.checkSalvaged(before, least)
+	})
 }
