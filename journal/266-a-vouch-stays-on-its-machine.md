@@ -12,6 +12,6 @@ On that machine `vouch` removes the mark, wherever it lies. On another it refuse
 
 **Cost.** A disk that was moved to another machine cannot be vouched for. It recovers as usual, with an empty spare for each core that cannot return.
 
-**What remains.** Machines are told apart by `/etc/machine-id`. Two that share one, or containers that have none, pass for one machine.
+**What remains.** Machines are told apart by `/etc/machine-id`. Two that share one, or containers that have none, pass for one machine. [Journal 502](502-a-vouch-for-a-copy-of-the-files.md) narrows that.
 
 **Tests.** `TestVouchRefusesACopyOnAnotherMachineUntilItHasRecoveredThere`, `TestVouchForACopyVoidsTheMarkOfTheOriginal`.

@@ -4,6 +4,7 @@ package faultfs
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"maps"
@@ -350,5 +351,8 @@ func (m *Memory) BootID() (string, error) {
 	defer m.mu.Unlock()
 	return strconv.Itoa(m.boots), nil
 }
+
+// Birth implements vfs.FS. Every folder is there from the start.
+func (m *Memory) Birth(dir string) string { return fmt.Sprintf("%p %s", m, dir) }
 
 var errFull = &fs.PathError{Op: "write", Path: "memory", Err: syscall.ENOSPC}
