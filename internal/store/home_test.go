@@ -88,22 +88,15 @@ func (r rebooted) BootID() (string, error) {
 	return id + "+", err
 }
 
-// image is a copy of a disk, block for block.
-type image struct {
-	vfs.FS
-	of vfs.FS
-}
-
-func (i image) Birth(dir string) string { return i.of.Birth(dir) }
-
 func TestVouchRefusesAnImageOnAnotherMachineWithTheSameID(t *testing.T) {
 	r := newFoundedRig(t)
 	r.fill(10)
 	r.fs.Kill()
 	clone := faultfs.NewMemory(r.rng)
+	clone.ImageOf(r.fs)
 	clone.Replace(r.config.Dir, r.fs.Snapshot(r.config.Dir))
 	moved := r.config
-	moved.FS = rebooted{image{clone, r.fs}}
+	moved.FS = rebooted{clone}
 	var failure error
 	if store.Vouch(moved) == nil && r.open().Sure {
 		failure = errors.New("both the image and the original are sure")

@@ -41,7 +41,7 @@ func (w *world) copyAll() {
 	}
 }
 
-// rollBack starts new machines from the copies, and checks every position that a reader of
+// rollBack starts new machines from the copies, as images, and checks every position that a reader of
 // the first history may hold against the second.
 func (w *world) rollBack() {
 	if w.copies == nil {
@@ -56,6 +56,7 @@ func (w *world) rollBack() {
 	next.net.lay(next)
 	for id, files := range w.copies {
 		c := newCore(next, record.Core(id))
+		c.disk.fs.ImageOf(w.cores[id].disk.fs)
 		c.disk.fs.Replace(dataDir, files)
 		next.cores = append(next.cores, c)
 	}
