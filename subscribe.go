@@ -3,6 +3,7 @@ package tidewater
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"iter"
 	"time"
 
@@ -50,8 +51,7 @@ type Update struct {
 	Commands []Command
 	// Time is the stream's time, and that of Commands. No later command has an earlier one.
 	Time time.Time
-	// LeaseTime is likewise, as in [Command], within an epoch. A restore, or copies of the disks,
-	// take it back to the last block that they have, also if no command is lost.
+	// LeaseTime is likewise, as in [Command]. It never falls within a subscription: see [Reader.SubscribeUpdates].
 	LeaseTime time.Time
 	// Next is the position after the update.
 	Next Position
@@ -156,8 +156,29 @@ func (r Reader) SubscribeBatches(ctx context.Context, from Position) iter.Seq2[[
 // the stream is idle it yields updates without commands: every second at first,
 // and after some minutes every ten seconds. Which of those a subscriber gets may
 // differ from one receiver to the next. Commands are lent, as batches are.
+//
+// A restore, or copies of the disks, take the cluster's lease time back to their last block, also if no
+// command is lost. LeaseTime then stands still until that has caught up. A command that comes meanwhile
+// could renew a lease that the application has seen expire, so it ends the subscription with an [*EpochError].
 func (r Reader) SubscribeUpdates(ctx context.Context, from Position) iter.Seq2[Update, error] {
-	return r.updates(ctx, from, false)
+	return func(yield func(Update, error) bool) {
+		var leaseTime time.Time
+		var leaseEpoch, next uint64
+		for update, err := range r.updates(ctx, from, false) {
+			switch {
+			case err != nil:
+			case !update.LeaseTime.Before(leaseTime):
+				leaseTime, leaseEpoch = update.LeaseTime, update.Next.Epoch
+			case len(update.Commands) == 0:
+				update.LeaseTime = leaseTime
+			default:
+				update, err = Update{}, fmt.Errorf("lease time was taken back: %w", &EpochError{Was: leaseEpoch, Epoch: update.Next.Epoch, FirstIndex: next})
+			}
+			if next = update.Next.Index; !yield(update, err) || err != nil {
+				return
+			}
+		}
+	}
 }
 
 func (r Reader) batches(ctx context.Context, from Position, copyData bool) iter.Seq2[[]Command, error] {

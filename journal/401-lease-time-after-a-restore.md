@@ -14,6 +14,6 @@ exclusion rest on wall clocks. Going on from the backup can only revive a lease 
 
 **Cost.** A replica may end after a restore that loses no command.
 
-**Still so.** The lease does come back. A reader that is no running replica gets no error, and must compare lease times itself.
+**Still so.** The lease does come back. [Entry 540](540-what-a-restore-cannot-know-of-leases.md) says why, and which readers are told.
 
 **Tests.** `TestARestoreTakesNoLeaseTimeFromAReplicaUnnoticed`; and for what is open, `TestARestoreRevivesNoExpiredLease`.

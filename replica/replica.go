@@ -93,8 +93,6 @@ type Replica[V any] struct {
 	freezer  Freezer // or nil
 	progress Progress
 	changed  chan struct{} // closed at the next change
-	// leaseEpoch is the epoch that progress has its LeaseTime from.
-	leaseEpoch uint64
 	// published is the first index that no snapshot is known to include.
 	published uint64
 }
@@ -160,26 +158,17 @@ func (r *Replica[V]) apply(update tidewater.Update) error {
 	defer r.yieldTurn()
 	// If a snapshot's stream fails after Restore has all that it needs, the subscription
 	// can go on from where it was, with commands that the state includes.
-	next, takenBack := r.progress.Next.Index, update.LeaseTime.Before(r.progress.LeaseTime)
+	next := r.progress.Next.Index
 	if first := slices.IndexFunc(update.Commands, func(c tidewater.Command) bool { return c.Index >= next }); first >= 0 {
-		if takenBack { // It could renew a lease that the application has seen expire.
-			return fmt.Errorf("lease time was taken back: %w", &tidewater.EpochError{Was: r.leaseEpoch, Epoch: update.Next.Epoch, FirstIndex: next})
-		}
 		if err := r.judge(update.Commands[first:]); err != nil {
 			err = fmt.Errorf("applying the commands from index %d: %w", next, err)
 			r.end(err) // before anybody reads, since a commit that failed may have taken effect
 			return err
 		}
 	}
-	if update.Next.Index < next {
-		return nil
+	if update.Next.Index >= next {
+		r.advance(Progress{Next: update.Next, Time: update.Time, LeaseTime: update.LeaseTime})
 	}
-	if takenBack {
-		update.LeaseTime = r.progress.LeaseTime
-	} else {
-		r.leaseEpoch = update.Next.Epoch
-	}
-	r.advance(Progress{Next: update.Next, Time: update.Time, LeaseTime: update.LeaseTime})
 	return nil
 }
 

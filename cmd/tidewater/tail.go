@@ -3,10 +3,12 @@ package main
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"iter"
 	"log/slog"
 	"os"
 	"strconv"
@@ -79,12 +81,9 @@ func (c *tailCommand) Run(ctx context.Context) error {
 		}
 		return errEnough
 	})
-	for update, err := range source.SubscribeUpdates(ctx, tidewater.Position{Index: c.From, Epoch: c.Epoch, Proof: c.Proof}) {
+	for batch, err := range c.batches(ctx, source, left) {
 		if errors.Is(err, errEnough) {
 			return nil
-		}
-		if err == nil && left == 0 {
-			err = fmt.Errorf("no snapshot includes index %d", c.From)
 		}
 		if err != nil {
 			if ctx.Err() != nil && c.Count == nil {
@@ -92,7 +91,7 @@ func (c *tailCommand) Run(ctx context.Context) error {
 			}
 			return err
 		}
-		batch := update.Commands[:min(uint64(len(update.Commands)), left)]
+		batch = batch[:min(uint64(len(batch)), left)]
 		for _, command := range batch {
 			_, _ = out.Write(append(format(out.AvailableBuffer(), command), '\n')) // Flush reports it
 		}
@@ -101,6 +100,21 @@ func (c *tailCommand) Run(ctx context.Context) error {
 		}
 	}
 	return out.Flush()
+}
+
+// batches subscribes. If only a snapshot is wanted, the first update, also of an idle stream, shows that there is none.
+func (c *tailCommand) batches(ctx context.Context, source tidewater.Reader, wanted uint64) iter.Seq2[[]tidewater.Command, error] {
+	from := tidewater.Position{Index: c.From, Epoch: c.Epoch, Proof: c.Proof}
+	if wanted > 0 {
+		return source.SubscribeBatches(ctx, from)
+	}
+	return func(yield func([]tidewater.Command, error) bool) {
+		for _, err := range source.SubscribeUpdates(ctx, from) {
+			if !yield(nil, cmp.Or(err, fmt.Errorf("no snapshot includes index %d", c.From))) {
+				return
+			}
+		}
+	}
 }
 
 func (c *tailCommand) subscriber() (*tidewater.Subscriber, error) {

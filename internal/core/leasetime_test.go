@@ -58,6 +58,33 @@ func TestARestoreTakesNoLeaseTimeFromAReplicaUnnoticed(t *testing.T) {
 	}
 }
 
+func TestARestoreTakesNoLeaseTimeFromASubscriptionUnnoticed(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1)
+	c.submit(c.dial(), 1, 10)
+	backup, reader := c.backUp(), c.subscriber(c.addresses[0]).Reader
+	granted, err := c.first(reader, tidewater.From(1))
+	c.must(err)
+	seen, restored := granted.LeaseTime, false
+	for update, err := range reader.SubscribeUpdates(c.ctx, granted.Next()) {
+		if undo, is := errors.AsType[*tidewater.EpochError](err); is && restored && undo.FirstIndex == 2 && undo.Was == granted.Epoch {
+			return
+		}
+		if c.must(err); update.LeaseTime.Before(seen) {
+			t.Fatalf("lease time fell by %v", seen.Sub(update.LeaseTime))
+		}
+		if seen = update.LeaseTime; len(update.Commands) > 0 {
+			return // the cluster had caught up
+		}
+		if !restored && seen.Sub(granted.LeaseTime) > 3*time.Second {
+			c.stop(0)
+			c.restore(backup, 0)
+			c.submit(c.dial(), 1, 10)
+			restored = true
+		}
+	}
+}
+
 func TestARestoreRevivesNoExpiredLease(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 1)
