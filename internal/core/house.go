@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"math"
-	"slices"
 	"time"
 
 	"tidewater.example/tidewater/internal/paxos"
@@ -68,11 +67,10 @@ func (c *Core) keepHouse(ctx context.Context) {
 		if failing = err != nil; spaceErr == nil {
 			disk.judge(last, max(now-lastAt, houseEvery), c.keeper.Headroom())
 			base, oldest := c.log.Base(), c.log.Oldest().FirstIndex
-			fetching := c.mayLackSnapshots() || c.history.isFilling() || disk.damaged > 0
 			c.mu.Lock()
 			c.standing.space = disk
 			c.machine.SetDisk(paxos.Disk{
-				Low: disk.low, Fetching: fetching, Base: base.Gone(), BaseTime: base.Header.Time, Bytes: uint64(disk.used),
+				Low: disk.low, Fetching: disk.damaged > 0, Base: base.Gone(), BaseTime: base.Header.Time, Bytes: uint64(disk.used),
 				Oldest: oldest, TrimmedBefore: c.seq.Docket().State.TrimmedBefore,
 			})
 			c.mu.Unlock()
@@ -88,14 +86,6 @@ func (c *Core) keepHouse(ctx context.Context) {
 		case <-ticker.C:
 		}
 	}
-}
-
-// mayLackSnapshots is true until the core has caught up, since its facts may not name them all before.
-func (c *Core) mayLackSnapshots() bool {
-	c.mu.Lock()
-	sure, state := c.machine.View().Me().Sure, c.seq.Docket().State
-	c.mu.Unlock()
-	return !sure || slices.ContainsFunc(state.Snapshots(), c.keeper.Owes)
 }
 
 func (c *Core) surveyFleet() {

@@ -5,7 +5,6 @@ import (
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/facts"
-	"tidewater.example/tidewater/internal/knownbug"
 	"tidewater.example/tidewater/internal/store"
 )
 
@@ -49,8 +48,6 @@ func TestRemovalsWaitForTheBlocksBeforeAReturnedCoresCheckpoint(t *testing.T) {
 		c.stop(i)
 	}
 	_, err := store.Backup(c.disks[2], dataDir, "/backup")
-	knownbug.Sometimes(t, "Removing cores just after one has returned can lose commands", err)
-	if err == nil {
-		c.check(2, 4)
-	}
+	c.must(err)
+	c.check(2, 4)
 }

@@ -26,6 +26,7 @@ func (c *Core) newKeeper() *snapshot.Keeper {
 		},
 	})
 	c.machine.AwaitSnapshots(keeper.OwesMajority)
+	c.machine.CountSnapshots(keeper.Owes)
 	return keeper
 }
 

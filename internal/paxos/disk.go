@@ -28,9 +28,6 @@ type disk struct {
 	syncingTo, syncedTo uint64
 	// lacks is nil, or as given to AwaitSnapshots.
 	lacks func(facts.Snapshot) bool
-	// patchedTo is the last block that came without a peer's checkpoint, and filled tells how far those are there.
-	patchedTo uint64
-	filled    func() uint64
 }
 
 type write struct {

@@ -92,8 +92,8 @@ type Status struct {
 type Disk struct {
 	// Low says that too little space is left to take new commands.
 	Low bool
-	// Fetching says that it may lack a snapshot.
-	Fetching bool
+	// Fetching says that it lacks a snapshot or a block that another core may have, and Stocked that it is no snapshot.
+	Fetching, Stocked bool
 	// Base is the last block that was trimmed away.
 	Base uint64
 	// BaseTime is that of the checkpoint with which the log begins, and Bytes the log's size.

@@ -103,6 +103,7 @@ type Node struct {
 	founding founding
 	members  membership
 	disk     disk
+	stock    stock
 	gossip   statusState
 	pool     pool
 	origins  [record.MaxCores]origin
@@ -157,9 +158,6 @@ func (n *Node) View() *View { return &n.view }
 
 // LastIndex returns the highest index that this core knows to be decided.
 func (n *Node) LastIndex() uint64 { return n.seq.LastIndex() }
-
-// SetDisk reports the state of the core's disk.
-func (n *Node) SetDisk(d Disk) { n.me.Disk = d }
 
 // SetFleet reports what the core knows of the receivers.
 func (n *Node) SetFleet(fleet Fleet) { n.view.Fleet = fleet }
@@ -256,6 +254,7 @@ func (n *Node) agree() {
 	if n.apply(); n.members.applied.Generation != generation {
 		n.vote() // for the slots that waited behind the change
 	}
+	n.takeStock()
 	n.recover()
 	n.campaign()
 	n.reseat()

@@ -79,19 +79,6 @@ func (n *Node) mergeIncarnations(told record.Incarnations) {
 // counted for, as it must have the commands. Poll asks lacks, which must not block.
 func (n *Node) AwaitSnapshots(lacks func(facts.Snapshot) bool) { n.disk.lacks = lacks }
 
-// AwaitPatches has the recovery of a lost disk last until the core has the blocks from its base's
-// Oldest on. Poll asks filled up to which block it has them, and that must not block.
-func (n *Node) AwaitPatches(base record.Rebase, filled func() uint64) {
-	n.disk.filled = filled
-	n.expectPatches(base)
-}
-
-func (n *Node) expectPatches(base record.Rebase) {
-	if base.Oldest.Number > 0 && !n.disk.whole && n.disk.filled != nil {
-		n.disk.patchedTo = base.Header.Number
-	}
-}
-
 // owes leaves out the snapshots of later commands, or a core on a thin line might never be done.
 func (n *Node) owes(s facts.Snapshot) bool {
 	return s.Index < n.recovery.learnedBefore && n.disk.lacks != nil && n.disk.lacks(s)
@@ -122,7 +109,7 @@ func (n *Node) recover() {
 	if n.recovery.learnedBefore == 0 {
 		n.recovery.learnedBefore = n.LastIndex() + 1
 	}
-	if slices.ContainsFunc(n.seq.Docket().State.Snapshots(), n.owes) || n.disk.patchedTo > 0 && n.disk.filled() < n.disk.patchedTo {
+	if slices.ContainsFunc(n.seq.Docket().State.Snapshots(), n.owes) || !n.disk.whole && n.stock.lacksPatches() {
 		return
 	}
 	for _, a := range n.highestAccepts(absorbed) {

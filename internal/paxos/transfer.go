@@ -139,7 +139,7 @@ func (n *Node) installBase() {
 		return
 	}
 	n.store(base, len(base.Table))
-	n.expectPatches(base)
+	n.stock.expectPatches(base)
 	n.cover(base.Header.LastSlot)
 	n.skipTo(base.Header.LastSlot)
 	n.followList()

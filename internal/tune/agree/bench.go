@@ -79,9 +79,9 @@ func (w *ways) span(from, to paxos.Set) (shortest, longest time.Duration) {
 
 // unready returns the learners that have yet to catch up, also on the snapshots that others have.
 func unready(v *paxos.View, w *ways) paxos.Set {
-	stocked := w.voters.Where(func(c record.Core) bool { return !v.Peers[c].Disk.Fetching }) != 0
+	stocked := w.voters.Where(func(c record.Core) bool { return v.Peers[c].Disk.Stocked || !v.Peers[c].Disk.Fetching }) != 0
 	return v.Learners.Where(func(c record.Core) bool {
 		p := &v.Peers[c]
-		return !w.alive.Has(c) || !p.Sure || p.Opinion.Late || p.Opinion.Parent != 0 || p.Disk.Fetching && stocked
+		return !w.alive.Has(c) || !p.Sure || p.Opinion.Late || p.Opinion.Parent != 0 || p.Disk.Fetching && (stocked || p.Disk.Stocked)
 	})
 }
