@@ -6,6 +6,7 @@ import (
 	"math"
 	"time"
 
+	"tidewater.example/tidewater/internal/facts"
 	"tidewater.example/tidewater/internal/paxos"
 	"tidewater.example/tidewater/internal/stream"
 )
@@ -69,9 +70,11 @@ func (c *Core) keepHouse(ctx context.Context) {
 			base, oldest := c.log.Base(), c.log.Oldest().FirstIndex
 			c.mu.Lock()
 			c.standing.space = disk
+			state := c.seq.Docket().State
+			floor, _ := state.Floor(facts.ToFallback)
 			c.machine.SetDisk(paxos.Disk{
 				Low: disk.low, Fetching: disk.damaged > 0, Base: base.Gone(), BaseTime: base.Header.Time, Bytes: uint64(disk.used),
-				Oldest: oldest, TrimmedBefore: c.seq.Docket().State.TrimmedBefore,
+				Oldest: oldest, TrimmedBefore: state.TrimmedBefore, Floor: floor,
 			})
 			c.mu.Unlock()
 			last, lastAt = disk, now

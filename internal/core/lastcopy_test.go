@@ -2,7 +2,6 @@ package core_test
 
 import (
 	"errors"
-	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -81,9 +80,7 @@ func TestACheckpointPassesNoSnapshotAfterItsSenderDropsTheFlag(t *testing.T) {
 	c.await(2, "it has caught up or is stranded", func(s *v1.NodeStatus) bool {
 		return s.GetOldestIndex() > 3 || strings.Contains(s.GetWaitingFor(), "keep more")
 	})
-	var failure error
 	if oldest := c.cores[2].Status().GetOldestIndex(); oldest > 3 {
-		failure = fmt.Errorf("the log begins at %d, and had the last copy of what the snapshot needs from 3", oldest)
+		t.Errorf("the log begins at %d, and had the last copy of what the snapshot needs from 3", oldest)
 	}
-	knownbug.Always(t, "A returning core can follow its peers past a snapshot", failure)
 }

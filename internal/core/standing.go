@@ -115,7 +115,8 @@ func (c *Core) whyAway(v *paxos.View) string {
 		return c.whyUnfounded(v)
 	case v.Stranded() != 0:
 		return fmt.Sprintf("the commands that this core lacks are deleted on %s, and it is set to keep more than they do; "+
-			"start or reconnect a core that has them, or give it a --retain-size no larger than their logs, which deletes its own", c.list(v.Stranded()))
+			"start or reconnect a core that has them, or give it a --retain-size no larger than their logs, which deletes its own, "+
+			"and --retain-past-snapshot if they have or had that", c.list(v.Stranded()))
 	case !v.Me().Sure:
 		return c.whyRecovering(v)
 	case c.machine.AwaitsRivals():

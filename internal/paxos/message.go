@@ -101,6 +101,8 @@ type Disk struct {
 	Bytes    uint64
 	// TrimmedBefore is as in facts.State, and Oldest the first index that readers may have.
 	TrimmedBefore, Oldest uint64
+	// Floor is the first index that a retention keeps for the snapshots, or 0 if that is not told.
+	Floor uint64
 }
 
 // Ledger is a core's answer to a new ballot, or to a core that recovers.

@@ -22,12 +22,16 @@ type Retention struct {
 	PastSnapshot bool
 }
 
-// wouldDelete reports whether a core's own retention would delete all that comes before another's checkpoint.
-// That one's setting proves nothing, since its log may have begun late.
+// passes reports whether all that comes before a log is past a limit. A checkpoint of format 1 has no time.
+func (r Retention) passes(log Disk, now stream.Time) bool {
+	return 0 < r.Bytes && r.Bytes <= log.Bytes || r.Age > 0 && log.BaseTime != 0 && log.BaseTime.Add(r.Age) < now
+}
+
+// wouldDelete reports whether a core's own retention would delete all that comes before another's checkpoint. That one's
+// setting proves nothing, since its log may have begun late, or under another. But with PastSnapshot it may have deleted more than its facts show.
 func (s *Status) wouldDelete(other *Status) bool {
-	r := s.Retention
-	return (r.PastSnapshot || !other.Retention.PastSnapshot) &&
-		(0 < r.Bytes && r.Bytes <= other.Disk.Bytes || r.Age > 0 && other.Disk.BaseTime.Add(r.Age) < s.Clock)
+	spared := !other.Retention.PastSnapshot && (other.Disk.Floor == 0 || other.Disk.Oldest <= other.Disk.Floor)
+	return (s.Retention.PastSnapshot || spared) && s.Retention.passes(other.Disk, s.Clock)
 }
 
 // Holders returns those of the cores that are past this one's last block.
@@ -45,10 +49,11 @@ func (v *View) MayRebase(c record.Core) bool {
 	switch {
 	case me.wouldDelete(theirs), 0 < theirs.Disk.Oldest && theirs.Disk.Oldest <= trimmed:
 		return true
-	case max(me.Disk.Oldest, trimmed) <= v.LastIndex:
-		return false
+	case v.LastIndex < max(me.Disk.Oldest, trimmed),
+		v.LastIndex < theirs.Disk.Floor && !theirs.Retention.PastSnapshot && me.Retention.passes(theirs.Disk, me.Clock):
+		return v.keepsMost(c) // It has nothing to lose, but may be missing something.
 	default:
-		return v.keepsMost(c)
+		return false
 	}
 }
 

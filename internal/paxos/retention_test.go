@@ -21,7 +21,10 @@ func TestACheckpointGivesUpOnlyWhatTheCoreMayDelete(t *testing.T) {
 		waited      time.Duration
 		// thirdBase is where the third core's log begins.
 		thirdBase uint64
-		takes     bool
+		// floor is the first index that the snapshots need, and untimed says that the checkpoint is of format 1.
+		floor   uint64
+		untimed bool
+		takes   bool
 	}{
 		"no retention":                             {theirs: small},
 		"no retention, and the last copy":          {theirs: small, thirdBase: 500},
@@ -35,6 +38,12 @@ func TestACheckpointGivesUpOnlyWhatTheCoreMayDelete(t *testing.T) {
 		"an age that the checkpoint is past":       {own: R{Age: time.Second}, theirs: small, takes: true},
 		"the same retention":                       {own: small, theirs: small, takes: true},
 		"a smaller retention":                      {own: small, theirs: large, takes: true},
+		"an age, and a checkpoint with no time":    {own: R{Age: time.Second}, theirs: small, untimed: true},
+		"a snapshot that their log goes on from":   {own: small, theirs: small, floor: 900, takes: true},
+		"a snapshot that they have passed":         {own: small, theirs: small, floor: 1, thirdBase: 500},
+		"that, and leave to pass it":               {own: R{Bytes: small.Bytes, PastSnapshot: true}, theirs: small, floor: 1, takes: true},
+		"that, after this log's end":               {own: small, theirs: small, floor: 800, thirdBase: 500, takes: true},
+		"that, and another has not":                {own: small, theirs: small, floor: 800},
 		"a trim":                                   {trimmed: 900, away: true, takes: true},
 		"an earlier trim":                          {theirs: small, trimmed: 800},
 		"empty, and another has more":              {theirs: small, empty: true},
@@ -53,6 +62,9 @@ func TestACheckpointGivesUpOnlyWhatTheCoreMayDelete(t *testing.T) {
 		}
 		s.talk(s.all()...)
 		baseTime := s.trueTime().Add(-time.Minute)
+		if c.untimed {
+			baseTime = 0
+		}
 		s.cores[0].policy.parent = paxos.Only(1)
 		tell := func(from record.Core, disk paxos.Disk) {
 			status := *s.cores[from].said
@@ -60,7 +72,7 @@ func TestACheckpointGivesUpOnlyWhatTheCoreMayDelete(t *testing.T) {
 			s.deliver(from, 0, &status)
 		}
 		for began := s.now; s.now < began+c.waited+time.Second; s.now += 5 * time.Millisecond {
-			if tell(1, paxos.Disk{Base: base.Number, BaseTime: baseTime, Bytes: small.Bytes, Oldest: 900, TrimmedBefore: c.trimmed}); !c.away || s.now == began {
+			if tell(1, paxos.Disk{Base: base.Number, BaseTime: baseTime, Bytes: small.Bytes, Oldest: 900, TrimmedBefore: c.trimmed, Floor: c.floor}); !c.away || s.now == began {
 				tell(2, paxos.Disk{Base: c.thirdBase})
 			}
 			s.step(0)

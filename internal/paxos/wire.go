@@ -196,7 +196,8 @@ func (s *Status) append(b []byte) []byte {
 	b = s.InBranch.Append(codec.AppendBool(appendUints(b, s.Ticket, s.Generation, s.VotedIn), s.Disk.Fetching))
 	b = codec.AppendBool(appendTimes(codec.AppendUint(b, s.Retention.Bytes), s.Retention.Age), s.Retention.PastSnapshot)
 	b = codec.AppendUint(b, s.NextIndex)
-	return codec.AppendBool(appendUints(b, s.UnsyncedBlocks, uint64(s.Disk.BaseTime), s.Disk.Bytes), s.Disk.Stocked)
+	b = codec.AppendBool(appendUints(b, s.UnsyncedBlocks, uint64(s.Disk.BaseTime), s.Disk.Bytes), s.Disk.Stocked)
+	return codec.AppendUint(b, s.Disk.Floor)
 }
 
 func readStatus(r *codec.Reader) *Status {
@@ -220,7 +221,7 @@ func readStatus(r *codec.Reader) *Status {
 	s.Retention = Retention{Bytes: r.Uint(), Age: readTime(r), PastSnapshot: r.Bool()}
 	s.NextIndex = r.Uint()
 	s.UnsyncedBlocks, s.Disk.BaseTime, s.Disk.Bytes = r.Uint(), stream.Time(r.Uint()), r.Uint()
-	s.Disk.Stocked = r.Bool()
+	s.Disk.Stocked, s.Disk.Floor = r.Bool(), r.Uint()
 	return s
 }
 

@@ -90,7 +90,7 @@ func behindTrims() *scene {
 	for c := range s.view.Others().All() {
 		s.view.Peers[c].Applied, s.view.Peers[c].Dropped, s.view.Peers[c].LastBlock = 100, 100, 100
 		if c > 1 {
-			s.view.Peers[c].Disk.Base = 50
+			s.view.Peers[c].Disk = paxos.Disk{Base: 50, BaseTime: 1}
 		}
 	}
 	return s
