@@ -138,6 +138,9 @@ func New(now time.Duration, cfg Config) *Node {
 		n.me.Epoch = cfg.Charter.Epoch
 	}
 	n.disk.voter, n.disk.whole = voter, voter.Whole
+	if n.view.Refilling = !voter.Whole && (voter.Refilling || n.seq.LastIndex() == 0); n.seq.LastIndex() > 0 {
+		n.view.Lenders = allPlaces
+	}
 	n.pool.batches = map[record.BatchID]*pooled{}
 	n.repair.wants = map[record.BatchID]*want{}
 	n.transfer.early = map[uint64]stream.Block{}

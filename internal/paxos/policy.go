@@ -53,6 +53,9 @@ type View struct {
 	Peers [record.MaxCores]Peer
 	// LastIndex is the highest that this core has applied.
 	LastIndex uint64
+	// Refilling is as in record.Voter, and Lenders are the cores from which the log may have been copied.
+	Refilling bool
+	Lenders   Set
 	// BallotAt is when the ballot last rose.
 	BallotAt time.Duration
 	// BlockedFor is how long nothing has been decided while this core had work

@@ -2,7 +2,8 @@ package paxos
 
 // A peer's checkpoint takes the place of a core's whole log, and the core never gets the blocks
 // before it. Its copy may be the last. So no answer of the Policy makes a core take one that
-// gives up more than its own retention, or an operator's trim, allows.
+// gives up more than its own retention, or an operator's trim, allows. A log that is being
+// refilled is not the core's own yet: see MayDropCopies.
 
 import (
 	"time"
@@ -49,7 +50,7 @@ func (v *View) MayRebase(c record.Core) bool {
 	switch {
 	case me.wouldDelete(theirs), 0 < theirs.Disk.Oldest && theirs.Disk.Oldest <= trimmed:
 		return true
-	case v.LastIndex < max(me.Disk.Oldest, trimmed),
+	case v.LastIndex < max(me.Disk.Oldest, trimmed), v.MayDropCopies(),
 		v.LastIndex < theirs.Disk.Floor && !theirs.Retention.PastSnapshot && me.Retention.passes(theirs.Disk, me.Clock):
 		return v.keepsMost(c) // It has nothing to lose, but may be missing something.
 	default:
@@ -57,13 +58,28 @@ func (v *View) MayRebase(c record.Core) bool {
 	}
 }
 
+// MayDropCopies reports whether all in this core's log was copied in a refill, from cores whose logs begin where their retentions have
+// them begin. If what follows its copies is then gone, those retentions overtook it, and had it started a little later it would not have them.
+// If a lender was lost instead, the copies may be the last of commands that nobody gave up.
+func (v *View) MayDropCopies() bool {
+	return v.Refilling && (v.Lenders&v.Others()).Where(func(c record.Core) bool {
+		return !v.Peers[c].Retention.passes(v.Peers[c].Disk, v.Me().Clock)
+	}) == 0
+}
+
+// Awaited returns the other cores that have not long been silent. ok says that those are all, or that a sure majority shows that this core is not cut off.
+func (v *View) Awaited() (awaited Set, ok bool) {
+	awaited = v.Others().Where(func(p record.Core) bool { return v.Now-v.Peers[p].HeardAt < holderPatience })
+	sure := (awaited | Only(v.Self)).Where(func(p record.Core) bool { return v.Peers[p].Sure })
+	return awaited, awaited == v.Others() || v.majorityIn(sure)
+}
+
 // keepsMost reports whether no other core can be expected to have earlier blocks than this holder.
 func (v *View) keepsMost(c record.Core) bool {
-	awaited := v.Others().Where(func(p record.Core) bool { return v.Now-v.Peers[p].HeardAt < holderPatience })
-	sure := (awaited | Only(v.Self)).Where(func(p record.Core) bool { return v.Peers[p].Sure })
+	awaited, ok := v.Awaited()
 	unknown := awaited.Where(func(p record.Core) bool { return v.Peers[p].Run == 0 })
 	earlier := v.Holders(awaited).Where(func(p record.Core) bool { return v.Peers[p].Disk.Base < v.Peers[c].Disk.Base })
-	return unknown|earlier == 0 && (awaited == v.Others() || v.majorityIn(sure))
+	return ok && unknown|earlier == 0
 }
 
 // Stranded returns the holders in reach if none of them has the next block, or a checkpoint that this core may take.

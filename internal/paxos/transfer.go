@@ -58,6 +58,7 @@ func (n *Node) receiveBlock(from record.Core, m Block) {
 	n.observe(Sample{Kind: Transit, Peer: from, Time: n.view.Now - m.SentAt, Bytes: len(m.Body), FlightBytes: m.FlightBytes})
 	if m.Number > n.seq.Last().Number && m.Epoch == n.me.Epoch.Number && !n.undone(m.Header) {
 		n.transfer.keep(m.Block)
+		n.view.Lenders |= Only(from)
 	}
 }
 
@@ -139,6 +140,10 @@ func (n *Node) installBase() {
 		return
 	}
 	n.store(base, len(base.Table))
+	if n.view.Lenders = Only(from); !n.disk.whole && !n.view.Refilling {
+		n.view.Refilling = true
+		n.storeVoter()
+	}
 	n.stock.expectPatches(base)
 	n.cover(base.Header.LastSlot)
 	n.skipTo(base.Header.LastSlot)

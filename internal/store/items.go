@@ -66,7 +66,11 @@ func readOpening(r *codec.Reader) opening {
 }
 
 func appendVoter(b []byte, v record.Voter) []byte {
-	return codec.AppendUint(codec.AppendBool(v.Incarnations.Append(v.Promised.Append(b)), v.Whole), v.Branch)
+	b = codec.AppendUint(codec.AppendBool(v.Incarnations.Append(v.Promised.Append(b)), v.Whole), v.Branch)
+	if v.Refilling {
+		b = codec.AppendBool(b, true)
+	}
+	return b
 }
 
 func readVoter(r *codec.Reader) record.Voter {
@@ -74,6 +78,7 @@ func readVoter(r *codec.Reader) record.Voter {
 	if r.Len() > 0 { // Format 1 ends here.
 		v.Branch = r.Uint()
 	}
+	v.Refilling = r.Len() > 0 && r.Bool()
 	return v
 }
 

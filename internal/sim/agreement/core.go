@@ -83,6 +83,8 @@ type process struct {
 
 	standing standing
 	afloatAt time.Duration // when it was last not stranded
+	// whole is as last written, and copied says that the log has nothing from before its refill.
+	whole, copied bool
 	keeper
 }
 
@@ -121,7 +123,8 @@ func (c *core) start() {
 		w.fail(NoFailure, "core %d cannot replay its log: %v", c.id, err)
 	}
 	w.tracef("core %d starts: sure %v, whole %v, %+v, %d accepts", c.id, state.Sure, state.Voter.Whole, state.Last, len(state.Accepts))
-	p := &process{core: c, log: log, started: c.clock.read(w.Now())}
+	p := &process{core: c, log: log, started: c.clock.read(w.Now()), whole: state.Voter.Whole}
+	p.copied = !p.whole && (state.Voter.Refilling || seq.LastIndex() == 0)
 	p.policy = forced.Agreement(c.settings, rand.New(rand.NewPCG(w.rng.Uint64(), 0)))
 	p.node = paxos.New(0, paxos.Config{
 		Self: c.id, Ticket: c.ticket, Cores: w.founders(), Run: record.Run(w.rng.Uint64() | 1),

@@ -31,13 +31,16 @@ func (p *process) checkRebases(records []record.Record) {
 	oldest, next := max(p.log.Oldest().FirstIndex, 1), p.log.Last().NextIndex()
 	for _, r := range records {
 		switch r := r.(type) {
+		case record.Voter:
+			p.whole = r.Whole
+			p.copied = p.copied && !r.Whole
 		case record.Block:
 			next = r.Header.NextIndex()
 		case record.Rebase:
-			if oldest = max(oldest, p.w.check.trimmedBefore); p.keepsAll() && oldest < next {
+			if oldest = max(oldest, p.w.check.trimmedBefore); p.keepsAll() && !p.copied && oldest < next {
 				p.w.fail(Durable, "core %d has no retention, and gives up the indexes %d to %d for a checkpoint", p.id, oldest, next-1)
 			}
-			oldest, next = r.Header.NextIndex(), r.Header.NextIndex()
+			oldest, next, p.copied = r.Header.NextIndex(), r.Header.NextIndex(), !p.whole
 		}
 	}
 }

@@ -13,7 +13,7 @@ func TestALearnerWaitsForWhatTheVotersCanGiveIt(t *testing.T) {
 		voters, learner paxos.Disk
 		waits           bool
 	}{
-		"it has all":                                     {voters: damaged, learner: paxos.Disk{Stocked: true}},
+		"it has all": {voters: damaged, learner: paxos.Disk{Stocked: true}},
 		"it lacks a snapshot, and all voters a block":    {voters: damaged, learner: noSnapshot, waits: true},
 		"it lacks a block, and all voters a snapshot":    {voters: noSnapshot, learner: damaged, waits: true},
 		"it lacks a snapshot, and so does every voter":   {voters: noSnapshot, learner: noSnapshot},
