@@ -1,9 +1,14 @@
-# A lost block forbids a removal
+# A lost block forbade a removal
 
-**Open. Found by** an independent tester of this round's fixes. With one block that no core could send, `cores remove` said to try again when a core had caught up, which it never did.
+**Found by** an independent tester of this round's fixes. With one block that no core could send, `cores remove` said to try again when a core had caught up, which it never did.
 
-**Cause.** [An earlier fix](217-a-trim-that-landed-in-damage.md) made a core with any damage count as not having the whole log (`keepHouse`). That includes blocks that nobody has.
+**Cause.** [An earlier fix](217-a-trim-that-landed-in-damage.md) made a core with any damage count as not having the whole log. That included blocks that nobody has.
 
-**Why it stays.** Undoing that lets a removal take the last good copy of a block. The fix must leave out only the blocks that every other core lacks, the leaving one included. There was no time to make and check it.
+**Fix.** A core with damage asks all others, a leaving one too, whether they lack each such block (`core/lacks.go`). Those that all lack no longer count, for a removal, a learner's promotion or the end of a refill.
+A core that has been silent for 10 s is left out while a sure majority is heard, or a dead core could never be removed. If it returns, all are asked again.
 
-**Test.** `TestABlockThatNoCoreHasForbidsNoRemoval`, marked as a known bug.
+The same tester read that a core asked four times a second for a block that its peers had trimmed, and got their whole checkpoints each time. It now leaves those out.
+
+**Cost.** A core that is down for over 10 s can be removed although it has the last good copy of a block. That copy is then only in its folder.
+
+**Tests.** `TestABlockThatNoCoreHasForbidsNoRemoval`, `TestACoreWithTheLastCopyOfABlockIsRemovedOnlyOnceItIsLongSilent`, `TestARefillVotesThoughNoCoreHasABlockBeforeItsCheckpoint` and `TestNoCoreIsAskedForABlockThatItHasTrimmed`.

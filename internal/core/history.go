@@ -44,8 +44,11 @@ type history struct {
 	// requests holds each core's latest.
 	requests [record.MaxCores]atomic.Pointer[paxos.FetchBlocks]
 	asked    [record.MaxCores]wake.Signal
-	// filled is the block up to which tendBase has found all that the log keeps.
+	// filled is the block up to which tendBase has found all that the log keeps, but for what is in lacks.
 	filled atomic.Uint64
+	lacks  atomic.Pointer[lacks]
+	// bases has the last block that each other core has trimmed away.
+	bases [record.MaxCores]atomic.Uint64
 	// missing says that blocks of a deleted file were still to be fetched when fileWatch last looked.
 	missing atomic.Bool
 
@@ -56,6 +59,7 @@ type history struct {
 
 func newHistory(log *store.Log, l *links, logger *slog.Logger, now func() time.Duration) *history {
 	h := &history{Log: log, links: l, logger: logger, now: now, damaged: map[uint64]struct{}{}}
+	h.lacks.Store(&lacks{})
 	for c := range h.asked {
 		h.asked[c] = wake.New()
 	}
@@ -98,7 +102,7 @@ func (h *history) enlist(block uint64) (known bool) {
 	return known
 }
 
-// askForRepair asks all other cores for a damaged block, and returns how many are
+// askForRepair asks the other cores for a damaged block, and returns how many are
 // damaged. It picks the latest to be met or else any, so that those which no core has hold up no other.
 func (h *history) askForRepair() int {
 	base := h.Base().Gone()
@@ -116,8 +120,13 @@ func (h *history) askForRepair() int {
 	return len(h.damaged)
 }
 
+// mayHave leaves out the cores that have trimmed a block, which would answer with their whole checkpoints.
+func (h *history) mayHave(number uint64) paxos.Set {
+	return h.links.others.Where(func(c record.Core) bool { return h.bases[c].Load() < number })
+}
+
 func (h *history) askFor(number uint64) {
-	h.links.send(paxos.Send{To: h.links.others, Message: paxos.FetchBlocks{Cursor: rand.Uint64(), From: number, WindowBytes: 1}})
+	h.links.send(paxos.Send{To: h.mayHave(number), Message: paxos.FetchBlocks{Cursor: rand.Uint64(), From: number, WindowBytes: 1}})
 }
 
 // repair takes a block from another core, and reports whether it was a damaged one.

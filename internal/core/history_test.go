@@ -13,6 +13,15 @@ import (
 	"tidewater.example/tidewater/internal/vfs/faultfs"
 )
 
+func TestNoCoreIsAskedForABlockThatItHasTrimmed(t *testing.T) {
+	h := newHistory(nil, &links{others: 0b1110}, nil, nil)
+	h.bases[1].Store(7)
+	h.bases[2].Store(6)
+	if asked := h.mayHave(7); asked != 0b1100 {
+		t.Errorf("asks %04b", asked)
+	}
+}
+
 func TestBlocksThatNoCoreHasKeepNoOtherFromItsRepair(t *testing.T) {
 	disk := faultfs.NewMemory(rand.New(rand.NewPCG(1, 1)))
 	log, _, err := store.Open(store.Config{FS: disk, Dir: "/data", MarkDir: "/mark", Identity: store.Identity{Cores: 1}})

@@ -54,6 +54,7 @@ func (c *Core) keepHouse(ctx context.Context) {
 	var lastAt time.Duration
 	var failing bool
 	for {
+		c.noteBases()
 		now, disk := c.now(), space{damaged: c.history.askForRepair()}
 		var spaceErr error
 		disk.used, disk.free, spaceErr = c.log.Space()
@@ -73,7 +74,7 @@ func (c *Core) keepHouse(ctx context.Context) {
 			state := c.seq.Docket().State
 			floor, _ := state.Floor(facts.ToFallback)
 			c.machine.SetDisk(paxos.Disk{
-				Low: disk.low, Fetching: disk.damaged > 0, Base: base.Gone(), BaseTime: base.Header.Time, Bytes: uint64(disk.used),
+				Low: disk.low, Fetching: disk.damaged > 0 && !c.beyondRepair(), Base: base.Gone(), BaseTime: base.Header.Time, Bytes: uint64(disk.used),
 				Oldest: oldest, TrimmedBefore: state.TrimmedBefore, Floor: floor,
 			})
 			c.mu.Unlock()

@@ -9,7 +9,6 @@ import (
 	"tidewater.example/tidewater"
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/core"
-	"tidewater.example/tidewater/internal/knownbug"
 	"tidewater.example/tidewater/internal/store"
 )
 
@@ -45,7 +44,7 @@ func TestABlockThatNoCoreHasForbidsNoRemoval(t *testing.T) {
 	for end := time.Now().Add(3 * time.Second); refusal != nil && time.Now().Before(end); refusal = c.cores[0].MayRemove(2) {
 		time.Sleep(10 * time.Millisecond)
 	}
-	knownbug.Always(t, "A block that no core has forbids removing a core", refusal)
+	c.must(refusal)
 }
 
 func TestACheckpointPassesNoSnapshotAfterItsSenderDropsTheFlag(t *testing.T) {

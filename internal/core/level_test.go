@@ -3,14 +3,14 @@ package core_test
 import (
 	"testing"
 
+	"tidewater.example/tidewater"
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/facts"
 	"tidewater.example/tidewater/internal/store"
 )
 
-func TestRemovalsWaitForTheBlocksBeforeAReturnedCoresCheckpoint(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, 3)
+// shedWithoutThird stops the third core, and leaves the others with a base that comes after the commands 4 to 60.
+func (c *cluster) shedWithoutThird() *tidewater.Client {
 	c.stop(2)
 	client := c.dial()
 	for index := uint64(1); index <= 60; index++ { // Each is read, and so in a block, before the next.
@@ -36,7 +36,13 @@ func TestRemovalsWaitForTheBlocksBeforeAReturnedCoresCheckpoint(t *testing.T) {
 			return err == nil && report.Oldest.FirstIndex == 4
 		})
 	}
+	return client
+}
 
+func TestRemovalsWaitForTheBlocksBeforeAReturnedCoresCheckpoint(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	c.shedWithoutThird()
 	c.start(2)
 	c.awaitReady(2)
 	for i := range 2 {

@@ -64,14 +64,7 @@ func newLinks(n *node.Node, deliver func(identity.Peer, paxos.Message), answer f
 	return l
 }
 
-func (l *links) addresses() (all []string) {
-	for c := range l.others.All() {
-		if address := l.peers[c].target.Load().address; address != "" {
-			all = append(all, address)
-		}
-	}
-	return all
-}
+func (l *links) address(c record.Core) string { return l.peers[c].target.Load().address }
 
 // setSeats has the links lead to the cores of a list.
 func (l *links) setSeats(list *facts.Cores) {

@@ -14,6 +14,8 @@ import (
 	"strconv"
 
 	"tidewater.example/tidewater/internal/identity"
+	"tidewater.example/tidewater/internal/paxos"
+	"tidewater.example/tidewater/internal/record"
 	"tidewater.example/tidewater/internal/rpc"
 	"tidewater.example/tidewater/internal/store"
 	"tidewater.example/tidewater/internal/stream"
@@ -99,11 +101,21 @@ func (c *Core) outlive(ctx context.Context, lost uint64) error {
 // allLack returns what every core lacks around a block that is damaged here, if all lack that one.
 // stored says that all of them once had it.
 func (c *Core) allLack(ctx context.Context, client *http.Client, number uint64) (lost store.Gap, stored, ok bool) {
+	seated := c.links.others.Where(func(p record.Core) bool { return c.links.address(p) != "" })
+	if lost, stored, ok = c.othersLack(ctx, client, seated, number); !ok {
+		return lost, false, false
+	}
+	own, lacks := c.log.GapAt(number)
+	return lost.Within(own), stored, lacks && own.First > 0 // A gap from 0 was trimmed meanwhile.
+}
+
+// othersLack is allLack for some of the other cores.
+func (c *Core) othersLack(ctx context.Context, client *http.Client, cores paxos.Set, number uint64) (lost store.Gap, stored, ok bool) {
 	ctx, cancel := context.WithTimeout(ctx, 2*stream.Promise)
 	defer cancel()
 	lost.Next, lost.NextBlock, stored = math.MaxUint64, math.MaxUint64, true
-	for _, address := range c.links.addresses() {
-		ask, err := http.NewRequestWithContext(ctx, http.MethodGet, fmt.Sprintf("https://%s%s%d/%d", address, blockPath, c.log.Epoch().Number, number), nil)
+	for p := range cores.All() {
+		ask, err := http.NewRequestWithContext(ctx, http.MethodGet, fmt.Sprintf("https://%s%s%d/%d", c.links.address(p), blockPath, c.log.Epoch().Number, number), nil)
 		if err != nil {
 			return lost, false, false
 		}
@@ -118,6 +130,5 @@ func (c *Core) allLack(ctx context.Context, client *http.Client, number uint64) 
 		}
 		lost, stored = lost.Within(theirs), stored && theirs.NextBlock < math.MaxUint64
 	}
-	own, lacks := c.log.GapAt(number)
-	return lost.Within(own), stored, lacks && own.First > 0 // A gap from 0 was trimmed meanwhile.
+	return lost, stored, true
 }

@@ -12,3 +12,10 @@ func (c *Core) MayRemove(place record.Core) error {
 	_, err := c.machine.Amend(list, place, seat)
 	return err
 }
+
+// ReadAll reads the log as a scrub does.
+func (c *Core) ReadAll() {
+	for number := range c.log.Last().Number {
+		_, _ = c.history.ReadBlock(number + 1)
+	}
+}

@@ -2,8 +2,6 @@ package core
 
 import (
 	"context"
-	"maps"
-	"slices"
 
 	"tidewater.example/tidewater/internal/wake"
 )
@@ -11,24 +9,20 @@ import (
 // repairFromPeersBases has a run of damage mended from where each peer's log begins. The peers may have
 // trimmed the start of the run, and this log can follow that trim only once it has the block there.
 func (c *Core) repairFromPeersBases() {
-	bases := map[uint64]bool{}
-	c.mu.Lock()
-	v := c.machine.View()
-	for p := range v.Others().All() {
-		bases[v.Peers[p].Disk.Base] = true
-	}
-	c.mu.Unlock()
-	for base := range bases {
-		if base > c.log.Base().Gone() {
+	for p := range c.history.bases {
+		if base := c.history.bases[p].Load(); base > c.log.Base().Gone() {
 			_, _ = c.history.ReadBlock(base + 1) // which starts the repair
 		}
 	}
 }
 
-// isFilling reports whether blocks that came without a peer's checkpoint may still be missing.
-func (h *history) isFilling() bool {
-	base := h.Base()
-	return base.Oldest.Number > 0 && h.filled.Load() < base.Header.Number
+// noteBases tells the history where the other cores' logs begin.
+func (c *Core) noteBases() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for p := range c.links.others.All() {
+		c.history.bases[p].Store(c.machine.View().Peers[p].Disk.Base)
+	}
 }
 
 // tendBase looks after the blocks around the log's start. It gives up a damaged one that is trimmed,
@@ -36,17 +30,19 @@ func (h *history) isFilling() bool {
 func (h *history) tendBase(ctx context.Context) {
 	for whole := uint64(0); wake.After(ctx, houseEvery) == nil; {
 		oldest := h.Oldest().Number
-		h.mu.Lock()
-		trimmed := slices.ContainsFunc(slices.Collect(maps.Keys(h.damaged)), func(number uint64) bool { return number < oldest })
-		h.mu.Unlock()
-		if trimmed {
+		if damaged := h.damagedBlocks(); len(damaged) > 0 && damaged[0] < oldest {
 			_ = h.ShedDamage() // The status goes on warning of the block.
 		}
 		base := h.Base()
 		for whole = max(whole, base.Gone()); whole < base.Header.Number && ctx.Err() == nil; whole++ {
-			if _, err := h.ReadBlock(whole + 1); err != nil {
+			if _, err := h.ReadBlock(whole + 1); err == nil {
+				continue
+			}
+			next := h.lacks.Load().after(whole + 1)
+			if next == 0 {
 				break
 			}
+			whole = next - 2 // No core has these.
 		}
 		h.filled.Store(whole)
 	}
