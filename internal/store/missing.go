@@ -96,5 +96,8 @@ func (f folder) peekPrevious(s segment) position {
 	_ = file.Close()                            // It was only read.
 	r := codec.NewReader(head[:n])
 	_, _ = r.Uint(), r.Uint() // The item's kind, and the length of its fields.
-	return readPosition(r)
+	if previous := readPosition(r); r.Err() == nil {
+		return previous
+	}
+	return position{}
 }
