@@ -21,7 +21,7 @@ func (w *world) copyAll() {
 		return
 	}
 	cold, gap := w.chance(0.5), pick(w.rng, 0, w.shape.beat, w.shape.sendEvery)
-	copies, good, generation := make([]faultfs.Snapshot, len(w.cores)), 0, w.list().Generation
+	copies, good, generation := make([]image, len(w.cores)), 0, w.list().Generation
 	for i, c := range w.some(w.victim(), len(w.cores)) {
 		w.After(time.Duration(i)*gap, func() {
 			if !w.faulty || w.asked {
@@ -34,11 +34,17 @@ func (w *world) copyAll() {
 				w.takeDown(c, false, time.Duration(len(w.cores)+i)*gap)
 			}
 			w.tracef("core %d's disk is copied", c.id)
-			if copies[c.id] = c.disk.fs.Snapshot(dataDir); good == len(w.cores) {
+			if copies[c.id] = (image{c.disk.fs.Snapshot(dataDir), c.disk.fs}); good == len(w.cores) {
 				w.copies, w.copiesShareList = copies, w.list().Generation == generation && w.seatsSettled()
 			}
 		})
 	}
+}
+
+// image is a copy of a whole disk.
+type image struct {
+	files faultfs.Snapshot
+	of    *faultfs.Memory
 }
 
 // rollBack starts new machines from the copies, as images, and checks every position that a reader of
@@ -54,10 +60,10 @@ func (w *world) rollBack() {
 	next.check = newChecker(next)
 	next.check.rolledBack = true
 	next.net.lay(next)
-	for id, files := range w.copies {
+	for id, copied := range w.copies {
 		c := newCore(next, record.Core(id))
-		c.disk.fs.ImageOf(w.cores[id].disk.fs)
-		c.disk.fs.Replace(dataDir, files)
+		c.disk.fs.ImageOf(copied.of)
+		c.disk.fs.Replace(dataDir, copied.files)
 		next.cores = append(next.cores, c)
 	}
 	if w.copiesShareList && w.chance(0.5) {

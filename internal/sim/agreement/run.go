@@ -20,7 +20,6 @@ import (
 	"tidewater.example/tidewater/internal/record"
 	"tidewater.example/tidewater/internal/sequencer"
 	"tidewater.example/tidewater/internal/sim"
-	"tidewater.example/tidewater/internal/vfs/faultfs"
 )
 
 const (
@@ -120,7 +119,7 @@ type world struct {
 	walls   wallClocks
 	result  Result
 	// copies has one of each disk, or none. drawnAt is the time in the numbers that cores draw.
-	copies  []faultfs.Snapshot
+	copies  []image
 	drawnAt time.Time
 	// copiesShareList says that the cores did not change while they were copied, and that all voted.
 	copiesShareList bool
