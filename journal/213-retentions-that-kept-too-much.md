@@ -11,6 +11,9 @@
 
 **What stays.** The last case still holds 1.8 GB, since every segment opens with the client table. The cure is to keep checkpoints in files of their own. That changes what a start, a trim and a backup rest on, and was too much for the time left. It is a known issue, with `TestLargeClientTableStaysWithinTheRetention`.
 
+**Tried, and taken back.** Beginning a segment at each large checkpoint, so that the table is written once for each, made that test pass with 649 MB. A real core still held 1.9 and 2.3 GB in two runs on a busy machine.
+A checkpoint was one to two segments of 300 to 370 MB old by the time that it was encoded, and all from there on must stay. So the test is kinder than the real case, and a fix must be tried on both.
+
 **Cost.** More checkpoints on a core with a retention, and on its peers, at most one for each release.
 
 **Tests.** `TestAgeIsThatOfTheCommands`, `TestRetentionWorksOnACoreThatHasNotCaughtUp` and `TestRetentionFreesTheDiskWithoutWaitingForMuchStream`.

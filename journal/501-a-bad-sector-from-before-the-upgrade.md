@@ -8,6 +8,9 @@
 A command's bytes could pass for an entry. So one outside a good frame counts only if it is the only one of its number, and a patch or a good frame shows that the log reached that far.
 
 **What it cannot do.** The votes in the sector are gone, so the core counts as a lost disk and recovers from the others, as it would under v0.2.0. If that strikes most cores, an operator must back one up and restore, which now has the commands.
+A block that v0.2.0 had not yet found damaged has no patch, and ends the log as any damage in a last segment does.
+
+**On real cores.** Three cores of v0.2.0 each lost a sector, and repaired it. Before the fix, 44 of 80 commands were left after the upgrade. With it, each core had all 80 in four runs, and a restore served them.
 
 **Cost.** Such a start holds the segment in memory once. No other start does more than before.
 
