@@ -44,7 +44,10 @@ type ClientOption = func(*submit.Config)
 // not delivered twice. One that was refused, and whose number went to a later one, is
 // refused again, with [ErrConflict]; that comes with [ErrUnknown] if the cores no longer
 // remember all the client's commands. After any other refusal, submit that command again
-// before the next.
+// before the next. If it cannot be told whether a command was committed, the Client ends,
+// and that command and the later ones get [ErrUnknown] with [ErrConflict].
+//
+// The first command that is not yet committed shuts the earlier Client out.
 //
 // nextSeq may instead be one more than the number of stored commits. The caller then also
 // submits again, first, the earlier commands that it has stored no end of.

@@ -10,7 +10,8 @@ var (
 	// an [*UnknownError].
 	ErrUnknown = submit.ErrUnknown
 	// ErrExpired means that a resumed client sent a command under a number that was used
-	// more than [RetryWindow] commands ago, so that its index and bytes are no longer known.
+	// more than [RetryWindow] commands ago, so that its index and bytes are no longer known,
+	// or one that is committed, but of which it cannot be told under which number.
 	ErrExpired = submit.ErrExpired
 )
 
@@ -23,7 +24,8 @@ var (
 	// to a backup or to copies of its disks. Dial a new one.
 	ErrForgotten = submit.ErrForgotten
 	// ErrConflict refuses a command whose number is that of other bytes. See [Resume].
-	// It also ends a Client whose id another process is using at the same time.
+	// It also ends a Client whose id another process is using or has resumed, and one
+	// that cannot tell where to go on.
 	ErrConflict = submit.ErrConflict
 	// ErrForeign ends a Client that was resumed with credentials of another name than
 	// the one that registered it.

@@ -13,3 +13,5 @@ The client decides for the application that follows the recipe. So this fix made
 command repeated. That is a known issue. The fix stays, because the old fault took only a timeout and any later restart, and the new one takes a crash between a refusal and its storing.
 
 **Test.** `TestResumingAfterSubmitsThatTimedOut`, `TestACommandThatMayBeOlderThanTheWindowIsNotCalledRefused`.
+
+**Since then.** [560](560-one-rule-for-a-resume.md) takes up what this left open.

@@ -17,3 +17,5 @@ Attempts that are ordered later still can repeat a command, which is a known iss
 What is left is a number for each process in the client table, and so in blocks.
 
 **Test.** `TestAPredecessorsAttemptsThatFollowTheProbeAreNotRepeated`. The open part is `TestAPredecessorsAttemptsThatFollowItsSuccessorsAreNotRepeated`.
+
+**Since then.** [560](560-one-rule-for-a-resume.md) takes up what this left open.

@@ -12,3 +12,5 @@
 `TestAClientResumesAfterATimeoutOnAThinDownlink`. Sending the answer in pages would mend it, and was not tried.
 
 **Test.** `TestAPlainResumeRecallsOnlyWhatWasNotStored`.
+
+**Since then.** [561](561-recalls-in-pages.md) takes up what this left open.

@@ -204,7 +204,7 @@ func (c *Core) openLog() (whole bool, _ error) {
 	return state.Voter.Whole, nil
 }
 
-func (c *Core) recall(asker sequencer.Holder, client stream.ClientID, from uint64) (uint64, []sequencer.Remembered) {
+func (c *Core) recall(asker sequencer.Holder, client stream.ClientID, from uint64) sequencer.Recalled {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.seq.Recall(asker, client, from)

@@ -23,7 +23,7 @@ const (
 )
 
 // Recall is sequencer.Sequencer.Recall, for any goroutine.
-type Recall func(asker sequencer.Holder, client stream.ClientID, from uint64) (first uint64, commands []sequencer.Remembered)
+type Recall func(asker sequencer.Holder, client stream.ClientID, from uint64) sequencer.Recalled
 
 // unanswered is a command that a session has sent. An outcome names only a number,
 // under which another caller may have sent other bytes.
@@ -80,15 +80,19 @@ func (s *session) judged(seq uint64) {
 }
 
 var verdicts = [...]v1.Verdict{
-	sequencer.Early:     v1.Verdict_VERDICT_EARLY,
-	sequencer.Expired:   v1.Verdict_VERDICT_EXPIRED,
-	sequencer.Forgotten: v1.Verdict_VERDICT_FORGOTTEN,
-	sequencer.Foreign:   v1.Verdict_VERDICT_FOREIGN,
+	sequencer.Early:      v1.Verdict_VERDICT_EARLY,
+	sequencer.Expired:    v1.Verdict_VERDICT_EXPIRED,
+	sequencer.Forgotten:  v1.Verdict_VERDICT_FORGOTTEN,
+	sequencer.Foreign:    v1.Verdict_VERDICT_FOREIGN,
+	sequencer.Superseded: v1.Verdict_VERDICT_SUPERSEDED,
 }
 
 // hear passes on an outcome of the session's client.
 func (s *session) hear(o *sequencer.Outcome) {
 	if o.Holder != 0 && o.Holder != s.holder.id {
+		return
+	}
+	if o.Verdict == sequencer.Superseded && (s.process == 0 || s.process >= o.Process) { // another call's attempt
 		return
 	}
 	for seq := o.Seq; seq < min(o.Seq+o.Count, s.sentEnd); seq++ {
@@ -102,7 +106,7 @@ func (s *session) hear(o *sequencer.Outcome) {
 		}
 	}
 	if o.Verdict != sequencer.Committed {
-		s.answer(verdicts[o.Verdict], o.Seq, o.Count, o.Index)
+		s.answer(&v1.Answer{Verdict: verdicts[o.Verdict], FirstSeq: o.Seq, Count: o.Count, Index: o.Index, Process: o.Process})
 	}
 }
 
@@ -125,17 +129,17 @@ func (s *session) committed(seq uint64, command sequencer.Remembered) {
 			return
 		}
 	}
-	s.answer(verdict, seq, 1, index)
+	s.answer(&v1.Answer{Verdict: verdict, FirstSeq: seq, Count: 1, Index: index})
 }
 
-func (s *session) answer(verdict v1.Verdict, first, count, index uint64) {
+func (s *session) answer(a *v1.Answer) {
 	r := s.response()
 	if n := len(r.Answers); n >= maxAnswers || n >= floorAnswers && s.holder.answers >= holderAnswers {
 		r.Resend = true
 		return
 	}
 	s.holder.answers++
-	r.Answers = append(r.Answers, &v1.Answer{Verdict: verdict, FirstSeq: first, Count: count, Index: index})
+	r.Answers = append(r.Answers, a)
 }
 
 // drop tells a session that an attempt of its own will not be logged.
@@ -149,7 +153,7 @@ func (s *session) drop(verdict v1.Verdict, first uint64, count int) {
 			s.settle(seq)
 		}
 	}
-	s.answer(verdict, first, uint64(count), 0)
+	s.answer(&v1.Answer{Verdict: verdict, FirstSeq: first, Count: uint64(count)})
 }
 
 // unlocked releases the lock while it runs a function. The client table is asked so,
@@ -163,28 +167,30 @@ func (in *Intake) unlocked(run func()) {
 // refuse turns an attempt down. Those of its commands that an earlier attempt got
 // committed are answered first, which takes no room on the disk.
 func (in *Intake) refuse(s *session, first uint64, count int) {
-	var from uint64
-	var commands []sequencer.Remembered
+	var known sequencer.Recalled
 	client := s.client
-	if in.unlocked(func() { from, commands = in.recall(s.holder.id, client, first) }); s.ended {
+	if in.unlocked(func() { known = in.recall(s.holder.id, client, first) }); s.ended {
 		return
 	}
-	for i, command := range commands[:min(len(commands), count)] {
-		s.committed(from+uint64(i), command)
+	for i, command := range known.Commands[:min(len(known.Commands), count)] {
+		s.committed(known.First+uint64(i), command)
 	}
 	s.drop(v1.Verdict_VERDICT_REFUSED, first, count)
 }
 
 // answerRecall tells a session what is committed under a client's numbers.
-func (in *Intake) answerRecall(s *session, client stream.ClientID, from uint64) {
+func (in *Intake) answerRecall(s *session, client stream.ClientID, from uint64, most uint32) {
 	if in.state.away() { // its table may be of a history that a restore has undone
 		return
 	}
 	r := new(v1.Recalled)
 	in.unlocked(func() {
-		var commands []sequencer.Remembered
-		r.FirstSeq, commands = in.recall(s.holder.id, client, from)
-		for _, command := range commands {
+		known := in.recall(s.holder.id, client, from)
+		r.FirstSeq, r.OldestSeq, r.Sender = known.First, known.Oldest, submit.EncodeSender(known.Sender)
+		if most != 0 && uint64(most) < uint64(len(known.Commands)) {
+			known.Commands = known.Commands[:most]
+		}
+		for _, command := range known.Commands {
 			r.Indexes, r.Digests = append(r.Indexes, command.Index), append(r.Digests, uint64(command.Digest))
 		}
 	})

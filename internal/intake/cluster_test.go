@@ -49,12 +49,12 @@ func newCluster(t testing.TB, cores int, limits sequencer.Limits) *cluster {
 	return c
 }
 
-func (c *cluster) recall(asker sequencer.Holder, client stream.ClientID, from uint64) (uint64, []sequencer.Remembered) {
+func (c *cluster) recall(asker sequencer.Holder, client stream.ClientID, from uint64) sequencer.Recalled {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	first, commands := c.sequencer.Recall(asker, client, from)
-	c.mostRecalled = max(c.mostRecalled, len(commands))
-	return first, commands
+	known := c.sequencer.Recall(asker, client, from)
+	c.mostRecalled = max(c.mostRecalled, len(known.Commands))
+	return known
 }
 
 // order commits a batch.
@@ -90,8 +90,7 @@ func (c *cluster) taken() []byte {
 
 func entries(batch []byte) (all []stream.Entry) {
 	for r := codec.NewReader(batch); r.Len() > 0; {
-		first := r.Len() == len(batch)
-		if e := stream.ReadEntry(r); !first || e.Client != 0 || e.Seq != 0 { // not the list of senders
+		if e := stream.ReadEntry(r); e.Client != 0 || e.Seq != 0 { // not the list of senders, or a note
 			all = append(all, e)
 		}
 	}

@@ -24,6 +24,7 @@ type run struct {
 	from     *session
 	firstSeq uint64
 	commands [][]byte
+	sender   sequencer.Sender
 	// claimed is released when the last command leaves the queue.
 	claimed int
 }
@@ -169,12 +170,15 @@ func (q *queue) take(maxBytes int) (entries []sequencer.Submitted) {
 			q.round = append(q.round[1:], h)
 			continue
 		}
-		if taken > 0 && taken+size > maxBytes {
+		r := &l.runs[0]
+		entry := sequencer.Submitted{Entry: stream.Entry{Client: l.client, Seq: r.firstSeq, Data: r.commands[0]}, From: h.id, Sender: r.sender}
+		if len(entries) == 0 || !entry.Continues(&entries[len(entries)-1]) {
+			taken += sequencer.NoteBytes
+		}
+		if taken += size; len(entries) > 0 && taken > maxBytes {
 			break
 		}
-		r := &l.runs[0]
-		entries = append(entries, sequencer.Submitted{Entry: stream.Entry{Client: l.client, Seq: r.firstSeq, Data: r.commands[0]}, From: h.id})
-		taken, l.credit, h.credit = taken+size, l.credit-size, h.credit-size
+		entries, l.credit, h.credit = append(entries, entry), l.credit-size, h.credit-size
 		r.commands[0] = nil
 		if r.firstSeq, r.commands = r.firstSeq+1, r.commands[1:]; len(r.commands) == 0 {
 			q.memory.release(h, r.claimed)

@@ -3,20 +3,25 @@ package intake_test
 import (
 	"context"
 	"fmt"
-	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/knownbug"
 	"tidewater.example/tidewater/internal/sequencer"
 	"tidewater.example/tidewater/internal/submit"
 )
 
-// commit submits commands in turn. Those with a question mark time out, and are committed all the same.
+// commit submits commands in turn. Those with a question mark time out, and are committed
+// all the same. Those with an exclamation mark are refused.
 func (c *cluster) commit(t *testing.T, client *submit.Client, commands ...string) {
 	for _, command := range commands {
+		if data, refused := strings.CutSuffix(command, "!"); refused {
+			expectError(t, client.Send(within(t, 0), []byte(data), nil), submit.ErrRefused)
+			continue
+		}
 		data, late := strings.CutSuffix(command, "?")
 		if late {
 			expectError(t, client.Submit(within(t, time.Second), []byte(data)).Err, submit.ErrUnknown)
@@ -57,13 +62,12 @@ func TestACommandThatMayBeOlderThanTheWindowIsNotCalledRefused(t *testing.T) {
 		c.commit(t, first, "A?", "B", "C", "D")
 		c.serve()
 		resumed := c.client(submit.Config{Client: first.ID(), NextSeq: 4})
-		expectError(t, (<-c.send(resumed, "A")).Err, submit.ErrUnknown, submit.ErrConflict)
+		expectError(t, (<-c.send(resumed, "A")).Err, submit.ErrExpired)
 		c.expectLog("A", "B", "C", "D")
 	})
 }
 
 func TestAClientGoesOnAfterATimeoutThatIsOlderThanTheWindow(t *testing.T) {
-	var failure error
 	synctest.Test(t, func(t *testing.T) {
 		limits := sequencer.DefaultLimits
 		limits.Window = 2
@@ -73,9 +77,65 @@ func TestAClientGoesOnAfterATimeoutThatIsOlderThanTheWindow(t *testing.T) {
 		c.serve()
 		resumed := c.client(submit.Config{Client: first.ID(), NextSeq: 4})
 		<-c.send(resumed, "A")
-		failure = (<-c.send(resumed, "E")).Err
+		expectCommit(t, <-c.send(resumed, "E"), 5, 5)
 	})
-	knownbug.Always(t, "An old timeout that was never counted stops a resumed client", failure)
+}
+
+// The cores hold C and D in both cases: A timed out and Z was refused, or the other way round.
+func TestAClientEndsIfAnOldTimeoutMayBeALateRefusal(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limits := sequencer.DefaultLimits
+		limits.Window = 2
+		c := newCluster(t, 1, limits)
+		first := c.registered()
+		c.commit(t, first, "A?", "B", "C", "Z!", "D")
+		c.serve()
+		resumed := c.client(submit.Config{Client: first.ID(), NextSeq: 4})
+		for _, data := range []string{"Z", "D"} {
+			expectError(t, (<-c.send(resumed, data)).Err, submit.ErrUnknown, submit.ErrConflict)
+		}
+		c.expectLog("A", "B", "C", "D")
+	})
+}
+
+func TestARefusalOfOtherBytesDoesNotHideATimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1, sequencer.DefaultLimits)
+		first := c.registered()
+		c.commit(t, first, "A?", "B!", "B!", "B")
+		c.serve()
+		resumed := c.client(submit.Config{Client: first.ID(), NextSeq: 2})
+		expectCommit(t, <-c.send(resumed, "A"), 1, 1)
+		expectCommit(t, <-c.send(resumed, "B"), 3, 3)
+	})
+}
+
+// The application would count B as committed once C is.
+func TestNoCommitFollowsARefusalThatNobodyWaitedFor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1, sequencer.DefaultLimits)
+		first := c.registered()
+		c.commit(t, first, "A", "B!", "C")
+		resumed := c.client(submit.Config{Client: first.ID(), NextSeq: 2})
+		c.commit(t, resumed, "B?")
+		c.serve()
+		expectError(t, (<-c.send(resumed, "C")).Err, submit.ErrUnknown, submit.ErrConflict)
+	})
+}
+
+// An earlier release, or a caller of the API, says nothing of its refusals.
+func TestAPredecessorWithoutATrailMayHaveRefusedAnything(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1, sequencer.DefaultLimits)
+		id := c.registered().ID()
+		if err := c.call("app").Send(&v1.PipelineRequest{Client: id, FirstSeq: 1, Commands: [][]byte{{'A'}, {'B'}}}); err != nil {
+			t.Fatal(err)
+		}
+		c.order(c.takeAll())
+		c.serve()
+		expectCommit(t, <-c.send(c.client(submit.Config{Client: id, NextSeq: 3}), "C"), 3, 3)
+		expectError(t, (<-c.send(c.client(submit.Config{Client: id, NextSeq: 2}), "A")).Err, submit.ErrUnknown, submit.ErrConflict)
+	})
 }
 
 // A slow done function lets a client get more than a window ahead of what its application has stored.
@@ -111,7 +171,6 @@ func TestAContextsEndDoesNotRefuseAPredecessorsCommand(t *testing.T) {
 
 // The cores hold A and B, as they would if the first A had timed out and B were stored.
 func TestALateRefusalIsNotTakenForAnEarlierCommand(t *testing.T) {
-	var failure error
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t, 1, sequencer.DefaultLimits)
 		first := c.registered()
@@ -120,12 +179,28 @@ func TestALateRefusalIsNotTakenForAnEarlierCommand(t *testing.T) {
 		c.commit(t, first, "B")
 		c.serve()
 		resumed := c.client(submit.Config{Client: first.ID(), NextSeq: 2})
+		for _, data := range []string{"A", "B"} {
+			expectError(t, (<-c.send(resumed, data)).Err, submit.ErrUnknown, submit.ErrConflict)
+		}
+		c.expectLog("A", "B")
+	})
+}
+
+// The application has stored only the last commit, and sends again what came before it.
+func TestACommandIsNotTakenForALaterOneWithItsBytes(t *testing.T) {
+	var failure error
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1, sequencer.DefaultLimits)
+		first := c.registered()
+		c.commit(t, first, "A!", "B", "A")
+		c.serve()
+		resumed := c.client(submit.Config{Client: first.ID(), NextSeq: 2})
 		again, _ := <-c.send(resumed, "A"), <-c.send(resumed, "B")
 		if log := c.delivered(); again.Err == nil || len(log) != 2 {
-			failure = fmt.Errorf("the second A got %+v, and %q were delivered", again, log)
+			failure = fmt.Errorf("the first A got %+v, and %q were delivered", again, log)
 		}
 	})
-	knownbug.Always(t, "A refusal that is stored late can repeat a command", failure)
+	knownbug.Always(t, "A resumed command can be taken for a later one with the same bytes", failure)
 }
 
 // lateAttempts plays a client that sends A, is refused B, sends C and D, and dies before it has stored any end.
@@ -164,22 +239,51 @@ func TestAPredecessorsAttemptsThatFollowTheProbeAreNotRepeated(t *testing.T) {
 }
 
 func TestAPredecessorsAttemptsThatFollowItsSuccessorsAreNotRepeated(t *testing.T) {
-	var failure error
+	for ahead := range 2 { // how many of the successor's batches after B come before the late one
+		synctest.Test(t, func(t *testing.T) {
+			c := newCluster(t, 1, sequencer.DefaultLimits)
+			resumed, late := c.lateAttempts(t)
+			c.commit(t, resumed, "B")
+			c.send(resumed, "C")
+			last := c.send(resumed, "D")
+			for range ahead {
+				c.order(c.takeAll())
+			}
+			own := c.takeAll()
+			c.order(late)
+			c.order(own)
+			c.serve()
+			expectCommit(t, <-last, 4, 4)
+			c.expectLog("A", "B", "C", "D")
+		})
+	}
+}
+
+// A successor that only asks what became of a command leaves its predecessor alone.
+func TestASuccessorsFirstNewCommandEndsItsPredecessor(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t, 1, sequencer.DefaultLimits)
-		resumed, late := c.lateAttempts(t)
+		first := c.registered()
+		c.commit(t, first, "A")
+		resumed := c.client(submit.Config{Client: first.ID(), NextSeq: 1})
+		c.commit(t, resumed, "A")
+		c.commit(t, first, "B")
 		c.commit(t, resumed, "B")
-		c.send(resumed, "C")
-		c.send(resumed, "D")
-		c.order(c.takeAll()) // its second probe
-		own := c.takeAll()
-		c.order(late)
-		c.order(own)
-		if log := c.delivered(); len(slices.Compact(slices.Sorted(slices.Values(log)))) != len(log) {
-			failure = fmt.Errorf("delivered %q", log)
+		own := c.send(resumed, "C")
+		held := c.takeAll()
+		stale := c.send(first, "D")
+		c.order(c.takeAll())
+		expectError(t, (<-stale).Err, submit.ErrUnknown, submit.ErrConflict)
+		c.order(held)
+		expectCommit(t, <-own, 3, 3)
+
+		// A caller that names no process is never shut out.
+		if err := c.call("app").Send(&v1.PipelineRequest{Client: first.ID(), FirstSeq: 4, Commands: [][]byte{{'E'}}}); err != nil {
+			t.Fatal(err)
 		}
+		c.order(c.takeAll())
+		c.expectLog("A", "B", "C", "E")
 	})
-	knownbug.Always(t, "A refusal that is stored late can repeat a command", failure)
 }
 
 // A whole window of them takes a thin line longer than a client waits for a core.

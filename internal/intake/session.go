@@ -47,6 +47,8 @@ type session struct {
 	// client is set by the first commands; listening, until they are withdrawn.
 	client    stream.ClientID
 	listening bool
+	// process is that of the latest commands.
+	process uint64
 	// sent holds the commands that wait for an answer, by number.
 	sent map[uint64]unanswered
 	// sentEnd is one past the highest number sent, and due counts the attempts that have no verdict.
@@ -178,7 +180,7 @@ func (in *Intake) accept(ctx context.Context, s *session, r *v1.PipelineRequest,
 		in.register(s)
 	}
 	if r.GetRecallFrom() != 0 {
-		in.answerRecall(s, client, r.GetRecallFrom())
+		in.answerRecall(s, client, r.GetRecallFrom(), r.GetRecallMost())
 	}
 	if len(commands) == 0 {
 		return nil
@@ -186,7 +188,7 @@ func (in *Intake) accept(ctx context.Context, s *session, r *v1.PipelineRequest,
 	if s.client != 0 && s.client != client {
 		return connect.NewError(connect.CodeInvalidArgument, errors.New("one call carries the commands of one client"))
 	}
-	s.client = client
+	s.client, s.process = client, r.GetSender().GetProcess()
 	if err := in.awaitRoom(ctx, s); err != nil || s.ended {
 		return err
 	}
@@ -204,7 +206,7 @@ func (in *Intake) accept(ctx context.Context, s *session, r *v1.PipelineRequest,
 		in.refuse(s, r.GetFirstSeq(), len(commands))
 		return nil
 	}
-	queued := run{from: s, firstSeq: r.GetFirstSeq(), commands: commands}
+	queued := run{from: s, firstSeq: r.GetFirstSeq(), commands: commands, sender: submit.DecodeSender(r.GetSender())}
 	if !kept {
 		queued.claimed, s.claimed = s.claimed, 0
 	}

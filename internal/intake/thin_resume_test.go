@@ -2,7 +2,6 @@ package intake_test
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"testing"
 	"testing/synctest"
@@ -11,7 +10,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
-	"tidewater.example/tidewater/internal/knownbug"
 	"tidewater.example/tidewater/internal/sequencer"
 	"tidewater.example/tidewater/internal/submit"
 	"tidewater.example/tidewater/internal/wake"
@@ -31,8 +29,12 @@ func (c callOverThinDownlink) Receive() (*v1.PipelineResponse, error) {
 	return r, wake.After(c.ctx, time.Duration(8*proto.Size(r))*time.Second/256_000)
 }
 
+func (c *cluster) openOverThinDownlink(ctx context.Context, address string) (submit.Stream, error) {
+	call, err := c.open(ctx, address)
+	return callOverThinDownlink{call, ctx}, err
+}
+
 func TestAClientResumesAfterATimeoutOnAThinDownlink(t *testing.T) {
-	var failure error
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t, 1, sequencer.DefaultLimits)
 		first, stop := c.registered(), c.serve()
@@ -47,15 +49,28 @@ func TestAClientResumesAfterATimeoutOnAThinDownlink(t *testing.T) {
 		c.serve()
 		first.Close()
 		const late = sequencer.RetryWindow + 1
-		resumed := c.client(submit.Config{Client: first.ID(), NextSeq: late + 1, Open: func(ctx context.Context, address string) (submit.Stream, error) {
-			call, err := c.open(ctx, address)
-			return callOverThinDownlink{call, ctx}, err
-		}})
-		if result := resumed.Submit(within(t, 5*time.Minute), []byte("A")); errors.Is(result.Err, context.DeadlineExceeded) {
-			failure = result.Err
-		} else {
-			expectCommit(t, result, late, late)
-		}
+		resumed := c.client(submit.Config{Client: first.ID(), NextSeq: late + 1, Open: c.openOverThinDownlink})
+		expectCommit(t, resumed.Submit(within(t, 5*time.Minute), []byte("A")), late, late)
 	})
-	knownbug.Always(t, "A resume can hang on a thin line", failure)
+}
+
+func TestAClientResumesAWholeWindowOnAThinDownlink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3, sequencer.DefaultLimits)
+		first := c.registered()
+		c.serve()
+		sendAll := func(client *submit.Client, count uint64) {
+			for seq := uint64(1); seq <= count; seq++ {
+				if err := client.Send(t.Context(), fmt.Append(nil, seq), func(r submit.Result) { expectCommit(t, r, seq, seq) }); err != nil {
+					t.Fatal(err)
+				}
+			}
+			if err := client.Flush(within(t, 5*time.Minute)); err != nil {
+				t.Fatal(err)
+			}
+		}
+		sendAll(first, sequencer.RetryWindow)
+		first.Close()
+		sendAll(c.client(submit.Config{Client: first.ID(), NextSeq: 1, Open: c.openOverThinDownlink}), sequencer.RetryWindow+1)
+	})
 }

@@ -22,12 +22,18 @@ func HolderOf(name string) Holder {
 // Submitted is an entry, and who sent it.
 type Submitted struct {
 	stream.Entry
-	From Holder
+	From   Holder
+	Sender Sender
 }
 
+func (e *Submitted) note() note { return note{e.Client, e.From, e.Sender} }
+
+// Continues reports whether an entry needs no note of its own after another.
+func (e *Submitted) Continues(before *Submitted) bool { return e.note() == before.note() }
+
 // EncodeBatch returns a batch's entries. The first, which has neither client nor
-// number, lists the senders of the others as pairs of a count and a holder. The
-// commands thus stay in one piece, for a block to point to.
+// number, lists the senders of the others as pairs of a count and a holder. A note follows for
+// each pair. The commands thus stay in one piece, for a block to point to.
 //
 // A request to register gets its sender as its data, because it goes into the block.
 func EncodeBatch(entries []Submitted) []byte { return EncodeBatchAbove(entries, 0) }
@@ -35,15 +41,17 @@ func EncodeBatch(entries []Submitted) []byte { return EncodeBatchAbove(entries, 
 // EncodeBatchAbove is EncodeBatch for requests to register whose ids must be above a floor. That goes into
 // their data too, so every core gives the same id, whichever leader orders the request and in whichever branch.
 func EncodeBatchAbove(entries []Submitted, floor stream.ClientID) []byte {
-	var senders []byte
+	var senders, notes []byte
 	size, from := 0, 0
 	for i, e := range entries {
 		size += len(e.Data) + EntryOverhead
-		if i+1 == len(entries) || entries[i+1].From != e.From {
+		if i+1 == len(entries) || !entries[i+1].Continues(&e) {
 			senders, from = codec.AppendFixed(codec.AppendUint(senders, i+1-from), uint64(e.From)), i+1
+			notes = e.note().appendTo(notes)
 		}
 	}
-	batch := stream.AppendEntry(make([]byte, 0, EntryOverhead+len(senders)+size), stream.Entry{Data: senders})
+	batch := stream.AppendEntry(make([]byte, 0, EntryOverhead+len(senders)+len(notes)+size), stream.Entry{Data: senders})
+	batch = append(batch, notes...)
 	for _, e := range entries {
 		if e.Client == 0 {
 			if e.Data = codec.AppendFixed(nil, uint64(e.From)); floor != 0 && e.From != 0 {
@@ -58,19 +66,24 @@ func EncodeBatchAbove(entries []Submitted, floor stream.ClientID) []byte {
 // EntryOverhead is the most that an entry adds to its command.
 const EntryOverhead = stream.MaxEntryBytes - stream.MaxCommandBytes
 
-// senders reads a batch's list of senders.
+// senders reads a batch's list of senders, and the notes that go with it.
 type senders struct {
 	list    codec.Reader
-	current Holder
+	notes   []Sender
+	current Submitted
 	left    uint64
 }
 
-// next returns the sender of the next entry, which is zero past the list's end.
-func (s *senders) next() Holder {
+// of returns the next entry with its sender, which is zero past the list's end.
+func (s *senders) of(entry stream.Entry) Submitted {
 	if s.left == 0 {
-		s.left, s.current = max(s.list.Uint(), 1), Holder(s.list.Fixed())
+		s.left, s.current = max(s.list.Uint(), 1), Submitted{From: Holder(s.list.Fixed())}
+		if len(s.notes) > 0 {
+			s.current.Sender, s.notes = s.notes[0], s.notes[1:]
+		}
 	}
 	s.left--
+	s.current.Entry = entry
 	return s.current
 }
 

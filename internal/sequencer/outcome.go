@@ -27,6 +27,8 @@ const (
 	Registered
 	// Foreign: the id belongs to another holder. This attempt was dropped.
 	Foreign
+	// Superseded: a later process has taken the id over. This attempt was dropped.
+	Superseded
 )
 
 // Outcome is the verdict on Count entries of one client, from Seq on.
@@ -38,6 +40,8 @@ type Outcome struct {
 	Seq    uint64
 	Count  uint64
 	Index  uint64
+	// Process is the client's latest, if the verdict is Early or Superseded.
+	Process uint64
 	// Digests has one for each committed command.
 	Digests []Digest
 }
@@ -46,6 +50,16 @@ type Outcome struct {
 type Remembered struct {
 	Index  uint64
 	Digest Digest
+}
+
+// Recalled is what the table keeps of a client.
+type Recalled struct {
+	// Commands are those from the number First on. The caller must not change them.
+	First    uint64
+	Commands []Remembered
+	// Oldest is the first number that has not expired.
+	Oldest uint64
+	Sender Sender
 }
 
 // appendOutcome adds the verdict on one entry, to the last outcome if it follows on.
@@ -66,5 +80,5 @@ func (o *Outcome) leadsTo(next Outcome) bool {
 		index += o.Count
 	}
 	return next.Verdict == o.Verdict && next.Verdict != Registered && next.Holder == o.Holder &&
-		next.Client == o.Client && next.Seq == o.Seq+o.Count && next.Index == index
+		next.Client == o.Client && next.Seq == o.Seq+o.Count && next.Index == index && next.Process == o.Process
 }

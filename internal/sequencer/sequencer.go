@@ -4,7 +4,7 @@
 //
 // At the end of a block its state follows from the blocks alone: a dropped
 // entry changes nothing, registrations show in Header.LastClient and at the end of
-// the body, motions follow them, and only there are motions judged and clients evicted.
+// the body, notes and motions follow them, and only there are motions judged and clients evicted.
 // So a core that applies decided batches and one that installs finished blocks arrive
 // at the same table.
 package sequencer
@@ -74,7 +74,9 @@ type Sequencer struct {
 	// registrations are its requests to register; owned says that some name an owner.
 	registrations pieces
 	owned         bool
-	motions       pieces
+	// notes are those that changed the table.
+	notes   pieces
+	motions pieces
 	// reseats says that one of those may change the list of cores, which ends the block.
 	reseats bool
 
@@ -150,13 +152,18 @@ func (s *Sequencer) Apply(batch record.Batch, outcomes []Outcome) []Outcome {
 		}
 		end, fresh := len(batch.Entries)-r.Len(), false
 		switch {
+		case isNote(entry):
+			n := readNote(entry)
+			if from.notes = append(from.notes, n.Sender); s.table.takeNote(n) {
+				s.notes.keep(batch, at, end)
+			}
 		case entry.Client == 0 && entry.Seq == 0:
 			from = senders{list: *codec.NewReader(entry.Data)}
 		case facts.IsMotion(entry):
 			s.motions.keep(batch, at, end)
 			s.reseats = s.reseats || facts.Reseats(batch.Entries)
 		default:
-			outcomes, fresh = s.table.admit(outcomes, Submitted{entry, from.next()}, s.nextIndex(), s.last.Number+1)
+			outcomes, fresh = s.table.admit(outcomes, from.of(entry), s.nextIndex(), s.last.Number+1)
 			if entry.Client == 0 {
 				s.registrations.keep(batch, at, end)
 				owner, _ := readRegistration(entry)
@@ -191,28 +198,29 @@ func (p *pieces) keep(batch record.Batch, from, to int) {
 }
 
 // trailer returns what follows the commands in the open block: its requests to
-// register, from which a core that gets only blocks learns their ids and owners, and its motions.
+// register, from which a core that gets only blocks learns their ids and owners, its notes and its motions.
 // Requests of format 1 name no owner, and their block must stay as a core of that format cut it.
 func (s *Sequencer) trailer() pieces {
+	r, n, m := s.registrations, s.notes, s.motions
 	if !s.owned {
-		return s.motions
+		r = pieces{}
 	}
-	r, m := s.registrations, s.motions
-	return pieces{r.bytes + m.bytes, slices.Concat(r.extents, m.extents), slices.Concat(r.parts, m.parts)}
+	return pieces{r.bytes + n.bytes + m.bytes, slices.Concat(r.extents, n.extents, m.extents), slices.Concat(r.parts, n.parts, m.parts)}
 }
 
 // Docket returns the facts as of the last finished block.
 func (s *Sequencer) Docket() facts.Docket { return s.table.docket }
 
 // Recall returns the commands of a holder's client that are committed, from a number
-// on or from the oldest that is remembered. The caller must not change them.
-func (s *Sequencer) Recall(asker Holder, id stream.ClientID, from uint64) (first uint64, commands []Remembered) {
+// on or from the oldest that is remembered.
+func (s *Sequencer) Recall(asker Holder, id stream.ClientID, from uint64) Recalled {
 	c := s.table.clients[id]
 	if c == nil || c.refuses(asker) {
-		return from, nil
+		return Recalled{First: from}
 	}
-	first = max(from, c.lastSeq+1-uint64(len(c.latest)))
-	return first, c.from(first)
+	oldest := c.lastSeq + 1 - uint64(len(c.latest))
+	first := max(from, oldest)
+	return Recalled{First: first, Commands: c.from(first), Oldest: oldest, Sender: c.sender}
 }
 
 // Advance takes the time, the branch and the grain of the next slot. A block has the latest
@@ -273,7 +281,7 @@ func (s *Sequencer) Install(block stream.Block, outcomes []Outcome) ([]Outcome, 
 			return nil, fmt.Errorf("block %d: command %d of client %d is out of turn", block.Number, entry.Seq, entry.Client)
 		}
 	}
-	s.table.takeMotions(block.Header, r)
+	s.table.takeTrailer(block.Header, r)
 	if err := r.Close(); err != nil {
 		return nil, fmt.Errorf("block %d: %w", block.Number, err)
 	}

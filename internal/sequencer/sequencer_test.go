@@ -102,7 +102,7 @@ func TestEveryWayLeadsToTheSameTable(t *testing.T) {
 		return sequencer.Submitted{From: sequencer.Holder(rapid.IntRange(0, 2).Draw(t, "holder")), Entry: stream.Entry{
 			Client: stream.ClientID(rapid.IntRange(0, 12).Draw(t, "client")), Seq: rapid.Uint64Range(1, 8).Draw(t, "seq"),
 			Data: rapid.SliceOfN(rapid.Byte(), 0, 1).Draw(t, "data"),
-		}}
+		}, Sender: sequencer.Sender{Process: rapid.Uint64Range(0, 3).Draw(t, "process"), RefusedAt: rapid.Uint64Range(0, 1).Draw(t, "refused at")}}
 	})
 	rapid.Check(t, func(t *rapid.T) {
 		byBatch, mixed := replay(t, record.State{}, nil), replay(t, record.State{}, nil)
@@ -159,9 +159,9 @@ func TestDigestsOfFormat1AreRestored(t *testing.T) {
 	s.Apply(batch(append(commands(0, 7), commands(1, 1, 2)...)...), nil)
 	cut, _ := s.Seal(1)
 	state := record.State{Checkpoint: cut.Header, Last: cut.Header, Table: []byte{1, 2, 1, 2, 1, 1}}
-	first, got := replay(t, state, []stream.Block{cut.Block()}).Recall(sequencer.HolderOf("anyone"), 1, 1)
-	if want := []sequencer.Remembered{{Index: 1, Digest: digests(1)[0]}, {Index: 2, Digest: digests(2)[0]}}; first != 1 || !reflect.DeepEqual(got, want) {
-		t.Errorf("recalled %v from %d, want %v", got, first, want)
+	got := replay(t, state, []stream.Block{cut.Block()}).Recall(sequencer.HolderOf("anyone"), 1, 1)
+	if want := []sequencer.Remembered{{Index: 1, Digest: digests(1)[0]}, {Index: 2, Digest: digests(2)[0]}}; got.First != 1 || !reflect.DeepEqual(got.Commands, want) {
+		t.Errorf("recalled %v from %d, want %v", got.Commands, got.First, want)
 	}
 }
 

@@ -11,8 +11,9 @@ import (
 
 type client struct {
 	id stream.ClientID
-	// owner registered the id, and alone may use it.
+	// owner registered the id, or was the first to use one of format 1, and alone may use it.
 	owner   Holder
+	sender  Sender
 	lastSeq uint64
 	// lastBlock is the block of its registration or its latest command.
 	lastBlock uint64
@@ -37,6 +38,8 @@ type table struct {
 	lastID  stream.ClientID
 	indexes int // remembered over all clients
 	docket  facts.Docket
+	// noted says that the log has had a note.
+	noted bool
 }
 
 // admit judges one entry, and appends the outcome. If it is a fresh command, it takes the given index.
@@ -54,6 +57,8 @@ func (t *table) admit(outcomes []Outcome, entry Submitted, index, block uint64) 
 		outcome.Verdict = Forgotten
 	case c.refuses(entry.From):
 		outcome.Verdict = Foreign
+	case entry.Seq == c.lastSeq+1 && entry.Sender.Process != 0 && entry.Sender.Process < c.sender.Process:
+		outcome.Verdict, outcome.Process = Superseded, c.sender.Process
 	case entry.Seq == c.lastSeq+1:
 		outcome.Index, digest, fresh = index, DigestOf(entry.Data), true
 		c.lastSeq, c.lastBlock, c.latest = entry.Seq, block, append(c.latest, Remembered{index, digest})
@@ -63,7 +68,7 @@ func (t *table) admit(outcomes []Outcome, entry Submitted, index, block uint64) 
 			t.indexes++
 		}
 	case entry.Seq > c.lastSeq:
-		outcome.Verdict, outcome.Index = Early, c.lastSeq+1
+		outcome.Verdict, outcome.Index, outcome.Process = Early, c.lastSeq+1, c.sender.Process
 	case len(known) == 0:
 		outcome.Verdict = Expired
 	default:
@@ -99,7 +104,7 @@ func (t *table) takeRegistrations(block stream.Block, granted int) bool {
 	}
 	requests := 0
 	for r := codec.NewReader(block.Body); r.Len() > 0 && r.Err() == nil; {
-		if entry := stream.ReadEntry(r); entry.Client == 0 && !facts.IsMotion(entry) {
+		if entry := stream.ReadEntry(r); entry.Client == 0 && !facts.IsMotion(entry) && !isNote(entry) {
 			if requests++; requests > granted {
 				t.register(entry, block.Number)
 			}
@@ -111,33 +116,17 @@ func (t *table) takeRegistrations(block stream.Block, granted int) bool {
 	return t.lastID == block.LastClient
 }
 
-// takeMotions reads what ends a block, and judges the motions there.
-func (t *table) takeMotions(block stream.Header, r *codec.Reader) {
+// takeTrailer reads what ends a block. It takes the notes there, and judges the motions.
+func (t *table) takeTrailer(block stream.Header, r *codec.Reader) {
 	for r.Len() > 0 {
 		switch entry := stream.ReadEntry(r); {
 		case facts.IsMotion(entry):
 			t.docket = t.docket.Judge(entry, block)
+		case isNote(entry):
+			t.takeNote(readNote(entry))
 		case entry.Client != 0:
 			r.Fail()
 		}
-	}
-}
-
-// evict forgets the longest idle clients. It frees an eighth of the table at a
-// time, so that the sort is rare.
-func (t *table) evict() {
-	within := func(eighths int) bool {
-		return 8*len(t.clients) <= eighths*t.limits.Clients && 8*t.indexes <= eighths*t.limits.Indexes
-	}
-	if within(8) {
-		return
-	}
-	for _, c := range sortByIdleness(t.copyClients()) {
-		if within(7) {
-			return
-		}
-		t.indexes -= len(c.latest)
-		delete(t.clients, c.id)
 	}
 }
 
@@ -158,22 +147,27 @@ func sortByIdleness(all []client) []client {
 
 // tableVersion follows a zero byte at the start of an encoded table. One of format 1
 // starts with an id, which is never zero, and has neither owners nor digests. One of
-// version 2 has no docket.
-const tableVersion = 3
+// version 2 has no docket. One of version 3 has no senders, and is that of a log without notes.
+const tableVersion = 4
 
 // snapshot returns a function that encodes the table as it is now. After the
 // version and the docket as bytes comes, for each client:
 //
-//	id | last seq | last block | count | owner (8) | for each command: index less the one before, digest (8)
+//	id | last seq | last block | count | owner (8) | sender | for each command: index less the one before, digest (8)
 func (t *table) snapshot() func() []byte {
-	all, docket := t.copyClients(), t.docket
+	all, docket, version := t.copyClients(), t.docket, byte(3)
+	if t.noted {
+		version = tableVersion
+	}
 	return func() []byte {
-		b := codec.AppendBytes([]byte{0, tableVersion}, docket.Encode())
+		b := codec.AppendBytes([]byte{0, version}, docket.Encode())
 		for _, c := range sortByIdleness(slices.Clone(all)) {
 			for _, v := range [...]uint64{uint64(c.id), c.lastSeq, c.lastBlock, uint64(len(c.latest))} {
 				b = codec.AppendUint(b, v)
 			}
-			b = codec.AppendFixed(b, uint64(c.owner))
+			if b = codec.AppendFixed(b, uint64(c.owner)); version == tableVersion {
+				b = c.sender.appendTo(b)
+			}
 			var before uint64
 			for _, command := range c.latest {
 				b, before = codec.AppendFixed(codec.AppendUint(b, command.Index-before), uint64(command.Digest)), command.Index
@@ -191,7 +185,7 @@ func readTableHead(r *codec.Reader) (facts.Docket, error) {
 	switch r.Uint() {
 	case 2:
 		return facts.Docket{}, nil
-	case tableVersion:
+	case 3, tableVersion:
 		return facts.Decode(r.Bytes())
 	default:
 		return facts.Docket{}, codec.ErrMalformed
@@ -207,9 +201,14 @@ func decodeTable(limits Limits, lastID stream.ClientID, encoded []byte) (table, 
 		hash = func() uint64 { return 0 }
 	} else if t.docket, err = readTableHead(r); err != nil {
 		return t, err
+	} else {
+		t.noted = encoded[1] == tableVersion
 	}
 	for r.Len() > 0 {
 		c := &client{id: stream.ClientID(r.Uint()), lastSeq: r.Uint(), lastBlock: r.Uint(), latest: make([]Remembered, r.Count()), owner: Holder(hash())}
+		if t.noted {
+			c.sender = readSender(r)
+		}
 		var index uint64
 		for i := range c.latest {
 			index += r.Uint()

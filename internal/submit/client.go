@@ -18,7 +18,6 @@ import (
 	"sync"
 	"time"
 
-	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/sequencer"
 	"tidewater.example/tidewater/internal/transport"
 	"tidewater.example/tidewater/internal/tune/route"
@@ -91,9 +90,9 @@ type Client struct {
 	rewoundTo uint64
 	resumed   resumption
 	doubt     doubt
-	// recalled is the most that a core has told of the client's committed commands,
+	// recalled is what the cores have told of the client's committed commands,
 	// and recallAt is when the client may ask next.
-	recalled *v1.Recalled
+	recalled recollection
 	recallAt time.Duration
 	timer    *time.Timer
 	wakeAt   time.Duration
@@ -129,6 +128,8 @@ func Start(config Config) (*Client, error) {
 	}
 	if config.Client != 0 {
 		c.window.inherited = math.MaxUint64 // until the cores have said how far the predecessor got
+	} else {
+		c.window.trail.Process = 1
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -205,6 +206,7 @@ func (c *Client) Submit(ctx context.Context, data []byte) Result {
 	// The command stays in the window: those behind it need its number filled. The
 	// caller now knows its name, and may make attempts that this client cannot count.
 	cmd.attempts++
+	cmd.abandoned, c.window.trail.TimedOut = true, true
 	return Result{Seq: cmd.result.Seq, At: time.Now(), Err: &UnknownError{Client: c.id, Seq: cmd.result.Seq, Cause: cause}}
 }
 
@@ -228,13 +230,18 @@ func (c *Client) Close() {
 	c.running.Wait()
 }
 
-func (c *Client) enqueue(ctx context.Context, data []byte, done func(Result)) (*command, error) {
+func (c *Client) enqueue(ctx context.Context, data []byte, done func(Result)) (_ *command, err error) {
 	if err := CheckSize(data); err != nil {
 		return nil, err
 	}
-	cmd := &command{data: bytes.Clone(data), done: done}
+	cmd := &command{data: bytes.Clone(data), digest: sequencer.DigestOf(data), done: done}
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	defer func() {
+		if err != nil {
+			c.window.trail.skip(cmd.digest, c.window.end())
+		}
+	}()
 	if ctx.Err() != nil && !c.window.inherits() {
 		return nil, refusal(whyEnded(ctx))
 	}

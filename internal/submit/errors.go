@@ -22,7 +22,20 @@ var (
 	ErrClosed      = errors.New("the client is closed")
 )
 
-var errFollowsRefusal = errors.New("an earlier command was refused")
+var (
+	errFollowsRefusal = errors.New("an earlier command was refused")
+	errSuperseded     = conflictError("another process has resumed this client id")
+	errRefusedUnheard = conflictError("a command that was sent again was refused after its Submit had timed out; resume again, and wait for its answer")
+	errAmbiguous      = conflictError("a command that was sent again may have been committed or refused, so the client cannot tell where to go on; " +
+		"read the stream to see which commands were committed, and dial without resuming")
+)
+
+// conflictError is ErrConflict in other words.
+type conflictError string
+
+func (e conflictError) Error() string { return string(e) }
+
+func (conflictError) Unwrap() error { return ErrConflict }
 
 // UnknownError ends a command that may yet be delivered, at most once.
 type UnknownError struct {

@@ -133,12 +133,11 @@ func (c *Client) fill(l *link, r *v1.PipelineRequest) (linger time.Duration, ok 
 	inUse := c.use == l.place
 	r.Client, r.FirstSeq, r.Commands = c.id, c.window.cursor, r.Commands[:0]
 	r.Ping, r.Withdraw, r.Register = l.ping, l.withdraw, l.register && (inUse || c.refusing != nil) && c.id == 0
-	if r.RecallFrom = 0; l.recall && c.resuming() {
-		r.RecallFrom = c.resumed.recallFrom()
-	} else if l.recall {
-		r.RecallFrom = c.window.base
+	if r.RecallFrom, r.RecallMost, r.Sender = 0, 0, nil; l.recall {
+		r.RecallFrom, r.RecallMost = c.recallFrom(), recallPage
 	}
 	l.ping, l.withdraw, l.register, l.recall = false, false, false, false
+	c.takeOver()
 	switch {
 	case !inUse:
 	case c.resumed.probing && len(c.window.commands) > 0:
@@ -152,6 +151,9 @@ func (c *Client) fill(l *link, r *v1.PipelineRequest) (linger time.Duration, ok 
 		if r.Commands, more = c.window.attempt(r.Commands); len(r.Commands) > 0 && !more {
 			linger = c.linger
 		}
+	}
+	if len(r.Commands) > 0 && c.window.trail.Process != 0 {
+		r.Sender = EncodeSender(c.window.sender())
 	}
 	return linger, r.Ping || r.Withdraw || r.Register || r.RecallFrom != 0 || len(r.Commands) > 0
 }

@@ -1,7 +1,6 @@
 package submit
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
@@ -12,86 +11,67 @@ import (
 )
 
 // A client has two reasons to ask the cores what is committed under its numbers,
-// rather than to send its commands and see:
-//
-//   - They refuse every attempt, and some earlier one may have been logged.
-//   - It has resumed. Its predecessor may have given the number of a refused command
-//     to the next, and crashed before it had stored that refusal. Sent as they come,
-//     all later commands would be off by one, and the last be committed twice. Or a
-//     Submit of the predecessor's timed out and was committed, as were later commands.
-//     An application that counts its commits then resumes one number too low.
+// rather than to send its commands and see: they refuse every attempt, and some
+// earlier one may have been logged; or it has resumed.
 //
 // Everything in this file runs with Client.mu held.
 
-// recallEvery is how often a client asks again.
-const recallEvery = stream.Promise / 20
+const (
+	// recallEvery is how often a client asks for news, and recallPatience how long it waits for an answer.
+	recallEvery    = stream.Promise / 20
+	recallPatience = stream.Promise / 2
+	// recallPage is how many commands it asks for at a time. They take 3 KB, so that no pong waits long behind them.
+	recallPage = 256
+)
 
-// resumption is what a resumed client must learn before it sends a command.
-type resumption struct {
-	// at is the sequence number that the client began with.
-	at uint64
-	// next is the one that the cores expected of the probe, or 0 before its verdict.
-	next  uint64
-	probe Probe
-	// probing says that the probe is to be sent.
-	probing bool
-	// matched holds the numbers whose commands were recognized.
-	matched map[uint64]bool
-	// joined says that a command which this client sent has been committed.
-	joined bool
-	// looksBack says that a command was not under its number. Only then are those before at asked for, which take 100 KB.
-	looksBack bool
+// recollection holds committed commands with consecutive numbers.
+type recollection struct {
+	first    uint64
+	commands []sequencer.Remembered
+	// oldest is the first number that the cores remember.
+	oldest uint64
+	sender sequencer.Sender
 }
 
-func (r *resumption) recallFrom() uint64 {
-	if r.looksBack {
-		return 1
+func (r *recollection) end() uint64 { return r.first + uint64(len(r.commands)) }
+
+// add takes in a page, and reports whether it had news. A later one that does not join on replaces all.
+func (r *recollection) add(page recollection) (news bool) {
+	first, end := r.first, r.end()
+	r.oldest, r.sender = max(r.oldest, page.oldest), r.sender.Join(page.sender)
+	switch {
+	case len(page.commands) == 0 || page.end() < first:
+		return false
+	case page.first > end:
+		r.first, r.commands = page.first, page.commands
+		return true
 	}
-	return r.at
-}
-
-// lacksEarlier reports whether the cores may remember numbers before those that are recalled.
-func (c *Client) lacksEarlier() bool {
-	first := c.recalled.GetFirstSeq()
-	return first == c.resumed.at && first > 1 && len(c.recalled.GetIndexes()) < sequencer.RetryWindow
-}
-
-// resuming reports whether the oldest number in the window may be a predecessor's.
-func (c *Client) resuming() bool {
-	return c.resumed.at != 0 && (c.resumed.next == 0 || c.window.base < c.resumed.next)
-}
-
-func (c *Client) probed(next uint64) {
-	switch r := &c.resumed; {
-	case r.next != 0:
-	case next < r.at:
-		c.fail(fmt.Errorf("%w: it resumed at %d, and the cores expect %d", ErrSequenceGap, r.at, next))
-	default:
-		r.next, c.recallAt = next, 0
-		if !r.joined {
-			c.window.alone, c.window.inherited = next, next+sequencer.RetryWindow
-		}
-		c.policy.Answered(time.Since(c.started), 0)
-		c.wakeWriter()
+	if page.end() > end {
+		r.commands = append(r.commands, page.commands[end-page.first:]...)
 	}
-}
-
-// probeAgain has a resumed client learn anew what is committed. Its predecessor's attempts may
-// be ordered long after the first probe, and ahead of its own. So its first command goes
-// alone, and it sends no other until it has seen what came before that one.
-func (c *Client) probeAgain() {
-	r, w := &c.resumed, &c.window
-	r.next, r.probe, r.probing = 0, NewProbe(), true
-	w.alone, w.attempted, w.cursor = 0, false, w.base
-	c.wakeWriter()
-}
-
-// passAlone probes again once the number of the command that goes alone is used.
-func (c *Client) passAlone() {
-	if w := &c.window; w.alone != 0 && w.base > w.alone {
-		c.resumed.joined = w.attempted
-		c.probeAgain()
+	if page.first < first {
+		r.first, r.commands = page.first, slices.Concat(page.commands[:first-page.first], r.commands)
 	}
+	return r.first < first || r.end() > end
+}
+
+func readPage(r *v1.Recalled) recollection {
+	page := recollection{first: r.GetFirstSeq(), oldest: r.GetOldestSeq(), sender: DecodeSender(r.GetSender())}
+	for i := range min(len(r.GetIndexes()), len(r.GetDigests())) {
+		page.commands = append(page.commands, sequencer.Remembered{Index: r.GetIndexes()[i], Digest: sequencer.Digest(r.GetDigests()[i])})
+	}
+	return page
+}
+
+// lacksEarlier reports whether the cores remember numbers before those that are recalled.
+func (r *recollection) lacksEarlier() bool { return r.oldest != 0 && r.first > r.oldest }
+
+// recallFrom returns the number at which the next page begins.
+func (c *Client) recallFrom() uint64 {
+	if known := &c.recalled; c.resumed.looksBack && known.lacksEarlier() {
+		return known.first - min(recallPage, known.first-known.oldest)
+	}
+	return c.window.base
 }
 
 // askToRecall asks if that is called for, and returns when to call it again at the latest.
@@ -100,7 +80,7 @@ func (c *Client) askToRecall(now time.Duration, plan route.Plan) (wake time.Dura
 		return plan.Wake
 	}
 	if now >= c.recallAt {
-		c.recallAt = now + recallEvery
+		c.recallAt = now + recallPatience
 		for _, l := range c.links {
 			if l.place == c.use || l.state == route.Refusing {
 				l.recall = true
@@ -113,31 +93,40 @@ func (c *Client) askToRecall(now time.Duration, plan route.Plan) (wake time.Dura
 
 // learn takes in what a core recalls.
 func (c *Client) learn(recalled *v1.Recalled, at time.Time) {
-	if end, known := recalledEnd(recalled), recalledEnd(c.recalled); end > known || end == known && recalled.GetFirstSeq() < c.recalled.GetFirstSeq() {
-		c.recalled = recalled
+	page, now := readPage(recalled), at.Sub(c.started)
+	last := len(page.commands) < recallPage
+	if c.recalled.add(page) {
+		if c.recallAt = 0; c.resuming() {
+			c.policy.Answered(now, 0)
+		}
+	} else if last {
+		c.recallAt = min(c.recallAt, now+recallEvery)
 	}
-	if recalledEnd(c.recalled) < c.resumed.next { // the core lags, or the client has been forgotten since
+	if last && page.end() < c.resumed.next { // the core lags, or the client has been forgotten since
 		c.resumed.probing = true
-		c.wakeWriter()
 	}
 	c.settleRecalled(at)
+	c.wakeWriter()
 }
 
 // settleRecalled ends the oldest commands, as far as their numbers are known to be used.
 func (c *Client) settleRecalled(at time.Time) {
-	w, known := &c.window, c.recalled
-	for len(w.commands) > 0 && c.failure == nil && w.base < recalledEnd(known) {
-		cmd, i := w.commands[0], w.base-known.GetFirstSeq()
+	w, known := &c.window, &c.recalled
+	for len(w.commands) > 0 && c.failure == nil && w.base < known.end() {
+		cmd := w.commands[0]
+		var committed sequencer.Remembered
+		if w.base >= known.first {
+			committed = known.commands[w.base-known.first]
+		}
 		switch {
 		case cmd.answered:
-		case w.base < known.GetFirstSeq() || !sequencer.Digest(known.GetDigests()[i]).Known():
-			cmd.end(0, ErrExpired, at)
-		case sequencer.Digest(known.GetDigests()[i]) == sequencer.DigestOf(cmd.data):
+		case committed.Digest == cmd.digest:
 			c.match(cmd, w.base, at)
-		case w.attempted:
+		case !committed.Digest.Known():
+			cmd.end(0, ErrExpired, at)
+		case !c.resuming():
 			c.conflict(cmd, at)
-			return
-		case c.resuming() && c.lacksEarlier():
+		case known.lacksEarlier():
 			c.resumed.looksBack = true
 			return
 		default:
@@ -153,40 +142,11 @@ func (c *Client) match(cmd *command, seq uint64, at time.Time) {
 		c.resumed.matched[seq] = true
 	}
 	cmd.result.Seq = seq
-	cmd.end(c.recalled.GetIndexes()[seq-c.recalled.GetFirstSeq()], nil, at)
+	cmd.end(c.recalled.commands[seq-c.recalled.first].Index, nil, at)
 }
 
-// settleMisplaced ends the oldest command, which is not the one that is committed under its number.
-// If an earlier number has its bytes, the application has not counted that one. The number here is then
-// of a command that it has counted, and is passed over. Otherwise the number goes to the next command.
-func (c *Client) settleMisplaced(cmd *command, at time.Time) {
-	w, first := &c.window, c.recalled.GetFirstSeq()
-	digest, whole := sequencer.DigestOf(cmd.data), first == 1
-	for i, d := range slices.Backward(c.recalled.GetDigests()[:w.base-first]) {
-		seq := first + uint64(i)
-		if c.resuming() && sequencer.Digest(d) == digest && !c.resumed.matched[seq] {
-			c.match(cmd, seq, at)
-			return
-		}
-		whole = whole && sequencer.Digest(d).Known()
-	}
-	w.rotate(0)
-	c.finish(w.refuse(1, ErrConflict, at, c.finished))
-	if c.resuming() && !whole { // it may have a number that is no longer remembered
-		cmd.result.Err = &UnknownError{Client: c.id, Cause: ErrConflict}
-	}
-}
-
-func recalledEnd(r *v1.Recalled) uint64 {
-	return r.GetFirstSeq() + uint64(min(len(r.GetIndexes()), len(r.GetDigests())))
-}
-
-// conflict ends a client whose id another process is using too, unless that may be its predecessor.
+// conflict ends a client whose id another process is using too.
 func (c *Client) conflict(cmd *command, at time.Time) {
-	if c.resumed.at != 0 && !c.resumed.joined {
-		c.probeAgain()
-		return
-	}
 	cmd.answered, cmd.result = true, Result{At: at, Err: refusal(ErrConflict)}
 	c.fail(ErrConflict)
 }

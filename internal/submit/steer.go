@@ -28,7 +28,6 @@ func (c *Client) steer(now time.Duration) {
 	if c.failure != nil {
 		return
 	}
-	c.passAlone()
 	work := route.Work{Waiting: c.id == 0}
 	if c.id != 0 && len(c.window.commands) > 0 {
 		work = route.Work{Waiting: true, Since: c.window.commands[0].queuedAt, Bytes: len(c.window.commands[0].data)}
@@ -64,6 +63,9 @@ func (c *Client) sendTo(core int) {
 	if c.use != route.None {
 		c.links[c.use].withdraw = true
 		c.links[c.use].wake.Raise()
+	}
+	if core != c.use {
+		c.recallAt = 0
 	}
 	c.use, c.window.cursor, c.doubt = core, c.window.base, doubt{}
 	c.resumed.probing = c.resuming() && c.resumed.next == 0
@@ -151,7 +153,7 @@ func (c *Client) handle(l *link, response *v1.PipelineResponse) {
 // apply takes in an answer, and reports whether it calls for a resend.
 func (c *Client) apply(answer *v1.Answer, at time.Time) (resend bool) {
 	if next, ok := c.resumed.probe.Next(answer); ok {
-		c.probed(next)
+		c.probed(next, answer.GetProcess())
 		return false
 	}
 	if next, ok := c.doubt.probe.Next(answer); ok {
@@ -191,6 +193,8 @@ func (c *Client) apply(answer *v1.Answer, at time.Time) (resend bool) {
 		if len(commands) > 0 {
 			c.conflict(commands[0], at)
 		}
+	case v1.Verdict_VERDICT_SUPERSEDED:
+		c.fail(errSuperseded)
 	case v1.Verdict_VERDICT_FORGOTTEN:
 		c.fail(ErrForgotten)
 	case v1.Verdict_VERDICT_FOREIGN:

@@ -17,13 +17,16 @@ const (
 // command is one submitted command, until its result is handed over.
 type command struct {
 	data     []byte
+	digest   sequencer.Digest
 	done     func(Result)
 	queuedAt time.Duration
 	// attempts counts the sendings that no core has refused. While it is zero
 	// the command is in no log, and cannot get into one.
 	attempts int
-	answered bool
-	result   Result
+	// abandoned says that the caller has stopped waiting, and will count the command as committed once a later one is.
+	abandoned bool
+	answered  bool
+	result    Result
 }
 
 func (c *command) end(index uint64, err error, at time.Time) {
@@ -42,10 +45,8 @@ type window struct {
 	cursor uint64
 	// inherited is the end of the numbers that an earlier process may have sent.
 	inherited uint64
-	// alone, if not 0, is the last number that may be sent for now.
-	alone uint64
-	// attempted says that this process has sent some command since it last learned where to go on.
-	attempted bool
+	// trail is what a successor must know of how the commands got their numbers.
+	trail trail
 	// refused says that some command was refused after it was queued.
 	refused bool
 	// unreported counts the refusals that the application has yet to hear of. Until it
@@ -86,12 +87,9 @@ func (w *window) attempt(to [][]byte) (commands [][]byte, more bool) {
 	if w.reusedFrom != 0 {
 		end = min(end, w.reusedFrom)
 	}
-	if w.alone != 0 {
-		end = min(end, w.alone+1)
-	}
 	for bytes := 0; w.cursor < end && bytes < fullRequestBytes; w.cursor++ {
 		c := w.commands[w.cursor-w.base]
-		c.attempts, w.attempted = c.attempts+1, true
+		c.attempts++
 		to, bytes = append(to, c.data), bytes+len(c.data)
 	}
 	return to, w.cursor < end
@@ -101,6 +99,7 @@ func (w *window) attempt(to [][]byte) (commands [][]byte, more bool) {
 func (w *window) shiftAnswered(to []*command) []*command {
 	for len(w.commands) > 0 && w.commands[0].answered {
 		to = append(to, w.commands[0])
+		w.trail.pass(w.commands[0].digest)
 		w.bytes -= len(w.commands[0].data)
 		w.commands[0].data = nil
 		w.commands[0] = nil
@@ -172,6 +171,7 @@ func (w *window) refuse(n int, cause error, at time.Time, to []*command) []*comm
 	keep, err := len(w.commands)-n, refusal(cause)
 	for _, c := range w.commands[keep:] {
 		w.reuse(c.result.Seq)
+		w.trail.skip(c.digest, c.result.Seq)
 		w.unreported, w.refused = w.unreported+1, true
 		c.answered, c.result = true, Result{At: at, Err: err}
 		w.bytes -= len(c.data)

@@ -44,6 +44,9 @@ const (
 	// This attempt was dropped before it was logged, on a withdraw or with a resend.
 	// It counts as refused.
 	Verdict_VERDICT_WITHDRAWN Verdict = 8
+	// A later process has taken the client id over. An earlier attempt may have been committed.
+	// Only a call that names its Sender gets this.
+	Verdict_VERDICT_SUPERSEDED Verdict = 9
 )
 
 // Enum value maps for Verdict.
@@ -58,6 +61,7 @@ var (
 		6: "VERDICT_CONFLICT",
 		7: "VERDICT_FOREIGN",
 		8: "VERDICT_WITHDRAWN",
+		9: "VERDICT_SUPERSEDED",
 	}
 	Verdict_value = map[string]int32{
 		"VERDICT_UNSPECIFIED": 0,
@@ -69,6 +73,7 @@ var (
 		"VERDICT_CONFLICT":    6,
 		"VERDICT_FOREIGN":     7,
 		"VERDICT_WITHDRAWN":   8,
+		"VERDICT_SUPERSEDED":  9,
 	}
 )
 
@@ -413,7 +418,11 @@ type PipelineRequest struct {
 	Withdraw bool `protobuf:"varint,6,opt,name=withdraw,proto3" json:"withdraw,omitempty"`
 	// Asks what this core knows to be committed under the client's numbers, from this
 	// one on. That needs no commit, so a core that refuses commands answers too.
-	RecallFrom    uint64 `protobuf:"varint,7,opt,name=recall_from,json=recallFrom,proto3" json:"recall_from,omitempty"`
+	RecallFrom uint64 `protobuf:"varint,7,opt,name=recall_from,json=recallFrom,proto3" json:"recall_from,omitempty"`
+	// If not 0, the most commands to recall.
+	RecallMost uint32 `protobuf:"varint,8,opt,name=recall_most,json=recallMost,proto3" json:"recall_most,omitempty"`
+	// The Go client sets this with all its commands. Others may leave it out.
+	Sender        *Sender `protobuf:"bytes,9,opt,name=sender,proto3" json:"sender,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -497,6 +506,95 @@ func (x *PipelineRequest) GetRecallFrom() uint64 {
 	return 0
 }
 
+func (x *PipelineRequest) GetRecallMost() uint32 {
+	if x != nil {
+		return x.RecallMost
+	}
+	return 0
+}
+
+func (x *PipelineRequest) GetSender() *Sender {
+	if x != nil {
+		return x.Sender
+	}
+	return nil
+}
+
+// Sender is what a process leaves with the cores for the one that resumes after it.
+// They keep the highest value of each field.
+type Sender struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Counts the processes that have used the client id, from 1. Once the cores have
+	// ordered an attempt of one, they commit none of an earlier one.
+	Process uint64 `protobuf:"varint,1,opt,name=process,proto3" json:"process,omitempty"`
+	// No number above this one came directly after a refused command.
+	RefusedAt uint64 `protobuf:"varint,2,opt,name=refused_at,json=refusedAt,proto3" json:"refused_at,omitempty"`
+	// No number above this one has the bytes of a command that was refused within the next 8,192.
+	TwinAt uint64 `protobuf:"varint,3,opt,name=twin_at,json=twinAt,proto3" json:"twin_at,omitempty"`
+	// The application has stopped waiting for a command that was still being sent.
+	TimedOut      bool `protobuf:"varint,4,opt,name=timed_out,json=timedOut,proto3" json:"timed_out,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Sender) Reset() {
+	*x = Sender{}
+	mi := &file_tidewater_v1_submit_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Sender) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Sender) ProtoMessage() {}
+
+func (x *Sender) ProtoReflect() protoreflect.Message {
+	mi := &file_tidewater_v1_submit_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Sender.ProtoReflect.Descriptor instead.
+func (*Sender) Descriptor() ([]byte, []int) {
+	return file_tidewater_v1_submit_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Sender) GetProcess() uint64 {
+	if x != nil {
+		return x.Process
+	}
+	return 0
+}
+
+func (x *Sender) GetRefusedAt() uint64 {
+	if x != nil {
+		return x.RefusedAt
+	}
+	return 0
+}
+
+func (x *Sender) GetTwinAt() uint64 {
+	if x != nil {
+		return x.TwinAt
+	}
+	return 0
+}
+
+func (x *Sender) GetTimedOut() bool {
+	if x != nil {
+		return x.TimedOut
+	}
+	return false
+}
+
 type PipelineResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A command may be answered more than once, or ahead of an earlier one.
@@ -527,7 +625,7 @@ type PipelineResponse struct {
 
 func (x *PipelineResponse) Reset() {
 	*x = PipelineResponse{}
-	mi := &file_tidewater_v1_submit_proto_msgTypes[6]
+	mi := &file_tidewater_v1_submit_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -539,7 +637,7 @@ func (x *PipelineResponse) String() string {
 func (*PipelineResponse) ProtoMessage() {}
 
 func (x *PipelineResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_submit_proto_msgTypes[6]
+	mi := &file_tidewater_v1_submit_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -552,7 +650,7 @@ func (x *PipelineResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PipelineResponse.ProtoReflect.Descriptor instead.
 func (*PipelineResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_submit_proto_rawDescGZIP(), []int{6}
+	return file_tidewater_v1_submit_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PipelineResponse) GetAnswers() []*Answer {
@@ -632,21 +730,25 @@ func (x *PipelineResponse) GetCores() []string {
 	return nil
 }
 
-// Recalled lists a client's committed commands, up to the last that the core knows.
+// Recalled lists a client's committed commands, up to recall_most or the last that the core knows.
 type Recalled struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Past recall_from if the numbers before it have expired.
 	FirstSeq uint64   `protobuf:"varint,1,opt,name=first_seq,json=firstSeq,proto3" json:"first_seq,omitempty"`
 	Indexes  []uint64 `protobuf:"varint,2,rep,packed,name=indexes,proto3" json:"indexes,omitempty"`
 	// The XXH64 of each command, with the lowest bit set; or 0 if it is not known.
-	Digests       []uint64 `protobuf:"fixed64,3,rep,packed,name=digests,proto3" json:"digests,omitempty"`
+	Digests []uint64 `protobuf:"fixed64,3,rep,packed,name=digests,proto3" json:"digests,omitempty"`
+	// The first number that has not expired.
+	OldestSeq uint64 `protobuf:"varint,4,opt,name=oldest_seq,json=oldestSeq,proto3" json:"oldest_seq,omitempty"`
+	// What the senders of these commands have left.
+	Sender        *Sender `protobuf:"bytes,5,opt,name=sender,proto3" json:"sender,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Recalled) Reset() {
 	*x = Recalled{}
-	mi := &file_tidewater_v1_submit_proto_msgTypes[7]
+	mi := &file_tidewater_v1_submit_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -658,7 +760,7 @@ func (x *Recalled) String() string {
 func (*Recalled) ProtoMessage() {}
 
 func (x *Recalled) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_submit_proto_msgTypes[7]
+	mi := &file_tidewater_v1_submit_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -671,7 +773,7 @@ func (x *Recalled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recalled.ProtoReflect.Descriptor instead.
 func (*Recalled) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_submit_proto_rawDescGZIP(), []int{7}
+	return file_tidewater_v1_submit_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Recalled) GetFirstSeq() uint64 {
@@ -695,6 +797,20 @@ func (x *Recalled) GetDigests() []uint64 {
 	return nil
 }
 
+func (x *Recalled) GetOldestSeq() uint64 {
+	if x != nil {
+		return x.OldestSeq
+	}
+	return 0
+}
+
+func (x *Recalled) GetSender() *Sender {
+	if x != nil {
+		return x.Sender
+	}
+	return nil
+}
+
 // Answer is the verdict on count commands, from first_seq on.
 type Answer struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -702,14 +818,16 @@ type Answer struct {
 	FirstSeq uint64                 `protobuf:"varint,2,opt,name=first_seq,json=firstSeq,proto3" json:"first_seq,omitempty"`
 	Count    uint64                 `protobuf:"varint,3,opt,name=count,proto3" json:"count,omitempty"`
 	// See the verdict.
-	Index         uint64 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
+	Index uint64 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
+	// With VERDICT_EARLY, the client's latest Sender.process.
+	Process       uint64 `protobuf:"varint,5,opt,name=process,proto3" json:"process,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_tidewater_v1_submit_proto_msgTypes[8]
+	mi := &file_tidewater_v1_submit_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -721,7 +839,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_submit_proto_msgTypes[8]
+	mi := &file_tidewater_v1_submit_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -734,7 +852,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_submit_proto_rawDescGZIP(), []int{8}
+	return file_tidewater_v1_submit_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Answer) GetVerdict() Verdict {
@@ -765,6 +883,13 @@ func (x *Answer) GetIndex() uint64 {
 	return 0
 }
 
+func (x *Answer) GetProcess() uint64 {
+	if x != nil {
+		return x.Process
+	}
+	return 0
+}
+
 var File_tidewater_v1_submit_proto protoreflect.FileDescriptor
 
 const file_tidewater_v1_submit_proto_rawDesc = "" +
@@ -781,7 +906,7 @@ const file_tidewater_v1_submit_proto_rawDesc = "" +
 	"\x0eSubmitResponse\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06client\x18\x02 \x01(\x04R\x06client\x12\x10\n" +
-	"\x03seq\x18\x03 \x01(\x04R\x03seq\"\xcf\x01\n" +
+	"\x03seq\x18\x03 \x01(\x04R\x03seq\"\x9e\x02\n" +
 	"\x0fPipelineRequest\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x04R\x06client\x12\x1b\n" +
 	"\tfirst_seq\x18\x02 \x01(\x04R\bfirstSeq\x12\x1a\n" +
@@ -790,7 +915,16 @@ const file_tidewater_v1_submit_proto_rawDesc = "" +
 	"\x04ping\x18\x05 \x01(\bR\x04ping\x12\x1a\n" +
 	"\bwithdraw\x18\x06 \x01(\bR\bwithdraw\x12\x1f\n" +
 	"\vrecall_from\x18\a \x01(\x04R\n" +
-	"recallFrom\"\xff\x02\n" +
+	"recallFrom\x12\x1f\n" +
+	"\vrecall_most\x18\b \x01(\rR\n" +
+	"recallMost\x12,\n" +
+	"\x06sender\x18\t \x01(\v2\x14.tidewater.v1.SenderR\x06sender\"w\n" +
+	"\x06Sender\x12\x18\n" +
+	"\aprocess\x18\x01 \x01(\x04R\aprocess\x12\x1d\n" +
+	"\n" +
+	"refused_at\x18\x02 \x01(\x04R\trefusedAt\x12\x17\n" +
+	"\atwin_at\x18\x03 \x01(\x04R\x06twinAt\x12\x1b\n" +
+	"\ttimed_out\x18\x04 \x01(\bR\btimedOut\"\xff\x02\n" +
 	"\x10PipelineResponse\x12.\n" +
 	"\aanswers\x18\x01 \x03(\v2\x14.tidewater.v1.AnswerR\aanswers\x12\x1e\n" +
 	"\n" +
@@ -806,16 +940,20 @@ const file_tidewater_v1_submit_proto_rawDesc = "" +
 	"\x0ebacklog_micros\x18\t \x01(\x04R\rbacklogMicros\x122\n" +
 	"\brecalled\x18\n" +
 	" \x01(\v2\x16.tidewater.v1.RecalledR\brecalled\x12\x14\n" +
-	"\x05cores\x18\v \x03(\tR\x05cores\"[\n" +
+	"\x05cores\x18\v \x03(\tR\x05cores\"\xa8\x01\n" +
 	"\bRecalled\x12\x1b\n" +
 	"\tfirst_seq\x18\x01 \x01(\x04R\bfirstSeq\x12\x18\n" +
 	"\aindexes\x18\x02 \x03(\x04R\aindexes\x12\x18\n" +
-	"\adigests\x18\x03 \x03(\x06R\adigests\"\x82\x01\n" +
+	"\adigests\x18\x03 \x03(\x06R\adigests\x12\x1d\n" +
+	"\n" +
+	"oldest_seq\x18\x04 \x01(\x04R\toldestSeq\x12,\n" +
+	"\x06sender\x18\x05 \x01(\v2\x14.tidewater.v1.SenderR\x06sender\"\x9c\x01\n" +
 	"\x06Answer\x12/\n" +
 	"\averdict\x18\x01 \x01(\x0e2\x15.tidewater.v1.VerdictR\averdict\x12\x1b\n" +
 	"\tfirst_seq\x18\x02 \x01(\x04R\bfirstSeq\x12\x14\n" +
 	"\x05count\x18\x03 \x01(\x04R\x05count\x12\x14\n" +
-	"\x05index\x18\x04 \x01(\x04R\x05index*\xcf\x01\n" +
+	"\x05index\x18\x04 \x01(\x04R\x05index\x12\x18\n" +
+	"\aprocess\x18\x05 \x01(\x04R\aprocess*\xe7\x01\n" +
 	"\aVerdict\x12\x17\n" +
 	"\x13VERDICT_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11VERDICT_COMMITTED\x10\x01\x12\x13\n" +
@@ -825,7 +963,8 @@ const file_tidewater_v1_submit_proto_rawDesc = "" +
 	"\x11VERDICT_FORGOTTEN\x10\x05\x12\x14\n" +
 	"\x10VERDICT_CONFLICT\x10\x06\x12\x13\n" +
 	"\x0fVERDICT_FOREIGN\x10\a\x12\x15\n" +
-	"\x11VERDICT_WITHDRAWN\x10\b*m\n" +
+	"\x11VERDICT_WITHDRAWN\x10\b\x12\x16\n" +
+	"\x12VERDICT_SUPERSEDED\x10\t*m\n" +
 	"\tCoreState\x12\x1a\n" +
 	"\x16CORE_STATE_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12CORE_STATE_SERVING\x10\x01\x12\x13\n" +
@@ -849,7 +988,7 @@ func file_tidewater_v1_submit_proto_rawDescGZIP() []byte {
 }
 
 var file_tidewater_v1_submit_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_tidewater_v1_submit_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_tidewater_v1_submit_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_tidewater_v1_submit_proto_goTypes = []any{
 	(Verdict)(0),             // 0: tidewater.v1.Verdict
 	(CoreState)(0),           // 1: tidewater.v1.CoreState
@@ -859,26 +998,29 @@ var file_tidewater_v1_submit_proto_goTypes = []any{
 	(*SubmitRequest)(nil),    // 5: tidewater.v1.SubmitRequest
 	(*SubmitResponse)(nil),   // 6: tidewater.v1.SubmitResponse
 	(*PipelineRequest)(nil),  // 7: tidewater.v1.PipelineRequest
-	(*PipelineResponse)(nil), // 8: tidewater.v1.PipelineResponse
-	(*Recalled)(nil),         // 9: tidewater.v1.Recalled
-	(*Answer)(nil),           // 10: tidewater.v1.Answer
+	(*Sender)(nil),           // 8: tidewater.v1.Sender
+	(*PipelineResponse)(nil), // 9: tidewater.v1.PipelineResponse
+	(*Recalled)(nil),         // 10: tidewater.v1.Recalled
+	(*Answer)(nil),           // 11: tidewater.v1.Answer
 }
 var file_tidewater_v1_submit_proto_depIdxs = []int32{
-	10, // 0: tidewater.v1.PipelineResponse.answers:type_name -> tidewater.v1.Answer
-	1,  // 1: tidewater.v1.PipelineResponse.state:type_name -> tidewater.v1.CoreState
-	9,  // 2: tidewater.v1.PipelineResponse.recalled:type_name -> tidewater.v1.Recalled
-	0,  // 3: tidewater.v1.Answer.verdict:type_name -> tidewater.v1.Verdict
-	3,  // 4: tidewater.v1.SubmitService.Register:input_type -> tidewater.v1.RegisterRequest
-	5,  // 5: tidewater.v1.SubmitService.Submit:input_type -> tidewater.v1.SubmitRequest
-	7,  // 6: tidewater.v1.SubmitService.Pipeline:input_type -> tidewater.v1.PipelineRequest
-	4,  // 7: tidewater.v1.SubmitService.Register:output_type -> tidewater.v1.RegisterResponse
-	6,  // 8: tidewater.v1.SubmitService.Submit:output_type -> tidewater.v1.SubmitResponse
-	8,  // 9: tidewater.v1.SubmitService.Pipeline:output_type -> tidewater.v1.PipelineResponse
-	7,  // [7:10] is the sub-list for method output_type
-	4,  // [4:7] is the sub-list for method input_type
-	4,  // [4:4] is the sub-list for extension type_name
-	4,  // [4:4] is the sub-list for extension extendee
-	0,  // [0:4] is the sub-list for field type_name
+	8,  // 0: tidewater.v1.PipelineRequest.sender:type_name -> tidewater.v1.Sender
+	11, // 1: tidewater.v1.PipelineResponse.answers:type_name -> tidewater.v1.Answer
+	1,  // 2: tidewater.v1.PipelineResponse.state:type_name -> tidewater.v1.CoreState
+	10, // 3: tidewater.v1.PipelineResponse.recalled:type_name -> tidewater.v1.Recalled
+	8,  // 4: tidewater.v1.Recalled.sender:type_name -> tidewater.v1.Sender
+	0,  // 5: tidewater.v1.Answer.verdict:type_name -> tidewater.v1.Verdict
+	3,  // 6: tidewater.v1.SubmitService.Register:input_type -> tidewater.v1.RegisterRequest
+	5,  // 7: tidewater.v1.SubmitService.Submit:input_type -> tidewater.v1.SubmitRequest
+	7,  // 8: tidewater.v1.SubmitService.Pipeline:input_type -> tidewater.v1.PipelineRequest
+	4,  // 9: tidewater.v1.SubmitService.Register:output_type -> tidewater.v1.RegisterResponse
+	6,  // 10: tidewater.v1.SubmitService.Submit:output_type -> tidewater.v1.SubmitResponse
+	9,  // 11: tidewater.v1.SubmitService.Pipeline:output_type -> tidewater.v1.PipelineResponse
+	9,  // [9:12] is the sub-list for method output_type
+	6,  // [6:9] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_tidewater_v1_submit_proto_init() }
@@ -892,7 +1034,7 @@ func file_tidewater_v1_submit_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tidewater_v1_submit_proto_rawDesc), len(file_tidewater_v1_submit_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

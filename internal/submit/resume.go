@@ -1,0 +1,110 @@
+package submit
+
+import (
+	"fmt"
+	"time"
+
+	"tidewater.example/tidewater/internal/sequencer"
+)
+
+// An application resumes with the count of the commits that it has stored, and sends again
+// the commands of which it has stored no end. So for each used number from there on, one of
+// those commands is committed, and the others before the last of them were refused. The client
+// sends nothing until it has found them all, and has shut its predecessors out.
+//
+// As a rule a command is under the number that it gets. If not, either it was refused, and its
+// number went to the next; or it is under an earlier number, which the application did not count
+// because its Submit timed out. To take one for the other would repeat a command or lose one. The
+// bytes and the predecessors' trail rule out one of the two, or else the client ends.
+//
+// Everything in this file runs with Client.mu held.
+
+// resumption is what a resumed client must learn before it sends a command.
+type resumption struct {
+	// at is the sequence number that the client began with.
+	at uint64
+	// next is the one that the cores expected of the probe, or 0 before its verdict.
+	next  uint64
+	probe Probe
+	// probing says that the probe is to be sent.
+	probing bool
+	// predecessor is the latest process as of the first probe, or 0 if none has left a trail.
+	predecessor uint64
+	// matched holds the numbers whose commands were recognized.
+	matched map[uint64]bool
+	// looksBack says that a command was not under its number. Only then are the earlier ones asked for.
+	looksBack bool
+}
+
+// resuming reports whether the oldest number in the window may be a predecessor's.
+func (c *Client) resuming() bool {
+	return c.resumed.at != 0 && (c.window.trail.Process == 0 || c.resumed.next == 0 || c.window.base < c.resumed.next)
+}
+
+func (c *Client) probed(next, process uint64) {
+	switch r, w := &c.resumed, &c.window; {
+	case r.next != 0:
+	case next < r.at:
+		c.fail(fmt.Errorf("%w: it resumed at %d, and the cores expect %d", ErrSequenceGap, r.at, next))
+	default:
+		r.next, c.recallAt, w.inherited = next, 0, next+sequencer.RetryWindow
+		w.trail.inherited = next - 1
+		if w.trail.Process == 0 {
+			r.predecessor = process
+		}
+		if r.predecessor == 0 {
+			w.trail.Sender = w.trail.Join(anyTrail(next))
+		}
+		c.policy.Answered(time.Since(c.started), 0)
+		c.wakeWriter()
+	}
+}
+
+// takeOver probes again as the next process, once the client has a command that is not
+// committed. The predecessors' attempts may be ordered at any time, but count only up to that probe.
+func (c *Client) takeOver() {
+	r, w := &c.resumed, &c.window
+	if w.trail.Process == 0 && r.next != 0 && w.base >= r.next && len(w.commands) > 0 {
+		w.trail.Process = max(r.predecessor, 1) + 1 // the cores may have yet to hear from the first
+		r.next, r.probe, r.probing = 0, NewProbe(), true
+	}
+}
+
+// settleMisplaced ends the oldest command, which is not the one that is committed under its number.
+// If it was refused, that number goes to the next command. If it is under an earlier
+// one, the number here is of a command that the application has counted, and is passed over.
+func (c *Client) settleMisplaced(cmd *command, at time.Time) {
+	w, known := &c.window, &c.recalled
+	left := known.sender
+	if left.Process == 0 || w.trail.Process != 0 && c.resumed.predecessor == 0 {
+		left = anyTrail(known.end())
+	}
+	var twins int
+	var twin, forgotten uint64 = 0, known.first - 1
+	for i, command := range known.commands[:w.base-known.first] {
+		if seq := known.first + uint64(i); !command.Digest.Known() {
+			forgotten = seq
+		} else if command.Digest == cmd.digest && !c.resumed.matched[seq] {
+			twins, twin = twins+1, seq
+		}
+	}
+	mayBeCommitted, mayBeRefused := twins > 0, twin <= left.TwinAt
+	if twins == 0 {
+		mayBeCommitted, mayBeRefused = forgotten != 0 && left.TimedOut, left.RefusedAt > forgotten
+	}
+	switch {
+	case mayBeCommitted && mayBeRefused:
+		c.fail(errAmbiguous)
+	case twins == 1:
+		c.match(cmd, twin, at)
+	case mayBeCommitted:
+		cmd.end(0, ErrExpired, at)
+	case cmd.abandoned:
+		c.fail(errRefusedUnheard)
+	default:
+		w.rotate(0)
+		if c.finish(w.refuse(1, ErrConflict, at, c.finished)); forgotten != 0 {
+			cmd.result.Err = &UnknownError{Client: c.id, Cause: ErrConflict}
+		}
+	}
+}
