@@ -43,7 +43,7 @@ func commandLines(first, last int) string {
 	return lines.String()
 }
 
-// checkFormat2 reads a cluster that went on from testdata/format-2 up to the index last.
+// checkFormat2 reads a cluster that went on from testdata/format-2, or format-3, up to the index last.
 func checkFormat2(t *testing.T, as func(string, ...string) []string, last int) {
 	t.Helper()
 	equal(t, "the log", succeeds(t, "", as("app", "tail", "--from", "7", "--count", fmt.Sprint(last-6))...), commandLines(7, last))
@@ -90,8 +90,10 @@ func TestDataOfFormat2OpensWhole(t *testing.T) {
 	}
 }
 
-func TestBackupOfFormat2IsRestoredWhole(t *testing.T) {
-	dir := copyOfRelease(t, "format-2")
+func TestBackupOfFormat2IsRestoredWhole(t *testing.T) { restoreReleased(t, "format-2") }
+
+func restoreReleased(t *testing.T, release string) {
+	dir := copyOfRelease(t, release)
 	data := filepath.Join(dir, "restored")
 	contains(t, "the report", succeeds(t, "", "verify", "--data-dir", filepath.Join(dir, "backup")), "commands  7 to 10")
 	succeeds(t, "", "restore", "--data-dir", data, "--credentials", devcluster.CredentialsFile(dir, "core-1"), "--from", filepath.Join(dir, "backup"))

@@ -20,10 +20,10 @@ type Protocol string
 
 // The framed protocols.
 const (
-	Control Protocol = "tidewater-control/3" // agreement's small messages
-	Payload Protocol = "tidewater-payload/3" // agreement's bulk
-	Gossip  Protocol = "tidewater-gossip/3"
-	Fleet   Protocol = "tidewater-fleet/3"  // receivers' reports
+	Control Protocol = "tidewater-control/4" // agreement's small messages
+	Payload Protocol = "tidewater-payload/4" // agreement's bulk
+	Gossip  Protocol = "tidewater-gossip/4"
+	Fleet   Protocol = "tidewater-fleet/4"  // receivers' reports
 	Submit  Protocol = "tidewater-submit/1" // the Go client's
 )
 

@@ -67,7 +67,7 @@ func AwaitCurrent(ctx context.Context, fs vfs.FS, dir string) (block uint64, err
 	} else if !errors.Is(err, ErrInUse) {
 		return 0, f.explain(err)
 	}
-	if m.version < formatVersion {
+	if m.version < 3 {
 		return 0, ErrCannotAsk
 	}
 	var lock io.Closer
