@@ -115,10 +115,12 @@ func TestEveryWayLeadsToTheSameTable(t *testing.T) {
 			if rapid.Bool().Draw(t, "motions applied") {
 				mixed.Apply(motions, nil)
 			}
-			byBatch.Apply(record.Batch{Entries: sequencer.EncodeBatch(entries)}, nil)
+			applied := rapid.IntRange(0, len(entries)).Draw(t, "applied")
+			byBatch.Apply(record.Batch{Entries: sequencer.EncodeBatch(entries[:applied])}, nil)
+			byBatch.Apply(record.Batch{Entries: sequencer.EncodeBatch(entries[applied:])}, nil)
 			cut, _ := byBatch.Seal(slot + 1)
 			blocks = append(blocks, cut.Block())
-			mixed.Apply(record.Batch{Entries: sequencer.EncodeBatch(entries[:rapid.IntRange(0, len(entries)).Draw(t, "applied")])}, nil)
+			mixed.Apply(record.Batch{Entries: sequencer.EncodeBatch(entries[:applied])}, nil)
 			if _, err := mixed.Install(cut.Block(), nil); err != nil {
 				t.Fatal(err)
 			}
