@@ -97,7 +97,7 @@ func TestACoreWithTheLastCopyOfABlockIsRemovedOnlyOnceItIsLongSilent(t *testing.
 		c.spoilCommand(i, 3, false)
 	}
 	c.cores[0].ReadAll()
-	c.await(0, "the removal is refused", func(*v1.NodeStatus) bool { return c.cores[0].MayRemove(2) != nil })
+	c.await(0, "it warns of the damage", func(s *v1.NodeStatus) bool { return strings.Contains(strings.Join(s.GetWarnings(), ""), "damaged") })
 	c.await(0, "the removal is allowed", func(*v1.NodeStatus) bool { return c.cores[0].MayRemove(2) == nil })
 	if silence := time.Since(stopped); silence < 9*time.Second {
 		t.Errorf("the core was given up after %v", silence)
