@@ -55,7 +55,7 @@ func (c *Client) Claim(ctx context.Context, claim Claim) (Grant, error) {
 	defer cancel()
 	grant, err := c.takeInTurn(ctx, patient, &r)
 	if _, rejected := errors.AsType[*HeldError](err); err != nil && claim.ID == "" && (r.TurnMillis > 0 || !rejected) {
-		c.abandon(r.Name, r.ID, claim.TTL)
+		c.abandon(withdrawalOf(r.Name, r.ID), claim.TTL)
 	}
 	return grant, err
 }
@@ -95,41 +95,44 @@ func (c *Client) awaitTurn(ctx context.Context, name, id string) error {
 // Withdraw gives up the place in line, or the lease, of the Claim with an ID, if it has one. That
 // Claim then fails with [ErrEnded], also if it is made again.
 func (c *Client) Withdraw(ctx context.Context, name, id string) error {
-	_, err := c.submit(ctx, request{Op: withdraw, Name: name, ID: id})
+	_, err := c.submit(ctx, withdrawalOf(name, id))
 	return err
 }
 
-// abandon withdraws whatever an attempt has got, or will get: the cores order that after the
-// attempt's own requests. A refusal is tried again until the lease has expired anyway.
-func (c *Client) abandon(name, id string, ttl time.Duration) {
-	_ = c.giveUp(request{Op: withdraw, Name: name, ID: id}, ttl) // its verdict is always nil
+// withdrawalOf ends whatever an attempt has got, or will get: the cores order it after the attempt's own requests.
+func withdrawalOf(name, id string) request { return request{Op: withdraw, Name: name, ID: id} }
+
+func releaseOf(l Lease) request { return request{Op: release, Name: l.Name, Token: l.Token} }
+
+// abandon is giveUp for a caller who needs no verdict. It waits a moment.
+func (c *Client) abandon(r request, ttl time.Duration) {
+	select {
+	case <-c.giveUp(r, ttl):
+	case <-time.After(delivery):
+	}
 }
 
-// giveUp makes a request that ends a lease, and returns its outcome if that comes in a moment.
-func (c *Client) giveUp(r request, ttl time.Duration) error {
+// giveUp makes a request that ends a lease, and sends its last outcome. A refusal is tried again until the lease has expired anyway.
+func (c *Client) giveUp(r request, ttl time.Duration) <-chan error {
 	done := make(chan error, 1)
 	go func() {
-		defer close(done)
+		var err error
+		defer func() { done <- err }()
 		patience := max(ttl, delivery)
 		for until, pause := time.Now().Add(patience), delivery/16; time.Now().Before(until); pause = min(2*pause, delivery) {
 			ctx, cancel := context.WithTimeout(context.Background(), patience)
-			again, err := c.sendEnd(ctx, r)
+			var again bool
+			again, err = c.sendEnd(ctx, r)
 			if ctx.Err() != nil { // It found no room behind requests that may yet be granted.
 				until = time.Now().Add(patience + delivery)
 			}
 			if cancel(); !again {
-				done <- err
 				return
 			}
 			time.Sleep(pause)
 		}
 	}()
-	select {
-	case err := <-done:
-		return err
-	case <-time.After(delivery):
-		return nil
-	}
+	return done
 }
 
 // sendEnd tries once to end a lease, and reports whether another try may help. That needs no
@@ -141,7 +144,9 @@ func (c *Client) sendEnd(ctx context.Context, r request) (again bool, err error)
 			return false, err
 		}
 		data, _ := json.Marshal(r) // submit has done it once
-		_, err = through.Client().Submit(ctx, data)
+		if _, err = through.Client().Submit(ctx, data); err == nil {
+			return false, errNoVerdict
+		}
 	}
 	return errors.Is(err, tidewater.ErrRefused) && !errors.Is(err, tidewater.ErrClientClosed), err
 }

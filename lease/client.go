@@ -87,16 +87,22 @@ func (c *Client) Extend(ctx context.Context, l Lease, ttl time.Duration) (Lease,
 func (c *Client) Release(ctx context.Context, l Lease) error {
 	released, own := ctx.Value(heldKey{l.Name, l.Token}).(*atomic.Bool)
 	if own { // This very release ends the work's context, and may do so before its verdict comes.
-		patient, cancel := context.WithCancel(context.WithoutCancel(ctx))
+		patient, cancel := outlast(ctx)
 		defer cancel()
-		defer context.AfterFunc(ctx, func() { time.AfterFunc(delivery, cancel) })()
 		ctx = patient
 	}
-	_, err := c.submit(ctx, request{Op: release, Name: l.Name, Token: l.Token})
+	_, err := c.submit(ctx, releaseOf(l))
 	if own && err == nil {
 		released.Store(true)
 	}
 	return err
+}
+
+// outlast returns a context that ends a moment after ctx, in which a verdict can still come.
+func outlast(ctx context.Context) (context.Context, context.CancelFunc) {
+	patient, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	stop := context.AfterFunc(ctx, func() { time.AfterFunc(delivery, cancel) })
+	return patient, func() { stop(); cancel() }
 }
 
 func (c *Client) submit(ctx context.Context, r request) (result replica.Result[error], err error) {

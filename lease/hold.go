@@ -23,6 +23,8 @@ const (
 // ErrTooSlow is why Hold does not begin: each verdict comes when the lease is as good as over.
 var ErrTooSlow = errors.New("verdicts take too long for this time to live")
 
+var errNoVerdict = errors.New("no verdict came in time")
+
 // SafeFor returns for how long a holder may count on a lease, by its own monotonic clock,
 // from when it asked for it. A time service may slew that clock, and the leader's, by a tenth each.
 func SafeFor(ttl time.Duration) time.Duration { return max(ttl-max(500*time.Millisecond, ttl/5), 0) }
@@ -54,7 +56,7 @@ func (c *Client) Hold(ctx context.Context, name, holder string, ttl time.Duratio
 				continue // a lease that ended before the work could begin is asked for again
 			}
 		}
-		c.abandon(name, claim.ID, ttl)
+		c.abandon(withdrawalOf(name, claim.ID), ttl)
 		return err
 	}
 }
@@ -96,9 +98,10 @@ func (k *keeper) run(ctx context.Context, grant Grant, work func(context.Context
 		defer func() { // also if work panics
 			finish()
 			loss := <-lost
-			// Only the cores know of an end that the replica has yet to see.
-			if verdict := k.client.giveUp(request{Op: release, Name: l.Name, Token: l.Token}, k.ttl); errors.Is(verdict, ErrEnded) {
-				loss = cmp.Or(loss, verdict)
+			if loss == nil && !released.Load() {
+				loss = k.confirmAndRelease(ctx, l)
+			} else {
+				k.client.abandon(releaseOf(l), k.ttl)
 			}
 			if !released.Load() {
 				err = errors.Join(err, loss)
@@ -106,6 +109,29 @@ func (k *keeper) run(ctx context.Context, grant Grant, work func(context.Context
 		}()
 		return true, work(held, l)
 	}
+}
+
+// confirmAndRelease returns nil only if a verdict shows that the lease has outlasted the work: only the cores know of
+// an end that the replica has yet to see. It waits for as long as a renewal would, and for a moment once ctx has ended.
+func (k *keeper) confirmAndRelease(ctx context.Context, l Lease) error {
+	patient, cancel := outlast(ctx)
+	defer cancel()
+	defer time.AfterFunc(max(SafeFor(k.ttl), delivery), cancel).Stop()
+	if standIn, _ := k.client.standIn(); standIn != nil { // the release's verdict would wait for the snapshot
+		if _, err := standIn.Renew(patient, l, k.ttl); err == nil {
+			k.client.abandon(releaseOf(l), k.ttl)
+			return nil
+		}
+	}
+	err := errNoVerdict
+	select {
+	case err = <-k.client.giveUp(releaseOf(l), k.ttl):
+	case <-patient.Done():
+	}
+	if err == nil || errors.Is(err, ErrEnded) {
+		return err
+	}
+	return fmt.Errorf("%w, or may have: its release was not confirmed: %w", ErrEnded, err)
 }
 
 // renewal is the outcome of one request.
@@ -143,7 +169,7 @@ func (k *keeper) keep(ctx context.Context, grant Grant, steady chan<- Lease) err
 	outcomes := make(chan renewal, maxRenewals)
 	outcomes <- renewal{Grant: grant}
 	pending, period, lastAsked, safe := 1, k.ttl/3, grant.Asked, grant.Asked.Add(window)
-	trouble := errors.New("no verdict came in time")
+	trouble := errNoVerdict
 	for {
 		var due, unsafe <-chan time.Time
 		if pending < maxRenewals {

@@ -381,3 +381,25 @@ func TestHoldSeesAReleaseThatCameInASnapshot(t *testing.T) {
 		})
 	})
 }
+
+func TestHoldReturnsNilOnlyIfItsReleaseIsGranted(t *testing.T) {
+	for name, c := range map[string]struct {
+		end  func(*simulated)
+		want error
+	}{
+		"no verdict":     {func(s *simulated) { s.cut.Store(true) }, lease.ErrEnded},
+		"refusals":       {func(s *simulated) { s.refusals.Store(1000) }, lease.ErrEnded},
+		"a slow verdict": {func(s *simulated) { s.lag = 10 * time.Second }, nil},
+		"a few refusals": {func(s *simulated) { s.refusals.Store(6) }, nil},
+	} {
+		simulate(t, func(t *testing.T, s *simulated, client *lease.Client) {
+			err := client.Hold(t.Context(), "route", "ada", time.Minute, func(context.Context, lease.Lease) error {
+				c.end(s)
+				return nil
+			})
+			if !errors.Is(err, c.want) {
+				t.Errorf("%s: %v", name, err)
+			}
+		})
+	}
+}

@@ -61,3 +61,24 @@ func TestHoldGoesOnThroughASlowSnapshot(t *testing.T) {
 		t.Errorf("Publish: %v", err)
 	}
 }
+
+func TestHoldEndsWellDuringASlowSnapshot(t *testing.T) {
+	t.Parallel()
+	cluster := coretest.Start(t)
+	state := &slowState{saving: make(chan struct{}), saved: make(chan struct{})}
+	r, err := replica.Start(state, replica.Config{Source: cluster.Subscriber(), Client: cluster.Client(), Application: "slow"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer r.Close()
+	published := make(chan error, 1)
+	err = lease.NewClient(r, &state.Table).Hold(t.Context(), "route", "ada", time.Minute, func(context.Context, lease.Lease) error {
+		go func() { published <- r.Publish(t.Context()) }()
+		<-state.saving
+		return nil
+	})
+	close(state.saved)
+	if err := errors.Join(err, <-published); err != nil {
+		t.Error(err)
+	}
+}
