@@ -61,10 +61,7 @@ func (r *Replica[V]) publish(ctx context.Context, due func(Progress) bool) error
 	if err != nil || next.Index == 0 {
 		return err
 	}
-	if _, err := file.Seek(0, io.SeekStart); err != nil {
-		return err
-	}
-	_, err = r.config.Client.PublishSnapshotFor(ctx, r.config.Application, next, file)
+	_, err = r.config.Client.PublishSnapshotFor(ctx, r.config.Application, next, io.NewSectionReader(file, 0, file.Size()))
 	if _, conflict := errors.AsType[*tidewater.SnapshotConflictError](err); conflict && moved || err != nil && !errors.Is(err, tidewater.ErrSnapshotOutdated) {
 		return err
 	}

@@ -7,11 +7,9 @@ package subscribe
 import (
 	"context"
 	"encoding/binary"
-	"fmt"
 	"os"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"tidewater.example/tidewater/internal/codec"
 	"tidewater.example/tidewater/internal/stream"
@@ -31,7 +29,6 @@ type backlog struct {
 
 	// file is nil while nothing is kept. It has each block's length, and then the block.
 	file    *vfs.Scratch
-	written atomic.Int64
 	read    int64
 	buffer  []byte
 	stop    context.CancelFunc
@@ -72,7 +69,7 @@ func (b *backlog) fill(ctx context.Context, from Position, limit int64) error {
 		return err
 	}
 	defer ahead.Close()
-	for entry := make([]byte, lengthBytes); b.written.Load() < limit; {
+	for entry := make([]byte, lengthBytes); b.file.Size() < limit; {
 		run, err := ahead.next(ctx)
 		if err != nil {
 			return err
@@ -85,25 +82,22 @@ func (b *backlog) fill(ctx context.Context, from Position, limit int64) error {
 		if _, err := b.file.Write(entry); err != nil {
 			return err
 		}
-		b.written.Add(int64(len(entry)))
 	}
 	return nil
 }
 
 func (b *backlog) Block(ctx context.Context, at Position) (*stream.Signed, error) {
-	if b.file != nil && b.read == b.written.Load() {
+	if b.file != nil && b.read == b.file.Size() {
 		b.stop() // the reader has caught up, but for a block that is being written
 		b.filling.Wait()
 	}
-	if b.file == nil || b.read == b.written.Load() {
-		b.drop()
-		return b.Cursor.Block(ctx, at)
+	if b.file != nil {
+		if block, err := b.take(); err == nil {
+			return block, nil
+		}
 	}
-	block, err := b.take()
-	if err != nil {
-		return nil, fmt.Errorf("tidewater: reading the commands that were kept while a snapshot loaded: %w", err)
-	}
-	return block, nil
+	b.drop() // it has ended, or is damaged
+	return b.Cursor.Block(ctx, at)
 }
 
 func (b *backlog) take() (*stream.Signed, error) {
@@ -130,7 +124,6 @@ func (b *backlog) drop() {
 	b.filling.Wait()
 	_ = b.file.Close() // nothing in it is wanted any more
 	b.file, b.read, b.buffer = nil, 0, nil
-	b.written.Store(0)
 }
 
 func (b *backlog) Close() {
