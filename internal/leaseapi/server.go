@@ -143,7 +143,9 @@ func (s *Server) keep(ctx context.Context, receiver *tidewater.Receiver) error {
 	t.leases = lease.NewClient(t.replica, &t.state.Table)
 
 	// A verdict proves that the table has caught up. This request changes nothing.
-	if err := t.leases.Withdraw(ctx, Application, rand.Text()); err != nil {
+	if err := t.leases.Withdraw(ctx, Application, rand.Text()); errors.Is(err, tidewater.ErrRefused) && s.config.PublishEvery > 0 {
+		return errors.Join(err, t.publishUpTo(ctx, receiver.Status().GetLastIndex()))
+	} else if err != nil {
 		return err
 	}
 	// Until its line exists, nothing keeps a trim from taking the grants with it.
@@ -168,6 +170,15 @@ func (s *Server) keep(ctx context.Context, receiver *tidewater.Receiver) error {
 			return context.Cause(ctx)
 		}
 	}
+}
+
+// publishUpTo publishes the table once it has reached an index, or as far as it gets in a minute. The cores refuse commands when
+// their disks are full, and this line may be what keeps them from deleting any.
+func (t *table) publishUpTo(ctx context.Context, index uint64) error {
+	reaching, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	_ = t.replica.Await(reaching, func(p replica.Progress) bool { return p.Next.Index > index }) // Publish tells any other failure
+	return t.replica.Publish(ctx)
 }
 
 // serving returns the current spell. It waits a moment for a table, as after a start.
