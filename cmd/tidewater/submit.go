@@ -6,8 +6,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"iter"
 	"os"
+	"slices"
 	"strconv"
 	"sync/atomic"
 	"time"
@@ -113,7 +115,8 @@ func (s *submission) send(ctx context.Context, commands iter.Seq2[[]byte, error]
 // first failure, and ends the submission when no answer comes in time.
 func (s *submission) print(timeout time.Duration) error {
 	out := bufio.NewWriter(os.Stdout)
-	var answered, failed int64
+	var answered int64
+	var failed failures
 	watch := time.NewTicker(100 * time.Millisecond)
 	defer watch.Stop()
 	for seen, seenAt := answered, time.Now(); ; {
@@ -125,15 +128,13 @@ func (s *submission) print(timeout time.Duration) error {
 				s.end(fmt.Errorf("gave up after %v without an answer", timeout))
 			}
 		case r, ok := <-s.results:
-			if !ok && failed > 0 {
-				return fmt.Errorf("%d of %d commands were refused or left unknown", failed, answered)
-			} else if !ok {
-				return nil
+			if !ok {
+				return failed.report(os.Stderr, answered)
 			}
 			if answered++; r.Err == nil {
 				_, _ = out.Write(append(strconv.AppendUint(out.AvailableBuffer(), r.Index, 10), '\n')) // Flush reports it
-			} else if failed++; failed <= maxReportedFailures {
-				fmt.Fprintf(os.Stderr, "command %d: %v\n", r.line, r.Err)
+			} else {
+				failed.add(r)
 				s.endInput(errors.New("stopped at the first failure"))
 			}
 			if len(s.results) == 0 {
@@ -143,6 +144,28 @@ func (s *submission) print(timeout time.Duration) error {
 			}
 		}
 	}
+}
+
+// failures keeps those of the first lines. They need not come first: a client refuses at once what it has not sent.
+type failures struct {
+	count int64
+	first []numberedResult
+}
+
+func (f *failures) add(r numberedResult) {
+	f.count, f.first = f.count+1, append(f.first, r)
+	slices.SortFunc(f.first, func(a, b numberedResult) int { return cmp.Compare(a.line, b.line) })
+	f.first = f.first[:min(len(f.first), maxReportedFailures)]
+}
+
+func (f *failures) report(to io.Writer, answered int64) error {
+	if f.count == 0 {
+		return nil
+	}
+	for _, r := range f.first {
+		fmt.Fprintf(to, "command %d: %v\n", r.line, r.Err)
+	}
+	return fmt.Errorf("%d of %d commands were refused or left unknown", f.count, answered)
 }
 
 // argument is a command as it was given. In a plain string, the parser replaces what is not UTF-8.
