@@ -14,6 +14,7 @@ import (
 	"tidewater.example/tidewater/internal/progress"
 	"tidewater.example/tidewater/internal/relay"
 	"tidewater.example/tidewater/internal/subscribe"
+	"tidewater.example/tidewater/internal/vfs"
 )
 
 // Config describes a receiver.
@@ -36,6 +37,7 @@ type Receiver struct {
 	node     *node.Node
 	relay    *relay.Relay
 	reporter *fleet.Reporter
+	seeds    *seeds
 	// own serves the readers in this process.
 	own subscribe.Source
 }
@@ -51,7 +53,7 @@ func Start(ctx context.Context, config Config) (*Receiver, error) {
 	if err != nil {
 		return nil, err
 	}
-	known := seeds{given: config.Seeds, dataDir: config.Node.DataDir, log: n.Logger()}
+	known := &seeds{given: config.Seeds, dataDir: config.Node.DataDir, log: n.Logger(), write: vfs.WriteFile}
 	known.load()
 	r, err := relay.Start(ctx, relay.Config{Node: n, Seeds: known.all(), Policy: config.Policy, Spool: config.Spool})
 	if err != nil {
@@ -71,7 +73,7 @@ func Start(ctx context.Context, config Config) (*Receiver, error) {
 		config.Mount(n)
 	}
 	n.Serve()
-	return &Receiver{node: n, relay: r, reporter: reporter, own: subscribe.NewPlaces().For(n.Name(), r)}, nil
+	return &Receiver{node: n, relay: r, reporter: reporter, seeds: known, own: subscribe.NewPlaces().For(n.Name(), r)}, nil
 }
 
 // Open starts a reader of the stream.
@@ -94,5 +96,6 @@ func (r *Receiver) Close() error {
 	r.reporter.Close()
 	r.relay.Close()
 	r.node.Close()
+	r.seeds.flush()
 	return nil
 }

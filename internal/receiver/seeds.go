@@ -5,10 +5,11 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"tidewater.example/tidewater/internal/bounded"
+	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/transport"
-	"tidewater.example/tidewater/internal/vfs"
 )
 
 // coresFile has one address a line.
@@ -20,6 +21,9 @@ type seeds struct {
 	given, cores []string
 	dataDir      string
 	log          *slog.Logger
+	write        func(path string, data []byte) error
+	// saved, unless nil, is closed once the last write has ended.
+	saved chan struct{}
 }
 
 func (s *seeds) all() []string {
@@ -37,15 +41,33 @@ func (s *seeds) load() {
 	}
 }
 
-// learn reports whether the addresses are news.
+// learn reports whether the addresses are news. It does not wait for the disk, which may hang.
 func (s *seeds) learn(cores []string) bool {
 	if slices.Equal(cores, s.cores) {
 		return false
 	}
 	if s.cores = cores; s.dataDir != "" {
-		if err := vfs.WriteFile(filepath.Join(s.dataDir, coresFile), []byte(strings.Join(cores, "\n")+"\n")); err != nil {
-			s.log.Warn("cannot save the cores' addresses", "error", err)
-		}
+		before, saved := s.saved, make(chan struct{})
+		s.saved = saved
+		go func() {
+			defer close(saved)
+			if before != nil {
+				<-before
+			}
+			if err := s.write(filepath.Join(s.dataDir, coresFile), []byte(strings.Join(cores, "\n")+"\n")); err != nil {
+				s.log.Warn("cannot save the cores' addresses", "error", err)
+			}
+		}()
 	}
 	return true
+}
+
+// flush waits a moment for what is yet to be saved. Nothing may call learn meanwhile.
+func (s *seeds) flush() {
+	if s.saved != nil {
+		select {
+		case <-s.saved:
+		case <-time.After(stream.Promise):
+		}
+	}
 }
