@@ -107,7 +107,7 @@ func releaseOf(l Lease) request { return request{Op: release, Name: l.Name, Toke
 // abandon is giveUp for a caller who needs no verdict. It waits a moment.
 func (c *Client) abandon(r request, ttl time.Duration) {
 	select {
-	case <-c.giveUp(r, ttl):
+	case <-c.giveUp(r, ttl): //nolint:errcheck // a refusal was tried again for as long as it matters
 	case <-time.After(delivery):
 	}
 }
