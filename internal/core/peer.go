@@ -27,7 +27,8 @@ const (
 	dialTimeout = 2 * stream.Promise
 	// While the core lacks a majority, dials start up to urgentDials times as often:
 	// so often that waiting for the next adds 1/outageShare to the outage. The extra
-	// ones are given up after two of the usual periods.
+	// ones are given up after two of the usual periods. They make up for lost packets, so they
+	// stop once a dial has reached the machine: more handshakes would only make that slower.
 	urgentDials, outageShare = 8, 512
 	// listenFor covers a period of the dials, and then a handshake and a message over a long link.
 	listenFor = 5 * dialEvery
@@ -199,6 +200,8 @@ func (p *peer) dial(ctx context.Context, s *socket) *transport.Conn {
 	defer cancel()
 	won := make(chan *transport.Conn)
 	var pending atomic.Int32
+	var reached atomic.Bool
+	ctx = transport.OnReached(ctx, func() { reached.Store(true) })
 	began := time.Now()
 	for round, prompted := 0, false; ; round++ {
 		dialTime := time.Duration(p.dialTime.Load())
@@ -207,7 +210,10 @@ func (p *peer) dial(ctx context.Context, s *socket) *transport.Conn {
 		// one dial at a time, or a busy machine would drown in handshakes. But
 		// when all waits for it, one of them looks too.
 		urgent := s.number == 0 && p.needed.Load()
-		if urgent {
+		if pending.Load() == 0 {
+			reached.Store(false)
+		}
+		if urgent && !reached.Load() {
 			if round%urgentDials > 0 {
 				timeout = 2 * every
 			}

@@ -61,6 +61,9 @@ func (e *Endpoint) Dial(ctx context.Context, addr, protocol string, servers []id
 	if err != nil {
 		return nil, err
 	}
+	if reached, ok := ctx.Value(reachedKey{}).(func()); ok {
+		reached()
+	}
 	config := e.Credentials.ClientTLS(servers, protocol)
 	s := &Session{dialed: true, secure: func(c net.Conn) *tls.Conn { return tls.Client(c, config) }}
 	if err := e.handshake(ctx, plain, s); err != nil {
@@ -70,6 +73,13 @@ func (e *Endpoint) Dial(ctx context.Context, addr, protocol string, servers []id
 		return nil, fmt.Errorf("handshake with %s for %s: %w", addr, protocol, err)
 	}
 	return s, nil
+}
+
+type reachedKey struct{}
+
+// OnReached returns a context under which Dial calls reached once the other machine has answered, before the handshake.
+func OnReached(ctx context.Context, reached func()) context.Context {
+	return context.WithValue(ctx, reachedKey{}, reached)
 }
 
 // Accept runs the server's side of the handshake, and closes plain if it fails.
