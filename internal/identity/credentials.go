@@ -34,6 +34,7 @@ type Credentials struct {
 	self    Peer
 	revoked map[string]Revocation // the latest for each name
 	learned []Revocation          // in the order in which they came into force
+	digests Digests               // of revoked
 	signer  *stream.Signer        // nil unless the holder is a core
 	signers map[stream.SignerID]*signer
 }

@@ -121,6 +121,9 @@ func (c *Credentials) addRevocation(r Revocation) (added bool, err error) {
 	if !known && len(c.revoked) >= MaxRevocations {
 		return false, fmt.Errorf("more than %d names are revoked", MaxRevocations)
 	}
+	if c.digests.toggle(r); known {
+		c.digests.toggle(old)
+	}
 	c.revoked[FoldName(r.name)], c.learned = r, append(c.learned, r)
 	return true, nil
 }

@@ -12,6 +12,7 @@ import (
 
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/quota"
+	"tidewater.example/tidewater/internal/revocation"
 	"tidewater.example/tidewater/internal/transport"
 )
 
@@ -65,7 +66,7 @@ func (n *Node) Dial(ctx context.Context, addr string, p Protocol) (*transport.Co
 		n.dialEnded(addr, err)
 		return nil, err
 	}
-	conn := transport.NewConn(s, n.revocations.Learn)
+	conn := revocation.NewConn(s, n.Credentials(), n.revocations.Learn)
 	if err := n.enroll(s, conn); err != nil {
 		conn.Close()
 		return nil, err
@@ -96,14 +97,14 @@ func Dial(ctx context.Context, credentials *identity.Credentials, network transp
 	if err != nil {
 		return nil, err
 	}
-	return transport.NewConn(s, func(pem []byte) error {
+	return revocation.NewConn(s, credentials, func(pem []byte) error {
 		_, err := credentials.AddRevocations(pem)
 		return errors.Join(err, credentials.CheckRevoked(s.Peer))
 	}), nil
 }
 
 // enroll admits a session, with its Conn if it is framed. It checks revocations
-// and sends them after the session is on record, so that none can slip between.
+// and offers them after the session is on record, so that none can slip between.
 func (n *Node) enroll(s *transport.Session, conn *transport.Conn) error {
 	if err := n.sessions.Add(s, conn); err != nil {
 		return err
@@ -112,8 +113,8 @@ func (n *Node) enroll(s *transport.Session, conn *transport.Conn) error {
 		n.sessions.Remove(s.TLS)
 		return err
 	}
-	if conn != nil && n.Credentials().RevokedNames() > 0 {
-		conn.SendNotice(n.Credentials().Revocations())
+	if conn != nil {
+		n.revocations.Greet(conn)
 	}
 	return nil
 }
@@ -187,7 +188,7 @@ func (n *Node) route(s *transport.Session, greeted func()) {
 		return
 	}
 
-	conn := transport.NewConn(s, n.revocations.Learn)
+	conn := revocation.NewConn(s, n.Credentials(), n.revocations.Learn)
 	defer conn.Close()
 	err := fmt.Errorf("%s may not speak %s", s.Peer, p)
 	if old && s.Peer.Role.IsNode() {

@@ -1,6 +1,6 @@
 // Package revocation keeps a node's revocations in force, on disk, and spreading.
-// They flood the overlay: a node sends all that it holds on every new framed
-// connection, and what is news to it on every open one.
+// They flood the overlay: a node offers all that it holds on every new framed
+// connection, and what is news to it on every open one. exchange.go says how.
 package revocation
 
 import (
@@ -9,7 +9,6 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/pem"
-	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -20,6 +19,7 @@ import (
 
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/quota"
+	"tidewater.example/tidewater/internal/transport"
 	"tidewater.example/tidewater/internal/vfs"
 	"tidewater.example/tidewater/internal/wake"
 )
@@ -41,6 +41,8 @@ type Keeper struct {
 
 	mu        sync.Mutex // guards reactions
 	reactions []func()
+
+	offering sync.Mutex // keeps the offers on each connection in order
 
 	saving  sync.Mutex            // orders writes of the file
 	saveErr atomic.Pointer[error] // of the last write
@@ -78,13 +80,7 @@ func (k *Keeper) Learn(text []byte) error {
 		return err
 	}
 	k.log.Info("learned of revoked credentials", "names", k.credentials.RevokedNames())
-	for _, l := range k.connections.All() {
-		if revoked := k.credentials.CheckRevoked(l.Peer); revoked != nil {
-			l.Cut(revoked)
-		} else if l.Conn != nil && !l.Conn.SendNotice(news) {
-			l.Cut(errors.New("no room to send a revocation")) // it gets all when it reconnects
-		}
-	}
+	k.spread(news)
 	k.mu.Lock()
 	reactions := k.reactions
 	k.mu.Unlock()
@@ -93,6 +89,32 @@ func (k *Keeper) Learn(text []byte) error {
 	}
 	k.save()
 	return err
+}
+
+// spread cuts the connections of those who are revoked, and tells all others.
+func (k *Keeper) spread(news []byte) {
+	k.offering.Lock()
+	defer k.offering.Unlock()
+	if len(news) > atOnceBytes {
+		news = nil // who lacks them asks
+	}
+	notice := offer(k.credentials, news)
+	for _, l := range k.connections.All() {
+		if revoked := k.credentials.CheckRevoked(l.Peer); revoked != nil {
+			l.Cut(revoked)
+		} else if l.Conn != nil && !l.Conn.SendNotice(notice) {
+			l.Cut(errNoRoom)
+		}
+	}
+}
+
+// Greet offers the revocations on a new connection.
+func (k *Keeper) Greet(conn *transport.Conn) {
+	k.offering.Lock()
+	defer k.offering.Unlock()
+	if k.Held() > 0 {
+		conn.SendNotice(offer(k.credentials, k.credentials.FirstRevocations(atOnceBytes)))
+	}
 }
 
 // OnNews has react called whenever new revocations have come into force.
