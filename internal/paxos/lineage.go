@@ -55,7 +55,23 @@ func (n *Node) checkBranch() error {
 	if branch, replaced := n.replacement(n.seq.Last()); replaced {
 		return errReplacedBy(branch)
 	}
+	for c := range n.forgetful().All() {
+		// Each block takes a slot, so more blocks in no more slots are not a continuation.
+		if p, last := &n.view.Peers[c], n.seq.Last(); p.LastBlock > last.Number && p.Applied <= last.LastSlot {
+			return errReplacedBy(p.InBranch)
+		}
+	}
 	return nil
+}
+
+// forgetful returns the cores that are too far on to tell whether they have replaced this log. While there
+// are any, it goes on only with their blocks, since those show that, and slots do not.
+func (n *Node) forgetful() Set {
+	last := n.seq.Last()
+	return n.view.Others().Where(func(c record.Core) bool {
+		theirs := &n.view.Peers[c].InBranch
+		return theirs.Number > last.Branch.Number && theirs.Forgets(last)
+	})
 }
 
 func errReplacedBy(branch stream.Branch) error {
@@ -68,8 +84,7 @@ func errReplacedBy(branch stream.Branch) error {
 // recall enough to tell, this core must first have gone on with their blocks.
 func (n *Node) Confirmed() bool {
 	alike := n.alike()
-	unsure := alike.Where(func(c record.Core) bool { return n.view.Peers[c].InBranch.Forgets(n.seq.Last()) })
-	return n.founded() && n.checkBranch() == nil && !n.AwaitsRivals() && unsure == 0 &&
+	return n.founded() && n.checkBranch() == nil && !n.AwaitsRivals() && n.forgetful() == 0 &&
 		(n.view.majorityIn(alike|Only(n.view.Self)) || n.view.Others()&^alike&^n.inStage(record.Blank) == 0)
 }
 

@@ -159,7 +159,7 @@ func (n *Node) votedTo() uint64 {
 }
 
 func (n *Node) vote() {
-	if !n.me.Sure {
+	if !n.me.Sure || n.forgetful() != 0 {
 		return
 	}
 	to, generation := n.votedTo(), n.members.applied.Generation
@@ -225,7 +225,7 @@ func (n *Node) applicable(s *slot) bool {
 func (n *Node) apply() {
 	for !n.backlogged() {
 		s := n.log.slots[n.me.Applied+1]
-		if !n.applicable(s) {
+		if !n.applicable(s) || n.forgetful() != 0 {
 			break
 		}
 		// From here on ledgers call the slot applied, and a restart must not
