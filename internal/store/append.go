@@ -277,7 +277,8 @@ func (l *Log) roll(rebased bool, blocks ...stream.Block) error {
 	next := following(w.last)
 	s := segment{number: l.nextSegment, firstBlock: next.Number, firstIndex: next.FirstIndex}
 	w.frame.reset(0)
-	w.frame.add(kindOpening, opening{previous: w.synced, last: w.last, rebased: rebased, oldest: w.checkpoint.Oldest}.append(nil), appendSpans(nil, w.index))
+	opens := opening{previous: w.synced, last: w.last, rebased: rebased, oldest: w.checkpoint.Oldest, logID: l.currentMeta().logID}
+	w.frame.add(kindOpening, opens.append(nil), appendSpans(nil, w.index))
 	w.addCheckpoint()
 	w.frame.add(kindVoter, appendVoter(nil, w.voter))
 	for _, id := range w.sortedBatches() {

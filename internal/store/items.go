@@ -48,19 +48,23 @@ type opening struct {
 	last     stream.Header // The block before the segment's first.
 	rebased  bool          // No earlier segment counts.
 	oldest   stream.Header // As in the record.Rebase.
+	logID    uint64        // That of the log which wrote the segment; 0 if an earlier release did.
 }
 
 func (o opening) append(b []byte) []byte {
-	if b = codec.AppendBool(o.last.Append(o.previous.append(b)), o.rebased); o.rebased && o.oldest.Number > 0 {
-		b = o.oldest.Append(b)
+	if !o.rebased {
+		o.oldest = stream.Header{}
 	}
-	return b
+	return codec.AppendFixed(o.oldest.Append(codec.AppendBool(o.last.Append(o.previous.append(b)), o.rebased)), o.logID)
 }
 
 func readOpening(r *codec.Reader) opening {
 	o := opening{previous: readPosition(r), last: stream.ReadHeader(r), rebased: r.Bool()}
 	if r.Len() > 0 {
 		o.oldest = stream.ReadHeader(r)
+	}
+	if r.Len() > 0 {
+		o.logID = r.Fixed()
 	}
 	return o
 }

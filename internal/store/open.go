@@ -254,6 +254,9 @@ func (l *Log) load() (t tail, err error) {
 			return t, err
 		}
 	}
+	if err := l.checkOneLog(files.segments, t); err != nil {
+		return t, err
+	}
 	w := &l.w
 	if base := l.meta.base; w.checkpoint.Header.Number < base.Header.Number {
 		w.checkpoint = base
