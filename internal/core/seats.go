@@ -10,6 +10,7 @@ import (
 	"net"
 	"slices"
 
+	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/admin"
 	"tidewater.example/tidewater/internal/facts"
 	"tidewater.example/tidewater/internal/fleet"
@@ -81,9 +82,11 @@ func (c *Core) placeNode(ctx context.Context, whole bool) error {
 		own.Address = ""
 	}
 	if !whole && (node.Advertise == "" || own.Address == "") {
-		ctx, cancel := context.WithTimeout(ctx, stream.Promise/2)
-		defer cancel()
-		list, _ := admin.Client{Credentials: node.Credentials, Network: node.Network}.ListCores(ctx, slices.Concat(c.config.Cores, c.otherMembers()))
+		// A founder that the configuration does not place has no other way to learn that its list has changed.
+		list, err := c.askForList(ctx, own.Address == "" && c.ticket == 0 && !c.seats.Load().listed)
+		if err != nil {
+			return err
+		}
 		for _, seat := range list.GetSeats() {
 			if seat.GetPlace() == uint32(c.self) && seat.GetTicket() == c.ticket {
 				own.Address = cmp.Or(seat.GetAddress(), own.Address)
@@ -101,6 +104,28 @@ func (c *Core) placeNode(ctx context.Context, whole bool) error {
 	}
 	node.Listen, node.Seeds = cmp.Or(node.Listen, address), c.config.Cores
 	return nil
+}
+
+// askForList returns the latest list that another core has. If none answers it returns nil, unless it must insist.
+func (c *Core) askForList(ctx context.Context, insist bool) (*v1.ListCoresResponse, error) {
+	node := &c.config.Node
+	client := admin.Client{Credentials: node.Credentials, Network: node.Network}
+	for warned := false; ; warned = true {
+		round, cancel := context.WithTimeout(ctx, stream.Promise/2)
+		list, err := client.ListCores(round, slices.Concat(c.config.Cores, c.otherMembers()))
+		if err == nil || !insist || len(c.config.Cores) == 0 {
+			cancel()
+			return list, nil
+		}
+		if !warned && node.Logger != nil {
+			node.Logger.Warn("waiting for another core to tell this one's address; start one, or if the cores were never changed, give an address for each, in the order of 'init'",
+				"addresses", len(c.config.Cores), "founders", node.Credentials.CoreNames(), "error", err)
+		}
+		<-round.Done()
+		if cancel(); ctx.Err() != nil {
+			return nil, fmt.Errorf("waiting for another core to tell this one's address: %w", ctx.Err())
+		}
+	}
 }
 
 // followSeats tells the rest of the server of a new list. It is for the machine's goroutine.
