@@ -8,6 +8,6 @@
 
 **Weighed, and left.** Dropping the list on one core's word would let one leftover of a later epoch strand it instead. And ousted cores must go on telling their list, since the emptied cores of a mistaken format need it.
 
-**Still so.** Leftovers that are a majority of their own list can win the race for an empty core.
+**Since.** [Entry 542](542-leftovers-drew-an-empty-core-in.md) has leftovers that are a majority of their own list.
 
 **Test.** `TestAnEmptyCoreIsNotStrandedByTheListOfAnUndoneHistory`.

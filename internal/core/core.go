@@ -196,7 +196,7 @@ func (c *Core) openLog() (whole bool, _ error) {
 	c.trim.refilling = !state.Voter.Whole && log.Oldest().FirstIndex >= state.Last.NextIndex()
 	c.machine = paxos.New(c.now(), paxos.Config{
 		Self: c.self, Ticket: c.ticket, Cores: facts.Founders(credentials.Cluster(), credentials.CoreNames()...), Run: record.Run(rand.Uint64() | 1),
-		Charter: log.Charter(), Draw: stream.DrawEpoch(time.Now(), rand.Uint64()), ListenFor: listenFor,
+		Charter: log.Charter(), Rivals: log.Rivals(), Draw: stream.DrawEpoch(time.Now(), rand.Uint64()), ListenFor: listenFor,
 		State: state, Sequencer: seq, Policy: c.config.Policy,
 		Retention: paxos.Retention{Bytes: uint64(c.config.Retain.Bytes), Age: c.config.Retain.Age, PastSnapshot: c.config.RetainPastSnapshot},
 	})

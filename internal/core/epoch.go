@@ -41,6 +41,9 @@ func (c *Core) whyWithhold() error {
 
 func (c *Core) whyUnfounded(v *paxos.View) string {
 	switch f := c.machine.Founding(); {
+	case f.Stage == record.Blank && f.Doubted != 0:
+		return fmt.Sprintf("recovery: this log began empty, and a format or a restore may have undone the history of %s; "+
+			"start or reconnect the cluster's other cores, and stop any that were left out", c.list(f.Doubted))
 	case f.Stage == record.Blank && f.Silent != 0:
 		return fmt.Sprintf("recovery: this log began empty, so the core must hear from %d cores that share an epoch, or from all; "+
 			"start or reconnect %s, or replace what is lost", v.Majority(), c.list(f.Silent))
@@ -71,7 +74,7 @@ func (c *Core) rivalsText(rivals []string) string {
 	names := strings.Join(rivals, ", ")
 	if c.machine.Ousted() {
 		return fmt.Sprintf("the history of %s is of another epoch, which goes on without this core: a format, a restore or a rollback has left it out. "+
-			"Stop this core, and empty its data folder if they list it. If that was a mistake, empty theirs instead, and restart this one", names)
+			"Stop this core, and empty its data folder if they list it. If that was a mistake, start them all with empty folders, or restore a backup of this core", names)
 	}
 	return fmt.Sprintf("this log was formatted or restored, but the history of %s, which its list of cores lacks, is of another epoch. To replace only this core, "+
 		"empty its data folder; to start the cluster over, stop those cores, and restart this one", names)

@@ -24,12 +24,14 @@ const defaultAddress = ":7400"
 // seats is a list of cores, in which those that the log gives no address have the configured one.
 type seats struct {
 	facts.Cores
+	// told is the list as the machine has it.
+	told facts.Cores
 	// listed says that the log has the addresses, so that they are good for anybody.
 	listed bool
 }
 
 func (c *Core) seatsOf(list facts.Cores) *seats {
-	s := &seats{Cores: list, listed: slices.ContainsFunc(list.Seats[:], func(s facts.Seat) bool { return s.Address != "" })}
+	s := &seats{Cores: list, told: list, listed: slices.ContainsFunc(list.Seats[:], func(s facts.Seat) bool { return s.Address != "" })}
 	if !s.listed && c.configuredAsFounder() {
 		for place, address := range c.config.Cores {
 			s.Seats[place].Address = address
@@ -131,7 +133,7 @@ func (c *Core) askForList(ctx context.Context, insist bool) (*v1.ListCoresRespon
 // followSeats tells the rest of the server of a new list. It is for the machine's goroutine.
 func (c *Core) followSeats() {
 	list := c.machine.Cores()
-	if list.Generation == c.seats.Load().Generation {
+	if *list == c.seats.Load().told { // Lists of two histories may have one generation.
 		return
 	}
 	is := c.seatsOf(*list)

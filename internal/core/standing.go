@@ -109,6 +109,8 @@ func (c *Core) whyAway(v *paxos.View) string {
 		return "the core is shutting down"
 	case c.machine.Rivals() != nil:
 		return c.rivalsText(c.machine.Rivals())
+	case c.machine.Ousted():
+		return errSuperseded.Error()
 	case strangers != 0 && v.Voters().Len() < v.Majority():
 		return c.strangersText(strangers)
 	case v.Me().Epoch.Number == 0:

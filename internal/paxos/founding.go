@@ -31,12 +31,12 @@ type founding struct {
 	// charters has the latest word of each core that was heard.
 	charters [record.MaxCores]record.Charter
 	heard    Set
-	// sure are those of them that were sure by that word.
-	sure Set
+	// sure are those of them that were sure by that word, and opposed those that were Opposed.
+	sure, opposed Set
 	// blankAt is when a core was last found to be Blank.
 	blankAt time.Duration
 	// rivals.go has the rules for these.
-	rivals    [record.MaxCores]rival
+	rivals    rivalry
 	listenFor time.Duration
 }
 
@@ -45,11 +45,17 @@ type Founding struct {
 	Stage record.Stage
 	// Silent are the cores that it has not heard, and Blank those with empty logs.
 	Silent, Blank Set
+	// Doubted are those whose history an empty log does not join, since a later one may have undone it.
+	Doubted Set
 }
 
 // Founding returns the state of the founding, as far as this core is concerned.
 func (n *Node) Founding() Founding {
-	return Founding{Stage: n.founding.charter.Stage, Silent: n.view.Others() &^ n.founding.heard, Blank: n.inStage(record.Blank)}
+	f := &n.founding
+	doubted := n.inStage(record.Founded).Where(func(c record.Core) bool {
+		return f.opposed.Has(c) || !n.mayFollow(n.holding(f.charters[c]), f.charters[c].Epoch)
+	})
+	return Founding{Stage: f.charter.Stage, Silent: n.view.Others() &^ f.heard, Blank: n.inStage(record.Blank), Doubted: doubted}
 }
 
 // Strangers returns the cores that hold another history than this one, which is
@@ -93,6 +99,16 @@ func (n *Node) inStage(stage record.Stage) Set {
 	return n.heardWhere(func(_ record.Core, theirs record.Charter) bool { return theirs.Stage == stage })
 }
 
+// holding returns the cores that have a charter, and know of no later history that goes on.
+func (n *Node) holding(charter record.Charter) Set {
+	return n.heardWhere(func(_ record.Core, theirs record.Charter) bool { return theirs == charter }) &^ n.founding.opposed
+}
+
+// heardOfLater reports whether a core's charter, or the list that this one was told, is of a later epoch.
+func (n *Node) heardOfLater(epoch stream.Epoch) bool {
+	return n.members.knownIn > epoch.Number || n.heardWhere(func(_ record.Core, theirs record.Charter) bool { return theirs.Epoch.Number > epoch.Number }) != 0
+}
+
 // draftedAlike reports whether two drafts were both formatted, or made from equal backups.
 func draftedAlike(a, b record.Charter) bool { return a.Epoch == b.Epoch && a.Opener == b.Opener }
 
@@ -121,6 +137,9 @@ func (n *Node) shareEpoch(s *Status) bool {
 	}
 	if f.heard, f.sure = f.heard|Only(s.From), f.sure&^Only(s.From); s.Sure {
 		f.sure |= Only(s.From)
+	}
+	if f.opposed &^= Only(s.From); s.Opposed {
+		f.opposed |= Only(s.From)
 	}
 	if s.Epoch == n.me.Epoch && !n.undone(s.last()) || f.charters[s.From].Stage == record.Blank {
 		return true
@@ -173,7 +192,10 @@ func (n *Node) found() {
 func (n *Node) foundedByOthers() (record.Charter, bool) {
 	for c := range n.inStage(record.Founded).All() {
 		charter := n.founding.charters[c]
-		alike := n.heardWhere(func(_ record.Core, theirs record.Charter) bool { return theirs == charter })
+		alike := n.holding(charter)
+		if !n.mayFollow(alike, charter.Epoch) {
+			continue
+		}
 		if n.view.majorityIn(alike) || n.outdatesList(alike, charter.Epoch) || n.witnessedBy(alike, charter.Epoch) || alike|n.inStage(record.Blank) == n.view.Others() {
 			return charter, true
 		}
@@ -194,8 +216,7 @@ func (n *Node) outdatesList(cores Set, epoch stream.Epoch) bool {
 // would all be lost at once, and those are half or more. Whether the list is current is for the recovery to find out.
 func (n *Node) witnessedBy(cores Set, epoch stream.Epoch) bool {
 	m, r := &n.members, rolesOf(&n.members.known)
-	later := n.heardWhere(func(_ record.Core, theirs record.Charter) bool { return theirs.Epoch.Number > epoch.Number })
-	return m.knownIn == epoch.Number && m.known.Frozen && r.covered.Has(n.view.Self) && r.witnesses&^(cores&n.founding.sure) == 0 && later == 0
+	return m.knownIn == epoch.Number && m.known.Frozen && r.covered.Has(n.view.Self) && r.witnesses&^(cores&n.founding.sure) == 0 && !n.heardOfLater(epoch)
 }
 
 // joinLate is for a draft that was away while its core met the founders with an empty
@@ -268,7 +289,7 @@ func (n *Node) ClientFloor(clock stream.Time) stream.ClientID {
 // founding is true whether this core remembers it or not.
 func (n *Node) setCharter(c record.Charter) {
 	f := &n.founding
-	f.charter, n.out.Charter, f.rivals = c, &c, [record.MaxCores]rival{}
+	f.charter, n.out.Charter, f.rivals = c, &c, rivalry{}
 	n.storeVoter()
 	if c.Stage == record.Pledged {
 		n.afterSync(func() { f.told = f.charter })

@@ -200,10 +200,11 @@ func (n *Node) receiveSeating(s Seating) {
 }
 
 // tellSeating sends the list to those that may lack it. A removed core may be the only one to
-// know that it is, and after a blackout the others would wait for it.
+// know that it is, and after a blackout the others would wait for it. The founders' list is news
+// only to an empty log that was told the list of an undone history, and so may not hear this core.
 func (n *Node) tellSeating() {
 	m := &n.members
-	if m.known.Generation == 0 || n.now-m.toldAt < maxPlanEvery {
+	if n.now-m.toldAt < maxPlanEvery || m.known.Generation == 0 && (!n.founded() || !n.quorate()) {
 		return
 	}
 	behind := n.view.Others().Where(func(c record.Core) bool { return !n.Seated() || n.view.Peers[c].Generation < m.known.Generation })

@@ -86,6 +86,9 @@ type Status struct {
 	Proposals []record.Accept
 	// Ledger is present while a ballot's owner or a recovering core needs it.
 	Ledger *Ledger
+
+	// Opposed says that the sender is ousted by a core that may still hold the later history.
+	Opposed bool
 }
 
 // Disk is what the caller knows of a core's disk.

@@ -29,6 +29,8 @@ type Config struct {
 	// and becomes the number of any epoch or branch that it falls to this core to propose.
 	Charter record.Charter
 	Draw    uint64
+	// Rivals are those that the log has.
+	Rivals record.Rivals
 	// ListenFor is how long it takes, from the start and without stalls, to hear a core that dials this one.
 	ListenFor time.Duration
 	// State is what the log held, and Sequencer its replay.
@@ -66,8 +68,9 @@ type Nomination struct {
 type Effects struct {
 	Sends  []Send
 	Serves []Serve
-	// Charter, if not nil, must be stored before Records.
+	// Charter and Rivals, if not nil, must be stored before Records.
 	Charter *record.Charter
+	Rivals  *record.Rivals
 	// Records go to the log. Report them with Synced.
 	Records []record.Record
 	// Outcomes are final, and may be told to clients.
@@ -136,6 +139,7 @@ func New(now time.Duration, cfg Config) *Node {
 	n.founding = founding{charter: cfg.Charter, told: cfg.Charter, draw: cfg.Draw, listenFor: cfg.ListenFor}
 	if n.founded() {
 		n.me.Epoch = cfg.Charter.Epoch
+		n.founding.rivals = rivalry{left: cfg.Rivals, stored: cfg.Rivals, synced: cfg.Rivals != record.Rivals{}}
 	}
 	n.disk.voter, n.disk.whole = voter, voter.Whole
 	if n.view.Refilling = !voter.Whole && (voter.Refilling || n.seq.LastIndex() == 0); n.seq.LastIndex() > 0 {

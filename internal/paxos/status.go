@@ -60,7 +60,7 @@ func (n *Node) receiveStatus(via record.Core, s *Status) {
 	if s.From == n.view.Self || !n.members.known.Holds(s.From, s.Ticket) || !n.shareEpoch(s) || n.comesTooLate(s) {
 		return
 	}
-	n.dropRival(s.From, s.Ticket)
+	n.dropRival(s.From, s.Ticket, s.Epoch, s.InBranch)
 	// However old the status, these parts of it are true.
 	n.mergeIncarnations(s.Incarnations)
 	n.mergeBranch(s.Branch)
@@ -144,6 +144,7 @@ func (n *Node) sendStatus() {
 	n.me.NextIndex = n.seq.Last().NextIndex()
 	s := *n.me
 	s.SentAt, s.Proposals, s.Charter = n.now, g.proposals, n.charterToTell()
+	s.Opposed = n.opposed()
 	for c, l := range g.links {
 		theirs, ours := l.theirs, l.ours
 		if s.Opinion.Deaf.Has(record.Core(c)) {

@@ -197,7 +197,8 @@ func (s *Status) append(b []byte) []byte {
 	b = codec.AppendBool(appendTimes(codec.AppendUint(b, s.Retention.Bytes), s.Retention.Age), s.Retention.PastSnapshot)
 	b = codec.AppendUint(b, s.NextIndex)
 	b = codec.AppendBool(appendUints(b, s.UnsyncedBlocks, uint64(s.Disk.BaseTime), s.Disk.Bytes), s.Disk.Stocked)
-	return codec.AppendUint(b, s.Disk.Floor)
+	b = codec.AppendUint(b, s.Disk.Floor)
+	return codec.AppendBool(b, s.Opposed)
 }
 
 func readStatus(r *codec.Reader) *Status {
@@ -222,6 +223,7 @@ func readStatus(r *codec.Reader) *Status {
 	s.NextIndex = r.Uint()
 	s.UnsyncedBlocks, s.Disk.BaseTime, s.Disk.Bytes = r.Uint(), stream.Time(r.Uint()), r.Uint()
 	s.Disk.Stocked, s.Disk.Floor = r.Bool(), r.Uint()
+	s.Opposed = r.Bool()
 	return s
 }
 

@@ -44,6 +44,8 @@ type meta struct {
 	common uint64
 	// home is zero until a core of version 3 has been sure of the log.
 	home home
+	// rivals are those that have ousted the log.
+	rivals record.Rivals
 }
 
 // content is what a backup had when it was made. The facts at its last block name its other snapshots.
@@ -84,7 +86,7 @@ func (m meta) gone() uint64 { return m.fullBase().Gone() }
 // drafted returns m for a new log, whose epoch the cores have yet to found.
 func (m meta) drafted(id Identity, epoch stream.Epoch, opener stream.Header) meta {
 	m.identity, m.logID, m.backup = id, randomID()|1, false // 0 stands for no founder.
-	m.common, m.home = 0, home{}
+	m.common, m.home, m.rivals = 0, home{}, record.Rivals{}
 	m.charter = record.Charter{Stage: record.Drafted, Epoch: epoch, Opener: opener}
 	m.charter.Founders[id.Core] = m.logID
 	return m
@@ -110,6 +112,7 @@ func (m meta) encode() []byte {
 		b = codec.AppendBool(codec.AppendUint(m.content.last.Append(b), m.content.legacy), m.content.current)
 	}
 	b = m.home.append(codec.AppendUint(b, m.common))
+	b = m.rivals.Append(b)
 	return sealed(append(b, make([]byte, metaSectorBytes-(len(b)+4)%metaSectorBytes)...))
 }
 
@@ -136,6 +139,9 @@ func decodeMeta(file []byte) (meta, error) {
 		}
 		if m.version >= 3 {
 			m.common, m.home = r.Uint(), readHome(r)
+		}
+		if m.version >= 3 && r.Len() > 0 { // In older files this is padding, if any is left.
+			m.rivals = record.ReadRivals(r)
 		}
 		if r.Err() == nil {
 			return m, nil
