@@ -43,7 +43,7 @@ func (n *Node) campaigning() bool {
 
 // campaign is Paxos's first phase. The ballot itself is the request.
 func (n *Node) campaign() {
-	if !n.campaigning() {
+	if !n.campaigning() || n.awaitsSurvivors() {
 		return
 	}
 	n.ledgers[n.view.Self] = n.ownLedger()

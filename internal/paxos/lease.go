@@ -26,16 +26,22 @@ package paxos
 //
 // # Why it keeps up
 //
-// One leader's steps join without a gap. The next leader measures from when any core in its
-// majority heard of the last value, and proposes at once. So an election loses a link's
-// delay or two. Only time that none of those cores ran through is lost whole, which
-// makes leases last longer.
+// One leader's steps join without a gap. The next leader measures from when any core that it
+// hears first knew the same values, and proposes at once. So an election loses a link's
+// delay or two. Cores that have just started listen for one that ran on before they elect: the
+// gap cannot be made up later, since that would shorten the leases that were granted meanwhile.
+//
+// Time is lost whole, which makes leases last longer, if no such core is in reach, or if it
+// never heard of the last value. For all that it can tell, that was proposed a moment ago.
 
 import (
 	"time"
 
 	"tidewater.example/tidewater/internal/record"
 )
+
+// maxSightings is several times the slots that are in flight over a long link.
+const maxSightings = 256
 
 // stepOrigin stands for all values before a leader's next one.
 type stepOrigin struct {
@@ -47,15 +53,55 @@ type stepOrigin struct {
 // backdateOrigin lets a new leader measure from when another core knew the same values.
 // One that has just started, or caught up, has not known them for long.
 func (n *Node) backdateOrigin(promised Set) {
+	for c := range n.view.Others().All() {
+		for _, s := range n.view.Peers[c].Sightings {
+			n.lead.steps.backdate(stepOrigin{s.Trail, n.gossip.links[c].heardAt - s.Age})
+		}
+	}
 	for c := range (promised &^ Only(n.view.Self)).All() {
 		held := n.ledgers[c]
 		theirs := stepOrigin{held.Ledger.Trail, held.at - held.Ledger.Age}
 		for _, a := range held.Ledger.Accepts {
 			theirs.trail = a.Value.Trail(theirs.trail)
 		}
-		if o := &n.lead.steps; o.trail == theirs.trail {
-			o.knownAt = min(o.knownAt, theirs.knownAt)
+		n.lead.steps.backdate(theirs)
+	}
+}
+
+// sightings tells how long this core has known the applied values, and each longer run of proposals, since the
+// next leader may take up only some of those. It returns none while no election is in sight.
+func (n *Node) sightings() []Sighting {
+	starting := (n.view.Others() &^ n.me.Opinion.Gone).Where(func(c record.Core) bool { return n.view.Peers[c].Listening })
+	if _, won := n.view.Leader(); won && starting == 0 && n.view.Quorum(n.view.Voters()) {
+		return nil
+	}
+	known := stepOrigin{n.seq.LeaseClock().Trail, n.log.knownAt}
+	all := []Sighting{{known.trail, n.now - known.knownAt}}
+	for at := n.me.Applied + 1; n.log.slots[at] != nil && len(all) < maxSightings; at++ {
+		known.pass(n.log.slots[at].proposal.Value, n.log.slots[at].knownAt)
+		all = append(all, Sighting{known.trail, n.now - known.knownAt})
+	}
+	return all
+}
+
+// awaitsSurvivors reports whether this core has just started, and may yet hear one that has run through the
+// outage. It need not wait for those that an older core has given up.
+func (n *Node) awaitsSurvivors() bool {
+	if !n.listening() {
+		return false
+	}
+	unheard := n.view.Others() &^ n.founding.heard
+	for c := range n.alike().All() {
+		if p := &n.view.Peers[c]; !p.Listening {
+			unheard &^= p.Opinion.Gone
 		}
+	}
+	return unheard != 0
+}
+
+func (o *stepOrigin) backdate(other stepOrigin) {
+	if o.trail == other.trail {
+		o.knownAt = min(o.knownAt, other.knownAt)
 	}
 }
 

@@ -89,6 +89,16 @@ type Status struct {
 
 	// Opposed says that the sender is ousted by a core that may still hold the later history.
 	Opposed bool
+	// Listening says that the sender has just started, and may have yet to hear cores that run.
+	Listening bool
+	// Sightings are present while an election is in sight.
+	Sightings []Sighting
+}
+
+// Sighting says that a core has known the values with a trail for some time.
+type Sighting struct {
+	Trail uint64
+	Age   time.Duration
 }
 
 // Disk is what the caller knows of a core's disk.

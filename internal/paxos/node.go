@@ -287,7 +287,7 @@ func (n *Node) replan() {
 	n.view.Reachable, n.me.LastBlock, n.view.LastIndex = n.reachable(), n.seq.Last().Number, n.seq.LastIndex()
 	n.view.Backlog = float64(n.disk.unsyncedBytes) / maxUnsyncedBytes
 	n.plan = n.policy.Plan(&n.view)
-	if heir := n.plan.Opinion.Heir; n.plan.Nominate && n.me.Sure && n.view.All.Has(heir) {
+	if heir := n.plan.Opinion.Heir; n.plan.Nominate && n.me.Sure && n.view.All.Has(heir) && !n.awaitsSurvivors() {
 		n.raiseBallot(record.Ballot{Round: n.me.Ballot.Round + 1, Core: heir, Run: n.view.Peers[heir].Run})
 		n.out.Nominated = Nomination{Heir: heir, Reason: n.plan.Reason}
 		n.plan.Opinion.Complains = false // that was of the old ballot

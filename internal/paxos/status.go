@@ -144,7 +144,7 @@ func (n *Node) sendStatus() {
 	n.me.NextIndex = n.seq.Last().NextIndex()
 	s := *n.me
 	s.SentAt, s.Proposals, s.Charter = n.now, g.proposals, n.charterToTell()
-	s.Opposed = n.opposed()
+	s.Opposed, s.Listening, s.Sightings = n.opposed(), n.listening(), n.sightings()
 	for c, l := range g.links {
 		theirs, ours := l.theirs, l.ours
 		if s.Opinion.Deaf.Has(record.Core(c)) {

@@ -198,8 +198,13 @@ func (s *Status) append(b []byte) []byte {
 	b = codec.AppendUint(b, s.NextIndex)
 	b = codec.AppendBool(appendUints(b, s.UnsyncedBlocks, uint64(s.Disk.BaseTime), s.Disk.Bytes), s.Disk.Stocked)
 	b = codec.AppendUint(b, s.Disk.Floor)
-	return codec.AppendBool(b, s.Opposed)
+	return appendList(codec.AppendBool(codec.AppendBool(b, s.Opposed), s.Listening), s.Sightings)
 }
+
+// Append appends the encoding of s.
+func (s Sighting) Append(b []byte) []byte { return appendTimes(codec.AppendFixed(b, s.Trail), s.Age) }
+
+func readSighting(r *codec.Reader) Sighting { return Sighting{Trail: r.Fixed(), Age: readTime(r)} }
 
 func readStatus(r *codec.Reader) *Status {
 	s := &Status{
@@ -223,7 +228,7 @@ func readStatus(r *codec.Reader) *Status {
 	s.NextIndex = r.Uint()
 	s.UnsyncedBlocks, s.Disk.BaseTime, s.Disk.Bytes = r.Uint(), stream.Time(r.Uint()), r.Uint()
 	s.Disk.Stocked, s.Disk.Floor = r.Bool(), r.Uint()
-	s.Opposed = r.Bool()
+	s.Opposed, s.Listening, s.Sightings = r.Bool(), r.Bool(), readList(r, readSighting)
 	return s
 }
 
