@@ -8,7 +8,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -120,29 +122,64 @@ func (r *Remote) Line(ctx context.Context, application string) ([]Snapshot, bool
 		var best []Snapshot
 		answered := false
 		refusals := 0
-		for _, url := range slices.Concat(r.URLs[first:], r.URLs[:first]) {
-			line, stale, err := r.askLine(ctx, url, application)
+		for a := range r.askEach(ctx, slices.Concat(r.URLs[first:], r.URLs[:first]), application) {
 			switch {
 			case ctx.Err() != nil:
 				return nil, false, ctx.Err()
 			case r.Life.Err() != nil:
 				return nil, false, ErrClosed
-			case err == nil && !stale:
-				return line, false, nil
-			case err == nil && (!answered || nth(line, 0).Newer(nth(best, 0).Snapshot)):
-				best, answered = line, true
-			case AboutCredentials(err):
+			case a.err == nil && !a.stale:
+				return a.line, false, nil
+			case a.err == nil && (!answered || nth(a.line, 0).Newer(nth(best, 0).Snapshot)):
+				best, answered = a.line, true
+			case AboutCredentials(a.err):
 				if refusals++; refusals == len(r.URLs) {
-					return nil, false, fmt.Errorf("subscribe at %s: %w", url, err)
+					return nil, false, fmt.Errorf("subscribe at %s: %w", a.url, a.err)
 				}
-			case err != nil && round == 0:
-				r.Logger.Warn("cannot ask a node for its snapshot; still trying", "node", url, "error", err)
+			case a.err != nil && round == 0:
+				r.Logger.Warn("cannot ask a node for its snapshot; still trying", "node", a.url, "error", a.err)
 			}
 		}
 		if answered {
 			return best, true, nil
 		}
 		_ = wake.After(ctx, stream.Promise/10) // the next round sees that ctx has ended
+	}
+}
+
+// lineAnswer is what one node says of a line.
+type lineAnswer struct {
+	url   string
+	line  []Snapshot
+	stale bool
+	err   error
+}
+
+// askEach yields the nodes' answers as they come. It asks the next node after each answer, or
+// once it has lost patience. The one before is not given up, since its line may only be slow.
+func (r *Remote) askEach(ctx context.Context, urls []string, application string) iter.Seq[lineAnswer] {
+	return func(yield func(lineAnswer) bool) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		answers := make(chan lineAnswer, len(urls))
+		for asked, answered := 0, 0; answered < len(urls); {
+			var impatient <-chan time.Time
+			if asked < len(urls) {
+				a := lineAnswer{url: urls[asked]}
+				go func() {
+					a.line, a.stale, a.err = r.askLine(ctx, a.url, application)
+					answers <- a
+				}()
+				asked, impatient = asked+1, time.After(r.leastPatience())
+			}
+			select {
+			case a := <-answers:
+				if answered++; !yield(a) {
+					return
+				}
+			case <-impatient:
+			}
+		}
 	}
 }
 
