@@ -60,6 +60,24 @@ func TestAnOperatorKeepsTheLinesOfSnapshots(t *testing.T) {
 	contains(t, "the status", rows("status"), `no new depot can start from the line "locks"`)
 }
 
+func TestTailWritesASnapshotAloneOnlyIfItsIndexIsTrimmed(t *testing.T) {
+	d := startDev(t, t.TempDir(), "--cores", "1", "--receivers", "0")
+	in := func(args ...string) []string { return append(args, "--dir", d.dir) }
+	succeeds(t, "a", in("submit")...)
+	var command struct{ Epoch uint64 }
+	equal(t, "the error of reading the epoch", json.Unmarshal([]byte(succeeds(t, "", in("tail", "--json", "--count", "1")...)), &command), nil)
+	succeeds(t, "state", in("publish", "-", "--application", "locks", "--index", "1", "--epoch", fmt.Sprint(command.Epoch))...)
+	file := filepath.Join(t.TempDir(), "state")
+	load := func() string {
+		equal(t, "the output", succeeds(t, "", in("tail", "--application", "locks", "--snapshot-if-trimmed", file, "--count", "0")...), "")
+		state, _ := os.ReadFile(file)
+		return string(state)
+	}
+	equal(t, "the file before the trim", load(), "")
+	succeeds(t, "", in("trim", "--before", "2")...)
+	equal(t, "the file after it", load(), "state")
+}
+
 func TestCredentialsWithoutTheRightToPublish(t *testing.T) {
 	d := startDev(t, t.TempDir(), "--cores", "1", "--receivers", "0")
 	publish := func(flags ...string) error {

@@ -57,7 +57,7 @@ func (c *tailCommand) Run(ctx context.Context) error {
 	if c.Count != nil {
 		left = *c.Count
 	}
-	if left == 0 && c.FromSnapshot == "" {
+	if left == 0 && c.FromSnapshot == "" && c.SnapshotIfTrimmed == "" {
 		return nil
 	}
 	format := appendPlain
@@ -102,15 +102,19 @@ func (c *tailCommand) Run(ctx context.Context) error {
 	return out.Flush()
 }
 
-// batches subscribes. If only a snapshot is wanted, the first update, also of an idle stream, shows that there is none.
+// batches subscribes. If only a snapshot is wanted, the first update, also of an idle stream, shows that there is none, or no need.
 func (c *tailCommand) batches(ctx context.Context, source tidewater.Reader, wanted uint64) iter.Seq2[[]tidewater.Command, error] {
 	from := tidewater.Position{Index: c.From, Epoch: c.Epoch, Proof: c.Proof}
 	if wanted > 0 {
 		return source.SubscribeBatches(ctx, from)
 	}
+	none := errEnough
+	if c.FromSnapshot != "" {
+		none = fmt.Errorf("no snapshot includes index %d", c.From)
+	}
 	return func(yield func([]tidewater.Command, error) bool) {
 		for _, err := range source.SubscribeUpdates(ctx, from) {
-			if !yield(nil, cmp.Or(err, fmt.Errorf("no snapshot includes index %d", c.From))) {
+			if !yield(nil, cmp.Or(err, none)) {
 				return
 			}
 		}
