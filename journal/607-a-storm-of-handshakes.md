@@ -9,3 +9,5 @@
 **Fix.** The extra dials stop once one has reached the other machine. A lost first packet is made up for as before.
 
 **Test.** `TestACoreThatLacksAMajorityDoesNotFloodASlowOneWithHandshakes`: 286 dials in 4 s without the fix.
+
+**What is left.** Three audits on two processors still do not pass. They pile up connections about a third as fast: with two thirds of a processor for 23 processes, commits stop for minutes, and a cut lasts until one comes.
