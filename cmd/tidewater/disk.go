@@ -87,6 +87,9 @@ func printReport(w io.Writer, r store.Report) {
 		fmt.Fprintf(w, "warning   the log begins at %d, so no new depot can start from the snapshot at index %d\n", r.Oldest.FirstIndex, s.Index)
 	}
 	switch {
+	case r.Err() != nil: // It holds less than it was made with.
+	case r.Current && r.Oldest.FirstIndex > 1:
+		fmt.Fprintf(w, "holds     all that was acknowledged before the backup began, from index %d on; the core had trimmed the rest by the backup's end\n", r.Oldest.FirstIndex)
 	case r.Current:
 		fmt.Fprintln(w, "holds     all that was acknowledged before the backup began")
 	case r.Bounded:

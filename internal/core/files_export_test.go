@@ -23,3 +23,11 @@ func (c *Core) Outlive(ctx context.Context) error {
 
 // MissesBlocks reports whether the core counts any block as under repair.
 func (c *Core) MissesBlocks() bool { return c.history.askForRepair() > 0 }
+
+// Checkpoint stores a checkpoint, up to which a trim can remove segments.
+func (c *Core) Checkpoint(ctx context.Context) error {
+	c.mu.Lock()
+	c.seq.Hurry()
+	c.mu.Unlock()
+	return c.storeBarrier(ctx)
+}

@@ -32,6 +32,10 @@ func TestCopyOfABackupThatLacksItsEndIsRefused(t *testing.T) {
 		if report.Last != made.Last && (!errors.Is(report.Err(), store.ErrDamaged) || !errors.Is(restoreErr, store.ErrDamaged)) {
 			r.t.Fatalf("it ended at %+v and now at %+v; verify says %v, and restore %v", made.Last, report.Last, report.Err(), restoreErr)
 		}
+		err = store.Export(r.fs, "/backup", 1, func(stream.Epoch, stream.Block) error { return nil })
+		if report.Last != made.Last && !errors.Is(err, store.ErrDamaged) {
+			r.t.Fatalf("it ended at %+v and now at %+v; export says %v", made.Last, report.Last, err)
+		}
 	})
 }
 

@@ -25,7 +25,7 @@ func (l *Log) export(from uint64, visit func(stream.Epoch, stream.Block) error) 
 	if _, err = l.load(); err != nil {
 		return err
 	}
-	lost := Report{Lost: l.damage}.Err()
+	lost := Report{Lost: l.lostEnd()}.Err()
 	if next := l.last.NextIndex(); from > next {
 		return cmp.Or(lost, fmt.Errorf("index %d is beyond the log, whose last is %d", from, next-1))
 	} else if from == next {

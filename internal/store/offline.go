@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"tidewater.example/tidewater/internal/facts"
@@ -83,7 +82,7 @@ func (r Report) Err() error {
 
 func (r *Report) describe(m meta) {
 	r.Identity, r.Charter, r.Oldest, r.Version = m.identity, m.charter, m.oldest, m.version
-	r.Backup, r.Bounded, r.Current = m.backup, m.backup && m.version >= 3, m.backup && m.content.current
+	r.Backup, r.Bounded, r.Current = m.backup, m.isBounded(), m.backup && m.content.current
 }
 
 // Verify reads every block of a log that is not in use, and changes nothing.
@@ -118,13 +117,9 @@ func (l *Log) verify() (Report, error) {
 		return Report{}, err
 	}
 	r := Report{
-		Last: l.last, Whole: l.w.voter.Whole, Torn: t.torn, Lost: l.damage,
+		Last: l.last, Whole: l.w.voter.Whole, Torn: t.torn, Lost: l.lostEnd(),
 	}
 	r.describe(l.meta)
-	if end := l.meta.content.last; r.Bounded && l.last != end {
-		r.Lost = cmp.Or(r.Lost, fmt.Errorf("the backup was made with the commands before %d, in %d blocks, and this copy of it has those before %d, in %d",
-			end.NextIndex(), end.Number, l.last.NextIndex(), l.last.Number))
-	}
 	r.BadSnapshot = l.verifySnapshots(&r)
 	if t.segment.number == 0 {
 		r.Lost = cmp.Or(r.Lost, errors.New("there is no segment"))
@@ -232,35 +227,6 @@ func copyLog(fs vfs.FS, dir, to string, adapt func(*Log, Report) error) (Report,
 		r.describe(l.meta)
 	}
 	return r, l.finish(err)
-}
-
-// copyFrom copies the segments that it has not copied whole already, and the patches.
-func (l *Log) copyFrom(from folder) error {
-	have, err := l.list()
-	if err != nil {
-		return err
-	}
-	files, err := from.list()
-	if err != nil {
-		return err
-	}
-	var names []string
-	for _, s := range files.segments {
-		if !slices.Contains(have.segments, s) {
-			names = append(names, s.name())
-		}
-	}
-	for _, block := range files.patches {
-		names = append(names, patchName(block))
-	}
-	for _, name := range names {
-		// A file that has vanished was trimmed, as the meta file will say.
-		if err := ignoreMissing(l.copyFile(from, name)); err != nil {
-			return err
-		}
-	}
-	l.meta, err = from.readMeta()
-	return err
 }
 
 func (f folder) copyFile(from folder, name string) (err error) {

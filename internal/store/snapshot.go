@@ -245,12 +245,13 @@ func (l *Log) copyWithSnapshots(from folder) error {
 	if err := l.findSnapshots(); err != nil {
 		return err
 	}
-	foreign := l.shelved
+	foreign, first := l.shelved, stream.Header{}
 	for lastMissing := []facts.Snapshot(nil); ; {
 		before, err := from.readMeta()
 		if err != nil {
 			return err
 		}
+		first = cmp.Or(first, before.oldest)
 		if l.legacy, err = from.readCommit(before.logID); err != nil {
 			return err
 		}
@@ -267,7 +268,7 @@ func (l *Log) copyWithSnapshots(from folder) error {
 		}
 		overtaken := l.meta.oldest.FirstIndex > max(before.oldest.FirstIndex, state.ReleasedBefore)
 		if !overtaken && len(missing) == 0 {
-			return nil
+			return l.checkNotOvertaken(first, state)
 		}
 		if !overtaken && slices.Equal(missing, lastMissing) && !from.isFetching() {
 			return fmt.Errorf("the core lacks the snapshot at index %d; let it fetch that, or take another core", missing[0].Index)
