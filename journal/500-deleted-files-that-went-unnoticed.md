@@ -11,6 +11,7 @@
 **Fix.** The blocks of any file that is gone or short count as missing until each is found again or trimmed (`internal/store/missing.go`). The core keeps drawing one of them for repair, so neither a patch nor a block
 that no core has ends the mending. A start finds them from the segments' openings, which have always said where the segment before ended. So a restart in the middle of a mending goes on with it, and nothing new is stored.
 The same watch checks the size of each snapshot, and the status warns until a damaged one is back.
+A core counts for a removal again only when the others have said that they lack every missing block, and not just those drawn so far (`TestALostBlockEndsNoHopeForTheRestOfItsFile`).
 
 The pause between two listings was a hundred times the wall time of one, which on a busy machine left a small log unchecked for 10 s. It now goes by the number of files.
 

@@ -38,10 +38,33 @@ func (w *fileWatch) look() {
 		w.list(h)
 	}
 	w.core.keeper.CheckFiles()
+	h.tendMissing()
+}
+
+// tendMissing has one more of the missing blocks repaired, and notes how the rest stand.
+func (h *history) tendMissing() {
 	block, missing := h.Missing()
+	hoped := h.firstHopedFor()
+	h.hoping.Store(hoped > 0)
 	if h.missing.Store(missing); missing {
 		h.enlist(block)
 	}
+	if hoped > 0 {
+		_, _ = h.ReadBlock(hoped) // which has the others asked about it
+	}
+}
+
+// firstHopedFor returns a missing block that the other cores have not said they lack, or 0.
+func (h *history) firstHopedFor() uint64 {
+	lacks := h.lacks.Load()
+	for number, end := range h.MissingRuns {
+		for ; number < end; number = lacks.after(number) {
+			if lacks.after(number) == 0 {
+				return number
+			}
+		}
+	}
+	return 0
 }
 
 func (w *fileWatch) list(h *history) {

@@ -49,8 +49,9 @@ type history struct {
 	lacks  atomic.Pointer[lacks]
 	// bases has the last block that each other core has trimmed away.
 	bases [record.MaxCores]atomic.Uint64
-	// missing says that blocks of a deleted file were still to be fetched when fileWatch last looked.
-	missing atomic.Bool
+	// missing says that blocks of a deleted file were still to be fetched when fileWatch last looked,
+	// and hoping that another core may have one of those.
+	missing, hoping atomic.Bool
 
 	mu      sync.Mutex // guards damaged and latest
 	damaged map[uint64]struct{}

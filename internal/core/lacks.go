@@ -48,7 +48,8 @@ func (h *history) damagedBlocks() []uint64 {
 // beyondRepair reports whether there are damaged blocks, and no core can be expected to have any. The caller holds mu.
 func (c *Core) beyondRepair() bool {
 	l, damaged := c.history.lacks.Load(), c.history.damagedBlocks()
-	return len(damaged) > 0 && l.holdsFor(c.machine.View()) && !slices.ContainsFunc(damaged, func(number uint64) bool { return l.after(number) == 0 })
+	return len(damaged) > 0 && !c.history.hoping.Load() && l.holdsFor(c.machine.View()) &&
+		!slices.ContainsFunc(damaged, func(number uint64) bool { return l.after(number) == 0 })
 }
 
 // surveyDamage asks the other cores which of the damaged blocks they lack. It does not wait for one that

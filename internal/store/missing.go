@@ -62,6 +62,16 @@ func (l *Log) Missing() (block uint64, ok bool) {
 	return 0, false
 }
 
+// MissingRuns yields the first block and the end of each run that may still have missing blocks. It is for the same caller.
+func (l *Log) MissingRuns(yield func(first, end uint64) bool) {
+	gone := l.currentMeta().gone()
+	for _, r := range l.missing {
+		if !yield(max(r.first, gone+1), r.end) {
+			return
+		}
+	}
+}
+
 // blocksOf returns the blocks that a segment should hold. It is empty for the last.
 func (l *Log) blocksOf(s segment) run {
 	segments := l.currentSegments()
