@@ -4,10 +4,13 @@ package core_test
 
 import (
 	"log/slog"
+	"net"
 	"testing"
 
 	"tidewater.example/tidewater/internal/core"
 	"tidewater.example/tidewater/internal/facts"
+	"tidewater.example/tidewater/internal/record"
+	"tidewater.example/tidewater/internal/store"
 )
 
 // listAddresses has the log name the cores' addresses, as after any change of them.
@@ -60,4 +63,35 @@ func TestAnEmptiedFounderWaitsToBeToldItsAddress(t *testing.T) {
 	c.cores[2] = emptied
 	c.awaitReady(2)
 	c.check(2, 1)
+}
+
+func TestARestoreFindsCoresThatWereMovedSinceTheBackup(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	c.listAddresses()
+	backup := c.backUp()
+	// One has a new address, and another has taken over its former one.
+	host, _, _ := net.SplitHostPort(c.addresses[1])
+	listener, err := net.Listen("tcp", net.JoinHostPort(host, "0"))
+	c.must(err)
+	c.stop(0, 1, 2)
+	c.addresses = []string{c.addresses[0], listener.Addr().String(), c.addresses[1]}
+	c.must(listener.Close())
+	for i, disk := range c.disks {
+		config := c.config(i)
+		config.Node.Listen, config.Node.Advertise = c.addresses[i], c.addresses[i]
+		disk.Replace("/backup", backup)
+		disk.Replace(dataDir, nil)
+		_, err := store.Restore(disk, "/backup", dataDir, store.Identity{Cluster: config.Node.Credentials.Cluster(), Core: record.Core(i), Cores: 3})
+		c.must(err)
+		c.cores[i], err = core.Start(c.ctx, config)
+		c.must(err)
+	}
+	for i := range c.cores {
+		c.awaitReady(i)
+	}
+	c.submit(c.dial(), 1, 10)
+	for i := range c.cores {
+		c.check(i, 1)
+	}
 }

@@ -48,6 +48,9 @@ type peer struct {
 	target  atomic.Pointer[target]
 	moved   wake.Signal
 	control *socket
+	// spares are addresses at which it may be, if the target's is out of date. found is the one where it last answered, or nil.
+	spares atomic.Pointer[spares]
+	found  atomic.Pointer[string]
 	// The first inUse of the payload sockets are kept open.
 	payload [agree.MaxWidth]*socket
 	inUse   atomic.Int32
@@ -119,6 +122,7 @@ func newPeer(n *node.Node, place record.Core, width int, read func(*transport.Co
 	}
 	p.inUse.Store(int32(width))
 	p.target.Store(&target{})
+	p.spares.Store(&spares{})
 	return p
 }
 
@@ -150,6 +154,7 @@ func (p *peer) run(ctx context.Context) {
 
 // follow keeps the connections open for as long as a target stays.
 func (p *peer) follow(ctx context.Context, to *target) {
+	defer p.found.Store(nil)
 	var group sync.WaitGroup
 	defer group.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -199,6 +204,10 @@ func (p *peer) dial(ctx context.Context, s *socket) *transport.Conn {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	won := make(chan *transport.Conn)
+	if s == p.control {
+		searching := ctx // What it reaches is as a rule another core.
+		attempts.Go(func() { p.search(searching, won) })
+	}
 	var pending atomic.Int32
 	var reached atomic.Bool
 	ctx = transport.OnReached(ctx, func() { reached.Store(true) })
@@ -227,7 +236,9 @@ func (p *peer) dial(ctx context.Context, s *socket) *transport.Conn {
 				pending.Add(1)
 				attempts.Go(func() {
 					defer pending.Add(-1)
-					p.attempt(ctx, s, timeout, won)
+					if err := p.attempt(ctx, s, p.address(), timeout, won); err != nil && ctx.Err() == nil {
+						p.noteProblem(s, err)
+					}
 				})
 			}
 		}
@@ -244,12 +255,12 @@ func (p *peer) dial(ctx context.Context, s *socket) *transport.Conn {
 	}
 }
 
-func (p *peer) attempt(ctx context.Context, s *socket, timeout time.Duration, won chan<- *transport.Conn) {
+func (p *peer) attempt(ctx context.Context, s *socket, address string, timeout time.Duration, won chan<- *transport.Conn) error {
 	dialCtx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	began := time.Now()
 	to := p.target.Load()
-	conn, err := p.node.Dial(dialCtx, to.address, s.protocol)
+	conn, err := p.node.Dial(dialCtx, address, s.protocol)
 	if err == nil && (conn.Peer().Core != p.place || conn.Peer().Ticket != to.ticket) {
 		conn.Close()
 		err = fmt.Errorf("%w: %s answers there, so the addresses of the cores are in the wrong order", identity.ErrUntrusted, conn.Peer().Name)
@@ -259,10 +270,10 @@ func (p *peer) attempt(ctx context.Context, s *socket, timeout time.Duration, wo
 		}
 	}
 	if err != nil {
-		if ctx.Err() == nil {
-			p.noteProblem(s, err)
-		}
-		return
+		return err
+	}
+	if s == p.control {
+		p.found.Store(&address)
 	}
 	select {
 	case won <- conn:
@@ -270,6 +281,7 @@ func (p *peer) attempt(ctx context.Context, s *socket, timeout time.Duration, wo
 	case <-ctx.Done():
 		conn.Close()
 	}
+	return nil
 }
 
 // noteProblem keeps the error for the status, and logs one that no retry cures.
