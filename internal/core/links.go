@@ -128,22 +128,32 @@ func (l *links) send(s paxos.Send) {
 	head := s.Message.Append(make([]byte, 0, usualBytes))
 	payload, bulk := paxos.Payload(s.Message)
 	for c := range (s.To & l.others).All() {
-		conn := l.peers[c].control.conn.Load()
-		if bulk {
-			conn = l.peers[c].connFor(s)
-		}
-		if conn != nil {
+		if p := l.peers[c]; bulk {
+			p.sendPayload(s, head, payload)
+		} else if conn := p.control.conn.Load(); conn != nil {
 			conn.Send(head, payload)
-		} else if !bulk {
-			l.peers[c].hold(head)
+		} else {
+			p.hold(head)
 		}
+	}
+}
+
+// sendPayload sends no batch again whose first copy only waits its turn. On a thin link each copy would slow the others.
+// Batches come only from the machine's goroutine.
+func (p *peer) sendPayload(s paxos.Send, head, payload []byte) {
+	batch, isBatch := s.Message.(paxos.Batch)
+	if isBatch && s.Again && slices.ContainsFunc(p.payload[:], func(s *socket) bool { return s.outflow.brings(batch.ID) }) {
+		return
+	}
+	if via, conn := p.connFor(s); conn != nil && conn.Send(head, payload) && isBatch {
+		via.outflow.note(conn, batch.ID)
 	}
 }
 
 // connFor returns the connection for a payload, or nil if none is open. Batches are dealt
 // by their number. Near cores then get a batch on the same one, which makes it least likely
 // that losses hold it up on the way to all. A checkpoint's pieces must stay in order.
-func (p *peer) connFor(s paxos.Send) *transport.Conn {
+func (p *peer) connFor(s paxos.Send) (*socket, *transport.Conn) {
 	var number uint64
 	switch m := s.Message.(type) {
 	case paxos.Batch:
@@ -156,11 +166,12 @@ func (p *peer) connFor(s paxos.Send) *transport.Conn {
 		number += 1 + rand.Uint64N(width-1)
 	}
 	for i := range width {
-		if conn := p.payload[(number+i)%width].conn.Load(); conn != nil {
-			return conn
+		via := p.payload[(number+i)%width]
+		if conn := via.conn.Load(); conn != nil {
+			return via, conn
 		}
 	}
-	return nil
+	return nil, nil
 }
 
 // backlog returns the most that waits on one payload connection, and whether any is open.

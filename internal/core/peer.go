@@ -113,6 +113,7 @@ type socket struct {
 	watched  *transport.Conn
 	sent     uint64
 	workedAt time.Duration
+	outflow  outflow
 }
 
 func newPeer(n *node.Node, place record.Core, width int, read func(*transport.Conn, bool) error) *peer {

@@ -11,7 +11,7 @@ import (
 
 // After a cut TCP may wait as long again before it retries. So a connection
 // that gets nothing through for this long, or for this many times what its dial
-// took, is replaced. One that is only slow looks the same, and replacing it wastes
+// took, is replaced. One that is only slow may look the same, and replacing it wastes
 // all that it has sent of a frame. So each time that a connection is replaced
 // although its peer hears this core, the next gets twice as long.
 const minStuckFor, stuckDials, mostStuckDoublings = stream.Promise / 2, 4, 4
@@ -54,8 +54,9 @@ func (p *peer) watch(now time.Duration, heard bool) agree.Usage {
 		if conn != s.watched {
 			s.watched, s.sent, s.workedAt = conn, 0, now
 		}
+		flowed := s.outflow.look(now, conn)
 		sent, queued := conn.Sent(), conn.Queued() > 0
-		if heard && (!queued || sent != s.sent) {
+		if heard && (!queued || sent != s.sent || flowed) {
 			s.workedAt = now
 		}
 		switch {

@@ -125,6 +125,17 @@ func (c *Conn) Sent() uint64 {
 	return c.queue.sent
 }
 
+// Outflow is what has become of the bytes that a socket has taken.
+type Outflow struct{ Acknowledged, Unsent uint64 }
+
+// Outflow asks the system, which tells a slow link from a dead one long before Sent does. It is zero if the system does not tell.
+func (c *Conn) Outflow() Outflow {
+	if socket, ok := c.session.wire.Conn.(interface{ Outflow() Outflow }); ok {
+		return socket.Outflow()
+	}
+	return Outflow{}
+}
+
 // SetQueueLimit sets the bytes at which the queue is full.
 func (c *Conn) SetQueueLimit(bytes int) {
 	c.mu.Lock()

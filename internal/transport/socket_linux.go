@@ -115,3 +115,13 @@ func (s *socket) WriteBoth(head, body []byte) (written int, err error) {
 	}
 	return written, err
 }
+
+// Outflow implements the optional method of a Network's connections.
+func (s *socket) Outflow() (flow Outflow) {
+	_ = s.raw.Control(func(fd uintptr) { // it fails only once the socket is closed
+		if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			flow = Outflow{Acknowledged: info.Bytes_acked, Unsent: uint64(info.Notsent_bytes)}
+		}
+	})
+	return flow
+}

@@ -48,3 +48,24 @@ func TestSocketBehavesLikeAConn(t *testing.T) {
 		t.Errorf("after Close: %v", err)
 	}
 }
+
+func TestSocketTellsWhatIsAcknowledgedAndWhatIsUnsent(t *testing.T) {
+	listener, err := TCP{}.Listen("127.0.0.1:0") // which never reads
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = listener.Close() }()
+	conn, err := TCP{}.Dial(t.Context(), listener.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = conn.Close() }()
+	go func() { _, _ = conn.Write(make([]byte, 64<<20)) }()
+	for began := time.Now(); ; time.Sleep(time.Millisecond) {
+		if flow := conn.(*socket).Outflow(); flow.Acknowledged > 1000 && flow.Unsent > 1000 {
+			return
+		} else if time.Since(began) > time.Minute {
+			t.Fatalf("%+v", flow)
+		}
+	}
+}
