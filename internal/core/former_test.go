@@ -4,11 +4,13 @@ package core_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
@@ -18,6 +20,7 @@ import (
 	"tidewater.example/tidewater/internal/record"
 	"tidewater.example/tidewater/internal/store"
 	"tidewater.example/tidewater/internal/stream"
+	"tidewater.example/tidewater/internal/vfs"
 	"tidewater.example/tidewater/internal/vfs/faultfs"
 )
 
@@ -54,6 +57,20 @@ func TestAFormerHostDoesNotVoteAfterItsDiskWasVouchedForElsewhere(t *testing.T) 
 	c.check(0, 1)
 }
 
+// heldScrub holds a core's first check of its disk back, which begins with the second reading of meta.
+type heldScrub struct {
+	vfs.OS
+	readings atomic.Int32
+	until    <-chan struct{}
+}
+
+func (h *heldScrub) Open(name string) (vfs.File, error) {
+	if filepath.Base(name) == "meta" && h.readings.Add(1) > 1 {
+		<-h.until
+	}
+	return h.OS.Open(name)
+}
+
 func TestADamagedBlockIsNotRepairedFromAnotherHistory(t *testing.T) {
 	c := newCluster(t, 3)
 	c.submit(c.dial(), 1, 100)
@@ -64,8 +81,10 @@ func TestADamagedBlockIsNotRepairedFromAnotherHistory(t *testing.T) {
 	}
 	block, config := c.storedBlock(0), c.config(0)
 
-	// The block rots under a running core, which takes real files.
-	config.FS, config.DataDir, config.MarkDir = nil, t.TempDir(), filepath.Join(t.TempDir(), "marks")
+	// The block rots under a running core, which takes real files. Alone, it serves no reader, so only that check finds it.
+	rotting, rotten := context.WithCancel(c.ctx)
+	defer rotten()
+	config.FS, config.DataDir, config.MarkDir = &heldScrub{until: rotting.Done()}, t.TempDir(), filepath.Join(t.TempDir(), "marks")
 	for name, content := range c.disks[0].Snapshot(dataDir) {
 		c.must(os.WriteFile(filepath.Join(config.DataDir, name), content, 0o600))
 	}
@@ -82,6 +101,7 @@ func TestADamagedBlockIsNotRepairedFromAnotherHistory(t *testing.T) {
 		_, err = file.Write(bytes.ReplaceAll(content, []byte(c.committed[1]), bytes.Repeat([]byte("?"), len(c.committed[1]))))
 		c.must(errors.Join(err, file.Close()))
 	}
+	rotten()
 	warns := func(text string) func(*v1.NodeStatus) bool {
 		return func(s *v1.NodeStatus) bool { return strings.Contains(strings.Join(s.GetWarnings(), " "), text) }
 	}
