@@ -77,6 +77,7 @@ func (c *Core) keepHouse(ctx context.Context) {
 				Low: disk.low, Fetching: disk.damaged > 0 && !c.beyondRepair(), Base: base.Gone(), BaseTime: base.Header.Time, Bytes: uint64(disk.used),
 				Oldest: oldest, TrimmedBefore: state.TrimmedBefore, Floor: floor,
 			})
+			c.relay.SetKeptElsewhere(c.machine.View().KeptElsewhere())
 			c.mu.Unlock()
 			last, lastAt = disk, now
 		}

@@ -249,11 +249,11 @@ func (m *Machine) trimmedAround(r *reader) bool {
 	})
 }
 
-// oldestIndex returns the oldest index that any neighboring source has, or 0.
+// oldestIndex returns the oldest index that any neighboring source has or knows another to have, or 0.
 func (m *Machine) oldestIndex() (oldest uint64) {
 	for _, p := range m.Peers {
-		if p.Source && p.Status.OldestIndex > 0 {
-			oldest = min(cmp.Or(oldest, p.Status.OldestIndex), p.Status.OldestIndex)
+		if told := cmp.Or(p.Status.Elsewhere, p.Status.OldestIndex); p.Source && told > 0 {
+			oldest = min(cmp.Or(oldest, told), told)
 		}
 	}
 	return oldest

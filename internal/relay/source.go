@@ -75,6 +75,8 @@ type source struct {
 
 	// trimmedBefore is what SetTrimmed was last told.
 	trimmedBefore atomic.Uint64
+	// elsewhere is what SetKeptElsewhere was last told.
+	elsewhere atomic.Uint64
 
 	// mu guards the three fields below. It is all that the core's loop waits for.
 	mu       sync.Mutex
@@ -173,6 +175,7 @@ func (s *source) step(tick bool) {
 	if s.refusal() != nil {
 		archive.FirstIndex = 0 // so that no neighbor's reader waits for this log
 	}
+	archive.Elsewhere = s.keptBefore(archive.FirstIndex)
 	r.machine.SetArchive(archive)
 	was := r.trim
 	r.trim = stream.Trim{Before: trimmedBefore, Oldest: oldest.FirstIndex}
@@ -312,8 +315,13 @@ func (s *source) read(ctx context.Context, at subscribe.Position) (*stream.Signe
 }
 
 func (s *source) trimmed(index uint64) error {
-	if oldest := s.history.Oldest().FirstIndex; index < oldest {
-		return &subscribe.TrimmedError{Index: index, Oldest: oldest}
+	oldest := s.history.Oldest().FirstIndex
+	if index >= oldest {
+		return nil
 	}
-	return nil
+	err := &subscribe.TrimmedError{Index: index, Oldest: oldest}
+	if kept := s.keptBefore(oldest); kept > 0 && kept <= index {
+		return subscribe.KeptElsewhereError{TrimmedError: err}
+	}
+	return err
 }

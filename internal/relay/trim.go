@@ -16,6 +16,18 @@ func (r *Relay) SetTrimmed(before uint64) {
 	}
 }
 
+// SetKeptElsewhere tells a core's relay of the first index that another core has, or of 0. It is cheap and never blocks.
+func (r *Relay) SetKeptElsewhere(first uint64) { r.source.elsewhere.Store(first) }
+
+// keptBefore returns the first index that another core has and no operator has trimmed, if that is before oldest. Otherwise it is 0.
+func (s *source) keptBefore(oldest uint64) uint64 {
+	first := s.elsewhere.Load()
+	if kept := max(first, s.trimmedBefore.Load()); first > 0 && kept < oldest {
+		return kept
+	}
+	return 0
+}
+
 // goneBefore returns the first index that a trim leaves. Cores keep the whole block at its index.
 func goneBefore(t stream.Trim) uint64 { return min(t.Before, t.Oldest) }
 

@@ -14,9 +14,21 @@ import (
 // ErrStalled ends a subscription that has waited too long for a command that exists.
 var ErrStalled = errors.New("the cores have committed it and are in touch, but it does not arrive; see tidewater status --fleet")
 
+// KeptElsewhereError is one core's TrimmedError for an index that another has.
+type KeptElsewhereError struct{ *TrimmedError }
+
+func (e KeptElsewhereError) Error() string {
+	return e.TrimmedError.Error() + " here, but another core keeps more"
+}
+
+func (e KeptElsewhereError) Unwrap() error { return e.TrimmedError }
+
 // ToConnect gives an error its code and detail on the network.
 func ToConnect(err error) error {
 	if e, ok := errors.AsType[*TrimmedError](err); ok {
+		if kept, ok := errors.AsType[KeptElsewhereError](err); ok {
+			return rpc.WithDetail(connect.NewError(connect.CodeOutOfRange, kept), &v1.Trimmed{OldestIndex: e.Oldest, KeptElsewhere: true})
+		}
 		return rpc.WithDetail(connect.NewError(connect.CodeOutOfRange, e), &v1.Trimmed{OldestIndex: e.Oldest})
 	}
 	if e, ok := errors.AsType[*EpochError](err); ok {
@@ -45,8 +57,18 @@ func gaveUp(err error) bool {
 	})
 }
 
-// FinalError returns the error that a subscriber at the given position would
-// get from any other node too, or nil if err is not of that kind.
+// saysKeptElsewhere reports whether a node ended a call with a KeptElsewhereError.
+func saysKeptElsewhere(err error) bool {
+	e, ok := errors.AsType[*connect.Error](err)
+	return ok && slices.ContainsFunc(e.Details(), func(d *connect.ErrorDetail) bool {
+		value, _ := d.Value() // nil for a detail of an unknown type
+		trimmed, _ := value.(*v1.Trimmed)
+		return trimmed.GetKeptElsewhere()
+	})
+}
+
+// FinalError returns the error that ends a subscription at the given position
+// unless another node serves it, or nil if err is not of that kind.
 func FinalError(err error, at Position) error {
 	e, ok := errors.AsType[*connect.Error](err)
 	if !ok {

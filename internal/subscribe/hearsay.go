@@ -14,6 +14,7 @@ const hearsayPatience = 30 * stream.Promise
 
 // hearsay is what receivers have said to end a subscription. It is not signed, and it makes an
 // application skip commands or undo them. So it counts only once no other node has served in its place.
+// The same goes for a core's word that it has trimmed what another keeps.
 type hearsay struct {
 	// safest is nil until a node has said so of index, which was at since.
 	safest error
@@ -23,6 +24,8 @@ type hearsay struct {
 	asked, agreed int
 	// unsure says that one of them may yet serve: it was not plainly down, or closed to this reader.
 	unsure bool
+	// kept says that one of them knows of a core that has the index. Any that has failed may be that one.
+	kept bool
 }
 
 // unconfirmed is the error of one receiver, while another may yet serve. It ends no
@@ -50,13 +53,14 @@ func (h *hearsay) weigh(index uint64, err, final error, served bool, nodes int) 
 			h.safest = final
 		}
 	}
+	h.kept = h.kept || saysKeptElsewhere(err)
 	if h.asked++; h.asked < nodes {
 		return nil
 	}
 	round := *h
-	h.asked, h.agreed, h.unsure = 0, 0, false
+	h.asked, h.agreed, h.unsure, h.kept = 0, 0, false, false
 	switch {
-	case round.agreed == 0:
+	case round.agreed == 0, round.kept && round.agreed < nodes && time.Since(h.since) < hearsayPatience:
 		return nil
 	case round.agreed == 1 && round.unsure && time.Since(h.since) < hearsayPatience:
 		return unconfirmed{round.safest}

@@ -202,7 +202,7 @@ func (c *remoteCursor) moveOn(ctx context.Context, at Position, err error) error
 		return ErrClosed
 	}
 	final := FinalError(err, at)
-	if final != nil && c.watch.atCore() {
+	if final != nil && c.watch.atCore() && !saysKeptElsewhere(err) {
 		c.hearsay = hearsay{}
 		return final
 	}

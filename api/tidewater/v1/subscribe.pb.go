@@ -927,8 +927,10 @@ func (x *Command) GetProof() string {
 
 // Trimmed says that an operator has deleted the index that was asked for.
 type Trimmed struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	OldestIndex   uint64                 `protobuf:"varint,1,opt,name=oldest_index,json=oldestIndex,proto3" json:"oldest_index,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	OldestIndex uint64                 `protobuf:"varint,1,opt,name=oldest_index,json=oldestIndex,proto3" json:"oldest_index,omitempty"`
+	// Only this core's retention has deleted it. Ask the other cores, since one has it, or is away and will have it.
+	KeptElsewhere bool `protobuf:"varint,2,opt,name=kept_elsewhere,json=keptElsewhere,proto3" json:"kept_elsewhere,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -968,6 +970,13 @@ func (x *Trimmed) GetOldestIndex() uint64 {
 		return x.OldestIndex
 	}
 	return 0
+}
+
+func (x *Trimmed) GetKeptElsewhere() bool {
+	if x != nil {
+		return x.KeptElsewhere
+	}
+	return false
 }
 
 // Lost says that the index that was asked for is damaged on every core. It comes with DATA_LOSS.
@@ -1189,9 +1198,10 @@ const file_tidewater_v1_subscribe_proto_rawDesc = "" +
 	"\x04data\x18\x04 \x01(\fR\x04data\x12.\n" +
 	"\x04time\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\"\n" +
 	"\rlease_time_us\x18\x06 \x01(\x04R\vleaseTimeUs\x12\x14\n" +
-	"\x05proof\x18\a \x01(\tR\x05proof\",\n" +
+	"\x05proof\x18\a \x01(\tR\x05proof\"S\n" +
 	"\aTrimmed\x12!\n" +
-	"\foldest_index\x18\x01 \x01(\x04R\voldestIndex\"%\n" +
+	"\foldest_index\x18\x01 \x01(\x04R\voldestIndex\x12%\n" +
+	"\x0ekept_elsewhere\x18\x02 \x01(\bR\rkeptElsewhere\"%\n" +
 	"\x04Lost\x12\x1d\n" +
 	"\n" +
 	"next_index\x18\x01 \x01(\x04R\tnextIndex\"\t\n" +

@@ -1,0 +1,34 @@
+package paxos_test
+
+import (
+	"testing"
+	"time"
+
+	"tidewater.example/tidewater/internal/paxos"
+)
+
+func TestOnlyACoreThatWillServeAnIndexKeepsIt(t *testing.T) {
+	small := paxos.Retention{Bytes: 1 << 20}
+	for name, c := range map[string]struct {
+		other  paxos.Status
+		silent time.Duration
+		want   uint64
+	}{
+		"it keeps all":                   {other: paxos.Status{LastBlock: 300, Disk: paxos.Disk{Oldest: 5}}, want: 5},
+		"it keeps all, and is away":      {other: paxos.Status{LastBlock: 200, Disk: paxos.Disk{Oldest: 5}}, silent: time.Minute, want: 5},
+		"it can no longer catch up":      {other: paxos.Status{LastBlock: 199, Disk: paxos.Disk{Oldest: 5}}},
+		"its retention has yet to run":   {other: paxos.Status{LastBlock: 300, Disk: paxos.Disk{Oldest: 5}, Retention: small}, want: 5},
+		"that will run when it is back":  {other: paxos.Status{LastBlock: 300, Disk: paxos.Disk{Oldest: 5}, Retention: small}, silent: time.Minute},
+		"it has yet to be heard":         {want: 1},
+		"it has not been heard for long": {silent: time.Minute},
+	} {
+		v := &paxos.View{Now: time.Hour, All: 0b11}
+		v.Me().Disk = paxos.Disk{Base: 200, Oldest: 201, Bytes: small.Bytes}
+		if v.Peers[1] = (paxos.Peer{Status: c.other, HeardAt: v.Now - c.silent}); c.silent > 0 {
+			v.Me().Opinion.Gone = paxos.Only(1)
+		}
+		if got := v.KeptElsewhere(); got != c.want {
+			t.Errorf("%s: got %d, want %d", name, got, c.want)
+		}
+	}
+}

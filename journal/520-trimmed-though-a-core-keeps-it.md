@@ -1,0 +1,15 @@
+# Trimmed, though a core keeps it
+
+**Found by** an independent tester of applications. One core kept all, and the others five seconds. While that core restarted, a reader at a receiver was told that its index was trimmed, and leapt by a snapshot.
+A `Subscriber` at the cores did so with no fault, on the first core's word.
+
+**Cause.** One core's log, or those of a receiver's present neighbors, stood for the cluster's. That is right only for an operator's trim.
+
+**Fix.** Each core works out from the statuses the first index that another has (`paxos/kept.go`). It tells its neighbors, whose readers then wait, and marks its own `TrimmedError`, so that a `Subscriber` goes on to its other nodes.
+A core that is away counts unless it can no longer catch up, or its own retention will delete those commands.
+
+**Cost.** While the only core that keeps an index is down, its readers wait, where they took a snapshot. For 10 s after its start, a core takes it that one which it has not heard keeps all. There is a new field in `Trimmed`, and one in gossip's status.
+
+**What stays.** A `Subscriber` that has no address but of cores which deleted the index is told that it is trimmed. A core that restarts while the keeper is down does not know of it.
+
+**Tests.** `TestNoIndexIsCalledTrimmedWhileACoreKeepsIt` and `TestOnlyACoreThatWillServeAnIndexKeepsIt`.
