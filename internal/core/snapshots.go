@@ -10,7 +10,8 @@ import (
 func (c *Core) newKeeper() *snapshot.Keeper {
 	keeper := snapshot.New(snapshot.Config{
 		Node: c.node, Log: c.log, Pacer: &c.history.pacer, Cores: func() facts.Cores { return c.seats.Load().Cores },
-		Docket: c.seq.Docket(), Recovering: !c.machine.View().Me().Sure, Stored: c.storedFacts, Decide: c.decide,
+		Docket: c.seq.Docket(), Recovering: !c.machine.View().Me().Sure, Refilling: c.machine.View().Refilling,
+		Stored: c.storedFacts, Decide: c.decide,
 		ReserveBytes: reserveBytes + reserveBytes/8, // so that no snapshot makes the core refuse submits
 		Retain:       c.config.Retain, RetainPastSnapshot: c.config.RetainPastSnapshot,
 		Announce: func(catalog stream.Catalog, fetching bool) { c.relay.OfferCatalog(catalog, fetching) },

@@ -13,10 +13,11 @@ import (
 )
 
 // inheritTrims follows inheritSnapshot, and puts on record where the core's log began. The retention must not wait
-// for it: a refill also leaves a log that begins later than its own facts allow, and can have nothing decided.
+// for it: a core that catches up also has a log that begins later than its own facts allow, and can have nothing decided.
+// A refill has no trims of its own, and the peer that releases commands for its retention would wait for it.
 func (k *Keeper) inheritTrims(ctx context.Context, oldest uint64) {
 	release := facts.Release{Before: oldest, Reach: facts.PastSnapshots}
-	for release.Before > max(k.state().ReleasedBefore, 1) && ctx.Err() == nil {
+	for !k.Refilling && release.Before > max(k.state().ReleasedBefore, 1) && ctx.Err() == nil {
 		if k.decide(ctx, release) == nil {
 			break
 		}

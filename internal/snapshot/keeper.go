@@ -52,6 +52,8 @@ type Config struct {
 	// Docket is the facts that Log held when it was opened, and Recovering says that Log may have forgotten some.
 	Docket     facts.Docket
 	Recovering bool
+	// Refilling says that all in Log was copied from other cores.
+	Refilling bool
 	// Stored returns the core's facts once Log holds them, and a channel that is closed when they may have changed.
 	Stored func(context.Context) (facts.Docket, <-chan struct{}, error)
 	// Decide has a motion judged, and returns when the core's facts show it.
