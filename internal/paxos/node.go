@@ -142,7 +142,8 @@ func New(now time.Duration, cfg Config) *Node {
 		n.founding.rivals = rivalry{left: cfg.Rivals, stored: cfg.Rivals, synced: cfg.Rivals != record.Rivals{}}
 	}
 	n.disk.voter, n.disk.whole = voter, voter.Whole
-	if n.view.Refilling = !voter.Whole && (voter.Refilling || n.seq.LastIndex() == 0); n.seq.LastIndex() > 0 {
+	n.view.Refilling, n.view.Lenders = !voter.Whole && (voter.Refilling || n.seq.LastIndex() == 0), Set(voter.Lenders)
+	if n.view.Lenders == 0 && n.seq.LastIndex() > 0 { // Its commands came as slots, from any core.
 		n.view.Lenders = allPlaces
 	}
 	n.pool.batches = map[record.BatchID]*pooled{}

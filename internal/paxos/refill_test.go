@@ -38,13 +38,15 @@ func TestARefillDropsOnlyCopiesWhoseOriginalsARetentionDeleted(t *testing.T) {
 		thirdBase uint64
 		takes     bool
 	}{
-		"overtaken":                          {lender: small, thirdBase: 500, takes: true},
-		"another core has the next block":    {lender: small},
-		"the lender lost its disk":           {third: small, thirdBase: 500},
-		"the lender's log is not full":       {lender: paxos.Retention{Bytes: 1 << 30}, third: small, thirdBase: 500},
-		"restarted":                          {voter: record.Voter{Refilling: true}, own: true, lender: small, third: small, thirdBase: 500, takes: true},
-		"restarted, and any may have lent":   {voter: record.Voter{Refilling: true}, own: true, lender: small, thirdBase: 500},
-		"a log of its own, which is damaged": {own: true, lender: small, third: small, thirdBase: 500},
+		"overtaken":                             {lender: small, thirdBase: 500, takes: true},
+		"another core has the next block":       {lender: small},
+		"the lender lost its disk":              {third: small, thirdBase: 500},
+		"the lender's log is not full":          {lender: paxos.Retention{Bytes: 1 << 30}, third: small, thirdBase: 500},
+		"restarted":                             {voter: record.Voter{Refilling: true}, own: true, lender: small, third: small, thirdBase: 500, takes: true},
+		"restarted, and any may have lent":      {voter: record.Voter{Refilling: true}, own: true, lender: small, thirdBase: 500},
+		"restarted, and the third has not lent": {voter: record.Voter{Refilling: true, Lenders: 0b010}, own: true, lender: small, thirdBase: 500, takes: true},
+		"restarted, and the third has lent":     {voter: record.Voter{Refilling: true, Lenders: 0b100}, own: true, lender: small, thirdBase: 500},
+		"a log of its own, which is damaged":    {own: true, lender: small, third: small, thirdBase: 500},
 	} {
 		s := newScript(t, 3)
 		s.retentions[1], s.retentions[2] = c.lender, c.third
@@ -83,4 +85,27 @@ func TestARefillDropsOnlyCopiesWhoseOriginalsARetentionDeleted(t *testing.T) {
 			t.Errorf("%s: taking the checkpoint is %v", name, took)
 		}
 	}
+}
+
+func TestARefillStoresWhoLentABlockBeforeThatBlock(t *testing.T) {
+	s := newScript(t, 3)
+	s.elect(1, 2)
+	s.submit(1, 11)
+	s.talk(1, 2)
+	s.boot(0, record.State{})
+	s.deliver(1, 0, s.cores[1].said)
+	s.deliver(1, 0, paxos.Block{Block: s.cores[1].cuts[0], Epoch: 1})
+	var voter record.Voter
+	for _, r := range s.cores[0].Poll(s.now).Records {
+		switch r := r.(type) {
+		case record.Voter:
+			voter = r
+		case record.Block:
+			if !voter.Refilling || voter.Lenders != 0b010 {
+				t.Errorf("the block follows %+v", voter)
+			}
+			return
+		}
+	}
+	t.Error("the block was not stored")
 }

@@ -58,7 +58,10 @@ func (n *Node) receiveBlock(from record.Core, m Block) {
 	n.observe(Sample{Kind: Transit, Peer: from, Time: n.view.Now - m.SentAt, Bytes: len(m.Body), FlightBytes: m.FlightBytes})
 	if m.Number > n.seq.Last().Number && m.Epoch == n.me.Epoch.Number && !n.undone(m.Header) {
 		n.transfer.keep(m.Block)
-		n.view.Lenders |= Only(from)
+		if n.view.Refilling && !n.view.Lenders.Has(from) {
+			n.view.Lenders |= Only(from)
+			n.storeVoter()
+		}
 	}
 }
 
@@ -140,8 +143,8 @@ func (n *Node) installBase() {
 		return
 	}
 	n.store(base, len(base.Table))
-	if n.view.Lenders = Only(from); !n.disk.whole && !n.view.Refilling {
-		n.view.Refilling = true
+	if !n.disk.whole {
+		n.view.Refilling, n.view.Lenders = true, Only(from)
 		n.storeVoter()
 	}
 	n.stock.expectPatches(base)

@@ -72,7 +72,7 @@ func readOpening(r *codec.Reader) opening {
 func appendVoter(b []byte, v record.Voter) []byte {
 	b = codec.AppendUint(codec.AppendBool(v.Incarnations.Append(v.Promised.Append(b)), v.Whole), v.Branch)
 	if v.Refilling {
-		b = codec.AppendBool(b, true)
+		b = codec.AppendUint(codec.AppendBool(b, true), v.Lenders)
 	}
 	return b
 }
@@ -82,7 +82,9 @@ func readVoter(r *codec.Reader) record.Voter {
 	if r.Len() > 0 { // Format 1 ends here.
 		v.Branch = r.Uint()
 	}
-	v.Refilling = r.Len() > 0 && r.Bool()
+	if v.Refilling = r.Len() > 0 && r.Bool(); v.Refilling && r.Len() > 0 {
+		v.Lenders = uint8(r.Uint())
+	}
 	return v
 }
 
