@@ -40,8 +40,8 @@ import (
 	"tidewater.example/tidewater/internal/record"
 )
 
-// maxSightings is several times the slots that are in flight over a long link.
-const maxSightings = 256
+// maxSightings is several times the slots that are in flight over a long link, and fits a list on the wire.
+const maxSightings = min(256, maxAheadSlots)
 
 // stepOrigin stands for all values before a leader's next one.
 type stepOrigin struct {

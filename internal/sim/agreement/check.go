@@ -178,7 +178,7 @@ func (k *checker) outcome(c record.Core, o sequencer.Outcome) {
 		if k.w.shape.limits.Clients == sequencer.DefaultLimits.Clients {
 			k.w.fail(OneOrder, "core %d has forgotten client %d, with room in the table", c, o.Client)
 		}
-	case sequencer.Early, sequencer.Expired, sequencer.Foreign:
+	case sequencer.Early, sequencer.Expired, sequencer.Foreign, sequencer.Superseded:
 	}
 }
 
