@@ -104,7 +104,35 @@ func (n *Node) discard(batches []*pooled) {
 	}
 }
 
+// renewAwaited keeps the batches that wait for others: a value needs all of its own at once, and a ledger all of its
+// values'. On a thin link the first would else be gone before the last has come.
+func (n *Node) renewAwaited() {
+	renew := func(a record.Accept) {
+		for _, id := range a.Value.Batches {
+			if b := n.pool.batches[id]; b != nil && b.place != nil && a.Slot > n.me.Applied {
+				n.pool.tighten(b)
+				n.pool.loosen(n.now, b)
+			}
+		}
+	}
+	for at := n.me.Applied + 1; at <= n.log.top; at++ {
+		if s := n.log.slots[at]; s != nil {
+			renew(s.proposal)
+		}
+	}
+	for _, held := range n.ledgers {
+		if held != nil {
+			for _, a := range held.Ledger.Accepts {
+				renew(a)
+			}
+		}
+	}
+}
+
 func (n *Node) expireLoose() {
+	if oldest := n.pool.loose.Front(); oldest != nil && n.now-oldest.Value.(*pooled).looseAt >= looseLifetime {
+		n.renewAwaited()
+	}
 	var expired []*pooled
 	left := n.pool.looseBytes
 	for e := n.pool.loose.Front(); e != nil; e = e.Next() {

@@ -2,6 +2,7 @@ package paxos_test
 
 import (
 	"testing"
+	"time"
 
 	"tidewater.example/tidewater/internal/paxos"
 	"tidewater.example/tidewater/internal/record"
@@ -53,4 +54,30 @@ func TestBatchesThatOnlyADeadCoresLedgerNamesHoldUpNoElection(t *testing.T) {
 	if s.talk(1, 2, 3); !s.cores[2].View().Me().Leading {
 		t.Error("core 2 has not won")
 	}
+}
+
+func TestCoresRecoverAlthoughALedgersBatchesTakeLongToCome(t *testing.T) {
+	s := newScript(t, 3)
+	s.elect(0, s.all()...)
+	const batches = 20
+	for number := range uint64(batches) {
+		s.submit(0, number+1)
+		s.step(0)
+	}
+	var cameAt [record.MaxCores]time.Duration
+	s.loses = func(to record.Core, m paxos.Message) bool {
+		if _, batch := m.(paxos.Batch); batch && s.now-cameAt[to] < 2*time.Second {
+			return true
+		} else if batch {
+			cameAt[to] = s.now
+		}
+		return false
+	}
+	s.boot(1, oldDisk)
+	s.boot(2, oldDisk)
+	for range 3 * batches {
+		s.talk(s.all()...)
+	}
+	s.expectSure(1, true)
+	s.expectSure(2, true)
 }

@@ -65,6 +65,8 @@ type script struct {
 	cores []*member
 	// retentions are those with which the cores boot.
 	retentions [record.MaxCores]paxos.Retention
+	// loses, unless nil, picks messages that do not arrive.
+	loses func(to record.Core, m paxos.Message) bool
 }
 
 func newScript(t *testing.T, size int) *script {
@@ -132,6 +134,9 @@ func (s *script) step(c record.Core, heardBy ...record.Core) {
 }
 
 func (s *script) deliver(from, to record.Core, m paxos.Message) {
+	if s.loses != nil && s.loses(to, m) {
+		return
+	}
 	payload, _ := paxos.Payload(m)
 	decoded, err := paxos.Decode(append(m.Append(nil), payload...))
 	if err != nil {
