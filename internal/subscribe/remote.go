@@ -42,14 +42,26 @@ type Remote struct {
 	Life context.Context
 
 	asked atomic.Uint32 // counts the calls of NewestSnapshot
+	// serving is a call that works just now, or nil.
+	serving atomic.Pointer[servingCall]
 
 	polling sync.Once
 }
 
-// Open returns a cursor, which connects when it is first used.
+type servingCall struct {
+	cursor *remoteCursor
+	node   int
+}
+
+// Open returns a cursor, which connects when it is first used. It begins at a node
+// that serves another cursor, since that one may have passed nodes that hang.
 func (r *Remote) Open() (Cursor, error) {
 	r.polling.Do(func() { go r.pollRevocations() })
-	return &remoteCursor{Remote: r, patience: r.leastPatience()}, nil
+	c := &remoteCursor{Remote: r, patience: r.leastPatience()}
+	if call := r.serving.Load(); call != nil {
+		c.node = call.node
+	}
+	return c, nil
 }
 
 // sameNode is a Source whose cursors begin at the node that another has reached.
@@ -97,6 +109,9 @@ func (c *remoteCursor) Block(ctx context.Context, at Position) (*stream.Signed, 
 		if err == nil {
 			c.failures, c.refusals, c.silences, c.waited = 0, 0, 0, false
 			c.served = c.served || block != nil || c.doubt == nil && len(c.call.Msg().GetRevocations()) == 0
+			if c.served && c.serving.Load() == nil {
+				c.serving.Store(&servingCall{c, c.node})
+			}
 			if block != nil {
 				c.patience, c.stalls, c.surrenders, c.hearsay = c.leastPatience(), 0, 0, hearsay{}
 				c.latest = max(c.latest, block.Time)
@@ -254,6 +269,9 @@ func AboutCredentials(err error) bool {
 }
 
 func (c *remoteCursor) Close() {
+	if call := c.serving.Load(); call != nil && call.cursor == c {
+		c.serving.CompareAndSwap(call, nil)
+	}
 	if c.hangUp != nil {
 		c.hangUp(ErrClosed)
 	}
