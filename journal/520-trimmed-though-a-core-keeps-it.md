@@ -10,6 +10,9 @@ A core that is away counts unless it can no longer catch up, or its own retentio
 
 **Cost.** While the only core that keeps an index is down, its readers wait, where they took a snapshot. For 10 s after its start, a core takes it that one which it has not heard keeps all. There is a new field in `Trimmed`, and one in gossip's status.
 
+**A bug of the fix.** The audit failed: `tail` warned of the first core's answer in the words of a `TrimmedError`, read on at another, and was taken for having ended with it. The warning now has only the answer's code.
+Test: `TestAWarningDoesNotCallAnIndexTrimmedThatMayYetBeRead`.
+
 **What stays.** A `Subscriber` that has no address but of cores which deleted the index is told that it is trimmed. A core that restarts while the keeper is down does not know of it.
 
 **Tests.** `TestNoIndexIsCalledTrimmedWhileACoreKeepsIt` and `TestOnlyACoreThatWillServeAnIndexKeepsIt`.

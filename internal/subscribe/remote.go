@@ -193,7 +193,11 @@ func (c *remoteCursor) heed(res *v1.SubscribeResponse, at Position) error {
 	return nil
 }
 
+// warn leaves out the words of an error that ends subscriptions, since another node may yet serve this one.
 func (c *remoteCursor) warn(at Position, cause error) {
+	if FinalError(cause, at) != nil {
+		cause = fmt.Errorf("it answers %s, so the other nodes are asked", connect.CodeOf(cause))
+	}
 	c.Logger.Warn("cannot read from a node; still trying", "node", c.URLs[c.node], "index", at.Index, "error", cause)
 }
 
