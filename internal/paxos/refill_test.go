@@ -109,3 +109,13 @@ func TestARefillStoresWhoLentABlockBeforeThatBlock(t *testing.T) {
 	}
 	t.Error("the block was not stored")
 }
+
+func TestAStrandedCoreStaysSoWhileItHearsNobody(t *testing.T) {
+	v := &paxos.View{Self: 1, All: 0b11, LastIndex: 110}
+	v.Peers[0].Status = paxos.Status{Run: 1, LastBlock: 300, Disk: paxos.Disk{Base: 200, Oldest: 201}}
+	for last, want := range map[uint64]paxos.Set{110: 0b01, 200: 0} {
+		if v.Me().LastBlock = last; v.Stranded() != want {
+			t.Errorf("at block %d it is stranded by %02b", last, v.Stranded())
+		}
+	}
+}

@@ -6,6 +6,7 @@ package paxos
 // refilled is not the core's own yet: see MayDropCopies.
 
 import (
+	"cmp"
 	"time"
 
 	"tidewater.example/tidewater/internal/record"
@@ -83,8 +84,9 @@ func (v *View) keepsMost(c record.Core) bool {
 }
 
 // Stranded returns the holders in reach if none of them has the next block, or a checkpoint that this core may take.
+// With none in reach it goes by what all last said, since losing touch frees no core.
 func (v *View) Stranded() Set {
-	holders := v.Holders(v.Reachable)
+	holders := cmp.Or(v.Holders(v.Reachable), v.Holders(v.Others()))
 	if holders.Where(func(c record.Core) bool { return v.HasNext(c) || v.MayRebase(c) }) != 0 {
 		return 0
 	}
