@@ -17,3 +17,6 @@ About 20 still go unasked and first, the founding cores' before others. So a sma
 **Cost.** The rest of a long list takes a round trip for each bucket that differs. A `Subscriber` still gets the whole list at the start of each call, which counts as a sign of life.
 
 **Tests.** `TestManyRevocationsCrossALineAboutOnceAndHoldUpNoFrame`, `TestAPeerThatAsksForTheSameRevocationsAgainAndAgainIsDropped`.
+
+**A bug of the fix.** An independent tester revoked a core with 30 other names, and a connected client of v0.2.0 went on trusting it: news that was too long was left out whole.
+The founding cores' revocations now go with it. Test: `TestAClientThatNeverAsksHearsOfARevokedCoreAmongManyNames`.

@@ -41,7 +41,7 @@ func (c *Credentials) RevocationsIn(bucket int) (pem []byte) {
 	return pem
 }
 
-// FirstRevocations returns, in PEM, about so many bytes of those that matter most: the founding cores', and then the latest.
+// FirstRevocations returns, in PEM, those that matter most: all of the founding cores, and then the latest, up to about so many bytes.
 func (c *Credentials) FirstRevocations(bytes int) (pem []byte) {
 	all := c.RevocationsByName()
 	for _, name := range c.cores {

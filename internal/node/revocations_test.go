@@ -7,6 +7,7 @@ import (
 
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/identity/identitytest"
+	"tidewater.example/tidewater/internal/transport"
 )
 
 func TestManyRevocationsCrossALineAboutOnceAndHoldUpNoFrame(t *testing.T) {
@@ -72,5 +73,32 @@ func TestAPeerThatAsksForTheSameRevocationsAgainAndAgainIsDropped(t *testing.T) 
 	}
 	if ping(conn) == nil {
 		t.Error("it was answered each time")
+	}
+}
+
+func TestAClientThatNeverAsksHearsOfARevokedCoreAmongManyNames(t *testing.T) {
+	cluster := identitytest.New(t, 3)
+	core, stolen := start(t, Config{Credentials: cluster.Core(0)}), cluster.Core(2).Self()
+	connect := func() (*identity.Credentials, *transport.Conn) {
+		app := cluster.Credentials(identity.Client, "app")
+		session, err := transport.NewEndpoint(app, nil).Dial(t.Context(), core.Address(), string(Submit), Submit.servers())
+		check(t, err)
+		conn := transport.NewConn(session, func(pem []byte) error { _, err := app.AddRevocations(pem); return err })
+		t.Cleanup(conn.Close)
+		check(t, ping(conn))
+		return app, conn
+	}
+	early, conn := connect()
+	all, err := cluster.Revoke(stolen.Name, time.Now())
+	check(t, err)
+	for i := range 100 {
+		one, err := cluster.Revoke(fmt.Sprint("depot-", i), time.Now())
+		check(t, err)
+		all = append(all, one...)
+	}
+	check(t, core.revocations.Learn(all))
+	check(t, ping(conn))
+	if late, _ := connect(); early.CheckRevoked(stolen) == nil || late.CheckRevoked(stolen) == nil {
+		t.Errorf("one that was connected says %v, and a new one %v", early.CheckRevoked(stolen), late.CheckRevoked(stolen))
 	}
 }

@@ -96,7 +96,7 @@ func (k *Keeper) spread(news []byte) {
 	k.offering.Lock()
 	defer k.offering.Unlock()
 	if len(news) > atOnceBytes {
-		news = nil // who lacks them asks
+		news = k.credentials.FirstRevocations(0) // Who lacks the others asks, but a client of v0.2.0 never does.
 	}
 	notice := offer(k.credentials, news)
 	for _, l := range k.connections.All() {
