@@ -1,6 +1,6 @@
 # Large commands, and fleets behind NAT
 
-K65, found by the independent checks and the simulator. **Open.** No fix was tried.
+K65, found by the independent checks and the simulator. **Open,** but for the receiver that was stuck, which [entry 581](581-every-link-was-taken.md) mended.
 
 large-commands.yaml is on time, also while a quarter of its relays die three times: at most 1.7 s on four seeds. Wide draw 182 has commands of 1 MiB, and waits 2.2 s, against 2.9 s at f31d17d. 91% of that lag is a burst on one uplink.
 

@@ -22,3 +22,20 @@ func TestReceiversThatNobodyCanDialAreOnTime(t *testing.T) {
 		})
 	}
 }
+
+// The one core cannot keep a link to each, so some are late. They must take turns.
+func TestReceiversThatFindEveryLinkTakenStillGetTheStream(t *testing.T) {
+	t.Parallel()
+	r := run(t, parse(t, `
+name: full
+seed: 1
+warmup: 2s
+duration: 4s
+regions: {home: {cores: 1, receivers: 160}}
+links: [{between: [home, home], rtt: 2ms}]
+load: {clients: 1, sizes: [{bytes: 1024, share: 1}], rate: [{at: 0s, per_s: 40}]}
+`), fleet.Options{Undialable: 1, LateUntil: time.Hour})
+	if len(r.Violations) > 0 {
+		t.Error(r)
+	}
+}
