@@ -195,14 +195,15 @@ func TestRepeatsOfAFindAreNotEachLookedUp(t *testing.T) {
 		pest.send(&gossip.Find{Index: firstIndexOf(20)})
 	}
 	r.run(blockGap)
-	var unbounded error
-	switch answers {
-	case 0:
-		t.Error("none was answered")
-	case repeats:
-		unbounded = fmt.Errorf("all %d that came at once were looked up", repeats)
+	if answers == 0 || answers > repeats/10 {
+		t.Errorf("%d of %d that came at once were looked up", answers, repeats)
 	}
-	knownbug.Always(t, greedyNeighbor, unbounded)
+	r.run(time.Second)
+	answers = 0
+	pest.send(&gossip.Find{Index: firstIndexOf(20)})
+	if r.run(blockGap); answers != 1 {
+		t.Errorf("a later one got %d answers", answers)
+	}
 }
 
 func TestANeighborWithManySubscriptionsDoesNotStarveALaggard(t *testing.T) {

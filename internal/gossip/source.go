@@ -19,6 +19,8 @@ const (
 	// that are being looked up.
 	maxLoads = 64
 	maxFinds = 64
+	// A neighbor may have maxFinds indexes looked up at once, and one more for each findEvery. It asks again for the rest.
+	findEvery = 2 * pulseEvery / maxFinds
 )
 
 // source is what only a core has.
@@ -141,6 +143,10 @@ func (m *Machine) Loaded(now time.Duration, number uint64, block Block) {
 }
 
 func (m *Machine) onFind(p *Peer, message *Find) {
+	if p.findsPaidAt >= m.Now+maxFinds*findEvery {
+		return
+	}
+	p.findsPaidAt = max(p.findsPaidAt, m.Now) + findEvery
 	s := &m.source
 	if !m.Source {
 		if number := m.cache.find(message.Index); number > 0 {
