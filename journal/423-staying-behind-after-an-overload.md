@@ -1,6 +1,6 @@
 # Staying behind after an overload
 
-K63, found by the simulator's sweep. **Mended for processors. Open for lines, and worse than at f31d17d.**
+K63, found by the simulator's sweep. **Mended for processors. Open for lines.** The figures here are of 45f6adb: [entry 580](580-a-full-uplink-passed-for-noise.md) found why those were worse than at f31d17d, and mended that.
 
 | points that recover, of 9 | f31d17d | now |
 | --- | --- | --- |

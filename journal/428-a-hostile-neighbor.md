@@ -1,6 +1,6 @@
 # A hostile neighbor
 
-K53, found by [reading the gossip](107-doubting-the-new-gossip.md). **Open.** No fix was tried. Each test is expected to fail.
+K53, found by [reading the gossip](107-doubting-the-new-gossip.md). **Open,** but for [the Finds](582-a-budget-for-finds.md). The other two tests are expected to fail. The liars [make others late less often now](580-a-full-uplink-passed-for-noise.md#unused-seeds).
 
 | what | now | cause | test |
 | --- | --- | --- | --- |

@@ -101,6 +101,7 @@ func (m *Machine) onAck(p *Peer, ack *Ack) bool {
 		return false
 	}
 	t := pop(&p.timed)
+	p.ackedAt = m.wall
 	p.UnackedBytes, p.UnackedPieces = p.UnackedBytes-t.bytes, p.UnackedPieces-t.pieces
 	m.uplink.acked.Add(m.Now, float64(t.bytes))
 	unacked := 0
@@ -188,6 +189,10 @@ func (m *Machine) sendFiller() {
 		return p.samples < greetings-1 || len(p.timed) > 0 || p.probedAt > 0 || p.Far && bytes > leastTimedBytes
 	})
 	unfit := func(p *Peer) int { // by powers of two, so that alike neighbors take turns
+		// A source that seems nearly full may only have timed its receivers' lines or hosts.
+		if m.Source && p.Source && !p.Far && m.Load+100*Lanes > m.tuning.Most {
+			return 0
+		}
 		lag := time.Duration(0)
 		if len(p.Status.Offers) > 0 && p.Status.Offers[0][0].Lag >= maxLag {
 			lag = maxLag

@@ -34,6 +34,13 @@ func expectLate(t *testing.T, issue string, s *scenario.Scenario, options fleet.
 	knownbug.Always(t, issue, late)
 }
 
+func expectOnTime(t *testing.T, s *scenario.Scenario, options fleet.Options) {
+	t.Helper()
+	if r := run(t, s, options); len(r.Violations) > 0 || r.LatePairs > 0 {
+		t.Error(r)
+	}
+}
+
 func expectLateDraw(t *testing.T, issue string, seed int64) {
 	t.Helper()
 	text, options := fleet.Wide(seed)
@@ -41,7 +48,15 @@ func expectLateDraw(t *testing.T, issue string, seed int64) {
 }
 
 func TestFleetsWithRoomToSpareAreOnTime(t *testing.T) {
-	for name, seed := range map[string]int64{"no fault": 300103, "a load that steps up": 200016, "a cold start": 200029, "a very long link": 176} {
+	t.Run("no fault", func(t *testing.T) {
+		t.Parallel()
+		text, options := fleet.Wide(300103)
+		s := parse(t, text)
+		expectOnTime(t, s, options)
+		s.Seed++ // about three seeds in four are late
+		expectLate(t, "Some fleets get late deliveries although they have room", s, options)
+	})
+	for name, seed := range map[string]int64{"a load that steps up": 200016, "a cold start": 200029, "a very long link": 176} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			expectLateDraw(t, "Some fleets get late deliveries although they have room", seed)
@@ -81,6 +96,9 @@ func TestAFleetRecoversFromAShortageOfItsLines(t *testing.T) {
 			if err != nil || len(r.Violations) > 0 {
 				t.Fatal(r, err)
 			}
+			if load < 0.95 && !r.Recovered {
+				t.Errorf("it is worse than is known: %v", r)
+			}
 			var slow error
 			if r.Fault() != "" {
 				slow = errors.New(r.String())
@@ -98,7 +116,11 @@ func TestHostsWithLittleTimeToSpareAreOnTime(t *testing.T) {
 
 func TestTheLargestCommandsAreOnTimeOnThinUplinks(t *testing.T) {
 	t.Parallel()
-	expectLateDraw(t, "Bursts and very large commands can be late", 182)
+	text, options := fleet.Wide(182)
+	s := parse(t, text)
+	expectOnTime(t, s, options)
+	s.Seed += 13 // about one seed in six is late
+	expectLate(t, "Bursts and very large commands can be late", s, options)
 }
 
 func TestALargeFleetThatFewCanDialIsOnTime(t *testing.T) {
@@ -106,23 +128,23 @@ func TestALargeFleetThatFewCanDialIsOnTime(t *testing.T) {
 	s := shortened(t, "fleet-night", 1000, 5*time.Second)
 	s.Events[0].At, s.Load.Rate[0].PerS = time.Second, 40
 	r := run(t, s, fleet.Options{Undialable: 0.9, StayDead: true, LateUntil: time.Hour})
-	// A receiver is called stuck only if no other promise was broken.
-	if len(r.Violations) > 0 && !strings.Contains(r.Violations[0], "is stuck") {
+	if len(r.Violations) > 0 {
 		t.Error(r)
 	}
 	var starved error
-	if r.LatePairs > 0 || len(r.Violations) > 0 {
+	if r.LatePairs > 0 {
 		starved = errors.New(r.String())
 	}
 	knownbug.Always(t, "A large fleet that is mostly behind NAT is late", starved)
 }
 
-// Without its two liars, the same run's worst wait is 1.4 s.
 func TestLiarsBehindALongLinkMakeNobodyLate(t *testing.T) {
 	t.Parallel()
 	text, options := fleet.Chaos(192)
 	s := parse(t, text)
 	s.Seed, s.Events = 1, slices.DeleteFunc(s.Events, func(e scenario.Event) bool { return e.Do == scenario.Tune })
+	expectOnTime(t, s, options)
+	s.Seed = 125 // about one seed in sixty is late
 	expectLate(t, "A hostile receiver can slow others down", s, options)
 }
 

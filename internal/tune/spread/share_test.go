@@ -21,6 +21,8 @@ type relay struct {
 	// fillerBytes counts what it has sent, and changes how often its share moved.
 	fillerBytes, changes int
 	tuning               gossip.Tuning
+	// shared is what its children put down to their own lines.
+	shared time.Duration
 }
 
 func newRelay(streamRate float64) *relay {

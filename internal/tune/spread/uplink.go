@@ -37,6 +37,10 @@ const (
 	ackWaits = 4
 	// mostDoubt bounds the benefit of the doubt that a badly timed uplink gets.
 	mostDoubt = 1.5
+	// An uplink keeps up while it carries keptUp of the lanes that it feeds.
+	keptUp = 0.9
+	// idleMemory is how long a link's round trips tell of the noise once it carries pieces.
+	idleMemory = 8 * time.Second
 )
 
 type sample struct {
@@ -60,7 +64,8 @@ type uplink struct {
 	filledAt, restUntil time.Duration
 }
 
-func (u *uplink) add(now time.Duration, to *gossip.Peer, d gossip.Delivery) {
+func (u *uplink) add(v *gossip.View, to *gossip.Peer, d gossip.Delivery) {
+	now := v.Now
 	if u.carried.Add(now, float64(d.Bytes)); d.AheadBytes == 0 || d.Subscribed && to.Far {
 		return
 	}
@@ -72,7 +77,8 @@ func (u *uplink) add(now time.Duration, to *gossip.Peer, d gossip.Delivery) {
 	if d.Waited >= stream.Promise/2 { // a laggard's window keeps up such a queue wherever the way is narrowest
 		elsewhere += streamQueue
 	}
-	if own := d.Took - elsewhere; own > 0 {
+	// A source's line is mostly far wider than a child's, so a queue that the child's other parents meet too is not in it.
+	if own := d.Took - elsewhere; own > 0 && (!v.Source || !d.Subscribed || 2*d.Shared <= historyQueue) {
 		most = bytes / own.Seconds()
 	}
 	rate := min(max(u.capacity, least), most)
@@ -93,7 +99,11 @@ func (u *uplink) add(now time.Duration, to *gossip.Peer, d gossip.Delivery) {
 }
 
 func (u *uplink) tune(v *gossip.View, t *gossip.Tuning) {
-	if len(u.pieces) >= 2 && len(u.samples) >= trainSamples { // one child may be slow by itself
+	carried := u.carried.PerSecond(v.Now)
+	keepsUp := carried >= keptUp*float64(v.Load)/(100*gossip.Lanes)*v.StreamRate
+	// One child may be slow by itself. A source keeps much of its line for agreement, so it
+	// would send away nearly all children if it took what they want for all that it can carry.
+	if len(u.pieces) >= 2 && len(u.samples) >= trainSamples && (!v.Source || !keepsUp) {
 		rates := make([]float64, len(u.pieces))
 		for i, s := range u.pieces {
 			rates[i] = s.rate
@@ -103,12 +113,15 @@ func (u *uplink) tune(v *gossip.View, t *gossip.Tuning) {
 			u.samples, u.pieces, u.doubt = append(u.samples[2:], rate, rate), nil, 0
 		}
 	}
+	if !keepsUp && tolerance*carried > u.capacity { // it has been put to the test
+		u.doubt = 0
+	}
 	u.noise = noiseOf(v)
 	timed := float64(firstGuess)
 	if n := len(u.samples); n > 0 {
 		timed = slices.Sorted(slices.Values(u.samples))[n*2/3]
 	}
-	u.capacity = sticky(u.capacity, max(timed, u.carried.PerSecond(v.Now)))
+	u.capacity = sticky(u.capacity, max(timed, carried))
 	if v.Now-u.filledAt < 4*fillFor || v.Now < u.restUntil {
 		return
 	}
@@ -123,12 +136,20 @@ func (u *uplink) tune(v *gossip.View, t *gossip.Tuning) {
 	}
 }
 
+// noiseOf goes by idle links while there are any. On the others, answers wait behind pieces. If that
+// passed for noise, a full uplink would get larger windows and the benefit of the doubt, and so grow fuller.
 func noiseOf(v *gossip.View) time.Duration {
-	spreads := make([]time.Duration, 0, 64)
+	all, idle := make([]time.Duration, 0, 64), make([]time.Duration, 0, 64)
 	for _, p := range v.Peers {
 		if !p.Far || !slices.ContainsFunc(v.Peers, func(p *gossip.Peer) bool { return !p.Far }) {
-			spreads = append(spreads, p.RoundTrips.Mean()-p.Distance)
+			if all = append(all, p.RoundTrips.Mean()-p.Distance); p.IdleAt > 0 && v.Now-p.IdleAt < idleMemory {
+				idle = append(idle, p.IdleTrips.Mean()-p.Distance)
+			}
 		}
+	}
+	spreads := idle
+	if len(idle) == 0 {
+		spreads = all
 	}
 	if slices.Sort(spreads); len(spreads) == 0 {
 		return leastNoise

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater.example/tidewater/internal/flow"
 	"tidewater.example/tidewater/internal/gossip"
 )
 
@@ -41,7 +42,7 @@ func (r *relay) feed(d, waited time.Duration, rates ...float64) {
 			child := r.view.Peers[i]
 			child.Name = gossip.Name(1 + i)
 			took := time.Duration(bytes / rate * float64(time.Second))
-			r.policy.Acked(&r.view, child, gossip.Delivery{Need: gossip.Need{Subscribed: true, Waited: waited}, Took: took, AheadBytes: bytes, Bytes: bytes / 8})
+			r.policy.Acked(&r.view, child, gossip.Delivery{Need: gossip.Need{Subscribed: true, Waited: waited}, Took: took, Shared: r.shared, AheadBytes: bytes, Bytes: bytes / 8})
 		}
 		r.tuning = r.policy.Tune(&r.view)
 	}
@@ -83,5 +84,78 @@ func TestTheUplinkIsAtLeastWhatItHasCarried(t *testing.T) {
 	}
 	if !about(r.capacity(), typicalUplink) {
 		t.Errorf("it takes its uplink for %.0f bytes a second", r.capacity())
+	}
+}
+
+// slowAnswers has all neighbors answer 100 ms late, on idle links too or only behind pieces.
+func (r *relay) slowAnswers(whenIdle bool) {
+	for _, p := range r.view.Peers {
+		p.RoundTrips, p.IdleTrips, p.IdleAt = flow.Timer{}, flow.Timer{}, r.view.Now
+		p.RoundTrips.Add(p.Distance + 100*time.Millisecond)
+		if p.IdleTrips.Add(p.Distance); whenIdle {
+			p.IdleTrips = p.RoundTrips
+		}
+	}
+}
+
+// limit returns the bytes a second that the node says it can feed.
+func (r *relay) limit() float64 {
+	return float64(r.tuning.Most) / (100 * gossip.Lanes) * r.view.StreamRate
+}
+
+// carry has the children acknowledge so many bytes a second.
+func (r *relay) carry(d time.Duration, rate int) {
+	for end := r.view.Now + d; r.view.Now < end; r.view.Now += 10 * time.Millisecond {
+		r.policy.Acked(&r.view, r.view.Peers[0], gossip.Delivery{Need: gossip.Need{Subscribed: true}, Bytes: rate / 100})
+		r.tuning = r.policy.Tune(&r.view)
+	}
+}
+
+func TestOnlyNoiseOnIdleLinksEarnsTheBenefitOfTheDoubt(t *testing.T) {
+	for _, whenIdle := range []bool{false, true} {
+		r := newRelay(typicalUplink / 2)
+		r.run(typicalUplink, 3*time.Second)
+		for range 5 {
+			r.slowAnswers(whenIdle)
+			r.run(typicalUplink, 4*time.Second)
+		}
+		if about(r.limit(), typicalUplink) == whenIdle {
+			t.Errorf("with noise on idle links %v, it would feed %.0f bytes a second", whenIdle, r.limit())
+		}
+	}
+}
+
+func TestAnUplinkThatFallsBehindItsLoadLosesTheBenefitOfTheDoubt(t *testing.T) {
+	r := newRelay(typicalUplink / 2)
+	r.run(typicalUplink, 3*time.Second)
+	for range 5 {
+		r.slowAnswers(true)
+		r.run(typicalUplink, 4*time.Second)
+	}
+	r.view.Load = 3 * 100 * gossip.Lanes
+	if r.carry(2*time.Second, typicalUplink); !about(r.limit(), typicalUplink) {
+		t.Errorf("it would still feed %.0f bytes a second", r.limit())
+	}
+}
+
+func TestASourceTakesSlowPiecesForItsOwnOnlyIfItFallsBehindAlone(t *testing.T) {
+	const narrow = typicalUplink / 5
+	for name, c := range map[string]struct {
+		load   int
+		shared time.Duration
+		want   float64
+	}{
+		"it falls behind alone":      {4000, 0, narrow},
+		"it carries its load":        {100, 0, typicalUplink},
+		"other parents meet it, too": {4000, 10 * time.Millisecond, typicalUplink},
+	} {
+		r := newRelay(1e6)
+		r.view.Source, r.view.Load = true, c.load
+		r.run(typicalUplink, 3*time.Second)
+		r.carry(time.Second, 1e6)
+		r.shared = c.shared
+		if r.feed(time.Second, 0, narrow, narrow, narrow, narrow); !about(r.capacity(), c.want) {
+			t.Errorf("%s: it takes %.0f bytes a second for %.0f", name, c.want, r.capacity())
+		}
 	}
 }
