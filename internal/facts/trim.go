@@ -48,6 +48,12 @@ func (s State) Floor(reach Reach) (floor uint64, holders []string) {
 	return floor, holders
 }
 
+// FloorIn is Floor for one log, which begins at an index. What other cores have given up breaks no fallback in it.
+func (s State) FloorIn(oldest uint64, reach Reach) (floor uint64, holders []string) {
+	s.ReleasedBefore = max(oldest, s.TrimmedBefore)
+	return s.Floor(reach)
+}
+
 // Trim gives up the commands before an index for good, or all so far if it is past the end.
 type Trim struct {
 	Before uint64 `json:"before"`

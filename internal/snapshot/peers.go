@@ -59,6 +59,8 @@ type request struct {
 	Offset   int64          `json:"offset"`
 	Motions  uint64         `json:"motions"`
 	Release  facts.Release  `json:"release,omitzero"`
+	// Oldest is where the log of a core that asks for a release begins.
+	Oldest uint64 `json:"oldest,omitempty"`
 }
 
 // seatHolder tells a core from all others, past and present.
@@ -112,7 +114,7 @@ func (k *Keeper) servePeer(w http.ResponseWriter, asked *http.Request) {
 	case r.Step == inherited:
 		err = k.awaitOwnInheritance(asked.Context())
 	case r.Step == release:
-		err = k.serveRelease(asked.Context(), w, r.Release)
+		err = k.serveRelease(asked.Context(), w, r.Release, r.Oldest)
 	case r.Step == read:
 		k.sendBytes(asked.Context(), w, r.Snapshot.Snapshot, r.Offset)
 	default:

@@ -110,6 +110,7 @@ func (k *Keeper) fetchAll(ctx context.Context) {
 			}
 		}
 		k.mu.Lock()
+		k.keepLosses(problems)
 		err := errors.Join(slices.Collect(maps.Values(problems))...)
 		if err != nil && current && !k.warned && ctx.Err() == nil {
 			k.Node.Logger().Warn("cannot get a good copy of a snapshot; still trying", "error", err)
@@ -129,6 +130,15 @@ func (k *Keeper) fetchAll(ctx context.Context) {
 		case <-again:
 		case <-k.news:
 		case <-ctx.Done():
+		}
+	}
+}
+
+// keepLosses lets a loss stand among newer problems: a core that has gone silent has said that it lacks the bytes. The caller holds mu.
+func (k *Keeper) keepLosses(problems map[stream.Snapshot]error) {
+	for s, problem := range problems {
+		if k.isLost(s) && errors.Is(problem, errUnsent) {
+			problems[s] = k.problems[s]
 		}
 	}
 }

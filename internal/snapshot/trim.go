@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/internal/facts"
+	"tidewater.example/tidewater/internal/store"
+	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/subscribe"
 )
 
@@ -32,8 +34,9 @@ func (k *Keeper) Trim(ctx context.Context, beforeIndex uint64, pastSnapshot bool
 	if err != nil {
 		return 0, fmt.Errorf("nothing was trimmed: this core cannot hear from a majority whether there is a snapshot; try again: %w", err)
 	}
-	if floor, lost := k.floorOfLost(); beforeIndex > floor && !pastSnapshot {
-		return 0, facts.Verdict{Refusal: facts.Needed, Text: fmt.Sprintf("nothing was trimmed: in %s no core has a good copy of the snapshot at index %d, "+
+	// A trim is for all cores, and any of them may have the log from its start.
+	if floor, lost := k.floorOfLost(ctx, k.state(), 1); beforeIndex > floor && !pastSnapshot {
+		return 0, facts.Verdict{Refusal: facts.Needed, Text: fmt.Sprintf("nothing was trimmed: in %s no core has a good copy of the snapshot at index %d, or none that answers, "+
 			"and new depots need the log from index %d; publish it again or a newer one, or add --past-snapshot", facts.LineName(lost.Application), lost.Index, floor)}.Err()
 	}
 	if err := decideAsSeen(ctx, k, facts.Trim{Before: beforeIndex, PastSnapshot: pastSnapshot}); err != nil {
@@ -43,20 +46,36 @@ func (k *Keeper) Trim(ctx context.Context, beforeIndex uint64, pastSnapshot bool
 	return k.Log.Oldest().FirstIndex, err
 }
 
-// floorOfLost returns the first index that readers need because a line's newest snapshot is lost, and
-// that snapshot. The facts know of no loss. A line whose other way is already broken holds nothing.
-func (k *Keeper) floorOfLost() (floor uint64, lost facts.Snapshot) {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	state := k.docket.State
+// floorOfLost returns the first index that readers need because no core is found to have a line's newest snapshot, and
+// that snapshot. The facts know of no loss. A line whose other way begins before oldest, or is trimmed, holds nothing.
+func (k *Keeper) floorOfLost(ctx context.Context, state facts.State, oldest uint64) (floor uint64, lost facts.Snapshot) {
+	ctx, cancel := context.WithTimeout(ctx, stream.Promise)
+	defer cancel()
+	exists := func(s facts.Snapshot) bool {
+		return k.has(s.Snapshot) || k.ask(ctx, ctx, k.otherMembers(), 1, request{Step: has, Snapshot: s}, 0) == nil
+	}
 	floor = math.MaxUint64
 	for _, line := range state.Lines {
-		good := slices.DeleteFunc(slices.Clone(line), func(s facts.Snapshot) bool { return k.isLost(s.Snapshot) }).Newest()
-		if good.Index < line.Newest().Index && good.Index+1 >= state.ReleasedBefore && good.Index+1 < floor {
+		var good facts.Snapshot
+		if i := slices.IndexFunc(line, exists); i >= 0 {
+			good = line[i]
+		}
+		if good.Index < line.Newest().Index && good.Index+1 >= max(oldest, state.TrimmedBefore) && good.Index+1 < floor {
 			floor, lost = good.Index+1, line.Newest()
 		}
 	}
 	return floor, lost
+}
+
+// floorIn returns the first index that a retention must keep of a log that begins at oldest, and the lines that need it.
+func (k *Keeper) floorIn(ctx context.Context, state facts.State, oldest uint64, reach facts.Reach) (floor uint64, holders []string) {
+	if floor, holders = state.FloorIn(oldest, reach); reach == facts.PastSnapshots {
+		return floor, holders
+	}
+	if needed, lost := k.floorOfLost(ctx, state, oldest); needed < floor {
+		return needed, []string{lost.Application}
+	}
+	return floor, holders
 }
 
 // applyTrim has the log follow the operators' trims.
@@ -83,6 +102,10 @@ func (k *Keeper) applyTrim() error {
 // retain applies the retention, as far as the cores have released the log for it. The snapshot
 // before the newest is kept usable, unless that would keep a full disk from taking commands.
 func (k *Keeper) retain(ctx context.Context) {
+	if k.Retain == (store.Retention{}) {
+		k.noteTrimming(k.applyTrim())
+		return
+	}
 	reach := facts.ToFallback
 	if k.RetainPastSnapshot {
 		reach = facts.PastSnapshots
@@ -90,7 +113,7 @@ func (k *Keeper) retain(ctx context.Context) {
 		reach = facts.ToNewest
 	}
 	state := k.state()
-	floor, holders := state.Floor(reach)
+	floor, holders := k.floorIn(ctx, state, k.Log.Oldest().FirstIndex, reach)
 	wanted, err := k.Log.Retain(k.Retain, time.Now(), max(min(floor, state.ReleasedBefore), 1))
 	if wanted <= floor {
 		holders = nil
@@ -99,9 +122,9 @@ func (k *Keeper) retain(ctx context.Context) {
 	k.wanted, k.holders = wanted, holders
 	k.mu.Unlock()
 	k.noteTrimming(errors.Join(err, k.applyTrim()))
-	if asked := (facts.Release{Before: wanted, Reach: reach}); wanted == 0 || k.Away() == "" {
-		k.release(ctx, asked) // the next round goes by the facts, or asks again
-	} else if floor := k.askRelease(ctx, asked); floor > 1 {
+	if wanted == 0 || k.Away() == "" {
+		k.release(ctx, facts.Release{Before: min(wanted, floor), Reach: reach}) // the next round goes by the facts, or asks again
+	} else if floor := k.askRelease(ctx, facts.Release{Before: wanted, Reach: reach}); floor > 1 {
 		_, err := k.Log.Retain(k.Retain, time.Now(), floor)
 		k.noteTrimming(err)
 	}
