@@ -3,9 +3,11 @@ package core_test
 // What one core gives up, or cannot answer, costs the others no way to the state.
 
 import (
+	"errors"
 	"strings"
 	"testing"
 
+	"tidewater.example/tidewater"
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/admin"
 	"tidewater.example/tidewater/internal/core"
@@ -76,4 +78,18 @@ func TestALostSnapshotStaysLostWhileACoreIsDown(t *testing.T) {
 		t.Fatalf("a trim of the only way to the state got %v", err)
 	}
 	c.wantSnapshot(c.addresses[0], 1, []byte("the one before"))
+}
+
+func TestASnapshotIsTakenIfAMajorityKeepsTheLogAfterIt(t *testing.T) {
+	t.Parallel()
+	c := inSegments(t)
+	c.must(c.publisher(0)("locks", 1, "first"))
+	c.retainPastSnapshots(2)
+	c.must(c.publisher(0)("locks", 3, "at a core that has the next command"))
+	c.must(c.publisher(2)("locks", 4, "at the one that lacks it"))
+	c.retainPastSnapshots(1)
+	err := c.publisher(0)("locks", 5, "only one core has the next command")
+	if _, trimmed := errors.AsType[*tidewater.TrimmedError](err); !trimmed {
+		t.Errorf("got %v", err)
+	}
 }

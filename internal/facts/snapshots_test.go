@@ -82,6 +82,13 @@ func TestMotionsAboutSnapshots(t *testing.T) {
 			{Release{Before: 50, Reach: ToNewest}, "", "a[ 20 9 ] from 21"},
 			{Release{Before: 50, Reach: PastSnapshots}, "", "a[ 20 9 ] from 50"},
 		},
+		"only a trim stops a snapshot whose log is kept": {
+			{Release{Before: 50, Reach: PastSnapshots}, "", "from 50"},
+			{Trim{Before: 6}, "", "from 50"},
+			{put("a", 5, 1), Trimmed, "from 50"},
+			{Publish{Snapshot: snap("a", 4, 1), Kept: true}, Trimmed, "from 50"},
+			{Publish{Snapshot: snap("a", 5, 1), Kept: true}, "", "a[ 5 ] from 50"},
+		},
 		"a sweep voids the publishes in its bins": {
 			{Sweep{Bins: []Bin{BinOf(snap("", 5, 1).Snapshot)}}, "", "from 0"},
 			{put("a", 5, 1), Swept, "from 0"},
@@ -133,7 +140,7 @@ func TestStoredFormsDoNotChange(t *testing.T) {
 	const snapshot = `"AWEFAQEAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAA=="`
 	var got []string
 	for _, m := range []Motion{
-		Barrier{}, Trim{3, true}, Release{3, ToNewest}, Publish{snap("a", 5, 1), 2}, Sweep{[]Bin{1}}, Inherit{snap("a", 5, 1)}, Withdraw{"a", 5}, Retire{"a"}, Name{"a"},
+		Barrier{}, Trim{3, true}, Release{3, ToNewest}, Publish{snap("a", 5, 1), 2, false}, Sweep{[]Bin{1}}, Inherit{snap("a", 5, 1)}, Withdraw{"a", 5}, Retire{"a"}, Name{"a"},
 	} {
 		got = append(got, m.Kind()+string(encode(m)))
 	}

@@ -42,6 +42,7 @@ const (
 	hold      step = "hold"      // Fetch the snapshot and store it, and then follow.
 	keep      step = "keep"      // Follow, and then answer once it has the snapshot, if that still counts.
 	has       step = "has"       // Fail unless it has the snapshot.
+	keepsLog  step = "keepsLog"  // Fail unless it keeps the log after the snapshot.
 	read      step = "read"      // Send its bytes, from an offset on.
 	follow    step = "follow"    // Answer once it has acted on so many motions.
 	release   step = "release"   // Have the log released for a retention, and say how far it is.
@@ -108,6 +109,10 @@ func (k *Keeper) servePeer(w http.ResponseWriter, asked *http.Request) {
 	case r.Step == has:
 		if !k.has(r.Snapshot.Snapshot) {
 			err = errors.New("it lacks the snapshot")
+		}
+	case r.Step == keepsLog:
+		if !k.keepsLogAfter(r.Snapshot.Snapshot) {
+			err = errors.New("it does not keep the log after the snapshot")
 		}
 	case r.Step == follow:
 		err = k.awaitMotions(asked.Context(), r.Motions)

@@ -9,6 +9,7 @@ import (
 
 	"tidewater.example/tidewater/internal/facts"
 	"tidewater.example/tidewater/internal/publish"
+	"tidewater.example/tidewater/internal/store"
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/subscribe"
 	"tidewater.example/tidewater/internal/wake"
@@ -92,7 +93,33 @@ func (k *Keeper) check(ctx context.Context, a heading) (none facts.Snapshot, _ e
 	if err != nil {
 		return none, err
 	}
-	return placed, k.explain(k.state().AdmitsIndex(application, index).Err(), stream.Snapshot{Application: application, Index: index})
+	s := stream.Snapshot{Application: application, Index: index}
+	return placed, k.explain(k.admitting(ctx, s).AdmitsIndex(application, index).Err(), s)
+}
+
+// admitting returns the state that says whether there is a place for a snapshot.
+func (k *Keeper) admitting(ctx context.Context, s stream.Snapshot) facts.State {
+	state := k.state()
+	return state.Keeping(s.Index+1 < state.ReleasedBefore && k.majorityKeepsLogAfter(ctx, s))
+}
+
+// keepsLogAfter reports whether the core has the commands after a snapshot, and its retention will not take them.
+func (k *Keeper) keepsLogAfter(s stream.Snapshot) bool {
+	line, exists := k.state().Lines[s.Application]
+	held := exists && line.Newest().Index <= s.Index && !k.RetainPastSnapshot
+	return (held || k.Retain == store.Retention{}) && k.Away() == "" && k.Log.Oldest().FirstIndex <= s.Index+1
+}
+
+// majorityKeepsLogAfter asks the cores, since the facts know only how far any one of them may have deleted.
+func (k *Keeper) majorityKeepsLogAfter(ctx context.Context, s stream.Snapshot) bool {
+	ctx, cancel := context.WithTimeout(ctx, stream.Promise)
+	defer cancel()
+	peers := k.otherMembers()
+	missing := majorityOf(peers)
+	if k.keepsLogAfter(s) {
+		missing--
+	}
+	return k.ask(ctx, ctx, peers, missing, request{Step: keepsLog, Snapshot: facts.Snapshot{Snapshot: s}}, 0) == nil
 }
 
 // causes are the errors by which the API knows refusals.
@@ -146,7 +173,7 @@ func (k *Keeper) store(ctx context.Context, a heading, u *upload) (facts.Snapsho
 	default:
 		return placed, fmt.Errorf("this core is taking %d snapshots already", maxUploads)
 	}
-	u.admit = func(s stream.Snapshot) error { return k.explain(k.state().Admits(s).Err(), s) }
+	u.admit = func(s stream.Snapshot) error { return k.explain(k.admitting(ctx, s).Admits(s).Err(), s) }
 	placed.Snapshot, err = k.write(a.GetApplication(), a.GetIndex(), u)
 	return placed, err
 }
@@ -170,13 +197,25 @@ func (k *Keeper) propose(ctx context.Context, s facts.Snapshot) error {
 			return fmt.Errorf("the snapshot is not stored: %w", err)
 		}
 		err := k.decideNow(ctx, func() error { return k.decide(ctx, motion) })
+		if refusalOf(err) == facts.Trimmed && k.majorityKeepsLogAfter(ctx, s.Snapshot) {
+			motion.Kept = true
+			err = k.decideNow(ctx, func() error { return k.decide(ctx, motion) })
+		}
 		if err == nil {
 			return k.recount(ctx, s)
 		}
-		if refused, ok := errors.AsType[*facts.RefusedError](err); !ok || refused.Refusal != facts.Swept {
+		if refusalOf(err) != facts.Swept {
 			return err
 		}
 	}
+}
+
+// refusalOf returns why a motion was refused, and is empty for any other error.
+func refusalOf(err error) facts.Refusal {
+	if refused, ok := errors.AsType[*facts.RefusedError](err); ok {
+		return refused.Refusal
+	}
+	return ""
 }
 
 // recount returns once a majority holds a snapshot that is decided. An earlier answer may be that of a disk which has
