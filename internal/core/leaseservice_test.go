@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/leaseapi"
 	"tidewater.example/tidewater/lease"
@@ -35,4 +36,24 @@ func TestALeaseServiceThatStartsPublishesAlthoughTheDisksAreFull(t *testing.T) {
 		}).Run(ctx, receiver)
 	})
 	c.awaitSnapshot(6)
+}
+
+func TestALeaseServiceThatMayNotPublishGrantsNothingBeforeATableIsPublished(t *testing.T) {
+	c := newCluster(t, 1)
+	c.submit(c.dial(), 1, 1)
+	ctx, stop := context.WithCancel(c.ctx)
+	var serving sync.WaitGroup
+	defer serving.Wait()
+	defer stop()
+	receiver := c.receiver()
+	c.checkNode(receiver.Addr(), 1)
+	serving.Go(func() {
+		leaseapi.New(leaseapi.Config{
+			Credentials: c.authority.File(identity.Client, "leases"), Cores: c.addresses, Logger: slog.New(slog.DiscardHandler),
+		}).Run(ctx, receiver)
+	})
+	asked := func(s *v1.NodeStatus) bool { return s.GetLastIndex() > 1 } // A service begins with a request of its own.
+	c.never(0, "has a request from the service", asked)
+	c.must(c.publisher(0)(leaseapi.Application, 1, "[]"))
+	c.await(0, "the service begins", asked)
 }

@@ -3,6 +3,7 @@
 package leaseapi
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -78,8 +79,9 @@ func (s *state) Restore(r io.Reader) error {
 func (s *state) Freeze() func(io.Writer) error { return s.Clone().Snapshot }
 
 var (
-	errStarting = errors.New("the table of leases is being loaded")
-	errNoTable  = errors.New("the log is trimmed, so the leases in force are not known: publish their table with \"tidewater publish --application " + Application + "\"")
+	errStarting    = errors.New("the table of leases is being loaded")
+	errUnpublished = errors.New("no table of leases is published yet, and these credentials may not publish one: start a receiver whose credentials may")
+	errNoTable     = errors.New("the log is trimmed, so the leases in force are not known: publish their table with \"tidewater publish --application " + Application + "\"")
 )
 
 // New returns a Server that refuses calls until it runs.
@@ -127,6 +129,11 @@ func (s *Server) Run(ctx context.Context, receiver *tidewater.Receiver) {
 func (s *Server) keep(ctx context.Context, receiver *tidewater.Receiver) error {
 	ctx, discard := context.WithCancelCause(ctx)
 	defer discard(nil)
+	if s.config.PublishEvery == 0 {
+		if err := findTable(ctx, receiver); err != nil {
+			return err
+		}
+	}
 	client, err := tidewater.Dial(ctx, s.config.Credentials, s.config.Cores)
 	if err != nil {
 		return err
@@ -170,6 +177,19 @@ func (s *Server) keep(ctx context.Context, receiver *tidewater.Receiver) error {
 			return context.Cause(ctx)
 		}
 	}
+}
+
+// findTable fails unless a table is published. Until then nothing keeps a trim from taking the grants with it.
+func findTable(ctx context.Context, receiver *tidewater.Receiver) error {
+	errFound := errors.New("there is a table")
+	reader := receiver.Named(Application).ForApplication(Application).FromSnapshot(func(tidewater.Snapshot, io.Reader) error { return errFound })
+	for _, err := range reader.Subscribe(ctx, tidewater.From(1)) {
+		if errors.Is(err, errFound) {
+			return nil
+		}
+		return cmp.Or(err, errUnpublished)
+	}
+	return errUnpublished
 }
 
 // publishUpTo publishes the table once it has reached an index, or as far as it gets in a minute. The cores refuse commands when
