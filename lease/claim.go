@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"time"
 
 	"tidewater.example/tidewater"
@@ -55,20 +56,23 @@ func (c *Client) Claim(ctx context.Context, claim Claim) (Grant, error) {
 	defer cancel()
 	grant, err := c.takeInTurn(ctx, patient, &r)
 	if _, rejected := errors.AsType[*HeldError](err); err != nil && claim.ID == "" && (r.TurnMillis > 0 || !rejected) {
-		c.abandon(withdrawalOf(r.Name, r.ID), claim.TTL)
+		c.abandon(withdrawalOf(r.Name, r.ID), claim.TTL, err)
 	}
 	return grant, err
 }
 
 func (c *Client) takeInTurn(ctx, patient context.Context, r *request) (Grant, error) {
-	for {
+	for overtaken := false; ; {
 		if patient.Err() == nil {
 			// To take its turn, a caller must learn of it and get a command through.
 			r.TurnMillis = millis(min(max(delivery, 2*time.Duration(c.lag.Load())), maxTurn))
 		}
 		asked := time.Now()
 		l, err := c.obtain(ctx, *r)
-		if errors.Is(err, errOvertaken) && c.running(ctx) {
+		if overtaken && errors.Is(err, tidewater.ErrRefused) { // That says nothing of the request before.
+			return Grant{}, fmt.Errorf("%w: %w, and its repeat was refused: %s", tidewater.ErrUnknown, errOvertaken, err.Error())
+		}
+		if overtaken = errors.Is(err, errOvertaken); overtaken && c.running(ctx) {
 			continue
 		}
 		if _, rejected := errors.AsType[*HeldError](err); !rejected || r.TurnMillis == 0 {
@@ -105,21 +109,22 @@ func withdrawalOf(name, id string) request { return request{Op: withdraw, Name: 
 func releaseOf(l Lease) request { return request{Op: release, Name: l.Name, Token: l.Token} }
 
 // abandon is giveUp for a caller who needs no verdict. It waits a moment.
-func (c *Client) abandon(r request, ttl time.Duration) {
+func (c *Client) abandon(r request, ttl time.Duration, failure error) {
 	select {
-	case <-c.giveUp(r, ttl): //nolint:errcheck // a refusal was tried again for as long as it matters
+	case <-c.giveUp(r, ttl, failure): //nolint:errcheck // a refusal was tried again for as long as it matters
 	case <-time.After(delivery):
 	}
 }
 
 // giveUp makes a request that ends a lease, and sends its last outcome. A refusal is tried again until the lease has expired anyway.
-func (c *Client) giveUp(r request, ttl time.Duration) <-chan error {
+// failure is that of the claim, if it had one. If its outcome is unknown it may be granted at any time, so the tries go on.
+func (c *Client) giveUp(r request, ttl time.Duration, failure error) <-chan error {
 	done := make(chan error, 1)
 	go func() {
 		var err error
 		defer func() { done <- err }()
-		patience := max(ttl, delivery)
-		for until, pause := time.Now().Add(patience), delivery/16; time.Now().Before(until); pause = min(2*pause, delivery) {
+		patience, pending := max(ttl, delivery), errors.Is(failure, tidewater.ErrUnknown)
+		for until, pause := time.Now().Add(patience), delivery/16; pending || time.Now().Before(until); pause = min(2*pause, delivery) {
 			ctx, cancel := context.WithTimeout(context.Background(), patience)
 			var again bool
 			again, err = c.sendEnd(ctx, r)

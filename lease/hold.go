@@ -56,7 +56,7 @@ func (c *Client) Hold(ctx context.Context, name, holder string, ttl time.Duratio
 				continue // a lease that ended before the work could begin is asked for again
 			}
 		}
-		c.abandon(withdrawalOf(name, claim.ID), ttl)
+		c.abandon(withdrawalOf(name, claim.ID), ttl, err)
 		return err
 	}
 }
@@ -101,7 +101,7 @@ func (k *keeper) run(ctx context.Context, grant Grant, work func(context.Context
 			if loss == nil && !released.Load() {
 				loss = k.confirmAndRelease(ctx, l)
 			} else {
-				k.client.abandon(releaseOf(l), k.ttl)
+				k.client.abandon(releaseOf(l), k.ttl, nil)
 			}
 			if !released.Load() {
 				err = errors.Join(err, loss)
@@ -119,13 +119,13 @@ func (k *keeper) confirmAndRelease(ctx context.Context, l Lease) error {
 	defer time.AfterFunc(max(SafeFor(k.ttl), delivery), cancel).Stop()
 	if standIn, _ := k.client.standIn(); standIn != nil { // the release's verdict would wait for the snapshot
 		if _, err := standIn.Renew(patient, l, k.ttl); err == nil {
-			k.client.abandon(releaseOf(l), k.ttl)
+			k.client.abandon(releaseOf(l), k.ttl, nil)
 			return nil
 		}
 	}
 	err := errNoVerdict
 	select {
-	case err = <-k.client.giveUp(releaseOf(l), k.ttl):
+	case err = <-k.client.giveUp(releaseOf(l), k.ttl, nil):
 	case <-patient.Done():
 	}
 	if err == nil || errors.Is(err, ErrEnded) {
