@@ -171,7 +171,7 @@ func (s *Subscription) nextOrChunk(ctx context.Context) (Run, error) {
 			run, err := s.next(ctx)
 			if trimmed, ok := errors.AsType[*TrimmedError](err); ok {
 				l.gapEnd = trimmed.Oldest
-			} else if lost, ok := errors.AsType[*LostError](err); ok {
+			} else if lost, ok := errors.AsType[*LostError](err); ok && lost.Next > lost.Index { // or the log has every command
 				l.gapEnd = lost.Next
 			} else {
 				return run, err
