@@ -33,7 +33,7 @@ Lines carry a tenth of the stream for 1 or 3 s. Each cell is the runs of 8 that 
 | 120 ordinary draws from 910001 | 8 | **13** |
 | 280 ordinary draws from 920001 | 22 | 21 |
 
-So ordinary fleets gain nothing, and may lose a little. It was not run on real processes, where the doubt was first needed. Idle links should show a busy host's noise as well.
+So ordinary fleets gain nothing, and may lose a little. On real processes only smoke.yaml was run, which kept all promises, and no large fleet on busy hosts, where the doubt was first needed. Idle links should show a busy host's noise as well.
 
 Three marked cases began to pass on their own seeds. Those seeds must now be on time, and another seed of each carries the mark, since none is mended.
 
