@@ -47,10 +47,14 @@ func configure(t *testing.T, text string) Config {
 	if err != nil {
 		t.Fatal(err)
 	}
+	return configFor(t, s)
+}
+
+func configFor(t *testing.T, s *scenario.Scenario) Config {
 	return Config{Scenario: s, Out: t.TempDir(), Data: t.TempDir(), Worker: []string{os.Args[0], "worker"}, Progress: t.Output()}
 }
 
-func judge(t *testing.T, cfg Config, folders ...string) *check.Result {
+func merged(t *testing.T, cfg Config, folders ...string) *check.Result {
 	t.Helper()
 	records, err := Records(folders...)
 	if err != nil {
@@ -61,6 +65,12 @@ func judge(t *testing.T, cfg Config, folders ...string) *check.Result {
 		t.Fatal(err)
 	}
 	Summarize(t.Output(), result)
+	return result
+}
+
+func judge(t *testing.T, cfg Config, folders ...string) *check.Result {
+	t.Helper()
+	result := merged(t, cfg, folders...)
 	if len(result.Violations) > 0 || result.Committed == 0 || result.Unknown > 0 {
 		t.Error("want commits, an answer to every command, and no violation")
 	}
