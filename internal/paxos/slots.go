@@ -79,7 +79,8 @@ func (n *Node) note(a record.Accept) *slot {
 		n.log.slots[a.Slot], n.log.top = s, max(n.log.top, a.Slot)
 	}
 	if !s.chosen && a.Ballot.Compare(s.proposal.Ballot) > 0 {
-		if !a.Value.Equal(s.proposal.Value) {
+		known := s.proposal.Value
+		if known.Branch = a.Value.Branch; !a.Value.Equal(known) { // in another branch it has the same trail
 			s.knownAt = n.now
 		}
 		s.proposal = a

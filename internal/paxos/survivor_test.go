@@ -62,3 +62,28 @@ func TestCoresThatStartListenOnlyOnceForOneThatIsAway(t *testing.T) {
 		t.Error("a core that starts beside an older one waits for one that this has given up")
 	}
 }
+
+func TestLeaseTimeCountsAPowerCutThatTheNextLeaderRanThrough(t *testing.T) {
+	s := newScript(t, 3)
+	s.elect(0, s.all()...)
+	before := s.leaseTime(0)
+	s.submit(0, 1)
+	s.step(0) // It stays undecided, and moves to the new branch.
+	s.now += time.Minute
+	for _, c := range []record.Core{1, 2} {
+		last := s.cores[c].blocks[len(s.cores[c].blocks)-1]
+		voter := record.Voter{Whole: true, Promised: s.cores[c].View().Me().Ballot, Incarnations: record.Incarnations{1, 1, 1}}
+		s.boot(c, record.State{Voter: voter, Checkpoint: last, Last: last})
+	}
+	for range 400 { // It outbids the others before they can win.
+		s.now += 5 * time.Millisecond
+		for _, c := range s.all() {
+			s.step(c, s.all()...)
+			s.cores[0].policy.nominate = s.cores[0].View().Me().Ballot.Core != 0
+			s.step(0, s.all()...)
+		}
+	}
+	if counted := s.leaseTime(0).Sub(before); counted < time.Minute || counted > time.Minute+6*time.Second {
+		t.Errorf("a minute and at most 6 s were counted as %v", counted)
+	}
+}
