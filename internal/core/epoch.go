@@ -74,7 +74,7 @@ func (c *Core) rivalsText(rivals []string) string {
 	names := strings.Join(rivals, ", ")
 	if c.machine.Ousted() {
 		return fmt.Sprintf("the history of %s is of another epoch, which goes on without this core: a format, a restore or a rollback has left it out. "+
-			"Stop this core, and empty its data folder if they list it. If that was a mistake, start them all with empty folders, or restore a backup of this core", names)
+			"Stop this core, and empty its data folder if they list it. If that was a mistake, restore a backup of this core", names)
 	}
 	return fmt.Sprintf("this log was formatted or restored, but the history of %s, which its list of cores lacks, is of another epoch. To replace only this core, "+
 		"empty its data folder; to start the cluster over, stop those cores, and restart this one", names)

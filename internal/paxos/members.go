@@ -204,7 +204,7 @@ func (n *Node) receiveSeating(s Seating) {
 // only to an empty log that was told the list of an undone history, and so may not hear this core.
 func (n *Node) tellSeating() {
 	m := &n.members
-	if n.now-m.toldAt < maxPlanEvery || m.known.Generation == 0 && (!n.founded() || !n.quorate()) {
+	if n.now-m.toldAt < maxPlanEvery || m.known.Generation == 0 && !n.founded() {
 		return
 	}
 	behind := n.view.Others().Where(func(c record.Core) bool { return !n.Seated() || n.view.Peers[c].Generation < m.known.Generation })

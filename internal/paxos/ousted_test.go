@@ -108,3 +108,31 @@ func TestAnEmptyCoreIsToldTheFoundersListIfAnUndoneOneLacksThem(t *testing.T) {
 		t.Errorf("the empty core is at %+v, with a list of generation %d", m.Founding(), m.Cores().Generation)
 	}
 }
+
+func TestOneCoreOfALaterHistoryOustsThoseThatItsFoundingPassedBy(t *testing.T) {
+	s, word := leftovers(t), wordOf(2, facts.Founders("scripted", "a", "b", "c"), 0)
+	word.Quorate = false
+	s.talk(1, 2)
+	s.elect(1, 2)
+	s.submit(1, 1)
+	s.talk(1, 2)
+	s.deliver(0, 1, word)
+	s.deliver(0, 2, word)
+	s.submit(1, 2)
+	s.talk(1, 2)
+	s.expect(1, 1)
+}
+
+func TestAnEmptyCoreIsToldTheFoundersListByCoresThatWaitForIt(t *testing.T) {
+	s := emptyBesideLeftovers(t, wordOf(1, listOf(1, 2, 3), 3))
+	for _, c := range []record.Core{1, 2} { // after a blackout
+		s.bootListening(c, paxos.Config{Cores: facts.Founders("scripted", "a", "b", "c"), Charter: wordOfAdded(2, false).Charter, State: oldDisk})
+		s.cores[c].policy.gone = paxos.Only(0)
+	}
+	for range 4 {
+		s.talk(s.all()...)
+	}
+	if m := s.cores[0]; m.View().Me().Epoch.Number != 2 {
+		t.Errorf("the empty core is at %+v, with a list of generation %d", m.Founding(), m.Cores().Generation)
+	}
+}

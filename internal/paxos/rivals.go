@@ -5,8 +5,9 @@ package paxos
 // they dial the cores that they have lost, and send them a Seating.
 //
 // So a draft listens for a while, and is not founded once it has heard such a core. If it was founded unheard, it
-// answers with a Seating of its own. Readers follow the later history. So if that has a quorum, a core of the earlier
-// one is ousted: it decides and serves no more. A draft waits until its process ends, or its rival has given up that log.
+// answers with a Seating of its own. Readers follow the later history. So a core of the earlier one is ousted: it decides and
+// serves no more. If the later list has that core too, the founding may have been taken back, and it takes a quorum to oust it.
+// A draft waits until its process ends, or its rival has given up that log.
 //
 // An ousted core stores the later history's list, and stays ousted until each core of that has joined its own history.
 // An empty log proves less: its core may only have lost a disk. So it is for that core to choose, once it has listened
@@ -83,7 +84,7 @@ func (n *Node) noteRival(from record.Core, s Seating) {
 		if n.inStage(record.Blank).Has(from) && n.members.known.Holds(from, s.Ticket) {
 			f.heard &^= Only(from) // It may send no status that says so.
 		}
-		if s.Quorate {
+		if s.Quorate || !s.Cores.Holds(n.view.Self, n.me.Ticket) {
 			n.oust(s.Cores)
 		}
 	case founded:
