@@ -23,6 +23,8 @@ These two histories leave the cores with A, B, and both resume at 2 with A:
 - How far refusals went, how far back the latest twin of a refused command is, and whether a `Submit` timed out. The first history above has no refusal, so A gets its index. The second ends the client.
   It could also be a first A whose commit was stored later than B's.
 
+[565](565-a-retry-taken-for-a-timeout.md) and [566](566-a-process-without-a-trail.md) close two gaps in that trail.
+
 A timeout past the window gets `ErrExpired`, as does a command with several twins. A refusal that comes after its `Submit` has timed out ends the client, since the application would count it as a commit.
 
 **Cost.** A new kind of entry, of about 35 bytes for each client in a batch, and a new version of the client table. A client hashes each command, and keeps 64 KB of digests.

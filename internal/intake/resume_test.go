@@ -110,6 +110,61 @@ func TestARefusalOfOtherBytesDoesNotHideATimeout(t *testing.T) {
 	})
 }
 
+// The second process takes the refused A for its retry, and stores that. The third is left with the retry.
+func TestARetryThatIsLeftOverIsNotTakenForATimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1, sequencer.DefaultLimits)
+		first := c.registered()
+		c.commit(t, first, "A!", "A", "B")
+		c.serve()
+		expectCommit(t, <-c.send(c.client(submit.Config{Client: first.ID(), NextSeq: 1}), "A"), 1, 1)
+		third := c.client(submit.Config{Client: first.ID(), NextSeq: 2})
+		for _, data := range []string{"A", "B"} {
+			expectError(t, (<-c.send(third, data)).Err, submit.ErrUnknown, submit.ErrConflict)
+		}
+		c.expectLog("A", "B")
+	})
+}
+
+func TestRetriesInSeveralOutagesDoNotHideATimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1, sequencer.DefaultLimits)
+		first := c.registered()
+		c.commit(t, first, "A!", "A", "B?", "C!", "C", "D", "E!", "E")
+		c.serve()
+		resumed := c.client(submit.Config{Client: first.ID(), NextSeq: 5})
+		expectCommit(t, <-c.send(resumed, "B"), 2, 2)
+		expectCommit(t, <-c.send(resumed, "F"), 6, 6)
+	})
+}
+
+// The cores remember only the second A, whose commit is stored.
+func TestAnOldTimeoutDoesNotGetItsTwinsIndex(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limits := sequencer.DefaultLimits
+		limits.Window = 2
+		c := newCluster(t, 1, limits)
+		first := c.registered()
+		c.commit(t, first, "A?", "B", "A", "C")
+		c.serve()
+		resumed := c.client(submit.Config{Client: first.ID(), NextSeq: 4})
+		expectError(t, (<-c.send(resumed, "A")).Err, submit.ErrExpired)
+		expectCommit(t, <-c.send(resumed, "D"), 5, 5)
+	})
+}
+
+func TestATimeoutThatIsRememberedGetsItsIndexThoughOtherCommandsAreNot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limits := sequencer.DefaultLimits
+		limits.Window = 2
+		c := newCluster(t, 1, limits)
+		first := c.registered()
+		c.commit(t, first, "A", "B", "C?", "D")
+		c.serve()
+		expectCommit(t, <-c.send(c.client(submit.Config{Client: first.ID(), NextSeq: 4}), "C"), 3, 3)
+	})
+}
+
 // The application would count B as committed once C is.
 func TestNoCommitFollowsARefusalThatNobodyWaitedFor(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -134,6 +189,46 @@ func TestAPredecessorWithoutATrailMayHaveRefusedAnything(t *testing.T) {
 		c.order(c.takeAll())
 		c.serve()
 		expectCommit(t, <-c.send(c.client(submit.Config{Client: id, NextSeq: 3}), "C"), 3, 3)
+		expectError(t, (<-c.send(c.client(submit.Config{Client: id, NextSeq: 2}), "A")).Err, submit.ErrUnknown, submit.ErrConflict)
+	})
+}
+
+// The second process was refused another B, and had C committed.
+func TestAPredecessorWithoutATrailIsNotTakenForTheOneBeforeIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1, sequencer.DefaultLimits)
+		first := c.registered()
+		c.commit(t, first, "A")
+		if err := c.call("app").Send(&v1.PipelineRequest{Client: first.ID(), FirstSeq: 2, Commands: [][]byte{{'B'}, {'C'}}}); err != nil {
+			t.Fatal(err)
+		}
+		c.order(c.takeAll())
+		c.serve()
+		resumed := c.client(submit.Config{Client: first.ID(), NextSeq: 3})
+		for _, data := range []string{"B", "C"} {
+			expectError(t, (<-c.send(resumed, data)).Err, submit.ErrUnknown, submit.ErrConflict)
+		}
+		c.expectLog("A", "B", "C")
+	})
+}
+
+// Its last commands are ordered between the probes of a successor, which then dies.
+func TestALateAttemptWithoutATrailIsNotTakenForItsSuccessors(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1, sequencer.DefaultLimits)
+		id := c.registered().ID()
+		if err := c.call("app").Send(&v1.PipelineRequest{Client: id, FirstSeq: 1, Commands: [][]byte{{'A'}, {'B'}}}); err != nil {
+			t.Fatal(err)
+		}
+		late := c.takeAll()
+		second := c.client(submit.Config{Client: id, NextSeq: 1})
+		c.send(second, "A")
+		c.order(c.takeAll())
+		takeover := c.takeAll()
+		second.Close()
+		c.order(late)
+		c.order(takeover)
+		c.serve()
 		expectError(t, (<-c.send(c.client(submit.Config{Client: id, NextSeq: 2}), "A")).Err, submit.ErrUnknown, submit.ErrConflict)
 	})
 }

@@ -28,6 +28,20 @@ type Submitted struct {
 
 func (e *Submitted) note() note { return note{e.Client, e.From, e.Sender} }
 
+// noteOf returns the note for a run of entries. It speaks for a sender that does not,
+// whose successor would otherwise go by what an earlier process has left.
+func noteOf(run []Submitted) note {
+	n := run[0].note()
+	if n.client != 0 && n.Process == 0 {
+		for _, e := range run {
+			if e.Seq < Unreached {
+				n.Sender = n.Join(AnySender(e.Seq))
+			}
+		}
+	}
+	return n
+}
+
 // Continues reports whether an entry needs no note of its own after another.
 func (e *Submitted) Continues(before *Submitted) bool { return e.note() == before.note() }
 
@@ -46,8 +60,8 @@ func EncodeBatchAbove(entries []Submitted, floor stream.ClientID) []byte {
 	for i, e := range entries {
 		size += len(e.Data) + EntryOverhead
 		if i+1 == len(entries) || !entries[i+1].Continues(&e) {
+			notes = noteOf(entries[from : i+1]).appendTo(notes)
 			senders, from = codec.AppendFixed(codec.AppendUint(senders, i+1-from), uint64(e.From)), i+1
-			notes = e.note().appendTo(notes)
 		}
 	}
 	batch := stream.AppendEntry(make([]byte, 0, EntryOverhead+len(senders)+len(notes)+size), stream.Entry{Data: senders})

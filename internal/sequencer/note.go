@@ -1,29 +1,11 @@
 package sequencer
 
 import (
+	"slices"
+
 	"tidewater.example/tidewater/internal/codec"
 	"tidewater.example/tidewater/internal/stream"
 )
-
-// Sender is what the processes that use a client id leave for the next one. Its fields
-// are those of the API's message. Each only rises, so notes may come twice or out of turn.
-type Sender struct {
-	// Process is 0 for a caller that does not say. Only it has a say in what is committed.
-	Process           uint64
-	RefusedAt, TwinAt uint64
-	TimedOut          bool
-}
-
-// Join returns the higher of each field.
-func (s Sender) Join(o Sender) Sender {
-	return Sender{max(s.Process, o.Process), max(s.RefusedAt, o.RefusedAt), max(s.TwinAt, o.TwinAt), s.TimedOut || o.TimedOut}
-}
-
-func (s Sender) appendTo(b []byte) []byte {
-	return codec.AppendBool(codec.AppendUint(codec.AppendUint(codec.AppendUint(b, s.Process), s.RefusedAt), s.TwinAt), s.TimedOut)
-}
-
-func readSender(r *codec.Reader) Sender { return Sender{r.Uint(), r.Uint(), r.Uint(), r.Bool()} }
 
 // note says who sends a run of one client's entries in a batch. One that
 // changes the table goes into the block, so that the table follows from blocks alone.
@@ -34,7 +16,7 @@ type note struct {
 }
 
 // NoteBytes is the most that a note takes in a batch, with its pair in the list of senders.
-const NoteBytes = 3 + 1 + 10 + 8 + 3*10 + 1 + 3 + 8
+const NoteBytes = 3 + 1 + 10 + 8 + senderFields*10 + 3 + 8
 
 // isNote tells a note from a list of senders, whose first count is never zero.
 func isNote(e stream.Entry) bool {
@@ -61,10 +43,35 @@ func (t *table) takeNote(n note) (changed bool) {
 		if c == nil || c.refuses(n.from) {
 			return false
 		}
+		if c.sender.Process == 0 {
+			if n.Process == 0 && c.owner == n.from && t.noted {
+				return false // all its commands count as AnySender's as it is
+			}
+			if n.Process > 1 {
+				t.takenOver = append(t.takenOver, c)
+			}
+		}
 		joined := c.sender.Join(n.Sender)
 		changed = c.owner != n.from || c.sender != joined
 		c.owner, c.sender = n.from, joined
 	}
 	changed, t.noted = changed || !t.noted, true
 	return changed
+}
+
+// senderOf returns what a client's processes have left. One that takes over from processes
+// which named none answers for them up to the end of that block, since only there do all cores agree on the last number.
+func (t *table) senderOf(c *client) Sender {
+	if slices.Contains(t.takenOver, c) {
+		return c.sender.Join(AnySender(c.lastSeq))
+	}
+	return c.sender
+}
+
+// endTakeovers is for the end of a block.
+func (t *table) endTakeovers() {
+	for _, c := range t.takenOver {
+		c.sender = c.sender.Join(AnySender(c.lastSeq))
+	}
+	t.takenOver = nil
 }

@@ -220,7 +220,7 @@ func (s *Sequencer) Recall(asker Holder, id stream.ClientID, from uint64) Recall
 	}
 	oldest := c.lastSeq + 1 - uint64(len(c.latest))
 	first := max(from, oldest)
-	return Recalled{First: first, Commands: c.from(first), Oldest: oldest, Sender: c.sender}
+	return Recalled{First: first, Commands: c.from(first), Oldest: oldest, Sender: s.table.senderOf(c)}
 }
 
 // Advance takes the time, the branch and the grain of the next slot. A block has the latest
@@ -300,6 +300,7 @@ func (s *Sequencer) Rebase(header stream.Header, encoded []byte) error {
 }
 
 func (s *Sequencer) finish(header stream.Header, bodyBytes int) {
+	s.table.endTakeovers()
 	s.table.evict()
 	*s = Sequencer{
 		table: s.table, last: header, checkpointed: s.checkpointed, hurried: s.hurried,

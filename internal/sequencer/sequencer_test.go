@@ -102,7 +102,8 @@ func TestEveryWayLeadsToTheSameTable(t *testing.T) {
 		return sequencer.Submitted{From: sequencer.Holder(rapid.IntRange(0, 2).Draw(t, "holder")), Entry: stream.Entry{
 			Client: stream.ClientID(rapid.IntRange(0, 12).Draw(t, "client")), Seq: rapid.Uint64Range(1, 8).Draw(t, "seq"),
 			Data: rapid.SliceOfN(rapid.Byte(), 0, 1).Draw(t, "data"),
-		}, Sender: sequencer.Sender{Process: rapid.Uint64Range(0, 3).Draw(t, "process"), RefusedAt: rapid.Uint64Range(0, 1).Draw(t, "refused at")}}
+		}, Sender: sequencer.Sender{Process: rapid.Uint64Range(0, 3).Draw(t, "process"), RefusedAt: rapid.Uint64Range(0, 1).Draw(t, "refused at"),
+			TimedOutFrom: rapid.Uint64Range(0, 2).Draw(t, "timed out from"), Retried: sequencer.Runs{}.With(rapid.Uint64Range(0, 3).Draw(t, "retried"))}}
 	})
 	rapid.Check(t, func(t *rapid.T) {
 		byBatch, mixed := replay(t, record.State{}, nil), replay(t, record.State{}, nil)

@@ -40,6 +40,8 @@ type table struct {
 	docket  facts.Docket
 	// noted says that the log has had a note.
 	noted bool
+	// takenOver are the clients that a resumed process was the first to leave a sender with, in the open block.
+	takenOver []*client
 }
 
 // admit judges one entry, and appends the outcome. If it is a fresh command, it takes the given index.

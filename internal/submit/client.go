@@ -206,7 +206,11 @@ func (c *Client) Submit(ctx context.Context, data []byte) Result {
 	// The command stays in the window: those behind it need its number filled. The
 	// caller now knows its name, and may make attempts that this client cannot count.
 	cmd.attempts++
-	cmd.abandoned, c.window.trail.TimedOut = true, true
+	if cmd.abandoned = true; c.resuming() {
+		c.window.trail.timeOut(1) // it may be under any earlier number
+	} else {
+		c.window.trail.timeOut(c.window.base)
+	}
 	return Result{Seq: cmd.result.Seq, At: time.Now(), Err: &UnknownError{Client: c.id, Seq: cmd.result.Seq, Cause: cause}}
 }
 

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/sequencer"
 )
 
 // Probe asks the cores which of a client's sequence numbers comes next.
@@ -15,13 +16,11 @@ import (
 // committed, and its Early verdict cannot be older than the probe or another's.
 type Probe uint64
 
-const unreached = 1 << 62
-
 // NewProbe returns a Probe that nobody has sent.
-func NewProbe() Probe { return Probe(unreached + rand.Uint64N(unreached-1)) }
+func NewProbe() Probe { return Probe(sequencer.Unreached + rand.Uint64N(sequencer.Unreached-1)) }
 
 // IsProbe reports whether a sequence number is a probe's.
-func IsProbe(seq uint64) bool { return seq >= unreached }
+func IsProbe(seq uint64) bool { return seq >= sequencer.Unreached }
 
 // Fill makes the probe a request's only command.
 func (p Probe) Fill(r *v1.PipelineRequest) {

@@ -17,6 +17,10 @@ import (
 // because its Submit timed out. To take one for the other would repeat a command or lose one. The
 // bytes and the predecessors' trail rule out one of the two, or else the client ends.
 //
+// A refused command may have a twin before it, or a retry after it. Then it is found under the retry's
+// number, which does no harm, and the retry is the one left over. A later process sees that
+// one's own number as a twin, and every number from there to its place is in a run of retries.
+//
 // Everything in this file runs with Client.mu held.
 
 // resumption is what a resumed client must learn before it sends a command.
@@ -52,9 +56,6 @@ func (c *Client) probed(next, process uint64) {
 		if w.trail.Process == 0 {
 			r.predecessor = process
 		}
-		if r.predecessor == 0 {
-			w.trail.Sender = w.trail.Join(anyTrail(next))
-		}
 		c.policy.Answered(time.Since(c.started), 0)
 		c.wakeWriter()
 	}
@@ -76,8 +77,8 @@ func (c *Client) takeOver() {
 func (c *Client) settleMisplaced(cmd *command, at time.Time) {
 	w, known := &c.window, &c.recalled
 	left := known.sender
-	if left.Process == 0 || w.trail.Process != 0 && c.resumed.predecessor == 0 {
-		left = anyTrail(known.end())
+	if left.Process == 0 {
+		left = sequencer.AnySender(known.end() - 1)
 	}
 	var twins int
 	var twin, forgotten uint64 = 0, known.first - 1
@@ -88,14 +89,15 @@ func (c *Client) settleMisplaced(cmd *command, at time.Time) {
 			twins, twin = twins+1, seq
 		}
 	}
-	mayBeCommitted, mayBeRefused := twins > 0, twin <= left.TwinAt
-	if twins == 0 {
-		mayBeCommitted, mayBeRefused = forgotten != 0 && left.TimedOut, left.RefusedAt > forgotten
+	mayBeForgotten := left.TimedOutBy(forgotten)
+	mayBeCommitted, mayBeRefused := twins > 0 || mayBeForgotten, left.RefusedAt > forgotten
+	if twins > 0 {
+		mayBeRefused = twin <= left.TwinAt || left.Retried.MayHold(twin, w.base-1)
 	}
 	switch {
 	case mayBeCommitted && mayBeRefused:
 		c.fail(errAmbiguous)
-	case twins == 1:
+	case twins == 1 && !mayBeForgotten:
 		c.match(cmd, twin, at)
 	case mayBeCommitted:
 		cmd.end(0, ErrExpired, at)

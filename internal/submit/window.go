@@ -90,6 +90,7 @@ func (w *window) attempt(to [][]byte) (commands [][]byte, more bool) {
 	for bytes := 0; w.cursor < end && bytes < fullRequestBytes; w.cursor++ {
 		c := w.commands[w.cursor-w.base]
 		c.attempts++
+		w.trail.attempt(c.digest, w.cursor)
 		to, bytes = append(to, c.data), bytes+len(c.data)
 	}
 	return to, w.cursor < end
@@ -99,7 +100,7 @@ func (w *window) attempt(to [][]byte) (commands [][]byte, more bool) {
 func (w *window) shiftAnswered(to []*command) []*command {
 	for len(w.commands) > 0 && w.commands[0].answered {
 		to = append(to, w.commands[0])
-		w.trail.pass(w.commands[0].digest)
+		w.trail.pass(w.commands[0].digest, w.base)
 		w.bytes -= len(w.commands[0].data)
 		w.commands[0].data = nil
 		w.commands[0] = nil

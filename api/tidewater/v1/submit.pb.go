@@ -521,7 +521,8 @@ func (x *PipelineRequest) GetSender() *Sender {
 }
 
 // Sender is what a process leaves with the cores for the one that resumes after it.
-// They keep the highest value of each field.
+// They keep what holds for all processes. One that sends none counts as having had
+// timeouts and refusals of any bytes, up to the last number that it sent.
 type Sender struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Counts the processes that have used the client id, from 1. Once the cores have
@@ -531,8 +532,15 @@ type Sender struct {
 	RefusedAt uint64 `protobuf:"varint,2,opt,name=refused_at,json=refusedAt,proto3" json:"refused_at,omitempty"`
 	// No number above this one has the bytes of a command that was refused within the next 8,192.
 	TwinAt uint64 `protobuf:"varint,3,opt,name=twin_at,json=twinAt,proto3" json:"twin_at,omitempty"`
-	// The application has stopped waiting for a command that was still being sent.
-	TimedOut      bool `protobuf:"varint,4,opt,name=timed_out,json=timedOut,proto3" json:"timed_out,omitempty"`
+	// If not 0, the application has stopped waiting for a command that was still being
+	// sent, and for none below this number.
+	TimedOutFrom uint64 `protobuf:"varint,4,opt,name=timed_out_from,json=timedOutFrom,proto3" json:"timed_out_from,omitempty"`
+	// A run of retries starts directly after a refused command, and lasts while each command
+	// has the bytes of one refused at that start or since. Every run lies between retried_from
+	// and retried_to, or ends by retried_before.
+	RetriedFrom   uint64 `protobuf:"varint,5,opt,name=retried_from,json=retriedFrom,proto3" json:"retried_from,omitempty"`
+	RetriedTo     uint64 `protobuf:"varint,6,opt,name=retried_to,json=retriedTo,proto3" json:"retried_to,omitempty"`
+	RetriedBefore uint64 `protobuf:"varint,7,opt,name=retried_before,json=retriedBefore,proto3" json:"retried_before,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -588,11 +596,32 @@ func (x *Sender) GetTwinAt() uint64 {
 	return 0
 }
 
-func (x *Sender) GetTimedOut() bool {
+func (x *Sender) GetTimedOutFrom() uint64 {
 	if x != nil {
-		return x.TimedOut
+		return x.TimedOutFrom
 	}
-	return false
+	return 0
+}
+
+func (x *Sender) GetRetriedFrom() uint64 {
+	if x != nil {
+		return x.RetriedFrom
+	}
+	return 0
+}
+
+func (x *Sender) GetRetriedTo() uint64 {
+	if x != nil {
+		return x.RetriedTo
+	}
+	return 0
+}
+
+func (x *Sender) GetRetriedBefore() uint64 {
+	if x != nil {
+		return x.RetriedBefore
+	}
+	return 0
 }
 
 type PipelineResponse struct {
@@ -918,13 +947,17 @@ const file_tidewater_v1_submit_proto_rawDesc = "" +
 	"recallFrom\x12\x1f\n" +
 	"\vrecall_most\x18\b \x01(\rR\n" +
 	"recallMost\x12,\n" +
-	"\x06sender\x18\t \x01(\v2\x14.tidewater.v1.SenderR\x06sender\"w\n" +
+	"\x06sender\x18\t \x01(\v2\x14.tidewater.v1.SenderR\x06sender\"\xe9\x01\n" +
 	"\x06Sender\x12\x18\n" +
 	"\aprocess\x18\x01 \x01(\x04R\aprocess\x12\x1d\n" +
 	"\n" +
 	"refused_at\x18\x02 \x01(\x04R\trefusedAt\x12\x17\n" +
-	"\atwin_at\x18\x03 \x01(\x04R\x06twinAt\x12\x1b\n" +
-	"\ttimed_out\x18\x04 \x01(\bR\btimedOut\"\xff\x02\n" +
+	"\atwin_at\x18\x03 \x01(\x04R\x06twinAt\x12$\n" +
+	"\x0etimed_out_from\x18\x04 \x01(\x04R\ftimedOutFrom\x12!\n" +
+	"\fretried_from\x18\x05 \x01(\x04R\vretriedFrom\x12\x1d\n" +
+	"\n" +
+	"retried_to\x18\x06 \x01(\x04R\tretriedTo\x12%\n" +
+	"\x0eretried_before\x18\a \x01(\x04R\rretriedBefore\"\xff\x02\n" +
 	"\x10PipelineResponse\x12.\n" +
 	"\aanswers\x18\x01 \x03(\v2\x14.tidewater.v1.AnswerR\aanswers\x12\x1e\n" +
 	"\n" +
