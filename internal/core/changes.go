@@ -42,6 +42,9 @@ func (c *Core) mountCoreList() {
 
 func (c coreList) ListCores(context.Context, *connect.Request[v1.ListCoresRequest]) (*connect.Response[v1.ListCoresResponse], error) {
 	s := c.seats.Load()
+	if s.Generation == 0 && c.log.Charter().Stage == record.Blank {
+		return nil, connect.NewError(connect.CodeUnavailable, errors.New("this core has an empty log, and has not been told the list of cores"))
+	}
 	answer := &v1.ListCoresResponse{Generation: s.Generation}
 	for place, seat := range s.Seats {
 		if !s.listed {

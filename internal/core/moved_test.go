@@ -44,25 +44,56 @@ func TestAnEmptiedFounderWaitsToBeToldItsAddress(t *testing.T) {
 	}
 	c.stop(0, 1, 2)
 	c.disks[2].Replace(dataDir, nil)
-	config, logged, started := c.config(2), make(firstLine, 1), make(chan error, 1)
+	c.startUnplaced(2, 0, 1)
+}
+
+func TestAnEmptiedFounderTakesNoEmptyCoresWordThatTheListIsUnchanged(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 5)
+	c.listAddresses()
+	for i := range c.cores {
+		c.check(i, 1)
+	}
+	c.stop(0, 1, 2, 3, 4)
+	c.disks[0].Replace(dataDir, nil)
+	c.disks[4].Replace(dataDir, nil)
+	c.start(0)
+	c.startUnplaced(4, 1, 2, 3)
+}
+
+func TestAFounderThatMissedTheFirstChangeAsksForItsAddress(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	c.stop(2)
+	c.listAddresses()
+	c.check(0, 1)
+	c.check(1, 1)
+	c.stop(0, 1)
+	c.startUnplaced(2, 0, 1)
+}
+
+// startUnplaced starts a founder with only two addresses, and once that waits, the others.
+func (c *cluster) startUnplaced(i int, others ...int) {
+	config, logged, started := c.config(i), make(firstLine, 1), make(chan error, 1)
 	config.Cores, config.Node.Logger = c.addresses[:2], slog.New(slog.NewTextHandler(logged, nil))
-	var emptied *core.Core
+	var unplaced *core.Core
 	go func() {
 		var err error
-		emptied, err = core.Start(c.ctx, config)
+		unplaced, err = core.Start(c.ctx, config)
 		started <- err
 	}()
 	select {
 	case err := <-started:
-		t.Fatalf("with no core in reach, its start has ended with %v", err)
+		c.t.Fatalf("before any core could tell its address, its start has ended with %v", err)
 	case <-logged:
 	}
-	c.start(0)
-	c.start(1)
+	for _, other := range others {
+		c.start(other)
+	}
 	c.must(<-started)
-	c.cores[2] = emptied
-	c.awaitReady(2)
-	c.check(2, 1)
+	c.cores[i] = unplaced
+	c.awaitReady(i)
+	c.check(i, 1)
 }
 
 func TestARestoreFindsCoresThatWereMovedSinceTheBackup(t *testing.T) {

@@ -83,9 +83,10 @@ func (c *Core) placeNode(ctx context.Context, whole bool) error {
 	if own.Ticket != c.ticket {
 		own.Address = ""
 	}
-	if !whole && (node.Advertise == "" || own.Address == "") {
-		// A founder that the configuration does not place has no other way to learn that its list has changed.
-		list, err := c.askForList(ctx, own.Address == "" && c.ticket == 0 && !c.seats.Load().listed)
+	// A founder that neither its log nor the configuration places may have missed the first change of the list.
+	unplaced := own.Address == "" && c.ticket == 0 && !c.seats.Load().listed
+	if !whole && (node.Advertise == "" || own.Address == "") || unplaced && c.log.Charter().Stage == record.Founded {
+		list, err := c.askForList(ctx, unplaced)
 		if err != nil {
 			return err
 		}
@@ -95,7 +96,7 @@ func (c *Core) placeNode(ctx context.Context, whole bool) error {
 			}
 		}
 	}
-	if own.Address == "" && c.ticket == 0 && !c.seats.Load().listed {
+	if unplaced && own.Address == "" {
 		return fmt.Errorf("got %d addresses of cores, but the cluster has %d cores: give one for each of %v, in that order",
 			len(c.config.Cores), node.Credentials.Cores(), node.Credentials.CoreNames())
 	}
