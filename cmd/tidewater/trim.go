@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"strings"
+	"syscall"
 
 	"connectrpc.com/connect"
 
@@ -41,7 +42,7 @@ func (c *trimCommand) Run(ctx context.Context) error {
 	}
 	switch failed := printOutcomes(outcomes, "the oldest index is %d"); {
 	case failed == len(cluster.cores):
-		return errors.New("no core confirmed the trim; it is safe to run this again")
+		return errors.New("no core confirmed the trim, but one that did not refuse it may have made it; it is safe to run this again")
 	case failed > 0:
 		fmt.Println("the trim is decided, and each of the other cores makes it when it has caught up")
 	}
@@ -61,14 +62,15 @@ func (c *trimCommand) confirm(ctx context.Context, report admin.Report) error {
 	return errors.New("nothing was trimmed")
 }
 
-// refusalIn returns the cores' reason if none has trimmed, and asking again would change nothing.
+// refusalIn returns the cores' reason if none has trimmed, and asking again would change nothing. A core that was
+// reached, and failed otherwise, may have had the trim decided: one that lags refuses what the others grant.
 func refusalIn(outcomes []admin.Outcome) (refusal error) {
 	for _, o := range outcomes {
 		switch {
-		case o.Err == nil:
-			return nil
 		case o.Code == connect.CodeFailedPrecondition, o.Code == connect.CodeOutOfRange, o.Code == connect.CodePermissionDenied:
 			refusal = errors.New(admin.Plain(o.Err.Error()))
+		case !errors.Is(o.Err, syscall.ECONNREFUSED):
+			return nil
 		}
 	}
 	return refusal

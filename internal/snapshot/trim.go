@@ -42,8 +42,10 @@ func (k *Keeper) Trim(ctx context.Context, beforeIndex uint64, pastSnapshot bool
 	if err := decideAsSeen(ctx, k, facts.Trim{Before: beforeIndex, PastSnapshot: pastSnapshot}); err != nil {
 		return 0, err
 	}
-	err = k.applyTrim()
-	return k.Log.Oldest().FirstIndex, err
+	if err := k.applyTrim(); err != nil {
+		return 0, fmt.Errorf("the trim is decided, but this core cannot make it yet: %w", err)
+	}
+	return k.Log.Oldest().FirstIndex, nil
 }
 
 // floorOfLost returns the first index that readers need because no core is found to have a line's newest snapshot, and
