@@ -16,3 +16,6 @@ Test: `TestAWarningDoesNotCallAnIndexTrimmedThatMayYetBeRead`.
 **What stays.** A `Subscriber` that has no address but of cores which deleted the index is told that it is trimmed. A core that restarts while the keeper is down does not know of it.
 
 **Tests.** `TestNoIndexIsCalledTrimmedWhileACoreKeepsIt` and `TestOnlyACoreThatWillServeAnIndexKeepsIt`.
+
+**A bug of the fix.** An independent tester killed one of three cores with the same `retain-age`, and readers of commands that had aged out waited for it for good. Its retention was judged by the time of the other core's checkpoint,
+which is 0 after a log's first deletion. It now goes by the time of the oldest block. Test: `TestADeadCoreKeepsNothingThatItsAgeLimitHasPassed`.

@@ -53,6 +53,7 @@ func (c *Core) keepHouse(ctx context.Context) {
 	var last space
 	var lastAt time.Duration
 	var failing bool
+	var oldest stream.Header // with its time, which takes a read
 	for {
 		c.noteBases()
 		now, disk := c.now(), space{damaged: c.history.askForRepair()}
@@ -68,16 +69,21 @@ func (c *Core) keepHouse(ctx context.Context) {
 		}
 		if failing = err != nil; spaceErr == nil {
 			disk.judge(last, max(now-lastAt, houseEvery), c.keeper.Headroom())
-			base, oldest := c.log.Base(), c.log.Oldest().FirstIndex
+			base := c.log.Base()
+			if first := c.log.Oldest(); first.Number != oldest.Number || oldest.Time == 0 {
+				if oldest = first; first.FirstIndex > 1 && first.Number <= c.log.Last().Number {
+					oldest.Time = c.log.TimeOf(first.Number)
+				}
+			}
 			c.mu.Lock()
 			c.standing.space = disk
 			state := c.seq.Docket().State
 			floor, _ := state.Floor(facts.ToFallback)
 			c.machine.SetDisk(paxos.Disk{
 				Low: disk.low, Fetching: disk.damaged > 0 && !c.beyondRepair(), Base: base.Gone(), BaseTime: base.Header.Time, Bytes: uint64(disk.used),
-				Oldest: oldest, TrimmedBefore: state.TrimmedBefore, Floor: floor,
+				Oldest: oldest.FirstIndex, TrimmedBefore: state.TrimmedBefore, Floor: floor,
 			})
-			c.relay.SetKeptElsewhere(c.machine.View().KeptElsewhere())
+			c.relay.SetKeptElsewhere(c.machine.View().KeptElsewhere(oldest.Time))
 			c.mu.Unlock()
 			last, lastAt = disk, now
 		}

@@ -1,11 +1,17 @@
 package paxos
 
-import "cmp"
+import (
+	"cmp"
+
+	"tidewater.example/tidewater/internal/stream"
+)
 
 // KeptElsewhere returns the first index that any other core has for readers, or will have when it is back. It is 0 if no core does.
 // One whose log ends before this one's begins cannot catch up with it. One that is away deletes what its retention has passed when it returns.
-func (v *View) KeptElsewhere() (first uint64) {
+// oldestTime is that of this core's oldest block, or 0. No block that it has deleted is younger, whereas its checkpoint may be far older, or have no time.
+func (v *View) KeptElsewhere(oldestTime stream.Time) (first uint64) {
 	me := v.Me()
+	log := Disk{Bytes: me.Disk.Bytes, BaseTime: cmp.Or(oldestTime, me.Disk.BaseTime)}
 	awaited, _ := v.Awaited()
 	for c := range v.Others().All() {
 		p := &v.Peers[c]
@@ -13,7 +19,7 @@ func (v *View) KeptElsewhere() (first uint64) {
 		case p.Disk.Oldest == 0 && awaited.Has(c):
 			return 1 // It has yet to say.
 		case p.Disk.Oldest == 0, p.Epoch != me.Epoch, p.LastBlock < me.Disk.Base:
-		case me.Opinion.Gone.Has(c) && p.Retention.passes(me.Disk, me.Clock):
+		case me.Opinion.Gone.Has(c) && p.Retention.passes(log, me.Clock):
 		default:
 			first = min(cmp.Or(first, p.Disk.Oldest), p.Disk.Oldest)
 		}

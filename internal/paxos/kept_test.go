@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/internal/paxos"
+	"tidewater.example/tidewater/internal/stream"
 )
 
 func TestOnlyACoreThatWillServeAnIndexKeepsIt(t *testing.T) {
@@ -27,8 +28,21 @@ func TestOnlyACoreThatWillServeAnIndexKeepsIt(t *testing.T) {
 		if v.Peers[1] = (paxos.Peer{Status: c.other, HeardAt: v.Now - c.silent}); c.silent > 0 {
 			v.Me().Opinion.Gone = paxos.Only(1)
 		}
-		if got := v.KeptElsewhere(); got != c.want {
+		if got := v.KeptElsewhere(0); got != c.want {
 			t.Errorf("%s: got %d, want %d", name, got, c.want)
+		}
+	}
+}
+
+func TestADeadCoreKeepsNothingThatItsAgeLimitHasPassed(t *testing.T) {
+	now := stream.TimeOf(time.Unix(1e9, 0))
+	for oldestAge, want := range map[time.Duration]uint64{2 * time.Hour: 0, time.Minute: 1} {
+		v := &paxos.View{Now: time.Hour, All: 0b11}
+		// After a log's first deletion, its checkpoint is still the empty one.
+		v.Me().Disk, v.Me().Clock, v.Me().Opinion.Gone = paxos.Disk{Oldest: 201}, now, paxos.Only(1)
+		v.Peers[1].Status = paxos.Status{LastBlock: 300, Disk: paxos.Disk{Oldest: 1}, Retention: paxos.Retention{Age: time.Hour}}
+		if got := v.KeptElsewhere(now.Add(-oldestAge)); got != want {
+			t.Errorf("with an oldest block of %v: got %d, want %d", oldestAge, got, want)
 		}
 	}
 }

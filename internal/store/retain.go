@@ -88,8 +88,16 @@ func (l *Log) countAged(segments []segment, age time.Duration, now time.Time) (i
 	}), nil
 }
 
-// timeOf returns a block's time, if it has one and can be read.
 func (l *Log) timeOf(number uint64) (time.Time, bool) {
+	t := l.TimeOf(number)
+	return t.UTC(), t != 0
+}
+
+// TimeOf returns a block's time, or 0 if it has none or cannot be read.
+func (l *Log) TimeOf(number uint64) stream.Time {
 	block, _, err := l.read(number, nil)
-	return block.Time.UTC(), err == nil && block.Time != 0
+	if err != nil {
+		return 0
+	}
+	return block.Time
 }
