@@ -3,12 +3,16 @@ package core_test
 // Cores whose addresses the log and the configuration disagree on.
 
 import (
+	"context"
+	"fmt"
 	"log/slog"
 	"net"
 	"testing"
+	"time"
 
 	"tidewater.example/tidewater/internal/core"
 	"tidewater.example/tidewater/internal/facts"
+	"tidewater.example/tidewater/internal/knownbug"
 	"tidewater.example/tidewater/internal/record"
 	"tidewater.example/tidewater/internal/store"
 )
@@ -125,4 +129,30 @@ func TestARestoreFindsCoresThatWereMovedSinceTheBackup(t *testing.T) {
 	for i := range c.cores {
 		c.check(i, 1)
 	}
+	c.publish(c.dial(), uint64(len(c.committed)), []byte("state"))
+	c.awaitSnapshot(uint64(len(c.committed)))
+}
+
+func TestAnEmptiedFounderTakesNoOtherCoresAddress(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	c.listAddresses()
+	for i := range c.cores {
+		c.check(i, 1)
+	}
+	c.stop(0, 1, 2)
+	c.disks[1].Replace(dataDir, nil)
+	// Once the list is in the log, the order of the configured addresses means nothing.
+	config := c.config(1)
+	config.Cores = []string{c.addresses[1], c.addresses[2], c.addresses[0]}
+	starting, cancel := context.WithTimeout(c.ctx, 10*time.Second)
+	defer cancel()
+	var failure error
+	if emptied, err := core.Start(starting, config); err == nil {
+		if got := emptied.Status().GetAddress(); got != c.addresses[1] {
+			failure = fmt.Errorf("it listens at %s, and its address is %s", got, c.addresses[1])
+		}
+		c.must(emptied.Close())
+	}
+	knownbug.Always(t, "An emptied founder that starts first can take another core's port", failure)
 }

@@ -35,6 +35,17 @@ func (p *peer) address() string {
 	return p.target.Load().address
 }
 
+// asFound returns a list with the addresses at which the links have found its cores.
+func (l *links) asFound(list facts.Cores) facts.Cores {
+	for c := range l.others.All() {
+		p, seat := l.peers[c], &list.Seats[c]
+		if to := p.target.Load(); to.address == seat.Address && to.ticket == seat.Ticket {
+			seat.Address = p.address()
+		}
+	}
+	return list
+}
+
 // search dials the other addresses in turn, for the control connection. It tries those
 // of other cores only while the peer has dialed this one, and so is known to run somewhere.
 func (p *peer) search(ctx context.Context, won chan<- *transport.Conn) {
