@@ -85,16 +85,16 @@ func (w *world) checkList(next facts.Cores) {
 	}
 }
 
-// quorum reports whether the cores of which something holds include a majority of the
+// quorum reports whether the cores of which something holds include a majority of a list's
 // members, not all of them covered or set aside.
-func (w *world) quorum(holds func(*core) bool) bool {
-	holders := slices.DeleteFunc(w.membersOf(w.list()), func(c *core) bool { return !holds(c) })
-	return len(holders) >= w.majority() && slices.ContainsFunc(holders, func(c *core) bool { return w.list().Seats[c.id].Role == facts.Voter })
+func (w *world) quorum(list *facts.Cores, holds func(*core) bool) bool {
+	holders := slices.DeleteFunc(w.membersOf(list), func(c *core) bool { return !holds(c) })
+	return 2*len(holders) > len(w.membersOf(list)) && slices.ContainsFunc(holders, func(c *core) bool { return list.Seats[c.id].Role == facts.Voter })
 }
 
 // onMajority requires that a command which has just been committed is on a quorum's disks. A bad disk may have had it.
 func (k *checker) onMajority(cmd *command) {
-	if w := k.w; !w.quorum(func(c *core) bool { return c.disk.bad || c.disk.has(cmd) }) {
+	if w := k.w; !w.quorum(w.list(), func(c *core) bool { return c.disk.bad || c.disk.has(cmd) }) {
 		w.fail(Durable, "index %d is committed on no quorum's disks\n%s", cmd.index, w.describe())
 	}
 }

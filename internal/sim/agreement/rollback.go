@@ -149,6 +149,8 @@ func (k *checker) branchAt(index uint64) stream.Branch {
 type vote struct {
 	ballot record.Ballot
 	at     time.Duration
+	// list is the place of the latest among the lists then. The slot was in no block yet, so none of those came after it.
+	list int
 }
 
 // noteVote keeps those that may have decided a slot. Once that is in a block, a recovery may copy a vote that was never cast.
@@ -157,7 +159,7 @@ func (d *disk) noteVote(a record.Accept) {
 		d.votes = map[uint64]vote{}
 	}
 	if blocks := d.core.w.check.blocks; len(blocks) == 0 || a.Slot > blocks[len(blocks)-1].LastSlot {
-		d.votes[a.Slot] = vote{a.Ballot, d.core.w.Now()}
+		d.votes[a.Slot] = vote{a.Ballot, d.core.w.Now(), len(d.core.w.lists) - 1}
 	}
 }
 
@@ -169,7 +171,7 @@ func (k *checker) notePromise(r record.Record) {
 
 // allowRenaming takes a block in place of its first cut, if a blackout has moved it to a later branch and
 // changed nothing else. That is right only if the disks may look like old copies: for a lost disk or an
-// unfinished election, no quorum still has its vote for the block's last slot, under the highest ballot that was
+// unfinished election, no quorum of its own list still has its vote for the block's last slot, under the highest ballot that was
 // promised. A core that still has the first cut breaks OneOrder.
 func (k *checker) allowRenaming(b stream.Block) {
 	first := &k.blocks[b.Number-1]
@@ -180,7 +182,11 @@ func (k *checker) allowRenaming(b stream.Block) {
 		k.allowRenamingByVouch(first, b)
 		return
 	}
-	if !k.w.quorum(func(c *core) bool {
+	var list int
+	for _, c := range k.w.machines {
+		list = max(list, c.disk.votes[b.LastSlot].list)
+	}
+	if !k.w.quorum(&k.w.lists[list], func(c *core) bool {
 		v, voted := c.disk.votes[b.LastSlot]
 		return voted && !c.disk.bad && c.disk.trustedAt <= v.at && v.ballot.Compare(k.promises[first.Branch.Number]) >= 0
 	}) {
