@@ -218,7 +218,7 @@ that it names. [The manual](../README.md#documentation) describes today's produc
 - [379](379-a-name-whose-first-address-hangs.md): A name whose first address hangs (K145, by another way)
 - [380](380-a-standbys-last-empty-block.md): A standby's last empty block hides a trim
 - [381](381-a-receiver-that-came-before-the-founding.md): A receiver that came before the founding
-- [382](382-a-refill-that-is-overtaken.md): A refill that a retention overtakes (open)
+- [382](382-a-refill-that-is-overtaken.md): A refill that a retention overtook
 - [400](400-two-histories-of-a-grown-cluster.md): Two histories of a cluster that had grown
 - [401](401-lease-time-after-a-restore.md): A restore took lease time back unnoticed
 - [402](402-a-covered-core-with-an-empty-disk.md): A covered core with an empty disk waited for ever
@@ -242,6 +242,59 @@ that it names. [The manual](../README.md#documentation) describes today's produc
 - [470](470-a-silent-core-holds-up-a-refill.md): A silent core held up a refill
 - [471](471-a-restart-in-a-refill-ends-the-retention.md): A restart during a refill ended the retention
 - [472](472-a-trim-goes-by-a-lost-snapshot.md): A trim went by a lost snapshot
-- [486](486-a-lost-block-forbids-a-removal.md): A lost block forbids a removal
+- [486](486-a-lost-block-forbids-a-removal.md): A lost block forbade a removal
 - [487](487-a-checkpoint-judged-by-a-setting.md): A checkpoint judged by its sender's setting
 - [490](490-patches-that-are-deleted.md): Patches that are deleted under a core
+- [500](500-deleted-files-that-went-unnoticed.md): Deleted files that went unnoticed
+- [501](501-a-bad-sector-from-before-the-upgrade.md): A bad sector from before the upgrade (the rest of K100)
+- [502](502-a-vouch-for-a-copy-of-the-files.md): A vouch for a copy on a machine with the same id (the rest of K7)
+- [503](503-a-backup-that-a-trim-overtook.md): A backup that a trim overtook, and an export of a short one
+- [520](520-trimmed-though-a-core-keeps-it.md): Trimmed, though a core keeps it
+- [521](521-a-stranded-core-serves-no-reader.md): A stranded core serves no reader (open)
+- [522](522-a-stranded-core-served-for-a-moment.md): A stranded core served for a moment
+- [540](540-what-a-restore-cannot-know-of-leases.md): What a restore cannot know of leases
+- [541](541-an-ousting-that-was-forgotten.md): Ousted cores took up the undone history again
+- [542](542-leftovers-drew-an-empty-core-in.md): Leftover cores drew an empty core into an undone history
+- [543](543-an-outage-that-a-core-ran-through.md): Lease time dropped an outage that a core ran through
+- [544](544-files-put-back-over-a-restore.md): Files that were put back over a restore mixed two histories
+- [545](545-a-forgotten-fork-went-on-by-slots.md): A log with a forgotten fork went on by slots (K22, K110)
+- [546](546-a-restore-after-a-move.md): A restore never ended if a core had been moved since the backup
+- [547](547-an-emptied-founder-exited.md): An emptied founder exited if it started first after a blackout
+- [560](560-one-rule-for-a-resume.md): One rule for a resume (K23, K114)
+- [561](561-recalls-in-pages.md): A resume after a timeout hangs on a thin line
+- [562](562-shares-and-owners-in-the-client-table.md): Shares and owners in the client table (K51)
+- [565](565-a-retry-taken-for-a-timeout.md): A retry taken for a timeout
+- [566](566-a-process-without-a-trail.md): A process without a trail, after one with a trail
+- [567](567-an-idle-process-is-not-shut-out.md): A resumed process that has sent nothing new is not shut out (open)
+- [580](580-a-full-uplink-passed-for-noise.md): A full uplink passed for noise
+- [581](581-every-link-was-taken.md): Every link was taken
+- [582](582-a-budget-for-finds.md): A budget for Finds
+- [583](583-turns-for-laggards.md): Turns for laggards
+- [600](600-a-test-that-ran-out-of-time.md): A test that ran out of time
+- [601](601-hold-returned-nil-without-a-verdict.md): `Hold` returned nil without a verdict (K115, by a third way)
+- [602](602-damage-in-a-temporary-file.md): Damage in a temporary file was delivered
+- [603](603-the-lease-service-and-a-full-disk.md): A full disk locked out the lease service (K33, by another way)
+- [604](604-submit-named-a-later-line.md): `submit` named a later line than the first that failed
+- [605](605-a-hung-folder-silenced-a-receiver.md): A hung data folder silenced a receiver
+- [606](606-revocations-choked-a-thin-line.md): Many revocations choked a thin line
+- [607](607-a-storm-of-handshakes.md): Cores that were short of processor time drowned in handshakes
+- [608](608-a-hung-node-and-a-question-about-snapshots.md): A replica waited 10 s on a hung first address (K132, by another way)
+- [609](609-tail-wrote-no-snapshot.md): `tail --snapshot-if-trimmed --count 0` wrote nothing
+- [610](610-a-burst-on-a-thin-link.md): A burst on a thin link between cores all but stopped commits
+- [611](611-batches-that-expired-while-awaited.md): After a power cut, cores behind a thin link never recovered
+- [612](612-a-stand-in-began-at-hung-nodes.md): A slow snapshot and hung addresses cost `Hold` its lease
+- [613](613-leftovers-beside-a-restored-core.md): Leftover cores went on beside a restored core that lacked a quorum
+- [614](614-a-list-that-waited-for-a-quorum.md): An ousted core kept an empty core out after a blackout
+- [615](615-lease-time-and-a-leader-that-survives.md): Lease time dropped a power cut that the leader ran through
+- [616](616-a-founder-that-missed-a-change.md): A founder that missed the first change of cores never started again
+- [617](617-a-trim-that-was-called-refused.md): `trim` said that nothing was trimmed, and it was
+- [618](618-snapshots-and-moved-cores.md): After a restore, snapshots and trims did not find moved cores
+- [619](619-two-bugs-that-stay-open.md): A lost block stops a refill, and an emptied founder takes a port
+- [620](620-one-core-cost-all-the-fallback.md): One core cost all the fallback
+- [621](621-a-lost-snapshot-beside-a-down-core.md): A lost snapshot beside a core that is down
+- [622](622-one-cores-retention-refused-a-publish.md): One core's retention refused a publish
+- [623](623-grants-before-any-table.md): Grants before any table
+- [624](624-a-granted-claim-called-refused.md): A granted claim was called refused
+- [625](625-a-withdrawal-gave-up-too-soon.md): A withdrawal gave up too soon
+- [626](626-a-leap-over-no-lost-command.md): A leap over no lost command
+- [641](641-a-checker-that-counted-by-the-wrong-list.md): The simulator's checker counted a quorum by the wrong list
