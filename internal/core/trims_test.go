@@ -33,11 +33,11 @@ func (c *cluster) trimWithout(absent int) {
 func (c *cluster) wantTrimmed(i int) {
 	c.t.Helper()
 	c.await(i, "it knows of the trim", func(s *v1.NodeStatus) bool { return s.GetOldestIndex() == 6 })
-	err := c.read(i)
-	for connect.CodeOf(err) == connect.CodeUnavailable { // it serves nothing until it knows that its history is current
-		time.Sleep(5 * time.Millisecond)
+	var err error
+	c.await(i, "it answers", func(s *v1.NodeStatus) bool { // It may refuse for one reason, and not once it has called itself ready.
 		err = c.read(i)
-	}
+		return s.GetWaitingFor() == "" || connect.CodeOf(err) != connect.CodeUnavailable || !strings.Contains(err.Error(), "that its history is current")
+	})
 	if err == nil || !strings.Contains(err.Error(), "the oldest index left is 6") {
 		c.t.Fatalf("a reader of index 1 got the error %v", err)
 	}

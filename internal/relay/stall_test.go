@@ -3,6 +3,7 @@ package relay_test
 import (
 	"context"
 	"errors"
+	"os"
 	"sync"
 	"testing"
 	"time"
@@ -158,9 +159,9 @@ func TestTheAPIsTellAStallAndThenGiveUp(t *testing.T) {
 	f.await("Subscribe to tell", func() bool { return call.Receive() && call.Msg().GetStale() && call.Msg().GetStalled() })
 	f.hurry(r)
 	f.await("Subscribe to end", func() bool { return !call.Receive() })
-	f.await("Read to fail", func() bool { // a machine that is far too busy times the connection out
+	f.await("Read to fail", func() bool { // On a machine that is far too busy, not even a ping is answered, and the client hangs up.
 		_, err = read()
-		return err != nil && connect.CodeOf(err) != connect.CodeDeadlineExceeded
+		return err != nil && (connect.IsWireError(err) || !errors.Is(err, os.ErrDeadlineExceeded))
 	})
 	for _, err := range []error{call.Err(), err} {
 		if e, ok := errors.AsType[*connect.Error](err); !ok || e.Code() != connect.CodeUnavailable || len(e.Details()) != 1 || e.Details()[0].Type() != "tidewater.v1.Stalled" {
