@@ -29,6 +29,8 @@ type checker struct {
 
 	// trimmedBefore is the furthest trim that was decided.
 	trimmedBefore uint64
+	// largestLog is the most bytes that any core has said its log to have.
+	largestLog uint64
 	// beforeChange is the last index of the last block that may have changed the cores.
 	beforeChange uint64
 
@@ -178,7 +180,9 @@ func (k *checker) outcome(c record.Core, o sequencer.Outcome) {
 		if k.w.shape.limits.Clients == sequencer.DefaultLimits.Clients {
 			k.w.fail(OneOrder, "core %d has forgotten client %d, with room in the table", c, o.Client)
 		}
-	case sequencer.Early, sequencer.Expired, sequencer.Foreign, sequencer.Superseded:
+	case sequencer.Superseded:
+		k.w.fail(OneOrder, "core %d takes client %d for superseded, and no client is ever resumed", c, o.Client)
+	case sequencer.Early, sequencer.Expired, sequencer.Foreign:
 	}
 }
 

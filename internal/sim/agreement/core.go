@@ -83,8 +83,9 @@ type process struct {
 
 	standing standing
 	afloatAt time.Duration // when it was last not stranded
-	// whole is as last written, and copied says that the log has nothing from before its refill.
-	whole, copied bool
+	// latestClock is the highest that its wall clock has shown.
+	latestClock stream.Time
+	refill
 	keeper
 }
 
@@ -123,8 +124,7 @@ func (c *core) start() {
 		w.fail(NoFailure, "core %d cannot replay its log: %v", c.id, err)
 	}
 	w.tracef("core %d starts: sure %v, whole %v, %+v, %d accepts", c.id, state.Sure, state.Voter.Whole, state.Last, len(state.Accepts))
-	p := &process{core: c, log: log, started: c.clock.read(w.Now()), whole: state.Voter.Whole}
-	p.copied = !p.whole && (state.Voter.Refilling || seq.LastIndex() == 0)
+	p := &process{core: c, log: log, started: c.clock.read(w.Now()), refill: newRefill(state.Voter, seq.LastIndex())}
 	p.policy = forced.Agreement(c.settings, rand.New(rand.NewPCG(w.rng.Uint64(), 0)))
 	p.node = paxos.New(0, paxos.Config{
 		Self: c.id, Ticket: c.ticket, Cores: w.founders(), Run: record.Run(w.rng.Uint64() | 1),
@@ -156,6 +156,7 @@ func (c *core) receive(from *core, m paxos.Message) {
 	if p := c.process; p != nil {
 		p.do(func() {
 			if _, seating := m.(paxos.Seating); seating || p.node.Cores().Holds(from.id, from.ticket) {
+				p.noteLoan(from, m)
 				p.node.Receive(p.now(), from.id, m)
 			}
 		})
@@ -251,6 +252,7 @@ func (p *process) poll() {
 		return
 	}
 	p.node.SetClock(p.wallClock())
+	p.latestClock = max(p.latestClock, p.wallClock())
 	p.submitMotions(now)
 	p.submit(now)
 	effects := p.node.Poll(now)
@@ -354,7 +356,10 @@ func (p *process) repairs(err error) bool {
 func (p *process) reportDisk() {
 	trimmed := p.stored.State.TrimmedBefore
 	p.w.check.trimmedBefore = max(p.w.check.trimmedBefore, trimmed)
-	p.node.SetDisk(paxos.Disk{Base: p.log.Base().Gone(), Bytes: leastRetention.Bytes, Oldest: p.log.Oldest().FirstIndex, TrimmedBefore: trimmed})
+	p.checkOldest()
+	bytes, baseTime := p.measure()
+	p.w.check.largestLog = max(p.w.check.largestLog, bytes)
+	p.node.SetDisk(paxos.Disk{Base: p.log.Base().Gone(), BaseTime: baseTime, Bytes: bytes, Oldest: p.log.Oldest().FirstIndex, TrimmedBefore: trimmed})
 }
 
 // write is group commit: what gathers during one sync goes into the next.

@@ -35,6 +35,7 @@ type Options struct {
 	// RandomPolicies gives every core the random policy while the faults last.
 	// Otherwise the seed picks among all policies.
 	RandomPolicies bool
+	Retentions Retentions
 	// Trace, if set, is told of each fault and each change in a core's standing.
 	Trace io.Writer
 }
@@ -98,6 +99,8 @@ type Result struct {
 	Vouchings, Stopped int
 	// Generations counts the changes of the cores, and Regions the power cuts with a core set aside.
 	Generations, Regions int
+	// Stranded counts the cores that an operator had to give a retention.
+	Stranded int
 	// Settled is how long the cluster took after the mending, and Survived how
 	// long after it lost a minority.
 	Settled, Survived time.Duration

@@ -19,6 +19,7 @@ var (
 	firstSeed = flag.Uint64("seed", 1, "the first seed")
 	seedCount = flag.Int("seeds", 0, "how many seeds to run; by default 12 for each processor")
 	random    = flag.Bool("random", false, "give every core the random policy")
+	retain    = flag.String("retentions", "", "'none' gives no core a retention, and 'measured' gives them real sizes and ages")
 	trace     = flag.Bool("story", false, "print each fault and each change in a core's standing")
 	failures  = flag.Int64("failures", 5, "stop after this many failures")
 	safety    = flag.Bool("safety", false, "count no stall or crash among those failures")
@@ -42,7 +43,7 @@ func TestSeeds(t *testing.T) {
 	for range runtime.GOMAXPROCS(0) {
 		group.Go(func() {
 			for i := next.Add(1) - 1; i < int64(len(results)) && failed.Load() < *failures; i = next.Add(1) - 1 {
-				options := agreement.Options{Seed: *firstSeed + uint64(i), RandomPolicies: *random}
+				options := agreement.Options{Seed: *firstSeed + uint64(i), RandomPolicies: *random, Retentions: agreement.Retentions(*retain)}
 				if *trace {
 					options.Trace = os.Stdout
 				}
@@ -51,8 +52,8 @@ func TestSeeds(t *testing.T) {
 					if breach, _ := errors.AsType[*agreement.RuleError](err); !*safety || breach.Rule != agreement.Progress && breach.Rule != agreement.NoFailure {
 						failed.Add(1)
 					}
-					t.Errorf("seed %d: %v\nreplay: go test ./internal/sim/agreement -run TestSeeds -v -seed %d -seeds 1 -random=%v -story",
-						options.Seed, err, options.Seed, *random)
+					t.Errorf("seed %d: %v\nreplay: go test ./internal/sim/agreement -run TestSeeds -v -seed %d -seeds 1 -random=%v -retentions=%s -story",
+						options.Seed, err, options.Seed, *random, *retain)
 				}
 			}
 		})
@@ -84,6 +85,7 @@ func summarize(results []agreement.Result) string {
 		sum.Stopped += r.Stopped
 		sum.Generations += r.Generations
 		sum.Regions += r.Regions
+		sum.Stranded += r.Stranded
 		settled, survived = append(settled, r.Settled), append(survived, r.Survived)
 	}
 	sum.Settled, sum.Survived = slices.Max(settled), slices.Max(survived)
