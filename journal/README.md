@@ -298,3 +298,4 @@ that it names. [The manual](../README.md#documentation) describes today's produc
 - [625](625-a-withdrawal-gave-up-too-soon.md): A withdrawal gave up too soon
 - [626](626-a-leap-over-no-lost-command.md): A leap over no lost command
 - [641](641-a-checker-that-counted-by-the-wrong-list.md): The simulator's checker counted a quorum by the wrong list
+- [640](640-a-second-reading-of-changed-tests.md): A second reading of changed tests
