@@ -35,7 +35,7 @@ type Options struct {
 	// RandomPolicies gives every core the random policy while the faults last.
 	// Otherwise the seed picks among all policies.
 	RandomPolicies bool
-	Retentions Retentions
+	Retentions     Retentions
 	// Trace, if set, is told of each fault and each change in a core's standing.
 	Trace io.Writer
 }
