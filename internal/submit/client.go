@@ -287,7 +287,7 @@ func (c *Client) turnDown() error {
 	if seq >= c.window.inherited {
 		return refusal(c.failure)
 	}
-	c.window.base++
+	c.window.base, c.window.cursor = seq+1, seq+1 // a link may still be writing
 	return &UnknownError{Client: c.id, Seq: seq, Cause: c.failure}
 }
 
