@@ -299,3 +299,5 @@ that it names. [The manual](../README.md#documentation) describes today's produc
 - [626](626-a-leap-over-no-lost-command.md): A leap over no lost command
 - [641](641-a-checker-that-counted-by-the-wrong-list.md): The simulator's checker counted a quorum by the wrong list
 - [640](640-a-second-reading-of-changed-tests.md): A second reading of changed tests
+- [642](642-an-ended-client-panicked.md): An ended client panicked
+- [643](643-what-the-last-fixes-left.md): What the fixes of snapshots, trims and starts left
