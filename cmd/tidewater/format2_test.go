@@ -43,7 +43,7 @@ func commandLines(first, last int) string {
 	return lines.String()
 }
 
-// checkFormat2 reads a cluster that went on from testdata/format-2, or format-3, up to the index last.
+// checkFormat2 reads a cluster that went on from testdata/format-2, or a later format, up to the index last.
 func checkFormat2(t *testing.T, as func(string, ...string) []string, last int) {
 	t.Helper()
 	equal(t, "the log", succeeds(t, "", as("app", "tail", "--from", "7", "--count", fmt.Sprint(last-6))...), commandLines(7, last))
