@@ -163,10 +163,10 @@ func Start(ctx context.Context, config Config) (_ *Core, err error) {
 	c.spreadSeats(c.seats.Load())
 	c.mountCoreList()
 	c.node.HandleTrim(c.keeper.Trim)
-	watchFiles := c.watchFiles()
+	watchFiles, reread := c.watchFiles(), c.rereadForRemovals()
 	c.ctx, c.stop = context.WithCancelCause(context.WithoutCancel(ctx))
 	c.node.Serve()
-	go c.run(watchFiles)
+	go c.run(watchFiles, reread)
 	return c, nil
 }
 
@@ -213,13 +213,13 @@ func (c *Core) recall(asker sequencer.Holder, client stream.ClientID, from uint6
 func (c *Core) now() time.Duration { return time.Since(c.start) }
 
 // run runs the core's goroutines until it must stop, and then takes it apart.
-func (c *Core) run(watchFiles func(context.Context)) {
+func (c *Core) run(watchFiles, reread func(context.Context)) {
 	defer close(c.done)
 	defer c.node.FlushLog()
 	var group sync.WaitGroup
 	for _, job := range []func(context.Context){
 		c.agree, c.write, c.publish, c.keepHouse, c.recordRevocations, c.links.run, c.history.run, watchFiles, c.history.tendBase,
-		c.keeper.Run, c.scrubSnapshots, c.watchLosses, c.surveyDamage, c.answerBackups, c.fleet.Run,
+		c.keeper.Run, c.scrubSnapshots, reread, c.watchLosses, c.surveyDamage, c.answerBackups, c.fleet.Run,
 	} {
 		group.Go(func() { job(c.ctx) })
 	}

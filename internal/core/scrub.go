@@ -29,13 +29,14 @@ func (h *history) scrub(ctx context.Context) {
 }
 
 // scrubOnce reads all from the disk itself. It returns false if the context ended first.
-func (h *history) scrubOnce(ctx context.Context) bool {
+func (h *history) scrubOnce(ctx context.Context) bool { return h.scrubAt(ctx, newScrubPace()) }
+
+func (h *history) scrubAt(ctx context.Context, pace *scrubPace) bool {
 	if mended, err := h.MendMeta(); err != nil {
 		h.logger.Error("could not check or repair the file meta", "error", err)
 	} else if mended {
 		h.logger.Warn("the file meta was damaged, and has been written again; check the disk")
 	}
-	pace := newScrubPace()
 	if mended, err := h.MendTail(func() error { return pace.rest(ctx) }); err != nil && ctx.Err() == nil {
 		h.logger.Error("could not check or repair the last segment", "error", err)
 	} else if mended {
@@ -51,7 +52,7 @@ func (h *history) scrubOnce(ctx context.Context) bool {
 		if number < coldFrom || number > coldTo {
 			coldFrom, coldTo = h.Uncache(number)
 		}
-		if _, err := h.ReadBlock(number); errors.Is(err, store.ErrDamaged) {
+		if _, err := h.ReadBlock(number); errors.Is(err, store.ErrDamaged) && h.lacks.Load().after(number) == 0 {
 			pace.owed += houseEvery // so that repairs keep up
 		}
 		pace.done = float64(i) / float64(count)
@@ -76,6 +77,8 @@ type scrubPace struct {
 	owed         time.Duration
 	// done is the share of the pass that lies behind it, if that is known.
 	done float64
+	// awaited says that an operator waits for the pass, which then rests only as long as it has read.
+	awaited bool
 }
 
 func newScrubPace() *scrubPace { return &scrubPace{began: time.Now(), since: time.Now(), done: 1} }
@@ -83,7 +86,9 @@ func newScrubPace() *scrubPace { return &scrubPace{began: time.Now(), since: tim
 // rest counts the time since the last call as work, and sleeps once enough rest is owed.
 func (p *scrubPace) rest(ctx context.Context) (err error) {
 	rest := scrubRestRatio * time.Since(p.since)
-	if time.Since(p.began) > time.Duration(p.done*float64(scrubEvery))+time.Minute {
+	if p.awaited {
+		rest = time.Since(p.since)
+	} else if time.Since(p.began) > time.Duration(p.done*float64(scrubEvery))+time.Minute {
 		rest = lateRestRatio * time.Since(p.since)
 	}
 	if p.owed += rest; p.owed >= houseEvery {

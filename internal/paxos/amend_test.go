@@ -1,12 +1,15 @@
 package paxos_test
 
 import (
+	"errors"
 	"strings"
 	"testing"
+	"time"
 
 	"tidewater.example/tidewater/internal/facts"
 	"tidewater.example/tidewater/internal/paxos"
 	"tidewater.example/tidewater/internal/record"
+	"tidewater.example/tidewater/internal/stream"
 )
 
 func TestNoCoreLeavesUntilAMajorityOfTheRestIsLevel(t *testing.T) {
@@ -46,6 +49,87 @@ func TestNoCoreLeavesUntilAMajorityOfTheRestIsLevel(t *testing.T) {
 				t.Errorf("in the end the seat is %+v", seat)
 			}
 		})
+	}
+}
+
+// askToRemove returns the refusal of the first core, if any.
+func (s *script) askToRemove(c record.Core) (facts.Reseat, error) {
+	seat := s.cores[0].Cores().Seats[c]
+	seat.Leaving = true
+	return s.cores[0].Amend(*s.cores[0].Cores(), c, seat)
+}
+
+func TestNoRunningCoreLeavesWithCommandsThatOnlyItKeeps(t *testing.T) {
+	for name, c := range map[string]struct {
+		retention paxos.Retention
+		other     paxos.Disk
+		dead      bool
+		refused   bool
+	}{
+		"it keeps all":              {other: paxos.Disk{Oldest: 3, Bytes: 100}, refused: true},
+		"it keeps more":             {retention: paxos.Retention{Bytes: 101}, other: paxos.Disk{Oldest: 3, Bytes: 100}, refused: true},
+		"the other has yet to fill": {other: paxos.Disk{Oldest: 1, Fetching: true}, refused: true},
+		"it is set to keep no more": {retention: paxos.Retention{Bytes: 100}, other: paxos.Disk{Oldest: 3, Bytes: 100}},
+		"another keeps them":        {other: paxos.Disk{Oldest: 1}},
+		"they are trimmed":          {other: paxos.Disk{Oldest: 3, TrimmedBefore: 3}},
+		"it is dead":                {other: paxos.Disk{Oldest: 3}, dead: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScript(t, 4)
+			s.retentions[3] = c.retention
+			s.boot(3, record.State{Sure: true, Voter: record.Voter{Whole: true}})
+			s.talk(s.all()...)
+			s.elect(0, 1, 2, 3)
+			s.submit(0, 11)
+			for seq := range uint64(4) {
+				s.cores[0].Submit(s.now, stream.AppendEntry(nil, stream.Entry{Client: 1, Seq: seq + 1}))
+				s.talk(s.all()...)
+			}
+			for i, disk := range []paxos.Disk{{Oldest: 4}, {Oldest: 4}, c.other, {Oldest: 1}} {
+				s.cores[i].SetDisk(disk)
+			}
+			s.talk(s.all()...)
+			for view, end := s.cores[0].View(), s.cores[0].View().Now+11*time.Second; c.dead && view.Now < end; {
+				s.talk(0, 1, 2)
+			}
+			if _, err := s.askToRemove(3); (err != nil) != c.refused || c.refused && !strings.Contains(err.Error(), "d keeps commands before") {
+				t.Errorf("the request got %v", err)
+			}
+		})
+	}
+}
+
+func TestARemovalWaitsForRereadsUnlessTheCoreIsDead(t *testing.T) {
+	for _, dead := range []bool{false, true} {
+		s := newScript(t, 3)
+		s.elect(0, 1, 2)
+		var reread [3]uint64
+		for c, m := range s.cores {
+			m.AwaitRereads(func() uint64 { return reread[c] })
+		}
+		removal, err := s.askToRemove(2)
+		var proposer facts.Proposer
+		if err := errors.Join(err, proposer.Propose(1, removal, nil)); err != nil {
+			t.Fatal(err)
+		}
+		leader := s.cores[0]
+		leader.AwaitRereads(nil) // so that only the other's word is awaited
+		leader.Submit(s.now, proposer.Take(facts.Docket{}))
+		s.talk(s.all()...)
+		round, due := s.cores[1].RereadDue()
+		if seat := leader.Cores().Seats[2]; !due || !seat.Leaving || seat.Role != facts.Voter {
+			t.Fatalf("a reread is due: %v; the seat is %+v", due, seat)
+		}
+		if !dead {
+			reread[1] = round
+			s.talk(s.all()...)
+		}
+		for view, end := s.cores[0].View(), s.cores[0].View().Now+11*time.Second; dead && view.Now < end; {
+			s.talk(0, 1)
+		}
+		if seat := leader.Cores().Seats[2]; seat.Role != "" {
+			t.Errorf("dead: %v; in the end the seat is %+v", dead, seat)
+		}
 	}
 }
 

@@ -158,6 +158,9 @@ func (n *Node) know(list facts.Cores) {
 			n.founding.heard &^= Only(p)
 		}
 	}
+	if leavers(&list)&^leavers(&m.known) != 0 {
+		n.stock.removals++
+	}
 	r := rolesOf(&list)
 	m.known, m.toldAt, n.me.Generation = list, n.now-maxPlanEvery, list.Generation
 	n.view.All, n.view.Learners, n.view.Aside, n.view.Covered = r.members()|r.learners, r.learners, r.aside, r.covered
@@ -279,7 +282,8 @@ func (n *Node) nextStep() facts.Cores {
 	for _, next := range n.wantedLists() {
 		able := n.live()
 		if rolesOf(&next).learners&^n.view.Learners != 0 {
-			able = n.level()
+			// A status from before its sender heard of the removal tells of no reread.
+			able = n.level().Where(func(c record.Core) bool { return n.view.Peers[c].Generation >= list.Generation })
 		}
 		if next == list || !rolesOf(&next).quorum(able) {
 			continue

@@ -18,6 +18,9 @@ type stock struct {
 	filled    func() uint64
 	// mending is the caller's Disk.Fetching.
 	mending bool
+	// removals counts those that this process has heard of, and reread is nil, or as given to AwaitRereads.
+	removals uint64
+	reread   func() uint64
 }
 
 // SetDisk reports the state of the core's disk. Fetching need only tell of damage, and Stocked is ignored.
@@ -36,6 +39,26 @@ func (n *Node) AwaitPatches(base record.Rebase, filled func() uint64) {
 	n.stock.expectPatches(base)
 }
 
+// AwaitRereads keeps the core from being level while RereadDue. Poll asks reread for the
+// latest round of RereadDue in which the caller has read all that it stores, and that must not block.
+func (n *Node) AwaitRereads(reread func() uint64) { n.stock.reread = reread }
+
+// RereadDue reports whether the caller should read all that it stores, since another core is about to leave. That one may have
+// the last good copy of something whose damage nobody has met. One that has long been silent could not send it.
+func (n *Node) RereadDue() (round uint64, due bool) {
+	s := &n.stock
+	if s.reread == nil || s.reread() == s.removals {
+		return s.removals, false
+	}
+	awaited, _ := n.view.Awaited()
+	return s.removals, awaited&leavers(&n.members.known) != 0
+}
+
+// leavers returns the members that are being removed.
+func leavers(list *facts.Cores) Set {
+	return rolesOf(list).members().Where(func(c record.Core) bool { return list.Seats[c].Leaving })
+}
+
 func (s *stock) expectPatches(base record.Rebase) {
 	if base.Oldest.Number > 0 && s.filled != nil {
 		s.patchedTo = base.Header.Number
@@ -46,8 +69,9 @@ func (s *stock) lacksPatches() bool { return s.patchedTo > 0 && s.filled() < s.p
 
 func (n *Node) takeStock() {
 	s, stocked := &n.stock, true
+	_, unread := n.RereadDue() // first, since the damage that a reread has met is known by its end
 	for _, line := range n.seq.Docket().State.Lines {
 		stocked = stocked && (s.owes == nil || !slices.ContainsFunc(line, s.owes))
 	}
-	n.me.Disk.Stocked, n.me.Disk.Fetching = stocked, !stocked || s.mending || s.lacksPatches()
+	n.me.Disk.Stocked, n.me.Disk.Fetching = stocked, !stocked || s.mending || s.lacksPatches() || unread
 }
