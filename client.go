@@ -47,7 +47,8 @@ type ClientOption = func(*submit.Config)
 // before the next. If it cannot be told whether a command was committed, the Client ends,
 // and that command and the later ones get [ErrUnknown] with [ErrConflict].
 //
-// The first command that is not yet committed shuts the earlier Client out.
+// The first command that is not yet committed shuts out every Client that was dialed
+// earlier with this identity, also one that has sent nothing.
 //
 // nextSeq may instead be one more than the number of stored commits. The caller then also
 // submits again, first, the earlier commands that it has stored no end of.

@@ -1,4 +1,4 @@
-# A resumed process that has sent nothing new is not shut out (open)
+# A resumed process that has sent nothing new is not shut out
 
 **Found by** an independent tester of [560](560-one-rule-for-a-resume.md).
 
@@ -13,4 +13,4 @@ That takes two live processes with one id, which docs/guarantees.md rules out, b
 - Reading the number in `Dial`, and ending if it has risen, would end a plain resume whenever a dead predecessor's probe is ordered late.
 - What should work: `Dial` waits for a probe, whose answer gives a number that rises with the log, and a client ends if the table has a higher one when it takes over. That changes the protocol and makes `Dial` wait for a majority, and no tester was left to try it.
 
-**Test.** `TestAResumedProcessThatHasSentNothingIsShutOut`, marked as a known bug.
+[Fixed since](760-a-resumed-process-takes-its-rank-in-dial.md).

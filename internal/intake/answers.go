@@ -106,7 +106,7 @@ func (s *session) hear(o *sequencer.Outcome) {
 		}
 	}
 	if o.Verdict != sequencer.Committed {
-		s.answer(&v1.Answer{Verdict: verdicts[o.Verdict], FirstSeq: o.Seq, Count: o.Count, Index: o.Index, Process: o.Process})
+		s.answer(&v1.Answer{Verdict: verdicts[o.Verdict], FirstSeq: o.Seq, Count: o.Count, Index: o.Index, Process: o.Process, Block: o.Block})
 	}
 }
 

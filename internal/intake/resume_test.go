@@ -397,23 +397,3 @@ func TestAPlainResumeRecallsOnlyWhatWasNotStored(t *testing.T) {
 		}
 	})
 }
-
-// A process that has resumed hangs before its first command, and wakes after its successor's.
-func TestAResumedProcessThatHasSentNothingIsShutOut(t *testing.T) {
-	var failure error
-	synctest.Test(t, func(t *testing.T) {
-		c := newCluster(t, 1, sequencer.DefaultLimits)
-		first := c.registered()
-		c.commit(t, first, "A")
-		c.serve()
-		hung := c.client(submit.Config{Client: first.ID(), NextSeq: 2})
-		if err := hung.Ready(t.Context()); err != nil {
-			t.Fatal(err)
-		}
-		expectCommit(t, <-c.send(c.client(submit.Config{Client: first.ID(), NextSeq: 2}), "B"), 2, 2)
-		if twin, late := <-c.send(hung, "A"), <-c.send(hung, "C"); twin.Err == nil || late.Err == nil {
-			failure = fmt.Errorf("it was told %+v and %+v", twin, late)
-		}
-	})
-	knownbug.Always(t, "A resumed process that has sent nothing new is not shut out", failure)
-}

@@ -42,6 +42,8 @@ type Outcome struct {
 	Index  uint64
 	// Process is the client's latest, if the verdict is Early or Superseded.
 	Process uint64
+	// Block is the one in which a probe was ordered.
+	Block uint64
 	// Digests has one for each committed command.
 	Digests []Digest
 }

@@ -71,6 +71,9 @@ func (t *table) admit(outcomes []Outcome, entry Submitted, index, block uint64) 
 		}
 	case entry.Seq > c.lastSeq:
 		outcome.Verdict, outcome.Index, outcome.Process = Early, c.lastSeq+1, c.sender.Process
+		if entry.Seq >= Unreached {
+			outcome.Block = block
+		}
 	case len(known) == 0:
 		outcome.Verdict = Expired
 	default:

@@ -155,7 +155,7 @@ func (c *Client) Ready(ctx context.Context) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for c.failure == nil {
-		if c.id != 0 && (c.use != route.None || c.refusing != nil) {
+		if c.known() && (c.use != route.None || c.refusing != nil) {
 			return nil
 		}
 		if err := c.denied(); err != nil {
@@ -167,6 +167,9 @@ func (c *Client) Ready(ctx context.Context) error {
 	}
 	return c.failure
 }
+
+// known reports whether the client has an id, and if it resumes, knows which processes came before it.
+func (c *Client) known() bool { return c.id != 0 && (c.resumed.at == 0 || c.resumed.before != 0) }
 
 // ID returns the client's id, or 0 before it is registered.
 func (c *Client) ID() uint64 {

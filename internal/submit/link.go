@@ -140,7 +140,7 @@ func (c *Client) fill(l *link, r *v1.PipelineRequest) (linger time.Duration, ok 
 	c.takeOver()
 	switch {
 	case !inUse:
-	case c.resumed.probing && len(c.window.commands) > 0:
+	case c.resumed.probing && (len(c.window.commands) > 0 || !c.known()):
 		c.resumed.probing = false
 		c.resumed.probe.Fill(r)
 	case c.doubt.probe != 0 && !c.doubt.sent:

@@ -76,7 +76,7 @@ func (c *Client) recallFrom() uint64 {
 
 // askToRecall asks if that is called for, and returns when to call it again at the latest.
 func (c *Client) askToRecall(now time.Duration, plan route.Plan) (wake time.Duration) {
-	if c.id == 0 || len(c.window.commands) == 0 || !plan.Refuse && c.window.base >= c.resumed.next {
+	if c.id == 0 || c.known() && len(c.window.commands) == 0 || !plan.Refuse && c.window.base >= c.resumed.next {
 		return plan.Wake
 	}
 	if now >= c.recallAt {
@@ -94,6 +94,9 @@ func (c *Client) askToRecall(now time.Duration, plan route.Plan) (wake time.Dura
 // learn takes in what a core recalls.
 func (c *Client) learn(recalled *v1.Recalled, at time.Time) {
 	page, now := readPage(recalled), at.Sub(c.started)
+	if c.resuming() {
+		c.meet(page.sender.Process)
+	}
 	last := len(page.commands) < recallPage
 	if c.recalled.add(page) {
 		if c.recallAt = 0; c.resuming() {

@@ -21,6 +21,11 @@ import (
 // number, which does no harm, and the retry is the one left over. A later process sees that
 // one's own number as a twin, and every number from there to its place is in a run of retries.
 //
+// All that holds only for what predecessors have committed. So a client probes once before it is
+// ready, and ranks above the block of that probe. A process that began after it ranks higher, and if
+// such a one has taken over, the client ends. While the cores refuse probes, it goes by the process
+// that they recall, and takes its rank from the first probe that is ordered.
+//
 // Everything in this file runs with Client.mu held.
 
 // resumption is what a resumed client must learn before it sends a command.
@@ -32,8 +37,10 @@ type resumption struct {
 	probe Probe
 	// probing says that the probe is to be sent.
 	probing bool
-	// predecessor is the latest process as of the first probe, or 0 if none has left a trail.
-	predecessor uint64
+	// before is the highest process that counts as a predecessor, or 0 until the cores have
+	// answered. ranked says that a probe was ordered, so that the client's own is the next.
+	before uint64
+	ranked bool
 	// matched holds the numbers whose commands were recognized.
 	matched map[uint64]bool
 	// looksBack says that a command was not under its number. Only then are the earlier ones asked for.
@@ -45,17 +52,47 @@ func (c *Client) resuming() bool {
 	return c.resumed.at != 0 && (c.window.trail.Process == 0 || c.resumed.next == 0 || c.window.base < c.resumed.next)
 }
 
-func (c *Client) probed(next, process uint64) {
-	switch r, w := &c.resumed, &c.window; {
-	case r.next != 0:
+// meet takes in the latest process that a core knows of, and ends the client if that is a successor.
+func (c *Client) meet(process uint64) {
+	if r := &c.resumed; r.before == 0 {
+		r.before = max(process, 1) // the cores may have yet to hear from the first
+		c.policy.Answered(time.Since(c.started), 0)
+		c.broadcast()
+	} else if process > max(r.before, c.window.trail.Process) {
+		c.fail(errSuperseded)
+	}
+}
+
+// probeAgain leaves the question to a new probe, which goes with the next command.
+func (r *resumption) probeAgain() { r.next, r.probe, r.probing = 0, NewProbe(), true }
+
+// disowned ends a client whose id the cores do not accept. Its commands are to hear of that, and not Ready.
+func (c *Client) disowned(cause error) {
+	if c.known() || len(c.window.commands) > 0 {
+		c.fail(cause)
+		return
+	}
+	c.meet(0)
+	c.resumed.probeAgain()
+}
+
+func (c *Client) probed(next, process, block uint64) {
+	r, w := &c.resumed, &c.window
+	if r.next != 0 {
+		return
+	}
+	if c.meet(process); !r.ranked {
+		r.before, r.ranked = max(r.before, block), true
+	}
+	switch {
+	case c.failure != nil:
+	case len(w.commands) == 0 && w.base == r.at:
+		r.probeAgain()
 	case next < r.at:
 		c.fail(fmt.Errorf("%w: it resumed at %d, and the cores expect %d", ErrSequenceGap, r.at, next))
 	default:
 		r.next, c.recallAt, w.inherited = next, 0, next+sequencer.RetryWindow
 		w.trail.inherited = next - 1
-		if w.trail.Process == 0 {
-			r.predecessor = process
-		}
 		c.policy.Answered(time.Since(c.started), 0)
 		c.wakeWriter()
 	}
@@ -66,8 +103,8 @@ func (c *Client) probed(next, process uint64) {
 func (c *Client) takeOver() {
 	r, w := &c.resumed, &c.window
 	if w.trail.Process == 0 && r.next != 0 && w.base >= r.next && len(w.commands) > 0 {
-		w.trail.Process = max(r.predecessor, 1) + 1 // the cores may have yet to hear from the first
-		r.next, r.probe, r.probing = 0, NewProbe(), true
+		w.trail.Process = r.before + 1
+		r.probeAgain()
 	}
 }
 

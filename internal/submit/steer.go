@@ -28,7 +28,7 @@ func (c *Client) steer(now time.Duration) {
 	if c.failure != nil {
 		return
 	}
-	work := route.Work{Waiting: c.id == 0}
+	work := route.Work{Waiting: !c.known()}
 	if c.id != 0 && len(c.window.commands) > 0 {
 		work = route.Work{Waiting: true, Since: c.window.commands[0].queuedAt, Bytes: len(c.window.commands[0].data)}
 	}
@@ -153,7 +153,7 @@ func (c *Client) handle(l *link, response *v1.PipelineResponse) {
 // apply takes in an answer, and reports whether it calls for a resend.
 func (c *Client) apply(answer *v1.Answer, at time.Time) (resend bool) {
 	if next, ok := c.resumed.probe.Next(answer); ok {
-		c.probed(next, answer.GetProcess())
+		c.probed(next, answer.GetProcess(), answer.GetBlock())
 		return false
 	}
 	if next, ok := c.doubt.probe.Next(answer); ok {
@@ -196,9 +196,9 @@ func (c *Client) apply(answer *v1.Answer, at time.Time) (resend bool) {
 	case v1.Verdict_VERDICT_SUPERSEDED:
 		c.fail(errSuperseded)
 	case v1.Verdict_VERDICT_FORGOTTEN:
-		c.fail(ErrForgotten)
+		c.disowned(ErrForgotten)
 	case v1.Verdict_VERDICT_FOREIGN:
-		c.fail(ErrForeign)
+		c.disowned(ErrForeign)
 	default: // of a later version; the command stays unanswered
 	}
 	return false

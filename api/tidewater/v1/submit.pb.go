@@ -525,7 +525,7 @@ func (x *PipelineRequest) GetSender() *Sender {
 // timeouts and refusals of any bytes, up to the last number that it sent.
 type Sender struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Counts the processes that have used the client id, from 1. Once the cores have
+	// Ranks the processes that have used the client id, from 1. Once the cores have
 	// ordered an attempt of one, they commit none of an earlier one.
 	Process uint64 `protobuf:"varint,1,opt,name=process,proto3" json:"process,omitempty"`
 	// No number above this one came directly after a refused command.
@@ -849,7 +849,9 @@ type Answer struct {
 	// See the verdict.
 	Index uint64 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
 	// With VERDICT_EARLY, the client's latest Sender.process.
-	Process       uint64 `protobuf:"varint,5,opt,name=process,proto3" json:"process,omitempty"`
+	Process uint64 `protobuf:"varint,5,opt,name=process,proto3" json:"process,omitempty"`
+	// With VERDICT_EARLY for a number from 2^62 on, which is never committed, the block in which the attempt was ordered.
+	Block         uint64 `protobuf:"varint,6,opt,name=block,proto3" json:"block,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -919,6 +921,13 @@ func (x *Answer) GetProcess() uint64 {
 	return 0
 }
 
+func (x *Answer) GetBlock() uint64 {
+	if x != nil {
+		return x.Block
+	}
+	return 0
+}
+
 var File_tidewater_v1_submit_proto protoreflect.FileDescriptor
 
 const file_tidewater_v1_submit_proto_rawDesc = "" +
@@ -980,13 +989,14 @@ const file_tidewater_v1_submit_proto_rawDesc = "" +
 	"\adigests\x18\x03 \x03(\x06R\adigests\x12\x1d\n" +
 	"\n" +
 	"oldest_seq\x18\x04 \x01(\x04R\toldestSeq\x12,\n" +
-	"\x06sender\x18\x05 \x01(\v2\x14.tidewater.v1.SenderR\x06sender\"\x9c\x01\n" +
+	"\x06sender\x18\x05 \x01(\v2\x14.tidewater.v1.SenderR\x06sender\"\xb2\x01\n" +
 	"\x06Answer\x12/\n" +
 	"\averdict\x18\x01 \x01(\x0e2\x15.tidewater.v1.VerdictR\averdict\x12\x1b\n" +
 	"\tfirst_seq\x18\x02 \x01(\x04R\bfirstSeq\x12\x14\n" +
 	"\x05count\x18\x03 \x01(\x04R\x05count\x12\x14\n" +
 	"\x05index\x18\x04 \x01(\x04R\x05index\x12\x18\n" +
-	"\aprocess\x18\x05 \x01(\x04R\aprocess*\xe7\x01\n" +
+	"\aprocess\x18\x05 \x01(\x04R\aprocess\x12\x14\n" +
+	"\x05block\x18\x06 \x01(\x04R\x05block*\xe7\x01\n" +
 	"\aVerdict\x12\x17\n" +
 	"\x13VERDICT_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11VERDICT_COMMITTED\x10\x01\x12\x13\n" +
