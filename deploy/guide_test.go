@@ -1,6 +1,7 @@
 package deploy_test
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"net/http"
@@ -66,9 +67,13 @@ func (s *site) bringUp() {
 	if output := s.follow(adminMachine, "tidewater tail --node depot-0001:7400 --count 1"); output != "hello\n" {
 		s.t.Fatalf("tail printed %q", output)
 	}
-	if output := s.follow(adminMachine, "tidewater status --fleet"); !strings.Contains(output, "depot-0042") {
-		s.t.Fatalf("status did not find the depots:\n%s", output)
-	}
+	// A receiver is ready before its first report has reached a core.
+	s.await("status finds the depots", func() error {
+		if output := s.follow(adminMachine, "tidewater status --fleet"); !strings.Contains(output, "depot-0042") {
+			return errors.New(output)
+		}
+		return nil
+	}, func(err error) bool { return err == nil })
 }
 
 // startAfresh installs, formats and starts nodes whose credentials have been issued.

@@ -75,7 +75,10 @@ func TestDevReopensAndNodesRestart(t *testing.T) {
 			time.Sleep(time.Millisecond)
 		}
 	}
+	ended := make(chan struct{})
+	t.Cleanup(func() { <-ended }) // before its folder is removed
 	time.AfterFunc(500*time.Millisecond, func() {
+		defer close(ended)
 		again := exec.CommandContext(t.Context(), d.nodes[1].Argv[0], d.nodes[1].Argv[1:]...)
 		again.Dir = "/"
 		_ = again.Run() // the end of the test kills it

@@ -15,6 +15,7 @@ import (
 
 	"tidewater.example/tidewater/internal/devcluster"
 	"tidewater.example/tidewater/internal/identity"
+	"tidewater.example/tidewater/internal/loopback"
 	"tidewater.example/tidewater/internal/record"
 	"tidewater.example/tidewater/internal/store"
 )
@@ -129,8 +130,10 @@ func kill(pid int) {
 }
 
 // stop interrupts dev, which must exit cleanly and leave none of its nodes behind.
+// No other test gets its ports until this one ends.
 func (d *devRun) stop(t *testing.T) {
 	t.Helper()
+	t.Cleanup(must(loopback.Keep(d.nodes[0].Address()))(t))
 	if err := errors.Join(d.command.Process.Signal(os.Interrupt), d.command.Wait()); err != nil {
 		t.Fatal(err)
 	}

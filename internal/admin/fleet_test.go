@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -77,7 +78,9 @@ type member struct {
 }
 
 func newFleetRig(t testing.TB, cores int) *fleetRig {
-	f := &fleetRig{Cluster: identitytest.New(t, cores), t: t, addresses: slices.Repeat([]string{"127.0.0.1:0"}, cores), cores: make([]member, cores)}
+	// On an address of their own, nobody takes the cores' ports while they are down.
+	anyPort := fmt.Sprintf("127.%d.%d.3:0", rand.IntN(256), rand.IntN(256))
+	f := &fleetRig{Cluster: identitytest.New(t, cores), t: t, addresses: slices.Repeat([]string{anyPort}, cores), cores: make([]member, cores)}
 	f.client, f.stream = Client{Credentials: f.Credentials(identity.Operator, "admin")}, progress.NewBoard()
 	var nodes []*node.Node
 	for place := range cores {

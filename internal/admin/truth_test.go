@@ -17,7 +17,7 @@ func TestASlipInTheListOfCoresHidesNoDeadCore(t *testing.T) {
 	f.cores[4].stop()
 	for twice, want := range map[string]string{
 		f.addresses[3]: "core-5: nothing listens",
-		strings.Replace(f.addresses[3], "127.0.0.1", "[::ffff:127.0.0.1]", 1): "core-5 is a core too",
+		"[::ffff:" + strings.Replace(f.addresses[3], ":", "]:", 1): "core-5 is a core too",
 	} {
 		targets := f.targets()
 		targets[4].Address = twice

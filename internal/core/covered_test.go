@@ -4,19 +4,42 @@ import (
 	"testing"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/core"
 	"tidewater.example/tidewater/internal/facts"
+	"tidewater.example/tidewater/internal/paxos"
+	"tidewater.example/tidewater/internal/tune/agree"
 )
+
+// keepsCover never ends a cover. The tuned policy does once a witness has been silent for half a second, as on a busy machine.
+type keepsCover struct{ paxos.Policy }
+
+func (p keepsCover) Plan(v *paxos.View) paxos.Plan {
+	plan := p.Policy.Plan(v)
+	if v.Aside != 0 {
+		plan.Benched, plan.Covered = v.Aside, v.Covered
+	}
+	return plan
+}
 
 func TestACoveredCoreWithAnEmptyDiskRecoversFromTheWitnesses(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 5)
+	for i := range 4 {
+		c.stop(i)
+		config := c.config(i)
+		config.Policy = keepsCover{agree.New()}
+		var err error
+		c.cores[i], err = core.Start(c.ctx, config)
+		c.must(err)
+		c.awaitReady(i)
+	}
 	client := c.dial()
 	c.stop(4)
 	var covered []int
 	c.await(0, "a region is covered", func(s *v1.NodeStatus) bool {
 		covered = nil
-		for i, core := range s.GetAgreement().GetCores() {
-			if core.GetRole() == string(facts.Covered) {
+		for i, seat := range s.GetAgreement().GetCores() {
+			if seat.GetRole() == string(facts.Covered) {
 				covered = append(covered, i)
 			}
 		}

@@ -72,6 +72,7 @@ func (h *heldScrub) Open(name string) (vfs.File, error) {
 }
 
 func TestADamagedBlockIsNotRepairedFromAnotherHistory(t *testing.T) {
+	realDir := t.TempDir() // made before the cluster, so that it is removed after the cores have stopped
 	c := newCluster(t, 3)
 	c.submit(c.dial(), 1, 100)
 	c.check(0, 1)
@@ -84,7 +85,7 @@ func TestADamagedBlockIsNotRepairedFromAnotherHistory(t *testing.T) {
 	// The block rots under a running core, which takes real files. Alone, it serves no reader, so only that check finds it.
 	rotting, rotten := context.WithCancel(c.ctx)
 	defer rotten()
-	config.FS, config.DataDir, config.MarkDir = &heldScrub{until: rotting.Done()}, t.TempDir(), filepath.Join(t.TempDir(), "marks")
+	config.FS, config.DataDir, config.MarkDir = &heldScrub{until: rotting.Done()}, realDir, filepath.Join(t.TempDir(), "marks")
 	for name, content := range c.disks[0].Snapshot(dataDir) {
 		c.must(os.WriteFile(filepath.Join(config.DataDir, name), content, 0o600))
 	}

@@ -3,12 +3,14 @@
 // The ports lie below 16000, where the lowest common ephemeral range begins, so no
 // outgoing connection can take one while its node is down. Programs share them in
 // blocks: a program owns a block while it listens on the block's first port.
+// While somebody listens on its last port, it is kept for the one who owned it.
 package loopback
 
 import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"net/netip"
 	"strconv"
 )
 
@@ -28,7 +30,8 @@ func Reserve(n, near int) (addresses []string, release func(), err error) {
 			_ = guard.Close()
 		}
 	}
-	if near < firstPort {
+	returns := near >= firstPort
+	if !returns {
 		near = firstPort + rand.N(ports)
 	}
 	start := near - near%blockPorts - firstPort
@@ -37,9 +40,17 @@ func Reserve(n, near int) (addresses []string, release func(), err error) {
 			release()
 			return nil, nil, fmt.Errorf("fewer than %d ports are free from %d to %d", n, firstPort, firstPort+ports-1)
 		}
-		address := net.JoinHostPort("127.0.0.1", strconv.Itoa(firstPort+(start+i)%ports))
+		port, guard := firstPort+(start+i)%ports, i%blockPorts == 0
+		if port == lastOfBlock(port) {
+			continue
+		}
+		if guard && (i > 0 || !returns) && kept(port) {
+			i += blockPorts - 1
+			continue
+		}
+		address := addressOf(port)
 		l, err := net.Listen("tcp", address)
-		switch guard := i%blockPorts == 0; {
+		switch {
 		case guard && err != nil:
 			i += blockPorts - 1
 		case guard:
@@ -51,3 +62,30 @@ func Reserve(n, near int) (addresses []string, release func(), err error) {
 	}
 	return addresses, release, nil
 }
+
+// Keep lets the owner of an address stop and come back. Until release, Reserve gives the address's
+// block only to a caller who names one of its ports. Call it while the owner still runs.
+func Keep(address string) (release func(), err error) {
+	parsed, err := netip.ParseAddrPort(address)
+	if err != nil {
+		return nil, err
+	}
+	l, err := net.Listen("tcp", addressOf(lastOfBlock(int(parsed.Port()))))
+	if err != nil {
+		return nil, err
+	}
+	return func() { _ = l.Close() }, nil
+}
+
+// kept dials, since to listen would make a Keep at that moment fail.
+func kept(port int) bool {
+	conn, err := net.Dial("tcp", addressOf(lastOfBlock(port)))
+	if err == nil {
+		_ = conn.Close()
+	}
+	return err == nil
+}
+
+func lastOfBlock(port int) int { return port - port%blockPorts + blockPorts - 1 }
+
+func addressOf(port int) string { return net.JoinHostPort("127.0.0.1", strconv.Itoa(port)) }

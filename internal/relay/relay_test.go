@@ -196,6 +196,10 @@ func TestStatusShowsALagThoughTheCoresAreHeard(t *testing.T) {
 		s := r.Status()
 		return s.GetLagSeconds() > stream.Promise.Seconds() && s.GetLagBlocks() > 0 && s.GetWaitingFor() == ""
 	})
-	a.readTo(f.last, 1)
-	f.await("the lag to go", func() bool { return r.Status().GetLagSeconds() < stream.Promise.Seconds() })
+	f.await("the lag to go", func() bool {
+		// The application is not done with the last command that it has read, so that must be a new one.
+		f.commit(1, 1)
+		a.readTo(f.last, 1)
+		return r.Status().GetLagSeconds() < stream.Promise.Seconds()
+	})
 }
