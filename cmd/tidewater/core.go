@@ -80,10 +80,19 @@ func (c *coreCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer probes.close()
-	server, err := core.Start(ctx, core.Config{
-		Node: config, Cores: c.Cores, AllInterfaces: true, DataDir: c.DataDir, MarkDir: c.MarkDir,
-		Retain: store.Retention{Bytes: int64(c.RetainSize), Age: c.RetainAge}, RetainPastSnapshot: c.RetainPastSnapshot,
-	})
+	for {
+		err := runCore(ctx, probes, core.Config{
+			Node: config, Cores: c.Cores, AllInterfaces: true, DataDir: c.DataDir, MarkDir: c.MarkDir,
+			Retain: store.Retention{Bytes: int64(c.RetainSize), Age: c.RetainAge}, RetainPastSnapshot: c.RetainPastSnapshot,
+		})
+		if !errors.Is(err, core.ErrMisplaced) {
+			return err
+		}
+	}
+}
+
+func runCore(ctx context.Context, probes *probes, config core.Config) error {
+	server, err := core.Start(ctx, config)
 	if err != nil {
 		return err
 	}

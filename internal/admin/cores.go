@@ -31,28 +31,47 @@ const (
 	changeTimeout = 2 * callTimeout
 )
 
-// ListCores returns the latest list that any of the cores tells of.
-func (c Client) ListCores(ctx context.Context, cores []string) (latest *v1.ListCoresResponse, _ error) {
+// ListCores returns the list that compareLists ranks highest, of those that the cores tell of. It leaves out those for which stale is true, unless that is nil.
+func (c Client) ListCores(ctx context.Context, cores []string, stale func(*v1.ListCoresResponse) bool) (best *v1.ListCoresResponse, _ error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	lists := make(chan *v1.ListCoresResponse, len(cores))
 	outcomes := callEach(ctx, c, cores, tidewaterv1connect.NewCoreListServiceClient, func(ctx context.Context, core tidewaterv1connect.CoreListServiceClient) (uint64, error) {
 		r, err := core.ListCores(ctx, connect.NewRequest(&v1.ListCoresRequest{}))
-		if err == nil {
-			lists <- r.Msg
-			time.AfterFunc(listGrace, cancel)
+		if err != nil {
+			return 0, err
 		}
-		return 0, err
+		if stale != nil && stale(r.Msg) {
+			return 0, errors.New("its list is out of date, or of another history")
+		}
+		lists <- r.Msg
+		time.AfterFunc(listGrace, cancel)
+		return 0, nil
 	})
 	for close(lists); len(lists) > 0; {
-		if list := <-lists; latest == nil || list.GetGeneration() > latest.GetGeneration() {
-			latest = list
+		if list := <-lists; best == nil || compareLists(list, best) > 0 {
+			best = list
 		}
 	}
-	if latest == nil {
+	if best == nil {
 		return nil, fmt.Errorf("no core answers: %s", failures(outcomes))
 	}
-	return latest, nil
+	return best, nil
+}
+
+// compareLists ranks the list of a majority highest, and next that of a founding. A core that a restore has left behind may have counted more changes than either.
+func compareLists(a, b *v1.ListCoresResponse) int {
+	rank := func(list *v1.ListCoresResponse) int {
+		switch {
+		case !list.GetOutOfTouch():
+			return 2
+		case list.GetFounding():
+			return 1
+		default:
+			return 0
+		}
+	}
+	return cmp.Or(cmp.Compare(rank(a), rank(b)), cmp.Compare(a.GetEpoch(), b.GetEpoch()), cmp.Compare(a.GetGeneration(), b.GetGeneration()))
 }
 
 func failures(outcomes []Outcome) string {
@@ -77,12 +96,25 @@ func (c Client) NewChanger(ctx context.Context, cores []string) (*Changer, error
 }
 
 func (c *Changer) refresh(ctx context.Context) (err error) {
-	if c.list, err = c.client.ListCores(ctx, c.cores); err != nil {
+	if c.list, err = c.client.ListCores(ctx, c.cores, nil); err != nil {
 		return err
 	}
 	for _, seat := range c.list.GetSeats() {
 		if address := seat.GetAddress(); address != "" && !slices.Contains(c.cores, address) {
 			c.cores = append(c.cores, address)
+		}
+	}
+	return nil
+}
+
+// awaitCurrent returns once the list is that of a majority, or of a founding.
+func (c *Changer) awaitCurrent(ctx context.Context) error {
+	for start := time.Now(); c.list.GetOutOfTouch() && !c.list.GetFounding(); {
+		if time.Since(start) > changeTimeout {
+			return errors.New("no core that answers is in touch with a majority, so none can tell who the cores are; see tidewater status")
+		}
+		if err := errors.Join(wake.After(ctx, listGrace), c.refresh(ctx)); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -193,6 +225,9 @@ func (c *Changer) Add(ctx context.Context, folder *Folder, request identity.Requ
 		return fmt.Errorf("%s has credentials in another role; choose another name", request.Name)
 	}
 	for request.Role = identity.Core; ; {
+		if err := c.awaitCurrent(ctx); err != nil {
+			return err
+		}
 		if listed := c.seat(request.Name); listed != nil {
 			return confirm(folder, request, listed, address)
 		}
@@ -240,6 +275,9 @@ func (c *Changer) freePlace() (place record.Core) {
 
 // Remove returns once a core has left the list, and its credentials are revoked.
 func (c *Changer) Remove(ctx context.Context, folder *Folder, name string) error {
+	if err := c.awaitCurrent(ctx); err != nil {
+		return err
+	}
 	if c.seat(name) == nil && !folder.issuedCore(name) {
 		return &RefusedError{name + " is not among the cores"}
 	}

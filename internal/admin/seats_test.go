@@ -33,3 +33,20 @@ func TestAddGivesACoreTheSeatThatARestoreHasBroughtBack(t *testing.T) {
 		})
 	}
 }
+
+func TestTheListOfAnUndoneHistoryRanksLow(t *testing.T) {
+	rising := []*v1.ListCoresResponse{
+		{OutOfTouch: true, Epoch: 1, Generation: 9},
+		{OutOfTouch: true, Epoch: 2},
+		{OutOfTouch: true, Epoch: 3, Generation: 9},
+		{OutOfTouch: true, Founding: true},
+		{Epoch: 1, Generation: 9},
+		{Epoch: 2},
+		{Epoch: 2, Generation: 1},
+	}
+	for i, later := range rising[1:] {
+		if compareLists(rising[i], later) >= 0 {
+			t.Errorf("{%v} does not rank below {%v}", rising[i], later)
+		}
+	}
+}

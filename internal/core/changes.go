@@ -41,11 +41,16 @@ func (c *Core) mountCoreList() {
 }
 
 func (c coreList) ListCores(context.Context, *connect.Request[v1.ListCoresRequest]) (*connect.Response[v1.ListCoresResponse], error) {
-	s := c.seats.Load()
-	if s.Generation == 0 && c.log.Charter().Stage == record.Blank {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	s, stage := c.seatsOf(*c.machine.Cores()), c.machine.Founding().Stage
+	if s.Generation == 0 && stage == record.Blank {
 		return nil, connect.NewError(connect.CodeUnavailable, errors.New("this core has an empty log, and has not been told the list of cores"))
 	}
-	answer := &v1.ListCoresResponse{Generation: s.Generation}
+	answer := &v1.ListCoresResponse{
+		Generation: s.Generation, Epoch: c.machine.ListedIn(), Founding: stage == record.Drafted || stage == record.Pledged,
+		OutOfTouch: stage != record.Founded || !c.machine.Quorate(),
+	}
 	for place, seat := range s.Seats {
 		if !s.listed {
 			seat.Address = ""

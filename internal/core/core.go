@@ -63,6 +63,8 @@ type Core struct {
 	ticket uint64
 	seats  atomic.Pointer[seats]
 	start  time.Time
+	// guess is nil unless the core listens where it only supposes that it should.
+	guess *guess
 
 	node    *node.Node
 	log     *store.Log
@@ -219,7 +221,7 @@ func (c *Core) run(watchFiles, reread func(context.Context)) {
 	var group sync.WaitGroup
 	for _, job := range []func(context.Context){
 		c.agree, c.write, c.publish, c.keepHouse, c.recordRevocations, c.links.run, c.history.run, watchFiles, c.history.tendBase,
-		c.keeper.Run, c.scrubSnapshots, reread, c.watchLosses, c.surveyDamage, c.answerBackups, c.fleet.Run,
+		c.keeper.Run, c.scrubSnapshots, reread, c.checkGuess, c.watchLosses, c.surveyDamage, c.answerBackups, c.fleet.Run,
 	} {
 		group.Go(func() { job(c.ctx) })
 	}

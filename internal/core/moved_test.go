@@ -133,6 +133,26 @@ func TestARestoreFindsCoresThatWereMovedSinceTheBackup(t *testing.T) {
 	c.awaitSnapshot(uint64(len(c.committed)))
 }
 
+func TestAFounderThatMissedASwapTakesItsOwnAddress(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	c.stop(2)
+	c.listAddresses()
+	c.check(0, 1)
+	c.check(1, 1)
+	// The address at its place is in use, so it can start only once it has been told its own.
+	config := c.config(2)
+	config.Cores = []string{c.addresses[2], c.addresses[1], c.addresses[0]}
+	started, err := core.Start(c.ctx, config)
+	for ; err != nil && c.ctx.Err() == nil; started, err = core.Start(c.ctx, config) {
+		time.Sleep(50 * time.Millisecond)
+	}
+	c.must(err)
+	c.cores[2] = started
+	c.awaitReady(2)
+	c.check(2, 1)
+}
+
 func TestAnEmptiedFounderTakesNoOtherCoresAddress(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3)

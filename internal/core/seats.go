@@ -4,22 +4,14 @@ package core
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"log/slog"
-	"net"
 	"slices"
 
-	v1 "tidewater.example/tidewater/api/tidewater/v1"
-	"tidewater.example/tidewater/internal/admin"
 	"tidewater.example/tidewater/internal/facts"
 	"tidewater.example/tidewater/internal/fleet"
 	"tidewater.example/tidewater/internal/record"
-	"tidewater.example/tidewater/internal/stream"
 )
-
-// defaultAddress is where a core listens that nobody has told its address.
-const defaultAddress = ":7400"
 
 // seats is a list of cores, in which those that the log gives no address have the configured one.
 type seats struct {
@@ -74,61 +66,6 @@ func (c *Core) gossipSeeds() []string {
 
 func (c *Core) name(p record.Core) string {
 	return cmp.Or(c.seats.Load().Seats[p].Name, "a former core")
-}
-
-// placeNode sets where the core listens, and what it advertises, unless the configuration has. A log
-// that is being refilled may be older than the core's address, so that core asks the others.
-func (c *Core) placeNode(ctx context.Context, whole bool) error {
-	node, own := &c.config.Node, c.seats.Load().Seats[c.self]
-	if own.Ticket != c.ticket {
-		own.Address = ""
-	}
-	// A founder that neither its log nor the configuration places may have missed the first change of the list.
-	unplaced := own.Address == "" && c.ticket == 0 && !c.seats.Load().listed
-	if !whole && (node.Advertise == "" || own.Address == "") || unplaced && c.log.Charter().Stage == record.Founded {
-		list, err := c.askForList(ctx, unplaced)
-		if err != nil {
-			return err
-		}
-		for _, seat := range list.GetSeats() {
-			if seat.GetPlace() == uint32(c.self) && seat.GetTicket() == c.ticket {
-				own.Address = cmp.Or(seat.GetAddress(), own.Address)
-			}
-		}
-	}
-	if unplaced && own.Address == "" {
-		return fmt.Errorf("got %d addresses of cores, but the cluster has %d cores: give one for each of %v, in that order",
-			len(c.config.Cores), node.Credentials.Cores(), node.Credentials.CoreNames())
-	}
-	address := cmp.Or(own.Address, node.Advertise, defaultAddress)
-	if c.config.AllInterfaces {
-		_, port, _ := net.SplitHostPort(address)
-		node.Advertise, address = cmp.Or(node.Advertise, own.Address), ":"+port
-	}
-	node.Listen, node.Seeds = cmp.Or(node.Listen, address), c.config.Cores
-	return nil
-}
-
-// askForList returns the latest list that another core has. If none answers it returns nil, unless it must insist.
-func (c *Core) askForList(ctx context.Context, insist bool) (*v1.ListCoresResponse, error) {
-	node := &c.config.Node
-	client := admin.Client{Credentials: node.Credentials, Network: node.Network}
-	for warned := false; ; warned = true {
-		round, cancel := context.WithTimeout(ctx, stream.Promise/2)
-		list, err := client.ListCores(round, slices.Concat(c.config.Cores, c.otherMembers()))
-		if err == nil || !insist || len(c.config.Cores) == 0 {
-			cancel()
-			return list, nil
-		}
-		if !warned && node.Logger != nil {
-			node.Logger.Warn("waiting for another core to tell this one's address; start one, or if the cores were never changed, give an address for each, in the order of 'init'",
-				"addresses", len(c.config.Cores), "founders", node.Credentials.CoreNames(), "error", err)
-		}
-		<-round.Done()
-		if cancel(); ctx.Err() != nil {
-			return nil, fmt.Errorf("waiting for another core to tell this one's address: %w", ctx.Err())
-		}
-	}
 }
 
 // followSeats tells the rest of the server of a new list. It is for the machine's goroutine.

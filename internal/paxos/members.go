@@ -50,6 +50,7 @@ package paxos
 // gone, so it is still heard by those that have yet to decide that it no longer votes.
 
 import (
+	"cmp"
 	"time"
 
 	"tidewater.example/tidewater/internal/facts"
@@ -109,6 +110,9 @@ type membership struct {
 
 // Cores returns the latest list of cores that this one has heard of. It is valid until the next call.
 func (n *Node) Cores() *facts.Cores { return &n.members.known }
+
+// ListedIn returns the number of the epoch that the list belongs to, or 0 if that is not known.
+func (n *Node) ListedIn() uint64 { return cmp.Or(n.me.Epoch.Number, n.members.knownIn) }
 
 // Seated reports whether this core is in that list. If not, it only tells that list.
 func (n *Node) Seated() bool { return n.members.known.Holds(n.view.Self, n.me.Ticket) }

@@ -60,11 +60,12 @@ func (n *Node) Answer(s Seating) (_ Seating, due bool) {
 func (n *Node) seating() Seating {
 	return Seating{
 		Charter: n.founding.told, Cores: n.members.known, Last: n.seq.Last(),
-		Ticket: n.me.Ticket, Quorate: n.quorate(),
+		Ticket: n.me.Ticket, Quorate: n.Quorate(),
 	}
 }
 
-func (n *Node) quorate() bool { return n.Seated() && !n.hasRival() && n.view.Quorum(n.view.Voters()) }
+// Quorate reports whether this core is in touch with a quorum of a history that is not known to be undone.
+func (n *Node) Quorate() bool { return n.Seated() && !n.hasRival() && n.view.Quorum(n.view.Voters()) }
 
 // succeeds reports whether the sender's history has taken the place of another's.
 func (s Seating) succeeds(other Seating) bool {

@@ -60,8 +60,14 @@ func (*ListCoresRequest) Descriptor() ([]byte, []int) {
 type ListCoresResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Counts the changes.
-	Generation    uint64  `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
-	Seats         []*Seat `protobuf:"bytes,2,rep,name=seats,proto3" json:"seats,omitempty"`
+	Generation uint64  `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	Seats      []*Seat `protobuf:"bytes,2,rep,name=seats,proto3" json:"seats,omitempty"`
+	// The epoch of the history that the list belongs to, or 0 if that is not known. Generations compare only within one.
+	Epoch uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The core was formatted or restored, and waits for the others to found an epoch.
+	Founding bool `protobuf:"varint,4,opt,name=founding,proto3" json:"founding,omitempty"`
+	// The core is in touch with no majority, so a format or a restore may have undone its list.
+	OutOfTouch    bool `protobuf:"varint,5,opt,name=out_of_touch,json=outOfTouch,proto3" json:"out_of_touch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -108,6 +114,27 @@ func (x *ListCoresResponse) GetSeats() []*Seat {
 		return x.Seats
 	}
 	return nil
+}
+
+func (x *ListCoresResponse) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *ListCoresResponse) GetFounding() bool {
+	if x != nil {
+		return x.Founding
+	}
+	return false
+}
+
+func (x *ListCoresResponse) GetOutOfTouch() bool {
+	if x != nil {
+		return x.OutOfTouch
+	}
+	return false
 }
 
 // Seat is one core in the list.
@@ -496,12 +523,16 @@ var File_tidewater_v1_cores_proto protoreflect.FileDescriptor
 const file_tidewater_v1_cores_proto_rawDesc = "" +
 	"\n" +
 	"\x18tidewater/v1/cores.proto\x12\ftidewater.v1\"\x12\n" +
-	"\x10ListCoresRequest\"]\n" +
+	"\x10ListCoresRequest\"\xb1\x01\n" +
 	"\x11ListCoresResponse\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12(\n" +
-	"\x05seats\x18\x02 \x03(\v2\x12.tidewater.v1.SeatR\x05seats\"\x90\x01\n" +
+	"\x05seats\x18\x02 \x03(\v2\x12.tidewater.v1.SeatR\x05seats\x12\x14\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x1a\n" +
+	"\bfounding\x18\x04 \x01(\bR\bfounding\x12 \n" +
+	"\fout_of_touch\x18\x05 \x01(\bR\n" +
+	"outOfTouch\"\x90\x01\n" +
 	"\x04Seat\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
