@@ -18,3 +18,6 @@ func (c *Core) BeginLeaving() {
 
 // Seats returns the list of cores that this one knows.
 func (c *Core) Seats() facts.Cores { return c.seats.Load().Cores }
+
+// ScrubSnapshots reads the snapshots, so that the core knows which are damaged.
+func (c *Core) ScrubSnapshots() { c.keeper.Scrub(func() error { return nil }) }

@@ -49,7 +49,8 @@ func (k *Keeper) Trim(ctx context.Context, beforeIndex uint64, pastSnapshot bool
 }
 
 // floorOfLost returns the first index that readers need because no core is found to have a line's newest snapshot, and
-// that snapshot. The facts know of no loss. A line whose other way begins before oldest, or is trimmed, holds nothing.
+// that snapshot. The facts know of no loss. A way that begins before oldest, or is trimmed, holds nothing.
+// The last that is left holds even if it is not found, since a core that does not answer may have it.
 func (k *Keeper) floorOfLost(ctx context.Context, state facts.State, oldest uint64) (floor uint64, lost facts.Snapshot) {
 	ctx, cancel := context.WithTimeout(ctx, stream.Promise)
 	defer cancel()
@@ -58,12 +59,15 @@ func (k *Keeper) floorOfLost(ctx context.Context, state facts.State, oldest uint
 	}
 	floor = math.MaxUint64
 	for _, line := range state.Lines {
-		var good facts.Snapshot
-		if i := slices.IndexFunc(line, exists); i >= 0 {
-			good = line[i]
+		// The ways into a line are its snapshots, and last the log from its start.
+		ways := slices.DeleteFunc(append(slices.Clone(line), facts.Snapshot{}), func(s facts.Snapshot) bool {
+			return s.Index+1 < max(oldest, state.TrimmedBefore)
+		})
+		for len(ways) > 1 && !exists(ways[0]) {
+			ways = ways[1:]
 		}
-		if good.Index < line.Newest().Index && good.Index+1 >= max(oldest, state.TrimmedBefore) && good.Index+1 < floor {
-			floor, lost = good.Index+1, line.Newest()
+		if len(ways) > 0 && ways[0].Index < line.Newest().Index && ways[0].Index+1 < floor {
+			floor, lost = ways[0].Index+1, line.Newest()
 		}
 	}
 	return floor, lost
