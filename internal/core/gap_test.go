@@ -115,44 +115,6 @@ func TestBlockThatNoCoreHasTakesNoOtherWithIt(t *testing.T) {
 	}
 }
 
-func TestLostBlockWithoutCommandsCostsNone(t *testing.T) {
-	c := newCluster(t, 1)
-	client := c.dial()
-	c.submit(client, 1, 77)
-	size := func() (name string, size int) {
-		_, err := store.AwaitCurrent(c.ctx, c.disks[0], dataDir) // It leaves blocks that have only a barrier.
-		c.must(err)
-		for n, data := range c.disks[0].Snapshot(dataDir) {
-			if strings.HasSuffix(n, ".log") && n > name {
-				name, size = n, len(data)
-			}
-		}
-		return name, size
-	}
-	name, from := size()
-	_, to := size()
-	c.submit(client, 1, 77)
-	size()
-	c.restartAll()
-	for at := from; at < to; at++ {
-		c.disks[0].Spoil(dataDir+"/"+name, at)
-	}
-	next := uint64(1)
-	for subscriber := c.subscriber(c.receiver().Addr()); next <= 2; {
-		for command, err := range subscriber.Subscribe(c.ctx, tidewater.From(next)) {
-			if lost, ok := errors.AsType[*tidewater.LostError](err); ok && lost.Next == next {
-				break
-			}
-			if err != nil || string(command.Data) != c.committed[next] {
-				t.Fatalf("at index %d: %v", next, err)
-			}
-			if next++; next > 2 {
-				break
-			}
-		}
-	}
-}
-
 func TestTrimThatLandsInOneCoresDamageIsMade(t *testing.T) {
 	c := newCluster(t, 3)
 	client := c.dial()

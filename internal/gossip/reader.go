@@ -60,6 +60,21 @@ func (m *Machine) CloseReader(id Reader) {
 	m.readers = slices.DeleteFunc(m.readers, func(r *reader) bool { return r.id == id })
 }
 
+// SkipEmpty has a reader look for the block that holds its index, and pass over any without commands before that.
+func (m *Machine) SkipEmpty(now time.Duration, id Reader) {
+	i := slices.IndexFunc(m.readers, func(r *reader) bool { return r.id == id })
+	if i < 0 || !m.readers[i].placed || m.readers[i].index == 0 {
+		return
+	}
+	m.begin(now)
+	r := m.readers[i]
+	r.number, r.placed, r.track = 0, false, nil
+	if m.place(r); m.cache.whole(r.number) {
+		m.wake(r)
+	}
+	m.settle()
+}
+
 // Next appends a reader's next block to buffer, and moves past it. The first
 // block may begin before the reader's index. If nothing is appended and err is
 // nil, Wake will follow. The only error is a *TrimmedError.

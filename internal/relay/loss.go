@@ -47,13 +47,16 @@ func (r *Relay) lost() stream.Indexes {
 func (c *cursor) explain(at subscribe.Position, err error) error {
 	r := c.relay
 	lost := r.lost()
-	// A reader cannot get past a lost block without commands either, but can begin anew after it.
 	if lost.First == 0 || at.Index < lost.First || at.Index >= max(lost.Next, lost.First+1) {
 		return err
 	}
-	r.lock()
+	now := r.lock()
 	defer r.unlock()
 	if admitted, _ := r.admits(at); !admitted {
+		return err
+	}
+	if lost.Next <= lost.First { // Only blocks without commands are lost.
+		r.machine.SkipEmpty(now, c.id)
 		return err
 	}
 	c.abandon(at)
