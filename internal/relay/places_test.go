@@ -63,3 +63,35 @@ func TestProvingItsPositionTakesASubscriptionNoSecondPlace(t *testing.T) {
 		}
 	}
 }
+
+// It would wait for that for ever, and keep the first from others.
+func TestProvingItsPositionTakesASubscriberNoSecondPlace(t *testing.T) {
+	c := coretest.Start(t)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	client, subscriber := c.Client(), c.Subscriber()
+	var stored tidewater.Position
+	if _, err := client.Submit(ctx, []byte("before")); err != nil {
+		t.Fatal(err)
+	}
+	for range subscribe.MaxSubscriptions - 1 {
+		next, stop := iter.Pull2(subscriber.Subscribe(ctx, tidewater.From(1)))
+		defer stop()
+		command, err, _ := next()
+		if err != nil {
+			t.Fatal(err)
+		}
+		stored = command.Next()
+	}
+	next, stop := iter.Pull2(subscriber.Subscribe(ctx, stored))
+	defer stop()
+	for range 2 { // the second comes after the proof, by another call
+		index, err := client.Submit(ctx, []byte("after"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if command, err, _ := next(); err != nil || command.Index != index {
+			t.Fatalf("got index %d and the error %v, want %d", command.Index, err, index)
+		}
+	}
+}

@@ -64,10 +64,12 @@ func (r *Remote) Open() (Cursor, error) {
 	return c, nil
 }
 
-// sameNode is a Source whose cursors begin at the node that another has reached.
+// sameNode is a Source whose cursors begin at the node that another has reached. That one hangs up until it
+// is next used, since readers who each held a place at a full node would wait for a second for ever. Its last block stays valid.
 type sameNode struct{ *remoteCursor }
 
 func (n sameNode) Open() (Cursor, error) {
+	n.Close()
 	return &remoteCursor{Remote: n.Remote, node: n.node, patience: n.patience}, nil
 }
 
