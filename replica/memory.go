@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"bytes"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -49,8 +48,10 @@ func (m *inMemory[V]) Restore(_ context.Context, _ tidewater.Snapshot, state io.
 	// JSON decodes these into any struct without an error, and a table of leases in that would be empty.
 	blank, intact := isOneOf(head, "null", "{}"), func() bool { return true }
 	if m.empty || blank {
-		before := m.digest()
-		intact = func() bool { return m.digest() == before }
+		// A state that writes other bytes each time, such as a date, must be taken at its word.
+		if before := m.tally(); m.tally() == before {
+			intact = func() bool { return m.tally() == before }
+		}
 	}
 	if blank {
 		err = m.restoreBlank(buffered)
@@ -83,10 +84,19 @@ func (m *inMemory[V]) restoreBlank(blank io.Reader) error {
 	return errors.New("it is an empty JSON value, which this state does not write")
 }
 
-func (m *inMemory[V]) digest() string {
-	hash := sha256.New()
-	_ = m.Snapshot(hash) // one that fails does so each time
-	return string(hash.Sum(nil))
+// tally counts each value among the bytes written to it. Unlike a hash, it is the same in whichever order a map is written.
+type tally [256]uint64
+
+func (t *tally) Write(p []byte) (int, error) {
+	for _, b := range p {
+		t[b]++
+	}
+	return len(p), nil
+}
+
+func (m *inMemory[V]) tally() (t tally) {
+	_ = m.Snapshot(&t) // one that fails does so each time
+	return t
 }
 
 func (m *inMemory[V]) writesBlank() bool {
