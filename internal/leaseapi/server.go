@@ -16,6 +16,7 @@ import (
 
 	"tidewater.example/tidewater"
 	"tidewater.example/tidewater/internal/stream"
+	"tidewater.example/tidewater/internal/submit"
 	"tidewater.example/tidewater/internal/wake"
 	"tidewater.example/tidewater/lease"
 	"tidewater.example/tidewater/replica"
@@ -134,7 +135,8 @@ func (s *Server) keep(ctx context.Context, receiver *tidewater.Receiver) error {
 			return err
 		}
 	}
-	client, err := tidewater.Dial(ctx, s.config.Credentials, s.config.Cores)
+	// A client whose credentials are revoked or have expired would keep every call waiting.
+	client, err := tidewater.Dial(ctx, s.config.Credentials, s.config.Cores, func(c *submit.Config) { c.Denied = discard })
 	if err != nil {
 		return err
 	}

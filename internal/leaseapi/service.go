@@ -51,7 +51,7 @@ func answer[T any](ctx context.Context, s service, call func(context.Context, *t
 	defer cancel()
 	defer context.AfterFunc(spell.life, cancel)()
 	response, err := call(ctx, spell.table)
-	if errors.Is(err, tidewater.ErrForgotten) || errors.Is(err, tidewater.ErrDenied) {
+	if errors.Is(err, tidewater.ErrForgotten) {
 		spell.table.discard(err)
 	}
 	held, taken := errors.AsType[*lease.HeldError](err)

@@ -34,6 +34,9 @@ type Config struct {
 	Client, NextSeq uint64
 	// StopAtRefusal refuses all commands that follow a refused one, so that the committed ones have no hole.
 	StopAtRefusal bool
+	// Denied, if not nil, hears of ErrDenied whenever the cores turn the credentials down. The client
+	// keeps trying, since the file may be renewed. It must not wait, or call the client.
+	Denied func(error)
 	// Network is the real one if nil.
 	Network transport.Network
 	// Open replaces framed TLS over Network as the way to a core.
@@ -136,7 +139,7 @@ func Start(config Config) (*Client, error) {
 	addLink := func(address string) *link {
 		l := &link{place: len(c.links), address: address, wake: wake.New()}
 		c.links = append(c.links, l)
-		c.running.Go(func() { c.connect(ctx, l, config.Open) })
+		c.running.Go(func() { c.connect(ctx, l, config.Open, config.Denied) })
 		return l
 	}
 	for _, address := range config.Cores {

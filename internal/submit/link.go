@@ -48,7 +48,7 @@ type link struct {
 }
 
 // connect keeps a link connected until ctx ends.
-func (c *Client) connect(ctx context.Context, l *link, open Opener) {
+func (c *Client) connect(ctx context.Context, l *link, open Opener, denied func(error)) {
 	for pause := firstRedial; ; pause = min(2*pause, lastRedial) {
 		err := c.converse(ctx, l, open)
 		c.mu.Lock()
@@ -60,6 +60,11 @@ func (c *Client) connect(ctx context.Context, l *link, open Opener) {
 		c.policy.Lost(now, l.place)
 		c.steer(now)
 		c.broadcast()
+		if denied != nil {
+			if err := c.denied(); err != nil {
+				denied(err)
+			}
+		}
 		c.mu.Unlock()
 		if wake.After(ctx, pause/2+rand.N(pause)) != nil {
 			return
