@@ -291,7 +291,7 @@ func (c *Changer) Remove(ctx context.Context, folder *Folder, name string) error
 	for start := time.Now(); c.seat(name) != nil; {
 		if time.Since(start) > changeTimeout {
 			return fmt.Errorf("%s is yet to leave, and does once the others are a live majority without it. While it runs, they first read their logs "+
-				"for damage that only it could mend, so leave it running; see tidewater status, and run this again", name)
+				"for damage that only it could mend, and one that keeps as much must be among them, so leave it running; see tidewater status, and run this again", name)
 		}
 		if err := errors.Join(wake.After(ctx, listGrace/8), c.refresh(ctx)); err != nil {
 			return err

@@ -59,6 +59,20 @@ func (s *script) askToRemove(c record.Core) (facts.Reseat, error) {
 	return s.cores[0].Amend(*s.cores[0].Cores(), c, seat)
 }
 
+// keep commits four commands on four cores. The first two then have only the last, and the fourth has all.
+func (s *script) keep(third paxos.Disk) {
+	s.elect(0, 1, 2, 3)
+	s.submit(0, 11)
+	for seq := range uint64(4) {
+		s.cores[0].Submit(s.now, stream.AppendEntry(nil, stream.Entry{Client: 1, Seq: seq + 1}))
+		s.talk(s.all()...)
+	}
+	for i, disk := range []paxos.Disk{{Oldest: 4}, {Oldest: 4}, third, {Oldest: 1}} {
+		s.cores[i].SetDisk(disk)
+	}
+	s.talk(s.all()...)
+}
+
 func TestNoRunningCoreLeavesWithCommandsThatOnlyItKeeps(t *testing.T) {
 	for name, c := range map[string]struct {
 		retention paxos.Retention
@@ -79,16 +93,7 @@ func TestNoRunningCoreLeavesWithCommandsThatOnlyItKeeps(t *testing.T) {
 			s.retentions[3] = c.retention
 			s.boot(3, record.State{Sure: true, Voter: record.Voter{Whole: true}})
 			s.talk(s.all()...)
-			s.elect(0, 1, 2, 3)
-			s.submit(0, 11)
-			for seq := range uint64(4) {
-				s.cores[0].Submit(s.now, stream.AppendEntry(nil, stream.Entry{Client: 1, Seq: seq + 1}))
-				s.talk(s.all()...)
-			}
-			for i, disk := range []paxos.Disk{{Oldest: 4}, {Oldest: 4}, c.other, {Oldest: 1}} {
-				s.cores[i].SetDisk(disk)
-			}
-			s.talk(s.all()...)
+			s.keep(c.other)
 			for view, end := s.cores[0].View(), s.cores[0].View().Now+11*time.Second; c.dead && view.Now < end; {
 				s.talk(0, 1, 2)
 			}
@@ -130,6 +135,28 @@ func TestARemovalWaitsForRereadsUnlessTheCoreIsDead(t *testing.T) {
 		if seat := leader.Cores().Seats[2]; seat.Role != "" {
 			t.Errorf("dead: %v; in the end the seat is %+v", dead, seat)
 		}
+	}
+}
+
+func TestARemovalWaitsForTheOnlyOtherCoreThatKeepsAsMuch(t *testing.T) {
+	s := newScript(t, 4)
+	s.keep(paxos.Disk{Oldest: 1})
+	removal, err := s.askToRemove(3)
+	var proposer facts.Proposer
+	if err := errors.Join(err, proposer.Propose(1, removal, nil)); err != nil {
+		t.Fatal(err)
+	}
+	var reread uint64
+	s.cores[2].AwaitRereads(func() uint64 { return reread })
+	s.cores[0].Submit(s.now, proposer.Take(facts.Docket{}))
+	s.talk(s.all()...)
+	if seat := s.cores[0].Cores().Seats[3]; !seat.Leaving || seat.Role != facts.Voter {
+		t.Fatalf("the seat is %+v", seat)
+	}
+	reread, _ = s.cores[2].RereadDue()
+	s.talk(s.all()...)
+	if seat := s.cores[0].Cores().Seats[3]; seat.Role != "" {
+		t.Errorf("in the end the seat is %+v", seat)
 	}
 }
 

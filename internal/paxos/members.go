@@ -284,12 +284,12 @@ func (n *Node) nextStep() facts.Cores {
 		}
 	}
 	for _, next := range n.wantedLists() {
-		able := n.live()
-		if rolesOf(&next).learners&^n.view.Learners != 0 {
+		able, leaving := n.live(), rolesOf(&next).learners&^n.view.Learners
+		if leaving != 0 {
 			// A status from before its sender heard of the removal tells of no reread.
 			able = n.level().Where(func(c record.Core) bool { return n.view.Peers[c].Generation >= list.Generation })
 		}
-		if next == list || !rolesOf(&next).quorum(able) {
+		if next == list || !rolesOf(&next).quorum(able) || leaving != 0 && n.keptOnlyBy(leaving.First(), able&rolesOf(&next).members()) > 0 {
 			continue
 		}
 		if list.Frozen {
