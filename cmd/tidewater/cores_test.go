@@ -1,6 +1,7 @@
 package main
 
 import (
+	"net"
 	"slices"
 	"strings"
 	"testing"
@@ -25,6 +26,17 @@ func TestALocalClusterLosesACoreAndReopens(t *testing.T) {
 	d = startDev(t, d.dir)
 	equal(t, "nodes after reopening", len(d.nodes), 3)
 	equal(t, "a commit of the other two", succeeds(t, "", "submit", "--dir", d.dir, "a"), "1\n")
+}
+
+func TestALocalClusterThatLostACoreDoesNotMoveToOtherPorts(t *testing.T) {
+	d := startDev(t, t.TempDir(), "--cores", "3", "--receivers", "0")
+	succeeds(t, "", "cores", "remove", "core-3", "--dir", d.dir)
+	d.stop(t)
+	squatter := must(net.Listen("tcp", d.nodes[1].Address()))(t)
+	fails(t, "core-2 must stay at "+d.nodes[1].Address(), "", "dev", "--dir", d.dir)
+	equal(t, "the error of freeing the port", squatter.Close(), nil)
+	startDev(t, d.dir)
+	equal(t, "a commit", succeeds(t, "", "submit", "--dir", d.dir, "a"), "1\n")
 }
 
 func TestTheFirstChangeSpreadsNoWrongAddress(t *testing.T) {

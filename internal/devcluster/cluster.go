@@ -6,9 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -120,6 +122,11 @@ func (c *Cluster) lay(config Config) error {
 	if err != nil {
 		return err
 	}
+	if slices.Contains(slices.Collect(maps.Values(removed)), true) {
+		if err := checkCoresStay(before, addresses[:cores], removed); err != nil {
+			return err
+		}
+	}
 	for i, address := range addresses {
 		if i < cores && removed[nodeName(identity.Core, i)] {
 			continue
@@ -142,6 +149,18 @@ func (c *Cluster) lay(config Config) error {
 		c.Nodes = append(c.Nodes, n)
 	}
 	return errors.Join(issue(authority, Client, identity.Client), issue(authority, Operator, identity.Operator))
+}
+
+// checkCoresStay is for cores whose log has their addresses, as it does after a removal. On
+// other ports they would never meet, and nodes.json would forget the right ones.
+func checkCoresStay(before Nodes, addresses []string, removed map[string]bool) error {
+	for place, address := range addresses {
+		if n, err := before.Find(nodeName(identity.Core, place)); err == nil && !removed[n.Name] && n.Address() != address {
+			return fmt.Errorf("since a core was removed, %s must stay at %s, but another program, such as another \"tidewater dev\", uses that port or one near it; stop that first",
+				n.Name, n.Address())
+		}
+	}
+	return nil
 }
 
 // Ready waits until every node is ready and every core knows a leader. It fails
