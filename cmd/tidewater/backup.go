@@ -52,7 +52,8 @@ func (c *backupCommand) learnEnd(ctx context.Context) (func(store.Report) (bool,
 			return true, nil
 		}, nil
 	case errors.Is(err, context.DeadlineExceeded):
-		return nil, fmt.Errorf("the core has not proved in %v that its log has all that was acknowledged: it is behind, cut off from a majority, or its disk hangs; "+
+		return nil, fmt.Errorf("the core has not proved in %v that its log has all that was acknowledged: it is behind, cut off from a majority, its disk hangs, "+
+			"or it has deleted commands that a snapshot needs; "+
 			"back up another core or, if no majority is left, stop this one and back up what it has", proofPatience)
 	case !errors.Is(err, store.ErrStopped) && !errors.Is(err, store.ErrCannotAsk):
 		return nil, err

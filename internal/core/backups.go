@@ -10,10 +10,11 @@ import (
 
 // answerBackups proves the log current while a backup asks for that. A barrier is
 // ordered after all that any core has acknowledged before it.
+// There is no proof of a log that lacks what a snapshot needs, while another core has that.
 func (c *Core) answerBackups(ctx context.Context) {
 	for failing := false; ; {
 		asked, err := c.log.AskedIfCurrent()
-		if asked && c.storeBarrier(ctx) == nil {
+		if asked && c.storeBarrier(ctx) == nil && !c.keeper.LacksWhatOthersKeep() {
 			err = c.log.AnswerCurrent()
 		}
 		if err != nil && !failing {

@@ -84,6 +84,7 @@ func (c *Core) keepHouse(ctx context.Context) {
 				Oldest: oldest.FirstIndex, TrimmedBefore: state.TrimmedBefore, Floor: floor,
 			})
 			c.relay.SetKeptElsewhere(c.machine.View().KeptElsewhere(oldest.Time))
+			c.keeper.SetKeptByRunning(c.machine.View().KeptByRunning())
 			c.mu.Unlock()
 			last, lastAt = disk, now
 		}

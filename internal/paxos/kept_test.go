@@ -34,6 +34,17 @@ func TestOnlyACoreThatWillServeAnIndexKeepsIt(t *testing.T) {
 	}
 }
 
+func TestACoreThatIsAwayKeepsWhatTheSnapshotsNeed(t *testing.T) {
+	for pastSnapshot, want := range map[bool]uint64{false: 100, true: 0} {
+		v := &paxos.View{Now: time.Hour, All: 0b11}
+		v.Me().Disk, v.Me().Opinion.Gone = paxos.Disk{Base: 200, Oldest: 201, Bytes: 1 << 20, Floor: 100}, paxos.Only(1)
+		v.Peers[1].Status = paxos.Status{LastBlock: 300, Disk: paxos.Disk{Oldest: 5}, Retention: paxos.Retention{Bytes: 1, PastSnapshot: pastSnapshot}}
+		if got := v.KeptElsewhere(0); got != want {
+			t.Errorf("if its retention passes snapshots (%t): got %d, want %d", pastSnapshot, got, want)
+		}
+	}
+}
+
 func TestADeadCoreKeepsNothingThatItsAgeLimitHasPassed(t *testing.T) {
 	now := stream.TimeOf(time.Unix(1e9, 0))
 	for oldestAge, want := range map[time.Duration]uint64{2 * time.Hour: 0, time.Minute: 1} {

@@ -53,6 +53,10 @@ func (k *Keeper) Describe(status *v1.NodeStatus) {
 // the snapshot before the newest is no cause. The caller holds mu.
 func (k *Keeper) warnOf(name string, line facts.Line) string {
 	newest := line.Newest().Index
+	if k.onlyOthersFollow(line) {
+		return fmt.Sprintf("this core's retention had deleted commands after the newest snapshot in %s before that was published; "+
+			"back up another core, until there is a snapshot at index %d or later", facts.LineName(name), k.Log.Oldest().FirstIndex-1)
+	}
 	if oldest := k.Log.Oldest().FirstIndex; newest+1 < oldest && !k.RetainPastSnapshot {
 		return fmt.Sprintf("no new depot can start from %s, which has no snapshot at index %d or later, where the log begins; "+
 			"publish one, or retire the line", facts.LineName(name), oldest-1)

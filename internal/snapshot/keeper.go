@@ -91,6 +91,8 @@ type Keeper struct {
 	naming sync.RWMutex
 	// inherited says that the log has all that the core had of format 2.
 	inherited atomic.Bool
+	// keptByRunning is the first index that another running core has, or 0.
+	keptByRunning atomic.Uint64
 	// standings is replaced, never changed.
 	standings atomic.Pointer[map[stream.Snapshot]standing]
 
