@@ -125,7 +125,8 @@ func (c *Client) giveUp(r request, ttl time.Duration, failure error) <-chan erro
 		defer func() { done <- err }()
 		patience, pending := max(ttl, delivery), errors.Is(failure, tidewater.ErrUnknown)
 		for until, pause := time.Now().Add(patience), delivery/16; pending || time.Now().Before(until); pause = min(2*pause, delivery) {
-			ctx, cancel := context.WithTimeout(context.Background(), patience)
+			ctx, cancel := context.WithCancel(context.Background())
+			go c.limitWait(ctx, cancel, patience)
 			var again bool
 			again, err = c.sendEnd(ctx, r)
 			if ctx.Err() != nil { // It found no room behind requests that may yet be granted.

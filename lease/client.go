@@ -87,7 +87,7 @@ func (c *Client) Extend(ctx context.Context, l Lease, ttl time.Duration) (Lease,
 func (c *Client) Release(ctx context.Context, l Lease) error {
 	released, own := ctx.Value(heldKey{l.Name, l.Token}).(*atomic.Bool)
 	if own { // This very release ends the work's context, and may do so before its verdict comes.
-		patient, cancel := outlast(ctx)
+		patient, cancel := c.outlast(ctx)
 		defer cancel()
 		ctx = patient
 	}
@@ -99,9 +99,15 @@ func (c *Client) Release(ctx context.Context, l Lease) error {
 }
 
 // outlast returns a context that ends a moment after ctx, in which a verdict can still come.
-func outlast(ctx context.Context) (context.Context, context.CancelFunc) {
+func (c *Client) outlast(ctx context.Context) (context.Context, context.CancelFunc) {
 	patient, cancel := context.WithCancel(context.WithoutCancel(ctx))
-	stop := context.AfterFunc(ctx, func() { time.AfterFunc(delivery, cancel) })
+	stop := context.AfterFunc(ctx, func() {
+		if errors.Is(context.Cause(ctx), ErrEnded) { // the caller has not given up
+			c.limitWait(patient, cancel, delivery)
+		} else {
+			time.AfterFunc(delivery, cancel)
+		}
+	})
 	return patient, func() { stop(); cancel() }
 }
 

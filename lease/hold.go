@@ -114,9 +114,9 @@ func (k *keeper) run(ctx context.Context, grant Grant, work func(context.Context
 // confirmAndRelease returns nil only if a verdict shows that the lease has outlasted the work: only the cores know of
 // an end that the replica has yet to see. It waits for as long as a renewal would, and for a moment once ctx has ended.
 func (k *keeper) confirmAndRelease(ctx context.Context, l Lease) error {
-	patient, cancel := outlast(ctx)
+	patient, cancel := k.client.outlast(ctx)
 	defer cancel()
-	defer time.AfterFunc(max(SafeFor(k.ttl), delivery), cancel).Stop()
+	go k.client.limitWait(patient, cancel, max(SafeFor(k.ttl), delivery))
 	if standIn, _ := k.client.standIn(); standIn != nil { // the release's verdict would wait for the snapshot
 		if _, err := standIn.Renew(patient, l, k.ttl); err == nil {
 			k.client.abandon(releaseOf(l), k.ttl, nil)
@@ -130,6 +130,8 @@ func (k *keeper) confirmAndRelease(ctx context.Context, l Lease) error {
 	}
 	if err == nil || errors.Is(err, ErrEnded) {
 		return err
+	} else if errors.Is(err, context.Canceled) { // by giveUp, and not by the caller
+		err = errNoVerdict
 	}
 	return fmt.Errorf("%w, or may have: its release was not confirmed: %w", ErrEnded, err)
 }

@@ -61,6 +61,22 @@ func (c *Client) standIn() (*Client, <-chan struct{}) {
 	return s.current, s.next
 }
 
+// limitWait cancels a wait for a verdict, whose context is ctx, after some time. It allows that time again and
+// again while a stand-in runs, since the verdict may then only be waiting for the snapshot.
+func (c *Client) limitWait(ctx context.Context, cancel context.CancelFunc, patience time.Duration) {
+	defer cancel()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(patience):
+		}
+		if standIn, _ := c.standIn(); standIn == nil {
+			return
+		}
+	}
+}
+
 func (c *Client) setStandIn(to *Client) {
 	s := &c.standIns
 	s.mu.Lock()

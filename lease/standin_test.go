@@ -1,9 +1,12 @@
 package lease_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
+	"sync"
 	"testing"
 	"time"
 
@@ -80,5 +83,53 @@ func TestHoldEndsWellDuringASlowSnapshot(t *testing.T) {
 	close(state.saved)
 	if err := errors.Join(err, <-published); err != nil {
 		t.Error(err)
+	}
+}
+
+// pausedByRelease is a replica that begins a snapshot just as a release is sent.
+type pausedByRelease struct {
+	*replica.Replica[error]
+	pause func()
+}
+
+func (r pausedByRelease) Submit(ctx context.Context, data []byte) (replica.Result[error], error) {
+	if bytes.Contains(data, []byte(`"release"`)) {
+		r.pause()
+	}
+	return r.Replica.Submit(ctx, data)
+}
+
+func TestASnapshotThatHoldsUpAReleasesVerdictIsNoLoss(t *testing.T) {
+	t.Parallel()
+	for _, own := range []bool{false, true} {
+		t.Run(fmt.Sprint("by the work: ", own), func(t *testing.T) {
+			t.Parallel()
+			cluster := coretest.Start(t)
+			state := &slowState{saving: make(chan struct{}), saved: make(chan struct{})}
+			r, err := replica.Start(state, replica.Config{Source: cluster.Subscriber(), Client: cluster.Client(), Application: "slow"})
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer r.Close()
+			const ttl = 8 * time.Second
+			published := make(chan error, 1)
+			leases := lease.NewClient(pausedByRelease{r, sync.OnceFunc(func() {
+				go func() { published <- r.Publish(t.Context()) }()
+				<-state.saving
+				time.AfterFunc(ttl+time.Second, func() { close(state.saved) })
+			})}, &state.Table)
+			err = leases.Hold(t.Context(), "route", "ada", ttl, func(ctx context.Context, l lease.Lease) error {
+				if own {
+					return leases.Release(ctx, l)
+				}
+				return nil
+			})
+			if err != nil {
+				t.Fatal(err)
+			}
+			if err := <-published; err != nil {
+				t.Error(err)
+			}
+		})
 	}
 }
