@@ -8,6 +8,6 @@
 
 **Fix.** The client tells the service when the cores turn it down. The service then ends its replica, answers `unavailable` with the cores' reason, logs that, and dials again.
 
-**Cost.** After a renewal the service loads its table anew, within 16 s. Nothing warns of that file's expiry beforehand.
+**Cost.** After a renewal the service loads its table anew, within 16 s. So it does after an outage of all cores, if one of its addresses refuses clients, as a receiver does. Nothing warns of that file's expiry beforehand.
 
 **Test.** `TestALeaseServiceSaysThatItsCredentialsAreRevoked`.

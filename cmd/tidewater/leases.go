@@ -35,6 +35,6 @@ func (f leaseFlags) leaseServer(config *receiver.Config) (*leaseapi.Server, erro
 		every = 0
 	}
 	server := leaseapi.New(leaseapi.Config{Credentials: f.Leases, Cores: config.Seeds, PublishEvery: every, Logger: config.Node.Logger})
-	config.Mount = server.Mount
+	config.Mount, config.Learned = server.Mount, server.SetCores
 	return server, nil
 }

@@ -41,6 +41,7 @@ type Server struct {
 
 	mu      sync.Mutex
 	current *spell
+	cores   []string
 }
 
 // spell is a time during which the Server answers from one table, or cannot answer for one reason.
@@ -87,9 +88,16 @@ var (
 
 // New returns a Server that refuses calls until it runs.
 func New(config Config) *Server {
-	s := &Server{config: config}
+	s := &Server{config: config, cores: config.Cores}
 	s.begin(nil, errStarting)
 	return s
+}
+
+// SetCores replaces the addresses that the Server dials when it next starts anew.
+func (s *Server) SetCores(addresses []string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.cores = addresses
 }
 
 // begin ends the current spell, and with it all calls in progress, unless nothing has changed.
@@ -135,8 +143,11 @@ func (s *Server) keep(ctx context.Context, receiver *tidewater.Receiver) error {
 			return err
 		}
 	}
+	s.mu.Lock()
+	cores := s.cores
+	s.mu.Unlock()
 	// A client whose credentials are revoked or have expired would keep every call waiting.
-	client, err := tidewater.Dial(ctx, s.config.Credentials, s.config.Cores, func(c *submit.Config) { c.Denied = discard })
+	client, err := tidewater.Dial(ctx, s.config.Credentials, cores, func(c *submit.Config) { c.Denied = discard })
 	if err != nil {
 		return err
 	}

@@ -30,6 +30,8 @@ type Config struct {
 	Watch func(counters func() *v1.Counters)
 	// Mount, if set, adds to what the node serves.
 	Mount func(*node.Node)
+	// Learned, if set, is told the seeds and the cores that the receiver knows of: at its start, and when they change.
+	Learned func(addresses []string)
 }
 
 // Receiver is a running receiver.
@@ -64,9 +66,16 @@ func Start(ctx context.Context, config Config) (*Receiver, error) {
 		config.Watch(r.Counters)
 	}
 	n.Describe(r.Describe)
+	tell := func() {
+		if config.Learned != nil {
+			config.Learned(known.all())
+		}
+	}
+	tell()
 	reporter := fleet.StartReporter(n, known.all(), r.Progress(), func(cores []string) {
 		if known.learn(cores) {
 			r.SetSeeds(known.all())
+			tell()
 		}
 	})
 	if config.Mount != nil {
