@@ -8,7 +8,7 @@
 
 **Fix.** A request is refused if the core has commands that no level core which stays has, and that neither a trim nor its own retention has passed. That is the rule by which a core may give up its log for a checkpoint.
 Once a removal is in the list, the other cores read their logs and snapshots, and are not level until they have mended what they found. The leader counts only statuses that know of the removal.
-Neither holds for a core that has been silent for 10 s, or was never heard since a start, so a dead core can always be replaced. Earlier tries had failed at that.
+Neither holds for a core that has been silent for 10 s, so a dead core can always be replaced. Earlier tries had failed at that.
 
 **Cost.** Removing a running core takes a read of all that the others store, with half of each disk's time. If that takes over 20 s, the command says so and must be repeated. A dead core's last copies are still only in its folder.
 Cores of an earlier version do not read.

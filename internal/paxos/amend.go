@@ -41,7 +41,7 @@ func (n *Node) Amend(list facts.Cores, place record.Core, seat facts.Seat) (fact
 			majority, staying.Len(), namesOf(&list, live&^level))
 	}
 	if before := n.keptOnlyBy(place, cmp.Or(level, live)); seat.Leaving && before > 0 {
-		return facts.Reseat{}, fmt.Errorf("%s keeps commands before %d that no running core which would stay has. To keep them, first add a core that keeps as much; "+
+		return facts.Reseat{}, fmt.Errorf("%s keeps commands before %d, or has yet to say, and no running core which would stay has them. To keep them, first add a core that keeps as much; "+
 			"to give them up, trim before %[2]d, or stop %[1]s and try again after %[3]v", seat.Name, before, holderPatience)
 	}
 	return facts.Reseat{Cores: list}, nil
@@ -51,8 +51,8 @@ func (n *Node) Amend(list facts.Cores, place record.Core, seat facts.Seat) (fact
 // a trim nor its own retention has passed, or else 0. One that has long been silent is left out, or it could never be replaced.
 func (n *Node) keptOnlyBy(c record.Core, others Set) (before uint64) {
 	keeper := &n.view.Peers[c].Status
-	first := max(keeper.Disk.Oldest, n.view.TrimmedBefore(n.view.All))
-	if awaited, _ := n.view.Awaited(); !(awaited | Only(n.view.Self)).Has(c) || keeper.Disk.Oldest == 0 || keeper.NextIndex <= first {
+	first := max(keeper.Disk.Oldest, n.view.TrimmedBefore(n.view.All), 1) // One that has yet to say may keep all.
+	if awaited, _ := n.view.Awaited(); !(awaited | Only(n.view.Self)).Has(c) || keeper.Run != 0 && keeper.NextIndex <= first {
 		return 0
 	}
 	for p := range others.All() {

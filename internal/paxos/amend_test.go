@@ -104,6 +104,16 @@ func TestNoRunningCoreLeavesWithCommandsThatOnlyItKeeps(t *testing.T) {
 	}
 }
 
+func TestACoreThatHasYetToSayWhatItKeepsDoesNotLeave(t *testing.T) {
+	s := newScript(t, 4)
+	s.keep(paxos.Disk{Oldest: 3})
+	s.cores[3].SetDisk(paxos.Disk{}) // as just after its start
+	s.talk(s.all()...)
+	if _, err := s.askToRemove(3); err == nil || !strings.Contains(err.Error(), "d keeps commands before 3") {
+		t.Errorf("the request got %v", err)
+	}
+}
+
 func TestARemovalWaitsForRereadsUnlessTheCoreIsDead(t *testing.T) {
 	for _, dead := range []bool{false, true} {
 		s := newScript(t, 3)
