@@ -49,13 +49,16 @@ func (c *Core) whyUnfounded(v *paxos.View) string {
 			"start or reconnect %s, or replace what is lost", v.Majority(), c.list(f.Silent))
 	case f.Stage == record.Blank:
 		return fmt.Sprintf("recovery: only %d cores have whole logs, and %d must share an epoch; bring back the cores' disks, restore a backup, "+
-			"or, for a new cluster, empty the folders and run 'tidewater format'", (v.Others() &^ f.Blank).Len(), v.Majority())
+			"or, for a new cluster, empty the folders and run 'tidewater format'", (v.Others() & v.Counted() &^ f.Blank).Len(), v.Majority())
 	case f.Silent != 0:
 		return fmt.Sprintf("founding: this log was formatted or restored, and its epoch begins when all cores have met; start or reconnect %s. "+
 			"If the cluster runs, empty this core's data folder instead", c.list(f.Silent))
 	case (v.All &^ f.Blank).Len() < v.Majority():
 		return fmt.Sprintf("founding: only %s were formatted or restored, and %d cores must be; empty the folders of %s, and do the same there",
 			c.list(v.All&^f.Blank), v.Majority(), c.list(f.Blank))
+	case (v.Counted() &^ f.Blank).Len() < v.Majority():
+		return fmt.Sprintf("founding: %d voters must be restored, and the backup has %s as a learner; empty the folders of %s, and restore it there too",
+			v.Majority(), c.list(v.Learners&^f.Blank), c.list(v.Counted()&f.Blank))
 	default:
 		return "founding: the cores are agreeing on a new epoch"
 	}

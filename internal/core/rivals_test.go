@@ -32,15 +32,7 @@ func newGrown(t *testing.T) grown {
 	g.submit(g.dial(), 1, 10)
 	g.backup = g.backUp()
 	for i := 1; i < 3; i++ {
-		listener, err := net.Listen("tcp", fmt.Sprintf("127.%d.%d.%d:0", 1+rand.IntN(250), rand.IntN(250), 1+i))
-		g.must(err)
-		g.addresses = append(g.addresses, listener.Addr().String())
-		g.must(listener.Close())
-		g.disks = append(g.disks, faultfs.NewMemory(rand.New(rand.NewPCG(1, uint64(i)))))
-		list := g.cores[0].Seats()
-		list.Generation++
-		list.Seats[i] = facts.Seat{Name: fmt.Sprint("added-", i), Ticket: uint64(i), Address: g.addresses[i], Role: facts.Learner}
-		g.must(g.cores[0].Decide(g.ctx, facts.Reseat{Cores: list}))
+		g.seat(i)
 		g.cores = append(g.cores, g.startAdded(i))
 		g.awaitReady(i)
 		g.await(0, "the new core votes", func(*v1.NodeStatus) bool { return g.cores[0].Seats().Seats[i].Role == facts.Voter })
@@ -50,6 +42,19 @@ func newGrown(t *testing.T) grown {
 		g.check(i, 1)
 	}
 	return g
+}
+
+// seat puts the next core on the list, and gives it an empty disk.
+func (g grown) seat(i int) {
+	listener, err := net.Listen("tcp", fmt.Sprintf("127.%d.%d.%d:0", 1+rand.IntN(250), rand.IntN(250), 1+i))
+	g.must(err)
+	g.addresses = append(g.addresses, listener.Addr().String())
+	g.must(listener.Close())
+	g.disks = append(g.disks, faultfs.NewMemory(rand.New(rand.NewPCG(1, uint64(i)))))
+	list := g.cores[0].Seats()
+	list.Generation++
+	list.Seats[i] = facts.Seat{Name: fmt.Sprint("added-", i), Ticket: uint64(i), Address: g.addresses[i], Role: facts.Learner}
+	g.must(g.cores[0].Decide(g.ctx, facts.Reseat{Cores: list}))
 }
 
 func (g grown) startAdded(i int) *core.Core {
@@ -109,4 +114,22 @@ func TestAddedCoresThatMissedARestoreStopWhenTheyHearOfIt(t *testing.T) {
 	}
 	g.submit(g.dial(), 1, 10)
 	g.check(0, 1)
+}
+
+func TestAFoundingSaysThatALearnersRestoreDoesNotCount(t *testing.T) {
+	t.Parallel()
+	g := grown{cluster: newCluster(t, 1)}
+	g.seat(1)
+	g.submit(g.dial(), 1, 10)
+	g.backup = g.backUp()
+	g.stop(0)
+	g.startFounder(emptied)
+	g.must(g.restored(g.disks[1], store.Identity{Cluster: g.config(0).Node.Credentials.Cluster(), Core: 1, Cores: 1}))
+	g.cores = append(g.cores, g.startAdded(1))
+	g.awaitWaiting(1, "the backup has added-1 as a learner")
+
+	g.stop(0)
+	g.startFounder(g.restored)
+	g.awaitReady(1)
+	g.check(1, 1)
 }
