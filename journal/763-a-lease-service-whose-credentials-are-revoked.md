@@ -8,6 +8,9 @@
 
 **Fix.** The client tells the service when the cores turn it down. The service then ends its replica, answers `unavailable` with the cores' reason, logs that, and dials again.
 
-**Cost.** After a renewal the service loads its table anew, within 16 s. So it does after an outage of all cores, if one of its addresses refuses clients, as a receiver does. Nothing warns of that file's expiry beforehand.
+**A wrong first try.** It went by `Dial`'s rule, which also counts an address that is no core's. A tester of the fix showed that with a receiver's among them, an outage passed for a denial, and the service came back 14 s late.
+Now only a core's rejection counts, also one in the handshake.
 
-**Test.** `TestALeaseServiceSaysThatItsCredentialsAreRevoked`.
+**Cost.** After a renewal the service loads its table anew, within 16 s. Nothing warns of that file's expiry beforehand.
+
+**Tests.** `TestALeaseServiceSaysThatItsCredentialsAreRevoked`, `TestOnlyACoresRejectionIsToldAsADenial`.

@@ -161,7 +161,7 @@ func (c *Client) Ready(ctx context.Context) error {
 		if c.known() && (c.use != route.None || c.refusing != nil) {
 			return nil
 		}
-		if err := c.denied(); err != nil {
+		if err := c.denied(turnedDown); err != nil {
 			return err
 		}
 		if err := c.wait(ctx); err != nil {

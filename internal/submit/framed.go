@@ -103,3 +103,8 @@ func framedOpener(credentialsFile string, network transport.Network) (Opener, er
 func turnedDown(err error) bool {
 	return errors.Is(err, identity.ErrUntrusted) && !errors.Is(err, identity.ErrNoLongerTrusted) || errors.Is(err, transport.ErrRefused)
 }
+
+// rejected reports whether a core did not accept the client's credentials. That an address is no core's says nothing of those.
+func rejected(err error) bool {
+	return transport.Distrusted(err) && !errors.Is(err, identity.ErrUntrusted)
+}

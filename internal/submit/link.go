@@ -61,7 +61,7 @@ func (c *Client) connect(ctx context.Context, l *link, open Opener, denied func(
 		c.steer(now)
 		c.broadcast()
 		if denied != nil {
-			if err := c.denied(); err != nil {
+			if err := c.denied(rejected); err != nil {
 				denied(err)
 			}
 		}

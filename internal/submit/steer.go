@@ -218,15 +218,14 @@ func (c *Client) explain(err error) error {
 	return fmt.Errorf("%w (%s)", err, strings.Join(troubles, "; "))
 }
 
-// denied returns an error if some core turned the credentials down, and every
-// other has done so too or could not be reached.
-func (c *Client) denied() error {
+// denied returns an error if some link failed in a way that counts, and every other has failed too.
+func (c *Client) denied(counts func(error) bool) error {
 	some := false
 	for _, l := range c.links {
 		if l.state != route.Down || l.trouble == nil {
 			return nil
 		}
-		some = some || turnedDown(l.trouble)
+		some = some || counts(l.trouble)
 	}
 	if !some {
 		return nil
