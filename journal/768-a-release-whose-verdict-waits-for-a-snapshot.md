@@ -6,10 +6,12 @@
 
 **Cause.** A release's verdict comes from the paused replica, and each wait for it had a fixed limit.
 
-**Fix.** Those limits do not run out while a stand-in runs, which is until the replica has caught up. A caller whose context ends still waits only a moment, unless the lease's end has ended it first.
+**Fix.** Those limits begin anew after a snapshot, and while the replica catches up from one. A caller whose context ends still waits only a moment, unless the lease's end has ended it first.
+
+**A wrong first try.** They did not run out while a stand-in ran. A tester of the fix showed that one runs all through an outage that begins during the snapshot, so `Hold` hung.
 
 **Rejected.** Releasing at the stand-in: it may be dismissed before its verdict, and a release cannot be repeated as a renewal can.
 
-**Cost.** Such a `Hold` or `Release` returns only after the snapshot. The name is free for others at once.
+**Cost.** Such a `Hold` or `Release` returns only after the snapshot. The name is free for others at once. In such an outage `Hold` gives up after the snapshot and up to twice the usual wait.
 
-**Test.** `TestASnapshotThatHoldsUpAReleasesVerdictIsNoLoss`.
+**Tests.** `TestASnapshotThatHoldsUpAReleasesVerdictIsNoLoss`, `TestHoldReturnsInAnOutageThatBeganDuringASnapshot`.

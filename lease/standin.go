@@ -61,20 +61,29 @@ func (c *Client) standIn() (*Client, <-chan struct{}) {
 	return s.current, s.next
 }
 
-// limitWait cancels a wait for a verdict, whose context is ctx, after some time. It allows that time again and
-// again while a stand-in runs, since the verdict may then only be waiting for the snapshot.
+// limitWait cancels a wait for a verdict, whose context is ctx, after some time. It allows that time anew
+// after a snapshot, and while the replica gains on its stand-in, since the verdict may only be waiting for those.
 func (c *Client) limitWait(ctx context.Context, cancel context.CancelFunc, patience time.Duration) {
 	defer cancel()
-	for {
+	for reached := c.catchingUpAt(ctx); ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-time.After(patience):
 		}
-		if standIn, _ := c.standIn(); standIn == nil {
+		before := reached
+		if reached = c.catchingUpAt(ctx); reached <= before {
 			return
 		}
 	}
+}
+
+// catchingUpAt returns the next index of a replica that has a stand-in, once it is not writing a snapshot. Otherwise it returns 0.
+func (c *Client) catchingUpAt(ctx context.Context) (index uint64) {
+	if standIn, _ := c.standIn(); standIn != nil {
+		_ = c.replica.Await(ctx, func(p replica.Progress) bool { index = p.Next.Index; return true }) // one that has ended gives no verdict
+	}
+	return index
 }
 
 func (c *Client) setStandIn(to *Client) {

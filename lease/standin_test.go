@@ -7,9 +7,11 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"tidewater.example/tidewater"
 	"tidewater.example/tidewater/internal/core/coretest"
 	"tidewater.example/tidewater/lease"
 	"tidewater.example/tidewater/replica"
@@ -131,5 +133,46 @@ func TestASnapshotThatHoldsUpAReleasesVerdictIsNoLoss(t *testing.T) {
 				t.Error(err)
 			}
 		})
+	}
+}
+
+// cutOffByRelease is a replica that writes a snapshot as a release is sent, and then never catches up with its stand-in.
+type cutOffByRelease struct {
+	*replica.Replica[error]
+	cutOff atomic.Bool
+}
+
+func (r *cutOffByRelease) Submit(ctx context.Context, data []byte) (replica.Result[error], error) {
+	if !bytes.Contains(data, []byte(`"release"`)) {
+		return r.Replica.Submit(ctx, data)
+	}
+	r.cutOff.Store(true)
+	err := r.Publish(ctx)
+	<-ctx.Done()
+	return replica.Result[error]{}, errors.Join(tidewater.ErrUnknown, ctx.Err(), err)
+}
+
+func (r *cutOffByRelease) Await(ctx context.Context, ready func(replica.Progress) bool) error {
+	return r.Replica.Await(ctx, func(p replica.Progress) bool {
+		if r.cutOff.Load() {
+			p.Next.Index = 1
+		}
+		return ready(p)
+	})
+}
+
+func TestHoldReturnsInAnOutageThatBeganDuringASnapshot(t *testing.T) {
+	t.Parallel()
+	cluster, table := coretest.Start(t), new(lease.Table)
+	r, err := replica.Start(table, replica.Config{Source: cluster.Subscriber(), Client: cluster.Client(), Application: "cut"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer r.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	err = lease.NewClient(&cutOffByRelease{Replica: r}, table).Hold(ctx, "route", "ada", 6*time.Second, func(context.Context, lease.Lease) error { return nil })
+	if !errors.Is(err, lease.ErrEnded) || errors.Is(err, context.Canceled) || ctx.Err() != nil {
+		t.Errorf("Hold returned %v, and its context's error is %v", err, ctx.Err())
 	}
 }
