@@ -49,6 +49,8 @@ type history struct {
 	lacks  atomic.Pointer[lacks]
 	// bases has the last block that each other core has trimmed away.
 	bases [record.MaxCores]atomic.Uint64
+	// wayPast is Core.wayPast.
+	wayPast func(ctx context.Context, to record.Core, lost uint64) (record.Rebase, bool)
 	// missing says that blocks of a deleted file were still to be fetched when fileWatch last looked,
 	// and hoping that another core may have one of those.
 	missing, hoping atomic.Bool
@@ -208,6 +210,12 @@ func (h *history) sendNext(ctx context.Context, feed *paxos.Feed, to record.Core
 		return false, nil
 	}
 	message, err := feed.Next(h, h.now())
+	if damage, ok := errors.AsType[*store.DamageError](err); ok {
+		if checkpoint, ok := h.wayPast(ctx, to, damage.Block); ok {
+			feed.Leap(checkpoint)
+			message, err = feed.Next(h, h.now())
+		}
+	}
 	if message != nil {
 		h.links.send(paxos.Send{To: paxos.Only(to), Message: message})
 		payload, _ := paxos.Payload(message)

@@ -32,6 +32,7 @@ const maxGapBytes = 1 << 10
 // mountLoss readies the core for losses: those that peers ask about, and those that a base has passed.
 func (c *Core) mountLoss() {
 	c.machine.AwaitPatches(c.log.Base(), c.history.filled.Load)
+	c.history.wayPast = c.wayPast
 	c.node.Mount("GET "+blockPath+"{epoch}/{number}", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		number, err := strconv.ParseUint(r.PathValue("number"), 10, 64)
 		if err != nil || r.PathValue("epoch") != strconv.FormatUint(c.log.Epoch().Number, 10) {
@@ -89,13 +90,47 @@ func (c *Core) watchLosses(ctx context.Context) {
 
 // outlive stores a checkpoint, so that a start needs no block up to a lost one.
 func (c *Core) outlive(ctx context.Context, lost uint64) error {
-	c.mu.Lock()
-	c.seq.Hurry()
-	c.mu.Unlock()
-	if err := c.storeBarrier(ctx); err != nil {
+	if err := c.storeCheckpoint(ctx); err != nil {
 		return err
 	}
 	return c.log.Outlive(lost)
+}
+
+func (c *Core) storeCheckpoint(ctx context.Context) error {
+	c.mu.Lock()
+	c.seq.Hurry()
+	c.mu.Unlock()
+	return c.storeBarrier(ctx)
+}
+
+// wayPast returns a checkpoint for Feed.Leap, if another core's log ends before a block
+// that is damaged here, and no core can be expected to have that block.
+func (c *Core) wayPast(ctx context.Context, to record.Core, lost uint64) (record.Rebase, bool) {
+	c.mu.Lock()
+	v, lacks := c.machine.View(), c.history.lacks.Load()
+	stuck, firstIndex := v.MustLeap(to, lost) && lacks.holdsFor(v) && lacks.after(lost) > 0, v.Peers[to].NextIndex
+	c.mu.Unlock()
+	if !stuck {
+		return record.Rebase{}, false
+	}
+	checkpoint, err := c.log.CheckpointPast(lost)
+	if err != nil {
+		return checkpoint, false
+	}
+	if checkpoint.Header.Number < lost {
+		_ = c.storeCheckpoint(ctx) // The core's next request finds it, or tries again.
+		return checkpoint, false
+	}
+	// The checkpoint's own branch may be too far on to tell whether it has replaced that log.
+	gap, damaged := c.log.GapAt(lost)
+	branch, err := c.log.BranchOf(gap.Next)
+	if err != nil {
+		branch = checkpoint.Header.Branch
+	}
+	checkpoint.Oldest = stream.Header{Number: lost, FirstIndex: firstIndex}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return checkpoint, damaged && c.machine.View().LeadsTo(to, branch)
 }
 
 // allLack returns what every core lacks around a block that is damaged here, if all lack that one.

@@ -53,6 +53,9 @@ func (f *Feed) Open() bool {
 
 func (f *Feed) flightBytes() int { return max(f.unackedBytes-f.request.EarlyBytes, 0) }
 
+// Leap has a checkpoint take the place of the next block, which no core has and is its Oldest, and of those up to it.
+func (f *Feed) Leap(to record.Rebase) { f.base, f.baseAt = &to, 0 }
+
 // Next returns the next message, or nil if the window is full or the log ends.
 func (f *Feed) Next(log History, now time.Duration) (Message, error) {
 	next := f.request.From + uint64(len(f.unacked))
@@ -84,4 +87,22 @@ func (f *Feed) nextPiece(now time.Duration) Base {
 		f.base = nil
 	}
 	return m
+}
+
+// MustLeap reports whether a core's log ends before a block that no log has, and nothing else can bring
+// that block back: neither slots in a core's memory, nor the votes of a majority that has yet to cut it.
+func (v *View) MustLeap(c record.Core, lost uint64) bool {
+	theirs := &v.Peers[c]
+	awaited, _ := v.Awaited()
+	recalling := (awaited | Only(v.Self)).Where(func(p record.Core) bool {
+		return v.Peers[p].Dropped <= theirs.Applied && theirs.Applied < v.Peers[p].Applied
+	})
+	behind := awaited.Where(func(p record.Core) bool { return v.Peers[p].Sure && v.Peers[p].LastBlock < lost })
+	return theirs.LastBlock+1 == lost && recalling == 0 && !v.majorityIn(behind)
+}
+
+// LeadsTo reports whether a branch shows that it goes on from a core's last block.
+func (v *View) LeadsTo(c record.Core, branch stream.Branch) bool {
+	last := v.Peers[c].last()
+	return !branch.Replaces(last) && (branch.Number <= last.Branch.Number || !branch.Forgets(last))
 }

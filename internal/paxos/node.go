@@ -75,7 +75,7 @@ type Effects struct {
 	Records []record.Record
 	// Outcomes are final, and may be told to clients.
 	Outcomes []sequencer.Outcome
-	// Blocks continue the stream. They skip ahead only after a record.Rebase.
+	// Blocks continue the stream. They skip ahead only after a record.Rebase or a record.Leap.
 	Blocks []sequencer.Cut
 	// Abandoned says that some submitted entries may never get an outcome here.
 	Abandoned bool

@@ -90,6 +90,13 @@ func (r Rebase) Gone() uint64 {
 	return r.Header.Number
 }
 
+// Leap continues after a peer's checkpoint like Rebase, but drops no block. It is for a core whose
+// next block no core has. The blocks up to Header are fetched as repairs.
+type Leap struct {
+	Header stream.Header
+	Table  []byte
+}
+
 func (Batch) isRecord()      {}
 func (Release) isRecord()    {}
 func (Accept) isRecord()     {}
@@ -98,6 +105,7 @@ func (Sure) isRecord()       {}
 func (Block) isRecord()      {}
 func (Checkpoint) isRecord() {}
 func (Rebase) isRecord()     {}
+func (Leap) isRecord()       {}
 
 // State is what a log holds when it is opened, all of it synced.
 type State struct {

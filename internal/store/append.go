@@ -224,6 +224,8 @@ func (l *Log) add(r record.Record) error {
 		w.checkpoint = r
 		w.advance(r.Header)
 		return l.roll(true)
+	case record.Leap:
+		return l.leap(record.Rebase{Header: r.Header, Table: r.Table})
 	}
 	return nil
 }

@@ -24,10 +24,29 @@ func (l *Log) ShedDamage() error {
 }
 
 func (l *Log) shed(damaged uint64) error {
-	base, err := l.leaveWithCheckpoint(damaged)
+	base, err := l.CheckpointPast(damaged)
 	if err != nil || base.Header.Number < damaged {
 		return err
 	}
+	return l.explain(l.raiseBase(base))
+}
+
+// leap goes on after a checkpoint past the log's end. The blocks between count as damaged.
+// Base comes first: a start that finds the log to end before it goes on from there too.
+func (l *Log) leap(to record.Rebase) error {
+	if err := l.flush(); err != nil {
+		return err
+	}
+	if err := l.raiseBase(to); err != nil {
+		return err
+	}
+	l.w.checkpoint = to
+	l.w.advance(to.Header)
+	return l.roll(false)
+}
+
+// raiseBase leaves Oldest where it is.
+func (l *Log) raiseBase(base record.Rebase) error {
 	l.metaMu.Lock()
 	defer l.metaMu.Unlock()
 	m := l.currentMeta()
@@ -35,7 +54,7 @@ func (l *Log) shed(damaged uint64) error {
 		return nil
 	}
 	m.base = record.Rebase{Header: base.Header, Table: base.Table}
-	return l.explain(l.giveUp(m))
+	return l.giveUp(m)
 }
 
 // Common returns the highest block that Outlive has taken.
@@ -44,7 +63,7 @@ func (l *Log) Common() uint64 { return l.currentMeta().common }
 // Outlive is told that all cores have stored the blocks up to one. Damage in those then no longer makes a start
 // give up the later ones, which could bring back nothing. It needs a checkpoint at that block or after it.
 func (l *Log) Outlive(block uint64) error {
-	if base, err := l.leaveWithCheckpoint(block); err != nil || base.Header.Number < block {
+	if base, err := l.CheckpointPast(block); err != nil || base.Header.Number < block {
 		return cmp.Or(err, fmt.Errorf("no checkpoint follows block %d", block))
 	}
 	l.metaMu.Lock()
@@ -54,9 +73,9 @@ func (l *Log) Outlive(block uint64) error {
 	return l.explain(l.setMeta(m))
 }
 
-// leaveWithCheckpoint returns the first checkpoint at or after a block that a later segment opens with,
+// CheckpointPast returns the first checkpoint at or after a block that a later segment opens with,
 // and begins that segment if need be. If there is no such checkpoint, it returns an earlier one.
-func (l *Log) leaveWithCheckpoint(block uint64) (record.Rebase, error) {
+func (l *Log) CheckpointPast(block uint64) (record.Rebase, error) {
 	base, err := l.checkpointFrom(block)
 	if err == nil && base.Header.Number == 0 {
 		err = l.change(func() error {

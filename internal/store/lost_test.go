@@ -6,6 +6,7 @@ import (
 
 	"tidewater.example/tidewater/internal/record"
 	"tidewater.example/tidewater/internal/store"
+	"tidewater.example/tidewater/internal/stream"
 )
 
 // checkpoint appends one at the last block.
@@ -70,5 +71,39 @@ func TestStartKeepsWhatFollowsABlockThatAllCoresLost(t *testing.T) {
 		if state := r.restart(); !state.Sure || !slices.Equal(r.checkBlocks(), []uint64{lost.Number}) {
 			r.t.Fatalf("a start found %+v: %v", state, r.log.Damage())
 		}
+	})
+}
+
+func TestALeapKeepsTheBlocksBeforeItWhereverThePowerFails(t *testing.T) {
+	eachSeed(t, 200, func(r *rig) {
+		r.config.SegmentBytes = 1 << (10 + r.rng.IntN(6))
+		r.restart()
+		r.fill(r.rng.IntN(30))
+		r.checkpoint()
+		r.must(r.log.Trim(r.rng.Uint64N(r.log.Last().NextIndex() + 1)))
+		before, oldest := r.log.Last(), r.log.Oldest()
+		leap := record.Leap{Header: before, Table: r.bytes()}
+		for range 1 + r.rng.IntN(50) {
+			last := leap.Header
+			leap.Header = stream.Header{Number: last.Number + 1, FirstIndex: last.NextIndex(), Count: 1, LastSlot: last.LastSlot + 1}
+			r.blocks[leap.Header.Number] = stream.Block{Header: leap.Header, Body: r.bytes()}
+		}
+		r.dieSoon(40)
+		_ = r.log.Append([]record.Record{leap})
+		r.fs.SetHook(nil)
+		if r.fs.PowerCut(); r.open().Last == before {
+			r.must(r.log.Append([]record.Record{leap}))
+		}
+		r.fs.Kill()
+		if state := r.open(); state.Last != leap.Header || state.Checkpoint != leap.Header || r.log.Oldest() != oldest {
+			r.t.Fatalf("after a leap to %+v, a start found %+v from %+v on", leap.Header, state, r.log.Oldest())
+		}
+		if missing := r.repairAll(); uint64(missing) != leap.Header.Number-before.Number {
+			r.t.Fatalf("%d blocks were missing between %+v and %+v", missing, before, leap.Header)
+		}
+		r.appendBlock("the next", 0)
+		r.checkIntact()
+		_, err := store.Backup(r.fs, "/data", "/backup")
+		r.must(err)
 	})
 }
