@@ -64,7 +64,7 @@ func TestALostSnapshotStaysLostWhileACoreIsDown(t *testing.T) {
 	client := c.dial()
 	c.submitApart(client, 4)
 	c.publish(client, 1, []byte("the one before"))
-	c.publish(client, 3, randomState(3*stream.ChunkBytes))
+	c.publishToAll(client, 3, randomState(3*stream.ChunkBytes))
 	for i := range c.cores {
 		c.spoilSnapshot(i, 3, 1)
 	}

@@ -17,7 +17,7 @@ func TestATrimSparesTheLogAfterASnapshotThatOnlyAHungCoreHas(t *testing.T) {
 	client, before := c.dial(), randomState(stream.ChunkBytes)
 	c.submitApart(client, 5)
 	c.publish(client, 2, before)
-	c.publish(client, 4, randomState(stream.ChunkBytes))
+	c.publishToAll(client, 4, randomState(stream.ChunkBytes))
 	c.must(c.trim(3, false))
 	for i := range c.cores {
 		c.spoilSnapshot(i, 4, 0)

@@ -16,7 +16,7 @@ func damageUnread(t *testing.T, cores int) (_ *cluster, state []byte) {
 	c.submitApart(client, 2)
 	c.submit(client, 1, 77)
 	c.submitApart(client, 2)
-	c.publish(client, 4, state)
+	c.publishToAll(client, 4, state)
 	c.awaitSnapshot(4)
 	for i := range c.cores {
 		_, err := store.AwaitCurrent(c.ctx, c.disks[i], dataDir)

@@ -232,7 +232,7 @@ func TestDamagedSnapshotIsMendedFromPeersThatAreDamagedElsewhere(t *testing.T) {
 	state := randomState(3 * stream.ChunkBytes)
 	client := c.dial()
 	c.submit(client, 5, 1)
-	c.publish(client, 3, state)
+	c.publishToAll(client, 3, state)
 	c.awaitSnapshot(3)
 	for i := range 3 {
 		c.must(c.cores[i].Close())

@@ -153,18 +153,33 @@ func TestNoCoreWaitsForASnapshotThatAllHaveLost(t *testing.T) {
 	c.wantLeap(c.addresses[0], tidewater.Position{}, next)
 }
 
-// spoilSnapshot damages one chunk of a running core's snapshot at an index.
-func (c *cluster) spoilSnapshot(i int, index uint64, place int) {
+// awaitSnapshotFile returns the path of a snapshot, once a core has it.
+func (c *cluster) awaitSnapshotFile(i int, index uint64) (path string) {
 	c.t.Helper()
 	c.await(i, "it has the snapshot", func(*v1.NodeStatus) bool {
 		for name := range c.disks[i].Snapshot(dataDir) {
 			if strings.HasPrefix(name, fmt.Sprint(index, "-")) && strings.HasSuffix(name, ".snapshot") {
-				c.disks[i].Spoil(dataDir+"/"+name, place*stream.ChunkBytes+100)
-				return true
+				path = dataDir + "/" + name
 			}
 		}
-		return false
+		return path != ""
 	})
+	return path
+}
+
+// publishToAll also waits for the cores outside the majority, which could not fetch the snapshot once it is spoiled.
+func (c *cluster) publishToAll(client *tidewater.Client, index uint64, state []byte) {
+	c.t.Helper()
+	c.publish(client, index, state)
+	for i := range c.cores {
+		c.awaitSnapshotFile(i, index)
+	}
+}
+
+// spoilSnapshot damages one chunk of a running core's snapshot at an index.
+func (c *cluster) spoilSnapshot(i int, index uint64, place int) {
+	c.t.Helper()
+	c.disks[i].Spoil(c.awaitSnapshotFile(i, index), place*stream.ChunkBytes+100)
 }
 
 func TestReadersFallBackFromASnapshotThatIsDamagedOnEveryCore(t *testing.T) {
@@ -175,7 +190,7 @@ func TestReadersFallBackFromASnapshotThatIsDamagedOnEveryCore(t *testing.T) {
 			client := c.dial()
 			c.submitApart(client, 3)
 			c.publish(client, 1, []byte("the one before"))
-			c.publish(client, 2, randomState(3*stream.ChunkBytes))
+			c.publishToAll(client, 2, randomState(3*stream.ChunkBytes))
 			for i := range c.cores {
 				c.spoilSnapshot(i, 2, 1)
 			}
@@ -193,7 +208,7 @@ func TestATrimStopsAtTheNewestSnapshotThatIsNotLost(t *testing.T) {
 	client, state := c.dial(), randomState(3*stream.ChunkBytes)
 	c.submitApart(client, 4)
 	c.publish(client, 1, []byte("the one before"))
-	c.publish(client, 3, state)
+	c.publishToAll(client, 3, state)
 	for i := range c.cores {
 		c.spoilSnapshot(i, 3, 1)
 	}
@@ -214,7 +229,7 @@ func TestTwoCoresMendASnapshotFromWhatEachHasLeft(t *testing.T) {
 	c := newCluster(t, 3)
 	client, state := c.dial(), randomState(3*stream.ChunkBytes)
 	c.submitApart(client, 2)
-	c.publish(client, 1, state)
+	c.publishToAll(client, 1, state)
 	for i := range 2 {
 		c.spoilSnapshot(i, 1, i)
 	}
