@@ -1,4 +1,4 @@
-# A stranded core serves no reader (open)
+# A stranded core serves no reader
 
 **Found by** an independent tester of this round's fixes, by reading. A core that cannot catch up has the last copy of its commands, and readers of those are told that they are trimmed.
 
@@ -6,4 +6,4 @@
 
 **Why it stays.** No fix was tried. Gossip and `TrimmedError` know only where a log begins, and this history has a hole. Both would need its end too. A reader of those commands would still meet the hole next. Nothing is deleted.
 
-**Test.** `TestAReaderGetsTheCommandsThatOnlyAStrandedCoreHas`, marked as a known bug.
+**Test.** `TestAReaderGetsTheCommandsThatOnlyAStrandedCoreHas`. The bug was [fixed later](720-a-stranded-core-serves-its-log.md).

@@ -48,11 +48,13 @@ func (c *cluster) backUp() faultfs.Snapshot {
 	return c.disks[0].Snapshot("/backup")
 }
 
-func (c *cluster) read(i int) error {
+func (c *cluster) read(i int) error { return c.readFrom(i, 1) }
+
+func (c *cluster) readFrom(i int, index uint64) error {
 	client := transport.HTTPClient(c.authority.Credentials(identity.Client, "reader"), nil, identity.Core)
 	defer client.CloseIdleConnections()
 	service := tidewaterv1connect.NewSubscribeServiceClient(client, "https://"+c.addresses[i])
-	_, err := service.Read(c.ctx, connect.NewRequest(&v1.ReadRequest{FromIndex: 1}))
+	_, err := service.Read(c.ctx, connect.NewRequest(&v1.ReadRequest{FromIndex: index}))
 	return err
 }
 

@@ -73,6 +73,7 @@ func (c *Core) review() {
 	c.relay.SetLive(s.live)
 	c.relay.Withhold(c.whyWithhold())
 	c.relay.SetTrimmed(c.trim.before.Load())
+	c.relay.SetKeptApart(v.KeptApart())
 	switch {
 	case away != "":
 		c.intake.SetState(intake.Away(away))

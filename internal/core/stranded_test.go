@@ -1,19 +1,23 @@
 package core_test
 
 import (
+	"errors"
 	"strings"
 	"testing"
 
+	"connectrpc.com/connect"
+
 	"tidewater.example/tidewater"
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
-	"tidewater.example/tidewater/internal/knownbug"
 	"tidewater.example/tidewater/internal/store"
+	"tidewater.example/tidewater/internal/stream"
 )
 
 // strandThird leaves the third core with the only copy of the first commands, and none of the next.
 func (c *cluster) strandThird() {
 	client := c.dial()
-	c.submitApart(client, 2)
+	c.submitApart(client, 1)
+	c.submit(client, 1, stream.MaxCommandBytes/2) // so that all lanes of gossip have pieces of it
 	_, err := store.AwaitCurrent(c.ctx, c.disks[2], dataDir)
 	c.must(err)
 	c.stop(2)
@@ -35,14 +39,28 @@ func (c *cluster) strandThird() {
 func TestAReaderGetsTheCommandsThatOnlyAStrandedCoreHas(t *testing.T) {
 	c := newCluster(t, 3)
 	c.strandThird()
-	_, err := c.first(c.subscriber(c.addresses...).Reader, tidewater.From(1))
-	knownbug.Always(t, "Commands that only a core which cannot catch up has are called trimmed", err)
+	for name, reader := range map[string]tidewater.Reader{"cores": c.subscriber(c.addresses...).Reader, "receiver": c.receiver().Reader} {
+		for _, from := range []uint64{2, 1, 3} {
+			next, end := from, error(nil)
+			for command, err := range reader.Subscribe(c.ctx, tidewater.From(from)) {
+				if end = err; err != nil || string(command.Data) != c.committed[next] {
+					break
+				}
+				next++
+			}
+			if trimmed, ok := errors.AsType[*tidewater.TrimmedError](end); next != 3 || !ok || trimmed.Index != 3 {
+				t.Errorf("%s, from %d: got the commands before %d and then %v, want word that the third is trimmed", name, from, next, end)
+			}
+		}
+	}
 }
 
 func TestACoreThatCannotCatchUpKeepsItsLogAndHoldsUpNoReader(t *testing.T) {
 	c := newCluster(t, 3)
 	c.strandThird()
-	c.refusesReads(2)
+	if err := c.readFrom(2, 3); connect.CodeOf(err) != connect.CodeUnavailable {
+		t.Errorf("reading past its log gave %v", err)
+	}
 	if oldest := c.cores[2].Status().GetOldestIndex(); oldest != 1 {
 		t.Errorf("its log begins at %d", oldest)
 	}

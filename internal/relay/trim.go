@@ -28,6 +28,21 @@ func (s *source) keptBefore(oldest uint64) uint64 {
 	return 0
 }
 
+// SetKeptApart tells a core's relay what other cores have whose logs end before its own begins. It is cheap and never blocks.
+func (r *Relay) SetKeptApart(runs []stream.Indexes) { r.source.apart.Store(&runs) }
+
+// keptApart returns what no operator has trimmed of that.
+func (s *source) keptApart() (runs []stream.Indexes) {
+	if told := s.apart.Load(); told != nil {
+		for _, run := range *told {
+			if run.First = max(run.First, s.trimmedBefore.Load()); run.First < run.Next {
+				runs = append(runs, run)
+			}
+		}
+	}
+	return runs
+}
+
 // goneBefore returns the first index that a trim leaves. Cores keep the whole block at its index.
 func goneBefore(t stream.Trim) uint64 { return min(t.Before, t.Oldest) }
 

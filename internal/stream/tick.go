@@ -1,6 +1,10 @@
 package stream
 
-import "tidewater.example/tidewater/internal/codec"
+import (
+	"slices"
+
+	"tidewater.example/tidewater/internal/codec"
+)
 
 // Tick says how far the stream reaches. Cores that are in touch with a majority
 // sign one now and then, so that a node can tell an idle stream from a lost one.
@@ -30,6 +34,11 @@ type Tick struct {
 
 // Indexes are those from First up to, but without, Next.
 type Indexes struct{ First, Next uint64 }
+
+// AnyHas reports whether an index is in one of the runs.
+func AnyHas(runs []Indexes, index uint64) bool {
+	return slices.ContainsFunc(runs, func(r Indexes) bool { return r.First <= index && index < r.Next })
+}
 
 // Trim is how far a core's log is trimmed.
 type Trim struct {
