@@ -3,6 +3,7 @@ package core_test
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"strings"
 	"testing"
 
@@ -67,4 +68,31 @@ func TestABackupKeepsWhatIsTrimmedWhileItIsCopiedOrFails(t *testing.T) {
 			c.check(0, 1)
 		})
 	}
+}
+
+func TestABackupNamesNoCommandThatItsRestoreTrims(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1)
+	c.submitApart(c.dial(), 4)
+	files := c.disks[0].Snapshot(dataDir)
+	meta := files["meta"]
+	c.must(c.trim(3, true))
+	_, err := store.AwaitCurrent(c.ctx, c.disks[0], dataDir)
+	c.must(err)
+	c.stop(0)
+	// The core has stored the decision, and has stopped before it made the trim.
+	maps.Copy(files, c.disks[0].Snapshot(dataDir))
+	files["meta"] = meta
+	c.disks[0].Replace(dataDir, files)
+
+	made, err := store.Backup(c.disks[0], dataDir, "/backup")
+	c.must(err)
+	verified, err := store.Verify(c.disks[0], "/backup")
+	c.must(err)
+	if made.Oldest.FirstIndex != 3 || verified.Oldest.FirstIndex != 3 {
+		t.Errorf("backup says that it begins at %d, and verify at %d", made.Oldest.FirstIndex, verified.Oldest.FirstIndex)
+	}
+	c.restore(c.disks[0].Snapshot("/backup"), 0)
+	c.await(0, "it has made the trim", func(s *v1.NodeStatus) bool { return s.GetOldestIndex() == 3 })
+	c.check(0, 3)
 }

@@ -6,10 +6,12 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"tidewater.example/tidewater/internal/record"
 	"tidewater.example/tidewater/internal/store"
 	"tidewater.example/tidewater/internal/stream"
+	"tidewater.example/tidewater/internal/vfs"
 )
 
 func TestCopyOfABackupThatLacksItsEndIsRefused(t *testing.T) {
@@ -57,5 +59,39 @@ func TestRestoreKeepsNewCommandsFromATrimThatOvertookTheBackup(t *testing.T) {
 	fresh := r.appendBlock("new", 4)
 	if number, err := r.log.FindBlock(fresh.FirstIndex); number != fresh.Number || err != nil {
 		t.Fatalf("the first new command is in block %d: %v", number, err)
+	}
+}
+
+// slowCopy calls meanwhile before each segment that a backup writes.
+type slowCopy struct {
+	vfs.FS
+	meanwhile func()
+}
+
+func (f slowCopy) Create(name string) (vfs.File, error) {
+	if strings.HasSuffix(name, ".log.tmp") {
+		f.meanwhile()
+	}
+	return f.FS.Create(name)
+}
+
+func TestABackupThatARetentionOutrunsEnds(t *testing.T) {
+	for outrun, want := range map[int]error{2: nil, 100: store.ErrOutrun} {
+		r := newFoundedRig(t)
+		grow := func() {
+			r.fill(60)
+			_, err := r.log.Retain(store.Retention{Bytes: 4 * r.config.SegmentBytes}, time.Now(), 0)
+			r.must(err)
+		}
+		grow()
+		left := outrun
+		_, err := store.Backup(slowCopy{r.fs, func() {
+			if left--; left >= 0 {
+				grow()
+			}
+		}}, "/data", "/backup")
+		if !errors.Is(err, want) {
+			t.Errorf("with a retention that is faster for %d segments: got %v, want %v", outrun, err, want)
+		}
 	}
 }

@@ -16,6 +16,12 @@ import (
 // ErrOvertaken is the cause of a failure to copy a log that an operator has trimmed meanwhile.
 var ErrOvertaken = errors.New("the log was trimmed while it was copied")
 
+// ErrOutrun is the failure to copy a log whose retention deletes faster than that.
+var ErrOutrun = errors.New("the core's retention deletes its log faster than it is copied; back up to a faster disk, under less load, or from a core that keeps more")
+
+// mostOvertakings is how often a copy begins anew. The first times may be chance, and each leaves its segments on the disk.
+const mostOvertakings = 8
+
 // copyFrom copies the segments that it has not copied whole already, and the patches. It takes the meta file
 // that goes with them or, if a trim has removed one of them first, the one that says so.
 func (l *Log) copyFrom(from folder) error {

@@ -81,7 +81,7 @@ func (r Report) Err() error {
 }
 
 func (r *Report) describe(m meta) {
-	r.Identity, r.Charter, r.Oldest, r.Version = m.identity, m.charter, m.oldest, m.version
+	r.Identity, r.Charter, r.Version = m.identity, m.charter, m.version
 	r.Backup, r.Bounded, r.Current = m.backup, m.isBounded(), m.backup && m.content.current
 }
 
@@ -117,7 +117,7 @@ func (l *Log) verify() (Report, error) {
 		return Report{}, err
 	}
 	r := Report{
-		Last: l.last, Whole: l.w.voter.Whole, Torn: t.torn, Lost: l.lostEnd(),
+		Oldest: l.meta.oldest, Last: l.last, Whole: l.w.voter.Whole, Torn: t.torn, Lost: l.lostEnd(),
 	}
 	r.describe(l.meta)
 	r.BadSnapshot = l.verifySnapshots(&r)

@@ -209,10 +209,14 @@ func (l *Log) snapshots() ([]facts.Snapshot, facts.State, error) {
 	return all, docket.State, err
 }
 
-// verifySnapshots reports on the snapshots of a log that was loaded, and returns what is wrong with one.
+// verifySnapshots reports on the snapshots and the trims of a log that was loaded, and returns what is wrong with a snapshot.
 func (l *Log) verifySnapshots(r *Report) error {
 	all, state, err := l.snapshots()
 	r.Snapshots = all
+	// A start makes a trim that the log has decided. Damage at its index is reported with the blocks.
+	if oldest, err := l.OldestAfterTrim(state.TrimmedBefore); err == nil {
+		r.Oldest = oldest
+	}
 	if want := l.meta.content.legacy; r.Bounded && l.legacy.Index != want {
 		return fmt.Errorf("the backup is %w: it lacks the file %s, which names its snapshot at index %d", ErrDamaged, commitName, want)
 	}
@@ -220,11 +224,11 @@ func (l *Log) verifySnapshots(r *Report) error {
 		if s.Index >= l.last.NextIndex() {
 			return fmt.Errorf("the log is %w: it ends before its snapshot, at index %d", ErrDamaged, s.Index)
 		}
-		if s.Index+1 < l.meta.oldest.FirstIndex && s.Index >= state.Lines[s.Application].Newest().Index {
+		if s.Index+1 < r.Oldest.FirstIndex && s.Index >= state.Lines[s.Application].Newest().Index {
 			// Format 2 did not record that an operator had trimmed past a snapshot.
 			if s.Index+1 >= state.ReleasedBefore && s.Index > max(state.Inherited, l.legacy.Index) {
 				return fmt.Errorf("the log is %w: it begins at index %d, and the newest snapshot in %s is at %d, so nothing stands for the commands between",
-					ErrDamaged, l.meta.oldest.FirstIndex, facts.LineName(s.Application), s.Index)
+					ErrDamaged, r.Oldest.FirstIndex, facts.LineName(s.Application), s.Index)
 			}
 			r.Stranded = append(r.Stranded, s)
 		}
@@ -245,7 +249,7 @@ func (l *Log) copyWithSnapshots(from folder) error {
 	if err := l.findSnapshots(); err != nil {
 		return err
 	}
-	foreign, first := l.shelved, stream.Header{}
+	foreign, first, overtakings := l.shelved, stream.Header{}, 0
 	for lastMissing := []facts.Snapshot(nil); ; {
 		before, err := from.readMeta()
 		if err != nil {
@@ -272,6 +276,11 @@ func (l *Log) copyWithSnapshots(from folder) error {
 		}
 		if !overtaken && slices.Equal(missing, lastMissing) && !from.isFetching() {
 			return fmt.Errorf("the core lacks the snapshot at index %d; let it fetch that, or take another core", missing[0].Index)
+		}
+		if overtaken {
+			if overtakings++; overtakings > mostOvertakings {
+				return ErrOutrun
+			}
 		}
 		lastMissing = missing
 	}
