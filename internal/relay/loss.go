@@ -47,7 +47,7 @@ func (r *Relay) lost() stream.Indexes {
 func (c *cursor) explain(at subscribe.Position, err error) error {
 	r := c.relay
 	lost := r.lost()
-	if lost.First == 0 || at.Index < lost.First || at.Index >= max(lost.Next, lost.First+1) {
+	if lost.First == 0 || at.Index < lost.First || at.Index > max(lost.Next, lost.First) {
 		return err
 	}
 	now := r.lock()
@@ -55,7 +55,7 @@ func (c *cursor) explain(at subscribe.Position, err error) error {
 	if admitted, _ := r.admits(at); !admitted {
 		return err
 	}
-	if lost.Next <= lost.First { // Only blocks without commands are lost.
+	if at.Index >= lost.Next { // It lacks only blocks without commands, if any.
 		r.machine.SkipEmpty(now, c.id)
 		return err
 	}
