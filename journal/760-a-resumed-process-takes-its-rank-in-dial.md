@@ -15,4 +15,8 @@ While disks are low no probe is ordered. `Dial` then reads the table's process b
 **Cost.** `Dial` with `Resume` takes one commit's time, and waits for a majority. `Answer.block` is new; older cores leave it out. At those, or if it dialed while disks were low, a client cannot tell a
 successor from a predecessor whose takeover is ordered late, and ends with `ErrConflict` for both. At older cores two processes can also get one number, if the earlier had already asked for a command's fate.
 
+**What it broke, and is open.** A tester of the fix showed that a process which dialed on low disks, and wakes before its successor's first command, now outranks that one, which ends. No answer is wrong, so the old bug was worse.
+Giving such a process the lowest rank would bring the old bug back where it is the successor. Ordering a few probes while disks are low, as with registrations, should work, and was not built.
+Test: `TestAProcessThatDialedOnLowDisksDoesNotEndItsSuccessor`.
+
 **Tests.** `TestAResumedProcessThatHasSentNothingIsShutOut`, with low disks at each step, and the others in internal/intake/successor_test.go.

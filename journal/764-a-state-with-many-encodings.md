@@ -12,4 +12,7 @@
 
 **Cost.** A `Restore` that breaks that rule is no longer caught if it only moves bytes about, or if its state writes other bytes each time.
 
+**Still open.** A tester of the fix showed that under gzip two counts of a small map may agree by chance, and the third not: 8 of 60 replicas ended, where 10 of 30 had. More samples would only make that rarer, and every start slower.
+Test: `TestAStateWhoseBytesVaryNowAndThenFallsBackFromABrokenSnapshot`.
+
 **Test.** `TestAStateWithManyEncodingsFallsBackFromABrokenSnapshot`.

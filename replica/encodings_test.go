@@ -6,6 +6,8 @@ import (
 	"io"
 	"strings"
 	"testing"
+
+	"tidewater.example/tidewater/internal/knownbug"
 )
 
 // stock is a counter with many encodings, since gob writes a map in any order.
@@ -51,4 +53,26 @@ func TestAStateWithManyEncodingsFallsBackFromABrokenSnapshot(t *testing.T) {
 	if err == nil || !strings.Contains(err.Error(), "changed the state") {
 		t.Errorf("after a Restore that changed a map: %v", err)
 	}
+}
+
+// fickle writes the same bytes twice and then others, as a small map under gzip may.
+type fickle struct {
+	stock
+	written int
+}
+
+func (f *fickle) Snapshot(w io.Writer) error {
+	f.written++
+	f.stamped = f.written > 2
+	return f.stock.Snapshot(w)
+}
+
+func TestAStateWhoseBytesVaryNowAndThenFallsBackFromABrokenSnapshot(t *testing.T) {
+	s := newStage(t)
+	end := s.publish("counter", "broken")
+	failure := s.run(new(fickle), "counter", s.Subscriber(), end)
+	if failure != nil && !strings.Contains(failure.Error(), "changed the state") {
+		t.Error(failure)
+	}
+	knownbug.Always(t, "A replica can blame a `Restore` that changed nothing", failure)
 }

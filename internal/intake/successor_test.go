@@ -9,6 +9,7 @@ import (
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/intake"
+	"tidewater.example/tidewater/internal/knownbug"
 	"tidewater.example/tidewater/internal/sequencer"
 	"tidewater.example/tidewater/internal/submit"
 )
@@ -127,4 +128,25 @@ func TestAForgottenClientIsReadyAndItsCommandsEndUnknown(t *testing.T) {
 		c.serve()
 		expectError(t, (<-c.send(resumed, "A")).Err, submit.ErrUnknown, submit.ErrForgotten)
 	})
+}
+
+// The earlier process dials while disks are low, and wakes after its successor is ready but before that has sent anything.
+func TestAProcessThatDialedOnLowDisksDoesNotEndItsSuccessor(t *testing.T) {
+	var failure error
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1, sequencer.DefaultLimits)
+		first := c.registered()
+		c.commit(t, first, "A")
+		config := submit.Config{Client: first.ID(), NextSeq: 2}
+		hung := c.dialed(t, lowDisks, config)
+		synctest.Wait()
+		successor := c.dialed(t, intake.Serving, config)
+		c.commit(t, hung, "B")
+		c.serve()
+		if failure = (<-c.send(successor, "B")).Err; failure != nil {
+			expectError(t, failure, submit.ErrUnknown, submit.ErrConflict)
+		}
+		c.expectLog("A", "B")
+	})
+	knownbug.Always(t, "A process that resumed on low disks can end its successor", failure)
 }
