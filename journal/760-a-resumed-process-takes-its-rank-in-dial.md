@@ -12,8 +12,9 @@ While disks are low no probe is ordered. `Dial` then reads the table's process b
 
 **A wrong first try.** A fresh client id as the rank needs no new field, and works while disks are low. But it takes a place in the client table, so a resume could have its own id forgotten: `TestResumeAndForget` caught it.
 
-**Cost.** `Dial` with `Resume` takes one commit's time, and waits for a majority. `Answer.block` is new; older cores leave it out. At those, or if it dialed while disks were low, a client cannot tell a
-successor from a predecessor whose takeover is ordered late, and ends with `ErrConflict` for both. At older cores two processes can also get one number, if the earlier had already asked for a command's fate.
+**Cost.** `Dial` with `Resume` takes one commit's time, and waits for a majority. `Answer.block` is new; older cores leave it out. A client that dialed while disks were low cannot tell a successor from a predecessor
+whose takeover is ordered late, and ends with `ErrConflict` for both. At older cores it did so too, which a tester of the fix showed with a plain crash. There it now ends only if a command was committed since its `Dial` as well.
+So at those a successor is safe only from its first commit on, and not from a process that had already asked for a command's fate.
 
 **What it broke, and is open.** A tester of the fix showed that a process which dialed on low disks, and wakes before its successor's first command, now outranks that one, which ends. No answer is wrong, so the old bug was worse.
 Giving such a process the lowest rank would bring the old bug back where it is the successor. Ordering a few probes while disks are low, as with registrations, should work, and was not built.

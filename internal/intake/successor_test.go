@@ -75,15 +75,17 @@ func (s withoutBlocks) Receive() (*v1.PipelineResponse, error) {
 	return response, err
 }
 
+func (c *cluster) openWithoutBlocks(ctx context.Context, address string) (submit.Stream, error) {
+	call, err := c.open(ctx, address)
+	return withoutBlocks{call}, err
+}
+
 func TestAResumedProcessIsShutOutAtCoresThatNameNoBlock(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t, 1, sequencer.DefaultLimits)
 		first := c.registered()
 		c.commit(t, first, "A")
-		config := submit.Config{Client: first.ID(), NextSeq: 2, Open: func(ctx context.Context, address string) (submit.Stream, error) {
-			call, err := c.open(ctx, address)
-			return withoutBlocks{call}, err
-		}}
+		config := submit.Config{Client: first.ID(), NextSeq: 2, Open: c.openWithoutBlocks}
 		hung, successor := c.dialed(t, intake.Serving, config), c.dialed(t, intake.Serving, config)
 		c.commit(t, successor, "B")
 		c.serve()
@@ -94,21 +96,32 @@ func TestAResumedProcessIsShutOutAtCoresThatNameNoBlock(t *testing.T) {
 
 // The probe by which a dead process took over is ordered after its successor is ready.
 func TestALateTakeoverDoesNotEndASuccessor(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := newCluster(t, 1, sequencer.DefaultLimits)
-		first := c.registered()
-		c.commit(t, first, "A")
-		config := submit.Config{Client: first.ID(), NextSeq: 2}
-		dead := c.dialed(t, intake.Serving, config)
-		c.send(dead, "B")
-		c.order(c.takeAll())
-		takeover := c.takeAll()
-		dead.Close()
-		successor := c.dialed(t, intake.Serving, config)
-		c.order(takeover)
-		c.commit(t, successor, "B")
-		c.expectLog("A", "B")
-	})
+	for _, olderCores := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newCluster(t, 1, sequencer.DefaultLimits)
+			first := c.registered()
+			c.commit(t, first, "A")
+			config := submit.Config{Client: first.ID(), NextSeq: 2}
+			if olderCores {
+				config.Open = c.openWithoutBlocks
+			}
+			dead := c.dialed(t, intake.Serving, config)
+			c.send(dead, "B")
+			c.order(c.takeAll())
+			takeover := c.takeAll()
+			dead.Close()
+			successor := c.dialed(t, intake.Serving, config)
+			config.NextSeq = 1
+			asker := c.dialed(t, intake.Serving, config)
+			answer := c.send(asker, "A")
+			probe := c.takeAll()
+			c.order(takeover)
+			c.order(probe)
+			expectCommit(t, <-answer, 1, 1)
+			c.commit(t, successor, "B")
+			c.expectLog("A", "B")
+		})
+	}
 }
 
 func TestAResumedClientIsReadyAndLearnsItsCommitsWhileDisksAreLow(t *testing.T) {

@@ -94,7 +94,7 @@ func (c *Client) askToRecall(now time.Duration, plan route.Plan) (wake time.Dura
 // learn takes in what a core recalls.
 func (c *Client) learn(recalled *v1.Recalled, at time.Time) {
 	page, now := readPage(recalled), at.Sub(c.started)
-	if c.resuming() {
+	if c.resuming() && page.end() > c.resumed.unmoved {
 		c.meet(page.sender.Process)
 	}
 	last := len(page.commands) < recallPage

@@ -41,6 +41,9 @@ type resumption struct {
 	// answered. ranked says that a probe was ordered, so that the client's own is the next.
 	before uint64
 	ranked bool
+	// unmoved is the number that the cores expected of the first probe, if they are of a release that names
+	// no block. A dead predecessor's late takeover looks like a successor there, so only one that has committed counts.
+	unmoved uint64
 	// matched holds the numbers whose commands were recognized.
 	matched map[uint64]bool
 	// looksBack says that a command was not under its number. Only then are the earlier ones asked for.
@@ -81,8 +84,13 @@ func (c *Client) probed(next, process, block uint64) {
 	if r.next != 0 {
 		return
 	}
+	if next == r.unmoved && w.trail.Process == 0 {
+		r.before = max(r.before, process)
+	}
 	if c.meet(process); !r.ranked {
-		r.before, r.ranked = max(r.before, block), true
+		if r.before, r.ranked = max(r.before, block), true; block == 0 {
+			r.unmoved = next
+		}
 	}
 	switch {
 	case c.failure != nil:
