@@ -80,7 +80,7 @@ func (c *Core) keepHouse(ctx context.Context) {
 			state := c.seq.Docket().State
 			floor, _ := state.Floor(facts.ToFallback)
 			c.machine.SetDisk(paxos.Disk{
-				Low: disk.low, Fetching: disk.damaged > 0 && !c.beyondRepair(), Base: base.Gone(), BaseTime: base.Header.Time, Bytes: uint64(disk.used),
+				Low: disk.low, Fetching: disk.damaged > 0 && !c.beyondRepair(), Base: base.Gone(), BaseTime: base.Header.Time, Bytes: uint64(c.log.BytesFrom(oldest.Number)),
 				Oldest: oldest.FirstIndex, TrimmedBefore: state.TrimmedBefore, Floor: floor,
 			})
 			c.relay.SetKeptElsewhere(c.machine.View().KeptElsewhere(oldest.Time))

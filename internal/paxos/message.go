@@ -109,7 +109,7 @@ type Disk struct {
 	Fetching, Stocked bool
 	// Base is the last block that was trimmed away.
 	Base uint64
-	// BaseTime is that of the checkpoint with which the log begins, and Bytes the log's size.
+	// BaseTime is that of the checkpoint with which the log begins, and Bytes the size of the segments that begin at Oldest or later.
 	BaseTime stream.Time
 	Bytes    uint64
 	// TrimmedBefore is as in facts.State, and Oldest the first index that readers may have.

@@ -53,6 +53,18 @@ func (l *Log) Retain(r Retention, now time.Time, floor uint64) (wanted uint64, e
 	return wanted, nil
 }
 
+// BytesFrom returns the size of the segments that begin at a block or later. A limit of bytes up to that has passed all earlier blocks.
+func (l *Log) BytesFrom(block uint64) (bytes int64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, s := range l.segments {
+		if s.firstBlock >= block {
+			bytes += s.bytes
+		}
+	}
+	return bytes
+}
+
 // isStale reports whether the last segment has taken commands for long enough. Only whole segments
 // go, and a quiet stream takes days to fill one. The old commands of a refill end none early.
 func (l *Log) isStale(s segment, age time.Duration, now time.Time) bool {

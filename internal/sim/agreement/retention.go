@@ -57,8 +57,7 @@ func (p *process) measure() (bytes uint64, baseTime stream.Time) {
 	if p.w.options.Retentions != Measured {
 		return leastRetention.Bytes, 0
 	}
-	used, _, _ := p.log.Space() // Only the free space can fail.
-	return uint64(used), p.log.Base().Header.Time
+	return uint64(p.log.BytesFrom(p.log.Oldest().Number)), p.log.Base().Header.Time
 }
 
 // covers reports whether a core's retention would delete, by a time, all that comes before a log.
