@@ -221,7 +221,7 @@ func (c *Core) run(watchFiles, reread func(context.Context)) {
 	var group sync.WaitGroup
 	for _, job := range []func(context.Context){
 		c.agree, c.write, c.publish, c.keepHouse, c.recordRevocations, c.links.run, c.history.run, watchFiles, c.history.tendBase,
-		c.keeper.Run, c.scrubSnapshots, reread, c.checkGuess, c.watchLosses, c.surveyDamage, c.answerBackups, c.fleet.Run,
+		c.keeper.Run, c.scrubSnapshots, reread, c.checkGuess, c.watchLosses, c.guardLastCopies, c.surveyDamage, c.answerBackups, c.fleet.Run,
 	} {
 		group.Go(func() { job(c.ctx) })
 	}

@@ -36,6 +36,22 @@ func (s *Status) wouldDelete(other *Status) bool {
 	return (s.Retention.PastSnapshot || spared) && s.Retention.passes(other.Disk, s.Clock)
 }
 
+// KeptAlone returns the last block that every other core has deleted, if this one has it and is set to keep it. Else it is 0.
+func (v *View) KeptAlone() (last uint64) {
+	me, trimmed := v.Me(), v.TrimmedBefore(v.All)
+	for c := range v.Others().All() {
+		p := &v.Peers[c].Status
+		if p.Epoch != me.Epoch || p.Disk.Base <= me.Disk.Base || p.Disk.Oldest <= trimmed || me.wouldDelete(p) {
+			return 0
+		}
+		last = min(cmp.Or(last, p.Disk.Base), p.Disk.Base)
+	}
+	if last > me.LastBlock {
+		return 0
+	}
+	return last
+}
+
 // Holders returns those of the cores that are past this one's last block.
 func (v *View) Holders(cores Set) Set {
 	return cores.Where(func(c record.Core) bool { return v.Peers[c].LastBlock > v.Me().LastBlock })
