@@ -13,5 +13,6 @@ A leap as soon as no log has the block loses a command that the slots in memory 
 
 **Cost.** The blocks between the loss and the checkpoint, up to about two segments, come one by one. Until a trim or a retention passes that checkpoint, the core reads its log up to there at each start
 before it counts as level, and if its log does not begin at index 1, a core that is refilled from it fetches all before the checkpoint as patches.
+Its log also seems to begin at that checkpoint's time, so a core with `--retain-age` that was away for longer than that takes another's checkpoint, or waits until this one is old enough.
 
 **Tests.** `TestABlockThatNoCoreHasStopsNoRefill`, `TestACoreKeepsItsLogWhenItPassesABlockThatNoCoreHas`, `TestARefillRebuildsALostBlockFromSlotsInMemory`, `TestALeapKeepsTheBlocksBeforeItWhereverThePowerFails`.
