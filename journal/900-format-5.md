@@ -7,7 +7,7 @@ be built side by side. [formats.md](../docs/formats.md) has the bytes of what is
 
 ## Header
 
-`0 | 0 | 5 | a run of fields`: format, number, first index, count, grain, time, branch, clock of leases, last slot, last client.
+`0 | 0 | 5 | a run of fields`: format, number, first index, count, grain, time, branch, clock of leases, last slot, last client, restores.
 A reader keeps the fields that it does not know, and writes them out again, so a signature holds through an older relay.
 The 5 names this framing and never changes; the field `format` says by which rules the body was made.
 Blocks of formats 1 to 4 keep their bytes for ever: positions, proofs and backups refer to them.
@@ -22,7 +22,6 @@ A batch and a block's body are rows of `kind | payload as bytes`. A reader skips
 | 2, command | seq, key as bytes (up to 255), and the command to the end | Takes an index |
 | 3, session | the sessions' own | Opens a session |
 | 4, motion | as in format 4 | Changes the facts |
-| 5, history | the id of the manifest | The first entry after a restore |
 
 A sender is said once for a run of commands, and not in each. That makes a command 6 bytes shorter than in format 4, key
 included, and a block can still point into its batches. Keys that begin with a zero byte are the product's own, as for leases.
@@ -50,6 +49,8 @@ The table in a checkpoint begins with 0, 5. For each session it has an id, an ow
 
 A manifest is a PEM block, `TIDEWATER HISTORY`, signed by the authority like a revocation and spread like one. It is a run of fields: rank, random id,
 parent, last kept block and its hash, cores with their addresses as hints. Readers still see a history as an epoch's number, so stored positions stay good.
+State machines see a restore in the header, whose count of restores rises there. An entry was the first idea, but a reader
+that skips empty blocks, filters by key or starts from a snapshot would miss it.
 A cluster of formats 1 to 4 has no manifest, and its history has rank 0.
 
 ## Packed bytes

@@ -8,7 +8,6 @@ import (
 	"os"
 
 	"tidewater.example/tidewater"
-	"tidewater.example/tidewater/internal/codec"
 	"tidewater.example/tidewater/internal/store"
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/subscribe"
@@ -31,14 +30,13 @@ func (c *exportCommand) Run(ctx context.Context) error {
 	}
 	out, format := bufio.NewWriter(os.Stdout), new(jsonLines)
 	err := store.Export(vfs.OS{}, c.DataDir, c.From, func(epoch stream.Epoch, block stream.Block) error {
-		r := codec.NewReader(block.Body)
 		command := tidewater.Command{Epoch: epoch.NumberBefore(block.Branch, block.NextIndex()), Time: block.Time.UTC(), LeaseTime: block.Lease.Time.UTC()}
 		command.Proof = subscribe.ProofText(block.Proof())
-		for command.Index = block.FirstIndex; command.Index < block.NextIndex(); command.Index++ {
-			e := stream.ReadEntry(r)
-			if command.Client, command.Seq, command.Data = uint64(e.Client), e.Seq, e.Data; command.Index < c.From {
+		for index, e := range block.Commands {
+			if index < c.From {
 				continue
 			}
+			command.Index, command.Client, command.Seq, command.Data = index, uint64(e.Client), e.Seq, e.Data
 			if _, err := out.Write(append(format.append(out.AvailableBuffer(), command), '\n')); err != nil {
 				return err
 			}

@@ -11,7 +11,7 @@ import (
 
 // outdatedProtocols has, for each earlier release, one protocol that all its nodes keep dialing.
 // Their handshakes are completed before they are refused, since only that tells who dials.
-var outdatedProtocols = []Protocol{"tidewater-gossip/1", "tidewater-fleet/2", "tidewater-fleet/3"}
+var outdatedProtocols = []Protocol{"tidewater-gossip/1", "tidewater-fleet/2", "tidewater-fleet/3", "tidewater-fleet/4"}
 
 // outdatedFor is how long a node counts as outdated after its last dial.
 const outdatedFor = time.Minute

@@ -21,10 +21,10 @@ type Protocol string
 
 // The framed protocols.
 const (
-	Control Protocol = "tidewater-control/4" // agreement's small messages
-	Payload Protocol = "tidewater-payload/4" // agreement's bulk
-	Gossip  Protocol = "tidewater-gossip/4"
-	Fleet   Protocol = "tidewater-fleet/4"  // receivers' reports
+	Control Protocol = "tidewater-control/5" // agreement's small messages
+	Payload Protocol = "tidewater-payload/5" // agreement's bulk
+	Gossip  Protocol = "tidewater-gossip/5"
+	Fleet   Protocol = "tidewater-fleet/5"  // receivers' reports
 	Submit  Protocol = "tidewater-submit/1" // the Go client's
 )
 

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	formatVersion = 4
+	formatVersion = 5
 	magic         = "tidewater log"
 	// metaSectorBytes keeps the two copies in the meta file apart.
 	metaSectorBytes = 4096

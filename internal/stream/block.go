@@ -1,25 +1,41 @@
 package stream
 
-import "tidewater.example/tidewater/internal/codec"
+import (
+	"math"
+
+	"tidewater.example/tidewater/internal/codec"
+)
 
 // MaxBodyBytes is the size of the largest block body.
 const MaxBodyBytes = 2 << 20
 
 const (
-	headerFormat = 3
-	// maxFormat3Bytes is the most that the clock of leases and the grain add to a header.
-	maxFormat3Bytes = 3 + 10 + 8 + 1
+	// framedHeader follows two zeros in every header from format 5 on.
+	framedHeader = 5
+	// maxLaterBytes is the most that later formats may add to a header.
+	maxLaterBytes = 64
+	// maxHeaderBytes is the size of the longest header: its frame, format and grain, twelve numbers,
+	// the trail, a branch's earlier forks, and later fields.
+	maxHeaderBytes = 5 + 3 + 12*10 + 8 + maxEarlierBytes + maxLaterBytes
 )
+
+// Format says by which rules a block's body was made. Blocks of formats 1 to 4 do not say, and have 0.
+type Format uint8
+
+// Format5 is the first whose entries have kinds, and the latest that this program knows.
+const Format5 Format = 5
 
 // Header places a block in the stream. It follows from the decided values
 // alone, so it is the same on every core.
 type Header struct {
+	// Format never falls from one block to the next.
+	Format Format
 	// Number counts blocks from 1, without holes.
 	Number uint64
-	// FirstIndex is the index of the first entry, or of the next command if
+	// FirstIndex is the index of the first command, or of the next command if
 	// the block is empty.
 	FirstIndex uint64
-	// Count is the number of entries. It may be 0.
+	// Count is the number of commands. It may be 0.
 	Count uint64
 	// LastSlot is the last agreement slot whose effects the block holds.
 	LastSlot uint64
@@ -33,43 +49,56 @@ type Header struct {
 	Lease LeaseClock
 	// Grain is how finely the block is cut.
 	Grain Grain
+	// Restores counts the restores before this block's commands. The block that opens a restored history adds one.
+	Restores uint64
+	// later holds the fields of a later format as they came, so that a signature holds through this node.
+	later string
 }
 
 // NextIndex returns the FirstIndex of the following block. For the zero Header,
 // which stands before block 1, that is 1.
 func (h Header) NextIndex() uint64 { return max(h.FirstIndex, 1) + h.Count }
 
-// Append appends the encoding of h: its first five fields as uvarints. If it has
-// a time or a branch, these go before them: a zero, the time plus one, and the branch.
-// That cannot be mistaken for the start of a header of format 1, where Number is 0
-// only if all fields are. A header of format 3 begins, before all that, with two zeros,
-// a 3, the clock of leases and the grain.
+// Append appends the encoding of h:
+//
+//	0 | 0 | 5 | a run of fields: format, number, first index, count, grain, time, branch, clock of leases,
+//	last slot, last client, restores, and whatever a later format adds
 func (h Header) Append(b []byte) []byte {
-	if h.Lease != (LeaseClock{}) || h.Grain != 0 {
-		b = codec.AppendUint(h.Lease.Append(append(b, 0, 0, headerFormat)), h.Grain)
+	if h.Format == 0 {
+		return h.appendUnframed(b)
 	}
-	if h.Time != 0 || h.Branch.Number != 0 {
-		b = h.Branch.Append(codec.AppendUint(append(b, 0), h.Time+1))
-	}
-	for _, v := range [...]uint64{h.Number, h.FirstIndex, h.Count, h.LastSlot, uint64(h.LastClient)} {
-		b = codec.AppendUint(b, v)
-	}
-	return b
+	return codec.AppendFields(append(b, 0, 0, framedHeader), func(b []byte) []byte {
+		for _, v := range [...]uint64{uint64(h.Format), h.Number, h.FirstIndex, h.Count, uint64(h.Grain), uint64(h.Time)} {
+			b = codec.AppendUint(b, v)
+		}
+		b = h.Lease.Append(h.Branch.Append(b))
+		b = codec.AppendUint(codec.AppendUint(b, h.LastSlot), h.LastClient)
+		return append(codec.AppendUint(b, h.Restores), h.later...)
+	})
 }
 
 // ReadHeader reads what Header.Append wrote.
 func ReadHeader(r *codec.Reader) Header {
 	var h Header
-	if r.Skip(0, 0, headerFormat) {
-		h.Lease, h.Grain = ReadLeaseClock(r), ReadGrain(r)
+	if r.Skip(0, 0, framedHeader) {
+		r.Fields(func() { h = readHeaderFields(r) })
+	} else {
+		h = readUnframedHeader(r)
 	}
-	if h.Number, h.FirstIndex = r.Uint(), r.Uint(); h.Number == 0 && h.FirstIndex != 0 {
-		h.Time, h.Branch = Time(h.FirstIndex-1), ReadBranch(r)
-		h.Number, h.FirstIndex = r.Uint(), r.Uint()
-	}
-	h.Count, h.LastSlot, h.LastClient = r.Uint(), r.Uint(), ClientID(r.Uint())
 	if h.Number == 0 && h != (Header{}) {
 		r.Fail() // there is no block 0
+	}
+	return h
+}
+
+func readHeaderFields(r *codec.Reader) Header {
+	h := Header{
+		Format: Format(r.Int(math.MaxUint8)), Number: r.Uint(), FirstIndex: r.Uint(), Count: r.Uint(),
+		Grain: ReadGrain(r), Time: Time(r.Uint()), Branch: ReadBranch(r), Lease: ReadLeaseClock(r),
+		LastSlot: r.Uint(), LastClient: ClientID(r.Uint()), Restores: r.Uint(), later: string(r.Rest()),
+	}
+	if h.Format < Format5 || len(h.later) > maxLaterBytes {
+		r.Fail()
 	}
 	return h
 }
@@ -77,7 +106,6 @@ func ReadHeader(r *codec.Reader) Header {
 // Block is a run of committed commands.
 type Block struct {
 	Header
-	// Body is Count commands, and then the requests to register that were granted,
-	// which only cores read. Nobody writes to it once the block exists.
+	// Body holds Count commands, and entries that only cores read. Nobody writes to it once the block exists.
 	Body []byte
 }

@@ -4,6 +4,8 @@
 package stream
 
 import (
+	"math"
+	"math/bits"
 	"time"
 
 	"tidewater.example/tidewater/internal/codec"
@@ -12,8 +14,10 @@ import (
 const (
 	// MaxCommandBytes is the size of the largest command.
 	MaxCommandBytes = 1 << 20
+	// MaxKeyBytes is the size of the longest key.
+	MaxKeyBytes = 255
 	// MaxEntryBytes is the size of the largest encoded entry.
-	MaxEntryBytes = MaxCommandBytes + 32
+	MaxEntryBytes = MaxCommandBytes + MaxKeyBytes + 32
 	// Promise is the longest wait from commit to delivery.
 	Promise = 2 * time.Second
 )
@@ -21,25 +25,61 @@ const (
 // ClientID names a registered client. The log hands out ids from 1.
 type ClientID uint64
 
-// Entry is one command with its identity. Batches and blocks are both plain
-// concatenations of entries, so a block is made of slices of batches.
+// Kind says what an entry of format 5 is. Batches and blocks are both rows of entries, so a
+// block is made of slices of batches:
 //
-//	client uvarint | seq uvarint | length uvarint | data
-type Entry struct {
-	// Client is 0 for what is no command, such as a request to register.
-	Client ClientID
-	// Seq counts a client's commands from 1. In a request to register it is a
-	// random number by which the asker knows its answer.
-	Seq  uint64
-	Data []byte
+//	kind uvarint | payload as bytes
+//
+// A reader of commands skips a kind that it does not know. A core must not.
+type Kind uint8
+
+const (
+	// KindSender says whose the commands after it are. Its payload begins with a client and a name as bytes.
+	KindSender Kind = 1 + iota
+	// KindCommand takes an index. Its payload is seq | key as bytes | the command, to the end.
+	KindCommand
+	// KindSession opens a session.
+	KindSession
+	// KindMotion changes the facts.
+	KindMotion
+)
+
+// AppendKind appends an entry.
+func AppendKind(b []byte, kind Kind, payload []byte) []byte {
+	return codec.AppendBytes(codec.AppendUint(b, kind), payload)
 }
 
-// AppendEntry appends the encoding of e.
-func AppendEntry(b []byte, e Entry) []byte {
-	return codec.AppendBytes(codec.AppendUint(codec.AppendUint(b, e.Client), e.Seq), e.Data)
+// ReadKind reads an entry. The payload aliases the reader's input.
+func ReadKind(r *codec.Reader) (kind Kind, payload []byte) {
+	return Kind(r.Int(math.MaxUint8)), r.Bytes()
 }
 
-// ReadEntry reads one entry. Its Data aliases the reader's input.
-func ReadEntry(r *codec.Reader) Entry {
-	return Entry{Client: ClientID(r.Uint()), Seq: r.Uint(), Data: r.Take(r.Int(MaxCommandBytes))}
+// AppendSender appends the entry that goes before a run of one client's commands. Only cores read more.
+func AppendSender(b []byte, client ClientID, name string, more []byte) []byte {
+	return codec.AppendFields(codec.AppendUint(b, KindSender), func(b []byte) []byte {
+		return append(codec.AppendBytes(codec.AppendUint(b, client), name), more...)
+	})
 }
+
+// ReadSender reads the start of a KindSender's payload. The name aliases the reader's input.
+func ReadSender(payload *codec.Reader) (client ClientID, name []byte) {
+	return ClientID(payload.Uint()), payload.Bytes()
+}
+
+// AppendCommand appends the entry of a command.
+func AppendCommand(b []byte, seq uint64, key, data []byte) []byte {
+	size := uintBytes(seq) + uintBytes(uint64(len(key))) + len(key) + len(data)
+	b = codec.AppendUint(codec.AppendUint(b, KindCommand), size)
+	return append(codec.AppendBytes(codec.AppendUint(b, seq), key), data...)
+}
+
+// ReadCommand reads a KindCommand's payload. The key and the data alias the reader's input.
+func ReadCommand(payload *codec.Reader) (seq uint64, key, data []byte) {
+	seq, key = payload.Uint(), payload.Take(payload.Int(MaxKeyBytes))
+	if payload.Len() > MaxCommandBytes {
+		payload.Fail()
+	}
+	return seq, key, payload.Rest()
+}
+
+func uintBytes(v uint64) int { return (bits.Len64(v|1) + 6) / 7 }

@@ -14,7 +14,7 @@ const (
 const maxAdditionsBytes = 127
 
 // MaxHeadBytes is the size of the longest result of Signed.AppendHead.
-const MaxHeadBytes = 13*10 + 2 + maxFormat3Bytes + 2*maxEarlierBytes + 1 + maxAdditionsBytes + sealBytes
+const MaxHeadBytes = 3*10 + maxEarlierBytes + maxHeaderBytes + 2 + 1 + maxAdditionsBytes + sealBytes
 
 // Signed is a block as it travels between nodes.
 //

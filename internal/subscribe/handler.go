@@ -138,7 +138,7 @@ type page struct {
 
 func (p *page) setTimes(run Run) { p.time, p.leaseTime = timestamp(run.Time), uint64(run.Lease.Time) }
 
-func (p *page) add(index uint64, e stream.Entry) {
+func (p *page) add(index uint64, e stream.Command) {
 	n := len(p.commands)
 	if p.commands = slices.Grow(p.commands, 1)[:n+1]; p.commands[n] == nil {
 		p.commands[n] = &v1.Command{}

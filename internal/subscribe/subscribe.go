@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 
-	"tidewater.example/tidewater/internal/codec"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -157,7 +156,7 @@ func (s *Subscription) next(ctx context.Context) (Run, error) {
 		return Run{}, fmt.Errorf("tidewater: wanted index %d of epoch %d, got block %+v of epoch %d",
 			s.at.Index, s.at.Epoch, block.Header, block.EpochNumber())
 	}
-	if !stream.IsChunk(block.Number) && !wellFormed(block.Block) {
+	if !stream.IsChunk(block.Number) && !block.WellFormed() {
 		return Run{}, fmt.Errorf("tidewater: a core has signed block %d, whose commands are malformed", block.Number)
 	}
 	run := Run{Signed: block, From: s.at.Index, Proof: s.at.Proof}
@@ -183,21 +182,10 @@ func Holds(h stream.Header, index uint64) bool { return h.FirstIndex <= index &&
 // wants index: it holds that command, or it is empty and comes right before it.
 func Continues(h stream.Header, index uint64) bool { return Holds(h, index) || h.FirstIndex == index }
 
-// wellFormed reports whether a block has as many commands as its header says.
-func wellFormed(block stream.Block) bool {
-	body := codec.NewReader(block.Body)
-	for i := uint64(0); i < block.Count && body.Err() == nil; i++ {
-		stream.ReadEntry(body)
-	}
-	return body.Err() == nil
-}
-
-// Commands yields the run's entries with their indexes. Their Data aliases the block.
-func (r Run) Commands(yield func(uint64, stream.Entry) bool) {
-	body := codec.NewReader(r.Body)
-	for index := r.FirstIndex; index < r.NextIndex(); index++ {
-		entry := stream.ReadEntry(body)
-		if index >= r.From && !yield(index, entry) {
+// Commands yields the run's commands with their indexes. They alias the block.
+func (r Run) Commands(yield func(uint64, stream.Command) bool) {
+	for index, command := range r.Block.Commands {
+		if index >= r.From && !yield(index, command) {
 			return
 		}
 	}

@@ -1,0 +1,59 @@
+package stream
+
+import "tidewater.example/tidewater/internal/codec"
+
+// Command is a committed command. Its slices alias its block.
+type Command struct {
+	Client ClientID
+	// Seq counts a client's commands from 1.
+	Seq uint64
+	// Sender is the name in the credentials that submitted it. Blocks of formats 1 to 4 have neither names nor keys.
+	Sender []byte
+	Key    []byte
+	Data   []byte
+}
+
+// Commands yields the commands of a block of any format, with their indexes. It ends early unless b is WellFormed.
+func (b Block) Commands(yield func(uint64, Command) bool) {
+	body := codec.NewReader(b.Body)
+	var command Command
+	for index := b.FirstIndex; index-b.FirstIndex < b.Count; index++ {
+		if !command.readNext(body, b.Format) || !yield(index, command) {
+			return
+		}
+	}
+}
+
+// WellFormed reports whether b has as many commands as its header says.
+func (b Block) WellFormed() bool {
+	count := uint64(0)
+	for range b.Commands {
+		count++
+	}
+	return count == b.Count
+}
+
+// readNext replaces c by the next command, and reports whether there is one.
+func (c *Command) readNext(body *codec.Reader, format Format) bool {
+	if format == 0 {
+		entry := ReadEntry(body)
+		c.Client, c.Seq, c.Data = entry.Client, entry.Seq, entry.Data
+		return body.Err() == nil
+	}
+	for body.Len() > 0 {
+		kind, bytes := ReadKind(body)
+		payload := codec.NewReader(bytes)
+		switch kind {
+		case KindSender:
+			c.Client, c.Sender = ReadSender(payload)
+		case KindCommand:
+			c.Seq, c.Key, c.Data = ReadCommand(payload)
+			return payload.Err() == nil && c.Client != 0
+		default:
+		}
+		if payload.Err() != nil {
+			return false
+		}
+	}
+	return false
+}
