@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"os"
 	"regexp"
 	"time"
 	"unicode/utf8"
@@ -118,10 +119,13 @@ func linesUpTo(r io.Reader, maxBytes int) iter.Seq2[[]byte, error] {
 	}
 }
 
-// dataOfLines yields the commands in the output of tail --json.
+// dataOfLines yields the commands in the output of tail --json. A blank line is none.
 func dataOfLines(r io.Reader) iter.Seq2[[]byte, error] {
 	return func(yield func([]byte, error) bool) {
 		for line, err := range linesUpTo(r, 2*tidewater.MaxCommandBytes) {
+			if err == nil && len(bytes.TrimSpace(line)) == 0 {
+				continue
+			}
 			var command struct{ Data []byte }
 			if err == nil && (json.Unmarshal(line, &command) != nil || command.Data == nil) {
 				err = fmt.Errorf(`%.40q is not a JSON object with "data" in base64, as tail --json prints`, line)
@@ -131,6 +135,27 @@ func dataOfLines(r io.Reader) iter.Seq2[[]byte, error] {
 			}
 		}
 	}
+}
+
+// checkWhole reads a plain file ahead, without moving its offset, so that a bad line is found while a retry
+// would still double nothing. A pipe or a terminal cannot be read ahead.
+func checkWhole(ctx context.Context, file *os.File, commands func(io.Reader) iter.Seq2[[]byte, error]) error {
+	info, err := file.Stat()
+	if err != nil || !info.Mode().IsRegular() {
+		return err
+	}
+	offset, err := file.Seek(0, io.SeekCurrent)
+	if err != nil {
+		return err
+	}
+	number := 0
+	for _, err := range commands(io.NewSectionReader(file, offset, info.Size()-offset)) {
+		number++
+		if err := cmp.Or(ctx.Err(), err); err != nil {
+			return fmt.Errorf("nothing was submitted: command %d: %w", number, err)
+		}
+	}
+	return nil
 }
 
 // isWide reports whether a line starts with two characters of ASCII text that take two or four bytes each.

@@ -53,21 +53,15 @@ func (c *submitCommand) Run(ctx context.Context) error {
 	if len(cluster.cores) == 0 {
 		return errors.New("give --cores")
 	}
-	if c.JSON && len(c.Commands) > 0 {
-		return errors.New("--json reads standard input, and takes no commands as arguments")
+	commands, err := c.input(ctx)
+	if err != nil {
+		return err
 	}
 	client, err := submit.Start(submit.Config{Credentials: cluster.credentials, Cores: cluster.cores, StopAtRefusal: true})
 	if err != nil {
 		return err
 	}
 	s := &submission{client: client, results: make(chan numberedResult, tidewater.RetryWindow)}
-	stdin := &pipedInput{ctx: ctx, Reader: os.Stdin}
-	commands := lines(stdin)
-	if len(c.Commands) > 0 {
-		commands = arguments(c.Commands)
-	} else if c.JSON {
-		commands = dataOfLines(stdin)
-	}
 	// Ending input stops the sending. Ending ctx ends the client as well, and so
 	// gives every command its result.
 	ctx, s.end = context.WithCancelCause(ctx)
@@ -91,6 +85,21 @@ func (c *submitCommand) Run(ctx context.Context) error {
 		return errors.Join(cause, err)
 	}
 	return err
+}
+
+// input returns the commands to submit.
+func (c *submitCommand) input(ctx context.Context) (iter.Seq2[[]byte, error], error) {
+	if c.JSON && len(c.Commands) > 0 {
+		return nil, errors.New("--json reads standard input, and takes no commands as arguments")
+	}
+	if len(c.Commands) > 0 {
+		return arguments(c.Commands), nil
+	}
+	read := lines
+	if c.JSON {
+		read = dataOfLines
+	}
+	return read(&pipedInput{ctx: ctx, Reader: os.Stdin}), checkWhole(ctx, os.Stdin, read)
 }
 
 var errAllSent = errors.New("all commands were sent")
