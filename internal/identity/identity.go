@@ -66,7 +66,7 @@ var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
 // CheckName accepts names that are safe in a file name, a page, a log and a terminal.
 func CheckName(name string) error {
 	if !namePattern.MatchString(name) {
-		return fmt.Errorf("%q is no valid name: use 1 to 63 letters, digits, '.', '_' or '-', starting with a letter or digit", name)
+		return fmt.Errorf("%.80q is no valid name: use 1 to 63 letters, digits, '.', '_' or '-', starting with a letter or digit", name)
 	}
 	return nil
 }

@@ -54,20 +54,21 @@ func answer[T any](ctx context.Context, s service, call func(context.Context, *t
 	if errors.Is(err, tidewater.ErrForgotten) {
 		spell.table.discard(err)
 	}
-	held, taken := errors.AsType[*lease.HeldError](err)
-	switch {
-	case err == nil:
+	if err == nil {
 		return connect.NewResponse(response), nil
+	}
+	held, taken := errors.AsType[*lease.HeldError](err)
+	switch cause := rpc.Brief(err); {
 	case taken:
-		return nil, rpc.WithDetail(connect.NewError(connect.CodeAlreadyExists, err), leaseOf(held.Lease))
+		return nil, rpc.WithDetail(connect.NewError(connect.CodeAlreadyExists, cause), leaseOf(held.Lease))
 	case errors.Is(err, lease.ErrEnded):
-		return nil, connect.NewError(connect.CodeNotFound, err)
+		return nil, connect.NewError(connect.CodeNotFound, cause)
 	case errors.Is(err, lease.ErrInvalid):
-		return nil, connect.NewError(connect.CodeInvalidArgument, err)
+		return nil, connect.NewError(connect.CodeInvalidArgument, cause)
 	case spell.life.Err() != nil:
 		return nil, connect.NewError(connect.CodeUnavailable, context.Cause(spell.life))
 	case errors.Is(err, tidewater.ErrRefused):
-		return nil, connect.NewError(connect.CodeAborted, err)
+		return nil, connect.NewError(connect.CodeAborted, cause)
 	}
 	return nil, unavailable(err)
 }
@@ -76,7 +77,7 @@ func unavailable(err error) error {
 	if errors.Is(err, errNoTable) {
 		return connect.NewError(connect.CodeFailedPrecondition, err)
 	}
-	return connect.NewError(connect.CodeUnavailable, err)
+	return connect.NewError(connect.CodeUnavailable, rpc.Brief(err))
 }
 
 func leaseOf(l lease.Lease) *v1.Lease {

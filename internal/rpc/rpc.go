@@ -30,6 +30,7 @@ type Access struct {
 	// large for holders that have few. Zero is 1,024.
 	MaxCalls int
 	// Endless is the path or folder, if any, whose requests may be of any length.
+	// A part that has one takes no compressed request.
 	Endless string
 }
 
@@ -38,8 +39,6 @@ const (
 	maxHeaderBytes  = 16 << 10
 	// MaxBodyBytes is over every handler's own limit, so that those name theirs.
 	MaxBodyBytes = 2 * transport.MaxFrameBytes
-	// maxCompressedBytes inflates to no more than a frame.
-	maxCompressedBytes = 4 << 10
 )
 
 // Server is the API of one node. It is safe for concurrent use.
@@ -112,19 +111,18 @@ func (s *Server) Mount(pattern string, handler http.Handler, access Access) {
 			return
 		}
 		defer calls.Leave(peer.Name)
+		compression := compressionOf(r)
+		if !slices.Contains(access.compressions(), compression) {
+			refuseCompression(w, r, access)
+			return
+		}
 		// Connect reads, and inflates, to the end even what it refuses.
-		if compressed(r) {
+		if compression != uncompressed {
 			r.Body = http.MaxBytesReader(w, r.Body, maxCompressedBytes)
 		} else if access.Endless == "" || !strings.HasPrefix(r.URL.Path, access.Endless) {
 			r.Body = http.MaxBytesReader(w, r.Body, MaxBodyBytes)
 		}
 		handler.ServeHTTP(w, r)
-	})
-}
-
-func compressed(r *http.Request) bool {
-	return slices.ContainsFunc([]string{"Content-Encoding", "Connect-Content-Encoding", "Grpc-Encoding"}, func(header string) bool {
-		return cmp.Or(r.Header.Get(header), "identity") != "identity"
 	})
 }
 
