@@ -55,6 +55,6 @@ func TestErrorsHaveMetadataThatCClientsTake(t *testing.T) {
 		expect(ok, receiver, "LeaseService/Acquire", "identity", acquire)
 		expect(alreadyExists, receiver, "LeaseService/Acquire", "identity", acquire)
 		expect(notFound, receiver, "LeaseService/Renew", "identity", &v1.RenewRequest{Name: longest, Token: 1, Ttl: anHour})
-		expect(invalid, receiver, "SubscribeService/Read", "identity", &v1.ReadRequest{Name: longest[:800], FromIndex: 1})
+		expect(invalid, receiver, "LeaseService/Acquire", "identity", &v1.AcquireRequest{Name: longest + longest, Ttl: anHour})
 	}
 }

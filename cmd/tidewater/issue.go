@@ -16,13 +16,26 @@ const maxIssuedAtOnce = 100_000
 
 type issueCommand struct {
 	authorityFlag
-	Role    identity.Role `arg:"" help:"One of: ${enum}." enum:"receiver,client,operator,monitor,core"`
-	Names   []string      `arg:"" name:"name" help:"The holders' names."`
-	Count   int           `help:"Issue so many, numbered: depot with 2500 gives depot-0001 to depot-2500. Revoked names are left out." placeholder:"N"`
-	Valid   time.Duration `help:"How long the credentials last." default:"365d"`
-	Host    []string      `help:"A further host name or IP address for a node's certificate, for curl and browsers."`
-	Publish *bool         `help:"Whether a client may publish snapshots. A new one may; a renewal keeps what it had." negatable:""`
-	Renew   bool          `help:"Replace credentials that the folder holds, and keep their host names. The old ones stay valid until they end or are revoked."`
+	Role  identity.Role `arg:"" help:"One of: ${enum}." enum:"receiver,client,operator,monitor,core"`
+	Names []string      `arg:"" name:"name" help:"The holders' names."`
+	Count int           `help:"Issue so many, numbered: depot with 2500 gives depot-0001 to depot-2500. Revoked names are left out." placeholder:"N"`
+	Valid time.Duration `help:"How long the credentials last." default:"365d"`
+	Host  []string      `help:"A further host name or IP address for a node's certificate, for curl and browsers."`
+	Renew bool          `help:"Replace credentials that the folder holds, and keep their host names. The old ones stay valid until they end or are revoked."`
+
+	Publish   []string `help:"The applications whose snapshots a client may publish; \"leases\" for a lease service. Default: none, or in a renewal those that were named before." placeholder:"APPLICATION" xor:"publish"`
+	NoPublish bool     `help:"In a renewal, take the right to publish away." xor:"publish"`
+}
+
+// rights returns identity.Request.Publish, which is nil if a renewal is to keep them.
+func (c *issueCommand) rights() ([]string, error) {
+	if c.NoPublish {
+		return []string{}, nil
+	}
+	if slices.Contains(c.Publish, "") || slices.Contains(c.Publish, identity.AnyApplication) {
+		return nil, errors.New("--publish takes the name of each application")
+	}
+	return c.Publish, nil
 }
 
 func (c *issueCommand) Run(context.Context) error {
@@ -31,6 +44,10 @@ func (c *issueCommand) Run(context.Context) error {
 	}
 	if c.Valid <= 0 {
 		return errors.New("--valid must be more than zero")
+	}
+	rights, err := c.rights()
+	if err != nil {
+		return err
 	}
 	folder, err := admin.OpenFolder(c.Authority)
 	if err != nil {
@@ -52,8 +69,17 @@ func (c *issueCommand) Run(context.Context) error {
 			return revoked[name]
 		})
 	}
-	if err := folder.Issue(identity.Request{Role: c.Role, Hosts: c.Host, Publish: c.Publish, Validity: c.Valid}, names, c.Renew); err != nil {
+	var lapsing []string
+	if c.Role == identity.Client && rights == nil {
+		lapsing = slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !folder.RightLapses(name) })
+	}
+	request := identity.Request{Role: c.Role, Hosts: c.Host, Publish: rights, Validity: c.Valid}
+	if err := folder.Issue(request, names, c.Renew); err != nil {
 		return err
+	}
+	for _, name := range lapsing {
+		fmt.Fprintf(os.Stderr, "%s could publish snapshots, and with its new file cannot; "+
+			"if it must, run: tidewater issue --renew client %[1]s --publish APPLICATION\n", name)
 	}
 	for _, name := range names {
 		if fmt.Println(folder.CredentialsFile(name)); revoked[name] {

@@ -2,16 +2,13 @@ package main
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
-	"tidewater.example/tidewater"
 	"tidewater.example/tidewater/internal/devcluster"
-	"tidewater.example/tidewater/internal/identity"
 )
 
 func TestAnOperatorKeepsTheLinesOfSnapshots(t *testing.T) {
@@ -76,24 +73,4 @@ func TestTailWritesASnapshotAloneOnlyIfItsIndexIsTrimmed(t *testing.T) {
 	equal(t, "the file before the trim", load(), "")
 	succeeds(t, "", in("trim", "--before", "2")...)
 	equal(t, "the file after it", load(), "state")
-}
-
-func TestCredentialsWithoutTheRightToPublish(t *testing.T) {
-	d := startDev(t, t.TempDir(), "--cores", "1", "--receivers", "0")
-	publish := func(flags ...string) error {
-		file := strings.TrimSpace(succeeds(t, "", append([]string{"issue", "--authority", d.dir, "client", "till"}, flags...)...))
-		client := must(tidewater.Dial(testContext(t), file, d.nodes.Addresses(identity.Core)))(t)
-		defer client.Close()
-		index := must(client.Submit(testContext(t), nil))(t)
-		command := must(first(testContext(t), t, file, d.nodes[0].Address(), tidewater.From(index)))(t)
-		_, err := client.PublishSnapshotFor(testContext(t), "till", command.Next(), strings.NewReader("state"))
-		return err
-	}
-	for _, flag := range []string{"--no-publish", "--renew"} {
-		if err := publish(flag); !errors.Is(err, tidewater.ErrMayNotPublish) {
-			t.Errorf("after issue %s: %v", flag, err)
-		}
-	}
-	equal(t, "the error once the right is given", publish("--renew", "--publish"), nil)
-	fails(t, "only a client's right", "", "issue", "--authority", d.dir, "receiver", "depot", "--no-publish")
 }

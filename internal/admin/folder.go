@@ -106,7 +106,15 @@ func (f *Folder) Spelled(names []string) (spelled []string, err error) {
 	return spelled, nil
 }
 
+// RightLapses reports whether a client may publish by credentials that name no application, which a renewal ends.
+func (f *Folder) RightLapses(name string) bool {
+	file, _ := bounded.ReadFile(f.CredentialsFile(name), bounded.Text) // a new name has none, and Issue reports the rest
+	_, lapses, _ := identity.RightsToRenew(file)
+	return lapses
+}
+
 // complete checks a request, and adds to a renewal the hosts and the rights that the name has.
+// A Publish that is empty, and not nil, takes the rights away.
 func (f *Folder) complete(r identity.Request, renew bool) (identity.Request, error) {
 	path := f.CredentialsFile(r.Name)
 	if err := f.CheckRequest(r); err != nil {
@@ -126,11 +134,10 @@ func (f *Folder) complete(r identity.Request, renew bool) (identity.Request, err
 		return r, err
 	}
 	if r.Role == identity.Client {
-		publish, err := identity.MayPublish(old)
+		r.Publish, _, err = identity.RightsToRenew(old)
 		if err != nil {
 			return r, fmt.Errorf("cannot keep the rights in %s: %w; add --publish or --no-publish", path, err)
 		}
-		r.Publish = &publish
 		return r, nil
 	}
 	hosts, err := identity.FurtherHosts(old)

@@ -64,10 +64,18 @@ func found(dir string, cores int) (*admin.Folder, error) {
 	return authority, nil
 }
 
-// issue gives a holder credentials, unless it has some that are still good.
+// issue gives a holder credentials, unless it has some that are still good. The one client
+// of a local cluster stands for every application, so it may publish to every line.
 func issue(authority *admin.Folder, name string, role identity.Role) error {
-	if _, err := identity.Load(authority.CredentialsFile(name)); err == nil {
+	request := identity.Request{Role: role}
+	had, err := identity.Load(authority.CredentialsFile(name))
+	good := err == nil
+	if role == identity.Client {
+		request.Publish = []string{identity.AnyApplication, identity.Leases}
+		good = good && had.Self().MayPublish(identity.Leases)
+	}
+	if good {
 		return nil
 	}
-	return authority.Issue(identity.Request{Role: role}, []string{name}, true)
+	return authority.Issue(request, []string{name}, true)
 }

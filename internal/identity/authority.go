@@ -95,8 +95,8 @@ type Request struct {
 	// Hosts are further names and IP addresses of a node, for programs such as
 	// curl. Its own name and loopback are always there; nodes check none of them.
 	Hosts []string
-	// Publish says whether a client may publish snapshots. It may if this is nil.
-	Publish *bool
+	// Publish lists the applications whose snapshots a client may publish.
+	Publish []string
 	// Validity defaults to DefaultValidity.
 	Validity time.Duration
 }
@@ -109,8 +109,8 @@ func (a *Authority) Issue(r Request) ([]byte, error) {
 	subject := pkix.Name{CommonName: r.Name, OrganizationalUnit: []string{string(r.Role)}}
 	template := newTemplate(subject, cmp.Or(r.Validity, DefaultValidity))
 	template.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}
-	if r.Publish != nil && !*r.Publish {
-		template.URIs = []*url.URL{&noPublishURI}
+	if r.Role == Client {
+		template.URIs = []*url.URL{publishURI(r.Publish)}
 	}
 	if r.Seat.Ticket != 0 {
 		template.URIs = []*url.URL{r.Seat.uri()}

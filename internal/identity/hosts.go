@@ -34,8 +34,8 @@ func (c cluster) CheckRequest(r Request) error {
 	if err := c.checkHolder(r.Name, r.Role, r.Seat); err != nil {
 		return err
 	}
-	if r.Publish != nil && r.Role != Client {
-		return fmt.Errorf("only a client's right to publish can be chosen, and %s is a %s", r.Name, r.Role)
+	if err := r.checkRights(); err != nil {
+		return err
 	}
 	if !r.Role.IsNode() {
 		if len(r.Hosts) > 0 {

@@ -52,8 +52,8 @@ type Peer struct {
 	Ticket uint64
 	Issued time.Time
 	Expiry time.Time
-	// NoPublish says that the holder may not publish snapshots.
-	NoPublish bool
+	// Applications are those whose snapshots the holder may publish, parted by commas. Ask MayPublish.
+	Applications string
 }
 
 func (p Peer) String() string { return string(p.Role) + " " + p.Name }
@@ -135,14 +135,14 @@ const serialRandomBits = 64
 // PeerOf reads a certificate of this cluster, without checking its signature.
 func (c cluster) PeerOf(cert *x509.Certificate) (Peer, error) {
 	p := Peer{
-		Name:      cert.Subject.CommonName,
-		Issued:    time.Unix(0, new(big.Int).Rsh(cert.SerialNumber, serialRandomBits).Int64()),
-		Expiry:    cert.NotAfter,
-		NoPublish: withoutPublish(cert),
+		Name:   cert.Subject.CommonName,
+		Issued: time.Unix(0, new(big.Int).Rsh(cert.SerialNumber, serialRandomBits).Int64()),
+		Expiry: cert.NotAfter,
 	}
 	if units := cert.Subject.OrganizationalUnit; len(units) == 1 {
 		p.Role = Role(units[0])
 	}
+	p.Applications = applicationsOf(cert, p.Role)
 	seat := seatIn(cert)
 	if err := c.checkHolder(p.Name, p.Role, seat); err != nil {
 		return Peer{}, err

@@ -2,20 +2,75 @@ package identity
 
 import (
 	"crypto/x509"
+	"fmt"
 	"net/url"
 	"slices"
+	"strings"
+
+	"tidewater.example/tidewater/internal/stream"
 )
 
-// noPublishURI is in the certificate of a client that may not publish snapshots. A
-// certificate names what it lacks, so that those of earlier releases keep their rights.
-var noPublishURI = url.URL{Scheme: "tidewater", Host: "without", Path: "/publish"}
+const (
+	// Leases is the application of the lease service. A wrong table gives a lock two holders,
+	// so only credentials that name it may publish it.
+	Leases = "leases"
+	// AnyApplication stands for every application but Leases, and for the unnamed line.
+	AnyApplication = "*"
+)
 
-func withoutPublish(cert *x509.Certificate) bool {
-	return slices.ContainsFunc(cert.URIs, func(u *url.URL) bool { return u.String() == noPublishURI.String() })
+// A client's certificate lists its applications as tidewater://publish?application=NAME&application=NAME.
+// One of format 4 or earlier has no URI, for AnyApplication, or tidewater://without/publish, for none.
+const publishHost, publishKey = "publish", "application"
+
+func publishURI(applications []string) *url.URL {
+	return &url.URL{Scheme: "tidewater", Host: publishHost, RawQuery: url.Values{publishKey: applications}.Encode()}
 }
 
-// MayPublish returns the Request.Publish that credentials were issued with. They may have expired.
-func MayPublish(file []byte) (bool, error) {
+// namedApplications returns those that a certificate lists.
+func namedApplications(cert *x509.Certificate) []string {
+	for _, uri := range cert.URIs {
+		if uri.Host == publishHost {
+			return uri.Query()[publishKey]
+		}
+	}
+	return nil
+}
+
+// applicationsOf returns Peer.Applications.
+func applicationsOf(cert *x509.Certificate, role Role) string {
+	if role == Operator || (role == Client && len(cert.URIs) == 0) {
+		return AnyApplication
+	}
+	return strings.Join(namedApplications(cert), ",")
+}
+
+// MayPublish reports whether the holder may publish an application's snapshots.
+func (p Peer) MayPublish(application string) bool {
+	named := strings.Split(p.Applications, ",")
+	if application != "" && slices.Contains(named, application) {
+		return true
+	}
+	return application != Leases && slices.Contains(named, AnyApplication)
+}
+
+// RightsToRenew returns the Request.Publish that a client's credentials were issued with. They may have expired.
+// If they are older than that list, and may publish without it, lapses is true.
+func RightsToRenew(file []byte) (applications []string, lapses bool, err error) {
 	b, err := readBundle(file)
-	return err == nil && !withoutPublish(b.certs[0]), err
+	if err != nil {
+		return nil, false, err
+	}
+	return namedApplications(b.certs[0]), len(b.certs[0].URIs) == 0, nil
+}
+
+func (r Request) checkRights() error {
+	if r.Publish != nil && r.Role != Client {
+		return fmt.Errorf("only a client's right to publish can be chosen, and %s is a %s", r.Name, r.Role)
+	}
+	for _, application := range r.Publish {
+		if err := stream.CheckApplication(application); err != nil && application != AnyApplication {
+			return err
+		}
+	}
+	return nil
 }

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater"
+	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/submit"
 	"tidewater.example/tidewater/internal/wake"
@@ -23,7 +24,7 @@ import (
 )
 
 // Application names the table's line of snapshots.
-const Application = "leases"
+const Application = identity.Leases
 
 // Config describes a Server.
 type Config struct {
@@ -82,7 +83,7 @@ func (s *state) Freeze() func(io.Writer) error { return s.Clone().Snapshot }
 
 var (
 	errStarting    = errors.New("the table of leases is being loaded")
-	errUnpublished = errors.New("no table of leases is published yet, and these credentials may not publish one: start a receiver whose credentials may")
+	errUnpublished = errors.New("no table of leases is published yet, and these credentials may not publish one: start a receiver with credentials from \"tidewater issue client NAME --publish " + Application + "\"")
 	errNoTable     = errors.New("the log is trimmed, so the leases in force are not known: publish their table with \"tidewater publish --application " + Application + "\"")
 )
 

@@ -18,7 +18,7 @@ var (
 	ErrAhead        = errors.New("the snapshot is ahead of the log")
 	ErrTooLarge     = errors.New("a snapshot is at most 4 GiB")
 	ErrEmpty        = errors.New("nothing was published: the state is empty")
-	ErrNotAllowed   = errors.New("these credentials were issued without the right to publish snapshots")
+	ErrNotAllowed   = errors.New("these credentials were issued without the right to publish these snapshots")
 	ErrInvalid      = errors.New("the snapshot is refused")
 	ErrUnnamed      = fmt.Errorf("%w: it needs the index, from 1, and the epoch of the last command that it includes", ErrInvalid)
 	ErrTooManyLines = fmt.Errorf("%w: %d applications have snapshots already; retire one", ErrInvalid, stream.MaxLines)

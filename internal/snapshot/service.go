@@ -15,6 +15,7 @@ import (
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
+	"tidewater.example/tidewater/internal/facts"
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/publish"
 	"tidewater.example/tidewater/internal/rpc"
@@ -47,22 +48,24 @@ func (k *Keeper) Mount() {
 	publishers := []identity.Role{identity.Client, identity.Operator}
 	path, handler := tidewaterv1connect.NewPublishServiceHandler(service{k},
 		connect.WithReadMaxBytes(maxRequestBytes), connect.WithCompression("gzip", nil, nil), rpc.StrictJSON())
-	k.Node.Mount(path, entitled(impatient(handler)), rpc.Access{Roles: publishers, MaxCalls: maxCalls, Endless: tidewaterv1connect.PublishServicePublishProcedure})
-	k.Node.Mount("PUT "+putPath, entitled(impatient(http.HandlerFunc(k.servePut))), rpc.Access{Roles: publishers, MaxCalls: maxCalls, Endless: putPath})
+	k.Node.Mount(path, impatient(handler), rpc.Access{Roles: publishers, MaxCalls: maxCalls, Endless: tidewaterv1connect.PublishServicePublishProcedure})
+	k.Node.Mount("PUT "+putPath, impatient(http.HandlerFunc(k.servePut)), rpc.Access{Roles: publishers, MaxCalls: maxCalls, Endless: putPath})
 	path, handler = tidewaterv1connect.NewSnapshotAdminServiceHandler(adminService{k}, connect.WithReadMaxBytes(maxMessageBytes), rpc.StrictJSON())
 	k.Node.Mount(path, handler, rpc.Access{Roles: []identity.Role{identity.Operator}, MaxCalls: maxCalls})
 	k.Node.Mount("POST "+peerPath, http.HandlerFunc(k.servePeer), rpc.Access{Roles: []identity.Role{identity.Core}})
 }
 
-// entitled refuses a caller whose credentials may not publish.
-func entitled(handler http.Handler) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if rpc.Caller(r.Context()).NoPublish {
-			_ = connect.NewErrorWriter().Write(w, r, toConnect(publish.ErrNotAllowed)) // the caller may be gone
-			return
-		}
-		handler.ServeHTTP(w, r)
-	})
+// checkRight refuses a caller whose credentials may not publish an application's snapshots.
+func checkRight(ctx context.Context, application string) error {
+	caller := rpc.Caller(ctx)
+	if caller.MayPublish(application) {
+		return nil
+	}
+	if err := stream.CheckApplication(application); err != nil {
+		return fmt.Errorf("%w: %w", publish.ErrInvalid, err)
+	}
+	return fmt.Errorf("%w: %s may not publish to %s; see --publish in \"tidewater issue --help\"",
+		publish.ErrNotAllowed, caller, facts.LineName(application))
 }
 
 // impatient ends a request that has stalled, and would keep its place among the uploads.
@@ -89,6 +92,9 @@ func (b impatientBody) Read(p []byte) (int, error) {
 type service struct{ keeper *Keeper }
 
 func (v service) Check(ctx context.Context, r *connect.Request[v1.CheckRequest]) (*connect.Response[v1.CheckResponse], error) {
+	if err := checkRight(ctx, r.Msg.GetApplication()); err != nil {
+		return nil, toConnect(err)
+	}
 	if _, err := v.keeper.check(ctx, r.Msg); err != nil {
 		return nil, toConnect(err)
 	}
@@ -99,6 +105,9 @@ func (v service) Publish(ctx context.Context, call *connect.ClientStream[v1.Publ
 	parts := &requests{call: call}
 	if err := parts.receive(); err != nil && call.Err() != nil {
 		return nil, err
+	}
+	if err := checkRight(ctx, call.Msg().GetApplication()); err != nil {
+		return nil, toConnect(err)
 	}
 	s, err := v.keeper.publish(ctx, call.Msg(), &upload{body: parts, sha256: &parts.sha256})
 	if err != nil {
@@ -156,6 +165,9 @@ func (k *Keeper) put(r *http.Request) ([]byte, error) {
 	query.Del("proof")
 	if query.Del("application"); errors.Join(indexErr, epochErr, sumErr) != nil || len(sum) == 0 || len(query) > 3 {
 		return nil, fmt.Errorf("%w: the query must be index=NUMBER&epoch=NUMBER&sha256=HEX&application=NAME&proof=TEXT", publish.ErrInvalid)
+	}
+	if err := checkRight(r.Context(), announced.GetApplication()); err != nil {
+		return nil, err
 	}
 	if r.ContentLength > stream.MaxSnapshotBytes {
 		return nil, publish.ErrTooLarge

@@ -40,10 +40,14 @@ func (c *Cluster) Credentials(role identity.Role, name string) *identity.Credent
 	return must(c.t, credentials, err)
 }
 
-// PEM returns the contents of a new credentials file.
+// PEM returns the contents of a new credentials file. A client's may publish to every line.
 func (c *Cluster) PEM(role identity.Role, name string) []byte {
 	c.t.Helper()
-	file, err := c.Issue(identity.Request{Name: name, Role: role})
+	request := identity.Request{Name: name, Role: role}
+	if role == identity.Client {
+		request.Publish = []string{identity.AnyApplication, identity.Leases}
+	}
+	file, err := c.Issue(request)
 	return must(c.t, file, err)
 }
 

@@ -1,0 +1,86 @@
+package main
+
+import (
+	"errors"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"tidewater.example/tidewater"
+	"tidewater.example/tidewater/internal/devcluster"
+	"tidewater.example/tidewater/internal/identity"
+	"tidewater.example/tidewater/internal/transport"
+)
+
+func TestTheRightToPublishIsForNamedApplicationsOnly(t *testing.T) {
+	d := startDev(t, t.TempDir(), "--cores", "1", "--receivers", "0")
+	ctx := testContext(t)
+	// published returns the lines that take a holder's snapshot.
+	published := func(file string) string {
+		client := must(tidewater.Dial(ctx, file, d.nodes.Addresses(identity.Core)))(t)
+		defer client.Close()
+		index := must(client.Submit(ctx, nil))(t)
+		next := must(first(ctx, t, file, d.nodes[0].Address(), tidewater.From(index)))(t).Next()
+		var lines []string
+		for _, line := range []string{"leases", "stock", "till", "unnamed"} {
+			var err error
+			if line == "unnamed" {
+				_, err = client.PublishSnapshot(ctx, next, strings.NewReader("[]"))
+			} else {
+				_, err = client.PublishSnapshotFor(ctx, line, next, strings.NewReader("[]"))
+			}
+			if !errors.Is(err, tidewater.ErrMayNotPublish) {
+				equal(t, "the error of publishing to "+line, err, nil)
+				lines = append(lines, line)
+			}
+		}
+		return strings.Join(lines, " ")
+	}
+	issue := []string{"issue", "--authority", d.dir, "client", "till"}
+	issued := func(flags ...string) string { return strings.TrimSpace(succeeds(t, "", append(issue, flags...)...)) }
+	equal(t, "the default", published(issued()), "")
+	equal(t, "the lines that were named", published(issued("--renew", "--publish", "till,leases")), "leases till")
+	equal(t, "the lines after a renewal", published(issued("--renew")), "leases till")
+	equal(t, "the lines once others are named", published(issued("--renew", "--publish", "stock")), "stock")
+	equal(t, "the lines once the right is taken", published(issued("--renew", "--no-publish")), "")
+	equal(t, "an operator's lines", published(devcluster.CredentialsFile(d.dir, devcluster.Operator)), "stock till unnamed")
+
+	// Neither of the ways that skip the publisher's check gets further.
+	client := transport.HTTPClientUntil(ctx, must(identity.Load(issued("--renew")))(t), nil, identity.Core)
+	contains(t, "the answer to a PUT", put(t, client, d.nodes[0].API+"/snapshot?application=till&index=1&epoch=1&sha256=00"), "permission_denied")
+	const heading = `{"application":"till"}`
+	contains(t, "the answer to a stream", post(t, client, d.nodes[0].API+"/tidewater.v1.PublishService/Publish", "application/connect+json",
+		strings.NewReader("\x00\x00\x00\x00"+string(rune(len(heading)))+heading)), "permission_denied")
+
+	fails(t, "the name of each application", "", append(issue, "--renew", "--publish", "*")...)
+	fails(t, "no application's name", "", append(issue, "--renew", "--publish", "a b")...)
+	fails(t, "only a client's right", "", "issue", "--authority", d.dir, "receiver", "depot", "--no-publish")
+}
+
+func put(t *testing.T, client *http.Client, url string) string {
+	response, err := client.Do(must(http.NewRequestWithContext(testContext(t), http.MethodPut, url, nil))(t))
+	equal(t, "the error of a PUT", err, nil)
+	defer func() { _ = response.Body.Close() }()
+	return string(must(io.ReadAll(response.Body))(t))
+}
+
+func TestOlderCredentialsPublishAllButLeasesUntilTheyAreRenewed(t *testing.T) {
+	dir := t.TempDir()
+	equal(t, "the error of copying", os.CopyFS(dir, os.DirFS(filepath.Join("testdata", "format-4"))), nil)
+	equal(t, "the error of chmod", os.Chmod(filepath.Join(dir, "authority.pem"), 0o600), nil)
+	file := devcluster.CredentialsFile(dir, "app")
+	equal(t, "the error of chmod", os.Chmod(file, 0o600), nil)
+	rights := func() [3]bool {
+		self := must(identity.Load(file))(t).Self()
+		return [3]bool{self.MayPublish("stock"), self.MayPublish(""), self.MayPublish(identity.Leases)}
+	}
+	equal(t, "the rights", rights(), [3]bool{true, true, false})
+	renewal := finish(t, program(t, "issue", "--authority", dir, "--renew", "client", "app"), "")
+	contains(t, "the notice", renewal.stderr, "tidewater issue --renew client app --publish APPLICATION")
+	equal(t, "the rights after a renewal", rights(), [3]bool{})
+	succeeds(t, "", "issue", "--authority", dir, "--renew", "client", "app", "--publish", "leases")
+	equal(t, "the rights after the changelog's step", rights(), [3]bool{false, false, true})
+}
