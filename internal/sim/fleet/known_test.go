@@ -14,22 +14,31 @@ import (
 )
 
 // These cases show the README's known issues. Any change to gossip draws their random choices
-// anew. If one then passes, try other seeds of it before taking the issue for mended.
+// anew, so a case that is late only now and then goes through seeds until one is.
 
 // expectLate runs a case whose capacities allow every promise. Lateness is its one expected failure.
 func expectLate(t *testing.T, issue string, s *scenario.Scenario, options fleet.Options) {
+	t.Helper()
+	expectLateWithin(t, issue, s, options, 1)
+}
+
+// expectLateWithin is expectLate for one of so many seeds, from the scenario's own on.
+func expectLateWithin(t *testing.T, issue string, s *scenario.Scenario, options fleet.Options, seeds int) {
 	t.Helper()
 	if err := fleet.Feasible(s, options); err != nil {
 		t.Fatal(err)
 	}
 	options.LateUntil = time.Hour // late blocks are counted, and leave the list of violations to the other promises
-	r := run(t, s, options)
-	if len(r.Violations) > 0 {
-		t.Error(r)
-	}
 	var late error
-	if r.LatePairs > 0 {
-		late = fmt.Errorf("%d deliveries were late, the worst after %.0f ms", r.LatePairs, r.Delivery.Max)
+	for ; seeds > 0 && late == nil; seeds-- {
+		r := run(t, s, options)
+		if len(r.Violations) > 0 {
+			t.Error(r)
+		}
+		if r.LatePairs > 0 {
+			late = fmt.Errorf("with seed %d, %d deliveries were late, by up to %.0f ms", s.Seed, r.LatePairs, r.Delivery.Max)
+		}
+		s.Seed++
 	}
 	knownbug.Always(t, issue, late)
 }
@@ -54,7 +63,7 @@ func TestFleetsWithRoomToSpareAreOnTime(t *testing.T) {
 		s := parse(t, text)
 		expectOnTime(t, s, options)
 		s.Seed++ // about three seeds in four are late
-		expectLate(t, "Some fleets get late deliveries although they have room", s, options)
+		expectLateWithin(t, "Some fleets get late deliveries although they have room", s, options, 8)
 	})
 	for name, seed := range map[string]int64{"a load that steps up": 200016, "a cold start": 200029, "a very long link": 176} {
 		t.Run(name, func(t *testing.T) {
@@ -120,7 +129,7 @@ func TestTheLargestCommandsAreOnTimeOnThinUplinks(t *testing.T) {
 	s := parse(t, text)
 	expectOnTime(t, s, options)
 	s.Seed += 13 // about one seed in six is late
-	expectLate(t, "Bursts and very large commands can be late", s, options)
+	expectLateWithin(t, "Bursts and very large commands can be late", s, options, 30)
 }
 
 func TestALargeFleetThatFewCanDialIsOnTime(t *testing.T) {
@@ -145,7 +154,7 @@ func TestLiarsBehindALongLinkMakeNobodyLate(t *testing.T) {
 	s.Seed, s.Events = 1, slices.DeleteFunc(s.Events, func(e scenario.Event) bool { return e.Do == scenario.Tune })
 	expectOnTime(t, s, options)
 	s.Seed = 125 // about one seed in sixty is late
-	expectLate(t, "A hostile receiver can slow others down", s, options)
+	expectLateWithin(t, "A hostile receiver can slow others down", s, options, 300)
 }
 
 func TestFewReceiversMoveAtOnceWhenAllUplinksNarrow(t *testing.T) {
