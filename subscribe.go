@@ -33,6 +33,9 @@ type Command struct {
 	// it leaves out time that no core ran through. It is zero for a command from a log
 	// of format 1 or 2, and starts from the last Time of such a log.
 	LeaseTime time.Time
+	// Restores is how often the cluster had been restored from a backup when it ordered the command. It is
+	// the same at every receiver. Where it rises, commands and lease time that others have seen may be missing.
+	Restores uint64
 	// Proof is that of the position after it.
 	Proof string
 }
@@ -220,7 +223,7 @@ func (r Reader) updates(ctx context.Context, from Position, copyData bool) iter.
 			at, leaseAt, epoch := run.Time.UTC(), run.Lease.Time.UTC(), run.EpochNumber()
 			for index, e := range run.Commands {
 				batch = append(batch, Command{Index: index, Epoch: epoch, Client: uint64(e.Client), Seq: e.Seq, Data: e.Data,
-					Time: at, LeaseTime: leaseAt, Proof: run.Proof})
+					Time: at, LeaseTime: leaseAt, Restores: run.Restores, Proof: run.Proof})
 			}
 			next := Position{Index: run.NextIndex(), Epoch: epoch, Proof: run.Proof}
 			if !yield(Update{Commands: batch, Time: at, LeaseTime: leaseAt, Next: next}, nil) {

@@ -136,7 +136,7 @@ func (c *Client) submit(ctx context.Context, r request) (result replica.Result[e
 func (c *Client) AwaitEnd(ctx context.Context, l Lease) error {
 	return c.watcher.await(ctx, &watch{name: l.Name, when: func(p replica.Progress) time.Time {
 		switch e := c.table.byName[l.Name]; {
-		case c.table.Holds(l.Name, l.Token) || l.Token == 0 && e != nil && !e.held():
+		case e != nil && (e.hasToken(l.Token) || (l.Token == 0 && !e.held())):
 			return e.end()
 		case !c.table.tokens.past(l.Token, p):
 			return now(p).Add(1) // the replica has yet to see the grant

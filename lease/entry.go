@@ -20,6 +20,9 @@ type entry struct {
 	// ID is that of the request that was granted.
 	ID   string    `json:"id,omitempty"`
 	Line []*waiter `json:"line,omitempty"`
+	// Void says that the lease was granted before a restore. It may have expired in the history that was
+	// undone, or been renewed there. So it keeps others out until its end, and gives its holder nothing.
+	Void bool `json:"void,omitempty"`
 	// Freed is the lease time since which the name is free.
 	Freed time.Time `json:"freed,omitzero"`
 
@@ -36,6 +39,12 @@ type waiter struct {
 }
 
 func (e *entry) held() bool { return e.Token != 0 }
+
+// hasToken reports whether a token names the entry's lease: see Table.Holds.
+func (e *entry) hasToken(token uint64) bool {
+	isIndex := e.ID == "" && token == e.Index && token != 0
+	return e.held() && (token == e.Token || isIndex)
+}
 
 // end is the lease time at which the lease ends or, if there is none, the line is forgotten.
 func (e *entry) end() time.Time {
@@ -98,7 +107,7 @@ func (e *entry) schedule(i int) {
 
 // clone returns a copy that shares nothing, and works out all that is not stored.
 func (e *entry) clone() *entry {
-	c := &entry{Lease: e.Lease, ID: e.ID, Freed: e.Freed}
+	c := &entry{Lease: e.Lease, ID: e.ID, Void: e.Void, Freed: e.Freed}
 	for _, w := range e.Line {
 		c.join(w.ID, w.TurnMillis)
 	}

@@ -10,21 +10,26 @@ import (
 	"slices"
 )
 
-// stored is a Table as JSON. Until it has drawn a token or seen a withdrawal it is just the list of its entries, as in format 2.
+// stored is a Table as JSON. Until it has drawn a token, or seen a withdrawal or a restore,
+// it is just the list of its entries, as in format 2.
 type stored struct {
 	tokens
 	Withdrawn withdrawals `json:"withdrawn,omitempty"`
+	Restores  uint64      `json:"restores,omitempty"`
 	Entries   []*entry    `json:"leases"`
 }
+
+func (s stored) isJustAList() bool { return s.Last == 0 && len(s.Withdrawn) == 0 && s.Restores == 0 }
 
 // MarshalJSON writes the table. Equal tables give equal bytes.
 func (t *Table) MarshalJSON() ([]byte, error) {
 	entries := append([]*entry{}, t.byEnd...)
 	slices.SortFunc(entries, func(a, b *entry) int { return cmp.Or(cmp.Compare(a.Token, b.Token), cmp.Compare(a.Name, b.Name)) })
-	if t.tokens.Last == 0 && len(t.withdrawn) == 0 {
+	s := stored{t.tokens, t.withdrawn, t.restores, entries}
+	if s.isJustAList() {
 		return json.Marshal(entries)
 	}
-	return json.Marshal(stored{t.tokens, t.withdrawn, entries})
+	return json.Marshal(s)
 }
 
 // UnmarshalJSON replaces the leases, or fails and leaves them as they were.
@@ -33,7 +38,7 @@ func (t *Table) UnmarshalJSON(text []byte) error {
 	var err error
 	if !bytes.HasPrefix(bytes.TrimSpace(text), []byte("{")) {
 		err = json.Unmarshal(text, &s.Entries)
-	} else if err = json.Unmarshal(text, &s); err == nil && s.Last == 0 && len(s.Withdrawn) == 0 {
+	} else if err = json.Unmarshal(text, &s); err == nil && s.isJustAList() {
 		err = errors.New("it has no last_token")
 	}
 	if err == nil && s.Entries == nil { // an empty table has an empty list
@@ -42,7 +47,7 @@ func (t *Table) UnmarshalJSON(text []byte) error {
 	if err != nil {
 		return fmt.Errorf("not a table of leases: %w", err)
 	}
-	loaded := Table{OnExpire: t.OnExpire, tokens: s.tokens, withdrawn: s.Withdrawn, recent: new(changes)}
+	loaded := Table{OnExpire: t.OnExpire, tokens: s.tokens, withdrawn: s.Withdrawn, restores: s.Restores, recent: new(changes)}
 	for i, e := range s.Entries {
 		if e == nil || !e.held() && len(e.Line) == 0 || slices.Contains(e.Line, nil) || loaded.byName[e.Name] != nil {
 			return fmt.Errorf("not a table of leases: entry %d has no token, or its name comes twice", i+1)
@@ -55,7 +60,7 @@ func (t *Table) UnmarshalJSON(text []byte) error {
 
 // Clone returns a copy that shares nothing with t, and has no OnExpire.
 func (t *Table) Clone() *Table {
-	c := &Table{tokens: t.tokens, withdrawn: slices.Clone(t.withdrawn), byName: make(map[string]*entry, len(t.byEnd))}
+	c := &Table{tokens: t.tokens, withdrawn: slices.Clone(t.withdrawn), restores: t.restores}
 	for _, e := range t.byEnd {
 		c.add(e.clone())
 	}

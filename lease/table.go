@@ -58,7 +58,8 @@ func (e *HeldError) Error() string {
 }
 
 var (
-	// ErrEnded rejects a renewal or a release of a lease that has expired or was released, and a Claim that was withdrawn.
+	// ErrEnded rejects a renewal or a release of a lease that has expired, was released or is from before
+	// a restore, and a Claim that was withdrawn.
 	ErrEnded = errors.New("the lease has ended")
 	// ErrInvalid rejects a request that is malformed.
 	ErrInvalid = errors.New("invalid lease request")
@@ -78,6 +79,7 @@ type Table struct {
 	byEnd     queue
 	tokens    tokens
 	withdrawn withdrawals
+	restores  uint64   // as of the last command
 	recent    *changes // is no part of the replicated state
 }
 
@@ -87,6 +89,7 @@ type Table struct {
 // A command without a LeaseTime is from a log of an earlier format. It is judged by
 // the rules of its day.
 func (t *Table) Apply(command tidewater.Command) error {
+	t.noteRestores(command.Restores)
 	at := leaseTime(command.LeaseTime, command.Time)
 	for len(t.byEnd) > 0 && !t.byEnd[0].end().After(at) {
 		e := t.byEnd[0]
@@ -121,6 +124,10 @@ func (t *Table) Apply(command tidewater.Command) error {
 	case r.Op == withdraw && e.ID != r.ID:
 		e.leave(r.ID)
 		t.settle(e)
+	case r.Op == release && e != nil && e.Void && e.hasToken(r.Token):
+		t.vacate(e, at) // its holder has stopped, but cannot be told that the lease lasted
+		t.note(change{index: command.Index, name: r.Name})
+		return ErrEnded
 	case r.Op != withdraw && !t.Holds(r.Name, r.Token):
 		return ErrEnded
 	case r.Op == renew || r.Op == extend:
@@ -133,13 +140,24 @@ func (t *Table) Apply(command tidewater.Command) error {
 	return nil
 }
 
+// noteRestores voids every lease at the first command after a restore.
+func (t *Table) noteRestores(restores uint64) {
+	if restores == t.restores {
+		return
+	}
+	t.restores = restores
+	for _, e := range t.byEnd {
+		e.Void = e.held()
+	}
+}
+
 func (t *Table) acquire(r request, command tidewater.Command) error {
 	e := t.byName[r.Name]
 	switch {
 	case e == nil:
 		e = &entry{Lease: Lease{Name: r.Name}}
 		t.add(e)
-	case r.ID != "" && r.ID == e.ID: // asked again, so it extends the lease
+	case r.ID != "" && r.ID == e.ID && !e.Void: // asked again, so it extends the lease
 	case e.held() || e.turnOf(r.ID).After(command.LeaseTime):
 		if r.TurnMillis > 0 {
 			e.join(r.ID, r.TurnMillis)
@@ -175,7 +193,7 @@ func (t *Table) prolong(e *entry, r request, command tidewater.Command) {
 // submitter is told nothing else.
 func (t *Table) Holds(name string, token uint64) bool {
 	e := t.byName[name]
-	return e != nil && e.held() && (token == e.Token || e.ID == "" && token == e.Index && token != 0)
+	return e != nil && !e.Void && e.hasToken(token)
 }
 
 // Current returns a name's lease, if it has one where the replica stands.
@@ -210,7 +228,7 @@ func (t *Table) remove(e *entry) {
 
 // vacate ends an entry's lease.
 func (t *Table) vacate(e *entry, at time.Time) {
-	e.Lease, e.ID, e.Freed = Lease{Name: e.Name}, "", at
+	e.Lease, e.ID, e.Void, e.Freed = Lease{Name: e.Name}, "", false, at
 	t.settle(e)
 }
 
