@@ -6,8 +6,6 @@ import (
 	"io"
 	"strings"
 	"testing"
-
-	"tidewater.example/tidewater/internal/knownbug"
 )
 
 // stock is a counter with many encodings, since gob writes a map in any order.
@@ -70,9 +68,7 @@ func (f *fickle) Snapshot(w io.Writer) error {
 func TestAStateWhoseBytesVaryNowAndThenFallsBackFromABrokenSnapshot(t *testing.T) {
 	s := newStage(t)
 	end := s.publish("counter", "broken")
-	failure := s.run(new(fickle), "counter", s.Subscriber(), end)
-	if failure != nil && !strings.Contains(failure.Error(), "changed the state") {
-		t.Error(failure)
+	if err := s.run(new(fickle), "counter", s.Subscriber(), end); err != nil {
+		t.Error(err)
 	}
-	knownbug.Always(t, "A replica can blame a `Restore` that changed nothing", failure)
 }

@@ -46,12 +46,10 @@ func (m *inMemory[V]) Restore(_ context.Context, _ tidewater.Snapshot, state io.
 		return err
 	}
 	// JSON decodes these into any struct without an error, and a table of leases in that would be empty.
-	blank, intact := isOneOf(head, "null", "{}"), func() bool { return true }
+	blank := isOneOf(head, "null", "{}")
+	changed := func() bool { return false }
 	if m.empty || blank {
-		// A state that writes other bytes each time, such as a date, must be taken at its word.
-		if before := m.tally(); m.tally() == before {
-			intact = func() bool { return m.tally() == before }
-		}
+		changed = watchForChange(m.Snapshot)
 	}
 	if blank {
 		err = m.restoreBlank(buffered)
@@ -64,7 +62,7 @@ func (m *inMemory[V]) Restore(_ context.Context, _ tidewater.Snapshot, state io.
 		return nil
 	case source.failed:
 		return err
-	case !intact():
+	case changed():
 		return fmt.Errorf("%w; Restore has changed the state all the same, so the replica cannot go on without this snapshot: withdraw it", err)
 	default:
 		return fmt.Errorf("%w: %w", tidewater.ErrSnapshotUnusable, err)
@@ -82,21 +80,6 @@ func (m *inMemory[V]) restoreBlank(blank io.Reader) error {
 		_ = m.State.Restore(&was) // the caller checks what has become of the state
 	}
 	return errors.New("it is an empty JSON value, which this state does not write")
-}
-
-// tally counts each value among the bytes written to it. Unlike a hash, it is the same in whichever order a map is written.
-type tally [256]uint64
-
-func (t *tally) Write(p []byte) (int, error) {
-	for _, b := range p {
-		t[b]++
-	}
-	return len(p), nil
-}
-
-func (m *inMemory[V]) tally() (t tally) {
-	_ = m.Snapshot(&t) // one that fails does so each time
-	return t
 }
 
 func (m *inMemory[V]) writesBlank() bool {
