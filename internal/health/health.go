@@ -20,6 +20,7 @@ const (
 	Duplicate  State = "duplicate"  // several processes run under its name
 	Recovering State = "recovering" // a core that does not vote
 	Waiting    State = "waiting"
+	Diverged   State = "diverged"   // an application has applied commands that a restore has undone
 	Unattended State = "unattended" // a named subscription has lost its application
 	Lagging    State = "lagging"
 	Leading    State = "leading"
@@ -27,7 +28,7 @@ const (
 )
 
 // gravest lists the states, the worst first.
-var gravest = []State{Down, Silent, Duplicate, Recovering, Waiting, Unattended, Lagging, Leading, Ready}
+var gravest = []State{Down, Silent, Duplicate, Recovering, Waiting, Diverged, Unattended, Lagging, Leading, Ready}
 
 // Compare orders states, the worst first.
 func Compare(a, b State) int { return slices.Index(gravest, a) - slices.Index(gravest, b) }
@@ -39,6 +40,8 @@ func (s State) Good() bool { return s == Ready || s == Leading }
 const (
 	Line        = "line"
 	Application = "application"
+	// History is the cause while the application holds commands that were undone.
+	History = "history"
 	// Cores is the cause while they have no majority, which a receiver cannot tell from a cut line.
 	Cores = "cores"
 )
@@ -48,6 +51,9 @@ func Late(lagSeconds float64) bool { return lagSeconds > stream.Promise.Seconds(
 
 // Gone reports whether a subscription has lost its application.
 func Gone(p *v1.Progress) bool { return p.GetSubscribers() == 0 }
+
+// Undone reports whether a subscription's application has applied commands that the node's history lacks.
+func Undone(p *v1.Progress) bool { return p.GetUndoneFrom() > 0 }
 
 // Votes reports whether a core adds to a majority now.
 func Votes(a *v1.Agreement) bool { return a.GetVoting() && !a.GetDiskHangs() }
@@ -61,6 +67,8 @@ func StateOf(s *v1.NodeStatus) State {
 		return Recovering
 	case s.GetWaitingFor() != "":
 		return Waiting
+	case slices.ContainsFunc(s.GetProgress(), Undone):
+		return Diverged
 	case slices.ContainsFunc(s.GetProgress(), Gone):
 		return Unattended
 	case Late(s.GetLagSeconds()):
@@ -87,6 +95,9 @@ func Advice(s *v1.NodeStatus) (texts []string) {
 			}
 		}
 		switch {
+		case Undone(p):
+			texts = append(texts, fmt.Sprintf("%s has applied commands that were undone by a restore, or by old copies of the "+
+				"cores' disks. Undo its effects from index %d on, or start it from an empty state.", who, p.GetUndoneFrom()))
 		case p.GetUnresponsive():
 			texts = append(texts, who+" has stopped answering: it hangs, or its machine or its link to the node is down. Check the application.")
 		case Gone(p):

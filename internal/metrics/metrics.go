@@ -98,7 +98,7 @@ func (m metrics) progress(p *v1.Progress) {
 	m.gauge("subscription_subscribers", "Subscribers that use the name now.", float64(p.GetSubscribers()), label, p.GetName())
 	m.gauge("subscription_lag_seconds", "The age of the oldest command that the application has not applied.", p.GetLagSeconds(), label, p.GetName())
 	m.gauge("subscription_lag_commands", "Commands that the application has not applied.", float64(p.GetLagCommands()), label, p.GetName())
-	for _, cause := range []string{health.Line, health.Application} {
+	for _, cause := range []string{health.Line, health.Application, health.History} {
 		m.gauge("subscription_late", "Whether the subscription is late for this cause.", one(p.GetCause() == cause), label, p.GetName(), "cause", cause)
 	}
 }

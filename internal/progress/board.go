@@ -99,8 +99,8 @@ func (b *Board) Restart() {
 	}
 }
 
-// Open notes a subscriber who has applied all before an index, and now reads on.
-func (b *Board) Open(who Subscriber, nextIndex uint64) *Reader {
+// Open notes a subscriber who has applied all before a position, and now reads on.
+func (b *Board) Open(who Subscriber, next Position) *Reader {
 	now := b.lock()
 	defer b.mu.Unlock()
 	r := b.find(now, who)
@@ -110,14 +110,14 @@ func (b *Board) Open(who Subscriber, nextIndex uint64) *Reader {
 	}
 	r.open++
 	r.reports, r.unresponsive, r.forgotten = false, false, false
-	r.applied.Store(nextIndex)
-	r.handed, r.sent, r.heardAt = nextIndex, timeline{}, now
+	r.applied.Store(next)
+	r.handed, r.sent, r.heardAt = next.Index, timeline{}, now
 	return r
 }
 
-// Report notes that a subscriber has applied all before an index. It returns the reader if that
+// Report notes that a subscriber has applied all before a position. It returns the reader if that
 // is stuck at a command whose age only the command's block can tell, which Date then takes.
-func (b *Board) Report(who Subscriber, nextIndex uint64) (undated *Reader) {
+func (b *Board) Report(who Subscriber, next Position) (undated *Reader) {
 	now := b.lock()
 	defer b.mu.Unlock()
 	r := b.find(now, who)
@@ -128,9 +128,14 @@ func (b *Board) Report(who Subscriber, nextIndex uint64) (undated *Reader) {
 	if r == nil {
 		return nil
 	}
-	stuck := r.applied.Swap(nextIndex) == nextIndex
+	was := r.applied.Load()
+	stuck := was.Index == next.Index
+	if stuck {
+		next.Epoch = cmp.Or(next.Epoch, was.Epoch)
+	}
+	r.applied.Store(next)
 	r.heardAt, r.reports, r.unresponsive, r.forgotten = now, true, false, false
-	if _, dated := r.backlog.find(nextIndex); !stuck || dated || r.open > 0 || nextIndex >= b.inherited {
+	if _, dated := r.backlog.find(next.Index); !stuck || dated || r.open > 0 || next.Index >= b.inherited {
 		return nil
 	}
 	return r
@@ -226,6 +231,9 @@ type Stream struct {
 	// Stamp is that of the newest tick. It stands in for the stream's time at a
 	// node that has only seen old blocks.
 	Stamp uint64
+	// UndoneFrom returns the first index from which the node's history has other commands than
+	// those before a position, or 0 if it knows of none. It may be nil.
+	UndoneFrom func(Position) uint64
 }
 
 // Describe fills in each name's progress, and the node's lag.
@@ -255,13 +263,24 @@ func (b *Board) Describe(s *v1.NodeStatus, known Stream) {
 }
 
 func worstFirst(a, b *v1.Progress) int {
-	return cmp.Or(cmp.Compare(min(a.GetSubscribers(), 1), min(b.GetSubscribers(), 1)), cmp.Compare(b.GetLagSeconds(), a.GetLagSeconds()),
-		cmp.Compare(b.GetLagCommands(), a.GetLagCommands()), cmp.Compare(a.GetName(), b.GetName()))
+	return cmp.Or(
+		cmp.Compare(min(b.GetUndoneFrom(), 1), min(a.GetUndoneFrom(), 1)),
+		cmp.Compare(min(a.GetSubscribers(), 1), min(b.GetSubscribers(), 1)),
+		cmp.Compare(b.GetLagSeconds(), a.GetLagSeconds()),
+		cmp.Compare(b.GetLagCommands(), a.GetLagCommands()),
+		cmp.Compare(a.GetName(), b.GetName()),
+	)
 }
 
 func (b *Board) judge(now time.Duration, r *Reader, known Stream) *v1.Progress {
-	applied := r.applied.Load()
-	p := &v1.Progress{Name: r.who.Name, Holder: r.who.Holder, Guest: r.who.Guest || r.forgotten, NextIndex: applied}
+	at := r.applied.Load()
+	p := &v1.Progress{
+		Name: r.who.Name, Holder: r.who.Holder, Guest: r.who.Guest || r.forgotten, NextIndex: at.Index, Epoch: at.Epoch,
+	}
+	if known.UndoneFrom != nil && at.Epoch != 0 {
+		p.UndoneFrom = known.UndoneFrom(at)
+	}
+	applied := cmp.Or(p.GetUndoneFrom(), at.Index)
 	if r.present(now) {
 		p.Subscribers = 1
 	} else {
@@ -276,6 +295,8 @@ func (b *Board) judge(now time.Duration, r *Reader, known Stream) *v1.Progress {
 		p.LagSeconds = max(lag, known.Silence).Seconds()
 	}
 	switch {
+	case health.Undone(p):
+		p.Cause = health.History
 	case health.Gone(p):
 		p.Cause = health.Application
 	case !health.Late(p.GetLagSeconds()):

@@ -43,7 +43,7 @@ func block(index uint64) *stream.Signed {
 // take has a reader get and apply one command, and wait for the next.
 func take(reader *Reader, index uint64) {
 	reader.Handed(block(index))
-	reader.Applied(index + 1)
+	reader.Applied(Position{Index: index + 1})
 	reader.Waiting()
 }
 
@@ -67,7 +67,7 @@ func (r *rig) want(state health.State, name string, lag time.Duration, commands 
 func TestLagGoesOnGrowingAndAFastReaderDoesNotHideIt(t *testing.T) {
 	run(t, func(r *rig) {
 		r.flow(time.Minute)
-		stuck, tail := r.Open(Subscriber{}, r.last+1), r.Open(Subscriber{}, r.last+1)
+		stuck, tail := r.Open(Subscriber{}, Position{Index: r.last + 1}), r.Open(Subscriber{}, Position{Index: r.last + 1})
 		stuck.Handed(block(r.last + 1))
 		follow := func() { take(tail, r.last) }
 		r.flow(10*time.Minute, follow)
@@ -88,24 +88,24 @@ func TestABacklogFromBeforeTheNodesStartHasItsRealAge(t *testing.T) {
 		r.last = 1000
 		r.Reach(r.last + 1)
 		r.SetTime(stream.TimeOf(streamNow))
-		app := r.Open(Subscriber{Name: "app"}, 1)
+		app := r.Open(Subscriber{Name: "app"}, Position{Index: 1})
 		for index, age := range []time.Duration{3 * time.Hour, 2 * time.Hour, time.Hour} {
 			old := block(uint64(index + 1))
 			old.Time = stream.TimeOf(streamNow.Add(-age))
 			app.Handed(old)
 		}
-		app.Applied(2)
+		app.Applied(Position{Index: 2})
 		app.Waiting()
 		time.Sleep(time.Minute)
 		r.want(health.Lagging, "app", 2*time.Hour+time.Minute, 999, health.Application)
-		app.Applied(4)
+		app.Applied(Position{Index: 4})
 		r.want(health.Lagging, "app", time.Hour+time.Minute, 997, health.Line)
 	})
 }
 
 func TestTheCauseFollowsWhoWaitsForWhom(t *testing.T) {
 	run(t, func(r *rig) {
-		app, next := r.Open(Subscriber{Name: "app"}, 1), uint64(1)
+		app, next := r.Open(Subscriber{Name: "app"}, Position{Index: 1}), uint64(1)
 		everyOther := func(step func()) func() {
 			return func() {
 				if r.last%2 == 0 {
@@ -117,7 +117,7 @@ func TestTheCauseFollowsWhoWaitsForWhom(t *testing.T) {
 		r.flow(time.Minute, everyOther(func() { take(app, next) }))
 		r.want(health.Lagging, "app", 30*time.Second, 300, health.Line)
 
-		r.flow(10*time.Second, everyOther(func() { app.Applied(next); app.Waiting(); app.Handed(block(next)) }))
+		r.flow(10*time.Second, everyOther(func() { app.Applied(Position{Index: next}); app.Waiting(); app.Handed(block(next)) }))
 		r.want(health.Lagging, "app", 35100*time.Millisecond, 351, health.Application)
 
 		// All was sent to another process, and lies in its buffers.
@@ -135,13 +135,13 @@ func TestTheCauseFollowsWhoWaitsForWhom(t *testing.T) {
 
 func TestANameIsMissedUntilItReturnsOrIsForgotten(t *testing.T) {
 	run(t, func(r *rig) {
-		r.Open(Subscriber{Name: "app", Instance: 1}, 1).Close()
-		r.Open(Subscriber{Name: "passing", Guest: true}, 1).Close()
+		r.Open(Subscriber{Name: "app", Instance: 1}, Position{Index: 1}).Close()
+		r.Open(Subscriber{Name: "passing", Guest: true}, Position{Index: 1}).Close()
 		r.want(health.Ready, "app", 0, 0, "")
 		time.Sleep(time.Minute) // with an idle stream
 		r.want(health.Unattended, "app", 0, 0, health.Application)
 
-		again, twin := r.Open(Subscriber{Name: "app", Instance: 2}, 1), r.Open(Subscriber{Name: "app", Instance: 3}, 1)
+		again, twin := r.Open(Subscriber{Name: "app", Instance: 2}, Position{Index: 1}), r.Open(Subscriber{Name: "app", Instance: 3}, Position{Index: 1})
 		r.flow(time.Minute, func() { take(again, r.last) })
 		r.Forget("app")
 		r.want(health.Lagging, "app", time.Minute, 600, health.Application)
@@ -161,7 +161,7 @@ func TestANameIsMissedUntilItReturnsOrIsForgotten(t *testing.T) {
 
 func TestANameCanBeForgottenAMomentAfterItsApplicationStops(t *testing.T) {
 	run(t, func(r *rig) {
-		r.Open(Subscriber{Name: "app", Instance: 1}, 1).Close()
+		r.Open(Subscriber{Name: "app", Instance: 1}, Position{Index: 1}).Close()
 		time.Sleep(time.Second)
 		r.Forget("app")
 		if time.Sleep(time.Minute); len(r.status(0).GetProgress()) > 0 {
@@ -173,10 +173,10 @@ func TestANameCanBeForgottenAMomentAfterItsApplicationStops(t *testing.T) {
 func TestANameCanBeForgottenWhileItsDeadConnectionLingers(t *testing.T) {
 	run(t, func(r *rig) {
 		who := Subscriber{Name: "app", Instance: 1}
-		reader, missed := r.Open(who, 1), func() bool { return !r.status(0).GetProgress()[0].GetGuest() }
-		r.Report(who, 1)
+		reader, missed := r.Open(who, Position{Index: 1}), func() bool { return !r.status(0).GetProgress()[0].GetGuest() }
+		r.Report(who, Position{Index: 1})
 		r.Forget("app")
-		if r.Report(who, 1); !missed() {
+		if r.Report(who, Position{Index: 1}); !missed() {
 			t.Error("one that runs is forgotten")
 		}
 		if r.Forget("app"); missed() {
@@ -192,8 +192,8 @@ func TestAHungApplicationIsNotSaidToHaveGone(t *testing.T) {
 	for silence, want := range map[time.Duration]string{ReportEvery: "has gone", 4 * time.Second: "has stopped answering"} {
 		run(t, func(r *rig) {
 			who := Subscriber{Name: "app", Instance: 1}
-			reader := r.Open(who, 1)
-			r.Report(who, 1)
+			reader := r.Open(who, Position{Index: 1})
+			r.Report(who, Position{Index: 1})
 			time.Sleep(silence)
 			reader.Close()
 			time.Sleep(time.Minute)
@@ -208,11 +208,11 @@ func TestNamesPastTheLimitStillCount(t *testing.T) {
 	run(t, func(r *rig) {
 		r.flow(time.Minute)
 		for i := range MaxNamed {
-			r.Report(Subscriber{Name: fmt.Sprint("app-", i)}, r.last+1)
+			r.Report(Subscriber{Name: fmt.Sprint("app-", i)}, Position{Index: r.last + 1})
 		}
 		extra := Subscriber{Name: "extra", Instance: 7}
-		r.Open(extra, 1)
-		r.Report(extra, 301)
+		r.Open(extra, Position{Index: 1})
+		r.Report(extra, Position{Index: 301})
 		r.want(health.Lagging, "", 30*time.Second, 300, health.Application)
 		if s := r.status(0); len(s.GetProgress()) != MaxNamed+1 || len(s.GetWarnings()) != 1 {
 			t.Errorf("%d entries, and the warnings %q", len(s.GetProgress()), s.GetWarnings())
@@ -223,13 +223,13 @@ func TestNamesPastTheLimitStillCount(t *testing.T) {
 // BenchmarkBlock is what one block costs a node with one subscription.
 func BenchmarkBlock(b *testing.B) {
 	board, next := NewBoard(), block(0)
-	reader := board.Open(Subscriber{Name: "app"}, 1)
+	reader := board.Open(Subscriber{Name: "app"}, Position{Index: 1})
 	for b.Loop() {
 		next.FirstIndex++
 		board.Reach(next.NextIndex())
 		board.SetTime(1)
 		reader.Waiting()
 		reader.Handed(next)
-		reader.Applied(next.NextIndex())
+		reader.Applied(Position{Index: next.NextIndex()})
 	}
 }

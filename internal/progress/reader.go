@@ -1,7 +1,6 @@
 package progress
 
 import (
-	"sync/atomic"
 	"time"
 
 	"tidewater.example/tidewater/internal/stream"
@@ -21,9 +20,9 @@ type Reader struct {
 	reports, unresponsive bool
 	// forgotten says that it was retired during a call, and has not reported since.
 	forgotten bool
-	// applied is the first index that the application is not done with, and handed
-	// the first that the node has not passed on, after the block with this number.
-	applied       atomic.Uint64
+	// applied is how far the application has got, and handed the first
+	// index that the node has not passed on, after the block with this number.
+	applied       Latest
 	handed, block uint64
 	// sent says when it was handed each command, and backlog has the stream's times of the inherited ones.
 	sent, backlog timeline
@@ -67,8 +66,8 @@ func (r *Reader) date(block stream.Header) {
 	}
 }
 
-// Applied says that the application is done with all before an index.
-func (r *Reader) Applied(nextIndex uint64) { r.applied.Store(nextIndex) }
+// Applied says that the application is done with all before a position.
+func (r *Reader) Applied(next Position) { r.applied.Store(next) }
 
 // Close ends the call that Open began.
 func (r *Reader) Close() {
@@ -109,5 +108,5 @@ func (r *Reader) sitsOn(now time.Duration, index uint64) bool {
 
 // present reports whether the application is there, or was just now.
 func (r *Reader) present(now time.Duration) bool {
-	return r.open > 0 || r.applied.Load() > 0 && now-r.heardAt < missedAfter
+	return r.open > 0 || r.applied.Load().Index > 0 && now-r.heardAt < missedAfter
 }

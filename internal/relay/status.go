@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"tidewater.example/tidewater/internal/node"
 	"tidewater.example/tidewater/internal/progress"
 	"tidewater.example/tidewater/internal/stream"
+	"tidewater.example/tidewater/internal/subscribe"
 )
 
 // Progress knows how far each of the node's subscriptions has got.
@@ -88,12 +90,14 @@ func (r *Relay) Describe(s *v1.NodeStatus) {
 	}
 	slices.SortStableFunc(s.Decisions, func(a, b *v1.Decision) int { return a.GetTime().AsTime().Compare(b.GetTime().AsTime()) })
 
+	known := progress.Stream{Head: r.head, Stamp: r.tick.Stamp, UndoneFrom: r.undoneFrom}
 	if r.source != nil {
-		r.progress.Describe(s, progress.Stream{Head: r.head, Stamp: r.tick.Stamp})
+		r.progress.Describe(s, known)
 		return
 	}
 	s.Epoch, s.LastBlock, s.LastIndex = r.epoch.NumberBefore(r.branch, r.nextIndex), r.head, max(r.nextIndex, 1)-1
-	r.progress.Describe(s, progress.Stream{Head: r.head, Silence: now - r.heardAt, Stamp: r.tick.Stamp})
+	known.Silence = now - r.heardAt
+	r.progress.Describe(s, known)
 	switch {
 	case len(report.Neighbors) == 0:
 		s.WaitingFor = fmt.Sprintf("waiting for a neighbor: check the seeds %v and this node's credentials", r.config.Seeds)
@@ -103,6 +107,15 @@ func (r *Relay) Describe(s *v1.NodeStatus) {
 	case r.epoch.Number == 0 || now-r.heardAt > stream.Promise:
 		s.WaitingFor = "waiting for word from a majority of the cores: check their status, and the network between here and there"
 	}
+}
+
+// undoneFrom judges an application's position as a subscription from there is judged. The caller holds the mutex.
+func (r *Relay) undoneFrom(at progress.Position) uint64 {
+	_, err := r.admits(subscribe.Position{Index: at.Index, Epoch: at.Epoch})
+	if undo, is := errors.AsType[*subscribe.EpochError](err); is {
+		return undo.FirstIndex
+	}
+	return 0
 }
 
 func lanes(list []int) []uint32 {

@@ -21,24 +21,29 @@ import (
 type tracker interface {
 	Waiting()
 	Handed(*stream.Signed)
-	Applied(nextIndex uint64)
+	Applied(next progress.Position)
 	Close()
 }
 
 type untracked struct{}
 
-func (untracked) Waiting()              {}
-func (untracked) Handed(*stream.Signed) {}
-func (untracked) Applied(uint64)        {}
-func (untracked) Close()                {}
+func (untracked) Waiting()                  {}
+func (untracked) Handed(*stream.Signed)     {}
+func (untracked) Applied(progress.Position) {}
+func (untracked) Close()                    {}
 
 // ShowOn shows a new subscription to a node of this process on that node's board.
 func (s *Subscription) ShowOn(board *progress.Board, who progress.Subscriber) {
-	s.tracker = board.Open(who, s.at.Index)
+	s.tracker = board.Open(who, s.progressAt(s.at.Index))
 }
 
 // Applied says that the application is done with all before an index.
-func (s *Subscription) Applied(nextIndex uint64) { s.tracker.Applied(nextIndex) }
+func (s *Subscription) Applied(nextIndex uint64) { s.tracker.Applied(s.progressAt(nextIndex)) }
+
+// progressAt returns the position of an index in the last run, all of whose commands have one epoch.
+func (s *Subscription) progressAt(index uint64) progress.Position {
+	return progress.Position{Index: index, Epoch: s.at.Epoch}
+}
 
 // caller returns who makes a call, under the name that it gives, if any.
 func caller(ctx context.Context, given *v1.Subscriber) (progress.Subscriber, error) {
@@ -65,9 +70,9 @@ func (h Handler) Report(ctx context.Context, req *connect.Request[v1.ReportReque
 	if err != nil {
 		return nil, err
 	}
-	next := max(req.Msg.GetNextIndex(), 1)
+	next := progress.Position{Index: max(req.Msg.GetNextIndex(), 1), Epoch: req.Msg.GetEpoch()}
 	if undated := h.Progress.Report(who, next); undated != nil {
-		h.date(ctx, undated, who.Holder, next)
+		h.date(ctx, undated, who.Holder, next.Index)
 	}
 	return connect.NewResponse(&v1.ReportResponse{}), nil
 }
@@ -92,7 +97,7 @@ type reporter struct {
 	untracked
 	remote  *Remote
 	who     progress.Subscriber
-	next    atomic.Uint64
+	next    progress.Latest
 	current atomic.Int64 // in remote.URLs
 	stop    context.CancelFunc
 	tasks   sync.WaitGroup
@@ -103,7 +108,7 @@ func (s *Subscription) ReportAs(who progress.Subscriber) {
 	cursor := s.cursor.(*remoteCursor)
 	ctx, stop := context.WithCancel(cursor.Life)
 	r := &reporter{remote: cursor.Remote, who: who, stop: stop}
-	r.next.Store(s.at.Index)
+	r.next.Store(s.progressAt(s.at.Index))
 	cursor.reporter, s.tracker = r, r
 	for place := range cursor.URLs {
 		r.tasks.Go(func() {
@@ -119,9 +124,10 @@ func (s *Subscription) ReportAs(who progress.Subscriber) {
 func (r *reporter) report(ctx context.Context, place int) {
 	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
 	defer cancel()
+	next := r.next.Load()
 	// The subscription itself says so when a node fails.
 	_, _ = tidewaterv1connect.NewSubscribeServiceClient(r.remote.HTTP, r.remote.URLs[place], connect.WithReadMaxBytes(1<<10)).
-		Report(ctx, connect.NewRequest(&v1.ReportRequest{Subscriber: r.at(place), NextIndex: r.next.Load()}))
+		Report(ctx, connect.NewRequest(&v1.ReportRequest{Subscriber: r.at(place), NextIndex: next.Index, Epoch: next.Epoch}))
 }
 
 func (r *reporter) at(place int) *v1.Subscriber {
@@ -137,7 +143,7 @@ func (r *reporter) moveTo(place int) *v1.Subscriber {
 	return r.at(place)
 }
 
-func (r *reporter) Applied(nextIndex uint64) { r.next.Store(nextIndex) }
+func (r *reporter) Applied(next progress.Position) { r.next.Store(next) }
 
 func (r *reporter) Close() {
 	r.stop()

@@ -343,7 +343,7 @@ type NodeStatus struct {
 	// What the node chose lately, oldest first.
 	Decisions []*Decision `protobuf:"bytes,24,rep,name=decisions,proto3" json:"decisions,omitempty"`
 	// The node in a word: "ready", "leading", "lagging", "unattended" (a named
-	// subscription has lost its application), "waiting" or "recovering".
+	// subscription has lost its application), "diverged" (see Progress.undone_from), "waiting" or "recovering".
 	State string `protobuf:"bytes,40,opt,name=state,proto3" json:"state,omitempty"`
 	// What is wrong, if the state is neither "ready" nor "leading", and what to do.
 	Advice []string `protobuf:"bytes,41,rep,name=advice,proto3" json:"advice,omitempty"`
@@ -626,7 +626,12 @@ type Progress struct {
 	// Whether the node only stands in for another, and will not miss the application.
 	Guest bool `protobuf:"varint,8,opt,name=guest,proto3" json:"guest,omitempty"`
 	// Set if it has no subscriber, and the last one fell silent before its connection ended.
-	Unresponsive  bool `protobuf:"varint,9,opt,name=unresponsive,proto3" json:"unresponsive,omitempty"`
+	Unresponsive bool `protobuf:"varint,9,opt,name=unresponsive,proto3" json:"unresponsive,omitempty"`
+	// The epoch of the command before next_index, or 0 if the application has not said.
+	Epoch uint64 `protobuf:"varint,10,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// Set if it has applied commands that the node's history lacks: the first index that may
+	// differ. Its lag counts from there, and the cause is "history".
+	UndoneFrom    uint64 `protobuf:"varint,11,opt,name=undone_from,json=undoneFrom,proto3" json:"undone_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -722,6 +727,20 @@ func (x *Progress) GetUnresponsive() bool {
 		return x.Unresponsive
 	}
 	return false
+}
+
+func (x *Progress) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Progress) GetUndoneFrom() uint64 {
+	if x != nil {
+		return x.UndoneFrom
+	}
+	return 0
 }
 
 // FleetCounts sums up the receivers, as one core knows them.
@@ -1454,7 +1473,7 @@ const file_tidewater_v1_status_proto_rawDesc = "" +
 	"\x05state\x18( \x01(\tR\x05state\x12\x16\n" +
 	"\x06advice\x18) \x03(\tR\x06advice\x122\n" +
 	"\bprogress\x18* \x03(\v2\x16.tidewater.v1.ProgressR\bprogress\x12/\n" +
-	"\x05fleet\x18+ \x01(\v2\x19.tidewater.v1.FleetCountsR\x05fleet\"\x8b\x02\n" +
+	"\x05fleet\x18+ \x01(\v2\x19.tidewater.v1.FleetCountsR\x05fleet\"\xc2\x02\n" +
 	"\bProgress\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12 \n" +
@@ -1466,7 +1485,11 @@ const file_tidewater_v1_status_proto_rawDesc = "" +
 	"lagSeconds\x12\x14\n" +
 	"\x05cause\x18\a \x01(\tR\x05cause\x12\x14\n" +
 	"\x05guest\x18\b \x01(\bR\x05guest\x12\"\n" +
-	"\funresponsive\x18\t \x01(\bR\funresponsive\"\xa9\x01\n" +
+	"\funresponsive\x18\t \x01(\bR\funresponsive\x12\x14\n" +
+	"\x05epoch\x18\n" +
+	" \x01(\x04R\x05epoch\x12\x1f\n" +
+	"\vundone_from\x18\v \x01(\x04R\n" +
+	"undoneFrom\"\xa9\x01\n" +
 	"\vFleetCounts\x12\x1a\n" +
 	"\bexpected\x18\x01 \x01(\rR\bexpected\x12\x1c\n" +
 	"\treporting\x18\x02 \x01(\rR\treporting\x12\x1a\n" +

@@ -536,7 +536,9 @@ type ReportRequest struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Subscriber *Subscriber            `protobuf:"bytes,1,opt,name=subscriber,proto3" json:"subscriber,omitempty"`
 	// The first index that the application has not applied.
-	NextIndex     uint64 `protobuf:"varint,2,opt,name=next_index,json=nextIndex,proto3" json:"next_index,omitempty"`
+	NextIndex uint64 `protobuf:"varint,2,opt,name=next_index,json=nextIndex,proto3" json:"next_index,omitempty"`
+	// The epoch of the command before it. Without it, status cannot tell that a restore has undone that command.
+	Epoch         uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -581,6 +583,13 @@ func (x *ReportRequest) GetSubscriber() *Subscriber {
 func (x *ReportRequest) GetNextIndex() uint64 {
 	if x != nil {
 		return x.NextIndex
+	}
+	return 0
+}
+
+func (x *ReportRequest) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
 	}
 	return 0
 }
@@ -1172,13 +1181,14 @@ const file_tidewater_v1_subscribe_proto_rawDesc = "" +
 	"Subscriber\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\binstance\x18\x02 \x01(\x04R\binstance\x12\x14\n" +
-	"\x05guest\x18\x03 \x01(\bR\x05guest\"h\n" +
+	"\x05guest\x18\x03 \x01(\bR\x05guest\"~\n" +
 	"\rReportRequest\x128\n" +
 	"\n" +
 	"subscriber\x18\x01 \x01(\v2\x18.tidewater.v1.SubscriberR\n" +
 	"subscriber\x12\x1d\n" +
 	"\n" +
-	"next_index\x18\x02 \x01(\x04R\tnextIndex\"\x10\n" +
+	"next_index\x18\x02 \x01(\x04R\tnextIndex\x12\x14\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\x10\n" +
 	"\x0eReportResponse\"9\n" +
 	"\x15NewestSnapshotRequest\x12 \n" +
 	"\vapplication\x18\x01 \x01(\tR\vapplication\"\x94\x01\n" +

@@ -72,7 +72,7 @@ export const badge = (state) => styled(`badge ${tone(state)}`, state);
 export function cause(progress) {
   if (progress.unresponsive) return "application has stopped answering";
   if (!progress.subscribers) return "application has gone";
-  return { line: "slow or cut line", application: "slow or stuck application", cores: "no word from the cores" }[progress.cause] ?? "";
+  return { line: "slow or cut line", application: "slow or stuck application", cores: "no word from the cores", history: "it has applied commands that were undone" }[progress.cause] ?? "";
 }
 
 // showTable gives each cell its heading, which a narrow screen shows beside it.
