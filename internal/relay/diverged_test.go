@@ -17,6 +17,7 @@ func TestStatusShowsAnApplicationWhoseCommandsWereUndone(t *testing.T) {
 	f.app(r.Named("early"), tidewater.Position{Index: 6, Epoch: 1}).readTo(6, 1)
 	f.app(r.Reader, tidewater.From(1)).readTo(20, 1)
 	f.Restore(2)
+	f.last, f.epoch = 10, 2
 	f.commit(1, 3)
 
 	for name, reader := range readers {
