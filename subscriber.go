@@ -32,8 +32,11 @@ type Subscriber struct {
 	end context.CancelFunc
 }
 
+// SubscriberOption lets this module's tests replace the network. Applications need none.
+type SubscriberOption func(*transport.Network)
+
 // NewSubscriber returns a Subscriber. Each subscription connects by itself.
-func NewSubscriber(config SubscriberConfig) (*Subscriber, error) {
+func NewSubscriber(config SubscriberConfig, options ...SubscriberOption) (*Subscriber, error) {
 	if len(config.Addresses) == 0 {
 		return nil, errors.New("a subscriber needs the address of at least one receiver")
 	}
@@ -44,8 +47,12 @@ func NewSubscriber(config SubscriberConfig) (*Subscriber, error) {
 	if err != nil {
 		return nil, err
 	}
+	var network transport.Network
+	for _, option := range options {
+		option(&network)
+	}
 	life, end := context.WithCancel(context.Background())
-	client := transport.HTTPClientUntil(life, credentials, nil, identity.Receiver, identity.Core)
+	client := transport.HTTPClientUntil(life, credentials, network, identity.Receiver, identity.Core)
 	remote := &subscribe.Remote{HTTP: client, Life: life, Credentials: credentials, Logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler))}
 	for _, address := range config.Addresses {
 		remote.URLs = append(remote.URLs, "https://"+address)

@@ -5,10 +5,14 @@ import (
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/facts"
+	"tidewater.example/tidewater/internal/virtual"
 )
 
 func TestACoreThatWasSetAsideStandsInForARegion(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testACoreThatWasSetAsideStandsInForARegion)
+}
+
+func testACoreThatWasSetAsideStandsInForARegion(t *testing.T) {
 	c := newCluster(t, 7)
 	client := c.dial()
 	c.must(c.cores[6].Close())

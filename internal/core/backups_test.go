@@ -4,36 +4,39 @@ import (
 	"context"
 	"errors"
 	"strings"
-	"sync"
 	"testing"
 
 	"tidewater.example/tidewater/internal/core"
 	"tidewater.example/tidewater/internal/store"
 	"tidewater.example/tidewater/internal/stream"
+	"tidewater.example/tidewater/internal/virtual"
 )
 
 func TestCoreWhoseDiskHangsDoesNotProveItsLogCurrent(t *testing.T) {
+	virtual.Test(t, testCoreWhoseDiskHangsDoesNotProveItsLogCurrent)
+}
+
+func testCoreWhoseDiskHangsDoesNotProveItsLogCurrent(t *testing.T) {
 	c := newCluster(t, 3)
-	var hung sync.Mutex
+	var hung virtual.Gate
 	c.must(c.cores[2].Close())
 	config := c.config(2)
-	config.FS = hookedDisk{c.disks[2], func() { hung.Lock(); defer hung.Unlock() }}
+	config.FS = hookedDisk{c.disks[2], hung.Pass}
 	var err error
 	c.cores[2], err = core.Start(c.ctx, config)
 	c.must(err)
 	c.awaitReady(2)
 
 	client := c.dial()
-	hung.Lock()
-	thaw := sync.OnceFunc(hung.Unlock)
-	defer thaw()
+	hung.Shut()
+	defer hung.Open()
 	c.submit(client, 10, 1)
 	brief, cancel := context.WithTimeout(c.ctx, stream.Promise)
 	defer cancel()
 	if block, err := store.AwaitCurrent(brief, c.disks[2], dataDir); !errors.Is(err, context.DeadlineExceeded) {
 		t.Fatalf("while the disk hangs, the log is said to be current at block %d: %v", block, err)
 	}
-	thaw()
+	hung.Open()
 	block, err := store.AwaitCurrent(c.ctx, c.disks[2], dataDir)
 	c.must(err)
 	if report, err := store.Backup(c.disks[2], dataDir, "/backup"); err != nil || report.Last.Number < block || report.Last.NextIndex() != 11 {
@@ -42,6 +45,10 @@ func TestCoreWhoseDiskHangsDoesNotProveItsLogCurrent(t *testing.T) {
 }
 
 func TestBackupNeedsItsSnapshotAndTheCommandsAfterIt(t *testing.T) {
+	virtual.Test(t, testBackupNeedsItsSnapshotAndTheCommandsAfterIt)
+}
+
+func testBackupNeedsItsSnapshotAndTheCommandsAfterIt(t *testing.T) {
 	c := newCluster(t, 1)
 	client, disk := c.dial(), c.disks[0]
 	c.submitApart(client, 6)

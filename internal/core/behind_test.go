@@ -19,34 +19,40 @@ import (
 	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
 	"tidewater.example/tidewater/internal/admin"
 	"tidewater.example/tidewater/internal/core"
+	"tidewater.example/tidewater/internal/core/coretest"
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/transport"
 	"tidewater.example/tidewater/internal/vfs"
+	"tidewater.example/tidewater/internal/virtual"
 )
 
 // checkSnapshot asks a core whether it would take a snapshot, and waits for so long.
 func (c *cluster) checkSnapshot(i int, next tidewater.Position, patience time.Duration) error {
 	ctx, cancel := context.WithTimeout(c.ctx, patience)
 	defer cancel()
-	client := transport.HTTPClientUntil(ctx, c.authority.Credentials(identity.Client, "publisher"), nil, identity.Core)
+	client := transport.HTTPClientUntil(ctx, c.authority.Credentials(identity.Client, "publisher"), c.net, identity.Core)
 	_, err := tidewaterv1connect.NewPublishServiceClient(client, "https://"+c.addresses[i]).
 		Check(ctx, connect.NewRequest(&v1.CheckRequest{Index: next.Index - 1, Epoch: next.Epoch}))
 	return err
 }
 
 func TestOnlyAMajorityCanTellThatASnapshotIsAhead(t *testing.T) {
+	virtual.Test(t, testOnlyAMajorityCanTellThatASnapshotIsAhead)
+}
+
+func testOnlyAMajorityCanTellThatASnapshotIsAhead(t *testing.T) {
 	for _, fault := range []string{"disk", "network"} {
 		c := newCluster(t, 3)
 		c.advance()
 		c.stop(2)
-		held, network, config := new(sync.RWMutex), new(heldNetwork), c.config(2)
+		held, network, config := new(virtual.Gate), &heldNetwork{Network: c.net}, c.config(2)
 		config.FS, config.Node.Network = heldDisk(c.disks[2], held), network
 		var err error
 		c.cores[2], err = core.Start(c.ctx, config)
 		c.must(err)
 		c.awaitReady(2)
-		client, err := tidewater.Dial(c.ctx, c.authority.File(identity.Client, "client"), c.addresses[:2])
+		client, err := tidewater.Dial(c.ctx, c.authority.File(identity.Client, "client"), c.addresses[:2], coretest.ClientOn(c.net))
 		c.must(err)
 		t.Cleanup(client.Close)
 
@@ -54,10 +60,10 @@ func TestOnlyAMajorityCanTellThatASnapshotIsAhead(t *testing.T) {
 		if fault == "network" {
 			held = network.soFar()
 		}
-		held.Lock()
+		held.Shut()
 		c.submit(client, 1, 1)
 		err = c.checkSnapshot(2, c.after(2), stream.Promise/4)
-		held.Unlock()
+		held.Open()
 		if code := connect.CodeOf(err); err != nil && code != connect.CodeUnavailable && code != connect.CodeDeadlineExceeded {
 			t.Errorf("behind its %s, at an index that was acknowledged: %v", fault, err)
 		}
@@ -75,26 +81,26 @@ func TestOnlyAMajorityCanTellThatASnapshotIsAhead(t *testing.T) {
 
 // heldNetwork can keep a node from hearing the connections that it has so far.
 type heldNetwork struct {
-	transport.TCP
-	reads atomic.Pointer[sync.RWMutex]
+	transport.Network
+	reads atomic.Pointer[virtual.Gate]
 }
 
-func (n *heldNetwork) soFar() *sync.RWMutex { return n.reads.Swap(new(sync.RWMutex)) }
+func (n *heldNetwork) soFar() *virtual.Gate { return n.reads.Swap(new(virtual.Gate)) }
 
 func (n *heldNetwork) hold(conn net.Conn, err error) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	n.reads.CompareAndSwap(nil, new(sync.RWMutex))
+	n.reads.CompareAndSwap(nil, new(virtual.Gate))
 	return heldConn{conn, n.reads.Load()}, nil
 }
 
 func (n *heldNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
-	return n.hold(n.TCP.Dial(ctx, address))
+	return n.hold(n.Network.Dial(ctx, address))
 }
 
 func (n *heldNetwork) Listen(address string) (net.Listener, error) {
-	listener, err := n.TCP.Listen(address)
+	listener, err := n.Network.Listen(address)
 	return heldListener{listener, n}, err
 }
 
@@ -107,24 +113,27 @@ func (l heldListener) Accept() (net.Conn, error) { return l.network.hold(l.Liste
 
 type heldConn struct {
 	net.Conn
-	reads *sync.RWMutex
+	reads *virtual.Gate
 }
 
 func (c heldConn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
-	c.reads.RLock()
-	defer c.reads.RUnlock()
+	c.reads.Pass()
 	return n, err
 }
 
 func TestACoreThatMissedAWithdrawalNeverOffersTheSnapshot(t *testing.T) {
+	virtual.Test(t, testACoreThatMissedAWithdrawalNeverOffersTheSnapshot)
+}
+
+func testACoreThatMissedAWithdrawalNeverOffersTheSnapshot(t *testing.T) {
 	c := newCluster(t, 3)
 	good := c.advance()
 	c.publishAt(good)
 	wrong := c.advance()
 	c.publishAt(wrong)
 	c.stop(2)
-	operator := admin.Client{Credentials: c.authority.Credentials(identity.Operator, "operator")}
+	operator := admin.Client{Credentials: c.authority.Credentials(identity.Operator, "operator"), Network: c.net}
 	c.must(operator.ChangeSnapshots(c.ctx, c.addresses[:2], func(ctx context.Context, core tidewaterv1connect.SnapshotAdminServiceClient) error {
 		_, err := core.WithdrawSnapshot(ctx, connect.NewRequest(&v1.WithdrawSnapshotRequest{Index: wrong.Index - 1}))
 		return err
@@ -142,6 +151,10 @@ func TestACoreThatMissedAWithdrawalNeverOffersTheSnapshot(t *testing.T) {
 }
 
 func TestAReplacedCoreDoesNotDenyTheSnapshotThatItIsFetching(t *testing.T) {
+	virtual.Test(t, testAReplacedCoreDoesNotDenyTheSnapshotThatItIsFetching)
+}
+
+func testAReplacedCoreDoesNotDenyTheSnapshotThatItIsFetching(t *testing.T) {
 	c := newCluster(t, 3)
 	c.advance()
 	next := c.advance()

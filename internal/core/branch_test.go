@@ -13,6 +13,7 @@ import (
 	"tidewater.example/tidewater"
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/vfs/faultfs"
+	"tidewater.example/tidewater/internal/virtual"
 )
 
 // blackout restarts all cores as after a reboot. The first ones get the given folders.
@@ -93,6 +94,10 @@ func (c *cluster) cutBack(i int, earlier faultfs.Snapshot) faultfs.Snapshot {
 }
 
 func TestASnapshotKeepsItsEpochAtACoreWhoseLogWasCutBack(t *testing.T) {
+	virtual.Test(t, testASnapshotKeepsItsEpochAtACoreWhoseLogWasCutBack)
+}
+
+func testASnapshotKeepsItsEpochAtACoreWhoseLogWasCutBack(t *testing.T) {
 	c := newCluster(t, 3)
 	c.advance()
 	earlier := c.disks[0].Snapshot(dataDir)
@@ -112,6 +117,10 @@ func TestASnapshotKeepsItsEpochAtACoreWhoseLogWasCutBack(t *testing.T) {
 }
 
 func TestASnapshotKeepsItsEpochWhenItsCommandsAreTrimmed(t *testing.T) {
+	virtual.Test(t, testASnapshotKeepsItsEpochWhenItsCommandsAreTrimmed)
+}
+
+func testASnapshotKeepsItsEpochWhenItsCommandsAreTrimmed(t *testing.T) {
 	c := newCluster(t, 3)
 	next := c.advance()
 	c.publishAt(next)
@@ -131,6 +140,10 @@ func TestASnapshotKeepsItsEpochWhenItsCommandsAreTrimmed(t *testing.T) {
 }
 
 func TestASnapshotOfUndoneCommandsIsNotGivenTheNewEpoch(t *testing.T) {
+	virtual.Test(t, testASnapshotOfUndoneCommandsIsNotGivenTheNewEpoch)
+}
+
+func testASnapshotOfUndoneCommandsIsNotGivenTheNewEpoch(t *testing.T) {
 	c := newCluster(t, 1)
 	c.advance()
 	earlier := c.disks[0].Snapshot(dataDir)
@@ -145,6 +158,10 @@ func TestASnapshotOfUndoneCommandsIsNotGivenTheNewEpoch(t *testing.T) {
 }
 
 func TestALeapBySnapshotHidesNoUndo(t *testing.T) {
+	virtual.Test(t, testALeapBySnapshotHidesNoUndo)
+}
+
+func testALeapBySnapshotHidesNoUndo(t *testing.T) {
 	c := newCluster(t, 1)
 	kept := c.advance()
 	copied := c.disks[0].Snapshot(dataDir)

@@ -14,6 +14,7 @@ import (
 	"tidewater.example/tidewater/internal/knownbug"
 	"tidewater.example/tidewater/internal/store"
 	"tidewater.example/tidewater/internal/stream"
+	"tidewater.example/tidewater/internal/virtual"
 )
 
 func (c *cluster) awaitWarning(i int, text string) {
@@ -30,7 +31,10 @@ func (c *cluster) shortenThird() {
 }
 
 func TestNoBackupLacksTheLogAfterASnapshotWhileAnotherCoreHasIt(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testNoBackupLacksTheLogAfterASnapshotWhileAnotherCoreHasIt)
+}
+
+func testNoBackupLacksTheLogAfterASnapshotWhileAnotherCoreHasIt(t *testing.T) {
 	c := inSegments(t)
 	c.shortenThird()
 	c.must(c.publisher(0)("locks", 3, "state"))
@@ -49,7 +53,10 @@ func TestNoBackupLacksTheLogAfterASnapshotWhileAnotherCoreHasIt(t *testing.T) {
 }
 
 func TestNoReaderHearsOfATrimWhileTheKeeperOfASnapshotsLogRestarts(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testNoReaderHearsOfATrimWhileTheKeeperOfASnapshotsLogRestarts)
+}
+
+func testNoReaderHearsOfATrimWhileTheKeeperOfASnapshotsLogRestarts(t *testing.T) {
 	c := inSegments(t)
 	c.publish(c.dial(), 2, []byte("state"))
 	c.retainOn(2, store.Retention{Bytes: 1})
@@ -70,7 +77,10 @@ func TestNoReaderHearsOfATrimWhileTheKeeperOfASnapshotsLogRestarts(t *testing.T)
 }
 
 func TestALinesFirstSnapshotIsTakenIfLongRetentionsKeepTheLogAfterIt(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testALinesFirstSnapshotIsTakenIfLongRetentionsKeepTheLogAfterIt)
+}
+
+func testALinesFirstSnapshotIsTakenIfLongRetentionsKeepTheLogAfterIt(t *testing.T) {
 	c := inSegments(t)
 	for i := range 2 {
 		c.retainOn(i, store.Retention{Bytes: 1 << 40})

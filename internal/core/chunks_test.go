@@ -12,9 +12,14 @@ import (
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/transport"
+	"tidewater.example/tidewater/internal/virtual"
 )
 
 func TestASnapshotFromBeforeABlackoutComesThroughAReceiverInOneCall(t *testing.T) {
+	virtual.Test(t, testASnapshotFromBeforeABlackoutComesThroughAReceiverInOneCall)
+}
+
+func testASnapshotFromBeforeABlackoutComesThroughAReceiverInOneCall(t *testing.T) {
 	c := newCluster(t, 1)
 	next := c.advance()
 	published, err := c.dial().PublishSnapshot(c.ctx, next, bytes.NewReader(randomState(3*stream.ChunkBytes)))
@@ -24,7 +29,7 @@ func TestASnapshotFromBeforeABlackoutComesThroughAReceiverInOneCall(t *testing.T
 	receiver := c.receiver()
 	c.checkNode(receiver.Addr(), 1)
 
-	client := transport.HTTPClient(c.authority.Credentials(identity.Client, "reader"), nil, identity.Receiver)
+	client := transport.HTTPClient(c.authority.Credentials(identity.Client, "reader"), c.net, identity.Receiver)
 	defer client.CloseIdleConnections()
 	ctx, cancel := context.WithCancel(c.ctx)
 	defer cancel()

@@ -7,9 +7,11 @@ import (
 	"tidewater.example/tidewater"
 	"tidewater.example/tidewater/internal/record"
 	"tidewater.example/tidewater/internal/store"
+	"tidewater.example/tidewater/internal/virtual"
 )
 
 func TestNoClientIDIsHandedOutAgainByAnotherHistory(t *testing.T) {
+	t.Parallel()
 	// Each prepares a loss of all that is committed next, and returns it.
 	copies := func(c *cluster) func() {
 		c.stop(0)
@@ -36,7 +38,7 @@ func TestNoClientIDIsHandedOutAgainByAnotherHistory(t *testing.T) {
 			return copies(c)
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
+		virtual.Run(t, name, func(t *testing.T) {
 			c := newCluster(t, 1)
 			lose := prepare(c)
 			old := c.dial()

@@ -14,9 +14,14 @@ import (
 	"tidewater.example/tidewater/internal/core"
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/transport"
+	"tidewater.example/tidewater/internal/virtual"
 )
 
 func TestStatusWarnsOfWrongClocks(t *testing.T) {
+	virtual.Test(t, testStatusWarnsOfWrongClocks)
+}
+
+func testStatusWarnsOfWrongClocks(t *testing.T) {
 	c := newCluster(t, 3)
 	setBack := func(i int) {
 		c.must(c.cores[i].Close())
@@ -39,6 +44,10 @@ func TestStatusWarnsOfWrongClocks(t *testing.T) {
 }
 
 func TestLeaseTimeIgnoresAJumpOfAllClocks(t *testing.T) {
+	virtual.Test(t, testLeaseTimeIgnoresAJumpOfAllClocks)
+}
+
+func testLeaseTimeIgnoresAJumpOfAllClocks(t *testing.T) {
 	c := newCluster(t, 1)
 	var offset atomic.Int64
 	c.must(c.cores[0].Close())
@@ -52,7 +61,7 @@ func TestLeaseTimeIgnoresAJumpOfAllClocks(t *testing.T) {
 		offset.Store(int64(jump))
 		c.submitApart(client, 1)
 	}
-	reader := transport.HTTPClient(c.authority.Credentials(identity.Client, "reader"), nil, identity.Core)
+	reader := transport.HTTPClient(c.authority.Credentials(identity.Client, "reader"), c.net, identity.Core)
 	defer reader.CloseIdleConnections()
 	for name, option := range map[string]connect.ClientOption{"gRPC": connect.WithGRPC(), "JSON": connect.WithProtoJSON()} {
 		service := tidewaterv1connect.NewSubscribeServiceClient(reader, "https://"+c.addresses[0], option)

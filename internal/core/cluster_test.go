@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"net"
 	"strings"
 	"sync"
 	"testing"
@@ -13,6 +12,7 @@ import (
 	"tidewater.example/tidewater"
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/core"
+	"tidewater.example/tidewater/internal/core/coretest"
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/identity/identitytest"
 	"tidewater.example/tidewater/internal/node"
@@ -20,35 +20,38 @@ import (
 	"tidewater.example/tidewater/internal/store"
 	"tidewater.example/tidewater/internal/transport"
 	"tidewater.example/tidewater/internal/vfs/faultfs"
+	"tidewater.example/tidewater/internal/virtual"
 )
 
 const dataDir, markDir = "/data", "/marks"
 
-// cluster runs cores in this process, on real sockets and disks in memory.
+// cluster runs cores in this process, on disks in memory. Most tests run it in virtual time.
 type cluster struct {
 	t         testing.TB
 	ctx       context.Context
 	authority *identitytest.Cluster
 	addresses []string
-	network   func(core int) transport.Network
-	disks     []*faultfs.Memory
-	cores     []*core.Core
+	// net is the test's own network, and network gives each core's, which may wrap it.
+	net     transport.Network
+	network func(core int) transport.Network
+	disks   []*faultfs.Memory
+	cores   []*core.Core
 	// committed is what the clients were told, by index.
 	committed map[uint64]string
 }
 
 func newCluster(t *testing.T, size int) *cluster {
-	return newClusterOn(t, size, func(int) transport.Network { return transport.TCP{} })
+	return newClusterOn(t, size, func(int) transport.Network { return virtual.Network(t) })
 }
 
 func newClusterOn(t testing.TB, size int, network func(core int) transport.Network) *cluster {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	t.Cleanup(cancel)
 	c := &cluster{t: t, ctx: ctx, authority: identitytest.New(t, size), cores: make([]*core.Core, size), committed: map[uint64]string{}}
-	c.network = network
+	c.net, c.network = virtual.Network(t), network
 	for i := range size {
 		// An address of its own keeps the port free while the core is down.
-		listener, err := net.Listen("tcp", fmt.Sprintf("127.%d.%d.%d:0", 1+rand.IntN(250), rand.IntN(250), 1+i))
+		listener, err := c.net.Listen(fmt.Sprintf("127.%d.%d.%d:0", 1+rand.IntN(250), rand.IntN(250), 1+i))
 		c.must(err)
 		c.addresses = append(c.addresses, listener.Addr().String())
 		c.must(listener.Close())
@@ -126,7 +129,7 @@ func (c *cluster) leader() int {
 
 func (c *cluster) dial() *tidewater.Client {
 	c.t.Helper()
-	client, err := tidewater.Dial(c.ctx, c.authority.File(identity.Client, "client"), c.addresses)
+	client, err := tidewater.Dial(c.ctx, c.authority.File(identity.Client, "client"), c.addresses, coretest.ClientOn(c.net))
 	c.must(err)
 	c.t.Cleanup(client.Close)
 	return client
@@ -161,7 +164,7 @@ func (c *cluster) checkNode(address string, from uint64) {
 	c.t.Helper()
 	subscriber, err := tidewater.NewSubscriber(tidewater.SubscriberConfig{
 		Credentials: c.authority.File(identity.Operator, "reader"), Addresses: []string{address},
-	})
+	}, coretest.SubscriberOn(c.net))
 	c.must(err)
 	defer func() { c.must(subscriber.Close()) }()
 	for command, err := range subscriber.Subscribe(c.ctx, tidewater.From(from)) {

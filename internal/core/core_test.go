@@ -15,13 +15,15 @@ import (
 	"tidewater.example/tidewater/internal/core"
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/vfs/faultfs"
+	"tidewater.example/tidewater/internal/virtual"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
 func TestEverySizeCommitsAndRestarts(t *testing.T) {
+	t.Parallel()
 	for _, size := range []int{1, 3, 5, 7} {
-		t.Run(fmt.Sprint(size), func(t *testing.T) {
+		virtual.Run(t, fmt.Sprint(size), func(t *testing.T) {
 			c := newCluster(t, size)
 			client := c.dial()
 			c.submit(client, 500, 100)
@@ -41,6 +43,10 @@ func TestEverySizeCommitsAndRestarts(t *testing.T) {
 }
 
 func TestPlainRestartNeedsOnlyAMajority(t *testing.T) {
+	virtual.Test(t, testPlainRestartNeedsOnlyAMajority)
+}
+
+func testPlainRestartNeedsOnlyAMajority(t *testing.T) {
 	c := newCluster(t, 3)
 	client := c.dial()
 	c.submit(client, 10, 10)
@@ -55,6 +61,10 @@ func TestPlainRestartNeedsOnlyAMajority(t *testing.T) {
 }
 
 func TestEmptyDiskWaitsForEnoughCores(t *testing.T) {
+	virtual.Test(t, testEmptyDiskWaitsForEnoughCores)
+}
+
+func testEmptyDiskWaitsForEnoughCores(t *testing.T) {
 	c := newCluster(t, 3)
 	client := c.dial()
 	c.submit(client, 10, 10)
@@ -74,6 +84,10 @@ func TestEmptyDiskWaitsForEnoughCores(t *testing.T) {
 }
 
 func TestEmptyFoldersFoundNothing(t *testing.T) {
+	virtual.Test(t, testEmptyFoldersFoundNothing)
+}
+
+func testEmptyFoldersFoundNothing(t *testing.T) {
 	c := newCluster(t, 3)
 	for i := range 3 {
 		c.must(c.cores[i].Close())
@@ -86,6 +100,10 @@ func TestEmptyFoldersFoundNothing(t *testing.T) {
 }
 
 func TestCoreFarBehindFetchesBlocks(t *testing.T) {
+	virtual.Test(t, testCoreFarBehindFetchesBlocks)
+}
+
+func testCoreFarBehindFetchesBlocks(t *testing.T) {
 	c := newCluster(t, 3)
 	client := c.dial()
 	c.submit(client, 10, 10)
@@ -98,6 +116,10 @@ func TestCoreFarBehindFetchesBlocks(t *testing.T) {
 }
 
 func TestDamagedHistoryIsRepaired(t *testing.T) {
+	virtual.Test(t, testDamagedHistoryIsRepaired)
+}
+
+func testDamagedHistoryIsRepaired(t *testing.T) {
 	c := newCluster(t, 3)
 	client := c.dial()
 	c.submit(client, 200, 1000)
@@ -121,6 +143,10 @@ func TestDamagedHistoryIsRepaired(t *testing.T) {
 }
 
 func TestHangingDiskOfTheLeaderHoldsNothingUp(t *testing.T) {
+	virtual.Test(t, testHangingDiskOfTheLeaderHoldsNothingUp)
+}
+
+func testHangingDiskOfTheLeaderHoldsNothingUp(t *testing.T) {
 	c := newCluster(t, 3)
 	client := c.dial()
 	release := make(chan struct{})
@@ -130,6 +156,10 @@ func TestHangingDiskOfTheLeaderHoldsNothingUp(t *testing.T) {
 }
 
 func TestFailedSyncStopsTheCore(t *testing.T) {
+	virtual.Test(t, testFailedSyncStopsTheCore)
+}
+
+func testFailedSyncStopsTheCore(t *testing.T) {
 	c := newCluster(t, 3)
 	client := c.dial()
 	victim := c.leader()
@@ -150,6 +180,10 @@ func TestFailedSyncStopsTheCore(t *testing.T) {
 }
 
 func TestLowDiskRefusesUntilThereIsSpace(t *testing.T) {
+	virtual.Test(t, testLowDiskRefusesUntilThereIsSpace)
+}
+
+func testLowDiskRefusesUntilThereIsSpace(t *testing.T) {
 	c := newCluster(t, 3)
 	client := c.dial()
 	c.submit(client, 10, 10)
@@ -175,6 +209,10 @@ func TestLowDiskRefusesUntilThereIsSpace(t *testing.T) {
 }
 
 func TestCloseHandsLeadershipOver(t *testing.T) {
+	virtual.Test(t, testCloseHandsLeadershipOver)
+}
+
+func testCloseHandsLeadershipOver(t *testing.T) {
 	c := newCluster(t, 3)
 	c.submit(c.dial(), 10, 10)
 	old := c.leader()
@@ -185,6 +223,10 @@ func TestCloseHandsLeadershipOver(t *testing.T) {
 }
 
 func TestBadConfigNamesTheCause(t *testing.T) {
+	virtual.Test(t, testBadConfigNamesTheCause)
+}
+
+func testBadConfigNamesTheCause(t *testing.T) {
 	c := newCluster(t, 3)
 	for want, change := range map[string]func(*core.Config){
 		"the cluster has 3 cores": func(config *core.Config) { config.Cores, config.DataDir = config.Cores[:2], "/other" },

@@ -8,6 +8,7 @@ import (
 	"tidewater.example/tidewater/internal/facts"
 	"tidewater.example/tidewater/internal/paxos"
 	"tidewater.example/tidewater/internal/tune/agree"
+	"tidewater.example/tidewater/internal/virtual"
 )
 
 // keepsCover never ends a cover. The tuned policy does once a witness has been silent for half a second, as on a busy machine.
@@ -22,7 +23,10 @@ func (p keepsCover) Plan(v *paxos.View) paxos.Plan {
 }
 
 func TestACoveredCoreWithAnEmptyDiskRecoversFromTheWitnesses(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testACoveredCoreWithAnEmptyDiskRecoversFromTheWitnesses)
+}
+
+func testACoveredCoreWithAnEmptyDiskRecoversFromTheWitnesses(t *testing.T) {
 	c := newCluster(t, 5)
 	for i := range 4 {
 		c.stop(i)

@@ -1,18 +1,23 @@
 package core_test
 
 import (
-	"net"
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"tidewater.example/tidewater/internal/virtual"
 )
 
 // Each handshake costs both ends processor time. Cores that lack a majority because they are short
 // of it must not use up the rest. A slower machine only makes fewer dials.
 func TestACoreThatLacksAMajorityDoesNotFloodASlowOneWithHandshakes(t *testing.T) {
+	virtual.Test(t, testACoreThatLacksAMajorityDoesNotFloodASlowOneWithHandshakes)
+}
+
+func testACoreThatLacksAMajorityDoesNotFloodASlowOneWithHandshakes(t *testing.T) {
 	c := newCluster(t, 3)
 	c.stop(1, 2)
-	slow, err := net.Listen("tcp", c.addresses[1])
+	slow, err := c.net.Listen(c.addresses[1])
 	c.must(err)
 	defer func() { _ = slow.Close() }()
 	var dials atomic.Int64

@@ -3,15 +3,19 @@ package core_test
 import (
 	"bytes"
 	"maps"
-	"net"
 	"slices"
 	"testing"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/core"
+	"tidewater.example/tidewater/internal/virtual"
 )
 
 func TestDeletedMarkIsMadeAgain(t *testing.T) {
+	virtual.Test(t, testDeletedMarkIsMadeAgain)
+}
+
+func testDeletedMarkIsMadeAgain(t *testing.T) {
 	c := newCluster(t, 1)
 	c.await(0, "it has a mark", func(*v1.NodeStatus) bool { return len(c.disks[0].Snapshot(markDir)) > 0 })
 	c.submit(c.dial(), 1, 1)
@@ -20,6 +24,10 @@ func TestDeletedMarkIsMadeAgain(t *testing.T) {
 }
 
 func TestStartMendsMeta(t *testing.T) {
+	virtual.Test(t, testStartMendsMeta)
+}
+
+func testStartMendsMeta(t *testing.T) {
 	c := newCluster(t, 1)
 	c.must(c.cores[0].Close())
 	files := c.disks[0].Snapshot(dataDir)
@@ -33,11 +41,15 @@ func TestStartMendsMeta(t *testing.T) {
 }
 
 func TestFailedStartLeavesNoSegment(t *testing.T) {
+	virtual.Test(t, testFailedStartLeavesNoSegment)
+}
+
+func testFailedStartLeavesNoSegment(t *testing.T) {
 	c := newCluster(t, 1)
 	c.must(c.cores[0].Close())
 	names := func() []string { return slices.Sorted(maps.Keys(c.disks[0].Snapshot(dataDir))) }
 	before := names()
-	squatter, err := net.Listen("tcp", c.addresses[0])
+	squatter, err := c.net.Listen(c.addresses[0])
 	c.must(err)
 	if _, err := core.Start(c.ctx, c.config(0)); err == nil {
 		t.Fatal("started on a port that is in use")

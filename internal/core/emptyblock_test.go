@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"tidewater.example/tidewater/internal/store"
+	"tidewater.example/tidewater/internal/virtual"
 )
 
 // logEnd has the only core add blocks without commands, and returns its last segment and the size of that.
@@ -21,9 +22,9 @@ func (c *cluster) logEnd() (name string, size int) {
 }
 
 func TestLostBlockWithoutCommandsCostsNone(t *testing.T) {
+	t.Parallel()
 	for before := range 2 {
-		t.Run(fmt.Sprint(before, " commands before it"), func(t *testing.T) {
-			t.Parallel()
+		virtual.Run(t, fmt.Sprint(before, " commands before it"), func(t *testing.T) {
 			c := newCluster(t, 1)
 			client := c.dial()
 			c.submit(client, before, 77)

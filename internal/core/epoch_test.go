@@ -3,6 +3,7 @@ package core_test
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -14,6 +15,7 @@ import (
 	"tidewater.example/tidewater/internal/store"
 	"tidewater.example/tidewater/internal/transport"
 	"tidewater.example/tidewater/internal/vfs/faultfs"
+	"tidewater.example/tidewater/internal/virtual"
 )
 
 func (c *cluster) stop(cores ...int) {
@@ -44,6 +46,7 @@ func (c *cluster) backUp() faultfs.Snapshot {
 		if c.must(err); report.Last.NextIndex() > uint64(len(c.committed)) {
 			break
 		}
+		time.Sleep(time.Millisecond)
 	}
 	return c.disks[0].Snapshot("/backup")
 }
@@ -51,7 +54,7 @@ func (c *cluster) backUp() faultfs.Snapshot {
 func (c *cluster) read(i int) error { return c.readFrom(i, 1) }
 
 func (c *cluster) readFrom(i int, index uint64) error {
-	client := transport.HTTPClient(c.authority.Credentials(identity.Client, "reader"), nil, identity.Core)
+	client := transport.HTTPClient(c.authority.Credentials(identity.Client, "reader"), c.net, identity.Core)
 	defer client.CloseIdleConnections()
 	service := tidewaterv1connect.NewSubscribeServiceClient(client, "https://"+c.addresses[i])
 	_, err := service.Read(c.ctx, connect.NewRequest(&v1.ReadRequest{FromIndex: index}))
@@ -66,6 +69,10 @@ func (c *cluster) refusesReads(i int) {
 }
 
 func TestACoreThatWasRestoredAloneServesNothing(t *testing.T) {
+	virtual.Test(t, testACoreThatWasRestoredAloneServesNothing)
+}
+
+func testACoreThatWasRestoredAloneServesNothing(t *testing.T) {
 	c := newCluster(t, 3)
 	c.submit(c.dial(), 10, 10)
 	backup := c.backUp()
@@ -84,6 +91,10 @@ func TestACoreThatWasRestoredAloneServesNothing(t *testing.T) {
 }
 
 func TestACoreThatMissedARestoreServesNothingAndTeachesNobody(t *testing.T) {
+	virtual.Test(t, testACoreThatMissedARestoreServesNothingAndTeachesNobody)
+}
+
+func testACoreThatMissedARestoreServesNothingAndTeachesNobody(t *testing.T) {
 	c := newCluster(t, 5)
 	c.submit(c.dial(), 10, 10)
 	backup := c.backUp()
@@ -112,6 +123,10 @@ func TestACoreThatMissedARestoreServesNothingAndTeachesNobody(t *testing.T) {
 }
 
 func TestADraftThatMissedTheFoundingJoinsLater(t *testing.T) {
+	virtual.Test(t, testADraftThatMissedTheFoundingJoinsLater)
+}
+
+func testADraftThatMissedTheFoundingJoinsLater(t *testing.T) {
 	c := newCluster(t, 3)
 	c.submit(c.dial(), 10, 10)
 	backup := c.backUp()
@@ -133,6 +148,10 @@ func TestADraftThatMissedTheFoundingJoinsLater(t *testing.T) {
 }
 
 func TestTwoRestoresOfOneBackupShareNoClient(t *testing.T) {
+	virtual.Test(t, testTwoRestoresOfOneBackupShareNoClient)
+}
+
+func testTwoRestoresOfOneBackupShareNoClient(t *testing.T) {
 	c := newCluster(t, 1)
 	c.submit(c.dial(), 1, 10)
 	backup := c.backUp()

@@ -14,6 +14,7 @@ import (
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/store"
 	"tidewater.example/tidewater/internal/stream"
+	"tidewater.example/tidewater/internal/virtual"
 )
 
 // inSegments returns three cores with eight commands, two to a segment.
@@ -46,7 +47,10 @@ func (c *cluster) retainPastSnapshots(i int) {
 }
 
 func TestACoreKeepsTheFallbackThatAnotherGaveUp(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testACoreKeepsTheFallbackThatAnotherGaveUp)
+}
+
+func testACoreKeepsTheFallbackThatAnotherGaveUp(t *testing.T) {
 	c := inSegments(t)
 	client := c.dial()
 	c.publish(client, 2, []byte("good"))
@@ -59,7 +63,10 @@ func TestACoreKeepsTheFallbackThatAnotherGaveUp(t *testing.T) {
 }
 
 func TestALostSnapshotStaysLostWhileACoreIsDown(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testALostSnapshotStaysLostWhileACoreIsDown)
+}
+
+func testALostSnapshotStaysLostWhileACoreIsDown(t *testing.T) {
 	c := newCluster(t, 3)
 	client := c.dial()
 	c.submitApart(client, 4)
@@ -73,7 +80,7 @@ func TestALostSnapshotStaysLostWhileACoreIsDown(t *testing.T) {
 	}
 	c.stop(2)
 	c.never(0, "has trimmed", func(s *v1.NodeStatus) bool { return s.GetOldestIndex() > 1 }) // It asks the others again meanwhile.
-	operator := admin.Client{Credentials: c.authority.Credentials(identity.Operator, "operator")}
+	operator := admin.Client{Credentials: c.authority.Credentials(identity.Operator, "operator"), Network: c.net}
 	if err := operator.Trim(c.ctx, c.addresses[:1], 4, false)[0].Err; err == nil || !strings.Contains(err.Error(), "no core has a good copy") {
 		t.Fatalf("a trim of the only way to the state got %v", err)
 	}
@@ -81,7 +88,10 @@ func TestALostSnapshotStaysLostWhileACoreIsDown(t *testing.T) {
 }
 
 func TestASnapshotIsTakenIfAMajorityKeepsTheLogAfterIt(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testASnapshotIsTakenIfAMajorityKeepsTheLogAfterIt)
+}
+
+func testASnapshotIsTakenIfAMajorityKeepsTheLogAfterIt(t *testing.T) {
 	c := inSegments(t)
 	c.must(c.publisher(0)("locks", 1, "first"))
 	c.retainPastSnapshots(2)

@@ -22,9 +22,14 @@ import (
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/vfs"
 	"tidewater.example/tidewater/internal/vfs/faultfs"
+	"tidewater.example/tidewater/internal/virtual"
 )
 
 func TestAFormerHostDoesNotVoteAfterItsDiskWasVouchedForElsewhere(t *testing.T) {
+	virtual.Test(t, testAFormerHostDoesNotVoteAfterItsDiskWasVouchedForElsewhere)
+}
+
+func testAFormerHostDoesNotVoteAfterItsDiskWasVouchedForElsewhere(t *testing.T) {
 	c := newCluster(t, 3)
 	client, disk := c.dial(), c.disks[0]
 	c.submit(client, 10, 10)
@@ -72,6 +77,10 @@ func (h *heldScrub) Open(name string) (vfs.File, error) {
 }
 
 func TestADamagedBlockIsNotRepairedFromAnotherHistory(t *testing.T) {
+	virtual.Test(t, testADamagedBlockIsNotRepairedFromAnotherHistory)
+}
+
+func testADamagedBlockIsNotRepairedFromAnotherHistory(t *testing.T) {
 	realDir := t.TempDir() // made before the cluster, so that it is removed after the cores have stopped
 	c := newCluster(t, 3)
 	c.submit(c.dial(), 1, 100)
@@ -109,7 +118,7 @@ func TestADamagedBlockIsNotRepairedFromAnotherHistory(t *testing.T) {
 	c.await(0, "it finds the damage", func(s *v1.NodeStatus) bool { return c.read(0) != nil && warns("damaged blocks")(s) })
 
 	// The second core, in another history, answers. Its status shows that the block was dealt with.
-	stranger, err := node.Dial(c.ctx, c.authority.Core(1), nil, c.addresses[0], node.Payload)
+	stranger, err := node.Dial(c.ctx, c.authority.Core(1), c.net, c.addresses[0], node.Payload)
 	c.must(err)
 	block.Body = bytes.ReplaceAll(block.Body, []byte("."), []byte("!"))
 	stranger.Send(paxos.Block{Block: block, Epoch: 7}.Append(nil), block.Body)

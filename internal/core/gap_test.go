@@ -9,6 +9,7 @@ import (
 	"tidewater.example/tidewater"
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/store"
+	"tidewater.example/tidewater/internal/virtual"
 )
 
 // restartAll gives every core a new segment, and empties gossip's memory.
@@ -37,10 +38,15 @@ func (c *cluster) spoilCommand(i int, index uint64, headers bool) {
 }
 
 func TestOnlyWhatAllCoresLackIsCalledLost(t *testing.T) {
+	virtual.Test(t, testOnlyWhatAllCoresLackIsCalledLost)
+}
+
+func testOnlyWhatAllCoresLackIsCalledLost(t *testing.T) {
 	c := newCluster(t, 3)
 	client := c.dial()
 	c.submitApart(client, 2)
 	c.submit(client, 1, 77)
+	c.check(0, 3) // It is in a block before the next.
 	c.submitApart(client, 6)
 	for i := range c.cores {
 		c.await(i, "it has all", func(s *v1.NodeStatus) bool { return s.GetLastIndex() == 9 })
@@ -61,12 +67,14 @@ func TestOnlyWhatAllCoresLackIsCalledLost(t *testing.T) {
 }
 
 func TestBlockThatNoCoreHasTakesNoOtherWithIt(t *testing.T) {
+	t.Parallel()
 	for _, way := range []string{"trim", "restart and trim"} {
-		t.Run(way, func(t *testing.T) {
+		virtual.Run(t, way, func(t *testing.T) {
 			c := newCluster(t, 3)
 			client := c.dial()
 			c.submitApart(client, 2)
 			c.submit(client, 1, 77)
+			c.check(0, 3) // It is in a block before the next.
 			c.submitApart(client, 6)
 			for i := range c.cores {
 				c.awaitOnDisk(i, 1)
@@ -116,10 +124,15 @@ func TestBlockThatNoCoreHasTakesNoOtherWithIt(t *testing.T) {
 }
 
 func TestTrimThatLandsInOneCoresDamageIsMade(t *testing.T) {
+	virtual.Test(t, testTrimThatLandsInOneCoresDamageIsMade)
+}
+
+func testTrimThatLandsInOneCoresDamageIsMade(t *testing.T) {
 	c := newCluster(t, 3)
 	client := c.dial()
 	c.submitApart(client, 2)
 	c.submit(client, 1, 77)
+	c.check(0, 3) // It is in a block before the next.
 	c.submitApart(client, 6)
 	for i := range c.cores {
 		_, err := store.AwaitCurrent(c.ctx, c.disks[i], dataDir)

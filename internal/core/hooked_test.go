@@ -1,9 +1,8 @@
 package core_test
 
 import (
-	"sync"
-
 	"tidewater.example/tidewater/internal/vfs"
+	"tidewater.example/tidewater/internal/virtual"
 )
 
 // hookedDisk calls beforeSync before each sync of a new file. Unlike a hook of faultfs, that may block and use the disk.
@@ -27,10 +26,7 @@ func (f hookedFile) Sync() error {
 	return f.File.Sync()
 }
 
-// heldDisk returns a disk that syncs no file while syncs is locked, and can still be read.
-func heldDisk(disk vfs.FS, syncs *sync.RWMutex) vfs.FS {
-	return hookedDisk{disk, func() {
-		syncs.RLock()
-		defer syncs.RUnlock()
-	}}
+// heldDisk returns a disk that syncs no file while syncs is shut, and can still be read.
+func heldDisk(disk vfs.FS, syncs *virtual.Gate) vfs.FS {
+	return hookedDisk{disk, syncs.Pass}
 }

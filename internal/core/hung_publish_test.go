@@ -13,6 +13,7 @@ import (
 	"tidewater.example/tidewater/internal/core"
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/vfs"
+	"tidewater.example/tidewater/internal/virtual"
 )
 
 // hangingSnapshots is a disk on which the creation or the removal of a snapshot's file may hang.
@@ -47,7 +48,10 @@ func (c *cluster) restartOn(i int, disk vfs.FS) {
 }
 
 func TestAPublisherLeavesACoreWhoseDiskHangsMidway(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAPublisherLeavesACoreWhoseDiskHangsMidway)
+}
+
+func testAPublisherLeavesACoreWhoseDiskHangsMidway(t *testing.T) {
 	c := newCluster(t, 3)
 	next := c.advance()
 	hanging, free := context.WithCancel(c.ctx)
@@ -67,6 +71,10 @@ func TestAPublisherLeavesACoreWhoseDiskHangsMidway(t *testing.T) {
 }
 
 func TestARemovalThatHangsHoldsUpNoStatus(t *testing.T) {
+	virtual.Test(t, testARemovalThatHangsHoldsUpNoStatus)
+}
+
+func testARemovalThatHangsHoldsUpNoStatus(t *testing.T) {
 	c := newCluster(t, 1)
 	hanging, free := context.WithCancel(c.ctx)
 	defer free()

@@ -1,7 +1,6 @@
 package core_test
 
 import (
-	"net"
 	"strings"
 	"testing"
 
@@ -9,10 +8,14 @@ import (
 	"tidewater.example/tidewater/internal/admin"
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/stream"
+	"tidewater.example/tidewater/internal/virtual"
 )
 
 func TestATrimSparesTheLogAfterASnapshotThatOnlyAHungCoreHas(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testATrimSparesTheLogAfterASnapshotThatOnlyAHungCoreHas)
+}
+
+func testATrimSparesTheLogAfterASnapshotThatOnlyAHungCoreHas(t *testing.T) {
 	c := newCluster(t, 3)
 	client, before := c.dial(), randomState(stream.ChunkBytes)
 	c.submitApart(client, 5)
@@ -24,7 +27,7 @@ func TestATrimSparesTheLogAfterASnapshotThatOnlyAHungCoreHas(t *testing.T) {
 	}
 	c.await(2, "it has both snapshots", func(*v1.NodeStatus) bool { return c.snapshotFiles(2) == 2 })
 	c.stop(2)
-	hung, err := net.Listen("tcp", c.addresses[2]) // It takes connections, and says nothing.
+	hung, err := c.net.Listen(c.addresses[2]) // It takes connections, and says nothing.
 	c.must(err)
 	for i := range 2 {
 		c.spoilSnapshot(i, 2, 0)
@@ -32,7 +35,7 @@ func TestATrimSparesTheLogAfterASnapshotThatOnlyAHungCoreHas(t *testing.T) {
 	for i := range 2 {
 		c.cores[i].ScrubSnapshots()
 	}
-	operator := admin.Client{Credentials: c.authority.Credentials(identity.Operator, "operator")}
+	operator := admin.Client{Credentials: c.authority.Credentials(identity.Operator, "operator"), Network: c.net}
 	err = operator.Trim(c.ctx, c.addresses[:1], 5, false)[0].Err
 	c.must(hung.Close())
 	if err == nil || !strings.Contains(err.Error(), "new depots need the log from index 3") {

@@ -11,6 +11,7 @@ import (
 	"tidewater.example/tidewater/internal/core"
 	"tidewater.example/tidewater/internal/knownbug"
 	"tidewater.example/tidewater/internal/store"
+	"tidewater.example/tidewater/internal/virtual"
 )
 
 // awaitStored returns once a core's log has all that is committed.
@@ -43,6 +44,10 @@ func (c *cluster) outrunThird(running int) {
 }
 
 func TestWhatPeersHaveGivenUpDoesNotCountTowardsARetention(t *testing.T) {
+	virtual.Test(t, testWhatPeersHaveGivenUpDoesNotCountTowardsARetention)
+}
+
+func testWhatPeersHaveGivenUpDoesNotCountTowardsARetention(t *testing.T) {
 	const size = 100_000
 	c := newCluster(t, 3)
 	c.submit(c.dial(), 4, size)
@@ -95,11 +100,12 @@ func (c *cluster) cutAtStart(index uint64) error {
 }
 
 func TestAStartKeepsTheCommandsAfterDamageThatNoOtherCoreHas(t *testing.T) {
+	t.Parallel()
 	for name, harm := range map[string]func(*cluster){
 		"a flipped bit":     func(c *cluster) { c.spoilCommand(2, 1, false) },
 		"a missing segment": func(c *cluster) { c.deleteFiles(2, isFirstSegment) },
 	} {
-		t.Run(name, func(t *testing.T) {
+		virtual.Run(t, name, func(t *testing.T) {
 			c := newCluster(t, 3)
 			c.keepAloneOnThird()
 			c.awaitOutlived(2)
@@ -112,6 +118,10 @@ func TestAStartKeepsTheCommandsAfterDamageThatNoOtherCoreHas(t *testing.T) {
 }
 
 func TestACoreThatKeptMoreAndLostItsCommandsCatchesUp(t *testing.T) {
+	virtual.Test(t, testACoreThatKeptMoreAndLostItsCommandsCatchesUp)
+}
+
+func testACoreThatKeptMoreAndLostItsCommandsCatchesUp(t *testing.T) {
 	c := newCluster(t, 3)
 	c.keepAloneOnThird()
 	c.awaitOutlived(2)
@@ -126,9 +136,14 @@ func TestACoreThatKeptMoreAndLostItsCommandsCatchesUp(t *testing.T) {
 }
 
 func TestAStartKeepsTheCommandsAfterDamageThatPeersDeletedMeanwhile(t *testing.T) {
+	virtual.Test(t, testAStartKeepsTheCommandsAfterDamageThatPeersDeletedMeanwhile)
+}
+
+func testAStartKeepsTheCommandsAfterDamageThatPeersDeletedMeanwhile(t *testing.T) {
 	c := newCluster(t, 3)
 	client := c.dial()
 	c.submit(client, 1, 77)
+	c.check(0, 1) // It is in a block before the next.
 	c.submitApart(client, 4)
 	c.awaitStored(2)
 	c.stop(2)

@@ -8,10 +8,14 @@ import (
 	"tidewater.example/tidewater"
 	"tidewater.example/tidewater/internal/store"
 	"tidewater.example/tidewater/internal/stream"
+	"tidewater.example/tidewater/internal/virtual"
 )
 
 func TestNoIndexIsCalledTrimmedWhileACoreKeepsIt(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testNoIndexIsCalledTrimmedWhileACoreKeepsIt)
+}
+
+func testNoIndexIsCalledTrimmedWhileACoreKeepsIt(t *testing.T) {
 	c := newCluster(t, 3)
 	client := c.dial()
 	for min(c.cores[0].Status().GetOldestIndex(), c.cores[1].Status().GetOldestIndex()) <= 2 {

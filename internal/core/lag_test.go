@@ -12,16 +12,20 @@ import (
 	"tidewater.example/tidewater/internal/progress"
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/transport"
+	"tidewater.example/tidewater/internal/virtual"
 )
 
 func TestAStuckApplicationsLagIsOlderThanItsRestartedReceiver(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAStuckApplicationsLagIsOlderThanItsRestartedReceiver)
+}
+
+func testAStuckApplicationsLagIsOlderThanItsRestartedReceiver(t *testing.T) {
 	c := newCluster(t, 1)
 	c.submit(c.dial(), 2, 10)
 	time.Sleep(2 * stream.Promise)
 	started := time.Now()
 	r := c.receiver()
-	client := transport.HTTPClient(c.authority.Credentials(identity.Client, "app"), nil, identity.Receiver)
+	client := transport.HTTPClient(c.authority.Credentials(identity.Client, "app"), c.net, identity.Receiver)
 	defer client.CloseIdleConnections()
 	service := tidewaterv1connect.NewSubscribeServiceClient(client, "https://"+r.Addr())
 	for r.Status().GetLagSeconds() < (time.Since(started) + stream.Promise).Seconds() {

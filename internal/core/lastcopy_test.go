@@ -10,13 +10,19 @@ import (
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/core"
 	"tidewater.example/tidewater/internal/store"
+	"tidewater.example/tidewater/internal/virtual"
 )
 
 func TestABlockThatNoCoreHasForbidsNoRemoval(t *testing.T) {
+	virtual.Test(t, testABlockThatNoCoreHasForbidsNoRemoval)
+}
+
+func testABlockThatNoCoreHasForbidsNoRemoval(t *testing.T) {
 	c := newCluster(t, 3)
 	client := c.dial()
 	c.submitApart(client, 2)
 	c.submit(client, 1, 77)
+	c.check(0, 3) // It is in a block before the next.
 	c.submitApart(client, 2)
 	for i := range c.cores {
 		c.awaitOnDisk(i, 1)
@@ -48,6 +54,10 @@ func TestABlockThatNoCoreHasForbidsNoRemoval(t *testing.T) {
 }
 
 func TestACheckpointPassesNoSnapshotAfterItsSenderDropsTheFlag(t *testing.T) {
+	virtual.Test(t, testACheckpointPassesNoSnapshotAfterItsSenderDropsTheFlag)
+}
+
+func testACheckpointPassesNoSnapshotAfterItsSenderDropsTheFlag(t *testing.T) {
 	c := newCluster(t, 3)
 	client := c.dial()
 	start := func(i int, pastSnapshot bool) {

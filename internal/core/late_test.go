@@ -4,7 +4,6 @@ import (
 	"context"
 	"net"
 	"strings"
-	"sync"
 	"testing"
 
 	"connectrpc.com/connect"
@@ -14,17 +13,18 @@ import (
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/transport"
+	"tidewater.example/tidewater/internal/virtual"
 )
 
-// cutNetwork is one core's. While cut is locked, nothing passes between the first core and the others.
+// cutNetwork is one core's. While cut is shut, nothing passes between the first core and the others.
 type cutNetwork struct {
-	transport.TCP
+	transport.Network
 	first bool
-	cut   *sync.RWMutex
+	cut   *virtual.Gate
 }
 
 func (n cutNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
-	conn, err := n.TCP.Dial(ctx, address)
+	conn, err := n.Network.Dial(ctx, address)
 	if toFirst := strings.Contains(address, ".1:"); err != nil || !n.first && !toFirst {
 		return conn, err
 	}
@@ -49,14 +49,14 @@ func (n cutNetwork) carry(to, from net.Conn) {
 		}
 	}()
 	for data := range sent {
-		n.cut.RLock()
-		n.cut.RUnlock() //nolint:staticcheck // it only waits
+		n.cut.Pass()
 		_, _ = to.Write(data)
 	}
 	_ = to.Close()
 }
 
 func TestARequestThatACutOffCoreMakesLateChangesNothing(t *testing.T) {
+	t.Parallel()
 	type call func(ctx context.Context, client connect.HTTPClient, url string) error
 	withdraw := func(ctx context.Context, client connect.HTTPClient, url string) error {
 		_, err := tidewaterv1connect.NewSnapshotAdminServiceClient(client, url).WithdrawSnapshot(ctx, connect.NewRequest(&v1.WithdrawSnapshotRequest{Index: 1}))
@@ -82,18 +82,18 @@ func TestARequestThatACutOffCoreMakesLateChangesNothing(t *testing.T) {
 		"retire":   {retire, false, 2},
 		"trim":     {trim(3), true, 2},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			cut := new(sync.RWMutex)
-			c := newClusterOn(t, 3, func(core int) transport.Network { return cutNetwork{first: core == 0, cut: cut} })
+		virtual.Run(t, name, func(t *testing.T) {
+			cut := new(virtual.Gate)
+			c := newClusterOn(t, 3, func(core int) transport.Network {
+				return cutNetwork{Network: virtual.Network(t), first: core == 0, cut: cut}
+			})
 			c.submitApart(c.dial(), 3)
 			c.must(c.publisher(0)("", 1, "wrong"))
-			operator := transport.HTTPClientUntil(c.ctx, c.authority.Credentials(identity.Operator, "operator"), nil, identity.Core)
+			operator := transport.HTTPClientUntil(c.ctx, c.authority.Credentials(identity.Operator, "operator"), c.net, identity.Core)
 			c.must(trim(1)(c.ctx, operator, "https://"+c.addresses[0])) // which leaves a connection
 
-			cut.Lock()
-			heal := sync.OnceFunc(cut.Unlock)
-			defer heal()
+			cut.Shut()
+			defer cut.Open()
 			brief, cancel := context.WithTimeout(c.ctx, stream.Promise/4)
 			defer cancel()
 			_ = request.call(brief, operator, "https://"+c.addresses[0])
@@ -102,7 +102,7 @@ func TestARequestThatACutOffCoreMakesLateChangesNothing(t *testing.T) {
 				t.Fatalf("at the second core: %v", err)
 			}
 			c.must(c.publisher(1)("", request.index, "right"))
-			heal()
+			cut.Open()
 
 			c.must(c.publisher(0)("", request.index+1, "after all that the first core has proposed"))
 			status := c.cores[0].Status()

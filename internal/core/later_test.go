@@ -24,6 +24,7 @@ import (
 	"tidewater.example/tidewater/internal/receiver"
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/transport"
+	"tidewater.example/tidewater/internal/virtual"
 )
 
 const (
@@ -34,7 +35,7 @@ const (
 // laterVersion makes every node seem of a later version to the others. It opens their TLS, adds
 // to each frame all that docs/formats.md allows, and sends frames of unknown kinds before it.
 type laterVersion struct {
-	transport.TCP
+	transport.Network
 	t *testing.T
 
 	mu      sync.Mutex
@@ -72,7 +73,7 @@ func (l *laterVersion) Dial(ctx context.Context, address string) (net.Conn, erro
 		return nil, err
 	}
 	defer func() { _ = listener.Close() }()
-	near, err := l.TCP.Dial(ctx, listener.Addr().String())
+	near, err := l.Network.Dial(ctx, listener.Addr().String())
 	if err != nil {
 		return nil, err
 	}
@@ -87,7 +88,7 @@ func (l *laterVersion) Dial(ctx context.Context, address string) (net.Conn, erro
 		if err != nil || l.credentials(from.Peer.Name) == nil {
 			return
 		}
-		to, err := transport.NewEndpoint(l.credentials(from.Peer.Name), nil).Dial(l.t.Context(), address, from.Protocol, identity.Roles())
+		to, err := transport.NewEndpoint(l.credentials(from.Peer.Name), l.Network).Dial(l.t.Context(), address, from.Protocol, identity.Roles())
 		if err != nil {
 			return
 		}
@@ -166,7 +167,11 @@ func (l *laterVersion) extendGossip(body []byte) []byte {
 }
 
 func TestNodesSkipTheFieldsAndKindsOfALaterVersion(t *testing.T) {
-	later := &laterVersion{t: t, nodes: map[string]*identity.Credentials{}, signers: map[stream.SignerID]*stream.Signer{}}
+	virtual.Test(t, testNodesSkipTheFieldsAndKindsOfALaterVersion)
+}
+
+func testNodesSkipTheFieldsAndKindsOfALaterVersion(t *testing.T) {
+	later := &laterVersion{Network: virtual.Network(t), t: t, nodes: map[string]*identity.Credentials{}, signers: map[stream.SignerID]*stream.Signer{}}
 	c := newCluster(t, 3)
 	for i, address := range c.addresses { // a rolling upgrade
 		config := c.config(i)
@@ -220,6 +225,10 @@ type motionWithALaterField struct {
 }
 
 func TestACoreStopsAtADecidedMotionThatItDoesNotKnow(t *testing.T) {
+	virtual.Test(t, testACoreStopsAtADecidedMotionThatItDoesNotKnow)
+}
+
+func testACoreStopsAtADecidedMotionThatItDoesNotKnow(t *testing.T) {
 	for name, motion := range map[string]facts.Motion{`"shred"`: motionOfALaterKind{}, `"spare"`: motionWithALaterField{}} {
 		c := newCluster(t, 1)
 		c.submit(c.dial(), 3, 10)

@@ -9,6 +9,7 @@ import (
 
 	"tidewater.example/tidewater"
 	"tidewater.example/tidewater/internal/knownbug"
+	"tidewater.example/tidewater/internal/virtual"
 	"tidewater.example/tidewater/replica"
 )
 
@@ -20,7 +21,10 @@ func (*lastLease) Snapshot(io.Writer) error               { return nil }
 func (*lastLease) Restore(io.Reader) error                { return nil }
 
 func TestARestoreTakesNoLeaseTimeFromAReplicaUnnoticed(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testARestoreTakesNoLeaseTimeFromAReplicaUnnoticed)
+}
+
+func testARestoreTakesNoLeaseTimeFromAReplicaUnnoticed(t *testing.T) {
 	for _, idle := range []bool{false, true} {
 		c := newCluster(t, 1)
 		c.submit(c.dial(), 1, 10)
@@ -59,7 +63,10 @@ func TestARestoreTakesNoLeaseTimeFromAReplicaUnnoticed(t *testing.T) {
 }
 
 func TestARestoreTakesNoLeaseTimeFromASubscriptionUnnoticed(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testARestoreTakesNoLeaseTimeFromASubscriptionUnnoticed)
+}
+
+func testARestoreTakesNoLeaseTimeFromASubscriptionUnnoticed(t *testing.T) {
 	c := newCluster(t, 1)
 	c.submit(c.dial(), 1, 10)
 	backup, reader := c.backUp(), c.subscriber(c.addresses[0]).Reader
@@ -86,7 +93,10 @@ func TestARestoreTakesNoLeaseTimeFromASubscriptionUnnoticed(t *testing.T) {
 }
 
 func TestARestoreRevivesNoExpiredLease(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testARestoreRevivesNoExpiredLease)
+}
+
+func testARestoreRevivesNoExpiredLease(t *testing.T) {
 	c := newCluster(t, 1)
 	c.submit(c.dial(), 1, 10)
 	backup, reader := c.backUp(), c.subscriber(c.addresses[0]).Reader

@@ -7,6 +7,7 @@ import (
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/facts"
 	"tidewater.example/tidewater/internal/store"
+	"tidewater.example/tidewater/internal/virtual"
 )
 
 // shedWithoutThird stops the third core, and leaves the others with a base that comes after the commands 4 to 60.
@@ -40,7 +41,10 @@ func (c *cluster) shedWithoutThird() *tidewater.Client {
 }
 
 func TestRemovalsWaitForTheBlocksBeforeAReturnedCoresCheckpoint(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testRemovalsWaitForTheBlocksBeforeAReturnedCoresCheckpoint)
+}
+
+func testRemovalsWaitForTheBlocksBeforeAReturnedCoresCheckpoint(t *testing.T) {
 	c := newCluster(t, 3)
 	c.shedWithoutThird()
 	c.start(2)

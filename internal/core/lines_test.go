@@ -22,11 +22,12 @@ import (
 	"tidewater.example/tidewater/internal/store"
 	"tidewater.example/tidewater/internal/subscribe"
 	"tidewater.example/tidewater/internal/transport"
+	"tidewater.example/tidewater/internal/virtual"
 )
 
 // publisher publishes at one core only.
 func (c *cluster) publisher(i int) func(application string, index uint64, state string) error {
-	p := publish.Publisher{Credentials: c.authority.File(identity.Client, "publisher"), Cores: c.addresses[i : i+1]}
+	p := publish.Publisher{Credentials: c.authority.File(identity.Client, "publisher"), Cores: c.addresses[i : i+1], Network: c.net}
 	return func(application string, index uint64, state string) error {
 		_, err := p.Publish(c.ctx, application, subscribe.Position(c.after(index)), strings.NewReader(state))
 		return err
@@ -34,7 +35,7 @@ func (c *cluster) publisher(i int) func(application string, index uint64, state 
 }
 
 func (c *cluster) lineAdmin(i int, role identity.Role) tidewaterv1connect.SnapshotAdminServiceClient {
-	client := transport.HTTPClient(c.authority.Credentials(role, "keeper-of-lines"), nil, identity.Core)
+	client := transport.HTTPClient(c.authority.Credentials(role, "keeper-of-lines"), c.net, identity.Core)
 	c.t.Cleanup(client.CloseIdleConnections)
 	return tidewaterv1connect.NewSnapshotAdminServiceClient(client, "https://"+c.addresses[i])
 }
@@ -76,6 +77,10 @@ func (c *cluster) snapshotFiles(i int) (count int) {
 }
 
 func TestOneOfTwoStatesAtAnIndexWinsAndTheLoserIsTold(t *testing.T) {
+	virtual.Test(t, testOneOfTwoStatesAtAnIndexWinsAndTheLoserIsTold)
+}
+
+func testOneOfTwoStatesAtAnIndexWinsAndTheLoserIsTold(t *testing.T) {
 	c := newCluster(t, 3)
 	c.submit(c.dial(), 9, 1)
 	publishers := []func(string, uint64, string) error{c.publisher(0), c.publisher(1)}
@@ -100,6 +105,10 @@ func TestOneOfTwoStatesAtAnIndexWinsAndTheLoserIsTold(t *testing.T) {
 }
 
 func TestATrimAndAFirstSnapshotAreNeverBothGranted(t *testing.T) {
+	virtual.Test(t, testATrimAndAFirstSnapshotAreNeverBothGranted)
+}
+
+func testATrimAndAFirstSnapshotAreNeverBothGranted(t *testing.T) {
 	c := newCluster(t, 3)
 	client, publish, admin := c.dial(), c.publisher(0), c.lineAdmin(1, identity.Operator)
 	for range 8 {
@@ -124,6 +133,10 @@ func TestATrimAndAFirstSnapshotAreNeverBothGranted(t *testing.T) {
 }
 
 func TestLinesHoldBackTrimsAndOutliveTheirDisks(t *testing.T) {
+	virtual.Test(t, testLinesHoldBackTrimsAndOutliveTheirDisks)
+}
+
+func testLinesHoldBackTrimsAndOutliveTheirDisks(t *testing.T) {
 	c := newCluster(t, 3)
 	c.submitApart(c.dial(), 9)
 	publish, admin := c.publisher(0), c.lineAdmin(1, identity.Operator)
@@ -162,6 +175,10 @@ func TestLinesHoldBackTrimsAndOutliveTheirDisks(t *testing.T) {
 }
 
 func TestABackupWithoutItsSnapshotIsRefused(t *testing.T) {
+	virtual.Test(t, testABackupWithoutItsSnapshotIsRefused)
+}
+
+func testABackupWithoutItsSnapshotIsRefused(t *testing.T) {
 	c := newCluster(t, 1)
 	c.submit(c.dial(), 3, 1)
 	c.must(c.publisher(0)("locks", 2, "state"))
@@ -176,6 +193,10 @@ func TestABackupWithoutItsSnapshotIsRefused(t *testing.T) {
 }
 
 func TestAPublisherThatReturnsFreesAFullDisk(t *testing.T) {
+	virtual.Test(t, testAPublisherThatReturnsFreesAFullDisk)
+}
+
+func testAPublisherThatReturnsFreesAFullDisk(t *testing.T) {
 	c := newCluster(t, 1)
 	client := c.dial()
 	c.submit(client, 1, 1)
@@ -208,6 +229,10 @@ func TestAPublisherThatReturnsFreesAFullDisk(t *testing.T) {
 }
 
 func TestCommandsLeaveRoomForTheNextSnapshot(t *testing.T) {
+	virtual.Test(t, testCommandsLeaveRoomForTheNextSnapshot)
+}
+
+func testCommandsLeaveRoomForTheNextSnapshot(t *testing.T) {
 	c := newCluster(t, 1)
 	client, state := c.dial(), randomState(8<<20)
 	c.submit(client, 3, 1)

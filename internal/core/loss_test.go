@@ -8,13 +8,19 @@ import (
 	"testing"
 
 	"tidewater.example/tidewater"
+	"tidewater.example/tidewater/internal/virtual"
 )
 
 func TestHistoryThatNoCoreHasIsAnError(t *testing.T) {
+	virtual.Test(t, testHistoryThatNoCoreHasIsAnError)
+}
+
+func testHistoryThatNoCoreHasIsAnError(t *testing.T) {
 	c := newCluster(t, 3)
 	client := c.dial()
 	c.submitApart(client, 2)
 	c.submit(client, 1, 77)
+	c.check(0, 3) // It is in a block before the next.
 	c.submitApart(client, 2)
 	c.publish(client, 4, []byte("state"))
 	for i := range c.cores {

@@ -8,19 +8,20 @@ import (
 	"testing"
 
 	"tidewater.example/tidewater"
+	"tidewater.example/tidewater/internal/core/coretest"
 	"tidewater.example/tidewater/internal/identity"
-	"tidewater.example/tidewater/internal/receiver"
 	"tidewater.example/tidewater/internal/transport"
+	"tidewater.example/tidewater/internal/virtual"
 )
 
 // deafNetwork breaks each connection that reads anything while deaf is set.
 type deafNetwork struct {
-	transport.TCP
+	transport.Network
 	deaf *atomic.Bool
 }
 
 func (n deafNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
-	conn, err := n.TCP.Dial(ctx, address)
+	conn, err := n.Network.Dial(ctx, address)
 	if err != nil {
 		return nil, err
 	}
@@ -28,7 +29,7 @@ func (n deafNetwork) Dial(ctx context.Context, address string) (net.Conn, error)
 }
 
 func (n deafNetwork) Listen(address string) (net.Listener, error) {
-	listener, err := n.TCP.Listen(address)
+	listener, err := n.Network.Listen(address)
 	return deafListener{listener, n.deaf}, err
 }
 
@@ -60,11 +61,15 @@ func (c deafConn) Read(p []byte) (int, error) {
 
 // The reader has had the lost command, and lacks only the blocks without commands that were lost after it.
 func TestAReaderGoesOnFromTheEndOfALoss(t *testing.T) {
+	virtual.Test(t, testAReaderGoesOnFromTheEndOfALoss)
+}
+
+func testAReaderGoesOnFromTheEndOfALoss(t *testing.T) {
 	c := newCluster(t, 1)
-	client, network := c.dial(), deafNetwork{deaf: new(atomic.Bool)}
+	client, network := c.dial(), deafNetwork{Network: c.net, deaf: new(atomic.Bool)}
 	depot, err := tidewater.StartReceiver(c.ctx, tidewater.ReceiverConfig{
 		Credentials: c.authority.File(identity.Receiver, "depot"), Seeds: c.addresses, Listen: "127.0.0.1:0",
-	}, func(config *receiver.Config) { config.Node.Network = network })
+	}, coretest.ReceiverOn(network))
 	c.must(err)
 	defer func() { c.must(depot.Close()) }()
 	next, stop := iter.Pull2(depot.Subscribe(c.ctx, tidewater.From(1)))

@@ -11,6 +11,7 @@ import (
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/store"
 	"tidewater.example/tidewater/internal/vfs/faultfs"
+	"tidewater.example/tidewater/internal/virtual"
 )
 
 // loseThird commits up to index 6, of which 3 is damaged on the first two cores. The third is down, and keeps what it had.
@@ -49,7 +50,10 @@ func (c *cluster) checkAroundThird(i int) {
 }
 
 func TestABlockThatNoCoreHasStopsNoRefill(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testABlockThatNoCoreHasStopsNoRefill)
+}
+
+func testABlockThatNoCoreHasStopsNoRefill(t *testing.T) {
 	c := newCluster(t, 3)
 	client := c.dial()
 	c.submitApart(client, 2)
@@ -74,9 +78,9 @@ func TestABlockThatNoCoreHasStopsNoRefill(t *testing.T) {
 
 // It can write no patch, so what it has before the loss is what it has kept.
 func TestACoreKeepsItsLogWhenItPassesABlockThatNoCoreHas(t *testing.T) {
+	t.Parallel()
 	for name, emptied := range map[string]bool{"emptied": true, "away": false} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		virtual.Run(t, name, func(t *testing.T) {
 			c := newCluster(t, 3)
 			client := c.dial()
 			for range 2 {
@@ -115,7 +119,10 @@ func TestACoreKeepsItsLogWhenItPassesABlockThatNoCoreHas(t *testing.T) {
 }
 
 func TestARefillRebuildsALostBlockFromSlotsInMemory(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testARefillRebuildsALostBlockFromSlotsInMemory)
+}
+
+func testARefillRebuildsALostBlockFromSlotsInMemory(t *testing.T) {
 	c := newCluster(t, 3)
 	client := c.dial()
 	c.stop(2)

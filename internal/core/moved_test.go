@@ -15,6 +15,7 @@ import (
 	"tidewater.example/tidewater/internal/knownbug"
 	"tidewater.example/tidewater/internal/record"
 	"tidewater.example/tidewater/internal/store"
+	"tidewater.example/tidewater/internal/virtual"
 )
 
 // listAddresses has the log name the cores' addresses, as after any change of them.
@@ -40,7 +41,10 @@ func (l firstLine) Write(line []byte) (int, error) {
 }
 
 func TestAnEmptiedFounderWaitsToBeToldItsAddress(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAnEmptiedFounderWaitsToBeToldItsAddress)
+}
+
+func testAnEmptiedFounderWaitsToBeToldItsAddress(t *testing.T) {
 	c := newCluster(t, 3)
 	c.listAddresses()
 	for i := range c.cores {
@@ -52,7 +56,10 @@ func TestAnEmptiedFounderWaitsToBeToldItsAddress(t *testing.T) {
 }
 
 func TestAnEmptiedFounderTakesNoEmptyCoresWordThatTheListIsUnchanged(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAnEmptiedFounderTakesNoEmptyCoresWordThatTheListIsUnchanged)
+}
+
+func testAnEmptiedFounderTakesNoEmptyCoresWordThatTheListIsUnchanged(t *testing.T) {
 	c := newCluster(t, 5)
 	c.listAddresses()
 	for i := range c.cores {
@@ -66,7 +73,10 @@ func TestAnEmptiedFounderTakesNoEmptyCoresWordThatTheListIsUnchanged(t *testing.
 }
 
 func TestAFounderThatMissedTheFirstChangeAsksForItsAddress(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAFounderThatMissedTheFirstChangeAsksForItsAddress)
+}
+
+func testAFounderThatMissedTheFirstChangeAsksForItsAddress(t *testing.T) {
 	c := newCluster(t, 3)
 	c.stop(2)
 	c.listAddresses()
@@ -101,13 +111,16 @@ func (c *cluster) startUnplaced(i int, others ...int) {
 }
 
 func TestARestoreFindsCoresThatWereMovedSinceTheBackup(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testARestoreFindsCoresThatWereMovedSinceTheBackup)
+}
+
+func testARestoreFindsCoresThatWereMovedSinceTheBackup(t *testing.T) {
 	c := newCluster(t, 3)
 	c.listAddresses()
 	backup := c.backUp()
 	// One has a new address, and another has taken over its former one.
 	host, _, _ := net.SplitHostPort(c.addresses[1])
-	listener, err := net.Listen("tcp", net.JoinHostPort(host, "0"))
+	listener, err := c.net.Listen(net.JoinHostPort(host, "0"))
 	c.must(err)
 	c.stop(0, 1, 2)
 	c.addresses = []string{c.addresses[0], listener.Addr().String(), c.addresses[1]}
@@ -134,7 +147,10 @@ func TestARestoreFindsCoresThatWereMovedSinceTheBackup(t *testing.T) {
 }
 
 func TestAFounderThatMissedASwapTakesItsOwnAddress(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAFounderThatMissedASwapTakesItsOwnAddress)
+}
+
+func testAFounderThatMissedASwapTakesItsOwnAddress(t *testing.T) {
 	c := newCluster(t, 3)
 	c.stop(2)
 	c.listAddresses()
@@ -154,7 +170,10 @@ func TestAFounderThatMissedASwapTakesItsOwnAddress(t *testing.T) {
 }
 
 func TestAnEmptiedFounderTakesNoOtherCoresAddress(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAnEmptiedFounderTakesNoOtherCoresAddress)
+}
+
+func testAnEmptiedFounderTakesNoOtherCoresAddress(t *testing.T) {
 	c := newCluster(t, 3)
 	c.listAddresses()
 	for i := range c.cores {

@@ -9,10 +9,14 @@ import (
 	"tidewater.example/tidewater/internal/knownbug"
 	"tidewater.example/tidewater/internal/record"
 	"tidewater.example/tidewater/internal/store"
+	"tidewater.example/tidewater/internal/virtual"
 )
 
 func TestCoresThatMissedARestoreStayStoppedAfterARestart(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testCoresThatMissedARestoreStayStoppedAfterARestart)
+}
+
+func testCoresThatMissedARestoreStayStoppedAfterARestart(t *testing.T) {
 	const ousted = "goes on without this core"
 	g := newGrown(t)
 	g.stop(0, 1, 2)
@@ -50,7 +54,10 @@ func TestCoresThatMissedARestoreStayStoppedAfterARestart(t *testing.T) {
 }
 
 func TestCoresThatNeverHearOfARestoreDoNotGoOn(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testCoresThatNeverHearOfARestoreDoNotGoOn)
+}
+
+func testCoresThatNeverHearOfARestoreDoNotGoOn(t *testing.T) {
 	g := newGrown(t)
 	g.stop(0, 1, 2)
 	g.startFounder(g.restored)

@@ -10,6 +10,7 @@ import (
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/store"
 	"tidewater.example/tidewater/internal/vfs"
+	"tidewater.example/tidewater/internal/virtual"
 )
 
 // interruptedCopy calls do once, when a backup is about to write its segment with the place left, from 0.
@@ -32,8 +33,7 @@ func TestABackupKeepsWhatIsTrimmedWhileItIsCopiedOrFails(t *testing.T) {
 	t.Parallel()
 	const runs = 4
 	for _, copied := range []int{0, runs} { // Format made a segment too.
-		t.Run(fmt.Sprint(copied), func(t *testing.T) {
-			t.Parallel()
+		virtual.Run(t, fmt.Sprint(copied), func(t *testing.T) {
 			c := newCluster(t, 1)
 			for run := range runs {
 				if run > 0 {
@@ -71,7 +71,10 @@ func TestABackupKeepsWhatIsTrimmedWhileItIsCopiedOrFails(t *testing.T) {
 }
 
 func TestABackupNamesNoCommandThatItsRestoreTrims(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testABackupNamesNoCommandThatItsRestoreTrims)
+}
+
+func testABackupNamesNoCommandThatItsRestoreTrims(t *testing.T) {
 	c := newCluster(t, 1)
 	c.submitApart(c.dial(), 4)
 	files := c.disks[0].Snapshot(dataDir)

@@ -23,6 +23,7 @@ import (
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/transport"
 	"tidewater.example/tidewater/internal/vfs/faultfs"
+	"tidewater.example/tidewater/internal/virtual"
 )
 
 func (c *cluster) first(from tidewater.Reader, at tidewater.Position) (tidewater.Command, error) {
@@ -76,6 +77,10 @@ func (c *cluster) rename() (stored tidewater.Position, lost faultfs.Snapshot) {
 }
 
 func TestAStoredPositionOutlastsABlackoutThatCostsADisk(t *testing.T) {
+	virtual.Test(t, testAStoredPositionOutlastsABlackoutThatCostsADisk)
+}
+
+func testAStoredPositionOutlastsABlackoutThatCostsADisk(t *testing.T) {
 	c := newCluster(t, 3)
 	stored, _ := c.rename()
 	published, err := c.dial().PublishSnapshot(c.ctx, stored, strings.NewReader("state"))
@@ -98,7 +103,7 @@ func TestAStoredPositionOutlastsABlackoutThatCostsADisk(t *testing.T) {
 		}
 	}
 
-	client := transport.HTTPClient(c.authority.Credentials(identity.Client, "reader"), nil, identity.Core)
+	client := transport.HTTPClient(c.authority.Credentials(identity.Client, "reader"), c.net, identity.Core)
 	defer client.CloseIdleConnections()
 	for name, option := range map[string]connect.ClientOption{"gRPC": connect.WithGRPC(), "JSON": connect.WithProtoJSON()} {
 		service := tidewaterv1connect.NewSubscribeServiceClient(client, "https://"+c.addresses[1], option)
@@ -135,8 +140,9 @@ func otherTrail(proof string) string {
 }
 
 func TestACoreStopsIfItsLostDiskReturnsAfterARenaming(t *testing.T) {
+	t.Parallel()
 	for name, blackouts := range map[string]int{"at once": 0, "after another blackout": 1} {
-		t.Run(name, func(t *testing.T) {
+		virtual.Run(t, name, func(t *testing.T) {
 			c := newCluster(t, 3)
 			stored, lost := c.rename()
 			for range blackouts {
@@ -170,6 +176,10 @@ func TestACoreStopsIfItsLostDiskReturnsAfterARenaming(t *testing.T) {
 }
 
 func TestStatusNamesTheCoreThatTheFirstLeaderAfterABlackoutLacks(t *testing.T) {
+	virtual.Test(t, testStatusNamesTheCoreThatTheFirstLeaderAfterABlackoutLacks)
+}
+
+func testStatusNamesTheCoreThatTheFirstLeaderAfterABlackoutLacks(t *testing.T) {
 	c := newCluster(t, 3)
 	c.advance()
 	c.stop(0, 1, 2)

@@ -10,12 +10,13 @@ import (
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/store"
 	"tidewater.example/tidewater/internal/vfs/faultfs"
+	"tidewater.example/tidewater/internal/virtual"
 )
 
 func TestARefillGoesOnWhenARetentionTakesTheBlocksBeforeItsCheckpoint(t *testing.T) {
+	t.Parallel()
 	for name, stopped := range map[string]bool{"running": false, "stopped meanwhile": true} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		virtual.Run(t, name, func(t *testing.T) {
 			c := newCluster(t, 3)
 			client := c.shedWithoutThird()
 			c.submit(client, 1, 200)
@@ -54,7 +55,10 @@ func TestARefillGoesOnWhenARetentionTakesTheBlocksBeforeItsCheckpoint(t *testing
 }
 
 func TestARefillVotesThoughNoCoreHasABlockBeforeItsCheckpoint(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testARefillVotesThoughNoCoreHasABlockBeforeItsCheckpoint)
+}
+
+func testARefillVotesThoughNoCoreHasABlockBeforeItsCheckpoint(t *testing.T) {
 	c := newCluster(t, 3)
 	c.shedWithoutThird()
 	for i := range 2 {
@@ -80,11 +84,15 @@ func (c *cluster) hasStored(i int, index uint64) bool {
 }
 
 func TestACoreWithTheLastCopyOfABlockIsRemovedOnlyOnceItIsLongSilent(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testACoreWithTheLastCopyOfABlockIsRemovedOnlyOnceItIsLongSilent)
+}
+
+func testACoreWithTheLastCopyOfABlockIsRemovedOnlyOnceItIsLongSilent(t *testing.T) {
 	c := newCluster(t, 3)
 	client := c.dial()
 	c.submitApart(client, 2)
 	c.submit(client, 1, 77)
+	c.check(0, 3) // It is in a block before the next.
 	c.submitApart(client, 2)
 	for i := range c.cores {
 		c.awaitOnDisk(i, 1)

@@ -7,6 +7,7 @@ import (
 	"tidewater.example/tidewater/internal/facts"
 	"tidewater.example/tidewater/internal/store"
 	"tidewater.example/tidewater/internal/stream"
+	"tidewater.example/tidewater/internal/virtual"
 )
 
 // damageUnread has the first cores of three damaged in a command and a snapshot.
@@ -15,6 +16,7 @@ func damageUnread(t *testing.T, cores int) (_ *cluster, state []byte) {
 	client, state := c.dial(), randomState(2*stream.ChunkBytes)
 	c.submitApart(client, 2)
 	c.submit(client, 1, 77)
+	c.check(0, 3) // It is in a block before the next.
 	c.submitApart(client, 2)
 	c.publishToAll(client, 4, state)
 	c.awaitSnapshot(4)
@@ -41,7 +43,10 @@ func (c *cluster) removeLast() {
 }
 
 func TestDamageThatNobodyHasReadIsMendedBeforeTheLastGoodCopyLeaves(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testDamageThatNobodyHasReadIsMendedBeforeTheLastGoodCopyLeaves)
+}
+
+func testDamageThatNobodyHasReadIsMendedBeforeTheLastGoodCopyLeaves(t *testing.T) {
 	c, state := damageUnread(t, 2)
 	c.removeLast()
 	c.check(0, 1)
@@ -49,7 +54,10 @@ func TestDamageThatNobodyHasReadIsMendedBeforeTheLastGoodCopyLeaves(t *testing.T
 }
 
 func TestUnreadDamageOnEveryCoreHoldsUpNoRemoval(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testUnreadDamageOnEveryCoreHoldsUpNoRemoval)
+}
+
+func testUnreadDamageOnEveryCoreHoldsUpNoRemoval(t *testing.T) {
 	c, _ := damageUnread(t, 3)
 	c.removeLast()
 	c.check(0, 4)

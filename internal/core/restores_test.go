@@ -15,9 +15,14 @@ import (
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/transport"
+	"tidewater.example/tidewater/internal/virtual"
 )
 
 func TestABarePositionOutlastsSeveralRestores(t *testing.T) {
+	virtual.Test(t, testABarePositionOutlastsSeveralRestores)
+}
+
+func testABarePositionOutlastsSeveralRestores(t *testing.T) {
 	c := newCluster(t, 1)
 	var stored []tidewater.Position
 	var past tidewater.Position // what the first restore undoes
@@ -49,10 +54,14 @@ func TestABarePositionOutlastsSeveralRestores(t *testing.T) {
 }
 
 func TestACoreThatIsNotLevelDoesNotVouchForItsLogAsItLeaves(t *testing.T) {
+	virtual.Test(t, testACoreThatIsNotLevelDoesNotVouchForItsLogAsItLeaves)
+}
+
+func testACoreThatIsNotLevelDoesNotVouchForItsLogAsItLeaves(t *testing.T) {
 	c := newCluster(t, 3)
 	next := c.advance()
 	c.stop(1, 2)
-	client := transport.HTTPClient(c.authority.Credentials(identity.Client, "reader"), nil, identity.Core)
+	client := transport.HTTPClient(c.authority.Credentials(identity.Client, "reader"), c.net, identity.Core)
 	defer client.CloseIdleConnections()
 	service := tidewaterv1connect.NewSubscribeServiceClient(client, "https://"+c.addresses[0])
 	stale := func() bool {

@@ -9,6 +9,7 @@ import (
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/core"
 	"tidewater.example/tidewater/internal/store"
+	"tidewater.example/tidewater/internal/virtual"
 )
 
 // retainOn restarts a core with a retention.
@@ -23,6 +24,10 @@ func (c *cluster) retainOn(i int, retain store.Retention) {
 }
 
 func TestRetentionFreesTheDiskWithoutWaitingForMuchStream(t *testing.T) {
+	virtual.Test(t, testRetentionFreesTheDiskWithoutWaitingForMuchStream)
+}
+
+func testRetentionFreesTheDiskWithoutWaitingForMuchStream(t *testing.T) {
 	c := newCluster(t, 1)
 	client := c.dial()
 	c.submit(client, 1, 99)
@@ -38,6 +43,10 @@ func TestRetentionFreesTheDiskWithoutWaitingForMuchStream(t *testing.T) {
 }
 
 func TestRetentionWorksOnACoreThatHasNotCaughtUp(t *testing.T) {
+	virtual.Test(t, testRetentionWorksOnACoreThatHasNotCaughtUp)
+}
+
+func testRetentionWorksOnACoreThatHasNotCaughtUp(t *testing.T) {
 	c := newCluster(t, 3)
 	client := c.dial()
 	for range 3 { // Each start begins a segment.

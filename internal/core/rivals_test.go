@@ -5,7 +5,6 @@ package core_test
 import (
 	"fmt"
 	"math/rand/v2"
-	"net"
 	"testing"
 	"time"
 
@@ -18,6 +17,7 @@ import (
 	"tidewater.example/tidewater/internal/store"
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/vfs/faultfs"
+	"tidewater.example/tidewater/internal/virtual"
 )
 
 // grown is a cluster that was founded with one core, and has three.
@@ -46,7 +46,7 @@ func newGrown(t *testing.T) grown {
 
 // seat puts the next core on the list, and gives it an empty disk.
 func (g grown) seat(i int) {
-	listener, err := net.Listen("tcp", fmt.Sprintf("127.%d.%d.%d:0", 1+rand.IntN(250), rand.IntN(250), 1+i))
+	listener, err := g.net.Listen(fmt.Sprintf("127.%d.%d.%d:0", 1+rand.IntN(250), rand.IntN(250), 1+i))
 	g.must(err)
 	g.addresses = append(g.addresses, listener.Addr().String())
 	g.must(listener.Close())
@@ -63,7 +63,8 @@ func (g grown) startAdded(i int) *core.Core {
 	credentials, err := identity.Parse(file)
 	g.must(err)
 	started, err := core.Start(g.ctx, core.Config{
-		Node: node.Config{Credentials: credentials, Advertise: g.addresses[i]}, Cores: g.addresses, DataDir: dataDir, MarkDir: markDir, FS: g.disks[i],
+		Node:  node.Config{Credentials: credentials, Advertise: g.addresses[i], Network: g.net},
+		Cores: g.addresses, DataDir: dataDir, MarkDir: markDir, FS: g.disks[i],
 	})
 	g.must(err)
 	return started
@@ -89,7 +90,10 @@ func (g grown) restored(disk *faultfs.Memory, id store.Identity) error {
 func emptied(*faultfs.Memory, store.Identity) error { return nil }
 
 func TestAddedCoresThatMissedARestoreStopWhenTheyHearOfIt(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAddedCoresThatMissedARestoreStopWhenTheyHearOfIt)
+}
+
+func testAddedCoresThatMissedARestoreStopWhenTheyHearOfIt(t *testing.T) {
 	g := newGrown(t)
 	g.stop(0, 1, 2)
 	began := time.Now()
@@ -117,7 +121,10 @@ func TestAddedCoresThatMissedARestoreStopWhenTheyHearOfIt(t *testing.T) {
 }
 
 func TestAFoundingSaysThatALearnersRestoreDoesNotCount(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAFoundingSaysThatALearnersRestoreDoesNotCount)
+}
+
+func testAFoundingSaysThatALearnersRestoreDoesNotCount(t *testing.T) {
 	g := grown{cluster: newCluster(t, 1)}
 	g.seat(1)
 	g.submit(g.dial(), 1, 10)

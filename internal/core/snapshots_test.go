@@ -17,10 +17,12 @@ import (
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/admin"
 	"tidewater.example/tidewater/internal/core"
+	"tidewater.example/tidewater/internal/core/coretest"
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/record"
 	"tidewater.example/tidewater/internal/store"
 	"tidewater.example/tidewater/internal/stream"
+	"tidewater.example/tidewater/internal/virtual"
 )
 
 func randomState(size int) []byte {
@@ -43,7 +45,7 @@ func (c *cluster) publish(client *tidewater.Client, index uint64, state []byte) 
 }
 
 func (c *cluster) subscriber(addresses ...string) *tidewater.Subscriber {
-	subscriber, err := tidewater.NewSubscriber(tidewater.SubscriberConfig{Credentials: c.authority.File(identity.Operator, "reader"), Addresses: addresses})
+	subscriber, err := tidewater.NewSubscriber(tidewater.SubscriberConfig{Credentials: c.authority.File(identity.Operator, "reader"), Addresses: addresses}, coretest.SubscriberOn(c.net))
 	c.must(err)
 	c.t.Cleanup(func() { c.must(subscriber.Close()) })
 	return subscriber
@@ -70,7 +72,7 @@ func (c *cluster) wantSnapshot(address string, index uint64, want []byte) {
 }
 
 func (c *cluster) trim(before uint64, pastSnapshot bool) (err error) {
-	client := admin.Client{Credentials: c.authority.Credentials(identity.Operator, "operator")}
+	client := admin.Client{Credentials: c.authority.Credentials(identity.Operator, "operator"), Network: c.net}
 	for _, outcome := range client.Trim(c.ctx, c.addresses, before, pastSnapshot) {
 		err = errors.Join(err, outcome.Err)
 	}
@@ -94,6 +96,10 @@ func (c *cluster) submitApart(client *tidewater.Client, count int) {
 }
 
 func TestSnapshotsOfAnySizeComeBackWhole(t *testing.T) {
+	virtual.Test(t, testSnapshotsOfAnySizeComeBackWhole)
+}
+
+func testSnapshotsOfAnySizeComeBackWhole(t *testing.T) {
 	c := newCluster(t, 3)
 	client := c.dial()
 	c.submit(client, 20, 10)
@@ -108,6 +114,10 @@ func TestSnapshotsOfAnySizeComeBackWhole(t *testing.T) {
 }
 
 func TestTrimStopsAtTheSnapshotAndReadersFallBackOnIt(t *testing.T) {
+	virtual.Test(t, testTrimStopsAtTheSnapshotAndReadersFallBackOnIt)
+}
+
+func testTrimStopsAtTheSnapshotAndReadersFallBackOnIt(t *testing.T) {
 	c := newCluster(t, 3)
 	client, state := c.dial(), randomState(700<<10)
 	c.submitApart(client, 8)
@@ -156,6 +166,10 @@ type zeros struct{}
 func (zeros) ReadAt(p []byte, _ int64) (int, error) { clear(p); return len(p), nil }
 
 func TestBadSnapshotsAreRefusedAndChangeNothing(t *testing.T) {
+	virtual.Test(t, testBadSnapshotsAreRefusedAndChangeNothing)
+}
+
+func testBadSnapshotsAreRefusedAndChangeNothing(t *testing.T) {
 	c := newCluster(t, 1)
 	client, state := c.dial(), randomState(300<<10)
 	c.submit(client, 9, 1)
@@ -198,6 +212,10 @@ func TestBadSnapshotsAreRefusedAndChangeNothing(t *testing.T) {
 }
 
 func TestSnapshotNeedsAMajorityAndOutlivesAllItsFirstDisks(t *testing.T) {
+	virtual.Test(t, testSnapshotNeedsAMajorityAndOutlivesAllItsFirstDisks)
+}
+
+func testSnapshotNeedsAMajorityAndOutlivesAllItsFirstDisks(t *testing.T) {
 	c := newCluster(t, 3)
 	client, state := c.dial(), randomState(1<<20)
 	c.submit(client, 5, 1)
@@ -228,6 +246,10 @@ func TestSnapshotNeedsAMajorityAndOutlivesAllItsFirstDisks(t *testing.T) {
 }
 
 func TestDamagedSnapshotIsMendedFromPeersThatAreDamagedElsewhere(t *testing.T) {
+	virtual.Test(t, testDamagedSnapshotIsMendedFromPeersThatAreDamagedElsewhere)
+}
+
+func testDamagedSnapshotIsMendedFromPeersThatAreDamagedElsewhere(t *testing.T) {
 	c := newCluster(t, 3)
 	state := randomState(3 * stream.ChunkBytes)
 	client := c.dial()
@@ -256,6 +278,10 @@ func TestDamagedSnapshotIsMendedFromPeersThatAreDamagedElsewhere(t *testing.T) {
 }
 
 func TestRestoreCarriesTheSnapshotOfItsBackupAndNoLaterOne(t *testing.T) {
+	virtual.Test(t, testRestoreCarriesTheSnapshotOfItsBackupAndNoLaterOne)
+}
+
+func testRestoreCarriesTheSnapshotOfItsBackupAndNoLaterOne(t *testing.T) {
 	c := newCluster(t, 1)
 	client, state := c.dial(), randomState(300<<10)
 	c.submit(client, 5, 1)
@@ -296,6 +322,10 @@ func TestRestoreCarriesTheSnapshotOfItsBackupAndNoLaterOne(t *testing.T) {
 }
 
 func TestRetentionStopsAtTheSnapshotAndSaysSo(t *testing.T) {
+	virtual.Test(t, testRetentionStopsAtTheSnapshotAndSaysSo)
+}
+
+func testRetentionStopsAtTheSnapshotAndSaysSo(t *testing.T) {
 	c := newCluster(t, 1)
 	restart := func(retain store.Retention, past bool) {
 		c.must(c.cores[0].Close())
@@ -332,11 +362,12 @@ func TestRetentionStopsAtTheSnapshotAndSaysSo(t *testing.T) {
 }
 
 func TestAReaderLeavesASnapshotThatIsReplacedMidway(t *testing.T) {
-	t.Run("at a core", func(t *testing.T) {
+	t.Parallel()
+	virtual.Run(t, "at a core", func(t *testing.T) {
 		c := newCluster(t, 1)
 		c.replaceMidway(c.subscriber(c.addresses...).Reader)
 	})
-	t.Run("in a receiver", func(t *testing.T) {
+	virtual.Run(t, "in a receiver", func(t *testing.T) {
 		c := newCluster(t, 1)
 		c.replaceMidway(c.receiver().Reader)
 	})
@@ -345,7 +376,7 @@ func TestAReaderLeavesASnapshotThatIsReplacedMidway(t *testing.T) {
 func (c *cluster) receiver() *tidewater.Receiver {
 	receiver, err := tidewater.StartReceiver(c.ctx, tidewater.ReceiverConfig{
 		Credentials: c.authority.File(identity.Receiver, "depot"), Seeds: c.addresses, Listen: "127.0.0.1:0",
-	})
+	}, coretest.ReceiverOn(c.net))
 	c.must(err)
 	c.t.Cleanup(func() { c.must(receiver.Close()) })
 	return receiver
@@ -356,6 +387,12 @@ func (c *cluster) replaceMidway(from tidewater.Reader) {
 	client := c.dial()
 	c.submit(client, 9, 1)
 	c.publish(client, 2, randomState(40<<20)) // more than the connection's buffers take
+	// A receiver hears of a snapshot a moment after its publisher does.
+	refuse := func(tidewater.Snapshot, io.Reader) error { return errors.ErrUnsupported }
+	for err := error(nil); !errors.Is(err, errors.ErrUnsupported); time.Sleep(time.Millisecond) {
+		c.must(c.ctx.Err())
+		_, err = c.first(from.FromSnapshot(refuse), tidewater.Position{})
+	}
 	var seen []uint64
 	source := from.FromSnapshot(func(s tidewater.Snapshot, state io.Reader) error {
 		if seen = append(seen, s.Index); s.Index == 2 {

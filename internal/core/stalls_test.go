@@ -10,10 +10,11 @@ import (
 	"tidewater.example/tidewater/internal/health"
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/vfs/faultfs"
+	"tidewater.example/tidewater/internal/virtual"
 )
 
 func TestEveryCoreOwnsUpWhenHungDisksStopTheCommits(t *testing.T) {
-	t.Parallel()
+	t.Parallel() // in real time, since a hook holds its disk's mutex
 	c := newCluster(t, 3)
 	client := c.dial()
 	c.submit(client, 1, 10)
@@ -43,7 +44,7 @@ func TestEveryCoreOwnsUpWhenHungDisksStopTheCommits(t *testing.T) {
 }
 
 func TestDisksThatAreAllSlowStillCommit(t *testing.T) {
-	t.Parallel()
+	t.Parallel() // in real time, since a hook holds its disk's mutex
 	c := newCluster(t, 3)
 	client := c.dial()
 	for _, disk := range c.disks {
@@ -60,7 +61,10 @@ func TestDisksThatAreAllSlowStillCommit(t *testing.T) {
 }
 
 func TestALeaderThatHasLostTheOthersNoLongerClaimsToLead(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testALeaderThatHasLostTheOthersNoLongerClaimsToLead)
+}
+
+func testALeaderThatHasLostTheOthersNoLongerClaimsToLead(t *testing.T) {
 	c := newCluster(t, 3)
 	leader := c.leader()
 	for i, disk := range c.disks {

@@ -22,6 +22,7 @@ import (
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/transport"
 	"tidewater.example/tidewater/internal/vfs/faultfs"
+	"tidewater.example/tidewater/internal/virtual"
 )
 
 // startStarved starts a core that takes no snapshot until feed is called.
@@ -65,8 +66,9 @@ func refuseSnapshots(_ faultfs.Op, name string) error {
 }
 
 func TestALostDiskCountsAgainOnlyWithItsSnapshots(t *testing.T) {
+	t.Parallel()
 	for _, loss := range []string{"empty", "old copy"} {
-		t.Run(loss, func(t *testing.T) {
+		virtual.Run(t, loss, func(t *testing.T) {
 			c := newCluster(t, 3)
 			next := c.advance()
 			c.stop(0)
@@ -95,6 +97,10 @@ func TestALostDiskCountsAgainOnlyWithItsSnapshots(t *testing.T) {
 }
 
 func TestARebootedCoreVotesWithoutASnapshotThatAMajorityHasAndIsNotReady(t *testing.T) {
+	virtual.Test(t, testARebootedCoreVotesWithoutASnapshotThatAMajorityHasAndIsNotReady)
+}
+
+func testARebootedCoreVotesWithoutASnapshotThatAMajorityHasAndIsNotReady(t *testing.T) {
 	c := newCluster(t, 3)
 	next := c.advance()
 	c.stop(2)
@@ -109,6 +115,10 @@ func TestARebootedCoreVotesWithoutASnapshotThatAMajorityHasAndIsNotReady(t *test
 }
 
 func TestACoreThatFetchesASnapshotAfterABlackoutHoldsUpNoCommit(t *testing.T) {
+	virtual.Test(t, testACoreThatFetchesASnapshotAfterABlackoutHoldsUpNoCommit)
+}
+
+func testACoreThatFetchesASnapshotAfterABlackoutHoldsUpNoCommit(t *testing.T) {
 	c := newCluster(t, 3)
 	next := c.advance()
 	c.stop(2)
@@ -129,6 +139,10 @@ func TestACoreThatFetchesASnapshotAfterABlackoutHoldsUpNoCommit(t *testing.T) {
 }
 
 func TestNoCoreWaitsForASnapshotThatAllHaveLost(t *testing.T) {
+	virtual.Test(t, testNoCoreWaitsForASnapshotThatAllHaveLost)
+}
+
+func testNoCoreWaitsForASnapshotThatAllHaveLost(t *testing.T) {
 	c := newCluster(t, 3)
 	next := c.advance()
 	c.publishAt(next)
@@ -183,9 +197,9 @@ func (c *cluster) spoilSnapshot(i int, index uint64, place int) {
 }
 
 func TestReadersFallBackFromASnapshotThatIsDamagedOnEveryCore(t *testing.T) {
+	t.Parallel()
 	for _, at := range []string{"core", "receiver"} {
-		t.Run(at, func(t *testing.T) {
-			t.Parallel()
+		virtual.Run(t, at, func(t *testing.T) {
 			c := newCluster(t, 3)
 			client := c.dial()
 			c.submitApart(client, 3)
@@ -204,6 +218,10 @@ func TestReadersFallBackFromASnapshotThatIsDamagedOnEveryCore(t *testing.T) {
 }
 
 func TestATrimStopsAtTheNewestSnapshotThatIsNotLost(t *testing.T) {
+	virtual.Test(t, testATrimStopsAtTheNewestSnapshotThatIsNotLost)
+}
+
+func testATrimStopsAtTheNewestSnapshotThatIsNotLost(t *testing.T) {
 	c := newCluster(t, 3)
 	client, state := c.dial(), randomState(3*stream.ChunkBytes)
 	c.submitApart(client, 4)
@@ -226,6 +244,10 @@ func TestATrimStopsAtTheNewestSnapshotThatIsNotLost(t *testing.T) {
 }
 
 func TestTwoCoresMendASnapshotFromWhatEachHasLeft(t *testing.T) {
+	virtual.Test(t, testTwoCoresMendASnapshotFromWhatEachHasLeft)
+}
+
+func testTwoCoresMendASnapshotFromWhatEachHasLeft(t *testing.T) {
 	c := newCluster(t, 3)
 	client, state := c.dial(), randomState(3*stream.ChunkBytes)
 	c.submitApart(client, 2)
@@ -266,6 +288,10 @@ func (c *cluster) starve(cores ...int) (feeds []func()) {
 }
 
 func TestAWrongAddressMakesNoCoreCountTwiceForASnapshot(t *testing.T) {
+	virtual.Test(t, testAWrongAddressMakesNoCoreCountTwiceForASnapshot)
+}
+
+func testAWrongAddressMakesNoCoreCountTwiceForASnapshot(t *testing.T) {
 	c := newCluster(t, 5)
 	c.advance()
 	feeds := c.starve(2, 3, 4)
@@ -273,7 +299,7 @@ func TestAWrongAddressMakesNoCoreCountTwiceForASnapshot(t *testing.T) {
 	config := c.config(0)
 	config.Cores = slices.Clone(c.addresses)
 	config.Cores[4] = "second-name:1"
-	config.Node.Network = aliasNetwork{alias: config.Cores[4], address: c.addresses[1]}
+	config.Node.Network = aliasNetwork{Network: c.net, alias: config.Cores[4], address: c.addresses[1]}
 	var err error
 	c.cores[0], err = core.Start(c.ctx, config)
 	c.must(err)
@@ -286,15 +312,19 @@ func TestAWrongAddressMakesNoCoreCountTwiceForASnapshot(t *testing.T) {
 
 // aliasNetwork has a second name for one address.
 type aliasNetwork struct {
-	transport.TCP
+	transport.Network
 	alias, address string
 }
 
 func (n aliasNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
-	return n.TCP.Dial(ctx, strings.Replace(address, n.alias, n.address, 1))
+	return n.Network.Dial(ctx, strings.Replace(address, n.alias, n.address, 1))
 }
 
 func TestADiskThatIsLostWhileASnapshotTravelsDoesNotCountForIt(t *testing.T) {
+	virtual.Test(t, testADiskThatIsLostWhileASnapshotTravelsDoesNotCountForIt)
+}
+
+func testADiskThatIsLostWhileASnapshotTravelsDoesNotCountForIt(t *testing.T) {
 	c := newCluster(t, 5)
 	c.advance()
 	feeds := c.starve(2, 3, 4)
@@ -313,6 +343,10 @@ func TestADiskThatIsLostWhileASnapshotTravelsDoesNotCountForIt(t *testing.T) {
 }
 
 func TestACoreIsNotReadyWhileItsLogGoesOnFromASnapshotThatItLacks(t *testing.T) {
+	virtual.Test(t, testACoreIsNotReadyWhileItsLogGoesOnFromASnapshotThatItLacks)
+}
+
+func testACoreIsNotReadyWhileItsLogGoesOnFromASnapshotThatItLacks(t *testing.T) {
 	c := newCluster(t, 3)
 	c.publishAt(c.advance())
 	feed := c.starve(2)[0]
@@ -331,7 +365,7 @@ func TestACoreIsNotReadyWhileItsLogGoesOnFromASnapshotThatItLacks(t *testing.T) 
 // wantNoWordOfSnapshots requires that a core neither offers one, nor says that there is none.
 func (c *cluster) wantNoWordOfSnapshots(i int) {
 	c.t.Helper()
-	client := transport.HTTPClientUntil(c.ctx, c.authority.Credentials(identity.Client, "reader"), nil, identity.Core)
+	client := transport.HTTPClientUntil(c.ctx, c.authority.Credentials(identity.Client, "reader"), c.net, identity.Core)
 	answer, err := tidewaterv1connect.NewSubscribeServiceClient(client, "https://"+c.addresses[i]).
 		NewestSnapshot(c.ctx, connect.NewRequest(&v1.NewestSnapshotRequest{}))
 	if err == nil {
@@ -340,6 +374,10 @@ func (c *cluster) wantNoWordOfSnapshots(i int) {
 }
 
 func TestARecoveringCoreDoesNotSayThatThereIsNoSnapshot(t *testing.T) {
+	virtual.Test(t, testARecoveringCoreDoesNotSayThatThereIsNoSnapshot)
+}
+
+func testARecoveringCoreDoesNotSayThatThereIsNoSnapshot(t *testing.T) {
 	c := newCluster(t, 3)
 	c.advance()
 	c.stop(2)
@@ -358,6 +396,10 @@ func TestARecoveringCoreDoesNotSayThatThereIsNoSnapshot(t *testing.T) {
 }
 
 func TestCoresPassOnSnapshotsAfterAnyNumberOfRestores(t *testing.T) {
+	virtual.Test(t, testCoresPassOnSnapshotsAfterAnyNumberOfRestores)
+}
+
+func testCoresPassOnSnapshotsAfterAnyNumberOfRestores(t *testing.T) {
 	c := newCluster(t, 3)
 	c.advance()
 	var next tidewater.Position

@@ -11,6 +11,7 @@ import (
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/store"
 	"tidewater.example/tidewater/internal/stream"
+	"tidewater.example/tidewater/internal/virtual"
 )
 
 // strandThird leaves the third core with the only copy of the first commands, and none of the next.
@@ -37,6 +38,10 @@ func (c *cluster) strandThird() {
 }
 
 func TestAReaderGetsTheCommandsThatOnlyAStrandedCoreHas(t *testing.T) {
+	virtual.Test(t, testAReaderGetsTheCommandsThatOnlyAStrandedCoreHas)
+}
+
+func testAReaderGetsTheCommandsThatOnlyAStrandedCoreHas(t *testing.T) {
 	c := newCluster(t, 3)
 	c.strandThird()
 	for name, reader := range map[string]tidewater.Reader{"cores": c.subscriber(c.addresses...).Reader, "receiver": c.receiver().Reader} {
@@ -56,6 +61,10 @@ func TestAReaderGetsTheCommandsThatOnlyAStrandedCoreHas(t *testing.T) {
 }
 
 func TestACoreThatCannotCatchUpKeepsItsLogAndHoldsUpNoReader(t *testing.T) {
+	virtual.Test(t, testACoreThatCannotCatchUpKeepsItsLogAndHoldsUpNoReader)
+}
+
+func testACoreThatCannotCatchUpKeepsItsLogAndHoldsUpNoReader(t *testing.T) {
 	c := newCluster(t, 3)
 	c.strandThird()
 	if err := c.readFrom(2, 3); connect.CodeOf(err) != connect.CodeUnavailable {

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"iter"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -17,6 +16,7 @@ import (
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/record"
 	"tidewater.example/tidewater/internal/store"
+	"tidewater.example/tidewater/internal/virtual"
 )
 
 // trimWithout commits six commands, stops a core that has them, and trims five at another.
@@ -25,7 +25,7 @@ func (c *cluster) trimWithout(absent int) {
 	c.submitApart(c.dial(), 6)
 	c.check(absent, 1)
 	c.stop(absent)
-	operator := admin.Client{Credentials: c.authority.Credentials(identity.Operator, "operator")}
+	operator := admin.Client{Credentials: c.authority.Credentials(identity.Operator, "operator"), Network: c.net}
 	c.check(0, 1)
 	c.must(operator.Trim(c.ctx, c.addresses[:1], 6, false)[0].Err)
 }
@@ -44,6 +44,10 @@ func (c *cluster) wantTrimmed(i int) {
 }
 
 func TestAReplacedCoreServesNothingThatWasTrimmed(t *testing.T) {
+	virtual.Test(t, testAReplacedCoreServesNothingThatWasTrimmed)
+}
+
+func testAReplacedCoreServesNothingThatWasTrimmed(t *testing.T) {
 	c := newCluster(t, 3)
 	c.trimWithout(2)
 	c.disks[2].Replace(dataDir, nil)
@@ -73,6 +77,10 @@ func (c *cluster) trimAlone(i int, before uint64) {
 }
 
 func TestNoSnapshotIsTakenBehindTheTrimsOfAnEarlierRelease(t *testing.T) {
+	virtual.Test(t, testNoSnapshotIsTakenBehindTheTrimsOfAnEarlierRelease)
+}
+
+func testNoSnapshotIsTakenBehindTheTrimsOfAnEarlierRelease(t *testing.T) {
 	c := newCluster(t, 3)
 	c.trimAsBefore()
 	c.start(2)
@@ -85,6 +93,10 @@ func TestNoSnapshotIsTakenBehindTheTrimsOfAnEarlierRelease(t *testing.T) {
 }
 
 func TestAReplacedCoreServesNothingThatAnEarlierReleaseTrimmed(t *testing.T) {
+	virtual.Test(t, testAReplacedCoreServesNothingThatAnEarlierReleaseTrimmed)
+}
+
+func testAReplacedCoreServesNothingThatAnEarlierReleaseTrimmed(t *testing.T) {
 	c := newCluster(t, 3)
 	c.trimAsBefore()
 	c.disks[2].Replace(dataDir, nil)
@@ -100,6 +112,10 @@ func TestAReplacedCoreServesNothingThatAnEarlierReleaseTrimmed(t *testing.T) {
 }
 
 func TestTheTrimOfAWrongBackupHidesNothingInTheRestoredHistory(t *testing.T) {
+	virtual.Test(t, testTheTrimOfAWrongBackupHidesNothingInTheRestoredHistory)
+}
+
+func testTheTrimOfAWrongBackupHidesNothingInTheRestoredHistory(t *testing.T) {
 	c := newCluster(t, 3)
 	c.submitApart(c.dial(), 3)
 	right := c.backUp()
@@ -122,6 +138,10 @@ func TestTheTrimOfAWrongBackupHidesNothingInTheRestoredHistory(t *testing.T) {
 }
 
 func TestARefilledCoreGivesUpNothingThatAnAbsentCoreMayKeep(t *testing.T) {
+	virtual.Test(t, testARefilledCoreGivesUpNothingThatAnAbsentCoreMayKeep)
+}
+
+func testARefilledCoreGivesUpNothingThatAnAbsentCoreMayKeep(t *testing.T) {
 	c := newCluster(t, 5)
 	c.submitApart(c.dial(), 8)
 	c.stop(0, 1, 2, 3, 4)
@@ -138,22 +158,30 @@ func TestARefilledCoreGivesUpNothingThatAnAbsentCoreMayKeep(t *testing.T) {
 }
 
 func TestACoreThatMissedATrimHidesItsCommandsBeforeItHasCaughtUp(t *testing.T) {
+	virtual.Test(t, testACoreThatMissedATrimHidesItsCommandsBeforeItHasCaughtUp)
+}
+
+func testACoreThatMissedATrimHidesItsCommandsBeforeItHasCaughtUp(t *testing.T) {
 	c := newCluster(t, 3)
 	c.trimWithout(2)
 	c.stop(0, 1)
-	syncs, config := new(sync.RWMutex), c.config(2)
+	syncs, config := new(virtual.Gate), c.config(2)
 	config.FS = heldDisk(c.disks[2], syncs)
 	var err error
 	c.cores[2], err = core.Start(c.ctx, config)
 	c.must(err)
-	syncs.Lock()
-	defer syncs.Unlock()
+	syncs.Shut()
+	defer syncs.Open()
 	c.start(0)
 	c.start(1)
 	c.wantTrimmed(2)
 }
 
 func TestAReceiverTakesNoNewReaderForTrimmedCommandsThatItStillHas(t *testing.T) {
+	virtual.Test(t, testAReceiverTakesNoNewReaderForTrimmedCommandsThatItStillHas)
+}
+
+func testAReceiverTakesNoNewReaderForTrimmedCommandsThatItStillHas(t *testing.T) {
 	c := newCluster(t, 3)
 	receiver := c.receiver()
 	running, stop := iter.Pull2(receiver.Subscribe(c.ctx, tidewater.From(1)))

@@ -5,12 +5,13 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/internal/stream"
+	"tidewater.example/tidewater/internal/virtual"
 )
 
 func TestACoreServesNothingUntilOthersHaveConfirmedItsHistory(t *testing.T) {
+	t.Parallel()
 	for name, reboots := range map[string]bool{"after a reboot": true, "after a plain restart": false} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		virtual.Run(t, name, func(t *testing.T) {
 			c := newCluster(t, 3)
 			c.submit(c.dial(), 1, 10)
 			c.check(2, 1)

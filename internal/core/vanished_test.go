@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/virtual"
 )
 
 // awaitOnDisk waits until a core's folder has every command from an index on.
@@ -25,6 +26,10 @@ func (c *cluster) awaitOnDisk(i int, from uint64) {
 }
 
 func TestSegmentsDeletedUnderARunningCoreComeBack(t *testing.T) {
+	virtual.Test(t, testSegmentsDeletedUnderARunningCoreComeBack)
+}
+
+func testSegmentsDeletedUnderARunningCoreComeBack(t *testing.T) {
 	c := newCluster(t, 3)
 	client := c.dial()
 	for range 5 {
@@ -61,7 +66,10 @@ func warns(s *v1.NodeStatus, text string) bool {
 }
 
 func TestMendingGoesOnPastAnEarlierPatch(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testMendingGoesOnPastAnEarlierPatch)
+}
+
+func testMendingGoesOnPastAnEarlierPatch(t *testing.T) {
 	c := newCluster(t, 3)
 	client := c.dial()
 	for index := uint64(1); index <= 6; index++ { // Each is read, and so in a block, before the next.
@@ -80,7 +88,10 @@ func TestMendingGoesOnPastAnEarlierPatch(t *testing.T) {
 }
 
 func TestASnapshotDeletedUnderARunningCoreComesBack(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testASnapshotDeletedUnderARunningCoreComesBack)
+}
+
+func testASnapshotDeletedUnderARunningCoreComesBack(t *testing.T) {
 	c := newCluster(t, 3)
 	client := c.dial()
 	c.submit(client, 1, 1)
@@ -105,7 +116,10 @@ func TestASnapshotDeletedUnderARunningCoreComesBack(t *testing.T) {
 }
 
 func TestACoreThatStartsWithoutASegmentSaysSoAtOnce(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testACoreThatStartsWithoutASegmentSaysSoAtOnce)
+}
+
+func testACoreThatStartsWithoutASegmentSaysSoAtOnce(t *testing.T) {
 	c := newCluster(t, 3)
 	c.submit(c.dial(), 1, 77)
 	c.check(0, 1)

@@ -9,13 +9,14 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/internal/transport"
+	"tidewater.example/tidewater/internal/virtual"
 )
 
 // narrowNetwork lets each dialed connection carry 1 MB/s, as a small window on a
 // long link does. It tells wide whenever one starts to carry payloads, with how
 // many to the same address have done so.
 type narrowNetwork struct {
-	transport.TCP
+	transport.Network
 	wide func(count int)
 
 	mu   sync.Mutex // guards busy
@@ -23,7 +24,7 @@ type narrowNetwork struct {
 }
 
 func (n *narrowNetwork) Dial(ctx context.Context, addr string) (net.Conn, error) {
-	conn, err := n.TCP.Dial(ctx, addr)
+	conn, err := n.Network.Dial(ctx, addr)
 	if err != nil {
 		return nil, err
 	}
@@ -49,13 +50,17 @@ func (c *narrowConn) Write(p []byte) (int, error) {
 }
 
 func TestNarrowConnectionsGetCompany(t *testing.T) {
+	virtual.Test(t, testNarrowConnectionsGetCompany)
+}
+
+func testNarrowConnectionsGetCompany(t *testing.T) {
 	least := 4
 	if !transport.BBR() {
 		least = 16
 	}
 	var widened atomic.Bool
 	c := newClusterOn(t, 3, func(int) transport.Network {
-		return &narrowNetwork{busy: map[string]int{}, wide: func(count int) {
+		return &narrowNetwork{Network: virtual.Network(t), busy: map[string]int{}, wide: func(count int) {
 			if count > least+1 { // one more may be gossip's
 				widened.Store(true)
 			}
