@@ -6,6 +6,7 @@ import (
 	"net"
 	"reflect"
 	"strings"
+	"time"
 
 	"github.com/alecthomas/kong"
 	"github.com/xhit/go-str2duration/v2"
@@ -37,12 +38,17 @@ func decodeDuration(ctx *kong.DecodeContext, target reflect.Value) error {
 	if err := ctx.Scan.PopValueInto("duration", &text); err != nil {
 		return err
 	}
+	d, err := parseDuration(text)
+	target.SetInt(int64(d))
+	return err
+}
+
+func parseDuration(text string) (time.Duration, error) {
 	d, err := str2duration.ParseDuration(text)
 	if err != nil {
-		return fmt.Errorf("%q is not a duration such as 90s, 12h, 3d or 2w", text)
+		return 0, fmt.Errorf("%q is not a duration such as 90s, 12h, 3d or 2w", text)
 	}
-	target.SetInt(int64(d))
-	return nil
+	return d, nil
 }
 
 // clusterFlags say how a tool reaches a cluster.

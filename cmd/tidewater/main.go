@@ -13,6 +13,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"tidewater.example/tidewater/internal/decimal"
 	"tidewater.example/tidewater/internal/version"
 )
 
@@ -110,6 +111,7 @@ func newParser(ctx context.Context, line *commandLine) *kong.Kong {
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
 		kong.Vars{"version": "tidewater " + version.String()},
 		kong.TypeMapper(reflect.TypeFor[time.Duration](), kong.MapperFunc(decodeDuration)),
+		decimal.Flags(),
 		kong.Configuration(readConfigFile),
 		kong.BindTo(ctx, (*context.Context)(nil)),
 	)

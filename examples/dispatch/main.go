@@ -4,6 +4,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -12,6 +13,7 @@ import (
 	"math"
 	"os"
 	"os/signal"
+	"strconv"
 	"strings"
 	"syscall"
 	"time"
@@ -25,7 +27,7 @@ var (
 	credentials = flag.String("credentials", "", "a receiver's credentials `file`")
 	seeds       = flag.String("seeds", "", "the cores' `addresses`, with commas between")
 	listen      = flag.String("listen", "127.0.0.1:0", "the `address` on which other receivers reach this one")
-	until       = flag.Uint64("until", math.MaxUint64, "stop once this `index` is applied")
+	until       = flag.String("until", "", "stop once this `index` is applied")
 	planner     = flag.String("client", "", "a client's credentials `file`, for -publish and -move")
 	publish     = flag.Duration("publish", 0, "publish a snapshot this often")
 	move        = flag.String("move", "", "reassign a route, given as `route=depot`, and stop")
@@ -42,6 +44,11 @@ func main() {
 func run() error {
 	if *credentials == "" || *seeds == "" {
 		return errors.New("-credentials and -seeds are required")
+	}
+	// flag.Uint64 would read an index with leading zeros as octal.
+	last, err := strconv.ParseUint(cmp.Or(*until, strconv.FormatUint(math.MaxUint64, 10)), 10, 64)
+	if err != nil {
+		return fmt.Errorf("-until: %w", err)
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
@@ -65,7 +72,7 @@ func run() error {
 	}
 	if route, to, _ := strings.Cut(*move, "="); *move != "" {
 		err = reassign(ctx, depot, &s.Leases, order{Op: "reassign", Route: route, Depot: to})
-	} else if err = depot.Await(ctx, func(p replica.Progress) bool { return p.Next.Index > *until }); ctx.Err() != nil {
+	} else if err = depot.Await(ctx, func(p replica.Progress) bool { return p.Next.Index > last }); ctx.Err() != nil {
 		err = nil // an interrupt is the usual end
 	}
 	depot.Close()

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"math"
 	"reflect"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"tidewater.example/tidewater/internal/bounded"
+	"tidewater.example/tidewater/internal/decimal"
 	"tidewater.example/tidewater/internal/yamlhint"
 )
 
@@ -147,6 +149,8 @@ func inspectMapping(n *yaml.Node, t reflect.Type, key string) error {
 		switch {
 		case t.Kind() == reflect.Map:
 			field = t.Elem()
+		case pair[0].Tag == "!!merge" && value.Kind == yaml.MappingNode:
+			field = t
 		case pair[0].Tag == "!!merge":
 			continue // The merged keys were inspected where they were written.
 		case !known:
@@ -186,6 +190,12 @@ func keysOf(t reflect.Type) map[string]reflect.Type {
 	return fields
 }
 
+// YAML takes a number with leading zeros for octal, and has prefixes for other bases.
+var (
+	leadingZeros = regexp.MustCompile(`^([-+]?)0[0_]*([0-9])`)
+	otherBase    = regexp.MustCompile(`(?i)^[-+]?0[box]`)
+)
+
 func inspectScalar(n *yaml.Node, t reflect.Type, key string) error {
 	want := "a word"
 	switch {
@@ -205,11 +215,15 @@ func inspectScalar(n *yaml.Node, t reflect.Type, key string) error {
 	}
 	if n.Kind == yaml.ScalarNode && t.Kind() != reflect.String && t != reflect.TypeFor[time.Duration]() {
 		n.Tag, n.Style = "", 0 // A number in quotes is still that number.
+		n.Value = leadingZeros.ReplaceAllString(n.Value, "$1$2")
 	}
 	value := reflect.New(t)
-	valid := n.Decode(value.Interface()) == nil
+	valid := n.Decode(value.Interface()) == nil && (t.Kind() == reflect.String || !otherBase.MatchString(n.Value))
 	var number float64
 	if v := value.Elem(); v.CanInt() {
+		if err := decimal.CheckPoint(n.Value); err != nil && t != reflect.TypeFor[time.Duration]() {
+			return fmt.Errorf("line %d: %s: %w", n.Line, key, err)
+		}
 		number = float64(v.Int())
 		var exact float64
 		valid = valid && (n.Decode(&exact) != nil || exact == number) // The decoder would cut 2.5 to 2.

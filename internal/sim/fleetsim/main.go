@@ -11,6 +11,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"tidewater.example/tidewater/internal/decimal"
 	"tidewater.example/tidewater/internal/forced"
 	"tidewater.example/tidewater/internal/lab/scenario"
 	"tidewater.example/tidewater/internal/sim/fleet"
@@ -54,7 +55,7 @@ type command struct {
 
 func main() {
 	var c command
-	context := kong.Parse(&c, kong.Description("Simulate the dissemination of a lab scenario, with blocks as sizes only."))
+	context := kong.Parse(&c, decimal.Flags(), kong.Description("Simulate the dissemination of a lab scenario, with blocks as sizes only."))
 	context.FatalIfErrorf(c.run())
 }
 
