@@ -32,7 +32,7 @@ func (n *nemesis) trimAtTheHead(rounds int) {
 		w.publishAt(w.positionAfter(head))
 		trim := history.Trim{Before: head + 1 - uint64(round/len(between)%3), Call: now()}
 		w.write(func(h *history.History) { h.Trims = append(h.Trims, trim) })
-		n.operate(append([]string{"trim", "--before", fmt.Sprint(trim.Before)}, w.reach(outside)...)...)
+		n.operate(append([]string{"trim", "--yes", "--before", fmt.Sprint(trim.Before)}, w.reach(outside)...)...)
 		between[round%len(between)]()
 		sleep(w.ctx, time.Second)
 		w.awaitFollowers(w.epoch.Load(), w.submitOne())

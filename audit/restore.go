@@ -44,7 +44,7 @@ func (n *nemesis) restore(ctx context.Context) error {
 	w.awaitFollowers(old.epoch.Load(), old.last.Load())
 	early, late := w.dial(sites[0]), w.dial(sites[1])
 	// The mistake that the restore undoes.
-	n.operate(append([]string{"trim", "--past-snapshot", "--before", fmt.Sprint(old.last.Load())}, w.reach(outside)...)...)
+	n.operate(append([]string{"trim", "--yes", "--past-snapshot", "--before", fmt.Sprint(old.last.Load())}, w.reach(outside)...)...)
 
 	stale := n.some(n.receivers, n.third())
 	heal := n.board.cut(bothWays(stale, without(n.peers(), stale)))

@@ -250,7 +250,8 @@ func (s *site) backUpAndRestore() {
 
 func (s *site) trim() {
 	s.wantFailure(adminMachine, "tidewater trim --before 1000000", "beyond the log")
-	output, err := s.try(adminMachine, "tidewater trim --before 2")
+	s.wantFailure(adminMachine, "tidewater trim --before 2", "give --yes")
+	output, err := s.try(adminMachine, "tidewater trim --before 2 --yes")
 	if s.check(err); strings.Count(output, "the oldest index is 2\n") != len(cores) {
 		s.t.Fatalf("trim printed:\n%s", output)
 	}

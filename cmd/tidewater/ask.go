@@ -3,6 +3,7 @@ package main
 import (
 	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -10,8 +11,19 @@ import (
 	"golang.org/x/term"
 )
 
-// onTerminal reports whether there is a person to ask.
-func onTerminal() bool { return term.IsTerminal(int(os.Stdin.Fd())) }
+// confirm says what a step would do that cannot be undone. Unless the command had --yes, it then asks, or fails if there is nobody to ask.
+func confirm(ctx context.Context, warning string, yes bool) error {
+	fmt.Fprintln(os.Stderr, "tidewater:", warning)
+	switch {
+	case yes:
+		return nil
+	case !term.IsTerminal(int(os.Stdin.Fd())):
+		return errors.New("nothing was done; give --yes if that is what you want")
+	case !typesYes(ctx):
+		return errors.New("nothing was done")
+	}
+	return nil
+}
 
 // typesYes asks whether to go on. The end of input, or of ctx, is a no.
 func typesYes(ctx context.Context) bool {

@@ -98,13 +98,7 @@ func (c *benchCommand) confirm(ctx context.Context, cluster cluster) error {
 		return nil
 	}
 	warning := fmt.Sprintf("bench commits junk to the cluster at %s, for good, and every application there will get it", strings.Join(cluster.cores, ","))
-	if !onTerminal() {
-		return fmt.Errorf("%s; give --yes if that is what you want", warning)
-	}
-	if fmt.Fprintf(os.Stderr, "%s.\n", warning); typesYes(ctx) {
-		return nil
-	}
-	return errors.New("nothing was committed")
+	return confirm(ctx, warning, false)
 }
 
 func (c *benchCommand) dialer(cluster cluster) (func(context.Context) (bench.Sender, error), error) {

@@ -62,7 +62,7 @@ func nameFormat2(t *testing.T, as func(string, ...string) []string) {
 	succeeds(t, "", as("operator", "snapshots", "name", "--application", "depot")...)
 	equal(t, "the command after the snapshot", succeeds(t, "", load...), commandLines(9, 9))
 	equal(t, "the snapshot", string(must(os.ReadFile(state))(t)), "state at 8")
-	succeeds(t, "state at 9", as("app", "publish", "--application", "depot", "--index", "9", "--epoch", fmt.Sprint(format2Epoch), "-")...)
+	succeeds(t, "", as("app", "publish", "--application", "depot", "--index", "9", "--epoch", fmt.Sprint(format2Epoch), stateFile(t, "state at 9"))...)
 }
 
 func TestDataOfFormat2OpensWhole(t *testing.T) {

@@ -147,7 +147,7 @@ func TestServedLeasesNeedATableAfterAnEarlierTrim(t *testing.T) {
 	equal(t, "the error of writing", os.WriteFile(state, []byte("[]\n"), 0o600), nil)
 	publish := []string{"publish", "--dir", plain.Dir, "--index", "2", "--epoch", fmt.Sprint(at.Epoch), state, "--application"}
 	succeeds(t, "", append(publish, "another")...)
-	succeeds(t, "", "trim", "--dir", plain.Dir, "--before", "3")
+	succeeds(t, "", "trim", "--dir", plain.Dir, "--before", "3", "--yes")
 	s := serveLeases(plain)
 	s.awaitCode(connect.CodeFailedPrecondition)
 	succeeds(t, "", append(publish, "leases")...)

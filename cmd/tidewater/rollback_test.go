@@ -153,7 +153,7 @@ func TestALeapBySnapshotHidesNoUndo(t *testing.T) {
 		s.submit(fmt.Sprint("new ", index))
 	}
 	must(s.dial(s.ctx, t).PublishSnapshot(s.ctx, s.positionAfter(7, "new 7"), strings.NewReader("state")))(t)
-	succeeds(t, "", "trim", "--dir", s.Dir, "--before", "8")
+	succeeds(t, "", "trim", "--dir", s.Dir, "--before", "8", "--yes")
 	s.submit("new 8")
 	s.kill(3)
 	s.launch(t, 3)

@@ -29,7 +29,7 @@ func TestOperatorsCommandsRideOutTheLeadersDeath(t *testing.T) {
 			t.Parallel()
 			d := startDev(t, t.TempDir(), "--cores", "3", "--receivers", "0")
 			succeeds(t, "", "submit", "--dir", d.dir, "a", "b")
-			succeeds(t, "state", "publish", "--dir", d.dir, "--application", "app", "--index", "2", "--epoch", "1", "-")
+			succeeds(t, "", "publish", "--dir", d.dir, "--application", "app", "--index", "2", "--epoch", "1", stateFile(t, "state"))
 			succeeds(t, "", "expect", "--dir", d.dir, "depot")
 			var leader devcluster.Node
 			for ctx := testContext(t); leader.Name == "" && ctx.Err() == nil; {

@@ -10,6 +10,7 @@ import (
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
+	"tidewater.example/tidewater/internal/admin"
 	"tidewater.example/tidewater/internal/identity"
 )
 
@@ -22,16 +23,24 @@ type snapshotsCommand struct {
 
 type listSnapshotsCommand struct{ clusterFlags }
 
-func (c *listSnapshotsCommand) Run(ctx context.Context) error {
-	cluster, client, err := c.adminClient()
+// survey asks the cores for their status.
+func (f clusterFlags) survey(ctx context.Context) (admin.Report, error) {
+	cluster, client, err := f.adminClient()
 	if err != nil {
-		return err
+		return admin.Report{}, err
 	}
 	targets, err := cluster.targets(nil)
 	if err != nil {
+		return admin.Report{}, err
+	}
+	return client.Survey(ctx, targets, false), nil
+}
+
+func (c *listSnapshotsCommand) Run(ctx context.Context) error {
+	report, err := c.survey(ctx)
+	if err != nil {
 		return err
 	}
-	report := client.Survey(ctx, targets, false)
 	if report.Voting == 0 {
 		return errors.New("no core that votes has answered; see tidewater status")
 	}
@@ -42,6 +51,19 @@ func (c *listSnapshotsCommand) Run(ctx context.Context) error {
 type lineFlags struct {
 	Application string `help:"Whose snapshots." placeholder:"NAME"`
 	Unnamed     bool   `help:"Those of the unnamed line."`
+	Yes         bool   `help:"Go on even if the log cannot stand in for what is deleted. Without it, a terminal is asked, and a script fails."`
+}
+
+// confirmLoss asks whether to go on, if something would be lost.
+func (f lineFlags) confirmLoss(ctx context.Context, cluster clusterFlags, lost func(admin.Report) string) error {
+	report, err := cluster.survey(ctx)
+	if err != nil {
+		return err
+	}
+	if warning := lost(report); warning != "" {
+		return confirm(ctx, warning, f.Yes)
+	}
+	return nil
 }
 
 // Validate is called by the parser.
@@ -85,6 +107,10 @@ type withdrawSnapshotCommand struct {
 }
 
 func (c *withdrawSnapshotCommand) Run(ctx context.Context) error {
+	lost := func(r admin.Report) string { return r.LostByWithdrawing(c.Application, c.Index) }
+	if err := c.confirmLoss(ctx, c.clusterFlags, lost); err != nil {
+		return err
+	}
 	return changeSnapshots(ctx, c.clusterFlags, fmt.Sprintf("withdrew the snapshot at index %d; restart the replicas that have loaded it", c.Index),
 		&v1.WithdrawSnapshotRequest{Application: c.Application, Index: c.Index}, snapshotAdmin.WithdrawSnapshot)
 }
@@ -95,6 +121,10 @@ type retireLineCommand struct {
 }
 
 func (c *retireLineCommand) Run(ctx context.Context) error {
+	lost := func(r admin.Report) string { return r.LostByRetiring(c.Application) }
+	if err := c.confirmLoss(ctx, c.clusterFlags, lost); err != nil {
+		return err
+	}
 	return changeSnapshots(ctx, c.clusterFlags, "retired the line; publishing to it starts it anew",
 		&v1.RetireLineRequest{Application: c.Application}, snapshotAdmin.RetireLine)
 }

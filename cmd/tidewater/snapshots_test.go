@@ -17,8 +17,8 @@ func TestAnOperatorKeepsTheLinesOfSnapshots(t *testing.T) {
 	succeeds(t, "a\nb\nc\nd\n", in("submit")...)
 	var command struct{ Epoch uint64 }
 	equal(t, "the error of reading the epoch", json.Unmarshal([]byte(succeeds(t, "", in("tail", "--json", "--count", "1")...)), &command), nil)
-	publish := func(application, index string, flags ...string) []string {
-		return in(append([]string{"publish", "-", "--application", application, "--index", index, "--epoch", fmt.Sprint(command.Epoch)}, flags...)...)
+	publish := func(state, application, index string, flags ...string) []string {
+		return in(append([]string{"publish", stateFile(t, state), "--application", application, "--index", index, "--epoch", fmt.Sprint(command.Epoch)}, flags...)...)
 	}
 	rows := func(args ...string) string { return strings.Join(strings.Fields(succeeds(t, "", in(args...)...)), " ") }
 	file := filepath.Join(t.TempDir(), "state")
@@ -28,12 +28,12 @@ func TestAnOperatorKeepsTheLinesOfSnapshots(t *testing.T) {
 	}
 	contains(t, "the list", rows("snapshots"), "no snapshots")
 
-	fails(t, "the state is empty", "", publish("locks", "1")...)
-	fails(t, "no application's name", "x", publish("two words", "1")...)
-	succeeds(t, "", publish("counter", "1", "--allow-empty")...)
-	succeeds(t, "good", publish("locks", "2")...)
-	succeeds(t, "wrong", publish("locks", "3")...)
-	fails(t, "other bytes at index 3", "right", publish("locks", "3")...)
+	fails(t, "the state is empty", "", publish("", "locks", "1")...)
+	fails(t, "no application's name", "", publish("x", "two words", "1")...)
+	succeeds(t, "", publish("", "counter", "1", "--allow-empty")...)
+	succeeds(t, "", publish("good", "locks", "2")...)
+	succeeds(t, "", publish("wrong", "locks", "3")...)
+	fails(t, "other bytes at index 3", "", publish("right", "locks", "3")...)
 	equal(t, "the states", load("counter")+load("locks"), "wrong")
 	contains(t, "the status", rows("status"), "counter 1 0 B - trims locks 3 5 B 2 -")
 
@@ -42,18 +42,18 @@ func TestAnOperatorKeepsTheLinesOfSnapshots(t *testing.T) {
 	fails(t, "may not call", "", in("snapshots", "retire", "--application", "locks", "--credentials", devcluster.CredentialsFile(d.dir, devcluster.Client))...)
 	succeeds(t, "", in("snapshots", "withdraw", "--application", "locks", "--index", "3")...)
 	equal(t, "the state after a withdrawal", load("locks"), "good")
-	succeeds(t, "right", publish("locks", "3")...)
+	succeeds(t, "", publish("right", "locks", "3")...)
 
 	contains(t, "the refusal", fmt.Sprint(finish(t, program(t, in("trim", "--before", "4")...), "")), "counter")
 	succeeds(t, "", in("snapshots", "retire", "--application", "counter")...)
 	contains(t, "the list", rows("snapshots"), "HOLDS BACK locks 3 5 B 2 trims")
-	succeeds(t, "", in("trim", "--before", "4")...)
+	succeeds(t, "", in("trim", "--before", "4", "--yes")...)
 	equal(t, "the state after a trim", load("locks"), "right")
 
 	succeeds(t, "e", in("submit")...) // in a block of its own, which a trim can begin at
-	succeeds(t, "at 4", publish("locks", "4")...)
-	succeeds(t, "", in("trim", "--before", "5")...)
-	succeeds(t, "", in("snapshots", "withdraw", "--application", "locks", "--index", "4")...)
+	succeeds(t, "", publish("at 4", "locks", "4")...)
+	succeeds(t, "", in("trim", "--before", "5", "--yes")...)
+	succeeds(t, "", in("snapshots", "withdraw", "--application", "locks", "--index", "4", "--yes")...)
 	contains(t, "the status", rows("status"), `no new depot can start from the line "locks"`)
 }
 
@@ -63,7 +63,7 @@ func TestTailWritesASnapshotAloneOnlyIfItsIndexIsTrimmed(t *testing.T) {
 	succeeds(t, "a", in("submit")...)
 	var command struct{ Epoch uint64 }
 	equal(t, "the error of reading the epoch", json.Unmarshal([]byte(succeeds(t, "", in("tail", "--json", "--count", "1")...)), &command), nil)
-	succeeds(t, "state", in("publish", "-", "--application", "locks", "--index", "1", "--epoch", fmt.Sprint(command.Epoch))...)
+	succeeds(t, "", in("publish", stateFile(t, "state"), "--application", "locks", "--index", "1", "--epoch", fmt.Sprint(command.Epoch))...)
 	file := filepath.Join(t.TempDir(), "state")
 	load := func() string {
 		equal(t, "the output", succeeds(t, "", in("tail", "--application", "locks", "--snapshot-if-trimmed", file, "--count", "0")...), "")

@@ -29,7 +29,7 @@ func TestACutOffStandbyHoldsUpNoReaderThatCanGoOn(t *testing.T) {
 		equal(t, "the error of reading a position", printed.Decode(&seen[i]), nil)
 	}
 	epoch := fmt.Sprint(seen[0].Epoch)
-	succeeds(t, "state", "publish", "-", "--dir", d.dir, "--application", "app", "--index", "3", "--epoch", epoch)
+	succeeds(t, "", "publish", stateFile(t, "state"), "--dir", d.dir, "--application", "app", "--index", "3", "--epoch", epoch)
 	succeeds(t, "", "trim", "--dir", d.dir, "--before", "4")
 
 	ports, release, err := loopback.Reserve(2, 0)

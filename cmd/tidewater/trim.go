@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"strings"
 	"syscall"
 
@@ -17,7 +16,7 @@ type trimCommand struct {
 	clusterFlags
 	Before       uint64 `help:"Commands below this index go, for good. No reader can ask for them afterwards." required:"" placeholder:"INDEX"`
 	PastSnapshot bool   `help:"Delete even commands after the newest snapshot. New depots then cannot start until there is a newer one."`
-	Yes          bool   `help:"On a terminal, do not ask before a trim that leaves new depots unable to start."`
+	Yes          bool   `help:"Go on even if the trim leaves an application or a depot unable to start or go on. Without it, a terminal is asked, and a script fails."`
 }
 
 func (c *trimCommand) Run(ctx context.Context) error {
@@ -49,17 +48,14 @@ func (c *trimCommand) Run(ctx context.Context) error {
 	return nil
 }
 
-// confirm says whom the trim strands, and on a terminal asks whether to go on.
+// confirm says whom the trim strands, and asks whether to go on.
 func (c *trimCommand) confirm(ctx context.Context, report admin.Report) error {
 	whom := report.Stranded(c.Before, c.PastSnapshot)
 	if len(whom) == 0 {
 		return nil
 	}
-	fmt.Fprintf(os.Stderr, "tidewater: without the commands before index %d, these cannot start or go on:\n  %s\n", c.Before, strings.Join(whom, "\n  "))
-	if c.Yes || !onTerminal() || typesYes(ctx) {
-		return nil
-	}
-	return errors.New("nothing was trimmed")
+	const warning = "without the commands before index %d, these cannot start or go on:\n  %s"
+	return confirm(ctx, fmt.Sprintf(warning, c.Before, strings.Join(whom, "\n  ")), c.Yes)
 }
 
 // refusalIn returns the cores' reason if none has trimmed, and asking again would change nothing. A core that was

@@ -40,21 +40,26 @@ func TestTrimSaysWhomItStrandsAndAsksOnATerminal(t *testing.T) {
 		}
 	}
 	expect("no", true, false, "no application has published a snapshot", "--before", "3")
-	for ctx := testContext(t); !strings.Contains(succeeds(t, "", in("status", "--fleet", "--json")...), "billing") && ctx.Err() == nil; {
-		time.Sleep(10 * time.Millisecond)
+	awaitBilling := func(listed bool) {
+		for ctx := testContext(t); strings.Contains(succeeds(t, "", in("status", "--fleet", "--json")...), "billing") != listed && ctx.Err() == nil; {
+			time.Sleep(10 * time.Millisecond)
+		}
 	}
+	awaitBilling(true)
 	expect("", true, false, "receiver-1/billing (at index", "--before", "4")
 	succeeds(t, "", in("tail", "--node", d.nodes[0].Name, "--count", "1")...)
 	expect("yes", true, true, "the oldest index is 2", "--before", "2")
 	expect("no", false, true, "the oldest index is 2", "--before", "2")
 	expect("no", false, true, "every new replica", "--before", "3", "--yes")
-	if o := finish(t, program(t, in("trim", "--before", "4")...), ""); o.status != 0 || !strings.Contains(o.stderr, "every new replica") {
-		t.Errorf("in a script: %+v", o)
-	}
+	fails(t, "give --yes", "", in("trim", "--before", "4")...)
+	succeeds(t, "", in("trim", "--before", "4", "--yes")...)
 
 	var command struct{ Epoch uint64 }
 	equal(t, "the error of reading the epoch", json.Unmarshal([]byte(succeeds(t, "", in("tail", "--json", "--from", "4", "--count", "1")...)), &command), nil)
-	succeeds(t, "state", in("publish", "-", "--application", "locks", "--index", "4", "--epoch", fmt.Sprint(command.Epoch))...)
+	succeeds(t, "", in("publish", stateFile(t, "state"), "--application", "locks", "--index", "4", "--epoch", fmt.Sprint(command.Epoch))...)
+	expect("no", true, false, "receiver-1/billing (at index", "--before", "5")
+	succeeds(t, "", in("retire", "receiver-1/billing")...)
+	awaitBilling(false)
 	expect("no", false, true, "the oldest index is 5", "--before", "5")
 	expect("yes", false, false, "nothing was trimmed: in the line", "--before", "6")
 	expect("yes", false, false, "beyond the log", "--before", "60")

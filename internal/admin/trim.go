@@ -11,7 +11,12 @@ import (
 
 // Stranded says whom a trim would leave with no way to go on, as far as the report shows. It
 // says nothing of a trim that the cores will refuse, or that takes nothing.
+//
+// A subscription that is behind counts whatever snapshots there are: nothing says that it loads any, or whose.
 func (r Report) Stranded(before uint64, pastSnapshot bool) (whom []string) {
+	if r.Voting == 0 {
+		return []string{"whoever is behind: no core that votes has answered, so that is not known"}
+	}
 	takes := func(n Node) bool {
 		return n.Role == identity.Core && n.Detail.NodeStatus != nil && max(n.Detail.GetOldestIndex(), 1) < before
 	}
@@ -31,7 +36,7 @@ func (r Report) Stranded(before uint64, pastSnapshot bool) (whom []string) {
 	switch {
 	case len(lines) == 0:
 		whom = []string{"every new replica or depot, since no application has published a snapshot"}
-	case len(whom) == 0 || !pastSnapshot:
+	case len(whom) > 0 && !pastSnapshot:
 		return nil
 	}
 	if behind := r.behind(before); len(behind) > 0 {
@@ -47,7 +52,7 @@ func (r Report) Stranded(before uint64, pastSnapshot bool) (whom []string) {
 // behind names the subscriptions that have not reached an index, and the receivers that were last heard short of it.
 func (r Report) behind(index uint64) (names []string) {
 	for _, n := range r.Nodes {
-		if n.Role == identity.Receiver && n.Detail.NodeStatus == nil && n.LastIndex+1 < index {
+		if n.Role == identity.Receiver && n.Detail.NodeStatus == nil && !n.NeverHeard && n.LastIndex+1 < index {
 			names = append(names, fmt.Sprintf("%s (%s)", Plain(n.Name), n.State))
 		}
 		for _, p := range n.Detail.GetProgress() {

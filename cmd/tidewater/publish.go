@@ -1,0 +1,139 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"hash"
+	"io"
+	"os"
+	"strings"
+	"time"
+
+	"tidewater.example/tidewater/internal/devcluster"
+	"tidewater.example/tidewater/internal/identity"
+	"tidewater.example/tidewater/internal/publish"
+	"tidewater.example/tidewater/internal/subscribe"
+)
+
+type publishCommand struct {
+	clusterFlags
+	File        string        `arg:"" help:"The state, of up to 4 GiB, or - for standard input. A pipe needs --sha256." type:"path"`
+	Application string        `help:"Whose state it is. Only readers that give this name load it. Without it, the snapshot goes to the unnamed line, which no replica loads." placeholder:"NAME"`
+	Index       uint64        `help:"The last command that the state includes." required:"" placeholder:"N"`
+	Epoch       uint64        `help:"That command's epoch, as \"tidewater tail --json\" prints it." required:"" placeholder:"N"`
+	Proof       string        `help:"That command's proof, likewise. With it, the snapshot is taken in any history that has the same commands, and in no other."`
+	SHA256      digest        `name:"sha256" help:"The state's SHA-256. A state with another is refused as cut short." placeholder:"HEX"`
+	Yes         bool          `help:"Go on even if this replaces the lease service's table. Without it, a terminal is asked, and a script fails."`
+	AllowEmpty  bool          `help:"Publish a state of 0 bytes, which is otherwise taken for a failed export."`
+	Timeout     time.Duration `help:"How long to keep trying." default:"1h"`
+}
+
+func (c *publishCommand) Run(ctx context.Context) error {
+	cluster, err := c.resolve(devcluster.Client)
+	if err != nil {
+		return err
+	}
+	if len(cluster.cores) == 0 {
+		return errors.New("give --cores")
+	}
+	file := os.Stdin
+	if c.File != "-" {
+		file, err = os.Open(c.File)
+		if err != nil {
+			return err
+		}
+		defer func() { _ = file.Close() }()
+	}
+	state, err := c.wholeState(file)
+	if err != nil {
+		return err
+	}
+	if err := c.confirmTable(ctx); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
+	defer cancel()
+	publisher := publish.Publisher{Credentials: cluster.credentials, Cores: cluster.cores, Logger: stderrLogger(), RefuseEmpty: !c.AllowEmpty}
+	s, err := publisher.Publish(ctx, c.Application, subscribe.Position{Index: min(c.Index, 1<<63) + 1, Epoch: c.Epoch, Proof: c.Proof}, state)
+	if errors.Is(err, publish.ErrEmpty) {
+		return fmt.Errorf("%w; see whether its export has failed, or add --allow-empty", err)
+	} else if err != nil {
+		return err
+	}
+	fmt.Printf("published the snapshot at index %d: %d bytes, SHA-256 %x\n", s.Index, s.Size, s.Hash)
+	return nil
+}
+
+// confirmTable asks before a table of leases is published over the service's own.
+func (c *publishCommand) confirmTable(ctx context.Context) error {
+	if c.Application != identity.Leases {
+		return nil
+	}
+	report, err := c.survey(ctx)
+	if err != nil {
+		return err
+	}
+	if report.Voting > 0 && len(report.Line(identity.Leases).GetSnapshots()) == 0 {
+		return nil
+	}
+	return confirm(ctx, "this replaces any table of leases that is published; a lease that it lacks can then be granted a second time", c.Yes)
+}
+
+// wholeState returns a reader of the file that ends without an error only where the state does.
+// A pipe's end proves nothing: it comes also when the producer dies.
+func (c *publishCommand) wholeState(file *os.File) (io.Reader, error) {
+	info, err := file.Stat()
+	switch {
+	case err != nil:
+		return nil, err
+	case info.IsDir():
+		return nil, fmt.Errorf("%s is a folder; pack it into one file", c.File)
+	case c.SHA256 == nil && info.Mode().IsRegular():
+		return file, nil
+	case c.SHA256 == nil:
+		return nil, errors.New("nothing was published: the state is no plain file, and a pipe whose producer has died looks like a whole state; " +
+			"write it to a file first, as in \"export > state && tidewater publish state\", or give its --sha256")
+	case !info.Mode().IsRegular():
+		return &hashedReader{file, sha256.New(), c.SHA256}, nil
+	}
+	// A file is checked ahead, so that it can still be sent more than once.
+	offset, err := file.Seek(0, io.SeekCurrent)
+	if err != nil {
+		return nil, err
+	}
+	_, err = io.Copy(io.Discard, &hashedReader{io.NewSectionReader(file, offset, info.Size()-offset), sha256.New(), c.SHA256})
+	return file, err
+}
+
+// digest is a flag's SHA-256.
+type digest []byte
+
+// UnmarshalText also takes a whole line of sha256sum.
+func (d *digest) UnmarshalText(text []byte) (err error) {
+	digits, _, _ := strings.Cut(strings.TrimSpace(string(text)), " ")
+	*d, err = hex.DecodeString(digits)
+	if err != nil || len(*d) != sha256.Size {
+		return fmt.Errorf("%q is no SHA-256, which has 64 hexadecimal digits", text)
+	}
+	return nil
+}
+
+// hashedReader fails at its end, unless what it has read has the wanted hash.
+type hashedReader struct {
+	from io.Reader
+	read hash.Hash
+	want digest
+}
+
+func (r *hashedReader) Read(p []byte) (int, error) {
+	n, err := r.from.Read(p)
+	r.read.Write(p[:n])
+	if errors.Is(err, io.EOF) && !bytes.Equal(r.read.Sum(nil), r.want) {
+		return n, fmt.Errorf("nothing was published: the state is cut short or changed, for its SHA-256 is %x, not %x", r.read.Sum(nil), r.want)
+	}
+	return n, err
+}
