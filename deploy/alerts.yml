@@ -15,7 +15,10 @@ groups:
       - record: tidewater:core
         expr: group by (job, instance, cluster, exported_cluster) (tidewater:core_seen)
       - record: tidewater:cluster_voting
-        expr: sum by (cluster, exported_cluster) (tidewater:core * on (job, instance) group_left () tidewater_voting)
+        # A core that is cut off from the others would vote, but is not ready.
+        expr: |
+          sum by (cluster, exported_cluster) (
+            tidewater:core * on (job, instance) group_left () (tidewater_ready == 0 or tidewater_voting))
       - record: tidewater:cluster_cores
         expr: max by (cluster, exported_cluster) (tidewater:core * on (job, instance) group_left () tidewater_cores)
 
@@ -27,8 +30,10 @@ groups:
         for: 30s
         labels: {severity: page}
       - alert: TidewaterIsShortOfCores
-        # A core is missing, and the rest are a bare majority or fewer.
-        expr: tidewater:cluster_voting < tidewater:cluster_cores and tidewater:cluster_voting <= (tidewater:cluster_cores + 1) / 2
+        # One more lost core would stop commits. A cluster of one core has chosen that.
+        expr: |
+          tidewater:cluster_voting <= floor(tidewater:cluster_cores / 2) + 1
+            unless (tidewater:cluster_cores == 1 and tidewater:cluster_voting == 1)
         for: 1m
         labels: {severity: page}
       - alert: TidewaterDiskFillsWithinSixHours

@@ -60,6 +60,54 @@ tests:
       - {alertname: TidewaterIsShortOfCores, eval_time: 10m, exp_alerts: []}
       - {alertname: TidewaterIsShortOfCores, eval_time: 20m, exp_alerts: [*prod]}
 
+  - name: five of six are enough, and four are short
+    interval: 1m
+    input_series:
+      - {series: 'tidewater_info{role="core", cluster="prod"}', values: 1x21}
+      - {series: 'up{}', values: 1x21}
+      - {series: tidewater_voting, values: 5x10 4x10}
+      - {series: tidewater_cores, values: 6x21}
+    alert_rule_test:
+      - {alertname: TidewaterIsShortOfCores, eval_time: 10m, exp_alerts: []}
+      - {alertname: TidewaterIsShortOfCores, eval_time: 20m, exp_alerts: [*prod]}
+
+  - name: four of four are enough, and three are short
+    interval: 1m
+    input_series:
+      - {series: 'tidewater_info{role="core", cluster="prod"}', values: 1x21}
+      - {series: 'up{}', values: 1x21}
+      - {series: tidewater_voting, values: 4x10 3x10}
+      - {series: tidewater_cores, values: 4x21}
+    alert_rule_test:
+      - {alertname: TidewaterIsShortOfCores, eval_time: 10m, exp_alerts: []}
+      - {alertname: TidewaterIsShortOfCores, eval_time: 20m, exp_alerts: [*prod]}
+
+  - name: two of two are short
+    interval: 1m
+    input_series:
+      - {series: 'tidewater_info{role="core", cluster="prod"}', values: 1x21}
+      - {series: 'up{}', values: 1x21}
+      - {series: tidewater_voting, values: 3x10 2x10}
+      - {series: tidewater_cores, values: 3x10 2x10}
+    alert_rule_test:
+      - {alertname: TidewaterIsShortOfCores, eval_time: 10m, exp_alerts: []}
+      - {alertname: TidewaterIsShortOfCores, eval_time: 20m, exp_alerts: [*prod]}
+
+  - name: a core that is cut off does not count
+    interval: 1m
+    input_series:
+      - {series: 'tidewater_info{role="core", cluster="prod"}', values: 1x21}
+      - {series: 'up{}', values: 1x21}
+      - {series: tidewater_voting, values: 2x21}
+      - {series: tidewater_cores, values: 3x21}
+      - {series: 'tidewater_info{instance="far", role="core", cluster="prod"}', values: 1x21}
+      - {series: 'up{instance="far"}', values: 1x21}
+      - {series: 'tidewater_voting{instance="far"}', values: 1x21}
+      - {series: 'tidewater_ready{instance="far"}', values: 1x10 0x10}
+    alert_rule_test:
+      - {alertname: TidewaterIsShortOfCores, eval_time: 10m, exp_alerts: []}
+      - {alertname: TidewaterIsShortOfCores, eval_time: 20m, exp_alerts: [*prod]}
+
   - name: a disk that reaches the reserve in five hours, and zero in fourteen
     interval: 1m
     input_series:

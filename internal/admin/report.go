@@ -12,7 +12,6 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
-	"tidewater.example/tidewater/internal/facts"
 	"tidewater.example/tidewater/internal/health"
 	"tidewater.example/tidewater/internal/identity"
 )
@@ -76,11 +75,9 @@ func newReport(credentials *identity.Credentials, answers []answer, now time.Tim
 	r := Report{Cluster: credentials.Cluster(), Cores: credentials.Cores(), Problems: []string{}, Nodes: []Node{}}
 	names := credentials.CoreNames()
 	if list := latestList(answers); list.GetListed() {
-		names, r.Cores = nil, 0
+		names, r.Cores = nil, health.Members(list)
 		for _, core := range list.GetCores() {
-			if names = append(names, core.GetName()); core.GetRole() != string(facts.Learner) {
-				r.Cores++
-			}
+			names = append(names, core.GetName())
 		}
 		answers = slices.DeleteFunc(answers, func(a answer) bool { return a.Role == identity.Core && a.err != nil && !lists(list, a.Address) })
 	}
@@ -199,7 +196,7 @@ func (r *Report) diagnoseQuorum() {
 	case r.Leader == "":
 		r.problem("No core leads. If this lasts for more than a few seconds, check the links between the cores.")
 		r.blameCores()
-	case r.Voting == majority && r.Voting < r.Cores:
+	case r.Voting == majority && r.Cores > 1:
 		r.problem("Only %d of %d cores answer and vote: one more failure stops commits. Restart none of them.", r.Voting, r.Cores)
 	}
 }

@@ -86,7 +86,7 @@ func (m metrics) agreement(a *v1.Agreement) {
 	m.gauge("disk_free_bytes", "The room left on the log's disk.", float64(a.GetDiskFreeBytes()))
 	m.gauge("disk_reserve_bytes", "The room below which this core refuses submits.", float64(a.GetDiskReserveBytes()))
 	m.gauge("disk_low", "Whether this core refuses submits for want of room.", one(a.GetDiskLow()))
-	m.gauge("cores", "How many cores the cluster has.", float64(len(a.GetCores())))
+	m.gauge("cores", "How many cores a majority is taken from. One that is joining does not count.", float64(health.Members(a)))
 	for _, c := range a.GetCores() {
 		m.gauge("core_connected", "Whether this core is in touch with a core.", one(c.GetConnected()), "core", c.GetName())
 		m.gauge("core_round_trip_seconds", "The round trip to a core.", c.GetRoundTripSeconds(), "core", c.GetName())
