@@ -31,8 +31,6 @@ func (f leaseFlags) leaseServer(config *receiver.Config) (*leaseapi.Server, erro
 		return nil, fmt.Errorf("--leases: the credentials are those of %s; to submit takes a client's", self)
 	case every <= 0:
 		return nil, errors.New("--leases-publish-every must be above 0")
-	case !self.MayPublish(leaseapi.Application):
-		every = 0
 	}
 	server := leaseapi.New(leaseapi.Config{Credentials: f.Leases, Cores: config.Seeds, PublishEvery: every, Logger: config.Node.Logger})
 	config.Mount, config.Learned = server.Mount, server.SetCores

@@ -31,7 +31,7 @@ type Config struct {
 	// Credentials is the path of a client's credentials, under which all requests are submitted.
 	Credentials string
 	Cores       []string
-	// PublishEvery is how often the table is published, or 0 for never.
+	// PublishEvery is how often the table is published, if the credentials may do that.
 	PublishEvery time.Duration
 	Logger       *slog.Logger
 }
@@ -40,9 +40,11 @@ type Config struct {
 type Server struct {
 	config Config
 
-	mu      sync.Mutex
+	mu      sync.Mutex // guards the fields below
 	current *spell
 	cores   []string
+	// credentials is nil until the file has been read.
+	credentials *identity.Credentials
 }
 
 // spell is a time during which the Server answers from one table, or cannot answer for one reason.
@@ -82,9 +84,10 @@ func (s *state) Restore(r io.Reader) error {
 func (s *state) Freeze() func(io.Writer) error { return s.Clone().Snapshot }
 
 var (
-	errStarting    = errors.New("the table of leases is being loaded")
-	errUnpublished = errors.New("no table of leases is published yet, and these credentials may not publish one: start a receiver with credentials from \"tidewater issue client NAME --publish " + Application + "\"")
-	errNoTable     = errors.New("the log is trimmed, so the leases in force are not known: publish their table with \"tidewater publish --application " + Application + "\"")
+	errStarting     = errors.New("the table of leases is being loaded")
+	errUnpublished  = errors.New("no table of leases is published yet, and these credentials may not publish one: start a receiver with credentials from \"tidewater issue client NAME --publish " + Application + "\"")
+	errRightChanged = errors.New("the credentials were renewed with another right to publish")
+	errNoTable      = errors.New("the log is trimmed, so the leases in force are not known: publish their table with \"tidewater publish --application " + Application + "\"")
 )
 
 // New returns a Server that refuses calls until it runs.
@@ -139,7 +142,16 @@ func (s *Server) Run(ctx context.Context, receiver *tidewater.Receiver) {
 func (s *Server) keep(ctx context.Context, receiver *tidewater.Receiver) error {
 	ctx, discard := context.WithCancelCause(ctx)
 	defer discard(nil)
-	if s.config.PublishEvery == 0 {
+	credentials, err := identity.Load(s.config.Credentials)
+	if err != nil {
+		return err
+	}
+	s.mu.Lock()
+	s.credentials = credentials
+	s.mu.Unlock()
+	publishes, publishEvery := credentials.Self().MayPublish(Application), s.config.PublishEvery
+	if !publishes {
+		publishEvery = 0
 		if err := findTable(ctx, receiver); err != nil {
 			return err
 		}
@@ -155,7 +167,7 @@ func (s *Server) keep(ctx context.Context, receiver *tidewater.Receiver) error {
 	defer client.Close()
 	t := &table{discard: discard}
 	t.replica, err = replica.Start(&t.state, replica.Config{
-		Source: receiver.Named(Application), Application: Application, Client: client, PublishEvery: s.config.PublishEvery, Logger: s.config.Logger,
+		Source: receiver.Named(Application), Application: Application, Client: client, PublishEvery: publishEvery, Logger: s.config.Logger,
 	})
 	if err != nil {
 		return err
@@ -164,13 +176,13 @@ func (s *Server) keep(ctx context.Context, receiver *tidewater.Receiver) error {
 	t.leases = lease.NewClient(t.replica, &t.state.Table)
 
 	// A verdict proves that the table has caught up. This request changes nothing.
-	if err := t.leases.Withdraw(ctx, Application, rand.Text()); errors.Is(err, tidewater.ErrRefused) && s.config.PublishEvery > 0 {
+	if err := t.leases.Withdraw(ctx, Application, rand.Text()); errors.Is(err, tidewater.ErrRefused) && publishes {
 		return errors.Join(err, t.publishUpTo(ctx, receiver.Status().GetLastIndex()))
 	} else if err != nil {
 		return err
 	}
 	// Until its line exists, nothing keeps a trim from taking the grants with it.
-	if s.config.PublishEvery > 0 && !t.state.restored.Load() {
+	if publishes && !t.state.restored.Load() {
 		err := t.replica.Publish(ctx)
 		if err != nil && !errors.Is(err, tidewater.ErrSnapshotOutdated) {
 			return fmt.Errorf("publishing the first table of leases: %w", err)
@@ -178,10 +190,13 @@ func (s *Server) keep(ctx context.Context, receiver *tidewater.Receiver) error {
 	}
 	for {
 		// A receiver that is cut off would show a lease that is long gone, and keep its waiters waiting.
-		if missing := receiver.Status().GetWaitingFor(); missing != "" {
+		if missing := waitingFor(receiver); missing != "" {
 			s.begin(nil, errors.New("the receiver is "+missing))
 		} else {
 			s.begin(t, nil)
+		}
+		if credentials.Self().MayPublish(Application) != publishes { // the status has picked up a renewal
+			return errRightChanged
 		}
 		select {
 		case <-time.After(stream.Promise / 8):

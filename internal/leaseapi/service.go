@@ -27,8 +27,9 @@ const (
 	maxRequestBytes = 32 * lease.MaxNameBytes
 )
 
-// Mount serves LeaseService on a node.
+// Mount serves LeaseService on a node, which is then ready only while the Server answers.
 func (s *Server) Mount(n *node.Node) {
+	n.Describe(func(status *v1.NodeStatus) { s.describe(n, status) })
 	path, handler := tidewaterv1connect.NewLeaseServiceHandler(service{s}, connect.WithReadMaxBytes(maxRequestBytes), rpc.StrictJSON())
 	// Each has its own limit, so that callers who wait cannot keep a holder from renewing.
 	submitters := rpc.Access{Roles: []identity.Role{identity.Client, identity.Operator}, MaxCalls: maxCalls}

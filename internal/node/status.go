@@ -11,6 +11,7 @@ import (
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/estimate"
 	"tidewater.example/tidewater/internal/health"
+	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/transport"
 	"tidewater.example/tidewater/internal/version"
 )
@@ -46,7 +47,7 @@ func AddReadings(s *v1.NodeStatus, readings []estimate.Reading) {
 
 // Status describes the node as it is now.
 func (n *Node) Status() *v1.NodeStatus {
-	warnings := append(n.credentialWarnings(), n.outdated.warnings()...)
+	warnings := append(n.CredentialWarnings(n.Credentials()), n.outdated.warnings()...)
 	self := n.Credentials().Self()
 	s := &v1.NodeStatus{
 		Name:              self.Name,
@@ -97,11 +98,12 @@ func (n *Node) Status() *v1.NodeStatus {
 // that is not UTF-8 would keep Protobuf from encoding the whole status.
 func asText(message string) string { return strings.ToValidUTF8(message, "?") }
 
-func (n *Node) credentialWarnings() (warnings []string) {
-	if err := n.Credentials().Reload(); err != nil {
+// CredentialWarnings picks up a renewal of credentials that the node uses, and says what is wrong with them.
+func (n *Node) CredentialWarnings(credentials *identity.Credentials) (warnings []string) {
+	if err := credentials.Reload(); err != nil {
 		warnings = append(warnings, fmt.Sprintf("the credentials file is unusable, so the old certificate stays in force: %v; put a good file there", err))
 	}
-	self := n.Credentials().Self()
+	self := credentials.Self()
 	if err := n.Credentials().CheckRevoked(self); err != nil {
 		warnings = append(warnings, err.Error())
 	}
