@@ -3,6 +3,8 @@ package core_test
 import (
 	"context"
 	"log/slog"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
@@ -47,9 +49,13 @@ func TestALeaseServiceThatMayNotPublishGrantsNothingBeforeATableIsPublished(t *t
 	defer stop()
 	receiver := c.receiver()
 	c.checkNode(receiver.Addr(), 1)
+	pem, err := c.authority.Issue(identity.Request{Role: identity.Client, Name: "leases"})
+	c.must(err)
+	withoutRights := filepath.Join(t.TempDir(), "leases.pem")
+	c.must(os.WriteFile(withoutRights, pem, 0o600))
 	serving.Go(func() {
 		leaseapi.New(leaseapi.Config{
-			Credentials: c.authority.File(identity.Client, "leases"), Cores: c.addresses, Logger: slog.New(slog.DiscardHandler),
+			Credentials: withoutRights, Cores: c.addresses, PublishEvery: time.Hour, Logger: slog.New(slog.DiscardHandler),
 		}).Run(ctx, receiver)
 	})
 	asked := func(s *v1.NodeStatus) bool { return s.GetLastIndex() > 1 } // A service begins with a request of its own.
