@@ -28,9 +28,10 @@ func (r *run) monitor(ctx context.Context) {
 	traffic.read()
 	waitedAtZero := cpuWait()
 	for second := 1 - int(math.Ceil(r.Scenario.Warmup.Seconds())); wake.After(ctx, time.Until(r.zero.Add(time.Duration(second)*time.Second))) == nil; second++ {
-		busy, before := meter.read(), answered
+		busy, stolen := meter.read()
+		before := answered
 		past := traffic.read()
-		past.From, past.CPU = time.Duration(second-1)*time.Second, busy
+		past.From, past.CPU, past.Stolen = time.Duration(second-1)*time.Second, busy, stolen
 		r.note(func(h *check.Host) { h.Seconds = append(h.Seconds, past) })
 		if second <= 0 {
 			waitedAtZero = cpuWait()
@@ -98,17 +99,18 @@ func (m *trafficMeter) read() check.Second {
 }
 
 // cpuMeter measures how busy the machine is.
-type cpuMeter struct{ busy, idle float64 }
+type cpuMeter struct{ busy, stolen, idle float64 }
 
-// read returns the busy share since the last call, or 0 if the system does not tell.
-func (m *cpuMeter) read() float64 {
+// read returns the busy share since the last call, and the stolen part of that, or 0 if the system does not tell.
+func (m *cpuMeter) read() (busy, stolen float64) {
 	times, err := cpu.Times(false)
 	if err != nil || len(times) == 0 {
-		return 0
+		return 0, 0
 	}
 	t, last := times[0], *m
-	*m = cpuMeter{busy: t.User + t.Nice + t.System + t.Irq + t.Softirq + t.Steal, idle: t.Idle + t.Iowait}
-	return (m.busy - last.busy) / max(m.busy-last.busy+m.idle-last.idle, 1e-9)
+	*m = cpuMeter{busy: t.User + t.Nice + t.System + t.Irq + t.Softirq + t.Steal, stolen: t.Steal, idle: t.Idle + t.Iowait}
+	all := max(m.busy-last.busy+m.idle-last.idle, 1e-9)
+	return (m.busy - last.busy) / all, (m.stolen - last.stolen) / all
 }
 
 // cpuWait returns how long work has waited for a processor since the machine

@@ -64,7 +64,9 @@ func Summarize(out io.Writer, r *check.Result) {
 			s.Published, s.PublishS, s.Loaded, s.LoadS, s.LoadRatio, s.CoreCopies)
 	}
 	fmt.Fprintf(w, "cost\treceivers %.1f CPU-s/GB and at most %.0f MiB, cores at most %.0f MiB\n", r.CPUSPerGB, r.ReceiverRSSMiB.Max, r.CoreRSSMiB.Max)
-	fmt.Fprintf(w, "machine\t%.0f%% busy, and work waited for a processor %.0f%% of the time\n", 100*r.HostCPUShare, 100*r.Detail.HostCPUWaitShare)
+	fmt.Fprintf(w, "machine\t%.0f%% busy, %.1f%% stolen, and work waited for a processor %.0f%% of the time\n",
+		100*r.HostCPUShare, 100*r.Detail.HostStolenShare, 100*r.Detail.HostCPUWaitShare)
+	waits("the cores' syncs", r.Detail.SyncMs)
 	if r.Detail.Hosts > 1 {
 		fmt.Fprintf(w, "clocks\tof %d machines, known to within %.1f ms\n", r.Detail.Hosts, r.Detail.ClockDoubtMs)
 		summarizeMachines(w, r.Detail.Machines)
@@ -85,6 +87,9 @@ func Summarize(out io.Writer, r *check.Result) {
 		fmt.Fprintf(w, "target %s\t%s\t%g\tat most %g\n", verdict, t.Field, t.Value, t.Bound)
 	}
 	_ = w.Flush()
+	for _, caveat := range r.Caveats() {
+		fmt.Fprintln(out, "The timings measure the machine.", caveat)
+	}
 	for _, v := range r.Violations {
 		fmt.Fprintf(out, "VIOLATION (%d times): %s: %s\n", v.Count, v.Rule, v.Evidence)
 	}

@@ -63,6 +63,12 @@ func (c *checker) checkSyncs() error {
 		return nil // nothing is stored
 	}
 	var cores []*syncs
+	var times histogram
+	timeSync := func(at, took time.Duration) {
+		if at >= 0 && at < c.scenario.Duration {
+			times.add(took, 1)
+		}
+	}
 	for _, sources := range c.records.files[diskFile][:c.scenario.Regions.Cores()] {
 		core := newSyncs()
 		for _, src := range sources {
@@ -70,10 +76,11 @@ func (c *checker) checkSyncs() error {
 			if err != nil {
 				return err
 			}
-			core.read(s)
+			core.read(s, timeSync)
 		}
 		cores = append(cores, core)
 	}
+	c.result.Detail.SyncMs = times.waits()
 	for _, cl := range c.clients {
 		for n, cmd := range cl.commands {
 			if !cmd.marked || cmd.outcome != Committed {

@@ -23,7 +23,7 @@ func markToken(id scenario.ID, sent uint64) uint64 { return sent/markEvery<<mark
 
 const (
 	tagWrote  tag = iota // file | count | tokens
-	tagSynced            // file
+	tagSynced            // file | nanoseconds that it took
 )
 
 // diskLog records when marked commands were written and synced. Every record is
@@ -44,20 +44,22 @@ func (d *diskLog) wrote(file uint32, parts ...[]byte) bool {
 		}
 	}
 	if tokens != nil {
-		d.record(tagWrote, time.Time{}, file, tokens)
+		d.record(tagWrote, time.Time{}, file, uint64(len(tokens)), tokens)
 	}
 	return tokens != nil
 }
 
 // synced must come after the sync.
-func (d *diskLog) synced(file uint32, at time.Time) { d.record(tagSynced, at, file, nil) }
+func (d *diskLog) synced(file uint32, at time.Time, took time.Duration) {
+	d.record(tagSynced, at, file, uint64(took), nil)
+}
 
-func (d *diskLog) record(t tag, at time.Time, file uint32, tokens []uint64) {
+func (d *diskLog) record(t tag, at time.Time, file uint32, figure uint64, tokens []uint64) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.out.add(t, at)
 	d.out.word(file)
-	d.out.more(uint64(len(tokens)))
+	d.out.more(figure)
 	d.out.more(tokens...)
 	_ = d.out.flush() // close reports the error
 }
@@ -82,16 +84,22 @@ func newSyncs() *syncs {
 	return &syncs{first: map[uint64]time.Duration{}, unsynced: map[uint32][]uint64{}}
 }
 
-func (y *syncs) read(s *scanner) {
+// read takes a core's records, and tells synced when each sync ended, and how long it took.
+func (y *syncs) read(s *scanner, synced func(at, took time.Duration)) {
 	for s.Len() > 0 {
 		t, at := s.next()
 		file := s.word()
-		for range s.Count() {
-			y.unsynced[file] = keep(s, y.unsynced[file], s.Uint())
-		}
-		if t != tagSynced || !s.whole() {
+		if t == tagWrote {
+			for range s.Count() {
+				y.unsynced[file] = keep(s, y.unsynced[file], s.Uint())
+			}
 			continue
 		}
+		took := time.Duration(s.Uint())
+		if !s.whole() {
+			continue
+		}
+		synced(at, took)
 		for _, token := range y.unsynced[file] {
 			if _, seen := y.first[token]; !seen {
 				y.first[token] = at - s.doubt

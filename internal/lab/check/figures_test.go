@@ -32,6 +32,8 @@ func TestAFaultlessRunOnTwoClocks(t *testing.T) {
 	p.expect("committed_per_s", r.CommittedPerS, 100)
 	p.expect("max_commit_gap_ms", r.MaxCommitGapMs, 10)
 	p.expect("host_cpu_share", r.HostCPUShare, 0.3)
+	p.expect("host_stolen_share", r.Detail.HostStolenShare, 0.1)
+	p.expect("sync_ms", r.Detail.SyncMs.Max, 3)
 	if len(r.Targets) != 2 || !r.Targets[0].Met || r.Targets[1].Met {
 		t.Errorf("got the targets %+v", r.Targets)
 	}
@@ -72,7 +74,7 @@ func TestTheCourseShowsWhoLagsAndWhoIsFed(t *testing.T) {
 	if east, west := late.Regions[0], late.Regions[1]; east.WithoutPusher != 1 || west.WithoutPusher != 0 || west.Unfed != 1 || east.LagMaxMs > 10 {
 		t.Errorf("got %+v", late)
 	}
-	if want := (Load{CPUShare: 0.3, SentMBPerS: 2, OverdueMs: 2}); d.Machines[0].Load != want || warm.Busiest.SentMBPerS != 9 || d.Machines[1].NotReady == "" {
+	if want := (Load{CPUShare: 0.3, StolenShare: 0.1, SentMBPerS: 2, OverdueMs: 2}); d.Machines[0].Load != want || warm.Busiest.SentMBPerS != 9 || d.Machines[1].NotReady == "" {
 		t.Errorf("got %+v and %+v, want %+v", d.Machines, warm.Busiest, want)
 	}
 }
@@ -198,7 +200,7 @@ func TestOnlyASyncOfTheSameFileIsEvidence(t *testing.T) {
 	file, other := must(fs.Create(filepath.Join(dir, "a"))), must(fs.Create(filepath.Join(dir, "b")))
 	after := func(err error) int {
 		y := newSyncs()
-		y.read(must(source{path: must(filepath.Glob(dir + "/*.disk"))[0], kind: diskFile}.open()))
+		y.read(must(source{path: must(filepath.Glob(dir + "/*.disk"))[0], kind: diskFile}.open()), func(_, _ time.Duration) {})
 		return must(len(y.first), err)
 	}
 	if after(file.WriteAt(0, []byte("header"), payload)) != 0 || after(other.Sync()) != 0 || after(file.Sync()) != 1 {
@@ -221,7 +223,7 @@ func FuzzRecords(f *testing.F) {
 		h, c := new(history), new(client)
 		h.read(scan())
 		_ = c.read(scan())
-		newSyncs().read(scan())
+		newSyncs().read(scan(), func(_, _ time.Duration) {})
 		if len(h.runs)+len(h.samples)+len(h.descriptions) > len(data) || len(c.commands) > len(data) {
 			t.Error("more records than bytes")
 		}

@@ -139,7 +139,7 @@ func (p *play) judge() *Result {
 	seconds := []Second{
 		{From: -time.Second, CPU: 0.9, SentBytes: 9e6, LinkBytes: []uint64{0, 2e6, 0, 0}},
 		{CPU: 0.2, SentBytes: 1e6, Overdue: ms},
-		{From: time.Second, CPU: 0.4, SentBytes: 3e6, Overdue: 3 * ms},
+		{From: time.Second, CPU: 0.4, Stolen: 0.2, SentBytes: 3e6, Overdue: 3 * ms},
 	}
 	p.ok(WriteHost(here, Host{Start: start, End: start.Add(end), Changes: p.changes(), Seconds: seconds}))
 	p.ok(WriteHost(there, west))
@@ -201,7 +201,7 @@ func (p *play) writeNode(dir string, id scenario.ID, clock func(time.Duration) t
 			must(log.WatchDisk(vfs.OS{}))
 			for _, c := range p.commands {
 				if log.disk.wrote(0, []byte("header"), c.payload) {
-					log.disk.synced(0, clock(c.due+10*ms+p.syncDelay[id]))
+					log.disk.synced(0, clock(c.due+10*ms+p.syncDelay[id]), 3*ms)
 				}
 			}
 		}

@@ -52,8 +52,8 @@ type Host struct {
 type Second struct {
 	// From counts from Host.Start.
 	From time.Duration
-	// CPU is how busy it was, 0 to 1.
-	CPU float64
+	// CPU is how busy it was, 0 to 1. Stolen is the part of that which its hypervisor withheld.
+	CPU, Stolen float64
 	// SentBytes went to other machines. What came from them was read Overdue later
 	// than the links' model asked, on average.
 	SentBytes uint64

@@ -26,6 +26,8 @@ type Machine struct {
 // Load tells whether a machine, rather than the system, was the limit.
 type Load struct {
 	CPUShare float64 `json:"cpu_share"`
+	// StolenShare is the part of its processors' time that its hypervisor withheld.
+	StolenShare float64 `json:"stolen_share"`
 	// SentMBPerS went to other machines. What came from them was read OverdueMs
 	// later than the links' model asked, on average.
 	SentMBPerS float64 `json:"sent_mb_per_s"`
@@ -42,11 +44,15 @@ func (h *Host) within(from, to time.Duration) []Second {
 }
 
 func (h *Host) over(from, to time.Duration) Load {
-	var cpu, sent, overdue, n float64
+	var cpu, stolen, sent, overdue, n float64
 	for _, s := range h.within(from, to) {
-		cpu, sent, overdue, n = cpu+s.CPU, sent+float64(s.SentBytes)/1e6, overdue+s.Overdue.Seconds()*1e3, n+1
+		cpu += s.CPU
+		stolen += s.Stolen
+		sent += float64(s.SentBytes) / 1e6
+		overdue += s.Overdue.Seconds() * 1e3
+		n++
 	}
-	return Load{ratio(cpu, n), ratio(sent, n), ratio(overdue, n)}
+	return Load{ratio(cpu, n), ratio(stolen, n), ratio(sent, n), ratio(overdue, n)}
 }
 
 // sumMachines lists the machines, and adds what they saw to the course.
@@ -62,18 +68,21 @@ func (c *checker) sumMachines() {
 	regions := len(c.scenario.Regions)
 	for i := range detail.Course {
 		stage, from := &detail.Course[i], c.course.start(i)
-		var cpu, sent, overdue []weighted
+		var cpu, stolen, sent, overdue []weighted
 		links := make([]float64, regions*regions)
 		for _, h := range c.records.hosts {
 			l := h.over(from, from+c.course.step)
-			cpu, sent, overdue = append(cpu, weighted{l.CPUShare, 1}), append(sent, weighted{l.SentMBPerS, 1}), append(overdue, weighted{l.OverdueMs, 1})
+			cpu, stolen = append(cpu, weighted{l.CPUShare, 1}), append(stolen, weighted{l.StolenShare, 1})
+			sent, overdue = append(sent, weighted{l.SentMBPerS, 1}), append(overdue, weighted{l.OverdueMs, 1})
 			for _, s := range h.within(from, from+c.course.step) {
 				for link, n := range s.LinkBytes[:min(len(s.LinkBytes), len(links))] {
 					links[link] += float64(n) * 8 / 1e6
 				}
 			}
 		}
-		load := func(q float64) Load { return Load{percentile(cpu, q), percentile(sent, q), percentile(overdue, q)} }
+		load := func(q float64) Load {
+			return Load{percentile(cpu, q), percentile(stolen, q), percentile(sent, q), percentile(overdue, q)}
+		}
 		stage.Typical, stage.Busiest = load(0.5), load(1)
 		for link, megabits := range links {
 			region := &stage.Regions[link/regions]

@@ -99,6 +99,10 @@ type Detail struct {
 	CheckerCPUS float64 `json:"checker_cpu_s"`
 	// HostCPUWaitShare is the highest Host.CPUWait.
 	HostCPUWaitShare float64 `json:"host_cpu_wait_share"`
+	// HostStolenShare is the highest Load.StolenShare.
+	HostStolenShare float64 `json:"host_stolen_share"`
+	// SyncMs is how long the cores' syncs of marked commands took.
+	SyncMs Waits `json:"sync_ms"`
 	// CoreCPU is how many processors the average core kept busy.
 	CoreCPU float64 `json:"core_cpu"`
 	Hosts   int     `json:"hosts"`

@@ -159,6 +159,7 @@ func (c *checker) sumUsage() {
 	r.HostCPUShare = c.hostCPU(0, duration)
 	for _, h := range c.records.hosts {
 		r.Detail.HostCPUWaitShare = max(r.Detail.HostCPUWaitShare, ratio(h.CPUWait, 1))
+		r.Detail.HostStolenShare = max(r.Detail.HostStolenShare, h.over(0, duration).StolenShare)
 	}
 
 	for _, key := range slices.SortedFunc(maps.Keys(u.readings), func(a, b reading) int {

@@ -56,10 +56,11 @@ func (f *watchedFile) WriteAt(offset int64, parts ...[]byte) error {
 func (f *watchedFile) Sync() error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	began := time.Now()
 	err := f.File.Sync()
 	if err == nil && f.unsynced {
 		f.unsynced = false
-		f.log.synced(f.key, time.Now())
+		f.log.synced(f.key, time.Now(), time.Since(began))
 	}
 	return err
 }

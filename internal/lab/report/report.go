@@ -15,9 +15,6 @@ import (
 	"tidewater.example/tidewater/internal/lab/scenario"
 )
 
-// busyHost is the CPU share above which timings measure the machine.
-const busyHost = 0.9
-
 var (
 	//go:embed report.html.tmpl
 	layout string
@@ -33,19 +30,18 @@ var (
 // view is what the template shows.
 type view struct {
 	*check.Result
-	Plan     *scenario.Scenario
-	Style    template.CSS
-	HostBusy bool
-	Charts   []chart
-	Course   []chart
-	Tuned    []chart
-	Forests  []forest
-	Lanes    int
+	Plan    *scenario.Scenario
+	Style   template.CSS
+	Charts  []chart
+	Course  []chart
+	Tuned   []chart
+	Forests []forest
+	Lanes   int
 }
 
 // Write writes the report of a run of s.
 func Write(w io.Writer, s *scenario.Scenario, r *check.Result) error {
-	v := view{Result: r, Plan: s, HostBusy: r.HostCPUShare > busyHost}
+	v := view{Result: r, Plan: s}
 	v.Charts, v.Course, v.Tuned = seriesCharts(s, r), courseCharts(s, r), tunedCharts(s, r)
 	v.Forests, v.Lanes = drawForests(r.Detail.Trees)
 	css := style
