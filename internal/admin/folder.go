@@ -26,6 +26,7 @@ import (
 //	authority.pem         its secrets
 //	ca.pem                its public certificate
 //	revocations.pem       all that it has revoked
+//	manifest.pem          the last history that it has allowed
 //	credentials/NAME.pem  what it last issued to each name
 type Folder struct {
 	*identity.Authority

@@ -76,11 +76,12 @@ func (r *Reporter) run(ctx context.Context) {
 	}
 }
 
-// candidates are the seeds and the cores in a random order, which spreads the fleet
-// over the cores. While no core is known, neighbors follow, in case the seeds have gone.
+// candidates are the seeds, the cores and those of the latest history, in a random order, which spreads
+// the fleet over the cores. While no core is known, neighbors follow, in case the seeds have gone.
 func (r *Reporter) candidates() []string {
 	cores := *r.cores.Load()
-	all := slices.Compact(slices.Sorted(slices.Values(slices.Concat(r.seeds, cores))))
+	founders := r.node.Credentials().History().Manifest.Addresses()
+	all := slices.Compact(slices.Sorted(slices.Values(slices.Concat(r.seeds, cores, founders))))
 	rand.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
 	if neighbors := r.node.Status().GetNeighbors(); len(cores) == 0 && len(neighbors) > 0 {
 		all = append(all, neighbors[rand.N(len(neighbors))].GetAddress())

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/internal/bounded"
+	"tidewater.example/tidewater/internal/record"
 )
 
 const (
@@ -27,9 +28,11 @@ const (
 	clockSkew = 24 * time.Hour
 )
 
-// Authority issues and revokes a cluster's credentials. No node needs it.
+// Authority issues and revokes a cluster's credentials, and signs its histories. No node needs it.
 type Authority struct {
 	bundle
+	// first is zero for an authority from before format 5.
+	first record.Manifest
 }
 
 // NewAuthority founds a cluster whose cores have these names, in this order.
@@ -50,7 +53,11 @@ func NewAuthority(name string, cores []string) (*Authority, error) {
 	if err != nil {
 		return nil, err
 	}
-	return parseAuthority(file)
+	a, err := parseAuthority(file)
+	if err != nil {
+		return nil, err
+	}
+	return a, a.signFirstManifest()
 }
 
 // LoadAuthority reads a file that holds what Marshal returned.
@@ -77,14 +84,17 @@ func parseAuthority(file []byte) (*Authority, error) {
 	if len(b.certs) != 1 {
 		return nil, errors.New("these are a holder's credentials, not the authority's file")
 	}
-	return &Authority{b}, nil
+	return &Authority{bundle: b, first: b.HighestManifest(file)}, nil
 }
 
 // Certificate returns the authority's public certificate, in PEM.
 func (a *Authority) Certificate() []byte { return appendPEM(nil, certificateBlock, a.root.Raw) }
 
-// Marshal returns the authority with its key, in PEM.
-func (a *Authority) Marshal() ([]byte, error) { return appendKey(a.Certificate(), a.key) }
+// Marshal returns the authority with its key and its first manifest, in PEM.
+func (a *Authority) Marshal() ([]byte, error) {
+	file, err := appendKey(a.Certificate(), a.key)
+	return append(file, ManifestPEM(a.first)...), err
+}
 
 // Request describes credentials to issue.
 type Request struct {
@@ -128,6 +138,9 @@ func (a *Authority) Issue(r Request) ([]byte, error) {
 	file, err := certify(template, a)
 	if err != nil {
 		return nil, err
+	}
+	if r.Role == Core && r.Seat.Ticket == 0 {
+		file = append(file, ManifestPEM(a.first)...)
 	}
 	return append(file, a.Certificate()...), nil
 }

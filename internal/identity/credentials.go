@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/internal/bounded"
+	"tidewater.example/tidewater/internal/record"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -27,6 +28,7 @@ type Credentials struct {
 	cluster
 	roots *x509.CertPool
 	path  string // empty if the credentials came from memory
+	first record.Manifest
 
 	mu      sync.Mutex // guards the fields below
 	file    []byte     // the contents in force
@@ -37,6 +39,9 @@ type Credentials struct {
 	digests Digests               // of revoked
 	signer  *stream.Signer        // nil unless the holder is a core
 	signers map[stream.SignerID]*signer
+	// history is the highest that was seen, by the word of historySigner.
+	history       record.History
+	historySigner Peer
 }
 
 // isPowerful reports whether the role can alter or delete the log. Its key must be private.
@@ -80,7 +85,7 @@ func parseHolder(file []byte) (*Credentials, error) {
 		return nil, errors.New("expected a holder's certificate and the authority's: the file is cut short, or is the authority's own file, which serves only issue and revoke")
 	}
 	c := &Credentials{
-		cluster: b.cluster, roots: x509.NewCertPool(), file: file,
+		cluster: b.cluster, roots: x509.NewCertPool(), first: b.HighestManifest(file), file: file,
 		cert:    &tls.Certificate{Certificate: [][]byte{b.certs[0].Raw}, PrivateKey: b.key, Leaf: b.certs[0]},
 		revoked: map[string]Revocation{}, signers: map[stream.SignerID]*signer{},
 	}

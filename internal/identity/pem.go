@@ -9,12 +9,14 @@ import (
 	"fmt"
 )
 
-// The kinds of PEM block. Other programs skip the last, so that a
+// The kinds of PEM block. Other programs skip the product's own, so that a
 // credentials file also serves curl as certificate, key and trust root.
 const (
 	certificateBlock = "CERTIFICATE"
 	keyBlock         = "PRIVATE KEY"
 	revocationBlock  = "TIDEWATER REVOCATION"
+	manifestBlock    = "TIDEWATER MANIFEST"
+	historyBlock     = "TIDEWATER HISTORY"
 )
 
 func appendPEM(b []byte, kind string, data []byte) []byte {

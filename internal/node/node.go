@@ -160,6 +160,12 @@ func (n *Node) LearnRevocations(pem []byte) error { return n.revocations.Learn(p
 // OnRevocation has react called whenever new revocations have come into force.
 func (n *Node) OnRevocation(react func()) { n.revocations.OnNews(react) }
 
+// LearnHistory takes a history in PEM if it is the highest so far, and passes it on.
+func (n *Node) LearnHistory(pem []byte) error { return n.revocations.Learn(pem) }
+
+// OnHistory has react called whenever the credentials have taken another history.
+func (n *Node) OnHistory(react func()) { n.revocations.OnHistory(react) }
+
 // Credentials returns the node's credentials.
 func (n *Node) Credentials() *identity.Credentials { return n.endpoint.Credentials }
 

@@ -97,10 +97,13 @@ func Dial(ctx context.Context, credentials *identity.Credentials, network transp
 	if err != nil {
 		return nil, err
 	}
-	return revocation.NewConn(s, credentials, func(pem []byte) error {
-		_, err := credentials.AddRevocations(pem)
-		return errors.Join(err, credentials.CheckRevoked(s.Peer))
-	}), nil
+	conn := revocation.NewConn(s, credentials, func(pem []byte) error {
+		_, badRevocation := credentials.AddRevocations(pem)
+		_, badHistory := credentials.AddHistory(pem)
+		return errors.Join(badRevocation, badHistory, credentials.CheckRevoked(s.Peer))
+	})
+	revocation.TellHistory(conn, credentials)
+	return conn, nil
 }
 
 // enroll admits a session, with its Conn if it is framed. It checks revocations

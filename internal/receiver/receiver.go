@@ -5,6 +5,7 @@ package receiver
 import (
 	"context"
 	"fmt"
+	"sync"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/fleet"
@@ -14,7 +15,6 @@ import (
 	"tidewater.example/tidewater/internal/progress"
 	"tidewater.example/tidewater/internal/relay"
 	"tidewater.example/tidewater/internal/subscribe"
-	"tidewater.example/tidewater/internal/vfs"
 )
 
 // Config describes a receiver.
@@ -55,8 +55,9 @@ func Start(ctx context.Context, config Config) (*Receiver, error) {
 	if err != nil {
 		return nil, err
 	}
-	known := &seeds{given: config.Seeds, dataDir: config.Node.DataDir, log: n.Logger(), write: vfs.WriteFile}
+	known := &seeds{given: config.Seeds, dataDir: config.Node.DataDir, log: n.Logger(), write: writeFile}
 	known.load()
+	known.loadHistory(n.Credentials())
 	r, err := relay.Start(ctx, relay.Config{Node: n, Seeds: known.all(), Policy: config.Policy, Spool: config.Spool})
 	if err != nil {
 		n.Close()
@@ -66,15 +67,23 @@ func Start(ctx context.Context, config Config) (*Receiver, error) {
 		config.Watch(r.Counters)
 	}
 	n.Describe(r.Describe)
+	var telling sync.Mutex // so that the latest seeds are told last
 	tell := func() {
+		telling.Lock()
+		defer telling.Unlock()
+		r.SetSeeds(known.all())
 		if config.Learned != nil {
 			config.Learned(known.all())
 		}
 	}
+	n.OnHistory(func() {
+		known.learnHistory(n.Credentials())
+		tell()
+	})
+	known.learnHistory(n.Credentials()) // The relay may have met a node already.
 	tell()
 	reporter := fleet.StartReporter(n, known.all(), r.Progress(), func(cores []string) {
 		if known.learn(cores) {
-			r.SetSeeds(known.all())
 			tell()
 		}
 	})

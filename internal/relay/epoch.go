@@ -2,9 +2,11 @@ package relay
 
 // Which history a node follows, and which readers it serves from it.
 //
-// As a rule the later epoch is the cluster's. But epochs are ordered by the cores'
-// clocks, and an operator can put an earlier one's disks back. Only one epoch has a
-// majority, and so ticks: where that contradicts the order, it decides.
+// A receiver that has seen a signed history follows the epoch of the highest, and no other.
+//
+// A history from before format 5 is not signed, nor is a branch. As a rule the later of those is the
+// cluster's. But they are ordered by the cores' clocks, and an operator can put an earlier one's disks
+// back. Only one has a majority, and so ticks: where that contradicts the order, it decides.
 
 import (
 	"time"
@@ -36,11 +38,26 @@ type rivals struct {
 	askedAt map[uint64]time.Duration
 }
 
+// followHistory has a receiver give up an epoch that a signed history has replaced.
+func (r *Relay) followHistory() {
+	now := r.lock()
+	defer r.unlock()
+	if !r.closed && r.epoch.Number != 0 && r.ruledOut(r.epoch) {
+		r.enterEpoch(now, r.credentials().History().Epoch)
+	}
+}
+
+// ruledOut reports whether the highest signed history, if there is one, has another epoch.
+func (r *Relay) ruledOut(epoch stream.Epoch) bool {
+	signed := r.credentials().History().Epoch
+	return signed.Number != 0 && epoch != signed
+}
+
 // inEpoch reports whether the machine may have what a neighbor sent. A receiver
 // follows a later epoch. A neighbor in any other epoch is told of this one and
 // dropped, since the two mean different blocks by the same numbers.
 func (r *Relay) inEpoch(now time.Duration, id gossip.Conn, epoch stream.Epoch) bool {
-	if epoch.Number > r.epoch.Number && epoch != r.rivals.abandoned && r.source == nil {
+	if epoch.Number > r.epoch.Number && epoch != r.rivals.abandoned && r.source == nil && !r.ruledOut(epoch) {
 		r.enterEpoch(now, epoch)
 	}
 	if r.links[id] != nil && epoch != r.epoch {
@@ -70,7 +87,7 @@ func (r *Relay) tellEpoch(l *link) {
 // time. It follows a core's. Another receiver could be replaying old ticks, so on its word
 // this one only joins afresh, which takes it to the cores.
 func (r *Relay) followMajority(now time.Duration, id gossip.Conn, t stream.Tick) {
-	if r.source != nil || r.links[id] == nil || t.Epoch == r.epoch && !r.undone(lastOf(t)) {
+	if r.source != nil || r.links[id] == nil || r.ruledOut(t.Epoch) || (t.Epoch == r.epoch && !r.undone(lastOf(t))) {
 		return
 	}
 	own, heardAt, fromCore := r.epoch, r.heardAt, r.links[id].Peer().Role == identity.Core
@@ -78,7 +95,7 @@ func (r *Relay) followMajority(now time.Duration, id gossip.Conn, t stream.Tick)
 		now := r.lock()
 		defer r.unlock()
 		switch {
-		case r.closed || r.epoch != own || r.heardAt != heardAt:
+		case r.closed || r.epoch != own || r.heardAt != heardAt || r.ruledOut(t.Epoch):
 		case fromCore && t.Epoch == own:
 			r.rivals.abandonedBranch = r.branch
 			r.enterEpoch(now, own)

@@ -132,6 +132,9 @@ func Start(ctx context.Context, config Config) (*Relay, error) {
 	}
 	r.tasks.Go(r.watchStalls)
 	config.Node.OnRevocation(r.forgetLapsed)
+	if r.source == nil {
+		config.Node.OnHistory(r.followHistory)
+	}
 	config.Node.Handle(node.Gossip, func(conn *transport.Conn) { r.serve(conn, nil, "") })
 	subscribe.Handler{Source: r, Snapshots: r, Stale: r.stale, Stalled: r.stalled, Progress: r.progress}.Mount(config.Node)
 	return r, nil

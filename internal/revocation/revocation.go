@@ -1,6 +1,7 @@
 // Package revocation keeps a node's revocations in force, on disk, and spreading.
 // They flood the overlay: a node offers all that it holds on every new framed
 // connection, and what is news to it on every open one. exchange.go says how.
+// Word of the cluster's latest history travels with them.
 package revocation
 
 import (
@@ -9,6 +10,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/pem"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -39,8 +41,8 @@ type Keeper struct {
 	dataDir     string
 	log         *slog.Logger
 
-	mu        sync.Mutex // guards reactions
-	reactions []func()
+	mu                          sync.Mutex // guards the reactions
+	reactions, historyReactions []func()
 
 	offering sync.Mutex // keeps the offers on each connection in order
 
@@ -73,22 +75,31 @@ func (k *Keeper) Held() int { return k.credentials.RevokedNames() }
 // SaveError returns why the last write of the file failed, or nil.
 func (k *Keeper) SaveError() error { return *k.saveErr.Load() }
 
-// Learn puts the revocations in a PEM text in force, passes them on and saves them.
+// Learn puts the revocations in a PEM text in force, passes them on and saves them. It
+// takes and passes on a history too, which is for those who react to it to save.
 func (k *Keeper) Learn(text []byte) error {
+	return errors.Join(k.learnRevocations(text), k.learnHistory(text))
+}
+
+func (k *Keeper) learnRevocations(text []byte) error {
 	news, err := k.credentials.AddRevocations(text)
 	if len(news) == 0 {
 		return err
 	}
 	k.log.Info("learned of revoked credentials", "names", k.credentials.RevokedNames())
 	k.spread(news)
+	k.react(&k.reactions)
+	k.save()
+	return err
+}
+
+func (k *Keeper) react(guarded *[]func()) {
 	k.mu.Lock()
-	reactions := k.reactions
+	reactions := *guarded
 	k.mu.Unlock()
 	for _, react := range reactions {
 		react()
 	}
-	k.save()
-	return err
 }
 
 // spread cuts the connections of those who are revoked, and tells all others.
@@ -108,13 +119,14 @@ func (k *Keeper) spread(news []byte) {
 	}
 }
 
-// Greet offers the revocations on a new connection.
+// Greet offers the revocations and the history on a new connection.
 func (k *Keeper) Greet(conn *transport.Conn) {
 	k.offering.Lock()
 	defer k.offering.Unlock()
 	if k.Held() > 0 {
 		conn.SendNotice(offer(k.credentials, k.credentials.FirstRevocations(atOnceBytes)))
 	}
+	TellHistory(conn, k.credentials)
 }
 
 // OnNews has react called whenever new revocations have come into force.
