@@ -28,7 +28,7 @@ var actionKeys = map[Action][]string{
 	Pause:      {"who"},
 	Kill:       {"who", "silent", "disk"},
 	Partition:  {"who", "from", "one_way"},
-	SetLink:    {"between", "rtt", "jitter", "loss_percent", "mbit", "probe_rtt"},
+	SetLink:    {"between", "rtt", "jitter", "loss_percent", "mbit", "probe_rtt", "cubic"},
 	SetLine:    {"who", "up_mbit", "down_mbit", "delay"},
 	Throttle:   {"who", "stopped", "of"},
 	SlowDisk:   {"who", "fsync"},

@@ -80,6 +80,7 @@ type Link struct {
 	LossPercent *float64       `yaml:"loss_percent"`
 	Mbit        *float64       `yaml:"mbit"`
 	ProbeRTT    *bool          `yaml:"probe_rtt"`
+	Cubic       *bool          `yaml:"cubic"`
 }
 
 // Line sets the conditions of the nodes' own lines. A nil field is not named,

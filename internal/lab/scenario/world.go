@@ -24,7 +24,7 @@ type Change struct {
 type LinkState struct {
 	RTT, Jitter       time.Duration
 	LossPercent, Mbit float64
-	ProbeRTT          bool
+	ProbeRTT, Cubic   bool
 }
 
 // LineState is what holds on a node's own line. A rate of 0 is no cap.
@@ -146,6 +146,7 @@ func (w *World) Link(a, b int) LinkState {
 			override(&state.LossPercent, l.LossPercent)
 			override(&state.Mbit, l.Mbit)
 			override(&state.ProbeRTT, l.ProbeRTT)
+			override(&state.Cubic, l.Cubic)
 		}
 	}
 	for _, l := range w.scenario.Links {

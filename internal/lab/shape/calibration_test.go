@@ -78,6 +78,14 @@ func TestAConnectionCarries3MBForEachRoundTrip(t *testing.T) {
 	})
 }
 
+func TestCubicCarriesWhatItsLossesLeave(t *testing.T) {
+	inVirtualTime(t, func(t *testing.T, r rig) {
+		const realMbit = 4.3 // of Linux's own, between two network namespaces
+		r.SetLink(0, 1, Link{RTT: 70 * ms, LossPercent: 0.2, Cubic: true})
+		near(t, "rate", mbit(5*time.Minute, r.flood(east, west))[0], realMbit, 0.25)
+	})
+}
+
 func TestAProbeOfTheRoundTripStallsOnlyBulk(t *testing.T) {
 	inVirtualTime(t, func(t *testing.T, r rig) {
 		r.SetLink(0, 1, Link{RTT: 70 * ms, ProbeRTT: true})

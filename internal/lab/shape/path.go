@@ -42,13 +42,18 @@ func (p *path) jitter() time.Duration {
 	return time.Duration(rand.Int64N(p.link.jitter.Load()/2 + 1))
 }
 
+func (p *path) loss() float64 { return math.Float64frombits(p.link.loss.Load()) }
+
 // loses draws whether any packet of n bytes is lost.
 func (p *path) loses(n int) bool {
-	loss := math.Float64frombits(p.link.loss.Load())
+	loss := p.loss()
 	return loss > 0 && rand.Float64() >= math.Pow(1-loss, float64((n+packetBytes-1)/packetBytes))
 }
 
 func (p *path) chunkBytes() int {
+	if p.link.cubic.Load() { // a window may hold no more
+		return minChunkBytes
+	}
 	slowest := max(p.sender.up.cost(maxChunkBytes), p.link.queue.cost(maxChunkBytes), p.receiver.down.cost(maxChunkBytes),
 		p.sharedUp.cost(maxChunkBytes), p.sharedDown.cost(maxChunkBytes))
 	return max(minChunkBytes, int(maxChunkBytes*chunkTime/max(slowest, chunkTime)))

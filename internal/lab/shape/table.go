@@ -40,6 +40,8 @@ type Link struct {
 	// ProbeRTT makes every connection all but stop each 10 s, as BBR's do to
 	// measure the round trip.
 	ProbeRTT bool
+	// Cubic gives every connection the window of CUBIC, which each loss cuts.
+	Cubic bool
 }
 
 // Line is the conditions of one endpoint, shared by all its connections.
@@ -87,12 +89,12 @@ type header struct {
 }
 
 type linkState struct {
-	rtt, jitter atomic.Int64
-	loss        atomic.Uint64 // a probability, as float64 bits
-	queue       queue
-	sent        atomic.Uint64
-	waited      atomic.Int64
-	probes      atomic.Bool
+	rtt, jitter   atomic.Int64
+	loss          atomic.Uint64 // a probability, as float64 bits
+	queue         queue
+	sent          atomic.Uint64
+	waited        atomic.Int64
+	probes, cubic atomic.Bool
 }
 
 type endpoint struct {
@@ -197,6 +199,7 @@ func (t *Table) SetLink(a, b int, l Link) {
 		s.loss.Store(math.Float64bits(l.LossPercent / 100))
 		s.queue.setMbit(l.Mbit)
 		s.probes.Store(l.ProbeRTT)
+		s.cubic.Store(l.Cubic)
 	}
 }
 

@@ -3,11 +3,14 @@ package shape
 import (
 	"encoding/binary"
 	"errors"
+	"math/rand/v2"
 	"net"
 	"os"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"tidewater.example/tidewater/internal/lab/cubic"
 )
 
 const (
@@ -51,6 +54,7 @@ type writer struct {
 	unsent, unacked  backlog
 	departs, arrives time.Duration // of the last chunk
 	passes           time.Duration // when the link's cap let the last chunk through
+	window           cubic.Sender
 	stamp            [stampBytes]byte
 }
 
@@ -127,6 +131,9 @@ func (c *conn) send(p []byte, under *waiter) (int, error) {
 	w.passes = passes
 	w.departs = max(w.departs, passes, out.sender.up.book(at, len(p)), out.receiver.down.book(at, len(p)),
 		out.sharedUp.book(at, len(p)), out.sharedDown.book(at, len(p)))
+	if out.link.cubic.Load() {
+		w.departs = w.window.Send(w.departs, len(p), cubic.Path{RoundTrip: 2 * delay, Loss: out.loss(), Draw: rand.Float64})
+	}
 	if out.link.probes.Load() {
 		w.departs = c.afterProbe(at, len(p), 2*delay)
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/internal/gossip"
+	"tidewater.example/tidewater/internal/lab/cubic"
 	"tidewater.example/tidewater/internal/lab/scenario"
 )
 
@@ -80,6 +81,7 @@ type end struct {
 	onWire           int
 	bytes, wireBytes int
 	departs, arrives time.Duration
+	window           cubic.Sender
 	draining, closed bool
 	// stalled says that a cut or a pause holds up the first frame.
 	stalled bool
@@ -143,6 +145,10 @@ func (e *end) drain() {
 		e.departs = max(e.departs, from.up.book(f.Now(), fr.bytes), link.book(f.Now(), fr.bytes), to.down.book(f.Now(), fr.bytes),
 			f.bookShared(from, to, fr.bytes))
 		delay := f.delay(from, to)
+		if link.Cubic {
+			path := cubic.Path{RoundTrip: 2 * delay, Loss: link.LossPercent / 100, Draw: f.random.Float64}
+			e.departs = e.window.Send(e.departs, fr.bytes, path)
+		}
 		arrives := e.departs + delay + handling + handlingPerKiB*time.Duration(fr.bytes>>10)
 		if link.Jitter > 0 {
 			arrives += time.Duration(f.random.Int64N(int64(link.Jitter/2) + 1))
