@@ -39,6 +39,8 @@ type Config struct {
 // Server is the lease service of one receiver. It answers only while its table is current.
 type Server struct {
 	config Config
+	// found has the cores' addresses as a core last told them. Only Run uses it.
+	found []string
 
 	mu      sync.Mutex // guards the fields below
 	current *spell
@@ -64,6 +66,8 @@ type table struct {
 	leases  *lease.Client
 	// discard has the Server start anew.
 	discard context.CancelCauseFunc
+	// calls counts those in progress. It rises only while the table is that of the current spell.
+	calls sync.WaitGroup
 }
 
 // state publishes without holding up verdicts.
@@ -95,13 +99,6 @@ func New(config Config) *Server {
 	s := &Server{config: config, cores: config.Cores}
 	s.begin(nil, errStarting)
 	return s
-}
-
-// SetCores replaces the addresses that the Server dials when it next starts anew.
-func (s *Server) SetCores(addresses []string) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.cores = addresses
 }
 
 // begin ends the current spell, and with it all calls in progress, unless nothing has changed.
@@ -156,9 +153,10 @@ func (s *Server) keep(ctx context.Context, receiver *tidewater.Receiver) error {
 			return err
 		}
 	}
-	s.mu.Lock()
-	cores := s.cores
-	s.mu.Unlock()
+	cores, err := s.findCores(ctx, credentials)
+	if err != nil {
+		return err
+	}
 	// A client whose credentials are revoked or have expired would keep every call waiting.
 	client, err := tidewater.Dial(ctx, s.config.Credentials, cores, func(c *submit.Config) { c.Denied = discard })
 	if err != nil {
@@ -188,6 +186,15 @@ func (s *Server) keep(ctx context.Context, receiver *tidewater.Receiver) error {
 			return fmt.Errorf("publishing the first table of leases: %w", err)
 		}
 	}
+	err = s.serve(ctx, t, receiver, func() bool { return credentials.Self().MayPublish(Application) != publishes })
+	// A caller without an id leaves the line as its call ends, which takes the client.
+	s.begin(nil, err)
+	t.calls.Wait()
+	return err
+}
+
+// serve answers from a table that has caught up, and returns why it no longer can.
+func (s *Server) serve(ctx context.Context, t *table, receiver *tidewater.Receiver, rightChanged func() bool) error {
 	for {
 		// A receiver that is cut off would show a lease that is long gone, and keep its waiters waiting.
 		if missing := waitingFor(receiver); missing != "" {
@@ -195,7 +202,7 @@ func (s *Server) keep(ctx context.Context, receiver *tidewater.Receiver) error {
 		} else {
 			s.begin(t, nil)
 		}
-		if credentials.Self().MayPublish(Application) != publishes { // the status has picked up a renewal
+		if rightChanged() { // the status has picked up a renewal
 			return errRightChanged
 		}
 		select {
@@ -231,12 +238,16 @@ func (t *table) publishUpTo(ctx context.Context, index uint64) error {
 }
 
 // serving returns the current spell. It waits a moment for a table, as after a start.
+// If the spell has a table, the caller is counted among its calls.
 func (s *Server) serving(ctx context.Context) *spell {
 	ctx, cancel := context.WithTimeout(ctx, stream.Promise)
 	defer cancel()
 	for {
 		s.mu.Lock()
 		now := s.current
+		if now.table != nil {
+			now.table.calls.Add(1)
+		}
 		s.mu.Unlock()
 		if now.table != nil {
 			return now

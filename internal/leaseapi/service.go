@@ -48,6 +48,7 @@ func answer[T any](ctx context.Context, s service, call func(context.Context, *t
 	if spell.table == nil {
 		return nil, unavailable(spell.trouble)
 	}
+	defer spell.table.calls.Done()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(spell.life, cancel)()

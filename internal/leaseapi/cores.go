@@ -1,0 +1,79 @@
+package leaseapi
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"connectrpc.com/connect"
+
+	"tidewater.example/tidewater"
+	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
+	"tidewater.example/tidewater/internal/identity"
+	"tidewater.example/tidewater/internal/stream"
+	"tidewater.example/tidewater/internal/subscribe"
+	"tidewater.example/tidewater/internal/transport"
+	"tidewater.example/tidewater/internal/wake"
+)
+
+// SetCores replaces the addresses from which the Server finds the cores when it next starts anew.
+func (s *Server) SetCores(addresses []string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.cores = addresses
+}
+
+// findCores returns the addresses to submit at. A receiver may be given a single core, and a client learns of the
+// others only once an operator has changed them. So it asks a core, and waits until one has answered.
+func (s *Server) findCores(ctx context.Context, credentials *identity.Credentials) ([]string, error) {
+	for {
+		s.mu.Lock()
+		known := slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.cores, s.found))))
+		s.mu.Unlock()
+		found, err := askForCores(ctx, credentials, known)
+		if subscribe.AboutCredentials(err) {
+			return nil, fmt.Errorf("%w: %w", tidewater.ErrDenied, err)
+		}
+		if err == nil {
+			s.found = found
+			return slices.Compact(slices.Sorted(slices.Values(slices.Concat(known, found)))), nil
+		}
+		s.begin(nil, fmt.Errorf("no core answers: %w", err))
+		if err := wake.After(ctx, stream.Promise/8); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// askForCores returns the cores' addresses as the first to answer has them.
+func askForCores(ctx context.Context, credentials *identity.Credentials, known []string) (found []string, err error) {
+	ctx, cancel := context.WithTimeout(ctx, 5*stream.Promise)
+	defer cancel()
+	client := transport.HTTPClientUntil(ctx, credentials, nil, identity.Core)
+	type answer struct {
+		response *connect.Response[v1.StatusResponse]
+		err      error
+	}
+	answers := make(chan answer, len(known))
+	for _, address := range known {
+		go func() {
+			core := tidewaterv1connect.NewStatusServiceClient(client, "https://"+address, connect.WithReadMaxBytes(transport.MaxFrameBytes))
+			response, err := core.Status(ctx, connect.NewRequest(&v1.StatusRequest{}))
+			answers <- answer{response, err}
+		}()
+	}
+	for range known {
+		a := <-answers
+		if err = a.err; err != nil {
+			continue
+		}
+		for _, core := range a.response.Msg.GetStatus().GetAgreement().GetCores() {
+			if transport.CheckAddresses([]string{core.GetAddress()}) == nil {
+				found = append(found, core.GetAddress())
+			}
+		}
+		break
+	}
+	return found, err
+}
