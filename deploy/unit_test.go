@@ -1,0 +1,20 @@
+package deploy_test
+
+import (
+	"os"
+	"regexp"
+	"testing"
+)
+
+// The package is built for machines that no test runs on, so the unit's text is all that can be checked.
+func TestTheUnitsFilterKillsNoCoreOnAnotherArchitecture(t *testing.T) {
+	unit, err := os.ReadFile("tidewater@.service")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, line := range []string{`SystemCallFilter=.* arm_sync_file_range\b`, `SystemCallErrorNumber=EPERM$`} {
+		if !regexp.MustCompile("(?m)^" + line).Match(unit) {
+			t.Errorf("no line matches %s", line)
+		}
+	}
+}
