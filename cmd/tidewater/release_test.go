@@ -22,8 +22,9 @@ func copyOfRelease(t *testing.T, name string) string {
 	if err := os.CopyFS(dir, os.DirFS(filepath.Join("testdata", name))); err != nil {
 		t.Fatal(err)
 	}
-	for _, secret := range []string{"authority.pem", "credentials/core-1.pem", "credentials/operator.pem"} { // git keeps no modes
-		equal(t, "the chmod", os.Chmod(filepath.Join(dir, secret), 0o600), nil)
+	secrets := append(must(filepath.Glob(filepath.Join(dir, "credentials", "*.pem")))(t), filepath.Join(dir, "authority.pem"))
+	for _, secret := range secrets { // git keeps no modes
+		equal(t, "the chmod", os.Chmod(secret, 0o600), nil)
 	}
 	return dir
 }

@@ -23,7 +23,7 @@ func TestRevocationsLastThroughARestore(t *testing.T) {
 		revoke = append(revoke, fmt.Sprintf("%s-%03d", strings.Repeat("d", 59), i))
 	}
 	_, as, stop := serveReleased(t, dir, data)
-	succeeds(t, "", as("operator", revoke...)...)
+	fails(t, "check the spelling", "", as("operator", revoke...)...)
 	succeeds(t, "", "backup", "--data-dir", data, "--to", backup)
 	stop()
 

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
+	"strings"
 
 	"tidewater.example/tidewater/internal/admin"
 )
@@ -36,14 +38,18 @@ func (c *revokeCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	for _, name := range names {
-		if _, err := os.Stat(folder.CredentialsFile(name)); err != nil {
-			fmt.Fprintf(os.Stderr, "%s is revoked, but the folder holds no credentials of that name: check its spelling\n", name)
-		}
-	}
 	// One core is enough, since nodes pass revocations on.
 	if printOutcomes(client.Revoke(ctx, cluster.cores, revocations), "holds %d revocations") == len(cluster.cores) {
 		return errors.New("the revocation is on record, but no core took it; run tidewater revoke with no name to send it again")
+	}
+	// They are revoked all the same, since a holder's file may have been taken out of the folder.
+	unknown := slices.DeleteFunc(names, func(name string) bool {
+		_, err := os.Stat(folder.CredentialsFile(name))
+		return err == nil
+	})
+	if len(unknown) > 0 {
+		return fmt.Errorf("all names are revoked, but the folder holds no credentials of %s: "+
+			"check the spelling, or the holder that you meant still has access", strings.Join(unknown, ", "))
 	}
 	return nil
 }

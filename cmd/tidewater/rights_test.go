@@ -4,8 +4,6 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 
@@ -68,11 +66,8 @@ func put(t *testing.T, client *http.Client, url string) string {
 }
 
 func TestOlderCredentialsPublishAllButLeasesUntilTheyAreRenewed(t *testing.T) {
-	dir := t.TempDir()
-	equal(t, "the error of copying", os.CopyFS(dir, os.DirFS(filepath.Join("testdata", "format-4"))), nil)
-	equal(t, "the error of chmod", os.Chmod(filepath.Join(dir, "authority.pem"), 0o600), nil)
+	dir := copyOfRelease(t, "format-4")
 	file := devcluster.CredentialsFile(dir, "app")
-	equal(t, "the error of chmod", os.Chmod(file, 0o600), nil)
 	rights := func() [3]bool {
 		self := must(identity.Load(file))(t).Self()
 		return [3]bool{self.MayPublish("stock"), self.MayPublish(""), self.MayPublish(identity.Leases)}

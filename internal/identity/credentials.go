@@ -44,8 +44,8 @@ type Credentials struct {
 	historySigner Peer
 }
 
-// isPowerful reports whether the role can alter or delete the log. Its key must be private.
-func (r Role) isPowerful() bool { return r == Core || r == Operator }
+// isPowerful reports whether the role can add to the log, or alter or delete it. Its key must be private.
+func (r Role) isPowerful() bool { return r == Core || r == Operator || r == Client }
 
 // Load reads a credentials file. Handshakes then pick up a renewal of that file.
 func Load(path string) (*Credentials, error) {

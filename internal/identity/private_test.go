@@ -12,7 +12,7 @@ import (
 func TestAKeyThatOthersCanReadIsRefused(t *testing.T) {
 	cluster := identitytest.New(t, 1)
 	core, authority := cluster.File(identity.Core, "core-1"), filepath.Join(t.TempDir(), "authority.pem")
-	operator := cluster.File(identity.Operator, "operator")
+	operator, client := cluster.File(identity.Operator, "operator"), cluster.File(identity.Client, "app")
 	secret, err := cluster.Marshal()
 	check(t, err)
 	check(t, os.WriteFile(authority, secret, 0o600))
@@ -23,10 +23,12 @@ func TestAKeyThatOthersCanReadIsRefused(t *testing.T) {
 		check(t, os.Chmod(core, mode))
 		check(t, os.Chmod(authority, mode))
 		check(t, os.Chmod(operator, mode))
+		check(t, os.Chmod(client, mode))
+		_, clientErr := identity.Load(client)
 		_, operatorErr := identity.Load(operator)
 		_, coreErr := identity.Load(core)
 		_, authorityErr := identity.LoadAuthority(authority)
-		for _, err := range []error{coreErr, operatorErr, authorityErr, running.Reload()} {
+		for _, err := range []error{coreErr, operatorErr, clientErr, authorityErr, running.Reload()} {
 			if private {
 				check(t, err)
 			} else {
