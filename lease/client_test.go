@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/internal/core/coretest"
+	"tidewater.example/tidewater/internal/virtual"
 	"tidewater.example/tidewater/lease"
 	"tidewater.example/tidewater/replica"
 )
@@ -25,7 +26,10 @@ func join(t testing.TB, cluster *coretest.Cluster) *lease.Client {
 }
 
 func TestALeaseExpiresInAnIdleStream(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testALeaseExpiresInAnIdleStream)
+}
+
+func testALeaseExpiresInAnIdleStream(t *testing.T) {
 	cluster, ctx := coretest.Start(t), t.Context()
 	ada, bob := join(t, cluster), join(t, cluster)
 	first, err := ada.Acquire(ctx, "route", "ada", time.Hour)
@@ -55,7 +59,10 @@ func TestALeaseExpiresInAnIdleStream(t *testing.T) {
 }
 
 func TestHoldersTakeTurns(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testHoldersTakeTurns)
+}
+
+func testHoldersTakeTurns(t *testing.T) {
 	cluster := coretest.Start(t)
 	var guarded sync.Mutex
 	var tokens []uint64

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/internal/core/coretest"
+	"tidewater.example/tidewater/internal/virtual"
 	"tidewater.example/tidewater/lease"
 	"tidewater.example/tidewater/replica"
 )
@@ -74,7 +75,10 @@ func TestWithdrawalsAreBoundedAndOutlastASnapshot(t *testing.T) {
 }
 
 func TestHoldReleasesItsLeaseWhenItsReplicaEnds(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testHoldReleasesItsLeaseWhenItsReplicaEnds)
+}
+
+func testHoldReleasesItsLeaseWhenItsReplicaEnds(t *testing.T) {
 	cluster, table := coretest.Start(t), new(lease.Table)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()

@@ -13,6 +13,7 @@ import (
 
 	"tidewater.example/tidewater"
 	"tidewater.example/tidewater/internal/core/coretest"
+	"tidewater.example/tidewater/internal/virtual"
 	"tidewater.example/tidewater/lease"
 	"tidewater.example/tidewater/replica"
 )
@@ -30,7 +31,10 @@ func (s *slowState) Snapshot(w io.Writer) error {
 }
 
 func TestHoldGoesOnThroughASlowSnapshot(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testHoldGoesOnThroughASlowSnapshot)
+}
+
+func testHoldGoesOnThroughASlowSnapshot(t *testing.T) {
 	cluster := coretest.Start(t)
 	state := &slowState{saving: make(chan struct{}), saved: make(chan struct{})}
 	r, err := replica.Start(state, replica.Config{Source: cluster.Subscriber(), Client: cluster.Client(), Application: "slow"})
@@ -68,7 +72,10 @@ func TestHoldGoesOnThroughASlowSnapshot(t *testing.T) {
 }
 
 func TestHoldEndsWellDuringASlowSnapshot(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testHoldEndsWellDuringASlowSnapshot)
+}
+
+func testHoldEndsWellDuringASlowSnapshot(t *testing.T) {
 	cluster := coretest.Start(t)
 	state := &slowState{saving: make(chan struct{}), saved: make(chan struct{})}
 	r, err := replica.Start(state, replica.Config{Source: cluster.Subscriber(), Client: cluster.Client(), Application: "slow"})
@@ -104,8 +111,7 @@ func (r pausedByRelease) Submit(ctx context.Context, data []byte) (replica.Resul
 func TestASnapshotThatHoldsUpAReleasesVerdictIsNoLoss(t *testing.T) {
 	t.Parallel()
 	for _, own := range []bool{false, true} {
-		t.Run(fmt.Sprint("by the work: ", own), func(t *testing.T) {
-			t.Parallel()
+		virtual.Run(t, fmt.Sprint("by the work: ", own), func(t *testing.T) {
 			cluster := coretest.Start(t)
 			state := &slowState{saving: make(chan struct{}), saved: make(chan struct{})}
 			r, err := replica.Start(state, replica.Config{Source: cluster.Subscriber(), Client: cluster.Client(), Application: "slow"})
@@ -162,7 +168,10 @@ func (r *cutOffByRelease) Await(ctx context.Context, ready func(replica.Progress
 }
 
 func TestHoldReturnsInAnOutageThatBeganDuringASnapshot(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testHoldReturnsInAnOutageThatBeganDuringASnapshot)
+}
+
+func testHoldReturnsInAnOutageThatBeganDuringASnapshot(t *testing.T) {
 	cluster, table := coretest.Start(t), new(lease.Table)
 	r, err := replica.Start(table, replica.Config{Source: cluster.Subscriber(), Client: cluster.Client(), Application: "cut"})
 	if err != nil {

@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"testing"
 
+	"tidewater.example/tidewater/internal/virtual"
 	"tidewater.example/tidewater/replica"
 )
 
@@ -23,6 +24,10 @@ func (r *replacing) Restore(state io.Reader) error {
 }
 
 func TestAReplicaWithAStateFallsBackFromABlankSnapshot(t *testing.T) {
+	virtual.Test(t, testAReplicaWithAStateFallsBackFromABlankSnapshot)
+}
+
+func testAReplicaWithAStateFallsBackFromABlankSnapshot(t *testing.T) {
 	s := newStage(t)
 	from := s.publish("counter", `{"Count": 2}`)
 	s.trim(s.publish("counter", `{"Count": 4}`).Index)
@@ -36,6 +41,7 @@ func TestAReplicaWithAStateFallsBackFromABlankSnapshot(t *testing.T) {
 }
 
 func TestNobodyReadsWhatAFailedRestoreHasLeft(t *testing.T) {
+	t.Parallel() // in real time, since its reader must spin to meet the moment
 	s := newStage(t)
 	s.publish("counter", `{"Count": 7, "count": "which the decoder fails on"}`)
 	for range 20 {

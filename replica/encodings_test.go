@@ -6,6 +6,8 @@ import (
 	"io"
 	"strings"
 	"testing"
+
+	"tidewater.example/tidewater/internal/virtual"
 )
 
 // stock is a counter with many encodings, since gob writes a map in any order.
@@ -39,6 +41,10 @@ func (s *stock) Restore(io.Reader) error {
 }
 
 func TestAStateWithManyEncodingsFallsBackFromABrokenSnapshot(t *testing.T) {
+	virtual.Test(t, testAStateWithManyEncodingsFallsBackFromABrokenSnapshot)
+}
+
+func testAStateWithManyEncodingsFallsBackFromABrokenSnapshot(t *testing.T) {
 	s := newStage(t)
 	end := s.publish("counter", "broken")
 	for _, stamped := range []bool{false, true} {
@@ -66,6 +72,10 @@ func (f *fickle) Snapshot(w io.Writer) error {
 }
 
 func TestAStateWhoseBytesVaryNowAndThenFallsBackFromABrokenSnapshot(t *testing.T) {
+	virtual.Test(t, testAStateWhoseBytesVaryNowAndThenFallsBackFromABrokenSnapshot)
+}
+
+func testAStateWhoseBytesVaryNowAndThenFallsBackFromABrokenSnapshot(t *testing.T) {
 	s := newStage(t)
 	end := s.publish("counter", "broken")
 	if err := s.run(new(fickle), "counter", s.Subscriber(), end); err != nil {

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"tidewater.example/tidewater/internal/core/coretest"
+	"tidewater.example/tidewater/internal/virtual"
 	"tidewater.example/tidewater/replica"
 )
 
@@ -20,6 +21,10 @@ func (c *frozenCounter) Freeze() func(io.Writer) error {
 }
 
 func TestAFreezerGivesVerdictsDuringItsSnapshot(t *testing.T) {
+	virtual.Test(t, testAFreezerGivesVerdictsDuringItsSnapshot)
+}
+
+func testAFreezerGivesVerdictsDuringItsSnapshot(t *testing.T) {
 	cluster := coretest.Start(t)
 	config := replica.Config{Source: cluster.Subscriber(), Client: cluster.Client(), Application: "counter"}
 	state := new(frozenCounter)

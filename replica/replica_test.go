@@ -13,6 +13,7 @@ import (
 
 	"tidewater.example/tidewater"
 	"tidewater.example/tidewater/internal/core/coretest"
+	"tidewater.example/tidewater/internal/virtual"
 	"tidewater.example/tidewater/replica"
 )
 
@@ -38,6 +39,10 @@ func start(t testing.TB, state replica.State[string], config replica.Config) *re
 }
 
 func TestEachSubmitGetsItsOwnVerdict(t *testing.T) {
+	virtual.Test(t, testEachSubmitGetsItsOwnVerdict)
+}
+
+func testEachSubmitGetsItsOwnVerdict(t *testing.T) {
 	cluster := coretest.Start(t)
 	var callers sync.WaitGroup
 	for range 2 {
@@ -65,6 +70,10 @@ func TestEachSubmitGetsItsOwnVerdict(t *testing.T) {
 }
 
 func TestSubmitSaysWhatIsKnownWithoutAVerdict(t *testing.T) {
+	virtual.Test(t, testSubmitSaysWhatIsKnownWithoutAVerdict)
+}
+
+func testSubmitSaysWhatIsKnownWithoutAVerdict(t *testing.T) {
 	cluster := coretest.Start(t)
 	client := cluster.Client()
 	r := start(t, new(counter), replica.Config{Source: cluster.Subscriber(), Client: client, From: tidewater.From(1000)})
@@ -97,8 +106,12 @@ func TestSubmitSaysWhatIsKnownWithoutAVerdict(t *testing.T) {
 }
 
 func TestTimeAdvancesInAnIdleStream(t *testing.T) {
+	virtual.Test(t, testTimeAdvancesInAnIdleStream)
+}
+
+func testTimeAdvancesInAnIdleStream(t *testing.T) {
 	cluster := coretest.Start(t)
-	receiver, err := tidewater.StartReceiver(t.Context(), cluster.ReceiverConfig("depot"))
+	receiver, err := tidewater.StartReceiver(t.Context(), cluster.ReceiverConfig("depot"), coretest.ReceiverOn(cluster.Network))
 	if err != nil {
 		t.Fatal(err)
 	}

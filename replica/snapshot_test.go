@@ -16,6 +16,7 @@ import (
 	"tidewater.example/tidewater/internal/admin"
 	"tidewater.example/tidewater/internal/core/coretest"
 	"tidewater.example/tidewater/internal/identity"
+	"tidewater.example/tidewater/internal/virtual"
 	"tidewater.example/tidewater/replica"
 )
 
@@ -42,6 +43,10 @@ func submit(t *testing.T, r *replica.Replica[string], count int) (last replica.R
 }
 
 func TestANewReplicaStartsFromTheNewestSnapshot(t *testing.T) {
+	virtual.Test(t, testANewReplicaStartsFromTheNewestSnapshot)
+}
+
+func testANewReplicaStartsFromTheNewestSnapshot(t *testing.T) {
 	cluster := coretest.Start(t)
 	first := start(t, new(counter), replica.Config{Application: "counter", Source: cluster.Subscriber(), Client: cluster.Client()})
 	for range 2 { // with nothing applied, and then with nothing new
@@ -50,7 +55,7 @@ func TestANewReplicaStartsFromTheNewestSnapshot(t *testing.T) {
 		}
 		submit(t, first, 5)
 	}
-	receiver, err := tidewater.StartReceiver(t.Context(), cluster.ReceiverConfig("depot"))
+	receiver, err := tidewater.StartReceiver(t.Context(), cluster.ReceiverConfig("depot"), coretest.ReceiverOn(cluster.Network))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -66,6 +71,10 @@ func TestANewReplicaStartsFromTheNewestSnapshot(t *testing.T) {
 }
 
 func TestAReplicaPublishesByItself(t *testing.T) {
+	virtual.Test(t, testAReplicaPublishesByItself)
+}
+
+func testAReplicaPublishesByItself(t *testing.T) {
 	cluster := coretest.Start(t)
 	config := replica.Config{Application: "counter", Source: cluster.Subscriber(), Client: cluster.Client(), PublishEvery: 10 * time.Millisecond}
 	last := submit(t, start(t, new(counter), config), 20)
@@ -87,6 +96,10 @@ type unsaved struct{ counter }
 func (*unsaved) Snapshot(io.Writer) error { return io.ErrShortWrite }
 
 func TestAnErrorOfSnapshotIsReported(t *testing.T) {
+	virtual.Test(t, testAnErrorOfSnapshotIsReported)
+}
+
+func testAnErrorOfSnapshotIsReported(t *testing.T) {
 	cluster := coretest.Start(t)
 	client := cluster.Client()
 	r := start(t, new(unsaved), replica.Config{Application: "counter", Source: cluster.Subscriber(), Client: client})
@@ -129,7 +142,7 @@ func (s stage) publish(application, state string) (next tidewater.Position) {
 
 func (s stage) trim(before uint64) {
 	s.t.Helper()
-	operator := admin.Client{Credentials: s.Credentials(identity.Operator, "operator")}
+	operator := admin.Client{Credentials: s.Credentials(identity.Operator, "operator"), Network: s.Network}
 	if err := operator.Trim(s.t.Context(), s.Addresses, before, false)[0].Err; err != nil {
 		s.t.Fatal(err)
 	}
@@ -138,7 +151,7 @@ func (s stage) trim(before uint64) {
 // sources returns a subscriber, and a receiver that gets all by gossip.
 func (s stage) sources() []replica.Source {
 	s.t.Helper()
-	receiver, err := tidewater.StartReceiver(s.t.Context(), s.ReceiverConfig(fmt.Sprint("depot-", rand.Uint32())))
+	receiver, err := tidewater.StartReceiver(s.t.Context(), s.ReceiverConfig(fmt.Sprint("depot-", rand.Uint32())), coretest.ReceiverOn(s.Network))
 	if err != nil {
 		s.t.Fatal(err)
 	}
@@ -154,6 +167,10 @@ func (s stage) run(state replica.State[string], application string, source repli
 }
 
 func TestAReplicaLoadsOnlyItsOwnApplicationsSnapshot(t *testing.T) {
+	virtual.Test(t, testAReplicaLoadsOnlyItsOwnApplicationsSnapshot)
+}
+
+func testAReplicaLoadsOnlyItsOwnApplicationsSnapshot(t *testing.T) {
 	s := newStage(t)
 	s.publish("counter", `{"Count": 2}`)
 	s.publish("locks", `{"Count": 100}`)
@@ -169,6 +186,10 @@ func TestAReplicaLoadsOnlyItsOwnApplicationsSnapshot(t *testing.T) {
 }
 
 func TestAReplicaWithoutANameSaysSoWhereItWouldPublishOrLoad(t *testing.T) {
+	virtual.Test(t, testAReplicaWithoutANameSaysSoWhereItWouldPublishOrLoad)
+}
+
+func testAReplicaWithoutANameSaysSoWhereItWouldPublishOrLoad(t *testing.T) {
 	s := newStage(t)
 	end := s.publish("", `{"Count": 2}`)
 	s.trim(end.Index)
@@ -184,6 +205,10 @@ func TestAReplicaWithoutANameSaysSoWhereItWouldPublishOrLoad(t *testing.T) {
 }
 
 func TestAReplicaFallsBackFromABrokenSnapshot(t *testing.T) {
+	virtual.Test(t, testAReplicaFallsBackFromABrokenSnapshot)
+}
+
+func testAReplicaFallsBackFromABrokenSnapshot(t *testing.T) {
 	s := newStage(t)
 	expect := func(end tidewater.Position, applied int) {
 		t.Helper()
@@ -207,6 +232,10 @@ func TestAReplicaFallsBackFromABrokenSnapshot(t *testing.T) {
 }
 
 func TestTheLogIsNotReplayedOntoHalfASnapshot(t *testing.T) {
+	virtual.Test(t, testTheLogIsNotReplayedOntoHalfASnapshot)
+}
+
+func testTheLogIsNotReplayedOntoHalfASnapshot(t *testing.T) {
 	s := newStage(t)
 	end := s.publish("counter", `{"Count": 7, "count": "which the decoder fails on"}`)
 	if err := s.run(new(counter), "counter", s.Subscriber(), end); err == nil || !strings.Contains(err.Error(), "changed the state") {
@@ -215,6 +244,10 @@ func TestTheLogIsNotReplayedOntoHalfASnapshot(t *testing.T) {
 }
 
 func TestTheLoserAtOneIndexCanTellAndGoesOn(t *testing.T) {
+	virtual.Test(t, testTheLoserAtOneIndexCanTellAndGoesOn)
+}
+
+func testTheLoserAtOneIndexCanTellAndGoesOn(t *testing.T) {
 	s := newStage(t)
 	const other = `{ "Count": 2 }`
 	s.publish("counter", other)
@@ -239,6 +272,10 @@ func (s *slowLoader) Restore(r io.Reader) error {
 }
 
 func TestASlowLoaderOutlastsTheTrimsThatPassIt(t *testing.T) {
+	virtual.Test(t, testASlowLoaderOutlastsTheTrimsThatPassIt)
+}
+
+func testASlowLoaderOutlastsTheTrimsThatPassIt(t *testing.T) {
 	s := newStage(t)
 	end := s.publish("counter", `{"Count": 2}`)
 	// A receiver's own cache could hide a trim, so this reads from the core.

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater"
+	"tidewater.example/tidewater/internal/virtual"
 	"tidewater.example/tidewater/replica"
 )
 
@@ -78,6 +79,10 @@ func (s stage) await(r *replica.Replica[string], to tidewater.Position) error {
 }
 
 func TestAReplicaWithAPositionSkipsNoCommandThatTheLogHas(t *testing.T) {
+	virtual.Test(t, testAReplicaWithAPositionSkipsNoCommandThatTheLogHas)
+}
+
+func testAReplicaWithAPositionSkipsNoCommandThatTheLogHas(t *testing.T) {
 	s := newStage(t)
 	from := s.publish("counter", `{"Count": 2}`)
 	end := s.publish("counter", `{"Count": 4}`)
@@ -92,6 +97,10 @@ func TestAReplicaWithAPositionSkipsNoCommandThatTheLogHas(t *testing.T) {
 }
 
 func TestAStoreLoadsASnapshotOnlyWhenItIsNewOrTheLogIsGone(t *testing.T) {
+	virtual.Test(t, testAStoreLoadsASnapshotOnlyWhenItIsNewOrTheLogIsGone)
+}
+
+func testAStoreLoadsASnapshotOnlyWhenItIsNewOrTheLogIsGone(t *testing.T) {
 	s, d := newStage(t), new(database)
 	expect := func(end tidewater.Position, loaded, applied []uint64) {
 		t.Helper()
@@ -106,6 +115,10 @@ func TestAStoreLoadsASnapshotOnlyWhenItIsNewOrTheLogIsGone(t *testing.T) {
 }
 
 func TestAStoreThatFailsEndsItsReplicaAndThenGoesOnWithEachCommandOnce(t *testing.T) {
+	virtual.Test(t, testAStoreThatFailsEndsItsReplicaAndThenGoesOnWithEachCommandOnce)
+}
+
+func testAStoreThatFailsEndsItsReplicaAndThenGoesOnWithEachCommandOnce(t *testing.T) {
 	s, d := newStage(t), &database{down: true}
 	end := s.publish("counter", `{"Count": 2}`)
 	if err := s.runStore(d, end); !errors.Is(err, errDatabase) || errors.Is(err, tidewater.ErrSnapshotUnusable) {
@@ -144,6 +157,10 @@ func (y *tally) Snapshot(w io.Writer) error   { return json.NewEncoder(w).Encode
 func (y *tally) Restore(r io.Reader) error    { return json.NewDecoder(r).Decode(&y.byData) }
 
 func TestAnEmptyJSONValueIsLoadedOnlyIntoAStateThatWritesOne(t *testing.T) {
+	virtual.Test(t, testAnEmptyJSONValueIsLoadedOnlyIntoAStateThatWritesOne)
+}
+
+func testAnEmptyJSONValueIsLoadedOnlyIntoAStateThatWritesOne(t *testing.T) {
 	for _, blank := range []string{"null", "{}\r\n"} {
 		s := newStage(t)
 		s.publish("counter", `{"Count": 2}`)

@@ -9,6 +9,7 @@ import (
 	"tidewater.example/tidewater"
 	"tidewater.example/tidewater/internal/gossip"
 	"tidewater.example/tidewater/internal/tune/spread"
+	"tidewater.example/tidewater/internal/virtual"
 )
 
 // retentive drops no piece for its age, however slowly a test runs.
@@ -21,6 +22,10 @@ func (p retentive) Tune(v *gossip.View) gossip.Tuning {
 }
 
 func TestAReceiverKeepsItsBlocksThroughPlainBlackouts(t *testing.T) {
+	virtual.Test(t, testAReceiverKeepsItsBlocksThroughPlainBlackouts)
+}
+
+func testAReceiverKeepsItsBlocksThroughPlainBlackouts(t *testing.T) {
 	f := newFleet(t, 1, 8)
 	f.commit(2, 5)
 	r := f.receiverWith(tidewater.ReceiverConfig{Seeds: f.Addresses}, retentive{spread.New()})
@@ -36,9 +41,10 @@ func TestAReceiverKeepsItsBlocksThroughPlainBlackouts(t *testing.T) {
 }
 
 func TestReceiversLeaveABranchThatIsUndone(t *testing.T) {
+	t.Parallel()
 	// The cores draw by their clocks, so the branch that replaces number 5 may be below it.
 	for _, branch := range []uint64{7, 3} {
-		t.Run(fmt.Sprint(branch), func(t *testing.T) {
+		virtual.Run(t, fmt.Sprint(branch), func(t *testing.T) {
 			f := newFleet(t, 1, 8)
 			f.commit(1, 5)
 			f.Blackout(1, 5)

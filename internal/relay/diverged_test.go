@@ -6,9 +6,14 @@ import (
 
 	"tidewater.example/tidewater"
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/virtual"
 )
 
 func TestStatusShowsAnApplicationWhoseCommandsWereUndone(t *testing.T) {
+	virtual.Test(t, testStatusShowsAnApplicationWhoseCommandsWereUndone)
+}
+
+func testStatusShowsAnApplicationWhoseCommandsWereUndone(t *testing.T) {
 	f := newFleet(t, 1, 8)
 	r := f.receiver()
 	readers := map[string]tidewater.Reader{"inside": r.Named("inside"), "outside": f.subscriber(r.Addr()).Named("outside")}

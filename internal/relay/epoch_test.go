@@ -6,9 +6,14 @@ import (
 
 	"tidewater.example/tidewater"
 	"tidewater.example/tidewater/internal/stream"
+	"tidewater.example/tidewater/internal/virtual"
 )
 
 func TestNobodyIsStrandedInALaterEpochThatHasNoMajority(t *testing.T) {
+	virtual.Test(t, testNobodyIsStrandedInALaterEpochThatHasNoMajority)
+}
+
+func testNobodyIsStrandedInALaterEpochThatHasNoMajority(t *testing.T) {
 	f := newFleet(t, 1, 8)
 	f.commit(2, 5)
 	f.Restore(1)

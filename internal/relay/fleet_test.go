@@ -12,6 +12,7 @@ import (
 	"go.uber.org/goleak"
 
 	"tidewater.example/tidewater"
+	"tidewater.example/tidewater/internal/core/coretest"
 	"tidewater.example/tidewater/internal/gossip"
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/receiver"
@@ -32,7 +33,6 @@ type fleet struct {
 }
 
 func newFleet(t *testing.T, cores, commandBytes int) *fleet {
-	t.Parallel()
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	t.Cleanup(cancel)
 	return &fleet{Cores: relaytest.Start(t, cores), t: t, ctx: ctx, size: commandBytes, epoch: 1}
@@ -70,7 +70,8 @@ func (f *fleet) receiver(seeds ...string) *tidewater.Receiver {
 func (f *fleet) receiverWith(config tidewater.ReceiverConfig, policy gossip.Policy, options ...tidewater.ReceiverOption) *tidewater.Receiver {
 	f.t.Helper()
 	config.Credentials, config.Listen = f.File(identity.Receiver, f.name()), "127.0.0.1:0"
-	r, err := tidewater.StartReceiver(f.ctx, config, append(options, func(c *receiver.Config) { c.Policy = policy })...)
+	usual := []tidewater.ReceiverOption{coretest.ReceiverOn(f.Network), func(c *receiver.Config) { c.Policy = policy }}
+	r, err := tidewater.StartReceiver(f.ctx, config, append(usual, options...)...)
 	if err != nil {
 		f.t.Fatal(err)
 	}
@@ -80,7 +81,7 @@ func (f *fleet) receiverWith(config tidewater.ReceiverConfig, policy gossip.Poli
 
 func (f *fleet) subscriber(addresses ...string) *tidewater.Subscriber {
 	f.t.Helper()
-	s, err := tidewater.NewSubscriber(tidewater.SubscriberConfig{Credentials: f.File(identity.Client, "app"), Addresses: addresses})
+	s, err := tidewater.NewSubscriber(tidewater.SubscriberConfig{Credentials: f.File(identity.Client, "app"), Addresses: addresses}, coretest.SubscriberOn(f.Network))
 	if err != nil {
 		f.t.Fatal(err)
 	}

@@ -9,6 +9,7 @@ import (
 
 	"tidewater.example/tidewater"
 	"tidewater.example/tidewater/internal/stream"
+	"tidewater.example/tidewater/internal/virtual"
 )
 
 // drain takes commands as fast as they come.
@@ -17,6 +18,10 @@ func drain(commands iter.Seq2[tidewater.Command, error]) {
 }
 
 func TestATailBesideASlowApplicationDoesNotHideItsLag(t *testing.T) {
+	virtual.Test(t, testATailBesideASlowApplicationDoesNotHideItsLag)
+}
+
+func testATailBesideASlowApplicationDoesNotHideItsLag(t *testing.T) {
 	f := newFleet(t, 1, 8)
 	r := f.receiver()
 	slow, tail := f.app(f.subscriber(r.Addr()), tidewater.From(1)), f.app(r, tidewater.From(1))
@@ -32,6 +37,10 @@ func TestATailBesideASlowApplicationDoesNotHideItsLag(t *testing.T) {
 }
 
 func TestAReceiverThatJoinsAnIdleStreamDoesNotLag(t *testing.T) {
+	virtual.Test(t, testAReceiverThatJoinsAnIdleStreamDoesNotLag)
+}
+
+func testAReceiverThatJoinsAnIdleStreamDoesNotLag(t *testing.T) {
 	f := newFleet(t, 1, 8)
 	f.commit(3, 1)
 	f.Stop()

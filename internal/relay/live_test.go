@@ -12,13 +12,18 @@ import (
 	"tidewater.example/tidewater/internal/relay"
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/transport"
+	"tidewater.example/tidewater/internal/virtual"
 )
 
 func TestACoreThatBecomesLiveTellsItsNeighborsAtOnce(t *testing.T) {
+	virtual.Test(t, testACoreThatBecomesLiveTellsItsNeighborsAtOnce)
+}
+
+func testACoreThatBecomesLiveTellsItsNeighborsAtOnce(t *testing.T) {
 	f := newFleet(t, 1, 8)
 	f.commit(1, 1)
 	f.SetLive(false)
-	client := transport.HTTPClient(f.Credentials(identity.Client, "app"), nil, identity.Core)
+	client := transport.HTTPClient(f.Credentials(identity.Client, "app"), f.Network, identity.Core)
 	defer client.CloseIdleConnections()
 	api := tidewaterv1connect.NewSubscribeServiceClient(client, "https://"+f.Addresses[0])
 	f.await("the core to be out of touch", func() bool {

@@ -8,9 +8,14 @@ import (
 	"tidewater.example/tidewater"
 	"tidewater.example/tidewater/internal/knownbug"
 	"tidewater.example/tidewater/internal/stream"
+	"tidewater.example/tidewater/internal/virtual"
 )
 
 func TestASubscriberWithOneAddressLearnsThatItsNodeIsRevoked(t *testing.T) {
+	virtual.Test(t, testASubscriberWithOneAddressLearnsThatItsNodeIsRevoked)
+}
+
+func testASubscriberWithOneAddressLearnsThatItsNodeIsRevoked(t *testing.T) {
 	f := newFleet(t, 1, 8)
 	name, stolen := f.stolenReceiver(liar{})
 	f.revoke(name, f.receiver())

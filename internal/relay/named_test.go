@@ -16,9 +16,10 @@ import (
 	"tidewater.example/tidewater"
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
+	"tidewater.example/tidewater/internal/core/coretest"
 	"tidewater.example/tidewater/internal/identity"
-	"tidewater.example/tidewater/internal/receiver"
 	"tidewater.example/tidewater/internal/transport"
+	"tidewater.example/tidewater/internal/virtual"
 )
 
 // awaitProgress waits until a receiver shows a name in a state. The state gets nil if it does not show it.
@@ -34,6 +35,10 @@ func (f *fleet) awaitProgress(r *tidewater.Receiver, name, what string, state fu
 }
 
 func TestNamedSubscriptionsShowWhatIsApplied(t *testing.T) {
+	virtual.Test(t, testNamedSubscriptionsShowWhatIsApplied)
+}
+
+func testNamedSubscriptionsShowWhatIsApplied(t *testing.T) {
 	f := newFleet(t, 1, 8)
 	r := f.receiver()
 	apps := map[string]*app{
@@ -58,12 +63,12 @@ func TestNamedSubscriptionsShowWhatIsApplied(t *testing.T) {
 }
 
 // thinLine is a network whose connections take in 400 KB a second at most.
-type thinLine struct{ transport.TCP }
+type thinLine struct{ transport.Network }
 
 type thinConn struct{ net.Conn }
 
 func (l thinLine) Dial(ctx context.Context, address string) (net.Conn, error) {
-	conn, err := l.TCP.Dial(ctx, address)
+	conn, err := l.Network.Dial(ctx, address)
 	if err != nil {
 		return nil, err
 	}
@@ -76,10 +81,14 @@ func (c thinConn) Read(p []byte) (int, error) {
 }
 
 func TestAThinLineIsNamedAsTheCause(t *testing.T) {
+	virtual.Test(t, testAThinLineIsNamedAsTheCause)
+}
+
+func testAThinLineIsNamedAsTheCause(t *testing.T) {
 	f := newFleet(t, 1, 1000)
 	f.commit(400, 50)
 	config := tidewater.ReceiverConfig{Credentials: f.File(identity.Receiver, "far"), Seeds: f.Addresses, Listen: "127.0.0.1:0", Advertise: "127.0.0.1:1"}
-	r, err := tidewater.StartReceiver(f.ctx, config, func(c *receiver.Config) { c.Node.Network = thinLine{} })
+	r, err := tidewater.StartReceiver(f.ctx, config, coretest.ReceiverOn(thinLine{f.Network}))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -93,6 +102,10 @@ func TestAThinLineIsNamedAsTheCause(t *testing.T) {
 }
 
 func TestANamedSubscriberIsMissedOnlyAtItsOwnReceiver(t *testing.T) {
+	virtual.Test(t, testANamedSubscriberIsMissedOnlyAtItsOwnReceiver)
+}
+
+func testANamedSubscriberIsMissedOnlyAtItsOwnReceiver(t *testing.T) {
 	f := newFleet(t, 1, 8)
 	own, standIn := f.receiver(), f.receiver()
 	f.commit(1, 3)
@@ -108,11 +121,15 @@ func TestANamedSubscriberIsMissedOnlyAtItsOwnReceiver(t *testing.T) {
 }
 
 func TestProgressOverJSONAndGRPC(t *testing.T) {
+	virtual.Test(t, testProgressOverJSONAndGRPC)
+}
+
+func testProgressOverJSONAndGRPC(t *testing.T) {
 	f := newFleet(t, 1, 8)
 	r := f.receiver()
 	f.commit(1, 10)
 	f.app(r, tidewater.From(1)).readTo(10, 1) // a tick alone would tell of the index, and leave the block to be fetched
-	client := transport.HTTPClient(f.Credentials(identity.Client, "app"), nil, identity.Receiver)
+	client := transport.HTTPClient(f.Credentials(identity.Client, "app"), f.Network, identity.Receiver)
 	t.Cleanup(client.CloseIdleConnections)
 	call := func(method, path, body, want string) {
 		t.Helper()

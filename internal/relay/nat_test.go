@@ -10,12 +10,17 @@ import (
 	"tidewater.example/tidewater/internal/gossip"
 	"tidewater.example/tidewater/internal/node"
 	"tidewater.example/tidewater/internal/relay"
+	"tidewater.example/tidewater/internal/virtual"
 )
 
 // privateAddress is one that no node can dial, and that several have.
 const privateAddress = "127.0.0.1:1"
 
 func TestDepotsWithOnePrivateAddressAreAllFed(t *testing.T) {
+	virtual.Test(t, testDepotsWithOnePrivateAddressAreAllFed)
+}
+
+func testDepotsWithOnePrivateAddressAreAllFed(t *testing.T) {
 	f := newFleet(t, 1, 8)
 	var depots []*tidewater.Receiver
 	for range 8 {
@@ -31,6 +36,10 @@ func TestDepotsWithOnePrivateAddressAreAllFed(t *testing.T) {
 }
 
 func TestALiarDoesNotHaveOthersWithItsAddressShunned(t *testing.T) {
+	virtual.Test(t, testALiarDoesNotHaveOthersWithItsAddressShunned)
+}
+
+func testALiarDoesNotHaveOthersWithItsAddressShunned(t *testing.T) {
 	f := newFleet(t, 1, 8)
 	parent := f.receiver()
 	conn, err := f.neighbor().Dial(f.ctx, parent.Addr(), node.Gossip)

@@ -6,26 +6,26 @@ import (
 	"net"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
 	"tidewater.example/tidewater"
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/core/coretest"
 	view "tidewater.example/tidewater/internal/fleet"
 	"tidewater.example/tidewater/internal/gossip"
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/node"
-	"tidewater.example/tidewater/internal/receiver"
 	"tidewater.example/tidewater/internal/relay"
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/transport"
+	"tidewater.example/tidewater/internal/virtual"
 )
 
 // neighbor is a node with a receiver's credentials that does as the test says.
 func (f *fleet) neighbor() *node.Node {
 	f.t.Helper()
-	n, err := node.New(node.Config{Credentials: f.Credentials(identity.Receiver, f.name()), Listen: "127.0.0.1:0"})
+	n, err := node.New(node.Config{Credentials: f.Credentials(identity.Receiver, f.name()), Listen: "127.0.0.1:0", Network: f.Network})
 	if err != nil {
 		f.t.Fatal(err)
 	}
@@ -34,6 +34,10 @@ func (f *fleet) neighbor() *node.Node {
 }
 
 func TestWhatTheCoresDidNotSignIsNeverDelivered(t *testing.T) {
+	virtual.Test(t, testWhatTheCoresDidNotSignIsNeverDelivered)
+}
+
+func testWhatTheCoresDidNotSignIsNeverDelivered(t *testing.T) {
 	f := newFleet(t, 1, 8)
 	r := f.receiver()
 	a := f.app(r, tidewater.From(1))
@@ -76,6 +80,10 @@ func TestWhatTheCoresDidNotSignIsNeverDelivered(t *testing.T) {
 }
 
 func TestADecisionNamesANeighborThatHasGone(t *testing.T) {
+	virtual.Test(t, testADecisionNamesANeighborThatHasGone)
+}
+
+func testADecisionNamesANeighborThatHasGone(t *testing.T) {
 	f := newFleet(t, 1, 8)
 	r, n := f.receiver(), f.neighbor()
 	conn, err := n.Dial(f.ctx, r.Addr(), node.Gossip)
@@ -90,15 +98,19 @@ func TestADecisionNamesANeighborThatHasGone(t *testing.T) {
 }
 
 func TestTheFleetsViewFindsTheUplinkAmongTheReadings(t *testing.T) {
+	virtual.Test(t, testTheFleetsViewFindsTheUplinkAmongTheReadings)
+}
+
+func testTheFleetsViewFindsTheUplinkAmongTheReadings(t *testing.T) {
 	f := newFleet(t, 1, 8)
 	r := f.receiver()
 	f.await("a reading of the uplink", func() bool { return view.UplinkOf(r.Status()) > 0 })
 }
 
-// stickyNetwork is TCP whose connections stop moving, both ways, on demand.
+// stickyNetwork is a network whose connections stop moving, both ways, on demand.
 type stickyNetwork struct {
-	transport.TCP
-	stuck sync.RWMutex
+	transport.Network
+	stuck virtual.Gate
 }
 
 type stickyConn struct {
@@ -106,23 +118,18 @@ type stickyConn struct {
 	network *stickyNetwork
 }
 
-func (n *stickyNetwork) wait() {
-	n.stuck.RLock()
-	defer n.stuck.RUnlock()
-}
-
 func (c stickyConn) Read(p []byte) (int, error) {
-	defer c.network.wait()
+	defer c.network.stuck.Pass()
 	return c.Conn.Read(p)
 }
 
 func (c stickyConn) Write(p []byte) (int, error) {
-	c.network.wait()
+	c.network.stuck.Pass()
 	return c.Conn.Write(p)
 }
 
 func (n *stickyNetwork) Dial(ctx context.Context, addr string) (net.Conn, error) {
-	conn, err := n.TCP.Dial(ctx, addr)
+	conn, err := n.Network.Dial(ctx, addr)
 	if err != nil {
 		return nil, err
 	}
@@ -143,18 +150,22 @@ func (l stickyListener) Accept() (net.Conn, error) {
 }
 
 func (n *stickyNetwork) Listen(addr string) (net.Listener, error) {
-	l, err := n.TCP.Listen(addr)
+	l, err := n.Network.Listen(addr)
 	return stickyListener{l, n}, err
 }
 
 func TestStuckNeighborsAreRoutedAround(t *testing.T) {
+	virtual.Test(t, testStuckNeighborsAreRoutedAround)
+}
+
+func testStuckNeighborsAreRoutedAround(t *testing.T) {
 	f := newFleet(t, 1, 32<<10)
-	network := &stickyNetwork{}
+	network := &stickyNetwork{Network: f.Network}
 	var sticky, healthy []*app
-	join := func(apps *[]*app, options ...tidewater.ReceiverOption) {
+	join := func(apps *[]*app, on transport.Network) {
 		r, err := tidewater.StartReceiver(f.ctx, tidewater.ReceiverConfig{
 			Credentials: f.File(identity.Receiver, f.name()), Seeds: f.Addresses, Listen: "127.0.0.1:0",
-		}, options...)
+		}, coretest.ReceiverOn(on))
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -170,22 +181,26 @@ func TestStuckNeighborsAreRoutedAround(t *testing.T) {
 		}
 	}
 	for range 5 { // they come first, so that the others hang from them
-		join(&sticky, func(c *receiver.Config) { c.Node.Network = network })
+		join(&sticky, network)
 	}
 	flow(5, sticky)
 	for range 5 {
-		join(&healthy)
+		join(&healthy, f.Network)
 	}
 	flow(5, append(healthy, sticky...))
 	func() {
-		network.stuck.Lock()
-		defer network.stuck.Unlock()
+		network.stuck.Shut()
+		defer network.stuck.Open()
 		flow(20, healthy)
 	}()
 	flow(1, sticky)
 }
 
 func TestCoresCatchUpWithATickFromAClockThatRanAhead(t *testing.T) {
+	virtual.Test(t, testCoresCatchUpWithATickFromAClockThatRanAhead)
+}
+
+func testCoresCatchUpWithATickFromAClockThatRanAhead(t *testing.T) {
 	f := newFleet(t, 3, 8)
 	r := f.receiver()
 	f.commit(1, 1)

@@ -4,9 +4,14 @@ import (
 	"testing"
 
 	"tidewater.example/tidewater"
+	"tidewater.example/tidewater/internal/virtual"
 )
 
 func TestOldBlocksGoThroughTheCoresPacer(t *testing.T) {
+	virtual.Test(t, testOldBlocksGoThroughTheCoresPacer)
+}
+
+func testOldBlocksGoThroughTheCoresPacer(t *testing.T) {
 	const blocks, commandBytes = 200, 1000
 	f := newFleet(t, 1, commandBytes)
 	f.commit(blocks, 1)

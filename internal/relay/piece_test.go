@@ -5,10 +5,15 @@ import (
 
 	"tidewater.example/tidewater"
 	"tidewater.example/tidewater/internal/stream"
+	"tidewater.example/tidewater/internal/virtual"
 )
 
 // Three cores cut the same blocks, as they are published and again from their logs.
 func TestBlocksOfEverySizeArriveWholeWhicheverCoreCutThem(t *testing.T) {
+	virtual.Test(t, testBlocksOfEverySizeArriveWholeWhicheverCoreCutThem)
+}
+
+func testBlocksOfEverySizeArriveWholeWhicheverCoreCutThem(t *testing.T) {
 	f := newFleet(t, 3, stream.MaxPieceBytes/4)
 	live := []*app{f.app(f.receiver(), tidewater.From(1)), f.app(f.receiver(), tidewater.From(1))}
 	for _, commands := range []int{1, 4, 1, 1, 1, 7, 0, 31, 3, 5, 9, 1, 0, 0, 0, 0, 16, 1} {

@@ -12,9 +12,14 @@ import (
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/core/coretest"
 	"tidewater.example/tidewater/internal/subscribe"
+	"tidewater.example/tidewater/internal/virtual"
 )
 
 func TestOneHolderCannotTakeEverySubscription(t *testing.T) {
+	virtual.Test(t, testOneHolderCannotTakeEverySubscription)
+}
+
+func testOneHolderCannotTakeEverySubscription(t *testing.T) {
 	f := newFleet(t, 1, 8)
 	f.commit(1, 1)
 	r := f.receiver()
@@ -36,10 +41,14 @@ func TestOneHolderCannotTakeEverySubscription(t *testing.T) {
 }
 
 func TestProvingItsPositionTakesASubscriptionNoSecondPlace(t *testing.T) {
+	virtual.Test(t, testProvingItsPositionTakesASubscriptionNoSecondPlace)
+}
+
+func testProvingItsPositionTakesASubscriptionNoSecondPlace(t *testing.T) {
 	c := coretest.Start(t)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	r, err := tidewater.StartReceiver(ctx, c.ReceiverConfig("depot"))
+	r, err := tidewater.StartReceiver(ctx, c.ReceiverConfig("depot"), coretest.ReceiverOn(c.Network))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -66,6 +75,10 @@ func TestProvingItsPositionTakesASubscriptionNoSecondPlace(t *testing.T) {
 
 // It would wait for that for ever, and keep the first from others.
 func TestProvingItsPositionTakesASubscriberNoSecondPlace(t *testing.T) {
+	virtual.Test(t, testProvingItsPositionTakesASubscriberNoSecondPlace)
+}
+
+func testProvingItsPositionTakesASubscriberNoSecondPlace(t *testing.T) {
 	c := coretest.Start(t)
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()

@@ -8,13 +8,19 @@ import (
 	"testing"
 
 	"tidewater.example/tidewater"
+	"tidewater.example/tidewater/internal/core/coretest"
 	"tidewater.example/tidewater/internal/gossip"
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/identity/identitytest"
 	"tidewater.example/tidewater/internal/stream"
+	"tidewater.example/tidewater/internal/virtual"
 )
 
 func TestEveryReceiverDeliversWhileOthersLeave(t *testing.T) {
+	virtual.Test(t, testEveryReceiverDeliversWhileOthersLeave)
+}
+
+func testEveryReceiverDeliversWhileOthersLeave(t *testing.T) {
 	f := newFleet(t, 3, 64)
 	var receivers []*tidewater.Receiver
 	var apps []*app
@@ -42,6 +48,10 @@ func TestEveryReceiverDeliversWhileOthersLeave(t *testing.T) {
 }
 
 func TestSubscribeFromAnyIndex(t *testing.T) {
+	virtual.Test(t, testSubscribeFromAnyIndex)
+}
+
+func testSubscribeFromAnyIndex(t *testing.T) {
 	f := newFleet(t, 1, 8)
 	f.commit(50, 3)
 	f.commit(2, 0)
@@ -64,6 +74,10 @@ func TestSubscribeFromAnyIndex(t *testing.T) {
 }
 
 func TestStalledApplicationDelaysNobodyAndMissesNothing(t *testing.T) {
+	virtual.Test(t, testStalledApplicationDelaysNobodyAndMissesNothing)
+}
+
+func testStalledApplicationDelaysNobodyAndMissesNothing(t *testing.T) {
 	f := newFleet(t, 1, stream.MaxCommandBytes)
 	first := f.receiver()
 	second := f.receiver(first.Addr())
@@ -93,6 +107,10 @@ func TestStalledApplicationDelaysNobodyAndMissesNothing(t *testing.T) {
 }
 
 func TestTrimmedIndexNamesTheOldestLeft(t *testing.T) {
+	virtual.Test(t, testTrimmedIndexNamesTheOldestLeft)
+}
+
+func testTrimmedIndexNamesTheOldestLeft(t *testing.T) {
 	f := newFleet(t, 1, 8)
 	f.commit(20, 5)
 	f.Trim(10)
@@ -109,6 +127,10 @@ func TestTrimmedIndexNamesTheOldestLeft(t *testing.T) {
 }
 
 func TestNoSubscriberMixesTwoHistories(t *testing.T) {
+	virtual.Test(t, testNoSubscriberMixesTwoHistories)
+}
+
+func testNoSubscriberMixesTwoHistories(t *testing.T) {
 	f := newFleet(t, 1, 8)
 	f.commit(10, 5)
 	near := f.receiver()
@@ -141,11 +163,15 @@ func TestNoSubscriberMixesTwoHistories(t *testing.T) {
 }
 
 func TestRemoteSubscriptionFailsOver(t *testing.T) {
+	virtual.Test(t, testRemoteSubscriptionFailsOver)
+}
+
+func testRemoteSubscriptionFailsOver(t *testing.T) {
 	f := newFleet(t, 1, 8)
 	stranger := identitytest.New(t, 1)
 	cutOff, err := tidewater.StartReceiver(f.ctx, tidewater.ReceiverConfig{
 		Credentials: f.File(identity.Receiver, "cut-off"), Seeds: []string{"127.0.0.1:1"}, Listen: "127.0.0.1:0",
-	})
+	}, coretest.ReceiverOn(f.Network))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -162,7 +188,7 @@ func TestRemoteSubscriptionFailsOver(t *testing.T) {
 	}
 
 	for _, credentials := range []string{stranger.File(identity.Client, "app"), f.File(identity.Monitor, "scraper")} {
-		s, err := tidewater.NewSubscriber(tidewater.SubscriberConfig{Credentials: credentials, Addresses: []string{second.Addr()}})
+		s, err := tidewater.NewSubscriber(tidewater.SubscriberConfig{Credentials: credentials, Addresses: []string{second.Addr()}}, coretest.SubscriberOn(f.Network))
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -174,6 +200,10 @@ func TestRemoteSubscriptionFailsOver(t *testing.T) {
 }
 
 func TestSubscriptionsAreLimited(t *testing.T) {
+	virtual.Test(t, testSubscriptionsAreLimited)
+}
+
+func testSubscriptionsAreLimited(t *testing.T) {
 	f := newFleet(t, 1, 8)
 	f.commit(1, 2)
 	r := f.receiver()
@@ -186,6 +216,10 @@ func TestSubscriptionsAreLimited(t *testing.T) {
 }
 
 func TestStatusShowsALagThoughTheCoresAreHeard(t *testing.T) {
+	virtual.Test(t, testStatusShowsALagThoughTheCoresAreHeard)
+}
+
+func testStatusShowsALagThoughTheCoresAreHeard(t *testing.T) {
 	f := newFleet(t, 1, 8)
 	r := f.receiver()
 	a := f.app(r, tidewater.From(1))

@@ -8,11 +8,13 @@ import (
 	"testing"
 
 	"tidewater.example/tidewater"
+	"tidewater.example/tidewater/internal/core/coretest"
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/identity/identitytest"
 	"tidewater.example/tidewater/internal/progress"
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/subscribe"
+	"tidewater.example/tidewater/internal/virtual"
 )
 
 // logged passes on each line of a log, as long as there is room.
@@ -30,7 +32,7 @@ func (f *fleet) loggingReceiver(credentials string, log logged) *tidewater.Recei
 	f.t.Helper()
 	r, err := tidewater.StartReceiver(f.ctx, tidewater.ReceiverConfig{
 		Credentials: credentials, Seeds: f.Addresses, Listen: "127.0.0.1:0", Logger: slog.New(slog.NewTextHandler(log, nil)),
-	})
+	}, coretest.ReceiverOn(f.Network))
 	if err != nil {
 		f.t.Fatal(err)
 	}
@@ -74,6 +76,10 @@ func (f *fleet) stolenReceiver(source liar) (name, address string) {
 }
 
 func TestASubscriberNeverFailsOverToARevokedNode(t *testing.T) {
+	virtual.Test(t, testASubscriberNeverFailsOverToARevokedNode)
+}
+
+func testASubscriberNeverFailsOverToARevokedNode(t *testing.T) {
 	f := newFleet(t, 1, 8)
 	first, last := f.receiver(), f.receiver()
 	name, stolen := f.stolenReceiver(liar{&subscribe.TrimmedError{Oldest: 1000}})
@@ -92,6 +98,10 @@ func TestASubscriberNeverFailsOverToARevokedNode(t *testing.T) {
 }
 
 func TestOneLyingReceiverEndsNoSubscription(t *testing.T) {
+	virtual.Test(t, testOneLyingReceiverEndsNoSubscription)
+}
+
+func testOneLyingReceiverEndsNoSubscription(t *testing.T) {
 	f := newFleet(t, 1, 8)
 	r := f.receiver()
 	f.commit(1, 1)
@@ -102,6 +112,10 @@ func TestOneLyingReceiverEndsNoSubscription(t *testing.T) {
 }
 
 func TestATrueErrorEndsASubscriptionWhateverItsOtherNodesDo(t *testing.T) {
+	virtual.Test(t, testATrueErrorEndsASubscriptionWhateverItsOtherNodesDo)
+}
+
+func testATrueErrorEndsASubscriptionWhateverItsOtherNodesDo(t *testing.T) {
 	f := newFleet(t, 1, 8)
 	f.commit(3, 1)
 	f.Trim(2)
@@ -118,6 +132,10 @@ func TestATrueErrorEndsASubscriptionWhateverItsOtherNodesDo(t *testing.T) {
 }
 
 func TestASubscriberLeavesARevokedNodeThatKeepsItWaiting(t *testing.T) {
+	virtual.Test(t, testASubscriberLeavesARevokedNodeThatKeepsItWaiting)
+}
+
+func testASubscriberLeavesARevokedNodeThatKeepsItWaiting(t *testing.T) {
 	f := newFleet(t, 1, 8)
 	r := f.receiver()
 	name, stolen := f.stolenReceiver(liar{})
@@ -127,6 +145,10 @@ func TestASubscriberLeavesARevokedNodeThatKeepsItWaiting(t *testing.T) {
 }
 
 func TestAReceiverThatCannotJoinLogsWhy(t *testing.T) {
+	virtual.Test(t, testAReceiverThatCannotJoinLogsWhy)
+}
+
+func testAReceiverThatCannotJoinLogsWhy(t *testing.T) {
 	f := newFleet(t, 1, 8)
 	files := map[string]string{
 		"belongs to another cluster": identitytest.New(t, 1).File(identity.Receiver, "stranger"),

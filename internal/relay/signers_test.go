@@ -11,6 +11,7 @@ import (
 	"tidewater.example/tidewater/internal/relay"
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/transport"
+	"tidewater.example/tidewater/internal/virtual"
 )
 
 func (f *fleet) warrantFrame(core *identity.Credentials) []byte {
@@ -43,6 +44,10 @@ func (f *fleet) revoke(name string, knownTo *tidewater.Receiver) {
 var firstEpoch = stream.Epoch{Number: 1, FirstIndex: 1}
 
 func TestARevokedCoreCannotSign(t *testing.T) {
+	virtual.Test(t, testARevokedCoreCannotSign)
+}
+
+func testARevokedCoreCannotSign(t *testing.T) {
 	f := newFleet(t, 3, 8)
 	stolen, r := f.Core(0), f.receiver()
 	a := f.app(r, tidewater.From(1))
@@ -76,6 +81,10 @@ func TestARevokedCoreCannotSign(t *testing.T) {
 }
 
 func TestWhatARevokedCoreSignedIsFetchedAnew(t *testing.T) {
+	virtual.Test(t, testWhatARevokedCoreSignedIsFetchedAnew)
+}
+
+func testWhatARevokedCoreSignedIsFetchedAnew(t *testing.T) {
 	f := newFleet(t, 3, 8)
 	r := f.receiver(f.Addresses[0])
 	f.commit(20, 1)
@@ -91,6 +100,10 @@ func TestWhatARevokedCoreSignedIsFetchedAnew(t *testing.T) {
 }
 
 func TestRevokingHonestCoresUnderLoadUpsetsNoReceiver(t *testing.T) {
+	virtual.Test(t, testRevokingHonestCoresUnderLoadUpsetsNoReceiver)
+}
+
+func testRevokingHonestCoresUnderLoadUpsetsNoReceiver(t *testing.T) {
 	f := newFleet(t, 3, 8)
 	log := make(logged, 1024)
 	r := f.loggingReceiver(f.File(identity.Receiver, "depot"), log)
@@ -114,6 +127,10 @@ func TestRevokingHonestCoresUnderLoadUpsetsNoReceiver(t *testing.T) {
 }
 
 func TestWhatAThiefMadeUpIsForgottenOnceItIsRevoked(t *testing.T) {
+	virtual.Test(t, testWhatAThiefMadeUpIsForgottenOnceItIsRevoked)
+}
+
+func testWhatAThiefMadeUpIsForgottenOnceItIsRevoked(t *testing.T) {
 	f := newFleet(t, 3, 8)
 	stolen, r := f.Core(0), f.receiver()
 	f.commit(1, 1)

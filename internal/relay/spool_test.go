@@ -16,6 +16,7 @@ import (
 	"tidewater.example/tidewater/internal/transport"
 	"tidewater.example/tidewater/internal/tune/spread"
 	"tidewater.example/tidewater/internal/vfs"
+	"tidewater.example/tidewater/internal/virtual"
 	"tidewater.example/tidewater/internal/wake"
 )
 
@@ -33,14 +34,14 @@ func (p forgetful) Tune(v *gossip.View) gossip.Tuning {
 
 // gatedNetwork dials nobody until open is closed.
 type gatedNetwork struct {
-	transport.TCP
+	transport.Network
 	open chan struct{}
 }
 
 func (n gatedNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
 	select {
 	case <-n.open:
-		return n.TCP.Dial(ctx, address)
+		return n.Network.Dial(ctx, address)
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
@@ -50,7 +51,7 @@ func (n gatedNetwork) Dial(ctx context.Context, address string) (net.Conn, error
 func (f *fleet) keeper(options ...tidewater.ReceiverOption) *tidewater.Receiver {
 	f.t.Helper()
 	// One that hears of the stream before it has a reader begins at the head, and so does its spool.
-	network := gatedNetwork{open: make(chan struct{})}
+	network := gatedNetwork{Network: f.Network, open: make(chan struct{})}
 	options = append(options, func(c *receiver.Config) { c.Node.Network = network })
 	r := f.receiverWith(tidewater.ReceiverConfig{Seeds: f.Addresses, DataDir: f.t.TempDir()}, forgetful{spread.New()}, options...)
 	go func() {
@@ -104,6 +105,10 @@ func (f *fleet) wholeLaneKeeper(options ...tidewater.ReceiverOption) (*tidewater
 }
 
 func TestReceiversServeHistoryFromTheirSpoolsWithNoCoreLeft(t *testing.T) {
+	virtual.Test(t, testReceiversServeHistoryFromTheirSpoolsWithNoCoreLeft)
+}
+
+func testReceiversServeHistoryFromTheirSpoolsWithNoCoreLeft(t *testing.T) {
 	f := newFleet(t, 1, 16<<10)
 	for blocks := range 30 { // of one part up to a dozen
 		f.commit(2, 1+blocks%12)
@@ -122,12 +127,13 @@ func TestReceiversServeHistoryFromTheirSpoolsWithNoCoreLeft(t *testing.T) {
 }
 
 func TestASpoolOffersNothingThatIsUndone(t *testing.T) {
+	t.Parallel()
 	for name, undo := range map[string]func(*fleet){
 		"a restore":  func(f *fleet) { f.Restore(20); f.last, f.epoch = 20, 2 },
 		"a rollback": func(f *fleet) { f.Blackout(20, 5); f.last, f.epoch = 20, 5 },
 		"a trim":     func(f *fleet) { f.Trim(20) },
 	} {
-		t.Run(name, func(t *testing.T) {
+		virtual.Run(t, name, func(t *testing.T) {
 			f := newFleet(t, 1, 8)
 			f.commit(40, 1)
 			r, _ := f.wholeLaneKeeper()
@@ -144,6 +150,10 @@ func TestASpoolOffersNothingThatIsUndone(t *testing.T) {
 }
 
 func TestASpoolOffersNothingThatARevokedCoreSigned(t *testing.T) {
+	virtual.Test(t, testASpoolOffersNothingThatARevokedCoreSigned)
+}
+
+func testASpoolOffersNothingThatARevokedCoreSigned(t *testing.T) {
 	f := newFleet(t, 3, 8)
 	f.Stop()
 	f.commit(40, 1)
@@ -189,6 +199,10 @@ func (f badFile) ReadAt(p []byte, offset int64) (int, error) {
 func (d badDisk) mount(c *receiver.Config) { c.Spool.FS = d }
 
 func TestADiskThatGarblesHistoryGetsNobodyBlamed(t *testing.T) {
+	virtual.Test(t, testADiskThatGarblesHistoryGetsNobodyBlamed)
+}
+
+func testADiskThatGarblesHistoryGetsNobodyBlamed(t *testing.T) {
 	f := newFleet(t, 1, 16<<10)
 	f.commit(40, 2)
 	disk := badDisk{used: wake.New()}
@@ -215,6 +229,10 @@ func TestADiskThatGarblesHistoryGetsNobodyBlamed(t *testing.T) {
 }
 
 func TestADiskThatHangsHoldsUpNeitherTheStreamNorClose(t *testing.T) {
+	virtual.Test(t, testADiskThatHangsHoldsUpNeitherTheStreamNorClose)
+}
+
+func testADiskThatHangsHoldsUpNeitherTheStreamNorClose(t *testing.T) {
 	f := newFleet(t, 1, 16<<10)
 	f.commit(8, 1)
 	disk := badDisk{hung: make(chan struct{}), used: wake.New()}

@@ -19,6 +19,7 @@ import (
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/subscribe"
 	"tidewater.example/tidewater/internal/transport"
+	"tidewater.example/tidewater/internal/virtual"
 	"tidewater.example/tidewater/internal/wake"
 )
 
@@ -78,18 +79,26 @@ func (f *fleet) stalled() lonely {
 func (f *fleet) hurry(r lonely) { f.repeat(func(context.Context) { r.AgeStalls(time.Hour) }) }
 
 func (f *fleet) api(address string, option connect.ClientOption) tidewaterv1connect.SubscribeServiceClient {
-	client := transport.HTTPClient(f.Credentials(identity.Client, f.name()), nil, identity.Receiver)
+	client := transport.HTTPClient(f.Credentials(identity.Client, f.name()), f.Network, identity.Receiver)
 	f.t.Cleanup(client.CloseIdleConnections)
 	return tidewaterv1connect.NewSubscribeServiceClient(client, "https://"+address, option)
 }
 
 func TestASubscriberLeavesAStalledNode(t *testing.T) {
+	virtual.Test(t, testASubscriberLeavesAStalledNode)
+}
+
+func testASubscriberLeavesAStalledNode(t *testing.T) {
 	f := newFleet(t, 1, 8)
 	f.commit(1, 1)
 	f.app(f.subscriber(f.stalled().address, f.receiver().Addr()), tidewater.From(1)).readTo(1, 1)
 }
 
 func TestASubscriberLeavesACoreWhoseDiskHangsOnReads(t *testing.T) {
+	virtual.Test(t, testASubscriberLeavesACoreWhoseDiskHangsOnReads)
+}
+
+func testASubscriberLeavesACoreWhoseDiskHangsOnReads(t *testing.T) {
 	f := newFleet(t, 3, 8)
 	f.commit(1, 1)
 	f.Stop() // so that the block is only on the disks
@@ -103,6 +112,10 @@ func TestASubscriberLeavesACoreWhoseDiskHangsOnReads(t *testing.T) {
 }
 
 func TestASubscriberEndsOnceAllNodesHaveStalled(t *testing.T) {
+	virtual.Test(t, testASubscriberEndsOnceAllNodesHaveStalled)
+}
+
+func testASubscriberEndsOnceAllNodesHaveStalled(t *testing.T) {
 	f := newFleet(t, 1, 8)
 	a, b := f.stalled(), f.stalled()
 	f.hurry(a)
@@ -113,6 +126,10 @@ func TestASubscriberEndsOnceAllNodesHaveStalled(t *testing.T) {
 }
 
 func TestAStallEndsOnlyTheReadersWhoseCommandExists(t *testing.T) {
+	virtual.Test(t, testAStallEndsOnlyTheReadersWhoseCommandExists)
+}
+
+func testAStallEndsOnlyTheReadersWhoseCommandExists(t *testing.T) {
 	f := newFleet(t, 1, 8)
 	r := f.stalled()
 	f.hurry(r)
@@ -141,6 +158,10 @@ func TestAStallEndsOnlyTheReadersWhoseCommandExists(t *testing.T) {
 }
 
 func TestTheAPIsTellAStallAndThenGiveUp(t *testing.T) {
+	virtual.Test(t, testTheAPIsTellAStallAndThenGiveUp)
+}
+
+func testTheAPIsTellAStallAndThenGiveUp(t *testing.T) {
 	f := newFleet(t, 1, 8)
 	r := f.stalled()
 	json := f.api(r.address, connect.WithProtoJSON())
@@ -171,6 +192,10 @@ func TestTheAPIsTellAStallAndThenGiveUp(t *testing.T) {
 }
 
 func TestReadTellsAPartitionFromAnIdleStreamAndWaitsThroughIt(t *testing.T) {
+	virtual.Test(t, testReadTellsAPartitionFromAnIdleStreamAndWaitsThroughIt)
+}
+
+func testReadTellsAPartitionFromAnIdleStreamAndWaitsThroughIt(t *testing.T) {
 	f := newFleet(t, 1, 8)
 	cutOff := f.lonely()
 	f.hurry(cutOff)

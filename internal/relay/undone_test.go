@@ -7,9 +7,14 @@ import (
 	"tidewater.example/tidewater/internal/node"
 	"tidewater.example/tidewater/internal/relay"
 	"tidewater.example/tidewater/internal/stream"
+	"tidewater.example/tidewater/internal/virtual"
 )
 
 func TestAnUndoneBlockIsRefusedAlsoAfterALaterBlackout(t *testing.T) {
+	virtual.Test(t, testAnUndoneBlockIsRefusedAlsoAfterALaterBlackout)
+}
+
+func testAnUndoneBlockIsRefusedAlsoAfterALaterBlackout(t *testing.T) {
 	f := newFleet(t, 1, 8)
 	f.Lease.Time = 1
 	f.commit(1, 5)

@@ -7,9 +7,14 @@ import (
 
 	"tidewater.example/tidewater"
 	"tidewater.example/tidewater/internal/stream"
+	"tidewater.example/tidewater/internal/virtual"
 )
 
 func TestARestoreAfterABlackoutUndoesOnlyWhatItLoses(t *testing.T) {
+	virtual.Test(t, testARestoreAfterABlackoutUndoesOnlyWhatItLoses)
+}
+
+func testARestoreAfterABlackoutUndoesOnlyWhatItLoses(t *testing.T) {
 	f := newFleet(t, 1, 8)
 	f.commit(1, 5)
 	f.Blackout(1, 5)
@@ -36,6 +41,10 @@ func TestARestoreAfterABlackoutUndoesOnlyWhatItLoses(t *testing.T) {
 }
 
 func TestOneTickAfterASilenceRefutesNoLaterEpoch(t *testing.T) {
+	virtual.Test(t, testOneTickAfterASilenceRefutesNoLaterEpoch)
+}
+
+func testOneTickAfterASilenceRefutesNoLaterEpoch(t *testing.T) {
 	f := newFleet(t, 1, 8)
 	f.commit(1, 5)
 	f.SetLive(false) // as a core that is behind the blackout, and cut off

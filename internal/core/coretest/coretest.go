@@ -11,7 +11,9 @@ import (
 	"tidewater.example/tidewater/internal/identity/identitytest"
 	"tidewater.example/tidewater/internal/node"
 	"tidewater.example/tidewater/internal/store"
+	"tidewater.example/tidewater/internal/transport"
 	"tidewater.example/tidewater/internal/vfs"
+	"tidewater.example/tidewater/internal/virtual"
 )
 
 // Cluster is a running core, and the authority of its credentials.
@@ -20,6 +22,8 @@ type Cluster struct {
 	Server *core.Core
 	// Addresses holds the core's.
 	Addresses []string
+	// Network is the test's, for all who talk to the core.
+	Network transport.Network
 
 	t testing.TB
 }
@@ -27,8 +31,11 @@ type Cluster struct {
 // Start starts a cluster, which runs until the test ends.
 func Start(t testing.TB) *Cluster {
 	t.Helper()
-	c := &Cluster{Cluster: identitytest.New(t, 1), t: t}
-	config := core.Config{Node: node.Config{Credentials: c.Core(0)}, Cores: []string{"127.0.0.1:0"}, DataDir: t.TempDir(), MarkDir: t.TempDir()}
+	c := &Cluster{Cluster: identitytest.New(t, 1), Network: virtual.Network(t), t: t}
+	config := core.Config{
+		Node: node.Config{Credentials: c.Core(0), Network: c.Network}, Cores: []string{"127.0.0.1:0"},
+		DataDir: t.TempDir(), MarkDir: t.TempDir(),
+	}
 	c.must(store.Format(vfs.OS{}, config.DataDir, store.Identity{Cluster: c.Core(0).Cluster(), Cores: 1}))
 	var err error
 	c.Server, err = core.Start(t.Context(), config)
@@ -48,7 +55,7 @@ func (c *Cluster) must(err error) {
 // Client returns a new client, which is closed when the test ends.
 func (c *Cluster) Client() *tidewater.Client {
 	c.t.Helper()
-	client, err := tidewater.Dial(c.t.Context(), c.File(identity.Client, "client"), c.Addresses)
+	client, err := tidewater.Dial(c.t.Context(), c.File(identity.Client, "client"), c.Addresses, ClientOn(c.Network))
 	c.must(err)
 	c.t.Cleanup(client.Close)
 	return client
@@ -57,7 +64,8 @@ func (c *Cluster) Client() *tidewater.Client {
 // Subscriber returns a new subscriber to the core, which is closed when the test ends.
 func (c *Cluster) Subscriber() *tidewater.Subscriber {
 	c.t.Helper()
-	subscriber, err := tidewater.NewSubscriber(tidewater.SubscriberConfig{Credentials: c.File(identity.Client, "client"), Addresses: c.Addresses})
+	config := tidewater.SubscriberConfig{Credentials: c.File(identity.Client, "client"), Addresses: c.Addresses}
+	subscriber, err := tidewater.NewSubscriber(config, SubscriberOn(c.Network))
 	c.must(err)
 	c.t.Cleanup(func() { c.must(subscriber.Close()) })
 	return subscriber

@@ -1,5 +1,5 @@
 // Package relaytest stands in for the cores in tests of dissemination: real
-// nodes and relays on loopback, over a log in memory that the test writes.
+// nodes and relays on the test's network, over a log in memory that the test writes.
 package relaytest
 
 import (
@@ -21,6 +21,7 @@ import (
 	"tidewater.example/tidewater/internal/relay"
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/transport"
+	"tidewater.example/tidewater/internal/virtual"
 )
 
 // Cores is a set of sources that share one log. One goroutine changes it.
@@ -28,6 +29,8 @@ type Cores struct {
 	*identitytest.Cluster
 	// Addresses are the sources', for use as seeds.
 	Addresses []string
+	// Network is the test's, for all who talk to the sources.
+	Network transport.Network
 	// Pacer is that of all sources.
 	Pacer transport.Pacer
 	// Lease is that of a block that begins a branch. Unless it is set, the branch recalls no earlier one, as in format 2.
@@ -41,26 +44,25 @@ type Cores struct {
 type source struct {
 	node  *node.Node
 	relay *relay.Relay
-	hung  *sync.RWMutex
+	hung  *virtual.Gate
 }
 
-// disk is one source's way to the log. Its reads wait while hung is locked.
+// disk is one source's way to the log. Its reads wait while hung is shut.
 type disk struct {
 	*history
-	hung *sync.RWMutex
+	hung *virtual.Gate
 }
 
 func (d disk) ReadBlock(number uint64) (stream.Block, error) {
-	d.hung.RLock()
-	defer d.hung.RUnlock()
+	d.hung.Pass()
 	return d.history.ReadBlock(number)
 }
 
 // HangFirstDisk has the first source's reads of blocks wait, until resume is called.
 func (c *Cores) HangFirstDisk() (resume func()) {
 	hung := c.sources[0].hung
-	hung.Lock()
-	return sync.OnceFunc(hung.Unlock)
+	hung.Shut()
+	return hung.Open
 }
 
 // Start starts that many sources, with an empty log, until the test ends.
@@ -69,6 +71,7 @@ func Start(t testing.TB, count int) *Cores {
 	// On an address of their own, nobody takes their ports between Stop and Resume.
 	anyPort := fmt.Sprintf("127.%d.%d.2:0", rand.IntN(256), rand.IntN(256))
 	c := &Cores{Cluster: identitytest.New(t, count), t: t, Addresses: slices.Repeat([]string{anyPort}, count)}
+	c.Network = virtual.Network(t)
 	c.log.epoch = stream.Epoch{Number: 1, FirstIndex: 1}
 	t.Cleanup(c.Stop)
 	c.Resume()
@@ -80,14 +83,14 @@ func (c *Cores) Resume() {
 	c.t.Helper()
 	nodes := make([]*node.Node, len(c.Addresses))
 	for i, address := range c.Addresses {
-		n, err := node.New(node.Config{Credentials: c.Core(i), Listen: address})
+		n, err := node.New(node.Config{Credentials: c.Core(i), Listen: address, Network: c.Network})
 		if err != nil {
 			c.t.Fatal(err)
 		}
 		nodes[i], c.Addresses[i] = n, n.Address()
 	}
 	for _, n := range nodes {
-		s := source{node: n, hung: new(sync.RWMutex)}
+		s := source{node: n, hung: new(virtual.Gate)}
 		r, err := relay.Start(c.t.Context(), relay.Config{Node: n, Seeds: slices.Clone(c.Addresses), History: disk{&c.log, s.hung}, Pacer: &c.Pacer})
 		if err != nil {
 			c.t.Fatal(err)
@@ -137,7 +140,7 @@ func (c *Cores) Revoke(name string) {
 	c.t.Helper()
 	pem, err := c.Authority.Revoke(name, time.Now())
 	if err == nil {
-		client := admin.Client{Credentials: c.Credentials(identity.Operator, "operator")}
+		client := admin.Client{Credentials: c.Credentials(identity.Operator, "operator"), Network: c.Network}
 		err = client.Revoke(c.t.Context(), c.Addresses[len(c.Addresses)-1:], pem)[0].Err
 	}
 	if err != nil {
