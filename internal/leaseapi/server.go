@@ -39,12 +39,13 @@ type Config struct {
 // Server is the lease service of one receiver. It answers only while its table is current.
 type Server struct {
 	config Config
-	// found has the cores' addresses as a core last told them. Only Run uses it.
-	found []string
+	// cutOff is set while the Server has a table, and reaches no core. Calls still wait, in case one comes back.
+	cutOff atomic.Bool
 
 	mu      sync.Mutex // guards the fields below
 	current *spell
-	cores   []string
+	// cores has the addresses that the receiver knows, and found those that a core last told.
+	cores, found []string
 	// credentials is nil until the file has been read.
 	credentials *identity.Credentials
 }
@@ -186,6 +187,10 @@ func (s *Server) keep(ctx context.Context, receiver *tidewater.Receiver) error {
 			return fmt.Errorf("publishing the first table of leases: %w", err)
 		}
 	}
+	var watching sync.WaitGroup
+	watching.Go(func() { s.watchCores(ctx, credentials) })
+	defer watching.Wait()
+	defer discard(nil)
 	err = s.serve(ctx, t, receiver, func() bool { return credentials.Self().MayPublish(Application) != publishes })
 	// A caller without an id leaves the line as its call ends, which takes the client.
 	s.begin(nil, err)

@@ -1,6 +1,7 @@
 package leaseapi
 
 import (
+	"errors"
 	"strings"
 
 	"tidewater.example/tidewater"
@@ -12,12 +13,17 @@ import (
 // notServing begins what a receiver waits for, if that is only its lease service.
 const notServing = "not serving leases: "
 
+var errCutOff = errors.New("no core can be reached from here, though other receivers feed this one: check the network")
+
 // describe keeps a receiver from being ready while its lease service cannot answer, or else a
 // rolling restart would stop the next service before this one can renew anything.
 func (s *Server) describe(n *node.Node, status *v1.NodeStatus) {
 	s.mu.Lock()
 	trouble, credentials := s.current.trouble, s.credentials
 	s.mu.Unlock()
+	if trouble == nil && s.cutOff.Load() {
+		trouble = errCutOff
+	}
 	if trouble != nil && status.GetWaitingFor() == "" {
 		status.WaitingFor = notServing + trouble.Error()
 	}
