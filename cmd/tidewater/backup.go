@@ -21,6 +21,7 @@ type backupCommand struct {
 	To          string    `help:"A new or empty folder for the copy." type:"path" required:"" placeholder:"DIR"`
 	Credentials string    `help:"Any credentials of the cluster. If the core is stopped, the other cores are asked whether they have gone on." type:"path" placeholder:"FILE" env:"TIDEWATER_CREDENTIALS"`
 	Cores       addresses `help:"The cores' addresses, for the same." placeholder:"HOST:PORT,..." env:"TIDEWATER_CORES"`
+	lossFlag
 }
 
 // Help is the long text of the command.
@@ -35,7 +36,9 @@ func (c *backupCommand) Run(ctx context.Context) error {
 		if err != nil {
 			return store.Report{}, err
 		}
-		return copyFolder(c.DataDir, c.To, func() (store.Report, error) { return store.BackupIf(vfs.OS{}, c.DataDir, c.To, judge) })
+		return copyFolder(c.DataDir, c.To, func() (store.Report, error) {
+			return store.BackupIf(vfs.OS{}, c.DataDir, c.To, c.consent(ctx), judge)
+		})
 	})
 }
 
@@ -63,7 +66,7 @@ func (c *backupCommand) learnEnd(ctx context.Context) (func(store.Report) (bool,
 			time.Sleep(stream.Promise) // A core that is in touch stores a command's block within that.
 		}
 		return func(r store.Report) (bool, error) {
-			if last := r.Last.NextIndex() - 1; r.Identity.Cluster == cluster && last < ahead.LastIndex {
+			if last := max(r.Last.NextIndex(), r.End.NextIndex()) - 1; r.Identity.Cluster == cluster && last < ahead.LastIndex {
 				return false, fmt.Errorf("this folder ends at index %d, and %s serves up to %d; back up a core that is ready or, to copy just what this folder has, give only --data-dir and --to",
 					last, ahead.Name, ahead.LastIndex)
 			}

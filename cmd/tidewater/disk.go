@@ -66,14 +66,18 @@ func printReport(w io.Writer, r store.Report) {
 	} else {
 		fmt.Fprintln(w, "epoch     none yet; it is set when the cores have met")
 	}
-	if next := r.Last.NextIndex(); next > r.Oldest.FirstIndex {
+	if next := r.End.NextIndex(); next > r.Oldest.FirstIndex {
 		fmt.Fprintf(w, "commands  %d to %d\n", r.Oldest.FirstIndex, next-1)
 	} else {
 		fmt.Fprintf(w, "commands  none; the next is %d\n", next)
 	}
-	if end := r.Last.Time.UTC(); !end.IsZero() {
+	if first, next := r.Last.NextIndex(), r.End.NextIndex(); first < next {
+		fmt.Fprintf(w, "accepted  %d to %d are in no block yet. A restore keeps them, though this disk cannot tell "+
+			"which were acknowledged\n", first, next-1)
+	}
+	if end := r.End.Time.UTC(); !end.IsZero() {
 		fmt.Fprintf(w, "ends      at %s, %v ago by this machine's clock\n", end.Format(time.RFC3339), time.Since(end).Round(time.Second))
-	} else if r.Last.NextIndex() > 1 {
+	} else if r.End.NextIndex() > 1 {
 		fmt.Fprintln(w, "ends      at an unknown time: v0.1.0 stored none")
 	}
 	for _, s := range r.Snapshots {
@@ -103,6 +107,7 @@ func printReport(w io.Writer, r store.Report) {
 	for _, damage := range r.Damaged {
 		fmt.Fprintf(w, "damage    %v\n", damage)
 	}
+	printLosses(w, r)
 }
 
 type formatCommand struct{ ownedDataFlags }
@@ -159,6 +164,7 @@ type restoreCommand struct {
 	ownedDataFlags
 	From      string `help:"The backup's folder. Use the same backup for every core." type:"path" required:"" placeholder:"DIR"`
 	OfCluster string `help:"The id of another cluster, whose backup it is. The cores are then those that \"tidewater init\" named for this one." placeholder:"ID"`
+	lossFlag
 	// Epoch is accepted and ignored, so that scripts written for the first release still run.
 	Epoch uint64 `hidden:""`
 }
@@ -175,10 +181,14 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 		return err
 	}
 	err = interruptible(ctx, func() (store.Report, error) {
-		if c.OfCluster != "" && c.OfCluster != id.Cluster { // Its revocations mean nothing here.
-			return store.RestoreOf(vfs.OS{}, c.OfCluster, c.From, c.DataDir, id)
+		cluster := cmp.Or(c.OfCluster, id.Cluster)
+		restore := func() (store.Report, error) {
+			return store.RestoreOf(vfs.OS{}, cluster, c.From, c.DataDir, id, c.consent(ctx))
 		}
-		return copyFolder(c.From, c.DataDir, func() (store.Report, error) { return store.Restore(vfs.OS{}, c.From, c.DataDir, id) })
+		if cluster != id.Cluster { // Its revocations mean nothing here.
+			return restore()
+		}
+		return copyFolder(c.From, c.DataDir, restore)
 	})
 	if errors.Is(err, store.ErrIdentity) {
 		return fmt.Errorf("%w; to take over another cluster's history, give its id with --of-cluster", err)

@@ -288,12 +288,12 @@ func TestPositionsOfTheFirstReleaseAreProtected(t *testing.T) {
 	equal(t, "the error of reserving a port", err, nil)
 	defer release()
 	own, operator := devcluster.CredentialsFile(dir, "core-1"), devcluster.CredentialsFile(dir, "operator")
-	// The folder is a backup as that release made them, too. Its last block ends at index 11.
+	// The folder is a backup as that release made them, too. Its last block ends at index 11, and 12 is only accepted.
 	succeeds(t, "", "restore", "--data-dir", filepath.Join(dir, "restored"), "--credentials", own, "--from", filepath.Join(dir, "data"), "--epoch", "2")
 	succeeds(t, "", "format", "--data-dir", filepath.Join(dir, "formatted"), "--credentials", own)
 	for folder, want := range map[string][2]string{
 		"data":      {"command 12", "new"},
-		"restored":  {"new", "undone from 12"},
+		"restored":  {"command 12", "undone from 12"},
 		"formatted": {"undone from 1", "undone from 1"},
 	} {
 		server := must(core.Start(ctx, core.Config{

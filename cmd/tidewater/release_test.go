@@ -32,7 +32,7 @@ func copyOfRelease(t *testing.T, name string) string {
 func TestReleasedDataOpensWhole(t *testing.T) {
 	dir := releasedFolder(t)
 	data := filepath.Join(dir, "data")
-	if report := succeeds(t, "", "verify", "--data-dir", data); !strings.Contains(report, "commands  7 to 11") || strings.Contains(report, "note") {
+	if report := succeeds(t, "", "verify", "--data-dir", data); !strings.Contains(report, "commands  7 to 12\naccepted  12 to 12") || strings.Contains(report, "note") {
 		t.Errorf("verify printed:\n%s", report)
 	}
 

@@ -9,7 +9,6 @@ import (
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/core"
-	"tidewater.example/tidewater/internal/knownbug"
 	"tidewater.example/tidewater/internal/store"
 	"tidewater.example/tidewater/internal/virtual"
 )
@@ -149,5 +148,5 @@ func testAStartKeepsTheCommandsAfterDamageThatPeersDeletedMeanwhile(t *testing.T
 	c.stop(2)
 	c.outrunThird(2)
 	c.spoilCommand(2, 1, false)
-	knownbug.Always(t, "Damage can cost a core that keeps more its later commands too.", c.cutAtStart(5))
+	c.must(c.cutAtStart(5))
 }

@@ -42,6 +42,11 @@ func (h *history) scrubAt(ctx context.Context, pace *scrubPace) bool {
 	} else if mended {
 		h.logger.Warn("the last segment was damaged, and the log goes on in another; check the disk")
 	}
+	if names, err := h.CheckOpenings(func() error { return pace.rest(ctx) }); err != nil && ctx.Err() == nil {
+		h.logger.Error("could not check the segments' openings", "error", err)
+	} else if len(names) > 0 {
+		h.logger.Warn("some segments begin with damage, which costs no block by itself; check the disk", "files", names)
+	}
 	base := h.Base().Gone()
 	count := max(h.Last().Number, base) - base
 	// Starting anywhere covers a log whose pass takes longer than the process lives.

@@ -29,6 +29,8 @@ const (
 	evictStepBytes = 2 << 20
 )
 
+var errNoBatch = errors.New("a batch that the log does not hold")
+
 // batch is a batch that records may refer to.
 type batch struct {
 	entries []byte
@@ -40,6 +42,7 @@ type writer struct {
 	voter      record.Voter
 	checkpoint record.Rebase
 	last       stream.Header
+	kept       kept // See rewind.go.
 	accepts    map[uint64]record.Accept
 	batches    map[record.BatchID]batch
 	index      []span
@@ -75,7 +78,7 @@ func (w *writer) accept(a record.Accept) error {
 	}
 	for _, id := range a.Value.Batches {
 		if _, ok := w.batches[id]; !ok {
-			return fmt.Errorf("the accept of slot %d names batch %v, which the log does not hold", a.Slot, id)
+			return fmt.Errorf("the accept of slot %d names %v, %w", a.Slot, id, errNoBatch)
 		}
 	}
 	w.accepts[a.Slot] = a
@@ -96,36 +99,49 @@ func (w *writer) addBatch(id record.BatchID, entries []byte) {
 	w.batches[id] = batch{entries: entries, at: w.frame.add(kindBatch, id.Append(nil), entries)}
 }
 
-func (w *writer) addCheckpoint() {
-	w.frame.add(kindCheckpoint, w.checkpoint.Header.Append(nil), w.checkpoint.Table)
+func (w *writer) addCheckpoint(c record.Rebase) {
+	w.frame.add(kindCheckpoint, c.Header.Append(nil), c.Table)
 }
 
+// addBlock adds the block after the last.
 func (w *writer) addBlock(b record.Block) error {
-	if next := following(w.last); b.Header.Number != next.Number || b.Header.FirstIndex != next.FirstIndex {
-		return fmt.Errorf("block %+v does not follow %+v", b.Header, w.last)
+	if err := w.addEntry(b); err != nil {
+		return err
 	}
-	entry := blockEntry{header: b.Header}
-	var parts [][]byte
+	w.advance(b.Header)
+	return nil
+}
+
+// bodyOf returns the parts of a block's body and, if they are in batches, where they lie.
+func (w *writer) bodyOf(b record.Block) (parts [][]byte, spans []span, _ error) {
 	for _, e := range b.Extents {
 		from, ok := w.batches[e.Batch]
 		if !ok || e.Offset+e.Length > len(from.entries) {
-			return fmt.Errorf("block %d names %+v, which the log does not hold", b.Header.Number, e)
+			return nil, nil, fmt.Errorf("block %d names %+v, %w", b.Header.Number, e, errNoBatch)
 		}
 		parts = append(parts, from.entries[e.Offset:e.Offset+e.Length])
-		entry.body = append(entry.body, span{offset: from.at.offset + uint32(e.Offset), length: uint32(e.Length)})
+		spans = append(spans, span{offset: from.at.offset + uint32(e.Offset), length: uint32(e.Length)})
 	}
 	if len(parts) == 0 && len(b.Body) > 0 {
 		parts = [][]byte{b.Body}
 	}
-	if len(parts) > min(len(b.Extents), maxBlockSpans) {
+	return parts, spans, nil
+}
+
+// addEntry adds a block to the frame and the index.
+func (w *writer) addEntry(b record.Block) error {
+	parts, spans, err := w.bodyOf(b)
+	if err != nil {
+		return err
+	}
+	entry := blockEntry{header: b.Header, bodySum: checksum(parts...), body: spans}
+	if len(parts) > min(len(spans), maxBlockSpans) {
 		entry.body = []span{w.frame.add(kindBody, nil, parts...)}
 	}
 	if entry.bodyBytes() > stream.MaxBodyBytes {
 		return fmt.Errorf("block %d has %d bytes", b.Header.Number, entry.bodyBytes())
 	}
-	entry.bodySum = checksum(parts...)
 	w.index = append(w.index, w.frame.add(kindBlock, nil, entry.encode()))
-	w.advance(b.Header)
 	return nil
 }
 
@@ -208,6 +224,12 @@ func (l *Log) add(r record.Record) error {
 			return l.mark.remove()
 		}
 	case record.Block:
+		if next := following(w.last); r.Header.Number != next.Number || r.Header.FirstIndex != next.FirstIndex {
+			return fmt.Errorf("block %+v does not follow %+v", r.Header, w.last)
+		}
+		if w.rewound() {
+			return l.confirm(r)
+		}
 		return w.addBlock(r)
 	case record.Checkpoint:
 		if r.Header.Number > w.last.Number {
@@ -215,9 +237,12 @@ func (l *Log) add(r record.Record) error {
 		}
 		if r.Header.Number > w.checkpoint.Header.Number {
 			w.checkpoint = record.Rebase{Header: r.Header, Table: r.Table()}
-			w.addCheckpoint()
+			w.addCheckpoint(w.checkpoint)
 		}
 	case record.Rebase:
+		if w.rewound() { // Agreement knows nothing of the kept blocks, so they are left to a trim.
+			return l.leap(record.Rebase{Header: r.Header, Table: r.Table})
+		}
 		if err := l.flush(); err != nil {
 			return err
 		}
@@ -251,7 +276,8 @@ func (l *Log) flush() error {
 		return err
 	}
 	l.mu.Lock()
-	l.index, l.last, l.segments[len(l.segments)-1].bytes = w.index, w.last, w.synced.end
+	l.index, l.last, l.end = w.index, w.last, w.end()
+	l.segments[len(l.segments)-1].bytes = w.synced.end
 	l.mu.Unlock()
 	if w.cooling != nil && w.cooled < w.synced.end {
 		length := (w.synced.end - w.cooled + evictStepBytes) / evictStepBytes * evictStepBytes
@@ -272,28 +298,35 @@ func (l *Log) writeFrame(file vfs.File, salt uint64) error {
 // than it was to write.
 func (l *Log) distrust(err error) error { return errors.Join(err, l.mark.remove()) }
 
-// roll begins a segment that needs no earlier one, except for its blocks. Its
-// first frame ends with the blocks given.
-func (l *Log) roll(rebased bool, blocks ...stream.Block) error {
+// roll begins a segment that needs no earlier one, except for its blocks.
+func (l *Log) roll(rebased bool) error { return l.rollAfter(l.w.end(), nil, rebased) }
+
+// rollAfter is roll for a segment that begins after a block, and repeats those from there to the end.
+func (l *Log) rollAfter(last stream.Header, repeated []stream.Block, rebased bool) error {
 	w := &l.w
-	next := following(w.last)
+	next := following(last)
 	s := segment{number: l.nextSegment, firstBlock: next.Number, firstIndex: next.FirstIndex}
 	w.frame.reset(0)
-	opens := opening{previous: w.synced, last: w.last, rebased: rebased, oldest: w.checkpoint.Oldest, logID: l.currentMeta().logID}
+	opens := opening{previous: w.synced, last: last, rebased: rebased, oldest: w.checkpoint.Oldest}
+	opens.logID = l.currentMeta().logID
 	w.frame.add(kindOpening, opens.append(nil), appendSpans(nil, w.index))
-	w.addCheckpoint()
+	w.index = nil
+	for _, b := range repeated {
+		if err := w.addEntry(record.Block{Header: b.Header, Body: b.Body}); err != nil {
+			return err
+		}
+	}
+	if w.rewound() {
+		w.addCheckpoint(w.kept.checkpoint)
+		w.frame.add(kindPlace, w.last.Append(nil))
+	}
+	w.addCheckpoint(w.checkpoint)
 	w.frame.add(kindVoter, appendVoter(nil, w.voter))
 	for _, id := range w.sortedBatches() {
 		w.addBatch(id, w.batches[id].entries)
 	}
 	for _, a := range w.sortedAccepts() {
 		w.frame.add(kindAccept, a.Append(nil))
-	}
-	w.index = nil
-	for _, b := range blocks {
-		if err := w.addBlock(record.Block{Header: b.Header, Body: b.Body}); err != nil {
-			return err
-		}
 	}
 	salt := randomID()
 	file, err := l.publish(s.name(), func(f vfs.File) error { return l.writeFrame(f, salt) })
@@ -330,7 +363,7 @@ func (l *Log) adopt(s segment, rebased bool) error {
 	if rebased {
 		l.meta, l.segments = l.meta.rebased(s.number, l.w.checkpoint), nil
 	}
-	l.segments, l.index, l.last = withSegment(l.segments, s), l.w.index, l.w.last
+	l.segments, l.index, l.last, l.end = withSegment(l.segments, s), l.w.index, l.w.last, l.w.end()
 	old := l.segments[max(len(l.segments)-2-cachedSegments, 0)]
 	cool := len(l.segments) >= 2+cachedSegments
 	l.mu.Unlock()

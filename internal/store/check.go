@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io/fs"
 	"syscall"
 
 	"tidewater.example/tidewater/internal/bounded"
@@ -59,8 +60,8 @@ func (l *Log) MendMeta() (bool, error) {
 	return damaged, l.explain(err)
 }
 
-// Uncache has the next read of a block go to the disk, and returns the first and
-// the last of the blocks for which that now holds.
+// Uncache has the next read of a block go to the disk, as after a start, and returns the first and
+// the last of the blocks for which that now holds. That read takes their index from the disk too.
 func (l *Log) Uncache(number uint64) (first, last uint64) {
 	p, err := l.locate(number)
 	if err != nil || p.segment.number == 0 {
@@ -70,7 +71,28 @@ func (l *Log) Uncache(number uint64) (first, last uint64) {
 	if p.next.number == 0 {
 		return p.segment.firstBlock, p.segment.firstBlock + uint64(len(p.index)) - 1
 	}
+	l.evict(p.next.name())
+	l.readers.drop(func(_ int, r *reader) bool { return r.segment.number == p.segment.number })
 	return p.segment.firstBlock, p.next.firstBlock - 1
+}
+
+// CheckOpenings reads the segments' openings from the disk, and returns the names of those in which it is damaged.
+// That loses no block, since an index can be found again. After each it calls rest, whose error ends it.
+func (l *Log) CheckOpenings(rest func() error) (damaged []string, _ error) {
+	for _, s := range l.currentSegments() {
+		l.evict(s.name())
+		switch _, err := l.readOpening(s); {
+		case errors.Is(err, fs.ErrNotExist): // It was trimmed, or CheckFiles tells of it.
+		case isDamage(err):
+			damaged = append(damaged, s.name())
+		case err != nil:
+			return damaged, l.explain(err)
+		}
+		if err := rest(); err != nil {
+			return damaged, err
+		}
+	}
+	return damaged, nil
 }
 
 // evict drops a file from the page cache. The read that follows meets any error.

@@ -6,12 +6,17 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io/fs"
 	"slices"
+	"syscall"
 
 	"tidewater.example/tidewater/internal/facts"
 	"tidewater.example/tidewater/internal/stream"
+	"tidewater.example/tidewater/internal/vfs"
 )
+
+const copyChunkBytes = 4 << 20
 
 // ErrOvertaken is the cause of a failure to copy a log that an operator has trimmed meanwhile.
 var ErrOvertaken = errors.New("the log was trimmed while it was copied")
@@ -52,7 +57,7 @@ func (l *Log) copyFrom(from folder) error {
 	}
 	overtaken := false
 	for _, name := range names {
-		if err := l.copyFile(from, name); errors.Is(err, fs.ErrNotExist) {
+		if err := l.copyAround(from, name); errors.Is(err, fs.ErrNotExist) {
 			overtaken = overtaken || needed[name]
 		} else if err != nil {
 			return err
@@ -73,11 +78,137 @@ func (l *Log) checkNotOvertaken(first stream.Header, state facts.State) error {
 	return nil
 }
 
+// copyAround copies a file as far as the disk reads it, and notes the checksum of what it wrote.
+func (l *Log) copyAround(from folder, name string) error {
+	source, err := from.fs.Open(from.path(name))
+	if errors.Is(err, syscall.EIO) {
+		l.copied[name] = copied{unreadable: true}
+		return l.writeFile(name)
+	}
+	if err != nil {
+		return err
+	}
+	l.copied[name], err = l.copyOpenFile(source, name)
+	return errors.Join(err, source.Close())
+}
+
+// copied is what became of a file in a copy.
+type copied struct {
+	sum uint32
+	// unreadable says that zeros stand for some sectors.
+	unreadable bool
+}
+
+// copyFile copies a file, unless the disk cannot read all of it.
+func (f folder) copyFile(from folder, name string) error {
+	source, err := from.fs.Open(from.path(name))
+	if err != nil {
+		return err
+	}
+	c, err := eachChunk(source, func(int64, []byte) error { return nil })
+	if c.unreadable {
+		err = fmt.Errorf("%s is %w", from.path(name), ErrDamaged)
+	} else if err == nil {
+		_, err = f.copyOpenFile(source, name)
+	}
+	return errors.Join(err, source.Close())
+}
+
+func (f folder) copyOpenFile(source vfs.File, name string) (c copied, _ error) {
+	file, err := f.publish(name, func(file vfs.File) (err error) {
+		c, err = eachChunk(source, func(at int64, chunk []byte) error { return file.WriteAt(at, chunk) })
+		return err
+	})
+	if err != nil {
+		return c, err
+	}
+	return c, file.Close()
+}
+
+// eachChunk visits a file's bytes, with zeros for the sectors that the disk cannot read.
+func eachChunk(file vfs.File, visit func(at int64, chunk []byte) error) (c copied, _ error) {
+	size, err := file.Size()
+	if err != nil {
+		return c, err
+	}
+	buffer := make([]byte, min(size, copyChunkBytes))
+	for at := int64(0); at < size; at += copyChunkBytes {
+		chunk := buffer[:min(size-at, copyChunkBytes)]
+		unreadable, err := readAround(file, chunk, at)
+		if err != nil {
+			return c, err
+		}
+		c = copied{sum: crc32.Update(c.sum, castagnoli, chunk), unreadable: c.unreadable || unreadable}
+		if err := visit(at, chunk); err != nil {
+			return c, err
+		}
+	}
+	return c, nil
+}
+
+// checkCopied tells damage that the copy's own disk has done, which nobody need accept, from that of the original.
+func (l *Log) checkCopied() error {
+	for name, wrote := range l.copied {
+		file, err := l.fs.Open(l.path(name))
+		if errors.Is(err, fs.ErrNotExist) {
+			continue // It was not needed.
+		}
+		if err != nil {
+			return err
+		}
+		file.Evict(0, 0)
+		read, err := eachChunk(file, func(int64, []byte) error { return nil })
+		if err := errors.Join(err, file.Close()); err != nil {
+			return err
+		}
+		if read != (copied{sum: wrote.sum}) {
+			return fmt.Errorf("the copy of %s is %w by the disk that it was written to; use another", name, ErrDamaged)
+		}
+	}
+	return nil
+}
+
+// removeCopy removes what a copy that has failed has written, so that the folder can take another.
+func (l *Log) removeCopy() error {
+	files, err := l.list()
+	for _, s := range files.segments {
+		l.copied[s.name()] = copied{}
+	}
+	for name := range l.copied {
+		err = errors.Join(err, ignoreMissing(l.fs.Remove(l.path(name))))
+	}
+	return err
+}
+
+// removeUnusedSegments removes those that the log has passed over.
+func (l *Log) removeUnusedSegments() error {
+	files, err := l.list()
+	for _, s := range files.segments {
+		if !slices.ContainsFunc(l.segments, func(used segment) bool { return used.number == s.number }) {
+			err = errors.Join(err, l.fs.Remove(l.path(s.name())))
+		}
+	}
+	return err
+}
+
+// reach returns the last block of a log that was loaded, stored or not.
+func (l *Log) reach() stream.Header {
+	if len(l.ending.unfinished) > 0 {
+		return l.ending.last()
+	}
+	return l.last
+}
+
 // lostEnd says why the end of a log that was loaded is not all there, if it is not.
 func (l *Log) lostEnd() error {
-	if end := l.meta.content.last; l.meta.isBounded() && l.last != end {
-		return cmp.Or(l.damage, fmt.Errorf("the backup was made with the commands before %d, in %d blocks, and this copy of it has those before %d, in %d",
-			end.NextIndex(), end.Number, l.last.NextIndex(), l.last.Number))
+	// Up to version 4, a backup recorded its last stored block.
+	if end, has := l.meta.content.last, l.reach(); l.meta.isBounded() && has != end && l.last != end {
+		return errors.Join(l.damage, fmt.Errorf(
+			"the backup was made with the commands before %d, in %d blocks, and this copy of it has those before %d, in %d",
+			end.NextIndex(), end.Number, has.NextIndex(), has.Number))
+	}
+	if len(l.segments) > 0 && l.copied[l.lastSegment().name()].unreadable { // The zeros may pass for a torn write.
+		return cmp.Or(l.damage, fmt.Errorf("the disk cannot read all of segment %s", l.lastSegment().name()))
 	}
 	return l.damage
 }

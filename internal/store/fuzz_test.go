@@ -45,7 +45,7 @@ func samplePayload() (payload []byte) {
 	w := newWriter()
 	w.frame.reset(0)
 	w.frame.add(kindOpening, opening{}.append(nil), appendSpans(nil, []span{{1, 2}}))
-	w.addCheckpoint()
+	w.addCheckpoint(w.checkpoint)
 	w.frame.add(kindVoter, appendVoter(nil, record.Voter{Whole: true}))
 	w.addBatch(record.BatchID{}, []byte("entries"))
 	w.frame.add(kindAccept, record.Accept{Slot: 1, Value: record.Value{Batches: []record.BatchID{{}}}}.Append(nil))

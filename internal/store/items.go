@@ -19,7 +19,8 @@ const (
 	kindAccept                     // A record.Accept.
 	kindBody                       // Data: entries that the next block refers to.
 	kindBlock                      // Data: a blockEntry.
-	lastKind       = kindBlock
+	kindPlace                      // The header of the block that is now the last: see rewind.go.
+	lastKind       = kindPlace
 )
 
 // position is the end of a frame. The salt tells one history from another.

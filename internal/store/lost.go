@@ -37,11 +37,16 @@ func (l *Log) leap(to record.Rebase) error {
 	if err := l.flush(); err != nil {
 		return err
 	}
+	if l.w.rewound() && to.Header.Contradicts(l.w.kept.end) {
+		if err := l.dropKept(); err != nil {
+			return err
+		}
+	}
 	if err := l.raiseBase(to); err != nil {
 		return err
 	}
+	l.w.moveTo(to.Header)
 	l.w.checkpoint = to
-	l.w.advance(to.Header)
 	return l.roll(false)
 }
 
@@ -61,7 +66,7 @@ func (l *Log) raiseBase(base record.Rebase) error {
 func (l *Log) Common() uint64 { return l.currentMeta().common }
 
 // Outlive is told that all cores have stored the blocks up to one. Damage in those then no longer makes a start
-// give up the later ones, which could bring back nothing. It needs a checkpoint at that block or after it.
+// rewind, which could bring back nothing. It needs a checkpoint at that block or after it.
 func (l *Log) Outlive(block uint64) error {
 	if base, err := l.CheckpointPast(block); err != nil || base.Header.Number < block {
 		return cmp.Or(err, fmt.Errorf("no checkpoint follows block %d", block))
@@ -98,7 +103,7 @@ func (l *Log) checkpointFrom(number uint64) (record.Rebase, error) {
 		if err != nil && !isDamage(err) {
 			return record.Rebase{}, l.explain(err)
 		}
-		if err == nil && o.checkpoint.Number >= number {
+		if err == nil && o.checkpoint.Number >= number && o.checkpoint.Number <= l.Last().Number {
 			return record.Rebase{Header: o.checkpoint, Table: o.table}, nil
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"reflect"
 	"slices"
@@ -107,6 +108,7 @@ func (r *rig) bytes() []byte {
 	for i := range b {
 		b[i] = byte(r.rng.Uint32())
 	}
+	b[0] |= 1 // As a client table, it so claims no facts.
 	return b
 }
 
@@ -159,7 +161,9 @@ func (r *rig) record() record.Record {
 		m.batches[b.ID] = b.Entries
 		return b
 	case n < 45:
-		a := record.Accept{Slot: m.last.LastSlot + 1 + r.rng.Uint64N(4), Ballot: m.voter.Promised, Value: record.Value{Batches: r.someBatches()}}
+		// It follows no trail, so a restore orders none of its batches, which are only random bytes.
+		value := record.Value{Batches: r.someBatches(), Step: record.Step{After: math.MaxUint64}}
+		a := record.Accept{Slot: m.last.LastSlot + 1 + r.rng.Uint64N(4), Ballot: m.voter.Promised, Value: value}
 		m.accepts[a.Slot] = a
 		return a
 	case n < 60:

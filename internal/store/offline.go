@@ -12,11 +12,8 @@ import (
 	"tidewater.example/tidewater/internal/vfs"
 )
 
-const (
-	// maxReportedBlocks bounds Report.Damaged.
-	maxReportedBlocks = 20
-	copyChunkBytes    = 4 << 20
-)
+// maxReportedBlocks bounds Report.Damaged.
+const maxReportedBlocks = 20
 
 // Format drafts an empty log, in a folder that holds none. It is for the cores of
 // a new cluster, which found its epoch when they have all met.
@@ -41,7 +38,10 @@ type Report struct {
 	Identity     Identity
 	Charter      record.Charter
 	Oldest, Last stream.Header
-	Bytes        int64
+	// End is the block at which a restore ends. It is after Last if accepts order more, and before it if a
+	// hole follows the last checkpoint.
+	End   stream.Header
+	Bytes int64
 	// Whole is what the log says of itself, as in record.Voter.
 	Whole bool
 	// Version is that of the folder's format. A backup of version 1 looks like a core's folder.
@@ -63,6 +63,8 @@ type Report struct {
 	// DamagedBlocks counts the blocks that need Repair, and Damaged has the first few.
 	DamagedBlocks uint64
 	Damaged       []*DamageError
+	// Holes has the commands of each run of those blocks. A run may have none.
+	Holes []stream.Indexes
 }
 
 // Err returns an error that matches ErrDamaged, unless all is well.
@@ -117,7 +119,7 @@ func (l *Log) verify() (Report, error) {
 		return Report{}, err
 	}
 	r := Report{
-		Oldest: l.meta.oldest, Last: l.last, Whole: l.w.voter.Whole, Torn: t.torn, Lost: l.lostEnd(),
+		Oldest: l.meta.oldest, Last: l.last, End: l.ending.last(), Whole: l.w.voter.Whole, Torn: t.torn, Lost: l.lostEnd(),
 	}
 	r.describe(l.meta)
 	r.BadSnapshot = l.verifySnapshots(&r)
@@ -127,45 +129,70 @@ func (l *Log) verify() (Report, error) {
 	for _, s := range l.segments {
 		r.Bytes += s.bytes
 	}
+	return r, l.verifyBlocks(&r)
+}
+
+func (l *Log) verifyBlocks(r *Report) error {
 	var buffer []byte
+	next, inHole := l.meta.first().FirstIndex, false
 	for n := l.meta.gone() + 1; n <= l.last.Number; n++ {
-		_, _, err := l.read(n, &buffer)
-		if damage, ok := errors.AsType[*DamageError](err); ok {
-			if r.DamagedBlocks++; r.DamagedBlocks <= maxReportedBlocks {
+		block, _, err := l.read(n, &buffer)
+		damage, damaged := errors.AsType[*DamageError](err)
+		switch {
+		case damaged:
+			r.DamagedBlocks++
+			if r.DamagedBlocks <= maxReportedBlocks {
 				r.Damaged = append(r.Damaged, damage)
 			}
-		} else if err != nil {
-			return r, err
+			if !inHole {
+				r.Holes = append(r.Holes, stream.Indexes{First: next, Next: l.last.NextIndex()})
+			}
+		case err != nil:
+			return err
+		case inHole:
+			r.Holes[len(r.Holes)-1].Next = block.FirstIndex
 		}
+		next, inHole = block.NextIndex(), damaged
 	}
-	return r, nil
+	return nil
 }
+
+// Consent is asked about a log that is damaged, before it is backed up or restored as far as it is good.
+// Its error ends the copy.
+type Consent func(Report) error
+
+// Refuse is the Consent that is never given.
+func Refuse(r Report) error { return r.Err() }
 
 // Backup copies the log in dir, which may be in use, to a folder that holds
 // none, and verifies the copy. It has every block that the log had at the start.
 // Open refuses the copy: a core that ran from it would reuse the later indexes.
 func Backup(fs vfs.FS, dir, to string) (Report, error) {
-	return BackupIf(fs, dir, to, func(Report) (bool, error) { return false, nil })
+	return BackupIf(fs, dir, to, Refuse, func(Report) (bool, error) { return false, nil })
 }
 
 // BackupIf is Backup, but finishes the copy only if judge has no error for it. That also
 // says whether the copy has all that was acknowledged before it began.
-func BackupIf(fs vfs.FS, dir, to string, judge func(Report) (current bool, _ error)) (Report, error) {
-	return copyLog(fs, dir, to, func(l *Log, r Report) error {
+func BackupIf(fs vfs.FS, dir, to string, consent Consent, judge func(Report) (current bool, _ error)) (Report, error) {
+	return copyLog(fs, dir, to, consent, func(l *Log, r Report) error {
 		current, err := judge(r)
-		l.meta.backup, l.meta.content = true, content{last: r.Last, legacy: l.legacy.Index, current: current}
-		return err
+		if err != nil {
+			return err
+		}
+		l.meta.backup = true
+		l.meta.content = content{last: l.reach(), legacy: l.legacy.Index, current: current && r.Err() == nil}
+		return l.dropPatchesAfter(l.end.Number)
 	})
 }
 
 // Restore drafts a core's log from a backup, in a folder that holds none. Cores that
 // were given equal backups found a new epoch when they have all met.
 func Restore(fs vfs.FS, backup, dir string, id Identity) (Report, error) {
-	return RestoreOf(fs, id.Cluster, backup, dir, id)
+	return RestoreOf(fs, id.Cluster, backup, dir, id, Refuse)
 }
 
 // RestoreOf is Restore from a backup of a given cluster, which may be another, and of any size.
-func RestoreOf(fs vfs.FS, cluster, backup, dir string, id Identity) (Report, error) {
+func RestoreOf(fs vfs.FS, cluster, backup, dir string, id Identity, consent Consent) (Report, error) {
 	from, err := folder{fs: fs, dir: backup}.readMeta()
 	switch {
 	case err != nil:
@@ -177,27 +204,27 @@ func RestoreOf(fs vfs.FS, cluster, backup, dir string, id Identity) (Report, err
 	if err != nil {
 		return Report{}, fmt.Errorf("backup %s: %w", backup, err)
 	}
-	return copyLog(fs, backup, dir, func(l *Log, r Report) error {
-		opener := following(r.Last)
+	return copyLog(fs, backup, dir, consent, func(l *Log, r Report) error {
+		opener := following(r.End)
 		// It takes a slot, because cores tell by slots whether they lack a block.
-		opener.LastSlot, opener.Time, opener.Branch = r.Last.LastSlot+1, r.Last.Time, r.Last.Branch
-		opener.Lease = r.Last.Lease
-		opener.LastClient = r.Last.LastClient + stream.RestoreClientGap
-		l.meta = l.meta.drafted(id, r.Charter.Epoch.Restored(opener.FirstIndex), opener)
-		// A trim may have overtaken a backup of version 2. It must not take the new commands.
-		if l.meta.oldest.Number > opener.Number {
-			l.meta.oldest = following(r.Last)
+		opener.LastSlot, opener.Time, opener.Branch = r.End.LastSlot+1, r.End.Time, r.End.Branch
+		opener.Lease, opener.Format, opener.Restores = r.End.Lease, stream.Format5, r.End.Restores+1
+		opener.LastClient = r.End.LastClient + stream.RestoreClientGap
+		l.meta = l.meta.drafted(id, r.Charter.Epoch.Restored(l.ending.stored.NextIndex()), opener)
+		// A trim may have passed the end, or overtaken a backup of version 2. It must not take the new commands.
+		if l.meta.oldest.Number > l.ending.stored.Number {
+			l.meta.oldest = following(l.ending.stored)
 		}
-		l.w.voter = record.Voter{Whole: true}
-		clear(l.w.accepts)
-		clear(l.w.batches)
-		return l.roll(false)
+		if r.DamagedBlocks > 0 { // Every core has the same holes, so no start need rewind for them.
+			l.meta.common = l.w.checkpoint.Header.Number
+		}
+		return l.storeEnding()
 	})
 }
 
 // copyLog copies a log, verifies the copy and lets adapt change it. The meta
 // file comes last, so no core starts from a copy that is not finished.
-func copyLog(fs vfs.FS, dir, to string, adapt func(*Log, Report) error) (Report, error) {
+func copyLog(fs vfs.FS, dir, to string, consent Consent, adapt func(*Log, Report) error) (Report, error) {
 	from := folder{fs: fs, dir: dir}
 	if _, err := from.readMeta(); err != nil {
 		return Report{}, from.explain(err)
@@ -206,65 +233,53 @@ func copyLog(fs vfs.FS, dir, to string, adapt func(*Log, Report) error) (Report,
 	if err != nil {
 		return Report{}, err
 	}
-	var r Report
-	if err = l.copyWithSnapshots(from); err == nil {
-		r, err = l.verify()
+	if err := l.beginCopy(); err != nil {
+		return Report{}, l.finish(err)
 	}
-	if err = cmp.Or(err, r.Err()); err == nil {
+	r, err := l.copyVerified(from, consent)
+	if err == nil {
 		err = adapt(l, r)
 	}
-	if err == nil {
-		err = l.dropLaterPatches()
+	if err != nil {
+		err = errors.Join(err, l.removeCopy(), l.Close())
+		return r, fmt.Errorf("copy %s to %s: %w", dir, to, err)
 	}
-	if err == nil {
-		err = l.writeCommit(l.meta.logID, l.legacy)
-	}
+	err = l.writeCommit(l.meta.logID, l.legacy)
 	if err == nil {
 		err = l.writeMeta(l.meta)
 	}
-	if r.Identity, r.Charter = l.meta.identity, l.meta.charter; err == nil && l.meta.backup {
+	r.Identity, r.Charter = l.meta.identity, l.meta.charter
+	if err == nil && l.meta.backup {
 		l.meta.version = formatVersion
 		r.describe(l.meta)
 	}
 	return r, l.finish(err)
 }
 
-func (f folder) copyFile(from folder, name string) (err error) {
-	source, err := from.fs.Open(from.path(name))
-	if err != nil {
+// beginCopy checks that the folder can take a copy, and notes the snapshots that it has already.
+func (l *Log) beginCopy() error {
+	if err := l.checkEmpty(); err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, source.Close()) }()
-	if err = f.copyOpenFile(source, name); errors.Is(err, ErrDamaged) {
-		return fmt.Errorf("%s is %w", from.path(name), err)
+	if files, err := l.list(); err != nil || len(files.patches) > 0 { // They would pass for the copy's.
+		return cmp.Or(err, fmt.Errorf("%w, or its %s files; move those away", ErrNotEmpty, patchSuffix))
 	}
-	return err
+	l.copied = map[string]copied{}
+	return l.findSnapshots()
 }
 
-func (f folder) copyOpenFile(source vfs.File, name string) error {
-	size, err := source.Size()
-	if err != nil {
-		return err
+func (l *Log) copyVerified(from folder, consent Consent) (Report, error) {
+	if err := l.copyWithSnapshots(from, l.shelved); err != nil {
+		return Report{}, err
 	}
-	file, err := f.publish(name, func(file vfs.File) error {
-		buf := make([]byte, min(size, copyChunkBytes))
-		for at := int64(0); at < size; at += copyChunkBytes {
-			chunk := buf[:min(size-at, copyChunkBytes)]
-			if _, err := source.ReadAt(chunk, at); isDamage(err) {
-				return fmt.Errorf("%w: %w", ErrDamaged, err)
-			} else if err != nil {
-				return err
-			}
-			if err := file.WriteAt(at, chunk); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-	if err != nil {
-		return err
+	r, err := l.verify()
+	if err != nil || !errors.Is(r.Err(), ErrDamaged) {
+		return r, cmp.Or(err, r.Err())
 	}
-	return file.Close()
+	if err := l.checkCopied(); err != nil {
+		return Report{}, err
+	}
+	return r, consent(r)
 }
 
 // Vouch declares that a log holds all that its core ever wrote, so that the

@@ -87,11 +87,17 @@ func (l *Log) open(id Identity, markDir string) (state record.State, err error) 
 	if err := l.loadLegacy(); err != nil {
 		return state, err
 	}
-	tail, err := l.load()
+	marked, sure := l.mark.read()
+	if !sure {
+		marked = position{}
+	}
+	tail, err := l.loadSegments(marked)
 	if err != nil {
 		return state, err
 	}
-	marked, sure := l.mark.read()
+	if err := l.rewind(); err != nil {
+		return state, err
+	}
 	if sure && marked == l.w.synced {
 		tail.unproven = nil // The mark moves only after a good sync.
 	}
@@ -182,11 +188,12 @@ func (l *Log) settle(t tail, marked position, sure bool) error {
 		}
 	}
 	// Every new segment repeats the votes in force. This one also repeats the last frame's blocks.
-	if w := &l.w; len(t.unproven) > 0 {
-		w.last, w.index = t.proven, w.index[:len(w.index)-len(t.unproven)]
+	after := l.w.end()
+	if len(t.unproven) > 0 {
+		after, l.w.index = t.proven, l.w.index[:len(l.w.index)-len(t.unproven)]
 	}
 	// A mark that shows the log to be old stays until the log says so itself.
-	if err := l.roll(false, t.unproven...); err != nil {
+	if err := l.rollAfter(after, t.unproven, false); err != nil {
 		return err
 	}
 	if !sure {
@@ -194,7 +201,7 @@ func (l *Log) settle(t tail, marked position, sure bool) error {
 			return err
 		}
 	}
-	if err := errors.Join(l.setAside(t.skipped), l.dropLaterPatches()); err != nil {
+	if err := errors.Join(l.setAside(t.skipped), l.dropPatchesAfter(l.end.Number)); err != nil {
 		return err
 	}
 	return l.sweep()
@@ -226,7 +233,7 @@ func (f folder) removeTemporaries() error {
 type tail struct {
 	segment segment // Zero if there is none.
 	opening
-	// skipped are the later ones, whose openings are damaged.
+	// skipped are the later ones, whose openings are damaged and which add no block.
 	skipped  []segment
 	frames   int // That are good.
 	torn     bool
@@ -237,9 +244,9 @@ type tail struct {
 	proven   stream.Header
 }
 
-// load reads the state from the last segment, and writes nothing. What it has
-// to give up is noted in l.damage.
-func (l *Log) load() (t tail, err error) {
+// loadSegments reads the state from the last segment, and writes nothing. What it finds lost
+// is noted in l.damage. The log is known to have been synced up to marked.
+func (l *Log) loadSegments(marked position) (t tail, err error) {
 	files, err := l.list()
 	if err != nil {
 		return t, err
@@ -250,69 +257,80 @@ func (l *Log) load() (t tail, err error) {
 		if s.number < l.meta.firstSegment || t.segment.number > 0 {
 			break
 		}
-		if t, err = l.replay(s); err != nil {
+		if t, err = l.replay(s, marked, files.reachAfter(s)); err != nil {
 			return t, err
 		}
 	}
 	if err := l.checkOneLog(files.segments, t); err != nil {
 		return t, err
 	}
+	l.passBase(&t)
+	for _, s := range files.segments {
+		switch {
+		case s.number < l.meta.firstSegment:
+		case s.number <= t.segment.number:
+			l.segments = withSegment(l.segments, s)
+		default:
+			if err := l.join(s, &t, files.reachAfter(s)); err != nil {
+				return t, err
+			}
+		}
+	}
+	l.passBase(&t)
+	w := &l.w
+	w.releaseUnused()
+	l.index, l.last, l.end = w.index, w.last, w.end()
+	return t, nil
+}
+
+// reachAfter returns the last block that the patches, or the names of the segments after one, show to have been stored.
+func (files listing) reachAfter(s segment) (block uint64) {
+	for _, later := range slices.Backward(files.segments) {
+		if later.number <= s.number {
+			break
+		}
+		block = max(block, later.firstBlock-1)
+	}
+	return slices.Max(append([]uint64{block}, files.patches...))
+}
+
+// passBase moves the checkpoint on to the base, and the last block to the checkpoint, if they lie before those.
+func (l *Log) passBase(t *tail) {
 	w := &l.w
 	if base := l.meta.base; w.checkpoint.Header.Number < base.Header.Number {
 		w.checkpoint = base
 	}
 	if w.last.Number < w.checkpoint.Header.Number {
 		l.damage = cmp.Or(l.damage, errors.New("the segments after the last trim are missing"))
-		w.index = nil
-		w.advance(w.checkpoint.Header)
+		w.moveTo(w.checkpoint.Header)
+		t.unproven = nil
 	}
-	if err := l.salvage(&t, files); err != nil {
-		return t, err
-	}
-	for _, s := range files.segments {
-		if s.number >= l.meta.firstSegment && s.number <= t.segment.number {
-			l.segments = withSegment(l.segments, s)
-		} else if s.number >= l.meta.firstSegment {
-			t.skipped = append(t.skipped, s)
-		}
-	}
-	w.releaseUnused()
-	l.index, l.last = w.index, w.last
-	if err := l.checkRecent(); err != nil {
-		return t, err
-	}
-	end := w.last
-	if err = l.checkReplayable(); w.last != end || len(w.index) == 0 {
-		t.unproven = nil // They are given up.
-	}
-	return t, err
 }
 
-// checkRecent reads back from the checkpoint through the blocks that may be the
-// only ones cut so far. No peer could repair those, so at damage it moves to an
-// earlier checkpoint, from which checkReplayable ends the log.
-func (l *Log) checkRecent() error {
-	w, left := &l.w, l.recentBytes
-	n := min(w.checkpoint.Header.Number, w.last.Number-uint64(len(w.index)))
-	var buffer []byte
-	for ; n > max(l.meta.base.Header.Number, l.meta.common) && left > 0; n-- {
-		block, _, err := l.read(n, &buffer)
-		left -= max(int64(len(block.Body)), leastBlockBytes)
-		if errors.Is(err, ErrDamaged) {
-			// It looks as far before the earlier checkpoint, as the next start will.
-			w.checkpoint, err = l.checkpointBefore(n)
-			n, left = w.checkpoint.Header.Number+1, l.recentBytes
-		}
-		if err != nil {
-			return err
-		}
+// join goes on through a later segment, whose opening is damaged.
+func (l *Log) join(s segment, t *tail, stored uint64) (err error) {
+	file, err := l.fs.Open(l.path(s.name()))
+	if isDamage(err) {
+		t.skipped = append(t.skipped, s)
+		return nil
 	}
-	return nil
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, file.Close()) }()
+	joined, err := l.salvage(s, file, position{segment: s.number}, stored)
+	if !joined {
+		t.skipped = append(t.skipped, s)
+		return err
+	}
+	l.segments = withSegment(l.segments, s)
+	*t = tail{segment: s, skipped: t.skipped, rebasing: t.rebasing}
+	return err
 }
 
 // replay reads a segment into the writer. It returns the zero tail if not even
-// the opening is good.
-func (l *Log) replay(s segment) (t tail, err error) {
+// the opening is good. The log is known to have reached marked, and the block stored.
+func (l *Log) replay(s segment, marked position, stored uint64) (t tail, err error) {
 	file, err := l.fs.Open(l.path(s.name()))
 	if errors.Is(err, syscall.EIO) {
 		l.damage = cmp.Or(l.damage, fmt.Errorf("segment %s is %w: %w", s.name(), ErrDamaged, err))
@@ -344,38 +362,42 @@ func (l *Log) replay(s segment) (t tail, err error) {
 	var last stream.Header
 	for err = frames.next(visit); err == nil; err = frames.next(visit) {
 		if t.frames++; t.frames == 1 {
-			last = w.last
+			last = w.end()
 			if t.rebased && l.meta.firstSegment < s.number {
 				w.checkpoint.Oldest = t.oldest
 				t.rebasing, l.meta = true, l.meta.rebased(s.number, w.checkpoint)
 			}
 		}
-		t.proven, last = last, w.last
+		t.proven, last = last, w.end()
 	}
 	w.synced = position{segment: s.number, salt: frames.salt, end: frames.end}
-	if err := w.loadBatches(file, sums); err != nil {
-		return t, fmt.Errorf("segment %s: %w", s.name(), err)
-	}
-	if err := t.loadUnproven(file, w.index); err != nil {
-		return t, fmt.Errorf("segment %s: %w", s.name(), err)
-	}
-	if errors.Is(err, io.EOF) {
-		return t, nil
-	}
 	unreadable := errors.Is(err, syscall.EIO)
-	if !unreadable && !errors.Is(err, errBadFrame) {
+	damaged := false
+	switch {
+	case errors.Is(err, io.EOF):
+		err = nil
+	case !unreadable && !errors.Is(err, errBadFrame):
+	case frames.end == 0: // A segment gets its name only once its first frame is synced.
+		l.damage = cmp.Or(l.damage, fmt.Errorf("segment %s is %w at byte 0", s.name(), ErrDamaged))
+		return t, nil
+	case unreadable, stored > w.end().Number, marked.reaches(w.synced) && marked != w.synced:
+		damaged, err = true, nil
+	default:
+		damaged, err = frames.followed()
+		t.torn = !damaged
+	}
+	if err == nil && damaged {
+		_, err = l.salvage(s, file, w.synced, stored)
+	} else if err == nil {
+		err = t.loadUnproven(file, w.index)
+	}
+	if err == nil {
+		err = w.loadBatches(file, sums)
+	}
+	if err != nil {
 		return t, fmt.Errorf("segment %s: %w", s.name(), err)
 	}
-	// A segment gets its name only once its first frame is synced. What the
-	// disk cannot read may have been synced too.
-	synced := true
-	if err = nil; frames.end > 0 && !unreadable {
-		synced, err = frames.followed()
-	}
-	if t.torn = !synced; synced {
-		l.damage = cmp.Or(l.damage, fmt.Errorf("segment %s is %w at byte %d", s.name(), ErrDamaged, frames.end))
-	}
-	return t, err
+	return t, nil
 }
 
 // loadUnproven reads the blocks of the segment that come after t.proven.
@@ -410,43 +432,13 @@ func (w *writer) replay(it item) error {
 		}
 		w.index = append(w.index, it.at)
 		w.advance(entry.header)
+	case kindPlace:
+		w.moveTo(stream.ReadHeader(it.fields))
 	case kindBody:
 	default:
 		return codec.ErrMalformed
 	}
 	return it.fields.Close()
-}
-
-// checkReplayable reads the blocks between the checkpoint and the last segment,
-// which a restart needs as well, and ends the log before any that is damaged.
-func (l *Log) checkReplayable() error {
-	w := &l.w
-	var buffer []byte
-	for good := w.checkpoint.Header; good.Number+uint64(len(w.index)) < w.last.Number; {
-		block, _, err := l.read(good.Number+1, &buffer)
-		if errors.Is(err, ErrDamaged) {
-			l.damage = cmp.Or(l.damage, err)
-			l.endAt(good)
-			break
-		}
-		if err != nil {
-			return err
-		}
-		good = block.Header
-	}
-	return nil
-}
-
-// endAt gives up the blocks after good. The segment that holds the first of
-// them becomes the last, so the next one must take over its index.
-func (l *Log) endAt(good stream.Header) {
-	p, _ := l.locate(good.Number + 1)
-	l.w.last, l.w.index, l.w.synced = good, nil, position{segment: p.segment.number}
-	if r, err := l.readers.acquire(l.folder, p.segment); err == nil {
-		l.w.index, _ = r.loadIndex(l.folder, p.next) // Without one, readers scan.
-		l.readers.release(r)
-	}
-	l.last = good
 }
 
 // releaseUnused keeps only the batches of accepts.
@@ -465,6 +457,9 @@ func (w *writer) loadBatches(file vfs.File, sums map[span]uint32) error {
 	w.releaseUnused()
 	for _, id := range w.sortedBatches() {
 		at := w.batches[id].at
+		if at == (span{}) {
+			continue // It was salvaged, with its entries.
+		}
 		entries, err := gather(file, []span{at}, make([]byte, at.length))
 		if err == nil && checksum(entries) != sums[at] {
 			err = errChecksum

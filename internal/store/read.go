@@ -173,7 +173,7 @@ func (l *Log) locate(number uint64) (place, error) {
 	if number <= l.meta.gone() {
 		return place{}, fmt.Errorf("block %d is %w", number, ErrTrimmed)
 	}
-	if number > l.last.Number {
+	if number > l.end.Number {
 		return place{}, fmt.Errorf("block %d is %w", number, ErrNotYet)
 	}
 	switch i := sort.Search(len(l.segments), func(i int) bool { return l.segments[i].firstBlock > number }); i {
@@ -188,6 +188,14 @@ func (l *Log) locate(number uint64) (place, error) {
 
 // read reads a block's body into a buffer, which it grows. Without one it reads only the header.
 func (l *Log) read(number uint64, buffer *[]byte) (_ stream.Block, bodyBytes int, _ error) {
+	if number > l.Last().Number {
+		return stream.Block{}, 0, fmt.Errorf("block %d is %w", number, ErrNotYet)
+	}
+	return l.readStored(number, buffer)
+}
+
+// readStored is read, also for a block that is kept.
+func (l *Log) readStored(number uint64, buffer *[]byte) (_ stream.Block, bodyBytes int, _ error) {
 	p, err := l.locate(number)
 	if err != nil {
 		return stream.Block{}, 0, err
@@ -308,7 +316,7 @@ func gather(file vfs.File, spans []span, data []byte) ([]byte, error) {
 }
 
 // loadIndex takes the index from the next segment's opening. If that is damaged
-// or speaks of another segment, it scans this one as far as it is good.
+// or speaks of another segment, it searches this one.
 func (r *reader) loadIndex(f folder, next segment) ([]span, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -320,21 +328,12 @@ func (r *reader) loadIndex(f folder, next segment) ([]span, error) {
 		r.index = o.previousIndex
 		return r.index, nil
 	}
-	index := []span{}
-	frames, err := newFrameScanner(r.file)
-	for err == nil {
-		err = frames.next(func(it item) error {
-			if it.kind == kindBlock {
-				index = append(index, it.at)
-			}
-			return nil
-		})
-	}
-	if !isDamage(err) {
+	found, err := search(r.file, position{})
+	if err != nil {
 		return nil, err
 	}
-	r.index = index
-	return index, nil
+	r.index = found.index(r.segment.firstBlock, min(next.firstBlock-1, found.lastSeen))
+	return r.index, nil
 }
 
 // readerCache keeps the segments that were read last open.

@@ -27,9 +27,14 @@ func (l *Log) Repair(b stream.Block) error {
 	if _, err := l.ReadBlock(b.Number); !errors.Is(err, ErrDamaged) {
 		return nil
 	}
+	return l.explain(l.writePatch(b))
+}
+
+// writePatch is for a caller that holds metaMu.
+func (l *Log) writePatch(b stream.Block) error {
 	patch := sealed(append(b.Append(nil), b.Body...))
 	if err := l.writeFile(patchName(b.Number), patch); err != nil {
-		return l.explain(err)
+		return err
 	}
 	l.patched.set(b.Number, int64(len(patch)))
 	return nil
@@ -48,10 +53,10 @@ func (f folder) readPatch(number uint64) (stream.Block, error) {
 	return b, r.Err()
 }
 
-// dropLaterPatches durably removes the patches past the end of the log. Other blocks may get their numbers.
-func (l *Log) dropLaterPatches() error {
+// dropPatchesAfter durably removes the patches past the end of a log. Other blocks may get their numbers.
+func (l *Log) dropPatchesAfter(end uint64) error {
 	files, err := l.list()
-	later := slices.DeleteFunc(files.patches, func(block uint64) bool { return block <= l.last.Number })
+	later := slices.DeleteFunc(files.patches, func(block uint64) bool { return block <= end })
 	if len(later) == 0 {
 		return err
 	}

@@ -1,7 +1,7 @@
 package store
 
-// A patch has no votes and no frame's header, so an earlier format's repair can leave a last segment
-// whose frames end early for good. Its votes are then lost, but no block that is good or patched.
+// Damage must cost only the blocks that it touches. A block's entry has a checksum of its own, and so has its body.
+// So a segment's blocks can be found again, and read, without the frames around them or the index after them.
 
 import (
 	"cmp"
@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"tidewater.example/tidewater/internal/codec"
+	"tidewater.example/tidewater/internal/record"
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/vfs"
 )
@@ -17,151 +18,186 @@ import (
 // sectorBytes is the most that a disk fails to read at a time.
 const sectorBytes = 4096
 
-// salvage goes on through the folder's last segment, if its replay has ended before a repaired block.
-func (l *Log) salvage(t *tail, files listing) (err error) {
-	w := &l.w
-	if len(files.segments) == 0 || len(files.patches) == 0 || slices.Max(files.patches) <= w.last.Number {
-		return nil
-	}
-	s, from := files.segments[len(files.segments)-1], w.synced
-	if s.number != t.segment.number {
-		from = position{segment: s.number}
-	}
-	if s.number < l.meta.firstSegment || from.end >= s.bytes || from.end == 0 && s.firstBlock != w.last.Number+1 {
-		return nil
-	}
-	file, err := l.fs.Open(l.path(s.name()))
-	if isDamage(err) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, file.Close()) }()
-	found, err := searchEntries(file, from, s.bytes)
+// salvage reads a segment into the writer, from a frame on that is bad. Blocks that it cannot find become
+// holes, and other records are lost. It reports whether the segment goes on from what the writer had.
+// Other files show that the log reached the block stored.
+func (l *Log) salvage(s segment, file vfs.File, from position, stored uint64) (joined bool, _ error) {
+	found, err := search(file, from)
 	if err != nil {
-		return err
+		return false, err
 	}
-	found.through = max(found.through, slices.Max(files.patches))
-	kept, err := l.follow(w.last, file, found)
-	if err != nil || len(kept) == 0 {
-		return err
+	w := &l.w
+	before := w.end()
+	adjoins := from.end > 0 || s.firstBlock == before.Number+1
+	if !adjoins {
+		before = stream.Header{Number: s.firstBlock - 1, FirstIndex: s.firstIndex}
+	}
+	last := l.lastFound(found, before, stored)
+	if !adjoins && (last == before || last.Number <= w.end().Number) {
+		return false, nil
 	}
 	l.damage = cmp.Or(l.damage, fmt.Errorf("segment %s is %w at byte %d", s.name(), ErrDamaged, from.end))
 	if from.end == 0 {
 		w.index, w.synced = nil, from
-		*t = tail{segment: s, opening: opening{last: w.last}}
 	}
-	t.torn, t.unproven = false, nil
-	for _, e := range kept {
-		if len(t.unproven) == 0 {
-			t.proven = w.last
+	if last != before {
+		w.index = append(w.index, found.index(before.Number+1, last.Number)...)
+		w.kept = kept{}
+		w.advance(last)
+	}
+	return true, w.replaySalvaged(found)
+}
+
+// lastFound returns the last block that a damaged segment is known to have had after another.
+func (f folder) lastFound(found findings, before stream.Header, stored uint64) stream.Header {
+	last := before
+	if found.lastFramed > before.Number {
+		last = found.framed[found.lastFramed].header
+	}
+	for n := last.Number + 1; n <= min(stored, max(found.lastSeen, last.Number+1)); n++ {
+		next := found.entry(n).header
+		if next.Number == 0 && n == last.Number+1 { // Earlier formats left repaired blocks in the last segment.
+			if patch, err := f.readPatch(n); err == nil && patch.FirstIndex == last.NextIndex() {
+				next = patch.Header
+			}
 		}
-		if len(t.unproven) > 0 || int64(e.at.offset) >= found.lastFrame {
-			block, err := l.readFound(file, e)
-			if err != nil {
+		if next.Number > 0 && next.FirstIndex >= last.NextIndex() && !next.Contradicts(last) {
+			last = next
+		}
+	}
+	return last
+}
+
+// replaySalvaged applies the records of good frames, other than blocks.
+func (w *writer) replaySalvaged(found findings) error {
+	lastBlockAt := found.framed[found.lastFramed].at.offset
+	for _, it := range found.items {
+		switch {
+		case it.kind == kindBatch:
+			w.batches[record.ReadBatchID(it.fields)] = batch{entries: slices.Clone(it.data)}
+		case it.kind == kindPlace && it.at.offset < lastBlockAt: // The log has gone on since.
+		default:
+			if err := w.replay(it); err != nil && !errors.Is(err, errNoBatch) {
 				return err
 			}
-			t.unproven = append(t.unproven, block)
 		}
-		w.index = append(w.index, e.at)
-		w.advance(e.header)
 	}
 	return nil
 }
 
-// foundEntry is a block's header, and where its entry lies. That is zero if only a patch has the block.
+// foundEntry is a block's header, and where its entry lies.
 type foundEntry struct {
 	header stream.Header
 	at     span
 }
 
-// follow returns the blocks after last, as far as each can be read and follows the one before.
-func (l *Log) follow(last stream.Header, file vfs.File, found search) (kept []foundEntry, _ error) {
-	for n := last.Number + 1; n <= found.through; n++ {
-		e := foundEntry{header: stream.Header{Number: n}}
-		if entries := found.entries[n]; len(entries) == 1 { // Of several, a command has forged some.
-			e = entries[0]
-		}
-		block, err := l.readFound(file, e)
-		if err != nil && !isDamage(err) {
-			return nil, err
-		}
-		if err != nil {
-			break
-		}
-		if block.FirstIndex != last.NextIndex() || block.Contradicts(last) {
-			// The patches before it may be of another history.
-			for len(kept) > 0 && kept[len(kept)-1].at == (span{}) {
-				kept = kept[:len(kept)-1]
-			}
-			break
-		}
-		kept, last = append(kept, foundEntry{block.Header, e.at}), block.Header
-	}
-	return kept, nil
+// findings are what search found in a segment. The maps are by the block's number.
+type findings struct {
+	// items are those of good frames, other than blocks and openings.
+	items []item
+	// framed are the entries to which the items of a frame lead, be that good or bad.
+	framed     map[uint64]foundEntry
+	lastFramed uint64
+	// loose are those at any byte of a bad frame. They may be a command's bytes, so they
+	// count only for blocks that are known to exist.
+	loose map[uint64][]foundEntry
+	// lastSeen is the last block with an entry of either sort.
+	lastSeen uint64
 }
 
-// readFound reads a block as Log.read will, once the index has its entry.
-func (f folder) readFound(file vfs.File, e foundEntry) (stream.Block, error) {
-	block, _, err := readBlock(file, e.at, new([]byte))
-	if !isDamage(err) {
-		return block, err
+// entry returns a block's entry, or zero.
+func (f findings) entry(number uint64) foundEntry {
+	if loose := f.loose[number]; len(loose) == 1 { // Of several, a command has forged some.
+		return cmp.Or(f.framed[number], loose[0])
 	}
-	patch, err := f.readPatch(e.header.Number)
-	if err == nil && e.at != (span{}) && patch.Header != e.header {
-		err = errChecksum
-	}
-	return patch, err
+	return f.framed[number]
 }
 
-// search is what the rest of a damaged segment holds.
-type search struct {
-	entries map[uint64][]foundEntry // By the block's number.
-	// through is the last block in a good frame, and lastFrame where the last of those begins. An entry
-	// outside them may be a command's bytes, so it counts only between blocks that are known to exist.
-	through   uint64
-	lastFrame int64
+// index returns where the entries of a run of blocks lie. A hole's span is zero.
+func (f findings) index(first, last uint64) []span {
+	index := []span{}
+	for n := first; n <= last; n++ {
+		index = append(index, f.entry(n).at)
+	}
+	return index
 }
 
-// searchEntries reads a segment from the end of a frame on. It takes the items of good frames, and tries every byte between those.
-func searchEntries(file vfs.File, from position, size int64) (search, error) {
-	found, data := search{entries: map[uint64][]foundEntry{}, lastFrame: size}, make([]byte, size)
-	for at := from.end - from.end%sectorBytes; at < size; at += sectorBytes {
-		if _, err := file.ReadAt(data[at:min(at+sectorBytes, size)], at); err != nil && !isDamage(err) {
-			return found, err
-		}
+// search reads a segment from the end of a frame on, whatever is damaged.
+func search(file vfs.File, from position) (findings, error) {
+	found := findings{framed: map[uint64]foundEntry{}, loose: map[uint64][]foundEntry{}}
+	size, err := file.Size()
+	if err != nil {
+		return found, err
 	}
-	note := func(encoded []byte, at span) (number uint64) {
-		entry, err := decodeBlockEntry(encoded)
-		if err != nil {
-			return 0
-		}
-		number = entry.header.Number
-		found.entries[number] = append(found.entries[number], foundEntry{entry.header, at})
-		return number
+	data := make([]byte, max(size, from.end))
+	if _, err := readAround(file, data[from.end:], from.end); err != nil {
+		return found, err
 	}
 	salt := from.salt
 	if from.end == 0 {
-		salt = lastSalt(data)
+		salt = saltOf(data)
 	}
 	for at := from.end; at < size; {
-		if h, good := frameAt(data, at); good && h.salt == salt {
-			_ = eachItem(data[h.payload.offset:h.payload.end()], h.payload.offset, func(it item) error { // Any before a malformed one count.
-				if it.kind == kindBlock {
-					found.through = max(found.through, note(it.data, it.at))
-				}
-				return nil
-			})
-			found.lastFrame, at = at, h.payload.end()
-			continue
+		end, good := frameEnd(data, at, salt)
+		if !good {
+			end = nextFrame(data, at, salt)
+			found.noteLoose(data[at:end], at)
 		}
-		// The head of an entry's item may be damaged alone. Readers had no need of it, so no patch tells of that.
-		if length := entryLength(data[at:]); length > 0 {
-			note(data[at:at+int64(length)], span{uint32(at), uint32(length)})
-		}
-		at++
+		start := min(at+frameHeaderBytes, end)
+		_ = eachItem(data[start:end], uint32(start), func(it item) error { // Any before a malformed one count.
+			found.note(it, good)
+			return nil
+		})
+		at = end
 	}
 	return found, nil
+}
+
+func (f *findings) note(it item, inGoodFrame bool) {
+	if it.kind != kindBlock {
+		if inGoodFrame && it.kind != kindOpening {
+			f.items = append(f.items, it)
+		}
+		return
+	}
+	if entry, err := decodeBlockEntry(it.data); err == nil {
+		f.framed[entry.header.Number] = foundEntry{entry.header, it.at}
+		f.lastFramed = max(f.lastFramed, entry.header.Number)
+		f.lastSeen = max(f.lastSeen, entry.header.Number)
+	}
+}
+
+// noteLoose tries every byte of a part that lies at an offset.
+func (f *findings) noteLoose(part []byte, offset int64) {
+	for i := range part {
+		length := entryLength(part[i:])
+		if length == 0 {
+			continue
+		}
+		if entry, err := decodeBlockEntry(part[i : i+length]); err == nil {
+			at := span{offset: uint32(offset) + uint32(i), length: uint32(length)}
+			f.loose[entry.header.Number] = append(f.loose[entry.header.Number], foundEntry{entry.header, at})
+			f.lastSeen = max(f.lastSeen, entry.header.Number)
+		}
+	}
+}
+
+// readAround fills data from an offset on, with zeros for the sectors that the disk cannot read.
+func readAround(file vfs.File, data []byte, offset int64) (unreadable bool, _ error) {
+	if _, err := file.ReadAt(data, offset); !isDamage(err) {
+		return false, err
+	}
+	for len(data) > 0 {
+		sector := data[:min(int64(len(data)), sectorBytes-offset%sectorBytes)]
+		if _, err := file.ReadAt(sector, offset); isDamage(err) {
+			unreadable = true
+			clear(sector)
+		} else if err != nil {
+			return unreadable, err
+		}
+		data, offset = data[len(sector):], offset+int64(len(sector))
+	}
+	return unreadable, nil
 }
 
 // entryLength returns the length of the block's entry that b begins with, or 0 if it cannot be one.
@@ -180,22 +216,37 @@ func entryLength(b []byte) int {
 	return len(b) - r.Len()
 }
 
-// frameAt returns the header of the frame at an offset, and whether all of that is good.
-func frameAt(data []byte, at int64) (frameHeader, bool) {
+// headerAt returns the header of the frame at an offset, if that header is good.
+func headerAt(data []byte, at int64) (frameHeader, bool) {
 	if at+frameHeaderBytes > int64(len(data)) || int64(le.Uint32(data[at+8:])) != at {
 		return frameHeader{}, false
 	}
-	h, ok := parseFrameHeader(data[at:])
-	return h, ok && h.payload.end() <= int64(len(data)) && checksum(data[h.payload.offset:h.payload.end()]) == h.sum
+	return parseFrameHeader(data[at:])
 }
 
-// lastSalt returns the salt of a segment whose first frame is damaged: that in its header, or else that of the frame that ends the file.
-func lastSalt(data []byte) uint64 {
-	if h, ok := parseFrameHeader(data); ok {
-		return h.salt
+// frameEnd returns where the frame at an offset ends, if all of it is good and it has a salt.
+func frameEnd(data []byte, at int64, salt uint64) (end int64, good bool) {
+	h, ok := headerAt(data, at)
+	if !ok || h.salt != salt || h.payload.end() > int64(len(data)) {
+		return 0, false
 	}
+	return h.payload.end(), checksum(data[h.payload.offset:h.payload.end()]) == h.sum
+}
+
+// nextFrame returns the first offset after another at which a good header has a salt, or else the end of the data.
+func nextFrame(data []byte, after int64, salt uint64) int64 {
+	for at := after + 1; at < int64(len(data)); at++ {
+		if h, ok := headerAt(data, at); ok && h.salt == salt {
+			return at
+		}
+	}
+	return int64(len(data))
+}
+
+// saltOf returns the salt in a segment's first good header.
+func saltOf(data []byte) uint64 {
 	for at := range int64(len(data)) {
-		if h, good := frameAt(data, at); good && h.payload.end() == int64(len(data)) {
+		if h, ok := headerAt(data, at); ok {
 			return h.salt
 		}
 	}

@@ -201,7 +201,9 @@ func (l *Log) findSnapshots() error {
 
 // snapshots returns those that count in a log that was loaded, and its facts.
 func (l *Log) snapshots() ([]facts.Snapshot, facts.State, error) {
-	docket, err := sequencer.ReadDocket(l.w.state(false), l.ReadBlock)
+	state := l.w.state(false)
+	state.Last = l.ending.last()
+	docket, err := sequencer.ReadDocket(state, l.readToEnding)
 	all := docket.State.Snapshots()
 	if l.legacy.Index > docket.State.Inherited {
 		all = append(all, l.legacy)
@@ -209,7 +211,7 @@ func (l *Log) snapshots() ([]facts.Snapshot, facts.State, error) {
 	return all, docket.State, err
 }
 
-// verifySnapshots reports on the snapshots and the trims of a log that was loaded, and returns what is wrong with a snapshot.
+// verifySnapshots reports on the snapshots and the trims of a log that was loaded, and returns what is wrong with the snapshots.
 func (l *Log) verifySnapshots(r *Report) error {
 	all, state, err := l.snapshots()
 	r.Snapshots = all
@@ -221,7 +223,7 @@ func (l *Log) verifySnapshots(r *Report) error {
 		return fmt.Errorf("the backup is %w: it lacks the file %s, which names its snapshot at index %d", ErrDamaged, commitName, want)
 	}
 	for _, s := range all {
-		if s.Index >= l.last.NextIndex() {
+		if s.Index >= r.End.NextIndex() {
 			return fmt.Errorf("the log is %w: it ends before its snapshot, at index %d", ErrDamaged, s.Index)
 		}
 		if s.Index+1 < r.Oldest.FirstIndex && s.Index >= state.Lines[s.Application].Newest().Index {
@@ -232,24 +234,20 @@ func (l *Log) verifySnapshots(r *Report) error {
 			}
 			r.Stranded = append(r.Stranded, s)
 		}
-		err = cmp.Or(err, l.CheckSnapshot(s.Snapshot, func() error { return nil }))
+		if l.CheckSnapshotSize(s.Snapshot) != nil {
+			err = errors.Join(err, fmt.Errorf("the log is %w: it lacks the snapshot at index %d", ErrDamaged, s.Index))
+		} else {
+			err = errors.Join(err, l.CheckSnapshot(s.Snapshot, func() error { return nil }))
+		}
 	}
 	return err
 }
 
 // copyWithSnapshots copies a log, and then the snapshots that count at its end. If the core has
 // meanwhile removed one, or trimmed for a newer one, the copy goes on to where it did that.
-func (l *Log) copyWithSnapshots(from folder) error {
-	if err := l.checkEmpty(); err != nil {
-		return err
-	}
-	if files, err := l.list(); err != nil || len(files.patches) > 0 { // They would pass for the copy's.
-		return cmp.Or(err, fmt.Errorf("%w, or its %s files; move those away", ErrNotEmpty, patchSuffix))
-	}
-	if err := l.findSnapshots(); err != nil {
-		return err
-	}
-	foreign, first, overtakings := l.shelved, stream.Header{}, 0
+// The foreign snapshots were in the copy's folder before.
+func (l *Log) copyWithSnapshots(from folder, foreign []stream.Snapshot) error {
+	first, overtakings := stream.Header{}, 0
 	for lastMissing := []facts.Snapshot(nil); ; {
 		before, err := from.readMeta()
 		if err != nil {
@@ -271,11 +269,9 @@ func (l *Log) copyWithSnapshots(from folder) error {
 			return err
 		}
 		overtaken := l.meta.oldest.FirstIndex > max(before.oldest.FirstIndex, state.ReleasedBefore)
-		if !overtaken && len(missing) == 0 {
+		// A snapshot that the core lacks, and does not fetch, is for verify to report.
+		if !overtaken && (len(missing) == 0 || (slices.Equal(missing, lastMissing) && !from.isFetching())) {
 			return l.checkNotOvertaken(first, state)
-		}
-		if !overtaken && slices.Equal(missing, lastMissing) && !from.isFetching() {
-			return fmt.Errorf("the core lacks the snapshot at index %d; let it fetch that, or take another core", missing[0].Index)
 		}
 		if overtaken {
 			if overtakings++; overtakings > mostOvertakings {
@@ -327,7 +323,7 @@ func (l *Log) copySnapshots(from folder, wanted []facts.Snapshot, foreign []stre
 	for _, s := range wanted {
 		name := snapshotName(s.Snapshot)
 		if !have[name] && !keep[name] {
-			if err := l.copyFile(from, name); errors.Is(err, fs.ErrNotExist) {
+			if err := l.copyAround(from, name); errors.Is(err, fs.ErrNotExist) {
 				missing = append(missing, s)
 			} else if err != nil {
 				return nil, err

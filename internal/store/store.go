@@ -6,6 +6,9 @@
 // all that is still in force, and is never written again once its writer has
 // ended. So a restart needs only the last segment, and trimming removes files.
 //
+// Damage is a hole, which a peer fills. It costs no good block: salvage.go finds those around it,
+// and rewind.go keeps those that a start cannot use yet.
+//
 // Why nothing is forgotten unnoticed:
 //   - Append returns only after the mark has the frame's end. If the mark is
 //     there and the log reaches it, whatever is unreadable beyond it was never
@@ -128,8 +131,10 @@ type Log struct {
 	lock         io.Closer
 	names        *strictFS // The folder's file system.
 	segmentBytes int64
-	recentBytes  int64 // Zero for offline work, which reads all blocks.
+	recentBytes  int64 // Zero for offline work, which does not rewind.
 	damage       error
+	ending       ending            // Only for offline work.
+	copied       map[string]copied // By name, if the log is being made as a copy.
 	shelved      []stream.Snapshot // The snapshots' files at Begin.
 	begin        func() error      // Set by Load.
 
@@ -155,6 +160,7 @@ type Log struct {
 	segments []segment      // By rising number. The last is being written.
 	index    []span         // Of the last segment. It only grows.
 	last     stream.Header  // Of the last block that is synced.
+	end      stream.Header  // Of the last that is kept: see rewind.go.
 
 	holed   atomic.Uint64    // The last segment that was found cut short before a write, until CheckFiles has seen it.
 	shrunk  map[uint64]int64 // The sizes of the segments that CheckFiles has reported.

@@ -94,7 +94,7 @@ func (l *Log) rescue(s segment) (rescued bool, err error) {
 		if l.w.synced.segment != s.number {
 			return nil
 		}
-		if err := l.copyOpenFile(l.w.file, s.name()); err != nil && !errors.Is(err, ErrDamaged) {
+		if _, err := l.copyOpenFile(l.w.file, s.name()); err != nil {
 			return err
 		}
 		rescued = true

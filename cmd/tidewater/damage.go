@@ -1,0 +1,52 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"strings"
+
+	"tidewater.example/tidewater/internal/store"
+)
+
+// lossFlag is for the commands that copy a log.
+type lossFlag struct {
+	Yes bool `help:"Do not ask if the log is damaged. \"tidewater verify\" shows what would be lost."`
+}
+
+// consent goes on with a damaged log only on the operator's word.
+func (f lossFlag) consent(ctx context.Context) store.Consent {
+	return func(r store.Report) error {
+		var warning strings.Builder
+		warning.WriteString("the log is damaged; use another core or backup, unless this is the best that is left\n")
+		printLosses(&warning, r)
+		if err := confirm(ctx, strings.TrimSpace(warning.String()), f.Yes); err != nil {
+			return fmt.Errorf("%w; %w", r.Err(), err)
+		}
+		return nil
+	}
+}
+
+// printLosses says what a restore of a log would lack.
+func printLosses(w io.Writer, r store.Report) {
+	lost := func(format string, args ...any) { fmt.Fprintf(w, "lost      "+format+"\n", args...) }
+	for _, hole := range r.Holes {
+		if first := max(hole.First, r.Oldest.FirstIndex); first < hole.Next {
+			lost("commands %d to %d, which are damaged", first, hole.Next-1)
+		}
+	}
+	if r.End.Number < r.Last.Number {
+		lost("all after block %d, since no checkpoint follows the damage", r.End.Number)
+		if first, next := r.End.NextIndex(), r.Last.NextIndex(); first < next {
+			lost("so commands %d to %d; \"tidewater export --from INDEX\" prints the good ones", first, next-1)
+		}
+	}
+	if r.Lost != nil || r.End.Number < r.Last.Number {
+		lost("any commands that were acknowledged from %d on", max(r.End.NextIndex(), r.Last.NextIndex()))
+	}
+	if r.BadSnapshot != nil {
+		for line := range strings.SplitSeq(r.BadSnapshot.Error(), "\n") {
+			lost("%s", line)
+		}
+	}
+}

@@ -1,0 +1,116 @@
+package store
+
+// A command is acknowledged once a majority has accepted its slot, and its block is stored later. So a disk that
+// has survived holds the last acknowledged commands only as accepts, and does not say which of those were decided.
+//
+// A restore takes them all, in their slots' order, as agreement would. An acknowledged command so gets the index that
+// it had. One that was never decided had no answer, and may be committed like any such. And if the core missed
+// a decision that overruled its accept, other commands had those indexes. So the restored epoch parts from its
+// parent at the last stored block, and a reader past that goes on only if its proof shows the same commands.
+
+import (
+	"errors"
+
+	"tidewater.example/tidewater/internal/record"
+	"tidewater.example/tidewater/internal/sequencer"
+	"tidewater.example/tidewater/internal/stream"
+)
+
+// ending is where a restore of a log ends.
+type ending struct {
+	// stored is the log's last block, unless a hole follows the last checkpoint. Then it is the one before that hole,
+	// since neither the clients' numbers nor the facts are known after it.
+	stored stream.Header
+	// unfinished are the blocks that the accepts after it make.
+	unfinished []stream.Block
+}
+
+func (e ending) last() stream.Header {
+	if len(e.unfinished) > 0 {
+		return e.unfinished[len(e.unfinished)-1].Header
+	}
+	return e.stored
+}
+
+// load reads a log from which no core is to run, with its kept blocks and its ending. It writes nothing.
+func (l *Log) load() (tail, error) {
+	t, err := l.loadSegments(position{})
+	if err != nil {
+		return t, err
+	}
+	l.w.unwind()
+	l.last = l.w.last
+	l.ending.stored, err = l.lastReplayable(l.w.checkpoint.Header)
+	if errors.Is(err, ErrDamaged) {
+		return t, nil
+	}
+	if err == nil {
+		l.ending.unfinished, err = l.finishAccepts()
+	}
+	return t, err
+}
+
+// finishAccepts cuts the blocks that the accepts after the last block make, if they order any batch.
+func (l *Log) finishAccepts() (blocks []stream.Block, _ error) {
+	w := &l.w
+	var values []record.Value
+	ordered, trail := 0, w.last.Lease.Trail
+	for _, a := range w.sortedAccepts() {
+		if a.Slot != w.last.LastSlot+1+uint64(len(values)) {
+			break // No index is known after a slot that is not.
+		}
+		values = append(values, a.Value)
+		ordered += len(a.Value.BatchesAfter(trail))
+		trail = a.Value.Trail(trail)
+	}
+	if ordered == 0 {
+		return nil, nil
+	}
+	seq, err := sequencer.Replay(sequencer.DefaultLimits, w.state(false), l.ReadBlock)
+	if err != nil {
+		return nil, err
+	}
+	for i, value := range values {
+		slot := w.last.LastSlot + 1 + uint64(i)
+		for _, id := range value.BatchesAfter(seq.LeaseClock().Trail) {
+			seq.Apply(record.Batch{ID: id, Entries: w.batches[id].entries}, nil)
+		}
+		seq.Advance(value)
+		if value.Seal || seq.Full(slot) || i == len(values)-1 {
+			cut, _ := seq.Seal(slot)
+			blocks = append(blocks, cut.Block())
+		}
+	}
+	return blocks, nil
+}
+
+// readToEnding is ReadBlock, with the unfinished blocks after the stored ones.
+func (l *Log) readToEnding(number uint64) (stream.Block, error) {
+	if e := l.ending; number > e.stored.Number && number <= e.last().Number {
+		return e.unfinished[number-e.stored.Number-1], nil
+	}
+	return l.ReadBlock(number)
+}
+
+// storeEnding has a copy end at its ending, with no vote in force.
+func (l *Log) storeEnding() error {
+	w := &l.w
+	w.voter, w.last, w.kept = record.Voter{Whole: true}, l.ending.stored, kept{}
+	clear(w.accepts)
+	clear(w.batches)
+	if err := l.dropPatchesAfter(w.last.Number); err != nil {
+		return err
+	}
+	if err := l.roll(false); err != nil {
+		return err
+	}
+	for _, b := range l.ending.unfinished {
+		if err := w.addBlock(record.Block{Header: b.Header, Body: b.Body}); err != nil {
+			return err
+		}
+	}
+	if err := l.flush(); err != nil {
+		return err
+	}
+	return l.removeUnusedSegments()
+}
