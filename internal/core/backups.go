@@ -14,7 +14,7 @@ import (
 func (c *Core) answerBackups(ctx context.Context) {
 	for failing := false; ; {
 		asked, err := c.log.AskedIfCurrent()
-		if asked && c.storeBarrier(ctx) == nil && !c.keeper.LacksWhatOthersKeep() {
+		if asked && c.storeBarrier(ctx) == nil && c.keeper.FollowsEveryLine() {
 			err = c.log.AnswerCurrent()
 		}
 		if err != nil && !failing {

@@ -30,6 +30,7 @@ import (
 	"tidewater.example/tidewater/internal/store"
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/transport"
+	"tidewater.example/tidewater/internal/trim"
 	"tidewater.example/tidewater/internal/tune/agree"
 	"tidewater.example/tidewater/internal/vfs"
 )
@@ -44,7 +45,8 @@ type Config struct {
 	AllInterfaces bool
 	// DataDir holds the log. MarkDir is store.DefaultMarkDir() if empty.
 	DataDir, MarkDir string
-	Retain           store.Retention
+	// Retain is what this core asks the cluster to keep. The core that asks for most holds.
+	Retain store.Retention
 	// RetainPastSnapshot lets Retain delete commands that a line of snapshots needs.
 	RetainPastSnapshot bool
 	// FS is the operating system's if nil.
@@ -69,7 +71,7 @@ type Core struct {
 	node    *node.Node
 	log     *store.Log
 	history *history
-	trim    knownTrim
+	trim    trimPoint
 	keeper  *snapshot.Keeper
 	intake  *intake.Intake
 	relay   *relay.Relay
@@ -145,7 +147,8 @@ func Start(ctx context.Context, config Config) (_ *Core, err error) {
 		c.node.Logger().Warn("part of the log is damaged, and will be fetched from the other cores", "error", damage)
 	}
 	c.links = newLinks(c.node, c.receive, c.answer)
-	c.noteTrims(c.machine.View())
+	c.machine.SetDisk(trim.Describe(c.log))
+	c.trim.note(c.machine.View())
 	c.history = newHistory(c.log, c.links, c.node.Logger(), c.now)
 	c.keeper = c.newKeeper()
 	c.relay, err = relay.Start(ctx, relay.Config{Node: c.node, Seeds: c.gossipSeeds(), Policy: config.Gossip, Pacer: &c.history.pacer, History: readerHistory{c.history, c}})
@@ -195,12 +198,11 @@ func (c *Core) openLog() (whole bool, _ error) {
 		return false, errors.Join(fmt.Errorf("%s: %w", c.config.DataDir, err), log.Close())
 	}
 	c.log, c.seq, c.standing.unconfirmed = log, seq, log.Charter().Stage == record.Founded
-	c.trim.refilling = !state.Voter.Whole && log.Oldest().FirstIndex >= state.Last.NextIndex()
 	c.machine = paxos.New(c.now(), paxos.Config{
 		Self: c.self, Ticket: c.ticket, Cores: facts.Founders(credentials.Cluster(), credentials.CoreNames()...), Run: record.Run(rand.Uint64() | 1),
 		Charter: log.Charter(), Rivals: log.Rivals(), Draw: stream.DrawEpoch(time.Now(), rand.Uint64()), ListenFor: listenFor,
 		State: state, Sequencer: seq, Policy: c.config.Policy,
-		Retention: paxos.Retention{Bytes: uint64(c.config.Retain.Bytes), Age: c.config.Retain.Age, PastSnapshot: c.config.RetainPastSnapshot},
+		Retention: facts.Retention{Bytes: c.config.Retain.Bytes, Age: c.config.Retain.Age, PastSnapshot: c.config.RetainPastSnapshot},
 	})
 	c.seats.Store(c.seatsOf(*c.machine.Cores()))
 	return state.Voter.Whole, nil
@@ -221,7 +223,7 @@ func (c *Core) run(watchFiles, reread func(context.Context)) {
 	var group sync.WaitGroup
 	for _, job := range []func(context.Context){
 		c.agree, c.write, c.publish, c.keepHouse, c.recordRevocations, c.links.run, c.history.run, watchFiles, c.history.tendBase,
-		c.keeper.Run, c.scrubSnapshots, reread, c.checkGuess, c.watchLosses, c.guardLastCopies, c.surveyDamage, c.answerBackups, c.fleet.Run,
+		c.keeper.Run, c.scrubSnapshots, reread, c.checkGuess, c.watchLosses, c.surveyDamage, c.answerBackups, c.fleet.Run,
 	} {
 		group.Go(func() { job(c.ctx) })
 	}
@@ -233,7 +235,7 @@ func (c *Core) run(watchFiles, reread func(context.Context)) {
 	c.intake.Close()
 	c.node.Close()
 	group.Wait()
-	if err := errors.Join(c.trim.catchUp(c.log), c.log.Close()); err != nil {
+	if err := c.log.Close(); err != nil {
 		c.node.Logger().Warn("could not close the log", "error", err)
 	}
 }

@@ -9,7 +9,6 @@ import (
 
 	"tidewater.example/tidewater/internal/paxos"
 	"tidewater.example/tidewater/internal/record"
-	"tidewater.example/tidewater/internal/relay"
 )
 
 var (
@@ -17,7 +16,6 @@ var (
 	errSuperseded = errors.New("this core's history is of an earlier epoch than another's, so a restore may have undone it")
 	errUnseated   = errors.New("this core was removed, or has yet to hear that it was added")
 	errUnchecked  = errors.New("this core has yet to hear from a majority that its history is current")
-	errStranded   = relay.AfterLogError{Reason: "this core cannot catch up, since the others have deleted the commands that it lacks"}
 )
 
 // whyWithhold keeps readers from a history that no majority has founded, or that a restore or a rollback
@@ -33,8 +31,6 @@ func (c *Core) whyWithhold() error {
 		return errSuperseded
 	case c.standing.unconfirmed:
 		return errUnchecked
-	case c.machine.View().Stranded() != 0: // readers would wait here for the commands after its log
-		return errStranded
 	default:
 		return nil
 	}

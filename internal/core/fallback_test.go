@@ -3,14 +3,11 @@ package core_test
 // What one core gives up, or cannot answer, costs the others no way to the state.
 
 import (
-	"errors"
 	"strings"
 	"testing"
 
-	"tidewater.example/tidewater"
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/admin"
-	"tidewater.example/tidewater/internal/core"
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/store"
 	"tidewater.example/tidewater/internal/stream"
@@ -33,33 +30,25 @@ func inSegments(t *testing.T) *cluster {
 	return c
 }
 
-// retainPastSnapshots has a core of inSegments delete all that it can.
-func (c *cluster) retainPastSnapshots(i int) {
-	c.t.Helper()
-	c.stop(i)
-	config := c.config(i)
-	config.Retain, config.RetainPastSnapshot = store.Retention{Bytes: 1}, true
-	var err error
-	c.cores[i], err = core.Start(c.ctx, config)
-	c.must(err)
-	c.await(i, "it passes the snapshots", func(s *v1.NodeStatus) bool { return s.GetOldestIndex() == 9 })
-	c.awaitReady(i)
-}
-
-func TestACoreKeepsTheFallbackThatAnotherGaveUp(t *testing.T) {
-	virtual.Test(t, testACoreKeepsTheFallbackThatAnotherGaveUp)
-}
-
-func testACoreKeepsTheFallbackThatAnotherGaveUp(t *testing.T) {
-	c := inSegments(t)
-	client := c.dial()
-	c.publish(client, 2, []byte("good"))
-	c.publish(client, 6, []byte("wrong"))
-	c.retainPastSnapshots(2)
-	c.retainOn(0, store.Retention{Bytes: 1})
-	c.await(0, "it has trimmed", func(s *v1.NodeStatus) bool { return s.GetOldestIndex() > 1 })
-	c.never(0, "has given up the fallback", func(s *v1.NodeStatus) bool { return s.GetOldestIndex() != 3 })
-	c.check(0, 3)
+func TestOneCoreCannotGiveUpTheFallback(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := inSegments(t)
+		client := c.dial()
+		c.publish(client, 2, []byte("good"))
+		c.publish(client, 6, []byte("wrong"))
+		c.retainOnAll(store.Retention{Bytes: 1})
+		for i := range c.cores {
+			c.awaitOldest(i, 3)
+		}
+		c.retainPastSnapshots(0)
+		c.retainPastSnapshots(1)
+		for i := range c.cores {
+			c.never(i, "has given up the fallback", func(s *v1.NodeStatus) bool { return s.GetOldestIndex() != 3 })
+			c.check(i, 3)
+		}
+		c.retainPastSnapshots(2)
+		c.awaitOldest(0, 9)
+	})
 }
 
 func TestALostSnapshotStaysLostWhileACoreIsDown(t *testing.T) {
@@ -85,21 +74,4 @@ func testALostSnapshotStaysLostWhileACoreIsDown(t *testing.T) {
 		t.Fatalf("a trim of the only way to the state got %v", err)
 	}
 	c.wantSnapshot(c.addresses[0], 1, []byte("the one before"))
-}
-
-func TestASnapshotIsTakenIfAMajorityKeepsTheLogAfterIt(t *testing.T) {
-	virtual.Test(t, testASnapshotIsTakenIfAMajorityKeepsTheLogAfterIt)
-}
-
-func testASnapshotIsTakenIfAMajorityKeepsTheLogAfterIt(t *testing.T) {
-	c := inSegments(t)
-	c.must(c.publisher(0)("locks", 1, "first"))
-	c.retainPastSnapshots(2)
-	c.must(c.publisher(0)("locks", 3, "at a core that has the next command"))
-	c.must(c.publisher(2)("locks", 4, "at the one that lacks it"))
-	c.retainPastSnapshots(1)
-	err := c.publisher(0)("locks", 5, "only one core has the next command")
-	if _, trimmed := errors.AsType[*tidewater.TrimmedError](err); !trimmed {
-		t.Errorf("got %v", err)
-	}
 }

@@ -6,9 +6,9 @@ import (
 	"math"
 	"time"
 
-	"tidewater.example/tidewater/internal/facts"
 	"tidewater.example/tidewater/internal/paxos"
 	"tidewater.example/tidewater/internal/stream"
+	"tidewater.example/tidewater/internal/trim"
 )
 
 const (
@@ -53,7 +53,6 @@ func (c *Core) keepHouse(ctx context.Context) {
 	var last space
 	var lastAt time.Duration
 	var failing bool
-	var oldest stream.Header // with its time, which takes a read
 	for {
 		c.noteBases()
 		now, disk := c.now(), space{damaged: c.history.askForRepair()}
@@ -63,28 +62,17 @@ func (c *Core) keepHouse(ctx context.Context) {
 		if renewed {
 			c.node.Logger().Warn("the mark was deleted, and has been made again")
 		}
-		err := errors.Join(c.trim.catchUp(c.log), spaceErr, markErr)
+		err := errors.Join(spaceErr, markErr)
 		if err != nil && !failing {
-			c.node.Logger().Warn("could not trim, measure or mark the log", "error", err)
+			c.node.Logger().Warn("could not measure or mark the log", "error", err)
 		}
 		if failing = err != nil; spaceErr == nil {
 			disk.judge(last, max(now-lastAt, houseEvery), c.keeper.Headroom())
-			base := c.log.Base()
-			if first := c.log.Oldest(); first.Number != oldest.Number || oldest.Time == 0 {
-				if oldest = first; first.FirstIndex > 1 && first.Number <= c.log.Last().Number {
-					oldest.Time = c.log.TimeOf(first.Number)
-				}
-			}
+			report := trim.Describe(c.log)
 			c.mu.Lock()
 			c.standing.space = disk
-			state := c.seq.Docket().State
-			floor, _ := state.Floor(facts.ToFallback)
-			c.machine.SetDisk(paxos.Disk{
-				Low: disk.low, Fetching: disk.damaged > 0 && !c.beyondRepair(), Base: base.Gone(), BaseTime: base.Header.Time, Bytes: uint64(c.log.BytesFrom(oldest.Number)),
-				Oldest: oldest.FirstIndex, TrimmedBefore: state.TrimmedBefore, Floor: floor,
-			})
-			c.relay.SetKeptElsewhere(c.machine.View().KeptElsewhere(oldest.Time))
-			c.keeper.SetKeptByRunning(c.machine.View().KeptByRunning())
+			report.Low, report.Fetching = disk.low, disk.damaged > 0 && !c.beyondRepair()
+			c.machine.SetDisk(report)
 			c.mu.Unlock()
 			last, lastAt = disk, now
 		}

@@ -10,7 +10,6 @@ import (
 
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/paxos"
-	"tidewater.example/tidewater/internal/record"
 	"tidewater.example/tidewater/internal/transport"
 	"tidewater.example/tidewater/internal/wake"
 )
@@ -77,29 +76,8 @@ func (c *Core) surveyDamage(ctx context.Context) {
 			}
 			next := min(theirs.NextBlock, h.Last().Number+1)
 			_, _ = h.ReadBlock(next) // The damage here may go on.
-			if trimmed := awaited != 0 && theirs.First == 0; trimmed && c.followTrims(awaited, number, theirs.Next) {
-				break
-			}
 			known.runs = append(known.runs, blockRun{number, next})
 		}
 		h.lacks.Store(&known)
 	}
-}
-
-// followTrims takes a damaged block that the others have all trimmed, and the first index that any of them has. If it came without a refill's
-// checkpoint, and their retentions have overtaken that refill, the log begins where theirs do. It returns false if the block is to be called lost.
-func (c *Core) followTrims(others paxos.Set, number, theirFirst uint64) bool {
-	if number > c.log.Base().Header.Number || theirFirst <= c.log.Oldest().FirstIndex {
-		return false
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	v := c.machine.View()
-	if others.Where(func(p record.Core) bool { return v.Peers[p].Disk.Base < number }) != 0 {
-		return true // Their statuses have yet to tell of it.
-	}
-	if v.MayDropCopies() {
-		c.trim.unserved.Store(theirFirst)
-	}
-	return v.MayDropCopies()
 }

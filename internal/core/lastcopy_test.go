@@ -8,7 +8,6 @@ import (
 
 	"tidewater.example/tidewater"
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
-	"tidewater.example/tidewater/internal/core"
 	"tidewater.example/tidewater/internal/store"
 	"tidewater.example/tidewater/internal/virtual"
 )
@@ -51,45 +50,4 @@ func testABlockThatNoCoreHasForbidsNoRemoval(t *testing.T) {
 		time.Sleep(10 * time.Millisecond)
 	}
 	c.must(refusal)
-}
-
-func TestACheckpointPassesNoSnapshotAfterItsSenderDropsTheFlag(t *testing.T) {
-	virtual.Test(t, testACheckpointPassesNoSnapshotAfterItsSenderDropsTheFlag)
-}
-
-func testACheckpointPassesNoSnapshotAfterItsSenderDropsTheFlag(t *testing.T) {
-	c := newCluster(t, 3)
-	client := c.dial()
-	start := func(i int, pastSnapshot bool) {
-		config := c.config(i)
-		config.Retain, config.RetainPastSnapshot = store.Retention{Bytes: 1}, pastSnapshot
-		var err error
-		c.cores[i], err = core.Start(c.ctx, config)
-		c.must(err)
-	}
-	restartPeers := func(pastSnapshot bool) {
-		for i := range 2 {
-			c.must(c.cores[i].Close())
-			start(i, pastSnapshot)
-			c.awaitReady(i)
-		}
-	}
-	c.submitApart(client, 4)
-	c.publish(client, 2, []byte("state"))
-	c.awaitSnapshot(2)
-	c.awaitOnDisk(2, 1)
-	c.must(c.cores[2].Close())
-	for min(c.cores[0].Status().GetOldestIndex(), c.cores[1].Status().GetOldestIndex()) <= 6 {
-		restartPeers(true) // Each start begins a segment.
-		c.submit(client, 1, 1)
-	}
-	restartPeers(false)
-
-	start(2, false)
-	c.await(2, "it has caught up or is stranded", func(s *v1.NodeStatus) bool {
-		return s.GetOldestIndex() > 3 || strings.Contains(s.GetWaitingFor(), "keep more")
-	})
-	if oldest := c.cores[2].Status().GetOldestIndex(); oldest > 3 {
-		t.Errorf("the log begins at %d, and had the last copy of what the snapshot needs from 3", oldest)
-	}
 }

@@ -9,6 +9,7 @@ import (
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/store"
+	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/vfs/faultfs"
 	"tidewater.example/tidewater/internal/virtual"
 )
@@ -29,17 +30,19 @@ func TestARefillGoesOnWhenARetentionTakesTheBlocksBeforeItsCheckpoint(t *testing
 				}
 				return nil
 			})
-			c.start(2)
+			c.startRetaining(2, store.Retention{Age: time.Second}, false)
 			c.await(2, "it has the blocks after the checkpoint", func(*v1.NodeStatus) bool { return c.hasStored(2, 61) })
 			if stopped {
+				time.Sleep(stream.Promise) // The leader puts its retention on record.
 				c.stop(2)
 			}
 			for min(c.cores[0].Status().GetOldestIndex(), c.cores[1].Status().GetOldestIndex()) <= 64 {
 				for i := range 2 { // Each start begins a segment.
-					c.retainOn(i, store.Retention{Bytes: 1})
+					c.retainOn(i, store.Retention{Age: time.Second})
 					c.awaitReady(i)
 				}
 				c.submit(client, 1, 1)
+				time.Sleep(stream.Promise / 2) // The leader trims.
 			}
 			if slow.Store(false); stopped {
 				c.start(2)

@@ -2,13 +2,18 @@ package core_test
 
 import (
 	"bytes"
+	"fmt"
 	"maps"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/core"
 	"tidewater.example/tidewater/internal/store"
+	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/virtual"
 )
 
@@ -16,11 +21,59 @@ import (
 func (c *cluster) retainOn(i int, retain store.Retention) {
 	c.t.Helper()
 	c.must(c.cores[i].Close())
+	c.startRetaining(i, retain, false)
+}
+
+func (c *cluster) startRetaining(i int, retain store.Retention, pastSnapshot bool) {
+	c.t.Helper()
 	config := c.config(i)
-	config.Retain = retain
+	config.Retain, config.RetainPastSnapshot = retain, pastSnapshot
 	var err error
 	c.cores[i], err = core.Start(c.ctx, config)
 	c.must(err)
+}
+
+// retainOnAll restarts the cores with a retention, one at a time.
+func (c *cluster) retainOnAll(retain store.Retention) {
+	c.t.Helper()
+	for i := range c.cores {
+		c.retainOn(i, retain)
+		c.awaitReady(i)
+	}
+}
+
+// retainPastSnapshots has a core ask to delete all that it can.
+func (c *cluster) retainPastSnapshots(i int) {
+	c.t.Helper()
+	c.stop(i)
+	c.startRetaining(i, store.Retention{Bytes: 1}, true)
+	c.awaitReady(i)
+}
+
+// awaitStored returns once a core's log has all that is committed.
+func (c *cluster) awaitStored(i int) {
+	c.t.Helper()
+	_, err := store.AwaitCurrent(c.ctx, c.disks[i], dataDir)
+	c.must(err)
+}
+
+func (c *cluster) awaitOldest(i int, index uint64) {
+	c.t.Helper()
+	c.await(i, fmt.Sprint("its log begins at ", index), func(s *v1.NodeStatus) bool { return s.GetOldestIndex() == index })
+}
+
+func (c *cluster) awaitWarning(i int, text string) {
+	c.t.Helper()
+	c.await(i, "it warns: "+text, func(s *v1.NodeStatus) bool { return strings.Contains(strings.Join(s.GetWarnings(), ""), text) })
+}
+
+// keepsAll requires that some cores go on serving every command.
+func (c *cluster) keepsAll(cores ...int) {
+	c.t.Helper()
+	time.Sleep(2 * stream.Promise) // A trim would come within this.
+	for _, i := range cores {
+		c.check(i, 1)
+	}
 }
 
 func TestRetentionFreesTheDiskWithoutWaitingForMuchStream(t *testing.T) {
@@ -42,39 +95,87 @@ func testRetentionFreesTheDiskWithoutWaitingForMuchStream(t *testing.T) {
 	}
 }
 
-func TestRetentionWorksOnACoreThatHasNotCaughtUp(t *testing.T) {
-	virtual.Test(t, testRetentionWorksOnACoreThatHasNotCaughtUp)
+func TestTheCoreThatKeepsMostHolds(t *testing.T) {
+	for name, most := range map[string]store.Retention{"all": {}, "a size": {Bytes: 1 << 40}, "an age": {Age: time.Hour}} {
+		virtual.Run(t, name, func(t *testing.T) {
+			c := inSegments(t)
+			c.retainOn(2, most)
+			for i := range 2 {
+				c.retainOn(i, store.Retention{Bytes: 1})
+				c.awaitReady(i)
+			}
+			c.keepsAll(0, 1, 2)
+			c.must(c.publisher(0)("locks", 1, "a line's first snapshot is taken"))
+			c.must(c.publisher(0)("locks", 7, "state"))
+			c.must(c.publisher(0)("locks", 8, "state"))
+
+			// It holds while it is away, and after those who have heard it have restarted.
+			c.stop(2)
+			for i := range 2 {
+				c.retainOn(i, store.Retention{Bytes: 1})
+				c.awaitReady(i)
+			}
+			c.keepsAll(0, 1)
+			c.startRetaining(2, store.Retention{Bytes: 1}, false)
+			for i := range c.cores {
+				c.awaitOldest(i, 8)
+				c.wantOldest(c.subscriber(c.addresses[i]).Reader, 8)
+			}
+		})
+	}
 }
 
-func testRetentionWorksOnACoreThatHasNotCaughtUp(t *testing.T) {
-	c := newCluster(t, 3)
-	client := c.dial()
-	for range 3 { // Each start begins a segment.
-		c.submitApart(client, 2)
-		_, err := store.AwaitCurrent(c.ctx, c.disks[2], dataDir)
-		c.must(err)
-		c.retainOn(2, store.Retention{})
+func TestACoreThatIsAwayHoldsNoMoreThanItAskedForAndTakesACheckpoint(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := inSegments(t)
+		least, client := store.Retention{Bytes: 1}, c.dial()
+		c.retainOnAll(least)
+		c.awaitOldest(2, 9)
+		c.stop(2)
+		for range 4 { // Each start begins a segment.
+			c.submit(client, 2, 1)
+			for i := range 2 {
+				c.awaitStored(i)
+				c.retainOn(i, least)
+				c.awaitReady(i)
+			}
+		}
+		c.awaitOldest(0, 17)
+		c.start(2) // It asks for all now, which brings nothing back.
 		c.awaitReady(2)
-	}
-	c.must(c.cores[2].Close())
-	c.publish(client, 2, []byte("state"))
-	c.publish(client, 4, []byte("state"))
+		c.submitApart(client, 1)
+		c.check(2, 17)
+		c.wantOldest(c.subscriber(c.addresses[2]).Reader, 17)
+		for name := range c.disks[2].Snapshot(dataDir) {
+			if strings.HasSuffix(name, ".kept") {
+				t.Errorf("it has set its log aside in %s", name)
+			}
+		}
+	})
+}
 
-	// Nobody reaches it at this port, so it stays behind as in a long refill.
-	config := c.config(2)
-	config.Retain, config.Node.Listen = store.Retention{Bytes: 1}, "127.0.0.1:0"
-	var err error
-	c.cores[2], err = core.Start(c.ctx, config)
-	c.must(err)
-	c.await(2, "it has trimmed", func(s *v1.NodeStatus) bool { return s.GetOldestIndex() > 1 })
-	if oldest := c.cores[2].Status().GetOldestIndex(); oldest != 3 {
-		t.Fatalf("the log begins at %d, and the snapshots, of which the core has not heard, need it from 3", oldest)
-	}
-
-	// Its log now begins later than its own facts allow, and a restart must not end the retention.
-	c.stop(2)
-	c.publish(client, 6, []byte("state"))
-	c.cores[2], err = core.Start(c.ctx, config)
-	c.must(err)
-	c.await(2, "it has trimmed after a restart", func(s *v1.NodeStatus) bool { return s.GetOldestIndex() == 5 })
+func TestALeadersWrongClockDeletesNothing(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := inSegments(t)
+		hour := store.Retention{Age: time.Hour}
+		var wrong atomic.Int64
+		wrong.Store(-1)
+		for i := range c.cores {
+			c.stop(i)
+			config := c.config(i)
+			config.Retain, config.Clock = hour, func() time.Time {
+				if wrong.Load() == int64(i) {
+					return time.Now().Add(24 * time.Hour)
+				}
+				return time.Now()
+			}
+			var err error
+			c.cores[i], err = core.Start(c.ctx, config)
+			c.must(err)
+			c.awaitReady(i)
+		}
+		wrong.Store(int64(c.leader()))
+		c.submitApart(c.dial(), 1)
+		c.keepsAll(0, 1, 2)
+	})
 }

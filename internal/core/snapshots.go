@@ -5,25 +5,25 @@ import (
 	"tidewater.example/tidewater/internal/snapshot"
 	"tidewater.example/tidewater/internal/store"
 	"tidewater.example/tidewater/internal/stream"
+	"tidewater.example/tidewater/internal/trim"
 )
 
 func (c *Core) newKeeper() *snapshot.Keeper {
 	keeper := snapshot.New(snapshot.Config{
 		Node: c.node, Log: c.log, Pacer: &c.history.pacer, Cores: func() facts.Cores { return c.links.asFound(c.seats.Load().Cores) },
-		Docket: c.seq.Docket(), Recovering: !c.machine.View().Me().Sure, Refilling: c.machine.View().Refilling,
+		Docket: c.seq.Docket(), Recovering: !c.machine.View().Me().Sure,
 		Stored: c.storedFacts, Decide: c.decide,
 		ReserveBytes: reserveBytes + reserveBytes/8, // so that no snapshot makes the core refuse submits
-		Retain:       c.config.Retain, RetainPastSnapshot: c.config.RetainPastSnapshot,
-		Announce: func(catalog stream.Catalog, fetching bool) { c.relay.OfferCatalog(catalog, fetching) },
+		Announce:     func(catalog stream.Catalog, fetching bool) { c.relay.OfferCatalog(catalog, fetching) },
 		Away: func() string {
 			c.mu.Lock()
 			defer c.mu.Unlock()
 			return c.whyAway(c.machine.View())
 		},
-		Low: func() bool {
+		Survey: func() trim.Survey {
 			c.mu.Lock()
 			defer c.mu.Unlock()
-			return c.standing.space.low
+			return trim.Take(c.machine)
 		},
 	})
 	c.machine.AwaitSnapshots(keeper.OwesMajority)

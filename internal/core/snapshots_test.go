@@ -353,7 +353,7 @@ func testRetentionStopsAtTheSnapshotAndSaysSo(t *testing.T) {
 	}
 	c.wantSnapshot(c.addresses[0], 3, []byte("state"))
 	c.publish(client, 6, nil)
-	c.await(0, "it follows the one before", func(s *v1.NodeStatus) bool { return s.GetOldestIndex() == 3 })
+	c.await(0, "it follows the one before", func(s *v1.NodeStatus) bool { return s.GetOldestIndex() == 4 })
 	c.disks[0].SetCapacity(8 << 20)
 	c.await(0, "a full disk gives that up", func(s *v1.NodeStatus) bool { return s.GetOldestIndex() == 7 })
 	c.disks[0].SetCapacity(1 << 40)

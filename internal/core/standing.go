@@ -53,7 +53,8 @@ func (c *Core) review() {
 		s.recovering = !sure
 		c.announce(slog.LevelInfo, map[bool]string{false: "the disk is not proven current: recovering", true: "recovered: voting again"}[sure])
 	}
-	if news := c.noteTrims(v); !news && v.Now-s.reviewedAt < reviewEvery {
+	news := c.trim.note(v)
+	if !news && v.Now-s.reviewedAt < reviewEvery {
 		return
 	}
 	s.reviewedAt = v.Now
@@ -72,8 +73,7 @@ func (c *Core) review() {
 	s.live = away == "" && !c.machine.Transferring() || s.live && v.Leaving && c.machine.Seated() && v.Now-s.inTouchAt <= lostFor
 	c.relay.SetLive(s.live)
 	c.relay.Withhold(c.whyWithhold())
-	c.relay.SetTrimmed(c.trim.before.Load())
-	c.relay.SetKeptApart(v.KeptApart())
+	c.relay.SetTrimmed(c.trim.index.Load())
 	switch {
 	case away != "":
 		c.intake.SetState(intake.Away(away))
@@ -116,10 +116,6 @@ func (c *Core) whyAway(v *paxos.View) string {
 		return c.strangersText(strangers)
 	case v.Me().Epoch.Number == 0:
 		return c.whyUnfounded(v)
-	case v.Stranded() != 0:
-		return fmt.Sprintf("the commands that this core lacks are deleted on %s, and it is set to keep more than they do; "+
-			"start or reconnect a core that has them, or give it a --retain-size no larger than their logs, which deletes its own, "+
-			"and --retain-past-snapshot if they have or had that", c.list(v.Stranded()))
 	case !v.Me().Sure:
 		return c.whyRecovering(v)
 	case c.machine.AwaitsRivals():
@@ -174,7 +170,7 @@ func (c *Core) whyRefuse(v *paxos.View) string {
 	if low == 0 || !low.Has(c.self) && v.Quorum(v.Voters()&^low) {
 		return ""
 	}
-	return fmt.Sprintf("too little disk is left on %s; add space, trim the log or set a retention", c.list(low))
+	return fmt.Sprintf("too little disk is left on %s; add space, trim the log or set a retention on every core", c.list(low))
 }
 
 func (c *Core) list(cores paxos.Set) string {

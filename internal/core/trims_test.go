@@ -16,6 +16,7 @@ import (
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/record"
 	"tidewater.example/tidewater/internal/store"
+	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/virtual"
 )
 
@@ -154,7 +155,12 @@ func testARefilledCoreGivesUpNothingThatAnAbsentCoreMayKeep(t *testing.T) {
 	c.awaitReady(3)
 	c.start(4)
 	c.awaitReady(4)
-	c.check(3, 1)
+	c.check(3, 6)
+	time.Sleep(stream.Promise) // A trim would come within this.
+	c.stop(4)
+	if indexes, err := c.exported(4, 1); err != nil || len(indexes) != 8 {
+		t.Errorf("the core that was absent has %v left, and %v", indexes, err)
+	}
 }
 
 func TestACoreThatMissedATrimHidesItsCommandsBeforeItHasCaughtUp(t *testing.T) {

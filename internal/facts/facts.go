@@ -25,10 +25,17 @@ type State struct {
 	Cores Cores `json:"cores,omitzero"`
 	// Revoked are the credentials that no node may accept.
 	Revoked Revocations `json:"revoked,omitempty"`
-	// TrimmedBefore is the index before which an operator has given up the commands for good.
+	// TrimmedBefore is the index before which an operator has given up the commands for good,
+	// and ExpiredBefore that before which the retention has.
 	TrimmedBefore uint64 `json:"trimmedBefore,omitempty"`
-	// ReleasedBefore is the index before which any core may have given them up. It is no less.
+	ExpiredBefore uint64 `json:"expiredBefore,omitempty"`
+	// LackedBefore is the index before which most cores have no command, since each trimmed by itself up to format 4.
+	LackedBefore uint64 `json:"lackedBefore,omitempty"`
+	// ReleasedBefore is the index before which any core may lack them. The motions of formats 3 and 4 go by it.
 	ReleasedBefore uint64 `json:"releasedBefore,omitempty"`
+	// Keeps has each core's retention, and KeepsVersion counts its changes.
+	Keeps        Keeps  `json:"keeps,omitzero"`
+	KeepsVersion uint64 `json:"keepsVersion,omitempty"`
 	// Lines has the snapshots by application, and LinesChangedIn is the block that last changed it.
 	Lines          map[string]Line `json:"lines,omitempty"`
 	LinesChangedIn uint64          `json:"linesChangedIn,omitempty"`
@@ -56,6 +63,9 @@ var kinds = index(
 	kindOf[Attend](),
 	kindOf[Trim](),
 	kindOf[Release](),
+	kindOf[Retain](),
+	kindOf[Expire](),
+	kindOf[Lack](),
 	kindOf[Publish](),
 	kindOf[Sweep](),
 	kindOf[Inherit](),

@@ -145,7 +145,7 @@ type Publish struct {
 	Snapshot Snapshot `json:"snapshot"`
 	// Sweeps is State.SweepsOf as it was before a majority of the cores were found to hold the bytes.
 	Sweeps uint64 `json:"sweeps,omitempty"`
-	// Kept says that a majority of the cores were found to keep the log after it, whatever is released.
+	// Kept has it judged by the trim point, whatever is released. Since format 5 it is always set.
 	Kept bool `json:"kept,omitempty"`
 }
 
@@ -160,21 +160,17 @@ func (p Publish) apply(s *State, block stream.Header) Verdict {
 	if !next.isOf(block.Branch) {
 		return refuse(Undone, "the command at index %d has been decided again since, in another epoch", next.Index)
 	}
-	if verdict := s.Keeping(p.Kept).Admits(next.Snapshot); verdict.Refusal != "" || line.At(next.Index).Index > 0 {
+	judge := *s
+	if p.Kept {
+		judge = s.Current()
+	}
+	if verdict := judge.Admits(next.Snapshot); verdict.Refusal != "" || line.At(next.Index).Index > 0 {
 		return verdict
 	}
 	if p.Sweeps != s.SweepsOf(next.Snapshot) {
 		return refuse(Swept, "the cores have swept their disks meanwhile")
 	}
 	return s.setLine(next.Application, append(line, next), block)
-}
-
-// Keeping returns the state by which a snapshot is admitted. If the log after it is kept, only a trim stands in its way.
-func (s State) Keeping(kept bool) State {
-	if kept {
-		s.ReleasedBefore = s.TrimmedBefore
-	}
-	return s
 }
 
 // Admits says whether the lines and the trims leave a place for a snapshot.

@@ -48,10 +48,16 @@ func (s State) Floor(reach Reach) (floor uint64, holders []string) {
 	return floor, holders
 }
 
-// FloorIn is Floor for one log, which begins at an index. What other cores have given up breaks no fallback in it.
-func (s State) FloorIn(oldest uint64, reach Reach) (floor uint64, holders []string) {
-	s.ReleasedBefore = max(oldest, s.TrimmedBefore)
-	return s.Floor(reach)
+// DeletedBefore returns the index before which every core deletes the commands.
+func (s State) DeletedBefore() uint64 { return max(s.TrimmedBefore, s.ExpiredBefore) }
+
+// TrimPoint returns the index before which no reader gets a command.
+func (s State) TrimPoint() uint64 { return max(s.DeletedBefore(), s.LackedBefore) }
+
+// Current returns the state by which snapshots and trims are judged since format 5: only the trim point stands in their way.
+func (s State) Current() State {
+	s.ReleasedBefore = s.TrimPoint()
+	return s
 }
 
 // Trim gives up the commands before an index for good, or all so far if it is past the end.
@@ -68,7 +74,7 @@ func (t Trim) apply(s *State, block stream.Header) Verdict {
 	before := min(t.Before, block.NextIndex())
 	floor, holders := s.Floor(ToNewest)
 	switch {
-	case t.PastSnapshot || before <= max(floor, s.TrimmedBefore):
+	case t.PastSnapshot || before <= max(floor, s.DeletedBefore()):
 		s.TrimmedBefore, s.ReleasedBefore = max(s.TrimmedBefore, before), max(s.ReleasedBefore, before)
 		return Verdict{}
 	case floor == 1:
@@ -80,7 +86,8 @@ func (t Trim) apply(s *State, block stream.Header) Verdict {
 	}
 }
 
-// Release lets retention take the commands before an index, or as many of them as the lines can spare.
+// Release is in logs of formats 3 and 4. It let each core's own retention take the
+// commands before an index, or as many of them as the lines could spare.
 type Release struct {
 	Before uint64 `json:"before"`
 	Reach  Reach  `json:"reach,omitempty"`

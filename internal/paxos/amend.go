@@ -3,7 +3,6 @@ package paxos
 // An operator's requests to change the list of cores. members.go carries them out.
 
 import (
-	"cmp"
 	"fmt"
 	"strings"
 
@@ -40,31 +39,12 @@ func (n *Node) Amend(list facts.Cores, place record.Core, seat facts.Seat) (fact
 		return facts.Reseat{}, fmt.Errorf("%d of the %d cores that would stay must have the whole log and every snapshot; try again when %s has caught up",
 			majority, staying.Len(), namesOf(&list, live&^level))
 	}
-	if before := n.keptOnlyBy(place, cmp.Or(level, live)); seat.Leaving && before > 0 {
-		return facts.Reseat{}, fmt.Errorf("%s keeps commands before %d, or has yet to say, and no running core which would stay has them. To keep them, first add a core that keeps as much; "+
-			"to give them up, trim before %[2]d, or stop %[1]s and try again after %[3]v", seat.Name, before, holderPatience)
+	if leftover, last := n.lastCopy(place, live); seat.Leaving && last {
+		return facts.Reseat{}, fmt.Errorf("%s has the commands %d to %d from before the upgrade, and no running core which would stay has them. "+
+			"To keep them, stop it and run 'tidewater export --from %[2]d' on its folder. Then let them go with 'tidewater trim --before %[4]d'",
+			seat.Name, leftover.First, leftover.Next-1, leftover.Next)
 	}
 	return facts.Reseat{Cores: list}, nil
-}
-
-// keptOnlyBy returns where the longest of some cores' logs begins, if another core has earlier commands that neither
-// a trim nor its own retention has passed, or else 0. One that has long been silent is left out, or it could never be replaced.
-func (n *Node) keptOnlyBy(c record.Core, others Set) (before uint64) {
-	keeper := &n.view.Peers[c].Status
-	first := max(keeper.Disk.Oldest, n.view.TrimmedBefore(n.view.All), 1) // One that has yet to say may keep all.
-	if awaited, _ := n.view.Awaited(); !(awaited | Only(n.view.Self)).Has(c) || keeper.Run != 0 && keeper.NextIndex <= first {
-		return 0
-	}
-	for p := range others.All() {
-		switch other := &n.view.Peers[p].Status; {
-		case other.Disk.Oldest == 0: // It has yet to say.
-		case other.Disk.Oldest <= first, keeper.wouldDelete(other):
-			return 0
-		default:
-			before = min(cmp.Or(before, other.Disk.Oldest), other.Disk.Oldest)
-		}
-	}
-	return before
 }
 
 func namesOf(list *facts.Cores, cores Set) string {

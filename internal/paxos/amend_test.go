@@ -59,57 +59,67 @@ func (s *script) askToRemove(c record.Core) (facts.Reseat, error) {
 	return s.cores[0].Amend(*s.cores[0].Cores(), c, seat)
 }
 
-// keep commits four commands on four cores. The first two then have only the last, and the fourth has all.
+// keep commits four commands on five cores. Three then have only the last, and the fourth has all.
 func (s *script) keep(third paxos.Disk) {
-	s.elect(0, 1, 2, 3)
+	s.elect(0, 1, 2, 3, 4)
 	s.submit(0, 11)
 	for seq := range uint64(4) {
 		s.cores[0].Submit(s.now, stream.AppendEntry(nil, stream.Entry{Client: 1, Seq: seq + 1}))
 		s.talk(s.all()...)
 	}
-	for i, disk := range []paxos.Disk{{Oldest: 4}, {Oldest: 4}, third, {Oldest: 1}} {
+	for i, disk := range []paxos.Disk{{Oldest: 4}, {Oldest: 4}, third, {Oldest: 1}, {Oldest: 4}} {
 		s.cores[i].SetDisk(disk)
 	}
 	s.talk(s.all()...)
 }
 
-func TestNoRunningCoreLeavesWithCommandsThatOnlyItKeeps(t *testing.T) {
+// decide has the first core propose a motion.
+func (s *script) decide(m facts.Motion) {
+	s.t.Helper()
+	var proposer facts.Proposer
+	if err := proposer.Propose(uint64(s.now), m, nil); err != nil {
+		s.t.Fatal(err)
+	}
+	s.cores[0].Submit(s.now, proposer.Take(facts.Docket{}))
+	s.talk(s.all()...)
+}
+
+func TestNoCoreLeavesWithCommandsThatOnlyItKeeps(t *testing.T) {
 	for name, c := range map[string]struct {
-		retention paxos.Retention
-		other     paxos.Disk
-		dead      bool
-		refused   bool
+		other   paxos.Disk
+		trim    uint64
+		dead    bool
+		refusal string
 	}{
-		"it keeps all":              {other: paxos.Disk{Oldest: 3, Bytes: 100}, refused: true},
-		"it keeps more":             {retention: paxos.Retention{Bytes: 101}, other: paxos.Disk{Oldest: 3, Bytes: 100}, refused: true},
-		"the other has yet to fill": {other: paxos.Disk{Oldest: 1, Fetching: true}, refused: true},
-		"it is set to keep no more": {retention: paxos.Retention{Bytes: 100}, other: paxos.Disk{Oldest: 3, Bytes: 100}},
-		"another keeps them":        {other: paxos.Disk{Oldest: 1}},
-		"they are trimmed":          {other: paxos.Disk{Oldest: 3, TrimmedBefore: 3}},
-		"it is dead":                {other: paxos.Disk{Oldest: 3}, dead: true},
+		"no other has them":      {other: paxos.Disk{Oldest: 4}, refusal: "d has the commands 1 to 3"},
+		"another has some":       {other: paxos.Disk{Oldest: 3}, refusal: "d has the commands 1 to 3"},
+		"it is dead":             {other: paxos.Disk{Oldest: 4}, dead: true, refusal: "d has the commands 1 to 3"},
+		"some are trimmed":       {other: paxos.Disk{Oldest: 4}, trim: 3, refusal: "d has the commands 3 to 3"},
+		"another keeps them":     {other: paxos.Disk{Oldest: 1}},
+		"another set them aside": {other: paxos.Disk{Oldest: 4, Aside: stream.Indexes{First: 1, Next: 4}}},
+		"they are trimmed":       {other: paxos.Disk{Oldest: 4}, trim: 4},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := newScript(t, 4)
-			s.retentions[3] = c.retention
-			s.boot(3, record.State{Sure: true, Voter: record.Voter{Whole: true}})
-			s.talk(s.all()...)
+			s := newScript(t, 5)
 			s.keep(c.other)
+			s.decide(facts.Trim{Before: c.trim})
 			for view, end := s.cores[0].View(), s.cores[0].View().Now+11*time.Second; c.dead && view.Now < end; {
-				s.talk(0, 1, 2)
+				s.talk(0, 1, 2, 4)
 			}
-			if _, err := s.askToRemove(3); (err != nil) != c.refused || c.refused && !strings.Contains(err.Error(), "d keeps commands before") {
+			_, err := s.askToRemove(3)
+			if (err != nil) != (c.refusal != "") || (err != nil && !strings.Contains(err.Error(), c.refusal)) {
 				t.Errorf("the request got %v", err)
 			}
 		})
 	}
 }
 
-func TestACoreThatHasYetToSayWhatItKeepsDoesNotLeave(t *testing.T) {
-	s := newScript(t, 4)
-	s.keep(paxos.Disk{Oldest: 3})
-	s.cores[3].SetDisk(paxos.Disk{}) // as just after its start
-	s.talk(s.all()...)
-	if _, err := s.askToRemove(3); err == nil || !strings.Contains(err.Error(), "d keeps commands before 3") {
+func TestALeftoverIsKnownWhileItsCoreIsAway(t *testing.T) {
+	s := newScript(t, 5)
+	s.keep(paxos.Disk{Oldest: 4})
+	s.decide(facts.Retain{Keeps: s.cores[0].Keeps()})
+	s.cores[0].View().Peers[3] = paxos.Peer{} // as after a restart
+	if _, err := s.askToRemove(3); err == nil || !strings.Contains(err.Error(), "d has the commands 1 to 3") {
 		t.Errorf("the request got %v", err)
 	}
 }
@@ -149,7 +159,7 @@ func TestARemovalWaitsForRereadsUnlessTheCoreIsDead(t *testing.T) {
 }
 
 func TestARemovalWaitsForTheOnlyOtherCoreThatKeepsAsMuch(t *testing.T) {
-	s := newScript(t, 4)
+	s := newScript(t, 5)
 	s.keep(paxos.Disk{Oldest: 1})
 	removal, err := s.askToRemove(3)
 	var proposer facts.Proposer

@@ -91,9 +91,6 @@ func (n *Node) Synced(now time.Duration, count int) {
 // report them.
 func (n *Node) storeVoter() {
 	voter := record.Voter{Promised: n.me.Ballot, Incarnations: n.me.Incarnations, Whole: n.disk.whole, Branch: n.me.Branch}
-	if n.view.Refilling {
-		voter.Refilling, voter.Lenders = true, uint8(n.view.Lenders)
-	}
 	n.store(voter, 0)
 	n.afterSync(func() {
 		n.disk.voter = voter

@@ -34,21 +34,6 @@ func (n *Node) undone(h stream.Header) bool {
 	return replaced && !h.Branch.Replaces(n.seq.Last())
 }
 
-// TrimmedBefore returns the furthest trim that those of the cores in the latest branch tell of. Their logs have all
-// that stands of the earlier branches. So what only a core of an earlier one tells was undone, even if no fork shows that.
-func (v *View) TrimmedBefore(cores Set) (before uint64) {
-	latest := v.Me().InBranch.Number
-	for c := range cores.All() {
-		latest = max(latest, v.Peers[c].InBranch.Number)
-	}
-	for c := range cores.All() {
-		if p := &v.Peers[c]; p.InBranch.Number == latest {
-			before = max(before, p.Disk.TrimmedBefore)
-		}
-	}
-	return before
-}
-
 // checkBranch returns an error if another core's branch has replaced blocks that this one has finished. A log
 // cannot take a block back, and must not go on from it.
 func (n *Node) checkBranch() error {

@@ -194,7 +194,7 @@ func (n *Node) receiveSeating(s Seating) {
 	switch {
 	case n.founded():
 		later = later && epoch == own.Epoch.Number && !n.undone(s.Last) &&
-			s.Last.Branch.Number >= n.seq.Last().Branch.Number // see View.TrimmedBefore
+			s.Last.Branch.Number >= n.seq.Last().Branch.Number // see View.furthestTold
 	case own.Stage != record.Blank:
 		later = later && s.Charter.Stage == record.Founded && mayJoin(n.view.Self, own, s.Charter)
 	case epoch != m.knownIn:
@@ -289,8 +289,13 @@ func (n *Node) nextStep() facts.Cores {
 			// A status from before its sender heard of the removal tells of no reread.
 			able = n.level().Where(func(c record.Core) bool { return n.view.Peers[c].Generation >= list.Generation })
 		}
-		if next == list || !rolesOf(&next).quorum(able) || leaving != 0 && n.keptOnlyBy(leaving.First(), able&rolesOf(&next).members()) > 0 {
+		if next == list || !rolesOf(&next).quorum(able) {
 			continue
+		}
+		if leaving != 0 {
+			if _, last := n.lastCopy(leaving.First(), able&rolesOf(&next).members()); last {
+				continue
+			}
 		}
 		if list.Frozen {
 			list.Frozen = false

@@ -73,7 +73,9 @@ type Status struct {
 	NextIndex uint64
 	Disk      Disk
 	// Retention stays the same for a run.
-	Retention Retention
+	Retention facts.Retention
+	// TrimPoint and DeletedBefore are those of the sender's facts.
+	TrimPoint, DeletedBefore uint64
 
 	// The sender's own batches up to Closed need no ordering. It holds all of
 	// each core's later batches up to Have.
@@ -109,13 +111,10 @@ type Disk struct {
 	Fetching, Stocked bool
 	// Base is the last block that was trimmed away.
 	Base uint64
-	// BaseTime is that of the checkpoint with which the log begins, and Bytes the size of the segments that begin at Oldest or later.
-	BaseTime stream.Time
-	Bytes    uint64
-	// TrimmedBefore is as in facts.State, and Oldest the first index that readers may have.
-	TrimmedBefore, Oldest uint64
-	// Floor is the first index that a retention keeps for the snapshots, or 0 if that is not told.
-	Floor uint64
+	// Oldest is the first index in the log, or 0 while the core has yet to look.
+	Oldest uint64
+	// Aside has the commands of a log that was set aside for a checkpoint.
+	Aside stream.Indexes
 }
 
 // Ledger is a core's answer to a new ballot, or to a core that recovers.

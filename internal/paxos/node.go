@@ -37,7 +37,7 @@ type Config struct {
 	State     record.State
 	Sequencer *sequencer.Sequencer
 	Policy    Policy
-	Retention Retention
+	Retention facts.Retention
 	// KeepBytes is how much of the applied stream stays in memory for peers
 	// that lag a little. 0 means the default.
 	KeepBytes int
@@ -142,10 +142,6 @@ func New(now time.Duration, cfg Config) *Node {
 		n.founding.rivals = rivalry{left: cfg.Rivals, stored: cfg.Rivals, synced: cfg.Rivals != record.Rivals{}}
 	}
 	n.disk.voter, n.disk.whole = voter, voter.Whole
-	n.view.Refilling, n.view.Lenders = !voter.Whole && (voter.Refilling || n.seq.LastIndex() == 0), Set(voter.Lenders)
-	if n.view.Lenders == 0 && n.seq.LastIndex() > 0 { // Its commands came as slots, from any core.
-		n.view.Lenders = allPlaces
-	}
 	n.pool.batches = map[record.BatchID]*pooled{}
 	n.repair.wants = map[record.BatchID]*want{}
 	n.transfer.early = map[uint64]stream.Block{}
@@ -285,7 +281,7 @@ func (n *Node) planEvery() time.Duration { return min(max(n.plan.Beat/2, minPlan
 func (n *Node) replan() {
 	n.measureBlockage()
 	n.measureLag()
-	n.view.Reachable, n.me.LastBlock, n.view.LastIndex = n.reachable(), n.seq.Last().Number, n.seq.LastIndex()
+	n.view.Reachable, n.me.LastBlock, n.me.NextIndex = n.reachable(), n.seq.Last().Number, n.seq.Last().NextIndex()
 	n.view.Backlog = float64(n.disk.unsyncedBytes) / maxUnsyncedBytes
 	n.plan = n.policy.Plan(&n.view)
 	if heir := n.plan.Opinion.Heir; n.plan.Nominate && n.me.Sure && n.view.All.Has(heir) && !n.awaitsSurvivors() {

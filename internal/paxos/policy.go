@@ -51,11 +51,6 @@ type View struct {
 	All, Learners, Aside, Covered Set
 	// Peers holds each core's latest status, this one's too.
 	Peers [record.MaxCores]Peer
-	// LastIndex is the highest that this core has applied.
-	LastIndex uint64
-	// Refilling is as in record.Voter, and Lenders are the cores from which the log may have been copied.
-	Refilling bool
-	Lenders   Set
 	// BallotAt is when the ballot last rose.
 	BallotAt time.Duration
 	// BlockedFor is how long nothing has been decided while this core had work
@@ -240,4 +235,15 @@ type Plan struct {
 	SealBytes int
 	// Grain is how finely its blocks are cut.
 	Grain stream.Grain
+}
+
+// silentAfter is how long a core is waited for that may have what the others lack.
+const silentAfter = 5 * stream.Promise
+
+// Awaited returns the other cores that have not long been silent.
+// ok says that those are all, or that a sure majority shows that this core is not cut off.
+func (v *View) Awaited() (awaited Set, ok bool) {
+	awaited = v.Others().Where(func(p record.Core) bool { return v.Now-v.Peers[p].HeardAt < silentAfter })
+	sure := (awaited | Only(v.Self)).Where(func(p record.Core) bool { return v.Peers[p].Sure })
+	return awaited, awaited == v.Others() || v.majorityIn(sure)
 }

@@ -117,7 +117,7 @@ func (n *Node) recover() {
 			n.accept(n.note(a), a)
 		}
 	}
-	n.recovery.finishing, n.disk.whole, n.view.Refilling = true, true, false
+	n.recovery.finishing, n.disk.whole = true, true
 	n.storeVoter()
 	n.store(record.Sure(true), 0)
 	finished := n.recovery

@@ -64,7 +64,7 @@ type script struct {
 	runs  record.Run
 	cores []*member
 	// retentions are those with which the cores boot.
-	retentions [record.MaxCores]paxos.Retention
+	retentions [record.MaxCores]facts.Retention
 	// loses, unless nil, picks messages that do not arrive.
 	loses func(to record.Core, m paxos.Message) bool
 }

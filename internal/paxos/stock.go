@@ -70,7 +70,9 @@ func (s *stock) lacksPatches() bool { return s.patchedTo > 0 && s.filled() < s.p
 func (n *Node) takeStock() {
 	s, stocked := &n.stock, true
 	_, unread := n.RereadDue() // first, since the damage that a reread has met is known by its end
-	for _, line := range n.seq.Docket().State.Lines {
+	state := n.seq.Docket().State
+	n.me.TrimPoint, n.me.DeletedBefore = state.TrimPoint(), state.DeletedBefore()
+	for _, line := range state.Lines {
 		stocked = stocked && (s.owes == nil || !slices.ContainsFunc(line, s.owes))
 	}
 	n.me.Disk.Stocked, n.me.Disk.Fetching = stocked, !stocked || s.mending || s.lacksPatches() || unread

@@ -17,7 +17,7 @@ func TestTheFirstStatusAfterACheckpointTellsOfTheBlocksBeforeIt(t *testing.T) {
 	m.AwaitPatches(record.Rebase{}, func() uint64 { return filled })
 	m.policy.parent = paxos.Only(1)
 	status := *s.cores[1].said
-	status.Seq, status.LastBlock, status.Disk = status.Seq+1, 600, paxos.Disk{Base: 399, Oldest: 700, TrimmedBefore: 700}
+	status.Seq, status.LastBlock, status.Disk = status.Seq+1, 600, paxos.Disk{Base: 399, Oldest: 700}
 	s.deliver(1, 2, &status)
 	s.talk(2)
 	s.deliver(1, 2, paxos.Base{Header: stream.Header{Number: 500, FirstIndex: 900, LastSlot: 500}, Oldest: stream.Header{Number: 400, FirstIndex: 700}})

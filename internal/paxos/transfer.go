@@ -58,14 +58,6 @@ func (n *Node) receiveBlock(from record.Core, m Block) {
 	n.observe(Sample{Kind: Transit, Peer: from, Time: n.view.Now - m.SentAt, Bytes: len(m.Body), FlightBytes: m.FlightBytes})
 	if m.Number > n.seq.Last().Number && m.Epoch == n.me.Epoch.Number && !n.undone(m.Header) {
 		n.transfer.keep(m.Block)
-		n.noteLender(from)
-	}
-}
-
-func (n *Node) noteLender(from record.Core) {
-	if n.view.Refilling && !n.view.Lenders.Has(from) {
-		n.view.Lenders |= Only(from)
-		n.storeVoter()
 	}
 }
 
@@ -130,7 +122,7 @@ func (n *Node) receiveBase(from record.Core, m Base) {
 	}
 }
 
-// installBase judges a whole checkpoint, once its sender's status tells of the trim that led to it.
+// installBase takes a whole checkpoint, once its sender's status tells of the trim that led to it.
 // One that leaves out no block after this log's last needs no trim, and the log stays.
 func (n *Node) installBase() {
 	t := &n.transfer
@@ -139,12 +131,12 @@ func (n *Node) installBase() {
 	if t.baseFrom == 0 || !leaps && n.Transferring() && n.view.Peers[from].Disk.Base < base.Gone() {
 		return
 	}
-	t.base, t.baseFrom, n.view.LastIndex = record.Rebase{}, 0, n.seq.LastIndex()
+	t.base, t.baseFrom = record.Rebase{}, 0
 	// A checkpoint that blocks could have led to is not worth the history before it.
 	if base.Header.Number <= last.Number || !n.Transferring() || n.undone(base.Header) {
 		return
 	}
-	if leaps && base.Header.Branch.Replaces(last) || !leaps && !n.view.MayRebase(from) {
+	if leaps && base.Header.Branch.Replaces(last) {
 		return
 	}
 	if err := n.seq.Rebase(base.Header, base.Table); err != nil {
@@ -153,10 +145,9 @@ func (n *Node) installBase() {
 	}
 	if leaps {
 		n.store(record.Leap{Header: base.Header, Table: base.Table}, len(base.Table))
-		n.noteLender(from)
-	} else if n.store(base, len(base.Table)); !n.disk.whole {
-		n.view.Refilling, n.view.Lenders = true, Only(from)
-		n.storeVoter()
+	} else {
+		base.Keep = last.NextIndex() > n.view.DeletedBefore()
+		n.store(base, len(base.Table))
 	}
 	n.stock.expectPatches(base)
 	n.cover(base.Header.LastSlot)

@@ -187,17 +187,17 @@ func (s *Status) append(b []byte) []byte {
 	b = codec.AppendUint(codec.AppendBool(b, s.Leading), s.Proposed)
 	b = s.Chosen.append(s.Vote.append(b))
 	b = codec.AppendBool(appendUints(b, s.Applied, s.Dropped, s.LastBlock), s.Disk.Low)
-	b = appendUints(appendUints(b, s.Disk.Base, s.Disk.TrimmedBefore, s.Disk.Oldest, s.Closed), s.Have[:]...)
+	b = appendUints(appendUints(b, s.Disk.Base, s.Disk.Oldest, s.Closed), s.Have[:]...)
 	b = appendList(codec.AppendFields(b, s.Opinion.append), s.Proposals)
 	b = codec.AppendBool(b, s.Ledger != nil)
 	if s.Ledger != nil {
 		b = codec.AppendFields(b, s.Ledger.append)
 	}
 	b = s.InBranch.Append(codec.AppendBool(appendUints(b, s.Ticket, s.Generation, s.VotedIn), s.Disk.Fetching))
-	b = codec.AppendBool(appendTimes(codec.AppendUint(b, s.Retention.Bytes), s.Retention.Age), s.Retention.PastSnapshot)
+	b = codec.AppendBool(appendTimes(codec.AppendUint(b, uint64(s.Retention.Bytes)), s.Retention.Age), s.Retention.PastSnapshot)
 	b = codec.AppendUint(b, s.NextIndex)
-	b = codec.AppendBool(appendUints(b, s.UnsyncedBlocks, uint64(s.Disk.BaseTime), s.Disk.Bytes), s.Disk.Stocked)
-	b = codec.AppendUint(b, s.Disk.Floor)
+	b = codec.AppendBool(appendUints(b, s.UnsyncedBlocks, s.Disk.Aside.First, s.Disk.Aside.Next), s.Disk.Stocked)
+	b = appendUints(b, s.TrimPoint, s.DeletedBefore)
 	return appendList(codec.AppendBool(codec.AppendBool(b, s.Opposed), s.Listening), s.Sightings)
 }
 
@@ -214,7 +214,7 @@ func readStatus(r *codec.Reader) *Status {
 		Sure: r.Bool(), Incarnations: record.ReadIncarnations(r), Branch: r.Uint(),
 		Ballot: record.ReadBallot(r), Leading: r.Bool(), Proposed: r.Uint(),
 		Vote: readPrefix(r), Chosen: readPrefix(r),
-		Applied: r.Uint(), Dropped: r.Uint(), LastBlock: r.Uint(), Disk: Disk{Low: r.Bool(), Base: r.Uint(), TrimmedBefore: r.Uint(), Oldest: r.Uint()},
+		Applied: r.Uint(), Dropped: r.Uint(), LastBlock: r.Uint(), Disk: Disk{Low: r.Bool(), Base: r.Uint(), Oldest: r.Uint()},
 		Closed: r.Uint(), Have: readPerCore(r, (*codec.Reader).Uint),
 	}
 	r.Fields(func() { s.Opinion = readOpinion(r) })
@@ -224,10 +224,10 @@ func readStatus(r *codec.Reader) *Status {
 	}
 	s.Ticket, s.Generation, s.VotedIn, s.Disk.Fetching = r.Uint(), r.Uint(), r.Uint(), r.Bool()
 	s.InBranch = stream.ReadBranch(r)
-	s.Retention = Retention{Bytes: r.Uint(), Age: readTime(r), PastSnapshot: r.Bool()}
+	s.Retention = facts.Retention{Bytes: int64(r.Uint()), Age: readTime(r), PastSnapshot: r.Bool()}
 	s.NextIndex = r.Uint()
-	s.UnsyncedBlocks, s.Disk.BaseTime, s.Disk.Bytes = r.Uint(), stream.Time(r.Uint()), r.Uint()
-	s.Disk.Stocked, s.Disk.Floor = r.Bool(), r.Uint()
+	s.UnsyncedBlocks, s.Disk.Aside.First, s.Disk.Aside.Next = r.Uint(), r.Uint(), r.Uint()
+	s.Disk.Stocked, s.TrimPoint, s.DeletedBefore = r.Bool(), r.Uint(), r.Uint()
 	s.Opposed, s.Listening, s.Sightings = r.Bool(), r.Bool(), readList(r, readSighting)
 	return s
 }

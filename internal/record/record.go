@@ -80,6 +80,8 @@ type Rebase struct {
 	// Oldest is zero as a rule. If a trim has passed a damaged block, no checkpoint can be had at the trim,
 	// and this is a later one. Oldest is then the first block that is kept, and those up to Header are fetched as repairs.
 	Oldest stream.Header
+	// Keep says that the log has commands which no trim has deleted. It is then set aside, and not removed.
+	Keep bool
 }
 
 // Gone returns the last block that is not kept.

@@ -75,10 +75,6 @@ type source struct {
 
 	// trimmedBefore is what SetTrimmed was last told.
 	trimmedBefore atomic.Uint64
-	// elsewhere is what SetKeptElsewhere was last told.
-	elsewhere atomic.Uint64
-	// apart is what SetKeptApart was last told.
-	apart atomic.Pointer[[]stream.Indexes]
 
 	// mu guards the three fields below. It is all that the core's loop waits for.
 	mu       sync.Mutex
@@ -131,20 +127,6 @@ func (r *Relay) SetLive(live bool) {
 // until it is called with nil. It is cheap and never blocks.
 func (r *Relay) Withhold(reason error) { r.source.withheld.Store(&reason) }
 
-// AfterLogError is a reason to Withhold all but the commands in the log. Those are the cluster's, but no more will follow here.
-type AfterLogError struct{ Reason string }
-
-func (a AfterLogError) Error() string { return a.Reason }
-
-// refusalOf is refusal for something that is in the log, or not.
-func (s *source) refusalOf(inLog func(oldest, last stream.Header) bool) error {
-	err := s.refusal()
-	if _, partly := errors.AsType[AfterLogError](err); partly && inLog(s.history.Oldest(), s.history.Last()) {
-		return nil
-	}
-	return err
-}
-
 func (s *source) refusal() error {
 	if reason := s.withheld.Load(); reason != nil {
 		return *reason
@@ -188,11 +170,10 @@ func (s *source) step(tick bool) {
 		s.signed, s.wasLive = recent{}, false
 	}
 	archive := gossip.Archive{First: max(oldest.Number, 1), Last: last.Number, FirstIndex: max(oldest.FirstIndex, 1)}
-	if err := s.refusal(); err != nil {
+	if s.refusal() != nil {
 		archive.FirstIndex = 0 // so that no neighbor's reader waits for this log
-		_, archive.Ended = errors.AsType[AfterLogError](err)
 	}
-	archive.Elsewhere, archive.Apart = s.keptBefore(archive.FirstIndex), s.keptApart()
+	archive.Elsewhere = s.keptBefore(archive.FirstIndex)
 	r.machine.SetArchive(archive)
 	was := r.trim
 	r.trim = stream.Trim{Before: trimmedBefore, Oldest: oldest.FirstIndex}
@@ -242,7 +223,7 @@ func (s *source) load(epoch stream.Epoch, number uint64) (*stream.Signed, []*str
 
 // loadInPlace is load for a caller that has a place in reads.
 func (s *source) loadInPlace(epoch stream.Epoch, number uint64) (*stream.Signed, []*stream.Piece, error) {
-	if err := s.refusalOf(func(_, last stream.Header) bool { return number <= last.Number }); err != nil {
+	if err := s.refusal(); err != nil {
 		return nil, nil, err
 	}
 	block, err := s.history.ReadBlock(number)
@@ -295,10 +276,7 @@ func (s *source) follows(number uint64) bool {
 // read returns the block at a position for a local reader, or nil if a signal
 // will follow or ctx has ended.
 func (s *source) read(ctx context.Context, at subscribe.Position) (*stream.Signed, error) {
-	inLog := func(oldest, last stream.Header) bool {
-		return oldest.FirstIndex <= at.Index && at.Index < last.NextIndex()
-	}
-	if err := s.refusalOf(inLog); err != nil {
+	if err := s.refusal(); err != nil {
 		return nil, err
 	}
 	r := s.relay
@@ -339,9 +317,9 @@ func (s *source) trimmed(index uint64) error {
 	if index >= oldest {
 		return nil
 	}
-	err := &subscribe.TrimmedError{Index: index, Oldest: oldest}
-	if kept := s.keptBefore(oldest); kept > 0 && kept <= index || stream.AnyHas(s.keptApart(), index) {
-		return subscribe.KeptElsewhereError{TrimmedError: err}
+	kept := s.keptBefore(oldest)
+	if 0 < kept && kept <= index {
+		return subscribe.KeptElsewhereError{TrimmedError: &subscribe.TrimmedError{Index: index, Oldest: oldest}}
 	}
-	return err
+	return &subscribe.TrimmedError{Index: index, Oldest: cmp.Or(kept, oldest)}
 }

@@ -1,6 +1,6 @@
 package relay
 
-// Ticks tell of an operator's trim, so that a receiver takes no new reader for commands that it still
+// Ticks tell of the trim point, so that a receiver takes no new reader for commands that it still
 // has in memory. One that is under way reads on: a tick may overtake the blocks before a trim at the head.
 
 import (
@@ -8,7 +8,7 @@ import (
 	"tidewater.example/tidewater/internal/subscribe"
 )
 
-// SetTrimmed tells a core's relay of the operators' furthest trim, for which History.Oldest
+// SetTrimmed tells a core's relay of the trim point, for which History.Oldest
 // already allows. It is cheap and never blocks.
 func (r *Relay) SetTrimmed(before uint64) {
 	if r.source.trimmedBefore.Swap(before) != before {
@@ -16,31 +16,13 @@ func (r *Relay) SetTrimmed(before uint64) {
 	}
 }
 
-// SetKeptElsewhere tells a core's relay of the first index that another core has, or of 0. It is cheap and never blocks.
-func (r *Relay) SetKeptElsewhere(first uint64) { r.source.elsewhere.Store(first) }
-
-// keptBefore returns the first index that another core has and no operator has trimmed, if that is before oldest. Otherwise it is 0.
+// keptBefore returns the trim point if this core's log begins after it, as it may after an upgrade. Most
+// cores then have the commands between. Otherwise it is 0.
 func (s *source) keptBefore(oldest uint64) uint64 {
-	first := s.elsewhere.Load()
-	if kept := max(first, s.trimmedBefore.Load()); first > 0 && kept < oldest {
-		return kept
+	if point := s.trimmedBefore.Load(); point < oldest {
+		return point
 	}
 	return 0
-}
-
-// SetKeptApart tells a core's relay what other cores have whose logs end before its own begins. It is cheap and never blocks.
-func (r *Relay) SetKeptApart(runs []stream.Indexes) { r.source.apart.Store(&runs) }
-
-// keptApart returns what no operator has trimmed of that.
-func (s *source) keptApart() (runs []stream.Indexes) {
-	if told := s.apart.Load(); told != nil {
-		for _, run := range *told {
-			if run.First = max(run.First, s.trimmedBefore.Load()); run.First < run.Next {
-				runs = append(runs, run)
-			}
-		}
-	}
-	return runs
 }
 
 // goneBefore returns the first index that a trim leaves. Cores keep the whole block at its index.

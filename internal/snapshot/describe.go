@@ -19,7 +19,7 @@ func (k *Keeper) Describe(status *v1.NodeStatus) {
 	floor, trimHolders := state.Floor(facts.ToNewest)
 	for _, name := range state.Applications() {
 		line := state.Lines[name]
-		shown := &v1.SnapshotLine{Application: name, HoldsTrims: slices.Contains(trimHolders, name), HoldsRetention: slices.Contains(k.holders, name)}
+		shown := &v1.SnapshotLine{Application: name, HoldsTrims: slices.Contains(trimHolders, name), HoldsRetention: slices.Contains(k.plan.Lines, name)}
 		for _, s := range line {
 			shown.Snapshots = append(shown.Snapshots, k.readers(s).Proto())
 		}
@@ -53,17 +53,18 @@ func (k *Keeper) Describe(status *v1.NodeStatus) {
 // the snapshot before the newest is no cause. The caller holds mu.
 func (k *Keeper) warnOf(name string, line facts.Line) string {
 	newest := line.Newest().Index
-	if k.onlyOthersFollow(line) {
-		return fmt.Sprintf("this core's retention had deleted commands after the newest snapshot in %s before that was published; "+
+	if k.beginsTooLateFor(k.docket.State, name) {
+		return fmt.Sprintf("before the upgrade, this core deleted commands after the newest snapshot in %s; "+
 			"back up another core, until there is a snapshot at index %d or later", facts.LineName(name), k.Log.Oldest().FirstIndex-1)
 	}
-	if oldest := k.Log.Oldest().FirstIndex; newest+1 < oldest && !k.RetainPastSnapshot {
+	oldest := max(k.Log.Oldest().FirstIndex, k.docket.State.LackedBefore)
+	if newest+1 < oldest && !k.pastSnapshots {
 		return fmt.Sprintf("no new depot can start from %s, which has no snapshot at index %d or later, where the log begins; "+
 			"publish one, or retire the line", facts.LineName(name), oldest-1)
 	}
-	if slices.Contains(k.holders, name) && k.wanted > newest+1 {
+	if slices.Contains(k.plan.Lines, name) && k.plan.Passed > newest+1 {
 		return fmt.Sprintf("the log is kept beyond its retention, because in %s the newest snapshot is only at index %d; "+
-			"publish a newer one, retire the line, or set --retain-past-snapshot", facts.LineName(name), newest)
+			"publish a newer one, retire the line, or set --retain-past-snapshot on every core", facts.LineName(name), newest)
 	}
 	return ""
 }

@@ -1,6 +1,6 @@
 package snapshot
 
-// In format 2 each core noted its newest snapshot in a file, and trimmed by itself. The log knew of neither.
+// In format 2 each core noted its newest snapshot in a file. The log did not know of it.
 
 import (
 	"context"
@@ -11,20 +11,6 @@ import (
 	"tidewater.example/tidewater/internal/subscribe"
 	"tidewater.example/tidewater/internal/wake"
 )
-
-// inheritTrims follows inheritSnapshot, and puts on record where the core's log began. The retention must not wait
-// for it: a core that catches up also has a log that begins later than its own facts allow, and can have nothing decided.
-// A refill has no trims of its own, and the peer that releases commands for its retention would wait for it.
-func (k *Keeper) inheritTrims(ctx context.Context, oldest uint64) {
-	release := facts.Release{Before: oldest, Reach: facts.PastSnapshots}
-	for !k.Refilling && release.Before > max(k.state().ReleasedBefore, 1) && ctx.Err() == nil {
-		if k.decide(ctx, release) == nil {
-			break
-		}
-		_ = wake.After(ctx, choresEvery) // the loop sees that ctx has ended
-	}
-	k.inherited.Store(ctx.Err() == nil)
-}
 
 // inheritSnapshot puts the core's snapshot of format 2, if it has one, into the log.
 func (k *Keeper) inheritSnapshot(ctx context.Context) {
@@ -47,8 +33,7 @@ func (k *Keeper) inheritSnapshot(ctx context.Context) {
 }
 
 // awaitInheritance keeps a trim from overtaking a snapshot of format 2 that only other cores know
-// of. One that was acknowledged is on a majority, and any majority has one of those. Likewise it
-// keeps a snapshot from being taken whose next command a majority has trimmed.
+// of. One that was acknowledged is on a majority, and any majority has one of those.
 func (k *Keeper) awaitInheritance(ctx context.Context) error {
 	k.mu.Lock()
 	informed := k.informed

@@ -23,6 +23,7 @@ import (
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/subscribe"
 	"tidewater.example/tidewater/internal/transport"
+	"tidewater.example/tidewater/internal/trim"
 	"tidewater.example/tidewater/internal/wake"
 )
 
@@ -52,8 +53,6 @@ type Config struct {
 	// Docket is the facts that Log held when it was opened, and Recovering says that Log may have forgotten some.
 	Docket     facts.Docket
 	Recovering bool
-	// Refilling says that all in Log was copied from other cores.
-	Refilling bool
 	// Stored returns the core's facts once Log holds them, and a channel that is closed when they may have changed.
 	Stored func(context.Context) (facts.Docket, <-chan struct{}, error)
 	// Decide has a motion judged, and returns when the core's facts show it.
@@ -65,11 +64,8 @@ type Config struct {
 	Announce func(catalog stream.Catalog, pending bool)
 	// ReserveBytes is how much of the disk snapshots leave to the log.
 	ReserveBytes int64
-	Retain       store.Retention
-	// RetainPastSnapshot lets Retain delete commands that a line needs, and Low says
-	// whether the disk is so full that it must not keep them for a line's fallback.
-	RetainPastSnapshot bool
-	Low                func() bool
+	// Survey returns what the core has heard of the cores' retentions and logs.
+	Survey func() trim.Survey
 }
 
 // Keeper looks after one core's snapshots. It is safe for concurrent use.
@@ -91,8 +87,7 @@ type Keeper struct {
 	naming sync.RWMutex
 	// inherited says that the log has all that the core had of format 2.
 	inherited atomic.Bool
-	// keptByRunning is the first index that another running core has, or 0.
-	keptByRunning atomic.Uint64
+	follower  *trim.Follower
 	// standings is replaced, never changed.
 	standings atomic.Pointer[map[stream.Snapshot]standing]
 
@@ -134,6 +129,7 @@ func New(config Config) *Keeper {
 		Config: config, start: time.Now(),
 		fetching: make(chan struct{}, 1), uploads: make(chan struct{}, maxUploads), news: wake.New(), served: map[uint64]*served{},
 	}
+	k.follower = trim.NewFollower(k.Log)
 	k.life, k.end = context.WithCancel(context.Background())
 	k.http = transport.HTTPClientUntil(k.life, k.Node.Credentials(), k.Node.Network(), identity.Core)
 	for _, s := range k.Log.FoundSnapshots() {
@@ -152,8 +148,7 @@ func (k *Keeper) Run(ctx context.Context) {
 	group.Go(func() { k.follow(ctx) })
 	group.Go(func() { k.fetchAll(ctx) })
 	k.inheritSnapshot(ctx)
-	oldest := k.Log.Oldest().FirstIndex
-	group.Go(func() { k.inheritTrims(ctx, oldest) })
+	k.inherited.Store(ctx.Err() == nil)
 	for ; ctx.Err() == nil; _ = wake.After(ctx, choresEvery) {
 		k.sweep(ctx)
 		k.retain(ctx)

@@ -42,10 +42,8 @@ const (
 	hold      step = "hold"      // Fetch the snapshot and store it, and then follow.
 	keep      step = "keep"      // Follow, and then answer once it has the snapshot, if that still counts.
 	has       step = "has"       // Fail unless it has the snapshot.
-	keepsLog  step = "keepsLog"  // Fail unless it keeps the log after the snapshot.
 	read      step = "read"      // Send its bytes, from an offset on.
 	follow    step = "follow"    // Answer once it has acted on so many motions.
-	release   step = "release"   // Have the log released for a retention, and say how far it is.
 	inherited step = "inherited" // Answer once it has nothing of format 2 to inherit.
 )
 
@@ -59,9 +57,6 @@ type request struct {
 	Snapshot facts.Snapshot `json:"snapshot"`
 	Offset   int64          `json:"offset"`
 	Motions  uint64         `json:"motions"`
-	Release  facts.Release  `json:"release,omitzero"`
-	// Oldest is where the log of a core that asks for a release begins.
-	Oldest uint64 `json:"oldest,omitempty"`
 }
 
 // seatHolder tells a core from all others, past and present.
@@ -110,16 +105,10 @@ func (k *Keeper) servePeer(w http.ResponseWriter, asked *http.Request) {
 		if !k.has(r.Snapshot.Snapshot) {
 			err = errors.New("it lacks the snapshot")
 		}
-	case r.Step == keepsLog:
-		if !k.keepsLogAfter(r.Snapshot.Snapshot) {
-			err = errors.New("it does not keep the log after the snapshot")
-		}
 	case r.Step == follow:
 		err = k.awaitMotions(asked.Context(), r.Motions)
 	case r.Step == inherited:
 		err = k.awaitOwnInheritance(asked.Context())
-	case r.Step == release:
-		err = k.serveRelease(asked.Context(), w, r.Release, r.Oldest)
 	case r.Step == read:
 		k.sendBytes(asked.Context(), w, r.Snapshot.Snapshot, r.Offset)
 	default:

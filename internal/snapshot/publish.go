@@ -9,7 +9,6 @@ import (
 
 	"tidewater.example/tidewater/internal/facts"
 	"tidewater.example/tidewater/internal/publish"
-	"tidewater.example/tidewater/internal/store"
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/subscribe"
 	"tidewater.example/tidewater/internal/wake"
@@ -94,32 +93,15 @@ func (k *Keeper) check(ctx context.Context, a heading) (none facts.Snapshot, _ e
 		return none, err
 	}
 	s := stream.Snapshot{Application: application, Index: index}
-	return placed, k.explain(k.admitting(ctx, s).AdmitsIndex(application, index).Err(), s)
+	return placed, k.explain(k.admitting().AdmitsIndex(application, index).Err(), s)
 }
 
 // admitting returns the state that says whether there is a place for a snapshot.
-func (k *Keeper) admitting(ctx context.Context, s stream.Snapshot) facts.State {
+// Just after an upgrade, the statuses tell of a trim point that is not yet a fact.
+func (k *Keeper) admitting() facts.State {
 	state := k.state()
-	return state.Keeping(s.Index+1 < state.ReleasedBefore && k.majorityKeepsLogAfter(ctx, s))
-}
-
-// keepsLogAfter reports whether the core has the commands after a snapshot, and its retention will not take them.
-func (k *Keeper) keepsLogAfter(s stream.Snapshot) bool {
-	line, exists := k.state().Lines[s.Application]
-	held := exists && line.Newest().Index <= s.Index && !k.RetainPastSnapshot
-	return (held || k.Retain == store.Retention{}) && k.Away() == "" && k.Log.Oldest().FirstIndex <= s.Index+1
-}
-
-// majorityKeepsLogAfter asks the cores, since the facts know only how far any one of them may have deleted.
-func (k *Keeper) majorityKeepsLogAfter(ctx context.Context, s stream.Snapshot) bool {
-	ctx, cancel := context.WithTimeout(ctx, stream.Promise)
-	defer cancel()
-	peers := k.otherMembers()
-	missing := majorityOf(peers)
-	if k.keepsLogAfter(s) {
-		missing--
-	}
-	return k.ask(ctx, ctx, peers, missing, request{Step: keepsLog, Snapshot: facts.Snapshot{Snapshot: s}}, 0) == nil
+	state.LackedBefore = max(state.LackedBefore, k.Survey().TrimPoint)
+	return state.Current()
 }
 
 // causes are the errors by which the API knows refusals.
@@ -139,7 +121,7 @@ func (k *Keeper) explain(err error, s stream.Snapshot) error {
 	case refused.Refusal == facts.Conflict && winner.Index > 0 && winner.Snapshot != s:
 		return &publish.ConflictError{Winner: k.readers(winner)}
 	case refused.Refusal == facts.Trimmed:
-		oldest := max(state.ReleasedBefore, k.Log.Oldest().FirstIndex)
+		oldest := k.admitting().TrimPoint()
 		return fmt.Errorf("no reader could go on from the snapshot: %w", &subscribe.TrimmedError{Index: s.Index + 1, Oldest: oldest})
 	case refused.Refusal == facts.TooManyLines:
 		return publish.ErrTooManyLines
@@ -173,7 +155,7 @@ func (k *Keeper) store(ctx context.Context, a heading, u *upload) (facts.Snapsho
 	default:
 		return placed, fmt.Errorf("this core is taking %d snapshots already", maxUploads)
 	}
-	u.admit = func(s stream.Snapshot) error { return k.explain(k.admitting(ctx, s).Admits(s).Err(), s) }
+	u.admit = func(s stream.Snapshot) error { return k.explain(k.admitting().Admits(s).Err(), s) }
 	placed.Snapshot, err = k.write(a.GetApplication(), a.GetIndex(), u)
 	return placed, err
 }
@@ -189,7 +171,7 @@ func (k *Keeper) propose(ctx context.Context, s facts.Snapshot) error {
 		}
 	}()
 	for checked := k.motions(); ; {
-		motion := facts.Publish{Snapshot: s, Sweeps: k.state().SweepsOf(s.Snapshot)}
+		motion := facts.Publish{Snapshot: s, Sweeps: k.state().SweepsOf(s.Snapshot), Kept: true}
 		if err := k.hold(ctx, s.Snapshot); err != nil {
 			return err
 		}
@@ -197,10 +179,6 @@ func (k *Keeper) propose(ctx context.Context, s facts.Snapshot) error {
 			return fmt.Errorf("the snapshot is not stored: %w", err)
 		}
 		err := k.decideNow(ctx, func() error { return k.decide(ctx, motion) })
-		if refusalOf(err) == facts.Trimmed && k.majorityKeepsLogAfter(ctx, s.Snapshot) {
-			motion.Kept = true
-			err = k.decideNow(ctx, func() error { return k.decide(ctx, motion) })
-		}
 		if err == nil {
 			return k.recount(ctx, s)
 		}

@@ -9,19 +9,17 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/internal/facts"
-	"tidewater.example/tidewater/internal/store"
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/subscribe"
+	"tidewater.example/tidewater/internal/trim"
 )
 
 // trimming is how far the log has followed the facts. Keeper.mu guards it.
 type trimming struct {
-	// trimmedBefore is the last facts.State.TrimmedBefore that the log was given.
-	trimmedBefore uint64
-	// wanted is the index before which the retention would delete more, and holders the lines that keep it from that.
-	wanted  uint64
-	holders []string
-	failing bool
+	// plan is the latest, and pastSnapshots says that no line holds it back.
+	plan          trim.Plan
+	pastSnapshots bool
+	failing       bool
 	// informed says that a majority has been found to have nothing of format 2 left to inherit.
 	informed bool
 }
@@ -34,8 +32,7 @@ func (k *Keeper) Trim(ctx context.Context, beforeIndex uint64, pastSnapshot bool
 	if err != nil {
 		return 0, fmt.Errorf("nothing was trimmed: this core cannot hear from a majority whether there is a snapshot; try again: %w", err)
 	}
-	// A trim is for all cores, and any of them may have the log from its start.
-	if floor, lost := k.floorOfLost(ctx, k.state(), 1); beforeIndex > floor && !pastSnapshot {
+	if floor, lost := k.floorOfLost(ctx, k.state()); beforeIndex > floor && !pastSnapshot {
 		return 0, facts.Verdict{Refusal: facts.Needed, Text: fmt.Sprintf("nothing was trimmed: in %s no core has a good copy of the snapshot at index %d, or none that answers, "+
 			"and new depots need the log from index %d; publish it again or a newer one, or add --past-snapshot", facts.LineName(lost.Application), lost.Index, floor)}.Err()
 	}
@@ -45,13 +42,14 @@ func (k *Keeper) Trim(ctx context.Context, beforeIndex uint64, pastSnapshot bool
 	if err := k.applyTrim(); err != nil {
 		return 0, fmt.Errorf("the trim is decided, but this core cannot make it yet: %w", err)
 	}
-	return k.Log.Oldest().FirstIndex, nil
+	oldest, err := k.Log.OldestAfterTrim(k.state().TrimPoint())
+	return min(oldest.FirstIndex, max(k.state().TrimPoint(), 1)), err
 }
 
 // floorOfLost returns the first index that readers need because no core is found to have a line's newest snapshot, and
-// that snapshot. The facts know of no loss. A way that begins before oldest, or is trimmed, holds nothing.
+// that snapshot. The facts know of no loss. A way that is trimmed holds nothing.
 // The last that is left holds even if it is not found, since a core that does not answer may have it.
-func (k *Keeper) floorOfLost(ctx context.Context, state facts.State, oldest uint64) (floor uint64, lost facts.Snapshot) {
+func (k *Keeper) floorOfLost(ctx context.Context, state facts.State) (floor uint64, lost facts.Snapshot) {
 	ctx, cancel := context.WithTimeout(ctx, stream.Promise)
 	defer cancel()
 	exists := func(s facts.Snapshot) bool {
@@ -61,7 +59,7 @@ func (k *Keeper) floorOfLost(ctx context.Context, state facts.State, oldest uint
 	for _, line := range state.Lines {
 		// The ways into a line are its snapshots, and last the log from its start.
 		ways := slices.DeleteFunc(append(slices.Clone(line), facts.Snapshot{}), func(s facts.Snapshot) bool {
-			return s.Index+1 < max(oldest, state.TrimmedBefore)
+			return s.Index+1 < state.TrimPoint()
 		})
 		for len(ways) > 1 && !exists(ways[0]) {
 			ways = ways[1:]
@@ -73,67 +71,53 @@ func (k *Keeper) floorOfLost(ctx context.Context, state facts.State, oldest uint
 	return floor, lost
 }
 
-// floorIn returns the first index that a retention must keep of a log that begins at oldest, and the lines that need it.
-func (k *Keeper) floorIn(ctx context.Context, state facts.State, oldest uint64, reach facts.Reach) (floor uint64, holders []string) {
-	if floor, holders = state.FloorIn(oldest, reach); reach == facts.PastSnapshots {
-		return floor, holders
+// floor is a trim.Floor.
+func (k *Keeper) floor(ctx context.Context, state facts.State, reach facts.Reach) (floor uint64, lines []string) {
+	floor, lines = state.Floor(reach)
+	if reach == facts.PastSnapshots {
+		return floor, lines
 	}
-	if needed, lost := k.floorOfLost(ctx, state, oldest); needed < floor {
+	if needed, lost := k.floorOfLost(ctx, state); needed < floor {
 		return needed, []string{lost.Application}
 	}
-	return floor, holders
+	return floor, lines
 }
 
-// applyTrim has the log follow the operators' trims.
+// applyTrim has the log follow the trim point.
 func (k *Keeper) applyTrim() error {
 	if !k.writing.TryRLock() {
 		return subscribe.ErrClosed
 	}
 	defer k.writing.RUnlock()
-	k.mu.Lock()
-	before, done := k.docket.State.TrimmedBefore, k.trimmedBefore
-	k.mu.Unlock()
-	if before <= done {
-		return nil
-	}
-	if err := k.Log.Trim(before); err != nil {
-		return err
-	}
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	k.trimmedBefore = max(k.trimmedBefore, before)
-	return nil
+	return k.follower.Follow(k.state())
 }
 
-// retain applies the retention, as far as the cores have released the log for it. The snapshot
-// before the newest is kept usable, unless that would keep a full disk from taking commands.
+// retain takes the next step that the retentions call for.
 func (k *Keeper) retain(ctx context.Context) {
-	if k.Retain == (store.Retention{}) {
-		k.noteTrimming(k.applyTrim())
-		return
-	}
-	reach := facts.ToFallback
-	if k.RetainPastSnapshot {
-		reach = facts.PastSnapshots
-	} else if k.Low() {
-		reach = facts.ToNewest
-	}
-	state := k.state()
-	floor, holders := k.floorIn(ctx, state, k.Log.Oldest().FirstIndex, reach)
-	wanted, err := k.Log.Retain(k.Retain, time.Now(), max(min(floor, state.ReleasedBefore), 1))
-	if wanted <= floor {
-		holders = nil
-	}
+	survey := k.Survey()
+	staleErr := k.Log.EndStaleSegment(survey.Keeps[survey.Self].Retention.Age, time.Now())
+	plan, err := survey.Plan(k.Log, k.state(), func(state facts.State, reach facts.Reach) (uint64, []string) {
+		return k.floor(ctx, state, reach)
+	})
 	k.mu.Lock()
-	k.wanted, k.holders = wanted, holders
+	k.plan, k.pastSnapshots = plan, survey.PastSnapshots()
 	k.mu.Unlock()
-	k.noteTrimming(errors.Join(err, k.applyTrim()))
-	if wanted == 0 || k.Away() == "" {
-		k.release(ctx, facts.Release{Before: min(wanted, floor), Reach: reach}) // the next round goes by the facts, or asks again
-	} else if floor := k.askRelease(ctx, facts.Release{Before: wanted, Reach: reach}); floor > 1 {
-		_, err := k.Log.Retain(k.Retain, time.Now(), floor)
-		k.noteTrimming(err)
+	k.noteTrimming(errors.Join(staleErr, err, k.applyTrim(), k.follower.DropCopies(survey)))
+	if plan.Motion != nil && k.awaitInheritance(ctx) == nil {
+		_ = k.decide(ctx, plan.Motion) // The next round goes by the facts.
 	}
+}
+
+// FollowsEveryLine reports whether the log has the commands after each line's newest snapshot, where the cluster does.
+func (k *Keeper) FollowsEveryLine() bool {
+	state := k.state()
+	return !slices.ContainsFunc(state.Applications(), func(name string) bool { return k.beginsTooLateFor(state, name) })
+}
+
+// beginsTooLateFor reports whether the log is short, and lacks what the cluster keeps after a line's newest snapshot.
+func (k *Keeper) beginsTooLateFor(state facts.State, name string) bool {
+	next := state.Lines[name].Newest().Index + 1
+	return next > 1 && state.TrimPoint() <= next && next < k.Log.Oldest().FirstIndex
 }
 
 func (k *Keeper) noteTrimming(err error) {

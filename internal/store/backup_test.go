@@ -80,8 +80,7 @@ func TestABackupThatARetentionOutrunsEnds(t *testing.T) {
 		r := newFoundedRig(t)
 		grow := func() {
 			r.fill(60)
-			_, err := r.log.Retain(store.Retention{Bytes: 4 * r.config.SegmentBytes}, time.Now(), 0)
-			r.must(err)
+			r.retain(store.Retention{Bytes: 4 * r.config.SegmentBytes}, time.Now())
 		}
 		grow()
 		left := outrun

@@ -1,14 +1,18 @@
 package store
 
 import (
-	"sort"
+	"errors"
+	"math/bits"
 	"time"
 
 	"tidewater.example/tidewater/internal/stream"
 )
 
-// With a limit of age, a segment takes commands for this share of it, or for leastSegmentAge.
 const (
+	// A limit of age moves in steps of this share of it, or of leastAgeStep, so that trims are few.
+	stepsPerAge  = 32
+	leastAgeStep = time.Second
+	// A segment takes commands for this share of it, or for leastSegmentAge.
 	segmentsPerAge  = 8
 	leastSegmentAge = 5 * stream.Promise
 )
@@ -21,48 +25,37 @@ type Retention struct {
 	Age time.Duration
 }
 
-// Retain trims the segments that are past either limit, but keeps the index floor,
-// unless that is 0. If that held it back, it returns the index before which it would have trimmed.
-func (l *Log) Retain(r Retention, now time.Time, floor uint64) (wanted uint64, err error) {
-	if r == (Retention{}) {
-		return 0, nil
+// Passed returns the index before which all is past either limit, or 0. It deletes nothing.
+func (l *Log) Passed(r Retention, now time.Time) (before uint64, err error) {
+	if r.Age > 0 {
+		before, err = l.olderThan(now.Add(-r.Age).Truncate(max(r.Age/stepsPerAge, leastAgeStep)))
 	}
-	if s := l.lastSegment(); r.Age > 0 && l.isStale(s, r.Age, now) {
-		if err := l.leave(s); err != nil {
-			return 0, err
-		}
+	if r.Bytes > 0 {
+		before = max(before, l.beyond(r.Bytes))
 	}
-	l.metaMu.Lock()
-	defer l.metaMu.Unlock()
-	segments, kept := l.currentSegments(), int64(0)
-	aged, err := l.countAged(segments, r.Age, now)
-	if err != nil {
-		return 0, err
-	}
-	for i := len(segments) - 1; i > 0; i-- {
-		s := segments[i]
-		if kept += s.bytes; r.Bytes > 0 && kept >= r.Bytes || i <= aged {
-			if floor == 0 || s.firstIndex <= floor {
-				return wanted, l.explain(l.trim(stream.Header{Number: s.firstBlock, FirstIndex: s.firstIndex}))
-			}
-			if s.firstBlock > l.Oldest().Number {
-				wanted = max(wanted, s.firstIndex)
-			}
-		}
-	}
-	return wanted, nil
+	return before, err
 }
 
-// BytesFrom returns the size of the segments that begin at a block or later. A limit of bytes up to that has passed all earlier blocks.
-func (l *Log) BytesFrom(block uint64) (bytes int64) {
+// beyond returns the first index of the fewest of the newest segments that have so many bytes, or 0 if that takes all.
+func (l *Log) beyond(bytes int64) uint64 {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for _, s := range l.segments {
-		if s.firstBlock >= block {
-			bytes += s.bytes
+	for i := len(l.segments) - 1; i > 0; i-- {
+		bytes -= l.segments[i].bytes
+		if bytes <= 0 {
+			return l.segments[i].firstIndex
 		}
 	}
-	return bytes
+	return 0
+}
+
+// EndStaleSegment begins another segment if the last has taken commands for its share of a limit of age.
+func (l *Log) EndStaleSegment(age time.Duration, now time.Time) error {
+	s := l.lastSegment()
+	if age == 0 || !l.isStale(s, age, now) {
+		return nil
+	}
+	return l.leave(s)
 }
 
 // isStale reports whether the last segment has taken commands for long enough. Only whole segments
@@ -73,43 +66,54 @@ func (l *Log) isStale(s segment, age time.Duration, now time.Time) bool {
 	if l.seen != s.number || l.Last().NextIndex() == s.firstIndex {
 		l.seen, l.seenAt = s.number, now
 	}
-	began, ok := l.timeOf(s.firstBlock)
-	return ok && now.Sub(l.seenAt) >= leastSegmentAge && now.Sub(began) > age/segmentsPerAge
+	first, _, err := l.read(s.firstBlock, nil)
+	return err == nil && now.Sub(l.seenAt) >= leastSegmentAge && now.Sub(first.Time.UTC()) > age/segmentsPerAge
 }
 
-// countAged returns how many of the first segments are past an age. The caller holds metaMu.
-// A refill or a restore makes new files of old blocks, and blocks of format 1 have no time, so the earlier of the two counts.
-func (l *Log) countAged(segments []segment, age time.Duration, now time.Time) (int, error) {
-	if age == 0 {
-		return 0, nil
+// olderThan returns the index after the last block that is older than a time, or 0.
+// Its steps are powers of two, so that one search after another reads the same few segments.
+func (l *Log) olderThan(cutoff time.Time) (before uint64, _ error) {
+	older, last := l.Oldest().Number-1, l.Last().Number
+	for step := uint64(1) << bits.Len64(last-min(older, last)); step > 0; step /= 2 {
+		if older+step > last {
+			continue
+		}
+		block, err := l.nearest(older+step, +1, last) // A later block stands in for a damaged one.
+		if errors.Is(err, ErrTrimmed) {
+			return 0, nil // by a trim that came meanwhile
+		} else if err != nil {
+			return 0, err
+		}
+		made, known, err := l.timeOf(block)
+		if err != nil {
+			return 0, err
+		}
+		if known && made.Before(cutoff) {
+			older, before = block.Number, block.NextIndex()
+		}
 	}
+	return before, nil
+}
+
+// timeOf returns a block's time. A block of format 1 has none, and is as old as its file, once that is complete.
+func (l *Log) timeOf(block stream.Header) (_ time.Time, known bool, _ error) {
+	if block.Time != 0 {
+		return block.Time.UTC(), true, nil
+	}
+	p, err := l.locate(block.Number)
+	if err != nil || p.next.number == 0 {
+		return time.Time{}, false, nil //nolint:nilerr // a block that is not there has no time
+	}
+	l.metaMu.Lock()
+	defer l.metaMu.Unlock()
 	// Only the last segment changes, and a long log has too many to list at each call.
-	if last := segments[len(segments)-1].number; l.listedAt != last {
+	if last := l.lastSegment().number; l.listedAt != last {
 		files, err := l.list()
 		if err != nil {
-			return 0, l.explain(err)
+			return time.Time{}, false, l.explain(err)
 		}
 		l.modified, l.listedAt = files.modified, last
 	}
-	return sort.Search(len(segments)-1, func(i int) bool {
-		if modified, listed := l.modified[segments[i].number]; listed && now.Sub(modified) > age || segments[i+1].firstBlock <= l.Oldest().Number {
-			return false
-		}
-		ended, ok := l.timeOf(segments[i+1].firstBlock - 1)
-		return !ok || now.Sub(ended) <= age
-	}), nil
-}
-
-func (l *Log) timeOf(number uint64) (time.Time, bool) {
-	t := l.TimeOf(number)
-	return t.UTC(), t != 0
-}
-
-// TimeOf returns a block's time, or 0 if it has none or cannot be read.
-func (l *Log) TimeOf(number uint64) stream.Time {
-	block, _, err := l.read(number, nil)
-	if err != nil {
-		return 0
-	}
-	return block.Time
+	modified, known := l.modified[p.segment.number]
+	return modified, known, nil
 }

@@ -19,7 +19,7 @@ func TestAgeIsThatOfTheCommands(t *testing.T) {
 	at := func(hour int) time.Time { return start.Add(time.Duration(hour) * time.Hour) }
 	check := func(r *rig, hour int) { // The block with the number n was cut at the hour n.
 		r.t.Helper()
-		r.retain(store.Retention{Age: age}, at(hour), 0)
+		r.retain(store.Retention{Age: age}, at(hour))
 		if oldest := int(r.log.Oldest().Number); oldest > max(hour-24, 1) || oldest < hour-24-6 {
 			r.t.Fatalf("at hour %d, the commands are kept from hour %d", hour, oldest)
 		}
@@ -30,7 +30,7 @@ func TestAgeIsThatOfTheCommands(t *testing.T) {
 		before := r.files(".log")
 		for hour := 1; hour <= 100; hour++ {
 			r.appendBlock("x", stream.TimeOf(at(hour)))
-			r.retain(store.Retention{Age: age}, at(100), 1)
+			r.must(r.log.EndStaleSegment(age, at(100)))
 		}
 		if after := r.files(".log"); slices.Max(after) != slices.Max(before) {
 			t.Fatalf("the segments were %v, and are %v", before, after)
@@ -68,7 +68,7 @@ func TestLargeClientTableStaysWithinTheRetention(t *testing.T) {
 		if i%40 == 39 {
 			r.must(r.log.Append([]record.Record{record.Checkpoint{Header: r.blocks[last.Number-encodingBlocks].Header, Table: func() []byte { return table }}}))
 		}
-		r.retain(store.Retention{Bytes: 100 * mb}, time.Time{}, 0)
+		r.retain(store.Retention{Bytes: 100 * mb}, time.Time{})
 		used, _, err := r.log.Space()
 		r.must(err)
 		most = max(most, used)

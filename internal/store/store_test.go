@@ -100,16 +100,16 @@ func TestRetention(t *testing.T) {
 	}
 	all, _, _ := r.log.Space()
 	now := start.Add(3 * time.Hour)
-	r.retain(store.Retention{}, now, 0)
-	r.retain(store.Retention{Bytes: all, Age: 4 * time.Hour}, now, 0)
+	r.retain(store.Retention{}, now)
+	r.retain(store.Retention{Bytes: all, Age: 4 * time.Hour}, now)
 	if oldest := r.log.Oldest(); oldest.Number != 1 {
 		t.Fatalf("trimmed up to %+v within the limits", oldest)
 	}
-	r.retain(store.Retention{Age: 90 * time.Minute}, now, 0)
-	if oldest := r.log.Oldest().Number; oldest <= lastOfHour[0] || oldest > lastOfHour[1]+1 {
-		t.Fatalf("the oldest block is %d, and the hours end at %v", oldest, lastOfHour)
+	r.retain(store.Retention{Age: 90 * time.Minute}, now)
+	if oldest := r.log.Oldest(); oldest.Number <= lastOfHour[0] || oldest.FirstIndex > r.blocks[lastOfHour[1]].NextIndex() {
+		t.Fatalf("the oldest block is %+v, and the hours end at %v", oldest, lastOfHour)
 	}
-	r.retain(store.Retention{Bytes: all / 8}, now, 0)
+	r.retain(store.Retention{Bytes: all / 8}, now)
 	if used, _, _ := r.log.Space(); used < all/8 || used > all/4 {
 		t.Fatalf("%d of %d bytes are left, want an eighth", used, all)
 	}
@@ -144,13 +144,13 @@ func TestRetentionByAgeListsTheFolderOncePerSegment(t *testing.T) {
 		r.fill(200)
 		counter.lists = 0
 		for hour := range 24 {
-			r.retain(day, start.Add(time.Duration(hour)*time.Hour), 0)
+			r.retain(day, start.Add(time.Duration(hour)*time.Hour))
 		}
 		if oldest := r.log.Oldest().Number; counter.lists > 2 || oldest > before+1 {
 			t.Fatalf("within a day: %d listings, and blocks are left from %d, where they began after %d", counter.lists, oldest, before)
 		}
 		start = start.Add(25 * time.Hour)
-		r.retain(day, start, 0)
+		r.retain(day, start)
 		if oldest := r.log.Oldest().Number; oldest <= before+1 {
 			t.Fatalf("after a day, blocks are left from %d, where they began after %d", oldest, before)
 		}
@@ -205,10 +205,11 @@ func TestScatteredBlock(t *testing.T) {
 	r.checkIntact()
 }
 
-// retain reports whether floor held the retention back.
-func (r *rig) retain(limits store.Retention, now time.Time, floor uint64) bool {
+// retain deletes all that a retention has passed.
+func (r *rig) retain(limits store.Retention, now time.Time) {
 	r.t.Helper()
-	wanted, err := r.log.Retain(limits, now, floor)
+	r.must(r.log.EndStaleSegment(limits.Age, now))
+	before, err := r.log.Passed(limits, now)
 	r.must(err)
-	return wanted > 0
+	r.must(r.log.Expire(before))
 }

@@ -10,14 +10,16 @@ import (
 
 // Trim gives up the blocks that end before an index, or all if it is past the
 // end. Their space is freed by whole segments, up to the last checkpoint among them.
+// It also sheds any damage that it has passed.
 func (l *Log) Trim(beforeIndex uint64) error {
-	if err := l.trimBefore(beforeIndex); err != nil {
+	if err := l.Expire(beforeIndex); err != nil {
 		return err
 	}
 	return l.ShedDamage()
 }
 
-func (l *Log) trimBefore(beforeIndex uint64) error {
+// Expire is Trim without the search for damage, which reads up to two segments.
+func (l *Log) Expire(beforeIndex uint64) error {
 	l.metaMu.Lock()
 	defer l.metaMu.Unlock()
 	oldest, err := l.OldestAfterTrim(beforeIndex)

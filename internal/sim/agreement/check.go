@@ -27,10 +27,8 @@ type checker struct {
 	// the highest that any client was told.
 	highestIndex, highestAcked uint64
 
-	// trimmedBefore is the furthest trim that was decided.
-	trimmedBefore uint64
-	// largestLog is the most bytes that any core has said its log to have.
-	largestLog uint64
+	// deletedBefore is the furthest trim that was decided.
+	deletedBefore uint64
 	// beforeChange is the last index of the last block that may have changed the cores.
 	beforeChange uint64
 

@@ -14,6 +14,7 @@ import (
 	"tidewater.example/tidewater/internal/sequencer"
 	"tidewater.example/tidewater/internal/store"
 	"tidewater.example/tidewater/internal/stream"
+	"tidewater.example/tidewater/internal/trim"
 )
 
 // maxWaitingEntries bounds a core's intake. Clients resend what does not fit.
@@ -28,12 +29,14 @@ type core struct {
 	clock      clock
 	wallOffset time.Duration // of a wrong wall clock
 	settings   forced.Settings
-	retention  paxos.Retention
+	retention  facts.Retention
 	process    *process // nil while the core is down
 	gone       bool     // for good
 	left       bool     // it has lost its seat
 	doomed     bool     // its removal was asked for
 	givenUp    bool     // an operator has vouched for others, and it has yet to recover
+
+	formerRetentions []facts.Retention
 }
 
 // clock runs at its own rate, and may jump ahead.
@@ -82,10 +85,6 @@ type process struct {
 	feeds [record.MaxCores]paxos.Feed
 
 	standing standing
-	afloatAt time.Duration // when it was last not stranded
-	// latestClock is the highest that its wall clock has shown.
-	latestClock stream.Time
-	refill
 	keeper
 }
 
@@ -124,7 +123,7 @@ func (c *core) start() {
 		w.fail(NoFailure, "core %d cannot replay its log: %v", c.id, err)
 	}
 	w.tracef("core %d starts: sure %v, whole %v, %+v, %d accepts", c.id, state.Sure, state.Voter.Whole, state.Last, len(state.Accepts))
-	p := &process{core: c, log: log, started: c.clock.read(w.Now()), refill: newRefill(state.Voter, seq.LastIndex())}
+	p := &process{core: c, log: log, started: c.clock.read(w.Now())}
 	p.policy = forced.Agreement(c.settings, rand.New(rand.NewPCG(w.rng.Uint64(), 0)))
 	p.node = paxos.New(0, paxos.Config{
 		Self: c.id, Ticket: c.ticket, Cores: w.founders(), Run: record.Run(w.rng.Uint64() | 1),
@@ -156,7 +155,6 @@ func (c *core) receive(from *core, m paxos.Message) {
 	if p := c.process; p != nil {
 		p.do(func() {
 			if _, seating := m.(paxos.Seating); seating || p.node.Cores().Holds(from.id, from.ticket) {
-				p.noteLoan(from, m)
 				p.node.Receive(p.now(), from.id, m)
 			}
 		})
@@ -248,11 +246,7 @@ func (p *process) poll() {
 		return
 	}
 	w, now := p.w, p.now()
-	if p.tendStranded(now); !p.alive() {
-		return
-	}
 	p.node.SetClock(p.wallClock())
-	p.latestClock = max(p.latestClock, p.wallClock())
 	p.submitMotions(now)
 	p.submit(now)
 	effects := p.node.Poll(now)
@@ -354,12 +348,8 @@ func (p *process) repairs(err error) bool {
 }
 
 func (p *process) reportDisk() {
-	trimmed := p.stored.State.TrimmedBefore
-	p.w.check.trimmedBefore = max(p.w.check.trimmedBefore, trimmed)
 	p.checkOldest()
-	bytes, baseTime := p.measure()
-	p.w.check.largestLog = max(p.w.check.largestLog, bytes)
-	p.node.SetDisk(paxos.Disk{Base: p.log.Base().Gone(), BaseTime: baseTime, Bytes: bytes, Oldest: p.log.Oldest().FirstIndex, TrimmedBefore: trimmed})
+	p.node.SetDisk(trim.Describe(p.log))
 }
 
 // write is group commit: what gathers during one sync goes into the next.

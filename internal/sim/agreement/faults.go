@@ -224,20 +224,6 @@ func (w *world) ambush() {
 	act(brief+long, side&^paxos.Only(loser.id)|paxos.Only(crosser.id), long, func() {})
 }
 
-func (w *world) trim() {
-	before := pick(w.rng, w.check.highestIndex+1, w.rng.Uint64N(w.check.highestIndex+1))
-	for _, c := range w.some(w.victim(), pick(w.rng, 1, len(w.cores))) {
-		if p := c.process; p != nil && !c.keepsAll() {
-			w.tracef("core %d trims before %d", c.id, before)
-			p.do(func() {
-				if err := p.log.Trim(before); !p.repairs(err) && p.disk.try(err) {
-					p.reportDisk()
-				}
-			})
-		}
-	}
-}
-
 func (w *world) retune() {
 	settings := w.drawSettings()
 	for _, c := range w.some(w.victim(), pick(w.rng, 1, len(w.cores))) {

@@ -15,6 +15,7 @@ import (
 	"tidewater.example/tidewater/internal/sequencer"
 	"tidewater.example/tidewater/internal/snapshot"
 	"tidewater.example/tidewater/internal/stream"
+	"tidewater.example/tidewater/internal/trim"
 )
 
 // slowestAnswer is how many beats it may take a core to say that it holds a snapshot.
@@ -30,7 +31,9 @@ type keeper struct {
 	unstored []unstored
 	// undecided counts the motions that have not been acted on.
 	undecided int
-	sweeping  bool
+	// sweeping and retaining say that such a motion is among those.
+	sweeping, retaining bool
+	follower            *trim.Follower
 }
 
 type unstored struct {
@@ -40,7 +43,8 @@ type unstored struct {
 }
 
 func (p *process) startKeeper(seq *sequencer.Sequencer) {
-	if p.keeper = (keeper{seq: seq, stored: seq.Docket()}); p.w.lines == nil {
+	p.keeper = keeper{seq: seq, stored: seq.Docket(), follower: trim.NewFollower(p.log)}
+	if p.w.lines == nil {
 		return
 	}
 	p.w.lines.docket(p.id, p.stored)
@@ -84,6 +88,7 @@ func (p *process) settleMotions(abandoned bool) {
 		known = p.unstored[len(p.unstored)-1].docket
 	}
 	docket := p.seq.Docket()
+	p.w.check.deletedBefore = max(p.w.check.deletedBefore, docket.State.DeletedBefore())
 	if p.w.reseated(docket.State.Cores); docket.Count != known.Count && p.w.lines != nil {
 		p.w.lines.docket(p.id, docket)
 		p.whenStored(func() {})
@@ -116,7 +121,7 @@ func (p *process) tolerate(err error) bool { return !errors.Is(err, syscall.ENOS
 
 // publish has a majority hold a snapshot, and then proposes it.
 func (p *process) publish(s stream.Snapshot) {
-	w, motion := p.w, facts.Publish{Snapshot: facts.Snapshot{Snapshot: s}, Sweeps: p.stored.State.SweepsOf(s)}
+	w, motion := p.w, facts.Publish{Snapshot: facts.Snapshot{Snapshot: s}, Sweeps: p.stored.State.SweepsOf(s), Kept: true}
 	missing, unnamed := w.majority(), s
 	unnamed.Application = ""
 	w.lines.needed[unnamed] = min(cmp.Or(w.lines.needed[unnamed], missing), missing)
@@ -178,9 +183,7 @@ func (p *process) doChores() {
 			}
 		})
 	}
-	if err := p.log.Trim(p.stored.State.TrimmedBefore); !p.repairs(err) && p.disk.try(err) {
-		p.reportDisk()
-	}
+	p.retain()
 }
 
 func (p *process) sweep(unwanted snapshot.Unwanted) {

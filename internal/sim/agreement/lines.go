@@ -80,7 +80,7 @@ func (l *lines) operate(p *process) {
 	w := l.w
 	before := pick(w.rng, w.check.highestIndex+1, l.newest+1, w.rng.Uint64N(w.check.highestIndex+1))
 	p.decide(pick[facts.Motion](w.rng,
-		facts.Trim{Before: before}, facts.Release{Before: before, Reach: pick(w.rng, facts.ToFallback, facts.ToNewest)},
+		facts.Trim{Before: before},
 		facts.Withdraw{Application: fickle, Index: p.stored.State.Lines[fickle].Newest().Index}, facts.Retire{Application: fickle},
 	), func(error) {})
 }
@@ -112,6 +112,7 @@ func (l *lines) docket(c record.Core, d facts.Docket) {
 		}
 		l.places[ruling.ID] = place
 	}
+	w.checkExpiry(l.latest.State, d.State)
 	l.latest, w.result.Motions = d, int(d.Count)
 	l.standing()
 	l.durable()
@@ -126,7 +127,7 @@ func (l *lines) standing() {
 		}
 	}
 	newest := state.Lines[steady].Newest().Index
-	if newest < l.newest || newest > l.w.check.highestIndex || newest > 0 && newest+1 < max(state.ReleasedBefore, state.TrimmedBefore) {
+	if newest < l.newest || newest > l.w.check.highestIndex || newest > 0 && newest+1 < state.DeletedBefore() {
 		l.w.fail(OneSnapshot, "a snapshot at index %d was acknowledged, and the facts are %+v", l.newest, state)
 	}
 }
@@ -156,9 +157,10 @@ func (d *disk) holds(name string) bool {
 	return slices.ContainsFunc(entries, func(e vfs.Entry) bool { return e.Name == name })
 }
 
-// settled reports whether a core has had all its motions judged, and has the latest facts, their snapshots and no others.
+// settled reports whether a core has had all its motions judged, and has the latest facts, their trim point,
+// their snapshots and no others.
 func (l *lines) settled(c *core) bool {
 	p := c.process
 	return l == nil || p == nil || p.undecided == 0 && p.stored.Count == l.latest.Count && len(p.lacking()) == 0 &&
-		len(p.shelf.Unwanted(math.MaxInt64, p.stored.State.Snapshots())) == 0
+		len(p.shelf.Unwanted(math.MaxInt64, p.stored.State.Snapshots())) == 0 && p.retained()
 }

@@ -122,8 +122,14 @@ func TestPlantedDefects(t *testing.T) {
 		"a checkpoint forgets the facts": {
 			File: "internal/sequencer/table.go", Old: "t.copyClients(), t.docket", New: "t.copyClients(), facts.Docket{}",
 		},
-		"a core with no retention takes any checkpoint": {
-			File: "internal/paxos/retention.go", Old: "case me.wouldDelete(theirs),", New: "case true,",
+		"a checkpoint takes commands that nobody gave up": {
+			File: "internal/paxos/transfer.go", Old: "last.NextIndex() > n.view.DeletedBefore()", New: "false",
+		},
+		"the core that keeps least holds": {
+			File: "internal/trim/trim.go", Old: "least = min(least, own)", New: "least = max(least%math.MaxUint64, own)",
+		},
+		"a retention passes the snapshots": {
+			File: "internal/facts/retention.go", Old: "min(e.Before, floor, block", New: "min(e.Before, floor|e.Before, block",
 		},
 		"a value orders its batches after any others": {
 			File: "internal/record/step.go", Old: "max(v.Step.After, 1) != max(trail, 1)", New: "false",

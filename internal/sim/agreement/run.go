@@ -99,8 +99,8 @@ type Result struct {
 	Vouchings, Stopped int
 	// Generations counts the changes of the cores, and Regions the power cuts with a core set aside.
 	Generations, Regions int
-	// Stranded counts the cores that an operator had to give a retention.
-	Stranded int
+	// Expiries counts the trims that the retention made.
+	Expiries int
 	// Settled is how long the cluster took after the mending, and Survived how
 	// long after it lost a minority.
 	Settled, Survived time.Duration
@@ -254,7 +254,7 @@ func (w *world) settle() time.Duration {
 		generation = w.result.Generations
 		await("the cores are still changing", w.seatsSettled)
 		await("a core has not caught up", func() bool { return all(w.cores, (*core).caughtUp) })
-		await("a core lacks a verdict or a snapshot, or has one too many", func() bool { return all(w.cores, w.lines.settled) })
+		await("a core lacks a verdict, a trim or a snapshot, or has one too many", func() bool { return all(w.cores, w.lines.settled) })
 	}
 	return w.Now() - start
 }

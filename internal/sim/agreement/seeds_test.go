@@ -19,7 +19,7 @@ var (
 	firstSeed = flag.Uint64("seed", 1, "the first seed")
 	seedCount = flag.Int("seeds", 0, "how many seeds to run; by default 12 for each processor")
 	random    = flag.Bool("random", false, "give every core the random policy")
-	retain    = flag.String("retentions", "", "'none' gives no core a retention, and 'measured' gives them real sizes and ages")
+	retain    = flag.String("retentions", "", "'none', 'measured' sizes and ages, or also 'uneven' logs; by default the seed picks")
 	trace     = flag.Bool("story", false, "print each fault and each change in a core's standing")
 	failures  = flag.Int64("failures", 5, "stop after this many failures")
 	safety    = flag.Bool("safety", false, "count no stall or crash among those failures")
@@ -85,7 +85,7 @@ func summarize(results []agreement.Result) string {
 		sum.Stopped += r.Stopped
 		sum.Generations += r.Generations
 		sum.Regions += r.Regions
-		sum.Stranded += r.Stranded
+		sum.Expiries += r.Expiries
 		settled, survived = append(settled, r.Settled), append(survived, r.Survived)
 	}
 	sum.Settled, sum.Survived = slices.Max(settled), slices.Max(survived)

@@ -182,12 +182,12 @@ func (u *catchUp) candidates(v *paxos.View, alive paxos.Set, slotsWillDo bool, c
 	last := v.Me().LastBlock
 	others := alive.Where(func(c record.Core) bool { return !descends(v, c) })
 	holders := v.Holders(others)
-	// One that has trimmed it would send a checkpoint, which leaves a hole in this core's log.
+	// One that has trimmed it would send a checkpoint, which takes the place of this core's log.
 	whole := holders.Where(v.HasNext)
 	if slotsWillDo || whole != 0 && u.rounds < roundsBeforeCheckpoint {
 		holders = whole
 	}
-	if holders = whole | holders.Where(v.MayRebase); holders == 0 {
+	if holders == 0 {
 		return 0
 	}
 	distance := cost(least(holders, cost))

@@ -90,7 +90,7 @@ func behindTrims() *scene {
 	for c := range s.view.Others().All() {
 		s.view.Peers[c].Applied, s.view.Peers[c].Dropped, s.view.Peers[c].LastBlock = 100, 100, 100
 		if c > 1 {
-			s.view.Peers[c].Disk = paxos.Disk{Base: 50, BaseTime: 1}
+			s.view.Peers[c].Disk = paxos.Disk{Base: 50}
 		}
 	}
 	return s
@@ -104,15 +104,8 @@ func (s *scene) askUntilTrimmed() (asked paxos.Set) {
 	return asked
 }
 
-func TestACoreThatKeepsAllAsksOnlyThoseThatDoToo(t *testing.T) {
-	if asked := behindTrims().askUntilTrimmed(); asked != 0b11 {
-		t.Errorf("asked %07b", asked)
-	}
-}
-
 func TestACheckpointIsTheLastResort(t *testing.T) {
 	s := behindTrims()
-	s.view.Me().Retention.Age, s.view.Me().Clock = time.Hour, 1<<50
 	if asked := s.askUntilTrimmed(); asked != 0b0100011 {
 		t.Errorf("asked %07b, want the two that have the blocks, and then the nearest", asked)
 	}

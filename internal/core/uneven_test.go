@@ -1,0 +1,162 @@
+package core_test
+
+// Up to format 4 each core trimmed by itself, so the logs of an upgraded cluster may begin apart.
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"tidewater.example/tidewater"
+	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/store"
+	"tidewater.example/tidewater/internal/stream"
+	"tidewater.example/tidewater/internal/virtual"
+)
+
+// uneven returns the cluster of inSegments, in which some cores have deleted the first six commands by themselves.
+func uneven(t *testing.T, short ...int) *cluster {
+	c := inSegments(t)
+	c.stop(0, 1, 2)
+	for i := range c.cores {
+		if slices.Contains(short, i) {
+			c.trimAlone(i, 7)
+		}
+		c.start(i)
+	}
+	for i := range c.cores {
+		c.awaitReady(i)
+	}
+	time.Sleep(stream.Promise) // The leader puts on record where the logs begin.
+	return c
+}
+
+// exported returns the indexes that a stopped core's folder gives from one on.
+func (c *cluster) exported(i int, from uint64) (indexes []uint64, err error) {
+	err = store.Export(c.disks[i], dataDir, from, func(_ stream.Epoch, b stream.Block) error {
+		for index := b.FirstIndex; index < b.NextIndex(); index++ {
+			indexes = append(indexes, index)
+		}
+		return nil
+	})
+	return indexes, err
+}
+
+// wantOldest requires that a reader of index 1 is told the oldest index left.
+func (c *cluster) wantOldest(from tidewater.Reader, oldest uint64) {
+	c.t.Helper()
+	_, err := c.first(from, tidewater.From(1))
+	if trimmed, ok := errors.AsType[*tidewater.TrimmedError](err); !ok || trimmed.Oldest != oldest {
+		c.t.Errorf("a reader of index 1 got %v, and the oldest left is %d", err, oldest)
+	}
+}
+
+func TestNoIndexIsCalledTrimmedWhileMostCoresKeepIt(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := uneven(t, 0)
+		readFirst := func(from tidewater.Reader) error {
+			_, err := c.first(from, tidewater.From(1))
+			return err
+		}
+		c.must(readFirst(c.subscriber(c.addresses...).Reader))
+		c.stop(1, 2)
+		readers := []tidewater.Reader{c.subscriber(c.addresses...).Reader, c.receiver().Reader}
+		results := make(chan error, len(readers))
+		for _, r := range readers {
+			go func() { results <- readFirst(r) }()
+		}
+		time.Sleep(2 * stream.Promise) // A wrong answer would come within this.
+		c.start(2)
+		for range readers {
+			if err := <-results; err != nil {
+				t.Errorf("while the cores that keep it restarted: %v", err)
+			}
+		}
+	})
+}
+
+func TestAShortCoreNamesTheOldestIndexOfTheCluster(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := uneven(t, 1)
+		c.must(c.trim(3, false))
+		c.await(2, "it has trimmed", func(s *v1.NodeStatus) bool { return s.GetOldestIndex() == 3 })
+		c.wantOldest(c.subscriber(c.addresses[1]).Reader, 3)
+		c.wantOldest(c.receiver().Reader, 3)
+	})
+}
+
+func TestNoBackupLacksTheLogAfterASnapshotWhileAnotherCoreHasIt(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := uneven(t, 2)
+		c.must(c.publisher(2)("locks", 3, "state"))
+		c.awaitWarning(2, "back up another core")
+		patience, cancel := context.WithTimeout(c.ctx, 2*stream.Promise) // A wrong answer would come within this.
+		defer cancel()
+		if _, err := store.AwaitCurrent(patience, c.disks[2], dataDir); !errors.Is(err, context.DeadlineExceeded) {
+			t.Errorf("a backup of the core that lacks commands 4 to 6 got %v", err)
+		}
+		c.awaitStored(0)
+		c.must(c.publisher(0)("locks", 8, "a newer state"))
+		c.awaitStored(2)
+	})
+}
+
+func TestARefillIsNotShortWhileAnotherCoreHasTheWholeLog(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := uneven(t, 0)
+		c.stop(1, 2)
+		c.disks[2].Replace(dataDir, nil)
+		c.start(2)
+		time.Sleep(2 * stream.Promise) // It hears only the short core.
+		c.start(1)
+		c.awaitReady(2)
+		c.check(2, 1)
+	})
+}
+
+func TestALeftoverStaysUntilTheOperatorLetsItGo(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := uneven(t, 0, 1)
+		for _, address := range c.addresses {
+			c.wantOldest(c.subscriber(address).Reader, 7)
+		}
+		c.stop(1)
+		c.disks[1].Replace(dataDir, nil)
+		c.start(1)
+		c.awaitReady(1)
+		c.wantOldest(c.subscriber(c.addresses[1]).Reader, 7)
+
+		c.stop(2)
+		if indexes, err := c.exported(2, 1); err != nil || len(indexes) != 8 {
+			t.Fatalf("its folder gives %v, and %v", indexes, err)
+		}
+		time.Sleep(6 * stream.Promise)
+		if err := c.cores[0].MayRemove(2); err == nil || !strings.Contains(err.Error(), "the commands 1 to 6") {
+			t.Errorf("its removal got %v", err)
+		}
+
+		c.start(2)
+		c.must(c.trim(7, false))
+		c.await(0, "the core may be removed", func(*v1.NodeStatus) bool { return c.cores[0].MayRemove(2) == nil })
+		c.awaitStored(2)
+		time.Sleep(stream.Promise)
+		c.stop(2)
+		if _, err := c.exported(2, 6); !errors.Is(err, store.ErrTrimmed) {
+			t.Errorf("after the trim, an export got %v", err)
+		}
+	})
+}
+
+func TestALeftoverGoesOnceEveryRetentionHasPassedIt(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := uneven(t, 0, 1)
+		c.retainOnAll(store.Retention{Age: time.Minute})
+		if c.cores[0].MayRemove(2) == nil {
+			t.Error("the only core with commands that are within its retention may be removed")
+		}
+		c.await(0, "the core may be removed", func(*v1.NodeStatus) bool { return c.cores[0].MayRemove(2) == nil })
+	})
+}

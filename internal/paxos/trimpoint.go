@@ -1,0 +1,137 @@
+package paxos
+
+// The cluster has one trim point, which is a fact. No core deletes a command after it, so a core
+// whose next block is gone takes a peer's checkpoint without asking.
+//
+// Up to format 4 each core trimmed by itself, so the logs of an upgraded cluster may begin apart. The trim point is
+// then where those of most cores do. A log that begins later is short. What a log has from before is its leftover.
+
+import (
+	"slices"
+
+	"tidewater.example/tidewater/internal/facts"
+	"tidewater.example/tidewater/internal/record"
+	"tidewater.example/tidewater/internal/stream"
+)
+
+// fellows returns this core and those that were heard in its epoch. Cores that have none also hear other histories.
+func (v *View) fellows() Set {
+	epoch := v.Me().Epoch
+	return v.All.Where(func(c record.Core) bool { return epoch.Number > 0 && v.Peers[c].Epoch == epoch }) | Only(v.Self)
+}
+
+// furthestTold returns the most that the cores in the latest branch tell of a trim. Their logs have all that stands
+// of the earlier branches. So what only a core of an earlier one tells was undone, even if no fork shows that.
+func (v *View) furthestTold(told func(*Status) uint64) uint64 {
+	fellows, latest := v.fellows(), uint64(0)
+	for c := range fellows.All() {
+		latest = max(latest, v.Peers[c].InBranch.Number)
+	}
+	before := max(told(v.Me()), 1)
+	for c := range fellows.All() {
+		if p := &v.Peers[c].Status; p.InBranch.Number == latest {
+			before = max(before, told(p))
+		}
+	}
+	return before
+}
+
+// TrimPoint returns the first index that the cluster keeps for readers. The statuses
+// tell it to a core whose own log has yet to reach that decision.
+func (v *View) TrimPoint() uint64 {
+	return max(v.furthestTold(func(s *Status) uint64 { return s.TrimPoint }), v.MostBeginAt())
+}
+
+// DeletedBefore is as in facts.State, and told like the trim point.
+func (v *View) DeletedBefore() uint64 {
+	return v.furthestTold(func(s *Status) uint64 { return s.DeletedBefore })
+}
+
+// MostBeginAt returns the index before which a majority of the members have no command. One that has yet to say may have all.
+func (v *View) MostBeginAt() uint64 {
+	members := v.All &^ v.Learners
+	told := members & v.fellows()
+	starts := make([]uint64, 0, record.MaxCores)
+	for c := range told.All() {
+		starts = append(starts, v.Peers[c].Disk.Oldest)
+	}
+	majority := members.Len()/2 + 1
+	if len(starts) < majority {
+		return 1
+	}
+	slices.Sort(starts)
+	return max(starts[len(starts)-majority], 1)
+}
+
+// Leftover returns the commands that a core has from before the trim point, and that nobody has given up.
+func (v *View) Leftover(c record.Core) stream.Indexes {
+	p := &v.Peers[c]
+	if aside := v.undeleted(p.Disk.Aside); aside.First > 0 || p.Disk.Oldest == 0 {
+		return aside
+	}
+	return v.undeleted(stream.Indexes{First: p.Disk.Oldest, Next: min(p.NextIndex, v.TrimPoint())})
+}
+
+// undeleted returns the part of a run that no trim has deleted, or zero.
+func (v *View) undeleted(run stream.Indexes) stream.Indexes {
+	run.First = max(run.First, v.DeletedBefore())
+	if run.First >= run.Next {
+		return stream.Indexes{}
+	}
+	return run
+}
+
+// Keeps returns what each core has said that it keeps. For one that this process has not heard, that is a fact.
+func (n *Node) Keeps() (keeps facts.Keeps) {
+	recorded, fellows := n.seq.Docket().State.Keeps, n.view.fellows()
+	for c := range n.view.All.All() {
+		ticket := n.members.known.Seats[c].Ticket
+		keep := recorded.Of(c, ticket)
+		if p := &n.view.Peers[c]; p.Run != 0 {
+			keep.Retention = p.Retention
+		}
+		if fellows.Has(c) {
+			keep.Leftover = n.view.Leftover(c)
+		}
+		keep.Leftover = n.view.undeleted(keep.Leftover)
+		if keep != (facts.Keep{Ticket: keep.Ticket}) {
+			keep.Ticket = ticket
+			keeps[c] = keep
+		}
+	}
+	return keeps
+}
+
+// lastCopy returns a core's leftover, unless one of some others has all of that.
+func (n *Node) lastCopy(c record.Core, others Set) (_ stream.Indexes, found bool) {
+	keeps := n.Keeps()
+	own := keeps[c].Leftover
+	sharers := others.Where(func(p record.Core) bool {
+		theirs := keeps[p].Leftover
+		return theirs.First <= own.First && own.Next <= theirs.Next
+	})
+	return own, own.First > 0 && sharers == 0
+}
+
+// HasNext reports whether a core that is ahead still has the block after this core's last.
+func (v *View) HasNext(c record.Core) bool { return v.Peers[c].Disk.Base <= v.Me().LastBlock }
+
+// Holders returns those of the cores from which this one may catch up. It passes over one
+// that would make its log short, or hand it a leftover, while there may be another.
+func (v *View) Holders(cores Set) Set {
+	me, point := v.Me(), v.TrimPoint()
+	ahead := cores.Where(func(c record.Core) bool { return v.Peers[c].LastBlock > me.LastBlock })
+	fit := ahead.Where(func(c record.Core) bool {
+		short := v.Peers[c].Disk.Oldest > point
+		if me.NextIndex < point {
+			return !short && v.Leftover(c).First == 0
+		}
+		return !short || v.HasNext(c)
+	})
+	awaited, _ := v.Awaited()
+	unheard := awaited.Where(func(c record.Core) bool { return v.Peers[c].Run == 0 })
+	if fit != 0 || unheard != 0 {
+		return fit
+	}
+	return ahead
+}
