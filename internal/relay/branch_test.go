@@ -8,6 +8,9 @@ import (
 
 	"tidewater.example/tidewater"
 	"tidewater.example/tidewater/internal/gossip"
+	"tidewater.example/tidewater/internal/node"
+	"tidewater.example/tidewater/internal/relay"
+	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/tune/spread"
 	"tidewater.example/tidewater/internal/virtual"
 )
@@ -69,4 +72,45 @@ func TestReceiversLeaveABranchThatIsUndone(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestANeighborThatLagsLeadsNobodyBackIntoAnUndoneBranch(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		f := newFleet(t, 1, 8)
+		f.commit(1, 5)
+		f.Blackout(1, 5)
+		f.epoch = 5
+		f.commit(2, 5)
+		r := f.receiver()
+		undone := f.app(r, tidewater.From(6))
+		undone.readTo(15, 5)
+		opener := stream.Header{Number: 2, FirstIndex: 6, LastClient: 1}
+		lagging := stream.Tick{
+			Epoch: stream.Epoch{Number: 1, FirstIndex: 1}, Branch: stream.Branch{}.Next(5, opener),
+			Last: 4, NextIndex: 16, Stamp: uint64(time.Now().UnixNano()),
+		}
+
+		f.Blackout(1, 3)
+		f.last, f.epoch = 5, 3
+		f.commit(4, 5)
+		_ = undone.failure()
+		reader := f.app(r, tidewater.Position{Index: 6, Epoch: 1})
+		reader.readTo(f.last, 3)
+
+		conn, err := f.neighbor().Dial(f.ctx, r.Addr(), node.Gossip)
+		if err != nil {
+			t.Fatal(err)
+		}
+		core := f.Core(0)
+		conn.Send(f.warrantFrame(core))
+		conn.Send(relay.TickFrame(stream.SignTick(core.StreamSigner(), lagging)))
+		for err == nil { // until the receiver hangs up
+			_, err = conn.Receive(nil)
+		}
+		if epoch := r.Status().GetEpoch(); epoch != 3 {
+			t.Fatalf("the receiver is in epoch %d", epoch)
+		}
+		f.commit(1, 5)
+		reader.readTo(f.last, 3)
+	})
 }

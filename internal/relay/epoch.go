@@ -90,14 +90,16 @@ func (r *Relay) followMajority(now time.Duration, id gossip.Conn, t stream.Tick)
 	if r.source != nil || r.links[id] == nil || r.ruledOut(t.Epoch) || (t.Epoch == r.epoch && !r.undone(lastOf(t))) {
 		return
 	}
-	own, heardAt, fromCore := r.epoch, r.heardAt, r.links[id].Peer().Role == identity.Core
+	// Each such tick sets a timer, and all come due at once. The first clears r.branch, so the others must not read it.
+	own, ownBranch, heardAt := r.epoch, r.branch, r.heardAt
+	fromCore := r.links[id].Peer().Role == identity.Core
 	time.AfterFunc(heardAt+rivalPatience-now, func() {
 		now := r.lock()
 		defer r.unlock()
 		switch {
 		case r.closed || r.epoch != own || r.heardAt != heardAt || r.ruledOut(t.Epoch):
 		case fromCore && t.Epoch == own:
-			r.rivals.abandonedBranch = r.branch
+			r.rivals.abandonedBranch = ownBranch
 			r.enterEpoch(now, own)
 		case fromCore:
 			r.rivals.abandoned = own
