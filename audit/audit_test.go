@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/audit/history"
+	"tidewater.example/tidewater/internal/process/processtest"
 )
 
 func TestMain(m *testing.M) {
@@ -18,12 +19,13 @@ func TestMain(m *testing.M) {
 		main()
 		return
 	}
-	os.Exit(m.Run())
+	processtest.Main(m)
 }
 
 // audit does each kind of fault once, to real processes under load.
 func audit(t *testing.T, run runCommand) {
 	t.Helper()
+	run.Program = processtest.Program(t)
 	records, err := run.record(t.Context(), t.TempDir())
 	if err != nil {
 		t.Fatal(err)
@@ -55,27 +57,33 @@ func audit(t *testing.T, run runCommand) {
 }
 
 func TestPromisesHoldThroughFaults(t *testing.T) {
+	processtest.Parallel(t, processtest.LargeCluster)
 	audit(t, runCommand{clusterFlags: clusterFlags{Cores: 7, Receivers: 3}, Hold: 400 * time.Millisecond, loadFlags: loadFlags{Seed: 1, Rate: 300, Trim: true}})
 }
 
 func TestPromisesHoldUnderRandomTuning(t *testing.T) {
+	processtest.Parallel(t, processtest.LargeCluster)
 	audit(t, runCommand{clusterFlags: clusterFlags{Cores: 7, Receivers: 3}, brief: true, For: 8 * time.Second, RandomTuning: true, Hold: 400 * time.Millisecond, loadFlags: loadFlags{Seed: 2, Rate: 300, Trim: true}})
 }
 
 // With many receivers, most are fed by other receivers.
 func TestPromisesHoldInAFleet(t *testing.T) {
+	processtest.Parallel(t, processtest.LargeCluster)
 	audit(t, runCommand{clusterFlags: clusterFlags{Cores: 7, Receivers: 15}, brief: true, Hold: 400 * time.Millisecond, loadFlags: loadFlags{Seed: 3, Rate: 300, Trim: true}})
 }
 
 func TestPromisesHoldWithLyingRelaysAndThinLinks(t *testing.T) {
+	processtest.Parallel(t, processtest.LargeCluster)
 	audit(t, runCommand{clusterFlags: clusterFlags{Cores: 3, Receivers: 9, Liars: true}, brief: true, ThinLinks: true, Hold: 400 * time.Millisecond, loadFlags: loadFlags{Seed: 4, Rate: 300, Trim: true}})
 }
 
 func TestPromisesHoldThroughDrills(t *testing.T) {
+	t.Parallel()
 	for name, rounds := range map[string]int{"trim": 3, "copies": 2, "pause": 2, "cores": 3} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+			processtest.Parallel(t, processtest.LargeCluster)
 			command := drillCommand{Drill: name, Rounds: rounds, Seed: 5, clusterFlags: clusterFlags{Cores: 5, Receivers: 3}}
+			command.Program = processtest.Program(t)
 			if err := command.drill(t.Context(), t.TempDir()); err != nil {
 				t.Fatal(err)
 			}

@@ -11,10 +11,12 @@ import (
 	"tidewater.example/tidewater/internal/health"
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/loopback"
+	"tidewater.example/tidewater/internal/process/processtest"
 )
 
 // TestChangingTheCores follows the guide's recipes, with one client and depots that know only the first addresses.
 func TestChangingTheCores(t *testing.T) {
+	processtest.Parallel(t, processtest.LargeCluster)
 	s := newSite(t)
 	s.bringUp()
 	s.underLoad(func() {

@@ -13,6 +13,7 @@ import (
 
 	"tidewater.example/tidewater/internal/health"
 	"tidewater.example/tidewater/internal/identity"
+	"tidewater.example/tidewater/internal/process/processtest"
 	"tidewater.example/tidewater/internal/transport"
 )
 
@@ -20,6 +21,7 @@ const withConfig = " --config /etc/tidewater/tidewater.yaml"
 
 // TestOperationsGuide takes one cluster through every recipe, in the guide's own words.
 func TestOperationsGuide(t *testing.T) {
+	processtest.Parallel(t, processtest.LargeCluster)
 	s := newSite(t)
 	for _, step := range []struct {
 		name string

@@ -16,6 +16,7 @@ import (
 
 	"tidewater.example/tidewater/internal/devcluster"
 	"tidewater.example/tidewater/internal/loopback"
+	"tidewater.example/tidewater/internal/process/processtest"
 )
 
 // podSpec is the part of a manifest that decides whether a node starts.
@@ -67,6 +68,7 @@ func (s *site) mount(root string, pod podSpec, holder string) {
 
 // TestKubernetesPodsStart runs the manifests' containers as processes of their user.
 func TestKubernetesPodsStart(t *testing.T) {
+	processtest.Parallel(t, processtest.LargeCluster)
 	if os.Geteuid() != 0 {
 		t.Skip("only root can give files the owners that they have in a pod")
 	}

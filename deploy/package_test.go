@@ -7,10 +7,13 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"tidewater.example/tidewater/internal/process/processtest"
 )
 
 // TestPackage builds the package, and installs, upgrades and removes it under a root of its own.
 func TestPackage(t *testing.T) {
+	processtest.Parallel(t, processtest.SmallCluster)
 	for _, tool := range []string{"dpkg", "lintian", "systemd-analyze"} {
 		if _, err := exec.LookPath(tool); err != nil {
 			t.Skipf("needs %s", tool)

@@ -21,6 +21,7 @@ import (
 	"tidewater.example/tidewater/internal/health"
 	"tidewater.example/tidewater/internal/loopback"
 	"tidewater.example/tidewater/internal/process"
+	"tidewater.example/tidewater/internal/process/processtest"
 )
 
 // patience only ends a test that hangs; nothing here measures speed.
@@ -31,6 +32,8 @@ var (
 	depots = []string{"depot-0001", "depot-0042"}
 	nodes  = append(cores[:len(cores):len(cores)], depots...)
 )
+
+func TestMain(m *testing.M) { processtest.Main(m) }
 
 // site is the guide's cluster. Each machine is a folder, a port and a process.
 type site struct {
@@ -54,9 +57,8 @@ const adminMachine = "admin"
 func newSite(t *testing.T) *site {
 	s := &site{t: t, dir: t.TempDir(), addresses: map[string]string{}, processes: map[string]*process.Process{}, acked: map[uint64]string{}}
 	s.guide = s.read("../docs/operations.md")
-	if output, err := exec.Command("go", "build", "-o", s.path("bin", "tidewater"), "../cmd/tidewater").CombinedOutput(); err != nil {
-		t.Fatalf("%v: %s", err, output)
-	}
+	// A link of its own lets other users run it, where a test opens the site's folder to them.
+	s.check(errors.Join(os.Mkdir(s.path("bin"), 0o755), os.Link(processtest.Program(t), s.path("bin", "tidewater"))))
 	addresses, release, err := loopback.Reserve(len(nodes), 0)
 	s.check(errors.Join(err, os.Mkdir(s.path("logs"), 0o700)))
 	for i, name := range nodes {

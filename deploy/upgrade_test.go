@@ -21,6 +21,7 @@ import (
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
 	"tidewater.example/tidewater/internal/identity"
+	"tidewater.example/tidewater/internal/process/processtest"
 	"tidewater.example/tidewater/internal/transport"
 )
 
@@ -35,6 +36,7 @@ const (
 
 // TestUpgradeAndGoBack follows the guide to this version and back, once by each way.
 func TestUpgradeAndGoBack(t *testing.T) {
+	processtest.Parallel(t, processtest.LargeCluster)
 	s := newSite(t)
 	program := s.path("bin", "tidewater")
 	if *earlierProgram != "" {

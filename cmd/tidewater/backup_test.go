@@ -8,9 +8,11 @@ import (
 
 	"tidewater.example/tidewater/internal/devcluster"
 	"tidewater.example/tidewater/internal/identity"
+	"tidewater.example/tidewater/internal/process/processtest"
 )
 
 func TestBackupThatLacksAcknowledgedCommandsFails(t *testing.T) {
+	processtest.Parallel(t, processtest.SmallCluster)
 	d := startDev(t, t.TempDir(), "--cores", "3", "--receivers", "0")
 	backup := func(core int, more ...string) []string {
 		return append([]string{"backup", "--data-dir", d.nodes[core].DataDir, "--to", t.TempDir()}, more...)
@@ -30,6 +32,7 @@ func TestBackupThatLacksAcknowledgedCommandsFails(t *testing.T) {
 }
 
 func TestVerifySaysWhatItCannotCheckInAnOldBackup(t *testing.T) {
+	processtest.Parallel(t, processtest.SmallCluster)
 	old, renewed := filepath.Join(copyOfRelease(t, "format-2"), "backup"), t.TempDir()
 	contains(t, "the report", succeeds(t, "", "verify", "--data-dir", old), "does not record its end")
 
@@ -40,6 +43,7 @@ func TestVerifySaysWhatItCannotCheckInAnOldBackup(t *testing.T) {
 }
 
 func TestVouchRefusesACopyFromBeforeTheUpgrade(t *testing.T) {
+	processtest.Parallel(t, processtest.SmallCluster)
 	for _, release := range []string{"format-1", "format-2"} {
 		dir := copyOfRelease(t, release)
 		data := filepath.Join(dir, "data")

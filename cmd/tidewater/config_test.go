@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"tidewater.example/tidewater/internal/process/processtest"
 )
 
 func parseCore(t *testing.T, file string, flags ...string) (coreCommand, error) {
@@ -29,6 +31,7 @@ retain-age: 72h
 `
 
 func TestConfigFileAsPeopleSaveIt(t *testing.T) {
+	processtest.Parallel(t, processtest.SmallCluster)
 	utf16 := "\xff\xfe" + strings.Join(strings.Split(sampleConfig, ""), "\x00") + "\x00"
 	for name, file := range map[string]string{
 		"plain":                  sampleConfig,
@@ -63,6 +66,7 @@ func TestConfigFileNamedInEnvironment(t *testing.T) {
 }
 
 func TestBadConfigNamesTheCause(t *testing.T) {
+	processtest.Parallel(t, processtest.SmallCluster)
 	for file, cause := range map[string]string{
 		sampleConfig + "fanout: 6\n":                            `"fanout"`,
 		sampleConfig + "data-dir: /other\n":                     "already defined",

@@ -13,10 +13,12 @@ import (
 	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
 	"tidewater.example/tidewater/internal/devcluster"
 	"tidewater.example/tidewater/internal/identity"
+	"tidewater.example/tidewater/internal/process/processtest"
 	"tidewater.example/tidewater/internal/transport"
 )
 
 func TestALocalClusterLosesACoreAndReopens(t *testing.T) {
+	processtest.Parallel(t, processtest.SmallCluster)
 	d := startDev(t, t.TempDir(), "--cores", "3", "--receivers", "1")
 	succeeds(t, "", "cores", "remove", "core-3", "--dir", d.dir)
 	fails(t, "core-2 is a core already", "", "cores", "add", "core-2", "127.0.0.1:1", "--dir", d.dir)
@@ -29,6 +31,7 @@ func TestALocalClusterLosesACoreAndReopens(t *testing.T) {
 }
 
 func TestALocalClusterThatLostACoreDoesNotMoveToOtherPorts(t *testing.T) {
+	processtest.Parallel(t, processtest.SmallCluster)
 	d := startDev(t, t.TempDir(), "--cores", "3", "--receivers", "0")
 	succeeds(t, "", "cores", "remove", "core-3", "--dir", d.dir)
 	d.stop(t)
@@ -40,7 +43,7 @@ func TestALocalClusterThatLostACoreDoesNotMoveToOtherPorts(t *testing.T) {
 }
 
 func TestTheFirstChangeSpreadsNoWrongAddress(t *testing.T) {
-	t.Parallel()
+	processtest.Parallel(t, processtest.SmallCluster)
 	d := startDev(t, t.TempDir(), "--cores", "3", "--receivers", "0")
 	first, stale := d.nodes[0], slices.Clone(d.nodes[0].Argv[1:])
 	for i, argument := range stale {
@@ -56,7 +59,7 @@ func TestTheFirstChangeSpreadsNoWrongAddress(t *testing.T) {
 }
 
 func TestARemovedCoreThatStillRunsIsNoIdleStream(t *testing.T) {
-	t.Parallel()
+	processtest.Parallel(t, processtest.SmallCluster)
 	d := startDev(t, t.TempDir(), "--cores", "5", "--receivers", "0")
 	succeeds(t, "", "submit", "--dir", d.dir, "a")
 	client := transport.HTTPClient(must(identity.Load(devcluster.CredentialsFile(d.dir, devcluster.Client)))(t), nil, identity.Core)

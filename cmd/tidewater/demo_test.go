@@ -5,9 +5,12 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"tidewater.example/tidewater/internal/process/processtest"
 )
 
 func TestDemoNeedsNothingAndLeavesNothing(t *testing.T) {
+	processtest.Parallel(t, processtest.LargeCluster)
 	folder := t.TempDir()
 	demo := program(t, "demo")
 	demo.Dir, demo.Env = folder, append(os.Environ(), "TMPDIR="+folder)

@@ -17,6 +17,7 @@ import (
 	"tidewater.example/tidewater"
 	"tidewater.example/tidewater/internal/bench"
 	"tidewater.example/tidewater/internal/devcluster"
+	"tidewater.example/tidewater/internal/process/processtest"
 )
 
 func equal[T comparable](t *testing.T, what string, got, want T) {
@@ -27,6 +28,7 @@ func equal[T comparable](t *testing.T, what string, got, want T) {
 }
 
 func TestSubmitAndTail(t *testing.T) {
+	processtest.Parallel(t, processtest.SmallCluster)
 	dir := startDev(t, t.TempDir(), "--cores", "3", "--receivers", "1").dir
 	largest := strings.Repeat("x", tidewater.MaxCommandBytes)
 	equal(t, "arguments", succeeds(t, "", "submit", "--dir", dir, "a,b", "c d", ""), "1\n2\n3\n")
@@ -54,6 +56,7 @@ func TestSubmitAndTail(t *testing.T) {
 }
 
 func TestDevReopensAndNodesRestart(t *testing.T) {
+	processtest.Parallel(t, processtest.SmallCluster)
 	dir := filepath.Join(t.TempDir(), "a new folder")
 	d := startDev(t, dir, "--cores", "3", "--receivers", "1")
 	succeeds(t, "", "submit", "--dir", dir, "kept")
@@ -88,6 +91,7 @@ func TestDevReopensAndNodesRestart(t *testing.T) {
 }
 
 func TestBadStartsNameTheCause(t *testing.T) {
+	processtest.Parallel(t, processtest.SmallCluster)
 	d := startDev(t, t.TempDir(), "--cores", "1", "--receivers", "1")
 	other := startDev(t, t.TempDir(), "--cores", "1", "--receivers", "0")
 	core, receiver := slices.Clip(d.nodes[0].Argv[1:]), slices.Clip(d.nodes[1].Argv[1:])
@@ -108,6 +112,7 @@ func TestBadStartsNameTheCause(t *testing.T) {
 }
 
 func TestBenchLeavesARealClusterAloneUnlessTold(t *testing.T) {
+	processtest.Parallel(t, processtest.SmallCluster)
 	d, local := startDev(t, t.TempDir(), "--cores", "1", "--receivers", "0"), startDev(t, t.TempDir(), "--cores", "1", "--receivers", "0")
 	args := []string{"bench", "--credentials", devcluster.CredentialsFile(d.dir, "client"), "--cores", d.nodes[0].Address(),
 		"--clients=1", "--rate=100", "--duration=100ms", "--warmup=0s"}
@@ -119,6 +124,7 @@ func TestBenchLeavesARealClusterAloneUnlessTold(t *testing.T) {
 }
 
 func TestBenchChecksEveryWayIn(t *testing.T) {
+	processtest.Parallel(t, processtest.SmallCluster)
 	dir := startDev(t, t.TempDir(), "--cores", "3", "--receivers", "2").dir
 	committed := int64(0)
 	for _, flags := range []string{"--via=go --rate=200", "--via=grpc --rate=0 --in-flight=4", "--via=json --rate=0"} {

@@ -11,6 +11,7 @@ import (
 	"tidewater.example/tidewater/internal/devcluster"
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/identity/identitytest"
+	"tidewater.example/tidewater/internal/process/processtest"
 	"tidewater.example/tidewater/internal/record"
 	"tidewater.example/tidewater/internal/store"
 	"tidewater.example/tidewater/internal/stream"
@@ -18,6 +19,7 @@ import (
 )
 
 func TestOfflineCommands(t *testing.T) {
+	processtest.Parallel(t, processtest.SmallCluster)
 	ours, theirs := identitytest.New(t, 3), identitytest.New(t, 3)
 	name := ours.Core(0).Self().Name
 	core, stranger := ours.File(identity.Core, name), theirs.File(identity.Core, name)
@@ -55,6 +57,7 @@ func TestOfflineCommands(t *testing.T) {
 }
 
 func TestBackupHoldsWhatWasAcknowledgedBeforeIt(t *testing.T) {
+	processtest.Parallel(t, processtest.SmallCluster)
 	d, backup := startDev(t, t.TempDir(), "--cores", "3", "--receivers", "0"), t.TempDir()
 	ctx := testContext(t)
 	client := must(tidewater.Dial(ctx, devcluster.CredentialsFile(d.dir, devcluster.Client), d.nodes.Addresses(identity.Core)))(t)
@@ -66,6 +69,7 @@ func TestBackupHoldsWhatWasAcknowledgedBeforeIt(t *testing.T) {
 }
 
 func TestBackupSaysHowOldItsEndIs(t *testing.T) {
+	processtest.Parallel(t, processtest.SmallCluster)
 	dir := copyOfRelease(t, "format-2")
 	data := filepath.Join(dir, "data")
 	report := succeeds(t, "", "backup", "--data-dir", data, "--to", t.TempDir())

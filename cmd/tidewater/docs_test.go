@@ -12,6 +12,7 @@ import (
 
 	"tidewater.example/tidewater/internal/devcluster"
 	"tidewater.example/tidewater/internal/loopback"
+	"tidewater.example/tidewater/internal/process/processtest"
 )
 
 func needs(t *testing.T, tools ...string) {
@@ -57,6 +58,7 @@ func runConsoleBlocks(t *testing.T, name string, devFlags ...string) {
 }
 
 func TestNodeClientLeavesACutOffReceiver(t *testing.T) {
+	processtest.Parallel(t, processtest.SmallCluster)
 	needs(t, "node")
 	d := startDev(t, t.TempDir(), "--cores", "1", "--receivers", "1")
 	succeeds(t, "", "submit", "--dir", d.dir, "a")
@@ -90,6 +92,7 @@ func TestNodeClientLeavesACutOffReceiver(t *testing.T) {
 }
 
 func TestNodeClientReadsFromZero(t *testing.T) {
+	processtest.Parallel(t, processtest.SmallCluster)
 	needs(t, "node")
 	d := startDev(t, t.TempDir(), "--cores", "1", "--receivers", "1")
 	succeeds(t, "", "submit", "--dir", d.dir, "a")
@@ -106,6 +109,7 @@ func TestNodeClientReadsFromZero(t *testing.T) {
 }
 
 func TestNodeClientFailsOver(t *testing.T) {
+	processtest.Parallel(t, processtest.SmallCluster)
 	needs(t, "node")
 	d := startDev(t, t.TempDir(), "--cores", "3", "--receivers", "2")
 	for _, n := range []devcluster.Node{d.nodes[0], d.nodes[3]} { // the first core, and the first receiver

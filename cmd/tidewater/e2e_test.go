@@ -5,8 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"os/exec"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -17,12 +15,14 @@ import (
 	"tidewater.example/tidewater"
 	"tidewater.example/tidewater/internal/devcluster"
 	"tidewater.example/tidewater/internal/identity"
+	"tidewater.example/tidewater/internal/process/processtest"
 )
 
 // TestEndToEnd takes 7 cores and 20 receivers, each a process, through every
 // kind of crash while clients submit, and then looks for each acknowledged
 // command at its index on every receiver.
 func TestEndToEnd(t *testing.T) {
+	processtest.Parallel(t, processtest.LargeCluster)
 	ctx := testContext(t)
 	f := startFleet(ctx, t, 7, 20)
 	load := startLoad(ctx, t, f, 4)
@@ -109,14 +109,10 @@ func checkStream(t *testing.T, delivered, acked []tidewater.Command, probe uint6
 // fleet is a local cluster whose processes the test controls.
 type fleet struct{ *devcluster.Cluster }
 
-// startFleet builds the program for its nodes: under the race detector, 27 of
+// startFleet gives its nodes the program as users build it: under the race detector, 27 of
 // them would take more than two processors just to stay in touch.
 func startFleet(ctx context.Context, t *testing.T, cores, receivers int) fleet {
-	built := filepath.Join(t.TempDir(), "tidewater")
-	if out, err := exec.CommandContext(ctx, "go", "build", "-o", built, ".").CombinedOutput(); err != nil {
-		t.Fatalf("%v: %s", err, out)
-	}
-	config := devcluster.Config{Dir: t.TempDir(), Program: built, Cores: cores, Receivers: &receivers}
+	config := devcluster.Config{Dir: t.TempDir(), Program: processtest.Program(t), Cores: cores, Receivers: &receivers}
 	f := fleet{must(devcluster.Start(config))(t)}
 	t.Cleanup(func() {
 		f.Stop()

@@ -3,9 +3,12 @@ package main
 import (
 	"path/filepath"
 	"testing"
+
+	"tidewater.example/tidewater/internal/process/processtest"
 )
 
 func TestExportPrintsWhatTailDoes(t *testing.T) {
+	processtest.Parallel(t, processtest.SmallCluster)
 	for _, format := range []string{"format-1", "format-2"} {
 		dir := copyOfRelease(t, format)
 		data := filepath.Join(dir, "data")

@@ -19,6 +19,7 @@ import (
 	"tidewater.example/tidewater/internal/devcluster"
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/node"
+	"tidewater.example/tidewater/internal/process/processtest"
 	"tidewater.example/tidewater/internal/transport"
 )
 
@@ -41,7 +42,7 @@ func sendSignal(t *testing.T, pid int, signal syscall.Signal) {
 }
 
 func TestFleetStatusFindsEveryStaleDepot(t *testing.T) {
-	t.Parallel()
+	processtest.Parallel(t, processtest.SmallCluster)
 	dir := t.TempDir()
 	d := startDev(t, dir, "--cores", "3", "--receivers", "2")
 	// As against a real cluster: one core's address, and no list of receivers.
@@ -100,7 +101,7 @@ func awaitOnRecord(t *testing.T, d *devRun, wanted func(*v1.RosterEntry) bool) {
 }
 
 func TestTheRosterAndItsTimesOutlastAllCores(t *testing.T) {
-	t.Parallel()
+	processtest.Parallel(t, processtest.SmallCluster)
 	dir := t.TempDir()
 	d := startDev(t, dir, "--cores", "3", "--receivers", "2")
 	await := func(pattern string) []string {
@@ -153,6 +154,7 @@ func TestTheRosterAndItsTimesOutlastAllCores(t *testing.T) {
 }
 
 func TestStatusNamesADepotThatMissedTheUpgrade(t *testing.T) {
+	processtest.Parallel(t, processtest.SmallCluster)
 	d := startDev(t, t.TempDir(), "--cores", "1", "--receivers", "2")
 	check := func() outcome {
 		return finish(t, program(t, "status", "--fleet", "--check", "--credentials", devcluster.CredentialsFile(d.dir, devcluster.Operator), "--cores", d.nodes[0].Address()), "")

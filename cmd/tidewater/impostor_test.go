@@ -14,10 +14,12 @@ import (
 	"tidewater.example/tidewater/internal/devcluster"
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/node"
+	"tidewater.example/tidewater/internal/process/processtest"
 	"tidewater.example/tidewater/internal/rpc"
 )
 
 func TestNodeClientTakesNoAcknowledgmentFromAReceiver(t *testing.T) {
+	processtest.Parallel(t, processtest.SmallCluster)
 	needs(t, "node")
 	d := startDev(t, t.TempDir(), "--cores", "1", "--receivers", "1")
 	folder := must(admin.OpenFolder(d.dir))(t)

@@ -6,9 +6,11 @@ import (
 	"testing"
 
 	"tidewater.example/tidewater/internal/identity"
+	"tidewater.example/tidewater/internal/process/processtest"
 )
 
 func TestInitAndIssue(t *testing.T) {
+	processtest.Parallel(t, processtest.SmallCluster)
 	for _, test := range []struct {
 		lines      []string
 		name, want string // whose credentials should result, and a part of their description

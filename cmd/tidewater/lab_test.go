@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"tidewater.example/tidewater/internal/process/processtest"
 )
 
 // runScenario runs the lab on one core and one receiver, with more keys.
@@ -20,6 +22,7 @@ func runScenario(t *testing.T, more string) (o outcome, out string) {
 }
 
 func TestLabRunExitsByThePromisesAlone(t *testing.T) {
+	processtest.Parallel(t, processtest.SmallCluster)
 	o, out := runScenario(t, "duration: 500ms\ntargets: {offered: 0}")
 	if o.status != 0 || !strings.Contains(o.stdout, "target MISSED") {
 		t.Errorf("with a missed target: %+v", o)

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater"
+	"tidewater.example/tidewater/internal/process/processtest"
 	"tidewater.example/tidewater/lease"
 	"tidewater.example/tidewater/replica"
 )
@@ -19,7 +20,7 @@ import (
 // Two callers ask for a name near the end of a pause of all cores, which is longer than the
 // lease. The cores wake to statuses from before it, and must not date the grant by those.
 func TestALeaseAskedForWhileAllCoresPauseLastsItsTime(t *testing.T) {
-	t.Parallel()
+	processtest.Parallel(t, processtest.LargeCluster)
 	const cores, ttl, pause = 5, lease.MinHoldTTL, lease.MinHoldTTL + time.Second
 	ctx := testContext(t)
 	f := startFleet(ctx, t, cores, 0)

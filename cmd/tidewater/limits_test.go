@@ -24,6 +24,7 @@ import (
 	"tidewater.example/tidewater/internal/devcluster"
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/node"
+	"tidewater.example/tidewater/internal/process/processtest"
 	"tidewater.example/tidewater/internal/transport"
 )
 
@@ -59,6 +60,7 @@ func contains(t *testing.T, what, got, want string) {
 }
 
 func TestRequestsAtAndOverTheLimits(t *testing.T) {
+	processtest.Parallel(t, processtest.SmallCluster)
 	dir := t.TempDir()
 	dev := startDev(t, dir, "--cores", "1", "--receivers", "1", "--serve-leases")
 	c := caller{must(identity.Load(devcluster.CredentialsFile(dir, devcluster.Operator)))(t), dev.nodes[0]}
@@ -164,6 +166,7 @@ func (c caller) openManyStreams(t *testing.T) {
 }
 
 func TestIdleClientsLeaveACoreItsFiles(t *testing.T) {
+	processtest.Parallel(t, processtest.SmallCluster)
 	const files = 128
 	dir := t.TempDir()
 	dev := startDev(t, dir, "--cores", "1", "--receivers", "0")
@@ -184,6 +187,7 @@ func TestIdleClientsLeaveACoreItsFiles(t *testing.T) {
 }
 
 func TestAFileThatIsTooLargeIsNotRead(t *testing.T) {
+	processtest.Parallel(t, processtest.SmallCluster)
 	dir := t.TempDir()
 	succeeds(t, "", "init", "--authority", dir, "a")
 	core := []string{"--credentials", devcluster.CredentialsFile(dir, "a"), "--data-dir", filepath.Join(dir, "data")}

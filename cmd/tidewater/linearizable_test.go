@@ -16,6 +16,7 @@ import (
 
 	"tidewater.example/tidewater"
 	"tidewater.example/tidewater/internal/identity"
+	"tidewater.example/tidewater/internal/process/processtest"
 )
 
 const lockCount = 2
@@ -100,6 +101,7 @@ func (u *lockUser) run(ctx context.Context, stream iter.Seq2[tidewater.Command, 
 // TestLocksAreLinearizable checks a history of lock requests against seven core
 // processes, while leaders die or pause and three disks are lost at once.
 func TestLocksAreLinearizable(t *testing.T) {
+	processtest.Parallel(t, processtest.LargeCluster)
 	const cores, receivers = 7, 3
 	ctx := testContext(t)
 	f := startFleet(ctx, t, cores, receivers)

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/text/encoding/unicode/utf32"
 
 	"tidewater.example/tidewater"
+	"tidewater.example/tidewater/internal/process/processtest"
 )
 
 func TestLinesAreReadAsSavedOrRefused(t *testing.T) {
@@ -102,6 +103,7 @@ type readerFunc func([]byte) (int, error)
 func (f readerFunc) Read(p []byte) (int, error) { return f(p) }
 
 func TestSubmitReadsWhatTailPrintsAsJSON(t *testing.T) {
+	processtest.Parallel(t, processtest.SmallCluster)
 	line := func(data string) string {
 		return string(new(jsonLines).append(nil, tidewater.Command{Data: []byte(data)}))
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/internal/devcluster"
+	"tidewater.example/tidewater/internal/process/processtest"
 )
 
 // unreadLog returns a pipe that is full, or whose reader has gone.
@@ -41,9 +42,10 @@ func startWithLog(t *testing.T, log *os.File, args ...string) *exec.Cmd {
 }
 
 func TestNoNodeDependsOnTheReaderOfItsLog(t *testing.T) {
+	t.Parallel()
 	for name, gone := range map[string]bool{"hangs": false, "has gone": true} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+			processtest.Parallel(t, processtest.SmallCluster)
 			d := startDev(t, t.TempDir(), "--cores", "1", "--receivers", "1")
 			log := unreadLog(t, gone)
 			var nodes []*exec.Cmd

@@ -9,6 +9,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"tidewater.example/tidewater/internal/process/processtest"
 )
 
 // stateFile returns the path of a file that holds a state.
@@ -57,6 +59,7 @@ func (c sixBlocks) lines() string {
 }
 
 func TestATrimStrandsNobodyUnaskedBesideAnotherApplicationsSnapshot(t *testing.T) {
+	processtest.Parallel(t, processtest.SmallCluster)
 	c := startSixBlocks(t)
 	c.refuses("every new replica", c.in("trim", "--before", "7")...)
 	succeeds(t, "", c.in("tail", "--name", "billing", "--count", "1")...)
@@ -71,6 +74,7 @@ func TestATrimStrandsNobodyUnaskedBesideAnotherApplicationsSnapshot(t *testing.T
 }
 
 func TestTheOnlyCopyOfAStateIsNotDeletedUnasked(t *testing.T) {
+	processtest.Parallel(t, processtest.SmallCluster)
 	c := startSixBlocks(t)
 	state := stateFile(t, "state")
 	withdraw := func(index string) []string {
@@ -96,6 +100,7 @@ func TestTheOnlyCopyOfAStateIsNotDeletedUnasked(t *testing.T) {
 }
 
 func TestAStateFromAPipeIsPublishedOnlyIfItsEndIsProved(t *testing.T) {
+	processtest.Parallel(t, processtest.SmallCluster)
 	c := startSixBlocks(t)
 	state := strings.Repeat("a row\n", 100_000)
 	half, sum := state[:len(state)/2], fmt.Sprintf("%x", sha256.Sum256([]byte(state)))

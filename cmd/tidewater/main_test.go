@@ -16,6 +16,7 @@ import (
 	"tidewater.example/tidewater/internal/devcluster"
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/loopback"
+	"tidewater.example/tidewater/internal/process/processtest"
 	"tidewater.example/tidewater/internal/record"
 	"tidewater.example/tidewater/internal/store"
 )
@@ -34,7 +35,7 @@ func TestMain(m *testing.M) {
 	if err := errors.Join(os.Setenv(asProgram, "1"), os.Setenv("GORACE", "atexit_sleep_ms=0")); err != nil {
 		panic(err)
 	}
-	os.Exit(m.Run())
+	processtest.Main(m)
 }
 
 func testContext(t *testing.T) context.Context {

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/alecthomas/kong"
+
+	"tidewater.example/tidewater/internal/process/processtest"
 )
 
 func TestEveryWholeNumberInAFlagIsDecimal(t *testing.T) {
@@ -39,6 +41,7 @@ func TestEveryWholeNumberInAFlagIsDecimal(t *testing.T) {
 }
 
 func TestARetentionThatCannotBeMeantIsRefused(t *testing.T) {
+	processtest.Parallel(t, processtest.SmallCluster)
 	const base = "credentials: c.pem\ndata-dir: d\ncores: a:1\n"
 	for setting, cause := range map[string]string{
 		"retain-age: 6m":       "could be meant as months",

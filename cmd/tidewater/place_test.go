@@ -11,6 +11,7 @@ import (
 
 	"tidewater.example/tidewater/internal/devcluster"
 	"tidewater.example/tidewater/internal/loopback"
+	"tidewater.example/tidewater/internal/process/processtest"
 )
 
 // untilPrinted runs the program until it succeeds, and prints some text.
@@ -33,7 +34,7 @@ func (d *devRun) askAt(address string, args ...string) []string {
 }
 
 func TestAFounderThatGuessedAnotherCoresPortGivesItUp(t *testing.T) {
-	t.Parallel()
+	processtest.Parallel(t, processtest.SmallCluster)
 	d := startDev(t, t.TempDir(), "--cores", "3", "--receivers", "1")
 	succeeds(t, "", "cores", "add", "core-4", "127.0.0.1:1", "--dir", d.dir)
 	succeeds(t, "", "cores", "remove", "core-4", "--dir", d.dir)
@@ -62,7 +63,7 @@ func TestAFounderThatGuessedAnotherCoresPortGivesItUp(t *testing.T) {
 }
 
 func TestAnAddDoesNotGoByTheListOfAnUndoneHistory(t *testing.T) {
-	t.Parallel()
+	processtest.Parallel(t, processtest.SmallCluster)
 	d := startDev(t, t.TempDir(), "--cores", "1", "--receivers", "1")
 	spare, release, err := loopback.Reserve(1, 0)
 	equal(t, "the error of reserving a port", err, nil)

@@ -11,9 +11,11 @@ import (
 
 	"tidewater.example/tidewater/internal/devcluster"
 	"tidewater.example/tidewater/internal/identity"
+	"tidewater.example/tidewater/internal/process/processtest"
 )
 
 func TestRevocationsLastThroughARestore(t *testing.T) {
+	processtest.Parallel(t, processtest.SmallCluster)
 	dir := copyOfRelease(t, "format-2")
 	data, backup, restored := filepath.Join(dir, "data"), filepath.Join(dir, "later"), filepath.Join(dir, "restored")
 	// Now only the core's file of format 2 knows of stolen.
@@ -38,6 +40,7 @@ func TestRevocationsLastThroughARestore(t *testing.T) {
 }
 
 func TestRenewalByCountLeavesOutRevokedNames(t *testing.T) {
+	processtest.Parallel(t, processtest.SmallCluster)
 	dir := copyOfRelease(t, "format-2")
 	_, as, stop := serveReleased(t, dir, filepath.Join(dir, "data"))
 	defer stop()
@@ -65,6 +68,7 @@ func TestRenewalByCountLeavesOutRevokedNames(t *testing.T) {
 
 // The core is stopped, as the last one left may be, and its log has none of its revocations.
 func TestABackupHoldsRevocationsThatTheLogLacks(t *testing.T) {
+	processtest.Parallel(t, processtest.SmallCluster)
 	dir := copyOfRelease(t, "format-2")
 	backup, restored := filepath.Join(dir, "later"), filepath.Join(dir, "restored")
 	succeeds(t, "", "backup", "--data-dir", filepath.Join(dir, "data"), "--to", backup)

@@ -10,10 +10,12 @@ import (
 	"tidewater.example/tidewater"
 	"tidewater.example/tidewater/internal/devcluster"
 	"tidewater.example/tidewater/internal/identity"
+	"tidewater.example/tidewater/internal/process/processtest"
 	"tidewater.example/tidewater/internal/transport"
 )
 
 func TestTheRightToPublishIsForNamedApplicationsOnly(t *testing.T) {
+	processtest.Parallel(t, processtest.SmallCluster)
 	d := startDev(t, t.TempDir(), "--cores", "1", "--receivers", "0")
 	ctx := testContext(t)
 	// published returns the lines that take a holder's snapshot.
@@ -66,6 +68,7 @@ func put(t *testing.T, client *http.Client, url string) string {
 }
 
 func TestOlderCredentialsPublishAllButLeasesUntilTheyAreRenewed(t *testing.T) {
+	processtest.Parallel(t, processtest.SmallCluster)
 	dir := copyOfRelease(t, "format-4")
 	file := devcluster.CredentialsFile(dir, "app")
 	rights := func() [3]bool {

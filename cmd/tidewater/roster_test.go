@@ -6,10 +6,11 @@ import (
 	"testing"
 
 	"tidewater.example/tidewater/internal/devcluster"
+	"tidewater.example/tidewater/internal/process/processtest"
 )
 
 func TestRetireSaysWhatIsKnownOfAChangeThatFailed(t *testing.T) {
-	t.Parallel()
+	processtest.Parallel(t, processtest.SmallCluster)
 	d := startDev(t, t.TempDir(), "--cores", "3", "--receivers", "0")
 	fails(t, `no core made the change: "depot" is not in the roster`, "", "retire", "--dir", d.dir, "depot")
 	succeeds(t, "", "expect", "--dir", d.dir, "depot")
@@ -21,12 +22,13 @@ func TestRetireSaysWhatIsKnownOfAChangeThatFailed(t *testing.T) {
 }
 
 func TestOperatorsCommandsRideOutTheLeadersDeath(t *testing.T) {
+	t.Parallel()
 	for _, command := range [][]string{
 		{"expect", "other"}, {"retire", "depot"}, {"trim", "--before", "2", "--past-snapshot"},
 		{"snapshots", "retire", "--application", "app"}, {"revoke", "client"},
 	} {
 		t.Run(command[0], func(t *testing.T) {
-			t.Parallel()
+			processtest.Parallel(t, processtest.SmallCluster)
 			d := startDev(t, t.TempDir(), "--cores", "3", "--receivers", "0")
 			succeeds(t, "", "submit", "--dir", d.dir, "a", "b")
 			succeeds(t, "", "publish", "--dir", d.dir, "--application", "app", "--index", "2", "--epoch", "1", stateFile(t, "state"))

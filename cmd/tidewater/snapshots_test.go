@@ -9,9 +9,11 @@ import (
 	"testing"
 
 	"tidewater.example/tidewater/internal/devcluster"
+	"tidewater.example/tidewater/internal/process/processtest"
 )
 
 func TestAnOperatorKeepsTheLinesOfSnapshots(t *testing.T) {
+	processtest.Parallel(t, processtest.SmallCluster)
 	d := startDev(t, t.TempDir(), "--cores", "1", "--receivers", "1")
 	in := func(args ...string) []string { return append(args, "--dir", d.dir) }
 	succeeds(t, "a\nb\nc\nd\n", in("submit")...)
@@ -58,6 +60,7 @@ func TestAnOperatorKeepsTheLinesOfSnapshots(t *testing.T) {
 }
 
 func TestTailWritesASnapshotAloneOnlyIfItsIndexIsTrimmed(t *testing.T) {
+	processtest.Parallel(t, processtest.SmallCluster)
 	d := startDev(t, t.TempDir(), "--cores", "1", "--receivers", "0")
 	in := func(args ...string) []string { return append(args, "--dir", d.dir) }
 	succeeds(t, "a", in("submit")...)

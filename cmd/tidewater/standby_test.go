@@ -11,10 +11,12 @@ import (
 
 	"tidewater.example/tidewater/internal/devcluster"
 	"tidewater.example/tidewater/internal/loopback"
+	"tidewater.example/tidewater/internal/process/processtest"
 )
 
 // A lone receiver's "trimmed" waits a minute for the standby, but only if it would end the subscription.
 func TestACutOffStandbyHoldsUpNoReaderThatCanGoOn(t *testing.T) {
+	processtest.Parallel(t, processtest.SmallCluster)
 	d := startDev(t, t.TempDir(), "--cores", "1", "--receivers", "1")
 	for i, command := range []string{"a", "b", "c", "d"} { // each in a block of its own
 		succeeds(t, "", "submit", "--dir", d.dir, command)

@@ -12,10 +12,12 @@ import (
 
 	"tidewater.example/tidewater/internal/devcluster"
 	"tidewater.example/tidewater/internal/loopback"
+	"tidewater.example/tidewater/internal/process/processtest"
 	"tidewater.example/tidewater/internal/version"
 )
 
 func TestStatusShowsTheVersionThatTheProgramPrints(t *testing.T) {
+	processtest.Parallel(t, processtest.SmallCluster)
 	equal(t, "--version", succeeds(t, "", "--version"), "tidewater "+version.String()+"\n")
 	dir := startDev(t, t.TempDir(), "--cores", "1", "--receivers", "1").dir
 	status := succeeds(t, "", "status", "--dir", dir, "--json")
@@ -26,6 +28,7 @@ func TestStatusShowsTheVersionThatTheProgramPrints(t *testing.T) {
 }
 
 func TestJavaReadsTheCredentials(t *testing.T) {
+	processtest.Parallel(t, processtest.SmallCluster)
 	needs(t, "javac")
 	d := startDev(t, t.TempDir(), "--cores", "1", "--receivers", "1")
 	o := finish(t, exec.CommandContext(testContext(t), "java", "../../examples/java/Submit.java",
@@ -37,6 +40,7 @@ func TestJavaReadsTheCredentials(t *testing.T) {
 }
 
 func TestAPlainProbeLearnsOnlyYesOrNo(t *testing.T) {
+	processtest.Parallel(t, processtest.SmallCluster)
 	dir := t.TempDir()
 	ports, release, err := loopback.Reserve(4, 0)
 	if err != nil {

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"tidewater.example/tidewater/internal/process/processtest"
 )
 
 // typed runs the program with a terminal as its input, on which a line is typed.
@@ -26,6 +28,7 @@ func typed(t *testing.T, line string, args ...string) (output string, err error)
 }
 
 func TestTrimSaysWhomItStrandsAndAsksOnATerminal(t *testing.T) {
+	processtest.Parallel(t, processtest.SmallCluster)
 	d := startDev(t, t.TempDir(), "--cores", "1", "--receivers", "1")
 	in := func(args ...string) []string { return append(args, "--dir", d.dir) }
 	for range 6 {

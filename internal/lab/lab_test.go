@@ -19,6 +19,7 @@ import (
 	"tidewater.example/tidewater/internal/lab/scenario"
 	"tidewater.example/tidewater/internal/lab/worker"
 	"tidewater.example/tidewater/internal/loopback"
+	"tidewater.example/tidewater/internal/process/processtest"
 )
 
 // TestMain lets the test binary stand in for a node.
@@ -85,6 +86,7 @@ func wantEmpty(t *testing.T, folder string) {
 }
 
 func TestEveryActionTakesEffectAndIsUndone(t *testing.T) {
+	processtest.Parallel(t, processtest.LargeCluster)
 	cfg := configure(t, lightLoad+`
 duration: 5s
 zones: given
@@ -114,6 +116,7 @@ events:
 // Lower bounds on waits hold on a machine of any speed, and the control's fixed
 // trees cannot go around a limit.
 func TestAThrottleAndASharedLineCostTime(t *testing.T) {
+	processtest.Parallel(t, processtest.LargeCluster)
 	for name, text := range map[string]string{
 		"throttle": lightLoad + "events: [{at: 0s, do: throttle, who: {role: receiver}, stopped: 300ms, of: 400ms}]",
 		"shared line": "load: {clients: 1, sizes: [{bytes: 50000}], rate: [{per_s: 1}]}\nseed: 3\n" +
@@ -133,6 +136,7 @@ func TestAThrottleAndASharedLineCostTime(t *testing.T) {
 }
 
 func TestTheControlDeliversTheLoadAndLeavesOutFailures(t *testing.T) {
+	processtest.Parallel(t, processtest.LargeCluster)
 	cfg := configure(t, `
 duration: 1s
 load: {clients: 2, sizes: [{bytes: 0, share: 9}, {bytes: 1000, share: 90}, {bytes: 1048576, share: 1}], rate: [{per_s: 300}]}
@@ -151,6 +155,7 @@ events:
 }
 
 func TestCommandsThatAreTooLargeCountAsRefused(t *testing.T) {
+	processtest.Parallel(t, processtest.LargeCluster)
 	cfg := configure(t, "duration: 1s\nload: {clients: 1, sizes: [{bytes: 9, share: 4}, {bytes: 1048577, share: 1}], rate: [{per_s: 50}]}")
 	if _, err := Run(t.Context(), cfg); err != nil {
 		t.Fatal(err)
@@ -193,6 +198,7 @@ func runOnTwoMachines(t *testing.T, cfg Config) {
 }
 
 func TestTheControlRunsOnTwoMachines(t *testing.T) {
+	processtest.Parallel(t, processtest.LargeCluster)
 	cfg := configure(t, lightLoad+"duration: 1s")
 	cfg.Control = true
 	runOnTwoMachines(t, cfg)
@@ -202,6 +208,7 @@ func TestTheControlRunsOnTwoMachines(t *testing.T) {
 }
 
 func TestTwoMachinesShareOneRun(t *testing.T) {
+	processtest.Parallel(t, processtest.LargeCluster)
 	cfg := configure(t, lightLoad+`
 duration: 2s
 shared_lines: [{who: {role: receiver}, nodes: 2, up_mbit: 50, down_mbit: 50}]
@@ -236,6 +243,7 @@ func (w tripwire) Write(line []byte) (int, error) {
 }
 
 func TestAnInterruptLeavesNothingBehind(t *testing.T) {
+	processtest.Parallel(t, processtest.LargeCluster)
 	cfg := configure(t, lightLoad+`
 duration: 1h
 retain: {mib: 1}
@@ -266,6 +274,7 @@ events:
 }
 
 func TestARunThatCannotWorkSaysWhy(t *testing.T) {
+	processtest.Parallel(t, processtest.LargeCluster)
 	for text, want := range map[string]string{
 		lightLoad + "duration: 1s\ntargets: {commit_ms.p98: 1}":                                    "commit_ms.p98",
 		lightLoad + "duration: 1s\nevents: [{do: tune, who: {}, mode: fixed, settings: {fan: 1}}]": `unknown key "fan"`,
@@ -287,6 +296,7 @@ func TestARunThatCannotWorkSaysWhy(t *testing.T) {
 }
 
 func TestDepotsEndInOneStateWithOrWithoutASnapshot(t *testing.T) {
+	processtest.Parallel(t, processtest.LargeCluster)
 	cfg := configure(t, lightLoad+`
 duration: 4s
 snapshots: {mib: 1, every: 500ms, trim: true}

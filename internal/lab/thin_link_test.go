@@ -14,6 +14,7 @@ import (
 
 	"tidewater.example/tidewater/internal/knownbug"
 	"tidewater.example/tidewater/internal/lab/scenario"
+	"tidewater.example/tidewater/internal/process/processtest"
 )
 
 var lagAtTheLoadsEnd = regexp.MustCompile(`slowest node (\d+) behind.*\n.*the load has ended`)
@@ -21,6 +22,7 @@ var lagAtTheLoadsEnd = regexp.MustCompile(`slowest node (\d+) behind.*\n.*the lo
 // This is scenarios/known-late/cores-return.yaml with a tenth of its load and its link, so that any machine carries it.
 // The cores were away for 3 s, and have 10 to catch up.
 func TestCoresThatReturnBehindAThinLinkCatchUp(t *testing.T) {
+	processtest.Parallel(t, processtest.LargeCluster)
 	s, err := scenario.Read("../../scenarios/known-late/cores-return.yaml")
 	if err != nil {
 		t.Fatal(err)

@@ -1,0 +1,72 @@
+// Package processtest lets tests that run nodes as processes share a machine, and one build of the program.
+package processtest
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"sync"
+	"testing"
+
+	"golang.org/x/sync/semaphore"
+)
+
+// How many processors a test needs to itself. Real nodes run in real time, and use some even when they are idle.
+const (
+	// SmallCluster is a few nodes, and little load.
+	SmallCluster = 2
+	// LargeCluster is seven cores, many receivers, or steady load.
+	LargeCluster = 4
+)
+
+var (
+	processors = runtime.GOMAXPROCS(0)
+	free       = semaphore.NewWeighted(int64(processors))
+)
+
+// Parallel is t.Parallel, and then waits for so many processors, or all that there are. So on a small machine a
+// package's tests still take turns. If a test has parallel subtests, each of them calls this, and it does not.
+func Parallel(t *testing.T, need int) {
+	t.Helper()
+	t.Parallel()
+	share := int64(min(need, processors))
+	err := free.Acquire(t.Context(), share)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { free.Release(share) })
+}
+
+// folder holds the program, once a test has asked for it.
+var folder string
+
+var build = sync.OnceValues(func() (path string, err error) {
+	folder, err = os.MkdirTemp("", "tidewater-program")
+	if err != nil {
+		return "", err
+	}
+	path = filepath.Join(folder, "tidewater")
+	output, err := exec.Command("go", "build", "-o", path, "tidewater.example/tidewater/cmd/tidewater").CombinedOutput()
+	if err != nil {
+		return "", fmt.Errorf("building the program: %w: %s", err, output)
+	}
+	return path, nil
+})
+
+// Program returns the path of the program, as users build it. The package's TestMain must call [Main].
+func Program(t testing.TB) string {
+	t.Helper()
+	path, err := build()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
+
+// Main runs a package's tests, and then removes the program.
+func Main(m *testing.M) {
+	m.Run()
+	_ = os.RemoveAll(folder) // It is only a temporary folder.
+}
