@@ -25,7 +25,7 @@ type ReceiverConfig struct {
 	// Advertise is the host:port at which others reach it, if not Listen.
 	Advertise string
 	// Zone names the place where it is, such as its region, as that is named on the
-	// other nodes there. It may be empty.
+	// other nodes there. It defaults to the zone in its credentials, and may stay empty.
 	Zone string
 	// DataDir is a folder of the receiver's own, or empty. With one, it keeps up to 1 GiB of
 	// recent history there for other receivers, which then catch up sooner, and revocations.

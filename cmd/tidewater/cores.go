@@ -100,6 +100,7 @@ type addCoreCommand struct {
 	address
 	Valid time.Duration `help:"How long its credentials last." default:"365d"`
 	Host  []string      `help:"A further host name or IP address for its certificate, for curl and browsers."`
+	Zone  *string       `help:"The place where it is, such as its region." placeholder:"NAME"`
 }
 
 func (c *addCoreCommand) Run(ctx context.Context) error {
@@ -108,7 +109,8 @@ func (c *addCoreCommand) Run(ctx context.Context) error {
 	}
 	changer, folder, name, err := c.open(ctx, c.Name)
 	if err == nil {
-		err = changer.Add(ctx, folder, identity.Request{Name: name, Hosts: c.Host, Validity: c.Valid}, c.Address[0])
+		request := identity.Request{Name: name, Hosts: c.Host, Zone: c.Zone, Validity: c.Valid}
+		err = changer.Add(ctx, folder, request, c.Address[0])
 	}
 	if err != nil {
 		return err

@@ -21,7 +21,8 @@ type issueCommand struct {
 	Count int           `help:"Issue so many, numbered: depot with 2500 gives depot-0001 to depot-2500. Revoked names are left out." placeholder:"N"`
 	Valid time.Duration `help:"How long the credentials last." default:"365d"`
 	Host  []string      `help:"A further host name or IP address for a node's certificate, for curl and browsers."`
-	Renew bool          `help:"Replace credentials that the folder holds, and keep their host names. The old ones stay valid until they end or are revoked."`
+	Zone  *string       `help:"The place where a node is, such as its region. Default: none, or in a renewal the one before; --zone '' takes it away." placeholder:"NAME"`
+	Renew bool          `help:"Replace credentials that the folder holds, and keep their host names and zone. The old ones stay valid until they end or are revoked."`
 
 	Publish   []string `help:"The applications whose snapshots a client may publish; \"leases\" for a lease service. Default: none, or in a renewal those that were named before." placeholder:"APPLICATION" xor:"publish"`
 	NoPublish bool     `help:"In a renewal, take the right to publish away." xor:"publish"`
@@ -73,7 +74,7 @@ func (c *issueCommand) Run(context.Context) error {
 	if c.Role == identity.Client && rights == nil {
 		lapsing = slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !folder.RightLapses(name) })
 	}
-	request := identity.Request{Role: c.Role, Hosts: c.Host, Publish: rights, Validity: c.Valid}
+	request := identity.Request{Role: c.Role, Hosts: c.Host, Zone: c.Zone, Publish: rights, Validity: c.Valid}
 	if err := folder.Issue(request, names, c.Renew); err != nil {
 		return err
 	}

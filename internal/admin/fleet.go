@@ -40,6 +40,8 @@ type LagSample struct {
 type Reported struct {
 	// AgeSeconds is the age of the newest report.
 	AgeSeconds float64 `json:"age_seconds"`
+	// Zone is the one in that report.
+	Zone string `json:"zone,omitempty"`
 	// Processes are those that run now, the youngest first.
 	Processes []Process `json:"processes"`
 	// RecentLagSeconds has the lag in the last few samples, the newest first, if any was late.
@@ -117,6 +119,14 @@ func (r *Report) addFleet(answers []answer) {
 	}
 }
 
+// zone returns the name of a node's zone, also while the node is silent.
+func (n Node) zone() string {
+	if n.Detail.NodeStatus == nil && n.Reported != nil {
+		return n.Reported.Zone
+	}
+	return n.Detail.GetZone()
+}
+
 // addReports lets a report stand in for the status of a receiver that gave none itself.
 func (n *Node) addReports(known fleet.Receiver) {
 	if len(known.Running) == 0 && n.Detail.NodeStatus == nil {
@@ -125,7 +135,7 @@ func (n *Node) addReports(known fleet.Receiver) {
 	if known.AgeSeconds == nil {
 		return
 	}
-	n.Reported = &Reported{AgeSeconds: *known.AgeSeconds, Processes: []Process{}}
+	n.Reported = &Reported{AgeSeconds: *known.AgeSeconds, Zone: known.Last.GetStatus().GetZone(), Processes: []Process{}}
 	if len(known.Running) == 0 {
 		n.Reported.LastFedBy = map[uint32]string{}
 		for _, parent := range known.Last.GetStatus().GetNeighbors() {

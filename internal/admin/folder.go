@@ -149,7 +149,10 @@ func (f *Folder) complete(r identity.Request, renew bool) (identity.Request, err
 	if err != nil {
 		return r, fmt.Errorf("cannot keep the host names in %s: %w; delete that file to issue anew", path, err)
 	}
-	return r, nil
+	if r.Zone == nil {
+		r.Zone, err = identity.ZoneToRenew(old)
+	}
+	return r, err
 }
 
 // Issue writes credentials as in the request for each of the names. Unless it

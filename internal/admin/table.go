@@ -24,7 +24,8 @@ func (r Report) WriteTable(w io.Writer) error {
 		fmt.Fprintln(table, r.Fleet)
 	}
 	r.writeVersions(table)
-	fmt.Fprintln(table, "\nNODE\tADDRESS\tSTATE\tINDEX\tLAG\tNEIGHBORS\tLOG\tDISK FREE\tCERTIFICATE UNTIL\tVERSION")
+	r.writeZones(table)
+	fmt.Fprintln(table, "\nNODE\tADDRESS\tSTATE\tINDEX\tLAG\tNEIGHBORS\tLOG\tDISK FREE\tCERTIFICATE UNTIL\tVERSION\tZONE")
 	for _, n := range r.Nodes {
 		index, lag, neighbors, log, free, until := "-", "-", "-", "-", "-", "-"
 		if s := n.Detail.NodeStatus; s != nil {
@@ -38,7 +39,9 @@ func (r Report) WriteTable(w io.Writer) error {
 		if a := n.Detail.GetAgreement(); a != nil {
 			log, free = humanize.Bytes(a.GetDiskUsedBytes()), humanize.Bytes(a.GetDiskFreeBytes())
 		}
-		fmt.Fprintln(table, strings.Join([]string{Plain(n.Name), Plain(n.Address), string(n.State), index, lag, neighbors, log, free, until, Plain(cmp.Or(n.Detail.GetVersion(), "-"))}, "\t"))
+		version, zone := Plain(cmp.Or(n.Detail.GetVersion(), "-")), Plain(cmp.Or(n.zone(), "-"))
+		row := []string{Plain(n.Name), Plain(n.Address), string(n.State), index, lag, neighbors, log, free, until, version, zone}
+		fmt.Fprintln(table, strings.Join(row, "\t"))
 	}
 	r.writeSubscriptions(table)
 	if lines := r.SnapshotLines(); len(lines) > 0 {
@@ -73,6 +76,29 @@ func (r Report) writeVersions(table io.Writer) {
 	if len(parts) > 1 {
 		fmt.Fprintln(table, "versions:", strings.Join(parts, ", "))
 	}
+}
+
+// writeZones counts the nodes of each zone, if any has a name. A misspelled name shows here.
+func (r Report) writeZones(table io.Writer) {
+	all, troubled := map[string]int{}, map[string]int{}
+	for _, n := range r.Nodes {
+		all[n.zone()]++
+		if !n.State.Good() {
+			troubled[n.zone()]++
+		}
+	}
+	if all[""] == len(r.Nodes) {
+		return
+	}
+	var parts []string
+	for _, zone := range slices.Sorted(maps.Keys(all)) {
+		part := fmt.Sprintf("%d in %s", all[zone], Plain(cmp.Or(zone, "none that is known")))
+		if troubled[zone] > 0 {
+			part += fmt.Sprintf(" (%d in trouble)", troubled[zone])
+		}
+		parts = append(parts, part)
+	}
+	fmt.Fprintln(table, "zones:", strings.Join(parts, ", "))
 }
 
 // writeSubscriptions lists those that have a name, or are late.

@@ -155,6 +155,9 @@ func distrust(report *v1.Sighting, from identity.Peer) {
 		s.CertificateExpiry = timestamppb.New(from.Expiry)
 	}
 	s.Agreement, s.Fleet, s.Readings, s.Decisions = nil, nil, nil, nil
+	if identity.CheckZone(s.GetZone()) != nil {
+		s.Zone = from.Zone
+	}
 	if !s.GetStarted().IsValid() {
 		s.Started = nil
 	}

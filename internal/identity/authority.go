@@ -105,6 +105,8 @@ type Request struct {
 	// Hosts are further names and IP addresses of a node, for programs such as
 	// curl. Its own name and loopback are always there; nodes check none of them.
 	Hosts []string
+	// Zone names the place where a node is. In a renewal, nil keeps the name that it had.
+	Zone *string
 	// Publish lists the applications whose snapshots a client may publish.
 	Publish []string
 	// Validity defaults to DefaultValidity.
@@ -117,6 +119,9 @@ func (a *Authority) Issue(r Request) ([]byte, error) {
 		return nil, err
 	}
 	subject := pkix.Name{CommonName: r.Name, OrganizationalUnit: []string{string(r.Role)}}
+	if r.zone() != "" {
+		subject.Locality = []string{r.zone()}
+	}
 	template := newTemplate(subject, cmp.Or(r.Validity, DefaultValidity))
 	template.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}
 	if r.Role == Client {

@@ -37,6 +37,9 @@ func (c cluster) CheckRequest(r Request) error {
 	if err := r.checkRights(); err != nil {
 		return err
 	}
+	if err := r.checkZone(); err != nil {
+		return err
+	}
 	if !r.Role.IsNode() {
 		if len(r.Hosts) > 0 {
 			return fmt.Errorf("only cores and receivers have host names, and %s is a %s", r.Name, r.Role)

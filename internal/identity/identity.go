@@ -46,6 +46,8 @@ type Peer struct {
 	// Name is plain text: see CheckName.
 	Name string
 	Role Role
+	// Zone is the place where a node is, or empty.
+	Zone string
 	// Core is the holder's place among the cores, if its role is Core.
 	Core record.Core
 	// Ticket is that of its Seat, or 0 for a founder.
@@ -136,6 +138,7 @@ const serialRandomBits = 64
 func (c cluster) PeerOf(cert *x509.Certificate) (Peer, error) {
 	p := Peer{
 		Name:   cert.Subject.CommonName,
+		Zone:   zoneOf(cert),
 		Issued: time.Unix(0, new(big.Int).Rsh(cert.SerialNumber, serialRandomBits).Int64()),
 		Expiry: cert.NotAfter,
 	}

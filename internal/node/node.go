@@ -16,7 +16,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-	"unicode/utf8"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/identity"
@@ -29,7 +28,7 @@ import (
 )
 
 // MaxZoneBytes bounds the name of a zone.
-const MaxZoneBytes = 64
+const MaxZoneBytes = identity.MaxZoneBytes
 
 // Config is what any node needs.
 type Config struct {
@@ -42,7 +41,7 @@ type Config struct {
 	// address on its way to Seeds.
 	Advertise string
 	Seeds     []string
-	// Zone is the operator's name for the place where the node is, or empty.
+	// Zone names the place where the node is. It defaults to the one in its credentials.
 	Zone string
 	// DataDir keeps revocations across restarts. Without one, a restarted node
 	// learns them again from the first node that it meets.
@@ -92,8 +91,8 @@ func New(cfg Config) (*Node, error) {
 	if !self.Role.IsNode() {
 		return nil, fmt.Errorf("the credentials are those of %s; a node needs a core's or a receiver's", self)
 	}
-	if len(cfg.Zone) > MaxZoneBytes || !utf8.ValidString(cfg.Zone) {
-		return nil, fmt.Errorf("the zone %q must be UTF-8 of at most %d bytes", cfg.Zone, MaxZoneBytes)
+	if err := identity.CheckZone(cfg.Zone); err != nil {
+		return nil, err
 	}
 	limits, err := quota.ProcessLimits()
 	if err != nil {
@@ -104,7 +103,7 @@ func New(cfg Config) (*Node, error) {
 		endpoint: transport.NewEndpoint(cfg.Credentials, cfg.Network),
 		log:      slog.New(logQueue).With("node", self.Name),
 		logQueue: logQueue,
-		zone:     cfg.Zone,
+		zone:     cmp.Or(cfg.Zone, self.Zone),
 		started:  time.Now(),
 		sessions: quota.NewConnections(limits),
 		outdated: outdated{dialedAt: map[string]time.Time{}},

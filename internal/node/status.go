@@ -55,6 +55,7 @@ func (n *Node) Status() *v1.NodeStatus {
 		Cluster:           n.Credentials().Cluster(),
 		Version:           version.String(),
 		Address:           n.address,
+		Zone:              n.zone,
 		Started:           timestamppb.New(n.started),
 		CertificateExpiry: timestamppb.New(self.Expiry),
 		Revocations:       uint32(n.Credentials().RevokedNames()),

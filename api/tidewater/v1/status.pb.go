@@ -309,6 +309,8 @@ type NodeStatus struct {
 	Bbr bool `protobuf:"varint,8,opt,name=bbr,proto3" json:"bbr,omitempty"`
 	// As `tidewater --version` prints it.
 	Version string `protobuf:"bytes,9,opt,name=version,proto3" json:"version,omitempty"`
+	// The place where the node is, from its credentials or its --zone. Empty if it infers its zone.
+	Zone string `protobuf:"bytes,60,opt,name=zone,proto3" json:"zone,omitempty"`
 	// What keeps the node from doing its job, and what to do about it. A node is
 	// ready when this is empty.
 	WaitingFor string `protobuf:"bytes,10,opt,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
@@ -444,6 +446,13 @@ func (x *NodeStatus) GetBbr() bool {
 func (x *NodeStatus) GetVersion() string {
 	if x != nil {
 		return x.Version
+	}
+	return ""
+}
+
+func (x *NodeStatus) GetZone() string {
+	if x != nil {
+		return x.Zone
 	}
 	return ""
 }
@@ -1433,7 +1442,7 @@ const file_tidewater_v1_status_proto_rawDesc = "" +
 	"\rRevokeRequest\x12 \n" +
 	"\vrevocations\x18\x01 \x01(\fR\vrevocations\"$\n" +
 	"\x0eRevokeResponse\x12\x12\n" +
-	"\x04held\x18\x01 \x01(\rR\x04held\"\x9e\t\n" +
+	"\x04held\x18\x01 \x01(\rR\x04held\"\xb2\t\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -1444,7 +1453,8 @@ const file_tidewater_v1_status_proto_rawDesc = "" +
 	"\x12certificate_expiry\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\x11certificateExpiry\x12 \n" +
 	"\vrevocations\x18\a \x01(\rR\vrevocations\x12\x10\n" +
 	"\x03bbr\x18\b \x01(\bR\x03bbr\x12\x18\n" +
-	"\aversion\x18\t \x01(\tR\aversion\x12\x1f\n" +
+	"\aversion\x18\t \x01(\tR\aversion\x12\x12\n" +
+	"\x04zone\x18< \x01(\tR\x04zone\x12\x1f\n" +
 	"\vwaiting_for\x18\n" +
 	" \x01(\tR\n" +
 	"waitingFor\x12\x1a\n" +

@@ -7,10 +7,13 @@ import { showTree } from "./tree.js";
 const depotsShown = 12;
 const matchesShown = 100;
 const problemsShown = 6;
+const zonesShown = 8;
 
 let report = { nodes: [] };
 
 const ofRole = (role) => report.nodes.filter((n) => n.role === role);
+
+const zoneOf = (node) => node.reported?.zone;
 
 const stateOf = (node) => (node.never_heard ? "never reported" : node.state);
 
@@ -49,7 +52,7 @@ function depotRows(depot) {
 
 function showDepots() {
   const wanted = byId("search").value.trim().toLowerCase();
-  const matches = ofRole("receiver").filter((n) => n.name.toLowerCase().includes(wanted) || stateOf(n).startsWith(wanted));
+  const matches = ofRole("receiver").filter((n) => n.name.toLowerCase().includes(wanted) || zoneOf(n)?.toLowerCase() === wanted || stateOf(n).startsWith(wanted));
   // The worst few of every state show, so that a silent region does not push the others off the page.
   const states = [...Map.groupBy(matches, stateOf).values()];
   const room = (same) => ((same[0].state === "ready" || same[0].never_heard) && states.length > 1 ? 3 : Math.max(5, depotsShown / Math.max(1, states.length - 1)));
@@ -57,7 +60,7 @@ function showDepots() {
   showTable("depots", ["depot", "state", "application", "behind by", "commands behind", "last 5 min", "why"], shown.flatMap(depotRows),
     report.fleet ? "none" : "No core has told of the depots.");
   const hidden = matches.length - shown.length;
-  fill(byId("more"), hidden ? `${plural(hidden, "more depot")}. Type a name or a state to find them.` : "");
+  fill(byId("more"), hidden ? `${plural(hidden, "more depot")}. Type a name, a zone or a state to find them.` : "");
 }
 
 function showCores() {
@@ -91,6 +94,8 @@ function showSummary() {
   showFigures({
     "depots on time": fleet ? `${count(fleet.expected - troubled.length)} of ${count(fleet.expected)}` : "unknown",
     ...Object.fromEntries([...Map.groupBy(troubled, stateOf)].map(([name, same]) => [name, count(same.length)])),
+    ...Object.fromEntries([...Map.groupBy(ofRole("receiver").filter(zoneOf), zoneOf)].slice(0, zonesShown).map(([zone, all]) =>
+      [`on time in ${zone}`, `${count(all.filter((n) => tone(n.state) === "good").length)} of ${count(all.length)}`])),
     "cores voting": `${voting} of ${cores}`,
     "leader": leader || "none",
     "newest command": last_index ? count(last_index) : "none",

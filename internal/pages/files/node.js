@@ -75,6 +75,7 @@ function show({ status }) {
   fill(byId("about"), [
     `${agreement?.leading ? "leading " : ""}${status.role} of ${status.cluster}`,
     status.address,
+    ...(status.zone ? [`zone ${status.zone}`] : []),
     `version ${status.version}`,
     `certificate until ${status.certificateExpiry.slice(0, 10)}`,
   ].join(" · "));
