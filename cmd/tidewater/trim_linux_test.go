@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/process/processtest"
 )
 
@@ -61,6 +62,7 @@ func TestTrimSaysWhomItStrandsAndAsksOnATerminal(t *testing.T) {
 	equal(t, "the error of reading the epoch", json.Unmarshal([]byte(succeeds(t, "", in("tail", "--json", "--from", "4", "--count", "1")...)), &command), nil)
 	succeeds(t, "", in("publish", stateFile(t, "state"), "--application", "locks", "--index", "4", "--epoch", fmt.Sprint(command.Epoch))...)
 	expect("no", true, false, "receiver-1/billing (at index", "--before", "5")
+	awaitOnRecord(t, d, func(e *v1.RosterEntry) bool { return e.GetSubscription() == "billing" })
 	succeeds(t, "", in("retire", "receiver-1/billing")...)
 	awaitBilling(false)
 	expect("no", false, true, "the oldest index is 5", "--before", "5")
