@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/publish"
 	"tidewater.example/tidewater/internal/sequencer"
 	"tidewater.example/tidewater/internal/stream"
@@ -37,27 +38,31 @@ type Result = submit.Result
 // A ClientOption changes what [Dial] does.
 type ClientOption = func(*submit.Config)
 
-// Resume takes over the identity of an earlier Client, whose credentials had the same
-// name. nextSeq is one more than the Seq of the last command whose commit is stored, or 1.
-// The caller must submit again, in their order, all commands after that one but those
-// whose refusal is stored. The ones that were committed get their first index, and are
-// not delivered twice. One that was refused, and whose number went to a later one, is
-// refused again, with [ErrConflict]; that comes with [ErrUnknown] if the cores no longer
-// remember all the client's commands. After any other refusal, submit that command again
-// before the next. If it cannot be told whether a command was committed, the Client ends,
-// and that command and the later ones get [ErrUnknown] with [ErrConflict].
+// Session makes [Dial] open a session: an identity with a name, which outlives its processes. That shuts
+// out every earlier process, and [Client.LastSeq] then tells how many of the session's commands are committed.
+// The application numbers its commands from 1, and sends those after that number. If one fails, every later
+// one does, and the application dials again.
 //
-// The first command that is not yet committed shuts out every Client that was dialed
-// earlier with this identity, also one that has sent nothing.
+// id is what [Client.ID] returned for the session before, or 0 the first time. Dial returns a [*HistoryError]
+// if the session is no longer that one, as after a restore. The id of a Client that had no session becomes that of a new one.
 //
-// nextSeq may instead be one more than the number of stored commits. The caller then also
-// submits again, first, the earlier commands that it has stored no end of.
-func Resume(client, nextSeq uint64) ClientOption {
-	return func(c *submit.Config) { c.Client, c.NextSeq = client, nextSeq }
+// A name has 1 to 63 letters, digits, '.', '_' or '-', and belongs to the name in the credentials.
+func Session(name string, id uint64) ClientOption {
+	return func(c *submit.Config) { c.Session = &v1.OpenRequest{Session: name, Client: id} }
+}
+
+// EndSession deletes a session, if it exists, and shuts out its processes. The cores keep a session until then.
+func EndSession(ctx context.Context, credentialsFile string, cores []string, name string) error {
+	end := func(c *submit.Config) { c.Session = &v1.OpenRequest{Session: name, End: true} }
+	client, err := Dial(ctx, credentialsFile, cores, end)
+	if err == nil {
+		client.Close()
+	}
+	return err
 }
 
 // Dial connects to the cores at these host:port addresses, with the credentials
-// of a client or an operator, and registers a new identity. It waits through an
+// of a client or an operator, and registers a new identity or opens a [Session]. It waits through an
 // outage for as long as ctx lasts; ctx does not bound the Client's life. It also
 // succeeds while the cores are short of disk, so that a snapshot can be published.
 func Dial(ctx context.Context, credentialsFile string, cores []string, options ...ClientOption) (*Client, error) {
@@ -86,6 +91,10 @@ func (c *Client) publishing() publish.Publisher {
 // ID returns the client's id, which receivers see as [Command.Client].
 func (c *Client) ID() uint64 { return c.inner.ID() }
 
+// LastSeq returns the last number of the [Session] that was committed when Dial opened it, or 0.
+// The first command that this Client is given has the next.
+func (c *Client) LastSeq() uint64 { return c.inner.LastSeq() }
+
 // Submit waits until data is committed, and returns its index.
 //
 // If ctx ends first and the error is [ErrUnknown], the Client goes on sending
@@ -97,13 +106,11 @@ func (c *Client) Submit(ctx context.Context, data []byte) (index uint64, err err
 
 // Send submits a copy of data without waiting for its commit. It waits only
 // while [RetryWindow] commands or 16 MiB are unanswered, and ctx bounds only
-// that wait. If it returns an error, this Client never sends the command. The error is
-// [ErrRefused], or [ErrUnknown] from a resumed Client whose predecessor may have sent it.
+// that wait. If it returns an error, that is [ErrRefused].
 //
 // Otherwise done, unless nil, is called once with the result. All calls are made
 // on one goroutine, in the order of the commands, except that a refusal does not
-// wait for earlier commands. A done function must not wait for the Client. The
-// number of a refused command goes to a later one only once its done has returned.
+// wait for earlier commands. A done function must not wait for the Client.
 func (c *Client) Send(ctx context.Context, data []byte, done func(Result)) error {
 	return c.inner.Send(ctx, data, done)
 }

@@ -9,9 +9,8 @@ var (
 	// ErrUnknown means that the command is delivered at most once. The error is
 	// an [*UnknownError].
 	ErrUnknown = submit.ErrUnknown
-	// ErrExpired means that a resumed client sent a command under a number that was used
-	// more than [RetryWindow] commands ago, so that its index and bytes are no longer known,
-	// or one that is committed, but of which it cannot be told under which number.
+	// ErrExpired means that the command's number is used, but that the cores can no longer tell
+	// its index: it was sent again so late that the log is trimmed there.
 	ErrExpired = submit.ErrExpired
 )
 
@@ -23,14 +22,11 @@ var (
 	// idle while very many others registered, or because the cluster went back
 	// to a backup or to copies of its disks. Dial a new one.
 	ErrForgotten = submit.ErrForgotten
-	// ErrConflict refuses a command whose number is that of other bytes. See [Resume].
-	// It also ends a Client whose id another process is using or has resumed, and one
-	// that cannot tell where to go on.
+	// ErrConflict ends a Client whose [Session] another process has opened, or whose id another is using.
 	ErrConflict = submit.ErrConflict
-	// ErrForeign ends a Client that was resumed with credentials of another name than
-	// the one that registered it.
+	// ErrForeign is returned by [Dial] for a [Session] with an id that another name registered.
 	ErrForeign = submit.ErrForeign
-	// ErrSequenceGap ends a Client that was resumed past its first uncommitted command.
+	// ErrSequenceGap refuses the commands of a [Session] that follow a refused one.
 	ErrSequenceGap = submit.ErrSequenceGap
 	// ErrClientClosed ends the commands of a closed Client.
 	ErrClientClosed = submit.ErrClosed
@@ -40,6 +36,18 @@ var (
 // the addresses are not those of this cluster's cores.
 var ErrDenied = submit.ErrDenied
 
+// ErrTooManySessions is returned by [Dial] for a new [Session] that the cores have no room for. See [EndSession].
+var ErrTooManySessions = submit.ErrTooManySessions
+
+// HistoryError is returned by [Dial] if a [Session] is not the one that the application last saw: the cluster was
+// restored or formatted, or the session was ended. Commands that were committed may be gone, and perhaps on purpose.
+// It wraps [ErrForgotten].
+//
+//	Session string
+//	Client  uint64 // the id with which to open the session as it is now; 0 if there is none
+//	LastSeq uint64 // its last number now
+type HistoryError = submit.HistoryError
+
 // UnknownError names a command whose outcome is unknown, in its fields Client
-// and Seq. See [Resume] for how to learn the outcome.
+// and Seq. An application that must learn the outcome uses a [Session].
 type UnknownError = submit.UnknownError

@@ -40,6 +40,35 @@ func Example() {
 	// delivered 1: close depot 7
 }
 
+// An application numbers its commands. Each of its processes opens the session, and sends what is not committed.
+func ExampleSession() {
+	ctx := context.Background()
+	cluster := startCluster()
+	defer cluster.stop()
+	outbox, storedID := []string{"lock north", "lock east", "lock south"}, uint64(0)
+
+	process := func(crashesAfter uint64) {
+		client, err := tidewater.Dial(ctx, cluster.clientCredentials, cluster.cores, tidewater.Session("billing", storedID))
+		check(err)
+		defer client.Close()
+		storedID = client.ID()
+		fmt.Println("opened after", client.LastSeq())
+		for _, command := range outbox[client.LastSeq():crashesAfter] {
+			index, err := client.Submit(ctx, []byte(command))
+			check(err)
+			fmt.Println(index, command)
+		}
+	}
+	process(2)
+	process(3)
+	// Output:
+	// opened after 0
+	// 1 lock north
+	// 2 lock east
+	// opened after 2
+	// 3 lock south
+}
+
 // Send keeps many commands in flight, and they are committed in the order sent.
 func ExampleClient_Send() {
 	ctx := context.Background()

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"sync"
 	"syscall"
@@ -11,9 +12,9 @@ import (
 	"tidewater.example/tidewater/audit/history"
 )
 
-// resumeForgottenClients has applications commit some commands and lose the results. A crowd then pushes their ids out of
-// the cores' memory, and they resume as the manual says. No command may be called refused, or be delivered again.
-func (n *nemesis) resumeForgottenClients(rounds int) {
+// reopenAfterCrowds has applications commit some commands and lose the results. A crowd then pushes every idle id out of
+// the cores' memory. A session must still tell its last number, and an id without one must fail to open.
+func (n *nemesis) reopenAfterCrowds(rounds int) {
 	w := n.load
 	between := []func(){
 		func() { n.powerCut(n.cores) },
@@ -22,15 +23,15 @@ func (n *nemesis) resumeForgottenClients(rounds int) {
 	}
 	var want [][]byte
 	for round := 0; round < rounds && w.ctx.Err() == nil; round++ {
-		sent := map[uint64][][]byte{}
-		for range 4 {
-			id, commands := w.commitSome(1 + n.random.IntN(20))
-			sent[id], want = commands, append(want, commands...)
+		var applications []application
+		for i := range 8 {
+			a := w.commitSome(fmt.Sprint("round-", round, "-", i), i%2 == 0, 1+n.random.IntN(20))
+			applications, want = append(applications, a), append(want, a.commands...)
 		}
 		w.registerMany(history.RememberedClients)
 		between[round%len(between)]()
-		for id, commands := range sent {
-			w.resumeForgotten(id, commands, n.random.IntN(len(commands)))
+		for _, a := range applications {
+			w.reopen(a)
 		}
 	}
 	delivered := map[string]int{}
@@ -44,21 +45,33 @@ func (n *nemesis) resumeForgottenClients(rounds int) {
 	}
 }
 
-// commitSome commits commands under a new id.
-func (w *workload) commitSome(count int) (id uint64, commands [][]byte) {
-	client := w.dial(outside)
+// application has committed some commands, in a session if it is named.
+type application struct {
+	name     string
+	named    bool
+	id       uint64
+	commands [][]byte
+}
+
+func (w *workload) commitSome(name string, named bool, count int) application {
+	var options []tidewater.ClientOption
+	if named {
+		options = append(options, tidewater.Session(name, 0))
+	}
+	a, client := application{name: name, named: named}, w.dial(outside, options...)
 	if client == nil {
-		return 0, make([][]byte, count)
+		return a
 	}
 	defer client.Close()
+	a.id = client.ID()
 	for range count {
 		data := command{w.commands.Add(1), distinctSize}.bytes()
 		if _, err := client.Submit(w.ctx, data); err != nil {
-			w.trouble("client %d: %v", client.ID(), err)
+			w.trouble("client %d: %v", a.id, err)
 		}
-		commands = append(commands, data)
+		a.commands = append(a.commands, data)
 	}
-	return client.ID(), commands
+	return a
 }
 
 func (w *workload) registerMany(count int) {
@@ -74,19 +87,18 @@ func (w *workload) registerMany(count int) {
 	all.Wait()
 }
 
-// resumeForgotten sends again all commands but the first few, whose commits the application had stored.
-func (w *workload) resumeForgotten(id uint64, commands [][]byte, stored int) {
-	client := w.dial(outside, tidewater.Resume(id, uint64(stored+1)))
-	if client == nil {
+func (w *workload) reopen(a application) {
+	ctx, cancel := context.WithTimeout(w.ctx, patience)
+	defer cancel()
+	client, err := tidewater.Dial(ctx, w.operator, w.addresses(outside, w.cores), tidewater.Session(a.name, a.id))
+	if err != nil {
+		if a.named || !errors.Is(err, tidewater.ErrForgotten) {
+			w.trouble("opening client %d as %s: %v", a.id, a.name, err)
+		}
 		return
 	}
 	defer client.Close()
-	ctx, cancel := context.WithTimeout(w.ctx, patience)
-	defer cancel()
-	for i, data := range commands[stored:] {
-		index, err := client.Submit(ctx, data)
-		if !errors.Is(err, tidewater.ErrUnknown) || !errors.Is(err, tidewater.ErrForgotten) || errors.Is(err, tidewater.ErrRefused) {
-			w.trouble("the forgotten client %d got index %d and the error %v for its committed command %d", id, index, err, stored+1+i)
-		}
+	if !a.named || client.LastSeq() != uint64(len(a.commands)) {
+		w.trouble("client %d committed %d commands, and is told %d; named: %v", a.id, len(a.commands), client.LastSeq(), a.named)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -66,7 +67,7 @@ func (w *workload) end(a history.Attempt) {
 func (w *workload) endWith(a history.Attempt, client uint64, r tidewater.Result) history.Attempt {
 	a.Name, a.Index = history.Name{Client: client, Seq: r.Seq}, r.Index
 	unknown, isUnknown := errors.AsType[*tidewater.UnknownError](r.Err)
-	if errors.Is(r.Err, tidewater.ErrForgotten) || errors.Is(r.Err, tidewater.ErrSequenceGap) {
+	if errors.Is(r.Err, tidewater.ErrForgotten) || errors.Is(r.Err, tidewater.ErrConflict) {
 		w.trouble("client %d was ended: %v", client, r.Err)
 	}
 	switch {
@@ -135,49 +136,57 @@ func (w *workload) submitOne() uint64 {
 	return 0
 }
 
-// pipeline sends a steady stream under one identity. If it crashes, it resumes a
-// little before its first command without a result, as if it had lost the last ones.
+// pipeline sends a steady stream in one session. If it crashes or is refused, it opens the session
+// again, and goes by the number that it is told and nothing else.
 func (w *workload) pipeline(random *rand.Rand, site string, crashes bool) {
 	const tick = 10 * time.Millisecond
+	name := fmt.Sprint("pipeline-", random.Uint64())
 	var made []command
-	var committed atomic.Uint64 // the highest seq
-	var refused atomic.Bool     // if so, seqs no longer follow made
-	client, next := w.dial(site), uint64(0)
-	for client != nil {
-		id, crash := client.ID(), time.Now().Add(upTo(random, 3*time.Second))
-		for w.pace(tick) && (!crashes || time.Now().Before(crash)) {
+	var id uint64
+	var committed atomic.Uint64 // the highest seq that was acknowledged
+	for w.offering.Err() == nil {
+		client := w.dial(site, tidewater.Session(name, id))
+		if client == nil {
+			return
+		}
+		id = client.ID()
+		next, crash := client.LastSeq(), time.Now().Add(upTo(random, 3*time.Second))
+		if next < committed.Load() || next > uint64(len(made)) {
+			w.trouble("client %d is told %d, and had sent %d and been acknowledged %d", id, next, len(made), committed.Load())
+			client.Close()
+			return
+		}
+		var failed atomic.Bool
+		for w.pace(tick) && !failed.Load() && (!crashes || time.Now().Before(crash)) {
 			for range max(1, w.Rate/len(sites)/int(time.Second/tick)) {
 				made = append(made, w.newCommand(random, 0))
 			}
-			for ; next < uint64(len(made)); next++ {
-				data := made[next].bytes()
-				a := begin(site, made[next].number, data)
-				done := func(r tidewater.Result) {
-					w.endWith(a, id, r)
-					if r.Err == nil {
-						committed.Store(r.Seq)
-					} else if errors.Is(r.Err, tidewater.ErrRefused) && !errors.Is(r.Err, tidewater.ErrClientClosed) {
-						refused.Store(true)
-					}
-				}
-				w.send(client, data, done)
+			for ; next < uint64(len(made)) && !failed.Load(); next++ {
+				w.sendInSession(client, site, next+1, made[next], &committed, &failed)
 			}
 		}
 		if w.offering.Err() != nil {
 			_ = client.Flush(w.ctx) // finish reports a wait that does not end
 		}
 		client.Close()
-		if w.offering.Err() != nil {
-			return
-		}
-		if refused.Swap(false) {
-			client, made, next = w.dial(site), nil, 0
-			committed.Store(0)
-			continue
-		}
-		next = committed.Load() - min(committed.Load(), random.Uint64N(50))
-		client = w.dial(site, tidewater.Resume(id, next+1))
 	}
+}
+
+// sendInSession sends the command that must get some number.
+func (w *workload) sendInSession(client *tidewater.Client, site string, seq uint64, c command, committed *atomic.Uint64, failed *atomic.Bool) {
+	id, data := client.ID(), c.bytes()
+	a := begin(site, c.number, data)
+	w.send(client, data, func(r tidewater.Result) {
+		w.endWith(a, id, r)
+		if r.Seq != 0 && r.Seq != seq {
+			w.trouble("command %d of client %d got the number %d", seq, id, r.Seq)
+		}
+		if r.Err == nil {
+			committed.Store(seq)
+		} else {
+			failed.Store(true)
+		}
+	})
 }
 
 // submitImpatiently gives up on commands at any stage, and tries some that are too large.

@@ -196,7 +196,9 @@ func (c *checker) checkAnswers() {
 			}
 		case Expired:
 			later := c.named[Name{a.Name.Client, a.Name.Seq + RetryWindow}]
-			if cmd.index == 0 || later == nil || later.first.Call > a.Return {
+			pushedOut := later != nil && later.first.Call <= a.Return
+			trimmed := c.trimAsked(cmd.index+1, a.Return) || c.aged(cmd.index, a.Return)
+			if cmd.index == 0 || (!pushedOut && !trimmed) {
 				c.breach(SafeRetry, "%s called %v expired at %s, within the window", a.Core, a.Name, clock(a.Return))
 			}
 		case Early:

@@ -75,9 +75,7 @@ func TestDataOfFormat2OpensWhole(t *testing.T) {
 	for last := 13; last <= 14; last++ { // The second start reads what the first has migrated.
 		cores, as, stop := serveReleased(t, dir, data)
 		ctx, app := testContext(t), devcluster.CredentialsFile(dir, "app")
-		client := must(tidewater.Dial(ctx, app, cores, tidewater.Resume(12, 1)))(t)
-		equal(t, "the index of a repeat", must(client.Submit(ctx, []byte("command 12")))(t), 12)
-		client.Close()
+		equal(t, "the index of a repeat", repeat(t, app, cores[0], 12, 1, "command 12"), "12")
 		equal(t, "the next index", succeeds(t, "", as("new", "submit", fmt.Sprint("command ", last))...), fmt.Sprintln(last))
 		checkFormat2(t, as, last)
 		c := must(first(ctx, t, app, cores[0], tidewater.Position{Index: 13, Epoch: format2Epoch}))(t)

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -9,8 +8,6 @@ import (
 
 	"tidewater.example/tidewater"
 	"tidewater.example/tidewater/internal/devcluster"
-	"tidewater.example/tidewater/internal/identity"
-	"tidewater.example/tidewater/internal/transport"
 )
 
 // releasedFolder returns a copy of what the first release wrote.
@@ -40,20 +37,16 @@ func TestReleasedDataOpensWhole(t *testing.T) {
 	cores, as, stop := serveReleased(t, dir, data)
 	defer stop()
 
-	// The cores remember the client, also from before the checkpoint. But that release kept no
-	// digests, so nobody can tell whether a trimmed command had the bytes that are sent now.
-	client := must(tidewater.Dial(ctx, devcluster.CredentialsFile(dir, "operator"), cores, tidewater.Resume(1, 2)))(t)
-	defer client.Close()
-	for seq := 2; seq < 7; seq++ {
-		if index, err := client.Submit(ctx, []byte("other bytes")); !errors.Is(err, tidewater.ErrExpired) {
-			t.Errorf("other bytes under the trimmed number %d got index %d and the error %v", seq, index, err)
-		}
+	// The cores remember the client, also from before the checkpoint. But nobody can
+	// tell whether a trimmed command had the bytes that are sent now.
+	operator := devcluster.CredentialsFile(dir, "operator")
+	for seq := range uint64(6) {
+		equal(t, "other bytes under a trimmed number", repeat(t, operator, cores[0], 1, seq+1, "other bytes"), "out_of_range")
 	}
-	equal(t, "the index of a repeat", must(client.Submit(ctx, []byte("command 7")))(t), 7)
-	operator := transport.HTTPClient(must(identity.Load(devcluster.CredentialsFile(dir, "operator")))(t), nil, identity.Core)
-	defer operator.CloseIdleConnections()
-	contains(t, "the answer in JSON", post(t, operator, "https://"+cores[0]+"/tidewater.v1.SubmitService/Submit", "application/json",
-		strings.NewReader(`{"client":1,"seq":2,"data":"b3RoZXI="}`)), "out_of_range")
+	equal(t, "the index of a repeat", repeat(t, operator, cores[0], 1, 7, "command 7"), "7")
+	client := must(tidewater.Dial(ctx, operator, cores, tidewater.Session("first", 1)))(t)
+	client.Close()
+	equal(t, "the last number, of a command that was in no block", client.LastSeq(), 12)
 
 	succeeds(t, "", "issue", "--authority", dir, "client", "new")
 	equal(t, "the next index", succeeds(t, "", as("new", "submit", "command 13")...), "13\n")

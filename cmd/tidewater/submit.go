@@ -26,13 +26,15 @@ const maxReportedFailures = 3
 
 type submitCommand struct {
 	clusterFlags
-	Timeout  time.Duration `help:"Give up after this long without any answer; 0 never does." default:"1m"`
-	JSON     bool          `help:"Standard input is what \"tail --json\" printed: submit each line's data."`
-	Commands []argument    `arg:"" optional:"" sep:"none" help:"The commands. Default: each line of standard input."`
+	Timeout time.Duration `help:"Give up after this long without any answer; 0 never does." default:"1m"`
+	JSON    bool          `help:"Standard input is what \"tail --json\" printed: submit each line's data."`
+	sessionFlags
+	Commands []argument `arg:"" optional:"" sep:"none" help:"The commands. Default: each line of standard input."`
 }
 
 // submission is one run of the command. One goroutine sends, and another prints.
 type submission struct {
+	command *submitCommand
 	client  *submit.Client
 	sent    atomic.Int64
 	results chan numberedResult
@@ -41,7 +43,7 @@ type submission struct {
 }
 
 type numberedResult struct {
-	line int64
+	line uint64
 	tidewater.Result
 }
 
@@ -53,15 +55,28 @@ func (c *submitCommand) Run(ctx context.Context) error {
 	if len(cluster.cores) == 0 {
 		return errors.New("give --cores")
 	}
+	if c.EndSession != nil {
+		return c.endSession(ctx, cluster.credentials, cluster.cores)
+	}
 	commands, err := c.input(ctx)
 	if err != nil {
 		return err
 	}
-	client, err := submit.Start(submit.Config{Credentials: cluster.credentials, Cores: cluster.cores, StopAtRefusal: true})
+	config := submit.Config{Credentials: cluster.credentials, Cores: cluster.cores, StopAtRefusal: true}
+	if err := c.configure(&config); err != nil {
+		return err
+	}
+	client, err := submit.Start(config)
 	if err != nil {
 		return err
 	}
-	s := &submission{client: client, results: make(chan numberedResult, tidewater.RetryWindow)}
+	defer client.Close()
+	if c.Session != nil {
+		if err := c.openSession(ctx, client); err != nil {
+			return err
+		}
+	}
+	s := &submission{command: c, client: client, results: make(chan numberedResult, tidewater.RetryWindow)}
 	// Ending input stops the sending. Ending ctx ends the client as well, and so
 	// gives every command its result.
 	ctx, s.end = context.WithCancelCause(ctx)
@@ -107,15 +122,24 @@ var errAllSent = errors.New("all commands were sent")
 // send returns why it stopped. It stops at a command that is refused at once, so
 // that each line of output belongs to the same line of input.
 func (s *submission) send(ctx context.Context, commands iter.Seq2[[]byte, error]) error {
+	var read uint64
+	committed := s.client.LastSeq()
 	for data, err := range commands {
-		line := s.sent.Load() + 1
-		if err == nil {
+		read++
+		switch line := read; {
+		case err != nil:
+		case line <= committed:
+			err = s.command.skip(ctx, s.client, line, data)
+		default:
 			s.sent.Add(1)
 			err = s.client.Send(ctx, data, func(r tidewater.Result) { s.results <- numberedResult{line, r} })
 		}
 		if err != nil {
-			return fmt.Errorf("command %d, and any after it: %w", line, err)
+			return fmt.Errorf("command %d, and any after it: %w", read, err)
 		}
+	}
+	if read < committed {
+		return fmt.Errorf("the session has %d commands, and the input only %d: give the same input from its start", committed, read)
 	}
 	return errAllSent
 }

@@ -18,7 +18,7 @@ func TestSubmitCommitsTheBytesThatItIsGiven(t *testing.T) {
 
 func TestSubmitNamesTheFirstLinesThatFailedInWhateverOrderItLearnsOfThem(t *testing.T) {
 	var failed failures
-	for _, line := range []int64{90, 91, 92, 93, 7, 8, 9, 10} {
+	for _, line := range []uint64{90, 91, 92, 93, 7, 8, 9, 10} {
 		failed.add(numberedResult{line, tidewater.Result{Err: tidewater.ErrRefused}})
 	}
 	var told strings.Builder

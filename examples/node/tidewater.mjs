@@ -14,6 +14,7 @@ const maxCommandBytes = 1 << 20;
 export class Tidewater {
   #agent;
   #client;
+  #turn;
   #seq = 0;
   #last = Promise.resolve();
 
@@ -25,15 +26,24 @@ export class Tidewater {
     this.receivers = [...receivers];
   }
 
+  // Opens a session, and shuts out its earlier processes. Resolves to its id, to store and give next time, and to how
+  // many of its commands are committed: submit those after them. Call it first, and again after a rejected submit.
+  async open(session, id = "0") {
+    await this.#last.catch(() => {});
+    const { client, turn, lastSeq } = await this.#call(this.cores, "SubmitService/Open", { session, client: id });
+    [this.#client, this.#turn, this.#seq, this.#last] = [client, turn, Number(lastSeq), Promise.resolve()];
+    return { id: client, lastSeq: this.#seq };
+  }
+
   // Commits data exactly once, and resolves to its index. Calls are committed
   // one at a time, in order. If one is rejected, its outcome is unknown, and all
   // later ones are rejected too, because they could only be committed after it.
   submit(data) {
     const bytes = Buffer.from(data);
-    if (bytes.length > maxCommandBytes) return Promise.reject(new RangeError("a command is at most 1 MiB"));
     return (this.#last = this.#last.then(async () => {
+      if (bytes.length > maxCommandBytes) throw new RangeError("a command is at most 1 MiB");
       this.#client ??= (await this.#call(this.cores, "SubmitService/Register", {})).client;
-      const command = { client: this.#client, seq: ++this.#seq, data: bytes.toString("base64") };
+      const command = { client: this.#client, turn: this.#turn, seq: ++this.#seq, data: bytes.toString("base64") };
       return BigInt((await this.#call(this.cores, "SubmitService/Submit", command)).index);
     }));
   }

@@ -18,7 +18,6 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
-	"tidewater.example/tidewater/internal/codec"
 	"tidewater.example/tidewater/internal/facts"
 	"tidewater.example/tidewater/internal/fleet"
 	"tidewater.example/tidewater/internal/identity"
@@ -61,7 +60,8 @@ func (l *factLog) decide(_ context.Context, m facts.Motion) error {
 		return err
 	}
 	batch := p.Take(l.docket)
-	l.docket, l.bytes = l.docket.Judge(stream.ReadEntry(codec.NewReader(batch)), stream.Header{}), l.bytes+len(batch)
+	motion, _ := facts.MotionIn(batch)
+	l.docket, l.bytes = l.docket.Judge(motion, stream.Header{}), l.bytes+len(batch)
 	return nil
 }
 

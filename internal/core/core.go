@@ -157,7 +157,7 @@ func Start(ctx context.Context, config Config) (_ *Core, err error) {
 		return nil, err
 	}
 	c.relay.Withhold(c.whyWithhold())
-	c.intake = intake.New(c.recall)
+	c.intake = intake.New(intake.Core{Recall: c.recall, ReadBlock: c.log.ReadBlock})
 	c.intake.Mount(c.node)
 	c.node.Describe(c.relay.Describe)
 	c.node.Describe(c.describe)
@@ -208,10 +208,10 @@ func (c *Core) openLog() (whole bool, _ error) {
 	return state.Voter.Whole, nil
 }
 
-func (c *Core) recall(asker sequencer.Holder, client stream.ClientID, from uint64) sequencer.Recalled {
+func (c *Core) recall(from sequencer.Origin, first uint64, count int) []sequencer.Outcome {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.seq.Recall(asker, client, from)
+	return c.seq.Recall(from, first, count)
 }
 
 func (c *Core) now() time.Duration { return time.Since(c.start) }

@@ -112,10 +112,10 @@ func (r Reseat) apply(s *State, block stream.Header) Verdict {
 	return Verdict{}
 }
 
-// Reseats reports whether a batch is a Reseat. A motion is alone in its batch.
+// Reseats reports whether a batch is a Reseat.
 func Reseats(batch []byte) bool {
-	entry := stream.ReadEntry(codec.NewReader(batch))
-	if !IsMotion(entry) {
+	entry, is := MotionIn(batch)
+	if !is {
 		return false
 	}
 	r := codec.NewReader(entry.Data)

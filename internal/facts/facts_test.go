@@ -4,14 +4,16 @@ import (
 	"errors"
 	"testing"
 
-	"tidewater.example/tidewater/internal/codec"
 	"tidewater.example/tidewater/internal/stream"
 )
 
 // end is a block whose last command has index 100.
 var end = stream.Header{Number: 1, FirstIndex: 1, Count: 100}
 
-func take(p *Proposer, d Docket) stream.Entry { return stream.ReadEntry(codec.NewReader(p.Take(d))) }
+func take(p *Proposer, d Docket) stream.Entry {
+	motion, _ := MotionIn(p.Take(d))
+	return motion
+}
 
 // decide judges a motion as a core would, and returns its proposer's answer.
 func decide(t *testing.T, d *Docket, m Motion) error {

@@ -118,7 +118,7 @@ func (p *Proposer) Take(d Docket) []byte {
 		o.seen = d.Count
 	}
 	o.tried, o.sent = true, true
-	return stream.AppendEntry(nil, stream.Entry{Seq: o.id, Data: append(codec.AppendFixed(nil, o.seen), o.motion...)})
+	return batchOf(stream.Entry{Seq: o.id, Data: append(codec.AppendFixed(nil, o.seen), o.motion...)})
 }
 
 // Settle ends the proposals that a docket has judged, or never will. If the core has

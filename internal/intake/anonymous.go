@@ -35,8 +35,8 @@ type standIn struct {
 
 func (s standIn) idle() bool { return time.Since(s.usedAt) > anonymousIdle+maxUnaryWait }
 
-func (a *anonymous) submit(ctx context.Context, in *Intake, holder sequencer.Holder, data []byte) (id uint64, result submit.Result) {
-	client, err := a.get(in, holder)
+func (a *anonymous) submit(ctx context.Context, in *Intake, name string, data []byte) (id uint64, result submit.Result) {
+	client, err := a.get(in, name)
 	if err != nil {
 		return 0, submit.Result{Err: fmt.Errorf("%w: %w", submit.ErrRefused, err)}
 	}
@@ -49,16 +49,17 @@ func (a *anonymous) submit(ctx context.Context, in *Intake, holder sequencer.Hol
 	return client.ID(), result
 }
 
-func (a *anonymous) get(in *Intake, holder sequencer.Holder) (client *submit.Client, err error) {
+func (a *anonymous) get(in *Intake, name string) (client *submit.Client, err error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.closed {
 		return nil, submit.ErrClosed
 	}
+	holder := sequencer.HolderOf(name)
 	s := a.standIns[holder]
 	if s.idle() { // or missing
 		a.drop(standIn.idle)
-		if s.Client, err = submit.Start(submit.Config{Cores: []string{"this core"}, Open: in.Opener(holder)}); err != nil {
+		if s.Client, err = submit.Start(submit.Config{Cores: []string{"this core"}, Open: in.Opener(name)}); err != nil {
 			return nil, err
 		}
 	}
@@ -82,10 +83,10 @@ func (a *anonymous) close() {
 	a.drop(func(standIn) bool { return true })
 }
 
-// Opener returns a way straight to this intake, for a holder.
-func (in *Intake) Opener(holder sequencer.Holder) submit.Opener {
+// Opener returns a way straight to this intake, for a name in credentials.
+func (in *Intake) Opener(name string) submit.Opener {
 	return func(ctx context.Context, _ string) (submit.Stream, error) {
-		call := &localCall{in: in, session: in.open(holder)}
+		call := &localCall{in: in, session: in.open(name)}
 		call.ctx, call.stop = context.WithCancelCause(ctx)
 		context.AfterFunc(call.ctx, func() { in.end(call.session) })
 		return call, nil

@@ -7,8 +7,6 @@ import (
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/sequencer"
-	"tidewater.example/tidewater/internal/stream"
-	"tidewater.example/tidewater/internal/submit"
 )
 
 const (
@@ -22,9 +20,6 @@ const (
 	holderUnanswered = 1 << 21
 )
 
-// Recall is sequencer.Sequencer.Recall, for any goroutine.
-type Recall func(asker sequencer.Holder, client stream.ClientID, from uint64) sequencer.Recalled
-
 // unanswered is a command that a session has sent. An outcome names only a number,
 // under which another caller may have sent other bytes.
 type unanswered struct {
@@ -36,7 +31,7 @@ type unanswered struct {
 func digestsOf(commands [][]byte) []sequencer.Digest {
 	digests := make([]sequencer.Digest, len(commands))
 	for i, data := range commands {
-		digests[i] = sequencer.DigestOf(data)
+		digests[i] = sequencer.DigestOf(nil, data)
 	}
 	return digests
 }
@@ -81,45 +76,50 @@ func (s *session) judged(seq uint64) {
 
 var verdicts = [...]v1.Verdict{
 	sequencer.Early:      v1.Verdict_VERDICT_EARLY,
-	sequencer.Expired:    v1.Verdict_VERDICT_EXPIRED,
+	sequencer.Registered: v1.Verdict_VERDICT_COMMITTED,
+	sequencer.Crowded:    v1.Verdict_VERDICT_REFUSED,
 	sequencer.Forgotten:  v1.Verdict_VERDICT_FORGOTTEN,
 	sequencer.Foreign:    v1.Verdict_VERDICT_FOREIGN,
 	sequencer.Superseded: v1.Verdict_VERDICT_SUPERSEDED,
 }
 
-// hear passes on an outcome of the session's client.
-func (s *session) hear(o *sequencer.Outcome) {
-	if o.Holder != 0 && o.Holder != s.holder.id {
+// hear passes on an outcome of a session's client.
+func (in *Intake) hear(s *session, o *sequencer.Outcome) {
+	if (o.Holder != 0 && o.Holder != s.holder.id) || o.Turn != s.turn {
 		return
 	}
-	if o.Verdict == sequencer.Superseded && (s.process == 0 || s.process >= o.Process) { // another call's attempt
-		return
-	}
-	for seq := o.Seq; seq < min(o.Seq+o.Count, s.sentEnd); seq++ {
-		switch i := seq - o.Seq; {
-		case o.Verdict == sequencer.Committed:
-			s.committed(seq, sequencer.Remembered{Index: o.Index + i, Digest: o.Digests[i]})
-		case o.Verdict == sequencer.Early && !submit.IsProbe(seq):
-			s.judged(seq)
-		default:
-			s.settle(seq)
+	end := min(o.Seq+o.Count, s.sentEnd)
+	switch {
+	case o.Verdict == sequencer.Uncached:
+		if o.Seq < end {
+			in.search(s.holder, *o)
 		}
-	}
-	if o.Verdict != sequencer.Committed {
-		s.answer(&v1.Answer{Verdict: verdicts[o.Verdict], FirstSeq: o.Seq, Count: o.Count, Index: o.Index, Process: o.Process, Block: o.Block})
+	case o.Verdict.Used():
+		for seq := o.Seq; seq < end; seq++ {
+			s.used(seq, o)
+		}
+	case o.Call == s.call:
+		for seq := o.Seq; seq < end; seq++ {
+			if o.Verdict == sequencer.Early {
+				s.judged(seq)
+			} else {
+				s.settle(seq)
+			}
+		}
+		s.answer(&v1.Answer{Verdict: verdicts[o.Verdict], FirstSeq: o.Seq, Count: o.Count, Index: o.Index})
 	}
 }
 
-// committed acknowledges a command if the session sent those very bytes.
-func (s *session) committed(seq uint64, command sequencer.Remembered) {
+// used answers a command whose number is used. It is acknowledged if the session sent those very bytes.
+func (s *session) used(seq uint64, o *sequencer.Outcome) {
 	own, sent := s.settle(seq)
 	if !sent {
 		return
 	}
-	verdict, index := v1.Verdict_VERDICT_COMMITTED, command.Index
-	if !command.Digest.Known() {
+	verdict, index := v1.Verdict_VERDICT_COMMITTED, o.Index+seq-o.Seq
+	if o.Verdict == sequencer.Expired {
 		verdict, index = v1.Verdict_VERDICT_EXPIRED, 0
-	} else if command.Digest != own.digest {
+	} else if o.Digests[seq-o.Seq] != own.digest {
 		verdict, index = v1.Verdict_VERDICT_CONFLICT, 0
 	}
 	if answers := s.next.GetAnswers(); len(answers) > 0 {
@@ -164,35 +164,18 @@ func (in *Intake) unlocked(run func()) {
 	run()
 }
 
-// refuse turns an attempt down. Those of its commands that an earlier attempt got
-// committed are answered first, which takes no room on the disk.
-func (in *Intake) refuse(s *session, first uint64, count int) {
-	var known sequencer.Recalled
-	client := s.client
-	if in.unlocked(func() { known = in.recall(s.holder.id, client, first) }); s.ended {
+// refuse turns an attempt down. Those of its numbers that are used are answered, which takes no room on the disk.
+func (in *Intake) refuse(s *session, from sequencer.Origin, first uint64, count int) {
+	var used []sequencer.Outcome
+	in.unlocked(func() { used = in.core.Recall(from, first, count) })
+	if s.ended {
 		return
 	}
-	for i, command := range known.Commands[:min(len(known.Commands), count)] {
-		s.committed(known.First+uint64(i), command)
+	for i := range used {
+		in.hear(s, &used[i])
+		first, count = first+used[i].Count, count-int(used[i].Count)
 	}
-	s.drop(v1.Verdict_VERDICT_REFUSED, first, count)
-}
-
-// answerRecall tells a session what is committed under a client's numbers.
-func (in *Intake) answerRecall(s *session, client stream.ClientID, from uint64, most uint32) {
-	if in.state.away() { // its table may be of a history that a restore has undone
-		return
+	if count > 0 {
+		s.drop(v1.Verdict_VERDICT_REFUSED, first, count)
 	}
-	r := new(v1.Recalled)
-	in.unlocked(func() {
-		known := in.recall(s.holder.id, client, from)
-		r.FirstSeq, r.OldestSeq, r.Sender = known.First, known.Oldest, submit.EncodeSender(known.Sender)
-		if most != 0 && uint64(most) < uint64(len(known.Commands)) {
-			known.Commands = known.Commands[:most]
-		}
-		for _, command := range known.Commands {
-			r.Indexes, r.Digests = append(r.Indexes, command.Index), append(r.Digests, uint64(command.Digest))
-		}
-	})
-	s.response().Recalled = r
 }

@@ -8,12 +8,12 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/intake"
 	"tidewater.example/tidewater/internal/sequencer"
-	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/submit"
 )
 
@@ -71,7 +71,7 @@ func TestOfTwoCallsWithOneNumberOnlyOneIsAcknowledged(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
-		c.order(c.takeAll())
+		c.order(c.takeAll()...)
 		for i, want := range []v1.Verdict{v1.Verdict_VERDICT_FOREIGN, v1.Verdict_VERDICT_COMMITTED, v1.Verdict_VERDICT_CONFLICT} {
 			if r, _ := calls[i].Receive(); len(r.GetAnswers()) != 1 || r.GetAnswers()[0].GetVerdict() != want {
 				t.Errorf("call %d got %v, want %v", i, r, want)
@@ -86,108 +86,59 @@ func TestAClientEndsWhenAnotherUsesItsID(t *testing.T) {
 		c := newCluster(t, 1, sequencer.DefaultLimits)
 		old := c.registered()
 		c.serve()
-		expectCommit(t, <-c.send(c.client(submit.Config{Client: old.ID(), NextSeq: 1}), "new"), 1, 1)
+		c.order(attempt(old.ID(), 1, "new"))
 		expectError(t, (<-c.send(old, "old")).Err, submit.ErrRefused, submit.ErrConflict)
-		stranger := c.client(submit.Config{Client: old.ID(), NextSeq: 2, Open: c.cores[0].Opener(sequencer.HolderOf("other"))})
-		expectError(t, (<-c.send(stranger, "foreign")).Err, submit.ErrForeign)
 		c.expectLog("new")
 	})
 }
 
-// B was refused, C and D got the numbers from B's on, and the application stored no result.
-func TestResumingAfterARefusalThatWasNotStored(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := newCluster(t, 3, sequencer.DefaultLimits)
-		first := c.registered()
-		c.serve()
-		<-c.send(first, "A")
-		c.setState(intake.Refusing("disk"))
-		expectError(t, (<-c.send(first, "B")).Err, submit.ErrRefused)
-		c.setState(intake.Serving)
-		synctest.Wait()
-		<-c.send(first, "C")
-		<-c.send(first, "D")
-		first.Close()
-
-		resumed := c.client(submit.Config{Client: first.ID(), NextSeq: 2})
-		var results []<-chan submit.Result
-		for _, data := range []string{"B", "C", "D", "E"} {
-			results = append(results, c.send(resumed, data))
-		}
-		expectError(t, (<-results[0]).Err, submit.ErrRefused, submit.ErrConflict)
-		for i, result := range results[1:] {
-			expectCommit(t, <-result, uint64(i+2), uint64(i+2))
-		}
-		c.expectLog("A", "C", "D", "E")
-	})
-}
-
-func TestAForgottenClientThatResumesCallsNoCommittedCommandRefused(t *testing.T) {
+func TestAForgottenClientEnds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		limits := sequencer.DefaultLimits
 		limits.Clients = 2
 		c := newCluster(t, 1, limits)
 		first := c.registered()
 		c.serve()
-		committed := []string{"A", "B", "C"}
-		for _, data := range committed {
-			<-c.send(first, data)
-		}
+		<-c.send(first, "A")
 		<-c.send(c.client(submit.Config{}), "x")
 		<-c.send(c.client(submit.Config{}), "y")
-		resumed := c.client(submit.Config{Client: first.ID(), NextSeq: 1})
-		for i, data := range committed {
-			err := resumed.Submit(within(t, time.Minute), []byte(data)).Err
-			expectError(t, err, submit.ErrUnknown, submit.ErrForgotten)
-			if unknown, is := errors.AsType[*submit.UnknownError](err); is && unknown.Seq != uint64(i+1) {
-				t.Errorf("%s has the number %d", data, unknown.Seq)
+		expectError(t, c.session("app", first.ID()).Ready(t.Context()), submit.ErrForgotten)
+		expectError(t, first.Submit(within(t, time.Minute), []byte("B")).Err, submit.ErrUnknown, submit.ErrForgotten)
+		expectError(t, first.Submit(within(t, time.Minute), []byte("C")).Err, submit.ErrRefused, submit.ErrForgotten)
+		c.expectLog("A", "x", "y")
+	})
+}
+
+// The answers are lost with a start, after which no cache has the commands.
+func TestARepeatIsAnsweredFromTheLog(t *testing.T) {
+	for _, state := range []intake.State{intake.Serving, intake.Refusing("disk")} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newCluster(t, 1, sequencer.DefaultLimits)
+			id := c.registered().ID()
+			for i, data := range []string{"trimmed", "same", "first bytes"} {
+				c.order(attempt(id, uint64(i+1), data))
 			}
-		}
-		expectError(t, first.Submit(within(t, time.Minute), []byte("D")).Err, submit.ErrUnknown, submit.ErrForgotten)
-		expectError(t, first.Submit(within(t, time.Minute), []byte("E")).Err, submit.ErrRefused, submit.ErrForgotten)
-		c.expectLog("A", "B", "C", "x", "y")
-	})
-}
-
-func TestAClientThatIsForgottenWhileItResumesEnds(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		limits := sequencer.DefaultLimits
-		limits.Clients = 2
-		c := newCluster(t, 1, limits)
-		first := c.registered()
-		stop := c.serve()
-		<-c.send(first, "A")
-		stop()
-		result := c.send(c.client(submit.Config{Client: first.ID(), NextSeq: 1}), "A")
-		others := []sequencer.Submitted{{Entry: stream.Entry{Seq: 1}}, {Entry: stream.Entry{Seq: 2}}}
-		c.order(append(c.takeAll(), sequencer.EncodeBatch(others)...)) // its probe, and two who push it out
-		c.serve()
-		select {
-		case r := <-result:
-			expectError(t, r.Err, submit.ErrUnknown, submit.ErrForgotten)
-		case <-time.After(time.Minute):
-			t.Error("no result")
-		}
-	})
-}
-
-func TestANumberIsNotReusedBeforeItsRefusalIsStored(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := newCluster(t, 1, sequencer.DefaultLimits)
-		client := c.registered()
-		c.serve()
-		c.setState(intake.Refusing("disk"))
-		if err := client.Send(t.Context(), []byte("B"), func(submit.Result) { time.Sleep(time.Minute) }); err != nil {
-			t.Fatal(err)
-		}
-		synctest.Wait()
-		c.setState(intake.Serving)
-		synctest.Wait()
-		next := c.send(client, "C")
-		time.Sleep(time.Second)
-		c.expectLog()
-		expectCommit(t, <-next, 1, 1)
-	})
+			c.startFrom(c.checkpoint())
+			c.trimmed = 2
+			c.setState(state)
+			c.serve()
+			call := c.call("app")
+			commands := [][]byte{[]byte("trimmed"), []byte("same"), []byte("other bytes")}
+			if err := call.Send(&v1.PipelineRequest{Client: id, FirstSeq: 1, Commands: commands}); err != nil {
+				t.Fatal(err)
+			}
+			synctest.Wait()
+			r, _ := call.Receive()
+			want := &v1.PipelineResponse{Answers: []*v1.Answer{
+				{Verdict: v1.Verdict_VERDICT_EXPIRED, FirstSeq: 1, Count: 1},
+				{Verdict: v1.Verdict_VERDICT_COMMITTED, FirstSeq: 2, Count: 1, Index: 2},
+				{Verdict: v1.Verdict_VERDICT_CONFLICT, FirstSeq: 3, Count: 1},
+			}}
+			if !proto.Equal(&v1.PipelineResponse{Answers: r.GetAnswers()}, want) {
+				t.Errorf("got %v, want %v", r, want)
+			}
+		})
+	}
 }
 
 func TestCommittedCommandsAreAnsweredWhileTheDiskIsLow(t *testing.T) {
@@ -205,14 +156,11 @@ func TestCommittedCommandsAreAnsweredWhileTheDiskIsLow(t *testing.T) {
 			}
 		}
 		time.Sleep(time.Second)
-		c.order(batch)
+		c.order(batch...)
 		if err := client.Flush(within(t, time.Second)); err != nil {
 			t.Fatal(err)
 		}
 		expectCommit(t, <-logged, 1, 1)
 		expectError(t, (<-queued).Err, submit.ErrRefused)
-
-		resumed := c.client(submit.Config{Client: client.ID(), NextSeq: 1})
-		expectCommit(t, resumed.Submit(within(t, time.Second), []byte("logged")), 1, 1)
 	})
 }

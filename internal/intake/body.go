@@ -14,7 +14,6 @@ import (
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
 	"tidewater.example/tidewater/internal/rpc"
-	"tidewater.example/tidewater/internal/sequencer"
 	"tidewater.example/tidewater/internal/submit"
 )
 
@@ -33,7 +32,7 @@ func visitOf(ctx context.Context) visit { return ctx.Value(visitKey{}).(visit) }
 // Connect reads it.
 func (in *Intake) withSession(handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		v, ctx := visit{session: in.open(sequencer.HolderOf(rpc.Caller(r.Context()).Name))}, r.Context()
+		v, ctx := visit{session: in.open(rpc.Caller(r.Context()).Name)}, r.Context()
 		defer in.end(v.session)
 		defer in.join(v.session, r.RemoteAddr)()
 		body := newUpload(w, r.Body, in.uploadPatience)

@@ -63,7 +63,7 @@ func TestRefusalSparesWhatMayBeLogged(t *testing.T) {
 		if time.Sleep(time.Minute); len(logged) > 0 {
 			t.Fatalf("a command that a core has taken ended with %v", (<-logged).Err)
 		}
-		c.order(batch)
+		c.order(batch...)
 		c.setState(intake.Serving)
 		synctest.Wait() // until the client has heard that
 		c.serve()
@@ -198,55 +198,34 @@ func TestAnUnsentCommandIsRefusedAlsoAheadOfOthers(t *testing.T) {
 	})
 }
 
-func TestResumeAndForget(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		limits := sequencer.DefaultLimits
-		limits.Window, limits.Clients = 2, 2
-		c := newCluster(t, 1, limits)
-		first := c.registered()
-		c.serve()
-		for _, data := range []string{"a", "b", "c"} {
-			<-c.send(first, data)
-		}
-		resumed := c.client(submit.Config{Client: first.ID(), NextSeq: 1})
-		expectError(t, (<-c.send(resumed, "a")).Err, submit.ErrExpired)
-		for i, data := range []string{"b", "c", "d"} {
-			expectCommit(t, <-c.send(resumed, data), uint64(i+2), uint64(i+2))
-		}
-		ahead := c.client(submit.Config{Client: first.ID(), NextSeq: 9})
-		expectError(t, ahead.Submit(within(t, 100*time.Millisecond), []byte("gap")).Err, submit.ErrUnknown, submit.ErrSequenceGap)
-
-		// The earlier process may have sent it, so no refusal can be certain.
-		c.setState(intake.Refusing("disk"))
-		expectError(t, resumed.Submit(within(t, time.Minute), []byte("e")).Err, submit.ErrUnknown)
-		c.setState(intake.Serving)
-		expectCommit(t, <-c.send(resumed, "f"), 6, 6)
-
-		<-c.send(c.client(submit.Config{}), "x")
-		<-c.send(c.client(submit.Config{}), "y")
-		expectError(t, (<-c.send(resumed, "g")).Err, submit.ErrUnknown, submit.ErrForgotten)
-		expectError(t, (<-c.send(resumed, "h")).Err, submit.ErrUnknown, submit.ErrForgotten)
-		c.expectLog("a", "b", "c", "d", "e", "f", "x", "y")
-	})
-}
-
-// A core that lags tells a resumed client what became of its predecessor's attempts,
-// and probes, for any length of time.
-func TestAnOldEarlyVerdictDoesNotEndAResumedClient(t *testing.T) {
+// A core that lags tells of old attempts for any length of time.
+func TestAnOldEarlyVerdictDoesNotEndAClient(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t, 1, sequencer.DefaultLimits)
-		first := c.registered()
+		client := c.registered()
 		stop := c.serve()
-		expectCommit(t, <-c.send(first, "a"), 1, 1)
+		expectCommit(t, <-c.send(client, "a"), 1, 1)
 		stop()
-		result := c.send(c.client(submit.Config{Client: first.ID(), NextSeq: 2}), "b")
+		result := c.send(client, "b")
 		for range 60 {
-			c.replayEarly(first.ID(), 2)
-			c.replayEarly(first.ID(), uint64(submit.NewProbe()))
+			c.replayEarly(client.ID(), 2)
 			time.Sleep(time.Second)
 		}
 		c.serve()
 		expectCommit(t, <-result, 2, 2)
+	})
+}
+
+func TestAClientEndsIfTheCoresHaveLostWhatTheyAcknowledged(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1, sequencer.DefaultLimits)
+		client := c.registered()
+		old := c.checkpoint()
+		c.serve()
+		expectCommit(t, <-c.send(client, "lost"), 1, 1)
+		c.startFrom(old)
+		expectError(t, (<-c.send(client, "next")).Err, submit.ErrUnknown, submit.ErrForgotten)
+		c.expectLog()
 	})
 }
 

@@ -22,16 +22,16 @@ func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
 // cluster is real intakes and a real sequencer, with the test in place of agreement.
 type cluster struct {
-	// mostRecalled is the longest list of commands that a core was asked for.
-	mostRecalled int
-
 	t     testing.TB
 	cores []*intake.Intake
 
 	mu        sync.Mutex // guards the fields below
 	sequencer *sequencer.Sequencer
-	slots     uint64
-	log       []stream.Entry // the command of index i is at i-1
+	limits    sequencer.Limits
+	blocks    []stream.Block
+	// trimmed counts the blocks that cannot be read.
+	trimmed uint64
+	log     []stream.Command // the command of index i is at i-1
 }
 
 func newCluster(t testing.TB, cores int, limits sequencer.Limits) *cluster {
@@ -39,9 +39,9 @@ func newCluster(t testing.TB, cores int, limits sequencer.Limits) *cluster {
 	if err != nil {
 		t.Fatal(err)
 	}
-	c := &cluster{t: t, sequencer: s}
+	c := &cluster{t: t, sequencer: s, limits: limits}
 	for range cores {
-		in := intake.New(c.recall)
+		in := intake.New(c.core())
 		in.SetState(intake.Serving)
 		c.cores = append(c.cores, in)
 		t.Cleanup(in.Close)
@@ -49,28 +49,66 @@ func newCluster(t testing.TB, cores int, limits sequencer.Limits) *cluster {
 	return c
 }
 
-func (c *cluster) recall(asker sequencer.Holder, client stream.ClientID, from uint64) sequencer.Recalled {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	known := c.sequencer.Recall(asker, client, from)
-	c.mostRecalled = max(c.mostRecalled, len(known.Commands))
-	return known
+func (c *cluster) core() intake.Core {
+	return intake.Core{
+		Recall: func(from sequencer.Origin, first uint64, count int) []sequencer.Outcome {
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			return c.sequencer.Recall(from, first, count)
+		},
+		ReadBlock: func(number uint64) (stream.Block, error) {
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			if number <= c.trimmed {
+				return stream.Block{}, fmt.Errorf("block %d is trimmed", number)
+			}
+			return c.blocks[number-1], nil
+		},
+	}
 }
 
-// order commits a batch.
-func (c *cluster) order(batch []byte) {
-	if batch == nil {
-		return
-	}
+// checkpoint returns what the sequencer would start from now.
+func (c *cluster) checkpoint() record.State {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.slots++
-	outcomes := c.sequencer.Apply(record.Batch{Entries: batch}, nil)
-	cut, _ := c.sequencer.Seal(c.slots)
-	c.log = append(c.log, entries(cut.Block().Body)[:cut.Header.Count]...)
+	c.sequencer.Hurry()
+	checkpoint, _ := c.sequencer.Checkpoint()
+	return record.State{Checkpoint: checkpoint.Header, Last: checkpoint.Header, Table: checkpoint.Table()}
+}
+
+// startFrom empties the cache, and undoes what came after the checkpoint.
+func (c *cluster) startFrom(state record.State) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	var err error
+	if c.sequencer, err = sequencer.Replay(c.limits, state, nil); err != nil {
+		c.t.Fatal(err)
+	}
+	c.blocks, c.log = c.blocks[:state.Last.Number], c.log[:state.Last.NextIndex()-1]
+}
+
+// order commits batches, in one block.
+func (c *cluster) order(batches ...[]byte) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	var outcomes []sequencer.Outcome
+	for _, batch := range batches {
+		outcomes = c.sequencer.Apply(record.Batch{Entries: batch}, outcomes)
+	}
+	cut, _ := c.sequencer.Seal(uint64(len(c.blocks) + 1))
+	c.blocks = append(c.blocks, cut.Block())
+	for _, command := range cut.Block().Commands {
+		c.log = append(c.log, command)
+	}
 	for _, in := range c.cores {
 		in.Resolve(outcomes, false)
 	}
+}
+
+// attempt returns a batch with a command of some other call.
+func attempt(client, seq uint64, data string) []byte {
+	origin := &sequencer.Origin{Client: stream.ClientID(client)}
+	return sequencer.EncodeBatch([]sequencer.Submitted{{Origin: origin, Seq: seq, Data: []byte(data)}}, 0)
 }
 
 // replayEarly has the first core apply an attempt from before the client's first commit.
@@ -88,11 +126,13 @@ func (c *cluster) taken() []byte {
 	}
 }
 
-func entries(batch []byte) (all []stream.Entry) {
-	for r := codec.NewReader(batch); r.Len() > 0; {
-		if e := stream.ReadEntry(r); e.Client != 0 || e.Seq != 0 { // not the list of senders, or a note
-			all = append(all, e)
-		}
+// entries returns the commands of a batch.
+func entries(batch []byte) (all []stream.Command) {
+	r := codec.NewReader(batch)
+	stream.ReadBatchHead(r)
+	block := stream.Block{Header: stream.Header{Format: stream.Format5, Count: uint64(len(batch))}, Body: r.Rest()}
+	for _, command := range block.Commands {
+		all = append(all, command)
 	}
 	return all
 }
@@ -156,7 +196,7 @@ func (c *cluster) open(ctx context.Context, address string) (submit.Stream, erro
 	if err != nil {
 		return nil, err
 	}
-	return c.cores[i].Opener(sequencer.HolderOf("app"))(ctx, address)
+	return c.cores[i].Opener("app")(ctx, address)
 }
 
 // registered returns a client that has an id.
@@ -179,12 +219,12 @@ func (c *cluster) send(client *submit.Client, data string) <-chan submit.Result 
 }
 
 // takeAll returns what waits at the cores, without ordering it.
-func (c *cluster) takeAll() (batch []byte) {
+func (c *cluster) takeAll() (batches [][]byte) {
 	time.Sleep(50 * time.Millisecond)
 	for _, in := range c.cores {
-		batch = append(batch, in.Take(1<<30)...)
+		batches = append(batches, in.Take(1<<30))
 	}
-	return batch
+	return batches
 }
 
 func (c *cluster) expectLog(want ...string) {

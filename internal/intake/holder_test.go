@@ -19,7 +19,6 @@ import (
 	"tidewater.example/tidewater/internal/intake"
 	"tidewater.example/tidewater/internal/node"
 	"tidewater.example/tidewater/internal/sequencer"
-	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/submit"
 	"tidewater.example/tidewater/internal/transport"
 )
@@ -27,13 +26,13 @@ import (
 // register hands out ids without any call.
 func (c *cluster) register(count int) {
 	for range count {
-		c.order(stream.AppendEntry(nil, stream.Entry{Seq: 1}))
+		c.order(sequencer.EncodeBatch([]sequencer.Submitted{{Opening: &sequencer.Opening{}}}, 0))
 	}
 }
 
 // call opens a call to the first core, as the holder of a name.
 func (c *cluster) call(name string) submit.Stream {
-	call, _ := c.cores[0].Opener(sequencer.HolderOf(name))(c.t.Context(), "")
+	call, _ := c.cores[0].Opener(name)(c.t.Context(), "")
 	return call
 }
 
@@ -240,8 +239,14 @@ func TestCallsThatDoNotReadAreBounded(t *testing.T) {
 			t.Fatal(err)
 		}
 		const outcomes = 2 * intake.HolderAnswers / intake.MaxListeners
-		for range outcomes {
-			c.replayEarly(1, 2)
+		for i := range uint64(outcomes - 1) {
+			request.FirstSeq = 3 + 2*i
+			for _, call := range append(calls, modest) {
+				if err := call.Send(request); err != nil {
+					t.Fatal(err)
+				}
+			}
+			c.order(c.taken())
 		}
 		gathered := 0
 		for _, call := range calls {

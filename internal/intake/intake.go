@@ -36,9 +36,16 @@ func (s State) refuses() bool { return s.kind == v1.CoreState_CORE_STATE_REFUSIN
 
 func (s State) away() bool { return s.kind == v1.CoreState_CORE_STATE_AWAY }
 
+// Core is what an intake asks of its core, from any goroutine.
+type Core struct {
+	// Recall is sequencer.Sequencer.Recall.
+	Recall    func(from sequencer.Origin, first uint64, count int) []sequencer.Outcome
+	ReadBlock func(number uint64) (stream.Block, error)
+}
+
 // Intake stands between a core and its clients.
 type Intake struct {
-	recall    Recall
+	core      Core
 	ready     wake.Signal
 	closed    chan struct{}
 	close     sync.Once
@@ -61,16 +68,16 @@ type Intake struct {
 	connections map[string]*connection
 	// listeners holds the sessions that want each client's outcomes.
 	listeners map[stream.ClientID][]*session
-	// registering holds the sessions that wait for an id, by their request's number.
+	// registering holds the sessions that wait for the verdict on an opening, by their request's number.
 	registering map[uint64]*session
 	// registeredAt is when the last of them was queued.
 	registeredAt time.Time
 }
 
 // New returns an Intake that is Away until SetState says otherwise.
-func New(recall Recall) *Intake {
+func New(core Core) *Intake {
 	return &Intake{
-		recall:         recall,
+		core:           core,
 		uploadPatience: uploadPatience,
 		ready:          wake.New(),
 		closed:         make(chan struct{}),
@@ -106,10 +113,10 @@ func (in *Intake) Take(maxBytes int) []byte {
 	if len(entries) == 0 {
 		return nil
 	}
-	return sequencer.EncodeBatchAbove(entries, floor)
+	return sequencer.EncodeBatch(entries, floor)
 }
 
-// SetClientFloor has the requests to register that are taken from now on ask for ids above a floor.
+// SetClientFloor has the openings that are taken from now on ask for ids and turns above a floor.
 func (in *Intake) SetClientFloor(floor stream.ClientID) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
@@ -124,29 +131,31 @@ func (in *Intake) SetClientFloor(floor stream.ClientID) {
 func (in *Intake) Resolve(outcomes []sequencer.Outcome, abandoned bool) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	for _, o := range outcomes {
-		if o.Verdict == sequencer.Registered {
-			if s := in.registering[o.Seq]; s != nil {
-				in.endRegistration(s)
-				s.response().Registered = uint64(o.Client)
-			}
+	in.tell(outcomes)
+	if abandoned {
+		in.abandon()
+	}
+}
+
+func (in *Intake) tell(outcomes []sequencer.Outcome) {
+	for i := range outcomes {
+		o := &outcomes[i]
+		if o.Opening {
+			in.answerOpening(o)
 			continue
 		}
 		if o.Verdict == sequencer.Committed {
 			in.lastIndex = max(in.lastIndex, o.Index+o.Count-1)
 		}
 		for _, s := range in.listeners[o.Client] {
-			s.hear(&o)
+			in.hear(s, o)
 		}
-	}
-	if abandoned {
-		in.abandon()
 	}
 }
 
 func (in *Intake) abandon() {
 	for s := range in.sessions {
-		if s.listening || s.registration != 0 {
+		if s.listening || s.opening != nil {
 			in.withdraw(s)
 			s.response().Resend = true
 		}

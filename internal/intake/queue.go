@@ -15,16 +15,17 @@ const (
 	floorBytes  = 32 << 10
 	// turnBytes is what a holder, or a line within it, earns in each round.
 	turnBytes = 16 << 10
-	// registrations is a holder's line of requests to register.
+	// registrations is a holder's line of openings.
 	registrations stream.ClientID = 0
 )
 
-// run is commands with consecutive numbers, from one request.
+// run is commands with consecutive numbers, from one request. An opening has one empty command in its place.
 type run struct {
 	from     *session
 	firstSeq uint64
 	commands [][]byte
-	sender   sequencer.Sender
+	origin   *sequencer.Origin
+	opening  *sequencer.Opening
 	// claimed is released when the last command leaves the queue.
 	claimed int
 }
@@ -162,7 +163,8 @@ func (h *holder) next() (l *line, size int) {
 
 // take removes at least one entry, if any waits, and as many as fit in maxBytes.
 func (q *queue) take(maxBytes int) (entries []sequencer.Submitted) {
-	for taken := 0; len(q.round) > 0; {
+	var origin *sequencer.Origin
+	for taken := sequencer.EntryOverhead; len(q.round) > 0; {
 		h := q.round[0]
 		l, size := h.next()
 		if size > h.credit {
@@ -171,11 +173,12 @@ func (q *queue) take(maxBytes int) (entries []sequencer.Submitted) {
 			continue
 		}
 		r := &l.runs[0]
-		entry := sequencer.Submitted{Entry: stream.Entry{Client: l.client, Seq: r.firstSeq, Data: r.commands[0]}, From: h.id, Sender: r.sender}
-		if len(entries) == 0 || !entry.Continues(&entries[len(entries)-1]) {
-			taken += sequencer.NoteBytes
+		entry := sequencer.Submitted{Origin: r.origin, Seq: r.firstSeq, Data: r.commands[0], Opening: r.opening}
+		taken += entry.Bytes()
+		if r.opening == nil && !r.origin.Continues(origin) {
+			origin, taken = r.origin, taken+r.origin.Bytes()
 		}
-		if taken += size; len(entries) > 0 && taken > maxBytes {
+		if len(entries) > 0 && taken > maxBytes {
 			break
 		}
 		entries, l.credit, h.credit = append(entries, entry), l.credit-size, h.credit-size

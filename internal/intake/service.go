@@ -12,7 +12,6 @@ import (
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/node"
 	"tidewater.example/tidewater/internal/rpc"
-	"tidewater.example/tidewater/internal/sequencer"
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/submit"
 	"tidewater.example/tidewater/internal/transport"
@@ -41,7 +40,7 @@ func (in *Intake) serveFrames(conn *transport.Conn) {
 		<-conn.Done()
 		cancel()
 	}()
-	s := in.open(sequencer.HolderOf(conn.Peer().Name))
+	s := in.open(conn.Peer().Name)
 	defer in.end(s)
 	call := &submit.Framed[*v1.PipelineResponse, v1.PipelineRequest, *v1.PipelineRequest]{
 		Conn: conn, Admit: func(bytes int) error { return in.claim(ctx, s, bytes) },
@@ -70,20 +69,54 @@ func (v service) Register(ctx context.Context, _ *connect.Request[v1.RegisterReq
 	return connect.NewResponse(&v1.RegisterResponse{Client: r.GetRegistered()}), nil
 }
 
-func (v service) Submit(ctx context.Context, request *connect.Request[v1.SubmitRequest]) (*connect.Response[v1.SubmitResponse], error) {
-	client, seq, data := request.Msg.GetClient(), request.Msg.GetSeq(), request.Msg.GetData()
-	v.in.keep(visitOf(ctx).session, len(data))
-	if client == 0 && seq == 0 {
-		return v.submitAnonymously(ctx, data)
-	}
-	command := single{client: client, seq: seq, data: data}
-	r, err := v.exchange(ctx, command.attempt(), command.follow)
+// Open asks until it has replaced the session's turn. It stops when its caller has gone, who may have opened it elsewhere.
+func (v service) Open(ctx context.Context, request *connect.Request[v1.OpenRequest]) (*connect.Response[v1.OpenResponse], error) {
+	v.in.keep(visitOf(ctx).session, 0)
+	r, err := v.exchange(ctx, &v1.PipelineRequest{Open: request.Msg}, func(r *v1.PipelineResponse) (*v1.PipelineRequest, bool) {
+		opened := r.GetOpened()
+		if opened.GetVerdict() == v1.Verdict_VERDICT_SUPERSEDED {
+			return &v1.PipelineRequest{Open: request.Msg, Replaces: opened.GetSession().GetTurn()}, false
+		}
+		return nil, opened != nil
+	})
 	if err != nil {
 		return nil, err
 	}
-	switch answer := command.answer; answer.GetVerdict() {
+	switch opened := r.GetOpened(); opened.GetVerdict() {
 	case v1.Verdict_VERDICT_COMMITTED:
-		return connect.NewResponse(&v1.SubmitResponse{Index: answer.GetIndex() + seq - answer.GetFirstSeq(), Client: client, Seq: seq}), nil
+		return connect.NewResponse(opened.GetSession()), nil
+	case v1.Verdict_VERDICT_FORGOTTEN:
+		now := &v1.OpenResponse{Client: opened.GetSession().GetClient(), LastSeq: opened.GetSession().LastSeq}
+		return nil, rpc.WithDetail(connect.NewError(connect.CodeNotFound, submit.OpenError(request.Msg, opened)), now)
+	case v1.Verdict_VERDICT_FOREIGN:
+		return nil, rpc.Refusal(connect.CodePermissionDenied, submit.ErrForeign)
+	default:
+		return nil, rpc.Refusal(connect.CodeResourceExhausted, submit.OpenError(request.Msg, opened))
+	}
+}
+
+func (v service) Submit(ctx context.Context, request *connect.Request[v1.SubmitRequest]) (*connect.Response[v1.SubmitResponse], error) {
+	client, seq, data := request.Msg.GetClient(), request.Msg.GetSeq(), request.Msg.GetData()
+	v.in.keep(visitOf(ctx).session, len(data))
+	if client == 0 && seq == 0 && request.Msg.GetTurn() == 0 {
+		return v.submitAnonymously(ctx, data)
+	}
+	var answer *v1.Answer
+	attempt := &v1.PipelineRequest{Client: client, Turn: request.Msg.GetTurn(), FirstSeq: seq, Commands: [][]byte{data}}
+	r, err := v.exchange(ctx, attempt, func(r *v1.PipelineResponse) (*v1.PipelineRequest, bool) {
+		for _, a := range r.GetAnswers() {
+			if a.GetVerdict() != v1.Verdict_VERDICT_WITHDRAWN {
+				answer = a
+			}
+		}
+		return nil, answer != nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	switch answer.GetVerdict() {
+	case v1.Verdict_VERDICT_COMMITTED:
+		return connect.NewResponse(&v1.SubmitResponse{Index: answer.GetIndex(), Client: client, Seq: seq}), nil
 	case v1.Verdict_VERDICT_EARLY:
 		return nil, connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("seq %d came ahead of its turn; send %d first", seq, answer.GetIndex()))
 	case v1.Verdict_VERDICT_EXPIRED:
@@ -92,6 +125,11 @@ func (v service) Submit(ctx context.Context, request *connect.Request[v1.SubmitR
 		return nil, connect.NewError(connect.CodeNotFound, submit.ErrForgotten)
 	case v1.Verdict_VERDICT_CONFLICT:
 		return nil, connect.NewError(connect.CodeAlreadyExists, submit.ErrConflict)
+	case v1.Verdict_VERDICT_SUPERSEDED:
+		if attempt.GetTurn() == 0 {
+			return nil, connect.NewError(connect.CodeAlreadyExists, errors.New("this client is a session: give the turn that Open returns"))
+		}
+		return nil, connect.NewError(connect.CodeAlreadyExists, submit.ErrSuperseded)
 	case v1.Verdict_VERDICT_FOREIGN:
 		return nil, rpc.Refusal(connect.CodePermissionDenied, submit.ErrForeign)
 	default:
@@ -99,54 +137,12 @@ func (v service) Submit(ctx context.Context, request *connect.Request[v1.SubmitR
 	}
 }
 
-// single is the command of a Submit call.
-type single struct {
-	client, seq uint64
-	data        []byte
-	// probe is 0 until the latest attempt is said to be early.
-	probe  submit.Probe
-	answer *v1.Answer
-}
-
-func (c *single) attempt() *v1.PipelineRequest {
-	c.probe = 0
-	return &v1.PipelineRequest{Client: c.client, FirstSeq: c.seq, Commands: [][]byte{c.data}}
-}
-
-// follow looks for the answer. It believes Early only from a probe that was
-// ordered behind the attempt, because the caller takes that for a refusal.
-func (c *single) follow(r *v1.PipelineResponse) (next *v1.PipelineRequest, settled bool) {
-	var early, probed *v1.Answer
-	for _, a := range r.GetAnswers() {
-		if _, ok := c.probe.Next(a); ok {
-			probed = a
-		} else if a.GetFirstSeq() <= c.seq && c.seq-a.GetFirstSeq() < a.GetCount() && a.GetVerdict() != v1.Verdict_VERDICT_WITHDRAWN {
-			if a.GetVerdict() != v1.Verdict_VERDICT_EARLY {
-				c.answer = a
-				return nil, true
-			}
-			early = a
-		}
-	}
-	switch {
-	case r.GetResend(): // the probe may have overtaken the attempt
-	case probed != nil && probed.GetIndex() < c.seq:
-		c.answer = probed
-	case probed != nil: // the gap has been filled since
-		next = c.attempt()
-	case early != nil && c.probe == 0:
-		c.probe, next = submit.NewProbe(), &v1.PipelineRequest{Client: c.client}
-		c.probe.Fill(next)
-	}
-	return next, c.answer != nil
-}
-
 // exchange makes a request, and those that follow asks for, until a response settles the call.
 func (v service) exchange(ctx context.Context, request *v1.PipelineRequest,
 	follow func(*v1.PipelineResponse) (next *v1.PipelineRequest, settled bool),
 ) (*v1.PipelineResponse, error) {
 	// A core that refuses commands still answers a repeat.
-	if state := v.in.currentState(); state.away() || state.refuses() && request.GetRegister() {
+	if state := v.in.currentState(); state.away() || (state.refuses() && len(request.GetCommands()) == 0) {
 		return nil, state.refusal()
 	}
 	s := visitOf(ctx).session
@@ -154,6 +150,9 @@ func (v service) exchange(ctx context.Context, request *v1.PipelineRequest,
 	defer cancel()
 	var settled bool
 	for {
+		if ctx.Err() != nil {
+			return nil, context.Cause(ctx)
+		}
 		if request != nil {
 			if err := v.in.accept(ctx, s, request, true); err != nil {
 				return nil, err
@@ -181,7 +180,7 @@ func (v service) submitAnonymously(ctx context.Context, data []byte) (*connect.R
 	}
 	ctx, cancel := context.WithTimeout(ctx, maxUnaryWait)
 	defer cancel()
-	client, result := v.in.anonymous.submit(ctx, v.in, visitOf(ctx).session.holder.id, data)
+	client, result := v.in.anonymous.submit(ctx, v.in, visitOf(ctx).session.name, data)
 	switch {
 	case result.Err == nil:
 		return connect.NewResponse(&v1.SubmitResponse{Index: result.Index, Client: client, Seq: result.Seq}), nil

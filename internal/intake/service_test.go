@@ -15,10 +15,8 @@ import (
 	"tidewater.example/tidewater/internal/identity/identitytest"
 	"tidewater.example/tidewater/internal/intake"
 	"tidewater.example/tidewater/internal/node"
-	"tidewater.example/tidewater/internal/record"
 	"tidewater.example/tidewater/internal/sequencer"
 	"tidewater.example/tidewater/internal/stream"
-	"tidewater.example/tidewater/internal/submit"
 	"tidewater.example/tidewater/internal/transport"
 )
 
@@ -106,7 +104,7 @@ func TestSubmitSaysEarlyOnlyOfItsOwnAttempt(t *testing.T) {
 	c := newCluster(t, 1, sequencer.DefaultLimits)
 	id := c.registered().ID()
 	service := c.listen()(identity.Client)
-	start := func(seq uint64, data string) (attempt []byte, result <-chan error) {
+	start := func(seq uint64, data string) (own []byte, result <-chan error) {
 		ended := make(chan error, 1)
 		go func() {
 			_, err := service.Submit(t.Context(), connect.NewRequest(&v1.SubmitRequest{Client: id, Seq: seq, Data: []byte(data)}))
@@ -114,36 +112,75 @@ func TestSubmitSaysEarlyOnlyOfItsOwnAttempt(t *testing.T) {
 		}()
 		return c.taken(), ended
 	}
-	fill := func(seq uint64, data string) {
-		c.order(stream.AppendEntry(nil, stream.Entry{Client: stream.ClientID(id), Seq: seq, Data: []byte(data)}))
-	}
-
-	fill(1, "a")
-	attempt, result := start(2, "b")
+	c.order(attempt(id, 1, "a"))
+	own, result := start(2, "b")
 	c.replayEarly(id, 2)
-	c.order(append(attempt, c.taken()...))
+	c.order(own)
 	if err := <-result; err != nil {
 		t.Errorf("after an old verdict: %v", err)
 	}
 
-	attempt, result = start(4, "d")
-	c.order(attempt)
-	fill(3, "c")
-	c.order(c.taken())
-	c.order(c.taken())
+	own, result = start(4, "d")
+	c.order(attempt(id, 4, "d"))
+	c.order(attempt(id, 3, "c"))
+	c.order(own)
 	if err := <-result; err != nil {
-		t.Errorf("after the gap was filled: %v", err)
+		t.Errorf("after another call was early, and the gap was filled: %v", err)
 	}
 
-	attempt, result = start(6, "f")
+	own, result = start(6, "f")
 	c.replayEarly(id, 6)
-	c.cores[0].Resolve(c.sequencer.Apply(record.Batch{Entries: c.taken()}, nil), true)
+	c.cores[0].Resolve(nil, true)
 	if err := <-result; connect.CodeOf(err) != connect.CodeUnavailable {
-		t.Errorf("after its attempt was overtaken: %v", err)
+		t.Errorf("after its attempt was given up: %v", err)
 	}
-	fill(5, "e")
-	c.order(attempt)
+	c.order(attempt(id, 5, "e"))
+	c.order(own)
 	c.expectLog("a", "b", "c", "d", "e", "f")
+}
+
+func TestUnarySessions(t *testing.T) {
+	limits := sequencer.DefaultLimits
+	limits.Sessions = 16
+	c := newCluster(t, 1, limits)
+	service := c.listen()(identity.Client)
+	c.serve()
+	open := func(request *v1.OpenRequest, want connect.Code) *v1.OpenResponse {
+		t.Helper()
+		response, err := service.Open(t.Context(), connect.NewRequest(request))
+		if err == nil && want == 0 {
+			return response.Msg
+		}
+		if connect.CodeOf(err) != want {
+			t.Fatalf("%v got %v, want %v", request, err, want)
+		}
+		return nil
+	}
+	send := func(session *v1.OpenResponse, data string) error {
+		_, err := service.Submit(t.Context(), connect.NewRequest(&v1.SubmitRequest{
+			Client: session.GetClient(), Turn: session.GetTurn(), Seq: session.GetLastSeq() + 1, Data: []byte(data),
+		}))
+		return err
+	}
+	first := open(&v1.OpenRequest{Session: "billing"}, 0)
+	if err := send(first, "a"); err != nil || first.LastSeq == nil {
+		t.Errorf("%v: %v", first, err)
+	}
+	second := open(&v1.OpenRequest{Session: "billing", Client: first.GetClient()}, 0)
+	for _, turn := range []uint64{0, first.GetTurn()} {
+		shutOut := &v1.OpenResponse{Client: first.GetClient(), Turn: turn, LastSeq: second.LastSeq}
+		expectRefusal(t, send(shutOut, "shut out"), connect.CodeAlreadyExists)
+	}
+	if err := send(second, "b"); err != nil {
+		t.Error(err)
+	}
+	open(&v1.OpenRequest{Session: "billing", Client: 99}, connect.CodeNotFound)
+	open(&v1.OpenRequest{}, connect.CodeInvalidArgument)
+	open(&v1.OpenRequest{Session: "a b"}, connect.CodeInvalidArgument)
+	open(&v1.OpenRequest{Session: "second"}, connect.CodeResourceExhausted)
+	open(&v1.OpenRequest{Session: "billing", End: true}, 0)
+	open(&v1.OpenRequest{Session: "second"}, 0)
+	c.expectLog("a", "b")
 }
 
 func TestCompressedRequestsAreNotInflated(t *testing.T) {
@@ -207,10 +244,10 @@ func TestPipelineAnswersAllAfterTheLastRequest(t *testing.T) {
 	}
 }
 
-func TestPipelineEndsWhenItHasAnsweredProbesAndRepeats(t *testing.T) {
-	probe := uint64(submit.NewProbe())
+func TestPipelineEndsWhenItHasAnsweredEarlyAttemptsAndRepeats(t *testing.T) {
+	const far = 1 << 62
 	// Each step is a request. A batch is ordered for each, once the last has been sent, or at a 0.
-	for _, steps := range [][]uint64{{probe, 0, 1, 2}, {1, 2, 3, 0, 1}, {1, probe, 2, 3}, {2, 1, 2}, {2}} {
+	for _, steps := range [][]uint64{{far, 0, 1, 2}, {1, 2, 3, 0, 1}, {1, far, 2, 3}, {2, 1, 2}, {2}} {
 		c := newCluster(t, 1, sequencer.DefaultLimits)
 		id := c.registered().ID()
 		call := c.listen()(identity.Client).Pipeline(within(t, 30*time.Second))
@@ -251,9 +288,9 @@ func FuzzRequests(f *testing.F) {
 	seed, _ := proto.Marshal(&v1.PipelineRequest{Client: 1, FirstSeq: 1, Commands: [][]byte{nil, {1}}, Register: true, Withdraw: true})
 	f.Add(seed, seed)
 	f.Fuzz(func(t *testing.T, first, second []byte) {
-		in := intake.New(newCluster(t, 0, sequencer.DefaultLimits).recall)
+		in := intake.New(newCluster(t, 0, sequencer.DefaultLimits).core())
 		defer in.Close()
-		call, _ := in.Opener(sequencer.HolderOf("app"))(t.Context(), "")
+		call, _ := in.Opener("app")(t.Context(), "")
 		for _, encoded := range [][]byte{first, second} {
 			var request v1.PipelineRequest
 			if proto.Unmarshal(encoded, &request) == nil && in.Waiting() < 16<<10 {
@@ -261,7 +298,7 @@ func FuzzRequests(f *testing.F) {
 			}
 		}
 		for _, e := range entries(in.Take(1 << 30)) {
-			if e.Seq == 0 || e.Client == 0 && len(e.Data) != 8 {
+			if e.Seq == 0 || e.Client == 0 {
 				t.Errorf("took %+v", e)
 			}
 		}

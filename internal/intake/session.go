@@ -44,18 +44,20 @@ type session struct {
 	sending int
 	// next is the response being gathered, or nil.
 	next *v1.PipelineResponse
-	// client is set by the first commands; listening, until they are withdrawn.
+	// name is that in the credentials, and call tells the verdicts on its attempts from those on others.
+	name string
+	call uint64
+	// client and turn are set by the first commands; listening, until they are withdrawn.
 	client    stream.ClientID
+	turn      uint64
 	listening bool
-	// process is that of the latest commands.
-	process uint64
 	// sent holds the commands that wait for an answer, by number.
 	sent map[uint64]unanswered
 	// sentEnd is one past the highest number sent, and due counts the attempts that have no verdict.
 	sentEnd uint64
 	due     int
-	// registration is the number of the request for an id, or 0.
-	registration uint64
+	// opening is the request for an id or a turn that has no verdict yet, or nil.
+	opening *sequencer.Opening
 	// holding says that the session waits for room; toldHolding, that the
 	// latest response said so.
 	holding, toldHolding bool
@@ -74,10 +76,11 @@ func (s *session) response() *v1.PipelineResponse {
 }
 
 // owed reports whether the caller waits for anything.
-func (s *session) owed() bool { return s.due > 0 || s.registration != 0 }
+func (s *session) owed() bool { return s.due > 0 || s.opening != nil }
 
-// open starts a session for a holder.
-func (in *Intake) open(id sequencer.Holder) *session {
+// open starts a session for a name in credentials.
+func (in *Intake) open(name string) *session {
+	id := sequencer.HolderOf(name)
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	h := in.holders[id]
@@ -85,7 +88,7 @@ func (in *Intake) open(id sequencer.Holder) *session {
 		h = &holder{id: id, lines: map[stream.ClientID]*line{}}
 		in.holders[id] = h
 	}
-	s := &session{wake: wake.New(), holder: h}
+	s := &session{wake: wake.New(), holder: h, name: name, call: rand.Uint64()}
 	h.sessions++
 	in.sessions[s] = struct{}{}
 	return s
@@ -107,7 +110,7 @@ func (in *Intake) end(s *session) {
 
 // withdraw forgets all that a session has asked for.
 func (in *Intake) withdraw(s *session) {
-	if s.registration != 0 {
+	if s.opening != nil {
 		in.endRegistration(s)
 	}
 	if !s.listening {
@@ -132,19 +135,18 @@ func (in *Intake) dropQueued(s *session, verdict v1.Verdict) {
 	}
 }
 
-func (in *Intake) endRegistration(s *session) {
-	in.queue.remove(registrations, s)
-	delete(in.registering, s.registration)
-	s.registration = 0
-}
-
 func validate(r *v1.PipelineRequest) error {
+	if r.GetOpen() != nil {
+		if err := submit.CheckSession(r.GetOpen()); err != nil {
+			return err
+		}
+	}
 	commands := r.GetCommands()
 	switch {
 	case len(commands) == 0:
 		return nil
 	case r.GetClient() == 0 || r.GetFirstSeq() == 0 || r.GetFirstSeq() > math.MaxInt64:
-		return errors.New("commands need a client id from Register, and a sequence number from 1")
+		return errors.New("commands need a client id from Register or Open, and a sequence number from 1")
 	case len(commands) > sequencer.RetryWindow:
 		return submit.ErrTooManyCommands
 	}
@@ -176,19 +178,16 @@ func (in *Intake) accept(ctx context.Context, s *session, r *v1.PipelineRequest,
 	if r.GetPing() {
 		s.response().Pong = true
 	}
-	if r.GetRegister() && !s.ended {
-		in.register(s)
-	}
-	if r.GetRecallFrom() != 0 {
-		in.answerRecall(s, client, r.GetRecallFrom(), r.GetRecallMost())
+	if (r.GetRegister() || r.GetOpen() != nil) && !s.ended {
+		in.register(s, r)
 	}
 	if len(commands) == 0 {
 		return nil
 	}
-	if s.client != 0 && s.client != client {
-		return connect.NewError(connect.CodeInvalidArgument, errors.New("one call carries the commands of one client"))
+	if s.client != 0 && (s.client != client || s.turn != r.GetTurn()) {
+		return connect.NewError(connect.CodeInvalidArgument, errors.New("one call carries the commands of one client and turn"))
 	}
-	s.client, s.process = client, r.GetSender().GetProcess()
+	s.client, s.turn = client, r.GetTurn()
 	if err := in.awaitRoom(ctx, s); err != nil || s.ended {
 		return err
 	}
@@ -202,11 +201,14 @@ func (in *Intake) accept(ctx context.Context, s *session, r *v1.PipelineRequest,
 	if err := s.expect(r.GetFirstSeq(), digests); err != nil {
 		return err
 	}
+	origin := sequencer.Origin{
+		Client: client, Name: s.name, From: s.holder.id, Turn: s.turn, Call: s.call, Acknowledged: r.GetAcknowledged(),
+	}
 	if in.state.refuses() {
-		in.refuse(s, r.GetFirstSeq(), len(commands))
+		in.refuse(s, origin, r.GetFirstSeq(), len(commands))
 		return nil
 	}
-	queued := run{from: s, firstSeq: r.GetFirstSeq(), commands: commands, sender: submit.DecodeSender(r.GetSender())}
+	queued := run{from: s, firstSeq: r.GetFirstSeq(), commands: commands, origin: &origin}
 	if !kept {
 		queued.claimed, s.claimed = s.claimed, 0
 	}
@@ -231,21 +233,6 @@ func (in *Intake) listen(s *session) error {
 	}
 	s.listening, in.listeners[s.client] = true, append(in.listeners[s.client], s)
 	return nil
-}
-
-// register also serves while commands are refused, since the application that could free the
-// disk by a snapshot has to start first. But then it is slow, so that ids cannot fill the disk.
-func (in *Intake) register(s *session) {
-	switch {
-	case in.state.refuses() && time.Since(in.registeredAt) < stream.Promise/20:
-		s.response() // which carries the state
-	case s.registration == 0:
-		in.registeredAt = time.Now()
-		s.registration = rand.Uint64()>>1 | 1
-		in.registering[s.registration] = s
-		in.queue.add(registrations, run{from: s, firstSeq: s.registration, commands: [][]byte{nil}})
-		in.ready.Raise()
-	}
 }
 
 // awaitRoom holds a session until its client's line is short enough.

@@ -229,24 +229,40 @@ func (n *Node) apply() {
 		if !n.applicable(s) || n.forgetful() != 0 {
 			break
 		}
+		var batches []record.Batch
+		for _, id := range s.proposal.Value.BatchesAfter(n.seq.LeaseClock().Trail) {
+			batches = append(batches, n.pool.batches[id].Batch)
+		}
+		if n.seq.EndsBefore(batches) {
+			n.seal()
+			continue
+		}
 		// From here on ledgers call the slot applied, and a restart must not
 		// find an older value in it.
 		n.accept(s, s.proposal)
 		n.me.Applied, n.log.knownAt = n.me.Applied+1, max(n.log.knownAt, s.knownAt)
 		n.log.aheadBytes, n.log.keptBytes = n.log.aheadBytes-s.bytes, n.log.keptBytes+s.bytes
-		for _, id := range s.proposal.Value.BatchesAfter(n.seq.LeaseClock().Trail) {
-			batch := n.pool.batches[id].Batch
+		for _, batch := range batches {
 			n.out.Outcomes = n.seq.Apply(batch, n.out.Outcomes)
 			n.noteApplied(batch)
 		}
+		if n.seq.Err() != nil {
+			n.out.Err = n.seq.Err()
+			return
+		}
 		n.seq.Advance(s.proposal.Value)
 		if s.proposal.Value.Seal || n.seq.Full(n.me.Applied) {
-			cut, stored := n.seq.Seal(n.me.Applied)
-			n.out.Blocks = append(n.out.Blocks, cut)
-			n.storeBlock(stored)
-			n.dropOldSlots()
+			n.seal()
 		}
 	}
+}
+
+// seal ends the open block with the last applied slot.
+func (n *Node) seal() {
+	cut, stored := n.seq.Seal(n.me.Applied)
+	n.out.Blocks = append(n.out.Blocks, cut)
+	n.storeBlock(stored)
+	n.dropOldSlots()
 }
 
 func (n *Node) storeBlock(block record.Block) {

@@ -9,6 +9,9 @@ import (
 	"tidewater.example/tidewater/internal/stream"
 )
 
+// EntryOverhead is more than an entry adds to its key and its command.
+const EntryOverhead = 32
+
 // Holder stands for the name in a client's credentials. Zero is nobody in
 // particular: format 1 recorded no names.
 type Holder uint64
@@ -19,93 +22,87 @@ func HolderOf(name string) Holder {
 	return Holder(binary.LittleEndian.Uint64(sum[:]) | 1)
 }
 
-// Submitted is an entry, and who sent it.
+// Origin is where a run of commands comes from. Only Client and Name get into a block.
+type Origin struct {
+	Client stream.ClientID
+	// Name is that in the credentials, and From its Holder.
+	Name string
+	From Holder
+	// Turn is what the process got when it opened its session, or 0 for a client without a name.
+	Turn uint64
+	// Call is a random number by which a call knows the verdicts on its own attempts.
+	Call uint64
+	// Acknowledged is a number that the client knew to be committed when it sent the commands.
+	Acknowledged uint64
+}
+
+// Bytes returns the most that an origin takes in a batch.
+func (o *Origin) Bytes() int { return 64 + len(o.Name) }
+
+// Continues reports whether o's commands may go on in the run of another.
+func (o *Origin) Continues(run *Origin) bool {
+	return run != nil && o.Client == run.Client && o.Call == run.Call && o.Turn == run.Turn && o.From == run.From
+}
+
+func (o *Origin) appendHead(head []byte) []byte {
+	head = codec.AppendFixed(codec.AppendFixed(head, uint64(o.From)), o.Call)
+	return codec.AppendUint(codec.AppendUint(head, o.Turn), o.Acknowledged)
+}
+
+// readOrigin reads the next origin of a batch's head. It leaves the name out.
+func readOrigin(client stream.ClientID, head *codec.Reader) Origin {
+	return Origin{
+		Client: client, From: Holder(head.Fixed()), Call: head.Fixed(), Turn: head.Uint(), Acknowledged: head.Uint(),
+	}
+}
+
+// Submitted is a command, or else an Opening.
 type Submitted struct {
-	stream.Entry
-	From   Holder
-	Sender Sender
+	Origin    *Origin
+	Seq       uint64
+	Key, Data []byte
+
+	Opening *Opening
 }
 
-func (e *Submitted) note() note { return note{e.Client, e.From, e.Sender} }
-
-// noteOf returns the note for a run of entries. It speaks for a sender that does not,
-// whose successor would otherwise go by what an earlier process has left.
-func noteOf(run []Submitted) note {
-	n := run[0].note()
-	if n.client != 0 && n.Process == 0 {
-		for _, e := range run {
-			if e.Seq < Unreached {
-				n.Sender = n.Join(AnySender(e.Seq))
-			}
-		}
+// Bytes returns the most that an entry takes in a batch, without its origin.
+func (e *Submitted) Bytes() int {
+	if e.Opening != nil {
+		return 2*EntryOverhead + len(e.Opening.Name)
 	}
-	return n
+	return EntryOverhead + len(e.Key) + len(e.Data)
 }
 
-// Continues reports whether an entry needs no note of its own after another.
-func (e *Submitted) Continues(before *Submitted) bool { return e.note() == before.note() }
-
-// EncodeBatch returns a batch's entries. The first, which has neither client nor
-// number, lists the senders of the others as pairs of a count and a holder. A note follows for
-// each pair. The commands thus stay in one piece, for a block to point to.
+// EncodeBatch returns a batch. Its head has the rest of the origin for each sender entry, so that
+// the entries stay in one piece for a block to point to.
 //
-// A request to register gets its sender as its data, because it goes into the block.
-func EncodeBatch(entries []Submitted) []byte { return EncodeBatchAbove(entries, 0) }
-
-// EncodeBatchAbove is EncodeBatch for requests to register whose ids must be above a floor. That goes into
-// their data too, so every core gives the same id, whichever leader orders the request and in whichever branch.
-func EncodeBatchAbove(entries []Submitted, floor stream.ClientID) []byte {
-	var senders, notes []byte
-	size, from := 0, 0
-	for i, e := range entries {
-		size += len(e.Data) + EntryOverhead
-		if i+1 == len(entries) || !entries[i+1].Continues(&e) {
-			notes = noteOf(entries[from : i+1]).appendTo(notes)
-			senders, from = codec.AppendFixed(codec.AppendUint(senders, i+1-from), uint64(e.From)), i+1
+// The ids and turns that its openings get are above floor. That goes into their entries, so every
+// core gives the same ones, whichever leader orders them and in whichever branch.
+func EncodeBatch(entries []Submitted, floor stream.ClientID) []byte {
+	var head []byte
+	var run *Origin
+	size := EntryOverhead
+	for i := range entries {
+		e := &entries[i]
+		size += e.Bytes()
+		if e.Opening == nil && !e.Origin.Continues(run) {
+			run = e.Origin
+			head, size = run.appendHead(head), size+run.Bytes()
 		}
 	}
-	batch := stream.AppendEntry(make([]byte, 0, EntryOverhead+len(senders)+len(notes)+size), stream.Entry{Data: senders})
-	batch = append(batch, notes...)
-	for _, e := range entries {
-		if e.Client == 0 {
-			if e.Data = codec.AppendFixed(nil, uint64(e.From)); floor != 0 && e.From != 0 {
-				e.Data = codec.AppendUint(append(e.Data, 0), floor) // see facts.IsMotion
-			}
+	batch := stream.AppendBatchHead(make([]byte, 0, size), head)
+	run = nil
+	for i := range entries {
+		e := &entries[i]
+		if e.Opening != nil {
+			batch = e.Opening.appendTo(batch, floor)
+			continue
 		}
-		batch = stream.AppendEntry(batch, e.Entry)
+		if !e.Origin.Continues(run) {
+			run = e.Origin
+			batch = stream.AppendSender(batch, run.Client, run.Name, nil)
+		}
+		batch = stream.AppendCommand(batch, e.Seq, e.Key, e.Data)
 	}
 	return batch
-}
-
-// EntryOverhead is the most that an entry adds to its command.
-const EntryOverhead = stream.MaxEntryBytes - stream.MaxCommandBytes
-
-// senders reads a batch's list of senders, and the notes that go with it.
-type senders struct {
-	list    codec.Reader
-	notes   []Sender
-	current Submitted
-	left    uint64
-}
-
-// of returns the next entry with its sender, which is zero past the list's end.
-func (s *senders) of(entry stream.Entry) Submitted {
-	if s.left == 0 {
-		s.left, s.current = max(s.list.Uint(), 1), Submitted{From: Holder(s.list.Fixed())}
-		if len(s.notes) > 0 {
-			s.current.Sender, s.notes = s.notes[0], s.notes[1:]
-		}
-	}
-	s.left--
-	s.current.Entry = entry
-	return s.current
-}
-
-// readRegistration returns whose request to register an entry is, and its floor. Those of formats 1 and 2 have none.
-func readRegistration(e stream.Entry) (owner Holder, floor stream.ClientID) {
-	r := codec.NewReader(e.Data)
-	if owner = Holder(r.Fixed()); r.Skip(0) {
-		floor = stream.ClientID(r.Uint())
-	}
-	return owner, floor
 }

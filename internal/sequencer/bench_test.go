@@ -20,10 +20,12 @@ func BenchmarkApply(b *testing.B) {
 	var next record.Batch
 	for ; b.Loop(); slot++ {
 		b.StopTimer()
-		next.Entries = next.Entries[:0]
+		var entries []sequencer.Submitted
 		for i := range uint64(clients * perClient) {
-			next.Entries = stream.AppendEntry(next.Entries, stream.Entry{Client: stream.ClientID(1 + i/perClient), Seq: slot*perClient + i%perClient + 1, Data: data})
+			origin := &sequencer.Origin{Client: stream.ClientID(1 + i/perClient), Name: "dispatch"}
+			entries = append(entries, sequencer.Submitted{Origin: origin, Seq: slot*perClient + i%perClient + 1, Data: data})
 		}
+		next.Entries = append(next.Entries[:0], batch(entries...).Entries...)
 		b.StartTimer()
 		s.Apply(next, nil)
 		s.Seal(slot + 1)

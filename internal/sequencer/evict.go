@@ -1,38 +1,47 @@
 package sequencer
 
-// use is how much of the table some clients take.
+import (
+	"cmp"
+	"slices"
+)
+
+// use is how much of the table some clients take. Only formats 1 to 4 had indexes in it.
 type use struct{ clients, indexes int }
 
-func (u use) plus(c client, times int) use {
-	return use{u.clients + times, u.indexes + times*len(c.latest)}
+func (t *table) plus(u use, c *client, times int) use {
+	return use{u.clients + times, u.indexes + times*int(min(c.lastSeq, uint64(t.limits.Window)))}
 }
 
-// evict forgets the longest idle clients. It frees an eighth of the table at a
-// time, so that the sort is rare.
+// evict forgets the longest idle clients without a name, if those take too much, and returns what they take then.
+// It frees an eighth of the table at a time, so that the sort is rare.
 //
-// Half of the table is reserved for the owners in equal shares, so none can push another out.
-// Logs from before the first note were written without that rule, and are replayed without it.
-func (t *table) evict() {
+// If fair, half of the table is reserved for the owners in equal shares, so none can push another out.
+func (t *table) evict(used use, fair bool) use {
 	over := func(eighths int) (clients, indexes bool) {
-		return 8*len(t.clients) > eighths*t.limits.Clients, 8*t.indexes > eighths*t.limits.Indexes
+		return 8*used.clients > eighths*t.limits.Clients, 8*used.indexes > eighths*t.limits.Indexes
 	}
 	if clients, indexes := over(8); !clients && !indexes {
-		return
+		return used
 	}
-	all, owners := sortByIdleness(t.copyClients()), map[Holder]use{}
-	for _, c := range all {
-		owners[c.owner] = owners[c.owner].plus(c, 1)
+	var unnamed []*client
+	owners := map[Holder]use{}
+	for _, c := range t.clients {
+		if c.name == "" {
+			unnamed, owners[c.owner] = append(unnamed, c), t.plus(owners[c.owner], c, 1)
+		}
 	}
+	slices.SortFunc(unnamed, func(a, b *client) int { return cmp.Or(cmp.Compare(a.lastBlock, b.lastBlock), byID(a, b)) })
 	share := use{t.limits.Clients / 2 / len(owners), t.limits.Indexes / 2 / len(owners)}
-	for _, c := range all {
+	for _, c := range unnamed {
 		clients, indexes := over(7)
 		if !clients && !indexes {
-			return
+			break
 		}
-		if used := owners[c.owner]; !t.noted || clients && used.clients > share.clients || indexes && used.indexes > share.indexes {
-			owners[c.owner] = used.plus(c, -1)
-			t.indexes -= len(c.latest)
+		own := owners[c.owner]
+		if !fair || (clients && own.clients > share.clients) || (indexes && own.indexes > share.indexes) {
+			owners[c.owner], used = t.plus(own, c, -1), t.plus(used, c, -1)
 			delete(t.clients, c.id)
 		}
 	}
+	return used
 }

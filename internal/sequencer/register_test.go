@@ -14,8 +14,8 @@ func TestIDsPassTheirFloorsByBatchAndByBlock(t *testing.T) {
 	const high = 3 * stream.RestoreClientGap
 	var batches []record.Batch
 	for _, floor := range []stream.ClientID{0, 100, 50, high} {
-		entries := []sequencer.Submitted{{From: 7, Entry: stream.Entry{Seq: 9}}, {From: 7, Entry: stream.Entry{Client: floor + 1, Seq: 1}}}
-		batches = append(batches, record.Batch{Entries: sequencer.EncodeBatchAbove(entries, floor)})
+		entries := append(commands(0, 9), commands(floor+1, 1)...)
+		batches = append(batches, record.Batch{Entries: sequencer.EncodeBatch(entries, floor)})
 	}
 	byBatch := replay(t, record.State{}, nil)
 	var ids []stream.ClientID
@@ -26,7 +26,7 @@ func TestIDsPassTheirFloorsByBatchAndByBlock(t *testing.T) {
 	if want := []stream.ClientID{1, 101, 102, high + 1}; !slices.Equal(ids, want) || cut.Header.Count != 3 {
 		t.Fatalf("the ids are %v, want %v; the block is %+v", ids, want, cut.Header)
 	}
-	want, _ := byBatch.Checkpoint()
+	want := tableOf(byBatch)
 	for applied := range len(batches) + 1 {
 		mixed := replay(t, record.State{}, nil)
 		for _, b := range batches[:applied] {
@@ -35,7 +35,7 @@ func TestIDsPassTheirFloorsByBatchAndByBlock(t *testing.T) {
 		if _, err := mixed.Install(cut.Block(), nil); err != nil {
 			t.Fatal(err)
 		}
-		if got, _ := mixed.Checkpoint(); !bytes.Equal(got.Table(), want.Table()) {
+		if !bytes.Equal(tableOf(mixed), want) {
 			t.Errorf("after %d batches, the block leads to another table", applied)
 		}
 	}

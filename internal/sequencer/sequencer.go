@@ -2,9 +2,8 @@
 // and commands that come ahead of their turn, hands out gapless indexes and
 // client ids, and cuts blocks.
 //
-// At the end of a block its state follows from the blocks alone: a dropped
-// entry changes nothing, registrations show in Header.LastClient and at the end of
-// the body, notes and motions follow them, and only there are motions judged and clients evicted.
+// At the end of a block its state follows from the blocks alone: a block is the entries that
+// changed the table, in their order, and only at its end are motions judged and clients evicted.
 // So a core that applies decided batches and one that installs finished blocks arrive
 // at the same table.
 package sequencer
@@ -12,8 +11,8 @@ package sequencer
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
-	"slices"
 
 	"tidewater.example/tidewater/internal/codec"
 	"tidewater.example/tidewater/internal/facts"
@@ -35,18 +34,23 @@ const (
 // Limits bound the client table. All but CheckpointBytes must be the same on all
 // cores, for the whole life of a cluster; only tests use other than DefaultLimits.
 type Limits struct {
-	// Clients and Indexes are the most clients, and the most remembered indexes
-	// over all of them. Past either, the longest idle clients are forgotten.
-	Clients, Indexes int
-	// Window is the most indexes remembered for one client.
+	// Clients is the most clients without a name. Past it, the longest idle are forgotten.
+	Clients int
+	// Sessions is the most clients with a name. Past it, new ones are refused.
+	Sessions int
+	// Window is how many of a client's latest commands a repeat is answered for.
 	Window int
+	// Indexes is the most commands that a core caches, over all clients.
+	Indexes int
 	// CheckpointBytes is the least stream between two checkpoints. A restart
 	// replays up to that much.
 	CheckpointBytes int
 }
 
 // DefaultLimits are the limits of every real cluster.
-var DefaultLimits = Limits{Clients: 1 << 16, Indexes: 1 << 24, Window: RetryWindow, CheckpointBytes: 32 << 20}
+var DefaultLimits = Limits{
+	Clients: 1 << 16, Sessions: 1 << 16, Window: RetryWindow, Indexes: 1 << 24, CheckpointBytes: 32 << 20,
+}
 
 // Cut is a finished block, whose body still lies in pieces.
 type Cut struct {
@@ -65,18 +69,13 @@ type Sequencer struct {
 	last  stream.Header // of the last finished block
 
 	// The open block.
-	time   stream.Time
-	lease  stream.LeaseClock
-	branch uint64
-	grain  stream.Grain
-	count  uint64
-	pieces
-	// registrations are its requests to register; owned says that some name an owner.
-	registrations pieces
-	owned         bool
-	// notes are those that changed the table.
-	notes   pieces
-	motions pieces
+	time    stream.Time
+	lease   stream.LeaseClock
+	branch  uint64
+	grain   stream.Grain
+	count   uint64
+	body    pieces
+	motions []stream.Entry
 	// reseats says that one of those may change the list of cores, which ends the block.
 	reseats bool
 
@@ -84,6 +83,8 @@ type Sequencer struct {
 	// checkpointed are the facts as of the last checkpoint.
 	checkpointed trims
 	hurried      bool
+
+	err error
 }
 
 // trims is how far the log may be given up.
@@ -98,9 +99,6 @@ func Replay(limits Limits, state record.State, read func(number uint64) (stream.
 	s := &Sequencer{table: table{limits: limits}}
 	if err := s.Rebase(state.Checkpoint, state.Table); err != nil {
 		return nil, err
-	}
-	if isFormat1(state.Table) {
-		s.table.restoreDigests(s.last.Number, read)
 	}
 	var outcomes []Outcome
 	for s.last.Number < state.Last.Number {
@@ -117,16 +115,12 @@ func Replay(limits Limits, state record.State, read func(number uint64) (stream.
 
 // ReadDocket returns the facts that Replay would find, and spares the work on the clients.
 func ReadDocket(state record.State, read func(number uint64) (stream.Block, error)) (d facts.Docket, err error) {
-	if !isFormat1(state.Table) {
-		d, err = readTableHead(codec.NewReader(state.Table))
-	}
+	_, d, err = readTableHead(codec.NewReader(state.Table))
 	for n := state.Checkpoint.Number + 1; n <= state.Last.Number && err == nil; n++ {
 		var block stream.Block
 		block, err = read(n)
-		for r := codec.NewReader(block.Body); r.Len() > 0; {
-			if entry := stream.ReadEntry(r); facts.IsMotion(entry) {
-				d = d.Judge(entry, block.Header)
-			}
+		for motion := range facts.Motions(block.Format, block.Body) {
+			d = d.Judge(motion, block.Header)
 		}
 	}
 	return d, cmp.Or(err, d.Err())
@@ -140,87 +134,127 @@ func (s *Sequencer) LastIndex() uint64 { return s.nextIndex() - 1 }
 
 func (s *Sequencer) nextIndex() uint64 { return s.last.NextIndex() + s.count }
 
-// Apply takes the next ordered batch, and appends what became of its entries.
+// Apply takes the next ordered batch, and appends what became of its entries. It drops one of formats 1 to 4 once
+// format 5 is in force. No older program has applied that slot, so nobody was told that the batch is committed.
 func (s *Sequencer) Apply(batch record.Batch, outcomes []Outcome) []Outcome {
 	r := codec.NewReader(batch.Entries)
-	var from senders
-	keptFrom, at := 0, 0
-	for r.Len() > 0 {
-		entry := stream.ReadEntry(r)
-		if r.Err() != nil {
-			break
-		}
-		end, fresh := len(batch.Entries)-r.Len(), false
-		switch {
-		case isNote(entry):
-			n := readNote(entry)
-			if from.notes = append(from.notes, n.Sender); s.table.takeNote(n) {
-				s.notes.keep(batch, at, end)
-			}
-		case entry.Client == 0 && entry.Seq == 0:
-			from = senders{list: *codec.NewReader(entry.Data)}
-		case facts.IsMotion(entry):
-			s.motions.keep(batch, at, end)
-			s.reseats = s.reseats || facts.Reseats(batch.Entries)
-		default:
-			outcomes, fresh = s.table.admit(outcomes, from.of(entry), s.nextIndex(), s.last.Number+1)
-			if entry.Client == 0 {
-				s.registrations.keep(batch, at, end)
-				owner, _ := readRegistration(entry)
-				s.owned = s.owned || owner != 0
-			}
-		}
-		if fresh {
-			s.count++
-		} else {
-			s.keep(batch, keptFrom, at)
-			keptFrom = end
-		}
-		at = end
+	headBytes, found := stream.ReadBatchHead(r)
+	switch {
+	case !found && s.table.earlier != nil:
+		return s.applyEarlier(batch, outcomes)
+	case !found:
+		return outcomes
+	case !s.upgrade():
+		panic("sequencer: a batch was applied without EndsBefore")
 	}
-	s.keep(batch, keptFrom, at)
+	head := codec.NewReader(headBytes)
+	var run run
+	var sender, kept span // a sender entry is kept only with one of its commands
+	for r.Len() > 0 {
+		at := span{from: len(batch.Entries) - r.Len()}
+		kind, payload := stream.ReadKind(r)
+		at.to = len(batch.Entries) - r.Len()
+		var changed bool
+		switch {
+		case r.Err() != nil:
+		case kind == stream.KindSender:
+			run, sender = readSender(payload), at
+			run.origin = readOrigin(run.origin.Client, head)
+		case kind == stream.KindCommand:
+			outcomes, changed = s.takeCommand(outcomes, &run, payload)
+			if changed && sender != (span{}) {
+				kept, sender = s.body.extend(batch, kept, sender), span{}
+			}
+		case kind == stream.KindSession:
+			outcomes, changed = s.takeOpening(outcomes, payload)
+		case kind == stream.KindMotion:
+			s.takeMotion(stream.ReadEntry(codec.NewReader(payload)), batch)
+			changed = true
+		default:
+			s.err = laterKind(kind)
+		}
+		if changed {
+			kept = s.body.extend(batch, kept, at)
+		}
+	}
+	s.body.keep(batch, kept)
 	return outcomes
 }
 
-// pieces are slices of batches.
-type pieces struct {
-	bytes   int
-	extents []record.Extent
-	parts   [][]byte
+// Err is facts.ErrLaterVersion if a batch had what this version cannot apply. The Sequencer is then of no more use.
+func (s *Sequencer) Err() error { return s.err }
+
+func laterKind(kind stream.Kind) error {
+	return fmt.Errorf("an entry of kind %d: %w", kind, facts.ErrLaterVersion)
 }
 
-func (p *pieces) keep(batch record.Batch, from, to int) {
-	if from < to {
-		p.extents = append(p.extents, record.Extent{Batch: batch.ID, Offset: from, Length: to - from})
-		p.parts = append(p.parts, batch.Entries[from:to])
-		p.bytes += to - from
-	}
+// run is what the latest sender entry says.
+type run struct {
+	origin Origin
+	name   []byte
 }
 
-// trailer returns what follows the commands in the open block: its requests to
-// register, from which a core that gets only blocks learns their ids and owners, its notes and its motions.
-// Requests of format 1 name no owner, and their block must stay as a core of that format cut it.
-func (s *Sequencer) trailer() pieces {
-	r, n, m := s.registrations, s.notes, s.motions
-	if !s.owned {
-		r = pieces{}
+func readSender(payload []byte) (r run) {
+	r.origin.Client, r.name = stream.ReadSender(codec.NewReader(payload))
+	return r
+}
+
+func (s *Sequencer) takeCommand(outcomes []Outcome, run *run, payload []byte) (_ []Outcome, fresh bool) {
+	r := codec.NewReader(payload)
+	seq, key, data := stream.ReadCommand(r)
+	if r.Err() != nil {
+		return outcomes, false
 	}
-	return pieces{r.bytes + n.bytes + m.bytes, slices.Concat(r.extents, n.extents, m.extents), slices.Concat(r.parts, n.parts, m.parts)}
+	c := s.table.clients[run.origin.Client]
+	outcomes, fresh = s.admit(outcomes, c, &run.origin, seq, key, data)
+	if fresh && c.owner == 0 && len(run.name) > 0 {
+		c.owner = HolderOf(string(run.name))
+	}
+	return outcomes, fresh
+}
+
+// admit judges a command of the client c, and appends the outcome. If it is fresh, it takes the next index.
+func (s *Sequencer) admit(outcomes []Outcome, c *client, from *Origin, seq uint64, key, data []byte) (_ []Outcome, fresh bool) {
+	outcome, digest := s.table.judge(c, from, seq)
+	fresh = outcome.Verdict == Committed && outcome.Index == 0
+	if fresh {
+		outcome.Index, digest = s.nextIndex(), DigestOf(key, data)
+		c.lastSeq, c.lastBlock = seq, s.last.Number+1
+		c.cache.add(cached{outcome.Index, digest}, s.table.limits.Window)
+		s.count++
+	}
+	return appendOutcome(outcomes, &outcome, digest), fresh
+}
+
+func (s *Sequencer) takeOpening(outcomes []Outcome, payload []byte) (_ []Outcome, granted bool) {
+	r := codec.NewReader(payload)
+	opening, floor := readOpening(r)
+	if r.Err() != nil {
+		return outcomes, false
+	}
+	outcome := s.table.open(opening, floor, s.last.Number+1)
+	return append(outcomes, outcome), outcome.Verdict == Registered
+}
+
+func (s *Sequencer) takeMotion(motion stream.Entry, batch record.Batch) {
+	s.motions = append(s.motions, motion)
+	s.reseats = s.reseats || facts.Reseats(batch.Entries)
 }
 
 // Docket returns the facts as of the last finished block.
 func (s *Sequencer) Docket() facts.Docket { return s.table.docket }
 
-// Recall returns the commands of a holder's client that are committed, from a number
-// on or from the oldest that is remembered.
-func (s *Sequencer) Recall(asker Holder, id stream.ClientID, from uint64) Recalled {
-	c := s.table.clients[id]
-	if c == nil || c.refuses(asker) {
-		return Recalled{First: from}
+// Recall returns the verdicts on those of count numbers, from first on, that a client has used. It needs no batch.
+func (s *Sequencer) Recall(from Origin, first uint64, count int) (outcomes []Outcome) {
+	c := s.table.clients[from.Client]
+	for seq := first; c != nil && seq <= c.lastSeq && seq-first < uint64(count); seq++ {
+		outcome, digest := s.table.judge(c, &from, seq)
+		if !outcome.Verdict.Used() {
+			break
+		}
+		outcomes = appendOutcome(outcomes, &outcome, digest)
 	}
-	oldest := c.lastSeq + 1 - uint64(len(c.latest))
-	first := max(from, oldest)
-	return Recalled{First: first, Commands: c.from(first), Oldest: oldest, Sender: s.table.senderOf(c)}
+	return outcomes
 }
 
 // Advance takes the time, the branch and the grain of the next slot. A block has the latest
@@ -235,7 +269,8 @@ func (s *Sequencer) LeaseClock() stream.LeaseClock { return cmp.Or(s.lease, s.la
 
 // Full reports whether the open block must end with this slot.
 func (s *Sequencer) Full(slot uint64) bool {
-	return s.reseats || s.bytes+s.trailer().bytes >= fullBlockBytes || slot-s.last.LastSlot >= fullBlockSlots
+	bytes := s.body.bytes + s.table.earlier.trailer().bytes
+	return s.reseats || bytes >= fullBlockBytes || slot-s.last.LastSlot >= fullBlockSlots
 }
 
 // Seal ends the open block with this slot. It returns the block for the stream
@@ -244,19 +279,20 @@ func (s *Sequencer) Seal(slot uint64) (Cut, record.Block) {
 	header := stream.Header{
 		Number: s.last.Number + 1, FirstIndex: s.last.NextIndex(), Count: s.count,
 		LastSlot: slot, LastClient: s.table.lastID, Time: max(s.time, s.last.Time), Branch: s.last.Branch,
-		Lease: s.LeaseClock(), Grain: s.grain,
+		Lease: s.LeaseClock(), Grain: s.grain, Restores: s.last.Restores,
+	}
+	if s.table.earlier == nil {
+		header.Format = stream.Format5
 	}
 	if s.branch > header.Branch.Number {
 		header.Branch = header.Branch.Next(s.branch, header)
 	}
-	trailer := s.trailer()
-	cut := Cut{Header: header, Parts: append(s.parts, trailer.parts...)}
-	stored := record.Block{Header: header, Extents: append(s.extents, trailer.extents...)}
-	for _, motion := range s.motions.parts {
-		s.table.docket = s.table.docket.Judge(stream.ReadEntry(codec.NewReader(motion)), header)
+	body := s.body.and(s.table.earlier.trailer())
+	for _, motion := range s.motions {
+		s.table.docket = s.table.docket.Judge(motion, header)
 	}
-	s.finish(header, s.bytes+trailer.bytes)
-	return cut, stored
+	s.finish(header, body.bytes)
+	return Cut{Header: header, Parts: body.parts}, record.Block{Header: header, Extents: body.extents}
 }
 
 // Install takes the next block, finished elsewhere, in place of the open one, and
@@ -267,31 +303,66 @@ func (s *Sequencer) Install(block stream.Block, outcomes []Outcome) ([]Outcome, 
 		block.Count < s.count || block.LastClient < s.table.lastID {
 		return nil, fmt.Errorf("block %+v does not follow %+v", block.Header, s.last)
 	}
-	if !s.table.takeRegistrations(block, len(s.registrations.parts)) {
-		return nil, fmt.Errorf("block %d: its requests to register do not end with the id %d", block.Number, block.LastClient)
+	var err error
+	switch {
+	case block.Format > stream.Format5:
+		err = fmt.Errorf("format %d: %w", block.Format, facts.ErrLaterVersion)
+	case block.Format == 0 && s.table.earlier != nil:
+		outcomes, err = s.installEarlier(block, outcomes)
+	case (block.Format == 0 && len(block.Body) > 0) || !s.upgrade():
+		err = errors.New("its format is not the one in force")
+	default:
+		outcomes, err = s.installEntries(block, outcomes)
 	}
-	r := codec.NewReader(block.Body)
-	for i := range block.Count {
-		entry := stream.ReadEntry(r)
-		if i < s.count {
-			continue // applied already, from its batch
-		}
-		var fresh bool
-		if outcomes, fresh = s.table.admit(outcomes, Submitted{Entry: entry}, block.FirstIndex+i, block.Number); !fresh {
-			return nil, fmt.Errorf("block %d: command %d of client %d is out of turn", block.Number, entry.Seq, entry.Client)
-		}
+	if err == nil && (s.count != block.Count || s.table.lastID != block.LastClient) {
+		err = fmt.Errorf("it has %d commands and ends with the id %d, which its header denies", s.count, s.table.lastID)
 	}
-	s.table.takeTrailer(block.Header, r)
-	if err := r.Close(); err != nil {
+	if err != nil {
 		return nil, fmt.Errorf("block %d: %w", block.Number, err)
+	}
+	for motion := range facts.Motions(block.Format, block.Body) {
+		s.table.docket = s.table.docket.Judge(motion, block.Header)
 	}
 	s.finish(block.Header, len(block.Body))
 	return outcomes, s.table.docket.Err()
 }
 
+// installEntries takes the entries of a block, which begins with those of the open one.
+func (s *Sequencer) installEntries(block stream.Block, outcomes []Outcome) ([]Outcome, error) {
+	var run run
+	r := codec.NewReader(block.Body)
+	for r.Len() > 0 {
+		applied := len(block.Body)-r.Len() < s.body.bytes
+		kind, payload := stream.ReadKind(r)
+		changed := true
+		switch {
+		case r.Err() != nil || kind == stream.KindMotion:
+		case kind == stream.KindSender:
+			run = readSender(payload)
+		case applied:
+		case kind == stream.KindCommand:
+			if c := s.table.clients[run.origin.Client]; c != nil {
+				run.origin.Turn = c.turn
+			}
+			outcomes, changed = s.takeCommand(outcomes, &run, payload)
+		case kind == stream.KindSession:
+			outcomes, changed = s.takeOpening(outcomes, payload)
+		default:
+			return nil, laterKind(kind)
+		}
+		if !changed {
+			return nil, fmt.Errorf("the entry that ends at byte %d is out of turn", len(block.Body)-r.Len())
+		}
+	}
+	if block.LastClient >= s.table.lastID+stream.RestoreClientGap {
+		s.table.restore(block.LastClient)
+	}
+	return outcomes, r.Err()
+}
+
 // Rebase drops everything and continues from a checkpoint.
 func (s *Sequencer) Rebase(header stream.Header, encoded []byte) error {
-	restored, err := decodeTable(s.table.limits, header.LastClient, encoded)
+	restored, err := decodeTable(s.table.limits, header, encoded)
 	if err != nil {
 		return fmt.Errorf("client table at block %d: %w", header.Number, err)
 	}
@@ -300,10 +371,14 @@ func (s *Sequencer) Rebase(header stream.Header, encoded []byte) error {
 }
 
 func (s *Sequencer) finish(header stream.Header, bodyBytes int) {
-	s.table.endTakeovers()
-	s.table.evict()
+	if t := &s.table; t.earlier != nil {
+		t.finishEarlier()
+	} else {
+		t.evict(use{clients: len(t.clients) - len(t.sessions)}, true)
+	}
+	s.table.sweep(header)
 	*s = Sequencer{
-		table: s.table, last: header, checkpointed: s.checkpointed, hurried: s.hurried,
+		table: s.table, last: header, checkpointed: s.checkpointed, hurried: s.hurried, err: s.err,
 		sinceCheckpointBytes: s.sinceCheckpointBytes + bodyBytes + replayCostBytes,
 	}
 }
@@ -312,10 +387,10 @@ func (s *Sequencer) finish(header stream.Header, bodyBytes int) {
 // was finished. Checkpoints stay a small share of the log however large the
 // table is. The log can be freed only up to a checkpoint, so they come sooner while it is being given up.
 func (s *Sequencer) Checkpoint() (record.Checkpoint, bool) {
-	const streamBytesPerIndex, leastBytesPerIndex = 128, 16
-	now, due := s.table.trims(), max(s.table.limits.CheckpointBytes, streamBytesPerIndex*s.table.indexes)
+	const streamBytesPerClient, leastBytesPerClient = 1024, 128
+	now, due := s.table.trims(), max(s.table.limits.CheckpointBytes, streamBytesPerClient*len(s.table.clients))
 	if now != s.checkpointed {
-		due = leastBytesPerIndex * s.table.indexes
+		due = leastBytesPerClient * len(s.table.clients)
 	}
 	// A trim may pass a block that no core has, and then only a later checkpoint lets the log be opened.
 	urgent := s.hurried || now.trimmedBefore != s.checkpointed.trimmedBefore

@@ -72,8 +72,16 @@ func (l *Log) finishAccepts() (blocks []stream.Block, _ error) {
 	}
 	for i, value := range values {
 		slot := w.last.LastSlot + 1 + uint64(i)
+		var batches []record.Batch
 		for _, id := range value.BatchesAfter(seq.LeaseClock().Trail) {
-			seq.Apply(record.Batch{ID: id, Entries: w.batches[id].entries}, nil)
+			batches = append(batches, record.Batch{ID: id, Entries: w.batches[id].entries})
+		}
+		for seq.EndsBefore(batches) {
+			cut, _ := seq.Seal(slot - 1)
+			blocks = append(blocks, cut.Block())
+		}
+		for _, batch := range batches {
+			seq.Apply(batch, nil)
 		}
 		seq.Advance(value)
 		if value.Seal || seq.Full(slot) || i == len(values)-1 {
@@ -81,7 +89,7 @@ func (l *Log) finishAccepts() (blocks []stream.Block, _ error) {
 			blocks = append(blocks, cut.Block())
 		}
 	}
-	return blocks, nil
+	return blocks, seq.Err()
 }
 
 // readToEnding is ReadBlock, with the unfinished blocks after the stored ones.

@@ -1,13 +1,11 @@
 package store_test
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
-	"tidewater.example/tidewater/internal/knownbug"
 	"tidewater.example/tidewater/internal/record"
 	"tidewater.example/tidewater/internal/store"
 	"tidewater.example/tidewater/internal/stream"
@@ -55,14 +53,14 @@ func TestAgeIsThatOfTheCommands(t *testing.T) {
 	})
 }
 
-// A byte here stands for 1 kB. 1,500 busy clients make a table of 125 MB, and a checkpoint after each 200 MB of commands.
+// A byte here stands for 1 kB. The most clients and sessions make a table of 8 MB, whatever they have sent.
 func TestLargeClientTableStaysWithinTheRetention(t *testing.T) {
 	const mb = 1000
 	const encodingBlocks = 24 // A checkpoint is stored once it is encoded, about a second of stream later.
 	r := newRig(t, 1)
 	r.config.SegmentBytes = 128 * mb
 	r.restart()
-	most, table := int64(0), make([]byte, 125*mb)
+	most, table := int64(0), make([]byte, 8*mb)
 	for i := range 1000 {
 		last := r.appendBlock(strings.Repeat("x", 5*mb), 0).Header
 		if i%40 == 39 {
@@ -73,9 +71,7 @@ func TestLargeClientTableStaysWithinTheRetention(t *testing.T) {
 		r.must(err)
 		most = max(most, used)
 	}
-	var failure error
 	if most > 1000*mb {
-		failure = fmt.Errorf("with a retention of 100 MB, the log took %d MB", most/mb)
+		t.Errorf("with a retention of 100 MB, the log took %d MB", most/mb)
 	}
-	knownbug.Always(t, "Very many busy clients overfill a small retention.", failure)
 }

@@ -129,7 +129,7 @@ func newAgreement(r *rig) *agreement {
 	seq, err := sequencer.Replay(sequencer.DefaultLimits, record.State{}, r.log.ReadBlock)
 	r.must(err)
 	a := &agreement{rig: r, seq: seq}
-	a.client = a.decide([]sequencer.Submitted{{Entry: stream.Entry{Seq: 1}}}, true, true)[0].Client
+	a.client = a.decide([]sequencer.Submitted{{Opening: &sequencer.Opening{}}}, true, true)[0].Client
 	return a
 }
 
@@ -138,8 +138,8 @@ func (a *agreement) commands() (entries []sequencer.Submitted) {
 	from := max(a.sent, 1)
 	a.sent += 1 + a.rng.Uint64N(3)
 	for seq := from; seq <= a.sent; seq++ {
-		entry := stream.Entry{Client: a.client, Seq: seq, Data: fmt.Appendf(nil, "<command %d>", seq)}
-		entries = append(entries, sequencer.Submitted{Entry: entry})
+		origin := &sequencer.Origin{Client: a.client}
+		entries = append(entries, sequencer.Submitted{Origin: origin, Seq: seq, Data: fmt.Appendf(nil, "<command %d>", seq)})
 	}
 	return entries
 }
@@ -147,7 +147,7 @@ func (a *agreement) commands() (entries []sequencer.Submitted) {
 // accept stores the next slot's value, as one that follows a trail.
 func (a *agreement) accept(entries []sequencer.Submitted, seal bool, trail uint64) (record.Batch, record.Value) {
 	a.slot++
-	batch := record.Batch{ID: record.BatchID{Run: 1, Seq: a.slot}, Entries: sequencer.EncodeBatch(entries)}
+	batch := record.Batch{ID: record.BatchID{Run: 1, Seq: a.slot}, Entries: sequencer.EncodeBatch(entries, 0)}
 	value := record.Value{Batches: []record.BatchID{batch.ID}, Seal: seal, Time: stream.Time(a.slot)}
 	value.Step = record.Step{After: max(trail, 1), Micros: 1}
 	a.must(a.log.Append([]record.Record{batch, record.Accept{Slot: a.slot, Ballot: record.Ballot{Round: 1}, Value: value}}))

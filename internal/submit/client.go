@@ -11,13 +11,14 @@ package submit
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
-	"math"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
+	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/sequencer"
 	"tidewater.example/tidewater/internal/transport"
 	"tidewater.example/tidewater/internal/tune/route"
@@ -30,8 +31,11 @@ type Config struct {
 	Credentials string
 	// Cores are the host:port of some or all cores. Once an operator has changed them, the client learns the rest.
 	Cores []string
-	// Client and NextSeq resume an identity. If Client is 0 a new one is registered.
-	Client, NextSeq uint64
+	// Session, if not nil, is opened in place of a new identity. It implies StopAtRefusal.
+	Session *v1.OpenRequest
+	// Repeats makes the first commands those of the session's last numbers, up to so many. They get their
+	// indexes, or end the client if they have other bytes. A refusal of one speaks only for that attempt.
+	Repeats uint64
 	// StopAtRefusal refuses all commands that follow a refused one, so that the committed ones have no hole.
 	StopAtRefusal bool
 	// Denied, if not nil, hears of ErrDenied whenever the cores turn the credentials down. The client
@@ -66,10 +70,14 @@ type Client struct {
 	// deliverable wakes the goroutine that runs callbacks.
 	deliverable   wake.Signal
 	stopAtRefusal bool
+	session       *v1.OpenRequest
+	repeats       uint64
 
-	mu     sync.Mutex // guards all below, and the fields of links and commands
-	id     uint64     // 0 until registered
-	window window
+	mu sync.Mutex // guards all below, and the fields of links and commands
+	standing
+	// replaces is the session's turn as far as the client knows, until it has its own.
+	replaces uint64
+	window   window
 	// finished waits for its callbacks; delivering says that some are running.
 	finished   []*command
 	delivering bool
@@ -86,19 +94,13 @@ type Client struct {
 	linger  time.Duration
 	// refusing is the cores' reason, while the plan is to refuse.
 	refusing error
-	// registerAt is when a core that refuses may next be asked for an id.
-	registerAt time.Duration
+	// askAt is when a core that refuses may next be asked.
+	askAt time.Duration
 	// rewoundTo is where the window ended at the last resend after an Early
 	// verdict. Until that much is answered, further such verdicts are echoes.
 	rewoundTo uint64
-	resumed   resumption
-	doubt     doubt
-	// recalled is what the cores have told of the client's committed commands,
-	// and recallAt is when the client may ask next.
-	recalled recollection
-	recallAt time.Duration
-	timer    *time.Timer
-	wakeAt   time.Duration
+	timer     *time.Timer
+	wakeAt    time.Duration
 }
 
 // Start returns a Client that connects and registers in the background.
@@ -106,8 +108,10 @@ func Start(config Config) (*Client, error) {
 	if n := len(config.Cores); n == 0 || n > route.MaxCores {
 		return nil, fmt.Errorf("a client needs the addresses of 1 to %d cores, and got %d", route.MaxCores, n)
 	}
-	if (config.Client == 0) != (config.NextSeq == 0) {
-		return nil, errors.New("resuming takes a client id and a sequence number, both from 1")
+	if config.Session != nil {
+		if err := CheckSession(config.Session); err != nil {
+			return nil, err
+		}
 	}
 	learns := config.Open == nil
 	if learns {
@@ -123,17 +127,12 @@ func Start(config Config) (*Client, error) {
 		config.Policy = route.NewChooser(len(config.Cores), rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
 	}
 	ctx, stop := context.WithCancel(context.Background())
-	first := max(config.NextSeq, 1)
 	c := &Client{
-		started: time.Now(), stop: stop, deliverable: wake.New(), stopAtRefusal: config.StopAtRefusal,
-		id: config.Client, window: window{base: first, cursor: first},
-		policy: config.Policy, use: route.None, resumed: resumption{at: config.NextSeq, probe: NewProbe(), matched: map[uint64]bool{}},
+		started: time.Now(), stop: stop, deliverable: wake.New(), policy: config.Policy, use: route.None,
+		session: config.Session, repeats: config.Repeats,
+		stopAtRefusal: config.StopAtRefusal || config.Session != nil,
 	}
-	if config.Client != 0 {
-		c.window.inherited = math.MaxUint64 // until the cores have said how far the predecessor got
-	} else {
-		c.window.trail.Process = 1
-	}
+	c.window.startAt(1)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	addLink := func(address string) *link {
@@ -153,12 +152,20 @@ func Start(config Config) (*Client, error) {
 	return c, nil
 }
 
+// CheckSession says why no session can have a name.
+func CheckSession(r *v1.OpenRequest) error {
+	if err := identity.CheckName(r.GetSession()); err != nil {
+		return fmt.Errorf("session: %w", err)
+	}
+	return nil
+}
+
 // Ready waits until the client has an identity and a core to send to or one that refuses.
 func (c *Client) Ready(ctx context.Context) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for c.failure == nil {
-		if c.known() && (c.use != route.None || c.refusing != nil) {
+		if c.known && (c.use != route.None || c.refusing != nil) {
 			return nil
 		}
 		if err := c.denied(turnedDown); err != nil {
@@ -171,9 +178,6 @@ func (c *Client) Ready(ctx context.Context) error {
 	return c.failure
 }
 
-// known reports whether the client has an id, and if it resumes, knows which processes came before it.
-func (c *Client) known() bool { return c.id != 0 && (c.resumed.at == 0 || c.resumed.before != 0) }
-
 // ID returns the client's id, or 0 before it is registered.
 func (c *Client) ID() uint64 {
 	c.mu.Lock()
@@ -181,8 +185,15 @@ func (c *Client) ID() uint64 {
 	return c.id
 }
 
+// LastSeq returns the last number that was committed when the client opened its session.
+func (c *Client) LastSeq() uint64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.lastSeq
+}
+
 // Send queues a copy of data, and later calls done, if not nil, exactly once.
-// If Send returns an error, done is not called, and the command is refused unless a predecessor may have sent it.
+// If Send returns an error, done is not called, and the command is refused.
 func (c *Client) Send(ctx context.Context, data []byte, done func(Result)) error {
 	_, err := c.enqueue(ctx, data, done)
 	return err
@@ -203,21 +214,30 @@ func (c *Client) Submit(ctx context.Context, data []byte) Result {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	cause := c.explain(whyEnded(ctx))
-	if c.window.moveLast(cmd) {
-		c.finish(c.window.refuse(1, cause, time.Now(), c.finished))
-	}
+	c.refuseIfUnlogged(cmd, cause)
 	if cmd.answered {
 		return cmd.result
 	}
 	// The command stays in the window: those behind it need its number filled. The
 	// caller now knows its name, and may make attempts that this client cannot count.
 	cmd.attempts++
-	if cmd.abandoned = true; c.resuming() {
-		c.window.trail.timeOut(1) // it may be under any earlier number
-	} else {
-		c.window.trail.timeOut(c.window.base)
-	}
 	return Result{Seq: cmd.result.Seq, At: time.Now(), Err: &UnknownError{Client: c.id, Seq: cmd.result.Seq, Cause: cause}}
+}
+
+// refuseIfUnlogged refuses one command if it can. If the committed ones must have no hole, those behind it go too.
+func (c *Client) refuseIfUnlogged(cmd *command, cause error) {
+	unlogged := c.window.unlogged()
+	i := slices.Index(unlogged, cmd)
+	if i < 0 {
+		return
+	}
+	behind := len(unlogged) - i - 1
+	if !c.stopAtRefusal {
+		c.window.moveLast(behind + 1)
+		behind = 0
+	}
+	later := c.window.refuse(behind, errFollowsRefusal, time.Now(), nil)
+	c.finish(append(c.window.refuse(1, cause, time.Now(), c.finished), later...))
 }
 
 // Flush waits until every command has ended, and its callback has returned.
@@ -240,38 +260,22 @@ func (c *Client) Close() {
 	c.running.Wait()
 }
 
-func (c *Client) enqueue(ctx context.Context, data []byte, done func(Result)) (_ *command, err error) {
-	if err := CheckSize(data); err != nil {
-		return nil, err
+func (c *Client) enqueue(ctx context.Context, data []byte, done func(Result)) (*command, error) {
+	cmd, err := &command{done: done}, CheckSize(data)
+	if err == nil {
+		cmd.data = bytes.Clone(data)
 	}
-	cmd := &command{data: bytes.Clone(data), digest: sequencer.DigestOf(data), done: done}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	defer func() {
-		if err != nil {
-			c.window.trail.skip(cmd.digest, c.window.end())
-		}
-	}()
-	if ctx.Err() != nil && !c.window.inherits() {
-		return nil, refusal(whyEnded(ctx))
+	if err == nil {
+		err = c.awaitRoom(ctx)
 	}
-	for c.failure == nil && (len(c.finished) >= sequencer.RetryWindow || c.window.full() && c.refusing == nil) {
-		if err := c.wait(ctx); err != nil {
-			return nil, c.noRoom(err)
-		}
-	}
-	if c.failure != nil {
-		return nil, c.turnDown()
-	}
-	if c.stopAtRefusal && c.window.refused {
-		return nil, refusal(errFollowsRefusal)
-	}
-	if c.window.full() {
-		return nil, c.noRoom(c.refusing)
+	if err != nil {
+		c.window.refused = true
+		return nil, err
 	}
 	cmd.queuedAt = time.Since(c.started)
 	c.window.push(cmd)
-	c.settleRecalled(c.started.Add(cmd.queuedAt))
 	c.wakeWriter()
 	if len(c.window.commands) == 1 || c.refusing != nil {
 		c.steer(cmd.queuedAt)
@@ -279,22 +283,25 @@ func (c *Client) enqueue(ctx context.Context, data []byte, done func(Result)) (_
 	return cmd, nil
 }
 
-// noRoom returns the error of a command that was not queued. A predecessor may have had it committed.
-func (c *Client) noRoom(cause error) error {
-	if c.window.inherits() {
-		return &UnknownError{Client: c.id, Cause: cause}
+// awaitRoom waits until a command may be queued, or returns its refusal.
+func (c *Client) awaitRoom(ctx context.Context) error {
+	if ctx.Err() != nil {
+		return refusal(whyEnded(ctx))
 	}
-	return refusal(cause)
-}
-
-// turnDown returns the error of a command that comes after the client has ended. A predecessor may have had it committed.
-func (c *Client) turnDown() error {
-	seq := c.window.base
-	if seq >= c.window.inherited {
+	for c.failure == nil && (len(c.finished) >= sequencer.RetryWindow || (c.window.full() && c.refusing == nil)) {
+		if err := c.wait(ctx); err != nil {
+			return refusal(err)
+		}
+	}
+	switch {
+	case c.failure != nil:
 		return refusal(c.failure)
+	case c.stopAtRefusal && c.window.refused:
+		return refusal(errFollowsRefusal)
+	case c.window.full():
+		return refusal(c.refusing)
 	}
-	c.window.base, c.window.cursor = seq+1, seq+1 // a link may still be writing
-	return &UnknownError{Client: c.id, Seq: seq, Cause: c.failure}
+	return nil
 }
 
 func (c *Client) wakeWriter() {
@@ -366,9 +373,6 @@ func (c *Client) deliver() {
 			}
 		}
 		c.mu.Lock()
-		if c.window.reported(batch) {
-			c.wakeWriter()
-		}
 		clear(batch)
 		c.delivering = false
 		if len(c.window.commands) == 0 {

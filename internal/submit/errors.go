@@ -10,24 +10,23 @@ import (
 
 // The root package exports and documents these.
 var (
-	ErrRefused     = errors.New("refused")
-	ErrUnknown     = errors.New("outcome unknown")
-	ErrTooLarge    = errors.New("a command is at most 1 MiB (1,048,576 bytes)")
-	ErrExpired     = errors.New("the sequence number was used so long ago that its index and its bytes are no longer known")
-	ErrConflict    = errors.New("other bytes were committed under this client id and sequence number")
-	ErrForeign     = errors.New("the client id belongs to another name than the one in these credentials")
-	ErrForgotten   = errors.New("the cores do not know this client, or no longer")
-	ErrSequenceGap = errors.New("the client's earlier commands are not all committed")
-	ErrDenied      = errors.New("no core accepts this client")
-	ErrClosed      = errors.New("the client is closed")
+	ErrRefused         = errors.New("refused")
+	ErrUnknown         = errors.New("outcome unknown")
+	ErrTooLarge        = errors.New("a command is at most 1 MiB (1,048,576 bytes)")
+	ErrExpired         = errors.New("the sequence number was used so long ago that its index and its bytes are no longer known")
+	ErrConflict        = errors.New("other bytes were committed under this client id and sequence number")
+	ErrForeign         = errors.New("the client id belongs to another name than the one in these credentials")
+	ErrForgotten       = errors.New("the cores do not know this client, or have lost commands of it")
+	ErrSequenceGap     = errors.New("the client's earlier commands are not all committed")
+	ErrTooManySessions = errors.New("the cores have too many sessions, or these credentials have: end those that are no longer used")
+	ErrDenied          = errors.New("no core accepts this client")
+	ErrClosed          = errors.New("the client is closed")
 )
 
 var (
-	errFollowsRefusal = errors.New("an earlier command was refused")
-	errSuperseded     = conflictError("another process has resumed this client id")
-	errRefusedUnheard = conflictError("a command that was sent again was refused after its Submit had timed out; resume again, and wait for its answer")
-	errAmbiguous      = conflictError("a command that was sent again may have been committed or refused, so the client cannot tell where to go on; " +
-		"read the stream to see which commands were committed, and dial without resuming")
+	// ErrSuperseded is ErrConflict for a process that is shut out.
+	ErrSuperseded     error = conflictError("another process has opened this session")
+	errFollowsRefusal       = fmt.Errorf("%w, since one was refused", ErrSequenceGap)
 )
 
 // conflictError is ErrConflict in other words.
@@ -37,18 +36,34 @@ func (e conflictError) Error() string { return string(e) }
 
 func (conflictError) Unwrap() error { return ErrConflict }
 
+// HistoryError says that a session is not the one that its application last saw.
+type HistoryError struct {
+	Session string
+	// Client and LastSeq are the session's id and last number now. Both are 0 if the cores have none of that name.
+	Client, LastSeq uint64
+}
+
+func (e *HistoryError) Error() string {
+	if e.Client == 0 {
+		return fmt.Sprintf("the cores have no session %s, and no client with that id: it was ended or forgotten, or the "+
+			"cluster was restored or formatted since. To begin again at number 1, open it with the id 0", e.Session)
+	}
+	return fmt.Sprintf("the session %s was restored from a backup or begun anew, and ends at number %d now. "+
+		"To go on from there, open it with the id %d", e.Session, e.LastSeq, e.Client)
+}
+
+// Unwrap returns ErrForgotten.
+func (e *HistoryError) Unwrap() error { return ErrForgotten }
+
 // UnknownError ends a command that may yet be delivered, at most once.
 type UnknownError struct {
-	// Client and Seq name the command. Seq is 0 if its number is not known.
+	// Client and Seq name the command.
 	Client, Seq uint64
 	// Cause says why the wait ended.
 	Cause error
 }
 
 func (e *UnknownError) Error() string {
-	if e.Seq == 0 {
-		return fmt.Sprintf("%v for a command of client %d: %v", ErrUnknown, e.Client, e.Cause)
-	}
 	return fmt.Sprintf("%v for command %d of client %d: %v", ErrUnknown, e.Seq, e.Client, e.Cause)
 }
 

@@ -39,7 +39,8 @@ type link struct {
 	learned bool
 
 	// What the next request owes the core.
-	ping, withdraw, register, recall bool
+	// ask is for an id or, of a core that refuses, for the verdicts on the oldest commands.
+	ping, withdraw, ask bool
 	// drop ends the connection; it is nil without one.
 	drop  context.CancelCauseFunc
 	state route.State
@@ -136,29 +137,24 @@ func (c *Client) fill(l *link, r *v1.PipelineRequest) (linger time.Duration, ok 
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	inUse := c.use == l.place
-	r.Client, r.FirstSeq, r.Commands = c.id, c.window.cursor, r.Commands[:0]
-	r.Ping, r.Withdraw, r.Register = l.ping, l.withdraw, l.register && (inUse || c.refusing != nil) && c.id == 0
-	if r.RecallFrom, r.RecallMost, r.Sender = 0, 0, nil; l.recall {
-		r.RecallFrom, r.RecallMost = c.recallFrom(), recallPage
-	}
-	l.ping, l.withdraw, l.register, l.recall = false, false, false, false
-	c.takeOver()
+	asks := l.ask && (inUse || c.refusing != nil)
+	r.Client, r.Turn, r.Acknowledged = c.id, c.turn, c.window.base-1
+	r.FirstSeq, r.Commands = c.window.cursor, r.Commands[:0]
+	r.Ping, r.Withdraw, r.Register, r.Open, r.Replaces = l.ping, l.withdraw, false, nil, 0
+	l.ping, l.withdraw, l.ask = false, false, false
 	switch {
-	case !inUse:
-	case c.resumed.probing && (len(c.window.commands) > 0 || !c.known()):
-		c.resumed.probing = false
-		c.resumed.probe.Fill(r)
-	case c.doubt.probe != 0 && !c.doubt.sent:
-		c.doubt.sent = true
-		c.doubt.probe.Fill(r)
-	case c.id != 0 && !c.resuming():
+	case !c.known:
+		if asks {
+			c.askForID(r)
+		}
+	case inUse:
 		var more bool
-		if r.Commands, more = c.window.attempt(r.Commands); len(r.Commands) > 0 && !more {
+		r.Commands, more = c.window.attempt(r.Commands)
+		if len(r.Commands) > 0 && !more {
 			linger = c.linger
 		}
+	case asks:
+		r.FirstSeq, r.Commands = c.window.base, c.window.attemptOldest(r.Commands)
 	}
-	if len(r.Commands) > 0 && c.window.trail.Process != 0 {
-		r.Sender = EncodeSender(c.window.sender())
-	}
-	return linger, r.Ping || r.Withdraw || r.Register || r.RecallFrom != 0 || len(r.Commands) > 0
+	return linger, r.Ping || r.Withdraw || r.Register || r.Open != nil || len(r.Commands) > 0
 }

@@ -28,8 +28,8 @@ func (c *Client) steer(now time.Duration) {
 	if c.failure != nil {
 		return
 	}
-	work := route.Work{Waiting: !c.known()}
-	if c.id != 0 && len(c.window.commands) > 0 {
+	work := route.Work{Waiting: !c.known}
+	if c.known && len(c.window.commands) > 0 {
 		work = route.Work{Waiting: true, Since: c.window.commands[0].queuedAt, Bytes: len(c.window.commands[0].data)}
 	}
 	plan := c.policy.Plan(now, work)
@@ -48,9 +48,8 @@ func (c *Client) steer(now time.Duration) {
 	c.linger, c.refusing = plan.Linger, nil
 	if plan.Refuse {
 		c.refuse()
-		plan.Wake = min(plan.Wake, c.registerAnyway(now))
+		plan.Wake = min(plan.Wake, c.askAnyway(now))
 	}
-	plan.Wake = c.askToRecall(now, plan)
 	// A timer that fires early costs less than moving it at every answer.
 	if c.wakeAt == 0 || plan.Wake < c.wakeAt {
 		c.wakeAt = plan.Wake
@@ -64,13 +63,9 @@ func (c *Client) sendTo(core int) {
 		c.links[c.use].withdraw = true
 		c.links[c.use].wake.Raise()
 	}
-	if core != c.use {
-		c.recallAt = 0
-	}
-	c.use, c.window.cursor, c.doubt = core, c.window.base, doubt{}
-	c.resumed.probing = c.resuming() && c.resumed.next == 0
+	c.use, c.window.cursor = core, c.window.base
 	if core != route.None {
-		c.links[core].register = true
+		c.links[core].ask = true
 		c.links[core].wake.Raise()
 	}
 	c.broadcast()
@@ -89,21 +84,21 @@ func (c *Client) refuse() {
 	c.broadcast()
 }
 
-// registerAnyway asks one of the cores that refuse commands for an id, if the client lacks
-// one, and returns when to ask again.
-func (c *Client) registerAnyway(now time.Duration) time.Duration {
-	if c.id != 0 {
+// askAnyway asks one of the cores that refuse commands for what it gives all the same: an id, and the
+// verdicts on commands that an earlier attempt got committed. It returns when to ask again.
+func (c *Client) askAnyway(now time.Duration) time.Duration {
+	if c.known && len(c.window.commands) == 0 {
 		return math.MaxInt64
 	}
-	if now >= c.registerAt {
-		c.registerAt = now + stream.Promise/4
+	if now >= c.askAt {
+		c.askAt = now + stream.Promise/4
 		if refusing := slices.DeleteFunc(slices.Clone(c.links), func(l *link) bool { return l.state != route.Refusing }); len(refusing) > 0 {
 			l := refusing[rand.IntN(len(refusing))]
-			l.register = true
+			l.ask = true
 			l.wake.Raise()
 		}
 	}
-	return c.registerAt
+	return c.askAt
 }
 
 var states = map[v1.CoreState]route.State{
@@ -127,10 +122,11 @@ func (c *Client) handle(l *link, response *v1.PipelineResponse) {
 		Backlog: time.Duration(response.GetBacklogMicros()) * time.Microsecond,
 	})
 	c.learnCores(response.GetCores())
-	if c.id == 0 && response.GetRegistered() != 0 {
-		c.id = response.GetRegistered()
-		c.policy.Answered(now, 0)
-		c.sendTo(c.use)
+	if id := response.GetRegistered(); id != 0 && !c.known {
+		c.takeID(now, standing{known: true, id: id})
+	}
+	if opened := response.GetOpened(); opened != nil {
+		c.takeOpened(now, opened)
 	}
 	resend := response.GetResend()
 	for _, answer := range response.GetAnswers() {
@@ -139,9 +135,7 @@ func (c *Client) handle(l *link, response *v1.PipelineResponse) {
 	if w := &c.window; len(w.commands) > 0 && w.commands[0].answered {
 		c.policy.Answered(now, w.commands[0].queuedAt)
 		c.finish(w.shiftAnswered(c.finished))
-	}
-	if recalled := response.GetRecalled(); recalled != nil {
-		c.learn(recalled, at)
+		c.askAt = 0
 	}
 	use := c.use
 	c.steer(now)
@@ -152,16 +146,8 @@ func (c *Client) handle(l *link, response *v1.PipelineResponse) {
 
 // apply takes in an answer, and reports whether it calls for a resend.
 func (c *Client) apply(answer *v1.Answer, at time.Time) (resend bool) {
-	if next, ok := c.resumed.probe.Next(answer); ok {
-		c.probed(next, answer.GetProcess(), answer.GetBlock())
-		return false
-	}
-	if next, ok := c.doubt.probe.Next(answer); ok {
-		c.settleDoubt(next)
-		return false
-	}
 	commands := c.window.span(answer.GetFirstSeq(), answer.GetCount())
-	if len(commands) == 0 && answer.GetFirstSeq() != uint64(c.resumed.probe) {
+	if len(commands) == 0 {
 		return false
 	}
 	switch answer.GetVerdict() {
@@ -170,11 +156,8 @@ func (c *Client) apply(answer *v1.Answer, at time.Time) (resend bool) {
 			cmd.end(answer.GetIndex()+cmd.result.Seq-answer.GetFirstSeq(), nil, at)
 		}
 	case v1.Verdict_VERDICT_EXPIRED:
-		// Another call's attempt says nothing of how this client's numbers will fall.
 		for _, cmd := range commands {
-			if !c.resuming() {
-				cmd.end(0, ErrExpired, at)
-			}
+			cmd.end(0, ErrExpired, at)
 		}
 	case v1.Verdict_VERDICT_REFUSED, v1.Verdict_VERDICT_WITHDRAWN:
 		for _, cmd := range commands {
@@ -182,23 +165,19 @@ func (c *Client) apply(answer *v1.Answer, at time.Time) (resend bool) {
 		}
 		return answer.GetVerdict() == v1.Verdict_VERDICT_REFUSED
 	case v1.Verdict_VERDICT_EARLY:
-		if !c.resuming() && answer.GetIndex() >= max(c.window.base, c.rewoundTo) {
+		if answer.GetIndex() >= max(c.window.base, c.rewoundTo) {
 			c.rewoundTo = c.window.end()
 			return true
 		}
-		if !c.resuming() && answer.GetIndex() < c.window.base {
-			c.raiseDoubt()
-		}
 	case v1.Verdict_VERDICT_CONFLICT:
-		if len(commands) > 0 {
-			c.conflict(commands[0], at)
-		}
+		commands[0].answered, commands[0].result = true, Result{At: at, Err: refusal(ErrConflict)}
+		c.fail(ErrConflict)
 	case v1.Verdict_VERDICT_SUPERSEDED:
-		c.fail(errSuperseded)
+		c.fail(ErrSuperseded)
 	case v1.Verdict_VERDICT_FORGOTTEN:
-		c.disowned(ErrForgotten)
+		c.fail(ErrForgotten)
 	case v1.Verdict_VERDICT_FOREIGN:
-		c.disowned(ErrForeign)
+		c.fail(ErrForeign)
 	default: // of a later version; the command stays unanswered
 	}
 	return false

@@ -30,8 +30,8 @@ const (
 	// This attempt was refused before it was logged, for the response's reason.
 	// Each attempt is refused at most once.
 	Verdict_VERDICT_REFUSED Verdict = 2
-	// The commands came ahead of their turn and were dropped. Index is the
-	// sequence number to send next.
+	// An attempt of this call came ahead of an earlier number, and was dropped. Index is
+	// the number that was next then.
 	Verdict_VERDICT_EARLY Verdict = 3
 	// The numbers are used, by commands whose indexes and bytes are no longer known.
 	Verdict_VERDICT_EXPIRED Verdict = 4
@@ -44,8 +44,7 @@ const (
 	// This attempt was dropped before it was logged, on a withdraw or with a resend.
 	// It counts as refused.
 	Verdict_VERDICT_WITHDRAWN Verdict = 8
-	// A later process has taken the client id over. An earlier attempt may have been committed.
-	// Only a call that names its Sender gets this.
+	// A later process has opened the session. An earlier attempt may have been committed.
 	Verdict_VERDICT_SUPERSEDED Verdict = 9
 )
 
@@ -276,21 +275,149 @@ func (x *RegisterResponse) GetClient() uint64 {
 	return 0
 }
 
+type OpenRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 1 to 63 letters, digits, '.', '_' or '-'. Each name in credentials has sessions of its own.
+	Session string `protobuf:"bytes,1,opt,name=session,proto3" json:"session,omitempty"`
+	// The id that the last Open returned, or 0 the first time. It changes only with the history.
+	// An id from Register becomes the session's, if no session has the name.
+	Client uint64 `protobuf:"varint,2,opt,name=client,proto3" json:"client,omitempty"`
+	// Deletes the session in place of opening it, whatever its id.
+	End           bool `protobuf:"varint,3,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OpenRequest) Reset() {
+	*x = OpenRequest{}
+	mi := &file_tidewater_v1_submit_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OpenRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OpenRequest) ProtoMessage() {}
+
+func (x *OpenRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tidewater_v1_submit_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OpenRequest.ProtoReflect.Descriptor instead.
+func (*OpenRequest) Descriptor() ([]byte, []int) {
+	return file_tidewater_v1_submit_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *OpenRequest) GetSession() string {
+	if x != nil {
+		return x.Session
+	}
+	return ""
+}
+
+func (x *OpenRequest) GetClient() uint64 {
+	if x != nil {
+		return x.Client
+	}
+	return 0
+}
+
+func (x *OpenRequest) GetEnd() bool {
+	if x != nil {
+		return x.End
+	}
+	return false
+}
+
+type OpenResponse struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Client uint64                 `protobuf:"varint,1,opt,name=client,proto3" json:"client,omitempty"`
+	// Goes with each command of this process.
+	Turn uint64 `protobuf:"varint,2,opt,name=turn,proto3" json:"turn,omitempty"`
+	// All numbers up to this one are committed, and no earlier process can commit another. It is always set.
+	LastSeq       *uint64 `protobuf:"varint,3,opt,name=last_seq,json=lastSeq,proto3,oneof" json:"last_seq,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OpenResponse) Reset() {
+	*x = OpenResponse{}
+	mi := &file_tidewater_v1_submit_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OpenResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OpenResponse) ProtoMessage() {}
+
+func (x *OpenResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tidewater_v1_submit_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OpenResponse.ProtoReflect.Descriptor instead.
+func (*OpenResponse) Descriptor() ([]byte, []int) {
+	return file_tidewater_v1_submit_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *OpenResponse) GetClient() uint64 {
+	if x != nil {
+		return x.Client
+	}
+	return 0
+}
+
+func (x *OpenResponse) GetTurn() uint64 {
+	if x != nil {
+		return x.Turn
+	}
+	return 0
+}
+
+func (x *OpenResponse) GetLastSeq() uint64 {
+	if x != nil && x.LastSeq != nil {
+		return *x.LastSeq
+	}
+	return 0
+}
+
 type SubmitRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// From 0 bytes to 1 MiB.
 	Data []byte `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
 	// Without client and seq, the core names the command itself. The caller then
 	// cannot send it again without the risk of a duplicate.
-	Client        uint64 `protobuf:"varint,2,opt,name=client,proto3" json:"client,omitempty"`
-	Seq           uint64 `protobuf:"varint,3,opt,name=seq,proto3" json:"seq,omitempty"`
+	Client uint64 `protobuf:"varint,2,opt,name=client,proto3" json:"client,omitempty"`
+	Seq    uint64 `protobuf:"varint,3,opt,name=seq,proto3" json:"seq,omitempty"`
+	// From Open, for a session.
+	Turn          uint64 `protobuf:"varint,4,opt,name=turn,proto3" json:"turn,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SubmitRequest) Reset() {
 	*x = SubmitRequest{}
-	mi := &file_tidewater_v1_submit_proto_msgTypes[3]
+	mi := &file_tidewater_v1_submit_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -302,7 +429,7 @@ func (x *SubmitRequest) String() string {
 func (*SubmitRequest) ProtoMessage() {}
 
 func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_submit_proto_msgTypes[3]
+	mi := &file_tidewater_v1_submit_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -315,7 +442,7 @@ func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRequest.ProtoReflect.Descriptor instead.
 func (*SubmitRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_submit_proto_rawDescGZIP(), []int{3}
+	return file_tidewater_v1_submit_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SubmitRequest) GetData() []byte {
@@ -339,6 +466,13 @@ func (x *SubmitRequest) GetSeq() uint64 {
 	return 0
 }
 
+func (x *SubmitRequest) GetTurn() uint64 {
+	if x != nil {
+		return x.Turn
+	}
+	return 0
+}
+
 type SubmitResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Index uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
@@ -351,7 +485,7 @@ type SubmitResponse struct {
 
 func (x *SubmitResponse) Reset() {
 	*x = SubmitResponse{}
-	mi := &file_tidewater_v1_submit_proto_msgTypes[4]
+	mi := &file_tidewater_v1_submit_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -363,7 +497,7 @@ func (x *SubmitResponse) String() string {
 func (*SubmitResponse) ProtoMessage() {}
 
 func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_submit_proto_msgTypes[4]
+	mi := &file_tidewater_v1_submit_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -376,7 +510,7 @@ func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitResponse.ProtoReflect.Descriptor instead.
 func (*SubmitResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_submit_proto_rawDescGZIP(), []int{4}
+	return file_tidewater_v1_submit_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SubmitResponse) GetIndex() uint64 {
@@ -403,7 +537,7 @@ func (x *SubmitResponse) GetSeq() uint64 {
 // A PipelineRequest is at most 2 MiB.
 type PipelineRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Whose commands these are. It stays the same for the whole call.
+	// Whose commands these are. It and turn stay the same for the whole call.
 	Client uint64 `protobuf:"varint,1,opt,name=client,proto3" json:"client,omitempty"`
 	// The sequence number of commands[0]; the others count up from it. A client
 	// keeps at most 8,192 commands unanswered.
@@ -416,20 +550,22 @@ type PipelineRequest struct {
 	// Says that the commands of earlier requests are being sent anew, here or to
 	// another core. The core may drop them, and need not answer them.
 	Withdraw bool `protobuf:"varint,6,opt,name=withdraw,proto3" json:"withdraw,omitempty"`
-	// Asks what this core knows to be committed under the client's numbers, from this
-	// one on. That needs no commit, so a core that refuses commands answers too.
-	RecallFrom uint64 `protobuf:"varint,7,opt,name=recall_from,json=recallFrom,proto3" json:"recall_from,omitempty"`
-	// If not 0, the most commands to recall.
-	RecallMost uint32 `protobuf:"varint,8,opt,name=recall_most,json=recallMost,proto3" json:"recall_most,omitempty"`
-	// The Go client sets this with all its commands. Others may leave it out.
-	Sender        *Sender `protobuf:"bytes,9,opt,name=sender,proto3" json:"sender,omitempty"`
+	// From Open, for a session.
+	Turn uint64 `protobuf:"varint,10,opt,name=turn,proto3" json:"turn,omitempty"`
+	// If not 0, a number that the client knows to be committed. Should the cores have
+	// lost that command, they drop these with VERDICT_FORGOTTEN.
+	Acknowledged uint64 `protobuf:"varint,11,opt,name=acknowledged,proto3" json:"acknowledged,omitempty"`
+	// One step of Open, which does nothing unless the session's turn is that in replaces.
+	// Most callers use Open itself.
+	Open          *OpenRequest `protobuf:"bytes,12,opt,name=open,proto3" json:"open,omitempty"`
+	Replaces      uint64       `protobuf:"varint,13,opt,name=replaces,proto3" json:"replaces,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PipelineRequest) Reset() {
 	*x = PipelineRequest{}
-	mi := &file_tidewater_v1_submit_proto_msgTypes[5]
+	mi := &file_tidewater_v1_submit_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -441,7 +577,7 @@ func (x *PipelineRequest) String() string {
 func (*PipelineRequest) ProtoMessage() {}
 
 func (x *PipelineRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_submit_proto_msgTypes[5]
+	mi := &file_tidewater_v1_submit_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -454,7 +590,7 @@ func (x *PipelineRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PipelineRequest.ProtoReflect.Descriptor instead.
 func (*PipelineRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_submit_proto_rawDescGZIP(), []int{5}
+	return file_tidewater_v1_submit_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PipelineRequest) GetClient() uint64 {
@@ -499,127 +635,30 @@ func (x *PipelineRequest) GetWithdraw() bool {
 	return false
 }
 
-func (x *PipelineRequest) GetRecallFrom() uint64 {
+func (x *PipelineRequest) GetTurn() uint64 {
 	if x != nil {
-		return x.RecallFrom
+		return x.Turn
 	}
 	return 0
 }
 
-func (x *PipelineRequest) GetRecallMost() uint32 {
+func (x *PipelineRequest) GetAcknowledged() uint64 {
 	if x != nil {
-		return x.RecallMost
+		return x.Acknowledged
 	}
 	return 0
 }
 
-func (x *PipelineRequest) GetSender() *Sender {
+func (x *PipelineRequest) GetOpen() *OpenRequest {
 	if x != nil {
-		return x.Sender
+		return x.Open
 	}
 	return nil
 }
 
-// Sender is what a process leaves with the cores for the one that resumes after it.
-// They keep what holds for all processes. One that sends none counts as having had
-// timeouts and refusals of any bytes, up to the last number that it sent.
-type Sender struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Ranks the processes that have used the client id, from 1. Once the cores have
-	// ordered an attempt of one, they commit none of an earlier one.
-	Process uint64 `protobuf:"varint,1,opt,name=process,proto3" json:"process,omitempty"`
-	// No number above this one came directly after a refused command.
-	RefusedAt uint64 `protobuf:"varint,2,opt,name=refused_at,json=refusedAt,proto3" json:"refused_at,omitempty"`
-	// No number above this one has the bytes of a command that was refused within the next 8,192.
-	TwinAt uint64 `protobuf:"varint,3,opt,name=twin_at,json=twinAt,proto3" json:"twin_at,omitempty"`
-	// If not 0, the application has stopped waiting for a command that was still being
-	// sent, and for none below this number.
-	TimedOutFrom uint64 `protobuf:"varint,4,opt,name=timed_out_from,json=timedOutFrom,proto3" json:"timed_out_from,omitempty"`
-	// A run of retries starts directly after a refused command, and lasts while each command
-	// has the bytes of one refused at that start or since. Every run lies between retried_from
-	// and retried_to, or ends by retried_before.
-	RetriedFrom   uint64 `protobuf:"varint,5,opt,name=retried_from,json=retriedFrom,proto3" json:"retried_from,omitempty"`
-	RetriedTo     uint64 `protobuf:"varint,6,opt,name=retried_to,json=retriedTo,proto3" json:"retried_to,omitempty"`
-	RetriedBefore uint64 `protobuf:"varint,7,opt,name=retried_before,json=retriedBefore,proto3" json:"retried_before,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Sender) Reset() {
-	*x = Sender{}
-	mi := &file_tidewater_v1_submit_proto_msgTypes[6]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Sender) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Sender) ProtoMessage() {}
-
-func (x *Sender) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_submit_proto_msgTypes[6]
+func (x *PipelineRequest) GetReplaces() uint64 {
 	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Sender.ProtoReflect.Descriptor instead.
-func (*Sender) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_submit_proto_rawDescGZIP(), []int{6}
-}
-
-func (x *Sender) GetProcess() uint64 {
-	if x != nil {
-		return x.Process
-	}
-	return 0
-}
-
-func (x *Sender) GetRefusedAt() uint64 {
-	if x != nil {
-		return x.RefusedAt
-	}
-	return 0
-}
-
-func (x *Sender) GetTwinAt() uint64 {
-	if x != nil {
-		return x.TwinAt
-	}
-	return 0
-}
-
-func (x *Sender) GetTimedOutFrom() uint64 {
-	if x != nil {
-		return x.TimedOutFrom
-	}
-	return 0
-}
-
-func (x *Sender) GetRetriedFrom() uint64 {
-	if x != nil {
-		return x.RetriedFrom
-	}
-	return 0
-}
-
-func (x *Sender) GetRetriedTo() uint64 {
-	if x != nil {
-		return x.RetriedTo
-	}
-	return 0
-}
-
-func (x *Sender) GetRetriedBefore() uint64 {
-	if x != nil {
-		return x.RetriedBefore
+		return x.Replaces
 	}
 	return 0
 }
@@ -644,17 +683,17 @@ type PipelineResponse struct {
 	LastIndex uint64 `protobuf:"varint,8,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	// For how long the core has not got through its queue, of all its clients.
 	BacklogMicros uint64 `protobuf:"varint,9,opt,name=backlog_micros,json=backlogMicros,proto3" json:"backlog_micros,omitempty"`
-	// The answer to recall_from. A core that is away gives none.
-	Recalled *Recalled `protobuf:"bytes,10,opt,name=recalled,proto3" json:"recalled,omitempty"`
 	// The cores' addresses, once an operator has changed them: in the first response, and after each change.
-	Cores         []string `protobuf:"bytes,11,rep,name=cores,proto3" json:"cores,omitempty"`
+	Cores []string `protobuf:"bytes,11,rep,name=cores,proto3" json:"cores,omitempty"`
+	// The answer to open.
+	Opened        *Opened `protobuf:"bytes,12,opt,name=opened,proto3" json:"opened,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PipelineResponse) Reset() {
 	*x = PipelineResponse{}
-	mi := &file_tidewater_v1_submit_proto_msgTypes[7]
+	mi := &file_tidewater_v1_submit_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -666,7 +705,7 @@ func (x *PipelineResponse) String() string {
 func (*PipelineResponse) ProtoMessage() {}
 
 func (x *PipelineResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_submit_proto_msgTypes[7]
+	mi := &file_tidewater_v1_submit_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -679,7 +718,7 @@ func (x *PipelineResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PipelineResponse.ProtoReflect.Descriptor instead.
 func (*PipelineResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_submit_proto_rawDescGZIP(), []int{7}
+	return file_tidewater_v1_submit_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PipelineResponse) GetAnswers() []*Answer {
@@ -745,13 +784,6 @@ func (x *PipelineResponse) GetBacklogMicros() uint64 {
 	return 0
 }
 
-func (x *PipelineResponse) GetRecalled() *Recalled {
-	if x != nil {
-		return x.Recalled
-	}
-	return nil
-}
-
 func (x *PipelineResponse) GetCores() []string {
 	if x != nil {
 		return x.Cores
@@ -759,37 +791,40 @@ func (x *PipelineResponse) GetCores() []string {
 	return nil
 }
 
-// Recalled lists a client's committed commands, up to recall_most or the last that the core knows.
-type Recalled struct {
+func (x *PipelineResponse) GetOpened() *Opened {
+	if x != nil {
+		return x.Opened
+	}
+	return nil
+}
+
+type Opened struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Past recall_from if the numbers before it have expired.
-	FirstSeq uint64   `protobuf:"varint,1,opt,name=first_seq,json=firstSeq,proto3" json:"first_seq,omitempty"`
-	Indexes  []uint64 `protobuf:"varint,2,rep,packed,name=indexes,proto3" json:"indexes,omitempty"`
-	// The XXH64 of each command, with the lowest bit set; or 0 if it is not known.
-	Digests []uint64 `protobuf:"fixed64,3,rep,packed,name=digests,proto3" json:"digests,omitempty"`
-	// The first number that has not expired.
-	OldestSeq uint64 `protobuf:"varint,4,opt,name=oldest_seq,json=oldestSeq,proto3" json:"oldest_seq,omitempty"`
-	// What the senders of these commands have left.
-	Sender        *Sender `protobuf:"bytes,5,opt,name=sender,proto3" json:"sender,omitempty"`
+	// COMMITTED if it was granted. SUPERSEDED: ask again, to replace the turn in session. FORGOTTEN: the
+	// session has another id, or none. FOREIGN. REFUSED: there are too many sessions.
+	Verdict Verdict `protobuf:"varint,1,opt,name=verdict,proto3,enum=tidewater.v1.Verdict" json:"verdict,omitempty"`
+	// That of the request.
+	Replaces      uint64        `protobuf:"varint,2,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	Session       *OpenResponse `protobuf:"bytes,3,opt,name=session,proto3" json:"session,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Recalled) Reset() {
-	*x = Recalled{}
-	mi := &file_tidewater_v1_submit_proto_msgTypes[8]
+func (x *Opened) Reset() {
+	*x = Opened{}
+	mi := &file_tidewater_v1_submit_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Recalled) String() string {
+func (x *Opened) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Recalled) ProtoMessage() {}
+func (*Opened) ProtoMessage() {}
 
-func (x *Recalled) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_submit_proto_msgTypes[8]
+func (x *Opened) ProtoReflect() protoreflect.Message {
+	mi := &file_tidewater_v1_submit_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -800,42 +835,28 @@ func (x *Recalled) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Recalled.ProtoReflect.Descriptor instead.
-func (*Recalled) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_submit_proto_rawDescGZIP(), []int{8}
+// Deprecated: Use Opened.ProtoReflect.Descriptor instead.
+func (*Opened) Descriptor() ([]byte, []int) {
+	return file_tidewater_v1_submit_proto_rawDescGZIP(), []int{9}
 }
 
-func (x *Recalled) GetFirstSeq() uint64 {
+func (x *Opened) GetVerdict() Verdict {
 	if x != nil {
-		return x.FirstSeq
+		return x.Verdict
+	}
+	return Verdict_VERDICT_UNSPECIFIED
+}
+
+func (x *Opened) GetReplaces() uint64 {
+	if x != nil {
+		return x.Replaces
 	}
 	return 0
 }
 
-func (x *Recalled) GetIndexes() []uint64 {
+func (x *Opened) GetSession() *OpenResponse {
 	if x != nil {
-		return x.Indexes
-	}
-	return nil
-}
-
-func (x *Recalled) GetDigests() []uint64 {
-	if x != nil {
-		return x.Digests
-	}
-	return nil
-}
-
-func (x *Recalled) GetOldestSeq() uint64 {
-	if x != nil {
-		return x.OldestSeq
-	}
-	return 0
-}
-
-func (x *Recalled) GetSender() *Sender {
-	if x != nil {
-		return x.Sender
+		return x.Session
 	}
 	return nil
 }
@@ -847,18 +868,14 @@ type Answer struct {
 	FirstSeq uint64                 `protobuf:"varint,2,opt,name=first_seq,json=firstSeq,proto3" json:"first_seq,omitempty"`
 	Count    uint64                 `protobuf:"varint,3,opt,name=count,proto3" json:"count,omitempty"`
 	// See the verdict.
-	Index uint64 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
-	// With VERDICT_EARLY, the client's latest Sender.process.
-	Process uint64 `protobuf:"varint,5,opt,name=process,proto3" json:"process,omitempty"`
-	// With VERDICT_EARLY for a number from 2^62 on, which is never committed, the block in which the attempt was ordered.
-	Block         uint64 `protobuf:"varint,6,opt,name=block,proto3" json:"block,omitempty"`
+	Index         uint64 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_tidewater_v1_submit_proto_msgTypes[9]
+	mi := &file_tidewater_v1_submit_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -870,7 +887,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_submit_proto_msgTypes[9]
+	mi := &file_tidewater_v1_submit_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -883,7 +900,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_submit_proto_rawDescGZIP(), []int{9}
+	return file_tidewater_v1_submit_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Answer) GetVerdict() Verdict {
@@ -914,20 +931,6 @@ func (x *Answer) GetIndex() uint64 {
 	return 0
 }
 
-func (x *Answer) GetProcess() uint64 {
-	if x != nil {
-		return x.Process
-	}
-	return 0
-}
-
-func (x *Answer) GetBlock() uint64 {
-	if x != nil {
-		return x.Block
-	}
-	return 0
-}
-
 var File_tidewater_v1_submit_proto protoreflect.FileDescriptor
 
 const file_tidewater_v1_submit_proto_rawDesc = "" +
@@ -936,37 +939,38 @@ const file_tidewater_v1_submit_proto_rawDesc = "" +
 	"\aRefused\"\x11\n" +
 	"\x0fRegisterRequest\"*\n" +
 	"\x10RegisterResponse\x12\x16\n" +
-	"\x06client\x18\x01 \x01(\x04R\x06client\"M\n" +
+	"\x06client\x18\x01 \x01(\x04R\x06client\"Q\n" +
+	"\vOpenRequest\x12\x18\n" +
+	"\asession\x18\x01 \x01(\tR\asession\x12\x16\n" +
+	"\x06client\x18\x02 \x01(\x04R\x06client\x12\x10\n" +
+	"\x03end\x18\x03 \x01(\bR\x03end\"g\n" +
+	"\fOpenResponse\x12\x16\n" +
+	"\x06client\x18\x01 \x01(\x04R\x06client\x12\x12\n" +
+	"\x04turn\x18\x02 \x01(\x04R\x04turn\x12\x1e\n" +
+	"\blast_seq\x18\x03 \x01(\x04H\x00R\alastSeq\x88\x01\x01B\v\n" +
+	"\t_last_seq\"a\n" +
 	"\rSubmitRequest\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x16\n" +
 	"\x06client\x18\x02 \x01(\x04R\x06client\x12\x10\n" +
-	"\x03seq\x18\x03 \x01(\x04R\x03seq\"P\n" +
+	"\x03seq\x18\x03 \x01(\x04R\x03seq\x12\x12\n" +
+	"\x04turn\x18\x04 \x01(\x04R\x04turn\"P\n" +
 	"\x0eSubmitResponse\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06client\x18\x02 \x01(\x04R\x06client\x12\x10\n" +
-	"\x03seq\x18\x03 \x01(\x04R\x03seq\"\x9e\x02\n" +
+	"\x03seq\x18\x03 \x01(\x04R\x03seq\"\xb7\x02\n" +
 	"\x0fPipelineRequest\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x04R\x06client\x12\x1b\n" +
 	"\tfirst_seq\x18\x02 \x01(\x04R\bfirstSeq\x12\x1a\n" +
 	"\bcommands\x18\x03 \x03(\fR\bcommands\x12\x1a\n" +
 	"\bregister\x18\x04 \x01(\bR\bregister\x12\x12\n" +
 	"\x04ping\x18\x05 \x01(\bR\x04ping\x12\x1a\n" +
-	"\bwithdraw\x18\x06 \x01(\bR\bwithdraw\x12\x1f\n" +
-	"\vrecall_from\x18\a \x01(\x04R\n" +
-	"recallFrom\x12\x1f\n" +
-	"\vrecall_most\x18\b \x01(\rR\n" +
-	"recallMost\x12,\n" +
-	"\x06sender\x18\t \x01(\v2\x14.tidewater.v1.SenderR\x06sender\"\xe9\x01\n" +
-	"\x06Sender\x12\x18\n" +
-	"\aprocess\x18\x01 \x01(\x04R\aprocess\x12\x1d\n" +
-	"\n" +
-	"refused_at\x18\x02 \x01(\x04R\trefusedAt\x12\x17\n" +
-	"\atwin_at\x18\x03 \x01(\x04R\x06twinAt\x12$\n" +
-	"\x0etimed_out_from\x18\x04 \x01(\x04R\ftimedOutFrom\x12!\n" +
-	"\fretried_from\x18\x05 \x01(\x04R\vretriedFrom\x12\x1d\n" +
-	"\n" +
-	"retried_to\x18\x06 \x01(\x04R\tretriedTo\x12%\n" +
-	"\x0eretried_before\x18\a \x01(\x04R\rretriedBefore\"\xff\x02\n" +
+	"\bwithdraw\x18\x06 \x01(\bR\bwithdraw\x12\x12\n" +
+	"\x04turn\x18\n" +
+	" \x01(\x04R\x04turn\x12\"\n" +
+	"\facknowledged\x18\v \x01(\x04R\facknowledged\x12-\n" +
+	"\x04open\x18\f \x01(\v2\x19.tidewater.v1.OpenRequestR\x04open\x12\x1a\n" +
+	"\breplaces\x18\r \x01(\x04R\breplacesJ\x04\b\a\x10\n" +
+	"\"\xff\x02\n" +
 	"\x10PipelineResponse\x12.\n" +
 	"\aanswers\x18\x01 \x03(\v2\x14.tidewater.v1.AnswerR\aanswers\x12\x1e\n" +
 	"\n" +
@@ -979,24 +983,19 @@ const file_tidewater_v1_submit_proto_rawDesc = "" +
 	"\x06reason\x18\a \x01(\tR\x06reason\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\b \x01(\x04R\tlastIndex\x12%\n" +
-	"\x0ebacklog_micros\x18\t \x01(\x04R\rbacklogMicros\x122\n" +
-	"\brecalled\x18\n" +
-	" \x01(\v2\x16.tidewater.v1.RecalledR\brecalled\x12\x14\n" +
-	"\x05cores\x18\v \x03(\tR\x05cores\"\xa8\x01\n" +
-	"\bRecalled\x12\x1b\n" +
-	"\tfirst_seq\x18\x01 \x01(\x04R\bfirstSeq\x12\x18\n" +
-	"\aindexes\x18\x02 \x03(\x04R\aindexes\x12\x18\n" +
-	"\adigests\x18\x03 \x03(\x06R\adigests\x12\x1d\n" +
-	"\n" +
-	"oldest_seq\x18\x04 \x01(\x04R\toldestSeq\x12,\n" +
-	"\x06sender\x18\x05 \x01(\v2\x14.tidewater.v1.SenderR\x06sender\"\xb2\x01\n" +
+	"\x0ebacklog_micros\x18\t \x01(\x04R\rbacklogMicros\x12\x14\n" +
+	"\x05cores\x18\v \x03(\tR\x05cores\x12,\n" +
+	"\x06opened\x18\f \x01(\v2\x14.tidewater.v1.OpenedR\x06openedJ\x04\b\n" +
+	"\x10\v\"\x8b\x01\n" +
+	"\x06Opened\x12/\n" +
+	"\averdict\x18\x01 \x01(\x0e2\x15.tidewater.v1.VerdictR\averdict\x12\x1a\n" +
+	"\breplaces\x18\x02 \x01(\x04R\breplaces\x124\n" +
+	"\asession\x18\x03 \x01(\v2\x1a.tidewater.v1.OpenResponseR\asession\"\x8e\x01\n" +
 	"\x06Answer\x12/\n" +
 	"\averdict\x18\x01 \x01(\x0e2\x15.tidewater.v1.VerdictR\averdict\x12\x1b\n" +
 	"\tfirst_seq\x18\x02 \x01(\x04R\bfirstSeq\x12\x14\n" +
 	"\x05count\x18\x03 \x01(\x04R\x05count\x12\x14\n" +
-	"\x05index\x18\x04 \x01(\x04R\x05index\x12\x18\n" +
-	"\aprocess\x18\x05 \x01(\x04R\aprocess\x12\x14\n" +
-	"\x05block\x18\x06 \x01(\x04R\x05block*\xe7\x01\n" +
+	"\x05index\x18\x04 \x01(\x04R\x05indexJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a*\xe7\x01\n" +
 	"\aVerdict\x12\x17\n" +
 	"\x13VERDICT_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11VERDICT_COMMITTED\x10\x01\x12\x13\n" +
@@ -1012,9 +1011,10 @@ const file_tidewater_v1_submit_proto_rawDesc = "" +
 	"\x16CORE_STATE_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12CORE_STATE_SERVING\x10\x01\x12\x13\n" +
 	"\x0fCORE_STATE_AWAY\x10\x02\x12\x17\n" +
-	"\x13CORE_STATE_REFUSING\x10\x032\xee\x01\n" +
+	"\x13CORE_STATE_REFUSING\x10\x032\xad\x02\n" +
 	"\rSubmitService\x12I\n" +
-	"\bRegister\x12\x1d.tidewater.v1.RegisterRequest\x1a\x1e.tidewater.v1.RegisterResponse\x12C\n" +
+	"\bRegister\x12\x1d.tidewater.v1.RegisterRequest\x1a\x1e.tidewater.v1.RegisterResponse\x12=\n" +
+	"\x04Open\x12\x19.tidewater.v1.OpenRequest\x1a\x1a.tidewater.v1.OpenResponse\x12C\n" +
 	"\x06Submit\x12\x1b.tidewater.v1.SubmitRequest\x1a\x1c.tidewater.v1.SubmitResponse\x12M\n" +
 	"\bPipeline\x12\x1d.tidewater.v1.PipelineRequest\x1a\x1e.tidewater.v1.PipelineResponse(\x010\x01B:Z8tidewater.example/tidewater/api/tidewater/v1;tidewaterv1b\x06proto3"
 
@@ -1031,39 +1031,43 @@ func file_tidewater_v1_submit_proto_rawDescGZIP() []byte {
 }
 
 var file_tidewater_v1_submit_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_tidewater_v1_submit_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_tidewater_v1_submit_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_tidewater_v1_submit_proto_goTypes = []any{
 	(Verdict)(0),             // 0: tidewater.v1.Verdict
 	(CoreState)(0),           // 1: tidewater.v1.CoreState
 	(*Refused)(nil),          // 2: tidewater.v1.Refused
 	(*RegisterRequest)(nil),  // 3: tidewater.v1.RegisterRequest
 	(*RegisterResponse)(nil), // 4: tidewater.v1.RegisterResponse
-	(*SubmitRequest)(nil),    // 5: tidewater.v1.SubmitRequest
-	(*SubmitResponse)(nil),   // 6: tidewater.v1.SubmitResponse
-	(*PipelineRequest)(nil),  // 7: tidewater.v1.PipelineRequest
-	(*Sender)(nil),           // 8: tidewater.v1.Sender
-	(*PipelineResponse)(nil), // 9: tidewater.v1.PipelineResponse
-	(*Recalled)(nil),         // 10: tidewater.v1.Recalled
-	(*Answer)(nil),           // 11: tidewater.v1.Answer
+	(*OpenRequest)(nil),      // 5: tidewater.v1.OpenRequest
+	(*OpenResponse)(nil),     // 6: tidewater.v1.OpenResponse
+	(*SubmitRequest)(nil),    // 7: tidewater.v1.SubmitRequest
+	(*SubmitResponse)(nil),   // 8: tidewater.v1.SubmitResponse
+	(*PipelineRequest)(nil),  // 9: tidewater.v1.PipelineRequest
+	(*PipelineResponse)(nil), // 10: tidewater.v1.PipelineResponse
+	(*Opened)(nil),           // 11: tidewater.v1.Opened
+	(*Answer)(nil),           // 12: tidewater.v1.Answer
 }
 var file_tidewater_v1_submit_proto_depIdxs = []int32{
-	8,  // 0: tidewater.v1.PipelineRequest.sender:type_name -> tidewater.v1.Sender
-	11, // 1: tidewater.v1.PipelineResponse.answers:type_name -> tidewater.v1.Answer
+	5,  // 0: tidewater.v1.PipelineRequest.open:type_name -> tidewater.v1.OpenRequest
+	12, // 1: tidewater.v1.PipelineResponse.answers:type_name -> tidewater.v1.Answer
 	1,  // 2: tidewater.v1.PipelineResponse.state:type_name -> tidewater.v1.CoreState
-	10, // 3: tidewater.v1.PipelineResponse.recalled:type_name -> tidewater.v1.Recalled
-	8,  // 4: tidewater.v1.Recalled.sender:type_name -> tidewater.v1.Sender
-	0,  // 5: tidewater.v1.Answer.verdict:type_name -> tidewater.v1.Verdict
-	3,  // 6: tidewater.v1.SubmitService.Register:input_type -> tidewater.v1.RegisterRequest
-	5,  // 7: tidewater.v1.SubmitService.Submit:input_type -> tidewater.v1.SubmitRequest
-	7,  // 8: tidewater.v1.SubmitService.Pipeline:input_type -> tidewater.v1.PipelineRequest
-	4,  // 9: tidewater.v1.SubmitService.Register:output_type -> tidewater.v1.RegisterResponse
-	6,  // 10: tidewater.v1.SubmitService.Submit:output_type -> tidewater.v1.SubmitResponse
-	9,  // 11: tidewater.v1.SubmitService.Pipeline:output_type -> tidewater.v1.PipelineResponse
-	9,  // [9:12] is the sub-list for method output_type
-	6,  // [6:9] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	11, // 3: tidewater.v1.PipelineResponse.opened:type_name -> tidewater.v1.Opened
+	0,  // 4: tidewater.v1.Opened.verdict:type_name -> tidewater.v1.Verdict
+	6,  // 5: tidewater.v1.Opened.session:type_name -> tidewater.v1.OpenResponse
+	0,  // 6: tidewater.v1.Answer.verdict:type_name -> tidewater.v1.Verdict
+	3,  // 7: tidewater.v1.SubmitService.Register:input_type -> tidewater.v1.RegisterRequest
+	5,  // 8: tidewater.v1.SubmitService.Open:input_type -> tidewater.v1.OpenRequest
+	7,  // 9: tidewater.v1.SubmitService.Submit:input_type -> tidewater.v1.SubmitRequest
+	9,  // 10: tidewater.v1.SubmitService.Pipeline:input_type -> tidewater.v1.PipelineRequest
+	4,  // 11: tidewater.v1.SubmitService.Register:output_type -> tidewater.v1.RegisterResponse
+	6,  // 12: tidewater.v1.SubmitService.Open:output_type -> tidewater.v1.OpenResponse
+	8,  // 13: tidewater.v1.SubmitService.Submit:output_type -> tidewater.v1.SubmitResponse
+	10, // 14: tidewater.v1.SubmitService.Pipeline:output_type -> tidewater.v1.PipelineResponse
+	11, // [11:15] is the sub-list for method output_type
+	7,  // [7:11] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_tidewater_v1_submit_proto_init() }
@@ -1071,13 +1075,14 @@ func file_tidewater_v1_submit_proto_init() {
 	if File_tidewater_v1_submit_proto != nil {
 		return
 	}
+	file_tidewater_v1_submit_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tidewater_v1_submit_proto_rawDesc), len(file_tidewater_v1_submit_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -6,7 +6,6 @@ import (
 	"math"
 	"time"
 
-	"tidewater.example/tidewater/internal/codec"
 	"tidewater.example/tidewater/internal/facts"
 	"tidewater.example/tidewater/internal/paxos"
 	"tidewater.example/tidewater/internal/record"
@@ -36,7 +35,7 @@ type checker struct {
 	decidedAt []time.Duration
 	leases    leaseClock
 
-	nonces    map[stream.ClientID]uint64
+	nonces    map[turnName]uint64
 	proposals map[proposalName]record.Value
 
 	// promises has the highest ballot that was stored along with each number of a branch.
@@ -47,6 +46,11 @@ type checker struct {
 	rolledBack bool
 }
 
+type turnName struct {
+	client stream.ClientID
+	turn   uint64
+}
+
 type proposalName struct {
 	slot   uint64
 	ballot record.Ballot
@@ -55,31 +59,21 @@ type proposalName struct {
 // contents is what a disk holds: the stream below an index, and some batches.
 type contents struct {
 	below   uint64
-	batched map[commandName]bool
+	batched map[content]bool
 }
 
-func (c contents) has(cmd *command) bool { return cmd.index < c.below || c.batched[cmd.name] }
+func (c contents) has(cmd *command) bool { return cmd.index < c.below || c.batched[cmd.content] }
 
 func newChecker(w *world) checker {
 	return checker{
 		w: w, commands: map[commandName]*command{},
-		nonces: map[stream.ClientID]uint64{}, proposals: map[proposalName]record.Value{},
+		nonces: map[turnName]uint64{}, proposals: map[proposalName]record.Value{},
 		promises: map[uint64]record.Ballot{},
 	}
 }
 
-func eachEntry(entries []byte, visit func(name commandName, encoded []byte)) {
-	for r := codec.NewReader(entries); r.Len() > 0; {
-		from := len(entries) - r.Len()
-		e := stream.ReadEntry(r)
-		if !facts.IsMotion(e) {
-			visit(commandName{e.Client, e.Seq}, entries[from:len(entries)-r.Len()])
-		}
-	}
-}
-
 func (d *disk) opened(state record.State) {
-	d.contents = contents{below: state.Last.NextIndex(), batched: map[commandName]bool{}}
+	d.contents = contents{below: state.Last.NextIndex(), batched: map[content]bool{}}
 	for _, b := range state.Batches {
 		d.synced([]record.Record{b})
 	}
@@ -93,7 +87,7 @@ func (d *disk) synced(records []record.Record) {
 	for _, r := range records {
 		switch r := r.(type) {
 		case record.Batch:
-			eachEntry(r.Entries, func(name commandName, _ []byte) { d.batched[name] = true })
+			eachCommandIn(r.Entries, func(c content) { d.batched[c] = true })
 		case record.Accept:
 			d.noteVote(r)
 		case record.Block:
@@ -166,21 +160,21 @@ func (k *checker) accept(c record.Core, a record.Accept) {
 func (k *checker) outcome(c record.Core, o sequencer.Outcome) {
 	switch o.Verdict {
 	case sequencer.Registered:
-		if nonce, taken := k.nonces[o.Client]; taken && nonce != o.Seq {
-			k.w.fail(OneOrder, "core %d gives id %d to a second client", c, o.Client)
+		if nonce, taken := k.nonces[turnName{o.Client, o.Turn}]; taken && nonce != o.Seq {
+			k.w.fail(OneOrder, "core %d gives id %d and turn %d to a second client", c, o.Client, o.Turn)
 		}
-		k.nonces[o.Client] = o.Seq
+		k.nonces[turnName{o.Client, o.Turn}] = o.Seq
 	case sequencer.Committed:
 		for i := range o.Count {
-			k.place(c, commandName{o.Client, o.Seq + i}, o.Index+i)
+			if k.place(c, commandName{o.Client, o.Seq + i}, o.Index+i).digest != o.Digests[i] {
+				k.w.fail(ExactlyOnce, "core %d acknowledges other bytes at index %d than were sent", c, o.Index+i)
+			}
 		}
 	case sequencer.Forgotten:
 		if k.w.shape.limits.Clients == sequencer.DefaultLimits.Clients {
 			k.w.fail(OneOrder, "core %d has forgotten client %d, with room in the table", c, o.Client)
 		}
-	case sequencer.Superseded:
-		k.w.fail(OneOrder, "core %d takes client %d for superseded, and no client is ever resumed", c, o.Client)
-	case sequencer.Early, sequencer.Expired, sequencer.Foreign:
+	default: // the clients judge these
 	}
 }
 
@@ -223,21 +217,22 @@ func (k *checker) block(c record.Core, b stream.Block) {
 		previous = k.blocks[known-1].Header
 	}
 	index := b.FirstIndex
-	eachEntry(b.Body, func(name commandName, encoded []byte) {
-		cmd := k.place(c, name, index)
-		if cmd.sealedAt = w.Now(); !bytes.Equal(cmd.encoded, encoded) {
+	for _, command := range b.Commands {
+		cmd := k.place(c, commandName{command.Client, command.Seq}, index)
+		if !bytes.Equal(cmd.key, command.Key) || !bytes.Equal(cmd.data, command.Data) {
 			w.fail(ExactlyOnce, "core %d has other bytes at index %d than were sent", c, index)
 		}
+		cmd.sealedAt = w.Now()
 		index++
-	})
+	}
 	if b.Number != known+1 || b.FirstIndex != previous.NextIndex() || index != b.NextIndex() {
 		w.fail(OneOrder, "core %d has block %+v, with entries up to %d, after %+v", c, b.Header, index, previous)
 	}
 	k.blockTime(previous, b)
 	k.leaseTime(previous, b)
 	k.blocks = append(k.blocks, b)
-	for r := codec.NewReader(b.Body); r.Len() > 0; {
-		if facts.Reseats(stream.AppendEntry(nil, stream.ReadEntry(r))) {
+	for motion := range facts.Motions(b.Format, b.Body) {
+		if facts.Reseats(stream.AppendEntry(nil, motion)) {
 			k.beforeChange = b.NextIndex() - 1
 		}
 	}

@@ -2,6 +2,7 @@ package agreement
 
 import (
 	"encoding/binary"
+	"strconv"
 	"time"
 
 	"tidewater.example/tidewater/internal/record"
@@ -17,9 +18,12 @@ const clientWindow = 8
 type client struct {
 	w    *world
 	home *core
-	// id is 0 until the request numbered nonce is answered.
-	id    stream.ClientID
-	nonce uint64
+	// name is that of its session, if it has one.
+	name string
+	id   stream.ClientID
+	// origin is nil until opening is granted.
+	origin  *sequencer.Origin
+	opening *sequencer.Opening
 
 	lastSeq uint64
 	open    []*command // by rising seq
@@ -34,8 +38,8 @@ type client struct {
 type command struct {
 	// askedAt is when it was first sent, by world.fastestClock.
 	askedAt time.Duration
-	name    commandName
-	encoded []byte
+	content
+	key, data []byte
 	// It was first sent to firstCore, at sentAt.
 	firstCore           record.Core
 	sentAt, committedAt time.Duration
@@ -55,6 +59,9 @@ type commandName struct {
 func newClient(w *world) *client {
 	c := &client{w: w, home: pick(w.rng, w.cores...), hedgeShare: pick(w.rng, 0, 0.1, 0.9)}
 	c.patience = w.between(w.shape.beat, 500*time.Millisecond) + 20*time.Millisecond
+	if (w.options.Seed+uint64(len(w.clients)))%2 == 0 {
+		c.name = strconv.FormatUint(w.rng.Uint64(), 36)
+	}
 	c.beginAnew()
 	c.tick()
 	return c
@@ -64,65 +71,78 @@ func (c *client) idle() bool { return len(c.open) == 0 }
 
 // beginAnew gives up the identity, and with it all that is open.
 func (c *client) beginAnew() {
-	c.id, c.nonce, c.lastSeq, c.open = 0, c.w.rng.Uint64(), 0, nil
-	c.resend()
+	c.id, c.origin, c.open = 0, nil, nil
+	c.askToReplace(0)
 }
 
 func (c *client) tick() {
 	w := c.w
 	w.After(w.upTo(2*w.shape.sendEvery), c.tick)
-	if (c.id == 0 || !c.idle()) && w.Now()-c.sentAt > c.patience {
+	if (c.origin == nil || !c.idle()) && w.Now()-c.sentAt > c.patience {
 		c.home = pick(w.rng, w.cores...)
 		for c.home.gone {
 			c.home = pick(w.rng, w.cores...)
 		}
 		c.resend()
 	}
-	if c.id == 0 || !w.loaded {
+	if w.faulty && c.name != "" && w.chance(0.03) {
+		c.crash()
+	}
+	if c.origin == nil || !w.loaded {
 		return
 	}
-	if w.faulty && w.chance(0.01) {
+	if w.faulty && c.name == "" && w.chance(0.01) {
 		c.beginAnew()
 		return
 	}
 	if c.idle() {
 		c.sentAt = w.Now()
 	}
-	var entries [][]byte
-	for range min(1+w.rng.IntN(3), clientWindow-len(c.open)) {
-		entries = append(entries, c.newCommand().encoded)
+	count := min(1+w.rng.IntN(3), clientWindow-len(c.open))
+	for range count {
+		c.newCommand()
 	}
-	c.send(entries)
+	c.send(c.unanswered()[len(c.open)-count:])
 }
 
-func (c *client) newCommand() *command {
+func (c *client) newCommand() {
 	w := c.w
 	data := binary.LittleEndian.AppendUint64(nil, w.rng.Uint64())[:w.rng.IntN(9)]
 	data = append(data, make([]byte, w.shape.leastBytes)...)
 	if w.chance(w.shape.largeShare) {
 		data = append(data, make([]byte, w.rng.IntN(2*sequencer.MaxSlotBytes))...)
 	}
+	var key []byte
+	if c.name != "" {
+		key = binary.AppendUvarint(nil, c.origin.Turn)
+	}
 	c.lastSeq++
 	next := &command{
-		name: commandName{c.id, c.lastSeq}, firstCore: c.home.id, sentAt: w.Now(), askedAt: w.fastestClock(), after: w.check.highestAcked,
-		encoded: stream.AppendEntry(nil, stream.Entry{Client: c.id, Seq: c.lastSeq, Data: data}),
+		content: contentOf(stream.Command{Client: c.id, Seq: c.lastSeq, Key: key, Data: data}), key: key, data: data,
+		firstCore: c.home.id, sentAt: w.Now(), askedAt: w.fastestClock(), after: w.check.highestAcked,
 	}
 	c.open, w.check.commands[next.name] = append(c.open, next), next
-	return next
+}
+
+// unanswered returns the client's opening, or else its open commands.
+func (c *client) unanswered() (entries []sequencer.Submitted) {
+	if c.origin == nil {
+		return []sequencer.Submitted{{Opening: c.opening}}
+	}
+	origin := *c.origin
+	origin.Acknowledged = c.lastSeq - uint64(len(c.open))
+	for _, open := range c.open {
+		entries = append(entries, sequencer.Submitted{Origin: &origin, Seq: open.name.seq, Key: open.key, Data: open.data})
+	}
+	return entries
 }
 
 func (c *client) resend() {
-	var entries [][]byte
-	if c.sentAt = c.w.Now(); c.id == 0 {
-		entries = append(entries, stream.AppendEntry(nil, stream.Entry{Seq: c.nonce}))
-	}
-	for _, open := range c.open {
-		entries = append(entries, open.encoded)
-	}
-	c.send(entries)
+	c.sentAt = c.w.Now()
+	c.send(c.unanswered())
 }
 
-func (c *client) send(entries [][]byte) {
+func (c *client) send(entries []sequencer.Submitted) {
 	if len(entries) == 0 {
 		return
 	}
@@ -132,7 +152,9 @@ func (c *client) send(entries [][]byte) {
 	}
 }
 
-func (c *client) deliverTo(to *core, entries [][]byte) func() { return func() { to.offer(c, entries) } }
+func (c *client) deliverTo(to *core, entries []sequencer.Submitted) func() {
+	return func() { to.offer(c, entries) }
+}
 
 // travel crosses the way between the client and a core, in the cores' weather.
 func (c *client) travel(arrive func()) {
@@ -149,7 +171,7 @@ func (c *client) travel(arrive func()) {
 // tell sends the client those of a core's outcomes that are for it.
 func (c *client) tell(outcomes []sequencer.Outcome) {
 	for _, o := range outcomes {
-		if o.Client == c.id || o.Seq == c.nonce {
+		if o.Client == c.id || o.Seq == c.opening.Request {
 			c.travel(func() { c.hear(o) })
 		}
 	}
@@ -157,15 +179,17 @@ func (c *client) tell(outcomes []sequencer.Outcome) {
 
 func (c *client) hear(o sequencer.Outcome) {
 	switch {
-	case o.Verdict == sequencer.Registered:
-		if c.id == 0 && o.Seq == c.nonce {
-			c.id = o.Client
+	case o.Opening:
+		if c.origin == nil && o.Seq == c.opening.Request {
+			c.hearOpening(o)
 		}
-	case o.Client != c.id:
+	case c.origin == nil || o.Client != c.id || o.Turn != c.origin.Turn:
+	case o.Verdict == sequencer.Superseded || (o.Verdict == sequencer.Forgotten && c.name != ""):
+		c.w.fail(ExactlyOnce, "%+v, but no process has opened that session since", o)
 	case o.Verdict == sequencer.Forgotten:
 		c.w.result.Forgotten++
 		c.beginAnew()
-	case o.Verdict == sequencer.Committed:
+	case o.Verdict == sequencer.Committed || o.Verdict == sequencer.Uncached:
 		c.acknowledge(o)
 	case o.Verdict == sequencer.Expired:
 		for _, open := range c.open {

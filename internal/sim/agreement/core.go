@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"tidewater.example/tidewater/internal/facts"
@@ -16,9 +15,6 @@ import (
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/trim"
 )
-
-// maxWaitingEntries bounds a core's intake. Clients resend what does not fit.
-const maxWaitingEntries = 256
 
 // core is a machine, which outlives the processes on it.
 type core struct {
@@ -72,7 +68,7 @@ type process struct {
 	pollAt   time.Duration
 	polling  bool // a poll is due at pollAt
 
-	waiting      [][]byte // encoded entries
+	waiting      []sequencer.Submitted
 	waitingBytes int
 	stamps       stamps
 	// callers are the clients that have sent something to this process.
@@ -161,22 +157,6 @@ func (c *core) receive(from *core, m paxos.Message) {
 	}
 }
 
-// offer takes entries from a client.
-func (c *core) offer(from *client, entries [][]byte) {
-	p := c.process
-	if p == nil {
-		return
-	}
-	p.do(func() {
-		if !slices.Contains(p.callers, from) {
-			p.callers = append(p.callers, from)
-		}
-		for _, e := range entries[:min(len(entries), maxWaitingEntries-len(p.waiting))] {
-			p.waiting, p.waitingBytes = append(p.waiting, e), p.waitingBytes+len(e)
-		}
-	})
-}
-
 func (c *core) caughtUp() bool {
 	p := c.process
 	return c.gone || p != nil && p.standing.sure && p.log.Last().NextIndex() > c.w.check.highestIndex
@@ -255,7 +235,7 @@ func (p *process) poll() {
 		return
 	}
 	p.noteStanding()
-	effects.Outcomes = p.takeStamps(effects.Outcomes)
+	effects.Outcomes = p.search(p.takeStamps(effects.Outcomes))
 	w.check.effects(p.id, p.answerable(effects))
 	p.settleMotions(effects.Abandoned)
 	for _, send := range effects.Sends {
@@ -279,21 +259,6 @@ func (p *process) poll() {
 		effects.WakeAt = min(effects.WakeAt, retryAt)
 	}
 	p.pollAfter(time.Duration(float64(max(effects.WakeAt-now, 0))/p.clock.rate) + time.Microsecond)
-}
-
-func (p *process) submit(now time.Duration) {
-	for len(p.waiting) > 0 {
-		room, _ := p.node.Room(now, p.waitingBytes)
-		if room == 0 {
-			return
-		}
-		var batch []byte
-		for len(p.waiting) > 0 && (batch == nil || len(batch)+len(p.waiting[0]) <= room) {
-			batch, p.waiting = append(batch, p.waiting[0]...), p.waiting[1:]
-		}
-		p.waitingBytes -= len(batch)
-		p.node.Submit(now, p.stamps.stamp(batch))
-	}
 }
 
 func (p *process) noteStanding() {

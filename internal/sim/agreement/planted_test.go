@@ -30,7 +30,16 @@ func TestPlantedDefects(t *testing.T) {
 			File: "internal/paxos/leader.go", Old: "n.highestAccepts(promised)", New: "n.highestAccepts(0)",
 		},
 		"repeats are not dropped": {
-			File: "internal/sequencer/table.go", Old: "case entry.Seq == c.lastSeq+1:", New: "case entry.Seq <= c.lastSeq+1:",
+			File: "internal/sequencer/table.go", Old: "case seq > c.lastSeq:", New: "case true:",
+		},
+		"an earlier process is not shut out": {
+			File: "internal/sequencer/table.go", Old: "case from.Turn < c.turn &&", New: "case false &&",
+		},
+		"a late opening takes the turn": {
+			File: "internal/sequencer/session.go", Old: "case o.Replaces != c.turn:", New: "case false:",
+		},
+		"a search starts too early in the log": {
+			File: "internal/sequencer/cache.go", Old: "miss.Block, 0;", New: "miss.Block/2, 0;",
 		},
 		"an old disk votes at once": {
 			File: "internal/paxos/node.go", Old: "Sure: cfg.State.Sure,", New: "Sure: cfg.State.Voter.Whole,",
@@ -120,7 +129,7 @@ func TestPlantedDefects(t *testing.T) {
 			File: "internal/facts/facts.go", Old: "; repeat || !d.covers(seen)", New: "; repeat && !d.covers(seen)",
 		},
 		"a checkpoint forgets the facts": {
-			File: "internal/sequencer/table.go", Old: "t.copyClients(), t.docket", New: "t.copyClients(), facts.Docket{}",
+			File: "internal/sequencer/table.go", Old: "len(t.clients)), t.docket", New: "len(t.clients)), facts.Docket{}",
 		},
 		"a checkpoint takes commands that nobody gave up": {
 			File: "internal/paxos/transfer.go", Old: "last.NextIndex() > n.view.DeletedBefore()", New: "false",

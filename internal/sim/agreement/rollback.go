@@ -99,19 +99,20 @@ func (k *checker) copiedBlock(c record.Core, b stream.Block) {
 
 // seen is a command as a reader gets it.
 type seen struct {
-	encoded string
+	content content
 	header  stream.Header
 }
 
 func (s seen) same(o seen) bool {
-	return s.encoded == o.encoded && s.header.Time == o.header.Time && s.header.Lease.Time == o.header.Lease.Time
+	return s.content == o.content && s.header.Time == o.header.Time && s.header.Lease.Time == o.header.Lease.Time
 }
 
 func commandsOf(blocks []stream.Block) map[uint64]seen {
 	commands := map[uint64]seen{}
 	for _, b := range blocks {
-		index := b.FirstIndex
-		eachEntry(b.Body, func(_ commandName, encoded []byte) { commands[index], index = seen{string(encoded), b.Header}, index+1 })
+		for index, command := range b.Commands {
+			commands[index] = seen{contentOf(command), b.Header}
+		}
 	}
 	return commands
 }

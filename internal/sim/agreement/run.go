@@ -92,6 +92,8 @@ type Result struct {
 	BadDisks, Rebases      int
 	Motions, Snapshots     int
 	Forgotten              int
+	// Reopened counts the processes that took over a session with commands, and Searches the misses of a cache.
+	Reopened, Searches int
 	// Rollbacks counts the runs that ended with copies of all disks, and Renamed the
 	// blocks that a blackout moved to a new branch after a core had cut them.
 	Rollbacks, Renamed int

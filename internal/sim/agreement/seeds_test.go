@@ -79,6 +79,8 @@ func summarize(results []agreement.Result) string {
 		sum.Motions += r.Motions
 		sum.Snapshots += r.Snapshots
 		sum.Forgotten += r.Forgotten
+		sum.Reopened += r.Reopened
+		sum.Searches += r.Searches
 		sum.Rollbacks += r.Rollbacks
 		sum.Renamed += r.Renamed
 		sum.Vouchings += r.Vouchings

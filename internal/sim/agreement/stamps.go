@@ -15,17 +15,18 @@ const firstStamper stream.ClientID = 1 << 62
 
 // stamps are a process's own, and the last that it has applied of each other.
 type stamps struct {
-	own     stream.Entry
+	own     sequencer.Submitted
 	applied map[stream.ClientID]uint64
 }
 
 func newStamps(run record.Run) stamps {
-	return stamps{own: stream.Entry{Client: firstStamper + stream.ClientID(run>>2)}, applied: map[stream.ClientID]uint64{}}
+	origin := &sequencer.Origin{Client: firstStamper + stream.ClientID(run>>2)}
+	return stamps{own: sequencer.Submitted{Origin: origin}, applied: map[stream.ClientID]uint64{}}
 }
 
-func (s *stamps) stamp(batch []byte) []byte {
+func (s *stamps) stamp(batch []sequencer.Submitted) []sequencer.Submitted {
 	s.own.Seq++
-	return stream.AppendEntry(batch, s.own)
+	return append(batch, s.own)
 }
 
 // takeStamps checks the outcomes of stamps, and returns the others.

@@ -35,6 +35,8 @@ const (
 const (
 	// SubmitServiceRegisterProcedure is the fully-qualified name of the SubmitService's Register RPC.
 	SubmitServiceRegisterProcedure = "/tidewater.v1.SubmitService/Register"
+	// SubmitServiceOpenProcedure is the fully-qualified name of the SubmitService's Open RPC.
+	SubmitServiceOpenProcedure = "/tidewater.v1.SubmitService/Open"
 	// SubmitServiceSubmitProcedure is the fully-qualified name of the SubmitService's Submit RPC.
 	SubmitServiceSubmitProcedure = "/tidewater.v1.SubmitService/Submit"
 	// SubmitServicePipelineProcedure is the fully-qualified name of the SubmitService's Pipeline RPC.
@@ -45,13 +47,23 @@ const (
 type SubmitServiceClient interface {
 	// Register hands out a new client id, which only the caller's name may use.
 	Register(context.Context, *connect.Request[v1.RegisterRequest]) (*connect.Response[v1.RegisterResponse], error)
+	// Open takes over a session: a client with a name, which outlives its processes. It shuts out
+	// every earlier process, and tells the last number that is committed. After an error
+	// call it again, except after these:
+	//
+	//	NOT_FOUND            the session is not as the caller last saw it, as after a restore;
+	//	                     the detail OpenResponse has its id and last number now, if it exists
+	//	PERMISSION_DENIED    the id belongs to another name, or the role may not submit
+	//	INVALID_ARGUMENT     the name is no valid one
+	Open(context.Context, *connect.Request[v1.OpenRequest]) (*connect.Response[v1.OpenResponse], error)
 	// Submit answers once a command is committed.
 	//
 	// These codes say that this attempt will never be delivered:
 	//
 	//	INVALID_ARGUMENT     over 1 MiB, an unknown field, or a client without a seq
 	//	ABORTED              refused: this core cannot commit now; ask another
-	//	ALREADY_EXISTS       other bytes were committed under this client and seq
+	//	ALREADY_EXISTS       other bytes were committed under this client and seq,
+	//	                     or the session has another turn
 	//	FAILED_PRECONDITION  an earlier seq of the client is not yet committed
 	//	NOT_FOUND            the cores do not know the client, or no longer
 	//
@@ -86,6 +98,12 @@ func NewSubmitServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(submitServiceMethods.ByName("Register")),
 			connect.WithClientOptions(opts...),
 		),
+		open: connect.NewClient[v1.OpenRequest, v1.OpenResponse](
+			httpClient,
+			baseURL+SubmitServiceOpenProcedure,
+			connect.WithSchema(submitServiceMethods.ByName("Open")),
+			connect.WithClientOptions(opts...),
+		),
 		submit: connect.NewClient[v1.SubmitRequest, v1.SubmitResponse](
 			httpClient,
 			baseURL+SubmitServiceSubmitProcedure,
@@ -104,6 +122,7 @@ func NewSubmitServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 // submitServiceClient implements SubmitServiceClient.
 type submitServiceClient struct {
 	register *connect.Client[v1.RegisterRequest, v1.RegisterResponse]
+	open     *connect.Client[v1.OpenRequest, v1.OpenResponse]
 	submit   *connect.Client[v1.SubmitRequest, v1.SubmitResponse]
 	pipeline *connect.Client[v1.PipelineRequest, v1.PipelineResponse]
 }
@@ -111,6 +130,11 @@ type submitServiceClient struct {
 // Register calls tidewater.v1.SubmitService.Register.
 func (c *submitServiceClient) Register(ctx context.Context, req *connect.Request[v1.RegisterRequest]) (*connect.Response[v1.RegisterResponse], error) {
 	return c.register.CallUnary(ctx, req)
+}
+
+// Open calls tidewater.v1.SubmitService.Open.
+func (c *submitServiceClient) Open(ctx context.Context, req *connect.Request[v1.OpenRequest]) (*connect.Response[v1.OpenResponse], error) {
+	return c.open.CallUnary(ctx, req)
 }
 
 // Submit calls tidewater.v1.SubmitService.Submit.
@@ -127,13 +151,23 @@ func (c *submitServiceClient) Pipeline(ctx context.Context) *connect.BidiStreamF
 type SubmitServiceHandler interface {
 	// Register hands out a new client id, which only the caller's name may use.
 	Register(context.Context, *connect.Request[v1.RegisterRequest]) (*connect.Response[v1.RegisterResponse], error)
+	// Open takes over a session: a client with a name, which outlives its processes. It shuts out
+	// every earlier process, and tells the last number that is committed. After an error
+	// call it again, except after these:
+	//
+	//	NOT_FOUND            the session is not as the caller last saw it, as after a restore;
+	//	                     the detail OpenResponse has its id and last number now, if it exists
+	//	PERMISSION_DENIED    the id belongs to another name, or the role may not submit
+	//	INVALID_ARGUMENT     the name is no valid one
+	Open(context.Context, *connect.Request[v1.OpenRequest]) (*connect.Response[v1.OpenResponse], error)
 	// Submit answers once a command is committed.
 	//
 	// These codes say that this attempt will never be delivered:
 	//
 	//	INVALID_ARGUMENT     over 1 MiB, an unknown field, or a client without a seq
 	//	ABORTED              refused: this core cannot commit now; ask another
-	//	ALREADY_EXISTS       other bytes were committed under this client and seq
+	//	ALREADY_EXISTS       other bytes were committed under this client and seq,
+	//	                     or the session has another turn
 	//	FAILED_PRECONDITION  an earlier seq of the client is not yet committed
 	//	NOT_FOUND            the cores do not know the client, or no longer
 	//
@@ -164,6 +198,12 @@ func NewSubmitServiceHandler(svc SubmitServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(submitServiceMethods.ByName("Register")),
 		connect.WithHandlerOptions(opts...),
 	)
+	submitServiceOpenHandler := connect.NewUnaryHandler(
+		SubmitServiceOpenProcedure,
+		svc.Open,
+		connect.WithSchema(submitServiceMethods.ByName("Open")),
+		connect.WithHandlerOptions(opts...),
+	)
 	submitServiceSubmitHandler := connect.NewUnaryHandler(
 		SubmitServiceSubmitProcedure,
 		svc.Submit,
@@ -180,6 +220,8 @@ func NewSubmitServiceHandler(svc SubmitServiceHandler, opts ...connect.HandlerOp
 		switch r.URL.Path {
 		case SubmitServiceRegisterProcedure:
 			submitServiceRegisterHandler.ServeHTTP(w, r)
+		case SubmitServiceOpenProcedure:
+			submitServiceOpenHandler.ServeHTTP(w, r)
 		case SubmitServiceSubmitProcedure:
 			submitServiceSubmitHandler.ServeHTTP(w, r)
 		case SubmitServicePipelineProcedure:
@@ -195,6 +237,10 @@ type UnimplementedSubmitServiceHandler struct{}
 
 func (UnimplementedSubmitServiceHandler) Register(context.Context, *connect.Request[v1.RegisterRequest]) (*connect.Response[v1.RegisterResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidewater.v1.SubmitService.Register is not implemented"))
+}
+
+func (UnimplementedSubmitServiceHandler) Open(context.Context, *connect.Request[v1.OpenRequest]) (*connect.Response[v1.OpenResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidewater.v1.SubmitService.Open is not implemented"))
 }
 
 func (UnimplementedSubmitServiceHandler) Submit(context.Context, *connect.Request[v1.SubmitRequest]) (*connect.Response[v1.SubmitResponse], error) {

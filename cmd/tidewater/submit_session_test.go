@@ -1,0 +1,69 @@
+package main
+
+import (
+	"bytes"
+	"encoding/json"
+	"os/exec"
+	"strings"
+	"testing"
+	"time"
+
+	"tidewater.example/tidewater/internal/devcluster"
+	"tidewater.example/tidewater/internal/identity"
+	"tidewater.example/tidewater/internal/transport"
+)
+
+// repeat sends a command again in JSON, and returns its index, or else the error's code. It waits for the core to serve.
+func repeat(t *testing.T, credentials, core string, client, seq uint64, data string) string {
+	t.Helper()
+	caller := transport.HTTPClient(must(identity.Load(credentials))(t), nil, identity.Core)
+	defer caller.CloseIdleConnections()
+	request := must(json.Marshal(map[string]any{"client": client, "seq": seq, "data": []byte(data)}))(t)
+	for ctx := testContext(t); ; time.Sleep(10 * time.Millisecond) {
+		body := post(t, caller, "https://"+core+"/tidewater.v1.SubmitService/Submit", "application/json", bytes.NewReader(request))
+		var answer struct{ Index, Code string }
+		equal(t, "the error of decoding", json.Unmarshal([]byte(body), &answer), nil)
+		if answer.Code != "aborted" || ctx.Err() != nil {
+			return answer.Index + answer.Code
+		}
+	}
+}
+
+func TestSubmitInASessionCommitsEachLineOnce(t *testing.T) {
+	dir := startDev(t, t.TempDir(), "--cores", "1", "--receivers", "0").dir
+	in := []string{"submit", "--dir", dir, "--session", "import"}
+	succeeds(t, commandLines(1, 30), in...)
+	equal(t, "the indexes of the second run", succeeds(t, commandLines(1, 32), in...), "31\n32\n")
+	equal(t, "the indexes of the third run", succeeds(t, commandLines(1, 32), in...), "")
+
+	fails(t, "the input only 1", "something else\n", in...)
+	fails(t, "has other bytes", commandLines(2, 40), in...)
+	fails(t, "open it with the id", commandLines(1, 40), append(in, "--session-id", "7")...)
+	fails(t, "no valid name", "a\n", "submit", "--dir", dir, "--session", "")
+	fails(t, "needs --session", "a\n", "submit", "--dir", dir, "--session-id", "7")
+
+	fails(t, "--yes", "", "submit", "--dir", dir, "--end-session", "import")
+	succeeds(t, "", "submit", "--dir", dir, "--end-session", "import", "--yes")
+	succeeds(t, commandLines(33, 33), in...)
+	equal(t, "the log", succeeds(t, "", "tail", "--dir", dir, "--count", "33"), commandLines(1, 33))
+}
+
+func TestNodeClientGoesOnInASession(t *testing.T) {
+	needs(t, "node")
+	d := startDev(t, t.TempDir(), "--cores", "1", "--receivers", "0")
+	const script = `
+		import { Tidewater } from "../../examples/node/tidewater.mjs";
+		const [credentials, core, ...outbox] = process.argv.slice(1);
+		const tidewater = new Tidewater({ credentials, cores: [core] });
+		const { lastSeq } = await tidewater.open("billing");
+		for (const command of outbox.slice(lastSeq)) console.log(command, await tidewater.submit(command));
+		tidewater.close();`
+	run := func(outbox ...string) string {
+		credentials, core := devcluster.CredentialsFile(d.dir, devcluster.Client), strings.TrimPrefix(d.nodes[0].API, "https://")
+		args := append([]string{"--input-type=module", "-e", script, credentials, core}, outbox...)
+		o := finish(t, exec.CommandContext(testContext(t), "node", args...), "")
+		return o.stdout + o.stderr
+	}
+	equal(t, "the first run", run("a"), "a 1n\n")
+	equal(t, "the second run", run("a", "b"), "b 2n\n")
+}

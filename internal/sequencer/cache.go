@@ -1,0 +1,94 @@
+package sequencer
+
+// A repeat is answered with its command's index, if it has that command's bytes. Neither has a say in what
+// is committed, so neither is in a checkpoint, and cores need not know the same ones. Each core caches
+// them as it applies commands. What it lacks, as after a start, it can look up in its log.
+
+import (
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"tidewater.example/tidewater/internal/stream"
+)
+
+// searchBytes is how much of the log a search reads at most, which takes a second or so.
+const searchBytes = 1 << 30
+
+// Digest tells a repeat of a command from other bytes under its number. It need
+// not withstand an attacker, since only an id's owner can send under it.
+type Digest uint64
+
+// DigestOf returns the digest of a command, which is never 0.
+func DigestOf(key, data []byte) Digest {
+	sum := xxhash.Sum64(data)
+	if len(key) > 0 {
+		sum = 31*sum + xxhash.Sum64(key)
+	}
+	return Digest(sum | 1)
+}
+
+type cached struct {
+	index  uint64
+	digest Digest
+}
+
+// cache holds a client's latest commands.
+type cache struct {
+	// latest ends with the client's last number.
+	latest []cached
+	// restBlock is a block that no command before those lies after.
+	restBlock uint64
+}
+
+func (c *cache) add(command cached, window int) {
+	c.latest = append(c.latest, command)
+	if len(c.latest) > window {
+		c.latest = c.latest[1:]
+	}
+}
+
+// sweep bounds the caches: once the stream has grown by half of what they may hold, they drop all before that half.
+func (t *table) sweep(last stream.Header) {
+	half := t.sweptAt.NextIndex()
+	if last.NextIndex()-half < uint64(t.limits.Indexes/2) {
+		return
+	}
+	for _, c := range t.clients {
+		old := 0
+		for old < len(c.cache.latest) && c.cache.latest[old].index < half {
+			old++
+		}
+		if old > 0 {
+			kept := slices.Concat(c.cache.latest[old:]) // a copy, which frees the rest
+			c.cache = cache{latest: kept, restBlock: min(c.lastBlock, t.sweptAt.Number)}
+		}
+	}
+	t.sweptAt = last
+}
+
+// Search looks for the commands of an Uncached outcome in the log, from its block back. It returns the outcomes
+// that stand in for that one. A command that it does not find, or cannot read, is Expired.
+func Search(miss Outcome, read func(number uint64) (stream.Block, error)) (outcomes []Outcome) {
+	found := make([]cached, miss.Count)
+	for number, spent := miss.Block, 0; number > 0 && spent < searchBytes && found[0].index == 0; number-- {
+		block, err := read(number)
+		if err != nil {
+			break
+		}
+		spent += len(block.Body) + replayCostBytes
+		for index, command := range block.Commands {
+			if command.Client == miss.Client && command.Seq-miss.Seq < miss.Count {
+				found[command.Seq-miss.Seq] = cached{index, DigestOf(command.Key, command.Data)}
+			}
+		}
+	}
+	for i, command := range found {
+		next := Outcome{Holder: miss.Holder, Client: miss.Client, Turn: miss.Turn, Seq: miss.Seq + uint64(i), Index: command.index}
+		if command.index == 0 {
+			next.Verdict = Expired
+		}
+		outcomes = appendOutcome(outcomes, &next, command.digest)
+	}
+	return outcomes
+}

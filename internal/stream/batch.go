@@ -1,0 +1,18 @@
+package stream
+
+import "tidewater.example/tidewater/internal/codec"
+
+// batchMark begins a batch of format 5. To an older batch it would be an empty list of senders, which none had.
+var batchMark = []byte{0, 0, 0}
+
+// AppendBatchHead begins a batch of format 5. The head is what cores need to judge the entries
+// after it, and gets into no block.
+func AppendBatchHead(b, head []byte) []byte { return codec.AppendBytes(append(b, batchMark...), head) }
+
+// ReadBatchHead reads what AppendBatchHead wrote. It reads nothing from a batch of formats 1 to 4.
+func ReadBatchHead(r *codec.Reader) (head []byte, found bool) {
+	if !r.Skip(batchMark...) {
+		return nil, false
+	}
+	return r.Bytes(), true
+}
