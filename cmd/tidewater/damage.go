@@ -33,6 +33,8 @@ func printLosses(w io.Writer, r store.Report) {
 	for _, hole := range r.Holes {
 		if first := max(hole.First, r.Oldest.FirstIndex); first < hole.Next {
 			lost("commands %d to %d, which are damaged", first, hole.Next-1)
+		} else {
+			lost("damaged blocks before index %d, with no command that readers could get", hole.Next)
 		}
 	}
 	if r.End.Number < r.Last.Number {

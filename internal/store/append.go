@@ -48,6 +48,7 @@ type writer struct {
 	index      []span
 
 	file   vfs.File
+	salt   uint64 // Of the segment that the frame is for.
 	synced position
 	rollAt int64 // The size at which the next segment begins.
 	frame  frame
@@ -141,7 +142,7 @@ func (w *writer) addEntry(b record.Block) error {
 	if entry.bodyBytes() > stream.MaxBodyBytes {
 		return fmt.Errorf("block %d has %d bytes", b.Header.Number, entry.bodyBytes())
 	}
-	w.index = append(w.index, w.frame.add(kindBlock, nil, entry.encode()))
+	w.index = append(w.index, w.frame.add(kindBlock, le.AppendUint64(nil, w.salt), entry.encode()))
 	return nil
 }
 
@@ -264,7 +265,7 @@ func (l *Log) flush() error {
 	if size, err := w.file.Size(); err == nil && size < w.synced.end {
 		l.holed.Store(w.synced.segment) // This write will hide it from a listing.
 	}
-	if err := l.writeFrame(w.file, w.synced.salt); err != nil {
+	if err := l.writeFrame(w.file); err != nil {
 		return err
 	}
 	if err := w.file.Sync(); err != nil {
@@ -287,11 +288,11 @@ func (l *Log) flush() error {
 	return nil
 }
 
-func (l *Log) writeFrame(file vfs.File, salt uint64) error {
+func (l *Log) writeFrame(file vfs.File) error {
 	if l.w.frame.end > maxSegmentBytes {
 		return fmt.Errorf("a segment would grow to %d bytes", l.w.frame.end)
 	}
-	return l.w.frame.writeTo(file, salt)
+	return l.w.frame.writeTo(file, l.w.salt)
 }
 
 // distrust removes the mark after a failed sync, which may have spoiled more
@@ -306,6 +307,7 @@ func (l *Log) rollAfter(last stream.Header, repeated []stream.Block, rebased boo
 	w := &l.w
 	next := following(last)
 	s := segment{number: l.nextSegment, firstBlock: next.Number, firstIndex: next.FirstIndex}
+	w.salt = randomID()
 	w.frame.reset(0)
 	opens := opening{previous: w.synced, last: last, rebased: rebased, oldest: w.checkpoint.Oldest}
 	opens.logID = l.currentMeta().logID
@@ -328,8 +330,7 @@ func (l *Log) rollAfter(last stream.Header, repeated []stream.Block, rebased boo
 	for _, a := range w.sortedAccepts() {
 		w.frame.add(kindAccept, a.Append(nil))
 	}
-	salt := randomID()
-	file, err := l.publish(s.name(), func(f vfs.File) error { return l.writeFrame(f, salt) })
+	file, err := l.publish(s.name(), l.writeFrame)
 	if errors.Is(err, syscall.ENOSPC) {
 		return err // The new file is gone, and the log is as it was.
 	}
@@ -338,7 +339,7 @@ func (l *Log) rollAfter(last stream.Header, repeated []stream.Block, rebased boo
 	}
 	err = w.close()
 	s.bytes = w.frame.end
-	w.file, w.synced = file, position{segment: s.number, salt: salt, end: s.bytes}
+	w.file, w.synced = file, position{segment: s.number, salt: w.salt, end: s.bytes}
 	// What is carried over stays a fraction of what is new. The cores' sizes
 	// differ, so that they do not all pay for a roll at the same moment.
 	w.rollAt = s.bytes + max(l.segmentBytes, s.bytes) + l.segmentBytes/32*int64(l.currentMeta().identity.Core)

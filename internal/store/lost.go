@@ -37,7 +37,7 @@ func (l *Log) leap(to record.Rebase) error {
 	if err := l.flush(); err != nil {
 		return err
 	}
-	if l.w.rewound() && to.Header.Contradicts(l.w.kept.end) {
+	if l.w.rewound() && l.w.kept.replacedBy(to.Header) {
 		if err := l.dropKept(); err != nil {
 			return err
 		}

@@ -426,6 +426,7 @@ func (w *writer) replay(it item) error {
 			return err
 		}
 	case kindBlock:
+		it.fields.Rest() // The salt, which only a search needs.
 		entry, err := decodeBlockEntry(it.data)
 		if err != nil {
 			return err

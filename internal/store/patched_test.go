@@ -69,7 +69,7 @@ func TestAnEarlierReleasesRepairOfABlocksHeaderLasts(t *testing.T) {
 	r.useOneSegment()
 	r.appendBlock("victim", 1)
 	later := r.appendBlock("later", 2)
-	r.spoilBlock("victim", len("victim")+5)
+	r.spoilBlock("victim", len("victim")+13)
 	before := r.model
 	r.repairInPlace()
 	r.checkSalvaged(before, later.Number)

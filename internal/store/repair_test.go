@@ -101,7 +101,7 @@ func (r *rig) spoilBlock(text string, after int) {
 }
 
 func TestPatchOfAnUndoneBlockIsNeverServed(t *testing.T) {
-	const inBody, inHeader = 0, len("new command") + 5
+	const inBody, inHeader = 0, len("new command") + 13
 	for _, way := range []string{"start", "restore", "left by an earlier version"} {
 		t.Run(way, func(t *testing.T) {
 			r := newFoundedRig(t)

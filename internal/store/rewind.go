@@ -27,6 +27,11 @@ type kept struct {
 	checkpoint record.Rebase
 }
 
+// replacedBy reports whether a block shows that its history does not go on with the kept ones.
+func (k kept) replacedBy(h stream.Header) bool {
+	return h.Contradicts(k.end) || h.Restores > k.end.Restores
+}
+
 func (w *writer) rewound() bool { return w.kept.end.Number > w.last.Number }
 
 // end returns the last block in the segments.
@@ -125,7 +130,7 @@ func (l *Log) confirm(b record.Block) error {
 	if block.Number == w.kept.end.Number {
 		stored.Header = w.kept.end
 	}
-	replaces := block.Contradicts(w.kept.end) ||
+	replaces := w.kept.replacedBy(block.Header) ||
 		(stored.Number > 0 && stored.Header != block.Header) ||
 		(!hole && !bytes.Equal(stored.Body, block.Body))
 	if replaces {

@@ -99,10 +99,11 @@ func (r *rig) harmAnyhow(reads *[]extent) (good []uint64) {
 	for n := r.log.Last().Number; places[n] != nil; n-- {
 		entry := places[n][0]
 		frame := entry.frameIn(before)
-		known = known || frame.sameIn(before, after) || slices.Max(append(r.files(".log"), "")) > entry.name
-		if marked && entry.name == slices.Max(names) {
-			known = known || extent{entry.name, frame.from, entry.to}.sameIn(before, after)
-		}
+		salted := extent{entry.name, entry.from - 9, entry.to}.sameIn(before, after)
+		headed := extent{entry.name, frame.from, frame.from + 24}.sameIn(before, after)
+		followed := extent{entry.name, frame.to, frame.to + 24}.sameIn(before, after)
+		known = known || frame.sameIn(before, after) || slices.Max(append(r.files(".log"), "")) > entry.name ||
+			(salted && (followed || (headed && marked && entry.name == slices.Max(names))))
 		if known && !slices.ContainsFunc(places[n], func(e extent) bool { return !e.sameIn(before, after) }) {
 			good = append(good, n)
 		}
@@ -216,12 +217,20 @@ func TestKeptBlocksGiveWayToAnotherHistory(t *testing.T) {
 		}
 		last := r.log.Last()
 		other := stream.Header{Number: last.Number + 1, FirstIndex: last.NextIndex(), Count: 7, LastSlot: last.LastSlot + 1}
-		other.Branch = last.Branch.Next(80, other)
-		r.blocks[other.Number] = stream.Block{Header: other, Body: []byte("of another branch")}
+		if r.rng.IntN(2) == 0 {
+			other.Branch = last.Branch.Next(80, other)
+		} else {
+			other.Format, other.Restores = stream.Format5, 1
+		}
+		r.blocks[other.Number] = stream.Block{Header: other, Body: []byte("of another history")}
 		next := pick[record.Record](r, record.Block{Header: other, Body: r.blocks[other.Number].Body}, record.Leap{Header: other})
 		r.must(r.log.Append([]record.Record{next}))
 		r.repairAll()
-		r.fs.PowerCut()
+		if r.fs.PowerCut(); len(r.files(".patch")) == 0 { // Its only copy is in the last segment.
+			r.fs.Spoil("/data/"+slices.Max(r.files(".log")), 30)
+			r.open()
+			r.fs.Kill()
+		}
 		report, err := store.Verify(r.fs, "/data")
 		if err := errors.Join(err, report.Err()); err != nil || report.Last != other || r.open().Last != other {
 			r.t.Fatalf("the log ends at %+v, want %+v: %v", report.Last, other, err)
@@ -289,4 +298,34 @@ func TestAScrubMeetsTheDamageThatAStartWould(t *testing.T) {
 		}
 		r.checkIntact()
 	})
+}
+
+func TestACommandsBytesAreNotTakenForABlock(t *testing.T) {
+	twin, reads := newRig(t, 1), new([]extent)
+	twin.config.FS = tracedFS{twin.fs, reads}
+	twin.restart()
+	twin.appendBlock("real", 0)
+	_, err := twin.log.ReadBlock(twin.appendBlock("", 0).Number)
+	twin.must(err)
+	at := (*reads)[len(*reads)-1]
+	entry := twin.fs.Snapshot("/data")[at.name][at.from:at.to]
+
+	r := newRig(t, 1)
+	r.useOneSegment()
+	last := r.appendBlock("real", 0).Header
+	name := slices.Max(r.files(".log"))
+	from := len(r.fs.Snapshot("/data")[name])
+	item := append([]byte{7, 8, 0, 0, 0, 0, 0, 0, 0, 0, byte(len(entry))}, entry...)
+	r.must(r.log.Append([]record.Record{record.Batch{ID: record.BatchID{Run: 1, Seq: 1}, Entries: item}}))
+	end := len(r.fs.Snapshot("/data")[name])
+	r.must(r.log.Append([]record.Record{r.model.voter}))
+	files := r.fs.Snapshot("/data")
+	for at := from; at < end-len(item); at++ {
+		r.fs.Kill()
+		files[name][at] = 0
+		r.fs.Replace("/data", files)
+		if state := r.open(); state.Last != last {
+			t.Fatalf("with %d bytes of its frame zeroed, a command has become the block %+v", at-from+1, state.Last)
+		}
+	}
 }

@@ -2,8 +2,12 @@ package store
 
 // Damage must cost only the blocks that it touches. A block's entry has a checksum of its own, and so has its body.
 // So a segment's blocks can be found again, and read, without the frames around them or the index after them.
+//
+// A command's bytes can look like an entry. But an entry follows its segment's salt, which no client knows. One without
+// it, as formats 1 to 4 wrote them, counts outside a good frame only for a block that is known to exist.
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -33,7 +37,7 @@ func (l *Log) salvage(s segment, file vfs.File, from position, stored uint64) (j
 		before = stream.Header{Number: s.firstBlock - 1, FirstIndex: s.firstIndex}
 	}
 	last := l.lastFound(found, before, stored)
-	if !adjoins && (last == before || last.Number <= w.end().Number) {
+	if !adjoins && (last == before || last.Number <= w.last.Number) {
 		return false, nil
 	}
 	l.damage = cmp.Or(l.damage, fmt.Errorf("segment %s is %w at byte %d", s.name(), ErrDamaged, from.end))
@@ -51,8 +55,8 @@ func (l *Log) salvage(s segment, file vfs.File, from position, stored uint64) (j
 // lastFound returns the last block that a damaged segment is known to have had after another.
 func (f folder) lastFound(found findings, before stream.Header, stored uint64) stream.Header {
 	last := before
-	if found.lastFramed > before.Number {
-		last = found.framed[found.lastFramed].header
+	if found.lastSure > before.Number {
+		last = found.sure[found.lastSure].header
 	}
 	for n := last.Number + 1; n <= min(stored, max(found.lastSeen, last.Number+1)); n++ {
 		next := found.entry(n).header
@@ -70,7 +74,7 @@ func (f folder) lastFound(found findings, before stream.Header, stored uint64) s
 
 // replaySalvaged applies the records of good frames, other than blocks.
 func (w *writer) replaySalvaged(found findings) error {
-	lastBlockAt := found.framed[found.lastFramed].at.offset
+	lastBlockAt := found.sure[found.lastSure].at.offset
 	for _, it := range found.items {
 		switch {
 		case it.kind == kindBatch:
@@ -95,26 +99,23 @@ type foundEntry struct {
 type findings struct {
 	// items are those of good frames, other than blocks and openings.
 	items []item
-	// framed are the entries to which the items of a frame lead, be that good or bad.
-	framed     map[uint64]foundEntry
-	lastFramed uint64
-	// loose are those at any byte of a bad frame. They may be a command's bytes, so they
-	// count only for blocks that are known to exist.
+	// sure are the entries that are in a good frame or follow the salt, and loose are the others.
+	sure  map[uint64]foundEntry
 	loose map[uint64][]foundEntry
-	// lastSeen is the last block with an entry of either sort.
-	lastSeen uint64
+	// lastSure is the last block with a sure entry, and lastSeen with any.
+	lastSure, lastSeen uint64
 }
 
 // entry returns a block's entry, or zero.
-func (f findings) entry(number uint64) foundEntry {
+func (f *findings) entry(number uint64) foundEntry {
 	if loose := f.loose[number]; len(loose) == 1 { // Of several, a command has forged some.
-		return cmp.Or(f.framed[number], loose[0])
+		return cmp.Or(f.sure[number], loose[0])
 	}
-	return f.framed[number]
+	return f.sure[number]
 }
 
 // index returns where the entries of a run of blocks lie. A hole's span is zero.
-func (f findings) index(first, last uint64) []span {
+func (f *findings) index(first, last uint64) []span {
 	index := []span{}
 	for n := first; n <= last; n++ {
 		index = append(index, f.entry(n).at)
@@ -124,7 +125,7 @@ func (f findings) index(first, last uint64) []span {
 
 // search reads a segment from the end of a frame on, whatever is damaged.
 func search(file vfs.File, from position) (findings, error) {
-	found := findings{framed: map[uint64]foundEntry{}, loose: map[uint64][]foundEntry{}}
+	found := findings{sure: map[uint64]foundEntry{}, loose: map[uint64][]foundEntry{}}
 	size, err := file.Size()
 	if err != nil {
 		return found, err
@@ -141,44 +142,50 @@ func search(file vfs.File, from position) (findings, error) {
 		end, good := frameEnd(data, at, salt)
 		if !good {
 			end = nextFrame(data, at, salt)
-			found.noteLoose(data[at:end], at)
 		}
-		start := min(at+frameHeaderBytes, end)
-		_ = eachItem(data[start:end], uint32(start), func(it item) error { // Any before a malformed one count.
-			found.note(it, good)
-			return nil
-		})
+		start := min(at+frameHeaderBytes, end) // A header has a checksum too, and could pass for an entry.
+		if good {
+			_ = eachItem(data[start:end], uint32(start), found.takeItem) // Any before a malformed one count.
+		} else {
+			found.searchBytes(data[start:end], start, salt)
+		}
 		at = end
 	}
 	return found, nil
 }
 
-func (f *findings) note(it item, inGoodFrame bool) {
-	if it.kind != kindBlock {
-		if inGoodFrame && it.kind != kindOpening {
-			f.items = append(f.items, it)
-		}
-		return
+func (f *findings) takeItem(it item) error {
+	if it.kind == kindBlock {
+		f.takeEntry(it.data, it.at, true)
+	} else if it.kind != kindOpening {
+		f.items = append(f.items, it)
 	}
-	if entry, err := decodeBlockEntry(it.data); err == nil {
-		f.framed[entry.header.Number] = foundEntry{entry.header, it.at}
-		f.lastFramed = max(f.lastFramed, entry.header.Number)
-		f.lastSeen = max(f.lastSeen, entry.header.Number)
+	return nil
+}
+
+// searchBytes tries every byte of a part that lies at an offset.
+func (f *findings) searchBytes(part []byte, offset int64, salt uint64) {
+	var head []byte
+	for i := range part {
+		if length := entryLength(part[i:]); length > 0 {
+			head = codec.AppendUint(le.AppendUint64(head[:0], salt), length)
+			at := span{offset: uint32(offset) + uint32(i), length: uint32(length)}
+			f.takeEntry(part[i:i+length], at, salt != 0 && bytes.HasSuffix(part[:i], head))
+		}
 	}
 }
 
-// noteLoose tries every byte of a part that lies at an offset.
-func (f *findings) noteLoose(part []byte, offset int64) {
-	for i := range part {
-		length := entryLength(part[i:])
-		if length == 0 {
-			continue
-		}
-		if entry, err := decodeBlockEntry(part[i : i+length]); err == nil {
-			at := span{offset: uint32(offset) + uint32(i), length: uint32(length)}
-			f.loose[entry.header.Number] = append(f.loose[entry.header.Number], foundEntry{entry.header, at})
-			f.lastSeen = max(f.lastSeen, entry.header.Number)
-		}
+func (f *findings) takeEntry(encoded []byte, at span, sure bool) {
+	entry, err := decodeBlockEntry(encoded)
+	if err != nil {
+		return
+	}
+	number := entry.header.Number
+	f.lastSeen = max(f.lastSeen, number)
+	if sure {
+		f.sure[number], f.lastSure = foundEntry{entry.header, at}, max(f.lastSure, number)
+	} else {
+		f.loose[number] = append(f.loose[number], foundEntry{entry.header, at})
 	}
 }
 
@@ -243,7 +250,7 @@ func nextFrame(data []byte, after int64, salt uint64) int64 {
 	return int64(len(data))
 }
 
-// saltOf returns the salt in a segment's first good header.
+// saltOf returns the salt in a segment's first good header, or 0.
 func saltOf(data []byte) uint64 {
 	for at := range int64(len(data)) {
 		if h, ok := headerAt(data, at); ok {
