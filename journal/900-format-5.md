@@ -31,7 +31,8 @@ A batch of format 5 begins with bytes that no older batch can begin with.
 
 It is the `format` of the last block. It must follow from the decided values alone, since a core that is behind at the upgrade cuts blocks that others have cut already.
 
-- **To 5:** the first block that takes in a batch of format 5 has that format, and so has every later one. No older program has seen such a batch, since all nodes stop for this upgrade.
+- **To 5:** the slot with the first batch of format 5 ends the open block, and every later block has that format. No older program has seen such a batch, since all nodes stop for this upgrade.
+  The first idea was to convert the open block. That would have needed a second writer of entries.
 - **From 5 on:** a `finalize` motion raises the fact `format` at its block's end. Until then a new program writes the old format. Rules of replicated state go by the format of the block.
 
 A flag in the slot's value, as the grain has, was weighed. It needs the leader, and says nothing that the batch does not.

@@ -2,14 +2,13 @@ package core_test
 
 import (
 	"errors"
-	"fmt"
 	"io"
 	"testing"
 	"time"
 
 	"tidewater.example/tidewater"
-	"tidewater.example/tidewater/internal/knownbug"
 	"tidewater.example/tidewater/internal/virtual"
+	"tidewater.example/tidewater/lease"
 	"tidewater.example/tidewater/replica"
 )
 
@@ -98,26 +97,33 @@ func TestARestoreRevivesNoExpiredLease(t *testing.T) {
 
 func testARestoreRevivesNoExpiredLease(t *testing.T) {
 	c := newCluster(t, 1)
-	c.submit(c.dial(), 1, 10)
-	backup, reader := c.backUp(), c.subscriber(c.addresses[0]).Reader
-	granted, err := c.first(reader, tidewater.From(1))
-	c.must(err)
-	deadline := granted.LeaseTime.Add(3 * time.Second)
-	for update, err := range reader.SubscribeUpdates(c.ctx, granted.Next()) {
-		if c.must(err); update.LeaseTime.After(deadline) {
-			break
-		}
+	startLeases := func() *lease.Client {
+		table := new(lease.Table)
+		r, err := replica.Start(table, replica.Config{Source: c.subscriber(c.addresses[0]), Client: c.dial()})
+		c.must(err)
+		t.Cleanup(r.Close)
+		return lease.NewClient(r, table)
 	}
+	const ttl = 10 * time.Second
+	leases := startLeases()
+	granted, err := leases.Acquire(c.ctx, "dock", "ada", ttl)
+	c.must(err)
+	backup := c.backUp()
+	c.must(leases.AwaitEnd(c.ctx, granted))
 	c.stop(0)
 	c.restore(backup, 0)
-	c.submit(c.dial(), 1, 10)
-	renewal, err := c.first(reader, granted.Next())
-	if _, told := errors.AsType[*tidewater.EpochError](err); told {
-		return
+
+	leases = startLeases()
+	if _, err := leases.Renew(c.ctx, granted, ttl); !errors.Is(err, lease.ErrEnded) {
+		t.Errorf("renewing the lease that had expired: %v", err)
 	}
-	var failure error
-	if c.must(err); renewal.LeaseTime.Before(deadline) {
-		failure = fmt.Errorf("the next command comes %v before a deadline that had passed", deadline.Sub(renewal.LeaseTime))
+	// For all that the cores know, it was renewed until the restore.
+	_, err = leases.Acquire(c.ctx, "dock", "bob", ttl)
+	if _, held := errors.AsType[*lease.HeldError](err); !held {
+		t.Errorf("taking the name before that lease's end: %v", err)
 	}
-	knownbug.Sometimes(t, "A restore revives a lease that expired after its backup.", failure)
+	next, err := leases.Claim(c.ctx, lease.Claim{Name: "dock", Holder: "bob", TTL: ttl, Patience: lease.Forever})
+	c.must(err)
+	_, err = leases.Renew(c.ctx, next.Lease, ttl)
+	c.must(err)
 }
