@@ -2,6 +2,7 @@ package replica_test
 
 import (
 	"encoding/json"
+	"fmt"
 	"io"
 	"log/slog"
 	"runtime"
@@ -44,15 +45,18 @@ func TestNobodyReadsWhatAFailedRestoreHasLeft(t *testing.T) {
 	t.Parallel() // in real time, since its reader must spin to meet the moment
 	s := newStage(t)
 	s.publish("counter", `{"Count": 7, "count": "which the decoder fails on"}`)
-	for range 20 {
-		state := new(counter)
-		r := start(t, state, replica.Config{Application: "counter", Source: s.Subscriber()})
-		for r.Read(t.Context(), func(replica.Progress) {
-			if state.Count != 0 {
-				t.Fatalf("a reader sees %+v", state)
+	for round := range 20 {
+		t.Run(fmt.Sprint(round), func(t *testing.T) {
+			t.Parallel()
+			state := new(counter)
+			r := start(t, state, replica.Config{Application: "counter", Source: s.Subscriber()})
+			for r.Read(t.Context(), func(replica.Progress) {
+				if state.Count != 0 {
+					t.Fatalf("a reader sees %+v", state)
+				}
+			}) == nil {
+				runtime.Gosched()
 			}
-		}) == nil {
-			runtime.Gosched()
-		}
+		})
 	}
 }

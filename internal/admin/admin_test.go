@@ -13,6 +13,7 @@ import (
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/identity/identitytest"
 	"tidewater.example/tidewater/internal/node"
+	"tidewater.example/tidewater/internal/virtual"
 )
 
 func check(t testing.TB, err error) {
@@ -34,7 +35,7 @@ func wantText(t *testing.T, text string, parts ...string) {
 // bind returns a node that takes connections and says nothing, until Serve.
 func bind(t *testing.T, credentials *identity.Credentials) *node.Node {
 	t.Helper()
-	n, err := node.New(node.Config{Credentials: credentials, Listen: "127.0.0.1:0"})
+	n, err := node.New(node.Config{Credentials: credentials, Listen: "127.0.0.1:0", Network: virtual.Network(t)})
 	check(t, err)
 	t.Cleanup(n.Close)
 	return n

@@ -25,6 +25,7 @@ import (
 	"tidewater.example/tidewater/internal/node"
 	"tidewater.example/tidewater/internal/progress"
 	"tidewater.example/tidewater/internal/stream"
+	"tidewater.example/tidewater/internal/virtual"
 )
 
 // fleetRig has real views and reporters, on nodes whose status is made up.
@@ -81,7 +82,8 @@ func newFleetRig(t testing.TB, cores int) *fleetRig {
 	// On an address of their own, nobody takes the cores' ports while they are down.
 	anyPort := fmt.Sprintf("127.%d.%d.3:0", rand.IntN(256), rand.IntN(256))
 	f := &fleetRig{Cluster: identitytest.New(t, cores), t: t, addresses: slices.Repeat([]string{anyPort}, cores), cores: make([]member, cores)}
-	f.client, f.stream = Client{Credentials: f.Credentials(identity.Operator, "admin")}, progress.NewBoard()
+	f.client = Client{Credentials: f.Credentials(identity.Operator, "admin"), Network: virtual.Network(t)}
+	f.stream = progress.NewBoard()
 	var nodes []*node.Node
 	for place := range cores {
 		nodes, f.dirs = append(nodes, f.listen(f.Core(place), f.addresses[place])), append(f.dirs, t.TempDir())
@@ -94,7 +96,7 @@ func newFleetRig(t testing.TB, cores int) *fleetRig {
 }
 
 func (f *fleetRig) listen(credentials *identity.Credentials, address string) *node.Node {
-	n, err := node.New(node.Config{Credentials: credentials, Listen: address})
+	n, err := node.New(node.Config{Credentials: credentials, Listen: address, Network: virtual.Network(f.t)})
 	check(f.t, err)
 	n.Describe(func(s *v1.NodeStatus) { s.Warnings, s.LastIndex = nil, 5_000_000 }) // whatever this machine lacks
 	return n
@@ -171,6 +173,10 @@ func (f *fleetRig) awaitRoster(expected uint32) {
 }
 
 func TestAnUpgradeCanBeFollowedAcrossTheFleet(t *testing.T) {
+	virtual.Test(t, testAnUpgradeCanBeFollowedAcrossTheFleet)
+}
+
+func testAnUpgradeCanBeFollowedAcrossTheFleet(t *testing.T) {
 	f := newFleetRig(t, 1)
 	for i, version := range []string{"v1.0.0", "v1.1.0", "v1.0.0"} {
 		f.depot(depotName(i), func(s *v1.NodeStatus) { s.Version = version })
@@ -205,7 +211,10 @@ func fedInTrees(i, fanout int, s *v1.NodeStatus) {
 }
 
 func TestTheRosterOutlivesAnyCore(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testTheRosterOutlivesAnyCore)
+}
+
+func testTheRosterOutlivesAnyCore(t *testing.T) {
 	f := newFleetRig(t, 3)
 	lost, _ := f.depot("lost", healthy), f.depot("stays", healthy)
 	f.await("All is well.")
@@ -238,7 +247,10 @@ func TestTheRosterOutlivesAnyCore(t *testing.T) {
 }
 
 func TestARestartedReceiverMissesItsApplication(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testARestartedReceiverMissesItsApplication)
+}
+
+func testARestartedReceiverMissesItsApplication(t *testing.T) {
 	f := newFleetRig(t, 1)
 	first := f.depot("depot", func(s *v1.NodeStatus) {
 		healthy(s)
@@ -259,7 +271,10 @@ func TestARestartedReceiverMissesItsApplication(t *testing.T) {
 }
 
 func TestARetirementHoldsAMomentAfterTheStop(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testARetirementHoldsAMomentAfterTheStop)
+}
+
+func testARetirementHoldsAMomentAfterTheStop(t *testing.T) {
 	f := newFleetRig(t, 1)
 	depot, who := f.depot("depot", func(*v1.NodeStatus) {}), progress.Subscriber{Name: "billing", Instance: 1}
 	reader := depot.board.Open(who, progress.Position{Index: 1})
@@ -285,7 +300,10 @@ func eventually(t testing.TB, what string, holds func() bool) {
 }
 
 func TestADepotThatHearsOldNewsIsLateThoughItCannotTell(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testADepotThatHearsOldNewsIsLateThoughItCannotTell)
+}
+
+func testADepotThatHearsOldNewsIsLateThoughItCannotTell(t *testing.T) {
 	f := newFleetRig(t, 1)
 	f.depot("delayed", healthy)
 	f.depot("prompt", func(s *v1.NodeStatus) { s.LastIndex += 70 })
@@ -297,7 +315,10 @@ func TestADepotThatHearsOldNewsIsLateThoughItCannotTell(t *testing.T) {
 }
 
 func TestReportsAreDistrusted(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testReportsAreDistrusted)
+}
+
+func testReportsAreDistrusted(t *testing.T) {
 	f := newFleetRig(t, 1)
 	seed := f.depot("depot-9", healthy)
 	f.depot("depot-10", func(s *v1.NodeStatus) {

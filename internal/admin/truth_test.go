@@ -10,9 +10,14 @@ import (
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/identity"
+	"tidewater.example/tidewater/internal/virtual"
 )
 
 func TestASlipInTheListOfCoresHidesNoDeadCore(t *testing.T) {
+	virtual.Test(t, testASlipInTheListOfCoresHidesNoDeadCore)
+}
+
+func testASlipInTheListOfCoresHidesNoDeadCore(t *testing.T) {
 	f := newFleetRig(t, 5)
 	f.cores[4].stop()
 	for twice, want := range map[string]string{
@@ -28,6 +33,10 @@ func TestASlipInTheListOfCoresHidesNoDeadCore(t *testing.T) {
 }
 
 func TestAReceiverCannotAnswerUnderAnotherName(t *testing.T) {
+	virtual.Test(t, testAReceiverCannotAnswerUnderAnotherName)
+}
+
+func testAReceiverCannotAnswerUnderAnotherName(t *testing.T) {
 	f := newFleetRig(t, 1)
 	liar := serve(t, f.Credentials(identity.Receiver, "depot-1"), func(s *v1.NodeStatus) { s.Name = "depot-2" })
 	eventually(t, "status names the lie", func() bool {
@@ -40,6 +49,10 @@ func TestAReceiverCannotAnswerUnderAnotherName(t *testing.T) {
 }
 
 func TestTheFleetShowsARenewedCertificatesDate(t *testing.T) {
+	virtual.Test(t, testTheFleetShowsARenewedCertificatesDate)
+}
+
+func testTheFleetShowsARenewedCertificatesDate(t *testing.T) {
 	f := newFleetRig(t, 1)
 	renewed := time.Now().AddDate(2, 0, 0).UTC()
 	f.depot("depot", func(s *v1.NodeStatus) { s.CertificateExpiry = timestamppb.New(renewed) })
@@ -50,7 +63,10 @@ func TestTheFleetShowsARenewedCertificatesDate(t *testing.T) {
 
 // The alerts compare how many report with how many are expected, where a dead depot would make up for a doubled one.
 func TestADoubledDepotCountsAsTroubled(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testADoubledDepotCountsAsTroubled)
+}
+
+func testADoubledDepotCountsAsTroubled(t *testing.T) {
 	f := newFleetRig(t, 3)
 	awaitTrouble := func(what string, want bool) {
 		eventually(t, what, func() bool {

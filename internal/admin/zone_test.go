@@ -4,9 +4,14 @@ import (
 	"testing"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/virtual"
 )
 
 func TestTheFleetsViewCountsTheNodesOfEachZone(t *testing.T) {
+	virtual.Test(t, testTheFleetsViewCountsTheNodesOfEachZone)
+}
+
+func testTheFleetsViewCountsTheNodesOfEachZone(t *testing.T) {
 	f := newFleetRig(t, 1)
 	var last member
 	for i, zone := range []string{"east", "\x1b[2J", "west", "west"} {

@@ -13,10 +13,15 @@ import (
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/leaseapi"
+	"tidewater.example/tidewater/internal/virtual"
 	"tidewater.example/tidewater/lease"
 )
 
 func TestALeaseServiceThatStartsPublishesAlthoughTheDisksAreFull(t *testing.T) {
+	virtual.Test(t, testALeaseServiceThatStartsPublishesAlthoughTheDisksAreFull)
+}
+
+func testALeaseServiceThatStartsPublishesAlthoughTheDisksAreFull(t *testing.T) {
 	c := newCluster(t, 1)
 	client := c.dial()
 	c.submit(client, 1, 1)
@@ -35,12 +40,17 @@ func TestALeaseServiceThatStartsPublishesAlthoughTheDisksAreFull(t *testing.T) {
 	serving.Go(func() {
 		leaseapi.New(leaseapi.Config{
 			Credentials: c.authority.File(identity.Client, "leases"), Cores: c.addresses, PublishEvery: time.Hour, Logger: slog.New(slog.DiscardHandler),
+			Network: c.net,
 		}).Run(ctx, receiver)
 	})
 	c.awaitSnapshot(6)
 }
 
 func TestALeaseServiceThatMayNotPublishGrantsNothingBeforeATableIsPublished(t *testing.T) {
+	virtual.Test(t, testALeaseServiceThatMayNotPublishGrantsNothingBeforeATableIsPublished)
+}
+
+func testALeaseServiceThatMayNotPublishGrantsNothingBeforeATableIsPublished(t *testing.T) {
 	c := newCluster(t, 1)
 	c.submit(c.dial(), 1, 1)
 	ctx, stop := context.WithCancel(c.ctx)
@@ -56,6 +66,7 @@ func TestALeaseServiceThatMayNotPublishGrantsNothingBeforeATableIsPublished(t *t
 	serving.Go(func() {
 		leaseapi.New(leaseapi.Config{
 			Credentials: withoutRights, Cores: c.addresses, PublishEvery: time.Hour, Logger: slog.New(slog.DiscardHandler),
+			Network: c.net,
 		}).Run(ctx, receiver)
 	})
 	asked := func(s *v1.NodeStatus) bool { return s.GetLastIndex() > 1 } // A service begins with a request of its own.

@@ -35,7 +35,7 @@ func (s *Server) knownCores() []string {
 // others only once an operator has changed them. So it asks a core, and waits until one has answered.
 func (s *Server) findCores(ctx context.Context, credentials *identity.Credentials) ([]string, error) {
 	for {
-		found, err := askForCores(ctx, credentials, s.knownCores())
+		found, err := s.askForCores(ctx, credentials, s.knownCores())
 		if subscribe.AboutCredentials(err) {
 			return nil, fmt.Errorf("%w: %w", tidewater.ErrDenied, err)
 		}
@@ -54,10 +54,10 @@ func (s *Server) findCores(ctx context.Context, credentials *identity.Credential
 }
 
 // askForCores returns the cores' addresses as the first to answer has them.
-func askForCores(ctx context.Context, credentials *identity.Credentials, known []string) (found []string, err error) {
+func (s *Server) askForCores(ctx context.Context, credentials *identity.Credentials, known []string) (found []string, err error) {
 	ctx, cancel := context.WithTimeout(ctx, 5*stream.Promise)
 	defer cancel()
-	client := transport.HTTPClientUntil(ctx, credentials, nil, identity.Core)
+	client := transport.HTTPClientUntil(ctx, credentials, s.config.Network, identity.Core)
 	type answer struct {
 		response *connect.Response[v1.StatusResponse]
 		err      error
@@ -89,7 +89,7 @@ func askForCores(ctx context.Context, credentials *identity.Credentials, known [
 // still fed by its neighbors, so its table is current, but none of its requests would be committed.
 func (s *Server) watchCores(ctx context.Context, credentials *identity.Credentials) {
 	defer s.cutOff.Store(false)
-	client := transport.HTTPClientUntil(ctx, credentials, nil, identity.Core)
+	client := transport.HTTPClientUntil(ctx, credentials, s.config.Network, identity.Core)
 	for place, failures := 0, 0; ; {
 		cores, pause := s.knownCores(), stream.Promise
 		if answers(ctx, client, cores[place%len(cores)]) {

@@ -18,6 +18,7 @@ import (
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/submit"
+	"tidewater.example/tidewater/internal/transport"
 	"tidewater.example/tidewater/internal/wake"
 	"tidewater.example/tidewater/lease"
 	"tidewater.example/tidewater/replica"
@@ -34,6 +35,8 @@ type Config struct {
 	// PublishEvery is how often the table is published, if the credentials may do that.
 	PublishEvery time.Duration
 	Logger       *slog.Logger
+	// Network is TCP if nil.
+	Network transport.Network
 }
 
 // Server is the lease service of one receiver. It answers only while its table is current.
@@ -159,7 +162,9 @@ func (s *Server) keep(ctx context.Context, receiver *tidewater.Receiver) error {
 		return err
 	}
 	// A client whose credentials are revoked or have expired would keep every call waiting.
-	client, err := tidewater.Dial(ctx, s.config.Credentials, cores, func(c *submit.Config) { c.Denied = discard })
+	client, err := tidewater.Dial(ctx, s.config.Credentials, cores, func(c *submit.Config) {
+		c.Denied, c.Network = discard, s.config.Network
+	})
 	if err != nil {
 		return err
 	}

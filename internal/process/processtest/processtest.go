@@ -21,8 +21,11 @@ const (
 	LargeCluster = 4
 )
 
+// mostProcessors bounds one package's clusters, since all on a machine share the 90 blocks of package loopback.
+const mostProcessors = 24
+
 var (
-	processors = runtime.GOMAXPROCS(0)
+	processors = min(runtime.GOMAXPROCS(0), mostProcessors)
 	free       = semaphore.NewWeighted(int64(processors))
 )
 
