@@ -59,8 +59,8 @@ type commandName struct {
 func newClient(w *world) *client {
 	c := &client{w: w, home: pick(w.rng, w.cores...), hedgeShare: pick(w.rng, 0, 0.1, 0.9)}
 	c.patience = w.between(w.shape.beat, 500*time.Millisecond) + 20*time.Millisecond
-	if (w.options.Seed+uint64(len(w.clients)))%2 == 0 {
-		c.name = strconv.FormatUint(w.rng.Uint64(), 36)
+	if w.faulty && (w.options.Seed+uint64(len(w.clients)))%2 == 0 {
+		c.name = strconv.Itoa(len(w.clients))
 	}
 	c.beginAnew()
 	c.tick()

@@ -1,6 +1,6 @@
 package agreement
 
-// Half of the clients are applications with a session, which crash. The next process gives
+// In a run with faults, half of the clients are applications with a session, which crash. The next process gives
 // other bytes to the numbers that it is told are free, while its predecessor's attempts and
 // openings are still under way. So whatever gets past a turn shows as a wrong command.
 
@@ -39,9 +39,6 @@ func (c *client) hearOpening(o sequencer.Outcome) {
 
 // checkLastSeq requires that a process is told exactly what its predecessors have committed.
 func (c *client) checkLastSeq(o sequencer.Outcome) {
-	if c.w.check.rolledBack {
-		return
-	}
 	committed := func(seq uint64) bool {
 		cmd := c.w.check.commands[commandName{o.Client, seq}]
 		return cmd != nil && cmd.index != 0
