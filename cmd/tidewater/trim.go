@@ -48,14 +48,21 @@ func (c *trimCommand) Run(ctx context.Context) error {
 	return nil
 }
 
-// confirm says whom the trim strands, and asks whether to go on.
+// confirm says whom the trim strands and whose leftovers it takes, and asks whether to go on.
 func (c *trimCommand) confirm(ctx context.Context, report admin.Report) error {
-	whom := report.Stranded(c.Before, c.PastSnapshot)
-	if len(whom) == 0 {
+	var warnings []string
+	if whom := report.Stranded(c.Before, c.PastSnapshot); len(whom) > 0 {
+		const warning = "without the commands before index %d, these cannot start or go on:\n  %s"
+		warnings = append(warnings, fmt.Sprintf(warning, c.Before, strings.Join(whom, "\n  ")))
+	}
+	if taken := report.Leftovers(c.Before); len(taken) > 0 {
+		const warning = "this deletes the last copies of commands from before the upgrade, which 'tidewater export' could save:\n  "
+		warnings = append(warnings, warning+strings.Join(taken, "\n  "))
+	}
+	if len(warnings) == 0 {
 		return nil
 	}
-	const warning = "without the commands before index %d, these cannot start or go on:\n  %s"
-	return confirm(ctx, fmt.Sprintf(warning, c.Before, strings.Join(whom, "\n  ")), c.Yes)
+	return confirm(ctx, strings.Join(warnings, "\n"), c.Yes)
 }
 
 // refusalIn returns the cores' reason if none has trimmed, and asking again would change nothing. A core that was

@@ -25,9 +25,11 @@ type Report struct {
 	Cores     int    `json:"cores"`
 	// Voting counts the cores that answered and are sure of their disks, unless those hang.
 	Voting int `json:"voting"`
+	// Retention is how much of the log every core keeps. It is empty if no core sets a limit.
+	Retention string `json:"retention,omitempty"`
 	// Problems say what is wrong and what to do, the gravest first.
 	Problems []string `json:"problems"`
-	// Warnings say where the fleet has less room than an ordinary one. Nothing is wrong yet.
+	// Warnings say where the fleet has less room than an ordinary one, and what to know of the retention. Nothing is wrong yet.
 	Warnings []string `json:"warnings,omitempty"`
 	// Fleet is set if the receivers' reports were asked for, and a core had them.
 	Fleet *Fleet `json:"fleet,omitempty"`
@@ -109,6 +111,7 @@ func newReport(credentials *identity.Credentials, answers []answer, now time.Tim
 	r.diagnoseQuorum()
 	r.diagnoseNodes()
 	r.diagnoseRoom()
+	r.addRetention()
 	if self := credentials.Self(); self.RenewalDue(now) {
 		r.problem("The credentials in use, those of %s, end at %s. Renew them with tidewater issue --renew.", self, self.Expiry.Format(time.RFC3339))
 	}

@@ -23,6 +23,9 @@ func (r Report) WriteTable(w io.Writer) error {
 	if r.Fleet != nil {
 		fmt.Fprintln(table, r.Fleet)
 	}
+	if r.Retention != "" {
+		fmt.Fprintln(table, "retention:", Plain(r.Retention))
+	}
 	r.writeVersions(table)
 	r.writeZones(table)
 	fmt.Fprintln(table, "\nNODE\tADDRESS\tSTATE\tINDEX\tLAG\tNEIGHBORS\tLOG\tDISK FREE\tCERTIFICATE UNTIL\tVERSION\tZONE")

@@ -39,12 +39,14 @@ func (c *Core) describe(status *v1.NodeStatus) {
 	} else if status.WaitingFor == "" {
 		status.WaitingFor = "waiting for a leader to take over"
 	}
+	keeps := c.machine.Keeps()
 	for p := range v.All.All() {
 		peer := &v1.CorePeer{
 			Name: c.name(p), Address: list.Seats[p].Address, Role: string(list.Seats[p].Role),
 			Connected:        !v.Me().Opinion.Gone.Has(p) || c.machine.Strangers().Has(p) && c.links.peers[p].control.conn.Load() != nil,
 			RoundTripSeconds: v.Me().Opinion.RoundTrip[p].Seconds(),
 		}
+		peer.LeftoverFirstIndex, peer.LeftoverNextIndex = keeps[p].Leftover.First, keeps[p].Leftover.Next
 		if !peer.Connected && p != c.self {
 			if err := c.links.peers[p].lastProblem(); err != nil {
 				peer.Error = err.Error()

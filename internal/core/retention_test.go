@@ -67,6 +67,13 @@ func (c *cluster) awaitWarning(i int, text string) {
 	c.await(i, "it warns: "+text, func(s *v1.NodeStatus) bool { return strings.Contains(strings.Join(s.GetWarnings(), ""), text) })
 }
 
+func (c *cluster) awaitNote(i int, text string) {
+	c.t.Helper()
+	c.await(i, "it notes: "+text, func(s *v1.NodeStatus) bool {
+		return strings.Contains(strings.Join(s.GetAgreement().GetRetentionNotes(), ""), text)
+	})
+}
+
 // keepsAll requires that some cores go on serving every command.
 func (c *cluster) keepsAll(cores ...int) {
 	c.t.Helper()
@@ -104,6 +111,7 @@ func TestTheCoreThatKeepsMostHolds(t *testing.T) {
 				c.retainOn(i, store.Retention{Bytes: 1})
 				c.awaitReady(i)
 			}
+			c.awaitNote(0, "core-1, core-2: 1 B; core-3: ")
 			c.keepsAll(0, 1, 2)
 			c.must(c.publisher(0)("locks", 1, "a line's first snapshot is taken"))
 			c.must(c.publisher(0)("locks", 7, "state"))
@@ -147,7 +155,7 @@ func TestACoreThatIsAwayHoldsNoMoreThanItAskedForAndTakesACheckpoint(t *testing.
 		c.check(2, 17)
 		c.wantOldest(c.subscriber(c.addresses[2]).Reader, 17)
 		for name := range c.disks[2].Snapshot(dataDir) {
-			if strings.HasSuffix(name, ".kept") {
+			if strings.HasSuffix(name, ".aside") {
 				t.Errorf("it has set its log aside in %s", name)
 			}
 		}
@@ -177,5 +185,21 @@ func TestALeadersWrongClockDeletesNothing(t *testing.T) {
 		wrong.Store(int64(c.leader()))
 		c.submitApart(c.dial(), 1)
 		c.keepsAll(0, 1, 2)
+	})
+}
+
+func TestARetentionThatADiskCannotHoldIsWarnedOfAtOnce(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3)
+		c.disks[1].SetCapacity(2e9)
+		c.retainOn(0, store.Retention{Bytes: 3e9})
+		c.awaitWarning(1, "the retention of core-1 is 3.0 GB, and the disk of core-2 holds only 1.4 GB")
+
+		c.retainOnAll(store.Retention{Age: 30 * 24 * time.Hour})
+		c.submit(c.dial(), 10, 100_000)
+		c.awaitNote(1, "the retention of 30d takes")
+		if s := c.cores[1].Status(); s.GetAgreement().GetRetention() != "30d" || len(s.GetWarnings()) > 0 {
+			t.Errorf("it keeps %q, and warns %q", s.GetAgreement().GetRetention(), s.GetWarnings())
+		}
 	})
 }

@@ -160,3 +160,44 @@ func TestALeftoverGoesOnceEveryRetentionHasPassedIt(t *testing.T) {
 		c.await(0, "the core may be removed", func(*v1.NodeStatus) bool { return c.cores[0].MayRemove(2) == nil })
 	})
 }
+
+func TestACheckpointDeletesNoCommandThatNobodyGaveUp(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := inSegments(t)
+		c.stop(2)
+		for client := c.dial(); len(c.committed) < 14; { // Each start begins a segment.
+			c.submit(client, 2, 1)
+			for i := range 2 {
+				c.must(c.cores[i].Checkpoint(c.ctx))
+				c.retainOn(i, store.Retention{})
+				c.awaitReady(i)
+			}
+		}
+		c.stop(0, 1)
+		for i := range 2 {
+			c.trimAlone(i, 14)
+			c.start(i)
+		}
+		for range 2 {
+			c.start(2)
+			c.awaitReady(2)
+			c.check(2, 13)
+			c.awaitNote(0, "core-3 has the commands 1 to 8")
+			c.stop(2)
+			indexes, err := c.exported(2, 1)
+			if len(indexes) != 8 || !errors.Is(err, store.ErrTrimmed) || !strings.Contains(err.Error(), "the oldest left is 13") {
+				t.Fatalf("its folder gives %v, and %v", indexes, err)
+			}
+		}
+		c.start(2)
+		c.must(c.trim(9, false))
+		c.await(2, "the leftover is gone", func(*v1.NodeStatus) bool { return !c.hasStored(2, 1) })
+		c.check(2, 13)
+	})
+}
+
+func TestAShortCoreSaysSo(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		uneven(t, 1).awaitNote(1, "core-2 had deleted the commands 1 to 6")
+	})
+}

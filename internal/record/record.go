@@ -38,10 +38,6 @@ type Voter struct {
 	Whole bool
 	// Branch is the highest number that the core knows to be drawn for a stream.Branch.
 	Branch uint64
-	// Refilling says that the log has not been whole since it was empty, or took a checkpoint. So all in it was copied from other cores.
-	Refilling bool
-	// Lenders has a bit for each core that has sent blocks of such a log.
-	Lenders uint8
 }
 
 // Sure says whether the core trusts its disk from here on. While it does, the

@@ -176,7 +176,7 @@ func (s *source) step(tick bool) {
 	archive.Elsewhere = s.keptBefore(archive.FirstIndex)
 	r.machine.SetArchive(archive)
 	was := r.trim
-	r.trim = stream.Trim{Before: trimmedBefore, Oldest: oldest.FirstIndex}
+	r.trim = stream.Trim{Before: trimmedBefore, Oldest: cmp.Or(s.keptBefore(oldest.FirstIndex), oldest.FirstIndex)}
 	tick = tick || goneBefore(r.trim) != goneBefore(was)
 	changed := live != s.wasLive
 	if changed {

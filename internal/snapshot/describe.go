@@ -15,6 +15,8 @@ import (
 func (k *Keeper) Describe(status *v1.NodeStatus) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
+	status.Warnings = append(status.Warnings, k.advice.Warnings...)
+	status.Agreement.Retention, status.Agreement.RetentionNotes = k.advice.Retention, k.advice.Notes
 	state := k.docket.State
 	floor, trimHolders := state.Floor(facts.ToNewest)
 	for _, name := range state.Applications() {

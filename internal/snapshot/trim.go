@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"tidewater.example/tidewater/internal/facts"
@@ -19,6 +20,7 @@ type trimming struct {
 	// plan is the latest, and pastSnapshots says that no line holds it back.
 	plan          trim.Plan
 	pastSnapshots bool
+	advice        trim.Advice
 	failing       bool
 	// informed says that a majority has been found to have nothing of format 2 left to inherit.
 	informed bool
@@ -103,8 +105,30 @@ func (k *Keeper) retain(ctx context.Context) {
 	k.plan, k.pastSnapshots = plan, survey.PastSnapshots()
 	k.mu.Unlock()
 	k.noteTrimming(errors.Join(staleErr, err, k.applyTrim(), k.follower.DropCopies(survey)))
+	k.advise(survey)
 	if plan.Motion != nil && k.awaitInheritance(ctx) == nil {
 		_ = k.decide(ctx, plan.Motion) // The next round goes by the facts.
+	}
+}
+
+// advise works out the retention's part of the status, and logs what is new in it.
+func (k *Keeper) advise(survey trim.Survey) {
+	used, free, err := k.Log.Space()
+	if err != nil { // The core logs that.
+		return
+	}
+	room := used + free - k.ReserveBytes - k.Headroom()
+	advice := survey.Advise(trim.Room{Oldest: k.Log.Oldest().FirstIndex, Bytes: room, BytesPerSecond: k.Log.Growth()})
+	if k.Away() != "" { // It may have yet to hear the others.
+		advice.Notes = nil
+	}
+	k.mu.Lock()
+	was := k.advice
+	k.advice = advice
+	k.mu.Unlock()
+	// Their figures change, so only their number tells of news.
+	if texts := slices.Concat(advice.Warnings, advice.Notes); len(texts) > len(was.Warnings)+len(was.Notes) {
+		k.Node.Logger().Warn(strings.Join(texts, ". Also, "))
 	}
 }
 

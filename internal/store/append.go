@@ -247,6 +247,11 @@ func (l *Log) add(r record.Record) error {
 		if err := l.flush(); err != nil {
 			return err
 		}
+		if r.Keep {
+			if err := l.keepAside(); err != nil {
+				return err
+			}
+		}
 		w.checkpoint = r
 		w.advance(r.Header)
 		return l.roll(true)

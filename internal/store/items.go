@@ -71,11 +71,7 @@ func readOpening(r *codec.Reader) opening {
 }
 
 func appendVoter(b []byte, v record.Voter) []byte {
-	b = codec.AppendUint(codec.AppendBool(v.Incarnations.Append(v.Promised.Append(b)), v.Whole), v.Branch)
-	if v.Refilling {
-		b = codec.AppendUint(codec.AppendBool(b, true), v.Lenders)
-	}
-	return b
+	return codec.AppendUint(codec.AppendBool(v.Incarnations.Append(v.Promised.Append(b)), v.Whole), v.Branch)
 }
 
 func readVoter(r *codec.Reader) record.Voter {
@@ -83,9 +79,7 @@ func readVoter(r *codec.Reader) record.Voter {
 	if r.Len() > 0 { // Format 1 ends here.
 		v.Branch = r.Uint()
 	}
-	if v.Refilling = r.Len() > 0 && r.Bool(); v.Refilling && r.Len() > 0 {
-		v.Lenders = uint8(r.Uint())
-	}
+	r.Rest() // Formats 3 and 4 noted here where a refill came from.
 	return v
 }
 

@@ -117,3 +117,18 @@ func (l *Log) timeOf(block stream.Header) (_ time.Time, known bool, _ error) {
 	modified, known := l.modified[p.segment.number]
 	return modified, known, nil
 }
+
+// Growth returns by how many bytes a second the log has grown, or 0 if its blocks span too little time to tell.
+func (l *Log) Growth() float64 {
+	const leastSpan = 15 * stream.Promise
+	first, _, err := l.read(l.currentMeta().gone()+1, nil)
+	span := l.Last().Time.UTC().Sub(first.Time.UTC())
+	if err != nil || first.Time == 0 || span < leastSpan {
+		return 0
+	}
+	var bytes int64
+	for _, s := range l.currentSegments() {
+		bytes += s.bytes
+	}
+	return float64(bytes) / span.Seconds()
+}

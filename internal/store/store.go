@@ -159,6 +159,7 @@ type Log struct {
 	legacy   facts.Snapshot // See legacy.go.
 	segments []segment      // By rising number. The last is being written.
 	index    []span         // Of the last segment. It only grows.
+	aside    asideLogs      // As of the last sweep.
 	last     stream.Header  // Of the last block that is synced.
 	end      stream.Header  // Of the last that is kept: see rewind.go.
 

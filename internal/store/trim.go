@@ -106,14 +106,21 @@ func (l *Log) checkpointBefore(number uint64) (record.Rebase, error) {
 func (l *Log) sweep() error {
 	m := l.currentMeta()
 	l.readers.drop(func(_ int, r *reader) bool { return r.segment.number < m.firstSegment })
+	aside, err := l.listAside(m)
+	if err != nil {
+		return err
+	}
+	l.mu.Lock()
+	l.aside = aside
+	l.mu.Unlock()
 	files, err := l.list()
 	for _, s := range files.segments {
-		if s.number < m.firstSegment {
+		if s.number < m.firstSegment && !aside.haveSegment(s.number) {
 			err = errors.Join(err, l.fs.Remove(l.path(s.name())))
 		}
 	}
 	for _, block := range files.patches {
-		if block <= m.gone() {
+		if block <= m.gone() && !aside.reach(block) {
 			err = errors.Join(err, l.fs.Remove(l.path(patchName(block))))
 		}
 	}

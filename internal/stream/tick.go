@@ -42,9 +42,9 @@ func AnyHas(runs []Indexes, index uint64) bool {
 
 // Trim is how far a core's log is trimmed.
 type Trim struct {
-	// Before is the index before which an operator has given up the commands, on every core.
+	// Before is the trim point.
 	Before uint64
-	// Oldest is the first that this core serves. Retention may have taken it further.
+	// Oldest is the first index that readers get: that of the block at the trim point.
 	Oldest uint64
 }
 

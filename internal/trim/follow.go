@@ -32,7 +32,7 @@ func (f *Follower) Follow(state facts.State) error {
 	if err == nil {
 		f.trimmedBefore.Store(state.TrimmedBefore)
 	}
-	return cmp.Or(err, f.log.Expire(state.ExpiredBefore))
+	return cmp.Or(err, f.log.Expire(state.ExpiredBefore), f.log.DropAside(state.DeletedBefore()))
 }
 
 // DropCopies has a log that is being refilled begin at the trim point, if no trim will see to that.

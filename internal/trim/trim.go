@@ -136,5 +136,5 @@ func (s Survey) Asked() (asks []Ask) {
 
 // Describe returns a log's part of its core's status.
 func Describe(log *store.Log) paxos.Disk {
-	return paxos.Disk{Base: log.Base().Gone(), Oldest: log.Oldest().FirstIndex}
+	return paxos.Disk{Base: log.Base().Gone(), Oldest: log.Oldest().FirstIndex, Aside: log.Aside()}
 }

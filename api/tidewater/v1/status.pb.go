@@ -858,9 +858,14 @@ type Agreement struct {
 	// Whether the cores' addresses are those in the log, and not this core's own configuration.
 	Listed bool `protobuf:"varint,43,opt,name=listed,proto3" json:"listed,omitempty"`
 	// Whether a write has waited for the disk for over 2 s. The core's votes wait with it.
-	DiskHangs     bool `protobuf:"varint,44,opt,name=disk_hangs,json=diskHangs,proto3" json:"disk_hangs,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DiskHangs bool `protobuf:"varint,44,opt,name=disk_hangs,json=diskHangs,proto3" json:"disk_hangs,omitempty"`
+	// How much of the log every core keeps, for a person. Empty if no core sets a limit.
+	Retention string `protobuf:"bytes,50,opt,name=retention,proto3" json:"retention,omitempty"`
+	// What an operator should know of that, though nothing is wrong yet: retentions that differ, an age that the
+	// disk will not hold at this rate, or logs that began apart before an upgrade.
+	RetentionNotes []string `protobuf:"bytes,51,rep,name=retention_notes,json=retentionNotes,proto3" json:"retention_notes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Agreement) Reset() {
@@ -984,6 +989,20 @@ func (x *Agreement) GetDiskHangs() bool {
 	return false
 }
 
+func (x *Agreement) GetRetention() string {
+	if x != nil {
+		return x.Retention
+	}
+	return ""
+}
+
+func (x *Agreement) GetRetentionNotes() []string {
+	if x != nil {
+		return x.RetentionNotes
+	}
+	return nil
+}
+
 // CorePeer is one core as another sees it.
 type CorePeer struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -994,9 +1013,12 @@ type CorePeer struct {
 	// Why the last attempt to connect failed, while not connected.
 	Error string `protobuf:"bytes,5,opt,name=error,proto3" json:"error,omitempty"`
 	// As in a Seat.
-	Role          string `protobuf:"bytes,6,opt,name=role,proto3" json:"role,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Role string `protobuf:"bytes,6,opt,name=role,proto3" json:"role,omitempty"`
+	// The commands that this core has from before an upgrade, and most cores had deleted: the first, and the one after the last.
+	LeftoverFirstIndex uint64 `protobuf:"varint,10,opt,name=leftover_first_index,json=leftoverFirstIndex,proto3" json:"leftover_first_index,omitempty"`
+	LeftoverNextIndex  uint64 `protobuf:"varint,11,opt,name=leftover_next_index,json=leftoverNextIndex,proto3" json:"leftover_next_index,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *CorePeer) Reset() {
@@ -1069,6 +1091,20 @@ func (x *CorePeer) GetRole() string {
 		return x.Role
 	}
 	return ""
+}
+
+func (x *CorePeer) GetLeftoverFirstIndex() uint64 {
+	if x != nil {
+		return x.LeftoverFirstIndex
+	}
+	return 0
+}
+
+func (x *CorePeer) GetLeftoverNextIndex() uint64 {
+	if x != nil {
+		return x.LeftoverNextIndex
+	}
+	return 0
 }
 
 // Neighbor is one gossip link.
@@ -1505,7 +1541,7 @@ const file_tidewater_v1_status_proto_rawDesc = "" +
 	"\treporting\x18\x02 \x01(\rR\treporting\x12\x1a\n" +
 	"\btroubled\x18\x03 \x01(\rR\btroubled\x12\x18\n" +
 	"\awarning\x18\x04 \x01(\rR\awarning\x12*\n" +
-	"\x11worst_lag_seconds\x18\x05 \x01(\x01R\x0fworstLagSeconds\"\xa1\x03\n" +
+	"\x11worst_lag_seconds\x18\x05 \x01(\x01R\x0fworstLagSeconds\"\xe8\x03\n" +
 	"\tAgreement\x12\x14\n" +
 	"\x05place\x18\x01 \x01(\rR\x05place\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x16\n" +
@@ -1522,14 +1558,19 @@ const file_tidewater_v1_status_proto_rawDesc = "" +
 	"generation\x12\x16\n" +
 	"\x06listed\x18+ \x01(\bR\x06listed\x12\x1d\n" +
 	"\n" +
-	"disk_hangs\x18, \x01(\bR\tdiskHangs\"\xae\x01\n" +
+	"disk_hangs\x18, \x01(\bR\tdiskHangs\x12\x1c\n" +
+	"\tretention\x182 \x01(\tR\tretention\x12'\n" +
+	"\x0fretention_notes\x183 \x03(\tR\x0eretentionNotes\"\x90\x02\n" +
 	"\bCorePeer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1c\n" +
 	"\tconnected\x18\x03 \x01(\bR\tconnected\x12,\n" +
 	"\x12round_trip_seconds\x18\x04 \x01(\x01R\x10roundTripSeconds\x12\x14\n" +
 	"\x05error\x18\x05 \x01(\tR\x05error\x12\x12\n" +
-	"\x04role\x18\x06 \x01(\tR\x04role\"\xc1\x01\n" +
+	"\x04role\x18\x06 \x01(\tR\x04role\x120\n" +
+	"\x14leftover_first_index\x18\n" +
+	" \x01(\x04R\x12leftoverFirstIndex\x12.\n" +
+	"\x13leftover_next_index\x18\v \x01(\x04R\x11leftoverNextIndex\"\xc1\x01\n" +
 	"\bNeighbor\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12,\n" +
