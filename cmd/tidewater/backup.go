@@ -32,46 +32,47 @@ func (backupCommand) Help() string {
 
 func (c *backupCommand) Run(ctx context.Context) error {
 	return interruptible(ctx, func() (store.Report, error) {
-		judge, err := c.learnEnd(ctx)
+		terms, err := c.learnEnd(ctx)
 		if err != nil {
 			return store.Report{}, err
 		}
+		terms.Consent = c.consent(ctx)
 		return copyFolder(c.DataDir, c.To, func() (store.Report, error) {
-			return store.BackupIf(vfs.OS{}, c.DataDir, c.To, c.consent(ctx), judge)
+			return store.BackupIf(vfs.OS{}, c.DataDir, c.To, terms)
 		})
 	})
 }
 
-// learnEnd finds out how far the copy must reach, and returns the judge for store.BackupIf.
-func (c *backupCommand) learnEnd(ctx context.Context) (func(store.Report) (bool, error), error) {
+// learnEnd finds out how far the copy must reach.
+func (c *backupCommand) learnEnd(ctx context.Context) (store.Terms, error) {
 	waiting, cancel := context.WithTimeout(ctx, proofPatience)
 	defer cancel()
 	switch block, err := store.AwaitCurrent(waiting, vfs.OS{}, c.DataDir); {
 	case err == nil:
-		return func(r store.Report) (bool, error) {
+		return store.Terms{Current: true, Check: func(r store.Report) error {
 			if r.Last.Number < block {
-				return false, fmt.Errorf("the copy ends at block %d, and the core had %d before it began; check its disk, and back up another core", r.Last.Number, block)
+				return fmt.Errorf("the copy ends at block %d, and the core had %d before it began; check its disk, and back up another core", r.Last.Number, block)
 			}
-			return true, nil
-		}, nil
+			return nil
+		}}, nil
 	case errors.Is(err, context.DeadlineExceeded):
-		return nil, fmt.Errorf("the core has not proved in %v that its log has all that was acknowledged: it is behind, cut off from a majority, its disk hangs, "+
+		return store.Terms{}, fmt.Errorf("the core has not proved in %v that its log has all that was acknowledged: it is behind, cut off from a majority, its disk hangs, "+
 			"or it has deleted commands that a snapshot needs; "+
 			"back up another core or, if no majority is left, stop this one and back up what it has", proofPatience)
 	case !errors.Is(err, store.ErrStopped) && !errors.Is(err, store.ErrCannotAsk):
-		return nil, err
+		return store.Terms{}, err
 	default:
 		cluster, ahead := c.furthestCore(ctx)
 		if errors.Is(err, store.ErrCannotAsk) {
 			time.Sleep(stream.Promise) // A core that is in touch stores a command's block within that.
 		}
-		return func(r store.Report) (bool, error) {
+		return store.Terms{Check: func(r store.Report) error {
 			if last := max(r.Last.NextIndex(), r.End.NextIndex()) - 1; r.Identity.Cluster == cluster && last < ahead.LastIndex {
-				return false, fmt.Errorf("this folder ends at index %d, and %s serves up to %d; back up a core that is ready or, to copy just what this folder has, give only --data-dir and --to",
+				return fmt.Errorf("this folder ends at index %d, and %s serves up to %d; back up a core that is ready or, to copy just what this folder has, give only --data-dir and --to",
 					last, ahead.Name, ahead.LastIndex)
 			}
-			return false, nil
-		}, nil
+			return nil
+		}}, nil
 	}
 }
 

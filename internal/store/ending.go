@@ -7,6 +7,8 @@ package store
 // it had. One that was never decided had no answer, and may be committed like any such. And if the core missed
 // a decision that overruled its accept, other commands had those indexes. So the restored epoch parts from its
 // parent at the last stored block, and a reader past that goes on only if its proof shows the same commands.
+//
+// A backup that was proven current has all that it promises in its blocks. It takes no accept, and leaves no such doubt.
 
 import (
 	"errors"
@@ -44,7 +46,7 @@ func (l *Log) load() (tail, error) {
 	if errors.Is(err, ErrDamaged) {
 		return t, nil
 	}
-	if err == nil {
+	if err == nil && !l.meta.content.current {
 		l.ending.unfinished, err = l.finishAccepts()
 	}
 	return t, err

@@ -168,19 +168,26 @@ func Refuse(r Report) error { return r.Err() }
 // none, and verifies the copy. It has every block that the log had at the start.
 // Open refuses the copy: a core that ran from it would reuse the later indexes.
 func Backup(fs vfs.FS, dir, to string) (Report, error) {
-	return BackupIf(fs, dir, to, Refuse, func(Report) (bool, error) { return false, nil })
+	return BackupIf(fs, dir, to, Terms{Consent: Refuse, Check: func(Report) error { return nil }})
 }
 
-// BackupIf is Backup, but finishes the copy only if judge has no error for it. That also
-// says whether the copy has all that was acknowledged before it began.
-func BackupIf(fs vfs.FS, dir, to string, consent Consent, judge func(Report) (current bool, _ error)) (Report, error) {
-	return copyLog(fs, dir, to, consent, func(l *Log, r Report) error {
-		current, err := judge(r)
-		if err != nil {
+// Terms are those on which a log is copied.
+type Terms struct {
+	// Current says that its blocks were proven to have all that was acknowledged. Its accepts are then not needed.
+	Current bool
+	Consent Consent
+	// Check has the last word on a backup.
+	Check func(Report) error
+}
+
+// BackupIf is Backup on some terms.
+func BackupIf(fs vfs.FS, dir, to string, terms Terms) (Report, error) {
+	return copyLog(fs, dir, to, terms, func(l *Log, r Report) error {
+		if err := terms.Check(r); err != nil {
 			return err
 		}
 		l.meta.backup = true
-		l.meta.content = content{last: l.reach(), legacy: l.legacy.Index, current: current && r.Err() == nil}
+		l.meta.content = content{last: l.reach(), legacy: l.legacy.Index, current: terms.Current}
 		return l.dropPatchesAfter(l.end.Number)
 	})
 }
@@ -204,7 +211,7 @@ func RestoreOf(fs vfs.FS, cluster, backup, dir string, id Identity, consent Cons
 	if err != nil {
 		return Report{}, fmt.Errorf("backup %s: %w", backup, err)
 	}
-	return copyLog(fs, backup, dir, consent, func(l *Log, r Report) error {
+	return copyLog(fs, backup, dir, Terms{Consent: consent}, func(l *Log, r Report) error {
 		opener := following(r.End)
 		// It takes a slot, because cores tell by slots whether they lack a block.
 		opener.LastSlot, opener.Time, opener.Branch = r.End.LastSlot+1, r.End.Time, r.End.Branch
@@ -224,7 +231,7 @@ func RestoreOf(fs vfs.FS, cluster, backup, dir string, id Identity, consent Cons
 
 // copyLog copies a log, verifies the copy and lets adapt change it. The meta
 // file comes last, so no core starts from a copy that is not finished.
-func copyLog(fs vfs.FS, dir, to string, consent Consent, adapt func(*Log, Report) error) (Report, error) {
+func copyLog(fs vfs.FS, dir, to string, terms Terms, adapt func(*Log, Report) error) (Report, error) {
 	from := folder{fs: fs, dir: dir}
 	if _, err := from.readMeta(); err != nil {
 		return Report{}, from.explain(err)
@@ -236,7 +243,7 @@ func copyLog(fs vfs.FS, dir, to string, consent Consent, adapt func(*Log, Report
 	if err := l.beginCopy(); err != nil {
 		return Report{}, l.finish(err)
 	}
-	r, err := l.copyVerified(from, consent)
+	r, err := l.copyVerified(from, terms)
 	if err == nil {
 		err = adapt(l, r)
 	}
@@ -268,8 +275,8 @@ func (l *Log) beginCopy() error {
 	return l.findSnapshots()
 }
 
-func (l *Log) copyVerified(from folder, consent Consent) (Report, error) {
-	if err := l.copyWithSnapshots(from, l.shelved); err != nil {
+func (l *Log) copyVerified(from folder, terms Terms) (Report, error) {
+	if err := l.copyWithSnapshots(from, l.shelved, terms.Current); err != nil {
 		return Report{}, err
 	}
 	r, err := l.verify()
@@ -279,7 +286,7 @@ func (l *Log) copyVerified(from folder, consent Consent) (Report, error) {
 	if err := l.checkCopied(); err != nil {
 		return Report{}, err
 	}
-	return r, consent(r)
+	return r, terms.Consent(r)
 }
 
 // Vouch declares that a log holds all that its core ever wrote, so that the

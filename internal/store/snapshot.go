@@ -245,8 +245,8 @@ func (l *Log) verifySnapshots(r *Report) error {
 
 // copyWithSnapshots copies a log, and then the snapshots that count at its end. If the core has
 // meanwhile removed one, or trimmed for a newer one, the copy goes on to where it did that.
-// The foreign snapshots were in the copy's folder before.
-func (l *Log) copyWithSnapshots(from folder, foreign []stream.Snapshot) error {
+// The foreign snapshots were in the copy's folder before, and current is as in Terms.
+func (l *Log) copyWithSnapshots(from folder, foreign []stream.Snapshot, current bool) error {
 	first, overtakings := stream.Header{}, 0
 	for lastMissing := []facts.Snapshot(nil); ; {
 		before, err := from.readMeta()
@@ -260,6 +260,7 @@ func (l *Log) copyWithSnapshots(from folder, foreign []stream.Snapshot) error {
 		if err := l.copyFrom(from); err != nil {
 			return err
 		}
+		l.meta.content.current = l.meta.content.current || current
 		wanted, state, err := l.snapshotsOfCopy()
 		if err != nil {
 			return err

@@ -17,14 +17,14 @@ import (
 
 func consent(store.Report) error { return nil }
 
-func unproven(store.Report) (bool, error) { return false, nil }
+var anyhow = store.Terms{Consent: consent, Check: consent}
 
 // restoreDamaged backs up /data and restores that, and opens the result. Neither may go on without consent.
 func (r *rig) restoreDamaged() (store.Report, record.State) {
 	r.t.Helper()
 	_, err := store.Backup(r.config.FS, "/data", "/backup")
 	wantError(r.t, err, store.ErrDamaged)
-	_, err = store.BackupIf(r.config.FS, "/data", "/backup", consent, unproven)
+	_, err = store.BackupIf(r.config.FS, "/data", "/backup", anyhow)
 	r.must(err)
 	r.config.Dir, r.config.RecentBytes = "/restored", 0
 	_, err = store.Restore(r.fs, "/backup", r.config.Dir, identity)
@@ -108,7 +108,7 @@ func TestNobodyIsAskedToAcceptWhatTheCopysOwnDiskHasSpoiled(t *testing.T) {
 	r.fill(5)
 	worn := &faultfs.Worn{FS: r.fs}
 	worn.Rot("/backup/"+slices.Max(r.files(".log"))+".tmp", 30)
-	_, err := store.BackupIf(worn, "/data", "/backup", consent, unproven)
+	_, err := store.BackupIf(worn, "/data", "/backup", anyhow)
 	wantError(t, err, store.ErrDamaged)
 }
 
@@ -228,5 +228,18 @@ func TestACopyOfABackupThatLacksItsLastAcceptIsRefused(t *testing.T) {
 	r.fs.Replace("/backup", files)
 	if _, err := store.Restore(r.fs, "/backup", "/restored", identity); !errors.Is(err, store.ErrDamaged) {
 		t.Fatalf("the restore says %v", err)
+	}
+}
+
+func TestABackupThatIsProvenCurrentEndsAtItsLastBlock(t *testing.T) {
+	r := newRig(t, 1)
+	a := newAgreement(r)
+	a.decide(a.commands(), true, true)
+	a.decide(a.commands(), false, false)
+	made, err := store.BackupIf(r.fs, "/data", "/backup", store.Terms{Current: true, Check: consent})
+	r.must(err)
+	restored, err := store.Restore(r.fs, "/backup", "/restored", identity)
+	if last := r.log.Last(); err != nil || made.End != last || restored.End != last {
+		t.Fatalf("the backup ends at %+v and the restore at %+v, want %+v: %v", made.End, restored.End, last, err)
 	}
 }
