@@ -51,9 +51,6 @@ func (o Offer) fed() bool { return !slices.ContainsFunc(o[:], func(r Route) bool
 func (m *Machine) offers(most int) []Offer {
 	if m.Source {
 		log := Route{From: at(m.source.archive.First, 0), Next: at(m.head+1, 0), Fed: m.source.live && !m.leaving, Path: []Name{m.Name}, Pace: maxCount}
-		if m.source.archive.Ended { // Any lane may have pieces of the last block. The one in which it starts has nothing after it.
-			log.Next = at(m.source.archive.Last+Lanes, 0)
-		}
 		runs := Route{From: at(FirstRunNumber, 0), Next: at(maxNumber, 0), Path: log.Path, Pace: maxCount}
 		log.Closing, runs.Closing = m.leaving, m.leaving
 		return []Offer{{log, log, log, log}, {runs, runs, runs, runs}}

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"slices"
 	"time"
-
-	"tidewater.example/tidewater/internal/stream"
 )
 
 // trimmedAfter is how long a reader looks for its block, so that several sources
@@ -245,7 +243,7 @@ func (m *Machine) tendReaders() {
 		if m.place(r); m.cache.whole(r.number) {
 			m.wake(r)
 		}
-		if oldest := m.oldestIndex(); r.index > 0 && r.index < oldest && r.err == nil && m.Now-r.movedAt >= trimmedAfter && m.orphaned(r) && !m.keptApart(r.index) {
+		if oldest := m.oldestIndex(); r.index > 0 && r.index < oldest && r.err == nil && m.Now-r.movedAt >= trimmedAfter && m.orphaned(r) {
 			r.err = &TrimmedError{Oldest: oldest}
 			m.wake(r)
 		}
@@ -274,11 +272,6 @@ func (m *Machine) oldestIndex() (oldest uint64) {
 		}
 	}
 	return oldest
-}
-
-// keptApart reports whether a neighboring source knows of another that has an index, in a log that ends before its own begins.
-func (m *Machine) keptApart(index uint64) bool {
-	return slices.ContainsFunc(m.Peers, func(p *Peer) bool { return p.Source && stream.AnyHas(p.Status.Apart, index) })
 }
 
 // search asks which block holds a reader's index: the sources, and two others in turn.

@@ -1,8 +1,6 @@
 package stream
 
 import (
-	"slices"
-
 	"tidewater.example/tidewater/internal/codec"
 )
 
@@ -34,11 +32,6 @@ type Tick struct {
 
 // Indexes are those from First up to, but without, Next.
 type Indexes struct{ First, Next uint64 }
-
-// AnyHas reports whether an index is in one of the runs.
-func AnyHas(runs []Indexes, index uint64) bool {
-	return slices.ContainsFunc(runs, func(r Indexes) bool { return r.First <= index && index < r.Next })
-}
 
 // Trim is how far a core's log is trimmed.
 type Trim struct {
