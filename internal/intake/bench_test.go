@@ -40,6 +40,7 @@ func BenchmarkPipelined(b *testing.B) {
 		if sent%1024 == 0 {
 			c.mu.Lock()
 			c.log = nil
+			clear(c.blocks)
 			c.mu.Unlock()
 		}
 	}

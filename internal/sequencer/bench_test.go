@@ -17,15 +17,17 @@ func BenchmarkApply(b *testing.B) {
 	}
 	s.Apply(batch(commands(0, 1, 2, 3, 4)...), nil)
 	data, slot := make([]byte, 1000), uint64(0)
+	head := make([]byte, clients*18) // origins that are all zero
 	var next record.Batch
 	for ; b.Loop(); slot++ {
 		b.StopTimer()
-		var entries []sequencer.Submitted
-		for i := range uint64(clients * perClient) {
-			origin := &sequencer.Origin{Client: stream.ClientID(1 + i/perClient), Name: "dispatch"}
-			entries = append(entries, sequencer.Submitted{Origin: origin, Seq: slot*perClient + i%perClient + 1, Data: data})
+		next.Entries = stream.AppendBatchHead(next.Entries[:0], head)
+		for client := range stream.ClientID(clients) {
+			next.Entries = stream.AppendSender(next.Entries, client+1, "dispatch", nil)
+			for i := range uint64(perClient) {
+				next.Entries = stream.AppendCommand(next.Entries, slot*perClient+i+1, nil, data)
+			}
 		}
-		next.Entries = append(next.Entries[:0], batch(entries...).Entries...)
 		b.StartTimer()
 		s.Apply(next, nil)
 		s.Seal(slot + 1)

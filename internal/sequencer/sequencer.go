@@ -215,7 +215,8 @@ func (s *Sequencer) takeCommand(outcomes []Outcome, run *run, payload []byte) (_
 
 // admit judges a command of the client c, and appends the outcome. If it is fresh, it takes the next index.
 func (s *Sequencer) admit(outcomes []Outcome, c *client, from *Origin, seq uint64, key, data []byte) (_ []Outcome, fresh bool) {
-	outcome, digest := s.table.judge(c, from, seq)
+	var outcome Outcome
+	digest := s.table.judge(&outcome, c, from, seq)
 	fresh = outcome.Verdict == Committed && outcome.Index == 0
 	if fresh {
 		outcome.Index, digest = s.nextIndex(), DigestOf(key, data)
@@ -248,7 +249,8 @@ func (s *Sequencer) Docket() facts.Docket { return s.table.docket }
 func (s *Sequencer) Recall(from Origin, first uint64, count int) (outcomes []Outcome) {
 	c := s.table.clients[from.Client]
 	for seq := first; c != nil && seq <= c.lastSeq && seq-first < uint64(count); seq++ {
-		outcome, digest := s.table.judge(c, &from, seq)
+		var outcome Outcome
+		digest := s.table.judge(&outcome, c, &from, seq)
 		if !outcome.Verdict.Used() {
 			break
 		}

@@ -42,10 +42,10 @@ type table struct {
 	earlier *earlier
 }
 
-// judge returns the verdict on an attempt of the client c, which may be nil, and changes nothing.
+// judge sets o to the verdict on an attempt of the client c, which may be nil, and changes nothing else.
 // The Index of a Committed is 0 if the command comes next.
-func (t *table) judge(c *client, from *Origin, seq uint64) (Outcome, Digest) {
-	o := Outcome{Holder: from.From, Client: from.Client, Turn: from.Turn, Seq: seq}
+func (t *table) judge(o *Outcome, c *client, from *Origin, seq uint64) Digest {
+	*o = Outcome{Holder: from.From, Client: from.Client, Turn: from.Turn, Seq: seq}
 	switch {
 	case c != nil && c.refuses(from.From):
 		o.Verdict = Foreign
@@ -58,7 +58,7 @@ func (t *table) judge(c *client, from *Origin, seq uint64) (Outcome, Digest) {
 	}
 	if o.Verdict != Committed {
 		o.Call = from.Call
-		return o, 0
+		return 0
 	}
 	o.Holder = cmp.Or(c.owner, from.From)
 	switch back, latest := c.lastSeq-seq, c.cache.latest; {
@@ -66,13 +66,13 @@ func (t *table) judge(c *client, from *Origin, seq uint64) (Outcome, Digest) {
 	case back < uint64(len(latest)):
 		command := latest[len(latest)-1-int(back)]
 		o.Index = command.index
-		return o, command.digest
+		return command.digest
 	case back < uint64(t.limits.Window):
 		o.Verdict, o.Block = Uncached, c.cache.restBlock
 	default:
 		o.Verdict = Expired
 	}
-	return o, 0
+	return 0
 }
 
 // encodedVersion follows a zero byte at the start of an encoded table.
