@@ -92,7 +92,7 @@ func (in *Intake) hear(s *session, o *sequencer.Outcome) {
 	switch {
 	case o.Verdict == sequencer.Uncached:
 		if o.Seq < end {
-			in.search(s.holder, *o)
+			in.search(s.holder.id, *o)
 		}
 	case o.Verdict.Used():
 		for seq := o.Seq; seq < end; seq++ {

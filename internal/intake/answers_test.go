@@ -109,7 +109,7 @@ func TestAForgottenClientEnds(t *testing.T) {
 	})
 }
 
-// The answers are lost with a start, after which no cache has the commands.
+// The answers are lost with a start, after which no cache has the commands, and the log is damaged for a while.
 func TestARepeatIsAnsweredFromTheLog(t *testing.T) {
 	for _, state := range []intake.State{intake.Serving, intake.Refusing("disk")} {
 		synctest.Test(t, func(t *testing.T) {
@@ -119,7 +119,7 @@ func TestARepeatIsAnsweredFromTheLog(t *testing.T) {
 				c.order(attempt(id, uint64(i+1), data))
 			}
 			c.startFrom(c.checkpoint())
-			c.trimmed = 2
+			c.trimmed, c.repairedAt = 2, time.Now().Add(time.Second)
 			c.setState(state)
 			c.serve()
 			call := c.call("app")
@@ -127,7 +127,6 @@ func TestARepeatIsAnsweredFromTheLog(t *testing.T) {
 			if err := call.Send(&v1.PipelineRequest{Client: id, FirstSeq: 1, Commands: commands}); err != nil {
 				t.Fatal(err)
 			}
-			synctest.Wait()
 			r, _ := call.Receive()
 			want := &v1.PipelineResponse{Answers: []*v1.Answer{
 				{Verdict: v1.Verdict_VERDICT_EXPIRED, FirstSeq: 1, Count: 1},

@@ -14,6 +14,7 @@ import (
 	"tidewater.example/tidewater/internal/intake"
 	"tidewater.example/tidewater/internal/record"
 	"tidewater.example/tidewater/internal/sequencer"
+	"tidewater.example/tidewater/internal/store"
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/submit"
 )
@@ -31,7 +32,9 @@ type cluster struct {
 	blocks    []stream.Block
 	// trimmed counts the blocks that cannot be read.
 	trimmed uint64
-	log     []stream.Command // the command of index i is at i-1
+	// repairedAt is until when all others are damaged.
+	repairedAt time.Time
+	log        []stream.Command // the command of index i is at i-1
 }
 
 func newCluster(t testing.TB, cores int, limits sequencer.Limits) *cluster {
@@ -60,7 +63,10 @@ func (c *cluster) core() intake.Core {
 			c.mu.Lock()
 			defer c.mu.Unlock()
 			if number <= c.trimmed {
-				return stream.Block{}, fmt.Errorf("block %d is trimmed", number)
+				return stream.Block{}, store.ErrTrimmed
+			}
+			if time.Now().Before(c.repairedAt) {
+				return stream.Block{}, store.ErrDamaged
 			}
 			return c.blocks[number-1], nil
 		},

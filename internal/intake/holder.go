@@ -29,10 +29,6 @@ type holder struct {
 	// unanswered counts the commands whose digests its sessions keep.
 	unanswered int
 
-	// misses wait to be searched for, and searching says that a goroutine does so.
-	misses    []sequencer.Outcome
-	searching bool
-
 	// Its part of the queue.
 	lines  map[stream.ClientID]*line
 	round  []*line // the front is served next

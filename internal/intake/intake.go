@@ -39,7 +39,8 @@ func (s State) away() bool { return s.kind == v1.CoreState_CORE_STATE_AWAY }
 // Core is what an intake asks of its core, from any goroutine.
 type Core struct {
 	// Recall is sequencer.Sequencer.Recall.
-	Recall    func(from sequencer.Origin, first uint64, count int) []sequencer.Outcome
+	Recall func(from sequencer.Origin, first uint64, count int) []sequencer.Outcome
+	// ReadBlock is the log's, and starts a repair if it meets damage.
 	ReadBlock func(number uint64) (stream.Block, error)
 }
 
@@ -72,6 +73,8 @@ type Intake struct {
 	registering map[uint64]*session
 	// registeredAt is when the last of them was queued.
 	registeredAt time.Time
+	// misses has an entry for each holder whose search runs, with what waits for the next.
+	misses map[sequencer.Holder][]sequencer.Outcome
 }
 
 // New returns an Intake that is Away until SetState says otherwise.
@@ -89,6 +92,7 @@ func New(core Core) *Intake {
 		sessions:       map[*session]struct{}{},
 		listeners:      map[stream.ClientID][]*session{},
 		registering:    map[uint64]*session{},
+		misses:         map[sequencer.Holder][]sequencer.Outcome{},
 	}
 }
 

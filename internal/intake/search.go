@@ -1,52 +1,69 @@
 package intake
 
 import (
+	"errors"
+	"time"
+
 	"tidewater.example/tidewater/internal/sequencer"
+	"tidewater.example/tidewater/internal/store"
 	"tidewater.example/tidewater/internal/stream"
+)
+
+// A search waits for a block that is damaged or not yet written, unless that lasts so long that no core seems to have it.
+const (
+	rereadEvery = stream.Promise / 20
+	mostRereads = 300
 )
 
 // search has the log searched for repeats that the core's cache could not answer. A holder
 // has one search at a time, and what a client misses meanwhile is joined into its next.
-func (in *Intake) search(h *holder, miss sequencer.Outcome) {
-	for i := range h.misses {
-		if waiting := &h.misses[i]; waiting.Client == miss.Client && waiting.Turn == miss.Turn {
+func (in *Intake) search(holder sequencer.Holder, miss sequencer.Outcome) {
+	misses, searching := in.misses[holder]
+	for i := range misses {
+		if waiting := &misses[i]; waiting.Client == miss.Client && waiting.Turn == miss.Turn {
 			end := max(waiting.Seq+waiting.Count, miss.Seq+miss.Count)
 			waiting.Seq = min(waiting.Seq, miss.Seq)
 			waiting.Count, waiting.Block = end-waiting.Seq, max(waiting.Block, miss.Block)
 			return
 		}
 	}
-	h.misses = append(h.misses, miss)
-	if !h.searching {
-		h.searching = true
-		go in.runSearches(h)
+	in.misses[holder] = append(misses, miss)
+	if !searching {
+		go in.runSearches(holder)
 	}
 }
 
-func (in *Intake) runSearches(h *holder) {
+func (in *Intake) runSearches(holder sequencer.Holder) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	for len(h.misses) > 0 {
-		miss := h.misses[0]
-		h.misses = h.misses[1:]
+	defer delete(in.misses, holder)
+	for len(in.misses[holder]) > 0 {
+		miss := in.misses[holder][0]
+		in.misses[holder] = in.misses[holder][1:]
 		if len(in.listeners[miss.Client]) == 0 {
 			continue
 		}
 		var found []sequencer.Outcome
-		in.unlocked(func() { found = sequencer.Search(miss, in.readUnlessClosed) })
+		in.unlocked(func() { found = sequencer.Search(miss, in.readPatiently) })
 		if in.isClosed() { // which may have cut the search short
 			return
 		}
 		in.tell(found)
 	}
-	h.searching = false
 }
 
-func (in *Intake) readUnlessClosed(number uint64) (stream.Block, error) {
-	if in.isClosed() {
-		return stream.Block{}, errClosing
+func (in *Intake) readPatiently(number uint64) (stream.Block, error) {
+	for tries := 0; !in.isClosed(); tries++ {
+		block, err := in.core.ReadBlock(number)
+		if err == nil || errors.Is(err, store.ErrTrimmed) || tries == mostRereads {
+			return block, err
+		}
+		select {
+		case <-time.After(rereadEvery):
+		case <-in.closed:
+		}
 	}
-	return in.core.ReadBlock(number)
+	return stream.Block{}, errClosing
 }
 
 func (in *Intake) isClosed() bool {
