@@ -241,13 +241,14 @@ func (l *Log) add(r record.Record) error {
 			w.addCheckpoint(w.checkpoint)
 		}
 	case record.Rebase:
-		if w.rewound() { // Agreement knows nothing of the kept blocks, so they are left to a trim.
+		// Agreement knows nothing of the kept blocks, so they are left to a trim, in the log or aside.
+		if w.rewound() && r.Gone() < w.kept.end.Number {
 			return l.leap(record.Rebase{Header: r.Header, Table: r.Table})
 		}
 		if err := l.flush(); err != nil {
 			return err
 		}
-		if r.Keep {
+		if r.Keep || w.rewound() {
 			if err := l.keepAside(); err != nil {
 				return err
 			}

@@ -61,7 +61,7 @@ func (logs asideLogs) reach(block uint64) bool {
 func (l *Log) keepAside() error {
 	l.metaMu.Lock()
 	defer l.metaMu.Unlock()
-	m, last := l.currentMeta(), l.Last()
+	m, last := l.currentMeta(), l.End()
 	has := stream.Indexes{First: m.oldest.FirstIndex, Next: last.NextIndex()}
 	if has.First >= has.Next {
 		return nil

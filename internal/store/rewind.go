@@ -61,6 +61,13 @@ func (w *writer) unwind() {
 	w.advance(w.kept.end)
 }
 
+// End returns the header of the last block in the log, which is after Last while some are kept.
+func (l *Log) End() stream.Header {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.end
+}
+
 // rewind goes back before the first hole among the blocks that a start depends on.
 func (l *Log) rewind() error {
 	checkpoint, err := l.checkpointBeforeRecentDamage()

@@ -242,13 +242,35 @@ func TestKeptBlocksGiveWayToAnotherHistory(t *testing.T) {
 func TestAPeersBaseLeavesTheKeptBlocksToATrim(t *testing.T) {
 	eachSeed(t, 20, func(r *rig) {
 		good := rewound(r)
-		base := r.blocks[uint64(len(r.blocks))].Header
+		base := r.blocks[good.Number+2].Header
 		r.must(r.log.Append([]record.Record{record.Rebase{Header: base}}))
 		if damaged := r.checkBlocks(); r.log.Oldest().Number != 1 || !slices.Equal(damaged, []uint64{good.Number + 1}) {
 			r.t.Fatalf("the log begins at %+v, and lacks %v", r.log.Oldest(), damaged)
 		}
+		if end := r.log.End(); end.Number != uint64(len(r.blocks)) {
+			r.t.Fatalf("it ends at %+v, and had %d blocks", end, len(r.blocks))
+		}
 		r.must(r.log.Trim(base.NextIndex()))
 		r.checkIntact()
+	})
+}
+
+func TestAPeersBasePastTheKeptBlocksSetsThemAside(t *testing.T) {
+	eachSeed(t, 20, func(r *rig) {
+		good := rewound(r)
+		end, next := r.log.End(), good.Number+2
+		base := stream.Header{Number: end.Number + 5, FirstIndex: end.NextIndex() + 5, LastSlot: end.LastSlot + 5}
+		r.must(r.log.Append([]record.Record{record.Rebase{Header: base}}))
+		r.must(r.log.Close())
+		err := store.Export(r.fs, "/data", r.blocks[next].FirstIndex, func(_ stream.Epoch, b stream.Block) error {
+			if b.Header == r.blocks[next].Header {
+				next++
+			}
+			return nil
+		})
+		if next != end.Number+1 {
+			r.t.Fatalf("an export gives the kept blocks before %d, of %d: %v", next, end.Number, err)
+		}
 	})
 }
 
@@ -277,7 +299,7 @@ func TestADamagedOpeningHidesNoBlock(t *testing.T) {
 	r.checkIntact()
 }
 
-// Without its index, a segment has some bytes that are needed which its readers had not used.
+// Readers keep files open and indexes in memory, and a start has neither.
 func TestAScrubMeetsTheDamageThatAStartWould(t *testing.T) {
 	eachSeed(t, 200, func(r *rig) {
 		r.fill(20)
@@ -286,7 +308,12 @@ func TestAScrubMeetsTheDamageThatAStartWould(t *testing.T) {
 		names := r.files(".log")
 		for range 10 {
 			name := pick(r, names[:len(names)-1]...)
-			r.fs.Spoil("/data/"+name, r.rng.IntN(len(r.fs.Snapshot("/data")[name])))
+			data := r.fs.Snapshot("/data")[name]
+			data[r.rng.IntN(len(data))]++
+			r.must(r.fs.Remove("/data/" + name))
+			file, err := r.fs.Create("/data/" + name)
+			r.must(err)
+			r.must(errors.Join(file.WriteAt(0, data), file.Close()))
 		}
 		for n := range r.log.Last().Number {
 			r.log.Uncache(n + 1)

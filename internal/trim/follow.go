@@ -19,7 +19,7 @@ type Follower struct {
 
 // NewFollower is for a log that has just been opened.
 func NewFollower(log *store.Log) *Follower {
-	return &Follower{log: log, ownBefore: log.Last().NextIndex()}
+	return &Follower{log: log, ownBefore: log.End().NextIndex()}
 }
 
 // Follow takes facts that the log holds.
