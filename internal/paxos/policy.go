@@ -165,8 +165,9 @@ type Sample struct {
 	Peer  record.Core
 	Time  time.Duration
 	Bytes int
-	// FlightBytes is that of a Block in Transit.
+	// FlightBytes is that of a Block in Transit. Batch says that it is a Batch, which moves no cursor.
 	FlightBytes int
+	Batch       bool
 }
 
 // Opinion is the part of a Plan that the other cores are told.

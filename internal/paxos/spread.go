@@ -73,7 +73,7 @@ func (n *Node) push(batch record.Batch, tree Tree) {
 }
 
 func (n *Node) receiveBatch(from record.Core, m Batch) {
-	n.observe(Sample{Kind: Transit, Peer: from, Time: n.view.Now - m.SentAt, Bytes: len(m.Entries)})
+	n.observe(Sample{Kind: Transit, Peer: from, Time: n.view.Now - m.SentAt, Bytes: len(m.Entries), Batch: true})
 	if n.push(m.Batch, m.Tree); n.pool.holds(m.ID) {
 		return
 	}

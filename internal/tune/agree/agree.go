@@ -75,7 +75,8 @@ func (t *Tuner) Observe(v *paxos.View, s paxos.Sample) {
 	}
 	switch s.Kind {
 	case paxos.Transit:
-		if queue, ok := t.inlets[s.Peer].arrived(v, s); ok && v.Me().Opinion.Parent.Has(s.Peer) {
+		queue, ok := t.inlets[s.Peer].arrived(v, s)
+		if ok && !s.Batch && v.Me().Opinion.Parent.Has(s.Peer) {
 			t.catchUp.arrived(v.Now, s.Bytes, flow.Sample{FlightBytes: s.FlightBytes, Queue: queue, RoundTrip: t.links[s.Peer].roundTrips.Quantile(0)})
 		}
 	case paxos.StatusTransit:
