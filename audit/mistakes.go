@@ -61,6 +61,13 @@ func (n *nemesis) formatOne(core string) error {
 	return err
 }
 
+// formatWithAuthority starts over, which a cluster that has been restored does not allow otherwise.
+func (n *nemesis) formatWithAuthority(core string) error {
+	err := n.emptyFolder(core)
+	n.operate("format", "--data-dir", n.path(core, "data"), "--credentials", n.credentials(core), "--authority", n.dir)
+	return err
+}
+
 // putBack gives a stopped core the copy of its disk, and reboots it. Otherwise it would know
 // by its mark that the copy is old, and wait for a restore.
 func (n *nemesis) putBack(core string) error {
@@ -103,7 +110,7 @@ func (n *nemesis) startOver(ctx context.Context) ([]string, error) {
 	n.each(n.cores, n.copyDisk)
 	n.start(n.cores...)
 	stored := w.positionAfter(w.submitOne())
-	for _, redo := range []func(string) error{n.putBack, n.restoreOne, n.restoreOne, n.formatOne} {
+	for _, redo := range []func(string) error{n.putBack, n.restoreOne, n.restoreOne, n.formatWithAuthority} {
 		n.stop(syscall.SIGKILL, n.cores...)
 		n.each(n.cores, redo)
 		n.rebootSome(n.cores)

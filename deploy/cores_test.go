@@ -139,6 +139,7 @@ func (s *site) restoreChangedCores() {
 			s.awaitStatus("the first core answers", func(r report) bool { return r.count(health.Recovering) == 1 })
 		}
 	}
+	s.follow(adminMachine, "tidewater found")
 	s.awaitVoting(7)
 	s.check(os.RemoveAll(s.path("backup")))
 }
@@ -169,6 +170,7 @@ func (s *site) restoreIntoThree() {
 		s.start(machine)
 	}
 	s.variables = []string{"TIDEWATER_CORES=" + s.addresses[three[0]]}
+	s.follow(adminMachine, "tidewater found")
 	s.awaitVoting(3)
 	s.underLoad(func() {
 		s.follow(adminMachine, "tidewater cores add west-3 west-3:7400")

@@ -242,6 +242,7 @@ func (s *site) backUpAndRestore() {
 			"tidewater restore"+withConfig+" --from /mnt/backup/monday")
 	}
 	s.start(cores...)
+	s.follow(adminMachine, "tidewater found", "tidewater found")
 	s.awaitHealth()
 	s.underLoad(func() {
 		s.awaitStatus("the depots follow the new epoch", func(r report) bool {

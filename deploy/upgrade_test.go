@@ -70,10 +70,12 @@ func TestUpgradeAndGoBack(t *testing.T) {
 	if !maps.Equal(kept, s.keptFiles()) {
 		t.Fatal("the new version has changed a file that the kept folder shares")
 	}
-	end := s.restoreAndResubmit()
+	end, exported := s.restoreKept()
+	maps.DeleteFunc(s.acked, func(index uint64, _ string) bool { return index > end })
 	after := s.readAll()
-	if len(after) != len(before)+1 || !slices.EqualFunc(before, after[:len(before)], func(a, b printed) bool { return bytes.Equal(a.Data, b.Data) }) || end >= uint64(len(before)) {
-		t.Fatalf("%d commands came back as %d, with %d in the kept folder", len(before), len(after), end)
+	sameData := func(a, b printed) bool { return bytes.Equal(a.Data, b.Data) }
+	if end >= uint64(len(before)) || !slices.EqualFunc(before, slices.Concat(after[:len(after)-1], exported), sameData) {
+		t.Fatalf("of %d commands, %d came back and %d were exported, with %d in the kept folder", len(before), len(after)-1, len(exported), end)
 	}
 	if undoFrom := s.resume(before[end-1]); undoFrom != 0 {
 		t.Errorf("a reader at the kept folder's end is told to undo from %d", undoFrom)
@@ -127,32 +129,29 @@ func (s *site) putBack() {
 	}
 }
 
-// restoreAndResubmit returns the last index in the kept folder.
-func (s *site) restoreAndResubmit() uint64 {
-	verified := s.follow("east-1", "tidewater verify --data-dir "+keptFolder)
-	end, err := strconv.ParseUint(regexp.MustCompile(`commands +\d+ to (\d+)`).FindStringSubmatch(verified)[1], 10, 64)
+// restoreKept returns the last index in the kept folder, and the later commands as the folder that was set aside has them.
+func (s *site) restoreKept() (end uint64, exported []printed) {
+	verified, err := s.try("east-1", "tidewater verify --data-dir "+keptFolder)
 	s.check(err)
-	s.variables = []string{fmt.Sprint("end=", end), fmt.Sprint("last=", s.awaitHealth().LastIndex)}
+	end, err = strconv.ParseUint(regexp.MustCompile(`commands +\d+ to (\d+)`).FindStringSubmatch(verified)[1], 10, 64)
+	s.check(err)
 	s.awaitStatus("east-1 has all", func(r report) bool { return r.Nodes[0].LastIndex == r.LastIndex })
-	s.follow(adminMachine, "tidewater tail --json --from $((end + 1)) --count $((last - end)) > since-upgrade.jsonl")
-
-	served := s.read(s.path("since-upgrade.jsonl"))
 	s.stop(nodes...)
-	s.follow("east-1", "tidewater export --data-dir /var/lib/tidewater --from $((end + 1)) > since-upgrade.jsonl")
-	if exported := s.read(s.path("since-upgrade.jsonl")); exported != served {
-		s.t.Fatalf("export printed %d bytes, and tail %d others", len(exported), len(served))
-	}
-	s.installProgram(true, nodes...)
+	output, err := s.try("east-1", fmt.Sprint("tidewater export --data-dir /var/lib/tidewater --from ", end+1))
+	s.check(err)
+
+	s.installProgram(true, append(nodes, adminMachine)...)
 	s.check(os.CopyFS(s.local("", "/mnt/backup/before-upgrade"), os.DirFS(s.local("east-1", keptFolder))))
 	for _, core := range cores {
 		s.follow(core, setAside, "tidewater restore"+withConfig+" --from /mnt/backup/before-upgrade", keepRoster, retire)
 	}
 	s.start(nodes...)
+	if *earlierProgram == "" {
+		s.follow(adminMachine, "tidewater found")
+	}
 	s.awaitHealth()
-	s.follow(adminMachine, "tidewater submit --json < since-upgrade.jsonl")
-	s.installProgram(true, adminMachine)
 	s.follow(adminMachine, "tidewater revoke")
-	return end
+	return end, s.parsePrinted(output)
 }
 
 // submitWhile commits commands that are no lines of text, and goes on sending during work.
@@ -189,6 +188,15 @@ type printed struct {
 	Data         []byte
 }
 
+func (s *site) parsePrinted(output string) (commands []printed) {
+	for line := range strings.Lines(output) {
+		var command printed
+		s.check(json.Unmarshal([]byte(line), &command))
+		commands = append(commands, command)
+	}
+	return commands
+}
+
 // readAll has a depot deliver the whole log, in which every acknowledged command must be.
 func (s *site) readAll() (commands []printed) {
 	// This orders whatever a closed client had left on its way.
@@ -196,11 +204,7 @@ func (s *site) readAll() (commands []printed) {
 	s.check(err)
 	output, err := s.try(adminMachine, "tidewater tail --json --node depot-0001:7400 --count "+last)
 	s.check(err)
-	for line := range strings.Lines(output) {
-		var command printed
-		s.check(json.Unmarshal([]byte(line), &command))
-		commands = append(commands, command)
-	}
+	commands = s.parsePrinted(output)
 	for index, want := range s.acked {
 		if index > uint64(len(commands)) || string(commands[index-1].Data) != want {
 			s.t.Fatalf("the acknowledged command %d, %.20q, is lost", index, want)

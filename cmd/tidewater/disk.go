@@ -9,6 +9,7 @@ import (
 	"os"
 	"time"
 
+	"tidewater.example/tidewater/internal/admin"
 	"tidewater.example/tidewater/internal/facts"
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/record"
@@ -110,7 +111,10 @@ func printReport(w io.Writer, r store.Report) {
 	printLosses(w, r)
 }
 
-type formatCommand struct{ ownedDataFlags }
+type formatCommand struct {
+	ownedDataFlags
+	Authority string `help:"The folder of the cluster's authority, to start a cluster over that has had a history. Without it, \"tidewater found\" may be needed." type:"path" placeholder:"DIR"`
+}
 
 // Help is the long text of the command.
 func (formatCommand) Help() string {
@@ -130,10 +134,14 @@ func (c *formatCommand) Run() error {
 	if credentials.OfFirstRelease() { // Its applications may hold positions in that release's epoch.
 		parent = stream.FirstEpoch
 	}
-	if err := store.FormatAfter(vfs.OS{}, c.DataDir, id, parent); err != nil {
+	format := func() error { return store.FormatAfter(vfs.OS{}, c.DataDir, id, parent) }
+	if err := draftSigned(c.Authority, id.Cluster, c.DataDir, format); err != nil {
 		return err
 	}
-	fmt.Printf("founded the log of %s in %s\n", credentials.Self().Name, c.DataDir)
+	fmt.Printf("made the log of %s in %s\n", credentials.Self().Name, c.DataDir)
+	if c.Authority == "" && credentials.FirstManifest().Rank == 0 {
+		fmt.Println(foundNext)
+	}
 	return nil
 }
 
@@ -165,6 +173,7 @@ type restoreCommand struct {
 	From      string `help:"The backup's folder. Use the same backup for every core." type:"path" required:"" placeholder:"DIR"`
 	OfCluster string `help:"The id of another cluster, whose backup it is. The cores are then those that \"tidewater init\" named for this one." placeholder:"ID"`
 	lossFlag
+	Authority string `help:"The folder of the cluster's authority, if this machine has it, in place of \"tidewater found\". Default: the one that --credentials lies in, if any." type:"path" placeholder:"DIR" env:"TIDEWATER_AUTHORITY"`
 	// Epoch is accepted and ignored, so that scripts written for the first release still run.
 	Epoch uint64 `hidden:""`
 }
@@ -172,7 +181,8 @@ type restoreCommand struct {
 // Help is the long text of the command.
 func (restoreCommand) Help() string {
 	return "This is for a cluster that has lost a majority of its disks. All that was committed after the backup is lost. " +
-		"Stop every core, move its data folder away, and restore each from the same backup. They found a new epoch when they have all met."
+		"Stop every core, move its data folder away, and restore each from the same backup. " +
+		"Then start them, and run \"tidewater found\" on the admin machine."
 }
 
 func (c *restoreCommand) Run(ctx context.Context) error {
@@ -180,7 +190,16 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	err = interruptible(ctx, func() (store.Report, error) {
+	authority := cmp.Or(c.Authority, admin.FolderOf(c.Credentials))
+	err = draftSigned(authority, id.Cluster, c.DataDir, func() error { return c.draft(ctx, id) })
+	if err == nil && authority == "" {
+		fmt.Println(foundNext)
+	}
+	return err
+}
+
+func (c *restoreCommand) draft(ctx context.Context, id store.Identity) error {
+	err := interruptible(ctx, func() (store.Report, error) {
 		cluster := cmp.Or(c.OfCluster, id.Cluster)
 		restore := func() (store.Report, error) {
 			return store.RestoreOf(vfs.OS{}, cluster, c.From, c.DataDir, id, c.consent(ctx))
@@ -192,9 +211,6 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 	})
 	if errors.Is(err, store.ErrIdentity) {
 		return fmt.Errorf("%w; to take over another cluster's history, give its id with --of-cluster", err)
-	}
-	if err == nil {
-		fmt.Println("next      once the cores run, send the revocations made since the backup: tidewater revoke")
 	}
 	return err
 }

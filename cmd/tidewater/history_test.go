@@ -299,6 +299,7 @@ func TestPositionsOfTheFirstReleaseAreProtected(t *testing.T) {
 		server := must(core.Start(ctx, core.Config{
 			Node: node.Config{Credentials: must(identity.Load(own))(t)}, Cores: address, DataDir: filepath.Join(dir, folder), MarkDir: t.TempDir(),
 		}))(t)
+		succeeds(t, "", "found", "--authority", dir, "--credentials", operator, "--cores", address[0]) // The format needs it, under that release's authority.
 		succeeds(t, strings.Repeat("new\n", 13), "submit", "--credentials", operator, "--cores", address[0])
 		var got [2]string
 		for i := range got {

@@ -33,7 +33,7 @@ type commandLine struct {
 	Publish publishCommand `cmd:"" help:"Publish an application's state as a snapshot, from which new depots can start."`
 
 	// Deploy it.
-	Format   formatCommand   `cmd:"" help:"Found the log of one core of a new cluster."`
+	Format   formatCommand   `cmd:"" help:"Make the log of one core of a new cluster."`
 	Init     initCommand     `cmd:"" help:"Make a new cluster's authority, and credentials for its cores and an operator."`
 	Issue    issueCommand    `cmd:"" help:"Issue or renew credentials."`
 	Core     coreCommand     `cmd:"" help:"Run a core."`
@@ -54,6 +54,7 @@ type commandLine struct {
 	Backup  backupCommand  `cmd:"" help:"Copy a core's log, also while it runs, and check the copy."`
 	Export  exportCommand  `cmd:"" help:"Print the commands in a backup, or in the data folder of a stopped core, as \"tail --json\" does."`
 	Restore restoreCommand `cmd:"" help:"Make a core's log from a backup, for a new epoch."`
+	Found   foundCommand   `cmd:"" help:"Sign the history that restored cores wait for, in place of the cluster's earlier one."`
 	Vouch   vouchCommand   `cmd:"" help:"Declare a stopped core's disk intact, so that it votes without recovery."`
 
 	// Measure it.

@@ -36,30 +36,23 @@ func (d *devRun) askAt(address string, args ...string) []string {
 func TestAFounderThatGuessedAnotherCoresPortGivesItUp(t *testing.T) {
 	processtest.Parallel(t, processtest.SmallCluster)
 	d := startDev(t, t.TempDir(), "--cores", "3", "--receivers", "1")
+	first, second, third := d.nodes[0], d.nodes[1], d.nodes[2]
+	succeeds(t, "", d.askAt(second.Address(), "submit", "a")...)
+	kill(second.PID) // It misses the first change.
 	succeeds(t, "", "cores", "add", "core-4", "127.0.0.1:1", "--dir", d.dir)
 	succeeds(t, "", "cores", "remove", "core-4", "--dir", d.dir)
-	first, second, third := d.nodes[0], d.nodes[1], d.nodes[2]
 	untilPrinted(t, "", "backup", "--data-dir", first.DataDir, "--to", filepath.Join(d.dir, "backup")) // which waits until that disk has all
-	for _, n := range d.nodes[:3] {
-		kill(n.PID)
-	}
+	kill(first.PID)
+	kill(third.PID)
 	// Once the list is in the log, the order of the configured addresses means nothing.
-	background(t, "core", "--credentials", devcluster.CredentialsFile(d.dir, second.Name), "--data-dir", filepath.Join(d.dir, "new"),
+	background(t, "core", "--credentials", devcluster.CredentialsFile(d.dir, second.Name), "--data-dir", second.DataDir,
 		"--cores", strings.Join([]string{first.Address(), third.Address(), second.Address()}, ","))
-	answersAt := func(address string) {
-		t.Helper()
-		for ctx := testContext(t); !strings.Contains(finish(t, program(t, d.askAt(address, "cores")...), "").stderr, "has an empty log"); time.Sleep(50 * time.Millisecond) {
-			if ctx.Err() != nil {
-				t.Fatalf("the empty core never answers at %s", address)
-			}
-		}
-	}
-	answersAt(third.Address())
+	untilPrinted(t, second.Name, d.askAt(third.Address(), "cores")...)
 	background(t, first.Argv[1:]...)
 	untilPrinted(t, second.Address(), d.askAt(second.Address(), "cores")...)
 	background(t, third.Argv[1:]...)
 	untilPrinted(t, second.Address(), d.askAt(third.Address(), "cores")...)
-	equal(t, "the first index", succeeds(t, "", d.askAt(second.Address(), "submit", "a")...), "1\n")
+	equal(t, "the next index", succeeds(t, "", d.askAt(second.Address(), "submit", "b")...), "2\n")
 }
 
 func TestAnAddDoesNotGoByTheListOfAnUndoneHistory(t *testing.T) {

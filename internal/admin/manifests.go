@@ -3,7 +3,9 @@ package admin
 import (
 	"errors"
 	"io/fs"
+	"os"
 	"path/filepath"
+	"time"
 
 	"tidewater.example/tidewater/internal/bounded"
 	"tidewater.example/tidewater/internal/identity"
@@ -14,8 +16,19 @@ import (
 // manifestFile has the last manifest that the authority has signed, unless that is its first.
 const manifestFile = "manifest.pem"
 
-// SignNext signs a manifest with a rank above its own, and above all that the folder recalls. A folder that
-// was put back from an older copy recalls too few, so the caller gives the highest rank that it has seen.
+// FolderOf returns the authority's folder if a credentials file lies where that has put it, or else "".
+func FolderOf(credentialsFile string) string {
+	f := Folder{dir: filepath.Dir(filepath.Dir(credentialsFile))}
+	_, err := os.Stat(filepath.Join(f.dir, authorityFile))
+	if err != nil || filepath.Dir(f.CredentialsFile("")) != filepath.Dir(credentialsFile) {
+		return ""
+	}
+	return f.dir
+}
+
+// SignNext signs a manifest with a rank above its own, which is the highest that the caller has seen, and above all
+// that the folder recalls. After a disaster the folder may be an old copy, and no node may be there to tell a rank.
+// So ranks also keep up with the seconds of the clock. A wrong clock alone never spoils their order.
 func (f *Folder) SignNext(m record.Manifest) (record.Manifest, error) {
 	lock, err := f.lock()
 	if err != nil {
@@ -27,7 +40,7 @@ func (f *Folder) SignNext(m record.Manifest) (record.Manifest, error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return m, err
 	}
-	m.Rank = max(m.Rank, f.HighestManifest(last).Rank, record.FirstRank) + 1
+	m.Rank = max(m.Rank, f.HighestManifest(last).Rank, record.FirstRank, uint64(max(time.Now().Unix(), 0))) + 1
 	m, err = f.SignManifest(m)
 	if err != nil {
 		return m, err

@@ -91,9 +91,11 @@ func (c *cluster) config(i int) core.Config {
 
 func (c *cluster) start(i int) {
 	c.t.Helper()
-	var err error
-	c.cores[i], err = core.Start(c.ctx, c.config(i))
+	config := c.config(i)
+	config.Node.Listen = c.addresses[i]
+	started, err := core.Start(c.ctx, config)
 	c.must(err)
+	c.cores[i] = started
 }
 
 func (c *cluster) await(i int, what string, ok func(*v1.NodeStatus) bool) {

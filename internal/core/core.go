@@ -167,6 +167,7 @@ func Start(ctx context.Context, config Config) (_ *Core, err error) {
 	c.fleet = fleet.NewView(c.node, fleet.ViewConfig{DataDir: config.DataDir, Progress: c.relay.Progress(), Facts: c.facts, Decide: c.decide})
 	c.spreadSeats(c.seats.Load())
 	c.mountCoreList()
+	c.mountHistory()
 	c.node.HandleTrim(c.keeper.Trim)
 	watchFiles, reread := c.watchFiles(), c.rereadForRemovals()
 	c.ctx, c.stop = context.WithCancelCause(context.WithoutCancel(ctx))
@@ -200,10 +201,11 @@ func (c *Core) openLog() (whole bool, _ error) {
 	c.log, c.seq, c.standing.unconfirmed = log, seq, log.Charter().Stage == record.Founded
 	c.machine = paxos.New(c.now(), paxos.Config{
 		Self: c.self, Ticket: c.ticket, Cores: facts.Founders(credentials.Cluster(), credentials.CoreNames()...), Run: record.Run(rand.Uint64() | 1),
-		Charter: log.Charter(), Rivals: log.Rivals(), Draw: stream.DrawEpoch(time.Now(), rand.Uint64()), ListenFor: listenFor,
+		Charter: log.Charter(), Draw: stream.DrawEpoch(time.Now(), rand.Uint64()), ListenFor: listenFor,
 		State: state, Sequencer: seq, Policy: c.config.Policy,
 		Retention: facts.Retention{Bytes: c.config.Retain.Bytes, Age: c.config.Retain.Age, PastSnapshot: c.config.RetainPastSnapshot},
 	})
+	c.machine.Authorize(credentials.FirstManifest())
 	c.seats.Store(c.seatsOf(*c.machine.Cores()))
 	return state.Voter.Whole, nil
 }

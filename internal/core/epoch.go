@@ -5,17 +5,16 @@ package core
 import (
 	"errors"
 	"fmt"
-	"strings"
 
 	"tidewater.example/tidewater/internal/paxos"
 	"tidewater.example/tidewater/internal/record"
 )
 
 var (
-	errUnfounded  = errors.New("this core was formatted or restored, and has yet to found an epoch with the others")
-	errSuperseded = errors.New("this core's history is of an earlier epoch than another's, so a restore may have undone it")
-	errUnseated   = errors.New("this core was removed, or has yet to hear that it was added")
-	errUnchecked  = errors.New("this core has yet to hear from a majority that its history is current")
+	errUnfounded = errors.New("this core was formatted or restored, and has yet to found an epoch with the others")
+	errEnded     = errors.New("this core's history has been replaced by one of another epoch")
+	errUnseated  = errors.New("this core was removed, or has yet to hear that it was added")
+	errUnchecked = errors.New("this core has yet to hear from a majority that its history is current")
 )
 
 // whyWithhold keeps readers from a history that no majority has founded, or that a restore or a rollback
@@ -25,10 +24,10 @@ func (c *Core) whyWithhold() error {
 	switch stage := c.machine.Founding().Stage; {
 	case stage == record.Drafted || stage == record.Pledged:
 		return errUnfounded
+	case c.machine.Ended():
+		return errEnded
 	case !c.machine.Seated():
 		return errUnseated
-	case c.machine.Superseded() || c.machine.Ousted():
-		return errSuperseded
 	case c.standing.unconfirmed:
 		return errUnchecked
 	default:
@@ -38,15 +37,15 @@ func (c *Core) whyWithhold() error {
 
 func (c *Core) whyUnfounded(v *paxos.View) string {
 	switch f := c.machine.Founding(); {
-	case f.Stage == record.Blank && f.Doubted != 0:
-		return fmt.Sprintf("recovery: this log began empty, and a format or a restore may have undone the history of %s; "+
-			"start or reconnect the cluster's other cores, and stop any that were left out", c.list(f.Doubted))
 	case f.Stage == record.Blank && f.Silent != 0:
 		return fmt.Sprintf("recovery: this log began empty, so the core must hear from %d cores that share an epoch, or from all; "+
 			"start or reconnect %s, or replace what is lost", v.Majority(), c.list(f.Silent))
 	case f.Stage == record.Blank:
 		return fmt.Sprintf("recovery: only %d cores have whole logs, and %d must share an epoch; bring back the cores' disks, restore a backup, "+
 			"or, for a new cluster, empty the folders and run 'tidewater format'", (v.Others() & v.Counted() &^ f.Blank).Len(), v.Majority())
+	case f.Unsigned:
+		return "founding: this log was formatted or restored, and waits for the authority's signature. To begin a new history " +
+			"with it, run 'tidewater found' on the admin machine. If the cluster runs, empty this core's data folder instead"
 	case f.Silent != 0:
 		return fmt.Sprintf("founding: this log was formatted or restored, and its epoch begins when all cores have met; start or reconnect %s. "+
 			"If the cluster runs, empty this core's data folder instead", c.list(f.Silent))
@@ -70,12 +69,11 @@ func (c *Core) strangersText(strangers paxos.Set) string {
 		"Empty the data folders that are out of date, or restore the same backup on every core", c.list(strangers))
 }
 
-func (c *Core) rivalsText(rivals []string) string {
-	names := strings.Join(rivals, ", ")
-	if c.machine.Ousted() {
-		return fmt.Sprintf("the history of %s is of another epoch, which goes on without this core: a format, a restore or a rollback has left it out. "+
-			"Stop this core, and empty its data folder if they list it. If that was a mistake, restore a backup of this core", names)
+// whyEnded calls the end final only once the log has it.
+func (c *Core) whyEnded() string {
+	if !c.log.Charter().Ended {
+		return errEnded.Error()
 	}
-	return fmt.Sprintf("this log was formatted or restored, but the history of %s, which its list of cores lacks, is of another epoch. To replace only this core, "+
-		"empty its data folder; to start the cluster over, stop those cores, and restart this one", names)
+	return "the cluster goes on without this core, in another epoch: a format, a restore or a rollback has replaced its history for good. " +
+		"Stop this core, and empty its data folder if the cluster lists it. To take that back, restore from this folder"
 }

@@ -29,13 +29,26 @@ func (c *cluster) stop(cores ...int) {
 func (c *cluster) restore(backup faultfs.Snapshot, cores ...int) {
 	c.t.Helper()
 	for _, i := range cores {
-		disk, id := c.disks[i], store.Identity{Cluster: c.authority.Core(i).Cluster(), Core: record.Core(i), Cores: len(c.cores)}
-		disk.Replace("/backup", backup)
-		disk.Replace(dataDir, nil)
-		_, err := store.Restore(disk, "/backup", dataDir, id)
-		c.must(err)
+		c.draftFrom(backup, i)
+		c.sign(i)
 		c.start(i)
 	}
+}
+
+// draftFrom gives a core that is down the log of a backup, with no manifest.
+func (c *cluster) draftFrom(backup faultfs.Snapshot, i int) {
+	c.t.Helper()
+	disk, id := c.disks[i], store.Identity{Cluster: c.authority.Cluster(), Core: record.Core(i), Cores: c.authority.Cores()}
+	disk.Replace("/backup", backup)
+	disk.Replace(dataDir, nil)
+	_, err := store.Restore(disk, "/backup", dataDir, id)
+	c.must(err)
+}
+
+// sign gives such a log a manifest.
+func (c *cluster) sign(i int) {
+	c.t.Helper()
+	c.must(store.Authorize(c.disks[i], dataDir, c.authority.SignNext))
 }
 
 // backUp returns the first core's folder, once that holds all that was committed.
@@ -118,7 +131,7 @@ func testACoreThatMissedARestoreServesNothingAndTeachesNobody(t *testing.T) {
 	}
 	c.awaitReady(1)
 	c.check(1, 1)
-	c.awaitWaiting(0, "of another epoch")
+	c.awaitWaiting(0, "goes on without this core")
 	c.refusesReads(0)
 }
 

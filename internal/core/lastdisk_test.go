@@ -23,6 +23,7 @@ func (c *cluster) restoreLastDisk(files faultfs.Snapshot, restored ...int) (repo
 			var err error
 			report, err = store.RestoreOf(disk, id.Cluster, "/survivor", dataDir, id, func(store.Report) error { return nil })
 			c.must(err)
+			c.sign(i)
 		}
 		c.start(i)
 	}

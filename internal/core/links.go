@@ -64,13 +64,12 @@ func newLinks(n *node.Node, deliver func(identity.Peer, paxos.Message), answer f
 	return l
 }
 
-func (l *links) address(c record.Core) string { return l.peers[c].address() }
+func (l *links) address(c record.Core) string { return l.peers[c].target.Load().address }
 
 // setSeats has the links lead to the cores of a list.
-func (l *links) setSeats(list *facts.Cores, spares *spares) {
+func (l *links) setSeats(list *facts.Cores) {
 	for c := range l.others.All() {
 		p, seat := l.peers[c], list.Seats[c]
-		p.spares.Store(spares)
 		p.expendable.Store(seat.Leaving || seat.Role == "")
 		if next := (target{seat.Name, seat.Address, seat.Ticket}); *p.target.Load() != next {
 			p.target.Store(&next)

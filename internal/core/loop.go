@@ -137,6 +137,9 @@ func (c *Core) carryOut(effects paxos.Effects) {
 		c.stop(fmt.Errorf("another core's history contradicts this one's: %w", effects.Err))
 		return
 	}
+	if effects.Charter != nil {
+		c.tellHistory(*effects.Charter)
+	}
 	c.handToWriter(effects)
 	if n := effects.Nominated; n.Reason != "" {
 		c.announce(slog.LevelInfo, fmt.Sprintf("asking %s to lead, since %s", c.name(n.Heir), n.Reason))

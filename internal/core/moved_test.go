@@ -12,9 +12,6 @@ import (
 
 	"tidewater.example/tidewater/internal/core"
 	"tidewater.example/tidewater/internal/facts"
-	"tidewater.example/tidewater/internal/knownbug"
-	"tidewater.example/tidewater/internal/record"
-	"tidewater.example/tidewater/internal/store"
 	"tidewater.example/tidewater/internal/virtual"
 )
 
@@ -125,16 +122,14 @@ func testARestoreFindsCoresThatWereMovedSinceTheBackup(t *testing.T) {
 	c.stop(0, 1, 2)
 	c.addresses = []string{c.addresses[0], listener.Addr().String(), c.addresses[1]}
 	c.must(listener.Close())
-	for i, disk := range c.disks {
+	for i := range c.disks {
 		config := c.config(i)
 		config.Node.Listen, config.Node.Advertise = c.addresses[i], c.addresses[i]
-		disk.Replace("/backup", backup)
-		disk.Replace(dataDir, nil)
-		_, err := store.Restore(disk, "/backup", dataDir, store.Identity{Cluster: config.Node.Credentials.Cluster(), Core: record.Core(i), Cores: 3})
-		c.must(err)
+		c.draftFrom(backup, i)
 		c.cores[i], err = core.Start(c.ctx, config)
 		c.must(err)
 	}
+	c.found(c.addresses...)
 	for i := range c.cores {
 		c.awaitReady(i)
 	}
@@ -144,6 +139,20 @@ func testARestoreFindsCoresThatWereMovedSinceTheBackup(t *testing.T) {
 	}
 	c.publish(c.dial(), uint64(len(c.committed)), []byte("state"))
 	c.awaitSnapshot(uint64(len(c.committed)))
+
+	// The addresses outlast a change of the list, and a refill.
+	list := c.cores[0].Seats()
+	list.Generation++
+	c.must(c.cores[0].Decide(c.ctx, facts.Reseat{Cores: list}))
+	c.stop(1)
+	c.disks[1].Replace(dataDir, nil)
+	c.start(1)
+	c.awaitReady(1)
+	for i, address := range c.addresses {
+		if listed := c.cores[1].Seats().Seats[i].Address; listed != address {
+			t.Errorf("core %d is at %s, and listed at %s", i, address, listed)
+		}
+	}
 }
 
 func TestAFounderThatMissedASwapTakesItsOwnAddress(t *testing.T) {
@@ -193,5 +202,11 @@ func testAnEmptiedFounderTakesNoOtherCoresAddress(t *testing.T) {
 		}
 		c.must(emptied.Close())
 	}
-	knownbug.Always(t, "An emptied founder that starts first can take another core's port", failure)
+	c.must(failure)
+	c.start(0)
+	c.start(2)
+	emptied, err := core.Start(c.ctx, config)
+	c.must(err)
+	c.cores[1] = emptied
+	c.awaitReady(1)
 }

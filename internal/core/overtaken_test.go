@@ -63,6 +63,7 @@ func TestABackupKeepsWhatIsTrimmedWhileItIsCopiedOrFails(t *testing.T) {
 			c.disks[0].Replace(dataDir, nil)
 			_, err = store.Restore(c.disks[0], "/backup", dataDir, report.Identity)
 			c.must(err)
+			c.sign(0)
 			c.start(0)
 			c.awaitReady(0)
 			c.check(0, 1)

@@ -48,9 +48,6 @@ type peer struct {
 	target  atomic.Pointer[target]
 	moved   wake.Signal
 	control *socket
-	// spares are addresses at which it may be, if the target's is out of date. found is the one where it last answered, or nil.
-	spares atomic.Pointer[spares]
-	found  atomic.Pointer[string]
 	// The first inUse of the payload sockets are kept open.
 	payload [agree.MaxWidth]*socket
 	inUse   atomic.Int32
@@ -123,7 +120,6 @@ func newPeer(n *node.Node, place record.Core, width int, read func(*transport.Co
 	}
 	p.inUse.Store(int32(width))
 	p.target.Store(&target{})
-	p.spares.Store(&spares{})
 	return p
 }
 
@@ -155,7 +151,6 @@ func (p *peer) run(ctx context.Context) {
 
 // follow keeps the connections open for as long as a target stays.
 func (p *peer) follow(ctx context.Context, to *target) {
-	defer p.found.Store(nil)
 	var group sync.WaitGroup
 	defer group.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -205,10 +200,6 @@ func (p *peer) dial(ctx context.Context, s *socket) *transport.Conn {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	won := make(chan *transport.Conn)
-	if s == p.control {
-		searching := ctx // What it reaches is as a rule another core.
-		attempts.Go(func() { p.search(searching, won) })
-	}
 	var pending atomic.Int32
 	var reached atomic.Bool
 	ctx = transport.OnReached(ctx, func() { reached.Store(true) })
@@ -237,7 +228,7 @@ func (p *peer) dial(ctx context.Context, s *socket) *transport.Conn {
 				pending.Add(1)
 				attempts.Go(func() {
 					defer pending.Add(-1)
-					if err := p.attempt(ctx, s, p.address(), timeout, won); err != nil && ctx.Err() == nil {
+					if err := p.attempt(ctx, s, timeout, won); err != nil && ctx.Err() == nil {
 						p.noteProblem(s, err)
 					}
 				})
@@ -256,12 +247,12 @@ func (p *peer) dial(ctx context.Context, s *socket) *transport.Conn {
 	}
 }
 
-func (p *peer) attempt(ctx context.Context, s *socket, address string, timeout time.Duration, won chan<- *transport.Conn) error {
+func (p *peer) attempt(ctx context.Context, s *socket, timeout time.Duration, won chan<- *transport.Conn) error {
 	dialCtx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	began := time.Now()
 	to := p.target.Load()
-	conn, err := p.node.Dial(dialCtx, address, s.protocol)
+	conn, err := p.node.Dial(dialCtx, to.address, s.protocol)
 	if err == nil && (conn.Peer().Core != p.place || conn.Peer().Ticket != to.ticket) {
 		conn.Close()
 		err = fmt.Errorf("%w: %s answers there, so the addresses of the cores are in the wrong order", identity.ErrUntrusted, conn.Peer().Name)
@@ -272,9 +263,6 @@ func (p *peer) attempt(ctx context.Context, s *socket, address string, timeout t
 	}
 	if err != nil {
 		return err
-	}
-	if s == p.control {
-		p.found.Store(&address)
 	}
 	select {
 	case won <- conn:

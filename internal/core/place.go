@@ -2,7 +2,8 @@ package core
 
 // Where a core listens, unless its configuration says so. A log that is being refilled may be older than the core's address,
 // and a founder's may have missed the first change of the list, after which the order of the configured addresses means nothing.
-// So such a core asks the others. It cannot wait for them, since all may be in that state, and goes on asking until they reach it.
+// So such a core asks the others. One that is being refilled needs them anyway, and waits for an answer if it could take another's
+// port. A founder cannot wait, since all may be in that state. Both go on asking until the others reach them.
 
 import (
 	"cmp"
@@ -41,12 +42,14 @@ func (c *Core) placeNode(ctx context.Context, whole bool) error {
 		own = ""
 	}
 	unplaced := own == "" && c.ticket == 0 && !s.listed
-	orderMatters := !s.listed && node.Listen == "" && slices.ContainsFunc(c.config.Cores, func(other string) bool { return c.listenAt(other) != c.listenAt(own) })
-	if !whole && (node.Advertise == "" || own == "") || (unplaced || orderMatters) && c.log.Charter().Stage == record.Founded {
+	portsDiffer := node.Listen == "" && slices.ContainsFunc(c.config.Cores, func(other string) bool { return c.listenAt(other) != c.listenAt(c.config.Cores[0]) })
+	refills := !whole && (node.Advertise == "" || own == "" || portsDiffer)
+	mayHaveMissedAChange := (unplaced || (portsDiffer && !s.listed)) && c.log.Charter().Stage == record.Founded
+	if refills || mayHaveMissedAChange {
 		if node.Listen == "" {
 			c.guess = &guess{own, node.Advertise}
 		}
-		list, err := c.askForList(ctx, own, unplaced)
+		list, err := c.askForList(ctx, own, unplaced || (!whole && portsDiffer))
 		if err != nil {
 			return err
 		}
@@ -110,7 +113,8 @@ func (c *Core) askForList(ctx context.Context, own string, insist bool) (*v1.Lis
 			return list, nil
 		}
 		if !warned && node.Logger != nil {
-			node.Logger.Warn("waiting for another core to tell this one's address; start one, or if the cores were never changed, give an address for each, in the order of 'init'",
+			node.Logger.Warn("waiting for another core to tell this one's address; start one, or set --listen. "+
+				"A new cluster needs 'tidewater format' first, and an address for each core, in the order of 'init'",
 				"addresses", len(c.config.Cores), "founders", node.Credentials.CoreNames(), "error", err)
 		}
 		<-round.Done()

@@ -85,7 +85,7 @@ func (c *Core) followSeats() {
 }
 
 func (c *Core) spreadSeats(s *seats) {
-	c.links.setSeats(&s.Cores, c.sparesFor(s))
+	c.links.setSeats(&s.Cores)
 	c.intake.SetCores(s.public())
 	cores := fleet.Cores{Listed: s.listed}
 	for _, seat := range s.Seats {

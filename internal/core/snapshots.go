@@ -10,7 +10,7 @@ import (
 
 func (c *Core) newKeeper() *snapshot.Keeper {
 	keeper := snapshot.New(snapshot.Config{
-		Node: c.node, Log: c.log, Pacer: &c.history.pacer, Cores: func() facts.Cores { return c.links.asFound(c.seats.Load().Cores) },
+		Node: c.node, Log: c.log, Pacer: &c.history.pacer, Cores: func() facts.Cores { return c.seats.Load().Cores },
 		Docket: c.seq.Docket(), Recovering: !c.machine.View().Me().Sure,
 		Stored: c.storedFacts, Decide: c.decide,
 		ReserveBytes: reserveBytes + reserveBytes/8, // so that no snapshot makes the core refuse submits

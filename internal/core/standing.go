@@ -49,7 +49,7 @@ func (c *Core) review() {
 		}
 		c.announce(slog.LevelInfo, fmt.Sprintf("%s leads, under ballot %d", c.name(owner), s.leader.Round))
 	}
-	if sure := v.Me().Sure; sure == s.recovering {
+	if sure := v.Me().Sure; sure == s.recovering && !c.machine.Ended() {
 		s.recovering = !sure
 		c.announce(slog.LevelInfo, map[bool]string{false: "the disk is not proven current: recovering", true: "recovered: voting again"}[sure])
 	}
@@ -63,7 +63,7 @@ func (c *Core) review() {
 		s.aloneAt = v.Now
 	}
 	// Cores that have just come back take a round trip to say that they hear this one.
-	if v.Quorum(v.Voters()) || v.Quorum(heard) && v.Now-s.aloneAt < lostFor/2 {
+	if v.Quorum(v.Voters()) || (v.Quorum(heard) && v.Now-s.aloneAt < lostFor/2) {
 		s.inTouchAt = v.Now
 	}
 	c.links.watch(v)
@@ -102,23 +102,21 @@ func (c *Core) announce(level slog.Level, text string) {
 
 func (c *Core) whyAway(v *paxos.View) string {
 	switch strangers := c.machine.Strangers(); {
+	case c.machine.Ended():
+		return c.whyEnded()
 	case !c.machine.Seated():
 		return "this core is not in the list of cores that it knows. If it was removed, stop it. If it was just added, it waits for another core to reach it"
 	case (v.Leaving || v.Learners.Has(c.self)) && c.machine.Cores().Seats[c.self].Leaving:
 		return "the core is being removed; stop it once 'tidewater cores' no longer lists it"
 	case v.Leaving:
 		return "the core is shutting down"
-	case c.machine.Rivals() != nil:
-		return c.rivalsText(c.machine.Rivals())
-	case c.machine.Ousted():
-		return errSuperseded.Error()
 	case strangers != 0 && v.Voters().Len() < v.Majority():
 		return c.strangersText(strangers)
 	case v.Me().Epoch.Number == 0:
 		return c.whyUnfounded(v)
 	case !v.Me().Sure:
 		return c.whyRecovering(v)
-	case c.machine.AwaitsRivals():
+	case c.machine.AwaitsFounders():
 		return "the core is starting, and has yet to hear a founder of the cluster"
 	case v.Learners.Has(c.self):
 		return "joining: catching up with the other cores before it votes"

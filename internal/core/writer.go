@@ -14,7 +14,6 @@ import (
 // write is what the machine wants stored.
 type write struct {
 	charter *record.Charter
-	rivals  *record.Rivals
 	records []record.Record
 }
 
@@ -34,7 +33,7 @@ func (c *Core) handToWriter(effects paxos.Effects) {
 		return !isRelease && (!isBlock || block.Body != nil)
 	})
 	if hurry || effects.Charter != nil || len(c.unwritten) > 0 && c.now()-c.unwrittenAt > unhurriedFor {
-		c.writes.put(write{effects.Charter, effects.Rivals, c.unwritten})
+		c.writes.put(write{effects.Charter, c.unwritten})
 		c.unwritten, c.handedRecords = nil, c.handedRecords+uint64(len(c.unwritten))
 	}
 }
@@ -79,11 +78,6 @@ func (w *writer) store(waiting []write) (count int, err error) {
 	for _, next := range waiting {
 		if next.charter != nil {
 			if err := w.log.SetCharter(*next.charter); err != nil {
-				return 0, err
-			}
-		}
-		if next.rivals != nil {
-			if err := w.log.SetRivals(*next.rivals); err != nil {
 				return 0, err
 			}
 		}

@@ -2,14 +2,13 @@ package paxos
 
 // A history gets its name from the cores, before any of them votes.
 //
-// Format and restore leave a log Drafted. Once the first of the drafted cores has
-// heard that all others are drafted alike or Blank, and that the drafted ones are
-// a majority, it draws a number and stores it with the ids of their logs. Each of
-// those logs stores the first number that names it, which is its pledge. A number
-// that a majority has pledged is Founded.
+// Format and restore leave a log Drafted. Once the first of the drafted cores has heard that all others are Blank, or
+// drafted alike and under its manifest, and that the drafted ones are a majority, it draws a number and stores it with
+// the ids of their logs. Each of those logs stores the first number that names it, which is its pledge. A number that a
+// majority has pledged is Founded. history.go has the rules for manifests.
 //
 // A log pledges once, so one drafting founds at most one number. A number is drawn
-// by a process and not kept in a draft, so a copy of a draft founds another. And a
+// by a process and not kept in a draft or a manifest, so a copy of a draft founds another. And a
 // log that was drafted later is not among the founders, so it never passes for a
 // whole log of an epoch in which its core may have voted.
 //
@@ -31,12 +30,13 @@ type founding struct {
 	// charters has the latest word of each core that was heard.
 	charters [record.MaxCores]record.Charter
 	heard    Set
-	// sure are those of them that were sure by that word, and opposed those that were Opposed.
-	sure, opposed Set
+	// sure are those of them that were sure by that word.
+	sure Set
 	// blankAt is when a core was last found to be Blank.
 	blankAt time.Duration
-	// rivals.go has the rules for these.
-	rivals    rivalry
+	// latest is the highest history that is known to count. A draft needs a manifest above spentRank.
+	latest    record.History
+	spentRank uint64
 	listenFor time.Duration
 }
 
@@ -45,17 +45,17 @@ type Founding struct {
 	Stage record.Stage
 	// Silent are the cores that it has not heard, and Blank those with empty logs.
 	Silent, Blank Set
-	// Doubted are those whose history an empty log does not join, since a later one may have undone it.
-	Doubted Set
+	// Unsigned says that a draft lacks a manifest under which it may be founded.
+	Unsigned bool
 }
 
 // Founding returns the state of the founding, as far as this core is concerned.
 func (n *Node) Founding() Founding {
 	f := &n.founding
-	doubted := n.inStage(record.Founded).Where(func(c record.Core) bool {
-		return f.opposed.Has(c) || !n.mayFollow(n.holding(f.charters[c]), f.charters[c].Epoch)
-	})
-	return Founding{Stage: f.charter.Stage, Silent: n.view.Others() &^ f.heard, Blank: n.inStage(record.Blank), Doubted: doubted}
+	return Founding{
+		Stage: f.charter.Stage, Silent: n.view.Others() &^ f.heard, Blank: n.inStage(record.Blank),
+		Unsigned: f.charter.Stage == record.Drafted && !n.authorized(),
+	}
 }
 
 // Strangers returns the cores that hold another history than this one, which is
@@ -80,15 +80,6 @@ func (n *Node) Strangers() Set {
 	})
 }
 
-// Superseded reports whether this core's history may have been undone by a restore:
-// another core follows a later epoch, and no majority is left in this one's.
-func (n *Node) Superseded() bool {
-	successors := n.heardWhere(func(_ record.Core, theirs record.Charter) bool {
-		return theirs.Stage == record.Founded && theirs.Epoch.Number > n.me.Epoch.Number
-	})
-	return n.founded() && successors != 0 && n.view.Voters().Len() < n.view.Majority()
-}
-
 func (n *Node) founded() bool { return n.founding.charter.Stage == record.Founded }
 
 func (n *Node) heardWhere(keep func(record.Core, record.Charter) bool) Set {
@@ -97,16 +88,6 @@ func (n *Node) heardWhere(keep func(record.Core, record.Charter) bool) Set {
 
 func (n *Node) inStage(stage record.Stage) Set {
 	return n.heardWhere(func(_ record.Core, theirs record.Charter) bool { return theirs.Stage == stage })
-}
-
-// holding returns the cores that have a charter, and know of no later history that goes on.
-func (n *Node) holding(charter record.Charter) Set {
-	return n.heardWhere(func(_ record.Core, theirs record.Charter) bool { return theirs == charter }) &^ n.founding.opposed
-}
-
-// heardOfLater reports whether a core's charter, or the list that this one was told, is of a later epoch.
-func (n *Node) heardOfLater(epoch stream.Epoch) bool {
-	return n.members.knownIn > epoch.Number || n.heardWhere(func(_ record.Core, theirs record.Charter) bool { return theirs.Epoch.Number > epoch.Number }) != 0
 }
 
 // draftedAlike reports whether two drafts were both formatted, or made from equal backups.
@@ -137,9 +118,6 @@ func (n *Node) shareEpoch(s *Status) bool {
 	}
 	if f.heard, f.sure = f.heard|Only(s.From), f.sure&^Only(s.From); s.Sure {
 		f.sure |= Only(s.From)
-	}
-	if f.opposed &^= Only(s.From); s.Opposed {
-		f.opposed |= Only(s.From)
 	}
 	if s.Epoch == n.me.Epoch && !n.undone(s.last()) || f.charters[s.From].Stage == record.Blank {
 		return true
@@ -176,6 +154,7 @@ func (n *Node) found() {
 		if theirs := f.charters[c]; theirs.Stage > f.charter.Stage && mayJoin(n.view.Self, f.charter, theirs) {
 			n.setCharter(theirs)
 		}
+		n.Authorize(f.charters[c].Manifest)
 	}
 	if f.charter.Stage == record.Drafted {
 		n.drawNumber()
@@ -187,36 +166,26 @@ func (n *Node) found() {
 	}
 }
 
-// foundedByOthers returns the epoch of a majority, that of this core's witnesses, or that of all cores that have
-// one. The first that this core hears of may be that of a core which missed a restore.
+// foundedByOthers returns the charter of a majority, that of this core's witnesses, or that of all cores that have
+// one, unless it is known to be replaced. The first that this core hears of may be that of a core which missed a restore.
 func (n *Node) foundedByOthers() (record.Charter, bool) {
 	for c := range n.inStage(record.Founded).All() {
 		charter := n.founding.charters[c]
-		alike := n.holding(charter)
-		if !n.mayFollow(alike, charter.Epoch) {
-			continue
-		}
-		if n.view.majorityIn(alike) || n.outdatesList(alike, charter.Epoch) || n.witnessedBy(alike, charter.Epoch) || alike|n.inStage(record.Blank) == n.view.Others() {
+		alike := n.heardWhere(func(_ record.Core, theirs record.Charter) bool { return theirs == charter })
+		enough := n.view.majorityIn(alike) || n.witnessedBy(alike, charter) || alike|n.inStage(record.Blank) == n.view.Others()
+		if enough && !n.founding.latest.ID().After(charter.ID()) {
 			return charter, true
 		}
 	}
 	return record.Charter{}, false
 }
 
-// outdatesList reports whether some cores have a later epoch than the list that this one was told, and are a majority of
-// the list that it began with. It would have joined them, had no core that missed their founding been heard first.
-func (n *Node) outdatesList(cores Set, epoch stream.Epoch) bool {
-	m, r := &n.members, rolesOf(&n.members.applied)
-	seated := (cores & r.members()).Where(func(c record.Core) bool { return m.applied.Holds(c, m.known.Seats[c].Ticket) })
-	return epoch.Number > m.knownIn && seated.Len() >= r.majority()
-}
-
 // witnessedBy reports whether some cores of an epoch are sure, and are all the witnesses of a list that covers this core.
 // A later founding met each of them with another log. So if they had missed one, their disks and this core's
 // would all be lost at once, and those are half or more. Whether the list is current is for the recovery to find out.
-func (n *Node) witnessedBy(cores Set, epoch stream.Epoch) bool {
+func (n *Node) witnessedBy(cores Set, charter record.Charter) bool {
 	m, r := &n.members, rolesOf(&n.members.known)
-	return m.knownIn == epoch.Number && m.known.Frozen && r.covered.Has(n.view.Self) && r.witnesses&^(cores&n.founding.sure) == 0 && !n.heardOfLater(epoch)
+	return m.knownIn == charter.ID() && m.known.Frozen && r.covered.Has(n.view.Self) && r.witnesses&^(cores&n.founding.sure) == 0
 }
 
 // joinLate is for a draft that was away while its core met the founders with an empty
@@ -247,7 +216,7 @@ func (n *Node) joinLate() bool {
 func (n *Node) drawNumber() {
 	f, self := &n.founding, n.view.Self
 	next := f.charter
-	if n.listening() || n.hasRival() {
+	if n.listening() || !n.authorized() {
 		f.told = next
 		return
 	}
@@ -264,7 +233,8 @@ func (n *Node) drawNumber() {
 	if agreed|n.inStage(record.Blank) != n.view.Others() || !n.view.majorityIn(agreed|Only(self)) || (agreed|Only(self)).First() != self {
 		return
 	}
-	next.Stage, next.Epoch.Number = record.Pledged, stream.DrawAbove(max(next.Epoch.Parent, next.Opener.Branch.Number), f.draw)
+	floor := max(next.Epoch.Parent, next.Opener.Branch.Number, f.latest.Epoch.Number)
+	next.Stage, next.Epoch.Number = record.Pledged, stream.DrawAbove(floor, f.draw)
 	if next.Opener.Number > 0 {
 		// Epochs' numbers rise faster than clients can register, so two restores of
 		// one backup hand out different ids.
@@ -289,7 +259,7 @@ func (n *Node) ClientFloor(clock stream.Time) stream.ClientID {
 // founding is true whether this core remembers it or not.
 func (n *Node) setCharter(c record.Charter) {
 	f := &n.founding
-	f.charter, n.out.Charter, f.rivals = c, &c, rivalry{}
+	f.charter, n.out.Charter = c, &c
 	n.storeVoter()
 	if c.Stage == record.Pledged {
 		n.afterSync(func() { f.told = f.charter })
@@ -299,9 +269,11 @@ func (n *Node) setCharter(c record.Charter) {
 	for p := range n.view.Others().All() {
 		n.view.Peers[p] = Peer{} // What it said was of no epoch.
 	}
-	if n.members.knownIn != c.Epoch.Number {
+	n.enterGeneration() // for the manifest's addresses
+	if n.members.knownIn != c.ID() {
 		n.know(n.members.applied)
 	}
+	n.endIfReplaced()
 }
 
 // openEpoch has a restored log go on with the block that all cores know from the charter.

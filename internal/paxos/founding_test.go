@@ -14,8 +14,7 @@ import (
 func (s *script) bootUnfounded(c record.Core, formatted bool) {
 	var charter record.Charter
 	if formatted {
-		charter = record.Charter{Stage: record.Drafted, Epoch: stream.Epoch{FirstIndex: 1}}
-		charter.Founders[c] = 1 + uint64(c)
+		charter = draftOf(c, record.FirstRank)
 	}
 	state := record.State{Voter: record.Voter{Whole: formatted}}
 	seq, err := sequencer.Replay(sequencer.DefaultLimits, state, nil)

@@ -69,7 +69,7 @@ func errReplacedBy(branch stream.Branch) error {
 // recall enough to tell, this core must first have gone on with their blocks.
 func (n *Node) Confirmed() bool {
 	alike := n.alike()
-	return n.founded() && n.checkBranch() == nil && !n.AwaitsRivals() && n.forgetful() == 0 &&
+	return n.founded() && n.checkBranch() == nil && !n.AwaitsFounders() && n.forgetful() == 0 &&
 		(n.view.majorityIn(alike|Only(n.view.Self)) || n.view.Others()&^alike&^n.inStage(record.Blank) == 0)
 }
 

@@ -92,9 +92,9 @@ func (r roles) quorum(cores Set) bool {
 // membership is what a core knows of the list of cores.
 type membership struct {
 	founders facts.Cores
-	// applied is the list as of the last block, and known the latest that was heard of, in the epoch knownIn.
+	// applied is the list as of the last block, and known the latest that was heard of, in the history knownIn.
 	applied, known facts.Cores
-	knownIn        uint64
+	knownIn        record.HistoryID
 	// counted is the roles of applied, or nobody while known is two generations ahead.
 	counted roles
 	// judged is the count of motions by which applied is current.
@@ -112,7 +112,7 @@ type membership struct {
 func (n *Node) Cores() *facts.Cores { return &n.members.known }
 
 // ListedIn returns the number of the epoch that the list belongs to, or 0 if that is not known.
-func (n *Node) ListedIn() uint64 { return cmp.Or(n.me.Epoch.Number, n.members.knownIn) }
+func (n *Node) ListedIn() uint64 { return cmp.Or(n.me.Epoch.Number, n.members.knownIn.Epoch) }
 
 // Seated reports whether this core is in that list. If not, it only tells that list.
 func (n *Node) Seated() bool { return n.members.known.Holds(n.view.Self, n.me.Ticket) }
@@ -130,7 +130,7 @@ func (n *Node) followList() {
 
 func (n *Node) enterGeneration() {
 	m := &n.members
-	m.applied, n.lead.heldUp = n.seq.Docket().State.Cores.InForce(m.founders), n.me.Proposed
+	m.applied, n.lead.heldUp = n.asFound(n.seq.Docket().State.Cores.InForce(m.founders)), n.me.Proposed
 	if !n.me.Sure && !n.recovery.finishing {
 		n.recovery = recovery{}
 	}
@@ -187,21 +187,26 @@ func (n *Node) leaveIfRemoved() {
 	}
 }
 
-// receiveSeating takes a later list of this core's own history. A log without one takes that of the latest epoch.
+// receiveSeating takes a later list of this core's own history. A log without one takes that of the latest
+// history, and a draft's only while it has heard of none that is founded.
 func (n *Node) receiveSeating(s Seating) {
 	m := &n.members
-	later, own, epoch := s.Cores.Generation > m.known.Generation, n.founding.charter, s.Charter.Epoch.Number
+	later, own, theirs := s.Cores.Generation > m.known.Generation, n.founding.charter, s.Charter.ID()
 	switch {
 	case n.founded():
-		later = later && epoch == own.Epoch.Number && !n.undone(s.Last) &&
+		later = later && theirs.Epoch == own.Epoch.Number && !n.undone(s.Last) &&
 			s.Last.Branch.Number >= n.seq.Last().Branch.Number // see View.furthestTold
 	case own.Stage != record.Blank:
 		later = later && s.Charter.Stage == record.Founded && mayJoin(n.view.Self, own, s.Charter)
-	case epoch != m.knownIn:
-		later = epoch > m.knownIn
+	case n.founding.latest.ID().After(theirs):
+		later = false
+	case (theirs.Epoch == 0) != (m.knownIn.Epoch == 0):
+		later = theirs.Epoch != 0
+	case theirs != m.knownIn:
+		later = theirs.After(m.knownIn)
 	}
 	if later {
-		m.knownIn = epoch
+		m.knownIn = theirs
 		n.know(s.Cores)
 	}
 }
@@ -215,7 +220,7 @@ func (n *Node) tellSeating() {
 		return
 	}
 	behind := n.view.Others().Where(func(c record.Core) bool { return !n.Seated() || n.view.Peers[c].Generation < m.known.Generation })
-	if to := behind | n.me.Opinion.Gone; to != 0 {
+	if to := behind | n.me.Opinion.Gone | n.inStage(record.Blank); to != 0 {
 		n.send(to, n.seating())
 	}
 	m.toldAt = n.now

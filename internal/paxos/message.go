@@ -89,8 +89,6 @@ type Status struct {
 	// Ledger is present while a ballot's owner or a recovering core needs it.
 	Ledger *Ledger
 
-	// Opposed says that the sender is ousted by a core that may still hold the later history.
-	Opposed bool
 	// Listening says that the sender has just started, and may have yet to hear cores that run.
 	Listening bool
 	// Sightings are present while an election is in sight.

@@ -29,8 +29,6 @@ type Config struct {
 	// and becomes the number of any epoch or branch that it falls to this core to propose.
 	Charter record.Charter
 	Draw    uint64
-	// Rivals are those that the log has.
-	Rivals record.Rivals
 	// ListenFor is how long it takes, from the start and without stalls, to hear a core that dials this one.
 	ListenFor time.Duration
 	// State is what the log held, and Sequencer its replay.
@@ -68,9 +66,8 @@ type Nomination struct {
 type Effects struct {
 	Sends  []Send
 	Serves []Serve
-	// Charter and Rivals, if not nil, must be stored before Records.
+	// Charter, if not nil, must be stored before Records.
 	Charter *record.Charter
-	Rivals  *record.Rivals
 	// Records go to the log. Report them with Synced.
 	Records []record.Record
 	// Outcomes are final, and may be told to clients.
@@ -133,13 +130,12 @@ func New(now time.Duration, cfg Config) *Node {
 	n.me = n.view.Me()
 	voter, applied := cfg.State.Voter, n.seq.Last().LastSlot
 	*n.me = Status{
-		From: cfg.Self, Ticket: cfg.Ticket, Run: cfg.Run, Sure: cfg.State.Sure, Retention: cfg.Retention,
+		From: cfg.Self, Ticket: cfg.Ticket, Run: cfg.Run, Sure: cfg.State.Sure && !cfg.Charter.Ended, Retention: cfg.Retention,
 		Incarnations: voter.Incarnations, Branch: voter.Branch, Ballot: voter.Promised, Applied: applied, Dropped: applied,
 	}
 	n.founding = founding{charter: cfg.Charter, told: cfg.Charter, draw: cfg.Draw, listenFor: cfg.ListenFor}
 	if n.founded() {
 		n.me.Epoch = cfg.Charter.Epoch
-		n.founding.rivals = rivalry{left: cfg.Rivals, stored: cfg.Rivals, synced: cfg.Rivals != record.Rivals{}}
 	}
 	n.disk.voter, n.disk.whole = voter, voter.Whole
 	n.pool.batches = map[record.BatchID]*pooled{}
@@ -177,8 +173,11 @@ func (n *Node) Leave() { n.view.Leaving, n.planAt = true, n.now }
 // caller hands in only a Seating.
 func (n *Node) Receive(now time.Duration, from record.Core, m Message) {
 	n.setTime(now)
+	if n.Ended() {
+		return
+	}
 	if seating, ok := m.(Seating); ok {
-		n.noteRival(from, seating)
+		n.noteStranger(from, seating)
 		n.receiveSeating(seating)
 		return
 	}
@@ -189,7 +188,7 @@ func (n *Node) Receive(now time.Duration, from record.Core, m Message) {
 		n.receiveStatus(from, status)
 		return
 	}
-	if n.view.Peers[from].Run == 0 || !n.founded() || n.Ousted() || n.afterVouch() && n.me.Opinion.Gone.Has(from) {
+	if n.view.Peers[from].Run == 0 || !n.founded() || (n.afterVouch() && n.me.Opinion.Gone.Has(from)) {
 		return // not known to share this history
 	}
 	switch m := m.(type) {
@@ -217,7 +216,7 @@ func (n *Node) Receive(now time.Duration, from record.Core, m Message) {
 // handed in had reached this process, or a lease could be dated before its request.
 func (n *Node) Poll(now time.Duration) Effects {
 	n.setTime(now)
-	if !n.Seated() {
+	if !n.Seated() || n.Ended() {
 		n.tellSeating()
 		n.out.WakeAt = now + maxPlanEvery
 		return n.takeEffects()
@@ -229,13 +228,11 @@ func (n *Node) Poll(now time.Duration) Effects {
 	if !n.founded() {
 		n.found()
 	}
-	if n.founded() {
+	if n.founded() && !n.Ended() {
 		if err := n.checkBranch(); err != nil {
 			return Effects{Err: err}
 		}
-		if !n.Ousted() {
-			n.agree()
-		}
+		n.agree()
 	}
 	n.tellSeating()
 	n.sendStatus()
@@ -245,6 +242,9 @@ func (n *Node) Poll(now time.Duration) Effects {
 func (n *Node) takeEffects() Effects {
 	out := n.out
 	n.out = Effects{}
+	if n.Ended() {
+		out.Sends, out.Serves = nil, nil
+	}
 	return out
 }
 

@@ -60,7 +60,6 @@ func (n *Node) receiveStatus(via record.Core, s *Status) {
 	if s.From == n.view.Self || !n.members.known.Holds(s.From, s.Ticket) || !n.shareEpoch(s) || n.comesTooLate(s) {
 		return
 	}
-	n.dropRival(s.From, s.Ticket, s.Epoch, s.InBranch)
 	// However old the status, these parts of it are true.
 	n.mergeIncarnations(s.Incarnations)
 	n.mergeBranch(s.Branch)
@@ -144,7 +143,7 @@ func (n *Node) sendStatus() {
 	n.me.NextIndex = n.seq.Last().NextIndex()
 	s := *n.me
 	s.SentAt, s.Proposals, s.Charter = n.now, g.proposals, n.charterToTell()
-	s.Opposed, s.Listening, s.Sightings = n.opposed(), n.listening(), n.sightings()
+	s.Listening, s.Sightings = n.listening(), n.sightings()
 	for c, l := range g.links {
 		theirs, ours := l.theirs, l.ours
 		if s.Opinion.Deaf.Has(record.Core(c)) {

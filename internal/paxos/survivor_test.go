@@ -14,7 +14,7 @@ func (s *script) restart(c record.Core) {
 	m := s.cores[c]
 	last, voter := m.blocks[len(m.blocks)-1], record.Voter{Whole: true, Promised: m.View().Me().Ballot}
 	s.bootListening(c, paxos.Config{
-		Cores: facts.Founders("scripted", "a", "b", "c"), Charter: wordOfAdded(1, false).Charter,
+		Cores: facts.Founders("scripted", "a", "b", "c"), Charter: foundedAs(1, 1),
 		State: record.State{Sure: true, Voter: voter, Checkpoint: last, Last: last},
 	})
 }

@@ -198,7 +198,7 @@ func (s *Status) append(b []byte) []byte {
 	b = codec.AppendUint(b, s.NextIndex)
 	b = codec.AppendBool(appendUints(b, s.UnsyncedBlocks, s.Disk.Aside.First, s.Disk.Aside.Next), s.Disk.Stocked)
 	b = appendUints(b, s.TrimPoint, s.DeletedBefore)
-	return appendList(codec.AppendBool(codec.AppendBool(b, s.Opposed), s.Listening), s.Sightings)
+	return appendList(codec.AppendBool(b, s.Listening), s.Sightings)
 }
 
 // Append appends the encoding of s.
@@ -228,7 +228,7 @@ func readStatus(r *codec.Reader) *Status {
 	s.NextIndex = r.Uint()
 	s.UnsyncedBlocks, s.Disk.Aside.First, s.Disk.Aside.Next = r.Uint(), r.Uint(), r.Uint()
 	s.Disk.Stocked, s.TrimPoint, s.DeletedBefore = r.Bool(), r.Uint(), r.Uint()
-	s.Opposed, s.Listening, s.Sightings = r.Bool(), r.Bool(), readList(r, readSighting)
+	s.Listening, s.Sightings = r.Bool(), readList(r, readSighting)
 	return s
 }
 

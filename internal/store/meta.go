@@ -44,8 +44,6 @@ type meta struct {
 	common uint64
 	// home is zero until a core of version 3 has been sure of the log.
 	home home
-	// rivals are those that have ousted the log.
-	rivals record.Rivals
 }
 
 // content is what a backup had when it was made. The facts at its last block name its other snapshots.
@@ -86,7 +84,7 @@ func (m meta) gone() uint64 { return m.fullBase().Gone() }
 // drafted returns m for a new log, whose epoch the cores have yet to found.
 func (m meta) drafted(id Identity, epoch stream.Epoch, opener stream.Header) meta {
 	m.identity, m.logID, m.backup = id, randomID()|1, false // 0 stands for no founder.
-	m.common, m.home, m.rivals = 0, home{}, record.Rivals{}
+	m.common, m.home = 0, home{}
 	m.charter = record.Charter{Stage: record.Drafted, Epoch: epoch, Opener: opener}
 	m.charter.Founders[id.Core] = m.logID
 	return m
@@ -105,14 +103,14 @@ func readCharter1(r *codec.Reader) record.Charter {
 func (m meta) encode() []byte {
 	b := codec.AppendUint([]byte(magic), formatVersion)
 	b = codec.AppendUint(codec.AppendUint(codec.AppendBytes(b, m.identity.Cluster), m.identity.Core), m.identity.Cores)
-	b = m.charter.Append(codec.AppendBool(codec.AppendFixed(b, m.logID), m.backup))
+	b = m.charter.AppendFounding(codec.AppendBool(codec.AppendFixed(b, m.logID), m.backup))
 	b = m.base.Header.Append(m.oldest.Append(codec.AppendUint(b, m.firstSegment)))
 	b = codec.AppendBytes(b, m.base.Table)
 	if m.backup {
 		b = codec.AppendBool(codec.AppendUint(m.content.last.Append(b), m.content.legacy), m.content.current)
 	}
 	b = m.home.append(codec.AppendUint(b, m.common))
-	b = m.rivals.Append(b)
+	b = m.charter.AppendSigned(append(b, 0)) // See readRivals for the zero.
 	return sealed(append(b, make([]byte, metaSectorBytes-(len(b)+4)%metaSectorBytes)...))
 }
 
@@ -130,7 +128,7 @@ func decodeMeta(file []byte) (meta, error) {
 		if m.logID = r.Fixed(); m.version == 1 {
 			m.charter = readCharter1(r)
 		} else {
-			m.backup, m.charter = r.Bool(), record.ReadCharter(r)
+			m.backup, m.charter = r.Bool(), record.ReadFounding(r)
 		}
 		m.firstSegment, m.oldest = r.Uint(), stream.ReadHeader(r)
 		m.base = record.Rebase{Header: stream.ReadHeader(r), Table: cloneOrNil(r.Bytes())}
@@ -140,15 +138,27 @@ func decodeMeta(file []byte) (meta, error) {
 		if m.version >= 3 {
 			m.common, m.home = r.Uint(), readHome(r)
 		}
-		if m.version >= 3 && r.Len() > 0 { // In older files this is padding, if any is left.
-			m.rivals = record.ReadRivals(r)
+		// In older files what follows is padding, if any is left.
+		ousted := m.version >= 3 && r.Len() > 0 && readRivals(r)
+		if m.version >= 3 && r.Len() > 0 {
+			m.charter.ReadSigned(r)
 		}
+		m.charter.Ended = m.charter.Ended || ousted
 		if r.Err() == nil {
 			return m, nil
 		}
 	}
 	return meta{}, fmt.Errorf("file %s is %w or of an %w; move the folder away, and the core refills it from its peers",
 		metaName, ErrDamaged, ErrVersion)
+}
+
+// readRivals reads the cores of a later history that had stopped a log of format 3 or 4, and reports whether there are any.
+func readRivals(r *codec.Reader) bool {
+	places := r.Int(record.MaxCores)
+	for range places {
+		_, _ = r.Bytes(), r.Uint() // a name and a ticket
+	}
+	return places > 0
 }
 
 func cloneOrNil(b []byte) []byte { return append([]byte(nil), b...) }

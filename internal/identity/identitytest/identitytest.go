@@ -4,9 +4,11 @@ package identitytest
 import (
 	"fmt"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 
 	"tidewater.example/tidewater/internal/identity"
+	"tidewater.example/tidewater/internal/record"
 	"tidewater.example/tidewater/internal/vfs"
 )
 
@@ -14,6 +16,8 @@ import (
 type Cluster struct {
 	*identity.Authority
 	t testing.TB
+	// signed counts the calls of SignNext.
+	signed atomic.Uint64
 }
 
 // New returns a cluster whose cores are named core-1, core-2 and so on.
@@ -24,7 +28,7 @@ func New(t testing.TB, cores int) *Cluster {
 		names[i] = fmt.Sprintf("core-%d", i+1)
 	}
 	a, err := identity.NewAuthority("test", names)
-	return &Cluster{must(t, a, err), t}
+	return &Cluster{Authority: must(t, a, err), t: t}
 }
 
 // Core returns new credentials for the core at a place, from 0.
@@ -56,6 +60,11 @@ func (c *Cluster) File(role identity.Role, name string) string {
 	c.t.Helper()
 	path := filepath.Join(c.t.TempDir(), name+".pem")
 	return must(c.t, path, vfs.WriteFile(path, c.PEM(role, name)))
+}
+
+// SignNext returns a manifest for an origin, with a higher rank than all before.
+func (c *Cluster) SignNext(origin record.Origin) (record.Manifest, error) {
+	return c.SignManifest(record.Manifest{Rank: record.FirstRank + c.signed.Add(1), Origin: origin})
 }
 
 func must[T any](t testing.TB, v T, err error) T {

@@ -1,6 +1,7 @@
 package agreement
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -31,6 +32,8 @@ type core struct {
 	left       bool     // it has lost its seat
 	doomed     bool     // its removal was asked for
 	givenUp    bool     // an operator has vouched for others, and it has yet to recover
+	// successor is the machine that has its address since a restore.
+	successor *core
 
 	formerRetentions []facts.Retention
 }
@@ -74,6 +77,8 @@ type process struct {
 	// callers are the clients that have sent something to this process.
 	callers []*client
 
+	// history is the highest that it has seen.
+	history record.History
 	charter *record.Charter // yet to be stored
 	queued  []record.Record
 	writing []record.Record // being synced
@@ -127,6 +132,10 @@ func (c *core) start() {
 		State: state, Sequencer: seq, Policy: benchingPolicy{p.policy, w}, KeepBytes: w.shape.keepBytes, Retention: c.retention,
 	})
 	c.process, p.stamps = p, newStamps(p.node.View().Me().Run)
+	p.noteCharter(log.Charter())
+	if w.formatted {
+		p.authorize(record.FirstRank)
+	}
 	p.startKeeper(seq)
 	p.node.SetFleet(w.shape.fleet)
 	p.reportDisk()
@@ -148,7 +157,10 @@ func (c *core) tune(settings forced.Settings) {
 }
 
 func (c *core) receive(from *core, m paxos.Message) {
-	if p := c.process; p != nil {
+	if p := cmp.Or(c.successor, c).process; p != nil {
+		if from.process != nil {
+			p.greet(from.process)
+		}
 		p.do(func() {
 			if _, seating := m.(paxos.Seating); seating || p.node.Cores().Holds(from.id, from.ticket) {
 				p.node.Receive(p.now(), from.id, m)
@@ -251,6 +263,7 @@ func (p *process) poll() {
 	}
 	if effects.Charter != nil {
 		p.charter = effects.Charter
+		p.noteCharter(*effects.Charter)
 	}
 	p.queued = append(p.queued, effects.Records...)
 	p.write()

@@ -18,7 +18,11 @@ func (w *world) unleash() {
 		w.changeCores, w.changeCores, w.haunt, w.setAside, w.layTrap,
 	}
 	share := pick(w.rng, 0.2, 0.5, 1)
-	kinds = append(slices.DeleteFunc(kinds, func(func()) bool { return !w.chance(share) }), w.copyDisk)
+	w.deal(append(slices.DeleteFunc(kinds, func(func()) bool { return !w.chance(share) }), w.copyDisk))
+}
+
+// deal starts the cores, and faults of some kinds.
+func (w *world) deal(kinds []func()) {
 	gap := w.between(100*time.Millisecond, time.Second)
 	var next func()
 	next = func() {

@@ -56,10 +56,7 @@ func (w *world) rollBack() {
 	w.tracef("the copies are put back")
 	w.result.Rollbacks++
 	epoch := w.anyRunning().log.Epoch()
-	next := &world{options: w.options, rng: w.rng, shape: w.shape, loaded: true, drawnAt: startTime.UTC()}
-	next.check = newChecker(next)
-	next.check.rolledBack = true
-	next.net.lay(next)
+	next := w.secondHistory()
 	for id, copied := range w.copies {
 		c := newCore(next, record.Core(id))
 		c.disk.fs.ImageOf(copied.of)
@@ -84,6 +81,15 @@ func (w *world) rollBack() {
 	}
 	w.checkPositions(epoch, next.check.blocks)
 	w.result.Vouchings += next.result.Vouchings
+}
+
+// secondHistory returns a world with no machines, in which only blocks are checked.
+func (w *world) secondHistory() *world {
+	next := &world{options: w.options, rng: w.rng, shape: w.shape, loaded: true, drawnAt: startTime.UTC()}
+	next.check = newChecker(next)
+	next.check.rolledBack = true
+	next.net.lay(next)
+	return next
 }
 
 // copiedBlock takes a block of the second history. Those that no core cuts again stay zero.

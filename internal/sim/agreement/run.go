@@ -5,7 +5,7 @@
 // A run has three parts. Faults come first. Then all is mended, and the cluster
 // must answer every client and bring every core to the same end. Then it must do
 // so again with a minority gone for good. Safety is checked throughout. If all disks
-// were copied, the copies are put back at the end.
+// were copied, the copies are put back at the end, and if one was backed up, that is restored.
 package agreement
 
 import (
@@ -20,6 +20,7 @@ import (
 	"tidewater.example/tidewater/internal/record"
 	"tidewater.example/tidewater/internal/sequencer"
 	"tidewater.example/tidewater/internal/sim"
+	"tidewater.example/tidewater/internal/vfs/faultfs"
 )
 
 const (
@@ -59,8 +60,8 @@ const (
 	// LeaseTime: the clock of leases counts no more time since a command than has passed since
 	// it was sent, and keeps pace through elections, whatever any wall clocks say.
 	LeaseTime Rule = "lease time"
-	// OneHistory: once copies of all disks are put back, a reader that has seen a
-	// command which is lost gets an error that undoes it.
+	// OneHistory: after a restore, or once copies of all disks are put back, a reader that has seen a command
+	// which is lost gets an error that undoes it. A restore needs a manifest, and ends the cores that it leaves behind.
 	OneHistory Rule = "one history"
 	// OneSnapshot: a line acknowledges one state at an index, never goes back on that, and keeps the commands after its newest.
 	OneSnapshot Rule = "one snapshot"
@@ -99,6 +100,8 @@ type Result struct {
 	Rollbacks, Renamed int
 	// Vouchings counts the starts from vouched disks, and Stopped the other cores that had to be emptied after one.
 	Vouchings, Stopped int
+	// Restores counts the runs that ended with a restore, and Ended the cores of their first histories that heard of it.
+	Restores, Ended int
 	// Generations counts the changes of the cores, and Regions the power cuts with a core set aside.
 	Generations, Regions int
 	// Expiries counts the trims that the retention made.
@@ -128,6 +131,9 @@ type world struct {
 	drawnAt time.Time
 	// copiesShareList says that the cores did not change while they were copied, and that all voted.
 	copiesShareList bool
+	// backup is nil, or one good disk's folder. formatted says that the cores have the first manifest.
+	backup    faultfs.Snapshot
+	formatted bool
 	// faulty is true in the first part. Clients send new commands while loaded.
 	faulty, loaded bool
 }
@@ -213,7 +219,9 @@ func (w *world) run() {
 		w.clients = append(w.clients, newClient(w))
 	}
 	w.startLines()
+	w.formatted = true
 	w.unleash()
+	w.planBackup()
 	w.RunUntil(w.shape.faultsFor)
 	w.result.FaultyCommits = w.result.Commits
 
@@ -231,6 +239,7 @@ func (w *world) run() {
 	w.idle()
 	w.check.logs()
 	w.rollBack()
+	w.restore()
 }
 
 // settle runs until every client has had a new command committed and has none

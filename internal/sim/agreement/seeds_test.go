@@ -82,6 +82,8 @@ func summarize(results []agreement.Result) string {
 		sum.Reopened += r.Reopened
 		sum.Searches += r.Searches
 		sum.Rollbacks += r.Rollbacks
+		sum.Restores += r.Restores
+		sum.Ended += r.Ended
 		sum.Renamed += r.Renamed
 		sum.Vouchings += r.Vouchings
 		sum.Stopped += r.Stopped

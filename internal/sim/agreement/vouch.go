@@ -89,7 +89,7 @@ func (p *process) answerable(e paxos.Effects) paxos.Effects {
 // stops takes the error of a core whose last blocks the others have decided anew. The operator empties its disk.
 func (p *process) stops(err error) {
 	w := p.w
-	if !p.givenUp {
+	if !p.givenUp && !p.returnsRenamed() {
 		w.fail(OneOrder, "core %d: %v", p.id, err)
 	}
 	w.tracef("core %d stops, and is emptied: %v", p.id, err)
@@ -98,6 +98,12 @@ func (p *process) stops(err error) {
 	p.disk.bad, p.givenUp = true, false
 	p.disk.fs.Replace(dataDir, nil)
 	w.After(w.shape.beat, p.start)
+}
+
+// returnsRenamed reports whether an old disk is back whose last block a blackout has moved to another branch, as allowRenaming has judged.
+func (p *process) returnsRenamed() bool {
+	last, blocks := p.seq.Last(), p.w.check.blocks
+	return p.disk.bad && last.Number > 0 && last.Number <= uint64(len(blocks)) && blocks[last.Number-1].Branch.Replaces(last)
 }
 
 // allowRenamingByVouch is allowRenaming for a block that only cores which were away can have stored.

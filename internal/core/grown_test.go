@@ -3,8 +3,11 @@ package core_test
 // Formats and restores that know nothing of the cores which were added.
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -83,8 +86,10 @@ func (g grown) startFounder(fill func(*faultfs.Memory, store.Identity) error) {
 
 func (g grown) restored(disk *faultfs.Memory, id store.Identity) error {
 	disk.Replace("/backup", g.backup)
-	_, err := store.Restore(disk, "/backup", dataDir, id)
-	return err
+	if _, err := store.Restore(disk, "/backup", dataDir, id); err != nil {
+		return err
+	}
+	return store.Authorize(disk, dataDir, g.authority.SignNext)
 }
 
 func emptied(*faultfs.Memory, store.Identity) error { return nil }
@@ -109,15 +114,133 @@ func testAddedCoresThatMissedARestoreStopWhenTheyHearOfIt(t *testing.T) {
 		g.refusesReads(i)
 	}
 	g.awaitReady(0)
+}
 
-	// The restore was a mistake, and the others still have all.
-	g.stop(0)
-	g.startFounder(emptied)
-	for i := range g.cores {
-		g.awaitReady(i)
+const ended = "goes on without this core"
+
+// startBothAdded returns once the added cores are ready, or have ended. It reports whether both have.
+func (g grown) startBothAdded() (bothEnded bool) {
+	g.cores[1], g.cores[2] = g.startAdded(1), g.startAdded(2)
+	bothEnded = true
+	for i := 1; i < 3; i++ {
+		g.await(i, "it goes on, or says why not", func(s *v1.NodeStatus) bool {
+			return s.GetWaitingFor() == "" || strings.Contains(s.GetWaitingFor(), ended)
+		})
+		bothEnded = bothEnded && g.cores[i].Status().GetWaitingFor() != ""
 	}
-	g.submit(g.dial(), 1, 10)
-	g.check(0, 1)
+	return bothEnded
+}
+
+func TestCoresThatMissedARestoreStayStoppedAfterARestart(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		g := newGrown(t)
+		g.stop(0, 1, 2)
+		g.startFounder(g.restored)
+		g.awaitReady(0)
+		g.cores[1] = g.startAdded(1)
+		g.awaitWaiting(1, ended)
+
+		// The third core hears of it only from the second, and an empty founder changes nothing.
+		g.stop(1, 0)
+		g.startFounder(emptied)
+		if !g.startBothAdded() {
+			t.Fatal("a core of the undone history is ready again")
+		}
+
+		// The restore was a mistake, and the others still have all.
+		g.stop(0, 1, 2)
+		g.backup = g.disks[1].Snapshot(dataDir)
+		g.draftFrom(g.backup, 1)
+		g.draftFrom(g.backup, 2)
+		g.startFounder(g.restored)
+		g.cores[1], g.cores[2] = g.startAdded(1), g.startAdded(2)
+		for i := range g.cores {
+			g.awaitReady(i)
+		}
+		g.submit(g.dial(), 1, 10)
+		g.check(0, 1)
+	})
+}
+
+// The old side never reaches a core of the new history in these.
+func TestWhoeverHasSeenARestoreStopsTheCoresThatMissedIt(t *testing.T) {
+	for name, meet := range map[string]func(g grown) (afterwards func()){
+		"a receiver": func(g grown) func() {
+			receiver := g.startReceiverIn("", g.addresses...)
+			g.awaitEpoch(receiver, g.cores[0].Status().GetEpoch())
+			return func() {}
+		},
+		"a receiver that has restarted": func(g grown) func() {
+			dir := g.t.TempDir()
+			receiver := g.startReceiverIn(dir, g.addresses[0])
+			g.awaitEpoch(receiver, g.cores[0].Status().GetEpoch())
+			g.must(receiver.Close())
+			return func() { g.startReceiverIn(dir, g.addresses[1]) }
+		},
+		"a client": func(g grown) func() {
+			client := g.dial()
+			_, err := client.Submit(g.ctx, []byte("in the new history"))
+			g.must(err)
+			return func() {
+				brief, cancel := context.WithTimeout(g.ctx, 5*stream.Promise)
+				defer cancel()
+				if index, err := client.Submit(brief, []byte("to the old side")); err == nil {
+					g.t.Errorf("the old side has acknowledged index %d", index)
+				}
+			}
+		},
+	} {
+		virtual.Run(t, name, func(t *testing.T) {
+			g := newGrown(t)
+			g.stop(0, 1, 2)
+			g.startFounder(g.restored)
+			g.awaitReady(0)
+			afterwards := meet(g)
+			g.stop(0)
+			g.startBothAdded()
+			afterwards()
+			for i := 1; i < 3; i++ {
+				g.awaitWaiting(i, ended)
+				g.refusesReads(i)
+			}
+		})
+	}
+}
+
+func TestARestoreThatIsNotFoundedStopsNothing(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		g := newGrown(t)
+		g.stop(0)
+		g.backup = g.disks[0].Snapshot(dataDir) // It lists all three.
+		g.startFounder(g.restored)
+		receiver := g.startReceiverIn("", g.addresses...)
+		g.awaitWaiting(0, "empty its data folder")
+		time.Sleep(2 * stream.Promise)
+		g.submit(g.dial(), 1, 10)
+		g.checkNode(receiver.Addr(), 1)
+
+		g.stop(0)
+		g.startFounder(emptied)
+		g.awaitReady(0)
+		g.check(0, 1)
+	})
+}
+
+func TestAFormatOfTheOnlyFounderWaitsForTheAuthority(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		g := newGrown(t)
+		g.stop(0)
+		g.startFounder(func(disk *faultfs.Memory, id store.Identity) error { return store.Format(disk, dataDir, id) })
+		g.awaitWaiting(0, "tidewater found")
+		time.Sleep(2 * stream.Promise)
+		g.submit(g.dial(), 1, 10)
+		g.check(1, 1)
+
+		if founded := g.found(g.addresses...); !founded.Signed || !slices.Equal(founded.Ended, []string{"added-1", "added-2"}) {
+			t.Errorf("it came to %+v", founded)
+		}
+		g.awaitReady(0)
+	})
 }
 
 func TestAFoundingSaysThatALearnersRestoreDoesNotCount(t *testing.T) {

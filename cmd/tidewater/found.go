@@ -1,0 +1,99 @@
+package main
+
+// The two ways in which the authority signs a history: for cores that wait, or into a data folder.
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"tidewater.example/tidewater/internal/admin"
+	"tidewater.example/tidewater/internal/record"
+	"tidewater.example/tidewater/internal/revocation"
+	"tidewater.example/tidewater/internal/store"
+	"tidewater.example/tidewater/internal/vfs"
+)
+
+const foundNext = "next      once all cores have been started, run this on the admin machine: tidewater found"
+
+type foundCommand struct {
+	ownerFlags
+	Timeout time.Duration `help:"How long to wait for the cores." default:"1m" placeholder:"TIME"`
+}
+
+// Help is the long text of the command.
+func (foundCommand) Help() string {
+	return "Run it once the restored cores have been started. It gives them the revocations, signs their history, and waits until they have founded it. " +
+		"That replaces the cluster's earlier history: its cores stop for good when they hear of it. " +
+		"Give --cores the present address of every core, also of those that were added since the backup. It is safe to repeat."
+}
+
+func (c *foundCommand) Run(ctx context.Context) error {
+	dir := cmp.Or(c.Dir, c.Authority)
+	if dir == "" {
+		return errors.New("give --authority")
+	}
+	cluster, client, err := c.adminClient()
+	if err != nil {
+		return err
+	}
+	if len(cluster.cores) == 0 {
+		return errors.New("give --cores")
+	}
+	folder, err := openAuthorityOf(dir, client.Credentials.Cluster())
+	if err != nil {
+		return err
+	}
+	founded, err := client.Found(ctx, folder, cluster.cores, c.Timeout)
+	if err != nil {
+		return err
+	}
+	if epoch := founded.History.Epoch; founded.Signed {
+		fmt.Printf("founded   epoch %d, whose own commands begin at index %d\n", epoch.Number, epoch.FirstIndex)
+	} else {
+		fmt.Println("note      no core waits for a signature, so none was made")
+	}
+	if len(founded.Ended) > 0 {
+		fmt.Printf("replaced  the history of %s; stop each, and empty its data folder before it is a core again\n", strings.Join(founded.Ended, ", "))
+	}
+	if len(founded.Silent) > 0 {
+		fmt.Printf("silent    %s; a core there with an earlier history stops when any node or client tells it of this one\n", strings.Join(founded.Silent, ", "))
+	}
+	return nil
+}
+
+func openAuthorityOf(dir, cluster string) (*admin.Folder, error) {
+	folder, err := admin.OpenFolder(dir)
+	if err == nil && folder.Cluster() != cluster {
+		err = fmt.Errorf("%s is the authority of %s, and the credentials are of %s", dir, folder.Cluster(), cluster)
+	}
+	return folder, err
+}
+
+// draftSigned drafts a log in dataDir. Unless authority is "", it then does for that folder what "tidewater found"
+// does for a running core. It opens the authority first, so that a wrong one leaves no log behind.
+func draftSigned(authority, cluster, dataDir string, draft func() error) error {
+	if authority == "" {
+		return draft()
+	}
+	folder, err := openAuthorityOf(authority, cluster)
+	if err != nil {
+		return err
+	}
+	if err := draft(); err != nil {
+		return err
+	}
+	if err := revocation.Copy(authority, dataDir); err != nil {
+		return err
+	}
+	err = store.Authorize(vfs.OS{}, dataDir, func(origin record.Origin) (record.Manifest, error) {
+		return folder.SignNext(record.Manifest{Origin: origin})
+	})
+	if err == nil {
+		fmt.Printf("signed    by the authority in %s; this history replaces the cluster's once its cores have met\n", authority)
+	}
+	return err
+}
