@@ -203,3 +203,21 @@ func TestARetentionThatADiskCannotHoldIsWarnedOfAtOnce(t *testing.T) {
 		}
 	})
 }
+
+func TestARestoredClusterGoesByItsOwnRetentions(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3)
+		short := store.Retention{Age: 20 * time.Second}
+		c.retainOnAll(short)
+		c.submitApart(c.dial(), 2)
+		time.Sleep(stream.Promise) // The leader puts the retentions on record.
+		backup := c.backUp()
+		c.stop(0, 1, 2)
+		time.Sleep(2 * short.Age)
+		c.restore(backup, 0, 1, 2)
+		c.submitApart(c.dial(), 1)
+		c.keepsAll(0, 1, 2)
+		c.retainOnAll(short)
+		c.awaitOldest(0, 3)
+	})
+}

@@ -161,23 +161,29 @@ func TestALeftoverGoesOnceEveryRetentionHasPassedIt(t *testing.T) {
 	})
 }
 
+// goOnAndTrimAlone has the first two cores go on to index 14, and delete by themselves all before 13.
+func (c *cluster) goOnAndTrimAlone(client *tidewater.Client) {
+	c.t.Helper()
+	for len(c.committed) < 14 { // Each start begins a segment.
+		c.submit(client, 2, 1)
+		for i := range 2 {
+			c.must(c.cores[i].Checkpoint(c.ctx))
+			c.retainOn(i, store.Retention{})
+			c.awaitReady(i)
+		}
+	}
+	c.stop(0, 1)
+	for i := range 2 {
+		c.trimAlone(i, 13)
+		c.start(i)
+	}
+}
+
 func TestACheckpointDeletesNoCommandThatNobodyGaveUp(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		c := inSegments(t)
 		c.stop(2)
-		for client := c.dial(); len(c.committed) < 14; { // Each start begins a segment.
-			c.submit(client, 2, 1)
-			for i := range 2 {
-				c.must(c.cores[i].Checkpoint(c.ctx))
-				c.retainOn(i, store.Retention{})
-				c.awaitReady(i)
-			}
-		}
-		c.stop(0, 1)
-		for i := range 2 {
-			c.trimAlone(i, 14)
-			c.start(i)
-		}
+		c.goOnAndTrimAlone(c.dial())
 		for range 2 {
 			c.start(2)
 			c.awaitReady(2)
@@ -200,4 +206,30 @@ func TestAShortCoreSaysSo(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		uneven(t, 1).awaitNote(1, "core-2 had deleted the commands 1 to 6")
 	})
+}
+
+func TestDamageCostsALeftoverNoOtherCommand(t *testing.T) {
+	for name, damaged := range map[string]uint64{"its first command": 1, "a later one": 3} {
+		virtual.Run(t, name, func(t *testing.T) {
+			c := newCluster(t, 3)
+			client := c.dial()
+			for index := range 4 {
+				c.submit(client, 1, 77+index)
+				c.check(2, uint64(index+1))
+			}
+			c.awaitStored(2)
+			c.stop(2)
+			c.goOnAndTrimAlone(client)
+			c.spoilCommand(2, damaged, false)
+			c.start(2)
+			c.awaitReady(2)
+			c.check(2, 13)
+			c.awaitNote(0, "core-3 has the commands 1 to ")
+			time.Sleep(stream.Promise) // A trim would come within this.
+			c.stop(2)
+			if indexes, err := c.exported(2, 4); !slices.Contains(indexes, 4) {
+				t.Errorf("from index 4, its folder gives %v, and %v", indexes, err)
+			}
+		})
+	}
 }
