@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"os/exec"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -46,6 +47,23 @@ func TestSubmitInASessionCommitsEachLineOnce(t *testing.T) {
 	succeeds(t, "", "submit", "--dir", dir, "--end-session", "import", "--yes")
 	succeeds(t, commandLines(33, 33), in...)
 	equal(t, "the log", succeeds(t, "", "tail", "--dir", dir, "--count", "33"), commandLines(1, 33))
+}
+
+func TestASessionDoesNotSendAgainWhatARestoreUndidUntilItIsToldTo(t *testing.T) {
+	s := newSite(t)
+	in := []string{"submit", "--dir", s.Dir, "--session", "import"}
+	succeeds(t, "kept\n", in...)
+	s.backup = t.TempDir()
+	succeeds(t, "", "backup", "--data-dir", s.Nodes[0].DataDir, "--to", s.backup)
+	succeeds(t, "kept\nmistake\n", in...)
+	s.restore(0, 1, 2)
+
+	refused := finish(t, program(t, in...), "kept\nmistake\n")
+	told := regexp.MustCompile(`ends at number 1 now.*--session-id (\d+)`).FindStringSubmatch(refused.stderr)
+	if refused.status != 1 || told == nil {
+		t.Fatalf("status %d: %s", refused.status, refused.stderr)
+	}
+	equal(t, "the next index", succeeds(t, "kept\ncorrected\n", append(in, "--session-id", told[1])...), "4\n")
 }
 
 func TestNodeClientGoesOnInASession(t *testing.T) {

@@ -25,10 +25,13 @@ func (c *client) askToReplace(turn uint64) {
 
 // hearOpening takes the verdict on the client's latest opening.
 func (c *client) hearOpening(o sequencer.Outcome) {
-	switch o.Verdict {
-	case sequencer.Superseded:
+	switch {
+	case o.Verdict == sequencer.Forgotten && c.id == 0 && c.w.check.rolledBack: // It accepts the restore.
+		c.id = o.Client
 		c.askToReplace(o.Turn)
-	case sequencer.Registered:
+	case o.Verdict == sequencer.Superseded:
+		c.askToReplace(o.Turn)
+	case o.Verdict == sequencer.Registered:
 		c.checkLastSeq(o)
 		c.origin = &sequencer.Origin{Client: o.Client, Turn: o.Turn, Call: o.Seq}
 		c.id, c.lastSeq = o.Client, o.Index
@@ -39,6 +42,12 @@ func (c *client) hearOpening(o sequencer.Outcome) {
 
 // checkLastSeq requires that a process is told exactly what its predecessors have committed.
 func (c *client) checkLastSeq(o sequencer.Outcome) {
+	if o.Index > 0 && c.id != o.Client {
+		c.w.fail(OneHistory, "client %d goes on in the session %d of another history, and is not told", c.id, o.Client)
+	}
+	if c.w.check.rolledBack {
+		return
+	}
 	committed := func(seq uint64) bool {
 		cmd := c.w.check.commands[commandName{o.Client, seq}]
 		return cmd != nil && cmd.index != 0
