@@ -44,7 +44,8 @@ type ClientOption = func(*submit.Config)
 // one does, and the application dials again.
 //
 // id is what [Client.ID] returned for the session before, or 0 the first time. Dial returns a [*HistoryError]
-// if the session is no longer that one, as after a restore. The id of a Client that had no session becomes that of a new one.
+// if the session is no longer that one, as after a restore.
+// The id of a Client that had no session becomes that of a new one.
 //
 // A name has 1 to 63 letters, digits, '.', '_' or '-', and belongs to the name in the credentials.
 func Session(name string, id uint64) ClientOption {

@@ -173,7 +173,9 @@ func (w *workload) pipeline(random *rand.Rand, site string, crashes bool) {
 }
 
 // sendInSession sends the command that must get some number.
-func (w *workload) sendInSession(client *tidewater.Client, site string, seq uint64, c command, committed *atomic.Uint64, failed *atomic.Bool) {
+func (w *workload) sendInSession(
+	client *tidewater.Client, site string, seq uint64, c command, committed *atomic.Uint64, failed *atomic.Bool,
+) {
 	id, data := client.ID(), c.bytes()
 	a := begin(site, c.number, data)
 	w.send(client, data, func(r tidewater.Result) {

@@ -39,3 +39,18 @@ match the rest. So the slot with the first batch of format 5 first ends the open
 
 The old rules looked smaller than they were. A note is in its block only if it changed a trail, so all seven fields of a trail must still be joined as before. Eviction went by the number
 of remembered indexes, which luckily follows from the last number. The test hashes 16,000 blocks of random old batches, and its hash comes from the released sequencer.
+
+## Figures
+
+| | before | after |
+| --- | --- | --- |
+| Table for 1,500 busy clients | 125 MB | under 48 KB, with names |
+| Most log under a retention of 100 MB, with those clients | 1.8 GB | 414 MB |
+| `BenchmarkApply`, ns a command, six alternating runs on a busy machine | 264 to 310 | 267 to 315 |
+
+## Wrong guesses
+
+- That a caller without the turn should get no answer at all. But any reader knows a command's client and number, and a repeat under those must return its index. Only new numbers need the turn.
+- That the one-call `Open` could retry until it wins. A call that its process has given up on would then shut that process out. It now tries once.
+- That a block which cannot be read means *expired*. One damaged disk would then have broken the window, so a search waits for the repair.
+- That `submit --session` could skip lines unseen. Run with another input, it would drop commands and exit 0. It now sends the last few again, which compares their bytes.

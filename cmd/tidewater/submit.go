@@ -139,7 +139,7 @@ func (s *submission) send(ctx context.Context, commands iter.Seq2[[]byte, error]
 		}
 	}
 	if read < committed {
-		return fmt.Errorf("the session has %d commands, and the input only %d: give the same input from its start", committed, read)
+		return fmt.Errorf("the session has %d commands, and the input only %d: %s", committed, read, sameInput)
 	}
 	return errAllSent
 }

@@ -14,6 +14,8 @@ import (
 // comparedCommands is how many of a session's last commands are sent again, to catch another input than before.
 const comparedCommands = 16
 
+const sameInput = "give it the same input from its start, or use another name"
+
 type sessionFlags struct {
 	Session    *string `help:"Submit each command once, however often this runs: skip those that earlier runs under this name committed. Give the same input from its start." placeholder:"NAME" xor:"session"`
 	SessionID  uint64  `help:"The session's id, as an earlier run printed it. Fail if the cores no longer have that session." placeholder:"ID"`
@@ -64,7 +66,7 @@ func (c *submitCommand) skip(ctx context.Context, client *submit.Client, line ui
 	case err == nil || errors.Is(err, tidewater.ErrExpired):
 		return nil
 	case errors.Is(err, tidewater.ErrConflict) && errors.Is(err, tidewater.ErrRefused):
-		return errors.New("the session has other bytes there: give it the same input from its start, or use another name")
+		return errors.New("the session has other bytes there: " + sameInput)
 	default:
 		return fmt.Errorf("an earlier run committed it, but it cannot be compared now: %w", err)
 	}

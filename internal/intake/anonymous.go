@@ -86,22 +86,22 @@ func (a *anonymous) close() {
 // Opener returns a way straight to this intake, for a name in credentials.
 func (in *Intake) Opener(name string) submit.Opener {
 	return func(ctx context.Context, _ string) (submit.Stream, error) {
-		call := &localCall{in: in, session: in.open(name)}
+		call := &localCall{in: in, caller: in.open(name)}
 		call.ctx, call.stop = context.WithCancelCause(ctx)
-		context.AfterFunc(call.ctx, func() { in.end(call.session) })
+		context.AfterFunc(call.ctx, func() { in.end(call.caller) })
 		return call, nil
 	}
 }
 
 type localCall struct {
-	in      *Intake
-	session *session
-	ctx     context.Context
-	stop    context.CancelCauseFunc
+	in     *Intake
+	caller *caller
+	ctx    context.Context
+	stop   context.CancelCauseFunc
 }
 
 func (c *localCall) Send(request *v1.PipelineRequest) error {
-	err := c.in.accept(c.ctx, c.session, proto.CloneOf(request), false)
+	err := c.in.accept(c.ctx, c.caller, proto.CloneOf(request), false)
 	if err != nil {
 		c.stop(err)
 	}
@@ -109,5 +109,5 @@ func (c *localCall) Send(request *v1.PipelineRequest) error {
 }
 
 func (c *localCall) Receive() (*v1.PipelineResponse, error) {
-	return c.in.await(c.ctx, c.session, nil)
+	return c.in.await(c.ctx, c.caller, nil)
 }

@@ -15,12 +15,12 @@ const (
 	maxAnswers    = 2 * sequencer.RetryWindow
 	holderAnswers = 16 * maxAnswers
 	floorAnswers  = 64
-	// holderUnanswered bounds the commands whose digests a holder's sessions keep. It
+	// holderUnanswered bounds the commands whose digests a holder's callers keep. It
 	// is several times what the queue and the open batches hold.
 	holderUnanswered = 1 << 21
 )
 
-// unanswered is a command that a session has sent. An outcome names only a number,
+// unanswered is a command that a caller has sent. An outcome names only a number,
 // under which another caller may have sent other bytes.
 type unanswered struct {
 	digest sequencer.Digest
@@ -37,7 +37,7 @@ func digestsOf(commands [][]byte) []sequencer.Digest {
 }
 
 // expect notes an attempt at commands with consecutive numbers.
-func (s *session) expect(first uint64, digests []sequencer.Digest) error {
+func (s *caller) expect(first uint64, digests []sequencer.Digest) error {
 	if s.sent == nil {
 		s.sent = map[uint64]unanswered{}
 	}
@@ -56,8 +56,8 @@ func (s *session) expect(first uint64, digests []sequencer.Digest) error {
 	return nil
 }
 
-// settle returns a command, if the session waits for it, and ends that wait.
-func (s *session) settle(seq uint64) (command unanswered, sent bool) {
+// settle returns a command, if the caller waits for it, and ends that wait.
+func (s *caller) settle(seq uint64) (command unanswered, sent bool) {
 	if command, sent = s.sent[seq]; sent {
 		delete(s.sent, seq)
 		s.holder.unanswered--
@@ -67,7 +67,7 @@ func (s *session) settle(seq uint64) (command unanswered, sent bool) {
 }
 
 // judged notes a verdict on one attempt at a command that another may yet get committed.
-func (s *session) judged(seq uint64) {
+func (s *caller) judged(seq uint64) {
 	if command := s.sent[seq]; command.due > 0 {
 		command.due--
 		s.sent[seq], s.due = command, s.due-1
@@ -83,8 +83,8 @@ var verdicts = [...]v1.Verdict{
 	sequencer.Superseded: v1.Verdict_VERDICT_SUPERSEDED,
 }
 
-// hear passes on an outcome of a session's client.
-func (in *Intake) hear(s *session, o *sequencer.Outcome) {
+// hear passes on an outcome of a caller's client.
+func (in *Intake) hear(s *caller, o *sequencer.Outcome) {
 	if (o.Holder != 0 && o.Holder != s.holder.id) || o.Turn != s.turn {
 		return
 	}
@@ -110,8 +110,8 @@ func (in *Intake) hear(s *session, o *sequencer.Outcome) {
 	}
 }
 
-// used answers a command whose number is used. It is acknowledged if the session sent those very bytes.
-func (s *session) used(seq uint64, o *sequencer.Outcome) {
+// used answers a command whose number is used. It is acknowledged if the caller sent those very bytes.
+func (s *caller) used(seq uint64, o *sequencer.Outcome) {
 	own, sent := s.settle(seq)
 	if !sent {
 		return
@@ -132,7 +132,7 @@ func (s *session) used(seq uint64, o *sequencer.Outcome) {
 	s.answer(&v1.Answer{Verdict: verdict, FirstSeq: seq, Count: 1, Index: index})
 }
 
-func (s *session) answer(a *v1.Answer) {
+func (s *caller) answer(a *v1.Answer) {
 	r := s.response()
 	if n := len(r.Answers); n >= maxAnswers || n >= floorAnswers && s.holder.answers >= holderAnswers {
 		r.Resend = true
@@ -142,8 +142,8 @@ func (s *session) answer(a *v1.Answer) {
 	r.Answers = append(r.Answers, a)
 }
 
-// drop tells a session that an attempt of its own will not be logged.
-func (s *session) drop(verdict v1.Verdict, first uint64, count int) {
+// drop tells a caller that an attempt of its own will not be logged.
+func (s *caller) drop(verdict v1.Verdict, first uint64, count int) {
 	for seq := first; seq < first+uint64(count); seq++ {
 		if command := s.sent[seq]; command.attempts > 1 {
 			command.attempts--
@@ -165,7 +165,7 @@ func (in *Intake) unlocked(run func()) {
 }
 
 // refuse turns an attempt down. Those of its numbers that are used are answered, which takes no room on the disk.
-func (in *Intake) refuse(s *session, from sequencer.Origin, first uint64, count int) {
+func (in *Intake) refuse(s *caller, from sequencer.Origin, first uint64, count int) {
 	var used []sequencer.Outcome
 	in.unlocked(func() { used = in.core.Recall(from, first, count) })
 	if s.ended {

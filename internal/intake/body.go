@@ -19,7 +19,7 @@ import (
 
 // visit is what an HTTP call has in its context.
 type visit struct {
-	session *session
+	caller *caller
 	// body is nil unless the request is made of envelopes.
 	body *envelopes
 }
@@ -28,20 +28,20 @@ type visitKey struct{}
 
 func visitOf(ctx context.Context) visit { return ctx.Value(visitKey{}).(visit) }
 
-// withSession gives each HTTP call a session, which claims each message before
+// withCaller gives each HTTP call a caller, which claims each message before
 // Connect reads it.
-func (in *Intake) withSession(handler http.Handler) http.Handler {
+func (in *Intake) withCaller(handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		v, ctx := visit{session: in.open(rpc.Caller(r.Context()).Name)}, r.Context()
-		defer in.end(v.session)
-		defer in.join(v.session, r.RemoteAddr)()
+		v, ctx := visit{caller: in.open(rpc.Caller(r.Context()).Name)}, r.Context()
+		defer in.end(v.caller)
+		defer in.join(v.caller, r.RemoteAddr)()
 		body := newUpload(w, r.Body, in.uploadPatience)
 		defer body.end()
 		// admit's error ends the call, as the error of a read.
 		admit := func(bytes int64) error {
 			err := tooLarge(bytes)
 			if err == nil {
-				err = in.claim(ctx, v.session, int(bytes))
+				err = in.claim(ctx, v.caller, int(bytes))
 			}
 			if err != nil && r.ProtoMajor == 1 {
 				drain(w, body.ReadCloser)

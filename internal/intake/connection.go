@@ -20,8 +20,8 @@ type connection struct {
 	isShared bool
 }
 
-// join counts a session among the calls of the connection from an address, until leave.
-func (in *Intake) join(s *session, address string) (leave func()) {
+// join counts a caller among the calls of the connection from an address, until leave.
+func (in *Intake) join(s *caller, address string) (leave func()) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	c := in.connections[address]
@@ -44,7 +44,7 @@ func (in *Intake) join(s *session, address string) (leave func()) {
 
 // overdraw grants a claim that cannot wait. A holder may so come to the whole limit,
 // and all together to twice that.
-func (m *memory) overdraw(s *session, bytes int) error {
+func (m *memory) overdraw(s *caller, bytes int) error {
 	if h := s.holder; !m.fits(h, bytes) && (h.claimed+bytes > m.limit || m.claimed+bytes > 2*m.limit) {
 		return rpc.Refusal(connect.CodeResourceExhausted, fmt.Errorf(
 			"%w: over the limit of %d MiB of messages at once, for calls that share a connection", submit.ErrRefused, m.limit>>20))

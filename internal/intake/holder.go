@@ -20,13 +20,13 @@ const (
 )
 
 // holder is all that comes under one name of credentials, however many
-// connections and client ids it uses. It exists while it has a session.
+// connections and client ids it uses. It exists while it has a caller.
 type holder struct {
-	id       sequencer.Holder
-	sessions int
-	// answers counts those that its sessions have gathered or are sending.
+	id      sequencer.Holder
+	callers int
+	// answers counts those that its callers have gathered or are sending.
 	answers int
-	// unanswered counts the commands whose digests its sessions keep.
+	// unanswered counts the commands whose digests its callers keep.
 	unanswered int
 
 	// Its part of the queue.
@@ -45,7 +45,7 @@ type holder struct {
 
 // claim is a wish to read a message.
 type claim struct {
-	session *session
+	caller  *caller
 	bytes   int
 	due     int64 // in holder.paced
 	granted chan struct{}
@@ -71,12 +71,12 @@ func (m *memory) release(h *holder, bytes int) {
 		c := h.claims[0]
 		h.paced += int64(c.bytes / len(h.claims))
 		h.claims[0], h.claims = nil, h.claims[1:]
-		m.grant(c.session, c.bytes)
+		m.grant(c.caller, c.bytes)
 		close(c.granted)
 	}
 }
 
-func (m *memory) grant(s *session, bytes int) {
+func (m *memory) grant(s *caller, bytes int) {
 	s.claimed += bytes
 	m.charge(s.holder, bytes)
 }
@@ -87,18 +87,18 @@ func (m *memory) charge(h *holder, bytes int) {
 	m.claimed, h.claimed = m.claimed+bytes, h.claimed+bytes
 }
 
-// giveBack releases what a session has claimed and not queued, and drops its wish for more.
-func (m *memory) giveBack(s *session) {
+// giveBack releases what a caller has claimed and not queued, and drops its wish for more.
+func (m *memory) giveBack(s *caller) {
 	h, bytes := s.holder, s.claimed
 	if s.claimed = 0; s.holding {
-		h.claims = slices.DeleteFunc(h.claims, func(c *claim) bool { return c.session == s })
+		h.claims = slices.DeleteFunc(h.claims, func(c *claim) bool { return c.caller == s })
 	}
 	m.release(h, bytes)
 }
 
-// claim waits until a session may read a message of some size. The message
+// claim waits until a caller may read a message of some size. The message
 // stays with its sender meanwhile.
-func (in *Intake) claim(ctx context.Context, s *session, bytes int) error {
+func (in *Intake) claim(ctx context.Context, s *caller, bytes int) error {
 	if bytes <= freeBytes {
 		return nil
 	}
@@ -118,7 +118,7 @@ func (in *Intake) claim(ctx context.Context, s *session, bytes int) error {
 			return m.overdraw(s, bytes)
 		}
 	}
-	c := &claim{session: s, bytes: bytes, due: h.paced + int64(bytes), granted: make(chan struct{})}
+	c := &claim{caller: s, bytes: bytes, due: h.paced + int64(bytes), granted: make(chan struct{})}
 	behind, _ := slices.BinarySearchFunc(h.claims, c.due+1, func(c *claim, due int64) int { return cmp.Compare(c.due, due) })
 	h.claims = slices.Insert(h.claims, behind, c)
 	m.release(h, 0) // it may be the first now, and fit
@@ -133,8 +133,8 @@ func (in *Intake) claim(ctx context.Context, s *session, bytes int) error {
 	return err
 }
 
-// keep gives back all of a session's claim but what its decoded message holds.
-func (in *Intake) keep(s *session, bytes int) {
+// keep gives back all of a caller's claim but what its decoded message holds.
+func (in *Intake) keep(s *caller, bytes int) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	if spare := s.claimed - bytes; spare > 0 {

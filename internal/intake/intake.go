@@ -54,7 +54,7 @@ type Intake struct {
 	// uploadPatience is the constant of that name, but in tests.
 	uploadPatience time.Duration
 
-	mu        sync.Mutex // guards all below, and the fields of every session and holder
+	mu        sync.Mutex // guards all below, and the fields of every caller and holder
 	state     State
 	lastIndex uint64
 	// clientFloor is below the ids that are asked for now.
@@ -63,14 +63,14 @@ type Intake struct {
 	cores      []string
 	coresCount int
 	queue      queue
-	sessions   map[*session]struct{}
+	callers    map[*caller]struct{}
 	holders    map[sequencer.Holder]*holder
 	// connections holds those of HTTP that have a call, by their remote address.
 	connections map[string]*connection
-	// listeners holds the sessions that want each client's outcomes.
-	listeners map[stream.ClientID][]*session
-	// registering holds the sessions that wait for the verdict on an opening, by their request's number.
-	registering map[uint64]*session
+	// listeners holds the callers that want each client's outcomes.
+	listeners map[stream.ClientID][]*caller
+	// registering holds the callers that wait for the verdict on an opening, by their request's number.
+	registering map[uint64]*caller
 	// registeredAt is when the last of them was queued.
 	registeredAt time.Time
 	// misses has an entry for each holder whose search runs, with what waits for the next.
@@ -89,9 +89,9 @@ func New(core Core) *Intake {
 		queue:          queue{memory: memory{limit: claimBytes}},
 		holders:        map[sequencer.Holder]*holder{},
 		connections:    map[string]*connection{},
-		sessions:       map[*session]struct{}{},
-		listeners:      map[stream.ClientID][]*session{},
-		registering:    map[uint64]*session{},
+		callers:        map[*caller]struct{}{},
+		listeners:      map[stream.ClientID][]*caller{},
+		registering:    map[uint64]*caller{},
 		misses:         map[sequencer.Holder][]sequencer.Outcome{},
 	}
 }
@@ -158,7 +158,7 @@ func (in *Intake) tell(outcomes []sequencer.Outcome) {
 }
 
 func (in *Intake) abandon() {
-	for s := range in.sessions {
+	for s := range in.callers {
 		if s.listening || s.opening != nil {
 			in.withdraw(s)
 			s.response().Resend = true
@@ -178,7 +178,7 @@ func (in *Intake) SetState(state State) {
 	if !news {
 		return // the new reason goes out with the next response
 	}
-	for s := range in.sessions {
+	for s := range in.callers {
 		s.response()
 		if state.refuses() {
 			in.dropQueued(s, v1.Verdict_VERDICT_REFUSED)
@@ -198,7 +198,7 @@ func (in *Intake) SetCores(addresses []string) {
 		return
 	}
 	in.cores, in.coresCount = addresses, in.coresCount+1
-	for s := range in.sessions {
+	for s := range in.callers {
 		s.response()
 	}
 }

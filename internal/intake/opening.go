@@ -11,15 +11,15 @@ import (
 
 // register queues a request for an id or a turn. It also serves while commands are refused, since the application that
 // could free the disk by a snapshot has to start first. But then it is slow, so that openings cannot fill the disk.
-func (in *Intake) register(s *session, r *v1.PipelineRequest) {
+func (in *Intake) register(s *caller, r *v1.PipelineRequest) {
 	switch {
 	case in.state.refuses() && time.Since(in.registeredAt) < stream.Promise/20:
 		s.response() // which carries the state
 	case s.opening == nil:
 		open := r.GetOpen()
 		s.opening = &sequencer.Opening{
-			Request: rand.Uint64(), Owner: s.holder.id,
-			Name: open.GetSession(), Client: stream.ClientID(open.GetClient()), End: open.GetEnd(), Replaces: r.GetReplaces(),
+			Request: rand.Uint64(), Owner: s.holder.id, Replaces: r.GetReplaces(),
+			Name: open.GetSession(), Client: stream.ClientID(open.GetClient()), End: open.GetEnd(),
 		}
 		in.registeredAt, in.registering[s.opening.Request] = time.Now(), s
 		in.queue.add(registrations, run{from: s, commands: [][]byte{nil}, opening: s.opening})
@@ -27,7 +27,7 @@ func (in *Intake) register(s *session, r *v1.PipelineRequest) {
 	}
 }
 
-func (in *Intake) endRegistration(s *session) {
+func (in *Intake) endRegistration(s *caller) {
 	in.queue.remove(registrations, s)
 	delete(in.registering, s.opening.Request)
 	s.opening = nil

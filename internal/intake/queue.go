@@ -21,7 +21,7 @@ const (
 
 // run is commands with consecutive numbers, from one request. An opening has one empty command in its place.
 type run struct {
-	from     *session
+	from     *caller
 	firstSeq uint64
 	commands [][]byte
 	origin   *sequencer.Origin
@@ -107,8 +107,8 @@ func (q *queue) add(client stream.ClientID, r run) {
 	q.resize(l, bytes)
 }
 
-// remove takes out, and returns, what a session has waiting in a client's line.
-func (q *queue) remove(client stream.ClientID, from *session) (removed []run) {
+// remove takes out, and returns, what a caller has waiting in a client's line.
+func (q *queue) remove(client stream.ClientID, from *caller) (removed []run) {
 	l := from.holder.lines[client]
 	if l == nil {
 		return nil

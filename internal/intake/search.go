@@ -9,7 +9,7 @@ import (
 	"tidewater.example/tidewater/internal/stream"
 )
 
-// A search waits for a block that is damaged or not yet written, unless that lasts so long that no core seems to have it.
+// A search waits for a block that is damaged or not yet written, until no core seems to have it.
 const (
 	rereadEvery = stream.Promise / 20
 	mostRereads = 300

@@ -20,15 +20,17 @@ import (
 // maxCalls bounds the calls in progress over HTTP.
 const maxCalls = 2048
 
+var errNoTurn = errors.New("this client is a session: give the turn that Open returns")
+
 // Mount serves SubmitService on a node, over HTTP and as frames.
 func (in *Intake) Mount(n *node.Node) {
 	// Commands are opaque, and compressing an answer costs more than sending it.
 	// Connect would also inflate a request to its end, however far past the limit.
 	path, handler := tidewaterv1connect.NewSubmitServiceHandler(service{in},
 		connect.WithCompression("gzip", nil, nil), countingCodecs())
-	n.Mount(path, in.withSession(handler), rpc.Access{
+	n.Mount(path, in.withCaller(handler), rpc.Access{
 		Roles: []identity.Role{identity.Client, identity.Operator}, MaxCalls: maxCalls,
-		Endless: path, // withSession bounds each message
+		Endless: path, // withCaller bounds each message
 	})
 	n.Handle(node.Submit, in.serveFrames)
 }
@@ -36,7 +38,7 @@ func (in *Intake) Mount(n *node.Node) {
 func (in *Intake) serveFrames(conn *transport.Conn) {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
-	go func() { // a session that waits for room reads nothing, so it needs telling
+	go func() { // a caller that waits for room reads nothing, so it needs telling
 		<-conn.Done()
 		cancel()
 	}()
@@ -50,16 +52,16 @@ func (in *Intake) serveFrames(conn *transport.Conn) {
 	}
 }
 
-// service is SubmitService, for calls that have a session.
+// service is SubmitService, for calls that have a caller.
 type service struct{ in *Intake }
 
 func (v service) Pipeline(ctx context.Context, call *connect.BidiStream[v1.PipelineRequest, v1.PipelineResponse]) error {
 	visit := visitOf(ctx)
-	return v.in.serve(ctx, visit.session, httpCall{call, visit.body})
+	return v.in.serve(ctx, visit.caller, httpCall{call, visit.body})
 }
 
 func (v service) Register(ctx context.Context, _ *connect.Request[v1.RegisterRequest]) (*connect.Response[v1.RegisterResponse], error) {
-	v.in.keep(visitOf(ctx).session, 0)
+	v.in.keep(visitOf(ctx).caller, 0)
 	r, err := v.exchange(ctx, &v1.PipelineRequest{Register: true}, func(r *v1.PipelineResponse) (*v1.PipelineRequest, bool) {
 		return nil, r.GetRegistered() != 0
 	})
@@ -69,22 +71,28 @@ func (v service) Register(ctx context.Context, _ *connect.Request[v1.RegisterReq
 	return connect.NewResponse(&v1.RegisterResponse{Client: r.GetRegistered()}), nil
 }
 
-// Open asks until it has replaced the session's turn. It stops when its caller has gone, who may have opened it elsewhere.
-func (v service) Open(ctx context.Context, request *connect.Request[v1.OpenRequest]) (*connect.Response[v1.OpenResponse], error) {
-	v.in.keep(visitOf(ctx).session, 0)
-	r, err := v.exchange(ctx, &v1.PipelineRequest{Open: request.Msg}, func(r *v1.PipelineResponse) (*v1.PipelineRequest, bool) {
+// Open learns the session's turn, and tries once to replace it. If somebody has come in between, that may
+// be this very process, which has given up on this call and asked another core.
+func (v service) Open(
+	ctx context.Context, request *connect.Request[v1.OpenRequest],
+) (*connect.Response[v1.OpenResponse], error) {
+	v.in.keep(visitOf(ctx).caller, 0)
+	follow := func(r *v1.PipelineResponse) (*v1.PipelineRequest, bool) {
 		opened := r.GetOpened()
-		if opened.GetVerdict() == v1.Verdict_VERDICT_SUPERSEDED {
+		if opened.GetVerdict() == v1.Verdict_VERDICT_SUPERSEDED && opened.GetReplaces() == 0 {
 			return &v1.PipelineRequest{Open: request.Msg, Replaces: opened.GetSession().GetTurn()}, false
 		}
 		return nil, opened != nil
-	})
+	}
+	r, err := v.exchange(ctx, &v1.PipelineRequest{Open: request.Msg}, follow)
 	if err != nil {
 		return nil, err
 	}
 	switch opened := r.GetOpened(); opened.GetVerdict() {
 	case v1.Verdict_VERDICT_COMMITTED:
 		return connect.NewResponse(opened.GetSession()), nil
+	case v1.Verdict_VERDICT_SUPERSEDED:
+		return nil, connect.NewError(connect.CodeAborted, errors.New("another call opened the session meanwhile"))
 	case v1.Verdict_VERDICT_FORGOTTEN:
 		now := &v1.OpenResponse{Client: opened.GetSession().GetClient(), LastSeq: opened.GetSession().LastSeq}
 		return nil, rpc.WithDetail(connect.NewError(connect.CodeNotFound, submit.OpenError(request.Msg, opened)), now)
@@ -97,7 +105,7 @@ func (v service) Open(ctx context.Context, request *connect.Request[v1.OpenReque
 
 func (v service) Submit(ctx context.Context, request *connect.Request[v1.SubmitRequest]) (*connect.Response[v1.SubmitResponse], error) {
 	client, seq, data := request.Msg.GetClient(), request.Msg.GetSeq(), request.Msg.GetData()
-	v.in.keep(visitOf(ctx).session, len(data))
+	v.in.keep(visitOf(ctx).caller, len(data))
 	if client == 0 && seq == 0 && request.Msg.GetTurn() == 0 {
 		return v.submitAnonymously(ctx, data)
 	}
@@ -127,7 +135,7 @@ func (v service) Submit(ctx context.Context, request *connect.Request[v1.SubmitR
 		return nil, connect.NewError(connect.CodeAlreadyExists, submit.ErrConflict)
 	case v1.Verdict_VERDICT_SUPERSEDED:
 		if attempt.GetTurn() == 0 {
-			return nil, connect.NewError(connect.CodeAlreadyExists, errors.New("this client is a session: give the turn that Open returns"))
+			return nil, connect.NewError(connect.CodeAlreadyExists, errNoTurn)
 		}
 		return nil, connect.NewError(connect.CodeAlreadyExists, submit.ErrSuperseded)
 	case v1.Verdict_VERDICT_FOREIGN:
@@ -145,7 +153,7 @@ func (v service) exchange(ctx context.Context, request *v1.PipelineRequest,
 	if state := v.in.currentState(); state.away() || (state.refuses() && len(request.GetCommands()) == 0) {
 		return nil, state.refusal()
 	}
-	s := visitOf(ctx).session
+	s := visitOf(ctx).caller
 	ctx, cancel := context.WithTimeout(ctx, maxUnaryWait)
 	defer cancel()
 	var settled bool
@@ -180,7 +188,7 @@ func (v service) submitAnonymously(ctx context.Context, data []byte) (*connect.R
 	}
 	ctx, cancel := context.WithTimeout(ctx, maxUnaryWait)
 	defer cancel()
-	client, result := v.in.anonymous.submit(ctx, v.in, visitOf(ctx).session.name, data)
+	client, result := v.in.anonymous.submit(ctx, v.in, visitOf(ctx).caller.name, data)
 	switch {
 	case result.Err == nil:
 		return connect.NewResponse(&v1.SubmitResponse{Index: result.Index, Client: client, Seq: result.Seq}), nil

@@ -139,6 +139,25 @@ func TestSubmitSaysEarlyOnlyOfItsOwnAttempt(t *testing.T) {
 	c.expectLog("a", "b", "c", "d", "e", "f")
 }
 
+func TestAnOpenThatWasOvertakenShutsNobodyOut(t *testing.T) {
+	c := newCluster(t, 1, sequencer.DefaultLimits)
+	c.opened(0).Close()
+	service, ended := c.listen()(identity.Client), make(chan error)
+	go func() {
+		_, err := service.Open(t.Context(), connect.NewRequest(&v1.OpenRequest{Session: "billing"}))
+		ended <- err
+	}()
+	c.order(c.taken())
+	late := c.taken()
+	successor := c.opened(0)
+	c.order(late)
+	c.serve()
+	if err := <-ended; connect.CodeOf(err) != connect.CodeAborted {
+		t.Errorf("got %v", err)
+	}
+	expectCommit(t, <-c.send(successor, "a"), 1, 1)
+}
+
 func TestUnarySessions(t *testing.T) {
 	limits := sequencer.DefaultLimits
 	limits.Sessions = 16

@@ -84,7 +84,8 @@ func Search(miss Outcome, read func(number uint64) (stream.Block, error)) (outco
 		}
 	}
 	for i, command := range found {
-		next := Outcome{Holder: miss.Holder, Client: miss.Client, Turn: miss.Turn, Seq: miss.Seq + uint64(i), Index: command.index}
+		next := Outcome{Holder: miss.Holder, Client: miss.Client, Turn: miss.Turn, Seq: miss.Seq + uint64(i)}
+		next.Index = command.index
 		if command.index == 0 {
 			next.Verdict = Expired
 		}

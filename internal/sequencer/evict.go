@@ -30,7 +30,9 @@ func (t *table) evict(used use, fair bool) use {
 			unnamed, owners[c.owner] = append(unnamed, c), t.plus(owners[c.owner], c, 1)
 		}
 	}
-	slices.SortFunc(unnamed, func(a, b *client) int { return cmp.Or(cmp.Compare(a.lastBlock, b.lastBlock), byID(a, b)) })
+	slices.SortFunc(unnamed, func(a, b *client) int {
+		return cmp.Or(cmp.Compare(a.lastBlock, b.lastBlock), byID(a, b))
+	})
 	share := use{t.limits.Clients / 2 / len(owners), t.limits.Indexes / 2 / len(owners)}
 	for _, c := range unnamed {
 		clients, indexes := over(7)

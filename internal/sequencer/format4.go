@@ -254,7 +254,8 @@ func (t *table) takeRequests(block stream.Block) {
 func (t *table) finishEarlier() {
 	e := t.earlier
 	for _, c := range e.takenOver {
-		e.trails[c.id] = e.trails[c.id].join(trail{refusedAt: c.lastSeq, twinAt: c.lastSeq, timedOutFrom: min(c.lastSeq, 1)})
+		anything := trail{refusedAt: c.lastSeq, twinAt: c.lastSeq, timedOutFrom: min(c.lastSeq, 1)}
+		e.trails[c.id] = e.trails[c.id].join(anything)
 	}
 	used := t.evict(use{len(t.clients), e.indexes}, e.noted)
 	if len(e.trails) > 2*len(t.clients) {
@@ -263,7 +264,7 @@ func (t *table) finishEarlier() {
 	*e = earlier{noted: e.noted, trails: e.trails, indexes: used.indexes}
 }
 
-// readClient reads what follows a client's last block in a table. Version 1 has no owner or digests, and only 4 a trail:
+// readClient reads what follows a client's last block. Version 1 has no owner or digests, and only 4 a trail:
 //
 //	count | owner (8) | trail | for each of count commands: index less the one before, digest (8)
 func (e *earlier) readClient(r *codec.Reader, c *client, version int, limits Limits) {
@@ -291,7 +292,9 @@ func (e *earlier) encoder() (version byte, appendClient func([]byte, *client) []
 	return 4, func(b []byte, c *client) []byte {
 		b = appendOwner(b, c)
 		a := trails[c.id]
-		for _, v := range [...]uint64{a.process, a.refusedAt, a.twinAt, a.timedOutFrom, a.retriedFrom, a.retriedTo, a.retriedBefore} {
+		for _, v := range [...]uint64{
+			a.process, a.refusedAt, a.twinAt, a.timedOutFrom, a.retriedFrom, a.retriedTo, a.retriedBefore,
+		} {
 			b = codec.AppendUint(b, v)
 		}
 		return b

@@ -214,7 +214,9 @@ func (s *Sequencer) takeCommand(outcomes []Outcome, run *run, payload []byte) (_
 }
 
 // admit judges a command of the client c, and appends the outcome. If it is fresh, it takes the next index.
-func (s *Sequencer) admit(outcomes []Outcome, c *client, from *Origin, seq uint64, key, data []byte) (_ []Outcome, fresh bool) {
+func (s *Sequencer) admit(
+	outcomes []Outcome, c *client, from *Origin, seq uint64, key, data []byte,
+) (_ []Outcome, fresh bool) {
 	var outcome Outcome
 	digest := s.table.judge(&outcome, c, from, seq)
 	fresh = outcome.Verdict == Committed && outcome.Index == 0

@@ -95,7 +95,9 @@ func (t *table) open(o Opening, floor stream.ClientID, block uint64) Outcome {
 }
 
 func answer(o Opening, verdict Verdict, c *client) Outcome {
-	return Outcome{Verdict: verdict, Opening: true, Seq: o.Request, Count: 1, Client: c.id, Turn: c.turn, Index: c.lastSeq}
+	return Outcome{
+		Verdict: verdict, Opening: true, Seq: o.Request, Count: 1, Client: c.id, Turn: c.turn, Index: c.lastSeq,
+	}
 }
 
 func (t *table) register(owner Holder, floor stream.ClientID, block uint64) *client {

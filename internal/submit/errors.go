@@ -18,7 +18,7 @@ var (
 	ErrForeign         = errors.New("the client id belongs to another name than the one in these credentials")
 	ErrForgotten       = errors.New("the cores do not know this client, or have lost commands of it")
 	ErrSequenceGap     = errors.New("the client's earlier commands are not all committed")
-	ErrTooManySessions = errors.New("the cores have too many sessions, or these credentials have: end those that are no longer used")
+	ErrTooManySessions = errors.New("no room for another session: end those that are no longer used")
 	ErrDenied          = errors.New("no core accepts this client")
 	ErrClosed          = errors.New("the client is closed")
 )
@@ -45,8 +45,9 @@ type HistoryError struct {
 
 func (e *HistoryError) Error() string {
 	if e.Client == 0 {
-		return fmt.Sprintf("the cores have no session %s, and no client with that id: it was ended or forgotten, or the "+
-			"cluster was restored or formatted since. To begin again at number 1, open it with the id 0", e.Session)
+		return fmt.Sprintf("the cores have no session %s, and no client with that id: it was ended or "+
+			"forgotten, or the cluster was restored or formatted since. "+
+			"To begin again at number 1, open it with the id 0", e.Session)
 	}
 	return fmt.Sprintf("the session %s was restored from a backup or begun anew, and ends at number %d now. "+
 		"To go on from there, open it with the id %d", e.Session, e.LastSeq, e.Client)

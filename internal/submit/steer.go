@@ -92,7 +92,8 @@ func (c *Client) askAnyway(now time.Duration) time.Duration {
 	}
 	if now >= c.askAt {
 		c.askAt = now + stream.Promise/4
-		if refusing := slices.DeleteFunc(slices.Clone(c.links), func(l *link) bool { return l.state != route.Refusing }); len(refusing) > 0 {
+		refusing := slices.DeleteFunc(slices.Clone(c.links), func(l *link) bool { return l.state != route.Refusing })
+		if len(refusing) > 0 {
 			l := refusing[rand.IntN(len(refusing))]
 			l.ask = true
 			l.wake.Raise()

@@ -30,8 +30,8 @@ const (
 
 var errClosing = connect.NewError(connect.CodeUnavailable, errors.New("the core is shutting down"))
 
-// session is one call's state.
-type session struct {
+// caller is the state of one call.
+type caller struct {
 	// wake is signalled when next is set.
 	wake   wake.Signal
 	holder *holder
@@ -58,7 +58,7 @@ type session struct {
 	due     int
 	// opening is the request for an id or a turn that has no verdict yet, or nil.
 	opening *sequencer.Opening
-	// holding says that the session waits for room; toldHolding, that the
+	// holding says that the caller waits for room; toldHolding, that the
 	// latest response said so.
 	holding, toldHolding bool
 	ended                bool
@@ -67,7 +67,7 @@ type session struct {
 }
 
 // response returns the next response, and sees to it that it is sent.
-func (s *session) response() *v1.PipelineResponse {
+func (s *caller) response() *v1.PipelineResponse {
 	if s.next == nil {
 		s.next = &v1.PipelineResponse{}
 		s.wake.Raise()
@@ -76,10 +76,10 @@ func (s *session) response() *v1.PipelineResponse {
 }
 
 // owed reports whether the caller waits for anything.
-func (s *session) owed() bool { return s.due > 0 || s.opening != nil }
+func (s *caller) owed() bool { return s.due > 0 || s.opening != nil }
 
-// open starts a session for a name in credentials.
-func (in *Intake) open(name string) *session {
+// open begins a call for a name in credentials.
+func (in *Intake) open(name string) *caller {
 	id := sequencer.HolderOf(name)
 	in.mu.Lock()
 	defer in.mu.Unlock()
@@ -88,13 +88,13 @@ func (in *Intake) open(name string) *session {
 		h = &holder{id: id, lines: map[stream.ClientID]*line{}}
 		in.holders[id] = h
 	}
-	s := &session{wake: wake.New(), holder: h, name: name, call: rand.Uint64()}
-	h.sessions++
-	in.sessions[s] = struct{}{}
+	s := &caller{wake: wake.New(), holder: h, name: name, call: rand.Uint64()}
+	h.callers++
+	in.callers[s] = struct{}{}
 	return s
 }
 
-func (in *Intake) end(s *session) {
+func (in *Intake) end(s *caller) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	in.queue.memory.giveBack(s)
@@ -102,14 +102,14 @@ func (in *Intake) end(s *session) {
 	h := s.holder
 	h.answers -= s.sending + len(s.next.GetAnswers())
 	s.ended, s.sending, s.next = true, 0, nil
-	delete(in.sessions, s)
-	if h.sessions--; h.sessions == 0 {
+	delete(in.callers, s)
+	if h.callers--; h.callers == 0 {
 		delete(in.holders, h.id)
 	}
 }
 
-// withdraw forgets all that a session has asked for.
-func (in *Intake) withdraw(s *session) {
+// withdraw forgets all that a caller has asked for.
+func (in *Intake) withdraw(s *caller) {
 	if s.opening != nil {
 		in.endRegistration(s)
 	}
@@ -119,14 +119,14 @@ func (in *Intake) withdraw(s *session) {
 	in.dropQueued(s, v1.Verdict_VERDICT_WITHDRAWN)
 	s.holder.unanswered -= len(s.sent)
 	s.listening, s.sent, s.sentEnd, s.due = false, nil, 0, 0
-	in.listeners[s.client] = slices.DeleteFunc(in.listeners[s.client], func(other *session) bool { return other == s })
+	in.listeners[s.client] = slices.DeleteFunc(in.listeners[s.client], func(other *caller) bool { return other == s })
 	if len(in.listeners[s.client]) == 0 {
 		delete(in.listeners, s.client)
 	}
 }
 
-// dropQueued takes a session's commands out of the queue, and tells it so.
-func (in *Intake) dropQueued(s *session, verdict v1.Verdict) {
+// dropQueued takes a caller's commands out of the queue, and tells it so.
+func (in *Intake) dropQueued(s *caller, verdict v1.Verdict) {
 	if !s.listening {
 		return
 	}
@@ -159,9 +159,9 @@ func validate(r *v1.PipelineRequest) error {
 }
 
 // accept takes in a request. It waits while the client's line is too long,
-// which is how overload pushes back. Unless the caller keeps the request, the
-// session's claim goes with the commands.
-func (in *Intake) accept(ctx context.Context, s *session, r *v1.PipelineRequest, kept bool) error {
+// which is how overload pushes back. Unless the request is kept, the
+// caller's claim goes with the commands.
+func (in *Intake) accept(ctx context.Context, s *caller, r *v1.PipelineRequest, kept bool) error {
 	if err := validate(r); err != nil {
 		return connect.NewError(connect.CodeInvalidArgument, err)
 	}
@@ -185,7 +185,7 @@ func (in *Intake) accept(ctx context.Context, s *session, r *v1.PipelineRequest,
 		return nil
 	}
 	if s.client != 0 && (s.client != client || s.turn != r.GetTurn()) {
-		return connect.NewError(connect.CodeInvalidArgument, errors.New("one call carries the commands of one client and turn"))
+		return connect.NewError(connect.CodeInvalidArgument, errors.New("one call carries one client and one turn"))
 	}
 	s.client, s.turn = client, r.GetTurn()
 	if err := in.awaitRoom(ctx, s); err != nil || s.ended {
@@ -217,8 +217,8 @@ func (in *Intake) accept(ctx context.Context, s *session, r *v1.PipelineRequest,
 	return nil
 }
 
-// listen sees to it that a session gets its client's outcomes.
-func (in *Intake) listen(s *session) error {
+// listen sees to it that a caller gets its client's outcomes.
+func (in *Intake) listen(s *caller) error {
 	if s.listening {
 		return nil
 	}
@@ -235,8 +235,8 @@ func (in *Intake) listen(s *session) error {
 	return nil
 }
 
-// awaitRoom holds a session until its client's line is short enough.
-func (in *Intake) awaitRoom(ctx context.Context, s *session) (err error) {
+// awaitRoom holds a caller until its client's line is short enough.
+func (in *Intake) awaitRoom(ctx context.Context, s *caller) (err error) {
 	for room := in.queue.crowded(s.holder, s.client); room != nil && err == nil; room = in.queue.crowded(s.holder, s.client) {
 		err = in.hold(ctx, s, room, nil)
 	}
@@ -244,8 +244,8 @@ func (in *Intake) awaitRoom(ctx context.Context, s *session) (err error) {
 	return err
 }
 
-// hold marks a session as holding, and releases the lock until either channel is closed.
-func (in *Intake) hold(ctx context.Context, s *session, until, or <-chan struct{}) error {
+// hold marks a caller as holding, and releases the lock until either channel is closed.
+func (in *Intake) hold(ctx context.Context, s *caller, until, or <-chan struct{}) error {
 	if s.holding = true; !s.toldHolding {
 		s.response()
 	}
@@ -263,9 +263,9 @@ func (in *Intake) hold(ctx context.Context, s *session, until, or <-chan struct{
 	}
 }
 
-// await returns a session's next response.
+// await returns a caller's next response.
 // It returns nil, without an error, once finished is closed and nothing is owed.
-func (in *Intake) await(ctx context.Context, s *session, finished <-chan struct{}) (*v1.PipelineResponse, error) {
+func (in *Intake) await(ctx context.Context, s *caller, finished <-chan struct{}) (*v1.PipelineResponse, error) {
 	for last := false; ; {
 		in.mu.Lock()
 		r, owed, holding := s.next, s.owed(), s.toldHolding
@@ -310,8 +310,8 @@ type call interface {
 	Send(*v1.PipelineResponse) error
 }
 
-// serve runs one Pipeline call. The caller must then make Receive return.
-func (in *Intake) serve(ctx context.Context, s *session, call call) error {
+// serve runs one Pipeline call. Receive must then be made to return.
+func (in *Intake) serve(ctx context.Context, s *caller, call call) error {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	finished := make(chan struct{})
