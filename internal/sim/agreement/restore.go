@@ -87,11 +87,11 @@ func (w *world) restore() {
 		c.gone = true
 	}
 	next := w.secondHistory()
-	next.faulty, next.shape.faultsFor = true, w.between(200*time.Millisecond, 3*time.Second)
 	next.seatRestored(w)
+	next.clients = append(next.clients, newClient(next)) // before the faults, so that it opens no session of the first history
+	next.faulty, next.shape.faultsFor = true, w.between(200*time.Millisecond, 3*time.Second)
 	next.signFrom(w.upTo(next.shape.faultsFor))
 	next.deal([]func(){next.partition, next.cutLinks, next.changeWeather, next.pause, next.slowDisk, next.crash, next.retune})
-	next.clients = append(next.clients, newClient(next))
 	next.RunUntil(next.shape.faultsFor)
 	next.mend()
 	next.awaitCommit("the restored cores commit nothing")
