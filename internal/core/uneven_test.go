@@ -224,8 +224,11 @@ func TestDamageCostsALeftoverNoOtherCommand(t *testing.T) {
 			c.start(2)
 			c.awaitReady(2)
 			c.check(2, 13)
-			c.awaitNote(0, "core-3 has the commands 1 to ")
+			c.awaitNote(0, "core-3 has the commands 1 to 4 ")
 			time.Sleep(stream.Promise) // A trim would come within this.
+			if warnings := c.cores[2].Status().GetWarnings(); len(warnings) > 0 {
+				t.Errorf("it warns %q", warnings)
+			}
 			c.stop(2)
 			if indexes, err := c.exported(2, 4); !slices.Contains(indexes, 4) {
 				t.Errorf("from index 4, its folder gives %v, and %v", indexes, err)
