@@ -156,7 +156,7 @@ func TestPlantedDefects(t *testing.T) {
 			File: "internal/store/publish.go", Old: "err = f.fs.SyncDir(f.dir)", New: "if name == metaName { err = f.fs.SyncDir(f.dir) }",
 		},
 		"a start trusts the blocks of the last frame": {
-			File: "internal/store/open.go", Old: "w.last != end || len(w.index) == 0", New: "w.last != end || true",
+			File: "internal/store/open.go", Old: "if sure && marked == l.w.synced {", New: "if true {",
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
