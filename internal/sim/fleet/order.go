@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/internal/gossip"
-	"tidewater.example/tidewater/internal/lab/scenario"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -15,8 +14,6 @@ const (
 	signatureBytes = 100
 	// takeover is the gap in the stream when a leader fails.
 	takeover = 120 * time.Millisecond
-	// replayRate is the bytes a second at which a core makes up a backlog.
-	replayRate = 150e6
 )
 
 // order is the stream that the cores have decided.
@@ -40,7 +37,10 @@ type order struct {
 	proposedAt, sealedAt time.Duration
 	pace
 	// flows are the copies of the stream that agreement sends from region to region.
-	flows [][]float64
+	flows  [][]float64
+	unsent [][]unsent
+	// majorityQueue is how long queues hold up a commit now.
+	majorityQueue time.Duration
 }
 
 type decided struct {
@@ -54,14 +54,6 @@ type decided struct {
 	approach        *[approaches]time.Duration
 }
 
-// core is a core's part of the stand-in.
-type core struct {
-	live      bool
-	published uint64
-	// learning says that its next block is scheduled.
-	learning bool
-}
-
 // conformCores works out which cores are in touch with a majority, and who leads.
 func (f *fleet) conformCores() {
 	for _, c := range f.cores {
@@ -71,14 +63,18 @@ func (f *fleet) conformCores() {
 				reached++
 			}
 		}
-		if c.live = 2*reached > len(f.cores); c.life != nil {
-			c.later(takeover, func(l *life) { l.SetLive(c.clock(), c.live) })
+		c.live = 2*reached > len(f.cores)
+		if !c.live {
+			c.core = core{published: c.published, learning: c.learning}
+		}
+		if c.life != nil {
+			c.later(takeover, func(l *life) { l.SetLive(c.clock(), c.onTime()) })
 		}
 	}
 	if i := slices.IndexFunc(f.cores, func(c *node) bool { return c.live }); i >= 0 && (!f.leader.live || f.world.Fsync(f.leader.ID) > takeover) {
 		f.leader, f.resumesAt = f.cores[i], f.Now()+takeover
 	}
-	f.flows = agreementFlows(f.world.Members(), len(f.links), f.leader.ID, func(id scenario.ID) bool { return f.nodes[id].live })
+	f.routeAgreement()
 	f.spreadDecisions()
 }
 
@@ -101,32 +97,6 @@ func (f *fleet) dealt(block decided) decided {
 		block.Size += to - from + signatureBytes
 	}
 	return block
-}
-
-// learn schedules a core's next block. A core hears of a decision a little after
-// the leader, by half their distance, as it hears the acceptors directly.
-func (n *node) learn() {
-	f := n.fleet
-	if n.learning || !n.live || n.published == uint64(len(f.blocks)) {
-		return
-	}
-	block := f.blocks[n.published]
-	at := max(block.at+f.delay(f.leader, n)/2, f.Now()+time.Duration(float64(block.Size)/replayRate*float64(time.Second))/8)
-	if f.Now()-block.at > stream.Promise {
-		at = f.Now() + time.Duration(float64(block.Size)/replayRate*float64(time.Second))
-	}
-	n.learning = true
-	f.at(at, func() {
-		if n.learning = false; n.live && n.published == block.Number-1 {
-			n.published++
-			n.input(n.life, func() {
-				n.life.SetLive(n.clock(), f.Now()-block.at < stream.Promise/2)
-				n.life.Publish(n.clock(), n.life.hold(block.pieces))
-				n.archive(block.Number)
-			})
-		}
-		n.learn()
-	})
 }
 
 func (n *node) archive(last uint64) {

@@ -94,7 +94,10 @@ func (f *fleet) fillSlot() (more bool) {
 func (f *fleet) decide(count int) {
 	block := decided{
 		Number: uint64(len(f.blocks) + 1), FirstIndex: f.nextIndex, Count: uint64(count), Size: signatureBytes,
-		at: f.Now(), firstAt: f.pending[0].at, lastAt: f.pending[count-1].at, approach: f.approach,
+		at: f.Now() + f.majorityQueue, firstAt: f.pending[0].at, lastAt: f.pending[count-1].at, approach: f.approach,
+	}
+	if len(f.blocks) > 0 {
+		block.at = max(block.at, f.blocks[len(f.blocks)-1].at)
 	}
 	for _, c := range f.pending[:count] {
 		block.Size += c.bytes
@@ -109,6 +112,7 @@ func (f *fleet) decide(count int) {
 
 func (f *fleet) spreadDecisions() {
 	for _, c := range f.cores {
+		c.fetch()
 		c.learn()
 	}
 }
