@@ -40,6 +40,8 @@ type Contact struct {
 	Address string
 	Source  bool
 	Zone    Zone
+	// Weak says that its uplink is far below those around it.
+	Weak bool
 	// Distance estimates the round trip to it.
 	Distance time.Duration
 }
@@ -49,7 +51,7 @@ func AppendContacts(b []byte, contacts []Contact) []byte {
 	b = codec.AppendUint(b, len(contacts))
 	for _, c := range contacts {
 		b = codec.AppendUint(codec.AppendBool(codec.AppendBytes(b, c.Address), c.Source), c.Distance)
-		b = codec.AppendUint(b, uint64(c.Zone))
+		b = codec.AppendBool(codec.AppendUint(b, uint64(c.Zone)), c.Weak)
 	}
 	return b
 }
@@ -58,7 +60,7 @@ func AppendContacts(b []byte, contacts []Contact) []byte {
 func ReadContacts(r *codec.Reader) []Contact {
 	contacts := make([]Contact, r.Int(MaxContacts))
 	for i := range contacts {
-		contacts[i] = Contact{Address: ReadAddress(r), Source: r.Bool(), Distance: time.Duration(r.Int(int(Unknown))), Zone: Zone(r.Uint())}
+		contacts[i] = Contact{Address: ReadAddress(r), Source: r.Bool(), Distance: time.Duration(r.Int(int(Unknown))), Zone: Zone(r.Uint()), Weak: r.Bool()}
 	}
 	return contacts
 }
