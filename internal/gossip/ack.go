@@ -132,7 +132,6 @@ func (m *Machine) onAck(p *Peer, ack *Ack) bool {
 func (m *Machine) arrived(p *Peer, envelope Envelope) time.Duration {
 	queue := m.queueOf(p, envelope.Sent)
 	p.queue, p.queueAt = max(queue-envelope.Longer, 0), m.Now
-	p.standing = p.queues.Add(m.Now, p.queue, p.Distance+2*pulseEvery)
 	if p.leastQueue = min(p.leastQueue, queue); envelope.Timed {
 		shared := max(m.sharedQueue(p)/2, m.hostWait())
 		if m.wall-queue < m.wokeAt { // it came while this node was stalled

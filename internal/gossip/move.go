@@ -69,7 +69,6 @@ func (m *Machine) adopt(l *lane) {
 	m.unsubscribe(l, func(other *subscription) bool { return other == l.parent })
 	l.parent, l.asked, s.proving = s, nil, false
 	l.unanswered = 0
-	if xReset && !s.peer.Far { l.wantedAt = 0 }
 	l.refusals, l.probes, l.mendedSince, l.cheaper, l.reviewAt = 0, 0, 0, false, m.Now+m.jitter(m.tuning.Review)
 	m.follow(l)
 }

@@ -1,7 +1,6 @@
 package gossip
 
 import (
-	"math/bits"
 	"slices"
 	"time"
 )
@@ -38,7 +37,6 @@ func (m *Machine) follow(l *lane) {
 	}
 	if p.Far {
 		weakness := time.Duration(Lanes-min(m.tuning.Share/100, Lanes)) * time.Second
-		if xSize { weakness += time.Duration(3-min(bits.Len(uint(m.descendants(l)))/2, 3)) * 300 * time.Millisecond }
 		r.Entry = min(max(r.Delay+weakness, q.Entry), maxSpan).Truncate(time.Millisecond) + time.Duration(m.Name)%time.Millisecond
 	}
 	if (m.isBehind(l.cursor) || l.lag.delay > 2*m.tuning.Slack) && m.Now-l.track.openedAt > paceMemory {
@@ -54,7 +52,7 @@ func (m *Machine) follow(l *lane) {
 // lagOf returns the lag that a lane's children must expect.
 func (m *Machine) lagOf(l *lane, p *Peer) time.Duration {
 	t, owed := l.track, l.lag.owed-m.busyFor(p)
-	if 2*l.aheadBytes*Lanes > t.aheadBytes && t.base < t.frontier && (!xReader || m.timeFor(t.frontier-t.base) > m.tuning.Slack) && !m.isBehind(l.cursor) {
+	if 2*l.aheadBytes*Lanes > t.aheadBytes && t.base < t.frontier && !m.isBehind(l.cursor) {
 		return maxLag // a slow reader is about to hold the track up
 	}
 	if m.choked(t) && owed > m.tuning.Slack/2 {

@@ -40,8 +40,6 @@ type Contact struct {
 	Address string
 	Source  bool
 	Zone    Zone
-	// Weak says that its uplink is far below those around it.
-	Weak bool
 	// Distance estimates the round trip to it.
 	Distance time.Duration
 }
@@ -51,7 +49,7 @@ func AppendContacts(b []byte, contacts []Contact) []byte {
 	b = codec.AppendUint(b, len(contacts))
 	for _, c := range contacts {
 		b = codec.AppendUint(codec.AppendBool(codec.AppendBytes(b, c.Address), c.Source), c.Distance)
-		b = codec.AppendBool(codec.AppendUint(b, uint64(c.Zone)), c.Weak)
+		b = codec.AppendUint(b, uint64(c.Zone))
 	}
 	return b
 }
@@ -60,7 +58,7 @@ func AppendContacts(b []byte, contacts []Contact) []byte {
 func ReadContacts(r *codec.Reader) []Contact {
 	contacts := make([]Contact, r.Int(MaxContacts))
 	for i := range contacts {
-		contacts[i] = Contact{Address: ReadAddress(r), Source: r.Bool(), Distance: time.Duration(r.Int(int(Unknown))), Zone: Zone(r.Uint()), Weak: r.Bool()}
+		contacts[i] = Contact{Address: ReadAddress(r), Source: r.Bool(), Distance: time.Duration(r.Int(int(Unknown))), Zone: Zone(r.Uint())}
 	}
 	return contacts
 }
