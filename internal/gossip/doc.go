@@ -16,6 +16,7 @@
 //	track.go      the child's end: cursors and credit
 //	pull.go       getting an overdue piece from a second neighbor
 //	parent.go     choosing a parent; move.go, going over to it
+//	import.go     when a lane may come from another zone
 //	loss.go       noticing that a parent is dead, stuck or slow
 //	debt.go       telling a lasting delay from a backlog that is being made up
 //	route.go      what a lane passes on to its children of the way above it

@@ -9,6 +9,9 @@ import (
 // a piece, and to send it to the other children first.
 const hopDelay = 8 * time.Millisecond
 
+// weaknessStep is what an importer adds to its Entry for each lane of a copy that it cannot pass on.
+const weaknessStep = time.Second
+
 // upstream returns the subscription by which a lane expects its pieces, or nil.
 func (l *lane) upstream() *subscription {
 	if l.orphaned() {
@@ -36,7 +39,7 @@ func (m *Machine) follow(l *lane) {
 		Entry: q.Entry, Imported: p.Far, Pace: maxCount,
 	}
 	if p.Far {
-		weakness := time.Duration(Lanes-min(m.tuning.Share/100, Lanes)) * time.Second
+		weakness := time.Duration(Lanes-min(m.tuning.Share/100, Lanes)) * weaknessStep
 		r.Entry = min(max(r.Delay+weakness, q.Entry), maxSpan).Truncate(time.Millisecond) + time.Duration(m.Name)%time.Millisecond
 	}
 	if (m.isBehind(l.cursor) || l.lag.delay > 2*m.tuning.Slack) && m.Now-l.track.openedAt > paceMemory {
@@ -52,7 +55,9 @@ func (m *Machine) follow(l *lane) {
 // lagOf returns the lag that a lane's children must expect.
 func (m *Machine) lagOf(l *lane, p *Peer) time.Duration {
 	t, owed := l.track, l.lag.owed-m.busyFor(p)
-	if 2*l.aheadBytes*Lanes > t.aheadBytes && t.base < t.frontier && !m.isBehind(l.cursor) {
+	// Any reader is a block behind now and then, and a lane also runs ahead while another one trails.
+	slowReader := m.timeFor(t.frontier-min(t.base, t.frontier)) > m.tuning.Slack
+	if slowReader && 2*l.aheadBytes*Lanes > t.aheadBytes && !m.isBehind(l.cursor) {
 		return maxLag // a slow reader is about to hold the track up
 	}
 	if m.choked(t) && owed > m.tuning.Slack/2 {

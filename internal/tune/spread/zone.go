@@ -11,10 +11,15 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/internal/gossip"
+	"tidewater.example/tidewater/internal/stream"
 )
 
 // zoneWidth is how much longer than the shortest a link inside a zone may be, at the least.
 const zoneWidth = 2 * time.Millisecond
+
+// A lane waits for its turn to import for about as long as a zone takes to spread another's import.
+// For history that includes the time in which a crowd that has just started gets to know itself.
+const turn, historyTurn = 2 * slack, stream.Promise / 2
 
 // heightOf returns how much longer a node's shortest link is than that of its nearest neighbors.
 func heightOf(v *gossip.View) time.Duration {
