@@ -98,11 +98,10 @@ func (m *Machine) givesWay(l *lane, q Quote, p *Peer) bool {
 	return senior && q.Lag <= l.route.Lag+m.slack(p)
 }
 
-// meetsQueue reports a lane that comes over a full link: its pieces meet a standing
-// queue, which is neither in the parent's line nor in this node's.
+// meetsQueue reports an import whose pieces meet a standing queue beyond the parent's own line.
 func (m *Machine) meetsQueue(l *lane) bool {
 	p := l.parent.peer
-	return p.Far && l.queue-m.hostWait() > m.tuning.Margin/3 && !m.choked(l.track) && !p.Status.overloaded()
+	return p.Far && l.queue > m.tuning.Margin/3 && !p.Status.overloaded()
 }
 
 // sameQueue reports that a move to a neighbor would only add a copy of all that is under way to a full link.

@@ -82,7 +82,7 @@ func (f *fleet) chargeAgreement(interval time.Duration, commands, bytes int) {
 	for from, row := range f.flows {
 		for to, copies := range row {
 			link, waiting := &f.links[from][to].line, &f.unsent[from][to]
-			if copies == 0 || link.nanosPerByte == 0 {
+			if link.nanosPerByte == 0 {
 				*waiting = unsent{}
 				continue
 			}

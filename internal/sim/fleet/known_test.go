@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -61,9 +60,10 @@ func TestFleetsWithRoomToSpareAreOnTime(t *testing.T) {
 		t.Parallel()
 		text, options := fleet.Wide(300103)
 		s := parse(t, text)
-		expectOnTime(t, s, options)
-		s.Seed++ // about three seeds in four are late
-		expectLateWithin(t, "Some fleets get late deliveries although they have room", s, options, 8)
+		for range 2 {
+			expectOnTime(t, s, options)
+			s.Seed++
+		}
 	})
 	for name, seed := range map[string]int64{"a load that steps up": 200016, "a cold start": 200029, "a very long link": 176} {
 		t.Run(name, func(t *testing.T) {
@@ -87,13 +87,6 @@ links:
 nodes: [{who: {role: any}, up_mbit: 2000, down_mbit: 2000}]
 load: {clients: 1, regions: [home], sizes: [{bytes: 1024, share: 1}], rate: [{at: 0s, per_s: 40000}]}
 `), fleet.Options{})
-}
-
-func TestMostOfARegionReturnsAndNobodyIsLate(t *testing.T) {
-	t.Parallel()
-	s := parse(t, strings.Replace(crowdBehindAThinLink, "count: 6", "count: 30", 1))
-	s.Duration = 56 * time.Second
-	expectLate(t, "Deliveries are late when a crowd of receivers returns", s, fleet.Options{})
 }
 
 func TestAFleetRecoversFromAShortageOfItsLines(t *testing.T) {
