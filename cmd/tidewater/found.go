@@ -22,6 +22,7 @@ const foundNext = "next      once all cores have been started, run this on the a
 type foundCommand struct {
 	ownerFlags
 	Timeout time.Duration `help:"How long to wait for the cores." default:"1m" placeholder:"TIME"`
+	Yes     bool          `help:"Do not ask before replacing a history that cores still serve."`
 }
 
 // Help is the long text of the command.
@@ -47,7 +48,10 @@ func (c *foundCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	founded, err := client.Found(ctx, folder, cluster.cores, c.Timeout)
+	founded, err := client.Found(ctx, folder, cluster.cores, c.Timeout, func(serving []string) error {
+		return confirm(ctx, fmt.Sprintf("the cluster still runs, on %s. The new history stops those cores for good, "+
+			"and lacks all that they have committed since its backup", strings.Join(serving, ", ")), c.Yes)
+	})
 	if err != nil {
 		return err
 	}

@@ -44,8 +44,11 @@ type founder struct {
 	client      Client
 	folder      *Folder
 	revocations []byte
+	consent     func(serving []string) error
 	addresses   []string
 	answers     []historyAnswer
+	// start is when the run began, or had consent.
+	start time.Time
 	// manifest is the latest that it has signed, and firstRank that of the first.
 	manifest  record.Manifest
 	firstRank uint64
@@ -53,20 +56,21 @@ type founder struct {
 
 // Found signs a manifest for the cores that wait for one, and returns once they have founded it. They get the
 // authority's revocations first. It then tells every core that it can reach, which stops those of earlier
-// histories. That last step is all that it does if no core waits, so it is safe to repeat.
-func (c Client) Found(ctx context.Context, folder *Folder, cores []string, patience time.Duration) (Founded, error) {
+// histories. That last step is all that it does if no core waits, so it is safe to repeat. It asks consent before it signs
+// while other cores still serve, and takes any error for a no.
+func (c Client) Found(ctx context.Context, folder *Folder, cores []string, patience time.Duration, consent func(serving []string) error) (Founded, error) {
 	revocations, err := folder.Revocations()
 	if err != nil {
 		return Founded{}, err
 	}
-	f := &founder{client: c, folder: folder, revocations: revocations, addresses: slices.Clone(cores)}
-	for start := time.Now(); ; {
+	f := &founder{client: c, folder: folder, revocations: revocations, consent: consent, addresses: slices.Clone(cores)}
+	for f.start = time.Now(); ; {
 		f.ask(ctx)
 		waiting := f.waiting()
 		if f.firstRank > 0 && c.Credentials.History().Manifest.Rank >= f.firstRank {
 			return f.announce(ctx), nil
 		}
-		late := time.Since(start) > patience
+		late := time.Since(f.start) > patience
 		// A silent core may be one that is about to wait.
 		if f.firstRank == 0 && len(waiting) == 0 && (late || len(f.silent()) == 0) {
 			return f.announce(ctx), f.checkAnyAnswered()
@@ -136,6 +140,15 @@ func (f *founder) waiting() []historyAnswer {
 	return slices.DeleteFunc(slices.Clone(f.answers), func(a historyAnswer) bool { return a.GetWantedManifest() == nil })
 }
 
+func (f *founder) serving() (names []string) {
+	for _, a := range f.answers {
+		if name := Plain(a.GetName()); a.err == nil && a.GetWaitingFor() == "" && !slices.Contains(names, name) {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
 func (f *founder) silent() (addresses []string) {
 	for _, a := range f.answers {
 		if a.err != nil {
@@ -170,6 +183,12 @@ func (f *founder) authorize(ctx context.Context, waiting []historyAnswer) (err e
 	wanted.Rank = max(wanted.Rank, f.client.Credentials.History().Manifest.Rank)
 	for place, hint := range wanted.Cores {
 		wanted.Cores[place].Address = f.addressOf(hint)
+	}
+	if serving := f.serving(); len(serving) > 0 && f.firstRank == 0 {
+		if err := f.consent(serving); err != nil {
+			return err
+		}
+		f.start = time.Now()
 	}
 	if wanted.Origin != f.manifest.Origin || wanted.Cores != f.manifest.Cores {
 		f.manifest, err = f.folder.SignNext(wanted)

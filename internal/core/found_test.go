@@ -4,6 +4,7 @@ package core_test
 
 import (
 	"errors"
+	"fmt"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -36,9 +37,11 @@ func (c *cluster) operator() admin.Client {
 	return admin.Client{Credentials: c.authority.Credentials(identity.Operator, "operator"), Network: c.net}
 }
 
+func refuse(serving []string) error { return fmt.Errorf("no consent for %v", serving) }
+
 func (c *cluster) found(addresses ...string) admin.Founded {
 	c.t.Helper()
-	founded, err := c.operator().Found(c.ctx, c.authorityFolder(), addresses, 20*time.Second)
+	founded, err := c.operator().Found(c.ctx, c.authorityFolder(), addresses, 20*time.Second, func([]string) error { return nil })
 	c.must(err)
 	return founded
 }
@@ -83,7 +86,7 @@ func TestRestoredCoresWaitForTheAuthorityAndGetItsRevocations(t *testing.T) {
 			c.refusesReads(i)
 		}
 
-		founded, err := c.operator().Found(c.ctx, folder, c.addresses[:1], time.Minute)
+		founded, err := c.operator().Found(c.ctx, folder, c.addresses[:1], time.Minute, refuse)
 		if c.must(err); !founded.Signed || founded.History.Epoch.FirstIndex != 11 {
 			t.Errorf("it came to %+v", founded)
 		}
@@ -112,7 +115,7 @@ func TestNothingIsSignedForTwoBackupsOrSaidToBeFoundedWithoutACore(t *testing.T)
 		c.start(1)
 		expect := func(text string) {
 			t.Helper()
-			if _, err := c.operator().Found(c.ctx, c.authorityFolder(), c.addresses, 5*time.Second); err == nil || !strings.Contains(err.Error(), text) {
+			if _, err := c.operator().Found(c.ctx, c.authorityFolder(), c.addresses, 5*time.Second, refuse); err == nil || !strings.Contains(err.Error(), text) {
 				t.Fatalf("got %v, want %q", err, text)
 			}
 		}
@@ -144,6 +147,15 @@ func TestAReceiverOfTheOldSideFollowsToTheRestoredCores(t *testing.T) {
 			g.draftFrom(g.backup, 0)
 			return nil
 		})
+		g.awaitReady(1)
+		g.awaitReady(2)
+		_, err = g.operator().Found(g.ctx, g.authorityFolder(), g.addresses, time.Minute, refuse)
+		if fmt.Sprint(err) != "no consent for [added-1 added-2]" {
+			t.Fatalf("beside cores that serve, it came to %v", err)
+		}
+		time.Sleep(2 * stream.Promise)
+		g.submit(g.dial(), 1, 10)
+
 		founded := g.found(g.addresses...)
 		if !slices.Equal(founded.Ended, []string{"added-1", "added-2"}) {
 			t.Errorf("it came to %+v", founded)

@@ -52,11 +52,12 @@ func (c *Core) tellHistory(charter record.Charter) {
 }
 
 func (c historyService) GetHistory(context.Context, *connect.Request[v1.GetHistoryRequest]) (*connect.Response[v1.GetHistoryResponse], error) {
+	waitingFor := c.Status().GetWaitingFor()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	answer := &v1.GetHistoryResponse{
 		Name: c.node.Name(), Address: c.node.Address(), History: identity.HistoryPEM(c.node.Credentials().History()),
-		Ended: c.machine.Ended(), WaitingFor: c.standing.waiting,
+		Ended: c.machine.Ended(), WaitingFor: waitingFor,
 	}
 	if c.machine.Founding().Stage == record.Drafted {
 		wanted := c.machine.WantedManifest()

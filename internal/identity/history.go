@@ -93,23 +93,20 @@ func (c *Credentials) History() record.History {
 	return c.history
 }
 
-// AddHistory takes the histories in a PEM text, and reports whether History has changed, even with an error.
+// AddHistory takes the first history in a PEM text, if it has any, and reports whether History has changed.
 // A revoked core's word is no error, since whoever passed it on may not know yet. But it is not
 // taken, and if it was taken before, another core's word of the same history replaces it.
 func (c *Credentials) AddHistory(pem []byte) (news bool, _ error) {
-	for _, block := range blocksOf(pem, historyBlock) {
-		in := codec.NewReader(block)
-		h := record.ReadHistory(in)
-		if err := in.Close(); err != nil {
-			return news, fmt.Errorf("a history: %w", err)
-		}
-		added, err := c.addHistory(h)
-		if err != nil {
-			return news, err
-		}
-		news = news || added
+	blocks := blocksOf(pem, historyBlock)
+	if len(blocks) == 0 {
+		return false, nil
 	}
-	return news, nil
+	in := codec.NewReader(blocks[0])
+	h := record.ReadHistory(in)
+	if err := in.Close(); err != nil {
+		return false, fmt.Errorf("a history: %w", err)
+	}
+	return c.addHistory(h)
 }
 
 func (c *Credentials) addHistory(h record.History) (added bool, _ error) {
