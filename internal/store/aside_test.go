@@ -11,9 +11,9 @@ import (
 )
 
 // exportsUpTo requires that the stopped log gives the commands of a run, and then names a gap.
-func (r *rig) exportsUpTo(from, next uint64) {
+func (r *rig) exportsUpTo(dir string, from, next uint64) {
 	r.t.Helper()
-	err := store.Export(r.fs, "/data", from, func(_ stream.Epoch, b stream.Block) error {
+	err := store.Export(r.fs, dir, from, func(_ stream.Epoch, b stream.Block) error {
 		if want := r.blocks[b.Number]; b.FirstIndex > from || !bytes.Equal(b.Body, want.Body) {
 			r.t.Fatalf("at index %d came the block %+v", from, b.Header)
 		}
@@ -46,7 +46,10 @@ func TestALogThatIsSetAsideOutlivesItsCheckpointWhereverThePowerFails(t *testing
 			r.t.Fatalf("the log had %+v, and %+v is aside", had, aside)
 		}
 		r.fs.Kill()
-		r.exportsUpTo(had.First, had.Next)
+		r.exportsUpTo("/data", had.First, had.Next)
+		_, err := store.Backup(r.fs, "/data", "/backup")
+		r.must(err)
+		r.exportsUpTo("/backup", had.First, had.Next)
 
 		r.open()
 		r.must(r.log.DropAside(had.Next))

@@ -55,6 +55,13 @@ func (l *Log) copyFrom(from folder) error {
 	for _, block := range files.patches {
 		names, needed[patchName(block)] = append(names, patchName(block)), block > l.meta.gone()
 	}
+	aside, err := from.listAside(l.meta)
+	if err != nil {
+		return err
+	}
+	for _, a := range aside { // Its segments are among the others.
+		names = append(names, a.name())
+	}
 	overtaken := false
 	for _, name := range names {
 		if err := l.copyAround(from, name); errors.Is(err, fs.ErrNotExist) {

@@ -216,7 +216,7 @@ func (l *Log) verifySnapshots(r *Report) error {
 	all, state, err := l.snapshots()
 	r.Snapshots = all
 	// A start makes a trim that the log has decided. Damage at its index is reported with the blocks.
-	if oldest, err := l.OldestAfterTrim(state.TrimmedBefore); err == nil {
+	if oldest, err := l.OldestAfterTrim(state.DeletedBefore()); err == nil {
 		r.Oldest = oldest
 	}
 	if want := l.meta.content.legacy; r.Bounded && l.legacy.Index != want {
