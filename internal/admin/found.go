@@ -67,7 +67,7 @@ func (c Client) Found(ctx context.Context, folder *Folder, cores []string, patie
 	for f.start = time.Now(); ; {
 		f.ask(ctx)
 		waiting := f.waiting()
-		if f.firstRank > 0 && c.Credentials.History().Manifest.Rank >= f.firstRank {
+		if f.founded() {
 			return f.announce(ctx), nil
 		}
 		late := time.Since(f.start) > patience
@@ -85,6 +85,14 @@ func (c Client) Found(ctx context.Context, folder *Folder, cores []string, patie
 			return Founded{}, err
 		}
 	}
+}
+
+// founded reports whether the cores have founded what this run has signed for. They may have
+// pledged under an earlier run's manifest just before they got this one's.
+func (f *founder) founded() bool {
+	counting := f.client.Credentials.History().Manifest
+	underEarlier := counting.Origin == f.manifest.Origin && len(f.serving()) > 0 && len(f.waiting()) == 0
+	return f.firstRank > 0 && (counting.Rank >= f.firstRank || underEarlier)
 }
 
 func (f *founder) callHistory(ctx context.Context, addresses []string, call func(context.Context, tidewaterv1connect.HistoryServiceClient) error) []Outcome {
