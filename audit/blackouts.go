@@ -3,11 +3,9 @@ package main
 // Only a blackout that costs a disk or meets an election may give commands another epoch.
 
 import (
-	"fmt"
 	"os"
 	"regexp"
 	"slices"
-	"strings"
 	"time"
 
 	"tidewater.example/tidewater/audit/history"
@@ -44,29 +42,4 @@ func (c *cluster) hasJustNominated(core string) bool {
 		c.note(err)
 		return time.Since(at) < history.DeliveryLimit
 	})
-}
-
-// bringBack starts a core that a vouch has given up. If the others have decided its last blocks anew, it
-// must stop and say so, and then gets an empty disk.
-func (n *nemesis) bringBack(core string) error {
-	m := n.members[core]
-	m.givenUp.Store(true)
-	defer m.givenUp.Store(false)
-	if err := n.startOne(core); err != nil {
-		return err
-	}
-	await(n.load.ctx, max(0, time.Until(n.randomUntil))+patience, func() bool {
-		return m.process.Exited() != nil || n.load.api.status(n.load.ctx, core).Agreement.Voting
-	})
-	if m.process.Exited() == nil {
-		return nil
-	}
-	<-m.exited
-	text, err := os.ReadFile(n.path(core, "log"))
-	if end := string(text[max(0, len(text)-2000):]); err != nil || !strings.Contains(end, "decided the last blocks of this log anew") {
-		return fmt.Errorf("%s exited by itself (%w); its log ends:\n%s", core, m.process.Exited(), end)
-	}
-	n.note(os.RemoveAll(n.path(core, "old")))
-	n.note(n.swapDisk(core))
-	return n.startOne(core)
 }

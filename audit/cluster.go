@@ -72,7 +72,7 @@ type member struct {
 	exited  chan struct{}
 	told    atomic.Int64 // the signal that it was stopped with, or 0
 	mayFail atomic.Bool  // whether its disk gives it a reason to exit
-	givenUp atomic.Bool  // whether bringBack judges its exit
+	former  bool         // whether it starts with the disk and the credentials that a spare has replaced
 	starts  uint64
 	// upgradeAt is until when it is started as the earlier release.
 	upgradeAt time.Time
@@ -219,10 +219,14 @@ func (c *cluster) startOne(name string) error {
 	if time.Now().Before(m.upgradeAt) {
 		argv = []string{filepath.Join(c.Earlier, "audit"), "node"}
 	}
-	argv = append(argv, "--supervised", "--credentials", c.credentials(name),
+	credentials, data := c.credentials(name), c.path(name, "data")
+	if m.former {
+		credentials, data = c.path(name, "former.pem"), c.path(name, "former")
+	}
+	argv = append(argv, "--supervised", "--credentials", credentials,
 		"--listen", "127.0.0.1:0", "--advertise", c.advertised(name),
 		"--cores", strings.Join(c.target().addresses(embedded, c.cores), ","),
-		"--data-dir", c.path(name, "data"),
+		"--data-dir", data,
 		// Disks of different speeds leave some with unsynced writes at any moment.
 		"--sync-delay", fmt.Sprint(1+(place+m.starts)%4*5, "ms"),
 		"--random-until", fmt.Sprint(max(0, c.randomUntil.Unix())), "--seed", fmt.Sprint(c.seed<<24+m.starts<<8+place))
@@ -250,7 +254,7 @@ func (c *cluster) startOne(name string) error {
 		defer close(exited)
 		code := p.ExitCode()
 		c.board.update(func() { delete(c.board.listens, name) })
-		if told := syscall.Signal(m.told.Load()); !m.mayFail.Load() && !m.givenUp.Load() && (told == 0 || told != syscall.SIGQUIT && code > 0) {
+		if told := syscall.Signal(m.told.Load()); !m.mayFail.Load() && (told == 0 || told != syscall.SIGQUIT && code > 0) {
 			text, _ := os.ReadFile(c.path(name, "log")) // only to explain
 			c.note(fmt.Errorf("%s exited by itself (%w); its log ends:\n%s", name, p.Exited(), text[max(0, len(text)-2000):]))
 		}

@@ -18,12 +18,12 @@ var drills = map[string]func(n *nemesis, rounds int){
 	"copies": (*nemesis).rollBackToColdCopies,
 	"pause":  (*nemesis).pauseUnderLeases,
 	"cores":  (*nemesis).changeCores,
-	"vouch":  (*nemesis).vouchForCopies,
+	"spares": (*nemesis).sparesForCopies,
 	"forget": (*nemesis).reopenAfterCrowds,
 }
 
 type drillCommand struct {
-	Drill  string `arg:"" enum:"trim,copies,pause,cores,vouch,forget" help:"trim: trim a quiet stream up to its head. copies: roll back to cold copies of the disks. pause: pause all cores under leases. cores: add, remove, move and set aside cores under load. vouch: as copies, but vouch for a majority of them. forget: open sessions after a crowd of other clients."`
+	Drill  string `arg:"" enum:"trim,copies,pause,cores,spares,forget" help:"trim: trim a quiet stream up to its head. copies: roll back to cold copies of the disks. pause: pause all cores under leases. cores: add, remove, move and set aside cores under load. spares: as copies, but with spares for a minority of them. forget: open sessions after a crowd of other clients."`
 	Rounds int    `default:"6" help:"How often to do it."`
 	Seed   uint64 `default:"1" help:"Seeds the choices."`
 	clusterFlags

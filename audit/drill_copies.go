@@ -21,20 +21,17 @@ func (n *nemesis) rollBackToColdCopies(rounds int) {
 	n.rollBack(rounds, func() { n.start(n.cores...) })
 }
 
-// vouchForCopies makes the mistake of vouching for a majority of such copies. Each other core
-// starts before them, or only once they have committed.
-func (n *nemesis) vouchForCopies(rounds int) {
+// sparesForCopies starts a majority of such copies with spares. The other copies start once those have committed.
+func (n *nemesis) sparesForCopies(rounds int) {
 	n.rollBack(rounds, func() {
-		cores := shuffled(n.random, n.cores)
-		vouched, others := cores[n.few():], cores[:n.few()]
-		for _, core := range vouched {
-			n.operate("vouch", "--data-dir", n.path(core, "data"), "--credentials", n.credentials(core), "--disk-is-intact")
-		}
-		late := others[:n.random.IntN(len(others)+1)]
-		n.start(without(others, late)...)
-		n.start(vouched...)
-		n.load.within("a commit after the vouch", func() { n.load.submitOne() })
-		n.each(late, n.bringBack)
+		missing := shuffled(n.random, n.cores)[:1+n.random.IntN(n.few())]
+		n.issueSpares(missing)
+		n.start(n.cores...)
+		n.allVote()
+		n.runFormer(missing, nil, func() {
+			n.load.within("a commit beside the former machines", func() { n.load.submitOne() })
+		})
+		n.allVote()
 	})
 }
 

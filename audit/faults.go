@@ -57,7 +57,7 @@ var slowFaults = []fault{
 	{"fail writes", func(n *nemesis) { n.breakDisks(full) }},
 	{"chain", (*nemesis).chain},
 	{"fail syncs", func(n *nemesis) { n.breakDisks(failing) }},
-	{"vouch", (*nemesis).vouch},
+	{"blackout, and spares", (*nemesis).blackoutWithSpares},
 	{"hang syncs", func(n *nemesis) { n.breakDisks(hanging) }},
 	{"back up", (*nemesis).backUp},
 	// These need a backup, so they come after it.

@@ -6,7 +6,6 @@ import (
 	"log"
 	"os"
 	"slices"
-	"syscall"
 	"time"
 
 	"tidewater.example/tidewater"
@@ -135,26 +134,4 @@ func (n *nemesis) backUp() {
 		n.load.write(func(h *history.History) { h.Backups = append(h.Backups, b) })
 		return nil
 	})
-}
-
-// vouch follows the recipe for a blackout from which some cores do not return.
-func (n *nemesis) vouch() {
-	if !n.allVote() {
-		return
-	}
-	cores := shuffled(n.random, n.cores)
-	missing, present := cores[:1+n.random.IntN(n.few())], cores[n.few():]
-	n.cutPowerAndDisks()
-	n.start(without(cores, missing)...)
-	n.hold(n.away(cores))
-	if core := present[0]; n.load.api.status(n.load.ctx, core).WaitingFor == "" {
-		n.load.trouble("%s did not say what it waited for after a blackout", core)
-	}
-	n.stop(syscall.SIGTERM, present...)
-	for _, core := range present {
-		n.operate("vouch", "--data-dir", n.path(core, "data"), "--credentials", n.credentials(core), "--disk-is-intact")
-	}
-	n.start(present...)
-	n.hold(n.away(missing))
-	n.each(missing, n.bringBack)
 }

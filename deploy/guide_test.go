@@ -33,7 +33,6 @@ func TestOperationsGuide(t *testing.T) {
 		{"replace a core", func() { s.underLoad(s.replaceCore) }},
 		{"renew and revoke", func() { s.underLoad(s.renewAndRevoke) }},
 		{"blackout, and a spare machine", func() { s.underLoad(s.blackoutWithSpare) }},
-		{"blackout, and vouching", func() { s.underLoad(s.blackoutWithVouching) }},
 		{"check a data folder", func() { s.underLoad(s.verifyAndRepair) }},
 		{"back up and restore", s.backUpAndRestore},
 		{"trim", s.trim},
@@ -140,7 +139,7 @@ func (s *site) loseDisk(machine string) {
 
 func (s *site) replaceCore() {
 	s.loseDisk("west-2")
-	s.follow(adminMachine, "tidewater revoke west-2", "tidewater issue --renew core west-2")
+	s.follow(adminMachine, "tidewater cores replace west-2 west-2:7400")
 	s.install("west-2")
 	s.start("west-2")
 	s.awaitHealth()
@@ -184,28 +183,6 @@ func (s *site) blackoutWithSpare() {
 	s.loseDisk("west-2")
 	s.install("west-2")
 	s.start("west-2")
-	s.awaitHealth()
-}
-
-func (s *site) blackoutWithVouching() {
-	s.blackout()
-	for _, core := range cores[:4] {
-		s.stop(core)
-		s.follow(core, "tidewater vouch"+withConfig+" --mark-dir /run/tidewater --disk-is-intact")
-		s.start(core)
-	}
-	s.awaitStatus("six cores vote", func(r report) bool { return r.Voting == 6 && r.Leader != "" })
-	s.start("west-2")
-	away := s.processes["west-2"]
-	s.awaitStatus("the last core votes or stops", func(r report) bool { return r.Voting == 7 || away.Exited() != nil })
-	if err := away.Exited(); err != nil { // it alone had finished a block
-		if !strings.Contains(err.Error(), "empty its data folder") {
-			s.t.Fatal(err)
-		}
-		s.loseDisk("west-2")
-		s.install("west-2")
-		s.start("west-2")
-	}
 	s.awaitHealth()
 }
 

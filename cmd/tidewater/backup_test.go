@@ -41,13 +41,3 @@ func TestVerifySaysWhatItCannotCheckInAnOldBackup(t *testing.T) {
 	equal(t, "the error of removing", os.Remove(filepath.Join(renewed, "snapshot")), nil)
 	fails(t, "names its snapshot at index 8", "", "verify", "--data-dir", renewed)
 }
-
-func TestVouchRefusesACopyFromBeforeTheUpgrade(t *testing.T) {
-	processtest.Parallel(t, processtest.SmallCluster)
-	for _, release := range []string{"format-1", "format-2"} {
-		dir := copyOfRelease(t, release)
-		data := filepath.Join(dir, "data")
-		fails(t, "may be a copy from before the upgrade", "", "vouch", "--disk-is-intact", "--data-dir", data,
-			"--credentials", devcluster.CredentialsFile(dir, "core-1"), "--mark-dir", filepath.Join(t.TempDir(), "marks"))
-	}
-}

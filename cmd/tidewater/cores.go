@@ -14,10 +14,11 @@ import (
 )
 
 type coresCommand struct {
-	List   listCoresCommand  `cmd:"" default:"withargs" help:"List the cores, with their roles."`
-	Add    addCoreCommand    `cmd:"" help:"Add a core, and issue its credentials. It votes once it runs and has caught up."`
-	Remove removeCoreCommand `cmd:"" help:"Remove a core, running or not, and revoke its credentials."`
-	Move   moveCoreCommand   `cmd:"" help:"Give a stopped core another address."`
+	List    listCoresCommand   `cmd:"" default:"withargs" help:"List the cores, with their roles."`
+	Add     addCoreCommand     `cmd:"" help:"Add a core, and issue its credentials. It votes once it runs and has caught up."`
+	Remove  removeCoreCommand  `cmd:"" help:"Remove a core, running or not, and revoke its credentials."`
+	Move    moveCoreCommand    `cmd:"" help:"Give a stopped core another address."`
+	Replace replaceCoreCommand `cmd:"" help:"Revoke a core's credentials, and issue those of a spare at any address. It needs no running core, so it also ends a blackout."`
 }
 
 func (f clusterFlags) changer(ctx context.Context) (*admin.Changer, *identity.Credentials, error) {
@@ -94,23 +95,38 @@ func (c *listCoresCommand) Run(ctx context.Context) error {
 	return printSeats(changer)
 }
 
+// certificateFlags are for a command that issues a core's credentials.
+type certificateFlags struct {
+	Valid time.Duration `help:"How long its credentials last." default:"365d"`
+	Host  []string      `help:"A further host name or IP address for its certificate, for curl and browsers."`
+	Zone  *string       `help:"The place where it is, such as its region. A spare keeps that of its core by default." placeholder:"NAME"`
+}
+
+func (f certificateFlags) check() error {
+	if f.Valid <= 0 {
+		return errors.New("--valid must be more than zero")
+	}
+	return nil
+}
+
+func (f certificateFlags) request(name string) identity.Request {
+	return identity.Request{Name: name, Hosts: f.Host, Zone: f.Zone, Validity: f.Valid}
+}
+
 type addCoreCommand struct {
 	ownerFlags
 	Name string `arg:"" help:"The new core's name."`
 	address
-	Valid time.Duration `help:"How long its credentials last." default:"365d"`
-	Host  []string      `help:"A further host name or IP address for its certificate, for curl and browsers."`
-	Zone  *string       `help:"The place where it is, such as its region." placeholder:"NAME"`
+	certificateFlags
 }
 
 func (c *addCoreCommand) Run(ctx context.Context) error {
-	if c.Valid <= 0 {
-		return errors.New("--valid must be more than zero")
+	if err := c.check(); err != nil {
+		return err
 	}
 	changer, folder, name, err := c.open(ctx, c.Name)
 	if err == nil {
-		request := identity.Request{Name: name, Hosts: c.Host, Zone: c.Zone, Validity: c.Valid}
-		err = changer.Add(ctx, folder, request, c.Address[0])
+		err = changer.Add(ctx, folder, c.request(name), c.Address[0])
 	}
 	if err != nil {
 		return err
@@ -151,5 +167,33 @@ func (c *moveCoreCommand) Run(ctx context.Context) error {
 		return err
 	}
 	fmt.Printf("moved %s; start it at %s with its credentials, and with its data folder or an empty one\n", c.Name, c.Address[0])
+	return nil
+}
+
+type replaceCoreCommand struct {
+	authorityFlag
+	Name string `arg:"" help:"The name of the core whose machine is lost or out of reach."`
+	address
+	certificateFlags
+}
+
+func (c *replaceCoreCommand) Run(context.Context) error {
+	if err := c.check(); err != nil {
+		return err
+	}
+	folder, err := admin.OpenFolder(c.Authority)
+	if err != nil {
+		return err
+	}
+	names, err := folder.Spelled([]string{c.Name})
+	if err != nil {
+		return err
+	}
+	name := names[0]
+	if err := folder.Replace(c.request(name), c.Address[0]); err != nil {
+		return err
+	}
+	fmt.Printf("start the spare for %s at %s with an empty data folder and %s; from then on the former machine is shut out\n",
+		name, c.Address[0], folder.CredentialsFile(name))
 	return nil
 }

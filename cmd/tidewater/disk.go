@@ -214,36 +214,3 @@ func (c *restoreCommand) draft(ctx context.Context, id store.Identity) error {
 	}
 	return err
 }
-
-type vouchCommand struct {
-	ownedDataFlags
-	markFlag
-	DiskIsIntact bool `help:"Confirm that this folder is the one that the core last wrote, and not an older copy." required:""`
-}
-
-// Help is the long text of the command.
-func (vouchCommand) Help() string {
-	return "After a blackout the cores wait for all others, since none can prove that its disk was not rolled back. " +
-		"If one cannot return, stop a majority of the cores, vouch for each on its own machine and as its own user, and start them again. " +
-		"Vouching for an old or emptied disk can lose committed commands."
-}
-
-func (c *vouchCommand) Run() error {
-	credentials, id, err := c.owner()
-	if err != nil {
-		return err
-	}
-	if !c.DiskIsIntact {
-		return errors.New("nothing was done: --disk-is-intact is false")
-	}
-	if err := store.Vouch(store.Config{Dir: c.DataDir, MarkDir: c.MarkDir, Identity: id}); errors.Is(err, store.ErrNotWhole) {
-		return fmt.Errorf("%w; vouch for other cores, or back up the core that has the most and restore from that", err)
-	} else if errors.Is(err, store.ErrElsewhere) {
-		return fmt.Errorf("%w; start it as it is, and a spare with an empty folder for each core that cannot return", err)
-	} else if err != nil {
-		return err
-	}
-	fmt.Printf("%s will trust %s if it is started, with its mark in %s, before this machine restarts\n",
-		credentials.Self().Name, c.DataDir, cmp.Or(c.MarkDir, store.DefaultMarkDir()))
-	return nil
-}

@@ -35,14 +35,11 @@ func TestOfflineCommands(t *testing.T) {
 		}
 	}
 	expect(store.ErrNoLog, "verify", "--data-dir", data)
-	expect(store.ErrNoLog, "vouch", "--data-dir", data, "--credentials", core, "--disk-is-intact")
 	expect(nil, "format", "--data-dir", data, "--credentials", core)
 	expect(store.ErrNotEmpty, "format", "--data-dir", data, "--credentials", core)
-	expect(store.ErrUnfounded, "vouch", "--data-dir", data, "--credentials", core, "--disk-is-intact", "--mark-dir", filepath.Join(t.TempDir(), "marks"))
 	log, _, err := store.Open(store.Config{Dir: data, MarkDir: filepath.Join(t.TempDir(), "marks"), Identity: store.Identity{Cluster: ours.Core(0).Cluster(), Cores: 3}})
 	equal(t, "the error of opening", err, nil)
 	equal(t, "that of founding", errors.Join(log.SetCharter(record.Charter{Stage: record.Founded, Epoch: stream.Epoch{Number: 70}}), log.Close()), nil)
-	expect(store.ErrIdentity, "vouch", "--data-dir", data, "--credentials", stranger, "--disk-is-intact")
 	expect(nil, "backup", "--data-dir", data, "--to", backup)
 	expect(store.ErrIdentity, "restore", "--from", backup, "--data-dir", restored, "--credentials", stranger)
 	expect(nil, "restore", "--from", backup, "--data-dir", restored, "--credentials", core, "--epoch", "2")

@@ -156,7 +156,6 @@ func TestABackupThatIsCopiedIntoPlaceIsRefused(t *testing.T) {
 	n := s.Nodes[0]
 	s.kill(0)
 	equal(t, "the error of copying", errors.Join(os.RemoveAll(n.DataDir), os.CopyFS(n.DataDir, os.DirFS(s.backup))), nil)
-	fails(t, "holds a backup", "", "vouch", "--disk-is-intact", "--data-dir", n.DataDir, "--credentials", devcluster.CredentialsFile(s.Dir, n.Name))
 	fails(t, "holds a backup", "", n.Argv[1:]...)
 }
 
@@ -172,28 +171,9 @@ func (s *site) blackout(meanwhile func(devcluster.Node) error) {
 	}
 }
 
-// bringBack waits until a core that started after a vouched majority has their index 3. If it alone
-// had stored a block, it must stop and say so, and then gets an empty folder as the guide says.
-func (s *site) bringBack(core int) {
-	for s.ctx.Err() == nil {
-		if err := s.Processes[core].Exited(); err != nil {
-			contains(s.t, "why the core stopped", err.Error(), "empty its data folder")
-			s.t.Log(err)
-			equal(s.t, "the error of emptying its folder", os.RemoveAll(s.Nodes[core].DataDir), nil)
-			s.launch(s.t, core)
-			return
-		}
-		brief, cancel := context.WithTimeout(s.ctx, time.Second)
-		_, err := first(brief, s.t, s.credentials(), s.Nodes[core].Address(), tidewater.From(3))
-		if cancel(); err == nil {
-			return
-		}
-	}
-}
-
 func TestCopiesOfAllDisksThatArePutBackAreAnotherHistory(t *testing.T) {
-	for _, vouched := range []bool{false, true} {
-		t.Run(fmt.Sprint("vouched=", vouched), func(t *testing.T) {
+	for _, spared := range []bool{false, true} {
+		t.Run(fmt.Sprint("with a spare=", spared), func(t *testing.T) {
 			s, copies := newSite(t), t.TempDir()
 			kept, client := s.positionAfter(2, "a2"), s.dial(s.ctx, t)
 			s.blackout(func(n devcluster.Node) error { return os.CopyFS(filepath.Join(copies, n.Name), os.DirFS(n.DataDir)) })
@@ -201,16 +181,13 @@ func TestCopiesOfAllDisksThatArePutBackAreAnotherHistory(t *testing.T) {
 			undone := s.positionAfter(3, "old 3")
 			s.blackout(func(n devcluster.Node) error {
 				err := errors.Join(os.RemoveAll(n.DataDir), os.CopyFS(n.DataDir, os.DirFS(filepath.Join(copies, n.Name))))
-				if vouched {
-					succeeds(t, "", "vouch", "--disk-is-intact", "--data-dir", n.DataDir, "--credentials", devcluster.CredentialsFile(s.Dir, n.Name))
+				if spared && n.Name == s.Nodes[2].Name {
+					return s.spareFor(n)
 				}
 				return err
 			})
 			s.submit("new 3", "new 4", "new 5")
 			s.positionAfter(3, "new 3")
-			if vouched {
-				s.bringBack(2)
-			}
 			s.expectUndone(undone, s.Nodes)
 			s.expectNext(kept, "new 3")
 			if index, err := client.Submit(s.ctx, []byte("old 4")); !errors.Is(err, tidewater.ErrForgotten) {

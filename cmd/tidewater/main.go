@@ -55,7 +55,6 @@ type commandLine struct {
 	Export  exportCommand  `cmd:"" help:"Print the commands in a backup, or in the data folder of a stopped core, as \"tail --json\" does."`
 	Restore restoreCommand `cmd:"" help:"Make a core's log from a backup, for a new epoch."`
 	Found   foundCommand   `cmd:"" help:"Sign the history that restored cores wait for, in place of the cluster's earlier one."`
-	Vouch   vouchCommand   `cmd:"" help:"Declare a stopped core's disk intact, so that it votes without recovery."`
 
 	// Measure it.
 	Lab   labCommand   `cmd:"" help:"Run a fleet under set links, load and faults."`

@@ -27,6 +27,12 @@ func (s *site) copyDisks() (putBack func(devcluster.Node) error) {
 	}
 }
 
+// spareFor turns a stopped core into its spare.
+func (s *site) spareFor(n devcluster.Node) error {
+	succeeds(s.t, "", "cores", "replace", "--authority", s.Dir, n.Name, n.Address())
+	return os.RemoveAll(n.DataDir)
+}
+
 func undoneFrom(t *testing.T, err error) uint64 {
 	t.Helper()
 	e, ok := errors.AsType[*tidewater.EpochError](err)
@@ -66,7 +72,7 @@ func (s *site) copyUndecided(leader int) (putBack func(devcluster.Node) error, u
 	return putBack, undone
 }
 
-func TestReadersUndoEnoughAfterAVouchForOldCopies(t *testing.T) {
+func TestReadersUndoEnoughAfterOldCopiesGoOnWithASpare(t *testing.T) {
 	s := newSite(t)
 	kept, leader := s.positionAfter(2, "a2"), s.leader(s.ctx, t)
 	putBack, undone := s.copyUndecided(leader)
@@ -77,13 +83,12 @@ func TestReadersUndoEnoughAfterAVouchForOldCopies(t *testing.T) {
 	for _, n := range s.Nodes[:3] {
 		equal(t, "the error of putting a disk back", putBack(n), nil)
 	}
-	for _, i := range []int{leader, (leader + 1) % 3} { // the only majority, so it must decide the proposal
-		n := s.Nodes[i]
-		succeeds(t, "", "vouch", "--disk-is-intact", "--data-dir", n.DataDir, "--credentials", devcluster.CredentialsFile(s.Dir, n.Name))
+	for _, i := range []int{leader, (leader + 1) % 3} { // the only whole disks, so they must decide the proposal
 		s.launch(t, i)
 	}
-	s.submit("new", "new", "new")
+	equal(t, "the error of preparing a spare", s.spareFor(s.Nodes[(leader+2)%3]), nil)
 	s.launch(t, (leader+2)%3)
+	s.submit("new", "new", "new")
 	s.launch(t, 3)
 	for _, n := range s.Nodes {
 		must(first(s.ctx, t, s.credentials(), n.Address(), kept))(t)

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"os"
 	"slices"
 	"strings"
@@ -19,8 +20,10 @@ import (
 	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
 	"tidewater.example/tidewater/internal/bounded"
 	"tidewater.example/tidewater/internal/identity"
+	"tidewater.example/tidewater/internal/membership"
 	"tidewater.example/tidewater/internal/record"
 	"tidewater.example/tidewater/internal/stream"
+	"tidewater.example/tidewater/internal/transport"
 	"tidewater.example/tidewater/internal/wake"
 )
 
@@ -134,8 +137,10 @@ func (c *Changer) seat(name string) *v1.Seat {
 
 // change asks one core after another, until one has a verdict.
 func (c *Changer) change(ctx context.Context, r *v1.ChangeCoresRequest) error {
-	if err := c.checkAddresses(ctx); err != nil {
-		return err
+	if !slices.ContainsFunc(c.Seats(), func(s *v1.Seat) bool { return s.GetAddress() != "" }) {
+		if err := c.client.CheckConfiguredAlike(ctx, c.cores); err != nil {
+			return err
+		}
 	}
 	var failed []Outcome
 	for start := time.Now(); time.Since(start) < changeTimeout && ctx.Err() == nil; _ = wake.After(ctx, listGrace) {
@@ -159,18 +164,15 @@ func (c *Changer) change(ctx context.Context, r *v1.ChangeCoresRequest) error {
 	return fmt.Errorf("no core has confirmed the change, and it is safe to run this again: %s", failures(failed))
 }
 
-// checkAddresses refuses the first change unless the running cores are configured alike. That change
+// CheckConfiguredAlike refuses the first change unless the running cores are configured alike. That change
 // puts one core's addresses in the log, and from then on no configuration can mend a wrong one.
-func (c *Changer) checkAddresses(ctx context.Context) error {
-	if slices.ContainsFunc(c.Seats(), func(s *v1.Seat) bool { return s.GetAddress() != "" }) {
-		return nil
-	}
+func (c Client) CheckConfiguredAlike(ctx context.Context, cores []string) error {
 	var targets []Target
-	for _, address := range c.cores {
+	for _, address := range cores {
 		targets = append(targets, Target{Role: identity.Core, Address: address})
 	}
 	for start := time.Now(); ; _ = wake.After(ctx, listGrace) {
-		unasked, err := compareAddresses(c.client.Survey(ctx, targets, false).Nodes)
+		unasked, err := compareAddresses(c.Survey(ctx, targets, false).Nodes)
 		if err != nil || unasked == "" {
 			return err
 		}
@@ -208,6 +210,15 @@ func compareAddresses(nodes []Node) (unasked string, _ error) {
 		return running[i], nil
 	}
 	return "", nil
+}
+
+// CheckCoreAddress accepts an address that a core can have in the list.
+func CheckCoreAddress(address string) error {
+	host, port, _ := net.SplitHostPort(address)
+	if host == "" || net.ParseIP(host).IsUnspecified() || port == "0" || len(address) > membership.MaxAddressBytes {
+		return fmt.Errorf("%.80q is not a host:port that others can dial", address)
+	}
+	return transport.CheckAddresses([]string{address})
 }
 
 // RefusedError is a change that was not made.

@@ -114,7 +114,7 @@ func (f *Folder) RightLapses(name string) bool {
 	return lapses
 }
 
-// complete checks a request, and adds to a renewal the hosts and the rights that the name has.
+// complete checks a request, and adds to a renewal the hosts, the rights and the spare that the name has.
 // A Publish that is empty, and not nil, takes the rights away.
 func (f *Folder) complete(r identity.Request, renew bool) (identity.Request, error) {
 	path := f.CredentialsFile(r.Name)
@@ -148,6 +148,9 @@ func (f *Folder) complete(r identity.Request, renew bool) (identity.Request, err
 	}
 	if err != nil {
 		return r, fmt.Errorf("cannot keep the host names in %s: %w; delete that file to issue anew", path, err)
+	}
+	if spare := f.spareOf(r.Name); r.Spare.Since == 0 && spare.Ticket == r.Seat.Ticket {
+		r.Spare = spare
 	}
 	if r.Zone == nil {
 		r.Zone, err = identity.ZoneToRenew(old)

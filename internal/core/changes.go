@@ -6,21 +6,18 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
-	"slices"
 	"time"
 
 	"connectrpc.com/connect"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
+	"tidewater.example/tidewater/internal/admin"
 	"tidewater.example/tidewater/internal/facts"
 	"tidewater.example/tidewater/internal/identity"
-	"tidewater.example/tidewater/internal/membership"
 	"tidewater.example/tidewater/internal/record"
 	"tidewater.example/tidewater/internal/rpc"
 	"tidewater.example/tidewater/internal/stream"
-	"tidewater.example/tidewater/internal/transport"
 )
 
 const (
@@ -40,9 +37,10 @@ func (c *Core) mountCoreList() {
 	c.node.Mount(tidewaterv1connect.CoreListServiceChangeCoresProcedure, handler, rpc.Access{Roles: []identity.Role{identity.Operator}, MaxCalls: maxCalls})
 }
 
-func (c coreList) ListCores(context.Context, *connect.Request[v1.ListCoresRequest]) (*connect.Response[v1.ListCoresResponse], error) {
+func (c coreList) ListCores(ctx context.Context, _ *connect.Request[v1.ListCoresRequest]) (*connect.Response[v1.ListCoresResponse], error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.meetSpare(rpc.Caller(ctx))
 	s, stage := c.seatsOf(*c.machine.Cores()), c.machine.Founding().Stage
 	if s.Generation == 0 && stage == record.Blank {
 		return nil, connect.NewError(connect.CodeUnavailable, errors.New("this core has an empty log, and has not been told the list of cores"))
@@ -154,11 +152,10 @@ func (c *Core) seatFor(list facts.Cores, r *v1.ChangeCoresRequest) (record.Core,
 }
 
 func checkAddress(list facts.Cores, place record.Core, address string) error {
-	if host, port, _ := net.SplitHostPort(address); host == "" || net.ParseIP(host).IsUnspecified() || port == "0" || len(address) > membership.MaxAddressBytes {
-		return fmt.Errorf("%.80q is not a host:port that others can dial", address)
+	for other, seat := range list.Seats {
+		if seat.Address == address && seat.Role != "" && other != int(place) {
+			return fmt.Errorf("%s is the address of %s", address, seat.Name)
+		}
 	}
-	if other := slices.IndexFunc(list.Seats[:], func(s facts.Seat) bool { return s.Address == address }); other >= 0 && other != int(place) {
-		return fmt.Errorf("%s is the address of %s", address, list.Seats[other].Name)
-	}
-	return transport.CheckAddresses([]string{address})
+	return admin.CheckCoreAddress(address)
 }

@@ -7,6 +7,7 @@
 package core
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -63,6 +64,7 @@ type Core struct {
 	config Config
 	self   record.Core
 	ticket uint64
+	spare  record.Spare
 	seats  atomic.Pointer[seats]
 	start  time.Time
 	// guess is nil unless the core listens where it only supposes that it should.
@@ -118,7 +120,8 @@ func Start(ctx context.Context, config Config) (_ *Core, err error) {
 		config.Clock = time.Now
 	}
 	c := &Core{
-		config: config, self: credentials.Self().Core, ticket: credentials.Self().Ticket, start: time.Now(), motions: newMotions(),
+		config: config, self: credentials.Self().Core, ticket: credentials.Self().Ticket, spare: credentials.Self().Spare,
+		start: time.Now(), motions: newMotions(),
 		inbox: make(chan received, inboxMessages), writes: newQueue[write](), synced: make(chan int, 1),
 		blocks: make(chan sequencer.Cut, publishBlocks), wanted: make(chan uint64, 1), done: make(chan struct{}),
 	}
@@ -131,7 +134,7 @@ func Start(ctx context.Context, config Config) (_ *Core, err error) {
 			err = errors.Join(err, c.log.Close())
 		}
 	}()
-	c.config.Node.DataDir = config.DataDir
+	c.config.Node.DataDir = cmp.Or(config.Node.DataDir, config.DataDir)
 	if err := c.placeNode(ctx, whole); err != nil {
 		return nil, err
 	}
@@ -200,7 +203,8 @@ func (c *Core) openLog() (whole bool, _ error) {
 	}
 	c.log, c.seq, c.standing.unconfirmed = log, seq, log.Charter().Stage == record.Founded
 	c.machine = paxos.New(c.now(), paxos.Config{
-		Self: c.self, Ticket: c.ticket, Cores: facts.Founders(credentials.Cluster(), credentials.CoreNames()...), Run: record.Run(rand.Uint64() | 1),
+		Self: c.self, Ticket: c.ticket, Spare: c.spare,
+		Cores: facts.Founders(credentials.Cluster(), credentials.CoreNames()...), Run: record.Run(rand.Uint64() | 1),
 		Charter: log.Charter(), Draw: stream.DrawEpoch(time.Now(), rand.Uint64()), ListenFor: listenFor,
 		State: state, Sequencer: seq, Policy: c.config.Policy,
 		Retention: facts.Retention{Bytes: c.config.Retain.Bytes, Age: c.config.Retain.Age, PastSnapshot: c.config.RetainPastSnapshot},
@@ -226,6 +230,7 @@ func (c *Core) run(watchFiles, reread func(context.Context)) {
 	for _, job := range []func(context.Context){
 		c.agree, c.write, c.publish, c.keepHouse, c.recordRevocations, c.links.run, c.history.run, watchFiles, c.history.tendBase,
 		c.keeper.Run, c.scrubSnapshots, reread, c.checkGuess, c.watchLosses, c.surveyDamage, c.answerBackups, c.fleet.Run,
+		c.showSpare, c.recordSpares,
 	} {
 		group.Go(func() { job(c.ctx) })
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"tidewater.example/tidewater/internal/facts"
+	"tidewater.example/tidewater/internal/record"
 )
 
 // Decide lets the tests outside the package propose any motion.
@@ -21,3 +22,6 @@ func (c *Core) Seats() facts.Cores { return c.seats.Load().Cores }
 
 // ScrubSnapshots reads the snapshots, so that the core knows which are damaged.
 func (c *Core) ScrubSnapshots() { c.keeper.Scrub(func() error { return nil }) }
+
+// Unrecorded returns the places of the spares whose addresses the log lacks.
+func (c *Core) Unrecorded() []record.Core { return c.seats.Load().moved }

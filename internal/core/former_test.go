@@ -1,6 +1,6 @@
 package core_test
 
-// What a core's earlier self, or a core of another history, can still do to it.
+// What a core of another history can still do to this one.
 
 import (
 	"bytes"
@@ -24,43 +24,6 @@ import (
 	"tidewater.example/tidewater/internal/vfs/faultfs"
 	"tidewater.example/tidewater/internal/virtual"
 )
-
-func TestAFormerHostDoesNotVoteAfterItsDiskWasVouchedForElsewhere(t *testing.T) {
-	virtual.Test(t, testAFormerHostDoesNotVoteAfterItsDiskWasVouchedForElsewhere)
-}
-
-func testAFormerHostDoesNotVoteAfterItsDiskWasVouchedForElsewhere(t *testing.T) {
-	c := newCluster(t, 3)
-	client, disk := c.dial(), c.disks[0]
-	c.submit(client, 10, 10)
-	c.must(c.cores[0].Close())
-	formerData, formerMarks := disk.Snapshot(dataDir), disk.Snapshot(markDir)
-
-	// A copy of the disk runs on a new host, and commits with the second core alone.
-	disk.Replace(markDir, nil)
-	id := store.Identity{Cluster: c.authority.Core(0).Cluster(), Cores: 3}
-	c.must(store.Vouch(store.Config{FS: disk, Dir: dataDir, MarkDir: markDir, Identity: id}))
-	c.start(0)
-	c.must(c.cores[1].Close())
-	c.submit(client, 10, 10)
-	c.start(1)
-	c.must(c.cores[2].Close())
-	c.submit(client, 10, 10)
-	c.must(c.cores[0].Close())
-	c.must(c.cores[1].Close())
-
-	disk.Replace(dataDir, formerData)
-	disk.Replace(markDir, formerMarks)
-	c.start(0)
-	c.start(2)
-	c.await(0, "it serves or recovers", func(s *v1.NodeStatus) bool { return s.GetWaitingFor() == "" || !s.GetAgreement().GetVoting() })
-	if c.cores[0].Status().GetAgreement().GetVoting() {
-		t.Fatal("the former host makes a majority with a core that lacks the last commands")
-	}
-	c.start(1)
-	c.awaitReady(0)
-	c.check(0, 1)
-}
 
 // heldScrub holds a core's first check of its disk back, which begins with the second reading of meta.
 type heldScrub struct {

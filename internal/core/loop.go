@@ -24,9 +24,10 @@ const (
 )
 
 type received struct {
-	from    record.Core
-	ticket  uint64
-	message paxos.Message
+	from record.Core
+	// since is 0 unless the sender is a spare.
+	ticket, since uint64
+	message       paxos.Message
 }
 
 // receive runs on the goroutine of the connection that brought the message.
@@ -35,7 +36,7 @@ func (c *Core) receive(from identity.Peer, message paxos.Message) {
 		return
 	}
 	select {
-	case c.inbox <- received{from.Core, from.Ticket, message}:
+	case c.inbox <- received{from.Core, from.Ticket, from.Spare.Since, message}:
 	case <-c.ctx.Done():
 	}
 }
@@ -93,7 +94,7 @@ func (c *Core) turn(arrived []received, synced int) (effects paxos.Effects, held
 	c.machine.Synced(now, synced)
 	c.syncedRecords += uint64(synced)
 	for _, r := range arrived {
-		if _, seating := r.message.(paxos.Seating); seating || c.machine.Cores().Holds(r.from, r.ticket) {
+		if _, seating := r.message.(paxos.Seating); seating || c.machine.Admits(r.from, r.ticket, r.since) {
 			c.machine.Receive(now, r.from, r.message)
 		}
 	}
@@ -129,7 +130,7 @@ func (c *Core) turn(arrived []received, synced int) (effects paxos.Effects, held
 }
 
 func (c *Core) carryOut(effects paxos.Effects) {
-	if errors.Is(effects.Err, facts.ErrLaterVersion) {
+	if errors.Is(effects.Err, facts.ErrLaterVersion) || errors.Is(effects.Err, paxos.ErrReplaced) {
 		c.stop(effects.Err)
 		return
 	}

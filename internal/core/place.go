@@ -39,9 +39,12 @@ func (c *Core) placeNode(ctx context.Context, whole bool) error {
 	node, s := &c.config.Node, c.seats.Load()
 	own := s.Seats[c.self].Address
 	if s.Seats[c.self].Ticket != c.ticket {
-		own = ""
+		own = c.spare.Address
 	}
-	unplaced := own == "" && c.ticket == 0 && !s.listed
+	unplaced := c.ticket == 0 && !s.listed && !c.configuredAsFounder()
+	if unplaced {
+		own = "" // A spare knows its own address, but not those of the others.
+	}
 	portsDiffer := node.Listen == "" && slices.ContainsFunc(c.config.Cores, func(other string) bool { return c.listenAt(other) != c.listenAt(c.config.Cores[0]) })
 	refills := !whole && (node.Advertise == "" || own == "" || portsDiffer)
 	mayHaveMissedAChange := (unplaced || (portsDiffer && !s.listed)) && c.log.Charter().Stage == record.Founded
@@ -49,7 +52,8 @@ func (c *Core) placeNode(ctx context.Context, whole bool) error {
 		if node.Listen == "" {
 			c.guess = &guess{own, node.Advertise}
 		}
-		list, err := c.askForList(ctx, own, unplaced || (!whole && portsDiffer))
+		mayTakeAnothersPort := !whole && portsDiffer && c.spare.Since == 0
+		list, err := c.askForList(ctx, own, unplaced || mayTakeAnothersPort)
 		if err != nil {
 			return err
 		}
@@ -84,17 +88,18 @@ func (c *Core) addressIn(list *v1.ListCoresResponse) string {
 	return ""
 }
 
+func (c *Core) reachedMajority() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.standing.inTouchAt != 0
+}
+
 // checkGuess stops the core with ErrMisplaced if it is told another address before it is in touch with a majority.
 func (c *Core) checkGuess(ctx context.Context) {
-	reached := func() bool {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		return c.standing.inTouchAt != 0
-	}
-	for c.guess != nil && wake.After(ctx, askFor) == nil && !reached() {
+	for c.guess != nil && wake.After(ctx, askFor) == nil && !c.reachedMajority() {
 		list, _ := c.askForList(ctx, c.guess.own, false) // which fails only if it insists
 		address := cmp.Or(c.addressIn(list), c.guess.own, c.guess.advertise)
-		if list != nil && address != "" && c.listenAt(address) != c.config.Node.Listen && !reached() {
+		if list != nil && address != "" && c.listenAt(address) != c.config.Node.Listen && !c.reachedMajority() {
 			c.stop(fmt.Errorf("%w, %s, so it starts again there", ErrMisplaced, address))
 		}
 	}

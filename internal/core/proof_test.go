@@ -188,13 +188,13 @@ func testStatusNamesTheCoreThatTheFirstLeaderAfterABlackoutLacks(t *testing.T) {
 		log, state, err := store.Open(store.Config{FS: c.disks[i], Dir: dataDir, MarkDir: markDir, Identity: id})
 		c.must(err)
 		undecided := record.Accept{Slot: state.Last.LastSlot + 10, Ballot: state.Voter.Promised, Value: record.Value{Seal: true}}
-		state.Voter.Branch = stream.DrawBranch(log.Epoch().Number, 1, stream.Blackout)
+		state.Voter.Branch = stream.DrawAbove(log.Epoch().Number, 1)
 		c.must(errors.Join(log.Append([]record.Record{undecided, state.Voter}), log.Close()))
 	}
 	c.start(0)
 	c.start(1)
 	for i := range 2 {
-		c.awaitWaiting(i, "the first leader after a blackout must hear from all cores; start or reconnect core-3, or see 'tidewater vouch'")
+		c.awaitWaiting(i, "the first leader after a blackout must hear from all cores; start or reconnect core-3. For one that cannot return, run 'tidewater cores replace")
 	}
 	c.start(2)
 	c.advance()

@@ -13,20 +13,33 @@ import (
 	"tidewater.example/tidewater/internal/record"
 )
 
-// seats is a list of cores, in which those that the log gives no address have the configured one.
+// seats is a list of cores, in which those that the log gives no address have the configured one,
+// and spares have their own.
 type seats struct {
 	facts.Cores
-	// told is the list as the machine has it.
-	told facts.Cores
+	// told is the list as the machine has it, with its spares.
+	told   facts.Cores
+	spares record.Spares
+	// moved are the places whose spares are elsewhere than the log or the configuration says.
+	moved []record.Core
 	// listed says that the log has the addresses, so that they are good for anybody.
 	listed bool
 }
 
+// seatsOf is for a caller that holds mu.
 func (c *Core) seatsOf(list facts.Cores) *seats {
 	s := &seats{Cores: list, told: list, listed: slices.ContainsFunc(list.Seats[:], func(s facts.Seat) bool { return s.Address != "" })}
 	if !s.listed && c.configuredAsFounder() {
 		for place, address := range c.config.Cores {
 			s.Seats[place].Address = address
+		}
+	}
+	before := s.Seats
+	s.spares = c.machine.Spares()
+	s.Cores = s.With(s.spares)
+	for place, seat := range s.Seats {
+		if seat.Address != before[place].Address {
+			s.moved = append(s.moved, record.Core(place))
 		}
 	}
 	return s
@@ -70,12 +83,12 @@ func (c *Core) name(p record.Core) string {
 
 // followSeats tells the rest of the server of a new list. It is for the machine's goroutine.
 func (c *Core) followSeats() {
-	list := c.machine.Cores()
-	if *list == c.seats.Load().told { // Lists of two histories may have one generation.
+	list, was := c.machine.Cores(), c.seats.Load()
+	if *list == was.told && c.machine.Spares() == was.spares { // Lists of two histories may have one generation.
 		return
 	}
 	is := c.seatsOf(*list)
-	was := c.seats.Swap(is)
+	c.seats.Store(is)
 	for place, seat := range is.Seats {
 		if text := changeOf(was.Seats[place], seat); text != "" && c.machine.View().Me().Sure {
 			c.announce(slog.LevelInfo, text)
@@ -112,6 +125,8 @@ func changeOf(was, is facts.Seat) string {
 		return is.Name + " is covered against a power cut meanwhile"
 	case is.Role == facts.Voter && was.Role != facts.Voter && was.Role != facts.Covered:
 		return is.Name + " votes"
+	case is.Since > was.Since:
+		return fmt.Sprintf("a spare runs %s, at %s", is.Name, is.Address)
 	case is.Address != was.Address && was.Address != "":
 		return fmt.Sprintf("%s is at %s", is.Name, is.Address)
 	default:

@@ -23,6 +23,9 @@ const (
 	logAfter = stream.Promise
 )
 
+const spareAdvice = "For one that cannot return, run 'tidewater cores replace NAME HOST:PORT' at the authority, " +
+	"and start a spare there with that file and an empty data folder"
+
 // standing is what the core last concluded about itself.
 type standing struct {
 	// aloneAt is when it last heard no majority, and inTouchAt when it last had one.
@@ -123,8 +126,8 @@ func (c *Core) whyAway(v *paxos.View) string {
 	case v.Now-c.standing.inTouchAt > lostFor || c.standing.inTouchAt == 0:
 		return c.whyNoQuorum(v)
 	case c.machine.AfterBlackout() && v.Me().Opinion.Gone != 0 && !v.Deciding() && !c.machine.Transferring():
-		return fmt.Sprintf("recovery: the first leader after a blackout must hear from all cores; start or reconnect %s, or see 'tidewater vouch'",
-			c.list(v.Me().Opinion.Gone))
+		return fmt.Sprintf("recovery: the first leader after a blackout must hear from all cores; start or reconnect %s. %s",
+			c.list(v.Me().Opinion.Gone), spareAdvice)
 	// While nothing is decided, clients are better off here, where the blocks that
 	// come may answer them.
 	case v.Deciding() && (c.machine.Transferring() || v.Lag > 2*lostFor):
@@ -157,7 +160,7 @@ func (c *Core) whyRecovering(v *paxos.View) string {
 			"or from all; start or reconnect %s", c.list(r.Witnesses), r.Needed, r.Sure.Len(), c.list(r.Witnesses&^r.Answered))
 	default:
 		return fmt.Sprintf("recovery: this disk is not proven current, so the core must hear from %d cores that are sure of theirs (it has %d), "+
-			"or from all; start or reconnect %s, or see 'tidewater vouch'", r.Needed, r.Sure.Len(), c.list(v.Others()&^r.Answered))
+			"or from all; start or reconnect %s. %s", r.Needed, r.Sure.Len(), c.list(v.Others()&^r.Answered), spareAdvice)
 	}
 }
 

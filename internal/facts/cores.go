@@ -31,7 +31,9 @@ type Seat struct {
 	Ticket uint64 `json:"ticket,omitempty"`
 	// Address is empty until an operator first changes the list.
 	Address string `json:"address,omitempty"`
-	Role    Role   `json:"role,omitempty"`
+	// Since is that of the last record.Spare whose address the list has taken.
+	Since uint64 `json:"since,omitempty"`
+	Role  Role   `json:"role,omitempty"`
 	// Leaving says that the core is being removed. Its Revocation goes on record when it is gone.
 	Leaving    bool       `json:"leaving,omitempty"`
 	Revocation Revocation `json:"revocation,omitzero"`
@@ -75,6 +77,17 @@ func (c Cores) Find(name string) (_ record.Core, found bool) {
 // Holds reports whether a place is that of the core with a ticket.
 func (c *Cores) Holds(place record.Core, ticket uint64) bool {
 	return c.Seats[place].Role != "" && c.Seats[place].Ticket == ticket
+}
+
+// With returns the list with the addresses of the spares that it has yet to take.
+func (c Cores) With(spares record.Spares) Cores {
+	for place, spare := range spares {
+		seat := &c.Seats[place]
+		if seat.Role != "" && spare.Replaces(seat.Ticket, seat.Since) {
+			seat.Address, seat.Since = spare.Address, spare.Since
+		}
+	}
+	return c
 }
 
 // Encode returns the list as it is sent.

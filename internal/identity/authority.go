@@ -102,6 +102,8 @@ type Request struct {
 	Name string
 	Role Role
 	Seat Seat
+	// Spare is for a core only. A renewal keeps it.
+	Spare record.Spare
 	// Hosts are further names and IP addresses of a node, for programs such as
 	// curl. Its own name and loopback are always there; nodes check none of them.
 	Hosts []string
@@ -129,6 +131,9 @@ func (a *Authority) Issue(r Request) ([]byte, error) {
 	}
 	if r.Seat.Ticket != 0 {
 		template.URIs = []*url.URL{r.Seat.uri()}
+	}
+	if r.Role == Core && r.Spare.Since != 0 {
+		template.URIs = append(template.URIs, spareURI(r.Spare))
 	}
 	if r.Role.IsNode() {
 		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)

@@ -145,6 +145,9 @@ func (c *Credentials) renew(file []byte) error {
 	if !next.root.Equal(c.root) || next.self.Name != self.Name || next.self.Role != self.Role || next.self.Ticket != self.Ticket {
 		return fmt.Errorf("it is for %s of %s, not for %s of %s", next.self, next.id, self, c.id)
 	}
+	if next.self.Spare != self.Spare {
+		return fmt.Errorf("it is for another machine of %s, since 'tidewater cores replace' came in between", self.Name)
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if err := c.checkRevoked(next.self); err != nil {

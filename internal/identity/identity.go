@@ -52,6 +52,8 @@ type Peer struct {
 	Core record.Core
 	// Ticket is that of its Seat, or 0 for a founder.
 	Ticket uint64
+	// Spare is zero unless the holder is a core's spare.
+	Spare  record.Spare
 	Issued time.Time
 	Expiry time.Time
 	// Applications are those whose snapshots the holder may publish, parted by commas. Ask MayPublish.
@@ -139,6 +141,7 @@ func (c cluster) PeerOf(cert *x509.Certificate) (Peer, error) {
 	p := Peer{
 		Name:   cert.Subject.CommonName,
 		Zone:   zoneOf(cert),
+		Spare:  spareIn(cert),
 		Issued: time.Unix(0, new(big.Int).Rsh(cert.SerialNumber, serialRandomBits).Int64()),
 		Expiry: cert.NotAfter,
 	}

@@ -179,8 +179,13 @@ func (c *Credentials) CheckRevoked(p Peer) error {
 }
 
 func (c *Credentials) checkRevoked(p Peer) error {
-	if r, ok := c.revoked[FoldName(p.Name)]; ok && r.voids(p) {
-		return fmt.Errorf("%w: that of %s is revoked; get a new one with tidewater issue --renew", ErrNoLongerTrusted, p)
+	r, found := c.revoked[FoldName(p.Name)]
+	if !found || !r.voids(p) {
+		return nil
 	}
-	return nil
+	remedy := "get a new one with tidewater issue --renew"
+	if p.Role == Core {
+		remedy = "if a spare has replaced that machine, keep it off, or else " + remedy
+	}
+	return fmt.Errorf("%w: that of %s is revoked; %s", ErrNoLongerTrusted, p, remedy)
 }

@@ -11,9 +11,8 @@ package paxos
 // it was. For that, a core that awaits a branch stops learning the decisions of ballots below
 // its promise, and its ledger tells those that it knows. The leader needs that ledger from all.
 //
-// Vouched disks may be old copies too, so their proposals move as well. But a vouch gives up the cores
-// that nobody hears. One that returns with a value applied as it was is stopped by checkBranch. So whom
-// the policy calls gone can change an epoch, or which core must be emptied, but no command.
+// A spare's ledger stands in for that of a core which is lost. If the former machine has applied a value as it
+// was, it is stopped as replaced; if its disk is given to the spare, checkBranch stops that.
 
 import (
 	"slices"
@@ -27,7 +26,7 @@ import (
 // They also spread a new ballot, or the recovered cores would vote for the old one's proposals.
 func (n *Node) drawBranch() {
 	floor := max(n.me.Epoch.Number, n.seq.Last().Branch.Number, n.me.Branch)
-	n.me.Branch = stream.DrawBranch(floor, n.founding.draw, stream.Blackout)
+	n.me.Branch = stream.DrawAbove(floor, n.founding.draw)
 	n.raiseBallot(record.Ballot{Round: n.me.Ballot.Round + 1, Core: n.view.Self, Run: n.me.Run})
 }
 
@@ -97,9 +96,7 @@ func (n *Node) awaitsBranch() bool { return n.me.Branch > n.seq.Last().Branch.Nu
 
 // AfterBlackout reports whether the cores have yet to begin the branch that a blackout
 // calls for. Until then a new leader may need to hear from them all.
-func (n *Node) AfterBlackout() bool {
-	return n.awaitsBranch() && stream.CauseOf(n.me.Branch) == stream.Blackout
-}
+func (n *Node) AfterBlackout() bool { return n.awaitsBranch() }
 
 // moveToBranch gives the awaited branch to the accepts that a new leader is about to
 // propose again, unless they are decided. It returns false if it lacks a ledger for that.
@@ -108,9 +105,6 @@ func (n *Node) moveToBranch(accepts []record.Accept) bool {
 		return true
 	}
 	answered, last := n.answered(), n.me.Applied
-	if n.afterVouch() && !n.abreastOfAllHeard() {
-		return false
-	}
 	for c := range answered.All() {
 		last = max(last, n.ledgers[c].lastDecided())
 	}
@@ -118,52 +112,13 @@ func (n *Node) moveToBranch(accepts []record.Accept) bool {
 	if !slices.ContainsFunc(open, func(a record.Accept) bool { return a.Value.Branch < n.me.Branch }) {
 		return true
 	}
-	if n.AfterBlackout() && answered != n.view.All {
+	if answered != n.view.All {
 		return false
 	}
 	for i := range open {
 		open[i].Value.Branch = n.me.Branch
 	}
 	return true
-}
-
-func (n *Node) afterVouch() bool { return n.awaitsBranch() && !n.AfterBlackout() }
-
-// abreastOfAllHeard reports whether a candidate has the ledger of each core that any voter still hears, and has
-// applied as much. A core that was not vouched for may be further on, and have decided the next slots otherwise.
-func (n *Node) abreastOfAllHeard() bool {
-	answered, gone := n.answered(), n.view.All
-	for c := range answered.All() {
-		if n.ledgers[c].Sure {
-			gone &= n.view.Peers[c].Opinion.Gone
-		}
-	}
-	return gone|answered.Where(func(c record.Core) bool { return n.ledgers[c].Applied <= n.me.Applied }) == n.view.All
-}
-
-// pastVouched reports whether this core, or one that it could fetch from, is further on than all that are sure after
-// a vouch. It then stays unsure, so that comesTooLate holds for it, until they have taken those blocks or replaced them.
-func (n *Node) pastVouched() bool {
-	var sure, unsure uint64
-	for c := range (n.view.All &^ n.me.Opinion.Gone).All() {
-		if p := &n.view.Peers[c]; p.Sure {
-			sure = max(sure, p.Applied)
-		} else {
-			unsure = max(unsure, p.Applied)
-		}
-	}
-	return n.afterVouch() && unsure > sure
-}
-
-// comesTooLate reports whether a status is of a core that is further on than those who go on after a vouch, which
-// may be moving the slots that it has applied. If they took its blocks now, checkBranch could stop most of them.
-func (n *Node) comesTooLate(s *Status) bool {
-	if !n.afterVouch() || s.Sure || s.Applied <= n.me.Applied {
-		return false
-	}
-	heard := n.view.All &^ n.me.Opinion.Gone
-	awaited := heard.Has(s.From) && n.view.Peers[s.From].Applied > n.me.Applied
-	return !awaited && n.members.counted.quorum(heard.Where(func(c record.Core) bool { return n.view.Peers[c].Sure }))
 }
 
 // orphaned reports whether the ballot may be one from before the awaited branch, whose proposals have yet to move.

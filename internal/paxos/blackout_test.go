@@ -58,67 +58,28 @@ func TestABranchBeginsAtTheFirstSlotThatTheDisksDoNotProve(t *testing.T) {
 }
 
 // awaitingBranch returns five cores that are sure of their disks. The first few hold a proposal from before the branch.
-func awaitingBranch(t *testing.T, cause stream.Cause, holders record.Core) *script {
+func awaitingBranch(t *testing.T, branch uint64, holders record.Core) *script {
 	s := newScript(t, 5)
 	for _, c := range s.all() {
 		disk := diskWithRequest(c < holders)
-		disk.Sure, disk.Voter.Branch = true, stream.DrawBranch(1, 1, cause)
+		disk.Sure, disk.Voter.Branch = true, branch
 		s.boot(c, disk)
 	}
 	return s
 }
 
 func TestOnlyAllCoresCanMoveAProposalToANewBranch(t *testing.T) {
-	s := awaitingBranch(t, stream.Blackout, 1)
-	for _, m := range s.cores[:4] {
-		m.policy.gone = paxos.Only(4)
-	}
-	s.elect(0, 1, 2, 3) // core 4 may have applied it
-	s.expect(0)
-	s.talk(s.all()...)
-	s.expect(4, 11)
-}
-
-func TestAfterAVouchProposalsMoveWithoutTheCoresThatAreGone(t *testing.T) {
-	s := awaitingBranch(t, stream.Vouch, 3)
-	s.talk(0, 1, 2, 3)
-	s.expect(0) // not under the old ballot
-	s.elect(0, 1, 2, 3)
-	s.expect(0) // core 4 may yet answer
-	for _, m := range s.cores[:3] {
-		m.policy.gone = paxos.Only(4)
-	}
-	s.talk(0, 1, 2, 3)
-	s.expect(0) // core 3 still hears it
-	s.cores[3].policy.gone = paxos.Only(4)
-	s.talk(0, 1, 2, 3)
-	s.expect(0, 11)
-	if got := s.cores[0].blocks[0].Branch; got.FirstBlock != 1 {
-		t.Errorf("the proposal is in the branch %+v", got)
-	}
-}
-
-func TestAfterAVouchNobodyFollowsACoreThatComesTooLate(t *testing.T) {
-	s := awaitingBranch(t, stream.Vouch, 3)
-	for _, m := range s.cores[:4] {
-		m.policy.gone = paxos.Only(4)
-	}
-	s.talk(0, 1, 2, 3)
-	disk := diskWithRequest(false)
-	disk.Last = stream.Header{Number: 1, FirstIndex: 1, LastSlot: 1, LastClient: 1}
-	disk.Checkpoint = disk.Last
-	s.boot(4, disk)
-	s.talk(s.all()...)
-	s.expectSure(4, false)
-	for c, m := range s.cores[:4] {
-		if seen := m.View().Peers[4].Applied; seen != 0 {
-			t.Errorf("core %d would fetch up to slot %d from it", c, seen)
+	for _, branch := range []uint64{2, 3} { // Format 4 has odd numbers for branches that needed only a majority.
+		s := awaitingBranch(t, branch, 1)
+		for _, m := range s.cores[:4] {
+			m.policy.gone = paxos.Only(4)
 		}
-	}
-	s.elect(0, 1, 2, 3)
-	s.expect(0, 11)
-	s.deliver(0, 4, s.cores[0].said)
-	if s.cores[4].Poll(s.now).Err == nil {
-		t.Error("it goes on from a block that the others have replaced")
+		s.elect(0, 1, 2, 3) // core 4 may have applied it
+		s.expect(0)
+		s.talk(s.all()...)
+		s.expect(4, 11)
+		if got := s.cores[4].blocks[0].Branch; got.Number != branch || got.FirstBlock != 1 {
+			t.Errorf("the proposal is in the branch %+v", got)
+		}
 	}
 }

@@ -90,7 +90,10 @@ func (n *Node) Synced(now time.Duration, count int) {
 // storeVoter stores the ballot and the incarnations, and then lets ledgers
 // report them.
 func (n *Node) storeVoter() {
-	voter := record.Voter{Promised: n.me.Ballot, Incarnations: n.me.Incarnations, Whole: n.disk.whole, Branch: n.me.Branch}
+	voter := record.Voter{
+		Promised: n.me.Ballot, Incarnations: n.me.Incarnations, Spares: n.me.Spares,
+		Whole: n.disk.whole, Branch: n.me.Branch,
+	}
 	n.store(voter, 0)
 	n.afterSync(func() {
 		n.disk.voter = voter

@@ -51,6 +51,8 @@
 // An adopted accept is reported in later ledgers, which is safe for any value
 // that was once proposed, but it is never a vote.
 //
+// Spares. A new machine can take over a core whose former one may still run. spares.go has that argument.
+//
 // Changes. The list of cores can change, and a core can be set aside. members.go says
 // what then takes the place of a majority.
 //

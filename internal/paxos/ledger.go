@@ -58,8 +58,10 @@ func (n *Node) ledgerWanted() bool {
 	return heard.Where(func(c record.Core) bool { return !n.view.Peers[c].Sure }) != 0
 }
 
-// current reports whether no later incarnation of the sender is known.
-func (n *Node) current(s *Status) bool { return s.Incarnations[s.From] >= n.me.Incarnations[s.From] }
+// current reports whether no later incarnation of the sender is known, and no spare in its place.
+func (n *Node) current(s *Status) bool {
+	return s.Incarnations[s.From] >= n.me.Incarnations[s.From] && !n.me.Spares[s.From].Replaces(s.Ticket, s.since())
+}
 
 // answers reports whether a ledger answers what this core is asking now.
 func (n *Node) answers(s *Status) bool {
@@ -74,8 +76,9 @@ func (n *Node) answers(s *Status) bool {
 	case s.Ledger.Heard[self] != n.me.Run:
 		return false
 	default:
-		incarnation := n.recovery.incarnation
-		return incarnation == 0 || s.Ledger.Voter.Incarnations[self] >= incarnation && n.current(s)
+		incarnation, stored := n.recovery.incarnation, &s.Ledger.Voter
+		fenced := stored.Incarnations[self] >= incarnation && stored.Spares[self].Since >= n.me.since()
+		return incarnation == 0 || (fenced && n.current(s))
 	}
 }
 

@@ -50,6 +50,8 @@ type Status struct {
 	// Sure is false while the sender recovers.
 	Sure         bool
 	Incarnations record.Incarnations
+	// Spares has, in the sender's own place, that as which it runs.
+	Spares record.Spares
 	// Branch is as in record.Voter.
 	Branch uint64
 	// Ballot is the highest that the sender has seen. Leading says that it owns

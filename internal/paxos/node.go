@@ -23,6 +23,8 @@ type Config struct {
 	Self   record.Core
 	Ticket uint64
 	Cores  facts.Cores
+	// Spare is zero unless this machine is one.
+	Spare record.Spare
 	// Run is random, not 0, and new for every process.
 	Run record.Run
 	// Charter is the log's. Draw, from stream.DrawEpoch, is new for every process,
@@ -78,7 +80,7 @@ type Effects struct {
 	Abandoned bool
 	// Nominated, if it has a Reason, is a ballot that this core raised.
 	Nominated Nomination
-	// Err says that a peer's history contradicts this core's, which must stop.
+	// Err says that a peer's history contradicts this core's, or is ErrReplaced. The core must stop.
 	Err error
 	// HistoryRate is as in Plan.
 	HistoryRate float64
@@ -115,6 +117,8 @@ type Node struct {
 	recovery recovery
 	repair   repair
 	transfer transfer
+	// replaced says that a spare runs this core now.
+	replaced bool
 
 	// progress is the most slots known to be decided, and unblockedAt the last
 	// time that it rose or that this core was not blocked.
@@ -131,8 +135,10 @@ func New(now time.Duration, cfg Config) *Node {
 	voter, applied := cfg.State.Voter, n.seq.Last().LastSlot
 	*n.me = Status{
 		From: cfg.Self, Ticket: cfg.Ticket, Run: cfg.Run, Sure: cfg.State.Sure && !cfg.Charter.Ended, Retention: cfg.Retention,
-		Incarnations: voter.Incarnations, Branch: voter.Branch, Ballot: voter.Promised, Applied: applied, Dropped: applied,
+		Incarnations: voter.Incarnations, Spares: voter.Spares,
+		Branch: voter.Branch, Ballot: voter.Promised, Applied: applied, Dropped: applied,
 	}
+	n.startAs(cfg.Spare)
 	n.founding = founding{charter: cfg.Charter, told: cfg.Charter, draw: cfg.Draw, listenFor: cfg.ListenFor}
 	if n.founded() {
 		n.me.Epoch = cfg.Charter.Epoch
@@ -169,7 +175,7 @@ func (n *Node) SetHistoryBytes(sent uint64) { n.view.HistoryBytes = sent }
 // hand leadership over first.
 func (n *Node) Leave() { n.view.Leaving, n.planAt = true, n.now }
 
-// Receive takes a message from the direct link to a core. Unless that holds its seat in Cores, the
+// Receive takes a message from the direct link to a core. Unless Admits is true of that, the
 // caller hands in only a Seating.
 func (n *Node) Receive(now time.Duration, from record.Core, m Message) {
 	n.setTime(now)
@@ -188,7 +194,7 @@ func (n *Node) Receive(now time.Duration, from record.Core, m Message) {
 		n.receiveStatus(from, status)
 		return
 	}
-	if n.view.Peers[from].Run == 0 || !n.founded() || (n.afterVouch() && n.me.Opinion.Gone.Has(from)) {
+	if n.view.Peers[from].Run == 0 || !n.founded() {
 		return // not known to share this history
 	}
 	switch m := m.(type) {
@@ -216,6 +222,9 @@ func (n *Node) Receive(now time.Duration, from record.Core, m Message) {
 // handed in had reached this process, or a lease could be dated before its request.
 func (n *Node) Poll(now time.Duration) Effects {
 	n.setTime(now)
+	if n.replaced {
+		return Effects{Err: ErrReplaced}
+	}
 	if !n.Seated() || n.Ended() {
 		n.tellSeating()
 		n.out.WakeAt = now + maxPlanEvery

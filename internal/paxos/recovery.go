@@ -26,8 +26,8 @@ type Recovery struct {
 	// Needed is how many sure ones it takes. All the Witnesses would do too, if there are any.
 	Needed    int
 	Witnesses Set
-	// Vouched says that the sure ones suffice, and Enough that all of them do, so that only catching up is left.
-	Vouched, Enough bool
+	// SureSuffice says that the sure ones suffice, and Enough that all of them do, so that only catching up is left.
+	SureSuffice, Enough bool
 }
 
 // Recovery returns the state of this core's recovery.
@@ -44,12 +44,12 @@ func (n *Node) judge(cores Set) Recovery {
 	}
 	roles := n.members.counted
 	r.Needed = roles.majority()
-	r.Vouched = (r.Sure & roles.members()).Len() >= r.Needed
+	r.SureSuffice = (r.Sure & roles.members()).Len() >= r.Needed
 	if n.members.applied.Frozen && roles.covered.Has(n.view.Self) {
 		r.Witnesses = roles.witnesses
-		r.Vouched = r.Vouched || r.Witnesses&^r.Sure == 0
+		r.SureSuffice = r.SureSuffice || r.Witnesses&^r.Sure == 0
 	}
-	r.Enough = r.Vouched || cores == n.view.Others() && (r.Whole&roles.members()).Len() >= roles.majority()
+	r.Enough = r.SureSuffice || cores == n.view.Others() && (r.Whole&roles.members()).Len() >= roles.majority()
 	return r
 }
 
@@ -90,7 +90,7 @@ func (n *Node) recover() {
 	}
 	if n.recovery.incarnation == 0 {
 		if r := n.Recovery(); r.Enough {
-			if !r.Vouched && n.me.Incarnations[n.view.Self] > 0 {
+			if !r.SureSuffice && n.me.Incarnations[n.view.Self] > 0 {
 				if !n.keepProven() {
 					return
 				}
@@ -103,7 +103,7 @@ func (n *Node) recover() {
 		return
 	}
 	absorbed := n.absorbed(n.answered())
-	if !n.judge(absorbed).Enough || n.pastVouched() {
+	if !n.judge(absorbed).Enough {
 		return
 	}
 	if n.recovery.learnedBefore == 0 {

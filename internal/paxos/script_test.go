@@ -65,6 +65,8 @@ type script struct {
 	cores []*member
 	// retentions are those with which the cores boot.
 	retentions [record.MaxCores]facts.Retention
+	// spares are those as which they boot.
+	spares record.Spares
 	// loses, unless nil, picks messages that do not arrive.
 	loses func(to record.Core, m paxos.Message) bool
 }
@@ -89,7 +91,7 @@ func (s *script) boot(c record.Core, state record.State) {
 	m := &member{}
 	m.Node = paxos.New(s.now, paxos.Config{
 		Self: c, Cores: facts.Founders("scripted", []string{"a", "b", "c", "d", "e", "f", "g"}[:len(s.cores)]...), Run: s.runs, Charter: record.Charter{Stage: record.Founded, Epoch: stream.Epoch{Number: 1}},
-		State: state, Sequencer: seq, Policy: &m.policy, Retention: s.retentions[c],
+		State: state, Sequencer: seq, Policy: &m.policy, Retention: s.retentions[c], Spare: s.spares[c],
 	})
 	s.cores[c] = m
 }

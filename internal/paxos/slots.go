@@ -201,9 +201,6 @@ func (n *Node) markChosen(p Prefix) {
 	if n.awaitsBranch() && p.Ballot.Compare(n.me.Ballot) < 0 {
 		return // see moveToBranch
 	}
-	if n.afterVouch() && !n.me.Sure {
-		return // it could begin the branch on top of blocks that the others replace
-	}
 	known, from := n.me.Chosen, n.me.Applied
 	if cmp.Or(p.Ballot.Compare(known.Ballot), cmp.Compare(p.To, known.To)) <= 0 {
 		return

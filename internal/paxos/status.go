@@ -57,7 +57,11 @@ func (l *link) retire(s *Status) {
 }
 
 func (n *Node) receiveStatus(via record.Core, s *Status) {
-	if s.From == n.view.Self || !n.members.known.Holds(s.From, s.Ticket) || !n.shareEpoch(s) || n.comesTooLate(s) {
+	if s.From == n.view.Self || !n.Admits(s.From, s.Ticket, s.since()) || !n.shareEpoch(s) {
+		return
+	}
+	n.mergeSpares(&s.Spares)
+	if n.replaced {
 		return
 	}
 	// However old the status, these parts of it are true.

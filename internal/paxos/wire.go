@@ -198,7 +198,7 @@ func (s *Status) append(b []byte) []byte {
 	b = codec.AppendUint(b, s.NextIndex)
 	b = codec.AppendBool(appendUints(b, s.UnsyncedBlocks, s.Disk.Aside.First, s.Disk.Aside.Next), s.Disk.Stocked)
 	b = appendUints(b, s.TrimPoint, s.DeletedBefore)
-	return appendList(codec.AppendBool(b, s.Listening), s.Sightings)
+	return s.Spares.Append(appendList(codec.AppendBool(b, s.Listening), s.Sightings))
 }
 
 // Append appends the encoding of s.
@@ -229,6 +229,7 @@ func readStatus(r *codec.Reader) *Status {
 	s.UnsyncedBlocks, s.Disk.Aside.First, s.Disk.Aside.Next = r.Uint(), r.Uint(), r.Uint()
 	s.Disk.Stocked, s.TrimPoint, s.DeletedBefore = r.Bool(), r.Uint(), r.Uint()
 	s.Listening, s.Sightings = r.Bool(), readList(r, readSighting)
+	s.Spares = record.ReadSpares(r)
 	return s
 }
 
@@ -254,14 +255,16 @@ func (l *Ledger) append(b []byte) []byte {
 	for _, run := range l.Heard {
 		b = codec.AppendFixed(b, uint64(run))
 	}
-	return appendList(appendTimes(codec.AppendFixed(b, l.Trail), l.Age), l.Accepts)
+	return l.Voter.Spares.Append(appendList(appendTimes(codec.AppendFixed(b, l.Trail), l.Age), l.Accepts))
 }
 
 func readLedger(r *codec.Reader) *Ledger {
-	return &Ledger{
+	l := &Ledger{
 		Voter:    record.Voter{Promised: record.ReadBallot(r), Incarnations: record.ReadIncarnations(r), Whole: r.Bool(), Branch: r.Uint()},
 		Unsynced: r.Uint(), Heard: readPerCore(r, readRun), Trail: r.Fixed(), Age: readTime(r), Accepts: readList(r, record.ReadAccept),
 	}
+	l.Voter.Spares = record.ReadSpares(r)
+	return l
 }
 
 func appendCharter(b []byte, c *record.Charter) []byte {

@@ -33,6 +33,7 @@ type Accept struct {
 type Voter struct {
 	Promised     Ballot
 	Incarnations Incarnations
+	Spares       Spares
 	// Whole is true for a founded log, and once a recovery has finished on it.
 	// It is false for one that began empty or lost a damaged part.
 	Whole bool

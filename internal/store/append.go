@@ -183,7 +183,7 @@ func (l *Log) append(records []record.Record) error {
 	if err := l.flush(); err != nil || !sure {
 		return err
 	}
-	return l.keepMark(l.w.synced)
+	return l.mark.keep(l.w.synced)
 }
 
 func (l *Log) makeRoom() error {

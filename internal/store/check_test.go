@@ -34,7 +34,8 @@ func TestMarkFolderThatOthersControlIsRefused(t *testing.T) {
 			if err := spoil(r.config.MarkDir); err != nil {
 				t.Skip(err) // only root can give a folder away
 			}
-			wantError(t, store.Vouch(r.config), vfs.ErrNotPrivate)
+			_, _, err := store.Open(r.config)
+			wantError(t, err, vfs.ErrNotPrivate)
 			if _, err := os.Stat(victim); err == nil {
 				t.Fatal("the link was followed")
 			}

@@ -70,14 +70,21 @@ func readOpening(r *codec.Reader) opening {
 	return o
 }
 
+// sparesFollow is a byte that no voter of an older format has after its branch.
+const sparesFollow = 2
+
 func appendVoter(b []byte, v record.Voter) []byte {
-	return codec.AppendUint(codec.AppendBool(v.Incarnations.Append(v.Promised.Append(b)), v.Whole), v.Branch)
+	b = codec.AppendUint(codec.AppendBool(v.Incarnations.Append(v.Promised.Append(b)), v.Whole), v.Branch)
+	return v.Spares.Append(append(b, sparesFollow))
 }
 
 func readVoter(r *codec.Reader) record.Voter {
 	v := record.Voter{Promised: record.ReadBallot(r), Incarnations: record.ReadIncarnations(r), Whole: r.Bool()}
 	if r.Len() > 0 { // Format 1 ends here.
 		v.Branch = r.Uint()
+	}
+	if r.Skip(sparesFollow) {
+		v.Spares = record.ReadSpares(r)
 	}
 	r.Rest() // Formats 3 and 4 noted here where a refill came from.
 	return v

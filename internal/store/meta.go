@@ -42,8 +42,6 @@ type meta struct {
 	base         record.Rebase
 	// common is a block that all cores are known to have stored, and that a checkpoint follows.
 	common uint64
-	// home is zero until a core of version 3 has been sure of the log.
-	home home
 }
 
 // content is what a backup had when it was made. The facts at its last block name its other snapshots.
@@ -84,7 +82,7 @@ func (m meta) gone() uint64 { return m.fullBase().Gone() }
 // drafted returns m for a new log, whose epoch the cores have yet to found.
 func (m meta) drafted(id Identity, epoch stream.Epoch, opener stream.Header) meta {
 	m.identity, m.logID, m.backup = id, randomID()|1, false // 0 stands for no founder.
-	m.common, m.home = 0, home{}
+	m.common = 0
 	m.charter = record.Charter{Stage: record.Drafted, Epoch: epoch, Opener: opener}
 	m.charter.Founders[id.Core] = m.logID
 	return m
@@ -109,7 +107,7 @@ func (m meta) encode() []byte {
 	if m.backup {
 		b = codec.AppendBool(codec.AppendUint(m.content.last.Append(b), m.content.legacy), m.content.current)
 	}
-	b = m.home.append(codec.AppendUint(b, m.common))
+	b = codec.AppendUint(b, m.common)
 	b = m.charter.AppendSigned(append(b, 0)) // See readRivals for the zero.
 	return sealed(append(b, make([]byte, metaSectorBytes-(len(b)+4)%metaSectorBytes)...))
 }
@@ -136,7 +134,10 @@ func decodeMeta(file []byte) (meta, error) {
 			m.content = content{last: stream.ReadHeader(r), legacy: r.Uint(), current: r.Bool()}
 		}
 		if m.version >= 3 {
-			m.common, m.home = r.Uint(), readHome(r)
+			m.common = r.Uint()
+		}
+		if m.version == 3 || m.version == 4 {
+			_, _, _ = r.Bytes(), r.Bytes(), r.Bytes() // where the mark was last kept
 		}
 		// In older files what follows is padding, if any is left.
 		ousted := m.version >= 3 && r.Len() > 0 && readRivals(r)

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"time"
 
 	"tidewater.example/tidewater/internal/facts"
 	"tidewater.example/tidewater/internal/record"
@@ -287,46 +286,4 @@ func (l *Log) copyVerified(from folder, terms Terms) (Report, error) {
 		return Report{}, err
 	}
 	return r, terms.Consent(r)
-}
-
-// Vouch declares that a log holds all that its core ever wrote, so that the
-// next Open since this boot is sure. If that is false, a commit can be lost.
-// It refuses a log that is known not to be whole: only a restore may go on from
-// that, since it tells the readers.
-func Vouch(c Config) error { return VouchWith(c, stream.DrawEpoch(time.Now(), randomID())) }
-
-// VouchWith is Vouch for a caller that draws the number of the branch itself.
-func VouchWith(c Config, drawn uint64) error {
-	f := folder{fs: c.fs(), dir: c.Dir}
-	if _, err := f.readMeta(); err != nil {
-		return f.explain(err)
-	}
-	l, state, err := Load(c)
-	if err != nil {
-		return err
-	}
-	if l.Charter().Stage != record.Founded {
-		return l.finish(ErrUnfounded)
-	}
-	if !state.Voter.Whole {
-		return l.finish(ErrNotWhole)
-	}
-	if l.meta.version < formatVersion {
-		return l.finish(ErrNeverRun)
-	}
-	if err := l.voidFormerMark(); err != nil {
-		return l.finish(err)
-	}
-	if err := l.begin(); err != nil {
-		return l.finish(err)
-	}
-	// As after any recovery: a machine that ran this core before may still be sure
-	// of its own disk, and its votes must count no more.
-	state.Voter.Incarnations[c.Identity.Core]++
-	// And as after a blackout, readers must find out if the log was an old copy after all.
-	floor := max(l.Epoch().Number, state.Last.Branch.Number, state.Voter.Branch)
-	state.Voter.Branch = stream.DrawBranch(floor, drawn, stream.Vouch)
-	// A leader that has lived through it must not have its proposals decided as they are.
-	state.Voter.Promised = record.Ballot{Round: state.Voter.Promised.Round + 1, Core: c.Identity.Core}
-	return l.finish(l.append([]record.Record{state.Voter, record.Sure(true)}))
 }

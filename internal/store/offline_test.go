@@ -53,25 +53,4 @@ func TestNoCoreRunsFromABackup(t *testing.T) {
 	r.config.Dir = "/backup"
 	_, _, err = store.Open(r.config)
 	wantError(t, err, store.ErrBackup)
-	wantError(t, store.Vouch(r.config), store.ErrBackup)
-}
-
-func TestVouch(t *testing.T) {
-	r := newFoundedRig(t)
-	r.fill(10)
-	want := r.restart().Voter
-	want.Incarnations[identity.Core]++
-	want.Promised = record.Ballot{Round: want.Promised.Round + 1, Core: identity.Core}
-	r.fs.PowerCut()
-	r.must(store.Vouch(r.config))
-	r.fs.Kill()
-	state := r.open()
-	if want.Branch = max(state.Voter.Branch, 1); !state.Sure || state.Voter != want {
-		t.Fatalf("after Vouch, sure is %v and the voter %+v, want %+v", state.Sure, state.Voter, want)
-	}
-	old := r.fs.Snapshot("/data")
-	r.fill(10)
-	r.fs.Kill()
-	r.fs.Replace("/data", old)
-	wantError(t, store.Vouch(r.config), store.ErrNotWhole)
 }

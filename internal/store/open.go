@@ -175,7 +175,7 @@ func (l *Log) settle(t tail, marked position, sure bool) error {
 		}
 	}
 	if sure {
-		if err := l.keepMark(marked); err != nil {
+		if err := l.mark.keep(marked); err != nil {
 			return err
 		}
 	}

@@ -67,13 +67,8 @@ var (
 	// ErrBackup is the cause of a refusal to run a core from a backup's folder.
 	ErrBackup = errors.New("holds a backup, from which no core may run: to replace this core, empty the folder; " +
 		"to take the whole cluster back, move the backup elsewhere and use 'tidewater restore' on every core")
-	// ErrUnfounded is the cause of a refusal to vouch for or restore a log that has no epoch.
+	// ErrUnfounded is the cause of a refusal to restore a log that has no epoch.
 	ErrUnfounded = errors.New("its core has not yet joined the others since it was formatted, restored or emptied")
-	// ErrNeverRun is the cause of a refusal to vouch for a folder of an earlier format. Its backups and the
-	// copies that are kept for going back to it look like a core's own.
-	ErrNeverRun = errors.New("no core of this version has run from it, so it may be a copy from before the upgrade; if it is the core's own, start the core once")
-	// ErrNotWhole is the cause of a refusal to vouch for a log.
-	ErrNotWhole = errors.New("the log began empty, was damaged or is an old copy, and has not been refilled")
 
 	errClosed = errors.New("the log is closed")
 )

@@ -52,7 +52,6 @@ func TestEmptyFolderFoundsNothing(t *testing.T) {
 		}
 		r.must(r.log.Close())
 	}
-	wantError(t, store.Vouch(r.config), store.ErrUnfounded)
 	r.open()
 	epoch := stream.Epoch{Number: 3, FirstIndex: 9}
 	r.must(r.log.SetCharter(record.Charter{Stage: record.Founded, Epoch: epoch}))

@@ -24,25 +24,6 @@ type Branch struct {
 	earlier string
 }
 
-// Cause is why a branch was drawn. It is the lowest bit of the number.
-type Cause uint64
-
-const (
-	// Blackout is a recovery with no majority of proven disks, which all cores attend.
-	Blackout Cause = iota
-	// Vouch is an operator's word that a disk is current. Other cores may be gone for good.
-	Vouch
-)
-
-// DrawBranch is DrawAbove for a branch's number.
-func DrawBranch(floor, drawn uint64, cause Cause) uint64 {
-	number := DrawAbove(floor, drawn)
-	return number + uint64(CauseOf(number)^cause)
-}
-
-// CauseOf returns why a branch's number was drawn.
-func CauseOf(number uint64) Cause { return Cause(number & 1) }
-
 // Next returns the branch that follows b, from the block with header first. One that
 // has no LeaseClock may have been cut by a core of format 2 as well, and so recalls no earlier fork.
 func (b Branch) Next(number uint64, first Header) Branch {

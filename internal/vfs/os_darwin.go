@@ -5,9 +5,6 @@ import "golang.org/x/sys/unix"
 // BootID implements FS.
 func (OS) BootID() (string, error) { return unix.Sysctl("kern.bootsessionuuid") }
 
-// Birth implements FS. A copy can be given any time of creation here, so it tells nothing.
-func (OS) Birth(string) string { return "" }
-
 func (osFile) startWriting(_, _ int64) {}
 
 func (osFile) Evict(_, _ int64) {}

@@ -2,7 +2,6 @@ package vfs
 
 import (
 	"errors"
-	"fmt"
 	"io/fs"
 	"os"
 
@@ -13,15 +12,6 @@ import (
 func (OS) BootID() (string, error) {
 	id, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
 	return string(id), err
-}
-
-// Birth implements FS. It is the time of creation, which nobody can set. Some file systems draw new inode numbers at each mount.
-func (OS) Birth(dir string) string {
-	var s unix.Statx_t
-	if err := unix.Statx(unix.AT_FDCWD, dir, 0, unix.STATX_BTIME, &s); err != nil || s.Mask&unix.STATX_BTIME == 0 || s.Btime.Sec == 0 {
-		return ""
-	}
-	return fmt.Sprint(s.Btime.Sec, s.Btime.Nsec)
 }
 
 func (f osFile) Sync() error {

@@ -27,6 +27,3 @@ func (OS) Free(string) (int64, error) { return 0, errNoCores }
 
 // BootID implements FS.
 func (OS) BootID() (string, error) { return "", errNoCores }
-
-// Birth implements FS.
-func (OS) Birth(string) string { return "" }

@@ -44,9 +44,6 @@ type FS interface {
 	Free(dir string) (int64, error)
 	// BootID returns a string that changes whenever the machine starts.
 	BootID() (string, error)
-	// Birth returns a string that a folder keeps for life, also across reboots, and that a copy
-	// of its files does not have. It is empty if the folder is missing or the file system cannot tell.
-	Birth(dir string) string
 }
 
 // File is an open file.

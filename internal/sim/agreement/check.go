@@ -40,8 +40,6 @@ type checker struct {
 
 	// promises has the highest ballot that was stored along with each number of a branch.
 	promises map[uint64]record.Ballot
-	// vouchedBlocks is the most blocks that a core had, of those that were there when the operator vouched.
-	vouchedBlocks uint64
 	// rolledBack says that the cores began from copies. Only their blocks are checked then.
 	rolledBack bool
 }

@@ -27,11 +27,13 @@ type core struct {
 	wallOffset time.Duration // of a wrong wall clock
 	settings   forced.Settings
 	retention  facts.Retention
-	process    *process // nil while the core is down
-	gone       bool     // for good
-	left       bool     // it has lost its seat
-	doomed     bool     // its removal was asked for
-	givenUp    bool     // an operator has vouched for others, and it has yet to recover
+	process    *process     // nil while the core is down
+	gone       bool         // for good
+	left       bool         // it has lost its seat
+	doomed     bool         // its removal was asked for
+	spare      record.Spare // zero unless it is one
+	// strayShare is how many of its spare's messages a former machine gets.
+	strayShare float64
 	// successor is the machine that has its address since a restore.
 	successor *core
 
@@ -127,7 +129,7 @@ func (c *core) start() {
 	p := &process{core: c, log: log, started: c.clock.read(w.Now())}
 	p.policy = forced.Agreement(c.settings, rand.New(rand.NewPCG(w.rng.Uint64(), 0)))
 	p.node = paxos.New(0, paxos.Config{
-		Self: c.id, Ticket: c.ticket, Cores: w.founders(), Run: record.Run(w.rng.Uint64() | 1),
+		Self: c.id, Ticket: c.ticket, Spare: c.spare, Cores: w.founders(), Run: record.Run(w.rng.Uint64() | 1),
 		Charter: log.Charter(), Draw: stream.DrawEpoch(w.drawnAt, uint64(w.Now())+uint64(c.id)),
 		State: state, Sequencer: seq, Policy: benchingPolicy{p.policy, w}, KeepBytes: w.shape.keepBytes, Retention: c.retention,
 	})
@@ -139,6 +141,7 @@ func (c *core) start() {
 	p.startKeeper(seq)
 	p.node.SetFleet(w.shape.fleet)
 	p.reportDisk()
+	p.showSpare()
 	p.pollAfter(0)
 }
 
@@ -162,7 +165,7 @@ func (c *core) receive(from *core, m paxos.Message) {
 			p.greet(from.process)
 		}
 		p.do(func() {
-			if _, seating := m.(paxos.Seating); seating || p.node.Cores().Holds(from.id, from.ticket) {
+			if _, seating := m.(paxos.Seating); seating || p.node.Admits(from.id, from.ticket, from.spare.Since) {
 				p.node.Receive(p.now(), from.id, m)
 			}
 		})
@@ -287,7 +290,6 @@ func (p *process) noteStanding() {
 		p.w.result.Ballots++
 	}
 	if is.sure && !was.sure {
-		p.givenUp = false
 		p.disk.trusted()
 	}
 }

@@ -3,6 +3,7 @@ package agreement
 // The rules for the clock of leases. Any command could be a grant.
 
 import (
+	"slices"
 	"time"
 
 	"tidewater.example/tidewater/internal/stream"
@@ -23,7 +24,7 @@ type leaseClock struct {
 // That is the drift that leases are allowed. Wall clocks have no part in it.
 func (w *world) fastestClock() time.Duration {
 	shown := w.Now()
-	for _, c := range w.machines {
+	for _, c := range slices.Concat(w.machines, w.formers) {
 		shown += c.clock.gain(w.Now())
 	}
 	return shown

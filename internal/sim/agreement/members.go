@@ -20,6 +20,8 @@ const maxMachines = 12
 type seating struct {
 	// machines are all that ever were, whether seated, removed or refused.
 	machines []*core
+	// formers are no longer among them, since spares have replaced them. The oldest is first.
+	formers []*core
 	// lists has every generation that was seen, and the latest last.
 	lists []facts.Cores
 	// benched are the places that every leader is made to set aside, and covered those that it is to cover.

@@ -72,9 +72,8 @@ func (n *network) send(from *process, to paxos.Set, m paxos.Message) {
 		}
 		m = decoded
 	}
-	list := from.node.Cores()
 	for c := range (to & from.node.View().All).All() {
-		n.carry(from.core, n.w.holder(list, c), m)
+		n.carry(from.core, from.dialed(c), m)
 	}
 }
 

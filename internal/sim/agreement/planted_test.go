@@ -86,9 +86,6 @@ func TestPlantedDefects(t *testing.T) {
 		"undecided proposals keep their branch after a blackout": {
 			File: "internal/paxos/blackout.go", Old: "open[i].Value.Branch = n.me.Branch", New: "_ = i",
 		},
-		"undecided proposals keep their branch after a vouch": {
-			File: "internal/paxos/blackout.go", Old: "for i := range open {", New: "for i := range open { if n.afterVouch() { break }",
-		},
 		"a blackout renames what the disks prove decided": {
 			File: "internal/paxos/blackout.go", Old: "n.learn(n.proven()...)", New: "",
 		},

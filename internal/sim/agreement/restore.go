@@ -82,7 +82,7 @@ func (w *world) restore() {
 	w.tracef("the backup is restored")
 	w.result.Restores++
 	parent := w.anyRunning().log.Epoch()
-	for _, c := range w.machines {
+	for _, c := range slices.Concat(w.machines, w.formers) {
 		c.kill()
 		c.gone = true
 	}
@@ -114,7 +114,7 @@ func (w *world) seatRestored(old *world) {
 	for _, i := range w.rng.Perm(len(old.machines)) {
 		was := old.machines[i]
 		c := newMachine(w, was.id, was.ticket) // An empty core may dial one that an earlier list has.
-		c.gone = !list.Holds(c.id, c.ticket)
+		c.spare, c.gone = was.spare, !list.Holds(c.id, c.ticket)
 		if !c.gone {
 			was.successor, w.cores = c, append(w.cores, c)
 		}
@@ -210,8 +210,9 @@ func (w *world) checkRestored(parent stream.Epoch, next *world) {
 
 // maySpare stops a core for good, if the others are a quorum under any roles.
 func (w *world) maySpare(c *core) bool {
+	settled := w.seatsSettled()
 	c.gone = true
-	c.gone = w.chance(0.5) && w.seatsSettled() && w.quorum(w.list(), func(c *core) bool { return !c.gone })
+	c.gone = w.chance(0.5) && settled && w.quorum(w.list(), func(c *core) bool { return !c.gone })
 	if c.gone {
 		c.kill()
 	}

@@ -21,10 +21,10 @@ func (w *world) copyAll() {
 		return
 	}
 	cold, gap := w.chance(0.5), pick(w.rng, 0, w.shape.beat, w.shape.sendEvery)
-	copies, good, generation := make([]image, len(w.cores)), 0, w.list().Generation
+	copies, good, generation := make([]faultfs.Snapshot, len(w.cores)), 0, w.list().Generation
 	for i, c := range w.some(w.victim(), len(w.cores)) {
 		w.After(time.Duration(i)*gap, func() {
-			if !w.faulty || w.asked {
+			if !w.faulty || w.asked || c.isFormer() {
 				return
 			}
 			if p := c.process; p != nil && p.standing.sure && !c.disk.bad && !c.disk.scarred {
@@ -34,20 +34,14 @@ func (w *world) copyAll() {
 				w.takeDown(c, false, time.Duration(len(w.cores)+i)*gap)
 			}
 			w.tracef("core %d's disk is copied", c.id)
-			if copies[c.id] = (image{c.disk.fs.Snapshot(dataDir), c.disk.fs}); good == len(w.cores) {
+			if copies[c.id] = c.disk.fs.Snapshot(dataDir); good == len(w.cores) {
 				w.copies, w.copiesShareList = copies, w.list().Generation == generation && w.seatsSettled()
 			}
 		})
 	}
 }
 
-// image is a copy of a whole disk.
-type image struct {
-	files faultfs.Snapshot
-	of    *faultfs.Memory
-}
-
-// rollBack starts new machines from the copies, as images, and checks every position that a reader of
+// rollBack starts new machines from the copies, and checks every position that a reader of
 // the first history may hold against the second.
 func (w *world) rollBack() {
 	if w.copies == nil {
@@ -59,12 +53,12 @@ func (w *world) rollBack() {
 	next := w.secondHistory()
 	for id, copied := range w.copies {
 		c := newCore(next, record.Core(id))
-		c.disk.fs.ImageOf(copied.of)
-		c.disk.fs.Replace(dataDir, copied.files)
+		c.spare = w.holder(&w.lists[0], c.id).spare
+		c.disk.fs.Replace(dataDir, copied)
 		next.cores = append(next.cores, c)
 	}
 	if w.copiesShareList && w.chance(0.5) {
-		next.vouchForCopies()
+		next.sparesForCopies()
 	}
 	for _, c := range next.cores {
 		next.After(w.upTo(4*w.shape.beat), c.start)
@@ -80,7 +74,7 @@ func (w *world) rollBack() {
 		}
 	}
 	w.checkPositions(epoch, next.check.blocks)
-	w.result.Vouchings += next.result.Vouchings
+	w.result.Spares += next.result.Spares
 }
 
 // secondHistory returns a world with no machines, in which only blocks are checked.
@@ -183,10 +177,6 @@ func (k *checker) notePromise(r record.Record) {
 func (k *checker) allowRenaming(b stream.Block) {
 	first := &k.blocks[b.Number-1]
 	if b.Branch.Number <= first.Branch.Number {
-		return
-	}
-	if stream.CauseOf(b.Branch.Number) == stream.Vouch {
-		k.allowRenamingByVouch(first, b)
 		return
 	}
 	var list int

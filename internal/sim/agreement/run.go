@@ -98,8 +98,8 @@ type Result struct {
 	// Rollbacks counts the runs that ended with copies of all disks, and Renamed the
 	// blocks that a blackout moved to a new branch after a core had cut them.
 	Rollbacks, Renamed int
-	// Vouchings counts the starts from vouched disks, and Stopped the other cores that had to be emptied after one.
-	Vouchings, Stopped int
+	// Spares counts the machines that were replaced, and Stopped those that found themselves replaced, or their last blocks.
+	Spares, Stopped int
 	// Restores counts the runs that ended with a restore, and Ended the cores of their first histories that heard of it.
 	Restores, Ended int
 	// Generations counts the changes of the cores, and Regions the power cuts with a core set aside.
@@ -127,7 +127,7 @@ type world struct {
 	walls   wallClocks
 	result  Result
 	// copies has one of each disk, or none. drawnAt is the time in the numbers that cores draw.
-	copies  []image
+	copies  []faultfs.Snapshot
 	drawnAt time.Time
 	// copiesShareList says that the cores did not change while they were copied, and that all voted.
 	copiesShareList bool
@@ -232,7 +232,7 @@ func (w *world) run() {
 		w.loseRegion()
 	}
 	if w.chance(0.3) {
-		w.blackoutWithVouching()
+		w.blackoutWithSpares()
 	}
 	w.loseMinority()
 	w.result.Survived = w.settle()

@@ -85,7 +85,7 @@ func summarize(results []agreement.Result) string {
 		sum.Restores += r.Restores
 		sum.Ended += r.Ended
 		sum.Renamed += r.Renamed
-		sum.Vouchings += r.Vouchings
+		sum.Spares += r.Spares
 		sum.Stopped += r.Stopped
 		sum.Generations += r.Generations
 		sum.Regions += r.Regions

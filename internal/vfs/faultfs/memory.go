@@ -3,9 +3,7 @@
 package faultfs
 
 import (
-	"cmp"
 	"errors"
-	"fmt"
 	"io"
 	"io/fs"
 	"maps"
@@ -64,7 +62,6 @@ type Memory struct {
 	unsynced []nameChange      // What leads from durable to names.
 	locked   map[string]bool
 	boots    int
-	imageOf  *Memory
 	capacity int64
 	now      time.Time
 	hook     func(op Op, name string) error
@@ -353,11 +350,5 @@ func (m *Memory) BootID() (string, error) {
 	defer m.mu.Unlock()
 	return strconv.Itoa(m.boots), nil
 }
-
-// Birth implements vfs.FS. Every folder is there from the start.
-func (m *Memory) Birth(dir string) string { return fmt.Sprintf("%p %s", cmp.Or(m.imageOf, m), dir) }
-
-// ImageOf has m's folders pass for those of another, as on a copy of a whole disk. It comes before any use of m.
-func (m *Memory) ImageOf(original *Memory) { m.imageOf = original }
 
 var errFull = &fs.PathError{Op: "write", Path: "memory", Err: syscall.ENOSPC}

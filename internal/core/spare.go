@@ -1,0 +1,66 @@
+package core
+
+// How the others find a spare, and how its address gets into the log. paxos/spares.go has the rules for its votes.
+
+import (
+	"context"
+	"errors"
+
+	"tidewater.example/tidewater/internal/admin"
+	"tidewater.example/tidewater/internal/facts"
+	"tidewater.example/tidewater/internal/identity"
+	"tidewater.example/tidewater/internal/record"
+	"tidewater.example/tidewater/internal/wake"
+)
+
+// showSpare has a spare call the others until it is in touch with a majority. Its empty log may
+// list nobody that it could dial, so it asks for the list. Any core that is asked passes the word on.
+func (c *Core) showSpare(ctx context.Context) {
+	for c.spare.Since != 0 && !c.reachedMajority() && ctx.Err() == nil {
+		_, _ = c.askForList(ctx, "", false) // which fails only if it insists
+		_ = wake.After(ctx, dialEvery)
+	}
+}
+
+// meetSpare takes the word in a caller's certificate, so that this core dials it. The caller holds mu.
+func (c *Core) meetSpare(caller identity.Peer) {
+	if c.machine.Cores().Holds(caller.Core, caller.Ticket) {
+		c.machine.LearnSpare(caller.Core, caller.Spare)
+	}
+}
+
+// recordSpares has the log take the addresses of spares that are elsewhere than their cores were, so that clients learn them.
+func (c *Core) recordSpares(ctx context.Context) {
+	var logged string
+	for wake.After(ctx, askFor) == nil {
+		list := c.seats.Load()
+		if len(list.moved) == 0 || c.mayDecide() != nil {
+			continue
+		}
+		err := c.recordAddresses(ctx, list)
+		_, overtaken := errors.AsType[*facts.RefusedError](err)
+		if err != nil && !overtaken && ctx.Err() == nil && err.Error() != logged {
+			logged = err.Error()
+			c.node.Logger().Warn("cannot put a spare's address in the list of cores, so clients do not learn it", "error", err)
+		}
+	}
+}
+
+// recordAddresses proposes a list as this core sees it. Like any first change, that needs the cores configured alike.
+func (c *Core) recordAddresses(ctx context.Context, list *seats) error {
+	for _, place := range list.moved {
+		if err := checkAddress(list.Cores, place, list.Seats[place].Address); err != nil {
+			return err
+		}
+	}
+	if !list.listed {
+		client := admin.Client{Credentials: c.node.Credentials(), Network: c.config.Node.Network}
+		all := list.addresses(func(record.Core, facts.Seat) bool { return true })
+		if err := client.CheckConfiguredAlike(ctx, all); err != nil {
+			return err
+		}
+	}
+	next := list.Cores
+	next.Generation++
+	return c.decide(ctx, facts.Reseat{Cores: next})
+}

@@ -1,0 +1,39 @@
+# A spare in place of a vouch (K206)
+
+**Problem.** After a blackout a core must hear from all others. If one could not return, `vouch` declared four disks current. It asked nobody, so nothing
+fenced the machine that a disk had been copied from. Entries 266 and 502 told machines and folders apart by ever more signs, and a cloned disk has them all.
+It also needed rules of its own in agreement, for cores that came late: six special cases, and a bit in every branch's number.
+
+An empty core could always answer in a blackout. What kept `vouch` alive was that the others dial only the list's address, and a move takes a majority.
+
+## The fence
+
+The former machine may come back sure of its disk, or never have stopped. Incarnations fence an earlier run, but two processes that recover at once can take the same number.
+
+| option | verdict |
+| --- | --- |
+| The revocation alone, saved before the spare counts | The first plan, dropped on reading. A status is passed on by third cores, so the former machine's vote reaches a core that has revoked it. `revocations.pem` is outside the log and its mark. And the simulator runs none of it |
+| Rank machines by when their certificates were issued, against the latest revocation | `issue --renew` with `revoke --keep-latest` would make a core doubt its disk, so a routine renewal of all cores and a restart would be a blackout |
+| A new ticket, as `cores add` gives | That is a change of the list, which takes a majority |
+| **A time in the spare's certificate, which ranks above any incarnation** | Chosen. It spreads in statuses and is stored in the voter, so the proof for lost disks holds word for word |
+
+The credentials are still revoked, which stops signing and connecting. The simulator has no revocations, so it shows that agreement does not need them.
+
+Two rules came from working through the proof. A spare that is given a disk with a good mark still recovers, since an earlier spare may have voted under that disk's incarnation.
+And a spare is tied to its seat's ticket, or it would shut out a core that is later added in that place.
+
+## The address
+
+It is in the certificate, and travels with the fence. So spares find each other, and a restart forgets nothing. An empty log may list nobody whom it could dial, so the spare asks for the list, and whoever is asked reads its certificate.
+
+The first idea was that the spare always puts its address in the log. But the first change freezes all addresses, and a spare at the old address has no reason to do that.
+So any core proposes it whose list or configuration says otherwise, after the same comparison of configurations as an operator's first change.
+
+## Cost
+
+A status grows by one byte, and by about 11 and the address for each place that has had a spare. An operator needs a process for each missing core, and the authority. Neither needs a new machine: a second port will do.
+
+## What went wrong on the way
+
+- In virtual time the revocation and the new certificate had the same nanosecond, and the spare revoked itself. A coarse clock could do the same.
+- A revoked core was told to run `issue --renew`. On a former machine that would make a second copy of the spare, so the message now says to keep it off.
