@@ -1,7 +1,7 @@
 package subscribe
 
 // An epoch errs both ways. A blackout that also costs disks gives the last commands a new one, and
-// after an operator has vouched for old copies, other commands may have the old one. So a position
+// a log of format 4 that went on from old copies may have other commands under the old one. So a position
 // also names the block of its last command, by the trail: a hash of all values up to there, but for their branches.
 
 import (
