@@ -126,6 +126,7 @@ func RunThin(thin Thin) (flow Flow, err error) {
 
 func (w *world) startThin(layout Layout) {
 	const commandsPerTick = 2 // on average
+	w.formatted = true
 	w.shape = shape{
 		cores: record.MaxCores, clients: thinClients, beat: 10 * time.Millisecond, limits: sequencer.DefaultLimits,
 		segmentBytes: 1 << 20, leastBytes: thinCommandBytes,
