@@ -84,8 +84,9 @@ func (c *cluster) must(err error) {
 
 func (c *cluster) config(i int) core.Config {
 	return core.Config{
-		Node: node.Config{Credentials: c.authority.Core(i), Network: c.network(i)}, Cores: c.addresses,
-		DataDir: dataDir, MarkDir: markDir, FS: c.disks[i],
+		// The node's own files do not go through FS, and would land in the real dataDir.
+		Node:  node.Config{Credentials: c.authority.Core(i), Network: c.network(i), DataDir: c.t.TempDir()},
+		Cores: c.addresses, DataDir: dataDir, MarkDir: markDir, FS: c.disks[i],
 	}
 }
 

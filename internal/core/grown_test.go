@@ -66,7 +66,7 @@ func (g grown) startAdded(i int) *core.Core {
 	credentials, err := identity.Parse(file)
 	g.must(err)
 	started, err := core.Start(g.ctx, core.Config{
-		Node:  node.Config{Credentials: credentials, Advertise: g.addresses[i], Network: g.net},
+		Node:  node.Config{Credentials: credentials, Advertise: g.addresses[i], Network: g.net, DataDir: g.t.TempDir()},
 		Cores: g.addresses, DataDir: dataDir, MarkDir: markDir, FS: g.disks[i],
 	})
 	g.must(err)

@@ -60,7 +60,6 @@ func (s *spared) credentials(name string) *identity.Credentials {
 
 func (s *spared) launch(config core.Config) *core.Core {
 	s.t.Helper()
-	config.Node.DataDir = s.t.TempDir()
 	started, err := core.Start(s.ctx, config)
 	s.must(err)
 	s.t.Cleanup(func() { _ = started.Close() })
