@@ -37,3 +37,4 @@ A status grows by one byte, and by about 11 and the address for each place that 
 
 - In virtual time the revocation and the new certificate had the same nanosecond, and the spare revoked itself. A coarse clock could do the same.
 - A revoked core was told to run `issue --renew`. On a former machine that would make a second copy of the spare, so the message now says to keep it off.
+- Seeds 1052 and 1805 stalled. An empty log took word of spares only from cores whose epoch it shared, and those tell their epoch only to a core that they hear. If they were spares too, it dialed their former machines for ever. A sender's own word now counts at once.

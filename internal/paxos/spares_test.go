@@ -114,3 +114,12 @@ func TestTheSpareOfAnEarlierSeatReplacesNobody(t *testing.T) {
 	s.talk(0, 2)
 	s.expect(2, 11)
 }
+
+func TestACoreLearnsWhereASpareIsBeforeTheyShareAnEpoch(t *testing.T) {
+	s := newScript(t, 3)
+	spare := record.Spare{Since: 1, Address: "spare:7400"}
+	s.deliver(1, 0, &paxos.Status{From: 1, Run: 9, Seq: 1, Spares: record.Spares{1: spare, 2: spare}})
+	if got := s.cores[0].Spares(); got != (record.Spares{1: spare}) {
+		t.Fatalf("it knows of %+v", got)
+	}
+}

@@ -57,7 +57,11 @@ func (l *link) retire(s *Status) {
 }
 
 func (n *Node) receiveStatus(via record.Core, s *Status) {
-	if s.From == n.view.Self || !n.Admits(s.From, s.Ticket, s.since()) || !n.shareEpoch(s) {
+	if s.From == n.view.Self || !n.Admits(s.From, s.Ticket, s.since()) {
+		return
+	}
+	n.LearnSpare(s.From, s.Spares[s.From]) // An empty log must dial the sender before it can share its epoch.
+	if !n.shareEpoch(s) {
 		return
 	}
 	n.mergeSpares(&s.Spares)
