@@ -24,7 +24,7 @@ var (
 	ErrForgotten = submit.ErrForgotten
 	// ErrConflict ends a Client whose [Session] another process has opened, or whose id another is using.
 	ErrConflict = submit.ErrConflict
-	// ErrForeign is returned by [Dial] for a [Session] with an id that another name registered.
+	// ErrForeign is returned by [Dial] for a [Session] with the id of another, or one that another name registered.
 	ErrForeign = submit.ErrForeign
 	// ErrSequenceGap refuses the commands of a [Session] that follow a refused one.
 	ErrSequenceGap = submit.ErrSequenceGap
@@ -45,7 +45,7 @@ var ErrTooManySessions = submit.ErrTooManySessions
 //
 //	Session string
 //	Client  uint64 // the id with which to open the session as it is now; 0 if there is none
-//	LastSeq uint64 // its last number now
+//	LastSeq uint64 // its last number now; without a session, only the stream can tell
 type HistoryError = submit.HistoryError
 
 // UnknownError names a command whose outcome is unknown, in its fields Client

@@ -44,13 +44,15 @@ of remembered indexes, which luckily follows from the last number. The test hash
 
 | | before | after |
 | --- | --- | --- |
-| Table for 1,500 busy clients | 125 MB | under 48 KB, with names |
+| Table for 1,500 busy clients | 125 MB | under 72 KB, with names |
 | Most log under a retention of 100 MB, with those clients | 1.8 GB | 414 MB |
 | `BenchmarkApply`, ns a command, six alternating runs on a busy machine | 264 to 310 | 267 to 315 |
 
 ## Wrong guesses
 
 - That a caller without the turn should get no answer at all. But any reader knows a command's client and number, and a repeat under those must return its index. Only new numbers need the turn.
-- That the one-call `Open` could retry until it wins. A call that its process has given up on would then shut that process out. It now tries once.
+- That a core could do both steps of an opening for a JSON caller. A dead process's call that waited at a paused core then shut out the live one, in 5 of 6 tries. Trying only once did not help:
+  the core cannot know how old a request is. So the caller makes both calls, `Prepare` and `Open`.
 - That a block which cannot be read means *expired*. One damaged disk would then have broken the window, so a search waits for the repair.
-- That `submit --session` could skip lines unseen. Run with another input, it would drop commands and exit 0. It now sends the last few again, which compares their bytes.
+- That `submit --session` could skip lines unseen. Run with another input, it would drop commands and exit 0. Sending the last 16 again compared nothing once they had expired, as after any restore.
+  So the table has one more number for a session, a hash of all its commands.

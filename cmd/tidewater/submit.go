@@ -18,6 +18,7 @@ import (
 
 	"tidewater.example/tidewater"
 	"tidewater.example/tidewater/internal/devcluster"
+	"tidewater.example/tidewater/internal/sequencer"
 	"tidewater.example/tidewater/internal/submit"
 )
 
@@ -34,7 +35,6 @@ type submitCommand struct {
 
 // submission is one run of the command. One goroutine sends, and another prints.
 type submission struct {
-	command *submitCommand
 	client  *submit.Client
 	sent    atomic.Int64
 	results chan numberedResult
@@ -76,7 +76,7 @@ func (c *submitCommand) Run(ctx context.Context) error {
 			return err
 		}
 	}
-	s := &submission{command: c, client: client, results: make(chan numberedResult, tidewater.RetryWindow)}
+	s := &submission{client: client, results: make(chan numberedResult, tidewater.RetryWindow)}
 	// Ending input stops the sending. Ending ctx ends the client as well, and so
 	// gives every command its result.
 	ctx, s.end = context.WithCancelCause(ctx)
@@ -124,12 +124,13 @@ var errAllSent = errors.New("all commands were sent")
 func (s *submission) send(ctx context.Context, commands iter.Seq2[[]byte, error]) error {
 	var read uint64
 	committed := s.client.LastSeq()
+	earlier := skipper{count: committed, want: s.client.Sum(), sum: sequencer.EmptySum}
 	for data, err := range commands {
 		read++
 		switch line := read; {
 		case err != nil:
 		case line <= committed:
-			err = s.command.skip(ctx, s.client, line, data)
+			err = earlier.skip(line, data)
 		default:
 			s.sent.Add(1)
 			err = s.client.Send(ctx, data, func(r tidewater.Result) { s.results <- numberedResult{line, r} })

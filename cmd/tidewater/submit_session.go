@@ -8,11 +8,9 @@ import (
 
 	"tidewater.example/tidewater"
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/sequencer"
 	"tidewater.example/tidewater/internal/submit"
 )
-
-// comparedCommands is how many of a session's last commands are sent again, to catch another input than before.
-const comparedCommands = 16
 
 const sameInput = "give it the same input from its start, or use another name"
 
@@ -26,7 +24,7 @@ type sessionFlags struct {
 // configure adds the session, if there is one.
 func (f *sessionFlags) configure(config *submit.Config) error {
 	if f.Session != nil {
-		config.Session, config.Repeats = &v1.OpenRequest{Session: *f.Session, Client: f.SessionID}, comparedCommands
+		config.Session = &v1.OpenRequest{Session: *f.Session, Client: f.SessionID}
 	} else if f.SessionID != 0 {
 		return errors.New("--session-id needs --session")
 	}
@@ -51,25 +49,25 @@ func (c *submitCommand) openSession(ctx context.Context, client *submit.Client) 
 	if err != nil {
 		return fmt.Errorf("opening the session: %w", err)
 	}
+	if client.Sum() == 0 {
+		return errors.New("the session has commands from before it had a name, which cannot be compared with the input")
+	}
 	fmt.Fprintf(os.Stderr, "session %s, id %d, goes on with command %d\n", *c.Session, client.ID(), client.LastSeq()+1)
 	return nil
 }
 
-// skip passes a command that an earlier run has committed.
-func (c *submitCommand) skip(ctx context.Context, client *submit.Client, line uint64, data []byte) error {
-	if line+comparedCommands <= client.LastSeq() {
-		return nil
+// skipper passes the commands that earlier runs have committed, and checks that they are the same.
+type skipper struct {
+	count     uint64
+	want, sum sequencer.Sum
+}
+
+func (s *skipper) skip(line uint64, data []byte) error {
+	s.sum = s.sum.With(sequencer.DigestOf(nil, data))
+	if line == s.count && s.sum != s.want {
+		return errors.New("the session has other commands up to there: " + sameInput)
 	}
-	ctx, cancel := c.patience(ctx)
-	defer cancel()
-	switch err := client.Submit(ctx, data).Err; {
-	case err == nil || errors.Is(err, tidewater.ErrExpired):
-		return nil
-	case errors.Is(err, tidewater.ErrConflict) && errors.Is(err, tidewater.ErrRefused):
-		return errors.New("the session has other bytes there: " + sameInput)
-	default:
-		return fmt.Errorf("an earlier run committed it, but it cannot be compared now: %w", err)
-	}
+	return nil
 }
 
 func (c *submitCommand) endSession(ctx context.Context, credentials string, cores []string) error {

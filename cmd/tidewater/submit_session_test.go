@@ -38,7 +38,7 @@ func TestSubmitInASessionCommitsEachLineOnce(t *testing.T) {
 	equal(t, "the indexes of the third run", succeeds(t, commandLines(1, 32), in...), "")
 
 	fails(t, "the input only 1", "something else\n", in...)
-	fails(t, "has other bytes", commandLines(2, 40), in...)
+	fails(t, "has other commands", "another first line\n"+commandLines(2, 40), in...)
 	fails(t, "open it with the id", commandLines(1, 40), append(in, "--session-id", "7")...)
 	fails(t, "no valid name", "a\n", "submit", "--dir", dir, "--session", "")
 	fails(t, "needs --session", "a\n", "submit", "--dir", dir, "--session-id", "7")
@@ -63,7 +63,9 @@ func TestASessionDoesNotSendAgainWhatARestoreUndidUntilItIsToldTo(t *testing.T) 
 	if refused.status != 1 || told == nil {
 		t.Fatalf("status %d: %s", refused.status, refused.stderr)
 	}
-	equal(t, "the next index", succeeds(t, "kept\ncorrected\n", append(in, "--session-id", told[1])...), "4\n")
+	in = append(in, "--session-id", told[1])
+	fails(t, "has other commands", "corrected\n", in...)
+	equal(t, "the next index", succeeds(t, "kept\ncorrected\n", in...), "4\n")
 }
 
 func TestNodeClientGoesOnInASession(t *testing.T) {

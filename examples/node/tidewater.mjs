@@ -30,7 +30,10 @@ export class Tidewater {
   // many of its commands are committed: submit those after them. Call it first, and again after a rejected submit.
   async open(session, id = "0") {
     await this.#last.catch(() => {});
-    const { client, turn, lastSeq } = await this.#call(this.cores, "SubmitService/Open", { session, client: id });
+    const { client, turn, lastSeq } = await this.#retry(this.cores, async (core) => {
+      const prepared = await this.#post(core, "SubmitService/Prepare", { session, client: id });
+      return this.#post(core, "SubmitService/Open", prepared);
+    });
     [this.#client, this.#turn, this.#seq, this.#last] = [client, turn, Number(lastSeq), Promise.resolve()];
     return { id: client, lastSeq: this.#seq };
   }
@@ -69,11 +72,15 @@ export class Tidewater {
     this.#agent.destroy();
   }
 
+  #call(nodes, method, body) {
+    return this.#retry(nodes, (node) => this.#post(node, method, body));
+  }
+
   // Tries the nodes in turn for up to a minute, and keeps the one that works in front.
-  async #call(nodes, method, body) {
+  async #retry(nodes, attempt) {
     for (const giveUp = Date.now() + 60_000; ; await sleep(100)) {
       try {
-        return await this.#post(`https://${nodes[0]}/tidewater.v1.${method}`, serverName(method), body);
+        return await attempt(nodes[0]);
       } catch (error) {
         if (!passing.has(error.status) || Date.now() > giveUp) throw error;
         nodes.push(nodes.shift());
@@ -81,7 +88,8 @@ export class Tidewater {
     }
   }
 
-  async #post(url, servername, body) {
+  async #post(node, method, body) {
+    const [url, servername] = [`https://${node}/tidewater.v1.${method}`, serverName(method)];
     const options = { method: "POST", agent: this.#agent, servername, headers: { "content-type": "application/json" }, signal: AbortSignal.timeout(5000) };
     const response = await new Promise((resolve, reject) => request(url, options, resolve).on("error", reject).end(JSON.stringify(body)));
     const answer = await json(response);

@@ -160,7 +160,7 @@ func Start(ctx context.Context, config Config) (_ *Core, err error) {
 		return nil, err
 	}
 	c.relay.Withhold(c.whyWithhold())
-	c.intake = intake.New(intake.Core{Recall: c.recall, ReadBlock: c.log.ReadBlock})
+	c.intake = intake.New(intake.Core{Recall: c.recall, Sessions: c.sessions, ReadBlock: c.history.ReadBlock})
 	c.intake.Mount(c.node)
 	c.node.Describe(c.relay.Describe)
 	c.node.Describe(c.describe)
@@ -212,6 +212,12 @@ func (c *Core) openLog() (whole bool, _ error) {
 	c.machine.Authorize(credentials.FirstManifest())
 	c.seats.Store(c.seatsOf(*c.machine.Cores()))
 	return state.Voter.Whole, nil
+}
+
+func (c *Core) sessions(owner sequencer.Holder) []sequencer.Session {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.seq.Sessions(owner)
 }
 
 func (c *Core) recall(from sequencer.Origin, first uint64, count int) []sequencer.Outcome {

@@ -59,6 +59,11 @@ func (c *cluster) core() intake.Core {
 			defer c.mu.Unlock()
 			return c.sequencer.Recall(from, first, count)
 		},
+		Sessions: func(owner sequencer.Holder) []sequencer.Session {
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			return c.sequencer.Sessions(owner)
+		},
 		ReadBlock: func(number uint64) (stream.Block, error) {
 			c.mu.Lock()
 			defer c.mu.Unlock()

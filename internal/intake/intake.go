@@ -40,6 +40,8 @@ func (s State) away() bool { return s.kind == v1.CoreState_CORE_STATE_AWAY }
 type Core struct {
 	// Recall is sequencer.Sequencer.Recall.
 	Recall func(from sequencer.Origin, first uint64, count int) []sequencer.Outcome
+	// Sessions is sequencer.Sequencer.Sessions.
+	Sessions func(owner sequencer.Holder) []sequencer.Session
 	// ReadBlock is the log's, and starts a repair if it meets damage.
 	ReadBlock func(number uint64) (stream.Block, error)
 }

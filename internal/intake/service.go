@@ -4,6 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -12,6 +16,7 @@ import (
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/node"
 	"tidewater.example/tidewater/internal/rpc"
+	"tidewater.example/tidewater/internal/sequencer"
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/submit"
 	"tidewater.example/tidewater/internal/transport"
@@ -62,8 +67,8 @@ func (v service) Pipeline(ctx context.Context, call *connect.BidiStream[v1.Pipel
 
 func (v service) Register(ctx context.Context, _ *connect.Request[v1.RegisterRequest]) (*connect.Response[v1.RegisterResponse], error) {
 	v.in.keep(visitOf(ctx).caller, 0)
-	r, err := v.exchange(ctx, &v1.PipelineRequest{Register: true}, func(r *v1.PipelineResponse) (*v1.PipelineRequest, bool) {
-		return nil, r.GetRegistered() != 0
+	r, err := v.exchange(ctx, &v1.PipelineRequest{Register: true}, func(r *v1.PipelineResponse) bool {
+		return r.GetRegistered() != 0
 	})
 	if err != nil {
 		return nil, err
@@ -71,36 +76,75 @@ func (v service) Register(ctx context.Context, _ *connect.Request[v1.RegisterReq
 	return connect.NewResponse(&v1.RegisterResponse{Client: r.GetRegistered()}), nil
 }
 
-// Open learns the session's turn, and tries once to replace it. If somebody has come in between, that may
-// be this very process, which has given up on this call and asked another core.
+// Prepare learns the session's turn from an opening that can replace none.
+func (v service) Prepare(
+	ctx context.Context, request *connect.Request[v1.OpenRequest],
+) (*connect.Response[v1.OpenRequest], error) {
+	request.Msg.Replaces = new(uint64(math.MaxUint64))
+	opened, err := v.open(ctx, request.Msg)
+	if err != nil {
+		return nil, err
+	}
+	request.Msg.Replaces = new(opened.GetSession().GetTurn())
+	return connect.NewResponse(request.Msg), nil
+}
+
 func (v service) Open(
 	ctx context.Context, request *connect.Request[v1.OpenRequest],
 ) (*connect.Response[v1.OpenResponse], error) {
-	v.in.keep(visitOf(ctx).caller, 0)
-	follow := func(r *v1.PipelineResponse) (*v1.PipelineRequest, bool) {
-		opened := r.GetOpened()
-		if opened.GetVerdict() == v1.Verdict_VERDICT_SUPERSEDED && opened.GetReplaces() == 0 {
-			return &v1.PipelineRequest{Open: request.Msg, Replaces: opened.GetSession().GetTurn()}, false
-		}
-		return nil, opened != nil
+	if request.Msg.Replaces == nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, errors.New("give Open what Prepare returns"))
 	}
-	r, err := v.exchange(ctx, &v1.PipelineRequest{Open: request.Msg}, follow)
+	opened, err := v.open(ctx, request.Msg)
+	if err != nil {
+		return nil, err
+	}
+	if opened.GetVerdict() == v1.Verdict_VERDICT_SUPERSEDED {
+		return nil, connect.NewError(connect.CodeAborted, errors.New("the session was opened since Prepare; prepare again"))
+	}
+	return connect.NewResponse(opened.GetSession()), nil
+}
+
+// open has an opening ordered. Without an error it was granted, or else named another turn than the session's.
+func (v service) open(ctx context.Context, request *v1.OpenRequest) (*v1.Opened, error) {
+	v.in.keep(visitOf(ctx).caller, 0)
+	if v.in.currentState().refuses() { // or Open would always come too soon after Prepare
+		time.Sleep(lowDiskOpeningGap)
+	}
+	r, err := v.exchange(ctx, &v1.PipelineRequest{Open: request}, func(r *v1.PipelineResponse) bool {
+		return r.GetOpened() != nil
+	})
 	if err != nil {
 		return nil, err
 	}
 	switch opened := r.GetOpened(); opened.GetVerdict() {
-	case v1.Verdict_VERDICT_COMMITTED:
-		return connect.NewResponse(opened.GetSession()), nil
-	case v1.Verdict_VERDICT_SUPERSEDED:
-		return nil, connect.NewError(connect.CodeAborted, errors.New("another call opened the session meanwhile"))
+	case v1.Verdict_VERDICT_COMMITTED, v1.Verdict_VERDICT_SUPERSEDED:
+		return opened, nil
 	case v1.Verdict_VERDICT_FORGOTTEN:
 		now := &v1.OpenResponse{Client: opened.GetSession().GetClient(), LastSeq: opened.GetSession().LastSeq}
-		return nil, rpc.WithDetail(connect.NewError(connect.CodeNotFound, submit.OpenError(request.Msg, opened)), now)
+		return nil, rpc.WithDetail(connect.NewError(connect.CodeNotFound, submit.OpenError(request, opened)), now)
 	case v1.Verdict_VERDICT_FOREIGN:
 		return nil, rpc.Refusal(connect.CodePermissionDenied, submit.ErrForeign)
 	default:
-		return nil, rpc.Refusal(connect.CodeResourceExhausted, submit.OpenError(request.Msg, opened))
+		return nil, rpc.Refusal(connect.CodeResourceExhausted, submit.OpenError(request, opened))
 	}
+}
+
+func (v service) ListSessions(
+	ctx context.Context, _ *connect.Request[v1.ListSessionsRequest],
+) (*connect.Response[v1.ListSessionsResponse], error) {
+	if state := v.in.currentState(); state.away() {
+		return nil, state.refusal()
+	}
+	sessions := v.in.core.Sessions(visitOf(ctx).caller.holder.id)
+	slices.SortFunc(sessions, func(a, b sequencer.Session) int { return strings.Compare(a.Name, b.Name) })
+	list := new(v1.ListSessionsResponse)
+	for _, s := range sessions {
+		list.Sessions = append(list.Sessions, &v1.ListSessionsResponse_Session{
+			Session: s.Name, Client: uint64(s.Client), LastSeq: s.LastSeq,
+		})
+	}
+	return connect.NewResponse(list), nil
 }
 
 func (v service) Submit(ctx context.Context, request *connect.Request[v1.SubmitRequest]) (*connect.Response[v1.SubmitResponse], error) {
@@ -111,13 +155,13 @@ func (v service) Submit(ctx context.Context, request *connect.Request[v1.SubmitR
 	}
 	var answer *v1.Answer
 	attempt := &v1.PipelineRequest{Client: client, Turn: request.Msg.GetTurn(), FirstSeq: seq, Commands: [][]byte{data}}
-	r, err := v.exchange(ctx, attempt, func(r *v1.PipelineResponse) (*v1.PipelineRequest, bool) {
+	r, err := v.exchange(ctx, attempt, func(r *v1.PipelineResponse) bool {
 		for _, a := range r.GetAnswers() {
 			if a.GetVerdict() != v1.Verdict_VERDICT_WITHDRAWN {
 				answer = a
 			}
 		}
-		return nil, answer != nil
+		return answer != nil
 	})
 	if err != nil {
 		return nil, err
@@ -145,32 +189,26 @@ func (v service) Submit(ctx context.Context, request *connect.Request[v1.SubmitR
 	}
 }
 
-// exchange makes a request, and those that follow asks for, until a response settles the call.
-func (v service) exchange(ctx context.Context, request *v1.PipelineRequest,
-	follow func(*v1.PipelineResponse) (next *v1.PipelineRequest, settled bool),
+// exchange makes a request, and waits until a response settles the call.
+func (v service) exchange(
+	ctx context.Context, request *v1.PipelineRequest, settles func(*v1.PipelineResponse) bool,
 ) (*v1.PipelineResponse, error) {
-	// A core that refuses commands still answers a repeat.
-	if state := v.in.currentState(); state.away() || (state.refuses() && len(request.GetCommands()) == 0) {
+	// A core that refuses commands still answers a repeat, and opens a session.
+	if state := v.in.currentState(); state.away() || (state.refuses() && request.GetRegister()) {
 		return nil, state.refusal()
 	}
 	s := visitOf(ctx).caller
 	ctx, cancel := context.WithTimeout(ctx, maxUnaryWait)
 	defer cancel()
-	var settled bool
+	if err := v.in.accept(ctx, s, request, true); err != nil {
+		return nil, err
+	}
 	for {
-		if ctx.Err() != nil {
-			return nil, context.Cause(ctx)
-		}
-		if request != nil {
-			if err := v.in.accept(ctx, s, request, true); err != nil {
-				return nil, err
-			}
-		}
 		r, err := v.in.await(ctx, s, nil)
 		if err != nil {
 			return nil, err
 		}
-		if request, settled = follow(r); settled {
+		if settles(r) {
 			return r, nil
 		}
 		if r.GetResend() || r.GetState() != Serving.kind {

@@ -139,21 +139,24 @@ func TestSubmitSaysEarlyOnlyOfItsOwnAttempt(t *testing.T) {
 	c.expectLog("a", "b", "c", "d", "e", "f")
 }
 
-func TestAnOpenThatWasOvertakenShutsNobodyOut(t *testing.T) {
+// The call waits at a core that is paused, while its process dies and the next one opens the session.
+func TestAnOpenThatArrivesLateShutsNobodyOut(t *testing.T) {
 	c := newCluster(t, 1, sequencer.DefaultLimits)
 	c.opened(0).Close()
-	service, ended := c.listen()(identity.Client), make(chan error)
-	go func() {
-		_, err := service.Open(t.Context(), connect.NewRequest(&v1.OpenRequest{Session: "billing"}))
-		ended <- err
-	}()
-	c.order(c.taken())
-	late := c.taken()
-	successor := c.opened(0)
-	c.order(late)
 	c.serve()
-	if err := <-ended; connect.CodeOf(err) != connect.CodeAborted {
-		t.Errorf("got %v", err)
+	service, bare := c.listen()(identity.Client), &v1.OpenRequest{Session: "billing"}
+	late, err := service.Prepare(t.Context(), connect.NewRequest(bare))
+	if err != nil {
+		t.Fatal(err)
+	}
+	successor := c.opened(0)
+	for request, want := range map[*v1.OpenRequest]connect.Code{late.Msg: connect.CodeAborted, bare: connect.CodeInvalidArgument} {
+		if _, err := service.Open(t.Context(), connect.NewRequest(request)); connect.CodeOf(err) != want {
+			t.Errorf("%v got %v, want %v", request, err, want)
+		}
+	}
+	if _, err := service.Prepare(t.Context(), connect.NewRequest(bare)); err != nil {
+		t.Error(err)
 	}
 	expectCommit(t, <-c.send(successor, "a"), 1, 1)
 }
@@ -166,7 +169,11 @@ func TestUnarySessions(t *testing.T) {
 	c.serve()
 	open := func(request *v1.OpenRequest, want connect.Code) *v1.OpenResponse {
 		t.Helper()
-		response, err := service.Open(t.Context(), connect.NewRequest(request))
+		var response *connect.Response[v1.OpenResponse]
+		prepared, err := service.Prepare(t.Context(), connect.NewRequest(request))
+		if err == nil {
+			response, err = service.Open(t.Context(), connect.NewRequest(prepared.Msg))
+		}
 		if err == nil && want == 0 {
 			return response.Msg
 		}
@@ -198,7 +205,13 @@ func TestUnarySessions(t *testing.T) {
 	open(&v1.OpenRequest{Session: "a b"}, connect.CodeInvalidArgument)
 	open(&v1.OpenRequest{Session: "second"}, connect.CodeResourceExhausted)
 	open(&v1.OpenRequest{Session: "billing", End: true}, 0)
-	open(&v1.OpenRequest{Session: "second"}, 0)
+	c.setState(intake.Refusing("disk"))
+	id := open(&v1.OpenRequest{Session: "second"}, 0).GetClient()
+	list, err := service.ListSessions(t.Context(), connect.NewRequest(&v1.ListSessionsRequest{}))
+	want := &v1.ListSessionsResponse{Sessions: []*v1.ListSessionsResponse_Session{{Session: "second", Client: id}}}
+	if err != nil || !proto.Equal(list.Msg, want) {
+		t.Errorf("the list is %v (%v), want %v", list, err, want)
+	}
 	c.expectLog("a", "b")
 }
 

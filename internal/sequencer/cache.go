@@ -1,7 +1,7 @@
 package sequencer
 
 // A repeat is answered with its command's index, if it has that command's bytes. Neither has a say in what
-// is committed, so neither is in a checkpoint, and cores need not know the same ones. Each core caches
+// is committed, so a checkpoint lists neither, and cores need not know the same ones. Each core caches
 // them as it applies commands. What it lacks, as after a start, it can look up in its log.
 
 import (

@@ -26,7 +26,7 @@ const (
 	Early Verdict = Expired + 1 + iota
 	// Forgotten: the table lacks the client, or what the client was told. For an opening, the session has another id.
 	Forgotten
-	// Foreign: the id belongs to another holder.
+	// Foreign: the id belongs to another holder, or session.
 	Foreign
 	// Superseded: the session has another turn.
 	Superseded
@@ -42,9 +42,10 @@ func (v Verdict) Used() bool { return v <= Expired }
 // Outcome is the verdict on Count commands of one client, from Seq on, or on an opening.
 type Outcome struct {
 	Verdict Verdict
-	// Opening says that Seq is an Opening.Request. Client, Turn and Index are then the session's id,
-	// turn and last number.
+	// Opening says that Seq is an Opening.Request. Client, Turn, Index and Sum are then the session's id,
+	// turn, last number and sum.
 	Opening bool
+	Sum     Sum
 	// Holder is who may be told; zero is anyone.
 	Holder Holder
 	Client stream.ClientID

@@ -222,7 +222,7 @@ func (s *Sequencer) admit(
 	fresh = outcome.Verdict == Committed && outcome.Index == 0
 	if fresh {
 		outcome.Index, digest = s.nextIndex(), DigestOf(key, data)
-		c.lastSeq, c.lastBlock = seq, s.last.Number+1
+		c.lastSeq, c.lastBlock, c.sum = seq, s.last.Number+1, c.sum.With(digest)
 		c.cache.add(cached{outcome.Index, digest}, s.table.limits.Window)
 		s.count++
 	}

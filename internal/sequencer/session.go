@@ -13,6 +13,7 @@ package sequencer
 import (
 	"cmp"
 	"maps"
+	"math/bits"
 	"slices"
 
 	"tidewater.example/tidewater/internal/codec"
@@ -50,6 +51,22 @@ func readOpening(r *codec.Reader) (o Opening, floor stream.ClientID) {
 	return o, floor
 }
 
+// Sum is a hash of all a session's commands, by which a process can check that it has the same ones.
+// It is 0 for a client that had commands before it had a name.
+type Sum uint64
+
+// EmptySum is that of no commands.
+const EmptySum Sum = 1
+
+// With returns the sum after one more command.
+func (s Sum) With(command Digest) Sum {
+	const odd = 0x9e3779b185ebca87 // a prime of XXH64
+	if s == 0 {
+		return 0
+	}
+	return Sum((bits.RotateLeft64(uint64(s), 31)^uint64(command))*odd | 1)
+}
+
 // sessionName is unique, so each owner has names of its own.
 type sessionName struct {
 	owner Holder
@@ -65,12 +82,13 @@ func (t *table) open(o Opening, floor stream.ClientID, block uint64) Outcome {
 		return answer(o, Registered, t.register(o.Owner, floor, block))
 	}
 	c := t.sessions[sessionName{o.Owner, o.Name}]
-	if unnamed := t.clients[o.Client]; c == nil && unnamed != nil && unnamed.name == "" {
-		c = unnamed
+	seen := t.clients[o.Client]
+	if c == nil && seen != nil && seen.name == "" {
+		c = seen
 	}
 	c = cmp.Or(c, &client{})
 	switch {
-	case c.refuses(o.Owner):
+	case c.refuses(o.Owner) || (seen != nil && seen != c && seen.name != ""):
 		return answer(o, Foreign, &client{})
 	case !o.End && o.Client != c.id && (o.Client != 0 || c.restored()):
 		return answer(o, Forgotten, c)
@@ -85,6 +103,9 @@ func (t *table) open(o Opening, floor stream.ClientID, block uint64) Outcome {
 	if c.id == 0 {
 		c = t.register(o.Owner, floor, block)
 	}
+	if c.lastSeq == 0 {
+		c.sum = EmptySum
+	}
 	if c.name == "" {
 		c.owner, c.name = o.Owner, o.Name
 		t.addSession(c)
@@ -96,7 +117,8 @@ func (t *table) open(o Opening, floor stream.ClientID, block uint64) Outcome {
 
 func answer(o Opening, verdict Verdict, c *client) Outcome {
 	return Outcome{
-		Verdict: verdict, Opening: true, Seq: o.Request, Count: 1, Client: c.id, Turn: c.turn, Index: c.lastSeq,
+		Verdict: verdict, Opening: true, Seq: o.Request, Count: 1,
+		Client: c.id, Turn: c.turn, Index: c.lastSeq, Sum: c.sum,
 	}
 }
 
@@ -135,7 +157,24 @@ func (t *table) restore(lastID stream.ClientID) {
 	t.lastID = lastID - stream.ClientID(len(t.sessions))
 	for _, c := range slices.SortedFunc(maps.Values(t.sessions), byID) {
 		t.lastID++
-		*c = client{id: t.lastID, owner: c.owner, name: c.name, lastSeq: c.lastSeq}
+		*c = client{id: t.lastID, owner: c.owner, name: c.name, lastSeq: c.lastSeq, sum: c.sum}
 		t.clients[c.id] = c
 	}
+}
+
+// Session is what an owner may learn of one.
+type Session struct {
+	Name    string
+	Client  stream.ClientID
+	LastSeq uint64
+}
+
+// Sessions returns those of an owner, in no order.
+func (s *Sequencer) Sessions(owner Holder) (all []Session) {
+	for key, c := range s.table.sessions {
+		if key.owner == owner {
+			all = append(all, Session{c.name, c.id, c.lastSeq})
+		}
+	}
+	return all
 }

@@ -53,7 +53,7 @@ func TestAnOpeningWithAnIDFindsThatSessionOrFails(t *testing.T) {
 	expectOpening(t, s, sequencer.Opening{Owner: ada, Name: "a", Client: 9}, told{verdict: sequencer.Forgotten})
 	expectOpening(t, s, sequencer.Opening{Owner: ada, Name: "a", Client: 1}, told{sequencer.Registered, 1, 1, 2})
 	expectVerdict(t, inTurn(s, 1, 0, 3), sequencer.Superseded)
-	expectOpening(t, s, sequencer.Opening{Owner: ada, Name: "b", Client: 1}, told{verdict: sequencer.Forgotten})
+	expectOpening(t, s, sequencer.Opening{Owner: ada, Name: "b", Client: 1}, told{verdict: sequencer.Foreign})
 	expectOpening(t, s, sequencer.Opening{Owner: ada, Name: "a", Client: 9, Replaces: 1}, told{sequencer.Forgotten, 1, 1, 2})
 	expectOpening(t, s, sequencer.Opening{Owner: bob, Name: "a"}, told{sequencer.Registered, 2, 1, 0})
 }
@@ -114,7 +114,7 @@ func TestTheTableDoesNotGrowWithCommands(t *testing.T) {
 	}
 	s.Seal(1)
 	checkpoint, _ := s.Checkpoint()
-	if size := len(checkpoint.Table()); s.LastIndex() != clients*each || size > clients*32 {
+	if size := len(checkpoint.Table()); s.LastIndex() != clients*each || size > clients*48 {
 		t.Errorf("after %d commands the table has %d bytes", s.LastIndex(), size)
 	}
 }

@@ -13,9 +13,10 @@ type client struct {
 	id stream.ClientID
 	// owner registered the id, or was the first to use one of format 1, and alone may use it.
 	owner Holder
-	// name and turn are a session's.
+	// name, turn and sum are a session's.
 	name    string
 	turn    uint64
+	sum     Sum
 	lastSeq uint64
 	// lastBlock is the block of its registration or its latest command.
 	lastBlock uint64
@@ -81,7 +82,7 @@ const encodedVersion = 5
 // snapshot returns a function that encodes the table as it is now. After the
 // version and the docket as bytes comes, for each client:
 //
-//	id | last seq | last block | owner (8) | name as bytes | turn
+//	id | last seq | last block | owner (8) | name as bytes | turn | sum
 func (t *table) snapshot() func() []byte {
 	copies, docket := make([]client, 0, len(t.clients)), t.docket
 	for _, c := range t.clients {
@@ -107,7 +108,8 @@ func (t *table) snapshot() func() []byte {
 }
 
 func appendClient(b []byte, c *client) []byte {
-	return codec.AppendUint(codec.AppendBytes(codec.AppendFixed(b, uint64(c.owner)), c.name), c.turn)
+	b = codec.AppendBytes(codec.AppendFixed(b, uint64(c.owner)), c.name)
+	return codec.AppendUint(codec.AppendUint(b, c.turn), c.sum)
 }
 
 // readTableHead reads what comes before the clients. Version 1 has none of it, and version 2 no docket.
@@ -143,7 +145,7 @@ func decodeTable(limits Limits, last stream.Header, encoded []byte) (table, erro
 		if t.earlier != nil {
 			t.earlier.readClient(r, c, version, limits)
 		} else {
-			c.owner, c.name, c.turn = Holder(r.Fixed()), string(r.Bytes()), r.Uint()
+			c.owner, c.name, c.turn, c.sum = Holder(r.Fixed()), string(r.Bytes()), r.Uint(), Sum(r.Uint())
 		}
 		c.cache.restBlock, t.clients[c.id] = c.lastBlock, c
 		if c.name != "" {

@@ -33,9 +33,6 @@ type Config struct {
 	Cores []string
 	// Session, if not nil, is opened in place of a new identity. It implies StopAtRefusal.
 	Session *v1.OpenRequest
-	// Repeats makes the first commands those of the session's last numbers, up to so many. They get their
-	// indexes, or end the client if they have other bytes. A refusal of one speaks only for that attempt.
-	Repeats uint64
 	// StopAtRefusal refuses all commands that follow a refused one, so that the committed ones have no hole.
 	StopAtRefusal bool
 	// Denied, if not nil, hears of ErrDenied whenever the cores turn the credentials down. The client
@@ -71,7 +68,6 @@ type Client struct {
 	deliverable   wake.Signal
 	stopAtRefusal bool
 	session       *v1.OpenRequest
-	repeats       uint64
 
 	mu sync.Mutex // guards all below, and the fields of links and commands
 	standing
@@ -129,8 +125,7 @@ func Start(config Config) (*Client, error) {
 	ctx, stop := context.WithCancel(context.Background())
 	c := &Client{
 		started: time.Now(), stop: stop, deliverable: wake.New(), policy: config.Policy, use: route.None,
-		session: config.Session, repeats: config.Repeats,
-		stopAtRefusal: config.StopAtRefusal || config.Session != nil,
+		session: config.Session, stopAtRefusal: config.StopAtRefusal || config.Session != nil,
 	}
 	c.window.startAt(1)
 	c.mu.Lock()
@@ -190,6 +185,13 @@ func (c *Client) LastSeq() uint64 {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.lastSeq
+}
+
+// Sum returns that of the session's commands up to LastSeq.
+func (c *Client) Sum() sequencer.Sum {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.sum
 }
 
 // Send queues a copy of data, and later calls done, if not nil, exactly once.

@@ -15,10 +15,10 @@ var (
 	ErrTooLarge        = errors.New("a command is at most 1 MiB (1,048,576 bytes)")
 	ErrExpired         = errors.New("the sequence number was used so long ago that its index and its bytes are no longer known")
 	ErrConflict        = errors.New("other bytes were committed under this client id and sequence number")
-	ErrForeign         = errors.New("the client id belongs to another name than the one in these credentials")
+	ErrForeign         = errors.New("the client id belongs to another session, or to another name than the one in these credentials")
 	ErrForgotten       = errors.New("the cores do not know this client, or have lost commands of it")
 	ErrSequenceGap     = errors.New("the client's earlier commands are not all committed")
-	ErrTooManySessions = errors.New("no room for another session: end those that are no longer used")
+	ErrTooManySessions = errors.New("no room for another session: end unused ones, which ListSessions names")
 	ErrDenied          = errors.New("no core accepts this client")
 	ErrClosed          = errors.New("the client is closed")
 )
@@ -47,7 +47,7 @@ func (e *HistoryError) Error() string {
 	if e.Client == 0 {
 		return fmt.Sprintf("the cores have no session %s, and no client with that id: it was ended or "+
 			"forgotten, or the cluster was restored or formatted since. "+
-			"To begin again at number 1, open it with the id 0", e.Session)
+			"Only the stream can tell which of its commands are committed. The id 0 opens a new session", e.Session)
 	}
 	return fmt.Sprintf("the session %s was restored from a backup or begun anew, and ends at number %d now. "+
 		"To go on from there, open it with the id %d", e.Session, e.LastSeq, e.Client)

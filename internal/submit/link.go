@@ -140,7 +140,7 @@ func (c *Client) fill(l *link, r *v1.PipelineRequest) (linger time.Duration, ok 
 	asks := l.ask && (inUse || c.refusing != nil)
 	r.Client, r.Turn, r.Acknowledged = c.id, c.turn, c.window.base-1
 	r.FirstSeq, r.Commands = c.window.cursor, r.Commands[:0]
-	r.Ping, r.Withdraw, r.Register, r.Open, r.Replaces = l.ping, l.withdraw, false, nil, 0
+	r.Ping, r.Withdraw, r.Register, r.Open = l.ping, l.withdraw, false, nil
 	l.ping, l.withdraw, l.ask = false, false, false
 	switch {
 	case !c.known:

@@ -9,24 +9,32 @@ import (
 	"fmt"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/sequencer"
 )
 
 // standing is what a client got when it registered, or opened its session.
 type standing struct {
 	known             bool
 	id, turn, lastSeq uint64
+	sum               sequencer.Sum
 }
 
 // askForID makes a request ask for what the client lacks.
 func (c *Client) askForID(r *v1.PipelineRequest) {
-	r.Register, r.Open, r.Replaces = c.session == nil, c.session, c.replaces
+	r.Register = c.session == nil
+	if c.session != nil {
+		r.Open = proto.CloneOf(c.session)
+		r.Open.Replaces = new(c.replaces)
+	}
 }
 
 // takeID begins to send under an identity.
 func (c *Client) takeID(now time.Duration, own standing) {
 	c.standing = own
-	c.window.startAt(own.lastSeq + 1 - min(own.lastSeq, c.repeats))
+	c.window.startAt(own.lastSeq + 1)
 	c.policy.Answered(now, 0)
 	c.sendTo(c.use)
 }
@@ -40,7 +48,8 @@ func (c *Client) takeOpened(now time.Duration, answer *v1.Opened) {
 	session := answer.GetSession()
 	switch answer.GetVerdict() {
 	case v1.Verdict_VERDICT_COMMITTED:
-		c.takeID(now, standing{true, session.GetClient(), session.GetTurn(), session.GetLastSeq()})
+		sum := sequencer.Sum(answer.GetSum())
+		c.takeID(now, standing{true, session.GetClient(), session.GetTurn(), session.GetLastSeq(), sum})
 	case v1.Verdict_VERDICT_SUPERSEDED:
 		c.replaces, c.askAt = session.GetTurn(), 0
 		c.policy.Answered(now, 0)

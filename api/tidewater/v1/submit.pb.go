@@ -283,7 +283,10 @@ type OpenRequest struct {
 	// An id from Register becomes the session's, if no session has the name.
 	Client uint64 `protobuf:"varint,2,opt,name=client,proto3" json:"client,omitempty"`
 	// Deletes the session in place of opening it, whatever its id.
-	End           bool `protobuf:"varint,3,opt,name=end,proto3" json:"end,omitempty"`
+	End bool `protobuf:"varint,3,opt,name=end,proto3" json:"end,omitempty"`
+	// From Prepare: the session's turn then. Open does nothing if that has changed, so a
+	// call that arrives late cannot shut out a process that has opened the session since.
+	Replaces      *uint64 `protobuf:"varint,4,opt,name=replaces,proto3,oneof" json:"replaces,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -337,6 +340,13 @@ func (x *OpenRequest) GetEnd() bool {
 		return x.End
 	}
 	return false
+}
+
+func (x *OpenRequest) GetReplaces() uint64 {
+	if x != nil && x.Replaces != nil {
+		return *x.Replaces
+	}
+	return 0
 }
 
 type OpenResponse struct {
@@ -401,6 +411,87 @@ func (x *OpenResponse) GetLastSeq() uint64 {
 	return 0
 }
 
+type ListSessionsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListSessionsRequest) Reset() {
+	*x = ListSessionsRequest{}
+	mi := &file_tidewater_v1_submit_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListSessionsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListSessionsRequest) ProtoMessage() {}
+
+func (x *ListSessionsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tidewater_v1_submit_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListSessionsRequest.ProtoReflect.Descriptor instead.
+func (*ListSessionsRequest) Descriptor() ([]byte, []int) {
+	return file_tidewater_v1_submit_proto_rawDescGZIP(), []int{5}
+}
+
+type ListSessionsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// By name.
+	Sessions      []*ListSessionsResponse_Session `protobuf:"bytes,1,rep,name=sessions,proto3" json:"sessions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListSessionsResponse) Reset() {
+	*x = ListSessionsResponse{}
+	mi := &file_tidewater_v1_submit_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListSessionsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListSessionsResponse) ProtoMessage() {}
+
+func (x *ListSessionsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tidewater_v1_submit_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListSessionsResponse.ProtoReflect.Descriptor instead.
+func (*ListSessionsResponse) Descriptor() ([]byte, []int) {
+	return file_tidewater_v1_submit_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ListSessionsResponse) GetSessions() []*ListSessionsResponse_Session {
+	if x != nil {
+		return x.Sessions
+	}
+	return nil
+}
+
 type SubmitRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// From 0 bytes to 1 MiB.
@@ -417,7 +508,7 @@ type SubmitRequest struct {
 
 func (x *SubmitRequest) Reset() {
 	*x = SubmitRequest{}
-	mi := &file_tidewater_v1_submit_proto_msgTypes[5]
+	mi := &file_tidewater_v1_submit_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -429,7 +520,7 @@ func (x *SubmitRequest) String() string {
 func (*SubmitRequest) ProtoMessage() {}
 
 func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_submit_proto_msgTypes[5]
+	mi := &file_tidewater_v1_submit_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -442,7 +533,7 @@ func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRequest.ProtoReflect.Descriptor instead.
 func (*SubmitRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_submit_proto_rawDescGZIP(), []int{5}
+	return file_tidewater_v1_submit_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SubmitRequest) GetData() []byte {
@@ -485,7 +576,7 @@ type SubmitResponse struct {
 
 func (x *SubmitResponse) Reset() {
 	*x = SubmitResponse{}
-	mi := &file_tidewater_v1_submit_proto_msgTypes[6]
+	mi := &file_tidewater_v1_submit_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -497,7 +588,7 @@ func (x *SubmitResponse) String() string {
 func (*SubmitResponse) ProtoMessage() {}
 
 func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_submit_proto_msgTypes[6]
+	mi := &file_tidewater_v1_submit_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -510,7 +601,7 @@ func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitResponse.ProtoReflect.Descriptor instead.
 func (*SubmitResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_submit_proto_rawDescGZIP(), []int{6}
+	return file_tidewater_v1_submit_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SubmitResponse) GetIndex() uint64 {
@@ -555,17 +646,15 @@ type PipelineRequest struct {
 	// If not 0, a number that the client knows to be committed. Should the cores have
 	// lost that command, they drop these with VERDICT_FORGOTTEN.
 	Acknowledged uint64 `protobuf:"varint,11,opt,name=acknowledged,proto3" json:"acknowledged,omitempty"`
-	// One step of Open, which does nothing unless the session's turn is that in replaces.
-	// Most callers use Open itself.
+	// As Open. Its answer also serves in place of Prepare.
 	Open          *OpenRequest `protobuf:"bytes,12,opt,name=open,proto3" json:"open,omitempty"`
-	Replaces      uint64       `protobuf:"varint,13,opt,name=replaces,proto3" json:"replaces,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PipelineRequest) Reset() {
 	*x = PipelineRequest{}
-	mi := &file_tidewater_v1_submit_proto_msgTypes[7]
+	mi := &file_tidewater_v1_submit_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -577,7 +666,7 @@ func (x *PipelineRequest) String() string {
 func (*PipelineRequest) ProtoMessage() {}
 
 func (x *PipelineRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_submit_proto_msgTypes[7]
+	mi := &file_tidewater_v1_submit_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -590,7 +679,7 @@ func (x *PipelineRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PipelineRequest.ProtoReflect.Descriptor instead.
 func (*PipelineRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_submit_proto_rawDescGZIP(), []int{7}
+	return file_tidewater_v1_submit_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PipelineRequest) GetClient() uint64 {
@@ -656,13 +745,6 @@ func (x *PipelineRequest) GetOpen() *OpenRequest {
 	return nil
 }
 
-func (x *PipelineRequest) GetReplaces() uint64 {
-	if x != nil {
-		return x.Replaces
-	}
-	return 0
-}
-
 type PipelineResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A command may be answered more than once, or ahead of an earlier one.
@@ -693,7 +775,7 @@ type PipelineResponse struct {
 
 func (x *PipelineResponse) Reset() {
 	*x = PipelineResponse{}
-	mi := &file_tidewater_v1_submit_proto_msgTypes[8]
+	mi := &file_tidewater_v1_submit_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -705,7 +787,7 @@ func (x *PipelineResponse) String() string {
 func (*PipelineResponse) ProtoMessage() {}
 
 func (x *PipelineResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_submit_proto_msgTypes[8]
+	mi := &file_tidewater_v1_submit_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -718,7 +800,7 @@ func (x *PipelineResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PipelineResponse.ProtoReflect.Descriptor instead.
 func (*PipelineResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_submit_proto_rawDescGZIP(), []int{8}
+	return file_tidewater_v1_submit_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PipelineResponse) GetAnswers() []*Answer {
@@ -804,15 +886,17 @@ type Opened struct {
 	// session has another id, or none. FOREIGN. REFUSED: there are too many sessions.
 	Verdict Verdict `protobuf:"varint,1,opt,name=verdict,proto3,enum=tidewater.v1.Verdict" json:"verdict,omitempty"`
 	// That of the request.
-	Replaces      uint64        `protobuf:"varint,2,opt,name=replaces,proto3" json:"replaces,omitempty"`
-	Session       *OpenResponse `protobuf:"bytes,3,opt,name=session,proto3" json:"session,omitempty"`
+	Replaces uint64        `protobuf:"varint,2,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	Session  *OpenResponse `protobuf:"bytes,3,opt,name=session,proto3" json:"session,omitempty"`
+	// A hash of all the session's commands, for `tidewater submit`. It is 0 if some are from before it had a name.
+	Sum           uint64 `protobuf:"fixed64,4,opt,name=sum,proto3" json:"sum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Opened) Reset() {
 	*x = Opened{}
-	mi := &file_tidewater_v1_submit_proto_msgTypes[9]
+	mi := &file_tidewater_v1_submit_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -824,7 +908,7 @@ func (x *Opened) String() string {
 func (*Opened) ProtoMessage() {}
 
 func (x *Opened) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_submit_proto_msgTypes[9]
+	mi := &file_tidewater_v1_submit_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -837,7 +921,7 @@ func (x *Opened) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Opened.ProtoReflect.Descriptor instead.
 func (*Opened) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_submit_proto_rawDescGZIP(), []int{9}
+	return file_tidewater_v1_submit_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Opened) GetVerdict() Verdict {
@@ -861,6 +945,13 @@ func (x *Opened) GetSession() *OpenResponse {
 	return nil
 }
 
+func (x *Opened) GetSum() uint64 {
+	if x != nil {
+		return x.Sum
+	}
+	return 0
+}
+
 // Answer is the verdict on count commands, from first_seq on.
 type Answer struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -875,7 +966,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_tidewater_v1_submit_proto_msgTypes[10]
+	mi := &file_tidewater_v1_submit_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -887,7 +978,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_submit_proto_msgTypes[10]
+	mi := &file_tidewater_v1_submit_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -900,7 +991,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_submit_proto_rawDescGZIP(), []int{10}
+	return file_tidewater_v1_submit_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Answer) GetVerdict() Verdict {
@@ -931,6 +1022,67 @@ func (x *Answer) GetIndex() uint64 {
 	return 0
 }
 
+type ListSessionsResponse_Session struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Session string                 `protobuf:"bytes,1,opt,name=session,proto3" json:"session,omitempty"`
+	Client  uint64                 `protobuf:"varint,2,opt,name=client,proto3" json:"client,omitempty"`
+	// It may be behind. Only Open tells where to go on.
+	LastSeq       uint64 `protobuf:"varint,3,opt,name=last_seq,json=lastSeq,proto3" json:"last_seq,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListSessionsResponse_Session) Reset() {
+	*x = ListSessionsResponse_Session{}
+	mi := &file_tidewater_v1_submit_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListSessionsResponse_Session) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListSessionsResponse_Session) ProtoMessage() {}
+
+func (x *ListSessionsResponse_Session) ProtoReflect() protoreflect.Message {
+	mi := &file_tidewater_v1_submit_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListSessionsResponse_Session.ProtoReflect.Descriptor instead.
+func (*ListSessionsResponse_Session) Descriptor() ([]byte, []int) {
+	return file_tidewater_v1_submit_proto_rawDescGZIP(), []int{6, 0}
+}
+
+func (x *ListSessionsResponse_Session) GetSession() string {
+	if x != nil {
+		return x.Session
+	}
+	return ""
+}
+
+func (x *ListSessionsResponse_Session) GetClient() uint64 {
+	if x != nil {
+		return x.Client
+	}
+	return 0
+}
+
+func (x *ListSessionsResponse_Session) GetLastSeq() uint64 {
+	if x != nil {
+		return x.LastSeq
+	}
+	return 0
+}
+
 var File_tidewater_v1_submit_proto protoreflect.FileDescriptor
 
 const file_tidewater_v1_submit_proto_rawDesc = "" +
@@ -939,16 +1091,25 @@ const file_tidewater_v1_submit_proto_rawDesc = "" +
 	"\aRefused\"\x11\n" +
 	"\x0fRegisterRequest\"*\n" +
 	"\x10RegisterResponse\x12\x16\n" +
-	"\x06client\x18\x01 \x01(\x04R\x06client\"Q\n" +
+	"\x06client\x18\x01 \x01(\x04R\x06client\"\x7f\n" +
 	"\vOpenRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\tR\asession\x12\x16\n" +
 	"\x06client\x18\x02 \x01(\x04R\x06client\x12\x10\n" +
-	"\x03end\x18\x03 \x01(\bR\x03end\"g\n" +
+	"\x03end\x18\x03 \x01(\bR\x03end\x12\x1f\n" +
+	"\breplaces\x18\x04 \x01(\x04H\x00R\breplaces\x88\x01\x01B\v\n" +
+	"\t_replaces\"g\n" +
 	"\fOpenResponse\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x04R\x06client\x12\x12\n" +
 	"\x04turn\x18\x02 \x01(\x04R\x04turn\x12\x1e\n" +
 	"\blast_seq\x18\x03 \x01(\x04H\x00R\alastSeq\x88\x01\x01B\v\n" +
-	"\t_last_seq\"a\n" +
+	"\t_last_seq\"\x15\n" +
+	"\x13ListSessionsRequest\"\xb6\x01\n" +
+	"\x14ListSessionsResponse\x12F\n" +
+	"\bsessions\x18\x01 \x03(\v2*.tidewater.v1.ListSessionsResponse.SessionR\bsessions\x1aV\n" +
+	"\aSession\x12\x18\n" +
+	"\asession\x18\x01 \x01(\tR\asession\x12\x16\n" +
+	"\x06client\x18\x02 \x01(\x04R\x06client\x12\x19\n" +
+	"\blast_seq\x18\x03 \x01(\x04R\alastSeq\"a\n" +
 	"\rSubmitRequest\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x16\n" +
 	"\x06client\x18\x02 \x01(\x04R\x06client\x12\x10\n" +
@@ -957,7 +1118,7 @@ const file_tidewater_v1_submit_proto_rawDesc = "" +
 	"\x0eSubmitResponse\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06client\x18\x02 \x01(\x04R\x06client\x12\x10\n" +
-	"\x03seq\x18\x03 \x01(\x04R\x03seq\"\xb7\x02\n" +
+	"\x03seq\x18\x03 \x01(\x04R\x03seq\"\x9b\x02\n" +
 	"\x0fPipelineRequest\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x04R\x06client\x12\x1b\n" +
 	"\tfirst_seq\x18\x02 \x01(\x04R\bfirstSeq\x12\x1a\n" +
@@ -968,8 +1129,7 @@ const file_tidewater_v1_submit_proto_rawDesc = "" +
 	"\x04turn\x18\n" +
 	" \x01(\x04R\x04turn\x12\"\n" +
 	"\facknowledged\x18\v \x01(\x04R\facknowledged\x12-\n" +
-	"\x04open\x18\f \x01(\v2\x19.tidewater.v1.OpenRequestR\x04open\x12\x1a\n" +
-	"\breplaces\x18\r \x01(\x04R\breplacesJ\x04\b\a\x10\n" +
+	"\x04open\x18\f \x01(\v2\x19.tidewater.v1.OpenRequestR\x04openJ\x04\b\a\x10\n" +
 	"\"\xff\x02\n" +
 	"\x10PipelineResponse\x12.\n" +
 	"\aanswers\x18\x01 \x03(\v2\x14.tidewater.v1.AnswerR\aanswers\x12\x1e\n" +
@@ -986,11 +1146,12 @@ const file_tidewater_v1_submit_proto_rawDesc = "" +
 	"\x0ebacklog_micros\x18\t \x01(\x04R\rbacklogMicros\x12\x14\n" +
 	"\x05cores\x18\v \x03(\tR\x05cores\x12,\n" +
 	"\x06opened\x18\f \x01(\v2\x14.tidewater.v1.OpenedR\x06openedJ\x04\b\n" +
-	"\x10\v\"\x8b\x01\n" +
+	"\x10\v\"\x9d\x01\n" +
 	"\x06Opened\x12/\n" +
 	"\averdict\x18\x01 \x01(\x0e2\x15.tidewater.v1.VerdictR\averdict\x12\x1a\n" +
 	"\breplaces\x18\x02 \x01(\x04R\breplaces\x124\n" +
-	"\asession\x18\x03 \x01(\v2\x1a.tidewater.v1.OpenResponseR\asession\"\x8e\x01\n" +
+	"\asession\x18\x03 \x01(\v2\x1a.tidewater.v1.OpenResponseR\asession\x12\x10\n" +
+	"\x03sum\x18\x04 \x01(\x06R\x03sum\"\x8e\x01\n" +
 	"\x06Answer\x12/\n" +
 	"\averdict\x18\x01 \x01(\x0e2\x15.tidewater.v1.VerdictR\averdict\x12\x1b\n" +
 	"\tfirst_seq\x18\x02 \x01(\x04R\bfirstSeq\x12\x14\n" +
@@ -1011,10 +1172,12 @@ const file_tidewater_v1_submit_proto_rawDesc = "" +
 	"\x16CORE_STATE_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12CORE_STATE_SERVING\x10\x01\x12\x13\n" +
 	"\x0fCORE_STATE_AWAY\x10\x02\x12\x17\n" +
-	"\x13CORE_STATE_REFUSING\x10\x032\xad\x02\n" +
+	"\x13CORE_STATE_REFUSING\x10\x032\xc5\x03\n" +
 	"\rSubmitService\x12I\n" +
-	"\bRegister\x12\x1d.tidewater.v1.RegisterRequest\x1a\x1e.tidewater.v1.RegisterResponse\x12=\n" +
-	"\x04Open\x12\x19.tidewater.v1.OpenRequest\x1a\x1a.tidewater.v1.OpenResponse\x12C\n" +
+	"\bRegister\x12\x1d.tidewater.v1.RegisterRequest\x1a\x1e.tidewater.v1.RegisterResponse\x12?\n" +
+	"\aPrepare\x12\x19.tidewater.v1.OpenRequest\x1a\x19.tidewater.v1.OpenRequest\x12=\n" +
+	"\x04Open\x12\x19.tidewater.v1.OpenRequest\x1a\x1a.tidewater.v1.OpenResponse\x12U\n" +
+	"\fListSessions\x12!.tidewater.v1.ListSessionsRequest\x1a\".tidewater.v1.ListSessionsResponse\x12C\n" +
 	"\x06Submit\x12\x1b.tidewater.v1.SubmitRequest\x1a\x1c.tidewater.v1.SubmitResponse\x12M\n" +
 	"\bPipeline\x12\x1d.tidewater.v1.PipelineRequest\x1a\x1e.tidewater.v1.PipelineResponse(\x010\x01B:Z8tidewater.example/tidewater/api/tidewater/v1;tidewaterv1b\x06proto3"
 
@@ -1031,43 +1194,51 @@ func file_tidewater_v1_submit_proto_rawDescGZIP() []byte {
 }
 
 var file_tidewater_v1_submit_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_tidewater_v1_submit_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_tidewater_v1_submit_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_tidewater_v1_submit_proto_goTypes = []any{
-	(Verdict)(0),             // 0: tidewater.v1.Verdict
-	(CoreState)(0),           // 1: tidewater.v1.CoreState
-	(*Refused)(nil),          // 2: tidewater.v1.Refused
-	(*RegisterRequest)(nil),  // 3: tidewater.v1.RegisterRequest
-	(*RegisterResponse)(nil), // 4: tidewater.v1.RegisterResponse
-	(*OpenRequest)(nil),      // 5: tidewater.v1.OpenRequest
-	(*OpenResponse)(nil),     // 6: tidewater.v1.OpenResponse
-	(*SubmitRequest)(nil),    // 7: tidewater.v1.SubmitRequest
-	(*SubmitResponse)(nil),   // 8: tidewater.v1.SubmitResponse
-	(*PipelineRequest)(nil),  // 9: tidewater.v1.PipelineRequest
-	(*PipelineResponse)(nil), // 10: tidewater.v1.PipelineResponse
-	(*Opened)(nil),           // 11: tidewater.v1.Opened
-	(*Answer)(nil),           // 12: tidewater.v1.Answer
+	(Verdict)(0),                         // 0: tidewater.v1.Verdict
+	(CoreState)(0),                       // 1: tidewater.v1.CoreState
+	(*Refused)(nil),                      // 2: tidewater.v1.Refused
+	(*RegisterRequest)(nil),              // 3: tidewater.v1.RegisterRequest
+	(*RegisterResponse)(nil),             // 4: tidewater.v1.RegisterResponse
+	(*OpenRequest)(nil),                  // 5: tidewater.v1.OpenRequest
+	(*OpenResponse)(nil),                 // 6: tidewater.v1.OpenResponse
+	(*ListSessionsRequest)(nil),          // 7: tidewater.v1.ListSessionsRequest
+	(*ListSessionsResponse)(nil),         // 8: tidewater.v1.ListSessionsResponse
+	(*SubmitRequest)(nil),                // 9: tidewater.v1.SubmitRequest
+	(*SubmitResponse)(nil),               // 10: tidewater.v1.SubmitResponse
+	(*PipelineRequest)(nil),              // 11: tidewater.v1.PipelineRequest
+	(*PipelineResponse)(nil),             // 12: tidewater.v1.PipelineResponse
+	(*Opened)(nil),                       // 13: tidewater.v1.Opened
+	(*Answer)(nil),                       // 14: tidewater.v1.Answer
+	(*ListSessionsResponse_Session)(nil), // 15: tidewater.v1.ListSessionsResponse.Session
 }
 var file_tidewater_v1_submit_proto_depIdxs = []int32{
-	5,  // 0: tidewater.v1.PipelineRequest.open:type_name -> tidewater.v1.OpenRequest
-	12, // 1: tidewater.v1.PipelineResponse.answers:type_name -> tidewater.v1.Answer
-	1,  // 2: tidewater.v1.PipelineResponse.state:type_name -> tidewater.v1.CoreState
-	11, // 3: tidewater.v1.PipelineResponse.opened:type_name -> tidewater.v1.Opened
-	0,  // 4: tidewater.v1.Opened.verdict:type_name -> tidewater.v1.Verdict
-	6,  // 5: tidewater.v1.Opened.session:type_name -> tidewater.v1.OpenResponse
-	0,  // 6: tidewater.v1.Answer.verdict:type_name -> tidewater.v1.Verdict
-	3,  // 7: tidewater.v1.SubmitService.Register:input_type -> tidewater.v1.RegisterRequest
-	5,  // 8: tidewater.v1.SubmitService.Open:input_type -> tidewater.v1.OpenRequest
-	7,  // 9: tidewater.v1.SubmitService.Submit:input_type -> tidewater.v1.SubmitRequest
-	9,  // 10: tidewater.v1.SubmitService.Pipeline:input_type -> tidewater.v1.PipelineRequest
-	4,  // 11: tidewater.v1.SubmitService.Register:output_type -> tidewater.v1.RegisterResponse
-	6,  // 12: tidewater.v1.SubmitService.Open:output_type -> tidewater.v1.OpenResponse
-	8,  // 13: tidewater.v1.SubmitService.Submit:output_type -> tidewater.v1.SubmitResponse
-	10, // 14: tidewater.v1.SubmitService.Pipeline:output_type -> tidewater.v1.PipelineResponse
-	11, // [11:15] is the sub-list for method output_type
-	7,  // [7:11] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	15, // 0: tidewater.v1.ListSessionsResponse.sessions:type_name -> tidewater.v1.ListSessionsResponse.Session
+	5,  // 1: tidewater.v1.PipelineRequest.open:type_name -> tidewater.v1.OpenRequest
+	14, // 2: tidewater.v1.PipelineResponse.answers:type_name -> tidewater.v1.Answer
+	1,  // 3: tidewater.v1.PipelineResponse.state:type_name -> tidewater.v1.CoreState
+	13, // 4: tidewater.v1.PipelineResponse.opened:type_name -> tidewater.v1.Opened
+	0,  // 5: tidewater.v1.Opened.verdict:type_name -> tidewater.v1.Verdict
+	6,  // 6: tidewater.v1.Opened.session:type_name -> tidewater.v1.OpenResponse
+	0,  // 7: tidewater.v1.Answer.verdict:type_name -> tidewater.v1.Verdict
+	3,  // 8: tidewater.v1.SubmitService.Register:input_type -> tidewater.v1.RegisterRequest
+	5,  // 9: tidewater.v1.SubmitService.Prepare:input_type -> tidewater.v1.OpenRequest
+	5,  // 10: tidewater.v1.SubmitService.Open:input_type -> tidewater.v1.OpenRequest
+	7,  // 11: tidewater.v1.SubmitService.ListSessions:input_type -> tidewater.v1.ListSessionsRequest
+	9,  // 12: tidewater.v1.SubmitService.Submit:input_type -> tidewater.v1.SubmitRequest
+	11, // 13: tidewater.v1.SubmitService.Pipeline:input_type -> tidewater.v1.PipelineRequest
+	4,  // 14: tidewater.v1.SubmitService.Register:output_type -> tidewater.v1.RegisterResponse
+	5,  // 15: tidewater.v1.SubmitService.Prepare:output_type -> tidewater.v1.OpenRequest
+	6,  // 16: tidewater.v1.SubmitService.Open:output_type -> tidewater.v1.OpenResponse
+	8,  // 17: tidewater.v1.SubmitService.ListSessions:output_type -> tidewater.v1.ListSessionsResponse
+	10, // 18: tidewater.v1.SubmitService.Submit:output_type -> tidewater.v1.SubmitResponse
+	12, // 19: tidewater.v1.SubmitService.Pipeline:output_type -> tidewater.v1.PipelineResponse
+	14, // [14:20] is the sub-list for method output_type
+	8,  // [8:14] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_tidewater_v1_submit_proto_init() }
@@ -1075,6 +1246,7 @@ func file_tidewater_v1_submit_proto_init() {
 	if File_tidewater_v1_submit_proto != nil {
 		return
 	}
+	file_tidewater_v1_submit_proto_msgTypes[3].OneofWrappers = []any{}
 	file_tidewater_v1_submit_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1082,7 +1254,7 @@ func file_tidewater_v1_submit_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tidewater_v1_submit_proto_rawDesc), len(file_tidewater_v1_submit_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   11,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -35,8 +35,13 @@ const (
 const (
 	// SubmitServiceRegisterProcedure is the fully-qualified name of the SubmitService's Register RPC.
 	SubmitServiceRegisterProcedure = "/tidewater.v1.SubmitService/Register"
+	// SubmitServicePrepareProcedure is the fully-qualified name of the SubmitService's Prepare RPC.
+	SubmitServicePrepareProcedure = "/tidewater.v1.SubmitService/Prepare"
 	// SubmitServiceOpenProcedure is the fully-qualified name of the SubmitService's Open RPC.
 	SubmitServiceOpenProcedure = "/tidewater.v1.SubmitService/Open"
+	// SubmitServiceListSessionsProcedure is the fully-qualified name of the SubmitService's
+	// ListSessions RPC.
+	SubmitServiceListSessionsProcedure = "/tidewater.v1.SubmitService/ListSessions"
 	// SubmitServiceSubmitProcedure is the fully-qualified name of the SubmitService's Submit RPC.
 	SubmitServiceSubmitProcedure = "/tidewater.v1.SubmitService/Submit"
 	// SubmitServicePipelineProcedure is the fully-qualified name of the SubmitService's Pipeline RPC.
@@ -47,15 +52,19 @@ const (
 type SubmitServiceClient interface {
 	// Register hands out a new client id, which only the caller's name may use.
 	Register(context.Context, *connect.Request[v1.RegisterRequest]) (*connect.Response[v1.RegisterResponse], error)
+	// Prepare changes nothing. It returns its request with replaces set, to be given to Open.
+	Prepare(context.Context, *connect.Request[v1.OpenRequest]) (*connect.Response[v1.OpenRequest], error)
 	// Open takes over a session: a client with a name, which outlives its processes. It shuts out
 	// every earlier process, and tells the last number that is committed. After an error
-	// call it again, except after these:
+	// of either call begin again with Prepare, except after these:
 	//
 	//	NOT_FOUND            the session is not as the caller last saw it, as after a restore;
 	//	                     the detail OpenResponse has its id and last number now, if it exists
-	//	PERMISSION_DENIED    the id belongs to another name, or the role may not submit
+	//	PERMISSION_DENIED    the id belongs to another session or name, or the role may not submit
 	//	INVALID_ARGUMENT     the name is no valid one
 	Open(context.Context, *connect.Request[v1.OpenRequest]) (*connect.Response[v1.OpenResponse], error)
+	// ListSessions returns those of the caller's name, as this core knows them.
+	ListSessions(context.Context, *connect.Request[v1.ListSessionsRequest]) (*connect.Response[v1.ListSessionsResponse], error)
 	// Submit answers once a command is committed.
 	//
 	// These codes say that this attempt will never be delivered:
@@ -98,10 +107,22 @@ func NewSubmitServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(submitServiceMethods.ByName("Register")),
 			connect.WithClientOptions(opts...),
 		),
+		prepare: connect.NewClient[v1.OpenRequest, v1.OpenRequest](
+			httpClient,
+			baseURL+SubmitServicePrepareProcedure,
+			connect.WithSchema(submitServiceMethods.ByName("Prepare")),
+			connect.WithClientOptions(opts...),
+		),
 		open: connect.NewClient[v1.OpenRequest, v1.OpenResponse](
 			httpClient,
 			baseURL+SubmitServiceOpenProcedure,
 			connect.WithSchema(submitServiceMethods.ByName("Open")),
+			connect.WithClientOptions(opts...),
+		),
+		listSessions: connect.NewClient[v1.ListSessionsRequest, v1.ListSessionsResponse](
+			httpClient,
+			baseURL+SubmitServiceListSessionsProcedure,
+			connect.WithSchema(submitServiceMethods.ByName("ListSessions")),
 			connect.WithClientOptions(opts...),
 		),
 		submit: connect.NewClient[v1.SubmitRequest, v1.SubmitResponse](
@@ -121,10 +142,12 @@ func NewSubmitServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 
 // submitServiceClient implements SubmitServiceClient.
 type submitServiceClient struct {
-	register *connect.Client[v1.RegisterRequest, v1.RegisterResponse]
-	open     *connect.Client[v1.OpenRequest, v1.OpenResponse]
-	submit   *connect.Client[v1.SubmitRequest, v1.SubmitResponse]
-	pipeline *connect.Client[v1.PipelineRequest, v1.PipelineResponse]
+	register     *connect.Client[v1.RegisterRequest, v1.RegisterResponse]
+	prepare      *connect.Client[v1.OpenRequest, v1.OpenRequest]
+	open         *connect.Client[v1.OpenRequest, v1.OpenResponse]
+	listSessions *connect.Client[v1.ListSessionsRequest, v1.ListSessionsResponse]
+	submit       *connect.Client[v1.SubmitRequest, v1.SubmitResponse]
+	pipeline     *connect.Client[v1.PipelineRequest, v1.PipelineResponse]
 }
 
 // Register calls tidewater.v1.SubmitService.Register.
@@ -132,9 +155,19 @@ func (c *submitServiceClient) Register(ctx context.Context, req *connect.Request
 	return c.register.CallUnary(ctx, req)
 }
 
+// Prepare calls tidewater.v1.SubmitService.Prepare.
+func (c *submitServiceClient) Prepare(ctx context.Context, req *connect.Request[v1.OpenRequest]) (*connect.Response[v1.OpenRequest], error) {
+	return c.prepare.CallUnary(ctx, req)
+}
+
 // Open calls tidewater.v1.SubmitService.Open.
 func (c *submitServiceClient) Open(ctx context.Context, req *connect.Request[v1.OpenRequest]) (*connect.Response[v1.OpenResponse], error) {
 	return c.open.CallUnary(ctx, req)
+}
+
+// ListSessions calls tidewater.v1.SubmitService.ListSessions.
+func (c *submitServiceClient) ListSessions(ctx context.Context, req *connect.Request[v1.ListSessionsRequest]) (*connect.Response[v1.ListSessionsResponse], error) {
+	return c.listSessions.CallUnary(ctx, req)
 }
 
 // Submit calls tidewater.v1.SubmitService.Submit.
@@ -151,15 +184,19 @@ func (c *submitServiceClient) Pipeline(ctx context.Context) *connect.BidiStreamF
 type SubmitServiceHandler interface {
 	// Register hands out a new client id, which only the caller's name may use.
 	Register(context.Context, *connect.Request[v1.RegisterRequest]) (*connect.Response[v1.RegisterResponse], error)
+	// Prepare changes nothing. It returns its request with replaces set, to be given to Open.
+	Prepare(context.Context, *connect.Request[v1.OpenRequest]) (*connect.Response[v1.OpenRequest], error)
 	// Open takes over a session: a client with a name, which outlives its processes. It shuts out
 	// every earlier process, and tells the last number that is committed. After an error
-	// call it again, except after these:
+	// of either call begin again with Prepare, except after these:
 	//
 	//	NOT_FOUND            the session is not as the caller last saw it, as after a restore;
 	//	                     the detail OpenResponse has its id and last number now, if it exists
-	//	PERMISSION_DENIED    the id belongs to another name, or the role may not submit
+	//	PERMISSION_DENIED    the id belongs to another session or name, or the role may not submit
 	//	INVALID_ARGUMENT     the name is no valid one
 	Open(context.Context, *connect.Request[v1.OpenRequest]) (*connect.Response[v1.OpenResponse], error)
+	// ListSessions returns those of the caller's name, as this core knows them.
+	ListSessions(context.Context, *connect.Request[v1.ListSessionsRequest]) (*connect.Response[v1.ListSessionsResponse], error)
 	// Submit answers once a command is committed.
 	//
 	// These codes say that this attempt will never be delivered:
@@ -198,10 +235,22 @@ func NewSubmitServiceHandler(svc SubmitServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(submitServiceMethods.ByName("Register")),
 		connect.WithHandlerOptions(opts...),
 	)
+	submitServicePrepareHandler := connect.NewUnaryHandler(
+		SubmitServicePrepareProcedure,
+		svc.Prepare,
+		connect.WithSchema(submitServiceMethods.ByName("Prepare")),
+		connect.WithHandlerOptions(opts...),
+	)
 	submitServiceOpenHandler := connect.NewUnaryHandler(
 		SubmitServiceOpenProcedure,
 		svc.Open,
 		connect.WithSchema(submitServiceMethods.ByName("Open")),
+		connect.WithHandlerOptions(opts...),
+	)
+	submitServiceListSessionsHandler := connect.NewUnaryHandler(
+		SubmitServiceListSessionsProcedure,
+		svc.ListSessions,
+		connect.WithSchema(submitServiceMethods.ByName("ListSessions")),
 		connect.WithHandlerOptions(opts...),
 	)
 	submitServiceSubmitHandler := connect.NewUnaryHandler(
@@ -220,8 +269,12 @@ func NewSubmitServiceHandler(svc SubmitServiceHandler, opts ...connect.HandlerOp
 		switch r.URL.Path {
 		case SubmitServiceRegisterProcedure:
 			submitServiceRegisterHandler.ServeHTTP(w, r)
+		case SubmitServicePrepareProcedure:
+			submitServicePrepareHandler.ServeHTTP(w, r)
 		case SubmitServiceOpenProcedure:
 			submitServiceOpenHandler.ServeHTTP(w, r)
+		case SubmitServiceListSessionsProcedure:
+			submitServiceListSessionsHandler.ServeHTTP(w, r)
 		case SubmitServiceSubmitProcedure:
 			submitServiceSubmitHandler.ServeHTTP(w, r)
 		case SubmitServicePipelineProcedure:
@@ -239,8 +292,16 @@ func (UnimplementedSubmitServiceHandler) Register(context.Context, *connect.Requ
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidewater.v1.SubmitService.Register is not implemented"))
 }
 
+func (UnimplementedSubmitServiceHandler) Prepare(context.Context, *connect.Request[v1.OpenRequest]) (*connect.Response[v1.OpenRequest], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidewater.v1.SubmitService.Prepare is not implemented"))
+}
+
 func (UnimplementedSubmitServiceHandler) Open(context.Context, *connect.Request[v1.OpenRequest]) (*connect.Response[v1.OpenResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidewater.v1.SubmitService.Open is not implemented"))
+}
+
+func (UnimplementedSubmitServiceHandler) ListSessions(context.Context, *connect.Request[v1.ListSessionsRequest]) (*connect.Response[v1.ListSessionsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidewater.v1.SubmitService.ListSessions is not implemented"))
 }
 
 func (UnimplementedSubmitServiceHandler) Submit(context.Context, *connect.Request[v1.SubmitRequest]) (*connect.Response[v1.SubmitResponse], error) {
