@@ -42,7 +42,7 @@ func TestPlantedDefects(t *testing.T) {
 			File: "internal/sequencer/cache.go", Old: "miss.Block, 0;", New: "miss.Block/2, 0;",
 		},
 		"an old disk votes at once": {
-			File: "internal/paxos/node.go", Old: "Sure: cfg.State.Sure,", New: "Sure: cfg.State.Voter.Whole,",
+			File: "internal/paxos/node.go", Old: "Sure: cfg.State.Sure &&", New: "Sure: cfg.State.Voter.Whole &&",
 		},
 		"votes of an earlier incarnation count": {
 			File: "internal/paxos/slots.go", Old: " && n.current(&p.Status)", New: "",
