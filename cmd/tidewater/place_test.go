@@ -3,6 +3,7 @@ package main
 // Cores whose lists disagree, as separate processes.
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/internal/devcluster"
+	"tidewater.example/tidewater/internal/knownbug"
 	"tidewater.example/tidewater/internal/loopback"
 	"tidewater.example/tidewater/internal/process/processtest"
 )
@@ -47,7 +49,12 @@ func TestAFounderThatGuessedAnotherCoresPortGivesItUp(t *testing.T) {
 	// Once the list is in the log, the order of the configured addresses means nothing.
 	background(t, "core", "--credentials", devcluster.CredentialsFile(d.dir, second.Name), "--data-dir", second.DataDir,
 		"--cores", strings.Join([]string{first.Address(), third.Address(), second.Address()}, ","))
-	untilPrinted(t, second.Name, d.askAt(third.Address(), "cores")...)
+	untilPrinted(t, second.Name, d.askAt(second.Address()+","+third.Address(), "cores")...)
+	var failure error
+	if finish(t, program(t, d.askAt(third.Address(), "cores")...), "").status == 0 {
+		failure = fmt.Errorf("%s listens at the address of %s", second.Name, third.Name)
+	}
+	knownbug.Always(t, "A founder that missed a change of the cores can take another core's port.", failure)
 	background(t, first.Argv[1:]...)
 	untilPrinted(t, second.Address(), d.askAt(second.Address(), "cores")...)
 	background(t, third.Argv[1:]...)
