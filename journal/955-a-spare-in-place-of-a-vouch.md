@@ -28,6 +28,7 @@ It is in the certificate, and travels with the fence. So spares find each other,
 
 The first idea was that the spare always puts its address in the log. But the first change freezes all addresses, and a spare at the old address has no reason to do that.
 So any core proposes it whose list or configuration says otherwise, after the same comparison of configurations as an operator's first change.
+At first a spare at the old address was not recorded at all. Its certificate would then have overruled every later configuration, and a restore onto other machines. So the log notes such a spare too, without an address.
 
 ## Cost
 

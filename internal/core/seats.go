@@ -20,8 +20,10 @@ type seats struct {
 	// told is the list as the machine has it, with its spares.
 	told   facts.Cores
 	spares record.Spares
-	// moved are the places whose spares are elsewhere than the log or the configuration says.
-	moved []record.Core
+	// unrecorded are the places whose spares the log has yet to take. moved says
+	// that one of those is elsewhere than the log or the configuration has its core.
+	unrecorded []record.Core
+	moved      bool
 	// listed says that the log has the addresses, so that they are good for anybody.
 	listed bool
 }
@@ -38,8 +40,9 @@ func (c *Core) seatsOf(list facts.Cores) *seats {
 	s.spares = c.machine.Spares()
 	s.Cores = s.With(s.spares)
 	for place, seat := range s.Seats {
-		if seat.Address != before[place].Address {
-			s.moved = append(s.moved, record.Core(place))
+		if seat.Since != before[place].Since {
+			s.unrecorded = append(s.unrecorded, record.Core(place))
+			s.moved = s.moved || seat.Address != before[place].Address
 		}
 	}
 	return s

@@ -5,6 +5,7 @@ package core
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"tidewater.example/tidewater/internal/admin"
 	"tidewater.example/tidewater/internal/facts"
@@ -29,15 +30,20 @@ func (c *Core) meetSpare(caller identity.Peer) {
 	}
 }
 
-// recordSpares has the log take the addresses of spares that are elsewhere than their cores were, so that clients learn them.
+// recordSpares has the log take spares. From then on clients learn their addresses, and their certificates' no longer count.
 func (c *Core) recordSpares(ctx context.Context) {
 	var logged string
-	for wake.After(ctx, askFor) == nil {
-		list := c.seats.Load()
-		if len(list.moved) == 0 || c.mayDecide() != nil {
-			continue
+	for idleAt := c.now(); wake.After(ctx, askFor) == nil; {
+		var err error
+		switch list := c.seats.Load(); {
+		case len(list.unrecorded) == 0 || c.mayDecide() != nil:
+			idleAt = c.now()
+		case list.listed || list.moved:
+			err = c.recordAddresses(ctx, list)
+		// A core whose configuration has another address goes first. A spare's own says nothing of the others'.
+		case c.now()-idleAt > changePatience && !slices.Contains(list.unrecorded, c.self):
+			err = c.recordAsConfigured(ctx, list)
 		}
-		err := c.recordAddresses(ctx, list)
 		_, overtaken := errors.AsType[*facts.RefusedError](err)
 		if err != nil && !overtaken && ctx.Err() == nil && err.Error() != logged {
 			logged = err.Error()
@@ -48,7 +54,7 @@ func (c *Core) recordSpares(ctx context.Context) {
 
 // recordAddresses proposes a list as this core sees it. Like any first change, that needs the cores configured alike.
 func (c *Core) recordAddresses(ctx context.Context, list *seats) error {
-	for _, place := range list.moved {
+	for _, place := range list.unrecorded {
 		if err := checkAddress(list.Cores, place, list.Seats[place].Address); err != nil {
 			return err
 		}
@@ -62,5 +68,15 @@ func (c *Core) recordAddresses(ctx context.Context, list *seats) error {
 	}
 	next := list.Cores
 	next.Generation++
+	return c.decide(ctx, facts.Reseat{Cores: next})
+}
+
+// recordAsConfigured leaves all addresses to the configurations, since the spares are where those say.
+func (c *Core) recordAsConfigured(ctx context.Context, list *seats) error {
+	next := list.told
+	next.Generation++
+	for _, place := range list.unrecorded {
+		next.Seats[place].Since = list.Seats[place].Since
+	}
 	return c.decide(ctx, facts.Reseat{Cores: next})
 }

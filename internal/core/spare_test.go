@@ -1,6 +1,7 @@
 package core_test
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"tidewater.example/tidewater/internal/core"
 	"tidewater.example/tidewater/internal/facts"
 	"tidewater.example/tidewater/internal/identity"
+	"tidewater.example/tidewater/internal/paxos"
 	"tidewater.example/tidewater/internal/record"
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/vfs/faultfs"
@@ -193,15 +195,22 @@ func TestSparesStandInForAnAddedCoreAndALearner(t *testing.T) {
 	})
 }
 
-func TestASpareAtTheSameAddressLeavesTheListAlone(t *testing.T) {
+func TestASpareAtTheSameAddressLeavesAddressesToTheConfigurations(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		s := withSpares(newCluster(t, 3))
 		s.stop(2)
 		s.replace(2, s.addresses[2])
 		s.boot(2)
 		s.goOn()
-		time.Sleep(stream.Promise)
-		s.never(0, "has the addresses in its log", func(status *v1.NodeStatus) bool { return status.GetAgreement().GetListed() })
+		s.await(2, "the log has the spare", func(*v1.NodeStatus) bool { return len(s.cores[2].Unrecorded()) == 0 })
+		s.goOn()
+		s.stop(0, 1, 2)
+		for i := range s.cores {
+			s.addresses[i] = s.newAddress()
+			s.configs[i].Cores, s.configs[i].Node.Listen = s.addresses, ""
+		}
+		s.boot(0, 1, 2)
+		s.goOn()
 	})
 }
 
@@ -210,8 +219,10 @@ func TestASpareCanBeMovedAndEmptied(t *testing.T) {
 		s := withSpares(newCluster(t, 3))
 		s.stop(2)
 		s.replace(2, s.newAddress())
+		s.configs[2].Cores = slices.Clone(s.addresses) // Only its own is brought up to date.
 		s.boot(2)
 		s.goOn()
+		s.awaitListed()
 		s.stop(2)
 		s.addresses[2] = s.newAddress()
 		changer, err := s.operator().NewChanger(s.ctx, s.addresses[:2])
@@ -234,7 +245,16 @@ func TestASpareReplacesAMachineThatStillRuns(t *testing.T) {
 		s.replace(i, s.newAddress())
 		s.boot(i)
 		s.goOn()
-		s.await(i, "the former machine has given up", func(*v1.NodeStatus) bool { return !isReady(former.Status()) })
+		// It stops if a status tells it of the spare before the revocation cuts it off.
+		stopped := make(chan error, 1)
+		go func() { stopped <- former.Wait() }()
+		s.await(i, "the former machine has given up", func(*v1.NodeStatus) bool { return len(stopped) > 0 || !isReady(former.Status()) })
+		if err := former.Close(); err != nil {
+			t.Log(err)
+			if !errors.Is(err, paxos.ErrReplaced) {
+				t.Fail()
+			}
+		}
 	})
 }
 

@@ -31,7 +31,7 @@ type Seat struct {
 	Ticket uint64 `json:"ticket,omitempty"`
 	// Address is empty until an operator first changes the list.
 	Address string `json:"address,omitempty"`
-	// Since is that of the last record.Spare whose address the list has taken.
+	// Since is that of the last record.Spare that the list has taken. The address in its certificate then counts no more.
 	Since uint64 `json:"since,omitempty"`
 	Role  Role   `json:"role,omitempty"`
 	// Leaving says that the core is being removed. Its Revocation goes on record when it is gone.

@@ -86,6 +86,9 @@ func TestPlantedDefects(t *testing.T) {
 		"undecided proposals keep their branch after a blackout": {
 			File: "internal/paxos/blackout.go", Old: "open[i].Value.Branch = n.me.Branch", New: "_ = i",
 		},
+		"a former machine counts beside its spare": {
+			File: "internal/record/spare.go", Old: "return s.Ticket == ticket && s.Since > since", New: "return false",
+		},
 		"a blackout renames what the disks prove decided": {
 			File: "internal/paxos/blackout.go", Old: "n.learn(n.proven()...)", New: "",
 		},

@@ -59,7 +59,8 @@ func (p *process) dialed(place record.Core) *core {
 		if c.id != place || c.ticket != holder.ticket {
 			continue
 		}
-		if !known.Replaces(c.ticket, c.spare.Since) || (p.w.faulty && p.w.chance(c.strayShare)) {
+		heard := known.Ticket == c.ticket && known.Since > c.spare.Since
+		if !heard || (p.w.faulty && p.w.chance(c.strayShare)) {
 			return c
 		}
 	}
