@@ -50,6 +50,10 @@ func (c *trimCommand) Run(ctx context.Context) error {
 
 // confirm says whom the trim strands and whose leftovers it takes, and asks whether to go on.
 func (c *trimCommand) confirm(ctx context.Context, report admin.Report) error {
+	// The log may pass the index before the cores are asked, and then nobody would have been told what that takes.
+	if !c.Yes && report.Voting > 0 && c.Before > report.LastIndex+1 {
+		return fmt.Errorf("index %d is beyond the log, which ends at %d; nothing was trimmed", c.Before, report.LastIndex)
+	}
 	var warnings []string
 	if whom := report.Stranded(c.Before, c.PastSnapshot); len(whom) > 0 {
 		const warning = "without the commands before index %d, these cannot start or go on:\n  %s"

@@ -161,8 +161,8 @@ func TestALeftoverGoesOnceEveryRetentionHasPassedIt(t *testing.T) {
 	})
 }
 
-// goOnAndTrimAlone has the first two cores go on to index 14, and delete by themselves all before 13.
-func (c *cluster) goOnAndTrimAlone(client *tidewater.Client) {
+// goOn has the first two cores go on to index 14.
+func (c *cluster) goOn(client *tidewater.Client) {
 	c.t.Helper()
 	for len(c.committed) < 14 { // Each start begins a segment.
 		c.submit(client, 2, 1)
@@ -172,6 +172,12 @@ func (c *cluster) goOnAndTrimAlone(client *tidewater.Client) {
 			c.awaitReady(i)
 		}
 	}
+}
+
+// goOnAndTrimAlone also has them delete by themselves all before 13.
+func (c *cluster) goOnAndTrimAlone(client *tidewater.Client) {
+	c.t.Helper()
+	c.goOn(client)
 	c.stop(0, 1)
 	for i := range 2 {
 		c.trimAlone(i, 13)
@@ -204,7 +210,7 @@ func TestACheckpointDeletesNoCommandThatNobodyGaveUp(t *testing.T) {
 
 func TestAShortCoreSaysSo(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
-		uneven(t, 1).awaitNote(1, "core-2 had deleted the commands 1 to 6")
+		uneven(t, 1).awaitNote(1, "core-2 lacks the commands 1 to 6")
 	})
 }
 
@@ -235,4 +241,43 @@ func TestDamageCostsALeftoverNoOtherCommand(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestACoreThatComesToBeShortTakesNoCommandFromReaders(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := uneven(t, 0)
+		c.stop(2)
+		c.trimAlone(2, 7) // as after a checkpoint from the short core, while the third was silent
+		c.start(2)
+		c.awaitNote(2, "core-3 lacks the commands 1 to 6")
+		c.keepsAll(1)
+		if err := c.cores[0].MayRemove(1); err == nil || !strings.Contains(err.Error(), "the last copy of the commands 1 to 6") {
+			t.Errorf("the removal of the only core that has them got %v", err)
+		}
+
+		// Once that disk is lost too, readers are told.
+		c.stop(1)
+		c.trimAlone(1, 7)
+		c.start(1)
+		c.awaitReady(1)
+		time.Sleep(stream.Promise) // The leader puts that on record.
+		c.wantOldest(c.receiver().Reader, 7)
+	})
+}
+
+func TestACoreThatStartsLateAfterAnUpgradeStillServesAll(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := inSegments(t)
+		c.stop(2)
+		c.goOn(c.dial())
+		c.stop(0, 1)
+		c.trimAlone(0, 13)
+		c.start(0)
+		c.start(2)
+		c.awaitNote(2, "core-3 lacks the commands 1 to 12")
+		time.Sleep(stream.Promise) // The leader puts on record where the logs began.
+		c.start(1)
+		c.awaitReady(1)
+		c.keepsAll(1)
+	})
 }

@@ -29,7 +29,8 @@ type State struct {
 	// and ExpiredBefore that before which the retention has.
 	TrimmedBefore uint64 `json:"trimmedBefore,omitempty"`
 	ExpiredBefore uint64 `json:"expiredBefore,omitempty"`
-	// LackedBefore is the index before which most cores have no command, since each trimmed by itself up to format 4.
+	// LackedBefore is the index before which most cores had no command at an upgrade, since each trimmed by itself
+	// up to format 4, or before which none has any now. It is 0 until the logs are found to begin apart.
 	LackedBefore uint64 `json:"lackedBefore,omitempty"`
 	// ReleasedBefore is the index before which any core may lack them. The motions of formats 3 and 4 go by it.
 	ReleasedBefore uint64 `json:"releasedBefore,omitempty"`

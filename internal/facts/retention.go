@@ -79,7 +79,7 @@ func (e Expire) apply(s *State, block stream.Header) Verdict {
 	return Verdict{}
 }
 
-// Lack moves the trim point up to where the logs of most cores begin. It deletes nothing.
+// Lack moves the trim point up to where the logs of an upgraded cluster begin. It deletes nothing.
 type Lack struct {
 	Before uint64 `json:"before"`
 }

@@ -39,10 +39,8 @@ func (n *Node) Amend(list facts.Cores, place record.Core, seat facts.Seat) (fact
 		return facts.Reseat{}, fmt.Errorf("%d of the %d cores that would stay must have the whole log and every snapshot; try again when %s has caught up",
 			majority, staying.Len(), namesOf(&list, live&^level))
 	}
-	if leftover, last := n.lastCopy(place, live); seat.Leaving && last {
-		return facts.Reseat{}, fmt.Errorf("%s has the commands %d to %d from before the upgrade, and no running core which would stay has them. "+
-			"To keep them, stop it and run 'tidewater export --from %[2]d' on its folder. Then let them go with 'tidewater trim --before %[4]d'",
-			seat.Name, leftover.First, leftover.Next-1, leftover.Next)
+	if err := n.checkLastCopies(place, live); seat.Leaving && err != nil {
+		return facts.Reseat{}, err
 	}
 	return facts.Reseat{Cores: list}, nil
 }

@@ -297,10 +297,8 @@ func (n *Node) nextStep() facts.Cores {
 		if next == list || !rolesOf(&next).quorum(able) {
 			continue
 		}
-		if leaving != 0 {
-			if _, last := n.lastCopy(leaving.First(), able&rolesOf(&next).members()); last {
-				continue
-			}
+		if leaving != 0 && n.checkLastCopies(leaving.First(), able&rolesOf(&next).members()) != nil {
+			continue
 		}
 		if list.Frozen {
 			list.Frozen = false

@@ -76,8 +76,8 @@ type Status struct {
 	Disk      Disk
 	// Retention stays the same for a run.
 	Retention facts.Retention
-	// TrimPoint and DeletedBefore are those of the sender's facts.
-	TrimPoint, DeletedBefore uint64
+	// LackedBefore and DeletedBefore are those of the sender's facts.
+	LackedBefore, DeletedBefore uint64
 
 	// The sender's own batches up to Closed need no ordering. It holds all of
 	// each core's later batches up to Have.

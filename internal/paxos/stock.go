@@ -71,7 +71,7 @@ func (n *Node) takeStock() {
 	s, stocked := &n.stock, true
 	_, unread := n.RereadDue() // first, since the damage that a reread has met is known by its end
 	state := n.seq.Docket().State
-	n.me.TrimPoint, n.me.DeletedBefore = state.TrimPoint(), state.DeletedBefore()
+	n.me.LackedBefore, n.me.DeletedBefore = state.LackedBefore, state.DeletedBefore()
 	for _, line := range state.Lines {
 		stocked = stocked && (s.owes == nil || !slices.ContainsFunc(line, s.owes))
 	}

@@ -3,10 +3,13 @@ package paxos
 // The cluster has one trim point, which is a fact. No core deletes a command after it, so a core
 // whose next block is gone takes a peer's checkpoint without asking.
 //
-// Up to format 4 each core trimmed by itself, so the logs of an upgraded cluster may begin apart. The trim point is
-// then where those of most cores do. A log that begins later is short. What a log has from before is its leftover.
+// Up to format 4 each core trimmed by itself, so the logs of an upgraded cluster may begin apart. The trim point is then
+// put, once, where those of most cores do. A log that begins later is short. What a log has from before is its leftover.
+// After that, only a trim takes a command from readers while any log has it, however many cores come to be short.
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
 
 	"tidewater.example/tidewater/internal/facts"
@@ -27,7 +30,7 @@ func (v *View) furthestTold(told func(*Status) uint64) uint64 {
 	for c := range fellows.All() {
 		latest = max(latest, v.Peers[c].InBranch.Number)
 	}
-	before := max(told(v.Me()), 1)
+	before := told(v.Me())
 	for c := range fellows.All() {
 		if p := &v.Peers[c].Status; p.InBranch.Number == latest {
 			before = max(before, told(p))
@@ -39,21 +42,25 @@ func (v *View) furthestTold(told func(*Status) uint64) uint64 {
 // TrimPoint returns the first index that the cluster keeps for readers. The statuses
 // tell it to a core whose own log has yet to reach that decision.
 func (v *View) TrimPoint() uint64 {
-	return max(v.furthestTold(func(s *Status) uint64 { return s.TrimPoint }), v.MostBeginAt())
+	lacked := v.furthestTold(func(s *Status) uint64 { return s.LackedBefore })
+	if lacked == 0 {
+		lacked = v.mostBeganAt()
+	}
+	return max(lacked, v.DeletedBefore())
 }
 
-// DeletedBefore is as in facts.State, and told like the trim point.
+// DeletedBefore is as in facts.State, but at least 1. It is told like the trim point.
 func (v *View) DeletedBefore() uint64 {
-	return v.furthestTold(func(s *Status) uint64 { return s.DeletedBefore })
+	return max(v.furthestTold(func(s *Status) uint64 { return s.DeletedBefore }), 1)
 }
 
-// MostBeginAt returns the index before which a majority of the members have no command. One that has yet to say may have all.
-func (v *View) MostBeginAt() uint64 {
+// mostBeganAt returns the index before which a majority of the members had no command at the upgrade.
+// One that has yet to say may have had all, and one that has since taken a checkpoint counts by the log that it had.
+func (v *View) mostBeganAt() uint64 {
 	members := v.All &^ v.Learners
-	told := members & v.fellows()
 	starts := make([]uint64, 0, record.MaxCores)
-	for c := range told.All() {
-		starts = append(starts, v.Peers[c].Disk.Oldest)
+	for c := range (members & v.fellows()).All() {
+		starts = append(starts, v.Peers[c].Disk.first())
 	}
 	majority := members.Len()/2 + 1
 	if len(starts) < majority {
@@ -63,13 +70,45 @@ func (v *View) MostBeginAt() uint64 {
 	return max(starts[len(starts)-majority], 1)
 }
 
+// first returns the first index on the disk.
+func (d Disk) first() uint64 { return cmp.Or(d.Aside.First, d.Oldest) }
+
+// Lacked returns what the logs' starts call for as facts.State.LackedBefore.
+func (n *Node) Lacked() uint64 {
+	v, was := &n.view, n.seq.Docket().State.LackedBefore
+	told, point := v.All&v.fellows(), v.TrimPoint()
+	short := told.Where(func(c record.Core) bool { return v.Peers[c].Disk.Oldest > point })
+	awaited, _ := v.Awaited()
+	switch {
+	case was == 0 && awaited&^told != 0:
+		return 0
+	case was == 0 && (short != 0 || point > v.DeletedBefore()):
+		return v.mostBeganAt()
+	case short == v.All: // Readers would wait for commands that no log has.
+		return v.earliestOf(short)
+	default:
+		return was
+	}
+}
+
+// earliestOf returns where the longest of some cores' logs begins, or 0.
+func (v *View) earliestOf(cores Set) (oldest uint64) {
+	for c := range cores.All() {
+		if theirs := v.Peers[c].Disk.Oldest; oldest == 0 || theirs < oldest {
+			oldest = theirs
+		}
+	}
+	return oldest
+}
+
 // Leftover returns the commands that a core has from before the trim point, and that nobody has given up.
 func (v *View) Leftover(c record.Core) stream.Indexes {
-	p := &v.Peers[c]
-	if aside := v.undeleted(p.Disk.Aside); aside.First > 0 || p.Disk.Oldest == 0 {
+	p, point := &v.Peers[c], v.TrimPoint()
+	aside := v.undeleted(stream.Indexes{First: p.Disk.Aside.First, Next: min(p.Disk.Aside.Next, point)})
+	if aside.First > 0 || p.Disk.Oldest == 0 {
 		return aside
 	}
-	return v.undeleted(stream.Indexes{First: p.Disk.Oldest, Next: min(p.NextIndex, v.TrimPoint())})
+	return v.undeleted(stream.Indexes{First: p.Disk.Oldest, Next: min(p.NextIndex, point)})
 }
 
 // undeleted returns the part of a run that no trim has deleted, or zero.
@@ -102,15 +141,25 @@ func (n *Node) Keeps() (keeps facts.Keeps) {
 	return keeps
 }
 
-// lastCopy returns a core's leftover, unless one of some others has all of that.
-func (n *Node) lastCopy(c record.Core, others Set) (_ stream.Indexes, found bool) {
-	keeps := n.Keeps()
+// checkLastCopies returns an error if a core may have commands that none of some others has, and that nobody gave up.
+func (n *Node) checkLastCopies(c record.Core, others Set) error {
+	const letGo = "let them go with 'tidewater trim --before %[4]d'"
+	v, keeps, name := &n.view, n.Keeps(), n.members.known.Seats[c].Name
 	own := keeps[c].Leftover
 	sharers := others.Where(func(p record.Core) bool {
 		theirs := keeps[p].Leftover
 		return theirs.First <= own.First && own.Next <= theirs.Next
 	})
-	return own, own.First > 0 && sharers == 0
+	if own.First > 0 && sharers == 0 {
+		return fmt.Errorf("%s has the commands %d to %d from before the upgrade, and no running core which would stay has them. "+
+			"To keep them, stop it and run 'tidewater export --from %[2]d' on its folder. Then "+letGo, name, own.First, own.Next-1, own.Next)
+	}
+	first, theirs := max(v.Peers[c].Disk.first(), v.TrimPoint()), v.earliestOf(others)
+	if first < theirs {
+		return fmt.Errorf("%s may have the last copy of the commands %d to %d, since the logs of the running cores which would stay begin later. "+
+			"Start a core that has them, or empty the folder of another and let it refill, or "+letGo, name, first, theirs-1, theirs)
+	}
+	return nil
 }
 
 // HasNext reports whether a core that is ahead still has the block after this core's last.

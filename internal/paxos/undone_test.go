@@ -20,7 +20,7 @@ func TestNoTrimOrListIsTakenFromAnEarlierBranch(t *testing.T) {
 		node := s.cores[0]
 
 		status := *s.cores[1].said
-		status.LastBlock, status.NextIndex, status.InBranch, status.TrimPoint = theirs.Number, theirs.NextIndex(), theirs.Branch, 2
+		status.LastBlock, status.NextIndex, status.InBranch, status.LackedBefore = theirs.Number, theirs.NextIndex(), theirs.Branch, 2
 		s.deliver(1, 0, &status)
 		if before := node.View().TrimPoint(); before == 2 != believed {
 			t.Errorf("after %+v, the trim is at %d", theirs, before)

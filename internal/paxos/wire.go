@@ -197,7 +197,7 @@ func (s *Status) append(b []byte) []byte {
 	b = codec.AppendBool(appendTimes(codec.AppendUint(b, uint64(s.Retention.Bytes)), s.Retention.Age), s.Retention.PastSnapshot)
 	b = codec.AppendUint(b, s.NextIndex)
 	b = codec.AppendBool(appendUints(b, s.UnsyncedBlocks, s.Disk.Aside.First, s.Disk.Aside.Next), s.Disk.Stocked)
-	b = appendUints(b, s.TrimPoint, s.DeletedBefore)
+	b = appendUints(b, s.LackedBefore, s.DeletedBefore)
 	return s.Spares.Append(appendList(codec.AppendBool(b, s.Listening), s.Sightings))
 }
 
@@ -227,7 +227,7 @@ func readStatus(r *codec.Reader) *Status {
 	s.Retention = facts.Retention{Bytes: int64(r.Uint()), Age: readTime(r), PastSnapshot: r.Bool()}
 	s.NextIndex = r.Uint()
 	s.UnsyncedBlocks, s.Disk.Aside.First, s.Disk.Aside.Next = r.Uint(), r.Uint(), r.Uint()
-	s.Disk.Stocked, s.TrimPoint, s.DeletedBefore = r.Bool(), r.Uint(), r.Uint()
+	s.Disk.Stocked, s.LackedBefore, s.DeletedBefore = r.Bool(), r.Uint(), r.Uint()
 	s.Listening, s.Sightings = r.Bool(), readList(r, readSighting)
 	s.Spares = record.ReadSpares(r)
 	return s

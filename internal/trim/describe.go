@@ -100,7 +100,7 @@ func (s Survey) noteUnevenLogs(room Room, a *Advice) {
 		}
 	}
 	if room.Oldest > s.TrimPoint {
-		a.Notes = append(a.Notes, fmt.Sprintf("%s had deleted the commands %d to %d before the upgrade, so readers get those from other cores. "+
+		a.Notes = append(a.Notes, fmt.Sprintf("%s lacks the commands %d to %d, since the cores' logs began apart at the upgrade. Readers get those from other cores. "+
 			"To have them there too, empty its data folder and let it refill", s.names(paxos.Only(s.Self)), s.TrimPoint, room.Oldest-1))
 	}
 }

@@ -29,8 +29,8 @@ type Survey struct {
 	Askers paxos.Set
 	// Leading is for this core. Low says that a voter is short of disk.
 	Leading, Low bool
-	// These are as in paxos.View.
-	TrimPoint, DeletedBefore, MostBeginAt uint64
+	// These are as in package paxos.
+	TrimPoint, DeletedBefore, Lacked uint64
 }
 
 // Take surveys a machine.
@@ -38,7 +38,7 @@ func Take(n *paxos.Node) Survey {
 	v := n.View()
 	s := Survey{
 		Self: v.Self, Cores: *n.Cores(), Keeps: n.Keeps(), Leading: v.Me().Leading,
-		TrimPoint: v.TrimPoint(), DeletedBefore: v.DeletedBefore(), MostBeginAt: v.MostBeginAt(),
+		TrimPoint: v.TrimPoint(), DeletedBefore: v.DeletedBefore(), Lacked: n.Lacked(),
 	}
 	s.Low = v.Voters().Where(func(c record.Core) bool { return v.Peers[c].Disk.Low }) != 0
 	s.Askers = v.All.Where(func(c record.Core) bool {
@@ -75,8 +75,8 @@ func (s Survey) Plan(log *store.Log, state facts.State, floorOf Floor) (Plan, er
 	// The leader cannot see how old or large another core's leftover is, so that core proposes too.
 	proposes := s.Leading || s.Keeps[s.Self].Leftover.First > 0
 	switch {
-	case s.Leading && s.MostBeginAt > max(state.TrimPoint(), 1):
-		plan.Motion = facts.Lack{Before: s.MostBeginAt}
+	case s.Leading && s.Lacked > state.LackedBefore:
+		plan.Motion = facts.Lack{Before: s.Lacked}
 	case s.Leading && s.Keeps != state.Keeps:
 		plan.Motion = facts.Retain{Version: state.KeepsVersion, Keeps: s.Keeps}
 	case proposes && s.Keeps == state.Keeps && before > deleted:
