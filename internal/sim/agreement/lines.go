@@ -35,6 +35,8 @@ type lines struct {
 	dockets map[uint64][]byte
 	places  map[uint64]uint64
 	latest  facts.Docket
+	// givenUpBefore is the furthest that an operator has asked to trim past the snapshots.
+	givenUpBefore uint64
 }
 
 // startLines has somebody publish or trim now and then, and the cores do their chores.
@@ -127,7 +129,8 @@ func (l *lines) standing() {
 		}
 	}
 	newest := state.Lines[steady].Newest().Index
-	if newest < l.newest || newest > l.w.check.highestIndex || newest > 0 && newest+1 < state.DeletedBefore() {
+	passed := newest > 0 && max(newest+1, l.givenUpBefore) < state.DeletedBefore()
+	if newest < l.newest || newest > l.w.check.highestIndex || passed {
 		l.w.fail(OneSnapshot, "a snapshot at index %d was acknowledged, and the facts are %+v", l.newest, state)
 	}
 }

@@ -99,11 +99,31 @@ func (p *process) retain() {
 		return
 	}
 	plan, err := p.plan()
+	if plan.Motion == nil {
+		plan.Motion = p.evenOut()
+	}
 	if !p.disk.try(err) || plan.Motion == nil || p.retaining {
 		return
 	}
 	p.retaining = true
 	p.decide(plan.Motion, func(error) { p.retaining = false })
+}
+
+// evenOut returns an operator's trim, if the logs of a mended cluster begin apart and a core is to leave.
+// Its removal waits for that if it has come to hold the last copy of some commands.
+func (p *process) evenOut() facts.Motion {
+	w, latest := p.w, uint64(0)
+	leaves := slices.ContainsFunc(p.node.Cores().Seats[:], func(s facts.Seat) bool { return s.Leaving })
+	for _, c := range w.cores {
+		if c.process != nil {
+			latest = max(latest, c.process.log.Oldest().FirstIndex)
+		}
+	}
+	if w.faulty || w.options.retentions() != Uneven || !leaves || latest <= max(p.stored.State.DeletedBefore(), 1) {
+		return nil
+	}
+	w.lines.givenUpBefore = max(w.lines.givenUpBefore, latest)
+	return facts.Trim{Before: latest, PastSnapshot: true}
 }
 
 // retained reports whether the log has followed the trim point, and no step is due.
