@@ -244,7 +244,9 @@ func (n *Node) live() Set { return n.view.inTouch(n.view.All) }
 func (n *Node) level() Set {
 	return n.live().Where(func(c record.Core) bool {
 		p := &n.view.Peers[c]
-		return p.Opinion.Parent == 0 && p.Applied >= n.me.Dropped && !p.Disk.Fetching
+		// A status is a link's delay old, and under load this core may have dropped more slots in that time.
+		keepsUp := p.VotedIn == n.members.applied.Generation && !p.Opinion.Late
+		return p.Opinion.Parent == 0 && (p.Applied >= n.me.Dropped || keepsUp) && !p.Disk.Fetching
 	})
 }
 
