@@ -35,9 +35,9 @@ This was the hard part. The old runbook gave one small core a retention, and som
 | The earliest start | Right | The cluster depends on one disk, and all the guessing comes back |
 | Where most logs begin | Right | Right |
 
-So there are two numbers. Readers and snapshots go by the trim point, which `lack` raises to where a majority's logs begin. Disks go by
+So there are two numbers. Readers and snapshots go by the trim point, which `lack` puts, once, where a majority's logs began. Disks go by
 `deletedBefore`, which only an operator or all retentions move. In a cluster that began with format 5 they are equal.
-What a core has between them is its leftover. A short core sends readers to the others, and needs no guess for that: a majority has the rest.
+What a core has between them is its leftover. A short core sends readers to the others, and needs no guess for that. If no log has the rest any more, `lack` moves the point there.
 
 A core that was away for long has the only copy, and needs a checkpoint too. It takes that at once, and sets its log aside. The segments stay
 where they are, under a copy of `meta`, so there is no moment at which a crash finds half a move.
@@ -49,6 +49,10 @@ where they are, under a copy of `meta`, so there is no moment at which a crash f
 - **Trimmed was taken for old.** The search for an age skipped what the leader had deleted, which took another core's leftover
   at 5 s of its 8 (seed 311).
 - **Letting a leftover go was always granted,** since no reader gets it. But it can be the only log after a snapshot (seed 296), so it takes `--past-snapshot` then.
+- **The trim point followed the majority for good.** That looked like self-healing. But a removal changes the majority, and a core that refills from a short one
+  while the others are silent for 10 s is short too. So a timeout hid commands from readers, and a refilled core then dropped its own. Counting a majority
+  is now done once, and a silent core counts as having all, so the only wait errs towards serving more. The simulator had passed: it checked deletions, and not hiding.
+- **A rewound log was taken for an empty one,** when its first block was damaged, and its leftover for copies.
 - **One number for both kinds of trim** was the plan. A backup that an operator's trim overtakes fails, an operator's trim forces a checkpoint, and it reads up to
   two segments for damage. A retention does that every few seconds at the peak, so the facts keep the two apart.
 
