@@ -109,12 +109,17 @@ func TestACoreThatMissedARestoreServesNothingAndTeachesNobody(t *testing.T) {
 
 func testACoreThatMissedARestoreServesNothingAndTeachesNobody(t *testing.T) {
 	c := newCluster(t, 5)
-	c.submit(c.dial(), 10, 10)
+	submit := func() {
+		client := c.dial()
+		defer client.Close() // or it may tell the old core of the restore before the empty one has heard that core
+		c.submit(client, 10, 10)
+	}
+	submit()
 	backup := c.backUp()
 	c.stop(0, 1, 2, 3, 4)
 	old := c.disks[0].Snapshot(dataDir)
 	c.restore(backup, 0, 1, 2, 3, 4)
-	c.submit(c.dial(), 10, 10)
+	submit()
 	for i := range 5 {
 		c.awaitReady(i)
 	}
