@@ -246,7 +246,8 @@ func isOwn(name string) bool {
 	_, isSegment := parseSegment(name)
 	_, isPatch := parsePatch(name)
 	_, isSnapshot := parseSnapshot(name)
-	return isSegment || isPatch || isSnapshot || name == metaName || name == commitName
+	_, isAside := parseAside(name)
+	return isSegment || isPatch || isAside || isSnapshot || name == metaName || name == commitName
 }
 
 func (f folder) list() (listing, error) {
