@@ -38,4 +38,7 @@ A status grows by one byte, and by about 11 and the address for each place that 
 
 - In virtual time the revocation and the new certificate had the same nanosecond, and the spare revoked itself. A coarse clock could do the same.
 - A revoked core was told to run `issue --renew`. On a former machine that would make a second copy of the spare, so the message now says to keep it off.
+- At first a disk that was brought along still counted as whole, as a way back for an operator who had replaced one core too many. An independent test replaced four of seven and gave one spare a clone.
+  The four former machines then acknowledged an index again: K206 once more. Now no disk is whole on a new spare, and the way back is a restore.
+- A revoked core was refused before it was told anything, so former machines that were a majority never heard of a restore. The refusal now carries the history and the core's own revocation.
 - Seeds 1052 and 1805 stalled. An empty log took word of spares only from cores whose epoch it shared, and those tell their epoch only to a core that they hear. If they were spares too, it dialed their former machines for ever. A sender's own word now counts at once.

@@ -193,7 +193,8 @@ func (c *replaceCoreCommand) Run(context.Context) error {
 	if err := folder.Replace(c.request(name), c.Address[0]); err != nil {
 		return err
 	}
-	fmt.Printf("start the spare for %s at %s with an empty data folder and %s; from then on the former machine is shut out\n",
+	fmt.Printf("start the spare for %s at %s with an empty data folder and %s. Every core that hears of it shuts the former machine out.\n"+
+		"A spare counts as a lost disk until it votes, so replace fewer than half of the cores at once.\n",
 		name, c.Address[0], folder.CredentialsFile(name))
 	return nil
 }

@@ -186,11 +186,19 @@ func (f *founder) authorize(ctx context.Context, waiting []historyAnswer) (err e
 		wanted.Rank, addresses = max(wanted.Rank, theirs.Rank), append(addresses, a.at)
 	}
 	if f.manifest.Origin == wanted.Origin {
-		wanted.Cores = f.manifest.Cores
+		wanted.Cores, wanted.Moved = f.manifest.Cores, f.manifest.Moved
+	}
+	for _, a := range waiting {
+		for place, hint := range a.wanted().Cores {
+			if hint.Since > wanted.Cores[place].Since {
+				wanted.Cores[place] = hint
+			}
+		}
 	}
 	wanted.Rank = max(wanted.Rank, f.client.Credentials.History().Manifest.Rank)
 	for place, hint := range wanted.Cores {
 		wanted.Cores[place].Address = f.addressOf(hint)
+		wanted.Moved = wanted.Moved || wanted.Cores[place] != hint
 	}
 	if serving := f.serving(); len(serving) > 0 && f.firstRank == 0 {
 		if err := f.consent(serving); err != nil {

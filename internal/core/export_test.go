@@ -25,3 +25,10 @@ func (c *Core) ScrubSnapshots() { c.keeper.Scrub(func() error { return nil }) }
 
 // Unrecorded returns the places of the spares that the log lacks.
 func (c *Core) Unrecorded() []record.Core { return c.seats.Load().unrecorded }
+
+// Ended reports whether another history has replaced the core's.
+func (c *Core) Ended() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.machine.Ended()
+}

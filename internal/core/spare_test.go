@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -167,9 +168,11 @@ func TestSparesDoNotCountAsWholeDisks(t *testing.T) {
 
 		s.stop(2)
 		s.replace(2, former.Node.Listen)
-		s.configs[2].FS = former.FS
+		s.disks[2].Replace(dataDir, former.FS.(*faultfs.Memory).Snapshot(dataDir))
 		s.boot(2)
-		s.goOn()
+		time.Sleep(stream.Promise)
+		s.awaitWaiting(0, "only 1 cores have whole logs, and 2 must")
+		s.never(0, "goes on with a clone", votesOrIsReady)
 	})
 }
 
@@ -284,6 +287,74 @@ func TestAFormerMachineWithItsMarkUndoesNoCommit(t *testing.T) {
 				_ = s.cores[0].Close() // It may have stopped, or have been refused for its credentials first.
 				s.boot(0, 1)
 				s.goOn()
+			})
+		})
+	}
+}
+
+// restoreAll gives stopped cores a backup, starts them, and has the authority sign.
+func (s *spared) restoreAll(backup faultfs.Snapshot, cores ...int) {
+	s.t.Helper()
+	for _, i := range cores {
+		s.draftFrom(backup, i)
+	}
+	s.boot(cores...)
+	s.found(s.addresses...)
+}
+
+func TestFormerMachinesThatAreAMajorityEndWithTheirHistory(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		s := withSpares(newCluster(t, 3))
+		s.goOn()
+		backup := s.backUp()
+		s.stop(0, 1, 2)
+		formers := []core.Config{s.replace(1, s.newAddress()), s.replace(2, s.newAddress())}
+		s.restoreAll(backup, 0, 1, 2)
+		s.goOn()
+		for _, config := range formers {
+			former := s.launch(config)
+			s.await(0, "the former machine has ended", func(*v1.NodeStatus) bool { return former.Ended() })
+		}
+	})
+}
+
+func TestAFormerMachineSaysThatItIsRevoked(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		s := withSpares(newCluster(t, 3))
+		s.stop(2)
+		config := s.replace(2, s.newAddress())
+		s.boot(2)
+		s.goOn()
+		former := s.launch(config)
+		s.await(0, "the former machine says why it waits", func(*v1.NodeStatus) bool {
+			return strings.Contains(former.Status().GetWaitingFor(), "if a spare has replaced that machine, keep it off")
+		})
+	})
+}
+
+func TestARestoreFindsACoreWhereNoListOrCertificateHasIt(t *testing.T) {
+	for _, c := range []struct{ listed, spare, moved bool }{
+		{moved: true}, {spare: true}, {spare: true, moved: true}, {listed: true, spare: true}, {listed: true, spare: true, moved: true},
+	} {
+		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
+			virtual.Test(t, func(t *testing.T) {
+				s := withSpares(newCluster(t, 3))
+				if c.listed {
+					s.listAddresses()
+				}
+				s.goOn()
+				backup := s.backUp()
+				s.stop(0, 1, 2)
+				if c.spare {
+					s.replace(2, s.newAddress())
+				}
+				if c.moved {
+					s.addresses[2] = s.newAddress()
+					s.configs[2].Node.Listen = s.addresses[2]
+				}
+				s.restoreAll(backup, 0, 1, 2)
+				s.goOn()
+				s.awaitListed()
 			})
 		})
 	}

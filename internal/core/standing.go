@@ -104,6 +104,7 @@ func (c *Core) announce(level slog.Level, text string) {
 }
 
 func (c *Core) whyAway(v *paxos.View) string {
+	revoked := c.node.Credentials().CheckRevoked(c.node.Credentials().Self())
 	switch strangers := c.machine.Strangers(); {
 	case c.machine.Ended():
 		return c.whyEnded()
@@ -113,6 +114,8 @@ func (c *Core) whyAway(v *paxos.View) string {
 		return "the core is being removed; stop it once 'tidewater cores' no longer lists it"
 	case v.Leaving:
 		return "the core is shutting down"
+	case revoked != nil:
+		return revoked.Error()
 	case strangers != 0 && v.Voters().Len() < v.Majority():
 		return c.strangersText(strangers)
 	case v.Me().Epoch.Number == 0:
@@ -153,7 +156,8 @@ func (c *Core) whyRecovering(v *paxos.View) string {
 	case r.Enough || c.machine.Transferring():
 		return "recovery: catching up with the other cores before it votes"
 	case r.Answered == v.Others():
-		return fmt.Sprintf("recovery: only %d cores have whole logs, and %d must; bring back the disks of %s, or restore a backup",
+		return fmt.Sprintf("recovery: only %d cores have whole logs, and %d must; bring back the disks of %s, or restore a backup. "+
+			"A disk that is copied to a spare does not count",
 			r.Whole.Len(), v.Majority(), c.list(v.All&^r.Whole))
 	case r.Witnesses&^r.Answered != 0:
 		return fmt.Sprintf("recovery: this disk is not proven current, so the core must hear from %s, from any %d cores that are sure of theirs (it has %d), "+

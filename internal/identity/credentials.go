@@ -146,7 +146,7 @@ func (c *Credentials) renew(file []byte) error {
 		return fmt.Errorf("it is for %s of %s, not for %s of %s", next.self, next.id, self, c.id)
 	}
 	if next.self.Spare != self.Spare {
-		return fmt.Errorf("it is for another machine of %s, since 'tidewater cores replace' came in between", self.Name)
+		return fmt.Errorf("it is for another machine of %s, since 'tidewater cores replace' came in between. If this is that machine, restart the core", self.Name)
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -205,6 +205,7 @@ func (n *Node) route(s *transport.Session, greeted func()) {
 	}
 	if err != nil {
 		n.refused(conn.RemoteAddr().String(), err)
+		n.revocations.Dismiss(conn)
 		ctx, cancel := context.WithTimeout(n.ctx, refusalGrace)
 		defer cancel()
 		defer greeted()

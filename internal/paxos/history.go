@@ -32,8 +32,8 @@ func (n *Node) Authorize(m record.Manifest) {
 func (n *Node) WantedManifest() record.Manifest {
 	f, list := &n.founding, &n.members.applied
 	m := record.Manifest{Rank: max(f.charter.Manifest.Rank, f.latest.Manifest.Rank, f.spentRank), Origin: f.charter.Origin(), Generation: list.Generation}
-	for place, seat := range list.Seats {
-		m.Cores[place] = record.Hint{Name: seat.Name, Address: seat.Address}
+	for place, seat := range list.With(n.me.Spares).Seats {
+		m.Cores[place] = record.Hint{Name: seat.Name, Address: seat.Address, Since: seat.Since}
 	}
 	return m
 }
@@ -46,11 +46,13 @@ func (n *Node) authorized() bool {
 
 // asFound returns a list with the addresses in the manifest, if it is the one that came with the backup. Cores
 // may have moved since, and no move can be decided before they have met. The next generation has these in the log.
+// A list without addresses leaves them to the configurations, unless those are known to be wrong.
 func (n *Node) asFound(list facts.Cores) facts.Cores {
 	m := &n.founding.charter.Manifest
 	for place, hint := range m.Cores {
-		if seat := &list.Seats[place]; list.Generation == m.Generation && seat.Name == hint.Name && seat.Address != "" {
-			seat.Address = hint.Address
+		seat := &list.Seats[place]
+		if list.Generation == m.Generation && seat.Name == hint.Name && (seat.Address != "" || m.Moved) {
+			seat.Address, seat.Since = hint.Address, max(seat.Since, hint.Since)
 		}
 	}
 	return list

@@ -234,3 +234,12 @@ func TestAnEmptyCoreIsNotStrandedByTheListOfAnotherHistory(t *testing.T) {
 		}
 	}
 }
+
+func TestADraftTakesNoManifestFromAFoundedCore(t *testing.T) {
+	spent := draftOf(2, 2)
+	spent.Stage, spent.Epoch.Number = record.Founded, 5
+	s := drafts(t, 0)
+	s.deliver(2, 0, &paxos.Status{From: 2, Run: 99, Seq: 1, Epoch: spent.Epoch, Charter: &spent})
+	s.step(0)
+	s.expectFounded("with the manifest of a founded core", false)
+}

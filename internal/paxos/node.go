@@ -138,12 +138,12 @@ func New(now time.Duration, cfg Config) *Node {
 		Incarnations: voter.Incarnations, Spares: voter.Spares,
 		Branch: voter.Branch, Ballot: voter.Promised, Applied: applied, Dropped: applied,
 	}
-	n.startAs(cfg.Spare)
 	n.founding = founding{charter: cfg.Charter, told: cfg.Charter, draw: cfg.Draw, listenFor: cfg.ListenFor}
 	if n.founded() {
 		n.me.Epoch = cfg.Charter.Epoch
 	}
 	n.disk.voter, n.disk.whole = voter, voter.Whole
+	n.startAs(cfg.Spare)
 	n.pool.batches = map[record.BatchID]*pooled{}
 	n.repair.wants = map[record.BatchID]*want{}
 	n.transfer.early = map[uint64]stream.Block{}

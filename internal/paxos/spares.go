@@ -2,7 +2,7 @@ package paxos
 
 // A spare is a new machine for a core whose own may be lost, or only out of reach. It needs no majority: the
 // authority's word is in its credentials. To the others it is that core with an empty disk, so it answers
-// in a blackout, and does not count among the whole disks.
+// in a blackout, and does not count among the whole disks, whichever it was given. So the former machines of a recovery are a minority.
 //
 // What is new is that the former machine may still run, or come back sure of its disk. Two processes could then take
 // the same incarnation. So a spare's Since ranks above any incarnation, and spreads and is stored like one:
@@ -37,15 +37,19 @@ func (n *Node) Admits(place record.Core, ticket, since uint64) bool {
 // since is 0 unless the sender is a spare.
 func (s *Status) since() uint64 { return s.Spares[s.From].Since }
 
-// startAs takes this machine's own word, once the stored spares are loaded. Another
-// spare may have run the core since the disk's last run, so a new spare trusts no disk.
+// startAs takes this machine's own word, once the voter is loaded. Whatever votes a new spare finds on its disk are a
+// copy, which the former machine may have gone beyond. A draft has none.
 func (n *Node) startAs(own record.Spare) {
 	stored := n.me.Spares[n.view.Self]
 	n.me.Spares[n.view.Self] = own
 	n.replaced = stored.Replaces(n.me.Ticket, own.Since)
-	if own.Since > stored.Since {
-		n.me.Sure = false
+	if own.Since <= stored.Since {
+		return
 	}
+	if n.founded() {
+		n.me.Sure, n.disk.whole, n.disk.voter.Whole = false, false, false
+	}
+	n.storeVoter()
 }
 
 // LearnSpare takes word of a spare, from its credentials or from another core.

@@ -104,6 +104,17 @@ func TestWhichDisksASpareTrusts(t *testing.T) {
 	}
 }
 
+func TestACopyOfADiskIsNotWholeOnASpare(t *testing.T) {
+	s := newScript(t, 3)
+	s.boot(0, oldDisk)
+	s.bootSpare(1, oldDisk)
+	s.bootSpare(2, emptyDisk)
+	s.talk(s.all()...)
+	for _, c := range s.all() {
+		s.expectSure(c, false)
+	}
+}
+
 func TestTheSpareOfAnEarlierSeatReplacesNobody(t *testing.T) {
 	s := newScript(t, 3)
 	for _, m := range s.cores {

@@ -21,7 +21,9 @@ type Manifest struct {
 	// It is empty if they were not asked.
 	Cores      [MaxCores]Hint
 	Generation uint64
-	Signature  string
+	// Moved says that a core was found elsewhere than the others had it.
+	Moved     bool
+	Signature string
 }
 
 // Origin is what a history goes on from.
@@ -35,7 +37,11 @@ type Origin struct {
 }
 
 // Hint is a core's address. The zero Hint is none.
-type Hint struct{ Name, Address string }
+type Hint struct {
+	Name, Address string
+	// Since is that of the last Spare whose own address this one overrules.
+	Since uint64
+}
 
 // OriginOf returns the origin of a draft with an epoch and an opener.
 func OriginOf(epoch stream.Epoch, opener stream.Header) Origin {
@@ -63,9 +69,9 @@ func (m Manifest) Statement() []byte {
 		}
 		b = codec.AppendUint(codec.AppendBytes(b, m.Origin.Hash[:]), m.Generation)
 		for _, hint := range m.Cores {
-			b = codec.AppendBytes(codec.AppendBytes(b, hint.Name), hint.Address)
+			b = codec.AppendUint(codec.AppendBytes(codec.AppendBytes(b, hint.Name), hint.Address), hint.Since)
 		}
-		return b
+		return codec.AppendBool(b, m.Moved)
 	})
 }
 
@@ -82,8 +88,9 @@ func ReadManifest(r *codec.Reader) (m Manifest) {
 		copy(m.Origin.Hash[:], r.Bytes())
 		m.Generation = r.Uint()
 		for place := range m.Cores {
-			m.Cores[place] = Hint{Name: string(r.Bytes()), Address: string(r.Bytes())}
+			m.Cores[place] = Hint{Name: string(r.Bytes()), Address: string(r.Bytes()), Since: r.Uint()}
 		}
+		m.Moved = r.Bool()
 	})
 	m.Signature = string(r.Bytes())
 	return m

@@ -129,6 +129,16 @@ func (k *Keeper) Greet(conn *transport.Conn) {
 	TellHistory(conn, k.credentials)
 }
 
+// Dismiss tells a revoked core, before it is refused, the history and its own revocation. Nobody dials
+// such a core, and with others of its kind it could be a majority of a history that has ended.
+func (k *Keeper) Dismiss(conn *transport.Conn) {
+	peer := conn.Peer()
+	if peer.Role == identity.Core && k.credentials.CheckRevoked(peer) != nil {
+		TellHistory(conn, k.credentials)
+		conn.SendNotice(k.credentials.RevocationsByName()[identity.FoldName(peer.Name)].PEM())
+	}
+}
+
 // OnNews has react called whenever new revocations have come into force.
 func (k *Keeper) OnNews(react func()) {
 	k.mu.Lock()

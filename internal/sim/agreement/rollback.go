@@ -22,9 +22,14 @@ func (w *world) copyAll() {
 	}
 	cold, gap := w.chance(0.5), pick(w.rng, 0, w.shape.beat, w.shape.sendEvery)
 	copies, good, generation := make([]faultfs.Snapshot, len(w.cores)), 0, w.list().Generation
+	var spares record.Spares
+	for _, c := range w.cores {
+		spares[c.id] = c.spare
+	}
+	replaced := len(w.formers)
 	for i, c := range w.some(w.victim(), len(w.cores)) {
 		w.After(time.Duration(i)*gap, func() {
-			if !w.faulty || w.asked || c.isFormer() {
+			if !w.faulty || w.asked || len(w.formers) != replaced {
 				return
 			}
 			if p := c.process; p != nil && p.standing.sure && !c.disk.bad && !c.disk.scarred {
@@ -35,6 +40,7 @@ func (w *world) copyAll() {
 			}
 			w.tracef("core %d's disk is copied", c.id)
 			if copies[c.id] = c.disk.fs.Snapshot(dataDir); good == len(w.cores) {
+				w.copiedSpares = spares
 				w.copies, w.copiesShareList = copies, w.list().Generation == generation && w.seatsSettled()
 			}
 		})
@@ -53,7 +59,7 @@ func (w *world) rollBack() {
 	next := w.secondHistory()
 	for id, copied := range w.copies {
 		c := newCore(next, record.Core(id))
-		c.spare = w.holder(&w.lists[0], c.id).spare
+		c.spare = w.copiedSpares[id]
 		c.disk.fs.Replace(dataDir, copied)
 		next.cores = append(next.cores, c)
 	}

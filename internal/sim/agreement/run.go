@@ -129,6 +129,8 @@ type world struct {
 	// copies has one of each disk, or none. drawnAt is the time in the numbers that cores draw.
 	copies  []faultfs.Snapshot
 	drawnAt time.Time
+	// copiedSpares are the credentials that go with the copies.
+	copiedSpares record.Spares
 	// copiesShareList says that the cores did not change while they were copied, and that all voted.
 	copiesShareList bool
 	// backup is nil, or one good disk's folder. formatted says that the cores have the first manifest.
