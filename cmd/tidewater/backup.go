@@ -36,11 +36,24 @@ func (c *backupCommand) Run(ctx context.Context) error {
 		if err != nil {
 			return store.Report{}, err
 		}
-		terms.Consent = c.consent(ctx)
+		check := terms.Check
+		terms.Consent, terms.Check = c.consent(ctx), func(r store.Report) error {
+			if err := check(r); err != nil || !isShort(r) {
+				return err
+			}
+			return confirm(ctx, shortText(r)+"; back up a core that has them, unless this is the best that is left", c.Yes)
+		}
 		return copyFolder(c.DataDir, c.To, func() (store.Report, error) {
 			return store.BackupIf(vfs.OS{}, c.DataDir, c.To, terms)
 		})
 	})
+}
+
+// isShort reports whether a log lacks commands that its cluster keeps, as one may after an upgrade.
+func isShort(r store.Report) bool { return 0 < r.TrimPoint && r.TrimPoint < r.Oldest.FirstIndex }
+
+func shortText(r store.Report) string {
+	return fmt.Sprintf("this log lacks the commands %d to %d, which other cores keep", r.TrimPoint, r.Oldest.FirstIndex-1)
 }
 
 // learnEnd finds out how far the copy must reach.

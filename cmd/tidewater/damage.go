@@ -11,7 +11,7 @@ import (
 
 // lossFlag is for the commands that copy a log.
 type lossFlag struct {
-	Yes bool `help:"Do not ask if the log is damaged. \"tidewater verify\" shows what would be lost."`
+	Yes bool `help:"Do not ask if the log is damaged, or lacks old commands that other cores keep. \"tidewater verify\" shows what would be lost."`
 }
 
 // consent goes on with a damaged log only on the operator's word.

@@ -88,11 +88,17 @@ func printReport(w io.Writer, r store.Report) {
 	if r.Torn {
 		fmt.Fprintln(w, "note      the last write is incomplete, as after a power cut or in a copy of a running core; it is ignored")
 	}
+	if isShort(r) {
+		fmt.Fprintf(w, "warning   %s\n", shortText(r))
+	} else if r.Leftover {
+		fmt.Fprintf(w, "note      the commands before %d are a leftover from before an upgrade: export prints them, but no reader gets them\n", r.TrimPoint)
+	}
 	for _, s := range r.Stranded {
 		fmt.Fprintf(w, "warning   the log begins at %d, so no new depot can start from the snapshot at index %d\n", r.Oldest.FirstIndex, s.Index)
 	}
 	switch {
 	case r.Err() != nil: // It holds less than it was made with.
+	case isShort(r):
 	case r.Current && r.Oldest.FirstIndex > 1:
 		fmt.Fprintf(w, "holds     all that was acknowledged before the backup began, from index %d on; the core had trimmed the rest by the backup's end\n", r.Oldest.FirstIndex)
 	case r.Current:

@@ -129,6 +129,7 @@ func (n Node) zone() string {
 
 // addReports lets a report stand in for the status of a receiver that gave none itself.
 func (n *Node) addReports(known fleet.Receiver) {
+	n.known = known
 	if len(known.Running) == 0 && n.Detail.NodeStatus == nil {
 		n.SilentSeconds, n.NeverHeard = known.AgeSeconds, known.AgeSeconds == nil
 	}

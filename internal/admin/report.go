@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/fleet"
 	"tidewater.example/tidewater/internal/health"
 	"tidewater.example/tidewater/internal/identity"
 )
@@ -58,6 +59,8 @@ type Node struct {
 	Detail   Detail    `json:"detail,omitzero"`
 
 	room *v1.Room
+	// known is what the cores know of a receiver.
+	known fleet.Receiver
 }
 
 // Detail is a node's own status, which is nil if it is down or silent.

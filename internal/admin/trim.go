@@ -5,12 +5,13 @@ import (
 	"slices"
 	"strings"
 
+	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/facts"
 	"tidewater.example/tidewater/internal/identity"
 )
 
 // Stranded says whom a trim would leave with no way to go on, as far as the report shows. It
-// says nothing of a trim that the cores will refuse, or that takes nothing.
+// says nothing of a trim that takes nothing, nor of a line for which the cores will refuse it.
 //
 // A subscription that is behind counts whatever snapshots there are: nothing says that it loads any, or whose.
 func (r Report) Stranded(before uint64, pastSnapshot bool) (whom []string) {
@@ -20,7 +21,7 @@ func (r Report) Stranded(before uint64, pastSnapshot bool) (whom []string) {
 	takes := func(n Node) bool {
 		return n.Role == identity.Core && n.Detail.NodeStatus != nil && max(n.Detail.GetOldestIndex(), 1) < before
 	}
-	if before > r.LastIndex+1 || !slices.ContainsFunc(r.Nodes, takes) {
+	if !slices.ContainsFunc(r.Nodes, takes) {
 		return nil
 	}
 	lines := r.SnapshotLines()
@@ -36,8 +37,8 @@ func (r Report) Stranded(before uint64, pastSnapshot bool) (whom []string) {
 	switch {
 	case len(lines) == 0:
 		whom = []string{"every new replica or depot, since no application has published a snapshot"}
-	case len(whom) > 0 && !pastSnapshot:
-		return nil
+	case !pastSnapshot: // A newer snapshot may lift the refusal, so those who are behind still count.
+		whom = nil
 	}
 	if behind := r.behind(before); len(behind) > 0 {
 		const namesShown = 10
@@ -55,10 +56,25 @@ func (r Report) behind(index uint64) (names []string) {
 		if n.Role == identity.Receiver && n.Detail.NodeStatus == nil && !n.NeverHeard && n.LastIndex+1 < index {
 			names = append(names, fmt.Sprintf("%s (%s)", Plain(n.Name), n.State))
 		}
+		if n.Detail.NodeStatus == nil {
+			names = append(names, n.silentlyBehind(index)...)
+		}
 		for _, p := range n.Detail.GetProgress() {
 			if p.GetNextIndex() < index {
 				names = append(names, fmt.Sprintf("%s (at index %d)", Plain(strings.TrimSuffix(n.Name+"/"+p.GetName(), "/")), p.GetNextIndex()))
 			}
+		}
+	}
+	return names
+}
+
+// silentlyBehind names the subscriptions of a receiver that gives no status, unless its last report had them at an index.
+func (n Node) silentlyBehind(index uint64) (names []string) {
+	last := n.known.Last.GetStatus().GetProgress()
+	for _, name := range n.known.Subscriptions {
+		reached := func(p *v1.Progress) bool { return p.GetName() == name && p.GetNextIndex() >= index }
+		if !slices.ContainsFunc(last, reached) {
+			names = append(names, fmt.Sprintf("%s (its receiver is %s)", Plain(n.Name+"/"+name), n.State))
 		}
 	}
 	return names

@@ -281,3 +281,20 @@ func TestACoreThatStartsLateAfterAnUpgradeStillServesAll(t *testing.T) {
 		c.keepsAll(1)
 	})
 }
+
+func TestABackupTellsOfAShortLogAndOfALeftover(t *testing.T) {
+	for name, want := range map[string]struct {
+		short     []int
+		trimPoint uint64
+		leftover  bool
+	}{"short": {short: []int{0}, trimPoint: 1}, "leftover": {short: []int{1, 2}, trimPoint: 7, leftover: true}} {
+		virtual.Run(t, name, func(t *testing.T) {
+			c := uneven(t, want.short...)
+			c.awaitStored(0)
+			report, err := store.Backup(c.disks[0], dataDir, "/backup")
+			if err != nil || report.TrimPoint != want.trimPoint || report.Leftover != want.leftover {
+				t.Errorf("got %+v, and %v", report, err)
+			}
+		})
+	}
+}

@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
@@ -29,18 +30,24 @@ type Receiver struct {
 	Last *v1.Sighting
 	// AgeSeconds is the age of the newest report, which the roster remembers too. It is nil if none is on record.
 	AgeSeconds *float64
+	// Subscriptions are the named ones that the roster expects there, in order.
+	Subscriptions []string
 }
 
 // Merge puts the cores' answers together.
 func Merge(answers []*v1.FleetResponse) Picture {
 	p := Picture{Receivers: map[string]Receiver{}, Retired: map[string]bool{}, MissingCores: map[string]float64{}}
 	all, ages, sightings := generations{}, map[string]float64{}, map[string][]*v1.Sighting{}
+	subscriptions := generations{}
 	for _, answer := range answers {
 		for _, e := range answer.GetRoster() {
 			if name := e.GetReceiver(); e.GetSubscription() == "" {
 				if all[name] = max(all[name], facts.Generation(e.GetGeneration())); e.AgeSeconds != nil {
 					keepLeast(ages, name, e.GetAgeSeconds())
 				}
+			} else {
+				key := keyOf(name, e.GetSubscription())
+				subscriptions[key] = max(subscriptions[key], facts.Generation(e.GetGeneration()))
 			}
 		}
 		for core, age := range answer.GetMissingCoreSeconds() {
@@ -58,8 +65,15 @@ func Merge(answers []*v1.FleetResponse) Picture {
 			addSample(p.History[i], sample)
 		}
 	}
+	expected := map[string][]string{}
+	for _, key := range slices.Sorted(maps.Keys(subscriptions)) {
+		if e := entryOf(key, subscriptions[key]); subscriptions[key].Expected() {
+			expected[e.GetReceiver()] = append(expected[e.GetReceiver()], e.GetSubscription())
+		}
+	}
 	for name, generation := range all {
 		r := receiverOf(sightings[name])
+		r.Subscriptions = expected[name]
 		if age, heard := ages[name]; heard {
 			r.AgeSeconds = &age
 		}

@@ -57,6 +57,10 @@ type Report struct {
 	BadSnapshot error
 	// Stranded are the newest snapshots whose next commands were trimmed, perhaps on purpose.
 	Stranded []facts.Snapshot
+	// TrimPoint is the cluster's, if its logs began apart, and else 0. It may lie on either side of Oldest.
+	TrimPoint uint64
+	// Leftover says that the log has commands from before that, which nobody has given up.
+	Leftover bool
 	// HalfMeta is true if one of the two copies in the meta file is damaged.
 	HalfMeta bool
 	// DamagedBlocks counts the blocks that need Repair, and Damaged has the first few.

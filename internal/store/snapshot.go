@@ -215,6 +215,10 @@ func (l *Log) snapshots() ([]facts.Snapshot, facts.State, error) {
 func (l *Log) verifySnapshots(r *Report) error {
 	all, state, err := l.snapshots()
 	r.Snapshots = all
+	if state.LackedBefore > 0 {
+		r.TrimPoint = state.TrimPoint()
+	}
+	r.Leftover = state.LackedBefore > max(state.DeletedBefore(), l.meta.oldest.FirstIndex)
 	// A start makes a trim that the log has decided. Damage at its index is reported with the blocks.
 	if oldest, err := l.OldestAfterTrim(state.DeletedBefore()); err == nil {
 		r.Oldest = oldest
