@@ -190,7 +190,9 @@ func (f *founder) authorize(ctx context.Context, waiting []historyAnswer) (err e
 	}
 	for _, a := range waiting {
 		for place, hint := range a.wanted().Cores {
-			if hint.Since > wanted.Cores[place].Since {
+			known := wanted.Cores[place]
+			wanted.Moved = wanted.Moved || (hint.Since != known.Since && hint.Address != known.Address)
+			if hint.Since > known.Since {
 				wanted.Cores[place] = hint
 			}
 		}
@@ -206,7 +208,7 @@ func (f *founder) authorize(ctx context.Context, waiting []historyAnswer) (err e
 		}
 		f.start = time.Now()
 	}
-	if wanted.Origin != f.manifest.Origin || wanted.Cores != f.manifest.Cores {
+	if wanted.Origin != f.manifest.Origin || wanted.Cores != f.manifest.Cores || wanted.Moved != f.manifest.Moved {
 		f.manifest, err = f.folder.SignNext(wanted)
 		if err != nil {
 			return err

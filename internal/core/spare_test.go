@@ -359,3 +359,18 @@ func TestARestoreFindsACoreWhereNoListOrCertificateHasIt(t *testing.T) {
 		})
 	}
 }
+
+func TestARestoreOntoSparesAloneFindsThem(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		s := withSpares(newCluster(t, 3))
+		s.goOn()
+		backup := s.backUp()
+		s.stop(0, 1, 2)
+		for i := range s.cores {
+			s.replace(i, s.newAddress())
+		}
+		s.restoreAll(backup, 0, 1, 2)
+		s.goOn()
+		s.awaitListed()
+	})
+}
