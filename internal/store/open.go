@@ -187,6 +187,12 @@ func (l *Log) settle(t tail, marked position, sure bool) error {
 			return err
 		}
 	}
+	for _, block := range l.salvaged {
+		if err := l.writePatch(block); err != nil {
+			return err
+		}
+	}
+	l.salvaged = nil
 	// Every new segment repeats the votes in force. This one also repeats the last frame's blocks.
 	after := l.w.end()
 	if len(t.unproven) > 0 {
@@ -318,7 +324,7 @@ func (l *Log) join(s segment, t *tail, stored uint64) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, file.Close()) }()
-	joined, err := l.salvage(s, file, position{segment: s.number}, stored)
+	joined, err := l.salvage(s, file, position{segment: s.number}, position{}, stored)
 	if !joined {
 		t.skipped = append(t.skipped, s)
 		return err
@@ -387,7 +393,7 @@ func (l *Log) replay(s segment, marked position, stored uint64) (t tail, err err
 		t.torn = !damaged
 	}
 	if err == nil && damaged {
-		_, err = l.salvage(s, file, w.synced, stored)
+		_, err = l.salvage(s, file, w.synced, marked, stored)
 	} else if err == nil {
 		err = t.loadUnproven(file, w.index)
 	}

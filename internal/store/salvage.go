@@ -24,8 +24,8 @@ const sectorBytes = 4096
 
 // salvage reads a segment into the writer, from a frame on that is bad. Blocks that it cannot find become
 // holes, and other records are lost. It reports whether the segment goes on from what the writer had.
-// Other files show that the log reached the block stored.
-func (l *Log) salvage(s segment, file vfs.File, from position, stored uint64) (joined bool, _ error) {
+// Other files show that the log reached the block stored, and the mark that it was synced up to marked.
+func (l *Log) salvage(s segment, file vfs.File, from, marked position, stored uint64) (joined bool, _ error) {
 	found, err := search(file, from)
 	if err != nil {
 		return false, err
@@ -49,7 +49,30 @@ func (l *Log) salvage(s segment, file vfs.File, from position, stored uint64) (j
 		w.kept = kept{}
 		w.advance(last)
 	}
+	if marked.segment != s.number || marked.salt != from.salt || marked.end <= found.lastFrameAt {
+		if err := l.noteUnproven(file, found, before.Number+1, last.Number); err != nil {
+			return false, err
+		}
+	}
 	return true, w.replaySalvaged(found)
+}
+
+// noteUnproven keeps the good blocks of a salvaged segment's last frame, which Begin stores again as patches. No later
+// frame proves that its sync succeeded, so a power cut could take them after the core has begun to vote.
+func (l *Log) noteUnproven(file vfs.File, found findings, first, last uint64) error {
+	for n := first; n <= last; n++ {
+		at := found.entry(n).at
+		if at.length == 0 || int64(at.offset) < found.lastFrameAt {
+			continue
+		}
+		block, _, err := readBlock(file, at, new([]byte))
+		if err == nil {
+			l.salvaged = append(l.salvaged, block)
+		} else if !isDamage(err) {
+			return err
+		}
+	}
+	return nil
 }
 
 // lastFound returns the last block that a damaged segment is known to have had after another.
@@ -104,6 +127,8 @@ type findings struct {
 	loose map[uint64][]foundEntry
 	// lastSure is the last block with a sure entry, and lastSeen with any.
 	lastSure, lastSeen uint64
+	// lastFrameAt is the offset of the last frame whose header is good.
+	lastFrameAt int64
 }
 
 // entry returns a block's entry, or zero.
@@ -139,6 +164,9 @@ func search(file vfs.File, from position) (findings, error) {
 		salt = saltOf(data)
 	}
 	for at := from.end; at < size; {
+		if h, ok := headerAt(data, at); ok && h.salt == salt {
+			found.lastFrameAt = at
+		}
 		end, good := frameEnd(data, at, salt)
 		if !good {
 			end = nextFrame(data, at, salt)

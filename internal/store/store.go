@@ -131,6 +131,7 @@ type Log struct {
 	ending       ending            // Only for offline work.
 	copied       map[string]copied // By name, if the log is being made as a copy.
 	shelved      []stream.Snapshot // The snapshots' files at Begin.
+	salvaged     []stream.Block    // From Load to Begin: see noteUnproven.
 	begin        func() error      // Set by Load.
 
 	// appendMu guards the fields below, and comes before metaMu.
