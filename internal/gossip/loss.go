@@ -153,8 +153,11 @@ func (m *Machine) watch(l *lane) {
 		m.probe(p)
 	}
 	cutOff := p.Source && !m.holds(p, l) && len(p.Status.Offers) > 0 && !p.Status.Offers[0][0].Fed
-	if lost := m.silent(p) && !m.mended(l) || cutOff; lost != l.lost {
+	if lost := (m.silent(p) && !m.mended(l)) || cutOff; lost != l.lost {
 		l.lost, l.reviewAt = lost, m.Now
+		if !lost && !p.suspect {
+			m.cancelMove(l)
+		}
 	}
 	if !l.lost && m.stuck(l) {
 		m.unfeed(l)

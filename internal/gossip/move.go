@@ -39,6 +39,13 @@ func (m *Machine) onVerdict(p *Peer, verdict *Verdict) {
 	}
 }
 
+// cancelMove keeps a parent that was taken for lost, and has answered before the neighbor that was asked
+// in its place. When all lines slow down together every parent is overdue, and a move would mend nothing.
+func (m *Machine) cancelMove(l *lane) {
+	m.unsubscribe(l, func(s *subscription) bool { return s == l.asked })
+	m.follow(l)
+}
+
 // canCompare reports that a lane has a parent that keeps it moving, which another
 // should not replace unseen.
 func (m *Machine) canCompare(l *lane) bool {
