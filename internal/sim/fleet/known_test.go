@@ -154,12 +154,7 @@ func TestFewReceiversMoveAtOnceWhenAllUplinksNarrow(t *testing.T) {
 	t.Parallel()
 	const mostShare = 0.25 // the scenario's own target
 	r := run(t, shortened(t, "herd", 60, 24*time.Second), fleet.Options{})
-	if len(r.Violations) > 0 {
+	if len(r.Violations) > 0 || r.PeakSwitchShare > mostShare {
 		t.Error(r)
 	}
-	var stampede error
-	if r.PeakSwitchShare > mostShare {
-		stampede = fmt.Errorf("%.0f%% of the receivers moved at once", 100*r.PeakSwitchShare)
-	}
-	knownbug.Always(t, "Deliveries are late when every uplink narrows at once", stampede)
 }
