@@ -24,6 +24,7 @@ var (
 	exploreKnob        = knob("gossip_explore_seconds", 0, 100)
 	seedKnob           = knob("gossip_seed_seconds", 0, 100)
 	windowKnob         = knob("gossip_window_bytes", 0, 2*gossip.MaxUnackedBytes)
+	strandsKnob        = knob("gossip_strands", 0, 2*gossip.MaxStrands)
 	capacityKnob       = knob("gossip_uplink_bytes_per_second", 0, 1e10)
 	fanoutKnob         = knob("gossip_fanout_slots", 0, 100)
 	limitKnob          = knob("gossip_limit_slots", 0, 100)
@@ -109,6 +110,15 @@ func (g *GossipPolicy) Push(v *gossip.View, to *gossip.Peer, need gossip.Need) b
 		return (push || !forced) && to.UnackedBytes < int(window)
 	}
 	return push || !forced && g.Policy.Push(v, to, need)
+}
+
+// Strands implements gossip.Policy. It forces only those of long links that have brought pieces.
+func (g *GossipPolicy) Strands(v *gossip.View, from *gossip.Peer) int {
+	tuned := g.Policy.Strands(v, from)
+	if from.Width == nil {
+		return tuned
+	}
+	return g.count(strandsKnob, 1, tuned)
 }
 
 // Price implements gossip.Policy.

@@ -45,7 +45,7 @@ func (m *Machine) sendPiece(p *Peer, id ID, h *held) {
 	if isTimed {
 		m.time(p, need, m.BacklogBytes)
 	}
-	m.sendInTurn(p, Envelope{Subscription: id, Sent: m.wall, Waited: need.Waited, Age: h.age + need.Waited, Longer: p.longer, Timed: isTimed, Has: m.advert(), Rate: int(min(m.StreamRate, maxCount)), BlockRate: int(min(m.blockRate(), maxCount))}, h.Piece)
+	m.deal(p, Envelope{Subscription: id, Sent: m.wall, Waited: need.Waited, Age: h.age + need.Waited, Longer: p.longer, Timed: isTimed, Has: m.advert(), Rate: int(min(m.StreamRate, maxCount)), BlockRate: int(min(m.blockRate(), maxCount))}, h.Piece)
 }
 
 // leastTimedBytes keeps tiny pieces from being acknowledged one by one, and
@@ -128,9 +128,8 @@ func (m *Machine) onAck(p *Peer, ack *Ack) bool {
 	return true
 }
 
-// arrived acknowledges a piece or filler if asked to, and returns the queue that it met.
-func (m *Machine) arrived(p *Peer, envelope Envelope) time.Duration {
-	queue := m.queueOf(p, envelope.Sent)
+// arrived acknowledges a piece or filler if asked to, and returns how much of its wait was a queue.
+func (m *Machine) arrived(p *Peer, envelope Envelope, queue time.Duration) time.Duration {
 	p.queue, p.queueAt = max(queue-envelope.Longer, 0), m.Now
 	if p.leastQueue = min(p.leastQueue, queue); envelope.Timed {
 		shared := max(m.sharedQueue(p)/2, m.hostWait())

@@ -22,7 +22,7 @@
 //	route.go      what a lane passes on to its children of the way above it
 //	offer.go      what a node tells its neighbors that it has
 //	peer.go       links and their round trips; ack.go, the queues that pieces meet
-//	twin.go       a second connection on a long link
+//	strand.go     further connections on a long link
 //	head.go       how far the stream has come
 //	cache.go      the pieces in memory; source.go, those in a core's log
 //	spool.go      the lane that a receiver keeps on its disk

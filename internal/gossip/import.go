@@ -118,7 +118,7 @@ func sameLink(a, b *Peer) bool {
 // connection has only so much under way, and another link is taken to do no better with that than the present one.
 func (m *Machine) farPace(p *Peer, l *lane, present candidate) int {
 	bound := func(p *Peer) float64 {
-		return 100 * Lanes * MaxUnackedBytes / float64(1+l.fellowsUnder(p)) / max(p.Distance.Seconds()*m.StreamRate, 1)
+		return 100 * Lanes * float64(p.MostUnackedBytes()) / float64(1+l.fellowsUnder(p)) / max(p.Distance.Seconds()*m.StreamRate, 1)
 	}
 	pace := bound(p)
 	if present.grade == near && l.route.Imported {

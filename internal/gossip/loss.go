@@ -69,7 +69,7 @@ func (m *Machine) deaf(p *Peer) bool {
 // dead reports whether a link should be closed.
 func (m *Machine) dead(p *Peer, inNeed bool) bool {
 	deaf := p.samples > 0 && m.wall-p.Status.Echo > 3*deadAfter // it talks, and hears nothing
-	return m.Now-p.heardAt > deadAfter || deaf || m.twinLost(p) || m.silent(p) && inNeed && m.Now-p.probedAt > m.timeout(p)+replaceAfter
+	return m.Now-p.heardAt > deadAfter || deaf || m.strandLost(p) || m.silent(p) && inNeed && m.Now-p.probedAt > m.timeout(p)+replaceAfter
 }
 
 // moved notes that a lane's cursor has moved.

@@ -311,7 +311,7 @@ func (n *rigNode) SendPiece(conn gossip.Conn, envelope gossip.Envelope, piece go
 		if to.tamper != nil {
 			piece = to.tamper(piece)
 		}
-		to.ReceivePiece(now, conn, envelope, to.hold(piece)[0])
+		to.ReceivePiece(now, conn, envelope, to.hold(piece)[0], 0)
 	})
 }
 

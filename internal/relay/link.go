@@ -31,7 +31,7 @@ func (r *Relay) serve(conn *transport.Conn, asker *gossip.Machine, dialed string
 	for {
 		b, memory, err := r.nextFrame(l)
 		if err == nil {
-			err = r.receive(id, b, memory)
+			err = r.receive(id, b, memory, time.Since(l.beganAt))
 			if memory.release(); err == nil {
 				continue
 			}
@@ -65,7 +65,7 @@ func (r *Relay) hangUp(id gossip.Conn, cause error, tell func(*gossip.Machine, t
 
 // receive checks one frame and hands it to the machine. An error is the
 // neighbor's fault, unless it is identity.ErrLapsed.
-func (r *Relay) receive(id gossip.Conn, b []byte, memory *lease) error {
+func (r *Relay) receive(id gossip.Conn, b []byte, memory *lease, arriving time.Duration) error {
 	f, err := parseFrame(b)
 	if errors.Is(err, codec.ErrUnknownKind) {
 		return nil
@@ -91,7 +91,7 @@ func (r *Relay) receive(id gossip.Conn, b []byte, memory *lease) error {
 				r.reach(now, f.piece.Number, f.piece.NextIndex(), f.piece.Branch)
 				r.noteIdle(&f.piece.Signed)
 			}
-			r.machine.ReceivePiece(now, id, f.envelope, hold(f.piece, memory))
+			r.machine.ReceivePiece(now, id, f.envelope, hold(f.piece, memory), arriving)
 		}
 	case f.tick != nil:
 		r.believe(f.tick.Signer)

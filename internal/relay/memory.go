@@ -9,6 +9,7 @@ package relay
 import (
 	"errors"
 	"sync/atomic"
+	"time"
 
 	"tidewater.example/tidewater/internal/gossip"
 	"tidewater.example/tidewater/internal/relay/arena"
@@ -37,6 +38,8 @@ type link struct {
 	*transport.Conn
 	// arriving is the size of the frame that is being read.
 	arriving atomic.Int64
+	// beganAt is when that frame began to come. Only its reader uses it.
+	beganAt time.Time
 	// remindedOf is the stamp of the last tick sent by remind. The relay's mutex guards it.
 	remindedOf uint64
 	// knows lists the signers whose warrants were sent. The relay's mutex guards it.
@@ -152,6 +155,7 @@ func (r *Relay) nextFrame(l *link) (frame []byte, memory *lease, err error) {
 			return nil
 		}
 		l.arriving.Store(int64(bytes))
+		l.beganAt = time.Now()
 		if r.transitBytes.Add(int64(bytes)) > maxTransitBytes {
 			r.lock()
 			r.shed()

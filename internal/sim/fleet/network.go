@@ -20,7 +20,8 @@ const (
 	dialTimeout  = 3 * time.Second
 	// frameBytes and recordShare are what framing and TLS add.
 	frameBytes  = 27
-	recordShare = 22.0 / (16 << 10)
+	recordBytes = 16 << 10
+	recordShare = 22.0 / recordBytes
 	// handling and handlingPerKiB are the processor's time at a hop.
 	handling       = 40 * time.Microsecond
 	handlingPerKiB = 1500 * time.Nanosecond
@@ -66,8 +67,8 @@ type frame struct {
 	tick     *gossip.Tick
 	envelope gossip.Envelope
 	bytes    int
-	// departs and arrives are set once it is on the wire.
-	departs, arrives time.Duration
+	// These are set once it is on the wire. arriving is the time from its first bytes to its last.
+	departs, arrives, arriving time.Duration
 }
 
 // end is one end of a connection, with what it sends.
@@ -145,9 +146,12 @@ func (e *end) drain() {
 		e.departs = max(e.departs, from.up.book(f.Now(), fr.bytes), link.book(f.Now(), fr.bytes), to.down.book(f.Now(), fr.bytes),
 			f.bookShared(from, to, fr.bytes))
 		delay := f.delay(from, to)
+		var tail time.Duration // by how much its last bytes trail its first
 		if link.Cubic {
 			path := cubic.Path{RoundTrip: 2 * delay, Loss: link.LossPercent / 100, Draw: f.random.Float64}
-			e.departs = e.window.Send(e.departs, fr.bytes, path)
+			head := e.window.Send(e.departs, min(fr.bytes, recordBytes), path)
+			e.departs = e.window.Send(head, max(fr.bytes-recordBytes, 0), path)
+			tail = e.departs - head
 		}
 		arrives := e.departs + delay + handling + handlingPerKiB*time.Duration(fr.bytes>>10)
 		if link.Jitter > 0 {
@@ -155,10 +159,14 @@ func (e *end) drain() {
 		}
 		if link.LossPercent > 0 && f.random.Float64() >= math.Pow(1-link.LossPercent/100, float64(fr.bytes/packetBytes+1)) {
 			arrives += 2 * delay
+			if fr.bytes > 2*recordBytes { // so it was probably none of the first
+				tail += 2 * delay
+			}
 		}
 		if f.options.Noise > 0 {
 			arrives += time.Duration(f.random.ExpFloat64() * float64(f.options.Noise))
 		}
+		fr.arriving = min(tail, max(arrives-e.arrives, 0))
 		e.arrives = max(e.arrives, arrives)
 		fr.departs, fr.arrives = e.departs, e.arrives
 		from.sent += uint64(fr.bytes)

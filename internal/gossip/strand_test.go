@@ -9,31 +9,34 @@ import (
 )
 
 // The connections of a rig with one receiver, in the order in which they open.
-const firstConn, twinConn gossip.Conn = 1, 2
+const firstConn, firstStrand gossip.Conn = 1, 2
 
-// newLongLink returns a rig whose one receiver reads a stream that fills a connection.
-func newLongLink(t *testing.T, seed uint64, twinSlowerBy time.Duration) (*rig, *rigNode) {
+// newLongLink returns a rig whose one receiver has met a lost packet, and has strands since.
+func newLongLink(t *testing.T, seed uint64, strandSlowerBy time.Duration) (*rig, *rigNode) {
 	r := newRig(t, 1, func(r *rig) {
-		r.seed, r.delay, r.slower = seed, 75*time.Millisecond, map[gossip.Conn]time.Duration{twinConn: twinSlowerBy}
+		r.seed, r.delay, r.slower = seed, 75*time.Millisecond, map[gossip.Conn]time.Duration{firstStrand: strandSlowerBy}
 	})
 	n := r.receivers()[0]
 	n.open(1, 1)
-	r.publish(300)
-	if r.pieces[twinConn] == 0 {
+	r.publish(100)
+	r.source.uplinkFreeAt = r.Now() + 2*r.delay
+	r.source.uplink = 1 << 40
+	r.publish(200)
+	if r.pieces[firstStrand] == 0 {
 		t.Fatalf("the pieces took the connections %v", r.pieces)
 	}
 	return r, n
 }
 
-func TestAFullLongLinkUsesTwoConnectionsAndKeepsItsOrder(t *testing.T) {
+func TestALongLinkThatHoldsUpPiecesGetsStrandsAndKeepsItsOrder(t *testing.T) {
 	forSeeds(t, func(t *testing.T, seed uint64) {
-		r, n := newLongLink(t, seed, 3*blockGap)
+		r, n := newLongLink(t, seed, 10*blockGap)
 		clear(r.pieces)
 		r.publish(200)
 		r.run(time.Second)
 		n.expect(1, 1, r.archive.Last)
-		if first, second := r.pieces[firstConn], r.pieces[twinConn]; min(first, second) < (first+second)*2/5 {
-			t.Errorf("the pieces took the connections %v", r.pieces)
+		if r.pieces[firstConn] > 0 || len(r.pieces) < 8 || r.pieces[firstStrand] > r.pieces[firstStrand+1]*2/3 {
+			t.Errorf("the pieces took the connections %v, of which the first strand is slow", r.pieces)
 		}
 		if c := n.Counters(); c.DuplicateBytes > 0 || c.Switches > 0 {
 			t.Errorf("%+v", c)
@@ -41,9 +44,9 @@ func TestAFullLongLinkUsesTwoConnectionsAndKeepsItsOrder(t *testing.T) {
 	})
 }
 
-func TestASlowStreamTakesOneConnection(t *testing.T) {
+func TestASlowStreamGoesBackToOneConnection(t *testing.T) {
 	r, n := newLongLink(t, 0, 0)
-	r.publishEvery(60, 10*blockGap)
+	r.publishEvery(2000, 10*blockGap)
 	clear(r.pieces)
 	r.publishEvery(10, 10*blockGap)
 	r.run(time.Second)
@@ -66,14 +69,14 @@ func (n *rigNode) expectToRecover() {
 	n.expect(1, 1, r.archive.Last)
 }
 
-func TestATwinThatFailsCostsOnlyTime(t *testing.T) {
+func TestAStrandThatFailsCostsOnlyTime(t *testing.T) {
 	for name, closed := range map[string]bool{"closed": true, "forgotten": false} {
 		t.Run(name, func(t *testing.T) {
 			forSeeds(t, func(t *testing.T, seed uint64) {
 				r, n := newLongLink(t, seed, 0)
-				if r.forgotten = map[gossip.Conn]bool{twinConn: true}; closed {
-					n.Closed(r.Now(), twinConn)
-					r.source.Closed(r.Now(), twinConn)
+				if r.forgotten = map[gossip.Conn]bool{firstStrand: true}; closed {
+					n.Closed(r.Now(), firstStrand)
+					r.source.Closed(r.Now(), firstStrand)
 				}
 				n.expectToRecover()
 			})
@@ -81,31 +84,31 @@ func TestATwinThatFailsCostsOnlyTime(t *testing.T) {
 	}
 }
 
-func TestATwinWhoseEndWasNotHeardOfCostsOnlyTime(t *testing.T) {
+func TestAStrandWhoseEndWasNotHeardOfCostsOnlyTime(t *testing.T) {
 	forSeeds(t, func(t *testing.T, seed uint64) {
 		r, n := newLongLink(t, seed, 0)
 		r.publishEvery(30, 10*blockGap)
-		r.forgotten = map[gossip.Conn]bool{twinConn: true}
+		r.forgotten = map[gossip.Conn]bool{firstStrand: true}
 		r.publishEvery(50, 10*blockGap)
 		n.expectToRecover()
 	})
 }
 
-func TestAStrangerCannotPassForATwin(t *testing.T) {
+func TestAStrangerCannotPassForAStrand(t *testing.T) {
 	r := newRig(t, 1)
 	r.conns++
 	stranger := &puppet{conn: r.conns}
 	stranger.node = &rigNode{rig: r, puppet: stranger, peers: map[gossip.Conn]*rigNode{stranger.conn: r.source}}
 	r.source.peers[stranger.conn] = stranger.node
 	r.source.Connected(r.Now(), stranger.conn, "", "", false)
-	stranger.send(&gossip.Hello{Address: r.receivers()[0].name, Twin: 1})
+	stranger.send(&gossip.Hello{Address: r.receivers()[0].name, Strand: 1})
 	r.run(10 * r.delay)
 	if neighbor, _ := r.source.neighbor(r.receivers()[0]); !stranger.closed || neighbor.Conn != firstConn {
 		t.Errorf("the stranger's connection is closed: %v, and the link has connection %d", stranger.closed, neighbor.Conn)
 	}
 }
 
-// hoard has a new neighbor open a twin, and returns what sends a piece on it, each one further before a gap.
+// hoard has a new neighbor open a strand, and returns what sends a piece on it, each one further before a gap.
 func (r *rig) hoard(n *rigNode) (push func(bytes int)) {
 	var key uint64
 	r.conns++
@@ -122,19 +125,19 @@ func (r *rig) hoard(n *rigNode) (push func(bytes int)) {
 	r.conns++
 	n.peers[r.conns] = &rigNode{rig: r, gone: true}
 	n.Connected(r.Now(), r.conns, "", "", false)
-	n.Receive(r.Now(), r.conns, &gossip.Hello{Twin: key})
+	n.Receive(r.Now(), r.conns, &gossip.Hello{Strand: key})
 	sequence := uint64(1 << 40)
 	return func(bytes int) {
 		piece := r.block(1)[0]
 		piece.Size, sequence = bytes, sequence-1
-		n.ReceivePiece(r.Now(), liar.conn, gossip.Envelope{Sequence: sequence, Sent: r.Now()}, n.hold(piece)[0])
+		n.ReceivePiece(r.Now(), liar.conn, gossip.Envelope{Sequence: sequence, Sent: r.Now()}, n.hold(piece)[0], 0)
 	}
 }
 
 func TestANeighborThatHoardsEarlyPiecesDisturbsNoOtherLink(t *testing.T) {
 	forSeeds(t, func(t *testing.T, seed uint64) {
 		r, n := newLongLink(t, seed, 7*blockGap)
-		// With uneven pieces, a lane's own take both connections.
+		// With uneven pieces, a lane's own take several connections.
 		r.bodyBytes = func(number uint64) int { return blockBytes - int(number*number%7)*(8<<10) }
 		push := r.hoard(n)
 		r.run(30 * blockGap) // so that all the room for early pieces is the liar's

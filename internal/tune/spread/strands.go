@@ -1,0 +1,51 @@
+package spread
+
+// The strands give a long link as many connections as raise its rate.
+//
+// Signal: a parent's pieces come a round trip late, because a packet was lost or they waited for a window.
+// The child sees that first, and the parent's word would wait behind those pieces.
+// Action: the child asks for the next number of strands, and keeps them as its flow.Width says.
+// Bound: gossip.MaxStrands. The window is the link's, so more connections take no more of a full line.
+
+import (
+	"time"
+
+	"tidewater.example/tidewater/internal/flow"
+	"tidewater.example/tidewater/internal/gossip"
+)
+
+const (
+	// On a link shorter than leastWideTrip, a connection makes up for a loss before it matters.
+	leastWideTrip = 10 * time.Millisecond
+	// leastLate is more than the queue that the window keeps up on any full line.
+	leastLate = 50 * time.Millisecond
+	// A connection takes dialTrips round trips to open.
+	dialTrips = 3
+)
+
+// Strands implements gossip.Policy.
+func (*Policy) Strands(v *gossip.View, from *gossip.Peer) int {
+	if from.Width == nil {
+		if from.TakenBytes == 0 || !isLong(from) {
+			return 0
+		}
+		from.Width = new(flow.NewWidth(0, 4, 16, gossip.MaxStrands))
+	}
+	from.Width.Observe(v.Now, flow.Usage{
+		Waiting:      from.Late > max(from.Distance*3/4, leastLate),
+		CarriedBytes: uint64(from.TakenBytes),
+		DialTime:     dialTrips * from.Distance,
+	})
+	return from.Width.Connections()
+}
+
+// isLong reports a link that may get strands. Inside a zone, a late piece is nearly always a full line or a busy
+// host, to which the handshakes would add. So there a loss must cost more than those do.
+func isLong(p *gossip.Peer) bool { return p.Distance >= leastLate || (p.Far && p.Distance >= leastWideTrip) }
+
+// firstWindow is twice as large on a link with strands, which has to make up the time that they took to open.
+func firstWindow(v *gossip.View, to *gossip.Peer, lanes int) int {
+	most := to.MostUnackedBytes()
+	trips := firstTrips * float64(min(most/gossip.MaxUnackedBytes, 2))
+	return int(min(trips*to.Distance.Seconds()*v.StreamRate*float64(lanes)/gossip.Lanes, float64(most)))
+}
