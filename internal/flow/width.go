@@ -11,6 +11,11 @@ const (
 	widthSpan = 250 * time.Millisecond
 	// Even one that loses many packets carries leastCarriedBytes in the time that it takes to open.
 	leastCarriedBytes = 24 << 10
+	// One that carries nearlyFullBytes in that time is near the most that any window allows.
+	nearlyFullBytes = 3 << 20
+	// A wait that shows no cause is put down to the connection after so many spans. Until then, a line
+	// that has collapsed is better left than dialed over.
+	unexplainedSpans = 3
 	// A link takes up to mostUntried connections without a try.
 	mostUntried = 16
 	// widthGain is the ratio by which the next width must raise the rate.
@@ -26,15 +31,17 @@ const (
 // Signal: payloads wait for the link. Action: it takes the next width, and keeps that if the link got
 // faster. It settles because a full line gets no faster, and is then tried ever less often.
 //
-// At a width of 0, payloads share a connection with all else. That ends at the first wait, with no
-// try: a window that is being cut still carries the most, and soon holds up seconds of payloads.
+// At a width of 0, payloads share a connection with all else. That ends with no try, as soon as a wait
+// proves to be the connection's: a window that is being cut still carries much, and soon holds up seconds.
 type Width struct {
 	widths []int
 	rate   estimate.Rate
 	// carried has the bytes a second of each narrower width, when that was too little.
 	carried []float64
-	// clearAt is when nothing last waited, and neededAt when the next narrower width would last have been half full.
-	clearAt, neededAt time.Duration
+	// waitedAt is when payloads last waited, and flowedAt when they last did not.
+	waitedAt, flowedAt time.Duration
+	// neededAt is when the next narrower width would last have been half full.
+	neededAt time.Duration
 	// judgeAt is when the present width must have proved itself, or 0 once it has.
 	judgeAt time.Duration
 	// The next try is not before retryAt, which was set retryAfter ahead.
@@ -48,6 +55,8 @@ func NewWidth(widths ...int) Width { return Width{widths: widths} }
 type Usage struct {
 	// Waiting says that payloads wait for all its connections.
 	Waiting bool
+	// Clear says that one has just met no queue on the line.
+	Clear bool
 	// CarriedBytes counts from the last look.
 	CarriedBytes uint64
 	// DialTime is how long a connection takes to open.
@@ -70,14 +79,20 @@ func (w *Width) Observe(now time.Duration, u Usage) {
 	if rate > narrower/2 {
 		w.neededAt = now
 	}
-	if !u.Waiting {
-		w.clearAt = max(w.clearAt, now)
+	recovered := u.Clear && now-w.waitedAt < span
+	if u.Waiting {
+		w.waitedAt = now
 	}
-	waited, busy := now-w.clearAt >= span, int(rate*span.Seconds()/leastCarriedBytes)
+	if !u.Waiting || w.flowedAt == 0 {
+		w.flowedAt = max(w.flowedAt, now)
+	}
+	waited, busy := now-w.flowedAt >= span, int(rate*span.Seconds()/leastCarriedBytes)
 	switch {
 	case w.Connections() == 0:
-		for u.Waiting && w.mayWiden(busy) && w.widths[len(w.carried)+1] <= mostUntried {
-			w.carried, w.neededAt, w.clearAt = append(w.carried, rate), now, now+u.DialTime+span
+		full := u.Waiting && rate*u.DialTime.Seconds() > nearlyFullBytes
+		narrow := recovered || full || now-w.flowedAt >= unexplainedSpans*span
+		for narrow && w.mayWiden(busy) && w.widths[len(w.carried)+1] <= mostUntried {
+			w.carried, w.neededAt, w.flowedAt = append(w.carried, rate), now, now+u.DialTime+span
 		}
 	case now < w.judgeAt:
 	case w.judgeAt > 0 && waited && rate < widthGain*narrower:

@@ -1,6 +1,7 @@
 package flow_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -55,15 +56,29 @@ func TestWidthIsNoCureForAFullLine(t *testing.T) {
 	}
 }
 
-func TestASharedConnectionIsLeftAtTheFirstWaitForAsManyAsItCouldKeepBusy(t *testing.T) {
-	for rate, want := range map[float64]int{0.05: 0, 0.2: 4, 4: 16} {
-		p := path{Width: flow.NewWidth(0, 4, 16, 48), each: 10, line: 250}
-		if p.offer(rate, 5*time.Second); p.most > 0 {
-			t.Errorf("%d connections for %v MB/s, while nothing waited", p.most, rate)
+func TestASharedConnectionIsLeftOnceAWaitProvesItsOwn(t *testing.T) {
+	const dialTime, look = 300 * time.Millisecond, 50 * time.Millisecond
+	waits, flows := flow.Usage{Waiting: true}, flow.Usage{Clear: true}
+	for name, c := range map[string]struct {
+		rate  float64
+		looks []flow.Usage
+		want  int
+	}{
+		"nothing waits":               {4e6, []flow.Usage{flows, flows}, 0},
+		"a line begins to fill":       {4e6, []flow.Usage{waits, waits, waits}, 0},
+		"a packet is lost":            {4e6, []flow.Usage{waits, flows}, 16},
+		"one of a few is lost":        {2e5, []flow.Usage{waits, flows}, 4},
+		"one of very few is lost":     {2e4, []flow.Usage{waits, flows}, 0},
+		"the connection is full":      {2e7, []flow.Usage{waits}, 16},
+		"a wait goes on for a second": {4e6, slices.Repeat([]flow.Usage{waits}, 20), 16},
+	} {
+		w := flow.NewWidth(0, 4, 16, 48)
+		for i, u := range append(slices.Repeat([]flow.Usage{flows}, 40), c.looks...) {
+			u.CarriedBytes, u.DialTime = uint64(c.rate*look.Seconds()), dialTime
+			w.Observe(time.Hour+time.Duration(i)*look, u)
 		}
-		p.each = rate / 2
-		if p.offer(rate, 10*time.Millisecond); p.Connections() != want {
-			t.Errorf("%d connections for %v MB/s", p.Connections(), rate)
+		if w.Connections() != c.want {
+			t.Errorf("%s: %d connections", name, w.Connections())
 		}
 	}
 }

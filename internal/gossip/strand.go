@@ -99,27 +99,38 @@ func (m *Machine) onStrandMessage(p *Peer, s *strand, message Message) {
 	}
 }
 
-// takeInTurn takes a piece that has come, or keeps it until those before it have. On a strand, only the wait
-// for its first bytes counts as a queue: the rest go at the pace of one connection, and the link has others.
-func (m *Machine) takeInTurn(p *Peer, conn Conn, envelope Envelope, piece Piece, arriving time.Duration) {
-	sent := envelope.Sent
+// noteArrival returns the queue that a piece met. On a strand, that is only the wait for its first bytes:
+// the rest go at the pace of one connection, and the link has others.
+func (m *Machine) noteArrival(p *Peer, conn Conn, envelope Envelope, bytes int, arriving time.Duration) time.Duration {
+	queue := m.queueOf(p, envelope.Sent)
+	p.HeadQueue = max(queue-arriving, 0)
 	if conn != p.conn {
-		sent += arriving
+		queue = p.HeadQueue
 		p.slowest.raise(m.Now, float64(min(arriving, maxLag)))
 		m.out.Send(conn, &Receipt{})
 	}
-	a := arrival{envelope, piece, m.Now, m.queueOf(p, sent)}
-	p.TakenBytes, p.Late = p.TakenBytes+piece.Size, envelope.Waited+a.queue-envelope.Longer
+	if p.TakenBytes == 0 {
+		p.Late = 0
+	}
+	if m.hostDelay() <= shortHost { // or else more connections would only be more work
+		p.Late = max(p.Late, envelope.Waited+queue-envelope.Longer)
+	}
+	p.TakenBytes += bytes
+	return queue
+}
+
+// takeInTurn takes a piece that has come, or keeps it until those before it have.
+func (m *Machine) takeInTurn(p *Peer, a arrival) {
 	if len(p.strands) == 0 {
-		p.taken = envelope.Sequence
+		p.taken = a.envelope.Sequence
 		m.takeOrRelease(p, a)
 		return
 	}
-	i, _ := slices.BinarySearchFunc(p.early, envelope.Sequence, func(a arrival, sequence uint64) int {
+	i, _ := slices.BinarySearchFunc(p.early, a.envelope.Sequence, func(a arrival, sequence uint64) int {
 		return cmp.Compare(a.envelope.Sequence, sequence)
 	})
 	p.early = slices.Insert(p.early, i, a)
-	m.countEarly(p, piece.cost())
+	m.countEarly(p, a.piece.cost())
 	for len(p.early) > 0 && (p.early[0].envelope.Sequence <= p.taken+1 || len(p.early) > maxEarlyPieces) {
 		m.takeOrRelease(p, m.nextEarly(p))
 	}

@@ -146,12 +146,14 @@ func (e *end) drain() {
 		e.departs = max(e.departs, from.up.book(f.Now(), fr.bytes), link.book(f.Now(), fr.bytes), to.down.book(f.Now(), fr.bytes),
 			f.bookShared(from, to, fr.bytes))
 		delay := f.delay(from, to)
-		var tail time.Duration // by how much its last bytes trail its first
+		// Its last bytes trail its first by tail.
+		narrowest := max(from.up.nanosPerByte, link.nanosPerByte, to.down.nanosPerByte)
+		tail := time.Duration(narrowest * float64(max(fr.bytes-recordBytes, 0)))
 		if link.Cubic {
 			path := cubic.Path{RoundTrip: 2 * delay, Loss: link.LossPercent / 100, Draw: f.random.Float64}
 			head := e.window.Send(e.departs, min(fr.bytes, recordBytes), path)
 			e.departs = e.window.Send(head, max(fr.bytes-recordBytes, 0), path)
-			tail = e.departs - head
+			tail += e.departs - head
 		}
 		arrives := e.departs + delay + handling + handlingPerKiB*time.Duration(fr.bytes>>10)
 		if link.Jitter > 0 {

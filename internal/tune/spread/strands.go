@@ -33,6 +33,7 @@ func (*Policy) Strands(v *gossip.View, from *gossip.Peer) int {
 	}
 	from.Width.Observe(v.Now, flow.Usage{
 		Waiting:      from.Late > max(from.Distance*3/4, leastLate),
+		Clear:        from.TakenBytes > 0 && from.HeadQueue < max(from.Distance/8, historyQueue),
 		CarriedBytes: uint64(from.TakenBytes),
 		DialTime:     dialTrips * from.Distance,
 	})
@@ -41,7 +42,9 @@ func (*Policy) Strands(v *gossip.View, from *gossip.Peer) int {
 
 // isLong reports a link that may get strands. Inside a zone, a late piece is nearly always a full line or a busy
 // host, to which the handshakes would add. So there a loss must cost more than those do.
-func isLong(p *gossip.Peer) bool { return p.Distance >= leastLate || (p.Far && p.Distance >= leastWideTrip) }
+func isLong(p *gossip.Peer) bool {
+	return p.Distance >= leastLate || (p.Far && p.Distance >= leastWideTrip)
+}
 
 // firstWindow is twice as large on a link with strands, which has to make up the time that they took to open.
 func firstWindow(v *gossip.View, to *gossip.Peer, lanes int) int {
