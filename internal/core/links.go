@@ -15,20 +15,19 @@ import (
 	"tidewater.example/tidewater/internal/paxos"
 	"tidewater.example/tidewater/internal/record"
 	"tidewater.example/tidewater/internal/transport"
-	"tidewater.example/tidewater/internal/tune/agree"
 )
 
 const (
 	// Payloads are dealt over several connections, so that a lost packet holds up
 	// few of them. Without BBR a loss also cuts a connection's rate, which takes
-	// more of them to make up. agree.Width adds to these where they are too few.
-	leastWidth, leastWidthWithoutBBR = 4, 16
+	// more of them to make up. flow.Width adds to these where they are too few.
+	leastWidth, leastWidthWithoutBBR, mostWidth = 4, 16, 32
 	// queueBytes is what may wait on one connection. Anything more is better fetched from
 	// another core than sent late.
 	queueBytes = 6 << 20
 	// maxInbound is how many connections one peer may hold open here. Past it
 	// the oldest goes, which as a rule is left over from a cut.
-	maxInbound = 3 * (1 + agree.MaxWidth)
+	maxInbound = 3 * (1 + mostWidth)
 )
 
 // links are the connections between this core and the others. Each carries
@@ -44,13 +43,13 @@ type links struct {
 
 func newLinks(n *node.Node, deliver func(identity.Peer, paxos.Message), answer func(paxos.Seating) (paxos.Seating, bool)) *links {
 	l := &links{node: n, deliver: deliver, answer: answer}
-	width := leastWidth
+	widths := []int{leastWidth, 2 * leastWidth, leastWidthWithoutBBR, mostWidth}
 	if !transport.BBR() {
-		width = leastWidthWithoutBBR
+		widths = []int{leastWidthWithoutBBR, mostWidth}
 	}
 	for c := range record.Core(record.MaxCores) {
 		if c != n.Credentials().Self().Core {
-			l.peers[c] = newPeer(n, c, width, l.read)
+			l.peers[c] = newPeer(n, c, widths, l.read)
 			l.others |= paxos.Only(c)
 		}
 	}

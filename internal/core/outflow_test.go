@@ -58,7 +58,7 @@ func TestASlowConnectionIsKeptAndItsBatchIsNotSentAgainUntilItIsStuck(t *testing
 	}
 	t.Cleanup(conn.Close)
 
-	p, payload := newPeer(nil, 1, leastWidth, nil), make([]byte, 1<<20)
+	p, payload := newPeer(nil, 1, []int{leastWidth}, nil), make([]byte, 1<<20)
 	p.payload[0].conn.Store(conn)
 	send := func(seq uint64, again bool) (copies int) {
 		p.sendPayload(paxos.Send{Message: paxos.Batch{Batch: record.Batch{ID: record.BatchID{Seq: seq}}}, Again: again}, nil, payload)

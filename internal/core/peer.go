@@ -11,12 +11,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tidewater.example/tidewater/internal/flow"
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/node"
 	"tidewater.example/tidewater/internal/record"
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/transport"
-	"tidewater.example/tidewater/internal/tune/agree"
 	"tidewater.example/tidewater/internal/wake"
 )
 
@@ -49,7 +49,7 @@ type peer struct {
 	moved   wake.Signal
 	control *socket
 	// The first inUse of the payload sockets are kept open.
-	payload [agree.MaxWidth]*socket
+	payload [mostWidth]*socket
 	inUse   atomic.Int32
 	// dialTime is how long the last connection took to open.
 	dialTime atomic.Int64
@@ -60,7 +60,7 @@ type peer struct {
 
 	// These belong to watch. heardAt is when the peer last heard this core, and
 	// replacedAt when stuckDoublings last rose.
-	width               *agree.Width
+	width               flow.Width
 	stuckDoublings      int
 	heardAt, replacedAt time.Duration
 
@@ -113,12 +113,12 @@ type socket struct {
 	outflow  outflow
 }
 
-func newPeer(n *node.Node, place record.Core, width int, read func(*transport.Conn, bool) error) *peer {
-	p := &peer{node: n, read: read, place: place, moved: wake.New(), control: &socket{protocol: node.Control, retry: wake.New()}, width: agree.NewWidth(width)}
+func newPeer(n *node.Node, place record.Core, widths []int, read func(*transport.Conn, bool) error) *peer {
+	p := &peer{node: n, read: read, place: place, moved: wake.New(), control: &socket{protocol: node.Control, retry: wake.New()}, width: flow.NewWidth(widths...)}
 	for i := range p.payload {
 		p.payload[i] = &socket{protocol: node.Payload, number: i, retry: wake.New()}
 	}
-	p.inUse.Store(int32(width))
+	p.inUse.Store(int32(widths[0]))
 	p.target.Store(&target{})
 	return p
 }

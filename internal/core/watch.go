@@ -4,9 +4,9 @@ import (
 	"errors"
 	"time"
 
+	"tidewater.example/tidewater/internal/flow"
 	"tidewater.example/tidewater/internal/paxos"
 	"tidewater.example/tidewater/internal/stream"
-	"tidewater.example/tidewater/internal/tune/agree"
 )
 
 // After a cut TCP may wait as long again before it retries. So a connection
@@ -28,7 +28,9 @@ func (l *links) watch(v *paxos.View) {
 		gone := v.Me().Opinion.Gone.Has(c)
 		usage := p.watch(v.Now, !gone && !v.Peers[c].Opinion.Deaf.Has(v.Self))
 		usage.Waiting = usage.Waiting && !gone
-		if width := int32(p.width.Observe(v.Now, usage)); p.inUse.Swap(width) != width {
+		p.width.Observe(v.Now, usage)
+		if width := int32(p.width.Connections()); width != p.inUse.Load() {
+			p.inUse.Store(width)
 			p.prompt()
 		}
 	}
@@ -37,14 +39,14 @@ func (l *links) watch(v *paxos.View) {
 // watch replaces connections that are stuck, and closes those no longer in use.
 // heard says whether the peer reports hearing this core directly; now stands
 // still while this core is stalled.
-func (p *peer) watch(now time.Duration, heard bool) agree.Usage {
+func (p *peer) watch(now time.Duration, heard bool) flow.Usage {
 	if now-p.replacedAt > 2*minStuckFor<<mostStuckDoublings {
 		p.stuckDoublings = 0
 	}
 	if heard {
 		p.heardAt = now
 	}
-	usage, idle := agree.Usage{DialTime: time.Duration(p.dialTime.Load())}, false
+	usage, idle := flow.Usage{DialTime: time.Duration(p.dialTime.Load())}, false
 	patience := max(minStuckFor, stuckDials*usage.DialTime)
 	for s := range p.sockets() {
 		conn := s.conn.Load()
@@ -68,7 +70,7 @@ func (p *peer) watch(now time.Duration, heard bool) agree.Usage {
 		case !p.uses(s) && !queued:
 			conn.Close()
 		case s != p.control:
-			usage.SentBytes += sent - s.sent
+			usage.CarriedBytes += sent - s.sent
 			usage.Waiting, idle = true, idle || !queued
 		}
 		s.sent = sent
