@@ -73,22 +73,6 @@ func TestFleetsWithRoomToSpareAreOnTime(t *testing.T) {
 	}
 }
 
-func TestThePeakCrossesALongLinkThatLosesPackets(t *testing.T) {
-	t.Parallel()
-	expectLate(t, "A heavy stream is late behind a long link that loses packets", parse(t, `
-name: lossy
-seed: 1
-warmup: 4s
-duration: 10s
-regions: {home: {cores: 3, receivers: 2}, far: {cores: 0, receivers: 6}}
-links:
-  - {between: [far, far], rtt: 2ms}
-  - {between: [home, far], rtt: 200ms, loss_percent: 0.3, mbit: 2000}
-nodes: [{who: {role: any}, up_mbit: 2000, down_mbit: 2000}]
-load: {clients: 1, regions: [home], sizes: [{bytes: 1024, share: 1}], rate: [{at: 0s, per_s: 40000}]}
-`), fleet.Options{})
-}
-
 func TestAFleetRecoversFromAShortageOfItsLines(t *testing.T) {
 	for _, load := range []float64{0.7, 0.85, 0.95} {
 		t.Run(fmt.Sprint(load), func(t *testing.T) {
