@@ -207,7 +207,7 @@ func (m *Machine) slowness(l *lane) time.Duration {
 	for i := range l.track.lanes {
 		best = max(best, m.pace(&l.track.lanes[i]))
 	}
-	if owed < m.slack(p) || m.choked(l.track) && driftApart*m.pace(l) > best && !m.trails(l) {
+	if owed < m.slack(p) || m.widens(p) || (m.choked(l.track) && driftApart*m.pace(l) > best && !m.trails(l)) {
 		owed = 0
 	}
 	if p.Source && m.parentRoute(l).Fed || m.holds(p, l) && max(p.statusAt, p.queueAt) > l.dueAt {

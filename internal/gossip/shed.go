@@ -29,7 +29,10 @@ func (m *Machine) shed() {
 	feeds, excess := m.uplink.feeds, m.Load-limit
 	var slow, wanted [Lanes]bool
 	for l := range m.allLanes {
-		if l.parent != nil && (l.debt.owed > m.slack(l.parent.peer) && !m.isBehind(l.cursor) || m.losing(l)) {
+		if l.parent == nil || m.widens(l.parent.peer) {
+			continue
+		}
+		if (l.debt.owed > m.slack(l.parent.peer) && !m.isBehind(l.cursor)) || m.losing(l) {
 			slow[l.number] = true
 			if m.atOwnLimit(l) && !m.isBehind(l.cursor) { // it will only get worse
 				excess = m.Load

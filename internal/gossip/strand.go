@@ -17,6 +17,8 @@ const (
 	MaxStrands, maxNodeStrands = 48, 1024
 	// strandsSettle is how long after a strand was dialed or came up their number is left as it is.
 	strandsSettle = 4 * time.Second
+	// It takes widenTrips round trips until new strands are open, and carry what they can.
+	widenTrips = 10
 	// maxEarlyBytes bounds the pieces of all links that wait for one before them. Past that, the link
 	// that has the most waits no longer. maxEarlyPieces bounds those of one link.
 	maxEarlyBytes, maxEarlyPieces = MaxHeldBytes / 4, 1024
@@ -36,9 +38,9 @@ type bundle struct {
 	strands []*strand
 	// key is the link's name at this end, which only the neighbor is told, and farKey that at the other.
 	key, farKey uint64
-	// wanted is how many this end wants. Until settledAt, so many were dialed.
-	wanted, dialed int
-	settledAt      time.Duration
+	// wanted is how many this end wants, which last rose at widenedAt. Until settledAt, so many were dialed.
+	wanted, dialed       int
+	widenedAt, settledAt time.Duration
 	// sent is the Sequence of the last piece sent, and taken that of the last one taken.
 	sent, taken uint64
 	// slowest is the longest that a piece has lately taken to arrive on a strand, in nanoseconds.
@@ -112,7 +114,7 @@ func (m *Machine) noteArrival(p *Peer, conn Conn, envelope Envelope, bytes int, 
 	if p.TakenBytes == 0 {
 		p.Late = 0
 	}
-	if m.hostDelay() <= shortHost { // or else more connections would only be more work
+	if max(m.hostDelay(), m.hostWait()) <= shortHost { // or else all links are late, and more would only be more work
 		p.Late = max(p.Late, envelope.Waited+queue-envelope.Longer)
 	}
 	p.TakenBytes += bytes
@@ -179,6 +181,9 @@ func (m *Machine) strandsKept(p *Peer) int {
 // knows when they are idle.
 func (m *Machine) tendStrands(p *Peer) {
 	wanted := clamp(m.policy.Strands(&m.View, p), 0, MaxStrands)
+	if wanted > p.wanted {
+		p.widenedAt = m.Now
+	}
 	if wanted != p.wanted {
 		m.tell(p)
 	}
@@ -197,6 +202,9 @@ func (m *Machine) tendStrands(p *Peer) {
 		m.out.Dial(p.Dialed)
 	}
 }
+
+// widens reports a link whose pace says nothing yet. The next parent's would begin narrow again.
+func (m *Machine) widens(p *Peer) bool { return m.Now-p.widenedAt < widenTrips*p.Distance }
 
 // attachStrand makes a connection one of a link's strands, and says so to the other end.
 func (m *Machine) attachStrand(p *Peer, conn Conn, ready bool) {
