@@ -151,6 +151,13 @@ func (m *Machine) noteWait(wait time.Duration) {
 // this node's processor, or a longer way to it, and no neighbor's doing.
 func (m *Machine) hostWait() time.Duration { return slices.Min(m.waits[:]) }
 
+// detour returns how much longer the way to this node has become, going by its last two small messages. That
+// is no noise: taken for it, it would hide a narrow uplink for as long as the shortest round trips are remembered.
+func (m *Machine) detour() time.Duration {
+	const processorWaits = 4
+	return max(min(m.waits[1], m.waits[2])-processorWaits*m.hostDelay()-offsetMemory/driftParts, 0)
+}
+
 // sharedQueue returns the least queue that the latest pieces of other senders met.
 // What they all meet is probably in this node's own downlink.
 func (m *Machine) sharedQueue(except *Peer) (least time.Duration) {

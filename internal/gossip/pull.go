@@ -41,6 +41,9 @@ func (m *Machine) tendPull(l *lane) {
 			silentSince = max(silentSince, s.peer.queueAt)
 		}
 	}
+	if queue := m.fellowsQueue(l); queue > m.tuning.Margin { // each hop above has probably slowed down as much
+		silentSince += time.Duration(len(l.route.Path)) * queue
+	}
 	if b := m.cache.blocks[l.track.frontier]; b != nil && l.parent != nil { // a large block keeps every relay busy
 		silentSince += m.busyFor(l.parent.peer)
 	}
@@ -60,6 +63,23 @@ func (m *Machine) tendPull(l *lane) {
 	l.pulled = m.newSubscription(l, p)
 	l.pulled.credit = 1 + int64(m.StreamRate/Lanes*(m.Now-l.movedAt).Seconds())
 	m.out.Send(p.conn, &Pull{ID: l.pulled.id, Lane: l.number, From: l.cursor, Credit: l.pulled.credit})
+}
+
+// fellowsQueue returns the median queue that the latest pieces met from a lane's fellows' other parents in the zone.
+// When all lines slow down together every lane is overdue, and pulls would only add to their load.
+func (m *Machine) fellowsQueue(l *lane) time.Duration {
+	queues := make([]time.Duration, 0, Lanes)
+	for i := range l.track.lanes {
+		s := l.track.lanes[i].parent
+		if s != nil && l.parent != nil && s.peer != l.parent.peer && !s.peer.Far && m.Now-s.peer.queueAt < timeEvery {
+			queues = append(queues, s.peer.queue)
+		}
+	}
+	if len(queues) == 0 {
+		return 0
+	}
+	slices.Sort(queues)
+	return queues[len(queues)/2]
 }
 
 // lender returns whom to pull from: a relay in the zone that has room, and has

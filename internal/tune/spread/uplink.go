@@ -100,7 +100,8 @@ func (u *uplink) add(v *gossip.View, to *gossip.Peer, d gossip.Delivery) {
 
 func (u *uplink) tune(v *gossip.View, t *gossip.Tuning) {
 	carried := u.carried.PerSecond(v.Now)
-	keepsUp := carried >= keptUp*float64(v.Load)/(100*gossip.Lanes)*v.StreamRate
+	load := float64(v.Load) / (100 * gossip.Lanes) * v.StreamRate
+	keepsUp := carried >= keptUp*load
 	// One child may be slow by itself. A source keeps much of its line for agreement, so it
 	// would send away nearly all children if it took what they want for all that it can carry.
 	if len(u.pieces) >= 2 && len(u.samples) >= trainSamples && (!v.Source || !keepsUp) {
@@ -122,6 +123,9 @@ func (u *uplink) tune(v *gossip.View, t *gossip.Tuning) {
 		timed = slices.Sorted(slices.Values(u.samples))[n*2/3]
 	}
 	u.capacity = sticky(u.capacity, max(timed, carried))
+	if keepsUp && childrenMeetNoQueue(v) { // no timing is a reason to shed what it carries with ease
+		u.capacity = max(u.capacity, tolerance*min(carried, load))
+	}
 	if v.Now-u.filledAt < 4*fillFor || v.Now < u.restUntil {
 		return
 	}
@@ -134,6 +138,21 @@ func (u *uplink) tune(v *gossip.View, t *gossip.Tuning) {
 	if inDoubt || v.Now-u.filledAt >= every && v.Backlog == 0 {
 		t.FillerBytes, u.filledAt = int(bytes), v.Now
 	}
+}
+
+// childrenMeetNoQueue reports that most of them have no standing queue.
+func childrenMeetNoQueue(v *gossip.View) bool {
+	children, calm := 0, 0
+	for _, p := range v.Peers {
+		if p.Children == 0 {
+			continue
+		}
+		children++
+		if p.Window.Standing() < streamQueue {
+			calm++
+		}
+	}
+	return 2*calm > children
 }
 
 // noiseOf goes by idle links while there are any. On the others, answers wait behind pieces. If that
