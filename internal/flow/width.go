@@ -13,9 +13,6 @@ const (
 	leastCarriedBytes = 24 << 10
 	// One that carries nearlyFullBytes in that time is near the most that any window allows.
 	nearlyFullBytes = 3 << 20
-	// A wait that shows no cause is put down to the connection after so many spans. Until then, a line
-	// that has collapsed is better left than dialed over.
-	unexplainedSpans = 3
 	// A link takes up to mostUntried connections without a try.
 	mostUntried = 16
 	// widthGain is the ratio by which the next width must raise the rate.
@@ -38,8 +35,8 @@ type Width struct {
 	rate   estimate.Rate
 	// carried has the bytes a second of each narrower width, when that was too little.
 	carried []float64
-	// waitedAt is when payloads last waited, and flowedAt when they last did not.
-	waitedAt, flowedAt time.Duration
+	// flowedAt is when payloads last did not wait.
+	flowedAt time.Duration
 	// neededAt is when the next narrower width would last have been half full.
 	neededAt time.Duration
 	// judgeAt is when the present width must have proved itself, or 0 once it has.
@@ -55,8 +52,8 @@ func NewWidth(widths ...int) Width { return Width{widths: widths} }
 type Usage struct {
 	// Waiting says that payloads wait for all its connections.
 	Waiting bool
-	// Clear says that one has just met no queue on the line.
-	Clear bool
+	// HeldUp says that some have waited for a connection while the line had room.
+	HeldUp bool
 	// CarriedBytes counts from the last look.
 	CarriedBytes uint64
 	// DialTime is how long a connection takes to open.
@@ -79,19 +76,14 @@ func (w *Width) Observe(now time.Duration, u Usage) {
 	if rate > narrower/2 {
 		w.neededAt = now
 	}
-	recovered := u.Clear && now-w.waitedAt < span
-	if u.Waiting {
-		w.waitedAt = now
-	}
-	if !u.Waiting || w.flowedAt == 0 {
+	if !u.Waiting {
 		w.flowedAt = max(w.flowedAt, now)
 	}
 	waited, busy := now-w.flowedAt >= span, int(rate*span.Seconds()/leastCarriedBytes)
 	switch {
 	case w.Connections() == 0:
 		full := u.Waiting && rate*u.DialTime.Seconds() > nearlyFullBytes
-		narrow := recovered || full || now-w.flowedAt >= unexplainedSpans*span
-		for narrow && w.mayWiden(busy) && w.widths[len(w.carried)+1] <= mostUntried {
+		for (u.HeldUp || full) && w.mayWiden(busy) && w.widths[len(w.carried)+1] <= mostUntried {
 			w.carried, w.neededAt, w.flowedAt = append(w.carried, rate), now, now+u.DialTime+span
 		}
 	case now < w.judgeAt:

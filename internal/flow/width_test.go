@@ -58,19 +58,18 @@ func TestWidthIsNoCureForAFullLine(t *testing.T) {
 
 func TestASharedConnectionIsLeftOnceAWaitProvesItsOwn(t *testing.T) {
 	const dialTime, look = 300 * time.Millisecond, 50 * time.Millisecond
-	waits, flows := flow.Usage{Waiting: true}, flow.Usage{Clear: true}
+	flows, waits, heldUp := flow.Usage{}, flow.Usage{Waiting: true}, flow.Usage{HeldUp: true}
 	for name, c := range map[string]struct {
 		rate  float64
 		looks []flow.Usage
 		want  int
 	}{
-		"nothing waits":               {4e6, []flow.Usage{flows, flows}, 0},
-		"a line begins to fill":       {4e6, []flow.Usage{waits, waits, waits}, 0},
-		"a packet is lost":            {4e6, []flow.Usage{waits, flows}, 16},
-		"one of a few is lost":        {2e5, []flow.Usage{waits, flows}, 4},
-		"one of very few is lost":     {2e4, []flow.Usage{waits, flows}, 0},
-		"the connection is full":      {2e7, []flow.Usage{waits}, 16},
-		"a wait goes on for a second": {4e6, slices.Repeat([]flow.Usage{waits}, 20), 16},
+		"nothing waits":           {4e6, []flow.Usage{flows, flows}, 0},
+		"a packet is lost":        {4e6, []flow.Usage{heldUp}, 16},
+		"one of a few is lost":    {2e5, []flow.Usage{heldUp}, 4},
+		"one of very few is lost": {2e4, []flow.Usage{heldUp}, 0},
+		"the connection is full":  {2e7, []flow.Usage{waits}, 16},
+		"the line is full":        {4e6, slices.Repeat([]flow.Usage{waits}, 100), 0},
 	} {
 		w := flow.NewWidth(0, 4, 16, 48)
 		for i, u := range append(slices.Repeat([]flow.Usage{flows}, 40), c.looks...) {

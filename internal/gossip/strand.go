@@ -19,6 +19,8 @@ const (
 	strandsSettle = 4 * time.Second
 	// It takes widenTrips round trips until new strands are open, and carry what they can.
 	widenTrips = 10
+	// Pieces are bunched if they come at bunchFactor times the rate of the whole stream.
+	bunchFactor = 8
 	// maxEarlyBytes bounds the pieces of all links that wait for one before them. Past that, the link
 	// that has the most waits no longer. maxEarlyPieces bounds those of one link.
 	maxEarlyBytes, maxEarlyPieces = MaxHeldBytes / 4, 1024
@@ -43,6 +45,8 @@ type bundle struct {
 	widenedAt, settledAt time.Duration
 	// sent is the Sequence of the last piece sent, and taken that of the last one taken.
 	sent, taken uint64
+	// arrivedAt is when the latest piece came, on the driver's clock.
+	arrivedAt time.Duration
 	// slowest is the longest that a piece has lately taken to arrive on a strand, in nanoseconds.
 	slowest fading
 	// early wait for one before them, and cost earlyBytes.
@@ -105,19 +109,21 @@ func (m *Machine) onStrandMessage(p *Peer, s *strand, message Message) {
 // the rest go at the pace of one connection, and the link has others.
 func (m *Machine) noteArrival(p *Peer, conn Conn, envelope Envelope, bytes int, arriving time.Duration) time.Duration {
 	queue := m.queueOf(p, envelope.Sent)
-	p.HeadQueue = max(queue-arriving, 0)
 	if conn != p.conn {
-		queue = p.HeadQueue
+		queue = max(queue-arriving, 0)
 		p.slowest.raise(m.Now, float64(min(arriving, maxLag)))
 		m.out.Send(conn, &Receipt{})
 	}
-	if p.TakenBytes == 0 {
-		p.Late = 0
+	p.TakenBytes, p.Late = p.TakenBytes+bytes, envelope.Waited+queue-envelope.Longer
+	gap := m.wall - p.arrivedAt
+	bunched := bunchFactor*gap.Seconds()*max(float64(envelope.Rate), m.IntakeRate) < float64(bytes)
+	if bunched && m.wall-queue > m.wokeAt {
+		p.HeldUp = max(p.HeldUp, queue-envelope.Longer)
 	}
-	if max(m.hostDelay(), m.hostWait()) <= shortHost { // or else all links are late, and more would only be more work
-		p.Late = max(p.Late, envelope.Waited+queue-envelope.Longer)
+	if max(m.hostDelay(), m.hostWait()) > shortHost { // all links are late, and more would only be more work
+		p.Late, p.HeldUp = 0, 0
 	}
-	p.TakenBytes += bytes
+	p.arrivedAt = m.wall
 	return queue
 }
 
@@ -187,7 +193,7 @@ func (m *Machine) tendStrands(p *Peer) {
 	if wanted != p.wanted {
 		m.tell(p)
 	}
-	p.wanted, p.TakenBytes = wanted, 0
+	p.wanted, p.TakenBytes, p.HeldUp = wanted, 0, 0
 	for last := len(p.strands) - 1; last >= m.strandsKept(p) && m.Now-p.pieceAt > strandsSettle; last-- {
 		if s := p.strands[last]; s.bytes == 0 {
 			m.out.Close(s.conn)

@@ -2,7 +2,7 @@ package spread
 
 // The strands give a long link as many connections as raise its rate.
 //
-// Signal: a parent's pieces come a round trip late, because a packet was lost or they waited for a window.
+// Signal: a parent's pieces come late and in a bunch, or late on a connection that is nearly full.
 // The child sees that first, and the parent's word would wait behind those pieces.
 // Action: the child asks for the next number of strands, and keeps them as its flow.Width says.
 // Bound: gossip.MaxStrands. The window is the link's, so more connections take no more of a full line.
@@ -33,7 +33,7 @@ func (*Policy) Strands(v *gossip.View, from *gossip.Peer) int {
 	}
 	from.Width.Observe(v.Now, flow.Usage{
 		Waiting:      from.Late > max(from.Distance*3/4, leastLate),
-		Clear:        from.TakenBytes > 0 && from.HeadQueue < max(from.Distance/8, historyQueue),
+		HeldUp:       from.HeldUp > from.Distance/2,
 		CarriedBytes: uint64(from.TakenBytes),
 		DialTime:     dialTrips * from.Distance,
 	})
