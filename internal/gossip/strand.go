@@ -30,10 +30,11 @@ const (
 type strand struct {
 	conn  Conn
 	ready bool
-	// sizes are those of the pieces that await its Receipts, and bytes is their sum.
-	sizes []int
-	bytes int
+	// These count the bytes of its pieces: those sent, those of them that a Receipt has covered, and those taken.
+	sent, confirmed, taken uint64
 }
+
+func (s *strand) underWay() uint64 { return s.sent - s.confirmed }
 
 // bundle is what a link needs to run on strands.
 type bundle struct {
@@ -80,13 +81,14 @@ func (p *Peer) MostUnackedBytes() int {
 func (m *Machine) deal(p *Peer, envelope Envelope, piece Piece) {
 	var best *strand
 	for _, s := range p.strands[:m.strandsKept(p)] {
-		if s.ready && (best == nil || s.bytes < best.bytes) {
+		if s.ready && (best == nil || s.underWay() < best.underWay()) {
 			best = s
 		}
 	}
 	conn := p.conn
 	if best != nil {
-		conn, best.sizes, best.bytes = best.conn, append(best.sizes, piece.Size), best.bytes+piece.Size
+		conn = best.conn
+		best.sent += uint64(piece.Size)
 	}
 	p.sent++
 	envelope.Sequence = p.sent
@@ -99,9 +101,7 @@ func (m *Machine) onStrandMessage(p *Peer, s *strand, message Message) {
 	case *Hello:
 		s.ready = s.ready || message.Strand == p.key
 	case *Receipt:
-		if len(s.sizes) > 0 {
-			s.bytes -= pop(&s.sizes)
-		}
+		s.confirmed = min(message.Bytes, s.sent)
 	}
 }
 
@@ -109,10 +109,15 @@ func (m *Machine) onStrandMessage(p *Peer, s *strand, message Message) {
 // the rest go at the pace of one connection, and the link has others.
 func (m *Machine) noteArrival(p *Peer, conn Conn, envelope Envelope, bytes int, arriving time.Duration) time.Duration {
 	queue := m.queueOf(p, envelope.Sent)
+	busy := max(m.hostDelay(), m.hostWait()) > shortHost // so all links are late, and it has no time to spare
 	if conn != p.conn {
 		queue = max(queue-arriving, 0)
 		p.slowest.raise(m.Now, float64(min(arriving, maxLag)))
-		m.out.Send(conn, &Receipt{})
+		s := p.strands[p.strandOf(conn)]
+		s.taken += uint64(bytes)
+		if !busy {
+			m.out.Send(conn, &Receipt{Bytes: s.taken})
+		}
 	}
 	p.TakenBytes, p.Late = p.TakenBytes+bytes, envelope.Waited+queue-envelope.Longer
 	gap := m.wall - p.arrivedAt
@@ -120,7 +125,7 @@ func (m *Machine) noteArrival(p *Peer, conn Conn, envelope Envelope, bytes int, 
 	if bunched && m.wall-queue > m.wokeAt {
 		p.HeldUp = max(p.HeldUp, queue-envelope.Longer)
 	}
-	if max(m.hostDelay(), m.hostWait()) > shortHost { // all links are late, and more would only be more work
+	if busy {
 		p.Late, p.HeldUp = 0, 0
 	}
 	p.arrivedAt = m.wall
@@ -195,7 +200,7 @@ func (m *Machine) tendStrands(p *Peer) {
 	}
 	p.wanted, p.TakenBytes, p.HeldUp = wanted, 0, 0
 	for last := len(p.strands) - 1; last >= m.strandsKept(p) && m.Now-p.pieceAt > strandsSettle; last-- {
-		if s := p.strands[last]; s.bytes == 0 {
+		if s := p.strands[last]; s.underWay() == 0 {
 			m.out.Close(s.conn)
 			m.strandClosed(p, s.conn)
 		}
@@ -240,7 +245,7 @@ func (m *Machine) strandLost(p *Peer) bool {
 // strandClosed goes on without a strand, unless a piece may have been lost with it.
 func (m *Machine) strandClosed(p *Peer, conn Conn) {
 	i := p.strandOf(conn)
-	busy := p.strands[i].bytes > 0
+	busy := p.strands[i].underWay() > 0
 	delete(m.conns, conn)
 	p.strands = slices.Delete(p.strands, i, i+1)
 	if busy {

@@ -45,10 +45,3 @@ func (*Policy) Strands(v *gossip.View, from *gossip.Peer) int {
 func isLong(p *gossip.Peer) bool {
 	return p.Distance >= leastLate || (p.Far && p.Distance >= leastWideTrip)
 }
-
-// firstWindow is twice as large on a link with strands, which has to make up the time that they took to open.
-func firstWindow(v *gossip.View, to *gossip.Peer, lanes int) int {
-	most := to.MostUnackedBytes()
-	trips := firstTrips * float64(min(most/gossip.MaxUnackedBytes, 2))
-	return int(min(trips*to.Distance.Seconds()*v.StreamRate*float64(lanes)/gossip.Lanes, float64(most)))
-}
