@@ -19,8 +19,9 @@ const (
 	strandsSettle = 4 * time.Second
 	// It takes widenTrips round trips until new strands are open, and carry what they can.
 	widenTrips = 10
-	// Pieces are bunched if they come at bunchFactor times the rate of the whole stream.
-	bunchFactor = 8
+	// Pieces are bunched if they come faster than from any line that they could fill: at bunchFactor times
+	// the rate of the whole stream, and at leastBunchRate bytes a second.
+	bunchFactor, leastBunchRate = 8, 25e6
 	// maxEarlyBytes bounds the pieces of all links that wait for one before them. Past that, the link
 	// that has the most waits no longer. maxEarlyPieces bounds those of one link.
 	maxEarlyBytes, maxEarlyPieces = MaxHeldBytes / 4, 1024
@@ -121,7 +122,8 @@ func (m *Machine) noteArrival(p *Peer, conn Conn, envelope Envelope, bytes int, 
 	}
 	p.TakenBytes, p.Late = p.TakenBytes+bytes, envelope.Waited+queue-envelope.Longer
 	gap := m.wall - p.arrivedAt
-	bunched := bunchFactor*gap.Seconds()*max(float64(envelope.Rate), m.IntakeRate) < float64(bytes)
+	bunchRate := max(bunchFactor*max(float64(envelope.Rate), m.IntakeRate), leastBunchRate)
+	bunched := float64(bytes) > bunchRate*gap.Seconds()
 	if bunched && m.wall-queue > m.wokeAt {
 		p.HeldUp = max(p.HeldUp, queue-envelope.Longer)
 	}
