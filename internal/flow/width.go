@@ -28,7 +28,7 @@ const (
 // Signal: payloads wait for the link. Action: it takes the next width, and keeps that if the link got
 // faster. It settles because a full line gets no faster, and is then tried ever less often.
 //
-// At a width of 0, payloads share a connection with all else. That ends with no try, as soon as a wait
+// At a width of 0, payloads share a connection with all else. That ends with no try once a wait
 // proves to be the connection's: a window that is being cut still carries much, and soon holds up seconds.
 type Width struct {
 	widths []int
@@ -80,10 +80,12 @@ func (w *Width) Observe(now time.Duration, u Usage) {
 		w.flowedAt = max(w.flowedAt, now)
 	}
 	waited, busy := now-w.flowedAt >= span, int(rate*span.Seconds()/leastCarriedBytes)
+	if w.Connections() == 0 { // a full line is no reason to begin
+		waited = u.Waiting && rate*u.DialTime.Seconds() > nearlyFullBytes
+	}
 	switch {
-	case w.Connections() == 0:
-		full := u.Waiting && rate*u.DialTime.Seconds() > nearlyFullBytes
-		for (u.HeldUp || full) && w.mayWiden(busy) && w.widths[len(w.carried)+1] <= mostUntried {
+	case u.HeldUp && w.Connections() == 0:
+		for w.mayWiden(busy) && w.widths[len(w.carried)+1] <= mostUntried {
 			w.carried, w.neededAt, w.flowedAt = append(w.carried, rate), now, now+u.DialTime+span
 		}
 	case now < w.judgeAt:

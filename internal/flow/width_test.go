@@ -68,7 +68,7 @@ func TestASharedConnectionIsLeftOnceAWaitProvesItsOwn(t *testing.T) {
 		"a packet is lost":        {4e6, []flow.Usage{heldUp}, 16},
 		"one of a few is lost":    {2e5, []flow.Usage{heldUp}, 4},
 		"one of very few is lost": {2e4, []flow.Usage{heldUp}, 0},
-		"the connection is full":  {2e7, []flow.Usage{waits}, 16},
+		"the connection is full":  {2e7, []flow.Usage{waits}, 4},
 		"the line is full":        {4e6, slices.Repeat([]flow.Usage{waits}, 100), 0},
 	} {
 		w := flow.NewWidth(0, 4, 16, 48)

@@ -28,7 +28,7 @@ func TestThePeakCrossesALongLinkThatLosesPackets(t *testing.T) {
 
 func TestARegionWithoutBBRIsOnTimeBehindALinkThatLosesPackets(t *testing.T) {
 	t.Parallel()
-	s := parse(t, fmt.Sprintf(lossy, "rtt: 70ms, loss_percent: 0.2, cubic: true", 4000))
+	s := parse(t, fmt.Sprintf(lossy, "rtt: 70ms, loss_percent: 0.2, cubic: true", 8000))
 	for ; s.Seed <= 4; s.Seed++ {
 		expectOnTime(t, s, fleet.Options{})
 	}

@@ -19,6 +19,8 @@ const (
 	leastWideTrip = 10 * time.Millisecond
 	// leastLate is more than the queue that the window keeps up on any full line.
 	leastLate = 50 * time.Millisecond
+	// Without a bunch, the first strands wait for a backlog of firstLate. By then a host that has slowed down shows.
+	firstLate = 500 * time.Millisecond
 	// A connection takes dialTrips round trips to open.
 	dialTrips = 3
 )
@@ -31,8 +33,12 @@ func (*Policy) Strands(v *gossip.View, from *gossip.Peer) int {
 		}
 		from.Width = new(flow.NewWidth(0, 4, 16, gossip.MaxStrands))
 	}
+	late := max(from.Distance*3/4, leastLate)
+	if from.Width.Connections() == 0 {
+		late = firstLate
+	}
 	from.Width.Observe(v.Now, flow.Usage{
-		Waiting:      from.Late > max(from.Distance*3/4, leastLate),
+		Waiting:      from.Late > late,
 		HeldUp:       from.HeldUp > from.Distance/2,
 		CarriedBytes: uint64(from.TakenBytes),
 		DialTime:     dialTrips * from.Distance,

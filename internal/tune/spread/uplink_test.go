@@ -159,3 +159,22 @@ func TestASourceTakesSlowPiecesForItsOwnOnlyIfItFallsBehindAlone(t *testing.T) {
 		}
 	}
 }
+
+func TestAnUplinkThatCarriesItsLoadWithNoQueueShedsNone(t *testing.T) {
+	for _, queue := range []time.Duration{0, 100 * time.Millisecond} {
+		r := newRelay(typicalUplink / 2)
+		r.run(typicalUplink/2, 3*time.Second) // it is timed too low
+		r.view.Load = 2 * 100 * gossip.Lanes
+		child := r.view.Peers[0]
+		child.Children = 1
+		for range 200 {
+			sample := flow.Sample{FlightBytes: 1, Queue: queue}
+			r.policy.Acked(&r.view, child, gossip.Delivery{Sample: sample, Need: gossip.Need{Subscribed: true}, Bytes: typicalUplink / 100})
+			r.tuning = r.policy.Tune(&r.view)
+			r.view.Now += 10 * time.Millisecond
+		}
+		if sheds := r.tuning.Most < r.view.Load; sheds != (queue > 0) {
+			t.Errorf("with a queue of %v, its limit is %d for a load of %d", queue, r.tuning.Most, r.view.Load)
+		}
+	}
+}
