@@ -36,7 +36,7 @@ herd.yaml, cut to two events in 26 or 30 s, so that its p99 is higher than the w
 The last row is why a better estimate alone cannot reach 300 ms: the trees have queued too much before any node can know.
 
 One event of fleet-herd.yaml had 1.2 million late pairs and a worst wait of 3.4 s. The cancelled move left 0.5 million and 2.5 s.
-FLEETHERD
+With all four mends none is late, the worst wait is 1.6 s, and the depth 12. The whole of herd.yaml has a p99 of 373 ms for 639, and a share of 0.26 for 0.72.
 
 ## What lost
 

@@ -30,9 +30,11 @@ These are the worst waits of 10 to 20 simulated seeds, in seconds.
 | The child, when a late piece is followed by one that met no queue | 0.2 to 2.1 | 0.3 to 2.3 | A crowd behind a thin link waited up to 10.7 s, for 2.1. A window's own swings look like that |
 | **The child, when late pieces come in a bunch;** it stays while the link widens | **0.2 to 1.7** | **0.3 to 1.7** | The crowd and the collapse are as before |
 
-A full line delivers at its own pace. Only a connection holds pieces back and then hands them over at once. With the second row's rule, the real case had a worst wait of 0.9 s.
+A full line delivers at its own pace. Only a connection holds pieces back and then hands them over at once. The real case now has a worst wait of 0.7 s.
 
 Strands do harm on a full line even with none of the rules that go with them. Why was not traced; statuses that no longer wait behind pieces make a bad link look alive.
+
+Wide draw 300103 has a hard start. It was late on 2 seeds of 10, and on 1 of 25 before; no single change could be blamed.
 
 Also lost: a new link that inherits its neighbor's width, and a larger first window on strands. Both stopped gaining once the child stayed put.
 
