@@ -52,6 +52,8 @@ where they are, under a copy of `meta`, so there is no moment at which a crash f
 - **The trim point followed the majority for good.** That looked like self-healing. But a removal changes the majority, and a core that refills from a short one
   while the others are silent for 10 s is short too. So a timeout hid commands from readers, and a refilled core then dropped its own. Counting a majority
   is now done once, and a silent core counts as having all, so the only wait errs towards serving more. The simulator had passed: it checked deletions, and not hiding.
+- **A refill waited only for cores that it had never heard.** A restart of the one long core made it short, status passed, and the next replacement
+  took the last copy. It now waits for a long one too, and a majority of short logs fails the check.
 - **A rewound log was taken for an empty one,** when its first block was damaged, and its leftover for copies.
 - **One number for both kinds of trim** was the plan. A backup that an operator's trim overtakes fails, an operator's trim forces a checkpoint, and it reads up to
   two segments for damage. A retention does that every few seconds at the peak, so the facts keep the two apart.

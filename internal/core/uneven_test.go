@@ -249,7 +249,7 @@ func TestACoreThatComesToBeShortTakesNoCommandFromReaders(t *testing.T) {
 		c.stop(2)
 		c.trimAlone(2, 7) // as after a checkpoint from the short core, while the third was silent
 		c.start(2)
-		c.awaitNote(2, "core-3 lacks the commands 1 to 6")
+		c.awaitWarning(2, "core-3 lacks the commands 1 to 6")
 		c.keepsAll(1)
 		if err := c.cores[0].MayRemove(1); err == nil || !strings.Contains(err.Error(), "the last copy of the commands 1 to 6") {
 			t.Errorf("the removal of the only core that has them got %v", err)
@@ -274,7 +274,7 @@ func TestACoreThatStartsLateAfterAnUpgradeStillServesAll(t *testing.T) {
 		c.trimAlone(0, 13)
 		c.start(0)
 		c.start(2)
-		c.awaitNote(2, "core-3 lacks the commands 1 to 12")
+		c.awaitWarning(2, "core-3 lacks the commands 1 to 12")
 		time.Sleep(stream.Promise) // The leader puts on record where the logs began.
 		c.start(1)
 		c.awaitReady(1)

@@ -73,11 +73,16 @@ func (v *View) mostBeganAt() uint64 {
 // first returns the first index on the disk.
 func (d Disk) first() uint64 { return cmp.Or(d.Aside.First, d.Oldest) }
 
+// Short returns the cores whose logs are known to begin after the trim point.
+func (v *View) Short() Set {
+	point := v.TrimPoint()
+	return (v.All & v.fellows()).Where(func(c record.Core) bool { return v.Peers[c].Disk.Oldest > point })
+}
+
 // Lacked returns what the logs' starts call for as facts.State.LackedBefore.
 func (n *Node) Lacked() uint64 {
 	v, was := &n.view, n.seq.Docket().State.LackedBefore
-	told, point := v.All&v.fellows(), v.TrimPoint()
-	short := told.Where(func(c record.Core) bool { return v.Peers[c].Disk.Oldest > point })
+	told, point, short := v.All&v.fellows(), v.TrimPoint(), v.Short()
 	awaited, _ := v.Awaited()
 	switch {
 	case was == 0 && awaited&^told != 0:
@@ -169,7 +174,7 @@ func (v *View) HasNext(c record.Core) bool { return v.Peers[c].Disk.Base <= v.Me
 // that would make its log short, or hand it a leftover, while there may be another.
 func (v *View) Holders(cores Set) Set {
 	me, point := v.Me(), v.TrimPoint()
-	ahead := cores.Where(func(c record.Core) bool { return v.Peers[c].LastBlock > me.LastBlock })
+	ahead := v.Others().Where(func(c record.Core) bool { return v.Peers[c].LastBlock > me.LastBlock })
 	fit := ahead.Where(func(c record.Core) bool {
 		short := v.Peers[c].Disk.Oldest > point
 		if me.NextIndex < point {
@@ -177,10 +182,12 @@ func (v *View) Holders(cores Set) Set {
 		}
 		return !short || v.HasNext(c)
 	})
-	awaited, _ := v.Awaited()
-	unheard := awaited.Where(func(c record.Core) bool { return v.Peers[c].Run == 0 })
-	if fit != 0 || unheard != 0 {
-		return fit
+	expected := v.Others().Where(func(c record.Core) bool {
+		p := &v.Peers[c]
+		return (p.Run == 0 || fit.Has(c)) && v.Now-p.DirectAt < silentAfter
+	})
+	if cores&fit != 0 || expected != 0 {
+		return cores & fit
 	}
-	return ahead
+	return cores & ahead
 }

@@ -99,10 +99,17 @@ func (s Survey) noteUnevenLogs(room Room, a *Advice) {
 				s.Cores.Seats[place].Name, left.First, left.Next-1, left.Next))
 		}
 	}
-	if room.Oldest > s.TrimPoint {
-		a.Notes = append(a.Notes, fmt.Sprintf("%s lacks the commands %d to %d, since the cores' logs began apart at the upgrade. Readers get those from other cores. "+
-			"To have them there too, empty its data folder and let it refill", s.names(paxos.Only(s.Self)), s.TrimPoint, room.Oldest-1))
+	if room.Oldest <= s.TrimPoint {
+		return
 	}
+	lacks := fmt.Sprintf("%s lacks the commands %d to %d, since the cores' logs began apart at the upgrade",
+		s.names(paxos.Only(s.Self)), s.TrimPoint, room.Oldest-1)
+	if s.MostAreShort {
+		a.Warnings = append(a.Warnings, fmt.Sprintf("%s. Most cores lack some of those, so replace no other disk before you have emptied "+
+			"this data folder and let it refill, or given them up with 'tidewater trim --before %d'", lacks, room.Oldest))
+		return
+	}
+	a.Notes = append(a.Notes, lacks+". Readers get those from other cores. To have them there too, empty its data folder and let it refill")
 }
 
 func (s Survey) names(cores paxos.Set) string {

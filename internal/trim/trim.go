@@ -29,6 +29,8 @@ type Survey struct {
 	Askers paxos.Set
 	// Leading is for this core. Low says that a voter is short of disk.
 	Leading, Low bool
+	// MostAreShort says that a majority of the members lack commands after the trim point.
+	MostAreShort bool
 	// These are as in package paxos.
 	TrimPoint, DeletedBefore, Lacked uint64
 }
@@ -41,6 +43,7 @@ func Take(n *paxos.Node) Survey {
 		TrimPoint: v.TrimPoint(), DeletedBefore: v.DeletedBefore(), Lacked: n.Lacked(),
 	}
 	s.Low = v.Voters().Where(func(c record.Core) bool { return v.Peers[c].Disk.Low }) != 0
+	s.MostAreShort = (v.Short() &^ v.Learners).Len() >= v.Majority()
 	s.Askers = v.All.Where(func(c record.Core) bool {
 		return !v.Learners.Has(c) || v.Peers[c].Run != 0 || s.Keeps[c] != facts.Keep{}
 	})
