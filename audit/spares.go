@@ -50,7 +50,9 @@ func (n *nemesis) runFormer(cores []string, marks map[string][]byte, meanwhile f
 	for _, core := range cores {
 		n.note(os.WriteFile(n.markFile(core), marks[core], 0o600))
 		n.members[core].former = true
+		n.load.removed.Store(core, true)
 	}
+	defer n.load.removed.Clear()
 	n.start(cores...)
 	meanwhile()
 	for _, core := range cores {

@@ -77,7 +77,7 @@ type workload struct {
 	quiet        atomic.Bool   // whether writers are to begin no command for now
 	// followed holds the position of each follower, by its name.
 	followed sync.Map
-	// removed holds the names of cores that are being removed, and whose credentials a reader may therefore refuse.
+	// removed holds the names of cores that are being removed or run on a former machine, and whose credentials a reader may therefore refuse.
 	removed sync.Map
 	// replicas holds the last index that each holder of locks or leases has applied.
 	replicas [6]atomic.Uint64
