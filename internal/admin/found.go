@@ -68,12 +68,13 @@ func (c Client) Found(ctx context.Context, folder *Folder, cores []string, patie
 		f.ask(ctx)
 		waiting := f.waiting()
 		if f.founded() {
-			return f.announce(ctx), nil
+			return f.announce(ctx)
 		}
 		late := time.Since(f.start) > patience
 		// A silent core may be one that is about to wait.
 		if f.firstRank == 0 && len(waiting) == 0 && (late || len(f.silent()) == 0) {
-			return f.announce(ctx), f.checkAnyAnswered()
+			result, err := f.announce(ctx)
+			return result, errors.Join(err, f.checkAnyAnswered())
 		}
 		if late {
 			return Founded{}, fmt.Errorf("the cores have not founded the history yet, and it is safe to run this again:\n%s", f.describe())
@@ -243,10 +244,19 @@ func (f *founder) addressOf(hint record.Hint) string {
 	return address
 }
 
-// announce hands the highest history to every core that answers.
-func (f *founder) announce(ctx context.Context) Founded {
+// announce hands the highest history to every core that answers, also to revoked ones, which nobody else dials.
+func (f *founder) announce(ctx context.Context) (_ Founded, err error) {
 	history := f.client.Credentials.History()
-	silent := f.silent()
+	f.client.Credentials, err = f.client.Credentials.WithoutRevocations()
+	if err != nil {
+		return Founded{}, err
+	}
+	var silent []string
+	for _, a := range f.answers {
+		if a.err != nil && !errors.Is(a.err, identity.ErrNoLongerTrusted) {
+			silent = append(silent, a.at)
+		}
+	}
 	answering := slices.DeleteFunc(slices.Clone(f.addresses), func(address string) bool { return slices.Contains(silent, address) })
 	f.client.Revoke(ctx, answering, slices.Concat(f.revocations, identity.HistoryPEM(history)))
 	result := Founded{History: history, Signed: f.firstRank > 0, Silent: silent}
@@ -255,7 +265,7 @@ func (f *founder) announce(ctx context.Context) Founded {
 			result.Ended = append(result.Ended, name)
 		}
 	}
-	return result
+	return result, nil
 }
 
 func (f *founder) describe() string {

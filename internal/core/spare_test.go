@@ -374,3 +374,24 @@ func TestARestoreOntoSparesAloneFindsThem(t *testing.T) {
 		s.awaitListed()
 	})
 }
+
+func TestFoundEndsFormerMachinesThatItKnowsToBeRevoked(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		s := withSpares(newCluster(t, 3))
+		s.goOn()
+		backup, addresses, formers := s.backUp(), slices.Clone(s.addresses), slices.Clone(s.cores)
+		for i := range s.cores {
+			s.replace(i, s.newAddress())
+		}
+		s.restoreAll(backup, 0, 1, 2)
+		s.must(s.folder.Issue(identity.Request{Role: identity.Operator}, []string{"operator"}, true))
+		operator := admin.Client{Credentials: s.credentials("operator"), Network: s.net}
+		_, err := operator.Found(s.ctx, s.folder, slices.Concat(addresses, s.addresses), stream.Promise, nil)
+		s.must(err)
+		for i, former := range formers {
+			if !former.Ended() {
+				t.Errorf("the former machine of core %d goes on", i)
+			}
+		}
+	})
+}

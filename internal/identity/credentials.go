@@ -76,6 +76,14 @@ func Parse(file []byte) (*Credentials, error) {
 	return c, nil
 }
 
+// WithoutRevocations returns a copy that knows of none, for telling revoked nodes what the authority has signed.
+func (c *Credentials) WithoutRevocations() (*Credentials, error) {
+	c.mu.Lock()
+	file := c.file
+	c.mu.Unlock()
+	return parseHolder(file)
+}
+
 func parseHolder(file []byte) (*Credentials, error) {
 	b, err := readBundle(file)
 	if err != nil {

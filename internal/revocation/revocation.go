@@ -78,6 +78,9 @@ func (k *Keeper) SaveError() error { return *k.saveErr.Load() }
 // Learn puts the revocations in a PEM text in force, passes them on and saves them. It
 // takes and passes on a history too, which is for those who react to it to save.
 func (k *Keeper) Learn(text []byte) error {
+	// The history goes out before the revocations, which may cut this node off. They may also void the signer
+	// of the history that it has, whose word the text then renews.
+	_ = k.learnHistory(text) // The second time reports the same.
 	return errors.Join(k.learnRevocations(text), k.learnHistory(text))
 }
 
