@@ -151,8 +151,8 @@ func (m *Machine) onRefer(asker *Peer, refer *Refer) {
 	}
 	var choices []choice
 	for _, p := range m.Peers {
-		if q, ok := m.bestRoute(p.Status.Offers, refer.Lane, refer.From, m.since(p)); ok && p != asker && (!p.Weak) && (!xRefer || p.quote(q, refer.Lane, 1).hasRoom()) && p.Zone == asker.Zone && !slices.Contains(q.Path, asker.Name) {
-			choices = append(choices, choice{p, m.jitter(m.price(p.quote(q, refer.Lane, 1), 1) + 16*m.apart(p, asker))})
+		if q, ok := m.bestRoute(p.Status.Offers, refer.Lane, refer.From, m.since(p)); ok && p != asker && p.Zone == asker.Zone && !slices.Contains(q.Path, asker.Name) {
+			choices = append(choices, choice{p, m.jitter(m.price(p.quote(q, refer.Lane, 1), 1) + 16*(p.Distance-asker.Distance).Abs())})
 		}
 	}
 	slices.SortFunc(choices, func(a, b choice) int { return cmp.Compare(a.cost, b.cost) })
