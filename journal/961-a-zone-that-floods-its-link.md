@@ -26,6 +26,8 @@ The fleets "like orphans" are drawn with 50 to 110 receivers, links of 2 to 5 st
 | Referrals from and to strong relays, with 6 dials kept for them | orphans.yaml | 10 to 3 | 778 |
 | And a node with few relays asks before it needs one | orphans.yaml, 10 other seeds | **0** | 305 |
 | A laggard that is short of processor time imports nothing | the share of its host that it uses well | | 91% to 95% |
+| A core that catches up does not count its backlog as the stream's rate of blocks | catching up after a cut of 4 s, 10 seeds | | 3.6 to 3.3 s |
+| A laggard passes on fewer ticks, and a busy one sends fewer credits | the share that a still slower host uses well | | 89.7% to 90.8% |
 
 The turns are drawn so that their odds grow exponentially. Then few are early in a crowd of any size. With them, the cores' worst lag in the small fleet-morning fell from 3.4 s to under 60 ms.
 Without the kept dials, 8 of 10 seeds of orphans.yaml stay late. Letting calls to standby cores use that reserve cost half the gain: more links to cores made more imports.
