@@ -75,7 +75,8 @@ func (n *node) fetch() {
 func (n *node) judgeLag(lag, roundTrip time.Duration) {
 	limit := lateAfter + 2*roundTrip + min(n.queue, toleratedQueue)
 	if n.late() {
-		limit = lateAfter + roundTrip
+		f := n.fleet // it must also have applied what it has fetched
+		lag, limit = max(lag, f.Now()-f.blocks[n.published].at), lateAfter+roundTrip
 	}
 	late := lag > limit
 	n.level = n.level || !late

@@ -120,7 +120,7 @@ func (n *node) locate(index uint64) uint64 {
 func (f *fleet) tick() {
 	f.at(f.Now()+stream.Promise/2, f.tick)
 	for _, c := range f.cores {
-		if c.live {
+		if c.onTime() {
 			tick := gossip.Tick{Stamp: uint64(f.Now()), Number: c.published, NextIndex: 1}
 			if c.published > 0 {
 				tick.NextIndex = f.blocks[c.published-1].FirstIndex + f.blocks[c.published-1].Count
