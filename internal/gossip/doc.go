@@ -16,6 +16,7 @@
 //	track.go      the child's end: cursors and credit
 //	pull.go       getting an overdue piece from a second neighbor
 //	parent.go     choosing a parent; move.go, going over to it
+//	state.go      how a lane is doing under its parent; refer.go, asking for other neighbors
 //	import.go     when a lane may come from another zone
 //	loss.go       noticing that a parent is dead, stuck or slow
 //	debt.go       telling a lasting delay from a backlog that is being made up

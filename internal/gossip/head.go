@@ -30,7 +30,7 @@ type progress struct {
 
 func (m *Machine) learnHead(number uint64) {
 	if number > m.head && number < FirstRunNumber {
-		if m.head > 0 {
+		if m.head > 0 && (m.source.live || !m.Source) { // a backlog that a source makes up says nothing of the rate
 			m.growth.add(m.Now, min(float64(number-m.head), m.blockRate()*longestStep.Seconds()))
 		}
 		m.head, m.freshAt = number, m.Now

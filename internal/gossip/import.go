@@ -43,7 +43,7 @@ func (m *Machine) importTurn(l *lane, present candidate) time.Duration {
 
 // turnSpan returns the longest that a lane waits for its turn. The better it is placed to mend the zone, the less.
 func (m *Machine) turnSpan(l *lane, present candidate) time.Duration {
-	history := m.isBehind(l.cursor) && m.Now-l.track.currentAt > 2*maxLag
+	history := m.isBehind(l.cursor) && !m.wasCurrent(l.track)
 	switch {
 	case l.route.Imported && (l.parent != nil || !history): // it adds no copy
 		return 0
@@ -60,20 +60,22 @@ func (m *Machine) turnSpan(l *lane, present candidate) time.Duration {
 // mayImport reports whether a lane that has a parent may turn to an offer in another zone.
 // A parent in its own zone must be the limit in fact, and not only by its word.
 func (m *Machine) mayImport(l *lane, present candidate, offer Quote) bool {
+	if m.isBehind(l.cursor) && m.hostDelay() > shortHost && !m.outgrown(l) {
+		return false // it has no time for more
+	}
 	slow := m.slowness(l) > 0
 	if l.route.Imported {
 		return slow || !m.atOwnLimit(l)
 	}
 	q, behind, outgrown := present.quote, m.isBehind(l.cursor), m.outgrown(l)
-	gaining := l.lag.delay > m.tuning.Slack && m.pace(l) > gainingPace
+	gaining := l.lag.delay > m.tuning.Slack && m.gains(l)
 	untried := behind && !m.hasShown(l)
 	if (gaining || untried) && !outgrown {
 		return false
 	}
 	room := offer.hasRoom() || (present.grade == strained && offer.Load <= offer.Most*9/10)
-	swamped := present.grade == strained && 2*q.Load > 3*limitOf(q.Most, q.Share)
 	drained := behind && 2*q.Supply() < 3*m.pace(l)
-	return room && (slow || outgrown || swamped || drained || present.ailing(m.slack(present.peer)))
+	return room && (slow || outgrown || drained || present.ailing(m.slack(present.peer)))
 }
 
 // givesWay reports whether a lane that imports may turn to a route in its zone. Two that import
@@ -106,23 +108,10 @@ func (m *Machine) meetsQueue(l *lane) bool {
 
 // sameQueue reports that a move to a neighbor would only add a copy of all that is under way to a full link.
 func (m *Machine) sameQueue(l *lane, present candidate, p *Peer) bool {
-	return p.Far && sameLink(present.peer, p) && m.meetsQueue(l) && !m.relieves(l, present, p)
+	return p.Far && sameLink(present.peer, p) && m.meetsQueue(l)
 }
 
 // sameLink reports that two neighbors in other zones are probably behind one link.
 func sameLink(a, b *Peer) bool {
 	return a.Zone == b.Zone && 4*(a.Distance-b.Distance).Abs() < a.Distance
-}
-
-// farPace returns how fast a lane could catch up from a neighbor in another zone. A
-// connection has only so much under way, and another link is taken to do no better with that than the present one.
-func (m *Machine) farPace(p *Peer, l *lane, present candidate) int {
-	bound := func(p *Peer) float64 {
-		return 100 * Lanes * float64(p.MostUnackedBytes()) / float64(1+l.fellowsUnder(p)) / max(p.Distance.Seconds()*m.StreamRate, 1)
-	}
-	pace := bound(p)
-	if present.grade == near && l.route.Imported {
-		pace *= min(float64(present.quote.Pace)/bound(present.peer), 1)
-	}
-	return int(min(pace, maxCount))
 }

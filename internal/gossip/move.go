@@ -123,18 +123,7 @@ func (m *Machine) staysCalm(l *lane, present, best candidate) bool {
 	if present.grade == gone || m.Now >= l.track.calmUntil || present.peer.Far && !best.peer.Far || m.outgrown(l) {
 		return false
 	}
-	return !m.relieves(l, present, best.peer) && (best.grade == strained || !present.peer.Status.overloaded())
-}
-
-// relieves reports that a lane which catches up over a long link would get a connection
-// to itself. Each has only so much under way.
-func (m *Machine) relieves(l *lane, present candidate, p *Peer) bool {
-	return m.crowds(l, present) && m.pace(l) <= finishingPace && p.Far && l.fellowsUnder(p) == 0
-}
-
-// crowds reports a lane that shares a long connection with another while it catches up.
-func (m *Machine) crowds(l *lane, present candidate) bool {
-	return present.grade < gone && present.peer.Far && m.isBehind(l.cursor) && l.fellowsUnder(present.peer) > 0
+	return best.grade == strained || !present.peer.Status.overloaded()
 }
 
 // penalize remembers that a neighbor was slow.
@@ -151,7 +140,7 @@ func (m *Machine) noteLinkQueue(l *lane) {
 		queue = max(queue, min(l.debt.delay, maxLag))
 	}
 	for _, p := range m.Peers {
-		if queue > m.tuning.Slack && p.Far && p.Zone == far.Zone && 4*(p.Distance-far.Distance).Abs() < far.Distance {
+		if queue > m.tuning.Slack && p.Far && sameLink(far, p) {
 			p.penalty.raise(m.Now, float64(min(queue, maxLag)))
 		}
 	}

@@ -1,7 +1,6 @@
 package gossip
 
 import (
-	"cmp"
 	"slices"
 	"time"
 )
@@ -136,31 +135,5 @@ func (m *Machine) routeChanged() {
 func (m *Machine) tellChildren() {
 	for _, f := range m.uplink.feeds {
 		m.tell(f.child)
-	}
-}
-
-// maxReferrals is how many nodes a referral names.
-const maxReferrals = 6
-
-// onRefer names the cheapest neighbors that offer what the asker wants. Those
-// about as far from this node as the asker is may well be near it, and go first.
-func (m *Machine) onRefer(asker *Peer, refer *Refer) {
-	type choice struct {
-		peer *Peer
-		cost time.Duration
-	}
-	var choices []choice
-	for _, p := range m.Peers {
-		if q, ok := m.bestRoute(p.Status.Offers, refer.Lane, refer.From, m.since(p)); ok && p != asker && p.Zone == asker.Zone && !slices.Contains(q.Path, asker.Name) {
-			choices = append(choices, choice{p, m.jitter(m.price(p.quote(q, refer.Lane, 1), 1) + 16*(p.Distance-asker.Distance).Abs())})
-		}
-	}
-	slices.SortFunc(choices, func(a, b choice) int { return cmp.Compare(a.cost, b.cost) })
-	referral := &Contacts{Referral: true}
-	for _, c := range choices[:min(len(choices), maxReferrals)] {
-		referral.List = append(referral.List, c.peer.Contact)
-	}
-	if len(referral.List) > 0 {
-		m.out.Send(asker.conn, referral)
 	}
 }

@@ -139,3 +139,26 @@ func TestASeedIsCalledAgainWhileAnOldCallGoesUnanswered(t *testing.T) {
 		t.Errorf("it called its one seed %d times in three seconds", calls)
 	}
 }
+
+func TestAReferralIsCalledAfterAStartHasUsedUpTheDials(t *testing.T) {
+	o, via := newOverlay("self"), link("via", "", time.Millisecond)
+	o.Add(0, via)
+	contacts := func(stem string) (list []membership.Contact) {
+		for i := range 4 * membership.MaxContacts {
+			list = append(list, membership.Contact{Address: fmt.Sprint(stem, i), Distance: time.Millisecond})
+		}
+		return list
+	}
+	o.Learn(0, via, contacts("known"))
+	for dials := []string{""}; len(dials) > 0; {
+		dials, _ = o.Review(0, goal, false)
+		for _, address := range dials {
+			o.EndDial(address)
+			o.Remove(0, link(address, address, time.Millisecond))
+		}
+	}
+	referred := o.Meet(0, via, contacts("referred")[:16], 16, time.Second)
+	if len(referred) < 3 || len(referred) > 8 {
+		t.Errorf("it called %d of those referred to", len(referred))
+	}
+}

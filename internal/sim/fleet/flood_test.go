@@ -9,6 +9,15 @@ import (
 	"tidewater.example/tidewater/internal/sim/fleet"
 )
 
+func TestAZoneThatLosesItsBusiestRelaysIsOnTime(t *testing.T) {
+	t.Parallel()
+	s := stock(t, "orphans")
+	s.Duration = 12 * time.Second
+	if r := run(t, s, fleet.Options{}); len(r.Violations) > 0 || r.CrossRegionCopies > 2 || r.Delivery.P99 > 1000 {
+		t.Error(r)
+	}
+}
+
 func TestMostOfARegionReturnsAndNobodyIsLate(t *testing.T) {
 	for name, options := range map[string]fleet.Options{"with spools": {}, "without": {Diskless: true}} {
 		t.Run(name, func(t *testing.T) {

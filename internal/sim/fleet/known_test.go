@@ -52,7 +52,7 @@ func expectOnTime(t *testing.T, s *scenario.Scenario, options fleet.Options) {
 func expectLateDraw(t *testing.T, issue string, seed int64) {
 	t.Helper()
 	text, options := fleet.Wide(seed)
-	expectLate(t, issue, parse(t, text), options)
+	expectLateWithin(t, issue, parse(t, text), options, 8)
 }
 
 func TestFleetsWithRoomToSpareAreOnTime(t *testing.T) {

@@ -5,6 +5,8 @@ package spread
 // Signal: a link's shortest round trip, less what its two ends have on all their links.
 // Action: a neighbor is in another zone if that leaves clearly more than the shortest
 // links around. Two nodes whose zones an operator has named go by the names.
+// A long way to all neighbors may be the node's own line, or a link that a whole zone shares, and
+// round trips cannot tell which. Queues can: links that fill together are one link.
 // Bound: a wrong zone costs a longer path or more copies on a link, and never a piece.
 
 import (
@@ -32,11 +34,48 @@ func heightOf(v *gossip.View) time.Duration {
 	return v.Nearest - base
 }
 
+// hiddenLink finds a link between zones that the round trips do not show.
+type hiddenLink struct {
+	// It is taken to exist until then. memory doubles each time that it shows again.
+	until, memory time.Duration
+}
+
+const (
+	// A queue of sharedQueue counts, for sharedFor after it was seen.
+	sharedQueue, sharedFor  = streamQueue * 3 / 4, stream.Promise / 4
+	leastMemory, mostMemory = time.Minute, time.Hour
+)
+
+// watch looks for a queue that stands on the way from two relays at once, of which neither is full.
+func (h *hiddenLink) watch(v *gossip.View) {
+	queued := 0
+	for _, p := range v.Peers {
+		stands := p.LiveQueue > sharedQueue && v.Now-p.LiveQueueAt < sharedFor
+		able := !p.Weak && p.Status.Load <= p.Status.Most
+		if stands && able && !p.Far && unlike(v, p, zoneWidth) {
+			queued++
+		}
+	}
+	if queued >= 2 && v.Now >= h.until {
+		h.memory = min(max(2*h.memory, leastMemory), mostMemory)
+		h.until = v.Now + h.memory
+	}
+}
+
+// unlike reports that a neighbor's shortest link is not as long as this node's. Those of one zone are.
+func unlike(v *gossip.View, p *gossip.Peer, by time.Duration) bool {
+	return (p.Status.Nearest - v.Nearest).Abs() > by
+}
+
 // Far implements gossip.Policy.
 func (p *Policy) Far(v *gossip.View, peer *gossip.Peer) bool {
 	if v.Zone != 0 && peer.Zone != 0 {
 		return v.Zone != peer.Zone
 	}
 	base := min(v.Nearest-p.height, peer.Status.Nearest-peer.Status.Height)
-	return peer.Distance-p.height-peer.Status.Height-base > zoneWidth+base/6
+	width := zoneWidth + base/6
+	if v.Now < p.hidden.until && unlike(v, peer, width) {
+		return true
+	}
+	return peer.Distance-p.height-peer.Status.Height-base > width
 }
