@@ -11,6 +11,7 @@ package store
 // A backup that was proven current has all that it promises in its blocks. It takes no accept, and leaves no such doubt.
 
 import (
+	"cmp"
 	"errors"
 
 	"tidewater.example/tidewater/internal/record"
@@ -25,6 +26,8 @@ type ending struct {
 	stored stream.Header
 	// unfinished are the blocks that the accepts after it make.
 	unfinished []stream.Block
+	// limits are those by which they are made. Zero stands for the default ones.
+	limits sequencer.Limits
 }
 
 func (e ending) last() stream.Header {
@@ -68,7 +71,7 @@ func (l *Log) finishAccepts() (blocks []stream.Block, _ error) {
 	if ordered == 0 {
 		return nil, nil
 	}
-	seq, err := sequencer.Replay(sequencer.DefaultLimits, w.state(false), l.ReadBlock)
+	seq, err := sequencer.Replay(cmp.Or(l.ending.limits, sequencer.DefaultLimits), w.state(false), l.ReadBlock)
 	if err != nil {
 		return nil, err
 	}

@@ -7,6 +7,7 @@ import (
 
 	"tidewater.example/tidewater/internal/facts"
 	"tidewater.example/tidewater/internal/record"
+	"tidewater.example/tidewater/internal/sequencer"
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/vfs"
 )
@@ -181,6 +182,8 @@ type Terms struct {
 	Consent Consent
 	// Check has the last word on a backup.
 	Check func(Report) error
+	// Limits are those of the cores that wrote the log, if not the default ones.
+	Limits sequencer.Limits
 }
 
 // BackupIf is Backup on some terms.
@@ -203,6 +206,11 @@ func Restore(fs vfs.FS, backup, dir string, id Identity) (Report, error) {
 
 // RestoreOf is Restore from a backup of a given cluster, which may be another, and of any size.
 func RestoreOf(fs vfs.FS, cluster, backup, dir string, id Identity, consent Consent) (Report, error) {
+	return RestoreIf(fs, cluster, backup, dir, id, Terms{Consent: consent})
+}
+
+// RestoreIf is RestoreOf on some terms.
+func RestoreIf(fs vfs.FS, cluster, backup, dir string, id Identity, terms Terms) (Report, error) {
 	from, err := folder{fs: fs, dir: backup}.readMeta()
 	switch {
 	case err != nil:
@@ -214,7 +222,7 @@ func RestoreOf(fs vfs.FS, cluster, backup, dir string, id Identity, consent Cons
 	if err != nil {
 		return Report{}, fmt.Errorf("backup %s: %w", backup, err)
 	}
-	return copyLog(fs, backup, dir, Terms{Consent: consent}, func(l *Log, r Report) error {
+	return copyLog(fs, backup, dir, terms, func(l *Log, r Report) error {
 		opener := following(r.End)
 		// It takes a slot, because cores tell by slots whether they lack a block.
 		opener.LastSlot, opener.Time, opener.Branch = r.End.LastSlot+1, r.End.Time, r.End.Branch
@@ -246,6 +254,7 @@ func copyLog(fs vfs.FS, dir, to string, terms Terms, adapt func(*Log, Report) er
 	if err := l.beginCopy(); err != nil {
 		return Report{}, l.finish(err)
 	}
+	l.ending.limits = terms.Limits
 	r, err := l.copyVerified(from, terms)
 	if err == nil {
 		err = adapt(l, r)

@@ -69,7 +69,8 @@ func (d *disk) restoreFrom(backup faultfs.Snapshot) {
 	d.fs.Replace(backupDir, backup)
 	d.fs.Replace(dataDir, nil)
 	id, withoutLostSnapshots := d.config.Identity, func(store.Report) error { return nil }
-	if _, err := store.RestoreOf(d.fs, id.Cluster, backupDir, dataDir, id, withoutLostSnapshots); err != nil {
+	terms := store.Terms{Consent: withoutLostSnapshots, Limits: d.core.w.shape.limits}
+	if _, err := store.RestoreIf(d.fs, id.Cluster, backupDir, dataDir, id, terms); err != nil {
 		d.core.w.fail(NoFailure, "core %d cannot be restored: %v", d.core.id, err)
 	}
 }
