@@ -152,6 +152,12 @@ func TestDoctoredRecordIsCaught(t *testing.T) {
 		"name given twice":          {SafeRetry, func(h *History) { h.Attempts[2].Name = Name{1, 1} }},
 		"too large":                 {SizeLimit, func(h *History) { h.Attempts[1].Content.Size = MaxCommandBytes + 1 }},
 		"commit in an outage":       {NoMinority, func(h *History) { h.Faults[0].From = 0 }},
+		"expired, and the trim ends before it": {SafeRetry, func(h *History) {
+			h.Attempts[retry].Outcome, h.Trims = Expired, append(h.Trims, Trim{Before: 1})
+		}},
+		"expired within the retention": {SafeRetry, func(h *History) {
+			h.Attempts[retry].Outcome, h.RetainAge = Expired, 10*time.Minute+time.Second
+		}},
 		"commit by a minority": {NoMinority, func(h *History) {
 			h.Faults[0].From, h.Faults[0].Minority, h.Attempts[1].Core = 0, []string{"b"}, "b"
 		}},

@@ -5,6 +5,7 @@ package paxos
 // So whatever comes from a log that is replaced is of no use here, and a core whose own log is replaced stops.
 
 import (
+	"errors"
 	"fmt"
 
 	"tidewater.example/tidewater/internal/record"
@@ -59,9 +60,12 @@ func (n *Node) forgetful() Set {
 	})
 }
 
+// ErrDecidedAnew ends a core whose last blocks a later branch has replaced.
+var ErrDecidedAnew = errors.New("the cores decided the last blocks of this log anew")
+
 func errReplacedBy(branch stream.Branch) error {
-	return fmt.Errorf("the cores decided the last blocks of this log anew, in epoch %d or before, while its disk was away; "+
-		"empty its data folder, and it refills from the others", branch.Number)
+	return fmt.Errorf("%w, in epoch %d or before, while its disk was away; "+
+		"empty its data folder, and it refills from the others", ErrDecidedAnew, branch.Number)
 }
 
 // Confirmed reports whether the others bear out that this core's history is the cluster's: a majority shares

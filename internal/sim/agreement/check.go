@@ -168,6 +168,11 @@ func (k *checker) outcome(c record.Core, o sequencer.Outcome) {
 				k.w.fail(ExactlyOnce, "core %d acknowledges other bytes at index %d than were sent", c, o.Index+i)
 			}
 		}
+	case sequencer.Uncached: // A client takes this for a commit.
+		last := commandName{o.Client, o.Seq + o.Count - 1}
+		if cmd := k.commands[last]; cmd == nil || cmd.index == 0 {
+			k.w.fail(ExactlyOnce, "core %d takes %+v for a repeat, and it is not committed", c, last)
+		}
 	case sequencer.Forgotten:
 		if k.w.shape.limits.Clients == sequencer.DefaultLimits.Clients {
 			k.w.fail(OneOrder, "core %d has forgotten client %d, with room in the table", c, o.Client)

@@ -136,9 +136,6 @@ func (p *process) retained() bool {
 // checkRebases is for records that are about to be written. A log must outlive a checkpoint if it has commands
 // that nobody gave up, and that can only be where logs begin apart.
 func (p *process) checkRebases(records []record.Record) {
-	if p.w.check.rolledBack { // The checker knows nothing of the trims in the copies.
-		return
-	}
 	last := p.log.Last()
 	for _, r := range records {
 		switch r := r.(type) {
@@ -157,7 +154,7 @@ func (p *process) checkRebases(records []record.Record) {
 // checkOldest requires that a log begins no later than the trim point.
 func (p *process) checkOldest() {
 	oldest, deleted := p.log.Oldest().FirstIndex, max(p.w.check.deletedBefore, 1)
-	if oldest > deleted && !p.w.check.rolledBack && p.w.options.retentions() != Uneven {
+	if oldest > deleted && p.w.options.retentions() != Uneven {
 		p.w.fail(Durable, "core %d's log begins at %d, and only the indexes before %d were given up", p.id, oldest, deleted)
 	}
 }

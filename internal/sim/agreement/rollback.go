@@ -88,6 +88,7 @@ func (w *world) secondHistory() *world {
 	next := &world{options: w.options, rng: w.rng, shape: w.shape, loaded: true, drawnAt: startTime.UTC()}
 	next.check = newChecker(next)
 	next.check.rolledBack = true
+	next.check.deletedBefore = w.check.deletedBefore // No copy has a later trim.
 	next.net.lay(next)
 	return next
 }

@@ -181,7 +181,9 @@ func (p *process) answerable(e paxos.Effects) paxos.Effects {
 // stops takes the error of a machine that is replaced, or whose last blocks the others have decided anew. The operator empties the latter's disk.
 func (p *process) stops(err error) {
 	w := p.w
-	if !p.isFormer() && (errors.Is(err, paxos.ErrReplaced) || !p.returnsRenamed()) {
+	replaced := errors.Is(err, paxos.ErrReplaced) && p.isFormer()
+	renamed := errors.Is(err, paxos.ErrDecidedAnew) && (p.isFormer() || p.returnsRenamed())
+	if !replaced && !renamed {
 		w.fail(OneOrder, "core %d: %v", p.id, err)
 	}
 	w.tracef("core %d stops: %v", p.id, err)
