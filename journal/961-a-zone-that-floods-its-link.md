@@ -55,3 +55,16 @@ None of this helps the wide draws, which are late for other reasons: cold starts
 
 Four rules were taken out, after these and two more had been switched off together: the bound on a far parent's pace by its window, the move to get a connection to itself, the frequent review of second-hand
 history, and the import from a swamped parent. Of 200 fresh wide draws 50 were late, for 49, and of 50 crowds and hard fleets 2, for 1. They were not measured one by one.
+
+## In the end
+
+On seeds that were not used to build it. The later column also has the changes to the herd and to wide links that were made at the same time.
+
+| | before: late, p99 | after |
+| --- | --- | --- |
+| orphans.yaml, 10 seeds | | 0, 203 from end to end; the worst wait 1,409 |
+| 30 fleets like it | 4, 624 | 0, 315 |
+| 30 crowds | 6, 558 | **2**, 375 |
+| depot-storm.yaml, 5 seeds | 0, 103 | 0, 105 |
+
+Still open: cores that return behind a link of 2.1 streams. The simulator now has their receivers late by 2.1 s there, which real runs were not.
