@@ -162,7 +162,11 @@ type vote struct {
 }
 
 // noteVote keeps those that may have decided a slot. Once that is in a block, a recovery may copy a vote that was never cast.
+// So may the recovery after a blackout, and a former machine may cut the block only after that.
 func (d *disk) noteVote(a record.Accept) {
+	if p := d.core.process; p != nil && !p.standing.sure && p.node.AfterBlackout() {
+		return
+	}
 	if d.votes == nil {
 		d.votes = map[uint64]vote{}
 	}

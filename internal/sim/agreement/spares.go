@@ -164,12 +164,16 @@ func (w *world) sparesForCopies() {
 func (c *core) isFormer() bool { return slices.Contains(c.w.formers, c) }
 
 // answerable leaves out the blocks of a former machine that a blackout has since moved to a later branch.
+// Among copies it leaves out all, since that machine's may be further on in the first history than those that go on.
 func (p *process) answerable(e paxos.Effects) paxos.Effects {
 	if !p.isFormer() {
 		return e
 	}
 	blocks, cuts := p.w.check.blocks, e.Blocks
 	e.Blocks = nil
+	if p.w.check.rolledBack {
+		return e
+	}
 	for _, cut := range cuts {
 		if n := cut.Header.Number; n > uint64(len(blocks)) || blocks[n-1].Branch.Number <= cut.Header.Branch.Number {
 			e.Blocks = append(e.Blocks, cut)
