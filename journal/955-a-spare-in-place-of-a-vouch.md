@@ -42,3 +42,5 @@ A status grows by one byte, and by about 11 and the address for each place that 
   The four former machines then acknowledged an index again: K206 once more. Now no disk is whole on a new spare, and the way back is a restore.
 - A revoked core was refused before it was told anything, so former machines that were a majority never heard of a restore. The refusal now carries the history and the core's own revocation.
 - Seeds 1052 and 1805 stalled. An empty log took word of spares only from cores whose epoch it shared, and those tell their epoch only to a core that they hear. If they were spares too, it dialed their former machines for ever. A sender's own word now counts at once.
+- The audit's blackout with spares hung, with only three whole disks. Two cores had been damaged earlier, and had recovered. A start that salvages a segment took the blocks of its last frame as stored, though nothing proved that sync. The power cut took them. They are now stored again, as patches.
+- Four other seeds were the simulator's own mistakes. The one that looked worst, 3045, took votes that a recovery had copied for votes that were cast, because a paused former machine cut the block only afterwards.

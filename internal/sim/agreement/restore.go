@@ -60,6 +60,9 @@ func (p *process) noteCharter(charter record.Charter) {
 func (p *process) authorize(rank uint64) {
 	manifest := p.node.WantedManifest()
 	manifest.Rank = rank
+	for _, hint := range manifest.Cores {
+		manifest.ID += hint.Since // Cores that know of other spares want other manifests, and those never share an id.
+	}
 	p.node.Authorize(manifest)
 }
 
