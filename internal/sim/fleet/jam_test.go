@@ -44,18 +44,18 @@ func TestRelaysWhoseDownlinksFailHoldUpNobodyElse(t *testing.T) {
 	t.Parallel()
 	s := parse(t, edge+"events: [{at: 0s, for: 8s, do: node, who: {role: receiver, share: 0.3, pick: busiest}, down_mbit: 16}]")
 	s.Regions[1].Receivers, s.Links[1].Mbit = 30, nil
-	// The worst wait of one run is 0.6 to 2 s by chance, so the limit is on their mean. None may be late.
-	const runs = 6
+	// The worst wait of one run is 0.6 to 2 s by chance. The limit is on the first, and on their mean. None may be late.
+	const runs, limit = 6, 1500
 	var worst float64
-	for range runs {
+	for i := range runs {
 		r := run(t, s, fleet.Options{})
-		if len(r.Violations) > 0 {
+		if len(r.Violations) > 0 || (i == 0 && r.Delivery.Max > limit) {
 			t.Error(r)
 		}
 		worst += r.Delivery.Max / runs
 		s.Seed++
 	}
-	if worst > 1500 {
+	if worst > limit {
 		t.Errorf("the worst wait was %.0f ms on average", worst)
 	}
 }
