@@ -60,19 +60,9 @@ func TestFleetsWithRoomToSpareAreOnTime(t *testing.T) {
 		t.Parallel()
 		text, options := fleet.Wide(300103)
 		s := parse(t, text)
-		expectOnTime(t, s, options)
-		// Its start takes over a second on one seed in five, and is late on some of those.
-		options.LateUntil = time.Hour
-		late := 0
-		for range 3 {
+		for range 4 {
+			expectOnTime(t, s, options)
 			s.Seed++
-			r := run(t, s, options)
-			if r.LatePairs > 0 {
-				late++
-			}
-			if len(r.Violations) > 0 || late > 1 || r.Delivery.Max > 3000 {
-				t.Errorf("%d seeds are late, up to %d: %v", late, s.Seed, r)
-			}
 		}
 	})
 	for name, seed := range map[string]int64{"a load that steps up": 200016, "a cold start": 200029, "a very long link": 176} {
