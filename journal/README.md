@@ -18,7 +18,7 @@ that it names. [The manual](../README.md#documentation) describes today's produc
 | 85, 97, 109 | Checking the promises |
 | 100 to 107 | The second gossip, on whose cursors and windows today's is built |
 
-## Since v0.2.0
+## From v0.2.0 to v0.3.0
 
 ### Gossip
 
@@ -301,3 +301,23 @@ that it names. [The manual](../README.md#documentation) describes today's produc
 - [640](640-a-second-reading-of-changed-tests.md): A second reading of changed tests
 - [642](642-an-ended-client-panicked.md): An ended client panicked
 - [643](643-what-the-last-fixes-left.md): What the fixes of snapshots, trims and starts left
+
+## Since v0.3.0
+
+- [900](900-format-5.md): Format 5
+- [901](901-leases-and-progress-after-a-restore.md): Leases and progress after a restore
+- [910](910-one-trim-point.md): One trim point
+- [920](920-named-sessions.md): Named sessions
+- [930](930-signed-histories.md): Signed histories
+- [940](940-a-start-rewinds.md): A start rewinds, and cuts nothing
+- [941](941-what-the-last-disk-can-prove.md): What the last disk can prove
+- [945](945-what-a-command-may-take-for-granted.md): What a command may take for granted
+- [950](950-tests-in-virtual-time.md): Real nodes in virtual time
+- [951](951-back-into-an-undone-branch.md): A receiver went back into an undone branch
+- [955](955-a-spare-in-place-of-a-vouch.md): A spare in place of a vouch (K206)
+- [960](960-cores-in-the-simulators-queues.md): The cores in the simulator's queues
+- [961](961-a-zone-that-floods-its-link.md): A zone that floods its own link
+- [962](962-links-that-fill-together.md): Zones that round trips do not show
+- [970](970-no-herd.md): When all uplinks narrow together
+- [971](971-strands.md): As many connections as raise a link's rate
+- [980](980-a-reading-of-the-changed-tests.md): A reading of the changed tests
