@@ -68,3 +68,6 @@ On seeds that were not used to build it. The later column also has the changes t
 | depot-storm.yaml, 5 seeds | 0, 103 | 0, 105 |
 
 Still open: cores that return behind a link of 2.1 streams. The simulator now has their receivers late by 2.1 s there, which real runs were not.
+
+**What the turns cost.** Where the link has room, a turn is only a wait. When the busiest relays' downlinks fail behind an uncapped link, the worst wait of 12 seeds averages 1,205 ms, and 3 exceed 1,500.
+With turns of 150 ms it is 1,116, and with none 887. None is late. A zone that remembered how much its link has carried could skip them. That is not built.
