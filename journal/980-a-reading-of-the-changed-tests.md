@@ -97,7 +97,8 @@ A core that returned with 100 KB free, and 1 MB to catch up on, freed nothing an
 | The simulator lets an old disk stop (`returnsRenamed`) | Right: `TestACoreStopsIfItsLostDiskReturnsAfterARenaming` demanded that stop at 2c955e5, and `allowRenaming` is stricter without the vouch. But it excused any error, as it did for a former machine. **Now only the two errors that say so** |
 | No deletion was judged in a second history | Wider without need. The first history's last trim bounds those in the copies, so **both checks run there again** |
 | A client takes `Uncached` for a commit | Nothing checked that verdict. **Now its commands must be committed** |
-| The scenes of the vouch | Those of spares have the same blackout, late returns and old copies, and add former machines that run on or keep their marks. `answerable` hides only renamed blocks, where it hid all |
+| The scenes of the vouch | Those of spares have the same blackout, late returns and old copies, and add former machines that run on or keep their marks. `answerable` hides only renamed blocks, where it hid all; among old copies it still hides all |
+| `noteVote` skips what a recovery after a blackout copies | Wider, and right: those votes were never cast. The three planted defects of renamings and spares are still caught |
 | An operator helps a simulated cluster | Before, a stranded core. Now only a removal that waits for a last copy |
 | Planted defects | Four are refitted, and two went with their code. Seven are new |
 | The audit's session never sends a committed command again | Its callers of the API still do, and a run needs answered retries and an *expired* |
@@ -113,6 +114,7 @@ A core that returned with 100 KB free, and 1 MB to catch up on, freed nothing an
 | `TestAClientEndsWhenAnotherUsesItsID` | It lost the only check of `ErrForeign`. **New:** `TestAClientIsToldThatAnIDBelongsToAnotherName` |
 | `TestRetention`, `TestRetentionStopsAtTheSnapshotAndSaysSo` | The bounds are in indexes, and a trim no longer waits for a segment's end. No command more may go than the setting allows |
 | `TestAFounderThatGuessedAnotherCoresPortGivesItUp` | Its emptied founder no longer guesses, so it has one that missed a change. That is marked as a known issue |
+| `TestWidthIsNoCureForAFullLine` | It looks after 25 s, where it was 30, and now also bounds the tries in ten minutes. No fault is in it |
 | Those in [virtual time](950-tests-in-virtual-time.md) | No limit moved. The added waits set up a scene, and excuse no answer. They no longer meet a starved processor, and the race detector runs them on one thread |
 
 ## The fleet
@@ -120,7 +122,7 @@ A core that returned with 100 KB free, and 1 MB to catch up on, freed nothing an
 | test | verdict |
 | --- | --- |
 | `TestRelaysWhoseDownlinksFailHoldUpNobodyElse` | Its limit of 1,500 ms had moved from one seed to the mean of six. **The seed has its limit again** |
-| `TestFleetsWithRoomToSpareAreOnTime` | One of four seeds was allowed to be late, also the one that had to be on time. **That one must be again.** The other three waited 5 to 24 s before, and under 2 s now |
+| `TestFleetsWithRoomToSpareAreOnTime` | One of four seeds was allowed to be late, also the one that had to be on time. **Now all four must be.** Three of them waited 5 to 24 s at 2c955e5 |
 | Three that were known issues | They are strict now: a crowd that returns, a lossy link with BBR, and uplinks that narrow |
 | Other known issues | They search 8 to 300 seeds for a late one, and each seed must keep all other promises. So they no longer tell whether it has become rarer |
 
