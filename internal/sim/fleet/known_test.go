@@ -130,7 +130,7 @@ func TestLiarsBehindALongLinkMakeNobodyLate(t *testing.T) {
 	s := parse(t, text)
 	s.Seed, s.Events = 1, slices.DeleteFunc(s.Events, func(e scenario.Event) bool { return e.Do == scenario.Tune })
 	expectOnTime(t, s, options)
-	s.Seed = 125 // about one seed in sixty is late
+	s.Seed = 125 // about one seed in twenty is late
 	expectLateWithin(t, "A hostile receiver can slow others down", s, options, 300)
 }
 
