@@ -379,11 +379,17 @@ func TestFoundEndsFormerMachinesThatItKnowsToBeRevoked(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		s := withSpares(newCluster(t, 3))
 		s.goOn()
-		backup, addresses, formers := s.backUp(), slices.Clone(s.addresses), slices.Clone(s.cores)
+		backup, addresses, configs := s.backUp(), slices.Clone(s.addresses), slices.Clone(s.configs)
+		s.stop(0, 1, 2)
 		for i := range s.cores {
 			s.replace(i, s.newAddress())
 		}
 		s.restoreAll(backup, 0, 1, 2)
+		s.goOn()
+		var formers []*core.Core
+		for _, config := range configs { // No spare dials their addresses any more, so they hear only each other.
+			formers = append(formers, s.launch(config))
+		}
 		s.must(s.folder.Issue(identity.Request{Role: identity.Operator}, []string{"operator"}, true))
 		operator := admin.Client{Credentials: s.credentials("operator"), Network: s.net}
 		_, err := operator.Found(s.ctx, s.folder, slices.Concat(addresses, s.addresses), stream.Promise, nil)
