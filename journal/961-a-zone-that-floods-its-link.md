@@ -71,3 +71,15 @@ Still open: cores that return behind a link of 2.1 streams. The simulator now ha
 
 **What the turns cost.** Where the link has room, a turn is only a wait. When the busiest relays' downlinks fail behind an uncapped link, the worst wait of 12 seeds averages 1,205 ms, and 3 exceed 1,500.
 With turns of 150 ms it is 1,116, and with none 887. None is late. A zone that remembered how much its link has carried could skip them. That is not built.
+
+## On real processes
+
+The simulator was wrong to call orphans.yaml mended. Three real runs of 952ccde, in turn with 2c955e5 on 32 threads:
+
+| | p50 | p99 | worst | late pairs | copies across regions |
+| --- | --- | --- | --- | --- | --- |
+| 2c955e5 | 5,112, 5,374, 5,636 | 9,568, 16,384, 9,830 | 12,330, 25,197, 18,153 | 14, 17 and 17 million | 3.4, 4.3, 4.2 |
+| 952ccde | 21,365, 90, 201 | 49,021, 1,712, 1,229 | 49,169, 3,006, 2,123 | 15 million, 68,164, 1,835 | 7.8, 1.9, 2.8 |
+
+On a quiet host the warm-up is now on time, and the first late commands come at 21 and 24 s. In the first run the host withheld 18% of its time, and the zone drew 7.8 copies and never gave them up.
+So turns keep a zone out of the flood, and nothing brings it back: imports that meet a queue still do not shrink. That is the next thing to build, with stalls of the host in the simulator to show it.
