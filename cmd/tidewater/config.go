@@ -69,8 +69,9 @@ func (f configFile) Validate(app *kong.Application) error {
 }
 
 // Resolve returns the file's value for a flag, unless the environment has one.
+// A flag tagged noconfig has the name of a node's setting, and another meaning.
 func (f configFile) Resolve(_ *kong.Context, _ *kong.Path, flag *kong.Flag) (any, error) {
-	if value := f[flag.Name]; value != "" && !inEnvironment(flag) {
+	if value := f[flag.Name]; value != "" && !inEnvironment(flag) && !flag.Tag.Has("noconfig") {
 		return string(value), nil
 	}
 	return nil, nil

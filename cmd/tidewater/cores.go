@@ -99,7 +99,7 @@ func (c *listCoresCommand) Run(ctx context.Context) error {
 type certificateFlags struct {
 	Valid time.Duration `help:"How long its credentials last." default:"365d"`
 	Host  []string      `help:"A further host name or IP address for its certificate, for curl and browsers."`
-	Zone  *string       `help:"The place where it is, such as its region. A spare keeps that of its core by default." placeholder:"NAME"`
+	Zone  *string       `help:"The place where it is, such as its region. A spare keeps that of its core by default." placeholder:"NAME" noconfig:""`
 }
 
 func (f certificateFlags) check() error {

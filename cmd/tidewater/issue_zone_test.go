@@ -1,6 +1,7 @@
 package main
 
 import (
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -20,6 +21,10 @@ func TestANodeIsInTheZoneOfItsCredentials(t *testing.T) {
 		defer n.Close()
 		return n.Status().GetZone()
 	}
+	config := filepath.Join(t.TempDir(), "node.yaml")
+	if err := os.WriteFile(config, []byte("zone: north\n"), 0o600); err != nil {
+		t.Fatal(err)
+	}
 	for _, step := range []struct {
 		args       []string
 		name, zone string
@@ -27,7 +32,8 @@ func TestANodeIsInTheZoneOfItsCredentials(t *testing.T) {
 		{[]string{"init", "a"}, "a", ""},
 		{[]string{"issue", "--renew", "core", "a", "--zone", "east"}, "a", "east"},
 		{[]string{"issue", "receiver", "d", "--count", "2", "--zone", "Zürich 1"}, "d-0002", "Zürich 1"},
-		{[]string{"issue", "--renew", "receiver", "d", "--count", "3"}, "d-0002", "Zürich 1"},
+		{[]string{"issue", "--renew", "receiver", "d", "--count", "2"}, "d-0002", "Zürich 1"},
+		{[]string{"issue", "--renew", "receiver", "d-0002", "--config", config}, "d-0002", "Zürich 1"},
 		{[]string{"issue", "--renew", "receiver", "d-0003"}, "d-0003", ""},
 		{[]string{"issue", "--renew", "receiver", "d-0002", "--zone", "west"}, "d-0002", "west"},
 		{[]string{"issue", "--renew", "receiver", "d-0002", "--zone", ""}, "d-0002", ""},
@@ -41,6 +47,7 @@ func TestANodeIsInTheZoneOfItsCredentials(t *testing.T) {
 
 	for failure, args := range map[string][]string{
 		"only cores and receivers": {"issue", "client", "app", "--zone", "east"},
+		"d-0004 is new":            {"issue", "--renew", "receiver", "d", "--count", "4"},
 		"at most 64 bytes":         {"issue", "receiver", "e", "--zone", strings.Repeat("x", 65)},
 		"a space at one end":       {"issue", "receiver", "e", "--zone", "east "},
 		"does not show":            {"issue", "receiver", "e", "--zone", "\ufeffeast"},

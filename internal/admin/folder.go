@@ -178,6 +178,9 @@ func (f *Folder) issue(request identity.Request, names []string, renew bool, sea
 			return err
 		}
 	}
+	if err := checkZones(requests); err != nil {
+		return err
+	}
 	revocations, err := f.Revocations()
 	if err != nil {
 		return err
@@ -197,6 +200,18 @@ func (f *Folder) issue(request identity.Request, names []string, renew bool, sea
 		})
 	}
 	return writers.Wait()
+}
+
+// checkZones refuses to leave a new name without a zone by oversight, beside names that keep theirs.
+func checkZones(requests []identity.Request) error {
+	unsaid := slices.IndexFunc(requests, func(r identity.Request) bool { return r.Zone == nil })
+	zoned := slices.IndexFunc(requests, func(r identity.Request) bool { return r.Zone != nil && *r.Zone != "" })
+	if unsaid < 0 || zoned < 0 {
+		return nil
+	}
+	return fmt.Errorf("%s is new and would have no zone, while %s is in %q: "+
+		"give --zone for all, or issue the new names first",
+		requests[unsaid].Name, requests[zoned].Name, *requests[zoned].Zone)
 }
 
 // Revocations returns all that the authority has revoked, in PEM.
