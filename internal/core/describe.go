@@ -60,6 +60,9 @@ func (c *Core) describe(status *v1.NodeStatus) {
 	if s.space.damaged > 0 {
 		status.Warnings = append(status.Warnings, fmt.Sprintf("%d damaged blocks wait for copies from other cores; check the disk", s.space.damaged))
 	}
+	if crowded := c.seq.SessionsWarning(); crowded != "" {
+		status.Warnings = append(status.Warnings, crowded)
+	}
 	status.Warnings = append(status.Warnings, clockWarnings(c.machine.ClockLeads())...)
 	node.AddReadings(status, c.config.Policy.Readings())
 }

@@ -12,6 +12,7 @@ package sequencer
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"math/bits"
 	"slices"
@@ -131,6 +132,22 @@ func (t *table) register(owner Holder, floor stream.ClientID, block uint64) *cli
 
 func (t *table) crowded(owner Holder) bool {
 	return len(t.sessions) >= t.limits.Sessions || t.sessionsOf[owner] >= t.limits.Sessions/sessionShares
+}
+
+// SessionsWarning returns a warning once nine tenths of a limit on sessions are used, and "" before.
+func (s *Sequencer) SessionsWarning() string {
+	t, most := s.table, 0
+	for _, count := range t.sessionsOf {
+		most = max(most, count)
+	}
+	whose, used, limit := "one client name has", most, t.limits.Sessions/sessionShares
+	if len(t.sessions) >= most*sessionShares {
+		whose, used, limit = "the clients have", len(t.sessions), t.limits.Sessions
+	}
+	if 10*used < 9*limit {
+		return ""
+	}
+	return fmt.Sprintf("%s %d sessions of at most %d: end unused ones, which ListSessions names", whose, used, limit)
 }
 
 func (t *table) addSession(c *client) {

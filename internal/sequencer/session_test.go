@@ -80,6 +80,24 @@ func TestARestoredSessionOpensOnlyWithItsNewID(t *testing.T) {
 	}
 }
 
+func TestSessionsAreWarnedOfWhileTheyAreNearTheirLimit(t *testing.T) {
+	s := replay(t, record.State{}, nil)
+	for _, step := range []struct {
+		opening sequencer.Opening
+		told    told
+		warns   bool
+	}{
+		{sequencer.Opening{Name: "a"}, told{sequencer.Registered, 1, 1, 0}, false},
+		{sequencer.Opening{Name: "b"}, told{sequencer.Registered, 2, 1, 0}, true},
+		{sequencer.Opening{Name: "a", End: true, Replaces: 1}, told{sequencer.Registered, 1, 1, 0}, false},
+	} {
+		expectOpening(t, s, step.opening, step.told)
+		if warning := s.SessionsWarning(); (warning != "") != step.warns {
+			t.Errorf("after %+v, the warning is %q", step.opening, warning)
+		}
+	}
+}
+
 func TestASessionStaysUntilItIsEnded(t *testing.T) {
 	s := replay(t, record.State{}, nil)
 	expectOpening(t, s, sequencer.Opening{Name: "a"}, told{sequencer.Registered, 1, 1, 0})
