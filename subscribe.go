@@ -56,6 +56,8 @@ type Update struct {
 	Time time.Time
 	// LeaseTime is likewise, as in [Command]. It never falls within a subscription: see [Reader.SubscribeUpdates].
 	LeaseTime time.Time
+	// Restores is likewise, as in [Command].
+	Restores uint64
 	// Next is the position after the update.
 	Next Position
 }
@@ -226,7 +228,7 @@ func (r Reader) updates(ctx context.Context, from Position, copyData bool) iter.
 					Time: at, LeaseTime: leaseAt, Restores: run.Restores, Proof: run.Proof})
 			}
 			next := Position{Index: run.NextIndex(), Epoch: epoch, Proof: run.Proof}
-			if !yield(Update{Commands: batch, Time: at, LeaseTime: leaseAt, Next: next}, nil) {
+			if !yield(Update{Commands: batch, Time: at, LeaseTime: leaseAt, Restores: run.Restores, Next: next}, nil) {
 				return
 			}
 			subscription.Applied(run.NextIndex())

@@ -48,18 +48,21 @@ func (t *Table) changeAt(index uint64) (change, bool) {
 
 // cursor is a place in a Table's changes.
 type cursor struct {
-	in   *changes
-	next int
+	in       *changes
+	next     int
+	restores uint64
 }
 
 // advance returns the changes since the last call. If they are not all known, any name may have changed.
-func (c *cursor) advance(t *Table) (news []change, all bool) {
+func (c *cursor) advance(t *Table, restores uint64) (news []change, all bool) {
 	was := *c
-	if *c = (cursor{in: t.recent}); c.in == nil {
-		return nil, was.in == nil
+	*c = cursor{in: t.recent, restores: restores}
+	follows := was.in == c.in && was.restores == restores
+	if c.in == nil {
+		return nil, follows
 	}
 	c.next = c.in.dropped + len(c.in.list)
-	if was.in != c.in || was.next < c.in.dropped {
+	if !follows || was.next < c.in.dropped {
 		return nil, false
 	}
 	return c.in.list[was.next-c.in.dropped:], true

@@ -130,13 +130,16 @@ func (c *Client) submit(ctx context.Context, r request) (result replica.Result[e
 	return result, err
 }
 
-// AwaitEnd waits until the replica sees that a lease has expired or was released. In
+// AwaitEnd waits until the replica sees that a lease has expired, was released or was voided by a restore. In
 // an idle stream that is up to 10 s after its end, and a second for a short lease.
 // Given the Lease of a [*HeldError] without a token, it waits while the name is kept.
 func (c *Client) AwaitEnd(ctx context.Context, l Lease) error {
 	return c.watcher.await(ctx, &watch{name: l.Name, when: func(p replica.Progress) time.Time {
-		switch e := c.table.byName[l.Name]; {
-		case e != nil && (e.hasToken(l.Token) || (l.Token == 0 && !e.held())):
+		e := c.table.byName[l.Name]
+		inForce := e != nil && c.table.inForceAt(e, p)
+		kept := e != nil && !inForce
+		switch {
+		case (inForce && e.hasToken(l.Token)) || (kept && l.Token == 0):
 			return e.end()
 		case !c.table.tokens.past(l.Token, p):
 			return now(p).Add(1) // the replica has yet to see the grant

@@ -40,6 +40,9 @@ type waiter struct {
 
 func (e *entry) held() bool { return e.Token != 0 }
 
+// inForce reports whether the name has a holder who may act on it.
+func (e *entry) inForce() bool { return e.held() && !e.Void }
+
 // hasToken reports whether a token names the entry's lease: see Table.Holds.
 func (e *entry) hasToken(token uint64) bool {
 	isIndex := e.ID == "" && token == e.Index && token != 0

@@ -51,3 +51,17 @@ func reloaded(t *testing.T, table *lease.Table) *lease.Table {
 	}
 	return loaded
 }
+
+func TestNobodyIsNamedAsTheHolderOfAVoidLease(t *testing.T) {
+	const ada = `{"lease":"acquire","name":"a","holder":"ada","ttl_ms":100}`
+	table := new(lease.Table)
+	play(t, table, 1, 0, []step{{0, ada, nil}})
+	err := table.Apply(tidewater.Command{Index: 2, Time: at(10), LeaseTime: at(10), Restores: 1, Data: []byte(ada)})
+	want := lease.Lease{Name: "a", Expires: at(100), Deadline: at(100)}
+	if held, ok := errors.AsType[*lease.HeldError](err); !ok || held.Lease != want {
+		t.Errorf("got %v, want the name to be kept until %v", err, want.Expires)
+	}
+	if l, held := table.Get("a", at(10)); held {
+		t.Errorf("Get returns %+v", l)
+	}
+}

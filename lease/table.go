@@ -46,13 +46,15 @@ func leaseTime(own, wall time.Time) time.Time {
 func now(p replica.Progress) time.Time { return leaseTime(p.LeaseTime, p.Time) }
 
 // HeldError rejects an attempt to acquire a name that is taken, also by the same holder.
-// If the name is free but kept for callers who wait in line, Lease has no Holder and no Token.
+// Lease has no Holder and no Token if nobody holds the name, but it is kept: for callers who wait in line, or
+// until a lease from before a restore would have ended.
 type HeldError struct{ Lease Lease }
 
 func (e *HeldError) Error() string {
 	until := e.Lease.Expires.Format(time.RFC3339Nano)
 	if e.Lease.Token == 0 {
-		return fmt.Sprintf("%q is kept for those who wait in line, until %s at most", e.Lease.Name, until)
+		return fmt.Sprintf("%q is kept for those who wait in line, or after a restore, until %s at most",
+			e.Lease.Name, until)
 	}
 	return fmt.Sprintf("%q is held by %q until %s", e.Lease.Name, e.Lease.Holder, until)
 }
@@ -164,8 +166,8 @@ func (t *Table) acquire(r request, command tidewater.Command) error {
 			t.settle(e)
 		}
 		obstacle := e.Lease
-		if !e.held() {
-			obstacle.Deadline = e.end()
+		if !e.inForce() {
+			obstacle = Lease{Name: e.Name, Deadline: e.end()}
 			obstacle.Expires = command.Time.Add(e.end().Sub(command.LeaseTime))
 		}
 		return &HeldError{obstacle}
@@ -198,16 +200,21 @@ func (t *Table) Holds(name string, token uint64) bool {
 
 // Current returns a name's lease, if it has one where the replica stands.
 func (t *Table) Current(name string, p replica.Progress) (Lease, bool) {
-	if e := t.byName[name]; e != nil && e.held() && e.end().After(now(p)) {
+	if e := t.byName[name]; e != nil && t.inForceAt(e, p) && e.end().After(now(p)) {
 		return e.Lease, true
 	}
 	return Lease{}, false
 }
 
+// inForceAt is entry.inForce for a replica, which sees a restore before the first command after it.
+func (t *Table) inForceAt(e *entry, p replica.Progress) bool {
+	return e.inForce() && p.Restores <= t.restores
+}
+
 // Get returns a name's lease, if it Expires after a time of the wall clock. [Table.Current]
 // is exact whatever the clocks do.
 func (t *Table) Get(name string, at time.Time) (Lease, bool) {
-	if e := t.byName[name]; e != nil && e.held() && e.Expires.After(at) {
+	if e := t.byName[name]; e != nil && e.inForce() && e.Expires.After(at) {
 		return e.Lease, true
 	}
 	return Lease{}, false

@@ -104,7 +104,7 @@ func (w *watcher) forget(wa *watch) {
 func (w *watcher) update(c *cursor, p replica.Progress) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	news, all := c.advance(w.table)
+	news, all := c.advance(w.table, p.Restores)
 	for _, change := range news {
 		for wa := range w.byName[change.name] {
 			w.look(wa, p)

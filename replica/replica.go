@@ -67,6 +67,8 @@ type Progress struct {
 	// LeaseTime is likewise, as in [tidewater.Command]. If a restore takes the cluster's back, this one stands
 	// still until that has caught up. A command that comes meanwhile ends the replica with a [*tidewater.EpochError].
 	LeaseTime time.Time
+	// Restores is as in [tidewater.Command], and rises at a restore even if no command follows.
+	Restores uint64
 }
 
 var (
@@ -167,7 +169,7 @@ func (r *Replica[V]) apply(update tidewater.Update) error {
 		}
 	}
 	if update.Next.Index >= next {
-		r.advance(Progress{Next: update.Next, Time: update.Time, LeaseTime: update.LeaseTime})
+		r.advance(Progress{Next: update.Next, Time: update.Time, LeaseTime: update.LeaseTime, Restores: update.Restores})
 	}
 	return nil
 }

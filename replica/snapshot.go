@@ -27,7 +27,9 @@ func (r *Replica[V]) restore(s tidewater.Snapshot, state io.Reader) error {
 		return err
 	}
 	r.published = s.Next().Index
-	r.advance(Progress{Next: s.Next(), Time: r.progress.Time, LeaseTime: r.progress.LeaseTime})
+	loaded := r.progress
+	loaded.Next = s.Next()
+	r.advance(loaded)
 	return nil
 }
 

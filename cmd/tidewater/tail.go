@@ -163,6 +163,9 @@ func (j *jsonLines) append(b []byte, c tidewater.Command) []byte {
 	if !c.LeaseTime.IsZero() {
 		b = strconv.AppendInt(append(b, `,"lease_time_us":`...), c.LeaseTime.UnixMicro(), 10)
 	}
+	if c.Restores > 0 {
+		b = strconv.AppendUint(append(b, `,"restores":`...), c.Restores, 10)
+	}
 	b = base64.StdEncoding.AppendEncode(append(b, `,"data":"`...), c.Data)
 	if c.Proof != "" {
 		b = append(append(b, `","proof":"`...), c.Proof...)

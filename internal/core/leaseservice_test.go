@@ -74,3 +74,27 @@ func testALeaseServiceThatMayNotPublishGrantsNothingBeforeATableIsPublished(t *t
 	c.must(c.publisher(0)(leaseapi.Application, 1, "[]"))
 	c.await(0, "the service begins", asked)
 }
+
+func TestALeaseServiceStartsAnewAfterARestoreThatLostNoCommand(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1)
+		ctx, stop := context.WithCancel(c.ctx)
+		var serving sync.WaitGroup
+		defer serving.Wait()
+		defer stop()
+		receiver := c.receiver()
+		serving.Go(func() {
+			leaseapi.New(leaseapi.Config{
+				Credentials: c.authority.File(identity.Client, "leases"), Cores: c.addresses, PublishEvery: time.Hour,
+				Logger: slog.New(slog.DiscardHandler), Network: c.net,
+			}).Run(ctx, receiver)
+		})
+		c.awaitSnapshot(1)
+		c.awaitStored(0)
+		backup := c.backUp()
+		c.stop(0)
+		c.restore(backup, 0)
+		// Or else the first caller would find out that the cores have forgotten the service's client.
+		c.await(0, "a new client makes its first request", func(s *v1.NodeStatus) bool { return s.GetLastIndex() == 2 })
+	})
+}

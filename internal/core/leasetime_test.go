@@ -6,7 +6,13 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"tidewater.example/tidewater"
+	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
+	"tidewater.example/tidewater/internal/identity"
+	"tidewater.example/tidewater/internal/transport"
 	"tidewater.example/tidewater/internal/virtual"
 	"tidewater.example/tidewater/lease"
 	"tidewater.example/tidewater/replica"
@@ -126,4 +132,39 @@ func testARestoreRevivesNoExpiredLease(t *testing.T) {
 	c.must(err)
 	_, err = leases.Renew(c.ctx, next.Lease, ttl)
 	c.must(err)
+}
+
+func TestARestoreEndsALeaseForThoseWhoWatchIt(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c, table := newCluster(t, 1), new(lease.Table)
+		r, err := replica.Start(table, replica.Config{Source: c.subscriber(c.addresses[0]), Client: c.dial()})
+		c.must(err)
+		defer r.Close()
+		leases := lease.NewClient(r, table)
+		granted, err := leases.Acquire(c.ctx, "dock", "ada", 24*time.Hour)
+		c.must(err)
+		ended := make(chan error, 1)
+		go func() { ended <- leases.AwaitEnd(c.ctx, granted) }()
+		c.awaitStored(0)
+		backup := c.backUp()
+		c.stop(0)
+		c.restore(backup, 0)
+
+		c.must(<-ended)
+		c.must(r.Read(c.ctx, func(p replica.Progress) {
+			if l, held := table.Current("dock", p); held {
+				t.Errorf("before any command after the restore, %s holds the name", l.Holder)
+			}
+		}))
+		_, err = c.dial().Submit(c.ctx, nil)
+		c.must(err)
+		client := transport.HTTPClient(c.authority.Credentials(identity.Client, "reader"), c.net, identity.Core)
+		service := tidewaterv1connect.NewSubscribeServiceClient(client, "https://"+c.addresses[0])
+		defer client.CloseIdleConnections()
+		read, err := service.Read(c.ctx, connect.NewRequest(&v1.ReadRequest{FromIndex: 2}))
+		c.must(err)
+		if commands := read.Msg.GetCommands(); len(commands) != 1 || commands[0].GetRestores() != 1 {
+			t.Errorf("over gRPC, the first command after the restore is %v", commands)
+		}
+	})
 }

@@ -95,6 +95,7 @@ var (
 	errStarting     = errors.New("the table of leases is being loaded")
 	errUnpublished  = errors.New("no table of leases is published yet, and these credentials may not publish one: start a receiver with credentials from \"tidewater issue client NAME --publish " + Application + "\"")
 	errRightChanged = errors.New("the credentials were renewed with another right to publish")
+	errRestored     = errors.New("the cluster was restored, and has forgotten this service's client")
 	errNoTable      = errors.New("the log is trimmed, so the leases in force are not known: publish their table with \"tidewater publish --application " + Application + "\"")
 )
 
@@ -194,6 +195,7 @@ func (s *Server) keep(ctx context.Context, receiver *tidewater.Receiver) error {
 	}
 	var watching sync.WaitGroup
 	watching.Go(func() { s.watchCores(ctx, credentials) })
+	watching.Go(func() { discard(t.awaitRestore(ctx)) })
 	defer watching.Wait()
 	defer discard(nil)
 	err = s.serve(ctx, t, receiver, func() bool { return credentials.Self().MayPublish(Application) != publishes })
@@ -223,6 +225,16 @@ func (s *Server) serve(ctx context.Context, t *table, receiver *tidewater.Receiv
 			return context.Cause(ctx)
 		}
 	}
+}
+
+// awaitRestore returns errRestored at the next restore, which a replica outlives if it loses no command.
+func (t *table) awaitRestore(ctx context.Context) error {
+	var first *replica.Progress
+	err := t.replica.Await(ctx, func(p replica.Progress) bool {
+		first = cmp.Or(first, &p)
+		return p.Restores > first.Restores
+	})
+	return cmp.Or(err, errRestored)
 }
 
 // findTable fails unless a table is published. Until then nothing keeps a trim from taking the grants with it.

@@ -131,12 +131,15 @@ type page struct {
 	limit    int
 	commands []*v1.Command
 	bytes    int
-	// The times are those of the commands that are being added.
+	// These are those of the commands that are being added.
 	time      *timestamppb.Timestamp
 	leaseTime uint64
+	restores  uint64
 }
 
-func (p *page) setTimes(run Run) { p.time, p.leaseTime = timestamp(run.Time), uint64(run.Lease.Time) }
+func (p *page) setTimes(run Run) {
+	p.time, p.leaseTime, p.restores = timestamp(run.Time), uint64(run.Lease.Time), run.Restores
+}
 
 func (p *page) add(index uint64, e stream.Command) {
 	n := len(p.commands)
@@ -145,7 +148,7 @@ func (p *page) add(index uint64, e stream.Command) {
 	}
 	c := p.commands[n]
 	c.Index, c.Client, c.Seq, c.Data = index, uint64(e.Client), e.Seq, e.Data
-	c.Time, c.LeaseTimeUs = p.time, p.leaseTime
+	c.Time, c.LeaseTimeUs, c.Restores = p.time, p.leaseTime, p.restores
 	p.bytes += len(e.Data)
 }
 

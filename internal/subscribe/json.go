@@ -39,6 +39,7 @@ type jsonCommand struct {
 	Time      string `json:"time,omitempty"`
 	LeaseTime uint64 `json:"leaseTimeUs,string,omitempty"`
 	Proof     string `json:"proof,omitempty"`
+	Restores  uint64 `json:"restores,string,omitempty"`
 }
 
 // TimeLayout is RFC 3339 for a time in UTC, with a fixed width so that times sort as text.
@@ -58,7 +59,9 @@ func jsonCommands(commands []*v1.Command) []jsonCommand {
 		if i == 0 || c.GetTime() != commands[i-1].GetTime() { // a block's commands share one
 			at = jsonTime(c.GetTime())
 		}
-		all[i] = jsonCommand{c.GetIndex(), c.GetClient(), c.GetSeq(), c.GetData(), at, c.GetLeaseTimeUs(), c.GetProof()}
+		all[i] = jsonCommand{
+			c.GetIndex(), c.GetClient(), c.GetSeq(), c.GetData(), at, c.GetLeaseTimeUs(), c.GetProof(), c.GetRestores(),
+		}
 	}
 	return all
 }

@@ -27,7 +27,7 @@ const (
 type Lease struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	// Empty, in an error's detail, if the name is free but kept for those who wait in line.
+	// Empty, in an error's detail, if the name is only kept: for those who wait in line, or after a restore.
 	Holder string `protobuf:"bytes,2,opt,name=holder,proto3" json:"holder,omitempty"`
 	// Higher than that of any earlier grant, and below 2^53.
 	Token uint64 `protobuf:"varint,3,opt,name=token,proto3" json:"token,omitempty"`
@@ -582,7 +582,7 @@ func (x *WatchRequest) GetWait() *durationpb.Duration {
 
 type WatchResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Absent if the name is free. It may lag behind the cores as delivery does.
+	// Absent if nobody holds the name. It may lag behind the cores as delivery does.
 	Lease         *Lease `protobuf:"bytes,1,opt,name=lease,proto3" json:"lease,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

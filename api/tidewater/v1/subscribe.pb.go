@@ -850,7 +850,10 @@ type Command struct {
 	// it is no date. It never falls. 0 in commands from before v0.3.0.
 	LeaseTimeUs uint64 `protobuf:"varint,6,opt,name=lease_time_us,json=leaseTimeUs,proto3" json:"lease_time_us,omitempty"`
 	// Only in a ReadResponse, and only if it is not the response's own.
-	Proof         string `protobuf:"bytes,7,opt,name=proof,proto3" json:"proof,omitempty"`
+	Proof string `protobuf:"bytes,7,opt,name=proof,proto3" json:"proof,omitempty"`
+	// How often the cluster had been restored when it ordered the command. Where that rises,
+	// commands and lease time that others have seen may be missing.
+	Restores      uint64 `protobuf:"varint,8,opt,name=restores,proto3" json:"restores,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -932,6 +935,13 @@ func (x *Command) GetProof() string {
 		return x.Proof
 	}
 	return ""
+}
+
+func (x *Command) GetRestores() uint64 {
+	if x != nil {
+		return x.Restores
+	}
+	return 0
 }
 
 // Trimmed says that an operator has deleted the index that was asked for.
@@ -1200,7 +1210,7 @@ const file_tidewater_v1_subscribe_proto_rawDesc = "" +
 	"\bsnapshot\x18\x01 \x01(\v2\x16.tidewater.v1.SnapshotR\bsnapshot\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\"Z\n" +
 	"\x14ReadSnapshotResponse\x12B\n" +
-	"\x0esnapshot_chunk\x18\x01 \x01(\v2\x1b.tidewater.v1.SnapshotChunkR\rsnapshotChunk\"\xc7\x01\n" +
+	"\x0esnapshot_chunk\x18\x01 \x01(\v2\x1b.tidewater.v1.SnapshotChunkR\rsnapshotChunk\"\xe3\x01\n" +
 	"\aCommand\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06client\x18\x02 \x01(\x04R\x06client\x12\x10\n" +
@@ -1208,7 +1218,8 @@ const file_tidewater_v1_subscribe_proto_rawDesc = "" +
 	"\x04data\x18\x04 \x01(\fR\x04data\x12.\n" +
 	"\x04time\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\"\n" +
 	"\rlease_time_us\x18\x06 \x01(\x04R\vleaseTimeUs\x12\x14\n" +
-	"\x05proof\x18\a \x01(\tR\x05proof\"S\n" +
+	"\x05proof\x18\a \x01(\tR\x05proof\x12\x1a\n" +
+	"\brestores\x18\b \x01(\x04R\brestores\"S\n" +
 	"\aTrimmed\x12!\n" +
 	"\foldest_index\x18\x01 \x01(\x04R\voldestIndex\x12%\n" +
 	"\x0ekept_elsewhere\x18\x02 \x01(\bR\rkeptElsewhere\"%\n" +
