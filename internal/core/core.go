@@ -30,6 +30,7 @@ import (
 	"tidewater.example/tidewater/internal/snapshot"
 	"tidewater.example/tidewater/internal/store"
 	"tidewater.example/tidewater/internal/stream"
+	"tidewater.example/tidewater/internal/trace"
 	"tidewater.example/tidewater/internal/transport"
 	"tidewater.example/tidewater/internal/trim"
 	"tidewater.example/tidewater/internal/tune/agree"
@@ -57,6 +58,8 @@ type Config struct {
 	Gossip gossip.Policy
 	// Clock is the wall clock, for the time of commands. It is time.Now if nil.
 	Clock func() time.Time
+	// Trace, if set, is told of the steps on the way of commands.
+	Trace trace.Func
 }
 
 // Core is a running core.
@@ -90,6 +93,7 @@ type Core struct {
 	unwritten                    []record.Record
 	unwrittenAt                  time.Duration
 	handedRecords, syncedRecords uint64
+	tracer                       tracer
 
 	// mu guards machine, its policy, standing and motions. It is never held across a wait.
 	mu       sync.Mutex
@@ -125,6 +129,7 @@ func Start(ctx context.Context, config Config) (_ *Core, err error) {
 		inbox: make(chan received, inboxMessages), writes: newQueue[write](), synced: make(chan int, 1),
 		blocks: make(chan sequencer.Cut, publishBlocks), wanted: make(chan uint64, 1), done: make(chan struct{}),
 	}
+	c.tracer = tracer{tell: config.Trace, name: c.name}
 	whole, err := c.openLog()
 	if err != nil {
 		return nil, err
@@ -154,7 +159,10 @@ func Start(ctx context.Context, config Config) (_ *Core, err error) {
 	c.trim.note(c.machine.View())
 	c.history = newHistory(c.log, c.links, c.node.Logger(), c.now)
 	c.keeper = c.newKeeper()
-	c.relay, err = relay.Start(ctx, relay.Config{Node: c.node, Seeds: c.gossipSeeds(), Policy: config.Gossip, Pacer: &c.history.pacer, History: readerHistory{c.history, c}})
+	c.relay, err = relay.Start(ctx, relay.Config{
+		Node: c.node, Seeds: c.gossipSeeds(), Policy: config.Gossip, Trace: config.Trace,
+		Pacer: &c.history.pacer, History: readerHistory{c.history, c},
+	})
 	if err != nil {
 		c.node.Close()
 		return nil, err

@@ -91,6 +91,7 @@ func (c *Core) turn(arrived []received, synced int) (effects paxos.Effects, held
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	now := c.now()
+	c.tracer.beforeTurn(arrived)
 	c.machine.Synced(now, synced)
 	c.syncedRecords += uint64(synced)
 	for _, r := range arrived {
@@ -118,6 +119,7 @@ func (c *Core) turn(arrived []received, synced int) (effects paxos.Effects, held
 	if effects.Err = cmp.Or(c.seq.Docket().Err(), effects.Err); effects.Err != nil {
 		return effects, false
 	}
+	c.tracer.afterTurn(c.machine.View().Me(), &effects)
 	c.machine.SetHistoryBytes(c.history.pacer.SetRate(effects.HistoryRate))
 	c.settleMotions(effects.Abandoned)
 	if waiting := c.intake.Waiting(); waiting > 0 {

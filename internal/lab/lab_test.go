@@ -110,6 +110,9 @@ events:
 	if result.Processes != 9 || result.LeaderChanges == 0 || len(result.Detail.Faults) != len(cfg.Scenario.Events) {
 		t.Errorf("%d processes, %d changes of leader, faults %+v", result.Processes, result.LeaderChanges, result.Detail.Faults)
 	}
+	if s := result.Stages; s.P50Pairs == 0 {
+		t.Errorf("no pair was traced all its way: %+v", s)
+	}
 	wantEmpty(t, cfg.Data)
 }
 

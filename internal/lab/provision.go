@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"tidewater.example/tidewater/internal/identity"
+	"tidewater.example/tidewater/internal/lab/check"
 	"tidewater.example/tidewater/internal/lab/scenario"
 	"tidewater.example/tidewater/internal/lab/worker"
 	"tidewater.example/tidewater/internal/loopback"
@@ -112,7 +113,8 @@ func (r *run) provisionNode(m scenario.Member, address string) error {
 		Listen: address, Advertise: address, Zone: r.Scenario.Zone(m),
 		Cores: r.cores, Retain: r.Scenario.Retain, Snapshots: r.Scenario.Snapshots,
 		Table: r.scratch.table(), Records: r.scratch.records, Echo: r.Scenario.Load.Dispatch, SpoolBytes: r.spoolBytes,
-		Disk: worker.Disk{Data: filepath.Join(home, "data"), Old: filepath.Join(home, "old"), Memory: filepath.Join(r.scratch.memory, m.Name)},
+		Traced: check.SamplingFor(r.Scenario),
+		Disk:   worker.Disk{Data: filepath.Join(home, "data"), Old: filepath.Join(home, "old"), Memory: filepath.Join(r.scratch.memory, m.Name)},
 	}
 	if len(r.Hosts) > 0 {
 		_, port, _ := net.SplitHostPort(address)

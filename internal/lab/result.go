@@ -79,6 +79,7 @@ func Summarize(out io.Writer, r *check.Result) {
 	}
 	_ = w.Flush()
 	fmt.Fprintln(out)
+	summarizeStages(out, r.Stages)
 	for _, t := range r.Targets {
 		verdict := "MISSED"
 		if t.Met {
@@ -98,6 +99,17 @@ func Summarize(out io.Writer, r *check.Result) {
 	} else if len(r.Violations) == 0 {
 		fmt.Fprintf(out, "All five promises held, over %d commands and %d timed deliveries.\n", r.Committed, r.Detail.OwedPairs)
 	}
+}
+
+func summarizeStages(out io.Writer, stages check.Stages) {
+	if len(stages.Means) == 0 {
+		return
+	}
+	fmt.Fprintf(out, "%-42s %8s %8s\n", "where the time went, in ms, near the", "p50", "p99")
+	for _, mean := range stages.Means {
+		fmt.Fprintf(out, "  %-40s %8.1f %8.1f\n", mean.Stage, mean.P50Ms, mean.P99Ms)
+	}
+	fmt.Fprintln(out)
 }
 
 func summarizeMachines(w io.Writer, machines []check.Machine) {

@@ -15,6 +15,7 @@ import (
 	"tidewater.example/tidewater/internal/progress"
 	"tidewater.example/tidewater/internal/relay"
 	"tidewater.example/tidewater/internal/subscribe"
+	"tidewater.example/tidewater/internal/trace"
 )
 
 // Config describes a receiver.
@@ -28,6 +29,8 @@ type Config struct {
 	Spool relay.SpoolConfig
 	// Watch, if set, is handed a cheap way to read gossip's counters.
 	Watch func(counters func() *v1.Counters)
+	// Trace, if set, is told of the steps on the way of commands.
+	Trace trace.Func
 	// Mount, if set, adds to what the node serves.
 	Mount func(*node.Node)
 	// Learned, if set, is told the seeds and the cores that the receiver knows of: at its start, and when they change.
@@ -58,7 +61,9 @@ func Start(ctx context.Context, config Config) (*Receiver, error) {
 	known := &seeds{given: config.Seeds, dataDir: config.Node.DataDir, log: n.Logger(), write: writeFile}
 	known.load()
 	known.loadHistory(n.Credentials())
-	r, err := relay.Start(ctx, relay.Config{Node: n, Seeds: known.all(), Policy: config.Policy, Spool: config.Spool})
+	r, err := relay.Start(ctx, relay.Config{
+		Node: n, Seeds: known.all(), Policy: config.Policy, Spool: config.Spool, Trace: config.Trace,
+	})
 	if err != nil {
 		n.Close()
 		return nil, err

@@ -8,6 +8,7 @@ import (
 	"tidewater.example/tidewater/internal/gossip"
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/stream"
+	"tidewater.example/tidewater/internal/trace"
 	"tidewater.example/tidewater/internal/transport"
 )
 
@@ -31,7 +32,7 @@ func (r *Relay) serve(conn *transport.Conn, asker *gossip.Machine, dialed string
 	for {
 		b, memory, err := r.nextFrame(l)
 		if err == nil {
-			err = r.receive(id, b, memory, time.Since(l.beganAt))
+			err = r.receive(id, b, memory, l.beganAt.Sub(r.started))
 			if memory.release(); err == nil {
 				continue
 			}
@@ -65,7 +66,8 @@ func (r *Relay) hangUp(id gossip.Conn, cause error, tell func(*gossip.Machine, t
 
 // receive checks one frame and hands it to the machine. An error is the
 // neighbor's fault, unless it is identity.ErrLapsed.
-func (r *Relay) receive(id gossip.Conn, b []byte, memory *lease, arriving time.Duration) error {
+func (r *Relay) receive(id gossip.Conn, b []byte, memory *lease, beganAt time.Duration) error {
+	arrivedAt := time.Since(r.started)
 	f, err := parseFrame(b)
 	if errors.Is(err, codec.ErrUnknownKind) {
 		return nil
@@ -91,7 +93,11 @@ func (r *Relay) receive(id gossip.Conn, b []byte, memory *lease, arriving time.D
 				r.reach(now, f.piece.Number, f.piece.NextIndex(), f.piece.Branch)
 				r.noteIdle(&f.piece.Signed)
 			}
-			r.machine.ReceivePiece(now, id, f.envelope, hold(f.piece, memory), arriving)
+			r.config.Trace(trace.Event{
+				Kind: trace.HasPiece, Block: f.piece.Number, Part: f.piece.Part,
+				From: r.links[id].Peer().Name, Held: f.envelope.Waited, Check: now - arrivedAt,
+			})
+			r.machine.ReceivePiece(now, id, f.envelope, hold(f.piece, memory), arrivedAt-beganAt)
 		}
 	case f.tick != nil:
 		r.believe(f.tick.Signer)

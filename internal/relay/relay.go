@@ -25,6 +25,7 @@ import (
 	"tidewater.example/tidewater/internal/relay/spool"
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/subscribe"
+	"tidewater.example/tidewater/internal/trace"
 	"tidewater.example/tidewater/internal/transport"
 	"tidewater.example/tidewater/internal/tune/spread"
 )
@@ -42,6 +43,8 @@ type Config struct {
 	Pacer *transport.Pacer
 	// Spool is for a receiver.
 	Spool SpoolConfig
+	// Trace, if set, is told of the steps on the way of commands.
+	Trace trace.Func
 }
 
 // Relay is one node's part in spreading the stream.
@@ -102,6 +105,9 @@ func Start(ctx context.Context, config Config) (*Relay, error) {
 	}
 	if config.Policy == nil {
 		config.Policy = spread.New()
+	}
+	if config.Trace == nil {
+		config.Trace = func(trace.Event) {}
 	}
 	buffers, err := arena.New(arenaBytes)
 	if err != nil {

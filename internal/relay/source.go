@@ -13,6 +13,7 @@ import (
 	"tidewater.example/tidewater/internal/gossip"
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/subscribe"
+	"tidewater.example/tidewater/internal/trace"
 	"tidewater.example/tidewater/internal/wake"
 )
 
@@ -190,6 +191,7 @@ func (s *source) step(tick bool) {
 			continue // it is read from the log, once that has the blocks before it
 		}
 		block, pieces := s.cut(epoch, unsigned.Block)
+		r.config.Trace(trace.Event{Kind: trace.Signed, Block: block.Number})
 		now = r.lock()
 		s.signed.add(block)
 		r.reach(now, block.Number, block.NextIndex(), block.Branch)

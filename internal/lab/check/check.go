@@ -79,6 +79,9 @@ func Run(s *scenario.Scenario, dirs ...string) (*Result, error) {
 		return nil, err
 	}
 	c.sumWaits(endToEnd, delivery)
+	if err := c.sumStages(c.axis.over(endToEnd, 0, endless)); err != nil {
+		return nil, err
+	}
 	c.sumUsage()
 	c.sumCourse()
 	c.sumMachines()

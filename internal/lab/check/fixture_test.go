@@ -8,6 +8,7 @@ import (
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/lab/scenario"
+	"tidewater.example/tidewater/internal/trace"
 	"tidewater.example/tidewater/internal/vfs"
 )
 
@@ -48,6 +49,8 @@ type play struct {
 	samples map[scenario.ID]func(at time.Duration) Sample
 	// status, if set, describes every node each second.
 	status func(id scenario.ID, at time.Duration) *v1.NodeStatus
+	// trace, if set, tells of what a node does with a command.
+	trace func(id scenario.ID, c sent, tell func(time.Duration, trace.Event))
 	// skew is how far ahead the clock of the west receiver's machine is at the end
 	// of the warm-up, and drift how much it gains in each second.
 	skew, drift time.Duration
@@ -196,6 +199,12 @@ func (p *play) writeNode(dir string, id scenario.ID, clock func(time.Duration) t
 		}
 		for at := -500 * ms; p.status != nil && at < p.scenario.Duration; at += time.Second {
 			log.Describe(clock(at), p.status(id, at))
+		}
+		if p.trace != nil {
+			must(log.Trace(Sampling{1, 1}))
+			for _, c := range p.commands {
+				p.trace(id, c, func(at time.Duration, e trace.Event) { log.trace.record(clock(at), e) })
+			}
 		}
 		if id < eastReceiver {
 			must(log.WatchDisk(vfs.OS{}))

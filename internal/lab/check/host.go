@@ -98,7 +98,7 @@ func findRecords(s *scenario.Scenario, members int, dirs []string) (*records, er
 		return nil, errors.New("no folder of records to check")
 	}
 	r := &records{end: s.Duration, hostOf: make([]int, members), files: map[fileKind][][]source{}}
-	for _, kind := range []fileKind{clientFile, nodeFile, diskFile} {
+	for _, kind := range []fileKind{clientFile, nodeFile, diskFile, traceFile} {
 		r.files[kind] = make([][]source, members)
 	}
 	for _, dir := range dirs {

@@ -63,6 +63,7 @@ type NodeLog struct {
 	mu       sync.Mutex // guards the rest
 	out      *recorder
 	disk     *diskLog
+	trace    *traceLog
 	position uint64 // next, as of the last run recorded
 	state    uint32 // the digest of all before position
 	digest   uint32
@@ -131,7 +132,7 @@ func (l *NodeLog) Flush() (next uint64, err error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.seal()
-	return l.position, l.out.flush()
+	return l.position, errors.Join(l.out.flush(), l.trace.flush())
 }
 
 // Sample records the node's totals. It is meant for every SamplePeriod on the clock.
@@ -203,5 +204,5 @@ func (l *NodeLog) Close() error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.seal()
-	return errors.Join(l.out.close(), l.disk.close())
+	return errors.Join(l.out.close(), l.disk.close(), l.trace.close())
 }

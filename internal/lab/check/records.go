@@ -26,6 +26,7 @@ type fileKind struct {
 var (
 	clientFile = fileKind{"client", time.Microsecond}
 	nodeFile   = fileKind{"node", 100 * time.Microsecond}
+	traceFile  = fileKind{"trace", time.Microsecond}
 	diskFile   = fileKind{"disk", time.Microsecond}
 )
 

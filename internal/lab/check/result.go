@@ -29,6 +29,7 @@ type Result struct {
 	WorstReceiverP99Ms float64     `json:"worst_receiver_p99_ms"`
 	DeliveryMs         Waits       `json:"delivery_ms"`
 	FloorMs            Floor       `json:"floor_ms"`
+	Stages             Stages      `json:"stages"`
 	LatePairs          uint64      `json:"late_pairs"`
 	WarmupLatePairs    uint64      `json:"warmup_late_pairs"`
 	MaxCommitGapMs     float64     `json:"max_commit_gap_ms"`

@@ -49,6 +49,7 @@ func startCore(ctx context.Context, env environment) (server, error) {
 		FS:      watched,
 		Policy:  agreement,
 		Gossip:  gossip,
+		Trace:   env.trace,
 	})
 	return s, err
 }

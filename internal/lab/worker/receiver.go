@@ -54,7 +54,7 @@ func startReceiver(ctx context.Context, env environment) (_ server, err error) {
 		DataDir: env.Disk.Memory,
 	}, func(c *receiver.Config) {
 		c.Node.Network = env.table.Network(shape.ID(env.Member.ID))
-		c.Policy, c.Spool.Bytes = a.policy, env.SpoolBytes
+		c.Policy, c.Spool.Bytes, c.Trace = a.policy, env.SpoolBytes, env.trace
 		c.Watch = func(counters func() *v1.Counters) { a.counters = counters }
 	})
 	if err != nil {

@@ -23,6 +23,7 @@ import (
 	"tidewater.example/tidewater/internal/lab/control"
 	"tidewater.example/tidewater/internal/lab/scenario"
 	"tidewater.example/tidewater/internal/lab/shape"
+	"tidewater.example/tidewater/internal/trace"
 )
 
 // Spec is all that a node needs to start.
@@ -44,6 +45,7 @@ type Spec struct {
 	Disk    Disk
 	// SpoolBytes bounds a receiver's spool.
 	SpoolBytes int64
+	Traced     check.Sampling
 	// Profile is the start of the names of the profiles to write, if any.
 	Profile string
 	// Echo makes an application report the last command that it took.
@@ -97,6 +99,7 @@ type environment struct {
 	Spec
 	table  *shape.Table
 	log    *check.NodeLog
+	trace  trace.Func
 	logger *slog.Logger
 }
 
@@ -118,6 +121,10 @@ func Main(ctx context.Context, in io.Reader, out, messages io.Writer) error {
 		return err
 	}
 	if env.log, err = check.NewNodeLog(env.Records, env.Member.ID); err != nil {
+		return err
+	}
+	env.trace, err = env.log.Trace(env.Traced)
+	if err != nil {
 		return err
 	}
 	start := startReceiver
