@@ -86,7 +86,8 @@ func printReport(w io.Writer, r store.Report) {
 	}
 	fmt.Fprintf(w, "size      %.1f MB\n", float64(r.Bytes)/1e6)
 	if r.Torn {
-		fmt.Fprintln(w, "note      the last write is incomplete, as after a power cut or in a copy of a running core; it is ignored")
+		fmt.Fprintln(w, "note      the last write is incomplete, as after a power cut or in a copy of a running core; "+
+			"it is ignored. If the file was cut short later, acknowledged commands may have gone with it")
 	}
 	if isShort(r) {
 		fmt.Fprintf(w, "warning   %s\n", shortText(r))

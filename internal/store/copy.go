@@ -217,7 +217,7 @@ func (l *Log) lostEnd() error {
 	if len(l.segments) > 0 && l.copied[l.lastSegment().name()].unreadable { // The zeros may pass for a torn write.
 		return cmp.Or(l.damage, fmt.Errorf("the disk cannot read all of segment %s", l.lastSegment().name()))
 	}
-	return l.damage
+	return cmp.Or(l.damage, l.doubt)
 }
 
 // isBounded reports whether the folder is a backup that records its end.

@@ -192,9 +192,24 @@ func (s *frameScanner) peek() (h frameHeader, payload []byte, _ error) {
 
 func (s *frameScanner) pass(h frameHeader) { s.salt, s.end = h.salt, h.payload.end() }
 
+// badEnd returns where the frame at which next stopped was to end, or 0 if its header is spoiled.
+func (s *frameScanner) badEnd() int64 {
+	b, err := s.read(s.end, frameHeaderBytes)
+	if errors.Is(err, errBadFrame) {
+		return s.end + frameHeaderBytes
+	}
+	if h, ok := parseFrameHeader(b); ok && h.salt == s.salt {
+		return h.payload.end()
+	}
+	return 0
+}
+
 // followed reports whether any frame may begin after the bad one at which next stopped.
 func (s *frameScanner) followed() (bool, error) {
 	const chunkBytes = 1 << 20
+	if end := s.badEnd(); 0 < end && end < s.size {
+		return true, nil
+	}
 	salt := le.AppendUint64(nil, s.salt)
 	for at := s.end + 1; at < s.size; at += chunkBytes {
 		chunk, err := s.read(at, min(chunkBytes+frameHeaderBytes, s.size-at))

@@ -390,7 +390,11 @@ func (l *Log) replay(s segment, marked position, stored uint64) (t tail, err err
 		damaged, err = true, nil
 	default:
 		damaged, err = frames.followed()
-		t.torn = !damaged
+		t.torn = !damaged && frames.badEnd() > frames.size
+		if !damaged && !t.torn {
+			l.doubt = fmt.Errorf("the last %d bytes of segment %s cannot be read: a power cut tore them, "+
+				"or they are damaged and held acknowledged commands", frames.size-frames.end, s.name())
+		}
 	}
 	if err == nil && damaged {
 		_, err = l.salvage(s, file, w.synced, marked, stored)

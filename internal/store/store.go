@@ -128,6 +128,7 @@ type Log struct {
 	segmentBytes int64
 	recentBytes  int64 // Zero for offline work, which does not rewind.
 	damage       error
+	doubt        error             // Says why the end may be torn or damaged. A core asks its peers, and offline work the operator.
 	ending       ending            // Only for offline work.
 	copied       map[string]copied // By name, if the log is being made as a copy.
 	shelved      []stream.Snapshot // The snapshots' files at Begin.
