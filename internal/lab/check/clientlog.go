@@ -59,6 +59,17 @@ func (l *ClientLog) Mark(payload []byte) {
 	}
 }
 
+// AppendMark is Mark for a payload that must stay whole.
+func (l *ClientLog) AppendMark(payload []byte) []byte {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.marked = l.sent%markEvery == 0 && len(payload)+markBytes <= stream.MaxCommandBytes
+	if !l.marked {
+		return payload
+	}
+	return binary.LittleEndian.AppendUint64(append(payload, markMagic...), markToken(l.id, l.sent))
+}
+
 // Sent records the client's next command, and when it was due.
 func (l *ClientLog) Sent(due time.Time, payload []byte) {
 	sum := fingerprint(payload)

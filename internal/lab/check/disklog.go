@@ -7,10 +7,13 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/internal/lab/scenario"
+	"tidewater.example/tidewater/internal/pack"
+	"tidewater.example/tidewater/internal/stream"
 )
 
-// A marked payload opens with markMagic and a token that names the command. The
-// checker finds it in whatever a core writes, without knowing the log's format.
+// A marked payload has markMagic and a token that names the command. The
+// checker finds it in whatever a core writes, without knowing the log's format. In a
+// part of a write that is packed, it counts only if all of that part unpacks.
 const (
 	markMagic = "\xf7lab\x9dmk\xc3"
 	markBytes = len(markMagic) + 8
@@ -33,10 +36,18 @@ type diskLog struct {
 	out *recorder
 }
 
+// rooms holds buffers to unpack into.
+var rooms = sync.Pool{New: func() any { return new([]byte) }}
+
 // wrote must come before the write, and reports whether it holds any mark.
 func (d *diskLog) wrote(file uint32, parts ...[]byte) bool {
+	room := rooms.Get().(*[]byte)
+	defer rooms.Put(room)
 	var tokens []uint64
 	for _, rest := range parts {
+		if plain, err := pack.Unpack((*room)[:0], rest, stream.MaxBodyBytes); err == nil {
+			rest, *room = plain, plain
+		}
 		for found := true; found; {
 			if _, rest, found = bytes.Cut(rest, []byte(markMagic)); found && len(rest) >= 8 {
 				tokens = append(tokens, binary.LittleEndian.Uint64(rest))

@@ -221,12 +221,13 @@ func streamMbit(s *scenario.Scenario, at time.Duration) float64 {
 	if at >= s.Duration {
 		return 0
 	}
-	return s.Load.RateAt(at) * s.Load.MeanBytes() * 8 / 1e6
+	return s.Load.StreamRateAt(at) * 8 / 1e6
 }
 
 // allowance returns how long a node may take to make up a backlog.
 func allowance(s *scenario.Scenario, at time.Duration, backlog uint64, c conditions) time.Duration {
-	return catchUpBase + catchUpFactor*timeToCarry(s, at, backlog, c)
+	packed := s.Load.PackedBacklog(min(at, s.Duration), float64(backlog))
+	return catchUpBase + catchUpFactor*timeToCarry(s, at, uint64(packed), c)
 }
 
 // timeToCarry returns how long a backlog takes over what the stream leaves free of a node's narrowest link.

@@ -39,11 +39,8 @@ func (s *Source) Offer(ctx context.Context, client Client, zero time.Time, log *
 	answers := &answers{log: log, tally: tally, early: map[uint64]tidewater.Result{}}
 	var sent uint64
 	for at := range (offer.Clock{Origin: zero, WakeAt: s.wakeAt}).Pace(ctx, s.Arrivals()) {
-		n, payload := sent, s.Payload()
+		n, payload := sent, s.marked(at, log)
 		sent++
-		if !s.plan.scenario.Load.Dispatch {
-			log.Mark(payload)
-		}
 		log.Sent(zero.Add(at), payload)
 		tally.Offered.Add(1)
 		if ctx.Err() != nil {
@@ -59,6 +56,19 @@ func (s *Source) Offer(ctx context.Context, client Client, zero time.Time, log *
 		}
 	}
 	_ = client.Flush(ctx) // What it leaves unanswered shows in the records.
+}
+
+// marked returns the payload that is due at a time, with the checker's mark if it is to have one.
+func (s *Source) marked(at time.Duration, log *check.ClientLog) []byte {
+	load := &s.plan.scenario.Load
+	if load.Commands != "" || load.Lines != nil {
+		return log.AppendMark(s.Command(at))
+	}
+	payload := s.Payload()
+	if !load.Dispatch {
+		log.Mark(payload)
+	}
+	return payload
 }
 
 // wakeAt is a whole tick under a heavy load, so that one wake-up of the process

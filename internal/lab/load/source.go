@@ -7,8 +7,10 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
+	"tidewater.example/tidewater/internal/dispatch"
 	"tidewater.example/tidewater/internal/lab/scenario"
 	"tidewater.example/tidewater/internal/offer"
 )
@@ -20,6 +22,8 @@ const keys = 10_000
 type Plan struct {
 	scenario             *scenario.Scenario
 	clients, keys, sizes weights
+	// linesSent counts the lines of the commands file that this machine's clients have taken.
+	linesSent atomic.Uint64
 }
 
 // NewPlan prepares the load of s.
@@ -68,6 +72,9 @@ type Source struct {
 	random  *rand.Rand
 	client  int
 	payload []byte
+	// generator makes the scenario's commands, and dates them from zero.
+	generator *dispatch.Generator
+	zero      time.Time
 }
 
 // Source returns the commands of the client with the given number, from 0.
@@ -76,7 +83,10 @@ func (p *Plan) Source(client int) *Source {
 	binary.LittleEndian.PutUint64(seed[:], uint64(p.scenario.Seed))
 	binary.LittleEndian.PutUint64(seed[8:], uint64(client))
 	bytes := rand.NewChaCha8(seed)
-	return &Source{plan: p, bytes: bytes, random: rand.New(bytes), client: client}
+	generator := dispatch.New(uint64(p.scenario.Seed)<<20+uint64(client), p.scenario.Load.Commands)
+	return &Source{
+		plan: p, bytes: bytes, random: rand.New(bytes), client: client, generator: generator, zero: generator.Now,
+	}
 }
 
 // Arrivals returns when the commands are due, counted from the end of the warm-up.
@@ -100,6 +110,22 @@ func (s *Source) Payload() []byte {
 	}
 	if size >= 8 {
 		binary.BigEndian.PutUint16(s.payload, uint16(key))
+	}
+	return s.payload
+}
+
+// Command is Payload for a scenario that names its commands. The clients take a file's lines in turn.
+func (s *Source) Command(due time.Duration) []byte {
+	load := &s.plan.scenario.Load
+	if load.Lines != nil {
+		turn := s.plan.linesSent.Add(1) - 1
+		s.payload = append(s.payload[:0], load.Lines[turn%uint64(len(load.Lines))]...)
+	} else {
+		s.generator.Now = s.zero.Add(due)
+		s.payload = s.generator.Next()
+	}
+	if load.RandomAt(due) {
+		_, _ = s.bytes.Read(s.payload) // It never fails.
 	}
 	return s.payload
 }

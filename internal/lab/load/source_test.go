@@ -3,6 +3,7 @@ package load
 import (
 	"bytes"
 	"compress/flate"
+	"encoding/json"
 	"math"
 	"testing"
 	"time"
@@ -70,5 +71,29 @@ func TestPayloadsRepeatWithTheSeedAndDoNotCompress(t *testing.T) {
 	_ = w.Close()
 	if packed.Len() < len(first)*99/100 {
 		t.Errorf("%d bytes compress to %d", len(first), packed.Len())
+	}
+}
+
+func TestClientsTakeTheLinesOfAFileInTurnAndOverAgain(t *testing.T) {
+	p := plan(t)
+	p.scenario.Load.Lines = bytes.Fields([]byte("a b c"))
+	sources, got := []*Source{p.Source(0), p.Source(1)}, ""
+	for i := range 7 {
+		got += string(sources[i%2].Command(0))
+	}
+	if got != "abcabca" {
+		t.Errorf("they sent %q", got)
+	}
+}
+
+func TestCommandsAreJSONUntilAStepMakesThemRandom(t *testing.T) {
+	p := plan(t)
+	p.scenario.Load.Commands, p.scenario.Load.Rate[1].Random = "dispatch", true
+	first, second := p.Source(0).Command(0), p.Source(1).Command(0)
+	if !json.Valid(first) || bytes.Equal(first, second) {
+		t.Errorf("two clients begin with %s and %s", first, second)
+	}
+	if late := p.Source(0).Command(2 * time.Second); json.Valid(late) || len(late) != len(first) {
+		t.Errorf("a random command in place of %d bytes is %q", len(first), late)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"io"
 	"maps"
 	"math"
+	"path/filepath"
 	"reflect"
 	"regexp"
 	"slices"
@@ -26,7 +27,7 @@ func Read(path string) (*Scenario, error) {
 	if err != nil {
 		return nil, err
 	}
-	s, err := Parse(text)
+	s, err := parseIn(text, filepath.Dir(path))
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
@@ -34,7 +35,10 @@ func Read(path string) (*Scenario, error) {
 }
 
 // Parse reads and checks the text of a scenario file, and fills in defaults.
-func Parse(text []byte) (*Scenario, error) {
+func Parse(text []byte) (*Scenario, error) { return parseIn(text, ".") }
+
+// parseIn is Parse for a file in a folder.
+func parseIn(text []byte, dir string) (*Scenario, error) {
 	decoder := yaml.NewDecoder(bytes.NewReader(text))
 	var document, extra yaml.Node
 	if err := decoder.Decode(&document); errors.Is(err, io.EOF) {
@@ -51,6 +55,9 @@ func Parse(text []byte) (*Scenario, error) {
 	}
 	if err := document.Decode(s); err != nil {
 		return nil, err
+	}
+	if err := s.Load.sampleCommands(dir); err != nil {
+		return nil, fmt.Errorf("load: %w", err)
 	}
 	if err := s.validate(); err != nil {
 		return nil, err

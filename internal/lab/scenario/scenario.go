@@ -7,6 +7,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"tidewater.example/tidewater/internal/dispatch"
 )
 
 // Scenario is one file. docs/lab.md describes every key.
@@ -103,6 +105,12 @@ type Load struct {
 	Rate  []Rate  `yaml:"rate"`
 	// Dispatch makes the payloads short lines of text, for people to read.
 	Dispatch bool `yaml:"dispatch"`
+	// Commands, or the Lines of CommandsFile, are sent in place of random bytes. Sizes then describes them.
+	Commands     dispatch.Profile `yaml:"commands"`
+	CommandsFile string           `yaml:"commands_file"`
+	Lines        [][]byte         `yaml:"-" json:"-"`
+	// Saving is the share of their bytes that packing takes off.
+	Saving float64 `yaml:"-"`
 }
 
 // Size is one payload size and its share of the commands.
@@ -116,6 +124,8 @@ type Rate struct {
 	At   time.Duration `yaml:"at"`
 	PerS float64       `yaml:"per_s"`
 	Ramp time.Duration `yaml:"ramp"`
+	// Random replaces each command of this step by as many random bytes.
+	Random bool `yaml:"random"`
 }
 
 // RateAt returns the commands a second at t, which is negative in the warm-up.

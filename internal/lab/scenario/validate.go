@@ -131,7 +131,7 @@ func (s *Scenario) validateLoad(l *Load) error {
 	case len(l.Rate) == 0:
 		return errors.New("rate is missing")
 	case len(l.Sizes) == 0:
-		return errors.New("sizes is missing")
+		return errors.New("sizes is missing, or commands or commands_file in its place")
 	case !slices.IsSortedFunc(l.Rate, func(a, b Rate) int { return cmp.Compare(a.At, b.At) }):
 		return errors.New("the entries of rate must be in order of time")
 	case slices.ContainsFunc(l.Sizes, func(z Size) bool { return z.Bytes > maxPayloadBytes }):

@@ -1,0 +1,206 @@
+// Package dispatch makes up a haulier's commands, as a load: JSON of about 1 KB, with Zipf-distributed routes.
+package dispatch
+
+import (
+	"encoding/base64"
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"time"
+)
+
+// Profile says how much of a command is entropy.
+type Profile string
+
+const (
+	// Typical commands have a fresh UUID and trace id. Each stop has a fresh consignment number, place, weight and
+	// time, which real routes would repeat. The rest follows from the route, or comes from small vocabularies.
+	Typical Profile = "dispatch"
+	// Signed commands also have a signature of 64 bytes and a hash of 32.
+	Signed Profile = "dispatch-signed"
+	// Opaque commands have a routing header and an encrypted body, in base64.
+	Opaque Profile = "dispatch-opaque"
+)
+
+const routes, depots = 200_000, 2500
+
+var (
+	regions = []string{"east", "central", "west"}
+	reasons = []string{
+		"DRIVER_HOURS", "VEHICLE_FAULT", "WEATHER", "CAPACITY", "CUSTOMER_REQUEST", "ROAD_CLOSURE", "REBALANCE",
+		"LATE_INBOUND",
+	}
+	services = []string{"STANDARD", "STANDARD", "STANDARD", "EXPRESS", "CHILLED", "HAZMAT", "TWO_PERSON"}
+	words    = []string{
+		"driver", "called", "gate", "blocked", "trailer", "swap", "at", "dock", "waiting", "for", "customer", "ice",
+		"on", "ramp", "tail", "lift", "broken", "use", "rear", "entrance", "after", "inspection", "pallet", "damaged",
+		"reefer", "alarm", "late", "from", "hub", "confirm", "with", "yard",
+	}
+)
+
+type stop struct {
+	Seq         int     `json:"seq"`
+	Consignment string  `json:"consignment"`
+	Site        string  `json:"site"`
+	Lat         float64 `json:"lat"`
+	Lon         float64 `json:"lon"`
+	ETA         string  `json:"eta"`
+	Kg          float64 `json:"kg"`
+	Service     string  `json:"service"`
+}
+
+type command struct {
+	Type      string `json:"type"`
+	Region    string `json:"region,omitempty"`
+	Depot     string `json:"depot,omitempty"`
+	FromDepot string `json:"from_depot,omitempty"`
+	Route     string `json:"route,omitempty"`
+	IfVersion *int64 `json:"if_version,omitempty"`
+	ID        string `json:"id,omitempty"`
+	Trace     string `json:"traceparent,omitempty"`
+	IssuedAt  string `json:"issued_at,omitempty"`
+	Actor     string `json:"actor,omitempty"`
+	Lock      string `json:"lock,omitempty"`
+	TTLms     int    `json:"ttl_ms,omitempty"`
+	Vehicle   string `json:"vehicle,omitempty"`
+	Driver    string `json:"driver,omitempty"`
+	Reason    string `json:"reason,omitempty"`
+	Note      string `json:"note,omitempty"`
+	Stops     []stop `json:"stops,omitempty"`
+	Manifest  string `json:"manifest_sha256,omitempty"`
+	Sig       string `json:"sig,omitempty"`
+	Sealed    string `json:"sealed,omitempty"`
+}
+
+// assignment is where a route is, after so many changes.
+type assignment struct {
+	depot   int
+	version int64
+}
+
+// Generator makes commands, which follow from its seed.
+type Generator struct {
+	// Now dates the commands, and moves by Step before each.
+	Now  time.Time
+	Step time.Duration
+
+	profile Profile
+	random  *rand.Rand
+	zipf    *rand.Zipf
+	moved   map[uint64]assignment
+}
+
+// New returns a generator whose dates are those of 40,000 commands a second.
+func New(seed uint64, profile Profile) *Generator {
+	random := rand.New(rand.NewPCG(seed, 7))
+	return &Generator{
+		Now: time.Date(2027, 1, 8, 14, 0, 0, 0, time.UTC), Step: 25 * time.Microsecond,
+		profile: profile, random: random, zipf: rand.NewZipf(random, 1.1, 8, routes-1), moved: map[uint64]assignment{},
+	}
+}
+
+// Next returns the next command, which has no line break.
+func (g *Generator) Next() []byte {
+	r := g.random
+	g.Now = g.Now.Add(g.Step)
+	route := g.zipf.Uint64()
+	at, moved := g.moved[route]
+	if !moved {
+		at.depot = int(mix(route)%depots) + 1
+	}
+	c := g.head(route, at.depot)
+	stops := 2 + r.IntN(4)
+	switch p := r.Float64(); {
+	case p < 0.6:
+		c.Type, c.Lock, c.TTLms = "lock.grant", fmt.Sprintf("%s/dock-%02d", c.Depot, r.IntN(24)), 15000*(1+r.IntN(8))
+	case p < 0.9998:
+		g.reassign(&c, route, at)
+		stops += 1 + r.IntN(3)
+	default:
+		c.Type, c.Route, c.Reason = g.pick([]string{"depot.close", "depot.open"}), "", g.pick(reasons)
+	}
+	if r.IntN(5) == 0 {
+		for range 4 + r.IntN(10) {
+			c.Note += g.pick(words) + " "
+		}
+	}
+	c.Stops = g.stops(stops, at.depot)
+	switch g.profile {
+	case Signed:
+		c.Manifest, c.Sig = hex.EncodeToString(g.bytes(32)), base64.StdEncoding.EncodeToString(g.bytes(64))
+	case Opaque:
+		sealed := base64.StdEncoding.EncodeToString(g.bytes(640))
+		c = command{Type: c.Type, Region: c.Region, Depot: c.Depot, Route: c.Route, ID: c.ID, Sealed: sealed}
+	default:
+	}
+	text, _ := json.Marshal(c) // Strings and finite numbers cannot fail.
+	return text
+}
+
+// head returns what every command has.
+func (g *Generator) head(route uint64, depot int) command {
+	region := regions[(depot-1)%len(regions)]
+	id := g.bytes(16)
+	id[6], id[8] = id[6]&15|64, id[8]&63|128
+	return command{
+		Region: region, Depot: depotName(depot), Route: fmt.Sprintf("R-%07d", mix(route)%9_999_991),
+		ID:       fmt.Sprintf("%x-%x-%x-%x-%x", id[:4], id[4:6], id[6:8], id[8:10], id[10:]),
+		Trace:    fmt.Sprintf("00-%x-%x-01", g.bytes(16), g.bytes(8)),
+		IssuedAt: g.Now.Add(-time.Duration(g.random.IntN(20000)) * time.Microsecond).Format("2006-01-02T15:04:05.000000Z"),
+		Actor:    fmt.Sprintf("planner-%s-%02d", region, g.random.IntN(40)),
+		Vehicle:  fmt.Sprintf("KH-%05d", mix(route+1e6)%60000),
+		Driver:   fmt.Sprintf("D%06d", mix(route+2e6)%900000),
+	}
+}
+
+// reassign has a command move a route to a neighbor in the same region.
+func (g *Generator) reassign(c *command, route uint64, from assignment) {
+	to := from.depot + len(regions)*(g.random.IntN(7)-3)
+	if to < 1 || to > depots {
+		to = from.depot
+	}
+	if from.version > 0 && g.random.IntN(50) == 0 {
+		from.version-- // a planner that has lost a race
+	} else {
+		g.moved[route] = assignment{to, from.version + 1}
+	}
+	c.Type, c.FromDepot, c.Depot = "route.reassign", c.Depot, depotName(to)
+	c.IfVersion, c.Reason = &from.version, g.pick(reasons)
+}
+
+func (g *Generator) stops(count, depot int) []stop {
+	r, eta := g.random, g.Now
+	lat, lon := 30+float64(mix(uint64(depot))%1700)/100, -122+float64(mix(uint64(depot)+9999)%4800)/100
+	near := func(degrees float64) float64 { return math.Round((degrees+r.NormFloat64()*.3)*1e6) / 1e6 }
+	stops := make([]stop, count)
+	for i := range stops {
+		eta = eta.Add(time.Duration(300+r.IntN(3000)) * time.Second)
+		stops[i] = stop{
+			Seq: i + 1, Consignment: fmt.Sprintf("KH%010d", r.Uint64N(1e10)), Site: fmt.Sprintf("S-%06d", r.IntN(400000)),
+			Lat: near(lat), Lon: near(lon), ETA: eta.Format(time.RFC3339),
+			Kg: math.Round(math.Exp(r.NormFloat64()+4)*10) / 10, Service: g.pick(services),
+		}
+	}
+	return stops
+}
+
+func (g *Generator) pick(among []string) string { return among[g.random.IntN(len(among))] }
+
+func (g *Generator) bytes(n int) []byte {
+	b := make([]byte, n)
+	for i := range b {
+		b[i] = byte(g.random.Uint32())
+	}
+	return b
+}
+
+func depotName(depot int) string { return fmt.Sprintf("depot-%04d", depot) }
+
+func mix(x uint64) uint64 {
+	x = (x + 1) * 0x9e3779b97f4a7c15
+	x ^= x >> 31
+	x *= 0xbf58476d1ce4e5b9
+	return x ^ x>>29
+}

@@ -1,0 +1,80 @@
+// Package pack compresses bytes for wires and disks. Packed bytes are a row of runs, each of which unpacks alone:
+//
+//	codec | plain length | the codec's output, as bytes
+//
+// So two rows, one after the other, are a row too.
+package pack
+
+import (
+	"slices"
+
+	"github.com/klauspost/compress/s2"
+	"github.com/klauspost/compress/zstd"
+
+	"tidewater.example/tidewater/internal/codec"
+)
+
+// Level is how hard to pack. Whoever unpacks need not know it.
+type Level uint8
+
+// The levels, from the cheapest up.
+const (
+	None  Level = iota
+	Light       // S2
+	Tight       // Zstandard's fastest level
+)
+
+// The codecs.
+const (
+	stored = iota
+	codecS2
+	codecZstd
+)
+
+// RunOverhead is the most that a run is longer than its plain bytes, which are fewer than 2 GiB.
+const RunOverhead = 1 + 2*5
+
+// windowBytes is how far back a match may lie.
+const windowBytes = 256 << 10
+
+// Packer holds the codecs' tables. The zero Packer is ready for use, by one goroutine at a time.
+type Packer struct {
+	zstd    *zstd.Encoder
+	scratch []byte
+}
+
+// Append appends one run that holds plain. What does not shrink is stored as it is.
+func (p *Packer) Append(b, plain []byte, level Level) []byte {
+	kind, output := p.encode(plain, level)
+	if len(output) >= len(plain) {
+		kind, output = stored, plain
+	}
+	b = slices.Grow(b, RunOverhead+len(output))
+	b = codec.AppendUint(codec.AppendUint(b, kind), len(plain))
+	return codec.AppendBytes(b, output)
+}
+
+func (p *Packer) encode(plain []byte, level Level) (kind int, output []byte) {
+	switch level {
+	case None:
+		return stored, plain
+	case Light:
+		p.scratch = s2.Encode(p.scratch[:cap(p.scratch)], plain)
+		return codecS2, p.scratch
+	default:
+		if p.zstd == nil {
+			p.zstd = must(zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(windowBytes),
+				zstd.WithAllLitEntropyCompression(true), zstd.WithEncoderCRC(false), zstd.WithEncoderConcurrency(1)))
+		}
+		p.scratch = p.zstd.EncodeAll(plain, p.scratch[:0])
+		return codecZstd, p.scratch
+	}
+}
+
+// must is for constructors that fail only on a wrong option.
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}

@@ -1,0 +1,70 @@
+package pack
+
+import (
+	"slices"
+
+	"github.com/klauspost/compress/s2"
+	"github.com/klauspost/compress/zstd"
+
+	"tidewater.example/tidewater/internal/codec"
+)
+
+// zstdDecoder serves a few goroutines at once, and fails a frame that outgrows the room that it is given.
+var zstdDecoder = must(zstd.NewReader(nil, zstd.WithDecodeAllCapLimit(true)))
+
+// run is one run of a row.
+type run struct {
+	codec, plainBytes int
+	output            []byte
+}
+
+func readRun(r *codec.Reader, limit int) run {
+	return run{codec: r.Int(codecZstd), plainBytes: r.Int(limit), output: r.Bytes()}
+}
+
+// PlainBytes returns the length that a row claims to unpack to. One above the limit is codec.ErrMalformed.
+func PlainBytes(packed []byte, limit int) (bytes int, _ error) {
+	r := codec.NewReader(packed)
+	for r.Len() > 0 {
+		bytes += readRun(r, limit-bytes).plainBytes
+	}
+	return bytes, r.Err()
+}
+
+// Unpack appends the plain bytes of a row, which may be at most limit. Any error is codec.ErrMalformed.
+// A row has no checksum, so damage can also yield other bytes. Unpack is safe for concurrent use.
+func Unpack(b, packed []byte, limit int) ([]byte, error) {
+	bytes, err := PlainBytes(packed, limit)
+	if err != nil {
+		return nil, err
+	}
+	b = slices.Grow(b, bytes)
+	for r := codec.NewReader(packed); r.Len() > 0; {
+		next := readRun(r, limit)
+		end := len(b) + next.plainBytes
+		if !next.fill(b[len(b):end:end]) {
+			return nil, codec.ErrMalformed
+		}
+		b = b[:end]
+	}
+	return b, nil
+}
+
+// fill unpacks the run, and reports whether that filled the room exactly.
+func (r run) fill(room []byte) bool {
+	switch r.codec {
+	case codecS2:
+		if bytes, err := s2.DecodedLen(r.output); err != nil || bytes != len(room) {
+			return false
+		}
+		_, err := s2.Decode(room, r.output)
+		return err == nil
+	case codecZstd:
+		plain, err := zstdDecoder.DecodeAll(r.output, room[:0])
+		copy(room, plain) // This costs nothing if they lie there already.
+		return err == nil && len(plain) == len(room)
+	default:
+		copy(room, r.output)
+		return len(r.output) == len(room)
+	}
+}
