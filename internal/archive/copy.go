@@ -1,0 +1,137 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"golang.org/x/sync/errgroup"
+
+	"tidewater.example/tidewater/internal/stream"
+)
+
+// packAhead is how many runs may be packed, or wait, while one is being stored.
+const packAhead = 2
+
+// packed is a run that is ready to be stored.
+type packed struct {
+	name           runName
+	previous, last stream.Header
+	object         []byte
+	err            error
+}
+
+func (s *session) pack(signed Signed) packed {
+	r, err := s.decodeRun(signed)
+	if err != nil {
+		return packed{err: fmt.Errorf("a run as it came from the log: %w", err)}
+	}
+	return packed{name: r.name(), previous: r.previous, last: r.last(), object: signed.appendWrapped(nil)}
+}
+
+// transfer has keep take the runs after a point, in order. Those that came whole are kept even if the source then fails.
+func (s *session) transfer(ctx context.Context, after Point, lastBlock uint64, keep func(packed) error) error {
+	group, reading := errgroup.WithContext(ctx)
+	queue := make(chan chan packed, packAhead)
+	group.Go(func() error {
+		for ready := range queue {
+			p := <-ready
+			if p.err == nil {
+				p.err = keep(p)
+			}
+			if p.err != nil {
+				return p.err
+			}
+		}
+		return nil
+	})
+	err := s.Source.Runs(reading, Range{s.Epoch, after.Block + 1, lastBlock}, func(signed Signed, _ uint64) error {
+		ready := make(chan packed, 1)
+		select {
+		case queue <- ready:
+			go func() { ready <- s.pack(signed) }()
+			return nil
+		case <-reading.Done():
+			return reading.Err()
+		}
+	})
+	close(queue)
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return err
+}
+
+// copyBlocks stores those after a point, whose header is last or unknown. It tells moved of each advance.
+func (s *session) copyBlocks(ctx context.Context, at Point, last stream.Header, end Point, moved func(stream.Header)) error {
+	for at.Block < end.Block {
+		err := s.transfer(ctx, at, end.Block, func(p packed) error {
+			if err := checkSequel(at, last, p); err != nil {
+				return err
+			}
+			if err := put(ctx, s.store, s.run(branchOf(p.last), p.name), p.object); err != nil {
+				return fmt.Errorf("cannot store %v in %s: %w", Gap{at, p.name.end}, s.store, err)
+			}
+			if err := s.checkID(ctx); err != nil {
+				return err
+			}
+			at, last = p.name.end, p.last
+			s.stored.Store(true)
+			moved(last)
+			return nil
+		})
+		lack, lacks := errors.AsType[*LackError](err)
+		if !lacks {
+			return err
+		}
+		if err := s.giveUp(ctx, Gap{at, earlier(lack.End, end)}, lack); err != nil {
+			return err
+		}
+		at = lack.End
+	}
+	return nil
+}
+
+// checkSequel returns an error unless a run goes on from a point.
+func checkSequel(at Point, last stream.Header, p packed) error {
+	switch {
+	case p.name.firstBlock == at.Block+1 && p.name.firstIndex == at.NextIndex && !differ(last, p.previous):
+		return nil
+	case differ(last, p.previous) && last.Branch == p.previous.Branch:
+		return refuse("the log has another block %d than the archive has, under the same epoch; make a new archive", at.Block)
+	default:
+		return fmt.Errorf("the log no longer goes on from the archive's block %d", at.Block)
+	}
+}
+
+// extend adds the blocks after the archive's end, up to one.
+func (s *session) extend(ctx context.Context, lastBlock uint64) error {
+	return s.copyBlocks(ctx, s.resumeAfter, s.reach(), Point{Block: lastBlock}, func(last stream.Header) {
+		s.mu.Lock()
+		s.last, s.tip, s.in = last, pointOf(last), branchOf(last)
+		s.mu.Unlock()
+		if s.Progress != nil {
+			s.Progress(pointOf(last), pointOf(s.head.Last))
+		}
+	})
+}
+
+// giveUp records a gap, if an operator has accepted it.
+func (s *session) giveUp(ctx context.Context, gap Gap, lack *LackError) error {
+	if s.pastAccepted(gap.After).Block >= gap.End.Block {
+		return nil
+	}
+	if s.AcceptGap == nil {
+		return refuse("the archive lacks %v, and %v", gap, lack.Error())
+	}
+	if err := s.AcceptGap(gap, lack); err != nil {
+		return &RefusedError{err}
+	}
+	s.mu.Lock()
+	s.skipped = later(s.skipped, gap.End)
+	s.mu.Unlock()
+	if err := s.storeCheckpoint(ctx, gap.End.Block); err != nil {
+		return err
+	}
+	return put(ctx, s.store, s.gap(gap), nil)
+}

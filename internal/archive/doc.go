@@ -1,0 +1,22 @@
+// Package archive keeps the decided stream outside the cores, as objects in a folder or a bucket.
+// A Writer adds what an archive lacks, a History reads it, and Verify checks it.
+//
+//	archive                              a random id, by which a cluster knows it
+//	revocations/SHA256
+//	RANK-EPOCH/manifest                  one folder for each format or restore
+//	RANK-EPOCH/starts/START              where the retention has cut; the highest counts
+//	RANK-EPOCH/end                       how far a writer has come
+//	RANK-EPOCH/checkpoints/BLOCK-…       each with a receipt beside it
+//	RANK-EPOCH/snapshots/INDEX-…_SHA256  likewise
+//	RANK-EPOCH/blocks/BRANCH/HOUR/RUN    one folder for each blackout
+//	RANK-EPOCH/gaps/GAP                  blocks that an operator has given up
+//
+// Why nothing is lost or mixed unnoticed:
+//   - An epoch, a branch and a number identify a block, as a term and an index do in Raft, and a run's name has all three.
+//     So objects of one name hold the same blocks, whoever writes them and however late. Writers need no lock.
+//   - An object appears whole or not at all, and a writer stores its runs in order. So a crash leaves no hole.
+//   - A core signs each run together with the header before it. A reader follows that chain, and stops where it breaks.
+//   - Whatever may be missing has a witness: the start, the neighbors and the end for runs, and a receipt for the rest.
+//     A witness is written after its object, and is moved or removed before it.
+//   - A cluster is told only of runs that are stored, in a store that still has the id under which it was registered.
+package archive

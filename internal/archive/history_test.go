@@ -1,0 +1,132 @@
+package archive_test
+
+import (
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"tidewater.example/tidewater/internal/archive"
+	"tidewater.example/tidewater/internal/archive/archivetest"
+	"tidewater.example/tidewater/internal/stream"
+)
+
+func second(n int) stream.Time {
+	return stream.TimeOf(archivetest.Start.Add(time.Duration(n) * time.Second))
+}
+
+func TestQueriesSkipNothingInSilence(t *testing.T) {
+	b := newFullBed(t)
+	b.log.Grow(19, "a")
+	b.log.Trim(11)
+	b.write()
+	b.set(b.names("/blocks/")[3], nil) // blocks 21 to 24
+	for _, c := range []struct {
+		query       archive.Query
+		first, next uint64
+		fails       func(error) bool
+	}{
+		{archive.Query{}, 21, 41, isA[*archive.GapError]},
+		{archive.Query{From: 20}, 0, 0, isA[*archive.ExpiredError]},
+		{archive.Query{Since: second(10)}, 0, 0, isA[*archive.ExpiredError]},
+		{archive.Query{From: 21, Until: second(20)}, 21, 39, nil},
+		{archive.Query{Since: second(12), Until: second(14)}, 23, 27, nil},
+		{archive.Query{From: 1, Since: second(17), Until: second(18)}, 33, 35, nil},
+		{archive.Query{Since: second(20), Until: second(21)}, 39, 41, isA[*archive.GapError]},
+		{archive.Query{Since: second(24)}, 0, 0, isA[*archive.GapError]},
+		{archive.Query{From: 48}, 0, 0, isA[*archive.GapError]},
+		{archive.Query{Since: second(25)}, 49, 81, nil},
+		{archive.Query{From: 49}, 49, 81, nil},
+		{archive.Query{From: 81}, 0, 0, nil},
+		{archive.Query{Since: second(41)}, 0, 0, nil},
+	} {
+		got, err := b.read(b.log, 0, c.query)
+		if got.First != c.first || got.Next != c.next || (c.fails == nil) != (err == nil) || (err != nil && !c.fails(err)) {
+			t.Errorf("%+v: read %v, %v", c.query, got, err)
+		}
+	}
+}
+
+func TestAnHourIsFoundInAMonthWithoutReadingTheRest(t *testing.T) {
+	b := newBed(t)
+	for range 30 * 24 * 3 {
+		b.log.Append(20*time.Minute, stream.Command{Data: []byte("x")})
+	}
+	b.write()
+	var reads, listings atomic.Int64
+	b.store.Before(func(call, name string) error {
+		if call == "list" {
+			listings.Add(1)
+		} else if strings.Contains(name, "/blocks/") {
+			reads.Add(1)
+		}
+		return nil
+	})
+	got, err := b.read(b.log, 0, archive.Query{Since: second(400 * 3600), Until: second(401 * 3600)})
+	if got != (stream.Indexes{First: 1200, Next: 1203}) || err != nil || reads.Load() > 4 || listings.Load() > 50 {
+		t.Errorf("read %v from %d runs, with %d listings: %v", got, reads.Load(), listings.Load(), err)
+	}
+}
+
+func TestHistoriesStayApart(t *testing.T) {
+	for name, undo := range map[string]func(*archivetest.Log, uint64) *archivetest.Log{
+		"old copies": (*archivetest.Log).RollBack,
+		"restore":    (*archivetest.Log).Restore,
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := newFullBed(t)
+			b.write()
+			old := b.log
+			b.log = undo(old, 14)
+			b.log.Trim(11)
+			b.log.Grow(3, "b")
+			b.write()
+			b.hasAllFrom(1)
+
+			old.Grow(9, "a") // A writer that still hears the old cores does no harm.
+			b.write(func(w *archive.Writer) { w.Source, w.Registry = old.Source(b.core), nil })
+			b.hasAllFrom(1)
+			if got, err := b.read(old, 100, archive.Query{}); got != (stream.Indexes{First: 1, Next: 61}) || err != nil {
+				t.Errorf("of the old history it has %v: %v", got, err)
+			}
+
+			b.log = undo(b.log, 16).RollBack(15)
+			b.log.Grow(20, "c")
+			b.write()
+			b.hasAllFrom(1)
+		})
+	}
+}
+
+func TestAWriterThatMissedTwoBlackoutsFindsWhereTheyBegan(t *testing.T) {
+	b := newFullBed(t)
+	b.write()
+	b.log = b.log.RollBack(14)
+	b.log.Append(time.Second) // This branch has no command, so the next does not name it.
+	b.log = b.log.RollBack(15)
+	b.log.Grow(20, "c")
+	b.write()
+	b.hasAllFrom(1)
+}
+
+func TestOldCopiesMayGoBackBehindTheArchivesStart(t *testing.T) {
+	b := newFullBed(t)
+	old := b.log.RollBack(5)
+	b.log.Trim(11)
+	b.write()
+	b.hasAllFrom(21)
+	b.log = old
+	b.log.Grow(2, "b")
+	b.write()
+	b.hasAllFrom(1)
+}
+
+func TestOtherCommandsUnderTheSameEpochAreRefused(t *testing.T) {
+	b := newFullBed(t)
+	b.write()
+	b.log = archivetest.NewLog()
+	b.log.Grow(30, "other")
+	if err := b.once(); !isA[*archive.RefusedError](err) || b.history().End.Block != 21 {
+		t.Error(err)
+	}
+}

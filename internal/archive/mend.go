@@ -1,0 +1,140 @@
+package archive
+
+// A writer replaces what has gone from the archive, or is damaged, for as long as the source has it.
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+
+	"tidewater.example/tidewater/internal/stream"
+)
+
+// survey finds missing objects by their names, and damaged ones if the writer is to repair. It fails if any stays so.
+func (s *session) survey(ctx context.Context) error {
+	h, err := s.current(ctx)
+	if err != nil {
+		return err
+	}
+	e := h.parts[0].epoch
+	var failures []error
+	for hole, err := range h.steps(ctx, h.First) {
+		if err != nil {
+			return err
+		}
+		if hole.isHole() && !hole.gapError().Accepted && !e.hasExpired(ctx, hole.End) {
+			failures = append(failures, s.refill(ctx, hole))
+		}
+	}
+	v := new(verifier)
+	if s.Repair {
+		if err := v.checkEpoch(ctx, e); err != nil {
+			return err
+		}
+	}
+	for _, spoiled := range v.spoiled {
+		failures = append(failures, s.replace(ctx, h, spoiled))
+	}
+	failures = append(failures,
+		mendKept(ctx, s, v, e.checkpoints(), e.parseCheckpoint, CheckpointName.String, s.mendCheckpoint),
+		mendKept(ctx, s, v, e.snapshots(), parseSnapshot, e.snapshot, s.copySnapshot),
+		s.mendRevocations(ctx))
+	if folder, is := s.store.(Folder); is {
+		failures = append(failures, folder.tidy())
+	}
+	err = errors.Join(failures...)
+	s.Repair = s.Repair && err != nil
+	return err
+}
+
+func (s *session) refill(ctx context.Context, lost step) error {
+	s.logger().Warn("an object is missing or damaged; copying it again", "lacks", lost.String())
+	return s.copyBlocks(ctx, lost.After, stream.Header{}, lost.End, func(stream.Header) {})
+}
+
+// replace copies the blocks of a damaged run again, and then removes it unless that has made it good.
+func (s *session) replace(ctx context.Context, h *History, spoiled step) error {
+	name := s.run(spoiled.part.of, spoiled.name)
+	if !slices.ContainsFunc(h.parts, func(p part) bool { return p.of == spoiled.part.of && spoiled.End.Block <= p.end.Block }) {
+		return &RefusedError{&DamageError{name, errors.New("a blackout has undone its blocks, so no core has them")}}
+	}
+	spoiled.After = later(spoiled.name.before(), spoiled.part.after)
+	if err := s.refill(ctx, spoiled); err != nil {
+		return err
+	}
+	_, err := s.readRun(ctx, spoiled.part.of, spoiled.name, new(buffers))
+	if isA[*DamageError](err) {
+		return s.store.Delete(ctx, name)
+	}
+	return err
+}
+
+// mendKept copies the objects of a folder again that have only their receipts, or that v has found damaged.
+func mendKept[Name comparable](ctx context.Context, s *session, v *verifier, folder string,
+	parse func(string) (Name, bool), nameOf func(Name) string, copyAgain func(context.Context, Name) error,
+) error {
+	expected, err := listWithReceipts(ctx, s.store, folder, parse)
+	if err != nil {
+		return err
+	}
+	good := map[string]bool{}
+	for object, err := range listed(ctx, s.store, folder, parse) {
+		if err != nil {
+			return err
+		}
+		good[nameOf(object)] = true
+	}
+	damaged := map[string]bool{}
+	for _, problem := range v.Problems {
+		if damage, is := errors.AsType[*DamageError](problem); is {
+			damaged[damage.Name] = true
+		}
+	}
+	var failures []error
+	for _, object := range expected {
+		name := nameOf(object)
+		if !damaged[name] && (good[name] || isGone(ctx, s.store, name+receiptSuffix)) {
+			continue
+		}
+		s.logger().Warn("an object is missing or damaged; copying it again", "lacks", name)
+		if err := copyAgain(ctx, object); err != nil {
+			failures = append(failures, refuse("the archive's object %s is missing or damaged (%w); "+
+				"to give it up, delete it and its receipt", name, err))
+		}
+	}
+	return errors.Join(failures...)
+}
+
+func (s *session) mendCheckpoint(ctx context.Context, lost CheckpointName) error {
+	name, err := s.copyCheckpoint(ctx, lost.Block, lost.Block-1)
+	if err == nil && name != lost {
+		err = fmt.Errorf("the log no longer has a checkpoint at block %d", lost.Block)
+	}
+	return err
+}
+
+// mendRevocations puts the source's in place of any that are lost. None is ever taken back, so those include all earlier ones.
+func (s *session) mendRevocations(ctx context.Context) error {
+	for {
+		_, err := (&Archive{store: s.store}).Revocations(ctx)
+		damage, is := errors.AsType[*DamageError](err)
+		if !is {
+			return err
+		}
+		head, err := s.Source.Head(ctx, false)
+		if err != nil {
+			return err
+		}
+		s.logger().Warn("an object is missing or damaged; copying it again", "lacks", damage.Name)
+		name := revocationsName(sha256.Sum256(head.Revocations))
+		err = put(ctx, s.store, name, head.Revocations)
+		if err == nil && name != damage.Name {
+			err = deleteKept(ctx, s.store, damage.Name)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}

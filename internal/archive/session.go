@@ -1,0 +1,309 @@
+package archive
+
+// A session is a writer's work between two failures. It begins by finding out where the archive stands.
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"regexp"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tidewater.example/tidewater/internal/stream"
+)
+
+type session struct {
+	*Writer
+	// epoch is as the session found it.
+	*epoch
+	head Head
+	// resumeAfter is the last point that the archive had in common with the source.
+	resumeAfter Point
+	// stored says that the session has added a run.
+	stored atomic.Bool
+
+	// Each of these belongs to one of the session's jobs.
+	noted     noted
+	expiredAt time.Time
+	extras    map[string]bool // the snapshots and revocations that are known to be stored
+
+	mu sync.Mutex // guards the fields below
+	// last is the header at tip, or zero if no run has it. tip is how far the archive goes, in the branch in.
+	last stream.Header
+	tip  Point
+	in   branchName
+	// checkpointed is the newest checkpoint, and skipped the end of the last gap.
+	checkpointed, skipped Point
+}
+
+// noted is what the archive's end and the Registry last took.
+type noted struct {
+	end, reported stream.Header
+	problem       string
+}
+
+func (w *Writer) begin(ctx context.Context, current bool) (*session, error) {
+	// The cores come first, so that no archive is made for a cluster that cannot be reached.
+	head, manifest, err := w.ask(ctx, current)
+	if err == nil {
+		err = w.checkOwner(ctx, manifest)
+	}
+	if err == nil {
+		err = w.identify(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	_, err = readManifest(ctx, w.Store, manifest.folder())
+	if isA[*DamageError](err) {
+		err = put(ctx, w.Store, manifest.folder().manifest(), head.Manifest.appendWrapped(nil))
+	}
+	if err != nil {
+		return nil, err
+	}
+	s := &session{Writer: w, head: head, extras: map[string]bool{}}
+	s.epoch, err = loadEpoch(ctx, w.Store, manifest)
+	if err == nil {
+		err = s.resume(ctx)
+	}
+	return s, err
+}
+
+func (w *Writer) ask(ctx context.Context, current bool) (Head, Manifest, error) {
+	head, err := w.Source.Head(ctx, current)
+	if err != nil {
+		return head, Manifest{}, err
+	}
+	manifest, err := decodeManifest(head.Manifest)
+	return head, manifest, err
+}
+
+// checkOwner refuses an archive of another cluster.
+func (w *Writer) checkOwner(ctx context.Context, m Manifest) error {
+	folders, err := listAll(ctx, w.Store, "", parseEpoch)
+	for _, folder := range folders {
+		theirs, err := readManifest(ctx, w.Store, folder)
+		switch {
+		case isA[*DamageError](err):
+		case err != nil:
+			return err
+		case theirs.Cluster != m.Cluster:
+			return refuse("%s is an archive of the cluster %.80q, and not of %s", w.Store, theirs.Cluster, m.Cluster)
+		case !bytes.Equal(theirs.Authority, m.Authority):
+			return refuse("%s cannot hold both signed objects, from running cores, and unsigned ones, from a data folder; "+
+				"make a new archive", w.Store)
+		}
+	}
+	return err
+}
+
+const idPrefix = "tidewater archive "
+
+var idFormat = regexp.MustCompile(`^` + idPrefix + `([A-Z2-7]{26,64})\s*$`)
+
+func readID(ctx context.Context, s Store) (string, error) {
+	content, err := get(ctx, s, idName, nil)
+	if err != nil {
+		return "", err
+	}
+	match := idFormat.FindSubmatch(content)
+	if match == nil {
+		return "", &DamageError{idName, errors.New("it holds no archive's id. If this is an archive, delete that object and register it anew")}
+	}
+	return string(match[1]), nil
+}
+
+// checkID fails unless the store still holds the archive that the writer began with.
+func (w *Writer) checkID(ctx context.Context) error {
+	id, err := readID(ctx, w.Store)
+	if errors.Is(err, fs.ErrNotExist) || (err == nil && id != w.id) {
+		return fmt.Errorf("%s no longer holds the archive that was there; is it mounted?", w.Store)
+	}
+	return err
+}
+
+// identify learns the archive's id, makes the archive if there is none, and tells the Registry.
+func (w *Writer) identify(ctx context.Context) error {
+	if w.admitted {
+		return w.checkID(ctx)
+	}
+	id, err := readID(ctx, w.Store)
+	if errors.Is(err, fs.ErrNotExist) {
+		id, err = w.create(ctx)
+	}
+	if isA[*DamageError](err) {
+		return &RefusedError{err}
+	}
+	if err == nil && w.Registry != nil {
+		err = w.Registry.Admit(ctx, id)
+	}
+	w.id, w.admitted = id, err == nil
+	return err
+}
+
+func (w *Writer) create(ctx context.Context) (id string, _ error) {
+	foreign, err := listAll(ctx, w.Store, "", func(name string) (string, bool) {
+		_, isEpoch := parseEpoch(name)
+		own := isEpoch || name == idName || name == revocationsFolder
+		return name, !own && name != "lost+found" && !strings.HasPrefix(name, ".")
+	})
+	if len(foreign) > 0 {
+		return "", refuse("%s is no archive, and is not empty: it has %.80q; give a new folder or prefix", w.Store, foreign[0])
+	}
+	if err == nil && w.Registry != nil {
+		err = w.Registry.Admit(ctx, "")
+	}
+	if err == nil {
+		err = w.Store.Create(ctx, idName, []byte(idPrefix+rand.Text()+"\n"))
+	}
+	if err != nil {
+		return "", err
+	}
+	return readID(ctx, w.Store)
+}
+
+// resume finds where to go on, and gives the epoch a start if it needs one.
+func (s *session) resume(ctx context.Context) error {
+	branch, common, err := s.lastInCommon(ctx)
+	if err != nil {
+		return err
+	}
+	untouched := s.reached.Number == 0 && len(s.forks) == 1 && s.forks[0] == branch && common.Block == 0
+	wentBack := s.head.Last.Branch.Number > s.begins.branch && common.Block > 0 && common.Block < s.begins.first.Block
+	if untouched || wentBack {
+		if err := s.startAtSource(ctx); err != nil {
+			return err
+		}
+	}
+	s.resumeAfter = later(s.bounds().first, common)
+	s.tip, s.in = s.resumeAfter, branch
+	if branchOf(s.reached) == branchOf(s.head.Last) && s.reached.Number > s.tip.Block {
+		s.logger().Warn("the archive has lost its last objects; copying them again", "lacks", Gap{s.tip, pointOf(s.reached)}.String())
+	}
+	h, err := s.history(ctx, s.in, s.tip)
+	if err != nil {
+		return err
+	}
+	checkpoints, err := h.Checkpoints(ctx)
+	if err != nil {
+		return err
+	}
+	if n := len(checkpoints); n > 0 && !isGone(ctx, s.store, checkpoints[n-1].String()+receiptSuffix) {
+		s.checkpointed = later(s.checkpointed, checkpoints[n-1].Point)
+	}
+	for _, gap := range s.accepted {
+		s.skipped = later(s.skipped, gap.End)
+	}
+	s.last, err = h.Header(ctx, s.tip.Block)
+	if isA[*DamageError](err) {
+		s.Repair, err = true, nil
+	}
+	return err
+}
+
+// lastInCommon goes back through the source's branches, to the first of which the archive has a run.
+func (s *session) lastInCommon(ctx context.Context) (branchName, Point, error) {
+	branch, limit := branchOf(s.head.Last), Point{Block: Forever}
+	for {
+		last, err := s.lastRun(ctx, branch)
+		if err != nil || last != (runName{}) {
+			return branch, earlier(last.end, limit), err
+		}
+		if branch.fork().Block == 0 {
+			return branch, Point{}, nil
+		}
+		limit = branch.fork()
+		before := s.parentOf(branch)
+		err = s.Source.Runs(ctx, Range{s.Epoch, limit.Block, limit.Block}, func(signed Signed, _ uint64) error {
+			r, err := s.decodeRun(signed)
+			if err == nil {
+				before = branchOf(r.last())
+			}
+			return err
+		})
+		if err != nil && !isA[*LackError](err) {
+			return branch, limit, err
+		}
+		if before.number >= branch.number {
+			return branch, limit, errors.New("the cores have changed their history meanwhile")
+		}
+		if limit.Block < s.begins.first.Block && branch.number > s.begins.branch {
+			return before, limit, nil
+		}
+		branch = before
+	}
+}
+
+// startAtSource has the epoch begin where the source does.
+func (s *session) startAtSource(ctx context.Context) error {
+	begins := start{s.head.Last.Branch.Number, pointBefore(s.head.First), pointBefore(s.head.Oldest)}
+	var err error
+	if begins.first.Block > 0 {
+		err = s.storeCheckpoint(ctx, begins.first.Block)
+	}
+	if err == nil && s.reached.Number == 0 {
+		err = s.writeEnd(ctx, stream.Header{})
+	}
+	if err == nil {
+		err = put(ctx, s.store, s.start(begins), nil)
+	}
+	if err == nil { // Another writer's start may be higher.
+		s.epoch, err = loadEpoch(ctx, s.store, s.Manifest)
+	}
+	return err
+}
+
+func (e *epoch) writeEnd(ctx context.Context, last stream.Header) error {
+	return put(ctx, e.store, e.end(), Signed{Content: last.Append(nil)}.appendWrapped(nil))
+}
+
+// reach returns the header of the archive's last block, or the zero one.
+func (s *session) reach() stream.Header {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.last
+}
+
+// current returns the source's history, as the archive has it now.
+func (s *session) current(ctx context.Context) (*History, error) {
+	s.mu.Lock()
+	branch, tip := s.in, s.tip
+	s.mu.Unlock()
+	e, err := loadEpoch(ctx, s.store, s.Manifest)
+	if err != nil {
+		return nil, err
+	}
+	return e.history(ctx, branch, later(e.bounds().first, tip))
+}
+
+// noteProgress moves the archive's end, and then tells the Registry. That hears nothing of empty blocks, or it would cause more.
+func (s *session) noteProgress(ctx context.Context, problem string) error {
+	last := s.reach()
+	if last.Number == 0 || (last == s.noted.end && problem == s.noted.problem) {
+		return nil
+	}
+	if err := s.checkID(ctx); err != nil {
+		return err
+	}
+	// An end that is further on stays, as the witness of what is lost.
+	if last.Branch.Number > s.reached.Branch.Number || (last.Branch.Number == s.reached.Branch.Number && last.Number >= s.reached.Number) {
+		if err := s.writeEnd(ctx, last); err != nil {
+			return err
+		}
+	}
+	news := s.noted.reported.Number == 0 || last.NextIndex() != s.noted.reported.NextIndex() || problem != s.noted.problem
+	if news && s.Registry != nil {
+		if err := s.Registry.Report(ctx, s.id, s.Epoch, last, problem); err != nil {
+			return fmt.Errorf("the cores have not taken word of how far the archive reaches: %w", err)
+		}
+		s.noted.reported = last
+	}
+	s.noted.end, s.noted.problem = last, problem
+	return nil
+}
