@@ -21,12 +21,15 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tidewater.example/tidewater"
+	"tidewater.example/tidewater/internal/dispatch"
 )
 
 const (
 	stampBytes = 8
 	// offsets is how many different fillings there are.
 	offsets = 1 << 20
+	// dispatchCommands is so many that hardly two alike are packed together.
+	dispatchCommands = 1 << 15
 	// maxWait is the longest wait for a connection or for the last answers.
 	maxWait = time.Minute
 )
@@ -44,6 +47,8 @@ type Config struct {
 	Rate     float64
 	InFlight int
 	Bytes    int
+	// Dispatch sends dispatch commands, which pack to a quarter, in place of so many random Bytes.
+	Dispatch bool
 	// Warmup is checked but not timed.
 	Warmup, Duration time.Duration
 }
@@ -66,7 +71,9 @@ type run struct {
 	Config
 	origin  time.Time
 	filling []byte
-	seed    maphash.Seed
+	// commands, if there are any, take the place of filling.
+	commands [][]byte
+	seed     maphash.Seed
 	// The timed part of the load. They are set before any timed command is sent.
 	from, to time.Duration
 }
@@ -76,6 +83,9 @@ func (r *run) now() time.Duration { return time.Since(r.origin) }
 func (r *run) timed(at time.Duration) bool { return r.from <= at && at < r.to }
 
 func (r *run) fillingFor(due time.Duration) []byte {
+	if r.Dispatch {
+		return r.commands[maphash.Comparable(r.seed, due)%dispatchCommands]
+	}
 	return r.filling[uint64(due)%offsets:][:r.Bytes-stampBytes]
 }
 
@@ -85,7 +95,7 @@ func (r *run) appendPayload(b []byte, due time.Duration) []byte {
 
 // dueOf reads a payload, and reports whether it is one that appendPayload made.
 func (r *run) dueOf(data []byte) (due time.Duration, ok bool) {
-	if len(data) != r.Bytes {
+	if len(data) < stampBytes {
 		return 0, false
 	}
 	due = time.Duration(binary.LittleEndian.Uint64(data))
@@ -107,6 +117,9 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 	}
 	r := &run{Config: config, origin: time.Now(), filling: make([]byte, offsets+config.Bytes), seed: maphash.MakeSeed()}
 	_, _ = rand.Read(r.filling) // it never fails
+	for g := dispatch.New(1, dispatch.Typical); config.Dispatch && len(r.commands) < dispatchCommands; {
+		r.commands = append(r.commands, g.Next())
+	}
 
 	senders, err := r.dial(ctx)
 	defer closeAll(senders)

@@ -59,12 +59,12 @@ func (f *fleet) chargeAgreement(interval time.Duration, commands, bytes int) {
 		_ = f.agreementWaits.RecordValue(slices.Max(waits).Microseconds()) // no run lasts an hour
 	}
 
-	meanBytes := f.scenario.Load.RateAt(now-f.start) * f.scenario.Load.MeanBytes() * interval.Seconds()
+	meanBytes := f.scenario.Load.StreamRateAt(now-f.start) * interval.Seconds()
 	load := func(l *line, copies float64) float64 {
 		if l.nanosPerByte == 0 {
 			return 0
 		}
-		return float64(bytes) * min(copies, agreementShare*float64(interval)/l.nanosPerByte/max(meanBytes, 1))
+		return float64(f.packed(bytes)) * min(copies, agreementShare*float64(interval)/l.nanosPerByte/max(meanBytes, 1))
 	}
 	carry := func(l *line, copies float64) { l.book(now, int(load(l, copies))) }
 	for _, c := range f.cores {

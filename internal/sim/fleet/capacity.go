@@ -38,7 +38,7 @@ type regionCapacity struct {
 
 func newCapacities(s *scenario.Scenario, options Options) *capacities {
 	offers, peak := newArrivals(s, options), s.Load.PeakRate()
-	bytes, blocks := max(offers.streamRate(peak), 1), min(peak, 1/offers.meanInterval(peak).Seconds())
+	bytes, blocks := max(offers.streamRate(peak)*peakShare(&s.Load), 1), min(peak, 1/offers.meanInterval(peak).Seconds())
 	cost := func(perKiB time.Duration) float64 {
 		return blocks*(blockCost+messageCost).Seconds() + bytes/1024*perKiB.Seconds()
 	}

@@ -153,6 +153,7 @@ func (n *node) publish(block *decided) {
 	}
 	n.input(n.life, func() {
 		n.life.SetLive(n.clock(), !n.late() && f.Now()-block.at < stream.Promise/2)
+		n.chargePacking(block, packCostPerKiB)
 		n.life.Publish(n.clock(), n.life.hold(block.pieces))
 		n.archive(block.Number)
 	})

@@ -128,7 +128,7 @@ func longestQueue(s *scenario.Scenario, options Options, rate float64) (longest 
 	for t := -s.Warmup; t < s.Duration; t += interval {
 		queue = max(queue-interval, 0)
 		sizes, interval, bytes = offers.next(t, sizes[:0])
-		queue += time.Duration(float64(bytes) / rate * float64(time.Second))
+		queue += time.Duration(float64(bytes) * s.Load.PackedShareAt(t) / rate * float64(time.Second))
 		longest = max(longest, queue)
 	}
 	return longest

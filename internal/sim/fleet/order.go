@@ -47,6 +47,8 @@ type decided struct {
 	Number, FirstIndex, Count uint64
 	Size                      int
 	pieces                    gossip.Block
+	// saved is what packing has taken off its Size.
+	saved int
 	// at is when the first core learns of it.
 	at time.Duration
 	// firstAt and lastAt are when its commands reached the leader.
@@ -90,11 +92,13 @@ func (f *fleet) dealt(block decided) decided {
 	block.Size = 0
 	for part := range layout.Parts {
 		from, to := f.plan.Grain.PartRange(body, part)
+		bytes := f.packed(to - from)
 		block.pieces = append(block.pieces, gossip.Piece{
 			Number: block.Number, FirstIndex: block.FirstIndex, Count: block.Count,
-			Part: part, Parts: layout.Parts, Skips: layout.Skips(part), Size: to - from + signatureBytes,
+			Part: part, Parts: layout.Parts, Skips: layout.Skips(part), Size: bytes + signatureBytes,
 		})
-		block.Size += to - from + signatureBytes
+		block.Size += bytes + signatureBytes
+		block.saved += to - from - bytes
 	}
 	return block
 }

@@ -61,6 +61,7 @@ func (f *fleet) replan() {
 func (f *fleet) leadersView() *paxos.View {
 	self := record.Core(min(int(f.leader.ID), record.MaxCores-1))
 	v := &paxos.View{Now: f.Now(), Self: self, Fleet: paxos.Fleet(f.leader.life.Fleet())}
+	v.Fleet.Uplink = int(min(float64(v.Fleet.Uplink)/f.packedShare(), math.MaxInt/2))
 	for i, core := range f.cores[:min(len(f.cores), record.MaxCores)] {
 		c := record.Core(i)
 		if v.All |= paxos.Only(c); !core.live {

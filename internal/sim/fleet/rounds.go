@@ -105,7 +105,7 @@ func (f *fleet) decide(count int) {
 	f.pending = f.pending[count:]
 	f.blocks, f.nextIndex = append(f.blocks, f.dealt(block)), f.nextIndex+block.Count
 	if f.timing() {
-		f.streamBytes += uint64(block.Size)
+		f.streamBytes += uint64(f.packed(block.Size))
 		f.timedBlocks++
 	}
 }

@@ -185,7 +185,8 @@ func (f *fleet) uplinkCause(l *line, senders ...scenario.ID) Cause {
 			copies += float64(len(neighbor.TakesLanes)) / stream.Lanes
 		}
 	}
-	if copies*f.arrivals.streamRate(f.scenario.Load.RateAt(f.Now()-f.start))*l.nanosPerByte > float64(time.Second) {
+	rate := f.arrivals.streamRate(f.scenario.Load.RateAt(f.Now()-f.start)) * f.packedShare()
+	if copies*rate*l.nanosPerByte > float64(time.Second) {
 		return FullUplink
 	}
 	return UplinkBurst
