@@ -21,6 +21,10 @@ type Command struct {
 	Epoch uint64
 	// Client submitted the command, as its Seq-th.
 	Client, Seq uint64
+	// Sender is the name in the credentials that submitted it. It is empty for a command from a log of formats 1 to 4.
+	Sender string
+	// Key is the command's key, if it has one. It is lent or kept as Data is.
+	Key []byte
 	// Data is what was submitted.
 	Data []byte
 	// Time is when the cores ordered it, in UTC. It is the same at every receiver,
@@ -79,7 +83,7 @@ type Position struct {
 func From(index uint64) Position { return Position{Index: index} }
 
 // TrimmedError ends a subscription whose next index an operator has deleted.
-// Its field Oldest is the oldest index left.
+// Its field Oldest is the oldest index left, and Archive the location of a registered archive, if there is one.
 type TrimmedError = subscribe.TrimmedError
 
 // LostError ends a subscription whose next command is damaged on every core. Its
@@ -210,6 +214,7 @@ func (r Reader) updates(ctx context.Context, from Position, copyData bool) iter.
 			return
 		}
 		var batch []Command
+		var senders subscribe.Senders
 		for {
 			run, err := commands.next(ctx)
 			if err != nil {
@@ -225,7 +230,7 @@ func (r Reader) updates(ctx context.Context, from Position, copyData bool) iter.
 			at, leaseAt, epoch := run.Time.UTC(), run.Lease.Time.UTC(), run.EpochNumber()
 			for index, e := range run.Commands {
 				batch = append(batch, Command{Index: index, Epoch: epoch, Client: uint64(e.Client), Seq: e.Seq, Data: e.Data,
-					Time: at, LeaseTime: leaseAt, Restores: run.Restores, Proof: run.Proof})
+					Sender: senders.Name(e.Sender), Key: e.Key, Time: at, LeaseTime: leaseAt, Restores: run.Restores, Proof: run.Proof})
 			}
 			next := Position{Index: run.NextIndex(), Epoch: epoch, Proof: run.Proof}
 			if !yield(Update{Commands: batch, Time: at, LeaseTime: leaseAt, Restores: run.Restores, Next: next}, nil) {

@@ -45,6 +45,11 @@ groups:
         # Once submits are refused the disk stops filling, and a forecast sees no danger.
         expr: max_over_time(tidewater_disk_low[2m]) == 1
         labels: {severity: page}
+      - alert: TidewaterArchiveIsBehind
+        # The cores keep all that it lacks, whatever their retention.
+        expr: max by (archive) (tidewater_archive_lag_seconds) > 60
+        for: 4m
+        labels: {severity: page}
       - alert: TidewaterNodeIsDownOrWaiting
         expr: up{job=~"tidewater.*"} == 0 or tidewater_ready == 0
         for: 5m

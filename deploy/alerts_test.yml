@@ -127,6 +127,16 @@ tests:
       - {alertname: TidewaterDiskIsFull, eval_time: 120m, exp_alerts: [*page]}
       - {alertname: TidewaterDiskIsFull, eval_time: 130m, exp_alerts: []}
 
+  - name: an archive whose writer stops after ten minutes, and returns after ten more
+    interval: 1m
+    input_series:
+      - {series: 'tidewater_archive_lag_seconds{instance="a", archive="main"}', values: 5x10 65+60x9 5x5}
+      - {series: 'tidewater_archive_lag_seconds{instance="b", archive="main"}', values: 5x10 65+60x9 5x5}
+    alert_rule_test:
+      - {alertname: TidewaterArchiveIsBehind, eval_time: 14m, exp_alerts: []}
+      - {alertname: TidewaterArchiveIsBehind, eval_time: 15m, exp_alerts: [{exp_labels: {severity: page, archive: main}}]}
+      - {alertname: TidewaterArchiveIsBehind, eval_time: 22m, exp_alerts: []}
+
   - name: troubles that last get a ticket
     interval: 1m
     input_series:

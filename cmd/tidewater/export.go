@@ -37,6 +37,7 @@ func (c *exportCommand) Run(ctx context.Context) error {
 				continue
 			}
 			command.Index, command.Client, command.Seq, command.Data = index, uint64(e.Client), e.Seq, e.Data
+			command.Sender, command.Key = string(e.Sender), e.Key
 			if _, err := out.Write(append(format.append(out.AvailableBuffer(), command), '\n')); err != nil {
 				return err
 			}

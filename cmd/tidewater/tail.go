@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/base64"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"iter"
@@ -33,7 +34,7 @@ type tailCommand struct {
 	Proof string   `help:"The proof of that command. It needs --epoch."`
 	Count *uint64  `help:"Exit after this many commands." placeholder:"N"`
 	Name  string   `help:"Name the subscription in status and metrics. What has been printed counts as applied, and the receiver misses the name once tail has ended." placeholder:"NAME"`
-	JSON  bool     `help:"Print index, epoch, client, seq, time, lease_time_us, data (base64) and proof as one JSON object a line."`
+	JSON  bool     `help:"Print index, epoch, client, seq, time, lease_time_us, sender, key, data (base64) and proof as one JSON object a line."`
 }
 
 // errEnough ends a tail that is to write a snapshot and print no command.
@@ -166,11 +167,29 @@ func (j *jsonLines) append(b []byte, c tidewater.Command) []byte {
 	if c.Restores > 0 {
 		b = strconv.AppendUint(append(b, `,"restores":`...), c.Restores, 10)
 	}
+	if c.Sender != "" || len(c.Key) > 0 { // Commands of formats 1 to 4 have neither.
+		b = appendJSONString(append(b, `,"sender":`...), c.Sender)
+		b = appendJSONString(append(b, `,"key":`...), c.Key)
+	}
+	if !utf8.Valid(c.Key) {
+		b = append(base64.StdEncoding.AppendEncode(append(b, `,"key_base64":"`...), c.Key), '"')
+	}
 	b = base64.StdEncoding.AppendEncode(append(b, `,"data":"`...), c.Data)
 	if c.Proof != "" {
 		b = append(append(b, `","proof":"`...), c.Proof...)
 	}
 	return append(b, `"}`...)
+}
+
+// appendJSONString leaves to encoding/json only text that may need escapes, since that is many times slower.
+func appendJSONString[T string | []byte](b []byte, text T) []byte {
+	for i := range len(text) {
+		if c := text[i]; c < ' ' || c > '~' || c == '"' || c == '\\' {
+			quoted, _ := json.Marshal(string(text)) // never fails for a string
+			return append(b, quoted...)
+		}
+	}
+	return append(append(append(b, '"'), text...), '"')
 }
 
 // appendPlain gives a pipe the command's own bytes, so that what submit read, tail

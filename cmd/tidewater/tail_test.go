@@ -49,3 +49,15 @@ func TestTailPrintsTheLeaseTimeOfACommandThatHasOne(t *testing.T) {
 		`{"index":0,"epoch":0,"client":0,"seq":0,"lease_time_us":1799227800120391,"data":""}`)
 	equal(t, "without", string(new(jsonLines).append(nil, tidewater.Command{})), `{"index":0,"epoch":0,"client":0,"seq":0,"data":""}`)
 }
+
+func TestTailPrintsAnyKeyAsJSON(t *testing.T) {
+	for key, want := range map[string]string{
+		"":        `""`,
+		"yard/7":  `"yard/7"`,
+		"å\"\\\n": `"å\"\\\n"`,
+		"\xff":    string(must(json.Marshal("\xff"))(t)) + `,"key_base64":"/w=="`,
+	} {
+		equal(t, "the line", string(new(jsonLines).append(nil, tidewater.Command{Sender: "app", Key: []byte(key)})),
+			`{"index":0,"epoch":0,"client":0,"seq":0,"sender":"app","key":`+want+`,"data":""}`)
+	}
+}

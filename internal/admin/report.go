@@ -28,6 +28,8 @@ type Report struct {
 	Voting int `json:"voting"`
 	// Retention is how much of the log every core keeps. It is empty if no core sets a limit.
 	Retention string `json:"retention,omitempty"`
+	// Archives are those that are registered.
+	Archives []Archive `json:"archives,omitempty"`
 	// Problems say what is wrong and what to do, the gravest first.
 	Problems []string `json:"problems"`
 	// Warnings say where the fleet has less room than an ordinary one, and what to know of the retention. Nothing is wrong yet.
@@ -115,6 +117,7 @@ func newReport(credentials *identity.Credentials, answers []answer, now time.Tim
 	r.diagnoseNodes()
 	r.diagnoseRoom()
 	r.addRetention()
+	r.addArchives()
 	if self := credentials.Self(); self.RenewalDue(now) {
 		r.problem("The credentials in use, those of %s, end at %s. Renew them with tidewater issue --renew.", self, self.Expiry.Format(time.RFC3339))
 	}

@@ -26,6 +26,7 @@ func (r Report) WriteTable(w io.Writer) error {
 	if r.Retention != "" {
 		fmt.Fprintln(table, "retention:", Plain(r.Retention))
 	}
+	r.WriteArchives(table)
 	r.writeVersions(table)
 	r.writeZones(table)
 	fmt.Fprintln(table, "\nNODE\tADDRESS\tSTATE\tINDEX\tLAG\tNEIGHBORS\tLOG\tDISK FREE\tCERTIFICATE UNTIL\tVERSION\tZONE")

@@ -87,6 +87,11 @@ func (m metrics) agreement(a *v1.Agreement) {
 	m.gauge("disk_reserve_bytes", "The room below which this core refuses submits.", float64(a.GetDiskReserveBytes()))
 	m.gauge("disk_low", "Whether this core refuses submits for want of room.", one(a.GetDiskLow()))
 	m.gauge("cores", "How many cores a majority is taken from. One that is joining does not count.", float64(health.Members(a)))
+	for _, archive := range a.GetArchives() {
+		label := []string{"archive", archive.GetName()}
+		m.gauge("archive_lag_seconds", "The age of the oldest command that a registered archive lacks.", archive.GetLagSeconds(), label...)
+		m.gauge("archive_last_index", "The last index that it has.", float64(max(archive.GetNextIndex(), 1)-1), label...)
+	}
 	for _, c := range a.GetCores() {
 		m.gauge("core_connected", "Whether this core is in touch with a core.", one(c.GetConnected()), "core", c.GetName())
 		m.gauge("core_round_trip_seconds", "The round trip to a core.", c.GetRoundTripSeconds(), "core", c.GetName())

@@ -66,6 +66,7 @@ func (c *cursor) Block(ctx context.Context, at subscribe.Position) (*stream.Sign
 		}
 		if block == nil {
 			err = c.explain(at, err)
+			r.tellOfArchive(err)
 		}
 		if block != nil || err != nil {
 			return block, err

@@ -177,7 +177,7 @@ func (s *source) step(tick bool) {
 	archive.Elsewhere = s.keptBefore(archive.FirstIndex)
 	r.machine.SetArchive(archive)
 	was := r.trim
-	r.trim = stream.Trim{Before: trimmedBefore, Oldest: cmp.Or(s.keptBefore(oldest.FirstIndex), oldest.FirstIndex)}
+	r.trim.Before, r.trim.Oldest = trimmedBefore, cmp.Or(s.keptBefore(oldest.FirstIndex), oldest.FirstIndex)
 	tick = tick || goneBefore(r.trim) != goneBefore(was)
 	changed := live != s.wasLive
 	if changed {

@@ -4,6 +4,8 @@ package relay
 // has in memory. One that is under way reads on: a tick may overtake the blocks before a trim at the head.
 
 import (
+	"errors"
+
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/subscribe"
 )
@@ -13,6 +15,22 @@ import (
 func (r *Relay) SetTrimmed(before uint64) {
 	if r.source.trimmedBefore.Swap(before) != before {
 		r.source.wake.Raise()
+	}
+}
+
+// SetArchive tells a core's relay where readers may find what is trimmed.
+func (r *Relay) SetArchive(location string) {
+	r.lock()
+	defer r.unlock()
+	r.trim.Archive = location
+}
+
+// tellOfArchive adds the archive's location to an error that says "trimmed".
+func (r *Relay) tellOfArchive(err error) {
+	if trimmed, is := errors.AsType[*subscribe.TrimmedError](err); is {
+		r.lock()
+		defer r.unlock()
+		trimmed.Archive = r.trim.Archive
 	}
 }
 

@@ -16,6 +16,7 @@ var servedBy = map[string]string{
 	tidewaterv1connect.SubmitServiceName:        "a core",
 	tidewaterv1connect.PublishServiceName:       "a core",
 	tidewaterv1connect.SnapshotAdminServiceName: "a core",
+	tidewaterv1connect.ArchiveServiceName:       "a core",
 	tidewaterv1connect.RosterServiceName:        "a core",
 }
 

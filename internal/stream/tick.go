@@ -7,7 +7,7 @@ import (
 // Tick says how far the stream reaches. Cores that are in touch with a majority
 // sign one now and then, so that a node can tell an idle stream from a lost one.
 //
-//	epoch | last uvarint | next index uvarint | stamp uvarint | branch | catalog | catalog pending bool | lost: first, next uvarint | trim: before, oldest uvarint | additions | seal
+//	epoch | last uvarint | next index uvarint | stamp uvarint | branch | catalog | catalog pending bool | lost: first, next uvarint | trim: before, oldest uvarint, archive bytes | additions | seal
 type Tick struct {
 	Epoch Epoch
 	// Last is the number of the newest block, or 0 before the first.
@@ -39,6 +39,8 @@ type Trim struct {
 	Before uint64
 	// Oldest is the first index that readers get: that of the block at the trim point.
 	Oldest uint64
+	// Archive is the location of a registered archive, if there is one.
+	Archive string
 }
 
 // SignTick returns t with its signature.
@@ -56,7 +58,8 @@ func (t Tick) appendFields(b []byte) []byte {
 	b = codec.AppendUint(codec.AppendUint(codec.AppendUint(t.Epoch.Append(b), t.Last), t.NextIndex), t.Stamp)
 	b = codec.AppendBool(t.Catalog.Append(t.Branch.Append(b)), t.CatalogPending)
 	b = codec.AppendUint(codec.AppendUint(b, t.Lost.First), t.Lost.Next)
-	return codec.AppendBytes(codec.AppendUint(codec.AppendUint(b, t.Trim.Before), t.Trim.Oldest), t.Additions)
+	b = codec.AppendBytes(codec.AppendUint(codec.AppendUint(b, t.Trim.Before), t.Trim.Oldest), t.Trim.Archive)
+	return codec.AppendBytes(b, t.Additions)
 }
 
 // Append appends the encoding of t.
@@ -66,7 +69,7 @@ func (t Tick) Append(b []byte) []byte { return t.appendSeal(t.appendFields(b)) }
 func ReadTick(r *codec.Reader) Tick {
 	t := Tick{Epoch: ReadEpoch(r), Last: r.Uint(), NextIndex: r.Uint(), Stamp: r.Uint(), Branch: ReadBranch(r)}
 	t.Catalog, t.CatalogPending = ReadCatalog(r), r.Bool()
-	t.Lost, t.Trim = Indexes{r.Uint(), r.Uint()}, Trim{r.Uint(), r.Uint()}
+	t.Lost, t.Trim = Indexes{r.Uint(), r.Uint()}, Trim{r.Uint(), r.Uint(), string(r.Bytes())}
 	t.Additions, t.Seal = Additions(r.Bytes()), readSeal(r)
 	return t
 }

@@ -26,10 +26,12 @@ func (e KeptElsewhereError) Unwrap() error { return e.TrimmedError }
 // ToConnect gives an error its code and detail on the network.
 func ToConnect(err error) error {
 	if e, ok := errors.AsType[*TrimmedError](err); ok {
+		detail := &v1.Trimmed{OldestIndex: e.Oldest, Archive: e.Archive}
 		if kept, ok := errors.AsType[KeptElsewhereError](err); ok {
-			return rpc.WithDetail(connect.NewError(connect.CodeOutOfRange, kept), &v1.Trimmed{OldestIndex: e.Oldest, KeptElsewhere: true})
+			detail.KeptElsewhere = true
+			return rpc.WithDetail(connect.NewError(connect.CodeOutOfRange, kept), detail)
 		}
-		return rpc.WithDetail(connect.NewError(connect.CodeOutOfRange, e), &v1.Trimmed{OldestIndex: e.Oldest})
+		return rpc.WithDetail(connect.NewError(connect.CodeOutOfRange, e), detail)
 	}
 	if e, ok := errors.AsType[*EpochError](err); ok {
 		return rpc.WithDetail(connect.NewError(connect.CodeFailedPrecondition, e), &v1.EpochChanged{Epoch: e.Epoch, FirstIndex: e.FirstIndex})
@@ -78,7 +80,7 @@ func FinalError(err error, at Position) error {
 		value, _ := detail.Value() // nil for a detail of an unknown type
 		switch v := value.(type) {
 		case *v1.Trimmed:
-			return &TrimmedError{Index: at.Index, Oldest: v.GetOldestIndex()}
+			return &TrimmedError{Index: at.Index, Oldest: v.GetOldestIndex(), Archive: v.GetArchive()}
 		case *v1.Lost:
 			return &LostError{Index: at.Index, Next: v.GetNextIndex()}
 		case *v1.EpochChanged:

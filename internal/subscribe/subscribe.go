@@ -25,13 +25,19 @@ type TrimmedError struct {
 	Index uint64
 	// Oldest is the oldest index left.
 	Oldest uint64
+	// Archive is the location of a registered archive, if there is one.
+	Archive string
 }
 
 func (e *TrimmedError) Error() string {
 	if stream.IsChunk(e.Index) {
 		return "the snapshot is not to be had here"
 	}
-	return fmt.Sprintf("index %d was trimmed: the oldest index left is %d", e.Index, e.Oldest)
+	text := fmt.Sprintf("index %d was trimmed: the oldest index left is %d", e.Index, e.Oldest)
+	if e.Archive != "" {
+		text += fmt.Sprintf("; look for it with 'tidewater export --archive %s --from %d'", e.Archive, e.Index)
+	}
+	return text
 }
 
 // LostError says that the command that was asked for is damaged on every core.

@@ -864,8 +864,10 @@ type Agreement struct {
 	// What an operator should know of that, though nothing is wrong yet: retentions that differ, an age that the
 	// disk will not hold at this rate, or logs that began apart before an upgrade.
 	RetentionNotes []string `protobuf:"bytes,51,rep,name=retention_notes,json=retentionNotes,proto3" json:"retention_notes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The registered archives, by name.
+	Archives      []*Archive `protobuf:"bytes,52,rep,name=archives,proto3" json:"archives,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Agreement) Reset() {
@@ -999,6 +1001,13 @@ func (x *Agreement) GetRetention() string {
 func (x *Agreement) GetRetentionNotes() []string {
 	if x != nil {
 		return x.RetentionNotes
+	}
+	return nil
+}
+
+func (x *Agreement) GetArchives() []*Archive {
+	if x != nil {
+		return x.Archives
 	}
 	return nil
 }
@@ -1466,7 +1475,7 @@ var File_tidewater_v1_status_proto protoreflect.FileDescriptor
 
 const file_tidewater_v1_status_proto_rawDesc = "" +
 	"\n" +
-	"\x19tidewater/v1/status.proto\x12\ftidewater.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1btidewater/v1/snapshot.proto\"\x0f\n" +
+	"\x19tidewater/v1/status.proto\x12\ftidewater.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1atidewater/v1/archive.proto\x1a\x1btidewater/v1/snapshot.proto\"\x0f\n" +
 	"\rStatusRequest\"B\n" +
 	"\x0eStatusResponse\x120\n" +
 	"\x06status\x18\x01 \x01(\v2\x18.tidewater.v1.NodeStatusR\x06status\"U\n" +
@@ -1541,7 +1550,7 @@ const file_tidewater_v1_status_proto_rawDesc = "" +
 	"\treporting\x18\x02 \x01(\rR\treporting\x12\x1a\n" +
 	"\btroubled\x18\x03 \x01(\rR\btroubled\x12\x18\n" +
 	"\awarning\x18\x04 \x01(\rR\awarning\x12*\n" +
-	"\x11worst_lag_seconds\x18\x05 \x01(\x01R\x0fworstLagSeconds\"\xe8\x03\n" +
+	"\x11worst_lag_seconds\x18\x05 \x01(\x01R\x0fworstLagSeconds\"\x9b\x04\n" +
 	"\tAgreement\x12\x14\n" +
 	"\x05place\x18\x01 \x01(\rR\x05place\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x16\n" +
@@ -1560,7 +1569,8 @@ const file_tidewater_v1_status_proto_rawDesc = "" +
 	"\n" +
 	"disk_hangs\x18, \x01(\bR\tdiskHangs\x12\x1c\n" +
 	"\tretention\x182 \x01(\tR\tretention\x12'\n" +
-	"\x0fretention_notes\x183 \x03(\tR\x0eretentionNotes\"\x90\x02\n" +
+	"\x0fretention_notes\x183 \x03(\tR\x0eretentionNotes\x121\n" +
+	"\barchives\x184 \x03(\v2\x15.tidewater.v1.ArchiveR\barchives\"\x90\x02\n" +
 	"\bCorePeer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1c\n" +
@@ -1640,6 +1650,7 @@ var file_tidewater_v1_status_proto_goTypes = []any{
 	(*Decision)(nil),              // 14: tidewater.v1.Decision
 	(*timestamppb.Timestamp)(nil), // 15: google.protobuf.Timestamp
 	(*SnapshotLine)(nil),          // 16: tidewater.v1.SnapshotLine
+	(*Archive)(nil),               // 17: tidewater.v1.Archive
 }
 var file_tidewater_v1_status_proto_depIdxs = []int32{
 	6,  // 0: tidewater.v1.StatusResponse.status:type_name -> tidewater.v1.NodeStatus
@@ -1654,18 +1665,19 @@ var file_tidewater_v1_status_proto_depIdxs = []int32{
 	7,  // 9: tidewater.v1.NodeStatus.progress:type_name -> tidewater.v1.Progress
 	8,  // 10: tidewater.v1.NodeStatus.fleet:type_name -> tidewater.v1.FleetCounts
 	10, // 11: tidewater.v1.Agreement.cores:type_name -> tidewater.v1.CorePeer
-	15, // 12: tidewater.v1.Decision.time:type_name -> google.protobuf.Timestamp
-	0,  // 13: tidewater.v1.StatusService.Status:input_type -> tidewater.v1.StatusRequest
-	2,  // 14: tidewater.v1.AdminService.Trim:input_type -> tidewater.v1.TrimRequest
-	4,  // 15: tidewater.v1.AdminService.Revoke:input_type -> tidewater.v1.RevokeRequest
-	1,  // 16: tidewater.v1.StatusService.Status:output_type -> tidewater.v1.StatusResponse
-	3,  // 17: tidewater.v1.AdminService.Trim:output_type -> tidewater.v1.TrimResponse
-	5,  // 18: tidewater.v1.AdminService.Revoke:output_type -> tidewater.v1.RevokeResponse
-	16, // [16:19] is the sub-list for method output_type
-	13, // [13:16] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	17, // 12: tidewater.v1.Agreement.archives:type_name -> tidewater.v1.Archive
+	15, // 13: tidewater.v1.Decision.time:type_name -> google.protobuf.Timestamp
+	0,  // 14: tidewater.v1.StatusService.Status:input_type -> tidewater.v1.StatusRequest
+	2,  // 15: tidewater.v1.AdminService.Trim:input_type -> tidewater.v1.TrimRequest
+	4,  // 16: tidewater.v1.AdminService.Revoke:input_type -> tidewater.v1.RevokeRequest
+	1,  // 17: tidewater.v1.StatusService.Status:output_type -> tidewater.v1.StatusResponse
+	3,  // 18: tidewater.v1.AdminService.Trim:output_type -> tidewater.v1.TrimResponse
+	5,  // 19: tidewater.v1.AdminService.Revoke:output_type -> tidewater.v1.RevokeResponse
+	17, // [17:20] is the sub-list for method output_type
+	14, // [14:17] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_tidewater_v1_status_proto_init() }
@@ -1673,6 +1685,7 @@ func file_tidewater_v1_status_proto_init() {
 	if File_tidewater_v1_status_proto != nil {
 		return
 	}
+	file_tidewater_v1_archive_proto_init()
 	file_tidewater_v1_snapshot_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -950,6 +950,8 @@ type Trimmed struct {
 	OldestIndex uint64                 `protobuf:"varint,1,opt,name=oldest_index,json=oldestIndex,proto3" json:"oldest_index,omitempty"`
 	// Only this core's retention has deleted it. Ask the other cores, since one has it, or is away and will have it.
 	KeptElsewhere bool `protobuf:"varint,2,opt,name=kept_elsewhere,json=keptElsewhere,proto3" json:"kept_elsewhere,omitempty"`
+	// Where a registered archive is, which may have it.
+	Archive       string `protobuf:"bytes,3,opt,name=archive,proto3" json:"archive,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -996,6 +998,13 @@ func (x *Trimmed) GetKeptElsewhere() bool {
 		return x.KeptElsewhere
 	}
 	return false
+}
+
+func (x *Trimmed) GetArchive() string {
+	if x != nil {
+		return x.Archive
+	}
+	return ""
 }
 
 // Lost says that the index that was asked for is damaged on every core. It comes with DATA_LOSS.
@@ -1219,10 +1228,11 @@ const file_tidewater_v1_subscribe_proto_rawDesc = "" +
 	"\x04time\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\"\n" +
 	"\rlease_time_us\x18\x06 \x01(\x04R\vleaseTimeUs\x12\x14\n" +
 	"\x05proof\x18\a \x01(\tR\x05proof\x12\x1a\n" +
-	"\brestores\x18\b \x01(\x04R\brestores\"S\n" +
+	"\brestores\x18\b \x01(\x04R\brestores\"m\n" +
 	"\aTrimmed\x12!\n" +
 	"\foldest_index\x18\x01 \x01(\x04R\voldestIndex\x12%\n" +
-	"\x0ekept_elsewhere\x18\x02 \x01(\bR\rkeptElsewhere\"%\n" +
+	"\x0ekept_elsewhere\x18\x02 \x01(\bR\rkeptElsewhere\x12\x18\n" +
+	"\aarchive\x18\x03 \x01(\tR\aarchive\"%\n" +
 	"\x04Lost\x12\x1d\n" +
 	"\n" +
 	"next_index\x18\x01 \x01(\x04R\tnextIndex\"\t\n" +
