@@ -152,6 +152,8 @@ func TestCoresThatMissedARestoreStayStoppedAfterARestart(t *testing.T) {
 		g.backup = g.disks[1].Snapshot(dataDir)
 		g.draftFrom(g.backup, 1)
 		g.draftFrom(g.backup, 2)
+		g.sign(1)
+		g.sign(2)
 		g.startFounder(g.restored)
 		g.cores[1], g.cores[2] = g.startAdded(1), g.startAdded(2)
 		for i := range g.cores {

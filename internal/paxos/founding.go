@@ -154,9 +154,7 @@ func (n *Node) found() {
 		if theirs := f.charters[c]; theirs.Stage > f.charter.Stage && mayJoin(n.view.Self, f.charter, theirs) {
 			n.setCharter(theirs)
 		}
-		if f.charters[c].Stage == record.Drafted { // That of any other is spent.
-			n.Authorize(f.charters[c].Manifest)
-		}
+		n.shareManifest(f.charters[c])
 	}
 	if f.charter.Stage == record.Drafted {
 		n.drawNumber()

@@ -7,6 +7,9 @@ package paxos
 // clients. Histories are ordered by record.HistoryID, and a core that is told of a later one than its own ends: it
 // stores that, and never votes, serves or sends again. A manifest that no majority has founded ends nobody.
 //
+// The authority signs for each draft, by a call or into its folder, and only drafts that it has signed for settle on
+// the highest of their manifests. A draft cannot tell whether its manifest was spent while it was away, so it lends none.
+//
 // The first manifest is in the founders' credentials, so any format has it. That must not replace a cluster which
 // has grown beyond its founders, and runs. So a draft listens for a while, and if a founded core that it does not
 // list has dialed it, it needs a manifest above that core's.
@@ -25,6 +28,13 @@ func (n *Node) Authorize(m record.Manifest) {
 	if charter.Stage == record.Drafted && higher && m.Origin == charter.Origin() {
 		charter.Manifest, n.gossip.due = m, true
 		n.enterGeneration()
+	}
+}
+
+// shareManifest takes another draft's, unless this one has none but that of its credentials.
+func (n *Node) shareManifest(theirs record.Charter) {
+	if theirs.Stage == record.Drafted && n.founding.charter.Manifest.Rank > record.FirstRank {
+		n.Authorize(theirs.Manifest)
 	}
 }
 

@@ -83,16 +83,22 @@ func (s *script) expectFounded(when string, want bool) {
 	}
 }
 
+func (s *script) authorizeAll(m record.Manifest) {
+	for _, core := range s.cores {
+		core.Authorize(m)
+	}
+}
+
 func TestADraftIsFoundedOnlyUnderAManifestForItsOrigin(t *testing.T) {
 	s := drafts(t, 0)
 	s.expectFounded("with no manifest", false)
 	manifest := draftOf(0, 2).Manifest
 	foreign := manifest
 	foreign.Origin.Hash[0]++
-	s.cores[2].Authorize(foreign)
+	s.authorizeAll(foreign)
 	s.expectFounded("with that of another backup", false)
-	s.cores[2].Authorize(manifest)
-	s.expectFounded("once one core has it", true)
+	s.authorizeAll(manifest)
+	s.expectFounded("with its own", true)
 }
 
 func TestADraftNeedsAManifestAsHighAsAnyThatCounts(t *testing.T) {
@@ -103,7 +109,7 @@ func TestADraftNeedsAManifestAsHighAsAnyThatCounts(t *testing.T) {
 	if wanted := s.cores[0].WantedManifest(); !s.cores[0].Founding().Unsigned || wanted.Rank != 3 {
 		t.Fatalf("it is at %+v, and wants a manifest above %d", s.cores[0].Founding(), wanted.Rank)
 	}
-	s.cores[1].Authorize(draftOf(0, 3).Manifest)
+	s.authorizeAll(draftOf(0, 3).Manifest)
 	s.expectFounded("under the same manifest", true)
 	if m := s.cores[0]; m.Ended() || m.View().Me().Epoch.Number <= latestEpoch {
 		t.Errorf("its epoch is %d", m.View().Me().Epoch.Number)
@@ -118,7 +124,7 @@ func TestADraftIsNotFoundedBesideCoresThatWereAdded(t *testing.T) {
 			s.deliver(3, c, wordOf(foundedAs(record.FirstRank, 1), grownTo(4, "a", "b", "c"), 3))
 		}
 		s.expectFounded("under the first manifest", heardBy == nil)
-		s.cores[1].Authorize(draftOf(0, record.FirstRank+1).Manifest)
+		s.authorizeAll(draftOf(0, record.FirstRank+1).Manifest)
 		s.expectFounded("under a higher one", true)
 	}
 }
@@ -242,4 +248,16 @@ func TestADraftTakesNoManifestFromAFoundedCore(t *testing.T) {
 	s.deliver(2, 0, &paxos.Status{From: 2, Run: 99, Seq: 1, Epoch: spent.Epoch, Charter: &spent})
 	s.step(0)
 	s.expectFounded("with the manifest of a founded core", false)
+}
+
+func TestADraftLeftFromAnEarlierRestoreSignsForNoOther(t *testing.T) {
+	const spent = 5
+	for _, own := range []uint64{0, record.FirstRank} { // restored, or formatted
+		s := drafts(t, own)
+		s.cores[2].Authorize(draftOf(2, spent).Manifest)
+		s.expectFounded("beside a draft that was signed for an earlier founding", false)
+		s.cores[0].Authorize(draftOf(0, spent+1).Manifest)
+		s.cores[1].Authorize(draftOf(1, spent+2).Manifest)
+		s.expectFounded("once the authority has signed for each", true)
+	}
 }
