@@ -8,6 +8,7 @@ import (
 
 	"tidewater.example/tidewater"
 	"tidewater.example/tidewater/internal/gossip"
+	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/node"
 	"tidewater.example/tidewater/internal/relay"
 	"tidewater.example/tidewater/internal/stream"
@@ -113,4 +114,57 @@ func TestANeighborThatLagsLeadsNobodyBackIntoAnUndoneBranch(t *testing.T) {
 		f.commit(1, 5)
 		reader.readTo(f.last, 3)
 	})
+}
+
+// tickOfFive is one that a neighbor still has of the branch 5, from so long ago.
+func tickOfFive(core *identity.Credentials, age time.Duration) []byte {
+	opener := stream.Header{Number: 2, FirstIndex: 6, LastClient: 1}
+	return relay.TickFrame(stream.SignTick(core.StreamSigner(), stream.Tick{
+		Epoch: stream.Epoch{Number: 1, FirstIndex: 1}, Branch: stream.Branch{}.Next(5, opener),
+		Last: 4, NextIndex: 16, Stamp: uint64(time.Now().Add(-age).UnixNano()),
+	}))
+}
+
+// No core has told this receiver that the branch 5 is undone.
+func TestNeighborsThatLagLeadNobodyIntoAnUndoneBranchWithAHigherNumber(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		f := newFleet(t, 1, 8)
+		f.commit(1, 5)
+		f.Blackout(1, 3)
+		f.epoch = 3
+		f.commit(4, 5)
+		r, core := f.receiver(), f.Core(0)
+		f.app(r, tidewater.From(6)).readTo(f.last, 3)
+		f.Stop()
+		for _, age := range []time.Duration{time.Minute, time.Minute / 2, time.Minute / 4} {
+			f.tell(r, core, tickOfFive(core, age))
+			time.Sleep(2 * stream.Promise)
+			if status := r.Status(); status.GetEpoch() == 5 {
+				t.Fatalf("after a tick from %v ago, the receiver is in the undone branch", age)
+			}
+		}
+	})
+}
+
+func TestAReceiverThatReachesNoCoreFollowsTheBranchThatGoesOn(t *testing.T) {
+	t.Parallel()
+	for _, own := range []uint64{3, 7} {
+		virtual.Run(t, fmt.Sprint(own), func(t *testing.T) {
+			f := newFleet(t, 1, 8)
+			f.commit(1, 5)
+			f.Blackout(1, own)
+			f.epoch = own
+			f.commit(4, 5)
+			r, core := f.receiver(), f.Core(0)
+			f.app(r, tidewater.From(6)).readTo(f.last, own)
+			f.Stop()
+			for range 5 {
+				f.tell(r, core, tickOfFive(core, time.Hour))
+				time.Sleep(time.Second)
+			}
+			if epoch := r.Status().GetEpoch(); epoch != 5 {
+				t.Fatalf("the receiver is in epoch %d", epoch)
+			}
+		})
+	}
 }

@@ -31,6 +31,8 @@ type rivals struct {
 	abandoned stream.Epoch
 	// abandonedBranch is the same for a branch of its own epoch.
 	abandonedBranch stream.Branch
+	// ticks has those of the other branches of its epoch.
+	ticks map[stream.Branch]tickRun
 	// enteredAt is when the node last started afresh, and tickedAt when it last took a tick.
 	// Ticks have come with no long gap since tickingAt.
 	enteredAt, tickedAt, tickingAt time.Duration
@@ -85,8 +87,9 @@ func (r *Relay) tellEpoch(l *link) {
 
 // followMajority acts on a tick of another history, unless word of the receiver's own comes in
 // time. It follows a core's. Another receiver could be replaying old ticks, so on its word
-// this one only joins afresh, which takes it to the cores.
+// this one only joins its own branch afresh, which takes it to the cores.
 func (r *Relay) followMajority(now time.Duration, id gossip.Conn, t stream.Tick) {
+	r.followRival(now, t)
 	if r.source != nil || r.links[id] == nil || r.ruledOut(t.Epoch) || (t.Epoch == r.epoch && !r.undone(lastOf(t))) {
 		return
 	}
@@ -106,6 +109,7 @@ func (r *Relay) followMajority(now time.Duration, id gossip.Conn, t stream.Tick)
 			r.enterEpoch(now, t.Epoch)
 		case now-r.rivals.enteredAt > rivalPatience:
 			r.enterEpoch(now, own)
+			r.branch = ownBranch
 		}
 	})
 }
