@@ -27,6 +27,7 @@ func (r *rig) exportsUpTo(dir string, from, next uint64) {
 
 func TestALogThatIsSetAsideOutlivesItsCheckpointWhereverThePowerFails(t *testing.T) {
 	eachSeed(t, 200, func(r *rig) {
+		r.must(r.log.SetCharter(record.Charter{Stage: record.Founded, Epoch: stream.Epoch{Number: 70, FirstIndex: 1}}))
 		r.fill(r.rng.IntN(60))
 		r.checkpoint()
 		r.must(r.log.Trim(r.rng.Uint64N(r.log.Last().NextIndex())))
@@ -50,6 +51,9 @@ func TestALogThatIsSetAsideOutlivesItsCheckpointWhereverThePowerFails(t *testing
 		_, err := store.Backup(r.fs, "/data", "/backup")
 		r.must(err)
 		r.exportsUpTo("/backup", had.First, had.Next)
+		_, err = store.Restore(r.fs, "/backup", "/restored", identity)
+		r.must(err)
+		r.exportsUpTo("/restored", had.First, had.Next)
 
 		r.open()
 		r.must(r.log.DropAside(had.Next))

@@ -187,11 +187,16 @@ func (l *Log) removeCopy() error {
 	return err
 }
 
-// removeUnusedSegments removes those that the log has passed over.
+// removeUnusedSegments removes those that the log has passed over, and has not set aside.
 func (l *Log) removeUnusedSegments() error {
+	aside, err := l.listAside(l.meta)
+	if err != nil {
+		return err
+	}
 	files, err := l.list()
 	for _, s := range files.segments {
-		if !slices.ContainsFunc(l.segments, func(used segment) bool { return used.number == s.number }) {
+		used := slices.ContainsFunc(l.segments, func(used segment) bool { return used.number == s.number })
+		if !used && !aside.haveSegment(s.number) {
 			err = errors.Join(err, l.fs.Remove(l.path(s.name())))
 		}
 	}
