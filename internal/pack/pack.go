@@ -14,7 +14,7 @@ import (
 	"tidewater.example/tidewater/internal/codec"
 )
 
-// Level is how hard to pack. Whoever unpacks need not know it.
+// Level is how hard to pack, and the number of a codec.
 type Level uint8
 
 // The levels, from the cheapest up.
@@ -24,18 +24,15 @@ const (
 	Tight       // Zstandard's fastest level
 )
 
-// The codecs.
-const (
-	stored = iota
-	codecS2
-	codecZstd
-)
-
 // RunOverhead is the most that a run is longer than its plain bytes, which are fewer than 2 GiB.
 const RunOverhead = 1 + 2*5
 
-// windowBytes is how far back a match may lie.
-const windowBytes = 256 << 10
+const (
+	// windowBytes is how far back a match may lie.
+	windowBytes = 256 << 10
+	// leastBytes is the least that makes up for a codec's own headers.
+	leastBytes = 128
+)
 
 // Packer holds the codecs' tables. The zero Packer is ready for use, by one goroutine at a time.
 type Packer struct {
@@ -43,31 +40,34 @@ type Packer struct {
 	scratch []byte
 }
 
-// Append appends one run that holds plain. What does not shrink is stored as it is.
+// Append appends one run that holds plain, unless that is empty. What does not shrink is stored as it is.
 func (p *Packer) Append(b, plain []byte, level Level) []byte {
-	kind, output := p.encode(plain, level)
+	if len(plain) == 0 {
+		return b
+	}
+	output := p.encode(plain, level)
 	if len(output) >= len(plain) {
-		kind, output = stored, plain
+		level, output = None, plain
 	}
 	b = slices.Grow(b, RunOverhead+len(output))
-	b = codec.AppendUint(codec.AppendUint(b, kind), len(plain))
+	b = codec.AppendUint(codec.AppendUint(b, level), len(plain))
 	return codec.AppendBytes(b, output)
 }
 
-func (p *Packer) encode(plain []byte, level Level) (kind int, output []byte) {
-	switch level {
-	case None:
-		return stored, plain
-	case Light:
+func (p *Packer) encode(plain []byte, level Level) []byte {
+	switch {
+	case level == None || len(plain) < leastBytes:
+		return plain
+	case level == Light:
 		p.scratch = s2.Encode(p.scratch[:cap(p.scratch)], plain)
-		return codecS2, p.scratch
+		return p.scratch
 	default:
 		if p.zstd == nil {
 			p.zstd = must(zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(windowBytes),
 				zstd.WithAllLitEntropyCompression(true), zstd.WithEncoderCRC(false), zstd.WithEncoderConcurrency(1)))
 		}
 		p.scratch = p.zstd.EncodeAll(plain, p.scratch[:0])
-		return codecZstd, p.scratch
+		return p.scratch
 	}
 }
 

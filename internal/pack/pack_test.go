@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"runtime"
 	"slices"
 	"testing"
@@ -13,23 +12,10 @@ import (
 	"tidewater.example/tidewater/internal/dispatch"
 )
 
-func commands(bytes int) (all []byte) {
-	for g := dispatch.New(1, dispatch.Typical); len(all) < bytes; {
-		all = append(all, g.Next()...)
-	}
-	return all[:bytes]
-}
-
-func noise(bytes int) []byte {
-	b := make([]byte, bytes)
-	_, _ = rand.NewChaCha8([32]byte{}).Read(b)
-	return b
-}
-
 func TestRunsOfAnyLevelsMakeARow(t *testing.T) {
 	var p Packer
 	var row, want []byte
-	for _, plain := range [][]byte{commands(600 << 10), nil, noise(5000), {7}, commands(900)} {
+	for _, plain := range [][]byte{dispatch.Text(600 << 10), nil, dispatch.Noise(1, 5000), {7}, dispatch.Text(900)} {
 		for level := range Tight + 1 {
 			before := len(row)
 			row, want = p.Append(row, plain, level), append(want, plain...)
@@ -48,7 +34,7 @@ func TestRunsOfAnyLevelsMakeARow(t *testing.T) {
 }
 
 func TestEachLevelPacksTighterThanTheLast(t *testing.T) {
-	plain := commands(64 << 10)
+	plain := dispatch.Text(64 << 10)
 	for level, least := range map[Level]float64{Light: 2, Tight: 4} {
 		if ratio := float64(len(plain)) / float64(len(new(Packer).Append(nil, plain, level))); ratio < least {
 			t.Errorf("level %d packs by %.2f, want %v", level, ratio, least)
@@ -62,7 +48,7 @@ func TestARunThatLiesAboutItsLengthFailsWithinBoundedMemory(t *testing.T) {
 		bomb := readRun(codec.NewReader(new(Packer).Append(nil, make([]byte, size), level)), size)
 		short := readRun(codec.NewReader(new(Packer).Append(nil, make([]byte, 999), level)), size)
 		for _, r := range []run{bomb, short} {
-			row := codec.AppendBytes(codec.AppendUint(codec.AppendUint(nil, r.codec), 1000), r.output)
+			row := codec.AppendBytes(codec.AppendUint(codec.AppendUint(nil, r.level), 1000), r.output)
 			var before, after runtime.MemStats
 			runtime.ReadMemStats(&before)
 			_, err := Unpack(nil, row, size)
@@ -74,9 +60,56 @@ func TestARunThatLiesAboutItsLengthFailsWithinBoundedMemory(t *testing.T) {
 	}
 }
 
+func TestReuseCopiesOnlyRunsThatCouldNotBeMuchSmaller(t *testing.T) {
+	var p Packer
+	plain := dispatch.Text(4 * LongRunBytes)
+	for _, c := range []struct {
+		bytes       int
+		has, wanted Level
+		copied      bool
+	}{
+		{LongRunBytes, Tight, Tight, true},
+		{LongRunBytes - 1, Tight, Tight, false},
+		{LongRunBytes, Light, Tight, false},
+		{2000, Tight, Light, true},
+		{2000, Light, None, true},
+	} {
+		known := RunsOf(p.Append(nil, plain[777:][:c.bytes], c.has)).Slice(0, c.bytes, 777)
+		row := p.Reuse(nil, plain, known, c.wanted)
+		if back, err := Unpack(nil, row, len(plain)); err != nil || !bytes.Equal(back, plain) {
+			t.Errorf("%+v: other bytes come back, and %v", c, err)
+		}
+		if bytes.Contains(row, known[0].Row) != c.copied {
+			t.Errorf("%+v does not hold", c)
+		}
+	}
+}
+
+func TestRandomBytesAreToldFromThoseWithSomeText(t *testing.T) {
+	random, text := dispatch.Noise(1, 4<<20), dispatch.Text(4<<20)
+	for _, size := range []int{800, 16 << 10, 256 << 10} {
+		wrong := 0
+		for at := 0; at < 200*5000; at += 5000 {
+			b := slices.Clone(random[at:][:size])
+			if !LooksRandom(b) {
+				wrong++
+			}
+			for i := 0; i < size; i += 1024 {
+				copy(b[i+500:][:256], text[at+i:])
+			}
+			if LooksRandom(b) {
+				wrong++
+			}
+		}
+		if wrong > 4 {
+			t.Errorf("%d of 400 verdicts on %d bytes are wrong", wrong, size)
+		}
+	}
+}
+
 func FuzzUnpack(f *testing.F) {
 	for level := range Tight + 1 {
-		f.Add(new(Packer).Append(nil, commands(2000), level))
+		f.Add(new(Packer).Append(nil, dispatch.Text(2000), level))
 	}
 	f.Fuzz(func(t *testing.T, row []byte) {
 		const limit = 4096
@@ -88,7 +121,7 @@ func FuzzUnpack(f *testing.F) {
 }
 
 func BenchmarkDispatch(b *testing.B) {
-	plain := commands(8 << 20)
+	plain := dispatch.Text(8 << 20)
 	for level := Light; level <= Tight; level++ {
 		for _, kib := range []int{2, 8, 16, 32, 64, 128, 256} {
 			var p Packer

@@ -14,12 +14,13 @@ var zstdDecoder = must(zstd.NewReader(nil, zstd.WithDecodeAllCapLimit(true)))
 
 // run is one run of a row.
 type run struct {
-	codec, plainBytes int
-	output            []byte
+	level      Level
+	plainBytes int
+	output     []byte
 }
 
 func readRun(r *codec.Reader, limit int) run {
-	return run{codec: r.Int(codecZstd), plainBytes: r.Int(limit), output: r.Bytes()}
+	return run{level: Level(r.Int(int(Tight))), plainBytes: r.Int(limit), output: r.Bytes()}
 }
 
 // PlainBytes returns the length that a row claims to unpack to. One above the limit is codec.ErrMalformed.
@@ -52,14 +53,14 @@ func Unpack(b, packed []byte, limit int) ([]byte, error) {
 
 // fill unpacks the run, and reports whether that filled the room exactly.
 func (r run) fill(room []byte) bool {
-	switch r.codec {
-	case codecS2:
+	switch r.level {
+	case Light:
 		if bytes, err := s2.DecodedLen(r.output); err != nil || bytes != len(room) {
 			return false
 		}
 		_, err := s2.Decode(room, r.output)
 		return err == nil
-	case codecZstd:
+	case Tight:
 		plain, err := zstdDecoder.DecodeAll(r.output, room[:0])
 		copy(room, plain) // This costs nothing if they lie there already.
 		return err == nil && len(plain) == len(room)

@@ -85,6 +85,15 @@ func (c *cursor) Block(ctx context.Context, at subscribe.Position) (*stream.Sign
 
 // take returns the block at a position, or nil if a signal will follow.
 func (c *cursor) take(at subscribe.Position) (*stream.Signed, error) {
+	join, err := c.borrow(at)
+	if join == nil {
+		return nil, err
+	}
+	return join()
+}
+
+// borrow is the part of take that needs the mutex.
+func (c *cursor) borrow(at subscribe.Position) (join func() (*stream.Signed, error), _ error) {
 	r := c.relay
 	now := r.lock()
 	defer r.unlock()
@@ -123,14 +132,15 @@ func (c *cursor) abandon(at subscribe.Position) {
 	delete(c.relay.stalls, at.Index)
 }
 
-// lend returns a block whole. It is the subscriber's until giveBack.
-func (c *cursor) lend(pieces gossip.Block) (block *stream.Signed) {
-	block, c.lent = c.relay.join(pieces)
+// lend returns what makes a block whole. That is the subscriber's until giveBack.
+func (c *cursor) lend(pieces gossip.Block) func() (*stream.Signed, error) {
+	whole := c.relay.join(pieces)
+	c.lent = whole.memory
 	for _, p := range pieces {
 		c.relay.deliveredBytes += uint64(p.Size)
 	}
 	clear(pieces)
-	return block
+	return whole.block
 }
 
 func (c *cursor) giveBack() {

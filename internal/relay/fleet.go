@@ -17,6 +17,13 @@ func (r *Relay) Fleet() gossip.Fleet {
 	return r.machine.Fleet()
 }
 
+// Uplink returns the bytes a second that the node takes its own uplink to carry.
+func (r *Relay) Uplink() int {
+	r.lock()
+	defer r.unlock()
+	return r.machine.Uplink()
+}
+
 // timeHost measures the wait for a processor, as how much longer a sleep takes than it should.
 func (r *Relay) timeHost() {
 	for asleep := time.Now(); wake.After(r.life, gossip.TimeHostEvery) == nil; asleep = time.Now() {

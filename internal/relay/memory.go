@@ -94,21 +94,6 @@ func holdAll(pieces []*stream.Piece, memory *lease) (block gossip.Block) {
 	return block
 }
 
-// join returns a block whole, and its memory, which the caller releases.
-func (r *Relay) join(block gossip.Block) (*stream.Signed, *lease) {
-	if first := block[0].Data.(*held); len(block) == 1 {
-		first.retain()
-		return &first.Signed, first.lease
-	}
-	pieces, bytes := make([]*stream.Piece, len(block)), 0
-	for i, p := range block {
-		pieces[i] = p.Data.(*held).Piece
-		bytes += len(pieces[i].Body)
-	}
-	buffer, memory := r.allocate(bytes)
-	return stream.Join(buffer, pieces...), memory
-}
-
 func (r *Relay) allocate(bytes int) ([]byte, *lease) {
 	if bytes >= minArenaBytes {
 		if buffer := r.arena.Get(bytes); buffer != nil {

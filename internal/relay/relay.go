@@ -20,6 +20,7 @@ import (
 
 	"tidewater.example/tidewater/internal/gossip"
 	"tidewater.example/tidewater/internal/node"
+	"tidewater.example/tidewater/internal/press"
 	"tidewater.example/tidewater/internal/progress"
 	"tidewater.example/tidewater/internal/relay/arena"
 	"tidewater.example/tidewater/internal/relay/spool"
@@ -41,6 +42,8 @@ type Config struct {
 	History History
 	// Pacer, on a core, holds back what is sent to those who are behind.
 	Pacer *transport.Pacer
+	// BlockPress and HistoryPress pack what a core publishes, and what it reads for its neighbors. They may be nil.
+	BlockPress, HistoryPress *press.Press
 	// Spool is for a receiver.
 	Spool SpoolConfig
 	// Trace, if set, is told of the steps on the way of commands.
@@ -75,6 +78,7 @@ type Relay struct {
 	cursors  map[gossip.Reader]*cursor
 	stalls   map[uint64]*stall // by index
 	lastID   uint64            // of a connection or reader
+	joins    [sharedJoins]joined
 
 	epoch     stream.Epoch      // zero until known
 	branch    stream.Branch     // the newest of this epoch
@@ -231,6 +235,7 @@ func (r *Relay) Close() {
 	}
 	r.closed = true
 	r.machine.Discard()
+	r.dropJoins()
 	r.arena.Close()
 	r.timer.Stop()
 	r.signalCursors()

@@ -139,7 +139,7 @@ func (p *storedChunks) Block(ctx context.Context, at subscribe.Position) (*strea
 	}
 	epoch := p.source.history.Epoch()
 	block, err := p.source.fetch(ctx, epoch, at.Index, func() (*stream.Signed, error) {
-		block, _, err := p.source.loadInPlace(epoch, at.Index)
+		block, _, err := p.source.loadInPlace(epoch, at.Index, nil)
 		return block, err
 	})
 	if block == nil && err == nil {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/internal/gossip"
+	"tidewater.example/tidewater/internal/press"
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/subscribe"
 	"tidewater.example/tidewater/internal/trace"
@@ -184,13 +185,17 @@ func (s *source) step(tick bool) {
 		s.wasLive, tick = live, true
 		r.machine.SetLive(now, live)
 	}
+	var blockPress *press.Press
+	if r.machine.KnowsReceivers() {
+		blockPress = r.config.BlockPress
+	}
 	r.unlock()
 
 	for _, unsigned := range waiting {
 		if !s.follows(unsigned.Number) {
 			continue // it is read from the log, once that has the blocks before it
 		}
-		block, pieces := s.cut(epoch, unsigned.Block)
+		block, pieces := s.cut(epoch, unsigned.Block, blockPress)
 		r.config.Trace(trace.Event{Kind: trace.Signed, Block: block.Number})
 		now = r.lock()
 		s.signed.add(block)
@@ -216,32 +221,32 @@ func (s *source) step(tick bool) {
 
 var errEpochMoved = errors.New("the log is in another epoch now")
 
-// load reads a block from the log and signs it.
+// load reads a block from the log, and packs and signs it for a neighbor.
 func (s *source) load(epoch stream.Epoch, number uint64) (*stream.Signed, []*stream.Piece, error) {
 	s.reads <- struct{}{}
 	defer func() { <-s.reads }()
-	return s.loadInPlace(epoch, number)
+	return s.loadInPlace(epoch, number, s.relay.config.HistoryPress)
 }
 
 // loadInPlace is load for a caller that has a place in reads.
-func (s *source) loadInPlace(epoch stream.Epoch, number uint64) (*stream.Signed, []*stream.Piece, error) {
+func (s *source) loadInPlace(epoch stream.Epoch, n uint64, p *press.Press) (*stream.Signed, []*stream.Piece, error) {
 	if err := s.refusal(); err != nil {
 		return nil, nil, err
 	}
-	block, err := s.history.ReadBlock(number)
+	block, err := s.history.ReadBlock(n)
 	if err != nil {
 		return nil, nil, err
 	}
 	if epoch.Number == 0 || s.history.Epoch() != epoch {
 		return nil, nil, errEpochMoved
 	}
-	whole, pieces := s.cut(epoch, block)
+	whole, pieces := s.cut(epoch, block, p)
 	return whole, pieces, nil
 }
 
 // cut signs a block and cuts it into pieces. Its layout depends on the sizes of
 // the few blocks before it.
-func (s *source) cut(epoch stream.Epoch, block stream.Block) (*stream.Signed, []*stream.Piece) {
+func (s *source) cut(epoch stream.Epoch, block stream.Block, p *press.Press) (*stream.Signed, []*stream.Piece) {
 	layout := stream.NewLayout(block.Grain.PartsOf(len(block.Body)), func(n int) int {
 		number := block.Number - uint64(n)
 		if block.Number >= gossip.FirstRunNumber {
@@ -255,7 +260,13 @@ func (s *source) cut(epoch stream.Epoch, block stream.Block) (*stream.Signed, []
 		}
 		return stream.MaxParts
 	})
-	return stream.Cut(s.relay.credentials().StreamSigner(), epoch, block, layout)
+	signer := s.relay.credentials().StreamSigner()
+	if block.Count > 0 { // noteIdle takes an empty block's piece for the block
+		if row := p.Pack(block.Body, block.Runs, block.Cuts()...); row != nil {
+			return stream.CutPacked(signer, epoch, block, layout, row)
+		}
+	}
+	return stream.Cut(signer, epoch, block, layout)
 }
 
 func (s *source) publishedParts(number uint64) (parts int, ok bool) {
@@ -298,7 +309,7 @@ func (s *source) read(ctx context.Context, at subscribe.Position) (*stream.Signe
 	block, err = s.fetch(ctx, epoch, at.Index, func() (block *stream.Signed, err error) {
 		number, err := s.history.FindBlock(at.Index)
 		if err == nil {
-			block, _, err = s.loadInPlace(epoch, number)
+			block, _, err = s.loadInPlace(epoch, number, nil)
 		}
 		return block, err
 	})

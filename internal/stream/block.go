@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"tidewater.example/tidewater/internal/codec"
+	"tidewater.example/tidewater/internal/pack"
 )
 
 // MaxBodyBytes is the size of the largest block body.
@@ -108,4 +109,6 @@ type Block struct {
 	Header
 	// Body holds Count commands, and entries that only cores read. Nobody writes to it once the block exists.
 	Body []byte
+	// Runs are stretches of Body that this core happens to have packed. They only save work, and differ between cores.
+	Runs pack.Runs
 }

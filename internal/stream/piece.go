@@ -6,6 +6,7 @@ package stream
 
 import (
 	"encoding/binary"
+	"fmt"
 
 	"lukechampine.com/blake3/guts"
 
@@ -16,24 +17,34 @@ const (
 	// maxPathLength is the height of a tree of MaxParts.
 	maxPathLength = 7
 	// MaxPieceHeadBytes is the size of the longest result of Piece.AppendHead.
-	MaxPieceHeadBytes = MaxHeadBytes + 1 + maxPathLength*len(Hash{})
+	MaxPieceHeadBytes = MaxHeadBytes + 1 + (maxPathLength+1)*len(Hash{})
 )
 
 // chainingValue stands for a branch of the tree.
 type chainingValue = [8]uint32
 
-// Piece is a part of a signed block. Its Body is that part's bytes alone.
+// Piece is a part of a signed block. Its Body is that part's bytes alone, as they travel.
 //
-//	the head of Signed | part | path: chaining values of 32 bytes | bytes, to the end
+//	the head of Signed | part | path: chaining values of 32 bytes | if packed, the plain body's hash | bytes, to the end
 type Piece struct {
 	Signed
 	Part int
 	// path has the sibling of each branch that holds the part, from the lowest up.
 	path []chainingValue
+	// plainHash and plainBytes are set if it is Packed.
+	plainHash  Hash
+	plainBytes int
 }
 
 // Cut signs a block, and returns it whole and in pieces, which share its body.
 func Cut(signer *Signer, epoch Epoch, block Block, layout Layout) (*Signed, []*Piece) {
+	whole, pieces := split(epoch, block, layout)
+	sealAll(signer, whole, rootHash(linkPaths(pieces)), pieces)
+	return whole, pieces
+}
+
+func split(epoch Epoch, block Block, layout Layout) (*Signed, []*Piece) {
+	block.Runs = nil
 	whole := &Signed{Block: block, Epoch: epoch, Layout: layout}
 	pieces := make([]*Piece, layout.Parts)
 	for part := range pieces {
@@ -41,11 +52,14 @@ func Cut(signer *Signer, epoch Epoch, block Block, layout Layout) (*Signed, []*P
 		pieces[part] = &Piece{Signed: *whole, Part: part, path: make([]chainingValue, 0, pathLength(layout.Parts, part))}
 		pieces[part].Body = block.Body[from:to]
 	}
-	whole.Seal = signer.seal(whole.statement(rootHash(linkPaths(pieces))))
-	for _, p := range pieces {
-		p.Seal = whole.Seal
-	}
 	return whole, pieces
+}
+
+func sealAll(signer *Signer, whole *Signed, body Hash, pieces []*Piece) {
+	whole.Seal = signer.seal(whole.statement(body))
+	for _, p := range pieces {
+		p.Additions, p.Seal = whole.Additions, whole.Seal
+	}
 }
 
 // linkPaths returns the top of the branch over some pieces, and extends their paths up to it.
@@ -103,7 +117,7 @@ type Claim struct {
 
 // Claim hashes the piece, and returns what a core must have signed for it to be true.
 func (p *Piece) Claim() Claim {
-	return Claim{p.Epoch, p.Header, p.Layout, p.Additions, rootHash(p.climb(p.Parts, p.Part, p.path))}
+	return Claim{p.Epoch, p.Header, p.Layout, p.Additions, p.bodyHash()}
 }
 
 // Verify reports whether the holder of key signed the claim.
@@ -120,6 +134,9 @@ func (p *Piece) AppendHead(b []byte) []byte {
 			b = binary.LittleEndian.AppendUint32(b, word)
 		}
 	}
+	if p.Packed() {
+		b = append(b, p.plainHash[:]...)
+	}
 	return b
 }
 
@@ -135,18 +152,27 @@ func ReadPiece(r *codec.Reader) *Piece {
 			p.path[i][word], p.path[i][word+1] = uint32(two), uint32(two>>32)
 		}
 	}
-	if p.Body = r.Rest(); len(p.Body) > MaxPieceBytes {
+	if p.Packed() {
+		p.readPacked(r)
+	} else {
+		p.Body = r.Rest()
+	}
+	if len(p.Body) > MaxPieceBytes {
 		r.Fail()
 	}
 	return p
 }
 
-// Join puts the checked pieces of a block together, in order, in buffer.
-func Join(buffer []byte, pieces ...*Piece) *Signed {
+// Join puts the checked pieces of a block together, in order, in buffer. It fails only if a core has
+// signed a part that does not unpack.
+func Join(buffer []byte, pieces ...*Piece) (_ *Signed, err error) {
 	whole := pieces[0].Signed
 	whole.Body = buffer[:0]
 	for _, p := range pieces {
-		whole.Body = append(whole.Body, p.Body...)
+		whole.Body, err = p.appendPlain(whole.Body)
+		if err != nil {
+			return nil, fmt.Errorf("part %d of block %d is signed, and does not unpack: %w", p.Part, p.Number, err)
+		}
 	}
-	return &whole
+	return &whole, nil
 }

@@ -55,7 +55,10 @@ func cutEverySize(t *testing.T, grain stream.Grain) {
 				t.Errorf("part %d of %d bytes takes %d", p.Part, size, len(wire))
 			}
 		}
-		joined := stream.Join(nil, got...)
+		joined, err := stream.Join(nil, got...)
+		if err != nil {
+			t.Fatal(err)
+		}
 		if len(got) > stream.MaxParts || !bytes.Equal(joined.Body, whole.Body) || joined.Header != whole.Header || !joined.Verify(key) || !whole.Verify(key) {
 			t.Errorf("%d bytes in %d pieces do not join to the signed block", size, len(got))
 		}

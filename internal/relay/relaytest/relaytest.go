@@ -18,6 +18,7 @@ import (
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/identity/identitytest"
 	"tidewater.example/tidewater/internal/node"
+	"tidewater.example/tidewater/internal/press"
 	"tidewater.example/tidewater/internal/relay"
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/transport"
@@ -33,6 +34,8 @@ type Cores struct {
 	Network transport.Network
 	// Pacer is that of all sources.
 	Pacer transport.Pacer
+	// Presses has that of each source, from the next Resume on. Without one it packs nothing.
+	Presses map[int]*press.Press
 	// Lease is that of a block that begins a branch. Unless it is set, the branch recalls no earlier one, as in format 2.
 	Lease stream.LeaseClock
 
@@ -89,9 +92,12 @@ func (c *Cores) Resume() {
 		}
 		nodes[i], c.Addresses[i] = n, n.Address()
 	}
-	for _, n := range nodes {
+	for i, n := range nodes {
 		s := source{node: n, hung: new(virtual.Gate)}
-		r, err := relay.Start(c.t.Context(), relay.Config{Node: n, Seeds: slices.Clone(c.Addresses), History: disk{&c.log, s.hung}, Pacer: &c.Pacer})
+		r, err := relay.Start(c.t.Context(), relay.Config{
+			Node: n, Seeds: slices.Clone(c.Addresses), History: disk{&c.log, s.hung}, Pacer: &c.Pacer,
+			BlockPress: c.Presses[i], HistoryPress: c.Presses[i],
+		})
 		if err != nil {
 			c.t.Fatal(err)
 		}

@@ -1,0 +1,128 @@
+// Package effort is the self-tuning policy of packing.
+//
+// Signal: the bytes on offer, what each level leaves of them and how long it takes, and the line's rate.
+// Action: the tightest level, unless that takes over half of the processors and a lighter one would load the
+// line less than that. Bytes that did not shrink are left alone, but for a trial of one in a hundred.
+// It leans to packing since a core cannot see the thinnest line that its bytes will cross, nor the disks' limits.
+// It settles because a level must look cheaper to be taken than to be kept.
+package effort
+
+import (
+	"time"
+
+	"tidewater.example/tidewater/internal/estimate"
+	"tidewater.example/tidewater/internal/pack"
+)
+
+const (
+	// busyShare of the processors is always afforded. A tighter level than the last counts as hysteresis times its cost.
+	busyShare, hysteresis = 0.5, 1.25
+	// One byte in trialEvery is packed only to measure. At most mostCredit bytes in a row are packed in vain.
+	trialEvery, mostCredit = 100, 512 << 10
+	// rateMemory outlasts the burst after a change of leader.
+	rateMemory = 2 * time.Second
+	// A level's cost is the median of so many jobs, so that a pause of the process is not taken for one.
+	costSamples = 15
+	mib         = 1 << 20
+)
+
+// Policy is the pack.Policy of one site.
+type Policy struct {
+	site    pack.Site
+	offered estimate.Rate
+	levels  [pack.Tight + 1]measure
+	// spent is the bytes that were packed in vain and are not made up for, by whether they looked random.
+	// So random bytes never keep text from being packed.
+	spent map[bool]int
+	// level was last chosen, when the tightest would have taken the share load of the processors.
+	level pack.Level
+	load  float64
+	// untried counts the bytes since the next tighter level was last measured.
+	untried int
+}
+
+// measure is what a level has lately done.
+type measure struct {
+	perMiB *estimate.Window
+	// share is what it left of the bytes.
+	share float64
+}
+
+// New returns a Policy that has measured nothing yet.
+func New(site pack.Site) pack.Policy {
+	p := &Policy{site: site, offered: estimate.Rate{Memory: rateMemory}, spent: map[bool]int{}, level: pack.Tight}
+	for level := range p.levels {
+		p.levels[level].perMiB = estimate.NewWindow(costSamples)
+	}
+	p.levels[pack.None].share = 1
+	return p
+}
+
+// Level implements pack.Policy.
+func (p *Policy) Level(job pack.Job) pack.Level {
+	p.spent[job.Random] = max(p.spent[job.Random]-job.Bytes/trialEvery, 0)
+	if p.spent[job.Random] > mostCredit {
+		return pack.None
+	}
+	p.offered.Add(job.Now, float64(job.Bytes))
+	p.level, p.load = p.afforded(job), p.processorLoad(job, pack.Tight)
+	if p.level == pack.Tight {
+		return p.level
+	}
+	p.untried += job.Bytes
+	if p.untried < trialEvery*job.Bytes {
+		return p.level
+	}
+	p.untried = 0
+	return p.level + 1
+}
+
+// afforded returns the tightest level at which the processors are not the bottleneck.
+func (p *Policy) afforded(job pack.Job) pack.Level {
+	for level := pack.Tight; level > pack.None; level-- {
+		load := p.processorLoad(job, level)
+		if level > p.level {
+			load *= hysteresis
+		}
+		if load <= max(busyShare, p.lineLoad(job, level-1)) {
+			return level
+		}
+	}
+	return pack.None
+}
+
+func (p *Policy) processorLoad(job pack.Job, level pack.Level) float64 {
+	perByte := p.levels[level].perMiB.Quantile(0.5).Seconds() / mib
+	return p.offered.PerSecond(job.Now) * perByte / float64(job.Processors)
+}
+
+func (p *Policy) lineLoad(job pack.Job, level pack.Level) float64 {
+	if job.Line == 0 {
+		return 0
+	}
+	share := p.levels[level].share
+	if share == 0 { // As a rule, an untried level leaves twice as much as the next.
+		share = min(2*p.levels[level+1].share, 1)
+	}
+	return p.offered.PerSecond(job.Now) * share / job.Line
+}
+
+// Packed implements pack.Policy.
+func (p *Policy) Packed(job pack.Job, level pack.Level, packedBytes int, took time.Duration) {
+	if !pack.Pays(job.Bytes, packedBytes) {
+		p.spent[job.Random] += job.Bytes
+		return
+	}
+	p.spent[job.Random] = 0
+	m := &p.levels[level]
+	m.perMiB.Add(time.Duration(float64(took) * mib / float64(job.Bytes)))
+	m.share += (float64(packedBytes)/float64(job.Bytes) - m.share) / float64(m.perMiB.Len())
+}
+
+// Reading implements pack.Policy.
+func (p *Policy) Reading() estimate.Reading {
+	name := "pack_" + string(p.site)
+	return estimate.Reading{
+		Name: name + "_level", Value: float64(p.level), Basis: name + "_processor_share", BasisValue: p.load,
+	}
+}

@@ -1,0 +1,104 @@
+package effort
+
+import (
+	"testing"
+	"time"
+
+	"tidewater.example/tidewater/internal/pack"
+)
+
+const jobBytes = 64 << 10
+
+// site offers a policy dispatch commands, at the costs and shares of package pack's benchmark.
+type site struct {
+	pack.Policy
+	job pack.Job
+	// slowness multiplies the time that packing takes. If futile, it saves nothing.
+	slowness float64
+	futile   bool
+}
+
+func newSite() *site {
+	return &site{Policy: New(pack.Blocks), job: pack.Job{Bytes: jobBytes, Processors: 1}, slowness: 1}
+}
+
+func (s *site) offer(perSecond float64) pack.Level {
+	s.job.Now += time.Duration(jobBytes / perSecond * float64(time.Second))
+	level := s.Level(s.job)
+	left, nanos := []float64{1, 0.43, 0.24}[level], []float64{0, 1.4, 4}[level]
+	if s.futile {
+		left = 1
+	}
+	if level != pack.None {
+		s.Packed(s.job, level, int(left*jobBytes), time.Duration(nanos*s.slowness*jobBytes))
+	}
+	return level
+}
+
+// run returns the share of the jobs that got each level.
+func (s *site) run(length time.Duration, perSecond float64) (shares [pack.Tight + 1]float64) {
+	jobs := int(length.Seconds() * perSecond / jobBytes)
+	for range jobs {
+		shares[s.offer(perSecond)] += 1 / float64(jobs)
+	}
+	return shares
+}
+
+func TestTheLevelFollowsTheBottleneckUpAndDown(t *testing.T) {
+	s := newSite()
+	for _, c := range []struct {
+		what                      string
+		perSecond, line, slowness float64
+		want                      pack.Level
+	}{
+		{"a processor to spare, on any line", 41e6, 5e9, 1, pack.Tight},
+		{"a busy processor and a fast line", 200e6, 5e9, 1, pack.Light},
+		{"a busy processor and a busier line", 200e6, 60e6, 1, pack.Tight},
+		{"far too much for the processor", 800e6, 5e9, 1, pack.None},
+		{"the same on a line that cannot carry it plain", 500e6, 400e6, 1, pack.Light},
+		{"a slow host", 41e6, 5e9, 20, pack.None},
+		{"a host that is well again", 41e6, 5e9, 1, pack.Tight},
+	} {
+		s.job.Line, s.slowness = c.line, c.slowness
+		s.run(8*time.Second, c.perSecond)
+		if shares := s.run(5*time.Second, c.perSecond); shares[c.want] < 0.98 {
+			t.Errorf("%s: the levels' shares are %.2f, want level %d", c.what, shares, c.want)
+		}
+	}
+}
+
+func TestNeitherAPauseNorTheBurstAfterItLightensTheLevel(t *testing.T) {
+	s := newSite()
+	s.run(5*time.Second, 41e6)
+	s.slowness = 3000
+	s.offer(41e6)
+	s.slowness, s.job.Now = 1, s.job.Now+800*time.Millisecond
+	if shares := s.run(80*time.Millisecond, 410e6); shares[pack.Tight] < 0.999 {
+		t.Errorf("the levels' shares are %.2f", shares)
+	}
+}
+
+func TestBytesThatDoNotShrinkAreOnlySampled(t *testing.T) {
+	s := newSite()
+	s.run(time.Second, 41e6)
+	s.futile = true
+	if shares := s.run(10*time.Second, 41e6); shares[pack.None] < 0.985 {
+		t.Errorf("in vain, the levels' shares are %.3f", shares)
+	}
+	s.futile = false
+	if shares := s.run(time.Second, 41e6); shares[pack.Tight] < 0.8 {
+		t.Errorf("in the second after that they are %.3f", shares)
+	}
+}
+
+func TestRandomBytesDoNotKeepTextFromBeingPacked(t *testing.T) {
+	s := newSite()
+	for range 5 {
+		s.futile, s.job.Random = true, true
+		s.run(time.Second, 400e6)
+		s.futile, s.job.Random = false, false
+		if level := s.offer(400e6); level != pack.Tight {
+			t.Fatalf("text gets level %d", level)
+		}
+	}
+}
