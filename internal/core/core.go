@@ -83,10 +83,12 @@ type Core struct {
 	links   *links
 	fleet   *fleet.View
 
-	inbox  chan received
-	writes *queue[write]
-	synced chan int
-	blocks chan sequencer.Cut
+	inbox       chan received
+	writes      *queue[write]
+	checkpoints *queue[record.Checkpoint]
+	fills       *queue[[]stream.Block]
+	synced      chan int
+	blocks      chan sequencer.Cut
 	// wanted has a damaged block that a reader waits for.
 	wanted chan uint64
 	// unwritten, held back since unwrittenAt, belongs to the machine's goroutine, as do the counts.
@@ -127,6 +129,7 @@ func Start(ctx context.Context, config Config) (_ *Core, err error) {
 		config: config, self: credentials.Self().Core, ticket: credentials.Self().Ticket, spare: credentials.Self().Spare,
 		start: time.Now(), motions: newMotions(),
 		inbox: make(chan received, inboxMessages), writes: newQueue[write](), synced: make(chan int, 1),
+		checkpoints: newQueue[record.Checkpoint](), fills: newQueue[[]stream.Block](),
 		blocks: make(chan sequencer.Cut, publishBlocks), wanted: make(chan uint64, 1), done: make(chan struct{}),
 	}
 	c.tracer = tracer{tell: config.Trace, name: c.name}
@@ -156,6 +159,7 @@ func Start(ctx context.Context, config Config) (_ *Core, err error) {
 	}
 	c.links = newLinks(c.node, c.receive, c.answer)
 	c.machine.SetDisk(trim.Describe(c.log))
+	c.machine.SetFree(0) // until keepHouse has looked
 	c.trim.note(c.machine.View())
 	c.history = newHistory(c.log, c.links, c.node.Logger(), c.now)
 	c.keeper = c.newKeeper()
@@ -174,16 +178,16 @@ func Start(ctx context.Context, config Config) (_ *Core, err error) {
 	c.node.Describe(c.describe)
 	c.node.Describe(c.keeper.Describe)
 	c.keeper.Mount()
-	c.mountLoss()
 	c.fleet = fleet.NewView(c.node, fleet.ViewConfig{DataDir: config.DataDir, Progress: c.relay.Progress(), Facts: c.facts, Decide: c.decide})
 	c.spreadSeats(c.seats.Load())
 	c.mountCoreList()
 	c.mountHistory()
 	c.node.HandleTrim(c.keeper.Trim)
-	watchFiles, reread := c.watchFiles(), c.rereadForRemovals()
+	c.keeper.CheckFiles() // so that the core never tells others of a snapshot that it lacks
+	reread := c.rereadForRemovals()
 	c.ctx, c.stop = context.WithCancelCause(context.WithoutCancel(ctx))
 	c.node.Serve()
-	go c.run(watchFiles, reread)
+	go c.run(reread)
 	return c, nil
 }
 
@@ -214,7 +218,7 @@ func (c *Core) openLog() (whole bool, _ error) {
 		Self: c.self, Ticket: c.ticket, Spare: c.spare,
 		Cores: facts.Founders(credentials.Cluster(), credentials.CoreNames()...), Run: record.Run(rand.Uint64() | 1),
 		Charter: log.Charter(), Draw: stream.DrawEpoch(time.Now(), rand.Uint64()), ListenFor: listenFor,
-		State: state, Sequencer: seq, Policy: c.config.Policy,
+		State: state, Sequencer: seq, Holes: log.Holes, Policy: c.config.Policy,
 		Retention: facts.Retention{Bytes: c.config.Retain.Bytes, Age: c.config.Retain.Age, PastSnapshot: c.config.RetainPastSnapshot},
 	})
 	c.machine.Authorize(credentials.FirstManifest())
@@ -237,14 +241,14 @@ func (c *Core) recall(from sequencer.Origin, first uint64, count int) []sequence
 func (c *Core) now() time.Duration { return time.Since(c.start) }
 
 // run runs the core's goroutines until it must stop, and then takes it apart.
-func (c *Core) run(watchFiles, reread func(context.Context)) {
+func (c *Core) run(reread func(context.Context)) {
 	defer close(c.done)
 	defer c.node.FlushLog()
 	var group sync.WaitGroup
 	for _, job := range []func(context.Context){
-		c.agree, c.write, c.publish, c.keepHouse, c.recordRevocations, c.links.run, c.history.run, watchFiles, c.history.tendBase,
-		c.keeper.Run, c.scrubSnapshots, reread, c.checkGuess, c.watchLosses, c.surveyDamage, c.answerBackups, c.fleet.Run,
-		c.showSpare, c.recordSpares,
+		c.agree, c.write, c.publish, c.keepHouse, c.recordRevocations, c.links.run, c.history.run, c.watchFiles, c.storeFills,
+		c.keeper.Run, c.scrubSnapshots, reread, c.checkGuess, c.tellLosses, c.coverHoles, c.answerBackups, c.fleet.Run,
+		c.storeCheckpoints, c.showSpare, c.recordSpares,
 	} {
 		group.Go(func() { job(c.ctx) })
 	}

@@ -3,6 +3,11 @@ package core
 import (
 	"context"
 	"errors"
+	"slices"
+	"time"
+
+	"tidewater.example/tidewater/internal/facts"
+	"tidewater.example/tidewater/internal/wake"
 )
 
 // ReadHistory reads every block as a reader would, which starts the repair of any that is damaged.
@@ -14,20 +19,26 @@ func (c *Core) ReadHistory() {
 
 // Outlive has later starts read no block of the segments so far, as if they were old.
 func (c *Core) Outlive(ctx context.Context) error {
-	if err := c.storeBarrier(ctx); err != nil {
+	if err := c.Checkpoint(ctx); err != nil {
 		return err
 	}
-	// The first call ends the segment, with a block of its own. The second covers that.
-	return errors.Join(c.outlive(ctx, c.log.Last().Number), c.outlive(ctx, c.log.Last().Number))
+	// The segment is seen now, and is stale in an hour.
+	return errors.Join(c.log.EndStaleSegment(1, time.Now()), c.log.EndStaleSegment(1, time.Now().Add(time.Hour)))
 }
 
 // MissesBlocks reports whether the core counts any block as under repair.
-func (c *Core) MissesBlocks() bool { return c.history.askForRepair() > 0 }
+func (c *Core) MissesBlocks() bool { return len(c.log.Holes()) > 0 }
 
-// Checkpoint stores a checkpoint, up to which a trim can remove segments.
+// Checkpoint has all cores make a checkpoint, and waits until this one has stored it.
 func (c *Core) Checkpoint(ctx context.Context) error {
+	err := c.decide(ctx, facts.Checkpoint{})
 	c.mu.Lock()
-	c.seq.Hurry()
+	block := c.seq.Docket().State.CheckpointAskedIn
 	c.mu.Unlock()
-	return c.storeBarrier(ctx)
+	for err == nil && c.newestCheckpoint() < block {
+		err = wake.After(ctx, time.Millisecond)
+	}
+	return err
 }
+
+func (c *Core) newestCheckpoint() uint64 { return slices.Max(append(c.log.Checkpoints(), 0)) }

@@ -29,7 +29,7 @@ type space struct {
 	// peak is the highest reserve of late.
 	peak    int64
 	low     bool
-	damaged int
+	damaged uint64
 }
 
 // judge works out the reserve, and whether the disk is low, from how it was a while ago.
@@ -45,7 +45,7 @@ func (s *space) judge(last space, elapsed time.Duration, headroom int64) {
 	s.low = s.free < s.reserve || last.low && s.free <= last.free && s.free < s.peak
 }
 
-// keepHouse looks after the disk: free space, the mark and repairs.
+// keepHouse looks after the disk: free space and the mark.
 // It also tells the machine of the fleet.
 func (c *Core) keepHouse(ctx context.Context) {
 	ticker := time.NewTicker(houseEvery)
@@ -54,8 +54,7 @@ func (c *Core) keepHouse(ctx context.Context) {
 	var lastAt time.Duration
 	var failing bool
 	for {
-		c.noteBases()
-		now, disk := c.now(), space{damaged: c.history.askForRepair()}
+		now, disk := c.now(), space{damaged: c.log.Holes().Blocks()}
 		var spaceErr error
 		disk.used, disk.free, spaceErr = c.log.Space()
 		renewed, markErr := c.log.RenewMark()
@@ -71,13 +70,11 @@ func (c *Core) keepHouse(ctx context.Context) {
 			report := trim.Describe(c.log)
 			c.mu.Lock()
 			c.standing.space = disk
-			report.Low, report.Fetching = disk.low, disk.damaged > 0 && !c.beyondRepair()
+			report.Low = disk.low
+			c.machine.SetFree(disk.free)
 			c.machine.SetDisk(report)
 			c.mu.Unlock()
 			last, lastAt = disk, now
-		}
-		if disk.damaged > 0 {
-			c.repairFromPeersBases()
 		}
 		c.surveyFleet()
 		select {

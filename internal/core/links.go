@@ -63,8 +63,6 @@ func newLinks(n *node.Node, deliver func(identity.Peer, paxos.Message), answer f
 	return l
 }
 
-func (l *links) address(c record.Core) string { return l.peers[c].target.Load().address }
-
 // setSeats has the links lead to the cores of a list.
 func (l *links) setSeats(list *facts.Cores) {
 	for c := range l.others.All() {

@@ -32,9 +32,6 @@ type received struct {
 
 // receive runs on the goroutine of the connection that brought the message.
 func (c *Core) receive(from identity.Peer, message paxos.Message) {
-	if block, ok := message.(paxos.Block); ok && c.history.repair(block) {
-		return
-	}
 	select {
 	case c.inbox <- received{from.Core, from.Ticket, from.Spare.Since, message}:
 	case <-c.ctx.Done():

@@ -7,8 +7,11 @@ import (
 	"tidewater.example/tidewater/internal/store"
 )
 
-// OutlivesLoss reports whether the log has been told of a block that all cores lost.
-func (c *Core) OutlivesLoss() bool { return c.log.Common() > 0 }
+// OutlivesLoss reports whether the log has holes, and a checkpoint after them.
+func (c *Core) OutlivesLoss() bool {
+	holes := c.log.Holes()
+	return len(holes) > 0 && holes[len(holes)-1].Next <= c.newestCheckpoint()+1
+}
 
 // MeetDamage looks for an index as the scrub would come upon it, with no reader who waits.
 func (c *Core) MeetDamage(index uint64) error {

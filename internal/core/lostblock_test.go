@@ -76,7 +76,7 @@ func testABlockThatNoCoreHasStopsNoRefill(t *testing.T) {
 	c.checkAroundThird(2)
 }
 
-// It can write no patch, so what it has before the loss is what it has kept.
+// It can write no fill, so what it has before the loss is what it has kept.
 func TestACoreKeepsItsLogWhenItPassesABlockThatNoCoreHas(t *testing.T) {
 	t.Parallel()
 	for name, emptied := range map[string]bool{"emptied": true, "away": false} {
@@ -96,7 +96,7 @@ func TestACoreKeepsItsLogWhenItPassesABlockThatNoCoreHas(t *testing.T) {
 			var full atomic.Bool
 			full.Store(true)
 			c.disks[2].SetHook(func(_ faultfs.Op, name string) error {
-				if full.Load() && strings.Contains(name, ".patch") {
+				if full.Load() && strings.Contains(name, ".fill") {
 					return syscall.ENOSPC
 				}
 				return nil

@@ -25,7 +25,7 @@ func TestARefillGoesOnWhenARetentionTakesTheBlocksBeforeItsCheckpoint(t *testing
 			slow.Store(true)
 			c.disks[2].Replace(dataDir, nil)
 			c.disks[2].SetHook(func(_ faultfs.Op, name string) error {
-				if slow.Load() && strings.Contains(name, ".patch") {
+				if slow.Load() && strings.Contains(name, ".fill") {
 					return syscall.ENOSPC
 				}
 				return nil

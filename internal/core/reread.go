@@ -61,5 +61,5 @@ func (c *Core) reread(ctx context.Context, round uint64) bool {
 func (c *Core) mends() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return len(c.history.damagedBlocks()) > 0 && !c.beyondRepair()
+	return c.machine.Filling()
 }

@@ -2,11 +2,9 @@ package core
 
 import (
 	"context"
-	"errors"
 	"math/rand/v2"
 	"time"
 
-	"tidewater.example/tidewater/internal/store"
 	"tidewater.example/tidewater/internal/wake"
 )
 
@@ -47,7 +45,13 @@ func (h *history) scrubAt(ctx context.Context, pace *scrubPace) bool {
 	} else if len(names) > 0 {
 		h.logger.Warn("some segments begin with damage, which costs no block by itself; check the disk", "files", names)
 	}
-	base := h.Base().Gone()
+	names, err := h.MendCheckpoints(func() error { return pace.rest(ctx) })
+	if err != nil && ctx.Err() == nil {
+		h.logger.Error("could not check or repair the checkpoints", "error", err)
+	} else if len(names) > 0 {
+		h.logger.Warn("some checkpoints were damaged, and have been written again or dropped; check the disk", "files", names)
+	}
+	base := h.First().Number - 1
 	count := max(h.Last().Number, base) - base
 	// Starting anywhere covers a log whose pass takes longer than the process lives.
 	start := rand.Uint64N(count + 1)
@@ -57,9 +61,7 @@ func (h *history) scrubAt(ctx context.Context, pace *scrubPace) bool {
 		if number < coldFrom || number > coldTo {
 			coldFrom, coldTo = h.Uncache(number)
 		}
-		if _, err := h.ReadBlock(number); errors.Is(err, store.ErrDamaged) && h.lacks.Load().after(number) == 0 {
-			pace.owed += houseEvery // so that repairs keep up
-		}
+		_, _ = h.ReadBlock(number) // The log notes a hole, and the machine fills it.
 		pace.done = float64(i) / float64(count)
 		if pace.rest(ctx) != nil {
 			return false

@@ -10,7 +10,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"tidewater.example/tidewater/internal/paxos"
 	"tidewater.example/tidewater/internal/record"
 	"tidewater.example/tidewater/internal/store"
 	"tidewater.example/tidewater/internal/stream"
@@ -53,11 +52,11 @@ func TestDamageThatNobodyReadsIsFound(t *testing.T) {
 		must(os.WriteFile(segments[0], content, 0o600))
 
 		time.Sleep(scrubEvery + time.Minute)
-		if found := h.askForRepair(); found != len(spoiled) {
+		if found := len(log.Holes()); found != len(spoiled) {
 			t.Fatalf("found %d damaged blocks, want %d", found, len(spoiled))
 		}
 		for _, n := range spoiled {
-			h.repair(paxos.Block{Block: block(n)})
+			must(log.Fill(block(n)))
 			if got, err := log.ReadBlock(n); err != nil || !bytes.Equal(got.Body, block(n).Body) {
 				t.Errorf("block %d is %q, %v", n, got.Body, err)
 			}

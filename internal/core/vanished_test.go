@@ -80,7 +80,7 @@ func testMendingGoesOnPastAnEarlierPatch(t *testing.T) {
 	c.spoilCommand(0, 3, false)
 	c.await(0, "it has repaired the block", func(*v1.NodeStatus) bool {
 		c.cores[0].ReadHistory()
-		return slices.ContainsFunc(slices.Collect(maps.Keys(c.disks[0].Snapshot(dataDir))), func(name string) bool { return strings.HasSuffix(name, ".patch") })
+		return slices.ContainsFunc(slices.Collect(maps.Keys(c.disks[0].Snapshot(dataDir))), func(name string) bool { return strings.HasSuffix(name, ".fill") })
 	})
 	c.deleteFiles(0, isFirstSegment)
 	c.awaitOnDisk(0, 1)

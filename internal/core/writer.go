@@ -7,8 +7,8 @@ import (
 
 	"tidewater.example/tidewater/internal/paxos"
 	"tidewater.example/tidewater/internal/record"
-	"tidewater.example/tidewater/internal/store"
 	"tidewater.example/tidewater/internal/stream"
+	"tidewater.example/tidewater/internal/wake"
 )
 
 // write is what the machine wants stored.
@@ -23,6 +23,12 @@ const unhurriedFor = stream.Promise / 200
 // handToWriter holds back the records of finished blocks until the next vote,
 // which saves a sync for each block.
 func (c *Core) handToWriter(effects paxos.Effects) {
+	for _, checkpoint := range effects.Checkpoints {
+		c.checkpoints.put(checkpoint)
+	}
+	if effects.Fill != nil {
+		c.fills.put(effects.Fill)
+	}
 	if len(c.unwritten) == 0 {
 		c.unwrittenAt = c.now()
 	}
@@ -41,13 +47,12 @@ func (c *Core) handToWriter(effects paxos.Effects) {
 // write is group commit: all that gathers during one sync goes into the next.
 // The machine bounds how much that can be.
 func (c *Core) write(ctx context.Context) {
-	w := writer{log: c.log}
 	for {
 		waiting, ok := c.writes.take(ctx)
 		if !ok {
 			return
 		}
-		count, err := w.store(waiting)
+		count, err := c.store(waiting)
 		if err != nil {
 			c.stop(fmt.Errorf("write the log in %s: %w", c.config.DataDir, err))
 			return
@@ -59,50 +64,34 @@ func (c *Core) write(ctx context.Context) {
 	}
 }
 
-type writer struct {
-	log *store.Log
-	// checkpoint yields one that is being encoded, and is nil if none is. All
-	// cores make theirs at about the same block, so no sync may wait for that.
-	// Unless it is urgent, a checkpoint only shortens a restart.
-	checkpoint chan record.Checkpoint
-}
-
 // store returns how many of the machine's records it has dealt with.
-func (w *writer) store(waiting []write) (count int, err error) {
+func (c *Core) store(waiting []write) (count int, err error) {
 	var records []record.Record
-	select {
-	case checkpoint := <-w.checkpoint:
-		records, w.checkpoint = append(records, checkpoint), nil
-	default:
-	}
 	for _, next := range waiting {
 		if next.charter != nil {
-			if err := w.log.SetCharter(*next.charter); err != nil {
+			if err := c.log.SetCharter(*next.charter); err != nil {
 				return 0, err
 			}
 		}
-		count += len(next.records)
-		for _, r := range next.records {
-			switch r := r.(type) {
-			case record.Checkpoint:
-				if !r.Urgent {
-					w.encode(r)
-					continue
-				}
-			case record.Rebase:
-				w.checkpoint = nil
-			}
-			records = append(records, r)
-		}
+		records = append(records, next.records...)
 	}
-	return count, w.log.Append(records)
+	return len(records), c.log.Append(records)
 }
 
-func (w *writer) encode(checkpoint record.Checkpoint) {
-	encoded := make(chan record.Checkpoint, 1)
-	w.checkpoint = encoded
-	go func() {
-		table := checkpoint.Table()
-		encoded <- record.Checkpoint{Header: checkpoint.Header, Table: func() []byte { return table }}
-	}()
+// storeCheckpoints works beside the writer. All cores make theirs at the same block, so no vote may wait for one.
+func (c *Core) storeCheckpoints(ctx context.Context) {
+	for {
+		waiting, ok := c.checkpoints.take(ctx)
+		if !ok {
+			return
+		}
+		for _, checkpoint := range waiting {
+			if err := c.log.AddCheckpoint(checkpoint); err != nil {
+				c.node.Logger().Warn("could not store a checkpoint", "error", err)
+				_ = wake.After(ctx, stream.Promise/2) // The next take meets its error.
+				c.checkpoints.put(waiting[len(waiting)-1])
+				break
+			}
+		}
+	}
 }

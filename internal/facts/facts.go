@@ -43,6 +43,8 @@ type State struct {
 	// Sweeps counts the motions of that kind by bin, and Inherited is the highest index of an Inherit.
 	Sweeps    map[Bin]uint64 `json:"sweeps,omitempty"`
 	Inherited uint64         `json:"inherited,omitempty"`
+	// CheckpointAskedIn is the block of the last Checkpoint.
+	CheckpointAskedIn uint64 `json:"checkpointAskedIn,omitempty"`
 	// Roster has the receivers and subscriptions to expect.
 	Roster Roster `json:"roster,omitempty"`
 }
@@ -59,6 +61,7 @@ type Motion interface {
 // kinds has a decoder for each kind of motion.
 var kinds = index(
 	kindOf[Barrier](),
+	kindOf[Checkpoint](),
 	kindOf[Revoke](),
 	kindOf[Enrol](),
 	kindOf[Attend](),
@@ -117,6 +120,17 @@ type Barrier struct{}
 func (Barrier) Kind() string { return "barrier" }
 
 func (Barrier) apply(*State, stream.Header) Verdict { return Verdict{} }
+
+// Checkpoint has every core make one at the end of its block.
+type Checkpoint struct{}
+
+// Kind implements Motion.
+func (Checkpoint) Kind() string { return "checkpoint" }
+
+func (Checkpoint) apply(s *State, block stream.Header) Verdict {
+	s.CheckpointAskedIn = block.Number
+	return Verdict{}
+}
 
 // Window is how many of the latest verdicts a Docket keeps.
 const Window = 256

@@ -82,9 +82,7 @@ func (c *cluster) core() intake.Core {
 func (c *cluster) checkpoint() record.State {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.sequencer.Hurry()
-	checkpoint, _ := c.sequencer.Checkpoint()
-	return record.State{Checkpoint: checkpoint.Header, Last: checkpoint.Header, Table: checkpoint.Table()}
+	return record.State{Checkpoint: c.sequencer.Last(), Last: c.sequencer.Last(), Table: c.sequencer.Table()}
 }
 
 // startFrom empties the cache, and undoes what came after the checkpoint.

@@ -14,8 +14,8 @@ import (
 
 func TestNoCoreLeavesUntilAMajorityOfTheRestIsLevel(t *testing.T) {
 	for name, setBehind := range map[string]func(*member, bool){
-		"it fetches a snapshot": func(m *member, behind bool) { m.SetDisk(paxos.Disk{Fetching: behind}) },
-		"it reads a log":        func(m *member, behind bool) { m.policy.parent = map[bool]paxos.Set{true: paxos.Only(0)}[behind] },
+		"it fills a hole": (*member).lackFirstBlock,
+		"it reads a log":  func(m *member, behind bool) { m.policy.parent = map[bool]paxos.Set{true: paxos.Only(0)}[behind] },
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newScript(t, 3)

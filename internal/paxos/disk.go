@@ -13,6 +13,8 @@ const (
 	maxUnsyncedBytes = 256 << 20
 	// recordCostBytes is the memory charged for a record, apart from its payload.
 	recordCostBytes = 256
+	// spareDiskBytes are never taken by catching up. A start and a trim need them.
+	spareDiskBytes = 1 << 20
 )
 
 // disk tracks the records on their way to the log.
@@ -26,6 +28,10 @@ type disk struct {
 	whole bool
 	// The slots that keepProven has applied are on disk up to syncedTo, and will be up to syncingTo.
 	syncingTo, syncedTo uint64
+	// checkpoints are held until a quorum has their blocks.
+	checkpoints []record.Checkpoint
+	// roomBytes is what catching up may store until the next SetFree.
+	roomBytes int64
 	// lacks is nil, or as given to AwaitSnapshots.
 	lacks func(facts.Snapshot) bool
 }
@@ -39,6 +45,15 @@ type write struct {
 
 func (n *Node) backlogged() bool { return n.disk.unsyncedBytes >= maxUnsyncedBytes }
 
+// SetFree reports the bytes left on the disk. Catching up takes half of them at a time, and so
+// waits for a trim where it would fill the disk. A core with a full disk could not start to make one.
+func (n *Node) SetFree(bytes int64) {
+	n.disk.roomBytes = (bytes - spareDiskBytes - int64(n.disk.unsyncedBytes)) / 2
+}
+
+// mayCatchUp reports whether the disk takes more of what the core has missed.
+func (n *Node) mayCatchUp() bool { return !n.backlogged() && n.disk.roomBytes > 0 }
+
 func (n *Node) store(r record.Record, payloadBytes int) {
 	n.out.Records = append(n.out.Records, r)
 	_, block := r.(record.Block)
@@ -47,6 +62,7 @@ func (n *Node) store(r record.Record, payloadBytes int) {
 	}
 	n.disk.unsynced = append(n.disk.unsynced, write{at: n.now, bytes: payloadBytes + recordCostBytes, block: block})
 	n.disk.unsyncedBytes += payloadBytes + recordCostBytes
+	n.disk.roomBytes -= int64(payloadBytes)
 }
 
 // afterSync runs f once every record stored so far is on disk.

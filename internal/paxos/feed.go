@@ -13,7 +13,9 @@ const basePieceBytes = 32 << 10
 // History is the part of the log that a Feed reads.
 type History interface {
 	Epoch() stream.Epoch
-	Base() record.Rebase
+	First() stream.Header
+	Holes() record.Holes
+	CheckpointFrom(block uint64) (record.Rebase, error)
 	Last() stream.Header
 	ReadBlock(number uint64) (stream.Block, error)
 }
@@ -25,9 +27,8 @@ type Feed struct {
 	// unacked has the cost of each block that was sent, from request.From on.
 	unacked      []int
 	unackedBytes int
-	// base is a checkpoint that is being sent, and baseAt its next byte.
-	base   *record.Rebase
-	baseAt int
+	// base is a checkpoint that is being sent, with the bytes that are left as its Piece.
+	base *Base
 }
 
 // Move takes a request. They may come in any order, and more than once.
@@ -36,7 +37,7 @@ func (f *Feed) Move(m FetchBlocks) {
 		*f = Feed{request: m}
 	}
 	if m.From < f.request.From {
-		m.From, m.EarlyBytes = f.request.From, 0
+		m.From, m.EarlyBytes, m.Leap = f.request.From, 0, false
 	}
 	acked := min(m.From-f.request.From, uint64(len(f.unacked)))
 	for _, bytes := range f.unacked[:acked] {
@@ -53,18 +54,15 @@ func (f *Feed) Open() bool {
 
 func (f *Feed) flightBytes() int { return max(f.unackedBytes-f.request.EarlyBytes, 0) }
 
-// Leap has a checkpoint take the place of the next block, which no core has and is its Oldest, and of those up to it.
-func (f *Feed) Leap(to record.Rebase) { f.base, f.baseAt = &to, 0 }
-
 // Next returns the next message, or nil if the window is full or the log ends.
 func (f *Feed) Next(log History, now time.Duration) (Message, error) {
 	next := f.request.From + uint64(len(f.unacked))
-	if !f.Open() || next > log.Last().Number {
+	if !f.Open() || next > log.Last().Number || (f.request.Until > 0 && next >= f.request.Until) {
 		return nil, nil
 	}
-	if f.base == nil {
-		if base := log.Base(); next <= base.Gone() {
-			f.base, f.baseAt = &base, 0
+	if f.base == nil && f.request.Until == 0 {
+		if err := f.skip(log, next); err != nil {
+			return nil, err
 		}
 	}
 	if f.base != nil {
@@ -78,31 +76,36 @@ func (f *Feed) Next(log History, now time.Duration) (Message, error) {
 	return Block{Block: block, Epoch: log.Epoch().Number, SentAt: now, FlightBytes: max(f.flightBytes(), blockCost(block))}, nil
 }
 
+// skip has a checkpoint take the place of the next block, if that is trimmed, or is in a hole that may be leapt.
+func (f *Feed) skip(log History, next uint64) error {
+	hole, holed := log.Holes().At(next)
+	leaps := holed && f.request.Leap && next == f.request.From
+	if !leaps && next >= log.First().Number {
+		return nil
+	}
+	c, err := log.CheckpointFrom(next)
+	if err != nil {
+		return err
+	}
+	f.base = &Base{Header: c.Header, Oldest: c.Oldest, Branch: c.Header.Branch, Total: len(c.Table), Piece: c.Table}
+	if !leaps {
+		return nil
+	}
+	after, err := log.ReadBlock(hole.Next)
+	if err == nil {
+		f.base.Branch = after.Branch
+	}
+	return nil
+}
+
 // nextPiece goes on with a checkpoint, which takes the place of all blocks up to it.
 func (f *Feed) nextPiece(now time.Duration) Base {
-	table := f.base.Table
-	m := Base{Header: f.base.Header, Oldest: f.base.Oldest, Offset: f.baseAt, Total: len(table), SentAt: now, Piece: table[f.baseAt:min(f.baseAt+basePieceBytes, len(table))]}
-	if f.baseAt += basePieceBytes; f.baseAt >= len(table) {
+	m := *f.base
+	m.SentAt, m.Piece = now, m.Piece[:min(basePieceBytes, len(m.Piece))]
+	f.base.Offset, f.base.Piece = m.Offset+len(m.Piece), f.base.Piece[len(m.Piece):]
+	if len(f.base.Piece) == 0 {
 		f.Move(FetchBlocks{Cursor: f.request.Cursor, From: m.Header.Number + 1, WindowBytes: f.request.WindowBytes})
 		f.base = nil
 	}
 	return m
-}
-
-// MustLeap reports whether a core's log ends before a block that no log has, and nothing else can bring
-// that block back: neither slots in a core's memory, nor the votes of a majority that has yet to cut it.
-func (v *View) MustLeap(c record.Core, lost uint64) bool {
-	theirs := &v.Peers[c]
-	awaited, _ := v.Awaited()
-	recalling := (awaited | Only(v.Self)).Where(func(p record.Core) bool {
-		return v.Peers[p].Dropped <= theirs.Applied && theirs.Applied < v.Peers[p].Applied
-	})
-	behind := awaited.Where(func(p record.Core) bool { return v.Peers[p].Sure && v.Peers[p].LastBlock < lost })
-	return theirs.LastBlock+1 == lost && recalling == 0 && !v.majorityIn(behind)
-}
-
-// LeadsTo reports whether a branch shows that it goes on from a core's last block.
-func (v *View) LeadsTo(c record.Core, branch stream.Branch) bool {
-	last := v.Peers[c].last()
-	return !branch.Replaces(last) && (branch.Number <= last.Branch.Number || !branch.Forgets(last))
 }

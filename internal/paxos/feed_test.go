@@ -17,9 +17,12 @@ type evenLog struct {
 	last uint64
 }
 
-func (evenLog) Epoch() stream.Epoch   { return stream.Epoch{} }
-func (l evenLog) Base() record.Rebase { return l.base }
-func (l evenLog) Last() stream.Header { return stream.Header{Number: l.last} }
+func (evenLog) Epoch() stream.Epoch    { return stream.Epoch{} }
+func (evenLog) Holes() record.Holes    { return nil }
+func (l evenLog) First() stream.Header { return stream.Header{Number: l.base.Gone() + 1} }
+func (l evenLog) Last() stream.Header  { return stream.Header{Number: l.last} }
+
+func (l evenLog) CheckpointFrom(uint64) (record.Rebase, error) { return l.base, nil }
 
 func (evenLog) ReadBlock(number uint64) (stream.Block, error) {
 	return stream.Block{Header: stream.Header{Number: number}, Body: make([]byte, evenBytes-recordCostBytes)}, nil

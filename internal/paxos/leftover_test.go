@@ -20,7 +20,8 @@ func (s *script) removesFourth() bool {
 func TestALeftoverDoesNotLeaveWhileItsOtherCopyIsBeingFetched(t *testing.T) {
 	for _, fetching := range []bool{false, true} {
 		s := newScript(t, 5)
-		s.keep(paxos.Disk{Oldest: 1, Fetching: fetching})
+		s.keep(paxos.Disk{Oldest: 1})
+		s.cores[2].lackFirstBlock(fetching)
 		if s.removesFourth() == fetching {
 			t.Errorf("fetching is %v, and the seat is %+v", fetching, s.cores[0].Cores().Seats[3])
 		}

@@ -74,6 +74,8 @@ type Status struct {
 	InBranch  stream.Branch
 	NextIndex uint64
 	Disk      Disk
+	// Holes are the first of those in its log.
+	Holes record.Holes
 	// Retention stays the same for a run.
 	Retention facts.Retention
 	// LackedBefore and DeletedBefore are those of the sender's facts.
@@ -171,6 +173,10 @@ type FetchBlocks struct {
 	EarlyBytes int
 	// WindowBytes is how much may be on its way. 0 closes the cursor.
 	WindowBytes int
+	// Until is the first block that is not wanted, or 0 if the cursor is at the end of the sender's log.
+	Until uint64
+	// Leap says that no core has the block From, and that a later checkpoint will do.
+	Leap bool
 }
 
 // Detour carries a FetchBatches, a FetchSlots or a FetchBlocks to a core that does not hear its sender.
@@ -192,13 +198,15 @@ type Block struct {
 }
 
 // Base is a piece of a checkpoint. The pieces, in order, precede the blocks
-// when those that were asked for are trimmed.
+// when those that were asked for are trimmed, or leapt.
 type Base struct {
 	// Header and Oldest are those of the record.Rebase.
 	Header, Oldest stream.Header
-	Offset, Total  int
-	SentAt         time.Duration
-	Piece          []byte
+	// Branch is that of the first good block after the one that was asked for.
+	Branch        stream.Branch
+	Offset, Total int
+	SentAt        time.Duration
+	Piece         []byte
 }
 
 // Payload returns the bulk of a message, and whether it is of a kind that has

@@ -1,6 +1,7 @@
 package paxos
 
 import (
+	"math"
 	"time"
 
 	"tidewater.example/tidewater/internal/estimate"
@@ -36,6 +37,8 @@ type Config struct {
 	// State is what the log held, and Sequencer its replay.
 	State     record.State
 	Sequencer *sequencer.Sequencer
+	// Holes returns those of the log, if it is not nil. Poll calls it, so it must not block.
+	Holes     func() record.Holes
 	Policy    Policy
 	Retention facts.Retention
 	// KeepBytes is how much of the applied stream stays in memory for peers
@@ -72,9 +75,12 @@ type Effects struct {
 	Charter *record.Charter
 	// Records go to the log. Report them with Synced.
 	Records []record.Record
+	// Checkpoints and Fill go to the log too, at any time. Fill is a run of blocks for a hole: report it with Filled.
+	Checkpoints []record.Checkpoint
+	Fill        []stream.Block
 	// Outcomes are final, and may be told to clients.
 	Outcomes []sequencer.Outcome
-	// Blocks continue the stream. They skip ahead only after a record.Rebase or a record.Leap.
+	// Blocks continue the stream. They skip ahead only after a record.Rebase.
 	Blocks []sequencer.Cut
 	// Abandoned says that some submitted entries may never get an outcome here.
 	Abandoned bool
@@ -117,6 +123,7 @@ type Node struct {
 	recovery recovery
 	repair   repair
 	transfer transfer
+	filling  filling
 	// replaced says that a spare runs this core now.
 	replaced bool
 
@@ -147,6 +154,8 @@ func New(now time.Duration, cfg Config) *Node {
 	n.pool.batches = map[record.BatchID]*pooled{}
 	n.repair.wants = map[record.BatchID]*want{}
 	n.transfer.early = map[uint64]stream.Block{}
+	n.filling.look, n.disk.roomBytes = cfg.Holes, math.MaxInt64
+	n.holdCheckpoint()
 	n.lag = newLagMeter(applied)
 	n.restoreSlots(cfg)
 	n.members.founders = cfg.Cores
@@ -273,6 +282,8 @@ func (n *Node) agree() {
 	n.reseat()
 	n.trackOrigins()
 	n.propose()
+	n.releaseCheckpoints()
+	n.fillHoles()
 	n.moveCursor()
 	n.pullMissing()
 	n.tellAbandoned(n.me.Applied > installed)

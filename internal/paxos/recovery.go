@@ -109,7 +109,7 @@ func (n *Node) recover() {
 	if n.recovery.learnedBefore == 0 {
 		n.recovery.learnedBefore = n.LastIndex() + 1
 	}
-	if slices.ContainsFunc(n.seq.Docket().State.Snapshots(), n.owes) || !n.disk.whole && n.stock.lacksPatches() {
+	if slices.ContainsFunc(n.seq.Docket().State.Snapshots(), n.owes) || (!n.disk.whole && n.Filling()) {
 		return
 	}
 	for _, a := range n.highestAccepts(absorbed) {

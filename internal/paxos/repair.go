@@ -46,7 +46,7 @@ type want struct {
 }
 
 func (n *Node) pullMissing() {
-	if n.backlogged() {
+	if !n.mayCatchUp() {
 		return
 	}
 	r := &n.repair

@@ -49,6 +49,10 @@ type member struct {
 	decided []uint64
 	// serves counts the requests for blocks, none of which is answered.
 	serves int
+	// holes are those of its log.
+	holes       record.Holes
+	checkpoints []uint64
+	filled      []stream.Block
 	// said is the last status that it sent.
 	said *paxos.Status
 	// clockOffset is the error of its wall clock.
@@ -92,6 +96,7 @@ func (s *script) boot(c record.Core, state record.State) {
 	m.Node = paxos.New(s.now, paxos.Config{
 		Self: c, Cores: facts.Founders("scripted", []string{"a", "b", "c", "d", "e", "f", "g"}[:len(s.cores)]...), Run: s.runs, Charter: record.Charter{Stage: record.Founded, Epoch: stream.Epoch{Number: 1}},
 		State: state, Sequencer: seq, Policy: &m.policy, Retention: s.retentions[c], Spare: s.spares[c],
+		Holes: func() record.Holes { return m.holes },
 	})
 	s.cores[c] = m
 }
@@ -119,6 +124,10 @@ func (s *script) step(c record.Core, heardBy ...record.Core) {
 		m.Synced(s.now, m.unsynced)
 		m.unsynced = 0
 	}
+	for _, checkpoint := range effects.Checkpoints {
+		m.checkpoints = append(m.checkpoints, checkpoint.Header.Number)
+	}
+	m.filled = append(m.filled, effects.Fill...)
 	m.serves += len(effects.Serves)
 	for _, outcome := range effects.Outcomes {
 		m.decided = append(m.decided, outcome.Seq)

@@ -266,9 +266,7 @@ func (n *Node) storeBlock(block record.Block) {
 	n.store(block, len(block.Body))
 	n.cover(block.Header.LastSlot)
 	n.followList()
-	if checkpoint, due := n.seq.Checkpoint(); due {
-		n.store(checkpoint, 0)
-	}
+	n.holdCheckpoint()
 }
 
 // dropOldSlots frees what is past the bounds. It runs right after a block, when

@@ -13,8 +13,7 @@ import (
 func TestTheFirstStatusAfterACheckpointTellsOfTheBlocksBeforeIt(t *testing.T) {
 	s := newScript(t, 3)
 	s.elect(0, 1, 2)
-	m, filled := s.cores[2], uint64(0)
-	m.AwaitPatches(record.Rebase{}, func() uint64 { return filled })
+	m := s.cores[2]
 	m.policy.parent = paxos.Only(1)
 	status := *s.cores[1].said
 	status.Seq, status.LastBlock, status.Disk = status.Seq+1, 600, paxos.Disk{Base: 399, Oldest: 700}
@@ -28,7 +27,11 @@ func TestTheFirstStatusAfterACheckpointTellsOfTheBlocksBeforeIt(t *testing.T) {
 	if m.said.LastBlock != 500 || !m.said.Disk.Fetching || !m.said.Disk.Stocked {
 		t.Errorf("at block %d it says %+v", m.said.LastBlock, m.said.Disk)
 	}
-	filled = 500
+	m.holes = record.Holes{{First: 400, Next: 501}}
+	if s.talk(2); !m.said.Disk.Fetching {
+		t.Error("its log tells of the hole, and it does not")
+	}
+	m.holes = nil
 	if s.talk(2); m.said.Disk.Fetching {
 		t.Error("it has the blocks, and says that it fetches")
 	}

@@ -1,6 +1,7 @@
 package paxos
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -18,7 +19,7 @@ const maxWindowBytes = 32 << 20
 const maxEarlyBytes = 2 * (maxWindowBytes + stream.MaxBodyBytes + recordCostBytes)
 
 // transfer takes finished blocks from a parent, for a core that is too far behind
-// for slots. It keeps a cursor open on the parent's log, whatever the lag.
+// for slots, or has a hole. It keeps a cursor open on the parent's log, whatever the lag.
 type transfer struct {
 	// request was last sent to parent, at requestAt.
 	request   FetchBlocks
@@ -28,35 +29,53 @@ type transfer struct {
 	early      map[uint64]stream.Block
 	earlyBytes int
 	// base is a checkpoint as far as it has come, and baseFrom its sender once it is whole.
-	base     record.Rebase
-	baseFrom Set
+	base       record.Rebase
+	baseBranch stream.Branch
+	baseFrom   Set
 }
 
 // Transferring reports whether the core is far behind, and fetching blocks.
 func (n *Node) Transferring() bool { return n.me.Opinion.Parent != 0 }
 
-// moveCursor acknowledges the blocks that have come. A request may be lost, so it is repeated.
+// moveCursor puts the cursor on the next block that the core lacks, which acknowledges those
+// that have come. A request may be lost, so it is repeated.
 func (n *Node) moveCursor() {
 	t := &n.transfer
-	request := FetchBlocks{Cursor: t.request.Cursor, From: n.seq.Last().Number + 1}
-	if parent := n.me.Opinion.Parent; parent != t.parent {
+	parent, request := n.me.Opinion.Parent, FetchBlocks{Cursor: t.request.Cursor, From: n.seq.Last().Number + 1}
+	if f := &n.filling; f.source != 0 {
+		parent, request.From, request.Until = f.source, f.next, f.until
+	}
+	if parent != t.parent || (parent != 0 && request.Until != t.request.Until) {
 		n.request(t.parent, request)
 		t.parent, t.earlyBytes, n.gossip.due = parent, 0, true
 		clear(t.early)
-		request.Cursor = uint64(n.me.Run) + uint64(n.now)
+		request.Cursor = cmp.Or(request.Cursor, uint64(n.me.Run)) + 1
 	}
-	request.EarlyBytes, request.WindowBytes = min(t.earlyBytes, maxWindowBytes), min(max(n.plan.WindowBytes, 1), maxWindowBytes)
-	if t.parent != 0 && (request != t.request || n.due(t.requestAt, n.planEvery())) {
+	if parent == 0 {
+		return
+	}
+	request.EarlyBytes, request.WindowBytes = min(t.earlyBytes, maxWindowBytes), min(fillWindowBytes, maxWindowBytes)
+	if request.Until == 0 {
+		_, holed := n.view.Peers[parent.First()].Holes.At(request.From)
+		request.WindowBytes, request.Leap = min(max(n.plan.WindowBytes, 1), maxWindowBytes), holed && n.mustLeap()
+	}
+	if request != t.request || n.due(t.requestAt, n.planEvery()) {
 		t.request, t.requestAt = request, n.now
 		n.request(t.parent, request)
 	}
+}
+
+// wants reports whether the cursor has yet to pass a block.
+func (n *Node) wants(number uint64) bool {
+	return number > n.seq.Last().Number || (n.filling.next <= number && number < n.filling.until)
 }
 
 func blockCost(b stream.Block) int { return len(b.Body) + recordCostBytes }
 
 func (n *Node) receiveBlock(from record.Core, m Block) {
 	n.observe(Sample{Kind: Transit, Peer: from, Time: n.view.Now - m.SentAt, Bytes: len(m.Body), FlightBytes: m.FlightBytes})
-	if m.Number > n.seq.Last().Number && m.Epoch == n.me.Epoch.Number && !n.undone(m.Header) {
+	foreign := m.Number <= n.seq.Last().Number && m.Contradicts(n.seq.Last())
+	if n.wants(m.Number) && m.Epoch == n.me.Epoch.Number && !n.undone(m.Header) && !foreign {
 		n.transfer.keep(m.Block)
 	}
 }
@@ -75,16 +94,21 @@ func (t *transfer) keep(block stream.Block) {
 	}
 }
 
+// take returns a block whose turn it is, if that has come.
+func (t *transfer) take(number uint64) (stream.Block, bool) {
+	block, held := t.early[number]
+	if held {
+		t.earlyBytes -= blockCost(block)
+		delete(t.early, number)
+	}
+	return block, held
+}
+
 func (n *Node) installBlocks() {
 	t := &n.transfer
-	for !n.backlogged() {
-		block, held := t.early[n.seq.Last().Number+1]
-		if !held {
-			break
-		}
-		if n.undone(block.Header) { // by the blocks that have come since
-			t.earlyBytes -= blockCost(block)
-			delete(t.early, block.Number)
+	for n.mayCatchUp() {
+		block, held := t.take(n.seq.Last().Number + 1)
+		if !held || n.undone(block.Header) { // by the blocks that have come since
 			break
 		}
 		if block.Branch.Replaces(n.seq.Last()) {
@@ -99,20 +123,18 @@ func (n *Node) installBlocks() {
 		n.skipTo(block.LastSlot)
 		n.gossip.due = true // a near core may be waiting to fetch it from here
 	}
-	maps.DeleteFunc(t.early, func(number uint64, block stream.Block) bool {
-		done := number <= n.seq.Last().Number
-		if done {
-			t.earlyBytes -= blockCost(block)
+	for number := range t.early {
+		if !n.wants(number) {
+			t.take(number)
 		}
-		return done
-	})
+	}
 }
 
 func (n *Node) receiveBase(from record.Core, m Base) {
 	t := &n.transfer
 	n.observe(Sample{Kind: Transit, Peer: from, Time: n.view.Now - m.SentAt, Bytes: len(m.Piece)})
 	if m.Offset == 0 {
-		t.base, t.baseFrom = record.Rebase{Header: m.Header, Oldest: m.Oldest}, 0
+		t.base, t.baseBranch, t.baseFrom = record.Rebase{Header: m.Header, Oldest: m.Oldest}, m.Branch, 0
 	}
 	if m.Header != t.base.Header || m.Offset != len(t.base.Table) {
 		return
@@ -136,20 +158,20 @@ func (n *Node) installBase() {
 	if base.Header.Number <= last.Number || !n.Transferring() || n.undone(base.Header) {
 		return
 	}
-	if leaps && base.Header.Branch.Replaces(last) {
+	// The checkpoint's own branch may be too far on to tell whether it has replaced this log.
+	doubtful := t.baseBranch.Number > last.Branch.Number && t.baseBranch.Forgets(last)
+	if leaps && (base.Header.Branch.Replaces(last) || t.baseBranch.Replaces(last) || doubtful) {
 		return
 	}
 	if err := n.seq.Rebase(base.Header, base.Table); err != nil {
 		n.out.Err = err
 		return
 	}
-	if leaps {
-		n.store(record.Leap{Header: base.Header, Table: base.Table}, len(base.Table))
-	} else {
-		base.Keep = last.NextIndex() > n.view.DeletedBefore()
-		n.store(base, len(base.Table))
-	}
-	n.stock.expectPatches(base)
+	base.Keep = last.NextIndex() > n.view.DeletedBefore()
+	n.store(base, len(base.Table))
+	n.disk.checkpoints = nil
+	n.filling.rebases++
+	n.afterSync(func() { n.filling.rebases-- })
 	n.cover(base.Header.LastSlot)
 	n.skipTo(base.Header.LastSlot)
 	n.followList()

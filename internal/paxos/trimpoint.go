@@ -54,6 +54,11 @@ func (v *View) DeletedBefore() uint64 {
 	return max(v.furthestTold(func(s *Status) uint64 { return s.DeletedBefore }), 1)
 }
 
+// DeletedElsewhere returns how far another core has not only heard of the trims, but made them.
+func (v *View) DeletedElsewhere() uint64 {
+	return v.furthestTold(func(s *Status) uint64 { return min(s.DeletedBefore, s.Disk.Oldest) })
+}
+
 // mostBeganAt returns the index before which a majority of the members had no command at the upgrade.
 // One that has yet to say may have had all, and one that has since taken a checkpoint counts by the log that it had.
 func (v *View) mostBeganAt() uint64 {

@@ -59,13 +59,16 @@ func readFields(r *codec.Reader, kind byte) Message {
 	case kindSlots:
 		return Slots{Values: readList(r, record.ReadAccept)}
 	case kindFetchBlocks:
-		return FetchBlocks{Cursor: r.Uint(), From: r.Uint(), EarlyBytes: r.Int(maxWindowBytes), WindowBytes: r.Int(maxWindowBytes)}
+		return FetchBlocks{
+			Cursor: r.Uint(), From: r.Uint(), EarlyBytes: r.Int(maxWindowBytes), WindowBytes: r.Int(maxWindowBytes),
+			Until: r.Uint(), Leap: r.Bool(),
+		}
 	case kindBlock:
 		return Block{Block: stream.Block{Header: stream.ReadHeader(r)}, Epoch: r.Uint(), SentAt: readTime(r), FlightBytes: r.Int(math.MaxInt32)}
 	case kindBase:
 		return Base{
 			Header: stream.ReadHeader(r), Offset: r.Int(maxTableBytes), Total: r.Int(maxTableBytes), SentAt: readTime(r),
-			Oldest: stream.Header{Number: r.Uint(), FirstIndex: r.Uint()},
+			Oldest: stream.Header{Number: r.Uint(), FirstIndex: r.Uint()}, Branch: stream.ReadBranch(r),
 		}
 	case kindSeating:
 		return readSeating(r)
@@ -122,7 +125,8 @@ func (m Slots) Append(b []byte) []byte {
 // Append implements Message.
 func (m FetchBlocks) Append(b []byte) []byte {
 	return codec.AppendFields(append(b, kindFetchBlocks), func(b []byte) []byte {
-		return appendUints(b, m.Cursor, m.From, uint64(m.EarlyBytes), uint64(m.WindowBytes))
+		b = appendUints(b, m.Cursor, m.From, uint64(m.EarlyBytes), uint64(m.WindowBytes), m.Until)
+		return codec.AppendBool(b, m.Leap)
 	})
 }
 
@@ -137,7 +141,7 @@ func (m Block) Append(b []byte) []byte {
 func (m Base) Append(b []byte) []byte {
 	return codec.AppendFields(append(b, kindBase), func(b []byte) []byte {
 		b = appendTimes(codec.AppendUint(codec.AppendUint(m.Header.Append(b), m.Offset), m.Total), m.SentAt)
-		return appendUints(b, m.Oldest.Number, m.Oldest.FirstIndex)
+		return m.Branch.Append(appendUints(b, m.Oldest.Number, m.Oldest.FirstIndex))
 	})
 }
 
@@ -197,7 +201,7 @@ func (s *Status) append(b []byte) []byte {
 	b = codec.AppendBool(appendTimes(codec.AppendUint(b, uint64(s.Retention.Bytes)), s.Retention.Age), s.Retention.PastSnapshot)
 	b = codec.AppendUint(b, s.NextIndex)
 	b = codec.AppendBool(appendUints(b, s.UnsyncedBlocks, s.Disk.Aside.First, s.Disk.Aside.Next), s.Disk.Stocked)
-	b = appendUints(b, s.LackedBefore, s.DeletedBefore)
+	b = appendList(appendUints(b, s.LackedBefore, s.DeletedBefore), s.Holes)
 	return s.Spares.Append(appendList(codec.AppendBool(b, s.Listening), s.Sightings))
 }
 
@@ -228,6 +232,7 @@ func readStatus(r *codec.Reader) *Status {
 	s.NextIndex = r.Uint()
 	s.UnsyncedBlocks, s.Disk.Aside.First, s.Disk.Aside.Next = r.Uint(), r.Uint(), r.Uint()
 	s.Disk.Stocked, s.LackedBefore, s.DeletedBefore = r.Bool(), r.Uint(), r.Uint()
+	s.Holes = readList(r, record.ReadHole)
 	s.Listening, s.Sightings = r.Bool(), readList(r, readSighting)
 	s.Spares = record.ReadSpares(r)
 	return s

@@ -59,23 +59,21 @@ type Block struct {
 	Body    []byte
 }
 
-// Checkpoint is the client table as of a block that was appended before it.
-// A restart replays only the blocks after the latest one.
+// Checkpoint is the client table at the end of a block. A restart replays only the blocks
+// after the latest one. It is stored apart from the records, and nothing waits for it.
 type Checkpoint struct {
 	Header stream.Header
 	// Table returns the encoded table. It is slow, and safe on any goroutine.
 	Table func() []byte
-	// Urgent says that it must be stored with its block.
-	Urgent bool
 }
 
-// Rebase drops all blocks and continues after a peer's checkpoint, for a core
-// that needs blocks which its peers have trimmed.
+// Rebase continues after a peer's checkpoint, for a core that cannot get its next block. If that block is trimmed,
+// which Gone tells, all blocks are dropped. If no core has it, the log leaps: it keeps them.
 type Rebase struct {
 	Header stream.Header
 	Table  []byte
-	// Oldest is zero as a rule. If a trim has passed a damaged block, no checkpoint can be had at the trim,
-	// and this is a later one. Oldest is then the first block that is kept, and those up to Header are fetched as repairs.
+	// Oldest is the first block that the peer keeps, or zero if that follows Header.
+	// What the log lacks from there to Header is a Hole.
 	Oldest stream.Header
 	// Keep says that the log has commands which no trim has deleted. It is then set aside, and not removed.
 	Keep bool
@@ -89,22 +87,13 @@ func (r Rebase) Gone() uint64 {
 	return r.Header.Number
 }
 
-// Leap continues after a peer's checkpoint like Rebase, but drops no block. It is for a core whose
-// next block no core has. The blocks up to Header are fetched as repairs.
-type Leap struct {
-	Header stream.Header
-	Table  []byte
-}
-
-func (Batch) isRecord()      {}
-func (Release) isRecord()    {}
-func (Accept) isRecord()     {}
-func (Voter) isRecord()      {}
-func (Sure) isRecord()       {}
-func (Block) isRecord()      {}
-func (Checkpoint) isRecord() {}
-func (Rebase) isRecord()     {}
-func (Leap) isRecord()       {}
+func (Batch) isRecord()   {}
+func (Release) isRecord() {}
+func (Accept) isRecord()  {}
+func (Voter) isRecord()   {}
+func (Sure) isRecord()    {}
+func (Block) isRecord()   {}
+func (Rebase) isRecord()  {}
 
 // State is what a log holds when it is opened, all of it synced.
 type State struct {

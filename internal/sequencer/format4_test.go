@@ -86,9 +86,7 @@ func TestBatchesOfFormats1To4MakeTheBlocksThatTheyMade(t *testing.T) {
 				s = other
 			}
 			if random.IntN(10) == 0 {
-				s.Hurry()
-				checkpoint, _ := s.Checkpoint()
-				state.Checkpoint, state.Table = cut.Header, checkpoint.Table()
+				state.Checkpoint, state.Table = cut.Header, s.Table()
 			}
 		}
 	}

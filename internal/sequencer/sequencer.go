@@ -31,7 +31,7 @@ const (
 	replayCostBytes = 4 << 10
 )
 
-// Limits bound the client table. All but CheckpointBytes must be the same on all
+// Limits bound the client table. They must be the same on all
 // cores, for the whole life of a cluster; only tests use other than DefaultLimits.
 type Limits struct {
 	// Clients is the most clients without a name. Past it, the longest idle are forgotten.
@@ -82,7 +82,8 @@ type Sequencer struct {
 	sinceCheckpointBytes int
 	// checkpointed are the facts as of the last checkpoint.
 	checkpointed trims
-	hurried      bool
+	// checkpoint is the latest that was due, until it is taken.
+	checkpoint record.Checkpoint
 
 	err error
 }
@@ -381,29 +382,37 @@ func (s *Sequencer) finish(header stream.Header, bodyBytes int) {
 		t.evict(use{clients: len(t.clients) - len(t.sessions)}, true)
 	}
 	s.table.sweep(header)
+	// Cores come to an upgrade or a restore from checkpoints of their own.
+	realigns := header.Format != s.last.Format || header.Restores != s.last.Restores
 	*s = Sequencer{
-		table: s.table, last: header, checkpointed: s.checkpointed, hurried: s.hurried, err: s.err,
+		table: s.table, last: header, checkpointed: s.checkpointed, checkpoint: s.checkpoint, err: s.err,
 		sinceCheckpointBytes: s.sinceCheckpointBytes + bodyBytes + replayCostBytes,
+	}
+	if (realigns && header.Number > 1) || s.checkpointDue() {
+		s.checkpoint = record.Checkpoint{Header: header, Table: s.table.snapshot()}
+		s.sinceCheckpointBytes, s.checkpointed = 0, s.table.trims()
 	}
 }
 
-// Checkpoint returns a checkpoint if one is due. Call it right after a block
-// was finished. Checkpoints stay a small share of the log however large the
-// table is. The log can be freed only up to a checkpoint, so they come sooner while it is being given up.
-func (s *Sequencer) Checkpoint() (record.Checkpoint, bool) {
+// checkpointDue goes only by the blocks since the last checkpoint, so all cores make the same ones. They stay a small
+// share of the log however large the table is, and come sooner while the log is being given up, to free it.
+func (s *Sequencer) checkpointDue() bool {
 	const streamBytesPerClient, leastBytesPerClient = 1024, 128
 	now, due := s.table.trims(), max(s.table.limits.CheckpointBytes, streamBytesPerClient*len(s.table.clients))
 	if now != s.checkpointed {
 		due = leastBytesPerClient * len(s.table.clients)
 	}
-	// A trim may pass a block that no core has, and then only a later checkpoint lets the log be opened.
-	urgent := s.hurried || now.trimmedBefore != s.checkpointed.trimmedBefore
-	if !urgent && s.sinceCheckpointBytes < due {
-		return record.Checkpoint{}, false
-	}
-	s.sinceCheckpointBytes, s.checkpointed, s.hurried = 0, now, false
-	return record.Checkpoint{Header: s.last, Table: s.table.snapshot(), Urgent: urgent}, true
+	asked := s.table.docket.State.CheckpointAskedIn == s.last.Number
+	// An operator's trim may pass a block that no core has.
+	return asked || now.trimmedBefore != s.checkpointed.trimmedBefore || s.sinceCheckpointBytes >= due
 }
 
-// Hurry makes an urgent checkpoint due after the next block.
-func (s *Sequencer) Hurry() { s.hurried = true }
+// Checkpoint returns the latest checkpoint that has come due since the last call, also in a Replay.
+func (s *Sequencer) Checkpoint() (record.Checkpoint, bool) {
+	due := s.checkpoint
+	s.checkpoint = record.Checkpoint{}
+	return due, due.Table != nil
+}
+
+// Table returns the encoded table. Call it right after a block was finished.
+func (s *Sequencer) Table() []byte { return s.table.snapshot()() }

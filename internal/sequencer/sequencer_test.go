@@ -210,11 +210,7 @@ func tableAt(t fataler, blocks []stream.Block) []byte {
 	return tableOf(replay(t, record.State{Last: blocks[len(blocks)-1].Header}, blocks))
 }
 
-func tableOf(s *sequencer.Sequencer) []byte {
-	s.Hurry()
-	checkpoint, _ := s.Checkpoint()
-	return checkpoint.Table()
-}
+func tableOf(s *sequencer.Sequencer) []byte { return s.Table() }
 
 func FuzzTable(f *testing.F) {
 	f.Add([]byte{1, 2, 1, 2, 5, 1}, []byte{1, 2, 0, 1, 3, 0})

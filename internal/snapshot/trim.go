@@ -104,7 +104,7 @@ func (k *Keeper) retain(ctx context.Context) {
 	k.mu.Lock()
 	k.plan, k.pastSnapshots = plan, survey.PastSnapshots()
 	k.mu.Unlock()
-	k.noteTrimming(errors.Join(staleErr, err, k.applyTrim(), k.follower.DropCopies(survey)))
+	k.noteTrimming(errors.Join(staleErr, err, k.applyTrim(), k.follower.Anticipate(survey)))
 	k.advise(survey)
 	if plan.Motion != nil && k.awaitInheritance(ctx) == nil {
 		_ = k.decide(ctx, plan.Motion) // The next round goes by the facts.

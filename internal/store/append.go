@@ -39,13 +39,13 @@ type batch struct {
 
 // writer is the state as of the last record added to the frame.
 type writer struct {
-	voter      record.Voter
-	checkpoint record.Rebase
-	last       stream.Header
-	kept       kept // See rewind.go.
-	accepts    map[uint64]record.Accept
-	batches    map[record.BatchID]batch
-	index      []span
+	voter   record.Voter
+	last    stream.Header
+	kept    stream.Header  // How far the log had come before it was rewound.
+	filling []stream.Block // For holes up to there. They are stored before the frame.
+	accepts map[uint64]record.Accept
+	batches map[record.BatchID]batch
+	index   []span
 
 	file   vfs.File
 	salt   uint64 // Of the segment that the frame is for.
@@ -98,10 +98,6 @@ func (w *writer) sortedBatches() []record.BatchID {
 
 func (w *writer) addBatch(id record.BatchID, entries []byte) {
 	w.batches[id] = batch{entries: entries, at: w.frame.add(kindBatch, id.Append(nil), entries)}
-}
-
-func (w *writer) addCheckpoint(c record.Rebase) {
-	w.frame.add(kindCheckpoint, c.Header.Append(nil), c.Table)
 }
 
 // addBlock adds the block after the last.
@@ -190,7 +186,7 @@ func (l *Log) makeRoom() error {
 	w := &l.w
 	switch full := w.frame.end >= w.rollAt || len(w.index) >= maxSegmentBlocks; {
 	case full && w.frame.empty():
-		return l.roll(false)
+		return l.roll()
 	case w.frame.end-w.frame.start < min(maxFrameBytes, l.segmentBytes):
 		return nil
 	}
@@ -198,7 +194,7 @@ func (l *Log) makeRoom() error {
 		return err
 	}
 	if w.frame.end >= w.rollAt {
-		return l.roll(false)
+		return l.roll()
 	}
 	return nil
 }
@@ -232,32 +228,12 @@ func (l *Log) add(r record.Record) error {
 			return l.confirm(r)
 		}
 		return w.addBlock(r)
-	case record.Checkpoint:
-		if r.Header.Number > w.last.Number {
-			return fmt.Errorf("the checkpoint of block %d comes before that block", r.Header.Number)
-		}
-		if r.Header.Number > w.checkpoint.Header.Number {
-			w.checkpoint = record.Rebase{Header: r.Header, Table: r.Table()}
-			w.addCheckpoint(w.checkpoint)
-		}
 	case record.Rebase:
-		// Agreement knows nothing of the kept blocks, so they are left to a trim, in the log or aside.
-		if w.rewound() && r.Gone() < w.kept.end.Number {
-			return l.leap(record.Rebase{Header: r.Header, Table: r.Table})
-		}
-		if err := l.flush(); err != nil {
+		last := w.last.Number
+		if err := l.rebase(r); err != nil {
 			return err
 		}
-		if r.Keep || w.rewound() {
-			if err := l.keepAside(); err != nil {
-				return err
-			}
-		}
-		w.checkpoint = r
-		w.advance(r.Header)
-		return l.roll(true)
-	case record.Leap:
-		return l.leap(record.Rebase{Header: r.Header, Table: r.Table})
+		l.probe(last+1, r.Header.Number+1)
 	}
 	return nil
 }
@@ -268,8 +244,12 @@ func (l *Log) flush() error {
 	if w.frame.empty() {
 		return nil
 	}
+	if err := l.writeFills(w.filling); err != nil {
+		return l.distrustUnlessFull(err)
+	}
+	w.filling = nil
 	if size, err := w.file.Size(); err == nil && size < w.synced.end {
-		l.holed.Store(w.synced.segment) // This write will hide it from a listing.
+		l.cutShort.Store(w.synced.segment) // This write will hide it from a listing.
 	}
 	if err := l.writeFrame(w.file); err != nil {
 		return err
@@ -305,18 +285,53 @@ func (l *Log) writeFrame(file vfs.File) error {
 // than it was to write.
 func (l *Log) distrust(err error) error { return errors.Join(err, l.mark.remove()) }
 
+// distrustUnlessFull takes the failure to make a file. On a full disk that file is gone, and the log is as it was.
+func (l *Log) distrustUnlessFull(err error) error {
+	if errors.Is(err, syscall.ENOSPC) {
+		return err
+	}
+	return l.distrust(err)
+}
+
+// endIfFaulty takes the result of a write beside the writer. A fault of the disk ends the log, as in an Append.
+func (l *Log) endIfFaulty(err error) error {
+	if errors.Is(err, syscall.EIO) {
+		return l.change(func() error { return l.distrust(err) })
+	}
+	return l.explain(err)
+}
+
 // roll begins a segment that needs no earlier one, except for its blocks.
-func (l *Log) roll(rebased bool) error { return l.rollAfter(l.w.end(), nil, rebased) }
+func (l *Log) roll() error { return l.rollAfter(opening{last: l.w.end()}, nil) }
+
+// leave begins another segment, if s is the last.
+func (l *Log) leave(s segment) error {
+	if l.lastSegment().number != s.number {
+		return nil // Without waiting for a sync.
+	}
+	return l.change(func() error {
+		if l.w.synced.segment != s.number {
+			return nil
+		}
+		return l.roll()
+	})
+}
+
+func (l *Log) lastSegment() segment {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.segments[len(l.segments)-1]
+}
 
 // rollAfter is roll for a segment that begins after a block, and repeats those from there to the end.
-func (l *Log) rollAfter(last stream.Header, repeated []stream.Block, rebased bool) error {
+// If it is rebased, the caller holds metaMu.
+func (l *Log) rollAfter(opens opening, repeated []stream.Block) error {
 	w := &l.w
-	next := following(last)
+	next := following(opens.last)
 	s := segment{number: l.nextSegment, firstBlock: next.Number, firstIndex: next.FirstIndex}
 	w.salt = randomID()
 	w.frame.reset(0)
-	opens := opening{previous: w.synced, last: last, rebased: rebased, oldest: w.checkpoint.Oldest}
-	opens.logID = l.currentMeta().logID
+	opens.previous, opens.logID = w.synced, l.currentMeta().logID
 	w.frame.add(kindOpening, opens.append(nil), appendSpans(nil, w.index))
 	w.index = nil
 	for _, b := range repeated {
@@ -325,10 +340,8 @@ func (l *Log) rollAfter(last stream.Header, repeated []stream.Block, rebased boo
 		}
 	}
 	if w.rewound() {
-		w.addCheckpoint(w.kept.checkpoint)
 		w.frame.add(kindPlace, w.last.Append(nil))
 	}
-	w.addCheckpoint(w.checkpoint)
 	w.frame.add(kindVoter, appendVoter(nil, w.voter))
 	for _, id := range w.sortedBatches() {
 		w.addBatch(id, w.batches[id].entries)
@@ -337,11 +350,8 @@ func (l *Log) rollAfter(last stream.Header, repeated []stream.Block, rebased boo
 		w.frame.add(kindAccept, a.Append(nil))
 	}
 	file, err := l.publish(s.name(), l.writeFrame)
-	if errors.Is(err, syscall.ENOSPC) {
-		return err // The new file is gone, and the log is as it was.
-	}
 	if err != nil {
-		return l.distrust(err)
+		return l.distrustUnlessFull(err)
 	}
 	err = w.close()
 	s.bytes = w.frame.end
@@ -354,21 +364,19 @@ func (l *Log) rollAfter(last stream.Header, repeated []stream.Block, rebased boo
 	if err := errors.Join(err, l.mark.advance(w.synced)); err != nil {
 		return err
 	}
-	return l.adopt(s, rebased)
+	return l.adopt(s, opens)
 }
 
 // adopt shows a new segment to readers.
-func (l *Log) adopt(s segment, rebased bool) error {
-	if rebased {
-		l.metaMu.Lock()
-		defer l.metaMu.Unlock()
-		if err := l.writeMeta(l.currentMeta().rebased(s.number, l.w.checkpoint)); err != nil {
+func (l *Log) adopt(s segment, opens opening) error {
+	if opens.rebased {
+		if err := l.writeMeta(l.currentMeta().rebased(s.number, opens)); err != nil {
 			return err
 		}
 	}
 	l.mu.Lock()
-	if rebased {
-		l.meta, l.segments = l.meta.rebased(s.number, l.w.checkpoint), nil
+	if opens.rebased {
+		l.putInForce(l.meta.rebased(s.number, opens))
 	}
 	l.segments, l.index, l.last, l.end = withSegment(l.segments, s), l.w.index, l.w.last, l.w.end()
 	old := l.segments[max(len(l.segments)-2-cachedSegments, 0)]
@@ -378,7 +386,7 @@ func (l *Log) adopt(s segment, rebased bool) error {
 		l.w.cooled = 0
 		l.w.cooling, _ = l.fs.Open(l.path(old.name())) // It may have been trimmed.
 	}
-	if rebased {
+	if opens.rebased {
 		return l.sweep()
 	}
 	return nil

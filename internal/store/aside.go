@@ -113,8 +113,10 @@ func (f asideFS) List(dir string) ([]vfs.Entry, error) {
 	entries, err := f.FS.List(dir)
 	return slices.DeleteFunc(entries, func(e vfs.Entry) bool {
 		s, isSegment := parseSegment(e.Name)
-		block, isPatch := parsePatch(e.Name)
+		fill, isFill := parseFill(e.Name)
+		_, isCheckpoint := parseCheckpoint(e.Name)
 		_, isAside := parseAside(e.Name)
-		return isAside || (isSegment && s.number > f.log.lastSegment) || (isPatch && block > f.log.lastBlock)
+		later := (isSegment && s.number > f.log.lastSegment) || (isFill && fill.firstBlock > f.log.lastBlock)
+		return later || isAside || isCheckpoint
 	}), err
 }

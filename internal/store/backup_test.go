@@ -80,7 +80,7 @@ func TestABackupThatARetentionOutrunsEnds(t *testing.T) {
 		r := newFoundedRig(t)
 		grow := func() {
 			r.fill(60)
-			r.retain(store.Retention{Bytes: 4 * r.config.SegmentBytes}, time.Now())
+			r.retain(store.Retention{Bytes: 4 * (r.config.SegmentBytes + 8<<10)}, time.Now()) // with their checkpoints
 		}
 		grow()
 		left := outrun

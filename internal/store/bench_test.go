@@ -38,14 +38,16 @@ func appendBlocks(log *store.Log, count int) ([]time.Duration, error) {
 			record.Block{Header: h, Extents: []record.Extent{{Batch: ids[0], Length: len(entries)}}},
 			record.Release{IDs: ids},
 		}
-		if n%(store.DefaultSegmentBytes/benchBlockBytes) == 0 {
-			records = append(records, record.Checkpoint{Header: h, Table: func() []byte { return entries }})
-		}
 		start := time.Now()
 		if err := log.Append(records); err != nil {
 			return nil, err
 		}
 		waits = append(waits, time.Since(start))
+		if n%(store.DefaultSegmentBytes/benchBlockBytes) == 0 {
+			if err := log.AddCheckpoint(record.Checkpoint{Header: h, Table: func() []byte { return entries }}); err != nil {
+				return nil, err
+			}
+		}
 	}
 	return waits, nil
 }

@@ -64,22 +64,31 @@ func (l *Log) MendMeta() (bool, error) {
 // the last of the blocks for which that now holds. That read takes their index from the disk too.
 func (l *Log) Uncache(number uint64) (first, last uint64) {
 	p, err := l.locate(number)
-	if err != nil || p.segment.number == 0 {
+	if err != nil {
 		return number, number
+	}
+	for _, fill := range l.currentFills() {
+		if fill.nextBlock > p.segment.firstBlock && fill.firstBlock < p.next.firstBlock {
+			l.evict(fill.name())
+			l.readers.forget(fill)
+		}
 	}
 	l.evict(p.segment.name())
 	if p.next.number == 0 {
 		return p.segment.firstBlock, p.segment.firstBlock + uint64(len(p.index)) - 1
 	}
 	l.evict(p.next.name())
-	l.readers.drop(func(_ int, r *reader) bool { return r.segment.number == p.segment.number })
+	l.readers.forget(p.segment)
 	return p.segment.firstBlock, p.next.firstBlock - 1
 }
 
 // CheckOpenings reads the segments' openings from the disk, and returns the names of those in which it is damaged.
 // That loses no block, since an index can be found again. After each it calls rest, whose error ends it.
 func (l *Log) CheckOpenings(rest func() error) (damaged []string, _ error) {
+	var previous segment
 	for _, s := range l.currentSegments() {
+		l.probeJoint(previous, s)
+		previous = s
 		l.evict(s.name())
 		switch _, err := l.readOpening(s); {
 		case errors.Is(err, fs.ErrNotExist): // It was trimmed, or CheckFiles tells of it.
@@ -93,6 +102,42 @@ func (l *Log) CheckOpenings(rest func() error) (damaged []string, _ error) {
 		}
 	}
 	return damaged, nil
+}
+
+// MendTail reads the frames of the last segment from the disk. If one is damaged it reports
+// that, and begins another segment, which has the votes again. Its holes remain.
+// After each frame it calls rest, whose error ends it.
+func (l *Log) MendTail(rest func() error) (damaged bool, _ error) {
+	s := l.lastSegment()
+	file, err := l.fs.Open(l.path(s.name()))
+	if err == nil {
+		file.Evict(0, 0)
+		for frames := (frameScanner{file: file, size: s.bytes}); err == nil && frames.end < s.bytes; {
+			if err = frames.next(func(item) error { return nil }); err == nil {
+				err = rest()
+			}
+		}
+		_ = file.Close() // It was only read.
+	}
+	if !isDamage(err) {
+		return false, l.explain(err)
+	}
+	return true, l.leave(s)
+}
+
+// MendCheckpoints reads the checkpoints from the disk, mends or drops those that are
+// damaged, and returns their names. After each it calls rest, whose error ends it.
+func (l *Log) MendCheckpoints(rest func() error) (names []string, _ error) {
+	for _, file := range l.currentCheckpoints() {
+		damaged, err := l.mendCheckpoint(file)
+		if damaged {
+			names = append(names, file.name())
+		}
+		if err := errors.Join(l.explain(err), rest()); err != nil {
+			return names, err
+		}
+	}
+	return names, nil
 }
 
 // evict drops a file from the page cache. The read that follows meets any error.

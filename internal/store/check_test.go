@@ -47,7 +47,7 @@ func TestReadErrorAtTheStartIsDamage(t *testing.T) {
 	eachSeed(t, 200, func(r *rig) {
 		r.fill(20)
 		before, files := r.model, r.fs.Snapshot("/data")
-		names := slices.Sorted(maps.Keys(files))
+		names := append(r.files(".log"), "meta")
 		name := names[len(names)-1-r.rng.IntN(min(3, len(names)))] // meta, or one of the last segments
 		worn := &faultfs.Worn{FS: r.fs}
 		worn.Break("/data/"+name, r.rng.Int64N(int64(len(files[name]))))
@@ -59,7 +59,7 @@ func TestReadErrorAtTheStartIsDamage(t *testing.T) {
 			r.t.Fatalf("found %+v, want %+v or a log that is not whole", state, before)
 		}
 		for _, n := range r.checkBlocks() {
-			r.must(r.log.Repair(r.blocks[n]))
+			r.must(r.log.Fill(r.blocks[n]))
 		}
 		r.fill(5)
 		r.restart()
@@ -134,7 +134,9 @@ func TestDamageHidesOnlyItsOwnIndexes(t *testing.T) {
 			if want.Count == 0 {
 				continue
 			}
-			if lost, damaged := r.log.Unreadable(n); damaged && (lost.First > want.FirstIndex || lost.Next < want.NextIndex()) {
+			_, _ = r.log.ReadBlock(n)
+			hole, damaged := r.log.Holes().At(n)
+			if lost := hole.Indexes; damaged && (lost.First > want.FirstIndex || lost.Next < want.NextIndex()) {
 				r.t.Fatalf("block %+v takes %+v with it", want, lost)
 			} else if got, err := r.log.FindBlock(want.FirstIndex); got != n && (!damaged || err == nil) {
 				r.t.Fatalf("the index of block %+v is found in %d: %v", want, got, err)

@@ -43,9 +43,10 @@ func (l *Log) load() (tail, error) {
 	if err != nil {
 		return t, err
 	}
-	l.w.unwind()
-	l.last = l.w.last
-	l.ending.stored, err = l.lastReplayable(l.w.checkpoint.Header)
+	l.moveTo(l.end)
+	if err = l.loadCheckpoint(); err == nil {
+		l.ending.stored, err = l.lastReplayable(l.checkpoint.Header)
+	}
 	if errors.Is(err, ErrDamaged) {
 		return t, nil
 	}
@@ -71,7 +72,7 @@ func (l *Log) finishAccepts() (blocks []stream.Block, _ error) {
 	if ordered == 0 {
 		return nil, nil
 	}
-	seq, err := sequencer.Replay(cmp.Or(l.ending.limits, sequencer.DefaultLimits), w.state(false), l.ReadBlock)
+	seq, err := sequencer.Replay(cmp.Or(l.ending.limits, sequencer.DefaultLimits), l.state(false), l.ReadBlock)
 	if err != nil {
 		return nil, err
 	}
@@ -108,13 +109,13 @@ func (l *Log) readToEnding(number uint64) (stream.Block, error) {
 // storeEnding has a copy end at its ending, with no vote in force.
 func (l *Log) storeEnding() error {
 	w := &l.w
-	w.voter, w.last, w.kept = record.Voter{Whole: true}, l.ending.stored, kept{}
+	w.voter, w.last, w.kept = record.Voter{Whole: true}, l.ending.stored, stream.Header{}
 	clear(w.accepts)
 	clear(w.batches)
-	if err := l.dropPatchesAfter(w.last.Number); err != nil {
+	if err := l.dropPastEnd(); err != nil {
 		return err
 	}
-	if err := l.roll(false); err != nil {
+	if err := l.roll(); err != nil {
 		return err
 	}
 	for _, b := range l.ending.unfinished {

@@ -95,6 +95,7 @@ func TestCrashesLoseNothing(t *testing.T) {
 
 func TestFullDiskLosesNothing(t *testing.T) {
 	eachSeed(t, 100, func(r *rig) {
+		r.fewCheckpoints = true
 		r.fs.SetCapacity(9000 + r.rng.Int64N(9000))
 		var err error
 		for err == nil {
@@ -166,7 +167,7 @@ func TestFilesThatAStartFindsAfterAFailedSyncLast(t *testing.T) {
 		r.fs.SetHook(faultfs.FailSync(r.rng.IntN(10), r.rng.IntN(2) == 0))
 		var err error
 		for _, n := range r.checkBlocks() {
-			err = cmp.Or(err, r.log.Repair(r.blocks[n]))
+			err = cmp.Or(err, r.log.Fill(r.blocks[n]))
 		}
 		for i := uint64(1); err == nil; i++ {
 			err = r.log.SetCharter(record.Charter{Stage: record.Founded, Epoch: stream.Epoch{Number: i}})
@@ -265,22 +266,19 @@ func TestDamageIsNeverSilent(t *testing.T) {
 		r.fs.Replace("/data", files)
 		report, err := store.Verify(r.fs, "/data")
 		r.must(err)
-		if r.rng.IntN(2) == 0 {
-			r.config.RecentBytes = 0
-		}
 		state := r.open()
 		if !before.matches(state) && (state.Sure || state.Voter.Whole) {
 			r.t.Fatalf("found %+v, want %+v or a log that is not whole", state, before)
 		}
 		damaged := r.checkBlocks()
-		if len(damaged) > 0 && (r.config.RecentBytes == 0 || report.Err() == nil) || state.Sure && uint64(len(damaged)) != report.DamagedBlocks {
+		if len(damaged) > 0 && report.Err() == nil || state.Sure && uint64(len(damaged)) != report.DamagedBlocks {
 			r.t.Fatalf("blocks %v are damaged, and Verify said %+v", damaged, report)
 		}
 		for _, n := range damaged {
 			if n > state.Checkpoint.Number {
 				r.t.Fatalf("block %d, which a restart replays, is damaged", n)
 			}
-			r.must(r.log.Repair(r.blocks[n]))
+			r.must(r.log.Fill(r.blocks[n]))
 		}
 		r.fill(20)
 		r.fs.PowerCut()
@@ -291,14 +289,14 @@ func TestDamageIsNeverSilent(t *testing.T) {
 
 func TestDamageThatAStartHasFoundIsNotFoundAgain(t *testing.T) {
 	eachSeed(t, 400, func(r *rig) {
-		r.config.SegmentBytes, r.config.RecentBytes = 1<<20, 0
+		r.config.SegmentBytes = 1 << 20
 		r.restart()
 		r.fill(10)
 		r.restart()
 		// The second fault strikes the segment with which the first was mended.
-		for _, back := range []int{3, 2} {
+		for _, back := range []int{2, 1} {
 			files := r.fs.Snapshot("/data")
-			names := slices.Sorted(maps.Keys(files))
+			names := r.files(".log")
 			name := names[len(names)-back]
 			files[name] = files[name][:r.rng.IntN(len(files[name]))]
 			r.fs.PowerCut()
@@ -319,7 +317,7 @@ func TestDamageIsToldFromATornTailWithoutTheMark(t *testing.T) {
 	r.restart()
 	r.fill(5)
 	files := r.fs.Snapshot("/data")
-	name := slices.Sorted(maps.Keys(files))[len(files)-2]
+	name := slices.Max(r.files(".log"))
 	lastFrame := len(files[name])
 	r.must(r.log.Append([]record.Record{r.block()}))
 	files = r.fs.Snapshot("/data")

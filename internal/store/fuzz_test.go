@@ -45,7 +45,6 @@ func samplePayload() (payload []byte) {
 	w := newWriter()
 	w.frame.reset(0)
 	w.frame.add(kindOpening, opening{}.append(nil), appendSpans(nil, []span{{1, 2}}))
-	w.addCheckpoint(w.checkpoint)
 	w.frame.add(kindVoter, appendVoter(nil, record.Voter{Whole: true}))
 	w.addBatch(record.BatchID{}, []byte("entries"))
 	w.frame.add(kindAccept, record.Accept{Slot: 1, Value: record.Value{Batches: []record.BatchID{{}}}}.Append(nil))
@@ -65,7 +64,8 @@ func FuzzSegment(f *testing.F) {
 			metaName:             append(cloneOrNil(half), half...),
 			"0000000001-1-1.log": framed(first),
 			"0000000002-2-2.log": append(framed(second), raw...),
-			patchName(1):         sealed(cloneOrNil(raw)),
+			"1-3.fill":           framed(raw),
+			"1-2.checkpoint":     append(sealed(cloneOrNil(raw)), sealed(cloneOrNil(raw))...),
 		}, sealed(cloneOrNil(raw)))
 	})
 }

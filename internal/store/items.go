@@ -13,7 +13,7 @@ type kind uint8
 
 const (
 	kindOpening    kind = iota + 1 // An opening; data: the previous segment's index.
-	kindCheckpoint                 // A header; data: the client table.
+	kindCheckpoint                 // A header; data: the client table. Only in formats 1 to 4.
 	kindVoter                      // A record.Voter.
 	kindBatch                      // A batch id; data: entries.
 	kindAccept                     // A record.Accept.
@@ -42,7 +42,7 @@ func (p position) reaches(o position) bool {
 	return p.segment == o.segment && p.salt == o.salt && p.end >= o.end
 }
 
-// opening is the first item of a segment. The checkpoint, the voter, and the
+// opening is the first item of a segment. The voter, and the
 // batches and accepts in force follow it in the same frame.
 type opening struct {
 	previous position

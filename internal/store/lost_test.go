@@ -9,19 +9,15 @@ import (
 	"tidewater.example/tidewater/internal/stream"
 )
 
-// checkpoint appends one at the last block.
+// checkpoint adds one at the last block.
 func (r *rig) checkpoint() {
-	if r.model.last.Number > r.model.checkpoint.Header.Number {
-		table := r.bytes()
-		r.model.checkpoint = record.Rebase{Header: r.model.last, Table: table}
-		r.must(r.log.Append([]record.Record{record.Checkpoint{Header: r.model.last, Table: func() []byte { return table }}}))
-	}
+	r.must(r.checkpointAt(r.model.last))
 	r.possible = []model{r.model.clone()}
 }
 
 func TestTrimPastDamageLeavesASoundLog(t *testing.T) {
 	eachSeed(t, 200, func(r *rig) {
-		r.config.SegmentBytes, r.config.RecentBytes = 1<<(10+r.rng.IntN(6)), 0
+		r.config.SegmentBytes = 1 << (10 + r.rng.IntN(6))
 		r.restart()
 		r.fill(10)
 		lost := r.appendBlock("no core has this", 0)
@@ -36,7 +32,9 @@ func TestTrimPastDamageLeavesASoundLog(t *testing.T) {
 		r.checkSound()
 
 		// A core that is refilled from that log gets all that it serves.
-		base, kept := r.log.Base(), r.log.Oldest()
+		kept := r.log.Oldest()
+		base, err := r.log.CheckpointFrom(1)
+		r.must(err)
 		r.config.Dir, r.config.MarkDir = "/refilled", "/other-mark"
 		r.open()
 		r.dieSoon(30)
@@ -52,21 +50,22 @@ func TestTrimPastDamageLeavesASoundLog(t *testing.T) {
 			r.t.Fatalf("%d blocks were missing before %+v", missing, base)
 		}
 		r.checkIntact()
-		_, err := store.Backup(r.fs, "/refilled", "/second")
+		_, err = store.Backup(r.fs, "/refilled", "/second")
 		r.must(err)
 	})
 }
 
 func TestStartKeepsWhatFollowsABlockThatAllCoresLost(t *testing.T) {
 	eachSeed(t, 100, func(r *rig) {
-		r.config.SegmentBytes, r.config.RecentBytes = 1<<(10+r.rng.IntN(6)), 0
+		r.config.SegmentBytes = 1 << (10 + r.rng.IntN(6))
 		r.restart()
 		r.fill(10)
 		lost := r.appendBlock("no core has this", 0)
 		r.fill(r.rng.IntN(20))
 		r.checkpoint()
 		r.spoilBlock("no core has this", 0)
-		r.must(r.log.Outlive(lost.Number))
+		r.checkBlocks()
+		r.mendMissing(lost.Number)
 		r.fill(r.rng.IntN(3))
 		if state := r.restart(); !state.Sure || !slices.Equal(r.checkBlocks(), []uint64{lost.Number}) {
 			r.t.Fatalf("a start found %+v: %v", state, r.log.Damage())
@@ -82,7 +81,7 @@ func TestALeapKeepsTheBlocksBeforeItWhereverThePowerFails(t *testing.T) {
 		r.checkpoint()
 		r.must(r.log.Trim(r.rng.Uint64N(r.log.Last().NextIndex() + 1)))
 		before, oldest := r.log.Last(), r.log.Oldest()
-		leap := record.Leap{Header: before, Table: r.bytes()}
+		leap := record.Rebase{Header: before, Table: r.bytes(), Oldest: oldest}
 		for range 1 + r.rng.IntN(50) {
 			last := leap.Header
 			leap.Header = stream.Header{Number: last.Number + 1, FirstIndex: last.NextIndex(), Count: 1, LastSlot: last.LastSlot + 1}

@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"io/fs"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"tidewater.example/tidewater/internal/codec"
 	"tidewater.example/tidewater/internal/record"
@@ -21,27 +21,27 @@ const (
 	// metaSectorBytes keeps the two copies in the meta file apart.
 	metaSectorBytes = 4096
 
-	metaName        = "meta"
-	segmentSuffix   = ".log"
-	patchSuffix     = ".patch"
-	temporarySuffix = ".tmp"
-	unsyncedSuffix  = ".unsynced"
-	damagedSuffix   = ".damaged"
+	metaName         = "meta"
+	segmentSuffix    = ".log"
+	fillSuffix       = ".fill"
+	checkpointSuffix = ".checkpoint"
+	temporarySuffix  = ".tmp"
+	unsyncedSuffix   = ".unsynced"
+	damagedSuffix    = ".damaged"
 )
 
 // meta is what changes seldom, and not through Append.
 type meta struct {
-	identity     Identity
-	logID        uint64  // Drawn when the folder was founded, restored or found empty.
-	version      uint64  // That of the file as it was read.
-	backup       bool    // It is a copy, from which no core may run.
-	content      content // Of a backup, from version 3 on.
-	charter      record.Charter
-	firstSegment uint64 // Any segment below it is left over.
-	oldest       stream.Header
-	base         record.Rebase
-	// common is a block that all cores are known to have stored, and that a checkpoint follows.
-	common uint64
+	identity      Identity
+	logID         uint64  // Drawn when the folder was founded, restored or found empty.
+	version       uint64  // That of the file as it was read.
+	backup        bool    // It is a copy, from which no core may run.
+	content       content // Of a backup, from version 3 on.
+	charter       record.Charter
+	firstSegment  uint64 // Any segment below it is left over.
+	first, oldest stream.Header
+	// formerBase is the checkpoint that the file had in formats 1 to 4.
+	formerBase record.Rebase
 }
 
 // content is what a backup had when it was made. The facts at its last block name its other snapshots.
@@ -54,7 +54,8 @@ type content struct {
 }
 
 func newMeta(id Identity) meta {
-	return meta{identity: id, logID: randomID(), version: formatVersion, oldest: following(stream.Header{})}
+	first := following(stream.Header{})
+	return meta{identity: id, logID: randomID(), version: formatVersion, first: first, oldest: first}
 }
 
 // epoch is zero until it is founded.
@@ -65,24 +66,15 @@ func (m meta) epoch() stream.Epoch {
 	return m.charter.Epoch
 }
 
-// fullBase returns the base with its Oldest, which the file has only once.
-func (m meta) fullBase() record.Rebase {
-	if m.base.Header.Number >= m.oldest.Number {
-		m.base.Oldest = m.oldest
-	}
-	return m.base
-}
+// gone returns the last block that is not kept.
+func (m meta) gone() uint64 { return m.first.Number - 1 }
 
-// first returns the Number and FirstIndex of the first block that can be read.
-func (m meta) first() stream.Header { return cmp.Or(m.fullBase().Oldest, following(m.base.Header)) }
-
-// gone returns the last block that cannot be read.
-func (m meta) gone() uint64 { return m.fullBase().Gone() }
+// trimmed returns all blocks up to that one.
+func (m meta) trimmed() record.Hole { return record.HoleBetween(stream.Header{}, m.first) }
 
 // drafted returns m for a new log, whose epoch the cores have yet to found.
 func (m meta) drafted(id Identity, epoch stream.Epoch, opener stream.Header) meta {
 	m.identity, m.logID, m.backup = id, randomID()|1, false // 0 stands for no founder.
-	m.common = 0
 	m.charter = record.Charter{Stage: record.Drafted, Epoch: epoch, Opener: opener}
 	m.charter.Founders[id.Core] = m.logID
 	return m
@@ -102,13 +94,15 @@ func (m meta) encode() []byte {
 	b := codec.AppendUint([]byte(magic), formatVersion)
 	b = codec.AppendUint(codec.AppendUint(codec.AppendBytes(b, m.identity.Cluster), m.identity.Core), m.identity.Cores)
 	b = m.charter.AppendFounding(codec.AppendBool(codec.AppendFixed(b, m.logID), m.backup))
-	b = m.base.Header.Append(m.oldest.Append(codec.AppendUint(b, m.firstSegment)))
-	b = codec.AppendBytes(b, m.base.Table)
+	b = m.first.Append(m.oldest.Append(codec.AppendUint(b, m.firstSegment)))
 	if m.backup {
 		b = codec.AppendBool(codec.AppendUint(m.content.last.Append(b), m.content.legacy), m.content.current)
 	}
-	b = codec.AppendUint(b, m.common)
-	b = m.charter.AppendSigned(append(b, 0)) // See readRivals for the zero.
+	return sealedHalf(m.charter.AppendSigned(append(b, 0))) // See readRivals for the zero.
+}
+
+// sealedHalf is sealed for half of a file, which shares no sector with the other.
+func sealedHalf(b []byte) []byte {
 	return sealed(append(b, make([]byte, metaSectorBytes-(len(b)+4)%metaSectorBytes)...))
 }
 
@@ -129,15 +123,19 @@ func decodeMeta(file []byte) (meta, error) {
 			m.backup, m.charter = r.Bool(), record.ReadFounding(r)
 		}
 		m.firstSegment, m.oldest = r.Uint(), stream.ReadHeader(r)
-		m.base = record.Rebase{Header: stream.ReadHeader(r), Table: cloneOrNil(r.Bytes())}
+		m.first = stream.ReadHeader(r)
+		if m.version < 5 {
+			m.formerBase = record.Rebase{Header: m.first, Table: cloneOrNil(r.Bytes())}
+			m.first = following(m.formerBase.Header)
+		}
+		if m.first.Number > m.oldest.Number {
+			m.first = m.oldest
+		}
 		if m.backup && m.version >= 3 {
 			m.content = content{last: stream.ReadHeader(r), legacy: r.Uint(), current: r.Bool()}
 		}
-		if m.version >= 3 {
-			m.common = r.Uint()
-		}
 		if m.version == 3 || m.version == 4 {
-			_, _, _ = r.Bytes(), r.Bytes(), r.Bytes() // where the mark was last kept
+			_, _, _, _ = r.Uint(), r.Bytes(), r.Bytes(), r.Bytes() // a block that all cores had, and where the mark was last kept
 		}
 		// In older files what follows is padding, if any is left.
 		ousted := m.version >= 3 && r.Len() > 0 && readRivals(r)
@@ -145,7 +143,7 @@ func decodeMeta(file []byte) (meta, error) {
 			m.charter.ReadSigned(r)
 		}
 		m.charter.Ended = m.charter.Ended || ousted
-		if r.Err() == nil {
+		if r.Err() == nil && m.first.Number > 0 {
 			return m, nil
 		}
 	}
@@ -188,29 +186,51 @@ func (l *Log) setMeta(m meta) error {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.meta = m
-	for len(l.segments) > 0 && l.segments[0].number < m.firstSegment {
-		l.segments = l.segments[1:]
-	}
+	l.putInForce(m)
 	return nil
 }
 
-// segment is all that is kept in memory of a segment that nobody reads.
+// putInForce takes m, and forgets what that has given up. The caller holds mu, unless the log has not begun.
+func (l *Log) putInForce(m meta) {
+	l.meta, l.holes = m, l.holes.Without(m.trimmed())
+	for len(l.segments) > 0 && l.segments[0].number < m.firstSegment {
+		l.segments = l.segments[1:]
+	}
+	l.fills = slices.DeleteFunc(slices.Clone(l.fills), func(fill segment) bool { return fill.nextBlock <= m.first.Number })
+	_, l.checkpoints = splitCheckpoints(l.checkpoints, m.gone())
+}
+
+// segment is all that is kept in memory of a segment or a fill that nobody reads.
 type segment struct {
 	number                 uint64
 	firstBlock, firstIndex uint64
-	bytes                  int64
+	// nextBlock is set only in a fill, which has no number and no first index.
+	nextBlock uint64
+	bytes     int64
 }
 
 func (s segment) name() string {
+	if s.nextBlock > 0 {
+		return fmt.Sprintf("%d-%d%s", s.firstBlock, s.nextBlock, fillSuffix)
+	}
 	return fmt.Sprintf("%010d-%d-%d%s", s.number, s.firstBlock, s.firstIndex, segmentSuffix)
 }
 
-func patchName(block uint64) string { return strconv.FormatUint(block, 10) + patchSuffix }
+func (s segment) sameFile(other segment) bool {
+	s.bytes = other.bytes
+	return s == other
+}
+
+// covers reports whether s is a fill for a block.
+func (s segment) covers(block uint64) bool { return s.firstBlock <= block && block < s.nextBlock }
 
 // parseName returns the count numbers in the name of a file with that suffix.
 func parseName(name, suffix string, count int) (numbers []uint64, ok bool) {
 	stem, ok := strings.CutSuffix(name, suffix)
+	if !ok {
+		return nil, false
+	}
+	numbers = make([]uint64, 0, count)
 	for field := range strings.SplitSeq(stem, "-") {
 		n, err := strconv.ParseUint(field, 10, 64)
 		numbers, ok = append(numbers, n), ok && err == nil && n < math.MaxInt64
@@ -221,14 +241,14 @@ func parseName(name, suffix string, count int) (numbers []uint64, ok bool) {
 // listing is the content of a data folder. Files that are not the log's are left out.
 type listing struct {
 	segments    []segment // By rising number.
-	modified    map[uint64]time.Time
-	patches     []uint64
+	fills       []segment
+	checkpoints []checkpointFile
+	patches     []uint64 // See convert.go.
 	patchSizes  map[uint64]int64
 	temporaries []string
-	hasMeta     bool
 }
 
-// parseSegment and parsePatch take only the names that this package gives, and no look-alike such as 2027-01-07.log.
+// parseSegment and its like take only the names that this package gives, and no look-alike such as 2027-01-07.log.
 func parseSegment(name string) (s segment, ok bool) {
 	if n, ok := parseName(name, segmentSuffix, 3); ok {
 		s = segment{number: n[0], firstBlock: n[1], firstIndex: n[2]}
@@ -236,9 +256,25 @@ func parseSegment(name string) (s segment, ok bool) {
 	return s, s.number > 0 && s.name() == name
 }
 
+func parseFill(name string) (s segment, ok bool) {
+	if n, ok := parseName(name, fillSuffix, 2); ok {
+		s = segment{firstBlock: n[0], nextBlock: n[1]}
+	}
+	return s, 0 < s.firstBlock && s.firstBlock < s.nextBlock && s.name() == name
+}
+
+func parseCheckpoint(name string) (c checkpointFile, ok bool) {
+	if n, ok := parseName(name, checkpointSuffix, 2); ok {
+		c = checkpointFile{block: n[0], nextIndex: n[1]}
+	}
+	return c, c.block > 0 && c.name() == name
+}
+
 func parsePatch(name string) (block uint64, ok bool) {
-	n, ok := parseName(name, patchSuffix, 1)
-	return n[0], ok && patchName(n[0]) == name
+	if n, ok := parseName(name, patchSuffix, 1); ok {
+		block = n[0]
+	}
+	return block, block > 0 && patchName(block) == name
 }
 
 // isOwn reports whether this package writes files of a name.
@@ -247,24 +283,33 @@ func isOwn(name string) bool {
 	_, isPatch := parsePatch(name)
 	_, isSnapshot := parseSnapshot(name)
 	_, isAside := parseAside(name)
-	return isSegment || isPatch || isAside || isSnapshot || name == metaName || name == commitName
+	_, isFill := parseFill(name)
+	_, isCheckpoint := parseCheckpoint(name)
+	return isSegment || isFill || isCheckpoint || isPatch || isAside || isSnapshot ||
+		name == metaName || name == commitName
 }
 
 func (f folder) list() (listing, error) {
 	entries, err := f.fs.List(f.dir)
-	found := listing{modified: map[uint64]time.Time{}, patchSizes: map[uint64]int64{}}
+	found := listing{patchSizes: map[uint64]int64{}}
 	for _, e := range entries {
 		name, temporary := strings.CutSuffix(e.Name, temporarySuffix)
 		s, isSegment := parseSegment(e.Name)
+		fill, isFill := parseFill(e.Name)
+		checkpoint, isCheckpoint := parseCheckpoint(e.Name)
 		block, isPatch := parsePatch(e.Name)
 		switch {
 		case temporary && (isOwn(name) || isUpload(name)):
 			found.temporaries = append(found.temporaries, e.Name)
-		case e.Name == metaName:
-			found.hasMeta = true
 		case isSegment:
 			s.bytes = e.Size
-			found.segments, found.modified[s.number] = append(found.segments, s), e.Modified
+			found.segments = append(found.segments, s)
+		case isFill:
+			fill.bytes = e.Size
+			found.fills = append(found.fills, fill)
+		case isCheckpoint:
+			checkpoint.bytes = e.Size
+			found.checkpoints = append(found.checkpoints, checkpoint)
 		case isPatch:
 			found.patches, found.patchSizes[block] = append(found.patches, block), e.Size
 		}
@@ -281,9 +326,9 @@ func withSegment(segments []segment, s segment) []segment {
 	return append(segments, s)
 }
 
-// rebased returns m for a log that begins anew at a segment, after base.
-func (m meta) rebased(segment uint64, base record.Rebase) meta {
-	m.firstSegment, m.oldest = segment, cmp.Or(base.Oldest, following(base.Header))
-	m.base = record.Rebase{Header: base.Header, Table: base.Table}
+// rebased returns m for a log that begins anew with a segment's opening.
+func (m meta) rebased(segment uint64, o opening) meta {
+	m.firstSegment, m.first = segment, cmp.Or(o.oldest, following(o.last))
+	m.oldest = m.first
 	return m
 }

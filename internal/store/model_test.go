@@ -74,14 +74,16 @@ type rig struct {
 	// reported as stored, and those after each later record.
 	possible []model
 	rebases  bool
-	serial   uint64
+	// fewCheckpoints leaves them to the test.
+	fewCheckpoints bool
+	serial         uint64
 }
 
 func newRig(t testing.TB, seed uint64) *rig {
 	t.Helper()
 	rng := rand.New(rand.NewPCG(seed, 0))
 	r := &rig{t: t, rng: rng, fs: faultfs.NewMemory(rng), blocks: map[uint64]stream.Block{}}
-	r.config = store.Config{FS: r.fs, Dir: "/data", MarkDir: "/mark", Identity: identity, SegmentBytes: 1000, RecentBytes: 1}
+	r.config = store.Config{FS: r.fs, Dir: "/data", MarkDir: "/mark", Identity: identity, SegmentBytes: 1000}
 	r.must(store.Format(r.fs, "/data", identity))
 	r.open()
 	r.must(r.log.Append([]record.Record{record.Sure(true)}))
@@ -175,10 +177,6 @@ func (r *rig) record() record.Record {
 	case n < 66:
 		m.voter.Promised.Round = r.serial
 		return m.voter
-	case n < 71 && m.last.Number > m.checkpoint.Header.Number:
-		table := r.bytes()
-		m.checkpoint = record.Rebase{Header: m.last, Table: table}
-		return record.Checkpoint{Header: m.last, Table: func() []byte { return table }}
 	case n == 99 && r.rebases:
 		h := stream.Header{Number: m.last.Number + 5, FirstIndex: m.last.NextIndex() + 9, LastSlot: m.last.LastSlot + 2}
 		m.checkpoint = record.Rebase{Header: h, Table: r.bytes()}
@@ -188,14 +186,32 @@ func (r *rig) record() record.Record {
 	return r.block()
 }
 
-// write appends a few random records.
+// write appends a few random records, and at times adds a checkpoint among them.
 func (r *rig) write() error {
 	var records []record.Record
 	for range 1 + r.rng.IntN(8) {
 		records = append(records, r.record())
 		r.possible = append(r.possible, r.model.clone())
 	}
-	err := r.log.Append(records)
+	if err := r.log.Append(records); err != nil {
+		return err
+	}
+	among := pick(r, r.possible...).last
+	r.possible = []model{r.model.clone()}
+	if r.rng.IntN(5) > 0 || r.fewCheckpoints {
+		return nil
+	}
+	return r.checkpointAt(among)
+}
+
+func (r *rig) checkpointAt(h stream.Header) error {
+	if h.Number <= r.model.checkpoint.Header.Number {
+		return nil
+	}
+	table := r.bytes()
+	r.model.checkpoint = record.Rebase{Header: h, Table: table}
+	r.possible = append(r.possible, r.model.clone())
+	err := r.log.AddCheckpoint(record.Checkpoint{Header: h, Table: func() []byte { return table }})
 	if err == nil {
 		r.possible = []model{r.model.clone()}
 	}
@@ -212,11 +228,11 @@ func (r *rig) fill(appends int) {
 // checkBlocks reads all blocks and indexes, and returns the damaged blocks.
 func (r *rig) checkBlocks() (damaged []uint64) {
 	r.t.Helper()
-	base, oldest := r.log.Base(), r.log.Oldest()
-	if base.Gone() >= oldest.Number {
-		r.t.Fatalf("base %+v is not before the oldest block %+v", base, oldest)
+	first, oldest := r.log.First(), r.log.Oldest()
+	if first.Number > oldest.Number {
+		r.t.Fatalf("the first block %+v is after the oldest %+v", first, oldest)
 	}
-	for n := base.Gone() + 1; n <= r.log.Last().Number; n++ {
+	for n := first.Number; n <= r.log.Last().Number; n++ {
 		got, err := r.log.ReadBlock(n)
 		if damage, ok := errors.AsType[*store.DamageError](err); ok && damage.Block == n {
 			damaged = append(damaged, n)
@@ -231,6 +247,9 @@ func (r *rig) checkBlocks() (damaged []uint64) {
 				r.t.Fatalf("index %d is in block %d, %v; want %d", index, found, err, n)
 			}
 		}
+	}
+	if holes := r.log.Holes(); holes.Blocks() != uint64(len(damaged)) {
+		r.t.Fatalf("the blocks %v are damaged, and the holes are %+v", damaged, holes)
 	}
 	return damaged
 }

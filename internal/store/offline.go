@@ -28,7 +28,7 @@ func FormatAfter(fs vfs.FS, dir string, id Identity, parent uint64) error {
 	}
 	l.w.voter.Whole = true
 	if err = l.found(newMeta(id).drafted(id, stream.Epoch{Parent: parent, FirstIndex: 1}, stream.Header{})); err == nil {
-		err = l.roll(false)
+		err = l.roll()
 	}
 	return l.finish(err)
 }
@@ -64,7 +64,9 @@ type Report struct {
 	Leftover bool
 	// HalfMeta is true if one of the two copies in the meta file is damaged.
 	HalfMeta bool
-	// DamagedBlocks counts the blocks that need Repair, and Damaged has the first few.
+	// BadCheckpoint names one of which either copy is.
+	BadCheckpoint error
+	// DamagedBlocks counts the blocks that cannot be read, and Damaged has the first few.
 	DamagedBlocks uint64
 	Damaged       []*DamageError
 	// Holes has the commands of each run of those blocks. A run may have none.
@@ -83,7 +85,7 @@ func (r Report) Err() error {
 	case r.HalfMeta:
 		return fmt.Errorf("one of the two copies in the file %s is %w", metaName, ErrDamaged)
 	}
-	return nil
+	return r.BadCheckpoint
 }
 
 func (r *Report) describe(m meta) {
@@ -119,6 +121,9 @@ func (l *Log) verify() (Report, error) {
 		l.evict(s.name())
 	}
 	t, err := l.load()
+	if err == nil && l.ending.stored.Number < l.meta.gone() {
+		err = errNoCheckpoint
+	}
 	if err != nil {
 		return Report{}, err
 	}
@@ -138,25 +143,24 @@ func (l *Log) verify() (Report, error) {
 
 func (l *Log) verifyBlocks(r *Report) error {
 	var buffer []byte
-	next, inHole := l.meta.first().FirstIndex, false
-	for n := l.meta.gone() + 1; n <= l.last.Number; n++ {
-		block, _, err := l.read(n, &buffer)
+	for n := l.meta.first.Number; n <= l.last.Number; n++ {
+		_, _, err := l.read(n, &buffer)
 		damage, damaged := errors.AsType[*DamageError](err)
-		switch {
-		case damaged:
-			r.DamagedBlocks++
-			if r.DamagedBlocks <= maxReportedBlocks {
-				r.Damaged = append(r.Damaged, damage)
-			}
-			if !inHole {
-				r.Holes = append(r.Holes, stream.Indexes{First: next, Next: l.last.NextIndex()})
-			}
-		case err != nil:
+		if err != nil && !damaged {
 			return err
-		case inHole:
-			r.Holes[len(r.Holes)-1].Next = block.FirstIndex
 		}
-		next, inHole = block.NextIndex(), damaged
+		if damaged && len(r.Damaged) < maxReportedBlocks {
+			r.Damaged = append(r.Damaged, damage)
+		}
+	}
+	r.DamagedBlocks = l.holes.Blocks()
+	for _, hole := range l.holes {
+		r.Holes = append(r.Holes, hole.Indexes)
+	}
+	for _, c := range l.checkpoints {
+		if damaged, _ := l.halvesDiffer(c.name()); damaged {
+			r.BadCheckpoint = fmt.Errorf("the file %s is %w, which costs no command by itself", c.name(), ErrDamaged)
+		}
 	}
 	return nil
 }
@@ -194,7 +198,7 @@ func BackupIf(fs vfs.FS, dir, to string, terms Terms) (Report, error) {
 		}
 		l.meta.backup = true
 		l.meta.content = content{last: l.reach(), legacy: l.legacy.Index, current: terms.Current}
-		return l.dropPatchesAfter(l.end.Number)
+		return l.dropPastEnd()
 	})
 }
 
@@ -233,9 +237,6 @@ func RestoreIf(fs vfs.FS, cluster, backup, dir string, id Identity, terms Terms)
 		if l.meta.oldest.Number > l.ending.stored.Number {
 			l.meta.oldest = following(l.ending.stored)
 		}
-		if r.DamagedBlocks > 0 { // Every core has the same holes, so no start need rewind for them.
-			l.meta.common = l.w.checkpoint.Header.Number
-		}
 		return l.storeEnding()
 	})
 }
@@ -256,6 +257,9 @@ func copyLog(fs vfs.FS, dir, to string, terms Terms, adapt func(*Log, Report) er
 	}
 	l.ending.limits = terms.Limits
 	r, err := l.copyVerified(from, terms)
+	if err == nil {
+		err = l.convert()
+	}
 	if err == nil {
 		err = adapt(l, r)
 	}
@@ -295,7 +299,9 @@ func (l *Log) copyVerified(from folder, terms Terms) (Report, error) {
 	if err != nil || !errors.Is(r.Err(), ErrDamaged) {
 		return r, cmp.Or(err, r.Err())
 	}
-	if err := l.checkCopied(); err != nil {
+	plain := newLog(l.names, l.dir) // without a formerFS
+	plain.copied = l.copied
+	if err := plain.checkCopied(); err != nil {
 		return Report{}, err
 	}
 	return r, terms.Consent(r)

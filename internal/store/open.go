@@ -35,7 +35,7 @@ func Load(c Config) (*Log, record.State, error) {
 	if err != nil {
 		return nil, record.State{}, err
 	}
-	l.segmentBytes, l.recentBytes = cmp.Or(c.SegmentBytes, DefaultSegmentBytes), cmp.Or(c.RecentBytes, DefaultRecentBytes)
+	l.segmentBytes = cmp.Or(c.SegmentBytes, DefaultSegmentBytes)
 	state, err := l.open(c.Identity, cmp.Or(c.MarkDir, DefaultMarkDir()))
 	if err != nil {
 		return nil, record.State{}, l.finish(err)
@@ -61,7 +61,10 @@ func lockLog(fs vfs.FS, dir string, create bool) (*Log, error) {
 
 func newLog(fs vfs.FS, dir string) *Log {
 	names := &strictFS{FS: fs}
-	return &Log{folder: folder{fs: names, dir: dir}, names: names, w: newWriter(), segmentBytes: DefaultSegmentBytes, nextSegment: 1, shrunk: map[uint64]int64{}}
+	return &Log{
+		folder: folder{fs: names, dir: dir}, names: names,
+		w: newWriter(), segmentBytes: DefaultSegmentBytes, nextSegment: 1,
+	}
 }
 
 // finish closes the log, and returns err or any error of that.
@@ -95,8 +98,13 @@ func (l *Log) open(id Identity, markDir string) (state record.State, err error) 
 	if err != nil {
 		return state, err
 	}
+	end := l.end
 	if err := l.rewind(); err != nil {
 		return state, err
+	}
+	if l.end != end { // It goes on from a checkpoint after the segments.
+		l.salvaged, tail.unproven = append(l.salvaged, tail.unproven...), nil
+		l.nextSegment++
 	}
 	if sure && marked == l.w.synced {
 		tail.unproven = nil // The mark moves only after a good sync.
@@ -114,7 +122,7 @@ func (l *Log) open(id Identity, markDir string) (state record.State, err error) 
 		marked = l.w.synced
 	}
 	l.begin = func() error { return l.settle(tail, marked, sure) }
-	return l.w.state(sure), nil
+	return l.state(sure), nil
 }
 
 // Begin is the second half of Open. Nothing may rest on the state before it.
@@ -179,18 +187,17 @@ func (l *Log) settle(t tail, marked position, sure bool) error {
 			return err
 		}
 	}
+	if err := l.convert(); err != nil {
+		return err
+	}
 	// An earlier program must refuse the folder before it meets a segment of this version.
-	cut := l.meta.common > l.last.Number // Other blocks may get those numbers.
-	if t.rebasing || l.meta.version < formatVersion || cut {
-		l.meta.common = min(l.meta.common, l.last.Number)
+	if t.rebasing || l.meta.version < formatVersion {
 		if err := l.writeMeta(l.meta); err != nil {
 			return err
 		}
 	}
-	for _, block := range l.salvaged {
-		if err := l.writePatch(block); err != nil {
-			return err
-		}
+	if err := l.writeFills(l.salvaged); err != nil {
+		return err
 	}
 	l.salvaged = nil
 	// Every new segment repeats the votes in force. This one also repeats the last frame's blocks.
@@ -199,7 +206,7 @@ func (l *Log) settle(t tail, marked position, sure bool) error {
 		after, l.w.index = t.proven, l.w.index[:len(l.w.index)-len(t.unproven)]
 	}
 	// A mark that shows the log to be old stays until the log says so itself.
-	if err := l.rollAfter(after, t.unproven, false); err != nil {
+	if err := l.rollAfter(opening{last: after}, t.unproven); err != nil {
 		return err
 	}
 	if !sure {
@@ -207,9 +214,10 @@ func (l *Log) settle(t tail, marked position, sure bool) error {
 			return err
 		}
 	}
-	if err := errors.Join(l.setAside(t.skipped), l.dropPatchesAfter(l.end.Number)); err != nil {
+	if err := errors.Join(l.setAside(t.skipped), l.dropPastEnd()); err != nil {
 		return err
 	}
+	l.probeJoints()
 	return l.sweep()
 }
 
@@ -229,10 +237,7 @@ func (f folder) setAside(segments []segment) error {
 
 func (f folder) removeTemporaries() error {
 	files, err := f.list()
-	for _, name := range files.temporaries {
-		err = errors.Join(err, f.fs.Remove(f.path(name)))
-	}
-	return err
+	return errors.Join(err, f.remove(files.temporaries...))
 }
 
 // tail is what load learned of the last segment that could be opened.
@@ -253,10 +258,16 @@ type tail struct {
 // loadSegments reads the state from the last segment, and writes nothing. What it finds lost
 // is noted in l.damage. The log is known to have been synced up to marked.
 func (l *Log) loadSegments(marked position) (t tail, err error) {
+	if l.meta.version < formatVersion {
+		if err := l.viewFormer(); err != nil {
+			return t, err
+		}
+	}
 	files, err := l.list()
 	if err != nil {
 		return t, err
 	}
+	l.adoptFiles(files)
 	l.nextSegment = max(l.nextSegment, l.meta.firstSegment)
 	for _, s := range slices.Backward(files.segments) {
 		l.nextSegment = max(l.nextSegment, s.number+1)
@@ -270,7 +281,6 @@ func (l *Log) loadSegments(marked position) (t tail, err error) {
 	if err := l.checkOneLog(files.segments, t); err != nil {
 		return t, err
 	}
-	l.passBase(&t)
 	for _, s := range files.segments {
 		switch {
 		case s.number < l.meta.firstSegment:
@@ -282,14 +292,13 @@ func (l *Log) loadSegments(marked position) (t tail, err error) {
 			}
 		}
 	}
-	l.passBase(&t)
 	w := &l.w
 	w.releaseUnused()
 	l.index, l.last, l.end = w.index, w.last, w.end()
 	return t, nil
 }
 
-// reachAfter returns the last block that the patches, or the names of the segments after one, show to have been stored.
+// reachAfter returns the last block that the fills, or the names of the segments after one, show to have been stored.
 func (files listing) reachAfter(s segment) (block uint64) {
 	for _, later := range slices.Backward(files.segments) {
 		if later.number <= s.number {
@@ -297,20 +306,10 @@ func (files listing) reachAfter(s segment) (block uint64) {
 		}
 		block = max(block, later.firstBlock-1)
 	}
-	return slices.Max(append([]uint64{block}, files.patches...))
-}
-
-// passBase moves the checkpoint on to the base, and the last block to the checkpoint, if they lie before those.
-func (l *Log) passBase(t *tail) {
-	w := &l.w
-	if base := l.meta.base; w.checkpoint.Header.Number < base.Header.Number {
-		w.checkpoint = base
+	for _, fill := range files.fills {
+		block = max(block, fill.nextBlock-1)
 	}
-	if w.last.Number < w.checkpoint.Header.Number {
-		l.damage = cmp.Or(l.damage, errors.New("the segments after the last trim are missing"))
-		w.moveTo(w.checkpoint.Header)
-		t.unproven = nil
-	}
+	return block
 }
 
 // join goes on through a later segment, whose opening is damaged.
@@ -346,9 +345,6 @@ func (l *Log) replay(s segment, marked position, stored uint64) (t tail, err err
 		return t, err
 	}
 	defer func() { err = errors.Join(err, file.Close()) }()
-	if file, err = l.throughPatches(s, file); err != nil {
-		return t, err
-	}
 	frames, err := newFrameScanner(file)
 	if err != nil {
 		return t, err
@@ -370,8 +366,8 @@ func (l *Log) replay(s segment, marked position, stored uint64) (t tail, err err
 		if t.frames++; t.frames == 1 {
 			last = w.end()
 			if t.rebased && l.meta.firstSegment < s.number {
-				w.checkpoint.Oldest = t.oldest
-				t.rebasing, l.meta = true, l.meta.rebased(s.number, w.checkpoint)
+				t.rebasing = true
+				l.putInForce(l.meta.rebased(s.number, t.opening))
 			}
 		}
 		t.proven, last = last, w.end()
@@ -426,7 +422,7 @@ func (t *tail) loadUnproven(file vfs.File, index []span) error {
 func (w *writer) replay(it item) error {
 	switch it.kind {
 	case kindCheckpoint:
-		w.checkpoint = record.Rebase{Header: stream.ReadHeader(it.fields), Table: cloneOrNil(it.data)}
+		it.fields.Rest() // See convert.go.
 	case kindVoter:
 		w.voter = readVoter(it.fields)
 	case kindBatch:
@@ -483,10 +479,12 @@ func (w *writer) loadBatches(file vfs.File, sums map[span]uint32) error {
 	return nil
 }
 
-func (w *writer) state(sure bool) record.State {
+func (l *Log) state(sure bool) record.State {
+	w := &l.w
+	assert(l.checkpoint.Header.Number <= w.last.Number, "a start replays forward")
 	s := record.State{
 		Voter: w.voter, Sure: sure, Last: w.last, Accepts: w.sortedAccepts(),
-		Checkpoint: w.checkpoint.Header, Table: w.checkpoint.Table,
+		Checkpoint: l.checkpoint.Header, Table: l.checkpoint.Table,
 	}
 	for _, id := range w.sortedBatches() {
 		s.Batches = append(s.Batches, record.Batch{ID: id, Entries: w.batches[id].entries})

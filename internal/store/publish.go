@@ -118,3 +118,11 @@ func ignoreMissing(err error) error {
 	}
 	return err
 }
+
+// remove removes those of some files that are there.
+func (f folder) remove(names ...string) (err error) {
+	for _, name := range names {
+		err = errors.Join(err, ignoreMissing(f.fs.Remove(f.path(name))))
+	}
+	return err
+}

@@ -1,18 +1,17 @@
 package store
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
-	"math"
 	"slices"
 	"sort"
 	"sync"
 	"syscall"
 
 	"tidewater.example/tidewater/internal/codec"
+	"tidewater.example/tidewater/internal/record"
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/vfs"
 )
@@ -22,8 +21,8 @@ const maxReaders = 32
 
 var errChecksum = errors.New("wrong checksum")
 
-// ReadBlock returns a block. Its error matches ErrTrimmed up to Base's Gone, ErrNotYet
-// after Last, and is a *DamageError for a block that needs Repair.
+// ReadBlock returns a block. Its error matches ErrTrimmed before First, ErrNotYet
+// after Last, and is a *DamageError in a hole.
 func (l *Log) ReadBlock(number uint64) (stream.Block, error) {
 	block, _, err := l.read(number, new([]byte))
 	return block, err
@@ -76,94 +75,29 @@ func (l *Log) FindBlock(index uint64) (uint64, error) {
 	}
 	for low < high {
 		middle := low + (high-low)/2
-		// Damage must hide no block but its own, so it takes the good ones on either side.
-		after, err := l.nearest(middle, +1, high)
-		before := after
-		if err == nil && after.Number != middle {
-			before, err = l.nearest(middle, -1, low)
+		block, _, err := l.read(middle, nil)
+		run := record.HoleBetween(block.Header, following(block.Header))
+		if damage, ok := errors.AsType[*DamageError](err); ok {
+			run = damage.Hole
+		} else if err != nil {
+			return 0, err
 		}
 		switch {
-		case err != nil:
-			return 0, err
-		case after.Number > 0 && after.NextIndex() <= index:
-			low = after.Number + 1
-		case after.Number > 0 && after.FirstIndex <= index:
-			return after.Number, nil
-		case before.Number > 0 && before.NextIndex() > index:
-			high = before.Number
+		case index < run.Indexes.First:
+			high = min(run.First, middle) - 1
+		case index >= run.Indexes.Next:
+			low = max(run.Next, middle+1)
 		default:
-			_, _, err := l.read(max(before.Number+1, low), nil)
-			if err != nil {
-				return 0, err
-			}
+			return block.Number, err
 		}
 	}
 	return low, nil
 }
 
-// nearest returns the first header that is not damaged, from a block on in steps of
-// +1 or -1 up to the block end. It is zero if there is none.
-func (l *Log) nearest(number uint64, step int64, end uint64) (stream.Header, error) {
-	for ; ; number += uint64(step) {
-		if b, _, err := l.read(number, nil); !errors.Is(err, ErrDamaged) {
-			return b.Header, err
-		} else if number == end {
-			return stream.Header{}, nil
-		}
-	}
-}
-
-// Unreadable returns the indexes that a damaged block takes with it: its own, or, if
-// not even its header is left, all between the good headers around it. There may be none.
-func (l *Log) Unreadable(number uint64) (lost stream.Indexes, damaged bool) {
-	if _, err := l.ReadBlock(number); !errors.Is(err, ErrDamaged) {
-		return lost, false
-	}
-	first, last := l.currentMeta().first(), l.Last()
-	before, beforeErr := l.nearest(number, -1, first.Number)
-	after, afterErr := l.nearest(number, +1, last.Number)
-	if before.Number > 0 {
-		first = following(before)
-	}
-	if lost = (stream.Indexes{First: first.FirstIndex, Next: cmp.Or(after.FirstIndex, last.NextIndex())}); after.Number == number {
-		lost = stream.Indexes{First: after.FirstIndex, Next: after.NextIndex()}
-	}
-	return lost, beforeErr == nil && afterErr == nil
-}
-
-// Gap is a run of blocks that a log cannot give.
-type Gap struct {
-	stream.Indexes
-	// NextBlock is the first block after it that may be good.
-	NextBlock uint64
-}
-
-// GapAt returns the gap that a block lies in, whether that is damaged, trimmed or yet to come.
-func (l *Log) GapAt(number uint64) (gap Gap, lacks bool) {
-	switch _, err := l.ReadBlock(number); {
-	case errors.Is(err, ErrTrimmed):
-		first := l.currentMeta().first()
-		return Gap{stream.Indexes{Next: first.FirstIndex}, first.Number}, true
-	case errors.Is(err, ErrNotYet):
-		return Gap{stream.Indexes{First: l.Last().NextIndex(), Next: math.MaxUint64}, math.MaxUint64}, true
-	}
-	lost, damaged := l.Unreadable(number)
-	if !damaged {
-		return Gap{}, false
-	}
-	after, err := l.nearest(number, +1, l.Last().Number)
-	return Gap{lost, max(cmp.Or(after.Number, l.Last().Number+1), number+1)}, err == nil
-}
-
-// Within returns the part of a gap that lies in another too.
-func (g Gap) Within(o Gap) Gap {
-	return Gap{stream.Indexes{First: max(g.First, o.First), Next: min(g.Next, o.Next)}, min(g.NextBlock, o.NextBlock)}
-}
-
 // place is where to look for a block.
 type place struct {
 	segment segment
-	next    segment // Zero for the last segment,
+	next    segment // Zero for a fill, and for the last segment,
 	index   []span  // whose index is this.
 }
 
@@ -176,9 +110,12 @@ func (l *Log) locate(number uint64) (place, error) {
 	if number > l.end.Number {
 		return place{}, fmt.Errorf("block %d is %w", number, ErrNotYet)
 	}
+	if len(l.segments) == 0 {
+		return place{}, nil
+	}
 	switch i := sort.Search(len(l.segments), func(i int) bool { return l.segments[i].firstBlock > number }); i {
 	case 0:
-		return place{}, nil // Its segment is lost, and opening this one fails.
+		return place{next: l.segments[0]}, nil // Its segment is lost, and opening this one fails.
 	case len(l.segments):
 		return place{segment: l.segments[i-1], index: l.index}, nil
 	default:
@@ -191,10 +128,20 @@ func (l *Log) read(number uint64, buffer *[]byte) (_ stream.Block, bodyBytes int
 	if number > l.Last().Number {
 		return stream.Block{}, 0, fmt.Errorf("block %d is %w", number, ErrNotYet)
 	}
-	return l.readStored(number, buffer)
+	block, bodyBytes, err := l.readStored(number, buffer)
+	if damage, ok := errors.AsType[*DamageError](err); ok {
+		hole, holeErr := l.noteHole(number)
+		if holeErr != nil {
+			return stream.Block{}, 0, holeErr
+		}
+		damage.Hole = hole
+	} else if err == nil && buffer != nil {
+		l.closeHole(block.Header, block.Header) // A file may have been put back.
+	}
+	return block, bodyBytes, err
 }
 
-// readStored is read, also for a block that is kept.
+// readStored is read, also for a block that is kept. It notes no hole.
 func (l *Log) readStored(number uint64, buffer *[]byte) (_ stream.Block, bodyBytes int, _ error) {
 	p, err := l.locate(number)
 	if err != nil {
@@ -204,9 +151,9 @@ func (l *Log) readStored(number uint64, buffer *[]byte) (_ stream.Block, bodyByt
 	if err == nil || !isDamage(err) {
 		return block, bodyBytes, l.explain(err)
 	}
-	// What is left of the block may show that the patch is of another history.
-	if patch, patchErr := l.readPatch(number); patchErr == nil && (block.Number != number || block.Header == patch.Header) {
-		return patch, len(patch.Body), nil
+	block, bodyBytes, fillErr := l.readFilled(number, block.Header, buffer)
+	if !isDamage(fillErr) {
+		return block, bodyBytes, l.explain(fillErr)
 	}
 	if _, err := l.locate(number); err != nil {
 		return stream.Block{}, 0, err // It was trimmed meanwhile.
@@ -220,26 +167,35 @@ func isDamage(err error) bool {
 	return slices.ContainsFunc(causes, func(cause error) bool { return errors.Is(err, cause) })
 }
 
-func (l *Log) readAt(p place, number uint64, buffer *[]byte) (_ stream.Block, bodyBytes int, _ error) {
+func (l *Log) readAt(p place, number uint64, buffer *[]byte) (block stream.Block, bodyBytes int, _ error) {
+	err := l.withIndex(p, func(r *reader, index []span) (err error) {
+		i := number - p.segment.firstBlock
+		if i >= uint64(len(index)) {
+			return errBadFrame
+		}
+		block, bodyBytes, err = readBlock(r.file, index[i], buffer)
+		if err == nil && block.Number != number {
+			err = errChecksum
+		}
+		return err
+	})
+	return block, bodyBytes, err
+}
+
+// withIndex calls use with the open file at a place, and its index.
+func (l *Log) withIndex(p place, use func(*reader, []span) error) error {
 	r, err := l.readers.acquire(l.folder, p.segment)
 	if err != nil {
-		return stream.Block{}, 0, err
+		return err
 	}
 	defer l.readers.release(r)
-	if p.next.number > 0 {
-		if p.index, err = r.loadIndex(l.folder, p.next); err != nil {
-			return stream.Block{}, 0, err
-		}
+	if p.next.number > 0 || p.segment.nextBlock > 0 {
+		p.index, err = r.loadIndex(l.folder, p.next)
 	}
-	i := number - p.segment.firstBlock
-	if i >= uint64(len(p.index)) {
-		return stream.Block{}, 0, errBadFrame
+	if err != nil {
+		return err
 	}
-	block, bodyBytes, err := readBlock(r.file, p.index[i], buffer)
-	if err == nil && block.Number != number {
-		err = errChecksum
-	}
-	return block, bodyBytes, err
+	return use(r, p.index)
 }
 
 // readBlock reads the block whose entry lies at a span. It uses the buffer as Log.read does.
@@ -269,8 +225,6 @@ func readBlock(file vfs.File, at span, buffer *[]byte) (_ stream.Block, bodyByte
 type openingFrame struct {
 	opening
 	previousIndex []span
-	checkpoint    stream.Header
-	table         []byte
 }
 
 func (f folder) readOpening(s segment) (o openingFrame, err error) {
@@ -283,9 +237,6 @@ func (f folder) readOpening(s segment) (o openingFrame, err error) {
 		err = frames.next(func(it item) error {
 			if it.kind == kindOpening {
 				o.opening, o.previousIndex = readOpening(it.fields), readSpans(codec.NewReader(it.data))
-			}
-			if it.kind == kindCheckpoint {
-				o.checkpoint, o.table = stream.ReadHeader(it.fields), cloneOrNil(it.data)
 			}
 			return it.fields.Err()
 		})
@@ -316,23 +267,25 @@ func gather(file vfs.File, spans []span, data []byte) ([]byte, error) {
 }
 
 // loadIndex takes the index from the next segment's opening. If that is damaged
-// or speaks of another segment, it searches this one.
+// or speaks of another segment, it searches this one, as it does a fill.
 func (r *reader) loadIndex(f folder, next segment) ([]span, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.index != nil {
 		return r.index, nil
 	}
-	o, err := f.readOpening(next)
-	if err == nil && o.previous.segment == r.segment.number && len(o.previousIndex) > 0 {
-		r.index = o.previousIndex
-		return r.index, nil
+	if next.number > 0 {
+		o, err := f.readOpening(next)
+		if err == nil && o.previous.segment == r.segment.number && len(o.previousIndex) > 0 {
+			r.index = o.previousIndex
+			return r.index, nil
+		}
 	}
 	found, err := search(r.file, position{})
 	if err != nil {
 		return nil, err
 	}
-	r.index = found.index(r.segment.firstBlock, min(next.firstBlock-1, found.lastSeen))
+	r.index = found.index(r.segment.firstBlock, min(max(next.firstBlock, r.segment.nextBlock)-1, found.lastSeen))
 	return r.index, nil
 }
 
@@ -344,7 +297,7 @@ type readerCache struct {
 }
 
 func (c *readerCache) acquire(f folder, s segment) (*reader, error) {
-	if r, err := c.use(s.number, nil); r != nil || err != nil {
+	if r, err := c.use(s, nil); r != nil || err != nil {
 		return r, err
 	}
 	file, err := f.fs.Open(f.path(s.name()))
@@ -352,21 +305,21 @@ func (c *readerCache) acquire(f folder, s segment) (*reader, error) {
 		return nil, err
 	}
 	fresh := &reader{segment: s, file: file, users: 1}
-	r, err := c.use(s.number, fresh)
+	r, err := c.use(s, fresh)
 	c.release(fresh)
 	c.drop(func(i int, _ *reader) bool { return i < len(c.readers)-maxReaders })
 	return r, err
 }
 
 // use returns the cached reader of a segment, which becomes fresh if there is none.
-func (c *readerCache) use(number uint64, fresh *reader) (*reader, error) {
+func (c *readerCache) use(s segment, fresh *reader) (*reader, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.closed {
 		return nil, errClosed
 	}
 	r := fresh
-	if i := slices.IndexFunc(c.readers, func(r *reader) bool { return r.segment.number == number }); i >= 0 {
+	if i := slices.IndexFunc(c.readers, func(r *reader) bool { return r.segment.sameFile(s) }); i >= 0 {
 		r = c.readers[i]
 		c.readers = slices.Delete(c.readers, i, i+1)
 	} else if fresh != nil {
@@ -405,6 +358,11 @@ func (c *readerCache) drop(unwanted func(i int, r *reader) bool) {
 	for _, r := range dropped {
 		c.release(r)
 	}
+}
+
+// forget has the next read of a segment open its file again.
+func (c *readerCache) forget(s segment) {
+	c.drop(func(_ int, r *reader) bool { return r.segment.sameFile(s) })
 }
 
 func (c *readerCache) close() {

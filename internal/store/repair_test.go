@@ -17,9 +17,9 @@ func (r *rig) files(suffix string) []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(r.fs.Snapshot("/data"))), func(name string) bool { return !strings.HasSuffix(name, suffix) })
 }
 
-// useOneSegment has the log go on in a segment that never fills, and its starts look at all blocks.
+// useOneSegment has the log go on in a segment that never fills.
 func (r *rig) useOneSegment() {
-	r.config.SegmentBytes, r.config.RecentBytes = 1<<20, 0
+	r.config.SegmentBytes = 1 << 20
 	r.restart()
 }
 
@@ -32,7 +32,7 @@ func (r *rig) repairAll() (repaired int) {
 	r.t.Helper()
 	damaged := r.checkBlocks()
 	for _, n := range damaged {
-		r.must(r.log.Repair(r.blocks[n]))
+		r.must(r.log.Fill(r.blocks[n]))
 	}
 	return len(damaged)
 }
@@ -111,7 +111,7 @@ func TestPatchOfAnUndoneBlockIsNeverServed(t *testing.T) {
 			undone := r.appendBlock("undone command", 2)
 			r.spoilBlock("undone command", inBody)
 			r.repairAll()
-			name := r.files(".patch")[0]
+			name := r.files(".fill")[0]
 			old[name] = r.fs.Snapshot("/data")[name]
 			r.fs.PowerCut()
 			if r.fs.Replace("/data", old); way == "restore" {

@@ -36,11 +36,18 @@ func (l *Log) Passed(r Retention, now time.Time) (before uint64, err error) {
 	return before, err
 }
 
-// beyond returns the first index of the fewest of the newest segments that have so many bytes, or 0 if that takes all.
+// beyond returns the first index of the fewest of the newest segments that have so many bytes
+// with their checkpoints, or 0 if that takes all.
 func (l *Log) beyond(bytes int64) uint64 {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	earlier := l.checkpoints
 	for i := len(l.segments) - 1; i > 0; i-- {
+		var own []checkpointFile
+		earlier, own = splitCheckpoints(earlier, l.segments[i].firstBlock)
+		for _, c := range own {
+			bytes -= c.bytes
+		}
 		bytes -= l.segments[i].bytes
 		if bytes <= 0 {
 			return l.segments[i].firstIndex
@@ -78,13 +85,19 @@ func (l *Log) olderThan(cutoff time.Time) (before uint64, _ error) {
 		if older+step > last {
 			continue
 		}
-		block, err := l.nearest(older+step, +1, last) // A later block stands in for a damaged one.
+		block, _, err := l.read(older+step, nil)
+		if damage, ok := errors.AsType[*DamageError](err); ok { // The block after a hole stands in for it.
+			block, _, err = l.read(damage.Hole.Next, nil)
+		}
+		if errors.Is(err, ErrDamaged) || errors.Is(err, ErrNotYet) {
+			continue
+		}
 		if errors.Is(err, ErrTrimmed) {
 			return 0, nil // by a trim that came meanwhile
 		} else if err != nil {
 			return 0, err
 		}
-		made, known, err := l.timeOf(block)
+		made, known, err := l.timeOf(block.Header)
 		if err != nil {
 			return 0, err
 		}
@@ -108,11 +121,16 @@ func (l *Log) timeOf(block stream.Header) (_ time.Time, known bool, _ error) {
 	defer l.metaMu.Unlock()
 	// Only the last segment changes, and a long log has too many to list at each call.
 	if last := l.lastSegment().number; l.listedAt != last {
-		files, err := l.list()
+		entries, err := l.fs.List(l.dir)
 		if err != nil {
 			return time.Time{}, false, l.explain(err)
 		}
-		l.modified, l.listedAt = files.modified, last
+		l.modified, l.listedAt = map[uint64]time.Time{}, last
+		for _, e := range entries {
+			if s, ok := parseSegment(e.Name); ok {
+				l.modified[s.number] = e.Modified
+			}
+		}
 	}
 	modified, known := l.modified[p.segment.number]
 	return modified, known, nil

@@ -64,7 +64,7 @@ func TestLargeClientTableStaysWithinTheRetention(t *testing.T) {
 	for i := range 1000 {
 		last := r.appendBlock(strings.Repeat("x", 5*mb), 0).Header
 		if i%40 == 39 {
-			r.must(r.log.Append([]record.Record{record.Checkpoint{Header: r.blocks[last.Number-encodingBlocks].Header, Table: func() []byte { return table }}}))
+			r.must(r.log.AddCheckpoint(record.Checkpoint{Header: r.blocks[last.Number-encodingBlocks].Header, Table: func() []byte { return table }}))
 		}
 		r.retain(store.Retention{Bytes: 100 * mb}, time.Time{})
 		used, _, err := r.log.Space()

@@ -1,14 +1,14 @@
 package store
 
-// A start never gives up a good block. But agreement cannot go on from a block that it cannot replay its way to,
-// nor from one after a hole that no other core may be able to fill. So a start rewinds: Last goes back before
-// the hole, and the log is no longer whole. The later blocks stay where they are, and are kept.
+// A start never gives up a good block. But it cannot replay across a hole after the newest checkpoint, and no
+// other core may have cut that block yet. So it rewinds: Last goes back before the hole, and the log is
+// no longer whole. The later blocks stay where they are, and are kept.
 //
 //	                    Last                    end
 //	... | checkpoint | good | hole | kept | kept |
 //
 // Nobody is served a kept block, since the other cores may cut it anew in another branch. Agreement appends
-// the blocks after Last again, as it learns them. One that fills a hole becomes a patch, and one that the log
+// the blocks after Last again, as it learns them. One for a hole goes into a fill, and one that the log
 // has only moves Last on. Kept blocks go only for a block of another history, as entries do in Raft, or in a trim.
 // A backup or a restore takes them all.
 
@@ -21,44 +21,31 @@ import (
 	"tidewater.example/tidewater/internal/stream"
 )
 
-// kept is how far a log had come before it was rewound.
-type kept struct {
-	end        stream.Header
-	checkpoint record.Rebase
+// replacesKept reports whether a block shows that its history does not go on with the kept ones.
+func (w *writer) replacesKept(h stream.Header) bool {
+	return h.Contradicts(w.kept) || h.Restores > w.kept.Restores
 }
 
-// replacedBy reports whether a block shows that its history does not go on with the kept ones.
-func (k kept) replacedBy(h stream.Header) bool {
-	return h.Contradicts(k.end) || h.Restores > k.end.Restores
-}
-
-func (w *writer) rewound() bool { return w.kept.end.Number > w.last.Number }
+func (w *writer) rewound() bool { return w.kept.Number > w.last.Number }
 
 // end returns the last block in the segments.
 func (w *writer) end() stream.Header {
 	if w.rewound() {
-		return w.kept.end
+		return w.kept
 	}
 	return w.last
 }
 
 // moveTo makes any block the last, and keeps those after it.
 func (w *writer) moveTo(h stream.Header) {
-	if !w.rewound() {
-		w.kept = kept{end: w.last, checkpoint: w.checkpoint}
-	}
+	w.kept = w.end()
 	w.advance(h)
 }
 
-// unwind goes to the end of the kept blocks. It is for work on a log from which no core runs.
-func (w *writer) unwind() {
-	if !w.rewound() {
-		return
-	}
-	if w.kept.checkpoint.Header.Number > w.checkpoint.Header.Number {
-		w.checkpoint = w.kept.checkpoint
-	}
-	w.advance(w.kept.end)
+// moveTo is the writer's, for a log that has not begun.
+func (l *Log) moveTo(h stream.Header) {
+	l.w.moveTo(h)
+	l.last, l.end = h, l.w.end()
 }
 
 // End returns the header of the last block in the log, which is after Last while some are kept.
@@ -68,40 +55,19 @@ func (l *Log) End() stream.Header {
 	return l.end
 }
 
-// rewind goes back before the first hole among the blocks that a start depends on.
+// rewind goes back to the last block that a checkpoint leads to, or to block 0.
 func (l *Log) rewind() error {
-	checkpoint, err := l.checkpointBeforeRecentDamage()
-	if err != nil {
-		return err
+	var good stream.Header
+	err := l.loadCheckpoint()
+	if err == nil {
+		good, err = l.lastReplayable(l.checkpoint.Header)
 	}
-	good, err := l.lastReplayable(checkpoint.Header)
 	if !errors.Is(err, ErrDamaged) {
 		return err
 	}
 	l.damage = cmp.Or(l.damage, err)
-	l.w.moveTo(good)
-	l.w.checkpoint, l.last = checkpoint, good
+	l.moveTo(good)
 	return nil
-}
-
-// checkpointBeforeRecentDamage reads back from the latest checkpoint, through the blocks that this core may be the
-// only one to have cut. No peer could repair those, so at damage it goes on from an earlier checkpoint.
-func (l *Log) checkpointBeforeRecentDamage() (record.Rebase, error) {
-	checkpoint, left := l.w.checkpoint, l.recentBytes
-	var buffer []byte
-	for n := checkpoint.Header.Number; n > max(l.meta.base.Header.Number, l.meta.common) && left > 0; n-- {
-		block, _, err := l.read(n, &buffer)
-		left -= max(int64(len(block.Body)), leastBlockBytes)
-		if errors.Is(err, ErrDamaged) {
-			// It looks as far before the earlier checkpoint, as the next start will.
-			checkpoint, err = l.checkpointBefore(n)
-			n, left = checkpoint.Header.Number+1, l.recentBytes
-		}
-		if err != nil {
-			return checkpoint, err
-		}
-	}
-	return checkpoint, nil
 }
 
 // lastReplayable reads on from a checkpoint, up to Last or to the block before one that it fails to read.
@@ -109,7 +75,7 @@ func (l *Log) lastReplayable(checkpoint stream.Header) (stream.Header, error) {
 	good := checkpoint
 	var buffer []byte
 	for good.Number < l.last.Number {
-		block, _, err := l.read(good.Number+1, &buffer)
+		block, _, err := l.readStored(good.Number+1, &buffer)
 		if err != nil {
 			return good, err
 		}
@@ -127,19 +93,19 @@ func (l *Log) confirm(b record.Block) error {
 	}
 	block := stream.Block{Header: b.Header, Body: bytes.Join(parts, nil)}
 	stored, _, err := l.readStored(block.Number, new([]byte))
-	hole := errors.Is(err, ErrDamaged)
+	good, hole := err == nil, errors.Is(err, ErrDamaged)
 	if hole {
 		stored, _, err = l.readStored(block.Number, nil)
 	}
-	if err != nil && !errors.Is(err, ErrDamaged) {
+	if err != nil && !errors.Is(err, ErrDamaged) && !errors.Is(err, ErrTrimmed) {
 		return err
 	}
-	if block.Number == w.kept.end.Number {
-		stored.Header = w.kept.end
+	if block.Number == w.kept.Number {
+		stored.Header = w.kept
 	}
-	replaces := w.kept.replacedBy(block.Header) ||
+	replaces := w.replacesKept(block.Header) ||
 		(stored.Number > 0 && stored.Header != block.Header) ||
-		(!hole && !bytes.Equal(stored.Body, block.Body))
+		(good && !bytes.Equal(stored.Body, block.Body))
 	if replaces {
 		if err := l.dropKept(); err != nil {
 			return err
@@ -147,11 +113,7 @@ func (l *Log) confirm(b record.Block) error {
 		return w.addBlock(b)
 	}
 	if hole {
-		l.metaMu.Lock()
-		defer l.metaMu.Unlock()
-		if err := l.writePatch(block); err != nil {
-			return err
-		}
+		w.filling = append(w.filling, block)
 	}
 	w.frame.add(kindPlace, block.Append(nil))
 	w.moveTo(block.Header)
@@ -163,9 +125,9 @@ func (l *Log) dropKept() error {
 	if err := l.flush(); err != nil {
 		return err
 	}
-	if err := l.dropPatchesAfter(l.w.last.Number); err != nil {
+	l.w.kept = stream.Header{}
+	if err := l.dropPastEnd(); err != nil {
 		return err
 	}
-	l.w.kept = kept{}
-	return l.roll(false)
+	return l.roll()
 }

@@ -63,7 +63,7 @@ func (f tracedFile) ReadAt(b []byte, at int64) (int, error) {
 // their entries or bodies has changed. It leaves out those that nothing tells from a torn write or a command's bytes.
 func (r *rig) harmAnyhow(reads *[]extent) (good []uint64) {
 	places := map[uint64][]extent{}
-	for n := r.log.Base().Gone() + 1; n <= r.log.Last().Number; n++ {
+	for n := r.log.First().Number; n <= r.log.Last().Number; n++ {
 		for range 2 { // The first may read an index too.
 			*reads = nil
 			_, err := r.log.ReadBlock(n)
@@ -125,7 +125,7 @@ func (r *rig) checkReadable(numbers []uint64) {
 func TestAStartGivesUpNoGoodBlock(t *testing.T) {
 	eachSeed(t, 1500, func(r *rig) {
 		reads := new([]extent)
-		r.config.FS, r.config.RecentBytes = tracedFS{r.fs, reads}, r.rng.Int64N(2)
+		r.config.FS = tracedFS{r.fs, reads}
 		r.config.SegmentBytes = 1 << (10 + r.rng.IntN(5))
 		for range 1 + r.rng.IntN(3) {
 			r.restart()
@@ -156,7 +156,7 @@ func TestAStartGivesUpNoGoodBlock(t *testing.T) {
 
 		// No peer has the rest, and one sends a checkpoint.
 		if r.open().Last != end {
-			r.must(r.log.Append([]record.Record{record.Leap{Header: end}}))
+			r.must(r.log.Append([]record.Record{record.Rebase{Header: end, Oldest: r.log.First()}}))
 		}
 		r.checkReadable(good)
 		r.repairAll()
@@ -171,13 +171,15 @@ func pick[T any](r *rig, from ...T) T { return from[r.rng.IntN(len(from))] }
 
 // rewound returns a log whose start has met a hole, and the header before that hole.
 func rewound(r *rig) (good stream.Header) {
-	r.config.SegmentBytes, r.config.RecentBytes = 1<<(10+r.rng.IntN(5)), 0
+	r.config.SegmentBytes = 1 << (10 + r.rng.IntN(5))
 	r.restart()
 	r.fill(10)
 	good = r.appendBlock("good", 0).Header
 	r.appendBlock("the hole", 0)
 	r.appendBlock("kept", 0)
+	r.fewCheckpoints = true
 	r.fill(20)
+	r.fewCheckpoints = false
 	r.spoilBlock("the hole", 0)
 	r.fs.Kill()
 	if state := r.open(); state.Last != good || state.Checkpoint.Number > good.Number || state.Voter.Whole {
@@ -203,8 +205,8 @@ func TestALogThatIsRewoundKeepsItsVotesAndStoresOnlyTheHoleAgain(t *testing.T) {
 			}
 			r.checkIntact()
 		}
-		if patches := r.files(".patch"); len(patches) != 1 {
-			r.t.Fatalf("one block was damaged, and the patches are %v", patches)
+		if fills := r.files(".fill"); len(fills) != 1 {
+			r.t.Fatalf("one block was damaged, and the fills are %v", fills)
 		}
 	})
 }
@@ -223,10 +225,10 @@ func TestKeptBlocksGiveWayToAnotherHistory(t *testing.T) {
 			other.Format, other.Restores = stream.Format5, 1
 		}
 		r.blocks[other.Number] = stream.Block{Header: other, Body: []byte("of another history")}
-		next := pick[record.Record](r, record.Block{Header: other, Body: r.blocks[other.Number].Body}, record.Leap{Header: other})
+		next := pick[record.Record](r, record.Block{Header: other, Body: r.blocks[other.Number].Body}, record.Rebase{Header: other, Oldest: r.log.First()})
 		r.must(r.log.Append([]record.Record{next}))
 		r.repairAll()
-		if r.fs.PowerCut(); len(r.files(".patch")) == 0 { // Its only copy is in the last segment.
+		if r.fs.PowerCut(); len(r.files(".fill")) == 0 { // Its only copy is in the last segment.
 			r.fs.Spoil("/data/"+slices.Max(r.files(".log")), 30)
 			r.open()
 			r.fs.Kill()
@@ -319,7 +321,6 @@ func TestAScrubMeetsTheDamageThatAStartWould(t *testing.T) {
 			r.log.Uncache(n + 1)
 		}
 		r.repairAll()
-		r.config.RecentBytes = 0
 		if !r.restart().Sure {
 			r.t.Fatalf("a start found %v", r.log.Damage())
 		}

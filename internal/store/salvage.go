@@ -46,7 +46,7 @@ func (l *Log) salvage(s segment, file vfs.File, from, marked position, stored ui
 	}
 	if last != before {
 		w.index = append(w.index, found.index(before.Number+1, last.Number)...)
-		w.kept = kept{}
+		w.kept = stream.Header{}
 		w.advance(last)
 	}
 	if marked.segment != s.number || marked.salt != from.salt || marked.end <= found.lastFrameAt {
@@ -57,7 +57,7 @@ func (l *Log) salvage(s segment, file vfs.File, from, marked position, stored ui
 	return true, w.replaySalvaged(found)
 }
 
-// noteUnproven keeps the good blocks of a salvaged segment's last frame, which Begin stores again as patches. No later
+// noteUnproven keeps the good blocks of a salvaged segment's last frame, which Begin stores again in a fill. No later
 // frame proves that its sync succeeded, so a power cut could take them after the core has begun to vote.
 func (l *Log) noteUnproven(file vfs.File, found findings, first, last uint64) error {
 	for n := first; n <= last; n++ {
@@ -76,7 +76,7 @@ func (l *Log) noteUnproven(file vfs.File, found findings, first, last uint64) er
 }
 
 // lastFound returns the last block that a damaged segment is known to have had after another.
-func (f folder) lastFound(found findings, before stream.Header, stored uint64) stream.Header {
+func (l *Log) lastFound(found findings, before stream.Header, stored uint64) stream.Header {
 	last := before
 	if found.lastSure > before.Number {
 		last = found.sure[found.lastSure].header
@@ -84,8 +84,8 @@ func (f folder) lastFound(found findings, before stream.Header, stored uint64) s
 	for n := last.Number + 1; n <= min(stored, max(found.lastSeen, last.Number+1)); n++ {
 		next := found.entry(n).header
 		if next.Number == 0 && n == last.Number+1 { // Earlier formats left repaired blocks in the last segment.
-			if patch, err := f.readPatch(n); err == nil && patch.FirstIndex == last.NextIndex() {
-				next = patch.Header
+			if filled, _, err := l.readFilled(n, next, nil); err == nil && filled.FirstIndex == last.NextIndex() {
+				next = filled.Header
 			}
 		}
 		if next.Number > 0 && next.FirstIndex >= last.NextIndex() && !next.Contradicts(last) {

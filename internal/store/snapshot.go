@@ -201,7 +201,7 @@ func (l *Log) findSnapshots() error {
 
 // snapshots returns those that count in a log that was loaded, and its facts.
 func (l *Log) snapshots() ([]facts.Snapshot, facts.State, error) {
-	state := l.w.state(false)
+	state := l.state(false)
 	state.Last = l.ending.last()
 	docket, err := sequencer.ReadDocket(state, l.readToEnding)
 	all := docket.State.Snapshots()
@@ -261,7 +261,7 @@ func (l *Log) copyWithSnapshots(from folder, foreign []stream.Snapshot, current 
 		if l.legacy, err = from.readCommit(before.logID); err != nil {
 			return err
 		}
-		if err := l.copyFrom(from); err != nil {
+		if err := cmp.Or(l.copySideFiles(from), l.copyFrom(from), l.copySideFiles(from)); err != nil {
 			return err
 		}
 		l.meta.content.current = l.meta.content.current || current
@@ -285,6 +285,19 @@ func (l *Log) copyWithSnapshots(from folder, foreign []stream.Snapshot, current 
 		}
 		lastMissing = missing
 	}
+}
+
+// copySideFiles copies the fills and the checkpoints that it has not copied yet.
+func (l *Log) copySideFiles(from folder) error {
+	entries, err := from.fs.List(from.dir)
+	for _, e := range entries {
+		_, isFill := parseFill(e.Name)
+		_, isCheckpoint := parseCheckpoint(e.Name)
+		if _, done := l.copied[e.Name]; (isFill || isCheckpoint) && !done && err == nil {
+			err = ignoreMissing(l.copyAround(from, e.Name))
+		}
+	}
+	return err
 }
 
 // isFetching watches the folder for a while, and reports whether a snapshot is being written to it.

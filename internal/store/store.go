@@ -6,10 +6,18 @@
 // all that is still in force, and is never written again once its writer has
 // ended. So a restart needs only the last segment, and trimming removes files.
 //
-// Damage is a hole, which a peer fills. It costs no good block: salvage.go finds those around it,
-// and rewind.go keeps those that a start cannot use yet.
+//	First          Oldest           newest checkpoint         Last
+//	| for refills  | ... | hole | ... | replayed by a start      |
 //
-// Why nothing is forgotten unnoticed:
+// Why no block is lost that the disk or a peer still has:
+//   - Each block from First to Last is in a segment or a fill, or in a hole, which the core tells its peers.
+//     Damage costs only the blocks that it touches: salvage.go finds those around it.
+//   - A checkpoint is stored only after a quorum has stored its block. So a start reads no block before the newest
+//     one: a peer can fill a hole there. At a hole after it the start rewinds, and keeps the later blocks.
+//   - No file is changed once it is complete. Blocks go only in a trim, or for a block of another history.
+//   - No trim takes a block after the newest checkpoint.
+//
+// Why no vote is forgotten unnoticed:
 //   - Append returns only after the mark has the frame's end. If the mark is
 //     there and the log reaches it, whatever is unreadable beyond it was never
 //     reported as stored. Only then is the core told that it can be sure.
@@ -37,15 +45,8 @@ import (
 	"tidewater.example/tidewater/internal/vfs"
 )
 
-const (
-	// DefaultSegmentBytes is about the size of a segment.
-	DefaultSegmentBytes = 128 << 20
-	// DefaultRecentBytes is how far before the checkpoint Open looks for damage,
-	// with a block counted as leastBlockBytes or more. It is farther than cores
-	// vote ahead of their blocks, so a majority has any block before that.
-	DefaultRecentBytes = 128 << 20
-	leastBlockBytes    = 4 << 10
-)
+// DefaultSegmentBytes is about the size of a segment.
+const DefaultSegmentBytes = 128 << 20
 
 var (
 	// ErrTrimmed is the cause of a failure to read what was trimmed.
@@ -73,9 +74,10 @@ var (
 	errClosed = errors.New("the log is closed")
 )
 
-// DamageError names a block that needs Repair. It matches ErrDamaged.
+// DamageError names a block that cannot be read, and the hole around it. It matches ErrDamaged.
 type DamageError struct {
 	Block uint64
+	Hole  record.Hole
 	Cause error
 }
 
@@ -109,8 +111,8 @@ type Config struct {
 	// MarkDir is DefaultMarkDir() if empty. It must not be restored with Dir.
 	MarkDir  string
 	Identity Identity
-	// SegmentBytes and RecentBytes are the defaults if zero. Tests make them small.
-	SegmentBytes, RecentBytes int64
+	// SegmentBytes is the default if zero. Tests make it small.
+	SegmentBytes int64
 }
 
 func (c Config) fs() vfs.FS {
@@ -126,7 +128,6 @@ type Log struct {
 	lock         io.Closer
 	names        *strictFS // The folder's file system.
 	segmentBytes int64
-	recentBytes  int64 // Zero for offline work, which does not rewind.
 	damage       error
 	doubt        error             // Says why the end may be torn or damaged. A core asks its peers, and offline work the operator.
 	ending       ending            // Only for offline work.
@@ -141,10 +142,11 @@ type Log struct {
 	failed      error
 	nextSegment uint64
 
-	// metaMu is held while the meta file or a patch is written and while files
-	// are removed. It comes before mu, which is never held across I/O. It also
-	// guards the segments' times, as they were when listedAt was the last.
-	metaMu   sync.Mutex
+	// metaMu is held while the meta file, a fill or a checkpoint is written and while files
+	// are removed. It comes before mu, which is never held across I/O. It guards the fields below.
+	metaMu     sync.Mutex
+	checkpoint record.Rebase // The newest.
+	// modified has the segments' times, as they were when listedAt was the last.
 	modified map[uint64]time.Time
 	listedAt uint64
 	// seenAt is when Retain first saw the segment seen, or last saw it without commands.
@@ -159,14 +161,14 @@ type Log struct {
 	aside    asideLogs      // As of the last sweep.
 	last     stream.Header  // Of the last block that is synced.
 	end      stream.Header  // Of the last that is kept: see rewind.go.
+	// These are replaced and never changed. The checkpoints are by rising block.
+	fills       []segment
+	checkpoints []checkpointFile
+	holes       record.Holes
 
-	holed   atomic.Uint64    // The last segment that was found cut short before a write, until CheckFiles has seen it.
-	shrunk  map[uint64]int64 // The sizes of the segments that CheckFiles has reported.
-	missing []run            // The blocks that CheckFiles has missed, and Missing has not found again.
-	checked bool             // CheckFiles has run.
-	patched patchSet
-	mark    mark
-	readers readerCache
+	cutShort atomic.Uint64 // The last segment that was found so before a write, until CheckFiles has seen it.
+	mark     mark
+	readers  readerCache
 }
 
 // folder is a data folder on a file system.
@@ -209,9 +211,8 @@ func (l *Log) Last() stream.Header {
 // have, which need not exist yet.
 func (l *Log) Oldest() stream.Header { return l.currentMeta().oldest }
 
-// Base returns the oldest checkpoint. Every block after its Gone can be read, even
-// below Oldest. It is zero if no block was ever removed.
-func (l *Log) Base() record.Rebase { return l.currentMeta().fullBase() }
+// First is like Oldest, for the first block that the log keeps. As a rule it follows the checkpoint before Oldest.
+func (l *Log) First() stream.Header { return l.currentMeta().first }
 
 // Epoch returns the epoch, which is zero until it is founded.
 func (l *Log) Epoch() stream.Epoch { return l.currentMeta().epoch() }
@@ -242,7 +243,20 @@ func (l *Log) Space() (used, free int64, err error) {
 	for _, s := range l.segments {
 		used += s.bytes
 	}
+	for _, fill := range l.fills {
+		used += fill.bytes
+	}
+	for _, c := range l.checkpoints {
+		used += c.bytes
+	}
 	return used, free, l.explain(err)
+}
+
+// assert panics unless an invariant holds.
+func assert(holds bool, invariant string) {
+	if !holds {
+		panic("store: it must hold that " + invariant)
+	}
 }
 
 // Close releases the folder. The mark stays, so the next Open can be sure.

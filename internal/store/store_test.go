@@ -113,7 +113,7 @@ func TestRetention(t *testing.T) {
 		t.Fatalf("%d of %d bytes are left, want an eighth", used, all)
 	}
 	r.checkIntact()
-	_, err := r.log.ReadBlock(r.log.Base().Header.Number)
+	_, err := r.log.ReadBlock(r.log.First().Number - 1)
 	wantError(t, err, store.ErrTrimmed)
 	_, err = r.log.FindBlock(r.log.Last().NextIndex())
 	wantError(t, err, store.ErrNotYet)
@@ -176,7 +176,7 @@ func TestReadersAndBackupsBesideTheWriter(t *testing.T) {
 		})
 	}
 	repeat(func() error { _, err := r.log.ReadBlock(r.log.Last().Number); return err })
-	repeat(func() error { _, err := r.log.ReadBlock(r.log.Base().Header.Number + 1); return err })
+	repeat(func() error { _, err := r.log.ReadBlock(r.log.First().Number); return err })
 	repeat(func() error { return r.log.Trim(r.log.Last().FirstIndex / 2) })
 	repeat(func() error {
 		before := r.log.Last()

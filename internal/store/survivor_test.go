@@ -26,7 +26,7 @@ func (r *rig) restoreDamaged() (store.Report, record.State) {
 	wantError(r.t, err, store.ErrDamaged)
 	_, err = store.BackupIf(r.config.FS, "/data", "/backup", anyhow)
 	r.must(err)
-	r.config.Dir, r.config.RecentBytes = "/restored", 0
+	r.config.Dir = "/restored"
 	_, err = store.Restore(r.fs, "/backup", r.config.Dir, identity)
 	wantError(r.t, err, store.ErrDamaged)
 	report, err := store.RestoreOf(r.fs, identity.Cluster, "/backup", r.config.Dir, identity, consent)

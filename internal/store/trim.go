@@ -4,22 +4,27 @@ import (
 	"errors"
 	"slices"
 
-	"tidewater.example/tidewater/internal/record"
 	"tidewater.example/tidewater/internal/stream"
 )
 
-// Trim gives up the blocks that end before an index, or all if it is past the
-// end. Their space is freed by whole segments, up to the last checkpoint among them.
-// It also sheds any damage that it has passed.
+// mostHeldSegments is how much a base may keep from being freed. Checkpoints are closer, except before an upgrade.
+const mostHeldSegments = 4
+
+// Trim gives up the blocks that end before an index, or all if it is past the end. Their space is freed by whole
+// segments, up to First. An operator may trim to be rid of damage, so it looks for that between First and Oldest.
 func (l *Log) Trim(beforeIndex uint64) error {
 	if err := l.Expire(beforeIndex); err != nil {
 		return err
 	}
-	return l.ShedDamage()
+	l.probe(0, l.Oldest().Number)
+	return l.Expire(0)
 }
 
-// Expire is Trim without the search for damage, which reads up to two segments.
+// Expire is Trim without the search for damage, which reads up to a few segments.
 func (l *Log) Expire(beforeIndex uint64) error {
+	if err := l.leaveHoles(); err != nil { // A trim forgets them.
+		return err
+	}
 	l.metaMu.Lock()
 	defer l.metaMu.Unlock()
 	oldest, err := l.OldestAfterTrim(beforeIndex)
@@ -51,24 +56,17 @@ func (l *Log) currentSegments() []segment {
 	return slices.Clone(l.segments)
 }
 
-// trim raises Oldest, and Base as far as it can follow. The caller holds metaMu.
+// trim raises Oldest, and First as far as it can follow. The caller holds metaMu.
 func (l *Log) trim(oldest stream.Header) error {
-	m := l.currentMeta()
-	if oldest.Number <= m.oldest.Number {
+	m, first := l.currentMeta(), l.firstFor(oldest)
+	if oldest == m.oldest && first == m.first {
 		return nil
 	}
-	var err error
-	if m.base, err = l.checkpointBefore(oldest.Number); err != nil {
-		return err
-	}
-	m.oldest = oldest
-	return l.giveUp(m)
-}
-
-// giveUp puts a higher Oldest or Base in force, and removes what neither needs. The caller holds metaMu.
-func (l *Log) giveUp(m meta) error {
+	assert(m.first.Number <= first.Number && first.Number <= oldest.Number, "First rises, and stays before Oldest")
+	assert(first == m.first || first.Number <= l.checkpoint.Header.Number+1, "no trim passes the newest checkpoint")
+	m.first, m.oldest = first, oldest
 	for _, s := range l.currentSegments() {
-		if s.firstBlock <= m.gone()+1 {
+		if s.firstBlock <= first.Number {
 			m.firstSegment = max(m.firstSegment, s.number)
 		}
 	}
@@ -78,27 +76,28 @@ func (l *Log) giveUp(m meta) error {
 	return l.sweep()
 }
 
-// checkpointBefore returns the latest checkpoint before a block that a segment
-// opens with, or else Base.
-func (l *Log) checkpointBefore(number uint64) (record.Rebase, error) {
-	base, segments := l.currentMeta().base, l.currentSegments()
-	for i, s := range slices.Backward(segments) {
-		// As a rule, a segment opens with a checkpoint from the one before it.
-		if i == 0 || segments[i-1].firstBlock >= number {
-			continue
-		}
-		o, err := l.readOpening(s)
-		if err != nil && !isDamage(err) {
-			return base, err
-		}
-		if err == nil && o.checkpoint.Number < number {
-			if o.checkpoint.Number > base.Header.Number {
-				base = record.Rebase{Header: o.checkpoint, Table: o.table}
-			}
-			break
+// firstFor returns the first block to keep. That follows the base, which is the last checkpoint before the oldest block,
+// so that a refill can replay from there. A later checkpoint takes over if the base is lost, far back, or before a hole.
+func (l *Log) firstFor(oldest stream.Header) stream.Header {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	before, later := splitCheckpoints(l.checkpoints, oldest.Number)
+	first, lost := l.meta.first, l.meta.gone() > 0
+	if len(before) > 0 {
+		base := before[len(before)-1]
+		first, lost = stream.Header{Number: base.block + 1, FirstIndex: base.nextIndex}, false
+	}
+	var heldBytes int64
+	for i := 1; i < len(l.segments) && l.segments[i].firstBlock <= oldest.Number; i++ {
+		if l.segments[i].firstBlock > first.Number {
+			heldBytes += l.segments[i-1].bytes
 		}
 	}
-	return base, nil
+	_, holed := l.holes.In(first.Number, oldest.Number)
+	if len(later) > 0 && (lost || holed || heldBytes > mostHeldSegments*l.segmentBytes) {
+		return oldest
+	}
+	return first
 }
 
 // sweep removes the files that the meta file has given up. A crash may bring
@@ -114,15 +113,24 @@ func (l *Log) sweep() error {
 	l.aside = aside
 	l.mu.Unlock()
 	files, err := l.list()
+	var unwanted []string
 	for _, s := range files.segments {
 		if s.number < m.firstSegment && !aside.haveSegment(s.number) {
-			err = errors.Join(err, l.fs.Remove(l.path(s.name())))
+			unwanted = append(unwanted, s.name())
 		}
 	}
-	for _, block := range files.patches {
-		if block <= m.gone() && !aside.reach(block) {
-			err = errors.Join(err, l.fs.Remove(l.path(patchName(block))))
+	for _, fill := range files.fills {
+		if fill.nextBlock <= m.first.Number && !aside.reach(fill.firstBlock) {
+			unwanted = append(unwanted, fill.name())
 		}
 	}
-	return err
+	for _, c := range files.checkpoints {
+		if c.block < m.gone() {
+			unwanted = append(unwanted, c.name())
+		}
+	}
+	for _, block := range files.patches { // They have become fills.
+		unwanted = append(unwanted, patchName(block))
+	}
+	return errors.Join(err, l.remove(unwanted...))
 }

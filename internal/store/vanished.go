@@ -5,70 +5,88 @@ package store
 import (
 	"errors"
 	"slices"
+	"sort"
+	"strings"
 )
 
 // Vanished is what CheckFiles found deleted, replaced or cut short.
 type Vanished struct {
-	// Names are the files. The meta file and the last segment are there again, as far as the log still had them.
+	// Names are the files. The meta file, the newest checkpoint and the last segment are
+	// there again, as far as the log still had them. The others' blocks are holes.
 	Names []string
-	// Blocks has the first block that needs Repair in each segment that has one, and in each run of patches.
-	Blocks []uint64
-	// Files is how many segments and patches are there.
+	// Files is how many are there.
 	Files int
 }
 
-func (v *Vanished) addBlock(block uint64) {
-	if !slices.Contains(v.Blocks, block) {
-		v.Blocks = append(v.Blocks, block)
-	}
-}
-
-// CheckFiles compares the folder with what the log has written, also before its start. It reports each loss once.
+// CheckFiles compares the folder with what the log has found or written. It reports each loss once.
 // One goroutine at a time may call it.
 func (l *Log) CheckFiles() (v Vanished, _ error) {
-	segments, patches := l.currentSegments(), l.patched.clone() // Before the listing, in which they can only have grown.
-	files, err := l.list()
+	// Before the listing, in which they can only have grown.
+	segments, checkpoints := append(l.currentSegments(), l.currentFills()...), l.currentCheckpoints()
+	entries, err := l.fs.List(l.dir)
 	if ignoreMissing(err) != nil {
 		return v, l.explain(err)
 	}
-	if !files.hasMeta { // A listing may also miss a file that is being replaced.
+	sizeOf := func(name string) int64 {
+		i, found := sort.Find(len(entries), func(i int) int { return strings.Compare(name, entries[i].Name) })
+		if !found {
+			return 0
+		}
+		return entries[i].Size
+	}
+	v.Files, err = len(entries), nil
+	note := func(name string, harmed bool, failure error) {
+		if harmed {
+			v.Names = append(v.Names, name)
+		}
+		err = errors.Join(err, failure)
+	}
+	if sizeOf(metaName) == 0 { // A listing may also miss a file that is being replaced.
 		if err := l.change(l.regainFolder); err != nil {
 			return v, err
 		}
-		var mended bool
-		if mended, err = l.MendMeta(); mended {
-			v.Names = append(v.Names, metaName)
+		mended, err := l.MendMeta()
+		note(metaName, mended, err)
+	}
+	for _, c := range checkpoints {
+		if sizeOf(c.name()) < c.bytes {
+			damaged, err := l.mendCheckpoint(c)
+			note(c.name(), damaged, err)
 		}
 	}
-	l.checkPatches(patches, files.patchSizes, &v)
-	sizes := map[string]int64{}
-	for _, s := range files.segments {
-		sizes[s.name()] = s.bytes
-	}
-	for i, s := range segments {
-		size := sizes[s.name()]
-		if known, ok := l.shrunk[s.number]; ok && size >= known || s.number < l.currentMeta().firstSegment {
-			continue
-		}
-		if size >= s.bytes && !l.holed.CompareAndSwap(s.number, 0) {
-			continue
-		}
-		v.Names = append(v.Names, s.name())
-		rescued, rescueErr := l.rescue(s)
-		if err = errors.Join(err, rescueErr); !rescued {
-			l.shrunk[s.number] = min(size, s.bytes)
-		}
-		// The segment before it has lost its index, and without that a bad frame hides the blocks after it.
-		for _, harmed := range segments[max(i-1, 0) : i+1] {
-			l.readers.drop(func(_ int, r *reader) bool { return r.segment.number == harmed.number })
-			l.miss(l.blocksOf(harmed), &v)
+	for _, s := range segments {
+		size := sizeOf(s.name())
+		cutShort := s.number > 0 && l.cutShort.CompareAndSwap(s.number, 0)
+		if size < s.bytes || cutShort {
+			err := l.rescue(s)
+			note(s.name(), l.reopen(s), err)
 		}
 	}
-	if !l.checked {
-		l.checkJoints(segments, &v)
+	return v, errors.Join(err, l.leaveHoles())
+}
+
+// reopen takes a segment or a fill as it is now, and finds its holes. It returns false for one that was trimmed.
+func (l *Log) reopen(s segment) bool {
+	var size int64
+	if file, err := l.fs.Open(l.path(s.name())); err == nil {
+		size, _ = file.Size() // The reads meet any error.
+		_ = file.Close()
 	}
-	l.checked, v.Files = true, len(files.segments)+len(files.patches)
-	return v, err
+	l.metaMu.Lock()
+	l.mu.Lock()
+	next := s.nextBlock
+	inSegments, inFills := slices.IndexFunc(l.segments, s.sameFile), slices.IndexFunc(l.fills, s.sameFile)
+	if inFills >= 0 {
+		l.fills = slices.Clone(l.fills)
+		l.fills[inFills].bytes = size
+	} else if inSegments >= 0 && inSegments+1 < len(l.segments) {
+		l.segments[inSegments].bytes, next = size, l.segments[inSegments+1].firstBlock
+	}
+	l.mu.Unlock()
+	l.metaMu.Unlock()
+	l.readers.forget(s)
+	l.probe(s.firstBlock, next)
+	return inSegments >= 0 || inFills >= 0
 }
 
 // regainFolder makes and locks the folder again, if it is gone or another has taken its place.
@@ -89,16 +107,14 @@ func (l *Log) regainFolder() error {
 
 // rescue gives the segment that is being written its name again, and goes on in another.
 // A cleaner may have struck on all cores, so the open file can be the last copy.
-func (l *Log) rescue(s segment) (rescued bool, err error) {
-	err = l.change(func() error {
+func (l *Log) rescue(s segment) error {
+	return l.change(func() error {
 		if l.w.synced.segment != s.number {
 			return nil
 		}
 		if _, err := l.copyOpenFile(l.w.file, s.name()); err != nil {
 			return err
 		}
-		rescued = true
-		return l.roll(false)
+		return l.roll()
 	})
-	return rescued, err
 }

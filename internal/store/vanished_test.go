@@ -32,7 +32,7 @@ func TestFilesThatVanishUnderTheLogAreMended(t *testing.T) {
 			r := newDiskRig(t)
 			r.fill(20)
 			r.must(r.log.Close())
-			r.config.SegmentBytes, r.config.RecentBytes = 1<<20, 0
+			r.config.SegmentBytes = 1 << 20
 			r.open()
 			r.must(r.log.Append([]record.Record{record.Sure(true)}))
 			old := r.log.Last().Number
@@ -52,8 +52,8 @@ func TestFilesThatVanishUnderTheLogAreMended(t *testing.T) {
 			}
 			r.must(os.Remove(r.config.Dir + "/meta"))
 			r.fill(3)
-			vanished, damaged := check(), r.checkBlocks()
-			if len(vanished.Names) != len(paths)+1 || len(vanished.Blocks) == 0 || vanished.Blocks[0] != damaged[0] {
+			vanished, holes, damaged := check(), r.log.Holes(), r.checkBlocks()
+			if len(vanished.Names) != len(paths)+1 || len(holes) == 0 || holes.Blocks() != uint64(len(damaged)) {
 				t.Fatalf("found %+v, with %d segments harmed and the blocks %v damaged", vanished, len(paths), damaged)
 			}
 			if name != "emptied" && name != "halved" && slices.Max(damaged) > old {
@@ -80,6 +80,7 @@ func TestFolderThatVanishesUnderTheLogIsMadeAgainOrEndsIt(t *testing.T) {
 	r.must(r.log.Close())
 	r.config.SegmentBytes = 1 << 20
 	r.open()
+	r.fewCheckpoints = true
 	r.must(os.RemoveAll(r.config.Dir))
 	r.fill(10)
 	_, err := r.log.CheckFiles()
@@ -112,39 +113,36 @@ func TestSegmentThatVanishesWithAnIndexHidesNoBlock(t *testing.T) {
 	r.open()
 	r.checkIntact()
 	r.must(r.fs.Remove("/data/" + indexing))
-	vanished, err := r.log.CheckFiles()
-	r.must(err)
-	for _, n := range vanished.Blocks {
-		r.must(r.log.Repair(r.blocks[n]))
-	}
+	r.mendMissing(0)
 	r.checkSound()
 }
 
 // repairedRig returns a log whose oldest segment was deleted and mended, and the blocks of that.
-func repairedRig(t *testing.T) (r *rig, patched []uint64) {
+func repairedRig(t *testing.T) (r *rig, filled []uint64) {
 	r = newRig(t, 1)
 	r.fill(60)
 	r.must(r.fs.Remove("/data/" + slices.Min(r.files(".log"))))
-	for len(patched) < 2 {
+	for len(filled) < 2 {
 		_, err := r.log.CheckFiles()
 		r.must(err)
-		if patched = r.checkBlocks(); len(patched) < 2 {
+		if filled = r.checkBlocks(); len(filled) < 2 {
 			r.must(r.fs.Remove("/data/" + slices.Min(r.files(".log"))))
 		}
 	}
 	r.repairAll()
-	return r, patched
+	return r, filled
 }
 
-func TestPatchesThatVanishAreReportedOnce(t *testing.T) {
-	r, patched := repairedRig(t)
+func TestFillsThatVanishAreReportedOnce(t *testing.T) {
+	r, filled := repairedRig(t)
 	for range 2 {
-		for _, name := range r.files(".patch") {
+		for _, name := range r.files(".fill") {
 			r.must(r.fs.Remove("/data/" + name))
 		}
-		for _, want := range [][]uint64{patched[:1], nil} {
-			if vanished, err := r.log.CheckFiles(); err != nil || !slices.Equal(vanished.Blocks, want) {
-				t.Fatalf("found %+v, %v; want the blocks %v", vanished, err, want)
+		for _, want := range []int{len(filled), 0} {
+			vanished, err := r.log.CheckFiles()
+			if err != nil || len(vanished.Names) != want || r.log.Holes().Blocks() != uint64(len(filled)) {
+				t.Fatalf("found %+v and %+v, %v; want %d files, and the blocks %v", vanished, r.log.Holes(), err, want, filled)
 			}
 		}
 		r.repairAll()

@@ -35,11 +35,11 @@ func (f *Follower) Follow(state facts.State) error {
 	return cmp.Or(err, f.log.Expire(state.ExpiredBefore), f.log.DropAside(state.DeletedBefore()))
 }
 
-// DropCopies has a log that is being refilled begin at the trim point, if no trim will see to that.
-// A refill starts from an earlier checkpoint, and the commands between are no leftover.
-func (f *Follower) DropCopies(s Survey) error {
+// Anticipate takes what the statuses tell, and makes an overdue trim. It also has a log that is being refilled begin at the
+// trim point, if no trim will see to that: the commands between that and the refill's checkpoint are no leftover.
+func (f *Follower) Anticipate(s Survey) error {
 	if s.TrimPoint == s.DeletedBefore || f.log.Oldest().FirstIndex < f.ownBefore {
-		return nil
+		return f.log.Expire(s.Overdue)
 	}
 	return f.log.Expire(s.TrimPoint)
 }

@@ -6,6 +6,7 @@
 //
 // Why nothing goes that a core was set to keep:
 //   - A log deletes only what its stored facts have given up, and what a refill has copied from before the trim point.
+//     On a low disk it also makes a trim that another core has made, since it may lack the room to reach that decision.
 //   - A member that has never told its retention keeps all. One that is away keeps what it last told.
 //   - A motion names the retentions and the list of cores that it was made from, and is refused if either has changed.
 //   - Age goes by the time of the last block, which no single clock can move.
@@ -33,6 +34,8 @@ type Survey struct {
 	MostAreShort bool
 	// These are as in package paxos.
 	TrimPoint, DeletedBefore, Lacked uint64
+	// Overdue is paxos.View.DeletedElsewhere if this core is short of disk, and else 0.
+	Overdue uint64
 }
 
 // Take surveys a machine.
@@ -43,6 +46,9 @@ func Take(n *paxos.Node) Survey {
 		TrimPoint: v.TrimPoint(), DeletedBefore: v.DeletedBefore(), Lacked: n.Lacked(),
 	}
 	s.Low = v.Voters().Where(func(c record.Core) bool { return v.Peers[c].Disk.Low }) != 0
+	if v.Me().Disk.Low {
+		s.Overdue = v.DeletedElsewhere()
+	}
 	s.MostAreShort = (v.Short() &^ v.Learners).Len() >= v.Majority()
 	s.Askers = v.All.Where(func(c record.Core) bool {
 		return !v.Learners.Has(c) || v.Peers[c].Run != 0 || s.Keeps[c] != facts.Keep{}
@@ -139,5 +145,5 @@ func (s Survey) Asked() (asks []Ask) {
 
 // Describe returns a log's part of its core's status.
 func Describe(log *store.Log) paxos.Disk {
-	return paxos.Disk{Base: log.Base().Gone(), Oldest: log.Oldest().FirstIndex, Aside: log.Aside()}
+	return paxos.Disk{Base: log.First().Number - 1, Oldest: log.Oldest().FirstIndex, Aside: log.Aside()}
 }

@@ -248,11 +248,11 @@ func (k *checker) logs() {
 			continue
 		}
 		log := c.process.log
-		for n := log.Base().Header.Number + 1; n <= log.Last().Number; n++ {
+		for n := log.First().Number; n <= log.Last().Number; n++ {
 			switch b, err := log.ReadBlock(n); {
 			case err == nil:
 				k.block(c.id, b)
-			case !errors.Is(err, store.ErrDamaged) || !c.disk.scarred:
+			case !errors.Is(err, store.ErrDamaged) || !c.process.mayLack(n):
 				k.w.fail(Durable, "core %d: %v", c.id, err)
 			}
 		}

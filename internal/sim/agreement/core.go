@@ -87,6 +87,9 @@ type process struct {
 
 	feeds [record.MaxCores]paxos.Feed
 
+	// scrubs counts those that are due.
+	scrubs int
+
 	standing standing
 	keeper
 }
@@ -132,6 +135,7 @@ func (c *core) start() {
 		Self: c.id, Ticket: c.ticket, Spare: c.spare, Cores: w.founders(), Run: record.Run(w.rng.Uint64() | 1),
 		Charter: log.Charter(), Draw: stream.DrawEpoch(w.drawnAt, uint64(w.Now())+uint64(c.id)),
 		State: state, Sequencer: seq, Policy: benchingPolicy{p.policy, w}, KeepBytes: w.shape.keepBytes, Retention: c.retention,
+		Holes: log.Holes,
 	})
 	c.process, p.stamps = p, newStamps(p.node.View().Me().Run)
 	p.noteCharter(log.Charter())
@@ -142,6 +146,7 @@ func (c *core) start() {
 	p.node.SetFleet(w.shape.fleet)
 	p.reportDisk()
 	p.showSpare()
+	p.scrubSoon()
 	p.pollAfter(0)
 }
 
@@ -174,7 +179,8 @@ func (c *core) receive(from *core, m paxos.Message) {
 
 func (c *core) caughtUp() bool {
 	p := c.process
-	return c.gone || p != nil && p.standing.sure && p.log.Last().NextIndex() > c.w.check.highestIndex
+	return c.gone || (p != nil && p.standing.sure && p.log.Last().NextIndex() > c.w.check.highestIndex &&
+		!c.disk.unmended && !p.node.Filling())
 }
 
 func (c *core) describe() string {
@@ -250,6 +256,7 @@ func (p *process) poll() {
 		return
 	}
 	p.noteStanding()
+	p.noteMended()
 	effects.Outcomes = p.search(p.takeStamps(effects.Outcomes))
 	w.check.effects(p.id, p.answerable(effects))
 	p.settleMotions(effects.Abandoned)
@@ -270,6 +277,7 @@ func (p *process) poll() {
 	}
 	p.queued = append(p.queued, effects.Records...)
 	p.write()
+	p.storeAside(effects)
 	if len(p.waiting) > 0 {
 		_, retryAt := p.node.Room(now, p.waitingBytes)
 		effects.WakeAt = min(effects.WakeAt, retryAt)
@@ -298,7 +306,7 @@ func (p *process) noteStanding() {
 func (p *process) feed(to record.Core) {
 	for {
 		m, err := p.feeds[to].Next(p.log, p.now())
-		if err != nil && !p.repairs(err) {
+		if err != nil && !errors.Is(err, store.ErrDamaged) && !errors.Is(err, store.ErrTrimmed) && !errors.Is(err, store.ErrNotYet) {
 			p.w.fail(NoFailure, "core %d cannot feed core %d: %v", p.id, to, err)
 		}
 		if m == nil {
@@ -306,25 +314,6 @@ func (p *process) feed(to record.Core) {
 		}
 		p.w.net.send(p, paxos.Only(to), m)
 	}
-}
-
-// repairs reports whether err is of a damaged block, and if so stands in for
-// the core server, which fetches that from a peer.
-func (p *process) repairs(err error) bool {
-	damage, ok := errors.AsType[*store.DamageError](err)
-	if !ok {
-		return false
-	}
-	for _, c := range p.w.machines {
-		if c.process == nil {
-			continue
-		}
-		if block, err := c.process.log.ReadBlock(damage.Block); err == nil {
-			p.w.After(p.w.shape.beat, func() { p.do(func() { p.disk.try(p.log.Repair(block)) }) })
-			break
-		}
-	}
-	return true
 }
 
 func (p *process) reportDisk() {

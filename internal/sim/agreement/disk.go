@@ -2,10 +2,7 @@ package agreement
 
 import (
 	"errors"
-	"fmt"
-	"maps"
 	"math/rand/v2"
-	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -33,8 +30,8 @@ type disk struct {
 	bad bool
 	// trustedAt is when it was last bad.
 	trustedAt time.Duration
-	// scarred is true for good once old blocks may be damaged, unknown to the core.
-	scarred bool
+	// unmended keeps it bad while it may have damage that the core has yet to find or to repair.
+	unmended bool
 	// votes is by slot.
 	votes map[uint64]vote
 }
@@ -145,7 +142,7 @@ func (d *disk) cutPower() {
 }
 
 func (d *disk) trusted() {
-	if d.bad {
+	if d.bad && !d.unmended {
 		d.bad, d.trustedAt = false, d.core.w.Now()
 		d.core.w.check.allDurable()
 	}
@@ -177,37 +174,7 @@ func (d *disk) spoil() {
 		files = d.fs.Snapshot(dataDir)
 		d.corrupt(files)
 	}
+	d.unmended = true
 	w.tracef("core %d's disk is %s", d.core.id, how)
 	d.fs.Replace(dataDir, files)
-}
-
-// corrupt flips a bit in a segment, cuts it short or removes it. A simulated log
-// is so short that a start reads all of it. So that damage can also go unseen,
-// a segment whose blocks every core has may stand for one from long ago.
-func (d *disk) corrupt(files faultfs.Snapshot) {
-	w, rng := d.core.w, d.core.w.rng
-	names := slices.DeleteFunc(slices.Sorted(maps.Keys(files)), func(name string) bool {
-		return !strings.HasSuffix(name, ".log") || len(files[name]) == 0
-	})
-	if len(names) == 0 {
-		return
-	}
-	i := max(rng.IntN(len(names)), len(names)-1-rng.IntN(4))
-	name := names[i]
-	var number, block, end uint64
-	if i+1 < len(names) {
-		_, _ = fmt.Sscanf(names[i+1], "%d-%d-%d", &number, &block, &end) // It stays 0 otherwise.
-	}
-	d.config.RecentBytes = 0
-	if end > 0 && all(w.machines, func(c *core) bool { return c.disk.below > end }) {
-		d.config.RecentBytes, d.scarred = 1, true
-	}
-	switch at := rng.IntN(len(files[name])); rng.IntN(4) {
-	case 0:
-		delete(files, name)
-	case 1:
-		files[name] = files[name][:at]
-	default:
-		files[name][at] ^= 1 << rng.IntN(8)
-	}
 }

@@ -15,7 +15,7 @@ func (w *world) unleash() {
 	kinds := []func(){
 		w.partition, w.cutLinks, w.changeWeather, w.slowLink, w.pause, w.freeze, w.bendClock, w.slowDisk, w.failDisk,
 		w.crash, w.loseDisks, w.blackout, w.trim, w.retune, w.handOver, w.ambush, w.copyAll,
-		w.changeCores, w.changeCores, w.haunt, w.setAside, w.layTrap, w.replaceSome,
+		w.changeCores, w.changeCores, w.haunt, w.setAside, w.layTrap, w.replaceSome, w.rot,
 	}
 	share := pick(w.rng, 0.2, 0.5, 1)
 	w.deal(append(slices.DeleteFunc(kinds, func(func()) bool { return !w.chance(share) }), w.copyDisk))

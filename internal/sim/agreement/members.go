@@ -104,7 +104,7 @@ func (k *checker) onMajority(cmd *command) {
 // goodMajority reports whether more than half of the disks are good in every list so far, since a
 // disk may be rolled back to any, and in every list that the changes asked for can lead to.
 func (w *world) goodMajority() bool {
-	good := func(c *core) bool { return !c.disk.bad && !c.disk.scarred }
+	good := func(c *core) bool { return !c.disk.bad }
 	var staying, bad int
 	for _, c := range w.machines {
 		if good(c) && c.memberOf(w.list()) && !c.doomed {

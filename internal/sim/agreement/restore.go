@@ -28,7 +28,7 @@ func (w *world) planBackup() {
 	}
 	w.After(time.Duration(rng.Int64N(int64(w.shape.faultsFor*5/4))), func() {
 		c := pick(rng, w.cores...)
-		if p := c.process; p != nil && p.standing.sure && !c.disk.bad && !c.disk.scarred {
+		if p := c.process; p != nil && p.standing.sure && !c.disk.bad && len(p.log.Holes()) == 0 {
 			w.tracef("core %d is backed up", c.id)
 			w.backup = c.disk.fs.Snapshot(dataDir)
 		}
@@ -188,7 +188,7 @@ func (w *world) checkRestored(parent stream.Epoch, next *world) {
 	was, epoch := commandsOf(w.check.blocks), next.anyRunning().log.Epoch()
 	for _, c := range next.cores {
 		log := c.process.log
-		for n := log.Base().Header.Number + 1; n <= log.Last().Number; n++ {
+		for n := log.First().Number; n <= log.Last().Number; n++ {
 			block, err := log.ReadBlock(n)
 			if err != nil {
 				w.fail(Durable, "restored core %d: %v", c.id, err)

@@ -4,11 +4,13 @@ package agreement
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"time"
 
 	"tidewater.example/tidewater/internal/facts"
 	"tidewater.example/tidewater/internal/record"
+	"tidewater.example/tidewater/internal/store"
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/trim"
 )
@@ -82,7 +84,7 @@ func (c *core) trimAlone(before uint64) {
 
 // trimmed takes the result of a change to the start of the log, and reports whether the process goes on.
 func (p *process) trimmed(err error) bool {
-	if p.repairs(err) || !p.disk.try(err) {
+	if errors.Is(err, store.ErrDamaged) || !p.disk.try(err) {
 		return false
 	}
 	p.reportDisk()
@@ -95,7 +97,7 @@ func (p *process) plan() (trim.Plan, error) {
 
 // retain has the log follow the trim point, and takes the next step that the retentions call for.
 func (p *process) retain() {
-	if !p.trimmed(cmp.Or(p.follower.Follow(p.stored.State), p.follower.DropCopies(trim.Take(p.node)))) {
+	if !p.trimmed(cmp.Or(p.follower.Follow(p.stored.State), p.follower.Anticipate(trim.Take(p.node)))) {
 		return
 	}
 	plan, err := p.plan()

@@ -32,7 +32,7 @@ func (w *world) copyAll() {
 			if !w.faulty || w.asked || len(w.formers) != replaced {
 				return
 			}
-			if p := c.process; p != nil && p.standing.sure && !c.disk.bad && !c.disk.scarred {
+			if p := c.process; p != nil && p.standing.sure && !c.disk.bad {
 				good++
 			}
 			if cold {

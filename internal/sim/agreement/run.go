@@ -20,6 +20,7 @@ import (
 	"tidewater.example/tidewater/internal/record"
 	"tidewater.example/tidewater/internal/sequencer"
 	"tidewater.example/tidewater/internal/sim"
+	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/vfs/faultfs"
 )
 
@@ -104,8 +105,8 @@ type Result struct {
 	Restores, Ended int
 	// Generations counts the changes of the cores, and Regions the power cuts with a core set aside.
 	Generations, Regions int
-	// Expiries counts the trims that the retention made.
-	Expiries int
+	// Expiries counts the trims that the retention made, and Fills the runs of blocks that came for holes.
+	Expiries, Fills int
 	// Settled is how long the cluster took after the mending, and Survived how
 	// long after it lost a minority.
 	Settled, Survived time.Duration
@@ -126,6 +127,8 @@ type world struct {
 	lines   *lines // nil where nobody publishes
 	walls   wallClocks
 	result  Result
+	// tables has the checkpoints that were made.
+	tables map[stream.Header][]byte
 	// copies has one of each disk, or none. drawnAt is the time in the numbers that cores draw.
 	copies  []faultfs.Snapshot
 	drawnAt time.Time

@@ -90,6 +90,7 @@ func summarize(results []agreement.Result) string {
 		sum.Generations += r.Generations
 		sum.Regions += r.Regions
 		sum.Expiries += r.Expiries
+		sum.Fills += r.Fills
 		settled, survived = append(settled, r.Settled), append(survived, r.Survived)
 	}
 	sum.Settled, sum.Survived = slices.Max(settled), slices.Max(survived)

@@ -5,23 +5,26 @@ import (
 	"testing"
 
 	"tidewater.example/tidewater/internal/store"
+	"tidewater.example/tidewater/internal/stream"
 )
 
-// repairInPlace leaves the folder as v0.2.0 did after a repair: with the patches, and no new segment.
+// repairInPlace leaves the folder as v0.2.0 did after a repair: with patches, and no new segment.
 func (r *rig) repairInPlace() {
-	files := r.fs.Snapshot("/data")
-	if r.repairAll() == 0 {
+	var patches []stream.Block
+	for _, n := range r.checkBlocks() {
+		patches = append(patches, r.blocks[n])
+	}
+	if patches == nil {
 		r.t.Fatal("no block is damaged")
 	}
-	for _, name := range r.files(".patch") {
-		files[name] = r.fs.Snapshot("/data")[name]
-	}
+	files := store.AsFormat4(r.fs.Snapshot("/data"), patches)
 	r.fs.PowerCut()
 	r.fs.Replace("/data", files)
 }
 
 func TestAnEarlierReleasesRepairInTheLastSegmentLasts(t *testing.T) {
 	eachSeed(t, 50, func(r *rig) {
+		r.fewCheckpoints = true
 		r.useOneSegment()
 		r.fill(5)
 		r.appendBlock("first victim", r.log.Last().Time)
@@ -37,7 +40,13 @@ func TestAnEarlierReleasesRepairInTheLastSegmentLasts(t *testing.T) {
 			r.t.Fatalf("verify ends at %+v, and the log at %+v: %v", report.Last, before.last, report.Err())
 		}
 		for range 2 {
-			if state := r.open(); !before.matches(state) || r.log.Damage() != nil {
+			for r.rng.IntN(4) > 0 { // The conversion may be cut short anywhere.
+				r.dieSoon(60)
+				_, _, _ = store.Open(r.config)
+				r.fs.SetHook(nil)
+				r.fs.PowerCut()
+			}
+			if state := r.open(); len(r.files(".patch")) > 0 || !before.matches(state) || r.log.Damage() != nil {
 				r.t.Fatalf("a start found %+v, want %+v: %v", state, before, r.log.Damage())
 			}
 			r.checkIntact()
@@ -77,6 +86,7 @@ func TestAnEarlierReleasesRepairOfABlocksHeaderLasts(t *testing.T) {
 
 func TestAnEarlierReleasesRepairOfABadSectorLasts(t *testing.T) {
 	eachSeed(t, 200, func(r *rig) {
+		r.fewCheckpoints = true
 		r.fill(r.rng.IntN(10))
 		r.useOneSegment()
 		r.appendBlock("first", 0)

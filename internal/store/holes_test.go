@@ -4,34 +4,32 @@ import (
 	"slices"
 	"testing"
 
-	"tidewater.example/tidewater/internal/record"
+	"tidewater.example/tidewater/internal/stream"
 )
 
-// mendMissing repairs what the log reports by itself, as if no core had the block lost. It returns what is left.
+// mendMissing fills the holes that the log reports by itself, as if no core had the block lost. It returns what is left.
 func (r *rig) mendMissing(lost uint64) (damaged []uint64) {
 	r.t.Helper()
 	_, err := r.log.CheckFiles()
 	r.must(err)
-	for range 10_000 {
-		block, missing := r.log.Missing()
-		if !missing {
-			break
-		}
-		if block != lost {
-			r.must(r.log.Repair(r.blocks[block]))
+	var blocks []stream.Block
+	for _, hole := range r.log.Holes() {
+		for n := hole.First; n < hole.Next; n++ {
+			if n != lost {
+				blocks = append(blocks, r.blocks[n])
+			}
 		}
 	}
-	damaged = r.checkBlocks()
-	if _, missing := r.log.Missing(); missing != (damaged != nil) {
-		r.t.Fatalf("missing is %v, with the blocks %v damaged", missing, damaged)
+	for run := range slices.Chunk(blocks, 1+r.rng.IntN(8)) {
+		r.must(r.log.Fill(run...))
 	}
-	return damaged
+	return r.checkBlocks()
 }
 
-// harmFiles deletes or empties some patches and some segments but the last few, or cuts those segments short.
+// harmFiles deletes or empties some fills and some segments but the last few, or cuts those segments short.
 func (r *rig) harmFiles(running bool) {
 	segments, files := r.files(".log"), r.fs.Snapshot("/data")
-	for _, name := range slices.Concat(r.files(".patch"), segments[:len(segments)-10]) {
+	for _, name := range slices.Concat(r.files(".fill"), segments[:len(segments)-10]) {
 		keep := 0
 		if running || slices.Contains(segments, name) {
 			keep = r.rng.IntN(2) * r.rng.IntN(1+len(files[name])/2)
@@ -53,9 +51,7 @@ func TestEveryBlockOfAHarmedFileIsMissedUntilItIsBack(t *testing.T) {
 		r.fill(100)
 		for range 5 {
 			r.fill(60)
-			last := r.appendBlock("before the checkpoint", 0).Header
-			r.model.checkpoint = record.Rebase{Header: last}
-			r.must(r.log.Append([]record.Record{record.Checkpoint{Header: last, Table: func() []byte { return nil }}}))
+			r.checkpoint()
 			r.fill(1)
 			running := r.rng.IntN(2) == 0
 			if r.harmFiles(running); !running {
@@ -79,7 +75,7 @@ func TestAMissingBlockThatNoCoreHasHoldsUpNoOther(t *testing.T) {
 		t.Fatalf("the blocks %v are damaged", damaged)
 	}
 	r.must(r.log.Trim(r.log.Last().NextIndex()))
-	if block, missing := r.log.Missing(); missing {
-		t.Fatalf("block %d is trimmed, and still missed", block)
+	if holes := r.log.Holes(); holes != nil {
+		t.Fatalf("%+v is trimmed, and still missed", holes)
 	}
 }

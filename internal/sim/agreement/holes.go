@@ -1,0 +1,138 @@
+package agreement
+
+// Checkpoints, damage and its repair. A damaged disk counts as bad until its core has read it, and filled what it can.
+
+import (
+	"bytes"
+	"errors"
+	"maps"
+	"path"
+	"slices"
+	"time"
+
+	"tidewater.example/tidewater/internal/paxos"
+	"tidewater.example/tidewater/internal/record"
+	"tidewater.example/tidewater/internal/stream"
+	"tidewater.example/tidewater/internal/vfs/faultfs"
+)
+
+// storeAside stores the checkpoints and the fill of a poll. They take their own time, beside the records.
+func (p *process) storeAside(effects paxos.Effects) {
+	for _, checkpoint := range effects.Checkpoints {
+		p.checkCheckpoint(checkpoint)
+		p.w.After(p.disk.syncTime(), func() { p.do(func() { p.trimmed(p.log.AddCheckpoint(checkpoint)) }) })
+	}
+	if effects.Fill == nil {
+		return
+	}
+	p.w.result.Fills++
+	p.w.After(p.disk.syncTime(), func() {
+		p.do(func() {
+			if p.disk.try(p.log.Fill(effects.Fill...)) {
+				p.node.Filled()
+			}
+		})
+	})
+}
+
+// checkCheckpoint requires that all cores make the same table at a block.
+func (p *process) checkCheckpoint(checkpoint record.Checkpoint) {
+	w, table := p.w, checkpoint.Table()
+	if w.tables == nil {
+		w.tables = map[stream.Header][]byte{}
+	}
+	if other, made := w.tables[checkpoint.Header]; made && !bytes.Equal(other, table) {
+		w.fail(OneOrder, "core %d makes another checkpoint at block %d than a core before it", p.id, checkpoint.Header.Number)
+	}
+	w.tables[checkpoint.Header] = table
+}
+
+// pickFile returns a segment, a fill or a checkpoint, if there is one. Half of the time it is one of the last segments.
+func (w *world) pickFile(files faultfs.Snapshot) (string, bool) {
+	kinds := pick(w.rng, []string{".log"}, []string{".log", ".fill", ".checkpoint"})
+	names := slices.DeleteFunc(slices.Sorted(maps.Keys(files)), func(name string) bool {
+		return !slices.Contains(kinds, path.Ext(name)) || len(files[name]) == 0
+	})
+	if len(kinds) == 1 {
+		names = names[max(len(names)-4, 0):]
+	}
+	if len(names) == 0 {
+		return "", false
+	}
+	return pick(w.rng, names...), true
+}
+
+// corrupt flips a bit in a file, cuts it short or removes it.
+func (d *disk) corrupt(files faultfs.Snapshot) {
+	rng := d.core.w.rng
+	name, ok := d.core.w.pickFile(files)
+	if !ok {
+		return
+	}
+	switch at := rng.IntN(len(files[name])); rng.IntN(4) {
+	case 0:
+		delete(files, name)
+	case 1:
+		files[name] = files[name][:at]
+	default:
+		files[name][at] ^= 1 << rng.IntN(8)
+	}
+}
+
+// rot is the fault that spoils or removes a file under a running core.
+func (w *world) rot() {
+	c := w.victim()
+	files := c.disk.fs.Snapshot(dataDir)
+	name, ok := w.pickFile(files)
+	if !ok || c.process == nil || !c.disk.mayGoBad() {
+		return
+	}
+	w.tracef("core %d's file %s rots", c.id, name)
+	if w.chance(0.7) {
+		c.disk.fs.Spoil(path.Join(dataDir, name), w.rng.IntN(len(files[name])))
+	} else if !c.disk.try(c.disk.fs.Remove(path.Join(dataDir, name))) {
+		return
+	}
+	c.disk.unmended = true
+	c.process.scrubSoon()
+}
+
+// scrubSoon has the process read its whole log, as the server does at a start and now and then.
+func (p *process) scrubSoon() {
+	p.scrubs++
+	p.w.After(p.w.between(time.Millisecond, time.Second), func() { p.do(p.scrub) })
+}
+
+func (p *process) scrub() {
+	noRest := func() error { return nil }
+	_, filesErr := p.log.CheckFiles()
+	_, tailErr := p.log.MendTail(noRest)
+	_, checkpointsErr := p.log.MendCheckpoints(noRest)
+	if !p.disk.try(errors.Join(filesErr, tailErr, checkpointsErr)) {
+		return
+	}
+	for n := p.log.First().Number; n <= p.log.Last().Number; n++ {
+		_, _ = p.log.ReadBlock(n) // The log notes a hole.
+	}
+	p.scrubs--
+}
+
+// noteMended ends a disk's time as a bad one.
+func (p *process) noteMended() {
+	if d := p.disk; d.unmended && p.scrubs == 0 && p.standing.sure && !p.node.Filling() {
+		d.unmended = false
+		d.trusted()
+	}
+}
+
+// mayLack reports whether a block may stay in a hole: no running core has it, and it is trimmed, or cores trim alone.
+func (p *process) mayLack(number uint64) bool {
+	lacks := func(c *core) bool {
+		if c.process == nil {
+			return true
+		}
+		_, err := c.process.log.ReadBlock(number)
+		return err != nil
+	}
+	return all(p.w.cores, lacks) && (number < p.log.Oldest().Number || p.w.options.retentions() == Uneven)
+}
