@@ -30,10 +30,11 @@ func (r *Relay) serve(conn *transport.Conn, asker *gossip.Machine, dialed string
 	r.unlock()
 
 	for {
-		b, memory, err := r.nextFrame(l)
+		in, err := r.nextFrame(l)
 		if err == nil {
-			err = r.receive(id, b, memory, l.beganAt.Sub(r.started))
-			if memory.release(); err == nil {
+			err = r.receive(id, in)
+			in.release()
+			if err == nil {
 				continue
 			}
 			if errors.Is(err, identity.ErrLapsed) {
@@ -44,7 +45,7 @@ func (r *Relay) serve(conn *transport.Conn, asker *gossip.Machine, dialed string
 			r.hangUp(id, nil, (*gossip.Machine).Misbehaved)
 			return
 		}
-		memory.release()
+		in.release()
 		r.hangUp(id, err, (*gossip.Machine).Closed)
 		return
 	}
@@ -66,9 +67,9 @@ func (r *Relay) hangUp(id gossip.Conn, cause error, tell func(*gossip.Machine, t
 
 // receive checks one frame and hands it to the machine. An error is the
 // neighbor's fault, unless it is identity.ErrLapsed.
-func (r *Relay) receive(id gossip.Conn, b []byte, memory *lease, beganAt time.Duration) error {
+func (r *Relay) receive(id gossip.Conn, in incoming) error {
 	arrivedAt := time.Since(r.started)
-	f, err := parseFrame(b)
+	f, err := parseFrame(in.bytes)
 	if errors.Is(err, codec.ErrUnknownKind) {
 		return nil
 	}
@@ -97,7 +98,9 @@ func (r *Relay) receive(id gossip.Conn, b []byte, memory *lease, beganAt time.Du
 				Kind: trace.HasPiece, Block: f.piece.Number, Part: f.piece.Part,
 				From: r.links[id].Peer().Name, Held: f.envelope.Waited, Check: now - arrivedAt,
 			})
-			r.machine.ReceivePiece(now, id, f.envelope, hold(f.piece, memory), arrivedAt-beganAt)
+			piece := hold(f.piece, in.memory)
+			piece.Data.(*held).parcel = in.parcel
+			r.machine.ReceivePiece(now, id, f.envelope, piece, arrivedAt-in.beganAt)
 		}
 	case f.tick != nil:
 		r.believe(f.tick.Signer)

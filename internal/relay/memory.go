@@ -38,8 +38,6 @@ type link struct {
 	*transport.Conn
 	// arriving is the size of the frame that is being read.
 	arriving atomic.Int64
-	// beganAt is when that frame began to come. Only its reader uses it.
-	beganAt time.Time
 	// remindedOf is the stamp of the last tick sent by remind. The relay's mutex guards it.
 	remindedOf uint64
 	// knows lists the signers whose warrants were sent. The relay's mutex guards it.
@@ -72,6 +70,8 @@ type held struct {
 	*lease
 	// queues counts the send queues that it is in.
 	queues atomic.Int32
+	// parcel is the one that it came in, if any. The relay's mutex guards it.
+	parcel *transport.Parcel
 }
 
 // size is what a block or piece takes on the wire, but for a few bytes.
@@ -128,29 +128,46 @@ func (r *Relay) queue(l *link, envelope gossip.Envelope, piece *held) {
 	if envelope.Waited > historyAfter || stream.IsChunk(piece.Number) {
 		pacer = r.config.Pacer
 	}
-	if !l.SendPaced(pacer, outgoing{r, piece}, pieceFrameHead(envelope, piece.Piece), piece.Body) {
+	if piece.parcel == nil {
+		piece.parcel = new(transport.Parcel)
+	}
+	if !l.SendParcel(pacer, outgoing{r, piece}, piece.parcel, pieceFrameHead(envelope, piece.Piece), piece.Body) {
 		l.Abort(errBacklog)
 	}
 }
 
-// nextFrame waits for a frame. The caller releases its memory, even after an error.
-func (r *Relay) nextFrame(l *link) (frame []byte, memory *lease, err error) {
-	frame, err = l.Receive(func(bytes int) []byte {
+// incoming is a frame as it was read.
+type incoming struct {
+	bytes  []byte
+	memory *lease
+	parcel *transport.Parcel
+	// beganAt is when it began to come.
+	beganAt time.Duration
+}
+
+func (in *incoming) release() {
+	in.parcel.Release()
+	in.memory.release()
+}
+
+// nextFrame waits for a frame. The caller releases it, even after an error.
+func (r *Relay) nextFrame(l *link) (in incoming, err error) {
+	in.bytes, in.parcel, err = l.ReceiveParcel(func(bytes int) []byte {
 		if bytes > maxFrameBytes {
 			return nil
 		}
 		l.arriving.Store(int64(bytes))
-		l.beganAt = time.Now()
+		in.beganAt = time.Since(r.started)
 		if r.transitBytes.Add(int64(bytes)) > maxTransitBytes {
 			r.lock()
 			r.shed()
 			r.unlock()
 		}
-		frame, memory = r.allocate(bytes)
-		return frame
+		in.bytes, in.memory = r.allocate(bytes)
+		return in.bytes
 	})
 	r.transitBytes.Add(-l.arriving.Swap(0))
-	return frame, memory, err
+	return in, err
 }
 
 // shed drops the neighbor that pins the most. Its goroutine then tells the

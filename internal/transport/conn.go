@@ -33,7 +33,10 @@ const (
 	kindBusy                // the same, for a reason that passes
 	kindRenew               // a piece of the handshake for new keys; empty, it asks for one
 	kindRenewed             // the sender's last frame under the old keys
+	kindParcel              // the protocol's own, with its bulk outside TLS
 )
+
+func (k kind) isData() bool { return k == kindData || k == kindParcel }
 
 var (
 	// ErrMalformedFrame means that the peer broke the framing.
@@ -54,8 +57,9 @@ type Conn struct {
 
 	// Only Receive uses these.
 	in      *tls.Conn
-	renewal *renewal          // nil unless one is under way
-	header  [headerBytes]byte // kept here so that it is allocated once
+	renewal *renewal               // nil unless one is under way
+	header  [headerBytes]byte      // kept here so that it is allocated once
+	label   [parcelLabelBytes]byte // likewise
 
 	wake wake.Signal // tells the writer that there is work
 	done chan struct{}
@@ -90,13 +94,21 @@ func (c *Conn) RemoteAddr() net.Addr { return c.session.TLS.RemoteAddr() }
 // frame if its capacity is less than n; with a nil alloc, into new memory. An error
 // ends the connection, and wraps io.EOF if the peer closed it between frames.
 func (c *Conn) Receive(alloc func(n int) []byte) ([]byte, error) {
+	frame, parcel, err := c.ReceiveParcel(alloc)
+	parcel.Release()
+	return frame, err
+}
+
+// ReceiveParcel is Receive for a caller who may pass on the frame's end. It also returns the
+// Parcel in which that came, or nil, and the caller releases it.
+func (c *Conn) ReceiveParcel(alloc func(n int) []byte) ([]byte, *Parcel, error) {
 	for {
-		k, body, err := c.readFrame(alloc)
+		k, body, parcel, err := c.readFrame(alloc)
 		switch {
 		case err != nil:
-		case k == kindData:
+		case k.isData():
 			c.renewIfDue()
-			return body, nil
+			return body, parcel, nil
 		case k == kindRenew:
 			err = c.onRenew(body)
 		case k == kindRenewed:
@@ -111,43 +123,60 @@ func (c *Conn) Receive(alloc func(n int) []byte) ([]byte, error) {
 		}
 		if err != nil {
 			c.Abort(fmt.Errorf("%s: %w", c.Peer(), err))
-			return nil, c.Err()
+			return nil, nil, c.Err()
 		}
 	}
 }
 
-func (c *Conn) readFrame(alloc func(n int) []byte) (k kind, body []byte, err error) {
+func (c *Conn) readFrame(alloc func(n int) []byte) (k kind, body []byte, parcel *Parcel, err error) {
 	s := c.session
 	s.wire.coming = 0
 	if _, err := io.ReadFull(c.in, c.header[:]); err != nil {
-		return 0, nil, err
+		return 0, nil, nil, err
 	}
 	k, size, err := parseHeader(c.header)
 	if err != nil {
-		return 0, nil, err
+		return 0, nil, nil, err
 	}
 	switch {
-	case k == kindData && alloc != nil:
+	case k.isData() && alloc != nil:
 		if body = alloc(size); cap(body) < size {
-			return 0, nil, ErrDeclined
+			return 0, nil, nil, ErrDeclined
 		}
 		body = body[:size]
-	case k != kindData && size > recordBytes && !s.Peer.Role.IsNode(): // only nodes pass on revocations
-		return 0, nil, fmt.Errorf("%w: %d bytes of kind %d", ErrMalformedFrame, size, k)
+	case !k.isData() && size > recordBytes && !s.Peer.Role.IsNode(): // only nodes pass on revocations
+		return 0, nil, nil, fmt.Errorf("%w: %d bytes of kind %d", ErrMalformedFrame, size, k)
 	default:
 		body = make([]byte, size)
 	}
-	for rest := body; len(rest) > 0; {
-		s.wire.coming = len(rest)
-		n, err := c.in.Read(rest)
+	if k == kindParcel {
+		parcel, err = c.readParcel(body)
+		return k, body, parcel, err
+	}
+	return k, body, nil, c.readBody(body)
+}
+
+// readBody reads bytes that must come through TLS.
+func (c *Conn) readBody(body []byte) error {
+	return readAll(body, func(rest []byte) (int, error) {
+		c.session.wire.coming = len(rest)
+		return c.in.Read(rest)
+	})
+}
+
+// readAll is io.ReadFull in the middle of a frame, where no end is an orderly one.
+func readAll(rest []byte, read func([]byte) (int, error)) error {
+	for len(rest) > 0 {
+		n, err := read(rest)
 		if errors.Is(err, io.EOF) {
 			err = io.ErrUnexpectedEOF
 		}
-		if rest = rest[n:]; err != nil && len(rest) > 0 {
-			return 0, nil, err
+		rest = rest[n:]
+		if err != nil && len(rest) > 0 {
+			return err
 		}
 	}
-	return k, body, nil
+	return nil
 }
 
 func parseHeader(header [headerBytes]byte) (kind, int, error) {

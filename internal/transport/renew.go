@@ -53,7 +53,7 @@ func (c *Conn) startRenewal() {
 	s := c.session
 	r := &renewal{Conn: s.wire, frames: c, pieces: make(chan []byte), done: make(chan struct{})}
 	r.tls = s.secure(r)
-	c.renewal, s.wire.byRecord = r, true
+	c.renewal = r
 	s.wire.carried.Store(0)
 	go func() {
 		defer close(r.done)
@@ -93,7 +93,7 @@ func (c *Conn) onRenewed() error {
 	if c.renewal = nil; r == nil || !r.open {
 		return fmt.Errorf("%w: new keys without a handshake", ErrMalformedFrame)
 	}
-	c.in, c.session.wire.byRecord = r.tls, false
+	c.in = r.tls
 	return nil
 }
 

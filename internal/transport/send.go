@@ -36,9 +36,17 @@ type frame struct {
 	parts  [inlineParts][]byte
 	more   [][]byte
 	shared Shared
-	pacer  *Pacer // nil for most
+	pacer  *Pacer  // nil for most
+	parcel *Parcel // of the last part, in a frame of kindParcel
 	// next is the session that carries what follows a frame of kindRenewed.
 	next *tls.Conn
+}
+
+func (f *frame) release() {
+	f.parcel.Release()
+	if f.shared != nil {
+		f.shared.Release()
+	}
 }
 
 // queue holds the frames that the socket has not taken.
@@ -233,9 +241,7 @@ func (c *Conn) abortOn(err error) {
 func retire(batch []frame) (bytes int) {
 	for i := range batch {
 		bytes += batch[i].size
-		if batch[i].shared != nil {
-			batch[i].shared.Release()
-		}
+		batch[i].release()
 	}
 	clear(batch)
 	return bytes
@@ -251,6 +257,10 @@ func (c *Conn) write(batch []frame) error {
 		f := &batch[i]
 		binary.LittleEndian.PutUint32(p.header[:], uint32(f.kind)<<kindShift|uint32(f.size))
 		p.add(p.header[:])
+		if f.kind == kindParcel {
+			p.addParcel(c.session.wire, f.parts[0], f.parcel)
+			continue
+		}
 		p.add(f.parts[:]...)
 		p.add(f.more...)
 		if f.kind == kindRenewed {

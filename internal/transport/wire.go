@@ -19,6 +19,8 @@ const (
 // bursts are shared by all connections, so that an idle one holds none.
 var bursts = sync.Pool{New: func() any { return new([burstBytes]byte) }}
 
+func takeBurst() *[burstBytes]byte { return bursts.Get().(*[burstBytes]byte) }
+
 // Meter counts bytes on sockets, below TLS.
 type Meter struct {
 	In, Out atomic.Uint64
@@ -35,11 +37,9 @@ type wire struct {
 	// Only the reading goroutine uses these.
 	coming int               // bytes of the current frame that TLS has yet to deliver
 	in     *[burstBytes]byte // held only while unread is not empty
-	unread []byte
+	excess []byte            // what a read into TLS's own buffer brought beyond a record
+	unread []byte            // the end of in or of excess
 	record record
-	// byRecord keeps TLS from reading beyond a record, as the next may be another
-	// session's.
-	byRecord bool
 
 	mu      sync.Mutex        // guards the fields below; TLS also writes while reading
 	out     *[burstBytes]byte // held only while corked
@@ -51,59 +51,65 @@ type record struct {
 	header, body int // the bytes of the header that have passed, and of the body that are to come
 }
 
-// rest returns how many bytes surely belong to this record.
-func (r *record) rest() int {
-	if r.header < recordHeaderBytes {
-		return recordHeaderBytes - r.header
+// pass moves over the start of b, but not beyond the record, and returns how far.
+func (r *record) pass(b []byte) (n int) {
+	for ; n < len(b) && r.header < recordHeaderBytes; n++ {
+		r.header, r.body = r.header+1, (r.body<<8|int(b[n]))&0xffff
 	}
-	return r.body
+	ofBody := min(r.body, len(b)-n)
+	r.body -= ofBody
+	if r.header == recordHeaderBytes && r.body == 0 {
+		*r = record{}
+	}
+	return n + ofBody
 }
 
-func (r *record) pass(b []byte) {
-	for len(b) > 0 {
-		n := 1
-		if r.header < recordHeaderBytes {
-			r.header, r.body = r.header+1, (r.body<<8|int(b[0]))&0xffff
-		} else {
-			n = min(r.body, len(b))
-			r.body -= n
-		}
-		if b = b[n:]; r.rest() == 0 {
-			*r = record{}
-		}
-	}
-}
-
+// Read never gives TLS more than the rest of a record, since a parcel or another session may follow.
 func (w *wire) Read(p []byte) (int, error) {
-	if w.byRecord {
-		p = p[:min(len(p), w.record.rest())]
+	if len(w.unread) == 0 && w.coming <= recordBytes {
+		n, err := w.read(p, 0)
+		taken := w.record.pass(p[:n])
+		if taken == n {
+			return n, err
+		}
+		w.excess = append(w.excess[:0], p[taken:n]...)
+		w.unread = w.excess
+		return taken, nil // an error that came with data comes again
 	}
-	n, err := w.readAhead(p)
-	w.record.pass(p[:n])
-	return n, err
+	if len(w.unread) == 0 {
+		if err := w.readAhead(); err != nil {
+			return 0, err
+		}
+	}
+	return w.takeUnread(p[:w.record.pass(w.unread[:min(len(p), len(w.unread))])]), nil
 }
 
 // readAhead takes much of a large frame from the socket at once.
-func (w *wire) readAhead(p []byte) (int, error) {
-	if w.in == nil {
-		if w.coming <= recordBytes {
-			return w.read(p, 0)
-		}
-		in := bursts.Get().(*[burstBytes]byte)
-		// TLS asks for more only when it holds less than one record.
-		n, err := w.read(in[:], w.coming-recordBytes)
-		if n == 0 {
-			bursts.Put(in)
-			return 0, err
-		}
-		w.in, w.unread = in, in[:n] // an error that came with data comes again
+func (w *wire) readAhead() error {
+	in := takeBurst()
+	// TLS asks for more only when it holds less than one record.
+	n, err := w.read(in[:], w.coming-recordBytes)
+	if n == 0 {
+		bursts.Put(in)
+		return err
 	}
+	w.in, w.unread = in, in[:n]
+	return nil
+}
+
+func (w *wire) takeUnread(p []byte) int {
 	n := copy(p, w.unread)
-	if w.unread = w.unread[n:]; len(w.unread) == 0 {
+	w.unread = w.unread[n:]
+	if len(w.unread) == 0 && w.in != nil {
 		bursts.Put(w.in)
 		w.in, w.unread = nil, nil
 	}
-	return n, nil
+	return n
+}
+
+// readBetween fills p with bytes that lie between two records.
+func (w *wire) readBetween(p []byte) error {
+	return readAll(p[w.takeUnread(p):], func(rest []byte) (int, error) { return w.read(rest, len(rest)) })
 }
 
 // read may sleep until the expected bytes are there, so they must be sure to come.
@@ -124,10 +130,10 @@ func (w *wire) Write(p []byte) (int, error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.out == nil {
-		return w.write(p)
+		return w.write(nil, p)
 	}
 	if w.pending+len(p) > burstBytes {
-		if err := w.flush(); err != nil {
+		if err := w.flush(nil); err != nil {
 			return 0, err
 		}
 	}
@@ -136,12 +142,33 @@ func (w *wire) Write(p []byte) (int, error) {
 	return n, nil
 }
 
-func (w *wire) write(p []byte) (int, error) {
+// writeBetween writes bytes after the last record, without copying them. The wire must be corked.
+func (w *wire) writeBetween(p []byte) error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.flush(p)
+}
+
+// WriteBoth writes a short head and a body, in one system call if the connection can.
+func WriteBoth(c net.Conn, head, body []byte) (int, error) {
+	if len(head) == 0 {
+		return c.Write(body)
+	}
+	if socket, ok := c.(interface {
+		WriteBoth(head, body []byte) (int, error)
+	}); ok {
+		return socket.WriteBoth(head, body)
+	}
+	n, err := (&net.Buffers{head, body}).WriteTo(c)
+	return int(n), err
+}
+
+func (w *wire) write(head, body []byte) (int, error) {
 	if w.carried.Load() >= wornOutBytes {
 		_ = w.Close() // the error to report is the next
 		return 0, errWornOut
 	}
-	n, err := w.Conn.Write(p)
+	n, err := WriteBoth(w.Conn, head, body)
 	w.meter.Out.Add(uint64(n))
 	w.carried.Add(uint64(n))
 	return n, err
@@ -151,22 +178,26 @@ func (w *wire) write(p []byte) (int, error) {
 func (w *wire) cork() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.out = bursts.Get().(*[burstBytes]byte)
+	w.out = takeBurst()
 }
 
 func (w *wire) uncork() error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	err := w.flush()
+	err := w.flush(nil)
 	bursts.Put(w.out)
 	w.out = nil
 	return err
 }
 
-func (w *wire) flush() (err error) {
-	if w.pending > 0 {
-		_, err = w.write(w.out[:w.pending])
-		w.pending = 0
+// flush writes the gathered records, and then more.
+func (w *wire) flush(more []byte) (err error) {
+	records := w.out[:w.pending]
+	w.pending = 0
+	if len(more) > 0 {
+		_, err = w.write(records, more)
+	} else if len(records) > 0 {
+		_, err = w.write(nil, records)
 	}
 	return err
 }

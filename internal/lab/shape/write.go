@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/internal/lab/cubic"
+	"tidewater.example/tidewater/internal/transport"
 )
 
 const (
@@ -55,28 +56,31 @@ type writer struct {
 	departs, arrives time.Duration // of the last chunk
 	passes           time.Duration // when the link's cap let the last chunk through
 	window           cubic.Sender
-	stamp            [stampBytes]byte
+	stamp            []byte // and the head that goes with it
 }
 
 // Write implements net.Conn.
-func (c *conn) Write(p []byte) (int, error) {
+func (c *conn) Write(p []byte) (int, error) { return c.WriteBoth(nil, p) }
+
+// WriteBoth costs what it does on the product's own socket.
+func (c *conn) WriteBoth(head, body []byte) (int, error) {
 	if err := c.greet(); err != nil {
 		return 0, c.explain(err)
 	}
 	c.writer.calls.Lock()
 	defer c.writer.calls.Unlock()
-	n, err := c.write(p)
+	n, err := c.write(head, body)
 	return n, c.explain(err)
 }
 
-func (c *conn) write(p []byte) (int, error) {
+func (c *conn) write(head, body []byte) (int, error) {
 	done := 0
-	for done < len(p) {
-		n, stalled, err := c.hold(p[done:], nil)
+	for len(head)+len(body) > 0 {
+		n, stalled, err := c.hold(head, body, nil)
 		if err == nil && !stalled {
-			n, err = c.send(p[done:], &c.writing)
+			n, err = c.send(head, body, &c.writing)
 			if err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
-				n, _, err = c.hold(p[done:], err)
+				n, _, err = c.hold(head, body, err)
 			}
 		} else if err == nil && n == 0 {
 			err = c.writing.nap(now() + maxRetry)
@@ -84,13 +88,21 @@ func (c *conn) write(p []byte) (int, error) {
 		if done += n; err != nil {
 			return done, err
 		}
+		ofHead, ofBody := first(n, head, body)
+		head, body = head[len(ofHead):], body[len(ofBody):]
 	}
 	return done, nil
 }
 
-// hold takes what fits of p if the connection is stalled. It stalls at a cut,
+// first returns up to n bytes from the start of a head and a body.
+func first(n int, head, body []byte) (ofHead, ofBody []byte) {
+	head = head[:min(n, len(head))]
+	return head, body[:min(n-len(head), len(body))]
+}
+
+// hold takes what fits if the connection is stalled. It stalls at a cut,
 // and when the socket failed, because that news must travel first.
-func (c *conn) hold(p []byte, failure error) (n int, stalled bool, err error) {
+func (c *conn) hold(head, body []byte, failure error) (n int, stalled bool, err error) {
 	w := &c.writer
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -105,19 +117,20 @@ func (c *conn) hold(p []byte, failure error) (n int, stalled bool, err error) {
 		go c.retransmit(failure)
 	}
 	if w.stalled {
-		n = min(len(p), heldBytes-len(w.held))
-		w.held = append(w.held, p[:n]...)
+		head, body = first(heldBytes-len(w.held), head, body)
+		w.held, n = append(append(w.held, head...), body...), len(head)+len(body)
 	}
 	return n, w.stalled, nil
 }
 
-// send books and writes one chunk from the front of p. It writes nothing if a
+// send books and writes one chunk from the front. It writes nothing if a
 // cut came while it waited for room.
-func (c *conn) send(p []byte, under *waiter) (int, error) {
+func (c *conn) send(head, body []byte, under *waiter) (int, error) {
 	w, out := &c.writer, &c.out
-	p = p[:min(len(p), out.chunkBytes())]
+	head, body = first(out.chunkBytes(), head, body)
+	size := len(head) + len(body)
 	at := now()
-	room := max(min(w.unsent.fallsTo(unsentBytes, at), w.departs-leadTime), w.departs-horizon, w.unacked.fallsTo(windowBytes-len(p), at))
+	room := max(min(w.unsent.fallsTo(unsentBytes, at), w.departs-leadTime), w.departs-horizon, w.unacked.fallsTo(windowBytes-size, at))
 	if room > at {
 		if err := under.sleep(room); err != nil || out.cut() {
 			return 0, err
@@ -126,35 +139,36 @@ func (c *conn) send(p []byte, under *waiter) (int, error) {
 	}
 
 	delay := out.delay()
-	passes := out.link.queue.book(at, len(p))
+	passes := out.link.queue.book(at, size)
 	out.link.waited.Add(int64(max(passes-max(at, w.passes), 0)))
 	w.passes = passes
-	w.departs = max(w.departs, passes, out.sender.up.book(at, len(p)), out.receiver.down.book(at, len(p)),
-		out.sharedUp.book(at, len(p)), out.sharedDown.book(at, len(p)))
+	w.departs = max(w.departs, passes, out.sender.up.book(at, size), out.receiver.down.book(at, size),
+		out.sharedUp.book(at, size), out.sharedDown.book(at, size))
 	if out.link.cubic.Load() {
-		w.departs = w.window.Send(w.departs, len(p), cubic.Path{RoundTrip: 2 * delay, Loss: out.loss(), Draw: rand.Float64})
+		w.departs = w.window.Send(w.departs, size, cubic.Path{RoundTrip: 2 * delay, Loss: out.loss(), Draw: rand.Float64})
 	}
 	if out.link.probes.Load() {
-		w.departs = c.afterProbe(at, len(p), 2*delay)
+		w.departs = c.afterProbe(at, size, 2*delay)
 	}
 	arrives := w.departs + delay + out.jitter()
-	if out.loses(len(p)) {
+	if out.loses(size) {
 		arrives += 2 * delay
 	}
 	w.arrives = max(w.arrives, arrives)
-	w.unsent.add(w.departs, len(p))
-	w.unacked.add(w.arrives+delay, len(p))
+	w.unsent.add(w.departs, size)
+	w.unacked.add(w.arrives+delay, size)
 
 	var offset time.Duration
 	if c.remote {
 		offset = time.Duration(out.table.header.offset.Load())
-		out.table.header.sent.Add(uint64(len(p)))
+		out.table.header.sent.Add(uint64(size))
 	}
-	stamp := binary.LittleEndian.AppendUint32(w.stamp[:0], uint32(len(p)))
+	stamp := binary.LittleEndian.AppendUint32(w.stamp[:0], uint32(size))
 	for _, t := range [...]time.Duration{at, w.departs, w.arrives} {
 		stamp = binary.LittleEndian.AppendUint64(stamp, uint64(t+offset))
 	}
-	written, err := writeBoth(c.Conn, stamp, p)
+	w.stamp = append(stamp, head...)
+	written, err := transport.WriteBoth(c.Conn, w.stamp, body)
 	if err != nil && written > 0 {
 		// No chunk can follow a torn one. TLS gives up after a timeout too.
 		w.mu.Lock()
@@ -178,17 +192,6 @@ func (c *conn) afterProbe(at time.Duration, n int, rtt time.Duration) time.Durat
 	}
 	room := w.unacked.fallsTo(max(probeBytes-n, 0), at)
 	return min(ends, max(w.departs, room)+time.Duration((n-1)/probeBytes)*rtt)
-}
-
-// writeBoth costs what a plain write of body would, on the product's own socket.
-func writeBoth(c net.Conn, head, body []byte) (int, error) {
-	if socket, ok := c.(interface {
-		WriteBoth(head, body []byte) (int, error)
-	}); ok {
-		return socket.WriteBoth(head, body)
-	}
-	n, err := (&net.Buffers{head, body}).WriteTo(c)
-	return int(n), err
 }
 
 // retransmit runs while the connection is stalled.
@@ -239,7 +242,7 @@ func (c *conn) drain() error {
 		} else {
 			_ = c.Conn.SetWriteDeadline(time.Now().Add(linger))
 			r = retry{}
-			n, err = c.send(held, &w.background)
+			n, err = c.send(nil, held, &w.background)
 		}
 		if err != nil {
 			return err
