@@ -215,12 +215,7 @@ func (r Reader) updates(ctx context.Context, from Position, copyData bool) iter.
 		}
 		var batch []Command
 		var senders subscribe.Senders
-		for {
-			run, err := commands.next(ctx)
-			if err != nil {
-				yield(Update{}, err)
-				return
-			}
+		subscription.ReadWith(func(run subscribe.Run) bool {
 			if copyData {
 				own := *run.Signed
 				own.Body = bytes.Clone(own.Body)
@@ -232,8 +227,19 @@ func (r Reader) updates(ctx context.Context, from Position, copyData bool) iter.
 				batch = append(batch, Command{Index: index, Epoch: epoch, Client: uint64(e.Client), Seq: e.Seq, Data: e.Data,
 					Sender: senders.Name(e.Sender), Key: e.Key, Time: at, LeaseTime: leaseAt, Restores: run.Restores, Proof: run.Proof})
 			}
-			next := Position{Index: run.NextIndex(), Epoch: epoch, Proof: run.Proof}
-			if !yield(Update{Commands: batch, Time: at, LeaseTime: leaseAt, Restores: run.Restores, Next: next}, nil) {
+			return uint64(len(batch)) == run.NextIndex()-run.From
+		})
+		for {
+			run, err := commands.next(ctx)
+			if err != nil {
+				yield(Update{}, err)
+				return
+			}
+			update := Update{
+				Commands: batch, Time: run.Time.UTC(), LeaseTime: run.Lease.Time.UTC(), Restores: run.Restores,
+				Next: Position{Index: run.NextIndex(), Epoch: run.EpochNumber(), Proof: run.Proof},
+			}
+			if !yield(update, nil) {
 				return
 			}
 			subscription.Applied(run.NextIndex())

@@ -7,6 +7,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"math"
 )
 
 // ErrMalformed is the cause of every decoding failure.
@@ -47,25 +48,18 @@ func NewReader(b []byte) *Reader { return &Reader{rest: b} }
 func (r *Reader) Fail() { r.rest, r.failed = nil, true }
 
 // Uint reads an unsigned varint.
-func (r *Reader) Uint() uint64 {
+func (r *Reader) Uint() uint64 { return r.UpTo(math.MaxUint64) }
+
+// UpTo reads an unsigned varint that must not exceed limit.
+func (r *Reader) UpTo(limit uint64) uint64 {
 	v, n := binary.Uvarint(r.rest)
-	if n <= 0 {
+	if n <= 0 || v > limit {
 		if !r.absent() {
 			r.Fail()
 		}
 		return 0
 	}
 	r.rest = r.rest[n:]
-	return v
-}
-
-// UpTo reads an unsigned varint that must not exceed limit.
-func (r *Reader) UpTo(limit uint64) uint64 {
-	v := r.Uint()
-	if v > limit {
-		r.Fail()
-		return 0
-	}
 	return v
 }
 

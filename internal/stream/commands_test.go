@@ -2,6 +2,7 @@ package stream_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -58,4 +59,22 @@ func TestABlockThatLacksItsCommandIsMalformed(t *testing.T) {
 			t.Errorf("a block with %s is well formed", name)
 		}
 	}
+}
+
+func BenchmarkCommands(b *testing.B) {
+	const count = 4000
+	block := stream.Block{Header: stream.Header{Format: stream.Format5, Number: 1, FirstIndex: 1, Count: count}}
+	random := rand.New(rand.NewPCG(1, 2))
+	for i := range count {
+		if i == 0 || random.IntN(2) == 0 {
+			block.Body = stream.AppendSender(block.Body, 1<<50, "client-17", nil)
+		}
+		block.Body = stream.AppendCommand(block.Body, 1<<random.IntN(20), nil, make([]byte, 128))
+	}
+	for b.Loop() {
+		if !block.WellFormed() {
+			b.Fatal("malformed")
+		}
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*count), "ns/command")
 }

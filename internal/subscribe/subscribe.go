@@ -92,6 +92,8 @@ type Subscription struct {
 	// unproved says that the proof with which it began is yet to be checked. search is nil unless one is being.
 	unproved bool
 	search   *search
+	// read is as in ReadWith.
+	read func(Run) (whole bool)
 }
 
 // Open starts a subscription. Index 0 means 1.
@@ -109,6 +111,7 @@ func Open(source Source, from Position) (*Subscription, error) {
 	}
 	from.Index = max(from.Index, 1)
 	s := &Subscription{source: source, beside: source, cursor: cursor, at: from, tracker: untracked{}, unproved: from.Proof != ""}
+	s.read = Run.WellFormed
 	switch cursor := cursor.(type) {
 	case *remoteCursor:
 		s.beside = sameNode{cursor}
@@ -117,6 +120,10 @@ func Open(source Source, from Position) (*Subscription, error) {
 	}
 	return s, nil
 }
+
+// ReadWith has read go through the commands of each run before Next returns it, and report whether all
+// were there. That saves the subscription a pass of its own.
+func (s *Subscription) ReadWith(read func(Run) (whole bool)) { s.read = read }
 
 // Run is the part of a block that is new to a subscriber. It is empty if the
 // stream is idle, and then only its times are new.
@@ -162,12 +169,12 @@ func (s *Subscription) next(ctx context.Context) (Run, error) {
 		return Run{}, fmt.Errorf("tidewater: wanted index %d of epoch %d, got block %+v of epoch %d",
 			s.at.Index, s.at.Epoch, block.Header, block.EpochNumber())
 	}
-	if !stream.IsChunk(block.Number) && !block.WellFormed() {
-		return Run{}, fmt.Errorf("tidewater: a core has signed block %d, whose commands are malformed", block.Number)
-	}
 	run := Run{Signed: block, From: s.at.Index, Proof: s.at.Proof}
 	if block.Count > 0 {
 		run.Proof = ProofText(block.Proof())
+	}
+	if !stream.IsChunk(block.Number) && !s.read(run) {
+		return Run{}, fmt.Errorf("tidewater: a core has signed block %d, whose commands are malformed", block.Number)
 	}
 	s.at = Position{Index: block.NextIndex(), Epoch: block.EpochNumber(), Proof: run.Proof}
 	return run, nil
