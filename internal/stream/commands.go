@@ -1,6 +1,10 @@
 package stream
 
-import "tidewater.example/tidewater/internal/codec"
+import (
+	"runtime"
+
+	"tidewater.example/tidewater/internal/codec"
+)
 
 // Command is a committed command. Its slices alias its block.
 type Command struct {
@@ -15,6 +19,7 @@ type Command struct {
 
 // Commands yields the commands of a block of any format, with their indexes. It ends early unless b is WellFormed.
 func (b Block) Commands(yield func(uint64, Command) bool) {
+	prefetch(b.Body)
 	body := codec.NewReader(b.Body)
 	var command Command
 	for index := b.FirstIndex; index-b.FirstIndex < b.Count; index++ {
@@ -22,6 +27,17 @@ func (b Block) Commands(yield func(uint64, Command) bool) {
 			return
 		}
 	}
+}
+
+// prefetch brings a body into the processor's cache at the speed of memory. Going from one
+// entry to the next would wait for a miss at each.
+func prefetch(body []byte) {
+	const cacheLineBytes = 64
+	var sum byte
+	for i := 0; i < len(body); i += cacheLineBytes {
+		sum += body[i]
+	}
+	runtime.KeepAlive(sum)
 }
 
 // WellFormed reports whether b has as many commands as its header says.
