@@ -5,7 +5,6 @@ import (
 	"crypto/ed25519"
 	"encoding/binary"
 	"errors"
-	"io"
 	"net"
 	"slices"
 	"strings"
@@ -103,21 +102,22 @@ func (l *laterVersion) pass(from, to *transport.Session) {
 	frame := func(b []byte, kind byte, body []byte) []byte {
 		return append(binary.LittleEndian.AppendUint32(b, uint32(kind)<<24|uint32(len(body))), body...)
 	}
-	for {
-		var header [4]byte
-		_, err := io.ReadFull(from.TLS, header[:])
-		body := make([]byte, binary.LittleEndian.Uint32(header[:])&(1<<24-1))
-		if _, bodyErr := io.ReadFull(from.TLS, body); err != nil || bodyErr != nil {
-			return
-		}
-		out, bodies := frame(nil, laterKind, []byte(laterFields)), [][]byte{body}
-		if header[3] == 0 {
-			bodies = l.extend(node.Protocol(from.Protocol), body)
-		}
+	send := func(kind byte, bodies ...[]byte) error {
+		out := frame(nil, laterKind, []byte(laterFields))
 		for _, body := range bodies {
-			out = frame(out, header[3], body)
+			out = frame(out, kind, body)
 		}
-		if _, err := to.TLS.Write(out); err != nil {
+		_, err := to.TLS.Write(out)
+		return err
+	}
+	in := transport.NewConn(from, func(notice []byte) error { return send(1, notice) })
+	defer in.Close()
+	for {
+		body, err := in.Receive(nil)
+		if err == nil {
+			err = send(0, l.extend(node.Protocol(from.Protocol), body)...)
+		}
+		if err != nil {
 			return
 		}
 	}

@@ -2,7 +2,8 @@
 //
 // A Network yields plain connections. A wire sits between such a connection and
 // TLS and turns many records into one system call. A Conn sits above TLS, and
-// adds frames and a send queue that never blocks its caller.
+// adds frames and a send queue that never blocks its caller. A Parcel is
+// encrypted once for many Conns.
 package transport
 
 import (

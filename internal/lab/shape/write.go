@@ -163,11 +163,11 @@ func (c *conn) send(head, body []byte, under *waiter) (int, error) {
 		offset = time.Duration(out.table.header.offset.Load())
 		out.table.header.sent.Add(uint64(size))
 	}
-	stamp := binary.LittleEndian.AppendUint32(w.stamp[:0], uint32(size))
+	w.stamp = binary.LittleEndian.AppendUint32(w.stamp[:0], uint32(size))
 	for _, t := range [...]time.Duration{at, w.departs, w.arrives} {
-		stamp = binary.LittleEndian.AppendUint64(stamp, uint64(t+offset))
+		w.stamp = binary.LittleEndian.AppendUint64(w.stamp, uint64(t+offset))
 	}
-	w.stamp = append(stamp, head...)
+	w.stamp = append(w.stamp, head...)
 	written, err := transport.WriteBoth(c.Conn, w.stamp, body)
 	if err != nil && written > 0 {
 		// No chunk can follow a torn one. TLS gives up after a timeout too.
