@@ -22,6 +22,7 @@ import (
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
 	"tidewater.example/tidewater/internal/devcluster"
+	"tidewater.example/tidewater/internal/dispatch"
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/node"
 	"tidewater.example/tidewater/internal/process/processtest"
@@ -181,7 +182,7 @@ func TestIdleClientsLeaveACoreItsFiles(t *testing.T) {
 		defer must(idle.Dial(testContext(t), dev.nodes[0].Address(), string(node.Submit), []identity.Role{identity.Core}))(t).Close()
 	}
 	// That is more than a segment holds, so the core must open a file.
-	commands := strings.Repeat(strings.Repeat("x", 1<<20)+"\n", 140)
+	commands := strings.Repeat(string(dispatch.Noise(1, 1<<20))+"\n", 140)
 	indexes := succeeds(t, commands, "submit", "--credentials", devcluster.CredentialsFile(dir, devcluster.Operator), "--cores", dev.nodes[0].Address())
 	equal(t, "the commands committed", strings.Count(indexes, "\n"), 140)
 }

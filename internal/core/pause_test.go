@@ -3,6 +3,7 @@ package core_test
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/dispatch"
 	"tidewater.example/tidewater/internal/facts"
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/lab/shape"
@@ -79,7 +81,7 @@ func pausesAround(b *testing.B, change func(*cluster)) (pauses [3]time.Duration)
 		}
 		clients.Go(func() {
 			defer client.Close()
-			for client.Send(ctx, make([]byte, 500), note) == nil {
+			for client.Send(ctx, dispatch.Noise(rand.Uint64(), 500), note) == nil {
 				time.Sleep(sendEvery)
 			}
 			if err := client.Flush(c.ctx); err != nil {

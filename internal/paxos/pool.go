@@ -41,7 +41,7 @@ type pooled struct {
 	looseAt time.Duration
 }
 
-func (b *pooled) cost() int { return len(b.Entries) + recordCostBytes }
+func (b *pooled) cost() int { return len(b.Entries) + len(b.Packed) + recordCostBytes }
 
 func (p *pool) holds(id record.BatchID) bool { return p.batches[id] != nil }
 

@@ -118,8 +118,9 @@ func (n *Node) installBlocks() {
 		if n.out.Outcomes, n.out.Err = n.seq.Install(block, n.out.Outcomes); n.out.Err != nil {
 			return
 		}
-		n.out.Blocks = append(n.out.Blocks, sequencer.Cut{Header: block.Header, Parts: [][]byte{block.Body}})
-		n.storeBlock(record.Block{Header: block.Header, Body: block.Body})
+		cut := sequencer.Cut{Header: block.Header, Parts: [][]byte{block.Body}, Runs: block.Runs}
+		n.out.Blocks = append(n.out.Blocks, cut)
+		n.storeBlock(record.Block{Header: block.Header, Body: block.Body, Runs: block.Runs})
 		n.skipTo(block.LastSlot)
 		n.gossip.due = true // a near core may be waiting to fetch it from here
 	}

@@ -2,7 +2,10 @@
 // asks to have stored, and what it finds again after a restart.
 package record
 
-import "tidewater.example/tidewater/internal/stream"
+import (
+	"tidewater.example/tidewater/internal/pack"
+	"tidewater.example/tidewater/internal/stream"
+)
 
 // Record is one thing to store. A crash keeps a prefix of the records appended.
 type Record interface{ isRecord() }
@@ -12,6 +15,8 @@ type Record interface{ isRecord() }
 type Batch struct {
 	ID      BatchID
 	Entries []byte
+	// Packed is nil, or Entries as a shorter row of package pack. The batch then travels and is stored so.
+	Packed []byte
 }
 
 // Release says that no later record refers to these batches, unless they are
@@ -57,6 +62,8 @@ type Block struct {
 	Header  stream.Header
 	Extents []Extent
 	Body    []byte
+	// Runs are those of Body, as in stream.Block.
+	Runs pack.Runs
 }
 
 // Checkpoint is the client table at the end of a block. A restart replays only the blocks

@@ -3,6 +3,7 @@ package sequencer
 import (
 	"slices"
 
+	"tidewater.example/tidewater/internal/pack"
 	"tidewater.example/tidewater/internal/record"
 )
 
@@ -14,12 +15,14 @@ type pieces struct {
 	bytes   int
 	extents []record.Extent
 	parts   [][]byte
+	runs    pack.Runs
 }
 
 func (p *pieces) keep(batch record.Batch, s span) {
 	if s.from < s.to {
 		p.extents = append(p.extents, record.Extent{Batch: batch.ID, Offset: s.from, Length: s.to - s.from})
 		p.parts = append(p.parts, batch.Entries[s.from:s.to])
+		p.runs = append(p.runs, pack.RunsOf(batch.Packed).Slice(s.from, s.to, p.bytes)...)
 		p.bytes += s.to - s.from
 	}
 }
@@ -37,5 +40,5 @@ func (p pieces) and(more pieces) pieces {
 	if more.bytes == 0 {
 		return p
 	}
-	return pieces{p.bytes + more.bytes, slices.Concat(p.extents, more.extents), slices.Concat(p.parts, more.parts)}
+	return pieces{p.bytes + more.bytes, slices.Concat(p.extents, more.extents), slices.Concat(p.parts, more.parts), p.runs}
 }

@@ -16,6 +16,7 @@ import (
 
 	"tidewater.example/tidewater/internal/codec"
 	"tidewater.example/tidewater/internal/facts"
+	"tidewater.example/tidewater/internal/pack"
 	"tidewater.example/tidewater/internal/record"
 	"tidewater.example/tidewater/internal/stream"
 )
@@ -56,11 +57,12 @@ var DefaultLimits = Limits{
 type Cut struct {
 	Header stream.Header
 	Parts  [][]byte
+	Runs   pack.Runs
 }
 
 // Block joins the pieces.
 func (c Cut) Block() stream.Block {
-	return stream.Block{Header: c.Header, Body: bytes.Join(c.Parts, nil)}
+	return stream.Block{Header: c.Header, Body: bytes.Join(c.Parts, nil), Runs: c.Runs}
 }
 
 // Sequencer holds the client table and the open block.
@@ -297,7 +299,7 @@ func (s *Sequencer) Seal(slot uint64) (Cut, record.Block) {
 		s.table.docket = s.table.docket.Judge(motion, header)
 	}
 	s.finish(header, body.bytes)
-	return Cut{Header: header, Parts: body.parts}, record.Block{Header: header, Extents: body.extents}
+	return Cut{Header: header, Parts: body.parts, Runs: body.runs}, record.Block{Header: header, Extents: body.extents}
 }
 
 // Install takes the next block, finished elsewhere, in place of the open one, and

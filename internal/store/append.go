@@ -33,8 +33,10 @@ var errNoBatch = errors.New("a batch that the log does not hold")
 
 // batch is a batch that records may refer to.
 type batch struct {
-	entries []byte
-	at      span // In the segment being written.
+	entries, packed []byte
+	// kind and at are those of its item in the segment being written.
+	kind kind
+	at   span
 }
 
 // writer is the state as of the last record added to the frame.
@@ -96,8 +98,16 @@ func (w *writer) sortedBatches() []record.BatchID {
 	})
 }
 
-func (w *writer) addBatch(id record.BatchID, entries []byte) {
-	w.batches[id] = batch{entries: entries, at: w.frame.add(kindBatch, id.Append(nil), entries)}
+func (w *writer) addBatch(b record.Batch) {
+	k, data := kindBatch, b.Entries
+	if b.Packed != nil {
+		k, data = kindPackedBatch, b.Packed
+	}
+	w.batches[b.ID] = batch{entries: b.Entries, packed: b.Packed, kind: k, at: w.frame.add(k, b.ID.Append(nil), data)}
+}
+
+func (w *writer) batchOf(id record.BatchID) record.Batch {
+	return record.Batch{ID: id, Entries: w.batches[id].entries, Packed: w.batches[id].packed}
 }
 
 // addBlock adds the block after the last.
@@ -110,14 +120,14 @@ func (w *writer) addBlock(b record.Block) error {
 }
 
 // bodyOf returns the parts of a block's body and, if they are in batches, where they lie.
-func (w *writer) bodyOf(b record.Block) (parts [][]byte, spans []span, _ error) {
+func (w *writer) bodyOf(b record.Block) (parts [][]byte, spans []stretch, _ error) {
 	for _, e := range b.Extents {
 		from, ok := w.batches[e.Batch]
 		if !ok || e.Offset+e.Length > len(from.entries) {
 			return nil, nil, fmt.Errorf("block %d names %+v, %w", b.Header.Number, e, errNoBatch)
 		}
 		parts = append(parts, from.entries[e.Offset:e.Offset+e.Length])
-		spans = append(spans, span{offset: from.at.offset + uint32(e.Offset), length: uint32(e.Length)})
+		spans = append(spans, from.find(e))
 	}
 	if len(parts) == 0 && len(b.Body) > 0 {
 		parts = [][]byte{b.Body}
@@ -133,7 +143,7 @@ func (w *writer) addEntry(b record.Block) error {
 	}
 	entry := blockEntry{header: b.Header, bodySum: checksum(parts...), body: spans}
 	if len(parts) > min(len(spans), maxBlockSpans) {
-		entry.body = []span{w.frame.add(kindBody, nil, parts...)}
+		entry.body = []stretch{w.addBody(b, parts)}
 	}
 	if entry.bodyBytes() > stream.MaxBodyBytes {
 		return fmt.Errorf("block %d has %d bytes", b.Header.Number, entry.bodyBytes())
@@ -204,7 +214,7 @@ func (l *Log) add(r record.Record) error {
 	switch r := r.(type) {
 	case record.Batch:
 		if _, held := w.batches[r.ID]; !held {
-			w.addBatch(r.ID, r.Entries)
+			w.addBatch(r)
 		}
 	case record.Release:
 		for _, id := range r.IDs {
@@ -335,7 +345,7 @@ func (l *Log) rollAfter(opens opening, repeated []stream.Block) error {
 	w.frame.add(kindOpening, opens.append(nil), appendSpans(nil, w.index))
 	w.index = nil
 	for _, b := range repeated {
-		if err := w.addEntry(record.Block{Header: b.Header, Body: b.Body}); err != nil {
+		if err := w.addEntry(record.Block{Header: b.Header, Body: b.Body, Runs: b.Runs}); err != nil {
 			return err
 		}
 	}
@@ -344,7 +354,7 @@ func (l *Log) rollAfter(opens opening, repeated []stream.Block) error {
 	}
 	w.frame.add(kindVoter, appendVoter(nil, w.voter))
 	for _, id := range w.sortedBatches() {
-		w.addBatch(id, w.batches[id].entries)
+		w.addBatch(w.batchOf(id))
 	}
 	for _, a := range w.sortedAccepts() {
 		w.frame.add(kindAccept, a.Append(nil))

@@ -80,7 +80,7 @@ func (l *Log) finishAccepts() (blocks []stream.Block, _ error) {
 		slot := w.last.LastSlot + 1 + uint64(i)
 		var batches []record.Batch
 		for _, id := range value.BatchesAfter(seq.LeaseClock().Trail) {
-			batches = append(batches, record.Batch{ID: id, Entries: w.batches[id].entries})
+			batches = append(batches, w.batchOf(id))
 		}
 		for seq.EndsBefore(batches) {
 			cut, _ := seq.Seal(slot - 1)
@@ -119,7 +119,7 @@ func (l *Log) storeEnding() error {
 		return err
 	}
 	for _, b := range l.ending.unfinished {
-		if err := w.addBlock(record.Block{Header: b.Header, Body: b.Body}); err != nil {
+		if err := w.addBlock(record.Block{Header: b.Header, Body: b.Body, Runs: b.Runs}); err != nil {
 			return err
 		}
 	}

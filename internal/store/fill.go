@@ -79,7 +79,7 @@ func writeBlocks(file vfs.File, blocks []stream.Block) (int64, error) {
 	w := writer{salt: randomID()}
 	w.frame.reset(0)
 	for _, b := range blocks {
-		if err := w.addEntry(record.Block{Header: b.Header, Body: b.Body}); err != nil {
+		if err := w.addEntry(record.Block{Header: b.Header, Body: b.Body, Runs: b.Runs}); err != nil {
 			return 0, err
 		}
 	}

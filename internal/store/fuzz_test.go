@@ -46,7 +46,7 @@ func samplePayload() (payload []byte) {
 	w.frame.reset(0)
 	w.frame.add(kindOpening, opening{}.append(nil), appendSpans(nil, []span{{1, 2}}))
 	w.frame.add(kindVoter, appendVoter(nil, record.Voter{Whole: true}))
-	w.addBatch(record.BatchID{}, []byte("entries"))
+	w.addBatch(record.Batch{Entries: []byte("entries")})
 	w.frame.add(kindAccept, record.Accept{Slot: 1, Value: record.Value{Batches: []record.BatchID{{}}}}.Append(nil))
 	_ = w.addBlock(record.Block{Header: stream.Header{Number: 1, FirstIndex: 1, Count: 1}, Body: []byte("body")})
 	for _, p := range w.frame.parts {

@@ -12,16 +12,19 @@ import (
 type kind uint8
 
 const (
-	kindOpening    kind = iota + 1 // An opening; data: the previous segment's index.
-	kindCheckpoint                 // A header; data: the client table. Only in formats 1 to 4.
-	kindVoter                      // A record.Voter.
-	kindBatch                      // A batch id; data: entries.
-	kindAccept                     // A record.Accept.
-	kindBody                       // Data: entries that the next block refers to.
-	kindBlock                      // Data: a blockEntry.
-	kindPlace                      // The header of the block that is now the last: see rewind.go.
-	lastKind       = kindPlace
+	kindOpening     kind = iota + 1 // An opening; data: the previous segment's index.
+	kindCheckpoint                  // A header; data: the client table. Only in formats 1 to 4.
+	kindVoter                       // A record.Voter.
+	kindBatch                       // A batch id; data: entries.
+	kindAccept                      // A record.Accept.
+	kindBody                        // Data: entries that the next block refers to.
+	kindBlock                       // Data: a blockEntry.
+	kindPlace                       // The header of the block that is now the last: see rewind.go.
+	kindPackedBatch                 // A batch id; data: entries, as a row of package pack.
+	lastKind        = kindPackedBatch
 )
+
+func (k kind) isBatch() bool { return k == kindBatch || k == kindPackedBatch }
 
 // position is the end of a frame. The salt tells one history from another.
 type position struct {
@@ -112,17 +115,17 @@ func readSpans(r *codec.Reader) []span {
 type blockEntry struct {
 	header  stream.Header
 	bodySum uint32
-	body    []span
+	body    []stretch
 }
 
 func (e blockEntry) encode() []byte {
 	b := e.header.Append(make([]byte, 0, 48+8*len(e.body)))
-	return sealed(appendSpans(codec.AppendUint(b, e.bodySum), e.body))
+	return sealed(appendStretches(codec.AppendUint(b, e.bodySum), e.body))
 }
 
 func decodeBlockEntry(b []byte) (blockEntry, error) {
 	r := unseal(b)
-	e := blockEntry{header: stream.ReadHeader(r), bodySum: uint32(r.Uint()), body: readSpans(r)}
+	e := blockEntry{header: stream.ReadHeader(r), bodySum: uint32(r.Uint()), body: readStretches(r)}
 	if e.bodyBytes() > stream.MaxBodyBytes {
 		r.Fail()
 	}
@@ -131,7 +134,7 @@ func decodeBlockEntry(b []byte) (blockEntry, error) {
 
 func (e blockEntry) bodyBytes() (n int) {
 	for _, s := range e.body {
-		n += int(s.length)
+		n += s.bodyBytes()
 	}
 	return n
 }

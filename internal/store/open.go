@@ -351,7 +351,7 @@ func (l *Log) replay(s segment, marked position, stored uint64) (t tail, err err
 	}
 	w, sums := &l.w, map[span]uint32{}
 	visit := func(it item) error {
-		if it.kind == kindBatch {
+		if it.kind.isBatch() {
 			sums[it.at] = checksum(it.data)
 		}
 		if it.kind == kindOpening {
@@ -425,8 +425,8 @@ func (w *writer) replay(it item) error {
 		it.fields.Rest() // See convert.go.
 	case kindVoter:
 		w.voter = readVoter(it.fields)
-	case kindBatch:
-		w.batches[record.ReadBatchID(it.fields)] = batch{at: it.at}
+	case kindBatch, kindPackedBatch:
+		w.batches[record.ReadBatchID(it.fields)] = batch{kind: it.kind, at: it.at}
 	case kindAccept:
 		if err := w.accept(record.ReadAccept(it.fields)); err != nil {
 			return err
@@ -467,14 +467,16 @@ func (w *writer) loadBatches(file vfs.File, sums map[span]uint32) error {
 		if at == (span{}) {
 			continue // It was salvaged, with its entries.
 		}
-		entries, err := gather(file, []span{at}, make([]byte, at.length))
-		if err == nil && checksum(entries) != sums[at] {
+		data, err := gather(file, []span{at}, make([]byte, at.length))
+		if err == nil && checksum(data) != sums[at] {
 			err = errChecksum
+		}
+		if err == nil {
+			w.batches[id], err = readBatch(w.batches[id].kind, data)
 		}
 		if err != nil {
 			return err
 		}
-		w.batches[id] = batch{entries: entries}
 	}
 	return nil
 }
@@ -487,7 +489,7 @@ func (l *Log) state(sure bool) record.State {
 		Checkpoint: l.checkpoint.Header, Table: l.checkpoint.Table,
 	}
 	for _, id := range w.sortedBatches() {
-		s.Batches = append(s.Batches, record.Batch{ID: id, Entries: w.batches[id].entries})
+		s.Batches = append(s.Batches, w.batchOf(id))
 	}
 	return s
 }

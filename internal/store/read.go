@@ -214,7 +214,9 @@ func readBlock(file vfs.File, at span, buffer *[]byte) (_ stream.Block, bodyByte
 		if *buffer == nil || cap(*buffer) < size {
 			*buffer = make([]byte, size)
 		}
-		if block.Body, err = gather(file, entry.body, (*buffer)[:size]); err == nil && checksum(block.Body) != entry.bodySum {
+		block.Body = (*buffer)[:size]
+		block.Runs, err = readBody(file, entry.body, block.Body)
+		if err == nil && checksum(block.Body) != entry.bodySum {
 			err = errChecksum
 		}
 	}

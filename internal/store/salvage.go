@@ -100,8 +100,12 @@ func (w *writer) replaySalvaged(found findings) error {
 	lastBlockAt := found.sure[found.lastSure].at.offset
 	for _, it := range found.items {
 		switch {
-		case it.kind == kindBatch:
-			w.batches[record.ReadBatchID(it.fields)] = batch{entries: slices.Clone(it.data)}
+		case it.kind.isBatch():
+			salvaged, err := readBatch(it.kind, slices.Clone(it.data))
+			if err != nil {
+				return err
+			}
+			w.batches[record.ReadBatchID(it.fields)] = salvaged
 		case it.kind == kindPlace && it.at.offset < lastBlockAt: // The log has gone on since.
 		default:
 			if err := w.replay(it); err != nil && !errors.Is(err, errNoBatch) {
