@@ -152,9 +152,12 @@ func (c *formatCommand) Run() error {
 	return nil
 }
 
-type verifyCommand struct{ dataFlag }
+type verifyCommand struct{ storedFlags }
 
 func (c *verifyCommand) Run(ctx context.Context) error {
+	if c.Archive != "" {
+		return c.verifyArchive(ctx)
+	}
 	return interruptible(ctx, func() (store.Report, error) {
 		report, err := store.Verify(vfs.OS{}, c.DataDir)
 		if err == nil && report.Backup {

@@ -5,9 +5,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"os"
+	"time"
 
-	"tidewater.example/tidewater"
+	"tidewater.example/tidewater/internal/archive"
+	"tidewater.example/tidewater/internal/archive/commands"
 	"tidewater.example/tidewater/internal/store"
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/subscribe"
@@ -15,34 +18,91 @@ import (
 )
 
 type exportCommand struct {
-	dataFlag
-	From uint64 `help:"The first index to print." default:"1"`
+	storedFlags
+	From  *uint64   `help:"The first index to print. Default: 1, or the oldest in an archive." placeholder:"N"`
+	Since time.Time `help:"Only commands from this time on, as 2027-01-08T09:30:00Z." placeholder:"TIME"`
+	Until time.Time `help:"Only commands before this time." placeholder:"TIME"`
+	Key   []string  `help:"Only commands whose key starts so. It may be repeated." sep:"none" placeholder:"PREFIX"`
+	Epoch uint64    `help:"Read the history of this epoch in an archive, which a restore or a blackout has undone. Default: the newest." placeholder:"N"`
 }
 
 // Help is the long text of the command.
 func (exportCommand) Help() string {
-	return "It needs no running core. A core stores a block up to two seconds after its commands were acknowledged, so after a crash the last may be missing."
+	return "It needs no running core. A core stores a block up to two seconds after its commands were acknowledged, so " +
+		"after a crash the last may be missing."
 }
 
 func (c *exportCommand) Run(ctx context.Context) error {
-	if c.From == 0 {
+	switch {
+	case c.From != nil && *c.From == 0:
 		return errors.New("--from 0: indexes start at 1")
+	case !c.Until.IsZero() && c.Until.Before(c.Since):
+		return errors.New("--until is before --since")
+	case c.Epoch != 0 && c.Archive == "":
+		return errors.New("--epoch is only for an archive")
 	}
-	out, format := bufio.NewWriter(os.Stdout), new(jsonLines)
-	err := store.Export(vfs.OS{}, c.DataDir, c.From, func(epoch stream.Epoch, block stream.Block) error {
-		command := tidewater.Command{Epoch: epoch.NumberBefore(block.Branch, block.NextIndex()), Time: block.Time.UTC(), LeaseTime: block.Lease.Time.UTC()}
-		command.Proof = subscribe.ProofText(block.Proof())
-		for index, e := range block.Commands {
-			if index < c.From {
-				continue
-			}
-			command.Index, command.Client, command.Seq, command.Data = index, uint64(e.Client), e.Seq, e.Data
-			command.Sender, command.Key = string(e.Sender), e.Key
+	query := archive.NewQuery(orZero(c.From), c.Since, c.Until)
+	out, format := bufio.NewWriterSize(os.Stdout, 256<<10), new(jsonLines)
+	filter := commands.Filter{From: query.From, Keys: c.Key}
+	printBlock := func(epoch stream.Epoch, block stream.Block) error {
+		for _, command := range filter.Of(epoch, block) {
 			if _, err := out.Write(append(format.append(out.AvailableBuffer(), command), '\n')); err != nil {
 				return err
 			}
 		}
 		return ctx.Err()
-	})
+	}
+	export := c.exportFolder
+	if c.Archive != "" {
+		export = c.exportArchive
+	}
+	err := export(ctx, query, printBlock)
 	return cmp.Or(out.Flush(), err)
+}
+
+func (c *exportCommand) exportFolder(ctx context.Context, q archive.Query, visit func(stream.Epoch, stream.Block) error,
+) error {
+	return store.Export(vfs.OS{}, c.DataDir, max(q.From, 1), func(epoch stream.Epoch, block stream.Block) error {
+		if !q.Selects(block.Header) {
+			return ctx.Err()
+		}
+		return visit(epoch, block)
+	})
+}
+
+func (c *exportCommand) exportArchive(ctx context.Context, q archive.Query,
+	visit func(stream.Epoch, stream.Block) error) error {
+	objects, credentials, err := c.open()
+	if err != nil {
+		return err
+	}
+	h, err := archive.OpenHistory(ctx, objects, c.Epoch, credentials)
+	if err != nil {
+		return err
+	}
+	if q.From > h.End.NextIndex {
+		return fmt.Errorf("index %d is beyond the log in this archive, whose last is %d", q.From, h.End.NextIndex-1)
+	}
+	if q.From == 0 && q.Since == 0 && h.Oldest.NextIndex > 1 {
+		fmt.Fprintf(os.Stderr, "tidewater: the archive begins at index %d\n", h.Oldest.NextIndex)
+	}
+	for block, err := range h.Read(ctx, q) {
+		if err == nil {
+			err = visit(h.Charter.Epoch, block)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if max(q.Since, q.Until) > h.End.Time {
+		fmt.Fprintf(os.Stderr, "tidewater: the archive ends at %s\n", h.End.Time.UTC().Format(subscribe.TimeLayout))
+	}
+	return nil
+}
+
+func orZero[T any](given *T) (value T) {
+	if given != nil {
+		value = *given
+	}
+	return value
 }

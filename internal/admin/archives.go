@@ -24,13 +24,15 @@ func (r *Report) addArchives() {
 		}
 	}
 	for _, a := range best.GetAgreement().GetArchives() {
-		r.Archives = append(r.Archives, Archive{a.GetName(), a.GetLocation(), max(a.GetNextIndex(), 1) - 1, a.GetLagSeconds()})
+		r.Archives = append(r.Archives, Archive{a.GetName(), a.GetLocation(), max(a.GetNextIndex(), 1) - 1,
+			a.GetLagSeconds()})
 	}
 }
 
 // WriteArchives writes a line for each.
 func (r Report) WriteArchives(w io.Writer) {
 	for _, a := range r.Archives {
-		fmt.Fprintf(w, "archive %s: up to index %d, %s behind, at %s\n", Plain(a.Name), a.LastIndex, duration(a.LagSeconds), Plain(a.Location))
+		fmt.Fprintf(w, "archive %s: up to index %d, %s behind, at %s\n", Plain(a.Name), a.LastIndex,
+			duration(a.LagSeconds), Plain(a.Location))
 	}
 }

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -26,11 +27,12 @@ type Archive struct {
 
 // Open lists the epochs in a store.
 func Open(ctx context.Context, store Store) (*Archive, error) {
-	epochs, err := listAll(ctx, store, "", parseEpoch)
+	epochs, err := listWithReceipts(ctx, store, "", parseEpoch)
+	slices.SortFunc(epochs, func(a, b epochFolder) int { return cmp.Compare(a.String(), b.String()) })
 	if err == nil && len(epochs) == 0 {
 		err = fmt.Errorf("%s %w", store, ErrNoArchive)
 	}
-	return &Archive{store, epochs}, err
+	return &Archive{store, slices.Compact(epochs)}, err
 }
 
 // Revocations returns, in PEM, all that the cluster had whenever it was archived. Some may be repeated.
@@ -53,7 +55,8 @@ func (a *Archive) Revocations(ctx context.Context) (pem []byte, _ error) {
 }
 
 // listWithReceipts returns the objects that a folder must have: those that are there, and those that have a receipt.
-func listWithReceipts[Name comparable](ctx context.Context, s Store, folder string, parse func(string) (Name, bool)) ([]Name, error) {
+func listWithReceipts[Name comparable](ctx context.Context, s Store, folder string, parse func(string) (Name, bool),
+) ([]Name, error) {
 	names, err := listAll(ctx, s, folder, func(text string) (Name, bool) {
 		if name, ok := parse(text); ok {
 			return name, true
@@ -75,7 +78,8 @@ func missed(name string, err error) error {
 type buffers struct{ packed, plain []byte }
 
 // readObject reads, unwraps and decodes an object that must exist.
-func readObject[T any](ctx context.Context, s Store, name string, b *buffers, decode func(Signed) (T, error)) (value T, _ error) {
+func readObject[T any](ctx context.Context, s Store, name string, b *buffers, decode func(Signed) (T, error),
+) (value T, _ error) {
 	object, err := get(ctx, s, name, b.packed)
 	if err != nil {
 		return value, missed(name, err)

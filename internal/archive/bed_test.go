@@ -73,7 +73,7 @@ func (b *bed) Report(ctx context.Context, _ string, _ uint64, reach stream.Heade
 	if err == nil {
 		header, err = h.Header(ctx, reach.Number)
 	}
-	if header != reach {
+	if header != reach && !isA[*archive.DamageError](err) { // Only tests do damage.
 		b.Errorf("the cluster was told of block %d, which the archive lacks: %v", reach.Number, err)
 	}
 	b.mu.Lock()
@@ -88,16 +88,16 @@ func (b *bed) reported() (reach stream.Header, problem string) {
 	return b.reach, b.problem
 }
 
-func (b *bed) writer() *archive.Writer {
-	return &archive.Writer{Store: b.store, Source: b.log.Source(b.core), Registry: b}
-}
-
-func (b *bed) once(options ...func(*archive.Writer)) error {
-	w := b.writer()
+func (b *bed) writer(options ...func(*archive.Writer)) *archive.Writer {
+	w := &archive.Writer{Store: b.store, Source: b.log.Source(b.core), Registry: b}
 	for _, set := range options {
 		set(w)
 	}
-	_, err := w.Once(b.Context())
+	return w
+}
+
+func (b *bed) once(options ...func(*archive.Writer)) error {
+	_, err := b.writer(options...).Once(b.Context())
 	return err
 }
 
@@ -119,9 +119,9 @@ func retaining(d time.Duration) func(*archive.Writer) {
 }
 
 // follow runs a writer until the test ends.
-func (b *bed) follow() {
+func (b *bed) follow(options ...func(*archive.Writer)) {
 	var running sync.WaitGroup
-	w := b.writer()
+	w := b.writer(options...)
 	running.Go(func() {
 		if err := w.Follow(b.Context()); err != nil {
 			b.Error(err)
@@ -139,11 +139,7 @@ func (b *bed) live(seconds int) {
 }
 
 func openHistory(ctx context.Context, store archive.Store, epoch uint64) (*archive.History, error) {
-	a, err := archive.Open(ctx, store)
-	if err != nil {
-		return nil, err
-	}
-	return a.History(ctx, epoch)
+	return archive.OpenHistory(ctx, store, epoch, nil)
 }
 
 func (b *bed) history() *archive.History {

@@ -29,7 +29,8 @@ func (s *session) pack(signed Signed) packed {
 	return packed{name: r.name(), previous: r.previous, last: r.last(), object: signed.appendWrapped(nil)}
 }
 
-// transfer has keep take the runs after a point, in order. Those that came whole are kept even if the source then fails.
+// transfer has keep take the runs after a point, in order. Those that came whole are kept even if the
+// source then fails.
 func (s *session) transfer(ctx context.Context, after Point, lastBlock uint64, keep func(packed) error) error {
 	group, reading := errgroup.WithContext(ctx)
 	queue := make(chan chan packed, packAhead)
@@ -62,8 +63,11 @@ func (s *session) transfer(ctx context.Context, after Point, lastBlock uint64, k
 	return err
 }
 
-// copyBlocks stores those after a point, whose header is last or unknown. It tells moved of each advance.
-func (s *session) copyBlocks(ctx context.Context, at Point, last stream.Header, end Point, moved func(stream.Header)) error {
+// copyBlocks stores those after a point, whose header is last or unknown. It tells moved of each advance, and
+// goes on after what the source lacks if skip lets it.
+func (s *session) copyBlocks(ctx context.Context, at Point, last stream.Header, end Point,
+	moved func(stream.Header), skip func(Gap, *LackError) error,
+) error {
 	for at.Block < end.Block {
 		err := s.transfer(ctx, at, end.Block, func(p packed) error {
 			if err := checkSequel(at, last, p); err != nil {
@@ -84,7 +88,7 @@ func (s *session) copyBlocks(ctx context.Context, at Point, last stream.Header, 
 		if !lacks {
 			return err
 		}
-		if err := s.giveUp(ctx, Gap{at, earlier(lack.End, end)}, lack); err != nil {
+		if err := skip(Gap{at, earlier(lack.End, end)}, lack); err != nil {
 			return err
 		}
 		at = lack.End
@@ -106,14 +110,21 @@ func checkSequel(at Point, last stream.Header, p packed) error {
 
 // extend adds the blocks after the archive's end, up to one.
 func (s *session) extend(ctx context.Context, lastBlock uint64) error {
-	return s.copyBlocks(ctx, s.resumeAfter, s.reach(), Point{Block: lastBlock}, func(last stream.Header) {
+	moved := func(last stream.Header) {
 		s.mu.Lock()
 		s.last, s.tip, s.in = last, pointOf(last), branchOf(last)
 		s.mu.Unlock()
 		if s.Progress != nil {
 			s.Progress(pointOf(last), pointOf(s.head.Last))
 		}
-	})
+	}
+	skip := func(gap Gap, lack *LackError) error {
+		if lack.Trimmed && gap.After.NextIndex == gap.End.NextIndex { // A trim has come just as far as the archive.
+			return s.recordGap(ctx, gap)
+		}
+		return s.giveUp(ctx, gap, lack)
+	}
+	return s.copyBlocks(ctx, s.resumeAfter, s.reach(), Point{Block: lastBlock}, moved, skip)
 }
 
 // giveUp records a gap, if an operator has accepted it.
@@ -121,12 +132,22 @@ func (s *session) giveUp(ctx context.Context, gap Gap, lack *LackError) error {
 	if s.pastAccepted(gap.After).Block >= gap.End.Block {
 		return nil
 	}
-	if s.AcceptGap == nil {
-		return refuse("the archive lacks %v, and %v", gap, lack.Error())
+	err := fmt.Errorf("the archive lacks %v, and %s", gap, lack.Error())
+	if s.AcceptGap != nil {
+		err = s.AcceptGap(gap, lack)
 	}
-	if err := s.AcceptGap(gap, lack); err != nil {
+	switch {
+	case err == nil:
+		return s.recordGap(ctx, gap)
+	case lack.Trimmed:
 		return &RefusedError{err}
+	default: // A core that the writer does not know may yet supply the blocks.
+		return err
 	}
+}
+
+// recordGap also stores the checkpoint from which a restore can go on after the gap.
+func (s *session) recordGap(ctx context.Context, gap Gap) error {
 	s.mu.Lock()
 	s.skipped = later(s.skipped, gap.End)
 	s.mu.Unlock()

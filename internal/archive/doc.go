@@ -3,7 +3,7 @@
 //
 //	archive                              a random id, by which a cluster knows it
 //	revocations/SHA256
-//	RANK-EPOCH/manifest                  one folder for each format or restore
+//	RANK-EPOCH/manifest                  one folder for each format or restore, with a receipt beside it
 //	RANK-EPOCH/starts/START              where the retention has cut; the highest counts
 //	RANK-EPOCH/end                       how far a writer has come
 //	RANK-EPOCH/checkpoints/BLOCK-…       each with a receipt beside it
@@ -12,7 +12,7 @@
 //	RANK-EPOCH/gaps/GAP                  blocks that an operator has given up
 //
 // Why nothing is lost or mixed unnoticed:
-//   - An epoch, a branch and a number identify a block, as a term and an index do in Raft, and a run's name has all three.
+//   - An epoch, a branch and a number identify a block, like a term and an index in Raft. A run's name has all three.
 //     So objects of one name hold the same blocks, whoever writes them and however late. Writers need no lock.
 //   - An object appears whole or not at all, and a writer stores its runs in order. So a crash leaves no hole.
 //   - A core signs each run together with the header before it. A reader follows that chain, and stops where it breaks.

@@ -76,7 +76,8 @@ func (s *session) storeExtras(ctx context.Context, head Head) error {
 		failures = append(failures, s.ensure(ctx, name, func() error { return put(ctx, s.store, name, head.Revocations) }))
 	}
 	for _, snapshot := range head.Snapshots {
-		failures = append(failures, s.ensure(ctx, s.snapshot(snapshot), func() error { return s.copySnapshot(ctx, snapshot) }))
+		failures = append(failures, s.ensure(ctx, s.snapshot(snapshot),
+			func() error { return s.copySnapshot(ctx, snapshot) }))
 	}
 	return errors.Join(failures...)
 }
@@ -104,7 +105,8 @@ func (s *session) copySnapshot(ctx context.Context, snapshot stream.Snapshot) er
 		err = errors.Join(err, content.Close())
 	}
 	if err != nil {
-		return fmt.Errorf("cannot store the snapshot at index %d in %s: %w", snapshot.Index, facts.LineName(snapshot.Application), err)
+		return fmt.Errorf("cannot store the snapshot at index %d in %s: %w", snapshot.Index,
+			facts.LineName(snapshot.Application), err)
 	}
 	return nil
 }

@@ -30,6 +30,13 @@ func (f Folder) String() string { return string(f) }
 
 func (f Folder) path(name string) string { return filepath.Join(string(f), filepath.FromSlash(name)) }
 
+// IsArchive reports whether the folder holds an archive, or what is left of one.
+func (f Folder) IsArchive() bool {
+	_, epochsErr := Open(context.Background(), f)
+	_, idErr := readID(context.Background(), f)
+	return epochsErr == nil || idErr == nil
+}
+
 // Put implements Store. Without the archive's id the folder may be a bare mount point, where a write would be lost.
 func (f Folder) Put(_ context.Context, name string, content io.Reader, _ int64) error {
 	if _, err := os.Stat(f.path(idName)); err != nil {

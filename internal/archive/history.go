@@ -10,6 +10,7 @@ import (
 	"iter"
 	"slices"
 
+	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/record"
 	"tidewater.example/tidewater/internal/stream"
 )
@@ -30,6 +31,19 @@ type part struct {
 	*epoch
 	of         branchName
 	after, end Point
+}
+
+// OpenHistory is Open and History. With credentials, which may be nil, it is also Trust.
+func OpenHistory(ctx context.Context, store Store, epoch uint64, credentials *identity.Credentials) (*History, error) {
+	a, err := Open(ctx, store)
+	if err != nil {
+		return nil, err
+	}
+	h, err := a.History(ctx, epoch)
+	if err == nil && credentials != nil {
+		err = h.Trust(credentials)
+	}
+	return h, err
 }
 
 // History returns the one that counts or, given an epoch as readers know it, the last of that.
@@ -113,7 +127,8 @@ func (e *epoch) parentOf(branch branchName) branchName {
 	return branchName{number: branch.parent}
 }
 
-// joinParent has a restored history reach back into the epoch that it was restored from, if both have a block in common.
+// joinParent has a restored history reach back into the epoch that it was restored from, if both have a
+// block in common.
 func (a *Archive) joinParent(ctx context.Context, h *History) (joined bool, _ error) {
 	child := h.parts[0].epoch
 	restored := child.Charter.Epoch
@@ -220,6 +235,14 @@ func (p *part) yieldSteps(ctx context.Context, at Point, yield func(step, error)
 		}
 	}
 	return advance(p.end, runName{})
+}
+
+// Past returns the end of the run or the hole that follows a point.
+func (h *History) Past(ctx context.Context, after Point) (Point, error) {
+	for s, err := range h.steps(ctx, after) {
+		return s.End, err
+	}
+	return h.End, nil
 }
 
 // GapError says that a history lacks some blocks.

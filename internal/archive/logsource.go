@@ -116,7 +116,10 @@ func (c *Collector) Seal(attestation []byte, lastBlock uint64) error {
 
 // Stream is Runs, block by block, so that a core sends no bursts.
 func (s LogSource) Stream(ctx context.Context, r Range, sink RunSink) error {
-	last := s.header(r.First - 1)
+	if err := s.checkEpoch(r.Epoch); err != nil {
+		return err
+	}
+	last := s.Header(r.First - 1)
 	for r.First <= r.Last {
 		var err error
 		last, err = s.streamRun(ctx, r, last, sink)
@@ -128,8 +131,8 @@ func (s LogSource) Stream(ctx context.Context, r Range, sink RunSink) error {
 	return nil
 }
 
-// header returns that of a block, or the zero one if neither the block nor a checkpoint at it can be read.
-func (s LogSource) header(number uint64) stream.Header {
+// Header returns that of a block, or the zero one if neither the block nor a checkpoint at it can be read.
+func (s LogSource) Header(number uint64) stream.Header {
 	if block, err := s.Log.ReadBlock(number); err == nil {
 		return block.Header
 	}
@@ -142,8 +145,10 @@ func (s LogSource) header(number uint64) stream.Header {
 	return stream.Header{}
 }
 
-// streamRun makes the first run of a range. Whatever cuts it short, the blocks so far are sealed, and the next run meets that.
-func (s LogSource) streamRun(ctx context.Context, r Range, previous stream.Header, sink RunSink) (last stream.Header, _ error) {
+// streamRun makes the first run of a range. Whatever cuts it short, the blocks so far are sealed, and the
+// next run meets that.
+func (s LogSource) streamRun(ctx context.Context, r Range, previous stream.Header, sink RunSink,
+) (last stream.Header, _ error) {
 	block, err := s.awaitBlock(ctx, r.First, time.Time{})
 	if err != nil {
 		return last, err
@@ -216,5 +221,7 @@ func (s LogSource) Snapshot(ctx context.Context, snapshot stream.Snapshot) (io.R
 		return nil, err
 	}
 	same := func(chunk []byte) []byte { return chunk }
-	return io.NopCloser(&chunkReader{snapshot: snapshot, hash: sha256.New(), wrong: errWrongHash, next: next, render: same}), nil
+	return io.NopCloser(&chunkReader{
+		snapshot: snapshot, hash: sha256.New(), wrong: errWrongHash, next: next, render: same,
+	}), nil
 }

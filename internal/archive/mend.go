@@ -3,17 +3,31 @@ package archive
 // A writer replaces what has gone from the archive, or is damaged, for as long as the source has it.
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"maps"
+	"math"
 	"slices"
 
 	"tidewater.example/tidewater/internal/stream"
 )
 
-// survey finds missing objects by their names, and damaged ones if the writer is to repair. It fails if any stays so.
+// scrubBytes is how much a survey reads back, unless the writer is to repair. The first begins with
+// what the source will delete next, and each goes on from the last.
+const scrubBytes = 64 << 20
+
+// survey finds missing objects by their names, and damaged ones among those that it reads back. It fails if
+// any stays so.
 func (s *session) survey(ctx context.Context) error {
+	if err := s.checkID(ctx); err != nil {
+		return err
+	}
+	if err := s.ensureManifest(ctx, s.epochFolder, s.head.Manifest); err != nil {
+		return err
+	}
 	h, err := s.current(ctx)
 	if err != nil {
 		return err
@@ -28,14 +42,19 @@ func (s *session) survey(ctx context.Context) error {
 			failures = append(failures, s.refill(ctx, hole))
 		}
 	}
-	v := new(verifier)
-	if s.Repair {
-		if err := v.checkEpoch(ctx, e); err != nil {
-			return err
-		}
+	v, err := s.scrub(ctx, h)
+	if err != nil {
+		return err
 	}
-	for _, spoiled := range v.spoiled {
-		failures = append(failures, s.replace(ctx, h, spoiled))
+	for _, found := range v.spoiled {
+		s.spoiled[s.run(found.part.of, found.name)] = found
+	}
+	for _, name := range slices.Sorted(maps.Keys(s.spoiled)) {
+		if err := s.replace(ctx, h, s.spoiled[name]); err != nil {
+			failures = append(failures, err)
+		} else {
+			delete(s.spoiled, name)
+		}
 	}
 	failures = append(failures,
 		mendKept(ctx, s, v, e.checkpoints(), e.parseCheckpoint, CheckpointName.String, s.mendCheckpoint),
@@ -49,22 +68,52 @@ func (s *session) survey(ctx context.Context) error {
 	return err
 }
 
+func (s *session) scrub(ctx context.Context, h *History) (*verifier, error) {
+	e := h.parts[0].epoch
+	if s.Repair {
+		v := &verifier{budget: math.MaxInt64}
+		return v, v.checkEpoch(ctx, e)
+	}
+	v, report := &verifier{budget: scrubBytes}, new(EpochReport)
+	var err error
+	s.scrubbed, err = v.checkRuns(ctx, h, later(h.First, s.scrubbed), report)
+	if err != nil || v.budget <= 0 {
+		return v, err
+	}
+	s.scrubbed = Point{}
+	return v, errors.Join(v.checkSnapshots(ctx, e, report), v.checkCheckpoints(ctx, e, report))
+}
+
+// refill saves all that the source still has of a stretch, even if it must fail for the rest.
 func (s *session) refill(ctx context.Context, lost step) error {
 	s.logger().Warn("an object is missing or damaged; copying it again", "lacks", lost.String())
-	return s.copyBlocks(ctx, lost.After, stream.Header{}, lost.End, func(stream.Header) {})
+	var lacked error
+	err := s.copyBlocks(ctx, lost.After, stream.Header{}, lost.End, func(stream.Header) {},
+		func(gap Gap, lack *LackError) error {
+			lacked = cmp.Or(lacked, s.giveUp(ctx, gap, lack))
+			return nil
+		})
+	return cmp.Or(err, lacked)
 }
 
 // replace copies the blocks of a damaged run again, and then removes it unless that has made it good.
 func (s *session) replace(ctx context.Context, h *History, spoiled step) error {
 	name := s.run(spoiled.part.of, spoiled.name)
-	if !slices.ContainsFunc(h.parts, func(p part) bool { return p.of == spoiled.part.of && spoiled.End.Block <= p.end.Block }) {
+	_, err := s.readRun(ctx, spoiled.part.of, spoiled.name, new(buffers))
+	if damage, is := errors.AsType[*DamageError](err); !is {
+		return err
+	} else if errors.Is(damage.Cause, errMissing) { // It is now a hole like any other, or given up.
+		return nil
+	}
+	holds := func(p part) bool { return p.of == spoiled.part.of && spoiled.End.Block <= p.end.Block }
+	if !slices.ContainsFunc(h.parts, holds) {
 		return &RefusedError{&DamageError{name, errors.New("a blackout has undone its blocks, so no core has them")}}
 	}
 	spoiled.After = later(spoiled.name.before(), spoiled.part.after)
 	if err := s.refill(ctx, spoiled); err != nil {
 		return err
 	}
-	_, err := s.readRun(ctx, spoiled.part.of, spoiled.name, new(buffers))
+	_, err = s.readRun(ctx, spoiled.part.of, spoiled.name, new(buffers))
 	if isA[*DamageError](err) {
 		return s.store.Delete(ctx, name)
 	}
@@ -115,7 +164,8 @@ func (s *session) mendCheckpoint(ctx context.Context, lost CheckpointName) error
 	return err
 }
 
-// mendRevocations puts the source's in place of any that are lost. None is ever taken back, so those include all earlier ones.
+// mendRevocations puts the source's in place of any that are lost. None is ever taken back, so those
+// include all earlier ones.
 func (s *session) mendRevocations(ctx context.Context) error {
 	for {
 		_, err := (&Archive{store: s.store}).Revocations(ctx)

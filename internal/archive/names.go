@@ -56,6 +56,7 @@ func parseEpoch(name string) (epochFolder, bool) {
 }
 
 func (e epochFolder) String() string      { return joinNumbers(e.Rank, e.Epoch) }
+func (e epochFolder) receipt() string     { return e.String() + receiptSuffix }
 func (e epochFolder) manifest() string    { return e.String() + "/manifest" }
 func (e epochFolder) end() string         { return e.String() + "/end" }
 func (e epochFolder) starts() string      { return e.String() + "/starts" }

@@ -100,7 +100,9 @@ func (m Manifest) encode() []byte {
 
 func decodeManifest(s Signed) (m Manifest, err error) {
 	in := codec.NewReader(s.Content)
-	m = Manifest{Cluster: string(in.Bytes()), Cores: in.Int(record.MaxCores), Charter: record.ReadCharter(in), Authority: in.Bytes()}
+	m = Manifest{
+		Cluster: string(in.Bytes()), Cores: in.Int(record.MaxCores), Charter: record.ReadCharter(in), Authority: in.Bytes(),
+	}
 	err = in.Close()
 	if err == nil && len(m.Authority) > 0 {
 		m.checker, err = identity.NewChecker(m.Authority)
@@ -127,7 +129,8 @@ func (m Manifest) Trust(credentials *identity.Credentials) error {
 	case len(m.Authority) == 0:
 		return errors.New("the archive is not signed, since it was made from a data folder; read it without credentials")
 	case !bytes.Equal(m.Authority, credentials.AuthorityCertificate()):
-		return fmt.Errorf("the archive is signed by the authority of %.80q, and not by that of %s", m.Cluster, credentials.Cluster())
+		return fmt.Errorf("the archive is signed by the authority of %.80q, and not by that of %s", m.Cluster,
+			credentials.Cluster())
 	default:
 		return nil
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"sync"
+	"time"
 
 	"tidewater.example/tidewater/internal/stream"
 )
@@ -20,7 +21,8 @@ type fetched struct {
 	err error
 }
 
-// fetch reads the runs of some steps side by side, and yields them in order. Each is lent until the loop's body returns.
+// fetch reads the runs of some steps side by side, and yields them in order. Each is lent until the loop's
+// body returns.
 func fetch(ctx context.Context, steps iter.Seq2[step, error]) iter.Seq[fetched] {
 	type slot struct {
 		buffers
@@ -29,8 +31,13 @@ func fetch(ctx context.Context, steps iter.Seq2[step, error]) iter.Seq[fetched] 
 	}
 	return func(yield func(fetched) bool) {
 		ctx, cancel := context.WithCancel(ctx)
-		defer cancel()
 		var slots [readAhead]slot
+		defer func() {
+			cancel()
+			for i := range slots {
+				slots[i].done.Wait()
+			}
+		}()
 		started, yielded := 0, 0
 		yieldNext := func() bool {
 			s := &slots[yielded%readAhead]
@@ -64,7 +71,8 @@ func (f fetched) follows(last stream.Header) error {
 		return f.err
 	}
 	if differ(last, f.run.header(f.After.Block)) || f.run.header(f.End.Block).NextIndex() != f.End.NextIndex {
-		return &DamageError{f.part.run(f.part.of, f.name), errors.New("its blocks are of another history than those beside them")}
+		return &DamageError{f.part.run(f.part.of, f.name),
+			errors.New("its blocks are of another history than those beside them")}
 	}
 	return nil
 }
@@ -122,6 +130,24 @@ type Query struct {
 	Since, Until stream.Time
 }
 
+// NewQuery takes a zero time for no limit.
+func NewQuery(from uint64, since, until time.Time) Query {
+	limit := func(t time.Time) stream.Time {
+		if t.IsZero() {
+			return 0
+		}
+		return stream.TimeOf(t.Add(time.Microsecond - 1)) // rounded up
+	}
+	return Query{from, limit(since), limit(until)}
+}
+
+func (q Query) isOver(t stream.Time) bool { return q.Until != 0 && t >= q.Until }
+
+// Selects reports whether a block has a command of the query.
+func (q Query) Selects(h stream.Header) bool {
+	return h.Count > 0 && h.NextIndex() > q.From && h.Time >= q.Since && !q.isOver(h.Time)
+}
+
 // Read is Blocks for those that hold the commands of a query. The first may begin before From.
 // If the query may select what is older than the history, it fails with an *ExpiredError.
 func (h *History) Read(ctx context.Context, q Query) iter.Seq2[stream.Block, error] {
@@ -129,19 +155,17 @@ func (h *History) Read(ctx context.Context, q Query) iter.Seq2[stream.Block, err
 	if err != nil {
 		return failure(err)
 	}
-	isOver := func(t stream.Time) bool { return q.Until != 0 && t >= q.Until }
 	steps := func(yield func(step, error) bool) {
 		for s, err := range h.steps(ctx, after) {
 			noCommandIsMissing := err == nil && s.isHole() && s.After.NextIndex == s.End.NextIndex
-			if !noCommandIsMissing && (!yield(s, err) || isOver(s.End.Time)) {
+			if !noCommandIsMissing && (!yield(s, err) || q.isOver(s.End.Time)) {
 				return
 			}
 		}
 	}
 	return func(yield func(stream.Block, error) bool) {
 		for block, err := range blocksOf(ctx, steps) {
-			wanted := block.Count > 0 && block.NextIndex() > q.From && block.Time >= q.Since
-			if isOver(block.Time) || ((wanted || err != nil) && !yield(block, err)) {
+			if q.isOver(block.Time) || ((q.Selects(block.Header) || err != nil) && !yield(block, err)) {
 				return
 			}
 		}
@@ -191,7 +215,8 @@ func (h *History) pastHole(ctx context.Context, at Point, q Query) (Point, error
 	return at, nil
 }
 
-// isShortOf reports whether a query is known to select nothing up to a point, whose time only the run after it can tell.
+// isShortOf reports whether a query is known to select nothing up to a point, whose time only the run after
+// it can tell.
 func (h *History) isShortOf(ctx context.Context, at Point, q Query) (bool, error) {
 	if at.NextIndex <= max(q.From, 1) || q.Since == 0 {
 		return at.NextIndex <= max(q.From, 1), nil

@@ -73,7 +73,8 @@ func (h *History) expire(ctx context.Context, horizon stream.Time, inUse []strea
 	if err != nil {
 		return err
 	}
-	docket, err := sequencer.ReadDocket(record.State{Checkpoint: checkpoint.Header, Last: checkpoint.Header, Table: checkpoint.Table}, nil)
+	docket, err := sequencer.ReadDocket(record.State{Checkpoint: checkpoint.Header, Last: checkpoint.Header,
+		Table: checkpoint.Table}, nil)
 	if err != nil {
 		return err
 	}
@@ -97,7 +98,8 @@ func (h *History) expire(ctx context.Context, horizon stream.Time, inUse []strea
 		}))
 }
 
-// isReplaced reports whether a snapshot has left its line, which has a later one. One of a retired line stays with its epoch.
+// isReplaced reports whether a snapshot has left its line, which has a later one. One of a retired line
+// stays with its epoch.
 func isReplaced(s stream.Snapshot, state facts.State) bool {
 	line := state.Lines[s.Application]
 	return s.Index < line.Newest().Index && line.At(s.Index).Snapshot != s
@@ -113,7 +115,8 @@ func (e *epoch) moveStart(ctx context.Context, to Point) error {
 	if err := put(ctx, e.store, e.start(begins), nil); err != nil {
 		return err
 	}
-	return deleteFrom(ctx, e.store, e.starts(), parseStart, e.start, func(s start) bool { return e.start(s) < e.start(begins) })
+	return deleteFrom(ctx, e.store, e.starts(), parseStart, e.start,
+		func(s start) bool { return e.start(s) < e.start(begins) })
 }
 
 // deleteRuns deletes the oldest runs of each branch, for as long as they are past.
@@ -136,7 +139,7 @@ func (e *epoch) deleteRuns(ctx context.Context, isPast func(branch branchName, f
 
 // remove deletes a whole epoch. Its manifest goes last, so the next writer finishes what a crash has left.
 func (e *epoch) remove(ctx context.Context, end Point) error {
-	if err := e.moveStart(ctx, end); err != nil {
+	if err := errors.Join(e.store.Delete(ctx, e.receipt()), e.moveStart(ctx, end)); err != nil {
 		return err
 	}
 	err := errors.Join(

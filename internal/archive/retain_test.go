@@ -7,6 +7,7 @@ import (
 
 	"tidewater.example/tidewater/internal/archive"
 	"tidewater.example/tidewater/internal/stream"
+	"tidewater.example/tidewater/internal/virtual"
 )
 
 // newAgedBed has an archive of 100 s, with a snapshot and a checkpoint every 20 s.
@@ -44,11 +45,16 @@ func TestTheRetentionCutsAtACheckpointEvenIfItIsKilled(t *testing.T) {
 }
 
 func TestTheRetentionDoesNotCutAtADamagedCheckpoint(t *testing.T) {
-	b, _ := newAgedBed(t)
-	b.set(b.verify().Epochs[0].Checkpoints[2].String(), []byte("rot"))
-	if err := b.once(retaining(30 * time.Second)); !isA[*archive.DamageError](err) || b.history().Oldest.Block != 0 {
-		t.Error(err)
-	}
+	virtual.Test(t, func(t *testing.T) {
+		b, _ := newAgedBed(t)
+		b.log.Trim(79)
+		b.set(b.verify().Epochs[0].Checkpoints[2].String(), []byte("rot"))
+		b.follow(retaining(30 * time.Second))
+		time.Sleep(20 * time.Second)
+		if _, problem := b.reported(); problem == "" || b.history().Oldest.Block != 0 {
+			t.Errorf("it begins after block %d, and the cluster was told %q", b.history().Oldest.Block, problem)
+		}
+	})
 }
 
 func TestAnUndoneHistoryGoesOnlyWhenItIsOld(t *testing.T) {

@@ -16,8 +16,9 @@ import (
 )
 
 const (
-	// A run with commands ends with the first block after a multiple of runSpan, one without after a multiple of
-	// idleRunSpan, and any at runBytes. All that follows from the log, so writers soon make the same runs wherever they began.
+	// A run with commands ends with the first block after a multiple of runSpan, one without after a multiple
+	// of idleRunSpan, and any at runBytes. All that follows from the log, so writers soon make the same runs
+	// wherever they began.
 	runSpan     = 2 * stream.Promise
 	idleRunSpan = 15 * runSpan
 	runBytes    = 32 << 20

@@ -14,7 +14,8 @@ type target func(end Point) bool
 
 func blockTarget(number uint64) target { return func(end Point) bool { return end.Block >= number } }
 
-// runsNear yields a branch's runs, from the last hour that begins short of a target. Of earlier hours it lists a few first names.
+// runsNear yields a branch's runs, from the last hour that begins short of a target. Of earlier hours it
+// lists a few first names.
 func (e *epoch) runsNear(ctx context.Context, branch branchName, reached target) iter.Seq2[runName, error] {
 	return func(yield func(runName, error) bool) {
 		hours, err := listAll(ctx, e.store, e.branch(branch), parseHour)
@@ -43,7 +44,8 @@ func (e *epoch) runsOfHour(ctx context.Context, branch branchName, hour string) 
 	return listed(ctx, e.store, e.branch(branch)+"/"+hour, parseRun)
 }
 
-// runsAround returns the last run that is short of a target, and the first that reaches it. Either may be the zero name.
+// runsAround returns the last run that is short of a target, and the first that reaches it. Either may be
+// the zero name.
 func (e *epoch) runsAround(ctx context.Context, branch branchName, reached target) (short, first runName, _ error) {
 	for name, err := range e.runsNear(ctx, branch, reached) {
 		if err != nil || reached(name.end) {

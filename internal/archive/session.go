@@ -31,6 +31,8 @@ type session struct {
 	// Each of these belongs to one of the session's jobs.
 	noted     noted
 	expiredAt time.Time
+	scrubbed  Point
+	spoiled   map[string]step // the runs that are known to be damaged
 	extras    map[string]bool // the snapshots and revocations that are known to be stored
 
 	mu sync.Mutex // guards the fields below
@@ -46,6 +48,8 @@ type session struct {
 type noted struct {
 	end, reported stream.Header
 	problem       string
+	// receipt says that the epoch has one, which it gets with its first runs.
+	receipt bool
 }
 
 func (w *Writer) begin(ctx context.Context, current bool) (*session, error) {
@@ -57,22 +61,28 @@ func (w *Writer) begin(ctx context.Context, current bool) (*session, error) {
 	if err == nil {
 		err = w.identify(ctx)
 	}
-	if err != nil {
-		return nil, err
-	}
-	_, err = readManifest(ctx, w.Store, manifest.folder())
-	if isA[*DamageError](err) {
-		err = put(ctx, w.Store, manifest.folder().manifest(), head.Manifest.appendWrapped(nil))
+	if err == nil {
+		err = w.ensureManifest(ctx, manifest.folder(), head.Manifest)
 	}
 	if err != nil {
 		return nil, err
 	}
-	s := &session{Writer: w, head: head, extras: map[string]bool{}}
+	s := &session{
+		Writer: w, head: head, scrubbed: pointBefore(head.First), spoiled: map[string]step{}, extras: map[string]bool{},
+	}
 	s.epoch, err = loadEpoch(ctx, w.Store, manifest)
 	if err == nil {
 		err = s.resume(ctx)
 	}
 	return s, err
+}
+
+func (w *Writer) ensureManifest(ctx context.Context, folder epochFolder, manifest Signed) error {
+	_, err := readManifest(ctx, w.Store, folder)
+	if isA[*DamageError](err) {
+		return put(ctx, w.Store, folder.manifest(), manifest.appendWrapped(nil))
+	}
+	return err
 }
 
 func (w *Writer) ask(ctx context.Context, current bool) (Head, Manifest, error) {
@@ -114,7 +124,8 @@ func readID(ctx context.Context, s Store) (string, error) {
 	}
 	match := idFormat.FindSubmatch(content)
 	if match == nil {
-		return "", &DamageError{idName, errors.New("it holds no archive's id. If this is an archive, delete that object and register it anew")}
+		return "", &DamageError{idName, errors.New("it holds no archive's id. If this is an archive, delete that object " +
+			"and register it anew")}
 	}
 	return string(match[1]), nil
 }
@@ -149,12 +160,13 @@ func (w *Writer) identify(ctx context.Context) error {
 
 func (w *Writer) create(ctx context.Context) (id string, _ error) {
 	foreign, err := listAll(ctx, w.Store, "", func(name string) (string, bool) {
-		_, isEpoch := parseEpoch(name)
+		_, isEpoch := parseEpoch(strings.TrimSuffix(name, receiptSuffix))
 		own := isEpoch || name == idName || name == revocationsFolder
 		return name, !own && name != "lost+found" && !strings.HasPrefix(name, ".")
 	})
 	if len(foreign) > 0 {
-		return "", refuse("%s is no archive, and is not empty: it has %.80q; give a new folder or prefix", w.Store, foreign[0])
+		return "", refuse("%s is no archive, and is not empty: it has %.80q; give a new folder or prefix", w.Store,
+			foreign[0])
 	}
 	if err == nil && w.Registry != nil {
 		err = w.Registry.Admit(ctx, "")
@@ -174,7 +186,13 @@ func (s *session) resume(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	untouched := s.reached.Number == 0 && len(s.forks) == 1 && s.forks[0] == branch && common.Block == 0
+	_, err = get(ctx, s.store, s.receipt(), nil)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	s.noted.receipt = err == nil
+	untouched := !s.noted.receipt && s.reached.Number == 0 && len(s.forks) == 1 && s.forks[0] == branch &&
+		common.Block == 0
 	wentBack := s.head.Last.Branch.Number > s.begins.branch && common.Block > 0 && common.Block < s.begins.first.Block
 	if untouched || wentBack {
 		if err := s.startAtSource(ctx); err != nil {
@@ -184,7 +202,8 @@ func (s *session) resume(ctx context.Context) error {
 	s.resumeAfter = later(s.bounds().first, common)
 	s.tip, s.in = s.resumeAfter, branch
 	if branchOf(s.reached) == branchOf(s.head.Last) && s.reached.Number > s.tip.Block {
-		s.logger().Warn("the archive has lost its last objects; copying them again", "lacks", Gap{s.tip, pointOf(s.reached)}.String())
+		s.logger().Warn("the archive has lost its last objects; copying them again", "lacks",
+			Gap{s.tip, pointOf(s.reached)}.String())
 	}
 	h, err := s.history(ctx, s.in, s.tip)
 	if err != nil {
@@ -231,7 +250,7 @@ func (s *session) lastInCommon(ctx context.Context) (branchName, Point, error) {
 			return branch, limit, err
 		}
 		if before.number >= branch.number {
-			return branch, limit, errors.New("the cores have changed their history meanwhile")
+			return branch, limit, errOtherHistory
 		}
 		if limit.Block < s.begins.first.Block && branch.number > s.begins.branch {
 			return before, limit, nil
@@ -282,7 +301,8 @@ func (s *session) current(ctx context.Context) (*History, error) {
 	return e.history(ctx, branch, later(e.bounds().first, tip))
 }
 
-// noteProgress moves the archive's end, and then tells the Registry. That hears nothing of empty blocks, or it would cause more.
+// noteProgress moves the archive's end, and then tells the Registry. That hears nothing of empty blocks, or
+// it would cause more.
 func (s *session) noteProgress(ctx context.Context, problem string) error {
 	last := s.reach()
 	if last.Number == 0 || (last == s.noted.end && problem == s.noted.problem) {
@@ -292,10 +312,17 @@ func (s *session) noteProgress(ctx context.Context, problem string) error {
 		return err
 	}
 	// An end that is further on stays, as the witness of what is lost.
-	if last.Branch.Number > s.reached.Branch.Number || (last.Branch.Number == s.reached.Branch.Number && last.Number >= s.reached.Number) {
+	if last.Branch.Number > s.reached.Branch.Number ||
+		(last.Branch.Number == s.reached.Branch.Number && last.Number >= s.reached.Number) {
 		if err := s.writeEnd(ctx, last); err != nil {
 			return err
 		}
+	}
+	if !s.noted.receipt {
+		if err := put(ctx, s.store, s.receipt(), nil); err != nil {
+			return err
+		}
+		s.noted.receipt = true
 	}
 	news := s.noted.reported.Number == 0 || last.NextIndex() != s.noted.reported.NextIndex() || problem != s.noted.problem
 	if news && s.Registry != nil {

@@ -50,7 +50,8 @@ func get(ctx context.Context, s Store, name string, buffer []byte) ([]byte, erro
 }
 
 // listed yields the names in a folder that are an archive's. Other people's files are left alone.
-func listed[Name any](ctx context.Context, s Store, folder string, parse func(string) (Name, bool)) iter.Seq2[Name, error] {
+func listed[Name any](ctx context.Context, s Store, folder string, parse func(string) (Name, bool),
+) iter.Seq2[Name, error] {
 	return func(yield func(Name, error) bool) {
 		for text, err := range s.List(ctx, folder) {
 			name, ok := parse(text)
@@ -61,7 +62,8 @@ func listed[Name any](ctx context.Context, s Store, folder string, parse func(st
 	}
 }
 
-func listAll[Name any](ctx context.Context, s Store, folder string, parse func(string) (Name, bool)) (all []Name, _ error) {
+func listAll[Name any](ctx context.Context, s Store, folder string, parse func(string) (Name, bool),
+) (all []Name, _ error) {
 	for name, err := range listed(ctx, s, folder, parse) {
 		if err != nil {
 			return nil, err

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math"
 	"slices"
 
 	"tidewater.example/tidewater/internal/stream"
@@ -53,14 +54,16 @@ func (r Report) Err() error {
 type verifier struct {
 	Report
 	progress func(done, end Point)
-	// spoiled has the runs among the problems.
+	// budget is how many more bytes it may read.
+	budget int64
+	// spoiled has the runs that cannot be read.
 	spoiled []step
 }
 
 // Verify reads every object, and changes nothing. Its error is the store's: those of the objects are in the Report.
 // It tells progress, which may be nil, how far it is in each line.
 func (a *Archive) Verify(ctx context.Context, progress func(done, end Point)) (Report, error) {
-	v := verifier{progress: progress}
+	v := verifier{progress: progress, budget: math.MaxInt64}
 	for _, folder := range a.epochs {
 		e, err := a.openEpoch(ctx, folder)
 		if err == nil {
@@ -97,7 +100,7 @@ func (v *verifier) checkEpoch(ctx context.Context, e *epoch) error {
 	for _, h := range lines {
 		number := max(e.Epoch, h.parts[len(h.parts)-1].of.number)
 		report.Lines = append(report.Lines, Line{Gap{h.Oldest, h.End}, number})
-		if err := v.checkRuns(ctx, h, &report); err != nil {
+		if _, err := v.checkRuns(ctx, h, h.First, &report); err != nil {
 			return err
 		}
 	}
@@ -136,9 +139,13 @@ func (e *epoch) lines(ctx context.Context) ([]*History, error) {
 	return lines, nil
 }
 
-func (v *verifier) checkRuns(ctx context.Context, h *History, report *EpochReport) error {
+// leastObjectBytes is what each object costs of a budget, apart from its content.
+const leastObjectBytes = 64 << 10
+
+// checkRuns checks those after a point, and returns how far the budget took it.
+func (v *verifier) checkRuns(ctx context.Context, h *History, after Point, report *EpochReport) (Point, error) {
 	var last stream.Header
-	for f := range fetch(ctx, h.steps(ctx, h.First)) {
+	for f := range fetch(ctx, h.steps(ctx, after)) {
 		err := f.follows(last)
 		gap, _ := errors.AsType[*GapError](err)
 		switch {
@@ -146,6 +153,7 @@ func (v *verifier) checkRuns(ctx context.Context, h *History, report *EpochRepor
 			for _, block := range f.blocks() {
 				last = block.Header
 				report.Bytes += int64(len(block.Body))
+				v.budget -= int64(len(block.Body))
 			}
 			if f.run.signer != "" && !slices.Contains(report.Signers, f.run.signer) {
 				report.Signers = append(report.Signers, f.run.signer)
@@ -154,15 +162,19 @@ func (v *verifier) checkRuns(ctx context.Context, h *History, report *EpochRepor
 			report.Accepted = append(report.Accepted, gap.Gap)
 		case f.part.hasExpired(ctx, f.End):
 		case v.note(err) != nil:
-			return err
-		case !f.isHole():
+			return f.After, err
+		case !f.isHole() && f.err != nil:
 			v.spoiled = append(v.spoiled, f.step)
 		}
 		if v.progress != nil {
 			v.progress(f.End, h.End)
 		}
+		v.budget -= leastObjectBytes
+		if v.budget <= 0 {
+			return f.End, nil
+		}
 	}
-	return nil
+	return h.End, nil
 }
 
 // hasExpired reports whether a retention has passed a point since the epoch was loaded.
@@ -173,7 +185,8 @@ func (e *epoch) hasExpired(ctx context.Context, at Point) bool {
 
 // noteKept is note for an object with a receipt. If both are gone by now, the retention has taken them.
 func (v *verifier) noteKept(ctx context.Context, store Store, name string, err error) error {
-	if damage, is := errors.AsType[*DamageError](err); is && errors.Is(damage.Cause, errMissing) && isGone(ctx, store, name+receiptSuffix) {
+	if damage, is := errors.AsType[*DamageError](err); is && errors.Is(damage.Cause, errMissing) &&
+		isGone(ctx, store, name+receiptSuffix) {
 		return nil
 	}
 	return v.note(err)
@@ -187,7 +200,11 @@ func isGone(ctx context.Context, store Store, name string) bool {
 func (v *verifier) checkCheckpoints(ctx context.Context, e *epoch, report *EpochReport) error {
 	names, err := listWithReceipts(ctx, e.store, e.checkpoints(), e.parseCheckpoint)
 	for _, name := range names {
-		_, err := e.readCheckpoint(ctx, name)
+		if v.budget <= 0 {
+			break
+		}
+		checkpoint, err := e.readCheckpoint(ctx, name)
+		v.budget -= leastObjectBytes + int64(len(checkpoint.Table))
 		if err == nil {
 			report.Checkpoints = append(report.Checkpoints, name)
 		}
@@ -201,6 +218,10 @@ func (v *verifier) checkCheckpoints(ctx context.Context, e *epoch, report *Epoch
 func (v *verifier) checkSnapshots(ctx context.Context, e *epoch, report *EpochReport) error {
 	snapshots, err := listWithReceipts(ctx, e.store, e.snapshots(), parseSnapshot)
 	for _, s := range snapshots {
+		if v.budget < s.Size {
+			continue
+		}
+		v.budget -= leastObjectBytes + s.Size
 		content, err := openSnapshot(ctx, e.store, e.epochFolder, s)
 		if err == nil {
 			_, err = io.Copy(io.Discard, content)

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"sync"
 	"time"
@@ -24,6 +23,8 @@ const (
 	surveyShare = 100
 	surveyEvery = 5 * stream.Promise
 )
+
+var errOtherHistory = errors.New("the cores have changed to another history")
 
 // Writer adds to an archive what that lacks. Any number may write to one archive, and each may be killed at any time.
 type Writer struct {
@@ -166,9 +167,11 @@ func (s *session) follow(ctx context.Context, blocks *trouble) error {
 	repeat := func(t *trouble, pause func(took time.Duration) time.Duration, job func() error) {
 		group.Go(func() error {
 			for began := time.Now(); ; began = time.Now() {
-				if err := job(); ctx.Err() == nil {
-					t.note(err)
+				err := job()
+				if ctx.Err() != nil || errors.Is(err, errOtherHistory) {
+					return err
 				}
+				t.note(err)
 				if err := wake.After(ctx, pause(time.Since(began))); err != nil {
 					return err
 				}
@@ -197,8 +200,8 @@ func (s *session) tend(ctx context.Context) error {
 		return err
 	}
 	manifest, err := decodeManifest(head.Manifest)
-	if err != nil || manifest.folder() != s.epochFolder {
-		return cmp.Or(err, fmt.Errorf("the cores are no longer in epoch %d", s.Epoch))
+	if err != nil || manifest.folder() != s.epochFolder || head.Last.Contradicts(s.reach()) {
+		return cmp.Or(err, errOtherHistory)
 	}
 	err = s.storeExtras(ctx, head)
 	if s.checkpointIsDue() {

@@ -2,6 +2,7 @@ package archive_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io"
 	"strings"
@@ -59,7 +60,7 @@ func TestAWriterMayBeKilledAtAnyStep(t *testing.T) {
 		}
 		b.write()
 		b.hasAllFrom(1)
-		if e := b.verify().Epochs[0]; len(e.Snapshots) != 1 || len(e.Checkpoints) != 1 || len(b.names("receipt")) != 3 {
+		if e := b.verify().Epochs[0]; len(e.Snapshots) != 1 || len(e.Checkpoints) != 1 || len(b.names("receipt")) != 4 {
 			t.Fatalf("after a kill at step %d it has %q", nth, b.names(""))
 		}
 	}
@@ -160,23 +161,33 @@ func TestNothingIsReportedOfAStoreThatWasSwapped(t *testing.T) {
 	})
 }
 
-func TestAFollowerReplacesADeletedObjectOrTellsTheCluster(t *testing.T) {
-	virtual.Test(t, func(t *testing.T) {
-		b := newFullBed(t)
-		b.follow()
-		b.live(11)
-		b.set(b.names("/blocks/")[1], nil)
-		time.Sleep(20 * time.Second)
-		b.hasAllFrom(1)
+func TestAFollowerReplacesAHarmedObjectOrTellsTheCluster(t *testing.T) {
+	for harm, content := range map[string][]byte{"deleted": nil, "damaged": []byte("rot")} {
+		virtual.Run(t, harm, func(t *testing.T) {
+			b := newFullBed(t)
+			b.follow()
+			b.live(11)
+			for _, kind := range []string{"/blocks/", "manifest", "/snapshots/", "/checkpoints/"} {
+				b.set(b.names(kind)[0], content)
+			}
+			time.Sleep(20 * time.Second)
+			b.hasAllFrom(1)
 
-		b.log.Trim(11)
-		b.set(b.names("/blocks/")[1], nil)
-		b.live(20)
-		time.Sleep(4 * time.Second)
-		if reach, problem := b.reported(); reach != b.log.Last() || !strings.Contains(problem, "the commands 3 to 8") {
-			t.Errorf("the cluster was last told of block %d, and %q", reach.Number, problem)
-		}
-	})
+			b.log.Trim(11)
+			b.set(b.names("/blocks/")[1], content)
+			b.live(20)
+			time.Sleep(4 * time.Second)
+			if reach, problem := b.reported(); reach != b.log.Last() || !strings.Contains(problem, "the commands 3 to 8") {
+				t.Errorf("the cluster was last told of block %d, and %q", reach.Number, problem)
+			}
+
+			b.write(acceptingGaps, repairing)
+			b.live(20)
+			if _, problem := b.reported(); problem != "" {
+				t.Errorf("after an operator gave those up: %s", problem)
+			}
+		})
+	}
 }
 
 func TestAGapNeedsConsentAndStaysOnRecord(t *testing.T) {
@@ -191,7 +202,7 @@ func TestAGapNeedsConsentAndStaysOnRecord(t *testing.T) {
 			b.log.MakeCheckpoint()
 			b.log.Grow(8, "a")
 			lose(b)
-			if err := b.once(); !isA[*archive.RefusedError](err) || !strings.Contains(err.Error(), "commands 43 to 44") {
+			if err := b.once(); err == nil || !strings.Contains(err.Error(), "commands 43 to 44") {
 				t.Fatal(err)
 			}
 			b.write(acceptingGaps)
@@ -226,4 +237,72 @@ func TestAWriterRefusesWhatIsNotItsArchive(t *testing.T) {
 	if err := b.once(); !isA[*archive.RefusedError](err) {
 		t.Errorf("from another cluster: %v", err)
 	}
+}
+
+func TestATrimOfBlocksWithoutCommandsNeedsNoConsent(t *testing.T) {
+	b := newFullBed(t)
+	b.write()
+	b.log.Append(time.Second)
+	b.log.MakeCheckpoint()
+	b.log.Trim(23)
+	b.log.Grow(3, "a")
+	b.write()
+	b.hasAllFrom(1)
+}
+
+func TestWhatTheCoresStillHaveOfAHoleIsSaved(t *testing.T) {
+	b := newFullBed(t)
+	b.write()
+	b.set(b.names("/blocks/")[3], nil) // blocks 9 to 12
+	b.log.Trim(11)
+	if err := b.once(); err == nil || !strings.Contains(err.Error(), "commands 17 to 20") {
+		t.Error(err)
+	}
+	if got, err := b.read(b.log, 0, archive.Query{From: 21}); got.Next != 43 || err != nil {
+		t.Errorf("read %v, %v", got, err)
+	}
+}
+
+func TestTheLossOfAWholeEpochIsNotTakenForANewOne(t *testing.T) {
+	b := newFullBed(t)
+	b.write()
+	for _, name := range b.names("100/") {
+		b.set(name, nil)
+	}
+	b.log.Trim(11)
+	if b.verify().Err() == nil {
+		t.Error("verify passes")
+	}
+	if err := b.once(); err == nil || !strings.Contains(err.Error(), "commands 1 to 20") {
+		t.Error(err)
+	}
+}
+
+// shifting is a source whose log is replaced while a call waits for blocks of the old one.
+type shifting struct {
+	archive.Source
+	now atomic.Pointer[archive.LogSource]
+}
+
+func (s *shifting) Head(ctx context.Context, current bool) (archive.Head, error) {
+	return s.now.Load().Head(ctx, current)
+}
+
+func (s *shifting) Runs(ctx context.Context, r archive.Range, take func(archive.Signed, uint64) error) error {
+	return s.now.Load().Runs(ctx, r, take)
+}
+
+func TestAFollowerDoesNotWaitForBlocksOfAnUndoneHistory(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		b := newFullBed(t)
+		source := &shifting{Source: b.log.Source(b.core)}
+		source.now.Store(new(b.log.Source(b.core)))
+		b.follow(func(w *archive.Writer) { w.Source = source })
+		time.Sleep(20 * time.Second)
+		b.log = b.log.RollBack(12)
+		b.log.Grow(2, "b")
+		source.now.Store(new(b.log.Source(b.core)))
+		time.Sleep(20 * time.Second)
+		b.hasAllFrom(1)
+	})
 }

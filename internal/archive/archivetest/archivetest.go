@@ -40,7 +40,9 @@ type Log struct {
 
 // NewLog returns the empty log of a new cluster.
 func NewLog() *Log {
-	charter := record.Charter{Stage: record.Founded, Epoch: stream.Epoch{Number: 100, FirstIndex: 1}, Manifest: record.Manifest{Rank: 1}}
+	charter := record.Charter{
+		Stage: record.Founded, Epoch: stream.Epoch{Number: 100, FirstIndex: 1}, Manifest: record.Manifest{Rank: 1},
+	}
 	return &Log{
 		charter: charter, blocks: make([]stream.Block, 1), first: 1, damaged: map[uint64]bool{},
 		checkpoints: map[uint64][]byte{}, contents: map[stream.Snapshot][]byte{},
@@ -60,7 +62,9 @@ func (l *Log) Append(after time.Duration, commands ...stream.Command) {
 		block.Body = stream.AppendSender(block.Body, 1, string(c.Sender), nil)
 		block.Body = stream.AppendCommand(block.Body, block.FirstIndex+uint64(i), c.Key, c.Data)
 	}
-	block.Lease = stream.LeaseClock{Time: block.Time, Trail: crc64.Update(last.Lease.Trail+1, crc64.MakeTable(crc64.ISO), block.Body)}
+	block.Lease = stream.LeaseClock{
+		Time: block.Time, Trail: crc64.Update(last.Lease.Trail+1, crc64.MakeTable(crc64.ISO), block.Body),
+	}
 	if l.branch > block.Branch.Number {
 		block.Branch = block.Branch.Next(l.branch, block.Header)
 	}
@@ -71,7 +75,8 @@ func (l *Log) Append(after time.Duration, commands ...stream.Command) {
 func (l *Log) Grow(blocks int, word string) {
 	for range blocks {
 		index := l.Last().NextIndex()
-		l.Append(time.Second, stream.Command{Data: fmt.Append(nil, word, index)}, stream.Command{Data: fmt.Append(nil, word, index+1)})
+		l.Append(time.Second, stream.Command{Data: fmt.Append(nil, word, index)},
+			stream.Command{Data: fmt.Append(nil, word, index+1)})
 	}
 }
 
@@ -85,7 +90,9 @@ func (l *Log) MakeCheckpoint() {
 
 // Publish makes content the only snapshot of an application, at the last command.
 func (l *Log) Publish(application string, content []byte) stream.Snapshot {
-	s := stream.Snapshot{Application: application, Index: l.Last().NextIndex() - 1, Size: int64(len(content)), Hash: sha256.Sum256(content)}
+	s := stream.Snapshot{
+		Application: application, Index: l.Last().NextIndex() - 1, Size: int64(len(content)), Hash: sha256.Sum256(content),
+	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	lines := map[string]facts.Line{}

@@ -1,0 +1,202 @@
+// Package archive reads the commands that "tidewater archive" has kept in a folder or a bucket.
+// It needs no cluster, and can go on to the live stream of one.
+//
+// It is a package of its own so that other applications link no client for S3.
+package archive
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"time"
+
+	"tidewater.example/tidewater"
+	"tidewater.example/tidewater/internal/archive"
+	"tidewater.example/tidewater/internal/archive/commands"
+	"tidewater.example/tidewater/internal/archive/s3"
+	"tidewater.example/tidewater/internal/identity"
+	"tidewater.example/tidewater/internal/stream"
+	"tidewater.example/tidewater/internal/subscribe"
+)
+
+// ExpiredError says that what was asked for begins before the archive does. Its field Oldest is the oldest index there.
+type ExpiredError = archive.ExpiredError
+
+// GapError says that the archive lacks the commands from After.NextIndex up to, but without, End.NextIndex.
+type GapError = archive.GapError
+
+// DamageError says that an object, whose name is in its field Name, is not as the cores signed it.
+type DamageError = archive.DamageError
+
+// Config says which archive to read.
+type Config struct {
+	// Location is a folder, or s3://BUCKET/PREFIX. A bucket's server and keys come from
+	// AWS_ENDPOINT_URL, AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY.
+	Location string
+	// Credentials is the path of any credentials file of the cluster, whose cores must then have signed
+	// all that is read. Without it, signatures are checked against the authority that the archive names.
+	Credentials string
+}
+
+// Archive is safe for concurrent use. Each read goes as far as the archive does when the read begins.
+type Archive struct {
+	store       archive.Store
+	credentials *identity.Credentials
+}
+
+// Open checks a Config. It reads nothing of the archive yet, and there is nothing to close.
+func Open(config Config) (*Archive, error) {
+	store, err := s3.OrFolder(config.Location)
+	a := &Archive{store: store}
+	if err == nil && config.Credentials != "" {
+		a.credentials, err = identity.Load(config.Credentials)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return a, nil
+}
+
+// Query selects the commands that meet all its fields. The zero Query selects all that the archive has.
+type Query struct {
+	// From is the first position. One of another history fails with a [*tidewater.EpochError].
+	From tidewater.Position
+	// Since is the first Time, and Until the one after the last.
+	Since, Until time.Time
+	// Keys are prefixes, with one of which a command's Key must begin.
+	Keys []string
+}
+
+// Read yields the commands of a query, in order. It skips none in silence: it ends after an error,
+// such as an [*ExpiredError], a [*GapError] or a [*DamageError]. Each command is the caller's to keep.
+func (a *Archive) Read(ctx context.Context, q Query) iter.Seq2[tidewater.Command, error] {
+	return func(yield func(tidewater.Command, error) bool) {
+		for batch, err := range a.ReadBatches(ctx, q) {
+			if err != nil {
+				yield(tidewater.Command{}, err)
+				return
+			}
+			for _, c := range batch {
+				c.Key, c.Data = bytes.Clone(c.Key), bytes.Clone(c.Data)
+				if !yield(c, nil) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// ReadBatches is Read for the highest rates. A batch has at least one command, and is lent until the loop's
+// body returns.
+func (a *Archive) ReadBatches(ctx context.Context, q Query) iter.Seq2[[]tidewater.Command, error] {
+	return func(yield func([]tidewater.Command, error) bool) {
+		if err := a.read(ctx, q, func(batch []tidewater.Command) bool { return yield(batch, nil) }); err != nil {
+			yield(nil, err)
+		}
+	}
+}
+
+func (a *Archive) read(ctx context.Context, q Query, take func([]tidewater.Command) bool) error {
+	at := subscribe.Position(q.From)
+	proof, err := at.ReadProof()
+	if err != nil {
+		return err
+	}
+	h, err := archive.OpenHistory(ctx, a.store, 0, a.credentials)
+	if err != nil {
+		return err
+	}
+	blocks := archive.NewQuery(at.Index, q.Since, q.Until)
+	if at.Epoch != 0 {
+		if err := check(ctx, h, at, proof); err != nil {
+			return err
+		}
+	}
+	filter := commands.Filter{From: at.Index, Keys: q.Keys}
+	for block, err := range h.Read(ctx, blocks) {
+		if err != nil {
+			return err
+		}
+		if batch := filter.Of(h.Charter.Epoch, block); len(batch) > 0 && !take(batch) {
+			break
+		}
+	}
+	return nil
+}
+
+// check returns an error unless a history has the commands before a position. A proof overrules the epoch.
+func check(ctx context.Context, h *archive.History, at subscribe.Position, proof stream.Proof) error {
+	for block, err := range h.Read(ctx, archive.Query{From: max(at.Index, h.Oldest.NextIndex+1) - 1}) {
+		if gap, is := errors.AsType[*GapError](err); is && gap.End.NextIndex == at.Index {
+			break
+		}
+		if err != nil {
+			return err
+		}
+		if proof.Trail == 0 || !subscribe.Holds(block.Header, at.Index-1) {
+			break
+		}
+		if block.Proof() == proof {
+			return nil
+		}
+		if changed, is := errors.AsType[*tidewater.EpochError](at.Prove(h.Charter.Epoch, block.Branch)); is {
+			return changed
+		}
+		return &tidewater.EpochError{
+			Was: at.Epoch, Epoch: h.Charter.Epoch.NumberBefore(block.Branch, at.Index), FirstIndex: 1,
+		}
+	}
+	for block, err := range h.Read(ctx, archive.Query{From: at.Index}) {
+		if err == nil {
+			err = at.Prove(h.Charter.Epoch, block.Branch)
+		}
+		return err
+	}
+	return nil
+}
+
+// Subscribe is live.Subscribe, but for commands that the cluster has trimmed or lost. It reads on in the archive
+// then, and returns to the cluster at the archive's end, with no gap and no repeat. live is the Reader of a
+// [tidewater.Subscriber] or a [tidewater.Receiver].
+func (a *Archive) Subscribe(ctx context.Context, live tidewater.Reader, from tidewater.Position,
+) iter.Seq2[tidewater.Command, error] {
+	return func(yield func(tidewater.Command, error) bool) {
+		at, wanted := from, true
+		at.Index = max(at.Index, 1)
+		// pass yields commands until their source fails or ends.
+		pass := func(source iter.Seq2[tidewater.Command, error]) error {
+			for c, err := range source {
+				if err != nil {
+					return err
+				}
+				at, wanted = c.Next(), yield(c, nil)
+				if !wanted {
+					break
+				}
+			}
+			return nil
+		}
+		for wanted {
+			err := pass(live.Subscribe(ctx, at))
+			if lacked := at.Index; isGone(err) {
+				gone := err
+				err = pass(a.Read(ctx, Query{From: at}))
+				if err == nil && at.Index == lacked {
+					err = fmt.Errorf("%w; but %s ends before it", gone, a.store)
+				}
+			}
+			if err != nil {
+				yield(tidewater.Command{}, err)
+				return
+			}
+		}
+	}
+}
+
+func isGone(err error) bool {
+	_, trimmed := errors.AsType[*tidewater.TrimmedError](err)
+	_, lost := errors.AsType[*tidewater.LostError](err)
+	return trimmed || lost
+}

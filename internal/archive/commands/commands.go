@@ -1,0 +1,44 @@
+// Package commands turns stored blocks into the commands that a subscriber would get.
+package commands
+
+import (
+	"slices"
+
+	"tidewater.example/tidewater"
+	"tidewater.example/tidewater/internal/stream"
+	"tidewater.example/tidewater/internal/subscribe"
+)
+
+// Filter selects commands. It is for one goroutine.
+type Filter struct {
+	// From is the first index.
+	From uint64
+	// Keys, if there are any, are prefixes, with one of which a key must begin.
+	Keys []string
+
+	senders subscribe.Senders
+	batch   []tidewater.Command
+}
+
+// Of returns the selected commands of a block, which they alias. The next call reuses the slice.
+func (f *Filter) Of(epoch stream.Epoch, block stream.Block) []tidewater.Command {
+	c := tidewater.Command{
+		Epoch: epoch.NumberBefore(block.Branch, block.NextIndex()), Time: block.Time.UTC(), LeaseTime: block.Lease.Time.UTC(),
+		Restores: block.Restores, Proof: subscribe.ProofText(block.Proof()),
+	}
+	f.batch = f.batch[:0]
+	for index, e := range block.Commands {
+		if index >= f.From && f.selects(e.Key) {
+			c.Index, c.Client, c.Seq = index, uint64(e.Client), e.Seq
+			c.Sender, c.Key, c.Data = f.senders.Name(e.Sender), e.Key, e.Data
+			f.batch = append(f.batch, c)
+		}
+	}
+	return f.batch
+}
+
+func (f *Filter) selects(key []byte) bool {
+	return len(f.Keys) == 0 || slices.ContainsFunc(f.Keys, func(prefix string) bool {
+		return len(key) >= len(prefix) && string(key[:len(prefix)]) == prefix
+	})
+}
