@@ -125,9 +125,9 @@ func (l *Log) writeCheckpoint(c record.Rebase) error {
 	l.checkpoint = record.Rebase{Header: c.Header, Table: c.Table}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	earlier, later := splitCheckpoints(l.checkpoints, file.block)
+	_, later := splitCheckpoints(l.checkpoints, file.block)
 	assert(len(later) == 0, "checkpoints rise")
-	l.checkpoints = slices.Concat(earlier, []checkpointFile{file})
+	l.checkpoints = append(l.checkpoints, file)
 	return nil
 }
 
