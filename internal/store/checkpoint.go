@@ -2,6 +2,7 @@ package store
 
 // A checkpoint is the client table and the facts at the end of a block. Each has a file, which is equal on all cores.
 // The log keeps the newest two, and the first in each segment, so that a trim finds one close by wherever it lands.
+// A long log keeps fewer: see spacing.
 
 import (
 	"cmp"
@@ -14,6 +15,9 @@ import (
 	"tidewater.example/tidewater/internal/record"
 	"tidewater.example/tidewater/internal/stream"
 )
+
+// mostCheckpoints is about how many a log of a steady length keeps.
+const mostCheckpoints = 2048
 
 var errNoCheckpoint = fmt.Errorf("the log is %w: no checkpoint is left from which its blocks follow", ErrDamaged)
 
@@ -131,18 +135,28 @@ func (l *Log) writeCheckpoint(c record.Rebase) error {
 	return nil
 }
 
-// thinCheckpoints removes the third newest, unless it is the first in its segment. The caller holds metaMu.
+// spacing returns how many segments share a checkpoint. The caller holds mu.
+func (l *Log) spacing() int { return 1 + len(l.segments)/mostCheckpoints }
+
+// thinCheckpoints removes the third newest, unless that is far enough from the one before. The caller holds metaMu.
 func (l *Log) thinCheckpoints() error {
 	all := l.currentCheckpoints()
 	if len(all) < 4 {
 		return nil
 	}
 	before, third := all[len(all)-4], all[len(all)-3]
-	p, err := l.locate(third.block)
-	if err != nil || before.block < p.segment.firstBlock {
-		return err
+	l.mu.Lock()
+	far := l.segmentAfter(third.block)-l.segmentAfter(before.block) >= l.spacing()
+	l.mu.Unlock()
+	if far {
+		return nil
 	}
 	return l.dropCheckpoint(third)
+}
+
+// segmentAfter returns the place of the first segment that begins after a block. The caller holds mu.
+func (l *Log) segmentAfter(block uint64) int {
+	return sort.Search(len(l.segments), func(i int) bool { return l.segments[i].firstBlock > block })
 }
 
 func (l *Log) dropCheckpoint(file checkpointFile) error {

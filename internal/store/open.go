@@ -94,6 +94,12 @@ func (l *Log) open(id Identity, markDir string) (state record.State, err error) 
 	if !sure {
 		marked = position{}
 	}
+	if l.meta.version == formatVersion { // A conversion changes the folder.
+		l.names.atStart, err = l.fs.List(l.dir)
+		if err != nil {
+			return state, err
+		}
+	}
 	tail, err := l.loadSegments(marked)
 	if err != nil {
 		return state, err
@@ -129,7 +135,9 @@ func (l *Log) open(id Identity, markDir string) (state record.State, err error) 
 func (l *Log) Begin() error {
 	begin := l.begin
 	l.begin = nil // It holds blocks.
-	return l.explain(begin())
+	err := begin()
+	l.names.atStart = nil
+	return l.explain(err)
 }
 
 // passed reports whether the log went on after a mark, as in a run that kept its

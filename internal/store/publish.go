@@ -19,6 +19,15 @@ type strictFS struct {
 	vfs.FS
 	syncing sync.Mutex
 	failed  atomic.Pointer[error]
+	// atStart is the one listing that all steps of a start share, since a long log has many files.
+	atStart []vfs.Entry
+}
+
+func (s *strictFS) List(dir string) ([]vfs.Entry, error) {
+	if s.atStart != nil {
+		return s.atStart, nil
+	}
+	return s.FS.List(dir)
 }
 
 func (s *strictFS) SyncDir(dir string) error {

@@ -7,8 +7,8 @@ import (
 	"tidewater.example/tidewater/internal/stream"
 )
 
-// mostHeldSegments is how much a base may keep from being freed. Checkpoints are closer, except before an upgrade.
-const mostHeldSegments = 4
+// mostHeldSpacings is how much a base may keep from being freed. Checkpoints are closer, except before an upgrade.
+const mostHeldSpacings = 4
 
 // Trim gives up the blocks that end before an index, or all if it is past the end. Their space is freed by whole
 // segments, up to First. An operator may trim to be rid of damage, so it looks for that between First and Oldest.
@@ -88,13 +88,12 @@ func (l *Log) firstFor(oldest stream.Header) stream.Header {
 		first, lost = stream.Header{Number: base.block + 1, FirstIndex: base.nextIndex}, false
 	}
 	var heldBytes int64
-	for i := 1; i < len(l.segments) && l.segments[i].firstBlock <= oldest.Number; i++ {
-		if l.segments[i].firstBlock > first.Number {
-			heldBytes += l.segments[i-1].bytes
-		}
+	for i := max(l.segmentAfter(first.Number), 1); i < l.segmentAfter(oldest.Number); i++ {
+		heldBytes += l.segments[i-1].bytes
 	}
+	far := heldBytes > mostHeldSpacings*int64(l.spacing())*l.segmentBytes
 	_, holed := l.holes.In(first.Number, oldest.Number)
-	if len(later) > 0 && (lost || holed || heldBytes > mostHeldSegments*l.segmentBytes) {
+	if len(later) > 0 && (lost || holed || far) {
 		return oldest
 	}
 	return first

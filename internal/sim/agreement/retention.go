@@ -108,7 +108,11 @@ func (p *process) retain() {
 		return
 	}
 	p.retaining = true
-	p.decide(plan.Motion, func(error) { p.retaining = false })
+	var slow time.Duration
+	if _, expires := plan.Motion.(facts.Expire); expires && p.w.faulty {
+		slow = p.w.upTo(stream.Promise) // The server asks its peers for their snapshots meanwhile.
+	}
+	p.w.After(slow, func() { p.do(func() { p.decide(plan.Motion, func(error) { p.retaining = false }) }) })
 }
 
 // evenOut returns an operator's trim, if the logs of a mended cluster begin apart and a core is to leave.
