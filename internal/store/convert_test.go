@@ -1,11 +1,16 @@
 package store_test
 
 import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"reflect"
 	"slices"
 	"testing"
 
 	"tidewater.example/tidewater/internal/store"
 	"tidewater.example/tidewater/internal/stream"
+	"tidewater.example/tidewater/internal/vfs/faultfs"
 )
 
 // repairInPlace leaves the folder as v0.2.0 did after a repair: with patches, and no new segment.
@@ -109,5 +114,43 @@ func TestAnEarlierReleasesRepairOfABadSectorLasts(t *testing.T) {
 		before := r.model
 		r.repairInPlace()
 		r.checkSalvaged(before, least)
+	})
+}
+
+func TestAReleasedFolderIsConvertedWholeWhereverThePowerFails(t *testing.T) {
+	eachSeed(t, 200, func(r *rig) {
+		paths, err := filepath.Glob(fmt.Sprintf("../../cmd/tidewater/testdata/format-%d/data/*", 1+r.rng.IntN(4)))
+		r.must(err)
+		files := faultfs.Snapshot{}
+		for _, path := range paths {
+			files[filepath.Base(path)], err = os.ReadFile(filepath.Clean(path))
+			r.must(err)
+		}
+		r.fs.PowerCut()
+		r.fs.Replace("/data", files)
+		before, err := store.Verify(r.fs, "/data")
+		r.must(err)
+		blocks := func() (all []stream.Block) {
+			r.must(store.Export(r.fs, "/data", before.Oldest.FirstIndex, func(_ stream.Epoch, b stream.Block) error {
+				all = append(all, b)
+				return nil
+			}))
+			return all
+		}
+		r.config.Identity = before.Identity
+		wantBlocks, wantState := blocks(), r.open()
+		r.fs.PowerCut()
+		r.fs.Replace("/data", files)
+		for range 3 {
+			r.dieSoon(60)
+			_, _, _ = store.Open(r.config)
+			r.fs.SetHook(nil)
+			r.fs.PowerCut()
+		}
+		state := r.open()
+		r.fs.PowerCut()
+		if !state.Voter.Whole || !reflect.DeepEqual(state, wantState) || !reflect.DeepEqual(blocks(), wantBlocks) {
+			r.t.Fatalf("a start finds %+v and the blocks %+v, want %+v and %+v", state, blocks(), wantState, wantBlocks)
+		}
 	})
 }

@@ -66,7 +66,7 @@ func (l *Log) nearestGood(n, first, next uint64, forward bool) (stream.Header, e
 	var buffer []byte
 	for first <= n && n < next {
 		block, _, err := l.readStored(n, &buffer)
-		if errors.Is(err, ErrTrimmed) {
+		if errors.Is(err, ErrTrimmed) && !forward {
 			break
 		}
 		if !errors.Is(err, ErrDamaged) {

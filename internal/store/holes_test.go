@@ -1,10 +1,14 @@
 package store_test
 
 import (
+	"errors"
 	"slices"
+	"strings"
 	"testing"
 
+	"tidewater.example/tidewater/internal/store"
 	"tidewater.example/tidewater/internal/stream"
+	"tidewater.example/tidewater/internal/vfs"
 )
 
 // mendMissing fills the holes that the log reports by itself, as if no core had the block lost. It returns what is left.
@@ -77,5 +81,48 @@ func TestAMissingBlockThatNoCoreHasHoldsUpNoOther(t *testing.T) {
 	r.must(r.log.Trim(r.log.Last().NextIndex()))
 	if holes := r.log.Holes(); holes != nil {
 		t.Fatalf("%+v is trimmed, and still missed", holes)
+	}
+}
+
+// meddlingFS calls meddle before it opens a file.
+type meddlingFS struct {
+	vfs.FS
+	meddle func(name string)
+}
+
+func (f meddlingFS) Open(name string) (vfs.File, error) {
+	f.meddle(name)
+	return f.FS.Open(name)
+}
+
+func TestAHoleThatGoesWhileItIsMeasuredMisleadsNoReader(t *testing.T) {
+	for _, how := range []string{"filled", "trimmed"} {
+		r, opens := newRig(t, 1), -1000
+		r.config.FS = meddlingFS{r.fs, func(name string) {
+			if !strings.HasSuffix(name, "-3-3.log") {
+				return
+			}
+			opens++
+			if opens == 2 && how == "filled" {
+				r.must(r.log.Fill(r.blocks[3]))
+			} else if opens == 2 {
+				r.must(r.log.Expire(6))
+			}
+		}}
+		for range 5 {
+			r.restart()
+			r.appendBlock("block", 0)
+			r.checkpoint()
+		}
+		r.restart()
+		if how == "trimmed" {
+			r.appendBlock("block", 0)
+		}
+		r.must(r.fs.Remove("/data/" + r.files("-3-3.log")[0]))
+		r.log.Uncache(3)
+		opens = 0
+		if _, err := r.log.ReadBlock(3); opens < 2 || errors.Is(err, store.ErrDamaged) || r.log.Holes() != nil {
+			t.Errorf("block 3 was %s, and the holes are %+v: %v", how, r.log.Holes(), err)
+		}
 	}
 }

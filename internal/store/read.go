@@ -134,6 +134,9 @@ func (l *Log) read(number uint64, buffer *[]byte) (_ stream.Block, bodyBytes int
 		if holeErr != nil {
 			return stream.Block{}, 0, holeErr
 		}
+		if number < hole.First || number >= hole.Next { // It was filled meanwhile.
+			return l.read(number, buffer)
+		}
 		damage.Hole = hole
 	} else if err == nil && buffer != nil {
 		l.closeHole(block.Header, block.Header) // A file may have been put back.
