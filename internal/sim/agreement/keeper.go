@@ -179,11 +179,19 @@ func (p *process) doChores() {
 		p.sweeping = true
 		p.decide(unwanted.Motion(), func(verdict error) {
 			if p.sweeping = false; verdict == nil {
-				p.w.After(0, func() { p.do(func() { p.sweep(unwanted) }) })
+				p.w.After(p.w.dawdle(slowestAnswer*p.w.shape.beat), func() { p.do(func() { p.sweep(unwanted) }) })
 			}
 		})
 	}
 	p.retain()
+}
+
+// dawdle returns how long a chore waits between two steps, so that others cross it while the faults last.
+func (w *world) dawdle(most time.Duration) time.Duration {
+	if !w.faulty {
+		return 0
+	}
+	return w.upTo(most)
 }
 
 func (p *process) sweep(unwanted snapshot.Unwanted) {

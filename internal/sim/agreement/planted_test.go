@@ -186,6 +186,7 @@ func TestPlantedTinyBounds(t *testing.T) {
 		{"paxos/repair.go", "maxWantBytes, minWants, maxWants", "4096, 8, 14 //"},
 		{"paxos/spread.go", "maxOpenBytes", "2048"},
 		{"paxos/transfer.go", "maxWindowBytes", "4096"},
+		{"paxos/holes.go", "fillWindowBytes, fillRunBytes", "1024, 2048 //"},
 		{"paxos/feed.go", "basePieceBytes", "64"},
 		{"sequencer/sequencer.go", "fullBlockBytes", "64"},
 		{"sequencer/sequencer.go", "fullBlockSlots", "4"},

@@ -109,8 +109,8 @@ func (p *process) retain() {
 	}
 	p.retaining = true
 	var slow time.Duration
-	if _, expires := plan.Motion.(facts.Expire); expires && p.w.faulty {
-		slow = p.w.upTo(stream.Promise) // The server asks its peers for their snapshots meanwhile.
+	if _, expires := plan.Motion.(facts.Expire); expires {
+		slow = p.w.dawdle(stream.Promise) // The server asks its peers for their snapshots meanwhile.
 	}
 	p.w.After(slow, func() { p.do(func() { p.decide(plan.Motion, func(error) { p.retaining = false }) }) })
 }
