@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Measures a fresh local cluster through each of its interfaces.
 #
-#   bench/local.sh PART...    parts: peak most long disk overload lone matrix embedded crowd cli history restart
+#   bench/local.sh PART...    parts: peak most long disk overload lone matrix embedded crowd cli history restart archive
 #
 # The clusters live under $TMPDIR, which must be on the disk to be measured.
 set -euo pipefail
@@ -180,6 +180,39 @@ part_restart() {
   stop
   find "$dir" -name '*.log' -exec dd if={} iflag=nocache count=0 status=none \;
   timed "the same, with none of it cached" 1 open
+}
+
+# $ARCHIVE, if set, is a bucket or a folder under which the archives go.
+part_archive() {
+  local to=${ARCHIVE:-$work}/archive-$$-$RANDOM writer
+  follow() {
+    "$tw" archive --dir "$dir" --to "$to" --register main --follow 2>>"$work/writer" &
+    writer=$!
+  }
+  for with in without with with without; do
+    fresh --receivers 0 --retain-size 300MB
+    to+=x
+    [[ $with == without ]] || follow
+    bench "peak $with an archive" --dispatch --duration 5s
+    [[ $with == without ]] || { kill "$writer" && wait "$writer"; }
+  done
+  fresh --receivers 0 --retain-size 300MB
+  follow
+  bench "twice the peak" --dispatch --rate 80000 --duration 16s &
+  local load=$!
+  while kill -0 "$load" 2>/dev/null; do
+    "$tw" status --dir "$dir" --json | jq '[.nodes[].detail.agreement.archives[0].lag_seconds // 0] | max'
+    sleep 0.3
+  done | sort -g | tail -n 1 | xargs printf 'the cores saw it trail by at most %.1f s\n'
+  awk '/^VmHWM/ { print "the writer took", int($2 / 1024), "MiB" }' "/proc/$writer/status"
+  awk '{ print "and", ($14 + $15) / 100, "processor seconds" }' "/proc/$writer/stat"
+  kill "$writer" && wait "$writer"
+  "$tw" archive --dir "$dir" --to "$to" >/dev/null
+  stop
+  local mb
+  mb=$("$tw" verify --archive "$to" | awk '/^size/ { print int($2) }')
+  timed "MB exported, of $mb" "$mb" "$tw" export --archive "$to"
+  timed "MB verified" "$mb" "$tw" verify --archive "$to"
 }
 
 echo "waits are p50/p99/max in ms"

@@ -74,6 +74,8 @@ func TestFleetStatusFindsEveryStaleDepot(t *testing.T) {
 	await(false, `2 expected, 2 ready`)
 	sendSignal(t, app.Process.Pid, syscall.SIGKILL)
 	await(true, `(?s)receiver-1 +\S+ +unattended.*"billing" has gone`)
+	succeeds(t, "", "archive", "--dir", dir, "--to", t.TempDir(), "--register", "main") // so that its metrics are served
+	await(true, `archive main: up to index 5`)
 	checkAlertsUseRealMetrics(t, dir, d.nodes[0], d.nodes[3])
 
 	sendSignal(t, behindNAT.Process.Pid, syscall.SIGKILL)

@@ -47,12 +47,14 @@ type commandLine struct {
 	Cores     coresCommand     `cmd:"" help:"List, add, remove or move the cores of a running cluster."`
 	Trim      trimCommand      `cmd:"" help:"Delete old commands from every core's log."`
 	Snapshots snapshotsCommand `cmd:"" help:"List, withdraw, retire or name the applications' snapshots."`
+	Archive   archiveCommand   `cmd:"" help:"Copy the stream to a folder or a bucket, once or continuously."`
+	Archives  archivesCommand  `cmd:"" help:"List the registered archives, or let go of one."`
 	Revoke    revokeCommand    `cmd:"" help:"Revoke credentials across the fleet."`
 
 	// Repair it.
-	Verify  verifyCommand  `cmd:"" help:"Check every block in a backup, or in the data folder of a stopped core."`
+	Verify  verifyCommand  `cmd:"" help:"Check every block in an archive, a backup, or the data folder of a stopped core."`
 	Backup  backupCommand  `cmd:"" help:"Copy a core's log, also while it runs, and check the copy."`
-	Export  exportCommand  `cmd:"" help:"Print the commands in a backup, or in the data folder of a stopped core, as \"tail --json\" does."`
+	Export  exportCommand  `cmd:"" help:"Print the commands in an archive, a backup, or the data folder of a stopped core, as \"tail --json\" does."`
 	Restore restoreCommand `cmd:"" help:"Make a core's log from a backup, for a new epoch."`
 	Found   foundCommand   `cmd:"" help:"Sign the history that restored cores wait for, in place of the cluster's earlier one."`
 

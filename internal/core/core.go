@@ -184,10 +184,10 @@ func Start(ctx context.Context, config Config) (_ *Core, err error) {
 	c.mountHistory()
 	c.node.HandleTrim(c.keeper.Trim)
 	c.keeper.CheckFiles() // so that the core never tells others of a snapshot that it lacks
-	reread := c.rereadForRemovals()
+	reread, watchArchives := c.rereadForRemovals(), c.mountArchives()
 	c.ctx, c.stop = context.WithCancelCause(context.WithoutCancel(ctx))
 	c.node.Serve()
-	go c.run(reread)
+	go c.run(reread, watchArchives)
 	return c, nil
 }
 
@@ -241,14 +241,14 @@ func (c *Core) recall(from sequencer.Origin, first uint64, count int) []sequence
 func (c *Core) now() time.Duration { return time.Since(c.start) }
 
 // run runs the core's goroutines until it must stop, and then takes it apart.
-func (c *Core) run(reread func(context.Context)) {
+func (c *Core) run(reread, watchArchives func(context.Context)) {
 	defer close(c.done)
 	defer c.node.FlushLog()
 	var group sync.WaitGroup
 	for _, job := range []func(context.Context){
 		c.agree, c.write, c.publish, c.keepHouse, c.recordRevocations, c.links.run, c.history.run, c.watchFiles, c.storeFills,
 		c.keeper.Run, c.scrubSnapshots, reread, c.checkGuess, c.tellLosses, c.coverHoles, c.answerBackups, c.fleet.Run,
-		c.storeCheckpoints, c.showSpare, c.recordSpares,
+		c.storeCheckpoints, c.showSpare, c.recordSpares, watchArchives,
 	} {
 		group.Go(func() { job(c.ctx) })
 	}

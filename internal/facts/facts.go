@@ -47,6 +47,8 @@ type State struct {
 	CheckpointAskedIn uint64 `json:"checkpointAskedIn,omitempty"`
 	// Roster has the receivers and subscriptions to expect.
 	Roster Roster `json:"roster,omitempty"`
+	// Archives has those that are registered.
+	Archives Archives `json:"archives,omitempty"`
 }
 
 // Motion is a request to change the State.
@@ -81,6 +83,9 @@ var kinds = index(
 	kindOf[AsSeen[Retire]](),
 	kindOf[AsSeen[Name]](),
 	kindOf[Reseat](),
+	kindOf[RegisterArchive](),
+	kindOf[ReportArchive](),
+	kindOf[ReleaseArchive](),
 )
 
 // Refusal is why a motion changed nothing.

@@ -57,7 +57,7 @@ func (r Retain) apply(s *State, _ stream.Header) Verdict {
 }
 
 // Expire deletes the commands before an index, which every core's retention has passed,
-// or as many of them as the lines can spare.
+// or as many of them as the lines and the archives can spare.
 type Expire struct {
 	// Version is that of the retentions, and Generation that of the list of cores, by which it was worked out.
 	Version    uint64 `json:"version"`
@@ -74,7 +74,8 @@ func (e Expire) apply(s *State, block stream.Header) Verdict {
 		return refuse(Overtaken, "the cores or their retentions have changed meanwhile")
 	}
 	floor, _ := s.Current().Floor(e.Reach)
-	s.ExpiredBefore = max(s.ExpiredBefore, min(e.Before, floor, block.NextIndex()))
+	archived, _ := s.Archives.Floor()
+	s.ExpiredBefore = max(s.ExpiredBefore, min(e.Before, floor, archived, block.NextIndex()))
 	s.ReleasedBefore = max(s.ReleasedBefore, s.ExpiredBefore)
 	return Verdict{}
 }

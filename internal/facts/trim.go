@@ -6,7 +6,7 @@ import (
 	"tidewater.example/tidewater/internal/stream"
 )
 
-// Needed is the refusal of a trim that would take commands which a line's readers need.
+// Needed is the refusal of a trim that would take commands which a line's readers or an archive need.
 const Needed Refusal = "needed"
 
 // Reach is how far into the lines' commands a trim may go.
@@ -72,6 +72,13 @@ func (Trim) Kind() string { return "trim" }
 
 func (t Trim) apply(s *State, block stream.Header) Verdict {
 	before := min(t.Before, block.NextIndex())
+	if archived, name := s.Archives.Floor(); before > max(archived, s.DeletedBefore()) {
+		if before > archived+1 {
+			return refuse(Needed, "nothing was trimmed: the archive %s has only the commands up to %d; "+
+				"trim before %d, run 'tidewater archive', or let go of it with 'tidewater archives release %[1]s'", name, archived, archived+1)
+		}
+		before = archived
+	}
 	floor, holders := s.Floor(ToNewest)
 	switch {
 	case t.PastSnapshot || before <= max(floor, s.DeletedBefore()):

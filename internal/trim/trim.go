@@ -2,7 +2,7 @@
 // no goroutine or clock, so the server and the simulator run the same steps.
 //
 // Each core tells its retention in its status. The leader puts those on record, works out from its own log how far
-// all of them have passed, and proposes to delete that much. Every core judges the motion against the snapshots.
+// all of them have passed, and proposes to delete that much. Every core judges the motion against the snapshots and the archives.
 //
 // Why nothing goes that a core was set to keep:
 //   - A log deletes only what its stored facts have given up, and what a refill has copied from before the trim point.
@@ -81,6 +81,8 @@ func (s Survey) Plan(log *store.Log, state facts.State, floorOf Floor) (Plan, er
 			before, plan.Lines = floor, lines
 		}
 	}
+	archived, _ := state.Archives.Floor()
+	before = min(before, archived)
 	// The leader cannot see how old or large another core's leftover is, so that core proposes too.
 	proposes := s.Leading || s.Keeps[s.Self].Leftover.First > 0
 	switch {

@@ -1,0 +1,130 @@
+package facts
+
+import (
+	"maps"
+	"math"
+	"slices"
+
+	"tidewater.example/tidewater/internal/stream"
+)
+
+// MaxArchives is how many archives may be registered at a time.
+const MaxArchives = 8
+
+// TooManyArchives is the refusal of one more than MaxArchives.
+const TooManyArchives Refusal = "too many archives"
+
+// Archive is one that an operator has registered. No trim takes what it lacks.
+type Archive struct {
+	ID       string `json:"id"`
+	Location string `json:"location"`
+	// Since is the block that registered it.
+	Since uint64 `json:"since"`
+	// It has the commands before NextIndex, and the blocks up to Time. Both are 0 until it first reports.
+	NextIndex uint64      `json:"nextIndex,omitempty"`
+	Time      stream.Time `json:"time,omitempty"`
+	Problem   string      `json:"problem,omitempty"`
+}
+
+// Archives has the registered archives by name.
+type Archives map[string]Archive
+
+// Names returns their names, in order.
+func (a Archives) Names() []string { return slices.Sorted(maps.Keys(a)) }
+
+func (a Archives) nameOf(id string) (name string, found bool) {
+	for name, archive := range a { // No two have one id.
+		if archive.ID == id {
+			return name, true
+		}
+	}
+	return "", false
+}
+
+// Floor returns the first index that an archive needs, and its name. That is the last which it has,
+// since a trim before the next would also take the empty blocks between the two.
+func (a Archives) Floor() (floor uint64, holder string) {
+	floor = math.MaxUint64
+	for _, name := range a.Names() {
+		if last := max(a[name].NextIndex, 1) - 1; last < floor {
+			floor, holder = last, name
+		}
+	}
+	return floor, holder
+}
+
+// RegisterArchive registers an archive, or notes that it has moved.
+type RegisterArchive struct {
+	Name     string `json:"name"`
+	ID       string `json:"id"`
+	Location string `json:"location"`
+}
+
+// Kind implements Motion.
+func (RegisterArchive) Kind() string { return "register archive" }
+
+func (r RegisterArchive) apply(s *State, block stream.Header) Verdict {
+	archive, taken := s.Archives[r.Name]
+	name, known := s.Archives.nameOf(r.ID)
+	switch {
+	case known && name != r.Name:
+		return refuse(NameTaken, "this archive is already registered, as %s", name)
+	case taken && !known:
+		return refuse(NameTaken, "another archive is registered as %s, at %s; choose another name, "+
+			"or run 'tidewater archives release %[1]s'", r.Name, archive.Location)
+	case !known && len(s.Archives) >= MaxArchives:
+		return refuse(TooManyArchives, "%d archives are registered, which is the most", MaxArchives)
+	case !known:
+		archive = Archive{ID: r.ID, Since: block.Number}
+	}
+	if s.Archives == nil {
+		s.Archives = Archives{}
+	}
+	archive.Location = r.Location
+	s.Archives[r.Name] = archive
+	return Verdict{}
+}
+
+// ReportArchive says how far an archive reaches. That falls if it has lost its end.
+type ReportArchive struct {
+	ID        string      `json:"id"`
+	NextIndex uint64      `json:"nextIndex"`
+	Time      stream.Time `json:"time,omitempty"`
+	Problem   string      `json:"problem,omitempty"`
+	// Branch is the one that the proposer was in when it found the archive's last block in its own log.
+	Branch uint64 `json:"branch,omitempty"`
+}
+
+// Kind implements Motion.
+func (ReportArchive) Kind() string { return "report archive" }
+
+func (r ReportArchive) apply(s *State, block stream.Header) Verdict {
+	name, known := s.Archives.nameOf(r.ID)
+	if !known {
+		return Verdict{}
+	}
+	if r.Branch != block.Branch.Number {
+		return refuse(Overtaken, "a blackout may have undone what the archive has")
+	}
+	archive := s.Archives[name]
+	archive.NextIndex, archive.Time, archive.Problem = r.NextIndex, r.Time, r.Problem
+	s.Archives[name] = archive
+	return Verdict{}
+}
+
+// ReleaseArchive ends a registration. Since says which, in case the motion is ordered after a later one.
+type ReleaseArchive struct {
+	Name  string `json:"name"`
+	Since uint64 `json:"since"`
+}
+
+// Kind implements Motion.
+func (ReleaseArchive) Kind() string { return "release archive" }
+
+func (r ReleaseArchive) apply(s *State, _ stream.Header) Verdict {
+	if archive, found := s.Archives[r.Name]; !found || archive.Since != r.Since {
+		return refuse(NotFound, "no archive is registered as %s; see 'tidewater archives'", r.Name)
+	}
+	delete(s.Archives, r.Name)
+	return Verdict{}
+}
