@@ -13,9 +13,11 @@ import (
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/core"
 	"tidewater.example/tidewater/internal/core/coretest"
+	"tidewater.example/tidewater/internal/dispatch"
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/identity/identitytest"
 	"tidewater.example/tidewater/internal/node"
+	"tidewater.example/tidewater/internal/pack"
 	"tidewater.example/tidewater/internal/record"
 	"tidewater.example/tidewater/internal/store"
 	"tidewater.example/tidewater/internal/transport"
@@ -36,6 +38,7 @@ type cluster struct {
 	network func(core int) transport.Network
 	disks   []*faultfs.Memory
 	cores   []*core.Core
+	packing func(pack.Site) pack.Policy
 	// committed is what the clients were told, by index.
 	committed map[uint64]string
 }
@@ -86,7 +89,7 @@ func (c *cluster) config(i int) core.Config {
 	return core.Config{
 		// The node's own files do not go through FS, and would land in the real dataDir.
 		Node:  node.Config{Credentials: c.authority.Core(i), Network: c.network(i), DataDir: c.t.TempDir()},
-		Cores: c.addresses, DataDir: dataDir, MarkDir: markDir, FS: c.disks[i],
+		Cores: c.addresses, DataDir: dataDir, MarkDir: markDir, FS: c.disks[i], Packing: c.packing,
 	}
 }
 
@@ -138,14 +141,22 @@ func (c *cluster) dial() *tidewater.Client {
 	return client
 }
 
-// submit commits count distinct commands of about size bytes.
+// submit commits count distinct commands of about size bytes, which do not pack.
 func (c *cluster) submit(client *tidewater.Client, count, size int) {
 	c.t.Helper()
-	results := make([]tidewater.Result, count)
-	first := len(c.committed)
-	command := func(i int) string { return fmt.Sprint(first+i, strings.Repeat(".", size)) }
-	for i := range count {
-		c.must(client.Send(c.ctx, []byte(command(i)), func(r tidewater.Result) { results[i] = r }))
+	commands := make([]string, count)
+	for i := range commands {
+		number := len(c.committed) + i
+		commands[i] = fmt.Sprint(number, string(dispatch.Noise(uint64(number), size)))
+	}
+	c.submitAll(client, commands)
+}
+
+func (c *cluster) submitAll(client *tidewater.Client, commands []string) {
+	c.t.Helper()
+	results := make([]tidewater.Result, len(commands))
+	for i, command := range commands {
+		c.must(client.Send(c.ctx, []byte(command), func(r tidewater.Result) { results[i] = r }))
 	}
 	c.must(client.Flush(c.ctx))
 	for i, r := range results {
@@ -153,7 +164,7 @@ func (c *cluster) submit(client *tidewater.Client, count, size int) {
 		if _, taken := c.committed[r.Index]; taken {
 			c.t.Fatalf("index %d was given out twice", r.Index)
 		}
-		c.committed[r.Index] = command(i)
+		c.committed[r.Index] = commands[i]
 	}
 }
 

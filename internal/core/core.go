@@ -23,6 +23,7 @@ import (
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/intake"
 	"tidewater.example/tidewater/internal/node"
+	"tidewater.example/tidewater/internal/pack"
 	"tidewater.example/tidewater/internal/paxos"
 	"tidewater.example/tidewater/internal/record"
 	"tidewater.example/tidewater/internal/relay"
@@ -34,6 +35,7 @@ import (
 	"tidewater.example/tidewater/internal/transport"
 	"tidewater.example/tidewater/internal/trim"
 	"tidewater.example/tidewater/internal/tune/agree"
+	"tidewater.example/tidewater/internal/tune/effort"
 	"tidewater.example/tidewater/internal/vfs"
 )
 
@@ -56,6 +58,8 @@ type Config struct {
 	// Policy and Gossip are the self-tuning ones if nil.
 	Policy paxos.Policy
 	Gossip gossip.Policy
+	// Packing returns the policy of each site, which is the self-tuning one if it is nil.
+	Packing func(pack.Site) pack.Policy
 	// Clock is the wall clock, for the time of commands. It is time.Now if nil.
 	Clock func() time.Time
 	// Trace, if set, is told of the steps on the way of commands.
@@ -82,6 +86,7 @@ type Core struct {
 	relay   *relay.Relay
 	links   *links
 	fleet   *fleet.View
+	presses presses
 
 	inbox       chan received
 	writes      *queue[write]
@@ -122,12 +127,15 @@ func Start(ctx context.Context, config Config) (_ *Core, err error) {
 	if config.Policy == nil {
 		config.Policy = agree.New()
 	}
+	if config.Packing == nil {
+		config.Packing = effort.New
+	}
 	if config.Clock == nil {
 		config.Clock = time.Now
 	}
 	c := &Core{
 		config: config, self: credentials.Self().Core, ticket: credentials.Self().Ticket, spare: credentials.Self().Spare,
-		start: time.Now(), motions: newMotions(),
+		start: time.Now(), motions: newMotions(), presses: newPresses(config.Packing),
 		inbox: make(chan received, inboxMessages), writes: newQueue[write](), synced: make(chan int, 1),
 		checkpoints: newQueue[record.Checkpoint](), fills: newQueue[[]stream.Block](),
 		blocks: make(chan sequencer.Cut, publishBlocks), wanted: make(chan uint64, 1), done: make(chan struct{}),
@@ -165,6 +173,7 @@ func Start(ctx context.Context, config Config) (_ *Core, err error) {
 	c.keeper = c.newKeeper()
 	c.relay, err = relay.Start(ctx, relay.Config{
 		Node: c.node, Seeds: c.gossipSeeds(), Policy: config.Gossip, Trace: config.Trace,
+		BlockPress: c.presses.blocks, HistoryPress: c.presses.history,
 		Pacer: &c.history.pacer, History: readerHistory{c.history, c},
 	})
 	if err != nil {

@@ -65,4 +65,5 @@ func (c *Core) describe(status *v1.NodeStatus) {
 	}
 	status.Warnings = append(status.Warnings, clockWarnings(c.machine.ClockLeads())...)
 	node.AddReadings(status, c.config.Policy.Readings())
+	node.AddReadings(status, c.presses.readings())
 }

@@ -86,8 +86,8 @@ func (c *Core) keepHouse(ctx context.Context) {
 }
 
 func (c *Core) surveyFleet() {
-	fleet := paxos.Fleet(c.relay.Fleet())
+	uplink, fleet := c.relay.Uplink(), paxos.Fleet(c.relay.Fleet())
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.machine.SetFleet(fleet)
+	c.machine.SetFleet(c.presses.measure(uplink, c.machine.View().Others().Len(), fleet))
 }

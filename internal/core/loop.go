@@ -97,7 +97,8 @@ func (c *Core) turn(arrived []received, synced int) (effects paxos.Effects, held
 		}
 	}
 	c.submitMotions(now)
-	for waiting := c.intake.Waiting(); waiting > 0; waiting = c.intake.Waiting() {
+	packedBytes := 0
+	for waiting := c.intake.Waiting(); waiting > 0 && packedBytes < packedPerTurn; waiting = c.intake.Waiting() {
 		room, _ := c.machine.Room(now, waiting)
 		if room == 0 {
 			break
@@ -107,7 +108,12 @@ func (c *Core) turn(arrived []received, synced int) (effects paxos.Effects, held
 		if entries == nil {
 			break
 		}
-		c.machine.Submit(now, entries)
+		packed := c.presses.packBatch(entries)
+		if packed != nil {
+			packedBytes += len(entries)
+			now = c.now() // or the time would pass for a queue on the way
+		}
+		c.machine.SubmitPacked(now, entries, packed)
 	}
 	// The process may have been paused since, and have taken in what came after that.
 	now = c.now()

@@ -73,7 +73,10 @@ func (f *Feed) Next(log History, now time.Duration) (Message, error) {
 		return nil, err
 	}
 	f.unacked, f.unackedBytes = append(f.unacked, blockCost(block)), f.unackedBytes+blockCost(block)
-	return Block{Block: block, Epoch: log.Epoch().Number, SentAt: now, FlightBytes: max(f.flightBytes(), blockCost(block))}, nil
+	return Block{
+		Block: block, Packed: block.Runs.Row(block.Body),
+		Epoch: log.Epoch().Number, SentAt: now, FlightBytes: max(f.flightBytes(), blockCost(block)),
+	}, nil
 }
 
 // skip has a checkpoint take the place of the next block, if that is trimmed, or is in a hole that may be leapt.

@@ -190,6 +190,8 @@ type Detour struct {
 // Block is a finished block, for a cursor.
 type Block struct {
 	stream.Block
+	// Packed is nil, or the shorter row that travels in place of the body.
+	Packed []byte
 	// Epoch is the number of the history that it is from.
 	Epoch  uint64
 	SentAt time.Duration
@@ -214,9 +216,9 @@ type Base struct {
 func Payload(m Message) (payload []byte, bulk bool) {
 	switch m := m.(type) {
 	case Batch:
-		return m.Entries, true
+		return asSent(m.Entries, m.Packed), true
 	case Block:
-		return m.Body, true
+		return asSent(m.Body, m.Packed), true
 	case Base:
 		return m.Piece, true
 	default:

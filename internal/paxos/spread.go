@@ -52,11 +52,14 @@ func (n *Node) Room(now time.Duration, waiting int) (bytes int, retryAt time.Dur
 }
 
 // Submit makes a batch of entries that fit the Room, and starts to spread it.
-func (n *Node) Submit(now time.Duration, entries []byte) {
+func (n *Node) Submit(now time.Duration, entries []byte) { n.SubmitPacked(now, entries, nil) }
+
+// SubmitPacked is Submit with the batch's record.Batch.Packed.
+func (n *Node) SubmitPacked(now time.Duration, entries, packed []byte) {
 	n.setTime(now)
 	n.own.madeAt, n.own.lastAt = append(n.own.madeAt, now), now
 	seq := n.me.Closed + uint64(len(n.own.madeAt))
-	batch := record.Batch{ID: record.BatchID{Run: n.me.Run, Seq: seq}, Entries: entries}
+	batch := record.Batch{ID: record.BatchID{Run: n.me.Run, Seq: seq}, Entries: entries, Packed: packed}
 	n.pool.add(now, batch)
 	n.own.bytes += n.pool.pin(batch.ID).cost()
 	n.push(batch, n.plan.Tree)

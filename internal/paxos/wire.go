@@ -7,6 +7,7 @@ import (
 
 	"tidewater.example/tidewater/internal/codec"
 	"tidewater.example/tidewater/internal/facts"
+	"tidewater.example/tidewater/internal/pack"
 	"tidewater.example/tidewater/internal/record"
 	"tidewater.example/tidewater/internal/stream"
 )
@@ -51,7 +52,9 @@ func readFields(r *codec.Reader, kind byte) Message {
 	case kindStatus:
 		return readStatus(r)
 	case kindBatch:
-		return Batch{Batch: record.Batch{ID: record.ReadBatchID(r)}, Tree: readPerCore(r, readSet), SentAt: readTime(r)}
+		m := Batch{Batch: record.Batch{ID: record.ReadBatchID(r)}, Tree: readPerCore(r, readSet), SentAt: readTime(r)}
+		m.Packed = readPackedFlag(r)
+		return m
 	case kindFetchBatches:
 		return FetchBatches{IDs: readList(r, record.ReadBatchID)}
 	case kindFetchSlots:
@@ -64,7 +67,10 @@ func readFields(r *codec.Reader, kind byte) Message {
 			Until: r.Uint(), Leap: r.Bool(),
 		}
 	case kindBlock:
-		return Block{Block: stream.Block{Header: stream.ReadHeader(r)}, Epoch: r.Uint(), SentAt: readTime(r), FlightBytes: r.Int(math.MaxInt32)}
+		return Block{
+			Block: stream.Block{Header: stream.ReadHeader(r)}, Epoch: r.Uint(), SentAt: readTime(r),
+			FlightBytes: r.Int(math.MaxInt32), Packed: readPackedFlag(r),
+		}
 	case kindBase:
 		return Base{
 			Header: stream.ReadHeader(r), Offset: r.Int(maxTableBytes), Total: r.Int(maxTableBytes), SentAt: readTime(r),
@@ -83,10 +89,11 @@ func readFields(r *codec.Reader, kind byte) Message {
 func withPayload(m Message, r *codec.Reader) Message {
 	switch m := m.(type) {
 	case Batch:
-		m.Entries = r.Rest()
+		m.Entries, m.Packed = readPayload(r, m.Packed)
 		return m
 	case Block:
-		m.Body = r.Rest()
+		m.Body, m.Packed = readPayload(r, m.Packed)
+		m.Runs = pack.RunsOf(m.Packed)
 		return m
 	case Base:
 		m.Piece = r.Rest()
@@ -103,7 +110,7 @@ func (m Batch) Append(b []byte) []byte {
 		for _, children := range m.Tree {
 			b = codec.AppendUint(b, children)
 		}
-		return appendTimes(b, m.SentAt)
+		return codec.AppendBool(appendTimes(b, m.SentAt), m.Packed != nil)
 	})
 }
 
@@ -133,7 +140,8 @@ func (m FetchBlocks) Append(b []byte) []byte {
 // Append implements Message.
 func (m Block) Append(b []byte) []byte {
 	return codec.AppendFields(append(b, kindBlock), func(b []byte) []byte {
-		return codec.AppendUint(appendTimes(codec.AppendUint(m.Header.Append(b), m.Epoch), m.SentAt), m.FlightBytes)
+		b = codec.AppendUint(appendTimes(codec.AppendUint(m.Header.Append(b), m.Epoch), m.SentAt), m.FlightBytes)
+		return codec.AppendBool(b, m.Packed != nil)
 	})
 }
 

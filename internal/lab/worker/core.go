@@ -11,6 +11,7 @@ import (
 	"tidewater.example/tidewater/internal/lab/check"
 	"tidewater.example/tidewater/internal/lab/shape"
 	"tidewater.example/tidewater/internal/node"
+	"tidewater.example/tidewater/internal/pack"
 	"tidewater.example/tidewater/internal/store"
 	"tidewater.example/tidewater/internal/vfs/faultfs"
 )
@@ -32,6 +33,11 @@ func startCore(ctx context.Context, env environment) (server, error) {
 	agreement, gossip := forced.Agreement(env.Order.Tune, env.random(1)), forced.Gossip(env.Order.Tune, env.random(0))
 	s := &coreServer{disk: faultfs.NewDisk(env.Disk.Data), log: env.log, tune: env.Order.Tune}
 	s.policies = append(s.policies, agreement, gossip)
+	packing := map[pack.Site]pack.Policy{}
+	for i, site := range []pack.Site{pack.Batches, pack.Blocks, pack.History} {
+		policy := forced.Packing(site, env.Order.Tune, env.random(uint64(2+i)))
+		packing[site], s.policies = policy, append(s.policies, policy)
+	}
 	s.obey(env.Order)
 	watched, err := env.log.WatchDisk(s.disk)
 	if err != nil {
@@ -49,6 +55,7 @@ func startCore(ctx context.Context, env environment) (server, error) {
 		FS:      watched,
 		Policy:  agreement,
 		Gossip:  gossip,
+		Packing: func(site pack.Site) pack.Policy { return packing[site] },
 		Trace:   env.trace,
 	})
 	return s, err

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"tidewater.example/tidewater/internal/pack"
 	"tidewater.example/tidewater/internal/sequencer"
 	"tidewater.example/tidewater/internal/stream"
 )
@@ -40,8 +41,21 @@ func (p *process) submit(now time.Duration) {
 			batch, p.waiting = append(batch, p.waiting[0]), p.waiting[1:]
 		}
 		p.waitingBytes -= bytes
-		p.node.Submit(now, sequencer.EncodeBatch(p.stamps.stamp(batch), 0))
+		entries := sequencer.EncodeBatch(p.stamps.stamp(batch), 0)
+		p.node.SubmitPacked(now, entries, p.w.pack(entries))
 	}
+}
+
+// pack returns a batch's packed form, or nil.
+func (w *world) pack(entries []byte) []byte {
+	if !w.options.Packed {
+		return nil
+	}
+	row := w.packer.Append(nil, entries, pack.Level(w.rng.IntN(int(pack.Tight)+1)))
+	if !pack.Pays(len(entries), len(row)) {
+		return nil
+	}
+	return row
 }
 
 // search answers from the log what the cache could not. Commands stay Uncached only if a block cannot be read.

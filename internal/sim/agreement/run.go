@@ -16,6 +16,7 @@ import (
 	"runtime/debug"
 	"time"
 
+	"tidewater.example/tidewater/internal/pack"
 	"tidewater.example/tidewater/internal/paxos"
 	"tidewater.example/tidewater/internal/record"
 	"tidewater.example/tidewater/internal/sequencer"
@@ -38,6 +39,8 @@ type Options struct {
 	// Otherwise the seed picks among all policies.
 	RandomPolicies bool
 	Retentions     Retentions
+	// Packed has each batch packed at a level of its own.
+	Packed bool
 	// Trace, if set, is told of each fault and each change in a core's standing.
 	Trace io.Writer
 }
@@ -114,6 +117,7 @@ type Result struct {
 
 // world is one run.
 type world struct {
+	packer pack.Packer
 	sim.Kernel
 	options Options
 	rng     *rand.Rand
