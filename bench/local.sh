@@ -193,12 +193,12 @@ part_archive() {
     fresh --receivers 0 --retain-size 300MB
     to+=x
     [[ $with == without ]] || follow
-    bench "peak $with an archive" --dispatch --duration 5s
+    bench "peak $with an archive" --dispatch --duration 4s
     [[ $with == without ]] || { kill "$writer" && wait "$writer"; }
   done
   fresh --receivers 0 --retain-size 300MB
   follow
-  bench "twice the peak" --dispatch --rate 80000 --duration 16s &
+  bench "twice the peak" --dispatch --rate 80000 --duration 12s &
   local load=$!
   while kill -0 "$load" 2>/dev/null; do
     "$tw" status --dir "$dir" --json | jq '[.nodes[].detail.agreement.archives[0].lag_seconds // 0] | max'
