@@ -35,7 +35,7 @@ const (
 	// An object goes up in parts of partBytes, so many at once. S3 takes 10,000 parts of 5 MiB or more.
 	partBytes, partsAtOnce = 8 << 20, 4
 	// tries is how often the library makes a request. An archive's writer has a patience of its own.
-	tries = 5
+	tries = 3
 	// stalledAfter is how long a connection may move no byte.
 	stalledAfter = 20 * time.Second
 )
