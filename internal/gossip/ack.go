@@ -118,8 +118,9 @@ func (m *Machine) onAck(p *Peer, ack *Ack) bool {
 	}
 	p.longer = longer
 	d := Delivery{
-		Sample: flow.Sample{FlightBytes: t.flightBytes, Queue: max(ack.Queue-longer, 0), RoundTrip: p.Distance + 2*longer},
-		Need:   t.need, Took: m.wall - t.at - p.Distance - max(back-offsetMemory/driftParts, longer) - longer, AheadBytes: t.aheadBytes, Bytes: t.bytes, LastBytes: t.lastBytes, Longer: longer, Shared: max(ack.Shared-longer, 0),
+		Urgency: ack.Urgency,
+		Sample:  flow.Sample{FlightBytes: t.flightBytes, Queue: max(ack.Queue-longer, 0), RoundTrip: p.Distance + 2*longer},
+		Need:    t.need, Took: m.wall - t.at - p.Distance - max(back-offsetMemory/driftParts, longer) - longer, AheadBytes: t.aheadBytes, Bytes: t.bytes, LastBytes: t.lastBytes, Longer: longer, Shared: max(ack.Shared-longer, 0),
 	}
 	if train := &m.uplink.train; !t.need.Subscribed && t.at == train.at {
 		train.acked(&d)
@@ -136,7 +137,7 @@ func (m *Machine) arrived(p *Peer, envelope Envelope, queue time.Duration) time.
 		if m.wall-queue < m.wokeAt { // it came while this node was stalled
 			shared = queue
 		}
-		m.out.Send(p.conn, &Ack{Sent: m.wall, Queue: p.leastQueue, Shared: shared})
+		m.out.Send(p.conn, &Ack{Sent: m.wall, Queue: p.leastQueue, Shared: shared, Urgency: m.urgency(p)})
 		p.leastQueue = maxSpan
 	}
 	return p.queue

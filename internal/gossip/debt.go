@@ -1,9 +1,6 @@
 package gossip
 
-import (
-	"slices"
-	"time"
-)
+import "time"
 
 const (
 	// A delay must stand for debtStep to count in full.
@@ -28,12 +25,13 @@ type debt struct {
 	owed, mean time.Duration
 }
 
-// add records the delay of a piece. While the child withholds credit, a wait is its own doing.
-func (d *debt) add(now, delay time.Duration, starved bool) {
+// add records the delay of a piece. One that is excused is no fault of the parent's.
+func (d *debt) add(now, delay time.Duration, excused bool) {
 	if d.at == 0 {
 		d.at, d.steppedAt, d.least, d.standing = now, now, delay, delay
 	}
-	if d.least = min(d.least, delay); starved {
+	d.least = min(d.least, delay)
+	if excused {
 		d.standing = max(d.standing, delay)
 	}
 	if elapsed := now - d.steppedAt; elapsed >= debtStep {
@@ -46,19 +44,4 @@ func (d *debt) add(now, delay time.Duration, starved bool) {
 	passing := d.owed + clamp(delay-d.standing, 0, debtStep*3/2)
 	d.mean += time.Duration(float64(passing-d.mean) * min(float64(now-d.at)/float64(meanMemory), 0.25))
 	d.delay, d.at = delay, now
-}
-
-// sharedDebt returns the debt that a lane's fellows have under other parents, by their
-// lower median. So much is the node's own slowness, which no other parent would cure.
-func (l *lane) sharedDebt() time.Duration {
-	owed := make([]time.Duration, 0, Lanes)
-	for i := range l.track.lanes {
-		if other := &l.track.lanes[i]; other.parent != nil && !other.parent.peer.Far && (l.parent == nil || other.parent.peer != l.parent.peer) {
-			owed = append(owed, other.debt.owed)
-		}
-	}
-	if slices.Sort(owed); len(owed) == 0 {
-		return 0
-	}
-	return owed[(len(owed)-1)/2]
 }

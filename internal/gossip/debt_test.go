@@ -85,22 +85,3 @@ func TestAWaitForCreditIsNotTheParentsDebt(t *testing.T) {
 		t.Errorf("it reached %v", most)
 	}
 }
-
-func TestOnlyADebtThatOtherParentsShareIsTheNodesOwn(t *testing.T) {
-	var tr track
-	for i := range tr.lanes {
-		tr.lanes[i] = lane{track: &tr, parent: &subscription{peer: &Peer{}}}
-	}
-	for i, want := range []time.Duration{0, 0, 2 * time.Second, 3 * time.Second} {
-		tr.lanes[i].debt.owed = time.Duration(1+i) * time.Second
-		if got := tr.lanes[0].sharedDebt(); got != want {
-			t.Errorf("with %d lanes in debt it is %v", i+1, got)
-		}
-	}
-	for i := range tr.lanes {
-		tr.lanes[i].parent = tr.lanes[0].parent
-	}
-	if got := tr.lanes[0].sharedDebt(); got != 0 {
-		t.Errorf("under one parent it is %v", got)
-	}
-}

@@ -16,8 +16,6 @@ const (
 	turnSteepness = 6
 	// A node that ought to feed relayShare, in hundredths of a lane, can pass an import on.
 	relayShare = 300
-	// An importer with fewer than fewDescendants has a tree that others may never hear of.
-	fewDescendants = 3
 )
 
 // turn is a lane's wait before it imports.
@@ -29,6 +27,14 @@ type turn struct {
 	share float64
 }
 
+// isNew reports a node that has just started. It knows the sources before it knows its zone.
+func (m *Machine) isNew() bool { return m.Now-clockStart < m.tuning.HistoryTurn }
+
+// mayBeFar reports a neighbor that is in another zone, or may yet turn out to be.
+func (m *Machine) mayBeFar(p *Peer) bool {
+	return p.Far || (m.isNew() && p.Distance > m.tuning.Margin)
+}
+
 // importTurn notes that a lane wants a parent in another zone, and returns when it may ask.
 func (m *Machine) importTurn(l *lane, present candidate) time.Duration {
 	t := &l.turn
@@ -36,6 +42,7 @@ func (m *Machine) importTurn(l *lane, present candidate) time.Duration {
 	if moved || m.Now-t.wantedAt > 4*m.tuning.Review {
 		share := max(1+math.Log(1-m.random.Float64())/turnSteepness, 0)
 		*t = turn{since: m.Now, parent: l.parent, share: share}
+		m.refresh(func(p *Peer) bool { return !p.Far && !p.Weak })
 	}
 	t.wantedAt = m.Now
 	return t.since + time.Duration(t.share*float64(m.turnSpan(l, present)))
@@ -44,12 +51,13 @@ func (m *Machine) importTurn(l *lane, present candidate) time.Duration {
 // turnSpan returns the longest that a lane waits for its turn. The better it is placed to mend the zone, the less.
 func (m *Machine) turnSpan(l *lane, present candidate) time.Duration {
 	history := m.isBehind(l.cursor) && !m.wasCurrent(l.track)
+	heir := l.orphaned() || (present.quote.Imported && present.peer.Status.sheds(l.number))
 	switch {
 	case l.route.Imported && (l.parent != nil || !history): // it adds no copy
 		return 0
-	case history:
+	case history || m.isNew():
 		return m.tuning.HistoryTurn
-	case l.orphaned() && m.tuning.Share >= relayShare:
+	case heir && m.tuning.Share >= relayShare:
 		return 0
 	case !l.orphaned() && present.grade == gone && !m.holds(l.parent.peer, l): // the fault lies further up
 		return 2 * m.tuning.Turn
@@ -59,56 +67,46 @@ func (m *Machine) turnSpan(l *lane, present candidate) time.Duration {
 
 // mayImport reports whether a lane that has a parent may turn to an offer in another zone.
 // A parent in its own zone must be the limit in fact, and not only by its word.
-func (m *Machine) mayImport(l *lane, present candidate, offer Quote) bool {
-	if m.isBehind(l.cursor) && m.hostDelay() > shortHost && !m.outgrown(l) {
-		return false // it has no time for more
-	}
-	slow := m.slowness(l) > 0
-	if l.route.Imported {
+func (m *Machine) mayImport(l *lane, present, offer candidate) bool {
+	behind, slow := m.isBehind(l.cursor), m.slowness(l) > 0
+	switch {
+	case behind && m.hostDelay() > shortHost: // it has no time for more
+		return false
+	case m.meetsQueue(l) && sameLink(present.peer, offer.peer): // the move would add a copy to a full link
+		return false
+	case l.route.Imported:
 		return slow || !m.atOwnLimit(l)
-	}
-	q, behind, outgrown := present.quote, m.isBehind(l.cursor), m.outgrown(l)
-	gaining := l.lag.delay > m.tuning.Slack && m.gains(l)
-	untried := behind && !m.hasShown(l)
-	if (gaining || untried) && !outgrown {
+	case m.isLate(l) && m.gains(l), behind && !m.hasShown(l):
 		return false
 	}
-	room := offer.hasRoom() || (present.grade == strained && offer.Load <= offer.Most*9/10)
-	drained := behind && 2*q.Supply() < 3*m.pace(l)
-	return room && (slow || outgrown || drained || present.ailing(m.slack(present.peer)))
+	q := offer.quote
+	room := q.hasRoom() || (present.grade == strained && q.Load <= q.Most*9/10)
+	return room && (slow || present.ailing(m.slack(present.peer)))
 }
 
-// givesWay reports whether a lane that imports may turn to a route in its zone. Two that import
-// must not each give way to the other. The route must be no later, unless the lane's own copy is
-// what makes it so.
+// givesWay reports whether a lane that imports may turn to a route in its zone. Two that import must not
+// each give way to the other: the one that is clearly behind does, and else the junior. The route must be
+// no later, unless the lane's own copy is what makes it so.
 func (m *Machine) givesWay(l *lane, q Quote, p *Peer) bool {
-	senior := q.Entry < l.route.Entry
-	if m.isBehind(l.cursor) {
-		next := q.Next.block()
-		if q.Fed { // it has moved on since its Status
-			next += m.since(p) * uint64(min(q.Pace, 100)) / 100
-		}
-		ahead := m.timeFor(next - min(next, l.cursor.block()))
-		return ahead > m.tuning.Slack || (senior && q.Behind <= m.tuning.Slack)
+	next, behind := q.Next.block(), m.isBehind(l.cursor)
+	if behind && q.Fed { // it has moved on since its Status
+		next += m.since(p) * uint64(min(q.Pace, 100)) / 100
 	}
-	if m.descendants(l) < fewDescendants {
-		senior = q.Entry < l.route.Entry+weaknessStep/2
+	switch {
+	case m.timeAhead(next, l.cursor.block()) > m.tuning.Slack:
+		return true
+	case q.Entry >= l.route.Entry:
+		return false
+	case behind:
+		return q.Behind <= m.tuning.Slack
 	}
-	if m.meetsQueue(l) && q.Lag < maxLag/2 {
-		return senior
-	}
-	return senior && q.Lag <= l.route.Lag+m.slack(p)
+	return q.Lag <= l.route.Lag+m.slack(p) || (m.meetsQueue(l) && q.Lag < maxLag/2)
 }
 
 // meetsQueue reports an import whose pieces meet a standing queue beyond the parent's own line.
 func (m *Machine) meetsQueue(l *lane) bool {
 	p := l.parent.peer
 	return p.Far && l.queue > m.tuning.Margin/3 && !p.Status.overloaded()
-}
-
-// sameQueue reports that a move to a neighbor would only add a copy of all that is under way to a full link.
-func (m *Machine) sameQueue(l *lane, present candidate, p *Peer) bool {
-	return p.Far && sameLink(present.peer, p) && m.meetsQueue(l)
 }
 
 // sameLink reports that two neighbors in other zones are probably behind one link.

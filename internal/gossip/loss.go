@@ -1,9 +1,6 @@
 package gossip
 
-import (
-	"cmp"
-	"time"
-)
+import "time"
 
 const (
 	// longestQuiet is the most time that a silent parent goes without a probe.
@@ -11,10 +8,6 @@ const (
 	// A node in need replaces a link whose answer is overdue by replaceAfter. The
 	// neighbor may be well, and only the connection forgotten by a firewall.
 	replaceAfter = 400 * time.Millisecond
-	// A queue in the node's own line that exceeds chokedAbove is remembered for chokeMemory.
-	chokedAbove, chokeMemory = 30 * time.Millisecond, 2 * time.Second
-	// The lanes of a choked node may be driftApart times as slow as its best one.
-	driftApart = 4
 )
 
 func (m *Machine) timeout(p *Peer) time.Duration {
@@ -193,73 +186,6 @@ func (m *Machine) deserted(l *lane) bool {
 func (m *Machine) pressed(l *lane) bool {
 	still := m.Now - l.movedAt
 	return l.dueAt > 0 && still > time.Duration((0.5+l.patience)*float64(maxLag/4)) && still < maxLag
-}
-
-// slowness returns by how much a lane's last hop is too slow, which is the fault of
-// the parent or of the link. What all four lanes share is this node's own doing.
-func (m *Machine) slowness(l *lane) time.Duration {
-	p := l.parent.peer
-	owed := min(l.debt.owed-l.sharedDebt(), l.lag.owed)
-	if m.losing(l) {
-		owed = max(owed, l.debt.delay-l.sharedDebt())
-	}
-	best := 0
-	for i := range l.track.lanes {
-		best = max(best, m.pace(&l.track.lanes[i]))
-	}
-	if owed < m.slack(p) || m.widens(p) || (m.choked(l.track) && driftApart*m.pace(l) > best && !m.trails(l)) {
-		owed = 0
-	}
-	if p.Source && m.parentRoute(l).Fed || m.holds(p, l) && max(p.statusAt, p.queueAt) > l.dueAt {
-		owed += 4 * m.stall(l)
-	}
-	return owed
-}
-
-// trails reports a lane that is well behind all the others of its track. Whatever queue
-// they meet when they get credit, it is this one that sets the pace, unless the host does.
-func (m *Machine) trails(l *lane) bool {
-	for i := range l.track.lanes {
-		if other := &l.track.lanes[i]; other != l && m.timeFor(other.cursor.block()-min(other.cursor, l.cursor).block()) < 2*m.tuning.Slack {
-			return false
-		}
-	}
-	return m.hostDelay() <= shortHost
-}
-
-// ownQueue returns the queue that the pieces of several parents all meet. It is
-// in the node's own line or host, and a move would only add copies to it.
-func (m *Machine) ownQueue(t *track) time.Duration {
-	var first *Peer
-	least, several, near := never, false, false
-	for i := range t.lanes {
-		if l := &t.lanes[i]; l.parent != nil && !m.starved(l) && !l.parent.peer.Status.overloaded() {
-			p := l.parent.peer
-			if m.Now-p.queueAt > longestQuiet+p.queue {
-				return 0
-			}
-			// Neither a slow parent's large command nor a long link's lost packet is this node's doing.
-			queue := p.queue - m.busyFor(p) - 2*(p.Distance-m.Nearest)
-			least, first = min(least, queue), cmp.Or(first, p)
-			several, near = several || p != first, near || !p.Far
-		}
-	}
-	if !several || !near && !m.isBehind(at(t.frontier, 0)) { // the fault may lie in one long link
-		return 0
-	}
-	return least - m.hostWait()
-}
-
-// choked reports that the node has a queue of its own. A long one is remembered,
-// since each move hides it for a moment.
-func (m *Machine) choked(t *track) bool {
-	queue := m.ownQueue(t)
-	if queue > chokedAbove || queue >= m.tuning.Margin/2 && m.isBehind(at(t.frontier, 0)) {
-		t.choke, t.chokedUntil = queue, m.Now+chokeMemory
-	} else if m.Now > t.chokedUntil {
-		t.choke = 0
-	}
-	return t.choke > 0 || queue >= m.tuning.Margin/2
 }
 
 func (t *track) foremostCursor() (foremost Position) {

@@ -91,9 +91,7 @@ func (m *Machine) leaveParent(l *lane) {
 		why = "it stopped answering, or lost its own source"
 	case slow > 0:
 		why = "it was too slow"
-		if !p.Far || l.fellowsUnder(p) == 0 { // or else the lanes were in each other's way
-			m.penalize(p, slow)
-		}
+		m.penalize(p, slow)
 	case m.deserted(l):
 		why = "it had nothing to send"
 		p.refusedUntil[l.number] = m.Now + maxLag
@@ -104,26 +102,20 @@ func (m *Machine) leaveParent(l *lane) {
 		t.calmFor = clamp(2*t.calmFor, pulseEvery/2, 2*fadeFor)
 		t.calmUntil = m.Now + t.calmFor
 	}
-	l.debt = debt{owed: l.sharedDebt()}
+	l.debt = debt{}
 	m.counters.Switches++
 	m.decide("left the parent "+p.title(), why)
-}
-
-// fallsBehind reports that a lane is late, and does not gain on the stream.
-func (m *Machine) fallsBehind(l *lane) bool {
-	return (m.isBehind(l.cursor) || l.lag.delay > m.tuning.Slack) && m.pace(l) <= gainingPace
 }
 
 // staysCalm reports that a track has moved so often in vain that it must wait. Each move
 // costs a copy of all that is under way. Those that surely relieve a line may go ahead.
 func (m *Machine) staysCalm(l *lane, present, best candidate) bool {
-	if present.grade < strained && !m.isBehind(l.cursor) && l.lag.delay > m.tuning.Slack && m.pace(l) > finishingPace {
-		return true // it is about to be current, and prices still show its backlog
-	}
-	if present.grade == gone || m.Now >= l.track.calmUntil || present.peer.Far && !best.peer.Far || m.outgrown(l) {
+	if present.grade == gone || m.Now >= l.track.calmUntil {
 		return false
 	}
-	return best.grade == strained || !present.peer.Status.overloaded()
+	relievesLink := present.peer.Far && !best.peer.Far
+	relievesParent := present.peer.Status.overloaded() && best.grade < strained
+	return !relievesLink && !relievesParent
 }
 
 // penalize remembers that a neighbor was slow.

@@ -80,14 +80,20 @@ func (m *Machine) coveringRoute(offers []Offer, lane int, cursor Position, since
 		if r.Fed {
 			next += since
 		}
-		behind := m.timeFor(cursor.block() - min(cursor.block(), next))
+		behind := m.timeAhead(cursor.block(), next)
 		if behind <= maxBehind && (!ok || behind < best.Behind) {
-			if best, ok = (Quote{Route: *r, Behind: behind}), true; m.timeFor(next-min(next, cursor.block())) > behindAfter {
+			best, ok = Quote{Route: *r, Behind: behind}, true
+			if m.timeAhead(next, cursor.block()) > behindAfter {
 				best.Pace = maxCount // it has enough in hand
 			}
 		}
 	}
 	return best, ok
+}
+
+// timeAhead returns how far one block is ahead of another, or 0.
+func (m *Machine) timeAhead(number, other uint64) time.Duration {
+	return m.timeFor(number - min(number, other))
 }
 
 // since returns about how many blocks the stream has grown by since a neighbor's Status.

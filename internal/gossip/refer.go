@@ -12,9 +12,25 @@ import (
 const (
 	// maxReferrals is how many nodes a referral names.
 	maxReferrals = 6
-	// The time between a track's canvasses doubles from the first to the second.
-	canvassSoonest, canvassLatest = 250 * time.Millisecond, 16 * time.Second
+	// canvassEvery is the least time between a track's canvasses.
+	canvassEvery = 250 * time.Millisecond
 )
+
+// backoff spaces out something that is done again while a trouble lasts.
+type backoff struct{ at, wait time.Duration }
+
+// dueAgain reports whether it may be done now. The wait doubles each time, from least up to 64 times that.
+func (m *Machine) dueAgain(b *backoff, least time.Duration) bool {
+	if m.Now < b.at {
+		return false
+	}
+	b.wait = clamp(2*b.wait, least, 64*least)
+	if m.Now-b.at > b.wait/2 { // all was well in between
+		b.wait = least
+	}
+	b.at = m.Now + m.jitter(b.wait)
+	return true
+}
 
 // lacksRelays reports that few of the neighbors in the zone could stand in for a parent. If
 // the node waited until it needs one, it would overload the weak ones, or import.
@@ -35,21 +51,22 @@ func (m *Machine) lacksRelays() bool {
 // canvass asks whom else a lane could ask. An orphan with no candidate also asks all
 // neighbors for fresh statuses. It does so ever less often.
 func (m *Machine) canvass(l *lane, best *Peer) {
-	t := l.track
-	if m.Now < t.canvassAt {
+	if !m.dueAgain(&l.track.canvasses, canvassEvery) {
 		return
 	}
-	t.canvassEvery = clamp(2*t.canvassEvery, canvassSoonest, canvassLatest)
-	if m.Now-t.canvassAt > t.canvassEvery/2 { // all was well in between
-		t.canvassEvery = canvassSoonest
-	}
-	t.canvassAt = m.Now + m.jitter(t.canvassEvery)
 	if p := m.referrer(l, best); p != nil {
 		p.referring = true
 		m.out.Send(p.conn, &Refer{Lane: l.number, From: l.cursor})
 	}
+	if best == nil && l.orphaned() {
+		m.refresh(func(*Peer) bool { return true })
+	}
+}
+
+// refresh asks the neighbors that match for a fresh Status.
+func (m *Machine) refresh(match func(*Peer) bool) {
 	for _, p := range m.Peers {
-		if best == nil && l.orphaned() && m.Now-p.statusAt > pulseEvery {
+		if match(p) && m.Now-p.statusAt > pulseEvery {
 			m.probe(p)
 		}
 	}

@@ -93,13 +93,3 @@ func (m *Machine) unfeed(l *lane) {
 		m.setRoute(l, r)
 	}
 }
-
-// fellowsUnder counts the other lanes of the track that expect their pieces from a neighbor.
-func (l *lane) fellowsUnder(p *Peer) (count int) {
-	for i := range l.track.lanes {
-		if up := l.track.lanes[i].upstream(); i != l.number && up != nil && up.peer == p {
-			count++
-		}
-	}
-	return count
-}

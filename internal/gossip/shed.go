@@ -21,54 +21,67 @@ func (m *Machine) shedLanes(child *Peer) (lanes uint32) {
 	return lanes
 }
 
-// shed sends away the children that the uplink cannot carry, those on whom least
-// depends first. A lane that comes too slowly sheds its strongest child, one at a time:
-// none below this node can get round it, unless one of them finds another way.
+// shed sends away the children that the uplink cannot carry, those on whom least depends first. A node
+// whose own line or host cannot keep up sheds them all.
 func (m *Machine) shed() {
 	limit := limitOf(m.tuning.Most, m.tuning.Share)
-	feeds, excess := m.uplink.feeds, m.Load-limit
-	var slow, wanted [Lanes]bool
+	var slow [Lanes]bool
 	for l := range m.allLanes {
-		if l.parent == nil || m.widens(l.parent.peer) {
+		if !m.comesSlowly(l) {
 			continue
 		}
-		if (l.debt.owed > m.slack(l.parent.peer) && !m.isBehind(l.cursor)) || m.losing(l) {
-			slow[l.number] = true
-			if m.atOwnLimit(l) && !m.isBehind(l.cursor) { // it will only get worse
-				excess = m.Load
-			}
+		slow[l.number] = true
+		m.handOver(l)
+		if m.atOwnLimit(l) && !m.isBehind(l.cursor) { // it will only get worse
+			limit = 0
 		}
 	}
-	u := &m.uplink
-	if slow == wanted {
-		u.handOvers = 0
-	}
-	wanted = slow
-	for _, f := range feeds {
+	excess := m.Load - limit
+	for _, f := range m.uplink.feeds {
 		switch {
 		case f.shedAt == 0:
 		case m.Load <= limit && !slow[f.lane]:
 			m.setShed(f, 0)
 		case m.Now-f.shedAt < m.tuning.Review+4*f.child.Distance: // it may yet go
-			excess, wanted[f.lane] = excess-100, false
+			excess -= 100
 		}
 	}
-	if excess <= 0 && wanted == [Lanes]bool{} {
+	if excess > 0 {
+		for rest := m.keptFeeds(); excess > 0 && len(rest) > 0; excess -= 100 {
+			m.setShed(pop(&rest), m.Now)
+		}
+	}
+}
+
+// comesSlowly reports a lane whose last hop does not keep up, whoever is at fault.
+func (m *Machine) comesSlowly(l *lane) bool {
+	if l.parent == nil || m.widens(l.parent.peer) {
+		return false
+	}
+	return m.losing(l) || (l.debt.owed > m.slack(l.parent.peer) && !m.isBehind(l.cursor))
+}
+
+// handOver sheds the strongest child of an import that comes slowly, and does so ever less often. The fault
+// may be this node's, and none below it can get round it unless one of them finds another way.
+func (m *Machine) handOver(l *lane) {
+	if !l.route.Imported || !m.dueAgain(&l.handOvers, m.tuning.Review) {
 		return
 	}
-	rest := slices.DeleteFunc(slices.Clone(feeds), func(f *feed) bool { return f.shedAt > 0 })
-	slices.SortStableFunc(rest, func(a, b *feed) int {
-		return cmp.Or(cmp.Compare(a.descendants, b.descendants), cmp.Compare(a.child.Status.Share, b.child.Status.Share))
-	})
-	for ; excess > 0 && len(rest) > 0; excess -= 100 {
-		m.setShed(pop(&rest), m.Now)
-	}
-	for _, f := range slices.Backward(rest) {
-		if wanted[f.lane] && m.Now >= u.handOverAt[f.lane] {
-			u.handOverAt[f.lane], u.handOvers = m.Now+m.tuning.Review<<min(u.handOvers/Lanes+1, 6), u.handOvers+1
+	for _, f := range slices.Backward(m.keptFeeds()) {
+		if l.feeds(f) {
 			m.setShed(f, m.Now)
+			return
 		}
 	}
+}
+
+// keptFeeds returns those that are not shed, the one on which most depends last.
+func (m *Machine) keptFeeds() []*feed {
+	kept := slices.DeleteFunc(slices.Clone(m.uplink.feeds), func(f *feed) bool { return f.shedAt > 0 })
+	slices.SortStableFunc(kept, func(a, b *feed) int {
+		return cmp.Or(cmp.Compare(a.descendants, b.descendants), cmp.Compare(a.child.Status.Share, b.child.Status.Share))
+	})
+	return kept
 }
 
 func (m *Machine) setShed(f *feed, at time.Duration) {

@@ -1,10 +1,22 @@
 package gossip
 
-// How a lane is doing under its parent, and whose fault that is.
+// How a lane is doing under its parent, and whose fault that is. A late lane has one of three causes:
+//
+//	above the parent   its pieces are old, and have not waited at the parent     served
+//	the last hop       they wait at the parent or on the way, ever longer        slowed
+//	the node itself    those of all its parents meet a queue: the track chokes   unbeatable
 
 import (
+	"cmp"
 	"math"
 	"time"
+)
+
+const (
+	// A queue in the node's own line is remembered for chokeMemory, since each move hides it for a moment.
+	chokeMemory = 2 * time.Second
+	// The lanes of a choked node may be driftApart times as slow as its best one.
+	driftApart = 4
 )
 
 // laneState says what holds a lane up. The first that applies counts.
@@ -31,7 +43,9 @@ func (m *Machine) stateOf(l *lane, q Quote, slowness time.Duration) laneState {
 		return deserted
 	case slowness > 0:
 		return slowed
-	case !p.Far && !m.outgrown(l) && (m.selfLimited(l) || m.gainsFreely(l)):
+	case !p.Far && !p.Status.overloaded() && m.atOwnLimit(l):
+		return unbeatable
+	case !p.Far && m.gainsFreely(l):
 		return unbeatable
 	case p.Status.sheds(l.number):
 		return shed
@@ -39,32 +53,22 @@ func (m *Machine) stateOf(l *lane, q Quote, slowness time.Duration) laneState {
 	return served
 }
 
-// selfLimited reports that the node itself is the limit, and not a parent with too many children.
-func (m *Machine) selfLimited(l *lane) bool {
-	return m.atOwnLimit(l) && !l.parent.peer.Status.overloaded()
-}
-
-// gainsFreely reports a lane that catches up under a relay which sends all that it has.
-func (m *Machine) gainsFreely(l *lane) bool {
-	return m.isBehind(l.cursor) && m.gains(l) && !m.holdsBack(l) && l.parent.peer.Status.Share >= 100
-}
-
-// outgrown reports a lane that catches up under a node too weak to relay, which holds it back and wants it gone.
-func (m *Machine) outgrown(l *lane) bool {
-	s := &l.parent.peer.Status
-	return m.isBehind(l.cursor) && m.holdsBack(l) && m.hasShown(l) && s.sheds(l.number) && s.Share < 100
-}
-
-// atOwnLimit reports that a lane waits for the node's own line or host. That can be told
-// only while it does not gain on the stream, since one that does fills any line.
-func (m *Machine) atOwnLimit(l *lane) bool {
-	return m.choked(l.track) && !m.trails(l) && (!m.isBehind(l.cursor) || !m.gains(l))
-}
-
-// losing reports that a lane's last hop holds back more and more. History from another zone must gain.
-func (m *Machine) losing(l *lane) bool {
-	stagnant := l.route.Imported && m.isBehind(l.cursor) && !m.gains(l)
-	return m.holdsBack(l) && l.dueAt > 0 && m.hasShown(l) && (m.pace(l) < losingPace || stagnant)
+// slowness returns by how much a lane's last hop is too slow, which is the fault of the parent or of the link.
+func (m *Machine) slowness(l *lane) time.Duration {
+	p := l.parent.peer
+	owed := min(l.debt.owed, l.lag.owed)
+	if m.losing(l) {
+		owed = max(owed, l.debt.delay)
+	}
+	if owed < m.slack(p) || m.widens(p) || (m.sharesChoke(l) && driftApart*m.pace(l) > m.bestPace(l.track)) {
+		owed = 0
+	}
+	sourceHasIt := p.Source && m.parentRoute(l).Fed
+	relayHasIt := m.holds(p, l) && max(p.statusAt, p.queueAt) > l.dueAt
+	if sourceHasIt || relayHasIt {
+		owed += 4 * m.stall(l)
+	}
+	return owed
 }
 
 // holdsBack reports that a lane's parent has more for it than it sends.
@@ -72,10 +76,83 @@ func (m *Machine) holdsBack(l *lane) bool {
 	return l.parent != nil && l.debt.delay > m.slack(l.parent.peer) && !m.starved(l)
 }
 
-// A lane gains on the stream above gainingPace, quickly above finishingPace, and loses ground below losingPace.
-const finishingPace, gainingPace, losingPace = 150, 120, 80
+// losing reports that a lane's last hop holds back more and more.
+func (m *Machine) losing(l *lane) bool {
+	return m.holdsBack(l) && l.dueAt > 0 && m.hasShown(l) && m.pace(l) < m.tuning.LosingPace
+}
 
-func (m *Machine) gains(l *lane) bool { return m.pace(l) > gainingPace }
+func (m *Machine) gains(l *lane) bool { return m.pace(l) > m.tuning.GainingPace }
+
+// gainsFreely reports a lane that catches up under a relay which sends all that it has.
+func (m *Machine) gainsFreely(l *lane) bool {
+	return m.isBehind(l.cursor) && m.gains(l) && !m.holdsBack(l) && l.parent.peer.Status.Share >= 100
+}
+
+// isLate reports a lane that is catching up, or whose pieces have waited for longer than is usual.
+func (m *Machine) isLate(l *lane) bool { return m.isBehind(l.cursor) || l.lag.delay > m.tuning.Slack }
+
+// fallsBehind reports that a lane is late, and does not gain on the stream.
+func (m *Machine) fallsBehind(l *lane) bool { return m.isLate(l) && !m.gains(l) }
+
+// atOwnLimit reports that a lane waits for the node's own line or host. That can be told
+// only while it does not gain on the stream, since one that does fills any line.
+func (m *Machine) atOwnLimit(l *lane) bool {
+	return m.sharesChoke(l) && (!m.isBehind(l.cursor) || !m.gains(l))
+}
+
+// sharesChoke reports a lane of a choked track, unless it is well behind all the others. Whatever
+// queue they then meet when they get credit, it is this one that sets the pace, or else the host.
+func (m *Machine) sharesChoke(l *lane) bool {
+	if !m.choked(l.track) {
+		return false
+	}
+	for i := range l.track.lanes {
+		if i != l.number && m.timeAhead(l.track.lanes[i].cursor.block(), l.cursor.block()) < 2*m.tuning.Slack {
+			return true
+		}
+	}
+	return m.hostDelay() > shortHost
+}
+
+// choked reports that the node has a queue of its own. While it is late, its parents' windows keep that short.
+func (m *Machine) choked(t *track) bool {
+	queue, lasting := m.ownQueue(t), m.tuning.Margin*3/2
+	if t.lag() > m.tuning.Slack {
+		lasting = m.tuning.Margin / 4
+	}
+	if queue > lasting {
+		t.choke, t.chokedUntil = queue, m.Now+chokeMemory
+	} else if m.Now > t.chokedUntil {
+		t.choke = 0
+	}
+	return t.choke > 0 || queue >= m.tuning.Margin/2
+}
+
+// ownQueue returns the standing queue that the pieces of several parents all meet. It is
+// in the node's own line or host, and a move would only add copies to it.
+func (m *Machine) ownQueue(t *track) time.Duration {
+	var first *Peer
+	least, several, near := never, false, false
+	for i := range t.lanes {
+		l := &t.lanes[i]
+		if l.parent == nil || m.starved(l) || l.parent.peer.Status.overloaded() {
+			continue
+		}
+		p := l.parent.peer
+		if m.Now-p.queueAt > longestQuiet+p.queue {
+			return 0
+		}
+		// Neither a slow parent's large command nor a long link's lost packet is this node's doing.
+		queue := min(l.queue, p.queue) - m.busyFor(p) - 2*(p.Distance-m.Nearest)
+		least, first = min(least, queue), cmp.Or(first, p)
+		several, near = several || p != first, near || !p.Far
+	}
+	oneLongLink := !near && !m.isBehind(at(t.frontier, 0))
+	if !several || oneLongLink {
+		return 0
+	}
+	return least - m.hostWait()
+}
 
 // hasShown reports that a lane's pace tells of its parent. A window takes some round trips to open.
 func (m *Machine) hasShown(l *lane) bool {
@@ -90,4 +167,34 @@ func (m *Machine) pace(l *lane) int {
 		rate /= 1 - math.Exp(-max(m.Now-s.since-s.peer.Distance, paceMemory/4).Seconds()/paceMemory.Seconds())
 	}
 	return int(min(100*Lanes*rate/max(m.StreamRate, 1), maxCount))
+}
+
+func (m *Machine) bestPace(t *track) (best int) {
+	for i := range t.lanes {
+		best = max(best, m.pace(&t.lanes[i]))
+	}
+	return best
+}
+
+// lag returns how long the latest pieces of a track's slowest lane have waited on their way.
+func (t *track) lag() (most time.Duration) {
+	for i := range t.lanes {
+		most = max(most, t.lanes[i].lag.delay)
+	}
+	return most
+}
+
+// urgency returns how much a reader waits for a parent: that of its hindmost lane in the foremost track.
+func (m *Machine) urgency(parent *Peer) Urgency {
+	var last *lane
+	for l := range m.allLanes {
+		hindmost := last == nil || (l.track == last.track && l.cursor < last.cursor)
+		if hindmost && l.parent != nil && l.parent.peer == parent {
+			last = l
+		}
+	}
+	if last == nil {
+		return Urgency{}
+	}
+	return Urgency{Lag: last.track.lag(), Lead: m.timeAhead(last.cursor.block(), last.track.frontier+Lanes)}
 }

@@ -41,4 +41,6 @@ func TestLinksThatFillTogetherAreOneLink(t *testing.T) {
 	expect("once the queue has gone", true)
 	v.Now += time.Minute
 	expect("much later", false)
+	mate.Status.Most = 120
+	expect("among nodes that cannot feed each other", false, a, b)
 }

@@ -46,17 +46,25 @@ const (
 	leastMemory, mostMemory = time.Minute, time.Hour
 )
 
-// watch looks for a queue that stands on the way from two relays at once, of which neither is full.
+// watch looks for a queue that holds back the stream from two relays at once, of which neither is full.
+// Nodes whose uplinks cannot feed each other gain nothing by being a zone, and would lose their relays.
 func (h *hiddenLink) watch(v *gossip.View) {
-	queued := 0
+	const intake = 100 * gossip.Lanes
+	queued, spare := 0, 0
 	for _, p := range v.Peers {
 		stands := p.LiveQueue > sharedQueue && v.Now-p.LiveQueueAt < sharedFor
 		able := !p.Weak && p.Status.Load <= p.Status.Most
-		if stands && able && !p.Far && unlike(v, p, zoneWidth) {
+		switch {
+		case p.Far:
+		case !unlike(v, p, zoneWidth):
+			spare += min(p.Status.Most, 3*intake) - intake
+		case stands && able:
 			queued++
 		}
 	}
-	if queued >= 2 && v.Now >= h.until {
+	if spare < 0 {
+		h.until = 0
+	} else if queued >= 2 && v.Now >= h.until {
 		h.memory = min(max(2*h.memory, leastMemory), mostMemory)
 		h.until = v.Now + h.memory
 	}
