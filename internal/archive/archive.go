@@ -116,10 +116,21 @@ func (a *Archive) openEpoch(ctx context.Context, folder epochFolder) (*epoch, er
 	return loadEpoch(ctx, a.store, manifest)
 }
 
-func readManifest(ctx context.Context, s Store, folder epochFolder) (Manifest, error) {
-	manifest, err := readObject(ctx, s, folder.manifest(), new(buffers), decodeManifest)
+// readManifest takes either copy. There are two, since no other object of the epoch can be checked without one.
+func readManifest(ctx context.Context, s Store, folder epochFolder) (manifest Manifest, err error) {
+	for _, name := range slices.Backward(folder.manifests()) {
+		manifest, err = readManifestCopy(ctx, s, folder, name)
+		if !isA[*DamageError](err) {
+			break
+		}
+	}
+	return manifest, err
+}
+
+func readManifestCopy(ctx context.Context, s Store, folder epochFolder, name string) (Manifest, error) {
+	manifest, err := readObject(ctx, s, name, new(buffers), decodeManifest)
 	if err == nil && manifest.folder() != folder {
-		err = &DamageError{folder.manifest(), errMisnamed}
+		err = &DamageError{name, errMisnamed}
 	}
 	return manifest, err
 }

@@ -24,7 +24,7 @@ type Folder string
 const abandonedAfter = time.Hour
 
 // unfinished matches the names that vfs.WriteFileFrom gives to objects while it writes them.
-var unfinished = regexp.MustCompile(`^\.(\d{20}-.*|[0-9a-f]{64}|end|manifest)\.\d+$`)
+var unfinished = regexp.MustCompile(`^\.(\d{20}-.*|[0-9a-f]{64}|end|manifest.*)\.\d+$`)
 
 func (f Folder) String() string { return string(f) }
 

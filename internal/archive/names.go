@@ -58,6 +58,7 @@ func parseEpoch(name string) (epochFolder, bool) {
 func (e epochFolder) String() string      { return joinNumbers(e.Rank, e.Epoch) }
 func (e epochFolder) receipt() string     { return e.String() + receiptSuffix }
 func (e epochFolder) manifest() string    { return e.String() + "/manifest" }
+func (e epochFolder) manifests() []string { return []string{e.manifest(), e.manifest() + ".copy"} }
 func (e epochFolder) end() string         { return e.String() + "/end" }
 func (e epochFolder) starts() string      { return e.String() + "/starts" }
 func (e epochFolder) gaps() string        { return e.String() + "/gaps" }

@@ -153,8 +153,10 @@ func (e *epoch) remove(ctx context.Context, end Point) error {
 	if err == nil {
 		err = deleteFrom(ctx, e.store, e.starts(), parseStart, e.start, all)
 	}
-	if err == nil {
-		err = e.store.Delete(ctx, e.manifest())
+	for _, name := range e.manifests() {
+		if err == nil {
+			err = e.store.Delete(ctx, name)
+		}
 	}
 	return err
 }

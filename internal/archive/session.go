@@ -78,11 +78,16 @@ func (w *Writer) begin(ctx context.Context, current bool) (*session, error) {
 }
 
 func (w *Writer) ensureManifest(ctx context.Context, folder epochFolder, manifest Signed) error {
-	_, err := readManifest(ctx, w.Store, folder)
-	if isA[*DamageError](err) {
-		return put(ctx, w.Store, folder.manifest(), manifest.appendWrapped(nil))
+	for _, name := range folder.manifests() {
+		_, err := readManifestCopy(ctx, w.Store, folder, name)
+		if isA[*DamageError](err) {
+			err = put(ctx, w.Store, name, manifest.appendWrapped(nil))
+		}
+		if err != nil {
+			return err
+		}
 	}
-	return err
+	return nil
 }
 
 func (w *Writer) ask(ctx context.Context, current bool) (Head, Manifest, error) {

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -105,6 +106,10 @@ func (v *verifier) checkEpoch(ctx context.Context, e *epoch) error {
 		}
 	}
 	_, err = e.readEnd(ctx)
+	for _, name := range e.manifests() {
+		_, copyErr := readManifestCopy(ctx, e.store, e.epochFolder, name)
+		err = cmp.Or(err, copyErr)
+	}
 	if e.begins == (start{}) && lines[0].End.Block == 0 { // A writer has only just begun it.
 		err = nil
 	}

@@ -100,3 +100,16 @@ func TestARunThatNoCoreOfTheClusterSignedIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyTheLossOfARunCostsAReaderAnyCommand(t *testing.T) {
+	b := newFullBed(t)
+	b.write()
+	whole := b.store.Objects()
+	for name := range whole {
+		b.store.SetObjects(whole)
+		b.set(name, nil)
+		if got, err := b.read(b.log, 0, archive.Query{}); (got.Next == 43) == strings.Contains(name, "/blocks/") {
+			t.Errorf("without %s, read %v: %v", name, got, err)
+		}
+	}
+}

@@ -28,7 +28,7 @@ func (c *cluster) remoteAs(role identity.Role) *remote.Cluster {
 // archiver returns a writer that registers its archive as main.
 func (c *cluster) archiver(objects archive.Store) *archive.Writer {
 	cores := c.remoteAs(identity.Operator)
-	registry := remote.Registry{Cluster: cores, Location: "s3://history", Name: "main"}
+	registry := &remote.Registry{Cluster: cores, Location: "s3://history", Name: "main"}
 	return &archive.Writer{Store: objects, Source: cores, Registry: registry, Patience: 20 * time.Second}
 }
 
@@ -153,10 +153,15 @@ func TestTheCoresKeepWhatARegisteredArchiveLacks(t *testing.T) {
 	})
 }
 
-func TestAnEmptyStoreCannotStandInForARegisteredArchive(t *testing.T) {
+func TestNoOtherStoreStandsInForARegisteredArchive(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
-		c, unmounted := newCluster(t, 1), new(archivetest.Store)
-		c.archiveOnce(new(archivetest.Store))
+		c, unmounted, registered := newCluster(t, 1), new(archivetest.Store), new(archivetest.Store)
+		c.archiveOnce(registered)
+		ofCopy := c.archiver(registered)
+		ofCopy.Registry = &remote.Registry{Cluster: c.remoteAs(identity.Operator), Location: "/copy"}
+		if _, err := ofCopy.Once(c.ctx); err == nil || !strings.Contains(err.Error(), "If it is a copy") {
+			t.Errorf("the writer of a copy: %v", err)
+		}
 		_, err := c.archiver(unmounted).Once(c.ctx)
 		if _, refused := errors.AsType[*archive.RefusedError](err); !refused || len(unmounted.Objects()) > 0 {
 			t.Errorf("it wrote %d objects: %v", len(unmounted.Objects()), err)
@@ -180,7 +185,7 @@ func TestAnArchiveFollowsIntoAnotherHistory(t *testing.T) {
 	for _, way := range []string{"blackout", "old copies", "restore"} {
 		virtual.Run(t, way, func(t *testing.T) {
 			c := newCluster(t, 3)
-			objects, client := c.startArchiving(), c.dial()
+			client := c.dial()
 			c.submitApart(client, 3)
 			var copies []faultfs.Snapshot
 			for i := range c.cores {
@@ -188,6 +193,7 @@ func TestAnArchiveFollowsIntoAnotherHistory(t *testing.T) {
 				copies = append(copies, c.disks[i].Snapshot(dataDir))
 			}
 			backup := c.backUp()
+			objects := c.startArchiving() // So its registration is undone too.
 			c.submitApart(client, 30)
 			client.Close()
 			time.Sleep(9 * time.Second)
@@ -211,7 +217,10 @@ func TestAnArchiveFollowsIntoAnotherHistory(t *testing.T) {
 			for _, e := range c.checkArchive(objects, 1).Epochs {
 				histories += len(e.Lines)
 			}
-			reach := c.cores[0].Status().GetAgreement().GetArchives()[0].GetNextIndex()
+			var reach uint64
+			for _, registered := range c.cores[0].Status().GetAgreement().GetArchives() {
+				reach = registered.GetNextIndex()
+			}
 			if (histories == 1) != (way == "blackout") || reach != uint64(len(c.committed))+1 {
 				t.Errorf("the archive has %d histories, and is said to reach index %d", histories, reach-1)
 			}
