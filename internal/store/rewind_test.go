@@ -357,3 +357,18 @@ func TestACommandsBytesAreNotTakenForABlock(t *testing.T) {
 		}
 	}
 }
+
+func TestATrimOfARewoundLogBringsNothingBack(t *testing.T) {
+	r := newRig(t, 1)
+	r.appendBlock("the hole", 0)
+	r.appendBlock("trimmed", 0)
+	last := r.appendBlock("kept", 0)
+	r.must(r.log.Trim(last.FirstIndex))
+	r.spoilBlock("the hole", 0)
+	r.fs.Kill()
+	r.open()
+	r.must(r.log.Trim(last.NextIndex()))
+	if oldest := r.log.Oldest(); oldest.Number != last.Number {
+		t.Fatalf("the oldest block was %d, and is %+v", last.Number, oldest)
+	}
+}

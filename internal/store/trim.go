@@ -36,10 +36,11 @@ func (l *Log) Expire(beforeIndex uint64) error {
 
 // OldestAfterTrim returns what Trim would make Oldest.
 func (l *Log) OldestAfterTrim(beforeIndex uint64) (stream.Header, error) {
-	if oldest := l.Oldest(); beforeIndex <= oldest.FirstIndex {
+	oldest, next := l.Oldest(), following(l.Last())
+	if beforeIndex <= oldest.FirstIndex || next.Number < oldest.Number { // A log may be rewound to before Oldest.
 		return oldest, nil
 	}
-	if next := following(l.Last()); beforeIndex >= next.FirstIndex {
+	if beforeIndex >= next.FirstIndex {
 		return next, nil
 	}
 	number, err := l.FindBlock(beforeIndex)
@@ -62,6 +63,7 @@ func (l *Log) trim(oldest stream.Header) error {
 	if oldest == m.oldest && first == m.first {
 		return nil
 	}
+	assert(m.oldest.Number <= oldest.Number, "Oldest rises")
 	assert(m.first.Number <= first.Number && first.Number <= oldest.Number, "First rises, and stays before Oldest")
 	assert(first == m.first || first.Number <= l.checkpoint.Header.Number+1, "no trim passes the newest checkpoint")
 	m.first, m.oldest = first, oldest
