@@ -138,7 +138,7 @@ func TestPlantedDefects(t *testing.T) {
 			File: "internal/trim/trim.go", Old: "least = min(least, own)", New: "least = max(least%math.MaxUint64, own)",
 		},
 		"a retention passes the snapshots": {
-			File: "internal/facts/retention.go", Old: "min(e.Before, floor, block", New: "min(e.Before, floor|e.Before, block",
+			File: "internal/facts/retention.go", Old: "min(e.Before, floor, ", New: "min(e.Before, floor|e.Before, ",
 		},
 		"a value orders its batches after any others": {
 			File: "internal/record/step.go", Old: "max(v.Step.After, 1) != max(trail, 1)", New: "false",
