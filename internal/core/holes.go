@@ -6,7 +6,6 @@ package core
 import (
 	"context"
 	"errors"
-	"slices"
 
 	"tidewater.example/tidewater/internal/facts"
 	"tidewater.example/tidewater/internal/store"
@@ -37,14 +36,7 @@ func (c *Core) storeFills(ctx context.Context) {
 // to that hole, and if no core can fill it, none could go on.
 func (c *Core) coverHoles(ctx context.Context) {
 	for covered := uint64(0); wake.After(ctx, houseEvery) == nil; {
-		holes := c.log.Holes()
-		if len(holes) == 0 {
-			continue
-		}
-		last := holes[len(holes)-1].Next - 1
-		if last > covered {
-			covered = slices.Max(append(c.log.Checkpoints(), covered))
-		}
+		last := c.log.Uncovered()
 		if last > covered && c.decide(ctx, facts.Checkpoint{}) == nil {
 			covered = last
 		}

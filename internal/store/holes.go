@@ -28,6 +28,19 @@ func (l *Log) Holes() record.Holes {
 	return l.holes
 }
 
+// Uncovered returns the last block of the last hole, if no checkpoint follows that, or else 0. A start would rewind.
+func (l *Log) Uncovered() uint64 {
+	holes := l.Holes()
+	if len(holes) == 0 {
+		return 0
+	}
+	last := holes[len(holes)-1].Next - 1
+	if _, later := splitCheckpoints(l.currentCheckpoints(), last); len(later) > 0 {
+		return 0
+	}
+	return last
+}
+
 // Lacks reports whether a block is trimmed or damaged, with the Number and FirstIndex of the next that may be good.
 func (l *Log) Lacks(number uint64) (next stream.Header, lacks bool) {
 	_, err := l.ReadBlock(number)

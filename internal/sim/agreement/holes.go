@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"tidewater.example/tidewater/internal/facts"
 	"tidewater.example/tidewater/internal/paxos"
 	"tidewater.example/tidewater/internal/record"
 	"tidewater.example/tidewater/internal/stream"
@@ -115,11 +116,14 @@ func (p *process) scrub() {
 		_, _ = p.log.ReadBlock(n) // The log notes a hole.
 	}
 	p.scrubs--
+	if p.log.Uncovered() > 0 {
+		p.decide(facts.Checkpoint{}, func(error) {})
+	}
 }
 
 // noteMended ends a disk's time as a bad one.
 func (p *process) noteMended() {
-	if d := p.disk; d.unmended && p.scrubs == 0 && p.standing.sure && !p.node.Filling() {
+	if d := p.disk; d.unmended && p.scrubs == 0 && p.standing.sure && !p.node.Filling() && p.log.Uncovered() == 0 {
 		d.unmended = false
 		d.trusted()
 	}
