@@ -42,6 +42,10 @@ func (r *Relay) serve(conn *transport.Conn, asker *gossip.Machine, dialed string
 				return
 			}
 			r.config.Node.Logger().Warn("dropped a neighbor for what it sent", "neighbor", conn.Peer().Name, "sent", err)
+			if in.parcel != nil { // any node that has its key may have changed it on the way
+				r.hangUp(id, nil, (*gossip.Machine).Closed)
+				return
+			}
 			r.hangUp(id, nil, (*gossip.Machine).Misbehaved)
 			return
 		}
@@ -66,7 +70,7 @@ func (r *Relay) hangUp(id gossip.Conn, cause error, tell func(*gossip.Machine, t
 }
 
 // receive checks one frame and hands it to the machine. An error is the
-// neighbor's fault, unless it is identity.ErrLapsed.
+// neighbor's fault, unless it is identity.ErrLapsed or the frame came in a parcel.
 func (r *Relay) receive(id gossip.Conn, in incoming) error {
 	arrivedAt := time.Since(r.started)
 	f, err := parseFrame(in.bytes)

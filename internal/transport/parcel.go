@@ -9,7 +9,8 @@ package transport
 //	after that record:        nonce, 12 bytes | encrypted bulk | tag, 16 bytes
 //
 // Whoever has opened a parcel can pass it on as it came. The key reaches only peers who are sent the
-// bulk anyway, and nobody else can read a parcel or change it unnoticed.
+// bulk anyway, and nobody else can read a parcel or change it unnoticed. But each of those could change it
+// on another's link. So the caller must check the bulk by other means, and not blame the sender for a bad one.
 
 import (
 	"crypto/aes"
