@@ -1,0 +1,60 @@
+# Encrypting a piece once, and reading a block once
+
+**The problem.** A relay takes 4.2 CPU-s/GB at peak, against a roofline of 1.4, and 3.2 was asked. **That was missed.** Two small changes were kept, and the largest was removed.
+
+`perf record -g` over about 100 receivers of the lab, in % of their time. Small commands are fleet-model.yaml's, of 128 B.
+
+| | peak | small commands |
+| --- | --- | --- |
+| System calls, with sleeping and waking | 26 | 31 |
+| AES-GCM, out and in | 19 | 5 |
+| Copies outside the kernel | 7 | 3 |
+| BLAKE3 | 7 | 3 |
+| The signature | 7 | 9 |
+| Going through the commands | 8 | 10 |
+| Gossip's machine | 5 | 8 |
+
+## Kept
+
+**One pass over the commands.** A subscription went through each block to see that it was well formed, and the reader then did so again, at 56 ns a command each time.
+Now the embedded reader's own pass is the check. One call less in `codec.Reader` makes a pass 47 ns, for cores too.
+
+**A block is fetched into the cache first.** Going from entry to entry waits for a miss at each. In one run at peak, each receiver drew its own set of these changes. These are mean samples of a receiver's 320:
+
+| | in the application | in all but sending |
+| --- | --- | --- |
+| **Reading one byte of each cache line first** | 37.5 to 24.1, ± 2 | 256 to 243, ± 5 |
+| The arena on huge pages | 32.4 to 29.7 | 253 to 245 |
+| The heap on huge pages | 31.6 to 30.7 | 251 to 248 |
+| `GOGC=300` | 31.5 to 30.9 | 249 to 250 |
+
+That is 4% of a receiver. [An earlier try](98-what-wakes-a-receiver.md) found no gain, with 15 receivers. Probably a block stays in the cache there.
+
+## Removed: parcels
+
+"Encrypt a piece once, and pass it on as it came" has the code. A core encrypted each piece under a random key. Only that key and the piece's head went through TLS, and the encrypted
+bytes lay on the socket between two records. A relay decrypted them straight into its arena, and wrote the same bytes to its children with no encryption and no copy.
+
+| | without | with |
+| --- | --- | --- |
+| CPU-s/GB, 100 receivers at peak for 10 s, in turn | 4.5, 4.5, 4.5 | 4.2, 4.1, 4.1 |
+| p50 | 664, 82, 89 | 78, 76, 78 |
+| p99 | 6,980, 135, 140 | 143, 110, 116 |
+| CPU-s/GB, 43 receivers, side by side on an overloaded machine | 2.80, 2.76, 3.08 | 2.52, 2.56, 3.07 |
+
+The first run was on a machine that had just booted, and was late. The profile promised 17%, and 8 to 9% came. The kernel's own copy grew, since its source is no longer fresh in the cache,
+and less load may have made the leader cut smaller blocks.
+
+The price was cryptography of our own. A whole subtree shares a key, and GCM does not bind those who have the key. So a receiver that also sits on another's link could change a parcel there
+and have the honest sender shunned; the only cure was to shun nobody for a bad parcel. A hostile relay would also pick the key for all below it, and an eavesdropper could follow a piece from link to link.
+That was judged worth a tenth of the processor time, and no less.
+
+## Weighed
+
+| option | gain | |
+| --- | --- | --- |
+| A second parser of entries, in registers | 35 ns a command for 47, about 1% with small commands | The format would be written twice |
+| AES-CTR for parcels, leaving integrity to the signature | 9.0 GB/s for 4.8, about 5% | A flipped bit on the wire would pass for a forgery |
+| Fewer allocations | 3% in all, and no place has over 0.4% | |
+
+What is left is flat, and about half of it goes by pieces and not by bytes. With small commands a receiver took 53 ms a second, of which the bytes explain about a tenth. Only fewer blocks would change that much.
