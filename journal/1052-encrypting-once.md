@@ -1,6 +1,7 @@
 # Encrypting a piece once, and reading a block once
 
-**The problem.** A relay takes 4.2 CPU-s/GB at peak, against a roofline of 1.4, and 3.2 was asked. **That was missed.** Two small changes were kept, and the largest was removed.
+**The problem.** A relay takes 4.2 CPU-s/GB at peak, against a roofline of 1.4, and 3.2 was asked. **That was missed.** Three changes together took a storm of 16 s from 4.5, 4.4 and 4.5 to 3.9, 3.9 and 3.8,
+and its p50 from 461, 97 and 101 to 79, 83 and 80. Its p99 went from 8,716, 311 and 276 to 196, 274 and 328, which is within the noise.
 
 `perf record -g` over about 100 receivers of the lab, in % of their time. Small commands are fleet-model.yaml's, of 128 B.
 
@@ -14,7 +15,7 @@
 | Going through the commands | 8 | 10 |
 | Gossip's machine | 5 | 8 |
 
-## Kept
+## The commands
 
 **One pass over the commands.** A subscription went through each block to see that it was well formed, and the reader then did so again, at 56 ns a command each time.
 Now the embedded reader's own pass is the check. One call less in `codec.Reader` makes a pass 47 ns, for cores too.
@@ -30,10 +31,10 @@ Now the embedded reader's own pass is the check. One call less in `codec.Reader`
 
 That is 4% of a receiver. [An earlier try](98-what-wakes-a-receiver.md) found no gain, with 15 receivers. Probably a block stays in the cache there.
 
-## Removed: parcels
+## Parcels
 
-"Encrypt a piece once, and pass it on as it came" has the code. A core encrypted each piece under a random key. Only that key and the piece's head went through TLS, and the encrypted
-bytes lay on the socket between two records. A relay decrypted them straight into its arena, and wrote the same bytes to its children with no encryption and no copy.
+A core encrypts each piece under a random key. Only that key and the piece's head go through TLS, and the encrypted
+bytes lie on the socket between two records. A relay decrypts them straight into its arena, and writes the same bytes to its children with no encryption and no copy.
 
 | | without | with |
 | --- | --- | --- |
@@ -45,9 +46,9 @@ bytes lay on the socket between two records. A relay decrypted them straight int
 The first run was on a machine that had just booted, and was late. The profile promised 17%, and 8 to 9% came. The kernel's own copy grew, since its source is no longer fresh in the cache,
 and less load may have made the leader cut smaller blocks.
 
-The price was cryptography of our own. A whole subtree shares a key, and GCM does not bind those who have the key. So a receiver that also sits on another's link could change a parcel there
-and have the honest sender shunned; the only cure was to shun nobody for a bad parcel. A hostile relay would also pick the key for all below it, and an eavesdropper could follow a piece from link to link.
-That was judged worth a tenth of the processor time, and no less.
+The price is a construction of our own, though from the standard library's parts. A whole subtree shares a key, and GCM does not bind those who have the key. In the first version, a receiver that also sat
+on another's link could change a parcel there and have the honest sender shunned. So a bad parcel now only ends the connection, as a bad TLS record does, and a true forger is not shunned either.
+[Security](../docs/security.md) lists what else follows. For the processor time alone that would not have been worth it. Parcels stay for the waits at peak.
 
 ## Weighed
 
@@ -57,4 +58,4 @@ That was judged worth a tenth of the processor time, and no less.
 | AES-CTR for parcels, leaving integrity to the signature | 9.0 GB/s for 4.8, about 5% | A flipped bit on the wire would pass for a forgery |
 | Fewer allocations | 3% in all, and no place has over 0.4% | |
 
-What is left is flat, and about half of it goes by pieces and not by bytes. With small commands a receiver took 53 ms a second, of which the bytes explain about a tenth. Only fewer blocks would change that much.
+What is left is flat, and about half of it goes by pieces and not by bytes. With small commands a receiver took 53 ms a second, of which the bytes explain about a quarter. Only fewer blocks would change that much.
