@@ -29,7 +29,7 @@ events: [{at: 2s, do: slow_disk, who: {role: follower, count: 4}, fsync: 100ms, 
 // deliver is where the public API hands a block's commands to the application.
 const deliver = "if !" + handOver
 
-const handOver = "yield(Update{Commands: batch,"
+const handOver = "yield(update, nil)"
 
 // importTime lets a defect use the time package, whether or not the file does.
 func importTime(file string) plant.Edit {
