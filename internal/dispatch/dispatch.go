@@ -4,8 +4,6 @@ package dispatch
 import (
 	"encoding/base64"
 	"encoding/hex"
-	"encoding/json"
-	"fmt"
 	"math"
 	"math/rand/v2"
 	"time"
@@ -41,37 +39,19 @@ var (
 )
 
 type stop struct {
-	Seq         int     `json:"seq"`
-	Consignment string  `json:"consignment"`
-	Site        string  `json:"site"`
-	Lat         float64 `json:"lat"`
-	Lon         float64 `json:"lon"`
-	ETA         string  `json:"eta"`
-	Kg          float64 `json:"kg"`
-	Service     string  `json:"service"`
+	Consignment, Site, Service     string
+	MicroLat, MicroLon, Hectograms int64
+	ETA                            time.Time
 }
 
 type command struct {
-	Type      string `json:"type"`
-	Region    string `json:"region,omitempty"`
-	Depot     string `json:"depot,omitempty"`
-	FromDepot string `json:"from_depot,omitempty"`
-	Route     string `json:"route,omitempty"`
-	IfVersion *int64 `json:"if_version,omitempty"`
-	ID        string `json:"id,omitempty"`
-	Trace     string `json:"traceparent,omitempty"`
-	IssuedAt  string `json:"issued_at,omitempty"`
-	Actor     string `json:"actor,omitempty"`
-	Lock      string `json:"lock,omitempty"`
-	TTLms     int    `json:"ttl_ms,omitempty"`
-	Vehicle   string `json:"vehicle,omitempty"`
-	Driver    string `json:"driver,omitempty"`
-	Reason    string `json:"reason,omitempty"`
-	Note      string `json:"note,omitempty"`
-	Stops     []stop `json:"stops,omitempty"`
-	Manifest  string `json:"manifest_sha256,omitempty"`
-	Sig       string `json:"sig,omitempty"`
-	Sealed    string `json:"sealed,omitempty"`
+	Type, Region, Depot, FromDepot, Route string
+	ID, Trace, IssuedAt, Actor, Lock      string
+	Vehicle, Driver, Reason, Note         string
+	Manifest, Sig, Sealed                 string
+	IfVersion                             int64
+	TTLms                                 int
+	Stops                                 []stop
 }
 
 // assignment is where a route is, after so many changes.
@@ -114,7 +94,7 @@ func (g *Generator) Next() []byte {
 	stops := 2 + r.IntN(4)
 	switch p := r.Float64(); {
 	case p < 0.6:
-		c.Type, c.Lock, c.TTLms = "lock.grant", fmt.Sprintf("%s/dock-%02d", c.Depot, r.IntN(24)), 15000*(1+r.IntN(8))
+		c.Type, c.Lock, c.TTLms = "lock.grant", numbered(c.Depot+"/dock-", r.IntN(24), 2), 15000*(1+r.IntN(8))
 	case p < 0.9998:
 		g.reassign(&c, route, at)
 		stops += 1 + r.IntN(3)
@@ -135,8 +115,7 @@ func (g *Generator) Next() []byte {
 		c = command{Type: c.Type, Region: c.Region, Depot: c.Depot, Route: c.Route, ID: c.ID, Sealed: sealed}
 	default:
 	}
-	text, _ := json.Marshal(c) // Strings and finite numbers cannot fail.
-	return text
+	return c.json()
 }
 
 // head returns what every command has.
@@ -144,14 +123,15 @@ func (g *Generator) head(route uint64, depot int) command {
 	region := regions[(depot-1)%len(regions)]
 	id := g.bytes(16)
 	id[6], id[8] = id[6]&15|64, id[8]&63|128
+	digits := hex.EncodeToString(id)
 	return command{
-		Region: region, Depot: depotName(depot), Route: fmt.Sprintf("R-%07d", mix(route)%9_999_991),
-		ID:       fmt.Sprintf("%x-%x-%x-%x-%x", id[:4], id[4:6], id[6:8], id[8:10], id[10:]),
-		Trace:    fmt.Sprintf("00-%x-%x-01", g.bytes(16), g.bytes(8)),
+		Region: region, Depot: depotName(depot), Route: numbered("R-", mix(route)%9_999_991, 7),
+		ID:       digits[:8] + "-" + digits[8:12] + "-" + digits[12:16] + "-" + digits[16:20] + "-" + digits[20:],
+		Trace:    "00-" + hex.EncodeToString(g.bytes(16)) + "-" + hex.EncodeToString(g.bytes(8)) + "-01",
 		IssuedAt: g.Now.Add(-time.Duration(g.random.IntN(20000)) * time.Microsecond).Format("2006-01-02T15:04:05.000000Z"),
-		Actor:    fmt.Sprintf("planner-%s-%02d", region, g.random.IntN(40)),
-		Vehicle:  fmt.Sprintf("KH-%05d", mix(route+1e6)%60000),
-		Driver:   fmt.Sprintf("D%06d", mix(route+2e6)%900000),
+		Actor:    numbered("planner-"+region+"-", g.random.IntN(40), 2),
+		Vehicle:  numbered("KH-", mix(route+1e6)%60000, 5),
+		Driver:   numbered("D", mix(route+2e6)%900000, 6),
 	}
 }
 
@@ -167,20 +147,20 @@ func (g *Generator) reassign(c *command, route uint64, from assignment) {
 		g.moved[route] = assignment{to, from.version + 1}
 	}
 	c.Type, c.FromDepot, c.Depot = "route.reassign", c.Depot, depotName(to)
-	c.IfVersion, c.Reason = &from.version, g.pick(reasons)
+	c.IfVersion, c.Reason = from.version, g.pick(reasons)
 }
 
 func (g *Generator) stops(count, depot int) []stop {
 	r, eta := g.random, g.Now
 	lat, lon := 30+float64(mix(uint64(depot))%1700)/100, -122+float64(mix(uint64(depot)+9999)%4800)/100
-	near := func(degrees float64) float64 { return math.Round((degrees+r.NormFloat64()*.3)*1e6) / 1e6 }
+	near := func(degrees float64) int64 { return int64(math.Round((degrees + r.NormFloat64()*.3) * 1e6)) }
 	stops := make([]stop, count)
 	for i := range stops {
 		eta = eta.Add(time.Duration(300+r.IntN(3000)) * time.Second)
 		stops[i] = stop{
-			Seq: i + 1, Consignment: fmt.Sprintf("KH%010d", r.Uint64N(1e10)), Site: fmt.Sprintf("S-%06d", r.IntN(400000)),
-			Lat: near(lat), Lon: near(lon), ETA: eta.Format(time.RFC3339),
-			Kg: math.Round(math.Exp(r.NormFloat64()+4)*10) / 10, Service: g.pick(services),
+			Consignment: numbered("KH", r.Uint64N(1e10), 10), Site: numbered("S-", r.IntN(400000), 6),
+			MicroLat: near(lat), MicroLon: near(lon), ETA: eta,
+			Hectograms: int64(math.Round(math.Exp(r.NormFloat64()+4) * 10)), Service: g.pick(services),
 		}
 	}
 	return stops
@@ -196,7 +176,7 @@ func (g *Generator) bytes(n int) []byte {
 	return b
 }
 
-func depotName(depot int) string { return fmt.Sprintf("depot-%04d", depot) }
+func depotName(depot int) string { return numbered("depot-", depot, 4) }
 
 func mix(x uint64) uint64 {
 	x = (x + 1) * 0x9e3779b97f4a7c15

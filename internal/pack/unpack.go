@@ -12,6 +12,9 @@ import (
 // zstdDecoder serves a few goroutines at once, and fails a frame that outgrows the room that it is given.
 var zstdDecoder = must(zstd.NewReader(nil, zstd.WithDecodeAllCapLimit(true)))
 
+// slackBytes of room after a run let Zstandard copy whole words.
+const slackBytes = 32
+
 // run is one run of a row.
 type run struct {
 	level      Level
@@ -39,11 +42,13 @@ func Unpack(b, packed []byte, limit int) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	b = slices.Grow(b, bytes)
+	if cap(b)-len(b) < bytes {
+		b = slices.Grow(b, bytes+slackBytes)
+	}
 	for r := codec.NewReader(packed); r.Len() > 0; {
 		next := readRun(r, limit)
 		end := len(b) + next.plainBytes
-		if !next.fill(b[len(b):end:end]) {
+		if !next.fill(b[len(b):end:min(end+slackBytes, cap(b))]) {
 			return nil, codec.ErrMalformed
 		}
 		b = b[:end]
