@@ -3,7 +3,6 @@ package main
 // Cores whose lists disagree, as separate processes.
 
 import (
-	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -11,7 +10,6 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/internal/devcluster"
-	"tidewater.example/tidewater/internal/knownbug"
 	"tidewater.example/tidewater/internal/loopback"
 	"tidewater.example/tidewater/internal/process/processtest"
 )
@@ -35,7 +33,7 @@ func (d *devRun) askAt(address string, args ...string) []string {
 	return append(args, "--credentials", devcluster.CredentialsFile(d.dir, devcluster.Operator), "--cores", address)
 }
 
-func TestAFounderThatGuessedAnotherCoresPortGivesItUp(t *testing.T) {
+func TestAFounderThatMissedAChangeTakesNoOtherCoresPort(t *testing.T) {
 	processtest.Parallel(t, processtest.SmallCluster)
 	d := startDev(t, t.TempDir(), "--cores", "3", "--receivers", "1")
 	first, second, third := d.nodes[0], d.nodes[1], d.nodes[2]
@@ -50,11 +48,9 @@ func TestAFounderThatGuessedAnotherCoresPortGivesItUp(t *testing.T) {
 	background(t, "core", "--credentials", devcluster.CredentialsFile(d.dir, second.Name), "--data-dir", second.DataDir,
 		"--cores", strings.Join([]string{first.Address(), third.Address(), second.Address()}, ","))
 	untilPrinted(t, second.Name, d.askAt(second.Address()+","+third.Address(), "cores")...)
-	var failure error
 	if finish(t, program(t, d.askAt(third.Address(), "cores")...), "").status == 0 {
-		failure = fmt.Errorf("%s listens at the address of %s", second.Name, third.Name)
+		t.Fatalf("%s listens at the address of %s", second.Name, third.Name)
 	}
-	knownbug.Always(t, "A founder that missed a change of the cores can take another core's port.", failure)
 	background(t, first.Argv[1:]...)
 	untilPrinted(t, second.Address(), d.askAt(second.Address(), "cores")...)
 	background(t, third.Argv[1:]...)

@@ -1,9 +1,8 @@
 package core
 
-// Where a core listens, unless its configuration says so. A log that is being refilled may be older than the core's address,
-// and a founder's may have missed the first change of the list, after which the order of the configured addresses means nothing.
-// So such a core asks the others. One that is being refilled needs them anyway, and waits for an answer if it could take another's
-// port. A founder cannot wait, since all may be in that state. Both go on asking until the others reach them.
+// Where a core listens, unless its configuration says so. A whole log that lists the cores has the answer. Any other
+// core asks the others, and goes on asking until they reach it. If none answers, it takes no port that may be
+// another's: a founder keeps its last, and a core that is being refilled waits unless all cores have one port.
 
 import (
 	"cmp"
@@ -46,8 +45,13 @@ func (c *Core) placeNode(ctx context.Context, whole bool) error {
 		own = "" // A spare knows its own address, but not those of the others.
 	}
 	portsDiffer := node.Listen == "" && slices.ContainsFunc(c.config.Cores, func(other string) bool { return c.listenAt(other) != c.listenAt(c.config.Cores[0]) })
+	byPlace := c.configuredAsFounder() && !s.listed && own == c.config.Cores[c.self]
+	founded := c.log.Charter().Stage == record.Founded
+	if byPlace && portsDiffer && founded {
+		own = c.founderAddress()
+	}
 	refills := !whole && (node.Advertise == "" || own == "" || portsDiffer)
-	mayHaveMissedAChange := (unplaced || (portsDiffer && !s.listed)) && c.log.Charter().Stage == record.Founded
+	mayHaveMissedAChange := (unplaced || (portsDiffer && !s.listed)) && founded
 	if refills || mayHaveMissedAChange {
 		if node.Listen == "" {
 			c.guess = &guess{own, node.Advertise}
@@ -62,6 +66,9 @@ func (c *Core) placeNode(ctx context.Context, whole bool) error {
 	if unplaced && own == "" {
 		return fmt.Errorf("got %d addresses of cores, but the cluster has %d cores: give one for each of %v, in that order",
 			len(c.config.Cores), node.Credentials.Cores(), node.Credentials.CoreNames())
+	}
+	if byPlace {
+		_ = c.keepPlaces(own) // Only a running core can free a full disk.
 	}
 	node.Listen, node.Seeds = cmp.Or(node.Listen, c.listenAt(cmp.Or(own, node.Advertise, defaultAddress))), c.config.Cores
 	if c.config.AllInterfaces {
