@@ -4,10 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"path/filepath"
 	"time"
 
 	"tidewater.example/tidewater/internal/admin"
+	"tidewater.example/tidewater/internal/archive"
 	"tidewater.example/tidewater/internal/identity"
+	"tidewater.example/tidewater/internal/restore"
+	"tidewater.example/tidewater/internal/revocation"
 	"tidewater.example/tidewater/internal/store"
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/vfs"
@@ -26,27 +31,42 @@ type backupCommand struct {
 
 // Help is the long text of the command.
 func (backupCommand) Help() string {
-	return "A running core must first prove that its log has all that was acknowledged, which takes a majority. " +
+	return "It writes an archive. A running core must first prove that its log has all that was acknowledged, which takes a majority. " +
 		"If no majority is left, stop the core, and back up what it has."
 }
 
 func (c *backupCommand) Run(ctx context.Context) error {
 	return interruptible(ctx, func() (store.Report, error) {
-		terms, err := c.learnEnd(ctx)
+		job, err := c.learnEnd(ctx)
 		if err != nil {
 			return store.Report{}, err
 		}
-		check := terms.Check
-		terms.Consent, terms.Check = c.consent(ctx), func(r store.Report) error {
-			if err := check(r); err != nil || !isShort(r) {
+		job.Revocations, err = revocation.Read(c.DataDir)
+		if err != nil {
+			return store.Report{}, err
+		}
+		checkEnd := job.Check
+		job.Check = func(r store.Report) error {
+			if err := checkEnd(r); err != nil || !isShort(r) {
 				return err
 			}
 			return confirm(ctx, shortText(r)+"; back up a core that has them, unless this is the best that is left", c.Yes)
 		}
-		return copyFolder(c.DataDir, c.To, func() (store.Report, error) {
-			return store.BackupIf(vfs.OS{}, c.DataDir, c.To, terms)
-		})
+		job.FS, job.Dir, job.To, job.Consent = vfs.OS{}, c.DataDir, uncached{archive.Folder(c.To)}, c.consent(ctx)
+		job.Progress, job.Checked = showProgress("copied"), showProgress("checked")
+		return job.Run(ctx)
 	})
+}
+
+// uncached is an archive whose objects are read from the disk itself.
+type uncached struct{ archive.Folder }
+
+func (u uncached) Get(ctx context.Context, name string) (io.ReadCloser, int64, error) {
+	if file, err := (vfs.OS{}).Open(filepath.Join(u.String(), name)); err == nil { // Else Get fails too.
+		file.Evict(0, 0)
+		_ = file.Close() // It was only read.
+	}
+	return u.Folder.Get(ctx, name)
 }
 
 // isShort reports whether a log lacks commands that its cluster keeps, as one may after an upgrade.
@@ -57,29 +77,29 @@ func shortText(r store.Report) string {
 }
 
 // learnEnd finds out how far the copy must reach.
-func (c *backupCommand) learnEnd(ctx context.Context) (store.Terms, error) {
+func (c *backupCommand) learnEnd(ctx context.Context) (restore.Backup, error) {
 	waiting, cancel := context.WithTimeout(ctx, proofPatience)
 	defer cancel()
 	switch block, err := store.AwaitCurrent(waiting, vfs.OS{}, c.DataDir); {
 	case err == nil:
-		return store.Terms{Current: true, Check: func(r store.Report) error {
+		return restore.Backup{ViewOptions: store.ViewOptions{Current: true}, Check: func(r store.Report) error {
 			if r.Last.Number < block {
 				return fmt.Errorf("the copy ends at block %d, and the core had %d before it began; check its disk, and back up another core", r.Last.Number, block)
 			}
 			return nil
 		}}, nil
 	case errors.Is(err, context.DeadlineExceeded):
-		return store.Terms{}, fmt.Errorf("the core has not proved in %v that its log has all that was acknowledged: it is behind, cut off from a majority, its disk hangs, "+
+		return restore.Backup{}, fmt.Errorf("the core has not proved in %v that its log has all that was acknowledged: it is behind, cut off from a majority, its disk hangs, "+
 			"or it has deleted commands that a snapshot needs; "+
 			"back up another core or, if no majority is left, stop this one and back up what it has", proofPatience)
 	case !errors.Is(err, store.ErrStopped) && !errors.Is(err, store.ErrCannotAsk):
-		return store.Terms{}, err
+		return restore.Backup{}, err
 	default:
 		cluster, ahead := c.furthestCore(ctx)
 		if errors.Is(err, store.ErrCannotAsk) {
 			time.Sleep(stream.Promise) // A core that is in touch stores a command's block within that.
 		}
-		return store.Terms{Check: func(r store.Report) error {
+		return restore.Backup{Check: func(r store.Report) error {
 			if last := max(r.Last.NextIndex(), r.End.NextIndex()) - 1; r.Identity.Cluster == cluster && last < ahead.LastIndex {
 				return fmt.Errorf("this folder ends at index %d, and %s serves up to %d; back up a core that is ready or, to copy just what this folder has, give only --data-dir and --to",
 					last, ahead.Name, ahead.LastIndex)

@@ -38,6 +38,7 @@ func TestVerifySaysWhatItCannotCheckInAnOldBackup(t *testing.T) {
 
 	succeeds(t, "", "backup", "--data-dir", old, "--to", renewed)
 	succeeds(t, "", "verify", "--data-dir", renewed)
-	equal(t, "the error of removing", os.Remove(filepath.Join(renewed, "snapshot")), nil)
-	fails(t, "names its snapshot at index 8", "", "verify", "--data-dir", renewed)
+	snapshots := must(filepath.Glob(filepath.Join(renewed, "*", "snapshots")))(t)
+	equal(t, "the error of removing", os.RemoveAll(snapshots[0]), nil)
+	fails(t, "lacks the snapshot at index 8", "", "verify", "--data-dir", renewed)
 }

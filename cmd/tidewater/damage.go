@@ -6,6 +6,7 @@ import (
 	"io"
 	"strings"
 
+	"tidewater.example/tidewater/internal/restore"
 	"tidewater.example/tidewater/internal/store"
 )
 
@@ -15,7 +16,7 @@ type lossFlag struct {
 }
 
 // consent goes on with a damaged log only on the operator's word.
-func (f lossFlag) consent(ctx context.Context) store.Consent {
+func (f lossFlag) consent(ctx context.Context) restore.Consent {
 	return func(r store.Report) error {
 		var warning strings.Builder
 		warning.WriteString("the log is damaged; use another core or backup, unless this is the best that is left\n")

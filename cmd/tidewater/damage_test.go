@@ -16,12 +16,12 @@ func TestADamagedLogIsCopiedOnlyOnTheOperatorsWord(t *testing.T) {
 	credentials := devcluster.CredentialsFile(d.dir, devcluster.Client)
 	client := must(tidewater.Dial(ctx, credentials, d.nodes.Addresses(identity.Core)))(t)
 	defer client.Close()
-	data := ""
 	for _, command := range []string{"<first>", "<second>", "<third>"} {
 		must(client.Submit(ctx, []byte(command)))(t)
-		data = t.TempDir()
-		succeeds(t, "", "backup", "--data-dir", d.nodes[0].DataDir, "--to", data) // It ends the block, too.
+		succeeds(t, "", "backup", "--data-dir", d.nodes[0].DataDir, "--to", t.TempDir()) // It ends the block, too.
 	}
+	kill(d.nodes[0].PID)
+	data := d.nodes[0].DataDir
 	for _, name := range must(filepath.Glob(filepath.Join(data, "*.log")))(t) {
 		spoiled := bytes.ReplaceAll(must(os.ReadFile(name))(t), []byte("<second>"), []byte("<sec0nd>"))
 		equal(t, "the error of spoiling", os.WriteFile(name, spoiled, 0o600), nil)

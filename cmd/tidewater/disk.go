@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,11 +8,11 @@ import (
 	"os"
 	"time"
 
-	"tidewater.example/tidewater/internal/admin"
+	"tidewater.example/tidewater/internal/archive"
 	"tidewater.example/tidewater/internal/facts"
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/record"
-	"tidewater.example/tidewater/internal/revocation"
+	"tidewater.example/tidewater/internal/restore"
 	"tidewater.example/tidewater/internal/store"
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/vfs"
@@ -101,7 +100,7 @@ func printReport(w io.Writer, r store.Report) {
 	case r.Err() != nil: // It holds less than it was made with.
 	case isShort(r):
 	case r.Current && r.Oldest.FirstIndex > 1:
-		fmt.Fprintf(w, "holds     all that was acknowledged before the backup began, from index %d on; the core had trimmed the rest by the backup's end\n", r.Oldest.FirstIndex)
+		fmt.Fprintf(w, "holds     all that was acknowledged before the backup began, from index %d on; the core had trimmed the rest\n", r.Oldest.FirstIndex)
 	case r.Current:
 		fmt.Fprintln(w, "holds     all that was acknowledged before the backup began")
 	case r.Bounded:
@@ -155,11 +154,18 @@ func (c *formatCommand) Run() error {
 type verifyCommand struct{ storedFlags }
 
 func (c *verifyCommand) Run(ctx context.Context) error {
-	if c.Archive != "" {
+	backup := archive.Folder(c.Archive)
+	if c.Archive != "" && (c.Credentials != "" || !restore.IsBackup(ctx, backup)) {
 		return c.verifyArchive(ctx)
 	}
+	verify := func() (store.Report, error) { return store.Verify(vfs.OS{}, c.DataDir) }
+	if c.Archive != "" {
+		verify = func() (store.Report, error) {
+			return restore.VerifyBackup(ctx, uncached{backup}, showProgress("checked"))
+		}
+	}
 	return interruptible(ctx, func() (store.Report, error) {
-		report, err := store.Verify(vfs.OS{}, c.DataDir)
+		report, err := verify()
 		if err == nil && report.Backup {
 			err = report.Err()
 		} else if err == nil && report.Err() != nil {
@@ -167,60 +173,4 @@ func (c *verifyCommand) Run(ctx context.Context) error {
 		}
 		return report, err
 	})
-}
-
-// copyFolder copies a folder's log in the given way, and then its revocations.
-func copyFolder(from, to string, copyLog func() (store.Report, error)) (store.Report, error) {
-	report, err := copyLog()
-	if err == nil {
-		err = revocation.Copy(from, to)
-	}
-	return report, err
-}
-
-type restoreCommand struct {
-	ownedDataFlags
-	From      string `help:"The backup's folder. Use the same backup for every core." type:"path" required:"" placeholder:"DIR"`
-	OfCluster string `help:"The id of another cluster, whose backup it is. The cores are then those that \"tidewater init\" named for this one." placeholder:"ID"`
-	lossFlag
-	Authority string `help:"The folder of the cluster's authority, if this machine has it, in place of \"tidewater found\". Default: the one that --credentials lies in, if any." type:"path" placeholder:"DIR" env:"TIDEWATER_AUTHORITY"`
-	// Epoch is accepted and ignored, so that scripts written for the first release still run.
-	Epoch uint64 `hidden:""`
-}
-
-// Help is the long text of the command.
-func (restoreCommand) Help() string {
-	return "This is for a cluster that has lost a majority of its disks. All that was committed after the backup is lost. " +
-		"Stop every core, move its data folder away, and restore each from the same backup. " +
-		"Then start them, and run \"tidewater found\" on the admin machine."
-}
-
-func (c *restoreCommand) Run(ctx context.Context) error {
-	_, id, err := c.owner()
-	if err != nil {
-		return err
-	}
-	authority := cmp.Or(c.Authority, admin.FolderOf(c.Credentials))
-	err = draftSigned(authority, id.Cluster, c.DataDir, func() error { return c.draft(ctx, id) })
-	if err == nil && authority == "" {
-		fmt.Println(foundNext)
-	}
-	return err
-}
-
-func (c *restoreCommand) draft(ctx context.Context, id store.Identity) error {
-	err := interruptible(ctx, func() (store.Report, error) {
-		cluster := cmp.Or(c.OfCluster, id.Cluster)
-		restore := func() (store.Report, error) {
-			return store.RestoreOf(vfs.OS{}, cluster, c.From, c.DataDir, id, c.consent(ctx))
-		}
-		if cluster != id.Cluster { // Its revocations mean nothing here.
-			return restore()
-		}
-		return copyFolder(c.From, c.DataDir, restore)
-	})
-	if errors.Is(err, store.ErrIdentity) {
-		return fmt.Errorf("%w; to take over another cluster's history, give its id with --of-cluster", err)
-	}
-	return err
 }

@@ -8,14 +8,15 @@ import (
 	"testing"
 
 	"tidewater.example/tidewater"
+	"tidewater.example/tidewater/internal/archive"
 	"tidewater.example/tidewater/internal/devcluster"
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/identity/identitytest"
 	"tidewater.example/tidewater/internal/process/processtest"
 	"tidewater.example/tidewater/internal/record"
+	"tidewater.example/tidewater/internal/restore"
 	"tidewater.example/tidewater/internal/store"
 	"tidewater.example/tidewater/internal/stream"
-	"tidewater.example/tidewater/internal/vfs"
 )
 
 func TestOfflineCommands(t *testing.T) {
@@ -45,8 +46,7 @@ func TestOfflineCommands(t *testing.T) {
 	expect(nil, "restore", "--from", backup, "--data-dir", restored, "--credentials", core, "--epoch", "2")
 	expect(nil, "verify", "--data-dir", restored)
 
-	segments, _ := filepath.Glob(filepath.Join(backup, "*.log"))
-	if err := os.Truncate(segments[len(segments)-1], 30); err != nil {
+	if err := os.Truncate(filepath.Join(backup, store.BackupNote), 30); err != nil {
 		t.Fatal(err)
 	}
 	expect(store.ErrDamaged, "verify", "--data-dir", backup)
@@ -62,7 +62,7 @@ func TestBackupHoldsWhatWasAcknowledgedBeforeIt(t *testing.T) {
 	index := must(client.Submit(ctx, []byte("last")))(t)
 	command := backupCommand{dataFlag: dataFlag{d.nodes[1].DataDir}, To: backup}
 	equal(t, "the backup's error", command.Run(ctx), nil)
-	equal(t, "the index after the backup's last", must(store.Verify(vfs.OS{}, backup))(t).Last.NextIndex(), index+1)
+	equal(t, "the index after the backup's last", must(restore.VerifyBackup(ctx, archive.Folder(backup), nil))(t).Last.NextIndex(), index+1)
 }
 
 func TestBackupSaysHowOldItsEndIs(t *testing.T) {

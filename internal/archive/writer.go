@@ -145,6 +145,12 @@ func (s *session) once(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	// The last block may be given up, or trimmed.
+	if last := s.head.Last; s.tip.Block < last.Number || (s.tip.Block == last.Number && s.tip == s.bounds().first) {
+		s.mu.Lock()
+		s.last, s.tip, s.in = last, pointOf(last), branchOf(last)
+		s.mu.Unlock()
+	}
 	problem = errors.Join(s.survey(ctx), s.storeCheckpoint(ctx, s.head.Last.Number), problem)
 	if err := s.noteProgress(ctx, textOf(problem)); err != nil || problem != nil {
 		return cmp.Or(problem, err)

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"tidewater.example/tidewater/internal/core"
+	"tidewater.example/tidewater/internal/restore/restoretest"
 	"tidewater.example/tidewater/internal/store"
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/virtual"
@@ -39,7 +40,7 @@ func testCoreWhoseDiskHangsDoesNotProveItsLogCurrent(t *testing.T) {
 	hung.Open()
 	block, err := store.AwaitCurrent(c.ctx, c.disks[2], dataDir)
 	c.must(err)
-	if report, err := store.Backup(c.disks[2], dataDir, "/backup"); err != nil || report.Last.Number < block || report.Last.NextIndex() != 11 {
+	if report, err := restoretest.Backup(c.disks[2], dataDir, "/backup"); err != nil || report.Last.Number < block || report.Last.NextIndex() != 11 {
 		t.Fatalf("the log is current at block %d, and the backup ends at %+v: %v", block, report.Last, err)
 	}
 }
@@ -56,29 +57,29 @@ func testBackupNeedsItsSnapshotAndTheCommandsAfterIt(t *testing.T) {
 	_, err := store.AwaitCurrent(c.ctx, disk, dataDir)
 	c.must(err)
 	c.must(c.cores[0].Close())
-	_, err = store.Backup(disk, dataDir, "/backup")
+	_, err = restoretest.Backup(disk, dataDir, "/backup")
 	c.must(err)
 	for name := range disk.Snapshot("/backup") {
-		if strings.HasSuffix(name, ".snapshot") {
+		if strings.Contains(name, "+snapshots+") {
 			c.must(disk.Remove("/backup/" + name))
 		}
 	}
-	report, err := store.Verify(disk, "/backup")
-	if c.must(err); !errors.Is(report.Err(), store.ErrDamaged) {
-		t.Fatalf("without its snapshot, verify says %v", report.Err())
+	report, err := restoretest.Verify(disk, "/backup")
+	if !errors.Is(err, store.ErrDamaged) {
+		t.Fatalf("without its snapshot, verify says %v", err)
 	}
 
 	log, _, err := store.Open(store.Config{FS: disk, Dir: dataDir, MarkDir: markDir, Identity: report.Identity})
 	c.must(err)
 	c.must(errors.Join(log.Trim(5), log.Close()))
-	if _, err := store.Backup(disk, dataDir, "/gap"); !errors.Is(err, store.ErrDamaged) {
+	if _, err := restoretest.Backup(disk, dataDir, "/gap"); !errors.Is(err, store.ErrDamaged) {
 		t.Fatalf("with a gap after its snapshot, the backup ends with %v", err)
 	}
 
 	c.start(0)
 	c.awaitReady(0)
 	c.must(c.trim(5, true))
-	report, err = store.Backup(disk, dataDir, "/meant")
+	report, err = restoretest.Backup(disk, dataDir, "/meant")
 	if err != nil || len(report.Stranded) != 1 {
 		t.Fatalf("after a trim past the snapshot, the backup has %+v: %v", report, err)
 	}

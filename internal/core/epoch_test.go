@@ -12,6 +12,7 @@ import (
 	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/record"
+	"tidewater.example/tidewater/internal/restore/restoretest"
 	"tidewater.example/tidewater/internal/store"
 	"tidewater.example/tidewater/internal/transport"
 	"tidewater.example/tidewater/internal/vfs/faultfs"
@@ -41,7 +42,7 @@ func (c *cluster) draftFrom(backup faultfs.Snapshot, i int) {
 	disk, id := c.disks[i], store.Identity{Cluster: c.authority.Cluster(), Core: record.Core(i), Cores: c.authority.Cores()}
 	disk.Replace("/backup", backup)
 	disk.Replace(dataDir, nil)
-	_, err := store.Restore(disk, "/backup", dataDir, id)
+	_, err := restoretest.Restore(disk, "/backup", dataDir, id)
 	c.must(err)
 }
 
@@ -55,7 +56,7 @@ func (c *cluster) sign(i int) {
 func (c *cluster) backUp() faultfs.Snapshot {
 	for c.ctx.Err() == nil {
 		c.disks[0].Replace("/backup", nil)
-		report, err := store.Backup(c.disks[0], dataDir, "/backup")
+		report, err := restoretest.Backup(c.disks[0], dataDir, "/backup")
 		if c.must(err); report.Last.NextIndex() > uint64(len(c.committed)) {
 			break
 		}

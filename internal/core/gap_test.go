@@ -8,6 +8,7 @@ import (
 
 	"tidewater.example/tidewater"
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/restore/restoretest"
 	"tidewater.example/tidewater/internal/store"
 	"tidewater.example/tidewater/internal/virtual"
 )
@@ -101,7 +102,7 @@ func TestBlockThatNoCoreHasTakesNoOtherWithIt(t *testing.T) {
 			for i := range c.cores {
 				c.await(i, "it can be backed up", func(s *v1.NodeStatus) bool {
 					c.disks[i].Replace("/backup", nil)
-					_, err := store.Backup(c.disks[i], dataDir, "/backup")
+					_, err := restoretest.Backup(c.disks[i], dataDir, "/backup")
 					return err == nil && len(s.GetWarnings()) == 0
 				})
 			}
@@ -111,7 +112,7 @@ func TestBlockThatNoCoreHasTakesNoOtherWithIt(t *testing.T) {
 				c.disks[i].Replace(dataDir, nil)
 				c.start(i)
 				c.awaitReady(i)
-				if _, err := store.Backup(c.disks[i], dataDir, "/refilled"); err != nil {
+				if _, err := restoretest.Backup(c.disks[i], dataDir, "/refilled"); err != nil {
 					t.Fatalf("core %d is ready, and its backup fails: %v", i, err)
 				}
 			}
@@ -146,7 +147,7 @@ func testTrimThatLandsInOneCoresDamageIsMade(t *testing.T) {
 	_ = c.trim(6, true) // The core with the longer damage cannot follow at once.
 	c.await(0, "it can be backed up", func(s *v1.NodeStatus) bool {
 		c.disks[0].Replace("/backup", nil)
-		report, err := store.Backup(c.disks[0], dataDir, "/backup")
+		report, err := restoretest.Backup(c.disks[0], dataDir, "/backup")
 		return err == nil && report.Oldest.FirstIndex == 6 && len(s.GetWarnings()) == 0
 	})
 }

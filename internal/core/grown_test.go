@@ -17,6 +17,7 @@ import (
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/node"
 	"tidewater.example/tidewater/internal/record"
+	"tidewater.example/tidewater/internal/restore/restoretest"
 	"tidewater.example/tidewater/internal/store"
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/vfs/faultfs"
@@ -86,7 +87,7 @@ func (g grown) startFounder(fill func(*faultfs.Memory, store.Identity) error) {
 
 func (g grown) restored(disk *faultfs.Memory, id store.Identity) error {
 	disk.Replace("/backup", g.backup)
-	if _, err := store.Restore(disk, "/backup", dataDir, id); err != nil {
+	if _, err := restoretest.Restore(disk, "/backup", dataDir, id); err != nil {
 		return err
 	}
 	return store.Authorize(disk, dataDir, g.authority.SignNext)

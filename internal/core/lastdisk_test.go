@@ -7,6 +7,7 @@ import (
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/record"
+	"tidewater.example/tidewater/internal/restore/restoretest"
 	"tidewater.example/tidewater/internal/store"
 	"tidewater.example/tidewater/internal/vfs/faultfs"
 	"tidewater.example/tidewater/internal/virtual"
@@ -21,7 +22,7 @@ func (c *cluster) restoreLastDisk(files faultfs.Snapshot, restored ...int) (repo
 		if slices.Contains(restored, i) {
 			id := store.Identity{Cluster: c.authority.Core(i).Cluster(), Core: record.Core(i), Cores: len(c.cores)}
 			var err error
-			report, err = store.RestoreOf(disk, id.Cluster, "/survivor", dataDir, id, func(store.Report) error { return nil })
+			report, err = restoretest.RestoreIf(disk, "/survivor", dataDir, id, func(store.Report) error { return nil })
 			c.must(err)
 			c.sign(i)
 		}

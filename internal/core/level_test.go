@@ -6,6 +6,7 @@ import (
 	"tidewater.example/tidewater"
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/facts"
+	"tidewater.example/tidewater/internal/restore/restoretest"
 	"tidewater.example/tidewater/internal/store"
 	"tidewater.example/tidewater/internal/virtual"
 )
@@ -33,7 +34,7 @@ func (c *cluster) shedWithoutThird() *tidewater.Client {
 	for i := range 2 {  // Its base is then a checkpoint after the commands that are left.
 		c.await(i, "it has shed the damage", func(s *v1.NodeStatus) bool {
 			c.disks[i].Replace("/backup", nil)
-			report, err := store.Backup(c.disks[i], dataDir, "/backup")
+			report, err := restoretest.Backup(c.disks[i], dataDir, "/backup")
 			return err == nil && report.Oldest.FirstIndex == 4
 		})
 	}
@@ -57,7 +58,7 @@ func testRemovalsWaitForTheBlocksBeforeAReturnedCoresCheckpoint(t *testing.T) {
 		c.await(2, "a core is removed", func(*v1.NodeStatus) bool { return c.cores[2].Seats().Seats[i].Role == "" })
 		c.stop(i)
 	}
-	_, err := store.Backup(c.disks[2], dataDir, "/backup")
+	_, err := restoretest.Backup(c.disks[2], dataDir, "/backup")
 	c.must(err)
 	c.check(2, 4)
 }

@@ -19,6 +19,7 @@ import (
 	"tidewater.example/tidewater/internal/core"
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/publish"
+	"tidewater.example/tidewater/internal/restore/restoretest"
 	"tidewater.example/tidewater/internal/store"
 	"tidewater.example/tidewater/internal/subscribe"
 	"tidewater.example/tidewater/internal/transport"
@@ -184,7 +185,7 @@ func testABackupWithoutItsSnapshotIsRefused(t *testing.T) {
 	c.must(c.publisher(0)("locks", 2, "state"))
 	c.stop(0)
 	c.must(c.disks[0].Remove(fmt.Sprintf("%s/2-%x.snapshot", dataDir, sha256.Sum256([]byte("state")))))
-	if _, err := store.Backup(c.disks[0], dataDir, "/backup"); err == nil || !strings.Contains(err.Error(), "lacks the snapshot at index 2") {
+	if _, err := restoretest.Backup(c.disks[0], dataDir, "/backup"); err == nil || !strings.Contains(err.Error(), "lacks the snapshot at index 2") {
 		t.Errorf("backup says %v", err)
 	}
 	if report, err := store.Verify(c.disks[0], dataDir); err != nil || !errors.Is(report.Err(), store.ErrDamaged) {

@@ -19,6 +19,7 @@ import (
 	"tidewater.example/tidewater/internal/core"
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/record"
+	"tidewater.example/tidewater/internal/restore/restoretest"
 	"tidewater.example/tidewater/internal/store"
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/transport"
@@ -60,7 +61,7 @@ func (c *cluster) rename() (stored tidewater.Position, lost faultfs.Snapshot) {
 	for _, files := range slices.Backward(copies) {
 		disk.Replace(dataDir, files)
 		disk.Replace("/backup", nil)
-		report, err := store.Backup(disk, dataDir, "/backup")
+		report, err := restoretest.Backup(disk, dataDir, "/backup")
 		if c.must(err); report.Last.NextIndex() <= last.Index {
 			break
 		}

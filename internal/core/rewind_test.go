@@ -7,6 +7,7 @@ import (
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/facts"
+	"tidewater.example/tidewater/internal/restore/restoretest"
 	"tidewater.example/tidewater/internal/store"
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/virtual"
@@ -43,7 +44,7 @@ func TestADamagedCoreThatATrimHasPassedEndsUpSound(t *testing.T) {
 		c.await(2, "it has trimmed, and warns of nothing", func(s *v1.NodeStatus) bool {
 			return s.GetOldestIndex() >= 13 && len(s.GetWarnings()) == 0
 		})
-		_, err := store.Backup(c.disks[2], dataDir, "/backup")
+		_, err := restoretest.Backup(c.disks[2], dataDir, "/backup")
 		c.must(err)
 	})
 }

@@ -20,6 +20,7 @@ import (
 	"tidewater.example/tidewater/internal/core/coretest"
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/record"
+	"tidewater.example/tidewater/internal/restore/restoretest"
 	"tidewater.example/tidewater/internal/store"
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/virtual"
@@ -286,7 +287,7 @@ func testRestoreCarriesTheSnapshotOfItsBackupAndNoLaterOne(t *testing.T) {
 	client, state := c.dial(), randomState(300<<10)
 	c.submit(client, 5, 1)
 	c.publish(client, 5, state)
-	_, err := store.Backup(c.disks[0], dataDir, "/backup")
+	_, err := restoretest.Backup(c.disks[0], dataDir, "/backup")
 	c.must(err)
 	c.submit(client, 5, 1)
 	c.publish(client, 8, []byte("undone"))
@@ -300,7 +301,7 @@ func testRestoreCarriesTheSnapshotOfItsBackupAndNoLaterOne(t *testing.T) {
 		}
 	}
 	c.disks[0].Replace(dataDir, files)
-	_, err = store.Restore(c.disks[0], "/backup", dataDir, store.Identity{Cluster: c.authority.Core(0).Cluster(), Core: record.Core(0), Cores: 1})
+	_, err = restoretest.Restore(c.disks[0], "/backup", dataDir, store.Identity{Cluster: c.authority.Core(0).Cluster(), Core: record.Core(0), Cores: 1})
 	c.must(err)
 	c.sign(0)
 	c.start(0)

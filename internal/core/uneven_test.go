@@ -12,6 +12,7 @@ import (
 
 	"tidewater.example/tidewater"
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/restore/restoretest"
 	"tidewater.example/tidewater/internal/store"
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/virtual"
@@ -291,7 +292,7 @@ func TestABackupTellsOfAShortLogAndOfALeftover(t *testing.T) {
 		virtual.Run(t, name, func(t *testing.T) {
 			c := uneven(t, want.short...)
 			c.awaitStored(0)
-			report, err := store.Backup(c.disks[0], dataDir, "/backup")
+			report, err := restoretest.Backup(c.disks[0], dataDir, "/backup")
 			if err != nil || report.TrimPoint != want.trimPoint || report.Leftover != want.leftover {
 				t.Errorf("got %+v, and %v", report, err)
 			}

@@ -12,19 +12,27 @@ import (
 // Copy adds the revocations of one folder to those of another, from which no node runs. The
 // log lacks those that were made without a majority, and all of a folder of format 2.
 func Copy(from, to string) error {
-	added, err := read(from)
-	if len(added) == 0 {
+	added, err := Read(from)
+	if err != nil {
 		return err
 	}
-	held, err := read(to)
+	return Add(added, to)
+}
+
+// Add is Copy for revocations in PEM.
+func Add(added []byte, to string) error {
+	if len(added) == 0 {
+		return nil
+	}
+	held, err := Read(to)
 	if err != nil {
 		return err
 	}
 	return vfs.WriteFile(filepath.Join(to, File), append(append(held, '\n'), added...))
 }
 
-// read returns nothing if the folder has no revocations.
-func read(dir string) ([]byte, error) {
+// Read returns a folder's revocations, in PEM. There may be none.
+func Read(dir string) ([]byte, error) {
 	pem, err := bounded.ReadFile(filepath.Join(dir, File), bounded.Text)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil

@@ -178,7 +178,7 @@ func (k *Keeper) load() error {
 	if k.dataDir == "" {
 		return nil
 	}
-	text, failure := read(k.dataDir)
+	text, failure := Read(k.dataDir)
 	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
 		_, err := k.credentials.AddRevocations(pem.EncodeToMemory(block))
 		failure = cmp.Or(failure, err)

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"testing"
 
+	"tidewater.example/tidewater/internal/archive"
 	"tidewater.example/tidewater/internal/record"
+	"tidewater.example/tidewater/internal/restore/restoretest"
 	"tidewater.example/tidewater/internal/store"
 	"tidewater.example/tidewater/internal/stream"
 )
@@ -13,21 +15,22 @@ import (
 // exportsUpTo requires that the stopped log gives the commands of a run, and then names a gap.
 func (r *rig) exportsUpTo(dir string, from, next uint64) {
 	r.t.Helper()
-	err := store.Export(r.fs, dir, from, func(_ stream.Epoch, b stream.Block) error {
+	err := r.export(dir, from, func(_ stream.Epoch, b stream.Block) error {
 		if want := r.blocks[b.Number]; b.FirstIndex > from || !bytes.Equal(b.Body, want.Body) {
 			r.t.Fatalf("at index %d came the block %+v", from, b.Header)
 		}
 		from = b.NextIndex()
 		return nil
 	})
-	if from != next || !errors.Is(err, store.ErrTrimmed) {
+	_, gap := errors.AsType[*archive.GapError](err)
+	if from != next || (!gap && !errors.Is(err, store.ErrTrimmed)) {
 		r.t.Fatalf("the export ended at %d with %v, and the log at %d", from, err, next)
 	}
 }
 
 func TestALogThatIsSetAsideOutlivesItsCheckpointWhereverThePowerFails(t *testing.T) {
 	eachSeed(t, 200, func(r *rig) {
-		r.must(r.log.SetCharter(record.Charter{Stage: record.Founded, Epoch: stream.Epoch{Number: 70, FirstIndex: 1}}))
+		r.must(r.log.SetCharter(epoch70))
 		r.fill(r.rng.IntN(60))
 		r.checkpoint()
 		r.must(r.log.Trim(r.rng.Uint64N(r.log.Last().NextIndex())))
@@ -48,10 +51,10 @@ func TestALogThatIsSetAsideOutlivesItsCheckpointWhereverThePowerFails(t *testing
 		}
 		r.fs.Kill()
 		r.exportsUpTo("/data", had.First, had.Next)
-		_, err := store.Backup(r.fs, "/data", "/backup")
+		_, err := restoretest.Backup(r.fs, "/data", "/backup")
 		r.must(err)
 		r.exportsUpTo("/backup", had.First, had.Next)
-		_, err = store.Restore(r.fs, "/backup", "/restored", identity)
+		_, err = restoretest.Restore(r.fs, "/backup", "/restored", identity)
 		r.must(err)
 		r.exportsUpTo("/restored", had.First, had.Next)
 

@@ -2,13 +2,12 @@ package store_test
 
 import (
 	"bytes"
-	"maps"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 
+	"tidewater.example/tidewater/internal/restore/restoretest"
 	"tidewater.example/tidewater/internal/store"
 	"tidewater.example/tidewater/internal/vfs"
 	"tidewater.example/tidewater/internal/vfs/faultfs"
@@ -90,14 +89,16 @@ func TestOneBadHalfOfMetaIsReportedAndMended(t *testing.T) {
 	}
 }
 
-func TestBackupIsCheckedFromTheDisk(t *testing.T) {
-	r := newRig(t, 1)
+func TestARestoredLogIsCheckedFromTheDisk(t *testing.T) {
+	r := newFoundedRig(t)
 	r.fill(5)
+	r.appendBlock("the new disk spoils this", 0)
+	_, err := restoretest.Restore(r.fs, "/data", "/good", identity)
+	r.must(err)
+	const name = "0000000001-1-1.log"
 	worn := &faultfs.Worn{FS: r.fs}
-	names := slices.Sorted(maps.Keys(r.fs.Snapshot("/data")))
-	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, ".log") })
-	worn.Rot("/backup/"+names[len(names)-1]+".tmp", 30)
-	_, err := store.Backup(worn, "/data", "/backup")
+	worn.Rot("/restored/"+name+".tmp", int64(len(r.fs.Snapshot("/good")[name])-12))
+	_, err = restoretest.RestoreIf(worn, "/data", "/restored", identity, consent)
 	wantError(t, err, store.ErrDamaged)
 }
 

@@ -105,26 +105,3 @@ func (l *Log) readToEnding(number uint64) (stream.Block, error) {
 	}
 	return l.ReadBlock(number)
 }
-
-// storeEnding has a copy end at its ending, with no vote in force.
-func (l *Log) storeEnding() error {
-	w := &l.w
-	w.voter, w.last, w.kept = record.Voter{Whole: true}, l.ending.stored, stream.Header{}
-	clear(w.accepts)
-	clear(w.batches)
-	if err := l.dropPastEnd(); err != nil {
-		return err
-	}
-	if err := l.roll(); err != nil {
-		return err
-	}
-	for _, b := range l.ending.unfinished {
-		if err := w.addBlock(record.Block{Header: b.Header, Body: b.Body, Runs: b.Runs}); err != nil {
-			return err
-		}
-	}
-	if err := l.flush(); err != nil {
-		return err
-	}
-	return l.removeUnusedSegments()
-}

@@ -4,7 +4,7 @@ import (
 	"strings"
 	"testing"
 
-	"tidewater.example/tidewater/internal/store"
+	"tidewater.example/tidewater/internal/restore/restoretest"
 )
 
 func TestOthersFilesAreLeftAlone(t *testing.T) {
@@ -15,7 +15,7 @@ func TestOthersFilesAreLeftAlone(t *testing.T) {
 	r := newFoundedRig(t)
 	r.fill(60)
 	r.must(r.log.Close())
-	for _, dir := range []string{"/data", "/backup"} {
+	for _, dir := range []string{"/data", "/restored"} {
 		r.must(r.fs.MakeDir(dir))
 		files := r.fs.Snapshot(dir)
 		for _, name := range names {
@@ -25,9 +25,9 @@ func TestOthersFilesAreLeftAlone(t *testing.T) {
 	}
 	r.restart()
 	r.must(r.log.Trim(r.log.Last().FirstIndex))
-	_, err := store.Backup(r.fs, "/data", "/backup")
+	_, err := restoretest.Restore(r.fs, "/data", "/restored", identity)
 	r.must(err)
-	for _, dir := range []string{"/data", "/backup"} {
+	for _, dir := range []string{"/data", "/restored"} {
 		for _, name := range names {
 			if got := r.fs.Snapshot(dir)[name]; string(got) != name {
 				t.Errorf("%s/%s now holds %q", dir, name, got)

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"tidewater.example/tidewater/internal/record"
-	"tidewater.example/tidewater/internal/store"
+	"tidewater.example/tidewater/internal/restore/restoretest"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -50,7 +50,8 @@ func TestTrimPastDamageLeavesASoundLog(t *testing.T) {
 			r.t.Fatalf("%d blocks were missing before %+v", missing, base)
 		}
 		r.checkIntact()
-		_, err = store.Backup(r.fs, "/refilled", "/second")
+		r.must(r.log.SetCharter(epoch70))
+		_, err = restoretest.Backup(r.fs, "/refilled", "/second")
 		r.must(err)
 	})
 }
@@ -102,7 +103,8 @@ func TestALeapKeepsTheBlocksBeforeItWhereverThePowerFails(t *testing.T) {
 		}
 		r.appendBlock("the next", 0)
 		r.checkIntact()
-		_, err := store.Backup(r.fs, "/data", "/backup")
+		r.must(r.log.SetCharter(epoch70))
+		_, err := restoretest.Backup(r.fs, "/data", "/backup")
 		r.must(err)
 	})
 }

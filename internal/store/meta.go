@@ -13,6 +13,7 @@ import (
 	"tidewater.example/tidewater/internal/codec"
 	"tidewater.example/tidewater/internal/record"
 	"tidewater.example/tidewater/internal/stream"
+	"tidewater.example/tidewater/internal/vfs"
 )
 
 const (
@@ -167,6 +168,9 @@ func (f folder) readMeta() (meta, error) {
 	data, err := f.readTwice(metaName)
 	if errors.Is(err, fs.ErrNotExist) {
 		err = ErrNoLog
+		if _, noteErr := vfs.ReadFile(f.fs, f.path(BackupNote)); noteErr == nil {
+			err = ErrBackup
+		}
 	}
 	if err != nil {
 		return meta{}, err

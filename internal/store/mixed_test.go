@@ -4,6 +4,7 @@ import (
 	"maps"
 	"testing"
 
+	"tidewater.example/tidewater/internal/restore/restoretest"
 	"tidewater.example/tidewater/internal/store"
 )
 
@@ -11,7 +12,7 @@ func TestFilesThatArePutBackOverARestoreAreRefused(t *testing.T) {
 	for _, starts := range []struct{ before, after int }{{0, 3}, {5, 1}} {
 		r := newFoundedRig(t)
 		r.fill(3)
-		_, err := store.Backup(r.fs, "/data", "/backup")
+		_, err := restoretest.Backup(r.fs, "/data", "/backup")
 		r.must(err)
 		r.fill(1)
 		for range starts.before {
@@ -20,7 +21,7 @@ func TestFilesThatArePutBackOverARestoreAreRefused(t *testing.T) {
 		r.fs.Kill()
 		old := r.fs.Snapshot("/data")
 		r.fs.Replace("/data", nil)
-		_, err = store.Restore(r.fs, "/backup", "/data", identity)
+		_, err = restoretest.Restore(r.fs, "/backup", "/data", identity)
 		r.must(err)
 		for range starts.after {
 			log, _, err := store.Open(r.config)

@@ -7,7 +7,6 @@ import (
 
 	"tidewater.example/tidewater/internal/facts"
 	"tidewater.example/tidewater/internal/record"
-	"tidewater.example/tidewater/internal/sequencer"
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/vfs"
 )
@@ -112,6 +111,7 @@ func Verify(fs vfs.FS, dir string) (Report, error) {
 	return report, l.finish(err)
 }
 
+// verify is survey, with every block read from the disk itself.
 func (l *Log) verify() (Report, error) {
 	files, err := l.list()
 	if err != nil {
@@ -120,6 +120,27 @@ func (l *Log) verify() (Report, error) {
 	for _, s := range files.segments {
 		l.evict(s.name())
 	}
+	r, err := l.survey()
+	if err != nil {
+		return r, err
+	}
+	var buffer []byte
+	for n := l.meta.first.Number; n <= l.last.Number; n++ {
+		if _, _, err := l.read(n, &buffer); err != nil && !errors.Is(err, ErrDamaged) {
+			return r, err
+		}
+	}
+	l.describeHoles(&r)
+	for _, c := range l.checkpoints {
+		if damaged, _ := l.halvesDiffer(c.name()); damaged {
+			r.BadCheckpoint = fmt.Errorf("the file %s is %w, which costs no command by itself", c.name(), ErrDamaged)
+		}
+	}
+	return r, nil
+}
+
+// survey loads a log from which no core is to run, and reports on its end and its snapshots.
+func (l *Log) survey() (Report, error) {
 	t, err := l.load()
 	if err == nil && l.ending.stored.Number < l.meta.gone() {
 		err = errNoCheckpoint
@@ -138,171 +159,49 @@ func (l *Log) verify() (Report, error) {
 	for _, s := range l.segments {
 		r.Bytes += s.bytes
 	}
-	return r, l.verifyBlocks(&r)
+	return r, nil
 }
 
-func (l *Log) verifyBlocks(r *Report) error {
-	var buffer []byte
-	for n := l.meta.first.Number; n <= l.last.Number; n++ {
-		_, _, err := l.read(n, &buffer)
-		damage, damaged := errors.AsType[*DamageError](err)
-		if err != nil && !damaged {
-			return err
-		}
-		if damaged && len(r.Damaged) < maxReportedBlocks {
-			r.Damaged = append(r.Damaged, damage)
-		}
+// describeHoles adds those that reads have met.
+func (l *Log) describeHoles(r *Report) {
+	for _, hole := range l.Holes() {
+		r.AddHole(hole, func(block uint64) error {
+			_, _, err := l.readStored(block, new([]byte))
+			if damage, ok := errors.AsType[*DamageError](err); ok {
+				return damage.Cause
+			}
+			return errors.New("it could not be read")
+		})
 	}
-	r.DamagedBlocks = l.holes.Blocks()
-	for _, hole := range l.holes {
-		r.Holes = append(r.Holes, hole.Indexes)
-	}
-	for _, c := range l.checkpoints {
-		if damaged, _ := l.halvesDiffer(c.name()); damaged {
-			r.BadCheckpoint = fmt.Errorf("the file %s is %w, which costs no command by itself", c.name(), ErrDamaged)
-		}
-	}
-	return nil
 }
 
-// Consent is asked about a log that is damaged, before it is backed up or restored as far as it is good.
-// Its error ends the copy.
-type Consent func(Report) error
-
-// Refuse is the Consent that is never given.
-func Refuse(r Report) error { return r.Err() }
-
-// Backup copies the log in dir, which may be in use, to a folder that holds
-// none, and verifies the copy. It has every block that the log had at the start.
-// Open refuses the copy: a core that ran from it would reuse the later indexes.
-func Backup(fs vfs.FS, dir, to string) (Report, error) {
-	return BackupIf(fs, dir, to, Terms{Consent: Refuse, Check: func(Report) error { return nil }})
+// AddHole counts a hole's blocks as damaged, and asks why for the first few.
+func (r *Report) AddHole(hole record.Hole, why func(block uint64) error) {
+	r.Holes = append(r.Holes, hole.Indexes)
+	r.DamagedBlocks += hole.Next - hole.First
+	for n := hole.First; n < hole.Next && len(r.Damaged) < maxReportedBlocks; n++ {
+		r.Damaged = append(r.Damaged, &DamageError{Block: n, Hole: hole, Cause: why(n)})
+	}
 }
 
-// Terms are those on which a log is copied.
-type Terms struct {
-	// Current says that its blocks were proven to have all that was acknowledged. Its accepts are then not needed.
-	Current bool
-	Consent Consent
-	// Check has the last word on a backup.
-	Check func(Report) error
-	// Limits are those of the cores that wrote the log, if not the default ones.
-	Limits sequencer.Limits
+// reach returns the last block of a log that was loaded, stored or not.
+func (l *Log) reach() stream.Header {
+	if len(l.ending.unfinished) > 0 {
+		return l.ending.last()
+	}
+	return l.last
 }
 
-// BackupIf is Backup on some terms.
-func BackupIf(fs vfs.FS, dir, to string, terms Terms) (Report, error) {
-	return copyLog(fs, dir, to, terms, func(l *Log, r Report) error {
-		if err := terms.Check(r); err != nil {
-			return err
-		}
-		l.meta.backup = true
-		l.meta.content = content{last: l.reach(), legacy: l.legacy.Index, current: terms.Current}
-		return l.dropPastEnd()
-	})
+// lostEnd says why the end of a log that was loaded is not all there, if it is not.
+func (l *Log) lostEnd() error {
+	// Up to version 4, a backup recorded its last stored block.
+	if end, has := l.meta.content.last, l.reach(); l.meta.isBounded() && has != end && l.last != end {
+		return errors.Join(l.damage, fmt.Errorf(
+			"the backup was made with the commands before %d, in %d blocks, and this copy of it has those before %d, in %d",
+			end.NextIndex(), end.Number, has.NextIndex(), has.Number))
+	}
+	return cmp.Or(l.damage, l.doubt, l.shortDraft())
 }
 
-// Restore drafts a core's log from a backup, in a folder that holds none. Cores that
-// were given equal backups found a new epoch when they have all met.
-func Restore(fs vfs.FS, backup, dir string, id Identity) (Report, error) {
-	return RestoreOf(fs, id.Cluster, backup, dir, id, Refuse)
-}
-
-// RestoreOf is Restore from a backup of a given cluster, which may be another, and of any size.
-func RestoreOf(fs vfs.FS, cluster, backup, dir string, id Identity, consent Consent) (Report, error) {
-	return RestoreIf(fs, cluster, backup, dir, id, Terms{Consent: consent})
-}
-
-// RestoreIf is RestoreOf on some terms.
-func RestoreIf(fs vfs.FS, cluster, backup, dir string, id Identity, terms Terms) (Report, error) {
-	from, err := folder{fs: fs, dir: backup}.readMeta()
-	switch {
-	case err != nil:
-	case from.identity.Cluster != cluster:
-		err = fmt.Errorf("%w: it belongs to cluster %q, not %q", ErrIdentity, from.identity.Cluster, cluster)
-	case from.charter.Stage != record.Founded:
-		err = ErrUnfounded
-	}
-	if err != nil {
-		return Report{}, fmt.Errorf("backup %s: %w", backup, err)
-	}
-	return copyLog(fs, backup, dir, terms, func(l *Log, r Report) error {
-		opener := following(r.End)
-		// It takes a slot, because cores tell by slots whether they lack a block.
-		opener.LastSlot, opener.Time, opener.Branch = r.End.LastSlot+1, r.End.Time, r.End.Branch
-		opener.Lease, opener.Format, opener.Restores = r.End.Lease, stream.Format5, r.End.Restores+1
-		opener.LastClient = r.End.LastClient + stream.RestoreClientGap
-		l.meta = l.meta.drafted(id, r.Charter.Epoch.Restored(l.ending.stored.NextIndex()), opener)
-		// A trim may have passed the end, or overtaken a backup of version 2. It must not take the new commands.
-		if l.meta.oldest.Number > l.ending.stored.Number {
-			l.meta.oldest = following(l.ending.stored)
-		}
-		return l.storeEnding()
-	})
-}
-
-// copyLog copies a log, verifies the copy and lets adapt change it. The meta
-// file comes last, so no core starts from a copy that is not finished.
-func copyLog(fs vfs.FS, dir, to string, terms Terms, adapt func(*Log, Report) error) (Report, error) {
-	from := folder{fs: fs, dir: dir}
-	if _, err := from.readMeta(); err != nil {
-		return Report{}, from.explain(err)
-	}
-	l, err := lockLog(fs, to, true)
-	if err != nil {
-		return Report{}, err
-	}
-	if err := l.beginCopy(); err != nil {
-		return Report{}, l.finish(err)
-	}
-	l.ending.limits = terms.Limits
-	r, err := l.copyVerified(from, terms)
-	if err == nil {
-		err = l.convert()
-	}
-	if err == nil {
-		err = adapt(l, r)
-	}
-	if err != nil {
-		err = errors.Join(err, l.removeCopy(), l.Close())
-		return r, fmt.Errorf("copy %s to %s: %w", dir, to, err)
-	}
-	err = l.writeCommit(l.meta.logID, l.legacy)
-	if err == nil {
-		err = l.writeMeta(l.meta)
-	}
-	r.Identity, r.Charter = l.meta.identity, l.meta.charter
-	if err == nil && l.meta.backup {
-		l.meta.version = formatVersion
-		r.describe(l.meta)
-	}
-	return r, l.finish(err)
-}
-
-// beginCopy checks that the folder can take a copy, and notes the snapshots that it has already.
-func (l *Log) beginCopy() error {
-	if err := l.checkEmpty(); err != nil {
-		return err
-	}
-	if files, err := l.list(); err != nil || len(files.patches) > 0 { // They would pass for the copy's.
-		return cmp.Or(err, fmt.Errorf("%w, or its %s files; move those away", ErrNotEmpty, patchSuffix))
-	}
-	l.copied = map[string]copied{}
-	return l.findSnapshots()
-}
-
-func (l *Log) copyVerified(from folder, terms Terms) (Report, error) {
-	if err := l.copyWithSnapshots(from, l.shelved, terms.Current); err != nil {
-		return Report{}, err
-	}
-	r, err := l.verify()
-	if err != nil || !errors.Is(r.Err(), ErrDamaged) {
-		return r, cmp.Or(err, r.Err())
-	}
-	plain := newLog(l.names, l.dir) // without a formerFS
-	plain.copied = l.copied
-	if err := plain.checkCopied(); err != nil {
-		return Report{}, err
-	}
-	return r, terms.Consent(r)
-}
+// isBounded reports whether the folder is a backup that records its end.
+func (m meta) isBounded() bool { return m.backup && m.version >= 3 }

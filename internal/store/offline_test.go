@@ -5,14 +5,17 @@ import (
 	"testing"
 
 	"tidewater.example/tidewater/internal/record"
+	"tidewater.example/tidewater/internal/restore/restoretest"
 	"tidewater.example/tidewater/internal/store"
 	"tidewater.example/tidewater/internal/stream"
 )
 
+var epoch70 = record.Charter{Stage: record.Founded, Epoch: stream.Epoch{Number: 70, FirstIndex: 1}}
+
 // newFoundedRig returns a rig whose log is in epoch 70.
 func newFoundedRig(t *testing.T) *rig {
 	r := newRig(t, 1)
-	r.must(r.log.SetCharter(record.Charter{Stage: record.Founded, Epoch: stream.Epoch{Number: 70, FirstIndex: 1}}))
+	r.must(r.log.SetCharter(epoch70))
 	return r
 }
 
@@ -21,7 +24,7 @@ func TestRestoreGivesEveryCoreOneDraft(t *testing.T) {
 	r.fill(60)
 	r.must(r.log.Trim(r.log.Last().FirstIndex / 2))
 	last := r.log.Last()
-	_, err := store.Backup(r.fs, "/data", "/backup")
+	_, err := restoretest.Backup(r.fs, "/data", "/backup")
 	r.must(err)
 	draft := record.Charter{
 		Stage: record.Drafted, Epoch: stream.Epoch{Parent: 70, FirstIndex: last.NextIndex()},
@@ -30,7 +33,7 @@ func TestRestoreGivesEveryCoreOneDraft(t *testing.T) {
 	want := record.State{Voter: record.Voter{Whole: true}, Checkpoint: r.model.checkpoint.Header, Table: r.model.checkpoint.Table, Last: last}
 	for core, dir := range []string{"/a", "/b", "/c"} {
 		r.config.Dir, r.config.Identity.Core = dir, record.Core(core)
-		_, err := store.Restore(r.fs, "/backup", dir, r.config.Identity)
+		_, err := restoretest.Restore(r.fs, "/backup", dir, r.config.Identity)
 		r.must(err)
 		got, charter := r.open(), r.log.Charter()
 		id := charter.Founders[core]
@@ -39,16 +42,16 @@ func TestRestoreGivesEveryCoreOneDraft(t *testing.T) {
 		}
 		r.checkIntact()
 	}
-	_, err = store.Restore(r.fs, "/a", "/again", identity)
+	_, err = restoretest.Restore(r.fs, "/a", "/again", identity)
 	wantError(t, err, store.ErrUnfounded)
-	_, err = store.Backup(r.fs, "/data", "/backup")
+	_, err = restoretest.Backup(r.fs, "/data", "/backup")
 	wantError(t, err, store.ErrNotEmpty)
 }
 
 func TestNoCoreRunsFromABackup(t *testing.T) {
 	r := newFoundedRig(t)
 	r.fill(10)
-	_, err := store.Backup(r.fs, "/data", "/backup")
+	_, err := restoretest.Backup(r.fs, "/data", "/backup")
 	r.must(err)
 	r.config.Dir = "/backup"
 	_, _, err = store.Open(r.config)

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"tidewater.example/tidewater/internal/record"
+	"tidewater.example/tidewater/internal/restore/restoretest"
 	"tidewater.example/tidewater/internal/store"
 	"tidewater.example/tidewater/internal/stream"
 )
@@ -41,7 +42,8 @@ func (r *rig) repairAll() (repaired int) {
 func (r *rig) checkSound() {
 	r.t.Helper()
 	before := r.model
-	report, err := store.Backup(r.fs, "/data", "/backup")
+	r.must(r.log.SetCharter(epoch70))
+	report, err := restoretest.Backup(r.fs, "/data", "/backup")
 	if err != nil || report.Last != before.last {
 		r.t.Fatalf("the backup ends at %+v, and the log at %+v: %v", report.Last, before.last, err)
 	}
@@ -116,7 +118,7 @@ func TestPatchOfAnUndoneBlockIsNeverServed(t *testing.T) {
 			r.fs.PowerCut()
 			if r.fs.Replace("/data", old); way == "restore" {
 				r.config.Dir = "/restored"
-				_, err := store.Restore(r.fs, "/data", r.config.Dir, identity)
+				_, err := restoretest.Restore(r.fs, "/data", r.config.Dir, identity)
 				r.must(err)
 			}
 			r.open()

@@ -59,6 +59,7 @@ func (l *Log) End() stream.Header {
 func (l *Log) rewind() error {
 	var good stream.Header
 	err := l.loadCheckpoint()
+	l.damage = cmp.Or(l.damage, l.shortDraft())
 	if err == nil {
 		good, err = l.lastReplayable(l.checkpoint.Header)
 	}

@@ -4,17 +4,13 @@ package store
 // count only once the log's facts name them.
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"math"
-	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"tidewater.example/tidewater/internal/codec"
 	"tidewater.example/tidewater/internal/facts"
@@ -40,6 +36,9 @@ func snapshotName(s stream.Snapshot) string {
 
 // parseSnapshot returns the Index and the Hash in a snapshotName.
 func parseSnapshot(name string) (s stream.Snapshot, ok bool) {
+	if !strings.HasSuffix(name, snapshotSuffix) {
+		return s, false
+	}
 	var hash []byte
 	_, _ = fmt.Sscanf(name, "%d-%x", &s.Index, &hash) // Another name fails the comparison.
 	copy(s.Hash[:], hash)
@@ -245,116 +244,4 @@ func (l *Log) verifySnapshots(r *Report) error {
 		}
 	}
 	return err
-}
-
-// copyWithSnapshots copies a log, and then the snapshots that count at its end. If the core has
-// meanwhile removed one, or trimmed for a newer one, the copy goes on to where it did that.
-// The foreign snapshots were in the copy's folder before, and current is as in Terms.
-func (l *Log) copyWithSnapshots(from folder, foreign []stream.Snapshot, current bool) error {
-	first, overtakings := stream.Header{}, 0
-	for lastMissing := []facts.Snapshot(nil); ; {
-		before, err := from.readMeta()
-		if err != nil {
-			return err
-		}
-		first = cmp.Or(first, before.oldest)
-		if l.legacy, err = from.readCommit(before.logID); err != nil {
-			return err
-		}
-		if err := cmp.Or(l.copySideFiles(from), l.copyFrom(from), l.copySideFiles(from)); err != nil {
-			return err
-		}
-		l.meta.content.current = l.meta.content.current || current
-		wanted, state, err := l.snapshotsOfCopy()
-		if err != nil {
-			return err
-		}
-		missing, err := l.copySnapshots(from, wanted, foreign)
-		if err != nil {
-			return err
-		}
-		overtaken := l.meta.oldest.FirstIndex > max(before.oldest.FirstIndex, state.ReleasedBefore)
-		// A snapshot that the core lacks, and does not fetch, is for verify to report.
-		if !overtaken && (len(missing) == 0 || (slices.Equal(missing, lastMissing) && !from.isFetching())) {
-			return l.checkNotOvertaken(first, state)
-		}
-		if overtaken {
-			if overtakings++; overtakings > mostOvertakings {
-				return ErrOutrun
-			}
-		}
-		lastMissing = missing
-	}
-}
-
-// copySideFiles copies the fills and the checkpoints that it has not copied yet.
-func (l *Log) copySideFiles(from folder) error {
-	entries, err := from.fs.List(from.dir)
-	for _, e := range entries {
-		_, isFill := parseFill(e.Name)
-		_, isCheckpoint := parseCheckpoint(e.Name)
-		if _, done := l.copied[e.Name]; (isFill || isCheckpoint) && !done && err == nil {
-			err = ignoreMissing(l.copyAround(from, e.Name))
-		}
-	}
-	return err
-}
-
-// isFetching watches the folder for a while, and reports whether a snapshot is being written to it.
-func (f folder) isFetching() bool {
-	look := func() (bytes int64) {
-		entries, _ := f.fs.List(f.dir) // Then nothing is seen to change.
-		for _, e := range entries {
-			if strings.Contains(e.Name, snapshotSuffix) {
-				bytes += e.Size + int64(len(e.Name))
-			}
-		}
-		return bytes
-	}
-	before := look()
-	time.Sleep(stream.Promise)
-	return look() != before
-}
-
-// snapshotsOfCopy reads the files that were copied so far, and leaves l to be loaded later.
-// Damage is for verify to report.
-func (l *Log) snapshotsOfCopy() (all []facts.Snapshot, state facts.State, err error) {
-	trial := newLog(l.fs, l.dir)
-	trial.meta, trial.legacy = l.meta, l.legacy
-	defer trial.readers.close()
-	if _, err = trial.load(); err == nil {
-		all, state, _ = trial.snapshots()
-	}
-	return all, state, err
-}
-
-// copySnapshots leaves the folder with the wanted snapshots and the foreign ones, which it had
-// before the copy, and returns those that it could not find.
-func (l *Log) copySnapshots(from folder, wanted []facts.Snapshot, foreign []stream.Snapshot) (missing []facts.Snapshot, _ error) {
-	if err := l.findSnapshots(); err != nil {
-		return nil, err
-	}
-	have, keep := map[string]bool{}, map[string]bool{}
-	for _, s := range l.shelved {
-		have[snapshotName(s)] = true
-	}
-	for _, s := range wanted {
-		name := snapshotName(s.Snapshot)
-		if !have[name] && !keep[name] {
-			if err := l.copyAround(from, name); errors.Is(err, fs.ErrNotExist) {
-				missing = append(missing, s)
-			} else if err != nil {
-				return nil, err
-			}
-		}
-		keep[name] = true
-	}
-	for _, s := range l.shelved {
-		if !keep[snapshotName(s)] && !slices.Contains(foreign, s) {
-			if err := l.RemoveSnapshot(s); err != nil {
-				return nil, err
-			}
-		}
-	}
-	return missing, nil
 }

@@ -45,6 +45,9 @@ import (
 	"tidewater.example/tidewater/internal/vfs"
 )
 
+// BackupNote is the file by which a backup's folder is known, since format 5.
+const BackupNote = "backup-note"
+
 // DefaultSegmentBytes is about the size of a segment.
 const DefaultSegmentBytes = 128 << 20
 
@@ -131,7 +134,6 @@ type Log struct {
 	damage       error
 	doubt        error             // Says why the end may be torn or damaged. A core asks its peers, and offline work the operator.
 	ending       ending            // Only for offline work.
-	copied       map[string]copied // By name, if the log is being made as a copy.
 	shelved      []stream.Snapshot // The snapshots' files at Begin.
 	salvaged     []stream.Block    // From Load to Begin: see noteUnproven.
 	begin        func() error      // Set by Load.

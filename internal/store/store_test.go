@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/internal/record"
+	"tidewater.example/tidewater/internal/restore/restoretest"
 	"tidewater.example/tidewater/internal/store"
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/vfs"
@@ -158,6 +159,7 @@ func TestRetentionByAgeListsTheFolderOncePerSegment(t *testing.T) {
 
 func TestReadersAndBackupsBesideTheWriter(t *testing.T) {
 	r := newDiskRig(t)
+	r.must(r.log.SetCharter(epoch70))
 	r.fill(30)
 	done := make(chan struct{})
 	var wg sync.WaitGroup
@@ -180,7 +182,7 @@ func TestReadersAndBackupsBesideTheWriter(t *testing.T) {
 	repeat(func() error { return r.log.Trim(r.log.Last().FirstIndex / 2) })
 	repeat(func() error {
 		before := r.log.Last()
-		report, err := store.Backup(vfs.OS{}, r.config.Dir, t.TempDir())
+		report, err := restoretest.Backup(vfs.OS{}, r.config.Dir, t.TempDir())
 		if err == nil && report.Last.Number < before.Number {
 			t.Errorf("a backup ends at %+v, before %+v", report.Last, before)
 		}

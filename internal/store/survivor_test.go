@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"reflect"
 	"slices"
 	"testing"
 
+	"tidewater.example/tidewater/internal/archive"
 	"tidewater.example/tidewater/internal/record"
+	"tidewater.example/tidewater/internal/restore"
+	"tidewater.example/tidewater/internal/restore/restoretest"
 	"tidewater.example/tidewater/internal/sequencer"
 	"tidewater.example/tidewater/internal/store"
 	"tidewater.example/tidewater/internal/stream"
@@ -17,19 +19,17 @@ import (
 
 func consent(store.Report) error { return nil }
 
-var anyhow = store.Terms{Consent: consent, Check: consent}
-
 // restoreDamaged backs up /data and restores that, and opens the result. Neither may go on without consent.
 func (r *rig) restoreDamaged() (store.Report, record.State) {
 	r.t.Helper()
-	_, err := store.Backup(r.config.FS, "/data", "/backup")
+	_, err := restoretest.Backup(r.config.FS, "/data", "/backup")
 	wantError(r.t, err, store.ErrDamaged)
-	_, err = store.BackupIf(r.config.FS, "/data", "/backup", anyhow)
+	_, err = restoretest.BackupIf(r.config.FS, "/data", "/backup", consent)
 	r.must(err)
 	r.config.Dir = "/restored"
-	_, err = store.Restore(r.fs, "/backup", r.config.Dir, identity)
+	_, err = restoretest.Restore(r.fs, "/backup", r.config.Dir, identity)
 	wantError(r.t, err, store.ErrDamaged)
-	report, err := store.RestoreOf(r.fs, identity.Cluster, "/backup", r.config.Dir, identity, consent)
+	report, err := restoretest.RestoreIf(r.fs, "/backup", r.config.Dir, identity, consent)
 	r.must(err)
 	state := r.open()
 	if !state.Voter.Whole || state.Last != report.End {
@@ -94,21 +94,23 @@ func TestARestoreEndsBeforeAHoleThatNoCheckpointFollows(t *testing.T) {
 	r.open()
 	r.checkIntact()
 	exported := 0
-	r.must(store.Export(r.fs, "/backup", good.NextIndex()+1, func(stream.Epoch, stream.Block) error {
+	for _, err := range r.archived("/backup").Read(t.Context(), archive.Query{From: good.NextIndex() + 1}) {
+		r.must(err)
 		exported++
-		return nil
-	}))
+	}
 	if exported != 50 {
 		t.Fatalf("the backup has %d of the 50 blocks after the hole", exported)
 	}
 }
 
 func TestNobodyIsAskedToAcceptWhatTheCopysOwnDiskHasSpoiled(t *testing.T) {
-	r := newRig(t, 1)
+	r := newFoundedRig(t)
 	r.fill(5)
+	_, err := restoretest.Backup(r.fs, "/data", "/good")
+	r.must(err)
 	worn := &faultfs.Worn{FS: r.fs}
-	worn.Rot("/backup/"+slices.Max(r.files(".log"))+".tmp", 30)
-	_, err := store.BackupIf(worn, "/data", "/backup", anyhow)
+	worn.Rot("/backup/"+lastRun(r.fs.Snapshot("/good")), 30)
+	_, err = restoretest.BackupIf(worn, "/data", "/backup", consent)
 	wantError(t, err, store.ErrDamaged)
 }
 
@@ -125,7 +127,7 @@ type agreement struct {
 }
 
 func newAgreement(r *rig) *agreement {
-	r.must(r.log.SetCharter(record.Charter{Stage: record.Founded, Epoch: stream.Epoch{Number: 70, FirstIndex: 1}}))
+	r.must(r.log.SetCharter(epoch70))
 	seq, err := sequencer.Replay(sequencer.DefaultLimits, record.State{}, r.log.ReadBlock)
 	r.must(err)
 	a := &agreement{rig: r, seq: seq}
@@ -188,10 +190,10 @@ func TestARestoreBringsBackTheAcknowledgedCommandsThatAreInNoBlock(t *testing.T)
 		}
 		r.fs.PowerCut()
 
-		made, err := store.Backup(r.fs, "/data", "/backup")
+		made, err := restoretest.Backup(r.fs, "/data", "/backup")
 		r.must(err)
 		r.config.Dir = "/restored"
-		_, err = store.Restore(r.fs, "/backup", r.config.Dir, identity)
+		_, err = restoretest.Restore(r.fs, "/backup", r.config.Dir, identity)
 		r.must(err)
 		state, charter := r.open(), r.log.Charter()
 		if made.Last != stored || made.End != state.Last || state.Last.NextIndex() != a.acknowledged+1 {
@@ -201,7 +203,7 @@ func TestARestoreBringsBackTheAcknowledgedCommandsThatAreInNoBlock(t *testing.T)
 			r.t.Fatalf("the charter is %+v, and the disk proves only %+v", charter, stored)
 		}
 		for _, want := range a.cut { // So the proofs of their readers hold.
-			if got, err := r.log.ReadBlock(want.Number); err != nil || !reflect.DeepEqual(got, want) {
+			if got, err := r.log.ReadBlock(want.Number); err != nil || got.Header != want.Header || !bytes.Equal(got.Body, want.Body) {
 				r.t.Fatalf("got %+v, %v; want %+v", got, err, want)
 			}
 		}
@@ -221,12 +223,13 @@ func TestACopyOfABackupThatLacksItsLastAcceptIsRefused(t *testing.T) {
 	r.useOneSegment()
 	a := newAgreement(r)
 	a.decide(a.commands(), false, false)
-	_, err := store.Backup(r.fs, "/data", "/backup")
+	_, err := restoretest.Backup(r.fs, "/data", "/backup")
 	r.must(err)
-	files, name := r.fs.Snapshot("/backup"), slices.Max(r.files(".log"))
+	files := r.fs.Snapshot("/backup")
+	name := lastRun(files)
 	files[name] = files[name][:len(files[name])-1]
 	r.fs.Replace("/backup", files)
-	if _, err := store.Restore(r.fs, "/backup", "/restored", identity); !errors.Is(err, store.ErrDamaged) {
+	if _, err := restoretest.Restore(r.fs, "/backup", "/restored", identity); !errors.Is(err, store.ErrDamaged) {
 		t.Fatalf("the restore says %v", err)
 	}
 }
@@ -236,9 +239,11 @@ func TestABackupThatIsProvenCurrentEndsAtItsLastBlock(t *testing.T) {
 	a := newAgreement(r)
 	a.decide(a.commands(), true, true)
 	a.decide(a.commands(), false, false)
-	made, err := store.BackupIf(r.fs, "/data", "/backup", store.Terms{Current: true, Check: consent})
+	made, err := restore.Backup{
+		FS: r.fs, Dir: "/data", To: restoretest.Objects{FS: r.fs, Dir: "/backup"}, ViewOptions: store.ViewOptions{Current: true},
+	}.Run(t.Context())
 	r.must(err)
-	restored, err := store.Restore(r.fs, "/backup", "/restored", identity)
+	restored, err := restoretest.Restore(r.fs, "/backup", "/restored", identity)
 	if last := r.log.Last(); err != nil || made.End != last || restored.End != last {
 		t.Fatalf("the backup ends at %+v and the restore at %+v, want %+v: %v", made.End, restored.End, last, err)
 	}

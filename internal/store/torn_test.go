@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"tidewater.example/tidewater/internal/restore/restoretest"
 	"tidewater.example/tidewater/internal/store"
 )
 
@@ -24,9 +25,9 @@ func TestDamageUpToTheEndOfTheLastDiskIsNotTakenForATornWrite(t *testing.T) {
 		r.fs.Replace("/data", files)
 		r.fs.Replace("/backup", nil)
 		r.fs.Replace("/restored", nil)
-		_, err := store.Backup(r.fs, "/data", "/backup")
+		_, err := restoretest.Backup(r.fs, "/data", "/backup")
 		wantError(t, err, store.ErrDamaged)
-		_, err = store.Restore(r.fs, "/data", "/restored", identity)
+		_, err = restoretest.Restore(r.fs, "/data", "/restored", identity)
 		wantError(t, err, store.ErrDamaged)
 
 		// Only a good header shows that a second write had begun, and so that the first was synced.

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"tidewater.example/tidewater/internal/record"
+	"tidewater.example/tidewater/internal/restore/restoretest"
 	"tidewater.example/tidewater/internal/store"
 )
 
@@ -64,7 +65,8 @@ func TestFilesThatVanishUnderTheLogAreMended(t *testing.T) {
 				t.Fatalf("found again: %+v", vanished)
 			}
 			before := r.model
-			_, err = store.Backup(r.config.FS, r.config.Dir, t.TempDir())
+			r.must(r.log.SetCharter(epoch70))
+			_, err = restoretest.Backup(r.config.FS, r.config.Dir, t.TempDir())
 			r.must(err)
 			r.must(r.log.Close())
 			if state := r.open(); !before.matches(state) || !state.Sure {

@@ -64,8 +64,7 @@ func (d *disk) restore() {
 	d.try(err)
 	d.try(log.SetCharter(record.Charter{Stage: record.Founded, Epoch: stream.Epoch{Number: stream.FirstEpoch, FirstIndex: 1}}))
 	d.try(log.Close())
-	_, err = store.Restore(d.fs, earlier.Dir, dataDir, d.config.Identity)
-	d.try(err)
+	d.try(d.draftFrom(earlier.Dir))
 }
 
 func (d *disk) syncTime() time.Duration { return d.latency/2 + d.core.w.upTo(d.latency/2+d.stall) }

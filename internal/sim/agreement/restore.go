@@ -4,6 +4,7 @@ package agreement
 // cores of the first that return. Signatures are not simulated.
 
 import (
+	"context"
 	"errors"
 	"math/rand/v2"
 	"slices"
@@ -11,6 +12,7 @@ import (
 
 	"tidewater.example/tidewater/internal/facts"
 	"tidewater.example/tidewater/internal/record"
+	"tidewater.example/tidewater/internal/restore"
 	"tidewater.example/tidewater/internal/sequencer"
 	"tidewater.example/tidewater/internal/store"
 	"tidewater.example/tidewater/internal/stream"
@@ -71,11 +73,24 @@ func (d *disk) restoreFrom(backup faultfs.Snapshot) {
 	d.fs.SetHook(nil)
 	d.fs.Replace(backupDir, backup)
 	d.fs.Replace(dataDir, nil)
-	id, withoutLostSnapshots := d.config.Identity, func(store.Report) error { return nil }
-	terms := store.Terms{Consent: withoutLostSnapshots, Limits: d.core.w.shape.limits}
-	if _, err := store.RestoreIf(d.fs, id.Cluster, backupDir, dataDir, id, terms); err != nil {
+	if err := d.draftFrom(backupDir); err != nil {
 		d.core.w.fail(NoFailure, "core %d cannot be restored: %v", d.core.id, err)
 	}
+}
+
+func (d *disk) draftFrom(dir string) error {
+	limits, id := d.core.w.shape.limits, d.config.Identity
+	source, err := restore.OpenFolder(d.fs, dir, store.ViewOptions{Limits: limits})
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	withoutLostSnapshots := func(store.Report) error { return nil }
+	_, err = restore.Restore{
+		From: []*restore.Source{source}, Cluster: id.Cluster,
+		FS: d.fs, Dir: dataDir, ID: id, Consent: withoutLostSnapshots, Limits: limits,
+	}.Run(context.Background())
+	return err
 }
 
 // restore stops all machines, and starts others from the backup, under faults.

@@ -1,0 +1,129 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"tidewater.example/tidewater/internal/admin"
+	"tidewater.example/tidewater/internal/archive"
+	"tidewater.example/tidewater/internal/archive/s3"
+	"tidewater.example/tidewater/internal/identity"
+	"tidewater.example/tidewater/internal/restore"
+	"tidewater.example/tidewater/internal/revocation"
+	"tidewater.example/tidewater/internal/store"
+	"tidewater.example/tidewater/internal/vfs"
+)
+
+type restoreCommand struct {
+	ownedDataFlags
+	From       []string   `help:"An archive, a backup, or a stopped core's data folder. Repeat it to join them. Give every core the same." required:"" sep:"none" placeholder:"ARCHIVE"`
+	UntilIndex *uint64    `help:"End the log with this command." placeholder:"N" xor:"until"`
+	Until      *time.Time `help:"End the log before this time, as 2027-01-08T09:30:00Z." placeholder:"TIME" xor:"until"`
+	OfEpoch    uint64     `help:"Take the history of this epoch in an archive, which a restore or a blackout has undone. Default: the newest." placeholder:"N"`
+	OfCluster  string     `help:"The id of another cluster, whose log it is. The cores are then those that \"tidewater init\" named for this one." placeholder:"ID"`
+	lossFlag
+	Authority string `help:"The folder of the cluster's authority, if this machine has it, in place of \"tidewater found\". Default: the one that --credentials lies in, if any." type:"path" placeholder:"DIR" env:"TIDEWATER_AUTHORITY"`
+	// Epoch is accepted and ignored, so that scripts written for the first release still run.
+	Epoch uint64 `hidden:""`
+}
+
+// Help is the long text of the command.
+func (restoreCommand) Help() string {
+	return "This is for a cluster that has lost a majority of its disks, or must go back to before a mistake. " +
+		"All that was committed after the restored log's end is lost. " +
+		"Stop every core, move its data folder away, and restore each in the same way. " +
+		"Then start them, and run \"tidewater found\" on the admin machine."
+}
+
+func (c *restoreCommand) Run(ctx context.Context) error {
+	if c.UntilIndex != nil && *c.UntilIndex == 0 {
+		return errors.New("--until-index 0: indexes start at 1")
+	}
+	credentials, id, err := c.owner()
+	if err != nil {
+		return err
+	}
+	authority := cmp.Or(c.Authority, admin.FolderOf(c.Credentials))
+	err = draftSigned(authority, id.Cluster, c.DataDir, func() error {
+		return interruptible(ctx, func() (store.Report, error) { return c.draft(ctx, credentials, id) })
+	})
+	if errors.Is(err, store.ErrIdentity) {
+		return fmt.Errorf("%w; to take over another cluster's history, give its id with --of-cluster", err)
+	}
+	if err == nil && authority == "" {
+		fmt.Println(foundNext)
+	}
+	return err
+}
+
+func (c *restoreCommand) draft(ctx context.Context, own *identity.Credentials, id store.Identity) (store.Report, error) {
+	job := restore.Restore{
+		Cluster: cmp.Or(c.OfCluster, id.Cluster), FS: vfs.OS{}, Dir: c.DataDir, ID: id,
+		Consent: c.consent(ctx), Progress: showProgress("restored"), Replayed: showProgress("replayed"),
+	}
+	job.Until.Index = orZero(c.UntilIndex)
+	if c.Until != nil {
+		job.Until.Time = max(archive.NewQuery(0, time.Time{}, *c.Until).Until, 1)
+	}
+	var revocations []byte
+	for _, location := range c.From {
+		source, revoked, err := c.open(ctx, location, own)
+		if err != nil {
+			return store.Report{}, err
+		}
+		defer source.Close()
+		job.From, revocations = append(job.From, source), append(revocations, revoked...)
+	}
+	report, err := job.Run(ctx)
+	if err == nil && job.Cluster == id.Cluster { // Another cluster's revocations mean nothing here.
+		err = revocation.Add(revocations, c.DataDir)
+	}
+	return report, err
+}
+
+// open returns a source, and its revocations.
+func (c *restoreCommand) open(
+	ctx context.Context, location string, own *identity.Credentials,
+) (*restore.Source, []byte, error) {
+	objects, err := s3.OrFolder(location)
+	if err != nil {
+		return nil, nil, err
+	}
+	if folder, local := objects.(archive.Folder); !local || folder.IsArchive() {
+		return c.openArchive(ctx, objects, own)
+	}
+	revoked, err := revocation.Read(location)
+	if err != nil {
+		return nil, nil, err
+	}
+	source, err := restore.OpenFolder(vfs.OS{}, location, store.ViewOptions{})
+	return source, revoked, err
+}
+
+func (c *restoreCommand) openArchive(
+	ctx context.Context, objects archive.Store, own *identity.Credentials,
+) (*restore.Source, []byte, error) {
+	a, err := archive.Open(ctx, objects)
+	if err != nil {
+		return nil, nil, err
+	}
+	history, err := a.History(ctx, c.OfEpoch)
+	if err == nil && len(history.Authority) > 0 && history.Cluster == own.Cluster() {
+		err = history.Trust(own)
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	revoked, err := a.Revocations(ctx)
+	if _, damaged := errors.AsType[*archive.DamageError](err); damaged {
+		fmt.Fprintf(os.Stderr, "tidewater: %v; the authority's signature will bring the revocations\n", err)
+	} else if err != nil {
+		return nil, nil, err
+	}
+	source, err := restore.OpenArchive(ctx, objects, history)
+	return source, revoked, err
+}
