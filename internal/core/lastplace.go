@@ -19,6 +19,11 @@ func (c *Core) lastPlacesAt() (vfs.FS, string) {
 	return cmp.Or[vfs.FS](c.config.FS, vfs.OS{}), filepath.Join(c.config.DataDir, lastPlacesFile)
 }
 
+// goesByPlace reports whether only its place in the configuration has given the core an address.
+func (c *Core) goesByPlace(own string) bool {
+	return c.configuredAsFounder() && !c.seats.Load().listed && own == c.config.Cores[c.self]
+}
+
 // lastPlaces returns nothing if the file is missing or cut short.
 func (c *Core) lastPlaces() []string {
 	text, _ := vfs.ReadFile(c.lastPlacesAt())

@@ -44,8 +44,8 @@ func (c *Core) placeNode(ctx context.Context, whole bool) error {
 	if unplaced {
 		own = "" // A spare knows its own address, but not those of the others.
 	}
-	portsDiffer := node.Listen == "" && slices.ContainsFunc(c.config.Cores, func(other string) bool { return c.listenAt(other) != c.listenAt(c.config.Cores[0]) })
-	byPlace := c.configuredAsFounder() && !s.listed && own == c.config.Cores[c.self]
+	portsDiffer := c.portsDiffer()
+	byPlace := c.goesByPlace(own)
 	founded := c.log.Charter().Stage == record.Founded
 	if byPlace && portsDiffer && founded {
 		own = c.founderAddress()
@@ -70,11 +70,22 @@ func (c *Core) placeNode(ctx context.Context, whole bool) error {
 	if byPlace {
 		_ = c.keepPlaces(own) // Only a running core can free a full disk.
 	}
+	c.settleAt(own)
+	return nil
+}
+
+// portsDiffer reports whether the core's port depends on which address is its own.
+func (c *Core) portsDiffer() bool {
+	differs := func(other string) bool { return c.listenAt(other) != c.listenAt(c.config.Cores[0]) }
+	return c.config.Node.Listen == "" && slices.ContainsFunc(c.config.Cores, differs)
+}
+
+func (c *Core) settleAt(own string) {
+	node := &c.config.Node
 	node.Listen, node.Seeds = cmp.Or(node.Listen, c.listenAt(cmp.Or(own, node.Advertise, defaultAddress))), c.config.Cores
 	if c.config.AllInterfaces {
 		node.Advertise = cmp.Or(node.Advertise, own)
 	}
-	return nil
 }
 
 func (c *Core) listenAt(address string) string {

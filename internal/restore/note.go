@@ -79,11 +79,11 @@ func (n note) spans() (spans []store.Span) {
 	return spans
 }
 
-// notedDamage is the text of an error that matched store.ErrDamaged.
-type notedDamage string
+// notedError is the text of an error that matched store.ErrDamaged.
+type notedError string
 
-func (d notedDamage) Error() string      { return string(d) }
-func (notedDamage) Is(target error) bool { return target == store.ErrDamaged }
+func (d notedError) Error() string      { return string(d) }
+func (notedError) Is(target error) bool { return target == store.ErrDamaged }
 
 func textOf(err error) string {
 	if err == nil {
@@ -96,7 +96,7 @@ func damageOf(text string) error {
 	if text == "" {
 		return nil
 	}
-	return notedDamage(text)
+	return notedError(text)
 }
 
 func seal(line []byte) []byte { return fmt.Appendf(nil, "%s\n%x\n", line, sha256.Sum256(line)) }
