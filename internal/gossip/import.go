@@ -69,19 +69,29 @@ func (m *Machine) turnSpan(l *lane, present candidate) time.Duration {
 // A parent in its own zone must be the limit in fact, and not only by its word.
 func (m *Machine) mayImport(l *lane, present, offer candidate) bool {
 	behind, slow := m.isBehind(l.cursor), m.slowness(l) > 0
+	q := offer.quote
 	switch {
+	case m.outgrown(l):
+		return q.hasRoom()
 	case behind && m.hostDelay() > shortHost: // it has no time for more
 		return false
 	case m.meetsQueue(l) && sameLink(present.peer, offer.peer): // the move would add a copy to a full link
 		return false
 	case l.route.Imported:
-		return slow || !m.atOwnLimit(l)
+		return slow || (!m.atOwnLimit(l) && q.Load <= q.Most)
 	case m.isLate(l) && m.gains(l), behind && !m.hasShown(l):
 		return false
 	}
-	q := offer.quote
 	room := q.hasRoom() || (present.grade == strained && q.Load <= q.Most*9/10)
 	return room && (slow || present.ailing(m.slack(present.peer)))
+}
+
+// outgrown reports a parent in the zone that is too weak to relay, and holds back history or sheds a relay.
+func (m *Machine) outgrown(l *lane) bool {
+	parent := &l.parent.peer.Status
+	heldBack := m.isBehind(l.cursor) && m.holdsBack(l) && m.hasShown(l)
+	unwanted := parent.sheds(l.number) && m.tuning.Share >= relayShare
+	return !l.route.Imported && parent.Share < 100 && (heldBack || unwanted)
 }
 
 // givesWay reports whether a lane that imports may turn to a route in its zone. Two that import must not

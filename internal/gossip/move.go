@@ -127,6 +127,9 @@ func (m *Machine) penalize(p *Peer, by time.Duration) {
 // behind that link. A lost packet holds a piece up for a round trip or two, which is no queue.
 func (m *Machine) noteLinkQueue(l *lane) {
 	far := l.parent.peer
+	if !far.Far || far.Status.overloaded() {
+		return
+	}
 	queue := far.queue - 2*far.Distance - m.busyFor(far)
 	if m.holdsBack(l) && m.slowness(l) > 0 && !m.isBehind(l.cursor) { // a laggard's backlog is no queue
 		queue = max(queue, min(l.debt.delay, maxLag))
