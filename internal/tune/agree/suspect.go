@@ -24,10 +24,12 @@ const (
 	mostForPauses = stream.Promise * 3 / 100
 	// The leader beats so many times as often as the others, so that its silence shows soon.
 	leaderBeats = 2
-	// Its heir waits for heirGaps times the longest gap that the cores' recent stalls
-	// could make. It waits for heirTrips of the leader's round trip to a majority at
-	// least, which is the most that a needless takeover can lose.
+	// Its heir waits for at least heirGaps of the link's usual gaps, and heirTrips of the leader's
+	// round trip to a majority. That covers the stalls which are too rare to have been seen.
 	heirGaps, heirTrips = 2, 0.75
+	// leastTakeover is what a takeover is charged however near the cores are. It has several
+	// steps, on hosts that may stall too.
+	leastTakeover = stream.Promise / 100
 	// Others are asked to pass a core's statuses on after so many beats at least.
 	deafBeats = 2.5
 	// gapSpan is the share of the promise over which the longest gap makes one
@@ -95,7 +97,7 @@ func (l *link) usualGap() time.Duration { return l.gaps.Quantile(0.75) }
 // Patience returns the silence after which a core counts as gone.
 func (t *Tuner) Patience(c record.Core) time.Duration {
 	l := &t.links[c]
-	return max(t.linkPatience(l), min(patienceGaps*(l.beat+l.stalls.longest().first), mostForPauses+2*t.beat))
+	return max(t.linkPatience(l), min(patienceGaps*(l.beat+l.stalls.longest(1)), mostForPauses+2*t.beat))
 }
 
 // heirPatience returns the silence of a leader after which its heir complains. As a rule that is
@@ -104,7 +106,10 @@ func (t *Tuner) Patience(c record.Core) time.Duration {
 func (t *Tuner) heirPatience(leader record.Core) time.Duration {
 	l := &t.links[leader]
 	beat, trip := l.beat/leaderBeats, min(l.majorityTrip, beatsPerTrip*maxBeat)
-	return max(heirGaps*max(beat+t.stallToExpect(leader), l.usualGap()), time.Duration(heirTrips*float64(trip)))
+	least := max(heirGaps*max(beat, l.usualGap()), time.Duration(heirTrips*float64(trip)))
+	takeover := max(trip+2*t.sync.Quantile(0.9), leastTakeover)
+	best := func(s *stalls) time.Duration { return s.bestPatience(least, beat, takeover) }
+	return max(best(&l.stalls), t.common(best))
 }
 
 // paceOf returns the time between the statuses of a core that has nothing new to say.
