@@ -43,6 +43,7 @@ type link struct {
 	connections [payloadConnections + 1]connection
 	dealt       int
 	packetLoss  float64
+	jitter      time.Duration
 }
 
 // lay puts the cores into up to three regions.
@@ -92,6 +93,7 @@ func (n *network) carry(from, to *core, m paxos.Message) {
 		n.crossedBytes += len(payload)
 	}
 	if n.buffer > 0 {
+		w.result.Messages++
 		n.transmit(l, m, func() { to.receive(from, m) })
 		return
 	}

@@ -98,6 +98,9 @@ func (n *network) sendSegment(c *connection, s *segment) {
 		w.After(again, func() { n.pace(c, s) })
 		return
 	}
+	if l.jitter > 0 {
+		wait += w.upTo(l.jitter)
+	}
 	w.After(wait+l.delay, func() {
 		for s.arrived = true; len(c.undelivered) > 0 && c.undelivered[0].arrived; c.undelivered = c.undelivered[1:] {
 			if then := c.undelivered[0].then; then != nil {
