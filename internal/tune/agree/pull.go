@@ -27,13 +27,17 @@ func (t *Tuner) Pull(v *paxos.View, lack paxos.Lack) (record.Core, time.Duration
 			return cost(c)
 		}
 	})
-	_, queue := t.queueFrom(v, from)
+	standing, queue := t.queueFrom(v, from)
 	wait := t.lastDetail.trailWait + trips[from]/2 + 2*queue
 	switch {
 	case lack.Stray || v.Now-lack.Age <= t.catchUp.lateAt+trips[from]+2*t.beat:
 		wait = 0 // its maker is no more, or it was made while nothing was pushed here
 	case lack.Pusher.Has(from) && !t.refill.owed:
 		wait += standsFor // what its maker has not delivered is as a rule in its queue
+	case t.site.Has(from) && lack.Pusher&t.site == 0 && !t.lastDetail.sharing && !t.refill.owed:
+		// Two copies left together, and the other has come. A lost packet takes a long round trip
+		// to make up for, and a third copy costs only a short link.
+		wait = 2 * standing
 	}
 	if !t.site.Has(from) && t.lastDetail.sharing {
 		// Over a link with a price, the cores of a site ask one after the other.
