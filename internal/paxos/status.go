@@ -144,7 +144,9 @@ func (n *Node) raiseBallot(b record.Ballot) {
 func (n *Node) sendStatus() {
 	g, beat := &n.gossip, max(n.plan.Beat, minPlanEvery)
 	seldomEvery := min(n.plan.SeldomEvery, beat)
-	if !g.due && !n.due(g.sentAt, beat) && (g.skipped == 0 || !n.due(g.seldomAt, seldomEvery)) {
+	// A status goes to all, so none is made just for a core that is gone.
+	owed := g.skipped &^ n.me.Opinion.Gone
+	if !g.due && !n.due(g.sentAt, beat) && (owed == 0 || !n.due(g.seldomAt, seldomEvery)) {
 		return
 	}
 	n.me.Seq, n.me.LastBlock, n.me.InBranch = n.me.Seq+1, n.seq.Last().Number, n.seq.Last().Branch
