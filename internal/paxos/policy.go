@@ -191,6 +191,8 @@ type Opinion struct {
 	Price [record.MaxCores]time.Duration
 	// Delay has the queue that the latest batches from each core met, or 0 if none came.
 	Delay [record.MaxCores]time.Duration
+	// Rest is how much longer than usual this core may take to send its next status.
+	Rest time.Duration
 }
 
 // Reason is why a ballot should end, as a clause. The empty one is none.

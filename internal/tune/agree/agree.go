@@ -36,6 +36,7 @@ type Tuner struct {
 
 	// beat is the last plan's.
 	beat      time.Duration
+	rest      rest
 	takeovers takeovers
 	placement placement
 	// loneSince is from when one core, and no other, has been absent.
@@ -82,19 +83,21 @@ func (t *Tuner) Observe(v *paxos.View, s paxos.Sample) {
 	case paxos.StatusTransit:
 		t.inlets[s.Peer].overEmpty(v, s)
 	case paxos.Gap:
-		t.links[s.Peer].addGap(v.Now, s.Time)
+		t.links[s.Peer].addGap(v.Now, max(s.Time-restOf(&v.Peers[s.Peer]), 0))
 	case paxos.Pause:
 		// What a core does while it starts or catches up says nothing of how it leads.
 		if l, p := &t.links[s.Peer], &v.Peers[s.Peer]; p.Sure && !p.Opinion.Late && !l.justBack(v.Now) {
-			l.stalls.add(v.Now, l.stall(s.Time)-paceOf(&p.Status, l.beat))
+			l.stalls.add(v.Now, l.stall(s.Time-restOf(p))-paceOf(&p.Status, l.beat))
 		}
 	case paxos.RoundTrip:
 		t.links[s.Peer].addRoundTrip(v.Now, s.Time)
 	case paxos.Commit:
+		t.rest.busyAt = v.Now
 		t.commit.Add(s.Time)
 		t.throttle.committed(v.Now, s.Time, s.Bytes)
 		t.applied.Add(v.Now, float64(s.Bytes))
 	case paxos.Trail:
+		t.rest.busyAt = v.Now
 		t.trail.Add(s.Time)
 		t.foreign.Add(v.Now, float64(s.Bytes))
 	case paxos.Sync:
@@ -136,7 +139,7 @@ func (t *Tuner) PlanWith(v *paxos.View, override Override) paxos.Plan {
 		leader: leader, majorityTrip: majorityTrip, patience: override(t.Patience(leader)), sharing: ways.sharing.Has(v.Self),
 		queue: queue, trailWait: t.trailWait(), bytesPerSecond: t.applied.PerSecond(v.Now),
 	}
-	t.lastDetail.heirPatience = override(t.heirPatience(leader))
+	t.lastDetail.heirPatience = override(t.heirPatience(leader)) + excused(&v.Peers[leader])
 	plan.Expires = v.Peers[leader].HeardAt + t.lastDetail.heirPatience
 	plan.Opinion.Heir = chooseHeir(v, ways)
 	complaint := t.complaint(v, plan.Opinion, t.lastDetail)
@@ -158,6 +161,7 @@ func (t *Tuner) PlanWith(v *paxos.View, override Override) paxos.Plan {
 	if !v.Quorum(ways.voters) || !v.Deciding() && foremost(v, ways.voters).Len() < v.Majority() {
 		plan.OpenBytes, plan.FlightBytes = 0, 0
 	}
+	t.rest.plan(v, &plan, t.beat)
 	t.lastPlan = plan
 	return plan
 }

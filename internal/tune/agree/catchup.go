@@ -92,7 +92,10 @@ func firstWindow(v *paxos.View, parent record.Core) flow.Window {
 // So does the rest of a lag that lies with the parent, whose disk is slow or which learns decisions late.
 func (u *catchUp) judge(v *paxos.View, trip, queue time.Duration, refilling bool) {
 	limit := standsFor + 2*trip + min(queue, 2*standsFor)
-	heard := v.All.Where(func(c record.Core) bool { return v.Peers[c].Sure && (c == v.Self || v.Now-v.Peers[c].HeardAt < limit) })
+	heard := v.All.Where(func(c record.Core) bool {
+		p := &v.Peers[c]
+		return p.Sure && (c == v.Self || v.Now-p.HeardAt < limit+excused(p))
+	})
 	if v.Lag <= standsFor/2 || u.late {
 		u.excused = 0
 	}

@@ -148,11 +148,12 @@ func (t *Tuner) judgeLinks(v *paxos.View, override Override, o *paxos.Opinion) {
 		if p.Run == 0 {
 			l.backAt = v.Now
 		}
-		if l.gone.judge(v.Now, p.HeardAt, limit) || p.Run == 0 {
+		if l.gone.judge(v.Now, p.HeardAt, limit+excused(p)) || p.Run == 0 {
 			o.Gone |= paxos.Only(c)
 		}
 		// Asking for help is no suspicion, so no forced patience applies to it.
-		if l.deaf.judge(v.Now, p.DirectAt, max(time.Duration(deafBeats*float64(l.beat)), t.linkPatience(l)/2)) || p.Run == 0 {
+		deafAfter := max(time.Duration(deafBeats*float64(l.beat)), t.linkPatience(l)/2)
+		if l.deaf.judge(v.Now, p.DirectAt, deafAfter+excused(p)) || p.Run == 0 {
 			o.Deaf |= paxos.Only(c)
 		}
 		o.RoundTrip[c] = l.roundTrips.Quantile(0.5)

@@ -1,0 +1,59 @@
+package agree
+
+// An idle cluster beats slowly, since nothing waits for it to notice a failure.
+//
+// Signal: the time since a batch was last made or taken in here, or since anything was amiss.
+// Action: a core adds a share of that to its beat, once it has told the others. They add it to their patience.
+// Bound: mostRest. Only a command that comes within a few of those after a failure waits any longer.
+// Nothing feeds back.
+
+import (
+	"time"
+
+	"tidewater.example/tidewater/internal/paxos"
+	"tidewater.example/tidewater/internal/record"
+	"tidewater.example/tidewater/internal/stream"
+)
+
+const (
+	// The rest is 1/restShare of the idle time beyond restAfter. With it a beat is at most mostRest.
+	restAfter, restShare, mostRest = stream.Promise / 8, 8, stream.Promise / 25
+	// A core that rests sleeps long, and so misses a stall of its own of up to two of the leader's
+	// rests. A silence must outlast that as well.
+	restsExcused = 3
+)
+
+type rest struct {
+	busyAt time.Duration
+	// told is the rest in this core's status with the number toldIn.
+	told   time.Duration
+	toldIn uint64
+}
+
+// plan lengthens the beat of a plan that has all its opinions.
+func (r *rest) plan(v *paxos.View, plan *paxos.Plan, beat time.Duration) {
+	me := v.Me()
+	if me.Seq != r.toldIn {
+		r.told, r.toldIn = me.Opinion.Rest, me.Seq
+	}
+	if !allIsWell(v, &plan.Opinion) {
+		r.busyAt = v.Now
+	}
+	earned := min((v.Now-r.busyAt-restAfter)/restShare, mostRest-beat)
+	plan.Opinion.Rest = paceOf(me, max(earned, 0))
+	plan.Beat += min(plan.Opinion.Rest, r.told)
+}
+
+func allIsWell(v *paxos.View, mine *paxos.Opinion) bool {
+	troubled := (v.All &^ mine.Gone).Where(func(c record.Core) bool {
+		o := opinionOf(v, mine, c)
+		return !v.Peers[c].Sure || !o.Fit || o.Late || o.Complains
+	})
+	return troubled == 0 && v.Deciding() && v.Me().Have[v.Self] <= v.Me().Closed
+}
+
+// restOf returns by how much a core's next status may come later than its pace.
+func restOf(p *paxos.Peer) time.Duration { return min(p.Opinion.Rest, mostRest) }
+
+// excused returns what a core's rest adds to every patience with it.
+func excused(p *paxos.Peer) time.Duration { return restsExcused * restOf(p) }
