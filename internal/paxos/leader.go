@@ -86,12 +86,14 @@ func (n *Node) campaign() {
 // round of statuses and syncs, and are decided together. So a block that ends in
 // this round ends with its last slot, and leaves no rest to wait for the next.
 func (n *Node) propose() {
-	if !n.me.Leading || !n.due(n.lead.proposedAt, n.plan.ProposeEvery) {
+	if !n.me.Leading || !n.due(n.lead.proposedAt, untilTick(n.lead.proposedAt, n.plan.ProposeEvery, 0)) {
 		return
 	}
 	if n.inTouch() {
 		n.lead.probe = 0
 	}
+	// A round that ended a block a little late must not cost the next block a whole round.
+	sealAfter := n.plan.SealEvery - n.plan.ProposeEvery/2
 	for ending := false; n.hasFlightRoom(); {
 		n.endOldBlock()
 		value, bytes, more := n.gather()
@@ -103,7 +105,7 @@ func (n *Node) propose() {
 			return
 		}
 		size := n.lead.openBytes + bytes
-		ending = ending || size >= n.plan.SealBytes || n.due(n.lead.sealedAt, n.plan.SealEvery)
+		ending = ending || size >= n.plan.SealBytes || n.due(n.lead.sealedAt, sealAfter)
 		// A large round makes several blocks, each within the size of two slots.
 		value.Seal = ending && (!more || size > sequencer.MaxSlotBytes) && n.maySeal(value)
 		if len(value.Batches) == 0 && !value.Seal {

@@ -193,6 +193,11 @@ type Opinion struct {
 	Delay [record.MaxCores]time.Duration
 	// Rest is how much longer than usual this core may take to send its next status.
 	Rest time.Duration
+	// RoundEvery is the time between its rounds of proposals, should it lead.
+	RoundEvery time.Duration
+	// Lateness has, on a leader, how much longer than its quickest status each core's batches
+	// take, or 0 if none came.
+	Lateness [record.MaxCores]time.Duration
 }
 
 // Reason is why a ballot should end, as a clause. The empty one is none.
@@ -215,10 +220,10 @@ type Plan struct {
 	Seldom      Set
 	SeldomEvery time.Duration
 
-	// A core closes a batch at most once in BatchEvery, unless it is full, and
-	// keeps no more than OpenBytes of its batches unapplied.
-	BatchEvery time.Duration
-	OpenBytes  int
+	// A core closes a batch once in BatchEvery, counted from BatchPhase, unless it is
+	// full. It keeps no more than OpenBytes of its batches unapplied.
+	BatchEvery, BatchPhase time.Duration
+	OpenBytes              int
 	// Tree is the way of its batches.
 	Tree Tree
 	// WantBytes is how much of the batches that it lacks it asks for at a time, or 0 for the most.
@@ -228,12 +233,12 @@ type Plan struct {
 	// HistoryRate is the bytes a second for cores and receivers that are behind, or 0 for no limit.
 	HistoryRate float64
 
-	// The leader proposes at most once in ProposeEvery, and keeps
-	// no more than FlightBytes undecided.
+	// The leader proposes once in ProposeEvery, counted from 0 on the clock of its statuses,
+	// and keeps no more than FlightBytes undecided.
 	ProposeEvery time.Duration
 	FlightBytes  int
 	// It ends a block with the round of proposals in which that comes to hold
-	// SealBytes, or which is SealEvery after the last block.
+	// SealBytes, or which is about SealEvery after the last block.
 	SealEvery time.Duration
 	SealBytes int
 	// Grain is how finely its blocks are cut.

@@ -45,7 +45,9 @@ func (n *Node) Room(now time.Duration, waiting int) (bytes int, retryAt time.Dur
 	if !n.me.Sure || !n.Seated() || n.me.Opinion.Late || n.Transferring() || n.own.bytes >= min(max(n.plan.OpenBytes, 1), maxOpenBytes) {
 		return 0, now + maxPlanEvery
 	}
-	if left := n.plan.BatchEvery - (now - n.own.lastAt); left > 0 && waiting < full {
+	phase := n.plan.BatchPhase + (n.now - n.view.Now)
+	left := untilTick(n.own.lastAt, n.plan.BatchEvery, phase) - (now - n.own.lastAt)
+	if left > 0 && waiting < full {
 		return 0, now + min(left, maxPlanEvery)
 	}
 	return min(full, max(n.plan.OpenBytes/leastOpenBatches, 1)), now

@@ -250,7 +250,8 @@ func (o Opinion) append(b []byte) []byte {
 	b = appendUints(b, uint64(o.Deaf), uint64(o.Gone), uint64(o.Heir))
 	b = codec.AppendBool(codec.AppendBool(codec.AppendBool(b, o.Complains), o.Fit), o.Late)
 	b = appendTimes(appendTimes(codec.AppendUint(b, o.Parent), o.RoundTrip[:]...), o.Price[:]...)
-	return appendTimes(appendTimes(b, o.Delay[:]...), o.Rest)
+	b = appendTimes(appendTimes(b, o.Delay[:]...), o.Rest, o.RoundEvery)
+	return appendTimes(b, o.Lateness[:]...)
 }
 
 func readOpinion(r *codec.Reader) Opinion {
@@ -258,7 +259,8 @@ func readOpinion(r *codec.Reader) Opinion {
 		Deaf: readSet(r), Gone: readSet(r), Heir: record.ReadCore(r),
 		Complains: r.Bool(), Fit: r.Bool(), Late: r.Bool(),
 		Parent: readSet(r), RoundTrip: readPerCore(r, readTime), Price: readPerCore(r, readTime),
-		Delay: readPerCore(r, readTime), Rest: readTime(r),
+		Delay: readPerCore(r, readTime), Rest: readTime(r), RoundEvery: readTime(r),
+		Lateness: readPerCore(r, readTime),
 	}
 }
 

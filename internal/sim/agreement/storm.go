@@ -25,15 +25,18 @@ type Storm struct {
 	PauseAt, DeathAt time.Duration
 	// Each core stalls five times a second, for LeastStall or longer, by a Pareto tail of exponent 2.5.
 	LeastStall time.Duration
+	// The clients send nothing from the middle of the warm-up until IdleUntil, unless that is 0.
+	IdleUntil time.Duration
 }
 
-// Waits is what a storm measured, from each command's sending to its decision at each core that never paused.
+// Waits is what a storm measured, from each command's sending to its decision at each core
+// that never paused.
 type Waits struct {
 	Quantiles
 	Mean time.Duration
 	// LongestGap is the longest time in which no core decided anything.
 	LongestGap time.Duration
-	// Messages is for a second.
+	// Messages are those of the first second.
 	Messages, Takeovers int
 }
 
@@ -57,6 +60,10 @@ func RunStorm(storm Storm) (waits Waits, err error) {
 			if storm.LeastStall > 0 {
 				c.process.keepStalling(storm.LeastStall, rand.New(rand.NewPCG(storm.Seed, 1+uint64(c.id))))
 			}
+		}
+		if storm.IdleUntil > 0 {
+			w.At(stormWarmUp/2, func() { w.loaded = false })
+			w.At(stormWarmUp+storm.IdleUntil, func() { w.loaded = true })
 		}
 		w.RunUntil(stormWarmUp)
 		waits = w.measureStorm(storm)
@@ -123,6 +130,8 @@ func (w *world) measureStorm(storm Storm) Waits {
 	pauseLeader(storm.PauseAt, 800*time.Millisecond)
 	pauseLeader(storm.DeathAt, storm.Length)
 	before, first := w.result, w.check.highestIndex
+	var messages int
+	w.After(time.Second, func() { messages = w.result.Messages - before.Messages })
 	var byCore [record.MaxCores][]time.Duration
 	for w.Now() < stormWarmUp+storm.Length {
 		w.RunUntil(w.Now() + step)
@@ -141,7 +150,6 @@ func (w *world) measureStorm(storm Storm) Waits {
 	}
 	return Waits{
 		Quantiles: quantilesOf(all), Mean: sum / time.Duration(len(all)), LongestGap: w.check.longestGap(stormWarmUp),
-		Messages:  int(float64(w.result.Messages-before.Messages) / storm.Length.Seconds()),
-		Takeovers: w.result.Ballots - before.Ballots,
+		Messages: messages, Takeovers: w.result.Ballots - before.Ballots,
 	}
 }

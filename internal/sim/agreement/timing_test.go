@@ -22,10 +22,10 @@ func timingsOf(t *testing.T, timed agreement.Timed) agreement.Timings {
 func TestBlocksWaitLongOnlyForShortHosts(t *testing.T) {
 	t.Parallel()
 	const thin, wide = 1 << 20, 100 << 20
-	for _, uplink := range []int{thin, wide} {
+	for uplink, every := range map[int]time.Duration{thin: 20 * time.Millisecond, wide: 10 * time.Millisecond} {
 		usual := timingsOf(t, agreement.Timed{Fleet: paxos.Fleet{Uplink: uplink}})
-		if usual.Blocks > 50 || usual.Block.P99 > usual.Commit.P99+20*time.Millisecond {
-			t.Errorf("a thin stream on lines of %d bytes a second makes over 50 blocks a second, or waits over 20 ms for one", uplink)
+		if usual.Blocks > int(time.Second/every) || usual.Block.P99 > usual.Commit.P99+every-5*time.Millisecond {
+			t.Errorf("a thin stream on lines of %d bytes a second does not get a block in %v", uplink, every)
 		}
 	}
 	if short := timingsOf(t, agreement.Timed{Fleet: paxos.Fleet{Uplink: thin, HostDelay: 6 * time.Millisecond}}); short.Blocks > 21 {

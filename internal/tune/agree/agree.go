@@ -123,6 +123,9 @@ func (t *Tuner) PlanWith(v *paxos.View, override Override) paxos.Plan {
 			t.inlets[c].raise(v.Now, untriedPrice, 1)
 		}
 		plan.Opinion.Price[c], plan.Opinion.Delay[c] = t.inlets[c].price(v.Now), t.inlets[c].delay.read(v.Now)
+		if v.Me().Leading {
+			plan.Opinion.Lateness[c] = t.inlets[c].lateness(v.Now)
+		}
 	}
 	ways := newWays(v, plan.Opinion)
 	majorityTrip := min(ways.majorityTrip(v.Self), stream.Promise)

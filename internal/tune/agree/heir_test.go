@@ -1,6 +1,7 @@
 package agree_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -26,20 +27,30 @@ func (s *scene) stall(pause time.Duration, cores ...record.Core) time.Duration {
 	return s.plan.Expires - s.view.Peers[3].HeardAt
 }
 
-func TestPatienceFollowsStallsThatRecur(t *testing.T) {
+func often(c record.Core) []record.Core { return slices.Repeat([]record.Core{c}, 10) }
+
+// A takeover takes 30 ms here, and the least patience is 22.5.
+func TestStallsAreSatOutWhereThatIsQuicker(t *testing.T) {
 	for name, c := range map[string]struct {
-		pause, want time.Duration
-		cores       []record.Core
+		pause  time.Duration
+		cores  []record.Core
+		satOut bool
 	}{
-		"of the leader":                {20 * ms, 40 * ms, []record.Core{3, 3}},
-		"long ones too":                {150 * ms, 300 * ms, []record.Core{3, 3}},
-		"of two followers":             {105 * ms, 200 * ms, []record.Core{0, 5}},
-		"but not a single one":         {150 * ms, 10 * ms, []record.Core{3}},
-		"nor those of one follower":    {150 * ms, 10 * ms, []record.Core{0, 0, 0}},
-		"nor those that were failures": {800 * ms, 10 * ms, []record.Core{3, 3, 0, 5}},
+		"frequent ones of the leader":     {45 * ms, often(3), true},
+		"or of two followers":             {45 * ms, slices.Concat(often(0), often(5)), true},
+		"a single one that is short":      {26 * ms, []record.Core{3}, true},
+		"but not a single one that isn't": {45 * ms, []record.Core{3}, false},
+		"nor those of one follower":       {45 * ms, often(0), false},
+		"nor any that outlast a takeover": {70 * ms, often(3), false},
+		"nor failures":                    {800 * ms, often(3), false},
 	} {
-		if got := withHeir(4, 0.01).stall(c.pause, c.cores...); got != c.want {
-			t.Errorf("%s: the heir waits for %v, want %v", name, got, c.want)
+		got := withHeir(4, 1).stall(c.pause, c.cores...)
+		least, most := 22*ms, 23*ms
+		if c.satOut {
+			least, most = c.pause-5*ms, c.pause*5/4 // a follower's pause has a beat that is 5 ms longer
+		}
+		if got < least || got > most {
+			t.Errorf("%s: the heir waits for %v, want %v to %v", name, got, least, most)
 		}
 	}
 }
@@ -47,7 +58,9 @@ func TestPatienceFollowsStallsThatRecur(t *testing.T) {
 func TestStallsAreForgotten(t *testing.T) {
 	s := withHeir(4, 0.01)
 	calm := s.stall(ms)
-	s.stall(150*ms, 3, 3)
+	if s.stall(20*ms, often(3)...) == calm {
+		t.Fatal("the stalls taught nothing")
+	}
 	for range 2 {
 		s.view.Now += 6 * time.Minute
 		s.run(time.Second, nil)
@@ -61,20 +74,21 @@ func TestStallsAreForgotten(t *testing.T) {
 func TestOnlyANearLeadersNetworkIsSeenToStall(t *testing.T) {
 	for self, learns := range map[record.Core]bool{4: true, 0: false} {
 		s := withHeir(self, 1)
-		for range 2 {
-			s.Observe(&s.view, paxos.Sample{Kind: paxos.Gap, Peer: 3, Time: 60 * ms})
+		for range 10 {
+			s.Observe(&s.view, paxos.Sample{Kind: paxos.Gap, Peer: 3, Time: 40 * ms})
 			s.Observe(&s.view, paxos.Sample{Kind: paxos.Pause, Peer: 3, Time: 5 * ms})
 		}
-		if got := s.stall(0); (got == 120*ms) != learns {
+		if got := s.stall(0); (got >= 40*ms) != learns {
 			t.Errorf("core %d waits for %v", self, got)
 		}
 	}
 }
 
 func TestNoCoreComplainsOfAStallThatIsToBeExpected(t *testing.T) {
-	s := withHeir(0, 1)
-	s.stall(150*ms, 3, 3)
-	if after := s.timeToSuspect(3); after < 290*ms || s.Patience(3) >= 100*ms {
+	s := withHeir(0, 3)
+	s.stall(130*ms, often(3)...)
+	s.timeToSuspect(3)
+	if after := s.view.Now - s.view.Peers[3].HeardAt; after < 130*ms || s.Patience(3) >= 120*ms {
 		t.Errorf("complains after %v, and routes round the leader after %v", after, s.Patience(3))
 	}
 }

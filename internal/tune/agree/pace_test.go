@@ -55,3 +55,34 @@ func TestQuickCommitsDoNotMakeABlockOfEachRound(t *testing.T) {
 		t.Errorf("a block waits for %v", s.plan.SealEvery)
 	}
 }
+
+func TestRoundsComeAsSeldomAsBlocks(t *testing.T) {
+	for name, c := range map[string]struct {
+		uplink, stream int
+		round, seal    time.Duration
+	}{
+		"at the peak":             {1000 * mbit, 40 << 20, 5 * ms, 10 * ms},
+		"at night":                {1000 * mbit, 4 << 20, 10 * ms, 10 * ms},
+		"where small blocks fill": {125 * mbit, 5 << 20, 5 * ms, 10 * ms},
+		"on thin lines":           {mbit, 1 << 10, 10 * ms, 20 * ms},
+	} {
+		s := newScene(3, 3, 1)
+		s.view.Fleet.Uplink = c.uplink
+		s.flow(c.stream, 10*time.Second)
+		if s.plan.ProposeEvery != c.round || s.plan.SealEvery != c.seal {
+			t.Errorf("%s: a round in %v and a block in %v", name, s.plan.ProposeEvery, s.plan.SealEvery)
+		}
+	}
+}
+
+func TestBatchesKeepInStepOnlyWhileTheyArriveOnTime(t *testing.T) {
+	for lateness, want := range map[time.Duration]time.Duration{0: 5 * ms, ms: 10 * ms, 4 * ms: 5 * ms} {
+		s := newScene(6, 3, 1)
+		leader := &s.view.Peers[3].Opinion
+		leader.RoundEvery, leader.Lateness[6] = 10*ms, lateness
+		s.flow(1<<20, time.Second)
+		if s.plan.BatchEvery != want || s.plan.Beat <= leader.RoundEvery {
+			t.Errorf("%v late: a batch in %v and a beat in %v", lateness, s.plan.BatchEvery, s.plan.Beat)
+		}
+	}
+}

@@ -37,11 +37,13 @@ type inlet struct {
 	run       record.Run
 	queue     flow.Queue
 	meanBytes int
-	// delay is that of batches of any size, above the least transit.
-	delay    meanDelay
-	quickest estimate.Least
-	// empty is the least transit of any message.
-	empty estimate.Least
+	// delay is that of batches of any size, above leastOfBatches, which quickest finds.
+	delay          meanDelay
+	quickest       estimate.Least
+	leastOfBatches time.Duration
+	// empty finds leastTransit, which is that of any message.
+	empty        estimate.Least
+	leastTransit time.Duration
 	// peak was the price at peakAt, which is gone after its lifetime.
 	peak, peakAt, lifetime time.Duration
 	// stood measures the seconds for which a queue has stood, up to arrivedAt.
@@ -55,7 +57,8 @@ func (l *inlet) arrived(v *paxos.View, s paxos.Sample) (time.Duration, bool) {
 	const sizeMemory = 16
 	overEmpty := l.overEmpty(v, s)
 	if s.FlightBytes == 0 {
-		l.delay.add(v.Now, s.Time-l.quickest.Add(v.Now, s.Time, stream.Promise), s.Bytes)
+		l.leastOfBatches = l.quickest.Add(v.Now, s.Time, stream.Promise)
+		l.delay.add(v.Now, s.Time-l.leastOfBatches, s.Bytes)
 	}
 	if l.meanBytes += (s.Bytes - l.meanBytes) / sizeMemory; s.Bytes < l.meanBytes*3/4 {
 		return 0, false
@@ -84,7 +87,17 @@ func (l *inlet) overEmpty(v *paxos.View, s paxos.Sample) time.Duration {
 	if me := &v.Me().Opinion; me.Late || me.Parent != 0 {
 		memory = cursorMemory
 	}
-	return s.Time - l.empty.Add(v.Now, s.Time, memory)
+	l.leastTransit = l.empty.Add(v.Now, s.Time, memory)
+	return s.Time - l.leastTransit
+}
+
+// lateness returns how much longer than the quickest message most batches take, or 0 if none came of late.
+func (l *inlet) lateness(now time.Duration) time.Duration {
+	delay := l.delay.read(now)
+	if delay == 0 {
+		return 0
+	}
+	return max(l.leastOfBatches-l.leastTransit, 0) + 2*delay
 }
 
 // raise takes a price, and the share of its whole lifetime that it has earned.

@@ -103,3 +103,16 @@ func TestNoPushIsAwaitedFromAMakerThatIsNoMore(t *testing.T) {
 		t.Errorf("asks next door after %v", wait)
 	}
 }
+
+func TestAFarCoresBatchIsPulledFromNextDoorAtOnce(t *testing.T) {
+	s := newScene(6, 3, 1)
+	s.run(10*time.Second, nil)
+	lack := paxos.Lack{Holders: east | paxos.Only(5), Pusher: paxos.Only(0)}
+	if from, wait := s.Pull(&s.view, lack); from != 5 || wait != 0 {
+		t.Errorf("asks core %d after %v", from, wait)
+	}
+	s.queue(paxos.Only(5), 8*ms)
+	if _, wait := s.Pull(&s.view, lack); wait < 8*ms {
+		t.Errorf("joins a queue of 8 ms after %v", wait)
+	}
+}
