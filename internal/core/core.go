@@ -37,6 +37,7 @@ import (
 	"tidewater.example/tidewater/internal/tune/agree"
 	"tidewater.example/tidewater/internal/tune/effort"
 	"tidewater.example/tidewater/internal/vfs"
+	"tidewater.example/tidewater/internal/wake"
 )
 
 // Config describes a core.
@@ -88,6 +89,7 @@ type Core struct {
 	fleet   *fleet.View
 	presses presses
 
+	turns       turns
 	inbox       chan received
 	writes      *queue[write]
 	checkpoints *queue[record.Checkpoint]
@@ -135,7 +137,7 @@ func Start(ctx context.Context, config Config) (_ *Core, err error) {
 	}
 	c := &Core{
 		config: config, self: credentials.Self().Core, ticket: credentials.Self().Ticket, spare: credentials.Self().Spare,
-		start: time.Now(), motions: newMotions(), presses: newPresses(config.Packing),
+		start: time.Now(), motions: newMotions(), presses: newPresses(config.Packing), turns: turns{owed: wake.New()},
 		inbox: make(chan received, inboxMessages), writes: newQueue[write](), synced: make(chan int, 1),
 		checkpoints: newQueue[record.Checkpoint](), fills: newQueue[[]stream.Block](),
 		blocks: make(chan sequencer.Cut, publishBlocks), wanted: make(chan uint64, 1), done: make(chan struct{}),

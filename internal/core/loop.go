@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"time"
 
 	"tidewater.example/tidewater/internal/facts"
 	"tidewater.example/tidewater/internal/identity"
@@ -34,6 +33,7 @@ type received struct {
 func (c *Core) receive(from identity.Peer, message paxos.Message) {
 	select {
 	case c.inbox <- received{from.Core, from.Ticket, from.Spare.Since, message}:
+		c.offerTurn()
 	case <-c.ctx.Done():
 	}
 }
@@ -43,44 +43,6 @@ func (c *Core) answer(s paxos.Seating) (paxos.Seating, bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.machine.Answer(s)
-}
-
-// agree runs the machine. Each turn takes in all that has arrived, so the more
-// there is to do, the fewer messages and syncs each piece of it costs.
-func (c *Core) agree(ctx context.Context) {
-	timer := time.NewTimer(0)
-	defer timer.Stop()
-	var arrived []received
-	for ready := c.intake.Ready(); ; {
-		synced := 0
-		select {
-		case <-ctx.Done():
-			return
-		case <-timer.C:
-		case <-ready:
-		case <-c.motions.asked:
-		case synced = <-c.synced:
-		case r := <-c.inbox:
-			arrived = append(arrived, r)
-		}
-		for range len(c.inbox) {
-			arrived = append(arrived, <-c.inbox)
-		}
-		if len(c.synced) > 0 {
-			synced += <-c.synced
-		}
-		effects, held := c.turn(arrived, synced)
-		if c.carryOut(effects); effects.Err != nil {
-			return
-		}
-		clear(arrived)
-		arrived = arrived[:0]
-		// While entries are held back, more of them are no reason to wake.
-		if ready = c.intake.Ready(); held {
-			ready = nil
-		}
-		timer.Reset(effects.WakeAt - c.now())
-	}
 }
 
 // turn feeds the machine. held says that entries are left waiting in the intake.
