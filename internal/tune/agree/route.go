@@ -82,6 +82,9 @@ func (r *router) cost(parent, c record.Core) time.Duration {
 	default:
 		// Each further copy weighs on a relay.
 		cost += negligible/4 + hop/4*time.Duration(1+r.tree[parent].Len()) + r.unfitness(parent)
+		if r.deaf[r.origin].Has(parent) {
+			cost += standsFor // If it has failed, each copy that it was given must be pulled.
+		}
 	}
 	if r.tree[parent].Len() >= r.fanOut {
 		cost += outage / 2

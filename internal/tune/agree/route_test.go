@@ -112,3 +112,16 @@ func TestAFallingPriceBringsCopiesBackOneCoreAtATime(t *testing.T) {
 		}
 	}
 }
+
+func TestASilentCoreRelaysNothingWellBeforeItIsGivenUp(t *testing.T) {
+	s := newScene(6, 3, 1)
+	s.run(10*time.Second, nil)
+	if s.plan.Tree[3] == 0 {
+		t.Fatal("the leader relays nothing")
+	}
+	s.silent = paxos.Only(3)
+	s.run(time.Second, func(p paxos.Plan) bool { return p.Tree[3] == 0 })
+	if s.plan.Opinion.Gone != 0 || !s.reaches(s.view.Others()) {
+		t.Errorf("it relays until the plan is %+v", s.plan)
+	}
+}
