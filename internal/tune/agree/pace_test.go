@@ -64,7 +64,7 @@ func TestRoundsComeAsSeldomAsBlocks(t *testing.T) {
 		"at the peak":             {1000 * mbit, 40 << 20, 5 * ms, 10 * ms},
 		"at night":                {1000 * mbit, 4 << 20, 10 * ms, 10 * ms},
 		"where small blocks fill": {125 * mbit, 5 << 20, 5 * ms, 10 * ms},
-		"on thin lines":           {mbit, 1 << 10, 10 * ms, 20 * ms},
+		"on thin lines":           {mbit, 1 << 10, 5 * ms, 20 * ms},
 	} {
 		s := newScene(3, 3, 1)
 		s.view.Fleet.Uplink = c.uplink
