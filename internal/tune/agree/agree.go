@@ -147,7 +147,8 @@ func (t *Tuner) PlanWith(v *paxos.View, override Override) paxos.Plan {
 	plan.Opinion.Heir = chooseHeir(v, ways)
 	complaint := t.complaint(v, plan.Opinion, t.lastDetail)
 	plan.Opinion.Complains = complaint != ""
-	if plan.Reason = t.placement.handOver(v, plan.Opinion, ways); majorityComplains(v, plan.Opinion) {
+	plan.Reason = t.placement.handOver(v, plan.Opinion, ways)
+	if t.complaintsStand(v, plan.Opinion) {
 		plan.Reason = cmp.Or(complaint, "a majority complains of the leader")
 	}
 	plan.Nominate = plan.Reason != ""

@@ -129,3 +129,15 @@ func TestASilenceDoesNotLengthenThePatience(t *testing.T) {
 		t.Errorf("patience went from %v and %v to %v and %v", heirs, others, got, s.Patience(3))
 	}
 }
+
+func TestComplaintsThatTheHeirDoesNotShareMustLast(t *testing.T) {
+	for _, self := range []record.Core{0, 4} {
+		s := withHeir(self, 1)
+		for _, c := range []record.Core{1, 2, 5, 6} {
+			s.view.Peers[c].Opinion.Complains = true
+		}
+		if after := s.run(time.Second, nominates); after < 90*ms || after > 150*ms {
+			t.Errorf("core %d ends the ballot after %v", self, after)
+		}
+	}
+}

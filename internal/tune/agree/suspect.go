@@ -168,6 +168,8 @@ type takeovers struct {
 	workedAt time.Duration
 	// heardAt is when its owner was last seen to hear a quorum, or this core heard none itself.
 	heardAt time.Duration
+	// backedAt is when a majority was last seen not to complain.
+	backedAt time.Duration
 }
 
 // allowance is how long a ballot may take to win, or to get work decided: the
@@ -216,6 +218,21 @@ func (t *Tuner) complaint(v *paxos.View, o paxos.Opinion, d detail) paxos.Reason
 		k.workedAt, k.failed = v.Now, max(k.failed-1, 0)
 	}
 	return ""
+}
+
+// complaintsStand reports whether it is time to end the ballot. A lost packet can both cause a
+// complaint and hold up the word that takes it back, so a core may count a majority that never was.
+// It therefore waits for an allowance if it is behind, or the heir is there and content with the leader.
+func (t *Tuner) complaintsStand(v *paxos.View, o paxos.Opinion) bool {
+	if !majorityComplains(v, o) {
+		t.takeovers.backedAt = v.Now
+		return false
+	}
+	owner, won := v.Leader()
+	heir := v.Peers[owner].Opinion.Heir
+	content := heir != owner && v.Voters().Has(heir) && !opinionOf(v, &o, heir).Complains
+	doubtful := won && (content || v.Me().Opinion.Late)
+	return !doubtful || v.Now-t.takeovers.backedAt > t.allowance(t.lastDetail)
 }
 
 // majorityComplains reports whether this core and enough others, all of them
