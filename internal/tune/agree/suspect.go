@@ -24,9 +24,10 @@ const (
 	mostForPauses = stream.Promise * 3 / 100
 	// The leader beats so many times as often as the others, so that its silence shows soon.
 	leaderBeats = 2
-	// Its heir waits for at least heirGaps of the link's usual gaps, and heirTrips of the leader's
-	// round trip to a majority. That covers the stalls which are too rare to have been seen.
-	heirGaps, heirTrips = 2, 0.75
+	// Its heir waits for at least heirTrips of the leader's round trip to a majority, which covers
+	// the stalls that are too rare to have been seen. It also waits for the link's usual gap and as
+	// long again, but adds no more than a beat or gapMargin.
+	heirTrips, gapMargin = 0.75, stream.Promise / 200
 	// leastTakeover is what a takeover is charged however near the cores are. It has several
 	// steps, on hosts that may stall too.
 	leastTakeover = stream.Promise / 100
@@ -106,7 +107,8 @@ func (t *Tuner) Patience(c record.Core) time.Duration {
 func (t *Tuner) heirPatience(leader record.Core) time.Duration {
 	l := &t.links[leader]
 	beat, trip := l.beat/leaderBeats, min(l.majorityTrip, beatsPerTrip*maxBeat)
-	least := max(heirGaps*max(beat, l.usualGap()), time.Duration(heirTrips*float64(trip)))
+	gap := max(beat, l.usualGap())
+	least := max(gap+max(beat, min(gap, gapMargin)), time.Duration(heirTrips*float64(trip)))
 	takeover := max(trip+2*t.sync.Quantile(0.9), leastTakeover)
 	best := func(s *stalls) time.Duration { return s.bestPatience(least, beat, takeover) }
 	return max(best(&l.stalls), t.common(best))
