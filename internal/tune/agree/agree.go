@@ -157,7 +157,7 @@ func (t *Tuner) PlanWith(v *paxos.View, override Override) paxos.Plan {
 
 	t.planCatchUp(v, &plan, ways)
 	t.planRoutes(v, &plan, ways)
-	t.pace(v, &plan)
+	t.pace(v, &plan, ways)
 	streamRate := t.lastDetail.bytesPerSecond + t.foreign.PerSecond(v.Now)
 	plan.HistoryRate, plan.WantBytes = t.yield.plan(v, ways, streamRate), t.refill.plan(v, ways, streamRate)
 	// Until a majority is up to date, more batches and proposals would only compete

@@ -80,7 +80,7 @@ func TestBatchesKeepInStepOnlyWhileTheyArriveOnTime(t *testing.T) {
 		s := newScene(6, 3, 1)
 		leader := &s.view.Peers[3].Opinion
 		leader.RoundEvery, leader.Lateness[6] = 10*ms, lateness
-		s.flow(1<<20, time.Second)
+		s.flow(1<<20, 10*time.Second)
 		if s.plan.BatchEvery != want || s.plan.Beat <= leader.RoundEvery {
 			t.Errorf("%v late: a batch in %v and a beat in %v", lateness, s.plan.BatchEvery, s.plan.Beat)
 		}
