@@ -113,6 +113,9 @@ func (n *Node) propose() {
 		}
 		n.lead.openBytes += bytes
 		n.lead.busyAt = n.now
+		for _, id := range value.Batches {
+			n.coverForRelays(n.pool.batches[id])
+		}
 		n.proposeNew(value)
 	}
 }

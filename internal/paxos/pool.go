@@ -30,6 +30,8 @@ type pool struct {
 
 type pooled struct {
 	record.Batch
+	// tree is what was left of its way when it came.
+	tree Tree
 	// reseats says that it is a motion to change the list of cores.
 	reseats bool
 	pins    int

@@ -77,12 +77,26 @@ func (n *Node) push(batch record.Batch, tree Tree) {
 	n.send(children, Batch{Batch: batch, Tree: tree, SentAt: n.now})
 }
 
+// coverForRelays sends a batch to the cores that were to get it through one that has fallen silent, such
+// as the last leader. Their votes would otherwise wait for a pull, which takes a round trip more.
+func (n *Node) coverForRelays(b *pooled) {
+	tree := b.tree
+	tree[n.view.Self] = 0
+	for relay := range n.me.Opinion.Deaf.All() {
+		tree[n.view.Self] |= tree[relay]
+	}
+	if tree[n.view.Self] != 0 {
+		n.push(b.Batch, tree)
+	}
+}
+
 func (n *Node) receiveBatch(from record.Core, m Batch) {
 	n.observe(Sample{Kind: Transit, Peer: from, Time: n.view.Now - m.SentAt, Bytes: len(m.Entries), Batch: true})
 	if n.push(m.Batch, m.Tree); n.pool.holds(m.ID) {
 		return
 	}
 	n.pool.add(n.now, m.Batch)
+	n.pool.batches[m.ID].tree = m.Tree
 	var trail time.Duration
 	if w := n.repair.wants[m.ID]; w != nil {
 		if w.tries > 0 && w.asked == from {

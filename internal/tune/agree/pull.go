@@ -34,8 +34,6 @@ func (t *Tuner) Pull(v *paxos.View, lack paxos.Lack) (record.Core, time.Duration
 		wait = 0 // its maker is no more, or it was made while nothing was pushed here
 	case lack.Pusher.Has(from) && !t.refill.owed:
 		wait += standsFor // what its maker has not delivered is as a rule in its queue
-	case lack.Pusher != 0 && v.Now-v.BallotAt < standsFor && v.Me().Opinion.Deaf != 0:
-		wait = 0 // a leader that has just failed may have been its relay
 	case t.site.Has(from) && lack.Pusher&t.site == 0 && !t.lastDetail.sharing && !t.refill.owed:
 		// Two copies left together, and the other has come. A lost packet takes a long round trip
 		// to make up for, and a third copy costs only a short link.

@@ -116,15 +116,3 @@ func TestAFarCoresBatchIsPulledFromNextDoorAtOnce(t *testing.T) {
 		t.Errorf("joins a queue of 8 ms after %v", wait)
 	}
 }
-
-func TestNoPushIsAwaitedThroughALeaderThatHasJustFailed(t *testing.T) {
-	s := newScene(0, 3, 1)
-	s.run(10*time.Second, nil)
-	s.timeToSuspect(3)
-	lack := paxos.Lack{Holders: paxos.Only(4), Pusher: paxos.Only(5)}
-	_, before := s.Pull(&s.view, lack)
-	s.view.BallotAt = s.view.Now
-	if _, after := s.Pull(&s.view, lack); before < 15*ms || after > 0 {
-		t.Errorf("waits for %v before the takeover, and %v after", before, after)
-	}
-}
