@@ -33,7 +33,7 @@ type disk struct {
 	// unmended keeps it bad while it may have damage that the core has yet to find or to repair.
 	unmended bool
 	// votes is by slot.
-	votes map[uint64]vote
+	votes map[uint64][]vote
 }
 
 func newDisk(c *core) *disk {

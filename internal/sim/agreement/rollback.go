@@ -5,6 +5,7 @@ package agreement
 import (
 	"bytes"
 	"errors"
+	"slices"
 	"sort"
 	"time"
 
@@ -156,6 +157,8 @@ func (k *checker) branchAt(index uint64) stream.Branch {
 // vote is an accept that a disk has synced.
 type vote struct {
 	ballot record.Ballot
+	// branch is the one that its value begins, if any.
+	branch uint64
 	at     time.Duration
 	// list is the place of the latest among the lists then. The slot was in no block yet, so none of those came after it.
 	list int
@@ -168,11 +171,22 @@ func (d *disk) noteVote(a record.Accept) {
 		return
 	}
 	if d.votes == nil {
-		d.votes = map[uint64]vote{}
+		d.votes = map[uint64][]vote{}
 	}
 	if blocks := d.core.w.check.blocks; len(blocks) == 0 || a.Slot > blocks[len(blocks)-1].LastSlot {
-		d.votes[a.Slot] = vote{a.Ballot, d.core.w.Now(), len(d.core.w.lists) - 1}
+		v := vote{a.Ballot, a.Value.Branch, d.core.w.Now(), len(d.core.w.lists) - 1}
+		d.votes[a.Slot] = append(d.votes[a.Slot], v)
 	}
+}
+
+// voteFor returns the last vote for a block's last slot. One that moves the slot to a later branch is not for that block.
+func (d *disk) voteFor(h stream.Header) (vote, bool) {
+	for _, v := range slices.Backward(d.votes[h.LastSlot]) {
+		if v.branch <= h.Branch.Number {
+			return v, true
+		}
+	}
+	return vote{}, false
 }
 
 func (k *checker) notePromise(r record.Record) {
@@ -192,10 +206,11 @@ func (k *checker) allowRenaming(b stream.Block) {
 	}
 	var list int
 	for _, c := range k.w.machines {
-		list = max(list, c.disk.votes[b.LastSlot].list)
+		v, _ := c.disk.voteFor(first.Header)
+		list = max(list, v.list)
 	}
 	if !k.w.quorum(&k.w.lists[list], func(c *core) bool {
-		v, voted := c.disk.votes[b.LastSlot]
+		v, voted := c.disk.voteFor(first.Header)
 		return voted && !c.disk.bad && c.disk.trustedAt <= v.at && v.ballot.Compare(k.promises[first.Branch.Number]) >= 0
 	}) {
 		first.Branch = b.Branch
