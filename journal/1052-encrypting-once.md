@@ -50,6 +50,17 @@ The price is a construction of our own, though from the standard library's parts
 on another's link could change a parcel there and have the honest sender shunned. So a bad parcel now only ends the connection, as a bad TLS record does, and a true forger is not shunned either.
 [Security](../docs/security.md) lists what else follows. For the processor time alone that would not have been worth it. Parcels stay for the waits at peak.
 
+## Small commands
+
+A cut of 28% was asked, and **that was missed too.** These are CPU-s/GB of fleets that ran side by side, with fleet-model.yaml's commands and lines, on a machine that other work had filled.
+
+| | before | with parcels | with all three changes |
+| --- | --- | --- | --- |
+| 14 receivers, a block each 5 ms | 13.0, 14.3, 13.4 | 13.1, 13.5, 12.9 | 12.4, 13.2, 12.8 |
+| 45 receivers, blocks as the leader chose | 10.7, 10.6, 9.7 | | 10.7, 11.6, 10.2 |
+
+At an equal pace the gain is 5%. The second row shows none, and may be a loss; its fleets need not have had blocks of one size.
+
 ## Weighed
 
 | option | gain | |
