@@ -73,4 +73,4 @@ func (p *Packer) Reuse(b, plain []byte, known Runs, level Level) []byte {
 	return p.Append(b, plain[done:], level)
 }
 
-const reuseBytes = 0
+const reuseBytes = math.MaxInt32
