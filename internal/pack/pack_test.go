@@ -71,6 +71,7 @@ func TestReuseCopiesOnlyRunsThatCouldNotBeMuchSmaller(t *testing.T) {
 		{LongRunBytes, Tight, Tight, true},
 		{LongRunBytes - 1, Tight, Tight, false},
 		{LongRunBytes, Light, Tight, false},
+		{LongRunBytes, Tight, Afresh, false},
 		{2000, Tight, Light, true},
 		{2000, Light, None, true},
 	} {

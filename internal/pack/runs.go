@@ -59,18 +59,15 @@ func (runs Runs) Row(plain []byte) []byte {
 	return row
 }
 
-// Reuse appends a row that holds plain. It copies the known runs, unless packing them again together
-// with their neighbors would gain much.
+// Reuse appends a row that holds plain. It copies those of the known runs that are good enough for the level.
 func (p *Packer) Reuse(b, plain []byte, known Runs, level Level) []byte {
 	done := 0
 	for _, r := range known {
-		long := r.To-r.From >= min(reuseBytes, len(plain))
-		if r.Level > level || (r.Level == level && long && reuseBytes < math.MaxInt32) {
+		whole, long := r.To-r.From == len(plain), r.To-r.From >= LongRunBytes
+		if r.Level > level || (r.Level == level && long) || (r.Level == min(level, Tight) && whole) {
 			b = append(p.Append(b, plain[done:r.From], level), r.Row...)
 			done = r.To
 		}
 	}
 	return p.Append(b, plain[done:], level)
 }
-
-const reuseBytes = math.MaxInt32

@@ -78,7 +78,7 @@ func (p *Press) begin(plainBytes int, random bool) (pack.Job, pack.Level) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	job := pack.Job{Now: time.Since(p.started), Bytes: plainBytes, Random: random, Processors: p.processors, Line: p.line}
-	return job, min(p.policy.Level(job), pack.Tight)
+	return job, min(p.policy.Level(job), pack.Afresh)
 }
 
 func (p *Press) end(job pack.Job, level pack.Level, packedBytes int) {

@@ -30,7 +30,7 @@ const (
 type Policy struct {
 	site    pack.Site
 	offered estimate.Rate
-	levels  [pack.Tight + 1]measure
+	levels  [pack.Afresh + 1]measure
 	// spent is the bytes that were packed in vain and are not made up for, by whether they looked random.
 	// So random bytes never keep text from being packed.
 	spent map[bool]int
@@ -50,7 +50,7 @@ type measure struct {
 
 // New returns a Policy that has measured nothing yet.
 func New(site pack.Site) pack.Policy {
-	p := &Policy{site: site, offered: estimate.Rate{Memory: rateMemory}, spent: map[bool]int{}, level: pack.Tight}
+	p := &Policy{site: site, offered: estimate.Rate{Memory: rateMemory}, spent: map[bool]int{}, level: pack.Afresh}
 	for level := range p.levels {
 		p.levels[level].perMiB = estimate.NewWindow(costSamples)
 	}
@@ -65,8 +65,8 @@ func (p *Policy) Level(job pack.Job) pack.Level {
 		return pack.None
 	}
 	p.offered.Add(job.Now, float64(job.Bytes))
-	p.level, p.load = p.afforded(job), p.processorLoad(job, pack.Tight)
-	if p.level == pack.Tight {
+	p.level, p.load = p.afforded(job), p.processorLoad(job, pack.Afresh)
+	if p.level == pack.Afresh {
 		return p.level
 	}
 	p.untried += job.Bytes
@@ -79,12 +79,14 @@ func (p *Policy) Level(job pack.Job) pack.Level {
 
 // afforded returns the tightest level at which the processors are not the bottleneck.
 func (p *Policy) afforded(job pack.Job) pack.Level {
-	for level := pack.Tight; level > pack.None; level-- {
+	for level := pack.Afresh; level > pack.None; level-- {
 		load := p.processorLoad(job, level)
 		if level > p.level {
 			load *= hysteresis
 		}
-		if load <= max(busyShare, p.lineLoad(job, level-1)) {
+		// The last step saves too little to relieve a line.
+		relievesLine := level < pack.Afresh && load <= p.lineLoad(job, level-1)
+		if load <= busyShare || relievesLine {
 			return level
 		}
 	}

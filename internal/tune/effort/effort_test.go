@@ -25,7 +25,7 @@ func newSite() *site {
 func (s *site) offer(perSecond float64) pack.Level {
 	s.job.Now += time.Duration(jobBytes / perSecond * float64(time.Second))
 	level := s.Level(s.job)
-	left, nanos := []float64{1, 0.43, 0.24}[level], []float64{0, 1.4, 4}[level]
+	left, nanos := []float64{1, 0.43, 0.26, 0.24}[level], []float64{0, 1.4, 3, 4}[level]
 	if s.futile {
 		left = 1
 	}
@@ -36,7 +36,7 @@ func (s *site) offer(perSecond float64) pack.Level {
 }
 
 // run returns the share of the jobs that got each level.
-func (s *site) run(length time.Duration, perSecond float64) (shares [pack.Tight + 1]float64) {
+func (s *site) run(length time.Duration, perSecond float64) (shares [pack.Afresh + 1]float64) {
 	jobs := int(length.Seconds() * perSecond / jobBytes)
 	for range jobs {
 		shares[s.offer(perSecond)] += 1 / float64(jobs)
@@ -51,13 +51,14 @@ func TestTheLevelFollowsTheBottleneckUpAndDown(t *testing.T) {
 		perSecond, line, slowness float64
 		want                      pack.Level
 	}{
-		{"a processor to spare, on any line", 41e6, 5e9, 1, pack.Tight},
+		{"a processor to spare, on any line", 41e6, 5e9, 1, pack.Afresh},
+		{"time only for the short runs", 150e6, 5e9, 1, pack.Tight},
 		{"a busy processor and a fast line", 200e6, 5e9, 1, pack.Light},
 		{"a busy processor and a busier line", 200e6, 60e6, 1, pack.Tight},
 		{"far too much for the processor", 800e6, 5e9, 1, pack.None},
 		{"the same on a line that cannot carry it plain", 500e6, 400e6, 1, pack.Light},
 		{"a slow host", 41e6, 5e9, 20, pack.None},
-		{"a host that is well again", 41e6, 5e9, 1, pack.Tight},
+		{"a host that is well again", 41e6, 5e9, 1, pack.Afresh},
 	} {
 		s.job.Line, s.slowness = c.line, c.slowness
 		s.run(8*time.Second, c.perSecond)
@@ -73,7 +74,7 @@ func TestNeitherAPauseNorTheBurstAfterItLightensTheLevel(t *testing.T) {
 	s.slowness = 3000
 	s.offer(41e6)
 	s.slowness, s.job.Now = 1, s.job.Now+800*time.Millisecond
-	if shares := s.run(80*time.Millisecond, 410e6); shares[pack.Tight] < 0.999 {
+	if shares := s.run(80*time.Millisecond, 410e6); shares[pack.Afresh] < 0.999 {
 		t.Errorf("the levels' shares are %.2f", shares)
 	}
 }
@@ -86,7 +87,7 @@ func TestBytesThatDoNotShrinkAreOnlySampled(t *testing.T) {
 		t.Errorf("in vain, the levels' shares are %.3f", shares)
 	}
 	s.futile = false
-	if shares := s.run(time.Second, 41e6); shares[pack.Tight] < 0.8 {
+	if shares := s.run(time.Second, 41e6); shares[pack.Afresh] < 0.8 {
 		t.Errorf("in the second after that they are %.3f", shares)
 	}
 }
@@ -97,7 +98,7 @@ func TestRandomBytesDoNotKeepTextFromBeingPacked(t *testing.T) {
 		s.futile, s.job.Random = true, true
 		s.run(time.Second, 400e6)
 		s.futile, s.job.Random = false, false
-		if level := s.offer(400e6); level != pack.Tight {
+		if level := s.offer(400e6); level != pack.Afresh {
 			t.Fatalf("text gets level %d", level)
 		}
 	}
