@@ -3,7 +3,6 @@ package main
 import (
 	"crypto/tls"
 	"encoding/binary"
-	"io"
 	"math/rand/v2"
 	"net"
 	"slices"
@@ -100,28 +99,32 @@ func (f *forger) tap(caller, callee net.Conn, l link) (net.Conn, net.Conn, error
 	if err != nil {
 		return nil, nil, err
 	}
-	accepted := tls.Server(caller, &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+	answer := func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		asCallee, err := tlsConfig(f.credentials(l.to))
 		if err == nil {
 			asCallee.NextProtos, asCallee.SessionTicketsDisabled = hello.SupportedProtos, true
 		}
 		return asCallee, err
-	}})
+	}
+	accepted := tls.Server(&recordConn{Conn: caller}, &tls.Config{GetConfigForClient: answer})
 	if err := accepted.HandshakeContext(f.board.ctx); err != nil {
 		return nil, nil, err
 	}
 	protocol := accepted.ConnectionState().NegotiatedProtocol
 	asCaller.NextProtos = []string{protocol}
-	dialed := tls.Client(callee, asCaller)
+	dialed := tls.Client(&recordConn{Conn: callee}, asCaller)
 	if !strings.HasPrefix(protocol, "tidewater-gossip/") {
 		return accepted, dialed, nil
 	}
-	return &forgedConn{Conn: accepted, forger: f, sender: l.from}, &forgedConn{Conn: dialed, forger: f, sender: l.to}, nil
+	fromCaller := &forgedConn{Conn: accepted, socket: caller, forger: f, sender: l.from}
+	return fromCaller, &forgedConn{Conn: dialed, socket: callee, forger: f, sender: l.to}, nil
 }
 
 // forgedConn reads a sender's frames as its present lie leaves them.
 type forgedConn struct {
 	net.Conn
+	// socket is below the connection's TLS.
+	socket net.Conn
 	forger *forger
 	sender string
 	unread []byte
@@ -131,13 +134,8 @@ type forgedConn struct {
 
 func (c *forgedConn) Read(into []byte) (int, error) {
 	for len(c.unread) == 0 {
-		var header [4]byte
-		if _, err := io.ReadFull(c.Conn, header[:]); err != nil {
-			return 0, err
-		}
-		kind := header[3]
-		body := make([]byte, binary.LittleEndian.Uint32(header[:])&(1<<24-1))
-		if _, err := io.ReadFull(c.Conn, body); err != nil {
+		kind, body, err := c.readFrame()
+		if err != nil {
 			return 0, err
 		}
 		for _, body := range c.forge(kind, body) {
@@ -149,9 +147,23 @@ func (c *forgedConn) Read(into []byte) (int, error) {
 	return n, nil
 }
 
+func (c *forgedConn) readFrame() (kind byte, body []byte, _ error) {
+	header, err := readBytes(c.Conn, 4)
+	if err != nil {
+		return 0, nil, err
+	}
+	size := int(binary.LittleEndian.Uint32(header) & (1<<24 - 1))
+	if header[3] == parcelKind {
+		body, err = readParcel(c.Conn, c.socket, size)
+		return plainKind, body, err
+	}
+	body, err = readBytes(c.Conn, size)
+	return header[3], body, err
+}
+
 func (c *forgedConn) forge(kind byte, body []byte) [][]byte {
 	bodies := [][]byte{body}
-	if kind != 0 || len(body) < 2 || body[0] > warrantFrame {
+	if kind != plainKind || len(body) < 2 || body[0] > warrantFrame {
 		return bodies
 	}
 	if c.earlier[body[0]] == nil || rand.IntN(20) == 0 {
