@@ -3,8 +3,22 @@ package paxos
 import (
 	"tidewater.example/tidewater/internal/codec"
 	"tidewater.example/tidewater/internal/pack"
+	"tidewater.example/tidewater/internal/record"
 	"tidewater.example/tidewater/internal/stream"
 )
+
+// Saving compares the sizes of the latest few hundred batches.
+type Saving struct{ plain, sent float64 }
+
+// Add takes the next batch.
+func (s *Saving) Add(b record.Batch) {
+	const kept = 0.995
+	s.plain = kept*s.plain + float64(len(b.Entries))
+	s.sent = kept*s.sent + float64(len(asSent(b.Entries, b.Packed)))
+}
+
+// OnWire returns what is left of so many plain bytes.
+func (s *Saving) OnWire(bytes float64) float64 { return bytes * ((s.sent + 1) / (s.plain + 1)) }
 
 // asSent returns the form in which a payload travels.
 func asSent(plain, packed []byte) []byte {

@@ -65,6 +65,8 @@ type View struct {
 	Backlog float64
 	// HistoryBytes counts what has been sent under Plan.HistoryRate.
 	HistoryBytes uint64
+	// Saving is what packing takes off the latest batches.
+	Saving Saving
 	// Leaving says that the process is about to exit.
 	Leaving bool
 	Fleet   Fleet

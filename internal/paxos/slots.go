@@ -242,6 +242,7 @@ func (n *Node) apply() {
 		for _, batch := range batches {
 			n.out.Outcomes = n.seq.Apply(batch, n.out.Outcomes)
 			n.noteApplied(batch)
+			n.view.Saving.Add(batch)
 		}
 		if n.seq.Err() != nil {
 			n.out.Err = n.seq.Err()

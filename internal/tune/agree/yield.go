@@ -74,6 +74,7 @@ func newYield() yield {
 
 // plan returns the bytes a second that history may take, or 0 for no limit.
 func (y *yield) plan(v *paxos.View, w *ways, streamRate float64) float64 {
+	streamRate = v.Saving.OnWire(streamRate)
 	elapsed := v.Now - y.plannedAt
 	y.used.Add(v.Now, float64(v.HistoryBytes-y.sent))
 	y.sent, y.plannedAt = v.HistoryBytes, v.Now

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/internal/paxos"
+	"tidewater.example/tidewater/internal/record"
 )
 
 const spareRate = 20e6
@@ -36,6 +37,20 @@ func TestHistoryTakesWhatAgreementLeavesOfTheUplink(t *testing.T) {
 		if rate < 0.8*spareRate || queue > c.most {
 			t.Errorf("beside other delays of %v, history takes %.2f of the room and makes a queue of %v", c.other, rate/spareRate, queue)
 		}
+	}
+}
+
+func TestHistorysLeastRateGoesByTheStreamOnTheWire(t *testing.T) {
+	least := func(packed []byte) float64 {
+		s := newScene(3, 3, 1)
+		s.view.Peers[4].Opinion.Delay[3] = ms
+		s.view.Saving.Add(record.Batch{Entries: make([]byte, 40_000), Packed: packed})
+		s.Observe(&s.view, paxos.Sample{Kind: paxos.Trail, Bytes: 100e6})
+		s.run(50*ms, nil)
+		return s.plan.HistoryRate
+	}
+	if ratio := least(nil) / least(make([]byte, 10_000)); !(ratio > 3.9 && ratio < 4.1) {
+		t.Errorf("a stream that packs to a quarter lowers it %.2f times", ratio)
 	}
 }
 
