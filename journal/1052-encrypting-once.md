@@ -61,6 +61,9 @@ A cut of 28% was asked, and **that was missed too.** These are CPU-s/GB of fleet
 
 At an equal pace the gain is 5%. The second row shows none, and may be a loss; its fleets need not have had blocks of one size.
 
+On a machine of its own, with 120 receivers, no fault and runs of 10 s in turn, the three changes took 23.1, 17.0 and 17.5 to 16.2, 16.0 and 15.8: about 7%, without the first run.
+The p99 did not gain: 100, 91 and 93 became 102, 115 and 95.
+
 ## Weighed
 
 | option | gain | |
