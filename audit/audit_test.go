@@ -79,7 +79,7 @@ func TestPromisesHoldWithLyingRelaysAndThinLinks(t *testing.T) {
 
 func TestPromisesHoldThroughDrills(t *testing.T) {
 	t.Parallel()
-	for name, rounds := range map[string]int{"trim": 3, "copies": 2, "spares": 2, "pause": 2, "cores": 3} {
+	for name, rounds := range map[string]int{"trim": 3, "copies": 2, "spares": 2, "pause": 2, "cores": 3, "archive": 4} {
 		t.Run(name, func(t *testing.T) {
 			processtest.Parallel(t, processtest.LargeCluster)
 			command := drillCommand{Drill: name, Rounds: rounds, Seed: 5, clusterFlags: clusterFlags{Cores: 5, Receivers: 3}}

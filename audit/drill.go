@@ -14,16 +14,17 @@ import (
 // drills are routines of operators that the faults of a run would hide, since they need
 // a quiet stream, or all cores at once. Each has a cluster to itself.
 var drills = map[string]func(n *nemesis, rounds int){
-	"trim":   (*nemesis).trimAtTheHead,
-	"copies": (*nemesis).rollBackToColdCopies,
-	"pause":  (*nemesis).pauseUnderLeases,
-	"cores":  (*nemesis).changeCores,
-	"spares": (*nemesis).sparesForCopies,
-	"forget": (*nemesis).reopenAfterCrowds,
+	"trim":    (*nemesis).trimAtTheHead,
+	"copies":  (*nemesis).rollBackToColdCopies,
+	"pause":   (*nemesis).pauseUnderLeases,
+	"cores":   (*nemesis).changeCores,
+	"spares":  (*nemesis).sparesForCopies,
+	"forget":  (*nemesis).reopenAfterCrowds,
+	"archive": (*nemesis).restoreFromArchive,
 }
 
 type drillCommand struct {
-	Drill  string `arg:"" enum:"trim,copies,pause,cores,spares,forget" help:"trim: trim a quiet stream up to its head. copies: roll back to cold copies of the disks. pause: pause all cores under leases. cores: add, remove, move and set aside cores under load. spares: as copies, but with spares for a minority of them. forget: open sessions after a crowd of other clients."`
+	Drill  string `arg:"" enum:"trim,copies,pause,cores,spares,forget,archive" help:"trim: trim a quiet stream up to its head. copies: roll back to cold copies of the disks. pause: pause all cores under leases. cores: add, remove, move and set aside cores under load. spares: as copies, but with spares for a minority of them. forget: open sessions after a crowd of other clients. archive: archive under faults, and restore to an index, a time or the end."`
 	Rounds int    `default:"6" help:"How often to do it."`
 	Seed   uint64 `default:"1" help:"Seeds the choices."`
 	clusterFlags
