@@ -36,28 +36,60 @@ func DialAsking(ctx context.Context, d net.Dialer, network, address string) (net
 	if _, notIP := netip.ParseAddr(host); err != nil || host == "" || notIP == nil {
 		return d.DialContext(ctx, network, address)
 	}
-	ips, err := lookUp(ctx, host)
-	if err != nil {
-		return nil, &net.OpError{Op: "dial", Net: network, Err: err}
-	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var turn uint32
 	if network == "tcp" {
-		ips = inTurn(host, ips)
+		turn = turns[byte(crc32.ChecksumIEEE([]byte(host)))].Add(1) - 1
 	}
-	return dialAny(ctx, d, network, ips, port)
+	lookups := make(chan lookup, 2)
+	ask := func(q question, complete bool) {
+		ips, err := lookUp(ctx, q, host)
+		if err != nil {
+			err = &net.OpError{Op: "dial", Net: network, Err: err}
+		}
+		lookups <- lookup{ips: inTurn(turn, ips), err: err, complete: complete}
+	}
+	go ask(bothFamilies, true)
+	// A lookup of both families waits for both, and some name servers ignore questions for IPv6.
+	defer time.AfterFunc(nextAddressAfter, func() { ask(onlyIPv4, false) }).Stop()
+	return dialAny(ctx, d, network, lookups, port)
+}
+
+// lookup has addresses of a host. Unless it is complete, there may be more.
+type lookup struct {
+	ips      []net.IPAddr
+	err      error
+	complete bool
+}
+
+// question asks a resolver for addresses of a host.
+type question func(ctx context.Context, resolver *net.Resolver, host string) ([]net.IPAddr, error)
+
+func bothFamilies(ctx context.Context, resolver *net.Resolver, host string) ([]net.IPAddr, error) {
+	return resolver.LookupIPAddr(ctx, host)
+}
+
+func onlyIPv4(ctx context.Context, resolver *net.Resolver, host string) (found []net.IPAddr, _ error) {
+	ips, err := resolver.LookupIP(ctx, "ip4", host)
+	for _, ip := range ips {
+		found = append(found, net.IPAddr{IP: ip})
+	}
+	return found, err
 }
 
 // turns counts the dials of hosts, by a hash of their names.
 var turns [256]atomic.Uint32
 
 // inTurn has each dial of a host begin at its next address. One may take connections and then say nothing.
-func inTurn(host string, ips []net.IPAddr) []net.IPAddr {
-	first := int((turns[byte(crc32.ChecksumIEEE([]byte(host)))].Add(1) - 1) % uint32(max(len(ips), 1)))
+func inTurn(turn uint32, ips []net.IPAddr) []net.IPAddr {
+	first := int(turn % uint32(max(len(ips), 1)))
 	return slices.Concat(ips[first:], ips[:first])
 }
 
 // lookUp also puts a slow lookup to each of the system's name servers at once, and takes the first
 // addresses that any finds. Only the system's resolver may say that there are none.
-func lookUp(ctx context.Context, host string) ([]net.IPAddr, error) {
+func lookUp(ctx context.Context, q question, host string) ([]net.IPAddr, error) {
 	type answer struct {
 		from *net.Resolver
 		ips  []net.IPAddr
@@ -67,7 +99,7 @@ func lookUp(ctx context.Context, host string) ([]net.IPAddr, error) {
 	defer cancel()
 	answers := make(chan answer, 1+nameServers)
 	ask := func(resolver *net.Resolver) {
-		ips, err := resolver.LookupIPAddr(ctx, host)
+		ips, err := q(ctx, resolver, host)
 		answers <- answer{resolver, ips, err}
 	}
 	system := net.DefaultResolver
@@ -88,8 +120,8 @@ func lookUp(ctx context.Context, host string) ([]net.IPAddr, error) {
 }
 
 // dialAny returns the first connection to any of a host's addresses. It dials each once the one
-// before has failed or is slow, and gives none up for the next.
-func dialAny(ctx context.Context, d net.Dialer, network string, ips []net.IPAddr, port string) (net.Conn, error) {
+// before has failed or is slow, and gives none up for the next. It fails only after a complete lookup.
+func dialAny(ctx context.Context, d net.Dialer, network string, lookups <-chan lookup, port string) (net.Conn, error) {
 	type attempt struct {
 		conn net.Conn
 		err  error
@@ -99,7 +131,8 @@ func dialAny(ctx context.Context, d net.Dialer, network string, ips []net.IPAddr
 	ended, returned := make(chan attempt), make(chan struct{})
 	defer close(returned)
 	var failure error
-	for begun, failed := 0, 0; failed < len(ips); {
+	var ips []net.IPAddr
+	for begun, failed := 0, 0; lookups != nil || failed < len(ips); {
 		var slow <-chan time.Time
 		if begun < len(ips) {
 			go func(ip net.IPAddr) {
@@ -116,6 +149,15 @@ func dialAny(ctx context.Context, d net.Dialer, network string, ips []net.IPAddr
 		}
 		select {
 		case <-slow:
+		case found := <-lookups:
+			for _, ip := range found.ips {
+				if !slices.ContainsFunc(ips, func(known net.IPAddr) bool { return known.String() == ip.String() }) {
+					ips = append(ips, ip)
+				}
+			}
+			if found.complete {
+				lookups, failure = nil, cmp.Or(failure, found.err)
+			}
 		case a := <-ended:
 			if a.err == nil {
 				return a.conn, nil
