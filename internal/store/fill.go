@@ -107,10 +107,12 @@ func (l *Log) readFilled(number uint64, left stream.Header, buffer *[]byte) (_ s
 	return stream.Block{}, 0, errBadFrame
 }
 
+func byFirstBlock(a, b segment) int { return cmp.Compare(a.firstBlock, b.firstBlock) }
+
 // adoptFiles takes the fills and the checkpoints in a listing that no trim has passed. It is for a log that has not begun.
 func (l *Log) adoptFiles(files listing) {
 	l.fills, l.checkpoints = files.fills, files.checkpoints
-	slices.SortFunc(l.fills, func(a, b segment) int { return cmp.Compare(a.firstBlock, b.firstBlock) })
+	slices.SortFunc(l.fills, byFirstBlock)
 	slices.SortFunc(l.checkpoints, func(a, b checkpointFile) int { return cmp.Compare(a.block, b.block) })
 	l.putInForce(l.meta)
 }

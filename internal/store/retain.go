@@ -2,7 +2,9 @@ package store
 
 import (
 	"errors"
+	"math"
 	"math/bits"
+	"slices"
 	"time"
 
 	"tidewater.example/tidewater/internal/stream"
@@ -36,24 +38,60 @@ func (l *Log) Passed(r Retention, now time.Time) (before uint64, err error) {
 	return before, err
 }
 
-// beyond returns the first index of the fewest of the newest segments that have so many bytes
-// with their checkpoints, or 0 if that takes all.
+// beyond returns the first index of the fewest of the newest files that have so many bytes with their checkpoints,
+// or 0 if that takes all. Fills may repeat a segment or stand in for many, so the larger of the two counts.
 func (l *Log) beyond(bytes int64) uint64 {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	earlier := l.checkpoints
-	for i := len(l.segments) - 1; i > 0; i-- {
+	segments, earlier := l.currentSegments(), l.currentCheckpoints()
+	fills := slices.SortedFunc(slices.Values(l.currentFills()), byFirstBlock)
+	counted := uint64(math.MaxUint64) // The blocks from here on are counted.
+	countCheckpoints := func(from uint64) {
 		var own []checkpointFile
-		earlier, own = splitCheckpoints(earlier, l.segments[i].firstBlock)
+		earlier, own = splitCheckpoints(earlier, from)
 		for _, c := range own {
 			bytes -= c.bytes
 		}
-		bytes -= l.segments[i].bytes
+	}
+	for i := len(segments) - 1; i > 0 || len(fills) > 0; i-- {
+		var s segment // The fills of a refill lie before the first.
+		if i >= 0 {
+			s = segments[i]
+		}
+		var filled int64
+		for len(fills) > 0 && fills[len(fills)-1].firstBlock >= s.firstBlock {
+			fill := fills[len(fills)-1]
+			fills = fills[:len(fills)-1]
+			if fill.nextBlock <= counted {
+				filled, counted = filled+fill.bytes, fill.firstBlock
+			}
+			countCheckpoints(fill.firstBlock)
+			if filled >= bytes {
+				return max(s.firstIndex, l.cutAt(fill, fills))
+			}
+		}
+		countCheckpoints(s.firstBlock)
+		bytes, counted = bytes-max(s.bytes, filled), s.firstBlock
 		if bytes <= 0 {
-			return l.segments[i].firstIndex
+			return s.firstIndex
 		}
 	}
 	return 0
+}
+
+// cutAt returns a fill's first index. It returns 0 if that cannot be read, or
+// if the fills before it are less than a segment, so that trims are few.
+func (l *Log) cutAt(fill segment, before []segment) uint64 {
+	if bytesOf(before) < l.segmentBytes {
+		return 0
+	}
+	block, _, _ := l.read(fill.firstBlock, nil) // A later call comes to another fill.
+	return block.FirstIndex
+}
+
+func bytesOf(files []segment) (bytes int64) {
+	for _, s := range files {
+		bytes += s.bytes
+	}
+	return bytes
 }
 
 // EndStaleSegment begins another segment if the last has taken commands for its share of a limit of age.
@@ -144,9 +182,5 @@ func (l *Log) Growth() float64 {
 	if err != nil || first.Time == 0 || span < leastSpan {
 		return 0
 	}
-	var bytes int64
-	for _, s := range l.currentSegments() {
-		bytes += s.bytes
-	}
-	return float64(bytes) / span.Seconds()
+	return float64(bytesOf(l.currentSegments())+bytesOf(l.currentFills())) / span.Seconds()
 }
