@@ -49,8 +49,12 @@ catching up takes at most half of the free space at a time, and a core that is s
 - **That a trim only moves forward.** A rewound log ends before its oldest block. An assertion showed it in one of 3,000 seeds.
 - **That the planted defects were found by design.** Two need a publish to cross a sweep or an expiry, and with other draws one went unseen for 900 seeds, the other for minutes. Those chores now dawdle: seeds 25 and 182.
 - **That a bad frame with no header after it was torn.** Damage that runs to the end of the file leaves no header either, so a backup of the last disk lost acknowledged commands with only a note.
+- **That the first 128 holes were enough to tell.** With 160 blocks lost on three real cores, a reader of the last got no error, and a refill had not voted after 60 s. A higher bound only moves that.
+  Each status now tells one page, and the peers put them together: the error takes 0.5 s, and the refill 1.3 s.
+- **That fills are few.** After an upgrade and a trim, a refill's whole log is fills. The leader measures a size for all cores and counted only segments, so under that core all three
+  grew to over 1,100 MiB with a retention of 600 MB. Fills now count where they outweigh their segment. Adding both would delete too early after a repair.
+- **That only catching up fills a disk.** With 7 MiB free, a repair took it all. The core exited, and could not start to make a trim. A fill now waits for twice its size.
 
 ## Left open
 
-With more than 128 separate holes that no core can fill, the later ones are asked for in vain: their readers wait, and a refill does not vote, until a trim.
 The converted checkpoint is taken on trust to have had a quorum. The simulator never spoils one block on all cores, so only tests of the server deal a leap.

@@ -6,6 +6,8 @@ package paxos
 // One cursor fetches all blocks: see transfer.go. Whenever it is not needed at the log's end, it is put on a hole.
 
 import (
+	"math"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -14,7 +16,7 @@ import (
 )
 
 const (
-	// maxToldHoles bounds a status. The others count on a core for its later holes, and ask it in vain.
+	// maxToldHoles bounds a status. A core with more tells some in each, and the others put those together.
 	maxToldHoles = 128
 	// A fill has so much on its way, and is stored in runs of so much.
 	fillWindowBytes, fillRunBytes = 1 << 20, 8 << 20
@@ -41,6 +43,33 @@ type filling struct {
 	// failures counts the sources that have timed out in a row, and failed has those of this round. Each round takes another hole.
 	failures, round int
 	failed          Set
+}
+
+// limitHoles leaves a status with one page of its holes. A peer may get only every nth status, so the pages follow no cycle.
+func (s *Status) limitHoles() {
+	all := s.Holes
+	if len(all) <= maxToldHoles {
+		return
+	}
+	pages := uint64(len(all)-1)/maxToldHoles + 1
+	page := rand.NewPCG(uint64(s.Run), s.Seq).Uint64() % pages
+	first := min(int(page)*maxToldHoles, len(all)-maxToldHoles)
+	next := first + maxToldHoles
+	s.Holes, s.HolesIn = all[first:next], record.Hole{Next: math.MaxUint64}
+	if first > 0 {
+		s.HolesIn.First = all[first-1].Next
+	}
+	if next < len(all) {
+		s.HolesIn.Next = all[next].First
+	}
+}
+
+// holesAfter returns all that is known of the sender's holes, given what was known before. Only their blocks count.
+func (s *Status) holesAfter(known *Status) record.Holes {
+	if s.HolesIn.Next == 0 || s.Run != known.Run {
+		return s.Holes
+	}
+	return known.Holes.Replace(s.HolesIn, s.Holes)
 }
 
 // offer returns the first run of a hole's blocks that a core says it has. That is empty if there is none.
@@ -79,7 +108,7 @@ func (n *Node) Filling() bool {
 	if f.look != nil {
 		f.holes = f.look()
 	}
-	n.me.Holes = f.holes[:min(len(f.holes), maxToldHoles)]
+	n.me.Holes = f.holes
 	return f.rebases > 0 || slices.ContainsFunc(f.holes, n.view.mayFill)
 }
 
@@ -117,6 +146,7 @@ func (n *Node) fillHoles() {
 		return
 	}
 	n.out.Fill, f.storing = f.run, len(f.run) > 0
+	n.disk.roomBytes -= int64(f.runBytes)
 	f.source, f.until, f.run, f.runBytes = 0, 0, nil, 0
 }
 
@@ -125,7 +155,8 @@ func oneBlock(number uint64) record.Hole { return record.Hole{First: number, Nex
 // chooseHole picks a hole that a core in reach offers, and has the policy pick the core.
 func (n *Node) chooseHole() {
 	f, v := &n.filling, &n.view
-	if len(f.holes) == 0 || f.storing || n.Transferring() || !n.due(f.progressAt, n.planEvery()) {
+	fits := n.disk.roomBytes >= fillRunBytes // A fill that took the last of the disk would fail the next vote.
+	if len(f.holes) == 0 || !fits || f.storing || n.Transferring() || !n.due(f.progressAt, n.planEvery()) {
 		return
 	}
 	f.progressAt = n.now

@@ -101,3 +101,59 @@ func TestACheckpointWaitsUntilThisCoreAndAQuorumHaveStoredItsBlock(t *testing.T)
 		}
 	}
 }
+
+func TestMoreHolesThanAStatusTellsAreKnownToBeLostOrFilled(t *testing.T) {
+	const count = 300
+	s := withBlocks(t, 1)
+	s.loses = func(_ record.Core, m paxos.Message) bool {
+		if status, ok := m.(*paxos.Status); ok {
+			status.LastBlock = 2 * count
+		}
+		return false
+	}
+	var holes record.Holes
+	for n := uint64(1); n < 2*count; n += 2 {
+		holes = append(holes, record.Hole{First: n, Next: n + 1})
+	}
+	for _, m := range s.cores {
+		m.holes = holes
+	}
+	m := s.cores[2]
+	check := func(filled uint64) {
+		t.Helper()
+		for range 20 {
+			s.talk(s.all()...)
+		}
+		for _, hole := range holes {
+			if _, lost := m.Lost(hole.First); lost != (hole.First != filled) {
+				t.Fatalf("with block %d filled elsewhere, block %d is lost: %v", filled, hole.First, lost)
+			}
+		}
+		if m.Filling() != (filled > 0) || len(m.said.Holes) >= count/2 {
+			t.Fatalf("with block %d filled elsewhere, it fills: %v, and tells %d holes", filled, m.Filling(), len(m.said.Holes))
+		}
+	}
+	check(0)
+	for _, i := range []int{0, 127, 128, count - 1} {
+		s.cores[0].holes = holes.Without(holes[i])
+		check(holes[i].First)
+	}
+}
+
+func TestAHoleWaitsForRoomOnTheDisk(t *testing.T) {
+	s := withBlocks(t, 1)
+	asked := false
+	s.loses = func(_ record.Core, m paxos.Message) bool {
+		_, fetches := m.(paxos.FetchBlocks)
+		asked = asked || fetches
+		return false
+	}
+	s.cores[2].lackFirstBlock(true)
+	for _, free := range []int64{8 << 20, 64 << 20} {
+		s.cores[2].SetFree(free)
+		s.talk(s.all()...)
+		if asked != (free > 8<<20) {
+			t.Fatalf("with %d bytes free, it has asked for the block: %v", free, asked)
+		}
+	}
+}

@@ -74,8 +74,9 @@ type Status struct {
 	InBranch  stream.Branch
 	NextIndex uint64
 	Disk      Disk
-	// Holes are the first of those in its log.
-	Holes record.Holes
+	// Holes are those in its log. If they are too many to tell, they are those within the blocks of HolesIn.
+	Holes   record.Holes
+	HolesIn record.Hole
 	// Retention stays the same for a run.
 	Retention facts.Retention
 	// LackedBefore and DeletedBefore are those of the sender's facts.

@@ -125,8 +125,9 @@ func (n *Node) adoptStatus(s *Status) bool {
 	case s.Opinion.Complains != peer.Opinion.Complains, s.Sure != peer.Sure:
 		n.planAt = n.now
 	}
+	holes := s.holesAfter(&peer.Status)
 	peer.Status, peer.HeardAt, l.heardAt, l.readAt = *s, n.view.Now, n.now, n.readAt(s)
-	peer.Proposals, peer.Ledger = nil, nil
+	peer.Proposals, peer.Ledger, peer.Holes = nil, nil, holes
 	return true
 }
 
@@ -154,6 +155,7 @@ func (n *Node) sendStatus() {
 	s := *n.me
 	s.SentAt, s.Proposals, s.Charter = n.now, g.proposals, n.charterToTell()
 	s.Listening, s.Sightings = n.listening(), n.sightings()
+	s.limitHoles()
 	for c, l := range g.links {
 		theirs, ours := l.theirs, l.ours
 		if s.Opinion.Deaf.Has(record.Core(c)) {

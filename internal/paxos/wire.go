@@ -210,6 +210,9 @@ func (s *Status) append(b []byte) []byte {
 	b = codec.AppendUint(b, s.NextIndex)
 	b = codec.AppendBool(appendUints(b, s.UnsyncedBlocks, s.Disk.Aside.First, s.Disk.Aside.Next), s.Disk.Stocked)
 	b = appendList(appendUints(b, s.LackedBefore, s.DeletedBefore), s.Holes)
+	if len(s.Holes) == maxToldHoles {
+		b = s.HolesIn.Append(b)
+	}
 	return s.Spares.Append(appendList(codec.AppendBool(b, s.Listening), s.Sightings))
 }
 
@@ -241,6 +244,9 @@ func readStatus(r *codec.Reader) *Status {
 	s.UnsyncedBlocks, s.Disk.Aside.First, s.Disk.Aside.Next = r.Uint(), r.Uint(), r.Uint()
 	s.Disk.Stocked, s.LackedBefore, s.DeletedBefore = r.Bool(), r.Uint(), r.Uint()
 	s.Holes = readList(r, record.ReadHole)
+	if len(s.Holes) == maxToldHoles {
+		s.HolesIn = record.ReadHole(r)
+	}
 	s.Listening, s.Sightings = r.Bool(), readList(r, readSighting)
 	s.Spares = record.ReadSpares(r)
 	return s

@@ -85,3 +85,15 @@ func (holes Holes) Without(run Hole) (left Holes) {
 	}
 	return left
 }
+
+// Replace returns the holes with others in place of those within a run of blocks.
+func (holes Holes) Replace(run Hole, others Holes) Holes {
+	first := sort.Search(len(holes), func(i int) bool { return holes[i].Next > run.First })
+	next := sort.Search(len(holes), func(i int) bool { return holes[i].First >= run.Next })
+	if slices.Equal(holes[first:next], others) {
+		return holes
+	}
+	left := holes.Without(run)
+	at := sort.Search(len(left), func(i int) bool { return left[i].First >= run.Next })
+	return slices.Insert(left, at, others...)
+}
