@@ -8,6 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"iter"
+	"math"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -104,8 +105,13 @@ func (o Objects) Create(ctx context.Context, name string, content []byte) error 
 
 // Get implements archive.Store.
 func (o Objects) Get(_ context.Context, name string) (io.ReadCloser, int64, error) {
-	data, err := vfs.ReadFile(o.FS, o.path(name))
-	return io.NopCloser(bytes.NewReader(data)), int64(len(data)), err
+	file, err := o.FS.Open(o.path(name))
+	if err != nil {
+		return nil, 0, err
+	}
+	file.Evict(0, 0)
+	data, err := io.ReadAll(io.NewSectionReader(file, 0, math.MaxInt64))
+	return io.NopCloser(bytes.NewReader(data)), int64(len(data)), errors.Join(err, file.Close())
 }
 
 // List implements archive.Store.
