@@ -45,6 +45,7 @@ func TestOfflineCommands(t *testing.T) {
 	expect(store.ErrIdentity, "restore", "--from", backup, "--data-dir", restored, "--credentials", stranger)
 	expect(nil, "restore", "--from", backup, "--data-dir", restored, "--credentials", core, "--epoch", "2")
 	expect(nil, "verify", "--data-dir", restored)
+	expect(errOtherEpoch, "restore", "--from", data, "--data-dir", t.TempDir(), "--credentials", core, "--of-epoch", "69")
 
 	if err := os.Truncate(filepath.Join(backup, store.BackupNote), 30); err != nil {
 		t.Fatal(err)

@@ -18,6 +18,8 @@ import (
 	"tidewater.example/tidewater/internal/vfs"
 )
 
+var errOtherEpoch = errors.New("only an archive has the history that --of-epoch names")
+
 type restoreCommand struct {
 	ownedDataFlags
 	From       []string   `help:"An archive, a backup, or a stopped core's data folder. Repeat it to join them. Give every core the same." required:"" sep:"none" placeholder:"ARCHIVE"`
@@ -101,7 +103,15 @@ func (c *restoreCommand) open(
 		return nil, nil, err
 	}
 	source, err := restore.OpenFolder(vfs.OS{}, location, store.ViewOptions{})
-	return source, revoked, err
+	if err != nil {
+		return nil, nil, err
+	}
+	epoch := max(source.Report.Charter.Epoch.Number, source.Report.Last.Branch.Number)
+	if c.OfEpoch != 0 && c.OfEpoch != epoch {
+		source.Close()
+		return nil, nil, fmt.Errorf("%s is of epoch %d, and %w", location, epoch, errOtherEpoch)
+	}
+	return source, revoked, nil
 }
 
 func (c *restoreCommand) openArchive(

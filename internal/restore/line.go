@@ -80,6 +80,7 @@ func join(ctx context.Context, sources []*Source) (line, error) {
 	})
 	leader := parts[0]
 	l := line{first: leader.first, oldest: startOf(leader.span().Oldest), end: leader.end}
+	l.proven = endOf(stream.Header{})
 	for _, p := range parts {
 		p.end = earlier(p.end, sharedUpTo(leader, p))
 		if p.end.Block < p.first.Block && p.Source != leader.Source {

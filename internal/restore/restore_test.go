@@ -82,6 +82,20 @@ func TestALogThatIsTrimmedToItsEndIsRestored(t *testing.T) {
 	r.restores(7, 6, whole, "/backup")
 }
 
+func TestALogWithOnlyAcceptsIsRestored(t *testing.T) {
+	r := newRig(t)
+	empty, _ := r.open("/empty")
+	r.must(empty.SetCharter(r.log.Charter()))
+	r.log = empty
+	r.must(r.seq.Rebase(stream.Header{}, nil))
+	r.decide(sequencer.EncodeBatch([]sequencer.Submitted{opening("outbox")}, 0), false)
+	_, err := r.restore(whole, restore.Refuse, "/empty")
+	r.must(err)
+	if log, _ := r.open("/restored"); log.Charter().Epoch.FirstIndex != 1 {
+		t.Errorf("the epoch is %+v", log.Charter().Epoch)
+	}
+}
+
 func TestSourcesFillEachOthersHoles(t *testing.T) {
 	r := newRig(t)
 	r.grow(30)
