@@ -65,7 +65,7 @@ func (a *Archive) History(ctx context.Context, number uint64) (*History, error) 
 func (a *Archive) historyOf(ctx context.Context, e *epoch, tip branchName) (*History, error) {
 	h, err := e.latest(ctx, tip)
 	for joined := true; joined && err == nil; {
-		joined, err = a.joinParent(ctx, h)
+		joined, err = a.joinAncestor(ctx, h)
 	}
 	return h, err
 }
@@ -127,31 +127,45 @@ func (e *epoch) parentOf(branch branchName) branchName {
 	return branchName{number: branch.parent}
 }
 
-// joinParent has a restored history reach back into the epoch that it was restored from, if both have a
-// block in common.
-func (a *Archive) joinParent(ctx context.Context, h *History) (joined bool, _ error) {
+// joinAncestor has a restored history reach back into the latest of the epochs that it came from with which it has
+// a block in common. That need not be its parent, since a restore may go back behind where that begins.
+func (a *Archive) joinAncestor(ctx context.Context, h *History) (joined bool, _ error) {
 	child := h.parts[0].epoch
-	restored := child.Charter.Epoch
 	earlierEpochs := a.epochs[:slices.Index(a.epochs, child.epochFolder)]
-	i := slices.IndexFunc(earlierEpochs, func(e epochFolder) bool { return e.Epoch == restored.Parent })
-	if i < 0 || h.Oldest.Block == 0 || h.Oldest.NextIndex > restored.FirstIndex {
-		return false, nil
-	}
-	older, err := a.leadingTo(ctx, a.epochs[i], h)
-	if isA[*DamageError](err) { // It must not keep readers from the later epoch.
-		return false, nil
-	}
-	if older == nil {
-		return false, err
-	}
-	for _, p := range h.parts {
-		if p.end.Block >= h.Oldest.Block {
-			p.after = later(p.after, h.Oldest)
-			older.parts = append(older.parts, p)
+	for number := range child.Charter.Epoch.Sharing(h.Oldest.NextIndex) {
+		i := slices.IndexFunc(earlierEpochs, func(e epochFolder) bool { return e.Epoch == number })
+		if i < 0 || h.Oldest.Block == 0 {
+			continue
+		}
+		older, err := a.leadingTo(ctx, a.epochs[i], h)
+		if err != nil && !isA[*DamageError](err) { // Damage must not keep readers from the later epoch.
+			return false, err
+		}
+		if older != nil {
+			h.prepend(older)
+			return true, nil
 		}
 	}
-	h.First, h.Oldest, h.parts = older.First, older.Oldest, older.parts
-	return true, nil
+	return false, nil
+}
+
+// prepend takes from an older history only the blocks that h lacks, so that damage there costs h nothing.
+func (h *History) prepend(older *History) {
+	seam := later(older.First, h.First)
+	var parts []part
+	for _, p := range older.parts {
+		if p.after.Block <= seam.Block {
+			p.end = earlier(p.end, seam)
+			parts = append(parts, p)
+		}
+	}
+	for _, p := range h.parts {
+		if p.end.Block >= seam.Block {
+			p.after = later(p.after, seam)
+			parts = append(parts, p)
+		}
+	}
+	h.First, h.Oldest, h.parts = older.First, older.Oldest, parts
 }
 
 // leadingTo returns the history in an epoch that ends where another one's readers begin, or nil.
@@ -164,15 +178,16 @@ func (a *Archive) leadingTo(ctx context.Context, folder epochFolder, h *History)
 	if err != nil || common.Number == 0 {
 		return nil, err
 	}
-	older, err := parent.history(ctx, branchOf(common), pointOf(common))
-	if err != nil {
+	whole, err := parent.latest(ctx, branchOf(common))
+	if err != nil || whole.End.Block < common.Number {
 		return nil, err
 	}
-	theirs, err := older.Header(ctx, common.Number)
-	if err != nil || theirs != common {
+	// If its copy of the block is lost, the charter's word must do. Readers then meet the loss, and no false start.
+	theirs, err := whole.Header(ctx, common.Number)
+	if (err != nil && !isA[*DamageError](err)) || differ(theirs, common) {
 		return nil, err
 	}
-	return older, nil
+	return parent.history(ctx, branchOf(common), pointOf(common))
 }
 
 // Header returns that of a block, or the zero one if no run has it.
@@ -299,9 +314,13 @@ func (h *History) Checkpoint(ctx context.Context, name CheckpointName) (record.R
 
 // Snapshot opens one that the history's facts name. Reading fails before the end unless it has the right hash.
 // The error matches fs.ErrNotExist if the archive lacks it: the cores may have replaced it while no writer ran.
-func (h *History) Snapshot(ctx context.Context, s stream.Snapshot) (content io.ReadCloser, err error) {
-	for _, p := range slices.Backward(h.parts) {
-		content, err = openSnapshot(ctx, p.store, p.epochFolder, s)
+func (h *History) Snapshot(ctx context.Context, s stream.Snapshot) (content io.ReadCloser, _ error) {
+	a, err := Open(ctx, h.parts[0].store)
+	if err != nil {
+		return nil, err
+	}
+	for _, folder := range slices.Backward(a.epochs) { // Its name has its hash, so any epoch's copy will do.
+		content, err = openSnapshot(ctx, a.store, folder, s)
 		if !errors.Is(err, fs.ErrNotExist) {
 			break
 		}

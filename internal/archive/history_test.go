@@ -1,6 +1,8 @@
 package archive_test
 
 import (
+	"fmt"
+	"io"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -95,6 +97,80 @@ func TestHistoriesStayApart(t *testing.T) {
 			b.write()
 			b.hasAllFrom(1)
 		})
+	}
+}
+
+// restoreTrimmed restores the log up to a block, as a core that begins with another, and archives it.
+func (b *bed) restoreTrimmed(from *archivetest.Log, first, last uint64) {
+	b.Helper()
+	b.log = from.Restore(last)
+	b.log.Trim(first)
+	b.log.Grow(3, fmt.Sprint("after", last))
+	b.write()
+}
+
+func TestARestoreMayGoBackBehindTheStartOfTheOneBefore(t *testing.T) {
+	b := newFullBed(t)
+	b.log.MakeCheckpoint()
+	b.log.Grow(9, "a")
+	b.write()
+	original := b.log
+	b.restoreTrimmed(original, 22, 25)
+	b.restoreTrimmed(original.Restore(25), 11, 14)
+	b.hasAllFrom(1)
+}
+
+func TestDamageWhereTwoEpochsMeetDoesNotPassForTheArchivesStart(t *testing.T) {
+	for name, content := range map[string][]byte{"missing": nil, "damaged": []byte("rubbish")} {
+		t.Run(name, func(t *testing.T) {
+			b := newFullBed(t)
+			b.write()
+			b.restoreTrimmed(b.log, 11, 14)
+			b.set(b.names("/blocks/")[3], content) // blocks 9 to 12
+			got, err := b.read(b.log, 0, archive.Query{})
+			if got != (stream.Indexes{First: 1, Next: 17}) || !(isA[*archive.GapError](err) || isA[*archive.DamageError](err)) {
+				t.Errorf("from the start it read %v: %v", got, err)
+			}
+			if got, err := b.read(b.log, 0, archive.Query{From: 21}); got != (stream.Indexes{First: 21, Next: 35}) || err != nil {
+				t.Errorf("of the later epoch it read %v: %v", got, err)
+			}
+		})
+	}
+}
+
+// trimmedLog has blocks before the oldest that readers get, as a core does between a checkpoint and its trim point.
+type trimmedLog struct {
+	*archivetest.Log
+	oldest uint64
+}
+
+func (l trimmedLog) Oldest() stream.Header { return l.Block(l.oldest).Header }
+
+func TestARestoredEpochNeedsNoEarlierCopyOfItsBlocks(t *testing.T) {
+	b := newFullBed(t)
+	b.write()
+	b.log = b.log.Restore(20)
+	source := b.log.Source(b.core)
+	source.Log = trimmedLog{b.log, 19}
+	b.write(func(w *archive.Writer) { w.Source = source })
+	b.set(b.names("/blocks/")[4], nil) // the earlier epoch's blocks 13 to 16
+	if got, err := b.read(b.log, 0, archive.Query{}); got != (stream.Indexes{First: 1, Next: 41}) || err != nil {
+		t.Errorf("read %v: %v", got, err)
+	}
+}
+
+func TestARestoredHistoryHasTheSnapshotsOfItsPast(t *testing.T) {
+	b := newFullBed(t)
+	replaced := b.log.Publish("yard_7", []byte("state"))
+	b.write()
+	b.log = b.log.Restore(21)
+	b.log.Grow(1, "b")
+	b.log.Publish("yard_7", []byte("later"))
+	b.write()
+	content := must(b.history().Snapshot(t.Context(), replaced))(t)
+	defer content.Close()
+	if got := must(io.ReadAll(content))(t); string(got) != "state" {
+		t.Errorf("read %q", got)
 	}
 }
 

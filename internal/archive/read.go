@@ -181,6 +181,10 @@ func (h *History) seek(ctx context.Context, q Query) (Point, error) {
 	// passed is the end of the last run that is found to be short of the query.
 	passed := h.First
 	for _, p := range h.parts {
+		if p.end.NextIndex <= q.From { // Its last run may go further, in another history.
+			passed = later(passed, p.end)
+			continue
+		}
 		before, _, err := p.runsAround(ctx, p.of, func(end Point) bool { return reached(end) || end.Block > p.end.Block })
 		if err != nil {
 			return passed, err
