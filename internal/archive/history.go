@@ -1,7 +1,6 @@
 package archive
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -62,14 +61,6 @@ func (a *Archive) History(ctx context.Context, number uint64) (*History, error) 
 	return nil, fmt.Errorf("%s has no epoch %d; 'tidewater verify --archive' lists those that it has", a.store, number)
 }
 
-func (a *Archive) historyOf(ctx context.Context, e *epoch, tip branchName) (*History, error) {
-	h, err := e.latest(ctx, tip)
-	for joined := true; joined && err == nil; {
-		joined, err = a.joinAncestor(ctx, h)
-	}
-	return h, err
-}
-
 // latest returns the history within an epoch that ends where a branch does.
 func (e *epoch) latest(ctx context.Context, tip branchName) (*History, error) {
 	last, err := e.lastRun(ctx, tip)
@@ -125,69 +116,6 @@ func (e *epoch) parentOf(branch branchName) branchName {
 		}
 	}
 	return branchName{number: branch.parent}
-}
-
-// joinAncestor has a restored history reach back into the latest of the epochs that it came from with which it has
-// a block in common. That need not be its parent, since a restore may go back behind where that begins.
-func (a *Archive) joinAncestor(ctx context.Context, h *History) (joined bool, _ error) {
-	child := h.parts[0].epoch
-	earlierEpochs := a.epochs[:slices.Index(a.epochs, child.epochFolder)]
-	for number := range child.Charter.Epoch.Sharing(h.Oldest.NextIndex) {
-		i := slices.IndexFunc(earlierEpochs, func(e epochFolder) bool { return e.Epoch == number })
-		if i < 0 || h.Oldest.Block == 0 {
-			continue
-		}
-		older, err := a.leadingTo(ctx, a.epochs[i], h)
-		if err != nil && !isA[*DamageError](err) { // Damage must not keep readers from the later epoch.
-			return false, err
-		}
-		if older != nil {
-			h.prepend(older)
-			return true, nil
-		}
-	}
-	return false, nil
-}
-
-// prepend takes from an older history only the blocks that h lacks, so that damage there costs h nothing.
-func (h *History) prepend(older *History) {
-	seam := later(older.First, h.First)
-	var parts []part
-	for _, p := range older.parts {
-		if p.after.Block <= seam.Block {
-			p.end = earlier(p.end, seam)
-			parts = append(parts, p)
-		}
-	}
-	for _, p := range h.parts {
-		if p.end.Block >= seam.Block {
-			p.after = later(p.after, seam)
-			parts = append(parts, p)
-		}
-	}
-	h.First, h.Oldest, h.parts = older.First, older.Oldest, parts
-}
-
-// leadingTo returns the history in an epoch that ends where another one's readers begin, or nil.
-func (a *Archive) leadingTo(ctx context.Context, folder epochFolder, h *History) (*History, error) {
-	parent, err := a.openEpoch(ctx, folder)
-	if err != nil || !bytes.Equal(parent.Authority, h.Authority) || parent.bounds().oldest.Block > h.Oldest.Block {
-		return nil, err
-	}
-	common, err := h.Header(ctx, h.Oldest.Block)
-	if err != nil || common.Number == 0 {
-		return nil, err
-	}
-	whole, err := parent.latest(ctx, branchOf(common))
-	if err != nil || whole.End.Block < common.Number {
-		return nil, err
-	}
-	// If its copy of the block is lost, the charter's word must do. Readers then meet the loss, and no false start.
-	theirs, err := whole.Header(ctx, common.Number)
-	if (err != nil && !isA[*DamageError](err)) || differ(theirs, common) {
-		return nil, err
-	}
-	return parent.history(ctx, branchOf(common), pointOf(common))
 }
 
 // Header returns that of a block, or the zero one if no run has it.

@@ -1,10 +1,12 @@
 package archive_test
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -172,6 +174,72 @@ func TestARestoredHistoryHasTheSnapshotsOfItsPast(t *testing.T) {
 	if got := must(io.ReadAll(content))(t); string(got) != "state" {
 		t.Errorf("read %q", got)
 	}
+}
+
+// failRuns has the store take no run until the returned function is called.
+func (b *bed) failRuns() (heal func()) {
+	b.store.Before(func(call, name string) error {
+		if call == "put" && strings.Contains(name, "/blocks/") {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	return func() { b.store.Before(func(string, string) error { return nil }) }
+}
+
+func TestARestoredHistoryIsWholeWhileItIsCopiedAgain(t *testing.T) {
+	for name, undone := range map[string]bool{"from the newest branch": false, "from an undone branch": true} {
+		t.Run(name, func(t *testing.T) {
+			b := newFullBed(t)
+			b.write()
+			original := b.log
+			b.log = original.RollBack(12)
+			b.log.Grow(9, "b")
+			b.write()
+			if undone {
+				b.log = original
+			}
+			heal := b.failRuns()
+			for _, last := range []uint64{18, 15} {
+				b.log = b.log.Restore(last)
+				if err := b.once(); !errors.Is(err, syscall.ENOSPC) {
+					t.Fatal(err)
+				}
+				b.hasAllFrom(1)
+			}
+			heal()
+			b.log.Grow(2, "c")
+			b.write()
+			b.hasAllFrom(1)
+		})
+	}
+}
+
+func TestRestoredCoresKeepWhatTheWriterHasYetToCopyAgain(t *testing.T) {
+	b := newFullBed(t)
+	b.write()
+	b.log = b.log.Restore(21)
+	b.failRuns()
+	if err := b.once(); !errors.Is(err, syscall.ENOSPC) {
+		t.Fatal(err)
+	}
+	if reach, _ := b.reported(); reach.Number != 0 {
+		t.Errorf("the cores may trim up to block %d, and the writer needs block 1", reach.Number)
+	}
+}
+
+func TestANewArchiveNeedsNoBlockThatATrimIsStillDeleting(t *testing.T) {
+	b := newFullBed(t)
+	source := b.log.Source(b.core)
+	source.Log = trimmedLog{b.log, 13}
+	b.store.Before(func(call, name string) error {
+		if call == "put" && strings.Contains(name, "/starts/") {
+			b.log.Trim(11)
+		}
+		return nil
+	})
+	b.write(func(w *archive.Writer) { w.Source = source })
+	b.hasAllFrom(25)
 }
 
 func TestAWriterThatMissedTwoBlackoutsFindsWhereTheyBegan(t *testing.T) {

@@ -61,9 +61,24 @@ func (s LogSource) Head(context.Context, bool) (Head, error) {
 	}
 	signed, err := s.sign(manifestKind, manifest.encode())
 	return Head{
-		Manifest: signed, First: s.Log.First(), Oldest: s.Log.Oldest(), Last: s.Log.Last(),
+		Manifest: signed, First: s.first(), Oldest: s.Log.Oldest(), Last: s.Log.Last(),
 		Snapshots: s.Snapshots, Revocations: s.Revocations,
 	}, err
+}
+
+// first returns the first block that the log will keep. A running one deletes bit by bit, up to the last
+// checkpoint before its oldest block.
+func (s LogSource) first() stream.Header {
+	first, checkpoints := s.Log.First(), s.Log.Checkpoints()
+	passed, _ := slices.BinarySearch(checkpoints, s.Log.Oldest().Number)
+	if s.Await == nil || passed == 0 {
+		return first
+	}
+	last := s.Header(checkpoints[passed-1])
+	if last.Number < first.Number {
+		return first
+	}
+	return stream.Header{Number: last.Number + 1, FirstIndex: last.NextIndex()}
 }
 
 func (s LogSource) attest(statement []byte) ([]byte, error) {

@@ -266,6 +266,9 @@ func (s *session) lastInCommon(ctx context.Context) (branchName, Point, error) {
 
 // startAtSource has the epoch begin where the source does.
 func (s *session) startAtSource(ctx context.Context) error {
+	if err := s.holdSource(ctx); err != nil {
+		return err
+	}
 	begins := start{s.head.Last.Branch.Number, pointBefore(s.head.First), pointBefore(s.head.Oldest)}
 	var err error
 	if begins.first.Block > 0 {
@@ -281,6 +284,29 @@ func (s *session) startAtSource(ctx context.Context) error {
 		s.epoch, err = loadEpoch(ctx, s.store, s.Manifest)
 	}
 	return err
+}
+
+// holdSource has the cores keep all that they have, if the archive is registered, and then asks again what that is.
+func (s *session) holdSource(ctx context.Context) error {
+	if s.Registry == nil {
+		return nil
+	}
+	if s.Charter.Epoch.Parent != 0 { // Restored cores recall how far it had come in the epoch before.
+		if err := s.Registry.Report(ctx, s.id, s.Epoch, stream.Header{}, ""); err != nil {
+			return fmt.Errorf("the cores have not taken word that the archive lacks their epoch: %w", err)
+		}
+	}
+	head, manifest, err := s.ask(ctx, false)
+	if err != nil {
+		return err
+	}
+	if manifest.folder() != s.epochFolder || head.Last.Branch != s.head.Last.Branch {
+		return errOtherHistory
+	}
+	if head.Last.Number >= s.head.Last.Number {
+		s.head = head
+	}
+	return nil
 }
 
 func (e *epoch) writeEnd(ctx context.Context, last stream.Header) error {
