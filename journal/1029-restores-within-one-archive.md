@@ -17,6 +17,9 @@ A core deletes trimmed files bit by bit, so a new epoch could also begin with bl
 last checkpoint before the trim point. Only a unit test showed that: 12 real first archives beside a retention all passed.
 That slow deletion also hid the second row in two runs, which waited only 3 s after the trim.
 
+Random restores, trims and blackouts then found one more. After two blackouts that a trim had passed, no new archive or epoch
+could begin: the writer took it for used, since the oldest branch that the log still named was not branch 0. It now looks for a run.
+
 ## Not chosen
 
 - Failing while a restored epoch is short is simpler, but leaves no archive to restore from just when a second try is likeliest.

@@ -130,7 +130,7 @@ func TestDamageWhereTwoEpochsMeetDoesNotPassForTheArchivesStart(t *testing.T) {
 			b.restoreTrimmed(b.log, 11, 14)
 			b.set(b.names("/blocks/")[3], content) // blocks 9 to 12
 			got, err := b.read(b.log, 0, archive.Query{})
-			if got != (stream.Indexes{First: 1, Next: 17}) || !(isA[*archive.GapError](err) || isA[*archive.DamageError](err)) {
+			if got != (stream.Indexes{First: 1, Next: 17}) || (!isA[*archive.GapError](err) && !isA[*archive.DamageError](err)) {
 				t.Errorf("from the start it read %v: %v", got, err)
 			}
 			if got, err := b.read(b.log, 0, archive.Query{From: 21}); got != (stream.Indexes{First: 21, Next: 35}) || err != nil {
@@ -170,9 +170,9 @@ func TestARestoredHistoryHasTheSnapshotsOfItsPast(t *testing.T) {
 	b.log.Publish("yard_7", []byte("later"))
 	b.write()
 	content := must(b.history().Snapshot(t.Context(), replaced))(t)
-	defer content.Close()
-	if got := must(io.ReadAll(content))(t); string(got) != "state" {
-		t.Errorf("read %q", got)
+	got := must(io.ReadAll(content))(t)
+	if err := content.Close(); string(got) != "state" || err != nil {
+		t.Errorf("read %q: %v", got, err)
 	}
 }
 
@@ -251,6 +251,19 @@ func TestAWriterThatMissedTwoBlackoutsFindsWhereTheyBegan(t *testing.T) {
 	b.log.Grow(20, "c")
 	b.write()
 	b.hasAllFrom(1)
+}
+
+func TestANewArchiveBeginsAfterBlackoutsThatAreTrimmed(t *testing.T) {
+	b := newFullBed(t)
+	for range 2 {
+		b.log = b.log.RollBack(b.log.Last().Number)
+		b.log.Grow(2, "b")
+	}
+	b.log.MakeCheckpoint()
+	b.log.Grow(2, "b")
+	b.log.Trim(26)
+	b.write()
+	b.hasAllFrom(51)
 }
 
 func TestOldCopiesMayGoBackBehindTheArchivesStart(t *testing.T) {

@@ -196,8 +196,11 @@ func (s *session) resume(ctx context.Context) error {
 		return err
 	}
 	s.noted.receipt = err == nil
-	untouched := !s.noted.receipt && s.reached.Number == 0 && len(s.forks) == 1 && s.forks[0] == branch &&
-		common.Block == 0
+	newest, err := s.lastRun(ctx, s.forks[len(s.forks)-1])
+	if err != nil {
+		return err
+	}
+	untouched := !s.noted.receipt && s.reached.Number == 0 && len(s.forks) == 1 && newest == runName{}
 	wentBack := s.head.Last.Branch.Number > s.begins.branch && common.Block > 0 && common.Block < s.begins.first.Block
 	if untouched || wentBack {
 		if err := s.startAtSource(ctx); err != nil {
