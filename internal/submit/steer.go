@@ -39,7 +39,11 @@ func (c *Client) steer(now time.Duration) {
 			l.wake.Raise()
 		}
 		if plan.Drop.Has(l.place) && l.drop != nil {
-			l.drop(errSilent)
+			cause := errSilent
+			if l.state == route.Away {
+				cause = l.trouble
+			}
+			l.drop(cause)
 		}
 	}
 	if plan.Use != c.use || plan.Resend {

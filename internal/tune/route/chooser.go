@@ -31,6 +31,8 @@ type Chooser struct {
 	random  *rand.Rand
 	commits *estimate.Window
 	uplink  uplink
+	// oneAddress says that the client was given only the first address.
+	oneAddress bool
 
 	use        int
 	movedAt    time.Duration
@@ -56,7 +58,7 @@ type Chooser struct {
 
 // NewChooser returns a Chooser among so many cores. Its time starts at zero.
 func NewChooser(cores int, random *rand.Rand) *Chooser {
-	c := &Chooser{random: random, commits: estimate.NewWindow(commitSamples), use: None}
+	c := &Chooser{random: random, commits: estimate.NewWindow(commitSamples), use: None, oneAddress: cores == 1}
 	c.uplink.transfer = leastTransfer
 	c.grow(cores)
 	return c
@@ -142,6 +144,7 @@ func (c *Chooser) Plan(now time.Duration, work Work) Plan {
 	c.now, c.since, c.plan = now, work.Since, Plan{Wake: now + lasting}
 	c.uplink.bytes = work.Bytes
 	c.keepInTouch()
+	c.redialIfAway()
 	if c.use == None || c.cores[c.use].state != Serving {
 		c.replace()
 	}
@@ -172,6 +175,14 @@ func (c *Chooser) keepInTouch() {
 			}
 			k.dropped = true
 		}
+	}
+}
+
+// redialIfAway connects anew to a client's only address while its core is away and gets nothing committed.
+// The address may be a load balancer's, or a name of all cores, so that a new connection leads to another.
+func (c *Chooser) redialIfAway() {
+	if c.oneAddress && c.cores[0].state == Away && c.reached(max(c.cores[0].stateAt, c.answeredAt)+stream.Promise/2) {
+		c.plan.Drop |= 1
 	}
 }
 
