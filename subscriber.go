@@ -17,7 +17,8 @@ type SubscriberConfig struct {
 	// credentials file.
 	Credentials string
 	// Addresses are host:port of receivers, the preferred one first. Cores will
-	// do too, but their bandwidth is better kept for agreement.
+	// do too, but their bandwidth is better kept for agreement. With two
+	// addresses or more, it learns of new cores from a core that it reads.
 	Addresses []string
 	// Logger is told when a node fails, stalls or is cut off. It defaults to none.
 	Logger *slog.Logger
@@ -54,9 +55,7 @@ func NewSubscriber(config SubscriberConfig, options ...SubscriberOption) (*Subsc
 	life, end := context.WithCancel(context.Background())
 	client := transport.HTTPClientUntil(life, credentials, network, identity.Receiver, identity.Core)
 	remote := &subscribe.Remote{HTTP: client, Life: life, Credentials: credentials, Logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler))}
-	for _, address := range config.Addresses {
-		remote.URLs = append(remote.URLs, "https://"+address)
-	}
+	remote.URLs = subscribe.URLsOf(config.Addresses)
 	return &Subscriber{Reader: Reader{source: remote, snapshots: remote}, end: end}, nil
 }
 

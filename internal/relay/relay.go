@@ -40,6 +40,8 @@ type Config struct {
 	Policy gossip.Policy
 	// History is a core's log, and nil on a receiver.
 	History History
+	// Cores is as in subscribe.Handler.
+	Cores func() []string
 	// Pacer, on a core, holds back what is sent to those who are behind.
 	Pacer *transport.Pacer
 	// BlockPress and HistoryPress pack what a core publishes, and what it reads for its neighbors. They may be nil.
@@ -146,7 +148,9 @@ func Start(ctx context.Context, config Config) (*Relay, error) {
 		config.Node.OnHistory(r.followHistory)
 	}
 	config.Node.Handle(node.Gossip, func(conn *transport.Conn) { r.serve(conn, nil, "") })
-	subscribe.Handler{Source: r, Snapshots: r, Stale: r.stale, Stalled: r.stalled, Progress: r.progress}.Mount(config.Node)
+	subscribe.Handler{
+		Source: r, Snapshots: r, Stale: r.stale, Stalled: r.stalled, Progress: r.progress, Cores: config.Cores,
+	}.Mount(config.Node)
 	return r, nil
 }
 

@@ -38,6 +38,8 @@ type Handler struct {
 	Stalled func(index uint64) bool
 	// Progress is told how far each subscription has got.
 	Progress *progress.Board
+	// Cores returns the cores' addresses, if an operator has changed them. It is nil on a receiver.
+	Cores func() []string
 
 	credentials *identity.Credentials
 	places      Places
@@ -65,6 +67,9 @@ func (h Handler) Subscribe(ctx context.Context, req *connect.Request[v1.Subscrib
 		return err
 	}
 	signed := signedSender{out: out, credentials: h.credentials}
+	if req.Msg.GetSignedBlocks() {
+		signed.cores = h.Cores
+	}
 	commands := page{limit: responseCommands}
 	for {
 		if req.Msg.GetSubscriber() == nil { // it does not report, so what was sent has to count
@@ -81,7 +86,7 @@ func (h Handler) Subscribe(ctx context.Context, req *connect.Request[v1.Subscrib
 		switch {
 		case errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil:
 			stale, stalled := h.doubt(subscription)
-			err = out.Send(&v1.SubscribeResponse{Stale: stale, Stalled: stalled})
+			err = out.Send(&v1.SubscribeResponse{Stale: stale, Stalled: stalled, Cores: signed.newCores()})
 		case err != nil:
 			err = ToConnect(err)
 		case run.Chunk != nil:

@@ -29,6 +29,7 @@ type jsonResponse struct {
 	Revocations []byte        `json:"revocations,omitempty"`
 	Time        string        `json:"time,omitempty"`
 	LeaseTime   uint64        `json:"leaseTimeUs,string,omitempty"`
+	Cores       []string      `json:"cores,omitempty"`
 }
 
 type jsonCommand struct {
@@ -82,7 +83,7 @@ func (jsonCodec) MarshalAppend(to []byte, message any) ([]byte, error) {
 			LeaseTime: m.GetLeaseTimeUs(), Stale: m.GetStale(), Stalled: m.GetStalled()}
 	case *v1.SubscribeResponse:
 		response = jsonResponse{m.GetEpoch(), m.GetProof(), jsonCommands(m.GetCommands()), m.GetSignedBlock(), m.GetStale(), m.GetStalled(),
-			m.GetWarrant(), m.GetRevocations(), jsonTime(m.GetTime()), m.GetLeaseTimeUs()}
+			m.GetWarrant(), m.GetRevocations(), jsonTime(m.GetTime()), m.GetLeaseTimeUs(), m.GetCores()}
 	case *v1.ReportResponse:
 	default:
 		return protojson.MarshalOptions{}.MarshalAppend(to, message.(proto.Message))

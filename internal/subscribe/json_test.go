@@ -34,6 +34,10 @@ func filled(m proto.Message) proto.Message {
 		case protoreflect.BytesKind:
 			r.Set(f, protoreflect.ValueOf([]byte("\xff\xfe\xfb\"<")))
 		case protoreflect.StringKind:
+			if f.IsList() {
+				r.Mutable(f).List().Append(protoreflect.ValueOf("core-1:7400"))
+				continue
+			}
 			r.Set(f, protoreflect.ValueOf("AQ-_"))
 		case protoreflect.BoolKind:
 			r.Set(f, protoreflect.ValueOf(true))

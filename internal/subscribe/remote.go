@@ -33,7 +33,7 @@ var (
 type Remote struct {
 	// HTTP is a transport.HTTPClient.
 	HTTP connect.HTTPClient
-	// URLs are the nodes, in order of preference. There is at least one.
+	// URLs are the given nodes, in order of preference. There is at least one.
 	URLs []string
 	// Credentials check what is read, and learn of revocations from it.
 	Credentials *identity.Credentials
@@ -46,6 +46,10 @@ type Remote struct {
 	serving atomic.Pointer[servingCall]
 
 	polling sync.Once
+
+	mu sync.Mutex // guards known
+	// known is nil, or URLs followed by the cores that were learned. It is replaced, never changed.
+	known []string
 }
 
 type servingCall struct {
@@ -75,7 +79,7 @@ func (n sameNode) Open() (Cursor, error) {
 
 type remoteCursor struct {
 	*Remote
-	node int // in URLs
+	node int // in nodes()
 	// reporter is nil unless the subscription reports its progress.
 	reporter *reporter
 
@@ -140,7 +144,7 @@ func (c *remoteCursor) receive(ctx context.Context, at Position) (*stream.Signed
 	defer c.watch.await(c.leastPatience(), c.patience, hangUp)()
 
 	if c.call == nil {
-		client := tidewaterv1connect.NewSubscribeServiceClient(c.HTTP, c.URLs[c.node],
+		client := tidewaterv1connect.NewSubscribeServiceClient(c.HTTP, c.nodes()[c.node],
 			connect.WithReadMaxBytes(transport.MaxFrameBytes), connect.WithAcceptCompression("gzip", nil, nil))
 		call, err := client.Subscribe(c.ctx, connect.NewRequest(&v1.SubscribeRequest{FromIndex: at.Index, Epoch: at.Epoch, Proof: at.Proof,
 			SignedBlocks: true, Subscriber: c.reporter.moveTo(c.node)}))
@@ -158,6 +162,9 @@ func (c *remoteCursor) receive(ctx context.Context, at Position) (*stream.Signed
 	}
 	if err := c.watch.checkRevoked(); err != nil {
 		return nil, err
+	}
+	if cores := res.GetCores(); len(cores) > 0 && c.watch.atCore() {
+		c.learnCores(cores, c.node)
 	}
 	if warrant := res.GetWarrant(); len(warrant) > 0 && c.Credentials.AddWarrant(warrant) != nil {
 		return nil, errForged
@@ -179,12 +186,12 @@ func (c *remoteCursor) heed(res *v1.SubscribeResponse, at Position) error {
 	var doubt error
 	switch {
 	case res.GetStalled():
-		if doubt = errBehind; len(c.URLs) > 1 && c.stalls < len(c.URLs) {
+		if doubt = errBehind; len(c.nodes()) > 1 && c.stalls < len(c.nodes()) {
 			c.stalls++
 			return doubt
 		}
 	case res.GetStale():
-		if doubt = errStale; len(c.URLs) > 1 {
+		if doubt = errStale; len(c.nodes()) > 1 {
 			return doubt
 		}
 	}
@@ -200,7 +207,7 @@ func (c *remoteCursor) warn(at Position, cause error) {
 	if FinalError(cause, at) != nil {
 		cause = fmt.Errorf("it answers %s, so the other nodes are asked", connect.CodeOf(cause))
 	}
-	c.Logger.Warn("cannot read from a node; still trying", "node", c.URLs[c.node], "index", at.Index, "error", cause)
+	c.Logger.Warn("cannot read from a node; still trying", "node", c.nodes()[c.node], "index", at.Index, "error", cause)
 }
 
 // cause says why a call ended.
@@ -227,26 +234,26 @@ func (c *remoteCursor) moveOn(ctx context.Context, at Position, err error) error
 		c.hearsay = hearsay{}
 		return final
 	}
-	if final = c.hearsay.weigh(at.Index, err, final, c.served, len(c.URLs)); final != nil {
-		c.node = (c.node + 1) % len(c.URLs) // the first that said so, should the caller go on
+	if final = c.hearsay.weigh(at.Index, err, final, c.served, len(c.nodes())); final != nil {
+		c.node = (c.node + 1) % len(c.nodes()) // the first that said so, should the caller go on
 		return final
 	}
 	if gaveUp(err) {
-		if c.surrenders++; c.surrenders >= len(c.URLs) {
-			return fmt.Errorf("index %d at %s: %w", at.Index, c.URLs[c.node], ErrStalled)
+		if c.surrenders++; c.surrenders >= len(c.nodes()) {
+			return fmt.Errorf("index %d at %s: %w", at.Index, c.nodes()[c.node], ErrStalled)
 		}
 	}
 	if c.refusals++; !AboutCredentials(err) {
 		c.refusals = 0
-	} else if c.refusals == len(c.URLs) {
-		return fmt.Errorf("subscribe at %s: %w", c.URLs[c.node], err)
+	} else if c.refusals == len(c.nodes()) {
+		return fmt.Errorf("subscribe at %s: %w", c.nodes()[c.node], err)
 	}
-	if c.failures < len(c.URLs) {
+	if c.failures < len(c.nodes()) {
 		c.warn(at, err)
 	}
 	c.adjustPatience(err)
 	c.failures++
-	if c.node = (c.node + 1) % len(c.URLs); c.failures%len(c.URLs) != 0 {
+	if c.node = (c.node + 1) % len(c.nodes()); c.failures%len(c.nodes()) != 0 {
 		return nil
 	}
 	select { // every node has failed
@@ -263,7 +270,7 @@ func (c *remoteCursor) adjustPatience(failure error) {
 		return
 	}
 	c.silences, c.waited = c.silences+1, c.waited || errors.Is(failure, errSilent)
-	if c.waited && c.silences%len(c.URLs) == 0 {
+	if c.waited && c.silences%len(c.nodes()) == 0 {
 		c.patience, c.waited = min(2*c.patience, mostPatience), false
 	}
 }

@@ -16,9 +16,11 @@ const pollEvery = 5 * stream.Promise
 // pollRevocations asks the nodes in turn, until Life ends. The one that is being
 // read sends revocations as they come, but it would never send its own.
 func (r *Remote) pollRevocations() {
-	versions := make([]string, len(r.URLs))
-	for i := 1; len(r.URLs) > 1; i = (i + 1) % len(r.URLs) {
-		versions[i] = r.fetchRevocations(r.URLs[i], versions[i])
+	versions := map[string]string{} // by URL
+	for turn := 1; len(r.URLs) > 1; turn++ {
+		urls := r.nodes()
+		url := urls[turn%len(urls)]
+		versions[url] = r.fetchRevocations(url, versions[url])
 		select {
 		case <-time.After(pollEvery):
 		case <-r.Life.Done():

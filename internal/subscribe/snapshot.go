@@ -249,7 +249,7 @@ func (l *loader) load(ctx context.Context, at *Position) (_ *Chunk, err error) {
 		}
 		// A core that is cut off denies a snapshot that the others have, so each try begins at another node.
 		if remote, ok := l.cursor.(*remoteCursor); ok {
-			remote.node = (remote.node + l.misses) % len(remote.URLs)
+			remote.node = (remote.node + l.misses) % len(remote.nodes())
 		}
 	}
 	chunk, signed, err := readChunk(ctx, l.cursor, l.snapshot, l.place)

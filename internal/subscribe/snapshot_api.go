@@ -117,12 +117,13 @@ func (r *Remote) OpenChunks() (Cursor, error) { return r.Open() }
 // cores. It need not trust the answer: the chunks' signatures cover it. Each call begins
 // at another node, so one that names a snapshot which nobody has holds up no reader.
 func (r *Remote) Line(ctx context.Context, application string) ([]Snapshot, bool, error) {
-	first := int((r.asked.Add(1) - 1) % uint32(len(r.URLs)))
+	first := int((r.asked.Add(1) - 1) % uint32(len(r.nodes())))
 	for round := 0; ; round++ {
 		var best []Snapshot
 		answered := false
 		refusals := 0
-		for a := range r.askEach(ctx, slices.Concat(r.URLs[first:], r.URLs[:first]), application) {
+		urls := r.nodes()
+		for a := range r.askEach(ctx, slices.Concat(urls[first:], urls[:first]), application) {
 			switch {
 			case ctx.Err() != nil:
 				return nil, false, ctx.Err()
@@ -133,7 +134,7 @@ func (r *Remote) Line(ctx context.Context, application string) ([]Snapshot, bool
 			case a.err == nil && (!answered || nth(a.line, 0).Newer(nth(best, 0).Snapshot)):
 				best, answered = a.line, true
 			case AboutCredentials(a.err):
-				if refusals++; refusals == len(r.URLs) {
+				if refusals++; refusals == len(urls) {
 					return nil, false, fmt.Errorf("subscribe at %s: %w", a.url, a.err)
 				}
 			case a.err != nil && round == 0:

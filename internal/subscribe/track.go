@@ -98,9 +98,12 @@ type reporter struct {
 	remote  *Remote
 	who     progress.Subscriber
 	next    progress.Latest
-	current atomic.Int64 // in remote.URLs
+	current atomic.Int64 // in remote.nodes()
 	stop    context.CancelFunc
 	tasks   sync.WaitGroup
+	// follow reports to one node. It runs for each place below followed.
+	follow   func(place int)
+	followed int
 }
 
 // ReportAs reports the progress of a new subscription to a Remote, until it is closed.
@@ -110,15 +113,14 @@ func (s *Subscription) ReportAs(who progress.Subscriber) {
 	r := &reporter{remote: cursor.Remote, who: who, stop: stop}
 	r.next.Store(s.progressAt(s.at.Index))
 	cursor.reporter, s.tracker = r, r
-	for place := range cursor.URLs {
-		r.tasks.Go(func() {
-			for wake.After(ctx, progress.ReportEvery) == nil {
-				if place == 0 && who.Name != "" || int64(place) == r.current.Load() {
-					r.report(ctx, place)
-				}
+	r.follow = func(place int) {
+		for wake.After(ctx, progress.ReportEvery) == nil {
+			if (place == 0 && who.Name != "") || int64(place) == r.current.Load() {
+				r.report(ctx, place)
 			}
-		})
+		}
 	}
+	r.moveTo(cursor.node)
 }
 
 func (r *reporter) report(ctx context.Context, place int) {
@@ -126,7 +128,7 @@ func (r *reporter) report(ctx context.Context, place int) {
 	defer cancel()
 	next := r.next.Load()
 	// The subscription itself says so when a node fails.
-	_, _ = tidewaterv1connect.NewSubscribeServiceClient(r.remote.HTTP, r.remote.URLs[place], connect.WithReadMaxBytes(1<<10)).
+	_, _ = tidewaterv1connect.NewSubscribeServiceClient(r.remote.HTTP, r.remote.nodes()[place], connect.WithReadMaxBytes(1<<10)).
 		Report(ctx, connect.NewRequest(&v1.ReportRequest{Subscriber: r.at(place), NextIndex: next.Index, Epoch: next.Epoch}))
 }
 
@@ -140,6 +142,10 @@ func (r *reporter) moveTo(place int) *v1.Subscriber {
 		return nil
 	}
 	r.current.Store(int64(place))
+	for ; r.followed <= place; r.followed++ {
+		next := r.followed
+		r.tasks.Go(func() { r.follow(next) })
+	}
 	return r.at(place)
 }
 

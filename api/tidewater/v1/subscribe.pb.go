@@ -153,7 +153,10 @@ type SubscribeResponse struct {
 	// comes without commands, every 1 to 10 s. With signed_blocks, empty blocks bring it.
 	Time *timestamppb.Timestamp `protobuf:"bytes,15,opt,name=time,proto3" json:"time,omitempty"`
 	// With time: the time of leases, as in Command.
-	LeaseTimeUs   uint64 `protobuf:"varint,16,opt,name=lease_time_us,json=leaseTimeUs,proto3" json:"lease_time_us,omitempty"`
+	LeaseTimeUs uint64 `protobuf:"varint,16,opt,name=lease_time_us,json=leaseTimeUs,proto3" json:"lease_time_us,omitempty"`
+	// From a core, for a caller of signed_blocks: the cores' addresses, once an operator has
+	// changed them. They come with the first block or empty response, and after each change.
+	Cores         []string `protobuf:"bytes,12,rep,name=cores,proto3" json:"cores,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -263,6 +266,13 @@ func (x *SubscribeResponse) GetLeaseTimeUs() uint64 {
 		return x.LeaseTimeUs
 	}
 	return 0
+}
+
+func (x *SubscribeResponse) GetCores() []string {
+	if x != nil {
+		return x.Cores
+	}
+	return nil
 }
 
 type ReadRequest struct {
@@ -1162,7 +1172,7 @@ const file_tidewater_v1_subscribe_proto_rawDesc = "" +
 	"subscriber\x18( \x01(\v2\x18.tidewater.v1.SubscriberR\n" +
 	"subscriber\x125\n" +
 	"\bsnapshot\x18\x14 \x01(\x0e2\x19.tidewater.v1.SnapshotUseR\bsnapshot\x12 \n" +
-	"\vapplication\x18\x15 \x01(\tR\vapplication\"\x99\x03\n" +
+	"\vapplication\x18\x15 \x01(\tR\vapplication\"\xaf\x03\n" +
 	"\x11SubscribeResponse\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05proof\x18\x05 \x01(\tR\x05proof\x121\n" +
@@ -1175,7 +1185,8 @@ const file_tidewater_v1_subscribe_proto_rawDesc = "" +
 	" \x01(\fR\awarrant\x12 \n" +
 	"\vrevocations\x18\v \x01(\fR\vrevocations\x12.\n" +
 	"\x04time\x18\x0f \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\"\n" +
-	"\rlease_time_us\x18\x10 \x01(\x04R\vleaseTimeUs\"\x81\x02\n" +
+	"\rlease_time_us\x18\x10 \x01(\x04R\vleaseTimeUs\x12\x14\n" +
+	"\x05cores\x18\f \x03(\tR\x05cores\"\x81\x02\n" +
 	"\vReadRequest\x12\x1d\n" +
 	"\n" +
 	"from_index\x18\x01 \x01(\x04R\tfromIndex\x12\x14\n" +
