@@ -59,7 +59,7 @@ func Start(ctx context.Context, config Config) (*Receiver, error) {
 		return nil, err
 	}
 	known := &seeds{given: config.Seeds, dataDir: config.Node.DataDir, log: n.Logger(), write: writeFile}
-	known.load()
+	known.load(n.Credentials().Cluster())
 	known.loadHistory(n.Credentials())
 	r, err := relay.Start(ctx, relay.Config{
 		Node: n, Seeds: known.all(), Policy: config.Policy, Spool: config.Spool, Trace: config.Trace,

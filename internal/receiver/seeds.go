@@ -17,8 +17,9 @@ import (
 )
 
 const (
-	// coresFile has one address a line.
-	coresFile = "cores.txt"
+	// coresFile has one address a line, and then clusterLabel and the cluster's id. Format 4 had only the addresses.
+	coresFile    = "cores.txt"
+	clusterLabel = "\ncluster "
 	// historyFile has the highest signed history, in PEM.
 	historyFile = "history.pem"
 )
@@ -28,6 +29,7 @@ const (
 // have moved, and never goes back to an earlier history.
 type seeds struct {
 	given   []string
+	cluster string
 	dataDir string
 	log     *slog.Logger
 	write   func(path string, data []byte) error
@@ -35,6 +37,8 @@ type seeds struct {
 	mu      sync.Mutex // guards the fields below
 	cores   []string
 	history record.History
+	// labeled says that the cores are saved under the cluster's id.
+	labeled bool
 	// saved, unless nil, is closed once the last write has ended.
 	saved chan struct{}
 }
@@ -52,9 +56,14 @@ func (s *seeds) all() []string {
 }
 
 // load does without a file that it cannot use: any core tells the same again.
-func (s *seeds) load() {
-	if cores := strings.Fields(string(s.read(coresFile))); transport.CheckAddresses(cores) == nil {
-		s.cores = cores
+func (s *seeds) load(cluster string) {
+	s.cluster = cluster
+	addresses, owner, labeled := strings.Cut(string(s.read(coresFile)), clusterLabel)
+	if labeled && strings.TrimSpace(owner) != cluster {
+		return
+	}
+	if cores := strings.Fields(addresses); transport.CheckAddresses(cores) == nil {
+		s.cores, s.labeled = cores, labeled
 	}
 }
 
@@ -78,11 +87,11 @@ func (s *seeds) read(name string) (text []byte) {
 func (s *seeds) learn(cores []string) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if slices.Equal(cores, s.cores) {
+	if s.labeled && slices.Equal(cores, s.cores) {
 		return false
 	}
-	s.cores = cores
-	s.save(coresFile, []byte(strings.Join(cores, "\n")+"\n"))
+	s.cores, s.labeled = cores, true
+	s.save(coresFile, []byte(strings.Join(cores, "\n")+clusterLabel+s.cluster+"\n"))
 	return true
 }
 

@@ -10,7 +10,7 @@ import (
 
 func TestAHungDiskHoldsUpNoNewsOfTheCores(t *testing.T) {
 	hung := make(chan struct{})
-	s := seeds{dataDir: t.TempDir(), log: slog.Default(), write: func(path string, data []byte) error {
+	s := seeds{cluster: "test", dataDir: t.TempDir(), log: slog.Default(), write: func(path string, data []byte) error {
 		<-hung
 		return vfs.WriteFile(path, data)
 	}}
@@ -23,7 +23,7 @@ func TestAHungDiskHoldsUpNoNewsOfTheCores(t *testing.T) {
 	close(hung)
 	<-s.saved
 	restarted := seeds{dataDir: s.dataDir}
-	if restarted.load(); !slices.Equal(restarted.all(), last) {
+	if restarted.load("test"); !slices.Equal(restarted.all(), last) {
 		t.Errorf("after a restart it has %v", restarted.all())
 	}
 }
