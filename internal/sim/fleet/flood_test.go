@@ -18,6 +18,19 @@ func TestAZoneThatLosesItsBusiestRelaysIsOnTime(t *testing.T) {
 	}
 }
 
+// Weak receivers must not take a stall for a link between them and their relays.
+func TestAZoneOnAHostThatStallsStaysWhole(t *testing.T) {
+	t.Parallel()
+	s := stock(t, "orphans")
+	s.Duration = 6 * time.Second
+	s.Events[0].At = time.Second
+	stalls := fleet.Stalls{For: 50 * time.Millisecond, Every: 300 * time.Millisecond}
+	r := run(t, s, fleet.Options{Processors: 16, Stalls: stalls, FailFast: true})
+	if len(r.Violations) > 0 {
+		t.Error(r)
+	}
+}
+
 func TestMostOfARegionReturnsAndNobodyIsLate(t *testing.T) {
 	for name, options := range map[string]fleet.Options{"with spools": {}, "without": {Diskless: true}} {
 		t.Run(name, func(t *testing.T) {

@@ -17,7 +17,8 @@ type path struct {
 	view   gossip.View
 	child  gossip.Peer
 	// waited is how long each piece has been at the parent.
-	waited time.Duration
+	waited  time.Duration
+	urgency gossip.Urgency
 	// freeAt is when the bottleneck has passed on all that was sent.
 	freeAt time.Duration
 	// underWay holds the pieces that await their acknowledgments.
@@ -53,7 +54,7 @@ func (p *path) run(rate float64, d time.Duration) (used float64, queue time.Dura
 			child.UnackedBytes, child.UnackedPieces = child.UnackedBytes+pieceBytes, child.UnackedPieces+1
 			p.freeAt = max(p.freeAt, v.Now) + time.Duration(pieceBytes/rate*float64(time.Second))
 			sample := flow.Sample{FlightBytes: child.UnackedBytes, Queue: p.freeAt - v.Now, RoundTrip: child.Distance}
-			p.underWay = append(p.underWay, sent{p.freeAt + child.Distance, gossip.Delivery{Sample: sample, Need: need, Bytes: pieceBytes, LastBytes: pieceBytes}})
+			p.underWay = append(p.underWay, sent{p.freeAt + child.Distance, gossip.Delivery{Sample: sample, Need: need, Urgency: p.urgency, Bytes: pieceBytes, LastBytes: pieceBytes}})
 		}
 	}
 	return float64(pieces) * pieceBytes / rate / (d / 2).Seconds(), queue / time.Duration(max(pieces, 1))
@@ -87,6 +88,20 @@ func TestHistoryCausesLessOfAQueueThanTheStream(t *testing.T) {
 	_, ofStream := newPath(30*time.Millisecond, late).run(2e7, 10*time.Second)
 	if _, ofHistory := newPath(30*time.Millisecond, history).run(2e7, 10*time.Second); ofHistory >= ofStream {
 		t.Errorf("history causes %v, and the stream %v", ofHistory, ofStream)
+	}
+}
+
+func TestTheLaneThatALateReaderWaitsForGoesFirst(t *testing.T) {
+	queueOf := func(waited, lead time.Duration) time.Duration {
+		p := newPath(10*time.Millisecond, waited)
+		p.urgency = gossip.Urgency{Lag: waited + lead, Lead: lead}
+		_, queue := p.run(1e7, 10*time.Second)
+		return queue
+	}
+	const lag = stream.Promise * 5 / 4
+	slowest, ahead, another := queueOf(lag, 0), queueOf(lag-time.Second, time.Second), queueOf(lag/10, 0)
+	if slowest <= another || another <= ahead {
+		t.Errorf("the slowest lane causes %v, one ahead of it %v, and a reader on time %v", slowest, ahead, another)
 	}
 }
 
