@@ -8,7 +8,7 @@ was compared with what was acknowledged. No wrong byte came back, but commands t
 | --- | --- | --- |
 | While the store was full after a restore, `export` printed none of 4,010 commands, and exited 0 | The newest epoch ended where its copy had come to. With a large log that lasts for hours | Until the copy is through, the ancestor's blocks stand in, up to the last whole block that the restore kept |
 | A trim then overtook the writer of that registered archive, which gave up | Restored cores recall its reach in the epoch before | A writer reports that it has nothing, and only then asks where the log begins |
-| After a second restore, to before the first restored log began, `export` began at 2,211 instead of 1 | Only the parent was tried | Each ancestor that shares those commands is |
+| After a second restore, to before the first restored log began, `export` began at 2,211 instead of 1 | Only the parent was tried | Every earlier epoch is. Trying the eight that a charter recalls failed in two of three random runs |
 | Without one object, `export` began at 621 and exited 0 | That object proved the join | The charter proves it then, and a reader that needs the object fails |
 | Damage in the old epoch stopped a restore for which the new one had all | The seam was at the trim point, and a restore begins at the checkpoint before | The seam is at the new epoch's first block |
 | A second restore called a snapshot lost that the archive had | An untrimmed epoch is joined to none | A snapshot's name has its hash, so any epoch's copy is taken |

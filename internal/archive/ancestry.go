@@ -23,9 +23,13 @@ func (a *Archive) historyOf(ctx context.Context, e *epoch, tip branchName) (*His
 	return h, err
 }
 
+func (a *Archive) before(e *epoch) []epochFolder {
+	return a.epochs[:slices.Index(a.epochs, e.epochFolder)]
+}
+
 // ancestor returns the folder of an epoch that came before another.
 func (a *Archive) ancestor(of *epoch, number uint64) (_ epochFolder, found bool) {
-	for _, folder := range a.epochs[:slices.Index(a.epochs, of.epochFolder)] {
+	for _, folder := range a.before(of) {
 		if folder.Epoch == number {
 			return folder, true
 		}
@@ -107,15 +111,14 @@ func (h *History) partsUpTo(end Point) (parts []part) {
 	return parts
 }
 
-// joinAncestor has a restored history reach back into the latest of the epochs that it came from with which it has
+// joinAncestor has a restored history reach back into the latest earlier epoch with which it has
 // a block in common. That need not be its parent, since a restore may go back behind where that begins.
 func (a *Archive) joinAncestor(ctx context.Context, h *History) (joined bool, _ error) {
 	child := h.parts[0].epoch
-	for number := range child.Charter.Epoch.Sharing(h.Oldest.NextIndex) {
-		folder, found := a.ancestor(child, number)
-		if !found || h.Oldest.Block == 0 {
-			continue
-		}
+	if h.Oldest.Block == 0 || h.Oldest.NextIndex > child.Charter.Epoch.FirstIndex {
+		return false, nil
+	}
+	for _, folder := range slices.Backward(a.before(child)) {
 		older, err := a.leadingTo(ctx, folder, h)
 		if err != nil && !isA[*DamageError](err) { // Damage must not keep readers from the later epoch.
 			return false, err
@@ -155,10 +158,14 @@ func (a *Archive) leadingTo(ctx context.Context, folder epochFolder, h *History)
 	if err != nil || whole.End.Block < common.Number {
 		return nil, err
 	}
-	// If its copy of the block is lost, the charter's word must do. Readers then meet the loss, and no false start.
 	theirs, err := whole.Header(ctx, common.Number)
 	if (err != nil && !isA[*DamageError](err)) || differ(theirs, common) {
 		return nil, err
+	}
+	// If its copy of the block is lost, the charter's word must do. Readers then meet the loss, and no false start.
+	recalled := slices.Collect(h.parts[0].Charter.Epoch.Sharing(common.NextIndex()))
+	if theirs != common && !slices.Contains(recalled, folder.Epoch) {
+		return nil, nil
 	}
 	return parent.history(ctx, branchOf(common), pointOf(common))
 }

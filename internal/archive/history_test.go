@@ -122,6 +122,20 @@ func TestARestoreMayGoBackBehindTheStartOfTheOneBefore(t *testing.T) {
 	b.hasAllFrom(1)
 }
 
+func TestARestoreMayGoBackBehindMoreThanAnEpochRecalls(t *testing.T) {
+	b := newFullBed(t)
+	b.log.MakeCheckpoint()
+	b.log.Grow(9, "a")
+	b.write()
+	untrimmed := b.log
+	for range stream.MaxForks {
+		b.restoreTrimmed(untrimmed, 22, 25)
+		untrimmed = untrimmed.Restore(25)
+	}
+	b.restoreTrimmed(untrimmed, 11, 14)
+	b.hasAllFrom(1)
+}
+
 func TestDamageWhereTwoEpochsMeetDoesNotPassForTheArchivesStart(t *testing.T) {
 	for name, content := range map[string][]byte{"missing": nil, "damaged": []byte("rubbish")} {
 		t.Run(name, func(t *testing.T) {
