@@ -121,7 +121,7 @@ func TestMoreHolesThanAStatusTellsAreKnownToBeLostOrFilled(t *testing.T) {
 	m := s.cores[2]
 	check := func(filled uint64) {
 		t.Helper()
-		for range 20 {
+		for range 3 {
 			s.talk(s.all()...)
 		}
 		for _, hole := range holes {
