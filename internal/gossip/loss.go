@@ -62,7 +62,10 @@ func (m *Machine) deaf(p *Peer) bool {
 // dead reports whether a link should be closed.
 func (m *Machine) dead(p *Peer, inNeed bool) bool {
 	deaf := p.samples > 0 && m.wall-p.Status.Echo > 3*deadAfter // it talks, and hears nothing
-	return m.Now-p.heardAt > deadAfter || deaf || m.strandLost(p) || m.silent(p) && inNeed && m.Now-p.probedAt > m.timeout(p)+replaceAfter
+	if m.Now-p.heardAt > deadAfter || deaf || m.strandLost(p) {
+		return true
+	}
+	return m.silent(p) && inNeed && m.Now-p.probedAt > m.timeout(p)+replaceAfter
 }
 
 // moved notes that a lane's cursor has moved.
@@ -174,11 +177,15 @@ func (m *Machine) stuck(l *lane) bool { return l.dueAt > 0 && m.stall(l) > m.tun
 // deserted reports that a lane has had nothing of use from its parent for so long that
 // the nodes above it have had their turn to mend that, the highest first.
 func (m *Machine) deserted(l *lane) bool {
-	turn := time.Duration(l.patience*float64(m.tuning.Patience)) + min(2*l.route.Delay+time.Duration(len(l.route.Path))*m.tuning.Slack/2, 3*m.tuning.Patience/2)
-	if !l.route.Fed && l.dueAt-l.movedAt > maxLag { // they had their turn while nothing was known to be due
-		turn = time.Duration(l.patience * float64(m.tuning.Patience))
+	t := &m.tuning
+	if l.mendedSince > 0 && m.Now-l.mendedSince > t.Patience {
+		return true
 	}
-	return m.stall(l) > 0 && (m.Now-l.dueAt > turn || m.pressed(l)) || l.mendedSince > 0 && m.Now-l.mendedSince > m.tuning.Patience
+	wait := time.Duration(l.patience * float64(t.Patience))
+	if l.route.Fed || l.dueAt-l.movedAt <= maxLag { // or else they had their turn while nothing was known to be due
+		wait += min(2*l.route.Delay+time.Duration(len(l.route.Path))*t.Slack/2, 3*t.Patience/2)
+	}
+	return m.stall(l) > 0 && (m.Now-l.dueAt > wait || m.pressed(l))
 }
 
 // pressed reports a lane that has stood still for so long that the next try must work, and not
