@@ -37,7 +37,7 @@ Counting only standing queues as a node's own helped on stalling hosts, but cost
 
 ## What is left
 
-When 30 of 36 receivers without spools return behind a link of two streams, 2 runs of 12 are late. It was 9 once the simulator opened readers late, and none before. History and the live stream each get half of the link.
+When 30 of 36 receivers without spools return behind a link of two streams, 2 runs of 12 are late. It was 9 once the simulator opened readers late, and none before. History and the live stream each get half of the link. Of 30 fresh crowds 4 are late, for 6.
 
 With lines 95% full no point of the sweep recovers yet. Five of six short overloads ended in the other trial of that commit: a late or busy node counts any queue as its own, and sheds all children only below 90% of the stream.
 That also undoes the cost in bytes. It is not in, since the crowd above is late with it on its test's seed.
