@@ -301,9 +301,8 @@ func (l *Log) loadSegments(marked position) (t tail, err error) {
 		}
 	}
 	w := &l.w
-	w.releaseUnused()
 	l.index, l.last, l.end = w.index, w.last, w.end()
-	return t, nil
+	return t, w.unpackBatches()
 }
 
 // reachAfter returns the last block that the fills, or the names of the segments after one, show to have been stored.
@@ -473,18 +472,16 @@ func (w *writer) loadBatches(file vfs.File, sums map[span]uint32) error {
 	for _, id := range w.sortedBatches() {
 		at := w.batches[id].at
 		if at == (span{}) {
-			continue // It was salvaged, with its entries.
+			continue // It was salvaged, with its bytes.
 		}
 		data, err := gather(file, []span{at}, make([]byte, at.length))
 		if err == nil && checksum(data) != sums[at] {
 			err = errChecksum
 		}
-		if err == nil {
-			w.batches[id], err = readBatch(w.batches[id].kind, data)
-		}
 		if err != nil {
 			return err
 		}
+		w.batches[id] = readBatch(w.batches[id].kind, data)
 	}
 	return nil
 }

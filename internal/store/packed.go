@@ -4,6 +4,7 @@ package store
 // all logs are about equally long. A block's entry then names the runs that its body lies in.
 
 import (
+	"fmt"
 	"slices"
 
 	"tidewater.example/tidewater/internal/codec"
@@ -59,13 +60,28 @@ func readStretches(r *codec.Reader) (stretches []stretch) {
 	return stretches
 }
 
-// readBatch returns the batch that has an item's data.
-func readBatch(k kind, data []byte) (batch, error) {
+// readBatch returns the batch that has an item's data. A packed one gets its entries from unpackBatches.
+func readBatch(k kind, data []byte) batch {
 	if k == kindBatch {
-		return batch{entries: data}, nil
+		return batch{entries: data}
 	}
-	entries, err := pack.Unpack(nil, data, stream.MaxBodyBytes)
-	return batch{entries: entries, packed: data}, err
+	return batch{packed: data}
+}
+
+// unpackBatches keeps only the batches of accepts, and unpacks them. All those of a segment would not fit in memory.
+func (w *writer) unpackBatches() (err error) {
+	w.releaseUnused()
+	for id, b := range w.batches {
+		if b.packed == nil {
+			continue
+		}
+		b.entries, err = pack.Unpack(nil, b.packed, stream.MaxBodyBytes)
+		if err != nil {
+			return fmt.Errorf("unpack batch %v: %w", id, err)
+		}
+		w.batches[id] = b
+	}
+	return nil
 }
 
 // find returns where an extent of the batch lies.

@@ -3,6 +3,7 @@ package store_test
 import (
 	"bytes"
 	"errors"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -119,5 +120,57 @@ func TestDamageToPackedBytesNeverYieldsOtherCommands(t *testing.T) {
 	}
 	if noticed < len(b.Packed)*9/10 {
 		t.Errorf("damage was noticed at only %d of %d bytes", noticed, len(b.Packed))
+	}
+}
+
+// spoilPacked damages a batch where it lies in the last segment.
+func (r *rig) spoilPacked(b record.Batch) {
+	name := slices.Max(r.files(".log"))
+	r.fs.Spoil("/data/"+name, bytes.Index(r.fs.Snapshot("/data")[name], b.Packed))
+}
+
+func TestDamageToAFrameSparesItsOtherPackedBlocks(t *testing.T) {
+	r := newRig(t, 1)
+	r.useOneSegment()
+	var records []record.Record
+	for number := uint64(1); number <= 3; number++ {
+		b := r.packedBatch(dispatch.Text(1000*int(number)), 4000)
+		header := stream.Header{Number: number, FirstIndex: number, Count: 1}
+		extents := []record.Extent{{Batch: b.ID, Length: len(b.Entries)}}
+		records = append(records, b, record.Block{Header: header, Extents: extents})
+		r.blocks[number] = stream.Block{Header: header, Body: b.Entries}
+	}
+	r.must(r.log.Append(records))
+	r.appendExtents(r.packedBatch(dispatch.Text(500), 500), 0, 500)
+	r.must(r.checkpointAt(r.log.Last())) // A start would else go back to before the damage.
+	r.fs.PowerCut()
+	r.spoilPacked(records[2].(record.Batch))
+	r.open()
+	r.checkReadable([]uint64{1, 3, 4})
+}
+
+func TestAStartOnADamagedSegmentUnpacksOnlyTheBatchesOfItsVotes(t *testing.T) {
+	const batches = 200
+	r, zeros := newRig(t, 1), make([]byte, 1<<20)
+	r.useOneSegment()
+	first := r.packedBatch(dispatch.Text(1000), 1000)
+	r.appendExtents(first, 0, 1000)
+	for range batches {
+		r.appendExtents(r.packedBatch(zeros, len(zeros)), 0, 1)
+	}
+	b := r.packedBatch(zeros, len(zeros))
+	r.must(r.log.Append([]record.Record{b, record.Accept{Slot: 1, Value: record.Value{Batches: []record.BatchID{b.ID}}}}))
+	r.fs.PowerCut()
+	r.spoilPacked(first)
+
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	got := r.open().Batches
+	runtime.ReadMemStats(&after)
+	if len(got) != 1 || !bytes.Equal(got[0].Entries, b.Entries) || !bytes.Equal(got[0].Packed, b.Packed) {
+		t.Errorf("the start finds %d batches, or other bytes", len(got))
+	}
+	if mib := (after.TotalAlloc - before.TotalAlloc) >> 20; mib > batches/4 {
+		t.Errorf("the start took %d MiB", mib)
 	}
 }

@@ -101,11 +101,7 @@ func (w *writer) replaySalvaged(found findings) error {
 	for _, it := range found.items {
 		switch {
 		case it.kind.isBatch():
-			salvaged, err := readBatch(it.kind, slices.Clone(it.data))
-			if err != nil {
-				return err
-			}
-			w.batches[record.ReadBatchID(it.fields)] = salvaged
+			w.batches[record.ReadBatchID(it.fields)] = readBatch(it.kind, slices.Clone(it.data))
 		case it.kind == kindPlace && it.at.offset < lastBlockAt: // The log has gone on since.
 		default:
 			if err := w.replay(it); err != nil && !errors.Is(err, errNoBatch) {
@@ -199,7 +195,7 @@ func (f *findings) takeItem(it item) error {
 func (f *findings) searchBytes(part []byte, offset int64, salt uint64) {
 	var head []byte
 	for i := range part {
-		if length := entryLength(part[i:]); length > 0 {
+		for _, length := range entryLengths(part[i:]) {
 			head = codec.AppendUint(le.AppendUint64(head[:0], salt), length)
 			at := span{offset: uint32(offset) + uint32(i), length: uint32(length)}
 			f.takeEntry(part[i:i+length], at, salt != 0 && bytes.HasSuffix(part[:i], head))
@@ -239,20 +235,28 @@ func readAround(file vfs.File, data []byte, offset int64) (unreadable bool, _ er
 	return unreadable, nil
 }
 
-// entryLength returns the length of the block's entry that b begins with, or 0 if it cannot be one.
-func entryLength(b []byte) int {
+// entryLengths returns the lengths that a block's entry at the start of b could have. Its checksum follows one list
+// of spans, or two equally long ones if its body is packed.
+func entryLengths(b []byte) (lengths []int) {
 	r := codec.NewReader(b)
 	if stream.ReadHeader(r).Number == 0 {
-		return 0
+		return nil
 	}
 	r.Uint()
-	for range 2 * r.Int(maxBlockSpans) {
-		r.Uint()
+	spans := r.Int(maxBlockSpans)
+	for range 2 {
+		for range 2 * spans {
+			r.Uint()
+		}
+		if r.Err() != nil || r.Len() < 4 {
+			break
+		}
+		lengths = append(lengths, len(b)-r.Len()+4)
+		if r.Int(maxBlockSpans) != spans {
+			break
+		}
 	}
-	if r.Take(4); r.Err() != nil {
-		return 0
-	}
-	return len(b) - r.Len()
+	return lengths
 }
 
 // headerAt returns the header of the frame at an offset, if that header is good.
