@@ -2,7 +2,7 @@ package main
 
 import (
 	"crypto/tls"
-	"encoding/binary"
+	"log"
 	"math/rand/v2"
 	"net"
 	"slices"
@@ -63,25 +63,52 @@ type forger struct {
 	told map[string]int
 }
 
+// alteredParcels proves no guilt either, since whoever has a parcel's key can change it.
+var alteredParcels = lie{"alter parcels", pieceFrame, func(body, _ []byte) [][]byte {
+	return flip(body, len(body)-minParcelBytes, len(body))
+}}
+
+func (l lie) applies(f frame) bool {
+	return l.frames == f.body[0] && (l.kind != alteredParcels.kind || f.bulkBytes > 0)
+}
+
 // lieFaults has each lie told by one liar, so that the others can still be trusted with the next.
-func lieFaults(f *forger) (faults []fault) {
+func lieFaults(f *forger) []fault {
+	faults := []fault{{alteredParcels.kind, f.alterParcels}}
 	for i, l := range lies {
 		faults = append(faults, fault{l.kind, func(n *nemesis) {
-			liar := f.liars[i%len(f.liars)]
-			f.set(func() { f.lies[liar] = l })
+			end := f.begin(n, f.liars[i%len(f.liars)], l)
 			n.hold(history.Fault{})
-			f.set(func() {
-				delete(f.lies, liar)
-				n.load.write(func(h *history.History) {
-					h.Lies += f.told[liar]
-					// Nothing is promised to a liar.
-					h.Faults = append(h.Faults, history.Fault{Kind: "lying", To: now() + 24*time.Hour, Excused: f.liars})
-				})
-				delete(f.told, liar)
-			})
+			end()
 		}})
 	}
 	return faults
+}
+
+// alterParcels submits a large command, since few pieces of the usual load make a parcel. Any liar may relay it.
+func (f *forger) alterParcels(n *nemesis) {
+	for _, liar := range f.liars {
+		defer f.begin(n, liar, alteredParcels)()
+	}
+	n.load.submitOfSize(8 * minParcelBytes)
+	n.hold(history.Fault{})
+}
+
+// begin has a liar tell a lie until end is called.
+func (f *forger) begin(n *nemesis, liar string, l lie) (end func()) {
+	f.set(func() { f.lies[liar] = l })
+	return func() {
+		f.set(func() {
+			delete(f.lies, liar)
+			log.Printf("%s: %s forged %d frames", l.kind, liar, f.told[liar])
+			n.load.write(func(h *history.History) {
+				h.Lies += f.told[liar]
+				// Nothing is promised to a liar.
+				h.Faults = append(h.Faults, history.Fault{Kind: "lying", To: now() + 24*time.Hour, Excused: f.liars})
+			})
+			delete(f.told, liar)
+		})
+	}
 }
 
 func (f *forger) set(change func()) {
@@ -116,8 +143,10 @@ func (f *forger) tap(caller, callee net.Conn, l link) (net.Conn, net.Conn, error
 	if !strings.HasPrefix(protocol, "tidewater-gossip/") {
 		return accepted, dialed, nil
 	}
-	fromCaller := &forgedConn{Conn: accepted, socket: caller, forger: f, sender: l.from}
-	return fromCaller, &forgedConn{Conn: dialed, socket: callee, forger: f, sender: l.to}, nil
+	toCaller, toCallee := &sorter{session: accepted, socket: caller}, &sorter{session: dialed, socket: callee}
+	fromCaller := &forgedConn{Conn: accepted, socket: caller, own: toCaller, other: toCallee, forger: f, sender: l.from}
+	fromCallee := &forgedConn{Conn: dialed, socket: callee, own: toCallee, other: toCaller, forger: f, sender: l.to}
+	return fromCaller, fromCallee, nil
 }
 
 // forgedConn reads a sender's frames as its present lie leaves them.
@@ -125,21 +154,25 @@ type forgedConn struct {
 	net.Conn
 	// socket is below the connection's TLS.
 	socket net.Conn
-	forger *forger
-	sender string
-	unread []byte
+	// own writes to the sender. Whoever reads from the sender must write all of that to other.
+	own, other *sorter
+	forger     *forger
+	sender     string
+	unread     []byte
 	// earlier holds a body of each kind.
 	earlier [warrantFrame + 1][]byte
 }
 
+func (c *forgedConn) Write(b []byte) (int, error) { return c.own.Write(b) }
+
 func (c *forgedConn) Read(into []byte) (int, error) {
 	for len(c.unread) == 0 {
-		kind, body, err := c.readFrame()
+		f, err := readFrame(c.Conn, c.socket)
 		if err != nil {
 			return 0, err
 		}
-		for _, body := range c.forge(kind, body) {
-			c.unread = append(binary.LittleEndian.AppendUint32(c.unread, uint32(kind)<<24|uint32(len(body))), body...)
+		for _, body := range c.forge(f) {
+			c.unread = append(c.unread, c.other.expect(frame{f.kind, body, f.bulkBytes})...)
 		}
 	}
 	n := copy(into, c.unread)
@@ -147,21 +180,8 @@ func (c *forgedConn) Read(into []byte) (int, error) {
 	return n, nil
 }
 
-func (c *forgedConn) readFrame() (kind byte, body []byte, _ error) {
-	header, err := readBytes(c.Conn, 4)
-	if err != nil {
-		return 0, nil, err
-	}
-	size := int(binary.LittleEndian.Uint32(header) & (1<<24 - 1))
-	if header[3] == parcelKind {
-		body, err = readParcel(c.Conn, c.socket, size)
-		return plainKind, body, err
-	}
-	body, err = readBytes(c.Conn, size)
-	return header[3], body, err
-}
-
-func (c *forgedConn) forge(kind byte, body []byte) [][]byte {
+func (c *forgedConn) forge(f frame) [][]byte {
+	kind, body := f.kind, f.body
 	bodies := [][]byte{body}
 	if kind != plainKind || len(body) < 2 || body[0] > warrantFrame {
 		return bodies
@@ -170,7 +190,7 @@ func (c *forgedConn) forge(kind byte, body []byte) [][]byte {
 		c.earlier[body[0]] = body
 	}
 	c.forger.set(func() {
-		if l, lying := c.forger.lies[c.sender]; lying && l.frames == body[0] {
+		if l, lying := c.forger.lies[c.sender]; lying && l.applies(f) {
 			bodies = l.tell(body, c.earlier[body[0]])
 			c.forger.told[c.sender]++
 		}

@@ -121,14 +121,16 @@ func (w *workload) send(client *tidewater.Client, data []byte, done func(tidewat
 }
 
 // submitOne commits a command, and returns its index, or 0 if the run ends first.
-func (w *workload) submitOne() uint64 {
+func (w *workload) submitOne() uint64 { return w.submitOfSize(distinctSize) }
+
+func (w *workload) submitOfSize(size int) uint64 {
 	client := w.dial(outside)
 	if client == nil {
 		return 0
 	}
 	defer client.Close()
 	for sleep(w.ctx, time.Millisecond) {
-		c := command{w.commands.Add(1), distinctSize}
+		c := command{w.commands.Add(1), size}
 		if index, err := w.submit(w.ctx, outside, client, c.number, c.bytes()); !errors.Is(err, tidewater.ErrRefused) {
 			return index
 		}

@@ -15,6 +15,7 @@ import (
 	"tidewater.example/tidewater"
 	"tidewater.example/tidewater/internal/admin"
 	"tidewater.example/tidewater/internal/core/coretest"
+	"tidewater.example/tidewater/internal/dispatch"
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/virtual"
 	"tidewater.example/tidewater/replica"
@@ -289,8 +290,8 @@ func testASlowLoaderOutlastsTheTrimsThatPassIt(t *testing.T) {
 		}
 		// Once the loader is sent more than its connection buffers, it has read what came before.
 		const padding = 24
-		for range padding {
-			if _, err := s.first.Submit(t.Context(), make([]byte, tidewater.MaxCommandBytes)); err != nil {
+		for i := range uint64(padding) {
+			if _, err := s.first.Submit(t.Context(), dispatch.Noise(i, tidewater.MaxCommandBytes)); err != nil {
 				t.Error(err)
 			}
 		}

@@ -136,9 +136,9 @@ func (c caller) oversize(t *testing.T) {
 func (c caller) sendManyLarge(t *testing.T) {
 	service := tidewaterv1connect.NewSubmitServiceClient(c.connection(t), c.API, connect.WithProtoJSON())
 	var calls sync.WaitGroup
-	for range 75 {
+	for i := range uint64(75) {
 		calls.Go(func() {
-			_, err := service.Submit(testContext(t), connect.NewRequest(&v1.SubmitRequest{Data: make([]byte, 1<<20)}))
+			_, err := service.Submit(testContext(t), connect.NewRequest(&v1.SubmitRequest{Data: dispatch.Noise(i, 1<<20)}))
 			equal(t, "a call's error", err, nil)
 		})
 	}

@@ -14,12 +14,19 @@ import (
 
 func TestNoCoreLeavesUntilAMajorityOfTheRestIsLevel(t *testing.T) {
 	for name, setBehind := range map[string]func(*member, bool){
+		"it fetches a snapshot": func(m *member, behind bool) {
+			m.CountSnapshots(func(facts.Snapshot) bool { return behind })
+		},
 		"it fills a hole": (*member).lackFirstBlock,
 		"it reads a log":  func(m *member, behind bool) { m.policy.parent = map[bool]paxos.Set{true: paxos.Only(0)}[behind] },
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newScript(t, 3)
 			s.elect(0, 1, 2)
+			s.submit(0, 11)
+			s.cores[0].Submit(s.now, stream.AppendEntry(nil, stream.Entry{Client: 1, Seq: 1}))
+			s.talk(s.all()...)
+			s.decide(facts.Inherit{Snapshot: facts.Snapshot{Snapshot: stream.Snapshot{Index: 1, Size: 1}}})
 			leader := s.cores[0]
 			leaving := leader.Cores().Seats[1]
 			leaving.Leaving = true

@@ -95,21 +95,45 @@ func TestCrashesLoseNothing(t *testing.T) {
 
 func TestFullDiskLosesNothing(t *testing.T) {
 	eachSeed(t, 100, func(r *rig) {
-		r.fewCheckpoints = true
 		r.fs.SetCapacity(9000 + r.rng.Int64N(9000))
-		var err error
-		for err == nil {
-			err = r.write()
-		}
-		r.fs.SetCapacity(1 << 30)
-		if again := r.log.Append(nil); !errors.Is(err, syscall.ENOSPC) || !errors.Is(again, syscall.ENOSPC) {
-			r.t.Fatalf("got %v and then %v, want a full disk both times", err, again)
-		}
-		if !r.restart().Sure {
-			r.t.Fatal("a full disk made the log unsure")
-		}
-		r.checkIntact()
+		r.checkFullDisk()
 	})
+}
+
+func TestFullDiskLosesNoCheckpoint(t *testing.T) {
+	eachSeed(t, 100, func(r *rig) {
+		r.fs.SetCapacity(30_000 + r.rng.Int64N(60_000))
+		r.checkFullDisk()
+		if r.model.checkpoint.Header.Number == 0 {
+			r.t.Fatal("no checkpoint had room")
+		}
+	})
+}
+
+// checkFullDisk writes until an append fails, and restarts. A checkpoint that finds no room ends nothing.
+func (r *rig) checkFullDisk() {
+	r.fewCheckpoints = true
+	err := r.write()
+	for ; err == nil; err = r.write() {
+		stored := r.model.checkpoint
+		if r.rng.IntN(5) > 0 {
+			continue
+		}
+		if err := r.checkpointAt(r.model.last); errors.Is(err, syscall.ENOSPC) {
+			r.model.checkpoint = stored
+			r.possible = []model{r.model.clone()}
+		} else {
+			r.must(err)
+		}
+	}
+	r.fs.SetCapacity(1 << 30)
+	if again := r.log.Append(nil); !errors.Is(err, syscall.ENOSPC) || !errors.Is(again, syscall.ENOSPC) {
+		r.t.Fatalf("got %v and then %v, want a full disk both times", err, again)
+	}
+	if !r.restart().Sure {
+		r.t.Fatal("a full disk made the log unsure")
+	}
+	r.checkIntact()
 }
 
 func TestFailedSyncEndsTrust(t *testing.T) {

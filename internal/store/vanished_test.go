@@ -82,9 +82,12 @@ func TestFolderThatVanishesUnderTheLogIsMadeAgainOrEndsIt(t *testing.T) {
 	r.must(r.log.Close())
 	r.config.SegmentBytes = 1 << 20
 	r.open()
+	r.fill(10)
+	r.checkpoint() // It must come back with the folder.
 	r.fewCheckpoints = true
 	r.must(os.RemoveAll(r.config.Dir))
 	r.fill(10)
+	wantError(t, r.log.AddCheckpoint(record.Checkpoint{Header: r.log.Last(), Table: r.bytes}), os.ErrNotExist)
 	_, err := r.log.CheckFiles()
 	r.must(err)
 	wantError(t, openError(r.config), store.ErrInUse)
