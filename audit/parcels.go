@@ -130,7 +130,8 @@ func (s *sorter) expect(f frame) []byte {
 
 func (s *sorter) Write(b []byte) (written int, err error) {
 	for written < len(b) && err == nil {
-		next, n := &s.due[0], 0
+		next := &s.due[0]
+		var n int
 		n, err = next.to.Write(b[written:min(written+next.bytes, len(b))])
 		written, next.bytes = written+n, next.bytes-n
 		if next.bytes == 0 {
