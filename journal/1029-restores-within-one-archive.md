@@ -28,4 +28,4 @@ could begin: the writer took it for used, since the oldest branch that the log s
 ## Left open
 
 - A reader takes each block from one folder. If that copy is damaged it fails, though another epoch may have the block.
-- Only an epoch's start says which branch was restored. Between its manifest and its start, a few small writes, the history is empty.
+- Only an epoch's start says which branch was restored. Between its manifest and its start, a few small writes, the history cannot be read, and a reader is told so.

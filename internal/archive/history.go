@@ -54,11 +54,21 @@ func (a *Archive) History(ctx context.Context, number uint64) (*History, error) 
 		}
 		for _, branch := range slices.Backward(e.forks) {
 			if number == 0 || number == max(e.Epoch, branch.number) {
-				return a.historyOf(ctx, e, branch)
+				return a.readableHistory(ctx, e, branch)
 			}
 		}
 	}
 	return nil, fmt.Errorf("%s has no epoch %d; 'tidewater verify --archive' lists those that it has", a.store, number)
+}
+
+// readableHistory is historyOf, but does not let a restored epoch that has no start yet pass for an empty one.
+func (a *Archive) readableHistory(ctx context.Context, e *epoch, tip branchName) (*History, error) {
+	h, err := a.historyOf(ctx, e, tip)
+	if err == nil && e.begins == (start{}) && h.End.NextIndex < e.Charter.Epoch.FirstIndex {
+		return nil, fmt.Errorf("in %s a writer has only begun the restored epoch %d: run 'tidewater archive' again, "+
+			"or name an earlier epoch, which 'tidewater verify --archive' lists", a.store, e.Epoch)
+	}
+	return h, err
 }
 
 // latest returns the history within an epoch that ends where a branch does.

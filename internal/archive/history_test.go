@@ -229,6 +229,28 @@ func TestARestoredHistoryIsWholeWhileItIsCopiedAgain(t *testing.T) {
 	}
 }
 
+func TestARestoredHistoryThatAWriterHasOnlyBegunDoesNotPassForEmpty(t *testing.T) {
+	b := newFullBed(t)
+	b.write()
+	b.log = b.log.Restore(21)
+	b.store.Before(func(call, name string) error {
+		if call == "put" && strings.Contains(name, "/starts/") {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	if err := b.once(); !errors.Is(err, syscall.ENOSPC) {
+		t.Fatal(err)
+	}
+	_, err := archive.OpenHistory(t.Context(), b.store, 0, nil)
+	if err == nil || !strings.Contains(err.Error(), "only begun") {
+		t.Errorf("opening the history: %v", err)
+	}
+	b.store.Before(func(string, string) error { return nil })
+	b.write()
+	b.hasAllFrom(1)
+}
+
 func TestRestoredCoresKeepWhatTheWriterHasYetToCopyAgain(t *testing.T) {
 	b := newFullBed(t)
 	b.write()
