@@ -27,3 +27,8 @@ It cannot know that its manifest is spent. Naming the logs' ids in the manifest 
 | Note the branch that was left | A neighbor that replays ticks could then have the true branch noted |
 | Never leave a branch that still ticks | Such a neighbor could then keep a receiver in the undone one |
 | **Take a core's word, or wait until the rival's ticks have kept pace with the clock for 3 s** | A receiver that reaches no core follows a rollback 3 s later. A branch that recalls the receiver's own is still followed at once |
+
+## A stalled founding that was the simulator's
+
+Seed 100249 never founded after two spares had come first, and the spares' logic was suspected. The drafts held three different manifests of the first rank:
+the simulator made that one from each core's list, spares included. The real one is in the credentials, names no core, and is the same for all. With that one the seed passes at d12041e, where it failed.

@@ -140,7 +140,7 @@ func (c *core) start() {
 	c.process, p.stamps = p, newStamps(p.node.View().Me().Run)
 	p.noteCharter(log.Charter())
 	if w.formatted {
-		p.authorize(record.FirstRank)
+		p.node.Authorize(record.Manifest{Rank: record.FirstRank, Origin: p.node.WantedManifest().Origin})
 	}
 	p.startKeeper(seq)
 	p.node.SetFleet(w.shape.fleet)
