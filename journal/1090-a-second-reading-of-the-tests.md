@@ -45,3 +45,5 @@ The product passed each mended test.
 
 Of 25 such trials on the patience, the pacing and parcels, 23 failed as they should. Two guards in `Tuner.pace` can each go with no test of `tune/agree` failing:
 that no link has a queue, and that the stream's rate has been measured.
+
+With receivers that check no signature in a parcel, the audit failed in two runs of two. With that defect only in the program, and not in the audit's embedded receivers, its one run passed.

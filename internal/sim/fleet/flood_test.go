@@ -42,6 +42,14 @@ func TestMostOfARegionReturnsAndNobodyIsLate(t *testing.T) {
 	}
 }
 
+func TestACrowdWithoutSpoolsIsOnTimeWithAnySeed(t *testing.T) {
+	t.Parallel()
+	s := parse(t, strings.Replace(crowdBehindAThinLink, "count: 6", "count: 30", 1))
+	s.Duration = 56 * time.Second
+	const issue = "A region with no core, behind a link of few streams, can be late when a crowd returns"
+	expectLateWithin(t, issue, s, fleet.Options{Diskless: true}, 60) // about one seed in six is late
+}
+
 // The west's cores get their copy over a link that carries two and a half.
 const westernCrowd = `
 name: western-crowd
