@@ -86,3 +86,13 @@ func TestBatchesKeepInStepOnlyWhileTheyArriveOnTime(t *testing.T) {
 		}
 	}
 }
+
+func TestThinUplinksGetFewBlocksHoweverQuickCommitsAre(t *testing.T) {
+	s := newScene(3, 3, 1)
+	s.view.Fleet.Uplink = 2 * mbit
+	s.Observe(&s.view, paxos.Sample{Kind: paxos.Commit, Time: ms})
+	s.run(ms, nil)
+	if s.plan.SealEvery != 20*ms {
+		t.Errorf("a block waits for %v", s.plan.SealEvery)
+	}
+}
