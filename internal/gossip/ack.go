@@ -1,8 +1,6 @@
 package gossip
 
 import (
-	"cmp"
-	"math/bits"
 	"slices"
 	"time"
 
@@ -24,7 +22,8 @@ type timed struct {
 	at time.Duration
 	// bytes and pieces are what the Ack will cover.
 	bytes, pieces, lastBytes int
-	flightBytes, aheadBytes  int
+	flightBytes              int
+	ahead                    flow.Ledger
 	need                     Need
 }
 
@@ -43,7 +42,7 @@ func (m *Machine) sendPiece(p *Peer, id ID, h *held) {
 	}
 	isTimed := closing || p.untimed.bytes >= every || m.wall-p.timedAt >= timeEvery+min(4*p.Status.HostDelay, 2*timeEvery)
 	if isTimed {
-		m.time(p, need, m.BacklogBytes)
+		m.time(p, need, m.uplink.ledger)
 	}
 	m.deal(p, Envelope{Subscription: id, Sent: m.wall, Waited: need.Waited, Age: h.age + need.Waited, Longer: p.longer, Timed: isTimed, Has: m.advert(), Rate: int(min(m.StreamRate, maxCount)), BlockRate: int(min(m.blockRate(), maxCount))}, h.Piece)
 }
@@ -58,12 +57,13 @@ func (m *Machine) book(p *Peer, bytes int) {
 	p.untimed.lastBytes = bytes
 	p.untimed.bytes, p.untimed.pieces = p.untimed.bytes+bytes, p.untimed.pieces+1
 	m.setBacklog(m.BacklogBytes + bytes)
+	m.uplink.ledger.Add(m.wall, bytes)
 }
 
-// time notes that what was booked last asks for an Ack.
-func (m *Machine) time(p *Peer, need Need, aheadBytes int) {
+// time notes that what was booked last asks for an Ack. With nothing ahead, that will not time the uplink.
+func (m *Machine) time(p *Peer, need Need, ahead flow.Ledger) {
 	t := p.untimed
-	t.at, t.flightBytes, t.aheadBytes, t.need = m.wall, p.UnackedBytes, aheadBytes, need
+	t.at, t.flightBytes, t.ahead, t.need = m.wall, p.UnackedBytes, ahead, need
 	p.timed, p.untimed, p.timedAt = append(p.timed, t), timed{}, m.wall
 }
 
@@ -102,6 +102,9 @@ func (m *Machine) onAck(p *Peer, ack *Ack) bool {
 	}
 	t := pop(&p.timed)
 	p.ackedAt = m.wall
+	if m.wall-t.at < p.Distance { // its greetings met a queue
+		p.Distance = p.distance.Add(m.Now, m.wall-t.at, distanceMemory)
+	}
 	p.UnackedBytes, p.UnackedPieces = p.UnackedBytes-t.bytes, p.UnackedPieces-t.pieces
 	m.uplink.acked.Add(m.Now, float64(t.bytes))
 	unacked := 0
@@ -120,7 +123,7 @@ func (m *Machine) onAck(p *Peer, ack *Ack) bool {
 	d := Delivery{
 		Urgency: ack.Urgency,
 		Sample:  flow.Sample{FlightBytes: t.flightBytes, Queue: max(ack.Queue-longer, 0), RoundTrip: p.Distance + 2*longer},
-		Need:    t.need, Took: m.wall - t.at - p.Distance - max(back-offsetMemory/driftParts, longer) - longer, AheadBytes: t.aheadBytes, Bytes: t.bytes, LastBytes: t.lastBytes, Longer: longer, Shared: max(ack.Shared-longer, 0),
+		Need:    t.need, Took: m.wall - t.at - p.Distance - max(back-offsetMemory/driftParts, longer) - longer, Ahead: t.ahead, Bytes: t.bytes, LastBytes: t.lastBytes, Longer: longer, Shared: max(ack.Shared-longer, 0),
 	}
 	if train := &m.uplink.train; !t.need.Subscribed && t.at == train.at {
 		train.acked(&d)
@@ -134,8 +137,8 @@ func (m *Machine) arrived(p *Peer, envelope Envelope, queue time.Duration) time.
 	p.queue, p.queueAt = max(queue-envelope.Longer, 0), m.Now
 	if p.leastQueue = min(p.leastQueue, queue); envelope.Timed {
 		shared := max(m.sharedQueue(p)/2, m.hostWait())
-		if m.wall-queue < m.wokeAt { // it came while this node was stalled
-			shared = queue
+		if m.wall-queue < m.wokeAt { // it came while this node was stalled, which no smaller window would mend
+			shared, p.leastQueue = queue, min(p.leastQueue, m.wall-m.wokeAt)
 		}
 		m.out.Send(p.conn, &Ack{Sent: m.wall, Queue: p.leastQueue, Shared: shared, Urgency: m.urgency(p)})
 		p.leastQueue = maxSpan
@@ -178,76 +181,4 @@ func (m *Machine) sharedQueue(except *Peer) (least time.Duration) {
 // sender's clock than the quickest message of late. The clocks' difference cancels.
 func (m *Machine) queueOf(p *Peer, sent time.Duration) time.Duration {
 	return min(m.wall-sent-p.offset.Add(m.Now, m.wall-sent, offsetMemory), maxSpan)
-}
-
-// sendFiller times the uplink with a train of fillers, on short links that await no Ack.
-func (m *Machine) sendFiller() {
-	bytes := min(m.tuning.FillerBytes, MaxTrainBytes)
-	overdue := 0
-	for _, p := range m.Peers {
-		if len(p.timed) > 0 && m.wall-p.timed[0].at > 2*p.Distance+m.tuning.Slack && m.Now-p.heardAt < deadAfter/2 {
-			overdue++
-		}
-	}
-	if bytes <= 0 || overdue > 1 { // on a jammed uplink, it would hold up the links that are still clear
-		return
-	}
-	idle := slices.DeleteFunc(slices.Clone(m.Peers), func(p *Peer) bool {
-		return p.samples < greetings-1 || len(p.timed) > 0 || p.probedAt > 0 || p.Far && bytes > leastTimedBytes
-	})
-	unfit := func(p *Peer) int { // by powers of two, so that alike neighbors take turns
-		// A source that seems nearly full may only have timed its receivers' lines or hosts.
-		if m.Source && p.Source && !p.Far && m.Load+100*Lanes > m.tuning.Most {
-			return 0
-		}
-		lag := time.Duration(0)
-		if len(p.Status.Offers) > 0 && p.Status.Offers[0][0].Lag >= maxLag {
-			lag = maxLag
-		}
-		for l := range m.allLanes { // Acks to a parent would wait behind a filler
-			if l.parent != nil && l.parent.peer == p {
-				lag = max(lag, p.Distance+hopDelay)
-			}
-		}
-		if p.Children > 0 { // and so would its pieces
-			lag = max(lag, p.Distance+hopDelay)
-		}
-		return bits.Len64(uint64(p.Distance + lag))
-	}
-	m.random.Shuffle(len(idle), func(i, j int) { idle[i], idle[j] = idle[j], idle[i] })
-	slices.SortStableFunc(idle, func(a, b *Peer) int {
-		return cmp.Compare(unfit(a), unfit(b))
-	})
-	idle = idle[:min(len(idle), trainLength, 1+bytes/leastTimedBytes)]
-	for _, to := range slices.Backward(idle) {
-		each := min(bytes/len(idle), MaxFillerBytes)
-		m.book(to, each)
-		m.time(to, Need{}, 0)
-		m.out.Send(to.conn, &Filler{Sent: m.wall, Bytes: each})
-	}
-	m.uplink.train = train{at: m.wall, left: len(idle), aheadBytes: m.BacklogBytes}
-}
-
-// train is the latest fillers that went together. They leave in any order, so only
-// the last Ack shows that the uplink has sent them all.
-type train struct {
-	at               time.Duration
-	left, aheadBytes int
-	// took is what the last Ack but one gives for the whole train. The last may come from a slow neighbor.
-	took time.Duration
-	// shared is the longest queue that a neighbor has put down to its own line.
-	shared time.Duration
-}
-
-// acked turns the delivery of a train's last filler into that of the train.
-func (t *train) acked(d *Delivery) {
-	t.shared = max(t.shared, d.Shared)
-	switch t.left--; t.left {
-	case 1:
-		t.took = time.Duration(float64(d.Took) * float64(t.aheadBytes) / float64(max(t.aheadBytes-d.LastBytes, 1)))
-	case 0:
-		if d.AheadBytes, d.Shared = t.aheadBytes, t.shared; t.took > 0 {
-			d.Took = min(d.Took, t.took)
-		}
-	}
 }

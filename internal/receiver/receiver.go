@@ -43,6 +43,8 @@ type Receiver struct {
 	relay    *relay.Relay
 	reporter *fleet.Reporter
 	seeds    *seeds
+	// stopSaving returns once the uplink will not be saved again.
+	stopSaving func()
 	// own serves the readers in this process.
 	own subscribe.Source
 }
@@ -61,8 +63,10 @@ func Start(ctx context.Context, config Config) (*Receiver, error) {
 	known := &seeds{given: config.Seeds, dataDir: config.Node.DataDir, log: n.Logger(), write: writeFile}
 	known.load(n.Credentials().Cluster())
 	known.loadHistory(n.Credentials())
+	uplink := known.loadUplink()
 	r, err := relay.Start(ctx, relay.Config{
 		Node: n, Seeds: known.all(), Policy: config.Policy, Spool: config.Spool, Trace: config.Trace,
+		FormerUplink: uplink,
 	})
 	if err != nil {
 		n.Close()
@@ -96,7 +100,16 @@ func Start(ctx context.Context, config Config) (*Receiver, error) {
 		config.Mount(n)
 	}
 	n.Serve()
-	return &Receiver{node: n, relay: r, reporter: reporter, seeds: known, own: subscribe.NewPlaces().For(n.Name(), r)}, nil
+	life, end := context.WithCancel(context.WithoutCancel(ctx))
+	var saving sync.WaitGroup
+	saving.Go(func() { known.keepUplink(life, uplink, r.Uplink) })
+	return &Receiver{
+		node: n, relay: r, reporter: reporter, seeds: known, own: subscribe.NewPlaces().For(n.Name(), r),
+		stopSaving: func() {
+			end()
+			saving.Wait()
+		},
+	}, nil
 }
 
 // Open starts a reader of the stream.
@@ -116,6 +129,7 @@ func (r *Receiver) Status() *v1.NodeStatus { return r.node.Status() }
 
 // Close hands over relaying, and stops. It may be called again.
 func (r *Receiver) Close() error {
+	r.stopSaving()
 	r.reporter.Close()
 	r.relay.Close()
 	r.node.Close()

@@ -118,7 +118,7 @@ func (s *seeds) save(name string, text []byte) {
 			<-before
 		}
 		if err := s.write(filepath.Join(s.dataDir, name), text); err != nil {
-			s.log.Warn("cannot save what the cores have told", "error", err)
+			s.log.Warn("cannot save what the receiver has learned", "file", name, "error", err)
 		}
 	}()
 }

@@ -48,6 +48,8 @@ type Config struct {
 	BlockPress, HistoryPress *press.Press
 	// Spool is for a receiver.
 	Spool SpoolConfig
+	// FormerUplink is what Uplink returned before a restart, or 0.
+	FormerUplink int
 	// Trace, if set, is told of the steps on the way of commands.
 	Trace trace.Func
 }
@@ -173,6 +175,8 @@ func (r *Relay) newMachine(now time.Duration) {
 		Rand:    newRand(),
 		Actions: actions{r},
 		Spool:   r.machineSpool(),
+
+		FormerCapacity: r.config.FormerUplink,
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater.example/tidewater/internal/flow"
 	"tidewater.example/tidewater/internal/gossip"
 	"tidewater.example/tidewater/internal/tune/spread"
 )
@@ -47,11 +48,17 @@ func (r *relay) run(uplink float64, d time.Duration) float64 {
 		}
 		if bytes := r.tuning.FillerBytes; bytes > 0 {
 			took := time.Duration(float64(bytes) / uplink * (0.9 + 0.2*r.random.Float64()) * float64(time.Second))
-			r.policy.Acked(&r.view, r.view.Peers[0], gossip.Delivery{Took: took, AheadBytes: bytes, Bytes: bytes})
+			r.policy.Acked(&r.view, r.view.Peers[0], gossip.Delivery{Took: took, Ahead: r.alone(bytes), Bytes: bytes})
 			r.fillerBytes += bytes
 		}
 	}
 	return float64(r.tuning.Share) / 100
+}
+
+// alone returns the ledger of some bytes that go now, on an idle uplink.
+func (r *relay) alone(bytes int) (ledger flow.Ledger) {
+	ledger.Add(r.view.Now, bytes)
+	return ledger
 }
 
 func about(got, want float64) bool { return got > want/1.5 && got < want*1.5 }

@@ -42,7 +42,7 @@ func (r *relay) feed(d, waited time.Duration, rates ...float64) {
 			child := r.view.Peers[i]
 			child.Name = gossip.Name(1 + i)
 			took := time.Duration(bytes / rate * float64(time.Second))
-			r.policy.Acked(&r.view, child, gossip.Delivery{Need: gossip.Need{Subscribed: true, Waited: waited}, Took: took, Shared: r.shared, AheadBytes: bytes, Bytes: bytes / 8})
+			r.policy.Acked(&r.view, child, gossip.Delivery{Need: gossip.Need{Subscribed: true, Waited: waited}, Took: took, Shared: r.shared, Ahead: r.alone(bytes), Bytes: bytes / 8})
 		}
 		r.tuning = r.policy.Tune(&r.view)
 	}
@@ -111,30 +111,41 @@ func (r *relay) carry(d time.Duration, rate int) {
 	}
 }
 
-func TestOnlyNoiseOnIdleLinksEarnsTheBenefitOfTheDoubt(t *testing.T) {
+func TestOnlySlowAnswersOnIdleLinksAreNoiseAndNoneRaiseTheLimit(t *testing.T) {
 	for _, whenIdle := range []bool{false, true} {
 		r := newRelay(typicalUplink / 2)
 		r.run(typicalUplink, 3*time.Second)
+		calm := r.tuning.Slack
 		for range 5 {
 			r.slowAnswers(whenIdle)
 			r.run(typicalUplink, 4*time.Second)
 		}
-		if about(r.limit(), typicalUplink) == whenIdle {
-			t.Errorf("with noise on idle links %v, it would feed %.0f bytes a second", whenIdle, r.limit())
+		if !about(r.limit(), typicalUplink) || (r.tuning.Slack > calm) != whenIdle {
+			t.Errorf("with noise on idle links %v, it has %+v", whenIdle, r.tuning)
 		}
 	}
 }
 
-func TestAnUplinkThatFallsBehindItsLoadLosesTheBenefitOfTheDoubt(t *testing.T) {
-	r := newRelay(typicalUplink / 2)
-	r.run(typicalUplink, 3*time.Second)
-	for range 5 {
-		r.slowAnswers(true)
-		r.run(typicalUplink, 4*time.Second)
+func TestPiecesThatATrainHasProvedWrongAreNotHeardForAWhile(t *testing.T) {
+	const narrow = typicalUplink / 5
+	r := newRelay(1e6)
+	r.run(typicalUplink, time.Minute)
+	r.feed(100*time.Millisecond, 0, narrow, narrow)
+	r.run(typicalUplink, time.Second)
+	for _, want := range []float64{typicalUplink, narrow} {
+		r.feed(1200*time.Millisecond, 0, narrow, narrow)
+		if !about(r.capacity(), want) {
+			t.Errorf("it takes %.0f bytes a second for %.0f", want, r.capacity())
+		}
 	}
-	r.view.Load = 3 * 100 * gossip.Lanes
-	if r.carry(2*time.Second, typicalUplink); !about(r.limit(), typicalUplink) {
-		t.Errorf("it would still feed %.0f bytes a second", r.limit())
+}
+
+func TestTrainsGrowRareOnALineThatStaysAsItIs(t *testing.T) {
+	const seconds = 600
+	r := newRelay(typicalUplink / 2)
+	r.run(typicalUplink, seconds*time.Second)
+	if share := float64(r.fillerBytes) / typicalUplink / seconds; share > 0.003 {
+		t.Errorf("they took %.4f of it", share)
 	}
 }
 
