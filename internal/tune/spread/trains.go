@@ -51,9 +51,6 @@ func (t *timetable) restart(now time.Duration) { t.since = now }
 func (p *Policy) trainBytes(v *gossip.View) int {
 	u := &p.uplink
 	wait := u.trains.wait
-	if wait > time.Second || u.cutAt > 0 { // the start is over
-		return 0
-	}
 	lanes := max(float64(v.Load)/100, p.share)
 	if lanes > 0.5 && (lanes+1)*v.StreamRate > gossip.Lanes*u.capacity {
 		wait = min(wait, fullWait)

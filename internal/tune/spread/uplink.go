@@ -41,8 +41,6 @@ type ceiling struct {
 
 type uplink struct {
 	capacity float64
-	// best is the most that the trains of the start have shown.
-	best     float64
 	timings  []float64
 	ceilings []ceiling
 	// carried is the rate at which acknowledgments come.
@@ -72,12 +70,6 @@ func (u *uplink) most(v *gossip.View, to *gossip.Peer, d gossip.Delivery) float6
 	elsewhere := 2*u.noise + d.Shared + ackWaits*to.Status.HostDelay
 	if d.Waited >= stream.Promise/2 { // a laggard's window keeps up such a queue wherever the way is narrowest
 		elsewhere += streamQueue
-	}
-	if d.Subscribed { // pieces count only by a standing queue, and the uplink then is what it carries
-		if to.Window.Standing() > historyQueue+u.noise && d.Queue+d.Waited > streamQueue+elsewhere {
-			return u.carried.PerSecond(v.Now)
-		}
-		return math.Inf(1)
 	}
 	// A source's line is mostly far wider than a child's, so a queue that other parents meet too is not in it.
 	childsOwn := v.Source && d.Subscribed && 2*d.Shared > historyQueue
@@ -121,12 +113,6 @@ func (u *uplink) tune(v *gossip.View) {
 	timed := float64(firstGuess)
 	if n := len(u.timings); n > 0 {
 		timed = slices.Sorted(slices.Values(u.timings))[n*2/3]
-	}
-	u.best = max(u.best, timed)
-	if u.cutAt > 0 && v.Now-u.cutAt > time.Second {
-		for i := range u.timings {
-			u.timings[i] = min(1.02*u.timings[i], u.best)
-		}
 	}
 	u.capacity = sticky(u.capacity, max(timed, carried))
 	if keepsUp && childrenMeetNoQueue(v) { // no timing is a reason to shed what it carries with ease
