@@ -45,6 +45,8 @@ type uplink struct {
 	ceilings []ceiling
 	// carried is the rate at which acknowledgments come.
 	carried estimate.Rate
+	// heldAt is when a piece last came that had waited for its window, and then met a queue.
+	heldAt time.Duration
 	// Pieces last lowered the capacity to cutTo, at cutAt. They cannot again before overruledUntil.
 	cutTo                 float64
 	cutAt, overruledUntil time.Duration
@@ -55,6 +57,9 @@ type uplink struct {
 
 func (u *uplink) add(v *gossip.View, to *gossip.Peer, d gossip.Delivery) {
 	u.carried.Add(v.Now, float64(d.Bytes))
+	if d.Waited > streamQueue && d.Queue > historyQueue+u.noise {
+		u.heldAt = v.Now
+	}
 	switch {
 	case d.Ahead.Empty():
 	case !d.Subscribed:
@@ -115,7 +120,8 @@ func (u *uplink) tune(v *gossip.View) {
 		timed = slices.Sorted(slices.Values(u.timings))[n*2/3]
 	}
 	u.capacity = sticky(u.capacity, max(timed, carried))
-	if keepsUp && childrenMeetNoQueue(v) { // no timing is a reason to shed what it carries with ease
+	// No timing is a reason to shed what it carries with ease. But windows keep the queue short on a full line too.
+	if keepsUp && childrenMeetNoQueue(v) && v.Now-u.heldAt > pieceMemory {
 		u.capacity = max(u.capacity, tolerance*min(carried, load))
 	}
 }

@@ -189,3 +189,23 @@ func TestAnUplinkThatCarriesItsLoadWithNoQueueShedsNone(t *testing.T) {
 		}
 	}
 }
+
+func TestAnUplinkWhosePiecesWaitForTheirWindowsClaimsNoMoreThanItCarries(t *testing.T) {
+	r := newRelay(typicalUplink / 2)
+	r.run(typicalUplink, 3*time.Second)
+	r.view.Load = 2 * 100 * gossip.Lanes
+	child := r.view.Peers[0]
+	child.Children = 1
+	for range 200 {
+		r.policy.Acked(&r.view, child, gossip.Delivery{
+			Sample: flow.Sample{FlightBytes: 1, Queue: 15 * time.Millisecond},
+			Need:   gossip.Need{Subscribed: true, Waited: 300 * time.Millisecond},
+			Bytes:  typicalUplink / 100,
+		})
+		r.tuning = r.policy.Tune(&r.view)
+		r.view.Now += 10 * time.Millisecond
+	}
+	if r.capacity() > 1.15*typicalUplink {
+		t.Errorf("it claims %.0f bytes a second", r.capacity())
+	}
+}
