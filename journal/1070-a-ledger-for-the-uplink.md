@@ -22,7 +22,7 @@ The loser is the commit "Give talk a budget, and judge an uplink by standing que
 | part of the winner | hard draws |
 | --- | --- |
 | Pieces that a train has proved wrong are not heard for 2 s | −9%; 8 s gains no more |
-| No benefit of the doubt under noise | −7%. It was [made for real, busy hosts](144-uplinks-and-windows.md); the floor of 1.3 times the load now serves them |
+| No benefit of the doubt under noise | −7%. It was [made for real, busy hosts](144-uplinks-and-windows.md); the floor of 1.3 times the load must now serve them. A real herd.yaml on a machine 88% busy had no late pair |
 | A remembered capacity, and no train for a second | −13%, −14%. The simulator gave each receiver the truth, so that is the most it can gain |
 | A remembered capacity, with trains from the start | +1% |
 
@@ -30,12 +30,16 @@ So the rush of a start is the worst time to measure. The draws are all first sta
 
 **No gain:** the best train in place of the second best, more or other neighbors for a train, a larger first train, and a cut on one child's word. Taking the noise off a train's time lost 8%, and ignoring slow trains at a start 19%.
 
-## Two causes found on the way
+## Three causes found on the way
 
 | fault | before | after |
 | --- | --- | --- |
 | A child took its own stall for a queue, and its parent's window shrank. Four receivers that stop for 300 ms of 400, on 60 seeds | 9 late, worst 3.3 s | none, 0.85 s |
 | A backlog on one CUBIC connection brought the stream's rate of seconds ago, so its lane seemed to gain. 60 seeds | 2 late, 5 over 0.9 s | 1 and 3, which proves little |
+| Windows keep the queue of a full uplink short, so it claimed 1.3 times what it carried. Ordeal 11; a like rule had gained 5% on the hard draws | 2.7 s | 1.1 s |
+
+Several tests hold one seed of a case that is late on others, and any change draws them anew. Wide draw 182 waited 2,183 ms on its own seed before that last mend, and 1,332 after, by luck:
+25 of 120 seeds are late, for 22 before this work. The crowd behind a thin link was late on 4 or 5 of 24, before and during it.
 
 ## The herd
 
