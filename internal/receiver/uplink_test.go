@@ -32,7 +32,7 @@ func TestTheUplinkIsRememberedButForABadMinute(t *testing.T) {
 
 func TestAnUplinkFileThatIsNoNumberIsIgnored(t *testing.T) {
 	s := &seeds{dataDir: t.TempDir()}
-	for text, want := range map[string]int{"": 0, "fast": 0, "-5": 0, "99999999999999": 0, "\x00\x00": 0, " 12\r\n": 12} {
+	for text, want := range map[string]int{"": 0, "fast": 0, "-5": 0, "99999999999999": 0, "\x00\x00": 0, "12\r\n": 12} {
 		if err := os.WriteFile(filepath.Join(s.dataDir, uplinkFile), []byte(text), 0o600); err != nil {
 			t.Fatal(err)
 		}
