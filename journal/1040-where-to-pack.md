@@ -58,3 +58,6 @@ Unpacking is 47% of a receiver's time. That is nothing for a depot, but the lab'
 | four-peaks, simulated | 440 | Not traced. The simulator's costs for agreement and packing take 96% of a core's host |
 
 Not tried: S2 for blocks when receivers report waits for a processor, and either scenario on several machines.
+
+Whole runs of 63ae157 say the same. storm-dispatch had a p99 of 1,106, 336 and 266 ms, where storm's random bytes have about 120, and a core grew to 1,117 MiB.
+So on this machine packing does not pay, and the policy cannot see that: it weighs the core's processor, and not the receivers'.

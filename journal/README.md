@@ -321,3 +321,19 @@ that it names. [The manual](../README.md#documentation) describes today's produc
 - [970](970-no-herd.md): When all uplinks narrow together
 - [971](971-strands.md): As many connections as raise a link's rate
 - [980](980-a-reading-of-the-changed-tests.md): A reading of the changed tests
+- [1000](1000-one-way-to-copy-a-log.md): One way to copy a log, and a restore to any moment
+- [1001](1001-what-a-signature-cannot-settle.md): What a signature cannot settle
+- [1010](1010-checkpoint-files-and-holes.md): Checkpoint files, and holes
+- [1020](1020-the-archives-objects.md): The archive's objects
+- [1029](1029-restores-within-one-archive.md): Restores within one archive
+- [1030](1030-the-patience-of-least-wait.md): The patience of least wait, and the rest of a takeover
+- [1031](1031-a-round-for-each-block.md): A round for each block, and rest when idle
+- [1040](1040-where-to-pack.md): Where to pack
+- [1050](1050-a-trace-by-stage.md): A trace by stage
+- [1051](1051-draining-a-backlog.md): Draining the backlog after a commit gap
+- [1052](1052-encrypting-once.md): Encrypting a piece once, and reading a block once
+- [1060](1060-why-real-zones-flooded.md): Why real zones flooded their link
+- [1061](1061-what-goes-first-on-a-full-line.md): What goes first on a full line
+- [1070](1070-a-ledger-for-the-uplink.md): A ledger for the uplink
+- [1071](1071-a-budget-for-talk.md): A budget for talk
+- [1090](1090-a-second-reading-of-the-tests.md): A second reading of the changed tests
