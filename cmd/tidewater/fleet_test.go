@@ -80,7 +80,6 @@ func TestFleetStatusFindsEveryStaleDepot(t *testing.T) {
 
 	sendSignal(t, behindNAT.Process.Pid, syscall.SIGKILL)
 	succeeds(t, "", append([]string{"expect", "depot", "--count", "1"}, remote...)...)
-	d.nodes = d.nodes[:4] // the last was killed so long ago that another process may have its id
 	d.stop(t)
 	startDev(t, dir)
 	await(true, `(?s)3 expected, 1 silent, 1 unattended, 1 ready.*depot-0001: no report`)

@@ -99,6 +99,8 @@ type devRun struct {
 	dir     string
 	nodes   devcluster.Nodes
 	command *exec.Cmd
+	// processes are those of the nodes. Unlike an id, a handle passes to no other process when a node ends.
+	processes []*os.Process
 }
 
 // startDev returns once the cluster in dir is ready.
@@ -120,6 +122,9 @@ func startDev(t *testing.T, dir string, flags ...string) *devRun {
 		t.Fatalf("dev printed %q, and then: %v", line, err)
 	}
 	d.nodes = must(devcluster.Load(dir))(t)
+	for _, n := range d.nodes {
+		d.processes = append(d.processes, must(os.FindProcess(n.PID))(t))
+	}
 	return d
 }
 
@@ -138,8 +143,8 @@ func (d *devRun) stop(t *testing.T) {
 	if err := errors.Join(d.command.Process.Signal(os.Interrupt), d.command.Wait()); err != nil {
 		t.Fatal(err)
 	}
-	for _, n := range d.nodes {
-		if syscall.Kill(n.PID, 0) == nil {
+	for i, n := range d.nodes {
+		if d.processes[i].Signal(syscall.Signal(0)) == nil {
 			t.Errorf("%s outlived dev", n.Name)
 		}
 	}
