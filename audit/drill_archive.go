@@ -42,7 +42,7 @@ func (n *nemesis) restoreFromArchive(rounds int) {
 		stopLoad := d.startLoad()
 		for range 3 {
 			fault := pick(n.random, coreFaults)
-			n.kind = fault.kind
+			n.kind, n.whole = fault.kind, n.notVoting() == nil
 			fault.do(n)
 		}
 		n.allVote()

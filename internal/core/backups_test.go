@@ -14,10 +14,7 @@ import (
 )
 
 func TestCoreWhoseDiskHangsDoesNotProveItsLogCurrent(t *testing.T) {
-	virtual.Test(t, testCoreWhoseDiskHangsDoesNotProveItsLogCurrent)
-}
-
-func testCoreWhoseDiskHangsDoesNotProveItsLogCurrent(t *testing.T) {
+	t.Parallel() // In real time, since the disk may hang under the store's mutex.
 	c := newCluster(t, 3)
 	var hung virtual.Gate
 	c.must(c.cores[2].Close())

@@ -38,10 +38,7 @@ func (c *cluster) checkSnapshot(i int, next tidewater.Position, patience time.Du
 }
 
 func TestOnlyAMajorityCanTellThatASnapshotIsAhead(t *testing.T) {
-	virtual.Test(t, testOnlyAMajorityCanTellThatASnapshotIsAhead)
-}
-
-func testOnlyAMajorityCanTellThatASnapshotIsAhead(t *testing.T) {
+	t.Parallel() // In real time, since the disk may hang under the store's mutex.
 	for _, fault := range []string{"disk", "network"} {
 		c := newCluster(t, 3)
 		c.advance()

@@ -164,10 +164,7 @@ func testARefilledCoreGivesUpNothingThatAnAbsentCoreMayKeep(t *testing.T) {
 }
 
 func TestACoreThatMissedATrimHidesItsCommandsBeforeItHasCaughtUp(t *testing.T) {
-	virtual.Test(t, testACoreThatMissedATrimHidesItsCommandsBeforeItHasCaughtUp)
-}
-
-func testACoreThatMissedATrimHidesItsCommandsBeforeItHasCaughtUp(t *testing.T) {
+	t.Parallel() // In real time, since the disk may hang under the store's mutex.
 	c := newCluster(t, 3)
 	c.trimWithout(2)
 	c.stop(0, 1)
