@@ -44,6 +44,7 @@ func (n *nemesis) restoreFromArchive(rounds int) {
 			fault := pick(n.random, coreFaults)
 			n.kind, n.whole = fault.kind, n.notVoting() == nil
 			fault.do(n)
+			n.progress()
 		}
 		n.allVote()
 		d.catchUp()
@@ -141,7 +142,6 @@ func (d *archiveDrill) compare(c tidewater.Command, index uint64) error {
 	}
 	first := d.exported[index-1]
 	c.Epoch, c.Proof = first.Epoch, first.Proof // Only these may change.
-	c.Restores = first.Restores                 // An export lacks it.
 	if fmt.Sprint(c) != fmt.Sprint(first) {
 		sameBytes := bytes.Equal(c.Data, first.Data)
 		c.Data, first.Data = nil, nil
