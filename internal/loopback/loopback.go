@@ -12,6 +12,8 @@ import (
 	"net"
 	"net/netip"
 	"strconv"
+
+	"tidewater.example/tidewater/internal/transport"
 )
 
 const (
@@ -44,14 +46,18 @@ func Reserve(n, near int) (addresses []string, release func(), err error) {
 		if port == lastOfBlock(port) {
 			continue
 		}
-		if guard && (i > 0 || !returns) && kept(port) {
+		keptForAnother := func() bool { return guard && (i > 0 || !returns) && kept(port) }
+		if keptForAnother() {
 			i += blockPorts - 1
 			continue
 		}
 		address := addressOf(port)
-		l, err := net.Listen("tcp", address)
+		l, err := transport.TCP{}.Listen(address)
 		switch {
 		case guard && err != nil:
+			i += blockPorts - 1
+		case keptForAnother(): // Its owner left between the question above and the listening.
+			_ = l.Close()
 			i += blockPorts - 1
 		case guard:
 			guards = append(guards, l)
@@ -70,7 +76,7 @@ func Keep(address string) (release func(), err error) {
 	if err != nil {
 		return nil, err
 	}
-	l, err := net.Listen("tcp", addressOf(lastOfBlock(int(parsed.Port()))))
+	l, err := transport.TCP{}.Listen(addressOf(lastOfBlock(int(parsed.Port()))))
 	if err != nil {
 		return nil, err
 	}
@@ -88,4 +94,7 @@ func kept(port int) bool {
 
 func lastOfBlock(port int) int { return port - port%blockPorts + blockPorts - 1 }
 
-func addressOf(port int) string { return net.JoinHostPort("127.0.0.1", strconv.Itoa(port)) }
+// host is a variable for this package's tests, which must have the blocks to themselves.
+var host = "127.0.0.1"
+
+func addressOf(port int) string { return net.JoinHostPort(host, strconv.Itoa(port)) }

@@ -37,13 +37,22 @@ func (TCP) Listen(addr string) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	return socketListener{l}, nil
+	return socketListener{l.(*net.TCPListener)}, nil
 }
 
-type socketListener struct{ net.Listener }
+type socketListener struct{ *net.TCPListener }
+
+// Close frees the port at once. Closing the descriptor alone would not, while the
+// program starts another: the child holds a copy of it until it has been loaded.
+func (l socketListener) Close() error {
+	if raw, err := l.SyscallConn(); err == nil {
+		_ = raw.Control(stopListening) // fails only if closed already
+	}
+	return l.TCPListener.Close()
+}
 
 func (l socketListener) Accept() (net.Conn, error) {
-	c, err := l.Listener.Accept()
+	c, err := l.TCPListener.Accept()
 	if err != nil {
 		return nil, err
 	}

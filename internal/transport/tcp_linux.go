@@ -24,6 +24,8 @@ func giveUpAfter(fd uintptr, d time.Duration) {
 	_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(d.Milliseconds()))
 }
 
+func stopListening(fd uintptr) { _ = unix.Shutdown(int(fd), unix.SHUT_RDWR) }
+
 func askForBBR(fd int) error {
 	return unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr")
 }

@@ -142,3 +142,16 @@ func processorTime(b *testing.B) time.Duration {
 	check(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
+
+func TestAClosedListenerFreesItsPortWhileAChildHoldsACopy(t *testing.T) {
+	l, err := TCP{}.Listen("127.0.0.77:0") // No outgoing connection takes a port of this address.
+	check(t, err)
+	inherited, err := l.(socketListener).File()
+	check(t, err)
+	defer func() { _ = inherited.Close() }()
+	check(t, l.Close())
+
+	again, err := TCP{}.Listen(l.Addr().String())
+	check(t, err)
+	check(t, again.Close())
+}

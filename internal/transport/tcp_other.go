@@ -11,6 +11,8 @@ func newSocket(c net.Conn) (net.Conn, error) { return c, nil }
 
 func tuneSocket(uintptr) {}
 
+func stopListening(uintptr) {}
+
 func giveUpAfter(uintptr, time.Duration) {}
 
 // BBR reports whether the system grants BBR to this process's sockets.
