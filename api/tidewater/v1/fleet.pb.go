@@ -311,6 +311,8 @@ type Sighting struct {
 	Neighbors uint32 `protobuf:"varint,4,opt,name=neighbors,proto3" json:"neighbors,omitempty"`
 	// Of the last whole minute. Unset before the first.
 	Room *Room `protobuf:"bytes,9,opt,name=room,proto3" json:"room,omitempty"`
+	// Only between nodes, in a frame with nothing else: answers to questions, by their numbers.
+	Standings map[uint64]*Standing `protobuf:"bytes,10,rep,name=standings,proto3" json:"standings,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The core fills in the rest.
 	AgeSeconds float64 `protobuf:"fixed64,5,opt,name=age_seconds,json=ageSeconds,proto3" json:"age_seconds,omitempty"`
 	// Whether it still reports to this core.
@@ -384,6 +386,13 @@ func (x *Sighting) GetNeighbors() uint32 {
 func (x *Sighting) GetRoom() *Room {
 	if x != nil {
 		return x.Room
+	}
+	return nil
+}
+
+func (x *Sighting) GetStandings() map[uint64]*Standing {
+	if x != nil {
+		return x.Standings
 	}
 	return nil
 }
@@ -576,7 +585,13 @@ type Poll struct {
 	Expect []string `protobuf:"bytes,2,rep,name=expect,proto3" json:"expect,omitempty"`
 	Forget []string `protobuf:"bytes,3,rep,name=forget,proto3" json:"forget,omitempty"`
 	// Whether the addresses are those in the log, and not the sender's own configuration.
-	CoresListed   bool `protobuf:"varint,5,opt,name=cores_listed,json=coresListed,proto3" json:"cores_listed,omitempty"`
+	CoresListed bool `protobuf:"varint,5,opt,name=cores_listed,json=coresListed,proto3" json:"cores_listed,omitempty"`
+	// Whom subscriptions belong to, as in Standing, where the receiver has another holder or none.
+	Holders map[string]string `protobuf:"bytes,6,rep,name=holders,proto3" json:"holders,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// By their numbers. A frame that has any asks for no report.
+	Questions map[uint64]*Question `protobuf:"bytes,7,rep,name=questions,proto3" json:"questions,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The numbers of questions that need no more answers.
+	Closed        []uint64 `protobuf:"varint,8,rep,packed,name=closed,proto3" json:"closed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -639,6 +654,203 @@ func (x *Poll) GetCoresListed() bool {
 	return false
 }
 
+func (x *Poll) GetHolders() map[string]string {
+	if x != nil {
+		return x.Holders
+	}
+	return nil
+}
+
+func (x *Poll) GetQuestions() map[uint64]*Question {
+	if x != nil {
+		return x.Questions
+	}
+	return nil
+}
+
+func (x *Poll) GetClosed() []uint64 {
+	if x != nil {
+		return x.Closed
+	}
+	return nil
+}
+
+// Question asks a receiver where a subscription stands: now, and when it has applied an index or otherwise changes.
+type Question struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Question) Reset() {
+	*x = Question{}
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Question) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Question) ProtoMessage() {}
+
+func (x *Question) ProtoReflect() protoreflect.Message {
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Question.ProtoReflect.Descriptor instead.
+func (*Question) Descriptor() ([]byte, []int) {
+	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Question) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Question) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+// Standing is where a named subscription stands at one process of a receiver.
+type Standing struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The position of its slowest subscriber. 0 if that is not known.
+	NextIndex uint64 `protobuf:"varint,1,opt,name=next_index,json=nextIndex,proto3" json:"next_index,omitempty"`
+	Epoch     uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The name in its subscribers' credentials, in lower case. Empty inside the receiver's process.
+	Holder string `protobuf:"bytes,3,opt,name=holder,proto3" json:"holder,omitempty"`
+	// Whether its application is there.
+	Present bool `protobuf:"varint,4,opt,name=present,proto3" json:"present,omitempty"`
+	// The core fills in the rest.
+	Receiver string `protobuf:"bytes,5,opt,name=receiver,proto3" json:"receiver,omitempty"`
+	Process  uint64 `protobuf:"fixed64,6,opt,name=process,proto3" json:"process,omitempty"`
+	Zone     string `protobuf:"bytes,7,opt,name=zone,proto3" json:"zone,omitempty"`
+	// Whether the fields above are the receiver's answer, and whether its connection has ended.
+	Answered bool `protobuf:"varint,8,opt,name=answered,proto3" json:"answered,omitempty"`
+	Lost     bool `protobuf:"varint,9,opt,name=lost,proto3" json:"lost,omitempty"`
+	// Whether it has reported the subscription, and the roster has yet to show that.
+	Unrecorded    bool `protobuf:"varint,10,opt,name=unrecorded,proto3" json:"unrecorded,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Standing) Reset() {
+	*x = Standing{}
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Standing) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Standing) ProtoMessage() {}
+
+func (x *Standing) ProtoReflect() protoreflect.Message {
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Standing.ProtoReflect.Descriptor instead.
+func (*Standing) Descriptor() ([]byte, []int) {
+	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Standing) GetNextIndex() uint64 {
+	if x != nil {
+		return x.NextIndex
+	}
+	return 0
+}
+
+func (x *Standing) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Standing) GetHolder() string {
+	if x != nil {
+		return x.Holder
+	}
+	return ""
+}
+
+func (x *Standing) GetPresent() bool {
+	if x != nil {
+		return x.Present
+	}
+	return false
+}
+
+func (x *Standing) GetReceiver() string {
+	if x != nil {
+		return x.Receiver
+	}
+	return ""
+}
+
+func (x *Standing) GetProcess() uint64 {
+	if x != nil {
+		return x.Process
+	}
+	return 0
+}
+
+func (x *Standing) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
+func (x *Standing) GetAnswered() bool {
+	if x != nil {
+		return x.Answered
+	}
+	return false
+}
+
+func (x *Standing) GetLost() bool {
+	if x != nil {
+		return x.Lost
+	}
+	return false
+}
+
+func (x *Standing) GetUnrecorded() bool {
+	if x != nil {
+		return x.Unrecorded
+	}
+	return false
+}
+
 var File_tidewater_v1_fleet_proto protoreflect.FileDescriptor
 
 const file_tidewater_v1_fleet_proto_rawDesc = "" +
@@ -666,18 +878,23 @@ const file_tidewater_v1_fleet_proto_rawDesc = "" +
 	"generation\x12$\n" +
 	"\vage_seconds\x18\x04 \x01(\x01H\x00R\n" +
 	"ageSeconds\x88\x01\x01B\x0e\n" +
-	"\f_age_seconds\"\xba\x02\n" +
+	"\f_age_seconds\"\xd5\x03\n" +
 	"\bSighting\x120\n" +
 	"\x06status\x18\x01 \x01(\v2\x18.tidewater.v1.NodeStatusR\x06status\x12\x18\n" +
 	"\aprocess\x18\x02 \x01(\x06R\aprocess\x12%\n" +
 	"\x0euptime_seconds\x18\x03 \x01(\x01R\ruptimeSeconds\x12\x1c\n" +
 	"\tneighbors\x18\x04 \x01(\rR\tneighbors\x12&\n" +
-	"\x04room\x18\t \x01(\v2\x12.tidewater.v1.RoomR\x04room\x12\x1f\n" +
+	"\x04room\x18\t \x01(\v2\x12.tidewater.v1.RoomR\x04room\x12C\n" +
+	"\tstandings\x18\n" +
+	" \x03(\v2%.tidewater.v1.Sighting.StandingsEntryR\tstandings\x12\x1f\n" +
 	"\vage_seconds\x18\x05 \x01(\x01R\n" +
 	"ageSeconds\x12\x12\n" +
 	"\x04live\x18\x06 \x01(\bR\x04live\x12\x12\n" +
 	"\x04host\x18\a \x01(\tR\x04host\x12,\n" +
-	"\x12recent_lag_seconds\x18\b \x03(\x02R\x10recentLagSeconds\"\xc4\x01\n" +
+	"\x12recent_lag_seconds\x18\b \x03(\x02R\x10recentLagSeconds\x1aT\n" +
+	"\x0eStandingsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12,\n" +
+	"\x05value\x18\x02 \x01(\v2\x16.tidewater.v1.StandingR\x05value:\x028\x01\"\xc4\x01\n" +
 	"\x04Room\x125\n" +
 	"\x17uplink_bytes_per_second\x18\x01 \x01(\x02R\x14uplinkBytesPerSecond\x125\n" +
 	"\x17stream_bytes_per_second\x18\x02 \x01(\x02R\x14streamBytesPerSecond\x12'\n" +
@@ -688,12 +905,39 @@ const file_tidewater_v1_fleet_proto_rawDesc = "" +
 	"\x05worst\x18\x02 \x01(\tR\x05worst\x12\x12\n" +
 	"\x04late\x18\x03 \x01(\rR\x04late\x12\x1c\n" +
 	"\treporting\x18\x04 \x01(\rR\treporting\x12\x14\n" +
-	"\x05known\x18\x05 \x01(\rR\x05known\"}\n" +
+	"\x05known\x18\x05 \x01(\rR\x05known\"\xa3\x03\n" +
 	"\x04Poll\x12\x14\n" +
 	"\x05cores\x18\x01 \x03(\tR\x05cores\x12\x16\n" +
 	"\x06expect\x18\x02 \x03(\tR\x06expect\x12\x16\n" +
 	"\x06forget\x18\x03 \x03(\tR\x06forget\x12!\n" +
-	"\fcores_listed\x18\x05 \x01(\bR\vcoresListedJ\x04\b\x04\x10\x05R\x06roster2U\n" +
+	"\fcores_listed\x18\x05 \x01(\bR\vcoresListed\x129\n" +
+	"\aholders\x18\x06 \x03(\v2\x1f.tidewater.v1.Poll.HoldersEntryR\aholders\x12?\n" +
+	"\tquestions\x18\a \x03(\v2!.tidewater.v1.Poll.QuestionsEntryR\tquestions\x12\x16\n" +
+	"\x06closed\x18\b \x03(\x04R\x06closed\x1a:\n" +
+	"\fHoldersEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1aT\n" +
+	"\x0eQuestionsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12,\n" +
+	"\x05value\x18\x02 \x01(\v2\x16.tidewater.v1.QuestionR\x05value:\x028\x01J\x04\b\x04\x10\x05R\x06roster\"4\n" +
+	"\bQuestion\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\x8b\x02\n" +
+	"\bStanding\x12\x1d\n" +
+	"\n" +
+	"next_index\x18\x01 \x01(\x04R\tnextIndex\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
+	"\x06holder\x18\x03 \x01(\tR\x06holder\x12\x18\n" +
+	"\apresent\x18\x04 \x01(\bR\apresent\x12\x1a\n" +
+	"\breceiver\x18\x05 \x01(\tR\breceiver\x12\x18\n" +
+	"\aprocess\x18\x06 \x01(\x06R\aprocess\x12\x12\n" +
+	"\x04zone\x18\a \x01(\tR\x04zone\x12\x1a\n" +
+	"\banswered\x18\b \x01(\bR\banswered\x12\x12\n" +
+	"\x04lost\x18\t \x01(\bR\x04lost\x12\x1e\n" +
+	"\n" +
+	"unrecorded\x18\n" +
+	" \x01(\bR\n" +
+	"unrecorded2U\n" +
 	"\fFleetService\x12E\n" +
 	"\x05Fleet\x12\x1a.tidewater.v1.FleetRequest\x1a\x1b.tidewater.v1.FleetResponse\"\x03\x90\x02\x012f\n" +
 	"\rRosterService\x12U\n" +
@@ -711,7 +955,7 @@ func file_tidewater_v1_fleet_proto_rawDescGZIP() []byte {
 	return file_tidewater_v1_fleet_proto_rawDescData
 }
 
-var file_tidewater_v1_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_tidewater_v1_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_tidewater_v1_fleet_proto_goTypes = []any{
 	(*FleetRequest)(nil),         // 0: tidewater.v1.FleetRequest
 	(*FleetResponse)(nil),        // 1: tidewater.v1.FleetResponse
@@ -722,25 +966,35 @@ var file_tidewater_v1_fleet_proto_goTypes = []any{
 	(*Room)(nil),                 // 6: tidewater.v1.Room
 	(*LagSample)(nil),            // 7: tidewater.v1.LagSample
 	(*Poll)(nil),                 // 8: tidewater.v1.Poll
-	nil,                          // 9: tidewater.v1.FleetResponse.MissingCoreSecondsEntry
-	(*NodeStatus)(nil),           // 10: tidewater.v1.NodeStatus
+	(*Question)(nil),             // 9: tidewater.v1.Question
+	(*Standing)(nil),             // 10: tidewater.v1.Standing
+	nil,                          // 11: tidewater.v1.FleetResponse.MissingCoreSecondsEntry
+	nil,                          // 12: tidewater.v1.Sighting.StandingsEntry
+	nil,                          // 13: tidewater.v1.Poll.HoldersEntry
+	nil,                          // 14: tidewater.v1.Poll.QuestionsEntry
+	(*NodeStatus)(nil),           // 15: tidewater.v1.NodeStatus
 }
 var file_tidewater_v1_fleet_proto_depIdxs = []int32{
 	4,  // 0: tidewater.v1.FleetResponse.roster:type_name -> tidewater.v1.RosterEntry
 	5,  // 1: tidewater.v1.FleetResponse.sightings:type_name -> tidewater.v1.Sighting
 	7,  // 2: tidewater.v1.FleetResponse.history:type_name -> tidewater.v1.LagSample
-	9,  // 3: tidewater.v1.FleetResponse.missing_core_seconds:type_name -> tidewater.v1.FleetResponse.MissingCoreSecondsEntry
-	10, // 4: tidewater.v1.Sighting.status:type_name -> tidewater.v1.NodeStatus
+	11, // 3: tidewater.v1.FleetResponse.missing_core_seconds:type_name -> tidewater.v1.FleetResponse.MissingCoreSecondsEntry
+	15, // 4: tidewater.v1.Sighting.status:type_name -> tidewater.v1.NodeStatus
 	6,  // 5: tidewater.v1.Sighting.room:type_name -> tidewater.v1.Room
-	0,  // 6: tidewater.v1.FleetService.Fleet:input_type -> tidewater.v1.FleetRequest
-	2,  // 7: tidewater.v1.RosterService.ChangeRoster:input_type -> tidewater.v1.ChangeRosterRequest
-	1,  // 8: tidewater.v1.FleetService.Fleet:output_type -> tidewater.v1.FleetResponse
-	3,  // 9: tidewater.v1.RosterService.ChangeRoster:output_type -> tidewater.v1.ChangeRosterResponse
-	8,  // [8:10] is the sub-list for method output_type
-	6,  // [6:8] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	12, // 6: tidewater.v1.Sighting.standings:type_name -> tidewater.v1.Sighting.StandingsEntry
+	13, // 7: tidewater.v1.Poll.holders:type_name -> tidewater.v1.Poll.HoldersEntry
+	14, // 8: tidewater.v1.Poll.questions:type_name -> tidewater.v1.Poll.QuestionsEntry
+	10, // 9: tidewater.v1.Sighting.StandingsEntry.value:type_name -> tidewater.v1.Standing
+	9,  // 10: tidewater.v1.Poll.QuestionsEntry.value:type_name -> tidewater.v1.Question
+	0,  // 11: tidewater.v1.FleetService.Fleet:input_type -> tidewater.v1.FleetRequest
+	2,  // 12: tidewater.v1.RosterService.ChangeRoster:input_type -> tidewater.v1.ChangeRosterRequest
+	1,  // 13: tidewater.v1.FleetService.Fleet:output_type -> tidewater.v1.FleetResponse
+	3,  // 14: tidewater.v1.RosterService.ChangeRoster:output_type -> tidewater.v1.ChangeRosterResponse
+	13, // [13:15] is the sub-list for method output_type
+	11, // [11:13] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_tidewater_v1_fleet_proto_init() }
@@ -756,7 +1010,7 @@ func file_tidewater_v1_fleet_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tidewater_v1_fleet_proto_rawDesc), len(file_tidewater_v1_fleet_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   2,
 		},
