@@ -26,6 +26,9 @@ type issueCommand struct {
 
 	Publish   []string `help:"The applications whose snapshots a client may publish; \"leases\" for a lease service. Default: none, or in a renewal those that were named before." placeholder:"APPLICATION" xor:"publish"`
 	NoPublish bool     `help:"In a renewal, take the right to publish away." xor:"publish"`
+
+	Allow    []string `help:"Let a client submit only under keys that start so. It may be repeated. Default: any key, or in a renewal those that were allowed before." sep:"none" placeholder:"PREFIX" xor:"allow"`
+	AllowAll bool     `help:"In a renewal, take the limit on keys away." xor:"allow"`
 }
 
 // rights returns identity.Request.Publish, which is nil if a renewal is to keep them.
@@ -75,8 +78,15 @@ func (c *issueCommand) Run(context.Context) error {
 		lapsing = slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !folder.RightLapses(name) })
 	}
 	request := identity.Request{Role: c.Role, Hosts: c.Host, Zone: c.Zone, Publish: rights, Validity: c.Valid}
+	request.Allow = c.Allow
+	if c.AllowAll {
+		request.Allow = []string{}
+	}
 	if err := folder.Issue(request, names, c.Renew); err != nil {
 		return err
+	}
+	if c.Renew && c.Allow != nil {
+		fmt.Fprintln(os.Stderr, "Earlier files keep the keys that they were allowed. To end those, revoke the name and then renew it.")
 	}
 	for _, name := range lapsing {
 		fmt.Fprintf(os.Stderr, "%s could publish snapshots, and with its new file cannot; "+

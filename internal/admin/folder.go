@@ -127,7 +127,7 @@ func (f *Folder) complete(r identity.Request, renew bool) (identity.Request, err
 	if !renew {
 		return r, fmt.Errorf("%s has credentials already, in %s; add --renew to issue new ones", r.Name, path)
 	}
-	if !r.Role.IsNode() && (r.Role != identity.Client || r.Publish != nil) {
+	if !r.Role.IsNode() && (r.Role != identity.Client || (r.Publish != nil && r.Allow != nil)) {
 		return r, nil
 	}
 	old, err := bounded.ReadFile(path, bounded.Text)
@@ -135,9 +135,15 @@ func (f *Folder) complete(r identity.Request, renew bool) (identity.Request, err
 		return r, err
 	}
 	if r.Role == identity.Client {
-		r.Publish, _, err = identity.RightsToRenew(old)
+		if r.Publish == nil {
+			r.Publish, _, err = identity.RightsToRenew(old)
+		}
+		if r.Allow == nil && err == nil {
+			r.Allow, err = identity.AllowToRenew(old)
+		}
 		if err != nil {
-			return r, fmt.Errorf("cannot keep the rights in %s: %w; add --publish or --no-publish", path, err)
+			return r, fmt.Errorf("cannot keep the rights in %s: %w; "+
+				"add --publish or --no-publish, and --allow or --allow-all", path, err)
 		}
 		return r, nil
 	}

@@ -111,6 +111,9 @@ type Request struct {
 	Zone *string
 	// Publish lists the applications whose snapshots a client may publish.
 	Publish []string
+	// Allow, unless empty, lists the prefixes of the only keys under which a client may submit.
+	// In a renewal, nil keeps those that it had.
+	Allow []string
 	// Validity defaults to DefaultValidity.
 	Validity time.Duration
 }
@@ -128,6 +131,9 @@ func (a *Authority) Issue(r Request) ([]byte, error) {
 	template.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}
 	if r.Role == Client {
 		template.URIs = []*url.URL{publishURI(r.Publish)}
+	}
+	if len(r.Allow) > 0 {
+		template.URIs = append(template.URIs, allowURI(r.Allow))
 	}
 	if r.Seat.Ticket != 0 {
 		template.URIs = []*url.URL{r.Seat.uri()}

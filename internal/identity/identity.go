@@ -58,6 +58,8 @@ type Peer struct {
 	Expiry time.Time
 	// Applications are those whose snapshots the holder may publish, parted by commas. Ask MayPublish.
 	Applications string
+	// Allowed are the keys under which the holder may submit.
+	Allowed Allowed
 }
 
 func (p Peer) String() string { return string(p.Role) + " " + p.Name }
@@ -139,11 +141,12 @@ const serialRandomBits = 64
 // PeerOf reads a certificate of this cluster, without checking its signature.
 func (c cluster) PeerOf(cert *x509.Certificate) (Peer, error) {
 	p := Peer{
-		Name:   cert.Subject.CommonName,
-		Zone:   zoneOf(cert),
-		Spare:  spareIn(cert),
-		Issued: time.Unix(0, new(big.Int).Rsh(cert.SerialNumber, serialRandomBits).Int64()),
-		Expiry: cert.NotAfter,
+		Name:    cert.Subject.CommonName,
+		Zone:    zoneOf(cert),
+		Spare:   spareIn(cert),
+		Allowed: allowedBy(cert),
+		Issued:  time.Unix(0, new(big.Int).Rsh(cert.SerialNumber, serialRandomBits).Int64()),
+		Expiry:  cert.NotAfter,
 	}
 	if units := cert.Subject.OrganizationalUnit; len(units) == 1 {
 		p.Role = Role(units[0])

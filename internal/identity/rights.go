@@ -72,5 +72,5 @@ func (r Request) checkRights() error {
 			return err
 		}
 	}
-	return nil
+	return r.checkAllow()
 }

@@ -140,6 +140,7 @@ type page struct {
 	time      *timestamppb.Timestamp
 	leaseTime uint64
 	restores  uint64
+	senders   Senders
 }
 
 func (p *page) setTimes(run Run) {
@@ -154,7 +155,8 @@ func (p *page) add(index uint64, e stream.Command) {
 	c := p.commands[n]
 	c.Index, c.Client, c.Seq, c.Data = index, uint64(e.Client), e.Seq, e.Data
 	c.Time, c.LeaseTimeUs, c.Restores = p.time, p.leaseTime, p.restores
-	p.bytes += len(e.Data)
+	c.Key, c.Sender = string(e.Key), p.senders.Name(e.Sender)
+	p.bytes += len(e.Key) + len(e.Data)
 }
 
 // omitProof leaves only the proofs that differ from the response's own.

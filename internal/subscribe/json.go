@@ -30,6 +30,8 @@ type jsonResponse struct {
 	Time        string        `json:"time,omitempty"`
 	LeaseTime   uint64        `json:"leaseTimeUs,string,omitempty"`
 	Cores       []string      `json:"cores,omitempty"`
+	NextIndex   uint64        `json:"nextIndex,string,omitempty"`
+	Outlines    [][]byte      `json:"outlines,omitempty"`
 }
 
 type jsonCommand struct {
@@ -41,6 +43,8 @@ type jsonCommand struct {
 	LeaseTime uint64 `json:"leaseTimeUs,string,omitempty"`
 	Proof     string `json:"proof,omitempty"`
 	Restores  uint64 `json:"restores,string,omitempty"`
+	Key       string `json:"key,omitempty"`
+	Sender    string `json:"sender,omitempty"`
 }
 
 // TimeLayout is RFC 3339 for a time in UTC, with a fixed width so that times sort as text.
@@ -62,6 +66,7 @@ func jsonCommands(commands []*v1.Command) []jsonCommand {
 		}
 		all[i] = jsonCommand{
 			c.GetIndex(), c.GetClient(), c.GetSeq(), c.GetData(), at, c.GetLeaseTimeUs(), c.GetProof(), c.GetRestores(),
+			c.GetKey(), c.GetSender(),
 		}
 	}
 	return all
@@ -80,10 +85,11 @@ func (jsonCodec) MarshalAppend(to []byte, message any) ([]byte, error) {
 	switch m := message.(type) {
 	case *v1.ReadResponse:
 		response = jsonResponse{Epoch: m.GetEpoch(), Proof: m.GetProof(), Commands: jsonCommands(m.GetCommands()), Time: jsonTime(m.GetTime()),
-			LeaseTime: m.GetLeaseTimeUs(), Stale: m.GetStale(), Stalled: m.GetStalled()}
+			LeaseTime: m.GetLeaseTimeUs(), Stale: m.GetStale(), Stalled: m.GetStalled(), NextIndex: m.GetNextIndex()}
 	case *v1.SubscribeResponse:
 		response = jsonResponse{m.GetEpoch(), m.GetProof(), jsonCommands(m.GetCommands()), m.GetSignedBlock(), m.GetStale(), m.GetStalled(),
-			m.GetWarrant(), m.GetRevocations(), jsonTime(m.GetTime()), m.GetLeaseTimeUs(), m.GetCores()}
+			m.GetWarrant(), m.GetRevocations(), jsonTime(m.GetTime()), m.GetLeaseTimeUs(), m.GetCores(),
+			m.GetNextIndex(), m.GetOutlines()}
 	case *v1.ReportResponse:
 	default:
 		return protojson.MarshalOptions{}.MarshalAppend(to, message.(proto.Message))

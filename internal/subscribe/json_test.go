@@ -32,6 +32,10 @@ func filled(m proto.Message) proto.Message {
 			filled(list.AppendMutable().Message().Interface())
 			list.AppendMutable()
 		case protoreflect.BytesKind:
+			if f.IsList() {
+				r.Mutable(f).List().Append(protoreflect.ValueOf([]byte("\xff")))
+				continue
+			}
 			r.Set(f, protoreflect.ValueOf([]byte("\xff\xfe\xfb\"<")))
 		case protoreflect.StringKind:
 			if f.IsList() {

@@ -46,21 +46,25 @@ const (
 	Verdict_VERDICT_WITHDRAWN Verdict = 8
 	// A later process has opened the session. An earlier attempt may have been committed.
 	Verdict_VERDICT_SUPERSEDED Verdict = 9
+	// The credentials of this call do not allow the key of first_seq. This attempt at it, and at the
+	// rest of its request, was refused before it was logged.
+	Verdict_VERDICT_FORBIDDEN Verdict = 10
 )
 
 // Enum value maps for Verdict.
 var (
 	Verdict_name = map[int32]string{
-		0: "VERDICT_UNSPECIFIED",
-		1: "VERDICT_COMMITTED",
-		2: "VERDICT_REFUSED",
-		3: "VERDICT_EARLY",
-		4: "VERDICT_EXPIRED",
-		5: "VERDICT_FORGOTTEN",
-		6: "VERDICT_CONFLICT",
-		7: "VERDICT_FOREIGN",
-		8: "VERDICT_WITHDRAWN",
-		9: "VERDICT_SUPERSEDED",
+		0:  "VERDICT_UNSPECIFIED",
+		1:  "VERDICT_COMMITTED",
+		2:  "VERDICT_REFUSED",
+		3:  "VERDICT_EARLY",
+		4:  "VERDICT_EXPIRED",
+		5:  "VERDICT_FORGOTTEN",
+		6:  "VERDICT_CONFLICT",
+		7:  "VERDICT_FOREIGN",
+		8:  "VERDICT_WITHDRAWN",
+		9:  "VERDICT_SUPERSEDED",
+		10: "VERDICT_FORBIDDEN",
 	}
 	Verdict_value = map[string]int32{
 		"VERDICT_UNSPECIFIED": 0,
@@ -73,6 +77,7 @@ var (
 		"VERDICT_FOREIGN":     7,
 		"VERDICT_WITHDRAWN":   8,
 		"VERDICT_SUPERSEDED":  9,
+		"VERDICT_FORBIDDEN":   10,
 	}
 )
 
@@ -501,7 +506,9 @@ type SubmitRequest struct {
 	Client uint64 `protobuf:"varint,2,opt,name=client,proto3" json:"client,omitempty"`
 	Seq    uint64 `protobuf:"varint,3,opt,name=seq,proto3" json:"seq,omitempty"`
 	// From Open, for a session.
-	Turn          uint64 `protobuf:"varint,4,opt,name=turn,proto3" json:"turn,omitempty"`
+	Turn uint64 `protobuf:"varint,4,opt,name=turn,proto3" json:"turn,omitempty"`
+	// Up to 255 bytes, by which readers choose commands. A command that is sent again needs the same key.
+	Key           string `protobuf:"bytes,5,opt,name=key,proto3" json:"key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -562,6 +569,13 @@ func (x *SubmitRequest) GetTurn() uint64 {
 		return x.Turn
 	}
 	return 0
+}
+
+func (x *SubmitRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
 }
 
 type SubmitResponse struct {
@@ -647,7 +661,9 @@ type PipelineRequest struct {
 	// lost that command, they drop these with VERDICT_FORGOTTEN.
 	Acknowledged uint64 `protobuf:"varint,11,opt,name=acknowledged,proto3" json:"acknowledged,omitempty"`
 	// As Open. Its answer also serves in place of Prepare.
-	Open          *OpenRequest `protobuf:"bytes,12,opt,name=open,proto3" json:"open,omitempty"`
+	Open *OpenRequest `protobuf:"bytes,12,opt,name=open,proto3" json:"open,omitempty"`
+	// None, or one for each of commands, as in SubmitRequest.
+	Keys          []string `protobuf:"bytes,13,rep,name=keys,proto3" json:"keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -741,6 +757,13 @@ func (x *PipelineRequest) GetAcknowledged() uint64 {
 func (x *PipelineRequest) GetOpen() *OpenRequest {
 	if x != nil {
 		return x.Open
+	}
+	return nil
+}
+
+func (x *PipelineRequest) GetKeys() []string {
+	if x != nil {
+		return x.Keys
 	}
 	return nil
 }
@@ -1109,16 +1132,17 @@ const file_tidewater_v1_submit_proto_rawDesc = "" +
 	"\aSession\x12\x18\n" +
 	"\asession\x18\x01 \x01(\tR\asession\x12\x16\n" +
 	"\x06client\x18\x02 \x01(\x04R\x06client\x12\x19\n" +
-	"\blast_seq\x18\x03 \x01(\x04R\alastSeq\"a\n" +
+	"\blast_seq\x18\x03 \x01(\x04R\alastSeq\"s\n" +
 	"\rSubmitRequest\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x16\n" +
 	"\x06client\x18\x02 \x01(\x04R\x06client\x12\x10\n" +
 	"\x03seq\x18\x03 \x01(\x04R\x03seq\x12\x12\n" +
-	"\x04turn\x18\x04 \x01(\x04R\x04turn\"P\n" +
+	"\x04turn\x18\x04 \x01(\x04R\x04turn\x12\x10\n" +
+	"\x03key\x18\x05 \x01(\tR\x03key\"P\n" +
 	"\x0eSubmitResponse\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06client\x18\x02 \x01(\x04R\x06client\x12\x10\n" +
-	"\x03seq\x18\x03 \x01(\x04R\x03seq\"\x9b\x02\n" +
+	"\x03seq\x18\x03 \x01(\x04R\x03seq\"\xaf\x02\n" +
 	"\x0fPipelineRequest\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x04R\x06client\x12\x1b\n" +
 	"\tfirst_seq\x18\x02 \x01(\x04R\bfirstSeq\x12\x1a\n" +
@@ -1129,7 +1153,8 @@ const file_tidewater_v1_submit_proto_rawDesc = "" +
 	"\x04turn\x18\n" +
 	" \x01(\x04R\x04turn\x12\"\n" +
 	"\facknowledged\x18\v \x01(\x04R\facknowledged\x12-\n" +
-	"\x04open\x18\f \x01(\v2\x19.tidewater.v1.OpenRequestR\x04openJ\x04\b\a\x10\n" +
+	"\x04open\x18\f \x01(\v2\x19.tidewater.v1.OpenRequestR\x04open\x12\x12\n" +
+	"\x04keys\x18\r \x03(\tR\x04keysJ\x04\b\a\x10\n" +
 	"\"\xff\x02\n" +
 	"\x10PipelineResponse\x12.\n" +
 	"\aanswers\x18\x01 \x03(\v2\x14.tidewater.v1.AnswerR\aanswers\x12\x1e\n" +
@@ -1156,7 +1181,7 @@ const file_tidewater_v1_submit_proto_rawDesc = "" +
 	"\averdict\x18\x01 \x01(\x0e2\x15.tidewater.v1.VerdictR\averdict\x12\x1b\n" +
 	"\tfirst_seq\x18\x02 \x01(\x04R\bfirstSeq\x12\x14\n" +
 	"\x05count\x18\x03 \x01(\x04R\x05count\x12\x14\n" +
-	"\x05index\x18\x04 \x01(\x04R\x05indexJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a*\xe7\x01\n" +
+	"\x05index\x18\x04 \x01(\x04R\x05indexJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a*\xfe\x01\n" +
 	"\aVerdict\x12\x17\n" +
 	"\x13VERDICT_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11VERDICT_COMMITTED\x10\x01\x12\x13\n" +
@@ -1167,7 +1192,9 @@ const file_tidewater_v1_submit_proto_rawDesc = "" +
 	"\x10VERDICT_CONFLICT\x10\x06\x12\x13\n" +
 	"\x0fVERDICT_FOREIGN\x10\a\x12\x15\n" +
 	"\x11VERDICT_WITHDRAWN\x10\b\x12\x16\n" +
-	"\x12VERDICT_SUPERSEDED\x10\t*m\n" +
+	"\x12VERDICT_SUPERSEDED\x10\t\x12\x15\n" +
+	"\x11VERDICT_FORBIDDEN\x10\n" +
+	"*m\n" +
 	"\tCoreState\x12\x1a\n" +
 	"\x16CORE_STATE_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12CORE_STATE_SERVING\x10\x01\x12\x13\n" +

@@ -40,7 +40,9 @@ type SubscribeRequest struct {
 	// Asks for a snapshot in place of commands. It does not go with signed_blocks.
 	Snapshot SnapshotUse `protobuf:"varint,20,opt,name=snapshot,proto3,enum=tidewater.v1.SnapshotUse" json:"snapshot,omitempty"`
 	// Whose snapshots those are, as in Snapshot.
-	Application   string `protobuf:"bytes,21,opt,name=application,proto3" json:"application,omitempty"`
+	Application string `protobuf:"bytes,21,opt,name=application,proto3" json:"application,omitempty"`
+	// Up to 256 prefixes. If there are any, only commands whose key starts with one are sent.
+	Keys          []string `protobuf:"bytes,6,rep,name=keys,proto3" json:"keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -124,6 +126,13 @@ func (x *SubscribeRequest) GetApplication() string {
 	return ""
 }
 
+func (x *SubscribeRequest) GetKeys() []string {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
 type SubscribeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The commands' epoch and proof. Store both with the index. A proof is up to 64 letters,
@@ -156,7 +165,13 @@ type SubscribeResponse struct {
 	LeaseTimeUs uint64 `protobuf:"varint,16,opt,name=lease_time_us,json=leaseTimeUs,proto3" json:"lease_time_us,omitempty"`
 	// From a core, for a caller of signed_blocks: the cores' addresses, once an operator has
 	// changed them. They come with the first block or empty response, and after each change.
-	Cores         []string `protobuf:"bytes,12,rep,name=cores,proto3" json:"cores,omitempty"`
+	Cores []string `protobuf:"bytes,12,rep,name=cores,proto3" json:"cores,omitempty"`
+	// With keys, and without signed_blocks: the index to go on from, with epoch and proof. It comes with time,
+	// and so also without commands, up to ten times a second while those of other keys pass.
+	NextIndex uint64 `protobuf:"varint,6,opt,name=next_index,json=nextIndex,proto3" json:"next_index,omitempty"`
+	// With keys and signed_blocks: each stands for a block that has none of the keys, and proves so, as in
+	// docs/formats.md. They come before any signed_block of this response.
+	Outlines      [][]byte `protobuf:"bytes,7,rep,name=outlines,proto3" json:"outlines,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -275,6 +290,20 @@ func (x *SubscribeResponse) GetCores() []string {
 	return nil
 }
 
+func (x *SubscribeResponse) GetNextIndex() uint64 {
+	if x != nil {
+		return x.NextIndex
+	}
+	return 0
+}
+
+func (x *SubscribeResponse) GetOutlines() [][]byte {
+	if x != nil {
+		return x.Outlines
+	}
+	return nil
+}
+
 type ReadRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As in SubscribeRequest.
@@ -288,6 +317,7 @@ type ReadRequest struct {
 	// As in SubscribeRequest.
 	Snapshot      SnapshotUse `protobuf:"varint,20,opt,name=snapshot,proto3,enum=tidewater.v1.SnapshotUse" json:"snapshot,omitempty"`
 	Application   string      `protobuf:"bytes,21,opt,name=application,proto3" json:"application,omitempty"`
+	Keys          []string    `protobuf:"bytes,6,rep,name=keys,proto3" json:"keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -371,6 +401,13 @@ func (x *ReadRequest) GetApplication() string {
 	return ""
 }
 
+func (x *ReadRequest) GetKeys() []string {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
 type ReadResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As in SubscribeResponse. The proof is that of each command that has none of its own, as the last.
@@ -386,7 +423,9 @@ type ReadResponse struct {
 	// The stream's time, if known: no later command has an earlier one.
 	Time *timestamppb.Timestamp `protobuf:"bytes,15,opt,name=time,proto3" json:"time,omitempty"`
 	// With time: the time of leases, as in Command.
-	LeaseTimeUs   uint64 `protobuf:"varint,16,opt,name=lease_time_us,json=leaseTimeUs,proto3" json:"lease_time_us,omitempty"`
+	LeaseTimeUs uint64 `protobuf:"varint,16,opt,name=lease_time_us,json=leaseTimeUs,proto3" json:"lease_time_us,omitempty"`
+	// With keys: the next call's from_index. It moves on across commands of other keys, also if none is returned.
+	NextIndex     uint64 `protobuf:"varint,6,opt,name=next_index,json=nextIndex,proto3" json:"next_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -473,6 +512,13 @@ func (x *ReadResponse) GetTime() *timestamppb.Timestamp {
 func (x *ReadResponse) GetLeaseTimeUs() uint64 {
 	if x != nil {
 		return x.LeaseTimeUs
+	}
+	return 0
+}
+
+func (x *ReadResponse) GetNextIndex() uint64 {
+	if x != nil {
+		return x.NextIndex
 	}
 	return 0
 }
@@ -863,7 +909,11 @@ type Command struct {
 	Proof string `protobuf:"bytes,7,opt,name=proof,proto3" json:"proof,omitempty"`
 	// How often the cluster had been restored when it ordered the command. Where that rises,
 	// commands and lease time that others have seen may be missing.
-	Restores      uint64 `protobuf:"varint,8,opt,name=restores,proto3" json:"restores,omitempty"`
+	Restores uint64 `protobuf:"varint,8,opt,name=restores,proto3" json:"restores,omitempty"`
+	// The key that it was submitted under, if any.
+	Key string `protobuf:"bytes,9,opt,name=key,proto3" json:"key,omitempty"`
+	// The name in the credentials that submitted it, as the cores saw it. Absent in commands from before v0.4.0.
+	Sender        string `protobuf:"bytes,10,opt,name=sender,proto3" json:"sender,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -952,6 +1002,20 @@ func (x *Command) GetRestores() uint64 {
 		return x.Restores
 	}
 	return 0
+}
+
+func (x *Command) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *Command) GetSender() string {
+	if x != nil {
+		return x.Sender
+	}
+	return ""
 }
 
 // Trimmed says that an operator has deleted the index that was asked for.
@@ -1161,7 +1225,7 @@ var File_tidewater_v1_subscribe_proto protoreflect.FileDescriptor
 
 const file_tidewater_v1_subscribe_proto_rawDesc = "" +
 	"\n" +
-	"\x1ctidewater/v1/subscribe.proto\x12\ftidewater.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1btidewater/v1/snapshot.proto\"\x95\x02\n" +
+	"\x1ctidewater/v1/subscribe.proto\x12\ftidewater.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1btidewater/v1/snapshot.proto\"\xa9\x02\n" +
 	"\x10SubscribeRequest\x12\x1d\n" +
 	"\n" +
 	"from_index\x18\x01 \x01(\x04R\tfromIndex\x12\x14\n" +
@@ -1172,7 +1236,8 @@ const file_tidewater_v1_subscribe_proto_rawDesc = "" +
 	"subscriber\x18( \x01(\v2\x18.tidewater.v1.SubscriberR\n" +
 	"subscriber\x125\n" +
 	"\bsnapshot\x18\x14 \x01(\x0e2\x19.tidewater.v1.SnapshotUseR\bsnapshot\x12 \n" +
-	"\vapplication\x18\x15 \x01(\tR\vapplication\"\xaf\x03\n" +
+	"\vapplication\x18\x15 \x01(\tR\vapplication\x12\x12\n" +
+	"\x04keys\x18\x06 \x03(\tR\x04keys\"\xea\x03\n" +
 	"\x11SubscribeResponse\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05proof\x18\x05 \x01(\tR\x05proof\x121\n" +
@@ -1186,7 +1251,10 @@ const file_tidewater_v1_subscribe_proto_rawDesc = "" +
 	"\vrevocations\x18\v \x01(\fR\vrevocations\x12.\n" +
 	"\x04time\x18\x0f \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\"\n" +
 	"\rlease_time_us\x18\x10 \x01(\x04R\vleaseTimeUs\x12\x14\n" +
-	"\x05cores\x18\f \x03(\tR\x05cores\"\x81\x02\n" +
+	"\x05cores\x18\f \x03(\tR\x05cores\x12\x1d\n" +
+	"\n" +
+	"next_index\x18\x06 \x01(\x04R\tnextIndex\x12\x1a\n" +
+	"\boutlines\x18\a \x03(\fR\boutlines\"\x95\x02\n" +
 	"\vReadRequest\x12\x1d\n" +
 	"\n" +
 	"from_index\x18\x01 \x01(\x04R\tfromIndex\x12\x14\n" +
@@ -1197,7 +1265,8 @@ const file_tidewater_v1_subscribe_proto_rawDesc = "" +
 	"subscriber\x18( \x01(\v2\x18.tidewater.v1.SubscriberR\n" +
 	"subscriber\x125\n" +
 	"\bsnapshot\x18\x14 \x01(\x0e2\x19.tidewater.v1.SnapshotUseR\bsnapshot\x12 \n" +
-	"\vapplication\x18\x15 \x01(\tR\vapplication\"\xb5\x02\n" +
+	"\vapplication\x18\x15 \x01(\tR\vapplication\x12\x12\n" +
+	"\x04keys\x18\x06 \x03(\tR\x04keys\"\xd4\x02\n" +
 	"\fReadResponse\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05proof\x18\x05 \x01(\tR\x05proof\x121\n" +
@@ -1206,7 +1275,9 @@ const file_tidewater_v1_subscribe_proto_rawDesc = "" +
 	"\x05stale\x183 \x01(\bR\x05stale\x12\x18\n" +
 	"\astalled\x182 \x01(\bR\astalled\x12.\n" +
 	"\x04time\x18\x0f \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\"\n" +
-	"\rlease_time_us\x18\x10 \x01(\x04R\vleaseTimeUs\"R\n" +
+	"\rlease_time_us\x18\x10 \x01(\x04R\vleaseTimeUs\x12\x1d\n" +
+	"\n" +
+	"next_index\x18\x06 \x01(\x04R\tnextIndex\"R\n" +
 	"\n" +
 	"Subscriber\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
@@ -1230,7 +1301,7 @@ const file_tidewater_v1_subscribe_proto_rawDesc = "" +
 	"\bsnapshot\x18\x01 \x01(\v2\x16.tidewater.v1.SnapshotR\bsnapshot\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\"Z\n" +
 	"\x14ReadSnapshotResponse\x12B\n" +
-	"\x0esnapshot_chunk\x18\x01 \x01(\v2\x1b.tidewater.v1.SnapshotChunkR\rsnapshotChunk\"\xe3\x01\n" +
+	"\x0esnapshot_chunk\x18\x01 \x01(\v2\x1b.tidewater.v1.SnapshotChunkR\rsnapshotChunk\"\x8d\x02\n" +
 	"\aCommand\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06client\x18\x02 \x01(\x04R\x06client\x12\x10\n" +
@@ -1239,7 +1310,10 @@ const file_tidewater_v1_subscribe_proto_rawDesc = "" +
 	"\x04time\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\"\n" +
 	"\rlease_time_us\x18\x06 \x01(\x04R\vleaseTimeUs\x12\x14\n" +
 	"\x05proof\x18\a \x01(\tR\x05proof\x12\x1a\n" +
-	"\brestores\x18\b \x01(\x04R\brestores\"m\n" +
+	"\brestores\x18\b \x01(\x04R\brestores\x12\x10\n" +
+	"\x03key\x18\t \x01(\tR\x03key\x12\x16\n" +
+	"\x06sender\x18\n" +
+	" \x01(\tR\x06sender\"m\n" +
 	"\aTrimmed\x12!\n" +
 	"\foldest_index\x18\x01 \x01(\x04R\voldestIndex\x12%\n" +
 	"\x0ekept_elsewhere\x18\x02 \x01(\bR\rkeptElsewhere\x12\x18\n" +

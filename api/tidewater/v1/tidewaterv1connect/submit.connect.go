@@ -69,7 +69,7 @@ type SubmitServiceClient interface {
 	//
 	// These codes say that this attempt will never be delivered:
 	//
-	//	INVALID_ARGUMENT     over 1 MiB, an unknown field, or a client without a seq
+	//	INVALID_ARGUMENT     over 1 MiB, a key over 255 bytes, an unknown field, or a client without a seq
 	//	ABORTED              refused: this core cannot commit now; ask another
 	//	ALREADY_EXISTS       other bytes were committed under this client and seq,
 	//	                     or the session has another turn
@@ -79,7 +79,7 @@ type SubmitServiceClient interface {
 	// So do these, but only with the detail Refused, since gRPC libraries make them too:
 	//
 	//	RESOURCE_EXHAUSTED   too little disk is left, or a limit is reached
-	//	PERMISSION_DENIED    the id belongs to another name, or the role may not submit
+	//	PERMISSION_DENIED    the id belongs to another name, or the credentials may not submit, or not under this key
 	//
 	// OUT_OF_RANGE says that the seq was used so long ago that its index and its bytes
 	// are no longer known. After any other error the command may yet be delivered.
@@ -201,7 +201,7 @@ type SubmitServiceHandler interface {
 	//
 	// These codes say that this attempt will never be delivered:
 	//
-	//	INVALID_ARGUMENT     over 1 MiB, an unknown field, or a client without a seq
+	//	INVALID_ARGUMENT     over 1 MiB, a key over 255 bytes, an unknown field, or a client without a seq
 	//	ABORTED              refused: this core cannot commit now; ask another
 	//	ALREADY_EXISTS       other bytes were committed under this client and seq,
 	//	                     or the session has another turn
@@ -211,7 +211,7 @@ type SubmitServiceHandler interface {
 	// So do these, but only with the detail Refused, since gRPC libraries make them too:
 	//
 	//	RESOURCE_EXHAUSTED   too little disk is left, or a limit is reached
-	//	PERMISSION_DENIED    the id belongs to another name, or the role may not submit
+	//	PERMISSION_DENIED    the id belongs to another name, or the credentials may not submit, or not under this key
 	//
 	// OUT_OF_RANGE says that the seq was used so long ago that its index and its bytes
 	// are no longer known. After any other error the command may yet be delivered.
