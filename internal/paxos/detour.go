@@ -5,7 +5,7 @@ package paxos
 
 import "tidewater.example/tidewater/internal/record"
 
-// request sends a FetchBatches, a FetchSlots or a FetchBlocks to one core or none.
+// request sends a message that a Detour can carry to one core or none.
 func (n *Node) request(to Set, m Message) {
 	if to != 0 {
 		n.pass(Detour{From: n.view.Self, To: to.First(), Request: m})

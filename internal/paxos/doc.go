@@ -58,4 +58,6 @@
 //
 // Blackouts. A leader changes no value that may be decided, except for its
 // branch after a blackout. blackout.go has that argument.
+//
+// Reads. read.go says why a read index misses no acknowledged command.
 package paxos

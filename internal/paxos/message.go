@@ -180,7 +180,7 @@ type FetchBlocks struct {
 	Leap bool
 }
 
-// Detour carries a FetchBatches, a FetchSlots or a FetchBlocks to a core that does not hear its sender.
+// Detour carries a fetch, an AskAccepted or an Accepted to a core that does not hear its sender.
 type Detour struct {
 	From, To record.Core
 	// Passed are the cores that have had it.

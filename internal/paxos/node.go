@@ -84,6 +84,8 @@ type Effects struct {
 	Blocks []sequencer.Cut
 	// Abandoned says that some submitted entries may never get an outcome here.
 	Abandoned bool
+	// Read, if it has a Round, answers calls of Node.Read.
+	Read ReadIndex
 	// Nominated, if it has a Reason, is a ballot that this core raised.
 	Nominated Nomination
 	// Err says that a peer's history contradicts this core's, or is ErrReplaced. The core must stop.
@@ -124,6 +126,7 @@ type Node struct {
 	repair   repair
 	transfer transfer
 	filling  filling
+	reads    reads
 	// replaced says that a spare runs this core now.
 	replaced bool
 
@@ -217,6 +220,10 @@ func (n *Node) Receive(now time.Duration, from record.Core, m Message) {
 		n.learn(m.Values...)
 	case FetchBlocks:
 		n.out.Serves = append(n.out.Serves, Serve{To: from, FetchBlocks: m})
+	case AskAccepted:
+		n.answerRead(from, m)
+	case Accepted:
+		n.receiveAccepted(from, m)
 	case Detour:
 		n.receiveDetour(m)
 	case Block:
@@ -281,6 +288,7 @@ func (n *Node) agree() {
 	n.campaign()
 	n.reseat()
 	n.trackOrigins()
+	n.read()
 	n.propose()
 	n.releaseCheckpoints()
 	n.fillHoles()

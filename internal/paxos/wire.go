@@ -27,6 +27,8 @@ const (
 	kindBase
 	kindSeating
 	kindDetour
+	kindAskAccepted
+	kindAccepted
 )
 
 const maxTableBytes = 256 << 20
@@ -80,6 +82,10 @@ func readFields(r *codec.Reader, kind byte) Message {
 		return readSeating(r)
 	case kindDetour:
 		return readDetour(r)
+	case kindAskAccepted:
+		return readAskAccepted(r)
+	case kindAccepted:
+		return readAccepted(r)
 	default:
 		return nil
 	}
@@ -171,7 +177,7 @@ func (m Detour) Append(b []byte) []byte {
 func readDetour(r *codec.Reader) Detour {
 	d := Detour{From: record.ReadCore(r), To: record.ReadCore(r), Passed: readSet(r)}
 	switch kind := byte(r.Int(math.MaxInt8)); kind {
-	case kindFetchBatches, kindFetchSlots, kindFetchBlocks:
+	case kindFetchBatches, kindFetchSlots, kindFetchBlocks, kindAskAccepted, kindAccepted:
 		r.Fields(func() { d.Request = readFields(r, kind) })
 	default:
 		r.Fail()

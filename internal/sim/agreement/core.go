@@ -78,6 +78,7 @@ type process struct {
 	stamps       stamps
 	// callers are the clients that have sent something to this process.
 	callers []*client
+	reads   []read
 
 	// history is the highest that it has seen.
 	history record.History
@@ -147,6 +148,7 @@ func (c *core) start() {
 	p.reportDisk()
 	p.showSpare()
 	p.scrubSoon()
+	p.startReads()
 	p.pollAfter(0)
 }
 
@@ -260,6 +262,7 @@ func (p *process) poll() {
 	effects.Outcomes = p.search(p.takeStamps(effects.Outcomes))
 	w.check.effects(p.id, p.answerable(effects))
 	p.settleMotions(effects.Abandoned)
+	p.endReads(effects.Read)
 	for _, send := range effects.Sends {
 		w.net.send(p, send.To, send.Message)
 	}

@@ -19,6 +19,7 @@ var verdict = regexp.MustCompile(`seed \d+: ([a-z -]+) broken at .*`)
 // that the simulator shows it as a breach of safety.
 func TestPlantedDefects(t *testing.T) {
 	safety := []agreement.Rule{agreement.OneOrder, agreement.ExactlyOnce, agreement.RealTime, agreement.Durable, agreement.OneSnapshot, agreement.AgreedTime, agreement.LeaseTime, agreement.OneHistory, agreement.OneList}
+	safety = append(safety, agreement.CurrentRead)
 	for name, edit := range map[string]plant.Edit{
 		"a quorum one short, 3 of 7": {
 			File: "internal/paxos/slots.go", Old: "quorum := n.members.counted.majority()", New: "quorum := n.members.counted.majority() - n.view.All.Len()/7",
@@ -28,6 +29,21 @@ func TestPlantedDefects(t *testing.T) {
 		},
 		"a new leader ignores accepted values": {
 			File: "internal/paxos/leader.go", Old: "n.highestAccepts(promised)", New: "n.highestAccepts(0)",
+		},
+		"a read goes by what the cores have applied": {
+			File: "internal/paxos/read.go", Old: "Slot: n.lastAccepted()", New: "Slot: n.me.Applied",
+		},
+		"a read shares a round that has begun": {
+			File: "internal/paxos/read.go", Old: "round.number <= a.To.Round", New: "round.number <= a.To.Round+1",
+		},
+		"a read takes the leader's word": {
+			File: "internal/paxos/read.go", Old: "n.members.counted.quorum(applied)", New: "applied.Has(n.me.Ballot.Core)",
+		},
+		"a read leaves out all that earlier ballots proposed": {
+			File: "internal/paxos/read.go", Old: " && at > n.view.Peers[leader].Proposed", New: "",
+		},
+		"a read counts a former machine": {
+			File: "internal/paxos/read.go", Old: " && n.current(&peer.Status)", New: "",
 		},
 		"repeats are not dropped": {
 			File: "internal/sequencer/table.go", Old: "case seq > c.lastSeq:", New: "case true:",

@@ -56,6 +56,8 @@ const (
 	ExactlyOnce Rule = "exactly once"
 	// RealTime: a command sent after another's acknowledgment comes after it.
 	RealTime Rule = "real-time order"
+	// CurrentRead: a read index is that of a committed command, and at least every index that was handed out before.
+	CurrentRead Rule = "current read"
 	// Durable: a command is committed on a majority's disks, and every majority of good disks holds it from then on.
 	Durable Rule = "durability"
 	// AgreedTime: the stream's time never goes back, advances while it is idle, and
@@ -96,7 +98,7 @@ type Result struct {
 	Ballots, Recoveries    int
 	BadDisks, Rebases      int
 	Motions, Snapshots     int
-	Forgotten              int
+	Forgotten, Reads       int
 	// Reopened counts the processes that took over a session with commands, and Searches the misses of a cache.
 	Reopened, Searches int
 	// Rollbacks counts the runs that ended with copies of all disks, and Renamed the
@@ -145,6 +147,8 @@ type world struct {
 	formatted bool
 	// faulty is true in the first part. Clients send new commands while loaded.
 	faulty, loaded bool
+	// reading says that the cores are then asked for read indexes too.
+	reading bool
 }
 
 // shape is what a seed fixes for a whole run.
@@ -196,7 +200,7 @@ func (w *world) drawShape() {
 
 // Run simulates one seed. Its error is a *RuleError.
 func Run(options Options) (Result, error) {
-	w := &world{options: options, rng: rand.New(rand.NewPCG(options.Seed, 0)), faulty: true, loaded: true}
+	w := &world{options: options, rng: rand.New(rand.NewPCG(options.Seed, 0)), faulty: true, loaded: true, reading: true}
 	err := w.guard(w.run)
 	return w.result, err
 }
@@ -274,6 +278,7 @@ func (w *world) settle() time.Duration {
 		generation = w.result.Generations
 		await("the cores are still changing", w.seatsSettled)
 		await("a core has not caught up", func() bool { return all(w.cores, (*core).caughtUp) })
+		await("a read still waits", func() bool { return all(w.cores, (*core).answeredReads) })
 		await("a core lacks a verdict, a trim or a snapshot, or has one too many", func() bool { return all(w.cores, w.lines.settled) })
 	}
 	return w.Now() - start

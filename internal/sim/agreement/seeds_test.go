@@ -79,6 +79,7 @@ func summarize(results []agreement.Result) string {
 		sum.Motions += r.Motions
 		sum.Snapshots += r.Snapshots
 		sum.Forgotten += r.Forgotten
+		sum.Reads += r.Reads
 		sum.Reopened += r.Reopened
 		sum.Searches += r.Searches
 		sum.Rollbacks += r.Rollbacks
