@@ -12,6 +12,7 @@ was compared with what was acknowledged. No wrong byte came back, but commands t
 | Without one object, `export` began at 621 and exited 0 | That object proved the join | The charter proves it then, and a reader that needs the object fails |
 | Damage in the old epoch stopped a restore for which the new one had all | The seam was at the trim point, and a restore begins at the checkpoint before | The seam is at the new epoch's first block |
 | A second restore called a snapshot lost that the archive had | An untrimmed epoch is joined to none | A snapshot's name has its hash, so any epoch's copy is taken |
+| A reader failed on a lost block that another epoch had whole | It took each block from one folder | Any epoch stands in whose charter shares the commands. A restore may shorten its last block, so that one counts only if the loss is known to end there. `verify` still reports the loss |
 
 A core deletes trimmed files bit by bit, so a new epoch could also begin with blocks that were about to go. It now begins at the
 last checkpoint before the trim point. Only a unit test showed that: 12 real first archives beside a retention all passed.
@@ -27,5 +28,4 @@ could begin: the writer took it for used, since the oldest branch that the log s
 
 ## Left open
 
-- A reader takes each block from one folder. If that copy is damaged it fails, though another epoch may have the block.
 - Only an epoch's start says which branch was restored. Between its manifest and its start, a few small writes, the history cannot be read, and a reader is told so.

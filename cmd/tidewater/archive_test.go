@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"syscall"
 	"testing"
@@ -114,5 +115,38 @@ func TestArchivingToABucketOutlastsKills(t *testing.T) {
 	}
 	if o := finish(t, withBucket("verify", "--archive", to), ""); o.status != 0 || !strings.Contains(o.stdout, "core-2") {
 		t.Errorf("verify: %s%s", o.stdout, o.stderr)
+	}
+}
+
+func TestAClusterIsRestoredFromABucket(t *testing.T) {
+	processtest.Parallel(t, processtest.SmallCluster)
+	const bucket = s3test.Bucket + "/depots"
+	server, d := s3test.Start(t), startDev(t, t.TempDir(), "--cores", "3", "--receivers", "0")
+	withBucket := func(args ...string) {
+		command := program(t, args...)
+		command.Env = append(os.Environ(), server.Env()...)
+		if o := finish(t, command, ""); o.status != 0 {
+			t.Fatalf("%s: %s%s", args[0], o.stdout, o.stderr)
+		}
+	}
+	tail := []string{"tail", "--dir", d.dir, "--node", "core-2", "--json", "--count", "500"}
+	succeeds(t, strings.Repeat(fmt.Sprintln(strings.Repeat("x", 1000)), 500)+"mistake\n", "submit", "--dir", d.dir)
+	before := succeeds(t, "", tail...)
+	withBucket("archive", "--dir", d.dir, "--to", bucket)
+	for _, core := range d.nodes {
+		kill(core.PID)
+	}
+	for _, core := range d.nodes {
+		equal(t, "the error of emptying", os.RemoveAll(core.DataDir), nil)
+		withBucket("restore", "--from", bucket, "--until-index", "500", "--data-dir", core.DataDir,
+			"--credentials", devcluster.CredentialsFile(d.dir, core.Name))
+	}
+	for _, core := range d.nodes {
+		background(t, core.Argv[1:]...)
+	}
+	equal(t, "the next index", succeeds(t, "", "submit", "--dir", d.dir, "next"), "501\n")
+	ofHistory := regexp.MustCompile(`"(epoch|proof)":[^,}]*`)
+	if after := succeeds(t, "", tail...); ofHistory.ReplaceAllString(after, "") != ofHistory.ReplaceAllString(before, "") {
+		t.Errorf("the commands were\n%.300s\nand are now\n%.300s", before, after)
 	}
 }

@@ -87,7 +87,7 @@ func (h *History) endBefore(ctx context.Context, index uint64) (Point, error) {
 		return end, err
 	}
 	for block, err := range h.Blocks(ctx, end) {
-		if isA[*DamageError](err) || isA[*GapError](err) { // Readers are to meet the loss, and no false end.
+		if isLoss(err) { // Readers are to meet the loss, and no false end.
 			return h.Past(ctx, end)
 		}
 		if err != nil || block.NextIndex() > index {
@@ -150,7 +150,7 @@ func (a *Archive) leadingTo(ctx context.Context, folder epochFolder, h *History)
 	if err != nil || !bytes.Equal(parent.Authority, h.Authority) || parent.bounds().oldest.Block > h.Oldest.Block {
 		return nil, err
 	}
-	common, err := h.Header(ctx, h.Oldest.Block)
+	common, err := h.oldestHeader(ctx)
 	if err != nil || common.Number == 0 {
 		return nil, err
 	}

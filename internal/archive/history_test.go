@@ -175,6 +175,36 @@ func TestARestoredEpochNeedsNoEarlierCopyOfItsBlocks(t *testing.T) {
 	}
 }
 
+func TestAnotherEpochStandsInOnlyForWhatTheRestoreKept(t *testing.T) {
+	for name, content := range map[string][]byte{"missing": nil, "damaged": []byte("rubbish")} {
+		for _, first := range []uint64{1, 11} {
+			t.Run(fmt.Sprint(name, " from ", first), func(t *testing.T) {
+				b := newFullBed(t)
+				b.write()
+				old, earlier := b.log, b.names("/blocks/")
+				b.log = old.Restore(14)
+				if first > 1 {
+					b.log.Trim(first)
+				}
+				b.log.Grow(9, "b")
+				b.write()
+				runs := b.names("/blocks/")[len(earlier):]
+				forked := len(runs) - 3 // blocks 13 to 16
+				for _, run := range runs[:forked] {
+					b.set(run, content)
+				}
+				if got, err := b.read(b.log, 0, archive.Query{}); got != (stream.Indexes{First: 1, Next: 47}) || err != nil {
+					t.Errorf("without its own copy of blocks 1 to 12 it read %v: %v", got, err)
+				}
+				b.set(runs[forked], content) // Nothing then vouches for block 14, the last that was kept.
+				if got, err := b.read(b.log, 0, archive.Query{}); got != (stream.Indexes{First: 1, Next: 27}) || err == nil {
+					t.Errorf("without the first blocks after the restore it read %v: %v", got, err)
+				}
+			})
+		}
+	}
+}
+
 func TestARestoredHistoryHasTheSnapshotsOfItsPast(t *testing.T) {
 	b := newFullBed(t)
 	replaced := b.log.Publish("yard_7", []byte("state"))

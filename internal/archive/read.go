@@ -1,10 +1,12 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
 	"sync"
 	"time"
 
@@ -98,15 +100,22 @@ func blocksOf(ctx context.Context, steps iter.Seq2[step, error]) iter.Seq2[strea
 	return func(yield func(stream.Block, error) bool) {
 		var last stream.Header
 		for f := range fetch(ctx, steps) {
-			if err := f.follows(last); err != nil {
-				yield(stream.Block{}, err)
-				return
+			err := f.follows(last)
+			blocks := slices.Values([]stream.Block(nil))
+			if err == nil {
+				blocks = slices.Values(f.blocks())
+			} else if isLoss(f.err) {
+				blocks = f.part.standIns(ctx, f.Gap)
 			}
-			for _, block := range f.blocks() {
+			for block := range blocks {
 				if !yield(block, nil) {
 					return
 				}
 				last = block.Header
+			}
+			if err != nil && (last.Number == 0 || last.Number != f.End.Block) {
+				yield(stream.Block{}, cmp.Or(ctx.Err(), err))
+				return
 			}
 		}
 	}
