@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Measures a fresh local cluster through each of its interfaces.
 #
-#   bench/local.sh PART...    parts: peak most long disk overload lone matrix embedded crowd cli history restart archive
+#   bench/local.sh PART...    parts: peak most long disk overload lone matrix embedded crowd cli history restart archive follower
 #
 # The clusters live under $TMPDIR, which must be on the disk to be measured.
 set -euo pipefail
@@ -185,19 +185,9 @@ part_restart() {
 # $ARCHIVE, if set, is a bucket or a folder under which the archives go.
 part_archive() {
   local to=${ARCHIVE:-$work}/archive-$$-$RANDOM writer
-  follow() {
-    "$tw" archive --dir "$dir" --to "$to" --register main --follow 2>>"$work/writer" &
-    writer=$!
-  }
-  for with in without with with without; do
-    fresh --receivers 0 --retain-size 300MB
-    to+=x
-    [[ $with == without ]] || follow
-    bench "peak $with an archive" --dispatch --duration 4s
-    [[ $with == without ]] || { kill "$writer" && wait "$writer"; }
-  done
   fresh --receivers 0 --retain-size 300MB
-  follow
+  "$tw" archive --dir "$dir" --to "$to" --register main --follow 2>>"$work/writer" &
+  writer=$!
   bench "twice the peak" --dispatch --rate 80000 --duration 12s &
   local load=$!
   while kill -0 "$load" 2>/dev/null; do
@@ -213,6 +203,34 @@ part_archive() {
   mb=$("$tw" verify --archive "$to" | awk '/^size/ { print int($2) }')
   timed "MB exported, of $mb" "$mb" "$tw" export --archive "$to"
   timed "MB verified" "$mb" "$tw" verify --archive "$to"
+}
+
+# What an archive's writer adds to commits, by the core that it reads from, and by whether it shares the cores'
+# processors. Four are kept apart, and stand for another machine.
+part_follower() {
+  local last=$(($(nproc) - 1)) writer
+  local -A processors=([shared]=0-$((last - 4)) [apart]=$((last - 3))-$last)
+  taskset -pc "${processors[shared]}" $$ >/dev/null
+  GOMAXPROCS=4 fresh --receivers 0 --retain-size 300MB
+  bench warming --dispatch --duration 5s >/dev/null
+  for way in none leader/shared other/apart leader/apart other/shared none; do
+    if [[ $way != none ]]; then
+      local status core
+      status=$("$tw" status --dir "$dir" --json)
+      core=$(jq -r --arg leader "$(jq -r .leader <<<"$status")" --arg from "${way%/*}" '
+        first(.[] | select((.name == $leader) == ($from == "leader"))).api | ltrimstr("https://")' "$dir/nodes.json")
+      "$tw" trim --dir "$dir" --yes --before "$(jq .last_index <<<"$status")" &>/dev/null # so it has no past to copy
+      taskset -c "${processors[${way#*/}]}" "$tw" archive --credentials "$dir/credentials/operator.pem" --cores "$core" \
+        --to "$work/followed" --register main --follow 2>>"$work/writer" &
+      writer=$!
+    fi
+    bench "writer $way" --dispatch --warmup 2s --duration 4s
+    [[ $way != none ]] || continue
+    kill "$writer" && wait "$writer"
+    "$tw" archives release --dir "$dir" main >/dev/null
+    rm -r "$work/followed"
+  done
+  taskset -pc "0-$last" $$ >/dev/null
 }
 
 echo "waits are p50/p99/max in ms"
