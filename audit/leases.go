@@ -39,11 +39,11 @@ type recordedReplica struct {
 	command uint64
 }
 
-func (r *recordedReplica) Submit(ctx context.Context, data []byte) (replica.Result[error], error) {
+func (r *recordedReplica) SubmitKeyed(ctx context.Context, key string, data []byte) (replica.Result[error], error) {
 	r.command = r.load.commands.Add(1)
 	data = fmt.Appendf(nil, `{"number":%d,%s`, r.command, data[1:]) // the record knows it by its bytes
 	a := begin(r.site, r.command, data)
-	result, err := r.Replica.Submit(ctx, data)
+	result, err := r.Replica.SubmitKeyed(ctx, key, data)
 	switch a.Index = result.Index; {
 	case a.Index > 0:
 		a.Outcome = history.Committed

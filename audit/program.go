@@ -73,6 +73,17 @@ func (w *workload) submitLinesThrough(p program, random *rand.Rand) {
 	}
 }
 
+// jsonLine is a command as tail and export print it, with its key as text.
+type jsonLine struct {
+	tidewater.Command
+	Key string
+}
+
+func (l jsonLine) command() tidewater.Command {
+	l.Command.Key = []byte(l.Key)
+	return l.Command
+}
+
 // tailSource reads through `tidewater tail`, which tells no epoch.
 type tailSource struct {
 	*workload
@@ -99,11 +110,11 @@ func (s tailSource) Subscribe(ctx context.Context, at tidewater.Position) iter.S
 		}
 		wanted := true
 		for lines := json.NewDecoder(bufio.NewReader(out)); wanted; {
-			c := tidewater.Command{Epoch: s.epoch.Load()}
-			if lines.Decode(&c) != nil {
+			line := jsonLine{Command: tidewater.Command{Epoch: s.epoch.Load()}}
+			if lines.Decode(&line) != nil {
 				break
 			}
-			wanted = yield(c, nil)
+			wanted = yield(line.command(), nil)
 		}
 		_ = tail.Process.Kill() // it may have ended
 		err = fmt.Errorf("tidewater tail ended with %w: %s", tail.Wait(), &complaint)

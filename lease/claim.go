@@ -150,7 +150,7 @@ func (c *Client) sendEnd(ctx context.Context, r request) (again bool, err error)
 			return false, err
 		}
 		data, _ := json.Marshal(r) // submit has done it once
-		if _, err = through.Client().Submit(ctx, data); err == nil {
+		if _, err = through.Client().SubmitKeyed(ctx, Key(r.Name), data); err == nil {
 			return false, errNoVerdict
 		}
 	}

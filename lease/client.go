@@ -16,7 +16,7 @@ var errOvertaken = errors.New("the replica has gone past the request")
 
 // Replica is a *replica.Replica whose verdict on a lease request is the Table's.
 type Replica interface {
-	Submit(ctx context.Context, data []byte) (replica.Result[error], error)
+	SubmitKeyed(ctx context.Context, key string, data []byte) (replica.Result[error], error)
 	Await(ctx context.Context, ready func(replica.Progress) bool) error
 }
 
@@ -120,7 +120,7 @@ func (c *Client) submit(ctx context.Context, r request) (result replica.Result[e
 		return result, err
 	}
 	asked := time.Now()
-	switch result, err = c.replica.Submit(ctx, data); {
+	switch result, err = c.replica.SubmitKeyed(ctx, Key(r.Name), data); {
 	case err == nil:
 		c.lag.Store(int64(time.Since(asked)))
 		return result, result.Verdict

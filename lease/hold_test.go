@@ -43,7 +43,7 @@ func simulate(t *testing.T, test func(*testing.T, *simulated, *lease.Client)) {
 	})
 }
 
-func (s *simulated) Submit(ctx context.Context, data []byte) (replica.Result[error], error) {
+func (s *simulated) SubmitKeyed(ctx context.Context, _ string, data []byte) (replica.Result[error], error) {
 	if s.refusals.Add(-1) >= 0 {
 		return replica.Result[error]{}, tidewater.ErrRefused
 	}

@@ -15,8 +15,8 @@ import (
 // leaping leaps over the first command by a snapshot, and the cores refuse the next.
 type leaping struct{ *simulated }
 
-func (l leaping) Submit(ctx context.Context, data []byte) (replica.Result[error], error) {
-	result, err := l.simulated.Submit(ctx, data)
+func (l leaping) SubmitKeyed(ctx context.Context, key string, data []byte) (replica.Result[error], error) {
+	result, err := l.simulated.SubmitKeyed(ctx, key, data)
 	if result.Index == 1 {
 		l.refusals.Store(1)
 		return replica.Result[error]{Index: 1}, tidewater.ErrUnknown

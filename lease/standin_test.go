@@ -101,11 +101,11 @@ type pausedByRelease struct {
 	pause func()
 }
 
-func (r pausedByRelease) Submit(ctx context.Context, data []byte) (replica.Result[error], error) {
+func (r pausedByRelease) SubmitKeyed(ctx context.Context, key string, data []byte) (replica.Result[error], error) {
 	if bytes.Contains(data, []byte(`"release"`)) {
 		r.pause()
 	}
-	return r.Replica.Submit(ctx, data)
+	return r.Replica.SubmitKeyed(ctx, key, data)
 }
 
 func TestASnapshotThatHoldsUpAReleasesVerdictIsNoLoss(t *testing.T) {
@@ -148,9 +148,9 @@ type cutOffByRelease struct {
 	cutOff atomic.Bool
 }
 
-func (r *cutOffByRelease) Submit(ctx context.Context, data []byte) (replica.Result[error], error) {
+func (r *cutOffByRelease) SubmitKeyed(ctx context.Context, key string, data []byte) (replica.Result[error], error) {
 	if !bytes.Contains(data, []byte(`"release"`)) {
-		return r.Replica.Submit(ctx, data)
+		return r.Replica.SubmitKeyed(ctx, key, data)
 	}
 	r.cutOff.Store(true)
 	err := r.Publish(ctx)

@@ -102,11 +102,7 @@ func (t *Table) Apply(command tidewater.Command) error {
 			t.OnExpire(expired)
 		}
 	}
-	parse := parseRequest
-	if command.LeaseTime.IsZero() {
-		parse = parseFormat2
-	}
-	r, err := parse(command.Data)
+	r, err := requestIn(command)
 	if err != nil {
 		return err
 	}

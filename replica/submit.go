@@ -25,6 +25,11 @@ type Result[V any] struct {
 // any other it may have been, or may yet be, once. If it is known to be committed,
 // the Result has its Index.
 func (r *Replica[V]) Submit(ctx context.Context, data []byte) (Result[V], error) {
+	return r.SubmitKeyed(ctx, "", data)
+}
+
+// SubmitKeyed is Submit for a command with a key.
+func (r *Replica[V]) SubmitKeyed(ctx context.Context, key string, data []byte) (Result[V], error) {
 	if r.config.Client == nil {
 		return Result[V]{}, fmt.Errorf("%w: %w", tidewater.ErrRefused, errNoClient)
 	}
@@ -32,7 +37,8 @@ func (r *Replica[V]) Submit(ctx context.Context, data []byte) (Result[V], error)
 		return Result[V]{}, fmt.Errorf("%w: %w", tidewater.ErrRefused, err)
 	}
 	c := r.verdicts.open()
-	if err := r.config.Client.Send(ctx, data, func(ack tidewater.Result) { r.verdicts.answered(c, ack) }); err != nil {
+	err := r.config.Client.SendKeyed(ctx, key, data, func(ack tidewater.Result) { r.verdicts.answered(c, ack) })
+	if err != nil {
 		r.verdicts.answered(c, tidewater.Result{Err: err})
 	}
 	var cause error

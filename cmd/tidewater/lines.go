@@ -19,6 +19,8 @@ import (
 	"golang.org/x/text/transform"
 
 	"tidewater.example/tidewater"
+	"tidewater.example/tidewater/internal/identity"
+	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/wake"
 )
 
@@ -119,18 +121,41 @@ func linesUpTo(r io.Reader, maxBytes int) iter.Seq2[[]byte, error] {
 	}
 }
 
-// dataOfLines yields the commands in the output of tail --json. A blank line is none.
-func dataOfLines(r io.Reader) iter.Seq2[[]byte, error] {
-	return func(yield func([]byte, error) bool) {
+// keyed is a command to submit.
+type keyed struct {
+	key  string
+	data []byte
+}
+
+// withKey gives all commands one key.
+func withKey(key string, commands iter.Seq2[[]byte, error]) iter.Seq2[keyed, error] {
+	return func(yield func(keyed, error) bool) {
+		for data, err := range commands {
+			if !yield(keyed{key, data}, err) {
+				return
+			}
+		}
+	}
+}
+
+// commandsOfJSON yields those in the output of tail --json. A blank line is none. key is for those that have none.
+func commandsOfJSON(r io.Reader, key string) iter.Seq2[keyed, error] {
+	return func(yield func(keyed, error) bool) {
 		for line, err := range linesUpTo(r, 2*tidewater.MaxCommandBytes) {
 			if err == nil && len(bytes.TrimSpace(line)) == 0 {
 				continue
 			}
-			var command struct{ Data []byte }
-			if err == nil && (json.Unmarshal(line, &command) != nil || command.Data == nil) {
-				err = fmt.Errorf(`%.40q is not a JSON object with "data" in base64, as tail --json prints`, line)
+			var command struct {
+				Key  string
+				Data []byte
 			}
-			if !yield(command.Data, err) || err != nil {
+			if err == nil && (json.Unmarshal(line, &command) != nil || !utf8.Valid(line) || command.Data == nil) {
+				err = fmt.Errorf(`%.40q is not JSON in UTF-8, with "data" in base64 and any "key" as text, as tail --json prints`, line)
+			}
+			if err == nil {
+				err = stream.CheckKey(command.Key)
+			}
+			if !yield(keyed{cmp.Or(command.Key, key), command.Data}, err) || err != nil {
 				return
 			}
 		}
@@ -139,7 +164,8 @@ func dataOfLines(r io.Reader) iter.Seq2[[]byte, error] {
 
 // checkWhole reads a plain file ahead, without moving its offset, so that a bad line is found while a retry
 // would still double nothing. A pipe or a terminal cannot be read ahead.
-func checkWhole(ctx context.Context, file *os.File, commands func(io.Reader) iter.Seq2[[]byte, error]) error {
+func checkWhole(ctx context.Context, file *os.File, allowed identity.Allowed,
+	commands func(io.Reader) iter.Seq2[keyed, error]) error {
 	info, err := file.Stat()
 	if err != nil || !info.Mode().IsRegular() {
 		return err
@@ -149,9 +175,9 @@ func checkWhole(ctx context.Context, file *os.File, commands func(io.Reader) ite
 		return err
 	}
 	number := 0
-	for _, err := range commands(io.NewSectionReader(file, offset, info.Size()-offset)) {
+	for command, err := range commands(io.NewSectionReader(file, offset, info.Size()-offset)) {
 		number++
-		if err := cmp.Or(ctx.Err(), err); err != nil {
+		if err := cmp.Or(ctx.Err(), err, allowed.Check(command.key)); err != nil {
 			return fmt.Errorf("nothing was submitted: command %d: %w", number, err)
 		}
 	}

@@ -112,9 +112,9 @@ func TestSubmitReadsWhatTailPrintsAsJSON(t *testing.T) {
 	for _, bad := range []string{"close depot 7", `{"snapshot":{"index":4}}`, `{"data":"not base64"}`, line("cut short")[:50]} {
 		var got []string
 		var last error
-		for data, err := range dataOfLines(strings.NewReader(saved + bad + "\n" + line("never"))) {
+		for command, err := range commandsOfJSON(strings.NewReader(saved+bad+"\n"+line("never")), "") {
 			if last = err; err == nil {
-				got = append(got, string(data))
+				got = append(got, string(command.data))
 			}
 		}
 		if !slices.Equal(got, want) || last == nil || !strings.Contains(last.Error(), "tail --json") {

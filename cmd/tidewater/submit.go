@@ -18,7 +18,9 @@ import (
 
 	"tidewater.example/tidewater"
 	"tidewater.example/tidewater/internal/devcluster"
+	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/sequencer"
+	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/submit"
 )
 
@@ -28,7 +30,8 @@ const maxReportedFailures = 3
 type submitCommand struct {
 	clusterFlags
 	Timeout time.Duration `help:"Give up after this long without any answer; 0 never does." default:"1m"`
-	JSON    bool          `help:"Standard input is what \"tail --json\" printed: submit each line's data."`
+	JSON    bool          `help:"Standard input is what \"tail --json\" printed: submit each line's data, under its key."`
+	Key     argument      `help:"The commands' key, of up to 255 bytes. With --json, that of the lines that have none." placeholder:"KEY" noconfig:""`
 	sessionFlags
 	Commands []argument `arg:"" optional:"" sep:"none" help:"The commands. Default: each line of standard input."`
 }
@@ -58,7 +61,7 @@ func (c *submitCommand) Run(ctx context.Context) error {
 	if c.EndSession != nil {
 		return c.endSession(ctx, cluster.credentials, cluster.cores)
 	}
-	commands, err := c.input(ctx)
+	commands, err := c.input(ctx, cluster.credentials)
 	if err != nil {
 		return err
 	}
@@ -103,37 +106,48 @@ func (c *submitCommand) Run(ctx context.Context) error {
 }
 
 // input returns the commands to submit.
-func (c *submitCommand) input(ctx context.Context) (iter.Seq2[[]byte, error], error) {
+func (c *submitCommand) input(ctx context.Context, credentialsFile string) (iter.Seq2[keyed, error], error) {
+	key := string(c.Key)
+	if err := stream.CheckKey(key); err != nil {
+		return nil, fmt.Errorf("--key: %w", err)
+	}
 	if c.JSON && len(c.Commands) > 0 {
 		return nil, errors.New("--json reads standard input, and takes no commands as arguments")
 	}
 	if len(c.Commands) > 0 {
-		return arguments(c.Commands), nil
+		return withKey(key, arguments(c.Commands)), nil
 	}
-	read := lines
-	if c.JSON {
-		read = dataOfLines
+	read := func(r io.Reader) iter.Seq2[keyed, error] {
+		if c.JSON {
+			return commandsOfJSON(r, key)
+		}
+		return withKey(key, lines(r))
 	}
-	return read(&pipedInput{ctx: ctx, Reader: os.Stdin}), checkWhole(ctx, os.Stdin, read)
+	credentials, err := identity.Load(credentialsFile)
+	if err != nil {
+		return nil, err
+	}
+	return read(&pipedInput{ctx: ctx, Reader: os.Stdin}), checkWhole(ctx, os.Stdin, credentials.Self().Allowed, read)
 }
 
 var errAllSent = errors.New("all commands were sent")
 
 // send returns why it stopped. It stops at a command that is refused at once, so
 // that each line of output belongs to the same line of input.
-func (s *submission) send(ctx context.Context, commands iter.Seq2[[]byte, error]) error {
+func (s *submission) send(ctx context.Context, commands iter.Seq2[keyed, error]) error {
 	var read uint64
 	committed := s.client.LastSeq()
 	earlier := skipper{count: committed, want: s.client.Sum(), sum: sequencer.EmptySum}
-	for data, err := range commands {
+	for command, err := range commands {
 		read++
 		switch line := read; {
 		case err != nil:
 		case line <= committed:
-			err = earlier.skip(line, data)
+			err = earlier.skip(line, command)
 		default:
 			s.sent.Add(1)
-			err = s.client.Send(ctx, data, func(r tidewater.Result) { s.results <- numberedResult{line, r} })
+			done := func(r tidewater.Result) { s.results <- numberedResult{line, r} }
+			err = s.client.SendKeyed(ctx, command.key, command.data, done)
 		}
 		if err != nil {
 			return fmt.Errorf("command %d, and any after it: %w", read, err)
@@ -202,11 +216,11 @@ func (f *failures) report(to io.Writer, answered int64) error {
 	return fmt.Errorf("%d of %d commands were refused or left unknown", f.count, answered)
 }
 
-// argument is a command as it was given. In a plain string, the parser replaces what is not UTF-8.
+// argument is a command or a key as it was given. In a plain string, the parser replaces what is not UTF-8.
 type argument string
 
 func (a *argument) Decode(ctx *kong.DecodeContext) error {
-	token, err := ctx.Scan.PopValue("command")
+	token, err := ctx.Scan.PopValue("text")
 	*a = argument(fmt.Sprint(token.Value))
 	return err
 }

@@ -62,8 +62,8 @@ type skipper struct {
 	want, sum sequencer.Sum
 }
 
-func (s *skipper) skip(line uint64, data []byte) error {
-	s.sum = s.sum.With(sequencer.DigestOf(nil, data))
+func (s *skipper) skip(line uint64, command keyed) error {
+	s.sum = s.sum.With(sequencer.DigestOf([]byte(command.key), command.data))
 	if line == s.count && s.sum != s.want {
 		return errors.New("the session has other commands up to there: " + sameInput)
 	}

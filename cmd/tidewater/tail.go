@@ -171,9 +171,6 @@ func (j *jsonLines) append(b []byte, c tidewater.Command) []byte {
 		b = appendJSONString(append(b, `,"sender":`...), c.Sender)
 		b = appendJSONString(append(b, `,"key":`...), c.Key)
 	}
-	if !utf8.Valid(c.Key) {
-		b = append(base64.StdEncoding.AppendEncode(append(b, `,"key_base64":"`...), c.Key), '"')
-	}
 	b = base64.StdEncoding.AppendEncode(append(b, `,"data":"`...), c.Data)
 	if c.Proof != "" {
 		b = append(append(b, `","proof":"`...), c.Proof...)

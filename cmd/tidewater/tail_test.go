@@ -55,7 +55,6 @@ func TestTailPrintsAnyKeyAsJSON(t *testing.T) {
 		"":        `""`,
 		"yard/7":  `"yard/7"`,
 		"å\"\\\n": `"å\"\\\n"`,
-		"\xff":    string(must(json.Marshal("\xff"))(t)) + `,"key_base64":"/w=="`,
 	} {
 		equal(t, "the line", string(new(jsonLines).append(nil, tidewater.Command{Sender: "app", Key: []byte(key)})),
 			`{"index":0,"epoch":0,"client":0,"seq":0,"sender":"app","key":`+want+`,"data":""}`)

@@ -15,6 +15,7 @@ import (
 	"tidewater.example/tidewater"
 	"tidewater.example/tidewater/internal/core/coretest"
 	"tidewater.example/tidewater/internal/identity"
+	"tidewater.example/tidewater/lease"
 )
 
 // The test's own binary plays each depot.
@@ -39,18 +40,19 @@ func startDepot(t *testing.T, cluster *coretest.Cluster, name string, args ...st
 }
 
 // randomOrder is mostly obeyed, and sometimes uses a stale token or a closed depot.
-func randomOrder(random *rand.Rand, index uint64, tokens map[string]uint64) []byte {
+func randomOrder(random *rand.Rand, index uint64, tokens map[string]uint64) (key string, data []byte) {
 	o := order{Op: "reassign", Route: fmt.Sprint("route-", random.IntN(8)), Depot: fmt.Sprint("depot-", random.IntN(200))}
 	o.Token = tokens[o.Route]
 	switch draw := random.IntN(100); {
 	case draw < 25:
 		tokens[o.Route] = index
-		return fmt.Appendf(nil, `{"lease":"acquire","name":%q,"holder":"planner","ttl_ms":%d}`, o.Route, 1+10*draw)
+		data = fmt.Appendf(nil, `{"lease":"acquire","name":%q,"holder":"planner","ttl_ms":%d}`, o.Route, 1+10*draw)
+		return lease.Key(o.Route), data
 	case draw < 27:
 		o.Op = "close"
 	}
 	b, _ := json.Marshal(o)
-	return b
+	return "", b
 }
 
 func TestKilledDepotEndsLikeTheOthers(t *testing.T) {
@@ -68,7 +70,8 @@ func TestKilledDepotEndsLikeTheOthers(t *testing.T) {
 			}
 			victim = startDepot(t, cluster, "victim", until...)
 		}
-		if _, err := client.Submit(t.Context(), randomOrder(random, index, tokens)); err != nil {
+		key, data := randomOrder(random, index, tokens)
+		if _, err := client.SubmitKeyed(t.Context(), key, data); err != nil {
 			t.Fatal(err)
 		}
 	}

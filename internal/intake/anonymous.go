@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/sequencer"
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/submit"
@@ -35,12 +36,12 @@ type standIn struct {
 
 func (s standIn) idle() bool { return time.Since(s.usedAt) > anonymousIdle+maxUnaryWait }
 
-func (a *anonymous) submit(ctx context.Context, in *Intake, name string, data []byte) (id uint64, result submit.Result) {
+func (a *anonymous) submit(ctx context.Context, in *Intake, name, key string, data []byte) (uint64, submit.Result) {
 	client, err := a.get(in, name)
 	if err != nil {
 		return 0, submit.Result{Err: fmt.Errorf("%w: %w", submit.ErrRefused, err)}
 	}
-	result = client.Submit(ctx, data)
+	result := client.SubmitKeyed(ctx, key, data)
 	if errors.Is(result.Err, submit.ErrForgotten) || errors.Is(result.Err, submit.ErrConflict) {
 		a.mu.Lock()
 		defer a.mu.Unlock()
@@ -83,10 +84,10 @@ func (a *anonymous) close() {
 	a.drop(func(standIn) bool { return true })
 }
 
-// Opener returns a way straight to this intake, for a name in credentials.
+// Opener returns a way straight to this intake, for a name in credentials. It allows every key.
 func (in *Intake) Opener(name string) submit.Opener {
 	return func(ctx context.Context, _ string) (submit.Stream, error) {
-		call := &localCall{in: in, caller: in.open(name)}
+		call := &localCall{in: in, caller: in.open(identity.Peer{Name: name})}
 		call.ctx, call.stop = context.WithCancelCause(ctx)
 		context.AfterFunc(call.ctx, func() { in.end(call.caller) })
 		return call, nil

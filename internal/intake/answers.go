@@ -28,10 +28,10 @@ type unanswered struct {
 	attempts, due int
 }
 
-func digestsOf(commands [][]byte) []sequencer.Digest {
+func digestsOf(keys keys, commands [][]byte) []sequencer.Digest {
 	digests := make([]sequencer.Digest, len(commands))
 	for i, data := range commands {
-		digests[i] = sequencer.DigestOf(nil, data)
+		digests[i] = sequencer.DigestOf([]byte(keys.at(i)), data)
 	}
 	return digests
 }

@@ -32,7 +32,7 @@ func visitOf(ctx context.Context) visit { return ctx.Value(visitKey{}).(visit) }
 // Connect reads it.
 func (in *Intake) withCaller(handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		v, ctx := visit{caller: in.open(rpc.Caller(r.Context()).Name)}, r.Context()
+		v, ctx := visit{caller: in.open(rpc.Caller(r.Context()))}, r.Context()
 		defer in.end(v.caller)
 		defer in.join(v.caller, r.RemoteAddr)()
 		body := newUpload(w, r.Body, in.uploadPatience)

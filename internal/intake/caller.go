@@ -13,6 +13,7 @@ import (
 	"connectrpc.com/connect"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/rpc"
 	"tidewater.example/tidewater/internal/sequencer"
 	"tidewater.example/tidewater/internal/stream"
@@ -45,8 +46,9 @@ type caller struct {
 	// next is the response being gathered, or nil.
 	next *v1.PipelineResponse
 	// name is that in the credentials, and call tells the verdicts on its attempts from those on others.
-	name string
-	call uint64
+	name    string
+	call    uint64
+	allowed identity.Allowed
 	// client and turn are set by the first commands; listening, until they are withdrawn.
 	client    stream.ClientID
 	turn      uint64
@@ -78,9 +80,9 @@ func (s *caller) response() *v1.PipelineResponse {
 // owed reports whether the caller waits for anything.
 func (s *caller) owed() bool { return s.due > 0 || s.opening != nil }
 
-// open begins a call for a name in credentials.
-func (in *Intake) open(name string) *caller {
-	id := sequencer.HolderOf(name)
+// open begins a call for a holder of credentials.
+func (in *Intake) open(peer identity.Peer) *caller {
+	id := sequencer.HolderOf(peer.Name)
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	h := in.holders[id]
@@ -88,7 +90,7 @@ func (in *Intake) open(name string) *caller {
 		h = &holder{id: id, lines: map[stream.ClientID]*line{}}
 		in.holders[id] = h
 	}
-	s := &caller{wake: wake.New(), holder: h, name: name, call: rand.Uint64()}
+	s := &caller{wake: wake.New(), holder: h, name: peer.Name, allowed: peer.Allowed, call: rand.Uint64()}
 	h.callers++
 	in.callers[s] = struct{}{}
 	return s
@@ -149,13 +151,25 @@ func validate(r *v1.PipelineRequest) error {
 		return errors.New("commands need a client id from Register or Open, and a sequence number from 1")
 	case len(commands) > sequencer.RetryWindow:
 		return submit.ErrTooManyCommands
+	case len(r.GetKeys()) != 0 && len(r.GetKeys()) != len(commands):
+		return errors.New("a request has no keys, or one for each command")
 	}
-	for _, data := range commands {
-		if err := submit.CheckSize(data); err != nil {
+	for i, data := range commands {
+		if err := submit.CheckCommand(keys(r.GetKeys()).at(i), data); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// countAllowed returns how many of a request's commands come before the first that the caller may not submit.
+func (s *caller) countAllowed(r *v1.PipelineRequest) int {
+	for i := 0; s.allowed != "" && i < len(r.GetCommands()); i++ {
+		if s.allowed.Check(keys(r.GetKeys()).at(i)) != nil {
+			return i
+		}
+	}
+	return len(r.GetCommands())
 }
 
 // accept takes in a request. It waits while the client's line is too long,
@@ -166,7 +180,8 @@ func (in *Intake) accept(ctx context.Context, s *caller, r *v1.PipelineRequest, 
 		return connect.NewError(connect.CodeInvalidArgument, err)
 	}
 	client, commands := stream.ClientID(r.GetClient()), r.GetCommands()
-	digests := digestsOf(commands)
+	allowed := s.countAllowed(r)
+	digests := digestsOf(r.GetKeys(), commands[:allowed])
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	if !kept {
@@ -181,6 +196,11 @@ func (in *Intake) accept(ctx context.Context, s *caller, r *v1.PipelineRequest, 
 	if (r.GetRegister() || r.GetOpen() != nil) && !s.ended {
 		in.register(s, r)
 	}
+	if allowed < len(commands) && !s.ended {
+		first, count := r.GetFirstSeq()+uint64(allowed), uint64(len(commands)-allowed)
+		s.answer(&v1.Answer{Verdict: v1.Verdict_VERDICT_FORBIDDEN, FirstSeq: first, Count: count})
+	}
+	commands = slices.Delete(commands, allowed, len(commands))
 	if len(commands) == 0 {
 		return nil
 	}
@@ -208,7 +228,7 @@ func (in *Intake) accept(ctx context.Context, s *caller, r *v1.PipelineRequest, 
 		in.refuse(s, origin, r.GetFirstSeq(), len(commands))
 		return nil
 	}
-	queued := run{from: s, firstSeq: r.GetFirstSeq(), commands: commands, origin: &origin}
+	queued := run{from: s, firstSeq: r.GetFirstSeq(), commands: commands, keys: r.GetKeys(), origin: &origin}
 	if !kept {
 		queued.claimed, s.claimed = s.claimed, 0
 	}

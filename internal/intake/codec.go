@@ -30,10 +30,30 @@ func (protoCodec) Unmarshal(data []byte, message any) error {
 
 type jsonCodec struct{ rpc.JSON }
 
-// Unmarshal counts commas, since base64 has none. That is exact but for the few between fields.
+// Unmarshal first counts the commas between values, since a request has a command and a key for each number at most.
 func (c jsonCodec) Unmarshal(data []byte, message any) error {
-	if r, is := message.(*v1.PipelineRequest); is && bytes.Count(data, []byte(",")) > sequencer.RetryWindow+r.ProtoReflect().Descriptor().Fields().Len() {
+	r, is := message.(*v1.PipelineRequest)
+	if is && hasMoreCommas(data, 2*sequencer.RetryWindow+r.ProtoReflect().Descriptor().Fields().Len()) {
 		return submit.ErrTooManyCommands
 	}
 	return c.JSON.Unmarshal(data, message)
+}
+
+// hasMoreCommas reports whether JSON has more than so many outside its strings.
+func hasMoreCommas(data []byte, most int) bool {
+	if bytes.Count(data, []byte(",")) <= most {
+		return false
+	}
+	inString := false
+	for i := 0; i < len(data); i++ {
+		switch {
+		case data[i] == '\\':
+			i++
+		case data[i] == '"':
+			inString = !inString
+		case data[i] == ',' && !inString:
+			most--
+		}
+	}
+	return most < 0
 }

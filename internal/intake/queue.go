@@ -19,23 +19,38 @@ const (
 	registrations stream.ClientID = 0
 )
 
+// keys are those of some commands in order, or empty if none of them has one.
+type keys []string
+
+func (k keys) at(i int) string {
+	if len(k) == 0 {
+		return ""
+	}
+	return k[i]
+}
+
 // run is commands with consecutive numbers, from one request. An opening has one empty command in its place.
 type run struct {
 	from     *caller
 	firstSeq uint64
 	commands [][]byte
+	keys     keys
 	origin   *sequencer.Origin
 	opening  *sequencer.Opening
 	// claimed is released when the last command leaves the queue.
 	claimed int
 }
 
-func (r run) bytes() int {
+func (r *run) bytes() int {
 	n := 0
-	for _, data := range r.commands {
-		n += len(data) + sequencer.EntryOverhead
+	for i := range r.commands {
+		n += r.entryBytes(i)
 	}
 	return n
+}
+
+func (r *run) entryBytes(i int) int {
+	return len(r.keys.at(i)) + len(r.commands[i]) + sequencer.EntryOverhead
 }
 
 // line is what one client has waiting. It exists only while it is not empty.
@@ -153,7 +168,8 @@ func without[T comparable](round []T, member T) []T {
 func (h *holder) next() (l *line, size int) {
 	for {
 		l = h.round[0]
-		if size = len(l.runs[0].commands[0]) + sequencer.EntryOverhead; size <= l.credit {
+		size = l.runs[0].entryBytes(0)
+		if size <= l.credit {
 			return l, size
 		}
 		l.credit += turnBytes
@@ -174,6 +190,9 @@ func (q *queue) take(maxBytes int) (entries []sequencer.Submitted) {
 		}
 		r := &l.runs[0]
 		entry := sequencer.Submitted{Origin: r.origin, Seq: r.firstSeq, Data: r.commands[0], Opening: r.opening}
+		if len(r.keys) > 0 {
+			entry.Key = []byte(r.keys[0])
+		}
 		taken += entry.Bytes()
 		if r.opening == nil && !r.origin.Continues(origin) {
 			origin, taken = r.origin, taken+r.origin.Bytes()
@@ -182,7 +201,7 @@ func (q *queue) take(maxBytes int) (entries []sequencer.Submitted) {
 			break
 		}
 		entries, l.credit, h.credit = append(entries, entry), l.credit-size, h.credit-size
-		r.commands[0] = nil
+		r.commands[0], r.keys = nil, r.keys[min(1, len(r.keys)):]
 		if r.firstSeq, r.commands = r.firstSeq+1, r.commands[1:]; len(r.commands) == 0 {
 			q.memory.release(h, r.claimed)
 			l.runs[0] = run{}

@@ -47,7 +47,7 @@ func (in *Intake) serveFrames(conn *transport.Conn) {
 		<-conn.Done()
 		cancel()
 	}()
-	s := in.open(conn.Peer().Name)
+	s := in.open(conn.Peer())
 	defer in.end(s)
 	call := &submit.Framed[*v1.PipelineResponse, v1.PipelineRequest, *v1.PipelineRequest]{
 		Conn: conn, Admit: func(bytes int) error { return in.claim(ctx, s, bytes) },
@@ -150,11 +150,17 @@ func (v service) ListSessions(
 func (v service) Submit(ctx context.Context, request *connect.Request[v1.SubmitRequest]) (*connect.Response[v1.SubmitResponse], error) {
 	client, seq, data := request.Msg.GetClient(), request.Msg.GetSeq(), request.Msg.GetData()
 	v.in.keep(visitOf(ctx).caller, len(data))
+	key := request.Msg.GetKey()
+	if err := visitOf(ctx).caller.allowed.Check(key); err != nil {
+		return nil, rpc.Refusal(connect.CodePermissionDenied, rpc.Brief(err))
+	}
 	if client == 0 && seq == 0 && request.Msg.GetTurn() == 0 {
-		return v.submitAnonymously(ctx, data)
+		return v.submitAnonymously(ctx, key, data)
 	}
 	var answer *v1.Answer
-	attempt := &v1.PipelineRequest{Client: client, Turn: request.Msg.GetTurn(), FirstSeq: seq, Commands: [][]byte{data}}
+	attempt := &v1.PipelineRequest{
+		Client: client, Turn: request.Msg.GetTurn(), FirstSeq: seq, Commands: [][]byte{data}, Keys: []string{key},
+	}
 	r, err := v.exchange(ctx, attempt, func(r *v1.PipelineResponse) bool {
 		for _, a := range r.GetAnswers() {
 			if a.GetVerdict() != v1.Verdict_VERDICT_WITHDRAWN {
@@ -220,17 +226,19 @@ func (v service) exchange(
 // maxUnaryWait frees the calls of a caller that set no deadline.
 const maxUnaryWait = 30 * stream.Promise
 
-func (v service) submitAnonymously(ctx context.Context, data []byte) (*connect.Response[v1.SubmitResponse], error) {
+func (v service) submitAnonymously(
+	ctx context.Context, key string, data []byte,
+) (*connect.Response[v1.SubmitResponse], error) {
 	if err := v.in.currentState().refusal(); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, maxUnaryWait)
 	defer cancel()
-	client, result := v.in.anonymous.submit(ctx, v.in, visitOf(ctx).caller.name, data)
+	client, result := v.in.anonymous.submit(ctx, v.in, visitOf(ctx).caller.name, key, data)
 	switch {
 	case result.Err == nil:
 		return connect.NewResponse(&v1.SubmitResponse{Index: result.Index, Client: client, Seq: result.Seq}), nil
-	case errors.Is(result.Err, submit.ErrTooLarge):
+	case errors.Is(result.Err, submit.ErrTooLarge), errors.Is(result.Err, stream.ErrBadKey):
 		return nil, connect.NewError(connect.CodeInvalidArgument, result.Err)
 	case errors.Is(result.Err, submit.ErrRefused):
 		return nil, rpc.Refusal(connect.CodeResourceExhausted, result.Err)

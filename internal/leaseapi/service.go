@@ -75,6 +75,16 @@ func answer[T any](ctx context.Context, s service, call func(context.Context, *t
 	return nil, unavailable(err)
 }
 
+// change is answer for a call that submits. The service does so with its own credentials, so it checks the caller's.
+func change[T any](
+	ctx context.Context, s service, name string, call func(context.Context, *table) (*T, error),
+) (*connect.Response[T], error) {
+	if err := rpc.Caller(ctx).Allowed.Check(lease.Key(name)); err != nil {
+		return nil, rpc.Refusal(connect.CodePermissionDenied, err)
+	}
+	return answer(ctx, s, call)
+}
+
 func unavailable(err error) error {
 	if errors.Is(err, errNoTable) {
 		return connect.NewError(connect.CodeFailedPrecondition, err)
@@ -89,7 +99,7 @@ func leaseOf(l lease.Lease) *v1.Lease {
 func (s service) Acquire(ctx context.Context, request *connect.Request[v1.AcquireRequest]) (*connect.Response[v1.AcquireResponse], error) {
 	r, came := request.Msg, time.Now()
 	claim := lease.Claim{Name: r.GetName(), Holder: r.GetHolder(), TTL: r.GetTtl().AsDuration(), ID: r.GetId(), Patience: r.GetWait().AsDuration()}
-	return answer(ctx, s, func(ctx context.Context, t *table) (*v1.AcquireResponse, error) {
+	return change(ctx, s, r.GetName(), func(ctx context.Context, t *table) (*v1.AcquireResponse, error) {
 		grant, err := t.leases.Claim(ctx, claim)
 		// The wait was measured by this machine's clock, which may drift against the caller's.
 		waited := time.Duration(float64(grant.Asked.Sub(came)) * (1 - 2*tidewater.MaxLeaseDrift)).Truncate(time.Millisecond)
@@ -99,20 +109,20 @@ func (s service) Acquire(ctx context.Context, request *connect.Request[v1.Acquir
 
 func (s service) Renew(ctx context.Context, request *connect.Request[v1.RenewRequest]) (*connect.Response[v1.RenewResponse], error) {
 	r := request.Msg
-	return answer(ctx, s, func(ctx context.Context, t *table) (*v1.RenewResponse, error) {
+	return change(ctx, s, r.GetName(), func(ctx context.Context, t *table) (*v1.RenewResponse, error) {
 		l, err := t.leases.Extend(ctx, lease.Lease{Name: r.GetName(), Token: r.GetToken()}, r.GetTtl().AsDuration())
 		return &v1.RenewResponse{Expires: timestamppb.New(l.Expires), SafeFor: durationpb.New(lease.SafeFor(r.GetTtl().AsDuration()))}, err
 	})
 }
 
 func (s service) Release(ctx context.Context, request *connect.Request[v1.ReleaseRequest]) (*connect.Response[v1.ReleaseResponse], error) {
-	return answer(ctx, s, func(ctx context.Context, t *table) (*v1.ReleaseResponse, error) {
+	return change(ctx, s, request.Msg.GetName(), func(ctx context.Context, t *table) (*v1.ReleaseResponse, error) {
 		return new(v1.ReleaseResponse), t.leases.Release(ctx, lease.Lease{Name: request.Msg.GetName(), Token: request.Msg.GetToken()})
 	})
 }
 
 func (s service) Withdraw(ctx context.Context, request *connect.Request[v1.WithdrawRequest]) (*connect.Response[v1.WithdrawResponse], error) {
-	return answer(ctx, s, func(ctx context.Context, t *table) (*v1.WithdrawResponse, error) {
+	return change(ctx, s, request.Msg.GetName(), func(ctx context.Context, t *table) (*v1.WithdrawResponse, error) {
 		return new(v1.WithdrawResponse), t.leases.Withdraw(ctx, request.Msg.GetName(), request.Msg.GetId())
 	})
 }

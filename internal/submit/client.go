@@ -68,6 +68,7 @@ type Client struct {
 	deliverable   wake.Signal
 	stopAtRefusal bool
 	session       *v1.OpenRequest
+	credentials   *identity.Credentials // nil with Config.Open
 
 	mu sync.Mutex // guards all below, and the fields of links and commands
 	standing
@@ -109,15 +110,18 @@ func Start(config Config) (*Client, error) {
 			return nil, err
 		}
 	}
+	var credentials *identity.Credentials
 	learns := config.Open == nil
 	if learns {
 		err := transport.CheckAddresses(config.Cores)
 		if err != nil {
 			return nil, err
 		}
-		if config.Open, err = framedOpener(config.Credentials, config.Network); err != nil {
+		credentials, err = identity.Load(config.Credentials)
+		if err != nil {
 			return nil, err
 		}
+		config.Open = framedOpener(credentials, config.Network)
 	}
 	if config.Policy == nil {
 		config.Policy = route.NewChooser(len(config.Cores), rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
@@ -126,6 +130,7 @@ func Start(config Config) (*Client, error) {
 	c := &Client{
 		started: time.Now(), stop: stop, deliverable: wake.New(), policy: config.Policy, use: route.None,
 		session: config.Session, stopAtRefusal: config.StopAtRefusal || config.Session != nil,
+		credentials: credentials,
 	}
 	c.window.startAt(1)
 	c.mu.Lock()
@@ -197,14 +202,24 @@ func (c *Client) Sum() sequencer.Sum {
 // Send queues a copy of data, and later calls done, if not nil, exactly once.
 // If Send returns an error, done is not called, and the command is refused.
 func (c *Client) Send(ctx context.Context, data []byte, done func(Result)) error {
-	_, err := c.enqueue(ctx, data, done)
+	return c.SendKeyed(ctx, "", data, done)
+}
+
+// SendKeyed is Send with a key.
+func (c *Client) SendKeyed(ctx context.Context, key string, data []byte, done func(Result)) error {
+	_, err := c.enqueue(ctx, key, data, done)
 	return err
 }
 
 // Submit sends data and waits for its result, or for the end of ctx.
 func (c *Client) Submit(ctx context.Context, data []byte) Result {
+	return c.SubmitKeyed(ctx, "", data)
+}
+
+// SubmitKeyed is Submit with a key.
+func (c *Client) SubmitKeyed(ctx context.Context, key string, data []byte) Result {
 	result := make(chan Result, 1)
-	cmd, err := c.enqueue(ctx, data, func(r Result) { result <- r })
+	cmd, err := c.enqueue(ctx, key, data, func(r Result) { result <- r })
 	if err != nil {
 		return Result{At: time.Now(), Err: err}
 	}
@@ -262,8 +277,11 @@ func (c *Client) Close() {
 	c.running.Wait()
 }
 
-func (c *Client) enqueue(ctx context.Context, data []byte, done func(Result)) (*command, error) {
-	cmd, err := &command{done: done}, CheckSize(data)
+func (c *Client) enqueue(ctx context.Context, key string, data []byte, done func(Result)) (*command, error) {
+	cmd, err := &command{key: key, done: done}, CheckCommand(key, data)
+	if err == nil {
+		err = c.checkAllowed(key)
+	}
 	if err == nil {
 		cmd.data = bytes.Clone(data)
 	}

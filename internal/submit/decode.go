@@ -13,21 +13,30 @@ import (
 // ErrTooManyCommands refuses a request that holds more than a window.
 var ErrTooManyCommands = fmt.Errorf("a request holds at most %d commands", sequencer.RetryWindow)
 
-var commandsField = new(v1.PipelineRequest).ProtoReflect().Descriptor().Fields().ByName("commands").Number()
+var (
+	requestFields = new(v1.PipelineRequest).ProtoReflect().Descriptor().Fields()
+	commandsField = requestFields.ByName("commands").Number()
+	keysField     = requestFields.ByName("keys").Number()
+)
 
-// Unmarshal is proto.Unmarshal, but counts a request's commands first. An empty one
+// Unmarshal is proto.Unmarshal, but counts a request's commands and keys first. An empty one
 // takes two bytes as it comes, and over ten times that once it is decoded.
 func Unmarshal(data []byte, message proto.Message) error {
 	if _, is := message.(*v1.PipelineRequest); is {
-		for rest, commands := data, 0; len(rest) > 0; {
+		for rest, commands, keys := data, 0, 0; len(rest) > 0; {
 			field, _, size := protowire.ConsumeField(rest)
 			if size < 0 {
 				return protowire.ParseError(size)
 			}
-			if rest = rest[size:]; field == commandsField {
+			rest = rest[size:]
+			switch field {
+			case commandsField:
 				commands++
+			case keysField:
+				keys++
+			default:
 			}
-			if commands > sequencer.RetryWindow {
+			if max(commands, keys) > sequencer.RetryWindow {
 				return ErrTooManyCommands
 			}
 		}

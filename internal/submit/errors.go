@@ -86,8 +86,11 @@ func whyEnded(ctx context.Context) error {
 	return fmt.Errorf("%w: %w", err, cause)
 }
 
-// CheckSize refuses a command that is too large.
-func CheckSize(data []byte) error {
+// CheckCommand refuses a command that is too large, or has a bad key.
+func CheckCommand(key string, data []byte) error {
+	if err := stream.CheckKey(key); err != nil {
+		return refusal(err)
+	}
 	if len(data) > stream.MaxCommandBytes {
 		return refusal(fmt.Errorf("%w, and this one has %d", ErrTooLarge, len(data)))
 	}

@@ -81,11 +81,7 @@ func (f *Framed[Out, In, InPointer]) admit(bytes int) error {
 	return f.Admit(bytes)
 }
 
-func framedOpener(credentialsFile string, network transport.Network) (Opener, error) {
-	credentials, err := identity.Load(credentialsFile)
-	if err != nil {
-		return nil, err
-	}
+func framedOpener(credentials *identity.Credentials, network transport.Network) Opener {
 	return func(ctx context.Context, address string) (Stream, error) {
 		dialing, cancel := context.WithTimeout(ctx, dialTimeout)
 		defer cancel()
@@ -95,7 +91,7 @@ func framedOpener(credentialsFile string, network transport.Network) (Opener, er
 		}
 		context.AfterFunc(ctx, conn.Close)
 		return &Framed[*v1.PipelineRequest, v1.PipelineResponse, *v1.PipelineResponse]{Conn: conn}, nil
-	}, nil
+	}
 }
 
 // turnedDown reports whether a link failed for a reason that does not pass. A core whose own

@@ -139,7 +139,7 @@ func (c *Client) fill(l *link, r *v1.PipelineRequest) (linger time.Duration, ok 
 	inUse := c.use == l.place
 	asks := l.ask && (inUse || c.refusing != nil)
 	r.Client, r.Turn, r.Acknowledged = c.id, c.turn, c.window.base-1
-	r.FirstSeq, r.Commands = c.window.cursor, r.Commands[:0]
+	r.FirstSeq, r.Commands, r.Keys = c.window.cursor, r.Commands[:0], r.Keys[:0]
 	r.Ping, r.Withdraw, r.Register, r.Open = l.ping, l.withdraw, false, nil
 	l.ping, l.withdraw, l.ask = false, false, false
 	switch {
@@ -148,13 +148,13 @@ func (c *Client) fill(l *link, r *v1.PipelineRequest) (linger time.Duration, ok 
 			c.askForID(r)
 		}
 	case inUse:
-		var more bool
-		r.Commands, more = c.window.attempt(r.Commands)
+		more := c.window.attempt(r)
 		if len(r.Commands) > 0 && !more {
 			linger = c.linger
 		}
 	case asks:
-		r.FirstSeq, r.Commands = c.window.base, c.window.attemptOldest(r.Commands)
+		r.FirstSeq = c.window.base
+		c.window.attemptOldest(r)
 	}
 	return linger, r.Ping || r.Withdraw || r.Register || r.Open != nil || len(r.Commands) > 0
 }

@@ -135,7 +135,7 @@ func (c *Client) handle(l *link, response *v1.PipelineResponse) {
 	}
 	resend := response.GetResend()
 	for _, answer := range response.GetAnswers() {
-		resend = c.apply(answer, at) || resend
+		resend = c.apply(l, answer, at) || resend
 	}
 	if w := &c.window; len(w.commands) > 0 && w.commands[0].answered {
 		c.policy.Answered(now, w.commands[0].queuedAt)
@@ -150,7 +150,7 @@ func (c *Client) handle(l *link, response *v1.PipelineResponse) {
 }
 
 // apply takes in an answer, and reports whether it calls for a resend.
-func (c *Client) apply(answer *v1.Answer, at time.Time) (resend bool) {
+func (c *Client) apply(l *link, answer *v1.Answer, at time.Time) (resend bool) {
 	commands := c.window.span(answer.GetFirstSeq(), answer.GetCount())
 	if len(commands) == 0 {
 		return false
@@ -169,6 +169,11 @@ func (c *Client) apply(answer *v1.Answer, at time.Time) (resend bool) {
 			cmd.attempts--
 		}
 		return answer.GetVerdict() == v1.Verdict_VERDICT_REFUSED
+	case v1.Verdict_VERDICT_FORBIDDEN:
+		for _, cmd := range commands {
+			cmd.attempts--
+		}
+		c.forbidden(l, commands[0].key)
 	case v1.Verdict_VERDICT_EARLY:
 		if answer.GetIndex() >= max(c.window.base, c.rewoundTo) {
 			c.rewoundTo = c.window.end()

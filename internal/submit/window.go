@@ -3,6 +3,7 @@ package submit
 import (
 	"time"
 
+	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/sequencer"
 )
 
@@ -15,6 +16,7 @@ const (
 
 // command is one submitted command, until its result is handed over.
 type command struct {
+	key      string
 	data     []byte
 	done     func(Result)
 	queuedAt time.Duration
@@ -24,6 +26,8 @@ type command struct {
 	answered bool
 	result   Result
 }
+
+func (c *command) bytes() int { return len(c.key) + len(c.data) }
 
 func (c *command) end(index uint64, err error, at time.Time) {
 	if !c.answered {
@@ -60,7 +64,7 @@ func (w *window) startAt(first uint64) {
 func (w *window) push(c *command) {
 	c.result.Seq = w.end()
 	w.commands = append(w.commands, c)
-	w.bytes += len(c.data)
+	w.bytes += c.bytes()
 }
 
 // span returns those of count commands from first on that the window holds.
@@ -69,32 +73,38 @@ func (w *window) span(first, count uint64) []*command {
 	return w.commands[clip(first):clip(max(first+count, first))]
 }
 
-// attempt appends a request's worth of unsent commands, and reports whether
+// attempt fills a request with unsent commands, and reports whether
 // more are left.
-func (w *window) attempt(to [][]byte) (commands [][]byte, more bool) {
-	end := w.end()
+func (w *window) attempt(r *v1.PipelineRequest) (more bool) {
+	first, end, keyed := w.cursor, w.end(), false
 	for bytes := 0; w.cursor < end && bytes < fullRequestBytes; w.cursor++ {
 		c := w.commands[w.cursor-w.base]
 		c.attempts++
-		to, bytes = append(to, c.data), bytes+len(c.data)
+		r.Commands = append(r.Commands, c.data)
+		bytes += c.bytes()
+		keyed = keyed || c.key != ""
 	}
-	return to, w.cursor < end
+	if keyed {
+		for _, c := range w.span(first, w.cursor-first) {
+			r.Keys = append(r.Keys, c.key)
+		}
+	}
+	return w.cursor < end
 }
 
-// attemptOldest appends a request's worth of the oldest commands, sent or not.
-func (w *window) attemptOldest(to [][]byte) [][]byte {
+// attemptOldest fills a request with the oldest commands, sent or not.
+func (w *window) attemptOldest(r *v1.PipelineRequest) {
 	cursor := w.cursor
 	w.cursor = w.base
-	to, _ = w.attempt(to)
+	w.attempt(r)
 	w.cursor = cursor
-	return to
 }
 
 // shiftAnswered moves the answered commands at the front to a list.
 func (w *window) shiftAnswered(to []*command) []*command {
 	for len(w.commands) > 0 && w.commands[0].answered {
 		to = append(to, w.commands[0])
-		w.bytes -= len(w.commands[0].data)
+		w.bytes -= w.commands[0].bytes()
 		w.commands[0].data = nil
 		w.commands[0] = nil
 		w.commands = w.commands[1:]
@@ -135,7 +145,7 @@ func (w *window) refuse(n int, cause error, at time.Time, to []*command) []*comm
 	for _, c := range w.commands[keep:] {
 		w.refused = true
 		c.answered, c.result = true, Result{At: at, Err: err}
-		w.bytes -= len(c.data)
+		w.bytes -= c.bytes()
 		to, c.data = append(to, c), nil
 	}
 	clear(w.commands[keep:])
