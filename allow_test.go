@@ -102,7 +102,7 @@ func TestTheCoresRefuseKeysThatTheCredentialsDoNotAllow(t *testing.T) {
 		}
 
 		call := api.Pipeline(t.Context())
-		defer call.CloseResponse()
+		defer func() { _ = call.CloseResponse() }()
 		noError(t, call.Send(&v1.PipelineRequest{
 			Client: id, FirstSeq: 2, Commands: make([][]byte, 3), Keys: []string{"east/2", "west/1", "east/3"},
 		}))

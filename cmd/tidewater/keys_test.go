@@ -12,6 +12,8 @@ import (
 	"tidewater.example/tidewater/lease"
 )
 
+func TestKeysDocs(t *testing.T) { runConsoleBlocks(t, "keys.md") }
+
 // sendersAndKeys returns those in what tail --json printed.
 func sendersAndKeys(printed string) string {
 	var all []string
@@ -22,7 +24,7 @@ func sendersAndKeys(printed string) string {
 }
 
 func TestKeysOnTheCommandLine(t *testing.T) {
-	s := serveLeases(newSite(t))
+	s := newSite(t)
 	succeeds(t, "", "issue", "--authority", s.Dir, "client", "east", "--allow", "east/", "--allow", lease.Key("e,"))
 	succeeds(t, "", "issue", "--authority", s.Dir, "client", "east", "--renew", "--no-publish")
 	fails(t, "every key", "", "issue", "--authority", s.Dir, "client", "any", "--allow", "")
@@ -31,17 +33,17 @@ func TestKeysOnTheCommandLine(t *testing.T) {
 		core := strings.TrimPrefix(s.Nodes[0].API, "https://")
 		return append([]string{"submit", "--credentials", devcluster.CredentialsFile(s.Dir, "east"), "--cores", core}, more...)
 	}
-	succeeds(t, "a\n", east("--key", "east/å", "--session", "s")...)
+	first := succeeds(t, "a\n", east("--key", "east/å", "--session", "s")...)
 	fails(t, "has other commands", "a\n", east("--key", "east/b", "--session", "s")...)
 	fails(t, "do not allow", "a\n", east("--key", "west/1")...)
 	fails(t, "has none", "a\n", east()...)
 	fails(t, "255 bytes", "a\n", east("--key", strings.Repeat("k", 256))...)
 	succeeds(t, `{"data":"","key":"east/2"}`+"\n"+`{"data":""}`, east("--json", "--key", "east/3")...)
 
-	printed := succeeds(t, "", "tail", "--dir", s.Dir, "--json", "--count", "3")
+	printed := succeeds(t, "", "tail", "--dir", s.Dir, "--json", "--from", strings.TrimSpace(first), "--count", "3")
 	equal(t, "the commands", sendersAndKeys(printed), "east:east/å east:east/2 east:east/3")
-	succeeds(t, printed, "submit", "--dir", s.Dir, "--json")
-	printed = succeeds(t, "", "tail", "--dir", s.Dir, "--json", "--from", "4", "--count", "3")
+	copies := succeeds(t, printed, "submit", "--dir", s.Dir, "--json")
+	printed = succeeds(t, "", "tail", "--dir", s.Dir, "--json", "--from", strings.Fields(copies)[0], "--count", "3")
 	equal(t, "their copies", sendersAndKeys(printed), "client:east/å client:east/2 client:east/3")
 
 	acquire := func(name string) error {
@@ -49,7 +51,7 @@ func TestKeysOnTheCommandLine(t *testing.T) {
 		_, err := s.leaseClient("east").Acquire(s.ctx, connect.NewRequest(request))
 		return err
 	}
-	s.until(func() error { return acquire("e,1") })
+	serveLeases(s).until(func() error { return acquire("e,1") })
 	equal(t, "the answer for another lease", connect.CodeOf(acquire("west")), connect.CodePermissionDenied)
 
 	succeeds(t, "", "issue", "--authority", s.Dir, "client", "east", "--renew", "--allow-all")

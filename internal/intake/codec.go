@@ -30,30 +30,30 @@ func (protoCodec) Unmarshal(data []byte, message any) error {
 
 type jsonCodec struct{ rpc.JSON }
 
-// Unmarshal first counts the commas between values, since a request has a command and a key for each number at most.
 func (c jsonCodec) Unmarshal(data []byte, message any) error {
-	r, is := message.(*v1.PipelineRequest)
-	if is && hasMoreCommas(data, 2*sequencer.RetryWindow+r.ProtoReflect().Descriptor().Fields().Len()) {
+	if _, is := message.(*v1.PipelineRequest); is && hasLongerList(data, sequencer.RetryWindow) {
 		return submit.ErrTooManyCommands
 	}
 	return c.JSON.Unmarshal(data, message)
 }
 
-// hasMoreCommas reports whether JSON has more than so many outside its strings.
-func hasMoreCommas(data []byte, most int) bool {
-	if bytes.Count(data, []byte(",")) <= most {
+// hasLongerList reports whether JSON has a list of more than so many strings.
+func hasLongerList(data []byte, most int) bool {
+	if bytes.Count(data, []byte(",")) < most {
 		return false
 	}
-	inString := false
-	for i := 0; i < len(data); i++ {
+	inString, commas := false, 0
+	for i := 0; i < len(data) && commas < most; i++ {
 		switch {
 		case data[i] == '\\':
 			i++
 		case data[i] == '"':
 			inString = !inString
 		case data[i] == ',' && !inString:
-			most--
+			commas++
+		case (data[i] == '[' || data[i] == ']') && !inString:
+			commas = 0
 		}
 	}
-	return most < 0
+	return commas >= most
 }
