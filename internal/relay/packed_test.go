@@ -58,3 +58,22 @@ func TestHistoryAndTheLiveStreamTravelPacked(t *testing.T) {
 		}
 	})
 }
+
+func TestABlockThatWaitsToBeSignedIsNotReadFromTheLog(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		f := newFleet(t, 1, 1000)
+		a := f.app(f.receiver(), tidewater.From(1))
+		f.commit(2*stream.Lanes, 1)
+		a.readTo(f.last, 1)
+		before := f.BlocksRead()
+		const blocks, burst = 200, 20
+		for range blocks / burst {
+			f.commit(burst, 1)
+			a.readTo(f.last, 1)
+		}
+		// A source may look between a block's write and its publication.
+		if read := f.BlocksRead() - before; read > blocks/10 {
+			t.Errorf("%d of %d new blocks were read from the log", read, blocks)
+		}
+	})
+}

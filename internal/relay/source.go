@@ -172,6 +172,11 @@ func (s *source) step(tick bool) {
 		s.signed, s.wasLive = recent{}, false
 	}
 	archive := gossip.Archive{First: max(oldest.Number, 1), Last: last.Number, FirstIndex: max(oldest.FirstIndex, 1)}
+	if len(waiting) > 0 && waiting[0].Number <= last.Number {
+		// The log is ahead. Told so now, the machine would load what waits, and have it packed and signed twice.
+		archive.Last = waiting[0].Number - 1
+		s.wake.Raise()
+	}
 	if s.refusal() != nil {
 		archive.FirstIndex = 0 // so that no neighbor's reader waits for this log
 	}

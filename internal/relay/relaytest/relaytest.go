@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sort"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -58,8 +59,12 @@ type disk struct {
 
 func (d disk) ReadBlock(number uint64) (stream.Block, error) {
 	d.hung.Pass()
+	d.reads.Add(1)
 	return d.history.ReadBlock(number)
 }
+
+// BlocksRead returns how often the sources have read a block from the log.
+func (c *Cores) BlocksRead() int { return int(c.log.reads.Load()) }
 
 // HangFirstDisk has the first source's reads of blocks wait, until resume is called.
 func (c *Cores) HangFirstDisk() (resume func()) {
@@ -220,6 +225,8 @@ func (c *Cores) RestoreAs(blocks int, number uint64) {
 
 // history is a relay.History in memory.
 type history struct {
+	reads atomic.Int64
+
 	mu      sync.Mutex // guards all below
 	blocks  []stream.Block
 	trimmed int
