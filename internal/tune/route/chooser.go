@@ -48,6 +48,8 @@ type Chooser struct {
 	// doubtAt is when the others were last pinged because of a silence, and
 	// witnessAt, if later, when the first of those pings was answered.
 	doubtAt, witnessAt time.Duration
+	// redialedAt is when a connection was last given up because all were silent.
+	redialedAt time.Duration
 	// calmAt is the earliest time for the next voluntary move under load.
 	calmAt time.Duration
 
@@ -144,6 +146,7 @@ func (c *Chooser) Plan(now time.Duration, work Work) Plan {
 	c.now, c.since, c.plan = now, work.Since, Plan{Wake: now + lasting}
 	c.uplink.bytes = work.Bytes
 	c.keepInTouch()
+	c.redialIfAllSilent()
 	c.redialIfAway()
 	if c.use == None || c.cores[c.use].state != Serving {
 		c.replace()
@@ -163,19 +166,49 @@ func (c *Chooser) Plan(now time.Duration, work Work) Plan {
 // keepInTouch measures every core now and then, and drops dead connections.
 func (c *Chooser) keepInTouch() {
 	for i := range c.cores {
-		k := &c.cores[i]
-		c.pingFrom(i, k.nextPingAt)
-		patience := c.patience(k)
-		if i == c.use {
-			patience = max(patience, c.uplink.allowance())
-		}
-		if k.pinging && c.reached(max(k.quietSince(), c.wokeAt)+max(stream.Promise, 2*patience)) {
-			if c.plan.Drop |= 1 << i; i == c.use && !k.dropped {
-				c.uplink.gaveUp()
-			}
-			k.dropped = true
+		c.pingFrom(i, c.cores[i].nextPingAt)
+		if c.unansweredFor(i, stream.Promise) {
+			c.drop(i)
 		}
 	}
+}
+
+// unansweredFor reports whether a core has owed a pong for some time, and for longer than its link explains.
+func (c *Chooser) unansweredFor(core int, least time.Duration) bool {
+	k := &c.cores[core]
+	patience := c.patience(k)
+	if core == c.use {
+		patience = max(patience, c.uplink.allowance())
+	}
+	return k.pinging && c.reached(max(k.quietSince(), c.wokeAt)+max(least, 2*patience))
+}
+
+func (c *Chooser) drop(core int) {
+	if core == c.use && !c.cores[core].dropped {
+		c.uplink.gaveUp()
+	}
+	c.plan.Drop |= 1 << core
+	c.cores[core].dropped = true
+}
+
+// redialIfAllSilent tries one new connection, once in each silence of all cores: a firewall may have forgotten
+// the old ones. It gives up an idle connection for that if there is one, since the cores may only be stalled.
+func (c *Chooser) redialIfAllSilent() {
+	if c.use == None || c.redialedAt > c.cores[c.use].quietSince() || !c.unansweredFor(c.use, stream.Promise/2) {
+		return
+	}
+	pick := c.use
+	for i := range c.cores {
+		k := &c.cores[i]
+		if k.connected && !c.silent(k, c.now) {
+			return
+		}
+		if i != c.use && k.state == Serving && (pick == c.use || k.distance() < c.cores[pick].distance()) {
+			pick = i
+		}
+	}
+	c.redialedAt = c.now
+	c.drop(pick)
 }
 
 // redialIfAway connects anew to a client's only address while its core is away and gets nothing committed.
