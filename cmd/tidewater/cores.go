@@ -97,6 +97,7 @@ func (c *listCoresCommand) Run(ctx context.Context) error {
 
 // certificateFlags are for a command that issues a core's credentials.
 type certificateFlags struct {
+	requestFlag
 	Valid time.Duration `help:"How long its credentials last." default:"365d"`
 	Host  []string      `help:"A further host name or IP address for its certificate, for curl and browsers."`
 	Zone  *string       `help:"The place where it is, such as its region. A spare keeps that of its core by default." placeholder:"NAME" noconfig:""`
@@ -125,6 +126,9 @@ func (c *addCoreCommand) Run(ctx context.Context) error {
 		return err
 	}
 	changer, folder, name, err := c.open(ctx, c.Name)
+	if err == nil {
+		err = folder.UseRequests(c.Request)
+	}
 	if err == nil {
 		err = changer.Add(ctx, folder, c.request(name), c.Address[0])
 	}
@@ -182,6 +186,9 @@ func (c *replaceCoreCommand) Run(context.Context) error {
 		return err
 	}
 	folder, err := admin.OpenFolder(c.Authority)
+	if err == nil {
+		err = folder.UseRequests(c.Request)
+	}
 	if err != nil {
 		return err
 	}

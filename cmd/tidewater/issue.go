@@ -16,13 +16,14 @@ const maxIssuedAtOnce = 100_000
 
 type issueCommand struct {
 	authorityFlag
+	requestFlag
 	Role  identity.Role `arg:"" help:"One of: ${enum}." enum:"receiver,client,operator,monitor,core"`
 	Names []string      `arg:"" name:"name" help:"The holders' names."`
 	Count int           `help:"Issue so many, numbered: depot with 2500 gives depot-0001 to depot-2500. Revoked names are left out." placeholder:"N"`
 	Valid time.Duration `help:"How long the credentials last." default:"365d"`
 	Host  []string      `help:"A further host name or IP address for a node's certificate, for curl and browsers."`
 	Zone  *string       `help:"The place where a node is, such as its region. Default: none, or in a renewal the one before; --zone '' takes it away." placeholder:"NAME" noconfig:""`
-	Renew bool          `help:"Replace credentials that the folder holds, and keep their host names and zone. The old ones stay valid until they end or are revoked."`
+	Renew bool          `help:"Replace credentials that the folder holds by those of a new key, and keep their host names and zone. The old ones stay valid until they end or are revoked."`
 
 	Publish   []string `help:"The applications whose snapshots a client may publish; \"leases\" for a lease service. Default: none, or in a renewal those that were named before." placeholder:"APPLICATION" xor:"publish"`
 	NoPublish bool     `help:"In a renewal, take the right to publish away." xor:"publish"`
@@ -54,6 +55,9 @@ func (c *issueCommand) Run(context.Context) error {
 		return err
 	}
 	folder, err := admin.OpenFolder(c.Authority)
+	if err == nil {
+		err = folder.UseRequests(c.Request)
+	}
 	if err != nil {
 		return err
 	}

@@ -33,11 +33,12 @@ type commandLine struct {
 	Publish publishCommand `cmd:"" help:"Publish an application's state as a snapshot, from which new depots can start."`
 
 	// Deploy it.
-	Format   formatCommand   `cmd:"" help:"Make the log of one core of a new cluster."`
-	Init     initCommand     `cmd:"" help:"Make a new cluster's authority, and credentials for its cores and an operator."`
-	Issue    issueCommand    `cmd:"" help:"Issue or renew credentials."`
-	Core     coreCommand     `cmd:"" help:"Run a core."`
-	Receiver receiverCommand `cmd:"" help:"Run a receiver daemon."`
+	Format      formatCommand      `cmd:"" help:"Make the log of one core of a new cluster."`
+	Init        initCommand        `cmd:"" help:"Make a new cluster's authority, and credentials for its cores and an operator."`
+	Issue       issueCommand       `cmd:"" help:"Issue credentials, or replace them."`
+	Credentials credentialsCommand `cmd:"" help:"On a holder's machine: make a key, install its certificate, or fetch a renewal."`
+	Core        coreCommand        `cmd:"" help:"Run a core."`
+	Receiver    receiverCommand    `cmd:"" help:"Run a receiver daemon."`
 
 	// Operate it.
 	Status    statusCommand    `cmd:"" help:"Show the cluster's state, what is wrong and what to do."`
@@ -49,6 +50,7 @@ type commandLine struct {
 	Snapshots snapshotsCommand `cmd:"" help:"List, withdraw, retire or name the applications' snapshots."`
 	Archive   archiveCommand   `cmd:"" help:"Copy the stream to a folder or a bucket, once or continuously."`
 	Archives  archivesCommand  `cmd:"" help:"List the registered archives, or let go of one."`
+	Renew     renewCommand     `cmd:"" help:"Renew certificates across the fleet. No file is copied."`
 	Revoke    revokeCommand    `cmd:"" help:"Revoke credentials across the fleet."`
 
 	// Repair it.

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/fleet"
@@ -102,6 +103,8 @@ func (r *Report) addFleet(answers []answer) {
 		r.Nodes = append(r.Nodes, n)
 	}
 
+	r.markExpired(views)
+
 	r.Fleet = &Fleet{States: map[health.State]int{}, SampleSeconds: fleet.SampleEvery.Seconds()}
 	for _, n := range r.Nodes {
 		if n.Role == identity.Receiver {
@@ -116,6 +119,26 @@ func (r *Report) addFleet(answers []answer) {
 		r.Fleet.History = append(r.Fleet.History, LagSample{
 			sample.GetWorstLagSeconds(), sample.GetWorst(), sample.GetLate(), sample.GetReporting(), sample.GetKnown() - min(sample.GetReporting(), sample.GetKnown()),
 		})
+	}
+}
+
+// markExpired tells the receivers that lack only a certificate from those that may have gone. One is known
+// by its calls to a core, or else by its last report.
+func (r *Report) markExpired(views []*v1.FleetResponse) {
+	calling := map[string]bool{}
+	for _, view := range views {
+		for _, name := range view.GetExpired() {
+			calling[name] = true
+		}
+	}
+	for i, n := range r.Nodes {
+		end := n.known.Last.GetStatus().GetCertificateExpiry()
+		expired := calling[identity.FoldName(n.Name)] || (end != nil && time.Now().After(end.AsTime()))
+		if expired && (n.State == health.Silent || n.State == health.Down) {
+			r.Nodes[i].State = health.Expired
+			r.Nodes[i].Problems = []string{"its certificate has expired. Run tidewater renew with its name, " +
+				"or with --expired. It takes the renewal as soon as it runs and reaches a node."}
+		}
 	}
 }
 

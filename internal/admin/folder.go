@@ -28,9 +28,13 @@ import (
 //	revocations.pem       all that it has revoked
 //	manifest.pem          the last history that it has allowed
 //	credentials/NAME.pem  what it last issued to each name
+//	signed/HASH           a mark for each request that it has signed
 type Folder struct {
 	*identity.Authority
 	dir string
+	// These are set by UseRequests.
+	requested    identity.RequestedKeys
+	signedBefore map[string]bool
 }
 
 // FirstOperator is the name of the operator whose credentials CreateFolder issues.
@@ -51,7 +55,7 @@ func CreateFolder(dir, name string, cores []string) (*Folder, error) {
 	if err != nil {
 		return nil, err
 	}
-	f := &Folder{authority, dir}
+	f := &Folder{Authority: authority, dir: dir}
 	secrets, err := authority.Marshal()
 	if err != nil {
 		return nil, err
@@ -74,7 +78,7 @@ func OpenFolder(dir string) (*Folder, error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%s holds no %s; give the folder that tidewater init made", dir, authorityFile)
 	}
-	return &Folder{authority, dir}, err
+	return &Folder{Authority: authority, dir: dir}, err
 }
 
 // CredentialsFile returns where Issue puts a name's credentials.
@@ -168,6 +172,11 @@ func (f *Folder) complete(r identity.Request, renew bool) (identity.Request, err
 // is to renew, it writes none if a name has some already. Each file carries the
 // revocations so far, so that its holder knows of them from the start.
 func (f *Folder) Issue(request identity.Request, names []string, renew bool) error {
+	lock, err := f.lock()
+	if err != nil {
+		return err
+	}
+	defer func() { _ = lock.Close() }() // which the end of the process does too
 	return f.issue(request, names, renew, func(name string) identity.Seat { return cmp.Or(request.Seat, f.seatOf(name)) })
 }
 
@@ -180,6 +189,10 @@ func (f *Folder) issue(request identity.Request, names []string, renew bool, sea
 	for i, name := range names {
 		r := request
 		r.Name, r.Seat = name, seatOf(name)
+		r.Key, err = f.requestedKey(name)
+		if err != nil {
+			return err
+		}
 		if requests[i], err = f.complete(r, renew); err != nil {
 			return err
 		}
@@ -199,6 +212,9 @@ func (f *Folder) issue(request identity.Request, names []string, renew bool, sea
 	for _, r := range requests {
 		writers.Go(func() error {
 			file, err := f.Authority.Issue(r)
+			if err == nil {
+				err = f.noteSigned(r)
+			}
 			if err != nil {
 				return err
 			}
@@ -252,7 +268,7 @@ func (f *Folder) Revoked(names []string) (map[string]bool, error) {
 	return revoked, nil
 }
 
-// lock waits for its turn, so that of two revocations at once neither is lost. The
+// lock waits for its turn, so that no revocation is lost, and no renewal puts a replaced key back. The
 // lock is on the folder of credentials, since a local cluster holds that of the authority's.
 func (f *Folder) lock() (io.Closer, error) {
 	dir := filepath.Dir(f.CredentialsFile(""))
@@ -282,11 +298,11 @@ func (f *Folder) Revoke(operator *identity.Credentials, names []string, keepLate
 	for _, name := range names {
 		upTo := time.Now()
 		if keepLatest {
-			latest, err := identity.Load(f.CredentialsFile(name))
+			_, latest, err := f.certificate(name)
 			if err != nil {
 				return nil, fmt.Errorf("there is nothing to keep for %s: %w", name, err)
 			}
-			upTo = latest.Self().Issued.Add(-time.Nanosecond)
+			upTo = latest.Issued.Add(-time.Nanosecond)
 		}
 		revocation, err := f.Authority.Revoke(name, upTo)
 		if err != nil {

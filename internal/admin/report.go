@@ -119,7 +119,7 @@ func newReport(credentials *identity.Credentials, answers []answer, now time.Tim
 	r.addRetention()
 	r.addArchives()
 	if self := credentials.Self(); self.RenewalDue(now) {
-		r.problem("The credentials in use, those of %s, end at %s. Renew them with tidewater issue --renew.", self, self.Expiry.Format(time.RFC3339))
+		r.problem("The credentials in use, those of %s, end at %s. Run tidewater renew.", self, self.Expiry.Format(time.RFC3339))
 	}
 	return r
 }

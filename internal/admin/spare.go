@@ -45,7 +45,7 @@ func (f *Folder) Replace(request identity.Request, address string) error {
 	if err := vfs.WriteFile(filepath.Join(f.dir, revocationsFile), append(earlier, revocation...)); err != nil {
 		return err
 	}
-	return f.Issue(request, []string{request.Name}, true)
+	return f.issue(request, []string{request.Name}, true, func(string) identity.Seat { return request.Seat })
 }
 
 // spareOf returns the spare in a name's credentials, or none if they cannot be read.

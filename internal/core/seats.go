@@ -103,6 +103,7 @@ func (c *Core) followSeats() {
 func (c *Core) spreadSeats(s *seats) {
 	c.links.setSeats(&s.Cores)
 	c.intake.SetCores(s.public())
+	c.node.Renewals().SetSources(c.gossipSeeds())
 	cores := fleet.Cores{Listed: s.listed}
 	for _, seat := range s.Seats {
 		if seat.Address != "" {

@@ -69,7 +69,7 @@ func found(dir string, cores int) (*admin.Folder, error) {
 func issue(authority *admin.Folder, name string, role identity.Role) error {
 	request := identity.Request{Role: role}
 	had, err := identity.Load(authority.CredentialsFile(name))
-	good := err == nil
+	good := err == nil && !had.Self().Expired()
 	if role == identity.Client {
 		request.Publish = []string{identity.AnyApplication, identity.Leases}
 		good = good && had.Self().MayPublish(identity.Leases)

@@ -36,6 +36,11 @@ func (v *View) Fleet(context.Context, *connect.Request[v1.FleetRequest]) (*conne
 	answer := &v1.FleetResponse{
 		Roster: v.entries(roster), History: append([]*v1.LagSample{v.openSample(roster)}, v.history...), MissingCoreSeconds: map[string]float64{},
 	}
+	for _, holder := range v.node.Renewals().Ending() {
+		if holder.Role == identity.Receiver && holder.Expired() {
+			answer.Expired = append(answer.Expired, identity.FoldName(holder.Name))
+		}
+	}
 	for core := range v.contacts {
 		if since := v.missingSince(roster, core); since != 0 {
 			answer.MissingCoreSeconds[core] = ageOf(since)

@@ -13,9 +13,10 @@ import (
 // State sums a node up in a word.
 type State string
 
-// The states of a node. It cannot tell the first three of itself.
+// The states of a node. It cannot tell the first four of itself.
 const (
 	Down       State = "down"       // it was asked, and gave no status
+	Expired    State = "expired"    // a silent receiver whose certificate has ended
 	Silent     State = "silent"     // an expected receiver that does not report
 	Duplicate  State = "duplicate"  // several processes run under its name
 	Recovering State = "recovering" // a core that does not vote
@@ -28,7 +29,7 @@ const (
 )
 
 // gravest lists the states, the worst first.
-var gravest = []State{Down, Silent, Duplicate, Recovering, Waiting, Diverged, Unattended, Lagging, Leading, Ready}
+var gravest = []State{Down, Expired, Silent, Duplicate, Recovering, Waiting, Diverged, Unattended, Lagging, Leading, Ready}
 
 // Compare orders states, the worst first.
 func Compare(a, b State) int { return slices.Index(gravest, a) - slices.Index(gravest, b) }

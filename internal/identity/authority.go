@@ -3,7 +3,6 @@ package identity
 import (
 	"cmp"
 	"crypto/ecdsa"
-	"crypto/elliptic"
 	"crypto/rand"
 	"crypto/x509"
 	"crypto/x509/pkix"
@@ -49,7 +48,7 @@ func NewAuthority(name string, cores []string) (*Authority, error) {
 	template.IsCA, template.MaxPathLenZero = true, true
 	template.KeyUsage |= x509.KeyUsageCertSign
 	template.URIs = []*url.URL{clusterURI(cores)}
-	file, err := certify(template, nil)
+	file, err := certify(template, nil, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -77,7 +76,7 @@ func LoadAuthority(path string) (*Authority, error) {
 }
 
 func parseAuthority(file []byte) (*Authority, error) {
-	b, err := readBundle(file)
+	b, err := readKeyedBundle(file)
 	if err != nil {
 		return nil, err
 	}
@@ -114,11 +113,13 @@ type Request struct {
 	// Allow, unless empty, lists the prefixes of the only keys under which a client may submit.
 	// In a renewal, nil keeps those that it had.
 	Allow []string
+	// Key is the holder's own, or nil if the authority is to make one.
+	Key *ecdsa.PublicKey
 	// Validity defaults to DefaultValidity.
 	Validity time.Duration
 }
 
-// Issue returns a credentials file with a new key.
+// Issue returns a credentials file. That lacks the key if the request has one.
 func (a *Authority) Issue(r Request) ([]byte, error) {
 	if err := a.CheckRequest(r); err != nil {
 		return nil, err
@@ -151,7 +152,7 @@ func (a *Authority) Issue(r Request) ([]byte, error) {
 			}
 		}
 	}
-	file, err := certify(template, a)
+	file, err := certify(template, r.Key, a)
 	if err != nil {
 		return nil, err
 	}
@@ -161,13 +162,16 @@ func (a *Authority) Issue(r Request) ([]byte, error) {
 	return append(file, a.Certificate()...), nil
 }
 
-func newTemplate(subject pkix.Name, validity time.Duration) *x509.Certificate {
-	now := time.Now()
+func newSerial(issued time.Time) *big.Int {
 	random := make([]byte, serialRandomBits/8)
 	_, _ = rand.Read(random) // never fails
-	serial := append(binary.BigEndian.AppendUint64(nil, uint64(now.UnixNano())), random...)
+	return new(big.Int).SetBytes(append(binary.BigEndian.AppendUint64(nil, uint64(issued.UnixNano())), random...))
+}
+
+func newTemplate(subject pkix.Name, validity time.Duration) *x509.Certificate {
+	now := time.Now()
 	return &x509.Certificate{
-		SerialNumber:          new(big.Int).SetBytes(serial),
+		SerialNumber:          newSerial(now),
 		Subject:               subject,
 		NotBefore:             now.Add(-clockSkew),
 		NotAfter:              now.Add(validity),
@@ -176,20 +180,28 @@ func newTemplate(subject pkix.Name, validity time.Duration) *x509.Certificate {
 	}
 }
 
-// certify returns a certificate and its new key, in PEM. Without an issuer it
-// signs itself. The curve is P-256 because browsers accept no Ed25519 certificates.
-func certify(template *x509.Certificate, issuer *Authority) ([]byte, error) {
-	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
-	if err != nil {
-		return nil, err
+// certify returns a certificate, in PEM. Without a public key it makes one, and adds its private key.
+// Without an issuer it signs itself.
+func certify(template *x509.Certificate, public *ecdsa.PublicKey, issuer *Authority) (_ []byte, err error) {
+	var key *ecdsa.PrivateKey
+	if public == nil {
+		key, err = newKey()
+		if err != nil {
+			return nil, err
+		}
+		public = &key.PublicKey
 	}
 	parent, parentKey := template, key
 	if issuer != nil {
 		parent, parentKey = issuer.root, issuer.key
 	}
-	der, err := x509.CreateCertificate(rand.Reader, template, parent, key.Public(), parentKey)
+	der, err := x509.CreateCertificate(rand.Reader, template, parent, public, parentKey)
 	if err != nil {
 		return nil, err
 	}
-	return appendKey(appendPEM(nil, certificateBlock, der), key)
+	file := appendPEM(nil, certificateBlock, der)
+	if key == nil {
+		return file, nil
+	}
+	return appendKey(file, key)
 }

@@ -22,6 +22,9 @@ var ErrUntrusted = errors.New("untrusted certificate")
 // ErrNoLongerTrusted is the ErrUntrusted of a certificate of this cluster that has expired or is revoked. Its holder can get a new one.
 var ErrNoLongerTrusted = fmt.Errorf("%w", ErrUntrusted)
 
+// ErrExpired is the ErrNoLongerTrusted of a certificate that has expired. A renewal may be on its way.
+var ErrExpired = fmt.Errorf("%w", ErrNoLongerTrusted)
+
 // Credentials are one holder's proof of who it is, and what it needs to check
 // others. They are safe for concurrent use.
 type Credentials struct {
@@ -31,7 +34,7 @@ type Credentials struct {
 	first record.Manifest
 
 	mu      sync.Mutex // guards the fields below
-	file    []byte     // the contents in force
+	file    []byte     // as last read; cert may be a renewal of its certificate
 	cert    *tls.Certificate
 	self    Peer
 	revoked map[string]Revocation // the latest for each name
@@ -47,7 +50,8 @@ type Credentials struct {
 // isPowerful reports whether the role can add to the log, or alter or delete it. Its key must be private.
 func (r Role) isPowerful() bool { return r == Core || r == Operator || r == Client }
 
-// Load reads a credentials file. Handshakes then pick up a renewal of that file.
+// Load reads a credentials file. Handshakes then pick up a new version of that file. Its certificate may
+// have expired, since the cluster may hold a renewal.
 func Load(path string) (*Credentials, error) {
 	file, err := bounded.ReadFile(path, bounded.Text)
 	if err != nil {
@@ -78,14 +82,11 @@ func Parse(file []byte) (*Credentials, error) {
 
 // WithoutRevocations returns a copy that knows of none, for telling revoked nodes what the authority has signed.
 func (c *Credentials) WithoutRevocations() (*Credentials, error) {
-	c.mu.Lock()
-	file := c.file
-	c.mu.Unlock()
-	return parseHolder(file)
+	return parseHolder(c.File())
 }
 
 func parseHolder(file []byte) (*Credentials, error) {
-	b, err := readBundle(file)
+	b, err := readKeyedBundle(file)
 	if err != nil {
 		return nil, err
 	}
@@ -98,7 +99,7 @@ func parseHolder(file []byte) (*Credentials, error) {
 		revoked: map[string]Revocation{}, signers: map[stream.SignerID]*signer{},
 	}
 	c.roots.AddCert(b.root)
-	if c.self, err = c.verify(b.certs[0]); err != nil {
+	if c.self, err = c.verifyEvenExpired(b.certs[0]); err != nil {
 		return nil, err
 	}
 	if c.self.Role == Core {
@@ -114,6 +115,13 @@ func (c *Credentials) Self() Peer {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.self
+}
+
+// Certificate returns the holder's that is in force.
+func (c *Credentials) Certificate() Certificate {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return Certificate{c.self, c.cert.Leaf.Raw}
 }
 
 // Reload takes a renewed certificate from the file that Load read. On an error
@@ -161,9 +169,21 @@ func (c *Credentials) renew(file []byte) error {
 	if err := c.checkRevoked(next.self); err != nil {
 		return err
 	}
-	c.file, c.cert, c.self, c.signer = file, next.cert, next.self, next.signer
-	maps.Copy(c.signers, next.signers)
+	switch {
+	case c.self.Renews(next.self): // The renewal in force lasts longer.
+	case next.self.Expired() && !c.self.Expired():
+		return expiredError(next.self)
+	default:
+		c.adopt(next)
+	}
+	c.file = file
 	return nil
+}
+
+// adopt needs the mutex.
+func (c *Credentials) adopt(next *Credentials) {
+	c.cert, c.self, c.signer = next.cert, next.self, next.signer
+	maps.Copy(c.signers, next.signers)
 }
 
 func (c *Credentials) certificate() (*tls.Certificate, error) {
@@ -178,6 +198,27 @@ func (c *Credentials) verify(cert *x509.Certificate) (Peer, error) {
 	return c.verifyAt(cert, time.Now())
 }
 
+// verifyEvenExpired still refuses a certificate from the future, as an authority with a wrong clock signs them.
+func (c *Credentials) verifyEvenExpired(cert *x509.Certificate) (Peer, error) {
+	if time.Now().After(cert.NotAfter) {
+		return c.verifyAt(cert, cert.NotAfter)
+	}
+	return c.verify(cert)
+}
+
+// verifyHandshake checks the other end's certificate.
+func (c *Credentials) verifyHandshake(s tls.ConnectionState) (Peer, error) {
+	if s.NegotiatedProtocol == RenewalProtocol {
+		return c.verifyEvenExpired(s.PeerCertificates[0])
+	}
+	return c.verify(s.PeerCertificates[0])
+}
+
+func expiredError(p Peer) error {
+	return fmt.Errorf("%w: that of %s expired at %s; at the authority, run tidewater renew %s",
+		ErrExpired, p, p.Expiry.Format(time.RFC3339), p.Name)
+}
+
 func (c *Credentials) verifyAt(cert *x509.Certificate, now time.Time) (Peer, error) {
 	if issuer := cert.Issuer.CommonName; issuer != c.id {
 		return Peer{}, fmt.Errorf("%w: %.64q belongs to another cluster, %.80q, not to %s", ErrUntrusted, cert.Subject.CommonName, issuer, c.id)
@@ -187,7 +228,7 @@ func (c *Credentials) verifyAt(cert *x509.Certificate, now time.Time) (Peer, err
 		return Peer{}, fmt.Errorf("%w: %w", ErrUntrusted, err)
 	}
 	if now.After(p.Expiry) {
-		return Peer{}, fmt.Errorf("%w: that of %s expired at %s; get a new one with tidewater issue --renew", ErrNoLongerTrusted, p, p.Expiry.Format(time.RFC3339))
+		return Peer{}, expiredError(p)
 	}
 	if _, err := cert.Verify(x509.VerifyOptions{Roots: c.roots, CurrentTime: now, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}); err != nil {
 		return Peer{}, fmt.Errorf("%w: %s: %w", ErrUntrusted, p, err)
@@ -213,7 +254,7 @@ func (c *Credentials) ServerTLS(protocols ...string) *tls.Config {
 	config.ClientAuth = tls.RequireAnyClientCert
 	config.ClientCAs = c.roots // lets a browser pick its certificate
 	config.VerifyConnection = func(s tls.ConnectionState) error {
-		_, err := c.verify(s.PeerCertificates[0])
+		_, err := c.verifyHandshake(s)
 		return err
 	}
 	return config
@@ -227,7 +268,7 @@ func (c *Credentials) ClientTLS(servers []Role, protocols ...string) *tls.Config
 	// VerifyConnection stands in for the standard check of a host name.
 	config.InsecureSkipVerify = true
 	config.VerifyConnection = func(s tls.ConnectionState) error {
-		p, err := c.verify(s.PeerCertificates[0])
+		p, err := c.verifyHandshake(s)
 		if err != nil {
 			return err
 		}

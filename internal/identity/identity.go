@@ -53,9 +53,10 @@ type Peer struct {
 	// Ticket is that of its Seat, or 0 for a founder.
 	Ticket uint64
 	// Spare is zero unless the holder is a core's spare.
-	Spare  record.Spare
-	Issued time.Time
-	Expiry time.Time
+	Spare record.Spare
+	// Issued is when the key was certified, and Signed when that was last renewed, in whole seconds.
+	Issued, Signed time.Time
+	Expiry         time.Time
 	// Applications are those whose snapshots the holder may publish, parted by commas. Ask MayPublish.
 	Applications string
 	// Allowed are the keys under which the holder may submit.
@@ -64,8 +65,11 @@ type Peer struct {
 
 func (p Peer) String() string { return string(p.Role) + " " + p.Name }
 
-// RenewalDue reports whether the certificate is in the last tenth of its life.
-func (p Peer) RenewalDue(now time.Time) bool { return p.Expiry.Sub(now) < p.Expiry.Sub(p.Issued)/10 }
+// RenewalTime returns when the last tenth of the certificate's life begins.
+func (p Peer) RenewalTime() time.Time { return p.Expiry.Add(-p.Life().Abs() / 10) }
+
+// RenewalDue reports whether RenewalTime has come.
+func (p Peer) RenewalDue(now time.Time) bool { return !now.Before(p.RenewalTime()) }
 
 var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
 
@@ -146,6 +150,7 @@ func (c cluster) PeerOf(cert *x509.Certificate) (Peer, error) {
 		Spare:   spareIn(cert),
 		Allowed: allowedBy(cert),
 		Issued:  time.Unix(0, new(big.Int).Rsh(cert.SerialNumber, serialRandomBits).Int64()),
+		Signed:  cert.NotBefore.Add(clockSkew),
 		Expiry:  cert.NotAfter,
 	}
 	if units := cert.Subject.OrganizationalUnit; len(units) == 1 {

@@ -67,19 +67,27 @@ func TestFilesAsPeopleSaveThem(t *testing.T) {
 
 	authority, err := cluster.Marshal()
 	check(t, err)
-	expired, err := cluster.Issue(identity.Request{Role: identity.Client, Name: "app", Validity: -time.Hour})
-	check(t, err)
 	foreign := identitytest.New(t, 1)
 	for want, file := range map[string][]byte{
 		"expected the PEM":         nil,
 		"cut short":                good[:len(good)-50],
 		"the authority's own file": authority,
-		"client app expired":       expired,
 		"another cluster":          bytes.Replace(cluster.PEM(identity.Client, "app"), cluster.Certificate(), foreign.Certificate(), 1),
 	} {
 		_, err := identity.Parse(file)
 		wantError(t, err, want)
 	}
+}
+
+func TestAnExpiredFileDoesNotReplaceAGoodOne(t *testing.T) {
+	cluster := identitytest.New(t, 1)
+	path := cluster.File(identity.Client, "app")
+	c, err := identity.Load(path)
+	check(t, err)
+	expired, err := cluster.Issue(identity.Request{Role: identity.Client, Name: "app", Validity: -time.Hour})
+	check(t, err)
+	check(t, os.WriteFile(path, expired, 0o600))
+	wantError(t, c.Reload(), "client app expired")
 }
 
 func TestReloadTakesOnlyARenewal(t *testing.T) {

@@ -22,6 +22,7 @@ import (
 	"tidewater.example/tidewater/internal/logqueue"
 	"tidewater.example/tidewater/internal/operations"
 	"tidewater.example/tidewater/internal/quota"
+	"tidewater.example/tidewater/internal/renewal"
 	"tidewater.example/tidewater/internal/revocation"
 	"tidewater.example/tidewater/internal/rpc"
 	"tidewater.example/tidewater/internal/transport"
@@ -43,7 +44,7 @@ type Config struct {
 	Seeds     []string
 	// Zone names the place where the node is. It defaults to the one in its credentials.
 	Zone string
-	// DataDir keeps revocations across restarts. Without one, a restarted node
+	// DataDir keeps revocations and renewals across restarts. Without one, a restarted node
 	// learns them again from the first node that it meets.
 	DataDir string
 	// Network defaults to TCP.
@@ -64,6 +65,7 @@ type Node struct {
 	api         *rpc.Server
 	sessions    *quota.Connections
 	revocations *revocation.Keeper
+	renewals    *renewal.Keeper
 	operations  *operations.Service
 	outdated    outdated
 	refusals    atomic.Uint64
@@ -110,6 +112,7 @@ func New(cfg Config) (*Node, error) {
 		handlers: map[Protocol]func(*transport.Conn){},
 	}
 	n.revocations = revocation.Open(cfg.Credentials, n.sessions, cfg.DataDir, n.log)
+	n.renewals = renewal.Open(n.endpoint, n.sessions, cfg.DataDir, n.log)
 	if n.listener, err = n.endpoint.Network.Listen(cmp.Or(cfg.Listen, ":0")); err != nil {
 		return nil, err
 	}
@@ -130,6 +133,7 @@ func (n *Node) Serve() {
 	n.tasks.Go(n.api.Serve)
 	n.tasks.Go(n.acceptLoop)
 	n.tasks.Go(func() { n.revocations.Run(n.ctx) })
+	n.tasks.Go(func() { n.renewals.Run(n.ctx) })
 }
 
 // Close drops the port and every connection, and waits for the protocols' handlers.
@@ -164,6 +168,9 @@ func (n *Node) LearnHistory(pem []byte) error { return n.revocations.Learn(pem) 
 
 // OnHistory has react called whenever the credentials have taken another history.
 func (n *Node) OnHistory(react func()) { n.revocations.OnHistory(react) }
+
+// Renewals returns what keeps the node's renewed certificates, and knows whose are ending.
+func (n *Node) Renewals() *renewal.Keeper { return n.renewals }
 
 // Credentials returns the node's credentials.
 func (n *Node) Credentials() *identity.Credentials { return n.endpoint.Credentials }

@@ -66,7 +66,8 @@ func (n *Node) Dial(ctx context.Context, addr string, p Protocol) (*transport.Co
 		n.dialEnded(addr, err)
 		return nil, err
 	}
-	conn := revocation.NewConn(s, n.Credentials(), n.revocations.Learn)
+	n.renewals.KeepOwn()
+	conn := n.frame(s)
 	if err := n.enroll(s, conn); err != nil {
 		conn.Close()
 		return nil, err
@@ -81,22 +82,33 @@ func (n *Node) Dial(ctx context.Context, addr string, p Protocol) (*transport.Co
 	return conn, nil
 }
 
+// frame starts framing on a session, and takes the notices that come on it.
+func (n *Node) frame(s *transport.Session) *transport.Conn {
+	return revocation.NewConn(s, n.Credentials(), func(notice []byte) error {
+		n.renewals.Learn(s.Peer, notice)
+		return n.revocations.Learn(notice)
+	})
+}
+
 // dialEnded logs a cause that only an operator can cure, once a minute at most.
 func (n *Node) dialEnded(addr string, cause error) {
+	aboutCredentials := transport.Distrusted(cause) || n.Credentials().Self().Expired()
 	switch {
 	case errors.Is(cause, transport.ErrOtherVersion) && due(&n.distrustLogged, time.Minute):
 		n.log.Error("cannot join a node", "address", addr, "cause", cause)
-	case transport.Distrusted(cause) && due(&n.distrustLogged, time.Minute):
+	case aboutCredentials && due(&n.distrustLogged, time.Minute):
 		n.log.Error("cannot join a node: check its address and this node's credentials", "address", addr, "cause", cause)
 	}
 }
 
 // Dial is Node.Dial for a holder that runs no node. A nil network is TCP.
 func Dial(ctx context.Context, credentials *identity.Credentials, network transport.Network, addr string, p Protocol) (*transport.Conn, error) {
-	s, err := transport.NewEndpoint(credentials, network).Dial(ctx, addr, string(p), p.servers())
+	endpoint := transport.NewEndpoint(credentials, network)
+	s, err := endpoint.Dial(ctx, addr, string(p), p.servers())
 	if err != nil {
 		return nil, err
 	}
+	endpoint.TendCertificates(s, addr)
 	conn := revocation.NewConn(s, credentials, func(pem []byte) error {
 		_, badRevocation := credentials.AddRevocations(pem)
 		_, badHistory := credentials.AddHistory(pem)
@@ -118,6 +130,10 @@ func (n *Node) enroll(s *transport.Session, conn *transport.Conn) error {
 	}
 	if conn != nil {
 		n.revocations.Greet(conn)
+		n.renewals.Greet(conn)
+	}
+	if conn == nil || !s.Peer.Role.IsNode() {
+		n.renewals.NoteShown(s.Peer)
 	}
 	return nil
 }
@@ -159,7 +175,7 @@ func hungUp(err error) bool {
 func (n *Node) protocols() []string {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	names := []string{"h2", "http/1.1"}
+	names := []string{"h2", "http/1.1", identity.RenewalProtocol}
 	for p := range n.handlers {
 		names = append(names, string(p))
 	}
@@ -175,6 +191,11 @@ func (n *Node) protocols() []string {
 
 // route serves a session. It calls greeted once that counts among the admitted, or is closed.
 func (n *Node) route(s *transport.Session, greeted func()) {
+	if s.Protocol == identity.RenewalProtocol { // Its caller may have expired, so it is never admitted.
+		defer greeted()
+		n.renewals.Serve(n.ctx, s)
+		return
+	}
 	p := Protocol(s.Protocol)
 	n.mu.Lock()
 	handler := n.handlers[p]
@@ -191,7 +212,7 @@ func (n *Node) route(s *transport.Session, greeted func()) {
 		return
 	}
 
-	conn := revocation.NewConn(s, n.Credentials(), n.revocations.Learn)
+	conn := n.frame(s)
 	defer conn.Close()
 	err := fmt.Errorf("%s may not speak %s", s.Peer, p)
 	if old && s.Peer.Role.IsNode() {

@@ -2,6 +2,7 @@ package node
 
 import (
 	"fmt"
+	"runtime"
 	"slices"
 	"strings"
 	"time"
@@ -48,6 +49,7 @@ func AddReadings(s *v1.NodeStatus, readings []estimate.Reading) {
 // Status describes the node as it is now.
 func (n *Node) Status() *v1.NodeStatus {
 	warnings := append(n.CredentialWarnings(n.Credentials()), n.outdated.warnings()...)
+	warnings = append(warnings, n.renewals.Warnings()...)
 	self := n.Credentials().Self()
 	s := &v1.NodeStatus{
 		Name:              self.Name,
@@ -67,9 +69,9 @@ func (n *Node) Status() *v1.NodeStatus {
 			Refusals:     n.refusals.Load(),
 		},
 	}
-	if !s.Bbr {
+	if !s.Bbr && runtime.GOOS == "linux" { // Elsewhere nobody could act on it.
 		s.Warnings = append(s.Warnings, "BBR is not available, so a lossy wide-area link will be slow: "+
-			"on Linux, load tcp_bbr and add bbr to net.ipv4.tcp_allowed_congestion_control")
+			"load tcp_bbr and add bbr to net.ipv4.tcp_allowed_congestion_control")
 	}
 
 	n.mu.Lock()
@@ -104,12 +106,16 @@ func (n *Node) CredentialWarnings(credentials *identity.Credentials) (warnings [
 	if err := credentials.Reload(); err != nil {
 		warnings = append(warnings, fmt.Sprintf("the credentials file is unusable, so the old certificate stays in force: %v; put a good file there", err))
 	}
+	n.renewals.Tend(credentials)
 	self := credentials.Self()
 	if err := n.Credentials().CheckRevoked(self); err != nil {
 		warnings = append(warnings, err.Error())
 	}
-	if self.RenewalDue(time.Now()) {
-		warnings = append(warnings, fmt.Sprintf("the certificate ends on %s: renew it with tidewater issue --renew, and replace the file", self.Expiry.Format(time.DateOnly)))
+	date := self.Expiry.Format(time.DateOnly)
+	if self.Expired() {
+		warnings = append(warnings, fmt.Sprintf("the certificate expired on %s: run tidewater renew %s", date, self.Name))
+	} else if self.RenewalDue(time.Now()) {
+		warnings = append(warnings, fmt.Sprintf("the certificate ends on %s: run tidewater renew", date))
 	}
 	return warnings
 }

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math/rand/v2"
 	"net"
 	"slices"
 	"sync"
@@ -118,19 +117,13 @@ func (c *Connections) Add(s *transport.Session, conn *transport.Conn) error {
 	case c.counts[all] >= allLimit:
 		return fmt.Errorf("%w of %d connections to one node", ErrFull, allLimit)
 	}
-	l.expiry = time.AfterFunc(time.Until(endOf(s.Peer)), func() {
+	l.expiry = time.AfterFunc(time.Until(s.Peer.CutTime()), func() {
 		Link{Session: s, Conn: conn}.Cut(fmt.Errorf("the certificate that %s showed has expired", s.Peer))
 	})
 	c.links[s.TLS] = l
 	c.counts[all]++
 	c.counts[own]++
 	return nil
-}
-
-// endOf returns when to cut a holder's connection, so that it must show a certificate again. Those
-// of a fleet expire together, so the cuts are spread over a hundredth of their life, or a minute.
-func endOf(p identity.Peer) time.Time {
-	return p.Expiry.Add(rand.N(1 + min(p.Expiry.Sub(p.Issued).Abs()/100, time.Minute)))
 }
 
 // Remove forgets the session of a TLS connection, if it is known.

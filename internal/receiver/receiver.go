@@ -81,6 +81,7 @@ func Start(ctx context.Context, config Config) (*Receiver, error) {
 		telling.Lock()
 		defer telling.Unlock()
 		r.SetSeeds(known.all())
+		n.Renewals().SetSources(known.all())
 		if config.Learned != nil {
 			config.Learned(known.all())
 		}

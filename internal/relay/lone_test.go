@@ -1,36 +1,74 @@
 package relay_test
 
+// All that a subscriber with one address hears comes from that node, so a thief can keep a revocation from it.
+// Two things do not pass through the node: the subscriber's own file, and its clock.
+
 import (
-	"context"
 	"errors"
+	"log/slog"
+	"path/filepath"
+	"strings"
 	"testing"
+	"time"
 
 	"tidewater.example/tidewater"
-	"tidewater.example/tidewater/internal/knownbug"
+	"tidewater.example/tidewater/internal/core/coretest"
+	"tidewater.example/tidewater/internal/identity"
+	"tidewater.example/tidewater/internal/node"
+	"tidewater.example/tidewater/internal/progress"
 	"tidewater.example/tidewater/internal/stream"
+	"tidewater.example/tidewater/internal/subscribe"
+	"tidewater.example/tidewater/internal/vfs"
 	"tidewater.example/tidewater/internal/virtual"
 )
 
-func TestASubscriberWithOneAddressLearnsThatItsNodeIsRevoked(t *testing.T) {
-	virtual.Test(t, testASubscriberWithOneAddressLearnsThatItsNodeIsRevoked)
+func (f *fleet) loneSubscriber(address string, revocations []byte, log logged) *tidewater.Subscriber {
+	path := filepath.Join(f.t.TempDir(), "lone.pem")
+	written := vfs.WriteFile(path, append(f.PEM(identity.Client, "lone"), revocations...))
+	s, err := tidewater.NewSubscriber(tidewater.SubscriberConfig{
+		Credentials: path, Addresses: []string{address}, Logger: slog.New(slog.NewTextHandler(log, nil)),
+	}, coretest.SubscriberOn(f.Network))
+	if err := errors.Join(written, err); err != nil {
+		f.t.Fatal(err)
+	}
+	f.t.Cleanup(func() { _ = s.Close() })
+	return s
 }
 
-func testASubscriberWithOneAddressLearnsThatItsNodeIsRevoked(t *testing.T) {
-	f := newFleet(t, 1, 8)
-	name, stolen := f.stolenReceiver(liar{})
-	f.revoke(name, f.receiver())
-	f.commit(1, 1)
-	// With more addresses it would have asked one of the others by then.
-	ctx, cancel := context.WithTimeout(f.ctx, 6*stream.Promise)
-	defer cancel()
-	var failure error
-	for command, err := range f.subscriber(stolen).Subscribe(ctx, tidewater.From(1)) {
-		if err == nil && command.Index != 1 {
-			t.Errorf("got index %d", command.Index)
-		} else if ctx.Err() != nil {
-			failure = errors.New("it still waits at the revoked node, with no error")
+func TestASubscriberWithOneAddressRefusesANodeThatItsFileRevokes(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		f := newFleet(t, 1, 8)
+		name, stolen := f.stolenReceiver(liar{})
+		revocation, err := f.Authority.Revoke(name, time.Now())
+		if err != nil {
+			t.Fatal(err)
 		}
-		break
-	}
-	knownbug.Always(t, "A `Subscriber` with one address trusts a revoked node", failure)
+		err = f.app(f.loneSubscriber(stolen, revocation, nil), tidewater.From(1)).failure()
+		if err == nil || !strings.Contains(err.Error(), name+" is revoked") {
+			t.Errorf("got %v", err)
+		}
+	})
+}
+
+func TestASubscriberWithOneAddressTrustsAThiefOnlyUntilTheCertificateEnds(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		f := newFleet(t, 1, 8)
+		file, notIssued := f.Issue(identity.Request{Name: "stolen", Role: identity.Receiver, Validity: 20 * time.Second})
+		stolen, notParsed := identity.Parse(file)
+		thief, err := node.New(node.Config{Credentials: stolen, Listen: "127.0.0.1:0", Network: f.Network})
+		if err := errors.Join(notIssued, notParsed, err); err != nil {
+			t.Fatal(err)
+		}
+		defer thief.Close()
+		subscribe.Handler{Source: liar{}, Stale: func() bool { return false }, Progress: progress.NewBoard()}.Mount(thief)
+		thief.Serve()
+
+		log := make(logged, 64)
+		commands := f.loneSubscriber(thief.Address(), nil, log).Subscribe(f.ctx, tidewater.From(1))
+		go commands(func(tidewater.Command, error) bool { return false })
+		f.awaitLine(log, "receiver stolen expired")
+		if over := time.Since(stolen.Self().Expiry); over > stream.Promise {
+			t.Errorf("it stayed for %v after the end", over)
+		}
+	})
 }

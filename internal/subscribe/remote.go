@@ -248,8 +248,12 @@ func (c *remoteCursor) moveOn(ctx context.Context, at Position, err error) error
 	} else if c.refusals == len(c.nodes()) {
 		return fmt.Errorf("subscribe at %s: %w", c.nodes()[c.node], err)
 	}
-	if c.failures < len(c.nodes()) {
+	expired := errors.Is(err, identity.ErrExpired)
+	if c.failures < len(c.nodes()) || (expired && !errors.Is(c.doubt, identity.ErrExpired)) {
 		c.warn(at, err)
+	}
+	if expired {
+		c.doubt = err
 	}
 	c.adjustPatience(err)
 	c.failures++

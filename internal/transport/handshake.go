@@ -42,6 +42,8 @@ type Session struct {
 	Peer     identity.Peer
 	Protocol string
 
+	// shown is the certificate that the end which dialed had as it began.
+	shown  identity.Peer
 	wire   *wire
 	dialed bool
 	// secure starts this end of a TLS session, the first or a later one.
@@ -55,6 +57,14 @@ func (s *Session) Close() { _ = s.wire.Close() }
 
 // Dial connects to a node that has one of these roles, and offers it a protocol.
 func (e *Endpoint) Dial(ctx context.Context, addr, protocol string, servers []identity.Role) (*Session, error) {
+	err := e.renewIfExpired(ctx, addr)
+	if err != nil {
+		return nil, err
+	}
+	return e.connect(ctx, addr, protocol, servers)
+}
+
+func (e *Endpoint) connect(ctx context.Context, addr, protocol string, servers []identity.Role) (*Session, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	plain, err := e.Network.Dial(ctx, addr)
@@ -66,6 +76,7 @@ func (e *Endpoint) Dial(ctx context.Context, addr, protocol string, servers []id
 	}
 	config := e.Credentials.ClientTLS(servers, protocol)
 	s := &Session{dialed: true, secure: func(c net.Conn) *tls.Conn { return tls.Client(c, config) }}
+	s.shown = e.Credentials.Self()
 	if err := e.handshake(ctx, plain, s); err != nil {
 		if strings.Contains(err.Error(), "no application protocol") { // a TLS alert has no exported type
 			err = fmt.Errorf("%w: %w", err, ErrOtherVersion)
@@ -160,6 +171,7 @@ func HTTPClientUntil(life context.Context, credentials *identity.Credentials, ne
 				return nil, err
 			}
 			s.wire.Conn = watch(life, s.wire.Conn)
+			e.TendCertificates(s, addr)
 			return s.TLS, nil
 		},
 		Protocols:          new(http.Protocols),

@@ -31,6 +31,8 @@ type Meter struct {
 type wire struct {
 	net.Conn
 	meter *Meter
+	// closed, unless nil, is called by Close. It is set before the connection is shared.
+	closed func()
 	// carried counts both directions, since the keys were last renewed.
 	carried atomic.Uint64
 
@@ -44,6 +46,13 @@ type wire struct {
 	mu      sync.Mutex        // guards the fields below; TLS also writes while reading
 	out     *[burstBytes]byte // held only while corked
 	pending int
+}
+
+func (w *wire) Close() error {
+	if w.closed != nil {
+		w.closed()
+	}
+	return w.Conn.Close()
 }
 
 // record is how far TLS has read into the current record.

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 )
@@ -61,9 +62,12 @@ func (o OS) MakePrivateDir(dir string) error {
 	return err
 }
 
-// Lock implements FS.
-func (OS) Lock(dir string) (io.Closer, error) {
-	f, err := os.Open(filepath.Clean(dir))
+// Lock implements FS. NFS locks a file only if it is open for writing, which a folder or a read-only file cannot be.
+func (OS) Lock(path string) (io.Closer, error) {
+	f, err := os.OpenFile(filepath.Clean(path), os.O_RDWR, 0)
+	if err != nil {
+		f, err = os.Open(filepath.Clean(path))
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -74,6 +78,11 @@ func (OS) Lock(dir string) (io.Closer, error) {
 		return nil, errors.Join(err, f.Close())
 	}
 	return f, nil
+}
+
+func giveOwnerOf(old fs.FileInfo, f *os.File) error {
+	owner := old.Sys().(*syscall.Stat_t)
+	return f.Chown(int(owner.Uid), int(owner.Gid))
 }
 
 // Free implements FS.

@@ -5,10 +5,13 @@ package vfs
 import (
 	"errors"
 	"io"
+	"os"
 )
 
 // Applications link the log's package on any system, but only cores use it.
 var errNoCores = errors.New("cores run only on Linux and macOS")
+
+func giveOwnerOf(os.FileInfo, *os.File) error { return nil }
 
 // Create implements FS.
 func (OS) Create(string) (File, error) { return nil, errNoCores }

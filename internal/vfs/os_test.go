@@ -28,3 +28,28 @@ func TestAWriteOfManyStepsLandsWhole(t *testing.T) {
 		}
 	}
 }
+
+// NFS refuses an exclusive lock on a file that is open only for reading.
+func TestAFileIsLockedThroughADescriptorThatCanWrite(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "current")
+	written := WriteFile(path, nil)
+	lock, err := OS{}.Lock(path)
+	if err := errors.Join(written, err); err != nil {
+		t.Fatal(err)
+	}
+	if err := errors.Join(lock.(*os.File).Truncate(0), lock.Close()); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestARewrittenFileKeepsItsModeAndItsLink(t *testing.T) {
+	path, link := filepath.Join(t.TempDir(), "file"), filepath.Join(t.TempDir(), "link")
+	err := errors.Join(WriteFile(path, nil), os.Chmod(path, 0o440), os.Symlink(path, link), RewriteFile(link, []byte("new")))
+	if err != nil {
+		t.Fatal(err)
+	}
+	info, err := os.Stat(path)
+	if err != nil || info.Mode().Perm() != 0o440 || info.Size() != 3 {
+		t.Errorf("got %v, %v", info, err)
+	}
+}

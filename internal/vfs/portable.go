@@ -74,12 +74,35 @@ func WriteFile(path string, data []byte) error { return WriteFileFrom(path, byte
 
 // WriteFileFrom is WriteFile for all that r yields.
 func WriteFileFrom(path string, r io.Reader) error {
+	return replaceFile(path, func(f *os.File) error {
+		_, err := io.Copy(f, r)
+		return err
+	})
+}
+
+// RewriteFile is WriteFile for a file that an operator has set up. It keeps its owner, its mode and any link to it.
+func RewriteFile(path string, data []byte) error {
+	path, err := filepath.EvalSymlinks(path)
+	if err != nil {
+		return err
+	}
+	old, err := os.Stat(path)
+	if err != nil {
+		return err
+	}
+	return replaceFile(path, func(f *os.File) error {
+		_, err := f.Write(data)
+		return errors.Join(err, giveOwnerOf(old, f), f.Chmod(old.Mode().Perm()))
+	})
+}
+
+func replaceFile(path string, fill func(*os.File) error) error {
 	f, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".*")
 	if err != nil {
 		return err
 	}
 	defer func() { _ = os.Remove(f.Name()) }() // gone already, unless a step failed
-	_, err = io.Copy(f, r)
+	err = fill(f)
 	if err = errors.Join(err, f.Sync(), f.Close()); err != nil {
 		return err
 	}

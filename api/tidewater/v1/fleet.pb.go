@@ -65,8 +65,10 @@ type FleetResponse struct {
 	History []*LagSample `protobuf:"bytes,3,rep,name=history,proto3" json:"history,omitempty"`
 	// For each core that this one misses, the time since its last word. Names are in lower case.
 	MissingCoreSeconds map[string]float64 `protobuf:"bytes,4,rep,name=missing_core_seconds,json=missingCoreSeconds,proto3" json:"missing_core_seconds,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The receivers that call this core with a certificate that has expired. Names are in lower case.
+	Expired       []string `protobuf:"bytes,20,rep,name=expired,proto3" json:"expired,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FleetResponse) Reset() {
@@ -123,6 +125,13 @@ func (x *FleetResponse) GetHistory() []*LagSample {
 func (x *FleetResponse) GetMissingCoreSeconds() map[string]float64 {
 	if x != nil {
 		return x.MissingCoreSeconds
+	}
+	return nil
+}
+
+func (x *FleetResponse) GetExpired() []string {
+	if x != nil {
+		return x.Expired
 	}
 	return nil
 }
@@ -856,12 +865,13 @@ var File_tidewater_v1_fleet_proto protoreflect.FileDescriptor
 const file_tidewater_v1_fleet_proto_rawDesc = "" +
 	"\n" +
 	"\x18tidewater/v1/fleet.proto\x12\ftidewater.v1\x1a\x19tidewater/v1/status.proto\"\x0e\n" +
-	"\fFleetRequest\"\xd9\x02\n" +
+	"\fFleetRequest\"\xf3\x02\n" +
 	"\rFleetResponse\x121\n" +
 	"\x06roster\x18\x01 \x03(\v2\x19.tidewater.v1.RosterEntryR\x06roster\x124\n" +
 	"\tsightings\x18\x02 \x03(\v2\x16.tidewater.v1.SightingR\tsightings\x121\n" +
 	"\ahistory\x18\x03 \x03(\v2\x17.tidewater.v1.LagSampleR\ahistory\x12e\n" +
-	"\x14missing_core_seconds\x18\x04 \x03(\v23.tidewater.v1.FleetResponse.MissingCoreSecondsEntryR\x12missingCoreSeconds\x1aE\n" +
+	"\x14missing_core_seconds\x18\x04 \x03(\v23.tidewater.v1.FleetResponse.MissingCoreSecondsEntryR\x12missingCoreSeconds\x12\x18\n" +
+	"\aexpired\x18\x14 \x03(\tR\aexpired\x1aE\n" +
 	"\x17MissingCoreSecondsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"E\n" +
