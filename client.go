@@ -3,8 +3,11 @@ package tidewater
 import (
 	"context"
 	"fmt"
+	"sync"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/current"
+	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/publish"
 	"tidewater.example/tidewater/internal/sequencer"
 	"tidewater.example/tidewater/internal/stream"
@@ -25,6 +28,9 @@ const (
 type Client struct {
 	inner     *submit.Client
 	publisher publish.Publisher
+	// current connects at its first use, and hangUp ends that.
+	current func() (*current.Client, error)
+	hangUp  context.CancelFunc
 }
 
 // Result is how a command ended:
@@ -79,7 +85,13 @@ func Dial(ctx context.Context, credentialsFile string, cores []string, options .
 		inner.Close()
 		return nil, fmt.Errorf("connecting to the cores: %w", err)
 	}
-	return &Client{inner, publish.Publisher{Credentials: credentialsFile, Network: config.Network}}, nil
+	life, hangUp := context.WithCancel(context.WithoutCancel(ctx))
+	return &Client{
+		inner: inner, publisher: publish.Publisher{Credentials: credentialsFile, Network: config.Network}, hangUp: hangUp,
+		current: sync.OnceValues(func() (*current.Client, error) {
+			return current.Open(life, credentialsFile, config.Network, inner.Cores, identity.Core)
+		}),
+	}, nil
 }
 
 // publishing returns the publisher, with the cores that the client knows by now.
@@ -121,4 +133,7 @@ func (c *Client) Flush(ctx context.Context) error { return c.inner.Flush(ctx) }
 
 // Close ends the commands that have no result yet, as unknown or refused, and
 // returns after their done functions.
-func (c *Client) Close() { c.inner.Close() }
+func (c *Client) Close() {
+	c.hangUp()
+	c.inner.Close()
+}

@@ -65,7 +65,8 @@ func StartReceiver(ctx context.Context, config ReceiverConfig, options ...Receiv
 	if err != nil {
 		return nil, err
 	}
-	return &Receiver{Reader: Reader{source: server, snapshots: server.Snapshots(), board: server.Progress()}, server: server}, nil
+	reader := Reader{source: server, readIndex: server.ReadIndex, snapshots: server.Snapshots(), board: server.Progress()}
+	return &Receiver{Reader: reader, server: server}, nil
 }
 
 // Addr returns the host:port at which others reach the receiver.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/current"
 	"tidewater.example/tidewater/internal/progress"
 	"tidewater.example/tidewater/internal/subscribe"
 )
@@ -112,7 +113,8 @@ var ErrTooManySubscriptions = subscribe.ErrTooMany
 // Reader gives a [Receiver] or a [Subscriber] its ways to subscribe. Named, ForApplication,
 // FromSnapshot and SnapshotIfTrimmed each return a copy with one more choice made.
 type Reader struct {
-	source subscribe.Source
+	source    subscribe.Source
+	readIndex current.ReadFunc
 	// board is nil unless the receiver is in this process.
 	board *progress.Board
 	name  *string // nil for none

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"log/slog"
 
+	"tidewater.example/tidewater/internal/current"
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/subscribe"
 	"tidewater.example/tidewater/internal/transport"
@@ -56,7 +57,9 @@ func NewSubscriber(config SubscriberConfig, options ...SubscriberOption) (*Subsc
 	client := transport.HTTPClientUntil(life, credentials, network, identity.Receiver, identity.Core)
 	remote := &subscribe.Remote{HTTP: client, Life: life, Credentials: credentials, Logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler))}
 	remote.URLs = subscribe.URLsOf(config.Addresses)
-	return &Subscriber{Reader: Reader{source: remote, snapshots: remote}, end: end}, nil
+	reads := &current.Client{HTTP: client, Nodes: remote.Addresses, Life: life}
+	reads.Prefer(config.Addresses[0])
+	return &Subscriber{Reader: Reader{source: remote, readIndex: reads.ReadIndex, snapshots: remote}, end: end}, nil
 }
 
 // Close ends all subscriptions, and closes their connections.

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/current"
 	"tidewater.example/tidewater/internal/facts"
 	"tidewater.example/tidewater/internal/fleet"
 	"tidewater.example/tidewater/internal/gossip"
@@ -104,12 +105,13 @@ type Core struct {
 	handedRecords, syncedRecords uint64
 	tracer                       tracer
 
-	// mu guards machine, its policy, standing and motions. It is never held across a wait.
+	// mu guards machine, its policy, standing, motions and reads. It is never held across a wait.
 	mu       sync.Mutex
 	machine  *paxos.Node
 	seq      *sequencer.Sequencer // the machine's
 	standing standing
 	motions  motions
+	reads    []*readRound
 
 	// ctx ends, with the cause, when the core must stop; done once it has.
 	ctx  context.Context
@@ -190,7 +192,11 @@ func Start(ctx context.Context, config Config) (_ *Core, err error) {
 	c.node.Describe(c.describe)
 	c.node.Describe(c.keeper.Describe)
 	c.keeper.Mount()
-	c.fleet = fleet.NewView(c.node, fleet.ViewConfig{DataDir: config.DataDir, Progress: c.relay.Progress(), Facts: c.facts, Decide: c.decide})
+	c.fleet = fleet.NewView(c.node, fleet.ViewConfig{
+		DataDir: config.DataDir, Progress: c.relay.Progress(), Facts: c.facts, Decide: c.decide,
+		ReadIndex: c.readIndex, Lineage: c.lineage,
+	})
+	current.Mount(c.node, c.readIndex)
 	c.spreadSeats(c.seats.Load())
 	c.mountCoreList()
 	c.mountHistory()

@@ -87,6 +87,7 @@ func (c *Core) turn(arrived []received, synced int) (effects paxos.Effects, held
 	c.tracer.afterTurn(c.machine.View().Me(), &effects)
 	c.machine.SetHistoryBytes(c.history.pacer.SetRate(effects.HistoryRate))
 	c.settleMotions(effects.Abandoned)
+	c.endReads(effects.Read)
 	if waiting := c.intake.Waiting(); waiting > 0 {
 		_, retryAt := c.machine.Room(now, waiting)
 		effects.WakeAt, held = min(effects.WakeAt, retryAt), true

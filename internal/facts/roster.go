@@ -27,6 +27,10 @@ func (g Generation) Retired() bool { return g > 0 && !g.Expected() }
 type Member struct {
 	Generation    Generation            `json:"generation,omitempty"`
 	Subscriptions map[string]Generation `json:"subscriptions,omitempty"`
+	// Holders has, for expected subscriptions, the name in the subscribers' credentials, or "" inside the receiver.
+	Holders map[string]string `json:"holders,omitempty"`
+	// Zone is nil until it is on record.
+	Zone *string `json:"zone,omitempty"`
 	// ReportsTo is the core that the receiver last turned to, until that core has lost it.
 	ReportsTo string `json:"reportsTo,omitempty"`
 	// Heard is when it turned to that core, or else when it was last heard, in Unix seconds.
@@ -64,6 +68,8 @@ func (m Member) firstRetired() (first string) {
 // that was made before a retirement cannot undo it.
 type Enrol struct {
 	Names map[string]Generation `json:"names"`
+	// Details gives receivers their zones, and expected subscriptions their holders unless they have one.
+	Details map[string]string `json:"details,omitempty"`
 }
 
 // Kind implements Motion.
@@ -83,14 +89,35 @@ func (e Enrol) apply(s *State, _ stream.Header) Verdict {
 			if all[subscription] = e.Names[name]; len(all) > MaxSubscriptions {
 				delete(all, m.firstRetired())
 			}
-			m.Subscriptions = all
+			m.Subscriptions, m.Holders = all, maps.Clone(m.Holders)
+			delete(m.Holders, subscription)
 		} else {
 			m.Generation = e.Names[name]
 		}
 		r[receiver] = m
 	}
+	r.takeDetails(e.Details)
 	s.Roster = r
 	return Verdict{}
+}
+
+func (r Roster) takeDetails(details map[string]string) {
+	for name, detail := range details {
+		receiver, subscription, isSubscription := strings.Cut(name, "/")
+		m := r[receiver]
+		_, held := m.Holders[subscription]
+		switch {
+		case !isSubscription:
+			m.Zone = &detail
+		case held || !r.Of(name).Expected():
+			continue
+		default:
+			holders := map[string]string{subscription: detail}
+			maps.Copy(holders, m.Holders)
+			m.Holders = holders
+		}
+		r[receiver] = m
+	}
 }
 
 // Attend is a core's word of who has come and gone. Times are Unix seconds.

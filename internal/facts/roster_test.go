@@ -9,7 +9,7 @@ import (
 func TestTheRosterKeepsTheLatestWord(t *testing.T) {
 	var d Docket
 	for _, m := range []Motion{
-		Enrol{map[string]Generation{"a": 1, "a/app": 1, "b": 1}},
+		Enrol{Names: map[string]Generation{"a": 1, "a/app": 1, "b": 1}},
 		Attend{Core: "one", Came: map[string]int64{"a": 10, "b": 10}},
 		Attend{Core: "two", Came: map[string]int64{"a": 21}, Left: map[string]int64{"three": 5}},
 	} {
@@ -19,8 +19,8 @@ func TestTheRosterKeepsTheLatestWord(t *testing.T) {
 	}
 	earlier, stored := d, string(d.Encode())
 	for _, m := range []Motion{
-		Enrol{map[string]Generation{"a/app": 2}},
-		Enrol{map[string]Generation{"a/app": 1}}, // made before the retirement
+		Enrol{Names: map[string]Generation{"a/app": 2}},
+		Enrol{Names: map[string]Generation{"a/app": 1}}, // made before the retirement
 		Attend{Core: "one", Left: map[string]int64{"a": 20, "b": 20}},
 		Attend{Core: "three", Back: true},
 	} {
@@ -43,7 +43,7 @@ func TestAReceiverCannotFillTheRoster(t *testing.T) {
 		names[fmt.Sprintf("a/%03d", i)] = 1
 	}
 	var d Docket
-	if err := decide(t, &d, Enrol{names}); err != nil {
+	if err := decide(t, &d, Enrol{Names: names}); err != nil {
 		t.Fatal(err)
 	}
 	r := d.State.Roster
@@ -57,7 +57,7 @@ func TestRetiredSubscriptionsMakeWayForNewOnes(t *testing.T) {
 	for i := range 2 * MaxSubscriptions {
 		name := fmt.Sprintf("a/%03d", i)
 		for _, g := range []Generation{1, 2} {
-			if err := decide(t, &d, Enrol{map[string]Generation{name: g}}); err != nil || d.State.Roster.Of(name) != g {
+			if err := decide(t, &d, Enrol{Names: map[string]Generation{name: g}}); err != nil || d.State.Roster.Of(name) != g {
 				t.Fatalf("%s is at generation %d, want %d: %v", name, d.State.Roster.Of(name), g, err)
 			}
 		}

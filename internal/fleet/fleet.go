@@ -7,6 +7,7 @@
 package fleet
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -50,6 +51,14 @@ func (l line) send(m proto.Message) error {
 		return err
 	}
 	return l.Write(frame)
+}
+
+// post is send for a caller that must not wait.
+func (l line) post(m proto.Message) {
+	frame, err := proto.Marshal(m)
+	if err != nil || !l.Send(frame) {
+		l.Abort(cmp.Or(err, errSilent))
+	}
 }
 
 func (l line) receive(m proto.Message) error {

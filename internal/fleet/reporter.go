@@ -9,6 +9,7 @@ import (
 	"time"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/current"
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/node"
 	"tidewater.example/tidewater/internal/progress"
@@ -29,6 +30,10 @@ type Reporter struct {
 	cores atomic.Pointer[[]string]
 	// learn is told of those that a core has from the log.
 	learn func(cores []string)
+	// polledBy is the address at which a core last answered.
+	polledBy atomic.Pointer[string]
+	// Current asks the cores for read indexes.
+	Current *current.Client
 
 	stop    context.CancelFunc
 	running sync.WaitGroup
@@ -40,6 +45,9 @@ func StartReporter(n *node.Node, seeds []string, board *progress.Board, learn fu
 	ctx, stop := context.WithCancel(context.Background())
 	r := &Reporter{node: n, board: board, seeds: seeds, learn: learn, process: rand.Uint64(), started: time.Now(), stop: stop}
 	r.cores.Store(new([]string))
+	http := transport.HTTPClientUntil(ctx, n.Credentials(), n.Network(), identity.Core)
+	r.Current = &current.Client{HTTP: http, Nodes: r.knownCores, Life: ctx}
+	current.Mount(n, r.Current.ReadIndex)
 	n.Handle(node.Fleet, r.direct)
 	r.running.Go(func() { r.run(ctx) })
 	return r
@@ -49,6 +57,15 @@ func StartReporter(n *node.Node, seeds []string, board *progress.Board, learn fu
 func (r *Reporter) Close() {
 	r.stop()
 	r.running.Wait()
+}
+
+// knownCores leaves out seeds that may be receivers.
+func (r *Reporter) knownCores() []string {
+	cores := *r.cores.Load()
+	if address := r.polledBy.Load(); address != nil && !slices.Contains(cores, *address) {
+		return append(slices.Clone(cores), *address)
+	}
+	return cores
 }
 
 // direct tells another receiver where the cores are.
@@ -99,6 +116,10 @@ func (r *Reporter) reportTo(ctx context.Context, address string) (polled bool) {
 	l := newLine(conn)
 	defer l.close()
 	defer context.AfterFunc(ctx, conn.Close)()
+	answers := newAnswerer(r.board)
+	answering, stop := context.WithCancel(ctx)
+	defer stop()
+	r.running.Go(func() { answers.run(answering, l) })
 	for poll := new(v1.Poll); l.receive(poll) == nil; polled = true {
 		if cores := poll.GetCores(); len(cores) > 0 && len(cores) <= record.MaxCores && transport.CheckAddresses(cores) == nil {
 			if r.cores.Store(&cores); poll.GetCoresListed() && conn.Peer().Role == identity.Core {
@@ -107,6 +128,14 @@ func (r *Reporter) reportTo(ctx context.Context, address string) (polled bool) {
 		}
 		if conn.Peer().Role != identity.Core {
 			return false
+		}
+		r.polledBy.Store(&address)
+		answers.take(poll)
+		if len(poll.GetQuestions()) > 0 {
+			continue
+		}
+		for name, holder := range poll.GetHolders() {
+			r.board.Assign(name, holder)
 		}
 		for _, name := range poll.GetExpect() {
 			r.board.Expect(name)

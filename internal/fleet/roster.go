@@ -18,6 +18,9 @@ import (
 // namesPerMotion fit facts.MaxMotionBytes, with names of any length.
 const namesPerMotion = 384
 
+// enrolBytes leave room in a motion for one more name, with its detail.
+const enrolBytes = facts.MaxMotionBytes - 2<<10
+
 // generations has receivers, and subscriptions as RECEIVER/NAME, in the way of facts.Enrol.
 type generations = map[string]facts.Generation
 
@@ -79,6 +82,7 @@ func (v *View) note(roster facts.Roster, src *source) *v1.Poll {
 			poll.Expect = append(poll.Expect, name)
 		}
 	}
+	poll.Holders = holdersToTell(roster[identity.FoldName(receiver)], s)
 	for key, g := range src.told { // a name that is used again later needs no new word
 		if roster.Of(key) == g {
 			told[key] = g
@@ -109,12 +113,26 @@ func (v *View) unrecorded(roster facts.Roster) generations {
 	return all
 }
 
-// enrol has the cores agree on names, in as few motions as hold them.
 func (v *View) enrol(ctx context.Context, names generations) error {
-	for chunk := range slices.Chunk(slices.Sorted(maps.Keys(names)), namesPerMotion) {
-		motion := facts.Enrol{Names: generations{}}
-		for _, key := range chunk {
-			motion.Names[key] = names[key]
+	return v.enrolWith(ctx, names, nil)
+}
+
+// enrolWith has the cores agree on names and details, in as few motions as hold them.
+func (v *View) enrolWith(ctx context.Context, names generations, about details) error {
+	keys := slices.AppendSeq(slices.Collect(maps.Keys(names)), maps.Keys(about))
+	slices.Sort(keys)
+	for keys = slices.Compact(keys); len(keys) > 0; {
+		motion := facts.Enrol{Names: generations{}, Details: details{}}
+		for bytes := 0; bytes < enrolBytes && len(keys) > 0; keys = keys[1:] {
+			key := keys[0]
+			if g, has := names[key]; has {
+				motion.Names[key] = g
+				bytes += len(key) + len(`"":18446744073709551615,`)
+			}
+			if detail, has := about[key]; has {
+				motion.Details[key] = detail
+				bytes += len(key) + len(`"":"",`) + len(detail)*len(`\u003c`)
+			}
 		}
 		if err := v.config.Decide(ctx, motion); err != nil {
 			return err
@@ -130,9 +148,10 @@ func (v *View) record(ctx context.Context) {
 		roster := v.roster()
 		v.mu.Lock()
 		names, attendance := v.unrecorded(roster), v.attendance(roster)
+		missing := v.missingDetails(roster, names)
 		v.mu.Unlock()
 		switch {
-		case len(names) == 0 && attendance == nil:
+		case len(names)+len(missing) == 0 && attendance == nil:
 			v.dropFormerFile()
 			idle, cancel := context.WithTimeout(ctx, pollEvery)
 			select {
@@ -143,7 +162,8 @@ func (v *View) record(ctx context.Context) {
 		case !current: // the facts of a core that has just started may be old
 			current = v.config.Decide(ctx, facts.Barrier{}) == nil
 		default: // the next round finds what did not get through
-			if _ = v.enrol(ctx, names); attendance != nil && v.config.Decide(ctx, *attendance) == nil {
+			_ = v.enrolWith(ctx, names, missing)
+			if attendance != nil && v.config.Decide(ctx, *attendance) == nil {
 				v.noteClaims(attendance.Came)
 			}
 			_ = wake.After(ctx, pollEvery)

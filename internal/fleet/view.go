@@ -5,6 +5,7 @@ import (
 	"context"
 	"math"
 	"net"
+	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -13,11 +14,13 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/current"
 	"tidewater.example/tidewater/internal/facts"
 	"tidewater.example/tidewater/internal/health"
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/node"
 	"tidewater.example/tidewater/internal/progress"
+	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/transport"
 	"tidewater.example/tidewater/internal/wake"
 )
@@ -31,6 +34,9 @@ type ViewConfig struct {
 	// Facts returns the cluster's, and Decide returns once they show a motion's effect.
 	Facts  func() (facts.State, <-chan struct{})
 	Decide func(context.Context, facts.Motion) error
+	// ReadIndex also brings the facts up to date. Lineage returns the history that the log is in.
+	ReadIndex current.ReadFunc
+	Lineage   func() (stream.Epoch, stream.Branch)
 }
 
 // View is a core's part: it polls the receivers that dial it, and proposes changes to the roster.
@@ -43,6 +49,9 @@ type View struct {
 	// news is raised when a report shows a name that the roster lacks.
 	news       wake.Signal
 	formerFile string
+	// coreClient calls the other cores, until hangUp.
+	coreClient *http.Client
+	hangUp     context.CancelFunc
 
 	mu sync.Mutex // guards the fields below, and each source
 	// sources has, by folded name, each process that is connected, or else the last that was.
@@ -50,6 +59,9 @@ type View struct {
 	contacts  map[string]*contact
 	inherited generations
 	history   []*v1.LagSample // the newest first
+	// inquiries has the open ones by their numbers.
+	inquiries   map[uint64]*inquiry
+	lastInquiry uint64
 }
 
 // Cores describes the list of cores.
@@ -64,6 +76,7 @@ func (v *View) SetCores(cores Cores) { v.cores.Store(&cores) }
 
 // source is one connection of a receiver.
 type source struct {
+	line    line
 	last    *v1.Sighting // nobody writes to it
 	heardAt time.Time
 	host    string
@@ -75,21 +88,28 @@ type source struct {
 	unrecorded, told generations
 	// claimed says that the roster has shown it to report here.
 	claimed bool
+	// closed has the inquiries whose end it has yet to be told.
+	closed []uint64
 }
 
 // NewView serves the fleet's protocol and calls on a core's node.
 func NewView(n *node.Node, config ViewConfig) *View {
 	v := &View{node: n, config: config, name: identity.FoldName(n.Name()), started: time.Now(), news: wake.New(), sources: map[string][]*source{}}
+	life, hangUp := context.WithCancel(context.Background())
+	v.coreClient, v.hangUp = transport.HTTPClientUntil(life, n.Credentials(), n.Network(), identity.Core), hangUp
+	v.inquiries = map[uint64]*inquiry{}
 	v.inherit()
 	v.SetCores(Cores{})
 	n.Handle(node.Fleet, v.serve)
 	n.Describe(v.describe)
 	v.mount()
+	v.mountAwait()
 	return v
 }
 
 // Run keeps the roster true and samples the lag, until ctx ends.
 func (v *View) Run(ctx context.Context) {
+	defer v.hangUp()
 	var tasks sync.WaitGroup
 	tasks.Go(func() { v.record(ctx) })
 	tasks.Go(func() {
@@ -114,7 +134,7 @@ func (v *View) serve(conn *transport.Conn) {
 // poll asks a receiver for one report after another. The first come sooner, since
 // a receiver's state changes fastest just after its start.
 func (v *View) poll(l line) {
-	src := &source{unrecorded: generations{}}
+	src := &source{line: l, unrecorded: generations{}}
 	src.host, _, _ = net.SplitHostPort(l.RemoteAddr().String())
 	defer v.lose(identity.FoldName(l.Peer().Name), src)
 	var next atomic.Pointer[v1.Poll] // nil while a report is due
@@ -123,8 +143,8 @@ func (v *View) poll(l line) {
 	timer := time.AfterFunc(0, func() { _ = l.send(next.Swap(nil)) }) // a failure ends the next receive
 	defer timer.Stop()
 	for wait := pollEvery / 16; ; wait = min(2*wait, pollEvery) {
-		report := new(v1.Sighting)
-		if l.receive(report) != nil || next.Load() != nil || report.GetStatus() == nil {
+		report, err := v.nextReport(src)
+		if err != nil || next.Load() != nil || report.GetStatus() == nil {
 			return
 		}
 		distrust(report, l.Peer())
@@ -136,6 +156,18 @@ func (v *View) poll(l line) {
 		}
 		next.Store(poll)
 		timer.Reset(wait)
+	}
+}
+
+// nextReport takes the answers that come before it, no faster than a receiver should send them.
+func (v *View) nextReport(src *source) (*v1.Sighting, error) {
+	for {
+		frame := new(v1.Sighting)
+		if err := src.line.receive(frame); err != nil || len(frame.GetStandings()) == 0 {
+			return frame, err
+		}
+		v.takeAnswers(src, frame.GetStandings())
+		time.Sleep(answerEvery / 2)
 	}
 }
 
@@ -199,8 +231,16 @@ func (v *View) take(src *source, report *v1.Sighting) *v1.Poll {
 		})
 		v.sources[name] = append(others, src)
 	}
+	first := !src.live
 	src.last, src.heardAt, src.live, src.peak = report, time.Now(), true, max(src.peak, float32(s.GetLagSeconds()))
-	return v.note(roster, src)
+	if first {
+		for _, q := range v.inquiries {
+			q.ask(src)
+		}
+	}
+	poll := v.note(roster, src)
+	poll.Closed, src.closed = src.closed, nil
+	return poll
 }
 
 // lose notes the end of a connection. Its last report stays, if there is no other.
@@ -209,6 +249,11 @@ func (v *View) lose(name string, src *source) {
 	defer v.mu.Unlock()
 	if src.live = false; len(v.sources[name]) > 1 {
 		v.sources[name] = slices.DeleteFunc(v.sources[name], func(other *source) bool { return other == src })
+	}
+	if src.last != nil {
+		for _, q := range v.inquiries {
+			q.note(src, &v1.Standing{})
+		}
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -51,6 +52,8 @@ type Board struct {
 
 	mu      sync.Mutex // guards all below, and the readers
 	readers []*Reader
+	// holders has whom each name belongs to, folded.
+	holders map[string]string
 	// known says when the node learned of each index, up to next.
 	known timeline
 	next  uint64
@@ -63,7 +66,7 @@ type Board struct {
 }
 
 // NewBoard returns an empty board.
-func NewBoard() *Board { return &Board{started: time.Now()} }
+func NewBoard() *Board { return &Board{started: time.Now(), holders: map[string]string{}} }
 
 func (b *Board) lock() (now time.Duration) {
 	b.mu.Lock()
@@ -108,6 +111,7 @@ func (b *Board) Open(who Subscriber, next Position) *Reader {
 		who.Name = ""
 		r = b.add(now, who)
 	}
+	b.claim(r.who)
 	r.open++
 	r.reports, r.unresponsive, r.forgotten = false, false, false
 	r.applied.Store(next)
@@ -128,6 +132,7 @@ func (b *Board) Report(who Subscriber, next Position) (undated *Reader) {
 	if r == nil {
 		return nil
 	}
+	b.claim(r.who)
 	was := r.applied.Load()
 	stuck := was.Index == next.Index
 	if stuck {
@@ -145,18 +150,22 @@ func (b *Board) Report(who Subscriber, next Position) (undated *Reader) {
 func (b *Board) Expect(name string) {
 	now := b.lock()
 	defer b.mu.Unlock()
-	if CheckName(name) == nil && !slices.ContainsFunc(b.readers, func(r *Reader) bool { return r.who.Name == name && !r.who.Guest }) {
+	if CheckName(name) == nil && !b.has(name) {
 		b.find(now, Subscriber{Name: name})
 	}
 }
 
-// Forget stops missing a name, also one that was used a moment ago. The next use brings it back.
+// Forget stops missing a name, also one that was used a moment ago. The next use brings it back, as anybody's.
 func (b *Board) Forget(name string) {
 	b.lock()
 	defer b.mu.Unlock()
 	b.remove(func(r *Reader) bool { return r.who.Name == name && r.open == 0 })
 	for _, r := range b.readers { // a call outlasts a machine that was switched off, and only a report shows life
 		r.forgotten = r.forgotten || r.who.Name == name && r.reports
+	}
+	goesOn := func(r *Reader) bool { return r.who.Name == name && !b.isGuest(r.who) && !r.forgotten }
+	if !slices.ContainsFunc(b.readers, goesOn) {
+		delete(b.holders, name)
 	}
 }
 
@@ -168,7 +177,7 @@ func (b *Board) find(now time.Duration, who Subscriber) *Reader {
 	if r := b.entry(who); r != nil {
 		return r
 	}
-	if !who.Guest { // it takes over from those that have ended
+	if !b.isGuest(who) { // it takes over from those that have ended
 		b.remove(func(r *Reader) bool { return r.who.Name == who.Name && r.open == 0 })
 	}
 	b.prune(now)
@@ -204,11 +213,11 @@ func (b *Board) remove(which func(*Reader) bool) { b.readers = slices.DeleteFunc
 func (b *Board) prune(now time.Duration) {
 	used := map[string]bool{}
 	for _, r := range b.readers {
-		if !r.who.Guest && r.present(now) {
+		if !b.isGuest(r.who) && r.present(now) {
 			used[r.who.Name] = true
 		}
 	}
-	b.remove(func(r *Reader) bool { return !r.present(now) && (r.who.Guest || used[r.who.Name]) })
+	b.remove(func(r *Reader) bool { return !r.present(now) && (b.isGuest(r.who) || used[r.who.Name]) })
 }
 
 // Beyond returns how many commands exist after an index, and for how long the first has been known.
@@ -250,9 +259,7 @@ func (b *Board) Describe(s *v1.NodeStatus, known Stream) {
 			s.LagBlocks = max(s.LagBlocks, known.Head-min(r.block, known.Head))
 		}
 		if other := byName[p.GetName()]; other != nil {
-			subscribers, guest := p.GetSubscribers()+other.GetSubscribers(), p.GetGuest() && other.GetGuest()
-			p = slices.MinFunc([]*v1.Progress{other, p}, worstFirst)
-			p.Subscribers, p.Guest = subscribers, guest
+			p = combine(other, p)
 		}
 		byName[p.GetName()] = p
 	}
@@ -260,6 +267,20 @@ func (b *Board) Describe(s *v1.NodeStatus, known Stream) {
 	if now < b.overflowUntil {
 		s.Warnings = append(s.Warnings, fmt.Sprintf("over %d named subscriptions, so some are shown without their names: retire those that have gone", MaxNamed))
 	}
+}
+
+// combine returns the worse of two entries of a name, with the subscribers of both. Only the name's holder counts.
+func combine(own, other *v1.Progress) *v1.Progress {
+	if own.GetGuest() && !other.GetGuest() {
+		own, other = other, own
+	}
+	if own.GetName() != "" && own.GetGuest() != other.GetGuest() && !strings.EqualFold(own.GetHolder(), other.GetHolder()) {
+		return own
+	}
+	subscribers, guest := own.GetSubscribers()+other.GetSubscribers(), own.GetGuest()
+	worse := slices.MinFunc([]*v1.Progress{own, other}, worstFirst)
+	worse.Subscribers, worse.Guest = subscribers, guest
+	return worse
 }
 
 func worstFirst(a, b *v1.Progress) int {
@@ -275,7 +296,8 @@ func worstFirst(a, b *v1.Progress) int {
 func (b *Board) judge(now time.Duration, r *Reader, known Stream) *v1.Progress {
 	at := r.applied.Load()
 	p := &v1.Progress{
-		Name: r.who.Name, Holder: r.who.Holder, Guest: r.who.Guest || r.forgotten, NextIndex: at.Index, Epoch: at.Epoch,
+		Name: r.who.Name, Holder: r.who.Holder, Guest: b.isGuest(r.who) || r.forgotten,
+		NextIndex: at.Index, Epoch: at.Epoch,
 	}
 	if known.UndoneFrom != nil && at.Epoch != 0 {
 		p.UndoneFrom = known.UndoneFrom(at)

@@ -1,23 +1,69 @@
 package progress
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"tidewater.example/tidewater/internal/health"
-	"tidewater.example/tidewater/internal/knownbug"
 )
 
+var ada, bob = Subscriber{Name: "billing", Holder: "ada"}, Subscriber{Name: "billing", Holder: "bob"}
+
+func (r *rig) wantStanding(want Standing) {
+	r.t.Helper()
+	if got := r.Standing("billing"); got != want {
+		r.t.Errorf("the name stands at %+v, want %+v", got, want)
+	}
+}
+
 func TestAnotherHolderCannotReportForAnApplicationThatHasGone(t *testing.T) {
-	var failure error
 	run(t, func(r *rig) {
-		r.Open(Subscriber{Name: "billing", Holder: "ada"}, Position{Index: 1}).Close()
-		r.flow(10*time.Second, func() { r.Report(Subscriber{Name: "billing", Holder: "bob"}, Position{Index: r.last + 1}) })
+		r.Open(ada, Position{Index: 1}).Close()
+		r.flow(10*time.Second, func() { r.Report(bob, Position{Index: r.last + 1}) })
 		if !slices.ContainsFunc(r.status(0).GetProgress(), health.Gone) {
-			failure = errors.New("ada's application is not missed")
+			t.Error("ada's application is not missed")
 		}
+		r.wantStanding(Standing{Position{Index: 1}, "ada", false})
 	})
-	knownbug.Always(t, "Any reader can report under any subscription's name", failure)
+}
+
+func TestTheCoresSayWhoseANameIsUntilItIsRetired(t *testing.T) {
+	run(t, func(r *rig) {
+		r.Report(bob, Position{9, 7}) // the first after a restart
+		r.Assign("billing", "ada")
+		r.Report(bob, Position{9, 7})
+		r.wantStanding(Standing{Holder: "ada"})
+		r.Report(Subscriber{Name: "billing", Holder: "ADA"}, Position{3, 7})
+		r.wantStanding(Standing{Position{3, 7}, "ada", true})
+		r.Forget("billing")
+		r.Report(bob, Position{9, 7})
+		r.wantStanding(Standing{Position{9, 7}, "bob", true})
+	})
+}
+
+func TestANameStandsWhereItsSlowestSubscriberDoes(t *testing.T) {
+	run(t, func(r *rig) {
+		twin, guest := ada, ada
+		twin.Instance, guest.Guest = 2, true
+		r.Open(guest, Position{1, 7})
+		r.Open(ada, Position{5, 7})
+		other := r.Open(twin, Position{4, 7})
+		r.wantStanding(Standing{Position{4, 7}, "ada", true})
+		other.Applied(Position{90, 6})
+		r.wantStanding(Standing{Position{Index: 5}, "ada", true})
+	})
+}
+
+func TestAPositionWithoutAnEpochHasThatOfWhatWasHandedOver(t *testing.T) {
+	run(t, func(r *rig) {
+		reader, handed := r.Open(ada, Position{Index: 5}), block(5)
+		r.wantStanding(Standing{Position{Index: 5}, "ada", true})
+		handed.Epoch.Number = 7
+		reader.Handed(handed)
+		r.Report(ada, Position{Index: 6})
+		r.wantStanding(Standing{Position{6, 7}, "ada", true})
+		r.Report(ada, Position{Index: 60})
+		r.wantStanding(Standing{Position{Index: 60}, "ada", true})
+	})
 }

@@ -24,6 +24,8 @@ type Reader struct {
 	// index that the node has not passed on, after the block with this number.
 	applied       Latest
 	handed, block uint64
+	// lastHanded is the position after that block, also in an earlier call.
+	lastHanded Position
 	// sent says when it was handed each command, and backlog has the stream's times of the inherited ones.
 	sent, backlog timeline
 
@@ -48,6 +50,7 @@ func (r *Reader) Handed(block *stream.Signed) {
 	r.turn(now, false)
 	if block != nil {
 		r.handed, r.block = block.NextIndex(), block.Number
+		r.lastHanded = Position{Index: r.handed, Epoch: block.EpochNumber()}
 		r.sent.add(now, r.handed)
 		r.date(block.Header)
 	}
@@ -68,6 +71,15 @@ func (r *Reader) date(block stream.Header) {
 
 // Applied says that the application is done with all before a position.
 func (r *Reader) Applied(next Position) { r.applied.Store(next) }
+
+// position returns how far the application has got. One that gives no epoch is in that of what it was handed.
+func (r *Reader) position() Position {
+	at := r.applied.Load()
+	if at.Epoch == 0 && at.Index <= r.lastHanded.Index {
+		at.Epoch = r.lastHanded.Epoch
+	}
+	return at
+}
 
 // Close ends the call that Open began.
 func (r *Reader) Close() {

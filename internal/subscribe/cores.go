@@ -2,6 +2,7 @@ package subscribe
 
 import (
 	"slices"
+	"strings"
 
 	"tidewater.example/tidewater/internal/record"
 	"tidewater.example/tidewater/internal/transport"
@@ -24,6 +25,14 @@ func (r *Remote) nodes() []string {
 		return r.URLs
 	}
 	return r.known
+}
+
+// Addresses returns those of the given nodes and the learned cores.
+func (r *Remote) Addresses() (addresses []string) {
+	for _, url := range r.nodes() {
+		addresses = append(addresses, strings.TrimPrefix(url, "https://"))
+	}
+	return addresses
 }
 
 // learnCores takes in the addresses that the core at a place has told. A new core takes the place

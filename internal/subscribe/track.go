@@ -95,9 +95,11 @@ func (h Handler) date(ctx context.Context, reader *progress.Reader, holder strin
 // from and, if it has a name, always the preferred one, which would otherwise miss it.
 type reporter struct {
 	untracked
-	remote  *Remote
-	who     progress.Subscriber
-	next    progress.Latest
+	remote *Remote
+	who    progress.Subscriber
+	next   progress.Latest
+	// moved is raised when next has.
+	moved   wake.Signal
 	current atomic.Int64 // in remote.nodes()
 	stop    context.CancelFunc
 	tasks   sync.WaitGroup
@@ -110,17 +112,35 @@ type reporter struct {
 func (s *Subscription) ReportAs(who progress.Subscriber) {
 	cursor := s.cursor.(*remoteCursor)
 	ctx, stop := context.WithCancel(cursor.Life)
-	r := &reporter{remote: cursor.Remote, who: who, stop: stop}
+	r := &reporter{remote: cursor.Remote, who: who, moved: wake.New(), stop: stop}
 	r.next.Store(s.progressAt(s.at.Index))
 	cursor.reporter, s.tracker = r, r
 	r.follow = func(place int) {
+		if place == 0 && who.Name != "" {
+			r.reportPromptly(ctx)
+			return
+		}
 		for wake.After(ctx, progress.ReportEvery) == nil {
-			if (place == 0 && who.Name != "") || int64(place) == r.current.Load() {
+			if int64(place) == r.current.Load() {
 				r.report(ctx, place)
 			}
 		}
 	}
 	r.moveTo(cursor.node)
+}
+
+// reportPromptly also tells the preferred node of each move, since somebody may await it.
+func (r *reporter) reportPromptly(ctx context.Context) {
+	const rest = stream.Promise / 25
+	for wake.After(ctx, rest) == nil {
+		select {
+		case <-r.moved:
+		case <-time.After(progress.ReportEvery - rest):
+		case <-ctx.Done():
+			return
+		}
+		r.report(ctx, 0)
+	}
 }
 
 func (r *reporter) report(ctx context.Context, place int) {
@@ -149,7 +169,10 @@ func (r *reporter) moveTo(place int) *v1.Subscriber {
 	return r.at(place)
 }
 
-func (r *reporter) Applied(next progress.Position) { r.next.Store(next) }
+func (r *reporter) Applied(next progress.Position) {
+	r.next.Store(next)
+	r.moved.Raise()
+}
 
 func (r *reporter) Close() {
 	r.stop()

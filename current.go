@@ -1,0 +1,68 @@
+package tidewater
+
+import (
+	"context"
+
+	"tidewater.example/tidewater/internal/current"
+)
+
+// ReadIndex returns the position after a command that is at least as late as every command acknowledged,
+// to anybody, before the call. It commits nothing, rests on no clock, and takes about one round trip to a majority
+// of the cores, for which it waits as long as ctx lasts. Concurrent calls share their round trips.
+//
+// The receiver must be able to reach a core. A [Subscriber] takes its receiver's word.
+func (r Reader) ReadIndex(ctx context.Context) (Position, error) {
+	return positionAfter(r.readIndex(ctx))
+}
+
+// ReadIndex is as [Reader.ReadIndex].
+func (c *Client) ReadIndex(ctx context.Context) (Position, error) {
+	cores, err := c.current()
+	if err != nil {
+		return Position{}, err
+	}
+	return positionAfter(cores.ReadIndex(ctx))
+}
+
+func positionAfter(last current.Index, err error) (Position, error) {
+	if err != nil {
+		return Position{}, err
+	}
+	return Position{Index: last.Index + 1, Epoch: last.Epoch}, nil
+}
+
+// Arrival is what [Client.Await] waits for:
+//
+//	Index   uint64        // of the command
+//	Epoch   uint64        // the command's; 0 means the command that has the index now
+//	Name    string        // of the subscription, as given to [Reader.Named]
+//	Zone    string        // only depots in this zone count; empty is all
+//	Timeout time.Duration // up to an hour; with 0, each depot is only asked
+type Arrival = current.Arrival
+
+// StragglersError ends an Await at its timeout. Its field Stragglers lists the depots that it still waited for.
+type StragglersError = current.StragglersError
+
+// Straggler is a depot that is not known to have applied a command:
+//
+//	Depot   string
+//	Reason  string // "behind", "silent", "unattended", "diverged" or "foreign"
+//	Applied uint64 // the last index that it says it has applied, or 0
+type Straggler = current.Straggler
+
+// ErrNotExpected ends an Await for a name or a zone that no depot has.
+var ErrNotExpected = current.ErrNotExpected
+
+// Await waits until a named subscription has applied a command at every depot that is expected to
+// have it, and returns at how many it has. A depot is expected from when it first runs the subscription
+// until an operator retires that, also while it is down.
+//
+// Await fails with a [*StragglersError], with [ErrNotExpected], with an [*EpochError] if the command
+// was undone, or with the error of ctx. It needs a majority of the cores.
+func (c *Client) Await(ctx context.Context, a Arrival) (depots int, err error) {
+	cores, err := c.current()
+	if err != nil {
+		return 0, err
+	}
+	return cores.Await(ctx, a)
+}

@@ -1,0 +1,199 @@
+package fleet
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"sync"
+
+	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/current"
+	"tidewater.example/tidewater/internal/facts"
+	"tidewater.example/tidewater/internal/stream"
+	"tidewater.example/tidewater/internal/subscribe"
+	"tidewater.example/tidewater/internal/wake"
+)
+
+// Why a receiver is a straggler.
+const (
+	reasonBehind     = "behind"
+	reasonSilent     = "silent"
+	reasonUnattended = "unattended"
+	reasonDiverged   = "diverged"
+	reasonForeign    = "foreign"
+)
+
+// tally has what the receivers have answered during one call of Await.
+type tally struct {
+	current.Arrival
+	news wake.Signal
+
+	mu     sync.Mutex // guards the fields below, and the informants
+	cores  []*informant
+	depots map[string]*depot
+}
+
+// informant is a core that passes answers on.
+type informant struct {
+	tally *tally
+	// heard says that it has told whom it asks, or has failed.
+	heard bool
+}
+
+// depot is all that runs under one receiver's name.
+type depot struct {
+	processes map[uint64]word
+	// subscribed is the last word that showed the subscription to run there, or nil.
+	subscribed *v1.Standing
+}
+
+type word struct {
+	*v1.Standing
+	via *informant
+	// counted says that it was judged to have applied the index.
+	counted bool
+}
+
+func newTally(a current.Arrival) *tally {
+	return &tally{Arrival: a, news: wake.New(), depots: map[string]*depot{}}
+}
+
+func (t *tally) addCore() *informant {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	core := &informant{tally: t}
+	t.cores = append(t.cores, core)
+	return core
+}
+
+func (core *informant) take(news []*v1.Standing) error {
+	t := core.tally
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	defer t.news.Raise()
+	core.heard = true
+	for _, s := range news {
+		d := t.depots[s.GetReceiver()]
+		if d == nil {
+			d = &depot{processes: map[uint64]word{}}
+			t.depots[s.GetReceiver()] = d
+		}
+		if s.GetPresent() || s.GetUnrecorded() {
+			d.subscribed = s
+		}
+		old, known := d.processes[s.GetProcess()]
+		switch {
+		case s.GetLost() && core.voids(old):
+			delete(d.processes, s.GetProcess())
+		case !s.GetLost() && (s.GetAnswered() || !known):
+			d.processes[s.GetProcess()] = word{Standing: s, via: core}
+		}
+	}
+	return nil
+}
+
+// voids reports whether a word ends with its connection through this core. What is applied stays so.
+func (core *informant) voids(w word) bool { return w.via == core && !w.counted }
+
+func (core *informant) fail() {
+	t := core.tally
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	news := !core.heard
+	core.heard = true
+	for _, d := range t.depots {
+		before := len(d.processes)
+		maps.DeleteFunc(d.processes, func(_ uint64, w word) bool { return core.voids(w) })
+		news = news || len(d.processes) < before
+	}
+	if news {
+		t.news.Raise()
+	}
+}
+
+// judge returns the answer as of now, and whether all that were asked have said something.
+func (t *tally) judge(
+	roster facts.Roster, epoch stream.Epoch, branch stream.Branch,
+) (answer *v1.AwaitResponse, heardAll bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	answer = &v1.AwaitResponse{}
+	count := func(name string) {
+		answer.Expected++
+		if late := t.judgeDepot(t.depots[name], roster[name], epoch, branch); late != nil {
+			late.Receiver = name
+			answer.Stragglers = append(answer.Stragglers, late)
+		}
+	}
+	for name, m := range roster {
+		if t.expects(m) {
+			count(name)
+		}
+	}
+	heardAll = !slices.ContainsFunc(t.cores, func(core *informant) bool { return !core.heard })
+	for name, d := range t.depots {
+		runs := false
+		for _, w := range d.processes {
+			heardAll, runs = heardAll && w.GetAnswered(), runs || w.GetPresent()
+		}
+		m := roster[name]
+		unrecorded := d.subscribed != nil && !m.Subscriptions[t.Name].Retired()
+		if !t.expects(m) && (runs || unrecorded) {
+			count(name)
+		}
+	}
+	slices.SortFunc(answer.Stragglers, func(a, b *v1.Straggler) int {
+		return cmp.Compare(a.GetReceiver(), b.GetReceiver())
+	})
+	answer.Applied = answer.GetExpected() > 0 && len(answer.GetStragglers()) == 0
+	return answer, heardAll
+}
+
+// expects takes a receiver whose zone is not on record to be in every zone.
+func (t *tally) expects(m facts.Member) bool {
+	return m.Subscriptions[t.Name].Expected() && (t.Zone == "" || m.Zone == nil || *m.Zone == t.Zone)
+}
+
+// judgeDepot returns nil if every process of a depot has applied the index. d may be nil.
+func (t *tally) judgeDepot(d *depot, m facts.Member, epoch stream.Epoch, branch stream.Branch) *v1.Straggler {
+	if d == nil || len(d.processes) == 0 {
+		return &v1.Straggler{Reason: reasonSilent}
+	}
+	holder, held := m.Holders[t.Name]
+	for process, w := range d.processes {
+		at := subscribe.Position{Index: w.GetNextIndex(), Epoch: w.GetEpoch()}
+		late := &v1.Straggler{AppliedIndex: max(at.Index, 1) - 1}
+		switch {
+		case !w.GetAnswered():
+			late.Reason = reasonSilent
+		case at.Index > 0 && held && w.GetHolder() != holder:
+			late.Reason = reasonForeign
+		case at.Prove(epoch, branch) != nil:
+			late.Reason = reasonDiverged
+		case at.Index > t.Index && at.Epoch != 0:
+			w.counted = true
+			d.processes[process] = w
+			continue
+		case w.GetPresent():
+			late.Reason = reasonBehind
+		default:
+			late.Reason = reasonUnattended
+		}
+		return late
+	}
+	return nil
+}
+
+// unrecorded returns what the roster lacks of the subscriptions that were counted, other than retired ones.
+func (t *tally) unrecorded(roster facts.Roster) (generations, details) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	names, about := generations{}, details{}
+	for name, d := range t.depots {
+		key := keyOf(name, t.Name)
+		if d.subscribed.GetAnswered() && roster.IsNews(key, 1) {
+			names[key], about[key], about[name] = 1, d.subscribed.GetHolder(), d.subscribed.GetZone()
+		}
+	}
+	return names, about
+}

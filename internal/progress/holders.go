@@ -1,0 +1,73 @@
+package progress
+
+// A name belongs to the holder who used it first at this node. Anybody else who uses it is a guest.
+
+import (
+	"cmp"
+	"slices"
+
+	"tidewater.example/tidewater/internal/identity"
+)
+
+// Standing is how far all subscribers of a name have got, guests apart.
+type Standing struct {
+	// Position is that of the slowest, and zero if it is not known.
+	Position
+	// Holder is folded.
+	Holder string
+	// Present says that the application is there.
+	Present bool
+}
+
+// Standing returns that of a name.
+func (b *Board) Standing(name string) Standing {
+	now := b.lock()
+	defer b.mu.Unlock()
+	b.prune(now)
+	s := Standing{Holder: b.holders[name]}
+	var positions []Position
+	for _, r := range b.readers {
+		if r.who.Name == name && !b.isGuest(r.who) && !r.forgotten {
+			positions = append(positions, r.position())
+			s.Present = s.Present || r.present(now)
+		}
+	}
+	if len(positions) == 0 {
+		return s
+	}
+	s.Position = slices.MinFunc(positions, func(a, b Position) int { return cmp.Compare(a.Index, b.Index) })
+	if slices.ContainsFunc(positions, func(p Position) bool { return p.Epoch != s.Epoch }) {
+		s.Epoch = 0 // One that seems further on may be in another history.
+	}
+	return s
+}
+
+// Assign gives a name to the holder that the cores have on record, who is then expected.
+func (b *Board) Assign(name, holder string) {
+	now := b.lock()
+	defer b.mu.Unlock()
+	if CheckName(name) != nil {
+		return
+	}
+	b.holders[name] = holder
+	if !b.has(name) {
+		b.find(now, Subscriber{Name: name, Holder: holder})
+	}
+}
+
+// claim gives a subscriber its name, if nobody has that.
+func (b *Board) claim(who Subscriber) {
+	if who.Name != "" && !b.isGuest(who) {
+		b.holders[who.Name] = identity.FoldName(who.Holder)
+	}
+}
+
+func (b *Board) isGuest(who Subscriber) bool {
+	holder, held := b.holders[who.Name]
+	return who.Guest || (held && holder != identity.FoldName(who.Holder))
+}
+
+// has reports whether a name has an entry that is no guest's.
+func (b *Board) has(name string) bool {
+	return slices.ContainsFunc(b.readers, func(r *Reader) bool { return r.who.Name == name && !b.isGuest(r.who) })
+}

@@ -1,0 +1,38 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+
+	"tidewater.example/tidewater/internal/stream"
+	"tidewater.example/tidewater/internal/wake"
+)
+
+// Sync waits until the replica has applied every command that was acknowledged, to anybody, before the call. A
+// [Replica.Read] after it is linearizable. It commits nothing and needs no Client: see [tidewater.Reader.ReadIndex].
+// Sync fails if ctx or the replica ends first, so it never succeeds without a majority of the cores.
+func (r *Replica[V]) Sync(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(r.life, cancel)()
+	reader := r.config.Source.FromSnapshot(r.restore)
+	for {
+		want, err := reader.ReadIndex(ctx)
+		if err != nil {
+			return cmp.Or(r.Err(), err)
+		}
+		// A state of an earlier epoch may be further on in a history that was undone. Its subscription will tell.
+		epoch := want.Epoch
+		err = r.Await(ctx, func(p Progress) bool {
+			if want.Index == 1 {
+				return true
+			}
+			epoch = p.Next.Epoch
+			return epoch > want.Epoch || (epoch == want.Epoch && p.Next.Index >= want.Index)
+		})
+		if err != nil || epoch == want.Epoch {
+			return cmp.Or(r.Err(), err)
+		}
+		_ = wake.After(ctx, stream.Promise/16) // The epoch has changed since the read, so read again.
+	}
+}
