@@ -82,29 +82,7 @@ func TestKubernetesPodsStart(t *testing.T) {
 	probes, release, err := loopback.Reserve(len(machines), 0)
 	s.check(err)
 	t.Cleanup(release)
-	for i, machine := range machines {
-		pod, holder := core, fmt.Sprint("core-", i)
-		if i == len(cores) {
-			pod, holder = s.readPod("receiver/receiver.yaml"), machine
-		}
-		root := s.path("pods", holder)
-		s.mount(root, pod, holder)
-		pairs := []string{"=/", "=" + root + "/", "=:7400", "=" + s.addresses[machine], "=:7401", "=" + probes[i]}
-		for place, address := range s.coreAddresses() {
-			pairs = append(pairs, fmt.Sprintf("core-%d.cores:7400", place), address)
-		}
-		argv := func(c container) []string {
-			return strings.Fields(fmt.Sprintf("setpriv --reuid %d --regid %d --clear-groups %s %s", pod.SecurityContext.RunAsUser, pod.SecurityContext.FSGroup,
-				s.path("bin", "tidewater"), strings.NewReplacer(pairs...).Replace(strings.Join(c.Args, " "))))
-		}
-		for _, c := range pod.InitContainers {
-			if output, err := exec.Command(argv(c)[0], argv(c)[1:]...).CombinedOutput(); err != nil {
-				t.Fatalf("%v: %s", err, output)
-			}
-		}
-		s.processes[machine], err = devcluster.Launch(s.dir, devcluster.Node{Name: machine, Argv: argv(pod.Containers[0])})
-		s.check(err)
-	}
+	s.runPods(core, machines, probes, "/log")
 	for i, machine := range machines {
 		s.await(machine+" is ready", func() error {
 			s.check(s.processes[machine].Exited())
@@ -116,7 +94,52 @@ func TestKubernetesPodsStart(t *testing.T) {
 		}, func(err error) bool { return err == nil })
 	}
 	s.follow(adminMachine, "tidewater submit hello")
+	s.wantHello()
+
+	backup := s.path("archive")
+	_, err = s.try(adminMachine, "tidewater archive --to "+backup)
+	s.check(err)
+	s.stop(machines...)
+	for place := range cores {
+		root := s.path("pods", fmt.Sprint("core-", place))
+		s.check(errors.Join(os.RemoveAll(root+"/run"), os.CopyFS(root+"/backup", os.DirFS(backup))))
+	}
+	core.InitContainers = s.readPod("restored-cores/restore.yaml").InitContainers
+	s.runPods(core, machines, probes, "/log-2")
+	s.follow(adminMachine, "tidewater found")
+	s.wantHello()
+}
+
+// runPods starts the cores, whose data folders end in log, and the receiver.
+func (s *site) runPods(core podSpec, machines, probes []string, log string) {
+	var err error
+	for i, machine := range machines {
+		pod, holder := core, fmt.Sprint("core-", i)
+		if i == len(cores) {
+			pod, holder = s.readPod("receiver/receiver.yaml"), machine
+		}
+		root := s.path("pods", holder)
+		s.mount(root, pod, holder)
+		pairs := []string{"=/", "=" + root + "/", "=:7400", "=" + s.addresses[machine], "=:7401", "=" + probes[i], "/log", log}
+		for place, address := range s.coreAddresses() {
+			pairs = append(pairs, fmt.Sprintf("core-%d.cores:7400", place), address)
+		}
+		argv := func(c container) []string {
+			return strings.Fields(fmt.Sprintf("setpriv --reuid %d --regid %d --clear-groups %s %s", pod.SecurityContext.RunAsUser, pod.SecurityContext.FSGroup,
+				s.path("bin", "tidewater"), strings.NewReplacer(pairs...).Replace(strings.Join(c.Args, " "))))
+		}
+		for _, c := range pod.InitContainers {
+			if output, err := exec.Command(argv(c)[0], argv(c)[1:]...).CombinedOutput(); err != nil {
+				s.t.Fatalf("%v: %s", err, output)
+			}
+		}
+		s.processes[machine], err = devcluster.Launch(s.dir, devcluster.Node{Name: machine, Argv: argv(pod.Containers[0])})
+		s.check(err)
+	}
+}
+
+func (s *site) wantHello() {
 	if output, err := s.try(adminMachine, "tidewater tail --node depot-0001:7400 --count 1"); output != "hello\n" {
-		t.Fatalf("tail printed %q: %v", output, err)
+		s.t.Fatalf("tail printed %q: %v", output, err)
 	}
 }

@@ -50,7 +50,7 @@ spec:
       topologySpreadConstraints:
         - topologyKey: topology.kubernetes.io/zone
           maxSkew: 1
-          whenUnsatisfiable: DoNotSchedule
+          whenUnsatisfiable: ScheduleAnyway # DoNotSchedule would take no machine that lacks the label
           labelSelector:
             matchLabels: {app.kubernetes.io/name: tidewater-core}
       containers:
