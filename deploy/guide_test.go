@@ -157,9 +157,24 @@ func (s *site) renewAndRevoke() {
 	stolen := s.path("stolen.pem")
 	s.check(os.WriteFile(stolen, []byte(s.read(s.credentials(depot))), 0o600))
 	before := s.awaitHealth()
-	_, err := s.try(adminMachine, "tidewater issue --renew --valid 9000h receiver "+depot)
+	s.follow(adminMachine, "tidewater renew")
+	s.awaitStatus("every node is renewed", func(r report) bool {
+		for i, n := range r.Nodes {
+			if !n.Detail.Expiry.After(before.Nodes[i].Detail.Expiry) {
+				return false
+			}
+		}
+		return true
+	})
+
+	before = s.awaitHealth()
+	s.follow(depot, "tidewater credentials request --credentials new.pem depot-0042 > depot-0042.csr")
+	_, err := s.try(adminMachine, "tidewater issue --renew --valid 9000h --request depot-0042.csr receiver "+depot)
 	s.check(err)
-	s.install(depot)
+	s.check(os.WriteFile(s.path(depot+".pem"), []byte(s.read(s.credentials(depot))), 0o644))
+	s.follow(depot,
+		"tidewater credentials install --credentials new.pem depot-0042.pem",
+		"install -m 600 -o tidewater new.pem /etc/tidewater/node.pem")
 	last := len(nodes) - 1
 	s.awaitStatus("the renewal is in force", func(r report) bool { return r.Nodes[last].Detail.Expiry.After(before.Nodes[last].Detail.Expiry) })
 
