@@ -2,6 +2,7 @@ package tidewater
 
 import (
 	"context"
+	"slices"
 
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/stream"
@@ -29,4 +30,14 @@ func (c *Client) SubmitKeyed(ctx context.Context, key string, data []byte) (inde
 // SendKeyed is [Client.Send] for a command with a key.
 func (c *Client) SendKeyed(ctx context.Context, key string, data []byte, done func(Result)) error {
 	return c.inner.SendKeyed(ctx, key, data, done)
+}
+
+// Keys has subscriptions yield only the commands whose key starts with one of up to 256 prefixes.
+// With none they yield all. The cores sign which keys each block has, so no node can leave one out.
+//
+// [Reader.SubscribeUpdates] also yields the position and the time as they move across other commands.
+// Store that position now and then, or a restart has to pass those again.
+func (r Reader) Keys(prefixes ...string) Reader {
+	r.keys = slices.Clone(prefixes)
+	return r
 }

@@ -27,10 +27,14 @@ func (r Reader) open(from Position) (*subscribe.Subscription, error) {
 		}
 		who.Name = *r.name
 	}
+	if err := r.keys.Check(); err != nil {
+		return nil, err
+	}
 	subscription, err := subscribe.Open(r.source, subscribe.Position(from))
 	if err != nil {
 		return nil, err
 	}
+	subscription.Select(r.keys)
 	if r.board != nil {
 		subscription.ShowOn(r.board, who)
 	} else {

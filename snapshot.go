@@ -108,7 +108,7 @@ type RestoreFunc func(s Snapshot, state io.Reader) error
 // FromSnapshot has subscriptions start from the newest snapshot, if there is one
 // that includes the first index wanted. After that it acts as SnapshotIfTrimmed.
 func (r Reader) FromSnapshot(restore RestoreFunc) Reader {
-	r.use, r.restore = v1.SnapshotUse_SNAPSHOT_USE_NEWEST, restore
+	r.use, r.restore, r.beyond = v1.SnapshotUse_SNAPSHOT_USE_NEWEST, restore, 0
 	return r
 }
 
@@ -116,7 +116,15 @@ func (r Reader) FromSnapshot(restore RestoreFunc) Reader {
 // next index is trimmed. One still ends with a [*TrimmedError] if no snapshot bridges
 // the gap, and with an [*EpochError] if its position is of another history.
 func (r Reader) SnapshotIfTrimmed(restore RestoreFunc) Reader {
-	r.use, r.restore = v1.SnapshotUse_SNAPSHOT_USE_IF_TRIMMED, restore
+	r.use, r.restore, r.beyond = v1.SnapshotUse_SNAPSHOT_USE_IF_TRIMMED, restore, 0
+	return r
+}
+
+// SnapshotIfBehind is SnapshotIfTrimmed, and also has subscriptions leap to the newest snapshot if that spares them
+// at least so many commands. They look at the start, and every ten seconds while their commands are over 2 s old.
+func (r Reader) SnapshotIfBehind(commands uint64, restore RestoreFunc) Reader {
+	r = r.FromSnapshot(restore)
+	r.beyond = max(commands, 1)
 	return r
 }
 
@@ -140,6 +148,7 @@ func (r Reader) withSnapshots(subscription *subscribe.Subscription) (*restorer, 
 		commands.whyNone = fmt.Errorf("no snapshot of %s bridges the gap; see \"tidewater snapshots\", where an operator can also name unnamed ones", application)
 	}
 	subscription.UseSnapshots(r.snapshots, application, r.use)
+	subscription.LeapBeyond(r.beyond)
 	subscription.KeepBacklog()
 	return commands, stream.CheckApplication(application)
 }

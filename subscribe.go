@@ -10,6 +10,7 @@ import (
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/current"
 	"tidewater.example/tidewater/internal/progress"
+	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/subscribe"
 )
 
@@ -55,7 +56,7 @@ func (c Command) Next() Position { return Position{Index: c.Index + 1, Epoch: c.
 
 // Update is what a subscription learns at once: commands, or that time has passed without any.
 type Update struct {
-	// Commands is empty in an idle stream.
+	// Commands is empty in an idle stream, and where [Reader.Keys] has left out all.
 	Commands []Command
 	// Time is the stream's time, and that of Commands. No later command has an earlier one.
 	Time time.Time
@@ -110,8 +111,8 @@ var ErrStalled = subscribe.ErrStalled
 // ErrTooManySubscriptions refuses a [Receiver]'s 257th open subscription.
 var ErrTooManySubscriptions = subscribe.ErrTooMany
 
-// Reader gives a [Receiver] or a [Subscriber] its ways to subscribe. Named, ForApplication,
-// FromSnapshot and SnapshotIfTrimmed each return a copy with one more choice made.
+// Reader gives a [Receiver] or a [Subscriber] its ways to subscribe. Named, Keys, ForApplication,
+// FromSnapshot, SnapshotIfBehind and SnapshotIfTrimmed each return a copy with one more choice made.
 type Reader struct {
 	source    subscribe.Source
 	readIndex current.ReadFunc
@@ -123,6 +124,9 @@ type Reader struct {
 	snapshots   subscribe.Snapshots
 	use         v1.SnapshotUse
 	restore     RestoreFunc
+	// beyond is how many commands a snapshot must spare the reader, at least.
+	beyond uint64
+	keys   stream.Prefixes
 	// opened, if set, is handed each new subscription.
 	opened func(*subscribe.Subscription)
 }
@@ -218,7 +222,7 @@ func (r Reader) updates(ctx context.Context, from Position, copyData bool) iter.
 		var batch []Command
 		var senders subscribe.Senders
 		subscription.ReadWith(func(run subscribe.Run) bool {
-			if copyData {
+			if copyData && len(r.keys) == 0 {
 				own := *run.Signed
 				own.Body = bytes.Clone(own.Body)
 				run.Signed = &own
@@ -226,10 +230,13 @@ func (r Reader) updates(ctx context.Context, from Position, copyData bool) iter.
 			batch = batch[:0]
 			at, leaseAt, epoch := run.Time.UTC(), run.Lease.Time.UTC(), run.EpochNumber()
 			for index, e := range run.Commands {
+				if copyData && len(r.keys) > 0 {
+					e.Key, e.Data = bytes.Clone(e.Key), bytes.Clone(e.Data)
+				}
 				batch = append(batch, Command{Index: index, Epoch: epoch, Client: uint64(e.Client), Seq: e.Seq, Data: e.Data,
 					Sender: senders.Name(e.Sender), Key: e.Key, Time: at, LeaseTime: leaseAt, Restores: run.Restores, Proof: run.Proof})
 			}
-			return uint64(len(batch)) == run.NextIndex()-run.From
+			return uint64(len(batch)) == run.NextIndex()-run.From || run.WellFormed()
 		})
 		for {
 			run, err := commands.next(ctx)

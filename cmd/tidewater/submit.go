@@ -31,7 +31,7 @@ type submitCommand struct {
 	clusterFlags
 	Timeout time.Duration `help:"Give up after this long without any answer; 0 never does." default:"1m"`
 	JSON    bool          `help:"Standard input is what \"tail --json\" printed: submit each line's data, under its key."`
-	Key     argument      `help:"The commands' key, of up to 255 bytes. With --json, that of the lines that have none." placeholder:"KEY" noconfig:""`
+	Key     argument      `help:"The commands' key, of up to 255 bytes. With --json, that of the lines that have none." placeholder:"KEY"`
 	sessionFlags
 	Commands []argument `arg:"" optional:"" sep:"none" help:"The commands. Default: each line of standard input."`
 }

@@ -33,6 +33,7 @@ type tailCommand struct {
 	Epoch uint64   `help:"The epoch of the command before --from, as --json printed it. With it, tail fails rather than go on in another history." placeholder:"N"`
 	Proof string   `help:"The proof of that command. It needs --epoch."`
 	Count *uint64  `help:"Exit after this many commands." placeholder:"N"`
+	Key   []string `help:"Only commands whose key starts so. It may be repeated." sep:"none" placeholder:"PREFIX"`
 	Name  string   `help:"Name the subscription in status and metrics. What has been printed counts as applied, and the receiver misses the name once tail has ended." placeholder:"NAME"`
 	JSON  bool     `help:"Print index, epoch, client, seq, time, lease_time_us, sender, key, data (base64) and proof as one JSON object a line."`
 }
@@ -68,7 +69,7 @@ func (c *tailCommand) Run(ctx context.Context) error {
 		format = appendForTerminal
 	}
 	out := bufio.NewWriterSize(os.Stdout, 256<<10)
-	source := subscriber.Reader
+	source := subscriber.Keys(c.Key...)
 	if c.Name != "" {
 		source = source.Named(c.Name)
 	}

@@ -20,8 +20,9 @@ type cursor struct {
 	// opened says that the current machine knows the reader. The relay's mutex
 	// guards it.
 	opened bool
-	// served says that take has returned a block.
-	served bool
+	// reached is the index after the last block that take has returned, or 0.
+	reached uint64
+	keys    stream.Prefixes
 	// until is the number after a snapshot's last chunk, or 0 in the stream.
 	until uint64
 	// lent is the memory of the block last returned.
@@ -100,8 +101,12 @@ func (c *cursor) borrow(at subscribe.Position) (join func() (*stream.Signed, err
 	if ok, err := r.admits(at); !ok {
 		return nil, err
 	}
-	if !c.served && at.Index < goneBefore(r.trim) {
+	if c.reached == 0 && at.Index < goneBefore(r.trim) {
 		return nil, c.refuseTrimmed(at, r.trim.Oldest)
+	}
+	if c.opened && 0 < c.reached && c.reached < at.Index { // the reader has leapt
+		c.abandon(at)
+		c.reached = at.Index
 	}
 	if !c.opened && c.until > 0 {
 		r.machine.OpenRun(now, c.id, at.Index, c.until-at.Index)
@@ -119,7 +124,7 @@ func (c *cursor) borrow(at subscribe.Position) (join func() (*stream.Signed, err
 		}
 		if subscribe.Holds(next[0].Data.(*held).Header, at.Index) {
 			delete(r.stalls, at.Index)
-			c.served = true
+			c.reached = next[0].FirstIndex + next[0].Count
 			return c.lend(next), nil
 		}
 	}
@@ -134,14 +139,24 @@ func (c *cursor) abandon(at subscribe.Position) {
 
 // lend returns what makes a block whole. That is the subscriber's until giveBack.
 func (c *cursor) lend(pieces gossip.Block) func() (*stream.Signed, error) {
-	whole := c.relay.join(pieces)
-	c.lent = whole.memory
+	defer clear(pieces)
 	for _, p := range pieces {
 		c.relay.deliveredBytes += uint64(p.Size)
 	}
-	clear(pieces)
+	if first := pieces[0].Data.(*held); first.Lacks(c.keys) {
+		outline := first.Outline()
+		return func() (*stream.Signed, error) { return outline, nil }
+	}
+	whole := c.relay.join(pieces)
+	c.lent = whole.memory
 	return whole.block
 }
+
+// Skip implements subscribe.Skipper.
+func (c *cursor) Skip(allBut stream.Prefixes) { c.keys = allBut }
+
+// Release implements subscribe.Lender.
+func (c *cursor) Release() { c.giveBack() }
 
 func (c *cursor) giveBack() {
 	c.lent.release()

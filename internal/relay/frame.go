@@ -33,7 +33,7 @@ func messageFrame(m gossip.Message) []byte {
 // pieceFrameHead returns all of a piece's frame but its body.
 func pieceFrameHead(envelope gossip.Envelope, piece *stream.Piece) []byte {
 	const usualBytes = 384
-	return piece.AppendHead(envelope.Append(append(make([]byte, 0, usualBytes), framePiece)))
+	return piece.AppendHead(envelope.Append(append(make([]byte, 0, usualBytes+len(piece.Keys)), framePiece)))
 }
 
 func tickFrame(t stream.Tick) []byte { return t.Append([]byte{frameTick}) }

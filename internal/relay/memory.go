@@ -75,7 +75,7 @@ type held struct {
 }
 
 // size is what a block or piece takes on the wire, but for a few bytes.
-func size(block *stream.Signed) int { return len(block.Body) + stream.MaxHeadBytes }
+func size(block *stream.Signed) int { return len(block.Body) + len(block.Keys) + stream.MaxHeadBytes }
 
 // hold makes the machine a user of a piece, until it calls Release.
 func hold(p *stream.Piece, memory *lease) gossip.Piece {

@@ -63,9 +63,8 @@ func CutPacked(signer *Signer, epoch Epoch, block Block, layout Layout, row []by
 	return whole, pieces
 }
 
-// readPacked reads what follows a packed piece's path.
+// readPacked reads a packed piece's bytes.
 func (p *Piece) readPacked(r *codec.Reader) {
-	copy(p.plainHash[:], r.Take(len(p.plainHash)))
 	p.Body = r.Rest()
 	var err error
 	p.plainBytes, err = pack.PlainBytes(p.Body, MaxPieceBytes)

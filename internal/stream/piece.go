@@ -17,7 +17,7 @@ const (
 	// maxPathLength is the height of a tree of MaxParts.
 	maxPathLength = 7
 	// MaxPieceHeadBytes is the size of the longest result of Piece.AppendHead.
-	MaxPieceHeadBytes = MaxHeadBytes + 1 + (maxPathLength+1)*len(Hash{})
+	MaxPieceHeadBytes = MaxHeadBytes + 1 + (maxPathLength+1)*len(Hash{}) + 3 + MaxKeyListBytes
 )
 
 // chainingValue stands for a branch of the tree.
@@ -25,13 +25,14 @@ type chainingValue = [8]uint32
 
 // Piece is a part of a signed block. Its Body is that part's bytes alone, as they travel.
 //
-//	the head of Signed | part | path: chaining values of 32 bytes | if packed, the plain body's hash | bytes, to the end
+//	the head of Signed | part | path: chaining values of 32 bytes | if packed, the plain body's hash |
+//	in part 0 of a block with keys, its KeyList as bytes | bytes, to the end
 type Piece struct {
 	Signed
 	Part int
 	// path has the sibling of each branch that holds the part, from the lowest up.
 	path []chainingValue
-	// plainHash and plainBytes are set if it is Packed.
+	// plainBytes is set if it is Packed, and plainHash also by Claim.
 	plainHash  Hash
 	plainBytes int
 }
@@ -56,6 +57,8 @@ func split(epoch Epoch, block Block, layout Layout) (*Signed, []*Piece) {
 }
 
 func sealAll(signer *Signer, whole *Signed, body Hash, pieces []*Piece) {
+	whole.addKeyList()
+	pieces[0].Keys = whole.Keys
 	whole.Seal = signer.seal(whole.statement(body))
 	for _, p := range pieces {
 		p.Additions, p.Seal = whole.Additions, whole.Seal
@@ -116,8 +119,16 @@ type Claim struct {
 }
 
 // Claim hashes the piece, and returns what a core must have signed for it to be true.
+// The piece keeps the hash, so it must not be shared yet.
 func (p *Piece) Claim() Claim {
-	return Claim{p.Epoch, p.Header, p.Layout, p.Additions, p.bodyHash()}
+	body := p.bodyHash()
+	if !p.Packed() {
+		p.plainHash = body
+	}
+	if p.Part == 0 && !p.hasTrueKeyList() {
+		body = Hash{} // which no core signs
+	}
+	return Claim{p.Epoch, p.Header, p.Layout, p.Additions, body}
 }
 
 // Verify reports whether the holder of key signed the claim.
@@ -137,8 +148,13 @@ func (p *Piece) AppendHead(b []byte) []byte {
 	if p.Packed() {
 		b = append(b, p.plainHash[:]...)
 	}
+	if p.carriesKeyList() {
+		b = codec.AppendBytes(b, p.Keys)
+	}
 	return b
 }
+
+func (p *Piece) carriesKeyList() bool { return p.Part == 0 && p.Additions.keyListHash() != nil }
 
 // ReadPiece reads a head and takes the rest of the input as the part, without
 // copying it. It does not verify.
@@ -151,6 +167,12 @@ func ReadPiece(r *codec.Reader) *Piece {
 			two := r.Fixed()
 			p.path[i][word], p.path[i][word+1] = uint32(two), uint32(two>>32)
 		}
+	}
+	if p.Packed() {
+		copy(p.plainHash[:], r.Take(len(p.plainHash)))
+	}
+	if p.carriesKeyList() {
+		p.Keys = KeyList(r.Take(r.Int(MaxKeyListBytes)))
 	}
 	if p.Packed() {
 		p.readPacked(r)

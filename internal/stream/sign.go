@@ -29,6 +29,10 @@ type Signed struct {
 	Layout
 	Additions Additions
 	Seal
+	// Keys travels only in a block's first piece, and in its outline.
+	Keys KeyList
+	// omitted is the hash of an outline's body.
+	omitted *Hash
 }
 
 // Sign signs a block that is to be read whole. Cut signs one that is to be relayed.
@@ -39,7 +43,10 @@ func Sign(signer *Signer, epoch Epoch, block Block) *Signed {
 
 // Verify reports whether the holder of key signed exactly this block.
 func (s *Signed) Verify(key *Key) bool {
-	return key.verify(s.statement(HashBody(s.Body)), &s.Signature)
+	if s.IsOutline() && !s.hasTrueKeyList() {
+		return false
+	}
+	return key.verify(s.statement(s.hashOfBody()), &s.Signature)
 }
 
 func (s *Signed) statement(body Hash) []byte {

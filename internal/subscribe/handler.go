@@ -47,13 +47,14 @@ type Handler struct {
 
 // Mount serves the API on a node, to every role that may read commands.
 func (h Handler) Mount(n *node.Node) {
-	const maxRequestBytes = 1 << 10
+	const maxRequestBytes = 1<<10 + 2*stream.MaxPrefixes*stream.MaxKeyBytes
 	h.credentials, h.places = n.Credentials(), NewPlaces()
 	// Compressing would cost a relay far more than relaying does.
 	path, handler := tidewaterv1connect.NewSubscribeServiceHandler(h,
 		connect.WithReadMaxBytes(maxRequestBytes), connect.WithCompressMinBytes(math.MaxInt),
 		connect.WithCodec(jsonCodec("json")), connect.WithCodec(jsonCodec("json; charset=utf-8")))
-	n.Mount(path, handler, rpc.Access{Roles: []identity.Role{identity.Client, identity.Operator, identity.Receiver, identity.Core}})
+	readers := []identity.Role{identity.Client, identity.Operator, identity.Receiver, identity.Core}
+	n.Mount(path, withOutlets(handler), rpc.Access{Roles: readers})
 }
 
 // Subscribe streams commands until the caller leaves.
@@ -66,39 +67,23 @@ func (h Handler) Subscribe(ctx context.Context, req *connect.Request[v1.Subscrib
 	if err := h.track(ctx, subscription, req.Msg.GetSubscriber()); err != nil {
 		return err
 	}
-	signed := signedSender{out: out, credentials: h.credentials}
+	f := feed{Handler: h, subscription: subscription, out: out, outlet: outletOf(ctx)}
+	f.page.limit = responseCommands
 	if req.Msg.GetSignedBlocks() {
-		signed.cores = h.Cores
+		f.signed = &signedSender{out: out, credentials: h.credentials, cores: h.Cores}
 	}
-	commands := page{limit: responseCommands}
 	for {
 		if req.Msg.GetSubscriber() == nil { // it does not report, so what was sent has to count
 			subscription.Applied(subscription.at.Index)
 		}
-		if req.Msg.GetSignedBlocks() {
-			if err := signed.sendRevocations(); err != nil {
-				return err
-			}
+		if err := f.step(ctx); err != nil {
+			return err
 		}
-		wait, cancel := context.WithTimeout(ctx, keepalive)
-		run, err := subscription.Next(wait)
-		cancel()
-		switch {
-		case errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil:
-			stale, stalled := h.doubt(subscription)
-			err = out.Send(&v1.SubscribeResponse{Stale: stale, Stalled: stalled, Cores: signed.newCores()})
-		case err != nil:
-			err = ToConnect(err)
-		case run.Chunk != nil:
-			err = out.Send(&v1.SubscribeResponse{Epoch: run.Chunk.Epoch, Proof: run.Chunk.Proof, SnapshotChunk: run.Chunk.proto()})
-		case req.Msg.GetSignedBlocks():
-			err = signed.sendBlock(run.Signed)
-		case run.Count == 0:
-			err = out.Send(&v1.SubscribeResponse{Epoch: run.EpochNumber(), Proof: run.Proof, Time: timestamp(run.Time), LeaseTimeUs: uint64(run.Lease.Time)})
-		default:
-			err = sendCommands(out, run, &commands)
+		subscription.release()
+		if f.outlet.spills() {
+			f.page.commands = nil
 		}
-		if err != nil {
+		if err := f.outlet.drain(); err != nil {
 			return err
 		}
 	}
@@ -116,19 +101,6 @@ func timestamp(t stream.Time) *timestamppb.Timestamp {
 		return nil
 	}
 	return timestamppb.New(t.UTC())
-}
-
-func sendCommands(out *connect.ServerStream[v1.SubscribeResponse], run Run, p *page) error {
-	p.setTimes(run)
-	for index, e := range run.Commands {
-		if p.add(index, e); p.full() || index+1 == run.NextIndex() {
-			if err := out.Send(&v1.SubscribeResponse{Epoch: run.EpochNumber(), Proof: run.Proof, Commands: p.commands, Time: p.time, LeaseTimeUs: p.leaseTime}); err != nil {
-				return err
-			}
-			p.reset()
-		}
-	}
-	return nil
 }
 
 // page gathers the commands of one response. The next one reuses their messages.
@@ -157,6 +129,19 @@ func (p *page) add(index uint64, e stream.Command) {
 	c.Time, c.LeaseTimeUs, c.Restores = p.time, p.leaseTime, p.restores
 	c.Key, c.Sender = string(e.Key), p.senders.Name(e.Sender)
 	p.bytes += len(e.Key) + len(e.Data)
+}
+
+// keep adds copies of a run's commands until the page is full, and returns the index to go on from.
+func (p *page) keep(run Run) (next uint64) {
+	for index, e := range run.Commands {
+		e.Data = bytes.Clone(e.Data) // the block is only lent
+		p.add(index, e)
+		p.commands[len(p.commands)-1].Proof = run.Proof
+		if p.full() {
+			return index + 1
+		}
+	}
+	return run.NextIndex()
 }
 
 // omitProof leaves only the proofs that differ from the response's own.
@@ -192,7 +177,9 @@ func (h Handler) Read(ctx context.Context, req *connect.Request[v1.ReadRequest])
 	if asked := req.Msg.GetLimit(); asked > 0 && asked < responseCommands {
 		p.limit = int(asked)
 	}
-	res := &v1.ReadResponse{}
+	// The caller gives these next, also after an empty page, and without them would accept any history.
+	res := &v1.ReadResponse{Epoch: req.Msg.GetEpoch(), Proof: req.Msg.GetProof()}
+	next := subscription.at.Index
 	wait, cancel := context.WithTimeout(ctx, stream.Promise)
 	defer cancel()
 	for !p.full() {
@@ -205,32 +192,34 @@ func (h Handler) Read(ctx context.Context, req *connect.Request[v1.ReadRequest])
 			return nil, ToConnect(err)
 		}
 		if run.Chunk != nil && len(p.commands) == 0 {
+			outletOf(ctx).hold(len(run.Chunk.Data))
 			return connect.NewResponse(&v1.ReadResponse{Epoch: run.Chunk.Epoch, Proof: run.Chunk.Proof, SnapshotChunk: run.Chunk.kept()}), nil
 		}
-		if err != nil || run.Chunk != nil || (res.Epoch != 0 && res.Epoch != run.EpochNumber()) {
+		if err != nil || run.Chunk != nil || (len(p.commands) > 0 && res.Epoch != run.EpochNumber()) {
 			break
 		}
-		if p.setTimes(run); res.Epoch == 0 && run.Count > 0 {
-			res.Epoch = run.EpochNumber()
+		p.setTimes(run)
+		if run.Count == 0 {
+			continue
+		}
+		wasEmpty := len(p.commands) == 0
+		next = p.keep(run)
+		res.Epoch, res.Proof = run.EpochNumber(), run.Proof
+		if wasEmpty && len(p.commands) > 0 {
 			more, cancel := context.WithTimeout(wait, stream.Promise/100)
 			defer cancel()
 			wait = more
 		}
-		for index, e := range run.Commands {
-			e.Data = bytes.Clone(e.Data) // the block is only lent
-			p.add(index, e)
-			if p.commands[len(p.commands)-1].Proof, res.Proof = run.Proof, run.Proof; p.full() {
-				break
-			}
-		}
 	}
+	if len(subscription.keys) > 0 {
+		res.NextIndex = next
+	}
+	outletOf(ctx).hold(p.bytes)
 	p.omitProof(res.Proof)
 	if res.Commands, res.Time, res.LeaseTimeUs = p.commands, p.time, p.leaseTime; len(p.commands) == 0 {
 		if res.Stale, res.Stalled = h.doubt(subscription); !res.Stale && subscription.loader.isLoading() {
 			res.Stale, res.Stalled = true, true
 		}
-		// The caller gives these next, and without them would accept any history.
-		res.Epoch, res.Proof = req.Msg.GetEpoch(), req.Msg.GetProof()
 	}
 	return connect.NewResponse(res), nil
 }

@@ -2,7 +2,6 @@ package subscribe_test
 
 import (
 	"context"
-	"fmt"
 	"net/http"
 	"runtime"
 	"sync/atomic"
@@ -13,9 +12,9 @@ import (
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
+	"tidewater.example/tidewater/internal/codec"
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/identity/identitytest"
-	"tidewater.example/tidewater/internal/knownbug"
 	"tidewater.example/tidewater/internal/node"
 	"tidewater.example/tidewater/internal/progress"
 	"tidewater.example/tidewater/internal/stream"
@@ -53,12 +52,14 @@ func TestStalledSubscribersFitInAReceiversMemory(t *testing.T) {
 	service := tidewaterv1connect.NewSubscribeServiceClient(client, "https://"+n.Address(), connect.WithAcceptCompression("gzip", nil, nil))
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
+	var last *connect.ServerStreamForClient[v1.SubscribeResponse]
 	for range subscribe.MaxSubscriptions {
 		call, err := service.Subscribe(ctx, connect.NewRequest(&v1.SubscribeRequest{SignedBlocks: true}))
 		if err != nil {
 			t.Fatal(err)
 		}
 		defer func() { cancel(); _ = call.Close() }()
+		last = call
 	}
 	for source.blocks.Load() < subscribe.MaxSubscriptions && ctx.Err() == nil {
 		time.Sleep(10 * time.Millisecond)
@@ -66,9 +67,18 @@ func TestStalledSubscribersFitInAReceiversMemory(t *testing.T) {
 	var memory runtime.MemStats
 	runtime.GC()
 	runtime.ReadMemStats(&memory)
-	var failure error
 	if memory.HeapAlloc > receiverBytes {
-		failure = fmt.Errorf("they pin %d MiB", memory.HeapAlloc>>20)
+		t.Errorf("they pin %d MiB", memory.HeapAlloc>>20)
 	}
-	knownbug.Sometimes(t, "Stalled subscribers can pin more memory than a receiver is sized for", failure)
+	t.Logf("they pin %d MiB", memory.HeapAlloc>>20)
+
+	for index := uint64(1); index <= 2; index++ { // These come by way of a file.
+		if !last.Receive() {
+			t.Fatal(last.Err())
+		}
+		block := stream.ReadSigned(codec.NewReader(last.Msg().GetSignedBlock()))
+		if err := core.CheckSigned(block.Signer, block.Verify); err != nil || block.FirstIndex != index {
+			t.Errorf("a subscriber that goes on gets %+v for index %d: %v", block.Header, index, err)
+		}
+	}
 }

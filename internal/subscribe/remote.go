@@ -104,9 +104,21 @@ type remoteCursor struct {
 	hearsay hearsay
 	// latest is the time of the newest block so far.
 	latest stream.Time
+
+	keys stream.Prefixes
+	// outlines have come in the call, and are yet to be returned.
+	outlines [][]byte
+	// reached is the index after the last block.
+	reached uint64
 }
 
+// Skip implements Skipper.
+func (c *remoteCursor) Skip(allBut stream.Prefixes) { c.keys = allBut }
+
 func (c *remoteCursor) Block(ctx context.Context, at Position) (*stream.Signed, error) {
+	if at.Index > c.reached { // the reader has leapt
+		c.Close()
+	}
 	for {
 		block, err := c.receive(ctx, at)
 		if err == nil && block != nil && block.Count == 0 && block.Time <= c.latest {
@@ -134,6 +146,9 @@ func (c *remoteCursor) Block(ctx context.Context, at Position) (*stream.Signed, 
 
 // receive returns the next block, or nil for a keepalive.
 func (c *remoteCursor) receive(ctx context.Context, at Position) (*stream.Signed, error) {
+	if len(c.outlines) > 0 {
+		return c.takeOutline(at)
+	}
 	if c.call == nil {
 		c.ctx, c.hangUp = context.WithCancelCause(c.Life)
 		c.ctx, c.watch = newWatch(c.ctx, c.Credentials)
@@ -147,7 +162,7 @@ func (c *remoteCursor) receive(ctx context.Context, at Position) (*stream.Signed
 		client := tidewaterv1connect.NewSubscribeServiceClient(c.HTTP, c.nodes()[c.node],
 			connect.WithReadMaxBytes(transport.MaxFrameBytes), connect.WithAcceptCompression("gzip", nil, nil))
 		call, err := client.Subscribe(c.ctx, connect.NewRequest(&v1.SubscribeRequest{FromIndex: at.Index, Epoch: at.Epoch, Proof: at.Proof,
-			SignedBlocks: true, Subscriber: c.reporter.moveTo(c.node)}))
+			SignedBlocks: true, Keys: c.keys, Subscriber: c.reporter.moveTo(c.node)}))
 		if err != nil {
 			return nil, c.cause(err)
 		}
@@ -169,14 +184,33 @@ func (c *remoteCursor) receive(ctx context.Context, at Position) (*stream.Signed
 	if warrant := res.GetWarrant(); len(warrant) > 0 && c.Credentials.AddWarrant(warrant) != nil {
 		return nil, errForged
 	}
+	c.outlines = res.GetOutlines()
+	if len(c.outlines) > 0 {
+		return c.takeOutline(at)
+	}
 	if len(res.GetSignedBlock()) == 0 {
 		return nil, c.heed(res, at)
 	}
-	r := codec.NewReader(res.GetSignedBlock())
-	block := stream.ReadSigned(r)
+	return c.check(res.GetSignedBlock(), stream.ReadSigned, at)
+}
+
+func (c *remoteCursor) takeOutline(at Position) (*stream.Signed, error) {
+	block, err := c.check(c.outlines[0], stream.ReadOutline, at)
+	c.outlines = c.outlines[1:]
+	if err == nil && !block.Lacks(c.keys) {
+		return nil, errForged
+	}
+	return block, err
+}
+
+// check returns the block in a response, if that is the next one and a core has signed it.
+func (c *remoteCursor) check(wire []byte, read func(*codec.Reader) *stream.Signed, at Position) (*stream.Signed, error) {
+	r := codec.NewReader(wire)
+	block := read(r)
 	if r.Close() != nil || !Continues(block.Header, at.Index) || at.Index > 1 && max(block.Epoch.Number, block.Branch.Number) < at.Epoch {
 		return nil, errForged
 	}
+	c.reached = block.NextIndex()
 	return block, c.Credentials.CheckSigned(block.Signer, block.Verify)
 }
 
@@ -294,6 +328,6 @@ func (c *remoteCursor) Close() {
 	}
 	if c.call != nil {
 		_ = c.call.Close() // it was cancelled, so it can only say that
-		c.call = nil
+		c.call, c.outlines = nil, nil
 	}
 }

@@ -2,6 +2,7 @@ package subscribe
 
 import (
 	"slices"
+	"sync"
 
 	"connectrpc.com/connect"
 
@@ -20,10 +21,13 @@ type signedSender struct {
 	revocations int               // how many were sent
 	introduced  []stream.SignerID // whose warrants were sent
 	sentCores   []string
-	wire        []byte
 }
 
+// sendRevocations sends those that the caller lacks. s may be nil, as for newCores.
 func (s *signedSender) sendRevocations() error {
+	if s == nil {
+		return nil
+	}
 	var news []byte
 	if news, s.revocations = s.credentials.RevocationsSince(s.revocations); len(news) == 0 {
 		return nil
@@ -33,7 +37,7 @@ func (s *signedSender) sendRevocations() error {
 
 // newCores returns the cores' addresses for the next response, unless the caller has them.
 func (s *signedSender) newCores() []string {
-	if s.cores == nil {
+	if s == nil || s.cores == nil {
 		return nil
 	}
 	cores := s.cores()
@@ -44,15 +48,31 @@ func (s *signedSender) newCores() []string {
 	return cores
 }
 
-func (s *signedSender) sendBlock(block *stream.Signed) error {
-	warrant, err := s.credentials.Warrant(block.Signer)
+// newWarrant returns a signer's for the next response, unless the caller has it.
+func (s *signedSender) newWarrant(signer stream.SignerID) ([]byte, error) {
+	warrant, err := s.credentials.Warrant(signer)
 	if err != nil {
-		return ToConnect(err)
+		return nil, ToConnect(err)
 	}
-	s.wire = append(block.AppendHead(s.wire[:0]), block.Body...)
-	response := &v1.SubscribeResponse{Epoch: block.EpochNumber(), SignedBlock: s.wire, Cores: s.newCores()}
-	if !slices.Contains(s.introduced, block.Signer) {
-		s.introduced, response.Warrant = append(s.introduced, block.Signer), warrant
+	if slices.Contains(s.introduced, signer) {
+		return nil, nil
 	}
-	return s.out.Send(response)
+	s.introduced = append(s.introduced, signer)
+	return warrant, nil
+}
+
+// wires is shared, so that a subscriber holds no copy of a block between sends.
+var wires = sync.Pool{New: func() any { return new([]byte) }}
+
+func (s *signedSender) sendBlock(block *stream.Signed) error {
+	warrant, err := s.newWarrant(block.Signer)
+	if err != nil {
+		return err
+	}
+	wire := wires.Get().(*[]byte)
+	defer wires.Put(wire)
+	*wire = append(block.AppendHead((*wire)[:0]), block.Body...)
+	return s.out.Send(&v1.SubscribeResponse{
+		Epoch: block.EpochNumber(), SignedBlock: *wire, Warrant: warrant, Cores: s.newCores(),
+	})
 }

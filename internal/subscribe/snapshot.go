@@ -98,6 +98,9 @@ type loader struct {
 	application string
 	// choosing says that the newest snapshot is to be considered before any command.
 	choosing bool
+	// beyond, unless 0, is how many commands a snapshot must spare the reader. The last choice was at choseAt.
+	beyond  uint64
+	choseAt time.Time
 	// uninformed says that the choice waits for word from the cores.
 	uninformed bool
 	// gap is why commands will not do before the index gapEnd. It is nil if they would. Since gapAt, fresh word has named no bridge.
@@ -132,6 +135,24 @@ type loader struct {
 func (s *Subscription) UseSnapshots(from Snapshots, application string, use v1.SnapshotUse) {
 	if use != v1.SnapshotUse_SNAPSHOT_USE_UNSPECIFIED {
 		s.loader = &loader{from: from, application: application, choosing: use == v1.SnapshotUse_SNAPSHOT_USE_NEWEST}
+	}
+}
+
+// leapEvery is how often a reader that lags looks for a snapshot to leap to.
+const leapEvery = 5 * stream.Promise
+
+// LeapBeyond has a subscription that uses the newest snapshot take it only if that spares it so many commands,
+// and look again whenever it lags.
+func (s *Subscription) LeapBeyond(commands uint64) {
+	if s.loader != nil {
+		s.loader.beyond = commands
+	}
+}
+
+// considerLeap follows each run. The clock only says when to look, and the indexes decide.
+func (l *loader) considerLeap(run Run) {
+	if l.beyond > 0 && run.Count > 0 && time.Since(l.choseAt) > leapEvery && time.Since(run.Time.UTC()) > stream.Promise {
+		l.choosing, l.gap, l.gapEnd = true, nil, 0
 	}
 }
 
@@ -173,8 +194,11 @@ func (s *Subscription) nextOrChunk(ctx context.Context) (Run, error) {
 				l.gapEnd = trimmed.Oldest
 			} else if lost, ok := errors.AsType[*LostError](err); ok && lost.Next > lost.Index { // or the log has every command
 				l.gapEnd = lost.Next
-			} else {
+			} else if err != nil {
 				return run, err
+			} else {
+				l.considerLeap(run)
+				return run, nil
 			}
 			l.choosing, l.gap, l.gapAt = true, err, time.Now()
 		}
@@ -193,7 +217,9 @@ func (l *loader) choose(ctx context.Context, at Position) error {
 		return err
 	}
 	newest := nth(slices.DeleteFunc(line, func(s Snapshot) bool { return slices.Contains(l.unusable, s) }), 0)
-	if newest.Index < at.Index || newest.Epoch < at.Epoch || newest.Index+1 < l.gapEnd {
+	l.choseAt = time.Now()
+	tooNear := newest.Index < at.Index || (l.gap == nil && newest.Index-at.Index+1 < l.beyond)
+	if tooNear || newest.Epoch < at.Epoch || newest.Index+1 < l.gapEnd {
 		switch {
 		case l.gap == nil:
 		case time.Since(l.gapAt) <= stream.Promise:

@@ -36,6 +36,7 @@ type readRequest interface {
 	GetProof() string
 	GetSnapshot() v1.SnapshotUse
 	GetApplication() string
+	GetKeys() []string
 }
 
 // open starts a caller's subscription. One that checks signatures reads a snapshot
@@ -44,7 +45,8 @@ func (h Handler) open(ctx context.Context, r readRequest, signed bool) (*Subscri
 	if use := r.GetSnapshot(); v1.SnapshotUse_name[int32(use)] == "" || signed && use != 0 {
 		return nil, connect.NewError(connect.CodeInvalidArgument, errors.New("snapshot must be a value of SnapshotUse, and does not go with signed_blocks"))
 	}
-	if err := stream.CheckApplication(r.GetApplication()); err != nil {
+	keys := stream.Prefixes(r.GetKeys())
+	if err := cmp.Or(stream.CheckApplication(r.GetApplication()), keys.Check()); err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
 	if r.GetProof() != "" && r.GetEpoch() == 0 {
@@ -58,6 +60,7 @@ func (h Handler) open(ctx context.Context, r readRequest, signed bool) (*Subscri
 	if err != nil {
 		return nil, ToConnect(err)
 	}
+	subscription.Select(keys)
 	subscription.UseSnapshots(h.Snapshots, r.GetApplication(), r.GetSnapshot())
 	return subscription, nil
 }
@@ -107,6 +110,7 @@ func (h Handler) ReadSnapshot(ctx context.Context, req *connect.Request[v1.ReadS
 		return nil, ToConnect(err)
 	}
 	chunk.Offset, chunk.Data = int64(offset), chunk.Data[offset%stream.ChunkBytes:]
+	outletOf(ctx).hold(len(chunk.Data))
 	return connect.NewResponse(&v1.ReadSnapshotResponse{SnapshotChunk: chunk.kept()}), nil
 }
 

@@ -75,6 +75,18 @@ type Cursor interface {
 	Close()
 }
 
+// Skipper is a Cursor that can save work for a reader of some keys.
+type Skipper interface {
+	// Skip lets Block return the outline of a block that lacks them.
+	Skip(allBut stream.Prefixes)
+}
+
+// Lender is a Cursor that holds memory for its last block.
+type Lender interface {
+	// Release ends the use of that block.
+	Release()
+}
+
 // Source is a place to read the stream from.
 type Source interface {
 	Open() (Cursor, error)
@@ -85,6 +97,8 @@ type Source interface {
 type Subscription struct {
 	source, beside  Source // beside reads from where cursor does
 	cursor          Cursor
+	bare            Cursor // cursor without what wraps it
+	keys            stream.Prefixes
 	at              Position
 	time, leaseTime stream.Time // of the last run
 	tracker         tracker
@@ -111,14 +125,29 @@ func Open(source Source, from Position) (*Subscription, error) {
 	}
 	from.Index = max(from.Index, 1)
 	s := &Subscription{source: source, beside: source, cursor: cursor, at: from, tracker: untracked{}, unproved: from.Proof != ""}
-	s.read = Run.WellFormed
+	s.bare, s.read = cursor, Run.WellFormed
 	switch cursor := cursor.(type) {
 	case *remoteCursor:
 		s.beside = sameNode{cursor}
 	case placedCursor: // the few that it needs beside that one share its place
-		s.source, s.beside = cursor.source, cursor.source
+		s.source, s.beside, s.bare = cursor.source, cursor.source, cursor.Cursor
 	}
 	return s, nil
+}
+
+// Select has the runs of a new subscription yield only the commands of some keys.
+func (s *Subscription) Select(keys stream.Prefixes) {
+	s.keys = keys
+	if cursor, ok := s.bare.(Skipper); ok {
+		cursor.Skip(keys)
+	}
+}
+
+// release ends the use of the last run.
+func (s *Subscription) release() {
+	if cursor, ok := s.bare.(Lender); ok {
+		cursor.Release()
+	}
 }
 
 // ReadWith has read go through the commands of each run before Next returns it, and report whether all
@@ -135,6 +164,8 @@ type Run struct {
 	Proof string
 	// Chunk is set in place of all else, and only after UseSnapshots.
 	Chunk *Chunk
+
+	keys stream.Prefixes
 }
 
 // Next waits for more commands, or a later time. The run may be used until the next
@@ -169,7 +200,7 @@ func (s *Subscription) next(ctx context.Context) (Run, error) {
 		return Run{}, fmt.Errorf("tidewater: wanted index %d of epoch %d, got block %+v of epoch %d",
 			s.at.Index, s.at.Epoch, block.Header, block.EpochNumber())
 	}
-	run := Run{Signed: block, From: s.at.Index, Proof: s.at.Proof}
+	run := Run{Signed: block, From: s.at.Index, Proof: s.at.Proof, keys: s.keys}
 	if block.Count > 0 {
 		run.Proof = ProofText(block.Proof())
 	}
@@ -195,10 +226,13 @@ func Holds(h stream.Header, index uint64) bool { return h.FirstIndex <= index &&
 // wants index: it holds that command, or it is empty and comes right before it.
 func Continues(h stream.Header, index uint64) bool { return Holds(h, index) || h.FirstIndex == index }
 
-// Commands yields the run's commands with their indexes. They alias the block.
+// WellFormed reports whether the block is an outline, or has as many commands as its header says.
+func (r Run) WellFormed() bool { return r.IsOutline() || r.Block.WellFormed() }
+
+// Commands yields the run's selected commands with their indexes. They alias the block.
 func (r Run) Commands(yield func(uint64, stream.Command) bool) {
 	for index, command := range r.Block.Commands {
-		if index >= r.From && !yield(index, command) {
+		if index >= r.From && r.keys.Select(command.Key) && !yield(index, command) {
 			return
 		}
 	}

@@ -2,8 +2,6 @@
 package commands
 
 import (
-	"slices"
-
 	"tidewater.example/tidewater"
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/subscribe"
@@ -13,8 +11,7 @@ import (
 type Filter struct {
 	// From is the first index.
 	From uint64
-	// Keys, if there are any, are prefixes, with one of which a key must begin.
-	Keys []string
+	Keys stream.Prefixes
 
 	senders subscribe.Senders
 	batch   []tidewater.Command
@@ -28,17 +25,11 @@ func (f *Filter) Of(epoch stream.Epoch, block stream.Block) []tidewater.Command 
 	}
 	f.batch = f.batch[:0]
 	for index, e := range block.Commands {
-		if index >= f.From && f.selects(e.Key) {
+		if index >= f.From && f.Keys.Select(e.Key) {
 			c.Index, c.Client, c.Seq = index, uint64(e.Client), e.Seq
 			c.Sender, c.Key, c.Data = f.senders.Name(e.Sender), e.Key, e.Data
 			f.batch = append(f.batch, c)
 		}
 	}
 	return f.batch
-}
-
-func (f *Filter) selects(key []byte) bool {
-	return len(f.Keys) == 0 || slices.ContainsFunc(f.Keys, func(prefix string) bool {
-		return len(key) >= len(prefix) && string(key[:len(prefix)]) == prefix
-	})
 }

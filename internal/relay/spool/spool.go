@@ -116,7 +116,7 @@ func (s *Spool) Append(e Entry) {
 	}
 }
 
-func costOf(e Entry) int { return len(e.Body) + stream.MaxHeadBytes }
+func costOf(e Entry) int { return len(e.Body) + len(e.Keys) + stream.MaxHeadBytes }
 
 // Span returns what can be read.
 func (s *Spool) Span() gossip.Span {

@@ -1,0 +1,146 @@
+package stream
+
+import (
+	"bytes"
+	"slices"
+
+	"tidewater.example/tidewater/internal/codec"
+)
+
+const (
+	// MaxKeyListBytes is the size of the longest KeyList.
+	MaxKeyListBytes = 16 << 10
+	// A list may take what one key does, and a byte more for each bytesPerListByte of its block.
+	bytesPerListByte = 64
+	oneKeyBytes      = 1 + 2 + MaxKeyBytes
+	// tailBytes of a key are listed beyond those that it shares with another.
+	tailBytes = 4
+)
+
+// KeyList has the start of each key in a block, in order. A core signs it with the block. So a reader
+// of other keys can pass the block by without unpacking it, and can be shown that it misses nothing.
+//
+//	for each: bytes that it shares with the one before | twice its other bytes, plus 1 if the key goes on | those bytes
+type KeyList string
+
+// anyKey is the list whose one entry is the start of every key.
+const anyKey KeyList = "\x00\x01"
+
+// listKeys returns the empty list for a block without keys.
+func (b Block) listKeys() KeyList {
+	if b.Format == 0 || IsChunk(b.Number) {
+		return ""
+	}
+	budget := min(oneKeyBytes+len(b.Body)/bytesPerListByte, MaxKeyListBytes)
+	var keys [][]byte
+	for _, command := range b.Commands {
+		if len(keys) == budget { // Such small commands cost less to read than to sort.
+			return anyKey
+		}
+		if len(command.Key) > 0 {
+			keys = append(keys, command.Key)
+		}
+	}
+	slices.SortFunc(keys, bytes.Compare)
+	keys = slices.CompactFunc(keys, bytes.Equal)
+	var list []byte
+	for depth := MaxKeyBytes; ; depth = depth * 3 / 4 {
+		list = appendKeys(list[:0], keys, depth)
+		if len(list) <= budget {
+			return KeyList(list)
+		}
+	}
+}
+
+// appendKeys lists at most depth bytes of each of the sorted keys.
+func appendKeys(list []byte, keys [][]byte, depth int) []byte {
+	var last []byte
+	lastGoesOn := false
+	for i, key := range keys {
+		shared := sharedBytes(last, key)
+		if lastGoesOn && shared == len(last) {
+			continue
+		}
+		end := shared
+		if i+1 < len(keys) {
+			end = max(end, sharedBytes(key, keys[i+1]))
+		}
+		end = min(end+tailBytes, depth, len(key))
+		last, lastGoesOn = key[:end], end < len(key)
+		size := 2 * (end - shared)
+		if lastGoesOn {
+			size++
+		}
+		list = append(codec.AppendUint(codec.AppendUint(list, shared), size), key[shared:end]...)
+	}
+	return list
+}
+
+func sharedBytes(a, b []byte) (n int) {
+	for n < len(a) && n < len(b) && a[n] == b[n] {
+		n++
+	}
+	return n
+}
+
+// mayHave reports whether a listed key may start with one of the prefixes.
+func (l KeyList) mayHave(prefixes Prefixes) bool {
+	start := make([]byte, 0, MaxKeyBytes)
+	r := codec.NewReader([]byte(l))
+	for r.Len() > 0 {
+		shared, size := r.Int(len(start)), r.Int(2*MaxKeyBytes+1)
+		start = append(start[:shared], r.Take(size/2)...)
+		goesOn := size%2 == 1
+		for _, prefix := range prefixes {
+			n := min(len(start), len(prefix))
+			if (n == len(prefix) || goesOn) && string(start[:n]) == prefix[:n] {
+				return true
+			}
+		}
+	}
+	return r.Err() != nil
+}
+
+// keyListHash returns the second of a block's additions, or nil if the block has no keys.
+func (a Additions) keyListHash() []byte {
+	r := codec.NewReader([]byte(a))
+	r.Bytes()
+	if hash := r.Bytes(); len(hash) == len(Hash{}) {
+		return hash
+	}
+	return nil
+}
+
+// addKeyList adds the list to a block that is about to be signed.
+func (s *Signed) addKeyList() {
+	s.Keys = s.listKeys()
+	if s.Keys == "" {
+		return
+	}
+	additions := []byte(s.Additions)
+	if len(additions) == 0 {
+		additions = codec.AppendBytes(nil, "")
+	}
+	hash := HashBody([]byte(s.Keys))
+	s.Additions = Additions(codec.AppendBytes(additions, hash[:]))
+}
+
+// hasTrueKeyList reports whether Keys is the list that the additions name.
+func (s *Signed) hasTrueKeyList() bool {
+	want := s.Additions.keyListHash()
+	if want == nil {
+		return s.Keys == ""
+	}
+	return HashBody([]byte(s.Keys)) == Hash(want)
+}
+
+// Lacks reports whether a verified block has commands, and its head shows that the prefixes select none.
+func (s *Signed) Lacks(prefixes Prefixes) bool {
+	if s.Count == 0 || prefixes.Select(nil) || IsChunk(s.Number) {
+		return false
+	}
+	if s.Keys == "" {
+		return s.Additions.keyListHash() == nil
+	}
+	return !s.Keys.mayHave(prefixes)
+}

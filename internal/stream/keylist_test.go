@@ -1,0 +1,108 @@
+package stream_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"tidewater.example/tidewater/internal/codec"
+	"tidewater.example/tidewater/internal/pack"
+	"tidewater.example/tidewater/internal/stream"
+)
+
+func keyedBlock(dataBytes int, keys ...string) stream.Block {
+	b := stream.Block{Header: stream.Header{
+		Format: stream.Format5, Number: 1, FirstIndex: 1, Count: uint64(len(keys)), Grain: stream.FinestGrain,
+	}}
+	b.Body = stream.AppendSender(nil, 1, "app", nil)
+	for i, key := range keys {
+		b.Body = stream.AppendCommand(b.Body, uint64(i+1), []byte(key), make([]byte, dataBytes))
+	}
+	return b
+}
+
+func depotKeys(count int) (keys []string) {
+	for i := range count {
+		keys = append(keys, fmt.Sprintf("depot/%04d/route/%d", 6*i, i*7919))
+	}
+	rand.New(rand.NewPCG(1, 2)).Shuffle(count, func(i, j int) { keys[i], keys[j] = keys[j], keys[i] })
+	return keys
+}
+
+func TestABlockNeverLacksAKeyThatItHas(t *testing.T) {
+	signer, _ := keys(1)
+	random := rand.New(rand.NewPCG(1, 1))
+	for range 200 {
+		all, stretch := make([]string, 1+random.IntN(400)), 1+random.IntN(28)
+		for i := range all {
+			for range random.IntN(10) {
+				all[i] += strings.Repeat(string(rune('a'+random.IntN(3))), stretch)
+			}
+		}
+		block := stream.Sign(signer, stream.Epoch{}, keyedBlock(random.IntN(2)*random.IntN(1000), all...))
+		if len(block.Keys) > 300+len(block.Body)/64 {
+			t.Fatalf("a block of %d bytes has a list of %d", len(block.Body), len(block.Keys))
+		}
+		for _, key := range all {
+			for _, prefix := range []string{key, key[:random.IntN(len(key)+1)]} {
+				if block.Lacks(stream.Prefixes{"x", prefix}) {
+					t.Fatalf("a block with the key %q lacks %q", key, prefix)
+				}
+			}
+		}
+	}
+}
+
+func TestABlockLacksTheKeysOfOtherDepots(t *testing.T) {
+	signer, _ := keys(1)
+	block := stream.Sign(signer, stream.Epoch{}, keyedBlock(1000, depotKeys(400)...))
+	for depot := range 2400 {
+		if lacks := block.Lacks(stream.Prefixes{fmt.Sprintf("depot/%04d/", depot)}); lacks != (depot%6 != 0) {
+			t.Errorf("it lacks depot %d: %v", depot, lacks)
+		}
+	}
+	plain := stream.Sign(signer, stream.Epoch{}, keyedBlock(10, "", ""))
+	if plain.Additions != "" || !plain.Lacks(stream.Prefixes{"d"}) || plain.Lacks(nil) {
+		t.Errorf("a block without keys has the additions %q, or lacks the wrong ones", plain.Additions)
+	}
+}
+
+func TestNoRelayCanChangeAKeyList(t *testing.T) {
+	signer, key := keys(1)
+	block := keyedBlock(1000, depotKeys(100)...)
+	layout := stream.Layout{Parts: block.Grain.PartsOf(len(block.Body))}
+	var row []byte
+	for part := range slices.Chunk(block.Body, block.Grain.PartBytes()) {
+		row = new(pack.Packer).Append(row, part, pack.Light)
+	}
+	_, plain := stream.Cut(signer, stream.Epoch{}, block, layout)
+	_, packed := stream.CutPacked(signer, stream.Epoch{}, block, layout, row)
+	for _, first := range []*stream.Piece{plain[0], packed[0]} {
+		for _, list := range []stream.KeyList{first.Keys, "", "\x00\x02x"} {
+			sent := *first
+			sent.Keys = list
+			outline := checkPiece(key, encodePiece(first)).Outline()
+			outline.Keys = list
+			outline = stream.ReadOutline(codec.NewReader(outline.AppendOutline(nil)))
+			piecePasses, genuine := checkPiece(key, encodePiece(&sent)) != nil, list == first.Keys
+			if piecePasses != genuine || outline.Verify(key) != genuine {
+				t.Errorf("with the list %.20q the piece passes: %v, and the outline: %v", list, piecePasses, outline.Verify(key))
+			}
+		}
+	}
+}
+
+func BenchmarkSignWithKeys(b *testing.B) {
+	signer, _ := keys(1)
+	for name, all := range map[string][]string{"none": make([]string, 400), "400": depotKeys(400)} {
+		b.Run(name, func(b *testing.B) {
+			block := keyedBlock(1000, all...)
+			for b.Loop() {
+				stream.Sign(signer, stream.Epoch{}, block)
+			}
+			b.ReportMetric(float64(len(stream.Sign(signer, stream.Epoch{}, block).Keys)), "list-bytes")
+		})
+	}
+}

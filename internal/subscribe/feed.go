@@ -1,0 +1,137 @@
+package subscribe
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"connectrpc.com/connect"
+
+	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/stream"
+)
+
+const (
+	// Word of skipped blocks is gathered for skipsEvery, or up to skipsBytes, since each response wakes the caller.
+	skipsEvery = stream.Promise / 20
+	skipsBytes = 64 << 10
+)
+
+// feed is a node's end of one Subscribe call.
+type feed struct {
+	Handler
+	subscription *Subscription
+	out          *connect.ServerStream[v1.SubscribeResponse]
+	outlet       *outlet
+	signed       *signedSender // nil unless the caller checks signatures
+	page         page
+
+	// skips, unless nil, tells of the blocks that have been skipped since sentAt. Its outlines have skipsSize bytes.
+	skips     *v1.SubscribeResponse
+	skipsSize int
+	sentAt    time.Time
+}
+
+// step sends what comes next, or that nothing does.
+func (f *feed) step(ctx context.Context) error {
+	if err := f.signed.sendRevocations(); err != nil {
+		return err
+	}
+	patience := keepalive
+	if f.skips != nil {
+		patience = skipsEvery - time.Since(f.sentAt)
+	}
+	if patience <= 0 || f.skipsSize >= skipsBytes {
+		return f.sendSkips()
+	}
+	wait, cancel := context.WithTimeout(ctx, patience)
+	run, err := f.subscription.Next(wait)
+	cancel()
+	silent := errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil
+	switch {
+	case silent && f.skips != nil:
+		return f.sendSkips()
+	case silent:
+		stale, stalled := f.doubt(f.subscription)
+		return f.out.Send(&v1.SubscribeResponse{Stale: stale, Stalled: stalled, Cores: f.signed.newCores()})
+	case err != nil:
+		_ = f.sendSkips() // the call ends anyway
+		return ToConnect(err)
+	case run.Chunk != nil:
+		return f.sendChunk(run.Chunk)
+	case f.signed == nil:
+		return f.sendCommands(run)
+	case run.IsOutline() || run.Lacks(run.keys):
+		return f.addOutline(run.Signed)
+	default:
+		f.outlet.hold(len(run.Body))
+		if err := f.sendSkips(); err != nil {
+			return err
+		}
+		return f.signed.sendBlock(run.Signed)
+	}
+}
+
+func (f *feed) sendSkips() error {
+	skips := f.skips
+	f.skips, f.skipsSize, f.sentAt = nil, 0, time.Now()
+	if skips == nil {
+		return nil
+	}
+	return f.out.Send(skips)
+}
+
+func (f *feed) addOutline(block *stream.Signed) (err error) {
+	if f.skips == nil {
+		f.skips = &v1.SubscribeResponse{Cores: f.signed.newCores()}
+	}
+	outline := block.AppendOutline(nil)
+	f.skips.Outlines = append(f.skips.Outlines, outline)
+	f.skipsSize += len(outline)
+	f.skips.Warrant, err = f.signed.newWarrant(block.Signer)
+	if f.skips.Warrant != nil { // a response has room for one
+		return f.sendSkips()
+	}
+	return err
+}
+
+func (f *feed) sendChunk(chunk *Chunk) error {
+	f.outlet.hold(len(chunk.Data))
+	if err := f.sendSkips(); err != nil {
+		return err
+	}
+	return f.out.Send(&v1.SubscribeResponse{Epoch: chunk.Epoch, Proof: chunk.Proof, SnapshotChunk: chunk.proto()})
+}
+
+func (f *feed) sendCommands(run Run) error {
+	p := &f.page
+	p.setTimes(run)
+	response := func(next uint64) *v1.SubscribeResponse {
+		r := &v1.SubscribeResponse{
+			Epoch: run.EpochNumber(), Proof: run.Proof, Commands: p.commands, Time: p.time, LeaseTimeUs: p.leaseTime,
+		}
+		if len(run.keys) > 0 {
+			r.NextIndex = next
+		}
+		return r
+	}
+	send := func(next uint64) error {
+		defer p.reset()
+		f.skips, f.sentAt = nil, time.Now()
+		f.outlet.hold(len(run.Body))
+		return f.out.Send(response(next))
+	}
+	for index, e := range run.Commands {
+		if p.full() {
+			if err := send(index); err != nil {
+				return err
+			}
+		}
+		p.add(index, e)
+	}
+	if len(p.commands) > 0 || run.Count == 0 {
+		return send(run.NextIndex())
+	}
+	f.skips = response(run.NextIndex())
+	return nil
+}

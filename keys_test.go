@@ -1,0 +1,107 @@
+package tidewater_test
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"tidewater.example/tidewater"
+	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
+	"tidewater.example/tidewater/internal/core/coretest"
+	"tidewater.example/tidewater/internal/identity"
+	"tidewater.example/tidewater/internal/transport"
+	"tidewater.example/tidewater/internal/virtual"
+)
+
+// depot is a cluster with a receiver, and every way to read there.
+type depot struct {
+	*coretest.Cluster
+	readers map[string]tidewater.Reader
+	json    tidewaterv1connect.SubscribeServiceClient
+}
+
+func startDepot(t *testing.T) depot {
+	c := coretest.Start(t)
+	receiver, err := tidewater.StartReceiver(t.Context(), c.ReceiverConfig("depot"), coretest.ReceiverOn(c.Network))
+	noError(t, err)
+	t.Cleanup(func() { noError(t, receiver.Close()) })
+	config := tidewater.SubscriberConfig{Credentials: c.File(identity.Client, "app"), Addresses: []string{receiver.Addr()}}
+	subscriber, err := tidewater.NewSubscriber(config, coretest.SubscriberOn(c.Network))
+	noError(t, err)
+	t.Cleanup(func() { noError(t, subscriber.Close()) })
+	caller := transport.HTTPClientUntil(t.Context(), c.Credentials(identity.Client, "app"), c.Network, identity.Receiver)
+	return depot{
+		c, map[string]tidewater.Reader{"embedded": receiver.Reader, "remote": subscriber.Reader, "core": c.Subscriber().Reader},
+		tidewaterv1connect.NewSubscribeServiceClient(caller, "https://"+receiver.Addr(), connect.WithProtoJSON()),
+	}
+}
+
+func TestReadersOfSomeKeysGetThoseAndMoveOnAcrossTheRest(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		const last = 300
+		d, keys := startDepot(t), []string{"depot/7/", "depot/8/"}
+		client := d.Client()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		for index := 1; index <= last; index++ {
+			key := fmt.Sprintf("depot/%d/gate", index%100)
+			if index > 280 {
+				key = ""
+			}
+			noError(t, client.SendKeyed(ctx, key, make([]byte, 1000), nil))
+			if index%10 == 0 {
+				noError(t, client.Flush(ctx))
+				time.Sleep(100 * time.Millisecond)
+			}
+		}
+		var got []uint64
+		check := func(name string) {
+			if want := []uint64{7, 8, 107, 108, 207, 208}; !slices.Equal(got, want) {
+				t.Errorf("%s: got %v, want %v", name, got, want)
+			}
+			got = nil
+		}
+		note := func(commands []*v1.Command) {
+			for _, c := range commands {
+				if c.GetSender() == "client" && c.GetKey() == fmt.Sprintf("depot/%d/gate", c.GetIndex()%100) {
+					got = append(got, c.GetIndex())
+				}
+			}
+		}
+
+		for name, reader := range d.readers {
+			for update, err := range reader.Keys(keys...).SubscribeUpdates(ctx, tidewater.From(1)) {
+				noError(t, err)
+				for _, c := range update.Commands {
+					got = append(got, c.Index)
+				}
+				if update.Next.Index > last {
+					break
+				}
+			}
+			check(name)
+		}
+
+		for request := (&v1.ReadRequest{Keys: keys, Limit: 1}); request.FromIndex <= last; {
+			page, err := d.json.Read(ctx, connect.NewRequest(request))
+			noError(t, err)
+			note(page.Msg.GetCommands())
+			request.FromIndex, request.Epoch, request.Proof = page.Msg.GetNextIndex(), page.Msg.GetEpoch(), page.Msg.GetProof()
+		}
+		check("Read")
+
+		call, err := d.json.Subscribe(ctx, connect.NewRequest(&v1.SubscribeRequest{Keys: keys}))
+		noError(t, err)
+		defer func() { cancel(); _ = call.Close() }()
+		for call.Msg().GetNextIndex() <= last && call.Receive() {
+			note(call.Msg().GetCommands())
+		}
+		noError(t, call.Err())
+		check("Subscribe")
+	})
+}
