@@ -48,11 +48,6 @@ func (c *foundCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	renewals, _ := folder.Renewals() // A folder that was rebuilt may have no credentials.
-	if len(renewals) > 0 {
-		// A backup has none, and the cores' files may have expired. Found reports a core that was not reached.
-		client.HandRenewals(ctx, cluster.cores, renewals)
-	}
 	founded, err := client.Found(ctx, folder, cluster.cores, c.Timeout, func(serving []string) error {
 		return confirm(ctx, fmt.Sprintf("the cluster still runs, on %s. The new history stops those cores for good, "+
 			"and lacks all that they have committed since its backup", strings.Join(serving, ", ")), c.Yes)

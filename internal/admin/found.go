@@ -47,6 +47,8 @@ type founder struct {
 	consent     func(serving []string) error
 	addresses   []string
 	answers     []historyAnswer
+	// renewed has the addresses that have taken the renewals.
+	renewed []string
 	// start is when the run began, or had consent.
 	start time.Time
 	// manifest is the latest that it has signed, and firstRank that of the first.
@@ -64,8 +66,10 @@ func (c Client) Found(ctx context.Context, folder *Folder, cores []string, patie
 		return Founded{}, err
 	}
 	f := &founder{client: c, folder: folder, revocations: revocations, consent: consent, addresses: slices.Clone(cores)}
+	renewals, _ := folder.Renewals() // A folder that was rebuilt may have no credentials.
 	for f.start = time.Now(); ; {
 		f.ask(ctx)
+		f.renew(ctx, renewals)
 		waiting := f.waiting()
 		if f.founded() {
 			return f.announce(ctx)
@@ -165,6 +169,22 @@ func (f *founder) silent() (addresses []string) {
 		}
 	}
 	return addresses
+}
+
+// renew hands the renewals, which a backup lacks, to each core that has turned up. Its own file may have expired.
+func (f *founder) renew(ctx context.Context, renewals []identity.Certificate) {
+	var lacking []string
+	for _, a := range f.answers {
+		up := a.err == nil || errors.Is(a.err, identity.ErrExpired)
+		if up && len(renewals) > 0 && !slices.Contains(f.renewed, a.at) {
+			lacking = append(lacking, a.at)
+		}
+	}
+	for _, outcome := range f.client.HandRenewals(ctx, lacking, renewals) {
+		if outcome.Err == nil {
+			f.renewed = append(f.renewed, outcome.Address)
+		}
+	}
 }
 
 func (f *founder) checkAnyAnswered() error {

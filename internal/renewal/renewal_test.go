@@ -305,6 +305,21 @@ func TestAClusterThatHasExpiredIsRenewedWithOneCommand(t *testing.T) {
 		s.must(err)
 		reader := s.read("operator", "depot")
 		s.await("the depot delivers", func() bool { return reader.Load() == 1 })
+
+		// After a restore no core has the renewals, and the cores may come up after the operator has begun.
+		s.stop(coreNames...)
+		operator, founded := s.operator(), make(chan error, 1)
+		go func() {
+			_, err := operator.Found(s.ctx, s.folder, s.cores, time.Minute, nil)
+			founded <- err
+		}()
+		for _, name := range coreNames {
+			time.Sleep(time.Second)
+			s.must(os.RemoveAll(s.saved(name)))
+			s.startCores(name)
+		}
+		s.must(<-founded)
+		s.awaitReady(coreNames...)
 	})
 }
 
