@@ -44,6 +44,10 @@ func audit(t *testing.T, run runCommand) {
 		t.Error("the run left a promise untried")
 	}
 
+	if report.Reads == 0 || report.Looks == 0 || report.Yeses+report.Noes == 0 {
+		t.Error("the run tried no current read, or no await")
+	}
+
 	// The same record, with one delivery changed, must fail.
 	for _, r := range h.Readings {
 		if len(r.Deliveries) > 0 {

@@ -44,7 +44,11 @@ func (w *workload) holdLocks(random *rand.Rand, site string, holder int) {
 	defer client.Close()
 	ctx, stop := context.WithCancel(w.ctx)
 	results := make(chan bool, 1)
-	go w.replicateLocks(ctx, from, holder, results)
+	view := &lockView{applied: w.kept, holders: map[int]int{}}
+	go w.replicateLocks(ctx, from, holder, view, results)
+	if !w.mixed {
+		w.writers.Go(func() { w.lookAtLocks(ctx, from, view, holder) })
+	}
 	defer func() {
 		stop()
 		for range results { // until the replica has ended
@@ -69,13 +73,16 @@ func (w *workload) holdLocks(random *rand.Rand, site string, holder int) {
 }
 
 // replicateLocks applies all holders' calls, and sends the results of one's own.
-func (w *workload) replicateLocks(ctx context.Context, from source, self int, results chan<- bool) {
+func (w *workload) replicateLocks(ctx context.Context, from source, self int, view *lockView, results chan<- bool) {
 	defer close(results)
-	holders := map[int]int{}
+	holders := view.holders
 	r := history.Reading{Reader: fmt.Sprint("lock holder ", self), From: w.kept + 1}
 	// A position at the end of a backup goes on in the new epoch.
 	w.read(ctx, from, tidewater.Position{Index: r.From, Epoch: w.keptEpoch}, &r, func(c tidewater.Command) bool {
 		w.replicas[self].Store(c.Index)
+		view.mu.Lock()
+		defer view.mu.Unlock()
+		view.applied = c.Index
 		if !bytes.HasPrefix(c.Data, []byte(lockPrefix)) {
 			return true
 		}

@@ -201,6 +201,7 @@ func (w *workload) startUsers() {
 		users = append(users, w.submitLines, w.survey)
 	}
 	if !w.mixed {
+		w.writers.Go(w.askWhatIsCurrent)
 		users = append(users, w.resendOther)
 	}
 	for _, user := range users {

@@ -57,6 +57,8 @@ func check(h *History, timed bool) *checker {
 	c.checkBackups()
 	c.checkSnapshots()
 	c.checkLocks()
+	c.checkIndexReads()
+	c.checkAwaits()
 	c.checkLeases()
 	c.checkSpells()
 	c.checkRenamings()

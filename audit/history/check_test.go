@@ -41,6 +41,12 @@ func honest() *History {
 		{Holder: 1, Release: true, Call: 5},
 		{Holder: 2, Call: 7, Return: 8, Answered: true, OK: true, Token: 4},
 	}
+	h.Locks = append(h.Locks, LockOp{Look: true, Holder: 2, Call: 9, Return: 10, Answered: true, OK: true})
+	h.IndexReads = []IndexRead{{"a", 70 * time.Second, 71 * time.Second, 1}, {"b", 0, 2 * time.Minute, 2}}
+	h.Awaits = []Await{
+		{Index: 2, Yes: true, Expected: 2, Passed: map[string]uint64{"r": 2, "s": 3}},
+		{Index: 3, Expected: 2, Stragglers: []string{"r"}, Passed: map[string]uint64{"r": 2, "s": 3}},
+	}
 	h.Spells = []Spell{{"north", "ada", 5, 1, 3}, {"south", "bob", 6, 2, 4}, {"north", "bob", 7, 3, 5}}
 	h.Renamings = []Renaming{{4, 4}}
 	h.Faults = append(h.Faults, Fault{Kind: "power off", From: 4*time.Minute + time.Second, To: 4*time.Minute + time.Second, Unpowered: h.Cores, Unsettled: true})
@@ -212,6 +218,12 @@ func TestDoctoredRecordIsCaught(t *testing.T) {
 		"no time after upgrade":    {AgreedTime, func(h *History) { h.UpgradedAt = 150 * time.Second; stamp(h, 3, -3*time.Minute) }},
 		"time is far behind":       {AgreedTime, func(h *History) { stamp(h, 1, -time.Hour) }},
 		"idle time is taken back":  {AgreedTime, func(h *History) { h.Sightings[0].Next = 2 }},
+		"stale read index":         {CurrentRead, func(h *History) { h.IndexReads[0].Index = 0 }},
+		"read index of the future": {CurrentRead, func(h *History) { h.IndexReads[0].Index = 2 }},
+		"stale read of a lock":     {Locks, func(h *History) { h.Locks[4].Holder = 1 }},
+		"early yes":                {TrueAwait, func(h *History) { h.Awaits[0].Index = 3 }},
+		"wrong straggler":          {TrueAwait, func(h *History) { h.Awaits[1].Stragglers[0] = "s" }},
+		"forgotten depot":          {TrueAwait, func(h *History) { h.Awaits[1].Expected = 1 }},
 		"crash":                    {Recovers, func(h *History) { h.Troubles = []string{"a exited"} }},
 		"late":                     {Timely, func(h *History) { h.Readings[0].Deliveries[1].At += 2 * time.Second }},
 	} {

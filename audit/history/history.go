@@ -27,18 +27,20 @@ type Time = time.Duration
 
 // History is all that one run saw.
 type History struct {
-	Cores     []string
-	Attempts  []Attempt
-	Readings  []Reading
-	Locks     []LockOp
-	Leases    []LeaseOp
-	Renamings []Renaming
-	Spells    []Spell
-	Trims     []Trim
-	Faults    []Fault
-	Returns   []Return
-	Backups   []Backup
-	Sightings []Sighting
+	Cores      []string
+	Attempts   []Attempt
+	Readings   []Reading
+	Locks      []LockOp
+	Leases     []LeaseOp
+	Renamings  []Renaming
+	Spells     []Spell
+	Trims      []Trim
+	Faults     []Fault
+	Returns    []Return
+	Backups    []Backup
+	Sightings  []Sighting
+	IndexReads []IndexRead
+	Awaits     []Await
 	// Publications, Loadings and Censuses are of snapshots.
 	Publications []Publication
 	Loadings     []Loading

@@ -16,6 +16,8 @@ type LockOp struct {
 	// Release is false for an attempt to take the lock.
 	Release      bool
 	Call, Return Time
+	// Look is set for a read after a read index. OK then says that the lock was held, by Holder.
+	Look bool
 	// Answered is false if the run ended first.
 	Answered bool
 	OK       bool
@@ -33,6 +35,9 @@ var lockModel = porcupine.Model{
 	Init: func() any { return lockState{} },
 	Step: func(state, input, _ any) (bool, any) {
 		s, op := state.(lockState), input.(LockOp)
+		if op.Look {
+			return op.OK == s.held && (!s.held || op.Holder == s.holder), s
+		}
 		ok := !s.held
 		if op.Release {
 			ok = s.held && s.holder == op.Holder
@@ -48,7 +53,11 @@ var lockModel = porcupine.Model{
 func (c *checker) checkLocks() {
 	byLock := map[int][]porcupine.Operation{}
 	for _, op := range c.Locks {
-		c.LockOps++
+		if op.Look {
+			c.Looks++
+		} else {
+			c.LockOps++
+		}
 		if !op.Answered {
 			op.Return = never
 		}

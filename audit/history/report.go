@@ -28,6 +28,8 @@ const (
 	HonestTrim   Promise = "only what an operator trimmed is gone"
 	CatchUp      Promise = "a core that lost its disk catches up before it votes"
 	Locks        Promise = "locks built on the order are linearizable"
+	CurrentRead  Promise = "a read index misses no acknowledged command"
+	TrueAwait    Promise = "await forgets no depot, and counts only those that have applied the index"
 	Leases       Promise = "leases are linearizable, and end by the stream's time"
 	OneHolder    Promise = "no two holders work under one lease at once"
 	FreshToken   Promise = "tokens rise, and never come again"
@@ -59,6 +61,8 @@ type Report struct {
 	// Commands is the length of the order, and Retries counts the commits
 	// reported for a command that had been sent before.
 	Commands, Retries, Deliveries, Trimmed, LockOps, Returns, Backups int
+	// Reads counts read indexes, and Looks the reads of a lock after one. Yeses and Noes count the answers of await.
+	Reads, Looks, Yeses, Noes int
 	// Unreleased counts the leases that were granted, and not seen to be released.
 	LeaseOps, Unreleased int
 	// Renamed is the most commands that one blackout was seen to give another epoch.
@@ -113,6 +117,8 @@ func (r *Report) String() string {
 	fmt.Fprintf(&b, "order:   %d commands, %d deliveries, %d trimmed reads, %d lock calls, %d returns from a lost disk, %d backups, up to %d renamed\n",
 		r.Commands, r.Deliveries, r.Trimmed, r.LockOps, r.Returns, r.Backups, r.Renamed)
 	fmt.Fprintf(&b, "leases:  %d calls, %d left to expire; the stream's time lagged by up to %v\n", r.LeaseOps, r.Unreleased, r.TimeLag.Round(time.Millisecond))
+	fmt.Fprintf(&b, "current: %d read indexes, %d reads of a lock; await said yes %d times, and no %d times\n",
+		r.Reads, r.Looks, r.Yeses, r.Noes)
 	fmt.Fprintf(&b, "states:  %d snapshots published, %d loaded\n", r.Published, r.Loaded)
 	fmt.Fprintf(&b, "lies:    %d forged frames, %d refusals of other bytes under a used name\n", r.Forged, r.Conflicting)
 	fmt.Fprintf(&b, "timing:  %d deliveries owed, the slowest after %v; up to %d neighbors; status within %v; the recorder stalled for up to %v\n",

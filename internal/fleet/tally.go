@@ -191,8 +191,12 @@ func (t *tally) unrecorded(roster facts.Roster) (generations, details) {
 	names, about := generations{}, details{}
 	for name, d := range t.depots {
 		key := keyOf(name, t.Name)
-		if d.subscribed.GetAnswered() && roster.IsNews(key, 1) {
-			names[key], about[key], about[name] = 1, d.subscribed.GetHolder(), d.subscribed.GetZone()
+		if d.subscribed == nil || !roster.IsNews(key, 1) {
+			continue
+		}
+		names[name], names[key], about[name] = 1, 1, d.subscribed.GetZone()
+		if d.subscribed.GetPresent() {
+			about[key] = d.subscribed.GetHolder()
 		}
 	}
 	return names, about
