@@ -120,7 +120,8 @@ func (w *workload) awaitDispatchers(random *rand.Rand, passed map[string]*atomic
 	defer client.Close()
 	for sleep(w.offering, upTo(random, 100*time.Millisecond)) {
 		op := history.Await{Index: max(w.highest.Load(), w.kept+1) + random.Uint64N(20), Call: now()}
-		timeout, answered := upTo(random, time.Second), false
+		timeout := upTo(random, time.Second)
+		var answered bool
 		if random.IntN(2) == 0 {
 			answered = w.awaitInJSON(pick(random, w.cores), timeout, &op)
 		} else {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"connectrpc.com/connect"
 
@@ -14,7 +15,7 @@ import (
 
 type expectCommand struct {
 	clusterFlags
-	Names []string `arg:"" name:"name" help:"The receivers' names. One that has ever reported is expected already."`
+	Names []string `arg:"" name:"name" help:"A receiver's name, or RECEIVER/SUBSCRIPTION. Whatever has run is expected already."`
 	Count int      `help:"Expect so many, numbered as by \"tidewater issue\"." placeholder:"N"`
 }
 
@@ -22,7 +23,14 @@ func (c *expectCommand) Run(ctx context.Context) error {
 	if err := checkCount(c.Count, c.Names); err != nil {
 		return err
 	}
-	return c.changeRoster(ctx, &v1.ChangeRosterRequest{Expect: numbered(c.Names, c.Count)})
+	change := &v1.ChangeRosterRequest{}
+	for _, name := range c.Names {
+		stem, _, _ := strings.Cut(name, "/")
+		for _, receiver := range numbered([]string{stem}, c.Count) {
+			change.Expect = append(change.Expect, receiver+name[len(stem):])
+		}
+	}
+	return c.changeRoster(ctx, change)
 }
 
 type retireCommand struct {

@@ -131,7 +131,7 @@ func (v *View) confirm(ctx context.Context, t *tally, committed uint64) (err err
 	ctx, cancel := context.WithTimeout(ctx, stream.Promise)
 	defer cancel()
 	names, details := t.unrecorded(v.roster())
-	return v.enrolWith(ctx, names, details)
+	return v.enrol(ctx, names, details)
 }
 
 // startTally asks all cores, until stop is called.

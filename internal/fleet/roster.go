@@ -113,12 +113,8 @@ func (v *View) unrecorded(roster facts.Roster) generations {
 	return all
 }
 
-func (v *View) enrol(ctx context.Context, names generations) error {
-	return v.enrolWith(ctx, names, nil)
-}
-
-// enrolWith has the cores agree on names and details, in as few motions as hold them.
-func (v *View) enrolWith(ctx context.Context, names generations, about details) error {
+// enrol has the cores agree on names and details, in as few motions as hold them.
+func (v *View) enrol(ctx context.Context, names generations, about details) error {
 	keys := slices.AppendSeq(slices.Collect(maps.Keys(names)), maps.Keys(about))
 	slices.Sort(keys)
 	for keys = slices.Compact(keys); len(keys) > 0; {
@@ -162,7 +158,7 @@ func (v *View) record(ctx context.Context) {
 		case !current: // the facts of a core that has just started may be old
 			current = v.config.Decide(ctx, facts.Barrier{}) == nil
 		default: // the next round finds what did not get through
-			_ = v.enrolWith(ctx, names, missing)
+			_ = v.enrol(ctx, names, missing)
 			if attendance != nil && v.config.Decide(ctx, *attendance) == nil {
 				v.noteClaims(attendance.Came)
 			}

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -14,6 +15,7 @@ import (
 	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
 	"tidewater.example/tidewater/internal/facts"
 	"tidewater.example/tidewater/internal/identity"
+	"tidewater.example/tidewater/internal/progress"
 	"tidewater.example/tidewater/internal/rpc"
 	"tidewater.example/tidewater/internal/transport"
 )
@@ -88,7 +90,7 @@ func (v *View) ChangeRoster(ctx context.Context, r *connect.Request[v1.ChangeRos
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("%w; nothing was changed", err))
 	}
-	if err := v.enrol(ctx, names); err != nil {
+	if err := v.enrol(ctx, names, nil); err != nil {
 		return nil, connect.NewError(connect.CodeUnavailable, err)
 	}
 	for _, name := range r.Msg.GetRetire() {
@@ -108,11 +110,18 @@ func (v *View) changes(r *v1.ChangeRosterRequest) (generations, error) {
 	v.mu.Unlock()
 	now := func(key string) facts.Generation { return max(roster.Of(key), names[key]) }
 	for _, name := range r.GetExpect() {
-		if err := v.node.Credentials().CheckHolder(name, identity.Receiver); err != nil {
+		receiver, subscription, hasSlash := strings.Cut(name, "/")
+		err := v.node.Credentials().CheckHolder(receiver, identity.Receiver)
+		if hasSlash {
+			err = cmp.Or(err, progress.CheckName(subscription))
+		}
+		if err != nil {
 			return nil, err
 		}
-		if key := keyOf(name, ""); !now(key).Expected() {
-			names[key] = now(key) + 1
+		for _, key := range []string{keyOf(receiver, ""), keyOf(receiver, subscription)} {
+			if !now(key).Expected() {
+				names[key] = now(key) + 1
+			}
 		}
 	}
 	retire := func(key string) {

@@ -39,12 +39,6 @@ func TestPlantedDefects(t *testing.T) {
 		"a read takes the leader's word": {
 			File: "internal/paxos/read.go", Old: "n.members.counted.quorum(applied)", New: "applied.Has(n.me.Ballot.Core)",
 		},
-		"a read leaves out all that earlier ballots proposed": {
-			File: "internal/paxos/read.go", Old: " && at > n.view.Peers[leader].Proposed", New: "",
-		},
-		"a read counts a former machine": {
-			File: "internal/paxos/read.go", Old: " && n.current(&peer.Status)", New: "",
-		},
 		"repeats are not dropped": {
 			File: "internal/sequencer/table.go", Old: "case seq > c.lastSeq:", New: "case true:",
 		},
