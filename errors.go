@@ -1,6 +1,9 @@
 package tidewater
 
-import "tidewater.example/tidewater/internal/submit"
+import (
+	"tidewater.example/tidewater/internal/stream"
+	"tidewater.example/tidewater/internal/submit"
+)
 
 // Every error of a command wraps exactly one of these three. Test with [errors.Is].
 var (
@@ -31,6 +34,10 @@ var (
 	// ErrClientClosed ends the commands of a closed Client.
 	ErrClientClosed = submit.ErrClosed
 )
+
+// ErrLaterFormat ends a subscription, or the reading of an archive, once an operator has finalized a format that
+// this version of the module cannot read. Rebuild with a later one, and go on from the stored position.
+var ErrLaterFormat = stream.ErrLaterFormat
 
 // ErrDenied is returned by [Dial] when the cores turn the credentials down, or
 // the addresses are not those of this cluster's cores.

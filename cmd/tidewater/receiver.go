@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"os"
 
@@ -55,6 +56,7 @@ func (c *receiverCommand) Run(ctx context.Context) error {
 	}
 	defer probes.close()
 	full := receiver.Config{Node: config, Seeds: c.Cores, Spool: relay.SpoolConfig{Dir: c.DataDir, Bytes: int64(c.SpoolMiB) << 20}}
+	ctx, full.Ended = context.WithCancelCause(ctx)
 	leases, err := c.leaseServer(&full)
 	if err != nil {
 		return err
@@ -68,5 +70,8 @@ func (c *receiverCommand) Run(ctx context.Context) error {
 		leases.Run(ctx, server)
 	}
 	<-ctx.Done()
+	if cause := context.Cause(ctx); errors.Is(cause, tidewater.ErrLaterFormat) {
+		return errors.Join(cause, server.Close())
+	}
 	return server.Close()
 }

@@ -13,6 +13,8 @@ type Archive struct {
 	LastIndex uint64 `json:"last_index"`
 	// LagSeconds is the age of the oldest command that it lacks.
 	LagSeconds float64 `json:"lag_seconds"`
+	// ReadsFormat is the latest that its writer reads, or 0 if that has never reported.
+	ReadsFormat uint32 `json:"reads_format"`
 }
 
 // addArchives takes the word of the core whose log is longest.
@@ -25,7 +27,7 @@ func (r *Report) addArchives() {
 	}
 	for _, a := range best.GetAgreement().GetArchives() {
 		r.Archives = append(r.Archives, Archive{a.GetName(), a.GetLocation(), max(a.GetNextIndex(), 1) - 1,
-			a.GetLagSeconds()})
+			a.GetLagSeconds(), a.GetReadsFormat()})
 	}
 }
 

@@ -26,6 +26,8 @@ type Report struct {
 	Cores     int    `json:"cores"`
 	// Voting counts the cores that answered and are sure of their disks, unless those hang.
 	Voting int `json:"voting"`
+	// Format is the one in force, or 0 if no core answered.
+	Format uint32 `json:"format"`
 	// Retention is how much of the log every core keeps. It is empty if no core sets a limit.
 	Retention string `json:"retention,omitempty"`
 	// Archives are those that are registered.
@@ -118,6 +120,7 @@ func newReport(credentials *identity.Credentials, answers []answer, now time.Tim
 	r.diagnoseRoom()
 	r.addRetention()
 	r.addArchives()
+	r.addFormat()
 	if self := credentials.Self(); self.RenewalDue(now) {
 		r.problem("The credentials in use, those of %s, end at %s. Run tidewater renew.", self, self.Expiry.Format(time.RFC3339))
 	}

@@ -85,6 +85,9 @@ func readObject[T any](ctx context.Context, s Store, name string, b *buffers, de
 		return value, missed(name, err)
 	}
 	signed, err := unwrap(object, b.plain)
+	if errors.Is(err, stream.ErrLaterFormat) { // That is no damage, which a writer would replace.
+		return value, &RefusedError{err}
+	}
 	if err == nil {
 		b.packed, b.plain = object, signed.Content
 		value, err = decode(signed)

@@ -26,7 +26,10 @@ func (s *session) pack(signed Signed) packed {
 	if err != nil {
 		return packed{err: fmt.Errorf("a run as it came from the log: %w", err)}
 	}
-	return packed{name: r.name(), previous: r.previous, last: r.last(), object: signed.appendWrapped(nil)}
+	if err := r.last().Format.Check(); err != nil {
+		return packed{err: &RefusedError{err}}
+	}
+	return packed{name: r.name(), previous: r.previous, last: r.last(), object: signed.wrapped(r.last().Format)}
 }
 
 // transfer has keep take the runs after a point, in order. Those that came whole are kept even if the

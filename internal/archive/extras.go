@@ -58,7 +58,7 @@ func (s *session) copyCheckpoint(ctx context.Context, block, above uint64) (name
 		return name, err
 	}
 	name = s.checkpointName(checkpoint.Header)
-	if err := put(ctx, s.store, name.String(), signed.appendWrapped(nil)); err != nil {
+	if err := put(ctx, s.store, name.String(), signed.wrapped(checkpoint.Header.Format)); err != nil {
 		return name, err
 	}
 	return name, s.putReceipt(ctx, name.String())

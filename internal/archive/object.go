@@ -4,6 +4,7 @@ package archive
 //
 //	"tidewater archive" | version | attestation as bytes | content, packed | CRC-32C of all that (4)
 //
+// The version is the format of the object's newest block, and at least 5.
 // What a core attests begins with the object's kind, so none can pass for another.
 
 import (
@@ -23,8 +24,7 @@ import (
 )
 
 const (
-	magic   = "tidewater archive"
-	version = 5
+	magic = "tidewater archive"
 	// packBytes is how much is packed at a time.
 	packBytes = 1 << 20
 
@@ -48,8 +48,8 @@ var errMisnamed = errors.New("it holds something other than its name says")
 // Signed is the content of an object, and a core's attestation of it. That is empty if no core's key was at hand.
 type Signed struct{ Content, Attestation []byte }
 
-func (s Signed) appendWrapped(b []byte) []byte {
-	b = codec.AppendUint(append(b, magic...), version)
+func (s Signed) wrapped(format stream.Format) []byte {
+	b := codec.AppendUint([]byte(magic), max(format, stream.Format5))
 	b = codec.AppendBytes(b, s.Attestation)
 	var packer pack.Packer
 	for slice := range slices.Chunk(s.Content, packBytes) {
@@ -65,8 +65,11 @@ func unwrap(object, buffer []byte) (s Signed, err error) {
 		return s, errors.New("its checksum is wrong")
 	}
 	in := codec.NewReader(object[:end])
-	if !in.Skip([]byte(magic)...) || in.Uint() != version {
-		return s, errors.New("this version of tidewater does not know its format")
+	if !in.Skip([]byte(magic)...) {
+		return s, errors.New("it is no object of an archive")
+	}
+	if err := stream.FormatOf(in.Uint()).Check(); err != nil {
+		return s, err
 	}
 	s.Attestation = bytes.Clone(in.Bytes())
 	s.Content, err = pack.Unpack(buffer[:0], in.Rest(), maxObjectBytes)

@@ -81,7 +81,7 @@ func (w *Writer) ensureManifest(ctx context.Context, folder epochFolder, manifes
 	for _, name := range folder.manifests() {
 		_, err := readManifestCopy(ctx, w.Store, folder, name)
 		if isA[*DamageError](err) {
-			err = put(ctx, w.Store, name, manifest.appendWrapped(nil))
+			err = put(ctx, w.Store, name, manifest.wrapped(stream.Format5))
 		}
 		if err != nil {
 			return err
@@ -94,6 +94,9 @@ func (w *Writer) ask(ctx context.Context, current bool) (Head, Manifest, error) 
 	head, err := w.Source.Head(ctx, current)
 	if err != nil {
 		return head, Manifest{}, err
+	}
+	if err := head.Last.Format.Check(); err != nil {
+		return head, Manifest{}, &RefusedError{err}
 	}
 	manifest, err := decodeManifest(head.Manifest)
 	return head, manifest, err
@@ -313,7 +316,7 @@ func (s *session) holdSource(ctx context.Context) error {
 }
 
 func (e *epoch) writeEnd(ctx context.Context, last stream.Header) error {
-	return put(ctx, e.store, e.end(), Signed{Content: last.Append(nil)}.appendWrapped(nil))
+	return put(ctx, e.store, e.end(), Signed{Content: last.Append(nil)}.wrapped(stream.Format5))
 }
 
 // reach returns the header of the archive's last block, or the zero one.

@@ -201,6 +201,7 @@ func Start(ctx context.Context, config Config) (_ *Core, err error) {
 	c.mountCoreList()
 	c.mountHistory()
 	c.node.HandleTrim(c.keeper.Trim)
+	c.node.HandleFinalize(c.finalize)
 	c.keeper.CheckFiles() // so that the core never tells others of a snapshot that it lacks
 	reread, watchArchives := c.rereadForRemovals(), c.mountArchives()
 	c.ctx, c.stop = context.WithCancelCause(context.WithoutCancel(ctx))

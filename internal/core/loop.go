@@ -70,6 +70,7 @@ func (c *Core) turn(arrived []received, synced int) (effects paxos.Effects, held
 		if entries == nil {
 			break
 		}
+		c.seq.Format().Recode(entries)
 		packed := c.presses.packBatch(entries)
 		if packed != nil {
 			packedBytes += len(entries)
@@ -98,7 +99,8 @@ func (c *Core) turn(arrived []received, synced int) (effects paxos.Effects, held
 }
 
 func (c *Core) carryOut(effects paxos.Effects) {
-	if errors.Is(effects.Err, facts.ErrLaterVersion) || errors.Is(effects.Err, paxos.ErrReplaced) {
+	tooOld := errors.Is(effects.Err, facts.ErrLaterVersion) || errors.Is(effects.Err, stream.ErrLaterFormat)
+	if tooOld || errors.Is(effects.Err, paxos.ErrReplaced) {
 		c.stop(effects.Err)
 		return
 	}

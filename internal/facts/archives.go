@@ -24,6 +24,8 @@ type Archive struct {
 	NextIndex uint64      `json:"nextIndex,omitempty"`
 	Time      stream.Time `json:"time,omitempty"`
 	Problem   string      `json:"problem,omitempty"`
+	// ReadsFormat is the latest that its writer reads.
+	ReadsFormat stream.Format `json:"readsFormat,omitempty"`
 }
 
 // Archives has the registered archives by name.
@@ -91,6 +93,8 @@ type ReportArchive struct {
 	NextIndex uint64      `json:"nextIndex"`
 	Time      stream.Time `json:"time,omitempty"`
 	Problem   string      `json:"problem,omitempty"`
+	// ReadsFormat is as in an Archive.
+	ReadsFormat stream.Format `json:"readsFormat,omitempty"`
 	// Branch is the one that the proposer was in when it found the archive's last block in its own log.
 	Branch uint64 `json:"branch,omitempty"`
 }
@@ -108,6 +112,7 @@ func (r ReportArchive) apply(s *State, block stream.Header) Verdict {
 	}
 	archive := s.Archives[name]
 	archive.NextIndex, archive.Time, archive.Problem = r.NextIndex, r.Time, r.Problem
+	archive.ReadsFormat = r.ReadsFormat
 	s.Archives[name] = archive
 	return Verdict{}
 }

@@ -6,11 +6,12 @@
 // The package has no I/O, clock or goroutine. To add a kind of motion, give State a
 // field, write a type with the methods of Motion, and list it in kinds. Both are stored
 // as JSON, so their names are part of the format. A core that lacks a kind or a field cannot
-// skip it, and stops: so propose it only once every core's status says that it knows it.
+// skip it, and stops: so propose it only once its format is in force.
 package facts
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -49,6 +50,8 @@ type State struct {
 	Roster Roster `json:"roster,omitempty"`
 	// Archives has those that are registered.
 	Archives Archives `json:"archives,omitempty"`
+	// Format is the last that an operator has finalized, or 0.
+	Format stream.Format `json:"format,omitempty"`
 }
 
 // Motion is a request to change the State.
@@ -64,6 +67,7 @@ type Motion interface {
 var kinds = index(
 	kindOf[Barrier](),
 	kindOf[Checkpoint](),
+	kindOf[Finalize](),
 	kindOf[Revoke](),
 	kindOf[Enrol](),
 	kindOf[Attend](),
@@ -192,7 +196,12 @@ func (d Docket) Judge(entry stream.Entry, block stream.Header) Docket {
 		verdict = Verdict{} // which spares the copy
 	} else if err == nil {
 		next := d.State.clone()
-		if verdict = motion.apply(&next, block); verdict.Refusal == "" {
+		verdict = motion.apply(&next, block)
+		d.err = next.Format.Check()
+		if d.err != nil {
+			return d
+		}
+		if verdict.Refusal == "" {
 			d.State = next
 		}
 	}
@@ -217,7 +226,7 @@ func (d Docket) Encode() []byte { return encode(d) }
 // Decode reads what Docket.Encode returned.
 func Decode(data []byte) (d Docket, err error) {
 	err = decode(data, &d)
-	return d, err
+	return d, cmp.Or(d.State.Format.Check(), err)
 }
 
 func encode(v any) []byte {

@@ -19,6 +19,7 @@ import (
 	"tidewater.example/tidewater/internal/operations"
 	"tidewater.example/tidewater/internal/quota"
 	"tidewater.example/tidewater/internal/rpc"
+	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/transport"
 	"tidewater.example/tidewater/internal/vfs"
 )
@@ -101,6 +102,7 @@ func TestAReceiverCannotPassForACore(t *testing.T) {
 func TestEachRoleAgainstEachCall(t *testing.T) {
 	cluster := identitytest.New(t, 3)
 	n := start(t, Config{Credentials: cluster.Core(0)})
+	n.HandleFinalize(func(context.Context, stream.Format) error { return nil })
 	n.HandleTrim(func(_ context.Context, before uint64, _ bool) (uint64, error) { return before, nil })
 	operators := []identity.Role{identity.Operator}
 	for _, call := range []struct {
@@ -108,6 +110,7 @@ func TestEachRoleAgainstEachCall(t *testing.T) {
 		allowed    []identity.Role
 	}{
 		{"/tidewater.v1.AdminService/Trim", "{}", operators},
+		{"/tidewater.v1.AdminService/Finalize", `{"format": 5}`, operators},
 		{"/tidewater.v1.AdminService/Revoke", "{}", operators},
 		{"/tidewater.v1.StatusService/Status", "{}", identity.Roles()},
 		{"/metrics", "", identity.Roles()},

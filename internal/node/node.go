@@ -157,6 +157,11 @@ func (n *Node) Mount(pattern string, handler http.Handler, access rpc.Access) {
 // HandleTrim serves operators' calls to trim the node's log.
 func (n *Node) HandleTrim(trim operations.TrimFunc) { n.operations.HandleTrim(trim) }
 
+// HandleFinalize serves operators' calls to put a format in force.
+func (n *Node) HandleFinalize(finalize operations.FinalizeFunc) {
+	n.operations.HandleFinalize(finalize)
+}
+
 // LearnRevocations puts revocations in force, passes them on and saves them.
 func (n *Node) LearnRevocations(pem []byte) error { return n.revocations.Learn(pem) }
 

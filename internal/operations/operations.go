@@ -35,6 +35,7 @@ type Service struct {
 	revocations *revocation.Keeper
 	log         *slog.Logger
 	trim        atomic.Pointer[TrimFunc]
+	finalize    atomic.Pointer[FinalizeFunc]
 }
 
 // Mount serves all of this package on a node's API.

@@ -36,6 +36,8 @@ type Subscriber struct {
 	Guest bool
 	// Holder is the name in the credentials of a subscriber in another process.
 	Holder string
+	// ReadsFormat is the latest that it reads, if it is in another process and decodes blocks itself.
+	ReadsFormat uint32
 }
 
 // CheckName accepts the names that a subscription may have.
@@ -271,6 +273,8 @@ func (b *Board) Describe(s *v1.NodeStatus, known Stream) {
 
 // combine returns the worse of two entries of a name, with the subscribers of both. Only the name's holder counts.
 func combine(own, other *v1.Progress) *v1.Progress {
+	oldest := cmp.Or(min(own.GetReadsFormat(), other.GetReadsFormat()), own.GetReadsFormat(), other.GetReadsFormat())
+	own.ReadsFormat, other.ReadsFormat = oldest, oldest
 	if own.GetGuest() && !other.GetGuest() {
 		own, other = other, own
 	}
@@ -298,6 +302,7 @@ func (b *Board) judge(now time.Duration, r *Reader, known Stream) *v1.Progress {
 	p := &v1.Progress{
 		Name: r.who.Name, Holder: r.who.Holder, Guest: b.isGuest(r.who) || r.forgotten,
 		NextIndex: at.Index, Epoch: at.Epoch,
+		ReadsFormat: r.who.ReadsFormat,
 	}
 	if known.UndoneFrom != nil && at.Epoch != 0 {
 		p.UndoneFrom = known.UndoneFrom(at)

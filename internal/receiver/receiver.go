@@ -35,6 +35,8 @@ type Config struct {
 	Mount func(*node.Node)
 	// Learned, if set, is told the seeds and the cores that the receiver knows of: at its start, and when they change.
 	Learned func(addresses []string)
+	// Ended, if set, is told when the receiver stops relaying, and why, unless that is Close.
+	Ended func(error)
 }
 
 // Receiver is a running receiver.
@@ -101,6 +103,9 @@ func Start(ctx context.Context, config Config) (*Receiver, error) {
 		config.Mount(n)
 	}
 	n.Serve()
+	if config.Ended != nil {
+		go func() { config.Ended(r.Wait()) }()
+	}
 	life, end := context.WithCancel(context.WithoutCancel(ctx))
 	var saving sync.WaitGroup
 	saving.Go(func() { known.keepUplink(life, uplink, r.Uplink) })

@@ -9,6 +9,7 @@ package relay
 // back. Only one has a majority, and so ticks: where that contradicts the order, it decides.
 
 import (
+	"cmp"
 	"time"
 
 	"tidewater.example/tidewater/internal/gossip"
@@ -144,7 +145,7 @@ func (r *Relay) enterEpoch(now time.Duration, epoch stream.Epoch) {
 // the node to follow, unless the node's own goes on. The caller holds the mutex.
 func (r *Relay) admits(at subscribe.Position) (bool, error) {
 	if r.closed {
-		return false, subscribe.ErrClosed
+		return false, cmp.Or(r.tick.Format.Check(), subscribe.ErrClosed)
 	}
 	if r.epoch.Number == 0 {
 		return false, nil

@@ -69,6 +69,7 @@ func (r *Relay) Describe(s *v1.NodeStatus) {
 	defer r.unlock()
 	report := r.machine.Report(now)
 	r.count(s.Counters)
+	s.Format, s.ReadsFormat = uint32(r.tick.Format), uint32(stream.Latest)
 	s.HeldBytes, s.Subscriptions = uint64(report.HeldBytes), uint32(len(r.cursors))
 
 	for _, n := range report.Neighbors {
@@ -92,6 +93,7 @@ func (r *Relay) Describe(s *v1.NodeStatus) {
 
 	known := progress.Stream{Head: r.head, Stamp: r.tick.Stamp, UndoneFrom: r.undoneFrom}
 	if r.source != nil {
+		s.Format = uint32(r.source.history.Last().Format)
 		r.progress.Describe(s, known)
 		return
 	}
@@ -99,6 +101,8 @@ func (r *Relay) Describe(s *v1.NodeStatus) {
 	known.Silence = now - r.heardAt
 	r.progress.Describe(s, known)
 	switch {
+	case r.tick.Format.Check() != nil:
+		s.WaitingFor = r.tick.Format.Check().Error()
 	case len(report.Neighbors) == 0:
 		s.WaitingFor = fmt.Sprintf("waiting for a neighbor: check the seeds %v and this node's credentials", r.config.Seeds)
 		if r.dialError != nil {

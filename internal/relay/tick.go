@@ -25,10 +25,11 @@ func (r *Relay) isNews(t stream.Tick) bool {
 func (r *Relay) receiveTick(now time.Duration, t stream.Tick) {
 	if s := r.source; s != nil {
 		s.clockLead = max(s.clockLead, time.Until(time.Unix(0, int64(t.Stamp))))
-	} else if t.Stamp > r.tick.Stamp {
+	} else if t.Stamp > r.tick.Stamp && r.tick.Format <= stream.Latest {
 		r.offer.hear(now, t)
 		r.hearLoss(t.Lost)
 		r.hearTrim(t.Trim)
+		r.hearFormat(t.Format)
 		r.takeTick(now, t)
 	}
 }
@@ -55,5 +56,6 @@ func (s *source) tick(now time.Duration) {
 	r.takeTick(now, stream.SignTick(r.credentials().StreamSigner(), stream.Tick{
 		Epoch: r.epoch, Last: r.head, NextIndex: max(r.nextIndex, 1), Stamp: stamp, Branch: r.branch,
 		Catalog: r.offer.Catalog, CatalogPending: r.offer.outdated, Lost: r.lost(), Trim: r.trim,
+		Format: s.history.Last().Format,
 	}))
 }

@@ -118,6 +118,9 @@ func Replay(limits Limits, state record.State, read func(number uint64) (stream.
 
 // ReadDocket returns the facts that Replay would find, and spares the work on the clients.
 func ReadDocket(state record.State, read func(number uint64) (stream.Block, error)) (d facts.Docket, err error) {
+	if err := state.Last.Format.Check(); err != nil {
+		return d, err
+	}
 	_, d, err = readTableHead(codec.NewReader(state.Table))
 	for n := state.Checkpoint.Number + 1; n <= state.Last.Number && err == nil; n++ {
 		var block stream.Block
@@ -143,6 +146,8 @@ func (s *Sequencer) Apply(batch record.Batch, outcomes []Outcome) []Outcome {
 	r := codec.NewReader(batch.Entries)
 	headBytes, found := stream.ReadBatchHead(r)
 	switch {
+	case s.Err() != nil:
+		return outcomes
 	case !found && s.table.earlier != nil:
 		return s.applyEarlier(batch, outcomes)
 	case !found:
@@ -184,8 +189,12 @@ func (s *Sequencer) Apply(batch record.Batch, outcomes []Outcome) []Outcome {
 	return outcomes
 }
 
-// Err is facts.ErrLaterVersion if a batch had what this version cannot apply. The Sequencer is then of no more use.
-func (s *Sequencer) Err() error { return s.err }
+// Err is facts.ErrLaterVersion or stream.ErrLaterFormat once the log has what this version cannot apply.
+// The Sequencer is then of no more use.
+func (s *Sequencer) Err() error { return cmp.Or(s.err, s.table.docket.Err()) }
+
+// Format returns that in which to make new batches.
+func (s *Sequencer) Format() stream.Format { return s.table.docket.State.FormatInForce() }
 
 func laterKind(kind stream.Kind) error {
 	return fmt.Errorf("an entry of kind %d: %w", kind, facts.ErrLaterVersion)
@@ -289,7 +298,7 @@ func (s *Sequencer) Seal(slot uint64) (Cut, record.Block) {
 		Lease: s.LeaseClock(), Grain: s.grain, Restores: s.last.Restores,
 	}
 	if s.table.earlier == nil {
-		header.Format = stream.Format5
+		header.Format = s.Format()
 	}
 	if s.branch > header.Branch.Number {
 		header.Branch = header.Branch.Next(s.branch, header)
@@ -304,7 +313,7 @@ func (s *Sequencer) Seal(slot uint64) (Cut, record.Block) {
 
 // Install takes the next block, finished elsewhere, in place of the open one, and
 // appends the outcomes of its commands. An error means that the block belongs to
-// another history, or is facts.ErrLaterVersion.
+// another history, or is as in Err.
 func (s *Sequencer) Install(block stream.Block, outcomes []Outcome) ([]Outcome, error) {
 	if block.Number != s.last.Number+1 || block.FirstIndex != s.last.NextIndex() ||
 		block.Count < s.count || block.LastClient < s.table.lastID {
@@ -312,11 +321,12 @@ func (s *Sequencer) Install(block stream.Block, outcomes []Outcome) ([]Outcome, 
 	}
 	var err error
 	switch {
-	case block.Format > stream.Format5:
-		err = fmt.Errorf("format %d: %w", block.Format, facts.ErrLaterVersion)
+	case block.Format > stream.Latest:
+		err = block.Format.Check()
 	case block.Format == 0 && s.table.earlier != nil:
 		outcomes, err = s.installEarlier(block, outcomes)
-	case (block.Format == 0 && len(block.Body) > 0) || !s.upgrade():
+	// The empty block that opens a restore has the format of the one before, even if that has finalized another.
+	case (block.Format != s.Format() && len(block.Body) > 0) || !s.upgrade():
 		err = errors.New("its format is not the one in force")
 	default:
 		outcomes, err = s.installEntries(block, outcomes)
@@ -369,6 +379,9 @@ func (s *Sequencer) installEntries(block stream.Block, outcomes []Outcome) ([]Ou
 
 // Rebase drops everything and continues from a checkpoint.
 func (s *Sequencer) Rebase(header stream.Header, encoded []byte) error {
+	if err := header.Format.Check(); err != nil {
+		return err
+	}
 	restored, err := decodeTable(s.table.limits, header, encoded)
 	if err != nil {
 		return fmt.Errorf("client table at block %d: %w", header.Number, err)

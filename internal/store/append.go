@@ -148,7 +148,8 @@ func (w *writer) addEntry(b record.Block) error {
 	if entry.bodyBytes() > stream.MaxBodyBytes {
 		return fmt.Errorf("block %d has %d bytes", b.Header.Number, entry.bodyBytes())
 	}
-	w.index = append(w.index, w.frame.add(kindBlock, le.AppendUint64(nil, w.salt), entry.encode()))
+	k := kind(b.Header.Format.NumberOf(uint8(kindBlock)))
+	w.index = append(w.index, w.frame.add(k, le.AppendUint64(nil, w.salt), entry.encode()))
 	return nil
 }
 
@@ -234,11 +235,17 @@ func (l *Log) add(r record.Record) error {
 		if next := following(w.last); r.Header.Number != next.Number || r.Header.FirstIndex != next.FirstIndex {
 			return fmt.Errorf("block %+v does not follow %+v", r.Header, w.last)
 		}
+		if err := l.raiseVersion(r.Header.Format); err != nil {
+			return err
+		}
 		if w.rewound() {
 			return l.confirm(r)
 		}
 		return w.addBlock(r)
 	case record.Rebase:
+		if err := l.raiseVersion(r.Header.Format); err != nil {
+			return err
+		}
 		last := w.last.Number
 		if err := l.rebase(r); err != nil {
 			return err

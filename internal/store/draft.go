@@ -81,6 +81,7 @@ func preceding(h stream.Header) stream.Header {
 // Append adds a block, and keeps its body. Those that it skips are a hole.
 func (d *Draft) Append(block stream.Block) error {
 	l := d.log
+	l.meta = l.meta.holding(block.Format) // So the file is not written yet.
 	if block.Number > l.w.last.Number+1 {
 		if err := d.rollAfter(preceding(block.Header)); err != nil {
 			return err
@@ -159,7 +160,8 @@ func (d *Draft) End(last stream.Header, epoch stream.Epoch, legacy facts.Snapsho
 	opener := following(last)
 	// It takes a slot, because cores tell by slots whether they lack a block.
 	opener.LastSlot, opener.Time, opener.Branch = last.LastSlot+1, last.Time, last.Branch
-	opener.Lease, opener.Format, opener.Restores = last.Lease, stream.Format5, last.Restores+1
+	opener.Lease, opener.Format, opener.Restores = last.Lease, max(last.Format, stream.Format5), last.Restores+1
+	l.meta = l.meta.holding(last.Format)
 	opener.LastClient = last.LastClient + stream.RestoreClientGap
 	l.meta.charter.Epoch, l.meta.charter.Opener, l.legacy = epoch, opener, legacy
 

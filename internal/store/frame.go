@@ -7,9 +7,11 @@ import (
 	"errors"
 	"hash/crc32"
 	"io"
+	"math"
 	"syscall"
 
 	"tidewater.example/tidewater/internal/codec"
+	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/vfs"
 )
 
@@ -121,7 +123,10 @@ type item struct {
 // eachItem calls visit for each item of a payload that lies at offset.
 func eachItem(payload []byte, offset uint32, visit func(item) error) error {
 	for r := codec.NewReader(payload); r.Len() > 0; {
-		it := item{kind: kind(r.Int(int(lastKind))), fields: codec.NewReader(r.Bytes()), data: r.Bytes()}
+		it := item{kind: kind(stream.KindOf(r.Int(math.MaxInt8))), fields: codec.NewReader(r.Bytes()), data: r.Bytes()}
+		if it.kind > lastKind {
+			r.Fail()
+		}
 		if r.Err() != nil {
 			return r.Err()
 		}

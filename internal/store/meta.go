@@ -17,6 +17,7 @@ import (
 )
 
 const (
+	// formatVersion is the least that this program writes. See version.go.
 	formatVersion = 5
 	magic         = "tidewater log"
 	// metaSectorBytes keeps the two copies in the meta file apart.
@@ -35,7 +36,7 @@ const (
 type meta struct {
 	identity      Identity
 	logID         uint64  // Drawn when the folder was founded, restored or found empty.
-	version       uint64  // That of the file as it was read.
+	version       uint64  // That of the file as it was read, or as raised since.
 	backup        bool    // It is a copy, from which no core may run.
 	content       content // Of a backup, from version 3 on.
 	charter       record.Charter
@@ -92,7 +93,7 @@ func readCharter1(r *codec.Reader) record.Charter {
 
 // encode returns one of the file's two equal halves.
 func (m meta) encode() []byte {
-	b := codec.AppendUint([]byte(magic), formatVersion)
+	b := codec.AppendUint([]byte(magic), max(m.version, formatVersion))
 	b = codec.AppendUint(codec.AppendUint(codec.AppendBytes(b, m.identity.Cluster), m.identity.Core), m.identity.Cores)
 	b = m.charter.AppendFounding(codec.AppendBool(codec.AppendFixed(b, m.logID), m.backup))
 	b = m.first.Append(m.oldest.Append(codec.AppendUint(b, m.firstSegment)))
@@ -114,8 +115,11 @@ func decodeMeta(file []byte) (meta, error) {
 			continue
 		}
 		m := meta{version: r.Uint()}
-		if m.version < 1 || m.version > formatVersion {
-			return meta{}, fmt.Errorf("%w %d; this program reads versions 1 to %d", ErrVersion, m.version, formatVersion)
+		if err := stream.FormatOf(m.version).Check(); err != nil {
+			return meta{}, fmt.Errorf("%w %d: %w", ErrVersion, m.version, err)
+		}
+		if m.version == 0 {
+			continue
 		}
 		m.identity = Identity{Cluster: string(r.Bytes()), Core: record.ReadCore(r), Cores: r.Int(record.MaxCores)}
 		if m.logID = r.Fixed(); m.version == 1 {

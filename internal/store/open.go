@@ -94,7 +94,7 @@ func (l *Log) open(id Identity, markDir string) (state record.State, err error) 
 	if !sure {
 		marked = position{}
 	}
-	if l.meta.version == formatVersion { // A conversion changes the folder.
+	if l.meta.version >= formatVersion { // A conversion changes the folder.
 		l.names.atStart, err = l.fs.List(l.dir)
 		if err != nil {
 			return state, err

@@ -20,12 +20,6 @@ const (
 	maxHeaderBytes = 5 + 3 + 12*10 + 8 + maxEarlierBytes + maxLaterBytes
 )
 
-// Format says by which rules a block's body was made. Blocks of formats 1 to 4 do not say, and have 0.
-type Format uint8
-
-// Format5 is the first whose entries have kinds, and the latest that this program knows.
-const Format5 Format = 5
-
 // Header places a block in the stream. It follows from the decided values
 // alone, so it is the same on every core.
 type Header struct {

@@ -51,7 +51,7 @@ func AppendKind(b []byte, kind Kind, payload []byte) []byte {
 
 // ReadKind reads an entry. The payload aliases the reader's input.
 func ReadKind(r *codec.Reader) (kind Kind, payload []byte) {
-	return Kind(r.Int(math.MaxUint8)), r.Bytes()
+	return Kind(KindOf(r.Int(math.MaxUint8))), r.Bytes()
 }
 
 // AppendSender appends the entry that goes before a run of one client's commands. Only cores read more.

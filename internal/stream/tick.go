@@ -7,7 +7,7 @@ import (
 // Tick says how far the stream reaches. Cores that are in touch with a majority
 // sign one now and then, so that a node can tell an idle stream from a lost one.
 //
-//	epoch | last uvarint | next index uvarint | stamp uvarint | branch | catalog | catalog pending bool | lost: first, next uvarint | trim: before, oldest uvarint, archive bytes | additions | seal
+//	epoch | last uvarint | next index uvarint | stamp uvarint | branch | catalog | catalog pending bool | lost: first, next uvarint | trim: before, oldest uvarint, archive bytes | format | additions | seal
 type Tick struct {
 	Epoch Epoch
 	// Last is the number of the newest block, or 0 before the first.
@@ -17,7 +17,8 @@ type Tick struct {
 	// Stamp orders ticks. It follows the fastest core's clock, in Unix nanoseconds,
 	// and is never compared with a receiver's.
 	Stamp uint64
-	// Branch is that of the newest block.
+	// Format and Branch are those of the newest block.
+	Format Format
 	Branch Branch
 	// Catalog has the snapshots that the cluster keeps.
 	Catalog Catalog
@@ -59,7 +60,7 @@ func (t Tick) appendFields(b []byte) []byte {
 	b = codec.AppendBool(t.Catalog.Append(t.Branch.Append(b)), t.CatalogPending)
 	b = codec.AppendUint(codec.AppendUint(b, t.Lost.First), t.Lost.Next)
 	b = codec.AppendBytes(codec.AppendUint(codec.AppendUint(b, t.Trim.Before), t.Trim.Oldest), t.Trim.Archive)
-	return codec.AppendBytes(b, t.Additions)
+	return codec.AppendBytes(codec.AppendUint(b, t.Format), t.Additions)
 }
 
 // Append appends the encoding of t.
@@ -70,6 +71,6 @@ func ReadTick(r *codec.Reader) Tick {
 	t := Tick{Epoch: ReadEpoch(r), Last: r.Uint(), NextIndex: r.Uint(), Stamp: r.Uint(), Branch: ReadBranch(r)}
 	t.Catalog, t.CatalogPending = ReadCatalog(r), r.Bool()
 	t.Lost, t.Trim = Indexes{r.Uint(), r.Uint()}, Trim{r.Uint(), r.Uint(), string(r.Bytes())}
-	t.Additions, t.Seal = Additions(r.Bytes()), readSeal(r)
+	t.Format, t.Additions, t.Seal = FormatOf(r.Uint()), Additions(r.Bytes()), readSeal(r)
 	return t
 }

@@ -48,6 +48,7 @@ func (s *Subscription) progressAt(index uint64) progress.Position {
 // caller returns who makes a call, under the name that it gives, if any.
 func caller(ctx context.Context, given *v1.Subscriber) (progress.Subscriber, error) {
 	who := progress.Subscriber{Name: given.GetName(), Instance: given.GetInstance(), Guest: given.GetGuest(), Holder: rpc.Caller(ctx).Name}
+	who.ReadsFormat = given.GetReadsFormat()
 	if given != nil && (who.Name != "" || who.Instance == 0) {
 		if err := progress.CheckName(who.Name); err != nil {
 			return who, connect.NewError(connect.CodeInvalidArgument, err)
@@ -153,7 +154,7 @@ func (r *reporter) report(ctx context.Context, place int) {
 }
 
 func (r *reporter) at(place int) *v1.Subscriber {
-	return &v1.Subscriber{Name: r.who.Name, Instance: r.who.Instance, Guest: place > 0}
+	return &v1.Subscriber{Name: r.who.Name, Instance: r.who.Instance, Guest: place > 0, ReadsFormat: uint32(stream.Latest)}
 }
 
 // moveTo notes which node is read from, and returns how to subscribe there. r may be nil.

@@ -36,7 +36,9 @@ type Archive struct {
 	// The age of the oldest command that it lacks, by the stream's time.
 	LagSeconds float64 `protobuf:"fixed64,6,opt,name=lag_seconds,json=lagSeconds,proto3" json:"lag_seconds,omitempty"`
 	// What its writer has found wrong, and cannot put right.
-	Problem       string `protobuf:"bytes,7,opt,name=problem,proto3" json:"problem,omitempty"`
+	Problem string `protobuf:"bytes,7,opt,name=problem,proto3" json:"problem,omitempty"`
+	// The latest format that its writer read when it last reported.
+	ReadsFormat   uint32 `protobuf:"varint,8,opt,name=reads_format,json=readsFormat,proto3" json:"reads_format,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -118,6 +120,13 @@ func (x *Archive) GetProblem() string {
 		return x.Problem
 	}
 	return ""
+}
+
+func (x *Archive) GetReadsFormat() uint32 {
+	if x != nil {
+		return x.ReadsFormat
+	}
+	return 0
 }
 
 // Attested is the content of an archive's object, with a core's signature.
@@ -815,6 +824,7 @@ type ReportArchiveRequest struct {
 	// That of the archive's last block.
 	Header        []byte `protobuf:"bytes,3,opt,name=header,proto3" json:"header,omitempty"`
 	Problem       string `protobuf:"bytes,4,opt,name=problem,proto3" json:"problem,omitempty"`
+	ReadsFormat   uint32 `protobuf:"varint,5,opt,name=reads_format,json=readsFormat,proto3" json:"reads_format,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -875,6 +885,13 @@ func (x *ReportArchiveRequest) GetProblem() string {
 		return x.Problem
 	}
 	return ""
+}
+
+func (x *ReportArchiveRequest) GetReadsFormat() uint32 {
+	if x != nil {
+		return x.ReadsFormat
+	}
+	return 0
 }
 
 type ReportArchiveResponse struct {
@@ -997,7 +1014,7 @@ var File_tidewater_v1_archive_proto protoreflect.FileDescriptor
 
 const file_tidewater_v1_archive_proto_rawDesc = "" +
 	"\n" +
-	"\x1atidewater/v1/archive.proto\x12\ftidewater.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xd3\x01\n" +
+	"\x1atidewater/v1/archive.proto\x12\ftidewater.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xf6\x01\n" +
 	"\aArchive\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1a\n" +
@@ -1007,7 +1024,8 @@ const file_tidewater_v1_archive_proto_rawDesc = "" +
 	"\x04time\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x1f\n" +
 	"\vlag_seconds\x18\x06 \x01(\x01R\n" +
 	"lagSeconds\x12\x18\n" +
-	"\aproblem\x18\a \x01(\tR\aproblem\"F\n" +
+	"\aproblem\x18\a \x01(\tR\aproblem\x12!\n" +
+	"\freads_format\x18\b \x01(\rR\vreadsFormat\"F\n" +
 	"\bAttested\x12\x18\n" +
 	"\acontent\x18\x01 \x01(\fR\acontent\x12 \n" +
 	"\vattestation\x18\x02 \x01(\fR\vattestation\"*\n" +
@@ -1052,12 +1070,13 @@ const file_tidewater_v1_archive_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1a\n" +
 	"\blocation\x18\x03 \x01(\tR\blocation\"\x19\n" +
-	"\x17RegisterArchiveResponse\"n\n" +
+	"\x17RegisterArchiveResponse\"\x91\x01\n" +
 	"\x14ReportArchiveRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06header\x18\x03 \x01(\fR\x06header\x12\x18\n" +
-	"\aproblem\x18\x04 \x01(\tR\aproblem\"\x17\n" +
+	"\aproblem\x18\x04 \x01(\tR\aproblem\x12!\n" +
+	"\freads_format\x18\x05 \x01(\rR\vreadsFormat\"\x17\n" +
 	"\x15ReportArchiveResponse\"+\n" +
 	"\x15ReleaseArchiveRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\x18\n" +

@@ -291,6 +291,86 @@ func (x *RevokeResponse) GetHeld() uint32 {
 	return 0
 }
 
+type FinalizeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Format        uint32                 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FinalizeRequest) Reset() {
+	*x = FinalizeRequest{}
+	mi := &file_tidewater_v1_status_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinalizeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinalizeRequest) ProtoMessage() {}
+
+func (x *FinalizeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tidewater_v1_status_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinalizeRequest.ProtoReflect.Descriptor instead.
+func (*FinalizeRequest) Descriptor() ([]byte, []int) {
+	return file_tidewater_v1_status_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *FinalizeRequest) GetFormat() uint32 {
+	if x != nil {
+		return x.Format
+	}
+	return 0
+}
+
+type FinalizeResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FinalizeResponse) Reset() {
+	*x = FinalizeResponse{}
+	mi := &file_tidewater_v1_status_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinalizeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinalizeResponse) ProtoMessage() {}
+
+func (x *FinalizeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tidewater_v1_status_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinalizeResponse.ProtoReflect.Descriptor instead.
+func (*FinalizeResponse) Descriptor() ([]byte, []int) {
+	return file_tidewater_v1_status_proto_rawDescGZIP(), []int{7}
+}
+
 // NodeStatus is one node's view, at one moment.
 type NodeStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -311,6 +391,9 @@ type NodeStatus struct {
 	Version string `protobuf:"bytes,9,opt,name=version,proto3" json:"version,omitempty"`
 	// The place where the node is, from its credentials or its --zone. Empty if it infers its zone.
 	Zone string `protobuf:"bytes,60,opt,name=zone,proto3" json:"zone,omitempty"`
+	// The format of the newest block that the node has heard of, or 0 before format 5; and the latest that it reads.
+	Format      uint32 `protobuf:"varint,80,opt,name=format,proto3" json:"format,omitempty"`
+	ReadsFormat uint32 `protobuf:"varint,81,opt,name=reads_format,json=readsFormat,proto3" json:"reads_format,omitempty"`
 	// What keeps the node from doing its job, and what to do about it. A node is
 	// ready when this is empty.
 	WaitingFor string `protobuf:"bytes,10,opt,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
@@ -359,7 +442,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_tidewater_v1_status_proto_msgTypes[6]
+	mi := &file_tidewater_v1_status_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -371,7 +454,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_status_proto_msgTypes[6]
+	mi := &file_tidewater_v1_status_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -384,7 +467,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_status_proto_rawDescGZIP(), []int{6}
+	return file_tidewater_v1_status_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -455,6 +538,20 @@ func (x *NodeStatus) GetZone() string {
 		return x.Zone
 	}
 	return ""
+}
+
+func (x *NodeStatus) GetFormat() uint32 {
+	if x != nil {
+		return x.Format
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetReadsFormat() uint32 {
+	if x != nil {
+		return x.ReadsFormat
+	}
+	return 0
 }
 
 func (x *NodeStatus) GetWaitingFor() string {
@@ -640,14 +737,16 @@ type Progress struct {
 	Epoch uint64 `protobuf:"varint,10,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Set if it has applied commands that the node's history lacks: the first index that may
 	// differ. Its lag counts from there, and the cause is "history".
-	UndoneFrom    uint64 `protobuf:"varint,11,opt,name=undone_from,json=undoneFrom,proto3" json:"undone_from,omitempty"`
+	UndoneFrom uint64 `protobuf:"varint,11,opt,name=undone_from,json=undoneFrom,proto3" json:"undone_from,omitempty"`
+	// The latest format that all its subscribers read, or 0 if the node decodes blocks for them.
+	ReadsFormat   uint32 `protobuf:"varint,80,opt,name=reads_format,json=readsFormat,proto3" json:"reads_format,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_tidewater_v1_status_proto_msgTypes[7]
+	mi := &file_tidewater_v1_status_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -659,7 +758,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_status_proto_msgTypes[7]
+	mi := &file_tidewater_v1_status_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -672,7 +771,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_status_proto_rawDescGZIP(), []int{7}
+	return file_tidewater_v1_status_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Progress) GetName() string {
@@ -752,6 +851,13 @@ func (x *Progress) GetUndoneFrom() uint64 {
 	return 0
 }
 
+func (x *Progress) GetReadsFormat() uint32 {
+	if x != nil {
+		return x.ReadsFormat
+	}
+	return 0
+}
+
 // FleetCounts sums up the receivers, as one core knows them.
 type FleetCounts struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -769,7 +875,7 @@ type FleetCounts struct {
 
 func (x *FleetCounts) Reset() {
 	*x = FleetCounts{}
-	mi := &file_tidewater_v1_status_proto_msgTypes[8]
+	mi := &file_tidewater_v1_status_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -781,7 +887,7 @@ func (x *FleetCounts) String() string {
 func (*FleetCounts) ProtoMessage() {}
 
 func (x *FleetCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_status_proto_msgTypes[8]
+	mi := &file_tidewater_v1_status_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -794,7 +900,7 @@ func (x *FleetCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FleetCounts.ProtoReflect.Descriptor instead.
 func (*FleetCounts) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_status_proto_rawDescGZIP(), []int{8}
+	return file_tidewater_v1_status_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FleetCounts) GetExpected() uint32 {
@@ -872,7 +978,7 @@ type Agreement struct {
 
 func (x *Agreement) Reset() {
 	*x = Agreement{}
-	mi := &file_tidewater_v1_status_proto_msgTypes[9]
+	mi := &file_tidewater_v1_status_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -884,7 +990,7 @@ func (x *Agreement) String() string {
 func (*Agreement) ProtoMessage() {}
 
 func (x *Agreement) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_status_proto_msgTypes[9]
+	mi := &file_tidewater_v1_status_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -897,7 +1003,7 @@ func (x *Agreement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Agreement.ProtoReflect.Descriptor instead.
 func (*Agreement) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_status_proto_rawDescGZIP(), []int{9}
+	return file_tidewater_v1_status_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Agreement) GetPlace() uint32 {
@@ -1032,7 +1138,7 @@ type CorePeer struct {
 
 func (x *CorePeer) Reset() {
 	*x = CorePeer{}
-	mi := &file_tidewater_v1_status_proto_msgTypes[10]
+	mi := &file_tidewater_v1_status_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1044,7 +1150,7 @@ func (x *CorePeer) String() string {
 func (*CorePeer) ProtoMessage() {}
 
 func (x *CorePeer) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_status_proto_msgTypes[10]
+	mi := &file_tidewater_v1_status_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1057,7 +1163,7 @@ func (x *CorePeer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CorePeer.ProtoReflect.Descriptor instead.
 func (*CorePeer) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_status_proto_rawDescGZIP(), []int{10}
+	return file_tidewater_v1_status_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CorePeer) GetName() string {
@@ -1134,7 +1240,7 @@ type Neighbor struct {
 
 func (x *Neighbor) Reset() {
 	*x = Neighbor{}
-	mi := &file_tidewater_v1_status_proto_msgTypes[11]
+	mi := &file_tidewater_v1_status_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1146,7 +1252,7 @@ func (x *Neighbor) String() string {
 func (*Neighbor) ProtoMessage() {}
 
 func (x *Neighbor) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_status_proto_msgTypes[11]
+	mi := &file_tidewater_v1_status_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1159,7 +1265,7 @@ func (x *Neighbor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Neighbor.ProtoReflect.Descriptor instead.
 func (*Neighbor) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_status_proto_rawDescGZIP(), []int{11}
+	return file_tidewater_v1_status_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Neighbor) GetName() string {
@@ -1235,7 +1341,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_tidewater_v1_status_proto_msgTypes[12]
+	mi := &file_tidewater_v1_status_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1247,7 +1353,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_status_proto_msgTypes[12]
+	mi := &file_tidewater_v1_status_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1260,7 +1366,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_status_proto_rawDescGZIP(), []int{12}
+	return file_tidewater_v1_status_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Counters) GetWireBytesIn() uint64 {
@@ -1362,7 +1468,7 @@ type Reading struct {
 
 func (x *Reading) Reset() {
 	*x = Reading{}
-	mi := &file_tidewater_v1_status_proto_msgTypes[13]
+	mi := &file_tidewater_v1_status_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1374,7 +1480,7 @@ func (x *Reading) String() string {
 func (*Reading) ProtoMessage() {}
 
 func (x *Reading) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_status_proto_msgTypes[13]
+	mi := &file_tidewater_v1_status_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1387,7 +1493,7 @@ func (x *Reading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reading.ProtoReflect.Descriptor instead.
 func (*Reading) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_status_proto_rawDescGZIP(), []int{13}
+	return file_tidewater_v1_status_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Reading) GetName() string {
@@ -1429,7 +1535,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_tidewater_v1_status_proto_msgTypes[14]
+	mi := &file_tidewater_v1_status_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1441,7 +1547,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_status_proto_msgTypes[14]
+	mi := &file_tidewater_v1_status_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1454,7 +1560,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_status_proto_rawDescGZIP(), []int{14}
+	return file_tidewater_v1_status_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Decision) GetTime() *timestamppb.Timestamp {
@@ -1487,7 +1593,10 @@ const file_tidewater_v1_status_proto_rawDesc = "" +
 	"\rRevokeRequest\x12 \n" +
 	"\vrevocations\x18\x01 \x01(\fR\vrevocations\"$\n" +
 	"\x0eRevokeResponse\x12\x12\n" +
-	"\x04held\x18\x01 \x01(\rR\x04held\"\xb2\t\n" +
+	"\x04held\x18\x01 \x01(\rR\x04held\")\n" +
+	"\x0fFinalizeRequest\x12\x16\n" +
+	"\x06format\x18\x01 \x01(\rR\x06format\"\x12\n" +
+	"\x10FinalizeResponse\"\xed\t\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -1499,7 +1608,9 @@ const file_tidewater_v1_status_proto_rawDesc = "" +
 	"\vrevocations\x18\a \x01(\rR\vrevocations\x12\x10\n" +
 	"\x03bbr\x18\b \x01(\bR\x03bbr\x12\x18\n" +
 	"\aversion\x18\t \x01(\tR\aversion\x12\x12\n" +
-	"\x04zone\x18< \x01(\tR\x04zone\x12\x1f\n" +
+	"\x04zone\x18< \x01(\tR\x04zone\x12\x16\n" +
+	"\x06format\x18P \x01(\rR\x06format\x12!\n" +
+	"\freads_format\x18Q \x01(\rR\vreadsFormat\x12\x1f\n" +
 	"\vwaiting_for\x18\n" +
 	" \x01(\tR\n" +
 	"waitingFor\x12\x1a\n" +
@@ -1528,7 +1639,7 @@ const file_tidewater_v1_status_proto_rawDesc = "" +
 	"\x05state\x18( \x01(\tR\x05state\x12\x16\n" +
 	"\x06advice\x18) \x03(\tR\x06advice\x122\n" +
 	"\bprogress\x18* \x03(\v2\x16.tidewater.v1.ProgressR\bprogress\x12/\n" +
-	"\x05fleet\x18+ \x01(\v2\x19.tidewater.v1.FleetCountsR\x05fleet\"\xc2\x02\n" +
+	"\x05fleet\x18+ \x01(\v2\x19.tidewater.v1.FleetCountsR\x05fleet\"\xe5\x02\n" +
 	"\bProgress\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12 \n" +
@@ -1544,7 +1655,8 @@ const file_tidewater_v1_status_proto_rawDesc = "" +
 	"\x05epoch\x18\n" +
 	" \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vundone_from\x18\v \x01(\x04R\n" +
-	"undoneFrom\"\xa9\x01\n" +
+	"undoneFrom\x12!\n" +
+	"\freads_format\x18P \x01(\rR\vreadsFormat\"\xa9\x01\n" +
 	"\vFleetCounts\x12\x1a\n" +
 	"\bexpected\x18\x01 \x01(\rR\bexpected\x12\x1c\n" +
 	"\treporting\x18\x02 \x01(\rR\treporting\x12\x1a\n" +
@@ -1614,10 +1726,11 @@ const file_tidewater_v1_status_proto_rawDesc = "" +
 	"\x04time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x12\n" +
 	"\x04text\x18\x02 \x01(\tR\x04text2Y\n" +
 	"\rStatusService\x12H\n" +
-	"\x06Status\x12\x1b.tidewater.v1.StatusRequest\x1a\x1c.tidewater.v1.StatusResponse\"\x03\x90\x02\x012\x92\x01\n" +
+	"\x06Status\x12\x1b.tidewater.v1.StatusRequest\x1a\x1c.tidewater.v1.StatusResponse\"\x03\x90\x02\x012\xdd\x01\n" +
 	"\fAdminService\x12=\n" +
 	"\x04Trim\x12\x19.tidewater.v1.TrimRequest\x1a\x1a.tidewater.v1.TrimResponse\x12C\n" +
-	"\x06Revoke\x12\x1b.tidewater.v1.RevokeRequest\x1a\x1c.tidewater.v1.RevokeResponseB:Z8tidewater.example/tidewater/api/tidewater/v1;tidewaterv1b\x06proto3"
+	"\x06Revoke\x12\x1b.tidewater.v1.RevokeRequest\x1a\x1c.tidewater.v1.RevokeResponse\x12I\n" +
+	"\bFinalize\x12\x1d.tidewater.v1.FinalizeRequest\x1a\x1e.tidewater.v1.FinalizeResponseB:Z8tidewater.example/tidewater/api/tidewater/v1;tidewaterv1b\x06proto3"
 
 var (
 	file_tidewater_v1_status_proto_rawDescOnce sync.Once
@@ -1631,7 +1744,7 @@ func file_tidewater_v1_status_proto_rawDescGZIP() []byte {
 	return file_tidewater_v1_status_proto_rawDescData
 }
 
-var file_tidewater_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_tidewater_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_tidewater_v1_status_proto_goTypes = []any{
 	(*StatusRequest)(nil),         // 0: tidewater.v1.StatusRequest
 	(*StatusResponse)(nil),        // 1: tidewater.v1.StatusResponse
@@ -1639,42 +1752,46 @@ var file_tidewater_v1_status_proto_goTypes = []any{
 	(*TrimResponse)(nil),          // 3: tidewater.v1.TrimResponse
 	(*RevokeRequest)(nil),         // 4: tidewater.v1.RevokeRequest
 	(*RevokeResponse)(nil),        // 5: tidewater.v1.RevokeResponse
-	(*NodeStatus)(nil),            // 6: tidewater.v1.NodeStatus
-	(*Progress)(nil),              // 7: tidewater.v1.Progress
-	(*FleetCounts)(nil),           // 8: tidewater.v1.FleetCounts
-	(*Agreement)(nil),             // 9: tidewater.v1.Agreement
-	(*CorePeer)(nil),              // 10: tidewater.v1.CorePeer
-	(*Neighbor)(nil),              // 11: tidewater.v1.Neighbor
-	(*Counters)(nil),              // 12: tidewater.v1.Counters
-	(*Reading)(nil),               // 13: tidewater.v1.Reading
-	(*Decision)(nil),              // 14: tidewater.v1.Decision
-	(*timestamppb.Timestamp)(nil), // 15: google.protobuf.Timestamp
-	(*SnapshotLine)(nil),          // 16: tidewater.v1.SnapshotLine
-	(*Archive)(nil),               // 17: tidewater.v1.Archive
+	(*FinalizeRequest)(nil),       // 6: tidewater.v1.FinalizeRequest
+	(*FinalizeResponse)(nil),      // 7: tidewater.v1.FinalizeResponse
+	(*NodeStatus)(nil),            // 8: tidewater.v1.NodeStatus
+	(*Progress)(nil),              // 9: tidewater.v1.Progress
+	(*FleetCounts)(nil),           // 10: tidewater.v1.FleetCounts
+	(*Agreement)(nil),             // 11: tidewater.v1.Agreement
+	(*CorePeer)(nil),              // 12: tidewater.v1.CorePeer
+	(*Neighbor)(nil),              // 13: tidewater.v1.Neighbor
+	(*Counters)(nil),              // 14: tidewater.v1.Counters
+	(*Reading)(nil),               // 15: tidewater.v1.Reading
+	(*Decision)(nil),              // 16: tidewater.v1.Decision
+	(*timestamppb.Timestamp)(nil), // 17: google.protobuf.Timestamp
+	(*SnapshotLine)(nil),          // 18: tidewater.v1.SnapshotLine
+	(*Archive)(nil),               // 19: tidewater.v1.Archive
 }
 var file_tidewater_v1_status_proto_depIdxs = []int32{
-	6,  // 0: tidewater.v1.StatusResponse.status:type_name -> tidewater.v1.NodeStatus
-	15, // 1: tidewater.v1.NodeStatus.started:type_name -> google.protobuf.Timestamp
-	15, // 2: tidewater.v1.NodeStatus.certificate_expiry:type_name -> google.protobuf.Timestamp
-	16, // 3: tidewater.v1.NodeStatus.snapshot_lines:type_name -> tidewater.v1.SnapshotLine
-	9,  // 4: tidewater.v1.NodeStatus.agreement:type_name -> tidewater.v1.Agreement
-	11, // 5: tidewater.v1.NodeStatus.neighbors:type_name -> tidewater.v1.Neighbor
-	12, // 6: tidewater.v1.NodeStatus.counters:type_name -> tidewater.v1.Counters
-	13, // 7: tidewater.v1.NodeStatus.readings:type_name -> tidewater.v1.Reading
-	14, // 8: tidewater.v1.NodeStatus.decisions:type_name -> tidewater.v1.Decision
-	7,  // 9: tidewater.v1.NodeStatus.progress:type_name -> tidewater.v1.Progress
-	8,  // 10: tidewater.v1.NodeStatus.fleet:type_name -> tidewater.v1.FleetCounts
-	10, // 11: tidewater.v1.Agreement.cores:type_name -> tidewater.v1.CorePeer
-	17, // 12: tidewater.v1.Agreement.archives:type_name -> tidewater.v1.Archive
-	15, // 13: tidewater.v1.Decision.time:type_name -> google.protobuf.Timestamp
+	8,  // 0: tidewater.v1.StatusResponse.status:type_name -> tidewater.v1.NodeStatus
+	17, // 1: tidewater.v1.NodeStatus.started:type_name -> google.protobuf.Timestamp
+	17, // 2: tidewater.v1.NodeStatus.certificate_expiry:type_name -> google.protobuf.Timestamp
+	18, // 3: tidewater.v1.NodeStatus.snapshot_lines:type_name -> tidewater.v1.SnapshotLine
+	11, // 4: tidewater.v1.NodeStatus.agreement:type_name -> tidewater.v1.Agreement
+	13, // 5: tidewater.v1.NodeStatus.neighbors:type_name -> tidewater.v1.Neighbor
+	14, // 6: tidewater.v1.NodeStatus.counters:type_name -> tidewater.v1.Counters
+	15, // 7: tidewater.v1.NodeStatus.readings:type_name -> tidewater.v1.Reading
+	16, // 8: tidewater.v1.NodeStatus.decisions:type_name -> tidewater.v1.Decision
+	9,  // 9: tidewater.v1.NodeStatus.progress:type_name -> tidewater.v1.Progress
+	10, // 10: tidewater.v1.NodeStatus.fleet:type_name -> tidewater.v1.FleetCounts
+	12, // 11: tidewater.v1.Agreement.cores:type_name -> tidewater.v1.CorePeer
+	19, // 12: tidewater.v1.Agreement.archives:type_name -> tidewater.v1.Archive
+	17, // 13: tidewater.v1.Decision.time:type_name -> google.protobuf.Timestamp
 	0,  // 14: tidewater.v1.StatusService.Status:input_type -> tidewater.v1.StatusRequest
 	2,  // 15: tidewater.v1.AdminService.Trim:input_type -> tidewater.v1.TrimRequest
 	4,  // 16: tidewater.v1.AdminService.Revoke:input_type -> tidewater.v1.RevokeRequest
-	1,  // 17: tidewater.v1.StatusService.Status:output_type -> tidewater.v1.StatusResponse
-	3,  // 18: tidewater.v1.AdminService.Trim:output_type -> tidewater.v1.TrimResponse
-	5,  // 19: tidewater.v1.AdminService.Revoke:output_type -> tidewater.v1.RevokeResponse
-	17, // [17:20] is the sub-list for method output_type
-	14, // [14:17] is the sub-list for method input_type
+	6,  // 17: tidewater.v1.AdminService.Finalize:input_type -> tidewater.v1.FinalizeRequest
+	1,  // 18: tidewater.v1.StatusService.Status:output_type -> tidewater.v1.StatusResponse
+	3,  // 19: tidewater.v1.AdminService.Trim:output_type -> tidewater.v1.TrimResponse
+	5,  // 20: tidewater.v1.AdminService.Revoke:output_type -> tidewater.v1.RevokeResponse
+	7,  // 21: tidewater.v1.AdminService.Finalize:output_type -> tidewater.v1.FinalizeResponse
+	18, // [18:22] is the sub-list for method output_type
+	14, // [14:18] is the sub-list for method input_type
 	14, // [14:14] is the sub-list for extension type_name
 	14, // [14:14] is the sub-list for extension extendee
 	0,  // [0:14] is the sub-list for field type_name
@@ -1693,7 +1810,7 @@ func file_tidewater_v1_status_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tidewater_v1_status_proto_rawDesc), len(file_tidewater_v1_status_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

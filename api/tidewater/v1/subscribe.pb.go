@@ -532,7 +532,9 @@ type Subscriber struct {
 	// Tells apart processes that use one name: a random number for each. It may be left out.
 	Instance uint64 `protobuf:"varint,2,opt,name=instance,proto3" json:"instance,omitempty"`
 	// Set at a node that only stands in for the application's own, and should not miss it.
-	Guest         bool `protobuf:"varint,3,opt,name=guest,proto3" json:"guest,omitempty"`
+	Guest bool `protobuf:"varint,3,opt,name=guest,proto3" json:"guest,omitempty"`
+	// For a caller of signed_blocks: the latest format that it reads. An operator is told of it before finalizing a later one.
+	ReadsFormat   uint32 `protobuf:"varint,15,opt,name=reads_format,json=readsFormat,proto3" json:"reads_format,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -586,6 +588,13 @@ func (x *Subscriber) GetGuest() bool {
 		return x.Guest
 	}
 	return false
+}
+
+func (x *Subscriber) GetReadsFormat() uint32 {
+	if x != nil {
+		return x.ReadsFormat
+	}
+	return 0
 }
 
 type ReportRequest struct {
@@ -1277,12 +1286,13 @@ const file_tidewater_v1_subscribe_proto_rawDesc = "" +
 	"\x04time\x18\x0f \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\"\n" +
 	"\rlease_time_us\x18\x10 \x01(\x04R\vleaseTimeUs\x12\x1d\n" +
 	"\n" +
-	"next_index\x18\x06 \x01(\x04R\tnextIndex\"R\n" +
+	"next_index\x18\x06 \x01(\x04R\tnextIndex\"u\n" +
 	"\n" +
 	"Subscriber\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\binstance\x18\x02 \x01(\x04R\binstance\x12\x14\n" +
-	"\x05guest\x18\x03 \x01(\bR\x05guest\"~\n" +
+	"\x05guest\x18\x03 \x01(\bR\x05guest\x12!\n" +
+	"\freads_format\x18\x0f \x01(\rR\vreadsFormat\"~\n" +
 	"\rReportRequest\x128\n" +
 	"\n" +
 	"subscriber\x18\x01 \x01(\v2\x18.tidewater.v1.SubscriberR\n" +

@@ -64,6 +64,7 @@ func (r *Registry) Report(ctx context.Context, id string, epoch uint64, reach st
 	problem = strings.ToValidUTF8(problem[:min(len(problem), maxProblemBytes)], "")
 	request := &v1.ReportArchiveRequest{
 		Id: id, Epoch: epoch, Header: reach.Append(nil), Problem: strings.ReplaceAll(problem, "\n", "; "),
+		ReadsFormat: uint32(stream.Latest),
 	}
 	_, err := call(ctx, r.Cluster, patience, request, service.ReportArchive)
 	return err

@@ -51,6 +51,7 @@ func (s *Service) ReportArchive(ctx context.Context, r *connect.Request[v1.Repor
 	if err == nil {
 		err = s.decide(ctx, facts.ReportArchive{
 			ID: r.Msg.GetId(), NextIndex: reach.NextIndex(), Time: reach.Time, Problem: r.Msg.GetProblem(), Branch: branch,
+			ReadsFormat: stream.FormatOf(r.Msg.GetReadsFormat()),
 		})
 	}
 	return respond(&v1.ReportArchiveResponse{}, err)

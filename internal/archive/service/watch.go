@@ -63,6 +63,7 @@ func (s *Service) measure(state facts.State) *watched {
 		lag := s.ageOf(max(a.NextIndex, s.core.Log.Oldest().FirstIndex))
 		shown := &v1.Archive{
 			Name: name, Id: a.ID, Location: a.Location, NextIndex: a.NextIndex, LagSeconds: lag.Seconds(), Problem: a.Problem,
+			ReadsFormat: uint32(a.ReadsFormat),
 		}
 		if a.Time != 0 {
 			shown.Time = timestamppb.New(a.Time.UTC())

@@ -42,34 +42,48 @@ func Parallel(t *testing.T, need int) {
 	t.Cleanup(func() { free.Release(share) })
 }
 
-// folder holds the program, once a test has asked for it.
-var folder string
-
-var build = sync.OnceValues(func() (path string, err error) {
-	folder, err = os.MkdirTemp("", "tidewater-program")
-	if err != nil {
-		return "", err
-	}
-	path = filepath.Join(folder, "tidewater")
-	output, err := exec.Command("go", "build", "-o", path, "tidewater.example/tidewater/cmd/tidewater").CombinedOutput()
-	if err != nil {
-		return "", fmt.Errorf("building the program: %w: %s", err, output)
-	}
-	return path, nil
-})
-
-// Program returns the path of the program, as users build it. The package's TestMain must call [Main].
-func Program(t testing.TB) string {
-	t.Helper()
-	path, err := build()
-	if err != nil {
-		t.Fatal(err)
-	}
-	return path
+// program is built when a test first asks for it.
+type program struct {
+	tags   string
+	once   sync.Once
+	folder string
+	err    error
 }
 
-// Main runs a package's tests, and then removes the program.
+var release, trial = &program{}, &program{tags: "trialformat"}
+
+func (p *program) build() (err error) {
+	p.folder, err = os.MkdirTemp("", "tidewater-program")
+	if err != nil {
+		return err
+	}
+	const main = "tidewater.example/tidewater/cmd/tidewater"
+	output, err := exec.Command("go", "build", "-tags", p.tags, "-o", p.folder, main).CombinedOutput()
+	if err != nil {
+		return fmt.Errorf("building the program: %w: %s", err, output)
+	}
+	return nil
+}
+
+func (p *program) path(t testing.TB) string {
+	t.Helper()
+	p.once.Do(func() { p.err = p.build() })
+	if p.err != nil {
+		t.Fatal(p.err)
+	}
+	return filepath.Join(p.folder, "tidewater")
+}
+
+// Program returns the path of the program, as users build it. The package's TestMain must call [Main].
+func Program(t testing.TB) string { return release.path(t) }
+
+// TrialProgram is Program for a build that also has a later format.
+func TrialProgram(t testing.TB) string { return trial.path(t) }
+
+// Main runs a package's tests, and then removes the programs.
 func Main(m *testing.M) {
 	m.Run()
-	_ = os.RemoveAll(folder) // It is only a temporary folder.
+	for _, p := range []*program{release, trial} {
+		_ = os.RemoveAll(p.folder) // It is only a temporary folder.
+	}
 }

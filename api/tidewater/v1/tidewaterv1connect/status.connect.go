@@ -41,6 +41,8 @@ const (
 	AdminServiceTrimProcedure = "/tidewater.v1.AdminService/Trim"
 	// AdminServiceRevokeProcedure is the fully-qualified name of the AdminService's Revoke RPC.
 	AdminServiceRevokeProcedure = "/tidewater.v1.AdminService/Revoke"
+	// AdminServiceFinalizeProcedure is the fully-qualified name of the AdminService's Finalize RPC.
+	AdminServiceFinalizeProcedure = "/tidewater.v1.AdminService/Finalize"
 )
 
 // StatusServiceClient is a client for the tidewater.v1.StatusService service.
@@ -123,6 +125,9 @@ type AdminServiceClient interface {
 	Trim(context.Context, *connect.Request[v1.TrimRequest]) (*connect.Response[v1.TrimResponse], error)
 	// Revoke hands a node signed revocations, which it spreads to the fleet.
 	Revoke(context.Context, *connect.Request[v1.RevokeRequest]) (*connect.Response[v1.RevokeResponse], error)
+	// Finalize has the cores put a format in force, for good. It takes a majority of them, and is safe to repeat.
+	// Every program that cannot read the format then stops, so first compare each reads_format in the statuses.
+	Finalize(context.Context, *connect.Request[v1.FinalizeRequest]) (*connect.Response[v1.FinalizeResponse], error)
 }
 
 // NewAdminServiceClient constructs a client for the tidewater.v1.AdminService service. By default,
@@ -148,13 +153,20 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(adminServiceMethods.ByName("Revoke")),
 			connect.WithClientOptions(opts...),
 		),
+		finalize: connect.NewClient[v1.FinalizeRequest, v1.FinalizeResponse](
+			httpClient,
+			baseURL+AdminServiceFinalizeProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("Finalize")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // adminServiceClient implements AdminServiceClient.
 type adminServiceClient struct {
-	trim   *connect.Client[v1.TrimRequest, v1.TrimResponse]
-	revoke *connect.Client[v1.RevokeRequest, v1.RevokeResponse]
+	trim     *connect.Client[v1.TrimRequest, v1.TrimResponse]
+	revoke   *connect.Client[v1.RevokeRequest, v1.RevokeResponse]
+	finalize *connect.Client[v1.FinalizeRequest, v1.FinalizeResponse]
 }
 
 // Trim calls tidewater.v1.AdminService.Trim.
@@ -167,12 +179,20 @@ func (c *adminServiceClient) Revoke(ctx context.Context, req *connect.Request[v1
 	return c.revoke.CallUnary(ctx, req)
 }
 
+// Finalize calls tidewater.v1.AdminService.Finalize.
+func (c *adminServiceClient) Finalize(ctx context.Context, req *connect.Request[v1.FinalizeRequest]) (*connect.Response[v1.FinalizeResponse], error) {
+	return c.finalize.CallUnary(ctx, req)
+}
+
 // AdminServiceHandler is an implementation of the tidewater.v1.AdminService service.
 type AdminServiceHandler interface {
 	// Trim has all cores delete old commands. It takes a majority of them.
 	Trim(context.Context, *connect.Request[v1.TrimRequest]) (*connect.Response[v1.TrimResponse], error)
 	// Revoke hands a node signed revocations, which it spreads to the fleet.
 	Revoke(context.Context, *connect.Request[v1.RevokeRequest]) (*connect.Response[v1.RevokeResponse], error)
+	// Finalize has the cores put a format in force, for good. It takes a majority of them, and is safe to repeat.
+	// Every program that cannot read the format then stops, so first compare each reads_format in the statuses.
+	Finalize(context.Context, *connect.Request[v1.FinalizeRequest]) (*connect.Response[v1.FinalizeResponse], error)
 }
 
 // NewAdminServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -194,12 +214,20 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(adminServiceMethods.ByName("Revoke")),
 		connect.WithHandlerOptions(opts...),
 	)
+	adminServiceFinalizeHandler := connect.NewUnaryHandler(
+		AdminServiceFinalizeProcedure,
+		svc.Finalize,
+		connect.WithSchema(adminServiceMethods.ByName("Finalize")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/tidewater.v1.AdminService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case AdminServiceTrimProcedure:
 			adminServiceTrimHandler.ServeHTTP(w, r)
 		case AdminServiceRevokeProcedure:
 			adminServiceRevokeHandler.ServeHTTP(w, r)
+		case AdminServiceFinalizeProcedure:
+			adminServiceFinalizeHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -215,4 +243,8 @@ func (UnimplementedAdminServiceHandler) Trim(context.Context, *connect.Request[v
 
 func (UnimplementedAdminServiceHandler) Revoke(context.Context, *connect.Request[v1.RevokeRequest]) (*connect.Response[v1.RevokeResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidewater.v1.AdminService.Revoke is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) Finalize(context.Context, *connect.Request[v1.FinalizeRequest]) (*connect.Response[v1.FinalizeResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidewater.v1.AdminService.Finalize is not implemented"))
 }
