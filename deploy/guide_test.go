@@ -130,6 +130,7 @@ func (s *site) restartAll() {
 		s.start(machine)
 		s.awaitHealth()
 	}
+	s.follow(adminMachine, "tidewater finalize --check", "tidewater finalize")
 }
 
 func (s *site) loseDisk(machine string) {

@@ -48,6 +48,7 @@ type commandLine struct {
 	Expect    expectCommand    `cmd:"" help:"Have the fleet's view miss receivers that have never run."`
 	Retire    retireCommand    `cmd:"" help:"Stop missing receivers, or subscriptions, that have gone for good."`
 	Cores     coresCommand     `cmd:"" help:"List, add, remove or move the cores of a running cluster."`
+	Finalize  finalizeCommand  `cmd:"" help:"End a rolling upgrade: put the new format in force, for good."`
 	Trim      trimCommand      `cmd:"" help:"Delete old commands from every core's log."`
 	Snapshots snapshotsCommand `cmd:"" help:"List, withdraw, retire or name the applications' snapshots."`
 	Archive   archiveCommand   `cmd:"" help:"Copy the stream to a folder or a bucket, once or continuously."`

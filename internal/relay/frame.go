@@ -1,6 +1,8 @@
 package relay
 
 import (
+	"math"
+
 	"tidewater.example/tidewater/internal/codec"
 	"tidewater.example/tidewater/internal/gossip"
 	"tidewater.example/tidewater/internal/stream"
@@ -33,7 +35,8 @@ func messageFrame(m gossip.Message) []byte {
 // pieceFrameHead returns all of a piece's frame but its body.
 func pieceFrameHead(envelope gossip.Envelope, piece *stream.Piece) []byte {
 	const usualBytes = 384
-	return piece.AppendHead(envelope.Append(append(make([]byte, 0, usualBytes+len(piece.Keys)), framePiece)))
+	head := append(make([]byte, 0, usualBytes+len(piece.Keys)), piece.Format.NumberOf(framePiece))
+	return piece.AppendHead(envelope.Append(head))
 }
 
 func tickFrame(t stream.Tick) []byte { return t.Append([]byte{frameTick}) }
@@ -41,7 +44,7 @@ func tickFrame(t stream.Tick) []byte { return t.Append([]byte{frameTick}) }
 // parseFrame decodes and does not verify. Only a piece's body aliases b. It may return codec.ErrUnknownKind.
 func parseFrame(b []byte) (f frame, err error) {
 	r := codec.NewReader(b)
-	switch r.Uint() {
+	switch stream.KindOf(r.Int(math.MaxInt32)) {
 	case frameWarrant:
 		f.warrant = append([]byte{}, r.Rest()...)
 	case framePiece:

@@ -196,6 +196,9 @@ func (s *Subscription) next(ctx context.Context) (Run, error) {
 	if err != nil {
 		return Run{}, err
 	}
+	if err := block.Format.Check(); err != nil {
+		return Run{}, err
+	}
 	if !Continues(block.Header, s.at.Index) {
 		return Run{}, fmt.Errorf("tidewater: wanted index %d of epoch %d, got block %+v of epoch %d",
 			s.at.Index, s.at.Epoch, block.Header, block.EpochNumber())
