@@ -20,13 +20,14 @@ const (
 // KeyList has the start of each key in a block, in order. A core signs it with the block. So a reader
 // of other keys can pass the block by without unpacking it, and can be shown that it misses nothing.
 //
+//	the hash of a large block's skeleton, or nothing, as bytes
 //	for each: bytes that it shares with the one before | twice its other bytes, plus 1 if the key goes on | those bytes
 type KeyList string
 
-// anyKey is the list whose one entry is the start of every key.
+// anyKey is the entry that is the start of every key.
 const anyKey KeyList = "\x00\x01"
 
-// listKeys returns the empty list for a block without keys.
+// listKeys returns a list's entries.
 func (b Block) listKeys() KeyList {
 	if b.Format == 0 || IsChunk(b.Number) {
 		return ""
@@ -83,10 +84,19 @@ func sharedBytes(a, b []byte) (n int) {
 	return n
 }
 
+// skeletonHash returns the zero Hash if there is none.
+func (l KeyList) skeletonHash() (hash Hash) {
+	if len(l) > len(hash) && int(l[0]) == len(hash) {
+		copy(hash[:], l[1:])
+	}
+	return hash
+}
+
 // mayHave reports whether a listed key may start with one of the prefixes.
 func (l KeyList) mayHave(prefixes Prefixes) bool {
 	start := make([]byte, 0, MaxKeyBytes)
 	r := codec.NewReader([]byte(l))
+	r.Bytes()
 	for r.Len() > 0 {
 		shared, size := r.Int(len(start)), r.Int(2*MaxKeyBytes+1)
 		start = append(start[:shared], r.Take(size/2)...)
@@ -113,10 +123,16 @@ func (a Additions) keyListHash() []byte {
 
 // addKeyList adds the list to a block that is about to be signed.
 func (s *Signed) addKeyList() {
-	s.Keys = s.listKeys()
-	if s.Keys == "" {
+	entries := s.listKeys()
+	if entries == "" {
 		return
 	}
+	var skeleton []byte
+	if len(s.Body) >= minExcerptBytes {
+		hash := HashBody(s.skeleton())
+		skeleton = hash[:]
+	}
+	s.Keys = KeyList(codec.AppendBytes(nil, skeleton)) + entries
 	additions := []byte(s.Additions)
 	if len(additions) == 0 {
 		additions = codec.AppendBytes(nil, "")

@@ -1,8 +1,10 @@
 package stream_test
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -80,16 +82,64 @@ func TestNoRelayCanChangeAKeyList(t *testing.T) {
 	_, plain := stream.Cut(signer, stream.Epoch{}, block, layout)
 	_, packed := stream.CutPacked(signer, stream.Epoch{}, block, layout, row)
 	for _, first := range []*stream.Piece{plain[0], packed[0]} {
-		for _, list := range []stream.KeyList{first.Keys, "", "\x00\x02x"} {
+		for _, list := range []stream.KeyList{first.Keys, "", "\x00\x00\x02x"} {
 			sent := *first
 			sent.Keys = list
 			outline := checkPiece(key, encodePiece(first)).Outline()
 			outline.Keys = list
-			outline = stream.ReadOutline(codec.NewReader(outline.AppendOutline(nil)))
+			outline = stream.ReadOutline(codec.NewReader(outline.AppendOutline(nil)), stream.Prefixes{"other"})
 			piecePasses, genuine := checkPiece(key, encodePiece(&sent)) != nil, list == first.Keys
 			if piecePasses != genuine || outline.Verify(key) != genuine {
 				t.Errorf("with the list %.20q the piece passes: %v, and the outline: %v", list, piecePasses, outline.Verify(key))
 			}
+		}
+	}
+}
+
+func TestAnExcerptYieldsTheSelectedCommandsOrFails(t *testing.T) {
+	signer, key := keys(1)
+	random := rand.New(rand.NewPCG(1, 1))
+	prefixes := stream.Prefixes{"7", "12"}
+	selected := func(s *stream.Signed) map[uint64]stream.Command {
+		all := map[uint64]stream.Command{}
+		for index, c := range s.Commands {
+			if prefixes.Select(c.Key) {
+				all[index] = c
+			}
+		}
+		return all
+	}
+	read := func(wire []byte) (*stream.Signed, bool) {
+		r := codec.NewReader(wire)
+		s := stream.ReadOutline(r, prefixes)
+		return s, r.Close() == nil && s.Verify(key)
+	}
+	for range 20 {
+		block := keyedBlock(random.IntN(100_000)+25_000, "1", "7")
+		for range random.IntN(100) {
+			data := make([]byte, random.IntN(1<<random.IntN(16)))
+			_, _ = rand.NewChaCha8([32]byte{byte(block.Count)}).Read(data)
+			block.Body = stream.AppendSender(block.Body, stream.ClientID(block.Count), fmt.Sprint("app-", block.Count), nil)
+			block.Body = stream.AppendCommand(block.Body, 1, fmt.Append(nil, random.IntN(30)), data)
+			block.Count++
+		}
+		whole := stream.Sign(signer, stream.Epoch{}, block)
+		wire := whole.AppendExcerpt(nil, prefixes)
+		if got, ok := read(wire); !ok || !reflect.DeepEqual(selected(got), selected(whole)) {
+			t.Fatalf("the excerpt of %d bytes passes: %v, or has other commands", len(block.Body), ok)
+		}
+		for range 100 {
+			forged, at := slices.Clone(wire), random.IntN(min(len(wire), 1<<random.IntN(20)))
+			forged[at] ^= 1 << random.IntN(8)
+			got, passes := read(forged) // A number has several encodings, so a change may change nothing.
+			changedPasses := passes && (got.Header != whole.Header || !reflect.DeepEqual(selected(got), selected(whole)))
+			if _, cutPasses := read(wire[:at]); changedPasses || cutPasses {
+				t.Fatalf("an excerpt passes that is changed or cut at byte %d", at)
+			}
+		}
+		whole.Body = bytes.Replace(whole.Body, []byte("\x02\x017"), []byte("\x02\x018"), 1)
+		if _, ok := read(whole.AppendExcerpt(nil, prefixes)); ok {
+			t.Fatal("an excerpt passes that gives a command another key")
 		}
 	}
 }

@@ -1,16 +1,17 @@
 package stream
 
-// An outline is a signed block with the hash of its body in place of that. It stands for a block that
-// a reader of some keys has no use for.
+// An outline stands for a signed block, to a reader of some keys. It leaves out the bytes of other commands,
+// and proves that it leaves out no more.
 //
-//	the head of Signed | the body's hash | the KeyList, to the end
+//	the head of Signed | the KeyList as bytes | if that lacks the keys, the body's hash; or else an excerpt
 
 import "tidewater.example/tidewater/internal/codec"
 
-// IsOutline reports whether the block's body is left out.
+// IsOutline reports whether the block's body is left out, or has the data of only some commands.
 func (s *Signed) IsOutline() bool { return s.omitted != nil }
 
-// Outline returns that of the block whose first piece p is. It shares no memory with the piece.
+// Outline returns that of the block whose first piece p is, for a reader whose keys it lacks.
+// It shares no memory with the piece.
 func (p *Piece) Outline() *Signed {
 	hash := p.plainHash
 	if hash == (Hash{}) {
@@ -29,17 +30,20 @@ func (s *Signed) hashOfBody() Hash {
 	return HashBody(s.Body)
 }
 
-// AppendOutline appends the encoding of the block's outline.
+// AppendOutline appends the outline of a block that lacks a reader's keys.
 func (s *Signed) AppendOutline(b []byte) []byte {
 	hash := s.hashOfBody()
-	return append(append(s.AppendHead(b), hash[:]...), s.Keys...)
+	return append(codec.AppendBytes(s.AppendHead(b), s.Keys), hash[:]...)
 }
 
-// ReadOutline reads what AppendOutline wrote. It does not verify.
-func ReadOutline(r *codec.Reader) *Signed {
+// ReadOutline reads what AppendOutline or AppendExcerpt wrote for the prefixes. It does not verify.
+func ReadOutline(r *codec.Reader, prefixes Prefixes) *Signed {
 	s := readHead(r)
-	s.omitted = new(Hash)
-	copy(s.omitted[:], r.Take(len(s.omitted)))
-	s.Keys = KeyList(r.Rest())
+	s.Keys, s.omitted = KeyList(r.Take(r.Int(MaxKeyListBytes))), new(Hash)
+	if s.Lacks(prefixes) {
+		copy(s.omitted[:], r.Take(len(s.omitted)))
+	} else {
+		s.readExcerpt(r, prefixes)
+	}
 	return &s
 }

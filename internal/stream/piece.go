@@ -5,7 +5,6 @@ package stream
 // tree whose root the core signed, and it carries the path from there to the root.
 
 import (
-	"encoding/binary"
 	"fmt"
 
 	"lukechampine.com/blake3/guts"
@@ -141,9 +140,7 @@ func (c *Claim) Verify(key *Key, signature *Signature) bool {
 func (p *Piece) AppendHead(b []byte) []byte {
 	b = codec.AppendUint(p.Signed.AppendHead(b), p.Part)
 	for _, sibling := range p.path {
-		for _, word := range sibling {
-			b = binary.LittleEndian.AppendUint32(b, word)
-		}
+		b = appendChainingValue(b, sibling)
 	}
 	if p.Packed() {
 		b = append(b, p.plainHash[:]...)
@@ -163,10 +160,7 @@ func ReadPiece(r *codec.Reader) *Piece {
 	p.Part = r.Int(max(p.Parts-1, 0))
 	p.path = make([]chainingValue, pathLength(p.Parts, p.Part))
 	for i := range p.path {
-		for word := 0; word < len(p.path[i]); word += 2 {
-			two := r.Fixed()
-			p.path[i][word], p.path[i][word+1] = uint32(two), uint32(two>>32)
-		}
+		p.path[i] = readChainingValue(r)
 	}
 	if p.Packed() {
 		copy(p.plainHash[:], r.Take(len(p.plainHash)))

@@ -62,7 +62,13 @@ func (f *feed) step(ctx context.Context) error {
 	case f.signed == nil:
 		return f.sendCommands(run)
 	case run.IsOutline() || run.Lacks(run.keys):
-		return f.addOutline(run.Signed)
+		return f.addOutline(run.Signer, run.AppendOutline(nil))
+	case run.HasExcerpt(run.keys):
+		f.outlet.hold(len(run.Body))
+		if err := f.addOutline(run.Signer, run.AppendExcerpt(nil, run.keys)); err != nil {
+			return err
+		}
+		return f.sendSkips()
 	default:
 		f.outlet.hold(len(run.Body))
 		if err := f.sendSkips(); err != nil {
@@ -81,14 +87,13 @@ func (f *feed) sendSkips() error {
 	return f.out.Send(skips)
 }
 
-func (f *feed) addOutline(block *stream.Signed) (err error) {
+func (f *feed) addOutline(signer stream.SignerID, outline []byte) (err error) {
 	if f.skips == nil {
 		f.skips = &v1.SubscribeResponse{Cores: f.signed.newCores()}
 	}
-	outline := block.AppendOutline(nil)
 	f.skips.Outlines = append(f.skips.Outlines, outline)
 	f.skipsSize += len(outline)
-	f.skips.Warrant, err = f.signed.newWarrant(block.Signer)
+	f.skips.Warrant, err = f.signed.newWarrant(signer)
 	if f.skips.Warrant != nil { // a response has room for one
 		return f.sendSkips()
 	}

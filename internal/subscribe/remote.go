@@ -191,22 +191,18 @@ func (c *remoteCursor) receive(ctx context.Context, at Position) (*stream.Signed
 	if len(res.GetSignedBlock()) == 0 {
 		return nil, c.heed(res, at)
 	}
-	return c.check(res.GetSignedBlock(), stream.ReadSigned, at)
+	r := codec.NewReader(res.GetSignedBlock())
+	return c.check(stream.ReadSigned(r), r, at)
 }
 
 func (c *remoteCursor) takeOutline(at Position) (*stream.Signed, error) {
-	block, err := c.check(c.outlines[0], stream.ReadOutline, at)
+	r := codec.NewReader(c.outlines[0])
 	c.outlines = c.outlines[1:]
-	if err == nil && !block.Lacks(c.keys) {
-		return nil, errForged
-	}
-	return block, err
+	return c.check(stream.ReadOutline(r, c.keys), r, at)
 }
 
-// check returns the block in a response, if that is the next one and a core has signed it.
-func (c *remoteCursor) check(wire []byte, read func(*codec.Reader) *stream.Signed, at Position) (*stream.Signed, error) {
-	r := codec.NewReader(wire)
-	block := read(r)
+// check returns the block that was read from r, if that is the next one and a core has signed it.
+func (c *remoteCursor) check(block *stream.Signed, r *codec.Reader, at Position) (*stream.Signed, error) {
 	if r.Close() != nil || !Continues(block.Header, at.Index) || at.Index > 1 && max(block.Epoch.Number, block.Branch.Number) < at.Epoch {
 		return nil, errForged
 	}
