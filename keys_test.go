@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -103,5 +104,36 @@ func TestReadersOfSomeKeysGetThoseAndMoveOnAcrossTheRest(t *testing.T) {
 		}
 		noError(t, call.Err())
 		check("Subscribe")
+	})
+}
+
+func TestAReaderOfSomeKeysGetsThemAsSoonAsAnyReader(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		const last = 40
+		d := startDepot(t)
+		var arrived [2][last + 1]time.Time
+		var readers sync.WaitGroup
+		for i, prefix := range []string{"", "0"} {
+			readers.Go(func() {
+				for c, err := range d.readers["remote"].Keys(prefix).Subscribe(t.Context(), tidewater.From(1)) {
+					arrived[i][c.Index] = time.Now()
+					if err != nil || len(c.Data) != 60_000 || c.Index == last {
+						return
+					}
+				}
+			})
+		}
+		client := d.Client()
+		time.Sleep(2 * time.Second)
+		for index := 1; index <= last; index++ {
+			noError(t, client.SendKeyed(t.Context(), fmt.Sprint(index%4), make([]byte, 60_000), nil))
+			time.Sleep(10 * time.Millisecond)
+		}
+		readers.Wait()
+		for index := 4; index <= last; index += 4 {
+			if later := arrived[1][index].Sub(arrived[0][index]); later.Abs() > time.Millisecond {
+				t.Errorf("index %d came %v later", index, later)
+			}
+		}
 	})
 }

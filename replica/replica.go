@@ -50,6 +50,9 @@ type Config struct {
 	// From is the position of a state that the application has kept itself. The replica then
 	// applies every command from there, and loads a snapshot only if the log no longer has them.
 	From tidewater.Position
+	// LeapBeyond, unless 0, has a replica that is behind load the newest snapshot if that spares it so many
+	// commands, at its start or later. It then never applies those.
+	LeapBeyond uint64
 	// PublishEvery, unless 0, is how often the replica publishes its state, if that has
 	// moved. A cluster needs only two or three replicas that do.
 	PublishEvery time.Duration
@@ -138,7 +141,9 @@ func (r *Replica[V]) yieldTurn() { r.turn <- struct{}{} }
 
 func (r *Replica[V]) follow() error {
 	reader := r.config.Source.FromSnapshot(r.restore).ForApplication(r.config.Application)
-	if r.config.From.Index > 0 {
+	if r.config.LeapBeyond > 0 {
+		reader = reader.SnapshotIfBehind(r.config.LeapBeyond, r.restore)
+	} else if r.config.From.Index > 0 {
 		reader = reader.SnapshotIfTrimmed(r.restore)
 	}
 	for update, err := range reader.SubscribeUpdates(r.life, r.config.From) {

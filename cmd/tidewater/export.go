@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"time"
 
 	"tidewater.example/tidewater/internal/archive"
 	"tidewater.example/tidewater/internal/archive/commands"
@@ -19,11 +18,10 @@ import (
 
 type exportCommand struct {
 	storedFlags
-	From  *uint64   `help:"The first index to print. Default: 1, or the oldest in an archive." placeholder:"N"`
-	Since time.Time `help:"Only commands from this time on, as 2027-01-08T09:30:00Z." placeholder:"TIME"`
-	Until time.Time `help:"Only commands before this time." placeholder:"TIME"`
-	Key   []string  `help:"Only commands whose key starts so. It may be repeated." sep:"none" placeholder:"PREFIX"`
-	Epoch uint64    `help:"Read the history of this epoch in an archive, which a restore or a blackout has undone. Default: the newest." placeholder:"N"`
+	spanFlags
+	From  *uint64  `help:"The first index to print. Default: 1, or the oldest in an archive." placeholder:"N"`
+	Key   []string `help:"Only commands whose key starts so. It may be repeated." sep:"none" placeholder:"PREFIX"`
+	Epoch uint64   `help:"Read the history of this epoch in an archive, which a restore or a blackout has undone. Default: the newest." placeholder:"N"`
 }
 
 // Help is the long text of the command.
@@ -36,10 +34,11 @@ func (c *exportCommand) Run(ctx context.Context) error {
 	switch {
 	case c.From != nil && *c.From == 0:
 		return errors.New("--from 0: indexes start at 1")
-	case !c.Until.IsZero() && c.Until.Before(c.Since):
-		return errors.New("--until is before --since")
 	case c.Epoch != 0 && c.Archive == "":
 		return errors.New("--epoch is only for an archive")
+	}
+	if err := c.checkSpan(); err != nil {
+		return err
 	}
 	query := archive.NewQuery(orZero(c.From), c.Since, c.Until)
 	out, format := bufio.NewWriterSize(os.Stdout, 256<<10), new(jsonLines)

@@ -28,6 +28,8 @@ import (
 type tailCommand struct {
 	clusterFlags
 	snapshotFlags
+	spanFlags
+	New   bool     `help:"Only commands that are committed from now on."`
 	Node  []string `help:"The receiver to read from: its name in --dir, or its host:port. Further ones take over if it fails. Default: the receivers in --dir, or else the cores." placeholder:"NAME"`
 	From  uint64   `help:"The first index to print." default:"1"`
 	Epoch uint64   `help:"The epoch of the command before --from, as --json printed it. With it, tail fails rather than go on in another history." placeholder:"N"`
@@ -49,6 +51,9 @@ func (c *tailCommand) Run(ctx context.Context) error {
 	}
 	if c.Proof != "" && c.Epoch == 0 {
 		return errors.New("--proof needs the --epoch that came with it")
+	}
+	if err := c.checkSpan(); err != nil {
+		return err
 	}
 	subscriber, err := c.subscriber()
 	if err != nil {
@@ -106,9 +111,14 @@ func (c *tailCommand) Run(ctx context.Context) error {
 
 // batches subscribes. If only a snapshot is wanted, the first update, also of an idle stream, shows that there is none, or no need.
 func (c *tailCommand) batches(ctx context.Context, source tidewater.Reader, wanted uint64) iter.Seq2[[]tidewater.Command, error] {
-	from := tidewater.Position{Index: c.From, Epoch: c.Epoch, Proof: c.Proof}
-	if wanted > 0 {
+	from, err := c.start(ctx, source)
+	switch {
+	case err != nil:
+		return func(yield func([]tidewater.Command, error) bool) { yield(nil, err) }
+	case wanted > 0 && c.spanFlags == spanFlags{}:
 		return source.SubscribeBatches(ctx, from)
+	case wanted > 0:
+		return c.within(source.SubscribeUpdates(ctx, from))
 	}
 	none := errEnough
 	if c.FromSnapshot != "" {

@@ -87,7 +87,7 @@ func (a actions) Locate(index uint64) {
 
 func (a actions) Wake(reader gossip.Reader) {
 	if c := a.cursors[reader]; c != nil {
-		c.wake.Raise()
+		c.signalBlock()
 	}
 }
 

@@ -3,6 +3,7 @@ package relay
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 
 	"tidewater.example/tidewater/internal/gossip"
@@ -22,7 +23,10 @@ type cursor struct {
 	opened bool
 	// reached is the index after the last block that take has returned, or 0.
 	reached uint64
-	keys    stream.Prefixes
+	// keys are nil unless it skips blocks. taken is the number of the last that it got, and wanted that of the
+	// newest that may have the keys. The relay's mutex guards them.
+	keys          stream.Prefixes
+	taken, wanted uint64
 	// until is the number after a snapshot's last chunk, or 0 in the stream.
 	until uint64
 	// lent is the memory of the block last returned.
@@ -124,7 +128,7 @@ func (c *cursor) borrow(at subscribe.Position) (join func() (*stream.Signed, err
 		}
 		if subscribe.Holds(next[0].Data.(*held).Header, at.Index) {
 			delete(r.stalls, at.Index)
-			c.reached = next[0].FirstIndex + next[0].Count
+			c.taken, c.reached = next[0].Number, next[0].FirstIndex+next[0].Count
 			return c.lend(next), nil
 		}
 	}
@@ -152,9 +156,6 @@ func (c *cursor) lend(pieces gossip.Block) func() (*stream.Signed, error) {
 	return whole.block
 }
 
-// Skip implements subscribe.Skipper.
-func (c *cursor) Skip(allBut stream.Prefixes) { c.keys = allBut }
-
 // Release implements subscribe.Lender.
 func (c *cursor) Release() { c.giveBack() }
 
@@ -169,6 +170,7 @@ func (c *cursor) Close() {
 	c.giveBack()
 	c.relay.machine.CloseReader(c.id)
 	delete(c.relay.cursors, c.id)
+	c.relay.skippers = slices.DeleteFunc(c.relay.skippers, func(other *cursor) bool { return other == c })
 }
 
 func (r *Relay) signalCursors() {

@@ -80,6 +80,7 @@ type Relay struct {
 	timerDue time.Duration
 	links    map[gossip.Conn]*link
 	cursors  map[gossip.Reader]*cursor
+	skippers []*cursor         // those that have keys
 	stalls   map[uint64]*stall // by index
 	lastID   uint64            // of a connection or reader
 	joins    [sharedJoins]joined
@@ -152,6 +153,7 @@ func Start(ctx context.Context, config Config) (*Relay, error) {
 	config.Node.Handle(node.Gossip, func(conn *transport.Conn) { r.serve(conn, nil, "") })
 	subscribe.Handler{
 		Source: r, Snapshots: r, Stale: r.stale, Stalled: r.stalled, Progress: r.progress, Cores: config.Cores,
+		End: r.streamEnd,
 	}.Mount(config.Node)
 	return r, nil
 }
@@ -212,6 +214,13 @@ func (r *Relay) advance() {
 	if !r.closed && now >= r.machine.Deadline() {
 		r.machine.Advance(now)
 	}
+}
+
+// streamEnd returns the index after the newest block that is known to exist.
+func (r *Relay) streamEnd() uint64 {
+	r.lock()
+	defer r.unlock()
+	return r.nextIndex
 }
 
 // reach notes that a block exists.

@@ -36,6 +36,8 @@ type Handler struct {
 	Stale func() bool
 	// Stalled reports whether the command at an index exists, and is overdue. It may be nil.
 	Stalled func(index uint64) bool
+	// End returns the index after the newest command that the node knows of.
+	End func() uint64
 	// Progress is told how far each subscription has got.
 	Progress *progress.Board
 	// Cores returns the cores' addresses, if an operator has changed them. It is nil on a receiver.

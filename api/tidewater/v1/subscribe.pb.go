@@ -169,8 +169,8 @@ type SubscribeResponse struct {
 	// With keys, and without signed_blocks: the index to go on from, with epoch and proof. It comes with time,
 	// and so also without commands, up to ten times a second while those of other keys pass.
 	NextIndex uint64 `protobuf:"varint,6,opt,name=next_index,json=nextIndex,proto3" json:"next_index,omitempty"`
-	// With keys and signed_blocks: each stands for a block that has none of the keys, and proves so, as in
-	// docs/formats.md. They come before any signed_block of this response.
+	// With keys and signed_blocks: each stands for a block, without the commands of other keys, as in
+	// docs/formats.md. A response has these or a signed_block.
 	Outlines      [][]byte `protobuf:"bytes,7,rep,name=outlines,proto3" json:"outlines,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -523,6 +523,97 @@ func (x *ReadResponse) GetNextIndex() uint64 {
 	return 0
 }
 
+type LocateRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Since         *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=since,proto3" json:"since,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LocateRequest) Reset() {
+	*x = LocateRequest{}
+	mi := &file_tidewater_v1_subscribe_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LocateRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LocateRequest) ProtoMessage() {}
+
+func (x *LocateRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tidewater_v1_subscribe_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LocateRequest.ProtoReflect.Descriptor instead.
+func (*LocateRequest) Descriptor() ([]byte, []int) {
+	return file_tidewater_v1_subscribe_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *LocateRequest) GetSince() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Since
+	}
+	return nil
+}
+
+type LocateResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// That of the first command whose time is not before since. If the node has none yet, it is the node's
+	// next index, and earlier commands may still come from there. The call fails with OUT_OF_RANGE
+	// and a Trimmed detail if such commands may be gone.
+	Index         uint64 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LocateResponse) Reset() {
+	*x = LocateResponse{}
+	mi := &file_tidewater_v1_subscribe_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LocateResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LocateResponse) ProtoMessage() {}
+
+func (x *LocateResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tidewater_v1_subscribe_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LocateResponse.ProtoReflect.Descriptor instead.
+func (*LocateResponse) Descriptor() ([]byte, []int) {
+	return file_tidewater_v1_subscribe_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *LocateResponse) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 // Subscriber names an application, so that a node shows its lag and misses it when it has gone.
 type Subscriber struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -541,7 +632,7 @@ type Subscriber struct {
 
 func (x *Subscriber) Reset() {
 	*x = Subscriber{}
-	mi := &file_tidewater_v1_subscribe_proto_msgTypes[4]
+	mi := &file_tidewater_v1_subscribe_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -553,7 +644,7 @@ func (x *Subscriber) String() string {
 func (*Subscriber) ProtoMessage() {}
 
 func (x *Subscriber) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_subscribe_proto_msgTypes[4]
+	mi := &file_tidewater_v1_subscribe_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -566,7 +657,7 @@ func (x *Subscriber) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscriber.ProtoReflect.Descriptor instead.
 func (*Subscriber) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_subscribe_proto_rawDescGZIP(), []int{4}
+	return file_tidewater_v1_subscribe_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Subscriber) GetName() string {
@@ -610,7 +701,7 @@ type ReportRequest struct {
 
 func (x *ReportRequest) Reset() {
 	*x = ReportRequest{}
-	mi := &file_tidewater_v1_subscribe_proto_msgTypes[5]
+	mi := &file_tidewater_v1_subscribe_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -622,7 +713,7 @@ func (x *ReportRequest) String() string {
 func (*ReportRequest) ProtoMessage() {}
 
 func (x *ReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_subscribe_proto_msgTypes[5]
+	mi := &file_tidewater_v1_subscribe_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -635,7 +726,7 @@ func (x *ReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest.ProtoReflect.Descriptor instead.
 func (*ReportRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_subscribe_proto_rawDescGZIP(), []int{5}
+	return file_tidewater_v1_subscribe_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReportRequest) GetSubscriber() *Subscriber {
@@ -667,7 +758,7 @@ type ReportResponse struct {
 
 func (x *ReportResponse) Reset() {
 	*x = ReportResponse{}
-	mi := &file_tidewater_v1_subscribe_proto_msgTypes[6]
+	mi := &file_tidewater_v1_subscribe_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -679,7 +770,7 @@ func (x *ReportResponse) String() string {
 func (*ReportResponse) ProtoMessage() {}
 
 func (x *ReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_subscribe_proto_msgTypes[6]
+	mi := &file_tidewater_v1_subscribe_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -692,7 +783,7 @@ func (x *ReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportResponse.ProtoReflect.Descriptor instead.
 func (*ReportResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_subscribe_proto_rawDescGZIP(), []int{6}
+	return file_tidewater_v1_subscribe_proto_rawDescGZIP(), []int{8}
 }
 
 type NewestSnapshotRequest struct {
@@ -704,7 +795,7 @@ type NewestSnapshotRequest struct {
 
 func (x *NewestSnapshotRequest) Reset() {
 	*x = NewestSnapshotRequest{}
-	mi := &file_tidewater_v1_subscribe_proto_msgTypes[7]
+	mi := &file_tidewater_v1_subscribe_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -716,7 +807,7 @@ func (x *NewestSnapshotRequest) String() string {
 func (*NewestSnapshotRequest) ProtoMessage() {}
 
 func (x *NewestSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_subscribe_proto_msgTypes[7]
+	mi := &file_tidewater_v1_subscribe_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -729,7 +820,7 @@ func (x *NewestSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NewestSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*NewestSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_subscribe_proto_rawDescGZIP(), []int{7}
+	return file_tidewater_v1_subscribe_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *NewestSnapshotRequest) GetApplication() string {
@@ -753,7 +844,7 @@ type NewestSnapshotResponse struct {
 
 func (x *NewestSnapshotResponse) Reset() {
 	*x = NewestSnapshotResponse{}
-	mi := &file_tidewater_v1_subscribe_proto_msgTypes[8]
+	mi := &file_tidewater_v1_subscribe_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -765,7 +856,7 @@ func (x *NewestSnapshotResponse) String() string {
 func (*NewestSnapshotResponse) ProtoMessage() {}
 
 func (x *NewestSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_subscribe_proto_msgTypes[8]
+	mi := &file_tidewater_v1_subscribe_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -778,7 +869,7 @@ func (x *NewestSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NewestSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*NewestSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_subscribe_proto_rawDescGZIP(), []int{8}
+	return file_tidewater_v1_subscribe_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *NewestSnapshotResponse) GetSnapshot() *Snapshot {
@@ -813,7 +904,7 @@ type ReadSnapshotRequest struct {
 
 func (x *ReadSnapshotRequest) Reset() {
 	*x = ReadSnapshotRequest{}
-	mi := &file_tidewater_v1_subscribe_proto_msgTypes[9]
+	mi := &file_tidewater_v1_subscribe_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -825,7 +916,7 @@ func (x *ReadSnapshotRequest) String() string {
 func (*ReadSnapshotRequest) ProtoMessage() {}
 
 func (x *ReadSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_subscribe_proto_msgTypes[9]
+	mi := &file_tidewater_v1_subscribe_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -838,7 +929,7 @@ func (x *ReadSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*ReadSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_subscribe_proto_rawDescGZIP(), []int{9}
+	return file_tidewater_v1_subscribe_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReadSnapshotRequest) GetSnapshot() *Snapshot {
@@ -864,7 +955,7 @@ type ReadSnapshotResponse struct {
 
 func (x *ReadSnapshotResponse) Reset() {
 	*x = ReadSnapshotResponse{}
-	mi := &file_tidewater_v1_subscribe_proto_msgTypes[10]
+	mi := &file_tidewater_v1_subscribe_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -876,7 +967,7 @@ func (x *ReadSnapshotResponse) String() string {
 func (*ReadSnapshotResponse) ProtoMessage() {}
 
 func (x *ReadSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_subscribe_proto_msgTypes[10]
+	mi := &file_tidewater_v1_subscribe_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -889,7 +980,7 @@ func (x *ReadSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*ReadSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_subscribe_proto_rawDescGZIP(), []int{10}
+	return file_tidewater_v1_subscribe_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReadSnapshotResponse) GetSnapshotChunk() *SnapshotChunk {
@@ -929,7 +1020,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_tidewater_v1_subscribe_proto_msgTypes[11]
+	mi := &file_tidewater_v1_subscribe_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -941,7 +1032,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_subscribe_proto_msgTypes[11]
+	mi := &file_tidewater_v1_subscribe_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -954,7 +1045,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_subscribe_proto_rawDescGZIP(), []int{11}
+	return file_tidewater_v1_subscribe_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Command) GetIndex() uint64 {
@@ -1041,7 +1132,7 @@ type Trimmed struct {
 
 func (x *Trimmed) Reset() {
 	*x = Trimmed{}
-	mi := &file_tidewater_v1_subscribe_proto_msgTypes[12]
+	mi := &file_tidewater_v1_subscribe_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1053,7 +1144,7 @@ func (x *Trimmed) String() string {
 func (*Trimmed) ProtoMessage() {}
 
 func (x *Trimmed) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_subscribe_proto_msgTypes[12]
+	mi := &file_tidewater_v1_subscribe_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1066,7 +1157,7 @@ func (x *Trimmed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trimmed.ProtoReflect.Descriptor instead.
 func (*Trimmed) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_subscribe_proto_rawDescGZIP(), []int{12}
+	return file_tidewater_v1_subscribe_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Trimmed) GetOldestIndex() uint64 {
@@ -1101,7 +1192,7 @@ type Lost struct {
 
 func (x *Lost) Reset() {
 	*x = Lost{}
-	mi := &file_tidewater_v1_subscribe_proto_msgTypes[13]
+	mi := &file_tidewater_v1_subscribe_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1113,7 +1204,7 @@ func (x *Lost) String() string {
 func (*Lost) ProtoMessage() {}
 
 func (x *Lost) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_subscribe_proto_msgTypes[13]
+	mi := &file_tidewater_v1_subscribe_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1126,7 +1217,7 @@ func (x *Lost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lost.ProtoReflect.Descriptor instead.
 func (*Lost) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_subscribe_proto_rawDescGZIP(), []int{13}
+	return file_tidewater_v1_subscribe_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Lost) GetNextIndex() uint64 {
@@ -1146,7 +1237,7 @@ type Stalled struct {
 
 func (x *Stalled) Reset() {
 	*x = Stalled{}
-	mi := &file_tidewater_v1_subscribe_proto_msgTypes[14]
+	mi := &file_tidewater_v1_subscribe_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1158,7 +1249,7 @@ func (x *Stalled) String() string {
 func (*Stalled) ProtoMessage() {}
 
 func (x *Stalled) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_subscribe_proto_msgTypes[14]
+	mi := &file_tidewater_v1_subscribe_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1171,7 +1262,7 @@ func (x *Stalled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stalled.ProtoReflect.Descriptor instead.
 func (*Stalled) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_subscribe_proto_rawDescGZIP(), []int{14}
+	return file_tidewater_v1_subscribe_proto_rawDescGZIP(), []int{16}
 }
 
 // EpochChanged says that the cluster was restored, formatted again, or put back from copies of
@@ -1188,7 +1279,7 @@ type EpochChanged struct {
 
 func (x *EpochChanged) Reset() {
 	*x = EpochChanged{}
-	mi := &file_tidewater_v1_subscribe_proto_msgTypes[15]
+	mi := &file_tidewater_v1_subscribe_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1200,7 +1291,7 @@ func (x *EpochChanged) String() string {
 func (*EpochChanged) ProtoMessage() {}
 
 func (x *EpochChanged) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_subscribe_proto_msgTypes[15]
+	mi := &file_tidewater_v1_subscribe_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1213,7 +1304,7 @@ func (x *EpochChanged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochChanged.ProtoReflect.Descriptor instead.
 func (*EpochChanged) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_subscribe_proto_rawDescGZIP(), []int{15}
+	return file_tidewater_v1_subscribe_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *EpochChanged) GetEpoch() uint64 {
@@ -1286,7 +1377,11 @@ const file_tidewater_v1_subscribe_proto_rawDesc = "" +
 	"\x04time\x18\x0f \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\"\n" +
 	"\rlease_time_us\x18\x10 \x01(\x04R\vleaseTimeUs\x12\x1d\n" +
 	"\n" +
-	"next_index\x18\x06 \x01(\x04R\tnextIndex\"u\n" +
+	"next_index\x18\x06 \x01(\x04R\tnextIndex\"A\n" +
+	"\rLocateRequest\x120\n" +
+	"\x05since\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\"&\n" +
+	"\x0eLocateResponse\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\"u\n" +
 	"\n" +
 	"Subscriber\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
@@ -1335,10 +1430,11 @@ const file_tidewater_v1_subscribe_proto_rawDesc = "" +
 	"\fEpochChanged\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vfirst_index\x18\x02 \x01(\x04R\n" +
-	"firstIndex2\xa9\x03\n" +
+	"firstIndex2\xf3\x03\n" +
 	"\x10SubscribeService\x12N\n" +
 	"\tSubscribe\x12\x1e.tidewater.v1.SubscribeRequest\x1a\x1f.tidewater.v1.SubscribeResponse0\x01\x12B\n" +
-	"\x04Read\x12\x19.tidewater.v1.ReadRequest\x1a\x1a.tidewater.v1.ReadResponse\"\x03\x90\x02\x01\x12C\n" +
+	"\x04Read\x12\x19.tidewater.v1.ReadRequest\x1a\x1a.tidewater.v1.ReadResponse\"\x03\x90\x02\x01\x12H\n" +
+	"\x06Locate\x12\x1b.tidewater.v1.LocateRequest\x1a\x1c.tidewater.v1.LocateResponse\"\x03\x90\x02\x01\x12C\n" +
 	"\x06Report\x12\x1b.tidewater.v1.ReportRequest\x1a\x1c.tidewater.v1.ReportResponse\x12`\n" +
 	"\x0eNewestSnapshot\x12#.tidewater.v1.NewestSnapshotRequest\x1a$.tidewater.v1.NewestSnapshotResponse\"\x03\x90\x02\x01\x12Z\n" +
 	"\fReadSnapshot\x12!.tidewater.v1.ReadSnapshotRequest\x1a\".tidewater.v1.ReadSnapshotResponse\"\x03\x90\x02\x01B:Z8tidewater.example/tidewater/api/tidewater/v1;tidewaterv1b\x06proto3"
@@ -1355,61 +1451,66 @@ func file_tidewater_v1_subscribe_proto_rawDescGZIP() []byte {
 	return file_tidewater_v1_subscribe_proto_rawDescData
 }
 
-var file_tidewater_v1_subscribe_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_tidewater_v1_subscribe_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_tidewater_v1_subscribe_proto_goTypes = []any{
 	(*SubscribeRequest)(nil),       // 0: tidewater.v1.SubscribeRequest
 	(*SubscribeResponse)(nil),      // 1: tidewater.v1.SubscribeResponse
 	(*ReadRequest)(nil),            // 2: tidewater.v1.ReadRequest
 	(*ReadResponse)(nil),           // 3: tidewater.v1.ReadResponse
-	(*Subscriber)(nil),             // 4: tidewater.v1.Subscriber
-	(*ReportRequest)(nil),          // 5: tidewater.v1.ReportRequest
-	(*ReportResponse)(nil),         // 6: tidewater.v1.ReportResponse
-	(*NewestSnapshotRequest)(nil),  // 7: tidewater.v1.NewestSnapshotRequest
-	(*NewestSnapshotResponse)(nil), // 8: tidewater.v1.NewestSnapshotResponse
-	(*ReadSnapshotRequest)(nil),    // 9: tidewater.v1.ReadSnapshotRequest
-	(*ReadSnapshotResponse)(nil),   // 10: tidewater.v1.ReadSnapshotResponse
-	(*Command)(nil),                // 11: tidewater.v1.Command
-	(*Trimmed)(nil),                // 12: tidewater.v1.Trimmed
-	(*Lost)(nil),                   // 13: tidewater.v1.Lost
-	(*Stalled)(nil),                // 14: tidewater.v1.Stalled
-	(*EpochChanged)(nil),           // 15: tidewater.v1.EpochChanged
-	(SnapshotUse)(0),               // 16: tidewater.v1.SnapshotUse
-	(*SnapshotChunk)(nil),          // 17: tidewater.v1.SnapshotChunk
-	(*timestamppb.Timestamp)(nil),  // 18: google.protobuf.Timestamp
-	(*Snapshot)(nil),               // 19: tidewater.v1.Snapshot
+	(*LocateRequest)(nil),          // 4: tidewater.v1.LocateRequest
+	(*LocateResponse)(nil),         // 5: tidewater.v1.LocateResponse
+	(*Subscriber)(nil),             // 6: tidewater.v1.Subscriber
+	(*ReportRequest)(nil),          // 7: tidewater.v1.ReportRequest
+	(*ReportResponse)(nil),         // 8: tidewater.v1.ReportResponse
+	(*NewestSnapshotRequest)(nil),  // 9: tidewater.v1.NewestSnapshotRequest
+	(*NewestSnapshotResponse)(nil), // 10: tidewater.v1.NewestSnapshotResponse
+	(*ReadSnapshotRequest)(nil),    // 11: tidewater.v1.ReadSnapshotRequest
+	(*ReadSnapshotResponse)(nil),   // 12: tidewater.v1.ReadSnapshotResponse
+	(*Command)(nil),                // 13: tidewater.v1.Command
+	(*Trimmed)(nil),                // 14: tidewater.v1.Trimmed
+	(*Lost)(nil),                   // 15: tidewater.v1.Lost
+	(*Stalled)(nil),                // 16: tidewater.v1.Stalled
+	(*EpochChanged)(nil),           // 17: tidewater.v1.EpochChanged
+	(SnapshotUse)(0),               // 18: tidewater.v1.SnapshotUse
+	(*SnapshotChunk)(nil),          // 19: tidewater.v1.SnapshotChunk
+	(*timestamppb.Timestamp)(nil),  // 20: google.protobuf.Timestamp
+	(*Snapshot)(nil),               // 21: tidewater.v1.Snapshot
 }
 var file_tidewater_v1_subscribe_proto_depIdxs = []int32{
-	4,  // 0: tidewater.v1.SubscribeRequest.subscriber:type_name -> tidewater.v1.Subscriber
-	16, // 1: tidewater.v1.SubscribeRequest.snapshot:type_name -> tidewater.v1.SnapshotUse
-	11, // 2: tidewater.v1.SubscribeResponse.commands:type_name -> tidewater.v1.Command
-	17, // 3: tidewater.v1.SubscribeResponse.snapshot_chunk:type_name -> tidewater.v1.SnapshotChunk
-	18, // 4: tidewater.v1.SubscribeResponse.time:type_name -> google.protobuf.Timestamp
-	4,  // 5: tidewater.v1.ReadRequest.subscriber:type_name -> tidewater.v1.Subscriber
-	16, // 6: tidewater.v1.ReadRequest.snapshot:type_name -> tidewater.v1.SnapshotUse
-	11, // 7: tidewater.v1.ReadResponse.commands:type_name -> tidewater.v1.Command
-	17, // 8: tidewater.v1.ReadResponse.snapshot_chunk:type_name -> tidewater.v1.SnapshotChunk
-	18, // 9: tidewater.v1.ReadResponse.time:type_name -> google.protobuf.Timestamp
-	4,  // 10: tidewater.v1.ReportRequest.subscriber:type_name -> tidewater.v1.Subscriber
-	19, // 11: tidewater.v1.NewestSnapshotResponse.snapshot:type_name -> tidewater.v1.Snapshot
-	19, // 12: tidewater.v1.NewestSnapshotResponse.earlier:type_name -> tidewater.v1.Snapshot
-	19, // 13: tidewater.v1.ReadSnapshotRequest.snapshot:type_name -> tidewater.v1.Snapshot
-	17, // 14: tidewater.v1.ReadSnapshotResponse.snapshot_chunk:type_name -> tidewater.v1.SnapshotChunk
-	18, // 15: tidewater.v1.Command.time:type_name -> google.protobuf.Timestamp
-	0,  // 16: tidewater.v1.SubscribeService.Subscribe:input_type -> tidewater.v1.SubscribeRequest
-	2,  // 17: tidewater.v1.SubscribeService.Read:input_type -> tidewater.v1.ReadRequest
-	5,  // 18: tidewater.v1.SubscribeService.Report:input_type -> tidewater.v1.ReportRequest
-	7,  // 19: tidewater.v1.SubscribeService.NewestSnapshot:input_type -> tidewater.v1.NewestSnapshotRequest
-	9,  // 20: tidewater.v1.SubscribeService.ReadSnapshot:input_type -> tidewater.v1.ReadSnapshotRequest
-	1,  // 21: tidewater.v1.SubscribeService.Subscribe:output_type -> tidewater.v1.SubscribeResponse
-	3,  // 22: tidewater.v1.SubscribeService.Read:output_type -> tidewater.v1.ReadResponse
-	6,  // 23: tidewater.v1.SubscribeService.Report:output_type -> tidewater.v1.ReportResponse
-	8,  // 24: tidewater.v1.SubscribeService.NewestSnapshot:output_type -> tidewater.v1.NewestSnapshotResponse
-	10, // 25: tidewater.v1.SubscribeService.ReadSnapshot:output_type -> tidewater.v1.ReadSnapshotResponse
-	21, // [21:26] is the sub-list for method output_type
-	16, // [16:21] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	6,  // 0: tidewater.v1.SubscribeRequest.subscriber:type_name -> tidewater.v1.Subscriber
+	18, // 1: tidewater.v1.SubscribeRequest.snapshot:type_name -> tidewater.v1.SnapshotUse
+	13, // 2: tidewater.v1.SubscribeResponse.commands:type_name -> tidewater.v1.Command
+	19, // 3: tidewater.v1.SubscribeResponse.snapshot_chunk:type_name -> tidewater.v1.SnapshotChunk
+	20, // 4: tidewater.v1.SubscribeResponse.time:type_name -> google.protobuf.Timestamp
+	6,  // 5: tidewater.v1.ReadRequest.subscriber:type_name -> tidewater.v1.Subscriber
+	18, // 6: tidewater.v1.ReadRequest.snapshot:type_name -> tidewater.v1.SnapshotUse
+	13, // 7: tidewater.v1.ReadResponse.commands:type_name -> tidewater.v1.Command
+	19, // 8: tidewater.v1.ReadResponse.snapshot_chunk:type_name -> tidewater.v1.SnapshotChunk
+	20, // 9: tidewater.v1.ReadResponse.time:type_name -> google.protobuf.Timestamp
+	20, // 10: tidewater.v1.LocateRequest.since:type_name -> google.protobuf.Timestamp
+	6,  // 11: tidewater.v1.ReportRequest.subscriber:type_name -> tidewater.v1.Subscriber
+	21, // 12: tidewater.v1.NewestSnapshotResponse.snapshot:type_name -> tidewater.v1.Snapshot
+	21, // 13: tidewater.v1.NewestSnapshotResponse.earlier:type_name -> tidewater.v1.Snapshot
+	21, // 14: tidewater.v1.ReadSnapshotRequest.snapshot:type_name -> tidewater.v1.Snapshot
+	19, // 15: tidewater.v1.ReadSnapshotResponse.snapshot_chunk:type_name -> tidewater.v1.SnapshotChunk
+	20, // 16: tidewater.v1.Command.time:type_name -> google.protobuf.Timestamp
+	0,  // 17: tidewater.v1.SubscribeService.Subscribe:input_type -> tidewater.v1.SubscribeRequest
+	2,  // 18: tidewater.v1.SubscribeService.Read:input_type -> tidewater.v1.ReadRequest
+	4,  // 19: tidewater.v1.SubscribeService.Locate:input_type -> tidewater.v1.LocateRequest
+	7,  // 20: tidewater.v1.SubscribeService.Report:input_type -> tidewater.v1.ReportRequest
+	9,  // 21: tidewater.v1.SubscribeService.NewestSnapshot:input_type -> tidewater.v1.NewestSnapshotRequest
+	11, // 22: tidewater.v1.SubscribeService.ReadSnapshot:input_type -> tidewater.v1.ReadSnapshotRequest
+	1,  // 23: tidewater.v1.SubscribeService.Subscribe:output_type -> tidewater.v1.SubscribeResponse
+	3,  // 24: tidewater.v1.SubscribeService.Read:output_type -> tidewater.v1.ReadResponse
+	5,  // 25: tidewater.v1.SubscribeService.Locate:output_type -> tidewater.v1.LocateResponse
+	8,  // 26: tidewater.v1.SubscribeService.Report:output_type -> tidewater.v1.ReportResponse
+	10, // 27: tidewater.v1.SubscribeService.NewestSnapshot:output_type -> tidewater.v1.NewestSnapshotResponse
+	12, // 28: tidewater.v1.SubscribeService.ReadSnapshot:output_type -> tidewater.v1.ReadSnapshotResponse
+	23, // [23:29] is the sub-list for method output_type
+	17, // [17:23] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_tidewater_v1_subscribe_proto_init() }
@@ -1424,7 +1525,7 @@ func file_tidewater_v1_subscribe_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tidewater_v1_subscribe_proto_rawDesc), len(file_tidewater_v1_subscribe_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -38,6 +38,8 @@ const (
 	SubscribeServiceSubscribeProcedure = "/tidewater.v1.SubscribeService/Subscribe"
 	// SubscribeServiceReadProcedure is the fully-qualified name of the SubscribeService's Read RPC.
 	SubscribeServiceReadProcedure = "/tidewater.v1.SubscribeService/Read"
+	// SubscribeServiceLocateProcedure is the fully-qualified name of the SubscribeService's Locate RPC.
+	SubscribeServiceLocateProcedure = "/tidewater.v1.SubscribeService/Locate"
 	// SubscribeServiceReportProcedure is the fully-qualified name of the SubscribeService's Report RPC.
 	SubscribeServiceReportProcedure = "/tidewater.v1.SubscribeService/Report"
 	// SubscribeServiceNewestSnapshotProcedure is the fully-qualified name of the SubscribeService's
@@ -57,6 +59,8 @@ type SubscribeServiceClient interface {
 	// Read returns the next commands, or none if none came within two seconds.
 	// It is the plain form, for curl.
 	Read(context.Context, *connect.Request[v1.ReadRequest]) (*connect.Response[v1.ReadResponse], error)
+	// Locate finds the index from which to read all commands since a time.
+	Locate(context.Context, *connect.Request[v1.LocateRequest]) (*connect.Response[v1.LocateResponse], error)
 	// Report says how far the application behind a named subscription has got.
 	// Call it about once a second. It changes only what status and metrics show.
 	Report(context.Context, *connect.Request[v1.ReportRequest]) (*connect.Response[v1.ReportResponse], error)
@@ -91,6 +95,13 @@ func NewSubscribeServiceClient(httpClient connect.HTTPClient, baseURL string, op
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
+		locate: connect.NewClient[v1.LocateRequest, v1.LocateResponse](
+			httpClient,
+			baseURL+SubscribeServiceLocateProcedure,
+			connect.WithSchema(subscribeServiceMethods.ByName("Locate")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
 		report: connect.NewClient[v1.ReportRequest, v1.ReportResponse](
 			httpClient,
 			baseURL+SubscribeServiceReportProcedure,
@@ -118,6 +129,7 @@ func NewSubscribeServiceClient(httpClient connect.HTTPClient, baseURL string, op
 type subscribeServiceClient struct {
 	subscribe      *connect.Client[v1.SubscribeRequest, v1.SubscribeResponse]
 	read           *connect.Client[v1.ReadRequest, v1.ReadResponse]
+	locate         *connect.Client[v1.LocateRequest, v1.LocateResponse]
 	report         *connect.Client[v1.ReportRequest, v1.ReportResponse]
 	newestSnapshot *connect.Client[v1.NewestSnapshotRequest, v1.NewestSnapshotResponse]
 	readSnapshot   *connect.Client[v1.ReadSnapshotRequest, v1.ReadSnapshotResponse]
@@ -131,6 +143,11 @@ func (c *subscribeServiceClient) Subscribe(ctx context.Context, req *connect.Req
 // Read calls tidewater.v1.SubscribeService.Read.
 func (c *subscribeServiceClient) Read(ctx context.Context, req *connect.Request[v1.ReadRequest]) (*connect.Response[v1.ReadResponse], error) {
 	return c.read.CallUnary(ctx, req)
+}
+
+// Locate calls tidewater.v1.SubscribeService.Locate.
+func (c *subscribeServiceClient) Locate(ctx context.Context, req *connect.Request[v1.LocateRequest]) (*connect.Response[v1.LocateResponse], error) {
+	return c.locate.CallUnary(ctx, req)
 }
 
 // Report calls tidewater.v1.SubscribeService.Report.
@@ -157,6 +174,8 @@ type SubscribeServiceHandler interface {
 	// Read returns the next commands, or none if none came within two seconds.
 	// It is the plain form, for curl.
 	Read(context.Context, *connect.Request[v1.ReadRequest]) (*connect.Response[v1.ReadResponse], error)
+	// Locate finds the index from which to read all commands since a time.
+	Locate(context.Context, *connect.Request[v1.LocateRequest]) (*connect.Response[v1.LocateResponse], error)
 	// Report says how far the application behind a named subscription has got.
 	// Call it about once a second. It changes only what status and metrics show.
 	Report(context.Context, *connect.Request[v1.ReportRequest]) (*connect.Response[v1.ReportResponse], error)
@@ -187,6 +206,13 @@ func NewSubscribeServiceHandler(svc SubscribeServiceHandler, opts ...connect.Han
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
+	subscribeServiceLocateHandler := connect.NewUnaryHandler(
+		SubscribeServiceLocateProcedure,
+		svc.Locate,
+		connect.WithSchema(subscribeServiceMethods.ByName("Locate")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
 	subscribeServiceReportHandler := connect.NewUnaryHandler(
 		SubscribeServiceReportProcedure,
 		svc.Report,
@@ -213,6 +239,8 @@ func NewSubscribeServiceHandler(svc SubscribeServiceHandler, opts ...connect.Han
 			subscribeServiceSubscribeHandler.ServeHTTP(w, r)
 		case SubscribeServiceReadProcedure:
 			subscribeServiceReadHandler.ServeHTTP(w, r)
+		case SubscribeServiceLocateProcedure:
+			subscribeServiceLocateHandler.ServeHTTP(w, r)
 		case SubscribeServiceReportProcedure:
 			subscribeServiceReportHandler.ServeHTTP(w, r)
 		case SubscribeServiceNewestSnapshotProcedure:
@@ -234,6 +262,10 @@ func (UnimplementedSubscribeServiceHandler) Subscribe(context.Context, *connect.
 
 func (UnimplementedSubscribeServiceHandler) Read(context.Context, *connect.Request[v1.ReadRequest]) (*connect.Response[v1.ReadResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidewater.v1.SubscribeService.Read is not implemented"))
+}
+
+func (UnimplementedSubscribeServiceHandler) Locate(context.Context, *connect.Request[v1.LocateRequest]) (*connect.Response[v1.LocateResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidewater.v1.SubscribeService.Locate is not implemented"))
 }
 
 func (UnimplementedSubscribeServiceHandler) Report(context.Context, *connect.Request[v1.ReportRequest]) (*connect.Response[v1.ReportResponse], error) {
