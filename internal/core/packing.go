@@ -15,6 +15,9 @@ import (
 const (
 	// packedPerTurn bounds the time, about 2 ms, for which packing holds up the machine's other work.
 	packedPerTurn = 512 << 10
+	// batchRunBytes is the least in a run of a longer batch. Runs of 16 KiB take 40% longer to unpack than a
+	// block in one run, and these 5%. Longer ones would seldom lie within one part of a large block.
+	batchRunBytes = 64 << 10
 	// historyProcessors is how many readers of the log pack at once, as a rule.
 	historyProcessors = 2
 	// relayCopies is how much of the stream a relay should be able to send.
@@ -25,19 +28,20 @@ const (
 type presses struct{ batches, blocks, history *press.Press }
 
 func newPresses(policy func(pack.Site) pack.Policy) presses {
-	return presses{
+	p := presses{
 		batches: press.New(policy(pack.Batches), 1),
 		blocks:  press.New(policy(pack.Blocks), 1),
 		history: press.New(policy(pack.History), min(runtime.GOMAXPROCS(0), historyProcessors)),
 	}
+	p.history.SetBacklog(math.MaxInt32) // Whoever is behind wants more.
+	return p
 }
 
 // packBatch returns a batch's entries packed, or nil. The head, which gets into no block, is a run of its own.
-// The others are only just long, so that most lie within one part of their block, and need no packing there.
 func (p presses) packBatch(entries []byte) []byte {
 	r := codec.NewReader(entries)
 	stream.ReadBatchHead(r)
-	cuts := make([]int, max(r.Len()/pack.LongRunBytes, 1))
+	cuts := make([]int, max(r.Len()/batchRunBytes, 1))
 	for i := range cuts {
 		cuts[i] = len(entries) - r.Len() + r.Len()/len(cuts)*i
 	}

@@ -32,6 +32,8 @@ type Policy interface {
 type Job struct {
 	Now   time.Duration
 	Bytes int
+	// BacklogBytes wait for it to be done.
+	BacklogBytes int
 	// Random says that they look so.
 	Random bool
 	// Processors can pack at once. Line is the bytes a second that can be sent on, or 0 if unknown.

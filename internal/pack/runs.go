@@ -7,8 +7,8 @@ import (
 )
 
 // LongRunBytes is the length from which a run packs nearly as well as any: dispatch commands shrink
-// by 3.8 in such runs, and by 4.2 in the longest.
-const LongRunBytes = 16 << 10
+// by 3.5 in such runs, and by 4.2 in the longest.
+const LongRunBytes = 8 << 10
 
 // Run is the packed form of the bytes From up to To of something.
 type Run struct {

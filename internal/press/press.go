@@ -19,9 +19,10 @@ type Press struct {
 	started    time.Time
 	benches    sync.Pool
 
-	mu     sync.Mutex // guards the rest
-	policy pack.Policy
-	line   float64
+	mu           sync.Mutex // guards the rest
+	policy       pack.Policy
+	line         float64
+	backlogBytes int
 	// taken is the plain bytes, and given what became of them.
 	taken, given estimate.Rate
 }
@@ -46,6 +47,16 @@ func (p *Press) SetLine(bytesPerSecond float64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.line = bytesPerSecond
+}
+
+// SetBacklog says how many plain bytes wait behind those that are packed next.
+func (p *Press) SetBacklog(bytes int) {
+	if p == nil {
+		return
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.backlogBytes = bytes
 }
 
 // Pack returns a row that holds plain, or nil if that does not pay. No run crosses any of the cuts, which are
@@ -77,7 +88,10 @@ func (p *Press) Pack(plain []byte, known pack.Runs, cuts ...int) []byte {
 func (p *Press) begin(plainBytes int, random bool) (pack.Job, pack.Level) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	job := pack.Job{Now: time.Since(p.started), Bytes: plainBytes, Random: random, Processors: p.processors, Line: p.line}
+	job := pack.Job{
+		Now: time.Since(p.started), Bytes: plainBytes, BacklogBytes: p.backlogBytes, Random: random,
+		Processors: p.processors, Line: p.line,
+	}
 	return job, min(p.policy.Level(job), pack.Afresh)
 }
 

@@ -160,7 +160,7 @@ func (s *source) step(tick bool) {
 		return
 	}
 	s.mu.Lock()
-	waiting, live := s.unsigned.blocks, s.live
+	waiting, waitingBytes, live := s.unsigned.blocks, s.unsigned.bytes, s.live
 	s.unsigned = recent{}
 	s.mu.Unlock()
 	trimmedBefore := s.trimmedBefore.Load() // first, so that oldest allows for it
@@ -197,6 +197,8 @@ func (s *source) step(tick bool) {
 	r.unlock()
 
 	for _, unsigned := range waiting {
+		waitingBytes -= size(unsigned)
+		blockPress.SetBacklog(waitingBytes)
 		if !s.follows(unsigned.Number) {
 			continue // it is read from the log, once that has the blocks before it
 		}

@@ -3,6 +3,7 @@
 // Signal: the bytes on offer, what each level leaves of them and how long it takes, and the line's rate.
 // Action: the tightest level, unless that takes over half of the processors and a lighter one would load the
 // line less than that. Bytes that did not shrink are left alone, but for a trial of one in a hundred.
+// A backlog is packed afresh only if the line would hold it up for longer than that does.
 // It leans to packing since a core cannot see the thinnest line that its bytes will cross, nor the disks' limits.
 // It settles because a level must look cheaper to be taken than to be kept.
 package effort
@@ -19,6 +20,8 @@ const (
 	busyShare, hysteresis = 0.5, 1.25
 	// One byte in trialEvery is packed only to measure. At most mostCredit bytes in a row are packed in vain.
 	trialEvery, mostCredit = 100, 512 << 10
+	// A backlog counts once packing it afresh would take longer than brief.
+	brief = 2 * time.Millisecond
 	// rateMemory outlasts the burst after a change of leader.
 	rateMemory = 2 * time.Second
 	// A level's cost is the median of so many jobs, so that a pause of the process is not taken for one.
@@ -66,6 +69,9 @@ func (p *Policy) Level(job pack.Job) pack.Level {
 	}
 	p.offered.Add(job.Now, float64(job.Bytes))
 	p.level, p.load = p.afforded(job), p.processorLoad(job, pack.Afresh)
+	if p.level >= pack.Tight && p.holdsUpBacklog(job) {
+		return pack.Tight
+	}
 	if p.level == pack.Afresh {
 		return p.level
 	}
@@ -93,9 +99,18 @@ func (p *Policy) afforded(job pack.Job) pack.Level {
 	return pack.None
 }
 
+// holdsUpBacklog reports whether packing afresh would be the slowest step for the bytes that wait.
+func (p *Policy) holdsUpBacklog(job pack.Job) bool {
+	seconds := float64(job.BacklogBytes) * p.secondsPerByte(pack.Afresh)
+	return seconds > brief.Seconds() && p.processorLoad(job, pack.Afresh) > p.lineLoad(job, pack.Afresh)
+}
+
+func (p *Policy) secondsPerByte(level pack.Level) float64 {
+	return p.levels[level].perMiB.Quantile(0.5).Seconds() / mib
+}
+
 func (p *Policy) processorLoad(job pack.Job, level pack.Level) float64 {
-	perByte := p.levels[level].perMiB.Quantile(0.5).Seconds() / mib
-	return p.offered.PerSecond(job.Now) * perByte / float64(job.Processors)
+	return p.offered.PerSecond(job.Now) * p.secondsPerByte(level) / float64(job.Processors)
 }
 
 func (p *Policy) lineLoad(job pack.Job, level pack.Level) float64 {
