@@ -20,7 +20,7 @@ type Level uint8
 // The levels, from the cheapest up.
 const (
 	None   Level = iota
-	Light        // Snappy, which is a part of S2
+	Light        // S2
 	Tight        // Zstandard's fastest level
 	Afresh       // The same codec, and Reuse joins even long runs: 7% fewer bytes, which unpack faster
 )
@@ -61,7 +61,8 @@ func (p *Packer) encode(plain []byte, level Level) []byte {
 	case level == None || len(plain) < leastBytes:
 		return plain
 	case level == Light:
-		p.scratch = s2.EncodeSnappy(p.scratch[:cap(p.scratch)], plain)
+		//nolint:staticcheck // Its successor is another format, and EncodeSnappy packs long repeats far worse.
+		p.scratch = s2.Encode(p.scratch[:cap(p.scratch)], plain)
 		return p.scratch
 	default:
 		if p.zstd == nil {
