@@ -87,7 +87,7 @@ func (d *disk) draftFrom(dir string) error {
 	defer source.Close()
 	withoutLostSnapshots := func(store.Report) error { return nil }
 	_, err = restore.Restore{
-		From: []*restore.Source{source}, Cluster: id.Cluster,
+		From: []*restore.Source{source}, Cluster: id.Cluster, Until: d.core.w.until,
 		FS: d.fs, Dir: dataDir, ID: id, Consent: withoutLostSnapshots, Limits: limits,
 	}.Run(context.Background())
 	return err
@@ -106,6 +106,7 @@ func (w *world) restore() {
 		c.gone = true
 	}
 	next := w.secondHistory()
+	next.until = w.drawUntil()
 	next.seatRestored(w)
 	next.clients = append(next.clients, newClient(next)) // before the faults, so that it opens no session of the first history
 	next.faulty, next.shape.faultsFor = true, w.between(200*time.Millisecond, 3*time.Second)
@@ -124,6 +125,26 @@ func (w *world) restore() {
 	}
 	w.bringBackOldSide(next, spared)
 	next.awaitCommit("the restored cores have stopped")
+}
+
+// drawUntil has half of the restores end at some command after the backup's first checkpoint.
+func (w *world) drawUntil() restore.Until {
+	rng := rand.New(rand.NewPCG(w.options.Seed, 2))
+	fs := faultfs.NewMemory(rng)
+	fs.Replace(backupDir, w.backup)
+	view, err := store.OpenView(fs, backupDir, store.ViewOptions{Limits: w.shape.limits})
+	if err != nil {
+		w.fail(NoFailure, "the backup cannot be read: %v", err)
+	}
+	defer view.Close()
+	first, next := uint64(1), view.Report().End.NextIndex()
+	if view.Spans[len(view.Spans)-1].First.Number > 1 {
+		first = view.CheckpointHeaders()[0].NextIndex()
+	}
+	if first >= next || rng.IntN(2) == 0 {
+		return restore.Until{}
+	}
+	return restore.Until{Index: first + rng.Uint64N(next-first)}
 }
 
 // seatRestored makes the machines of the backup's list. A majority of them is restored, and the others may be empty.

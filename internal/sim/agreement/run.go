@@ -19,6 +19,7 @@ import (
 	"tidewater.example/tidewater/internal/pack"
 	"tidewater.example/tidewater/internal/paxos"
 	"tidewater.example/tidewater/internal/record"
+	"tidewater.example/tidewater/internal/restore"
 	"tidewater.example/tidewater/internal/sequencer"
 	"tidewater.example/tidewater/internal/sim"
 	"tidewater.example/tidewater/internal/stream"
@@ -143,7 +144,9 @@ type world struct {
 	// copiesShareList says that the cores did not change while they were copied, and that all voted.
 	copiesShareList bool
 	// backup is nil, or one good disk's folder. formatted says that the cores have the first manifest.
-	backup    faultfs.Snapshot
+	backup faultfs.Snapshot
+	// until is where the restore ends that begins this history.
+	until     restore.Until
 	formatted bool
 	// faulty is true in the first part. Clients send new commands while loaded.
 	faulty, loaded bool
