@@ -30,6 +30,8 @@ type disk struct {
 	bad bool
 	// trustedAt is when it was last bad.
 	trustedAt time.Duration
+	// spoiled is whether a fault has ever damaged one of its files.
+	spoiled bool
 	// unmended keeps it bad while it may have damage that the core has yet to find or to repair.
 	unmended bool
 	// votes is by slot.

@@ -70,6 +70,7 @@ func (d *disk) corrupt(files faultfs.Snapshot) {
 	if !ok {
 		return
 	}
+	d.spoiled = true
 	switch at := rng.IntN(len(files[name])); rng.IntN(4) {
 	case 0:
 		delete(files, name)
@@ -94,7 +95,7 @@ func (w *world) rot() {
 	} else if !c.disk.try(c.disk.fs.Remove(path.Join(dataDir, name))) {
 		return
 	}
-	c.disk.unmended = true
+	c.disk.spoiled, c.disk.unmended = true, true
 	c.process.scrubSoon()
 }
 
@@ -129,7 +130,8 @@ func (p *process) noteMended() {
 	}
 }
 
-// mayLack reports whether a block may stay in a hole: no running core has it, and it is trimmed, or cores trim alone.
+// mayLack reports whether a block may stay in a hole: a fault spoiled this disk, no running core has the block,
+// and it is trimmed, or cores trim alone.
 func (p *process) mayLack(number uint64) bool {
 	lacks := func(c *core) bool {
 		if c.process == nil {
@@ -138,5 +140,6 @@ func (p *process) mayLack(number uint64) bool {
 		_, err := c.process.log.ReadBlock(number)
 		return err != nil
 	}
-	return all(p.w.cores, lacks) && (number < p.log.Oldest().Number || p.w.options.retentions() == Uneven)
+	trimmed := number < p.log.Oldest().Number || p.w.options.retentions() == Uneven
+	return p.disk.spoiled && trimmed && all(p.w.cores, lacks)
 }
