@@ -66,7 +66,8 @@ func (p *Packer) encode(plain []byte, level Level) []byte {
 		return p.scratch
 	default:
 		if p.zstd == nil {
-			p.zstd = must(zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(windowBytes),
+			// With the window set before the level, the codec starts new tables each 128 KiB, and not each 64.
+			p.zstd = must(zstd.NewWriter(nil, zstd.WithWindowSize(windowBytes), zstd.WithEncoderLevel(zstd.SpeedFastest),
 				zstd.WithAllLitEntropyCompression(true), zstd.WithEncoderCRC(false), zstd.WithEncoderConcurrency(1)))
 		}
 		p.scratch = p.zstd.EncodeAll(plain, p.scratch[:0])
