@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 )
 
@@ -70,6 +71,8 @@ type Generator struct {
 	random  *rand.Rand
 	zipf    *rand.Zipf
 	moved   map[uint64]assignment
+	// room holds the last command's stops.
+	room []stop
 }
 
 // New returns a generator whose dates are those of 40,000 commands a second.
@@ -82,7 +85,10 @@ func New(seed uint64, profile Profile) *Generator {
 }
 
 // Next returns the next command, which has no line break.
-func (g *Generator) Next() []byte {
+func (g *Generator) Next() []byte { return g.AppendNext(make([]byte, 0, 1792)) }
+
+// AppendNext appends what Next would return.
+func (g *Generator) AppendNext(b []byte) []byte {
 	r := g.random
 	g.Now = g.Now.Add(g.Step)
 	route := g.zipf.Uint64()
@@ -115,7 +121,7 @@ func (g *Generator) Next() []byte {
 		c = command{Type: c.Type, Region: c.Region, Depot: c.Depot, Route: c.Route, ID: c.ID, Sealed: sealed}
 	default:
 	}
-	return c.json()
+	return c.appendJSON(b)
 }
 
 // head returns what every command has.
@@ -154,7 +160,8 @@ func (g *Generator) stops(count, depot int) []stop {
 	r, eta := g.random, g.Now
 	lat, lon := 30+float64(mix(uint64(depot))%1700)/100, -122+float64(mix(uint64(depot)+9999)%4800)/100
 	near := func(degrees float64) int64 { return int64(math.Round((degrees + r.NormFloat64()*.3) * 1e6)) }
-	stops := make([]stop, count)
+	g.room = slices.Grow(g.room[:0], count)
+	stops := g.room[:count]
 	for i := range stops {
 		eta = eta.Add(time.Duration(300+r.IntN(3000)) * time.Second)
 		stops[i] = stop{

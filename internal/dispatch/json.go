@@ -39,8 +39,8 @@ func (o *object) number(name string, value, unit int64) {
 	}
 }
 
-func (c *command) json() []byte {
-	o := append(make(object, 0, 1792), '{')
+func (c *command) appendJSON(b []byte) []byte {
+	o := append(object(b), '{')
 	o.text("type", c.Type)
 	o.text("region", c.Region)
 	o.text("depot", c.Depot)
@@ -80,7 +80,8 @@ func (o *object) stops(stops []stop) {
 		o.text("site", s.Site)
 		o.number("lat", s.MicroLat, 1e6)
 		o.number("lon", s.MicroLon, 1e6)
-		o.text("eta", s.ETA.Format(time.RFC3339))
+		o.key("eta")
+		*o = append(s.ETA.AppendFormat(append(*o, '"'), time.RFC3339), '"')
 		o.number("kg", s.Hectograms, 10)
 		o.text("service", s.Service)
 		*o = append(*o, '}', ',')

@@ -122,7 +122,7 @@ func (s *Source) Command(due time.Duration) []byte {
 		s.payload = append(s.payload[:0], load.Lines[turn%uint64(len(load.Lines))]...)
 	} else {
 		s.generator.Now = s.zero.Add(due)
-		s.payload = s.generator.Next()
+		s.payload = s.generator.AppendNext(s.payload[:0])
 	}
 	if load.RandomAt(due) {
 		_, _ = s.bytes.Read(s.payload) // It never fails.
