@@ -234,7 +234,8 @@ func (r Reader) updates(ctx context.Context, from Position, copyData bool) iter.
 					e.Key, e.Data = bytes.Clone(e.Key), bytes.Clone(e.Data)
 				}
 				batch = append(batch, Command{Index: index, Epoch: epoch, Client: uint64(e.Client), Seq: e.Seq, Data: e.Data,
-					Sender: senders.Name(e.Sender), Key: e.Key, Time: at, LeaseTime: leaseAt, Restores: run.Restores, Proof: run.Proof})
+					Sender: senders.Name(e.Client, e.Sender), Key: e.Key, Time: at, LeaseTime: leaseAt,
+					Restores: run.Restores, Proof: run.Proof})
 			}
 			return uint64(len(batch)) == run.NextIndex()-run.From || run.WellFormed()
 		})

@@ -129,7 +129,7 @@ func (p *page) add(index uint64, e stream.Command) {
 	c := p.commands[n]
 	c.Index, c.Client, c.Seq, c.Data = index, uint64(e.Client), e.Seq, e.Data
 	c.Time, c.LeaseTimeUs, c.Restores = p.time, p.leaseTime, p.restores
-	c.Key, c.Sender = string(e.Key), p.senders.Name(e.Sender)
+	c.Key, c.Sender = string(e.Key), p.senders.Name(e.Client, e.Sender)
 	p.bytes += len(e.Key) + len(e.Data)
 }
 

@@ -1,27 +1,20 @@
 package subscribe
 
-// maxSenders bounds what a Senders remembers.
-const maxSenders = 4096
+import "tidewater.example/tidewater/internal/stream"
 
-// Senders makes strings of senders' names, each only once. The zero Senders is ready for use, by one goroutine.
+// Senders makes strings of senders' names, as a rule once for each client. The zero Senders is ready for
+// use, by one goroutine.
 type Senders struct {
-	last  string
-	known map[string]string
+	// names has the last name of each client. Ids are handed out in turn, so few share a place. A map
+	// leaves the processor's cache between blocks, and took 5% of a receiver's time with small commands.
+	names [512]string
 }
 
-// Name returns name as a string.
-func (s *Senders) Name(name []byte) string {
-	if string(name) == s.last {
-		return s.last
+// Name returns the name under which a client has sent a command, as a string.
+func (s *Senders) Name(client stream.ClientID, name []byte) string {
+	known := &s.names[client%stream.ClientID(len(s.names))]
+	if *known != string(name) {
+		*known = string(name)
 	}
-	text, known := s.known[string(name)]
-	if !known {
-		if s.known == nil || len(s.known) == maxSenders {
-			s.known = map[string]string{}
-		}
-		text = string(name)
-		s.known[text] = text
-	}
-	s.last = text
-	return text
+	return *known
 }

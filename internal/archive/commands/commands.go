@@ -27,7 +27,7 @@ func (f *Filter) Of(epoch stream.Epoch, block stream.Block) []tidewater.Command 
 	for index, e := range block.Commands {
 		if index >= f.From && f.Keys.Select(e.Key) {
 			c.Index, c.Client, c.Seq = index, uint64(e.Client), e.Seq
-			c.Sender, c.Key, c.Data = f.senders.Name(e.Sender), e.Key, e.Data
+			c.Sender, c.Key, c.Data = f.senders.Name(e.Client, e.Sender), e.Key, e.Data
 			f.batch = append(f.batch, c)
 		}
 	}
