@@ -48,6 +48,8 @@ type jsonCommand struct {
 	Index       uint64    `json:"index,string,omitempty"`
 	Client      uint64    `json:"client,string,omitempty"`
 	Seq         uint64    `json:"seq,string,omitempty"`
+	Sender      string    `json:"sender,omitempty"`
+	Key         string    `json:"key,omitempty"`
 	Data        []byte    `json:"data,omitempty"`
 	Time        time.Time `json:"time,omitzero"`
 	LeaseTimeUs int64     `json:"leaseTimeUs,string,omitempty"`

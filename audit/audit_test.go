@@ -48,6 +48,10 @@ func audit(t *testing.T, run runCommand) {
 		t.Error("the run tried no current read, or no await")
 	}
 
+	if report.Selected == 0 || report.Skipped == 0 || report.Forbidden == 0 {
+		t.Error("the run tried no filter, or no forbidden key")
+	}
+
 	// The same record, with one delivery changed, must fail.
 	for _, r := range h.Readings {
 		if len(r.Deliveries) > 0 {

@@ -100,6 +100,9 @@ func foundCluster(ctx context.Context, dir string, flags clusterFlags, seed uint
 		append([]string{"init", "--authority", dir, "--name", "audit"}, c.cores...),
 		append([]string{"issue", "--authority", dir, "receiver", embedded}, c.receivers...),
 	}
+	if c.Earlier == "" {
+		steps = append(steps, []string{"issue", "--authority", dir, "client", east, "--allow", eastKeys})
+	}
 	for _, name := range c.cores {
 		steps = append(steps, []string{"format", "--credentials", c.credentials(name), "--data-dir", c.path(name, "data")})
 	}
@@ -177,8 +180,13 @@ func (c *cluster) target() target {
 	if c.AtOnce {
 		users = c.program
 	}
+	limited := ""
+	if c.Earlier == "" {
+		limited = c.credentials(east)
+	}
 	return target{
-		mixed: c.Earlier != "" && !c.AtOnce, program: users, operator: c.credentials("operator"), cores: c.cores, receivers: c.receivers, address: c.board.address,
+		limited: limited,
+		mixed:   c.Earlier != "" && !c.AtOnce, program: users, operator: c.credentials("operator"), cores: c.cores, receivers: c.receivers, address: c.board.address,
 		embed: tidewater.ReceiverConfig{Credentials: c.credentials(embedded), Listen: c.embeddedAt, Advertise: c.advertised(embedded)},
 	}
 }

@@ -111,7 +111,8 @@ func (s grpcSource) call(ctx context.Context, node string, at *tidewater.Positio
 	for stream.Receive() {
 		for _, got := range stream.Msg().Commands {
 			c := tidewater.Command{Index: got.Index, Epoch: stream.Msg().Epoch, Client: got.Client, Seq: got.Seq, Data: got.Data, Time: got.Time.AsTime(),
-				LeaseTime: time.UnixMicro(int64(got.LeaseTimeUs)), Proof: stream.Msg().Proof}
+				LeaseTime: time.UnixMicro(int64(got.LeaseTimeUs)), Proof: stream.Msg().Proof,
+				Sender: got.Sender, Key: []byte(got.Key)}
 			if *at = c.Next(); !yield(c, nil) {
 				return false
 			}

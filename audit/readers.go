@@ -24,8 +24,8 @@ type source interface {
 	Close() error
 }
 
-func deliveryOf(index, client, seq uint64, data []byte, at, leaseTime time.Time) history.Delivery {
-	return history.Delivery{Index: index, Name: history.Name{Client: client, Seq: seq}, Content: history.ContentOf(data), At: now(),
+func deliveryOf(index, client, seq uint64, content history.Content, at, leaseTime time.Time) history.Delivery {
+	return history.Delivery{Index: index, Name: history.Name{Client: client, Seq: seq}, Content: content, At: now(),
 		Stamp: stampOf(at), LeaseStamp: stampOf(leaseTime)}
 }
 
@@ -139,7 +139,7 @@ func (w *workload) read(ctx context.Context, from source, at tidewater.Position,
 			w.trouble("%s went on at index %d in another history", r.Reader, c.Index)
 			return true
 		}
-		r.Deliveries = append(r.Deliveries, deliveryOf(c.Index, c.Client, c.Seq, c.Data, c.Time, c.LeaseTime))
+		r.Deliveries = append(r.Deliveries, deliveryOf(c.Index, c.Client, c.Seq, contentOf(c), c.Time, c.LeaseTime))
 		if r.Live != "" && len(r.Deliveries) == stretch {
 			w.keep(*r)
 			*r = history.Reading{Reader: r.Reader, Live: r.Live, From: c.Index + 1, Deliveries: make([]history.Delivery, 0, stretch)}
@@ -301,7 +301,7 @@ func (w *workload) readPage(random *rand.Rand, node string) {
 	}
 	for _, c := range page.Commands {
 		w.noteEpoch(c.Index, page.Epoch)
-		r.Deliveries = append(r.Deliveries, deliveryOf(c.Index, c.Client, c.Seq, c.Data, c.Time, time.UnixMicro(c.LeaseTimeUs)))
+		r.Deliveries = append(r.Deliveries, c.delivery())
 	}
 	w.keep(r)
 }

@@ -24,6 +24,8 @@ var sites = numbered("site", 3)
 type target struct {
 	// operator is a credentials file.
 	operator string
+	// limited is that of the client east, if there is one.
+	limited string
 	// program is for submitting and reading through the command line, if it is given.
 	program program
 	// mixed is whether some nodes may be of an earlier release.
@@ -199,6 +201,9 @@ func (w *workload) startUsers() {
 	}
 	if w.program != "" {
 		users = append(users, w.submitLines, w.survey)
+	}
+	if w.limited != "" {
+		users = append(users, w.submitKeyed, w.submitKeyedInJSON, w.selectKeys, w.selectKeys)
 	}
 	if !w.mixed {
 		w.writers.Go(w.askWhatIsCurrent)

@@ -92,8 +92,12 @@ func (w *workload) endWith(a history.Attempt, client uint64, r tidewater.Result)
 
 // dial tries again while the cores are short of space. It returns nil if the run ends first.
 func (w *workload) dial(site string, options ...tidewater.ClientOption) *tidewater.Client {
+	return w.dialAs(w.operator, site, options...)
+}
+
+func (w *workload) dialAs(credentials, site string, options ...tidewater.ClientOption) *tidewater.Client {
 	for {
-		client, err := tidewater.Dial(w.ctx, w.operator, w.addresses(site, w.cores), options...)
+		client, err := tidewater.Dial(w.ctx, credentials, w.addresses(site, w.cores), options...)
 		if errors.Is(err, tidewater.ErrRefused) && sleep(w.ctx, 20*time.Millisecond) {
 			continue
 		}

@@ -56,6 +56,7 @@ func check(h *History, timed bool) *checker {
 	c.checkReturns()
 	c.checkBackups()
 	c.checkSnapshots()
+	c.checkKeys()
 	c.checkLocks()
 	c.checkIndexReads()
 	c.checkAwaits()

@@ -47,6 +47,10 @@ func honest() *History {
 		{Index: 2, Yes: true, Expected: 2, Passed: map[string]uint64{"r": 2, "s": 3}},
 		{Index: 3, Expected: 2, Stragglers: []string{"r"}, Passed: map[string]uint64{"r": 2, "s": 3}},
 	}
+	h.Attempts[2].Key = "east/1"
+	h.Selections = []Selection{
+		{Prefixes: []string{"east/"}, From: 2, Next: 6, Since: 2 * time.Minute, Deliveries: slices.Clone(order[2:3])},
+	}
 	h.Spells = []Spell{{"north", "ada", 5, 1, 3}, {"south", "bob", 6, 2, 4}, {"north", "bob", 7, 3, 5}}
 	h.Renamings = []Renaming{{4, 4}}
 	h.Faults = append(h.Faults, Fault{Kind: "power off", From: 4*time.Minute + time.Second, To: 4*time.Minute + time.Second, Unpowered: h.Cores, Unsettled: true})
@@ -224,6 +228,12 @@ func TestDoctoredRecordIsCaught(t *testing.T) {
 		"early yes":                {TrueAwait, func(h *History) { h.Awaits[0].Index = 3 }},
 		"wrong straggler":          {TrueAwait, func(h *History) { h.Awaits[1].Stragglers[0] = "s" }},
 		"forgotten depot":          {TrueAwait, func(h *History) { h.Awaits[1].Expected = 1 }},
+		"hidden key":               {WholeSelection, func(h *History) { h.Attempts[4].Key = "east/2" }},
+		"unwanted key":             {WholeSelection, func(h *History) { h.Attempts[2].Key = "west/1" }},
+		"position past the end":    {WholeSelection, func(h *History) { h.Selections[0].Next = 8 }},
+		"located too late":         {WholeSelection, func(h *History) { h.Selections[0].From = 3 }},
+		"located too early":        {WholeSelection, func(h *History) { h.Selections[0].From = 1 }},
+		"forbidden key":            {AllowedKeys, func(h *History) { h.Attempts[2].Forbidden = true }},
 		"crash":                    {Recovers, func(h *History) { h.Troubles = []string{"a exited"} }},
 		"late":                     {Timely, func(h *History) { h.Readings[0].Deliveries[1].At += 2 * time.Second }},
 	} {

@@ -30,6 +30,7 @@ type History struct {
 	Cores      []string
 	Attempts   []Attempt
 	Readings   []Reading
+	Selections []Selection
 	Locks      []LockOp
 	Leases     []LeaseOp
 	Renamings  []Renaming
@@ -103,6 +104,9 @@ type Attempt struct {
 	// Name is zero if the writer never learned one.
 	Name    Name
 	Content Content
+	// Forbidden says that the writer's credentials do not allow Key.
+	Key       string
+	Forbidden bool
 	// Core was asked, if the writer chose one. Otherwise Site is where its Go client sat.
 	Core, Site   string
 	Call, Return Time

@@ -14,33 +14,35 @@ type Promise string
 
 // The promises.
 const (
-	NeverLost    Promise = "a committed command is never lost or moved"
-	OneOrder     Promise = "all readers deliver one order"
-	NoGaps       Promise = "a reader neither skips nor repeats"
-	AtMostOnce   Promise = "a command is delivered at most once"
-	NotInvented  Promise = "only what was submitted is delivered"
-	RefusedGone  Promise = "a refused command is never delivered"
-	ClientOrder  Promise = "a client's commands keep their order"
-	Fencing      Promise = "a later submit gets a higher index"
-	SafeRetry    Promise = "a retry gets the same index, or a true reason why not"
-	SizeLimit    Promise = "a command over 1 MiB is refused"
-	NoMinority   Promise = "a minority commits nothing"
-	HonestTrim   Promise = "only what an operator trimmed is gone"
-	CatchUp      Promise = "a core that lost its disk catches up before it votes"
-	Locks        Promise = "locks built on the order are linearizable"
-	CurrentRead  Promise = "a read index misses no acknowledged command"
-	TrueAwait    Promise = "await forgets no depot, and counts only those that have applied the index"
-	Leases       Promise = "leases are linearizable, and end by the stream's time"
-	OneHolder    Promise = "no two holders work under one lease at once"
-	FreshToken   Promise = "tokens rise, and never come again"
-	KeptEpoch    Promise = "only the commands of a blackout's last moment change their epoch"
-	AgreedTime   Promise = "all see one time, which never goes back and follows no wrong clock"
-	TrueSnapshot Promise = "only a snapshot that was published in this history is loaded"
-	KeptSnapshot Promise = "an acknowledged snapshot lasts until there is a newer one"
-	Recovers     Promise = "faults cost only time"
-	Timely       Promise = "a connected receiver delivers within 2 s"
-	WholeBackup  Promise = "a backup holds what its core had"
-	PromptStatus Promise = "status answers within 2 s"
+	NeverLost      Promise = "a committed command is never lost or moved"
+	OneOrder       Promise = "all readers deliver one order"
+	NoGaps         Promise = "a reader neither skips nor repeats"
+	AtMostOnce     Promise = "a command is delivered at most once"
+	NotInvented    Promise = "only what was submitted is delivered"
+	RefusedGone    Promise = "a refused command is never delivered"
+	ClientOrder    Promise = "a client's commands keep their order"
+	Fencing        Promise = "a later submit gets a higher index"
+	SafeRetry      Promise = "a retry gets the same index, or a true reason why not"
+	SizeLimit      Promise = "a command over 1 MiB is refused"
+	NoMinority     Promise = "a minority commits nothing"
+	HonestTrim     Promise = "only what an operator trimmed is gone"
+	CatchUp        Promise = "a core that lost its disk catches up before it votes"
+	Locks          Promise = "locks built on the order are linearizable"
+	CurrentRead    Promise = "a read index misses no acknowledged command"
+	TrueAwait      Promise = "await forgets no depot, and counts only those that have applied the index"
+	Leases         Promise = "leases are linearizable, and end by the stream's time"
+	OneHolder      Promise = "no two holders work under one lease at once"
+	FreshToken     Promise = "tokens rise, and never come again"
+	KeptEpoch      Promise = "only the commands of a blackout's last moment change their epoch"
+	AgreedTime     Promise = "all see one time, which never goes back and follows no wrong clock"
+	TrueSnapshot   Promise = "only a snapshot that was published in this history is loaded"
+	KeptSnapshot   Promise = "an acknowledged snapshot lasts until there is a newer one"
+	AllowedKeys    Promise = "credentials submit only under the keys that they allow"
+	WholeSelection Promise = "a reader of some keys, or since a time, gets those commands and no others"
+	Recovers       Promise = "faults cost only time"
+	Timely         Promise = "a connected receiver delivers within 2 s"
+	WholeBackup    Promise = "a backup holds what its core had"
+	PromptStatus   Promise = "status answers within 2 s"
 )
 
 // examples is how many breaches of one promise a Report spells out.
@@ -63,6 +65,8 @@ type Report struct {
 	Commands, Retries, Deliveries, Trimmed, LockOps, Returns, Backups int
 	// Reads counts read indexes, and Looks the reads of a lock after one. Yeses and Noes count the answers of await.
 	Reads, Looks, Yeses, Noes int
+	// Selected and Skipped count commands for readers of some keys, and Forbidden the refusals of a key.
+	Selected, Skipped, Forbidden int
 	// Unreleased counts the leases that were granted, and not seen to be released.
 	LeaseOps, Unreleased int
 	// Renamed is the most commands that one blackout was seen to give another epoch.
@@ -119,6 +123,7 @@ func (r *Report) String() string {
 	fmt.Fprintf(&b, "leases:  %d calls, %d left to expire; the stream's time lagged by up to %v\n", r.LeaseOps, r.Unreleased, r.TimeLag.Round(time.Millisecond))
 	fmt.Fprintf(&b, "current: %d read indexes, %d reads of a lock; await said yes %d times, and no %d times\n",
 		r.Reads, r.Looks, r.Yeses, r.Noes)
+	fmt.Fprintf(&b, "keys:    %d commands selected, %d skipped, %d forbidden\n", r.Selected, r.Skipped, r.Forbidden)
 	fmt.Fprintf(&b, "states:  %d snapshots published, %d loaded\n", r.Published, r.Loaded)
 	fmt.Fprintf(&b, "lies:    %d forged frames, %d refusals of other bytes under a used name\n", r.Forged, r.Conflicting)
 	fmt.Fprintf(&b, "timing:  %d deliveries owed, the slowest after %v; up to %d neighbors; status within %v; the recorder stalled for up to %v\n",
