@@ -6,6 +6,7 @@ package main
 
 import (
 	"context"
+	"encoding/binary"
 	"encoding/json"
 	"flag"
 	"fmt"
@@ -46,17 +47,22 @@ func must[T any](v T, err error) T {
 func main() {
 	dir := flag.String("dir", "", "the folder of a running cluster with one core and one receiver")
 	each := flag.Duration("each", 5*time.Second, "how long each reader is timed")
+	rounds := flag.Int("rounds", 3, "how often")
 	flag.Parse()
 	var nodes []node
 	must(0, json.Unmarshal(must(os.ReadFile(filepath.Join(*dir, "nodes.json"))), &nodes))
 	core, receiver := nodes[0], nodes[1]
 	commands, prefix := generate()
 	var last atomic.Uint64
-	go load(filepath.Join(*dir, "credentials", "client.pem"), core, commands, &last)
+	credentials := filepath.Join(*dir, "credentials", "client.pem")
+	go load(credentials, core, commands, &last)
 	time.Sleep(*each)
-	for range 3 {
-		for _, reader := range []string{"--count=0", "--key=" + prefix, "--key="} {
+	for range *rounds {
+		for _, reader := range []string{"--count=0", "--key=" + prefix, "in JSON", "--key="} {
 			tail := exec.Command(receiver.Argv[0], "tail", "--dir", *dir, "--from", fmt.Sprint(last.Load()), reader)
+			if reader == "in JSON" {
+				tail = curl(credentials, receiver, last.Load(), prefix)
+			}
 			must(0, tail.Start())
 			time.Sleep(time.Second)
 			first, receiverBefore, tailBefore := last.Load(), used(receiver.PID), used(tail.Process.Pid)
@@ -67,6 +73,15 @@ func main() {
 			_, _ = tail.Process.Kill(), tail.Wait() // it may have ended
 		}
 	}
+}
+
+// curl returns a reader that streams JSON.
+func curl(credentials string, receiver node, from uint64, prefix string) *exec.Cmd {
+	request := fmt.Sprintf(`{"fromIndex":%d,"keys":[%q]}`, from, prefix)
+	reader := exec.Command("curl", "-sN", "--cert", credentials, "--cacert", credentials, "--data-binary", "@-",
+		"-H", "content-type: application/connect+json", receiver.API+"/tidewater.v1.SubscribeService/Subscribe")
+	reader.Stdin = strings.NewReader(string(binary.BigEndian.AppendUint32([]byte{0}, uint32(len(request)))) + request)
+	return reader
 }
 
 // generate returns two seconds of commands, and the prefix of a depot that gets 0.04% of them.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"encoding/json"
 	"regexp"
 	"strings"
 	"testing"
@@ -56,4 +57,32 @@ func TestKeysOnTheCommandLine(t *testing.T) {
 
 	succeeds(t, "", "issue", "--authority", s.Dir, "client", "east", "--renew", "--allow-all")
 	succeeds(t, "a\n", east()...)
+}
+
+func TestTailChoosesCommandsByTime(t *testing.T) {
+	dir := startDev(t, t.TempDir(), "--cores", "1", "--receivers", "1").dir
+	var times []string
+	for _, index := range []string{"1", "2", "3"} { // Each gets a block, and so a time, of its own.
+		succeeds(t, "", "submit", "--dir", dir, index)
+		var line struct{ Time string }
+		printed := succeeds(t, "", "tail", "--dir", dir, "--json", "--from", index, "--count", "1")
+		equal(t, "the error of decoding", json.Unmarshal([]byte(printed), &line), nil)
+		times = append(times, line.Time)
+	}
+	equal(t, "a span", succeeds(t, "", "tail", "--dir", dir, "--since", times[1], "--until", times[2]), "2\n")
+	equal(t, "with --from", succeeds(t, "", "tail", "--dir", dir, "--from", "2", "--since", times[2], "--count", "1"), "3\n")
+	equal(t, "another key", succeeds(t, "", "tail", "--dir", dir, "--key", "k", "--until", times[2]), "")
+	fails(t, "before --since", "", "tail", "--dir", dir, "--since", times[1], "--until", times[0])
+	fails(t, "goes with neither", "", "tail", "--dir", dir, "--new", "--from", "2")
+
+	printed := make(chan []byte, 1)
+	tail := program(t, "tail", "--dir", dir, "--new", "--count", "1")
+	go func() {
+		out, _ := tail.CombinedOutput() // which tells of a failure
+		printed <- out
+	}()
+	for len(printed) == 0 {
+		succeeds(t, "", "submit", "--dir", dir, "new")
+	}
+	equal(t, "what came next", string(<-printed), "new\n")
 }
