@@ -24,11 +24,10 @@ type Index struct{ Index, Epoch uint64 }
 // ReadFunc waits for a read index as long as ctx lasts.
 type ReadFunc func(context.Context) (Index, error)
 
-// Mount serves read indexes on a node, to every role that may read commands.
+// Mount serves read indexes on a node, to every role.
 func Mount(n *node.Node, read ReadFunc) {
 	path, handler := tidewaterv1connect.NewIndexServiceHandler(read, rpc.StrictJSON(), connect.WithReadMaxBytes(1<<10))
-	readers := []identity.Role{identity.Client, identity.Operator, identity.Receiver, identity.Core}
-	n.Mount(path, handler, rpc.Access{Roles: readers, MaxCalls: maxCalls})
+	n.Mount(path, handler, rpc.Access{Roles: identity.Roles(), MaxCalls: maxCalls})
 }
 
 // ReadIndex implements the service.

@@ -62,7 +62,7 @@ type SubscribeServiceClient interface {
 	// Locate finds the index from which to read all commands since a time.
 	Locate(context.Context, *connect.Request[v1.LocateRequest]) (*connect.Response[v1.LocateResponse], error)
 	// Report says how far the application behind a named subscription has got.
-	// Call it about once a second. It changes only what status and metrics show.
+	// Call it about once a second. It changes only what status, metrics and Await say.
 	Report(context.Context, *connect.Request[v1.ReportRequest]) (*connect.Response[v1.ReportResponse], error)
 	// NewestSnapshot names an application's newest snapshot, and the one before.
 	NewestSnapshot(context.Context, *connect.Request[v1.NewestSnapshotRequest]) (*connect.Response[v1.NewestSnapshotResponse], error)
@@ -177,7 +177,7 @@ type SubscribeServiceHandler interface {
 	// Locate finds the index from which to read all commands since a time.
 	Locate(context.Context, *connect.Request[v1.LocateRequest]) (*connect.Response[v1.LocateResponse], error)
 	// Report says how far the application behind a named subscription has got.
-	// Call it about once a second. It changes only what status and metrics show.
+	// Call it about once a second. It changes only what status, metrics and Await say.
 	Report(context.Context, *connect.Request[v1.ReportRequest]) (*connect.Response[v1.ReportResponse], error)
 	// NewestSnapshot names an application's newest snapshot, and the one before.
 	NewestSnapshot(context.Context, *connect.Request[v1.NewestSnapshotRequest]) (*connect.Response[v1.NewestSnapshotResponse], error)
