@@ -98,17 +98,24 @@ func (m *trafficMeter) read() check.Second {
 	return s
 }
 
-// cpuMeter measures how busy the machine is.
+// cpuMeter measures how busy the processors are that the lab may use.
 type cpuMeter struct{ busy, stolen, idle float64 }
 
 // read returns the busy share since the last call, and the stolen part of that, or 0 if the system does not tell.
 func (m *cpuMeter) read() (busy, stolen float64) {
-	times, err := cpu.Times(false)
-	if err != nil || len(times) == 0 {
+	times, err := cpu.Times(true)
+	if err != nil {
 		return 0, 0
 	}
-	t, last := times[0], *m
-	*m = cpuMeter{busy: t.User + t.Nice + t.System + t.Irq + t.Softirq + t.Steal, stolen: t.Steal, idle: t.Idle + t.Iowait}
+	last, allowed := *m, allowedProcessors()
+	*m = cpuMeter{}
+	for _, t := range times {
+		if allowed(t.CPU) {
+			m.busy += t.User + t.Nice + t.System + t.Irq + t.Softirq + t.Steal
+			m.stolen += t.Steal
+			m.idle += t.Idle + t.Iowait
+		}
+	}
 	all := max(m.busy-last.busy+m.idle-last.idle, 1e-9)
 	return (m.busy - last.busy) / all, (m.stolen - last.stolen) / all
 }

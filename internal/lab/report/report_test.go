@@ -51,6 +51,18 @@ func TestTheReportTellsWhatWentWrongAndStandsAlone(t *testing.T) {
 	}
 }
 
+func TestTheReportListsEachPromiseAndExplainsItsTerms(t *testing.T) {
+	page := render(t, &check.Result{Violations: []check.Violation{{Promise: 4}}})
+	if !strings.Contains(page, "Broken.</b> A minority commits nothing.") || strings.Count(page, ">Held.<") != 4 {
+		t.Errorf("the fourth promise alone is broken, and the page is\n%s", page)
+	}
+	for _, term := range []string{"Due", "Floor", "Copies", "Commit gap"} {
+		if !strings.Contains(page, "<td>"+term+`<td class="text">`) {
+			t.Errorf("the page does not explain %q", term)
+		}
+	}
+}
+
 func TestAnEmptyRunHasAReport(t *testing.T) {
 	if page := render(t, new(check.Result)); !strings.Contains(page, "All five promises held") || strings.Contains(page, "NaN") {
 		t.Error(page)
