@@ -43,7 +43,7 @@ func (c *Core) describe(status *v1.NodeStatus) {
 	for p := range v.All.All() {
 		peer := &v1.CorePeer{
 			Name: c.name(p), Address: list.Seats[p].Address, Role: string(list.Seats[p].Role),
-			Connected:        !v.Me().Opinion.Gone.Has(p) || c.machine.Strangers().Has(p) && c.links.peers[p].control.conn.Load() != nil,
+			Connected:        c.inTouchWith(p),
 			RoundTripSeconds: v.Me().Opinion.RoundTrip[p].Seconds(),
 		}
 		peer.LeftoverFirstIndex, peer.LeftoverNextIndex = keeps[p].Leftover.First, keeps[p].Leftover.Next
@@ -66,4 +66,15 @@ func (c *Core) describe(status *v1.NodeStatus) {
 	status.Warnings = append(status.Warnings, clockWarnings(c.machine.ClockLeads())...)
 	node.AddReadings(status, c.config.Policy.Readings())
 	node.AddReadings(status, c.presses.readings())
+}
+
+// inTouchWith is slower to miss a core than agreement is, which does so after any short pause. It needs the mutex.
+func (c *Core) inTouchWith(other record.Core) bool {
+	v := c.machine.View()
+	if !v.Me().Opinion.Gone.Has(other) {
+		return true
+	}
+	p := c.links.peers[other]
+	justHeard := p.heardAt > 0 && v.Now-p.heardAt <= stallAfter
+	return (justHeard || c.machine.Strangers().Has(other)) && p.control.conn.Load() != nil
 }
