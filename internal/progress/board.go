@@ -22,6 +22,9 @@ const (
 	ReportEvery = stream.Promise / 4
 	// missedAfter is how long a named subscriber may be away before it is missed.
 	missedAfter = 5 * time.Second
+	// givenUpAfter tells who has ended a call. A node does so only after 30 s of silence. So a
+	// call that ends much sooner was ended by the application, however slow that was before.
+	givenUpAfter = 20 * time.Second
 	// MaxNamed bounds the named subscribers that a node keeps track of.
 	MaxNamed = 64
 )
@@ -108,17 +111,26 @@ func (b *Board) Restart() {
 func (b *Board) Open(who Subscriber, next Position) *Reader {
 	now := b.lock()
 	defer b.mu.Unlock()
+	replays := who.Name == "" && who.Holder != "" && b.isOld(now, next.Index)
 	r := b.find(now, who)
 	if r == nil {
 		who.Name = ""
 		r = b.add(now, who)
 	}
+	r.replays = replays
 	b.claim(r.who)
 	r.open++
-	r.reports, r.unresponsive, r.forgotten = false, false, false
+	// An instance that has reported in an earlier call will do so in this one.
+	r.reports, r.unresponsive, r.forgotten = r.reports && r.who.Instance != 0, false, false
 	r.applied.Store(next)
 	r.handed, r.sent, r.heardAt = next.Index, timeline{}, now
 	return r
+}
+
+// isOld reports whether a command was due for delivery before now.
+func (b *Board) isOld(now time.Duration, index uint64) bool {
+	learned, exists := b.known.find(index)
+	return index < b.inherited || (exists && now-learned > stream.Promise)
 }
 
 // Report notes that a subscriber has applied all before a position. It returns the reader if that
@@ -256,8 +268,10 @@ func (b *Board) Describe(s *v1.NodeStatus, known Stream) {
 	byName := map[string]*v1.Progress{}
 	for _, r := range b.readers {
 		p := b.judge(now, r, known)
-		s.LagSeconds = max(s.LagSeconds, p.GetLagSeconds())
-		if p.GetLagCommands() > 0 && r.handed < b.next {
+		if !r.replays {
+			s.LagSeconds = max(s.LagSeconds, p.GetLagSeconds())
+		}
+		if !r.replays && p.GetLagCommands() > 0 && r.handed < b.next {
 			s.LagBlocks = max(s.LagBlocks, known.Head-min(r.block, known.Head))
 		}
 		if other := byName[p.GetName()]; other != nil {
@@ -291,6 +305,7 @@ func worstFirst(a, b *v1.Progress) int {
 	return cmp.Or(
 		cmp.Compare(min(b.GetUndoneFrom(), 1), min(a.GetUndoneFrom(), 1)),
 		cmp.Compare(min(a.GetSubscribers(), 1), min(b.GetSubscribers(), 1)),
+		cmp.Compare(min(len(b.GetCause()), 1), min(len(a.GetCause()), 1)),
 		cmp.Compare(b.GetLagSeconds(), a.GetLagSeconds()),
 		cmp.Compare(b.GetLagCommands(), a.GetLagCommands()),
 		cmp.Compare(a.GetName(), b.GetName()),
@@ -317,6 +332,7 @@ func (b *Board) judge(now time.Duration, r *Reader, known Stream) *v1.Progress {
 	if applied > 0 && applied < b.next {
 		p.LagCommands, lag = b.next-applied, b.age(now, r, applied, known)
 	}
+	r.replays = r.replays && b.isOld(now, applied)
 	cutOff := known.Silence > stream.Promise
 	if p.LagSeconds = lag.Seconds(); cutOff {
 		p.LagSeconds = max(lag, known.Silence).Seconds()
@@ -326,7 +342,7 @@ func (b *Board) judge(now time.Duration, r *Reader, known Stream) *v1.Progress {
 		p.Cause = health.History
 	case health.Gone(p):
 		p.Cause = health.Application
-	case !health.Late(p.GetLagSeconds()):
+	case !health.Late(p.GetLagSeconds()) || r.replays:
 	case r.sitsOn(now, applied):
 		p.Cause = health.Application
 	case cutOff || r.starved(now):

@@ -189,11 +189,17 @@ func TestANameCanBeForgottenWhileItsDeadConnectionLingers(t *testing.T) {
 }
 
 func TestAHungApplicationIsNotSaidToHaveGone(t *testing.T) {
-	for silence, want := range map[time.Duration]string{ReportEvery: "has gone", 4 * time.Second: "has stopped answering"} {
+	for silence, want := range map[time.Duration]string{
+		ReportEvery:      "has gone",
+		4 * time.Second:  "has gone", // It was slow, and then ended the call itself.
+		30 * time.Second: "has stopped answering",
+	} {
 		run(t, func(r *rig) {
 			who := Subscriber{Name: "app", Instance: 1}
 			reader := r.Open(who, Position{Index: 1})
 			r.Report(who, Position{Index: 1})
+			reader.Close()
+			reader = r.Open(who, Position{Index: 1})
 			time.Sleep(silence)
 			reader.Close()
 			time.Sleep(time.Minute)
@@ -202,6 +208,26 @@ func TestAHungApplicationIsNotSaidToHaveGone(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAReaderOfOldCommandsIsNoLagUntilItHasCaughtUp(t *testing.T) {
+	run(t, func(r *rig) {
+		r.flow(time.Minute)
+		tail := r.Open(Subscriber{Holder: "operator"}, Position{Index: 1})
+		r.flow(time.Minute)
+		if s := r.status(0); health.StateOf(s) != health.Ready || len(health.Advice(s)) > 0 {
+			t.Errorf("beside a slow tail from the start, the status is %v", s)
+		}
+		app := r.Open(Subscriber{Holder: "depot"}, Position{Index: r.last + 1})
+		r.flow(time.Minute)
+		r.want(health.Lagging, "", time.Minute, 600, health.Application)
+		app.Close()
+		take(tail, r.last)
+		r.want(health.Ready, "", 0, 0, "")
+		tail.Handed(block(r.last + 1))
+		r.flow(time.Minute)
+		r.want(health.Lagging, "", time.Minute, 600, health.Application)
+	})
 }
 
 func TestNamesPastTheLimitStillCount(t *testing.T) {

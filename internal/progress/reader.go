@@ -16,10 +16,13 @@ type Reader struct {
 	// open counts its calls in progress, and heardAt is when it last showed life.
 	open    int
 	heardAt time.Duration
-	// reports says that it has reported during this call, and unresponsive that it stopped long before the call ended.
+	// reports says that it is known to report, and unresponsive that it stopped long before the call ended.
 	reports, unresponsive bool
 	// forgotten says that it was retired during a call, and has not reported since.
 	forgotten bool
+	// replays says that it has no name, is in another process, began with old commands and has yet to
+	// catch up, as a tail from the start. Its lag is of its own choosing, and is not the node's.
+	replays bool
 	// applied is how far the application has got, and handed the first
 	// index that the node has not passed on, after the block with this number.
 	applied       Latest
@@ -86,7 +89,7 @@ func (r *Reader) Close() {
 	b := r.board
 	now := b.lock()
 	defer b.mu.Unlock()
-	r.heardAt, r.unresponsive = now, r.reports && now-r.heardAt > 4*ReportEvery
+	r.heardAt, r.unresponsive = now, r.reports && now-r.heardAt > givenUpAfter
 	if r.open--; r.who.Name == "" || r.forgotten && r.open == 0 {
 		b.remove(func(other *Reader) bool { return other == r })
 	}
