@@ -85,6 +85,12 @@ func (b tab) click(selector string) {
 	b.eval(fmt.Sprintf(`document.querySelector(%q).dispatchEvent(new MouseEvent("click", { bubbles: true }))`, selector))
 }
 
+func (b tab) search(text string) {
+	b.t.Helper()
+	const typing = `Object.assign(document.getElementById("search"), { value: %q }).dispatchEvent(new Event("input"))`
+	b.eval(fmt.Sprintf(typing, text))
+}
+
 // fits checks that the page can be read on a phone, and saves pictures if asked to.
 func (b tab) fits(picture string) {
 	b.t.Helper()

@@ -24,15 +24,19 @@ type Fleet struct {
 	// History has one sample for each SampleSeconds, the newest first.
 	History       []LagSample `json:"history"`
 	SampleSeconds float64     `json:"sample_seconds"`
+	// Late has the receivers that were late in the last hour, the worst first.
+	Late []LateReceiver `json:"late"`
 }
 
-// LagSample has the worst lag of the receivers that reported, whose it was if it was late, and how many were.
+// LagSample has the worst lag of the receivers, whose it was if it was late, and how many were.
 type LagSample struct {
-	WorstLagSeconds float32 `json:"worst_lag_seconds"`
-	Worst           string  `json:"worst,omitempty"`
-	Late            uint32  `json:"late"`
+	// From is when it begins, by the cores' clocks.
+	From            time.Time `json:"from"`
+	WorstLagSeconds float32   `json:"worst_lag_seconds"`
+	Worst           string    `json:"worst,omitempty"`
+	Late            uint32    `json:"late"`
 	// Reporting is how many receivers the sample covers. Unheard more had run before: they
-	// were silent, or reported to a core whose samples are lost.
+	// were silent, or reported to a core that hung or failed.
 	Reporting uint32 `json:"reporting"`
 	Unheard   uint32 `json:"unheard"`
 }
@@ -67,7 +71,7 @@ func (f Fleet) String() string {
 	if f.NeverHeard > 0 {
 		text += fmt.Sprintf("; %d of them have never reported", f.NeverHeard)
 	}
-	return text
+	return text + fmt.Sprintf("\nlate in the last hour: %d", len(f.Late))
 }
 
 // addFleet adds the receivers that the cores know of to those that were asked directly.
@@ -106,6 +110,7 @@ func (r *Report) addFleet(answers []answer) {
 	r.markExpired(views)
 
 	r.Fleet = &Fleet{States: map[health.State]int{}, SampleSeconds: fleet.SampleEvery.Seconds()}
+	r.Fleet.Late = lateReceivers(picture, r.Nodes)
 	for _, n := range r.Nodes {
 		if n.Role == identity.Receiver {
 			r.Fleet.Expected++
@@ -117,7 +122,8 @@ func (r *Report) addFleet(answers []answer) {
 	}
 	for _, sample := range picture.History {
 		r.Fleet.History = append(r.Fleet.History, LagSample{
-			sample.GetWorstLagSeconds(), sample.GetWorst(), sample.GetLate(), sample.GetReporting(), sample.GetKnown() - min(sample.GetReporting(), sample.GetKnown()),
+			time.Unix(sample.GetFromSeconds(), 0).UTC(), sample.GetWorstLagSeconds(), sample.GetWorst(), sample.GetLate(),
+			sample.GetReporting(), sample.GetKnown() - min(sample.GetReporting(), sample.GetKnown()),
 		})
 	}
 }

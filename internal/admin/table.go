@@ -48,6 +48,7 @@ func (r Report) WriteTable(w io.Writer) error {
 		fmt.Fprintln(table, strings.Join(row, "\t"))
 	}
 	r.writeSubscriptions(table)
+	r.writeLate(table)
 	if lines := r.SnapshotLines(); len(lines) > 0 {
 		fmt.Fprintln(table)
 		writeSnapshots(table, lines)

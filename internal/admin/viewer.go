@@ -3,15 +3,11 @@ package admin
 import (
 	"context"
 	"encoding/json"
-	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"net/http/httputil"
 	"net/url"
-	"slices"
-	"sync"
-	"sync/atomic"
 
 	"google.golang.org/protobuf/encoding/protojson"
 
@@ -43,36 +39,22 @@ func (c Client) Viewer(address string) http.Handler {
 // once, and asks them all, so the page works while any one is up. Each node's own
 // page is under /node/NAME/.
 func (c Client) FleetViewer(ctx context.Context, targets []Target) http.Handler {
-	var surveying sync.Mutex // guards targets
-	var latest atomic.Pointer[Report]
-	survey := func(ctx context.Context, fleet bool) Report {
-		surveying.Lock()
-		defer surveying.Unlock()
-		report := c.Survey(ctx, targets, fleet)
-		for _, n := range report.Nodes {
-			known := func(t Target) bool { return t.Address == n.Address }
-			if n.Role == identity.Core && !slices.ContainsFunc(targets, known) {
-				targets = append(slices.Clip(targets), Target{n.Name, n.Role, n.Address})
-			}
-		}
-		latest.Store(&report)
-		return report
-	}
-	survey(ctx, false)
+	s := &surveyor{client: c, life: ctx, targets: targets, places: map[string]Target{}}
+	s.survey(false)
 	mux := http.NewServeMux()
 	for _, pattern := range pages.Fleet.Patterns() {
 		mux.Handle("GET "+pattern, pages.Fleet)
 	}
-	mux.HandleFunc("GET /fleet.json", func(w http.ResponseWriter, r *http.Request) {
+	mux.HandleFunc("GET /fleet.json", func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Content-Type", "application/json")
-		_ = json.NewEncoder(w).Encode(survey(r.Context(), true)) // the page says so if the answer is not whole
+		_ = json.NewEncoder(w).Encode(s.fleet()) // the page says so if the answer is not whole
 	})
 	// The files are this program's, so that no depot's script runs beside the fleet's page.
 	for _, pattern := range pages.Node.Patterns() {
 		mux.Handle("GET /node/{name}"+pattern, pages.Node)
 	}
 	mux.HandleFunc("GET /node/{name}"+tidewaterv1connect.StatusServiceStatusProcedure, func(w http.ResponseWriter, r *http.Request) {
-		status, err := c.statusOf(r.Context(), latest.Load().Nodes, r.PathValue("name"))
+		status, err := s.statusOf(r.Context(), r.PathValue("name"))
 		if err != nil {
 			http.Error(w, err.Error(), http.StatusBadGateway)
 			return
@@ -81,25 +63,6 @@ func (c Client) FleetViewer(ctx context.Context, targets []Target) http.Handler 
 		_, _ = io.WriteString(w, protojson.Format(&v1.StatusResponse{Status: status}))
 	})
 	return onlyAsLocalhost(mux)
-}
-
-// statusOf asks the node of a name, at the address that it has advertised.
-func (c Client) statusOf(ctx context.Context, nodes []Node, name string) (*v1.NodeStatus, error) {
-	i := slices.IndexFunc(nodes, func(n Node) bool { return n.Name == name && n.Address != "" })
-	if i < 0 {
-		return nil, fmt.Errorf("no core knows an address of %.100s", name)
-	}
-	t := Target{name, nodes[i].Role, nodes[i].Address}
-	client := c.httpClient(t.Role)
-	defer client.CloseIdleConnections()
-	status, err := c.status(ctx, client, t)
-	if err == nil && status.GetName() != name {
-		err = fmt.Errorf("%s answers there", status.GetName())
-	}
-	if err != nil {
-		return nil, fmt.Errorf("cannot reach %s at %s from this machine: %w", name, t.Address, err)
-	}
-	return status, nil
 }
 
 func onlyAsLocalhost(readable http.Handler) http.Handler {

@@ -109,13 +109,13 @@ func TestFleetPageShowsTheWorstFirst(t *testing.T) {
 	page.shows("#depots", `depot-0003\tsilent\t.*no word for \d+ s, since \d\d:\d\d`, "\tbilling\t7 s\t6\t(?s:.*)application has stopped answering\n", "\tdispatch\t1 min 30 s\t90,000\t",
 		"\t1 h 6 min\t", "slow or cut line", "depot-new\tnever reported", regexp.QuoteMeta(markup))
 	page.shows("#state.bad, dd", "^needs attention\n33 of 41\n", "\n3 of 3\n")
-	page.shows("svg title", "now: 1 h 6 min depot-0030", "now: 5 late", "depot-0004: lagging, and 3 below it", "depot-0003: silent, and 4 below it")
+	page.shows("svg title", "now: 1 h 6 min depot-0030", "now: 6 late", "depot-0004: lagging, and 3 below it", "depot-0003: silent, and 4 below it")
 	page.until("document.images.length", "^0$")
 	page.fits("fleet")
 
 	page.click(`#branches [data-name="core-1"]`)
 	page.click(`#tree [data-name="depot-0000"]`)
-	page.shows("#path, #branches", "^all cores › core-1 › depot-0000\ndepot-0004 lagging 3 below it, 2 in trouble\ndepot-0003 silent")
+	page.shows("#path, #branches", "^all cores › core-1 › depot-0000 · its page\ndepot-0004 lagging 3 below it, 2 in trouble · its page\ndepot-0003 silent")
 	page.fits("fleet-branch")
 
 	// Two refreshes leave a selection alone, and the table then catches up.
@@ -169,6 +169,28 @@ func TestFleetPageDoesNotReassureWithoutData(t *testing.T) {
 	page.until("document.title", "^no answer")
 }
 
+func TestLongNamesHideNoColumn(t *testing.T) {
+	long, silence, now := strings.Repeat("w", 63), 90.0, time.Now()
+	status := &v1.NodeStatus{}
+	behind(610, "application")(status)
+	status.Progress[0].Name = long
+	var report atomic.Pointer[Report]
+	report.Store(&Report{
+		Problems: []string{},
+		Nodes: []Node{
+			{Name: "c" + long[1:], Role: identity.Core, State: "down", SilentSeconds: &silence},
+			{Name: long, Role: identity.Receiver, Address: "127.0.0.1:1", State: "lagging", Detail: Detail{status}},
+		},
+		Fleet: &Fleet{
+			Expected: 1, SampleSeconds: 10, History: []LagSample{{From: now}},
+			Late: []LateReceiver{{Name: long, Spells: []Spell{{From: now, Until: now, Cause: "application"}}}},
+		},
+	})
+	page := open(t, fleetPage(&report))
+	page.shows("#depots, #spells", "(?s)"+long+".*"+long+".*"+long)
+	page.fits("long-names")
+}
+
 func TestWithoutAMajorityNoLineIsBlamed(t *testing.T) {
 	f := newFleetRig(t, 3)
 	f.cores[1].stop()
@@ -188,8 +210,14 @@ func TestOneThatDiesIsFoundAmongThousands(t *testing.T) {
 	const expected = 2500
 	f, began := newFleetRig(t, 7), time.Now()
 	var depots []member
+	var storm atomic.Bool
 	for i := range *crowd {
-		depots = append(depots, f.depot(depotName(i), func(s *v1.NodeStatus) { fedInTrees(i, 4, s) }, f.addresses...))
+		depots = append(depots, f.depot(depotName(i), func(s *v1.NodeStatus) {
+			fedInTrees(i, 4, s)
+			if storm.Load() && i%10 == 0 {
+				behind(float64(400+i), "line")(s)
+			}
+		}, f.addresses...))
 	}
 	eventually(t, "the roster has heard of all", func() bool {
 		r := f.client.Survey(t.Context(), f.targets(), true)
@@ -215,6 +243,29 @@ func TestOneThatDiesIsFoundAmongThousands(t *testing.T) {
 		page.shows("dl", `never reported\n`+strings.Replace(fmt.Sprint(expected-*crowd), "", ",?", 2))
 	}
 	page.shows("#tree .bad title", "^depot-0057: silent")
-	page.shows("#worst .partial title", "^now: .*; no report from 1(\n|$)")
+	page.shows("#worst .partial title", "^now: .*; no report from 1 \\(")
 	page.fits("crowd")
+
+	// A tenth of them is late for a moment. Each is still listed once that is over.
+	storm.Store(true)
+	page.shows("dl", fmt.Sprintf("\nlagging\n%d\n", *crowd/10))
+	storm.Store(false)
+	page.until(`document.querySelector("dl").innerText.includes("lagging")`, "false")
+	page.shows("#spells", "^depot\t.*\n"+depotName(*crowd-10), `\t\d+ min \d+ s\t[\d:]{8}\t[\d:]{8}\t\s*slow or cut line`)
+	page.fits("crowd-late")
+	page.click("#more-spells button")
+	page.until(`document.querySelector("#spells").innerText.match(/cut line/g).length`, fmt.Sprintf("^%d$", *crowd/10))
+	page.click("#late [data-from]")
+	page.shows("#moment", `^\d+ depots? at \d\d:`)
+	page.click("#moment button")
+
+	page.search("depot-0057")
+	page.shows("#tree .found title", "^depot-0057: silent[^\n]*$")
+	page.shows("#path", "^all cores › core-.* › depot-0057 · its page$")
+	page.until(`document.querySelector("#path a").href`, "/node/depot-0057/$")
+	page.shows("#spells", `^depot\t.*\ndepot-0057\t.*\tnow\t\s*no report from the receiver`)
+	page.fits("crowd-search")
+	page.search("depot-")
+	page.click("#more button")
+	page.until(`document.querySelectorAll("#depots td:first-child").length`, fmt.Sprintf("^%d$", expected))
 }

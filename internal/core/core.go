@@ -193,7 +193,7 @@ func Start(ctx context.Context, config Config) (_ *Core, err error) {
 	c.node.Describe(c.keeper.Describe)
 	c.keeper.Mount()
 	c.fleet = fleet.NewView(c.node, fleet.ViewConfig{
-		DataDir: config.DataDir, Progress: c.relay.Progress(), Facts: c.facts, Decide: c.decide,
+		DataDir: c.config.Node.DataDir, Progress: c.relay.Progress(), Facts: c.facts, Decide: c.decide,
 		ReadIndex: c.readIndex, Lineage: c.lineage,
 	})
 	current.Mount(c.node, c.readIndex)

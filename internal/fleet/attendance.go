@@ -14,7 +14,8 @@ import (
 // contact is this core's with another.
 type contact struct {
 	// at is when they were last connected, or else when this core started.
-	at time.Time
+	at      time.Time
+	address string
 	// lost says that they are not connected, and recorded that the roster has shown it since.
 	lost, recorded bool
 }
@@ -26,7 +27,7 @@ func (v *View) noteContacts(cores []*v1.CorePeer) {
 	contacts := map[string]*contact{}
 	for _, core := range cores {
 		name := identity.FoldName(core.GetName())
-		c := &contact{at: time.Now()}
+		c := &contact{at: time.Now(), address: core.GetAddress()}
 		if !core.GetConnected() {
 			c = cmp.Or(v.contacts[name], &contact{at: v.started})
 			c.lost = true
@@ -59,6 +60,23 @@ func (v *View) lastHeard(roster facts.Roster, receiver string) int64 {
 		return max(m.Heard, cmp.Or(roster[v.name].Heard, v.started.Unix()))
 	}
 	return max(m.Heard, v.missingSince(roster, m.ReportsTo))
+}
+
+// absentSince returns the last word of a receiver that reports to no other core, as far as
+// this one can tell, or else zero. It needs the mutex.
+func (v *View) absentSince(roster facts.Roster, receiver string) (since time.Time) {
+	m := roster[receiver]
+	elsewhere := m.ReportsTo != "" && m.ReportsTo != v.name && v.missingSince(roster, m.ReportsTo) == 0
+	if !m.Generation.Expected() || m.Heard == 0 || elsewhere {
+		return time.Time{}
+	}
+	since = time.Unix(v.lastHeard(roster, receiver), 0)
+	for _, src := range v.sources[receiver] {
+		if src.heardAt.After(since) {
+			since = src.heardAt
+		}
+	}
+	return since
 }
 
 // attendance returns what the roster lacks of who has come and gone, or nil. It needs the mutex.

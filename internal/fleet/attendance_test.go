@@ -8,12 +8,14 @@ import (
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/facts"
+	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/wake"
 )
 
 func testView(name string, state *facts.State) *View {
 	return &View{
 		name: name, started: time.Now(), news: wake.New(), sources: map[string][]*source{},
+		hour: newHour(), sampleFrom: sampleOf(time.Now()), ending: func() []identity.Peer { return nil },
 		config: ViewConfig{Facts: func() (facts.State, <-chan struct{}) { return *state, nil }},
 	}
 }

@@ -11,13 +11,17 @@ import (
 
 const (
 	// SampleEvery is the time that one sample of the lag covers.
-	SampleEvery = 10 * time.Second
+	SampleEvery   = 10 * time.Second
+	sampleSeconds = int64(SampleEvery / time.Second)
 	// A core keeps so many samples of all its receivers together, and of each.
 	fleetSamples    = int(time.Hour / SampleEvery)
 	receiverSamples = int(5 * time.Minute / SampleEvery)
 )
 
 func late(lagSeconds float32) bool { return health.Late(float64(lagSeconds)) }
+
+// sampleOf returns the Unix time at which the sample of a moment begins. It is the same on all cores.
+func sampleOf(t time.Time) int64 { return t.Truncate(SampleEvery).Unix() }
 
 // pushFront puts a sample first, and drops the oldest beyond a limit.
 func pushFront[T any](samples []T, sample T, limit int) []T {
@@ -26,7 +30,7 @@ func pushFront[T any](samples []T, sample T, limit int) []T {
 
 // openSample sums up the time since the last sample. It needs the mutex.
 func (v *View) openSample(roster facts.Roster) *v1.LagSample {
-	sample := &v1.LagSample{}
+	sample := &v1.LagSample{Core: v.name, FromSeconds: v.sampleFrom}
 	for _, m := range roster {
 		if m.Generation.Expected() && m.Heard != 0 {
 			sample.Known++
@@ -56,7 +60,9 @@ func (v *View) sample() {
 	roster := v.roster()
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	v.history = pushFront(v.history, v.openSample(roster), fleetSamples-1)
+	v.hour.note(&v1.Hour{Samples: []*v1.LagSample{v.openSample(roster)}})
+	v.hour.forget(time.Now())
+	v.sampleFrom = sampleOf(time.Now())
 	for src := range v.eachSource {
 		if src.recent, src.peak = pushFront(src.recent, src.peak, receiverSamples-1), 0; src.live {
 			src.peak = float32(src.last.GetStatus().GetLagSeconds()) // it stands until the next report

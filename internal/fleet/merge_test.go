@@ -2,6 +2,8 @@ package fleet
 
 import (
 	"testing"
+	"testing/synctest"
+	"time"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/facts"
@@ -29,15 +31,20 @@ func TestOnlyProcessesThatOverlapAreDuplicates(t *testing.T) {
 	}
 }
 
-func TestHistoryKeepsAnHourOfPeaks(t *testing.T) {
+func TestHistoryKeepsAnHourOfPeaks(t *testing.T) { synctest.Test(t, testHistoryKeepsAnHourOfPeaks) }
+
+func testHistoryKeepsAnHourOfPeaks(t *testing.T) {
 	v, src := testView("core", &facts.State{}), &source{unrecorded: generations{}}
 	report := func(lag float64) { v.take(src, &v1.Sighting{Status: &v1.NodeStatus{Name: "depot", LagSeconds: lag}}) }
 	for range 2 * fleetSamples {
 		report(0.5)
+		time.Sleep(SampleEvery)
 		v.sample()
 	}
+	report(0.5)
 	report(30)
 	report(1)
+	time.Sleep(SampleEvery)
 	v.sample()
 	answer, err := v.Fleet(t.Context(), nil)
 	if err != nil {

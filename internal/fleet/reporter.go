@@ -26,6 +26,7 @@ type Reporter struct {
 	process uint64
 	started time.Time
 	room    roomGauge
+	vigil   *vigil
 	// cores has the cores' addresses, as last heard. Seeds may be few, or all receivers.
 	cores atomic.Pointer[[]string]
 	// learn is told of those that a core has from the log.
@@ -49,6 +50,8 @@ func StartReporter(n *node.Node, seeds []string, board *progress.Board, learn fu
 	r.Current = &current.Client{HTTP: http, Nodes: r.knownCores, Life: ctx}
 	current.Mount(n, r.Current.ReadIndex)
 	n.Handle(node.Fleet, r.direct)
+	r.vigil = &vigil{started: r.started, status: n.Status, reportedAt: r.started}
+	r.running.Go(func() { r.vigil.run(ctx) })
 	r.running.Go(func() { r.run(ctx) })
 	return r
 }
@@ -120,6 +123,7 @@ func (r *Reporter) reportTo(ctx context.Context, address string) (polled bool) {
 	answering, stop := context.WithCancel(ctx)
 	defer stop()
 	r.running.Go(func() { answers.run(answering, l) })
+	var report *v1.Sighting
 	for poll := new(v1.Poll); l.receive(poll) == nil; polled = true {
 		if cores := poll.GetCores(); len(cores) > 0 && len(cores) <= record.MaxCores && transport.CheckAddresses(cores) == nil {
 			if r.cores.Store(&cores); poll.GetCoresListed() && conn.Peer().Role == identity.Core {
@@ -143,7 +147,9 @@ func (r *Reporter) reportTo(ctx context.Context, address string) (polled bool) {
 		for _, name := range poll.GetForget() {
 			r.board.Forget(name)
 		}
-		_ = l.send(r.report()) // a failure ends the next receive
+		r.vigil.arrived(report.GetSpells()) // a core polls again only once it has the last report
+		report = r.report()
+		_ = l.send(report) // a failure ends the next receive
 	}
 	return polled
 }
@@ -152,6 +158,7 @@ func (r *Reporter) reportTo(ctx context.Context, address string) (polled bool) {
 func (r *Reporter) report() *v1.Sighting {
 	s := r.node.Status()
 	report := &v1.Sighting{Status: s, Process: r.process, UptimeSeconds: time.Since(r.started).Seconds(), Neighbors: uint32(len(s.GetNeighbors()))}
+	report.Spells = r.vigil.report()
 	report.Room = r.room.add(time.Since(r.started), s)
 	var feeders []*v1.Neighbor
 	for _, n := range s.GetNeighbors() {

@@ -24,7 +24,8 @@ import (
 const maxCalls = 8
 
 func (v *View) mount() {
-	path, handler := tidewaterv1connect.NewFleetServiceHandler(v, rpc.StrictJSON(), connect.WithReadMaxBytes(1<<10))
+	path, handler := tidewaterv1connect.NewFleetServiceHandler(v, rpc.StrictJSON(),
+		connect.WithReadMaxBytes(1<<10), connect.WithCompressMinBytes(1<<10))
 	v.node.Mount(path, handler, rpc.Access{Roles: identity.Roles(), MaxCalls: maxCalls})
 	path, handler = tidewaterv1connect.NewRosterServiceHandler(v, rpc.StrictJSON(), connect.WithReadMaxBytes(transport.MaxFrameBytes))
 	v.node.Mount(path, handler, rpc.Access{Roles: []identity.Role{identity.Operator}, MaxCalls: maxCalls})
@@ -32,13 +33,19 @@ func (v *View) mount() {
 
 // Fleet returns all that the core knows of the receivers.
 func (v *View) Fleet(context.Context, *connect.Request[v1.FleetRequest]) (*connect.Response[v1.FleetResponse], error) {
-	roster := v.roster()
+	roster, hour := v.roster(), v.hour.all()
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	answer := &v1.FleetResponse{
-		Roster: v.entries(roster), History: append([]*v1.LagSample{v.openSample(roster)}, v.history...), MissingCoreSeconds: map[string]float64{},
+		Roster: v.entries(roster), MissingCoreSeconds: map[string]float64{},
+		History: []*v1.LagSample{v.openSample(roster)}, Hour: hour, NowMs: time.Now().UnixMilli(),
 	}
-	for _, holder := range v.node.Renewals().Ending() {
+	for _, sample := range hour.GetSamples() {
+		if sample.GetCore() == v.name && sample.GetFromSeconds() < v.sampleFrom {
+			answer.History = append(answer.History, sample)
+		}
+	}
+	for _, holder := range v.ending() {
 		if holder.Role == identity.Receiver && holder.Expired() {
 			answer.Expired = append(answer.Expired, identity.FoldName(holder.Name))
 		}
@@ -74,7 +81,7 @@ func (v *View) entries(roster facts.Roster) (list []*v1.RosterEntry) {
 	for _, key := range slices.Sorted(maps.Keys(all)) {
 		entry := entryOf(key, all[key])
 		if heard := v.lastHeard(roster, key); heard != 0 {
-			entry.AgeSeconds = new(ageOf(heard))
+			entry.AgeSeconds, entry.NowhereElse = new(ageOf(heard)), !v.absentSince(roster, key).IsZero()
 		}
 		list = append(list, entry)
 	}

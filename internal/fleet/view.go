@@ -27,7 +27,7 @@ import (
 
 // ViewConfig describes a core's view.
 type ViewConfig struct {
-	// DataDir may hold the roster of format 2.
+	// DataDir holds the record of the last hour, and maybe the roster of format 2.
 	DataDir string
 	// Progress knows how far the stream reaches, and the core's own subscriptions.
 	Progress *progress.Board
@@ -52,13 +52,18 @@ type View struct {
 	// coreClient calls the other cores, until hangUp.
 	coreClient *http.Client
 	hangUp     context.CancelFunc
+	// ending returns the holders whose certificates end soon, or have.
+	ending func() []identity.Peer
+	hour   *hour
+	pulse  pulse
 
 	mu sync.Mutex // guards the fields below, and each source
 	// sources has, by folded name, each process that is connected, or else the last that was.
 	sources   map[string][]*source
 	contacts  map[string]*contact
 	inherited generations
-	history   []*v1.LagSample // the newest first
+	// sampleFrom is the Unix time at which the open sample begins.
+	sampleFrom int64
 	// inquiries has the open ones by their numbers.
 	inquiries   map[uint64]*inquiry
 	lastInquiry uint64
@@ -98,6 +103,9 @@ func NewView(n *node.Node, config ViewConfig) *View {
 	life, hangUp := context.WithCancel(context.Background())
 	v.coreClient, v.hangUp = transport.HTTPClientUntil(life, n.Credentials(), n.Network(), identity.Core), hangUp
 	v.inquiries = map[uint64]*inquiry{}
+	v.hour, v.sampleFrom = newHour(), sampleOf(v.started)
+	v.ending = n.Renewals().Ending
+	v.loadHour()
 	v.inherit()
 	v.SetCores(Cores{})
 	n.Handle(node.Fleet, v.serve)
@@ -107,16 +115,23 @@ func NewView(n *node.Node, config ViewConfig) *View {
 	return v
 }
 
-// Run keeps the roster true and samples the lag, until ctx ends.
+// Run keeps the roster true and records the last hour, until ctx ends.
 func (v *View) Run(ctx context.Context) {
 	defer v.hangUp()
 	var tasks sync.WaitGroup
 	tasks.Go(func() { v.record(ctx) })
 	tasks.Go(func() {
-		for wake.After(ctx, SampleEvery) == nil {
+		for wake.After(ctx, time.Until(time.Now().Truncate(SampleEvery).Add(SampleEvery))) == nil {
 			v.sample()
 		}
 	})
+	tasks.Go(func() {
+		for wake.After(ctx, beatEvery) == nil {
+			v.pulse.beat()
+		}
+	})
+	tasks.Go(func() { v.saveHour(ctx) })
+	tasks.Go(func() { v.copyHours(ctx) })
 	for wake.After(ctx, pollEvery) == nil {
 		v.noteContacts(v.node.Status().GetAgreement().GetCores())
 	}
@@ -142,13 +157,17 @@ func (v *View) poll(l line) {
 	next.Store(&v1.Poll{Cores: told.Addresses, CoresListed: told.Listed})
 	timer := time.AfterFunc(0, func() { _ = l.send(next.Swap(nil)) }) // a failure ends the next receive
 	defer timer.Stop()
+	heardAt := time.Now()
 	for wait := pollEvery / 16; ; wait = min(2*wait, pollEvery) {
 		report, err := v.nextReport(src)
 		if err != nil || next.Load() != nil || report.GetStatus() == nil {
 			return
 		}
 		distrust(report, l.Peer())
-		v.addUnknownLag(report.GetStatus())
+		if !v.pulse.hungSince(heardAt) { // or else the report is as old as this core's hang
+			v.addUnknownLag(report.GetStatus())
+		}
+		heardAt = time.Now()
 		report.Status.State = string(health.StateOf(report.GetStatus()))
 		poll := v.take(src, report)
 		if cores := v.cores.Load(); cores != told {
@@ -202,6 +221,12 @@ func distrust(report *v1.Sighting, from identity.Peer) {
 	for _, p := range s.GetProgress() {
 		p.LagSeconds = sane(p.GetLagSeconds())
 	}
+	report.Spells = report.GetSpells()[:min(len(report.GetSpells()), maxSpells)]
+	for _, spell := range report.GetSpells() {
+		spell.UntilMs = min(max(spell.GetUntilMs(), 0), millis(report.GetUptimeSeconds()))
+		spell.FromMs = min(max(spell.GetFromMs(), 0), spell.GetUntilMs())
+		spell.WorstLagSeconds = float32(sane(float64(spell.GetWorstLagSeconds())))
+	}
 }
 
 // addUnknownLag adds the commands that a receiver has not even heard of. On a line
@@ -225,6 +250,7 @@ func (v *View) take(src *source, report *v1.Sighting) *v1.Poll {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	s := report.GetStatus()
+	v.noteSpells(roster, src, report)
 	if name := identity.FoldName(s.GetName()); !src.live { // it replaces those that have ended, and an earlier connection of its own
 		others := slices.DeleteFunc(v.sources[name], func(other *source) bool {
 			return !other.live || other.last.GetProcess() == report.GetProcess()

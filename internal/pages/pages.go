@@ -23,7 +23,7 @@ const (
 func (p Page) Patterns() []string {
 	patterns := []string{"/{$}", "/" + string(p) + ".js", "/common.js", "/style.css"}
 	if p == Fleet {
-		patterns = append(patterns, "/charts.js", "/tree.js")
+		patterns = append(patterns, "/charts.js", "/late.js", "/tree.js")
 	}
 	return patterns
 }

@@ -61,12 +61,16 @@ type FleetResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Roster    []*RosterEntry         `protobuf:"bytes,1,rep,name=roster,proto3" json:"roster,omitempty"`
 	Sightings []*Sighting            `protobuf:"bytes,2,rep,name=sightings,proto3" json:"sightings,omitempty"`
-	// One sample for each 10 s of the last hour, the newest first.
+	// This core's samples of the last hour, the newest first. That one is not complete yet.
 	History []*LagSample `protobuf:"bytes,3,rep,name=history,proto3" json:"history,omitempty"`
 	// For each core that this one misses, the time since its last word. Names are in lower case.
 	MissingCoreSeconds map[string]float64 `protobuf:"bytes,4,rep,name=missing_core_seconds,json=missingCoreSeconds,proto3" json:"missing_core_seconds,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	// The receivers that call this core with a certificate that has expired. Names are in lower case.
-	Expired       []string `protobuf:"bytes,20,rep,name=expired,proto3" json:"expired,omitempty"`
+	Expired []string `protobuf:"bytes,20,rep,name=expired,proto3" json:"expired,omitempty"`
+	// What all cores have seen, as far as this one has copied it.
+	Hour *Hour `protobuf:"bytes,21,opt,name=hour,proto3" json:"hour,omitempty"`
+	// The core's clock, in milliseconds of Unix time.
+	NowMs         int64 `protobuf:"varint,22,opt,name=now_ms,json=nowMs,proto3" json:"now_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -136,6 +140,268 @@ func (x *FleetResponse) GetExpired() []string {
 	return nil
 }
 
+func (x *FleetResponse) GetHour() *Hour {
+	if x != nil {
+		return x.Hour
+	}
+	return nil
+}
+
+func (x *FleetResponse) GetNowMs() int64 {
+	if x != nil {
+		return x.NowMs
+	}
+	return 0
+}
+
+// CopyHourRequest repeats these two from the last answer, if there was one.
+type CopyHourRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Process       uint64                 `protobuf:"fixed64,1,opt,name=process,proto3" json:"process,omitempty"`
+	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CopyHourRequest) Reset() {
+	*x = CopyHourRequest{}
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CopyHourRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CopyHourRequest) ProtoMessage() {}
+
+func (x *CopyHourRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CopyHourRequest.ProtoReflect.Descriptor instead.
+func (*CopyHourRequest) Descriptor() ([]byte, []int) {
+	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *CopyHourRequest) GetProcess() uint64 {
+	if x != nil {
+		return x.Process
+	}
+	return 0
+}
+
+func (x *CopyHourRequest) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+type CopyHourResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A random number that the core's process drew at its start, and a count of its changes.
+	Process uint64 `protobuf:"fixed64,1,opt,name=process,proto3" json:"process,omitempty"`
+	Version uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	// What the core itself has seen since the version asked for, or all that it has if that was of another process.
+	Hour          *Hour `protobuf:"bytes,3,opt,name=hour,proto3" json:"hour,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CopyHourResponse) Reset() {
+	*x = CopyHourResponse{}
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CopyHourResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CopyHourResponse) ProtoMessage() {}
+
+func (x *CopyHourResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CopyHourResponse.ProtoReflect.Descriptor instead.
+func (*CopyHourResponse) Descriptor() ([]byte, []int) {
+	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *CopyHourResponse) GetProcess() uint64 {
+	if x != nil {
+		return x.Process
+	}
+	return 0
+}
+
+func (x *CopyHourResponse) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *CopyHourResponse) GetHour() *Hour {
+	if x != nil {
+		return x.Hour
+	}
+	return nil
+}
+
+// Hour is the record of the fleet's last hour. Its times are by the cores' clocks.
+type Hour struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Spells        []*Spell               `protobuf:"bytes,1,rep,name=spells,proto3" json:"spells,omitempty"`
+	Samples       []*LagSample           `protobuf:"bytes,2,rep,name=samples,proto3" json:"samples,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Hour) Reset() {
+	*x = Hour{}
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Hour) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Hour) ProtoMessage() {}
+
+func (x *Hour) ProtoReflect() protoreflect.Message {
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Hour.ProtoReflect.Descriptor instead.
+func (*Hour) Descriptor() ([]byte, []int) {
+	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Hour) GetSpells() []*Spell {
+	if x != nil {
+		return x.Spells
+	}
+	return nil
+}
+
+func (x *Hour) GetSamples() []*LagSample {
+	if x != nil {
+		return x.Samples
+	}
+	return nil
+}
+
+// Spell is a time during which a receiver was late.
+type Spell struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In lower case.
+	Receiver string `protobuf:"bytes,1,opt,name=receiver,proto3" json:"receiver,omitempty"`
+	// Milliseconds of Unix time or, in a Sighting, since the start of the receiver's process.
+	FromMs          int64   `protobuf:"varint,2,opt,name=from_ms,json=fromMs,proto3" json:"from_ms,omitempty"`
+	UntilMs         int64   `protobuf:"varint,3,opt,name=until_ms,json=untilMs,proto3" json:"until_ms,omitempty"`
+	WorstLagSeconds float32 `protobuf:"fixed32,4,opt,name=worst_lag_seconds,json=worstLagSeconds,proto3" json:"worst_lag_seconds,omitempty"`
+	// What it began with: as in Progress, or "waiting" (for word from the cores), "hung" or "silent".
+	Cause         string `protobuf:"bytes,5,opt,name=cause,proto3" json:"cause,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Spell) Reset() {
+	*x = Spell{}
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Spell) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Spell) ProtoMessage() {}
+
+func (x *Spell) ProtoReflect() protoreflect.Message {
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Spell.ProtoReflect.Descriptor instead.
+func (*Spell) Descriptor() ([]byte, []int) {
+	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Spell) GetReceiver() string {
+	if x != nil {
+		return x.Receiver
+	}
+	return ""
+}
+
+func (x *Spell) GetFromMs() int64 {
+	if x != nil {
+		return x.FromMs
+	}
+	return 0
+}
+
+func (x *Spell) GetUntilMs() int64 {
+	if x != nil {
+		return x.UntilMs
+	}
+	return 0
+}
+
+func (x *Spell) GetWorstLagSeconds() float32 {
+	if x != nil {
+		return x.WorstLagSeconds
+	}
+	return 0
+}
+
+func (x *Spell) GetCause() string {
+	if x != nil {
+		return x.Cause
+	}
+	return ""
+}
+
 type ChangeRosterRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Receivers to expect, although they may never have run.
@@ -148,7 +414,7 @@ type ChangeRosterRequest struct {
 
 func (x *ChangeRosterRequest) Reset() {
 	*x = ChangeRosterRequest{}
-	mi := &file_tidewater_v1_fleet_proto_msgTypes[2]
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -160,7 +426,7 @@ func (x *ChangeRosterRequest) String() string {
 func (*ChangeRosterRequest) ProtoMessage() {}
 
 func (x *ChangeRosterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_fleet_proto_msgTypes[2]
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -173,7 +439,7 @@ func (x *ChangeRosterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRosterRequest.ProtoReflect.Descriptor instead.
 func (*ChangeRosterRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{2}
+	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ChangeRosterRequest) GetExpect() []string {
@@ -200,7 +466,7 @@ type ChangeRosterResponse struct {
 
 func (x *ChangeRosterResponse) Reset() {
 	*x = ChangeRosterResponse{}
-	mi := &file_tidewater_v1_fleet_proto_msgTypes[3]
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -212,7 +478,7 @@ func (x *ChangeRosterResponse) String() string {
 func (*ChangeRosterResponse) ProtoMessage() {}
 
 func (x *ChangeRosterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_fleet_proto_msgTypes[3]
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -225,7 +491,7 @@ func (x *ChangeRosterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRosterResponse.ProtoReflect.Descriptor instead.
 func (*ChangeRosterResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{3}
+	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ChangeRosterResponse) GetExpected() uint32 {
@@ -244,14 +510,16 @@ type RosterEntry struct {
 	// Odd while it is expected, even once it is retired. The highest one counts.
 	Generation uint64 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
 	// The time since the roster last had word of the receiver. Unset if it has none.
-	AgeSeconds    *float64 `protobuf:"fixed64,4,opt,name=age_seconds,json=ageSeconds,proto3,oneof" json:"age_seconds,omitempty"`
+	AgeSeconds *float64 `protobuf:"fixed64,4,opt,name=age_seconds,json=ageSeconds,proto3,oneof" json:"age_seconds,omitempty"`
+	// Whether the receiver reports to no other core, as far as this one can tell.
+	NowhereElse   bool `protobuf:"varint,5,opt,name=nowhere_else,json=nowhereElse,proto3" json:"nowhere_else,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RosterEntry) Reset() {
 	*x = RosterEntry{}
-	mi := &file_tidewater_v1_fleet_proto_msgTypes[4]
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -263,7 +531,7 @@ func (x *RosterEntry) String() string {
 func (*RosterEntry) ProtoMessage() {}
 
 func (x *RosterEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_fleet_proto_msgTypes[4]
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -276,7 +544,7 @@ func (x *RosterEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterEntry.ProtoReflect.Descriptor instead.
 func (*RosterEntry) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{4}
+	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RosterEntry) GetReceiver() string {
@@ -307,6 +575,13 @@ func (x *RosterEntry) GetAgeSeconds() float64 {
 	return 0
 }
 
+func (x *RosterEntry) GetNowhereElse() bool {
+	if x != nil {
+		return x.NowhereElse
+	}
+	return false
+}
+
 // Sighting is the last report of one receiver's process.
 type Sighting struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -322,6 +597,8 @@ type Sighting struct {
 	Room *Room `protobuf:"bytes,9,opt,name=room,proto3" json:"room,omitempty"`
 	// Only between nodes, in a frame with nothing else: answers to questions, by their numbers.
 	Standings map[uint64]*Standing `protobuf:"bytes,10,rep,name=standings,proto3" json:"standings,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// Only between nodes: when it hung, or was late while no core asked.
+	Spells []*Spell `protobuf:"bytes,11,rep,name=spells,proto3" json:"spells,omitempty"`
 	// The core fills in the rest.
 	AgeSeconds float64 `protobuf:"fixed64,5,opt,name=age_seconds,json=ageSeconds,proto3" json:"age_seconds,omitempty"`
 	// Whether it still reports to this core.
@@ -336,7 +613,7 @@ type Sighting struct {
 
 func (x *Sighting) Reset() {
 	*x = Sighting{}
-	mi := &file_tidewater_v1_fleet_proto_msgTypes[5]
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -348,7 +625,7 @@ func (x *Sighting) String() string {
 func (*Sighting) ProtoMessage() {}
 
 func (x *Sighting) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_fleet_proto_msgTypes[5]
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -361,7 +638,7 @@ func (x *Sighting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sighting.ProtoReflect.Descriptor instead.
 func (*Sighting) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{5}
+	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Sighting) GetStatus() *NodeStatus {
@@ -402,6 +679,13 @@ func (x *Sighting) GetRoom() *Room {
 func (x *Sighting) GetStandings() map[uint64]*Standing {
 	if x != nil {
 		return x.Standings
+	}
+	return nil
+}
+
+func (x *Sighting) GetSpells() []*Spell {
+	if x != nil {
+		return x.Spells
 	}
 	return nil
 }
@@ -449,7 +733,7 @@ type Room struct {
 
 func (x *Room) Reset() {
 	*x = Room{}
-	mi := &file_tidewater_v1_fleet_proto_msgTypes[6]
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -461,7 +745,7 @@ func (x *Room) String() string {
 func (*Room) ProtoMessage() {}
 
 func (x *Room) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_fleet_proto_msgTypes[6]
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -474,7 +758,7 @@ func (x *Room) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Room.ProtoReflect.Descriptor instead.
 func (*Room) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{6}
+	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Room) GetUplinkBytesPerSecond() float32 {
@@ -514,15 +798,18 @@ type LagSample struct {
 	// How many were late.
 	Late uint32 `protobuf:"varint,3,opt,name=late,proto3" json:"late,omitempty"`
 	// How many reported at its end, and how many in the whole fleet were expected and had ever reported.
-	Reporting     uint32 `protobuf:"varint,4,opt,name=reporting,proto3" json:"reporting,omitempty"`
-	Known         uint32 `protobuf:"varint,5,opt,name=known,proto3" json:"known,omitempty"`
+	Reporting uint32 `protobuf:"varint,4,opt,name=reporting,proto3" json:"reporting,omitempty"`
+	Known     uint32 `protobuf:"varint,5,opt,name=known,proto3" json:"known,omitempty"`
+	// The core's name in lower case, and the Unix time at which the 10 s begin.
+	Core          string `protobuf:"bytes,6,opt,name=core,proto3" json:"core,omitempty"`
+	FromSeconds   int64  `protobuf:"varint,7,opt,name=from_seconds,json=fromSeconds,proto3" json:"from_seconds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LagSample) Reset() {
 	*x = LagSample{}
-	mi := &file_tidewater_v1_fleet_proto_msgTypes[7]
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -534,7 +821,7 @@ func (x *LagSample) String() string {
 func (*LagSample) ProtoMessage() {}
 
 func (x *LagSample) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_fleet_proto_msgTypes[7]
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -547,7 +834,7 @@ func (x *LagSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LagSample.ProtoReflect.Descriptor instead.
 func (*LagSample) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{7}
+	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LagSample) GetWorstLagSeconds() float32 {
@@ -585,6 +872,20 @@ func (x *LagSample) GetKnown() uint32 {
 	return 0
 }
 
+func (x *LagSample) GetCore() string {
+	if x != nil {
+		return x.Core
+	}
+	return ""
+}
+
+func (x *LagSample) GetFromSeconds() int64 {
+	if x != nil {
+		return x.FromSeconds
+	}
+	return 0
+}
+
 // Poll is a core's frame in the protocol between nodes. A receiver answers it with a Sighting.
 type Poll struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -607,7 +908,7 @@ type Poll struct {
 
 func (x *Poll) Reset() {
 	*x = Poll{}
-	mi := &file_tidewater_v1_fleet_proto_msgTypes[8]
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -619,7 +920,7 @@ func (x *Poll) String() string {
 func (*Poll) ProtoMessage() {}
 
 func (x *Poll) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_fleet_proto_msgTypes[8]
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -632,7 +933,7 @@ func (x *Poll) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Poll.ProtoReflect.Descriptor instead.
 func (*Poll) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{8}
+	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Poll) GetCores() []string {
@@ -695,7 +996,7 @@ type Question struct {
 
 func (x *Question) Reset() {
 	*x = Question{}
-	mi := &file_tidewater_v1_fleet_proto_msgTypes[9]
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -707,7 +1008,7 @@ func (x *Question) String() string {
 func (*Question) ProtoMessage() {}
 
 func (x *Question) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_fleet_proto_msgTypes[9]
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -720,7 +1021,7 @@ func (x *Question) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Question.ProtoReflect.Descriptor instead.
 func (*Question) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{9}
+	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Question) GetName() string {
@@ -762,7 +1063,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_tidewater_v1_fleet_proto_msgTypes[10]
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -774,7 +1075,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_fleet_proto_msgTypes[10]
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -787,7 +1088,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{10}
+	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Standing) GetNextIndex() uint64 {
@@ -865,21 +1166,39 @@ var File_tidewater_v1_fleet_proto protoreflect.FileDescriptor
 const file_tidewater_v1_fleet_proto_rawDesc = "" +
 	"\n" +
 	"\x18tidewater/v1/fleet.proto\x12\ftidewater.v1\x1a\x19tidewater/v1/status.proto\"\x0e\n" +
-	"\fFleetRequest\"\xf3\x02\n" +
+	"\fFleetRequest\"\xb2\x03\n" +
 	"\rFleetResponse\x121\n" +
 	"\x06roster\x18\x01 \x03(\v2\x19.tidewater.v1.RosterEntryR\x06roster\x124\n" +
 	"\tsightings\x18\x02 \x03(\v2\x16.tidewater.v1.SightingR\tsightings\x121\n" +
 	"\ahistory\x18\x03 \x03(\v2\x17.tidewater.v1.LagSampleR\ahistory\x12e\n" +
 	"\x14missing_core_seconds\x18\x04 \x03(\v23.tidewater.v1.FleetResponse.MissingCoreSecondsEntryR\x12missingCoreSeconds\x12\x18\n" +
-	"\aexpired\x18\x14 \x03(\tR\aexpired\x1aE\n" +
+	"\aexpired\x18\x14 \x03(\tR\aexpired\x12&\n" +
+	"\x04hour\x18\x15 \x01(\v2\x12.tidewater.v1.HourR\x04hour\x12\x15\n" +
+	"\x06now_ms\x18\x16 \x01(\x03R\x05nowMs\x1aE\n" +
 	"\x17MissingCoreSecondsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"E\n" +
+	"\x0fCopyHourRequest\x12\x18\n" +
+	"\aprocess\x18\x01 \x01(\x06R\aprocess\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"n\n" +
+	"\x10CopyHourResponse\x12\x18\n" +
+	"\aprocess\x18\x01 \x01(\x06R\aprocess\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12&\n" +
+	"\x04hour\x18\x03 \x01(\v2\x12.tidewater.v1.HourR\x04hour\"f\n" +
+	"\x04Hour\x12+\n" +
+	"\x06spells\x18\x01 \x03(\v2\x13.tidewater.v1.SpellR\x06spells\x121\n" +
+	"\asamples\x18\x02 \x03(\v2\x17.tidewater.v1.LagSampleR\asamples\"\x99\x01\n" +
+	"\x05Spell\x12\x1a\n" +
+	"\breceiver\x18\x01 \x01(\tR\breceiver\x12\x17\n" +
+	"\afrom_ms\x18\x02 \x01(\x03R\x06fromMs\x12\x19\n" +
+	"\buntil_ms\x18\x03 \x01(\x03R\auntilMs\x12*\n" +
+	"\x11worst_lag_seconds\x18\x04 \x01(\x02R\x0fworstLagSeconds\x12\x14\n" +
+	"\x05cause\x18\x05 \x01(\tR\x05cause\"E\n" +
 	"\x13ChangeRosterRequest\x12\x16\n" +
 	"\x06expect\x18\x01 \x03(\tR\x06expect\x12\x16\n" +
 	"\x06retire\x18\x02 \x03(\tR\x06retire\"2\n" +
 	"\x14ChangeRosterResponse\x12\x1a\n" +
-	"\bexpected\x18\x01 \x01(\rR\bexpected\"\xa3\x01\n" +
+	"\bexpected\x18\x01 \x01(\rR\bexpected\"\xc6\x01\n" +
 	"\vRosterEntry\x12\x1a\n" +
 	"\breceiver\x18\x01 \x01(\tR\breceiver\x12\"\n" +
 	"\fsubscription\x18\x02 \x01(\tR\fsubscription\x12\x1e\n" +
@@ -887,8 +1206,9 @@ const file_tidewater_v1_fleet_proto_rawDesc = "" +
 	"generation\x18\x03 \x01(\x04R\n" +
 	"generation\x12$\n" +
 	"\vage_seconds\x18\x04 \x01(\x01H\x00R\n" +
-	"ageSeconds\x88\x01\x01B\x0e\n" +
-	"\f_age_seconds\"\xd5\x03\n" +
+	"ageSeconds\x88\x01\x01\x12!\n" +
+	"\fnowhere_else\x18\x05 \x01(\bR\vnowhereElseB\x0e\n" +
+	"\f_age_seconds\"\x82\x04\n" +
 	"\bSighting\x120\n" +
 	"\x06status\x18\x01 \x01(\v2\x18.tidewater.v1.NodeStatusR\x06status\x12\x18\n" +
 	"\aprocess\x18\x02 \x01(\x06R\aprocess\x12%\n" +
@@ -896,7 +1216,8 @@ const file_tidewater_v1_fleet_proto_rawDesc = "" +
 	"\tneighbors\x18\x04 \x01(\rR\tneighbors\x12&\n" +
 	"\x04room\x18\t \x01(\v2\x12.tidewater.v1.RoomR\x04room\x12C\n" +
 	"\tstandings\x18\n" +
-	" \x03(\v2%.tidewater.v1.Sighting.StandingsEntryR\tstandings\x12\x1f\n" +
+	" \x03(\v2%.tidewater.v1.Sighting.StandingsEntryR\tstandings\x12+\n" +
+	"\x06spells\x18\v \x03(\v2\x13.tidewater.v1.SpellR\x06spells\x12\x1f\n" +
 	"\vage_seconds\x18\x05 \x01(\x01R\n" +
 	"ageSeconds\x12\x12\n" +
 	"\x04live\x18\x06 \x01(\bR\x04live\x12\x12\n" +
@@ -909,13 +1230,15 @@ const file_tidewater_v1_fleet_proto_rawDesc = "" +
 	"\x17uplink_bytes_per_second\x18\x01 \x01(\x02R\x14uplinkBytesPerSecond\x125\n" +
 	"\x17stream_bytes_per_second\x18\x02 \x01(\x02R\x14streamBytesPerSecond\x12'\n" +
 	"\x0fnearest_seconds\x18\x03 \x01(\x02R\x0enearestSeconds\x12%\n" +
-	"\x0eparent_seconds\x18\x04 \x01(\x02R\rparentSeconds\"\x95\x01\n" +
+	"\x0eparent_seconds\x18\x04 \x01(\x02R\rparentSeconds\"\xcc\x01\n" +
 	"\tLagSample\x12*\n" +
 	"\x11worst_lag_seconds\x18\x01 \x01(\x02R\x0fworstLagSeconds\x12\x14\n" +
 	"\x05worst\x18\x02 \x01(\tR\x05worst\x12\x12\n" +
 	"\x04late\x18\x03 \x01(\rR\x04late\x12\x1c\n" +
 	"\treporting\x18\x04 \x01(\rR\treporting\x12\x14\n" +
-	"\x05known\x18\x05 \x01(\rR\x05known\"\xa3\x03\n" +
+	"\x05known\x18\x05 \x01(\rR\x05known\x12\x12\n" +
+	"\x04core\x18\x06 \x01(\tR\x04core\x12!\n" +
+	"\ffrom_seconds\x18\a \x01(\x03R\vfromSeconds\"\xa3\x03\n" +
 	"\x04Poll\x12\x14\n" +
 	"\x05cores\x18\x01 \x03(\tR\x05cores\x12\x16\n" +
 	"\x06expect\x18\x02 \x03(\tR\x06expect\x12\x16\n" +
@@ -947,9 +1270,10 @@ const file_tidewater_v1_fleet_proto_rawDesc = "" +
 	"\n" +
 	"unrecorded\x18\n" +
 	" \x01(\bR\n" +
-	"unrecorded2U\n" +
+	"unrecorded2\xa5\x01\n" +
 	"\fFleetService\x12E\n" +
-	"\x05Fleet\x12\x1a.tidewater.v1.FleetRequest\x1a\x1b.tidewater.v1.FleetResponse\"\x03\x90\x02\x012f\n" +
+	"\x05Fleet\x12\x1a.tidewater.v1.FleetRequest\x1a\x1b.tidewater.v1.FleetResponse\"\x03\x90\x02\x01\x12N\n" +
+	"\bCopyHour\x12\x1d.tidewater.v1.CopyHourRequest\x1a\x1e.tidewater.v1.CopyHourResponse\"\x03\x90\x02\x012f\n" +
 	"\rRosterService\x12U\n" +
 	"\fChangeRoster\x12!.tidewater.v1.ChangeRosterRequest\x1a\".tidewater.v1.ChangeRosterResponseB:Z8tidewater.example/tidewater/api/tidewater/v1;tidewaterv1b\x06proto3"
 
@@ -965,46 +1289,57 @@ func file_tidewater_v1_fleet_proto_rawDescGZIP() []byte {
 	return file_tidewater_v1_fleet_proto_rawDescData
 }
 
-var file_tidewater_v1_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_tidewater_v1_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_tidewater_v1_fleet_proto_goTypes = []any{
 	(*FleetRequest)(nil),         // 0: tidewater.v1.FleetRequest
 	(*FleetResponse)(nil),        // 1: tidewater.v1.FleetResponse
-	(*ChangeRosterRequest)(nil),  // 2: tidewater.v1.ChangeRosterRequest
-	(*ChangeRosterResponse)(nil), // 3: tidewater.v1.ChangeRosterResponse
-	(*RosterEntry)(nil),          // 4: tidewater.v1.RosterEntry
-	(*Sighting)(nil),             // 5: tidewater.v1.Sighting
-	(*Room)(nil),                 // 6: tidewater.v1.Room
-	(*LagSample)(nil),            // 7: tidewater.v1.LagSample
-	(*Poll)(nil),                 // 8: tidewater.v1.Poll
-	(*Question)(nil),             // 9: tidewater.v1.Question
-	(*Standing)(nil),             // 10: tidewater.v1.Standing
-	nil,                          // 11: tidewater.v1.FleetResponse.MissingCoreSecondsEntry
-	nil,                          // 12: tidewater.v1.Sighting.StandingsEntry
-	nil,                          // 13: tidewater.v1.Poll.HoldersEntry
-	nil,                          // 14: tidewater.v1.Poll.QuestionsEntry
-	(*NodeStatus)(nil),           // 15: tidewater.v1.NodeStatus
+	(*CopyHourRequest)(nil),      // 2: tidewater.v1.CopyHourRequest
+	(*CopyHourResponse)(nil),     // 3: tidewater.v1.CopyHourResponse
+	(*Hour)(nil),                 // 4: tidewater.v1.Hour
+	(*Spell)(nil),                // 5: tidewater.v1.Spell
+	(*ChangeRosterRequest)(nil),  // 6: tidewater.v1.ChangeRosterRequest
+	(*ChangeRosterResponse)(nil), // 7: tidewater.v1.ChangeRosterResponse
+	(*RosterEntry)(nil),          // 8: tidewater.v1.RosterEntry
+	(*Sighting)(nil),             // 9: tidewater.v1.Sighting
+	(*Room)(nil),                 // 10: tidewater.v1.Room
+	(*LagSample)(nil),            // 11: tidewater.v1.LagSample
+	(*Poll)(nil),                 // 12: tidewater.v1.Poll
+	(*Question)(nil),             // 13: tidewater.v1.Question
+	(*Standing)(nil),             // 14: tidewater.v1.Standing
+	nil,                          // 15: tidewater.v1.FleetResponse.MissingCoreSecondsEntry
+	nil,                          // 16: tidewater.v1.Sighting.StandingsEntry
+	nil,                          // 17: tidewater.v1.Poll.HoldersEntry
+	nil,                          // 18: tidewater.v1.Poll.QuestionsEntry
+	(*NodeStatus)(nil),           // 19: tidewater.v1.NodeStatus
 }
 var file_tidewater_v1_fleet_proto_depIdxs = []int32{
-	4,  // 0: tidewater.v1.FleetResponse.roster:type_name -> tidewater.v1.RosterEntry
-	5,  // 1: tidewater.v1.FleetResponse.sightings:type_name -> tidewater.v1.Sighting
-	7,  // 2: tidewater.v1.FleetResponse.history:type_name -> tidewater.v1.LagSample
-	11, // 3: tidewater.v1.FleetResponse.missing_core_seconds:type_name -> tidewater.v1.FleetResponse.MissingCoreSecondsEntry
-	15, // 4: tidewater.v1.Sighting.status:type_name -> tidewater.v1.NodeStatus
-	6,  // 5: tidewater.v1.Sighting.room:type_name -> tidewater.v1.Room
-	12, // 6: tidewater.v1.Sighting.standings:type_name -> tidewater.v1.Sighting.StandingsEntry
-	13, // 7: tidewater.v1.Poll.holders:type_name -> tidewater.v1.Poll.HoldersEntry
-	14, // 8: tidewater.v1.Poll.questions:type_name -> tidewater.v1.Poll.QuestionsEntry
-	10, // 9: tidewater.v1.Sighting.StandingsEntry.value:type_name -> tidewater.v1.Standing
-	9,  // 10: tidewater.v1.Poll.QuestionsEntry.value:type_name -> tidewater.v1.Question
-	0,  // 11: tidewater.v1.FleetService.Fleet:input_type -> tidewater.v1.FleetRequest
-	2,  // 12: tidewater.v1.RosterService.ChangeRoster:input_type -> tidewater.v1.ChangeRosterRequest
-	1,  // 13: tidewater.v1.FleetService.Fleet:output_type -> tidewater.v1.FleetResponse
-	3,  // 14: tidewater.v1.RosterService.ChangeRoster:output_type -> tidewater.v1.ChangeRosterResponse
-	13, // [13:15] is the sub-list for method output_type
-	11, // [11:13] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	8,  // 0: tidewater.v1.FleetResponse.roster:type_name -> tidewater.v1.RosterEntry
+	9,  // 1: tidewater.v1.FleetResponse.sightings:type_name -> tidewater.v1.Sighting
+	11, // 2: tidewater.v1.FleetResponse.history:type_name -> tidewater.v1.LagSample
+	15, // 3: tidewater.v1.FleetResponse.missing_core_seconds:type_name -> tidewater.v1.FleetResponse.MissingCoreSecondsEntry
+	4,  // 4: tidewater.v1.FleetResponse.hour:type_name -> tidewater.v1.Hour
+	4,  // 5: tidewater.v1.CopyHourResponse.hour:type_name -> tidewater.v1.Hour
+	5,  // 6: tidewater.v1.Hour.spells:type_name -> tidewater.v1.Spell
+	11, // 7: tidewater.v1.Hour.samples:type_name -> tidewater.v1.LagSample
+	19, // 8: tidewater.v1.Sighting.status:type_name -> tidewater.v1.NodeStatus
+	10, // 9: tidewater.v1.Sighting.room:type_name -> tidewater.v1.Room
+	16, // 10: tidewater.v1.Sighting.standings:type_name -> tidewater.v1.Sighting.StandingsEntry
+	5,  // 11: tidewater.v1.Sighting.spells:type_name -> tidewater.v1.Spell
+	17, // 12: tidewater.v1.Poll.holders:type_name -> tidewater.v1.Poll.HoldersEntry
+	18, // 13: tidewater.v1.Poll.questions:type_name -> tidewater.v1.Poll.QuestionsEntry
+	14, // 14: tidewater.v1.Sighting.StandingsEntry.value:type_name -> tidewater.v1.Standing
+	13, // 15: tidewater.v1.Poll.QuestionsEntry.value:type_name -> tidewater.v1.Question
+	0,  // 16: tidewater.v1.FleetService.Fleet:input_type -> tidewater.v1.FleetRequest
+	2,  // 17: tidewater.v1.FleetService.CopyHour:input_type -> tidewater.v1.CopyHourRequest
+	6,  // 18: tidewater.v1.RosterService.ChangeRoster:input_type -> tidewater.v1.ChangeRosterRequest
+	1,  // 19: tidewater.v1.FleetService.Fleet:output_type -> tidewater.v1.FleetResponse
+	3,  // 20: tidewater.v1.FleetService.CopyHour:output_type -> tidewater.v1.CopyHourResponse
+	7,  // 21: tidewater.v1.RosterService.ChangeRoster:output_type -> tidewater.v1.ChangeRosterResponse
+	19, // [19:22] is the sub-list for method output_type
+	16, // [16:19] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_tidewater_v1_fleet_proto_init() }
@@ -1013,14 +1348,14 @@ func file_tidewater_v1_fleet_proto_init() {
 		return
 	}
 	file_tidewater_v1_status_proto_init()
-	file_tidewater_v1_fleet_proto_msgTypes[4].OneofWrappers = []any{}
+	file_tidewater_v1_fleet_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tidewater_v1_fleet_proto_rawDesc), len(file_tidewater_v1_fleet_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -1,8 +1,10 @@
 // The charts of the fleet's page.
 
-import { count, fill, seconds, shape } from "./common.js";
+import { clock, count, fill, seconds, shape } from "./common.js";
 
 const promiseSeconds = 2;
+
+const known = (sample) => sample?.reporting || sample?.late;
 
 // curve joins points, and marks the first of each run, which is its newest. A null leaves a gap.
 function curve(points, colour = "") {
@@ -34,9 +36,11 @@ function plot(svg, { history, value, stepSeconds, levels, height, rows, describe
   const ago = (i) => (i ? `${seconds(Math.round(i) * stepSeconds)} ago` : "now");
   const column = (sample, i) => {
     const [kind, words] =
-      !sample?.reporting ? ["lost", "no report"] :
+      !known(sample) ? ["lost", "no report"] :
       sample.unheard ? ["partial", `${describe(sample)}; no report from ${count(sample.unheard)}`] : ["", describe(sample)];
-    return shape("rect", { class: `hover ${kind}`, x: x(i + 0.5), y: top, width: x(i - 0.5) - x(i + 0.5), height: rows }, shape("title", {}, `${ago(i)}: ${words}`));
+    const when = sample?.late ? ` (${clock(sample.from)})` : "";
+    return shape("rect", { class: `hover ${kind}`, ...(sample?.late && { "data-from": sample.from }), x: x(i + 0.5), y: top, width: x(i - 0.5) - x(i + 0.5), height: rows },
+      shape("title", {}, `${ago(i)}: ${words}${when}`));
   };
   svg.setAttribute("viewBox", `0 0 ${full} ${bottom + 24}`);
   fill(svg,
@@ -44,7 +48,7 @@ function plot(svg, { history, value, stepSeconds, levels, height, rows, describe
     ...levels.flatMap(([at, text]) => [level(at, "grid"), label(left - 6, y(at), "end", text)]),
     ...(limit ? [level(limit, "limit")] : []),
     ...[[steps, "start"], [steps / 2, "middle"], [0, "end"]].map(([i, anchor]) => label(x(i), bottom + 14, anchor, ago(i))),
-    curve(history.map((sample, i) => (sample.reporting ? [x(i), y(value(sample))] : null)), colour),
+    curve(history.map((sample, i) => (known(sample) ? [x(i), y(value(sample))] : null)), colour),
   );
 }
 

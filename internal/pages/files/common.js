@@ -41,6 +41,11 @@ export function about(name, control) {
   return control;
 }
 
+// link leads to a node's own page, if its address is known.
+export function link({ name, address }, text = name) {
+  return address ? about(name, Object.assign(element("a", text), { href: `node/${encodeURIComponent(name)}/` })) : text;
+}
+
 // Protobuf's JSON leaves zeros out, and writes 64-bit numbers as strings.
 export const count = (value = 0) => BigInt(value).toLocaleString("en");
 export const round = (value = 0) => Number(value).toLocaleString("en", { maximumSignificantDigits: 3 });
@@ -53,6 +58,12 @@ export function seconds(value = 0) {
   const [[size, unit], [restSize, restUnit]] = units.filter(([size]) => size <= value);
   const rest = Math.floor((value % size) / restSize);
   return `${Math.floor(value / size)} ${unit}${rest ? ` ${rest} ${restUnit}` : ""}`;
+}
+
+// clock gives a time of day in the reader's zone, with the date unless it is recent.
+export function clock(time, timeStyle = "medium") {
+  const date = new Date(time);
+  return date.toLocaleString("en-GB", { timeStyle, ...(Date.now() - date > 12 * 3600e3 && { dateStyle: "medium" }) });
 }
 
 export function bytes(value = 0) {
@@ -68,11 +79,22 @@ export function tone(state) {
 
 export const badge = (state) => styled(`badge ${tone(state)}`, state);
 
+// causes has a few words for each cause of a lag.
+export const causes = {
+  line: "slow or cut line",
+  application: "slow or stuck application",
+  cores: "no word from the cores",
+  waiting: "no word from the cores",
+  history: "it has applied commands that were undone",
+  hung: "the receiver or its machine hung",
+  silent: "no report from the receiver",
+};
+
 // cause says in a few words why a subscription is late.
 export function cause(progress) {
   if (progress.unresponsive) return "application has stopped answering";
   if (!progress.subscribers) return "application has gone";
-  return { line: "slow or cut line", application: "slow or stuck application", cores: "no word from the cores", history: "it has applied commands that were undone" }[progress.cause] ?? "";
+  return causes[progress.cause] ?? "";
 }
 
 // showTable gives each cell its heading, which a narrow screen shows beside it.

@@ -1,7 +1,8 @@
 // Shows what "tidewater status --fleet --json" prints, anew every few seconds.
 
-import { about, badge, byId, bytes, cause, count, element, fill, lanes, plural, seconds, showFigures, showState, showTable, tone, watch } from "./common.js";
+import { badge, byId, bytes, cause, clock, count, element, fill, lanes, link, plural, seconds, showFigures, showState, showTable, tone, watch } from "./common.js";
 import { plotLag, plotLate, spark } from "./charts.js";
+import { showLate } from "./late.js";
 import { showTree } from "./tree.js";
 
 const depotsShown = 12;
@@ -10,6 +11,7 @@ const problemsShown = 6;
 const zonesShown = 8;
 
 let report = { nodes: [] };
+let listAll = false;
 
 const ofRole = (role) => report.nodes.filter((n) => n.role === role);
 
@@ -17,13 +19,9 @@ const zoneOf = (node) => node.reported?.zone;
 
 const stateOf = (node) => (node.never_heard ? "never reported" : node.state);
 
-const link = ({ name, address }) => (address ? about(name, Object.assign(element("a", name), { href: `node/${encodeURIComponent(name)}/` })) : name);
-
 function since({ silent_seconds }) {
   if (silent_seconds === undefined) return "";
-  const then = new Date(Date.now() - 1000 * silent_seconds);
-  const day = silent_seconds > 12 * 3600 ? { day: "numeric", month: "short" } : {};
-  return `no word for ${seconds(Math.max(1, Math.round(silent_seconds)))}, since ${then.toLocaleString("en-GB", { ...day, hour: "2-digit", minute: "2-digit" })}`;
+  return `no word for ${seconds(Math.max(1, Math.round(silent_seconds)))}, since ${clock(Date.now() - 1000 * silent_seconds, "short")}`;
 }
 
 // why says in a few words what is wrong with a depot. The full advice is at the top of the page.
@@ -39,7 +37,8 @@ function depotRows(depot) {
   const { detail, reported } = depot;
   const all = detail?.progress ?? [];
   const troubled = depot.state === "waiting" ? [] : all.filter(cause);
-  return (troubled.length ? troubled : [all[0]]).map((application, i) => [
+  const slowest = all.find((p) => p.name || !(p.lag_seconds > (detail.lag_seconds ?? 0))); // not one that only replays
+  return (troubled.length ? troubled : [slowest]).map((application, i) => [
     link(depot),
     i ? "" : badge(stateOf(depot)),
     detail && (application ? application.name ?? "no name" : "none"),
@@ -50,17 +49,23 @@ function depotRows(depot) {
   ]);
 }
 
+const wanted = () => byId("search").value.trim().toLowerCase();
+
+function isWanted(depot) {
+  const text = wanted();
+  return depot.name.toLowerCase().includes(text) || zoneOf(depot)?.toLowerCase() === text || stateOf(depot).startsWith(text);
+}
+
 function showDepots() {
-  const wanted = byId("search").value.trim().toLowerCase();
-  const matches = ofRole("receiver").filter((n) => n.name.toLowerCase().includes(wanted) || zoneOf(n)?.toLowerCase() === wanted || stateOf(n).startsWith(wanted));
+  const matches = ofRole("receiver").filter(isWanted);
   // The worst few of every state show, so that a silent region does not push the others off the page.
   const states = [...Map.groupBy(matches, stateOf).values()];
   const room = (same) => ((same[0].state === "ready" || same[0].never_heard) && states.length > 1 ? 3 : Math.max(5, depotsShown / Math.max(1, states.length - 1)));
-  const shown = wanted ? matches.slice(0, matchesShown) : states.flatMap((same) => same.slice(0, room(same)));
+  const shown = listAll ? matches : wanted() ? matches.slice(0, matchesShown) : states.flatMap((same) => same.slice(0, room(same)));
   showTable("depots", ["depot", "state", "application", "behind by", "commands behind", "last 5 min", "why"], shown.flatMap(depotRows),
     report.fleet ? "none" : "No core has told of the depots.");
   const hidden = matches.length - shown.length;
-  fill(byId("more"), hidden ? `${plural(hidden, "more depot")}. Type a name, a zone or a state to find them.` : "");
+  fill(byId("more"), ...(hidden ? [`${plural(hidden, "more depot")}. Type a name, a zone or a state to find them, or `, element("button", "list all")] : []));
 }
 
 function showCores() {
@@ -74,7 +79,7 @@ function draw() {
   const { history = [], sample_seconds = 10 } = report.fleet ?? {};
   plotLag(byId("worst"), history, sample_seconds);
   plotLate(byId("late"), history, sample_seconds);
-  showTree(report.nodes, Number(byId("lane").value));
+  showTree(report.nodes, Number(byId("lane").value), new Set(wanted() ? ofRole("receiver").filter(isWanted) : []));
 }
 
 function showSummary() {
@@ -96,13 +101,27 @@ function showSummary() {
     ...Object.fromEntries([...Map.groupBy(troubled, stateOf)].map(([name, same]) => [name, count(same.length)])),
     ...Object.fromEntries([...Map.groupBy(ofRole("receiver").filter(zoneOf), zoneOf)].slice(0, zonesShown).map(([zone, all]) =>
       [`on time in ${zone}`, `${count(all.filter((n) => tone(n.state) === "good").length)} of ${count(all.length)}`])),
+    "late in the last hour": fleet ? count(fleet.late?.length) : "unknown",
     "cores voting": `${voting} of ${cores}`,
     "leader": leader || "none",
     "newest command": last_index ? count(last_index) : "none",
   });
 }
 
-byId("search").addEventListener("input", showDepots);
+function showMatches() {
+  showDepots();
+  showLate(report, isWanted);
+  draw();
+}
+
+byId("search").addEventListener("input", () => {
+  listAll = false;
+  showMatches();
+});
+byId("more").addEventListener("click", ({ target }) => {
+  listAll ||= target.matches("button");
+  showDepots();
+});
 byId("lane").append(...Array.from({ length: lanes }, (_, lane) => new Option(`tree ${lane + 1} of ${lanes}`, lane)));
 byId("lane").addEventListener("change", draw);
 addEventListener("resize", draw);
@@ -110,7 +129,6 @@ addEventListener("resize", draw);
 watch("fleet.json", 3000, (answer) => {
   report = answer;
   showSummary();
-  showDepots();
   showCores();
-  draw();
+  showMatches();
 });

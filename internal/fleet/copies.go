@@ -1,0 +1,128 @@
+package fleet
+
+// The other cores' copies of the last hour stand in for a core that is down or has lost
+// its disk. The one in its data folder is for when all cores stop together.
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"maps"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/encoding/protojson"
+
+	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
+	"tidewater.example/tidewater/internal/bounded"
+	"tidewater.example/tidewater/internal/vfs"
+	"tidewater.example/tidewater/internal/wake"
+)
+
+const (
+	// HourFile is the name of the record in a core's data folder.
+	HourFile     = "last-hour.json"
+	maxHourBytes = 64 << 20
+	// quietSaveEvery is how often the file is written while nobody is late.
+	quietSaveEvery = 10 * time.Minute
+)
+
+// CopyHour returns what another core lacks of this one's record.
+func (v *View) CopyHour(
+	_ context.Context, r *connect.Request[v1.CopyHourRequest],
+) (*connect.Response[v1.CopyHourResponse], error) {
+	return connect.NewResponse(v.hour.since(r.Msg)), nil
+}
+
+// copyHours follows the record of each core that this one is in touch with, until ctx ends.
+func (v *View) copyHours(ctx context.Context) {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	following := map[string]context.CancelFunc{} // by address
+	for wake.After(ctx, pollEvery) == nil {
+		addresses := v.contactAddresses()
+		maps.DeleteFunc(following, func(address string, stop context.CancelFunc) bool {
+			gone := !slices.Contains(addresses, address)
+			if gone {
+				stop()
+			}
+			return gone
+		})
+		for _, address := range addresses {
+			if following[address] == nil {
+				life, stop := context.WithCancel(ctx)
+				following[address] = stop
+				tasks.Go(func() { v.copyHourAt(life, address) })
+			}
+		}
+	}
+}
+
+func (v *View) contactAddresses() (addresses []string) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	for _, c := range v.contacts {
+		if !c.lost {
+			addresses = append(addresses, c.address)
+		}
+	}
+	return addresses
+}
+
+func (v *View) copyHourAt(ctx context.Context, address string) {
+	service := tidewaterv1connect.NewFleetServiceClient(v.coreClient, "https://"+address,
+		connect.WithReadMaxBytes(maxHourBytes))
+	had := &v1.CopyHourRequest{}
+	for ctx.Err() == nil {
+		// The client gives up a connection that has gone silent, and status tells of a core that cannot be reached.
+		answer, err := service.CopyHour(ctx, connect.NewRequest(had))
+		if err == nil {
+			v.hour.copy(answer.Msg.GetHour())
+			had = &v1.CopyHourRequest{Process: answer.Msg.GetProcess(), Version: answer.Msg.GetVersion()}
+		}
+		_ = wake.After(ctx, pollEvery) // the loop looks at ctx
+	}
+}
+
+// loadHour reads the file. A core can do without.
+func (v *View) loadHour() {
+	path := filepath.Join(v.config.DataDir, HourFile)
+	var stored v1.Hour
+	text, err := bounded.ReadFile(path, maxHourBytes)
+	if err == nil {
+		err = protojson.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(text, &stored)
+	}
+	if err == nil {
+		v.hour.copy(&stored)
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		v.node.Logger().Warn("cannot read who was late in the last hour; the other cores have copies",
+			"file", path, "error", err)
+	}
+}
+
+// saveHour writes the file soon after each spell and seldom otherwise, until ctx ends.
+func (v *View) saveHour(ctx context.Context) {
+	path := filepath.Join(v.config.DataDir, HourFile)
+	saved, savedAt, failing := uint64(0), time.Now(), false
+	for ctx.Err() == nil {
+		_ = wake.After(ctx, SampleEvery) // at the end, it saves once more
+		added := v.hour.countSpellsAdded()
+		if added == saved && time.Since(savedAt) < quietSaveEvery {
+			continue
+		}
+		text, err := protojson.Marshal(v.hour.all())
+		if err == nil {
+			err = vfs.WriteFile(path, text)
+		}
+		if err == nil {
+			saved, savedAt = added, time.Now()
+		} else if !failing {
+			v.node.Logger().Warn("cannot save who was late in the last hour", "file", path, "error", err)
+		}
+		failing = err != nil
+	}
+}

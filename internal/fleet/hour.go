@@ -1,0 +1,119 @@
+package fleet
+
+import (
+	"cmp"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	v1 "tidewater.example/tidewater/api/tidewater/v1"
+)
+
+// hour is a core's record of the last hour: what it has seen itself, and its copy of what the others have.
+// Records only grow by merging, so they may be copied in any order and any number of times.
+type hour struct {
+	process uint64
+
+	mu      sync.Mutex // guards the fields below
+	spells  map[string][]*v1.Spell
+	samples map[sampleKey]*v1.LagSample
+	// version counts this core's notes. spellNews and sampleNews have the last that touched each receiver and sample.
+	version    uint64
+	spellNews  map[string]uint64
+	sampleNews map[sampleKey]uint64
+	// spellsAdded also counts the copies.
+	spellsAdded uint64
+}
+
+type sampleKey struct {
+	core string
+	from int64
+}
+
+func newHour() *hour {
+	return &hour{
+		process: rand.Uint64() | 1, spells: map[string][]*v1.Spell{}, samples: map[sampleKey]*v1.LagSample{},
+		spellNews: map[string]uint64{}, sampleNews: map[sampleKey]uint64{},
+	}
+}
+
+// copy merges another record into this one.
+func (h *hour) copy(other *v1.Hour) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, spell := range other.GetSpells() {
+		h.spells[spell.GetReceiver()] = addSpell(h.spells[spell.GetReceiver()], spell)
+		h.spellsAdded++
+	}
+	for _, sample := range other.GetSamples() {
+		h.samples[sampleKey{sample.GetCore(), sample.GetFromSeconds()}] = sample
+	}
+}
+
+// note is copy for what this core has seen itself, which is news to the others.
+func (h *hour) note(seen *v1.Hour) {
+	h.copy(seen)
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.version++
+	for _, spell := range seen.GetSpells() {
+		h.spellNews[spell.GetReceiver()] = h.version
+	}
+	for _, sample := range seen.GetSamples() {
+		h.sampleNews[sampleKey{sample.GetCore(), sample.GetFromSeconds()}] = h.version
+	}
+}
+
+// forget drops what is over an hour old, and what a wrong clock has put as far ahead.
+func (h *hour) forget(now time.Time) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	far := func(t time.Time) bool { return now.Sub(t).Abs() > time.Hour }
+	for name, spells := range h.spells {
+		h.spells[name] = slices.DeleteFunc(spells, func(s *v1.Spell) bool { return far(time.UnixMilli(s.GetUntilMs())) })
+		if len(h.spells[name]) == 0 {
+			delete(h.spells, name)
+			delete(h.spellNews, name)
+		}
+	}
+	for key := range h.samples {
+		if far(time.Unix(key.from, 0)) {
+			delete(h.samples, key)
+			delete(h.sampleNews, key)
+		}
+	}
+}
+
+// since returns what a core lacks that has had an earlier answer, with the newest sample first.
+func (h *hour) since(had *v1.CopyHourRequest) *v1.CopyHourResponse {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	whole, news := had.GetProcess() != h.process, &v1.Hour{}
+	for name, spells := range h.spells {
+		if whole || h.spellNews[name] > had.GetVersion() {
+			news.Spells = append(news.Spells, spells...)
+		}
+	}
+	if whole {
+		news.Samples = slices.Collect(maps.Values(h.samples))
+	} else {
+		for key, version := range h.sampleNews {
+			if version > had.GetVersion() {
+				news.Samples = append(news.Samples, h.samples[key])
+			}
+		}
+	}
+	newestFirst := func(a, b *v1.LagSample) int { return cmp.Compare(b.GetFromSeconds(), a.GetFromSeconds()) }
+	slices.SortFunc(news.GetSamples(), newestFirst)
+	return &v1.CopyHourResponse{Process: h.process, Version: h.version, Hour: news}
+}
+
+func (h *hour) all() *v1.Hour { return h.since(nil).GetHour() }
+
+func (h *hour) countSpellsAdded() uint64 {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.spellsAdded
+}
