@@ -179,8 +179,8 @@ func (c *cluster) succeeds(program string, args ...string) (stdout string) {
 func (c *cluster) fails(cause, program string, args ...string) (stdout string) {
 	c.Helper()
 	stdout, stderr, err := c.run(program, args...)
-	if err == nil || !strings.Contains(stderr, cause) {
-		c.Fatalf("%s: got %v and %q, want a failure that says %q", args, err, stderr, cause)
+	if err == nil || !strings.Contains(stderr, cause) || strings.Contains(stderr, "damaged") {
+		c.Fatalf("%s: got %v and %q, want a failure that says %q and claims no damage", args, err, stderr, cause)
 	}
 	return stdout
 }
