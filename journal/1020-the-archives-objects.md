@@ -59,6 +59,6 @@ It adds 5.6 MB to the program and 2 MB to a process at its start. It ends a list
 
 **The aim of under 5% on the commit p99 is missed here:** the median rises from 6.35 to 7.27 ms, or 14%. A first run on a busy machine had shown no difference, since its noise was larger.
 Between regions, where a commit takes 30 ms or more, 0.9 ms would be 3% at most, but that was not run.
-Nor is the cause known. The writer shares the machine, and packs 32 MiB in a burst; and it reads from the first core, which may lead. Try a writer on another machine, and a core that does not lead.
+[Entry 1131](1131-what-a-follower-costs.md) looks for the cause.
 
 `verify` does all that `export` does but the JSON, at 1,180 to 1,630 MB/s. So `export` is bound by the one goroutine that writes base64.

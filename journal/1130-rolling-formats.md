@@ -39,8 +39,13 @@ That is the least that no release can read, and it needs two identity functions 
 | where | commands a second | longest gap between commits, ms | longest from commit to delivery, ms |
 | --- | --- | --- | --- |
 | 32 processors, with a load average over 200 from other work | 4,000 | 73, 65, 59, 40 | 245, 496, 447, 274 |
+| The same | 1,000 | 57, 45 | 347, 262 |
+| Two of those processors | 1,000 | 104 | 594 |
 
-A reader waits at its own receiver, so its figure includes that restart.
+A reader waits at its own receiver, so its figure includes that restart. No handover had to be changed for these.
+
+Five guards were taken out in turn, such as that a core writes only the format in force. The tests caught four. The fifth let `verify` call a later object damaged, and passed,
+since its message still named the cause. They now also refuse that word.
 
 ## Left open
 
