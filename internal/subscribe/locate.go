@@ -3,6 +3,7 @@ package subscribe
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"connectrpc.com/connect"
@@ -27,7 +28,8 @@ func Locate(ctx context.Context, source Source, since time.Time, end uint64) (ui
 		lost, isLost := errors.AsType[*LostError](err)
 		switch {
 		case isTrimmed && trimmed.Oldest > low:
-			low, gone = trimmed.Oldest, err
+			trimmed.Index = low // the first that may be wanted
+			low, gone = trimmed.Oldest, trimmed
 		case isLost && lost.Next > low:
 			low, gone = lost.Next, err
 		case err != nil:
@@ -38,7 +40,10 @@ func Locate(ctx context.Context, source Source, since time.Time, end uint64) (ui
 			high = h.FirstIndex
 		}
 	}
-	return low, gone
+	if gone != nil {
+		return 0, fmt.Errorf("commands since that time may be gone: %w", gone)
+	}
+	return low, nil
 }
 
 // headerAt returns that of the block which holds an index.

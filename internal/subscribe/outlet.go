@@ -59,14 +59,16 @@ func (o *outlet) hold(bytes int) {
 func (o *outlet) spills() bool { return o.file != nil }
 
 func (o *outlet) Write(data []byte) (int, error) {
-	if !o.spills() {
-		return o.ResponseWriter.Write(data)
+	if o.spills() {
+		n, err := o.file.Write(data)
+		if err == nil {
+			return n, nil
+		}
+		if err := o.drain(); err != nil { // The disk is full, so the rest waits in memory.
+			return 0, err
+		}
 	}
-	n, err := o.file.Write(data)
-	if err != nil {
-		o.abort()
-	}
-	return n, err
+	return o.ResponseWriter.Write(data)
 }
 
 func (o *outlet) Flush() {
