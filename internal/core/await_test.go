@@ -150,6 +150,20 @@ func TestAwaitMissesADepotThatNoRunningCoreHasMet(t *testing.T) {
 	})
 }
 
+func TestAwaitMissesADepotThatWentDownBeforeItsNextReport(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3)
+		client, depot := c.dial(), c.startDepot("brief", "west")
+		c.startDispatcher(c.startDepot("steady", "west").Reader)
+		time.Sleep(enrolment)
+		c.startDispatcher(depot.Reader)
+		time.Sleep(10 * time.Millisecond)
+		c.must(depot.Close())
+		c.submit(client, 1, 10)
+		c.wantAwait(client, arrival(1, "west"), "[{brief silent 0}]")
+	})
+}
+
 func TestAwaitOutlastsEachCore(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		c := newCluster(t, 3)

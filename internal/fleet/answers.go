@@ -60,6 +60,10 @@ func (a *answerer) run(ctx context.Context, l line) {
 		select {
 		case <-ctx.Done():
 			return
+		case <-a.board.Claimed(): // The receiver may be down before its next report.
+			if names := a.board.Names(); len(names) > 0 {
+				_ = l.send(&v1.Sighting{Names: names}) // a failure ends the connection
+			}
 		case <-a.asked:
 		case <-again:
 		}

@@ -178,15 +178,32 @@ func (v *View) poll(l line) {
 	}
 }
 
-// nextReport takes the answers that come before it, no faster than a receiver should send them.
+// nextReport takes the answers and names that come before it, no faster than a receiver should send them.
 func (v *View) nextReport(src *source) (*v1.Sighting, error) {
 	for {
 		frame := new(v1.Sighting)
-		if err := src.line.receive(frame); err != nil || len(frame.GetStandings()) == 0 {
+		if err := src.line.receive(frame); err != nil || len(frame.GetStandings())+len(frame.GetNames()) == 0 {
 			return frame, err
+		}
+		if names := frame.GetNames(); len(names) > 0 {
+			v.takeNames(src, names)
 		}
 		v.takeAnswers(src, frame.GetStandings())
 		time.Sleep(answerEvery / 2)
+	}
+}
+
+// takeNames has new subscriptions enrolled. Retired ones wait for a report.
+func (v *View) takeNames(src *source, subscriptions []string) {
+	roster := v.roster()
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	for _, name := range subscriptions {
+		key := keyOf(src.line.Peer().Name, name)
+		if roster.IsNews(key, 1) && progress.CheckName(name) == nil && len(src.unrecorded) <= facts.MaxSubscriptions {
+			src.unrecorded[key] = 1
+			v.news.Raise()
+		}
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 	"tidewater.example/tidewater/internal/health"
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/stream"
+	"tidewater.example/tidewater/internal/wake"
 )
 
 const (
@@ -54,6 +55,8 @@ func CheckName(name string) error {
 // Board holds the progress of one node's subscriptions. It is safe for concurrent use.
 type Board struct {
 	started time.Time
+	// claimed is raised when a name gets a holder.
+	claimed wake.Signal
 
 	mu      sync.Mutex // guards all below, and the readers
 	readers []*Reader
@@ -71,7 +74,9 @@ type Board struct {
 }
 
 // NewBoard returns an empty board.
-func NewBoard() *Board { return &Board{started: time.Now(), holders: map[string]string{}} }
+func NewBoard() *Board {
+	return &Board{started: time.Now(), claimed: wake.New(), holders: map[string]string{}}
+}
 
 func (b *Board) lock() (now time.Duration) {
 	b.mu.Lock()

@@ -4,6 +4,7 @@ package progress
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"tidewater.example/tidewater/internal/identity"
@@ -55,10 +56,21 @@ func (b *Board) Assign(name, holder string) {
 	}
 }
 
+// Names returns those that have a holder.
+func (b *Board) Names() []string {
+	b.lock()
+	defer b.mu.Unlock()
+	return slices.Sorted(maps.Keys(b.holders))
+}
+
+// Claimed wakes one goroutine when a subscriber has added to Names.
+func (b *Board) Claimed() <-chan struct{} { return b.claimed }
+
 // claim gives a subscriber its name, if nobody has that.
 func (b *Board) claim(who Subscriber) {
-	if who.Name != "" && !b.isGuest(who) {
+	if _, held := b.holders[who.Name]; who.Name != "" && !who.Guest && !held {
 		b.holders[who.Name] = identity.FoldName(who.Holder)
+		b.claimed.Raise()
 	}
 }
 

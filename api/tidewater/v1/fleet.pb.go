@@ -404,7 +404,7 @@ func (x *Spell) GetCause() string {
 
 type ChangeRosterRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Receivers to expect, although they may never have run.
+	// Receivers, or subscriptions as "RECEIVER/NAME", to expect although they may never have run.
 	Expect []string `protobuf:"bytes,1,rep,name=expect,proto3" json:"expect,omitempty"`
 	// Receivers, or subscriptions as "RECEIVER/NAME", to expect no longer.
 	Retire        []string `protobuf:"bytes,2,rep,name=retire,proto3" json:"retire,omitempty"`
@@ -597,6 +597,8 @@ type Sighting struct {
 	Room *Room `protobuf:"bytes,9,opt,name=room,proto3" json:"room,omitempty"`
 	// Only between nodes, in a frame with nothing else: answers to questions, by their numbers.
 	Standings map[uint64]*Standing `protobuf:"bytes,10,rep,name=standings,proto3" json:"standings,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// Likewise: the names of its subscriptions, as soon as there is a new one.
+	Names []string `protobuf:"bytes,12,rep,name=names,proto3" json:"names,omitempty"`
 	// Only between nodes: when it hung, or was late while no core asked.
 	Spells []*Spell `protobuf:"bytes,11,rep,name=spells,proto3" json:"spells,omitempty"`
 	// The core fills in the rest.
@@ -679,6 +681,13 @@ func (x *Sighting) GetRoom() *Room {
 func (x *Sighting) GetStandings() map[uint64]*Standing {
 	if x != nil {
 		return x.Standings
+	}
+	return nil
+}
+
+func (x *Sighting) GetNames() []string {
+	if x != nil {
+		return x.Names
 	}
 	return nil
 }
@@ -1208,7 +1217,7 @@ const file_tidewater_v1_fleet_proto_rawDesc = "" +
 	"\vage_seconds\x18\x04 \x01(\x01H\x00R\n" +
 	"ageSeconds\x88\x01\x01\x12!\n" +
 	"\fnowhere_else\x18\x05 \x01(\bR\vnowhereElseB\x0e\n" +
-	"\f_age_seconds\"\x82\x04\n" +
+	"\f_age_seconds\"\x98\x04\n" +
 	"\bSighting\x120\n" +
 	"\x06status\x18\x01 \x01(\v2\x18.tidewater.v1.NodeStatusR\x06status\x12\x18\n" +
 	"\aprocess\x18\x02 \x01(\x06R\aprocess\x12%\n" +
@@ -1216,7 +1225,8 @@ const file_tidewater_v1_fleet_proto_rawDesc = "" +
 	"\tneighbors\x18\x04 \x01(\rR\tneighbors\x12&\n" +
 	"\x04room\x18\t \x01(\v2\x12.tidewater.v1.RoomR\x04room\x12C\n" +
 	"\tstandings\x18\n" +
-	" \x03(\v2%.tidewater.v1.Sighting.StandingsEntryR\tstandings\x12+\n" +
+	" \x03(\v2%.tidewater.v1.Sighting.StandingsEntryR\tstandings\x12\x14\n" +
+	"\x05names\x18\f \x03(\tR\x05names\x12+\n" +
 	"\x06spells\x18\v \x03(\v2\x13.tidewater.v1.SpellR\x06spells\x12\x1f\n" +
 	"\vage_seconds\x18\x05 \x01(\x01R\n" +
 	"ageSeconds\x12\x12\n" +
