@@ -88,16 +88,23 @@ func (s dispatcherSource) Subscribe(ctx context.Context, at tidewater.Position) 
 	return func(yield func(tidewater.Command, error) bool) {
 		s.passed.Store(max(s.passed.Load(), at.Index-1))
 		napAt := time.Now()
+		var failure error
 		for c, err := range s.Named(dispatch).Subscribe(ctx, at) {
+			if err != nil {
+				failure = err
+				break
+			}
 			if time.Now().After(napAt) {
 				sleep(ctx, rand.N(500*time.Millisecond))
 				napAt = time.Now().Add(rand.N(2 * time.Second))
 			}
-			if !yield(c, err) {
+			if !yield(c, nil) {
 				return
 			}
 			s.passed.Store(max(s.passed.Load(), c.Index))
 		}
+		// The reader subscribes again while it handles the error. If this one were still open, it would be the slowest.
+		yield(tidewater.Command{}, failure)
 	}
 }
 

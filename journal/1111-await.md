@@ -43,6 +43,12 @@ Cached answers would make a second call free. They were left out: a yes then res
 
 A motion of their own for zones and holders made 49 motions for 200 depots, over the test's bound. They now ride in `enrol`, which also makes a name and its holder one step.
 
+## In the audit
+
+A build that forgot silent depots broke the audit's rule 56 times in one run, and one that read without a quorum 87 times.
+One run of the true build had no yes in 162 calls. The audit's application had subscribed again inside the loop that had just yielded "trimmed",
+so the first subscription stayed open and was rightly named. It now leaves the loop first.
+
 ## What is left
 
 A restore takes the roster back, so a depot that joined after the backup and is down is forgotten. And the receivers of a core that hangs are silent for 8 s, as in the fleet's view.
