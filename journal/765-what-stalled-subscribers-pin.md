@@ -1,4 +1,6 @@
-# What stalled subscribers pin (open)
+# What stalled subscribers pin
+
+Fixed in [1102](1102-stalled-sends-wait-in-a-file.md).
 
 K40, **found by** an independent check of the release: see [340](340-what-close-left-behind.md).
 
