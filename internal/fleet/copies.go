@@ -13,12 +13,11 @@ import (
 	"sync"
 	"time"
 
-	"connectrpc.com/connect"
 	"google.golang.org/protobuf/encoding/protojson"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
-	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
 	"tidewater.example/tidewater/internal/bounded"
+	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/vfs"
 	"tidewater.example/tidewater/internal/wake"
 )
@@ -27,15 +26,36 @@ const (
 	// HourFile is the name of the record in a core's data folder.
 	HourFile     = "last-hour.json"
 	maxHourBytes = 64 << 20
+	// entriesPerFrame fit maxFrameBytes, with names of any length.
+	entriesPerFrame = 256
 	// quietSaveEvery is how often the file is written while nobody is late.
 	quietSaveEvery = 10 * time.Minute
 )
 
-// CopyHour returns what another core lacks of this one's record.
-func (v *View) CopyHour(
-	_ context.Context, r *connect.Request[v1.CopyHourRequest],
-) (*connect.Response[v1.CopyHourResponse], error) {
-	return connect.NewResponse(v.hour.since(r.Msg)), nil
+// giveHour answers each frame of another core with the next part of the record, and after that with the news.
+func (v *View) giveHour(l line) {
+	var parts []*v1.Hour
+	var version uint64
+	for l.receive(&v1.Hour{}) == nil {
+		if len(parts) == 0 {
+			var news *v1.Hour
+			news, version = v.hour.since(version)
+			parts = split(news)
+		}
+		l.post(parts[0])
+		parts = parts[1:]
+	}
+}
+
+// split returns a part for each frame. An empty one ends them.
+func split(h *v1.Hour) (parts []*v1.Hour) {
+	for spells := range slices.Chunk(h.GetSpells(), entriesPerFrame) {
+		parts = append(parts, &v1.Hour{Spells: spells})
+	}
+	for samples := range slices.Chunk(h.GetSamples(), entriesPerFrame) {
+		parts = append(parts, &v1.Hour{Samples: samples})
+	}
+	return append(parts, &v1.Hour{})
 }
 
 // copyHours follows the record of each core that this one is in touch with, until ctx ends.
@@ -56,7 +76,12 @@ func (v *View) copyHours(ctx context.Context) {
 			if following[address] == nil {
 				life, stop := context.WithCancel(ctx)
 				following[address] = stop
-				tasks.Go(func() { v.copyHourAt(life, address) })
+				tasks.Go(func() {
+					for life.Err() == nil {
+						v.copyHourAt(life, address)
+						_ = wake.After(life, pollEvery) // the loop looks at life
+					}
+				})
 			}
 		}
 	}
@@ -73,18 +98,24 @@ func (v *View) contactAddresses() (addresses []string) {
 	return addresses
 }
 
+// copyHourAt copies for as long as one connection lasts. Status tells of a core that cannot be reached.
 func (v *View) copyHourAt(ctx context.Context, address string) {
-	service := tidewaterv1connect.NewFleetServiceClient(v.coreClient, "https://"+address,
-		connect.WithReadMaxBytes(maxHourBytes))
-	had := &v1.CopyHourRequest{}
-	for ctx.Err() == nil {
-		// The client gives up a connection that has gone silent, and status tells of a core that cannot be reached.
-		answer, err := service.CopyHour(ctx, connect.NewRequest(had))
-		if err == nil {
-			v.hour.copy(answer.Msg.GetHour())
-			had = &v1.CopyHourRequest{Process: answer.Msg.GetProcess(), Version: answer.Msg.GetVersion()}
+	l, err := dial(ctx, v.node, address)
+	if err != nil {
+		return
+	}
+	defer l.close()
+	defer context.AfterFunc(ctx, l.Close)()
+	for ctx.Err() == nil && l.Peer().Role == identity.Core {
+		l.post(&v1.Hour{})
+		part := new(v1.Hour)
+		if l.receive(part) != nil {
+			return
 		}
-		_ = wake.After(ctx, pollEvery) // the loop looks at ctx
+		v.hour.copy(part)
+		if len(part.GetSpells())+len(part.GetSamples()) == 0 {
+			_ = wake.After(ctx, pollEvery) // the loop looks at ctx
+		}
 	}
 }
 

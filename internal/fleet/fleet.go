@@ -8,11 +8,13 @@ package fleet
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"tidewater.example/tidewater/internal/node"
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/transport"
 )
@@ -36,6 +38,16 @@ type line struct {
 func newLine(conn *transport.Conn) line {
 	conn.SetQueueLimit(4 * maxFrameBytes)
 	return line{conn, time.AfterFunc(patience, func() { conn.Abort(errSilent) })}
+}
+
+func dial(ctx context.Context, from *node.Node, address string) (line, error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	conn, err := from.Dial(ctx, address, node.Fleet)
+	if err != nil {
+		return line{}, err
+	}
+	return newLine(conn), nil
 }
 
 func (l line) close() {

@@ -3,7 +3,6 @@ package fleet
 import (
 	"cmp"
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -14,8 +13,6 @@ import (
 // hour is a core's record of the last hour: what it has seen itself, and its copy of what the others have.
 // Records only grow by merging, so they may be copied in any order and any number of times.
 type hour struct {
-	process uint64
-
 	mu      sync.Mutex // guards the fields below
 	spells  map[string][]*v1.Spell
 	samples map[sampleKey]*v1.LagSample
@@ -34,8 +31,8 @@ type sampleKey struct {
 
 func newHour() *hour {
 	return &hour{
-		process: rand.Uint64() | 1, spells: map[string][]*v1.Spell{}, samples: map[sampleKey]*v1.LagSample{},
-		spellNews: map[string]uint64{}, sampleNews: map[sampleKey]uint64{},
+		spells: map[string][]*v1.Spell{}, samples: map[sampleKey]*v1.LagSample{},
+		spellNews: map[string]uint64{}, sampleNews: map[sampleKey]uint64{}, version: 1,
 	}
 }
 
@@ -86,13 +83,13 @@ func (h *hour) forget(now time.Time) {
 	}
 }
 
-// since returns what a core lacks that has had an earlier answer, with the newest sample first.
-func (h *hour) since(had *v1.CopyHourRequest) *v1.CopyHourResponse {
+// since returns this core's notes after a version, or the whole record for 0. The newest sample comes first.
+func (h *hour) since(had uint64) (_ *v1.Hour, version uint64) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	whole, news := had.GetProcess() != h.process, &v1.Hour{}
+	whole, news := had == 0, &v1.Hour{}
 	for name, spells := range h.spells {
-		if whole || h.spellNews[name] > had.GetVersion() {
+		if whole || h.spellNews[name] > had {
 			news.Spells = append(news.Spells, spells...)
 		}
 	}
@@ -100,17 +97,20 @@ func (h *hour) since(had *v1.CopyHourRequest) *v1.CopyHourResponse {
 		news.Samples = slices.Collect(maps.Values(h.samples))
 	} else {
 		for key, version := range h.sampleNews {
-			if version > had.GetVersion() {
+			if version > had {
 				news.Samples = append(news.Samples, h.samples[key])
 			}
 		}
 	}
 	newestFirst := func(a, b *v1.LagSample) int { return cmp.Compare(b.GetFromSeconds(), a.GetFromSeconds()) }
 	slices.SortFunc(news.GetSamples(), newestFirst)
-	return &v1.CopyHourResponse{Process: h.process, Version: h.version, Hour: news}
+	return news, h.version
 }
 
-func (h *hour) all() *v1.Hour { return h.since(nil).GetHour() }
+func (h *hour) all() *v1.Hour {
+	whole, _ := h.since(0)
+	return whole
+}
 
 func (h *hour) countSpellsAdded() uint64 {
 	h.mu.Lock()

@@ -111,14 +111,12 @@ func (r *Reporter) candidates() []string {
 
 // reportTo answers a core's polls for as long as they come, and reports whether any did.
 func (r *Reporter) reportTo(ctx context.Context, address string) (polled bool) {
-	dialing, cancel := context.WithTimeout(ctx, patience)
-	conn, err := r.node.Dial(dialing, address, node.Fleet)
-	if cancel(); err != nil {
+	l, err := dial(ctx, r.node, address)
+	if err != nil {
 		return false
 	}
-	l := newLine(conn)
 	defer l.close()
-	defer context.AfterFunc(ctx, conn.Close)()
+	defer context.AfterFunc(ctx, l.Close)()
 	answers := newAnswerer(r.board)
 	answering, stop := context.WithCancel(ctx)
 	defer stop()
@@ -126,11 +124,11 @@ func (r *Reporter) reportTo(ctx context.Context, address string) (polled bool) {
 	var report *v1.Sighting
 	for poll := new(v1.Poll); l.receive(poll) == nil; polled = true {
 		if cores := poll.GetCores(); len(cores) > 0 && len(cores) <= record.MaxCores && transport.CheckAddresses(cores) == nil {
-			if r.cores.Store(&cores); poll.GetCoresListed() && conn.Peer().Role == identity.Core {
+			if r.cores.Store(&cores); poll.GetCoresListed() && l.Peer().Role == identity.Core {
 				r.learn(cores)
 			}
 		}
-		if conn.Peer().Role != identity.Core {
+		if l.Peer().Role != identity.Core {
 			return false
 		}
 		r.polledBy.Store(&address)

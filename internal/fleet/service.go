@@ -24,8 +24,7 @@ import (
 const maxCalls = 8
 
 func (v *View) mount() {
-	path, handler := tidewaterv1connect.NewFleetServiceHandler(v, rpc.StrictJSON(),
-		connect.WithReadMaxBytes(1<<10), connect.WithCompressMinBytes(1<<10))
+	path, handler := tidewaterv1connect.NewFleetServiceHandler(v, rpc.StrictJSON(), connect.WithReadMaxBytes(1<<10))
 	v.node.Mount(path, handler, rpc.Access{Roles: identity.Roles(), MaxCalls: maxCalls})
 	path, handler = tidewaterv1connect.NewRosterServiceHandler(v, rpc.StrictJSON(), connect.WithReadMaxBytes(transport.MaxFrameBytes))
 	v.node.Mount(path, handler, rpc.Access{Roles: []identity.Role{identity.Operator}, MaxCalls: maxCalls})

@@ -143,6 +143,8 @@ func (v *View) serve(conn *transport.Conn) {
 	defer l.close()
 	if conn.Peer().Role == identity.Receiver {
 		v.poll(l)
+	} else {
+		v.giveHour(l)
 	}
 }
 

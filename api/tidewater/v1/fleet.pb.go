@@ -154,121 +154,6 @@ func (x *FleetResponse) GetNowMs() int64 {
 	return 0
 }
 
-// CopyHourRequest repeats these two from the last answer, if there was one.
-type CopyHourRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Process       uint64                 `protobuf:"fixed64,1,opt,name=process,proto3" json:"process,omitempty"`
-	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *CopyHourRequest) Reset() {
-	*x = CopyHourRequest{}
-	mi := &file_tidewater_v1_fleet_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *CopyHourRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*CopyHourRequest) ProtoMessage() {}
-
-func (x *CopyHourRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_fleet_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use CopyHourRequest.ProtoReflect.Descriptor instead.
-func (*CopyHourRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *CopyHourRequest) GetProcess() uint64 {
-	if x != nil {
-		return x.Process
-	}
-	return 0
-}
-
-func (x *CopyHourRequest) GetVersion() uint64 {
-	if x != nil {
-		return x.Version
-	}
-	return 0
-}
-
-type CopyHourResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// A random number that the core's process drew at its start, and a count of its changes.
-	Process uint64 `protobuf:"fixed64,1,opt,name=process,proto3" json:"process,omitempty"`
-	Version uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	// What the core itself has seen since the version asked for, or all that it has if that was of another process.
-	Hour          *Hour `protobuf:"bytes,3,opt,name=hour,proto3" json:"hour,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *CopyHourResponse) Reset() {
-	*x = CopyHourResponse{}
-	mi := &file_tidewater_v1_fleet_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *CopyHourResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*CopyHourResponse) ProtoMessage() {}
-
-func (x *CopyHourResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_fleet_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use CopyHourResponse.ProtoReflect.Descriptor instead.
-func (*CopyHourResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *CopyHourResponse) GetProcess() uint64 {
-	if x != nil {
-		return x.Process
-	}
-	return 0
-}
-
-func (x *CopyHourResponse) GetVersion() uint64 {
-	if x != nil {
-		return x.Version
-	}
-	return 0
-}
-
-func (x *CopyHourResponse) GetHour() *Hour {
-	if x != nil {
-		return x.Hour
-	}
-	return nil
-}
-
 // Hour is the record of the fleet's last hour. Its times are by the cores' clocks.
 type Hour struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -280,7 +165,7 @@ type Hour struct {
 
 func (x *Hour) Reset() {
 	*x = Hour{}
-	mi := &file_tidewater_v1_fleet_proto_msgTypes[4]
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -292,7 +177,7 @@ func (x *Hour) String() string {
 func (*Hour) ProtoMessage() {}
 
 func (x *Hour) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_fleet_proto_msgTypes[4]
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -305,7 +190,7 @@ func (x *Hour) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hour.ProtoReflect.Descriptor instead.
 func (*Hour) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{4}
+	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Hour) GetSpells() []*Spell {
@@ -339,7 +224,7 @@ type Spell struct {
 
 func (x *Spell) Reset() {
 	*x = Spell{}
-	mi := &file_tidewater_v1_fleet_proto_msgTypes[5]
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -351,7 +236,7 @@ func (x *Spell) String() string {
 func (*Spell) ProtoMessage() {}
 
 func (x *Spell) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_fleet_proto_msgTypes[5]
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -364,7 +249,7 @@ func (x *Spell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Spell.ProtoReflect.Descriptor instead.
 func (*Spell) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{5}
+	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Spell) GetReceiver() string {
@@ -414,7 +299,7 @@ type ChangeRosterRequest struct {
 
 func (x *ChangeRosterRequest) Reset() {
 	*x = ChangeRosterRequest{}
-	mi := &file_tidewater_v1_fleet_proto_msgTypes[6]
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -426,7 +311,7 @@ func (x *ChangeRosterRequest) String() string {
 func (*ChangeRosterRequest) ProtoMessage() {}
 
 func (x *ChangeRosterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_fleet_proto_msgTypes[6]
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -439,7 +324,7 @@ func (x *ChangeRosterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRosterRequest.ProtoReflect.Descriptor instead.
 func (*ChangeRosterRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{6}
+	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ChangeRosterRequest) GetExpect() []string {
@@ -466,7 +351,7 @@ type ChangeRosterResponse struct {
 
 func (x *ChangeRosterResponse) Reset() {
 	*x = ChangeRosterResponse{}
-	mi := &file_tidewater_v1_fleet_proto_msgTypes[7]
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -478,7 +363,7 @@ func (x *ChangeRosterResponse) String() string {
 func (*ChangeRosterResponse) ProtoMessage() {}
 
 func (x *ChangeRosterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_fleet_proto_msgTypes[7]
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -491,7 +376,7 @@ func (x *ChangeRosterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRosterResponse.ProtoReflect.Descriptor instead.
 func (*ChangeRosterResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{7}
+	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ChangeRosterResponse) GetExpected() uint32 {
@@ -519,7 +404,7 @@ type RosterEntry struct {
 
 func (x *RosterEntry) Reset() {
 	*x = RosterEntry{}
-	mi := &file_tidewater_v1_fleet_proto_msgTypes[8]
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -531,7 +416,7 @@ func (x *RosterEntry) String() string {
 func (*RosterEntry) ProtoMessage() {}
 
 func (x *RosterEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_fleet_proto_msgTypes[8]
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -544,7 +429,7 @@ func (x *RosterEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterEntry.ProtoReflect.Descriptor instead.
 func (*RosterEntry) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{8}
+	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RosterEntry) GetReceiver() string {
@@ -615,7 +500,7 @@ type Sighting struct {
 
 func (x *Sighting) Reset() {
 	*x = Sighting{}
-	mi := &file_tidewater_v1_fleet_proto_msgTypes[9]
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -627,7 +512,7 @@ func (x *Sighting) String() string {
 func (*Sighting) ProtoMessage() {}
 
 func (x *Sighting) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_fleet_proto_msgTypes[9]
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -640,7 +525,7 @@ func (x *Sighting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sighting.ProtoReflect.Descriptor instead.
 func (*Sighting) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{9}
+	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Sighting) GetStatus() *NodeStatus {
@@ -742,7 +627,7 @@ type Room struct {
 
 func (x *Room) Reset() {
 	*x = Room{}
-	mi := &file_tidewater_v1_fleet_proto_msgTypes[10]
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -754,7 +639,7 @@ func (x *Room) String() string {
 func (*Room) ProtoMessage() {}
 
 func (x *Room) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_fleet_proto_msgTypes[10]
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -767,7 +652,7 @@ func (x *Room) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Room.ProtoReflect.Descriptor instead.
 func (*Room) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{10}
+	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Room) GetUplinkBytesPerSecond() float32 {
@@ -818,7 +703,7 @@ type LagSample struct {
 
 func (x *LagSample) Reset() {
 	*x = LagSample{}
-	mi := &file_tidewater_v1_fleet_proto_msgTypes[11]
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -830,7 +715,7 @@ func (x *LagSample) String() string {
 func (*LagSample) ProtoMessage() {}
 
 func (x *LagSample) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_fleet_proto_msgTypes[11]
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -843,7 +728,7 @@ func (x *LagSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LagSample.ProtoReflect.Descriptor instead.
 func (*LagSample) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{11}
+	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LagSample) GetWorstLagSeconds() float32 {
@@ -917,7 +802,7 @@ type Poll struct {
 
 func (x *Poll) Reset() {
 	*x = Poll{}
-	mi := &file_tidewater_v1_fleet_proto_msgTypes[12]
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -929,7 +814,7 @@ func (x *Poll) String() string {
 func (*Poll) ProtoMessage() {}
 
 func (x *Poll) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_fleet_proto_msgTypes[12]
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -942,7 +827,7 @@ func (x *Poll) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Poll.ProtoReflect.Descriptor instead.
 func (*Poll) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{12}
+	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Poll) GetCores() []string {
@@ -1005,7 +890,7 @@ type Question struct {
 
 func (x *Question) Reset() {
 	*x = Question{}
-	mi := &file_tidewater_v1_fleet_proto_msgTypes[13]
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1017,7 +902,7 @@ func (x *Question) String() string {
 func (*Question) ProtoMessage() {}
 
 func (x *Question) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_fleet_proto_msgTypes[13]
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1030,7 +915,7 @@ func (x *Question) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Question.ProtoReflect.Descriptor instead.
 func (*Question) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{13}
+	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Question) GetName() string {
@@ -1072,7 +957,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_tidewater_v1_fleet_proto_msgTypes[14]
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1084,7 +969,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_fleet_proto_msgTypes[14]
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1097,7 +982,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{14}
+	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Standing) GetNextIndex() uint64 {
@@ -1186,14 +1071,7 @@ const file_tidewater_v1_fleet_proto_rawDesc = "" +
 	"\x06now_ms\x18\x16 \x01(\x03R\x05nowMs\x1aE\n" +
 	"\x17MissingCoreSecondsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"E\n" +
-	"\x0fCopyHourRequest\x12\x18\n" +
-	"\aprocess\x18\x01 \x01(\x06R\aprocess\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"n\n" +
-	"\x10CopyHourResponse\x12\x18\n" +
-	"\aprocess\x18\x01 \x01(\x06R\aprocess\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\x12&\n" +
-	"\x04hour\x18\x03 \x01(\v2\x12.tidewater.v1.HourR\x04hour\"f\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"f\n" +
 	"\x04Hour\x12+\n" +
 	"\x06spells\x18\x01 \x03(\v2\x13.tidewater.v1.SpellR\x06spells\x121\n" +
 	"\asamples\x18\x02 \x03(\v2\x17.tidewater.v1.LagSampleR\asamples\"\x99\x01\n" +
@@ -1280,10 +1158,9 @@ const file_tidewater_v1_fleet_proto_rawDesc = "" +
 	"\n" +
 	"unrecorded\x18\n" +
 	" \x01(\bR\n" +
-	"unrecorded2\xa5\x01\n" +
+	"unrecorded2U\n" +
 	"\fFleetService\x12E\n" +
-	"\x05Fleet\x12\x1a.tidewater.v1.FleetRequest\x1a\x1b.tidewater.v1.FleetResponse\"\x03\x90\x02\x01\x12N\n" +
-	"\bCopyHour\x12\x1d.tidewater.v1.CopyHourRequest\x1a\x1e.tidewater.v1.CopyHourResponse\"\x03\x90\x02\x012f\n" +
+	"\x05Fleet\x12\x1a.tidewater.v1.FleetRequest\x1a\x1b.tidewater.v1.FleetResponse\"\x03\x90\x02\x012f\n" +
 	"\rRosterService\x12U\n" +
 	"\fChangeRoster\x12!.tidewater.v1.ChangeRosterRequest\x1a\".tidewater.v1.ChangeRosterResponseB:Z8tidewater.example/tidewater/api/tidewater/v1;tidewaterv1b\x06proto3"
 
@@ -1299,57 +1176,52 @@ func file_tidewater_v1_fleet_proto_rawDescGZIP() []byte {
 	return file_tidewater_v1_fleet_proto_rawDescData
 }
 
-var file_tidewater_v1_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_tidewater_v1_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_tidewater_v1_fleet_proto_goTypes = []any{
 	(*FleetRequest)(nil),         // 0: tidewater.v1.FleetRequest
 	(*FleetResponse)(nil),        // 1: tidewater.v1.FleetResponse
-	(*CopyHourRequest)(nil),      // 2: tidewater.v1.CopyHourRequest
-	(*CopyHourResponse)(nil),     // 3: tidewater.v1.CopyHourResponse
-	(*Hour)(nil),                 // 4: tidewater.v1.Hour
-	(*Spell)(nil),                // 5: tidewater.v1.Spell
-	(*ChangeRosterRequest)(nil),  // 6: tidewater.v1.ChangeRosterRequest
-	(*ChangeRosterResponse)(nil), // 7: tidewater.v1.ChangeRosterResponse
-	(*RosterEntry)(nil),          // 8: tidewater.v1.RosterEntry
-	(*Sighting)(nil),             // 9: tidewater.v1.Sighting
-	(*Room)(nil),                 // 10: tidewater.v1.Room
-	(*LagSample)(nil),            // 11: tidewater.v1.LagSample
-	(*Poll)(nil),                 // 12: tidewater.v1.Poll
-	(*Question)(nil),             // 13: tidewater.v1.Question
-	(*Standing)(nil),             // 14: tidewater.v1.Standing
-	nil,                          // 15: tidewater.v1.FleetResponse.MissingCoreSecondsEntry
-	nil,                          // 16: tidewater.v1.Sighting.StandingsEntry
-	nil,                          // 17: tidewater.v1.Poll.HoldersEntry
-	nil,                          // 18: tidewater.v1.Poll.QuestionsEntry
-	(*NodeStatus)(nil),           // 19: tidewater.v1.NodeStatus
+	(*Hour)(nil),                 // 2: tidewater.v1.Hour
+	(*Spell)(nil),                // 3: tidewater.v1.Spell
+	(*ChangeRosterRequest)(nil),  // 4: tidewater.v1.ChangeRosterRequest
+	(*ChangeRosterResponse)(nil), // 5: tidewater.v1.ChangeRosterResponse
+	(*RosterEntry)(nil),          // 6: tidewater.v1.RosterEntry
+	(*Sighting)(nil),             // 7: tidewater.v1.Sighting
+	(*Room)(nil),                 // 8: tidewater.v1.Room
+	(*LagSample)(nil),            // 9: tidewater.v1.LagSample
+	(*Poll)(nil),                 // 10: tidewater.v1.Poll
+	(*Question)(nil),             // 11: tidewater.v1.Question
+	(*Standing)(nil),             // 12: tidewater.v1.Standing
+	nil,                          // 13: tidewater.v1.FleetResponse.MissingCoreSecondsEntry
+	nil,                          // 14: tidewater.v1.Sighting.StandingsEntry
+	nil,                          // 15: tidewater.v1.Poll.HoldersEntry
+	nil,                          // 16: tidewater.v1.Poll.QuestionsEntry
+	(*NodeStatus)(nil),           // 17: tidewater.v1.NodeStatus
 }
 var file_tidewater_v1_fleet_proto_depIdxs = []int32{
-	8,  // 0: tidewater.v1.FleetResponse.roster:type_name -> tidewater.v1.RosterEntry
-	9,  // 1: tidewater.v1.FleetResponse.sightings:type_name -> tidewater.v1.Sighting
-	11, // 2: tidewater.v1.FleetResponse.history:type_name -> tidewater.v1.LagSample
-	15, // 3: tidewater.v1.FleetResponse.missing_core_seconds:type_name -> tidewater.v1.FleetResponse.MissingCoreSecondsEntry
-	4,  // 4: tidewater.v1.FleetResponse.hour:type_name -> tidewater.v1.Hour
-	4,  // 5: tidewater.v1.CopyHourResponse.hour:type_name -> tidewater.v1.Hour
-	5,  // 6: tidewater.v1.Hour.spells:type_name -> tidewater.v1.Spell
-	11, // 7: tidewater.v1.Hour.samples:type_name -> tidewater.v1.LagSample
-	19, // 8: tidewater.v1.Sighting.status:type_name -> tidewater.v1.NodeStatus
-	10, // 9: tidewater.v1.Sighting.room:type_name -> tidewater.v1.Room
-	16, // 10: tidewater.v1.Sighting.standings:type_name -> tidewater.v1.Sighting.StandingsEntry
-	5,  // 11: tidewater.v1.Sighting.spells:type_name -> tidewater.v1.Spell
-	17, // 12: tidewater.v1.Poll.holders:type_name -> tidewater.v1.Poll.HoldersEntry
-	18, // 13: tidewater.v1.Poll.questions:type_name -> tidewater.v1.Poll.QuestionsEntry
-	14, // 14: tidewater.v1.Sighting.StandingsEntry.value:type_name -> tidewater.v1.Standing
-	13, // 15: tidewater.v1.Poll.QuestionsEntry.value:type_name -> tidewater.v1.Question
-	0,  // 16: tidewater.v1.FleetService.Fleet:input_type -> tidewater.v1.FleetRequest
-	2,  // 17: tidewater.v1.FleetService.CopyHour:input_type -> tidewater.v1.CopyHourRequest
-	6,  // 18: tidewater.v1.RosterService.ChangeRoster:input_type -> tidewater.v1.ChangeRosterRequest
-	1,  // 19: tidewater.v1.FleetService.Fleet:output_type -> tidewater.v1.FleetResponse
-	3,  // 20: tidewater.v1.FleetService.CopyHour:output_type -> tidewater.v1.CopyHourResponse
-	7,  // 21: tidewater.v1.RosterService.ChangeRoster:output_type -> tidewater.v1.ChangeRosterResponse
-	19, // [19:22] is the sub-list for method output_type
-	16, // [16:19] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	6,  // 0: tidewater.v1.FleetResponse.roster:type_name -> tidewater.v1.RosterEntry
+	7,  // 1: tidewater.v1.FleetResponse.sightings:type_name -> tidewater.v1.Sighting
+	9,  // 2: tidewater.v1.FleetResponse.history:type_name -> tidewater.v1.LagSample
+	13, // 3: tidewater.v1.FleetResponse.missing_core_seconds:type_name -> tidewater.v1.FleetResponse.MissingCoreSecondsEntry
+	2,  // 4: tidewater.v1.FleetResponse.hour:type_name -> tidewater.v1.Hour
+	3,  // 5: tidewater.v1.Hour.spells:type_name -> tidewater.v1.Spell
+	9,  // 6: tidewater.v1.Hour.samples:type_name -> tidewater.v1.LagSample
+	17, // 7: tidewater.v1.Sighting.status:type_name -> tidewater.v1.NodeStatus
+	8,  // 8: tidewater.v1.Sighting.room:type_name -> tidewater.v1.Room
+	14, // 9: tidewater.v1.Sighting.standings:type_name -> tidewater.v1.Sighting.StandingsEntry
+	3,  // 10: tidewater.v1.Sighting.spells:type_name -> tidewater.v1.Spell
+	15, // 11: tidewater.v1.Poll.holders:type_name -> tidewater.v1.Poll.HoldersEntry
+	16, // 12: tidewater.v1.Poll.questions:type_name -> tidewater.v1.Poll.QuestionsEntry
+	12, // 13: tidewater.v1.Sighting.StandingsEntry.value:type_name -> tidewater.v1.Standing
+	11, // 14: tidewater.v1.Poll.QuestionsEntry.value:type_name -> tidewater.v1.Question
+	0,  // 15: tidewater.v1.FleetService.Fleet:input_type -> tidewater.v1.FleetRequest
+	4,  // 16: tidewater.v1.RosterService.ChangeRoster:input_type -> tidewater.v1.ChangeRosterRequest
+	1,  // 17: tidewater.v1.FleetService.Fleet:output_type -> tidewater.v1.FleetResponse
+	5,  // 18: tidewater.v1.RosterService.ChangeRoster:output_type -> tidewater.v1.ChangeRosterResponse
+	17, // [17:19] is the sub-list for method output_type
+	15, // [15:17] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_tidewater_v1_fleet_proto_init() }
@@ -1358,14 +1230,14 @@ func file_tidewater_v1_fleet_proto_init() {
 		return
 	}
 	file_tidewater_v1_status_proto_init()
-	file_tidewater_v1_fleet_proto_msgTypes[8].OneofWrappers = []any{}
+	file_tidewater_v1_fleet_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tidewater_v1_fleet_proto_rawDesc), len(file_tidewater_v1_fleet_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -37,8 +37,6 @@ const (
 const (
 	// FleetServiceFleetProcedure is the fully-qualified name of the FleetService's Fleet RPC.
 	FleetServiceFleetProcedure = "/tidewater.v1.FleetService/Fleet"
-	// FleetServiceCopyHourProcedure is the fully-qualified name of the FleetService's CopyHour RPC.
-	FleetServiceCopyHourProcedure = "/tidewater.v1.FleetService/CopyHour"
 	// RosterServiceChangeRosterProcedure is the fully-qualified name of the RosterService's
 	// ChangeRoster RPC.
 	RosterServiceChangeRosterProcedure = "/tidewater.v1.RosterService/ChangeRoster"
@@ -48,8 +46,6 @@ const (
 type FleetServiceClient interface {
 	// Fleet returns the roster, and what was reported to the core that answers.
 	Fleet(context.Context, *connect.Request[v1.FleetRequest]) (*connect.Response[v1.FleetResponse], error)
-	// CopyHour is how one core keeps a copy of what another has seen in the last hour.
-	CopyHour(context.Context, *connect.Request[v1.CopyHourRequest]) (*connect.Response[v1.CopyHourResponse], error)
 }
 
 // NewFleetServiceClient constructs a client for the tidewater.v1.FleetService service. By default,
@@ -70,20 +66,12 @@ func NewFleetServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
-		copyHour: connect.NewClient[v1.CopyHourRequest, v1.CopyHourResponse](
-			httpClient,
-			baseURL+FleetServiceCopyHourProcedure,
-			connect.WithSchema(fleetServiceMethods.ByName("CopyHour")),
-			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
-			connect.WithClientOptions(opts...),
-		),
 	}
 }
 
 // fleetServiceClient implements FleetServiceClient.
 type fleetServiceClient struct {
-	fleet    *connect.Client[v1.FleetRequest, v1.FleetResponse]
-	copyHour *connect.Client[v1.CopyHourRequest, v1.CopyHourResponse]
+	fleet *connect.Client[v1.FleetRequest, v1.FleetResponse]
 }
 
 // Fleet calls tidewater.v1.FleetService.Fleet.
@@ -91,17 +79,10 @@ func (c *fleetServiceClient) Fleet(ctx context.Context, req *connect.Request[v1.
 	return c.fleet.CallUnary(ctx, req)
 }
 
-// CopyHour calls tidewater.v1.FleetService.CopyHour.
-func (c *fleetServiceClient) CopyHour(ctx context.Context, req *connect.Request[v1.CopyHourRequest]) (*connect.Response[v1.CopyHourResponse], error) {
-	return c.copyHour.CallUnary(ctx, req)
-}
-
 // FleetServiceHandler is an implementation of the tidewater.v1.FleetService service.
 type FleetServiceHandler interface {
 	// Fleet returns the roster, and what was reported to the core that answers.
 	Fleet(context.Context, *connect.Request[v1.FleetRequest]) (*connect.Response[v1.FleetResponse], error)
-	// CopyHour is how one core keeps a copy of what another has seen in the last hour.
-	CopyHour(context.Context, *connect.Request[v1.CopyHourRequest]) (*connect.Response[v1.CopyHourResponse], error)
 }
 
 // NewFleetServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -118,19 +99,10 @@ func NewFleetServiceHandler(svc FleetServiceHandler, opts ...connect.HandlerOpti
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
-	fleetServiceCopyHourHandler := connect.NewUnaryHandler(
-		FleetServiceCopyHourProcedure,
-		svc.CopyHour,
-		connect.WithSchema(fleetServiceMethods.ByName("CopyHour")),
-		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
-		connect.WithHandlerOptions(opts...),
-	)
 	return "/tidewater.v1.FleetService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case FleetServiceFleetProcedure:
 			fleetServiceFleetHandler.ServeHTTP(w, r)
-		case FleetServiceCopyHourProcedure:
-			fleetServiceCopyHourHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -142,10 +114,6 @@ type UnimplementedFleetServiceHandler struct{}
 
 func (UnimplementedFleetServiceHandler) Fleet(context.Context, *connect.Request[v1.FleetRequest]) (*connect.Response[v1.FleetResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidewater.v1.FleetService.Fleet is not implemented"))
-}
-
-func (UnimplementedFleetServiceHandler) CopyHour(context.Context, *connect.Request[v1.CopyHourRequest]) (*connect.Response[v1.CopyHourResponse], error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidewater.v1.FleetService.CopyHour is not implemented"))
 }
 
 // RosterServiceClient is a client for the tidewater.v1.RosterService service.
