@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"tidewater.example/tidewater/internal/repair"
 	"tidewater.example/tidewater/internal/wake"
 )
 
@@ -30,44 +31,15 @@ func (h *history) scrub(ctx context.Context) {
 func (h *history) scrubOnce(ctx context.Context) bool { return h.scrubAt(ctx, newScrubPace()) }
 
 func (h *history) scrubAt(ctx context.Context, pace *scrubPace) bool {
-	if mended, err := h.MendMeta(); err != nil {
-		h.logger.Error("could not check or repair the file meta", "error", err)
-	} else if mended {
-		h.logger.Warn("the file meta was damaged, and has been written again; check the disk")
+	rest := func(done float64) error {
+		pace.done = done
+		return pace.rest(ctx)
 	}
-	if mended, err := h.MendTail(func() error { return pace.rest(ctx) }); err != nil && ctx.Err() == nil {
-		h.logger.Error("could not check or repair the last segment", "error", err)
-	} else if mended {
-		h.logger.Warn("the last segment was damaged, and the log goes on in another; check the disk")
-	}
-	if names, err := h.CheckOpenings(func() error { return pace.rest(ctx) }); err != nil && ctx.Err() == nil {
-		h.logger.Error("could not check the segments' openings", "error", err)
-	} else if len(names) > 0 {
-		h.logger.Warn("some segments begin with damage, which costs no block by itself; check the disk", "files", names)
-	}
-	names, err := h.MendCheckpoints(func() error { return pace.rest(ctx) })
+	err := repair.Scrub{Log: h.Log, Logger: h.logger, Start: rand.Uint64(), Rest: rest}.Run()
 	if err != nil && ctx.Err() == nil {
-		h.logger.Error("could not check or repair the checkpoints", "error", err)
-	} else if len(names) > 0 {
-		h.logger.Warn("some checkpoints were damaged, and have been written again or dropped; check the disk", "files", names)
+		h.logger.Error("could not check or repair the log", "error", err)
 	}
-	base := h.First().Number - 1
-	count := max(h.Last().Number, base) - base
-	// Starting anywhere covers a log whose pass takes longer than the process lives.
-	start := rand.Uint64N(count + 1)
-	var coldFrom, coldTo uint64
-	for i := range count {
-		number := base + 1 + (start+i)%count
-		if number < coldFrom || number > coldTo {
-			coldFrom, coldTo = h.Uncache(number)
-		}
-		_, _ = h.ReadBlock(number) // The log notes a hole, and the machine fills it.
-		pace.done = float64(i) / float64(count)
-		if pace.rest(ctx) != nil {
-			return false
-		}
-	}
-	return true
+	return ctx.Err() == nil
 }
 
 // scrubSnapshots does for the snapshots what scrub does for the blocks.

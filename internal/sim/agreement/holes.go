@@ -5,6 +5,7 @@ package agreement
 import (
 	"bytes"
 	"errors"
+	"log/slog"
 	"maps"
 	"path"
 	"slices"
@@ -13,6 +14,7 @@ import (
 	"tidewater.example/tidewater/internal/facts"
 	"tidewater.example/tidewater/internal/paxos"
 	"tidewater.example/tidewater/internal/record"
+	"tidewater.example/tidewater/internal/repair"
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/vfs/faultfs"
 )
@@ -106,15 +108,11 @@ func (p *process) scrubSoon() {
 }
 
 func (p *process) scrub() {
-	noRest := func() error { return nil }
 	_, filesErr := p.log.CheckFiles()
-	_, tailErr := p.log.MendTail(noRest)
-	_, checkpointsErr := p.log.MendCheckpoints(noRest)
-	if !p.disk.try(errors.Join(filesErr, tailErr, checkpointsErr)) {
+	noRest := func(float64) error { return nil }
+	scrub := repair.Scrub{Log: p.log, Logger: slog.New(slog.DiscardHandler), Start: uint64(p.w.Now()), Rest: noRest}
+	if !p.disk.try(errors.Join(filesErr, scrub.Run())) {
 		return
-	}
-	for n := p.log.First().Number; n <= p.log.Last().Number; n++ {
-		_, _ = p.log.ReadBlock(n) // The log notes a hole.
 	}
 	p.scrubs--
 	if p.log.Uncovered() > 0 {
