@@ -30,6 +30,7 @@ type filling struct {
 	look    func() record.Holes
 	holes   record.Holes
 	rebases int
+	roll    rollCall
 
 	// source, if any, is asked for the blocks from next to before until. run has those that it has sent.
 	source      Set
@@ -93,7 +94,7 @@ func (v *View) offering(hole record.Hole) Set {
 }
 
 // lacking returns the cores that are known to have no block of a hole.
-func (v *View) lacking(hole record.Hole) Set { return v.fellows() &^ v.offering(hole) }
+func (v *View) lacking(hole record.Hole) Set { return (v.fellows() & v.present()) &^ v.offering(hole) }
 
 // mayFill reports whether any core can be expected to have a block of a hole. One that has
 // long been silent cannot, or a dead core could be neither removed nor replaced.
@@ -106,9 +107,8 @@ func (v *View) mayFill(hole record.Hole) bool {
 func (n *Node) Filling() bool {
 	f := &n.filling
 	if f.look != nil {
-		f.holes = f.look()
+		n.setHoles(f.look())
 	}
-	n.me.Holes = f.holes
 	return f.rebases > 0 || slices.ContainsFunc(f.holes, n.view.mayFill)
 }
 

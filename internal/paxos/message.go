@@ -77,6 +77,9 @@ type Status struct {
 	// Holes are those in its log. If they are too many to tell, they are those within the blocks of HolesIn.
 	Holes   record.Holes
 	HolesIn record.Hole
+	// Call is the sender's roll call, or 0, and Answers has the latest that it has heard of each core.
+	Call    uint64
+	Answers [record.MaxCores]uint64
 	// Retention stays the same for a run.
 	Retention facts.Retention
 	// LackedBefore and DeletedBefore are those of the sender's facts.

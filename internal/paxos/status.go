@@ -125,6 +125,7 @@ func (n *Node) adoptStatus(s *Status) bool {
 	case s.Opinion.Complains != peer.Opinion.Complains, s.Sure != peer.Sure:
 		n.planAt = n.now
 	}
+	n.answerCall(s)
 	holes := s.holesAfter(&peer.Status)
 	peer.Status, peer.HeardAt, l.heardAt, l.readAt = *s, n.view.Now, n.now, n.readAt(s)
 	peer.Proposals, peer.Ledger, peer.Holes = nil, nil, holes

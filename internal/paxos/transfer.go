@@ -164,6 +164,10 @@ func (n *Node) installBase() {
 	if leaps && (base.Header.Branch.Replaces(last) || t.baseBranch.Replaces(last) || doubtful) {
 		return
 	}
+	if leaps && !n.confirmLeap() {
+		t.request.Cursor++ // The parent has gone on after the checkpoint.
+		return
+	}
 	if err := n.seq.Rebase(base.Header, base.Table); err != nil {
 		n.out.Err = err
 		return

@@ -219,6 +219,7 @@ func (s *Status) append(b []byte) []byte {
 	if len(s.Holes) == maxToldHoles {
 		b = s.HolesIn.Append(b)
 	}
+	b = appendUints(codec.AppendUint(b, s.Call), s.Answers[:]...)
 	return s.Spares.Append(appendList(codec.AppendBool(b, s.Listening), s.Sightings))
 }
 
@@ -253,6 +254,7 @@ func readStatus(r *codec.Reader) *Status {
 	if len(s.Holes) == maxToldHoles {
 		s.HolesIn = record.ReadHole(r)
 	}
+	s.Call, s.Answers = r.Uint(), readPerCore(r, (*codec.Reader).Uint)
 	s.Listening, s.Sightings = r.Bool(), readList(r, readSighting)
 	s.Spares = record.ReadSpares(r)
 	return s
