@@ -273,10 +273,10 @@ func (b *Board) Describe(s *v1.NodeStatus, known Stream) {
 	byName := map[string]*v1.Progress{}
 	for _, r := range b.readers {
 		p := b.judge(now, r, known)
-		if !r.replays {
+		if b.isOwnLag(r) {
 			s.LagSeconds = max(s.LagSeconds, p.GetLagSeconds())
 		}
-		if !r.replays && p.GetLagCommands() > 0 && r.handed < b.next {
+		if b.isOwnLag(r) && p.GetLagCommands() > 0 && r.handed < b.next {
 			s.LagBlocks = max(s.LagBlocks, known.Head-min(r.block, known.Head))
 		}
 		if other := byName[p.GetName()]; other != nil {

@@ -74,9 +74,16 @@ func (b *Board) claim(who Subscriber) {
 	}
 }
 
-func (b *Board) isGuest(who Subscriber) bool {
+func (b *Board) isGuest(who Subscriber) bool { return who.Guest || b.isForeign(who) }
+
+func (b *Board) isForeign(who Subscriber) bool {
 	holder, held := b.holders[who.Name]
-	return who.Guest || (held && holder != identity.FoldName(who.Holder))
+	return held && holder != identity.FoldName(who.Holder)
+}
+
+// isOwnLag reports whether a reader's lag counts as the node's. A guest without a call may be reading elsewhere.
+func (b *Board) isOwnLag(r *Reader) bool {
+	return !r.replays && !b.isForeign(r.who) && (!r.who.Guest || r.open > 0)
 }
 
 // has reports whether a name has an entry that is no guest's.

@@ -67,3 +67,21 @@ func TestAPositionWithoutAnEpochHasThatOfWhatWasHandedOver(t *testing.T) {
 		r.wantStanding(Standing{Position{Index: 60}, "ada", true})
 	})
 }
+
+func TestAStandbyIsNotLateForAnotherDepotsApplication(t *testing.T) {
+	visitor := Subscriber{Name: "billing", Holder: "bob", Guest: true}
+	for name, arrive := range map[string]func(*rig){
+		"it hangs":                        func(r *rig) { r.Open(visitor, Position{Index: 1}) },
+		"it has left":                     func(r *rig) { r.Open(visitor, Position{Index: 1}).Close() },
+		"it has left, under another name": func(r *rig) { r.Open(Subscriber{Name: "x", Guest: true}, Position{Index: 1}).Close() },
+	} {
+		run(t, func(r *rig) {
+			own := r.Open(ada, Position{Index: 1})
+			arrive(r)
+			r.flow(4*time.Second, func() { take(own, r.last) })
+			if s := r.status(0); health.StateOf(s) != health.Ready || health.Late(s.GetLagSeconds()) {
+				t.Errorf("%s: %v", name, s)
+			}
+		})
+	}
+}
