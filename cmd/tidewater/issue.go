@@ -22,7 +22,7 @@ type issueCommand struct {
 	Count int           `help:"Issue so many, numbered: depot with 2500 gives depot-0001 to depot-2500. Revoked names are left out." placeholder:"N"`
 	Valid time.Duration `help:"How long the credentials last." default:"365d"`
 	Host  []string      `help:"A further host name or IP address for a node's certificate, for curl and browsers."`
-	Zone  *string       `help:"The place where a node is, such as its region. Default: none, or in a renewal the one before; --zone '' takes it away." placeholder:"NAME" noconfig:""`
+	Zone  *string       `help:"The place where a node is, such as its region. Default: none, or in a renewal the one before; --zone= takes it away." placeholder:"NAME" noconfig:""`
 	Renew bool          `help:"Replace credentials that the folder holds by those of a new key, and keep their host names and zone. The old ones stay valid until they end or are revoked."`
 
 	Publish   []string `help:"The applications whose snapshots a client may publish; \"leases\" for a lease service. Default: none, or in a renewal those that were named before." placeholder:"APPLICATION" xor:"publish"`
@@ -76,6 +76,12 @@ func (c *issueCommand) Run(context.Context) error {
 			}
 			return revoked[name]
 		})
+	}
+	// Only the latest key is renewed, so one that is made here by mistake would let the holder's own expire.
+	own := slices.IndexFunc(names, folder.KeepsOwnKey)
+	if c.Renew && len(c.Request) == 0 && own >= 0 {
+		return fmt.Errorf("%s keeps a key of its own; give a new --request, or for more time run tidewater renew; "+
+			"to have the authority make a key, delete %s and issue it anew", names[own], folder.CredentialsFile(names[own]))
 	}
 	var lapsing []string
 	if c.Role == identity.Client && rights == nil {

@@ -50,6 +50,7 @@ func TestAHolderIsEnrolledAndRenewedWhileItsKeyStaysWhereItWasMade(t *testing.T)
 	equal(t, "the key after a wrong file", textOf(t, own), key)
 	succeeds(t, "", "credentials", "install", "--credentials", own, issued)
 	fails(t, "needs a new key", "", "credentials", "request", "--credentials", own, "app")
+	fails(t, "app keeps a key of its own", "", "issue", "--authority", dir, "--renew", "client", "app", "--allow", "a/")
 	succeeds(t, "", submit...)
 
 	before := certificateIn(t, own)

@@ -36,6 +36,12 @@ func (f *Folder) UseRequests(paths []string) error {
 	return nil
 }
 
+// KeepsOwnKey reports whether a name's credentials were issued for a request.
+func (f *Folder) KeepsOwnKey(name string) bool {
+	file, _ := bounded.ReadFile(f.CredentialsFile(name), bounded.Text) // a new name has none, and Issue reports the rest
+	return identity.IsKeyless(file)
+}
+
 // requestedKey returns nil if the authority is to make the key.
 func (f *Folder) requestedKey(name string) (*ecdsa.PublicKey, error) {
 	key := f.requested[identity.FoldName(name)]

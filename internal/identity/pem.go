@@ -72,12 +72,17 @@ func readBundle(file []byte) (b bundle, err error) {
 	return b, err
 }
 
+// IsKeyless reports whether a file has the certificates alone, as one that was issued for a request.
+func IsKeyless(file []byte) bool {
+	return len(blocksOf(file, keyBlock)) == 0 && len(blocksOf(file, certificateBlock)) == 2
+}
+
 // readKeyedBundle is readBundle for whoever is to use the key.
 func readKeyedBundle(file []byte) (bundle, error) {
 	if len(blocksOf(file, keyBlock)) > 0 {
 		return readBundle(file)
 	}
-	if len(blocksOf(file, certificateBlock)) == 2 {
+	if IsKeyless(file) {
 		return bundle{}, errors.New("it has no private key; if it was issued for a request, " +
 			"run tidewater credentials install with it where the request was made")
 	}
