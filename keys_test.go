@@ -3,6 +3,7 @@ package tidewater_test
 import (
 	"context"
 	"fmt"
+	"iter"
 	"slices"
 	"sync"
 	"testing"
@@ -134,6 +135,51 @@ func TestAReaderOfSomeKeysGetsThemAsSoonAsAnyReader(t *testing.T) {
 			if later := arrived[1][index].Sub(arrived[0][index]); later.Abs() > time.Millisecond {
 				t.Errorf("index %d came %v later", index, later)
 			}
+		}
+	})
+}
+
+// Word of skipped commands is gathered, but not while a current read waits for it.
+func TestAReaderOfSomeKeysReachesAReadIndexAtOnce(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		d := startDepot(t)
+		client := d.Client()
+		for name, reader := range d.readers {
+			next, stop := iter.Pull2(reader.Keys("mine/").SubscribeUpdates(t.Context(), tidewater.From(1)))
+			for round := range 10 {
+				_, err := client.SubmitKeyed(t.Context(), "other/", nil)
+				noError(t, err)
+				time.Sleep(time.Duration(round%2) * 20 * time.Millisecond) // so that the command comes first, or the call
+				began := time.Now()
+				want, err := reader.ReadIndex(t.Context())
+				noError(t, err)
+				for update := (tidewater.Update{}); update.Next.Index < want.Index; {
+					update, err, _ = next()
+					noError(t, err)
+				}
+				if took := time.Since(began); round > 0 && took > 15*time.Millisecond {
+					t.Errorf("%s: round %d took %v", name, round, took)
+				}
+			}
+			stop()
+		}
+	})
+}
+
+func TestReadTellsPromptlyOfWhatItHasSkipped(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		d := startDepot(t)
+		_, err := d.Client().SubmitKeyed(t.Context(), "other/", nil)
+		noError(t, err)
+		for _, err := range d.readers["embedded"].Subscribe(t.Context(), tidewater.From(1)) {
+			noError(t, err)
+			break
+		}
+		began := time.Now()
+		page, err := d.json.Read(t.Context(), connect.NewRequest(&v1.ReadRequest{Keys: []string{"mine/"}}))
+		noError(t, err)
+		if took := time.Since(began); page.Msg.GetNextIndex() != 2 || took > 150*time.Millisecond {
+			t.Errorf("got %v after %v", page.Msg, took)
 		}
 	})
 }

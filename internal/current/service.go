@@ -26,19 +26,25 @@ type ReadFunc func(context.Context) (Index, error)
 
 // Mount serves read indexes on a node, to every role.
 func Mount(n *node.Node, read ReadFunc) {
-	path, handler := tidewaterv1connect.NewIndexServiceHandler(read, rpc.StrictJSON(), connect.WithReadMaxBytes(1<<10))
+	s := service{read, n.Wanted()}
+	path, handler := tidewaterv1connect.NewIndexServiceHandler(s, rpc.StrictJSON(), connect.WithReadMaxBytes(1<<10))
 	n.Mount(path, handler, rpc.Access{Roles: identity.Roles(), MaxCalls: maxCalls})
 }
 
-// ReadIndex implements the service.
-func (read ReadFunc) ReadIndex(
+type service struct {
+	read   ReadFunc
+	wanted *node.Wanted
+}
+
+func (s service) ReadIndex(
 	ctx context.Context, _ *connect.Request[v1.ReadIndexRequest],
 ) (*connect.Response[v1.ReadIndexResponse], error) {
 	ctx, cancel := context.WithTimeout(ctx, stream.Promise)
 	defer cancel()
-	at, err := read(ctx)
+	at, err := s.read(ctx)
 	if err != nil {
 		return nil, connect.NewError(connect.CodeUnavailable, rpc.Brief(err))
 	}
+	s.wanted.Store(at.Index)
 	return connect.NewResponse(&v1.ReadIndexResponse{Index: at.Index, Epoch: at.Epoch}), nil
 }

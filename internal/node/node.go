@@ -68,6 +68,7 @@ type Node struct {
 	renewals    *renewal.Keeper
 	operations  *operations.Service
 	outdated    outdated
+	wanted      Wanted
 	refusals    atomic.Uint64
 	// refusalLogged is when a refusal was last logged, in Unix seconds.
 	refusalLogged atomic.Int64

@@ -8,5 +8,9 @@ import (
 
 // ReadIndex asks the cores for one.
 func (r *Receiver) ReadIndex(ctx context.Context) (current.Index, error) {
-	return r.reporter.Current.ReadIndex(ctx)
+	at, err := r.reporter.Current.ReadIndex(ctx)
+	if err == nil {
+		r.node.Wanted().Store(at.Index)
+	}
+	return at, err
 }

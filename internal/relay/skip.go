@@ -4,12 +4,12 @@ package relay
 // once for a block that may have them, and otherwise passes many blocks at a time. No delivery depends on which.
 
 import (
-	"time"
+	"context"
 
 	"tidewater.example/tidewater/internal/stream"
 )
 
-// skipLag is how long a reader's position may wait behind blocks that it skips.
+// skipLag is how long a reader's position may wait behind blocks that it skips, unless a current read waits.
 const skipLag = stream.Promise / 40
 
 // Skip implements subscribe.Skipper.
@@ -36,9 +36,18 @@ func (r *Relay) alertSkippers(piece *stream.Piece) {
 // signalBlock says that the cursor's next block has come.
 func (c *cursor) signalBlock() {
 	caughtUp := c.taken+stream.Lanes >= c.relay.head
-	if c.keys != nil && caughtUp && c.wanted <= c.taken {
-		time.AfterFunc(skipLag, c.wake.Raise)
+	if c.keys == nil || !caughtUp || c.wanted > c.taken {
+		c.wake.Raise()
 		return
 	}
-	c.wake.Raise()
+	readIndex, lasting := c.relay.config.Node.Wanted().Load()
+	if readIndex >= c.reached {
+		c.wake.Raise()
+		return
+	}
+	rest, cancel := context.WithTimeout(lasting, skipLag)
+	context.AfterFunc(rest, func() {
+		cancel()
+		c.wake.Raise()
+	})
 }

@@ -15,6 +15,8 @@ const (
 	// Word of skipped blocks is gathered for skipsEvery, or up to skipsBytes, since each response wakes the caller.
 	skipsEvery = stream.Promise / 20
 	skipsBytes = 64 << 10
+	// skipsInHaste takes the place of skipsEvery while a current read may be waiting.
+	skipsInHaste = stream.Promise / 1000
 )
 
 // feed is a node's end of one Subscribe call.
@@ -30,6 +32,26 @@ type feed struct {
 	skips     *v1.SubscribeResponse
 	skipsSize int
 	sentAt    time.Time
+	// untold is the first index that the caller has had no word of.
+	untold uint64
+}
+
+// patience returns a context that ends when a response is due, or may have become so.
+func (f *feed) patience(ctx context.Context) (context.Context, context.CancelFunc) {
+	if f.skips == nil {
+		f.untold = f.subscription.at.Index
+		return context.WithTimeout(ctx, keepalive)
+	}
+	wanted, lasting := f.wanted.Load()
+	if wanted >= f.untold {
+		return context.WithDeadline(ctx, f.sentAt.Add(skipsInHaste))
+	}
+	wait, cancel := context.WithDeadline(ctx, f.sentAt.Add(skipsEvery))
+	stop := context.AfterFunc(lasting, cancel)
+	return wait, func() {
+		stop()
+		cancel()
+	}
 }
 
 // step sends what comes next, or that nothing does.
@@ -37,17 +59,13 @@ func (f *feed) step(ctx context.Context) error {
 	if err := f.signed.sendRevocations(); err != nil {
 		return err
 	}
-	patience := keepalive
-	if f.skips != nil {
-		patience = skipsEvery - time.Since(f.sentAt)
-	}
-	if patience <= 0 || f.skipsSize >= skipsBytes {
+	wait, cancel := f.patience(ctx)
+	defer cancel()
+	if f.skips != nil && (wait.Err() != nil || f.skipsSize >= skipsBytes) {
 		return f.sendSkips()
 	}
-	wait, cancel := context.WithTimeout(ctx, patience)
 	run, err := f.subscription.Next(wait)
-	cancel()
-	silent := errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil
+	silent := (errors.Is(err, context.DeadlineExceeded) || errors.Is(err, wait.Err())) && err != nil && ctx.Err() == nil
 	switch {
 	case silent && f.skips != nil:
 		return f.sendSkips()

@@ -45,12 +45,13 @@ type Handler struct {
 
 	credentials *identity.Credentials
 	places      Places
+	wanted      *node.Wanted
 }
 
 // Mount serves the API on a node, to every role that may read commands.
 func (h Handler) Mount(n *node.Node) {
 	const maxRequestBytes = 1<<10 + 2*stream.MaxPrefixes*stream.MaxKeyBytes
-	h.credentials, h.places = n.Credentials(), NewPlaces()
+	h.credentials, h.places, h.wanted = n.Credentials(), NewPlaces(), n.Wanted()
 	// Compressing would cost a relay far more than relaying does.
 	path, handler := tidewaterv1connect.NewSubscribeServiceHandler(h,
 		connect.WithReadMaxBytes(maxRequestBytes), connect.WithCompressMinBytes(math.MaxInt),
@@ -165,7 +166,7 @@ func (p *page) reset() {
 }
 
 // Read waits up to stream.Promise for a first command, and adds those that
-// follow without a pause.
+// follow without a pause. Once it has skipped one of another key, it waits for skipsEvery at most.
 func (h Handler) Read(ctx context.Context, req *connect.Request[v1.ReadRequest]) (*connect.Response[v1.ReadResponse], error) {
 	subscription, err := h.open(ctx, req.Msg, false)
 	if err != nil {
@@ -181,7 +182,8 @@ func (h Handler) Read(ctx context.Context, req *connect.Request[v1.ReadRequest])
 	}
 	// The caller gives these next, also after an empty page, and without them would accept any history.
 	res := &v1.ReadResponse{Epoch: req.Msg.GetEpoch(), Proof: req.Msg.GetProof()}
-	next := subscription.at.Index
+	first := subscription.at.Index
+	next := first
 	wait, cancel := context.WithTimeout(ctx, stream.Promise)
 	defer cancel()
 	for !p.full() {
@@ -203,6 +205,11 @@ func (h Handler) Read(ctx context.Context, req *connect.Request[v1.ReadRequest])
 		p.setTimes(run)
 		if run.Count == 0 {
 			continue
+		}
+		if next == first {
+			soon, cancel := context.WithTimeout(wait, skipsEvery)
+			defer cancel()
+			wait = soon
 		}
 		wasEmpty := len(p.commands) == 0
 		next = p.keep(run)
