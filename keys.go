@@ -41,3 +41,6 @@ func (r Reader) Keys(prefixes ...string) Reader {
 	r.keys = slices.Clone(prefixes)
 	return r
 }
+
+// Prefixes returns those that [Reader.Keys] was given.
+func (r Reader) Prefixes() []string { return slices.Clone(r.keys) }

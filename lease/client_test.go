@@ -104,3 +104,29 @@ func BenchmarkAcquire(b *testing.B) {
 		})
 	}
 }
+
+func TestAReplicaOfSomeLeasesHasTheTokensOfAnyOther(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		cluster, table := coretest.Start(t), new(lease.Table)
+		r, err := replica.Start(table, replica.Config{Source: cluster.Subscriber().Keys(lease.Key("1"))})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer r.Close()
+		client := join(t, cluster)
+		var callers sync.WaitGroup
+		for i := range 20 { // Grants that share a block differ only by their order.
+			callers.Go(func() {
+				name := strconv.Itoa(i%2) + "/" + strconv.Itoa(i)
+				granted, err := client.Acquire(t.Context(), name, "ada", time.Hour)
+				var seen lease.Lease
+				look := func(p replica.Progress) { seen, _ = table.Current(name, p) }
+				err = errors.Join(err, r.Sync(t.Context()), r.Read(t.Context(), look))
+				if err != nil || (i%2 == 1 && seen != granted) {
+					t.Errorf("the replica has %+v for %+v: %v", seen, granted, err)
+				}
+			})
+		}
+		callers.Wait()
+	})
+}

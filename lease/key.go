@@ -6,10 +6,11 @@ import (
 	"strings"
 
 	"tidewater.example/tidewater"
+	"tidewater.example/tidewater/internal/stream"
 )
 
-// KeyPrefix starts the key of every request, and of no other command.
-const KeyPrefix = "tidewater/lease/"
+// KeyPrefix is "tidewater/lease/". It starts the key of every request, and of no other command.
+const KeyPrefix = stream.LeasePrefix
 
 // Key returns that of the requests about a name: [KeyPrefix], and as many of the name's characters as fit.
 // So credentials can be limited to some leases.

@@ -33,7 +33,8 @@ type State[V any] interface {
 	Restore(io.Reader) error
 }
 
-// Source is a [tidewater.Receiver] or a [tidewater.Subscriber], or what their Named returns.
+// Source is a [tidewater.Receiver] or a [tidewater.Subscriber], or what their Named or Keys returns.
+// With the key of any lease, a replica gets the requests for all leases, and every command from before v0.4.0.
 type Source interface {
 	FromSnapshot(tidewater.RestoreFunc) tidewater.Reader
 }
@@ -139,14 +140,19 @@ func run[V any](state rules[V], freezer Freezer, config Config) (*Replica[V], er
 
 func (r *Replica[V]) yieldTurn() { r.turn <- struct{}{} }
 
-func (r *Replica[V]) follow() error {
+// reader returns the one for a subscription from a position.
+func (r *Replica[V]) reader(from tidewater.Position) tidewater.Reader {
 	reader := r.config.Source.FromSnapshot(r.restore).ForApplication(r.config.Application)
 	if r.config.LeapBeyond > 0 {
 		reader = reader.SnapshotIfBehind(r.config.LeapBeyond, r.restore)
-	} else if r.config.From.Index > 0 {
+	} else if from.Index > 0 {
 		reader = reader.SnapshotIfTrimmed(r.restore)
 	}
-	for update, err := range reader.SubscribeUpdates(r.life, r.config.From) {
+	return reader
+}
+
+func (r *Replica[V]) follow() error {
+	for update, err := range r.updates {
 		if errors.Is(err, tidewater.ErrNoApplication) {
 			return fmt.Errorf("%w: set Application in the replica's Config", err)
 		}

@@ -1,10 +1,14 @@
 package main
 
 import (
+	"fmt"
 	"testing"
 
 	"tidewater.example/tidewater"
+	"tidewater.example/tidewater/internal/devcluster"
 	"tidewater.example/tidewater/internal/process/processtest"
+	"tidewater.example/tidewater/lease"
+	"tidewater.example/tidewater/replica"
 )
 
 func TestDataOfFormat4OpensWhole(t *testing.T) {
@@ -14,3 +18,32 @@ func TestDataOfFormat4OpensWhole(t *testing.T) {
 }
 
 func TestBackupOfFormat4IsRestoredWhole(t *testing.T) { restoreReleased(t, "format-4") }
+
+// watchedTable notes the commands that it is given.
+type watchedTable struct {
+	lease.Table
+	indexes []uint64
+}
+
+func (w *watchedTable) Apply(c tidewater.Command) error {
+	w.indexes = append(w.indexes, c.Index)
+	return w.Table.Apply(c)
+}
+
+func TestAReplicaOfLeasesGetsTheCommandsThatCouldHaveNoKey(t *testing.T) {
+	processtest.Parallel(t, processtest.SmallCluster)
+	dir, ctx := copyOfRelease(t, "format-4"), testContext(t)
+	cores, as, stop := serveReleased(t, dir, dir+"/data")
+	defer stop()
+	config := tidewater.SubscriberConfig{Credentials: devcluster.CredentialsFile(dir, "app"), Addresses: cores}
+	subscriber, table := must(tidewater.NewSubscriber(config))(t), new(watchedTable)
+	defer func() { _ = subscriber.Close() }()
+	r := must(replica.Start(table, replica.Config{Source: subscriber.Keys(lease.KeyPrefix), From: tidewater.From(11)}))(t)
+	defer r.Close()
+	for _, key := range []string{"gate", lease.Key("a"), "gate", lease.Key("b")} {
+		succeeds(t, "", as("app", "submit", "--key", key, "{}")...)
+	}
+	equal(t, "the error of Sync", r.Sync(ctx), nil)
+	r.Close()
+	equal(t, "the indexes", fmt.Sprint(table.indexes), "[11 12 14 16]")
+}

@@ -10,6 +10,9 @@ import (
 // MaxPrefixes is the most that a reader may ask for.
 const MaxPrefixes = 256
 
+// LeasePrefix starts the keys of package lease.
+const LeasePrefix = "tidewater/lease/"
+
 // ErrBadKey refuses a key, or a prefix of keys.
 var ErrBadKey = errors.New("a key is at most 255 bytes of UTF-8")
 

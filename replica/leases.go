@@ -1,0 +1,44 @@
+package replica
+
+// A table of leases is right only if it has had every request. Each token depends on the grants of all
+// names before it, and the requests of formats 1 to 4 have no key.
+
+import (
+	"slices"
+	"strings"
+
+	"tidewater.example/tidewater"
+	"tidewater.example/tidewater/internal/stream"
+)
+
+func selectsLeases(prefix string) bool {
+	shared := min(len(prefix), len(stream.LeasePrefix))
+	return prefix[:shared] == stream.LeasePrefix[:shared]
+}
+
+func mayHaveKey(c tidewater.Command) bool { return c.Sender != "" }
+
+// updates yields those of the Source, with all that a table needs if the Source has keys of leases.
+func (r *Replica[V]) updates(yield func(tidewater.Update, error) bool) {
+	from := r.config.From
+	keys := stream.Prefixes(r.reader(from).Prefixes())
+	if slices.ContainsFunc(keys, selectsLeases) {
+		keys = slices.DeleteFunc(keys, func(prefix string) bool { return strings.HasPrefix(prefix, stream.LeasePrefix) })
+		if !slices.ContainsFunc(keys, selectsLeases) {
+			keys = append(keys, stream.LeasePrefix)
+		}
+		unwanted := func(c tidewater.Command) bool { return mayHaveKey(c) && !keys.Select(c.Key) }
+		for update, err := range r.reader(from).Keys().SubscribeUpdates(r.life, from) {
+			reachedKeys := slices.ContainsFunc(update.Commands, mayHaveKey)
+			update.Commands = slices.DeleteFunc(slices.Clone(update.Commands), unwanted)
+			if !yield(update, err) || err != nil {
+				return
+			}
+			if reachedKeys {
+				from = update.Next
+				break
+			}
+		}
+	}
+	r.reader(from).Keys(keys...).SubscribeUpdates(r.life, from)(yield)
+}
