@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -108,4 +110,44 @@ func TestAMoveGetsItsVerdict(t *testing.T) {
 	if err := south.Wait(); err == nil || !strings.Contains(fmt.Sprint(south.Stderr), `depot "south" is closed`) {
 		t.Errorf("%v: %s%s", err, south.Stdout, south.Stderr)
 	}
+}
+
+func TestADispatcherGivesEachOrderOnceAndAwaitsItsZone(t *testing.T) {
+	cluster, file := coretest.Start(t), filepath.Join(t.TempDir(), "orders")
+	client := cluster.Client()
+	if _, err := client.SubmitKeyed(t.Context(), "east/orders", []byte(`{"op":"close","depot":"far"}`)); err != nil {
+		t.Fatal(err)
+	}
+	west := startDepot(t, cluster, "west-1", "-zone", "west")
+	for { // until the core has heard of it
+		_, err := client.Await(t.Context(), tidewater.Arrival{Index: 1, Name: subscription, Timeout: time.Minute})
+		if err == nil {
+			break
+		}
+		if !errors.Is(err, tidewater.ErrNotExpected) {
+			t.Fatal(err)
+		}
+		time.Sleep(50 * time.Millisecond)
+	}
+	var text []byte
+	closeDepot := func(name, timeout string) *exec.Cmd {
+		text = fmt.Appendf(text, `{"op":"close","depot":%q}`+"\r\n", name)
+		if err := os.WriteFile(file, text, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		return startDepot(t, cluster, "unused", "-zone", "west", "-orders", file, "-timeout", timeout)
+	}
+	prints := func(run *exec.Cmd, status int, want string) {
+		t.Helper()
+		_ = run.Wait()
+		got := fmt.Sprint(run.Stdout, run.Stderr)
+		if run.ProcessState.ExitCode() != status || !strings.Contains(got, want) {
+			t.Fatalf("%v: %v and %q, want %d and %q", run.Args, run.ProcessState, got, status, want)
+		}
+	}
+	prints(closeDepot("north", "1m"), 0, "applied all orders: 1")
+	_, _ = west.Process.Kill(), west.Wait()
+	prints(closeDepot("south", "0s"), 1, "1 of 1 depots: west-1")
+	prints(startDepot(t, cluster, "west-1", "-zone", "west", "-current"), 0, `{"north":2,"south":3},"obeyed":2,"rejected":0`)
+	prints(startDepot(t, cluster, "west-2", "-zone", "west", "-move", "west/r1=far"), 0, `"routes":{"west/r1":"far"}`)
 }

@@ -1,0 +1,77 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+
+	"tidewater.example/tidewater"
+)
+
+// dispatch commits each line of a file once, however often it is killed and run again. Lines may be added
+// between runs. It then waits until every depot of the zone has applied them.
+func dispatch(ctx context.Context, cores []string, file string) error {
+	text, err := os.ReadFile(file)
+	if err != nil {
+		return err
+	}
+	unmarked := strings.TrimPrefix(string(text), "\ufeff")
+	lines := strings.FieldsFunc(unmarked, func(r rune) bool { return r == '\n' || r == '\r' })
+	if len(lines) == 0 {
+		return fmt.Errorf("%s has no orders", file)
+	}
+	client, err := openSession(ctx, cores, file)
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	if client.LastSeq() > uint64(len(lines)) {
+		return fmt.Errorf("%s has fewer orders than the %d that were committed under its name", file, client.LastSeq())
+	}
+	for _, line := range lines[client.LastSeq():] {
+		_, err = client.SubmitKeyed(ctx, ordersKey(), []byte(line))
+		if err != nil {
+			return err
+		}
+	}
+	// An earlier run may have committed the last order. A read index is no less than its index.
+	end, err := client.ReadIndex(ctx)
+	if err != nil {
+		return err
+	}
+	arrival := tidewater.Arrival{Index: end.Index - 1, Epoch: end.Epoch, Name: subscription, Zone: *zone, Timeout: *timeout}
+	depots, err := client.Await(ctx, arrival)
+	if err != nil {
+		return err
+	}
+	fmt.Println("depots that have applied all orders:", depots)
+	return nil
+}
+
+// openSession opens the session of a file's name in the zone. Its id is kept beside the file, so that
+// Dial fails if a restore may have undone some of the orders.
+func openSession(ctx context.Context, cores []string, file string) (*tidewater.Client, error) {
+	var id uint64
+	stored, err := os.ReadFile(file + ".session")
+	if len(stored) > 0 {
+		id, err = strconv.ParseUint(strings.TrimSpace(string(stored)), 10, 64)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	client, err := tidewater.Dial(ctx, *planner, cores, tidewater.Session(application()+"."+filepath.Base(file), id))
+	if err != nil || id != 0 {
+		return client, err
+	}
+	err = os.WriteFile(file+".session", fmt.Appendln(nil, client.ID()), 0o600)
+	if err != nil {
+		client.Close()
+		return nil, err
+	}
+	return client, nil
+}
