@@ -1,0 +1,173 @@
+"""A Tidewater client on grpcio, for Python 3.10 or later. README.md says how to generate tidewater.v1."""
+
+import secrets
+import time
+from collections import deque
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import TypeVar
+
+import grpc
+from tidewater.v1 import current_pb2, submit_pb2, subscribe_pb2
+from tidewater.v1.current_pb2_grpc import AwaitServiceStub, IndexServiceStub
+from tidewater.v1.submit_pb2_grpc import SubmitServiceStub
+from tidewater.v1.subscribe_pb2_grpc import SubscribeServiceStub
+
+T = TypeVar("T")
+
+CALL_SECONDS = 5
+RETRY_SECONDS = 60
+MAX_COMMAND_BYTES = 1 << 20
+# After these codes, the same call to the next node may succeed.
+PASSING = {
+    grpc.StatusCode.ABORTED,
+    grpc.StatusCode.CANCELLED,
+    grpc.StatusCode.DEADLINE_EXCEEDED,
+    grpc.StatusCode.INTERNAL,
+    grpc.StatusCode.RESOURCE_EXHAUSTED,
+    grpc.StatusCode.UNAVAILABLE,
+    grpc.StatusCode.UNKNOWN,
+}
+
+
+@dataclass(frozen=True)
+class Position:
+    """Where a subscription goes on. Store all of it with the effects of the commands before it."""
+
+    index: int = 1
+    epoch: int = 0
+    proof: str = ""
+
+
+class Nodes:
+    """Nodes that stand in for each other. The one that works is kept in front. It is for one thread."""
+
+    def __init__(self, credentials: Path, addresses: Sequence[str], server_name: str) -> None:
+        pem = credentials.read_bytes()  # authority, key and certificate in one
+        tls = grpc.ssl_channel_credentials(pem, pem, pem)
+        options = [
+            ("grpc.ssl_target_name_override", server_name),
+            ("grpc.enable_http_proxy", 0),
+            ("grpc.max_reconnect_backoff_ms", 1000),
+            # Pings end a subscription to a node that hangs.
+            ("grpc.keepalive_time_ms", 2000),
+            ("grpc.keepalive_timeout_ms", 1000 * CALL_SECONDS),
+            ("grpc.http2.ping_timeout_ms", 1000 * CALL_SECONDS),
+            ("grpc.http2.max_pings_without_data", 0),
+        ]
+        self.channels = deque(grpc.secure_channel(address, tls, options) for address in addresses)
+
+    def move_on(self) -> None:
+        self.channels.rotate(-1)
+        time.sleep(0.1)
+
+    def call(self, attempt: Callable[[grpc.Channel], T]) -> T:
+        """Tries the nodes in turn, for up to RETRY_SECONDS."""
+        give_up = time.monotonic() + RETRY_SECONDS
+        while True:
+            try:
+                return attempt(self.channels[0])
+            except grpc.RpcError as error:
+                if error.code() not in PASSING or time.monotonic() > give_up:
+                    raise
+            self.move_on()
+
+    def read_index(self) -> Position:
+        """Returns a position after every acknowledged command. A state is current once it is as far, in that epoch."""
+        request = current_pb2.ReadIndexRequest()
+        last: current_pb2.ReadIndexResponse
+        last = self.call(lambda node: IndexServiceStub(node).ReadIndex(request, CALL_SECONDS))
+        return Position(last.index + 1, last.epoch)
+
+    def close(self) -> None:
+        for channel in self.channels:
+            channel.close()
+
+
+class Cores(Nodes):
+    def __init__(self, credentials: Path, addresses: Sequence[str]) -> None:
+        # Only cores hold this name, so no receiver can acknowledge a command in their place.
+        super().__init__(credentials, addresses, "core.tidewater.internal")
+
+    def await_applied(self, index: int, name: str, zone: str = "", seconds: int = 10) -> current_pb2.AwaitResponse:
+        """Waits until a named subscription has applied an index at every depot, or else returns the stragglers."""
+        request = current_pb2.AwaitRequest(index=index, name=name, zone=zone, timeout_ms=1000 * seconds)
+        response: current_pb2.AwaitResponse
+        response = self.call(lambda core: AwaitServiceStub(core).Await(request, seconds + CALL_SECONDS))
+        return response
+
+
+class Session:
+    """Commits each of its commands once, also across crashes. Opening it shuts out its earlier processes.
+
+    Store id, and give it the next time. The first last_seq commands are committed: submit those after them.
+    """
+
+    def __init__(self, cores: Cores, name: str, stored_id: int = 0) -> None:
+        def open_at(core: grpc.Channel) -> submit_pb2.OpenResponse:
+            service = SubmitServiceStub(core)
+            prepared = service.Prepare(submit_pb2.OpenRequest(session=name, client=stored_id), CALL_SECONDS)
+            response: submit_pb2.OpenResponse = service.Open(prepared, CALL_SECONDS)
+            return response
+
+        opened = cores.call(open_at)
+        self.id, self.last_seq = opened.client, opened.last_seq
+        self._cores, self._turn, self._failed = cores, opened.turn, False
+
+    def submit(self, key: str, data: bytes) -> int:
+        """Returns the command's index. After an RpcError, open the session again to learn whether it was committed."""
+        if len(data) > MAX_COMMAND_BYTES:
+            raise ValueError("a command is at most 1 MiB")
+        if self._failed:
+            raise RuntimeError("an earlier command has failed: open the session again")
+        request = submit_pb2.SubmitRequest(client=self.id, turn=self._turn, seq=self.last_seq + 1, key=key, data=data)
+        self._failed = True
+        response: submit_pb2.SubmitResponse
+        response = self._cores.call(lambda core: SubmitServiceStub(core).Submit(request, CALL_SECONDS))
+        self._failed, self.last_seq = False, request.seq
+        return response.index
+
+
+class Receivers(Nodes):
+    """The first address is that of the depot's own receiver."""
+
+    def __init__(self, credentials: Path, addresses: Sequence[str]) -> None:
+        super().__init__(credentials, addresses, "node.tidewater.internal")
+        self._own = self.channels[0]
+
+    def subscribe(
+        self, name: str, keys: Sequence[str] = (), at: Position = Position()
+    ) -> Iterator[tuple[Sequence[subscribe_pb2.Command], Position]]:
+        """Yields the commands under some prefixes, or all, and the position after them, without end.
+
+        It yields no commands where the position has only passed others. For status and await, they count as
+        applied when the loop goes on.
+        """
+        own = subscribe_pb2.Subscriber(name=name, instance=secrets.randbits(64))
+        report, reporting = SubscribeServiceStub(self._own).Report, None
+        while True:
+            node = self.channels[0]
+            request = subscribe_pb2.SubscribeRequest(
+                from_index=at.index, epoch=at.epoch, proof=at.proof, keys=keys, subscriber=own
+            )
+            request.subscriber.guest = node is not self._own
+            responses = SubscribeServiceStub(node).Subscribe(request)
+            response: subscribe_pb2.SubscribeResponse
+            try:
+                for response in responses:
+                    if response.stale:  # the node is cut off or stalled, so another may have more
+                        break
+                    if response.next_index or response.commands:
+                        index = response.next_index or response.commands[-1].index + 1
+                        at = Position(index, response.epoch, response.proof)
+                        yield response.commands, at
+                    if reporting is None or reporting.done():  # if one fails, the next makes up for it
+                        progress = subscribe_pb2.ReportRequest(subscriber=own, next_index=at.index, epoch=at.epoch)
+                        reporting = report.future(progress, CALL_SECONDS)
+            except grpc.RpcError as error:
+                if error.code() not in PASSING:
+                    raise
+            finally:
+                responses.cancel()
+            self.move_on()

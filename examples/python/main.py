@@ -1,0 +1,66 @@
+"""A depot and a dispatcher, for the local cluster that `tidewater dev --dir DIR` runs."""
+
+import argparse
+import json
+import sys
+from collections.abc import Sequence
+from contextlib import closing
+from pathlib import Path
+
+from client import Cores, Receivers, Session
+
+NAME = "gates"  # of the subscription, and of the session
+
+
+def depot(receivers: Receivers, prefix: str, current: bool) -> None:
+    goal = receivers.read_index() if current else None
+    if goal and goal.index == 1:
+        return
+    for commands, position in receivers.subscribe(NAME, [prefix]):
+        for command in commands:
+            print(command.index, command.sender, command.key, command.data.decode(errors="replace"), flush=True)
+        if goal and position.epoch > goal.epoch:
+            goal = receivers.read_index()
+        if goal and position.epoch == goal.epoch and position.index >= goal.index:
+            return
+
+
+def dispatch(cores: Cores, key: str, orders: Sequence[str]) -> None:
+    session = Session(cores, NAME)
+    for order in orders[session.last_seq :]:
+        print(session.submit(key, order.encode()), flush=True)
+    # An earlier run may have committed the last order. A read index is no less than its index.
+    arrival = cores.await_applied(cores.read_index().index - 1, NAME, seconds=30)
+    if not arrival.applied:
+        sys.exit("\n".join(f"{straggler.receiver} is {straggler.reason}" for straggler in arrival.stragglers))
+    print("depots that have applied it:", arrival.expected)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("dir", type=Path)
+    parts = parser.add_subparsers(dest="part", required=True)
+    part = parts.add_parser("depot", help="print the commands under a prefix")
+    part.add_argument("prefix")
+    part.add_argument("--current", action="store_true", help="stop after all that was acknowledged by now")
+    part = parts.add_parser("dispatch", help="submit the orders that no earlier run has, and await them at the depots")
+    part.add_argument("key")
+    part.add_argument("orders", nargs="+")
+    args = parser.parse_args()
+
+    nodes = json.loads((args.dir / "nodes.json").read_text())
+    credentials = args.dir / "credentials" / "client.pem"
+
+    def addresses(role: str) -> list[str]:
+        return [node["api"].removeprefix("https://") for node in nodes if node["role"] == role]
+
+    if args.part == "depot":
+        with closing(Receivers(credentials, addresses("receiver"))) as receivers:
+            depot(receivers, args.prefix, args.current)
+    else:
+        with closing(Cores(credentials, addresses("core"))) as cores:
+            dispatch(cores, args.key, args.orders)
+
+
+if __name__ == "__main__":
+    main()
