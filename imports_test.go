@@ -16,7 +16,7 @@ const internal = "tidewater.example/tidewater/internal/"
 
 var (
 	// purePackages hold the protocols and their policies.
-	purePackages = []string{"codec", "estimate", "facts", "flow", "gossip", "membership", "pack", "paxos", "record", "sequencer", "stream", "tune"}
+	purePackages = []string{"assert", "codec", "estimate", "facts", "flow", "gossip", "membership", "pack", "paxos", "record", "sequencer", "stream", "tune"}
 	// testBeds may inject faults and force settings. Nothing else may reach them.
 	testBeds = []string{"forced", "lab", "sim", "vfs/faultfs"}
 )

@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 
+	"tidewater.example/tidewater/internal/assert"
 	"tidewater.example/tidewater/internal/facts"
 	"tidewater.example/tidewater/internal/store"
 	"tidewater.example/tidewater/internal/stream"
@@ -20,6 +21,7 @@ func (c *Core) storeFills(ctx context.Context) {
 		if !ok {
 			return
 		}
+		assert.That(len(runs) == 1, "the machine waits for each fill")
 		if err := c.log.Fill(runs[0]...); err != nil {
 			c.node.Logger().Error("could not repair a block", "block", runs[0][0].Number, "error", err)
 			_ = wake.After(ctx, stream.Promise/2) // The next take meets its error.

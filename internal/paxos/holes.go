@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"tidewater.example/tidewater/internal/assert"
 	"tidewater.example/tidewater/internal/record"
 	"tidewater.example/tidewater/internal/stream"
 )
@@ -145,6 +146,7 @@ func (n *Node) fillHoles() {
 	case !n.Transferring() && n.view.offering(oneBlock(f.next))&f.source != 0:
 		return
 	}
+	assert.That(!f.storing, "one fill is stored at a time")
 	n.out.Fill, f.storing = f.run, len(f.run) > 0
 	n.disk.roomBytes -= int64(f.runBytes)
 	f.source, f.until, f.run, f.runBytes = 0, 0, nil, 0

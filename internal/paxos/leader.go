@@ -3,6 +3,7 @@ package paxos
 import (
 	"time"
 
+	"tidewater.example/tidewater/internal/assert"
 	"tidewater.example/tidewater/internal/record"
 	"tidewater.example/tidewater/internal/sequencer"
 	"tidewater.example/tidewater/internal/stream"
@@ -165,6 +166,7 @@ func (n *Node) proposeDated(value record.Value) {
 }
 
 func (n *Node) proposeValue(value record.Value) {
+	assert.That(n.me.Sure && n.lead.won == n.me.Ballot, "only the sure winner of a ballot proposes under it")
 	n.me.Proposed = max(n.me.Proposed, n.me.Applied) + 1
 	n.lead.proposedAt, n.lead.unsealed = n.now, !value.Seal
 	if value.Seal {

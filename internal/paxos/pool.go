@@ -4,6 +4,7 @@ import (
 	"container/list"
 	"time"
 
+	"tidewater.example/tidewater/internal/assert"
 	"tidewater.example/tidewater/internal/facts"
 	"tidewater.example/tidewater/internal/record"
 	"tidewater.example/tidewater/internal/stream"
@@ -86,6 +87,7 @@ func (p *pool) pin(id record.BatchID) *pooled {
 
 func (p *pool) unpin(now time.Duration, id record.BatchID) *pooled {
 	b := p.batches[id]
+	assert.That(b.pins > 0, "a batch is unpinned once for each pin")
 	if b.pins--; b.pins == 0 {
 		p.loosen(now, b)
 	}
@@ -99,6 +101,7 @@ func (n *Node) discard(batches []*pooled) {
 			continue
 		}
 		n.pool.tighten(b)
+		assert.That(b.pins == 0 && b.accepts == 0, "no accept names a batch that is dropped")
 		delete(n.pool.batches, b.ID)
 		if c, ok := n.originOf(b.ID); ok && b.ID.Seq > n.settled(c) {
 			n.me.Have[c] = min(n.me.Have[c], b.ID.Seq-1)

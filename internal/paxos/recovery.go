@@ -3,6 +3,7 @@ package paxos
 import (
 	"slices"
 
+	"tidewater.example/tidewater/internal/assert"
 	"tidewater.example/tidewater/internal/facts"
 	"tidewater.example/tidewater/internal/record"
 )
@@ -117,6 +118,7 @@ func (n *Node) recover() {
 			n.accept(n.note(a), a)
 		}
 	}
+	assert.That(n.recovery.incarnation == n.me.Incarnations[n.view.Self], "a core recovers as its latest self")
 	n.recovery.finishing, n.disk.whole = true, true
 	n.storeVoter()
 	n.store(record.Sure(true), 0)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"tidewater.example/tidewater/internal/assert"
 	"tidewater.example/tidewater/internal/record"
 )
 
@@ -95,6 +96,7 @@ func (n *Node) accept(s *slot, a record.Accept) {
 	if a.Ballot.Compare(s.accepted.Ballot) <= 0 {
 		return
 	}
+	assert.That(a.Slot > n.me.Applied, "no applied slot gets another value")
 	for _, id := range a.Value.Batches {
 		b := n.pool.batches[id]
 		if b.accepts++; b.accepts == 1 {
@@ -113,6 +115,7 @@ func (n *Node) release(ids []record.BatchID) {
 	var free record.Release
 	for _, id := range ids {
 		b := n.pool.batches[id]
+		assert.That(b.accepts > 0, "a batch is released once for each accept")
 		if b.accepts--; b.accepts == 0 {
 			free.IDs = append(free.IDs, id)
 		}
@@ -124,6 +127,7 @@ func (n *Node) release(ids []record.BatchID) {
 
 // cover ends the accepts up to a slot, once a block or a checkpoint holds it.
 func (n *Node) cover(last uint64) {
+	assert.That(last >= n.log.covered, "no accept comes back into force")
 	var ids []record.BatchID
 	for at := n.log.covered + 1; at <= min(last, n.log.top); at++ {
 		if s := n.log.slots[at]; s != nil {
@@ -173,8 +177,10 @@ func (n *Node) vote() {
 		to++
 	}
 	if vote := (Prefix{Ballot: n.me.Ballot, To: to}); vote != n.log.voting || generation != n.log.votingIn {
+		assert.That(vote.Ballot.Compare(n.log.voting.Ballot) >= 0, "no vote goes back to a lower ballot")
 		n.log.voting, n.log.votingIn = vote, generation
 		n.afterSync(func() {
+			assert.That(n.disk.voter.Promised.Compare(vote.Ballot) >= 0, "a promise is on disk before its vote")
 			n.me.Vote, n.me.VotedIn, n.gossip.due = vote, generation, true
 			n.tally(vote.Ballot)
 		})
@@ -276,6 +282,7 @@ func (n *Node) dropOldSlots() {
 	var freed []*pooled
 	for n.log.keptBytes > n.log.keepBytes || n.me.Applied-n.me.Dropped > maxKeepSlots {
 		n.me.Dropped++
+		assert.That(n.me.Dropped <= n.log.covered, "only slots that a block holds are dropped")
 		freed = n.dropSlot(n.me.Dropped, freed)
 	}
 	n.discard(freed)
@@ -307,6 +314,7 @@ func (n *Node) dropSlot(at uint64, freed []*pooled) []*pooled {
 	} else {
 		n.log.aheadBytes -= s.bytes
 	}
+	assert.That(n.log.keptBytes >= 0 && n.log.aheadBytes >= 0, "a slot's bytes are counted once")
 	for _, id := range s.accepted.Value.Batches {
 		freed = append(freed, n.pool.unpin(n.now, id))
 	}

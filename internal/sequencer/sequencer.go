@@ -316,7 +316,7 @@ func (s *Sequencer) Seal(slot uint64) (Cut, record.Block) {
 // another history, or is as in Err.
 func (s *Sequencer) Install(block stream.Block, outcomes []Outcome) ([]Outcome, error) {
 	if block.Number != s.last.Number+1 || block.FirstIndex != s.last.NextIndex() ||
-		block.Count < s.count || block.LastClient < s.table.lastID {
+		block.Count < s.count || block.LastClient < s.table.lastID || block.LastSlot < s.last.LastSlot {
 		return nil, fmt.Errorf("block %+v does not follow %+v", block.Header, s.last)
 	}
 	var err error
@@ -381,6 +381,9 @@ func (s *Sequencer) installEntries(block stream.Block, outcomes []Outcome) ([]Ou
 func (s *Sequencer) Rebase(header stream.Header, encoded []byte) error {
 	if err := header.Format.Check(); err != nil {
 		return err
+	}
+	if header.Number > s.last.Number && header.LastSlot < s.last.LastSlot {
+		return fmt.Errorf("the checkpoint at %+v does not follow %+v", header, s.last)
 	}
 	restored, err := decodeTable(s.table.limits, header, encoded)
 	if err != nil {

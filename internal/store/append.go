@@ -8,6 +8,7 @@ import (
 	"slices"
 	"syscall"
 
+	"tidewater.example/tidewater/internal/assert"
 	"tidewater.example/tidewater/internal/record"
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/vfs"
@@ -261,6 +262,7 @@ func (l *Log) flush() error {
 	if w.frame.empty() {
 		return nil
 	}
+	assert.That(w.frame.start == w.synced.end, "a frame begins where the synced ones end")
 	if err := l.writeFills(w.filling); err != nil {
 		return l.distrustUnlessFull(err)
 	}
@@ -346,6 +348,7 @@ func (l *Log) rollAfter(opens opening, repeated []stream.Block) error {
 	w := &l.w
 	next := following(opens.last)
 	s := segment{number: l.nextSegment, firstBlock: next.Number, firstIndex: next.FirstIndex}
+	assert.That(w.file == nil || w.frame.empty(), "a roll leaves no record unwritten")
 	w.salt = randomID()
 	w.frame.reset(0)
 	opens.previous, opens.logID = w.synced, l.currentMeta().logID

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"sort"
 
+	"tidewater.example/tidewater/internal/assert"
 	"tidewater.example/tidewater/internal/codec"
 	"tidewater.example/tidewater/internal/record"
 	"tidewater.example/tidewater/internal/stream"
@@ -104,7 +105,7 @@ func (f folder) readCheckpoint(file checkpointFile) (record.Rebase, error) {
 // AddCheckpoint stores a checkpoint, unless the log has a later one. The caller must know that this log and a quorum of
 // cores have stored its block: from now on a start counts on the peers for any hole up to there. No Append waits for it.
 func (l *Log) AddCheckpoint(c record.Checkpoint) error {
-	assert(c.Header.Number <= l.Last().Number, "a checkpoint follows its block")
+	assert.That(c.Header.Number <= l.Last().Number, "a checkpoint follows its block")
 	return l.endIfFaulty(l.addCheckpoint(record.Rebase{Header: c.Header, Table: c.Table()}))
 }
 
@@ -130,7 +131,7 @@ func (l *Log) writeCheckpoint(c record.Rebase) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	_, later := splitCheckpoints(l.checkpoints, file.block)
-	assert(len(later) == 0, "checkpoints rise")
+	assert.That(len(later) == 0, "checkpoints rise")
 	l.checkpoints = append(l.checkpoints, file)
 	return nil
 }
@@ -162,6 +163,7 @@ func (l *Log) segmentAfter(block uint64) int {
 func (l *Log) dropCheckpoint(file checkpointFile) error {
 	l.mu.Lock()
 	before, rest := splitCheckpoints(l.checkpoints, file.block)
+	assert.That(len(rest) > 0 && rest[0].block == file.block, "the checkpoint to drop is listed")
 	l.checkpoints = slices.Concat(before, rest[1:])
 	l.mu.Unlock()
 	return l.remove(file.name())
@@ -224,7 +226,7 @@ func (l *Log) loadCheckpoint() error {
 // rebase goes on after a peer's checkpoint. Its file comes first, and counts once the new segment does.
 func (l *Log) rebase(r record.Rebase) error {
 	w := &l.w
-	assert(r.Header.Number >= w.last.Number, "a rebase leads forward")
+	assert.That(r.Header.Number >= w.last.Number, "a rebase leads forward")
 	if err := l.flush(); err != nil {
 		return err
 	}

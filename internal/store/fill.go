@@ -7,6 +7,7 @@ import (
 	"errors"
 	"slices"
 
+	"tidewater.example/tidewater/internal/assert"
 	"tidewater.example/tidewater/internal/record"
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/vfs"
@@ -20,7 +21,7 @@ func (l *Log) Fill(blocks ...stream.Block) error {
 	if len(blocks) == 0 {
 		return nil
 	}
-	assert(blocks[len(blocks)-1].Number <= l.Last().Number, "a fill lies within the log")
+	assert.That(blocks[len(blocks)-1].Number <= l.Last().Number, "a fill lies within the log")
 	if err := l.leaveHoles(); err != nil {
 		return err
 	}
@@ -57,6 +58,7 @@ func extendFills(fills []segment, block uint64, bytes int64) []segment {
 }
 
 func (l *Log) writeFill(fill segment, blocks []stream.Block) error {
+	assert.That(blocks[0].Number == fill.firstBlock, "a fill has the blocks in its name")
 	l.metaMu.Lock()
 	defer l.metaMu.Unlock()
 	file, err := l.publish(fill.name(), func(file vfs.File) (err error) {

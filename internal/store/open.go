@@ -9,6 +9,7 @@ import (
 	"slices"
 	"syscall"
 
+	"tidewater.example/tidewater/internal/assert"
 	"tidewater.example/tidewater/internal/codec"
 	"tidewater.example/tidewater/internal/record"
 	"tidewater.example/tidewater/internal/stream"
@@ -488,7 +489,7 @@ func (w *writer) loadBatches(file vfs.File, sums map[span]uint32) error {
 
 func (l *Log) state(sure bool) record.State {
 	w := &l.w
-	assert(l.checkpoint.Header.Number <= w.last.Number, "a start replays forward")
+	assert.That(l.checkpoint.Header.Number <= w.last.Number, "a start replays forward")
 	s := record.State{
 		Voter: w.voter, Sure: sure, Last: w.last, Accepts: w.sortedAccepts(),
 		Checkpoint: l.checkpoint.Header, Table: l.checkpoint.Table,

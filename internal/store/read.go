@@ -10,6 +10,7 @@ import (
 	"sync"
 	"syscall"
 
+	"tidewater.example/tidewater/internal/assert"
 	"tidewater.example/tidewater/internal/codec"
 	"tidewater.example/tidewater/internal/record"
 	"tidewater.example/tidewater/internal/stream"
@@ -339,6 +340,7 @@ func (c *readerCache) use(s segment, fresh *reader) (*reader, error) {
 
 func (c *readerCache) release(r *reader) {
 	c.mu.Lock()
+	assert.That(r.users > 0, "a reader is released once for each use")
 	r.users--
 	unused := r.users == 0
 	c.mu.Unlock()

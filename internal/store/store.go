@@ -254,13 +254,6 @@ func (l *Log) Space() (used, free int64, err error) {
 	return used, free, l.explain(err)
 }
 
-// assert panics unless an invariant holds.
-func assert(holds bool, invariant string) {
-	if !holds {
-		panic("store: it must hold that " + invariant)
-	}
-}
-
 // Close releases the folder. The mark stays, so the next Open can be sure.
 func (l *Log) Close() error {
 	l.appendMu.Lock()

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"tidewater.example/tidewater/internal/assert"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -63,9 +64,9 @@ func (l *Log) trim(oldest stream.Header) error {
 	if oldest == m.oldest && first == m.first {
 		return nil
 	}
-	assert(m.oldest.Number <= oldest.Number, "Oldest rises")
-	assert(m.first.Number <= first.Number && first.Number <= oldest.Number, "First rises, and stays before Oldest")
-	assert(first == m.first || first.Number <= l.checkpoint.Header.Number+1, "no trim passes the newest checkpoint")
+	assert.That(m.oldest.Number <= oldest.Number, "Oldest rises")
+	assert.That(m.first.Number <= first.Number && first.Number <= oldest.Number, "First rises, and stays before Oldest")
+	assert.That(first == m.first || first.Number <= l.checkpoint.Header.Number+1, "no trim passes the newest checkpoint")
 	m.first, m.oldest = first, oldest
 	for _, s := range l.currentSegments() {
 		if s.firstBlock <= first.Number {
