@@ -100,8 +100,9 @@ func verdict(failures []failure) error {
 			}
 		}
 		code := connect.CodeOf(f.err)
-		if errors.Is(f.err, identity.ErrUntrusted) || code == connect.CodePermissionDenied ||
-			code == connect.CodeUnauthenticated {
+		// A core that has expired may be about to get its renewal.
+		untrusted := errors.Is(f.err, identity.ErrUntrusted) && !errors.Is(f.err, identity.ErrExpired)
+		if untrusted || code == connect.CodePermissionDenied || code == connect.CodeUnauthenticated {
 			denying++
 		}
 		text := plain(f.err).Error()
