@@ -130,7 +130,7 @@ func (f *Folder) Renewals() (renewals []identity.Certificate, _ error) {
 }
 
 // HandRenewals has each core store certificates, of which there is at least one. The cores' own may have
-// expired, and so may the operator's if it is among them. Value is their number.
+// expired, and so may the operator's if it is among them or was renewed before. Value is their number.
 func (c Client) HandRenewals(ctx context.Context, cores []string, renewals []identity.Certificate) []Outcome {
 	var call transport.RenewalCall
 	for _, renewal := range renewals {
@@ -141,7 +141,11 @@ func (c Client) HandRenewals(ctx context.Context, cores []string, renewals []ide
 	var calls sync.WaitGroup
 	for i, address := range cores {
 		calls.Go(func() {
-			_, err := transport.NewEndpoint(c.Credentials, c.Network).CallRenewals(ctx, address, call)
+			endpoint := transport.NewEndpoint(c.Credentials, c.Network)
+			err := endpoint.RenewIfExpired(ctx, address)
+			if err == nil {
+				_, err = endpoint.CallRenewals(ctx, address, call)
+			}
 			outcomes[i] = Outcome{Address: address, Value: uint64(len(renewals)), Err: err}
 		})
 	}

@@ -418,3 +418,16 @@ func TestOnlyTheRightfulHolderGainsFromRenewals(t *testing.T) {
 		}
 	})
 }
+
+func TestAnOperatorWhoHasOutlivedTheFileRenewsOneName(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		s := newSite(t, life/6)
+		s.renew(admin.RenewOptions{}, s.cores...)
+		s.outlive("operator")
+		results, err := s.folder.Renew(admin.RenewOptions{Names: []string{"core-1"}})
+		s.must(err)
+		for _, outcome := range s.operator().HandRenewals(s.ctx, s.cores, []identity.Certificate{results[0].Certificate}) {
+			s.must(outcome.Err)
+		}
+	})
+}

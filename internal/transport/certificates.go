@@ -102,8 +102,8 @@ func (e *Endpoint) FetchRenewal(ctx context.Context, addr string, shown identity
 	return e.Credentials.TakeRenewal(found[0])
 }
 
-// renewIfExpired comes before a handshake, in which the node could only say "bad certificate".
-func (e *Endpoint) renewIfExpired(ctx context.Context, addr string) error {
+// RenewIfExpired comes before a handshake, in which the node could only say "bad certificate".
+func (e *Endpoint) RenewIfExpired(ctx context.Context, addr string) error {
 	if !e.Credentials.Self().Expired() {
 		return nil
 	}

@@ -57,7 +57,7 @@ func (s *Session) Close() { _ = s.wire.Close() }
 
 // Dial connects to a node that has one of these roles, and offers it a protocol.
 func (e *Endpoint) Dial(ctx context.Context, addr, protocol string, servers []identity.Role) (*Session, error) {
-	err := e.renewIfExpired(ctx, addr)
+	err := e.RenewIfExpired(ctx, addr)
 	if err != nil {
 		return nil, err
 	}
