@@ -17,9 +17,17 @@ func (r *Replica[V]) Sync(ctx context.Context) error {
 	defer context.AfterFunc(r.life, cancel)()
 	reader := r.config.Source.FromSnapshot(r.restore)
 	for {
+		var before uint64
+		if err := r.Read(ctx, func(p Progress) { before = p.Next.Index }); err != nil {
+			return cmp.Or(r.Err(), err)
+		}
 		want, err := reader.ReadIndex(ctx)
 		if err != nil {
 			return cmp.Or(r.Err(), err)
+		}
+		if before > want.Index { // The cores have lost commands that the state has. Its subscription will tell.
+			_ = wake.After(ctx, stream.Promise/16)
+			continue
 		}
 		// A state of an earlier epoch may be further on in a history that was undone. Its subscription will tell.
 		epoch := want.Epoch

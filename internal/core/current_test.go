@@ -3,6 +3,7 @@ package core_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"sync"
 	"testing"
@@ -92,4 +93,25 @@ func TestSyncNeverLeavesAReplicaStale(t *testing.T) {
 			t.Errorf("after a restore, Sync gave %v", err)
 		}
 	})
+}
+
+func TestSyncPassesNoStateThatIsAheadOfTheLog(t *testing.T) {
+	for commands := range 2 {
+		virtual.Run(t, fmt.Sprint(commands), func(t *testing.T) {
+			c := newCluster(t, 1)
+			client := c.dial()
+			c.submit(client, commands, 10)
+			stored, err := client.ReadIndex(c.ctx)
+			c.must(err)
+			stored.Index += 5 // as if the cores had been put back since
+			r, err := replica.Start(new(lastCommand), replica.Config{Source: c.startDepot("depot", ""), From: stored})
+			c.must(err)
+			defer r.Close()
+			ctx, cancel := context.WithTimeout(c.ctx, 5*time.Second)
+			defer cancel()
+			if r.Sync(ctx) == nil {
+				t.Errorf("a state at index %d passed for that of %d commands", stored.Index, commands)
+			}
+		})
+	}
 }
