@@ -66,6 +66,17 @@ func (c *foundCommand) Run(ctx context.Context) error {
 	if len(founded.Silent) > 0 {
 		fmt.Printf("silent    %s; a core there with an earlier history stops when any node or client tells it of this one\n", strings.Join(founded.Silent, ", "))
 	}
+	if founded.History.Epoch.Parent == 0 {
+		return nil
+	}
+	added, err := client.ExpectIssued(ctx, folder, cluster.cores, c.Timeout)
+	if err != nil {
+		return fmt.Errorf("the roster may lack receivers that joined after the backup, so run this again: %w", err)
+	}
+	if len(added) > 0 {
+		fmt.Printf("expected  %s, which the restored roster lacked; retire any that are not in service\n",
+			strings.Join(added, ", "))
+	}
 	return nil
 }
 

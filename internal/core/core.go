@@ -194,7 +194,7 @@ func Start(ctx context.Context, config Config) (_ *Core, err error) {
 	c.keeper.Mount()
 	c.fleet = fleet.NewView(c.node, fleet.ViewConfig{
 		DataDir: c.config.Node.DataDir, Progress: c.relay.Progress(), Facts: c.facts, Decide: c.decide,
-		ReadIndex: c.readIndex, Lineage: c.lineage,
+		ReadIndex: c.readIndex, Lineage: c.lineage, Restores: c.restores,
 	})
 	current.Mount(c.node, c.readIndex)
 	c.spreadSeats(c.seats.Load())

@@ -58,3 +58,9 @@ func (c *Core) lineage() (stream.Epoch, stream.Branch) {
 	defer c.mu.Unlock()
 	return c.machine.View().Me().Epoch, c.seq.Last().Branch
 }
+
+func (c *Core) restores() uint64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.seq.Last().Restores
+}

@@ -35,6 +35,9 @@ type Member struct {
 	ReportsTo string `json:"reportsTo,omitempty"`
 	// Heard is when it turned to that core, or else when it was last heard, in Unix seconds.
 	Heard int64 `json:"heard,omitempty"`
+	// Restores is the cluster's count of those when the receiver last turned to a core. A later
+	// one may have made the roster forget some of its subscriptions.
+	Restores uint64 `json:"restores,omitempty"`
 }
 
 // Of returns the generation of a receiver, or of a subscription written as RECEIVER/NAME.
@@ -133,11 +136,11 @@ type Attend struct {
 // Kind implements Motion.
 func (Attend) Kind() string { return "attend" }
 
-func (a Attend) apply(s *State, _ stream.Header) Verdict {
+func (a Attend) apply(s *State, block stream.Header) Verdict {
 	r := s.Roster.copy()
 	for name, at := range a.Came {
 		m := r[name]
-		m.ReportsTo, m.Heard = a.Core, max(m.Heard, at)
+		m.ReportsTo, m.Heard, m.Restores = a.Core, max(m.Heard, at), block.Restores
 		r[name] = m
 	}
 	for name, at := range a.Left {

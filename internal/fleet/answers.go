@@ -20,12 +20,17 @@ const (
 	lookSeldom = stream.Promise / 20
 	// answerEvery is the least time between two frames of answers.
 	answerEvery = stream.Promise / 400
+	// rollCall is how long after a receiver's start the subscribers in other processes need to report again.
+	// Until then, the slowest of a name may be missing from the board.
+	rollCall = 3 * progress.ReportEvery
 )
 
 // answerer answers the questions of one connection.
 type answerer struct {
 	board *progress.Board
 	asked wake.Signal
+	// started is when the receiver did.
+	started time.Time
 
 	mu   sync.Mutex // guards open
 	open map[uint64]*question
@@ -38,8 +43,8 @@ type question struct {
 	toldAt time.Time
 }
 
-func newAnswerer(board *progress.Board) *answerer {
-	return &answerer{board: board, asked: wake.New(), open: map[uint64]*question{}}
+func newAnswerer(board *progress.Board, started time.Time) *answerer {
+	return &answerer{board: board, started: started, asked: wake.New(), open: map[uint64]*question{}}
 }
 
 func (a *answerer) take(poll *v1.Poll) {
@@ -86,6 +91,9 @@ func (a *answerer) look() (news map[uint64]*v1.Standing, again <-chan time.Time)
 	news, wait := map[uint64]*v1.Standing{}, lookSeldom
 	for number, q := range a.open {
 		s := a.board.Standing(q.GetName())
+		if s.Holder != "" && time.Since(a.started) < rollCall {
+			s.Epoch = 0 // so that it does not count yet
+		}
 		if s.Present && !q.reachedBy(s) {
 			wait = lookOften
 		}

@@ -92,7 +92,7 @@ func (v *View) attendance(roster facts.Roster) *facts.Attend {
 		here, nowhere := m.ReportsTo == v.name, m.ReportsTo == ""
 		// Each connection is claimed once, or two processes of one name would take turns for ever.
 		switch src.claimed = src.claimed || here; {
-		case src.live && (nowhere || !src.claimed):
+		case src.live && (nowhere || !src.claimed || m.Restores < v.restores):
 			put(a.Came, name, src.heardAt.Unix())
 		case !src.live && (here || nowhere && src.heardAt.Unix() > m.Heard):
 			put(a.Left, name, src.heardAt.Unix())

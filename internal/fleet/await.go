@@ -8,6 +8,7 @@ package fleet
 // And each answer is a position, which counts only if the cluster's history has it.
 //
 // A subscription that has just begun is not in the roster yet. It counts if its receiver tells of it in time.
+// Where a restore or a failed core may have lost that word, the receiver counts until it has answered.
 
 import (
 	"cmp"
@@ -79,7 +80,7 @@ func (v *View) await(ctx context.Context, t *tally) (*v1.AwaitResponse, error) {
 		if err := (subscribe.Position{Index: t.Index + 1, Epoch: t.Epoch}).Prove(epoch, branch); err != nil {
 			return nil, err
 		}
-		answer, heardAll := t.judge(state.Roster, epoch, branch)
+		answer, heardAll := t.judge(state.Roster, v.countRestores(), epoch, branch)
 		wait := t.answerAfter(answer, heardAll) - time.Since(began)
 		if wait <= 0 && answer.GetApplied() {
 			return answer, v.confirm(ctx, t, committed)
@@ -140,12 +141,12 @@ func (v *View) startTally(ctx context.Context, a current.Arrival) (t *tally, sto
 	request := &v1.StandingsRequest{Index: a.Index, Name: a.Name, Zone: a.Zone}
 	t = newTally(a)
 	var asking sync.WaitGroup
-	own := t.addCore()
+	own := t.addCore(v.name)
 	asking.Go(func() { _ = v.inquire(ctx, request, own.take) }) // only ctx ends it
 	cores := v.cores.Load()
 	for i, name := range cores.Names {
 		if identity.FoldName(name) != v.name {
-			core := t.addCore()
+			core := t.addCore(identity.FoldName(name))
 			asking.Go(func() { v.inquireAt(ctx, cores.Addresses[i], request, core) })
 		}
 	}

@@ -103,6 +103,9 @@ func (r *Reporter) candidates() []string {
 	founders := r.node.Credentials().History().Manifest.Addresses()
 	all := slices.Compact(slices.Sorted(slices.Values(slices.Concat(r.seeds, cores, founders))))
 	rand.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
+	if left := r.polledBy.Load(); left != nil && len(all) > 1 && all[0] == *left { // It may still hang.
+		all = append(all[1:], *left)
+	}
 	if neighbors := r.node.Status().GetNeighbors(); len(cores) == 0 && len(neighbors) > 0 {
 		all = append(all, neighbors[rand.N(len(neighbors))].GetAddress())
 	}
@@ -117,7 +120,7 @@ func (r *Reporter) reportTo(ctx context.Context, address string) (polled bool) {
 	}
 	defer l.close()
 	defer context.AfterFunc(ctx, l.Close)()
-	answers := newAnswerer(r.board)
+	answers := newAnswerer(r.board, r.started)
 	answering, stop := context.WithCancel(ctx)
 	defer stop()
 	r.running.Go(func() { answers.run(answering, l) })

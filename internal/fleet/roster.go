@@ -51,6 +51,13 @@ func (v *View) roster() facts.Roster {
 	return state.Roster
 }
 
+func (v *View) countRestores() uint64 {
+	if v.config.Restores == nil {
+		return 0
+	}
+	return v.config.Restores()
+}
+
 // note takes what a report shows to be running, and returns the poll that brings the
 // receiver's own list of subscriptions in line. A retirement yields only to a report that
 // answers a later poll, since an earlier one may tell of the time before. It needs the mutex.
@@ -141,8 +148,9 @@ func (v *View) enrol(ctx context.Context, names generations, about details) erro
 // two rounds, so that neither a crowd nor a receiver that keeps crashing floods the log.
 func (v *View) record(ctx context.Context) {
 	for current := false; ctx.Err() == nil; {
-		roster := v.roster()
+		roster, restores := v.roster(), v.countRestores()
 		v.mu.Lock()
+		v.restores = restores
 		names, attendance := v.unrecorded(roster), v.attendance(roster)
 		missing := v.missingDetails(roster, names)
 		v.mu.Unlock()
@@ -158,8 +166,8 @@ func (v *View) record(ctx context.Context) {
 		case !current: // the facts of a core that has just started may be old
 			current = v.config.Decide(ctx, facts.Barrier{}) == nil
 		default: // the next round finds what did not get through
-			_ = v.enrol(ctx, names, missing)
-			if attendance != nil && v.config.Decide(ctx, *attendance) == nil {
+			err := v.enrol(ctx, names, missing) // Await takes it that a receiver which came has its names on record.
+			if err == nil && attendance != nil && v.config.Decide(ctx, *attendance) == nil {
 				v.noteClaims(attendance.Came)
 			}
 			_ = wake.After(ctx, pollEvery)

@@ -36,8 +36,9 @@ type tally struct {
 // informant is a core that passes answers on.
 type informant struct {
 	tally *tally
-	// heard says that it has told whom it asks, or has failed.
-	heard bool
+	name  string // folded
+	// heard says that it has told whom it asks, or has failed. telling says that it has not failed since it told.
+	heard, telling bool
 }
 
 // depot is all that runs under one receiver's name.
@@ -45,6 +46,8 @@ type depot struct {
 	processes map[uint64]word
 	// subscribed is the last word that showed the subscription to run there, or nil.
 	subscribed *v1.Standing
+	// answered says that some process has, during this call.
+	answered bool
 }
 
 type word struct {
@@ -58,10 +61,10 @@ func newTally(a current.Arrival) *tally {
 	return &tally{Arrival: a, news: wake.New(), depots: map[string]*depot{}}
 }
 
-func (t *tally) addCore() *informant {
+func (t *tally) addCore(name string) *informant {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	core := &informant{tally: t}
+	core := &informant{tally: t, name: name}
 	t.cores = append(t.cores, core)
 	return core
 }
@@ -71,14 +74,15 @@ func (core *informant) take(news []*v1.Standing) error {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	defer t.news.Raise()
-	core.heard = true
+	core.heard, core.telling = true, true
 	for _, s := range news {
 		d := t.depots[s.GetReceiver()]
 		if d == nil {
 			d = &depot{processes: map[uint64]word{}}
 			t.depots[s.GetReceiver()] = d
 		}
-		if s.GetPresent() || s.GetUnrecorded() {
+		d.answered = d.answered || s.GetAnswered()
+		if s.GetPresent() || s.GetUnrecorded() || s.GetNextIndex() > 0 {
 			d.subscribed = s
 		}
 		old, known := d.processes[s.GetProcess()]
@@ -100,7 +104,7 @@ func (core *informant) fail() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	news := !core.heard
-	core.heard = true
+	core.heard, core.telling = true, false
 	for _, d := range t.depots {
 		before := len(d.processes)
 		maps.DeleteFunc(d.processes, func(_ uint64, w word) bool { return core.voids(w) })
@@ -113,12 +117,14 @@ func (core *informant) fail() {
 
 // judge returns the answer as of now, and whether all that were asked have said something.
 func (t *tally) judge(
-	roster facts.Roster, epoch stream.Epoch, branch stream.Branch,
+	roster facts.Roster, restores uint64, epoch stream.Epoch, branch stream.Branch,
 ) (answer *v1.AwaitResponse, heardAll bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	answer = &v1.AwaitResponse{}
+	counted := make(map[string]bool, len(t.depots))
 	count := func(name string) {
+		counted[name] = true
 		answer.Expected++
 		if late := t.judgeDepot(t.depots[name], roster[name], epoch, branch); late != nil {
 			late.Receiver = name
@@ -126,7 +132,7 @@ func (t *tally) judge(
 		}
 	}
 	for name, m := range roster {
-		if t.expects(m) {
+		if m.Subscriptions[t.Name].Expected() && t.inZone(m) {
 			count(name)
 		}
 	}
@@ -138,7 +144,13 @@ func (t *tally) judge(
 		}
 		m := roster[name]
 		unrecorded := d.subscribed != nil && !m.Subscriptions[t.Name].Retired()
-		if !t.expects(m) && (runs || unrecorded) {
+		movedIn := len(d.processes) > 0 && m.Subscriptions[t.Name].Expected()
+		if !counted[name] && (runs || unrecorded || movedIn) {
+			count(name)
+		}
+	}
+	for name := range roster {
+		if len(counted) > 0 && !counted[name] && t.doubts(roster, name, restores) {
 			count(name)
 		}
 	}
@@ -149,9 +161,22 @@ func (t *tally) judge(
 	return answer, heardAll
 }
 
-// expects takes a receiver whose zone is not on record to be in every zone.
-func (t *tally) expects(m facts.Member) bool {
-	return m.Subscriptions[t.Name].Expected() && (t.Zone == "" || m.Zone == nil || *m.Zone == t.Zone)
+// inZone takes a receiver whose zone is not on record to be in every zone.
+func (t *tally) inZone(m facts.Member) bool {
+	return t.Zone == "" || m.Zone == nil || *m.Zone == t.Zone
+}
+
+// doubts reports whether a receiver may have told of the subscription, although the roster lacks that.
+func (t *tally) doubts(roster facts.Roster, name string, restores uint64) bool {
+	m, d := roster[name], t.depots[name]
+	if !m.Generation.Expected() || !t.inZone(m) || (d != nil && d.answered) {
+		return false
+	}
+	// By when a core is on record as missing, its receivers have turned to others.
+	justFailed := func(core *informant) bool {
+		return core.name == m.ReportsTo && !core.telling && roster[core.name].Heard == 0
+	}
+	return m.Restores < restores || slices.ContainsFunc(t.cores, justFailed)
 }
 
 // judgeDepot returns nil if every process of a depot has applied the index. d may be nil.

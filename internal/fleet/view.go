@@ -37,6 +37,8 @@ type ViewConfig struct {
 	// ReadIndex also brings the facts up to date. Lineage returns the history that the log is in.
 	ReadIndex current.ReadFunc
 	Lineage   func() (stream.Epoch, stream.Branch)
+	// Restores returns how many the log has had. It may be nil, for none.
+	Restores func() uint64
 }
 
 // View is a core's part: it polls the receivers that dial it, and proposes changes to the roster.
@@ -62,6 +64,8 @@ type View struct {
 	sources   map[string][]*source
 	contacts  map[string]*contact
 	inherited generations
+	// restores is as of the last look for changes to the roster.
+	restores uint64
 	// sampleFrom is the Unix time at which the open sample begins.
 	sampleFrom int64
 	// inquiries has the open ones by their numbers.

@@ -158,7 +158,7 @@ func (b *Board) Report(who Subscriber, next Position) (undated *Reader) {
 		next.Epoch = cmp.Or(next.Epoch, was.Epoch)
 	}
 	r.applied.Store(next)
-	r.heardAt, r.reports, r.unresponsive, r.forgotten = now, true, false, false
+	r.heardAt, r.reports, r.unresponsive, r.forgotten, r.left = now, true, false, false, false
 	if _, dated := r.backlog.find(next.Index); !stuck || dated || r.open > 0 || next.Index >= b.inherited {
 		return nil
 	}
@@ -197,7 +197,7 @@ func (b *Board) find(now time.Duration, who Subscriber) *Reader {
 		return r
 	}
 	if !b.isGuest(who) { // it takes over from those that have ended
-		b.remove(func(r *Reader) bool { return r.who.Name == who.Name && r.open == 0 })
+		b.remove(func(r *Reader) bool { return r.who.Name == who.Name && r.open == 0 && (r.left || !r.present(now)) })
 	}
 	b.prune(now)
 	named := 0

@@ -18,6 +18,8 @@ type Reader struct {
 	heardAt time.Duration
 	// reports says that it is known to report, and unresponsive that it stopped long before the call ended.
 	reports, unresponsive bool
+	// polls says that it makes one call after another. Any other has left with the end of its call, until it reports.
+	polls, left bool
 	// forgotten says that it was retired during a call, and has not reported since.
 	forgotten bool
 	// replays says that it has no name, is in another process, began with old commands and has yet to
@@ -37,6 +39,13 @@ type Reader struct {
 	waiting        bool
 	changedAt      time.Duration
 	waited, worked float64
+}
+
+// Polls says that the end of a call is not the subscriber's.
+func (r *Reader) Polls() {
+	r.board.lock()
+	defer r.board.mu.Unlock()
+	r.polls = true
 }
 
 // Waiting says that the subscriber asks for a block.
@@ -89,6 +98,7 @@ func (r *Reader) Close() {
 	b := r.board
 	now := b.lock()
 	defer b.mu.Unlock()
+	r.left = !r.polls
 	r.heardAt, r.unresponsive = now, r.reports && now-r.heardAt > givenUpAfter
 	if r.open--; r.who.Name == "" || r.forgotten && r.open == 0 {
 		b.remove(func(other *Reader) bool { return other == r })

@@ -176,6 +176,7 @@ func (h Handler) Read(ctx context.Context, req *connect.Request[v1.ReadRequest])
 	if err := h.track(ctx, subscription, req.Msg.GetSubscriber()); err != nil {
 		return nil, err
 	}
+	subscription.polls()
 	p := page{limit: responseCommands}
 	if asked := req.Msg.GetLimit(); asked > 0 && asked < responseCommands {
 		p.limit = int(asked)

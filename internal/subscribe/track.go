@@ -37,6 +37,9 @@ func (s *Subscription) ShowOn(board *progress.Board, who progress.Subscriber) {
 	s.tracker = board.Open(who, s.progressAt(s.at.Index))
 }
 
+// polls says that the caller of a subscription on a board will be back for more.
+func (s *Subscription) polls() { s.tracker.(*progress.Reader).Polls() }
+
 // Applied says that the application is done with all before an index.
 func (s *Subscription) Applied(nextIndex uint64) { s.tracker.Applied(s.progressAt(nextIndex)) }
 
