@@ -14,3 +14,24 @@ The machine is full at the night's rate, so it says nothing about the peak.
 
 **The questions for many machines.** Are fleet-herd and fleet-morning on time with real receivers now? And in which stage does
 fleet-model's p99 lie? The smallest cluster that answers is the one that showed the failures: 31 machines of 8 cores, which were 50 to 85% busy.
+
+## The first answer
+
+Four machines held the cores and clients, and 27 the receivers. They are virtual, and the hypervisor took up to 39% of the worst one's time.
+One run each at 830a824, with the logs in memory. The figures of 2c955e5, in brackets, are from other machines of that size.
+
+| scenario | p50 | p99 | worst delivery | late receivers | copies across regions |
+| --- | --- | --- | --- | --- | --- |
+| fleet-model | 90 | 187 (293; 819) | 501 | 0 (7; 33) | 0.3 |
+| fleet-herd | 124 | 1,466 (2,212) | 3,198 | 63 (403) | 0.5 |
+| fleet-morning | 100 | 1,466 (2,474; 4,112) | 5,369 | 84 (135; 331) | 3.5 |
+
+**The guess that small fleets predict large ones was wrong.** In fleet-morning the crowd still filled both links to the west, and the
+cores there still fell 6 s behind. In fleet-herd half of the late receivers shared the worst machine, but the median receiver of every
+region was 0.5 to 1.1 s behind while the lines were narrow. fleet-model's p99 is about 160 with no fault at all, mostly in relays' queues.
+
+fleet-model's check failed for a reason of the method: the drain was cut to 20 s, and returning receivers were still catching up. They did so
+at 50 of their 125 Mbit/s, with no load.
+
+**The next question.** Two changes followed: "Put the cores and the live stream before a crowd's history", and "Make up an overload on
+full lines, and keep trees shallow". The simulator approves of both, but it also approved of what failed above. Do they hold on the same 31 machines?
