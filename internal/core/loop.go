@@ -86,6 +86,9 @@ func (c *Core) turn(arrived []received, synced int) (effects paxos.Effects, held
 		return effects, false
 	}
 	c.tracer.afterTurn(c.machine.View().Me(), &effects)
+	if farBehind(c.machine.View()) { // Nobody waits for its blocks, so they are not worth signing and holding.
+		effects.Blocks = nil
+	}
 	c.machine.SetHistoryBytes(c.history.pacer.SetRate(effects.HistoryRate))
 	c.settleMotions(effects.Abandoned)
 	c.endReads(effects.Read)
@@ -96,6 +99,11 @@ func (c *Core) turn(arrived []received, synced int) (effects paxos.Effects, held
 	c.followSeats()
 	c.review()
 	return effects, held
+}
+
+func farBehind(v *paxos.View) bool {
+	parent := v.Me().Opinion.Parent
+	return parent != 0 && v.Peers[parent.First()].LastBlock > v.Me().LastBlock+publishBlocks
 }
 
 func (c *Core) carryOut(effects paxos.Effects) {

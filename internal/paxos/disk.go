@@ -11,6 +11,9 @@ import (
 const (
 	// maxUnsyncedBytes is the backlog at which a core stops voting and applying.
 	maxUnsyncedBytes = 256 << 20
+	// maxFetchedBytes is that at which it takes no more blocks from another core. They come faster than a disk
+	// takes them, above all when packed, and the log syncs each 16 MiB anyway.
+	maxFetchedBytes = 64 << 20
 	// recordCostBytes is the memory charged for a record, apart from its payload.
 	recordCostBytes = 256
 	// spareDiskBytes are never taken by catching up. A start and a trim need them.
@@ -51,8 +54,11 @@ func (n *Node) SetFree(bytes int64) {
 	n.disk.roomBytes = (bytes - spareDiskBytes - int64(n.disk.unsyncedBytes)) / 2
 }
 
-// mayCatchUp reports whether the disk takes more of what the core has missed.
-func (n *Node) mayCatchUp() bool { return !n.backlogged() && n.disk.roomBytes > 0 }
+// mayPull reports whether the disk takes more of the batches that the core has missed.
+func (n *Node) mayPull() bool { return !n.backlogged() && n.disk.roomBytes > 0 }
+
+// mayCatchUp is the same for blocks.
+func (n *Node) mayCatchUp() bool { return n.mayPull() && n.disk.unsyncedBytes < maxFetchedBytes }
 
 func (n *Node) store(r record.Record, payloadBytes int) {
 	n.out.Records = append(n.out.Records, r)

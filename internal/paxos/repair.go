@@ -46,7 +46,7 @@ type want struct {
 }
 
 func (n *Node) pullMissing() {
-	if !n.mayCatchUp() {
+	if !n.mayPull() {
 		return
 	}
 	r := &n.repair
