@@ -198,7 +198,7 @@ func (s *source) step(tick bool) {
 
 	for _, unsigned := range waiting {
 		waitingBytes -= size(unsigned)
-		blockPress.SetBacklog(waitingBytes)
+		blockPress.SetBacklog(waitingBytes + s.unsignedBytes())
 		if !s.follows(unsigned.Number) {
 			continue // it is read from the log, once that has the blocks before it
 		}
@@ -224,6 +224,12 @@ func (s *source) step(tick bool) {
 			r.tellEpoch(l)
 		}
 	}
+}
+
+func (s *source) unsignedBytes() int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.unsigned.bytes
 }
 
 var errEpochMoved = errors.New("the log is in another epoch now")

@@ -3,7 +3,7 @@
 // Signal: the bytes on offer, what each level leaves of them and how long it takes, and the line's rate.
 // Action: the tightest level, unless that takes over half of the processors and a lighter one would load the
 // line less than that. Bytes that did not shrink are left alone, but for a trial of one in a hundred.
-// A backlog is packed afresh only if the line would hold it up for longer than that does.
+// Nothing is packed afresh while a backlog waits behind it.
 // It leans to packing since a core cannot see the thinnest line that its bytes will cross, nor the disks' limits.
 // It settles because a level must look cheaper to be taken than to be kept.
 package effort
@@ -69,7 +69,8 @@ func (p *Policy) Level(job pack.Job) pack.Level {
 	}
 	p.offered.Add(job.Now, float64(job.Bytes))
 	p.level, p.load = p.afforded(job), p.processorLoad(job, pack.Afresh)
-	if p.level >= pack.Tight && p.holdsUpBacklog(job) {
+	backlogSeconds := float64(job.BacklogBytes) * p.secondsPerByte(pack.Afresh)
+	if p.level >= pack.Tight && backlogSeconds > brief.Seconds() {
 		return pack.Tight
 	}
 	if p.level == pack.Afresh {
@@ -97,12 +98,6 @@ func (p *Policy) afforded(job pack.Job) pack.Level {
 		}
 	}
 	return pack.None
-}
-
-// holdsUpBacklog reports whether packing afresh would be the slowest step for the bytes that wait.
-func (p *Policy) holdsUpBacklog(job pack.Job) bool {
-	seconds := float64(job.BacklogBytes) * p.secondsPerByte(pack.Afresh)
-	return seconds > brief.Seconds() && p.processorLoad(job, pack.Afresh) > p.lineLoad(job, pack.Afresh)
 }
 
 func (p *Policy) secondsPerByte(level pack.Level) float64 {

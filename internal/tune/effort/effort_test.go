@@ -79,20 +79,13 @@ func TestNeitherAPauseNorTheBurstAfterItLightensTheLevel(t *testing.T) {
 	}
 }
 
-func TestABacklogIsPackedAfreshOnlyForALineThatIsSlowerStill(t *testing.T) {
+func TestNothingIsPackedAfreshAheadOfABacklog(t *testing.T) {
+	s := newSite()
+	s.run(time.Second, 41e6)
 	for _, c := range []struct {
 		backlogBytes int
-		line         float64
 		want         pack.Level
-	}{
-		{0, 250e6, pack.Afresh},
-		{200 << 10, 250e6, pack.Afresh},
-		{3 << 20, 250e6, pack.Tight},
-		{3 << 20, 12e6, pack.Afresh},
-	} {
-		s := newSite()
-		s.job.Line = c.line
-		s.run(time.Second, 41e6)
+	}{{3 << 20, pack.Tight}, {200 << 10, pack.Afresh}, {0, pack.Afresh}} {
 		s.job.BacklogBytes = c.backlogBytes
 		if level := s.offer(41e6); level != c.want {
 			t.Errorf("%+v: got level %d", c, level)
