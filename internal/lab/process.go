@@ -21,6 +21,8 @@ import (
 const (
 	receiverThreads                = 1
 	minCoreThreads, maxCoreThreads = 2, 8
+	// So many commands a second raise the least by one. At four times the peak a core takes 2.2 processors.
+	commandsPerCoreThread = 80_000
 )
 
 // processors is what the machine offers, before a run limits its own threads.
@@ -34,11 +36,12 @@ func loadThreads(l scenario.Load) int {
 }
 
 // threadsFor returns a node's GOMAXPROCS on a machine that runs so many nodes.
-func threadsFor(kind scenario.Kind, nodes int) int {
+func threadsFor(kind scenario.Kind, nodes int, l scenario.Load) int {
 	if kind != scenario.Core {
 		return receiverThreads
 	}
-	return min(max(processors/nodes, minCoreThreads), maxCoreThreads)
+	needed := minCoreThreads + int(l.PeakRate()/commandsPerCoreThread)
+	return min(max(processors/nodes, needed), maxCoreThreads)
 }
 
 // stopWait is how long a process gets to write its last records.
@@ -46,7 +49,7 @@ const stopWait = 10 * time.Second
 
 // spawn starts a node's worker, and gives it its spec.
 func (n *node) spawn() (*process.Process, error) {
-	threads := threadsFor(n.spec.Member.Kind, len(n.run.nodes))
+	threads := threadsFor(n.spec.Member.Kind, len(n.run.nodes), n.run.Scenario.Load)
 	p, err := process.Start(process.Config{
 		Name: n.spec.Member.Name, Argv: n.run.Worker, Env: append(os.Environ(), fmt.Sprintf("GOMAXPROCS=%d", threads)), Log: n.logFile,
 		Read: func(output io.Reader) {
