@@ -19,7 +19,7 @@ type issueCommand struct {
 	requestFlag
 	Role  identity.Role `arg:"" help:"One of: ${enum}." enum:"receiver,client,operator,monitor,core"`
 	Names []string      `arg:"" name:"name" help:"The holders' names."`
-	Count int           `help:"Issue so many, numbered: depot with 2500 gives depot-0001 to depot-2500. Revoked names are left out." placeholder:"N"`
+	Count int           `help:"Issue so many, numbered: depot with 2500 gives depot-0001 to depot-2500. Revoked names are left out, and without --renew those that have credentials." placeholder:"N"`
 	Valid time.Duration `help:"How long the credentials last." default:"365d"`
 	Host  []string      `help:"A further host name or IP address for a node's certificate, for curl and browsers."`
 	Zone  *string       `help:"The place where a node is, such as its region. Default: none, or in a renewal the one before; --zone= takes it away." placeholder:"NAME" noconfig:""`
@@ -69,14 +69,11 @@ func (c *issueCommand) Run(context.Context) error {
 	if err != nil {
 		return err
 	}
-	if c.Count > 0 { // Only an operator who spells a name out lets its holder back in.
-		names = slices.DeleteFunc(names, func(name string) bool {
-			if revoked[name] {
-				fmt.Fprintf(os.Stderr, "%s is revoked, and was left out; to let it back in, run: tidewater issue --renew %s %s\n", name, c.Role, name)
-			}
-			return revoked[name]
-		})
+	names, err = c.leaveOut(names, revoked, folder)
+	if err != nil {
+		return err
 	}
+	replaces := slices.ContainsFunc(names, folder.Has)
 	// Only the latest key is renewed, so one that is made here by mistake would let the holder's own expire.
 	own := slices.IndexFunc(names, folder.KeepsOwnKey)
 	if c.Renew && len(c.Request) == 0 && own >= 0 {
@@ -95,6 +92,9 @@ func (c *issueCommand) Run(context.Context) error {
 	if err := folder.Issue(request, names, c.Renew); err != nil {
 		return err
 	}
+	if replaces {
+		fmt.Fprintln(os.Stderr, "Give each holder its new file: tidewater renew no longer extends the earlier one.")
+	}
 	if c.Renew && c.Allow != nil {
 		fmt.Fprintln(os.Stderr, "Earlier files keep the keys that they were allowed. To end those, revoke the name and then renew it.")
 	}
@@ -108,6 +108,28 @@ func (c *issueCommand) Run(context.Context) error {
 		}
 	}
 	return nil
+}
+
+// leaveOut returns those of the numbered names that are to be issued.
+func (c *issueCommand) leaveOut(names []string, revoked map[string]bool, folder *admin.Folder) ([]string, error) {
+	if c.Count == 0 { // Only an operator who spells a name out lets its holder back in.
+		return names, nil
+	}
+	names = slices.DeleteFunc(names, func(name string) bool {
+		if revoked[name] {
+			fmt.Fprintf(os.Stderr, "%s is revoked, and was left out; "+
+				"to let it back in, run: tidewater issue --renew %s %[1]s\n", name, c.Role)
+		}
+		return revoked[name]
+	})
+	if c.Renew {
+		return names, nil
+	}
+	names = slices.DeleteFunc(names, folder.Has) // A fleet grows by a larger count.
+	if len(names) == 0 {
+		return nil, errors.New("none of those names is new; for more time run tidewater renew, and for new keys add --renew")
+	}
+	return names, nil
 }
 
 func checkCount(count int, stems []string) error {

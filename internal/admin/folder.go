@@ -86,6 +86,12 @@ func (f *Folder) CredentialsFile(name string) string {
 	return filepath.Join(f.dir, "credentials", name+".pem")
 }
 
+// Has reports whether a name has a file. A failure to tell would also fail the write.
+func (f *Folder) Has(name string) bool {
+	_, err := os.Stat(f.CredentialsFile(name))
+	return err == nil
+}
+
 // Spelled returns the names, each once, and as the folder spells those that it
 // knows in another case.
 func (f *Folder) Spelled(names []string) (spelled []string, err error) {
@@ -125,8 +131,8 @@ func (f *Folder) complete(r identity.Request, renew bool) (identity.Request, err
 	if err := f.CheckRequest(r); err != nil {
 		return r, err
 	}
-	if _, err := os.Stat(path); err != nil {
-		return r, nil //nolint:nilerr // a new name; any other cause also fails the write
+	if !f.Has(r.Name) {
+		return r, nil
 	}
 	if !renew {
 		return r, fmt.Errorf("%s has credentials already, in %s; add --renew to issue new ones", r.Name, path)

@@ -115,7 +115,8 @@ func (n *Node) CredentialWarnings(credentials *identity.Credentials) (warnings [
 	if self.Expired() {
 		warnings = append(warnings, fmt.Sprintf("the certificate expired on %s: run tidewater renew %s", date, self.Name))
 	} else if self.RenewalDue(time.Now()) {
-		warnings = append(warnings, fmt.Sprintf("the certificate ends on %s: run tidewater renew", date))
+		warnings = append(warnings, fmt.Sprintf("the certificate ends on %s: run tidewater renew, "+
+			"or if issue --renew has made a later file, install that", date))
 	}
 	return warnings
 }

@@ -399,6 +399,10 @@ func TestOnlyTheRightfulHolderGainsFromRenewals(t *testing.T) {
 			}
 		}
 
+		if !slices.ContainsFunc(coreNames, func(name string) bool { return s.warns(name, "install its later file") }) {
+			t.Error("no core tells why the replaced key is not renewed")
+		}
+
 		good := s.load("honest").Certificate().DER
 		forged := bytes.Replace(good, []byte("honest"), []byte("forged"), 1)
 		for _, c := range []struct {

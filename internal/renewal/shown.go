@@ -113,9 +113,12 @@ func (k *Keeper) Warnings() (warnings []string) {
 		if p.Expired() {
 			ends = "expired"
 		}
-		warnings = append(warnings, fmt.Sprintf("%s uses a certificate that %s on %s: run tidewater renew %s, "+
-			"and tidewater credentials fetch for a program without the Go package",
-			p, ends, p.Expiry.Format(time.DateOnly), p.Name))
+		remedy := "run tidewater renew " + p.Name + ", and tidewater credentials fetch for a program without the Go package"
+		if k.latest(p.Name).Issued.After(p.Issued) {
+			remedy = "issue --renew has replaced that key, so no renewal extends it; install its later file"
+		}
+		warnings = append(warnings, fmt.Sprintf("%s uses a certificate that %s on %s: %s",
+			p, ends, p.Expiry.Format(time.DateOnly), remedy))
 	}
 	if len(ending) > maxWarnings {
 		warnings = append(warnings, "further certificates in use end no sooner: run tidewater renew")
