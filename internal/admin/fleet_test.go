@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -18,12 +19,14 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/current"
 	"tidewater.example/tidewater/internal/facts"
 	"tidewater.example/tidewater/internal/fleet"
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/identity/identitytest"
 	"tidewater.example/tidewater/internal/node"
 	"tidewater.example/tidewater/internal/progress"
+	"tidewater.example/tidewater/internal/record"
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/virtual"
 )
@@ -38,6 +41,8 @@ type fleetRig struct {
 	cores     []member
 	stream    *progress.Board // of all cores
 	log       factLog
+	// lagging has the facts of each core that is behind, until it takes a read index.
+	lagging [record.MaxCores]atomic.Pointer[facts.State]
 }
 
 // factLog stands in for the cores' agreement.
@@ -109,7 +114,19 @@ func (f *fleetRig) serveCore(place int, n *node.Node) {
 			s.Agreement.Cores = append(s.Agreement.Cores, &v1.CorePeer{Name: name, Address: f.addresses[p], Connected: true})
 		}
 	})
-	view := fleet.NewView(n, fleet.ViewConfig{DataDir: f.dirs[place], Progress: f.stream, Facts: f.log.facts, Decide: f.log.decide})
+	view := fleet.NewView(n, fleet.ViewConfig{
+		DataDir: f.dirs[place], Progress: f.stream, Decide: f.log.decide,
+		Facts: func() (facts.State, <-chan struct{}) {
+			if old := f.lagging[place].Load(); old != nil {
+				return *old, nil
+			}
+			return f.log.facts()
+		},
+		ReadIndex: func(context.Context) (current.Index, error) {
+			f.lagging[place].Store(nil)
+			return current.Index{}, nil
+		},
+	})
 	view.SetCores(fleet.Cores{Names: f.CoreNames(), Addresses: f.addresses})
 	n.Serve()
 	ctx, cancel := context.WithCancel(f.t.Context())

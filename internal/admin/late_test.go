@@ -154,3 +154,59 @@ func TestTabsDoNotQueueBehindAHungCore(t *testing.T) {
 		}
 	})
 }
+
+func TestADepotThatHungAndWasRestartedIsListedWhicheverCoreItTurnsTo(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		f, names := newFleetRig(t, 3), []string{"stays", "turns"}
+		var hang virtual.Gate
+		defer hang.Open()
+		for _, name := range names {
+			f.depot(name, func(s *v1.NodeStatus) { hang.Pass(); healthy(s) })
+		}
+		time.Sleep(time.Minute)
+		hang.Shut()
+		from := time.Now()
+		time.Sleep(5 * time.Second)
+		for place, name := range names {
+			f.depot(name, healthy, f.addresses[place])
+		}
+		time.Sleep(time.Minute)
+		for _, late := range f.await("late in the last hour: 2").Fleet.Late {
+			wantSpell(t, late, late.Name, from, 5*time.Second, "silent")
+		}
+	})
+}
+
+func TestACoreWithAnOldRosterInventsNoSilence(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		f := newFleetRig(t, 3)
+		depot := f.depot("depot", healthy)
+		time.Sleep(time.Minute)
+		depot.stop()
+		from := time.Now()
+		time.Sleep(20 * time.Second)
+		old, _ := f.log.facts()
+		f.lagging[2].Store(&old)
+		depot = f.depot("depot", healthy)
+		time.Sleep(10 * time.Minute)
+		depot.stop()
+		f.depot("depot", healthy, f.addresses[2])
+		time.Sleep(time.Minute)
+		wantSpell(t, f.await("late in the last hour: 1").Fleet.Late[0], "depot", from, 20*time.Second, "silent")
+	})
+}
+
+func TestQuickRestartsAreNotListed(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		f := newFleetRig(t, 3)
+		for i := range 40 { // at every moment between two reports
+			depot := f.depot("depot", healthy, f.addresses[i/2%3])
+			time.Sleep(10*time.Second + time.Duration(i)*50*time.Millisecond)
+			depot.stop()
+			time.Sleep(1900 * time.Millisecond)
+		}
+		if late := f.fleet().Late; len(late) > 0 {
+			t.Errorf("the late ones are %+v", late)
+		}
+	})
+}

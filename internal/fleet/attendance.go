@@ -55,28 +55,22 @@ func (v *View) missingSince(roster facts.Roster, core string) int64 {
 // lastHeard returns when a receiver last reported, as far as the roster tells, or 0. One that
 // reported to a core until that core went is dated with it. It needs the mutex.
 func (v *View) lastHeard(roster facts.Roster, receiver string) int64 {
+	return v.lastOnRecord(roster, receiver, v.sources[receiver] != nil)
+}
+
+// lastOnRecord is lastHeard, for a caller that says whether this process has met the receiver.
+func (v *View) lastOnRecord(roster facts.Roster, receiver string, met bool) int64 {
 	m := roster[receiver]
-	if m.ReportsTo == v.name && v.sources[receiver] == nil { // it reported to this core's previous process
+	if m.ReportsTo == v.name && !met { // it reported to this core's previous process
 		return max(m.Heard, cmp.Or(roster[v.name].Heard, v.started.Unix()))
 	}
 	return max(m.Heard, v.missingSince(roster, m.ReportsTo))
 }
 
-// absentSince returns the last word of a receiver that reports to no other core, as far as
-// this one can tell, or else zero. It needs the mutex.
-func (v *View) absentSince(roster facts.Roster, receiver string) (since time.Time) {
-	m := roster[receiver]
-	elsewhere := m.ReportsTo != "" && m.ReportsTo != v.name && v.missingSince(roster, m.ReportsTo) == 0
-	if !m.Generation.Expected() || m.Heard == 0 || elsewhere {
-		return time.Time{}
-	}
-	since = time.Unix(v.lastHeard(roster, receiver), 0)
-	for _, src := range v.sources[receiver] {
-		if src.heardAt.After(since) {
-			since = src.heardAt
-		}
-	}
-	return since
+// reportsElsewhere reports whether the roster has a receiver at another core that runs. It needs the mutex.
+func (v *View) reportsElsewhere(roster facts.Roster, receiver string) bool {
+	core := roster[receiver].ReportsTo
+	return core != "" && core != v.name && v.missingSince(roster, core) == 0
 }
 
 // attendance returns what the roster lacks of who has come and gone, or nil. It needs the mutex.

@@ -16,7 +16,8 @@ func testView(name string, state *facts.State) *View {
 	return &View{
 		name: name, started: time.Now(), news: wake.New(), sources: map[string][]*source{},
 		hour: newHour(), sampleFrom: sampleOf(time.Now()), ending: func() []identity.Peer { return nil },
-		config: ViewConfig{Facts: func() (facts.State, <-chan struct{}) { return *state, nil }},
+		arrivals: map[string]arrival{},
+		config:   ViewConfig{Facts: func() (facts.State, <-chan struct{}) { return *state, nil }},
 	}
 }
 

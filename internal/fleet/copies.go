@@ -38,9 +38,9 @@ func (v *View) giveHour(l line) {
 	var version uint64
 	for l.receive(&v1.Hour{}) == nil {
 		if len(parts) == 0 {
-			var news *v1.Hour
-			news, version = v.hour.since(version)
-			parts = split(news)
+			news, latest := v.hour.since(version)
+			news.Starts = v.hour.startsSince(version)
+			parts, version = split(news), latest
 		}
 		l.post(parts[0])
 		parts = parts[1:]
@@ -54,6 +54,9 @@ func split(h *v1.Hour) (parts []*v1.Hour) {
 	}
 	for samples := range slices.Chunk(h.GetSamples(), entriesPerFrame) {
 		parts = append(parts, &v1.Hour{Samples: samples})
+	}
+	for starts := range slices.Chunk(h.GetStarts(), entriesPerFrame) {
+		parts = append(parts, &v1.Hour{Starts: starts})
 	}
 	return append(parts, &v1.Hour{})
 }
@@ -113,7 +116,8 @@ func (v *View) copyHourAt(ctx context.Context, address string) {
 			return
 		}
 		v.hour.copy(part)
-		if len(part.GetSpells())+len(part.GetSamples()) == 0 {
+		v.takeStarts(part.GetStarts())
+		if len(part.GetSpells())+len(part.GetSamples())+len(part.GetStarts()) == 0 {
 			_ = wake.After(ctx, pollEvery) // the loop looks at ctx
 		}
 	}

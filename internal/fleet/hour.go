@@ -22,6 +22,13 @@ type hour struct {
 	sampleNews map[sampleKey]uint64
 	// spellsAdded also counts the copies.
 	spellsAdded uint64
+	// starts has the last of each receiver that this core has to tell another of.
+	starts map[string]notedStart
+}
+
+type notedStart struct {
+	*v1.Start
+	version uint64
 }
 
 type sampleKey struct {
@@ -33,6 +40,7 @@ func newHour() *hour {
 	return &hour{
 		spells: map[string][]*v1.Spell{}, samples: map[sampleKey]*v1.LagSample{},
 		spellNews: map[string]uint64{}, sampleNews: map[sampleKey]uint64{}, version: 1,
+		starts: map[string]notedStart{},
 	}
 }
 
@@ -63,6 +71,25 @@ func (h *hour) note(seen *v1.Hour) {
 	}
 }
 
+func (h *hour) noteStart(start *v1.Start) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.version++
+	h.starts[start.GetReceiver()] = notedStart{start, h.version}
+}
+
+// startsSince returns those that were noted after a version.
+func (h *hour) startsSince(had uint64) (starts []*v1.Start) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, noted := range h.starts {
+		if noted.version > had {
+			starts = append(starts, noted.Start)
+		}
+	}
+	return starts
+}
+
 // forget drops what is over an hour old, and what a wrong clock has put as far ahead.
 func (h *hour) forget(now time.Time) {
 	h.mu.Lock()
@@ -75,6 +102,7 @@ func (h *hour) forget(now time.Time) {
 			delete(h.spellNews, name)
 		}
 	}
+	maps.DeleteFunc(h.starts, func(_ string, s notedStart) bool { return far(time.UnixMilli(s.GetAtMs())) })
 	for key := range h.samples {
 		if far(time.Unix(key.from, 0)) {
 			delete(h.samples, key)

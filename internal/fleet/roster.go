@@ -154,7 +154,10 @@ func (v *View) record(ctx context.Context) {
 		names, attendance := v.unrecorded(roster), v.attendance(roster)
 		missing := v.missingDetails(roster, names)
 		v.mu.Unlock()
+		settled := v.settleArrivals(ctx) == nil
 		switch {
+		case !settled:
+			_ = wake.After(ctx, pollEvery/16)
 		case len(names)+len(missing) == 0 && attendance == nil:
 			v.dropFormerFile()
 			idle, cancel := context.WithTimeout(ctx, pollEvery)

@@ -80,7 +80,8 @@ func (v *View) entries(roster facts.Roster) (list []*v1.RosterEntry) {
 	for _, key := range slices.Sorted(maps.Keys(all)) {
 		entry := entryOf(key, all[key])
 		if heard := v.lastHeard(roster, key); heard != 0 {
-			entry.AgeSeconds, entry.NowhereElse = new(ageOf(heard)), !v.absentSince(roster, key).IsZero()
+			entry.AgeSeconds = new(ageOf(heard))
+			entry.NowhereElse = roster[key].Generation.Expected() && !v.reportsElsewhere(roster, key)
 		}
 		list = append(list, entry)
 	}

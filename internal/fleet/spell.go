@@ -10,7 +10,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
-	"tidewater.example/tidewater/internal/facts"
 	"tidewater.example/tidewater/internal/health"
 	"tidewater.example/tidewater/internal/identity"
 )
@@ -110,7 +109,7 @@ func addSpell(spells []*v1.Spell, more *v1.Spell) []*v1.Spell {
 }
 
 // noteSpells records what a report shows, before its source takes it. It needs the mutex.
-func (v *View) noteSpells(roster facts.Roster, src *source, report *v1.Sighting) {
+func (v *View) noteSpells(src *source, report *v1.Sighting) {
 	name, now := identity.FoldName(report.GetStatus().GetName()), time.Now().UnixMilli()
 	started := now - millis(report.GetUptimeSeconds())
 	spells := report.GetSpells()
@@ -127,11 +126,8 @@ func (v *View) noteSpells(roster facts.Roster, src *source, report *v1.Sighting)
 			spell.Cause = health.Line
 		}
 	}
-	if !src.live { // A process tells of its own time. Nobody else can tell of the time before it.
-		since := v.absentSince(roster, name)
-		if down := silence(name, since.UnixMilli(), started); !since.IsZero() && late(down.GetWorstLagSeconds()) {
-			spells = append(spells, down)
-		}
+	if !src.live {
+		v.noteArrival(name, started)
 	}
 	if len(spells) > 0 {
 		v.hour.note(&v1.Hour{Spells: spells})

@@ -66,6 +66,8 @@ type View struct {
 	inherited generations
 	// restores is as of the last look for changes to the roster.
 	restores uint64
+	// arrivals has, by folded name, the first that is not settled yet.
+	arrivals map[string]arrival
 	// sampleFrom is the Unix time at which the open sample begins.
 	sampleFrom int64
 	// inquiries has the open ones by their numbers.
@@ -106,7 +108,7 @@ func NewView(n *node.Node, config ViewConfig) *View {
 	v := &View{node: n, config: config, name: identity.FoldName(n.Name()), started: time.Now(), news: wake.New(), sources: map[string][]*source{}}
 	life, hangUp := context.WithCancel(context.Background())
 	v.coreClient, v.hangUp = transport.HTTPClientUntil(life, n.Credentials(), n.Network(), identity.Core), hangUp
-	v.inquiries = map[uint64]*inquiry{}
+	v.inquiries, v.arrivals = map[uint64]*inquiry{}, map[string]arrival{}
 	v.hour, v.sampleFrom = newHour(), sampleOf(v.started)
 	v.ending = n.Renewals().Ending
 	v.loadHour()
@@ -273,7 +275,7 @@ func (v *View) take(src *source, report *v1.Sighting) *v1.Poll {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	s := report.GetStatus()
-	v.noteSpells(roster, src, report)
+	v.noteSpells(src, report)
 	if name := identity.FoldName(s.GetName()); !src.live { // it replaces those that have ended, and an earlier connection of its own
 		others := slices.DeleteFunc(v.sources[name], func(other *source) bool {
 			return !other.live || other.last.GetProcess() == report.GetProcess()

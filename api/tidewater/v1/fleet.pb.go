@@ -156,9 +156,11 @@ func (x *FleetResponse) GetNowMs() int64 {
 
 // Hour is the record of the fleet's last hour. Its times are by the cores' clocks.
 type Hour struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Spells        []*Spell               `protobuf:"bytes,1,rep,name=spells,proto3" json:"spells,omitempty"`
-	Samples       []*LagSample           `protobuf:"bytes,2,rep,name=samples,proto3" json:"samples,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Spells  []*Spell               `protobuf:"bytes,1,rep,name=spells,proto3" json:"spells,omitempty"`
+	Samples []*LagSample           `protobuf:"bytes,2,rep,name=samples,proto3" json:"samples,omitempty"`
+	// Only between cores.
+	Starts        []*Start `protobuf:"bytes,3,rep,name=starts,proto3" json:"starts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -207,6 +209,76 @@ func (x *Hour) GetSamples() []*LagSample {
 	return nil
 }
 
+func (x *Hour) GetStarts() []*Start {
+	if x != nil {
+		return x.Starts
+	}
+	return nil
+}
+
+// Start is that of a receiver's process, for the core that had the last word of the process before.
+type Start struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Both are in lower case.
+	Receiver   string `protobuf:"bytes,1,opt,name=receiver,proto3" json:"receiver,omitempty"`
+	FormerCore string `protobuf:"bytes,2,opt,name=former_core,json=formerCore,proto3" json:"former_core,omitempty"`
+	// Milliseconds of Unix time.
+	AtMs          int64 `protobuf:"varint,3,opt,name=at_ms,json=atMs,proto3" json:"at_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Start) Reset() {
+	*x = Start{}
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Start) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Start) ProtoMessage() {}
+
+func (x *Start) ProtoReflect() protoreflect.Message {
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Start.ProtoReflect.Descriptor instead.
+func (*Start) Descriptor() ([]byte, []int) {
+	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Start) GetReceiver() string {
+	if x != nil {
+		return x.Receiver
+	}
+	return ""
+}
+
+func (x *Start) GetFormerCore() string {
+	if x != nil {
+		return x.FormerCore
+	}
+	return ""
+}
+
+func (x *Start) GetAtMs() int64 {
+	if x != nil {
+		return x.AtMs
+	}
+	return 0
+}
+
 // Spell is a time during which a receiver was late.
 type Spell struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -224,7 +296,7 @@ type Spell struct {
 
 func (x *Spell) Reset() {
 	*x = Spell{}
-	mi := &file_tidewater_v1_fleet_proto_msgTypes[3]
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -236,7 +308,7 @@ func (x *Spell) String() string {
 func (*Spell) ProtoMessage() {}
 
 func (x *Spell) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_fleet_proto_msgTypes[3]
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -249,7 +321,7 @@ func (x *Spell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Spell.ProtoReflect.Descriptor instead.
 func (*Spell) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{3}
+	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Spell) GetReceiver() string {
@@ -299,7 +371,7 @@ type ChangeRosterRequest struct {
 
 func (x *ChangeRosterRequest) Reset() {
 	*x = ChangeRosterRequest{}
-	mi := &file_tidewater_v1_fleet_proto_msgTypes[4]
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -311,7 +383,7 @@ func (x *ChangeRosterRequest) String() string {
 func (*ChangeRosterRequest) ProtoMessage() {}
 
 func (x *ChangeRosterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_fleet_proto_msgTypes[4]
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -324,7 +396,7 @@ func (x *ChangeRosterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRosterRequest.ProtoReflect.Descriptor instead.
 func (*ChangeRosterRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{4}
+	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ChangeRosterRequest) GetExpect() []string {
@@ -351,7 +423,7 @@ type ChangeRosterResponse struct {
 
 func (x *ChangeRosterResponse) Reset() {
 	*x = ChangeRosterResponse{}
-	mi := &file_tidewater_v1_fleet_proto_msgTypes[5]
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -363,7 +435,7 @@ func (x *ChangeRosterResponse) String() string {
 func (*ChangeRosterResponse) ProtoMessage() {}
 
 func (x *ChangeRosterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_fleet_proto_msgTypes[5]
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -376,7 +448,7 @@ func (x *ChangeRosterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRosterResponse.ProtoReflect.Descriptor instead.
 func (*ChangeRosterResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{5}
+	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ChangeRosterResponse) GetExpected() uint32 {
@@ -404,7 +476,7 @@ type RosterEntry struct {
 
 func (x *RosterEntry) Reset() {
 	*x = RosterEntry{}
-	mi := &file_tidewater_v1_fleet_proto_msgTypes[6]
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -416,7 +488,7 @@ func (x *RosterEntry) String() string {
 func (*RosterEntry) ProtoMessage() {}
 
 func (x *RosterEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_fleet_proto_msgTypes[6]
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -429,7 +501,7 @@ func (x *RosterEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterEntry.ProtoReflect.Descriptor instead.
 func (*RosterEntry) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{6}
+	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RosterEntry) GetReceiver() string {
@@ -500,7 +572,7 @@ type Sighting struct {
 
 func (x *Sighting) Reset() {
 	*x = Sighting{}
-	mi := &file_tidewater_v1_fleet_proto_msgTypes[7]
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -512,7 +584,7 @@ func (x *Sighting) String() string {
 func (*Sighting) ProtoMessage() {}
 
 func (x *Sighting) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_fleet_proto_msgTypes[7]
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -525,7 +597,7 @@ func (x *Sighting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sighting.ProtoReflect.Descriptor instead.
 func (*Sighting) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{7}
+	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Sighting) GetStatus() *NodeStatus {
@@ -627,7 +699,7 @@ type Room struct {
 
 func (x *Room) Reset() {
 	*x = Room{}
-	mi := &file_tidewater_v1_fleet_proto_msgTypes[8]
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -639,7 +711,7 @@ func (x *Room) String() string {
 func (*Room) ProtoMessage() {}
 
 func (x *Room) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_fleet_proto_msgTypes[8]
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -652,7 +724,7 @@ func (x *Room) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Room.ProtoReflect.Descriptor instead.
 func (*Room) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{8}
+	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Room) GetUplinkBytesPerSecond() float32 {
@@ -703,7 +775,7 @@ type LagSample struct {
 
 func (x *LagSample) Reset() {
 	*x = LagSample{}
-	mi := &file_tidewater_v1_fleet_proto_msgTypes[9]
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -715,7 +787,7 @@ func (x *LagSample) String() string {
 func (*LagSample) ProtoMessage() {}
 
 func (x *LagSample) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_fleet_proto_msgTypes[9]
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -728,7 +800,7 @@ func (x *LagSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LagSample.ProtoReflect.Descriptor instead.
 func (*LagSample) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{9}
+	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LagSample) GetWorstLagSeconds() float32 {
@@ -802,7 +874,7 @@ type Poll struct {
 
 func (x *Poll) Reset() {
 	*x = Poll{}
-	mi := &file_tidewater_v1_fleet_proto_msgTypes[10]
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -814,7 +886,7 @@ func (x *Poll) String() string {
 func (*Poll) ProtoMessage() {}
 
 func (x *Poll) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_fleet_proto_msgTypes[10]
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -827,7 +899,7 @@ func (x *Poll) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Poll.ProtoReflect.Descriptor instead.
 func (*Poll) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{10}
+	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Poll) GetCores() []string {
@@ -890,7 +962,7 @@ type Question struct {
 
 func (x *Question) Reset() {
 	*x = Question{}
-	mi := &file_tidewater_v1_fleet_proto_msgTypes[11]
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -902,7 +974,7 @@ func (x *Question) String() string {
 func (*Question) ProtoMessage() {}
 
 func (x *Question) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_fleet_proto_msgTypes[11]
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -915,7 +987,7 @@ func (x *Question) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Question.ProtoReflect.Descriptor instead.
 func (*Question) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{11}
+	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Question) GetName() string {
@@ -957,7 +1029,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_tidewater_v1_fleet_proto_msgTypes[12]
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -969,7 +1041,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_fleet_proto_msgTypes[12]
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -982,7 +1054,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{12}
+	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Standing) GetNextIndex() uint64 {
@@ -1071,10 +1143,16 @@ const file_tidewater_v1_fleet_proto_rawDesc = "" +
 	"\x06now_ms\x18\x16 \x01(\x03R\x05nowMs\x1aE\n" +
 	"\x17MissingCoreSecondsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"f\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\x93\x01\n" +
 	"\x04Hour\x12+\n" +
 	"\x06spells\x18\x01 \x03(\v2\x13.tidewater.v1.SpellR\x06spells\x121\n" +
-	"\asamples\x18\x02 \x03(\v2\x17.tidewater.v1.LagSampleR\asamples\"\x99\x01\n" +
+	"\asamples\x18\x02 \x03(\v2\x17.tidewater.v1.LagSampleR\asamples\x12+\n" +
+	"\x06starts\x18\x03 \x03(\v2\x13.tidewater.v1.StartR\x06starts\"Y\n" +
+	"\x05Start\x12\x1a\n" +
+	"\breceiver\x18\x01 \x01(\tR\breceiver\x12\x1f\n" +
+	"\vformer_core\x18\x02 \x01(\tR\n" +
+	"formerCore\x12\x13\n" +
+	"\x05at_ms\x18\x03 \x01(\x03R\x04atMs\"\x99\x01\n" +
 	"\x05Spell\x12\x1a\n" +
 	"\breceiver\x18\x01 \x01(\tR\breceiver\x12\x17\n" +
 	"\afrom_ms\x18\x02 \x01(\x03R\x06fromMs\x12\x19\n" +
@@ -1176,52 +1254,54 @@ func file_tidewater_v1_fleet_proto_rawDescGZIP() []byte {
 	return file_tidewater_v1_fleet_proto_rawDescData
 }
 
-var file_tidewater_v1_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_tidewater_v1_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_tidewater_v1_fleet_proto_goTypes = []any{
 	(*FleetRequest)(nil),         // 0: tidewater.v1.FleetRequest
 	(*FleetResponse)(nil),        // 1: tidewater.v1.FleetResponse
 	(*Hour)(nil),                 // 2: tidewater.v1.Hour
-	(*Spell)(nil),                // 3: tidewater.v1.Spell
-	(*ChangeRosterRequest)(nil),  // 4: tidewater.v1.ChangeRosterRequest
-	(*ChangeRosterResponse)(nil), // 5: tidewater.v1.ChangeRosterResponse
-	(*RosterEntry)(nil),          // 6: tidewater.v1.RosterEntry
-	(*Sighting)(nil),             // 7: tidewater.v1.Sighting
-	(*Room)(nil),                 // 8: tidewater.v1.Room
-	(*LagSample)(nil),            // 9: tidewater.v1.LagSample
-	(*Poll)(nil),                 // 10: tidewater.v1.Poll
-	(*Question)(nil),             // 11: tidewater.v1.Question
-	(*Standing)(nil),             // 12: tidewater.v1.Standing
-	nil,                          // 13: tidewater.v1.FleetResponse.MissingCoreSecondsEntry
-	nil,                          // 14: tidewater.v1.Sighting.StandingsEntry
-	nil,                          // 15: tidewater.v1.Poll.HoldersEntry
-	nil,                          // 16: tidewater.v1.Poll.QuestionsEntry
-	(*NodeStatus)(nil),           // 17: tidewater.v1.NodeStatus
+	(*Start)(nil),                // 3: tidewater.v1.Start
+	(*Spell)(nil),                // 4: tidewater.v1.Spell
+	(*ChangeRosterRequest)(nil),  // 5: tidewater.v1.ChangeRosterRequest
+	(*ChangeRosterResponse)(nil), // 6: tidewater.v1.ChangeRosterResponse
+	(*RosterEntry)(nil),          // 7: tidewater.v1.RosterEntry
+	(*Sighting)(nil),             // 8: tidewater.v1.Sighting
+	(*Room)(nil),                 // 9: tidewater.v1.Room
+	(*LagSample)(nil),            // 10: tidewater.v1.LagSample
+	(*Poll)(nil),                 // 11: tidewater.v1.Poll
+	(*Question)(nil),             // 12: tidewater.v1.Question
+	(*Standing)(nil),             // 13: tidewater.v1.Standing
+	nil,                          // 14: tidewater.v1.FleetResponse.MissingCoreSecondsEntry
+	nil,                          // 15: tidewater.v1.Sighting.StandingsEntry
+	nil,                          // 16: tidewater.v1.Poll.HoldersEntry
+	nil,                          // 17: tidewater.v1.Poll.QuestionsEntry
+	(*NodeStatus)(nil),           // 18: tidewater.v1.NodeStatus
 }
 var file_tidewater_v1_fleet_proto_depIdxs = []int32{
-	6,  // 0: tidewater.v1.FleetResponse.roster:type_name -> tidewater.v1.RosterEntry
-	7,  // 1: tidewater.v1.FleetResponse.sightings:type_name -> tidewater.v1.Sighting
-	9,  // 2: tidewater.v1.FleetResponse.history:type_name -> tidewater.v1.LagSample
-	13, // 3: tidewater.v1.FleetResponse.missing_core_seconds:type_name -> tidewater.v1.FleetResponse.MissingCoreSecondsEntry
+	7,  // 0: tidewater.v1.FleetResponse.roster:type_name -> tidewater.v1.RosterEntry
+	8,  // 1: tidewater.v1.FleetResponse.sightings:type_name -> tidewater.v1.Sighting
+	10, // 2: tidewater.v1.FleetResponse.history:type_name -> tidewater.v1.LagSample
+	14, // 3: tidewater.v1.FleetResponse.missing_core_seconds:type_name -> tidewater.v1.FleetResponse.MissingCoreSecondsEntry
 	2,  // 4: tidewater.v1.FleetResponse.hour:type_name -> tidewater.v1.Hour
-	3,  // 5: tidewater.v1.Hour.spells:type_name -> tidewater.v1.Spell
-	9,  // 6: tidewater.v1.Hour.samples:type_name -> tidewater.v1.LagSample
-	17, // 7: tidewater.v1.Sighting.status:type_name -> tidewater.v1.NodeStatus
-	8,  // 8: tidewater.v1.Sighting.room:type_name -> tidewater.v1.Room
-	14, // 9: tidewater.v1.Sighting.standings:type_name -> tidewater.v1.Sighting.StandingsEntry
-	3,  // 10: tidewater.v1.Sighting.spells:type_name -> tidewater.v1.Spell
-	15, // 11: tidewater.v1.Poll.holders:type_name -> tidewater.v1.Poll.HoldersEntry
-	16, // 12: tidewater.v1.Poll.questions:type_name -> tidewater.v1.Poll.QuestionsEntry
-	12, // 13: tidewater.v1.Sighting.StandingsEntry.value:type_name -> tidewater.v1.Standing
-	11, // 14: tidewater.v1.Poll.QuestionsEntry.value:type_name -> tidewater.v1.Question
-	0,  // 15: tidewater.v1.FleetService.Fleet:input_type -> tidewater.v1.FleetRequest
-	4,  // 16: tidewater.v1.RosterService.ChangeRoster:input_type -> tidewater.v1.ChangeRosterRequest
-	1,  // 17: tidewater.v1.FleetService.Fleet:output_type -> tidewater.v1.FleetResponse
-	5,  // 18: tidewater.v1.RosterService.ChangeRoster:output_type -> tidewater.v1.ChangeRosterResponse
-	17, // [17:19] is the sub-list for method output_type
-	15, // [15:17] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	4,  // 5: tidewater.v1.Hour.spells:type_name -> tidewater.v1.Spell
+	10, // 6: tidewater.v1.Hour.samples:type_name -> tidewater.v1.LagSample
+	3,  // 7: tidewater.v1.Hour.starts:type_name -> tidewater.v1.Start
+	18, // 8: tidewater.v1.Sighting.status:type_name -> tidewater.v1.NodeStatus
+	9,  // 9: tidewater.v1.Sighting.room:type_name -> tidewater.v1.Room
+	15, // 10: tidewater.v1.Sighting.standings:type_name -> tidewater.v1.Sighting.StandingsEntry
+	4,  // 11: tidewater.v1.Sighting.spells:type_name -> tidewater.v1.Spell
+	16, // 12: tidewater.v1.Poll.holders:type_name -> tidewater.v1.Poll.HoldersEntry
+	17, // 13: tidewater.v1.Poll.questions:type_name -> tidewater.v1.Poll.QuestionsEntry
+	13, // 14: tidewater.v1.Sighting.StandingsEntry.value:type_name -> tidewater.v1.Standing
+	12, // 15: tidewater.v1.Poll.QuestionsEntry.value:type_name -> tidewater.v1.Question
+	0,  // 16: tidewater.v1.FleetService.Fleet:input_type -> tidewater.v1.FleetRequest
+	5,  // 17: tidewater.v1.RosterService.ChangeRoster:input_type -> tidewater.v1.ChangeRosterRequest
+	1,  // 18: tidewater.v1.FleetService.Fleet:output_type -> tidewater.v1.FleetResponse
+	6,  // 19: tidewater.v1.RosterService.ChangeRoster:output_type -> tidewater.v1.ChangeRosterResponse
+	18, // [18:20] is the sub-list for method output_type
+	16, // [16:18] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_tidewater_v1_fleet_proto_init() }
@@ -1230,14 +1310,14 @@ func file_tidewater_v1_fleet_proto_init() {
 		return
 	}
 	file_tidewater_v1_status_proto_init()
-	file_tidewater_v1_fleet_proto_msgTypes[6].OneofWrappers = []any{}
+	file_tidewater_v1_fleet_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tidewater_v1_fleet_proto_rawDesc), len(file_tidewater_v1_fleet_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   2,
 		},
