@@ -44,7 +44,7 @@ func (c *exportCommand) Run(ctx context.Context) error {
 	out, format := bufio.NewWriterSize(os.Stdout, 256<<10), new(jsonLines)
 	filter := commands.Filter{From: query.From, Keys: c.Key}
 	printBlock := func(epoch stream.Epoch, block stream.Block) error {
-		for _, command := range filter.Of(epoch, block) {
+		for command := range filter.Of(epoch, block) {
 			if _, err := out.Write(append(format.append(out.AvailableBuffer(), command), '\n')); err != nil {
 				return err
 			}
@@ -61,12 +61,28 @@ func (c *exportCommand) Run(ctx context.Context) error {
 
 func (c *exportCommand) exportFolder(ctx context.Context, q archive.Query, visit func(stream.Epoch, stream.Block) error,
 ) error {
-	return store.Export(vfs.OS{}, c.DataDir, max(q.From, 1), func(epoch stream.Epoch, block stream.Block) error {
-		if !q.Selects(block.Header) {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	visits, ended := make(chan func() error, 4), make(chan error, 1)
+	go func() { // It reads and unpacks while earlier blocks are printed.
+		defer close(visits)
+		ended <- store.Export(vfs.OS{}, c.DataDir, max(q.From, 1), func(epoch stream.Epoch, block stream.Block) error {
+			if q.Selects(block.Header) {
+				visits <- func() error { return visit(epoch, block) }
+			}
 			return ctx.Err()
+		})
+	}()
+	var err error
+	for next := range visits {
+		if err == nil {
+			err = next()
 		}
-		return visit(epoch, block)
-	})
+		if err != nil {
+			stop()
+		}
+	}
+	return cmp.Or(err, <-ended)
 }
 
 func (c *exportCommand) exportArchive(ctx context.Context, q archive.Query,
