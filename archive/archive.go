@@ -10,7 +10,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"slices"
 	"time"
 
 	"tidewater.example/tidewater"
@@ -116,13 +115,11 @@ func (a *Archive) read(ctx context.Context, q Query, take func([]tidewater.Comma
 		}
 	}
 	filter := commands.Filter{From: at.Index, Keys: q.Keys}
-	var batch []tidewater.Command
 	for block, err := range h.Read(ctx, blocks) {
 		if err != nil {
 			return err
 		}
-		batch = slices.AppendSeq(batch[:0], filter.Of(h.Charter.Epoch, block))
-		if len(batch) > 0 && !take(batch) {
+		if batch := filter.Of(h.Charter.Epoch, block); len(batch) > 0 && !take(batch) {
 			break
 		}
 	}

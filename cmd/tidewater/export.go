@@ -44,7 +44,7 @@ func (c *exportCommand) Run(ctx context.Context) error {
 	out, format := bufio.NewWriterSize(os.Stdout, 256<<10), new(jsonLines)
 	filter := commands.Filter{From: query.From, Keys: c.Key}
 	printBlock := func(epoch stream.Epoch, block stream.Block) error {
-		for command := range filter.Of(epoch, block) {
+		for _, command := range filter.Of(epoch, block) {
 			if _, err := out.Write(append(format.append(out.AvailableBuffer(), command), '\n')); err != nil {
 				return err
 			}

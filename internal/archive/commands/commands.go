@@ -2,8 +2,6 @@
 package commands
 
 import (
-	"iter"
-
 	"tidewater.example/tidewater"
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/subscribe"
@@ -16,24 +14,22 @@ type Filter struct {
 	Keys stream.Prefixes
 
 	senders subscribe.Senders
+	batch   []tidewater.Command
 }
 
-// Of yields the selected commands of a block, which they alias.
-func (f *Filter) Of(epoch stream.Epoch, block stream.Block) iter.Seq[tidewater.Command] {
-	return func(yield func(tidewater.Command) bool) {
-		c := tidewater.Command{
-			Epoch: epoch.NumberBefore(block.Branch, block.NextIndex()), Proof: subscribe.ProofText(block.Proof()),
-			Time: block.Time.UTC(), LeaseTime: block.Lease.Time.UTC(), Restores: block.Restores,
-		}
-		for index, e := range block.Commands {
-			if index < f.From || !f.Keys.Select(e.Key) {
-				continue
-			}
+// Of returns the selected commands of a block, which they alias. The next call reuses the slice.
+func (f *Filter) Of(epoch stream.Epoch, block stream.Block) []tidewater.Command {
+	c := tidewater.Command{
+		Epoch: epoch.NumberBefore(block.Branch, block.NextIndex()), Time: block.Time.UTC(), LeaseTime: block.Lease.Time.UTC(),
+		Restores: block.Restores, Proof: subscribe.ProofText(block.Proof()),
+	}
+	f.batch = f.batch[:0]
+	for index, e := range block.Commands {
+		if index >= f.From && f.Keys.Select(e.Key) {
 			c.Index, c.Client, c.Seq = index, uint64(e.Client), e.Seq
 			c.Sender, c.Key, c.Data = f.senders.Name(e.Client, e.Sender), e.Key, e.Data
-			if !yield(c) {
-				return
-			}
+			f.batch = append(f.batch, c)
 		}
 	}
+	return f.batch
 }
