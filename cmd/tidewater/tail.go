@@ -157,27 +157,46 @@ func (c *tailCommand) subscriber() (*tidewater.Subscriber, error) {
 	})
 }
 
-// jsonLines formats commands as JSON. It keeps the last time's text, which a block's commands share.
+// jsonLines formats commands as JSON. It keeps the text of the fields that a command mostly shares with the one before.
 type jsonLines struct {
-	time  time.Time
-	field []byte
+	shared              sharedFields
+	beforeSeq, afterSeq []byte
+}
+
+type sharedFields struct {
+	epoch, client, restores uint64
+	time, leaseTime         time.Time
+}
+
+func (j *jsonLines) share(s sharedFields) {
+	b := strconv.AppendUint(append(j.beforeSeq[:0], `,"epoch":`...), s.epoch, 10)
+	b = strconv.AppendUint(append(b, `,"client":`...), s.client, 10)
+	j.beforeSeq = append(b, `,"seq":`...)
+	j.shared.epoch, j.shared.client = s.epoch, s.client
+	if s == j.shared {
+		return
+	}
+	b = j.afterSeq[:0]
+	if !s.time.IsZero() {
+		b = append(s.time.AppendFormat(append(b, `,"time":"`...), subscribe.TimeLayout), '"')
+	}
+	if !s.leaseTime.IsZero() {
+		b = strconv.AppendInt(append(b, `,"lease_time_us":`...), s.leaseTime.UnixMicro(), 10)
+	}
+	if s.restores > 0 {
+		b = strconv.AppendUint(append(b, `,"restores":`...), s.restores, 10)
+	}
+	j.shared, j.afterSeq = s, b
 }
 
 func (j *jsonLines) append(b []byte, c tidewater.Command) []byte {
+	shared := sharedFields{c.Epoch, c.Client, c.Restores, c.Time, c.LeaseTime}
+	if shared != j.shared || j.beforeSeq == nil {
+		j.share(shared)
+	}
 	b = strconv.AppendUint(append(b, `{"index":`...), c.Index, 10)
-	b = strconv.AppendUint(append(b, `,"epoch":`...), c.Epoch, 10)
-	b = strconv.AppendUint(append(b, `,"client":`...), c.Client, 10)
-	b = strconv.AppendUint(append(b, `,"seq":`...), c.Seq, 10)
-	if !c.Time.Equal(j.time) { // those without one come first
-		j.time, j.field = c.Time, append(c.Time.AppendFormat([]byte(`,"time":"`), subscribe.TimeLayout), '"')
-	}
-	b = append(b, j.field...)
-	if !c.LeaseTime.IsZero() {
-		b = strconv.AppendInt(append(b, `,"lease_time_us":`...), c.LeaseTime.UnixMicro(), 10)
-	}
-	if c.Restores > 0 {
-		b = strconv.AppendUint(append(b, `,"restores":`...), c.Restores, 10)
-	}
+	b = strconv.AppendUint(append(b, j.beforeSeq...), c.Seq, 10)
+	b = append(b, j.afterSeq...)
 	if c.Sender != "" || len(c.Key) > 0 { // Commands of formats 1 to 4 have neither.
 		b = appendJSONString(append(b, `,"sender":`...), c.Sender)
 		b = appendJSONString(append(b, `,"key":`...), c.Key)

@@ -60,3 +60,17 @@ func TestTailPrintsAnyKeyAsJSON(t *testing.T) {
 			`{"index":0,"epoch":0,"client":0,"seq":0,"sender":"app","key":`+want+`,"data":""}`)
 	}
 }
+
+func TestAJSONLineDoesNotDependOnTheOneBefore(t *testing.T) {
+	commands := []tidewater.Command{
+		{}, {Epoch: 1}, {Client: 2}, {Restores: 3}, {Time: time.UnixMicro(4).UTC()}, {LeaseTime: time.UnixMicro(5)},
+		{Client: 6, Time: time.UnixMicro(4).UTC()},
+	}
+	for _, before := range commands {
+		for _, c := range commands {
+			var lines jsonLines
+			lines.append(nil, before)
+			equal(t, "the line", string(lines.append(nil, c)), string(new(jsonLines).append(nil, c)))
+		}
+	}
+}
