@@ -171,8 +171,8 @@ type sharedFields struct {
 func (j *jsonLines) share(s sharedFields) {
 	b := strconv.AppendUint(append(j.beforeSeq[:0], `,"epoch":`...), s.epoch, 10)
 	b = strconv.AppendUint(append(b, `,"client":`...), s.client, 10)
-	j.beforeSeq = append(b, `,"seq":`...)
-	j.shared.epoch, j.shared.client = s.epoch, s.client
+	b = append(b, `,"seq":`...)
+	j.shared.epoch, j.shared.client, j.beforeSeq = s.epoch, s.client, b
 	if s == j.shared {
 		return
 	}
