@@ -48,9 +48,13 @@ func (m *Machine) rollCall(first *Peer) {
 	}
 }
 
-// silent reports whether a neighbor's answer is overdue.
+// silent reports whether a neighbor's answer is overdue. A queue that all other parents
+// meet is probably the node's own, and the answer may wait there behind a piece of each lane.
 func (m *Machine) silent(p *Peer) bool {
-	p.suspect = p.suspect || p.probedAt > 0 && m.reached(p.probedAt+m.timeout(p))
+	if p.probedAt > 0 && !p.suspect {
+		queued := min(Lanes*m.sharedQueue(p), m.tuning.Patience)
+		p.suspect = m.reached(p.probedAt + max(m.timeout(p), queued))
+	}
 	return p.suspect
 }
 

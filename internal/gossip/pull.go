@@ -35,19 +35,10 @@ func (m *Machine) tendPull(l *lane) {
 	if l.dueAt == 0 || m.isBehind(l.cursor) || l.track.until < maxNumber {
 		return
 	}
-	silentSince := max(l.dueAt+l.dueWaits.Mean(), l.pulledAt)
-	for s := range l.subscriptions {
-		if silentSince = max(silentSince, s.since+s.peer.Distance); s != l.pulled { // a lender counts only by what it brings
-			silentSince = max(silentSince, s.peer.queueAt)
-		}
+	if l.parent == nil && l.asked == nil {
+		return
 	}
-	if queue := m.fellowsQueue(l); queue > m.tuning.Margin { // each hop above has probably slowed down as much
-		silentSince += time.Duration(len(l.route.Path)) * queue
-	}
-	if b := m.cache.blocks[l.track.frontier]; b != nil && l.parent != nil { // a large block keeps every relay busy
-		silentSince += m.busyFor(l.parent.peer)
-	}
-	if l.parent == nil && l.asked == nil || !m.reached(max(silentSince+m.tuning.PullWait<<min(l.pulls, 8), m.pullsPaidAt-pullBurst*pullEvery)) {
+	if !m.reached(max(l.silentSince()+m.pullWait(l), m.pullsPaidAt-pullBurst*pullEvery)) {
 		return
 	}
 	if s := l.pulled; s != nil && l.pulls > 0 && m.holds(s.peer, l) { // it has not kept its word
@@ -63,6 +54,33 @@ func (m *Machine) tendPull(l *lane) {
 	l.pulled = m.newSubscription(l, p)
 	l.pulled.credit = 1 + int64(m.StreamRate/Lanes*(m.Now-l.movedAt).Seconds())
 	m.out.Send(p.conn, &Pull{ID: l.pulled.id, Lane: l.number, From: l.cursor, Credit: l.pulled.credit})
+}
+
+// silentSince returns since when a lane has had reason to expect a piece, and got none.
+func (l *lane) silentSince() time.Duration {
+	since := max(l.dueAt+l.dueWaits.Mean(), l.pulledAt)
+	for s := range l.subscriptions {
+		since = max(since, s.since+s.peer.Distance)
+		if s != l.pulled { // a lender counts only by what it brings
+			since = max(since, s.peer.queueAt)
+		}
+	}
+	return since
+}
+
+// pullWait returns how long that silence may last. Congestion only ever lengthens it: pieces
+// that have queued on their way come in bunches, and a copy would add to the queues.
+func (m *Machine) pullWait(l *lane) time.Duration {
+	wait := m.tuning.PullWait<<min(l.pulls, 8) + min(l.lag.standing, 2*m.tuning.Slack)
+	eachHop := m.detour() // those above have probably slowed down as much as the last
+	if queue := m.fellowsQueue(l); queue > m.tuning.Margin {
+		eachHop += queue
+	}
+	wait += time.Duration(len(l.route.Path)) * eachHop
+	if m.cache.blocks[l.track.frontier] != nil && l.parent != nil { // a large block keeps every relay busy
+		wait += m.busyFor(l.parent.peer)
+	}
+	return wait
 }
 
 // fellowsQueue returns the median queue that the latest pieces met from a lane's fellows' other parents in the zone.

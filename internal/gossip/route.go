@@ -60,7 +60,7 @@ func (m *Machine) lagOf(l *lane, p *Peer) time.Duration {
 	if slowReader && 2*l.aheadBytes*Lanes > t.aheadBytes && !m.isBehind(l.cursor) {
 		return maxLag // a slow reader is about to hold the track up
 	}
-	if m.choked(t) && owed > m.tuning.Slack/2 {
+	if m.overwhelmed(t) && owed > m.tuning.Slack/2 {
 		owed = 4 * max(owed, t.choke) // it will only get worse, and no move here can mend it
 	}
 	return min(max(owed, min(l.lag.mean, m.tuning.Slack), m.stall(l), 4*m.jammed()), maxLag)

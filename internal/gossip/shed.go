@@ -32,7 +32,7 @@ func (m *Machine) shed() {
 		}
 		slow[l.number] = true
 		m.handOver(l)
-		if m.atOwnLimit(l) && !m.isBehind(l.cursor) { // it will only get worse
+		if m.overwhelmed(l.track) && m.sharesChoke(l) && !m.isBehind(l.cursor) { // it will only get worse
 			limit = 0
 		}
 	}

@@ -114,6 +114,19 @@ func (m *Machine) sharesChoke(l *lane) bool {
 	return m.hostDelay() > shortHost
 }
 
+// overwhelmed reports that the node's own line or host carries clearly less than the stream. One
+// that is only full may just keep up, and its children would gain nothing by leaving.
+func (m *Machine) overwhelmed(t *track) bool {
+	if !m.choked(t) {
+		return false
+	}
+	sum := 0
+	for i := range t.lanes {
+		sum += m.pace(&t.lanes[i])
+	}
+	return sum/Lanes < (100+m.tuning.LosingPace)/2 // four lanes vary half as much as one
+}
+
 // choked reports that the node has a queue of its own. While it is late, its parents' windows keep that short.
 func (m *Machine) choked(t *track) bool {
 	queue, lasting := m.ownQueue(t), m.tuning.Margin*3/2
@@ -128,11 +141,12 @@ func (m *Machine) choked(t *track) bool {
 	return t.choke > 0 || queue >= m.tuning.Margin/2
 }
 
-// ownQueue returns the standing queue that the pieces of several parents all meet. It is
-// in the node's own line or host, and a move would only add copies to it.
+// ownQueue returns the queue that the pieces of several parents all meet. It is in the node's own line or
+// host, and a move would only add copies to it. Unless the host is busy it must stand, since it may be one stall.
 func (m *Machine) ownQueue(t *track) time.Duration {
 	var first *Peer
 	least, several, near := never, false, false
+	busyHost := m.hostDelay() > shortHost
 	for i := range t.lanes {
 		l := &t.lanes[i]
 		if l.parent == nil || m.starved(l) || l.parent.peer.Status.overloaded() {
@@ -142,8 +156,12 @@ func (m *Machine) ownQueue(t *track) time.Duration {
 		if m.Now-p.queueAt > longestQuiet+p.queue {
 			return 0
 		}
+		queue := p.queue
+		if !busyHost {
+			queue = min(queue, l.queue)
+		}
 		// Neither a slow parent's large command nor a long link's lost packet is this node's doing.
-		queue := min(l.queue, p.queue) - m.busyFor(p) - 2*(p.Distance-m.Nearest)
+		queue -= m.busyFor(p) + 2*(p.Distance-m.Nearest)
 		least, first = min(least, queue), cmp.Or(first, p)
 		several, near = several || p != first, near || !p.Far
 	}

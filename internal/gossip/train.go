@@ -9,8 +9,13 @@ import (
 	"tidewater.example/tidewater/internal/flow"
 )
 
-// trainPatience is how long a train that is still under way holds up the next.
-const trainPatience = time.Second
+const (
+	// trainPatience is how long a train that is still under way holds up the next.
+	trainPatience = time.Second
+	// A late neighbor needs all that its line has to spare, and its queue would spoil the timing.
+	// It gets a filler only from a node that has just started, or has sent none for longestUntimed.
+	longestUntimed = 16 * time.Second
+)
 
 // train is the latest fillers that went together, to several neighbors, so that no one's downlink passes for
 // this uplink. They leave in any order, so only the last Ack shows that the uplink has sent them all.
@@ -31,9 +36,14 @@ func (m *Machine) sendTrain() {
 	if bytes <= 0 || underWay || m.overdueLinks() > 1 { // on a jammed uplink, it would hold up the links that are clear
 		return
 	}
+	needed := m.isNew() || m.wall-t.at > longestUntimed
 	idle := slices.DeleteFunc(slices.Clone(m.Peers), func(p *Peer) bool {
-		return p.samples < greetings-1 || len(p.timed) > 0 || p.probedAt > 0 || (p.Far && bytes > leastTimedBytes)
+		busy := p.samples < greetings-1 || len(p.timed) > 0 || p.probedAt > 0
+		return busy || (p.Far && bytes > leastTimedBytes) || (m.seemsLate(p) && !needed)
 	})
+	if len(idle) == 0 {
+		return
+	}
 	m.random.Shuffle(len(idle), func(i, j int) { idle[i], idle[j] = idle[j], idle[i] })
 	slices.SortStableFunc(idle, func(a, b *Peer) int { return cmp.Compare(m.unfitness(a), m.unfitness(b)) })
 	idle = idle[:min(len(idle), trainLength, 1+bytes/leastTimedBytes)]
@@ -43,6 +53,14 @@ func (m *Machine) sendTrain() {
 		m.sendFiller(to, Need{}, each)
 	}
 	*t = train{at: m.wall, fillers: len(idle), left: len(idle), ahead: m.uplink.ledger}
+}
+
+// seemsLate reports a neighbor that says that one of its lanes lags, or is catching up.
+func (m *Machine) seemsLate(p *Peer) bool {
+	offers := p.Status.Offers
+	return len(offers) > 0 && slices.ContainsFunc(offers[0][:], func(r Route) bool {
+		return r.Lag > m.tuning.Slack/2 || (r.Fed && r.Pace < maxCount)
+	})
 }
 
 func (m *Machine) sendFiller(to *Peer, need Need, bytes int) {
@@ -66,7 +84,7 @@ func (m *Machine) unfitness(p *Peer) int {
 	switch {
 	case m.Source && p.Source && !p.Far && m.Load+100*Lanes > m.tuning.Most:
 		return 0 // a source that seems nearly full may only have timed its receivers' lines or hosts
-	case len(p.Status.Offers) > 0 && p.Status.Offers[0][0].Lag >= maxLag:
+	case m.seemsLate(p):
 		delay += maxLag
 	case m.carriesStream(p): // pieces or their Acks would wait behind the filler
 		delay += p.Distance + hopDelay

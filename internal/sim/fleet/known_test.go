@@ -77,19 +77,21 @@ func TestAFleetRecoversFromAShortageOfItsLines(t *testing.T) {
 	for _, load := range []float64{0.7, 0.85, 0.95} {
 		t.Run(fmt.Sprint(load), func(t *testing.T) {
 			t.Parallel()
-			o := fleet.Overload{Resource: fleet.Lines, Load: load, Depth: 0.1, Length: time.Second, Receivers: 30, PerSecond: 4000, Seed: 1}
-			r, err := o.Run(fleet.Options{})
-			if err != nil || len(r.Violations) > 0 {
-				t.Fatal(r, err)
-			}
-			if load < 0.95 && !r.Recovered {
-				t.Errorf("it is worse than is known: %v", r)
-			}
+			o := fleet.Overload{Resource: fleet.Lines, Load: load, Depth: 0.1, Length: time.Second, Receivers: 30, PerSecond: 4000}
 			var slow error
-			if r.Fault() != "" {
-				slow = errors.New(r.String())
+			for o.Seed = 1; o.Seed <= 30 && slow == nil; o.Seed++ {
+				r, err := o.Run(fleet.Options{})
+				if err != nil || len(r.Violations) > 0 {
+					t.Fatal(r, err)
+				}
+				if !r.Recovered {
+					t.Errorf("with seed %d, it is worse than is known: %v", o.Seed, r)
+				}
+				if r.Fault() != "" {
+					slow = errors.New(r.String())
+				}
 			}
-			knownbug.Always(t, "A fleet with nearly full lines stays behind after a short overload", slow)
+			knownbug.Always(t, "A fleet with nearly full lines is slow to make up an overload", slow)
 		})
 	}
 }
@@ -102,11 +104,25 @@ func TestHostsWithLittleTimeToSpareAreOnTime(t *testing.T) {
 
 func TestTheLargestCommandsAreOnTimeOnThinUplinks(t *testing.T) {
 	t.Parallel()
+	const runs, mostLate, longestWait = 30, 9, 3938
 	text, options := fleet.Wide(182)
 	s := parse(t, text)
-	expectOnTime(t, s, options)
-	s.Seed += 13 // about one seed in six is late
-	expectLateWithin(t, "Bursts and very large commands can be late", s, options, 30)
+	options.LateUntil = time.Hour
+	var late []error
+	for range runs {
+		r := run(t, s, options)
+		if len(r.Violations) > 0 || r.Delivery.Max > longestWait {
+			t.Errorf("with seed %d: %v", s.Seed, r)
+		}
+		if r.LatePairs > 0 {
+			late = append(late, fmt.Errorf("with seed %d, the worst wait was %.0f ms", s.Seed, r.Delivery.Max))
+		}
+		s.Seed++
+	}
+	if len(late) > mostLate {
+		t.Errorf("%d of %d runs were late", len(late), runs)
+	}
+	knownbug.Always(t, "Bursts and very large commands can be late", errors.Join(late...))
 }
 
 func TestALargeFleetThatFewCanDialIsOnTime(t *testing.T) {

@@ -32,6 +32,9 @@ type line struct {
 	nanosPerByte float64
 	// booked is how far the line is taken, and express its lane for small frames.
 	booked, express time.Duration
+	// If the rate is known to rise by the factor widensBy at widensAt, it does so for the bytes that wait then, too.
+	widensAt time.Duration
+	widensBy float64
 	// carried counts bytes, until a trace clears it.
 	carried int
 }
@@ -47,6 +50,10 @@ func (l *line) setMbit(mbit float64) {
 func (l *line) book(now time.Duration, bytes int) time.Duration {
 	l.carried += bytes
 	cost := time.Duration(l.nanosPerByte * float64(bytes))
+	if now < l.widensAt {
+		narrow := min(max(l.widensAt-max(l.booked, now), 0), cost)
+		cost = narrow + time.Duration(float64(cost-narrow)/l.widensBy)
+	}
 	l.booked = max(l.booked, now) + cost
 	if sooner := max(l.express, now) + 2*cost; bytes <= expressBytes && sooner < l.booked {
 		l.express = sooner

@@ -169,6 +169,7 @@ func (o Overload) Run(options Options) (*Recovery, error) {
 	f.runUntil(f.start + calmTime)
 	began := f.reading()
 	supply(o.Depth)
+	o.announceEnd(f)
 	f.runUntil(f.Now() + o.Length)
 	supply(1 / o.Load)
 
@@ -198,6 +199,18 @@ func (o Overload) supplier(f *fleet, processors float64) func(times float64) {
 		for _, n := range f.nodes[len(f.cores):] {
 			n.down.setMbit(times * streamMbit)
 			n.up.setMbit(times * streamMbit * uplinkFactor)
+		}
+	}
+}
+
+// announceEnd tells the lines when their shortage will end. What they book until then would otherwise prolong it.
+func (o Overload) announceEnd(f *fleet) {
+	if o.Resource != Lines {
+		return
+	}
+	for _, n := range f.nodes[len(f.cores):] {
+		for _, l := range []*line{&n.up, &n.down} {
+			l.widensAt, l.widensBy = f.Now()+o.Length, 1/(o.Load*o.Depth)
 		}
 	}
 }

@@ -30,6 +30,8 @@ const (
 	ackWaits = 4
 	// An uplink keeps up while it carries keptUp of the lanes that it feeds.
 	keptUp = 0.9
+	// What it carries is a mean over carriedMemory. When paths grow longer, that dips for about as long.
+	carriedMemory = 300 * time.Millisecond
 )
 
 // ceiling is the most that the uplink can be, going by the latest piece to one child.
@@ -45,6 +47,8 @@ type uplink struct {
 	ceilings []ceiling
 	// carried is the rate at which acknowledgments come.
 	carried estimate.Rate
+	// keptUpAt is when that last matched the load.
+	keptUpAt time.Duration
 	// heldAt is when a piece last came that had waited for its window, and then met a queue.
 	heldAt time.Duration
 	// Pieces last lowered the capacity to cutTo, at cutAt. They cannot again before overruledUntil.
@@ -110,9 +114,12 @@ func (u *uplink) tune(v *gossip.View) {
 	load := float64(v.Load) / (100 * gossip.Lanes) * v.StreamRate
 	keepsUp := carried >= keptUp*load
 	u.ceilings = slices.DeleteFunc(u.ceilings, func(c ceiling) bool { return v.Now-c.at > pieceMemory })
+	if keepsUp {
+		u.keptUpAt = v.Now
+	}
 	// A source keeps much of its line for agreement, so it would send away
 	// nearly all children if it took what they want for all that it can carry.
-	if v.Now >= u.overruledUntil && (!v.Source || !keepsUp) {
+	if v.Now >= u.overruledUntil && (!v.Source || v.Now-u.keptUpAt > carriedMemory) {
 		u.heedPieces(v.Now)
 	}
 	timed := float64(firstGuess)
