@@ -95,6 +95,12 @@ func (m *Machine) jammed() time.Duration {
 	return least
 }
 
+// mute reports a child that owes an Ack, and has not been heard for so long that it may be dead.
+func (m *Machine) mute(p *Peer) bool {
+	patience := 2*p.Distance + m.tuning.Slack + 4*p.Status.HostDelay
+	return len(p.timed) > 0 && min(m.wall-p.timed[0].at, m.Now-p.heardAt) > patience
+}
+
 // onAck reports whether an Ack was owed.
 func (m *Machine) onAck(p *Peer, ack *Ack) bool {
 	if len(p.timed) == 0 {

@@ -16,6 +16,8 @@ const (
 	turnSteepness = 6
 	// A node that ought to feed relayShare, in hundredths of a lane, can pass an import on.
 	relayShare = 300
+	// With more than smallCrowd laggards around, an import takes longer to reach them all.
+	smallCrowd = 6
 )
 
 // turn is a lane's wait before it imports.
@@ -27,8 +29,8 @@ type turn struct {
 	share float64
 }
 
-// isNew reports a node that has just started. It knows the sources before it knows its zone.
-func (m *Machine) isNew() bool { return m.Now-clockStart < m.tuning.HistoryTurn }
+// isNew reports a node that has just timed its first link. It knows the sources before it knows its zone, or its readers.
+func (m *Machine) isNew() bool { return m.linkedAt == 0 || m.Now-m.linkedAt < m.tuning.HistoryTurn }
 
 // mayBeFar reports a neighbor that is in another zone, or may yet turn out to be.
 func (m *Machine) mayBeFar(p *Peer) bool {
@@ -36,7 +38,7 @@ func (m *Machine) mayBeFar(p *Peer) bool {
 }
 
 // importTurn notes that a lane wants a parent in another zone, and returns when it may ask.
-func (m *Machine) importTurn(l *lane, present candidate) time.Duration {
+func (m *Machine) importTurn(l *lane, present candidate, from *Peer) time.Duration {
 	t := &l.turn
 	moved := l.parent != nil && l.parent != t.parent
 	if moved || m.Now-t.wantedAt > 4*m.tuning.Review {
@@ -45,17 +47,19 @@ func (m *Machine) importTurn(l *lane, present candidate) time.Duration {
 		m.refresh(func(p *Peer) bool { return !p.Far && !p.Weak })
 	}
 	t.wantedAt = m.Now
-	return t.since + time.Duration(t.share*float64(m.turnSpan(l, present)))
+	return t.since + time.Duration(t.share*float64(m.turnSpan(l, present, from)))
 }
 
 // turnSpan returns the longest that a lane waits for its turn. The better it is placed to mend the zone, the less.
-func (m *Machine) turnSpan(l *lane, present candidate) time.Duration {
+func (m *Machine) turnSpan(l *lane, present candidate, from *Peer) time.Duration {
 	history := m.isBehind(l.cursor) && !m.wasCurrent(l.track)
 	heir := l.orphaned() || (present.quote.Imported && present.peer.Status.sheds(l.number))
 	switch {
-	case l.route.Imported && (l.parent != nil || !history): // it adds no copy
+	case m.replacesImport(l, from) && (l.parent != nil || !history): // it adds no copy
 		return 0
-	case history || m.isNew():
+	case history:
+		return m.tuning.HistoryTurn * time.Duration(clamp(m.fellowLaggards(l), smallCrowd, 3*smallCrowd)) / smallCrowd
+	case m.isNew():
 		return m.tuning.HistoryTurn
 	case heir && m.tuning.Share >= relayShare:
 		return 0
@@ -63,6 +67,24 @@ func (m *Machine) turnSpan(l *lane, present candidate) time.Duration {
 		return 2 * m.tuning.Turn
 	}
 	return m.tuning.Turn
+}
+
+// replacesImport reports that a move to a far neighbor would take the place of another import.
+// A parent that is only a margin away may just seem to be in another zone.
+func (m *Machine) replacesImport(l *lane, p *Peer) bool {
+	goesAbroad := l.parent != nil && l.parent.peer.Distance < m.tuning.Margin && p.Distance > m.tuning.Margin
+	return l.route.Imported && !goesAbroad
+}
+
+// fellowLaggards counts the neighbors in the zone that are behind in a lane, or have yet to start.
+func (m *Machine) fellowLaggards(l *lane) (count int) {
+	for _, p := range m.Peers {
+		offers := p.Status.Offers
+		if !p.Far && (len(offers) == 0 || m.isBehind(offers[0][l.number].Next)) {
+			count++
+		}
+	}
+	return count
 }
 
 // mayImport reports whether a lane that has a parent may turn to an offer in another zone.
@@ -77,7 +99,7 @@ func (m *Machine) mayImport(l *lane, present, offer candidate) bool {
 		return false
 	case m.meetsQueue(l) && sameLink(present.peer, offer.peer): // the move would add a copy to a full link
 		return false
-	case l.route.Imported:
+	case m.replacesImport(l, offer.peer):
 		return slow || (!m.atOwnLimit(l) && q.Load <= q.Most)
 	case m.isLate(l) && m.gains(l), behind && !m.hasShown(l):
 		return false

@@ -17,7 +17,7 @@ func TestFewNodesThatStartTogetherAskADistantSourceAtOnce(t *testing.T) {
 		m.Now = clockStart + 3*trip
 		source, orphan := &Peer{}, &lane{track: &track{currentAt: m.Now}}
 		source.Distance = trip
-		if !m.mayBeFar(source) || m.importTurn(orphan, candidate{grade: gone}) < m.Now+4*trip {
+		if !m.mayBeFar(source) || m.importTurn(orphan, candidate{grade: gone}, source) < m.Now+4*trip {
 			early++
 		}
 	}

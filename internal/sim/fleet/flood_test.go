@@ -37,17 +37,11 @@ func TestMostOfARegionReturnsAndNobodyIsLate(t *testing.T) {
 			t.Parallel()
 			s := parse(t, strings.Replace(crowdBehindAThinLink, "count: 6", "count: 30", 1))
 			s.Duration = 56 * time.Second
-			expectOnTime(t, s, options)
+			for ; s.Seed <= 6; s.Seed++ {
+				expectOnTime(t, s, options)
+			}
 		})
 	}
-}
-
-func TestACrowdWithoutSpoolsIsOnTimeWithAnySeed(t *testing.T) {
-	t.Parallel()
-	s := parse(t, strings.Replace(crowdBehindAThinLink, "count: 6", "count: 30", 1))
-	s.Duration = 56 * time.Second
-	const issue = "A region with no core, behind a link of few streams, can be late when a crowd returns"
-	expectLateWithin(t, issue, s, fleet.Options{Diskless: true}, 60) // about one seed in six is late
 }
 
 // The west's cores get their copy over a link that carries two and a half.
@@ -72,6 +66,18 @@ func TestACrowdThatReturnsLeavesItsCoresOnTime(t *testing.T) {
 	t.Parallel()
 	if r := run(t, parse(t, westernCrowd), fleet.Options{}); len(r.Violations) > 0 || r.CoreLag > 500 {
 		t.Error(r)
+	}
+}
+
+// Their first round trips are too long, so they take each other for far.
+func TestACrowdOnBusyHostsLeavesItsCoresOnTime(t *testing.T) {
+	t.Parallel()
+	stalls := fleet.Stalls{For: 20 * time.Millisecond, Every: 200 * time.Millisecond}
+	for s := parse(t, westernCrowd); s.Seed <= 2; s.Seed++ {
+		r := run(t, s, fleet.Options{Processors: 9, Stalls: stalls, Noise: time.Millisecond})
+		if len(r.Violations) > 0 || r.CoreLag > 500 {
+			t.Error(r)
+		}
 	}
 }
 

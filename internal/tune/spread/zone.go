@@ -85,5 +85,7 @@ func (p *Policy) Far(v *gossip.View, peer *gossip.Peer) bool {
 	if v.Now < p.hidden.until && unlike(v, peer, width) {
 		return true
 	}
-	return peer.Distance-p.height-peer.Status.Height-base > width
+	// On busy hosts even the shortest of a link's few round trips has waited.
+	waits := min(3*p.hostNoise(), margin)
+	return peer.Distance-p.height-peer.Status.Height-base > width+waits
 }
