@@ -14,7 +14,7 @@ const (
 
 // Fleet is what a node's neighbors, sources apart, say of themselves. It is zero without any.
 type Fleet struct {
-	// Uplink is their median, in bytes a second.
+	// Uplink is what the median piece leaves on, in bytes a second, since each relays as much as it can carry.
 	Uplink int
 	// HostDelay is the wait for a processor that a quarter of them have at least.
 	HostDelay time.Duration
@@ -34,7 +34,19 @@ func (m *Machine) Fleet() Fleet {
 	}
 	slices.Sort(uplinks)
 	slices.Sort(delays)
-	return Fleet{Uplink: uplinks[len(uplinks)/2], HostDelay: delays[len(delays)*3/4]}
+	return Fleet{Uplink: weightedMedian(uplinks), HostDelay: delays[len(delays)*3/4]}
+}
+
+// weightedMedian returns the first of some sorted values that brings their sum to half of the total.
+func weightedMedian(sorted []int) int {
+	rest := 0
+	for _, value := range sorted {
+		rest += value
+	}
+	for ; rest > 2*sorted[0]; sorted = sorted[1:] {
+		rest -= 2 * sorted[0]
+	}
+	return sorted[0]
 }
 
 // NoteHostDelay reports how long after its time a timer of the driver's got a processor.

@@ -26,30 +26,35 @@ func (f fading) now(now time.Duration) float64 {
 func (f *fading) raise(now time.Duration, value float64) { *f = fading{max(f.now(now), value), now} }
 
 // A rate must hold for riseAfter to count at once. Otherwise it is a burst, and
-// counts in a mean over the last steadyFor.
+// counts in a mean over the last steadyFor. An uneven stream never holds, so
+// recentShare of its mean over recentFor counts too.
 const (
-	riseAfter = 200 * time.Millisecond
-	steadyFor = 6 * time.Second
+	riseAfter              = 200 * time.Millisecond
+	recentFor, recentShare = time.Second, 0.8
+	steadyFor              = 6 * time.Second
 )
 
-// steadyRate is a rate that follows a step soon, and hardly moves for a burst.
+// steadyRate is a rate that follows a step soon, and moves little for a burst.
 type steadyRate struct {
-	quick, slow estimate.Rate
-	held        estimate.Least // of quick, in bytes a second
+	quick, recent, slow estimate.Rate
+	held                estimate.Least // of quick, in bytes a second
 }
 
 func steadyAt(now time.Duration, perSecond float64) steadyRate {
-	r := steadyRate{quick: estimate.Rate{Memory: riseAfter / 4}, slow: estimate.Rate{Memory: steadyFor}}
+	var r steadyRate
+	r.quick.Memory, r.recent.Memory, r.slow.Memory = riseAfter/4, recentFor, steadyFor
 	r.slow.Add(now, perSecond*steadyFor.Seconds())
 	return r
 }
 
 func (r *steadyRate) add(now time.Duration, bytes float64) {
 	r.quick.Add(now, bytes)
+	r.recent.Add(now, bytes)
 	r.slow.Add(now, bytes)
 }
 
 // perSecond must be called several times in riseAfter.
 func (r *steadyRate) perSecond(now time.Duration) float64 {
-	return max(r.slow.PerSecond(now), float64(r.held.Add(now, time.Duration(r.quick.PerSecond(now)), riseAfter)))
+	held := r.held.Add(now, time.Duration(r.quick.PerSecond(now)), riseAfter)
+	return max(r.slow.PerSecond(now), recentShare*r.recent.PerSecond(now), float64(held))
 }
