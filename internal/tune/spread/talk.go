@@ -42,6 +42,9 @@ func (p *Policy) tuneTalk(v *gossip.View, t *gossip.Tuning) {
 
 	o := &t.Overlay
 	o.Content = t.Thrift >= gossip.Terse && len(v.Peers) >= gossip.Lanes
+	if v.ShortOfTime && len(v.Peers) >= nearNeighbors { // a handshake costs as much as dozens of pieces
+		o.Content = true
+	}
 	links := int(budget / linkRate)
 	o.Near, o.Most = min(o.Near, max(links/2, fewestNear)), min(o.Most, max(links, fewestLinks))
 }
