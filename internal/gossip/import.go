@@ -16,8 +16,8 @@ const (
 	turnSteepness = 6
 	// A node that ought to feed relayShare, in hundredths of a lane, can pass an import on.
 	relayShare = 300
-	// With more than smallCrowd laggards around, an import takes longer to reach them all.
-	smallCrowd = 6
+	// Tuning.HistoryTurn is for a node with usualCrowd laggards around it.
+	usualCrowd = 6
 )
 
 // turn is a lane's wait before it imports.
@@ -40,8 +40,8 @@ func (m *Machine) mayBeFar(p *Peer) bool {
 // importTurn notes that a lane wants a parent in another zone, and returns when it may ask.
 func (m *Machine) importTurn(l *lane, present candidate, from *Peer) time.Duration {
 	t := &l.turn
-	moved := l.parent != nil && l.parent != t.parent
-	if moved || m.Now-t.wantedAt > 4*m.tuning.Review {
+	mended := l.parent != nil && l.parent != t.parent && l.movedAt > t.since
+	if mended || m.Now-t.wantedAt > 4*m.tuning.Review {
 		share := max(1+math.Log(1-m.random.Float64())/turnSteepness, 0)
 		*t = turn{since: m.Now, parent: l.parent, share: share}
 		m.refresh(func(p *Peer) bool { return !p.Far && !p.Weak })
@@ -54,16 +54,19 @@ func (m *Machine) importTurn(l *lane, present candidate, from *Peer) time.Durati
 func (m *Machine) turnSpan(l *lane, present candidate, from *Peer) time.Duration {
 	history := m.isBehind(l.cursor) && !m.wasCurrent(l.track)
 	heir := l.orphaned() || (present.quote.Imported && present.peer.Status.sheds(l.number))
+	deserted := !l.orphaned() && present.grade == gone
 	switch {
 	case m.replacesImport(l, from) && (l.parent != nil || !history): // it adds no copy
 		return 0
+	case deserted && m.holds(l.parent.peer, l) && !heir: // the fault is the parent's alone
+		return m.tuning.Turn
 	case history:
-		return m.tuning.HistoryTurn * time.Duration(clamp(m.fellowLaggards(l), smallCrowd, 3*smallCrowd)) / smallCrowd
+		return m.historyTurn(l)
 	case m.isNew():
 		return m.tuning.HistoryTurn
 	case heir && m.tuning.Share >= relayShare:
 		return 0
-	case !l.orphaned() && present.grade == gone && !m.holds(l.parent.peer, l): // the fault lies further up
+	case deserted && !m.holds(l.parent.peer, l): // the fault lies further up
 		return 2 * m.tuning.Turn
 	}
 	return m.tuning.Turn
@@ -76,15 +79,20 @@ func (m *Machine) replacesImport(l *lane, p *Peer) bool {
 	return l.route.Imported && !goesAbroad
 }
 
-// fellowLaggards counts the neighbors in the zone that are behind in a lane, or have yet to start.
-func (m *Machine) fellowLaggards(l *lane) (count int) {
+// historyTurn grows with the neighbors in the zone that are behind too, or have yet to start.
+// An import takes longer to reach them all.
+func (m *Machine) historyTurn(l *lane) time.Duration {
+	count, least := 0, usualCrowd/3
+	if m.isNew() { // it does not know them yet
+		least = usualCrowd
+	}
 	for _, p := range m.Peers {
 		offers := p.Status.Offers
 		if !p.Far && (len(offers) == 0 || m.isBehind(offers[0][l.number].Next)) {
 			count++
 		}
 	}
-	return count
+	return m.tuning.HistoryTurn * time.Duration(clamp(count, least, 3*usualCrowd)) / usualCrowd
 }
 
 // mayImport reports whether a lane that has a parent may turn to an offer in another zone.
