@@ -67,10 +67,10 @@ func (p *Peer) strandOf(conn Conn) int {
 	return slices.IndexFunc(p.strands, func(s *strand) bool { return s.conn == conn })
 }
 
-// MostUnackedBytes bounds the pieces on their way to a neighbor.
-func (p *Peer) MostUnackedBytes() int {
+// mostUnackedBytes bounds the pieces on their way to a neighbor. Only strands that still take pieces count.
+func (m *Machine) mostUnackedBytes(p *Peer) int {
 	ready := 0
-	for _, s := range p.strands {
+	for _, s := range p.strands[:m.strandsKept(p)] {
 		if s.ready {
 			ready++
 		}
