@@ -23,8 +23,10 @@ type timed struct {
 	// bytes and pieces are what the Ack will cover.
 	bytes, pieces, lastBytes int
 	flightBytes              int
-	ahead                    flow.Ledger
-	need                     Need
+	// ackedBefore is the uplink's ackedBytes when it left.
+	ackedBefore int
+	ahead       flow.Ledger
+	need        Need
 }
 
 func (m *Machine) sendPiece(p *Peer, id ID, h *held) {
@@ -64,6 +66,7 @@ func (m *Machine) book(p *Peer, bytes int) {
 func (m *Machine) time(p *Peer, need Need, ahead flow.Ledger) {
 	t := p.untimed
 	t.at, t.flightBytes, t.ahead, t.need = m.wall, p.UnackedBytes, ahead, need
+	t.ackedBefore = m.uplink.ackedBytes
 	p.timed, p.untimed, p.timedAt = append(p.timed, t), timed{}, m.wall
 }
 
@@ -95,6 +98,11 @@ func (m *Machine) jammed() time.Duration {
 	return least
 }
 
+// clogged reports a link on which any message would wait behind pieces that are overdue.
+func (m *Machine) clogged(p *Peer) bool {
+	return len(p.timed) > 0 && m.wall-p.timed[0].at > p.Distance+m.tuning.Slack
+}
+
 // mute reports a child that owes an Ack, and has not been heard for so long that it may be dead.
 func (m *Machine) mute(p *Peer) bool {
 	patience := 2*p.Distance + m.tuning.Slack + 4*p.Status.HostDelay
@@ -113,6 +121,7 @@ func (m *Machine) onAck(p *Peer, ack *Ack) bool {
 	}
 	p.UnackedBytes, p.UnackedPieces = p.UnackedBytes-t.bytes, p.UnackedPieces-t.pieces
 	m.uplink.acked.Add(m.Now, float64(t.bytes))
+	m.uplink.ackedBytes += t.bytes
 	unacked := 0
 	for _, other := range m.Peers {
 		unacked += other.UnackedBytes
@@ -127,9 +136,9 @@ func (m *Machine) onAck(p *Peer, ack *Ack) bool {
 	}
 	p.longer = longer
 	d := Delivery{
-		Urgency: ack.Urgency,
-		Sample:  flow.Sample{FlightBytes: t.flightBytes, Queue: max(ack.Queue-longer, 0), RoundTrip: p.Distance + 2*longer},
-		Need:    t.need, Took: m.wall - t.at - p.Distance - max(back-offsetMemory/driftParts, longer) - longer, Ahead: t.ahead, Bytes: t.bytes, LastBytes: t.lastBytes, Longer: longer, Shared: max(ack.Shared-longer, 0),
+		Urgency: ack.Urgency, CarriedBytes: m.uplink.ackedBytes - t.ackedBefore,
+		Sample: flow.Sample{FlightBytes: t.flightBytes, Queue: max(ack.Queue-longer, 0), RoundTrip: p.Distance + 2*longer},
+		Need:   t.need, Took: m.wall - t.at - p.Distance - max(back-offsetMemory/driftParts, longer) - longer, Ahead: t.ahead, Bytes: t.bytes, LastBytes: t.lastBytes, Longer: longer, Shared: max(ack.Shared-longer, 0),
 	}
 	if train := &m.uplink.train; !t.need.Subscribed && t.at == train.at {
 		train.acked(&d)

@@ -117,7 +117,7 @@ func (m *Machine) holds(p *Peer, l *lane) bool {
 // may be a queue on the node's own line, so the wait doubles.
 func (m *Machine) unanswered(l *lane) bool {
 	s := l.asked
-	if l.unanswered >= 2 {
+	if l.unanswered >= 2 && !m.clogged(s.peer) {
 		return m.reached(s.since + min(m.timeout(s.peer)<<min(l.unanswered-1, 3), 4*s.peer.Distance+2*longestQuiet))
 	}
 	return m.silent(s.peer) || m.reached(s.since+min(4*m.timeout(s.peer), 2*s.peer.Distance+m.tuning.Slack))

@@ -70,7 +70,14 @@ func (u *uplink) add(v *gossip.View, to *gossip.Peer, d gossip.Delivery) {
 		u.addTrain(v, to, d)
 	case !to.Far:
 		u.ceilings = slices.DeleteFunc(u.ceilings, func(c ceiling) bool { return c.to == to.Name })
-		u.ceilings = append(u.ceilings, ceiling{to.Name, v.Now, u.most(v, to, d)})
+		most := u.most(v, to, d)
+		jam := d.Took - 2*d.Shared - ackWaits*to.Status.HostDelay
+		if jam > slack && !math.IsInf(most, 1) {
+			// The line has been busy all that time, so what went before says nothing of it.
+			most = min(most, tolerance*float64(d.CarriedBytes)/jam.Seconds())
+			u.ceilings = slices.DeleteFunc(u.ceilings, func(c ceiling) bool { return v.Now-c.at > jam })
+		}
+		u.ceilings = append(u.ceilings, ceiling{to.Name, v.Now, most})
 	}
 }
 
