@@ -29,3 +29,14 @@ func TestASourceHearsOfHostsThatAreShortButNotOfAStall(t *testing.T) {
 		t.Errorf("with half of the hosts short: %+v", fleet)
 	}
 }
+
+func TestAWeakMajorityDoesNotPassForTheRelays(t *testing.T) {
+	const weak, strong = 1 << 20, 20 << 20
+	r := newRig(t, 0)
+	for _, capacity := range []int{weak, weak, weak, strong, strong} {
+		r.addPuppet(r.source).amend = func(s *gossip.Status) { s.Capacity = capacity }
+	}
+	if r.run(5 * time.Second); r.source.Fleet().Uplink != strong {
+		t.Errorf("%+v", r.source.Fleet())
+	}
+}

@@ -209,3 +209,18 @@ func TestAnUplinkWhosePiecesWaitForTheirWindowsClaimsNoMoreThanItCarries(t *test
 		t.Errorf("it claims %.0f bytes a second", r.capacity())
 	}
 }
+
+func TestAJammedUplinkIsNotTakenForWhatItCarriedBefore(t *testing.T) {
+	const narrow = typicalUplink / 20
+	r := newRelay(1e6)
+	r.run(typicalUplink, 3*time.Second)
+	for i, child := range r.view.Peers[:2] {
+		child.Name = gossip.Name(1 + i)
+		r.policy.Acked(&r.view, child, gossip.Delivery{
+			Need: gossip.Need{Subscribed: true}, Took: time.Second, Ahead: r.alone(typicalUplink / 2), CarriedBytes: narrow,
+		})
+	}
+	if r.tuning = r.policy.Tune(&r.view); r.capacity() > 2*narrow {
+		t.Errorf("it takes %.0f bytes a second for %.0f", float64(narrow), r.capacity())
+	}
+}

@@ -121,3 +121,25 @@ func TestAPieceAlwaysGoesToAChildWithNothingUnderWayAndNeverToAnybodyElse(t *tes
 		t.Errorf("%.0f%% is used of a line on which a piece takes 2 s", 100*used)
 	}
 }
+
+func TestHistoryRestsOnlyForAQueueOnALinkBetweenZones(t *testing.T) {
+	const trip, queue = 40 * time.Millisecond, 45 * time.Millisecond // as long as after a lost packet
+	for name, c := range map[string]struct {
+		far, rests bool
+		shared     time.Duration
+	}{
+		"between zones":       {far: true, rests: true},
+		"in a zone":           {},
+		"in the child's line": {far: true, shared: queue / 2},
+	} {
+		p := newPath(trip, time.Minute)
+		p.child.Far = c.far
+		p.policy.Acked(&p.view, &p.child, gossip.Delivery{
+			Sample: flow.Sample{FlightBytes: pieceBytes, Queue: queue, RoundTrip: trip},
+			Need:   gossip.Need{Subscribed: true, Waited: p.waited}, LastBytes: pieceBytes, Shared: c.shared,
+		})
+		if (p.child.Rest > trip) != c.rests {
+			t.Errorf("%s: it rests for %v", name, p.child.Rest)
+		}
+	}
+}
