@@ -26,6 +26,8 @@ type checker struct {
 	// the highest that any client was told.
 	highestIndex, highestAcked uint64
 
+	// spoiled has the blocks that have been in a hole of a disk which a fault had damaged.
+	spoiled record.Holes
 	// deletedBefore is the furthest trim that was decided.
 	deletedBefore uint64
 	// beforeChange is the last index of the last block that may have changed the cores.

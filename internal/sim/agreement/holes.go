@@ -122,22 +122,39 @@ func (p *process) scrub() {
 
 // noteMended ends a disk's time as a bad one.
 func (p *process) noteMended() {
+	p.noteSpoiled()
 	if d := p.disk; d.unmended && p.scrubs == 0 && p.standing.sure && !p.node.Filling() && p.log.Uncovered() == 0 {
 		d.unmended = false
 		d.trusted()
 	}
 }
 
-// mayLack reports whether a block may stay in a hole: a fault spoiled this disk, no running core has the block,
-// and it is trimmed, or cores trim alone.
-func (p *process) mayLack(number uint64) bool {
-	lacks := func(c *core) bool {
+// noteSpoiled remembers the blocks that a fault has cost this disk.
+func (p *process) noteSpoiled() {
+	if !p.disk.spoiled {
+		return
+	}
+	for _, hole := range p.log.Holes() {
+		p.w.check.spoiled = p.w.check.spoiled.With(hole)
+	}
+}
+
+// nowhere reports whether no running core has a block.
+func (w *world) nowhere(number uint64) bool {
+	return all(w.cores, func(c *core) bool {
 		if c.process == nil {
 			return true
 		}
 		_, err := c.process.log.ReadBlock(number)
 		return err != nil
-	}
+	})
+}
+
+// mayLack reports whether a block may stay in a hole: a fault has cost a disk that very block,
+// no running core has it, and it is trimmed, or cores trim alone.
+func (p *process) mayLack(number uint64) bool {
+	p.noteSpoiled()
+	_, spoiled := p.w.check.spoiled.At(number)
 	trimmed := number < p.log.Oldest().Number || p.w.options.retentions() == Uneven
-	return p.disk.spoiled && trimmed && all(p.w.cores, lacks)
+	return spoiled && trimmed && p.w.nowhere(number)
 }

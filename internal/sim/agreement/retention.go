@@ -152,6 +152,9 @@ func (p *process) checkRebases(records []record.Record) {
 			if next > deleted && (!r.Keep || p.w.options.retentions() != Uneven) {
 				p.w.fail(Durable, "core %d gives up the indexes %d to %d for a checkpoint", p.id, deleted, next-1)
 			}
+			if r.Gone() <= last.Number && !p.w.nowhere(last.Number+1) {
+				p.w.fail(Durable, "core %d leaps over block %d, which another has", p.id, last.Number+1)
+			}
 			last = r.Header
 		}
 	}
