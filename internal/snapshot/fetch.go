@@ -19,12 +19,7 @@ import (
 // trial is the time over which a peer's rate is measured. It covers a handshake and TCP's start on a long link.
 const trial = stream.Promise / 2
 
-var (
-	errSlow   = errors.New("another core may be faster")
-	errUnsent = errors.New("no core has sent more")
-	// errNowhere says that every core has answered, so that waiting is of no use.
-	errNowhere = errors.New("no core has a good copy")
-)
+var errSlow = errors.New("another core may be faster")
 
 // rates is what a fetch knows of its peers. Times count from its start.
 type rates []rate
@@ -99,7 +94,7 @@ func (f *fetch) left() int64 { return f.want.Size - f.offset.Load() }
 func (f *fetch) Read(p []byte) (int, error) {
 	for f.left() > 0 {
 		if f.cancel == nil && !f.choose() {
-			return 0, fmt.Errorf("%w than %d bytes: %w", errUnsent, f.offset.Load(), cmp.Or(f.unanswered, errNowhere))
+			return 0, fmt.Errorf("%w than %d bytes: %w", ErrUnsent, f.offset.Load(), cmp.Or(f.unanswered, ErrNowhere))
 		}
 		n, err := f.receive(p[:min(int64(len(p)), f.left())])
 		if n > 0 || err == nil { // an error comes again

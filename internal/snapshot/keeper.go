@@ -9,9 +9,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"maps"
 	"net/http"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -88,25 +86,13 @@ type Keeper struct {
 	// inherited says that the log has all that the core had of format 2.
 	inherited atomic.Bool
 	follower  *trim.Follower
-	// standings is replaced, never changed.
-	standings atomic.Pointer[map[stream.Snapshot]standing]
 
-	mu sync.Mutex // guards all below
-	// docket is on the core's disk, so no restart or backup goes back on what is done for it.
-	docket facts.Docket
-	shelf  Shelf
-	served map[uint64]*served // by the number of the first chunk
+	mu        sync.Mutex // guards all below
+	inventory *Inventory
 	// announced is what Announce was last told.
 	announced announcement
-	// settled says that the core has once caught up, and fetched all snapshots or tried to. stocked says that it has succeeded.
-	settled, stocked bool
-	// elsewhere has the snapshots that a majority was found to have without this core.
-	elsewhere map[stream.Snapshot]bool
-	// problems says why the last attempts to fetch snapshots failed, and warned that the log has been told of those.
-	problems map[stream.Snapshot]error
-	warned   bool
-	// spoiled has the snapshots whose copies were found damaged, until they are fetched again.
-	spoiled []stream.Snapshot
+	// warned says that the log has been told why the last fetches failed.
+	warned bool
 	trimming
 }
 
@@ -115,28 +101,16 @@ type announcement struct {
 	pending bool
 }
 
-// served is a snapshot that readers may have.
-type served struct {
-	facts.Snapshot
-	// replaced says that its line has gone on, and it only lingers.
-	replaced bool
-	readAt   time.Time
-}
-
 // New returns a Keeper, which does nothing before Mount and Run.
 func New(config Config) *Keeper {
 	k := &Keeper{
 		Config: config, start: time.Now(),
-		fetching: make(chan struct{}, 1), uploads: make(chan struct{}, maxUploads), news: wake.New(), served: map[uint64]*served{},
+		fetching: make(chan struct{}, 1), uploads: make(chan struct{}, maxUploads), news: wake.New(),
 	}
 	k.follower = trim.NewFollower(k.Log)
 	k.life, k.end = context.WithCancel(context.Background())
 	k.http = transport.HTTPClientUntil(k.life, k.Node.Credentials(), k.Node.Network(), identity.Core)
-	for _, s := range k.Log.FoundSnapshots() {
-		k.holdLocked(s)
-		k.shelf.SetGood(s, true)
-	}
-	k.take(k.Docket)
+	k.inventory = NewInventory(k.Log, k.Docket, k.Recovering, k.lingerUntil())
 	return k
 }
 
@@ -176,8 +150,11 @@ func (k *Keeper) refresh(ctx context.Context) (changed <-chan struct{}, _ error)
 		return nil, err
 	}
 	k.mu.Lock()
-	if docket.Count > k.docket.Count {
-		k.take(docket)
+	if docket.Count > k.inventory.Docket().Count {
+		news := k.inventory.Take(docket)
+		if news {
+			k.news.Raise()
+		}
 		k.announce()
 	}
 	k.mu.Unlock()
@@ -207,60 +184,30 @@ func (k *Keeper) decideNow(ctx context.Context, decide func() error) error {
 	return err
 }
 
-func (k *Keeper) state() facts.State {
+func (k *Keeper) docket() facts.Docket {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	return k.docket.State
+	return k.inventory.Docket()
 }
 
-// take puts newer facts in force. The caller holds mu.
-func (k *Keeper) take(docket facts.Docket) {
-	k.docket = docket
-	for number, s := range k.served {
-		line := docket.State.Lines[s.Application]
-		if len(line) == stream.KeptPerLine && s.Index < line[len(line)-1].Index {
-			s.replaced = true
-		} else if line.At(s.Index) != s.Snapshot && (!s.replaced || len(line) == 0) {
-			delete(k.served, number)
-		}
-	}
-	for _, s := range docket.State.Snapshots() {
-		number := s.ChunkHeader(0).Number
-		if known := k.served[number]; known == nil || known.Snapshot != s || known.replaced {
-			k.served[number] = &served{Snapshot: s}
-			k.shelf.Published(s.Snapshot)
-			k.news.Raise()
-		}
-	}
-}
+func (k *Keeper) state() facts.State { return k.docket().State }
 
 // announce tells of any change. The caller holds mu.
 func (k *Keeper) announce() {
-	var offers []stream.Offer
-	for _, s := range k.docket.State.Snapshots() {
-		if !k.isLost(s.Snapshot) { // or readers would wait for it, and never try the one before
-			offers = append(offers, stream.Offer{Snapshot: s.Snapshot, Branch: s.BranchNumber()})
-		}
-	}
-	k.account()
-	// Until the facts are learned back, or a snapshot of format 2 is inherited, readers would be told that there is none.
-	pending := !k.settled && (len(offers) > 0 || k.Recovering) || k.Log.Legacy().Index > k.docket.State.Inherited
-	if now := (announcement{stream.NewCatalog(k.docket.State.LinesChangedIn, offers), pending}); now != k.announced {
+	catalog, pending := k.inventory.Catalog()
+	if now := (announcement{catalog, pending}); now != k.announced {
 		k.announced = now
-		k.Announce(now.catalog, now.pending)
+		k.Announce(catalog, pending)
 	}
 }
 
-// holdLocked keeps a snapshot's bytes for a publisher, and reports whether the core has a good copy.
-func (k *Keeper) holdLocked(s stream.Snapshot) bool {
-	return k.shelf.Hold(s, time.Since(k.start)+lingerFor)
-}
+func (k *Keeper) lingerUntil() time.Duration { return time.Since(k.start) + lingerFor }
 
-// use is holdLocked for a caller that does not hold mu.
+// use keeps a snapshot's bytes for a publisher, and reports whether the core has a good copy.
 func (k *Keeper) use(s stream.Snapshot) bool {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	return k.holdLocked(s)
+	return k.inventory.Hold(s, k.lingerUntil())
 }
 
 // write stores a snapshot's bytes.
@@ -285,8 +232,7 @@ func (k *Keeper) write(application string, index uint64, from source) (stream.Sn
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if err == nil {
-		k.holdLocked(s)
-		k.shelf.SetGood(s, true)
+		k.inventory.Written(s, k.lingerUntil())
 		k.announce()
 	}
 	return s, err
@@ -309,30 +255,10 @@ func (k *Keeper) spare(free int64) int64 {
 	return k.ReserveBytes
 }
 
-// inUse ends the snapshots that have lingered enough, and returns all others. The caller holds mu.
-func (k *Keeper) inUse() []facts.Snapshot {
-	all := k.docket.State.Snapshots()
-	if legacy := k.Log.Legacy(); legacy.Index > 0 {
-		all = append(all, legacy)
-	}
-	lingering := 0
-	for _, s := range slices.SortedFunc(maps.Values(k.served), func(a, b *served) int { return b.readAt.Compare(a.readAt) }) {
-		if !s.replaced {
-			continue
-		}
-		if lingering++; lingering > maxLingering || time.Since(s.readAt) > lingerFor {
-			delete(k.served, s.ChunkHeader(0).Number)
-		} else {
-			all = append(all, s.Snapshot)
-		}
-	}
-	return all
-}
-
 // sweep removes the bytes that nobody needs.
 func (k *Keeper) sweep(ctx context.Context) {
 	k.mu.Lock()
-	unwanted := k.shelf.Unwanted(time.Since(k.start), k.inUse())
+	unwanted := k.inventory.Unwanted(time.Since(k.start))
 	k.mu.Unlock()
 	if len(unwanted) == 0 || k.decide(ctx, unwanted.Motion()) != nil {
 		return
@@ -342,7 +268,7 @@ func (k *Keeper) sweep(ctx context.Context) {
 	}
 	defer k.naming.Unlock()
 	k.mu.Lock()
-	gone := k.shelf.Sweep(unwanted, k.inUse())
+	gone := k.inventory.Sweep(time.Since(k.start), unwanted)
 	k.mu.Unlock()
 	for _, s := range gone {
 		if err := k.Log.RemoveSnapshot(s); err != nil {
@@ -356,11 +282,7 @@ func (k *Keeper) sweep(ctx context.Context) {
 func (k *Keeper) ReadBlock(number uint64) (stream.Block, error) {
 	first, last := stream.ChunkRun(number)
 	k.mu.Lock()
-	s := k.served[first]
-	kept := s != nil && !k.isLost(s.Snapshot.Snapshot)
-	if kept {
-		s.readAt = time.Now()
-	}
+	s, kept := k.inventory.Serve(first, k.lingerUntil())
 	k.mu.Unlock()
 	if !kept || number > last {
 		return stream.Block{}, &subscribe.TrimmedError{Index: number}
@@ -370,14 +292,14 @@ func (k *Keeper) ReadBlock(number uint64) (stream.Block, error) {
 	var err error
 	block.Branch = s.Branch
 	s.AddProof(&block.Header, s.Proof)
-	block.Body, err = k.readChunk(s.Snapshot.Snapshot, place)
+	block.Body, err = k.readChunk(s.Snapshot, place)
 	return block, err
 }
 
 func (k *Keeper) has(s stream.Snapshot) bool {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	return k.shelf.Has(s)
+	return k.inventory.Has(s)
 }
 
 func (k *Keeper) readChunk(s stream.Snapshot, place int) ([]byte, error) {
@@ -391,15 +313,10 @@ func (k *Keeper) readChunk(s stream.Snapshot, place int) ([]byte, error) {
 
 // noteDamage has a damaged snapshot fetched again.
 func (k *Keeper) noteDamage(s stream.Snapshot, err error) {
-	if !errors.Is(err, store.ErrDamaged) {
-		return
-	}
 	k.mu.Lock()
-	defer k.mu.Unlock()
-	if k.shelf.Has(s) {
-		k.shelf.SetGood(s, false)
-		k.spoiled = append(k.spoiled, s)
-		k.account()
+	damaged := k.inventory.Checked(s, err)
+	k.mu.Unlock()
+	if damaged {
 		k.news.Raise()
 		k.Node.Logger().Warn("fetching a damaged snapshot from the other cores", "error", err)
 	}

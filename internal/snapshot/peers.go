@@ -35,16 +35,11 @@ const (
 	stragglersFor = stream.Promise / 4
 )
 
-// step is what a request asks for.
-type step string
-
+// The steps that are no part of a Publication.
 const (
-	hold      step = "hold"      // Fetch the snapshot and store it, and then follow.
-	keep      step = "keep"      // Follow, and then answer once it has the snapshot, if that still counts.
-	has       step = "has"       // Fail unless it has the snapshot.
-	read      step = "read"      // Send its bytes, from an offset on.
-	follow    step = "follow"    // Answer once it has acted on so many motions.
-	inherited step = "inherited" // Answer once it has nothing of format 2 to inherit.
+	has       Step = "has"       // Fail unless it has the snapshot.
+	read      Step = "read"      // Send its bytes, from an offset on.
+	inherited Step = "inherited" // Answer once it has nothing of format 2 to inherit.
 )
 
 // request travels as JSON.
@@ -53,7 +48,7 @@ type request struct {
 	Epoch []byte `json:"epoch"`
 	// To is whom the asker takes the address for. A wrong one must not make a core count twice.
 	To       seatHolder     `json:"to"`
-	Step     step           `json:"step"`
+	Step     Step           `json:"step"`
 	Snapshot facts.Snapshot `json:"snapshot"`
 	Offset   int64          `json:"offset"`
 	Motions  uint64         `json:"motions"`
@@ -93,11 +88,11 @@ func (k *Keeper) servePeer(w http.ResponseWriter, asked *http.Request) {
 		err = fmt.Errorf("%s answers there, so the address is wrong", self.Name)
 	case epoch.Number == 0 || !bytes.Equal(r.Epoch, epoch.Append(nil)):
 		err = errors.New("the core is of another epoch, or of none yet")
-	case r.Step == hold:
+	case r.Step == Hold:
 		if err = k.hold(asked.Context(), r.Snapshot.Snapshot, holderOf(rpc.Caller(asked.Context()))); err == nil {
 			err = k.awaitMotions(asked.Context(), r.Motions)
 		}
-	case r.Step == keep:
+	case r.Step == Keep:
 		if err = k.awaitMotions(asked.Context(), r.Motions); err == nil {
 			err = k.fetchKept(asked.Context(), r.Snapshot)
 		}
@@ -105,7 +100,7 @@ func (k *Keeper) servePeer(w http.ResponseWriter, asked *http.Request) {
 		if !k.has(r.Snapshot.Snapshot) {
 			err = errors.New("it lacks the snapshot")
 		}
-	case r.Step == follow:
+	case r.Step == Follow:
 		err = k.awaitMotions(asked.Context(), r.Motions)
 	case r.Step == inherited:
 		err = k.awaitOwnInheritance(asked.Context())
@@ -119,15 +114,9 @@ func (k *Keeper) servePeer(w http.ResponseWriter, asked *http.Request) {
 	}
 }
 
-func (k *Keeper) motions() uint64 {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	return k.docket.Count
-}
-
 // awaitMotions waits until the core's disk has the block of the motion with a number.
 func (k *Keeper) awaitMotions(ctx context.Context, count uint64) error {
-	return await(ctx, func() bool { return k.motions() >= count })
+	return await(ctx, func() bool { return k.docket().Count >= count })
 }
 
 // await waits for a condition.
@@ -165,7 +154,7 @@ func (k *Keeper) send(ctx context.Context, to member, r request) (io.ReadCloser,
 func (k *Keeper) awaitPeers(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, stragglersFor)
 	defer cancel()
-	_ = k.askMajority(ctx, ctx, request{Step: follow, Motions: k.motions()}, stragglersFor) // they will anyway
+	_ = k.askMajority(ctx, ctx, request{Step: Follow, Motions: k.docket().Count}, stragglersFor) // they will anyway
 }
 
 // majorityOf returns how many cores make a majority of some peers and this core.

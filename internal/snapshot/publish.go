@@ -1,7 +1,6 @@
 package snapshot
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,45 +20,12 @@ type source interface {
 	accept(stream.Snapshot) error
 }
 
-// place returns the branch and the proof for a snapshot before a position, unless that is not in the log's history.
-// It leaves the core's facts current.
-func (k *Keeper) place(ctx context.Context, next subscribe.Position) (none facts.Snapshot, _ error) {
-	index := next.Index - 1
-	given, err := next.ReadProof()
-	if err != nil {
-		return none, fmt.Errorf("%w: %w", publish.ErrInvalid, err)
-	}
+// place is Place, after a barrier. It leaves the core's facts current.
+func (k *Keeper) place(ctx context.Context, next subscribe.Position) (facts.Snapshot, error) {
 	if err := k.decide(ctx, facts.Barrier{}); err != nil {
-		return none, err
+		return facts.Snapshot{}, err
 	}
-	last := k.Log.Last().NextIndex() - 1
-	branch, err := k.Log.BranchOf(index)
-	if err != nil {
-		return none, err
-	}
-	current := k.Log.Epoch()
-	logged := k.proofAt(index)
-	proof := cmp.Or(logged, given)
-	switch admitted, err := next.Admits(current, branch); {
-	case given.Trail != 0 && given == logged:
-	case err != nil:
-		return none, err
-	case index > last:
-		return none, fmt.Errorf("%w: it is at index %d, and the log ends at %d", publish.ErrAhead, index, last)
-	case !admitted || given.Trail != 0 && given != proof:
-		return none, &subscribe.EpochError{Was: next.Epoch, Epoch: current.NumberBefore(branch, index+1), FirstIndex: 1}
-	}
-	return facts.Snapshot{Branch: branch, Proof: proof}, nil
-}
-
-// proofAt returns the proof of a command's block, or the zero one if the log cannot give that.
-func (k *Keeper) proofAt(index uint64) stream.Proof {
-	number, err := k.Log.FindBlock(index)
-	if err != nil {
-		return stream.Proof{}
-	}
-	block, _ := k.Log.ReadBlock(number)
-	return block.Proof()
+	return Place(k.Log, next)
 }
 
 // heading is what a publisher says of a snapshot before its bytes.
@@ -160,8 +126,7 @@ func (k *Keeper) store(ctx context.Context, a heading, u *upload) (facts.Snapsho
 	return placed, err
 }
 
-// propose has a majority hold a snapshot's bytes, and then the cores decide on it. That majority also stores
-// the blocks up to the barrier in check, so that no blackout can give the snapshot's commands another epoch.
+// propose drives a Publication.
 func (k *Keeper) propose(ctx context.Context, s facts.Snapshot) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -170,40 +135,26 @@ func (k *Keeper) propose(ctx context.Context, s facts.Snapshot) error {
 			k.use(s.Snapshot)
 		}
 	}()
-	for checked := k.motions(); ; {
-		motion := facts.Publish{Snapshot: s, Sweeps: k.state().SweepsOf(s.Snapshot), Kept: true}
-		if err := k.hold(ctx, s.Snapshot); err != nil {
-			return err
-		}
-		if err := k.askMajority(ctx, k.life, request{Step: hold, Snapshot: s, Motions: checked}, stragglersFor); err != nil {
-			return fmt.Errorf("the snapshot is not stored: %w", err)
-		}
-		err := k.decideNow(ctx, func() error { return k.decide(ctx, motion) })
-		if err == nil {
-			return k.recount(ctx, s)
-		}
-		if refusalOf(err) != facts.Swept {
+	p := NewPublication(s, k.docket())
+	for {
+		result := k.takeStep(ctx, p)
+		done, err := p.Advance(result, k.docket())
+		if done {
 			return err
 		}
 	}
 }
 
-// refusalOf returns why a motion was refused, and is empty for any other error.
-func refusalOf(err error) facts.Refusal {
-	if refused, ok := errors.AsType[*facts.RefusedError](err); ok {
-		return refused.Refusal
+func (k *Keeper) takeStep(ctx context.Context, p *Publication) error {
+	r := request{Step: p.Step, Snapshot: p.Motion.Snapshot, Motions: p.Motions}
+	if p.Step == Decide {
+		return k.decideNow(ctx, func() error { return k.decide(ctx, p.Motion) })
 	}
-	return ""
-}
-
-// recount returns once a majority holds a snapshot that is decided. An earlier answer may be that of a disk which has
-// since been lost, and refilled before the decision. But once a majority has the decision, every recovery learns of it.
-func (k *Keeper) recount(ctx context.Context, s facts.Snapshot) error {
-	decided := k.motions()
-	for _, step := range []step{follow, keep} {
-		if err := k.askMajority(ctx, ctx, request{Step: step, Snapshot: s, Motions: decided}, 0); err != nil {
-			return fmt.Errorf("the snapshot is not known to be stored: %w", err)
-		}
+	if p.Step != Hold {
+		return k.askMajority(ctx, ctx, r, 0)
 	}
-	return nil
+	if err := k.hold(ctx, r.Snapshot.Snapshot); err != nil {
+		return err
+	}
+	return k.askMajority(ctx, k.life, r, stragglersFor)
 }

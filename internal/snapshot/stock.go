@@ -1,6 +1,6 @@
 package snapshot
 
-// How a core comes to have every snapshot, and what it must not do until then.
+// How a core comes to have every snapshot.
 
 import (
 	"context"
@@ -13,80 +13,24 @@ import (
 	"tidewater.example/tidewater/internal/stream"
 )
 
-// lacking returns the snapshots of which the core has no good copy. The caller holds mu.
-func (k *Keeper) lacking() []facts.Snapshot {
-	return slices.DeleteFunc(k.docket.State.Snapshots(), func(s facts.Snapshot) bool { return k.shelf.Has(s.Snapshot) })
-}
+// Owes is as for an Inventory. It never blocks.
+func (k *Keeper) Owes(s facts.Snapshot) bool { return k.inventory.Owes(s) }
 
-// isLost reports whether every core has said that it lacks some part of a snapshot. The caller holds mu.
-func (k *Keeper) isLost(s stream.Snapshot) bool {
-	return !k.shelf.Has(s) && errors.Is(k.problems[s], errNowhere)
-}
+// OwesMajority is as for an Inventory. It never blocks.
+func (k *Keeper) OwesMajority(s facts.Snapshot) bool { return k.inventory.OwesMajority(s) }
 
-// standing is how a core stands with a snapshot.
-type standing uint8
-
-const (
-	// countedOn: it has yet to fetch it, and a lost disk of its own may have been one of the majority.
-	countedOn standing = iota
-	// spared: it has yet to fetch it, but enough others have it to make a majority without this core.
-	spared
-	// done: it has it, or no core does.
-	done
-)
-
-// account notes the standings. The caller holds mu.
-func (k *Keeper) account() {
-	standings := map[stream.Snapshot]standing{}
-	for _, s := range k.docket.State.Snapshots() {
-		if k.shelf.Has(s.Snapshot) || k.isLost(s.Snapshot) {
-			standings[s.Snapshot] = done
-		} else if k.elsewhere[s.Snapshot] {
-			standings[s.Snapshot] = spared
-		}
-	}
-	k.standings.Store(&standings)
-	k.spoiled = slices.DeleteFunc(k.spoiled, func(s stream.Snapshot) bool {
-		return k.shelf.Has(s) || k.docket.State.Lines[s.Application].At(s.Index).Snapshot != s
-	})
-}
-
-func (k *Keeper) standingWith(s facts.Snapshot) standing { return (*k.standings.Load())[s.Snapshot] }
-
-// Owes reports whether the core has yet to fetch a snapshot that another may have. It never blocks.
-func (k *Keeper) Owes(s facts.Snapshot) bool { return k.standingWith(s) != done }
-
-// OwesMajority is Owes, unless a majority has the snapshot without this core.
-func (k *Keeper) OwesMajority(s facts.Snapshot) bool { return k.standingWith(s) == countedOn }
-
-// countElsewhere finds those of some snapshots that a majority has without this core. Should one of
-// those disks be lost afterwards, its own recovery makes up for it.
+// countElsewhere finds those of some snapshots that a majority has without this core.
 func (k *Keeper) countElsewhere(ctx context.Context, snapshots []facts.Snapshot) {
 	ctx, cancel := context.WithTimeout(ctx, stream.Promise)
 	defer cancel()
 	peers, elsewhere := k.otherMembers(), map[stream.Snapshot]bool{}
 	for _, s := range snapshots {
-		elsewhere[s.Snapshot] = k.standingWith(s) == spared || k.ask(ctx, ctx, peers, majorityOf(peers), request{Step: has, Snapshot: s}, 0) == nil
+		elsewhere[s.Snapshot] = k.inventory.standingWith(s) == spared ||
+			k.ask(ctx, ctx, peers, majorityOf(peers), request{Step: has, Snapshot: s}, 0) == nil
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	k.elsewhere = elsewhere
-	k.account()
-}
-
-// awaited returns a snapshot without which the core is not ready, or the zero one. That is any while it
-// starts or refills. Later it is one that its log goes on from, unless it has another such. The caller holds mu.
-func (k *Keeper) awaited() facts.Snapshot {
-	oldest := k.Log.Oldest().FirstIndex
-	bridges := func(s facts.Snapshot) bool { return s.Index+1 >= oldest }
-	serves := func(s facts.Snapshot) bool { return bridges(s) && k.shelf.Has(s.Snapshot) }
-	for _, s := range k.lacking() {
-		needed := oldest > 1 && bridges(s) && !slices.ContainsFunc(k.docket.State.Lines[s.Application], serves)
-		if k.Owes(s) && (needed || !k.settled || k.Recovering && !k.stocked) {
-			return s
-		}
-	}
-	return facts.Snapshot{}
+	k.inventory.SetElsewhere(elsewhere)
 }
 
 // fetchAll keeps a good copy of every snapshot on the disk.
@@ -98,7 +42,7 @@ func (k *Keeper) fetchAll(ctx context.Context) {
 		}
 		current = current && k.confirm(ctx)
 		k.mu.Lock()
-		lacking := k.lacking()
+		lacking := k.inventory.Lacking()
 		k.mu.Unlock()
 		if !current {
 			k.countElsewhere(ctx, lacking)
@@ -110,18 +54,16 @@ func (k *Keeper) fetchAll(ctx context.Context) {
 			}
 		}
 		k.mu.Lock()
-		k.keepLosses(problems)
+		k.inventory.Fetched(problems, current)
 		err := errors.Join(slices.Collect(maps.Values(problems))...)
 		if err != nil && current && !k.warned && ctx.Err() == nil {
 			k.Node.Logger().Warn("cannot get a good copy of a snapshot; still trying", "error", err)
 		}
-		k.problems, k.warned = problems, err != nil && (current || k.warned)
-		failed := func(s facts.Snapshot) bool { return problems[s.Snapshot] != nil && !k.isLost(s.Snapshot) }
-		k.stocked = k.stocked || current && !slices.ContainsFunc(lacking, failed)
+		k.warned = err != nil && (current || k.warned)
 		var again <-chan time.Time
-		if k.settled = k.settled || current; err != nil {
+		if err != nil {
 			again = time.After(choresEvery)
-		} else if !k.settled {
+		} else if !k.inventory.settled {
 			again = time.After(pollEvery)
 		}
 		k.announce()
@@ -134,19 +76,10 @@ func (k *Keeper) fetchAll(ctx context.Context) {
 	}
 }
 
-// keepLosses lets a loss stand among newer problems: a core that has gone silent has said that it lacks the bytes. The caller holds mu.
-func (k *Keeper) keepLosses(problems map[stream.Snapshot]error) {
-	for s, problem := range problems {
-		if k.isLost(s) && errors.Is(problem, errUnsent) {
-			problems[s] = k.problems[s]
-		}
-	}
-}
-
 // confirm reports whether the core has heard of all that was withdrawn while it was down.
 func (k *Keeper) confirm(ctx context.Context) bool {
 	k.mu.Lock()
-	needless := k.settled || len(k.docket.State.Snapshots()) == 0
+	needless := k.inventory.settled || len(k.inventory.docket.State.Snapshots()) == 0
 	k.mu.Unlock()
 	return needless || k.decide(ctx, facts.Barrier{}) == nil
 }
@@ -156,15 +89,20 @@ func (k *Keeper) confirm(ctx context.Context) bool {
 func (k *Keeper) fetchKept(ctx context.Context, s facts.Snapshot) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	counts := func(state facts.State) bool { return state.Lines[s.Application].At(s.Index).Snapshot == s.Snapshot }
+	gone := func() bool {
+		k.mu.Lock()
+		defer k.mu.Unlock()
+		return !k.inventory.Counts(s.Snapshot)
+	}
 	go func() {
 		defer cancel()
-		_ = await(ctx, func() bool { return !counts(k.state()) }) // or the fetch has ended
+		_ = await(ctx, gone) // or the fetch has ended
 	}()
 	err := k.hold(ctx, s.Snapshot)
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if k.shelf.Published(s.Snapshot); !counts(k.docket.State) {
+	k.inventory.shelf.Published(s.Snapshot)
+	if !k.inventory.Counts(s.Snapshot) {
 		return nil
 	}
 	return err

@@ -11,11 +11,11 @@ import (
 
 func TestAFetchEndsWhenItsSnapshotNoLongerCounts(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		k := &Keeper{fetching: make(chan struct{})} // No fetch gets anywhere.
+		k := &Keeper{inventory: &Inventory{}, fetching: make(chan struct{})} // No fetch gets anywhere.
 		setLine := func(line ...facts.Snapshot) {
 			k.mu.Lock()
 			defer k.mu.Unlock()
-			k.docket.State.Lines = map[string]facts.Line{"": line}
+			k.inventory.docket.State.Lines = map[string]facts.Line{"": line}
 		}
 		at := func(index uint64) facts.Snapshot { return facts.Snapshot{Snapshot: stream.Snapshot{Index: index}} }
 		setLine(at(2), at(1))

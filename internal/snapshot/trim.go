@@ -4,9 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"tidewater.example/tidewater/internal/facts"
@@ -34,7 +34,7 @@ func (k *Keeper) Trim(ctx context.Context, beforeIndex uint64, pastSnapshot bool
 	if err != nil {
 		return 0, fmt.Errorf("nothing was trimmed: this core cannot hear from a majority whether there is a snapshot; try again: %w", err)
 	}
-	if floor, lost := k.floorOfLost(ctx, k.state()); beforeIndex > floor && !pastSnapshot {
+	if floor, lost := floorOfLost(k.state(), k.finder(ctx)); beforeIndex > floor && !pastSnapshot {
 		return 0, facts.Verdict{Refusal: facts.Needed, Text: fmt.Sprintf("nothing was trimmed: in %s no core has a good copy of the snapshot at index %d, or none that answers, "+
 			"and new depots need the log from index %d; publish it again or a newer one, or add --past-snapshot", facts.LineName(lost.Application), lost.Index, floor)}.Err()
 	}
@@ -48,41 +48,14 @@ func (k *Keeper) Trim(ctx context.Context, beforeIndex uint64, pastSnapshot bool
 	return min(oldest.FirstIndex, max(k.state().TrimPoint(), 1)), err
 }
 
-// floorOfLost returns the first index that readers need because no core is found to have a line's newest snapshot, and
-// that snapshot. The facts know of no loss. A way that is trimmed holds nothing.
-// The last that is left holds even if it is not found, since a core that does not answer may have it.
-func (k *Keeper) floorOfLost(ctx context.Context, state facts.State) (floor uint64, lost facts.Snapshot) {
-	ctx, cancel := context.WithTimeout(ctx, stream.Promise)
-	defer cancel()
-	exists := func(s facts.Snapshot) bool {
+// finder returns a function that asks whether any core has a snapshot. Its calls share one wait.
+func (k *Keeper) finder(ctx context.Context) func(facts.Snapshot) bool {
+	deadline := sync.OnceValue(func() time.Time { return time.Now().Add(stream.Promise) })
+	return func(s facts.Snapshot) bool {
+		ctx, cancel := context.WithDeadline(ctx, deadline())
+		defer cancel()
 		return k.has(s.Snapshot) || k.ask(ctx, ctx, k.otherMembers(), 1, request{Step: has, Snapshot: s}, 0) == nil
 	}
-	floor = math.MaxUint64
-	for _, line := range state.Lines {
-		// The ways into a line are its snapshots, and last the log from its start.
-		ways := slices.DeleteFunc(append(slices.Clone(line), facts.Snapshot{}), func(s facts.Snapshot) bool {
-			return s.Index+1 < state.TrimPoint()
-		})
-		for len(ways) > 1 && !exists(ways[0]) {
-			ways = ways[1:]
-		}
-		if len(ways) > 0 && ways[0].Index < line.Newest().Index && ways[0].Index+1 < floor {
-			floor, lost = ways[0].Index+1, line.Newest()
-		}
-	}
-	return floor, lost
-}
-
-// floor is a trim.Floor.
-func (k *Keeper) floor(ctx context.Context, state facts.State, reach facts.Reach) (floor uint64, lines []string) {
-	floor, lines = state.Floor(reach)
-	if reach == facts.PastSnapshots {
-		return floor, lines
-	}
-	if needed, lost := k.floorOfLost(ctx, state); needed < floor {
-		return needed, []string{lost.Application}
-	}
-	return floor, lines
 }
 
 // applyTrim has the log follow the trim point.
@@ -98,9 +71,7 @@ func (k *Keeper) applyTrim() error {
 func (k *Keeper) retain(ctx context.Context) {
 	survey := k.Survey()
 	staleErr := k.Log.EndStaleSegment(survey.Keeps[survey.Self].Retention.Age, time.Now())
-	plan, err := survey.Plan(k.Log, k.state(), func(state facts.State, reach facts.Reach) (uint64, []string) {
-		return k.floor(ctx, state, reach)
-	})
+	plan, err := survey.Plan(k.Log, k.state(), Floor(k.finder(ctx)))
 	k.mu.Lock()
 	k.plan, k.pastSnapshots = plan, survey.PastSnapshots()
 	k.mu.Unlock()

@@ -50,9 +50,10 @@ func (p *process) checkCheckpoint(checkpoint record.Checkpoint) {
 	w.tables[checkpoint.Header] = table
 }
 
-// pickFile returns a segment, a fill or a checkpoint, if there is one. Half of the time it is one of the last segments.
+// pickFile returns a segment, a fill, a checkpoint or a snapshot, if there is one.
+// Half of the time it is one of the last segments.
 func (w *world) pickFile(files faultfs.Snapshot) (string, bool) {
-	kinds := pick(w.rng, []string{".log"}, []string{".log", ".fill", ".checkpoint"})
+	kinds := pick(w.rng, []string{".log"}, []string{".log", ".fill", ".checkpoint", ".snapshot"})
 	names := slices.DeleteFunc(slices.Sorted(maps.Keys(files)), func(name string) bool {
 		return !slices.Contains(kinds, path.Ext(name)) || len(files[name]) == 0
 	})
@@ -114,9 +115,21 @@ func (p *process) scrub() {
 	if !p.disk.try(errors.Join(filesErr, scrub.Run())) {
 		return
 	}
+	for _, s := range p.stored().State.Snapshots() {
+		p.inventory.Checked(s.Snapshot, p.log.CheckSnapshot(s.Snapshot, func() error { return nil }))
+	}
 	p.scrubs--
 	if p.log.Uncovered() > 0 {
 		p.decide(facts.Checkpoint{}, func(error) {})
+	}
+}
+
+// rereadForRemoval reads all that the core stores, if another is about to leave.
+func (p *process) rereadForRemoval() {
+	if round, due := p.node.RereadDue(); due {
+		p.scrubs++
+		p.scrub()
+		p.reread = round
 	}
 }
 

@@ -1,7 +1,7 @@
 package agreement
 
-// A core's part in motions and snapshots, as package snapshot plays it. The bytes are real
-// files on the core's disk, but go from core to core after a delay, and not through the network.
+// A core's part in motions, and the driver of its snapshot.Inventory. The bytes are real files on
+// the cores' disks, but go from one to another after a delay, and not through the network.
 
 import (
 	"bytes"
@@ -23,17 +23,18 @@ const slowestAnswer = 8
 
 // keeper is part of a process.
 type keeper struct {
-	seq      *sequencer.Sequencer
-	proposer facts.Proposer
-	shelf    snapshot.Shelf
-	// stored is the facts that the log holds, and unstored what waits for it, in order.
-	stored   facts.Docket
+	seq       *sequencer.Sequencer
+	proposer  facts.Proposer
+	inventory *snapshot.Inventory
+	// unstored has the facts that wait for the log, in order.
 	unstored []unstored
 	// undecided counts the motions that have not been acted on.
 	undecided int
 	// sweeping and retaining say that such a motion is among those.
 	sweeping, retaining bool
 	follower            *trim.Follower
+	// reread is the last round in which it has read all for a removal.
+	reread uint64
 }
 
 type unstored struct {
@@ -43,17 +44,19 @@ type unstored struct {
 }
 
 func (p *process) startKeeper(seq *sequencer.Sequencer) {
-	p.keeper = keeper{seq: seq, stored: seq.Docket(), follower: trim.NewFollower(p.log)}
+	inventory := snapshot.NewInventory(p.log, seq.Docket(), !p.node.View().Me().Sure, 0)
+	p.keeper = keeper{seq: seq, inventory: inventory, follower: trim.NewFollower(p.log)}
 	if p.w.lines == nil {
 		return
 	}
-	p.w.lines.docket(p.id, p.stored)
-	p.node.AwaitSnapshots(p.lacks)
-	for _, s := range p.log.FoundSnapshots() {
-		p.shelf.Hold(s, 0)
-		p.shelf.SetGood(s, true)
-	}
+	p.w.lines.docket(p.id, seq.Docket())
+	p.node.AwaitSnapshots(inventory.OwesMajority)
+	p.node.CountSnapshots(inventory.Owes)
+	p.node.AwaitRereads(func() uint64 { return p.reread })
 }
+
+// stored returns the facts that the log holds.
+func (p *process) stored() facts.Docket { return p.inventory.Docket() }
 
 // decide proposes a motion, and tells its verdict once the log holds that.
 func (p *process) decide(m facts.Motion, then func(error)) {
@@ -83,7 +86,7 @@ func (p *process) submitMotions(now time.Duration) {
 
 // settleMotions follows a poll.
 func (p *process) settleMotions(abandoned bool) {
-	known := p.stored
+	known := p.stored()
 	if len(p.unstored) > 0 {
 		known = p.unstored[len(p.unstored)-1].docket
 	}
@@ -96,86 +99,113 @@ func (p *process) settleMotions(abandoned bool) {
 	p.proposer.Settle(docket, abandoned)
 	for len(p.unstored) > 0 && p.unstored[0].block <= p.log.Last().Number {
 		next := p.unstored[0]
-		p.stored, p.unstored = next.docket, p.unstored[1:]
+		p.unstored = p.unstored[1:]
+		p.inventory.Take(next.docket)
 		next.then()
 	}
 }
 
-// hold stores a snapshot's bytes, and reports whether it could. While the faults last it
-// waits for no publisher, as if all were slow, so that sweeps keep crossing them.
-func (p *process) hold(s stream.Snapshot) bool {
-	var until time.Duration
-	if !p.w.faulty {
-		until = p.w.Now() + 2*slowestAnswer*p.w.shape.beat
+// lingerUntil returns how long bytes wait for a publisher or a reader. While the faults last
+// they do not, as if all were slow, so that sweeps keep crossing them.
+func (w *world) lingerUntil() time.Duration {
+	if w.faulty {
+		return 0
 	}
-	if p.shelf.Hold(s, until) {
-		return true
+	return w.Now() + 2*slowestAnswer*w.shape.beat
+}
+
+// hold gets a good copy of a snapshot onto the core's disk.
+func (p *process) hold(s stream.Snapshot) error {
+	if p.inventory.Hold(s, p.w.lingerUntil()) {
+		return nil
 	}
-	_, err := p.log.WriteSnapshot(s.Index, bytes.NewReader(p.w.lines.states[s.Hash]), func(int64) int64 { return 0 }, func(stream.Snapshot) error { return nil })
-	p.shelf.SetGood(s, err == nil)
-	return p.tolerate(err)
+	problem := snapshot.ErrNowhere
+	for _, c := range p.w.cores {
+		switch peer := c.process; {
+		case peer == nil:
+			problem = snapshot.ErrUnsent
+		case peer.inventory.Has(s):
+			state, err := peer.log.ReadChunk(s, 0)
+			if err == nil {
+				return p.writeSnapshot(s, state)
+			}
+			peer.inventory.Checked(s, err)
+		}
+	}
+	return problem
+}
+
+func (p *process) writeSnapshot(s stream.Snapshot, state []byte) error {
+	spare, accept := func(int64) int64 { return 0 }, func(stream.Snapshot) error { return nil }
+	_, err := p.log.WriteSnapshot(s.Index, bytes.NewReader(state), spare, accept)
+	if p.tolerate(err) {
+		p.inventory.Written(s, p.w.lingerUntil())
+	}
+	return err
 }
 
 // tolerate reports success. A full disk costs only the snapshot, and any other failure the process.
 func (p *process) tolerate(err error) bool { return !errors.Is(err, syscall.ENOSPC) && p.disk.try(err) }
 
-// publish has a majority hold a snapshot, and then proposes it.
-func (p *process) publish(s stream.Snapshot) {
-	w, motion := p.w, facts.Publish{Snapshot: facts.Snapshot{Snapshot: s}, Sweeps: p.stored.State.SweepsOf(s), Kept: true}
-	missing, unnamed := w.majority(), s
-	unnamed.Application = ""
-	w.lines.needed[unnamed] = min(cmp.Or(w.lines.needed[unnamed], missing), missing)
-	answer := func() {
-		if missing--; missing == 0 {
-			motion.Snapshot.Branch = w.check.branchAt(s.Index)
-			p.decide(motion, func(verdict error) {
-				if refused, ok := errors.AsType[*facts.RefusedError](verdict); ok && refused.Refusal == facts.Swept {
-					p.do(func() { p.publish(s) })
-				} else if verdict == nil {
-					w.lines.acknowledged(p.id, s)
-				}
-			})
+// holders counts the running members that say they have a snapshot.
+func (w *world) holders(s facts.Snapshot) (count int) {
+	for _, c := range w.membersOf(w.list()) {
+		if c.process != nil && c.process.inventory.Has(s.Snapshot) {
+			count++
 		}
 	}
-	for _, c := range w.cores {
-		w.After(w.upTo(w.shape.beat), func() {
-			if peer := c.process; peer != nil {
-				peer.do(func() {
-					if peer.hold(s) {
-						w.After(pick(w.rng, 0, 0, w.upTo(w.shape.beat), w.upTo(slowestAnswer*w.shape.beat)), func() { peer.onceStored(s.Index, slowestAnswer, answer) })
-					}
-				})
-			}
-		})
+	return count
+}
+
+func (p *process) finds(s facts.Snapshot) bool {
+	return p.inventory.Has(s.Snapshot) || p.w.holders(s) > 0
+}
+
+// fetch takes one snapshot in a round, so that a core recovers with some to go, as on a thin line.
+func (p *process) fetch() {
+	lacking := p.inventory.Lacking()
+	elsewhere, problems := map[stream.Snapshot]bool{}, map[stream.Snapshot]error{}
+	for _, s := range lacking {
+		elsewhere[s.Snapshot] = p.w.holders(s) >= p.w.majority()
 	}
-}
-
-// onceStored calls then if the log has a command within some beats.
-func (p *process) onceStored(index uint64, beats int, then func()) {
-	if index < p.log.Last().NextIndex() {
-		then()
-	} else if beats > 0 {
-		p.w.After(p.w.shape.beat, func() { p.onceStored(index, beats-1, then) })
-	}
-}
-
-// lacks reports whether the core could fetch a snapshot from another.
-func (p *process) lacks(s facts.Snapshot) bool {
-	return !p.shelf.Has(s.Snapshot) && !all(p.w.cores, func(c *core) bool { return c.process == nil || !c.process.shelf.Has(s.Snapshot) })
-}
-
-func (p *process) lacking() []facts.Snapshot {
-	return slices.DeleteFunc(p.stored.State.Snapshots(), func(s facts.Snapshot) bool { return !p.lacks(s) })
-}
-
-// doChores fetches, sweeps and trims.
-func (p *process) doChores() {
-	for _, s := range p.lacking() {
-		if p.hold(s.Snapshot); !p.alive() {
+	p.inventory.SetElsewhere(elsewhere)
+	for _, s := range lacking {
+		err := p.hold(s.Snapshot)
+		if err == nil || !p.alive() {
 			return
 		}
+		problems[s.Snapshot] = err
 	}
-	if unwanted := p.shelf.Unwanted(p.w.Now(), p.stored.State.Snapshots()); len(unwanted) > 0 && !p.sweeping {
+	p.inventory.Fetched(problems, p.standing.sure)
+}
+
+// doChores fetches, rereads, sweeps and trims.
+func (p *process) doChores() {
+	for _, chore := range []func(){p.fetch, p.readOffers, p.rereadForRemoval, p.proposeSweep, p.retain} {
+		if p.alive() {
+			chore()
+		}
+	}
+}
+
+// readOffers requires that the core serves each snapshot that it offers, with the bytes that were published.
+func (p *process) readOffers() {
+	catalog, _ := p.inventory.Catalog()
+	for _, offer := range catalog.Offers() {
+		s, served := p.inventory.Serve(offer.ChunkHeader(0).Number, p.w.lingerUntil())
+		if !served {
+			p.w.fail(OneSnapshot, "core %d offers %+v, and does not serve it", p.id, offer)
+		}
+		state, err := p.log.ReadChunk(s.Snapshot, 0)
+		if err == nil && !bytes.Equal(state, p.w.lines.states[offer.Hash]) {
+			p.w.fail(OneSnapshot, "core %d serves %x for %+v", p.id, state, offer)
+		}
+		p.inventory.Checked(s.Snapshot, err)
+	}
+}
+
+func (p *process) proposeSweep() {
+	if unwanted := p.inventory.Unwanted(p.w.Now()); len(unwanted) > 0 && !p.sweeping {
 		p.sweeping = true
 		p.decide(unwanted.Motion(), func(verdict error) {
 			if p.sweeping = false; verdict == nil {
@@ -183,7 +213,6 @@ func (p *process) doChores() {
 			}
 		})
 	}
-	p.retain()
 }
 
 // dawdle returns how long a chore waits between two steps, so that others cross it while the faults last.
@@ -195,7 +224,7 @@ func (w *world) dawdle(most time.Duration) time.Duration {
 }
 
 func (p *process) sweep(unwanted snapshot.Unwanted) {
-	gone := p.shelf.Sweep(unwanted, p.stored.State.Snapshots())
+	gone := p.inventory.Sweep(p.w.Now(), unwanted)
 	slices.SortFunc(gone, func(a, b stream.Snapshot) int {
 		return cmp.Or(cmp.Compare(a.Index, b.Index), bytes.Compare(a.Hash[:], b.Hash[:]))
 	})

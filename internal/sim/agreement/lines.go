@@ -83,7 +83,7 @@ func (l *lines) operate(p *process) {
 	before := pick(w.rng, w.check.highestIndex+1, l.newest+1, w.rng.Uint64N(w.check.highestIndex+1))
 	p.decide(pick[facts.Motion](w.rng,
 		facts.Trim{Before: before},
-		facts.Withdraw{Application: fickle, Index: p.stored.State.Lines[fickle].Newest().Index}, facts.Retire{Application: fickle},
+		facts.Withdraw{Application: fickle, Index: p.stored().State.Lines[fickle].Newest().Index}, facts.Retire{Application: fickle},
 	), func(error) {})
 }
 
@@ -164,6 +164,12 @@ func (d *disk) holds(name string) bool {
 // their snapshots and no others.
 func (l *lines) settled(c *core) bool {
 	p := c.process
-	return l == nil || p == nil || p.undecided == 0 && p.stored.Count == l.latest.Count && len(p.lacking()) == 0 &&
-		len(p.shelf.Unwanted(math.MaxInt64, p.stored.State.Snapshots())) == 0 && p.retained()
+	if l == nil || p == nil {
+		return true
+	}
+	obtainable := func(s facts.Snapshot) bool {
+		return !all(l.w.cores, func(c *core) bool { return c.process == nil || !c.process.inventory.Has(s.Snapshot) })
+	}
+	stocked := !slices.ContainsFunc(p.inventory.Lacking(), obtainable) && len(p.inventory.Unwanted(math.MaxInt64)) == 0
+	return p.undecided == 0 && p.stored().Count == l.latest.Count && stocked && p.retained()
 }

@@ -10,6 +10,7 @@ import (
 
 	"tidewater.example/tidewater/internal/facts"
 	"tidewater.example/tidewater/internal/record"
+	"tidewater.example/tidewater/internal/snapshot"
 	"tidewater.example/tidewater/internal/store"
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/trim"
@@ -92,12 +93,12 @@ func (p *process) trimmed(err error) bool {
 }
 
 func (p *process) plan() (trim.Plan, error) {
-	return trim.Take(p.node).Plan(p.log, p.stored.State, facts.State.Floor)
+	return trim.Take(p.node).Plan(p.log, p.stored().State, snapshot.Floor(p.finds))
 }
 
 // retain has the log follow the trim point, and takes the next step that the retentions call for.
 func (p *process) retain() {
-	if !p.trimmed(cmp.Or(p.follower.Follow(p.stored.State), p.follower.Anticipate(trim.Take(p.node)))) {
+	if !p.trimmed(cmp.Or(p.follower.Follow(p.stored().State), p.follower.Anticipate(trim.Take(p.node)))) {
 		return
 	}
 	plan, err := p.plan()
@@ -125,7 +126,7 @@ func (p *process) evenOut() facts.Motion {
 			latest = max(latest, c.process.log.Oldest().FirstIndex)
 		}
 	}
-	if w.faulty || w.options.retentions() != Uneven || !leaves || latest <= max(p.stored.State.DeletedBefore(), 1) {
+	if w.faulty || w.options.retentions() != Uneven || !leaves || latest <= max(p.stored().State.DeletedBefore(), 1) {
 		return nil
 	}
 	w.lines.givenUpBefore = max(w.lines.givenUpBefore, latest)
@@ -135,7 +136,7 @@ func (p *process) evenOut() facts.Motion {
 // retained reports whether the log has followed the trim point, and no step is due.
 func (p *process) retained() bool {
 	plan, err := p.plan()
-	oldest, findErr := p.log.OldestAfterTrim(p.stored.State.DeletedBefore())
+	oldest, findErr := p.log.OldestAfterTrim(p.stored().State.DeletedBefore())
 	return err == nil && plan.Motion == nil && (findErr != nil || oldest.FirstIndex == p.log.Oldest().FirstIndex)
 }
 
