@@ -16,3 +16,5 @@ A core calls when its holes grow, and when the first checkpoint comes in place o
 
 **A second find was the simulator's own.** Its copy of the scrub read through the log's open files. A start had replaced one of those by a copy, so the scrub read the old, good file, and the disk was counted as mended. The server's scrub opens each file anew. Both now run `repair.Scrub`, and no check has changed.
 The first guess, that the page cache hid the damage, was wrong.
+
+**A third was a wrong check.** Where logs begin apart, a fault spoiled the last copy of some blocks, and a spare that refilled from that core rightly had the same hole. The check excused any hole on a spoiled disk, and none elsewhere. It now excuses only the very blocks that a spoiled disk has lacked, and still only if no running core has them. A leap over a block that a running core has, which it allowed in those runs, is now a breach.
