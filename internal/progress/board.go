@@ -138,6 +138,12 @@ func (b *Board) isOld(now time.Duration, index uint64) bool {
 	return index < b.inherited || (exists && now-learned > stream.Promise)
 }
 
+// gotOnTime reports whether the subscriber was handed a command within the promise.
+func (r *Reader) gotOnTime(index uint64, committedAt time.Duration) bool {
+	at, sent := r.sent.find(index)
+	return sent && at-committedAt <= stream.Promise
+}
+
 // Report notes that a subscriber has applied all before a position. It returns the reader if that
 // is stuck at a command whose age only the command's block can tell, which Date then takes.
 func (b *Board) Report(who Subscriber, next Position) (undated *Reader) {
@@ -337,7 +343,7 @@ func (b *Board) judge(now time.Duration, r *Reader, known Stream) *v1.Progress {
 	if applied > 0 && applied < b.next {
 		p.LagCommands, lag = b.next-applied, b.age(now, r, applied, known)
 	}
-	r.replays = r.replays && b.isOld(now, applied)
+	r.replays = r.replays && b.isOld(now, applied) && !r.gotOnTime(applied, now-lag)
 	cutOff := known.Silence > stream.Promise
 	if p.LagSeconds = lag.Seconds(); cutOff {
 		p.LagSeconds = max(lag, known.Silence).Seconds()

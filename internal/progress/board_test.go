@@ -230,6 +230,16 @@ func TestAReaderOfOldCommandsIsNoLagUntilItHasCaughtUp(t *testing.T) {
 	})
 }
 
+func TestAReaderThatSitsOnACommandWhichCameOnTimeIsLag(t *testing.T) {
+	run(t, func(r *rig) {
+		r.flow(100 * time.Millisecond) // The node first hears of the stream with this command in it.
+		app := r.Open(Subscriber{Holder: "depot"}, Position{Index: 1})
+		app.Handed(block(1))
+		r.flow(time.Minute)
+		r.want(health.Lagging, "", time.Minute, 601, health.Application)
+	})
+}
+
 func TestNamesPastTheLimitStillCount(t *testing.T) {
 	run(t, func(r *rig) {
 		r.flow(time.Minute)
