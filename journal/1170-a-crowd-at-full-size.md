@@ -2,7 +2,7 @@
 
 **The problem.** With 993 real receivers, fleet-morning.yaml was still late by 5.4 s after [961](961-a-zone-that-floods-its-link.md) and [1060](1060-why-real-zones-flooded.md). Both links to the west filled, and its cores fell 6 s behind.
 The simulator had been run on crowds of 130 at most, on hosts of their own. With 331 in the west and `--per-host 32 --host-processors 2.2 --stall 20ms --stall-every 200ms --noise 1ms` it was late too, with the cores 1.5 to 2.4 s behind.
-All figures below are simulated. The switches are in "Keep the switches that were tried on crowds and late draws".
+Figures below are simulated unless they are called real. The switches are in "Keep the switches that were tried on crowds and late draws".
 
 A trace of every lane showed four causes.
 
@@ -30,6 +30,8 @@ A percentage is from a regression over runs with random halves of the switches. 
 | A laggard's supply is bounded by the relay's limit | 14 that catch up 35 s of depot-storm with no load | 18.9 to 12.3 s. Their lines allow 11.5 |
 
 Together: of 7 seeds with 331, none was late. The worst waits were 1.0 to 1.5 s, the cores lagged by 39 to 74 ms, and catching up took 13 s. With 150, 1 of 14 was late, where laggards took all the time of a host that they shared with a live relay.
+
+One run with 993 real receivers then had no late pair, and a p99 of 163 ms for 1,466. Catching up took 17.5 s for 28, where the scenario asks for 12.
 
 **No gain:** no floor for history's window; slower growth of it; shedding laggards first; a turn before asking a full parent; more requests for statuses; dialing sooner under a slow parent.
 
