@@ -4,6 +4,7 @@ package relay_test
 // Two things do not pass through the node: the subscriber's own file, and its clock.
 
 import (
+	"context"
 	"errors"
 	"log/slog"
 	"path/filepath"
@@ -14,6 +15,7 @@ import (
 	"tidewater.example/tidewater"
 	"tidewater.example/tidewater/internal/core/coretest"
 	"tidewater.example/tidewater/internal/identity"
+	"tidewater.example/tidewater/internal/knownbug"
 	"tidewater.example/tidewater/internal/node"
 	"tidewater.example/tidewater/internal/progress"
 	"tidewater.example/tidewater/internal/stream"
@@ -70,5 +72,39 @@ func TestASubscriberWithOneAddressTrustsAThiefOnlyUntilTheCertificateEnds(t *tes
 		if over := time.Since(stolen.Self().Expiry); over > stream.Promise {
 			t.Errorf("it stayed for %v after the end", over)
 		}
+	})
+}
+
+// A node that was honest at first has had the time to say whom else to ask.
+func TestASubscriberWithOneAddressLearnsThatItsNodeIsRevoked(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		f := newFleet(t, 3, 8)
+		stolen, err := node.New(node.Config{Credentials: f.Core(0), Listen: "127.0.0.1:0", Network: f.Network})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer stolen.Close()
+		subscribe.Handler{
+			Source: liar{}, Stale: func() bool { return false }, Progress: progress.NewBoard(),
+			Cores: func() []string { return f.Addresses[1:] },
+		}.Mount(stolen)
+		stolen.Serve()
+		f.commit(1, 1)
+
+		const honestFor = stream.Promise
+		// With more addresses it would have asked one of the others by then.
+		ctx, cancel := context.WithTimeout(f.ctx, honestFor+6*stream.Promise)
+		defer cancel()
+		time.AfterFunc(honestFor, func() { f.Revoke(stolen.Name()) })
+		var failure error
+		for command, err := range f.subscriber(stolen.Address()).Subscribe(ctx, tidewater.From(1)) {
+			if err == nil && command.Index != 1 {
+				t.Errorf("got index %d", command.Index)
+			} else if ctx.Err() != nil {
+				failure = errors.New("it still waits at the revoked node, with no error")
+			}
+			break
+		}
+		knownbug.Always(t, "A `Subscriber` with one address trusts a revoked node", failure)
 	})
 }
