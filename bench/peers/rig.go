@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
-	"github.com/vishvananda/netlink"
 
 	"tidewater.example/tidewater/internal/lab/shape"
 	"tidewater.example/tidewater/internal/process"
@@ -27,6 +26,7 @@ type rig struct {
 	links    *shape.Table
 	ports    []string
 	cleanups []func()
+	sockets  socketCensus
 
 	mu      sync.Mutex // guards servers, which the proxies read
 	servers []*server
@@ -109,33 +109,6 @@ func (r *rig) listen(ctx context.Context) (net.Listener, error) {
 			return nil, err
 		}
 	}
-}
-
-// regionOf tells where a connection comes from, by the process that holds its
-// other end. So no system needs a different address for each of its callers.
-func (r *rig) regionOf(c net.Conn) (int, error) {
-	socket, err := netlink.SocketGet(c.RemoteAddr(), c.LocalAddr())
-	if err != nil {
-		return 0, err
-	}
-	holds := func(pid int) bool {
-		p, err := procfs.NewProc(pid)
-		if err != nil {
-			return false
-		}
-		files, err := p.FileDescriptorTargets()
-		return err == nil && slices.Contains(files, fmt.Sprintf("socket:[%d]", socket.INode))
-	}
-	r.mu.Lock()
-	servers := r.servers
-	r.mu.Unlock()
-	for i, s := range servers {
-		if holds(s.PID()) {
-			return serverRegion(i), nil
-		}
-	}
-	// It is this process, whose many files would take so long to search that dials time out and pile up.
-	return home, nil
 }
 
 func (r *rig) program(name string) string { return filepath.Join(r.bin, name) }
