@@ -293,3 +293,22 @@ go run ./internal/sim/fleetsim scenarios/fleet-storm.yaml --receivers 2500 --blo
 ## At e754b5b
 
 One whole run each, on a machine that took 3.1 to 3.3 CPU-s/GB at peak: the p99 was 111 ms in depot-storm.yaml, 109 in storm.yaml and 98 in peak.yaml. No run of v0.2.0 went beside them.
+
+## Large fleets before v0.3.0
+
+The first run of fleet-model.yaml was on machines that had just booted. Its misses have not been traced.
+
+| | fleet-storm.yaml, on 505 machines, at bd4e6ed | fleet-model.yaml, with commands of 128 B, on 31, at f00245e |
+| --- | --- | --- |
+| **p99** | **174** | **455, 196, 208** |
+| its target | 250 | 220 |
+| p99 of earlier commits | 301 to 864 (b697012) | 487 (v0.2.0) |
+| p50 | 92 | 102, 88, 94 |
+| p99 that the links alone take | 50 | 50 |
+| worst | 413 | 1,832, 504, 564 |
+| late deliveries, of 2,300 million | 0 | 0, 0, 0 |
+| longest commit gap | 109 | 280, 65, 67 |
+| copies taken in | 1.012 | 1.010, 1.013, 1.015 |
+| catch-up of the 80 killed relays, s | 27 | 16, 16, 17 |
+| receivers' CPU-s/GB | 4.5 | 16.7, 15.5, 16.7 |
+| largest receiver and core, MiB | 186, 629 | at most 147, 351 |
