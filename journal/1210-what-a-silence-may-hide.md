@@ -21,6 +21,29 @@ spare credentials show as `silent` after a restore, until they are retired.
 
 Callers of `Read` that give no `instance` look like one caller that goes back and forth, and the last call counts. Nothing on the wire tells them apart.
 
+## Those that were only documented
+
+Five false yeses had a line in the docs and no test. Each shows in virtual time.
+
+| a yes although | now |
+| --- | --- |
+| A depot changed its zone after the backup, and is down after the restore | Until it has reported it counts in every zone. So after a restore one dead depot fails calls for all zones, until it is retired |
+| `restore --authority` ran without `found` | It leaves the issued receivers in `roster.json`, which a core already knew how to enrol. A core does so before it answers a call |
+| Workers share a name and give no `instance` | Open. Refusing them breaks released programs. Taking the least of the last 5 s would delay each yes for a lone caller by as much |
+| One of two workers has died | Open. An instance is random, so a worker that restarts looks like one that died and one that came. Counting the dead would fail all calls after a restart |
+| A receiver without a folder restarts without its application, after a restore | Open. No record of the subscription is left anywhere |
+
+The first fix needed a second. A core recorded that a receiver had come, which ends the doubt, and its new zone only a round later.
+A depot that went down in those 2 s kept its old zone for good. The zone now goes first.
+
+The issued receivers could not go into the restored log itself: that must be equal on all cores, and not each has the authority.
+So a core that was restored without it knows of them only from the first motion of one that was.
+
+The record of the last hour has a false entry of the same kind, also open. A depot that restarted 6 s into its core's hang was listed as 5 s late.
+Only the old process knew that it ran until then.
+
+A restore to before a snapshot was replaced called its sound backup damaged. It now names the cause. It still asks, since a trimmed log needs that snapshot.
+
 ## Leases behind a filter
 
 A table that was fed by `Keys("tidewater/lease/")` granted a name that a lease of v0.3.0 still held, since old commands have no key.

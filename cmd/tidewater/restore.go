@@ -56,10 +56,22 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 	if errors.Is(err, store.ErrIdentity) {
 		return fmt.Errorf("%w; to take over another cluster's history, give its id with --of-cluster", err)
 	}
-	if err == nil && authority == "" {
-		fmt.Println(foundNext)
+	if err != nil {
+		return err
 	}
-	return err
+	if authority == "" {
+		fmt.Println(foundNext)
+		return nil
+	}
+	folder, err := admin.OpenFolder(authority)
+	if err == nil {
+		err = folder.LeaveIssued(c.DataDir)
+	}
+	if err != nil {
+		return fmt.Errorf("the roster may lack receivers that joined after the backup, "+
+			"so start the cores and run \"tidewater found\": %w", err)
+	}
+	return nil
 }
 
 func (c *restoreCommand) draft(ctx context.Context, own *identity.Credentials, id store.Identity) (store.Report, error) {

@@ -12,6 +12,7 @@ import (
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
+	"tidewater.example/tidewater/internal/fleet"
 	"tidewater.example/tidewater/internal/identity"
 	"tidewater.example/tidewater/internal/wake"
 )
@@ -58,6 +59,15 @@ func (c Client) expectUnlisted(ctx context.Context, core string, receivers []str
 	}
 	unlisted := slices.DeleteFunc(slices.Clone(receivers), func(name string) bool { return listed[identity.FoldName(name)] })
 	return unlisted, c.ChangeRoster(ctx, []string{core}, &v1.ChangeRosterRequest{Expect: unlisted})[0].Err
+}
+
+// LeaveIssued is ExpectIssued for a core that has yet to start in a data folder.
+func (f *Folder) LeaveIssued(dataDir string) error {
+	issued, err := f.receivers()
+	if err != nil || len(issued) == 0 {
+		return err
+	}
+	return fleet.LeaveRoster(dataDir, issued)
 }
 
 // receivers returns the names of those whose credentials are neither revoked nor expired. Renew reports a damaged file.

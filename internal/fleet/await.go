@@ -74,6 +74,9 @@ func (v *View) Await(
 func (v *View) await(ctx context.Context, t *tally) (*v1.AwaitResponse, error) {
 	began := time.Now()
 	committed, err := v.readIndex(ctx)
+	if err == nil {
+		err = v.enrolInherited(ctx)
+	}
 	for err == nil {
 		state, changed := v.config.Facts()
 		epoch, branch := v.config.Lineage()

@@ -22,7 +22,9 @@ func (v *View) missingDetails(roster facts.Roster, enrolling generations) detail
 		m, src := roster[receiver], sources[len(sources)-1]
 		status := src.last.GetStatus()
 		// Only one core changes a zone, or two processes of one name would take turns for ever.
-		moved := src.live && m.ReportsTo == v.name && m.Zone != nil && *m.Zone != status.GetZone()
+		// One that is about to claim the name does so first, since the claim vouches for the zone.
+		ours := m.ReportsTo == v.name || !src.claimed
+		moved := src.live && ours && m.Zone != nil && *m.Zone != status.GetZone()
 		if m.Zone == nil || moved {
 			missing[receiver] = status.GetZone()
 		}

@@ -167,16 +167,17 @@ func (t *tally) inZone(m facts.Member) bool {
 }
 
 // doubts reports whether a receiver may have told of the subscription, although the roster lacks that.
+// After a restore, its zone on record may be an old one too.
 func (t *tally) doubts(roster facts.Roster, name string, restores uint64) bool {
 	m, d := roster[name], t.depots[name]
-	if !m.Generation.Expected() || !t.inZone(m) || (d != nil && d.answered) {
+	if !m.Generation.Expected() || (d != nil && d.answered) {
 		return false
 	}
 	// By when a core is on record as missing, its receivers have turned to others.
 	justFailed := func(core *informant) bool {
 		return core.name == m.ReportsTo && !core.telling && roster[core.name].Heard == 0
 	}
-	return m.Restores < restores || slices.ContainsFunc(t.cores, justFailed)
+	return m.Restores < restores || (t.inZone(m) && slices.ContainsFunc(t.cores, justFailed))
 }
 
 // judgeDepot returns nil if every process of a depot has applied the index. d may be nil.
