@@ -93,6 +93,9 @@ func (c *tailCommand) Run(ctx context.Context) error {
 			return nil
 		}
 		if err != nil {
+			if ctx.Err() != nil && !c.Until.IsZero() {
+				return errors.New("interrupted before the stream had passed --until, so commands may be missing")
+			}
 			if ctx.Err() != nil && c.Count == nil {
 				return nil // an interrupt is the usual end
 			}
