@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -19,7 +20,11 @@ type lossFlag struct {
 func (f lossFlag) consent(ctx context.Context) restore.Consent {
 	return func(r store.Report) error {
 		var warning strings.Builder
-		warning.WriteString("the log is damaged; use another core or backup, unless this is the best that is left\n")
+		if _, replaced := errors.AsType[restore.ReplacedError](r.Err()); replaced {
+			warning.WriteString("the log would lack a snapshot; add an older backup or an archive that has it with --from\n")
+		} else {
+			warning.WriteString("the log is damaged; use another core or backup, unless this is the best that is left\n")
+		}
 		printLosses(&warning, r)
 		if err := confirm(ctx, strings.TrimSpace(warning.String()), f.Yes); err != nil {
 			return fmt.Errorf("%w; %w", r.Err(), err)

@@ -231,6 +231,7 @@ func (j *job) copySnapshot(ctx context.Context, s stream.Snapshot) error {
 // describe adds to the new log's report what only the sources know.
 func (j *job) describe(r *store.Report) {
 	from := j.parts[0].Report
+	r.BadSnapshot = j.explainReplaced(r.BadSnapshot)
 	r.Holes, r.Damaged, r.DamagedBlocks = j.lost.Holes, j.lost.Damaged, j.lost.DamagedBlocks
 	if j.stoppedBy != nil {
 		addHole(r, endOf(j.last), j.stoppedBy)

@@ -238,10 +238,19 @@ func (l *Log) verifySnapshots(r *Report) error {
 			r.Stranded = append(r.Stranded, s)
 		}
 		if l.CheckSnapshotSize(s.Snapshot) != nil {
-			err = errors.Join(err, fmt.Errorf("the log is %w: it lacks the snapshot at index %d", ErrDamaged, s.Index))
+			err = errors.Join(err, MissingSnapshotError{s.Snapshot})
 		} else {
 			err = errors.Join(err, l.CheckSnapshot(s.Snapshot, func() error { return nil }))
 		}
 	}
 	return err
 }
+
+// MissingSnapshotError says that a log lacks the bytes of a snapshot that counts. It matches ErrDamaged.
+type MissingSnapshotError struct{ Snapshot stream.Snapshot }
+
+func (e MissingSnapshotError) Error() string {
+	return fmt.Sprintf("the log is %v: it lacks the snapshot at index %d", ErrDamaged, e.Snapshot.Index)
+}
+
+func (MissingSnapshotError) Unwrap() error { return ErrDamaged }
