@@ -93,13 +93,7 @@ func (c *tailCommand) Run(ctx context.Context) error {
 			return nil
 		}
 		if err != nil {
-			if ctx.Err() != nil && !c.Until.IsZero() {
-				return errors.New("interrupted before the stream had passed --until, so commands may be missing")
-			}
-			if ctx.Err() != nil && c.Count == nil {
-				return nil // an interrupt is the usual end
-			}
-			return err
+			return c.failure(ctx, err)
 		}
 		batch = batch[:min(uint64(len(batch)), left)]
 		for _, command := range batch {
@@ -110,6 +104,17 @@ func (c *tailCommand) Run(ctx context.Context) error {
 		}
 	}
 	return out.Flush()
+}
+
+// failure returns what comes of the error that has ended the subscription.
+func (c *tailCommand) failure(ctx context.Context, err error) error {
+	switch {
+	case ctx.Err() != nil && !c.Until.IsZero():
+		return errors.New("interrupted before the stream had passed --until, so commands may be missing")
+	case ctx.Err() != nil && c.Count == nil:
+		return nil // an interrupt is the usual end
+	}
+	return err
 }
 
 // batches subscribes. If only a snapshot is wanted, the first update, also of an idle stream, shows that there is none, or no need.
