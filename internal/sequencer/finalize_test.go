@@ -71,7 +71,8 @@ func TestAFormatTakesEffectAtTheEndOfItsBlock(t *testing.T) {
 		t.Error("it took a block of the format before")
 	}
 	opener := stream.Header{
-		Format: stream.Format5, Number: 2, FirstIndex: 2, LastClient: 1 + stream.RestoreClientGap, Restores: 1,
+		Format: stream.Format5, Number: 2, FirstIndex: 2, LastSlot: 2,
+		LastClient: 1 + stream.RestoreClientGap, Restores: 1,
 	}
 	restored := replay(t, atTheChange, blocks)
 	if _, err := restored.Install(stream.Block{Header: opener}, nil); err != nil || restored.Format() != stream.Latest {
