@@ -39,13 +39,20 @@ func (n *narrowNetwork) Dial(ctx context.Context, addr string) (net.Conn, error)
 type narrowConn struct {
 	net.Conn
 	noteBusy func()
+	// unpaid are the bytes whose time has yet to pass.
+	unpaid atomic.Int64
 }
 
+// Write takes its time in steps. HTTP/2 writes its greeting under a lock that its reader needs, and
+// virtual time stands still while a goroutine waits for a lock.
 func (c *narrowConn) Write(p []byte) (int, error) {
 	if len(p) >= 32<<10 {
 		c.noteBusy()
 	}
-	time.Sleep(time.Duration(len(p)) * time.Microsecond)
+	unpaid := c.unpaid.Add(int64(len(p)))
+	if unpaid >= 16<<10 {
+		time.Sleep(time.Duration(c.unpaid.Swap(0)) * time.Microsecond)
+	}
 	return c.Conn.Write(p)
 }
 
