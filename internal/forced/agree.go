@@ -65,8 +65,10 @@ func (p *AgreementPolicy) Plan(v *paxos.View) paxos.Plan {
 		plan.Tree[v.Self], plan.Tree[p.anyCore(v.All)] = p.anyCores(v), p.anyCores(v)
 		half := p.anyCores(v)
 		plan.Benched, plan.Covered = half&p.anyCores(v), p.anyCores(v)
-		plan.Seldom, plan.SeldomEvery = p.anyCores(v), time.Duration(p.random.Int64N(int64(time.Second)))
+		plan.Opinion.Seldom = p.anyCores(v)
+		plan.Opinion.SeldomEvery = time.Duration(p.random.Int64N(int64(time.Second)))
 		plan.Opinion.Late, plan.Opinion.Parent = p.random.IntN(2) == 0, paxos.Only(p.anyCore(v.All))
+		plan.FeedRate = 1 << p.random.IntN(40) >> 1
 		plan.WindowBytes, plan.Opinion.Price[p.anyCore(v.All)] = 1<<p.random.IntN(30), time.Duration(p.random.Int64N(int64(time.Second)))
 		plan.Opinion.Heir, plan.Opinion.Fit, plan.Opinion.Complains = p.anyCore(v.All), p.random.IntN(2) == 0, p.random.IntN(2) == 0
 	}

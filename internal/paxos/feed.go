@@ -10,6 +10,13 @@ import (
 // basePieceBytes is the size of the pieces of a checkpoint. Each is a sign of progress, so it must not take a thin line long.
 const basePieceBytes = 32 << 10
 
+const (
+	// maxBlockGap is the longest that a Feed waits between two blocks, whatever it is asked.
+	maxBlockGap = stream.Promise / 16
+	// paceSlack is how much unused time it saves up, since timers are late.
+	paceSlack = 2 * time.Millisecond
+)
+
 // History is the part of the log that a Feed reads.
 type History interface {
 	Epoch() stream.Epoch
@@ -29,6 +36,8 @@ type Feed struct {
 	unackedBytes int
 	// base is a checkpoint that is being sent, with the bytes that are left as its Piece.
 	base *Base
+	// readyAt is when the next block may leave.
+	readyAt time.Duration
 }
 
 // Move takes a request. They may come in any order, and more than once.
@@ -54,10 +63,20 @@ func (f *Feed) Open() bool {
 
 func (f *Feed) flightBytes() int { return max(f.unackedBytes-f.request.EarlyBytes, 0) }
 
-// Next returns the next message, or nil if the window is full or the log ends.
+// ReadyAt returns the time before which Next sends nothing.
+func (f *Feed) ReadyAt() time.Duration { return f.readyAt }
+
+func (f *Feed) pace(now time.Duration, bytes int) {
+	if rate := f.request.BytesPerSecond; rate > 0 {
+		gap := time.Duration(uint64(bytes) * uint64(time.Second) / rate)
+		f.readyAt = max(f.readyAt, now-paceSlack) + min(gap, maxBlockGap)
+	}
+}
+
+// Next returns the next message, or nil if it is not yet due, the window is full or the log ends.
 func (f *Feed) Next(log History, now time.Duration) (Message, error) {
 	next := f.request.From + uint64(len(f.unacked))
-	if !f.Open() || next > log.Last().Number || (f.request.Until > 0 && next >= f.request.Until) {
+	if !f.Open() || now < f.readyAt || next > log.Last().Number || (f.request.Until > 0 && next >= f.request.Until) {
 		return nil, nil
 	}
 	if f.base == nil && f.request.Until == 0 {
@@ -73,6 +92,7 @@ func (f *Feed) Next(log History, now time.Duration) (Message, error) {
 		return nil, err
 	}
 	f.unacked, f.unackedBytes = append(f.unacked, blockCost(block)), f.unackedBytes+blockCost(block)
+	f.pace(now, blockCost(block))
 	return Block{
 		Block: block, Packed: block.Runs.Row(block.Body),
 		Epoch: log.Epoch().Number, SentAt: now, FlightBytes: max(f.flightBytes(), blockCost(block)),

@@ -100,3 +100,18 @@ func TestLagCountsFromWhenTheOthersAppliedTheNextSlot(t *testing.T) {
 		}
 	}
 }
+
+func TestAFeedKeepsItsPaceWithinABound(t *testing.T) {
+	for rate, want := range map[uint64]int{100 * evenBytes: 100, 1: int(time.Second / maxBlockGap)} {
+		var f Feed
+		f.Move(FetchBlocks{From: 1, WindowBytes: maxWindowBytes, BytesPerSecond: rate})
+		for now := time.Duration(0); now < time.Second; now += time.Millisecond {
+			if _, err := f.Next(evenLog{last: 1000}, now); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if len(f.unacked) != want {
+			t.Errorf("at %d bytes a second it sent %d blocks in one, want %d", rate, len(f.unacked), want)
+		}
+	}
+}

@@ -177,6 +177,8 @@ type FetchBlocks struct {
 	EarlyBytes int
 	// WindowBytes is how much may be on its way. 0 closes the cursor.
 	WindowBytes int
+	// BytesPerSecond is the pace of the blocks, or 0 for none.
+	BytesPerSecond uint64
 	// Until is the first block that is not wanted, or 0 if the cursor is at the end of the sender's log.
 	Until uint64
 	// Leap says that no core has the block From, and that a later checkpoint will do.

@@ -323,9 +323,10 @@ func (n *Node) replan() {
 	if !n.view.All.Has(opinion.Heir) {
 		opinion.Heir = n.view.Self
 	}
-	if opinion.Complains != n.me.Opinion.Complains || opinion.Deaf != n.me.Opinion.Deaf || opinion.Late != n.me.Opinion.Late {
-		n.gossip.due = true
+	if opinion.Complains != n.me.Opinion.Complains || opinion.Late != n.me.Opinion.Late {
+		n.gossip.hurry()
 	}
+	n.gossip.due = n.gossip.due || opinion.Deaf != n.me.Opinion.Deaf
 	n.me.Opinion = opinion
 	n.planAt = n.now + n.planEvery()
 	if left := n.plan.Expires - n.view.Now; left > 0 {

@@ -185,6 +185,8 @@ type Opinion struct {
 	Fit bool
 	// Late says that this core wants no batches pushed to it.
 	Late bool
+	// Overflow says that a link into this core has just been so full that it dropped a status.
+	Overflow bool
 	// Parent is the core from which it takes finished blocks, or is empty.
 	Parent Set
 	// RoundTrip has the round trips to the other cores.
@@ -195,6 +197,9 @@ type Opinion struct {
 	Delay [record.MaxCores]time.Duration
 	// Rest is how much longer than usual this core may take to send its next status.
 	Rest time.Duration
+	// The cores in Seldom get one status in SeldomEvery, in place of all those. That is MaxSeldomEvery at most.
+	Seldom      Set
+	SeldomEvery time.Duration
 	// RoundEvery is the time between its rounds of proposals, should it lead.
 	RoundEvery time.Duration
 	// Lateness has, on a leader, how much longer than its quickest status each core's batches
@@ -218,9 +223,6 @@ type Plan struct {
 	Expires time.Duration
 	// Beat is the longest time between two statuses.
 	Beat time.Duration
-	// The cores in Seldom get one status in SeldomEvery, in place of all those.
-	Seldom      Set
-	SeldomEvery time.Duration
 
 	// A core closes a batch once in BatchEvery, counted from BatchPhase, unless it is
 	// full. It keeps no more than OpenBytes of its batches unapplied.
@@ -230,8 +232,10 @@ type Plan struct {
 	Tree Tree
 	// WantBytes is how much of the batches that it lacks it asks for at a time, or 0 for the most.
 	WantBytes int
-	// WindowBytes is how much Opinion.Parent may have on its way here.
+	// WindowBytes is how much Opinion.Parent may have on its way here, and FeedRate how
+	// many bytes it may send in a second, or 0 for no limit.
 	WindowBytes int
+	FeedRate    uint64
 	// HistoryRate is the bytes a second for cores and receivers that are behind, or 0 for no limit.
 	HistoryRate float64
 

@@ -8,6 +8,9 @@ import (
 	"tidewater.example/tidewater/internal/stream"
 )
 
+// MaxSeldomEvery bounds Opinion.SeldomEvery.
+const MaxSeldomEvery = stream.Promise / 20
+
 // statusState is the bookkeeping for sending and receiving statuses.
 type statusState struct {
 	due, ledgerDue   bool
@@ -17,8 +20,13 @@ type statusState struct {
 	skipped  Set
 	untold   []record.Accept
 	seldomAt time.Duration
-	links    [record.MaxCores]link
+	// toldEvery is the SeldomEvery that all were told then.
+	toldEvery time.Duration
+	links     [record.MaxCores]link
 }
+
+// hurry has the next status go at once, and to all.
+func (g *statusState) hurry() { g.due, g.toldEvery = true, 0 }
 
 type link struct {
 	// The peer's clock in its latest direct status, and this core's at arrival.
@@ -30,6 +38,8 @@ type link struct {
 	// backAt is when the peer was last heard directly after a long silence, in which this
 	// core was deaf to it and not stalled.
 	backAt time.Duration
+	// passedAt is when a status of the peer was last passed on to cores that get few.
+	passedAt time.Duration
 	// former has the last status of each of the latest runs before the current
 	// one, so that their statuses cannot chase each other from relay to relay.
 	former []statusName
@@ -84,12 +94,30 @@ func (n *Node) receiveStatus(via record.Core, s *Status) {
 		return
 	}
 	n.tally(s.Vote.Ballot)
+	n.passOn(via, s)
+}
+
+// passOn sends a status to the cores that do not hear its sender.
+func (n *Node) passOn(via record.Core, s *Status) {
 	deaf := n.view.Others().Where(func(c record.Core) bool { return n.view.Peers[c].Opinion.Deaf.Has(s.From) })
 	// A silent core may hear this one all the same, and be the only way on.
 	if deaf &^= n.me.Opinion.Gone; !n.view.Quorum(n.view.Voters()) {
 		deaf |= n.me.Opinion.Gone
 	}
-	n.send(deaf&^Only(s.From)&^Only(via), s)
+	deaf &^= Only(s.From) | Only(via)
+	silent := n.me.Opinion.Gone.Where(func(c record.Core) bool { return n.view.Peers[c].Run != 0 })
+	l, seldom := &n.gossip.links[s.From], deaf&n.me.Opinion.Seldom&^silent
+	if n.now-l.passedAt < n.seldomEvery() && s.Ledger == nil {
+		deaf &^= seldom
+	} else if seldom != 0 {
+		l.passedAt = n.now
+	}
+	n.send(deaf, s)
+}
+
+// seldomEvery grows only once the others have been told, or they would take the silence for a failure.
+func (n *Node) seldomEvery() time.Duration {
+	return min(n.me.Opinion.SeldomEvery, n.gossip.toldEvery, MaxSeldomEvery)
 }
 
 func (n *Node) measureLink(s *Status) {
@@ -121,7 +149,8 @@ func (n *Node) adoptStatus(s *Status) bool {
 	case s.Run != peer.Run:
 		l.retire(&peer.Status)
 		n.origins[s.From], n.me.Have[s.From] = origin{blindTo: max(n.me.Applied, n.me.Proposed)}, 0
-		n.planAt, n.gossip.due, n.gossip.ledgerDue = n.now, true, true
+		n.planAt, n.gossip.ledgerDue = n.now, true
+		n.gossip.hurry()
 	case s.Opinion.Complains != peer.Opinion.Complains, s.Sure != peer.Sure:
 		n.planAt = n.now
 	}
@@ -139,13 +168,14 @@ func (n *Node) raiseBallot(b record.Ballot) {
 	}
 	n.me.Ballot, n.me.Leading, n.me.Opinion.Complains = b, false, false
 	n.view.BallotAt, n.unblockedAt = n.view.Now, n.view.Now
-	n.planAt, n.gossip.due = n.now, true
+	n.planAt = n.now
+	n.gossip.hurry()
 	n.storeVoter()
 }
 
 func (n *Node) sendStatus() {
 	g, beat := &n.gossip, max(n.plan.Beat, minPlanEvery)
-	seldomEvery := min(n.plan.SeldomEvery, beat)
+	seldom, seldomEvery := n.me.Opinion.Seldom, n.seldomEvery()
 	// A status goes to all, so none is made just for a core that is gone.
 	owed := g.skipped &^ n.me.Opinion.Gone
 	if !g.due && !n.due(g.sentAt, beat) && (owed == 0 || !n.due(g.seldomAt, seldomEvery)) {
@@ -166,13 +196,13 @@ func (n *Node) sendStatus() {
 			s.Echo[c] = theirs + n.now - ours
 		}
 	}
-	if (g.ledgerDue || n.now-g.ledgerAt >= beat) && n.founded() && n.ledgerWanted() {
+	if (g.ledgerDue || n.now-g.ledgerAt >= max(beat, seldomEvery)) && n.founded() && n.ledgerWanted() {
 		s.Ledger, g.ledgerAt = n.ledger(), n.now
 	}
 	g.due, g.ledgerDue, g.sentAt, g.proposals = false, false, n.now, nil
 	n.due(g.sentAt, beat)
-	if s.Ledger == nil && n.plan.Seldom != 0 && !n.due(g.seldomAt, seldomEvery) && len(g.untold)+len(s.Proposals) < maxFetchSlots {
-		g.skipped, g.untold = g.skipped|n.plan.Seldom, append(g.untold, s.Proposals...)
+	if s.Ledger == nil && seldom != 0 && !n.due(g.seldomAt, seldomEvery) && len(g.untold)+len(s.Proposals) < maxFetchSlots {
+		g.skipped, g.untold = g.skipped|seldom, append(g.untold, s.Proposals...)
 		n.send(n.view.Others()&^g.skipped, &s)
 		return
 	}
@@ -182,5 +212,5 @@ func (n *Node) sendStatus() {
 		summary.Proposals = slices.Concat(g.untold, s.Proposals)
 		n.send(g.skipped, &summary)
 	}
-	g.skipped, g.untold, g.seldomAt = 0, nil, n.now
+	g.skipped, g.untold, g.seldomAt, g.toldEvery = 0, nil, n.now, s.Opinion.SeldomEvery
 }

@@ -58,6 +58,7 @@ func (n *Node) moveCursor() {
 	if request.Until == 0 {
 		_, holed := n.view.Peers[parent.First()].Holes.At(request.From)
 		request.WindowBytes, request.Leap = min(max(n.plan.WindowBytes, 1), maxWindowBytes), holed && n.mustLeap()
+		request.BytesPerSecond = n.plan.FeedRate
 	}
 	if request != t.request || n.due(t.requestAt, n.planEvery()) {
 		t.request, t.requestAt = request, n.now

@@ -66,7 +66,7 @@ func readFields(r *codec.Reader, kind byte) Message {
 	case kindFetchBlocks:
 		return FetchBlocks{
 			Cursor: r.Uint(), From: r.Uint(), EarlyBytes: r.Int(maxWindowBytes), WindowBytes: r.Int(maxWindowBytes),
-			Until: r.Uint(), Leap: r.Bool(),
+			Until: r.Uint(), Leap: r.Bool(), BytesPerSecond: r.Uint(),
 		}
 	case kindBlock:
 		return Block{
@@ -139,7 +139,7 @@ func (m Slots) Append(b []byte) []byte {
 func (m FetchBlocks) Append(b []byte) []byte {
 	return codec.AppendFields(append(b, kindFetchBlocks), func(b []byte) []byte {
 		b = appendUints(b, m.Cursor, m.From, uint64(m.EarlyBytes), uint64(m.WindowBytes), m.Until)
-		return codec.AppendBool(b, m.Leap)
+		return codec.AppendUint(codec.AppendBool(b, m.Leap), m.BytesPerSecond)
 	})
 }
 
@@ -265,7 +265,8 @@ func (o Opinion) append(b []byte) []byte {
 	b = codec.AppendBool(codec.AppendBool(codec.AppendBool(b, o.Complains), o.Fit), o.Late)
 	b = appendTimes(appendTimes(codec.AppendUint(b, o.Parent), o.RoundTrip[:]...), o.Price[:]...)
 	b = appendTimes(appendTimes(b, o.Delay[:]...), o.Rest, o.RoundEvery)
-	return appendTimes(b, o.Lateness[:]...)
+	b = codec.AppendBool(appendTimes(b, o.Lateness[:]...), o.Overflow)
+	return appendTimes(codec.AppendUint(b, o.Seldom), o.SeldomEvery)
 }
 
 func readOpinion(r *codec.Reader) Opinion {
@@ -274,7 +275,7 @@ func readOpinion(r *codec.Reader) Opinion {
 		Complains: r.Bool(), Fit: r.Bool(), Late: r.Bool(),
 		Parent: readSet(r), RoundTrip: readPerCore(r, readTime), Price: readPerCore(r, readTime),
 		Delay: readPerCore(r, readTime), Rest: readTime(r), RoundEvery: readTime(r),
-		Lateness: readPerCore(r, readTime),
+		Lateness: readPerCore(r, readTime), Overflow: r.Bool(), Seldom: readSet(r), SeldomEvery: readTime(r),
 	}
 }
 

@@ -87,6 +87,8 @@ type process struct {
 	writing []record.Record // being synced
 
 	feeds [record.MaxCores]paxos.Feed
+	// feedAt is when each of them is next looked at.
+	feedAt [record.MaxCores]time.Duration
 
 	// scrubs counts those that are due.
 	scrubs int
@@ -313,10 +315,25 @@ func (p *process) feed(to record.Core) {
 			p.w.fail(NoFailure, "core %d cannot feed core %d: %v", p.id, to, err)
 		}
 		if m == nil {
+			p.feedWhenReady(to)
 			return
 		}
 		p.w.net.send(p, paxos.Only(to), m)
 	}
+}
+
+// feedWhenReady goes on with a feed that waits for its pace. After a pause, the next request does.
+func (p *process) feedWhenReady(to record.Core) {
+	at := p.feeds[to].ReadyAt()
+	if at <= p.now() || at == p.feedAt[to] {
+		return
+	}
+	p.feedAt[to] = at
+	p.w.After(time.Duration(float64(at-p.now())/p.clock.rate)+time.Microsecond, func() {
+		if p.alive() && p.pauses == 0 {
+			p.feed(to)
+		}
+	})
 }
 
 func (p *process) reportDisk() {

@@ -21,6 +21,8 @@ type network struct {
 	weather
 	// buffer, unless 0, is the queue at which a pipe drops. Messages then travel by TCP.
 	buffer time.Duration
+	// statusBytes is as in Thin.
+	statusBytes int
 	// crossedBytes counts the payloads sent on long links.
 	crossedBytes int
 }

@@ -43,6 +43,9 @@ func (n *network) transmit(l *link, m paxos.Message, then func()) {
 		c, bytes = &l.connections[l.dealt%payloadConnections], controlBytes+len(payload)
 		l.dealt++
 	}
+	if _, status := m.(*paxos.Status); status {
+		bytes += n.statusBytes
+	}
 	for c.link = l; bytes > 0; bytes -= segmentBytes {
 		s := &segment{bytes: min(bytes, segmentBytes)}
 		if bytes <= segmentBytes {

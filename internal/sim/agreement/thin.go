@@ -65,6 +65,10 @@ type Thin struct {
 	Buffer time.Duration
 	// Loss is the share of 4 KiB segments that long links lose. It needs a Buffer.
 	Loss float64
+	// Jitter is the most that they add to a segment's delay. It needs a Buffer too.
+	Jitter time.Duration
+	// StatusBytes are added to each status, so that it weighs as much as beside a thinner stream. They need a Buffer.
+	StatusBytes int
 }
 
 // Flow is what a thin run achieved once it had had time to adjust.
@@ -94,7 +98,7 @@ func RunThin(thin Thin) (flow Flow, err error) {
 	w := &world{options: thin.Options, rng: rand.New(rand.NewPCG(thin.Seed, 0)), loaded: true}
 	thin.Layout = cmp.Or(thin.Layout, Layout{East, East, East, Central, Central, West, West})
 	err = w.guard(func() {
-		w.net.buffer = thin.Buffer
+		w.net.buffer, w.net.statusBytes = thin.Buffer, thin.StatusBytes
 		w.startThin(thin.Layout)
 		w.RunUntil(narrowAt)
 		w.net.narrow(thin)
@@ -225,6 +229,7 @@ func (n *network) narrow(thin Thin) {
 			l := &n.links[a][b]
 			if l.pipes = []*pipe{up[a], down[b]}; from != to {
 				l.pipes, l.packetLoss = []*pipe{up[a], out[from], between[from][to], in[to], down[b]}, thin.Loss
+				l.jitter = thin.Jitter
 			}
 			l.pipes = slices.DeleteFunc(l.pipes, func(p *pipe) bool { return p == nil })
 		}

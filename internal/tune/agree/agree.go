@@ -47,6 +47,7 @@ type Tuner struct {
 	site       paxos.Set
 	throttle   throttle
 	catchUp    catchUp
+	comeback   comeback
 	refill     refill
 	yield      yield
 	lastPlan   paxos.Plan
@@ -81,13 +82,14 @@ func (t *Tuner) Observe(v *paxos.View, s paxos.Sample) {
 			t.catchUp.arrived(v.Now, s.Bytes, flow.Sample{FlightBytes: s.FlightBytes, Queue: queue, RoundTrip: t.links[s.Peer].roundTrips.Quantile(0)})
 		}
 	case paxos.StatusTransit:
-		t.inlets[s.Peer].overEmpty(v, s)
+		l := &t.inlets[s.Peer]
+		l.drops.add(v.Now, l.overEmpty(v, s), t.links[s.Peer].roundTrips.Quantile(0))
 	case paxos.Gap:
-		t.links[s.Peer].addGap(v.Now, max(s.Time-restOf(&v.Peers[s.Peer]), 0))
+		t.links[s.Peer].addGap(v.Now, max(s.Time-restOf(v, &v.Peers[s.Peer]), 0))
 	case paxos.Pause:
 		// What a core does while it starts or catches up says nothing of how it leads.
 		if l, p := &t.links[s.Peer], &v.Peers[s.Peer]; p.Sure && !p.Opinion.Late && !l.justBack(v.Now) {
-			l.stalls.add(v.Now, l.stall(s.Time-restOf(p))-paceOf(&p.Status, l.beat))
+			l.stalls.add(v.Now, l.stall(s.Time-restOf(v, p))-paceOf(&p.Status, l.beat))
 		}
 	case paxos.RoundTrip:
 		t.links[s.Peer].addRoundTrip(v.Now, s.Time)
@@ -135,6 +137,7 @@ func (t *Tuner) PlanWith(v *paxos.View, override Override) paxos.Plan {
 	t.noteStalls(v, ways)
 
 	t.findSites(v, ways)
+	t.watchComeback(v, &plan.Opinion, ways)
 	plan.Opinion.Fit = t.fit(v, majorityTrip)
 	leader, _ := v.Leader()
 	queue, _ := t.queueFrom(v, leader)
@@ -142,7 +145,7 @@ func (t *Tuner) PlanWith(v *paxos.View, override Override) paxos.Plan {
 		leader: leader, majorityTrip: majorityTrip, patience: override(t.Patience(leader)), sharing: ways.sharing.Has(v.Self),
 		queue: queue, trailWait: t.trailWait(), bytesPerSecond: t.applied.PerSecond(v.Now),
 	}
-	t.lastDetail.heirPatience = override(t.heirPatience(leader)) + excused(&v.Peers[leader])
+	t.lastDetail.heirPatience = override(t.heirPatience(leader)) + excused(v, &v.Peers[leader])
 	plan.Expires = v.Peers[leader].HeardAt + t.lastDetail.heirPatience
 	plan.Opinion.Heir = chooseHeir(v, ways)
 	complaint := t.complaint(v, plan.Opinion, t.lastDetail)
@@ -160,6 +163,7 @@ func (t *Tuner) PlanWith(v *paxos.View, override Override) paxos.Plan {
 	t.pace(v, &plan, ways)
 	streamRate := t.lastDetail.bytesPerSecond + t.foreign.PerSecond(v.Now)
 	plan.HistoryRate, plan.WantBytes = t.yield.plan(v, ways, streamRate), t.refill.plan(v, ways, streamRate)
+	t.spare(v, &plan.Opinion, ways, streamRate)
 	// Until a majority is up to date, more batches and proposals would only compete
 	// with their catching up.
 	if !v.Quorum(ways.voters) || !v.Deciding() && foremost(v, ways.voters).Len() < v.Majority() {
@@ -188,17 +192,17 @@ func (t *Tuner) planCatchUp(v *paxos.View, plan *paxos.Plan, w *ways) {
 	// Prices are left out: they come of pushes, which have stopped.
 	u.choose(v, w, func(c record.Core) time.Duration { return sourceCost(v, c) }, outage+2*(trip+queue))
 	plan.Opinion.Late, plan.Opinion.Parent, plan.WindowBytes = u.late, paxos.Only(u.parent)&v.Others(), u.window.Bytes()
+	plan.FeedRate = t.feedRate(v)
 }
 
 func (t *Tuner) planRoutes(v *paxos.View, plan *paxos.Plan, w *ways) {
 	plan.Tree = route(w, v.Self, takers(v, w), t.fanOut(v.Now))
-	// Where commits are far quicker than a link, statuses alone can take much of it. Those
-	// that a cut holds up all come at its end.
 	d := &t.lastDetail
-	far := w.sharing.Where(func(c record.Core) bool { return besides(d.majorityTrip, w.apart[v.Self][c]) })
-	plan.Seldom, plan.SeldomEvery = (far|plan.Opinion.Gone)&v.Others()&^t.site, negligible
 	// A commit may lose a packet on the way to the leader, and one on the way from it.
 	unqueued := min(w.cost(d.leader), stream.Promise) + 2*d.majorityTrip + 2*t.sync.Quantile(0.9)
+	if t.comeback.cut && v.Now-t.catchUp.lateAt < backlogFor {
+		t.throttle.cut()
+	}
 	t.throttle.plan(d.sharing || w.sharing != 0 && (w.voters&^w.sharing).Len() < v.Majority(), plan.Opinion.Late, unqueued, d.bytesPerSecond)
 }
 

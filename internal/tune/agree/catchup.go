@@ -43,6 +43,7 @@ type catchUp struct {
 	parent record.Core
 	window flow.Window
 	filled bool
+	pace   feedPace
 	// progressAt is when the parent was chosen or sent a piece of a checkpoint, or lastBlock rose.
 	progressAt time.Duration
 	lastBlock  uint64
@@ -65,6 +66,7 @@ func (u *catchUp) arrived(now time.Duration, bytes int, s flow.Sample) {
 		u.progressAt, u.leastLag = now, math.MaxInt64 // nothing is applied while a checkpoint comes
 		return
 	}
+	u.pace.arrived(now, bytes, s.RoundTrip)
 	// A block is not in its own way, however long it takes on a slow link.
 	s.Queue = max(s.Queue-s.RoundTrip*time.Duration(bytes)/time.Duration(s.FlightBytes), 0)
 	if u.filled = u.filled || u.window.Standing() > cursorQueue; u.filled {
@@ -75,7 +77,11 @@ func (u *catchUp) arrived(now time.Duration, bytes int, s flow.Sample) {
 
 // firstWindow returns the window to start with. It is there to leave room for the live
 // stream, which stands still while the parent hears no majority that is on time.
-func firstWindow(v *paxos.View, parent record.Core) flow.Window {
+// On a link that has had a long queue it is the least, or each change of parent would make another.
+func firstWindow(v *paxos.View, w *ways, parent record.Core) flow.Window {
+	if w.price(parent, v.Self) > standsFor/2 {
+		return flow.WindowOf(1)
+	}
 	onTime := (v.Others() &^ v.Peers[parent].Opinion.Gone).Where(func(c record.Core) bool {
 		p := &v.Peers[c]
 		return p.Run == 0 || p.Sure && !p.Opinion.Late
@@ -94,7 +100,7 @@ func (u *catchUp) judge(v *paxos.View, trip, queue time.Duration, refilling bool
 	limit := standsFor + 2*trip + min(queue, 2*standsFor)
 	heard := v.All.Where(func(c record.Core) bool {
 		p := &v.Peers[c]
-		return p.Sure && (c == v.Self || v.Now-p.HeardAt < limit+excused(p))
+		return p.Sure && (c == v.Self || v.Now-p.HeardAt < limit+excused(v, p))
 	})
 	if v.Lag <= standsFor/2 || u.late {
 		u.excused = 0
@@ -155,7 +161,8 @@ func (u *catchUp) choose(v *paxos.View, w *ways, cost func(record.Core) time.Dur
 	nearer := best != v.Self && trips[best] > 0 && 2*trips[best]+negligible < trips[u.parent]
 	if (useless || nearer) && best != u.parent {
 		u.parent, u.progressAt, u.leastLag, u.drainedAt = best, v.Now, v.Lag, 0
-		u.window, u.filled = firstWindow(v, best), false
+		u.window, u.filled = firstWindow(v, w, best), false
+		u.pace = feedPace{since: v.Now, firstHead: v.Peers[best].LastBlock}
 	}
 }
 

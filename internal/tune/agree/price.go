@@ -49,6 +49,7 @@ type inlet struct {
 	// stood measures the seconds for which a queue has stood, up to arrivedAt.
 	stood     estimate.Rate
 	arrivedAt time.Duration
+	drops     drops
 }
 
 // arrived returns the queue that a payload met, and whether that is the link's. A router

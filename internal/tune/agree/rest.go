@@ -52,8 +52,10 @@ func allIsWell(v *paxos.View, mine *paxos.Opinion) bool {
 	return troubled == 0 && v.Deciding() && v.Me().Have[v.Self] <= v.Me().Closed
 }
 
-// restOf returns by how much a core's next status may come later than its pace.
-func restOf(p *paxos.Peer) time.Duration { return min(p.Opinion.Rest, mostRest) }
+// restOf returns by how much a core's next status to this one may come later than its pace.
+func restOf(v *paxos.View, p *paxos.Peer) time.Duration {
+	return max(min(p.Opinion.Rest, mostRest), sparedFor(v, p))
+}
 
 // excused returns what a core's rest adds to every patience with it.
-func excused(p *paxos.Peer) time.Duration { return restsExcused * restOf(p) }
+func excused(v *paxos.View, p *paxos.Peer) time.Duration { return restsExcused * restOf(v, p) }

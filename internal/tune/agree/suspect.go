@@ -150,12 +150,12 @@ func (t *Tuner) judgeLinks(v *paxos.View, override Override, o *paxos.Opinion) {
 		if p.Run == 0 {
 			l.backAt = v.Now
 		}
-		if l.gone.judge(v.Now, p.HeardAt, limit+excused(p)) || p.Run == 0 {
+		if l.gone.judge(v.Now, p.HeardAt, limit+excused(v, p)) || p.Run == 0 {
 			o.Gone |= paxos.Only(c)
 		}
 		// Asking for help is no suspicion, so no forced patience applies to it.
 		deafAfter := max(time.Duration(deafBeats*float64(l.beat)), t.linkPatience(l)/2)
-		if l.deaf.judge(v.Now, p.DirectAt, deafAfter+excused(p)) || p.Run == 0 {
+		if l.deaf.judge(v.Now, p.DirectAt, deafAfter+excused(v, p)) || p.Run == 0 {
 			o.Deaf |= paxos.Only(c)
 		}
 		o.RoundTrip[c] = l.roundTrips.Quantile(0.5)
@@ -224,7 +224,8 @@ func (t *Tuner) complaint(v *paxos.View, o paxos.Opinion, d detail) paxos.Reason
 
 // complaintsStand reports whether it is time to end the ballot. A lost packet can both cause a
 // complaint and hold up the word that takes it back, so a core may count a majority that never was.
-// It therefore waits for an allowance if it is behind, or the heir is there and content with the leader.
+// It therefore waits for an allowance if it is behind, if a comeback may fill the lines, or if the heir
+// is there and content with the leader.
 func (t *Tuner) complaintsStand(v *paxos.View, o paxos.Opinion) bool {
 	if !majorityComplains(v, o) {
 		t.takeovers.backedAt = v.Now
@@ -233,7 +234,7 @@ func (t *Tuner) complaintsStand(v *paxos.View, o paxos.Opinion) bool {
 	owner, won := v.Leader()
 	heir := v.Peers[owner].Opinion.Heir
 	content := heir != owner && v.Voters().Has(heir) && !opinionOf(v, &o, heir).Complains
-	doubtful := won && (content || v.Me().Opinion.Late)
+	doubtful := won && (content || v.Me().Opinion.Late || t.comeback.underWay(v.Now))
 	return !doubtful || v.Now-t.takeovers.backedAt > t.allowance(t.lastDetail)
 }
 

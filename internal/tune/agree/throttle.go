@@ -23,6 +23,8 @@ type throttle struct {
 	// target is the longest commit time to put up with.
 	target   time.Duration
 	quickest estimate.Least
+	// wasCut says that the window has made a line overflow.
+	wasCut bool
 }
 
 // committed moves the window by the share by which a commit missed the target, so
@@ -32,11 +34,14 @@ func (h *throttle) committed(now, took time.Duration, bytes int) {
 		return
 	}
 	gain := max(1-float64(took)/float64(h.target), -0.5)
-	if queue := took - h.quickest.Add(now, took, stream.Promise); gain > 0 && queue > 2*leastPrice {
+	if queue := took - h.quickest.Add(now, took, stream.Promise); gain > 0 && (queue > 2*leastPrice || h.wasCut) {
 		gain /= slowGrowth
 	}
 	h.openBytes += gain * float64(bytes)
 }
+
+// cut answers an overflow.
+func (h *throttle) cut() { h.openBytes, h.wasCut = h.openBytes/2, true }
 
 // plan takes the time of a commit without queues. The target adds standsFor. A window
 // that is not used stops at half the promise of the core's own rate. A late core starts
