@@ -39,4 +39,5 @@ They stay, since a regression shows means, and each was made for a rare case tha
 With 90% of 1,000 receivers behind NAT, a node knew three relays, and its dials hung on addresses that nobody can reach. If contacts say who has ever taken a call, 3 runs of 14 are late, and the copies across regions fall from 71 to 17.
 A neighbor with 200 subscriptions leaves a laggard a tenth of a node's history. With one turn for all of them, and no more under way than the uplink carries in two round trips, it leaves over a sixth.
 
-The patch is in "Keep the trial on NAT and on a greedy neighbor". With it, the test of a slow receiver drew a run in which an importer on a line of 90% of the stream held up its zone for 4.5 s. That is not traced, and must be mended first.
+The patch is in "Keep the trial on NAT and on a greedy neighbor". With it, the test of a slow receiver fails: one on a short host uses just under 90% of it. That is not traced.
+It also drew a run in which a relay on a line of 90% of the stream kept its children, and held them up for 4.5 s. So a relay now also sheds them once each of its lanes has lost 500 ms on the last hop.

@@ -120,9 +120,12 @@ func (m *Machine) overwhelmed(t *track) bool {
 	if !m.choked(t) {
 		return false
 	}
-	sum := 0
+	sum, owed := 0, never
 	for i := range t.lanes {
-		sum += m.pace(&t.lanes[i])
+		sum, owed = sum+m.pace(&t.lanes[i]), min(owed, t.lanes[i].debt.owed)
+	}
+	if owed > maxLag/4 { // a small shortfall shows by adding up
+		return sum/Lanes < 100
 	}
 	return sum/Lanes < (100+m.tuning.LosingPace)/2 // four lanes vary half as much as one
 }
