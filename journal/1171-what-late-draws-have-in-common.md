@@ -24,6 +24,9 @@ The rest are starts over links of 2 Mbit/s, which greetings fill; links of 500 m
 
 In the CUBIC case, 2 MB went into one connection at the start, and each piece told of the rate when it left: nearly none. The child seemed to race, and stayed for 4 s.
 
+**On fresh seeds these gains do not show.** Of 500 ordinary draws 32 are late without zones, where 29 of the same were before this work, and 17 with zones. Of 500 wide ones with zones, 42 are.
+The hard draws were picked for having been late, so any redrawing flatters a change on them. None was shown to be beyond every protocol.
+
 ## What did not
 
 Each was within two standard errors, of 2 to 4 points: prices for a host's delay, a weak relay's subtree, or a piece's time on the line; limits by the host or by the largest command; fewer Acks, ticks or pulls; fewer dials abroad at a start;
