@@ -337,3 +337,30 @@ that it names. [The manual](../README.md#documentation) describes today's produc
 - [1070](1070-a-ledger-for-the-uplink.md): A ledger for the uplink
 - [1071](1071-a-budget-for-talk.md): A budget for talk
 - [1090](1090-a-second-reading-of-the-tests.md): A second reading of the changed tests
+- [1100](1100-keys-and-who-may-use-them.md): Keys, and who may use them
+- [1101](1101-reading-some-keys.md): Reading some keys
+- [1102](1102-stalled-sends-wait-in-a-file.md): Stalled sends wait in a file
+- [1110](1110-the-read-index.md): The read index
+- [1111](1111-await.md): Await
+- [1120](1120-a-renewal-is-no-secret.md): A renewal is no secret
+- [1121](1121-one-address-is-a-condition.md): One address is a condition
+- [1122](1122-a-firewall-that-forgets-all-flows.md): A firewall that forgets all flows
+- [1130](1130-rolling-formats.md): A change of format that rolls
+- [1131](1131-what-a-follower-costs.md): What an archive's writer costs commits
+- [1140](1140-lines-that-overflow.md): Lines that overflow
+- [1141](1141-statuses-on-a-thin-link.md): Statuses on a thin link
+- [1142](1142-what-limits-the-storm.md): What limits the storm
+- [1150](1150-why-packed-commands-were-slower.md): Why packed commands were slower
+- [1151](1151-what-is-left-of-a-relays-cost.md): What is left of a relay's cost
+- [1160](1160-what-a-full-line-carries.md): What a full line carries
+- [1161](1161-relays-pay-for-depth.md): Relays pay for depth
+- [1170](1170-a-crowd-at-full-size.md): A crowd at full size
+- [1171](1171-what-late-draws-have-in-common.md): What late draws have in common
+- [1180](1180-a-thousand-processes.md): A thousand processes after the work on zones, herds and uplinks
+- [1190](1190-who-was-late.md): Who was late in the last hour
+- [1200](1200-a-roll-call-before-a-loss.md): A roll call before a block counts as lost
+- [1201](1201-simulate-the-code-that-runs.md): Simulate the code that runs
+- [1210](1210-what-a-silence-may-hide.md): What a silence may hide
+- [1220](1220-a-depot-from-the-docs.md): A depot from the docs alone
+- [1221](1221-what-format-5-costs-each-interface.md): What format 5 costs each interface
+- [1230](1230-the-silence-before-a-start.md): The silence before a depot's start
