@@ -17,8 +17,9 @@ The simulator shows it too, once its statuses weigh as much beside the stream (`
 | Ledgers keep that pace | | 15 s | 11 s |
 | No test of sites; the least first window after a long queue | | 8 s | 2.9 s |
 | Also to a core that was never heard | 2.8 s | 8 s | 3.6 s |
+| The first window back at 256 KiB | | 16, 16 s | 9.2, 9.0 s |
 
-The real runs are cores-return.yaml at a tenth of its rates, on a full machine. The last two had a first window of 64 KiB. That slowed other returns, and is 256 again.
+The real runs are cores-return.yaml at a tenth of its rates, on a full machine. The two rows before the last had a first window of 64 KiB, which slowed other returns.
 
 **Wrong guesses.** A price seemed the natural sign, but only payloads make one, and the way back has none. And a queue stretches the round trips by which cores tell sites apart, so the limit went off just when it was needed.
 Slowing the statuses to every silent core broke rings of one-way links, where a silent core is the only way on.
