@@ -47,3 +47,6 @@ Doubting complaints until the spare copies are back removed the 5 remaining take
 | A wide line that loses 2% | 0; 0; 0.4 s | 1; 2; 0.4 s |
 
 **Left.** The window doubles in its first round trips, before any drop is known. That makes most of the gaps of 200 to 300 ms. With queues of 8 ms, one pulled batch overflows the line by itself.
+
+**A cost, found afterwards on real cores.** Three cores return over a link of 120 ms that loses 0.3%, and the leader fails 6 and 13 s later. In three pairs of runs the longest commit gap was 937, 1,421 and 1,385 ms,
+against 416, 305 and 229 before this change. The likely cause is the doubt about complaints during a comeback, which none of the runs above tried with a leader that had really failed. It was not isolated.
