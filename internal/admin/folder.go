@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -136,6 +137,10 @@ func (f *Folder) complete(r identity.Request, renew bool) (identity.Request, err
 	}
 	if !renew {
 		return r, fmt.Errorf("%s has credentials already, in %s; add --renew to issue new ones", r.Name, path)
+	}
+	if _, old, err := f.certificate(r.Name); err == nil && old.Role != r.Role { // A damaged file has no role to keep.
+		return r, fmt.Errorf("%s has the role %s, which a renewal keeps; to change it to %s, delete %s and issue it anew",
+			r.Name, old.Role, r.Role, path)
 	}
 	if !r.Role.IsNode() && (r.Role != identity.Client || (r.Publish != nil && r.Allow != nil)) {
 		return r, nil
@@ -282,8 +287,25 @@ func (f *Folder) lock() (io.Closer, error) {
 		return nil, err
 	}
 	for start := time.Now(); ; time.Sleep(10 * time.Millisecond) {
-		if lock, err := (vfs.OS{}).Lock(dir); !errors.Is(err, vfs.ErrLocked) || time.Since(start) > callTimeout {
+		lock, err := vfs.OS{}.Lock(dir)
+		if err == nil {
+			removeUnfinished(dir)
+		}
+		if !errors.Is(err, vfs.ErrLocked) || time.Since(start) > callTimeout {
 			return lock, err
+		}
+	}
+}
+
+// unfinished matches the names that vfs.WriteFile gives to credentials while it writes them.
+var unfinished = regexp.MustCompile(`^\..+\.pem\.\d+$`)
+
+// removeUnfinished deletes the copies of keys that a killed run has left. It needs the lock.
+func removeUnfinished(dir string) {
+	files, _ := os.ReadDir(dir) // After any failure, the next run tries again.
+	for _, file := range files {
+		if unfinished.MatchString(file.Name()) {
+			_ = os.Remove(filepath.Join(dir, file.Name()))
 		}
 	}
 }
