@@ -1,6 +1,6 @@
 # One address is a condition
 
-A `Subscriber` with one address trusts a revoked node. Entries 373 and 766 left that open. No design can close it.
+A `Subscriber` with one address trusts a revoked node. Entries 373 and 766 left that open. No design can close it for a thief who is there from the first call. For a later theft one can, so it is a known issue again ([1250](1250-a-third-reading-of-the-changed-tests.md)).
 
 Take two runs. In one the node is honest and cut off, and the reader must wait. In the other a thief has its key and its address, and it is revoked. The thief can send the same bytes as the honest node did,
 since a revocation takes nothing from what it knows. The reader has the same file and the same clock in both runs, so it does the same.
