@@ -80,9 +80,11 @@ func (b tab) shows(selector string, patterns ...string) {
 	b.until(fmt.Sprintf(`[...document.querySelectorAll(%q)].map((e) => e.innerText ?? e.textContent).join("\n")`, selector), patterns...)
 }
 
+// click waits for its element, which any refresh of the page may have taken away for a moment.
 func (b tab) click(selector string) {
 	b.t.Helper()
-	b.eval(fmt.Sprintf(`document.querySelector(%q).dispatchEvent(new MouseEvent("click", { bubbles: true }))`, selector))
+	const clicking = `document.querySelector(%q)?.dispatchEvent(new MouseEvent("click", { bubbles: true }))`
+	b.until(fmt.Sprintf(clicking, selector), "^true$")
 }
 
 func (b tab) search(text string) {

@@ -86,8 +86,32 @@ func (l *load) send(ctx context.Context, client *tidewater.Client, every time.Du
 		})
 		l.fail(err)
 		due = due.Add(every)
+		if *timedRate == 0 && l.unread() > mostUnread {
+			l.letReadersCatchUp(ctx)
+			due = time.Now()
+		}
 	}
 	l.fail(client.Flush(l.ctx))
+}
+
+// mostUnread is two seconds of the untimed load. On a busy machine the test's own readers may be slower
+// than its clients, and their receivers would then lag for good.
+const mostUnread = 400
+
+// unread counts the acknowledged commands that the slowest reader lacks.
+func (l *load) unread() uint64 {
+	acked := l.count()
+	read := acked
+	for _, r := range l.readers {
+		read = min(read, r.lastIndex.Load())
+	}
+	return acked - read
+}
+
+func (l *load) letReadersCatchUp(ctx context.Context) {
+	for l.unread() > 0 && ctx.Err() == nil {
+		time.Sleep(20 * time.Millisecond)
+	}
 }
 
 func (l *load) fail(err error) {
