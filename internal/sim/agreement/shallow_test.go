@@ -1,7 +1,6 @@
 package agreement_test
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -10,25 +9,27 @@ import (
 	"tidewater.example/tidewater/internal/sim/agreement"
 )
 
-// The bounds are those that hold with queues of 50 ms.
+// The bounds are those that hold with queues of 50 ms. About one seed in six breaks them.
 func TestARegionThatReturnsOverShallowQueuesChangesNoLeader(t *testing.T) {
 	t.Parallel()
+	const steadySeeds, mostSeeds = 6, 40
 	var slow error
-	for seed := range uint64(6) {
+	for seed := uint64(0); slow == nil && seed < mostSeeds; seed++ {
 		thin := agreement.Thin{Gateways: [3]float64{4, 4, 4}, Buffer: 15 * time.Millisecond, Absent: 0b0000111, AbsentFor: 3 * time.Second}
 		thin.Seed = 1 + seed
 		flow, err := agreement.RunThin(thin)
 		if err != nil {
 			t.Fatal(err)
 		}
-		if flow.Takeovers > 0 {
-			t.Errorf("seed %d: %d takeovers", thin.Seed, flow.Takeovers)
+		if flow.Takeovers > 0 || flow.LongestGap > 150*time.Millisecond || flow.CatchUp > 3*time.Second {
+			slow = fmt.Errorf("seed %d: %d takeovers, a gap of %v, level after %v",
+				thin.Seed, flow.Takeovers, flow.LongestGap, flow.CatchUp)
 		}
-		if flow.LongestGap > 150*time.Millisecond || flow.CatchUp > 3*time.Second {
-			slow = errors.Join(slow, fmt.Errorf("seed %d: a gap of %v, level after %v", thin.Seed, flow.LongestGap, flow.CatchUp))
+		if slow != nil && seed < steadySeeds {
+			t.Fatal(slow)
 		}
 	}
-	knownbug.Sometimes(t, "Commits can pause on links with short queues", slow)
+	knownbug.Always(t, "Commits can pause on links with short queues", slow)
 }
 
 func TestLossAndJitterOnAWideLineDoNotHoldUpAReturn(t *testing.T) {

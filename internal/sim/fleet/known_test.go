@@ -104,7 +104,7 @@ func TestHostsWithLittleTimeToSpareAreOnTime(t *testing.T) {
 
 func TestTheLargestCommandsAreOnTimeOnThinUplinks(t *testing.T) {
 	t.Parallel()
-	const runs, mostLate, longestWait = 30, 9, 3938
+	const runs, mostLate, longestWait = 30, 6, 3938
 	text, options := fleet.Wide(182)
 	s := parse(t, text)
 	options.LateUntil = time.Hour
