@@ -44,7 +44,6 @@ func (n *nemesis) restoreFromArchive(rounds int) {
 			fault := pick(n.random, coreFaults)
 			n.kind, n.whole = fault.kind, n.notVoting() == nil
 			fault.do(n)
-			n.progress()
 		}
 		n.allVote()
 		d.catchUp()
