@@ -28,8 +28,8 @@ import (
 const (
 	// A stream of runs looks for new blocks every pollEvery, sends what it has at sendBytes, and shows that it
 	// lives every beatEvery.
-	pollEvery = stream.Promise / 200
-	sendBytes = 128 << 10
+	pollEvery = stream.Promise / 1000
+	sendBytes = 32 << 10
 	beatEvery = stream.Promise / 2
 )
 
