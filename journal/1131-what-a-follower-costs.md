@@ -19,3 +19,5 @@ In the even runs the core looked for blocks every 2 ms and sent 32 KiB at a time
 If longer runs on a quiet machine bear it out, have a following writer move to the next listed core while its own leads.
 
 Sending the stored runs as they are was not tried. It would save up to three quarters of the traffic, but the core must still unpack each block for the hash that it signs.
+
+The trial of smaller bursts is the commit "Try smaller bursts to an archive's writer".

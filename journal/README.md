@@ -364,3 +364,4 @@ that it names. [The manual](../README.md#documentation) describes today's produc
 - [1220](1220-a-depot-from-the-docs.md): A depot from the docs alone
 - [1221](1221-what-format-5-costs-each-interface.md): What format 5 costs each interface
 - [1230](1230-the-silence-before-a-start.md): The silence before a depot's start
+- [1250](1250-a-third-reading-of-the-changed-tests.md): A third reading of the changed tests
