@@ -2,6 +2,7 @@
 
 import argparse
 import json
+import os
 import sys
 from collections.abc import Sequence
 from contextlib import closing
@@ -64,3 +65,6 @@ def main() -> None:
 
 if __name__ == "__main__":
     main()
+    # grpcio's threads outlive its channels, and now and then crash while an ordinary exit tears down the C libraries.
+    sys.stdout.flush()
+    os._exit(0)
