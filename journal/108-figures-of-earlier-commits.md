@@ -312,3 +312,19 @@ The first run of fleet-model.yaml was on machines that had just booted. Its miss
 | catch-up of the 80 killed relays, s | 27 | 16, 16, 17 |
 | receivers' CPU-s/GB | 4.5 | 16.7, 15.5, 16.7 |
 | largest receiver and core, MiB | 186, 629 | at most 147, 351 |
+
+## One machine at f00245e
+
+The next ran with the logs on disk, at f00245e and in turn with v0.2.0, and kept all promises.
+The machine was a slower one than that of the figures above.
+
+| scenario | p99 | its target | at v0.2.0 | p50 | worst | longest commit gap | CPU-s/GB, and at v0.2.0 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| depot-storm | 123, 115, 114 | 140 | 305, 254, 245 | 68, 68, 67 | 314, 232, 252 | 107, 48, 53 | 14.2, 9.9 |
+| peak | 136, 118, 152 | 75, **missed** | 139, 112, 140 | 82, 78, 85 | 370, 231, 256 | 25, 21, 43 | 4.2, 4.2 |
+
+| scenario, at f00245e alone | p99 | catch-up, s | its target, s |
+| --- | --- | --- | --- |
+| power-returns | 246, 213, 206 | 11.7, 11.2, 12.2 | 11, **missed** |
+| brownout | 247, 213, 222 | 22.7, 19.8, 18.1 | 8, **missed** |
+| coreless-region | 163, 180, 192 | 3.1, 2.7, 2.4 | met |
