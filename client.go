@@ -6,12 +6,12 @@ import (
 	"sync"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
-	"tidewater.example/tidewater/internal/current"
-	"tidewater.example/tidewater/internal/identity"
-	"tidewater.example/tidewater/internal/publish"
-	"tidewater.example/tidewater/internal/sequencer"
+	"tidewater.example/tidewater/internal/agreement/sequencer"
+	"tidewater.example/tidewater/internal/client/current"
+	"tidewater.example/tidewater/internal/client/publish"
+	"tidewater.example/tidewater/internal/client/submit"
+	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/stream"
-	"tidewater.example/tidewater/internal/submit"
 )
 
 const (

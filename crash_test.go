@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater"
-	"tidewater.example/tidewater/internal/core/coretest"
+	"tidewater.example/tidewater/internal/server/core/coretest"
 )
 
 // applyToFile is an application whose effects are lines in a file. Each line also has

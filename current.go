@@ -3,7 +3,7 @@ package tidewater
 import (
 	"context"
 
-	"tidewater.example/tidewater/internal/current"
+	"tidewater.example/tidewater/internal/client/current"
 )
 
 // ReadIndex returns the position after a command that is at least as late as every command acknowledged,

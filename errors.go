@@ -1,8 +1,8 @@
 package tidewater
 
 import (
+	"tidewater.example/tidewater/internal/client/submit"
 	"tidewater.example/tidewater/internal/stream"
-	"tidewater.example/tidewater/internal/submit"
 )
 
 // Every error of a command wraps exactly one of these three. Test with [errors.Is].

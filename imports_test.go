@@ -16,9 +16,12 @@ const internal = "tidewater.example/tidewater/internal/"
 
 var (
 	// purePackages hold the protocols and their policies.
-	purePackages = []string{"assert", "codec", "estimate", "facts", "flow", "gossip", "membership", "pack", "paxos", "record", "sequencer", "stream", "tune"}
+	purePackages = []string{
+		"agreement/facts", "agreement/paxos", "agreement/record", "agreement/sequencer", "base/assert", "base/codec",
+		"dissemination/gossip", "dissemination/membership", "stream", "tune",
+	}
 	// testBeds may inject faults and force settings. Nothing else may reach them.
-	testBeds = []string{"forced", "lab", "sim", "vfs/faultfs"}
+	testBeds = []string{"rigs/forced", "rigs/lab", "rigs/sim", "storage/vfs/faultfs"}
 )
 
 func within(path string, packages []string) bool {

@@ -4,7 +4,7 @@ import (
 	"context"
 	"slices"
 
-	"tidewater.example/tidewater/internal/identity"
+	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/stream"
 )
 

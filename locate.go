@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"tidewater.example/tidewater/internal/subscribe"
+	"tidewater.example/tidewater/internal/client/subscribe"
 )
 
 // Locate returns the position of the first command whose Time is not before since. If there is none yet, it

@@ -10,7 +10,7 @@ import (
 
 	"tidewater.example/tidewater"
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
-	"tidewater.example/tidewater/internal/virtual"
+	"tidewater.example/tidewater/internal/rigs/virtual"
 )
 
 func TestLocateFindsTheFirstCommandSinceATime(t *testing.T) {

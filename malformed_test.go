@@ -5,9 +5,9 @@ import (
 	"strings"
 	"testing"
 
-	"tidewater.example/tidewater/internal/progress"
+	"tidewater.example/tidewater/internal/client/subscribe"
+	"tidewater.example/tidewater/internal/operator/progress"
 	"tidewater.example/tidewater/internal/stream"
-	"tidewater.example/tidewater/internal/subscribe"
 )
 
 // oneBlock is a source that has the same block at every position.

@@ -11,11 +11,11 @@ import (
 	"testing"
 
 	"tidewater.example/tidewater"
-	"tidewater.example/tidewater/internal/core"
-	"tidewater.example/tidewater/internal/identity"
-	"tidewater.example/tidewater/internal/node"
-	"tidewater.example/tidewater/internal/store"
-	"tidewater.example/tidewater/internal/vfs"
+	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/server/core"
+	"tidewater.example/tidewater/internal/server/node"
+	"tidewater.example/tidewater/internal/storage/store"
+	"tidewater.example/tidewater/internal/storage/vfs"
 )
 
 // exampleCluster is a real cluster of one core, inside the test's process.

@@ -3,8 +3,8 @@ package tidewater
 import (
 	"math/rand/v2"
 
-	"tidewater.example/tidewater/internal/progress"
-	"tidewater.example/tidewater/internal/subscribe"
+	"tidewater.example/tidewater/internal/client/subscribe"
+	"tidewater.example/tidewater/internal/operator/progress"
 )
 
 // Named has subscriptions go under a name of 1 to 63 letters, digits, '.', '_' or '-'.

@@ -7,9 +7,9 @@ import (
 	"io"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
-	"tidewater.example/tidewater/internal/publish"
+	"tidewater.example/tidewater/internal/client/publish"
+	"tidewater.example/tidewater/internal/client/subscribe"
 	"tidewater.example/tidewater/internal/stream"
-	"tidewater.example/tidewater/internal/subscribe"
 )
 
 // MaxSnapshotBytes is the size of the largest snapshot.

@@ -8,10 +8,10 @@ import (
 	"time"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
-	"tidewater.example/tidewater/internal/current"
-	"tidewater.example/tidewater/internal/progress"
+	"tidewater.example/tidewater/internal/client/current"
+	"tidewater.example/tidewater/internal/client/subscribe"
+	"tidewater.example/tidewater/internal/operator/progress"
 	"tidewater.example/tidewater/internal/stream"
-	"tidewater.example/tidewater/internal/subscribe"
 )
 
 // Command is a committed command.

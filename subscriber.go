@@ -6,10 +6,10 @@ import (
 	"errors"
 	"log/slog"
 
-	"tidewater.example/tidewater/internal/current"
-	"tidewater.example/tidewater/internal/identity"
-	"tidewater.example/tidewater/internal/subscribe"
-	"tidewater.example/tidewater/internal/transport"
+	"tidewater.example/tidewater/internal/client/current"
+	"tidewater.example/tidewater/internal/client/subscribe"
+	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/network/transport"
 )
 
 // SubscriberConfig says where a [Subscriber] reads.

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"testing"
 
-	"tidewater.example/tidewater/internal/gossip"
+	"tidewater.example/tidewater/internal/dissemination/gossip"
 	"tidewater.example/tidewater/internal/tune/agree"
 	"tidewater.example/tidewater/internal/tune/spread"
 )

@@ -14,12 +14,12 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/reflect/protoregistry"
 
-	"tidewater.example/tidewater/internal/codec"
-	"tidewater.example/tidewater/internal/gossip"
-	"tidewater.example/tidewater/internal/membership"
-	"tidewater.example/tidewater/internal/node"
-	"tidewater.example/tidewater/internal/paxos"
-	"tidewater.example/tidewater/internal/record"
+	"tidewater.example/tidewater/internal/agreement/paxos"
+	"tidewater.example/tidewater/internal/agreement/record"
+	"tidewater.example/tidewater/internal/base/codec"
+	"tidewater.example/tidewater/internal/dissemination/gossip"
+	"tidewater.example/tidewater/internal/dissemination/membership"
+	"tidewater.example/tidewater/internal/server/node"
 	"tidewater.example/tidewater/internal/stream"
 )
 

@@ -13,12 +13,12 @@ import (
 	"time"
 
 	"tidewater.example/tidewater"
-	"tidewater.example/tidewater/internal/archive"
-	"tidewater.example/tidewater/internal/archive/commands"
-	"tidewater.example/tidewater/internal/archive/s3"
-	"tidewater.example/tidewater/internal/identity"
+	"tidewater.example/tidewater/internal/client/subscribe"
+	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/storage/archive"
+	"tidewater.example/tidewater/internal/storage/archive/commands"
+	"tidewater.example/tidewater/internal/storage/archive/s3"
 	"tidewater.example/tidewater/internal/stream"
-	"tidewater.example/tidewater/internal/subscribe"
 )
 
 // ExpiredError says that what was asked for begins before the archive does. Its field Oldest is the oldest index there.

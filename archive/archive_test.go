@@ -10,10 +10,10 @@ import (
 
 	"tidewater.example/tidewater"
 	"tidewater.example/tidewater/archive"
-	writing "tidewater.example/tidewater/internal/archive"
-	"tidewater.example/tidewater/internal/archive/archivetest"
-	"tidewater.example/tidewater/internal/identity"
-	"tidewater.example/tidewater/internal/identity/identitytest"
+	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/network/identity/identitytest"
+	writing "tidewater.example/tidewater/internal/storage/archive"
+	"tidewater.example/tidewater/internal/storage/archive/archivetest"
 	"tidewater.example/tidewater/internal/stream"
 )
 

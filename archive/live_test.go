@@ -7,12 +7,12 @@ import (
 
 	"tidewater.example/tidewater"
 	"tidewater.example/tidewater/archive"
-	"tidewater.example/tidewater/internal/admin"
-	writing "tidewater.example/tidewater/internal/archive"
-	"tidewater.example/tidewater/internal/archive/remote"
-	"tidewater.example/tidewater/internal/core/coretest"
-	"tidewater.example/tidewater/internal/identity"
-	"tidewater.example/tidewater/internal/virtual"
+	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/operator/admin"
+	"tidewater.example/tidewater/internal/rigs/virtual"
+	"tidewater.example/tidewater/internal/server/core/coretest"
+	writing "tidewater.example/tidewater/internal/storage/archive"
+	"tidewater.example/tidewater/internal/storage/archive/remote"
 )
 
 func TestAReaderGoesOnToTheLiveStreamWithNoGap(t *testing.T) {

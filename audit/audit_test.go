@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/audit/history"
-	"tidewater.example/tidewater/internal/process/processtest"
+	"tidewater.example/tidewater/internal/rigs/process/processtest"
 )
 
 func TestMain(m *testing.M) {

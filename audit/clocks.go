@@ -11,7 +11,7 @@ import (
 
 	"tidewater.example/tidewater"
 	"tidewater.example/tidewater/audit/history"
-	"tidewater.example/tidewater/internal/vfs"
+	"tidewater.example/tidewater/internal/storage/vfs"
 )
 
 var clockFaults = []fault{

@@ -5,7 +5,7 @@ import (
 	"syscall"
 	"time"
 
-	"tidewater.example/tidewater/internal/vfs"
+	"tidewater.example/tidewater/internal/storage/vfs"
 )
 
 // ailment is what is wrong with a running node's disk.

@@ -8,10 +8,10 @@ import (
 	"strings"
 	"testing"
 
-	"tidewater.example/tidewater/internal/health"
-	"tidewater.example/tidewater/internal/identity"
-	"tidewater.example/tidewater/internal/loopback"
-	"tidewater.example/tidewater/internal/process/processtest"
+	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/operator/health"
+	"tidewater.example/tidewater/internal/rigs/loopback"
+	"tidewater.example/tidewater/internal/rigs/process/processtest"
 )
 
 // TestChangingTheCores follows the guide's recipes, with one client and depots that know only the first addresses.

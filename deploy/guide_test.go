@@ -11,10 +11,10 @@ import (
 	"strings"
 	"testing"
 
-	"tidewater.example/tidewater/internal/health"
-	"tidewater.example/tidewater/internal/identity"
-	"tidewater.example/tidewater/internal/process/processtest"
-	"tidewater.example/tidewater/internal/transport"
+	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/network/transport"
+	"tidewater.example/tidewater/internal/operator/health"
+	"tidewater.example/tidewater/internal/rigs/process/processtest"
 )
 
 const withConfig = " --config /etc/tidewater/tidewater.yaml"

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"tidewater.example/tidewater/internal/process/processtest"
+	"tidewater.example/tidewater/internal/rigs/process/processtest"
 )
 
 // TestPackage builds the package, and installs, upgrades and removes it under a root of its own.

@@ -17,11 +17,11 @@ import (
 	"time"
 
 	"tidewater.example/tidewater"
-	"tidewater.example/tidewater/internal/devcluster"
-	"tidewater.example/tidewater/internal/health"
-	"tidewater.example/tidewater/internal/loopback"
-	"tidewater.example/tidewater/internal/process"
-	"tidewater.example/tidewater/internal/process/processtest"
+	"tidewater.example/tidewater/internal/operator/health"
+	"tidewater.example/tidewater/internal/rigs/devcluster"
+	"tidewater.example/tidewater/internal/rigs/loopback"
+	"tidewater.example/tidewater/internal/rigs/process"
+	"tidewater.example/tidewater/internal/rigs/process/processtest"
 )
 
 // patience only ends a test that hangs; nothing here measures speed.

@@ -7,8 +7,8 @@ import (
 	"strings"
 	"testing"
 
-	"tidewater.example/tidewater/internal/health"
-	"tidewater.example/tidewater/internal/process/processtest"
+	"tidewater.example/tidewater/internal/operator/health"
+	"tidewater.example/tidewater/internal/rigs/process/processtest"
 )
 
 // TestSparesAtNewAddressesEndABlackout changes no configuration. The missing machines keep their marks, and return.

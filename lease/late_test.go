@@ -8,8 +8,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"tidewater.example/tidewater/internal/core/coretest"
-	"tidewater.example/tidewater/internal/virtual"
+	"tidewater.example/tidewater/internal/rigs/virtual"
+	"tidewater.example/tidewater/internal/server/core/coretest"
 	"tidewater.example/tidewater/lease"
 	"tidewater.example/tidewater/replica"
 )

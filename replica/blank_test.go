@@ -8,7 +8,7 @@ import (
 	"runtime"
 	"testing"
 
-	"tidewater.example/tidewater/internal/virtual"
+	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/replica"
 )
 

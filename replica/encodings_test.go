@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"tidewater.example/tidewater/internal/virtual"
+	"tidewater.example/tidewater/internal/rigs/virtual"
 )
 
 // stock is a counter with many encodings, since gob writes a map in any order.

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"tidewater.example/tidewater"
-	"tidewater.example/tidewater/internal/core/coretest"
-	"tidewater.example/tidewater/internal/virtual"
+	"tidewater.example/tidewater/internal/rigs/virtual"
+	"tidewater.example/tidewater/internal/server/core/coretest"
 	"tidewater.example/tidewater/replica"
 )
 

@@ -4,8 +4,8 @@ import (
 	"io"
 	"testing"
 
-	"tidewater.example/tidewater/internal/core/coretest"
-	"tidewater.example/tidewater/internal/virtual"
+	"tidewater.example/tidewater/internal/rigs/virtual"
+	"tidewater.example/tidewater/internal/server/core/coretest"
 	"tidewater.example/tidewater/replica"
 )
 

@@ -8,9 +8,9 @@ import (
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
-	"tidewater.example/tidewater/internal/admin"
-	"tidewater.example/tidewater/internal/identity"
-	"tidewater.example/tidewater/internal/virtual"
+	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/operator/admin"
+	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/replica"
 )
 

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater"
-	"tidewater.example/tidewater/internal/vfs"
+	"tidewater.example/tidewater/internal/storage/vfs"
 )
 
 // restore is the subscription's tidewater.RestoreFunc.

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater"
-	"tidewater.example/tidewater/internal/virtual"
+	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/replica"
 )
 

@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"context"
 
+	"tidewater.example/tidewater/internal/base/wake"
 	"tidewater.example/tidewater/internal/stream"
-	"tidewater.example/tidewater/internal/wake"
 )
 
 // Sync waits until the replica has applied every command that was acknowledged, to anybody, before the call. A

@@ -21,7 +21,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater"
-	"tidewater.example/tidewater/internal/dispatch"
+	"tidewater.example/tidewater/internal/rigs/dispatch"
 )
 
 const commandsPerSecond = 40_000

@@ -14,10 +14,10 @@ import (
 	"tidewater.example/tidewater"
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
-	"tidewater.example/tidewater/internal/bench"
-	"tidewater.example/tidewater/internal/devcluster"
-	"tidewater.example/tidewater/internal/identity"
-	"tidewater.example/tidewater/internal/transport"
+	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/network/transport"
+	"tidewater.example/tidewater/internal/rigs/bench"
+	"tidewater.example/tidewater/internal/rigs/devcluster"
 )
 
 type options struct {

@@ -7,8 +7,8 @@ import (
 	"path/filepath"
 	"time"
 
-	"tidewater.example/tidewater/internal/lab/shape"
-	"tidewater.example/tidewater/internal/transport"
+	"tidewater.example/tidewater/internal/network/transport"
+	"tidewater.example/tidewater/internal/rigs/lab/shape"
 )
 
 const (

@@ -15,8 +15,8 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"tidewater.example/tidewater/internal/lab/shape"
-	"tidewater.example/tidewater/internal/process"
+	"tidewater.example/tidewater/internal/rigs/lab/shape"
+	"tidewater.example/tidewater/internal/rigs/process"
 )
 
 // A rig is the folder, the ports, the links and the server processes of one run.

@@ -13,7 +13,7 @@ import (
 
 	hdr "github.com/HdrHistogram/hdrhistogram-go"
 
-	"tidewater.example/tidewater/internal/offer"
+	"tidewater.example/tidewater/internal/rigs/offer"
 )
 
 const (

@@ -7,10 +7,10 @@ import (
 	"os"
 	"time"
 
-	"tidewater.example/tidewater/internal/archive"
-	"tidewater.example/tidewater/internal/archive/remote"
-	"tidewater.example/tidewater/internal/archive/s3"
-	"tidewater.example/tidewater/internal/identity"
+	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/storage/archive"
+	"tidewater.example/tidewater/internal/storage/archive/remote"
+	"tidewater.example/tidewater/internal/storage/archive/s3"
 	"tidewater.example/tidewater/internal/stream"
 )
 

@@ -11,9 +11,9 @@ import (
 	"syscall"
 	"testing"
 
-	"tidewater.example/tidewater/internal/archive/s3/s3test"
-	"tidewater.example/tidewater/internal/devcluster"
-	"tidewater.example/tidewater/internal/process/processtest"
+	"tidewater.example/tidewater/internal/rigs/devcluster"
+	"tidewater.example/tidewater/internal/rigs/process/processtest"
+	"tidewater.example/tidewater/internal/storage/archive/s3/s3test"
 )
 
 func TestArchiveDocs(t *testing.T) { runConsoleBlocks(t, "archive.md") }

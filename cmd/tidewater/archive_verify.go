@@ -11,11 +11,11 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"tidewater.example/tidewater/internal/admin"
-	"tidewater.example/tidewater/internal/archive"
-	"tidewater.example/tidewater/internal/archive/s3"
-	"tidewater.example/tidewater/internal/facts"
-	"tidewater.example/tidewater/internal/identity"
+	"tidewater.example/tidewater/internal/agreement/facts"
+	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/operator/admin"
+	"tidewater.example/tidewater/internal/storage/archive"
+	"tidewater.example/tidewater/internal/storage/archive/s3"
 )
 
 // storedFlags name what an offline command reads: a data folder, a backup or an archive.

@@ -8,14 +8,14 @@ import (
 	"path/filepath"
 	"time"
 
-	"tidewater.example/tidewater/internal/admin"
-	"tidewater.example/tidewater/internal/archive"
-	"tidewater.example/tidewater/internal/identity"
-	"tidewater.example/tidewater/internal/restore"
-	"tidewater.example/tidewater/internal/revocation"
-	"tidewater.example/tidewater/internal/store"
+	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/network/revocation"
+	"tidewater.example/tidewater/internal/operator/admin"
+	"tidewater.example/tidewater/internal/storage/archive"
+	"tidewater.example/tidewater/internal/storage/restore"
+	"tidewater.example/tidewater/internal/storage/store"
+	"tidewater.example/tidewater/internal/storage/vfs"
 	"tidewater.example/tidewater/internal/stream"
-	"tidewater.example/tidewater/internal/vfs"
 )
 
 // proofPatience is how long a running core has to prove its log current.

@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"tidewater.example/tidewater"
-	"tidewater.example/tidewater/internal/bench"
-	"tidewater.example/tidewater/internal/devcluster"
-	"tidewater.example/tidewater/internal/identity"
+	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/rigs/bench"
+	"tidewater.example/tidewater/internal/rigs/devcluster"
 )
 
 type benchCommand struct {

@@ -13,8 +13,8 @@ import (
 	"github.com/alecthomas/kong"
 	"go.yaml.in/yaml/v3"
 
-	"tidewater.example/tidewater/internal/bounded"
-	"tidewater.example/tidewater/internal/yamlhint"
+	"tidewater.example/tidewater/internal/base/bounded"
+	"tidewater.example/tidewater/internal/base/yamlhint"
 )
 
 // configFile maps flag names to values. One file may serve several commands:

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"tidewater.example/tidewater/internal/process/processtest"
+	"tidewater.example/tidewater/internal/rigs/process/processtest"
 )
 
 func parseCore(t *testing.T, file string, flags ...string) (coreCommand, error) {

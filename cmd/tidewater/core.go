@@ -6,8 +6,8 @@ import (
 	"errors"
 	"time"
 
-	"tidewater.example/tidewater/internal/core"
-	"tidewater.example/tidewater/internal/store"
+	"tidewater.example/tidewater/internal/server/core"
+	"tidewater.example/tidewater/internal/storage/store"
 )
 
 // markFlag says where a core keeps the proof that its data folder is current.

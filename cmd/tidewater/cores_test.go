@@ -11,10 +11,10 @@ import (
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
-	"tidewater.example/tidewater/internal/devcluster"
-	"tidewater.example/tidewater/internal/identity"
-	"tidewater.example/tidewater/internal/process/processtest"
-	"tidewater.example/tidewater/internal/transport"
+	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/network/transport"
+	"tidewater.example/tidewater/internal/rigs/devcluster"
+	"tidewater.example/tidewater/internal/rigs/process/processtest"
 )
 
 func TestALocalClusterLosesACoreAndReopens(t *testing.T) {

@@ -9,10 +9,10 @@ import (
 	"slices"
 	"time"
 
-	"tidewater.example/tidewater/internal/bounded"
-	"tidewater.example/tidewater/internal/identity"
-	"tidewater.example/tidewater/internal/transport"
-	"tidewater.example/tidewater/internal/vfs"
+	"tidewater.example/tidewater/internal/base/bounded"
+	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/network/transport"
+	"tidewater.example/tidewater/internal/storage/vfs"
 )
 
 // credentialsCommand has what a holder runs on its own machine.

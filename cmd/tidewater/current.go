@@ -7,9 +7,9 @@ import (
 	"os"
 	"time"
 
-	"tidewater.example/tidewater/internal/current"
-	"tidewater.example/tidewater/internal/devcluster"
-	"tidewater.example/tidewater/internal/identity"
+	"tidewater.example/tidewater/internal/client/current"
+	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/rigs/devcluster"
 )
 
 type indexCommand struct {

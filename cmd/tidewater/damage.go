@@ -7,8 +7,8 @@ import (
 	"io"
 	"strings"
 
-	"tidewater.example/tidewater/internal/restore"
-	"tidewater.example/tidewater/internal/store"
+	"tidewater.example/tidewater/internal/storage/restore"
+	"tidewater.example/tidewater/internal/storage/store"
 )
 
 // lossFlag is for the commands that copy a log.

@@ -7,8 +7,8 @@ import (
 	"testing"
 
 	"tidewater.example/tidewater"
-	"tidewater.example/tidewater/internal/devcluster"
-	"tidewater.example/tidewater/internal/identity"
+	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/rigs/devcluster"
 )
 
 func TestADamagedLogIsCopiedOnlyOnTheOperatorsWord(t *testing.T) {

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"os"
 
-	"tidewater.example/tidewater/internal/lab"
-	"tidewater.example/tidewater/internal/lab/scenario"
+	"tidewater.example/tidewater/internal/rigs/lab"
+	"tidewater.example/tidewater/internal/rigs/lab/scenario"
 	"tidewater.example/tidewater/scenarios"
 )
 

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"tidewater.example/tidewater/internal/process/processtest"
+	"tidewater.example/tidewater/internal/rigs/process/processtest"
 )
 
 func TestDemoNeedsNothingAndLeavesNothing(t *testing.T) {

@@ -7,8 +7,8 @@ import (
 	"os"
 	"time"
 
-	"tidewater.example/tidewater/internal/devcluster"
-	"tidewater.example/tidewater/internal/identity"
+	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/rigs/devcluster"
 )
 
 type devCommand struct {

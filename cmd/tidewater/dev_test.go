@@ -15,9 +15,9 @@ import (
 	"time"
 
 	"tidewater.example/tidewater"
-	"tidewater.example/tidewater/internal/bench"
-	"tidewater.example/tidewater/internal/devcluster"
-	"tidewater.example/tidewater/internal/process/processtest"
+	"tidewater.example/tidewater/internal/rigs/bench"
+	"tidewater.example/tidewater/internal/rigs/devcluster"
+	"tidewater.example/tidewater/internal/rigs/process/processtest"
 )
 
 func equal[T comparable](t *testing.T, what string, got, want T) {

@@ -8,14 +8,14 @@ import (
 	"os"
 	"time"
 
-	"tidewater.example/tidewater/internal/archive"
-	"tidewater.example/tidewater/internal/facts"
-	"tidewater.example/tidewater/internal/identity"
-	"tidewater.example/tidewater/internal/record"
-	"tidewater.example/tidewater/internal/restore"
-	"tidewater.example/tidewater/internal/store"
+	"tidewater.example/tidewater/internal/agreement/facts"
+	"tidewater.example/tidewater/internal/agreement/record"
+	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/storage/archive"
+	"tidewater.example/tidewater/internal/storage/restore"
+	"tidewater.example/tidewater/internal/storage/store"
+	"tidewater.example/tidewater/internal/storage/vfs"
 	"tidewater.example/tidewater/internal/stream"
-	"tidewater.example/tidewater/internal/vfs"
 )
 
 // dataFlag names the folder that an offline command works on.

@@ -8,14 +8,14 @@ import (
 	"testing"
 
 	"tidewater.example/tidewater"
-	"tidewater.example/tidewater/internal/archive"
-	"tidewater.example/tidewater/internal/devcluster"
-	"tidewater.example/tidewater/internal/identity"
-	"tidewater.example/tidewater/internal/identity/identitytest"
-	"tidewater.example/tidewater/internal/process/processtest"
-	"tidewater.example/tidewater/internal/record"
-	"tidewater.example/tidewater/internal/restore"
-	"tidewater.example/tidewater/internal/store"
+	"tidewater.example/tidewater/internal/agreement/record"
+	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/network/identity/identitytest"
+	"tidewater.example/tidewater/internal/rigs/devcluster"
+	"tidewater.example/tidewater/internal/rigs/process/processtest"
+	"tidewater.example/tidewater/internal/storage/archive"
+	"tidewater.example/tidewater/internal/storage/restore"
+	"tidewater.example/tidewater/internal/storage/store"
 	"tidewater.example/tidewater/internal/stream"
 )
 

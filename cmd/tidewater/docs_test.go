@@ -10,9 +10,9 @@ import (
 	"syscall"
 	"testing"
 
-	"tidewater.example/tidewater/internal/devcluster"
-	"tidewater.example/tidewater/internal/loopback"
-	"tidewater.example/tidewater/internal/process/processtest"
+	"tidewater.example/tidewater/internal/rigs/devcluster"
+	"tidewater.example/tidewater/internal/rigs/loopback"
+	"tidewater.example/tidewater/internal/rigs/process/processtest"
 )
 
 func needs(t *testing.T, tools ...string) {

@@ -8,12 +8,12 @@ import (
 	"fmt"
 	"os"
 
-	"tidewater.example/tidewater/internal/archive"
-	"tidewater.example/tidewater/internal/archive/commands"
-	"tidewater.example/tidewater/internal/store"
+	"tidewater.example/tidewater/internal/client/subscribe"
+	"tidewater.example/tidewater/internal/storage/archive"
+	"tidewater.example/tidewater/internal/storage/archive/commands"
+	"tidewater.example/tidewater/internal/storage/store"
+	"tidewater.example/tidewater/internal/storage/vfs"
 	"tidewater.example/tidewater/internal/stream"
-	"tidewater.example/tidewater/internal/subscribe"
-	"tidewater.example/tidewater/internal/vfs"
 )
 
 type exportCommand struct {

@@ -4,7 +4,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"tidewater.example/tidewater/internal/process/processtest"
+	"tidewater.example/tidewater/internal/rigs/process/processtest"
 )
 
 func TestExportPrintsWhatTailDoes(t *testing.T) {

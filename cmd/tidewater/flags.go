@@ -11,9 +11,9 @@ import (
 	"github.com/alecthomas/kong"
 	"github.com/xhit/go-str2duration/v2"
 
-	"tidewater.example/tidewater/internal/devcluster"
-	"tidewater.example/tidewater/internal/identity"
-	"tidewater.example/tidewater/internal/transport"
+	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/network/transport"
+	"tidewater.example/tidewater/internal/rigs/devcluster"
 )
 
 // addresses is a flag's list of host:port, parted by commas or spaces.

@@ -8,11 +8,11 @@ import (
 	"testing"
 
 	"tidewater.example/tidewater"
-	"tidewater.example/tidewater/internal/core"
-	"tidewater.example/tidewater/internal/devcluster"
-	"tidewater.example/tidewater/internal/identity"
-	"tidewater.example/tidewater/internal/loopback"
-	"tidewater.example/tidewater/internal/node"
+	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/rigs/devcluster"
+	"tidewater.example/tidewater/internal/rigs/loopback"
+	"tidewater.example/tidewater/internal/server/core"
+	"tidewater.example/tidewater/internal/server/node"
 )
 
 // format2Epoch is the epoch in testdata/format-2.

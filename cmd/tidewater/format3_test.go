@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"tidewater.example/tidewater"
-	"tidewater.example/tidewater/internal/devcluster"
+	"tidewater.example/tidewater/internal/rigs/devcluster"
 )
 
 func TestDataOfFormat3OpensWhole(t *testing.T) {

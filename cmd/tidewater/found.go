@@ -10,11 +10,11 @@ import (
 	"strings"
 	"time"
 
-	"tidewater.example/tidewater/internal/admin"
-	"tidewater.example/tidewater/internal/record"
-	"tidewater.example/tidewater/internal/revocation"
-	"tidewater.example/tidewater/internal/store"
-	"tidewater.example/tidewater/internal/vfs"
+	"tidewater.example/tidewater/internal/agreement/record"
+	"tidewater.example/tidewater/internal/network/revocation"
+	"tidewater.example/tidewater/internal/operator/admin"
+	"tidewater.example/tidewater/internal/storage/store"
+	"tidewater.example/tidewater/internal/storage/vfs"
 )
 
 const foundNext = "next      once all cores have been started, run this on the admin machine: tidewater found"

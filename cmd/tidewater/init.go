@@ -6,8 +6,8 @@ import (
 	"path/filepath"
 	"strings"
 
-	"tidewater.example/tidewater/internal/admin"
-	"tidewater.example/tidewater/internal/record"
+	"tidewater.example/tidewater/internal/agreement/record"
+	"tidewater.example/tidewater/internal/operator/admin"
 )
 
 // authorityFlag names the folder of a cluster's authority.

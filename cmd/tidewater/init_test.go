@@ -5,8 +5,8 @@ import (
 	"strings"
 	"testing"
 
-	"tidewater.example/tidewater/internal/identity"
-	"tidewater.example/tidewater/internal/process/processtest"
+	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/rigs/process/processtest"
 )
 
 func TestInitAndIssue(t *testing.T) {

@@ -6,8 +6,8 @@ import (
 	"strings"
 	"testing"
 
-	"tidewater.example/tidewater/internal/identity"
-	"tidewater.example/tidewater/internal/node"
+	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/server/node"
 )
 
 func TestANodeIsInTheZoneOfItsCredentials(t *testing.T) {

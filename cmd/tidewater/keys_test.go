@@ -9,7 +9,7 @@ import (
 	"connectrpc.com/connect"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
-	"tidewater.example/tidewater/internal/devcluster"
+	"tidewater.example/tidewater/internal/rigs/devcluster"
 	"tidewater.example/tidewater/lease"
 )
 

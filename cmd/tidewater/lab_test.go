@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"tidewater.example/tidewater/internal/process/processtest"
+	"tidewater.example/tidewater/internal/rigs/process/processtest"
 )
 
 // runScenario runs the lab on one core and one receiver, with more keys.

@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/tidewater/internal/admin"
-	"tidewater.example/tidewater/internal/process/processtest"
+	"tidewater.example/tidewater/internal/operator/admin"
+	"tidewater.example/tidewater/internal/rigs/process/processtest"
 )
 
 func TestADepotThatHungIsListedAsLateAfterAllHaveRestarted(t *testing.T) {

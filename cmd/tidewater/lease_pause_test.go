@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater"
-	"tidewater.example/tidewater/internal/process/processtest"
+	"tidewater.example/tidewater/internal/rigs/process/processtest"
 	"tidewater.example/tidewater/lease"
 	"tidewater.example/tidewater/replica"
 )

@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"time"
 
-	"tidewater.example/tidewater/internal/identity"
-	"tidewater.example/tidewater/internal/leaseapi"
-	"tidewater.example/tidewater/internal/receiver"
+	"tidewater.example/tidewater/internal/client/leaseapi"
+	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/server/receiver"
 )
 
 // leaseFlags have a receiver serve leases.

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"tidewater.example/tidewater/internal/loopback"
+	"tidewater.example/tidewater/internal/rigs/loopback"
 )
 
 // The receiver knows the cores only from its data folder.

@@ -9,7 +9,7 @@ import (
 
 	"tidewater.example/tidewater"
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
-	"tidewater.example/tidewater/internal/devcluster"
+	"tidewater.example/tidewater/internal/rigs/devcluster"
 )
 
 func TestALeaseServiceSaysThatItsCredentialsAreRevoked(t *testing.T) {

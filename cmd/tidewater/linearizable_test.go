@@ -15,8 +15,8 @@ import (
 	"github.com/anishathalye/porcupine"
 
 	"tidewater.example/tidewater"
-	"tidewater.example/tidewater/internal/identity"
-	"tidewater.example/tidewater/internal/process/processtest"
+	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/rigs/process/processtest"
 )
 
 const lockCount = 2

@@ -19,9 +19,9 @@ import (
 	"golang.org/x/text/transform"
 
 	"tidewater.example/tidewater"
-	"tidewater.example/tidewater/internal/identity"
+	"tidewater.example/tidewater/internal/base/wake"
+	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/stream"
-	"tidewater.example/tidewater/internal/wake"
 )
 
 var (

@@ -17,7 +17,7 @@ import (
 	"golang.org/x/text/encoding/unicode/utf32"
 
 	"tidewater.example/tidewater"
-	"tidewater.example/tidewater/internal/process/processtest"
+	"tidewater.example/tidewater/internal/rigs/process/processtest"
 )
 
 func TestLinesAreReadAsSavedOrRefused(t *testing.T) {

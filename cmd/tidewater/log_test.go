@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/tidewater/internal/devcluster"
-	"tidewater.example/tidewater/internal/process/processtest"
+	"tidewater.example/tidewater/internal/rigs/devcluster"
+	"tidewater.example/tidewater/internal/rigs/process/processtest"
 )
 
 // unreadLog returns a pipe that is full, or whose reader has gone.

@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/tidewater/internal/process/processtest"
+	"tidewater.example/tidewater/internal/rigs/process/processtest"
 )
 
 // stateFile returns the path of a file that holds a state.

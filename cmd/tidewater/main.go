@@ -13,8 +13,8 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"tidewater.example/tidewater/internal/decimal"
-	"tidewater.example/tidewater/internal/version"
+	"tidewater.example/tidewater/internal/base/decimal"
+	"tidewater.example/tidewater/internal/base/version"
 )
 
 // commandLine lists the commands. Each has a method Run(context.Context) error,

@@ -10,7 +10,7 @@ import (
 	"strconv"
 	"time"
 
-	"tidewater.example/tidewater/internal/transport"
+	"tidewater.example/tidewater/internal/network/transport"
 )
 
 type pageCommand struct {

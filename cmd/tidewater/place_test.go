@@ -9,9 +9,9 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/tidewater/internal/devcluster"
-	"tidewater.example/tidewater/internal/loopback"
-	"tidewater.example/tidewater/internal/process/processtest"
+	"tidewater.example/tidewater/internal/rigs/devcluster"
+	"tidewater.example/tidewater/internal/rigs/loopback"
+	"tidewater.example/tidewater/internal/rigs/process/processtest"
 )
 
 // untilPrinted runs the program until it succeeds, and prints some text.

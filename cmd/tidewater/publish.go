@@ -13,10 +13,10 @@ import (
 	"strings"
 	"time"
 
-	"tidewater.example/tidewater/internal/devcluster"
-	"tidewater.example/tidewater/internal/identity"
-	"tidewater.example/tidewater/internal/publish"
-	"tidewater.example/tidewater/internal/subscribe"
+	"tidewater.example/tidewater/internal/client/publish"
+	"tidewater.example/tidewater/internal/client/subscribe"
+	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/rigs/devcluster"
 )
 
 type publishCommand struct {

@@ -8,7 +8,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"tidewater.example/tidewater/internal/process/processtest"
+	"tidewater.example/tidewater/internal/rigs/process/processtest"
 )
 
 // pythonExample generates the example's modules, and returns a way to run it.

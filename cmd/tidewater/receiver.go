@@ -7,10 +7,10 @@ import (
 	"os"
 
 	"tidewater.example/tidewater"
-	"tidewater.example/tidewater/internal/identity"
-	"tidewater.example/tidewater/internal/node"
-	"tidewater.example/tidewater/internal/receiver"
-	"tidewater.example/tidewater/internal/relay"
+	"tidewater.example/tidewater/internal/dissemination/relay"
+	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/server/node"
+	"tidewater.example/tidewater/internal/server/receiver"
 )
 
 // nodeFlags are what any node needs.

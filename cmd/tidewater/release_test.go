@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"tidewater.example/tidewater"
-	"tidewater.example/tidewater/internal/devcluster"
+	"tidewater.example/tidewater/internal/rigs/devcluster"
 )
 
 // releasedFolder returns a copy of what the first release wrote.

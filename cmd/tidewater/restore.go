@@ -8,14 +8,14 @@ import (
 	"os"
 	"time"
 
-	"tidewater.example/tidewater/internal/admin"
-	"tidewater.example/tidewater/internal/archive"
-	"tidewater.example/tidewater/internal/archive/s3"
-	"tidewater.example/tidewater/internal/identity"
-	"tidewater.example/tidewater/internal/restore"
-	"tidewater.example/tidewater/internal/revocation"
-	"tidewater.example/tidewater/internal/store"
-	"tidewater.example/tidewater/internal/vfs"
+	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/network/revocation"
+	"tidewater.example/tidewater/internal/operator/admin"
+	"tidewater.example/tidewater/internal/storage/archive"
+	"tidewater.example/tidewater/internal/storage/archive/s3"
+	"tidewater.example/tidewater/internal/storage/restore"
+	"tidewater.example/tidewater/internal/storage/store"
+	"tidewater.example/tidewater/internal/storage/vfs"
 )
 
 var errOtherEpoch = errors.New("only an archive has the history that --of-epoch names")

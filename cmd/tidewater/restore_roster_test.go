@@ -4,8 +4,8 @@ import (
 	"os"
 	"testing"
 
-	"tidewater.example/tidewater/internal/devcluster"
-	"tidewater.example/tidewater/internal/process/processtest"
+	"tidewater.example/tidewater/internal/rigs/devcluster"
+	"tidewater.example/tidewater/internal/rigs/process/processtest"
 )
 
 func TestARestoreWithTheAuthorityExpectsTheReceiversThatTheBackupLacks(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"tidewater.example/tidewater/internal/decimal"
+	"tidewater.example/tidewater/internal/base/decimal"
 	"tidewater.example/tidewater/internal/stream"
 )
 

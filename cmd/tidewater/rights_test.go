@@ -8,10 +8,10 @@ import (
 	"testing"
 
 	"tidewater.example/tidewater"
-	"tidewater.example/tidewater/internal/devcluster"
-	"tidewater.example/tidewater/internal/identity"
-	"tidewater.example/tidewater/internal/process/processtest"
-	"tidewater.example/tidewater/internal/transport"
+	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/network/transport"
+	"tidewater.example/tidewater/internal/rigs/devcluster"
+	"tidewater.example/tidewater/internal/rigs/process/processtest"
 )
 
 func TestTheRightToPublishIsForNamedApplicationsOnly(t *testing.T) {

@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"tidewater.example/tidewater"
-	"tidewater.example/tidewater/internal/devcluster"
-	"tidewater.example/tidewater/internal/identity"
+	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/rigs/devcluster"
 )
 
 // copyDisks copies the folders of the stopped cores, and returns what puts one back.

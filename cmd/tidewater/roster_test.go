@@ -5,8 +5,8 @@ import (
 	"syscall"
 	"testing"
 
-	"tidewater.example/tidewater/internal/devcluster"
-	"tidewater.example/tidewater/internal/process/processtest"
+	"tidewater.example/tidewater/internal/rigs/devcluster"
+	"tidewater.example/tidewater/internal/rigs/process/processtest"
 )
 
 func TestRetireSaysWhatIsKnownOfAChangeThatFailed(t *testing.T) {

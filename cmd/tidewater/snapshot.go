@@ -6,7 +6,7 @@ import (
 	"os"
 
 	"tidewater.example/tidewater"
-	"tidewater.example/tidewater/internal/vfs"
+	"tidewater.example/tidewater/internal/storage/vfs"
 )
 
 // snapshotFlags let tail put a snapshot in place of commands.

@@ -8,8 +8,8 @@ import (
 	"strings"
 	"testing"
 
-	"tidewater.example/tidewater/internal/devcluster"
-	"tidewater.example/tidewater/internal/process/processtest"
+	"tidewater.example/tidewater/internal/rigs/devcluster"
+	"tidewater.example/tidewater/internal/rigs/process/processtest"
 )
 
 func TestAnOperatorKeepsTheLinesOfSnapshots(t *testing.T) {

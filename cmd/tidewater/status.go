@@ -6,9 +6,9 @@ import (
 	"errors"
 	"os"
 
-	"tidewater.example/tidewater/internal/admin"
-	"tidewater.example/tidewater/internal/devcluster"
-	"tidewater.example/tidewater/internal/identity"
+	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/operator/admin"
+	"tidewater.example/tidewater/internal/rigs/devcluster"
 )
 
 // adminClient finds the cluster, and loads the credentials to call it with.

@@ -17,11 +17,11 @@ import (
 	"github.com/alecthomas/kong"
 
 	"tidewater.example/tidewater"
-	"tidewater.example/tidewater/internal/devcluster"
-	"tidewater.example/tidewater/internal/identity"
-	"tidewater.example/tidewater/internal/sequencer"
+	"tidewater.example/tidewater/internal/agreement/sequencer"
+	"tidewater.example/tidewater/internal/client/submit"
+	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/rigs/devcluster"
 	"tidewater.example/tidewater/internal/stream"
-	"tidewater.example/tidewater/internal/submit"
 )
 
 // maxReportedFailures keeps a long pipeline's end from flooding a terminal.

@@ -8,8 +8,8 @@ import (
 
 	"tidewater.example/tidewater"
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
-	"tidewater.example/tidewater/internal/sequencer"
-	"tidewater.example/tidewater/internal/submit"
+	"tidewater.example/tidewater/internal/agreement/sequencer"
+	"tidewater.example/tidewater/internal/client/submit"
 )
 
 const sameInput = "give it the same input from its start, or use another name"

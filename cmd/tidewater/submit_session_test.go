@@ -9,9 +9,9 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/tidewater/internal/devcluster"
-	"tidewater.example/tidewater/internal/identity"
-	"tidewater.example/tidewater/internal/transport"
+	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/network/transport"
+	"tidewater.example/tidewater/internal/rigs/devcluster"
 )
 
 // repeat sends a command again in JSON, and returns its index, or else the error's code. It waits for the core to serve.

@@ -5,7 +5,7 @@ import (
 	"os"
 	"testing"
 
-	"tidewater.example/tidewater/internal/process/processtest"
+	"tidewater.example/tidewater/internal/rigs/process/processtest"
 )
 
 func TestAnInterruptedTailFailsOnlyIfItHadAnEndToReach(t *testing.T) {

@@ -10,10 +10,10 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/tidewater/internal/devcluster"
-	"tidewater.example/tidewater/internal/loopback"
-	"tidewater.example/tidewater/internal/process/processtest"
-	"tidewater.example/tidewater/internal/version"
+	"tidewater.example/tidewater/internal/base/version"
+	"tidewater.example/tidewater/internal/rigs/devcluster"
+	"tidewater.example/tidewater/internal/rigs/loopback"
+	"tidewater.example/tidewater/internal/rigs/process/processtest"
 )
 
 func TestStatusShowsTheVersionThatTheProgramPrints(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 
 	"connectrpc.com/connect"
 
-	"tidewater.example/tidewater/internal/admin"
+	"tidewater.example/tidewater/internal/operator/admin"
 )
 
 type trimCommand struct {

@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
-	"tidewater.example/tidewater/internal/process/processtest"
+	"tidewater.example/tidewater/internal/rigs/process/processtest"
 )
 
 // typed runs the program with a terminal as its input, on which a line is typed.

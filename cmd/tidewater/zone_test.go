@@ -4,8 +4,8 @@ import (
 	"strings"
 	"testing"
 
-	"tidewater.example/tidewater/internal/identity/identitytest"
-	"tidewater.example/tidewater/internal/node"
+	"tidewater.example/tidewater/internal/network/identity/identitytest"
+	"tidewater.example/tidewater/internal/server/node"
 )
 
 func TestANodeTakesItsZoneFromTheFileOrTheFlag(t *testing.T) {

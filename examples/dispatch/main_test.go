@@ -15,8 +15,8 @@ import (
 	"time"
 
 	"tidewater.example/tidewater"
-	"tidewater.example/tidewater/internal/core/coretest"
-	"tidewater.example/tidewater/internal/identity"
+	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/server/core/coretest"
 	"tidewater.example/tidewater/lease"
 )
 

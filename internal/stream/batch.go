@@ -1,6 +1,6 @@
 package stream
 
-import "tidewater.example/tidewater/internal/codec"
+import "tidewater.example/tidewater/internal/base/codec"
 
 // batchMark begins a batch of format 5. To an older batch it would be an empty list of senders, which none had.
 var batchMark = []byte{0, 0, 0}

@@ -3,8 +3,8 @@ package stream
 import (
 	"math"
 
-	"tidewater.example/tidewater/internal/codec"
-	"tidewater.example/tidewater/internal/pack"
+	"tidewater.example/tidewater/internal/base/codec"
+	"tidewater.example/tidewater/internal/stream/pack"
 )
 
 // MaxBodyBytes is the size of the largest block body.

@@ -1,6 +1,6 @@
 package stream
 
-import "tidewater.example/tidewater/internal/codec"
+import "tidewater.example/tidewater/internal/base/codec"
 
 // Branch is a stretch of a history that goes by a number of its own.
 //

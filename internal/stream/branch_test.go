@@ -4,7 +4,7 @@ import (
 	"math"
 	"testing"
 
-	"tidewater.example/tidewater/internal/codec"
+	"tidewater.example/tidewater/internal/base/codec"
 	"tidewater.example/tidewater/internal/stream"
 )
 

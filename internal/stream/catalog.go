@@ -6,7 +6,7 @@ import (
 	"regexp"
 	"slices"
 
-	"tidewater.example/tidewater/internal/codec"
+	"tidewater.example/tidewater/internal/base/codec"
 )
 
 const (

@@ -3,7 +3,7 @@ package stream
 import (
 	"runtime"
 
-	"tidewater.example/tidewater/internal/codec"
+	"tidewater.example/tidewater/internal/base/codec"
 )
 
 // Command is a committed command. Its slices alias its block.

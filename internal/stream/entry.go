@@ -8,7 +8,7 @@ import (
 	"math/bits"
 	"time"
 
-	"tidewater.example/tidewater/internal/codec"
+	"tidewater.example/tidewater/internal/base/codec"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"iter"
 	"time"
 
-	"tidewater.example/tidewater/internal/codec"
+	"tidewater.example/tidewater/internal/base/codec"
 )
 
 // Epoch names one history. The cores found a new one after each format and

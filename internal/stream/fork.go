@@ -3,7 +3,7 @@ package stream
 import (
 	"encoding/binary"
 
-	"tidewater.example/tidewater/internal/codec"
+	"tidewater.example/tidewater/internal/base/codec"
 )
 
 // Fork is where a branch or a restored epoch begins.

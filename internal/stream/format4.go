@@ -3,7 +3,7 @@ package stream
 // This file has the headers and entries of formats 1 to 4. Their blocks keep their bytes for ever,
 // since backups, snapshots and stored positions refer to them.
 
-import "tidewater.example/tidewater/internal/codec"
+import "tidewater.example/tidewater/internal/base/codec"
 
 // clockedHeader follows two zeros in a header of format 3 or 4.
 const clockedHeader = 3

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"slices"
 
-	"tidewater.example/tidewater/internal/codec"
+	"tidewater.example/tidewater/internal/base/codec"
 )
 
 const (

@@ -9,9 +9,9 @@ import (
 	"strings"
 	"testing"
 
-	"tidewater.example/tidewater/internal/codec"
-	"tidewater.example/tidewater/internal/pack"
+	"tidewater.example/tidewater/internal/base/codec"
 	"tidewater.example/tidewater/internal/stream"
+	"tidewater.example/tidewater/internal/stream/pack"
 )
 
 func keyedBlock(dataBytes int, keys ...string) stream.Block {

@@ -1,6 +1,6 @@
 package stream
 
-import "tidewater.example/tidewater/internal/codec"
+import "tidewater.example/tidewater/internal/base/codec"
 
 const (
 	// Lanes is the number of lanes that pieces are dealt into.

@@ -5,7 +5,7 @@ package stream
 //
 //	the head of Signed | the KeyList as bytes | if that lacks the keys, the body's hash; or else an excerpt
 
-import "tidewater.example/tidewater/internal/codec"
+import "tidewater.example/tidewater/internal/base/codec"
 
 // IsOutline reports whether the block's body is left out, or has the data of only some commands.
 func (s *Signed) IsOutline() bool { return s.omitted != nil }

@@ -6,8 +6,8 @@ package stream
 // All cores cut a body at the same places, so the pieces of different signers join, however each has packed.
 
 import (
-	"tidewater.example/tidewater/internal/codec"
-	"tidewater.example/tidewater/internal/pack"
+	"tidewater.example/tidewater/internal/base/codec"
+	"tidewater.example/tidewater/internal/stream/pack"
 )
 
 // packedRoot returns the root of the tree over a block's packed parts, if they are packed.

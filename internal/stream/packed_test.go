@@ -6,10 +6,10 @@ import (
 	"slices"
 	"testing"
 
-	"tidewater.example/tidewater/internal/codec"
-	"tidewater.example/tidewater/internal/dispatch"
-	"tidewater.example/tidewater/internal/pack"
+	"tidewater.example/tidewater/internal/base/codec"
+	"tidewater.example/tidewater/internal/rigs/dispatch"
 	"tidewater.example/tidewater/internal/stream"
+	"tidewater.example/tidewater/internal/stream/pack"
 )
 
 // cutText signs a body of dispatch commands, with its parts packed by a function, or not at all.

@@ -9,7 +9,7 @@ import (
 
 	"lukechampine.com/blake3/guts"
 
-	"tidewater.example/tidewater/internal/codec"
+	"tidewater.example/tidewater/internal/base/codec"
 )
 
 const (

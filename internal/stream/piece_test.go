@@ -6,7 +6,7 @@ import (
 	"slices"
 	"testing"
 
-	"tidewater.example/tidewater/internal/codec"
+	"tidewater.example/tidewater/internal/base/codec"
 	"tidewater.example/tidewater/internal/stream"
 )
 

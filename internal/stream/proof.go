@@ -1,6 +1,6 @@
 package stream
 
-import "tidewater.example/tidewater/internal/codec"
+import "tidewater.example/tidewater/internal/base/codec"
 
 // Proof names a block whatever its branch, and by its trail all commands up to its last.
 // A block of format 1 or 2 has no trail, and its Proof is the zero one.

@@ -1,7 +1,7 @@
 package stream
 
 import (
-	"tidewater.example/tidewater/internal/codec"
+	"tidewater.example/tidewater/internal/base/codec"
 )
 
 // What is signed starts with its kind, so that no block can pass for a tick.

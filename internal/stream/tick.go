@@ -1,7 +1,7 @@
 package stream
 
 import (
-	"tidewater.example/tidewater/internal/codec"
+	"tidewater.example/tidewater/internal/base/codec"
 )
 
 // Tick says how far the stream reaches. Cores that are in touch with a majority

@@ -10,11 +10,11 @@ import (
 	"slices"
 	"time"
 
-	"tidewater.example/tidewater/internal/estimate"
-	"tidewater.example/tidewater/internal/flow"
-	"tidewater.example/tidewater/internal/paxos"
-	"tidewater.example/tidewater/internal/record"
+	"tidewater.example/tidewater/internal/agreement/paxos"
+	"tidewater.example/tidewater/internal/agreement/record"
 	"tidewater.example/tidewater/internal/stream"
+	"tidewater.example/tidewater/internal/tune/estimate"
+	"tidewater.example/tidewater/internal/tune/flow"
 )
 
 // Numbers of samples.

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/tidewater/internal/paxos"
+	"tidewater.example/tidewater/internal/agreement/paxos"
 )
 
 func TestAParentThatSendsOnlyBatchesTimesOut(t *testing.T) {

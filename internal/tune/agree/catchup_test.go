@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/tidewater/internal/paxos"
-	"tidewater.example/tidewater/internal/record"
+	"tidewater.example/tidewater/internal/agreement/paxos"
+	"tidewater.example/tidewater/internal/agreement/record"
 )
 
 // behind returns a scene in which some cores lag by a second, and the others have more blocks.

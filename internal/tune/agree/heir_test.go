@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/tidewater/internal/paxos"
-	"tidewater.example/tidewater/internal/record"
+	"tidewater.example/tidewater/internal/agreement/paxos"
+	"tidewater.example/tidewater/internal/agreement/record"
 )
 
 // withHeir shows a core a leader in the middle, which has named the core beside it.

@@ -14,10 +14,10 @@ import (
 	"cmp"
 	"time"
 
-	"tidewater.example/tidewater/internal/estimate"
-	"tidewater.example/tidewater/internal/paxos"
-	"tidewater.example/tidewater/internal/record"
+	"tidewater.example/tidewater/internal/agreement/paxos"
+	"tidewater.example/tidewater/internal/agreement/record"
 	"tidewater.example/tidewater/internal/stream"
+	"tidewater.example/tidewater/internal/tune/estimate"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/tidewater/internal/paxos"
+	"tidewater.example/tidewater/internal/agreement/paxos"
 )
 
 const mbit = 1_000_000 / 8

@@ -3,8 +3,8 @@ package agree
 import (
 	"time"
 
-	"tidewater.example/tidewater/internal/paxos"
-	"tidewater.example/tidewater/internal/record"
+	"tidewater.example/tidewater/internal/agreement/paxos"
+	"tidewater.example/tidewater/internal/agreement/record"
 	"tidewater.example/tidewater/internal/stream"
 )
 

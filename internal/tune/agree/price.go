@@ -3,11 +3,11 @@ package agree
 import (
 	"time"
 
-	"tidewater.example/tidewater/internal/estimate"
-	"tidewater.example/tidewater/internal/flow"
-	"tidewater.example/tidewater/internal/paxos"
-	"tidewater.example/tidewater/internal/record"
+	"tidewater.example/tidewater/internal/agreement/paxos"
+	"tidewater.example/tidewater/internal/agreement/record"
 	"tidewater.example/tidewater/internal/stream"
+	"tidewater.example/tidewater/internal/tune/estimate"
+	"tidewater.example/tidewater/internal/tune/flow"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/tidewater/internal/paxos"
+	"tidewater.example/tidewater/internal/agreement/paxos"
 )
 
 // queue has payloads from some cores come on time, and then late for a while.

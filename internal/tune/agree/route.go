@@ -4,9 +4,9 @@ import (
 	"math"
 	"time"
 
-	"tidewater.example/tidewater/internal/paxos"
-	"tidewater.example/tidewater/internal/record"
-	"tidewater.example/tidewater/internal/sequencer"
+	"tidewater.example/tidewater/internal/agreement/paxos"
+	"tidewater.example/tidewater/internal/agreement/record"
+	"tidewater.example/tidewater/internal/agreement/sequencer"
 )
 
 // takers returns the cores to push to. One that is given up stays for standsFor, which

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/tidewater/internal/paxos"
-	"tidewater.example/tidewater/internal/record"
+	"tidewater.example/tidewater/internal/agreement/paxos"
+	"tidewater.example/tidewater/internal/agreement/record"
 )
 
 const east, middle, west paxos.Set = 0b0000111, 0b0011000, 0b1100000

@@ -13,8 +13,8 @@ import (
 	"slices"
 	"time"
 
-	"tidewater.example/tidewater/internal/paxos"
-	"tidewater.example/tidewater/internal/record"
+	"tidewater.example/tidewater/internal/agreement/paxos"
+	"tidewater.example/tidewater/internal/agreement/record"
 )
 
 // A status takes about statusBytes on the wire. All those on a link may take 1/statusShare of the stream.

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/tidewater/internal/estimate"
 	"tidewater.example/tidewater/internal/stream"
+	"tidewater.example/tidewater/internal/tune/estimate"
 )
 
 func TestFailedBallotsLengthenTheAllowanceOnlySoFar(t *testing.T) {

@@ -3,9 +3,9 @@ package agree
 import (
 	"time"
 
-	"tidewater.example/tidewater/internal/estimate"
-	"tidewater.example/tidewater/internal/sequencer"
+	"tidewater.example/tidewater/internal/agreement/sequencer"
 	"tidewater.example/tidewater/internal/stream"
+	"tidewater.example/tidewater/internal/tune/estimate"
 )
 
 const (

@@ -11,8 +11,8 @@ package effort
 import (
 	"time"
 
-	"tidewater.example/tidewater/internal/estimate"
-	"tidewater.example/tidewater/internal/pack"
+	"tidewater.example/tidewater/internal/stream/pack"
+	"tidewater.example/tidewater/internal/tune/estimate"
 )
 
 const (

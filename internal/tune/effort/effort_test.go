@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/tidewater/internal/pack"
+	"tidewater.example/tidewater/internal/stream/pack"
 )
 
 const jobBytes = 64 << 10

@@ -4,8 +4,8 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"tidewater.example/tidewater/internal/estimate"
 	"tidewater.example/tidewater/internal/stream"
+	"tidewater.example/tidewater/internal/tune/estimate"
 )
 
 // Counts.

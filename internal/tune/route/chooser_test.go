@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/tidewater/internal/sim"
+	"tidewater.example/tidewater/internal/rigs/sim"
 	"tidewater.example/tidewater/internal/tune/route"
 )
 

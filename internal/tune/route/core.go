@@ -3,7 +3,7 @@ package route
 import (
 	"time"
 
-	"tidewater.example/tidewater/internal/estimate"
+	"tidewater.example/tidewater/internal/tune/estimate"
 )
 
 // core is what a client has measured of one core.

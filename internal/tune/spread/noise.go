@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"tidewater.example/tidewater/internal/gossip"
+	"tidewater.example/tidewater/internal/dissemination/gossip"
 )
 
 const (

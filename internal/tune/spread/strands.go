@@ -10,8 +10,8 @@ package spread
 import (
 	"time"
 
-	"tidewater.example/tidewater/internal/flow"
-	"tidewater.example/tidewater/internal/gossip"
+	"tidewater.example/tidewater/internal/dissemination/gossip"
+	"tidewater.example/tidewater/internal/tune/flow"
 )
 
 const (

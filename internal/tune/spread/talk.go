@@ -12,7 +12,7 @@ package spread
 import (
 	"time"
 
-	"tidewater.example/tidewater/internal/gossip"
+	"tidewater.example/tidewater/internal/dissemination/gossip"
 )
 
 const (

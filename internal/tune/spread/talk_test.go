@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/tidewater/internal/gossip"
+	"tidewater.example/tidewater/internal/dissemination/gossip"
 )
 
 const thinUplink = 16 << 10

@@ -13,7 +13,7 @@ import (
 	"math"
 	"time"
 
-	"tidewater.example/tidewater/internal/gossip"
+	"tidewater.example/tidewater/internal/dissemination/gossip"
 )
 
 const (

@@ -14,9 +14,9 @@ import (
 	"slices"
 	"time"
 
-	"tidewater.example/tidewater/internal/estimate"
-	"tidewater.example/tidewater/internal/gossip"
+	"tidewater.example/tidewater/internal/dissemination/gossip"
 	"tidewater.example/tidewater/internal/stream"
+	"tidewater.example/tidewater/internal/tune/estimate"
 )
 
 const (

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/tidewater/internal/flow"
-	"tidewater.example/tidewater/internal/gossip"
+	"tidewater.example/tidewater/internal/dissemination/gossip"
+	"tidewater.example/tidewater/internal/tune/flow"
 )
 
 func (r *relay) capacity() float64 { return float64(r.tuning.Capacity) }

@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/tidewater/internal/flow"
-	"tidewater.example/tidewater/internal/gossip"
+	"tidewater.example/tidewater/internal/dissemination/gossip"
 	"tidewater.example/tidewater/internal/stream"
+	"tidewater.example/tidewater/internal/tune/flow"
 	"tidewater.example/tidewater/internal/tune/spread"
 )
 

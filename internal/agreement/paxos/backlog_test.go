@@ -1,0 +1,36 @@
+package paxos_test
+
+import (
+	"testing"
+
+	"tidewater.example/tidewater/internal/agreement/paxos"
+	"tidewater.example/tidewater/internal/stream"
+)
+
+func TestACoreFetchesBlocksNoFasterThanItsDiskTakesThem(t *testing.T) {
+	const blocks, mostUnsynced = 80, 64
+	s := newScript(t, 3)
+	s.elect(0, 1, 2)
+	s.submit(0, 1)
+	s.talk(s.all()...)
+	late, command := s.cores[2], make([]byte, stream.MaxCommandBytes)
+	late.hangs, late.policy.parent = true, paxos.Only(0)
+	s.talk(2)
+	had := len(late.blocks)
+	header := late.blocks[had-1]
+	for seq := uint64(1); seq <= blocks; seq++ {
+		header.Number, header.FirstIndex, header.LastSlot = header.Number+1, header.NextIndex(), header.LastSlot+1
+		header.Count = 1
+		body := stream.AppendEntry(nil, stream.Entry{Client: header.LastClient, Seq: seq, Data: command})
+		s.deliver(0, 2, paxos.Block{Block: stream.Block{Header: header, Body: body}, Epoch: 1, FlightBytes: 1})
+		s.step(2)
+	}
+	if taken := len(late.blocks) - had; taken > mostUnsynced {
+		t.Errorf("it has taken %d blocks of 1 MiB while its disk hangs", taken)
+	}
+	late.hangs = false
+	s.talk(2)
+	if taken := len(late.blocks) - had; taken != blocks {
+		t.Errorf("it has taken %d of %d blocks in the end", taken, blocks)
+	}
+}

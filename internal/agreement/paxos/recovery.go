@@ -1,0 +1,133 @@
+package paxos
+
+import (
+	"slices"
+
+	"tidewater.example/tidewater/internal/agreement/facts"
+	"tidewater.example/tidewater/internal/agreement/record"
+	"tidewater.example/tidewater/internal/base/assert"
+)
+
+// recovery is a core's way from an unproven disk to being sure.
+type recovery struct {
+	// incarnation is the number under which the core votes, or will. In recovery
+	// it is 0 until enough cores have told the earlier ones.
+	incarnation uint64
+	// learnedBefore is the next index as of when the core had learned all decisions, and 0 until then.
+	learnedBefore uint64
+	// finishing says that all is learned and on its way to the disk.
+	finishing bool
+}
+
+// Recovery says what a core that is not sure waits for.
+type Recovery struct {
+	// Answered are the other cores that have answered, and Sure those of them
+	// that are sure. Whole are those with whole disks, this core included.
+	Answered, Sure, Whole Set
+	// Needed is how many sure ones it takes. All the Witnesses would do too, if there are any.
+	Needed    int
+	Witnesses Set
+	// SureSuffice says that the sure ones suffice, and Enough that all of them do, so that only catching up is left.
+	SureSuffice, Enough bool
+}
+
+// Recovery returns the state of this core's recovery.
+func (n *Node) Recovery() Recovery { return n.judge(n.answered()) }
+
+func (n *Node) judge(cores Set) Recovery {
+	r := Recovery{
+		Answered: cores,
+		Sure:     cores.Where(func(c record.Core) bool { return n.ledgers[c].Sure }),
+		Whole:    cores.Where(func(c record.Core) bool { return n.ledgers[c].Ledger.Voter.Whole }),
+	}
+	if n.disk.whole {
+		r.Whole |= Only(n.view.Self)
+	}
+	roles := n.members.counted
+	r.Needed = roles.majority()
+	r.SureSuffice = (r.Sure & roles.members()).Len() >= r.Needed
+	if n.members.applied.Frozen && roles.covered.Has(n.view.Self) {
+		r.Witnesses = roles.witnesses
+		r.SureSuffice = r.SureSuffice || r.Witnesses&^r.Sure == 0
+	}
+	r.Enough = r.SureSuffice || cores == n.view.Others() && (r.Whole&roles.members()).Len() >= roles.majority()
+	return r
+}
+
+// doubt starts a recovery.
+func (n *Node) doubt() {
+	n.me.Sure, n.me.Leading, n.me.Vote, n.log.voting = false, false, Prefix{}, Prefix{}
+	n.recovery, n.ledgers = recovery{}, [record.MaxCores]*heldLedger{}
+	n.store(record.Sure(false), 0)
+}
+
+func (n *Node) mergeIncarnations(told record.Incarnations) {
+	merged := n.me.Incarnations
+	for c := range merged {
+		merged[c] = max(merged[c], told[c])
+	}
+	if merged == n.me.Incarnations {
+		return
+	}
+	if self := n.view.Self; merged[self] > n.me.Incarnations[self] && (n.me.Sure || n.recovery.incarnation > 0) {
+		n.doubt() // an unfinished recovery of an earlier run took a higher number
+	}
+	n.me.Incarnations = merged
+	n.storeVoter()
+}
+
+// AwaitSnapshots has a recovery last until the core has the snapshots that its lost disk may have been
+// counted for, as it must have the commands. Poll asks lacks, which must not block.
+func (n *Node) AwaitSnapshots(lacks func(facts.Snapshot) bool) { n.disk.lacks = lacks }
+
+// owes leaves out the snapshots of later commands, or a core on a thin line might never be done.
+func (n *Node) owes(s facts.Snapshot) bool {
+	return s.Index < n.recovery.learnedBefore && n.disk.lacks != nil && n.disk.lacks(s)
+}
+
+func (n *Node) recover() {
+	if n.me.Sure || n.recovery.finishing {
+		return
+	}
+	if n.recovery.incarnation == 0 {
+		if r := n.Recovery(); r.Enough {
+			if !r.SureSuffice && n.me.Incarnations[n.view.Self] > 0 {
+				if !n.keepProven() {
+					return
+				}
+				n.drawBranch()
+			}
+			n.me.Incarnations[n.view.Self] = max(n.me.Incarnations[n.view.Self], n.members.applied.Generation<<generationShift) + 1
+			n.recovery.incarnation, n.gossip.due = n.me.Incarnations[n.view.Self], true
+			n.storeVoter()
+		}
+		return
+	}
+	absorbed := n.absorbed(n.answered())
+	if !n.judge(absorbed).Enough {
+		return
+	}
+	if n.recovery.learnedBefore == 0 {
+		n.recovery.learnedBefore = n.LastIndex() + 1
+	}
+	if slices.ContainsFunc(n.seq.Docket().State.Snapshots(), n.owes) || (!n.disk.whole && n.Filling()) {
+		return
+	}
+	for _, a := range n.highestAccepts(absorbed) {
+		if a.Ballot.Round > 0 {
+			n.accept(n.note(a), a)
+		}
+	}
+	assert.That(n.recovery.incarnation == n.me.Incarnations[n.view.Self], "a core recovers as its latest self")
+	n.recovery.finishing, n.disk.whole = true, true
+	n.storeVoter()
+	n.store(record.Sure(true), 0)
+	finished := n.recovery
+	n.afterSync(func() {
+		if n.recovery == finished {
+			n.me.Sure, n.ledgers = true, [record.MaxCores]*heldLedger{}
+			n.planAt, n.gossip.due, n.gossip.ledgerDue = n.now, true, true
+			n.view.BallotAt = n.view.Now
+		}
+	})
+}

@@ -1,0 +1,91 @@
+package record
+
+import (
+	"tidewater.example/tidewater/internal/base/codec"
+	"tidewater.example/tidewater/internal/stream"
+)
+
+// Stage is how far a log has come in the founding of its epoch.
+type Stage uint8
+
+const (
+	// Blank is a log that began empty, and has joined no epoch yet.
+	Blank Stage = iota
+	// Drafted is a log that was formatted or restored. Its epoch has no number yet.
+	Drafted
+	// Pledged is a log that has taken a number, which a majority may not have.
+	Pledged
+	// Founded is a log whose number a majority has stored. Only then does the
+	// core vote, sign or serve.
+	Founded
+)
+
+// Charter says which history a log holds. Package paxos has the rules by which
+// it goes from stage to stage.
+type Charter struct {
+	Stage Stage
+	Epoch stream.Epoch
+	// Opener is the empty block that follows the backup in a restored epoch. It is
+	// zero in any other.
+	Opener stream.Header
+	// Founders has the id of each log that was drafted for this epoch, by core.
+	// A Drafted log knows only its own.
+	Founders [MaxCores]uint64
+	// Manifest is the authority's. A Drafted log may have none yet.
+	Manifest Manifest
+	// Ended says that another history has replaced this one. Successor is that one, if it is signed.
+	Ended     bool
+	Successor History
+}
+
+// ID returns the place of the log's history among the others.
+func (c Charter) ID() HistoryID { return HistoryID{c.Manifest.Rank, c.Epoch.Number} }
+
+// Origin is for a Drafted log.
+func (c Charter) Origin() Origin { return OriginOf(c.Epoch, c.Opener) }
+
+// Append appends the encoding of c, in two parts.
+func (c Charter) Append(b []byte) []byte { return c.AppendSigned(c.AppendFounding(b)) }
+
+// AppendFounding appends the part that a charter has had since format 2.
+func (c Charter) AppendFounding(b []byte) []byte {
+	b = c.Opener.Append(c.Epoch.Append(codec.AppendUint(b, c.Stage)))
+	for _, id := range c.Founders {
+		b = codec.AppendUint(b, id)
+	}
+	return b
+}
+
+// AppendSigned appends the other part, as a run of fields. It is empty while they are all zero.
+func (c Charter) AppendSigned(b []byte) []byte {
+	return codec.AppendFields(b, func(b []byte) []byte {
+		if c.Manifest.Rank > 0 || c.Ended {
+			b = c.Manifest.Append(b)
+		}
+		if c.Ended {
+			b = c.Successor.Append(codec.AppendBool(b, c.Ended))
+		}
+		return b
+	})
+}
+
+// ReadCharter reads what Charter.Append wrote.
+func ReadCharter(r *codec.Reader) Charter {
+	c := ReadFounding(r)
+	c.ReadSigned(r)
+	return c
+}
+
+// ReadSigned reads what AppendSigned wrote.
+func (c *Charter) ReadSigned(r *codec.Reader) {
+	r.Fields(func() { c.Manifest, c.Ended, c.Successor = ReadManifest(r), r.Bool(), ReadHistory(r) })
+}
+
+// ReadFounding reads what Charter.AppendFounding wrote.
+func ReadFounding(r *codec.Reader) Charter {
+	c := Charter{Stage: Stage(r.Int(int(Founded))), Epoch: stream.ReadEpoch(r), Opener: stream.ReadHeader(r)}
+	for i := range c.Founders {
+		c.Founders[i] = r.Uint()
+	}
+	return c
+}

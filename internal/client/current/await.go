@@ -1,0 +1,133 @@
+package current
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+
+	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
+	"tidewater.example/tidewater/internal/base/wake"
+	"tidewater.example/tidewater/internal/client/subscribe"
+	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/network/transport"
+	"tidewater.example/tidewater/internal/operator/progress"
+	"tidewater.example/tidewater/internal/stream"
+)
+
+const maxTimeout = time.Hour
+
+// ErrNotExpected says that there is nobody to wait for.
+var ErrNotExpected = errors.New("no depot is expected to have the subscription")
+
+// Arrival is what Await waits for. Its fields are as in v1.AwaitRequest.
+type Arrival struct {
+	Index, Epoch uint64
+	Name, Zone   string
+	Timeout      time.Duration
+}
+
+// Check accepts what can be waited for.
+func (a Arrival) Check() error {
+	switch {
+	case a.Index == 0 || stream.IsChunk(a.Index):
+		return fmt.Errorf("no command can have the index %d", a.Index)
+	case a.Timeout < 0 || a.Timeout > maxTimeout:
+		return fmt.Errorf("the timeout is %v, and must be from 0 to an hour", a.Timeout)
+	}
+	return cmp.Or(progress.CheckName(a.Name), identity.CheckZone(a.Zone))
+}
+
+// NotExpected returns ErrNotExpected, with the names that may be misspelled.
+func (a Arrival) NotExpected() error {
+	where := ""
+	if a.Zone != "" {
+		where = fmt.Sprintf(" in the zone %q", a.Zone)
+	}
+	return fmt.Errorf("%w %q%s; see tidewater status --fleet", ErrNotExpected, a.Name, where)
+}
+
+// Straggler is as in v1.Straggler.
+type Straggler struct {
+	Depot, Reason string
+	Applied       uint64
+}
+
+// StragglersError says that some depots had not applied an index at the timeout.
+type StragglersError struct {
+	Index      uint64
+	Expected   int
+	Stragglers []Straggler
+}
+
+func (e *StragglersError) Error() string {
+	const shown = 5
+	var names []string
+	for _, s := range e.Stragglers[:min(len(e.Stragglers), shown)] {
+		names = append(names, s.Depot)
+	}
+	if len(e.Stragglers) > shown {
+		names = append(names, "...")
+	}
+	return fmt.Sprintf("index %d is not applied at %d of %d depots: %s",
+		e.Index, len(e.Stragglers), e.Expected, strings.Join(names, ", "))
+}
+
+// Await waits at a core, and at another if that one fails. It returns how many depots have applied the index.
+func (c *Client) Await(ctx context.Context, a Arrival) (depots int, err error) {
+	if err := a.Check(); err != nil {
+		return 0, err
+	}
+	until := time.Now().Add(a.Timeout)
+	ctx, cancel := context.WithDeadline(ctx, until.Add(roundLimit))
+	defer cancel()
+	finding, stopFinding := context.WithTimeout(ctx, max(a.Timeout, stream.Promise))
+	defer stopFinding()
+	var firstEpoch uint64
+	for {
+		core := c.read(finding)
+		if core.err != nil {
+			return 0, core.err
+		}
+		// After a restore during the wait, the index may be another command's.
+		firstEpoch = cmp.Or(firstEpoch, core.at.Epoch)
+		if core.at.Epoch != firstEpoch {
+			a.Epoch = cmp.Or(a.Epoch, firstEpoch)
+		}
+		a.Timeout = max(time.Until(until), 0)
+		depots, err = c.awaitAt(ctx, core.node, a)
+		_, failedCall := errors.AsType[*connect.Error](err)
+		if !failedCall || wake.After(finding, retryAfter) != nil {
+			return depots, err
+		}
+	}
+}
+
+// awaitAt returns a *connect.Error if another try may end otherwise.
+func (c *Client) awaitAt(ctx context.Context, core string, a Arrival) (depots int, err error) {
+	limit := connect.WithReadMaxBytes(transport.MaxFrameBytes)
+	service := tidewaterv1connect.NewAwaitServiceClient(c.HTTP, "https://"+core, limit)
+	response, err := service.Await(ctx, connect.NewRequest(&v1.AwaitRequest{
+		Index: a.Index, Epoch: a.Epoch, Name: a.Name, Zone: a.Zone, TimeoutMs: uint32(a.Timeout.Milliseconds()),
+	}))
+	if connect.CodeOf(err) == connect.CodeNotFound {
+		return 0, a.NotExpected()
+	}
+	if err != nil {
+		return 0, cmp.Or(subscribe.FinalError(err, subscribe.Position{Index: a.Index, Epoch: a.Epoch}), err)
+	}
+	expected := int(response.Msg.GetExpected())
+	if response.Msg.GetApplied() {
+		return expected, nil
+	}
+	late := &StragglersError{Index: a.Index, Expected: expected}
+	for _, s := range response.Msg.GetStragglers() {
+		late.Stragglers = append(late.Stragglers, Straggler{s.GetReceiver(), s.GetReason(), s.GetAppliedIndex()})
+	}
+	return expected - len(late.Stragglers), late
+}

@@ -1,0 +1,181 @@
+package current
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
+	"tidewater.example/tidewater/internal/base/wake"
+	"tidewater.example/tidewater/internal/client/subscribe"
+	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/network/transport"
+	"tidewater.example/tidewater/internal/stream"
+)
+
+const (
+	// hedgeAfter is how long one node is given before all are asked.
+	hedgeAfter = stream.Promise / 8
+	retryAfter = stream.Promise / 16
+	// roundLimit outlasts a node's own wait for a majority.
+	roundLimit = 2 * stream.Promise
+)
+
+var errNoCore = errors.New("no core is known yet")
+
+// Client asks other nodes. It has one round of asking under way at most, and callers who come meanwhile share the next.
+type Client struct {
+	// HTTP is a transport.HTTPClient.
+	HTTP connect.HTTPClient
+	// Nodes returns the addresses to ask.
+	Nodes func() []string
+	// Life ends all calls with subscribe.ErrClosed.
+	Life context.Context
+
+	mu sync.Mutex // guards the fields below
+	// preferred is asked first. It is the node that answered last.
+	preferred string
+	asking    bool
+	next      *round // nil while nobody waits for one
+}
+
+type round struct {
+	done chan struct{}
+	answer
+}
+
+type answer struct {
+	at   Index
+	node string
+	err  error
+}
+
+// Open returns a Client for the holder of a credentials file, which takes answers from some roles.
+func Open(
+	life context.Context, file string, network transport.Network, nodes func() []string, servers ...identity.Role,
+) (*Client, error) {
+	credentials, err := identity.Load(file)
+	if err != nil {
+		return nil, err
+	}
+	return &Client{HTTP: transport.HTTPClientUntil(life, credentials, network, servers...), Nodes: nodes, Life: life}, nil
+}
+
+// Prefer has a node asked first, until another is quicker than it.
+func (c *Client) Prefer(node string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.preferred = node
+}
+
+// ReadIndex is a ReadFunc. It gives up early only if every node refuses the credentials.
+func (c *Client) ReadIndex(ctx context.Context) (Index, error) {
+	a := c.read(ctx)
+	return a.at, a.err
+}
+
+func (c *Client) read(ctx context.Context) answer {
+	cause := "no majority of the cores has answered"
+	for ctx.Err() == nil {
+		r := c.join()
+		select {
+		case <-ctx.Done():
+			continue
+		case <-r.done:
+		}
+		if c.Life.Err() != nil {
+			return answer{err: subscribe.ErrClosed}
+		}
+		if r.err == nil || subscribe.AboutCredentials(r.err) {
+			return r.answer
+		}
+		cause = r.err.Error()
+		_ = wake.After(ctx, retryAfter) // the loop looks at ctx
+	}
+	return answer{err: fmt.Errorf("no read index (%s): %w", cause, ctx.Err())}
+}
+
+// join returns a round that has yet to begin.
+func (c *Client) join() *round {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.next == nil {
+		c.next = &round{done: make(chan struct{})}
+	}
+	if !c.asking {
+		c.asking = true
+		go c.runRounds()
+	}
+	return c.next
+}
+
+func (c *Client) runRounds() {
+	for {
+		c.mu.Lock()
+		r, preferred := c.next, c.preferred
+		c.next, c.asking = nil, r != nil
+		c.mu.Unlock()
+		if r == nil {
+			return
+		}
+		r.answer = c.askAny(preferred)
+		if r.err == nil {
+			c.Prefer(r.node)
+		}
+		close(r.done)
+	}
+}
+
+// askAny asks one node, and the others too if that one fails or is slow.
+func (c *Client) askAny(first string) answer {
+	ctx, cancel := context.WithTimeout(c.Life, roundLimit)
+	defer cancel()
+	nodes := c.Nodes()
+	headStart := time.Duration(0)
+	if slices.Contains(nodes, first) {
+		headStart = hedgeAfter
+	}
+	alone, askOthers := context.WithTimeout(ctx, headStart)
+	defer askOthers()
+	answers := make(chan answer, len(nodes))
+	for _, node := range nodes {
+		go func() {
+			if node != first {
+				<-alone.Done()
+			}
+			answers <- c.ask(ctx, node)
+		}()
+	}
+	failure := errNoCore
+	for i := range nodes {
+		a := <-answers
+		if a.err == nil {
+			return a
+		}
+		explains := connect.CodeOf(a.err) == connect.CodeUnavailable && connect.IsWireError(a.err)
+		if i == 0 || explains || subscribe.AboutCredentials(failure) {
+			failure = a.err
+		}
+		askOthers()
+	}
+	return answer{err: failure}
+}
+
+func (c *Client) ask(ctx context.Context, node string) answer {
+	if ctx.Err() != nil {
+		return answer{err: ctx.Err()}
+	}
+	service := tidewaterv1connect.NewIndexServiceClient(c.HTTP, "https://"+node, connect.WithReadMaxBytes(1<<12),
+		connect.WithAcceptCompression("gzip", nil, nil))
+	response, err := service.ReadIndex(ctx, connect.NewRequest(&v1.ReadIndexRequest{}))
+	if err != nil {
+		return answer{err: fmt.Errorf("%s: %w", node, err)}
+	}
+	return answer{at: Index{response.Msg.GetIndex(), response.Msg.GetEpoch()}, node: node}
+}

@@ -1,0 +1,50 @@
+// Package current has both ends of the call for a read index, and the caller's end of await.
+// internal/agreement/paxos/read.go says why a read index is safe, and internal/operator/fleet/await.go why a yes is true.
+package current
+
+import (
+	"context"
+
+	"connectrpc.com/connect"
+
+	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
+	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/server/node"
+	"tidewater.example/tidewater/internal/server/rpc"
+	"tidewater.example/tidewater/internal/stream"
+)
+
+// maxCalls leaves room for a whole fleet at one core. A call that waits costs only its goroutine.
+const maxCalls = 8192
+
+// Index is a read index, with its command's epoch.
+type Index struct{ Index, Epoch uint64 }
+
+// ReadFunc waits for a read index as long as ctx lasts.
+type ReadFunc func(context.Context) (Index, error)
+
+// Mount serves read indexes on a node, to every role.
+func Mount(n *node.Node, read ReadFunc) {
+	s := service{read, n.Wanted()}
+	path, handler := tidewaterv1connect.NewIndexServiceHandler(s, rpc.StrictJSON(), connect.WithReadMaxBytes(1<<10))
+	n.Mount(path, handler, rpc.Access{Roles: identity.Roles(), MaxCalls: maxCalls})
+}
+
+type service struct {
+	read   ReadFunc
+	wanted *node.Wanted
+}
+
+func (s service) ReadIndex(
+	ctx context.Context, _ *connect.Request[v1.ReadIndexRequest],
+) (*connect.Response[v1.ReadIndexResponse], error) {
+	ctx, cancel := context.WithTimeout(ctx, stream.Promise)
+	defer cancel()
+	at, err := s.read(ctx)
+	if err != nil {
+		return nil, connect.NewError(connect.CodeUnavailable, rpc.Brief(err))
+	}
+	s.wanted.Store(at.Index)
+	return connect.NewResponse(&v1.ReadIndexResponse{Index: at.Index, Epoch: at.Epoch}), nil
+}

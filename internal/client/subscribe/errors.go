@@ -1,0 +1,91 @@
+package subscribe
+
+import (
+	"errors"
+	"slices"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/server/rpc"
+)
+
+// ErrStalled ends a subscription that has waited too long for a command that exists.
+var ErrStalled = errors.New("the cores have committed it and are in touch, but it does not arrive; see tidewater status --fleet")
+
+// KeptElsewhereError is one core's TrimmedError for an index that another has.
+type KeptElsewhereError struct{ *TrimmedError }
+
+func (e KeptElsewhereError) Error() string {
+	return e.TrimmedError.Error() + " here, but another core keeps more"
+}
+
+func (e KeptElsewhereError) Unwrap() error { return e.TrimmedError }
+
+// ToConnect gives an error its code and detail on the network.
+func ToConnect(err error) error {
+	if e, ok := errors.AsType[*TrimmedError](err); ok {
+		detail := &v1.Trimmed{OldestIndex: e.Oldest, Archive: e.Archive}
+		if kept, ok := errors.AsType[KeptElsewhereError](err); ok {
+			detail.KeptElsewhere = true
+			return rpc.WithDetail(connect.NewError(connect.CodeOutOfRange, kept), detail)
+		}
+		return rpc.WithDetail(connect.NewError(connect.CodeOutOfRange, e), detail)
+	}
+	if e, ok := errors.AsType[*EpochError](err); ok {
+		return rpc.WithDetail(connect.NewError(connect.CodeFailedPrecondition, e), &v1.EpochChanged{Epoch: e.Epoch, FirstIndex: e.FirstIndex})
+	}
+	if e, ok := errors.AsType[*LostError](err); ok {
+		return rpc.WithDetail(connect.NewError(connect.CodeDataLoss, e), &v1.Lost{NextIndex: e.Next})
+	}
+	if errors.Is(err, ErrStalled) {
+		return rpc.WithDetail(connect.NewError(connect.CodeUnavailable, err), &v1.Stalled{})
+	}
+	if errors.Is(err, ErrBadProof) {
+		return connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	if errors.Is(err, ErrTooMany) {
+		return connect.NewError(connect.CodeResourceExhausted, err)
+	}
+	return connect.NewError(connect.CodeUnavailable, err)
+}
+
+// gaveUp reports whether a node ended a call with ErrStalled.
+func gaveUp(err error) bool {
+	e, ok := errors.AsType[*connect.Error](err)
+	return ok && slices.ContainsFunc(e.Details(), func(d *connect.ErrorDetail) bool {
+		return d.Type() == string(proto.MessageName(&v1.Stalled{}))
+	})
+}
+
+// saysKeptElsewhere reports whether a node ended a call with a KeptElsewhereError.
+func saysKeptElsewhere(err error) bool {
+	e, ok := errors.AsType[*connect.Error](err)
+	return ok && slices.ContainsFunc(e.Details(), func(d *connect.ErrorDetail) bool {
+		value, _ := d.Value() // nil for a detail of an unknown type
+		trimmed, _ := value.(*v1.Trimmed)
+		return trimmed.GetKeptElsewhere()
+	})
+}
+
+// FinalError returns the error that ends a subscription at the given position
+// unless another node serves it, or nil if err is not of that kind.
+func FinalError(err error, at Position) error {
+	e, ok := errors.AsType[*connect.Error](err)
+	if !ok {
+		return nil
+	}
+	for _, detail := range e.Details() {
+		value, _ := detail.Value() // nil for a detail of an unknown type
+		switch v := value.(type) {
+		case *v1.Trimmed:
+			return &TrimmedError{Index: at.Index, Oldest: v.GetOldestIndex(), Archive: v.GetArchive()}
+		case *v1.Lost:
+			return &LostError{Index: at.Index, Next: v.GetNextIndex()}
+		case *v1.EpochChanged:
+			return &EpochError{Was: at.Epoch, Epoch: v.GetEpoch(), FirstIndex: v.GetFirstIndex()}
+		}
+	}
+	return nil
+}

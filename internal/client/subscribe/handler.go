@@ -1,0 +1,248 @@
+package subscribe
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"math"
+	"slices"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
+	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/operator/progress"
+	"tidewater.example/tidewater/internal/server/node"
+	"tidewater.example/tidewater/internal/server/rpc"
+	"tidewater.example/tidewater/internal/stream"
+)
+
+const (
+	// keepalive is the longest silence on a healthy subscription.
+	keepalive = stream.Promise / 4
+	// A response is closed at either bound, so that a reader who stops reading
+	// pins little memory.
+	responseCommands = 1024
+	responseBytes    = 1 << 20
+)
+
+// Handler serves SubscribeService.
+type Handler struct {
+	Source    Source
+	Snapshots Snapshots
+	// Stale reports whether the node has lost touch with the cores.
+	Stale func() bool
+	// Stalled reports whether the command at an index exists, and is overdue. It may be nil.
+	Stalled func(index uint64) bool
+	// End returns the index after the newest command that the node knows of.
+	End func() uint64
+	// Progress is told how far each subscription has got.
+	Progress *progress.Board
+	// Cores returns the cores' addresses, if an operator has changed them. It is nil on a receiver.
+	Cores func() []string
+
+	credentials *identity.Credentials
+	places      Places
+	wanted      *node.Wanted
+}
+
+// Mount serves the API on a node, to every role that may read commands.
+func (h Handler) Mount(n *node.Node) {
+	const maxRequestBytes = 1<<10 + 2*stream.MaxPrefixes*stream.MaxKeyBytes
+	h.credentials, h.places, h.wanted = n.Credentials(), NewPlaces(), n.Wanted()
+	// Compressing would cost a relay far more than relaying does.
+	path, handler := tidewaterv1connect.NewSubscribeServiceHandler(h,
+		connect.WithReadMaxBytes(maxRequestBytes), connect.WithCompressMinBytes(math.MaxInt),
+		connect.WithCodec(jsonCodec("json")), connect.WithCodec(jsonCodec("json; charset=utf-8")))
+	readers := []identity.Role{identity.Client, identity.Operator, identity.Receiver, identity.Core}
+	n.Mount(path, withOutlets(handler), rpc.Access{Roles: readers})
+}
+
+// Subscribe streams commands until the caller leaves.
+func (h Handler) Subscribe(ctx context.Context, req *connect.Request[v1.SubscribeRequest], out *connect.ServerStream[v1.SubscribeResponse]) error {
+	subscription, err := h.open(ctx, req.Msg, req.Msg.GetSignedBlocks())
+	if err != nil {
+		return err
+	}
+	defer subscription.Close()
+	if err := h.track(ctx, subscription, req.Msg.GetSubscriber()); err != nil {
+		return err
+	}
+	f := feed{Handler: h, subscription: subscription, out: out, outlet: outletOf(ctx)}
+	f.page.limit = responseCommands
+	if req.Msg.GetSignedBlocks() {
+		f.signed = &signedSender{out: out, credentials: h.credentials, cores: h.Cores}
+	}
+	for {
+		if req.Msg.GetSubscriber() == nil { // it does not report, so what was sent has to count
+			subscription.Applied(subscription.at.Index)
+		}
+		if err := f.step(ctx); err != nil {
+			return err
+		}
+		subscription.release()
+		if f.outlet.spills() {
+			f.page.commands = nil
+		}
+		if err := f.outlet.drain(); err != nil {
+			return err
+		}
+	}
+}
+
+// doubt says whether a subscription that has got nothing may be missing commands.
+func (h Handler) doubt(s *Subscription) (stale, stalled bool) {
+	stalled = h.Stalled != nil && h.Stalled(s.at.Index)
+	return stalled || h.Stale() || s.loader.isUninformed(), stalled
+}
+
+// timestamp returns nil for no time.
+func timestamp(t stream.Time) *timestamppb.Timestamp {
+	if t == 0 {
+		return nil
+	}
+	return timestamppb.New(t.UTC())
+}
+
+// page gathers the commands of one response. The next one reuses their messages.
+type page struct {
+	limit    int
+	commands []*v1.Command
+	bytes    int
+	// These are those of the commands that are being added.
+	time      *timestamppb.Timestamp
+	leaseTime uint64
+	restores  uint64
+	senders   Senders
+}
+
+func (p *page) setTimes(run Run) {
+	p.time, p.leaseTime, p.restores = timestamp(run.Time), uint64(run.Lease.Time), run.Restores
+}
+
+func (p *page) add(index uint64, e stream.Command) {
+	n := len(p.commands)
+	if p.commands = slices.Grow(p.commands, 1)[:n+1]; p.commands[n] == nil {
+		p.commands[n] = &v1.Command{}
+	}
+	c := p.commands[n]
+	c.Index, c.Client, c.Seq, c.Data = index, uint64(e.Client), e.Seq, e.Data
+	c.Time, c.LeaseTimeUs, c.Restores = p.time, p.leaseTime, p.restores
+	c.Key, c.Sender = string(e.Key), p.senders.Name(e.Client, e.Sender)
+	p.bytes += len(e.Key) + len(e.Data)
+}
+
+// keep adds copies of a run's commands until the page is full, and returns the index to go on from.
+func (p *page) keep(run Run) (next uint64) {
+	for index, e := range run.Commands {
+		e.Data = bytes.Clone(e.Data) // the block is only lent
+		p.add(index, e)
+		p.commands[len(p.commands)-1].Proof = run.Proof
+		if p.full() {
+			return index + 1
+		}
+	}
+	return run.NextIndex()
+}
+
+// omitProof leaves only the proofs that differ from the response's own.
+func (p *page) omitProof(shared string) {
+	for _, c := range p.commands {
+		if c.Proof == shared {
+			c.Proof = ""
+		}
+	}
+}
+
+func (p *page) full() bool { return len(p.commands) >= p.limit || p.bytes >= responseBytes }
+
+func (p *page) reset() {
+	for _, c := range p.commands {
+		c.Data = nil // or it would pin its block
+	}
+	p.commands, p.bytes = p.commands[:0], 0
+}
+
+// Read waits up to stream.Promise for a first command, and adds those that
+// follow without a pause. Once it has skipped one of another key, it waits for skipsEvery at most.
+func (h Handler) Read(ctx context.Context, req *connect.Request[v1.ReadRequest]) (*connect.Response[v1.ReadResponse], error) {
+	subscription, err := h.open(ctx, req.Msg, false)
+	if err != nil {
+		return nil, err
+	}
+	defer subscription.Close()
+	if err := h.track(ctx, subscription, req.Msg.GetSubscriber()); err != nil {
+		return nil, err
+	}
+	subscription.polls()
+	p := page{limit: responseCommands}
+	if asked := req.Msg.GetLimit(); asked > 0 && asked < responseCommands {
+		p.limit = int(asked)
+	}
+	// The caller gives these next, also after an empty page, and without them would accept any history.
+	res := &v1.ReadResponse{Epoch: req.Msg.GetEpoch(), Proof: req.Msg.GetProof()}
+	first := subscription.at.Index
+	next := first
+	wait, cancel := context.WithTimeout(ctx, stream.Promise)
+	defer cancel()
+	for !p.full() {
+		patient := ctx
+		if len(p.commands) > 0 {
+			patient = wait
+		}
+		run, err := h.nextOrVerdict(patient, wait, subscription)
+		if err != nil && len(p.commands) == 0 && !errors.Is(err, context.DeadlineExceeded) {
+			return nil, ToConnect(err)
+		}
+		if run.Chunk != nil && len(p.commands) == 0 {
+			outletOf(ctx).hold(len(run.Chunk.Data))
+			return connect.NewResponse(&v1.ReadResponse{Epoch: run.Chunk.Epoch, Proof: run.Chunk.Proof, SnapshotChunk: run.Chunk.kept()}), nil
+		}
+		if err != nil || run.Chunk != nil || (len(p.commands) > 0 && res.Epoch != run.EpochNumber()) {
+			break
+		}
+		p.setTimes(run)
+		if run.Count == 0 {
+			continue
+		}
+		if next == first {
+			soon, cancel := context.WithTimeout(wait, skipsEvery)
+			defer cancel()
+			wait = soon
+		}
+		wasEmpty := len(p.commands) == 0
+		next = p.keep(run)
+		res.Epoch, res.Proof = run.EpochNumber(), run.Proof
+		if wasEmpty && len(p.commands) > 0 {
+			more, cancel := context.WithTimeout(wait, stream.Promise/100)
+			defer cancel()
+			wait = more
+		}
+	}
+	if len(subscription.keys) > 0 {
+		res.NextIndex = next
+	}
+	outletOf(ctx).hold(p.bytes)
+	p.omitProof(res.Proof)
+	if res.Commands, res.Time, res.LeaseTimeUs = p.commands, p.time, p.leaseTime; len(p.commands) == 0 {
+		if res.Stale, res.Stalled = h.doubt(subscription); !res.Stale && subscription.loader.isLoading() {
+			res.Stale, res.Stalled = true, true
+		}
+	}
+	return connect.NewResponse(res), nil
+}
+
+// nextOrVerdict is Next until wait ends. A search for the proof, or for a snapshot, goes on for as long
+// as the call does and the node hears the cores, since the next call would begin it anew.
+func (h Handler) nextOrVerdict(call, wait context.Context, s *Subscription) (Run, error) {
+	run, err := s.Next(wait)
+	searching := func() bool { return s.search != nil || s.loader.isChoosing() && !s.loader.isUninformed() }
+	for errors.Is(err, context.DeadlineExceeded) && searching() && call.Err() == nil && !h.Stale() {
+		more, cancel := context.WithTimeout(call, keepalive)
+		run, err = s.Next(more)
+		cancel()
+	}
+	return run, err
+}

@@ -1,0 +1,38 @@
+package subscribe_test
+
+import (
+	"context"
+	"errors"
+	"testing"
+
+	"tidewater.example/tidewater/internal/client/subscribe"
+	"tidewater.example/tidewater/internal/stream"
+)
+
+// trimmedBefore is a Source from that index on, whose commands' times are their indexes.
+type trimmedBefore uint64
+
+func (s trimmedBefore) Open() (subscribe.Cursor, error) { return s, nil }
+
+func (trimmedBefore) Close() {}
+
+func (s trimmedBefore) Block(_ context.Context, at subscribe.Position) (*stream.Signed, error) {
+	if at.Index < uint64(s) {
+		return nil, &subscribe.TrimmedError{Index: at.Index, Oldest: uint64(s)}
+	}
+	return &stream.Signed{Block: stream.Block{
+		Header: stream.Header{Format: stream.Format5, FirstIndex: at.Index, Count: 1, Time: stream.Time(at.Index)},
+		Body:   stream.AppendCommand(stream.AppendSender(nil, 1, "app", nil), 1, nil, nil),
+	}}, nil
+}
+
+func TestLocateFailsIfTheFirstCommandMayBeTrimmed(t *testing.T) {
+	const oldest, end = 70, 100
+	for since := stream.Time(1); since < end+5; since++ {
+		index, err := subscribe.Locate(t.Context(), trimmedBefore(oldest), since.UTC(), end)
+		_, trimmed := errors.AsType[*subscribe.TrimmedError](err)
+		if trimmed != (since <= oldest) || (!trimmed && index != min(uint64(since), end)) {
+			t.Errorf("since %d: got %d and %v", since, index, err)
+		}
+	}
+}

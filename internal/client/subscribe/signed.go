@@ -1,0 +1,78 @@
+package subscribe
+
+import (
+	"slices"
+	"sync"
+
+	"connectrpc.com/connect"
+
+	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/stream"
+)
+
+// signedSender serves a caller that checks the stream for itself. That takes
+// the blocks, their signers' warrants, and word of who is revoked.
+type signedSender struct {
+	out         *connect.ServerStream[v1.SubscribeResponse]
+	credentials *identity.Credentials
+	cores       func() []string // may be nil
+
+	revocations int               // how many were sent
+	introduced  []stream.SignerID // whose warrants were sent
+	sentCores   []string
+}
+
+// sendRevocations sends those that the caller lacks. s may be nil, as for newCores.
+func (s *signedSender) sendRevocations() error {
+	if s == nil {
+		return nil
+	}
+	var news []byte
+	if news, s.revocations = s.credentials.RevocationsSince(s.revocations); len(news) == 0 {
+		return nil
+	}
+	return s.out.Send(&v1.SubscribeResponse{Revocations: news})
+}
+
+// newCores returns the cores' addresses for the next response, unless the caller has them.
+func (s *signedSender) newCores() []string {
+	if s == nil || s.cores == nil {
+		return nil
+	}
+	cores := s.cores()
+	if slices.Equal(cores, s.sentCores) {
+		return nil
+	}
+	s.sentCores = cores
+	return cores
+}
+
+// newWarrant returns a signer's for the next response, unless the caller has it.
+func (s *signedSender) newWarrant(signer stream.SignerID) ([]byte, error) {
+	warrant, err := s.credentials.Warrant(signer)
+	if err != nil {
+		return nil, ToConnect(err)
+	}
+	if slices.Contains(s.introduced, signer) {
+		return nil, nil
+	}
+	s.introduced = append(s.introduced, signer)
+	return warrant, nil
+}
+
+// wires is shared, so that a subscriber holds no copy of a block between sends.
+var wires = sync.Pool{New: func() any { return new([]byte) }}
+
+func (s *signedSender) sendBlock(block *stream.Signed) error {
+	warrant, err := s.newWarrant(block.Signer)
+	if err != nil {
+		return err
+	}
+	wire := wires.Get().(*[]byte)
+	defer wires.Put(wire)
+	*wire = append(block.AppendHead((*wire)[:0]), block.Body...)
+	return s.out.Send(&v1.SubscribeResponse{
+		Epoch: block.EpochNumber(), SignedBlock: *wire, Warrant: warrant, Cores: s.newCores(),
+	})
+}

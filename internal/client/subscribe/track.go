@@ -1,0 +1,184 @@
+package subscribe
+
+import (
+	"cmp"
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
+	"tidewater.example/tidewater/internal/base/wake"
+	"tidewater.example/tidewater/internal/operator/progress"
+	"tidewater.example/tidewater/internal/server/rpc"
+	"tidewater.example/tidewater/internal/stream"
+)
+
+// tracker hears how a subscription gets on, as a progress.Reader does.
+type tracker interface {
+	Waiting()
+	Handed(*stream.Signed)
+	Applied(next progress.Position)
+	Close()
+}
+
+type untracked struct{}
+
+func (untracked) Waiting()                  {}
+func (untracked) Handed(*stream.Signed)     {}
+func (untracked) Applied(progress.Position) {}
+func (untracked) Close()                    {}
+
+// ShowOn shows a new subscription to a node of this process on that node's board.
+func (s *Subscription) ShowOn(board *progress.Board, who progress.Subscriber) {
+	s.tracker = board.Open(who, s.progressAt(s.at.Index))
+}
+
+// polls says that the caller of a subscription on a board will be back for more.
+func (s *Subscription) polls() { s.tracker.(*progress.Reader).Polls() }
+
+// Applied says that the application is done with all before an index.
+func (s *Subscription) Applied(nextIndex uint64) { s.tracker.Applied(s.progressAt(nextIndex)) }
+
+// progressAt returns the position of an index in the last run, all of whose commands have one epoch.
+func (s *Subscription) progressAt(index uint64) progress.Position {
+	return progress.Position{Index: index, Epoch: s.at.Epoch}
+}
+
+// caller returns who makes a call, under the name that it gives, if any.
+func caller(ctx context.Context, given *v1.Subscriber) (progress.Subscriber, error) {
+	who := progress.Subscriber{Name: given.GetName(), Instance: given.GetInstance(), Guest: given.GetGuest(), Holder: rpc.Caller(ctx).Name}
+	who.ReadsFormat = given.GetReadsFormat()
+	if given != nil && (who.Name != "" || who.Instance == 0) {
+		if err := progress.CheckName(who.Name); err != nil {
+			return who, connect.NewError(connect.CodeInvalidArgument, err)
+		}
+	}
+	return who, nil
+}
+
+func (h Handler) track(ctx context.Context, s *Subscription, given *v1.Subscriber) error {
+	who, err := caller(ctx, given)
+	if err == nil {
+		s.ShowOn(h.Progress, who)
+	}
+	return err
+}
+
+// Report notes how far a subscription's application has got.
+func (h Handler) Report(ctx context.Context, req *connect.Request[v1.ReportRequest]) (*connect.Response[v1.ReportResponse], error) {
+	who, err := caller(ctx, cmp.Or(req.Msg.GetSubscriber(), &v1.Subscriber{}))
+	if err != nil {
+		return nil, err
+	}
+	next := progress.Position{Index: max(req.Msg.GetNextIndex(), 1), Epoch: req.Msg.GetEpoch()}
+	if undated := h.Progress.Report(who, next); undated != nil {
+		h.date(ctx, undated, who.Holder, next.Index)
+	}
+	return connect.NewResponse(&v1.ReportResponse{}), nil
+}
+
+// date looks up the block of a command that is older than the node's process. After a failure, the next report tries again.
+func (h Handler) date(ctx context.Context, reader *progress.Reader, holder string, index uint64) {
+	cursor, err := h.places.For(holder, h.Source).Open()
+	if err != nil {
+		return
+	}
+	defer cursor.Close()
+	ctx, cancel := context.WithTimeout(ctx, stream.Promise)
+	defer cancel()
+	if block, err := cursor.Block(ctx, Position{Index: index}); err == nil {
+		reader.Date(block.Header)
+	}
+}
+
+// reporter tells other nodes how far a subscription has got: the one that it reads
+// from and, if it has a name, always the preferred one, which would otherwise miss it.
+type reporter struct {
+	untracked
+	remote *Remote
+	who    progress.Subscriber
+	next   progress.Latest
+	// moved is raised when next has.
+	moved   wake.Signal
+	current atomic.Int64 // in remote.nodes()
+	stop    context.CancelFunc
+	tasks   sync.WaitGroup
+	// follow reports to one node. It runs for each place below followed.
+	follow   func(place int)
+	followed int
+}
+
+// ReportAs reports the progress of a new subscription to a Remote, until it is closed.
+func (s *Subscription) ReportAs(who progress.Subscriber) {
+	cursor := s.cursor.(*remoteCursor)
+	ctx, stop := context.WithCancel(cursor.Life)
+	r := &reporter{remote: cursor.Remote, who: who, moved: wake.New(), stop: stop}
+	r.next.Store(s.progressAt(s.at.Index))
+	cursor.reporter, s.tracker = r, r
+	r.follow = func(place int) {
+		if place == 0 && who.Name != "" {
+			r.reportPromptly(ctx)
+			return
+		}
+		for wake.After(ctx, progress.ReportEvery) == nil {
+			if int64(place) == r.current.Load() {
+				r.report(ctx, place)
+			}
+		}
+	}
+	r.moveTo(cursor.node)
+}
+
+// reportPromptly also tells the preferred node of each move, since somebody may await it.
+func (r *reporter) reportPromptly(ctx context.Context) {
+	const rest = stream.Promise / 25
+	for wake.After(ctx, rest) == nil {
+		select {
+		case <-r.moved:
+		case <-time.After(progress.ReportEvery - rest):
+		case <-ctx.Done():
+			return
+		}
+		r.report(ctx, 0)
+	}
+}
+
+func (r *reporter) report(ctx context.Context, place int) {
+	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+	defer cancel()
+	next := r.next.Load()
+	// The subscription itself says so when a node fails.
+	_, _ = tidewaterv1connect.NewSubscribeServiceClient(r.remote.HTTP, r.remote.nodes()[place], connect.WithReadMaxBytes(1<<10)).
+		Report(ctx, connect.NewRequest(&v1.ReportRequest{Subscriber: r.at(place), NextIndex: next.Index, Epoch: next.Epoch}))
+}
+
+func (r *reporter) at(place int) *v1.Subscriber {
+	return &v1.Subscriber{Name: r.who.Name, Instance: r.who.Instance, Guest: place > 0, ReadsFormat: uint32(stream.Latest)}
+}
+
+// moveTo notes which node is read from, and returns how to subscribe there. r may be nil.
+func (r *reporter) moveTo(place int) *v1.Subscriber {
+	if r == nil {
+		return nil
+	}
+	r.current.Store(int64(place))
+	for ; r.followed <= place; r.followed++ {
+		next := r.followed
+		r.tasks.Go(func() { r.follow(next) })
+	}
+	return r.at(place)
+}
+
+func (r *reporter) Applied(next progress.Position) {
+	r.next.Store(next)
+	r.moved.Raise()
+}
+
+func (r *reporter) Close() {
+	r.stop()
+	r.tasks.Wait()
+}

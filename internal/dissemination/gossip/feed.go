@@ -1,0 +1,318 @@
+package gossip
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"tidewater.example/tidewater/internal/tune/estimate"
+	"tidewater.example/tidewater/internal/tune/flow"
+)
+
+const (
+	// maxFeeds bounds the subscriptions of one child.
+	maxFeeds = 2 * Lanes * maxTracks
+	// pullBytes is how much one Pull releases.
+	pullBytes = 1 << 20
+	// behindAfter is how long a piece has waited at its parent when the child
+	// counts as one that is catching up.
+	behindAfter = time.Second
+)
+
+// feed is the parent's end of a subscription.
+type feed struct {
+	child  *Peer
+	id     ID
+	lane   int
+	cursor Position
+	until  uint64
+	// sent counts the bytes that it has carried, which credit bounds. Up to pulled
+	// they go whatever the policy says.
+	sent, credit, pulled int64
+	descendants          int
+	// turn is the number of its last piece, among all that the node has sent.
+	turn uint64
+	// waited is how long its latest piece had waited.
+	waited time.Duration
+	// sentAt is when it last carried a piece.
+	sentAt time.Duration
+	// shedAt is when the child was asked to go, or 0.
+	shedAt time.Duration
+	// idle says that its next piece is not here, and advertised that the child was
+	// told of it.
+	idle, advertised bool
+	// found says that its next piece has been here.
+	found     bool
+	unspooled unspooled
+}
+
+// uplink is the parent's side of a node.
+type uplink struct {
+	train    train
+	ledger   flow.Ledger
+	feeds    []*feed
+	children [Lanes]int
+	// acked measures the bytes that neighbors have acknowledged.
+	acked estimate.Rate
+	// ackedBytes counts them.
+	ackedBytes int
+	turns      uint64
+	// toldPrice and toldLoad are as children last heard of them at once.
+	toldPrice time.Duration
+	toldLoad  int
+}
+
+// fed returns the lanes that the node feeds, in hundredths, and how many of them are catching up.
+func (m *Machine) fed() (load, laggards int) {
+	for _, f := range m.uplink.feeds {
+		if m.isActive(f) {
+			if load += 100; m.isBehind(f.cursor) {
+				laggards++
+			}
+		}
+	}
+	return load, laggards
+}
+
+// isActive reports a feed whose child takes pieces.
+func (m *Machine) isActive(f *feed) bool {
+	return (f.sent < f.credit || m.Now-f.sentAt < behindAfter) && f.cursor.block() < f.until && !m.mute(f.child)
+}
+
+// markLaggards tells the overlay which children are far behind, or still have old pieces under way.
+func (m *Machine) markLaggards() {
+	for _, p := range m.Peers {
+		p.CatchingUp = false
+	}
+	for _, f := range m.uplink.feeds {
+		if m.isActive(f) && m.isBehind(f.cursor) || f.waited > 0 && len(f.child.timed) > 0 {
+			f.child.CatchingUp = true
+		}
+	}
+}
+
+// quote fills in the node's own load, with one more child in a lane.
+func (m *Machine) quote(q Quote, lane int) Quote {
+	load, laggards := m.fed()
+	q.Load, q.Laggards, q.Share, q.Most, q.Away = load+100, laggards+1, m.tuning.Share, m.tuning.Most, !m.Source && load > 0 && lane != m.Home
+	return q
+}
+
+func (m *Machine) onSubscribe(p *Peer, s *Subscribe) {
+	q, offered := m.bestRoute(m.offers(maxTracks), s.Lane, s.From, 0)
+	q = m.quote(q, s.Lane)
+	accepted := offered && !slices.Contains(q.Path, p.Name) && p.Children < maxFeeds && (q.hasRoom() || !s.Room) && m.price(q, s.Weight) <= s.Limit
+	if accepted {
+		m.addFeed(&feed{child: p, id: s.ID, lane: s.Lane, cursor: s.From, until: s.Until, credit: s.Credit, descendants: s.Descendants})
+	}
+	m.sendStatus(p)
+	m.out.Send(p.conn, &Verdict{ID: s.ID, Accepted: accepted})
+}
+
+func (m *Machine) addFeed(f *feed) *feed {
+	m.uplink.feeds = append(m.uplink.feeds, f)
+	m.countChild(f.lane, 1)
+	f.child.Children++
+	return f
+}
+
+func (m *Machine) countChild(lane, change int) {
+	children := &m.uplink.children
+	children[lane] += change
+	for lane, count := range children {
+		if count > children[m.Home] {
+			m.Home = lane
+		}
+	}
+}
+
+func (m *Machine) feedOf(p *Peer, id ID) *feed {
+	if i := slices.IndexFunc(m.uplink.feeds, func(f *feed) bool { return f.child == p && f.id == id }); i >= 0 {
+		return m.uplink.feeds[i]
+	}
+	return nil
+}
+
+func (m *Machine) onCredit(p *Peer, c *Credit) {
+	if f := m.feedOf(p, c.ID); f != nil {
+		f.credit, f.descendants = max(f.credit, c.Bytes), c.Descendants
+		if c.From > f.cursor {
+			f.cursor, f.idle, f.found = c.From, false, false
+		}
+	}
+}
+
+// endFeeds forgets the feeds that match.
+func (m *Machine) endFeeds(match func(*feed) bool) {
+	m.uplink.feeds = slices.DeleteFunc(m.uplink.feeds, func(f *feed) bool {
+		if !match(f) {
+			return false
+		}
+		m.countChild(f.lane, -1)
+		f.child.Children--
+		return true
+	})
+}
+
+// dismiss ends the feeds that match, and tells their children.
+func (m *Machine) dismiss(match func(*feed) bool) {
+	m.endFeeds(func(f *feed) bool {
+		if !match(f) {
+			return false
+		}
+		m.sendStatus(f.child)
+		m.out.Send(f.child.conn, &Verdict{ID: f.id})
+		return true
+	})
+}
+
+// tendFeeds sends away the children whose next piece is gone, and keeps the rest informed.
+func (m *Machine) tendFeeds() {
+	u := &m.uplink
+	maps.DeleteFunc(m.source.loading, func(_ uint64, until time.Duration) bool { return until <= m.Now })
+	if m.markLaggards(); len(u.feeds) == 0 {
+		return
+	}
+	offers := m.offers(maxTracks)
+	m.dismiss(func(f *feed) bool {
+		f.idle = false
+		_, covered := m.coveringRoute(offers, f.lane, f.cursor, 0)
+		return !covered && m.cache.next(f.lane, f.cursor) == nil
+	})
+	m.shed()
+	// Whoever is sent to first has the piece first, and relays keep others waiting.
+	slices.SortStableFunc(u.feeds, func(a, b *feed) int { return cmp.Compare(b.descendants, a.descendants) })
+	// Children hear soon of what would make them leave, and of the rest with the next heartbeat.
+	price := m.price(Quote{Load: m.Load, Share: m.tuning.Share, Most: m.tuning.Most}, 1)
+	if m.differs(price, u.toldPrice) || m.Load > u.toldLoad && price > 4*m.tuning.Margin || m.Load < u.toldLoad && u.toldPrice-price > m.tuning.Margin/2 {
+		u.toldPrice, u.toldLoad = price, m.Load
+		m.tellChildren()
+	}
+	u.toldPrice, u.toldLoad = max(u.toldPrice, price), max(u.toldLoad, m.Load)
+}
+
+func (m *Machine) wakeFeeds(lane int) {
+	for _, f := range m.uplink.feeds {
+		f.idle = f.idle && f.lane != lane
+	}
+}
+
+// serve sends all that may go now: first the pieces that have just come, and then
+// the rest in turns, since several feeds may share one window.
+func (m *Machine) serve() {
+	for {
+		var next *feed
+		var piece *held
+		for _, f := range m.uplink.feeds {
+			if h := m.ready(f); h != nil && f.waited == 0 {
+				m.push(f, h)
+				next, piece = f, nil
+			} else if h != nil && (next == nil || piece != nil && f.turn < next.turn) {
+				next, piece = f, h
+			}
+		}
+		if next == nil {
+			return
+		}
+		if piece != nil {
+			m.push(m.hindmost(next, piece))
+		}
+	}
+}
+
+// hindmost gives a feed's turn to the one of its child that is furthest back at that place in the stream,
+// since a reader needs all lanes. It returns that feed, and its piece.
+func (m *Machine) hindmost(due *feed, piece *held) (*feed, *held) {
+	for _, f := range m.uplink.feeds {
+		trails := f.child == due.child && f.cursor < due.cursor
+		if !trails || m.timeAhead(due.cursor.block(), f.cursor.block()) >= maxLag {
+			continue
+		}
+		if h := m.ready(f); h != nil {
+			due, piece = f, h
+		}
+	}
+	return due, piece
+}
+
+// ready returns a feed's next piece if it is here and may go now. One that the
+// policy holds back is advertised, unless an Ack is sure to bring another chance.
+func (m *Machine) ready(f *feed) *held {
+	p := f.child
+	if f.idle || f.sent >= f.credit || f.cursor.block() >= f.until || p.UnackedBytes >= m.mostUnackedBytes(p) {
+		return nil
+	}
+	h := m.cache.next(f.lane, f.cursor)
+	if h == nil {
+		h = m.unspool(f)
+	}
+	if f.idle = h == nil; f.idle {
+		if f.pulled = 0; m.Source {
+			m.load(f)
+		}
+		return nil
+	}
+	f.found = true
+	if f.waited = m.wall - h.since; m.jammed() > 0 { // more would only hold up the node's own Acks and credits
+		return nil
+	}
+	if m.mute(p) && p.UnackedBytes >= p.Window.Bytes() {
+		return nil
+	}
+	if f.waited > maxBehind && !m.reached(m.Now+m.historyWait(p)) {
+		return nil
+	}
+	if f.sent < f.pulled || m.policy.Push(&m.View, p, Need{Subscribed: true, Waited: f.waited}) {
+		return h
+	}
+	switch {
+	case len(p.timed) > 0:
+	case p.UnackedBytes > 0: // an empty filler brings the Ack
+		m.sendFiller(p, Need{Subscribed: true, Waited: f.waited}, 0)
+	case !f.advertised:
+		f.advertised = true
+		m.out.Send(p.conn, &Advert{f.id})
+	}
+	return nil
+}
+
+// historyWait returns how long a child's next piece of history must wait: for the link's rest, and for
+// the uplink's backlog if other children meet a queue. That holds whatever the child says of its own.
+func (m *Machine) historyWait(p *Peer) time.Duration {
+	wait, short := min(p.Rest, longestQuiet)-(m.wall-p.ackedAt), m.tuning.Margin/2
+	queued := func(f *feed) bool { return f.child != p && f.child.Window.Standing() > short }
+	if m.Backlog > short && slices.ContainsFunc(m.uplink.feeds, queued) {
+		wait = max(wait, m.Backlog-short/2)
+	}
+	return wait
+}
+
+func (m *Machine) push(f *feed, h *held) {
+	m.uplink.turns++
+	f.sentAt = m.Now
+	f.cursor, f.sent, f.turn, f.found = h.after(), f.sent+int64(h.cost()), m.uplink.turns, false
+	m.sendPiece(f.child, f.id, h)
+	if m.Source && f.waited > 0 {
+		m.load(f)
+	}
+}
+
+// flood offers a new piece to the neighbors that did not ask for it.
+func (m *Machine) flood(h *held, from *Peer) {
+	if !m.tuning.Flood {
+		return
+	}
+	// What is queued must be gone soon after the policy has come to its senses.
+	room := int(min(m.uplink.acked.PerSecond(m.Now), maxCount)) + leastTimedBytes
+	for _, p := range m.Peers {
+		room -= p.UnackedBytes
+	}
+	for _, p := range m.Peers {
+		subscribed := slices.ContainsFunc(m.uplink.feeds, func(f *feed) bool { return f.child == p && f.lane == h.lane() })
+		if room > 0 && p != from && !p.Source && !subscribed && p.UnackedBytes < MaxUnackedBytes/2 && m.policy.Push(&m.View, p, Need{}) {
+			m.sendPiece(p, 0, h)
+			room -= h.Size
+		}
+	}
+}

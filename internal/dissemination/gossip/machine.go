@@ -1,0 +1,292 @@
+package gossip
+
+import (
+	"hash/fnv"
+	"math/rand/v2"
+	"time"
+
+	"tidewater.example/tidewater/internal/dissemination/membership"
+	"tidewater.example/tidewater/internal/tune/estimate"
+)
+
+const (
+	// pulseEvery is how often a node does its periodic work. A pulse rides on
+	// another event if it can, since a wake-up costs as much as a message.
+	pulseEvery = 50 * time.Millisecond
+	// clockStart keeps View.Now well above 0, which can then mean "not yet".
+	clockStart = time.Hour
+)
+
+// Machine is one node's gossip and membership state. It is not safe for
+// concurrent use. After any call that takes the time, Deadline may have moved.
+type Machine struct {
+	View
+	address string
+	policy  Policy
+	random  *rand.Rand
+	out     Actions
+	tuning  Tuning
+	// toldCapacity is the last one of which all neighbors were told at once.
+	toldCapacity int
+
+	// wall is the driver's time, which goes on the wire. Timers run on View.Now.
+	wall          time.Duration
+	awake         estimate.Awake
+	due, pulsedAt time.Duration
+	// wokeAt is when the node's latest stall ended, on the driver's clock.
+	wokeAt time.Duration
+
+	// intake measures the bytes that this node got.
+	intake steadyRate
+	// largest is the size of the largest block of late.
+	largest fading
+	leaving bool
+	// pullsPaidAt is when the budget will have paid for the pulls so far.
+	pullsPaidAt time.Duration
+
+	progress
+	neighborhood
+	cache   cache
+	source  source
+	spool   spool
+	uplink  uplink
+	tracks  []*track
+	readers []*reader
+	lastID  ID
+
+	hostDelays [hostSamples]time.Duration
+
+	counters  Counters
+	decisions []Decision
+}
+
+// New returns a Machine. Times are durations since any fixed moment, from 0 up.
+func New(now time.Duration, config Config) *Machine {
+	m := &Machine{
+		View:    View{Now: clockStart, Name: nameOf(config.Holder + config.Address), Source: config.Source, Zone: zoneOf(config.Zone)},
+		address: config.Address, policy: config.Policy, random: config.Rand, out: config.Actions,
+		wall: now, due: clockStart,
+		intake: steadyAt(0, 0), progress: progress{growth: steadyAt(0, 0)},
+		cache:  cache{blocks: map[uint64]*heldBlock{}},
+		uplink: uplink{acked: estimate.Rate{Memory: time.Second}},
+		source: source{loading: map[uint64]time.Duration{}},
+	}
+	m.Home, m.spool.store, m.FormerCapacity = m.spoolLane(), config.Spool, config.FormerCapacity
+	m.awake.Advance(now, 0)
+	m.conns, m.overlay = map[Conn]*Peer{}, membership.New(m.Now, config.Address, config.Holder, m.Zone, config.Seeds, config.Rand)
+	m.tune()
+	return m
+}
+
+func nameOf(text string) Name {
+	h := fnv.New64a()
+	_, _ = h.Write([]byte(text)) // a hash takes every write
+	v := h.Sum64()
+	return Name((v ^ v>>29) * 0x9e3779b97f4a7c15 >> 32)
+}
+
+func zoneOf(name string) membership.Zone {
+	if name == "" {
+		return 0
+	}
+	return membership.Zone(nameOf(name)) | 1
+}
+
+// Deadline returns when Advance is next due.
+func (m *Machine) Deadline() time.Duration { return m.wall + max(m.due-m.Now, 0) }
+
+// Advance does what is due.
+func (m *Machine) Advance(now time.Duration) {
+	m.begin(now)
+	m.settle()
+}
+
+// begin moves the clocks. Time past the deadline is the node's own stall, and is
+// not held against any neighbor.
+func (m *Machine) begin(now time.Duration) {
+	now = max(m.wall, now)
+	m.drain(now - m.wall)
+	lost := m.wall - m.Now
+	m.wall = now
+	m.Now = clockStart + m.awake.Advance(now, max(m.due-m.Now, 0))
+	if m.wall-m.Now-lost > pulseEvery {
+		m.wokeAt = m.wall
+	}
+}
+
+// settle ends every event: it acts on the new state and sets the deadline.
+func (m *Machine) settle() {
+	if m.Now-m.pulsedAt >= pulseEvery {
+		m.pulse()
+	}
+	m.due = m.pulsedAt + 2*pulseEvery
+	m.serve()
+	for l := range m.allLanes {
+		m.tendLane(l)
+	}
+	m.sendStatuses()
+}
+
+// reached reports whether a time has come, and otherwise wakes the node then.
+func (m *Machine) reached(at time.Duration) bool {
+	if at > m.Now {
+		m.due = min(m.due, at)
+	}
+	return at <= m.Now
+}
+
+// jitter returns between a half and one and a half of d.
+func (m *Machine) jitter(d time.Duration) time.Duration {
+	return d/2 + time.Duration(m.random.Int64N(int64(d)+1))
+}
+
+func (m *Machine) pulse() {
+	m.pulsedAt = m.Now
+	m.tune()
+	m.tendPeers()
+	m.tendFeeds()
+	m.tendSpool()
+	m.tendReaders()
+	m.tendTracks()
+	m.sendTrain()
+	m.evict()
+}
+
+// tune asks the policy for its settings, and holds them to what is safe.
+func (m *Machine) tune() {
+	m.ownBlockRate = m.growth.perSecond(m.Now)
+	m.IntakeRate, m.BlockRate = m.intake.perSecond(m.Now), m.blockRate()
+	m.Load, _ = m.fed()
+	m.HeldBack, m.ShortOfTime = 0, m.hostDelay() > shortHost
+	for _, f := range m.uplink.feeds {
+		if f.found && f.sent < f.credit && m.isBehind(f.cursor) && m.Now-f.child.heardAt < longestQuiet {
+			m.HeldBack++
+		}
+	}
+	if m.source.live {
+		m.StreamRate = m.IntakeRate
+	}
+	t := m.policy.Tune(&m.View)
+	m.TalkedBytes = 0
+	t.Capacity, t.Share = clamp(t.Capacity, 1<<10, maxCount), clamp(t.Share, 0, maxCount)
+	t.Most = clamp(t.Most, 0, maxCount)
+	t.Margin, t.Review = clamp(t.Margin, 0, maxSpan), clamp(t.Review, pulseEvery/5, maxSpan)
+	t.Slack, t.Patience, t.PullWait = clamp(t.Slack, 0, maxSpan), clamp(t.Patience, 0, maxSpan), clamp(t.PullWait, time.Millisecond, maxSpan)
+	t.Turn, t.HistoryTurn = clamp(t.Turn, 0, maxLag), clamp(t.HistoryTurn, 0, maxLag)
+	t.StatusEvery = clamp(t.StatusEvery, 0, deadAfter/64)
+	t.Beat, t.Retain = clamp(t.Beat, pulseEvery, deadAfter/3), clamp(t.Retain, pulseEvery, maxSpan)
+	if m.tuning = t; max(t.Capacity, m.toldCapacity)/3 > min(t.Capacity, m.toldCapacity) {
+		m.toldCapacity = t.Capacity
+		for _, p := range m.Peers {
+			if !p.Far {
+				m.tell(p)
+			}
+		}
+	}
+}
+
+// Receive takes a message.
+func (m *Machine) Receive(now time.Duration, conn Conn, message Message) {
+	m.begin(now)
+	if p := m.conns[conn]; p != nil && conn != p.conn {
+		m.onStrandMessage(p, p.strands[p.strandOf(conn)], message)
+	} else if p != nil {
+		m.hear(p)
+		if !m.dispatch(p, message) {
+			m.expel(p, "it broke the protocol")
+		}
+	}
+	m.settle()
+}
+
+// dispatch reports whether the message was in order.
+func (m *Machine) dispatch(p *Peer, message Message) bool {
+	if _, isHello := message.(*Hello); isHello != (p.Address == "") {
+		return false
+	}
+	switch message := message.(type) {
+	case *Hello:
+		m.onHello(p, message)
+	case *Contacts:
+		m.onContacts(p, message)
+	case *Refer:
+		m.onRefer(p, message)
+	case *Status:
+		m.onStatus(p, message)
+	case *Subscribe:
+		m.onSubscribe(p, message)
+	case *Verdict:
+		m.onVerdict(p, message)
+	case *Unsubscribe:
+		m.endFeeds(func(f *feed) bool { return f.child == p && f.id == message.ID })
+	case *Credit:
+		m.onCredit(p, message)
+	case *Advert:
+		m.onAdvert(p, message)
+	case *Pull:
+		m.onPull(p, message)
+	case *Ack:
+		return m.onAck(p, message)
+	case *Filler:
+		m.arrived(p, Envelope{Timed: true}, m.queueOf(p, message.Sent))
+	case *Find:
+		m.onFind(p, message)
+	case *Found:
+		m.onFound(p, message)
+	}
+	return true
+}
+
+// ReceivePiece takes a checked piece. arriving is the time from its first bytes to its last.
+func (m *Machine) ReceivePiece(now time.Duration, conn Conn, envelope Envelope, piece Piece, arriving time.Duration) {
+	m.begin(now)
+	m.counters.BytesIn += uint64(piece.Size)
+	if p := m.conns[conn]; p != nil && p.Address != "" {
+		m.hear(p)
+		queue := m.noteArrival(p, conn, envelope, piece.Size, arriving)
+		m.takeInTurn(p, arrival{envelope, piece, m.Now, queue})
+	} else {
+		m.waste(piece)
+	}
+	m.settle()
+}
+
+func (m *Machine) takeOrRelease(from *Peer, a arrival) {
+	if !m.take(from, a.envelope, m.arrived(from, a.envelope, a.queue), a.piece) {
+		m.waste(a.piece)
+	}
+}
+
+func (m *Machine) waste(piece Piece) {
+	m.counters.DuplicateBytes += uint64(piece.Size)
+	m.out.Release(piece)
+}
+
+// ReceiveTick takes a checked tick, or on a source one of its own. It goes down
+// the first lane's tree at once, and with a Status to those who may lack it.
+func (m *Machine) ReceiveTick(now time.Duration, tick Tick) {
+	m.begin(now)
+	if tick.Stamp > m.tick.Stamp {
+		m.tick, m.freshAt = tick, m.Now
+		if !m.Source {
+			m.learnHead(tick.Number)
+		}
+		for _, f := range m.uplink.feeds {
+			if f.lane == 0 {
+				m.sendTick(f.child)
+			}
+		}
+	}
+	m.settle()
+}
+
+// Leave asks the node's children to find other parents.
+func (m *Machine) Leave(now time.Duration) {
+	m.begin(now)
+	m.leaving = true
+	m.tellChildren()
+	m.settle()
+}
+
+// Left reports that a node that is leaving has no child any more.
+func (m *Machine) Left() bool { return len(m.uplink.feeds) == 0 }

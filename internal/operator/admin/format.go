@@ -1,0 +1,96 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"connectrpc.com/connect"
+
+	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
+	"tidewater.example/tidewater/internal/operator/health"
+	"tidewater.example/tidewater/internal/stream"
+)
+
+// Finalize asks each core to put a format in force.
+func (c Client) Finalize(ctx context.Context, cores []string, format uint32) []Outcome {
+	return c.callAll(ctx, cores, func(ctx context.Context, admin tidewaterv1connect.AdminServiceClient) (uint64, error) {
+		_, err := admin.Finalize(ctx, connect.NewRequest(&v1.FinalizeRequest{Format: format}))
+		return uint64(format), err
+	})
+}
+
+// addFormat notes the one in force, and whether the cores are ready for a later one.
+func (r *Report) addFormat() {
+	var least uint32
+	for _, n := range r.Nodes {
+		if reads := n.Detail.GetReadsFormat(); n.Detail.GetAgreement() != nil {
+			r.Format = max(r.Format, n.Detail.GetFormat(), uint32(stream.Format5))
+			least = min(cmp.Or(least, reads), reads)
+		}
+	}
+	if least > r.Format {
+		r.Warnings = append(r.Warnings, fmt.Sprintf("The cores read format %d, and %d is in force, so the upgrade can "+
+			"still be rolled back. When you are sure of it, run tidewater finalize.", least, r.Format))
+	}
+}
+
+// CheckCores returns an error if a format would stop a core that runs, or if too few run to tell.
+func (r Report) CheckCores(format uint32) error {
+	var old []string
+	for _, n := range r.Nodes {
+		if n.Detail.GetAgreement() != nil && n.Detail.GetReadsFormat() < format {
+			old = append(old, Plain(n.Name))
+		}
+	}
+	switch {
+	case len(old) > 0:
+		return fmt.Errorf("format %d would stop %s; upgrade every core that runs", format, someOf(old))
+	case r.Voting <= r.Cores/2:
+		return fmt.Errorf("only %d of %d cores answer and vote; see tidewater status", r.Voting, r.Cores)
+	}
+	return nil
+}
+
+// CannotRead says, a line for each, who cannot read a format or may not. The report must have the fleet.
+func (r Report) CannotRead(format uint32) (whom []string) {
+	note := func(who string, reads uint32) {
+		if reads < format {
+			whom = append(whom, fmt.Sprintf("%s reads up to format %d", Plain(who), reads))
+		}
+	}
+	doubt := func(who, why string) { whom = append(whom, fmt.Sprintf("%s may not: %s", Plain(who), why)) }
+	if r.Fleet == nil {
+		doubt("any receiver", "no core has told of the fleet")
+	}
+	for _, n := range r.Nodes {
+		switch {
+		case n.Detail.NodeStatus == nil:
+			doubt(n.Name, "it is "+string(n.State))
+		case n.State == health.Duplicate:
+			doubt(n.Name, "several processes run under its name")
+		default:
+			note(n.Name, n.Detail.GetReadsFormat())
+		}
+		for _, p := range n.Detail.GetProgress() {
+			who := fmt.Sprintf("the subscription %s/%s", n.Name, p.GetName())
+			if p.GetName() == "" {
+				who = "a subscription without a name at " + n.Name
+			}
+			if p.GetReadsFormat() > 0 {
+				note(who, p.GetReadsFormat())
+			} else if p.GetNextIndex() == 0 {
+				doubt(who, "it has not run since its receiver started")
+			}
+		}
+	}
+	for _, a := range r.Archives {
+		if who := "the writer of the archive " + a.Name; a.ReadsFormat > 0 {
+			note(who, a.ReadsFormat)
+		} else {
+			doubt(who, "it has never reported")
+		}
+	}
+	return whom
+}

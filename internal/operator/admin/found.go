@@ -1,0 +1,301 @@
+package admin
+
+// Signing the history that formatted or restored cores wait to found.
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
+	"tidewater.example/tidewater/internal/agreement/record"
+	"tidewater.example/tidewater/internal/base/codec"
+	"tidewater.example/tidewater/internal/base/wake"
+	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/stream"
+)
+
+// Founded is what came of Found.
+type Founded struct {
+	// History is the highest that any core has. Signed says that Found signed its manifest.
+	History record.History
+	Signed  bool
+	// Ended names the cores that it has replaced, and Silent has the addresses that did not answer.
+	Ended, Silent []string
+}
+
+// historyAnswer is what the core at one address says. It has no response if that was silent.
+type historyAnswer struct {
+	*v1.GetHistoryResponse
+	at  string
+	err error
+}
+
+// founder is one run of Found.
+type founder struct {
+	client      Client
+	folder      *Folder
+	revocations []byte
+	consent     func(serving []string) error
+	addresses   []string
+	answers     []historyAnswer
+	// renewed has the addresses that have taken the renewals.
+	renewed []string
+	// start is when the run began, or had consent.
+	start time.Time
+	// manifest is the latest that it has signed, and firstRank that of the first.
+	manifest  record.Manifest
+	firstRank uint64
+}
+
+// Found signs a manifest for the cores that wait for one, and returns once they have founded it. They get the
+// authority's revocations first. It then tells every core that it can reach, which stops those of earlier
+// histories. That last step is all that it does if no core waits, so it is safe to repeat. It asks consent before it signs
+// while other cores still serve, and takes any error for a no.
+func (c Client) Found(ctx context.Context, folder *Folder, cores []string, patience time.Duration, consent func(serving []string) error) (Founded, error) {
+	revocations, err := folder.Revocations()
+	if err != nil {
+		return Founded{}, err
+	}
+	f := &founder{client: c, folder: folder, revocations: revocations, consent: consent, addresses: slices.Clone(cores)}
+	renewals, _ := folder.Renewals() // A folder that was rebuilt may have no credentials.
+	for f.start = time.Now(); ; {
+		f.ask(ctx)
+		f.renew(ctx, renewals)
+		waiting := f.waiting()
+		if f.founded() {
+			return f.announce(ctx)
+		}
+		late := time.Since(f.start) > patience
+		// A silent core may be one that is about to wait.
+		if f.firstRank == 0 && len(waiting) == 0 && (late || len(f.silent()) == 0) {
+			result, err := f.announce(ctx)
+			return result, errors.Join(err, f.checkAnyAnswered())
+		}
+		if late {
+			return Founded{}, fmt.Errorf("the cores have not founded the history yet, and it is safe to run this again:\n%s", f.describe())
+		}
+		if len(waiting) > 0 {
+			err = f.authorize(ctx, waiting)
+		}
+		if err := errors.Join(err, wake.After(ctx, listGrace)); err != nil {
+			return Founded{}, err
+		}
+	}
+}
+
+// founded reports whether the cores have founded what this run has signed for. They may have
+// pledged under an earlier run's manifest just before they got this one's.
+func (f *founder) founded() bool {
+	counting := f.client.Credentials.History().Manifest
+	underEarlier := counting.Origin == f.manifest.Origin && len(f.serving()) > 0 && len(f.waiting()) == 0
+	return f.firstRank > 0 && (counting.Rank >= f.firstRank || underEarlier)
+}
+
+func (f *founder) callHistory(ctx context.Context, addresses []string, call func(context.Context, tidewaterv1connect.HistoryServiceClient) error) []Outcome {
+	ctx, cancel := context.WithTimeout(ctx, stream.Promise)
+	defer cancel()
+	return callEach(ctx, f.client, addresses, tidewaterv1connect.NewHistoryServiceClient,
+		func(ctx context.Context, core tidewaterv1connect.HistoryServiceClient) (uint64, error) {
+			return 0, call(ctx, core)
+		})
+}
+
+// ask renews the answers. It also asks at the addresses that waiting cores have for the others.
+func (f *founder) ask(ctx context.Context) {
+	f.answers = nil
+	for len(f.answers) < len(f.addresses) {
+		f.answers = append(f.answers, f.askAt(ctx, f.addresses[len(f.answers):])...)
+		for _, a := range f.waiting() {
+			for _, address := range a.wanted().Addresses() {
+				if !slices.Contains(f.addresses, address) {
+					f.addresses = append(f.addresses, address)
+				}
+			}
+		}
+	}
+}
+
+func (f *founder) askAt(ctx context.Context, addresses []string) []historyAnswer {
+	answers := make([]historyAnswer, len(addresses))
+	var calls sync.WaitGroup
+	for i, address := range addresses {
+		calls.Go(func() {
+			a := &answers[i]
+			a.at = address
+			a.err = f.callHistory(ctx, []string{address}, func(ctx context.Context, core tidewaterv1connect.HistoryServiceClient) error {
+				r, err := core.GetHistory(ctx, connect.NewRequest(&v1.GetHistoryRequest{}))
+				if err == nil {
+					a.GetHistoryResponse = r.Msg
+					_, err = f.client.Credentials.AddHistory(r.Msg.GetHistory())
+				}
+				return err
+			})[0].Err
+		})
+	}
+	calls.Wait()
+	return answers
+}
+
+func (a historyAnswer) wanted() record.Manifest {
+	return record.ReadManifest(codec.NewReader(a.GetWantedManifest()))
+}
+
+func (f *founder) waiting() []historyAnswer {
+	return slices.DeleteFunc(slices.Clone(f.answers), func(a historyAnswer) bool { return a.GetWantedManifest() == nil })
+}
+
+func (f *founder) serving() (names []string) {
+	for _, a := range f.answers {
+		if name := Plain(a.GetName()); a.err == nil && a.GetWaitingFor() == "" && !slices.Contains(names, name) {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+func (f *founder) silent() (addresses []string) {
+	for _, a := range f.answers {
+		if a.err != nil {
+			addresses = append(addresses, a.at)
+		}
+	}
+	return addresses
+}
+
+// renew hands the renewals, which a backup lacks, to each core that has turned up. Its own file may have expired.
+func (f *founder) renew(ctx context.Context, renewals []identity.Certificate) {
+	var lacking []string
+	for _, a := range f.answers {
+		up := a.err == nil || errors.Is(a.err, identity.ErrExpired)
+		if up && len(renewals) > 0 && !slices.Contains(f.renewed, a.at) {
+			lacking = append(lacking, a.at)
+		}
+	}
+	for _, outcome := range f.client.HandRenewals(ctx, lacking, renewals) {
+		if outcome.Err == nil {
+			f.renewed = append(f.renewed, outcome.Address)
+		}
+	}
+}
+
+func (f *founder) checkAnyAnswered() error {
+	if len(f.silent()) == len(f.answers) {
+		return fmt.Errorf("no core answers:\n%s", f.describe())
+	}
+	return nil
+}
+
+// authorize hands the waiting cores a manifest. It signs another whenever a core has turned up at a new address.
+func (f *founder) authorize(ctx context.Context, waiting []historyAnswer) (err error) {
+	wanted := waiting[0].wanted()
+	var addresses []string
+	for _, a := range waiting {
+		theirs := a.wanted()
+		if theirs.Origin != wanted.Origin {
+			return fmt.Errorf("%s and %s were not restored from the same backup: their logs go on at index %d of epoch %d, and at %d of %d",
+				Plain(waiting[0].GetName()), Plain(a.GetName()), wanted.Origin.FirstIndex, wanted.Origin.Parent, theirs.Origin.FirstIndex, theirs.Origin.Parent)
+		}
+		wanted.Rank, addresses = max(wanted.Rank, theirs.Rank), append(addresses, a.at)
+	}
+	if f.manifest.Origin == wanted.Origin {
+		wanted.Cores, wanted.Moved = f.manifest.Cores, f.manifest.Moved
+	}
+	for _, a := range waiting {
+		for place, hint := range a.wanted().Cores {
+			known := wanted.Cores[place]
+			wanted.Moved = wanted.Moved || (hint.Since != known.Since && hint.Address != known.Address)
+			if hint.Since > known.Since {
+				wanted.Cores[place] = hint
+			}
+		}
+	}
+	wanted.Rank = max(wanted.Rank, f.client.Credentials.History().Manifest.Rank)
+	for place, hint := range wanted.Cores {
+		wanted.Cores[place].Address = f.addressOf(hint)
+		wanted.Moved = wanted.Moved || wanted.Cores[place] != hint
+	}
+	if serving := f.serving(); len(serving) > 0 && f.firstRank == 0 {
+		if err := f.consent(serving); err != nil {
+			return err
+		}
+		f.start = time.Now()
+	}
+	if wanted.Origin != f.manifest.Origin || wanted.Cores != f.manifest.Cores || wanted.Moved != f.manifest.Moved {
+		f.manifest, err = f.folder.SignNext(wanted)
+		if err != nil {
+			return err
+		}
+		f.firstRank = cmp.Or(f.firstRank, f.manifest.Rank)
+	}
+	var informed []string
+	for _, o := range f.client.Revoke(ctx, addresses, f.revocations) {
+		if o.Err == nil {
+			informed = append(informed, o.Address)
+		}
+	}
+	f.callHistory(ctx, informed, func(ctx context.Context, core tidewaterv1connect.HistoryServiceClient) error { // The next round shows how it went.
+		_, err := core.AuthorizeHistory(ctx, connect.NewRequest(&v1.AuthorizeHistoryRequest{Manifest: identity.ManifestPEM(f.manifest)}))
+		return err
+	})
+	return nil
+}
+
+// addressOf keeps a core's address, unless it answers only elsewhere. It then goes by the core's own word.
+func (f *founder) addressOf(hint record.Hint) string {
+	address := hint.Address
+	for _, a := range f.answers {
+		if a.err != nil || a.GetEnded() || a.GetName() != hint.Name {
+			continue
+		}
+		if a.at == hint.Address {
+			return hint.Address
+		}
+		address = a.GetAddress()
+	}
+	return address
+}
+
+// announce hands the highest history to every core that answers, also to revoked ones, which nobody else dials.
+func (f *founder) announce(ctx context.Context) (_ Founded, err error) {
+	history := f.client.Credentials.History()
+	f.client.Credentials, err = f.client.Credentials.WithoutRevocations()
+	if err != nil {
+		return Founded{}, err
+	}
+	var silent []string
+	for _, a := range f.answers {
+		if a.err != nil && !errors.Is(a.err, identity.ErrNoLongerTrusted) {
+			silent = append(silent, a.at)
+		}
+	}
+	answering := slices.DeleteFunc(slices.Clone(f.addresses), func(address string) bool { return slices.Contains(silent, address) })
+	f.client.Revoke(ctx, answering, slices.Concat(f.revocations, identity.HistoryPEM(history)))
+	result := Founded{History: history, Signed: f.firstRank > 0, Silent: silent}
+	for _, a := range f.askAt(ctx, answering) {
+		if name := Plain(a.GetName()); a.GetEnded() && !slices.Contains(result.Ended, name) {
+			result.Ended = append(result.Ended, name)
+		}
+	}
+	return result, nil
+}
+
+func (f *founder) describe() string {
+	var lines []string
+	for _, a := range f.answers {
+		if a.err != nil {
+			lines = append(lines, fmt.Sprintf("  %s: %s", Plain(a.at), Plain(a.err.Error())))
+		} else {
+			lines = append(lines, fmt.Sprintf("  %s: %s", Plain(a.GetName()), Plain(cmp.Or(a.GetWaitingFor(), "it serves"))))
+		}
+	}
+	return strings.Join(lines, "\n")
+}

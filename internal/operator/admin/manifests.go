@@ -1,0 +1,49 @@
+package admin
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"tidewater.example/tidewater/internal/agreement/record"
+	"tidewater.example/tidewater/internal/base/bounded"
+	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/storage/vfs"
+)
+
+// manifestFile has the last manifest that the authority has signed, unless that is its first.
+const manifestFile = "manifest.pem"
+
+// FolderOf returns the authority's folder if a credentials file lies where that has put it, or else "".
+func FolderOf(credentialsFile string) string {
+	f := Folder{dir: filepath.Dir(filepath.Dir(credentialsFile))}
+	_, err := os.Stat(filepath.Join(f.dir, authorityFile))
+	if err != nil || filepath.Dir(f.CredentialsFile("")) != filepath.Dir(credentialsFile) {
+		return ""
+	}
+	return f.dir
+}
+
+// SignNext signs a manifest with a rank above its own, which is the highest that the caller has seen, and above all
+// that the folder recalls. After a disaster the folder may be an old copy, and no node may be there to tell a rank.
+// So ranks also keep up with the seconds of the clock. A wrong clock alone never spoils their order.
+func (f *Folder) SignNext(m record.Manifest) (record.Manifest, error) {
+	lock, err := f.lock()
+	if err != nil {
+		return m, err
+	}
+	defer func() { _ = lock.Close() }() // which the end of the process does too
+	path := filepath.Join(f.dir, manifestFile)
+	last, err := bounded.ReadFile(path, bounded.Text)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return m, err
+	}
+	m.Rank = max(m.Rank, f.HighestManifest(last).Rank, record.FirstRank, uint64(max(time.Now().Unix(), 0))) + 1
+	m, err = f.SignManifest(m)
+	if err != nil {
+		return m, err
+	}
+	return m, vfs.WriteFile(path, identity.ManifestPEM(m))
+}

@@ -1,0 +1,56 @@
+package admin
+
+import (
+	"fmt"
+	"path/filepath"
+	"time"
+
+	"tidewater.example/tidewater/internal/agreement/record"
+	"tidewater.example/tidewater/internal/base/bounded"
+	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/storage/vfs"
+)
+
+// Replace revokes a core's credentials, and issues those of a spare at an address. It calls no node:
+// the file carries the revocation, and the spare tells the others.
+func (f *Folder) Replace(request identity.Request, address string) error {
+	if err := CheckCoreAddress(address); err != nil {
+		return err
+	}
+	if !f.issuedCore(request.Name) {
+		return fmt.Errorf("%s is none of the founders %v, and %s is not the file of an added core; "+
+			"if that was taken out, put it back", request.Name, f.CoreNames(), f.CredentialsFile(request.Name))
+	}
+	lock, err := f.lock()
+	if err != nil {
+		return err
+	}
+	defer func() { _ = lock.Close() }() // which the end of the process does too
+
+	now := time.Now()
+	request.Role, request.Seat = identity.Core, f.seatOf(request.Name)
+	since := max(uint64(now.UnixNano()), f.spareOf(request.Name).Since+1)
+	request.Spare = record.Spare{Ticket: request.Seat.Ticket, Since: since, Address: address}
+	if _, err := f.complete(request, true); err != nil {
+		return err // before anything is revoked
+	}
+	earlier, err := f.Revocations()
+	if err != nil {
+		return err
+	}
+	revocation, err := f.Authority.Revoke(request.Name, now.Add(-time.Nanosecond)) // which spares the new file on a coarse clock
+	if err != nil {
+		return err
+	}
+	if err := vfs.WriteFile(filepath.Join(f.dir, revocationsFile), append(earlier, revocation...)); err != nil {
+		return err
+	}
+	return f.issue(request, []string{request.Name}, true, func(string) identity.Seat { return request.Seat })
+}
+
+// spareOf returns the spare in a name's credentials, or none if they cannot be read.
+func (f *Folder) spareOf(name string) record.Spare {
+	file, _ := bounded.ReadFile(f.CredentialsFile(name), bounded.Text)
+	spare, _ := identity.SpareOf(file)
+	return spare
+}

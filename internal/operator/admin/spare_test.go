@@ -1,0 +1,70 @@
+package admin
+
+import (
+	"os"
+	"strings"
+	"testing"
+
+	"tidewater.example/tidewater/internal/agreement/record"
+	"tidewater.example/tidewater/internal/network/identity"
+)
+
+func holderIn(t *testing.T, f *Folder, name string) *identity.Credentials {
+	t.Helper()
+	credentials, err := identity.Load(f.CredentialsFile(name))
+	check(t, err)
+	return credentials
+}
+
+func TestASpareRevokesAllBeforeItAndOutlastsARenewal(t *testing.T) {
+	f, err := CreateFolder(t.TempDir(), "test", []string{"east"})
+	check(t, err)
+	added := identity.Request{Role: identity.Core, Seat: identity.Seat{Place: 3, Ticket: 7}, Zone: new("west")}
+	check(t, f.Issue(added, []string{"added"}, false))
+	for _, name := range []string{"east", "added", "added"} {
+		running := holderIn(t, f, name)
+		former := running.Self()
+		check(t, f.Replace(identity.Request{Name: name}, "[::1]:7500"))
+		spare := holderIn(t, f, name)
+		is := spare.Self()
+		if spare.CheckRevoked(former) == nil || spare.CheckRevoked(is) != nil || !is.Spare.Replaces(former.Ticket, former.Spare.Since) {
+			t.Errorf("%+v does not replace %+v", is, former)
+		}
+		if is.Core != former.Core || is.Zone != former.Zone || is.Spare.Address != "[::1]:7500" {
+			t.Errorf("the spare for %+v is %+v", former, is)
+		}
+		if running.Reload() == nil {
+			t.Errorf("the running %s has taken its spare's file", name)
+		}
+		check(t, f.Issue(identity.Request{Role: identity.Core}, []string{name}, true))
+		check(t, spare.Reload())
+		if got := spare.Self(); got.Spare != is.Spare || !got.Issued.After(is.Issued) {
+			t.Errorf("the renewal of %+v is %+v", is, got)
+		}
+	}
+	added.Seat.Ticket++
+	check(t, f.Issue(added, []string{"added"}, true))
+	if got := holderIn(t, f, "added").Self().Spare; got != (record.Spare{}) {
+		t.Errorf("a core that is added anew is the spare %+v", got)
+	}
+}
+
+func TestARefusedSpareRevokesNothing(t *testing.T) {
+	f, err := CreateFolder(t.TempDir(), "test", []string{"east"})
+	check(t, err)
+	for _, c := range []struct{ name, address, host, want string }{
+		{"eats", "spare:7400", "spare", "none of the founders"},
+		{FirstOperator, "spare:7400", "spare", "none of the founders"},
+		{"east", "0.0.0.0:7400", "spare", "that others can dial"},
+		{"east", "spare:port", "spare", "not a host:port"},
+		{"east", "spare:7400", "no host", "is no host name"},
+	} {
+		err := f.Replace(identity.Request{Name: c.name, Hosts: []string{c.host}}, c.address)
+		if err == nil || !strings.Contains(err.Error(), c.want) {
+			t.Errorf("%+v gives %v", c, err)
+		}
+	}
+	if _, err := os.Stat(f.dir + "/" + revocationsFile); err == nil {
+		t.Error("something is revoked")
+	}
+}

@@ -1,0 +1,140 @@
+package admin
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net/http"
+	"net/http/httptrace"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
+	"tidewater.example/tidewater/internal/network/identity"
+)
+
+const (
+	// surveyTimeout leaves time to start and to print within the promised 2 s.
+	surveyTimeout = 1500 * time.Millisecond
+	// fleetTimeout does the same within 5 s, and maxFleetBytes bounds a core's part of the fleet.
+	fleetTimeout  = 4 * time.Second
+	maxFleetBytes = 256 << 20
+)
+
+// Target is a node to ask for its status.
+type Target struct {
+	// Name is empty if only the node can tell.
+	Name    string
+	Role    identity.Role
+	Address string
+}
+
+// answer is a target's status, or why there is none.
+type answer struct {
+	Target
+	status *v1.NodeStatus
+	err    error
+	// view is a core's part of the fleet, if that was asked for, and viewErr why there is none.
+	view    *v1.FleetResponse
+	viewErr error
+}
+
+// Survey asks the targets for their status, and the cores that they name if some
+// are missing, all within 2 s. With fleet it also asks the cores what the
+// receivers have reported to them, within 5 s.
+func (c Client) Survey(ctx context.Context, targets []Target, fleet bool) Report {
+	timeout := surveyTimeout
+	if fleet {
+		timeout = fleetTimeout
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	s := &survey{client: c, fleet: fleet, asked: map[string]bool{}}
+	cores := map[string]bool{}
+	for _, t := range targets {
+		if t.Role == identity.Core {
+			cores[t.Address] = true
+		}
+	}
+	s.findCores = len(cores) < c.Credentials.Cores()
+	s.ask(ctx, targets)
+	s.calls.Wait()
+	return newReport(c.Credentials, s.answers, time.Now())
+}
+
+type survey struct {
+	client           Client
+	fleet, findCores bool
+	calls            sync.WaitGroup
+
+	mu      sync.Mutex      // guards the fields below
+	asked   map[string]bool // by address
+	answers []answer        // in the order asked
+}
+
+func (s *survey) ask(ctx context.Context, targets []Target) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, t := range targets {
+		if t.Address == "" || s.asked[t.Address] {
+			continue
+		}
+		s.asked[t.Address] = true
+		slot := len(s.answers)
+		s.answers = append(s.answers, answer{})
+		s.calls.Go(func() {
+			a := s.visit(ctx, t)
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			s.answers[slot] = a
+		})
+	}
+}
+
+func (s *survey) visit(ctx context.Context, t Target) answer {
+	client := s.client.httpClient(t.Role)
+	defer client.CloseIdleConnections()
+	a := answer{Target: t}
+	if a.status, a.err = s.client.status(ctx, client, t); a.err != nil || t.Role != identity.Core {
+		return a
+	}
+	if s.findCores || a.status.GetAgreement().GetListed() {
+		for _, core := range a.status.GetAgreement().GetCores() {
+			s.ask(ctx, []Target{{core.GetName(), identity.Core, core.GetAddress()}})
+		}
+	}
+	if s.fleet {
+		r, err := tidewaterv1connect.NewFleetServiceClient(client, "https://"+t.Address, connect.WithReadMaxBytes(maxFleetBytes)).
+			Fleet(ctx, connect.NewRequest(&v1.FleetRequest{}))
+		if a.viewErr = cause(err); err == nil {
+			a.view = r.Msg
+		}
+	}
+	return a
+}
+
+// status believes a node's name and role only as far as its certificate goes.
+func (c Client) status(ctx context.Context, client *http.Client, t Target) (*v1.NodeStatus, error) {
+	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+	defer cancel()
+	var certified string
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) {
+		certified = got.Conn.(*tls.Conn).ConnectionState().PeerCertificates[0].Subject.CommonName
+	}})
+	r, err := tidewaterv1connect.NewStatusServiceClient(client, "https://"+t.Address, connect.WithReadMaxBytes(maxAnswerBytes)).
+		Status(ctx, connect.NewRequest(&v1.StatusRequest{}))
+	if err != nil {
+		return nil, cause(err)
+	}
+	status := r.Msg.GetStatus()
+	if status.GetName() != certified {
+		return nil, fmt.Errorf("its status is false: it has the credentials of %s, and gives the name %.70q", certified, status.GetName())
+	}
+	if t.Role != identity.Core {
+		status.Agreement = nil
+	}
+	return status, nil
+}

@@ -1,0 +1,118 @@
+package fleet
+
+// A receiver's part in await.
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/base/wake"
+	"tidewater.example/tidewater/internal/operator/progress"
+	"tidewater.example/tidewater/internal/stream"
+)
+
+const (
+	// A receiver looks at its board while it has a question, so that applications pay nothing while it has none.
+	// It looks often for a subscription that is on its way to the index, and else seldom.
+	lookOften  = stream.Promise / 200
+	lookSeldom = stream.Promise / 20
+	// answerEvery is the least time between two frames of answers.
+	answerEvery = stream.Promise / 400
+	// rollCall is how long after a receiver's start the subscribers in other processes need to report again.
+	// Until then, the slowest of a name may be missing from the board.
+	rollCall = 3 * progress.ReportEvery
+)
+
+// answerer answers the questions of one connection.
+type answerer struct {
+	board *progress.Board
+	asked wake.Signal
+	// started is when the receiver did.
+	started time.Time
+
+	mu   sync.Mutex // guards open
+	open map[uint64]*question
+}
+
+type question struct {
+	*v1.Question
+	// told is the last answer, and toldAt is zero before the first.
+	told   progress.Standing
+	toldAt time.Time
+}
+
+func newAnswerer(board *progress.Board, started time.Time) *answerer {
+	return &answerer{board: board, started: started, asked: wake.New(), open: map[uint64]*question{}}
+}
+
+func (a *answerer) take(poll *v1.Poll) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, number := range poll.GetClosed() {
+		delete(a.open, number)
+	}
+	for number, q := range poll.GetQuestions() {
+		a.open[number] = &question{Question: q}
+		a.asked.Raise()
+	}
+}
+
+func (a *answerer) run(ctx context.Context, l line) {
+	var again <-chan time.Time
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-a.board.Claimed(): // The receiver may be down before its next report.
+			if names := a.board.Names(); len(names) > 0 {
+				_ = l.send(&v1.Sighting{Names: names}) // a failure ends the connection
+			}
+		case <-a.asked:
+		case <-again:
+		}
+		var news map[uint64]*v1.Standing
+		news, again = a.look()
+		if len(news) > 0 {
+			_ = l.send(&v1.Sighting{Standings: news}) // a failure ends the connection
+			_ = wake.After(ctx, answerEvery)
+		}
+	}
+}
+
+// look returns the answers that are due, and when to look again.
+func (a *answerer) look() (news map[uint64]*v1.Standing, again <-chan time.Time) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if len(a.open) == 0 {
+		return nil, nil
+	}
+	news, wait := map[uint64]*v1.Standing{}, lookSeldom
+	for number, q := range a.open {
+		s := a.board.Standing(q.GetName())
+		if s.Holder != "" && time.Since(a.started) < rollCall {
+			s.Epoch = 0 // so that it does not count yet
+		}
+		if s.Present && !q.reachedBy(s) {
+			wait = lookOften
+		}
+		if q.isNews(s) {
+			q.told, q.toldAt = s, time.Now()
+			news[number] = &v1.Standing{NextIndex: s.Index, Epoch: s.Epoch, Holder: s.Holder, Present: s.Present}
+		}
+	}
+	return news, time.After(wait)
+}
+
+func (q *question) reachedBy(s progress.Standing) bool { return s.Index > q.GetIndex() }
+
+// isNews holds back mere progress towards the index, which only a straggler's description needs.
+func (q *question) isNews(s progress.Standing) bool {
+	moved := q.told
+	moved.Index = s.Index
+	if q.toldAt.IsZero() || s != moved || q.reachedBy(s) != q.reachedBy(q.told) {
+		return true
+	}
+	return s != q.told && !q.reachedBy(s) && time.Since(q.toldAt) >= pollEvery
+}

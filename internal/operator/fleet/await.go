@@ -1,0 +1,177 @@
+package fleet
+
+// The core that is called asks every core, which asks each of its receivers once. A receiver answers at once, and again
+// when its subscription has applied the index. So nothing is sent while all wait, or while nobody does.
+//
+// A yes is true, since it rests on three things and no clock. Who is expected comes from the roster, after a read
+// index, so no core that was away can forget a depot. Each of those has answered during this call, so silence is a no.
+// And each answer is a position, which counts only if the cluster's history has it.
+//
+// A subscription that has just begun is not in the roster yet. It counts if its receiver tells of it in time.
+// Where a restore or a failed core may have lost that word, the receiver counts until it has answered.
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
+	"tidewater.example/tidewater/internal/agreement/record"
+	"tidewater.example/tidewater/internal/base/wake"
+	"tidewater.example/tidewater/internal/client/current"
+	"tidewater.example/tidewater/internal/client/subscribe"
+	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/network/transport"
+	"tidewater.example/tidewater/internal/server/rpc"
+	"tidewater.example/tidewater/internal/stream"
+)
+
+const (
+	// These bound the wait for the first word of all that are asked: before a yes, and before any other answer.
+	graceForYes = stream.Promise / 16
+	graceForNo  = stream.Promise / 2
+	// maxAwaits bounds the calls at one core, and so the questions at a receiver.
+	maxAwaits = 128
+)
+
+func (v *View) mountAwait() {
+	small := connect.WithReadMaxBytes(1 << 10)
+	path, handler := tidewaterv1connect.NewAwaitServiceHandler(v, rpc.StrictJSON(), small)
+	v.node.Mount(path, handler, rpc.Access{Roles: identity.Roles(), MaxCalls: maxAwaits})
+	path, handler = tidewaterv1connect.NewStandingServiceHandler(v, rpc.StrictJSON(), small)
+	callers := []identity.Role{identity.Core, identity.Operator}
+	v.node.Mount(path, handler, rpc.Access{Roles: callers, MaxCalls: 2 * maxAwaits * record.MaxCores})
+}
+
+// Await implements its service.
+func (v *View) Await(
+	ctx context.Context, r *connect.Request[v1.AwaitRequest],
+) (*connect.Response[v1.AwaitResponse], error) {
+	a := current.Arrival{
+		Index: r.Msg.GetIndex(), Epoch: r.Msg.GetEpoch(), Name: r.Msg.GetName(), Zone: r.Msg.GetZone(),
+		Timeout: time.Duration(r.Msg.GetTimeoutMs()) * time.Millisecond,
+	}
+	if err := a.Check(); err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	t, stop := v.startTally(ctx, a)
+	defer stop()
+	answer, err := v.await(ctx, t)
+	switch {
+	case err != nil:
+		return nil, subscribe.ToConnect(err)
+	case answer.GetExpected() == 0:
+		return nil, connect.NewError(connect.CodeNotFound, a.NotExpected())
+	}
+	return connect.NewResponse(answer), nil
+}
+
+func (v *View) await(ctx context.Context, t *tally) (*v1.AwaitResponse, error) {
+	began := time.Now()
+	committed, err := v.readIndex(ctx)
+	if err == nil {
+		err = v.enrolInherited(ctx)
+	}
+	for err == nil {
+		state, changed := v.config.Facts()
+		epoch, branch := v.config.Lineage()
+		if err := (subscribe.Position{Index: t.Index + 1, Epoch: t.Epoch}).Prove(epoch, branch); err != nil {
+			return nil, err
+		}
+		answer, heardAll := t.judge(state.Roster, v.countRestores(), epoch, branch)
+		wait := t.answerAfter(answer, heardAll) - time.Since(began)
+		if wait <= 0 && answer.GetApplied() {
+			return answer, v.confirm(ctx, t, committed)
+		}
+		if wait <= 0 {
+			return answer, nil
+		}
+		select {
+		case <-t.news:
+		case <-changed:
+		case <-time.After(wait):
+		case <-ctx.Done():
+		}
+		err = wake.After(ctx, answerEvery)
+	}
+	return nil, err
+}
+
+// answerAfter returns how long after the call's start an answer may be given.
+func (t *tally) answerAfter(answer *v1.AwaitResponse, heardAll bool) time.Duration {
+	var after time.Duration
+	if len(answer.GetStragglers()) > 0 {
+		after = t.Timeout
+	}
+	switch {
+	case heardAll:
+		return after
+	case answer.GetApplied():
+		return graceForYes
+	}
+	return max(after, graceForNo)
+}
+
+func (v *View) readIndex(ctx context.Context) (uint64, error) {
+	ctx, cancel := context.WithTimeout(ctx, stream.Promise)
+	defer cancel()
+	at, err := v.config.ReadIndex(ctx)
+	return at.Index, err
+}
+
+// confirm comes before a yes. The command must exist, and whoever was counted must be expected from now on.
+func (v *View) confirm(ctx context.Context, t *tally, committed uint64) (err error) {
+	if committed < t.Index {
+		committed, err = v.readIndex(ctx)
+	}
+	if committed < t.Index {
+		return cmp.Or(err, fmt.Errorf("the applications say that they have applied %d, but the log ends at %d", t.Index, committed))
+	}
+	ctx, cancel := context.WithTimeout(ctx, stream.Promise)
+	defer cancel()
+	names, details := t.unrecorded(v.roster())
+	return v.enrol(ctx, names, details)
+}
+
+// startTally asks all cores, until stop is called.
+func (v *View) startTally(ctx context.Context, a current.Arrival) (t *tally, stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	request := &v1.StandingsRequest{Index: a.Index, Name: a.Name, Zone: a.Zone}
+	t = newTally(a)
+	var asking sync.WaitGroup
+	own := t.addCore(v.name)
+	asking.Go(func() { _ = v.inquire(ctx, request, own.take) }) // only ctx ends it
+	cores := v.cores.Load()
+	for i, name := range cores.Names {
+		if identity.FoldName(name) != v.name {
+			core := t.addCore(identity.FoldName(name))
+			asking.Go(func() { v.inquireAt(ctx, cores.Addresses[i], request, core) })
+		}
+	}
+	return t, func() {
+		cancel()
+		asking.Wait()
+	}
+}
+
+// inquireAt is inquire at another core. It begins anew after each failure.
+func (v *View) inquireAt(ctx context.Context, address string, request *v1.StandingsRequest, core *informant) {
+	service := tidewaterv1connect.NewStandingServiceClient(v.coreClient, "https://"+address,
+		connect.WithReadMaxBytes(transport.MaxFrameBytes), connect.WithAcceptCompression("gzip", nil, nil))
+	for wait := pollEvery / 32; ctx.Err() == nil; wait = min(2*wait, pollEvery/4) {
+		call, err := service.Standings(ctx, connect.NewRequest(request))
+		if err == nil {
+			for call.Receive() {
+				_ = core.take(call.Msg().GetStandings()) // it never fails
+			}
+			_ = call.Close() // it has ended
+		}
+		core.fail()
+		_ = wake.After(ctx, wait) // the loop looks at ctx
+	}
+}

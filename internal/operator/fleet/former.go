@@ -1,0 +1,82 @@
+package fleet
+
+// Format 2 kept the roster in a file on each core. A core proposes what its file holds, and then removes it.
+// A restore that has the authority at hand leaves such a file too, with the receivers that the backup may lack.
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+
+	"google.golang.org/protobuf/encoding/protojson"
+
+	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/agreement/facts"
+	"tidewater.example/tidewater/internal/base/bounded"
+	"tidewater.example/tidewater/internal/storage/vfs"
+	"tidewater.example/tidewater/internal/stream"
+)
+
+const (
+	// FormerRosterFile is that file's name in a core's data folder.
+	FormerRosterFile = "roster.json"
+	maxRosterBytes   = 256 << 20
+)
+
+// LeaveRoster has the core that starts in a folder expect some receivers, unless they were retired.
+func LeaveRoster(dataDir string, receivers []string) error {
+	var stored v1.FleetResponse
+	for _, name := range receivers {
+		stored.Roster = append(stored.Roster, entryOf(name, 1))
+	}
+	text, err := protojson.Marshal(&stored)
+	if err != nil {
+		return err
+	}
+	return vfs.WriteFile(filepath.Join(dataDir, FormerRosterFile), text)
+}
+
+// inherit reads the file. A core can do without: the others have copies, and receivers report.
+func (v *View) inherit() {
+	path := filepath.Join(v.config.DataDir, FormerRosterFile)
+	var stored v1.FleetResponse
+	text, err := bounded.ReadFile(path, maxRosterBytes)
+	if err == nil {
+		err = protojson.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(text, &stored)
+	}
+	if err != nil {
+		if !errors.Is(err, fs.ErrNotExist) {
+			v.node.Logger().Warn("cannot read the roster that a restore or an earlier release has left; delete the file, and check status --fleet for missing receivers", "file", path, "error", err)
+		}
+		return
+	}
+	v.inherited, v.formerFile = generations{}, path
+	for _, e := range stored.GetRoster() {
+		if validEntry(e.GetReceiver(), e.GetSubscription()) {
+			v.inherited[keyOf(e.GetReceiver(), e.GetSubscription())] = facts.Generation(e.GetGeneration())
+		}
+	}
+}
+
+// enrolInherited returns once the roster has all that the file held.
+func (v *View) enrolInherited(ctx context.Context) error {
+	roster := v.roster()
+	v.mu.Lock()
+	names := maps.Clone(v.inherited)
+	v.mu.Unlock()
+	maps.DeleteFunc(names, func(key string, g facts.Generation) bool { return !roster.IsNews(key, g) })
+	ctx, cancel := context.WithTimeout(ctx, stream.Promise)
+	defer cancel()
+	return v.enrol(ctx, names, nil)
+}
+
+// dropFormerFile is for when the roster has all that the file held.
+func (v *View) dropFormerFile() {
+	if v.formerFile != "" {
+		_ = os.Remove(v.formerFile) // if it stays, the next start finds nothing new in it
+		v.formerFile = ""
+	}
+}

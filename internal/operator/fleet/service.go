@@ -1,0 +1,162 @@
+package fleet
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+
+	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
+	"tidewater.example/tidewater/internal/agreement/facts"
+	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/network/transport"
+	"tidewater.example/tidewater/internal/operator/progress"
+	"tidewater.example/tidewater/internal/server/rpc"
+)
+
+// maxCalls is low, since an answer costs a core some milliseconds.
+const maxCalls = 8
+
+func (v *View) mount() {
+	path, handler := tidewaterv1connect.NewFleetServiceHandler(v, rpc.StrictJSON(), connect.WithReadMaxBytes(1<<10))
+	v.node.Mount(path, handler, rpc.Access{Roles: identity.Roles(), MaxCalls: maxCalls})
+	path, handler = tidewaterv1connect.NewRosterServiceHandler(v, rpc.StrictJSON(), connect.WithReadMaxBytes(transport.MaxFrameBytes))
+	v.node.Mount(path, handler, rpc.Access{Roles: []identity.Role{identity.Operator}, MaxCalls: maxCalls})
+}
+
+// Fleet returns all that the core knows of the receivers.
+func (v *View) Fleet(context.Context, *connect.Request[v1.FleetRequest]) (*connect.Response[v1.FleetResponse], error) {
+	roster, hour := v.roster(), v.hour.all()
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	answer := &v1.FleetResponse{
+		Roster: v.entries(roster), MissingCoreSeconds: map[string]float64{},
+		History: []*v1.LagSample{v.openSample(roster)}, Hour: hour, NowMs: time.Now().UnixMilli(),
+	}
+	for _, sample := range hour.GetSamples() {
+		if sample.GetCore() == v.name && sample.GetFromSeconds() < v.sampleFrom {
+			answer.History = append(answer.History, sample)
+		}
+	}
+	for _, holder := range v.ending() {
+		if holder.Role == identity.Receiver && holder.Expired() {
+			answer.Expired = append(answer.Expired, identity.FoldName(holder.Name))
+		}
+	}
+	for core := range v.contacts {
+		if since := v.missingSince(roster, core); since != 0 {
+			answer.MissingCoreSeconds[core] = ageOf(since)
+		}
+	}
+	for src := range v.eachSource {
+		answer.Sightings = append(answer.Sightings, &v1.Sighting{
+			Status: src.last.GetStatus(), Process: src.last.GetProcess(), UptimeSeconds: src.last.GetUptimeSeconds(), Neighbors: src.last.GetNeighbors(), Room: src.last.GetRoom(),
+			AgeSeconds: time.Since(src.heardAt).Seconds(), Live: src.live, Host: src.host, RecentLagSeconds: src.recentLag(),
+		})
+	}
+	return connect.NewResponse(answer), nil
+}
+
+func ageOf(unixSeconds int64) float64 { return max(time.Since(time.Unix(unixSeconds, 0)).Seconds(), 0) }
+
+// entries lists the roster, with what this core has yet to put into it. It needs the mutex.
+func (v *View) entries(roster facts.Roster) (list []*v1.RosterEntry) {
+	all := v.unrecorded(roster)
+	for receiver, m := range roster {
+		if m.Generation > 0 {
+			all[receiver] = max(all[receiver], m.Generation)
+		}
+		for subscription, g := range m.Subscriptions {
+			key := keyOf(receiver, subscription)
+			all[key] = max(all[key], g)
+		}
+	}
+	for _, key := range slices.Sorted(maps.Keys(all)) {
+		entry := entryOf(key, all[key])
+		if heard := v.lastHeard(roster, key); heard != 0 {
+			entry.AgeSeconds = new(ageOf(heard))
+			entry.NowhereElse = roster[key].Generation.Expected() && !v.reportsElsewhere(roster, key)
+		}
+		list = append(list, entry)
+	}
+	return list
+}
+
+// ChangeRoster expects and retires names, and answers once the cores have agreed.
+func (v *View) ChangeRoster(ctx context.Context, r *connect.Request[v1.ChangeRosterRequest]) (*connect.Response[v1.ChangeRosterResponse], error) {
+	if err := v.config.Decide(ctx, facts.Barrier{}); err != nil {
+		return nil, connect.NewError(connect.CodeUnavailable, err)
+	}
+	names, err := v.changes(r.Msg)
+	if err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("%w; nothing was changed", err))
+	}
+	if err := v.enrol(ctx, names, nil); err != nil {
+		return nil, connect.NewError(connect.CodeUnavailable, err)
+	}
+	for _, name := range r.Msg.GetRetire() {
+		if host, subscription, _ := strings.Cut(name, "/"); host == v.node.Name() {
+			v.config.Progress.Forget(subscription)
+		}
+	}
+	v.node.Logger().Info("changed the roster", "by", rpc.Caller(ctx).Name, "expect", len(r.Msg.GetExpect()), "retire", len(r.Msg.GetRetire()))
+	return connect.NewResponse(&v1.ChangeRosterResponse{Expected: expectedReceivers(v.roster())}), nil
+}
+
+// changes returns the generations that a request comes to, or the first slip in a name.
+func (v *View) changes(r *v1.ChangeRosterRequest) (generations, error) {
+	roster := v.roster()
+	v.mu.Lock()
+	names := v.unrecorded(roster) // which may be retired too
+	v.mu.Unlock()
+	now := func(key string) facts.Generation { return max(roster.Of(key), names[key]) }
+	for _, name := range r.GetExpect() {
+		receiver, subscription, hasSlash := strings.Cut(name, "/")
+		err := v.node.Credentials().CheckHolder(receiver, identity.Receiver)
+		if hasSlash {
+			err = cmp.Or(err, progress.CheckName(subscription))
+		}
+		if err != nil {
+			return nil, err
+		}
+		for _, key := range []string{keyOf(receiver, ""), keyOf(receiver, subscription)} {
+			if !now(key).Expected() {
+				names[key] = now(key) + 1
+			}
+		}
+	}
+	retire := func(key string) {
+		if now(key).Expected() {
+			names[key] = now(key) + 1
+		}
+	}
+	receivers := map[string]bool{}
+	for _, name := range r.GetRetire() {
+		host, subscription, hasSlash := strings.Cut(name, "/")
+		switch key := keyOf(host, subscription); {
+		case hasSlash && subscription == "":
+			return nil, fmt.Errorf("%.130q lacks the name of a subscription", name)
+		case hasSlash && slices.Contains(v.cores.Load().Names, host): // those are in no roster
+		case now(key) == 0:
+			return nil, fmt.Errorf("%.130q is not in the roster", name)
+		default:
+			receivers[key] = !hasSlash
+			retire(key)
+			for subscription := range roster[key].Subscriptions {
+				retire(keyOf(key, subscription))
+			}
+		}
+	}
+	for key := range names {
+		if receiver, _, _ := strings.Cut(key, "/"); receivers[receiver] {
+			retire(key)
+		}
+	}
+	return names, nil
+}

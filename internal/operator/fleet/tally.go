@@ -1,0 +1,229 @@
+package fleet
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"sync"
+
+	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/agreement/facts"
+	"tidewater.example/tidewater/internal/base/wake"
+	"tidewater.example/tidewater/internal/client/current"
+	"tidewater.example/tidewater/internal/client/subscribe"
+	"tidewater.example/tidewater/internal/stream"
+)
+
+// Why a receiver is a straggler.
+const (
+	reasonBehind     = "behind"
+	reasonSilent     = "silent"
+	reasonUnattended = "unattended"
+	reasonDiverged   = "diverged"
+	reasonForeign    = "foreign"
+)
+
+// tally has what the receivers have answered during one call of Await.
+type tally struct {
+	current.Arrival
+	news wake.Signal
+
+	mu     sync.Mutex // guards the fields below, and the informants
+	cores  []*informant
+	depots map[string]*depot
+}
+
+// informant is a core that passes answers on.
+type informant struct {
+	tally *tally
+	name  string // folded
+	// heard says that it has told whom it asks, or has failed. telling says that it has not failed since it told.
+	heard, telling bool
+}
+
+// depot is all that runs under one receiver's name.
+type depot struct {
+	processes map[uint64]word
+	// subscribed is the last word that showed the subscription to run there, or nil.
+	subscribed *v1.Standing
+	// answered says that some process has, during this call.
+	answered bool
+}
+
+type word struct {
+	*v1.Standing
+	via *informant
+	// counted says that it was judged to have applied the index.
+	counted bool
+}
+
+func newTally(a current.Arrival) *tally {
+	return &tally{Arrival: a, news: wake.New(), depots: map[string]*depot{}}
+}
+
+func (t *tally) addCore(name string) *informant {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	core := &informant{tally: t, name: name}
+	t.cores = append(t.cores, core)
+	return core
+}
+
+func (core *informant) take(news []*v1.Standing) error {
+	t := core.tally
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	defer t.news.Raise()
+	core.heard, core.telling = true, true
+	for _, s := range news {
+		d := t.depots[s.GetReceiver()]
+		if d == nil {
+			d = &depot{processes: map[uint64]word{}}
+			t.depots[s.GetReceiver()] = d
+		}
+		d.answered = d.answered || s.GetAnswered()
+		if s.GetPresent() || s.GetUnrecorded() || s.GetNextIndex() > 0 {
+			d.subscribed = s
+		}
+		old, known := d.processes[s.GetProcess()]
+		switch {
+		case s.GetLost() && core.voids(old):
+			delete(d.processes, s.GetProcess())
+		case !s.GetLost() && (s.GetAnswered() || !known):
+			d.processes[s.GetProcess()] = word{Standing: s, via: core}
+		}
+	}
+	return nil
+}
+
+// voids reports whether a word ends with its connection through this core. What is applied stays so.
+func (core *informant) voids(w word) bool { return w.via == core && !w.counted }
+
+func (core *informant) fail() {
+	t := core.tally
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	news := !core.heard
+	core.heard, core.telling = true, false
+	for _, d := range t.depots {
+		before := len(d.processes)
+		maps.DeleteFunc(d.processes, func(_ uint64, w word) bool { return core.voids(w) })
+		news = news || len(d.processes) < before
+	}
+	if news {
+		t.news.Raise()
+	}
+}
+
+// judge returns the answer as of now, and whether all that were asked have said something.
+func (t *tally) judge(
+	roster facts.Roster, restores uint64, epoch stream.Epoch, branch stream.Branch,
+) (answer *v1.AwaitResponse, heardAll bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	answer = &v1.AwaitResponse{}
+	counted := make(map[string]bool, len(t.depots))
+	count := func(name string) {
+		counted[name] = true
+		answer.Expected++
+		if late := t.judgeDepot(t.depots[name], roster[name], epoch, branch); late != nil {
+			late.Receiver = name
+			answer.Stragglers = append(answer.Stragglers, late)
+		}
+	}
+	for name, m := range roster {
+		if m.Subscriptions[t.Name].Expected() && t.inZone(m) {
+			count(name)
+		}
+	}
+	heardAll = !slices.ContainsFunc(t.cores, func(core *informant) bool { return !core.heard })
+	for name, d := range t.depots {
+		runs := false
+		for _, w := range d.processes {
+			heardAll, runs = heardAll && w.GetAnswered(), runs || w.GetPresent()
+		}
+		m := roster[name]
+		unrecorded := d.subscribed != nil && !m.Subscriptions[t.Name].Retired()
+		movedIn := len(d.processes) > 0 && m.Subscriptions[t.Name].Expected()
+		if !counted[name] && (runs || unrecorded || movedIn) {
+			count(name)
+		}
+	}
+	for name := range roster {
+		if len(counted) > 0 && !counted[name] && t.doubts(roster, name, restores) {
+			count(name)
+		}
+	}
+	slices.SortFunc(answer.Stragglers, func(a, b *v1.Straggler) int {
+		return cmp.Compare(a.GetReceiver(), b.GetReceiver())
+	})
+	answer.Applied = answer.GetExpected() > 0 && len(answer.GetStragglers()) == 0
+	return answer, heardAll
+}
+
+// inZone takes a receiver whose zone is not on record to be in every zone.
+func (t *tally) inZone(m facts.Member) bool {
+	return t.Zone == "" || m.Zone == nil || *m.Zone == t.Zone
+}
+
+// doubts reports whether a receiver may have told of the subscription, although the roster lacks that.
+// After a restore, its zone on record may be an old one too.
+func (t *tally) doubts(roster facts.Roster, name string, restores uint64) bool {
+	m, d := roster[name], t.depots[name]
+	if !m.Generation.Expected() || (d != nil && d.answered) {
+		return false
+	}
+	// By when a core is on record as missing, its receivers have turned to others.
+	justFailed := func(core *informant) bool {
+		return core.name == m.ReportsTo && !core.telling && roster[core.name].Heard == 0
+	}
+	return m.Restores < restores || (t.inZone(m) && slices.ContainsFunc(t.cores, justFailed))
+}
+
+// judgeDepot returns nil if every process of a depot has applied the index. d may be nil.
+func (t *tally) judgeDepot(d *depot, m facts.Member, epoch stream.Epoch, branch stream.Branch) *v1.Straggler {
+	if d == nil || len(d.processes) == 0 {
+		return &v1.Straggler{Reason: reasonSilent}
+	}
+	holder, held := m.Holders[t.Name]
+	for process, w := range d.processes {
+		at := subscribe.Position{Index: w.GetNextIndex(), Epoch: w.GetEpoch()}
+		late := &v1.Straggler{AppliedIndex: max(at.Index, 1) - 1}
+		switch {
+		case !w.GetAnswered():
+			late.Reason = reasonSilent
+		case at.Index > 0 && held && w.GetHolder() != holder:
+			late.Reason = reasonForeign
+		case at.Prove(epoch, branch) != nil:
+			late.Reason = reasonDiverged
+		case at.Index > t.Index && at.Epoch != 0:
+			w.counted = true
+			d.processes[process] = w
+			continue
+		case w.GetPresent():
+			late.Reason = reasonBehind
+		default:
+			late.Reason = reasonUnattended
+		}
+		return late
+	}
+	return nil
+}
+
+// unrecorded returns what the roster lacks of the subscriptions that were counted, other than retired ones.
+func (t *tally) unrecorded(roster facts.Roster) (generations, details) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	names, about := generations{}, details{}
+	for name, d := range t.depots {
+		key := keyOf(name, t.Name)
+		if d.subscribed == nil || !roster.IsNews(key, 1) {
+			continue
+		}
+		names[name], names[key], about[name] = 1, 1, d.subscribed.GetZone()
+		if d.subscribed.GetPresent() {
+			about[key] = d.subscribed.GetHolder()
+		}
+	}
+	return names, about
+}

@@ -1,0 +1,92 @@
+package progress
+
+// A name belongs to the holder who used it first at this node. Anybody else who uses it is a guest.
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"tidewater.example/tidewater/internal/network/identity"
+)
+
+// Standing is how far all subscribers of a name have got, guests apart.
+type Standing struct {
+	// Position is that of the slowest, and zero if it is not known.
+	Position
+	// Holder is folded.
+	Holder string
+	// Present says that the application is there.
+	Present bool
+}
+
+// Standing returns that of a name.
+func (b *Board) Standing(name string) Standing {
+	now := b.lock()
+	defer b.mu.Unlock()
+	b.prune(now)
+	s := Standing{Holder: b.holders[name]}
+	var positions []Position
+	for _, r := range b.readers {
+		if r.who.Name == name && !b.isGuest(r.who) && !r.forgotten {
+			positions = append(positions, r.position())
+			s.Present = s.Present || r.present(now)
+		}
+	}
+	if len(positions) == 0 {
+		return s
+	}
+	s.Position = slices.MinFunc(positions, func(a, b Position) int { return cmp.Compare(a.Index, b.Index) })
+	if slices.ContainsFunc(positions, func(p Position) bool { return p.Epoch != s.Epoch }) {
+		s.Epoch = 0 // One that seems further on may be in another history.
+	}
+	return s
+}
+
+// Assign gives a name to the holder that the cores have on record, who is then expected.
+func (b *Board) Assign(name, holder string) {
+	now := b.lock()
+	defer b.mu.Unlock()
+	if CheckName(name) != nil {
+		return
+	}
+	b.holders[name] = holder
+	if !b.has(name) {
+		b.find(now, Subscriber{Name: name, Holder: holder})
+	}
+}
+
+// Names returns those that have a holder.
+func (b *Board) Names() []string {
+	b.lock()
+	defer b.mu.Unlock()
+	return slices.Sorted(maps.Keys(b.holders))
+}
+
+// Claimed wakes one goroutine when a subscriber has added to Names.
+func (b *Board) Claimed() <-chan struct{} { return b.claimed }
+
+// claim gives a subscriber its name, if nobody has that.
+func (b *Board) claim(who Subscriber) {
+	if _, held := b.holders[who.Name]; who.Name != "" && !who.Guest && !held {
+		b.holders[who.Name] = identity.FoldName(who.Holder)
+		b.claimed.Raise()
+	}
+}
+
+func (b *Board) isGuest(who Subscriber) bool { return who.Guest || b.isForeign(who) }
+
+func (b *Board) isForeign(who Subscriber) bool {
+	holder, held := b.holders[who.Name]
+	return held && holder != identity.FoldName(who.Holder)
+}
+
+// isOwnLag reports whether a reader's lag counts as the node's. A guest without a call may be reading elsewhere.
+func (b *Board) isOwnLag(r *Reader) bool {
+	return !r.replays && !b.isForeign(r.who) && (!r.who.Guest || r.open > 0)
+}
+
+// has reports whether a name has an entry that is no guest's.
+func (b *Board) has(name string) bool {
+	return slices.ContainsFunc(b.readers, func(r *Reader) bool { return r.who.Name == name && !b.isGuest(r.who) })
+}

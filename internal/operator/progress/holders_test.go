@@ -1,0 +1,87 @@
+package progress
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tidewater.example/tidewater/internal/operator/health"
+)
+
+var ada, bob = Subscriber{Name: "billing", Holder: "ada"}, Subscriber{Name: "billing", Holder: "bob"}
+
+func (r *rig) wantStanding(want Standing) {
+	r.t.Helper()
+	if got := r.Standing("billing"); got != want {
+		r.t.Errorf("the name stands at %+v, want %+v", got, want)
+	}
+}
+
+func TestAnotherHolderCannotReportForAnApplicationThatHasGone(t *testing.T) {
+	run(t, func(r *rig) {
+		r.Open(ada, Position{Index: 1}).Close()
+		r.flow(10*time.Second, func() { r.Report(bob, Position{Index: r.last + 1}) })
+		if !slices.ContainsFunc(r.status(0).GetProgress(), health.Gone) {
+			t.Error("ada's application is not missed")
+		}
+		r.wantStanding(Standing{Position{Index: 1}, "ada", false})
+	})
+}
+
+func TestTheCoresSayWhoseANameIsUntilItIsRetired(t *testing.T) {
+	run(t, func(r *rig) {
+		r.Report(bob, Position{9, 7}) // the first after a restart
+		r.Assign("billing", "ada")
+		r.Report(bob, Position{9, 7})
+		r.wantStanding(Standing{Holder: "ada"})
+		r.Report(Subscriber{Name: "billing", Holder: "ADA"}, Position{3, 7})
+		r.wantStanding(Standing{Position{3, 7}, "ada", true})
+		r.Forget("billing")
+		r.Report(bob, Position{9, 7})
+		r.wantStanding(Standing{Position{9, 7}, "bob", true})
+	})
+}
+
+func TestANameStandsWhereItsSlowestSubscriberDoes(t *testing.T) {
+	run(t, func(r *rig) {
+		twin, guest := ada, ada
+		twin.Instance, guest.Guest = 2, true
+		r.Open(guest, Position{1, 7})
+		r.Open(ada, Position{5, 7})
+		other := r.Open(twin, Position{4, 7})
+		r.wantStanding(Standing{Position{4, 7}, "ada", true})
+		other.Applied(Position{90, 6})
+		r.wantStanding(Standing{Position{Index: 5}, "ada", true})
+	})
+}
+
+func TestAPositionWithoutAnEpochHasThatOfWhatWasHandedOver(t *testing.T) {
+	run(t, func(r *rig) {
+		reader, handed := r.Open(ada, Position{Index: 5}), block(5)
+		r.wantStanding(Standing{Position{Index: 5}, "ada", true})
+		handed.Epoch.Number = 7
+		reader.Handed(handed)
+		r.Report(ada, Position{Index: 6})
+		r.wantStanding(Standing{Position{6, 7}, "ada", true})
+		r.Report(ada, Position{Index: 60})
+		r.wantStanding(Standing{Position{Index: 60}, "ada", true})
+	})
+}
+
+func TestAStandbyIsNotLateForAnotherDepotsApplication(t *testing.T) {
+	visitor := Subscriber{Name: "billing", Holder: "bob", Guest: true}
+	for name, arrive := range map[string]func(*rig){
+		"it hangs":                        func(r *rig) { r.Open(visitor, Position{Index: 1}) },
+		"it has left":                     func(r *rig) { r.Open(visitor, Position{Index: 1}).Close() },
+		"it has left, under another name": func(r *rig) { r.Open(Subscriber{Name: "x", Guest: true}, Position{Index: 1}).Close() },
+	} {
+		run(t, func(r *rig) {
+			own := r.Open(ada, Position{Index: 1})
+			arrive(r)
+			r.flow(4*time.Second, func() { take(own, r.last) })
+			if s := r.status(0); health.StateOf(s) != health.Ready || health.Late(s.GetLagSeconds()) {
+				t.Errorf("%s: %v", name, s)
+			}
+		})
+	}
+}

@@ -1,0 +1,175 @@
+package agreement
+
+// Publishers and operators, and the checks of what the cores decide for them.
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"tidewater.example/tidewater/internal/agreement/facts"
+	"tidewater.example/tidewater/internal/agreement/record"
+	"tidewater.example/tidewater/internal/storage/vfs"
+	"tidewater.example/tidewater/internal/stream"
+)
+
+// Nobody withdraws from the line steady or retires it, so all that it acknowledges must stand.
+const steady, fickle = "steady", "fickle"
+
+// lines knows what was asked and answered, and none of the rules by which motions are judged.
+type lines struct {
+	w *world
+	// states has the bytes of each hash, and offeredAt when each was first offered at an index.
+	states    map[[sha256.Size]byte][]byte
+	offeredAt map[stream.Snapshot]time.Duration
+	// needed is the least majority that has been asked to hold each.
+	needed    map[stream.Snapshot]int
+	lastIndex uint64
+	// acked is by index, for the steady line, and newest the highest of those.
+	acked  map[uint64]stream.Snapshot
+	newest uint64
+	// dockets has the encoding of each by its count, and places the count at each proposal's verdict.
+	dockets map[uint64][]byte
+	places  map[uint64]uint64
+	latest  facts.Docket
+	// givenUpBefore is the furthest that an operator has asked to trim past the snapshots.
+	givenUpBefore uint64
+}
+
+// startLines has somebody publish or trim now and then, and the cores do their chores.
+func (w *world) startLines() {
+	l := &lines{
+		w: w, states: map[[sha256.Size]byte][]byte{}, offeredAt: map[stream.Snapshot]time.Duration{},
+		needed: map[stream.Snapshot]int{}, acked: map[uint64]stream.Snapshot{}, dockets: map[uint64][]byte{}, places: map[uint64]uint64{},
+	}
+	w.lines = l
+	gap := w.between(100*time.Millisecond, 2*time.Second)
+	var ask, chores func()
+	ask = func() {
+		for range pick(w.rng, 1, 2, 3) { // at about the same time, so that they race
+			if p := pick(w.rng, w.cores...).process; p != nil && w.loaded && w.check.highestIndex > 0 {
+				pick(w.rng, l.publish, l.publish, l.publish, l.operate)(p)
+			}
+		}
+		w.After(w.upTo(2*gap), ask)
+	}
+	chores = func() {
+		if p := pick(w.rng, w.cores...).process; p != nil {
+			p.do(p.doChores)
+		}
+		w.After(w.upTo(stream.Promise/4/time.Duration(len(w.cores))), chores)
+	}
+	w.After(gap, ask)
+	w.After(gap, chores)
+}
+
+func (l *lines) publish(p *process) {
+	w := l.w
+	state := []byte{byte(w.rng.IntN(2))}
+	l.lastIndex = pick(w.rng, max(l.lastIndex, 1), w.check.highestIndex, 1+w.rng.Uint64N(w.check.highestIndex+1))
+	s := stream.Snapshot{Index: l.lastIndex, Size: int64(len(state)), Hash: sha256.Sum256(state)}
+	if _, known := l.offeredAt[s]; !known {
+		l.states[s.Hash], l.offeredAt[s] = state, w.Now()
+	}
+	s.Application = pick(w.rng, steady, steady, fickle)
+	p.do(func() { p.publish(s) })
+}
+
+func (l *lines) operate(p *process) {
+	w := l.w
+	before := pick(w.rng, w.check.highestIndex+1, l.newest+1, w.rng.Uint64N(w.check.highestIndex+1))
+	p.decide(pick[facts.Motion](w.rng,
+		facts.Trim{Before: before},
+		facts.Withdraw{Application: fickle, Index: p.stored().State.Lines[fickle].Newest().Index}, facts.Retire{Application: fickle},
+	), func(error) {})
+}
+
+func (l *lines) acknowledged(c record.Core, s stream.Snapshot) {
+	if l.w.result.Snapshots++; s.Application != steady {
+		return
+	}
+	if first, known := l.acked[s.Index]; known && first != s {
+		l.w.fail(OneSnapshot, "core %d acknowledges %+v, and %+v was acknowledged too", c, s, first)
+	}
+	l.acked[s.Index], l.newest = s, max(l.newest, s.Index)
+	l.standing()
+}
+
+// docket takes a core's facts, whenever it starts or they change.
+func (l *lines) docket(c record.Core, d facts.Docket) {
+	w, encoded := l.w, d.Encode()
+	if first, known := l.dockets[d.Count]; known && !bytes.Equal(first, encoded) {
+		w.fail(OneOrder, "core %d has the facts %s, and another had %s", c, encoded, first)
+	}
+	if l.dockets[d.Count] = encoded; d.Count <= l.latest.Count {
+		return
+	}
+	for i, ruling := range d.Latest {
+		place := d.Count - uint64(len(d.Latest)-1-i)
+		if first, known := l.places[ruling.ID]; known && first != place {
+			w.fail(ExactlyOnce, "core %d has judged the motion %d in places %d and %d", c, ruling.ID, first, place)
+		}
+		l.places[ruling.ID] = place
+	}
+	w.checkExpiry(l.latest.State, d.State)
+	l.latest, w.result.Motions = d, int(d.Count)
+	l.standing()
+	l.durable()
+}
+
+// standing requires that a new reader of the steady line gets all that was acknowledged, and can go on from there.
+func (l *lines) standing() {
+	state := l.latest.State
+	for _, s := range state.Snapshots() {
+		if branch := l.w.check.branchAt(s.Index); s.BranchNumber() != branch.Before(s.Index+1) {
+			l.w.fail(OneHistory, "the command of the snapshot %+v is in the branch %+v", s, branch)
+		}
+	}
+	newest := state.Lines[steady].Newest().Index
+	passed := newest > 0 && max(newest+1, l.givenUpBefore) < state.DeletedBefore()
+	if newest < l.newest || newest > l.w.check.highestIndex || passed {
+		l.w.fail(OneSnapshot, "a snapshot at index %d was acknowledged, and the facts are %+v", l.newest, state)
+	}
+}
+
+// durable requires that a majority has each snapshot that counts, but for disks that went bad since it was offered.
+func (l *lines) durable() {
+	w := l.w
+	for _, s := range l.latest.State.Snapshots() {
+		s.Application = ""
+		name, holders := fmt.Sprintf("%d-%x.snapshot", s.Index, s.Hash), 0
+		for _, c := range w.machines {
+			if c.disk.bad || c.disk.trustedAt >= l.offeredAt[s.Snapshot] || c.disk.holds(name) {
+				holders++
+			}
+		}
+		if holders < l.needed[s.Snapshot] {
+			w.fail(Durable, "only %d disks have the snapshot at index %d\n%s", holders, s.Index, w.describe())
+		}
+	}
+}
+
+func (d *disk) holds(name string) bool {
+	entries, err := d.fs.List(dataDir)
+	if err != nil {
+		d.core.w.fail(NoFailure, "core %d's disk cannot be listed: %v", d.core.id, err)
+	}
+	return slices.ContainsFunc(entries, func(e vfs.Entry) bool { return e.Name == name })
+}
+
+// settled reports whether a core has had all its motions judged, and has the latest facts, their trim point,
+// their snapshots and no others.
+func (l *lines) settled(c *core) bool {
+	p := c.process
+	if l == nil || p == nil {
+		return true
+	}
+	obtainable := func(s facts.Snapshot) bool {
+		return !all(l.w.cores, func(c *core) bool { return c.process == nil || !c.process.inventory.Has(s.Snapshot) })
+	}
+	stocked := !slices.ContainsFunc(p.inventory.Lacking(), obtainable) && len(p.inventory.Unwanted(math.MaxInt64)) == 0
+	return p.undecided == 0 && p.stored().Count == l.latest.Count && stocked && p.retained()
+}

@@ -1,0 +1,219 @@
+//go:build planted
+
+package agreement_test
+
+import (
+	"flag"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"tidewater.example/tidewater/internal/rigs/plant"
+	"tidewater.example/tidewater/internal/rigs/sim/agreement"
+)
+
+var verdict = regexp.MustCompile(`seed \d+: ([a-z -]+) broken at .*`)
+
+// TestPlantedDefects builds the cores with one defect at a time, and requires
+// that the simulator shows it as a breach of safety.
+func TestPlantedDefects(t *testing.T) {
+	safety := []agreement.Rule{agreement.OneOrder, agreement.ExactlyOnce, agreement.RealTime, agreement.Durable, agreement.OneSnapshot, agreement.AgreedTime, agreement.LeaseTime, agreement.OneHistory, agreement.OneList}
+	safety = append(safety, agreement.CurrentRead)
+	for name, edit := range map[string]plant.Edit{
+		"a quorum one short, 3 of 7": {
+			File: "internal/agreement/paxos/slots.go", Old: "quorum := n.members.counted.majority()", New: "quorum := n.members.counted.majority() - n.view.All.Len()/7",
+		},
+		"an acknowledgment before fsync": {
+			File: "internal/agreement/paxos/disk.go", Old: "if len(n.disk.unsynced) == 0 {", New: "if true {",
+		},
+		"a new leader ignores accepted values": {
+			File: "internal/agreement/paxos/leader.go", Old: "n.highestAccepts(promised)", New: "n.highestAccepts(0)",
+		},
+		"a read goes by what the cores have applied": {
+			File: "internal/agreement/paxos/read.go", Old: "Slot: n.lastAccepted()", New: "Slot: n.me.Applied",
+		},
+		"a read shares a round that has begun": {
+			File: "internal/agreement/paxos/read.go", Old: "round.number <= a.To.Round", New: "round.number <= a.To.Round+1",
+		},
+		"a read takes the leader's word": {
+			File: "internal/agreement/paxos/read.go", Old: "n.members.counted.quorum(applied)", New: "applied.Has(n.me.Ballot.Core)",
+		},
+		"repeats are not dropped": {
+			File: "internal/agreement/sequencer/table.go", Old: "case seq > c.lastSeq:", New: "case true:",
+		},
+		"an earlier process is not shut out": {
+			File: "internal/agreement/sequencer/table.go", Old: "case from.Turn < c.turn &&", New: "case false &&",
+		},
+		"a late opening takes the turn": {
+			File: "internal/agreement/sequencer/session.go", Old: "case o.Replaces != c.turn:", New: "case false:",
+		},
+		"a search starts too early in the log": {
+			File: "internal/agreement/sequencer/cache.go", Old: "miss.Block, 0;", New: "miss.Block/2, 0;",
+		},
+		"an old disk votes at once": {
+			File: "internal/agreement/paxos/node.go", Old: "Sure: cfg.State.Sure &&", New: "Sure: cfg.State.Voter.Whole &&",
+		},
+		"votes of an earlier incarnation count": {
+			File: "internal/agreement/paxos/slots.go", Old: " && n.current(&p.Status)", New: "",
+		},
+		"recovery settles for a sure core less": {
+			File: "internal/agreement/paxos/recovery.go", Old: "r.Needed = roles.majority()", New: "r.Needed = max(roles.majority()-1, 1)",
+		},
+		"a core votes past a change": {
+			File: "internal/agreement/paxos/slots.go", Old: " && !n.log.slots[to].reseats", New: "",
+		},
+		"votes of any generation count": {
+			File: "internal/agreement/paxos/slots.go", Old: " && p.VotedIn == n.members.applied.Generation", New: "",
+		},
+		"the votes of a learner count": {
+			File: "internal/agreement/paxos/slots.go", Old: "range n.members.counted.members().All()", New: "range n.view.All.All()",
+		},
+		"a commit needs no witness": {
+			File: "internal/agreement/paxos/slots.go", Old: "n.members.counted.witnesses.Has(c)", New: "true",
+		},
+		"a leader needs no witness": {
+			File: "internal/agreement/paxos/members.go", Old: " && cores&r.witnesses != 0", New: "",
+		},
+		"setting a core aside makes quorums smaller": {
+			File: "internal/agreement/paxos/members.go", Old: "return r.members().Len()/2 + 1", New: "return r.members().Len()/2 + 1 - min(r.aside.Len(), r.members().Len()/2)",
+		},
+		"a core comes back in one step": {
+			File: "internal/agreement/paxos/members.go", Old: "list.Frozen = false\n\t\t\treturn list", New: "next.Frozen = false",
+		},
+		"some of the witnesses vouch for a covered core": {
+			File: "internal/agreement/paxos/recovery.go", Old: "r.Witnesses&^r.Sure == 0", New: "r.Witnesses&r.Sure != 0",
+		},
+		"a change made from an old list is granted": {
+			File: "internal/agreement/facts/cores.go", Old: "if r.Cores.Generation != s.Cores.Generation+1 {", New: "if r.Cores.Generation = s.Cores.Generation + 1; false {",
+		},
+		"recovery adopts no accepts": {
+			File: "internal/agreement/paxos/recovery.go", Old: "range n.highestAccepts(absorbed)", New: "range n.highestAccepts(0)",
+		},
+		"a leader takes the first value, not that of the highest ballot": {
+			File: "internal/agreement/paxos/ledger.go", Old: "a.Ballot.Compare(highest[i].Ballot) > 0", New: "highest[i].Ballot.Round == 0",
+		},
+		"undecided proposals keep their branch after a blackout": {
+			File: "internal/agreement/paxos/blackout.go", Old: "open[i].Value.Branch = n.me.Branch", New: "_ = i",
+		},
+		"a former machine counts beside its spare": {
+			File: "internal/agreement/record/spare.go", Old: "return s.Ticket == ticket && s.Since > since", New: "return false",
+		},
+		"a blackout renames what the disks prove decided": {
+			File: "internal/agreement/paxos/blackout.go", Old: "n.learn(n.proven()...)", New: "",
+		},
+		"the leader's fast clock is believed": {
+			File: "internal/agreement/paxos/clock.go", Old: "median.Add(MaxClockLead)", New: "median.Add(time.Minute)",
+		},
+		"the leader's slow clock is believed": {
+			File: "internal/agreement/paxos/clock.go", Old: "max(n.me.Clock, median)", New: "n.me.Clock",
+		},
+		"a status that was long under way is a fresh reading": {
+			File: "internal/agreement/paxos/clock.go", Old: ".Abs()-returnGrace", New: ".Abs()-time.Hour",
+		},
+		"leases run on the wall clocks": {
+			File: "internal/agreement/record/step.go", Old: "clock.Time += stream.Time(v.Step.Micros)", New: "clock.Time = max(clock.Time, v.Time)",
+		},
+		"a step counts after any values": {
+			File: "internal/agreement/record/step.go", Old: "case v.Step.After == clock.Trail:", New: "default:",
+		},
+		"a new leader's step overlaps those that it proposes again": {
+			File: "internal/agreement/paxos/leader.go", Old: "n.lead.unsealed = true", New: "n.lead.unsealed, n.lead.steps.knownAt = true, n.log.knownAt",
+		},
+		"a new leader counts from its election": {
+			File: "internal/agreement/paxos/leader.go", Old: "n.lead.unsealed = true", New: "n.lead.unsealed, n.lead.steps.knownAt = true, n.now",
+		},
+		"two states at one index are granted": {
+			File: "internal/agreement/facts/snapshots.go", Old: "kept.Index > 0 && kept.Snapshot != next", New: "kept.Index > 0 && false",
+		},
+		"a snapshot is granted behind a trim": {
+			File: "internal/agreement/facts/snapshots.go", Old: "case index+1 < s.ReleasedBefore:", New: "case false:",
+		},
+		"a publish outlives a sweep": {
+			File: "internal/agreement/facts/snapshots.go", Old: "p.Sweeps != s.SweepsOf(next.Snapshot)", New: "false",
+		},
+		"a sweep takes bytes that were asked for since": {
+			File: "internal/storage/snapshot/shelf.go", Old: "f.hold == hold", New: "f.hold >= hold",
+		},
+		"a motion is judged again": {
+			File: "internal/agreement/facts/facts.go", Old: "; repeat || !d.covers(seen)", New: "; repeat && !d.covers(seen)",
+		},
+		"a checkpoint forgets the facts": {
+			File: "internal/agreement/sequencer/table.go", Old: "len(t.clients)), t.docket", New: "len(t.clients)), facts.Docket{}",
+		},
+		"a checkpoint takes commands that nobody gave up": {
+			File: "internal/agreement/paxos/transfer.go", Old: "last.NextIndex() > n.view.DeletedBefore()", New: "false",
+		},
+		"the core that keeps least holds": {
+			File: "internal/storage/trim/trim.go", Old: "least = min(least, own)", New: "least = max(least%math.MaxUint64, own)",
+		},
+		"a retention passes the snapshots": {
+			File: "internal/agreement/facts/retention.go", Old: "min(e.Before, floor, ", New: "min(e.Before, floor|e.Before, ",
+		},
+		"a value orders its batches after any others": {
+			File: "internal/agreement/record/step.go", Old: "max(v.Step.After, 1) != max(trail, 1)", New: "false",
+		},
+		"a leader orders batches that blocks may have had": {
+			File: "internal/agreement/paxos/slots.go", Old: "max(n.origins[c].blindTo, last)", New: "0",
+		},
+		"an open block gets the time after an outage": {
+			File: "internal/agreement/paxos/leader.go", Old: "n.endOldBlock()", New: "",
+		},
+		"time may go back": {
+			File: "internal/agreement/sequencer/sequencer.go", Old: "max(s.time, s.last.Time)", New: "s.time",
+		},
+		"a new segment's name is not synced": {
+			File: "internal/storage/store/publish.go", Old: "err = f.fs.SyncDir(f.dir)", New: "if name == metaName { err = f.fs.SyncDir(f.dir) }",
+		},
+		"a start trusts the blocks of the last frame": {
+			File: "internal/storage/store/open.go", Old: "if sure && marked == l.w.synced {", New: "if true {",
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel() // most of a short search is its build
+			args := []string{"./internal/rigs/sim/agreement", "-vet=off", "-cpu", "8", "-run", "TestSeeds", "-seeds", "10000", "-failures", "1", "-safety"}
+			output, _ := plant.Go(t, []plant.Edit{edit}, "test", args...).CombinedOutput()
+			for _, found := range verdict.FindAllSubmatch(output, -1) {
+				if slices.Contains(safety, agreement.Rule(found[1])) {
+					t.Logf("%s", found[0])
+					return
+				}
+			}
+			t.Fatalf("not caught:\n%s", output)
+		})
+	}
+}
+
+// TestPlantedTinyBounds builds the cores with bounds so small that simulated
+// runs keep meeting them. No rule may break.
+func TestPlantedTinyBounds(t *testing.T) {
+	var edits []plant.Edit
+	for _, bound := range []struct{ file, name, value string }{
+		{"paxos/disk.go", "maxUnsyncedBytes", "4096"},
+		{"paxos/slots.go", "maxAheadSlots", "16"},
+		{"paxos/slots.go", "maxAheadBytes", "4096"},
+		{"paxos/repair.go", "maxFetchSlots", "4"},
+		{"paxos/repair.go", "maxWantBytes, minWants, maxWants", "4096, 8, 14 //"},
+		{"paxos/spread.go", "maxOpenBytes", "2048"},
+		{"paxos/transfer.go", "maxWindowBytes", "4096"},
+		{"paxos/holes.go", "fillWindowBytes, fillRunBytes", "1024, 2048 //"},
+		{"paxos/feed.go", "basePieceBytes", "64"},
+		{"sequencer/sequencer.go", "fullBlockBytes", "64"},
+		{"sequencer/sequencer.go", "fullBlockSlots", "4"},
+		{"store/append.go", "maxSegmentBlocks", "8"},
+		{"store/append.go", "maxBlockSpans", "2"},
+	} {
+		old := bound.name + " = "
+		edits = append(edits, plant.Edit{File: "internal/" + bound.file, Old: old, New: old + bound.value + " + 0*"})
+	}
+	args := []string{"./internal/rigs/sim/agreement", "-vet=off", "-v", "-run", "TestSeeds"}
+	flag.Visit(func(f *flag.Flag) {
+		if !strings.HasPrefix(f.Name, "test.") {
+			args = append(args, "-"+f.Name+"="+f.Value.String())
+		}
+	})
+	output, err := plant.Go(t, edits, "test", args...).CombinedOutput()
+	if t.Logf("%s", output); err != nil {
+		t.Fatalf("%v; to replay, give the same flags to this test", err)
+	}
+}

@@ -1,0 +1,308 @@
+package agreement
+
+// A backup from the middle of the faults, the second history that begins when it is restored, and the
+// cores of the first that return. Signatures are not simulated.
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"tidewater.example/tidewater/internal/agreement/facts"
+	"tidewater.example/tidewater/internal/agreement/record"
+	"tidewater.example/tidewater/internal/agreement/sequencer"
+	"tidewater.example/tidewater/internal/client/subscribe"
+	"tidewater.example/tidewater/internal/storage/restore"
+	"tidewater.example/tidewater/internal/storage/store"
+	"tidewater.example/tidewater/internal/storage/vfs/faultfs"
+	"tidewater.example/tidewater/internal/stream"
+)
+
+const backupDir = "/backup"
+
+// planBackup copies one good disk at some moment, in a third of the runs.
+func (w *world) planBackup() {
+	rng := rand.New(rand.NewPCG(w.options.Seed, 1))
+	if rng.IntN(3) > 0 {
+		return
+	}
+	w.After(time.Duration(rng.Int64N(int64(w.shape.faultsFor*5/4))), func() {
+		c := pick(rng, w.cores...)
+		if p := c.process; p != nil && p.standing.sure && !c.disk.bad && len(p.log.Holes()) == 0 {
+			w.tracef("core %d is backed up", c.id)
+			w.backup = c.disk.fs.Snapshot(dataDir)
+		}
+	})
+}
+
+// greet is what opens a connection: each end tells the other the highest history that it has seen.
+func (p *process) greet(other *process) {
+	for _, pair := range [...][2]*process{{p, other}, {other, p}} {
+		if from, to := pair[0], pair[1]; from.history.ID().After(to.history.ID()) {
+			to.history = from.history
+			to.do(func() { to.node.LearnHistory(to.history) })
+		}
+	}
+}
+
+// noteCharter has the process tell that its history counts, or what has ended it.
+func (p *process) noteCharter(charter record.Charter) {
+	told := charter.Successor
+	if charter.Stage == record.Founded && !charter.Ended {
+		told = record.History{Manifest: charter.Manifest, Epoch: charter.Epoch}
+	}
+	if told.ID().After(p.history.ID()) {
+		p.history = told
+	}
+}
+
+// authorize gives a draft a manifest of some rank.
+func (p *process) authorize(rank uint64) {
+	manifest := p.node.WantedManifest()
+	manifest.Rank = rank
+	for _, hint := range manifest.Cores {
+		manifest.ID += hint.Since // Cores that know of other spares want other manifests, and those never share an id.
+	}
+	p.node.Authorize(manifest)
+}
+
+// restoreFrom gives the disk a log that is restored from a backup.
+func (d *disk) restoreFrom(backup faultfs.Snapshot) {
+	d.fs.SetHook(nil)
+	d.fs.Replace(backupDir, backup)
+	d.fs.Replace(dataDir, nil)
+	if err := d.draftFrom(backupDir); err != nil {
+		d.core.w.fail(NoFailure, "core %d cannot be restored: %v", d.core.id, err)
+	}
+}
+
+func (d *disk) draftFrom(dir string) error {
+	limits, id := d.core.w.shape.limits, d.config.Identity
+	source, err := restore.OpenFolder(d.fs, dir, store.ViewOptions{Limits: limits})
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	withoutLostSnapshots := func(store.Report) error { return nil }
+	_, err = restore.Restore{
+		From: []*restore.Source{source}, Cluster: id.Cluster, Until: d.core.w.until,
+		FS: d.fs, Dir: dataDir, ID: id, Consent: withoutLostSnapshots, Limits: limits,
+	}.Run(context.Background())
+	return err
+}
+
+// restore stops all machines, and starts others from the backup, under faults.
+func (w *world) restore() {
+	if w.backup == nil {
+		return
+	}
+	w.tracef("the backup is restored")
+	w.result.Restores++
+	parent := w.anyRunning().log.Epoch()
+	for _, c := range slices.Concat(w.machines, w.formers) {
+		c.kill()
+		c.gone = true
+	}
+	next := w.secondHistory()
+	next.until = w.drawUntil()
+	next.seatRestored(w)
+	next.clients = append(next.clients, newClient(next)) // before the faults, so that it opens no session of the first history
+	next.faulty, next.shape.faultsFor = true, w.between(200*time.Millisecond, 3*time.Second)
+	next.signFrom(w.upTo(next.shape.faultsFor))
+	next.deal([]func(){next.partition, next.cutLinks, next.changeWeather, next.pause, next.slowDisk, next.crash, next.retune})
+	next.RunUntil(next.shape.faultsFor)
+	next.mend()
+	next.awaitCommit("the restored cores commit nothing")
+	w.checkRestored(parent, next)
+
+	spared := next.some(pick(w.rng, next.cores...), len(next.cores))
+	spared = slices.DeleteFunc(spared, func(c *core) bool { return !next.maySpare(c) })
+	if len(spared) > 0 && w.chance(0.5) {
+		next.abandonRestore(spared[0], w.backup)
+		spared = spared[1:]
+	}
+	w.bringBackOldSide(next, spared)
+	next.awaitCommit("the restored cores have stopped")
+}
+
+// drawUntil has half of the restores end at some command after the backup's first checkpoint.
+func (w *world) drawUntil() restore.Until {
+	rng := rand.New(rand.NewPCG(w.options.Seed, 2))
+	fs := faultfs.NewMemory(rng)
+	fs.Replace(backupDir, w.backup)
+	view, err := store.OpenView(fs, backupDir, store.ViewOptions{Limits: w.shape.limits})
+	if err != nil {
+		w.fail(NoFailure, "the backup cannot be read: %v", err)
+	}
+	defer view.Close()
+	first, next := uint64(1), view.Report().End.NextIndex()
+	if view.Spans[len(view.Spans)-1].First.Number > 1 {
+		first = view.CheckpointHeaders()[0].NextIndex()
+	}
+	if first >= next || rng.IntN(2) == 0 {
+		return restore.Until{}
+	}
+	return restore.Until{Index: first + rng.Uint64N(next-first)}
+}
+
+// seatRestored makes the machines of the backup's list. A majority of them is restored, and the others may be empty.
+func (w *world) seatRestored(old *world) {
+	list := w.listIn(old.backup)
+	w.lists = []facts.Cores{list}
+	for _, i := range w.rng.Perm(len(old.machines)) {
+		was := old.machines[i]
+		c := newMachine(w, was.id, was.ticket) // An empty core may dial one that an earlier list has.
+		c.spare, c.gone = was.spare, !list.Holds(c.id, c.ticket)
+		if !c.gone {
+			was.successor, w.cores = c, append(w.cores, c)
+		}
+	}
+	restored := 0
+	for _, c := range w.cores {
+		if restored >= w.majority() && w.chance(0.3) {
+			continue
+		}
+		if c.disk.restoreFrom(old.backup); c.memberOf(&list) {
+			restored++
+		}
+	}
+}
+
+// listIn returns the cores that a restore of a backup begins with.
+func (w *world) listIn(backup faultfs.Snapshot) facts.Cores {
+	d := newDisk(&core{w: w})
+	d.restoreFrom(backup)
+	log, state := d.open()
+	seq, err := sequencer.Replay(w.shape.limits, state, log.ReadBlock)
+	if err := errors.Join(err, log.Close()); err != nil {
+		w.fail(NoFailure, "a restored log cannot be replayed: %v", err)
+	}
+	return seq.Docket().State.Cores.InForce(w.founders())
+}
+
+// signFrom has an operator hand one core after another a manifest, and at times a higher one. Before that, nothing may be founded.
+func (w *world) signFrom(at time.Duration) {
+	rank := uint64(record.FirstRank + 1)
+	var sign func()
+	sign = func() {
+		if w.faulty && w.chance(0.2) {
+			rank++
+		}
+		if p, signed := pick(w.rng, w.cores...).process, rank; p != nil {
+			p.do(func() { p.authorize(signed) })
+		}
+		if len(w.check.blocks) == 0 {
+			w.After(w.upTo(4*w.shape.beat), sign)
+		}
+	}
+	w.At(at, func() {
+		if len(w.check.blocks) > 0 {
+			w.fail(OneHistory, "a history has begun that the authority has not signed")
+		}
+		sign()
+	})
+}
+
+// awaitCommit runs until every client has had a new command committed, and every core that is not gone is sure.
+func (w *world) awaitCommit(failure string) {
+	start := w.Now()
+	committed := func(c *client) bool { return c.lastAckedWasSentAt > start }
+	sure := func(c *core) bool { return c.gone || (c.process != nil && c.process.standing.sure) }
+	for !all(w.clients, committed) || !all(w.cores, sure) || len(w.check.blocks) == 0 || w.check.blocks[len(w.check.blocks)-1].Count == 0 {
+		if w.Now()-start > settleLimit {
+			w.fail(Progress, "%s\n%s", failure, w.describe())
+		}
+		w.RunUntil(w.Now() + settleStep)
+	}
+}
+
+// checkRestored requires that the second history has the commands of the first up to where it says that they differ. A reader
+// that has no others goes on, and every other one is told to undo enough.
+func (w *world) checkRestored(parent stream.Epoch, next *world) {
+	was, epoch := commandsOf(w.check.blocks), next.anyRunning().log.Epoch()
+	for _, c := range next.cores {
+		log := c.process.log
+		for n := log.First().Number; n <= log.Last().Number; n++ {
+			block, err := log.ReadBlock(n)
+			if err != nil {
+				w.fail(Durable, "restored core %d: %v", c.id, err)
+			}
+			next.check.copiedBlock(c.id, block)
+		}
+	}
+	for index, is := range commandsOf(next.check.blocks) {
+		if index < epoch.FirstIndex && !is.same(was[index]) {
+			w.fail(OneHistory, "the restore keeps the commands before %d, and has another at %d", epoch.FirstIndex, index)
+		}
+	}
+	branch := next.check.blocks[len(next.check.blocks)-1].Branch
+	for index := uint64(1); index <= uint64(len(was)); index++ {
+		at := subscribe.Position{Index: index + 1, Epoch: parent.NumberBefore(was[index].header.Branch, index+1)}
+		admitted, err := at.Admits(epoch, branch)
+		undo, told := errors.AsType[*subscribe.EpochError](err)
+		if kept := index < epoch.FirstIndex; kept != admitted || (!kept && (!told || undo.FirstIndex > epoch.FirstIndex)) {
+			w.fail(OneHistory, "the restore keeps the commands before %d, and a reader at %+v gets %v, %v", epoch.FirstIndex, at, admitted, err)
+		}
+	}
+}
+
+// maySpare stops a core for good, if the others are a quorum under any roles.
+func (w *world) maySpare(c *core) bool {
+	settled := w.seatsSettled()
+	c.gone = true
+	c.gone = w.chance(0.5) && settled && w.quorum(w.list(), func(c *core) bool { return !c.gone })
+	if c.gone {
+		c.kill()
+	}
+	return c.gone
+}
+
+// abandonRestore has a core restored alone, under a higher manifest than the cluster's. That must stop nobody.
+func (w *world) abandonRestore(c *core, backup faultfs.Snapshot) {
+	w.tracef("core %d is restored alone", c.id)
+	c.disk.cutPower()
+	c.disk.restoreFrom(backup)
+	c.gone = false
+	c.start()
+	c.gone = true
+	c.process.authorize(1 << 32)
+}
+
+// bringBackOldSide starts the machines that the restore has left out, and those whose successors are stopped. Each one
+// that lists a running core of the second history must end, and stay so through a power cut.
+func (w *world) bringBackOldSide(next *world, stopped []*core) {
+	w.net = network{}
+	w.net.lay(w)
+	var returned []*core
+	for _, c := range w.machines {
+		if c.successor == nil || slices.Contains(stopped, c.successor) {
+			c.successor, c.gone, returned = nil, false, append(returned, c)
+			c.start()
+		}
+	}
+	goesOn := func(c *core) bool {
+		p := c.process
+		if p == nil || p.log.Charter().Ended || p.log.Epoch().Number == 0 {
+			return false
+		}
+		return slices.ContainsFunc(next.cores, func(n *core) bool { return !n.gone && p.node.Cores().Holds(n.id, n.ticket) })
+	}
+	for start := w.Now(); slices.ContainsFunc(returned, goesOn); {
+		if w.Now()-start > settleLimit {
+			w.fail(OneHistory, "a core of the first history goes on beside the second\n%s", w.describe())
+		}
+		w.RunUntil(w.Now() + time.Millisecond)
+		next.RunUntil(next.Now() + time.Millisecond)
+	}
+	for _, c := range returned {
+		if p := c.process; p != nil && p.log.Charter().Ended {
+			w.result.Ended++
+			c.disk.cutPower()
+			if c.start(); !c.process.node.Ended() {
+				w.fail(OneHistory, "core %d has forgotten that its history was replaced", c.id)
+			}
+		}
+	}
+}

@@ -1,0 +1,194 @@
+package agreement
+
+// The cores' retentions, the steps of package trim, and the rules for what a core may give up.
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"tidewater.example/tidewater/internal/agreement/facts"
+	"tidewater.example/tidewater/internal/agreement/record"
+	"tidewater.example/tidewater/internal/storage/snapshot"
+	"tidewater.example/tidewater/internal/storage/store"
+	"tidewater.example/tidewater/internal/storage/trim"
+	"tidewater.example/tidewater/internal/stream"
+)
+
+// Retentions says what deletes commands in a run, besides an operator's trims.
+type Retentions string
+
+// The kinds of run. With the zero one, the seed picks among them.
+const (
+	// None is the product's default.
+	None Retentions = "none"
+	// Measured gives the cores sizes and ages, which an operator changes now and then.
+	Measured Retentions = "measured"
+	// Uneven also has cores trim their logs alone, as they did up to format 4.
+	Uneven Retentions = "uneven"
+)
+
+var retentions = []facts.Retention{
+	{Bytes: 1}, {Bytes: 2 << 10}, {Age: time.Second}, {Bytes: 1, Age: time.Hour}, {Bytes: 32 << 10},
+	{Age: 8 * time.Second}, {Bytes: 8 << 10, Age: 3 * time.Second}, {Age: time.Hour}, {},
+}
+
+func (o Options) retentions() Retentions {
+	switch o.Retentions {
+	case "":
+		return []Retentions{Measured, Uneven, Measured, Uneven, None}[o.Seed%5]
+	case None, Measured, Uneven:
+		return o.Retentions
+	default:
+		panic("unknown retentions: " + o.Retentions)
+	}
+}
+
+// retentionOf gives all cores the same in one run of two.
+func (w *world) retentionOf(id record.Core) facts.Retention {
+	if w.options.retentions() == None {
+		return facts.Retention{}
+	}
+	choice := w.options.Seed/2 + w.options.Seed%2*uint64(id)
+	return retentions[choice%uint64(len(retentions))]
+}
+
+// trim is the fault that moves the start of logs: an operator trims or changes a retention, or some cores trim alone.
+func (w *world) trim() {
+	before, kind := pick(w.rng, w.check.highestIndex+1, w.rng.Uint64N(w.check.highestIndex+1)), w.options.retentions()
+	cores := w.some(w.victim(), pick(w.rng, 1, len(w.cores)))
+	switch p := cores[0].process; {
+	case kind == Uneven:
+		for _, c := range cores {
+			c.trimAlone(before)
+		}
+	case kind == Measured && w.chance(0.3):
+		c := cores[0]
+		c.formerRetentions = append(c.formerRetentions, c.retention)
+		c.retention = pick(w.rng, retentions...)
+		w.tracef("core %d gets the retention %+v", c.id, c.retention)
+		w.takeDown(c, false, w.lasting()/4)
+	case p != nil:
+		p.decide(facts.Trim{Before: before}, func(error) {})
+	}
+}
+
+func (c *core) trimAlone(before uint64) {
+	p := c.process
+	if p == nil {
+		return
+	}
+	c.w.tracef("core %d trims before %d", c.id, before)
+	p.do(func() { p.trimmed(p.log.Trim(before)) })
+}
+
+// trimmed takes the result of a change to the start of the log, and reports whether the process goes on.
+func (p *process) trimmed(err error) bool {
+	if errors.Is(err, store.ErrDamaged) || !p.disk.try(err) {
+		return false
+	}
+	p.reportDisk()
+	return true
+}
+
+func (p *process) plan() (trim.Plan, error) {
+	return trim.Take(p.node).Plan(p.log, p.stored().State, snapshot.Floor(p.finds))
+}
+
+// retain has the log follow the trim point, and takes the next step that the retentions call for.
+func (p *process) retain() {
+	if !p.trimmed(cmp.Or(p.follower.Follow(p.stored().State), p.follower.Anticipate(trim.Take(p.node)))) {
+		return
+	}
+	plan, err := p.plan()
+	if plan.Motion == nil {
+		plan.Motion = p.evenOut()
+	}
+	if !p.disk.try(err) || plan.Motion == nil || p.retaining {
+		return
+	}
+	p.retaining = true
+	var slow time.Duration
+	if _, expires := plan.Motion.(facts.Expire); expires {
+		slow = p.w.dawdle(stream.Promise) // The server asks its peers for their snapshots meanwhile.
+	}
+	p.w.After(slow, func() { p.do(func() { p.decide(plan.Motion, func(error) { p.retaining = false }) }) })
+}
+
+// evenOut returns an operator's trim, if the logs of a mended cluster begin apart and a core is to leave.
+// Its removal waits for that if it has come to hold the last copy of some commands.
+func (p *process) evenOut() facts.Motion {
+	w, latest := p.w, uint64(0)
+	leaves := slices.ContainsFunc(p.node.Cores().Seats[:], func(s facts.Seat) bool { return s.Leaving })
+	for _, c := range w.cores {
+		if c.process != nil {
+			latest = max(latest, c.process.log.Oldest().FirstIndex)
+		}
+	}
+	if w.faulty || w.options.retentions() != Uneven || !leaves || latest <= max(p.stored().State.DeletedBefore(), 1) {
+		return nil
+	}
+	w.lines.givenUpBefore = max(w.lines.givenUpBefore, latest)
+	return facts.Trim{Before: latest, PastSnapshot: true}
+}
+
+// retained reports whether the log has followed the trim point, and no step is due.
+func (p *process) retained() bool {
+	plan, err := p.plan()
+	oldest, findErr := p.log.OldestAfterTrim(p.stored().State.DeletedBefore())
+	return err == nil && plan.Motion == nil && (findErr != nil || oldest.FirstIndex == p.log.Oldest().FirstIndex)
+}
+
+// checkRebases is for records that are about to be written. A log must outlive a checkpoint if it has commands
+// that nobody gave up, and that can only be where logs begin apart.
+func (p *process) checkRebases(records []record.Record) {
+	last := p.log.Last()
+	for _, r := range records {
+		switch r := r.(type) {
+		case record.Block:
+			last = r.Header
+		case record.Rebase:
+			next, deleted := last.NextIndex(), max(p.w.check.deletedBefore, 1)
+			if next > deleted && (!r.Keep || p.w.options.retentions() != Uneven) {
+				p.w.fail(Durable, "core %d gives up the indexes %d to %d for a checkpoint", p.id, deleted, next-1)
+			}
+			if r.Gone() <= last.Number && !p.w.nowhere(last.Number+1) {
+				p.w.fail(Durable, "core %d leaps over block %d, which another has", p.id, last.Number+1)
+			}
+			last = r.Header
+		}
+	}
+}
+
+// checkOldest requires that a log begins no later than the trim point.
+func (p *process) checkOldest() {
+	oldest, deleted := p.log.Oldest().FirstIndex, max(p.w.check.deletedBefore, 1)
+	if oldest > deleted && p.w.options.retentions() != Uneven {
+		p.w.fail(Durable, "core %d's log begins at %d, and only the indexes before %d were given up", p.id, oldest, deleted)
+	}
+}
+
+// checkExpiry takes facts, and later ones. What the retention has taken between them, each
+// core that was a member throughout must have been set to give up, at some time.
+func (w *world) checkExpiry(was, is facts.State) {
+	if is.ExpiredBefore <= max(was.ExpiredBefore, 1) || w.check.rolledBack {
+		return
+	}
+	w.result.Expiries++
+	age := w.check.ageOf(is.ExpiredBefore - 1)
+	passes := func(r facts.Retention) bool { return r.Bytes > 0 || (r.Age > 0 && age > r.Age) }
+	before, after := was.Cores.InForce(w.founders()), is.Cores.InForce(w.founders())
+	for _, c := range w.machines {
+		member := c.memberOf(&before) && c.memberOf(&after)
+		if member && !passes(c.retention) && !slices.ContainsFunc(c.formerRetentions, passes) {
+			w.fail(Durable, "index %d is deleted at an age of %v, and core %d has the retention %+v", is.ExpiredBefore-1, age, c.id, c.retention)
+		}
+	}
+}
+
+// ageOf returns how much later the last block is than that of an index.
+func (k *checker) ageOf(index uint64) time.Duration {
+	i := slices.IndexFunc(k.blocks, func(b stream.Block) bool { return b.NextIndex() > index })
+	return k.blocks[len(k.blocks)-1].Time.UTC().Sub(k.blocks[i].Time.UTC())
+}

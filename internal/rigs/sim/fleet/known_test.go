@@ -1,0 +1,160 @@
+package fleet_test
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"tidewater.example/tidewater/internal/rigs/knownbug"
+	"tidewater.example/tidewater/internal/rigs/lab/scenario"
+	"tidewater.example/tidewater/internal/rigs/sim/fleet"
+)
+
+// These cases show the README's known issues. Any change to gossip draws their random choices
+// anew, so a case that is late only now and then goes through seeds until one is.
+
+// expectLate runs a case whose capacities allow every promise. Lateness is its one expected failure.
+func expectLate(t *testing.T, issue string, s *scenario.Scenario, options fleet.Options) {
+	t.Helper()
+	expectLateWithin(t, issue, s, options, 1)
+}
+
+// expectLateWithin is expectLate for one of so many seeds, from the scenario's own on.
+func expectLateWithin(t *testing.T, issue string, s *scenario.Scenario, options fleet.Options, seeds int) {
+	t.Helper()
+	if err := fleet.Feasible(s, options); err != nil {
+		t.Fatal(err)
+	}
+	options.LateUntil = time.Hour // late blocks are counted, and leave the list of violations to the other promises
+	var late error
+	for ; seeds > 0 && late == nil; seeds-- {
+		r := run(t, s, options)
+		if len(r.Violations) > 0 {
+			t.Error(r)
+		}
+		if r.LatePairs > 0 {
+			late = fmt.Errorf("with seed %d, %d deliveries were late, by up to %.0f ms", s.Seed, r.LatePairs, r.Delivery.Max)
+		}
+		s.Seed++
+	}
+	knownbug.Always(t, issue, late)
+}
+
+func expectOnTime(t *testing.T, s *scenario.Scenario, options fleet.Options) {
+	t.Helper()
+	if r := run(t, s, options); len(r.Violations) > 0 || r.LatePairs > 0 {
+		t.Error(r)
+	}
+}
+
+func expectLateDraw(t *testing.T, issue string, seed int64) {
+	t.Helper()
+	text, options := fleet.Wide(seed)
+	expectLateWithin(t, issue, parse(t, text), options, 200) // a load that steps up is late on one seed in 24
+}
+
+func TestFleetsWithRoomToSpareAreOnTime(t *testing.T) {
+	t.Run("no fault", func(t *testing.T) {
+		t.Parallel()
+		text, options := fleet.Wide(300103)
+		s := parse(t, text)
+		for range 4 {
+			expectOnTime(t, s, options)
+			s.Seed++
+		}
+	})
+	for name, seed := range map[string]int64{"a load that steps up": 200016, "a cold start": 200029, "a very long link": 176} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			expectLateDraw(t, "Some fleets get late deliveries although they have room", seed)
+		})
+	}
+}
+
+func TestAFleetRecoversFromAShortageOfItsLines(t *testing.T) {
+	for _, load := range []float64{0.7, 0.85, 0.95} {
+		t.Run(fmt.Sprint(load), func(t *testing.T) {
+			t.Parallel()
+			o := fleet.Overload{Resource: fleet.Lines, Load: load, Depth: 0.1, Length: time.Second, Receivers: 30, PerSecond: 4000}
+			var slow error
+			for o.Seed = 1; o.Seed <= 30 && slow == nil; o.Seed++ {
+				r, err := o.Run(fleet.Options{})
+				if err != nil || len(r.Violations) > 0 {
+					t.Fatal(r, err)
+				}
+				if !r.Recovered {
+					t.Errorf("with seed %d, it is worse than is known: %v", o.Seed, r)
+				}
+				if r.Fault() != "" {
+					slow = errors.New(r.String())
+				}
+			}
+			knownbug.Always(t, "A fleet with nearly full lines is slow to make up an overload", slow)
+		})
+	}
+}
+
+// With processors to spare, the same draw's worst wait is 0.7 s.
+func TestHostsWithLittleTimeToSpareAreOnTime(t *testing.T) {
+	t.Parallel()
+	expectLateDraw(t, "Receivers on busy machines are late", 380)
+}
+
+func TestTheLargestCommandsAreOnTimeOnThinUplinks(t *testing.T) {
+	t.Parallel()
+	const runs, mostLate, longestWait = 30, 6, 3938
+	text, options := fleet.Wide(182)
+	s := parse(t, text)
+	options.LateUntil = time.Hour
+	var late []error
+	for range runs {
+		r := run(t, s, options)
+		if len(r.Violations) > 0 || r.Delivery.Max > longestWait {
+			t.Errorf("with seed %d: %v", s.Seed, r)
+		}
+		if r.LatePairs > 0 {
+			late = append(late, fmt.Errorf("with seed %d, the worst wait was %.0f ms", s.Seed, r.Delivery.Max))
+		}
+		s.Seed++
+	}
+	if len(late) > mostLate {
+		t.Errorf("%d of %d runs were late", len(late), runs)
+	}
+	knownbug.Always(t, "Bursts and very large commands can be late", errors.Join(late...))
+}
+
+func TestALargeFleetThatFewCanDialIsOnTime(t *testing.T) {
+	t.Parallel()
+	s := shortened(t, "fleet-night", 1000, 5*time.Second)
+	s.Events[0].At, s.Load.Rate[0].PerS = time.Second, 40
+	r := run(t, s, fleet.Options{Undialable: 0.9, StayDead: true, LateUntil: time.Hour})
+	if len(r.Violations) > 0 {
+		t.Error(r)
+	}
+	var starved error
+	if r.LatePairs > 0 {
+		starved = errors.New(r.String())
+	}
+	knownbug.Always(t, "A large fleet that is mostly behind NAT is late", starved)
+}
+
+func TestLiarsBehindALongLinkMakeNobodyLate(t *testing.T) {
+	t.Parallel()
+	text, options := fleet.Chaos(192)
+	s := parse(t, text)
+	s.Seed, s.Events = 1, slices.DeleteFunc(s.Events, func(e scenario.Event) bool { return e.Do == scenario.Tune })
+	expectOnTime(t, s, options)
+	s.Seed = 125 // about one seed in twenty is late
+	expectLateWithin(t, "A hostile receiver can slow others down", s, options, 300)
+}
+
+func TestFewReceiversMoveAtOnceWhenAllUplinksNarrow(t *testing.T) {
+	t.Parallel()
+	const mostShare = 0.25 // the scenario's own target
+	r := run(t, shortened(t, "herd", 60, 24*time.Second), fleet.Options{})
+	if len(r.Violations) > 0 || r.PeakSwitchShare > mostShare {
+		t.Error(r)
+	}
+}

@@ -1,0 +1,46 @@
+package fleet
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"tidewater.example/tidewater/internal/rigs/lab/scenario"
+)
+
+const thinUplinks = `
+name: thin-uplinks
+seed: %d
+warmup: 3s
+duration: 3s
+regions: {home: {cores: 3, receivers: 60}}
+links: [{between: [home, home], rtt: 15ms}]
+nodes:
+  - {who: {role: any}, up_mbit: 10}
+  - {who: {role: receiver, share: 0.5}, up_mbit: 0.12}
+load: {clients: 1, sizes: [{bytes: 100, share: 1}], rate: [{at: 0s, per_s: 200}]}
+`
+
+func TestGreetingsAndHeartbeatsLeaveThinUplinksFree(t *testing.T) {
+	t.Parallel()
+	for seed := 1; seed <= 4; seed++ {
+		s, err := scenario.Parse(fmt.Appendf(nil, thinUplinks, seed))
+		if err != nil {
+			t.Fatal(err)
+		}
+		f, err := newFleet(s, Options{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		var longest time.Duration
+		for at := f.start; at < f.stop; at += sampleEvery {
+			f.runUntil(at)
+			for _, n := range f.nodes {
+				longest = max(longest, n.up.booked-at)
+			}
+		}
+		if longest > time.Second || len(f.violations) > 0 {
+			t.Errorf("seed %d: an uplink had a queue of %v; %v", seed, longest, f.violations)
+		}
+	}
+}

@@ -1,0 +1,20 @@
+package core
+
+import (
+	"context"
+
+	"tidewater.example/tidewater/internal/storage/archive/service"
+)
+
+// mountArchives returns a job for the core to run.
+func (c *Core) mountArchives() func(context.Context) {
+	return service.Mount(service.Core{
+		Node: c.node, Log: c.history, Pacer: &c.history.pacer, Facts: c.storedFacts, Decide: c.decide,
+		Announce: c.relay.SetArchive,
+		Standing: func() (string, error) {
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			return c.whyAway(c.machine.View()), c.whyWithhold()
+		},
+	}).Watch
+}

@@ -1,0 +1,229 @@
+package core_test
+
+import (
+	"context"
+	"errors"
+	"io"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"tidewater.example/tidewater"
+	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/rigs/virtual"
+	"tidewater.example/tidewater/internal/storage/archive"
+	"tidewater.example/tidewater/internal/storage/archive/archivetest"
+	"tidewater.example/tidewater/internal/storage/archive/remote"
+	"tidewater.example/tidewater/internal/storage/store"
+	"tidewater.example/tidewater/internal/storage/vfs/faultfs"
+)
+
+func (c *cluster) remoteAs(role identity.Role) *remote.Cluster {
+	return remote.New(c.ctx, c.authority.Credentials(role, "archiver"), c.net, c.addresses)
+}
+
+// archiver returns a writer that registers its archive as main.
+func (c *cluster) archiver(objects archive.Store) *archive.Writer {
+	cores := c.remoteAs(identity.Operator)
+	registry := &remote.Registry{Cluster: cores, Location: "s3://history", Name: "main"}
+	return &archive.Writer{Store: objects, Source: cores, Registry: registry, Patience: 20 * time.Second}
+}
+
+func (c *cluster) archiveOnce(objects archive.Store) {
+	c.t.Helper()
+	_, err := c.archiver(objects).Once(c.ctx)
+	c.must(err)
+}
+
+// startArchiving returns a registered archive, which follows the cluster until the test ends.
+func (c *cluster) startArchiving() *archivetest.Store {
+	objects := new(archivetest.Store)
+	c.archiveOnce(objects)
+	var running sync.WaitGroup
+	writer := c.archiver(objects)
+	running.Go(func() {
+		if err := writer.Follow(c.ctx); err != nil {
+			c.t.Error(err)
+		}
+	})
+	c.t.Cleanup(running.Wait)
+	return objects
+}
+
+// checkArchive requires a sound archive of all that the clients were told, from an index on.
+func (c *cluster) checkArchive(objects archive.Store, next uint64) archive.Report {
+	c.t.Helper()
+	a, err := archive.Open(c.ctx, objects)
+	c.must(err)
+	h, err := a.History(c.ctx, 0)
+	c.must(err)
+	for block, err := range h.Read(c.ctx, archive.Query{}) {
+		c.must(err)
+		for index, command := range block.Commands {
+			if index != next || string(command.Data) != c.committed[index] {
+				c.t.Fatalf("the archive has %.20q at index %d, want %.20q at %d", command.Data, index, c.committed[next], next)
+			}
+			next++
+		}
+	}
+	if next != uint64(len(c.committed))+1 {
+		c.t.Fatalf("the archive ends at index %d of %d", next-1, len(c.committed))
+	}
+	report, err := a.Verify(c.ctx, nil)
+	c.must(errors.Join(err, report.Err()))
+	return report
+}
+
+func TestAnArchiveOfATrimmedLogHasAllThatWasAcknowledged(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c, objects := newCluster(t, 3), new(archivetest.Store)
+		client, state := c.dial(), strings.Repeat("state", 200_000)
+		c.submitApart(client, 5)
+		c.publish(client, 4, []byte(state))
+		c.must(c.trim(4, false))
+		c.stop(0)
+		c.submit(client, 300, 1000)
+		c.start(0) // The writer asks it first, and it is behind.
+		c.archiveOnce(objects)
+		report := c.checkArchive(objects, 4)
+		h, err := archive.OpenHistory(c.ctx, objects, 0, c.authority.Core(1))
+		c.must(err)
+		content, err := h.Snapshot(c.ctx, report.Epochs[0].Snapshots[0])
+		c.must(err)
+		if got, err := io.ReadAll(content); string(got) != state || err != nil {
+			t.Errorf("the snapshot has %d bytes: %v", len(got), err)
+		}
+	})
+}
+
+func TestAnArchiveFollowsThroughTheLossOfCores(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3)
+		objects, client := c.startArchiving(), c.dial()
+		for i := range c.cores {
+			c.submit(client, 200, 1000)
+			c.stop(i)
+			c.submit(client, 200, 1000)
+			time.Sleep(9 * time.Second)
+			c.checkArchive(objects, 1)
+			c.start(i)
+			c.awaitReady(i)
+		}
+		c.submitApart(client, 1)
+		c.stop(0, 1) // The last core has no majority, and still gives what it has.
+		time.Sleep(9 * time.Second)
+		if signers := c.checkArchive(objects, 1).Epochs[0].Signers; len(signers) != 3 {
+			t.Errorf("signed by %v", signers)
+		}
+	})
+}
+
+func TestTheCoresKeepWhatARegisteredArchiveLacks(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3)
+		objects, client := c.startArchiving(), c.dial()
+		c.retainOnAll(store.Retention{Age: 2 * time.Second})
+		c.submitApart(client, 5)
+		c.awaitOldest(1, 5)
+
+		objects.Before(func(string, string) error { return syscall.ENOSPC })
+		c.submitApart(client, 5)
+		for i := range c.cores {
+			c.awaitWarning(i, "the archive main is over a minute behind")
+			c.check(i, 6)
+		}
+		if a := c.cores[2].Status().GetAgreement().GetArchives()[0]; a.GetNextIndex() != 6 || a.GetLagSeconds() < 60 {
+			t.Errorf("status has %v", a)
+		}
+		if err := c.trim(9, true); err == nil || !strings.Contains(err.Error(), "archives release main") {
+			t.Errorf("a trim past the archive: %v", err)
+		}
+		for _, reader := range []tidewater.Reader{c.subscriber(c.addresses...).Reader, c.receiver().Reader} {
+			_, err := c.first(reader, tidewater.From(1))
+			if trimmed, is := errors.AsType[*tidewater.TrimmedError](err); !is || trimmed.Archive != "s3://history" {
+				t.Errorf("a reader was told: %v", err)
+			}
+		}
+
+		c.must(c.remoteAs(identity.Operator).Release(c.ctx, "main"))
+		c.await(1, "it has trimmed", func(s *v1.NodeStatus) bool { return s.GetOldestIndex() >= 10 && len(s.GetWarnings()) == 0 })
+	})
+}
+
+func TestNoOtherStoreStandsInForARegisteredArchive(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c, unmounted, registered := newCluster(t, 1), new(archivetest.Store), new(archivetest.Store)
+		c.archiveOnce(registered)
+		ofCopy := c.archiver(registered)
+		ofCopy.Registry = &remote.Registry{Cluster: c.remoteAs(identity.Operator), Location: "/copy"}
+		if _, err := ofCopy.Once(c.ctx); err == nil || !strings.Contains(err.Error(), "If it is a copy") {
+			t.Errorf("the writer of a copy: %v", err)
+		}
+		_, err := c.archiver(unmounted).Once(c.ctx)
+		if _, refused := errors.AsType[*archive.RefusedError](err); !refused || len(unmounted.Objects()) > 0 {
+			t.Errorf("it wrote %d objects: %v", len(unmounted.Objects()), err)
+		}
+	})
+}
+
+func TestOnlyAnOperatorMayArchive(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1)
+		ctx, cancel := context.WithTimeout(c.ctx, time.Minute)
+		defer cancel()
+		err := (&archive.Writer{Store: new(archivetest.Store), Source: c.remoteAs(identity.Client)}).Follow(ctx)
+		if err == nil || !strings.Contains(err.Error(), "operator") {
+			t.Error(err)
+		}
+	})
+}
+
+func TestAnArchiveFollowsIntoAnotherHistory(t *testing.T) {
+	for _, way := range []string{"blackout", "old copies", "restore"} {
+		virtual.Run(t, way, func(t *testing.T) {
+			c := newCluster(t, 3)
+			client := c.dial()
+			c.submitApart(client, 3)
+			var copies []faultfs.Snapshot
+			for i := range c.cores {
+				c.awaitStored(i)
+				copies = append(copies, c.disks[i].Snapshot(dataDir))
+			}
+			backup := c.backUp()
+			objects := c.startArchiving() // So its registration is undone too.
+			c.submitApart(client, 30)
+			client.Close()
+			time.Sleep(9 * time.Second)
+			c.checkArchive(objects, 1)
+
+			for index := uint64(4); index <= 33 && way != "blackout"; index++ {
+				delete(c.committed, index)
+			}
+			switch way {
+			case "blackout":
+				c.blackout()
+			case "old copies":
+				c.blackout(copies...)
+			default:
+				c.stop(0, 1, 2)
+				c.restore(backup, 0, 1, 2)
+			}
+			c.submit(c.dial(), 2, 50)
+			time.Sleep(15 * time.Second)
+			histories := 0
+			for _, e := range c.checkArchive(objects, 1).Epochs {
+				histories += len(e.Lines)
+			}
+			var reach uint64
+			for _, registered := range c.cores[0].Status().GetAgreement().GetArchives() {
+				reach = registered.GetNextIndex()
+			}
+			if (histories == 1) != (way == "blackout") || reach != uint64(len(c.committed))+1 {
+				t.Errorf("the archive has %d histories, and is said to reach index %d", histories, reach-1)
+			}
+		})
+	}
+}

@@ -1,0 +1,50 @@
+package core_test
+
+import (
+	"context"
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"tidewater.example/tidewater"
+	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/network/transport"
+	"tidewater.example/tidewater/internal/rigs/virtual"
+	"tidewater.example/tidewater/internal/server/core/coretest"
+	"tidewater.example/tidewater/internal/stream"
+)
+
+// balancer gives each connection to the next core.
+type balancer struct {
+	transport.Network
+	cores []string
+	dials atomic.Int64
+}
+
+func (b *balancer) Dial(ctx context.Context, _ string) (net.Conn, error) {
+	return b.Network.Dial(ctx, b.cores[int(b.dials.Add(1)-1)%len(b.cores)])
+}
+
+func TestAClientBehindALoadBalancerLeavesACoreThatIsCutOff(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		cut := new(virtual.Gate)
+		c := newClusterOn(t, 3, func(core int) transport.Network {
+			return cutNetwork{Network: virtual.Network(t), first: core == 0, cut: cut}
+		})
+		through := coretest.ClientOn(&balancer{Network: c.net, cores: c.addresses})
+		client, err := tidewater.Dial(c.ctx, c.authority.File(identity.Client, "client"), c.addresses[:1], through)
+		c.must(err)
+		defer client.Close()
+		c.submit(client, 1, 10)
+		cut.Shut()
+		defer cut.Open()
+		c.awaitWaiting(0, "majority")
+		began := time.Now()
+		c.submit(client, 1, 10)
+		if took := time.Since(began); took > stream.Promise {
+			t.Errorf("the commit took %v after the core knew that it was cut off", took)
+		}
+		c.check(1, 1)
+	})
+}

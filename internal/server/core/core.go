@@ -1,0 +1,328 @@
+// Package core is the server that takes part in agreement. It wires the
+// agreement machine to the other cores, the log, the clients and gossip.
+//
+// One goroutine runs the machine, and nothing that it does can block. Sockets, the disk and
+// the assembly of blocks each have goroutines of their own, so a slow disk or a stuck peer
+// never delays a heartbeat.
+package core
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/agreement/facts"
+	"tidewater.example/tidewater/internal/agreement/intake"
+	"tidewater.example/tidewater/internal/agreement/paxos"
+	"tidewater.example/tidewater/internal/agreement/record"
+	"tidewater.example/tidewater/internal/agreement/sequencer"
+	"tidewater.example/tidewater/internal/base/trace"
+	"tidewater.example/tidewater/internal/base/wake"
+	"tidewater.example/tidewater/internal/client/current"
+	"tidewater.example/tidewater/internal/dissemination/gossip"
+	"tidewater.example/tidewater/internal/dissemination/relay"
+	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/network/transport"
+	"tidewater.example/tidewater/internal/operator/fleet"
+	"tidewater.example/tidewater/internal/server/node"
+	"tidewater.example/tidewater/internal/storage/snapshot"
+	"tidewater.example/tidewater/internal/storage/store"
+	"tidewater.example/tidewater/internal/storage/trim"
+	"tidewater.example/tidewater/internal/storage/vfs"
+	"tidewater.example/tidewater/internal/stream"
+	"tidewater.example/tidewater/internal/stream/pack"
+	"tidewater.example/tidewater/internal/tune/agree"
+	"tidewater.example/tidewater/internal/tune/effort"
+)
+
+// Config describes a core.
+type Config struct {
+	Node node.Config
+	// Cores are the addresses of all cores, this one's too, in the order in which the
+	// credentials name them. Once an operator has changed the cores, any will do.
+	Cores []string
+	// AllInterfaces has the core listen on all, at the port of its address, unless Node says where.
+	AllInterfaces bool
+	// DataDir holds the log. MarkDir is store.DefaultMarkDir() if empty.
+	DataDir, MarkDir string
+	// Retain is what this core asks the cluster to keep. The core that asks for most holds.
+	Retain store.Retention
+	// RetainPastSnapshot lets Retain delete commands that a line of snapshots needs.
+	RetainPastSnapshot bool
+	// FS is the operating system's if nil.
+	FS vfs.FS
+	// Policy and Gossip are the self-tuning ones if nil.
+	Policy paxos.Policy
+	Gossip gossip.Policy
+	// Packing returns the policy of each site, which is the self-tuning one if it is nil.
+	Packing func(pack.Site) pack.Policy
+	// Clock is the wall clock, for the time of commands. It is time.Now if nil.
+	Clock func() time.Time
+	// Trace, if set, is told of the steps on the way of commands.
+	Trace trace.Func
+}
+
+// Core is a running core.
+type Core struct {
+	config Config
+	self   record.Core
+	ticket uint64
+	spare  record.Spare
+	seats  atomic.Pointer[seats]
+	start  time.Time
+	// guess is nil unless the core listens where it only supposes that it should.
+	guess *guess
+
+	node    *node.Node
+	log     *store.Log
+	history *history
+	trim    trimPoint
+	keeper  *snapshot.Keeper
+	intake  *intake.Intake
+	relay   *relay.Relay
+	links   *links
+	fleet   *fleet.View
+	presses presses
+
+	turns       turns
+	inbox       chan received
+	writes      *queue[write]
+	checkpoints *queue[record.Checkpoint]
+	fills       *queue[[]stream.Block]
+	synced      chan int
+	blocks      chan sequencer.Cut
+	// wanted has a damaged block that a reader waits for.
+	wanted chan uint64
+	// unwritten, held back since unwrittenAt, belongs to the machine's goroutine, as do the counts.
+	unwritten                    []record.Record
+	unwrittenAt                  time.Duration
+	handedRecords, syncedRecords uint64
+	tracer                       tracer
+
+	// mu guards machine, its policy, standing, motions and reads. It is never held across a wait.
+	mu       sync.Mutex
+	machine  *paxos.Node
+	seq      *sequencer.Sequencer // the machine's
+	standing standing
+	motions  motions
+	reads    []*readRound
+
+	// ctx ends, with the cause, when the core must stop; done once it has.
+	ctx  context.Context
+	stop context.CancelCauseFunc
+	done chan struct{}
+}
+
+var errClosed = errors.New("the core was closed")
+
+// Start opens the log and joins the other cores. The context bounds only the
+// start; the core runs until Close or a fatal error.
+func Start(ctx context.Context, config Config) (_ *Core, err error) {
+	credentials := config.Node.Credentials
+	if err := checkConfig(config); err != nil {
+		return nil, err
+	}
+	if config.Policy == nil {
+		config.Policy = agree.New()
+	}
+	if config.Packing == nil {
+		config.Packing = effort.New
+	}
+	if config.Clock == nil {
+		config.Clock = time.Now
+	}
+	c := &Core{
+		config: config, self: credentials.Self().Core, ticket: credentials.Self().Ticket, spare: credentials.Self().Spare,
+		start: time.Now(), motions: newMotions(), presses: newPresses(config.Packing), turns: turns{owed: wake.New()},
+		inbox: make(chan received, inboxMessages), writes: newQueue[write](), synced: make(chan int, 1),
+		checkpoints: newQueue[record.Checkpoint](), fills: newQueue[[]stream.Block](),
+		blocks: make(chan sequencer.Cut, publishBlocks), wanted: make(chan uint64, 1), done: make(chan struct{}),
+	}
+	c.tracer = tracer{tell: config.Trace, name: c.name}
+	whole, err := c.openLog()
+	if err != nil {
+		return nil, err
+	}
+	defer func() {
+		if err != nil {
+			err = errors.Join(err, c.log.Close())
+		}
+	}()
+	c.config.Node.DataDir = cmp.Or(config.Node.DataDir, config.DataDir)
+	if err := c.placeNode(ctx, whole); err != nil {
+		return nil, err
+	}
+	if c.node, err = node.New(c.config.Node); err != nil {
+		return nil, err
+	}
+	if err := c.log.Begin(); err != nil {
+		c.node.Close()
+		return nil, err
+	}
+	c.enforceRevocations(c.seq.Docket().State.Revoked)
+	if damage := c.log.Damage(); damage != nil {
+		c.node.Logger().Warn("part of the log is damaged, and will be fetched from the other cores", "error", damage)
+	}
+	c.links = newLinks(c.node, c.receive, c.answer)
+	c.machine.SetDisk(trim.Describe(c.log))
+	c.machine.SetFree(0) // until keepHouse has looked
+	c.trim.note(c.machine.View())
+	c.history = newHistory(c.log, c.links, c.node.Logger(), c.now)
+	c.keeper = c.newKeeper()
+	c.relay, err = relay.Start(ctx, relay.Config{
+		Node: c.node, Seeds: c.gossipSeeds(), Policy: config.Gossip, Trace: config.Trace,
+		BlockPress: c.presses.blocks, HistoryPress: c.presses.history,
+		Pacer: &c.history.pacer, History: readerHistory{c.history, c},
+		Cores: func() []string { return c.seats.Load().public() },
+	})
+	if err != nil {
+		c.node.Close()
+		return nil, err
+	}
+	c.relay.Withhold(c.whyWithhold())
+	c.intake = intake.New(intake.Core{Recall: c.recall, Sessions: c.sessions, ReadBlock: c.history.ReadBlock})
+	c.intake.Mount(c.node)
+	c.node.Describe(c.relay.Describe)
+	c.node.Describe(c.describe)
+	c.node.Describe(c.keeper.Describe)
+	c.keeper.Mount()
+	c.fleet = fleet.NewView(c.node, fleet.ViewConfig{
+		DataDir: c.config.Node.DataDir, Progress: c.relay.Progress(), Facts: c.facts, Decide: c.decide,
+		ReadIndex: c.readIndex, Lineage: c.lineage, Restores: c.restores,
+	})
+	current.Mount(c.node, c.readIndex)
+	c.spreadSeats(c.seats.Load())
+	c.mountCoreList()
+	c.mountHistory()
+	c.node.HandleTrim(c.keeper.Trim)
+	c.node.HandleFinalize(c.finalize)
+	c.keeper.CheckFiles() // so that the core never tells others of a snapshot that it lacks
+	reread, watchArchives := c.rereadForRemovals(), c.mountArchives()
+	c.ctx, c.stop = context.WithCancelCause(context.WithoutCancel(ctx))
+	c.node.Serve()
+	go c.run(reread, watchArchives)
+	return c, nil
+}
+
+func checkConfig(config Config) error {
+	credentials := config.Node.Credentials
+	if self := credentials.Self(); self.Role != identity.Core {
+		return fmt.Errorf("the credentials of %s are for the role %s, not for a core", self.Name, self.Role)
+	}
+	return transport.CheckAddresses(config.Cores)
+}
+
+// openLog reports whether the log is whole.
+func (c *Core) openLog() (whole bool, _ error) {
+	credentials := c.config.Node.Credentials
+	log, state, err := store.Load(store.Config{
+		FS: c.config.FS, Dir: c.config.DataDir, MarkDir: c.config.MarkDir,
+		Identity: store.Identity{Cluster: credentials.Cluster(), Core: c.self, Cores: credentials.Cores()},
+	})
+	if err != nil {
+		return false, err
+	}
+	seq, err := sequencer.Replay(sequencer.DefaultLimits, state, log.ReadBlock)
+	if err != nil {
+		return false, errors.Join(fmt.Errorf("%s: %w", c.config.DataDir, err), log.Close())
+	}
+	c.log, c.seq, c.standing.unconfirmed = log, seq, log.Charter().Stage == record.Founded
+	c.machine = paxos.New(c.now(), paxos.Config{
+		Self: c.self, Ticket: c.ticket, Spare: c.spare,
+		Cores: facts.Founders(credentials.Cluster(), credentials.CoreNames()...), Run: record.Run(rand.Uint64() | 1),
+		Charter: log.Charter(), Draw: stream.DrawEpoch(time.Now(), rand.Uint64()), ListenFor: listenFor,
+		State: state, Sequencer: seq, Holes: log.Holes, Policy: c.config.Policy,
+		Retention: facts.Retention{Bytes: c.config.Retain.Bytes, Age: c.config.Retain.Age, PastSnapshot: c.config.RetainPastSnapshot},
+	})
+	c.machine.Authorize(credentials.FirstManifest())
+	c.seats.Store(c.seatsOf(*c.machine.Cores()))
+	return state.Voter.Whole, nil
+}
+
+func (c *Core) sessions(owner sequencer.Holder) []sequencer.Session {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.seq.Sessions(owner)
+}
+
+func (c *Core) recall(from sequencer.Origin, first uint64, count int) []sequencer.Outcome {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.seq.Recall(from, first, count)
+}
+
+func (c *Core) now() time.Duration { return time.Since(c.start) }
+
+// run runs the core's goroutines until it must stop, and then takes it apart.
+func (c *Core) run(reread, watchArchives func(context.Context)) {
+	defer close(c.done)
+	defer c.node.FlushLog()
+	var group sync.WaitGroup
+	for _, job := range []func(context.Context){
+		c.agree, c.write, c.publish, c.keepHouse, c.recordRevocations, c.links.run, c.history.run, c.watchFiles, c.storeFills,
+		c.keeper.Run, c.scrubSnapshots, reread, c.checkGuess, c.tellLosses, c.coverHoles, c.answerBackups, c.fleet.Run,
+		c.storeCheckpoints, c.showSpare, c.recordSpares, watchArchives,
+	} {
+		group.Go(func() { job(c.ctx) })
+	}
+	<-c.ctx.Done()
+	if err := context.Cause(c.ctx); !errors.Is(err, errClosed) {
+		c.node.Logger().Error("stopping", "error", err)
+		c.relay.Close()
+	}
+	c.intake.Close()
+	c.node.Close()
+	group.Wait()
+	if err := c.log.Close(); err != nil {
+		c.node.Logger().Warn("could not close the log", "error", err)
+	}
+}
+
+// Status describes the core as it is now.
+func (c *Core) Status() *v1.NodeStatus { return c.node.Status() }
+
+// Wait returns once the core has stopped, with the fatal error if there was one.
+func (c *Core) Wait() error {
+	<-c.done
+	if err := context.Cause(c.ctx); !errors.Is(err, errClosed) {
+		return err
+	}
+	return nil
+}
+
+// Close hands over leadership, clients and relaying, and then stops the core.
+func (c *Core) Close() error {
+	if c.ctx.Err() == nil {
+		c.handOver()
+		c.relay.Close()
+		c.stop(errClosed)
+	}
+	return c.Wait()
+}
+
+// handOver waits until another core leads and this one's batches are applied,
+// but not for a majority that is not there.
+func (c *Core) handOver() {
+	c.mu.Lock()
+	c.machine.Leave()
+	c.mu.Unlock()
+	const patience, pollEvery = stream.Promise / 2, stream.Promise / 400
+	for until := c.now() + patience; c.now() < until && c.ctx.Err() == nil; {
+		time.Sleep(pollEvery)
+		c.mu.Lock()
+		v := c.machine.View()
+		leader, won := v.Leader()
+		hopeless := !c.machine.Seated() || !v.Quorum(v.Voters()&v.Others())
+		done := won && leader != c.self && v.Me().Have[c.self] == v.Me().Closed
+		c.mu.Unlock()
+		if hopeless || done {
+			return
+		}
+	}
+}

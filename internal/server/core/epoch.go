@@ -1,0 +1,79 @@
+package core
+
+// What a core tells readers and operators while its history is not the cluster's.
+
+import (
+	"errors"
+	"fmt"
+
+	"tidewater.example/tidewater/internal/agreement/paxos"
+	"tidewater.example/tidewater/internal/agreement/record"
+)
+
+var (
+	errUnfounded = errors.New("this core was formatted or restored, and has yet to found an epoch with the others")
+	errEnded     = errors.New("this core's history has been replaced by one of another epoch")
+	errUnseated  = errors.New("this core was removed, or has yet to hear that it was added")
+	errUnchecked = errors.New("this core has yet to hear from a majority that its history is current")
+)
+
+// whyWithhold keeps readers from a history that no majority has founded, or that a restore or a rollback
+// has undone. A log that the core has started with may be such a one, until the others have confirmed it.
+func (c *Core) whyWithhold() error {
+	c.standing.unconfirmed = c.standing.unconfirmed && !c.machine.Confirmed()
+	switch stage := c.machine.Founding().Stage; {
+	case stage == record.Drafted || stage == record.Pledged:
+		return errUnfounded
+	case c.machine.Ended():
+		return errEnded
+	case !c.machine.Seated():
+		return errUnseated
+	case c.standing.unconfirmed:
+		return errUnchecked
+	default:
+		return nil
+	}
+}
+
+func (c *Core) whyUnfounded(v *paxos.View) string {
+	switch f := c.machine.Founding(); {
+	case f.Stage == record.Blank && f.Silent != 0:
+		return fmt.Sprintf("recovery: this log began empty, so the core must hear from %d cores that share an epoch, or from all; "+
+			"start or reconnect %s, or replace what is lost", v.Majority(), c.list(f.Silent))
+	case f.Stage == record.Blank:
+		return fmt.Sprintf("recovery: only %d cores have whole logs, and %d must share an epoch; bring back the cores' disks, restore a backup, "+
+			"or, for a new cluster, empty the folders and run 'tidewater format'", (v.Others() & v.Counted() &^ f.Blank).Len(), v.Majority())
+	case f.Unsigned:
+		return "founding: this log was formatted or restored, and waits for the authority's signature. To begin a new history " +
+			"with it, run 'tidewater found' on the admin machine. If the cluster runs, empty this core's data folder instead"
+	case f.Silent != 0:
+		return fmt.Sprintf("founding: this log was formatted or restored, and its epoch begins when all cores have met; start or reconnect %s. "+
+			"If the cluster runs, empty this core's data folder instead", c.list(f.Silent))
+	case (v.All &^ f.Blank).Len() < v.Majority():
+		return fmt.Sprintf("founding: only %s were formatted or restored, and %d cores must be; empty the folders of %s, and do the same there",
+			c.list(v.All&^f.Blank), v.Majority(), c.list(f.Blank))
+	case (v.Counted() &^ f.Blank).Len() < v.Majority():
+		return fmt.Sprintf("founding: %d voters must be restored, and the backup has %s as a learner; empty the folders of %s, and restore it there too",
+			v.Majority(), c.list(v.Learners&^f.Blank), c.list(v.Counted()&f.Blank))
+	default:
+		return "founding: the cores are agreeing on a new epoch"
+	}
+}
+
+func (c *Core) strangersText(strangers paxos.Set) string {
+	if c.machine.Founding().Stage != record.Founded {
+		return fmt.Sprintf("this log was formatted or restored, but the history of %s is of another epoch or backup. To replace only this core, "+
+			"empty its data folder; to start the cluster over, do the same on every core, from one backup", c.list(strangers))
+	}
+	return fmt.Sprintf("the history of %s is of another epoch: a format or a restore was done on some cores only. "+
+		"Empty the data folders that are out of date, or restore the same backup on every core", c.list(strangers))
+}
+
+// whyEnded calls the end final only once the log has it.
+func (c *Core) whyEnded() string {
+	if !c.log.Charter().Ended {
+		return errEnded.Error()
+	}
+	return "the cluster goes on without this core, in another epoch: a format, a restore or a rollback has replaced its history for good. " +
+		"Stop this core, and empty its data folder if the cluster lists it. To take that back, restore from this folder"
+}

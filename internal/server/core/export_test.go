@@ -1,0 +1,34 @@
+package core
+
+import (
+	"context"
+
+	"tidewater.example/tidewater/internal/agreement/facts"
+	"tidewater.example/tidewater/internal/agreement/record"
+)
+
+// Decide lets the tests outside the package propose any motion.
+func (c *Core) Decide(ctx context.Context, m facts.Motion) error { return c.decide(ctx, m) }
+
+// BeginLeaving is the start of Close, which lasts as long as the hand-over does.
+func (c *Core) BeginLeaving() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.machine.Leave()
+}
+
+// Seats returns the list of cores that this one knows.
+func (c *Core) Seats() facts.Cores { return c.seats.Load().Cores }
+
+// ScrubSnapshots reads the snapshots, so that the core knows which are damaged.
+func (c *Core) ScrubSnapshots() { c.keeper.Scrub(func() error { return nil }) }
+
+// Unrecorded returns the places of the spares that the log lacks.
+func (c *Core) Unrecorded() []record.Core { return c.seats.Load().unrecorded }
+
+// Ended reports whether another history has replaced the core's.
+func (c *Core) Ended() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.machine.Ended()
+}

@@ -1,0 +1,77 @@
+package core_test
+
+// What one core gives up, or cannot answer, costs the others no way to the state.
+
+import (
+	"strings"
+	"testing"
+
+	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/operator/admin"
+	"tidewater.example/tidewater/internal/rigs/virtual"
+	"tidewater.example/tidewater/internal/storage/store"
+	"tidewater.example/tidewater/internal/stream"
+)
+
+// inSegments returns three cores with eight commands, two to a segment.
+func inSegments(t *testing.T) *cluster {
+	c := newCluster(t, 3)
+	client := c.dial()
+	for range 4 { // Each start begins a segment.
+		c.submitApart(client, 2)
+		for i := range c.cores {
+			_, err := store.AwaitCurrent(c.ctx, c.disks[i], dataDir)
+			c.must(err)
+			c.retainOn(i, store.Retention{})
+			c.awaitReady(i)
+		}
+	}
+	return c
+}
+
+func TestOneCoreCannotGiveUpTheFallback(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := inSegments(t)
+		client := c.dial()
+		c.publish(client, 2, []byte("good"))
+		c.publish(client, 6, []byte("wrong"))
+		c.retainOnAll(store.Retention{Bytes: 1})
+		for i := range c.cores {
+			c.awaitOldest(i, 3)
+		}
+		c.retainPastSnapshots(0)
+		c.retainPastSnapshots(1)
+		for i := range c.cores {
+			c.never(i, "has given up the fallback", func(s *v1.NodeStatus) bool { return s.GetOldestIndex() != 3 })
+			c.check(i, 3)
+		}
+		c.retainPastSnapshots(2)
+		c.awaitOldest(0, 9)
+	})
+}
+
+func TestALostSnapshotStaysLostWhileACoreIsDown(t *testing.T) {
+	virtual.Test(t, testALostSnapshotStaysLostWhileACoreIsDown)
+}
+
+func testALostSnapshotStaysLostWhileACoreIsDown(t *testing.T) {
+	c := newCluster(t, 3)
+	client := c.dial()
+	c.submitApart(client, 4)
+	c.publish(client, 1, []byte("the one before"))
+	c.publishToAll(client, 3, randomState(3*stream.ChunkBytes))
+	for i := range c.cores {
+		c.spoilSnapshot(i, 3, 1)
+	}
+	for _, address := range c.addresses {
+		c.wantSnapshot(address, 1, []byte("the one before"))
+	}
+	c.stop(2)
+	c.never(0, "has trimmed", func(s *v1.NodeStatus) bool { return s.GetOldestIndex() > 1 }) // It asks the others again meanwhile.
+	operator := admin.Client{Credentials: c.authority.Credentials(identity.Operator, "operator"), Network: c.net}
+	if err := operator.Trim(c.ctx, c.addresses[:1], 4, false)[0].Err; err == nil || !strings.Contains(err.Error(), "no core has a good copy") {
+		t.Fatalf("a trim of the only way to the state got %v", err)
+	}
+	c.wantSnapshot(c.addresses[0], 1, []byte("the one before"))
+}

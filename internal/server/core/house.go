@@ -1,0 +1,93 @@
+package core
+
+import (
+	"context"
+	"errors"
+	"math"
+	"time"
+
+	"tidewater.example/tidewater/internal/agreement/paxos"
+	"tidewater.example/tidewater/internal/storage/trim"
+	"tidewater.example/tidewater/internal/stream"
+)
+
+const (
+	houseEvery = stream.Promise / 8
+	// Submits are refused when less than this is left on the disk, or less than
+	// the log grew by in reserveFor. That leaves room for all that is under way.
+	// Room for the next snapshot comes on top.
+	reserveBytes = 512 << 20
+	reserveFor   = 2 * stream.Promise
+	// burstMemory is the time in which the reserve that a burst called for fades to about a third.
+	burstMemory = 15 * stream.Promise
+)
+
+// space is the state of the disk.
+type space struct {
+	// Submits are refused when free falls below reserve, and for as long as low is set.
+	used, free, reserve int64
+	// peak is the highest reserve of late.
+	peak    int64
+	low     bool
+	damaged uint64
+}
+
+// judge works out the reserve, and whether the disk is low, from how it was a while ago.
+func (s *space) judge(last space, elapsed time.Duration, headroom int64) {
+	reserve := float64(reserveBytes)
+	if last.used > 0 {
+		reserve = max(reserve, float64(s.used-last.used)*float64(reserveFor)/float64(elapsed))
+	}
+	s.reserve = int64(min(reserve, 8*reserveBytes)) + headroom
+	s.peak = max(s.reserve, int64(float64(last.peak)*math.Exp(-float64(elapsed)/float64(burstMemory))))
+	// Once low, it stays so when growth stops, until space is freed or the burst is forgotten.
+	// There may be nothing to free: a burst can make a disk low that retention is content with.
+	s.low = s.free < s.reserve || last.low && s.free <= last.free && s.free < s.peak
+}
+
+// keepHouse looks after the disk: free space and the mark.
+// It also tells the machine of the fleet.
+func (c *Core) keepHouse(ctx context.Context) {
+	ticker := time.NewTicker(houseEvery)
+	defer ticker.Stop()
+	var last space
+	var lastAt time.Duration
+	var failing bool
+	for {
+		now, disk := c.now(), space{damaged: c.log.Holes().Blocks()}
+		var spaceErr error
+		disk.used, disk.free, spaceErr = c.log.Space()
+		renewed, markErr := c.log.RenewMark()
+		if renewed {
+			c.node.Logger().Warn("the mark was deleted, and has been made again")
+		}
+		err := errors.Join(spaceErr, markErr)
+		if err != nil && !failing {
+			c.node.Logger().Warn("could not measure or mark the log", "error", err)
+		}
+		if failing = err != nil; spaceErr == nil {
+			disk.judge(last, max(now-lastAt, houseEvery), c.keeper.Headroom())
+			report := trim.Describe(c.log)
+			c.mu.Lock()
+			c.standing.space = disk
+			report.Low = disk.low
+			c.machine.SetFree(disk.free)
+			c.machine.SetDisk(report)
+			c.mu.Unlock()
+			last, lastAt = disk, now
+		}
+		c.surveyFleet()
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+	}
+}
+
+func (c *Core) surveyFleet() {
+	uplink, fleet := c.relay.Uplink(), paxos.Fleet(c.relay.Fleet())
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.machine.SetFleet(c.presses.measure(uplink, c.machine.View().Others().Len(), fleet))
+}

@@ -1,0 +1,64 @@
+package core_test
+
+import (
+	"testing"
+
+	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/agreement/facts"
+	"tidewater.example/tidewater/internal/rigs/virtual"
+	"tidewater.example/tidewater/internal/storage/store"
+	"tidewater.example/tidewater/internal/stream"
+)
+
+// damageUnread has the first cores of three damaged in a command and a snapshot.
+func damageUnread(t *testing.T, cores int) (_ *cluster, state []byte) {
+	c := newCluster(t, 3)
+	client, state := c.dial(), randomState(2*stream.ChunkBytes)
+	c.submitApart(client, 2)
+	c.submit(client, 1, 77)
+	c.check(0, 3) // It is in a block before the next.
+	c.submitApart(client, 2)
+	c.publishToAll(client, 4, state)
+	c.awaitSnapshot(4)
+	for i := range c.cores {
+		_, err := store.AwaitCurrent(c.ctx, c.disks[i], dataDir)
+		c.must(err)
+	}
+	c.restartAll() // so that no memory has the command
+	for i := range cores {
+		c.spoilCommand(i, 3, false)
+		c.spoilSnapshot(i, 4, 1)
+	}
+	return c, state
+}
+
+// removeLast returns once the third core has left the list, and is stopped.
+func (c *cluster) removeLast() {
+	list := c.cores[0].Seats()
+	list.Generation++
+	list.Seats[2].Leaving = true
+	c.must(c.cores[0].Decide(c.ctx, facts.Reseat{Cores: list}))
+	c.await(0, "the core has left", func(*v1.NodeStatus) bool { return c.cores[0].Seats().Seats[2].Role == "" })
+	c.stop(2)
+}
+
+func TestDamageThatNobodyHasReadIsMendedBeforeTheLastGoodCopyLeaves(t *testing.T) {
+	virtual.Test(t, testDamageThatNobodyHasReadIsMendedBeforeTheLastGoodCopyLeaves)
+}
+
+func testDamageThatNobodyHasReadIsMendedBeforeTheLastGoodCopyLeaves(t *testing.T) {
+	c, state := damageUnread(t, 2)
+	c.removeLast()
+	c.check(0, 1)
+	c.wantSnapshot(c.addresses[0], 4, state)
+}
+
+func TestUnreadDamageOnEveryCoreHoldsUpNoRemoval(t *testing.T) {
+	virtual.Test(t, testUnreadDamageOnEveryCoreHoldsUpNoRemoval)
+}
+
+func testUnreadDamageOnEveryCoreHoldsUpNoRemoval(t *testing.T) {
+	c, _ := damageUnread(t, 3)
+	c.removeLast()
+	c.check(0, 4)
+}

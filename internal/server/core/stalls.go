@@ -1,0 +1,50 @@
+package core
+
+// A core is judged by its progress, since a disk that hangs gives no error and a core that gets
+// nothing decided still answers. The verdict is for operators. It sends no client away: where all
+// disks or links are merely slow, there is no better core to go to.
+
+import (
+	"time"
+
+	"tidewater.example/tidewater/internal/agreement/paxos"
+	"tidewater.example/tidewater/internal/stream"
+)
+
+// stallAfter is how long work may stand still before the core says so.
+const stallAfter = stream.Promise
+
+// work follows something that is done in order.
+type work struct {
+	done    uint64
+	movedAt time.Duration
+	stalled bool
+}
+
+func (w *work) note(now time.Duration, done, due uint64) {
+	if done >= due || done != w.done {
+		w.done, w.movedAt = done, now
+	}
+	w.stalled = now-w.movedAt > stallAfter
+}
+
+// stalls has the records that the writer was handed, the leader's slots, and the core's own batches.
+type stalls struct{ disk, slots, batches work }
+
+func (s *stalls) note(v *paxos.View, synced, handed uint64) {
+	leader, _ := v.Leader()
+	s.disk.note(v.Now, synced, handed)
+	s.slots.note(v.Now, v.Me().Applied, v.Peers[leader].Proposed)
+	s.batches.note(v.Now, v.Me().Closed, v.Me().Have[v.Self])
+}
+
+// why returns "" if all work moves.
+func (s *stalls) why() string {
+	switch {
+	case s.disk.stalled:
+		return "the disk hangs or is far too slow: a write has waited for over 2 s, and the core's votes wait with it; check the disk"
+	case s.slots.stalled || s.batches.stalled:
+		return "commands have waited for over 2 s with none decided; check the other cores' disks, and the links between the cores"
+	}
+	return ""
+}

@@ -1,0 +1,187 @@
+package core
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"strings"
+	"time"
+
+	"tidewater.example/tidewater/internal/agreement/intake"
+	"tidewater.example/tidewater/internal/agreement/paxos"
+	"tidewater.example/tidewater/internal/agreement/record"
+	"tidewater.example/tidewater/internal/stream"
+)
+
+const (
+	reviewEvery = stream.Promise / 200
+	// lostFor is how long a core goes without a majority before it sends its
+	// clients away. An ordinary takeover is shorter.
+	lostFor = stream.Promise / 8
+	// logAfter is how long a wait must last to be worth a line in the log.
+	logAfter = stream.Promise
+)
+
+const spareAdvice = "For one that cannot return, run 'tidewater cores replace NAME HOST:PORT' at the authority, " +
+	"and start a spare there with that file and an empty data folder"
+
+// standing is what the core last concluded about itself.
+type standing struct {
+	// aloneAt is when it last heard no majority, and inTouchAt when it last had one.
+	reviewedAt, aloneAt, inTouchAt time.Duration
+	// waiting is what keeps the core from serving, since readyAt; logged is the
+	// last such text that the log has.
+	waiting, logged string
+	readyAt         time.Duration
+	leader          record.Ballot
+	recovering      bool
+	live            bool // as gossip was told
+	unconfirmed     bool // see whyWithhold
+	ballotsWon      uint64
+	space           space
+	stalls          stalls
+}
+
+// review tells the clients, gossip and the log of any change in the core's standing.
+func (c *Core) review() {
+	v, s := c.machine.View(), &c.standing
+	if owner, won := v.Leader(); won && v.Me().Ballot != s.leader {
+		if s.leader = v.Me().Ballot; owner == c.self {
+			s.ballotsWon++
+		}
+		c.announce(slog.LevelInfo, fmt.Sprintf("%s leads, under ballot %d", c.name(owner), s.leader.Round))
+	}
+	if sure := v.Me().Sure; sure == s.recovering && !c.machine.Ended() {
+		s.recovering = !sure
+		c.announce(slog.LevelInfo, map[bool]string{false: "the disk is not proven current: recovering", true: "recovered: voting again"}[sure])
+	}
+	news := c.trim.note(v)
+	if !news && v.Now-s.reviewedAt < reviewEvery {
+		return
+	}
+	s.reviewedAt = v.Now
+	heard := (v.Counted() &^ v.Me().Opinion.Gone).Where(func(p record.Core) bool { return v.Peers[p].Sure })
+	if !v.Quorum(heard) {
+		s.aloneAt = v.Now
+	}
+	// Cores that have just come back take a round trip to say that they hear this one.
+	if v.Quorum(v.Voters()) || (v.Quorum(heard) && v.Now-s.aloneAt < lostFor/2) {
+		s.inTouchAt = v.Now
+	}
+	c.links.watch(v)
+	s.stalls.note(v, c.syncedRecords, c.handedRecords)
+	away, refusal := c.whyAway(v), c.whyRefuse(v)
+	// One that leaves goes on as it was, until its neighbors have other parents or the cores have dropped it.
+	s.live = away == "" && !c.machine.Transferring() || s.live && v.Leaving && c.machine.Seated() && v.Now-s.inTouchAt <= lostFor
+	c.relay.SetLive(s.live)
+	c.relay.Withhold(c.whyWithhold())
+	c.relay.SetTrimmed(c.trim.index.Load())
+	switch {
+	case away != "":
+		c.intake.SetState(intake.Away(away))
+	case refusal != "":
+		c.intake.SetState(intake.Refusing(refusal))
+	default:
+		c.intake.SetState(intake.Serving)
+	}
+	if s.waiting = cmp.Or(away, refusal, s.stalls.why()); s.waiting == "" {
+		s.readyAt = v.Now
+	}
+	if s.waiting != s.logged && (s.waiting == "" || v.Now-s.readyAt > logAfter) {
+		s.logged, s.readyAt = s.waiting, v.Now
+		if s.waiting == "" {
+			c.announce(slog.LevelInfo, "serving again")
+		} else {
+			c.announce(slog.LevelWarn, "not serving: "+s.waiting)
+		}
+	}
+}
+
+func (c *Core) announce(level slog.Level, text string) {
+	c.node.Decided(text)
+	c.node.Logger().Log(context.Background(), level, text)
+}
+
+func (c *Core) whyAway(v *paxos.View) string {
+	revoked := c.node.Credentials().CheckRevoked(c.node.Credentials().Self())
+	switch strangers := c.machine.Strangers(); {
+	case c.machine.Ended():
+		return c.whyEnded()
+	case !c.machine.Seated():
+		return "this core is not in the list of cores that it knows. If it was removed, stop it. If it was just added, it waits for another core to reach it"
+	case (v.Leaving || v.Learners.Has(c.self)) && c.machine.Cores().Seats[c.self].Leaving:
+		return "the core is being removed; stop it once 'tidewater cores' no longer lists it"
+	case v.Leaving:
+		return "the core is shutting down"
+	case revoked != nil:
+		return revoked.Error()
+	case strangers != 0 && v.Voters().Len() < v.Majority():
+		return c.strangersText(strangers)
+	case v.Me().Epoch.Number == 0:
+		return c.whyUnfounded(v)
+	case !v.Me().Sure:
+		return c.whyRecovering(v)
+	case c.machine.AwaitsFounders():
+		return "the core is starting, and has yet to hear a founder of the cluster"
+	case v.Learners.Has(c.self):
+		return "joining: catching up with the other cores before it votes"
+	case v.Now-c.standing.inTouchAt > lostFor || c.standing.inTouchAt == 0:
+		return c.whyNoQuorum(v)
+	case c.machine.AfterBlackout() && v.Me().Opinion.Gone != 0 && !v.Deciding() && !c.machine.Transferring():
+		return fmt.Sprintf("recovery: the first leader after a blackout must hear from all cores; start or reconnect %s. %s",
+			c.list(v.Me().Opinion.Gone), spareAdvice)
+	// While nothing is decided, clients are better off here, where the blocks that
+	// come may answer them.
+	case v.Deciding() && (c.machine.Transferring() || v.Lag > 2*lostFor):
+		return "catching up with the other cores"
+	case v.Backlog >= 1:
+		return "the disk does not keep up with the log"
+	default:
+		return ""
+	}
+}
+
+func (c *Core) whyNoQuorum(v *paxos.View) string {
+	if v.Voters().Len() >= v.Majority() && !v.Quorum(v.Voters()) {
+		return fmt.Sprintf("waiting for one of %s: they went away while %s was set aside; start or reconnect one, with an empty data folder if its disk is lost",
+			c.list(v.Witnesses()), c.list(v.Aside))
+	}
+	return fmt.Sprintf("waiting for a majority: only %s can vote here, and %d must; start or reconnect %s",
+		c.list(v.Voters()), v.Majority(), c.list(v.Counted()&^v.Voters()))
+}
+
+func (c *Core) whyRecovering(v *paxos.View) string {
+	switch r := c.machine.Recovery(); {
+	case r.Enough || c.machine.Transferring():
+		return "recovery: catching up with the other cores before it votes"
+	case r.Answered == v.Others():
+		return fmt.Sprintf("recovery: only %d cores have whole logs, and %d must; bring back the disks of %s, or restore a backup. "+
+			"A disk that is copied to a spare does not count",
+			r.Whole.Len(), v.Majority(), c.list(v.All&^r.Whole))
+	case r.Witnesses&^r.Answered != 0:
+		return fmt.Sprintf("recovery: this disk is not proven current, so the core must hear from %s, from any %d cores that are sure of theirs (it has %d), "+
+			"or from all; start or reconnect %s", c.list(r.Witnesses), r.Needed, r.Sure.Len(), c.list(r.Witnesses&^r.Answered))
+	default:
+		return fmt.Sprintf("recovery: this disk is not proven current, so the core must hear from %d cores that are sure of theirs (it has %d), "+
+			"or from all; start or reconnect %s. %s", r.Needed, r.Sure.Len(), c.list(v.Others()&^r.Answered), spareAdvice)
+	}
+}
+
+// whyRefuse refuses submits while this core or any other voter is short of
+// space, unless those with room still make a majority and this is one of them.
+func (c *Core) whyRefuse(v *paxos.View) string {
+	low := v.Voters().Where(func(p record.Core) bool { return v.Peers[p].Disk.Low })
+	if low == 0 || !low.Has(c.self) && v.Quorum(v.Voters()&^low) {
+		return ""
+	}
+	return fmt.Sprintf("too little disk is left on %s; add space, trim the log or set a retention on every core", c.list(low))
+}
+
+func (c *Core) list(cores paxos.Set) string {
+	var names []string
+	for p := range cores.All() {
+		names = append(names, c.name(p))
+	}
+	return strings.Join(names, ", ")
+}

@@ -1,0 +1,54 @@
+package core
+
+// Readers get no command before the trim point, though the log may hold some: it has yet to reach
+// that decision, it was refilled from a checkpoint before it, or it has a leftover.
+
+import (
+	"sync/atomic"
+
+	"tidewater.example/tidewater/internal/agreement/paxos"
+	"tidewater.example/tidewater/internal/storage/store"
+	"tidewater.example/tidewater/internal/stream"
+)
+
+// trimPoint is the machine's, for any goroutine.
+type trimPoint struct {
+	index atomic.Uint64
+	found atomic.Pointer[foundBlock]
+}
+
+// foundBlock is the block that holds an index.
+type foundBlock struct {
+	index uint64
+	block stream.Header
+}
+
+// note is for the machine's goroutine. It reports whether the point has moved.
+func (t *trimPoint) note(v *paxos.View) (moved bool) {
+	index := v.TrimPoint()
+	return t.index.Swap(index) != index
+}
+
+// oldest returns the first block of a log that readers may have.
+func (t *trimPoint) oldest(log *store.Log) stream.Header {
+	oldest, index := log.Oldest(), t.index.Load()
+	if index <= oldest.FirstIndex {
+		return oldest
+	}
+	found := t.found.Load()
+	if found == nil || found.index != index {
+		reached := index <= log.Last().NextIndex()
+		block, err := log.OldestAfterTrim(index)
+		if err != nil { // That block is being repaired.
+			return stream.Header{Number: oldest.Number, FirstIndex: index}
+		}
+		found = &foundBlock{index, block}
+		if reached {
+			t.found.Store(found)
+		}
+	}
+	if found.block.Number > oldest.Number {
+		return found.block
+	}
+	return oldest
+}

@@ -1,0 +1,97 @@
+package core
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"tidewater.example/tidewater/internal/agreement/paxos"
+	"tidewater.example/tidewater/internal/agreement/record"
+	"tidewater.example/tidewater/internal/base/wake"
+	"tidewater.example/tidewater/internal/stream"
+)
+
+// write is what the machine wants stored.
+type write struct {
+	charter *record.Charter
+	records []record.Record
+}
+
+// unhurriedFor is how long records that no vote waits for may wait for company.
+const unhurriedFor = stream.Promise / 200
+
+// handToWriter holds back the records of finished blocks until the next vote,
+// which saves a sync for each block.
+func (c *Core) handToWriter(effects paxos.Effects) {
+	for _, checkpoint := range effects.Checkpoints {
+		c.checkpoints.put(checkpoint)
+	}
+	if effects.Fill != nil {
+		c.fills.put(effects.Fill)
+	}
+	if len(c.unwritten) == 0 {
+		c.unwrittenAt = c.now()
+	}
+	c.unwritten = append(c.unwritten, effects.Records...)
+	hurry := slices.ContainsFunc(effects.Records, func(r record.Record) bool {
+		block, isBlock := r.(record.Block)
+		_, isRelease := r.(record.Release)
+		return !isRelease && (!isBlock || block.Body != nil)
+	})
+	if hurry || effects.Charter != nil || len(c.unwritten) > 0 && c.now()-c.unwrittenAt > unhurriedFor {
+		c.writes.put(write{effects.Charter, c.unwritten})
+		c.unwritten, c.handedRecords = nil, c.handedRecords+uint64(len(c.unwritten))
+	}
+}
+
+// write is group commit: all that gathers during one sync goes into the next.
+// The machine bounds how much that can be.
+func (c *Core) write(ctx context.Context) {
+	for {
+		waiting, ok := c.writes.take(ctx)
+		if !ok {
+			return
+		}
+		count, err := c.store(waiting)
+		if err != nil {
+			c.stop(fmt.Errorf("write the log in %s: %w", c.config.DataDir, err))
+			return
+		}
+		select {
+		case c.synced <- count:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// store returns how many of the machine's records it has dealt with.
+func (c *Core) store(waiting []write) (count int, err error) {
+	var records []record.Record
+	for _, next := range waiting {
+		if next.charter != nil {
+			if err := c.log.SetCharter(*next.charter); err != nil {
+				return 0, err
+			}
+		}
+		records = append(records, next.records...)
+	}
+	return len(records), c.log.Append(records)
+}
+
+// storeCheckpoints works beside the writer. All cores make theirs at the same block, so no vote may wait for one.
+func (c *Core) storeCheckpoints(ctx context.Context) {
+	for {
+		waiting, ok := c.checkpoints.take(ctx)
+		if !ok {
+			return
+		}
+		for _, checkpoint := range waiting {
+			if err := c.log.AddCheckpoint(checkpoint); err != nil {
+				c.node.Logger().Warn("could not store a checkpoint", "error", err)
+				_ = wake.After(ctx, stream.Promise/2) // The next take meets its error.
+				c.checkpoints.put(waiting[len(waiting)-1])
+				break
+			}
+		}
+	}
+}

@@ -1,0 +1,146 @@
+// Package receiver is the server at each depot: a node that relays the stream
+// and serves it to applications. It needs nothing from its disk.
+package receiver
+
+import (
+	"context"
+	"fmt"
+	"sync"
+
+	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/base/trace"
+	"tidewater.example/tidewater/internal/client/subscribe"
+	"tidewater.example/tidewater/internal/dissemination/gossip"
+	"tidewater.example/tidewater/internal/dissemination/relay"
+	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/operator/fleet"
+	"tidewater.example/tidewater/internal/operator/progress"
+	"tidewater.example/tidewater/internal/server/node"
+)
+
+// Config describes a receiver.
+type Config struct {
+	Node node.Config
+	// Seeds are addresses of other nodes, usually the cores.
+	Seeds []string
+	// Policy is nil for the self-tuning one.
+	Policy gossip.Policy
+	// Spool says where it keeps history for neighbors that return, if anywhere.
+	Spool relay.SpoolConfig
+	// Watch, if set, is handed a cheap way to read gossip's counters.
+	Watch func(counters func() *v1.Counters)
+	// Trace, if set, is told of the steps on the way of commands.
+	Trace trace.Func
+	// Mount, if set, adds to what the node serves.
+	Mount func(*node.Node)
+	// Learned, if set, is told the seeds and the cores that the receiver knows of: at its start, and when they change.
+	Learned func(addresses []string)
+	// Ended, if set, is told when the receiver stops relaying, and why, unless that is Close.
+	Ended func(error)
+}
+
+// Receiver is a running receiver.
+type Receiver struct {
+	node     *node.Node
+	relay    *relay.Relay
+	reporter *fleet.Reporter
+	seeds    *seeds
+	// stopSaving returns once the uplink will not be saved again.
+	stopSaving func()
+	// own serves the readers in this process.
+	own subscribe.Source
+}
+
+// Start listens, and joins the overlay in the background. The context bounds
+// only the start; the receiver runs until Close.
+func Start(ctx context.Context, config Config) (*Receiver, error) {
+	if c := config.Node.Credentials; c != nil && c.Self().Role != identity.Receiver {
+		return nil, fmt.Errorf("the credentials are those of %s; a receiver needs a receiver's", c.Self())
+	}
+	config.Node.Seeds = config.Seeds
+	n, err := node.New(config.Node)
+	if err != nil {
+		return nil, err
+	}
+	known := &seeds{given: config.Seeds, dataDir: config.Node.DataDir, log: n.Logger(), write: writeFile}
+	known.load(n.Credentials().Cluster())
+	known.loadHistory(n.Credentials())
+	uplink := known.loadUplink()
+	r, err := relay.Start(ctx, relay.Config{
+		Node: n, Seeds: known.all(), Policy: config.Policy, Spool: config.Spool, Trace: config.Trace,
+		FormerUplink: uplink,
+	})
+	if err != nil {
+		n.Close()
+		return nil, err
+	}
+	if config.Watch != nil {
+		config.Watch(r.Counters)
+	}
+	n.Describe(r.Describe)
+	var telling sync.Mutex // so that the latest seeds are told last
+	tell := func() {
+		telling.Lock()
+		defer telling.Unlock()
+		r.SetSeeds(known.all())
+		n.Renewals().SetSources(known.all())
+		if config.Learned != nil {
+			config.Learned(known.all())
+		}
+	}
+	n.OnHistory(func() {
+		known.learnHistory(n.Credentials())
+		tell()
+	})
+	known.learnHistory(n.Credentials()) // The relay may have met a node already.
+	tell()
+	names := known.loadNames(r.Progress())
+	reporter := fleet.StartReporter(n, known.all(), r.Progress(), func(cores []string) {
+		if known.learn(cores) {
+			tell()
+		}
+	})
+	if config.Mount != nil {
+		config.Mount(n)
+	}
+	n.Serve()
+	if config.Ended != nil {
+		go func() { config.Ended(r.Wait()) }()
+	}
+	life, end := context.WithCancel(context.WithoutCancel(ctx))
+	var saving sync.WaitGroup
+	saving.Go(func() { known.keepUplink(life, uplink, r.Uplink) })
+	saving.Go(func() { known.keepNames(life, names, r.Progress()) })
+	return &Receiver{
+		node: n, relay: r, reporter: reporter, seeds: known, own: subscribe.NewPlaces().For(n.Name(), r),
+		stopSaving: func() {
+			end()
+			saving.Wait()
+		},
+	}, nil
+}
+
+// Open starts a reader of the stream.
+func (r *Receiver) Open() (subscribe.Cursor, error) { return r.own.Open() }
+
+// Progress knows how far each subscription has got.
+func (r *Receiver) Progress() *progress.Board { return r.relay.Progress() }
+
+// Snapshots returns where the receiver's applications read snapshots.
+func (r *Receiver) Snapshots() subscribe.Snapshots { return r.relay }
+
+// Addr returns the host:port at which others reach the receiver.
+func (r *Receiver) Addr() string { return r.node.Address() }
+
+// Status describes the receiver as it is now.
+func (r *Receiver) Status() *v1.NodeStatus { return r.node.Status() }
+
+// Close hands over relaying, and stops. It may be called again.
+func (r *Receiver) Close() error {
+	r.stopSaving()
+	r.reporter.Close()
+	r.relay.Close()
+	r.node.Close()
+	r.seeds.flush()
+	return nil
+}

@@ -1,0 +1,165 @@
+package s3_test
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"testing/iotest"
+
+	"tidewater.example/tidewater/internal/storage/archive"
+	"tidewater.example/tidewater/internal/storage/archive/archivetest"
+	"tidewater.example/tidewater/internal/storage/archive/s3"
+	"tidewater.example/tidewater/internal/storage/archive/s3/s3test"
+)
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func open(t *testing.T, location string, getenv func(string) string) archive.Store {
+	t.Helper()
+	store, err := s3.Open(location, getenv)
+	check(t, err)
+	return store
+}
+
+func get(ctx context.Context, store archive.Store, name string) ([]byte, error) {
+	content, size, err := store.Get(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	object, err := io.ReadAll(io.LimitReader(content, size))
+	return object, errors.Join(err, content.Close())
+}
+
+func list(ctx context.Context, store archive.Store, folder string) (names []string, _ error) {
+	for name, err := range store.List(ctx, folder) {
+		if err != nil {
+			return names, err
+		}
+		names = append(names, name)
+	}
+	return names, nil
+}
+
+func TestAllStoresBehaveAlike(t *testing.T) {
+	t.Parallel()
+	t.Run("memory", func(t *testing.T) { testStore(t, new(archivetest.Store), 3) })
+	t.Run("folder", func(t *testing.T) { testStore(t, archive.Folder(filepath.Join(t.TempDir(), "new")), 3) })
+	t.Run("bucket", func(t *testing.T) { // A page of its listing has 1,000 names.
+		testStore(t, open(t, s3test.Bucket+"/a prefix/", s3test.Start(t).Getenv), 1005)
+	})
+}
+
+func testStore(t *testing.T, store archive.Store, many int) {
+	ctx := t.Context()
+	if names, err := list(ctx, store, ""); len(names) > 0 || err != nil {
+		t.Errorf("a new store lists %q, %v", names, err)
+	}
+	check(t, store.Create(ctx, "archive", []byte("first")))
+	check(t, store.Create(ctx, "archive", []byte("second")))
+	if id, err := get(ctx, store, "archive"); string(id) != "first" {
+		t.Errorf("the id is %q, %v", id, err)
+	}
+
+	large := make([]byte, 20<<20)
+	_, _ = rand.Read(large) // never fails
+	for _, content := range [][]byte{large, {}, large[:9]} {
+		for _, size := range []int64{int64(len(content)), -1} {
+			name := fmt.Sprint("sized/", size < 0)
+			check(t, store.Put(ctx, name, bytes.NewReader(content), size))
+			if got, err := get(ctx, store, name); !bytes.Equal(got, content) || err != nil {
+				t.Errorf("put %d bytes as %d, and got %d, %v", len(content), size, len(got), err)
+			}
+		}
+	}
+
+	broken := errors.New("the core has gone")
+	if err := store.Put(ctx, "sized/torn", io.MultiReader(bytes.NewReader(large), iotest.ErrReader(broken)), -1); !errors.Is(err, broken) {
+		t.Errorf("a put whose content failed: %v", err)
+	}
+	if _, err := get(ctx, store, "sized/torn"); !errors.Is(err, fs.ErrNotExist) {
+		t.Errorf("a part of an object shows: %v", err)
+	}
+
+	var want []string
+	for i := range many {
+		want = append(want, fmt.Sprintf("%05d", i))
+		check(t, store.Put(ctx, fmt.Sprintf("a/b/%05d", many-1-i), strings.NewReader(""), 0))
+	}
+	check(t, store.Delete(ctx, "a/b/00000"))
+	check(t, store.Delete(ctx, "a/b/00000"))
+	if names, err := list(ctx, store, "a/b"); !slices.Equal(names, want[1:]) {
+		t.Errorf("listed %d names of %d, %v", len(names), many-1, err)
+	}
+	if names, err := list(ctx, store, ""); !slices.Equal(slices.Sorted(slices.Values(names)), []string{"a", "archive", "sized"}) {
+		t.Errorf("listed %q, %v", names, err)
+	}
+}
+
+func TestAFailureNeverPassesForAnEmptyBucket(t *testing.T) {
+	t.Parallel()
+	server := s3test.Start(t)
+	good := open(t, s3test.Bucket, server.Getenv)
+	fails := func(ctx context.Context, why string, store archive.Store) {
+		t.Helper()
+		_, listErr := list(ctx, store, "")
+		_, getErr := get(ctx, store, "archive")
+		if listErr == nil || getErr == nil || errors.Is(getErr, fs.ErrNotExist) {
+			t.Errorf("%s: listing gave %v, and reading %v", why, listErr, getErr)
+		}
+	}
+	fails(t.Context(), "no such bucket", open(t, "s3://misspelled", server.Getenv))
+	fails(t.Context(), "a wrong key", open(t, s3test.Bucket, func(name string) string {
+		return strings.Replace(server.Getenv(name), "only", "not", 1)
+	}))
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	fails(ended, "an interrupt", good)
+	server.Kill()
+	fails(t.Context(), "a dead server", good)
+}
+
+func TestKeysMayComeFromAFile(t *testing.T) {
+	t.Parallel()
+	server, file := s3test.Start(t), filepath.Join(t.TempDir(), "keys")
+	const profile = "[depots]\naws_access_key_id = %s\naws_secret_access_key = %s\n"
+	check(t, os.WriteFile(file, fmt.Appendf(nil, profile, server.Getenv("AWS_ACCESS_KEY_ID"), server.Getenv("AWS_SECRET_ACCESS_KEY")), 0o600))
+	env := map[string]string{"AWS_ENDPOINT_URL": server.Getenv("AWS_ENDPOINT_URL"), "AWS_SHARED_CREDENTIALS_FILE": file, "AWS_PROFILE": "depots"}
+	check(t, open(t, s3test.Bucket, func(name string) string { return env[name] }).Create(t.Context(), "archive", []byte("id")))
+}
+
+func TestABadLocationIsRefusedBeforeAnyCall(t *testing.T) {
+	for _, location := range []string{"", "s3:/history", "gs://history", "https://127.0.0.1/history", "s3://", "s3://key:secret@history"} {
+		if _, err := s3.OrFolder(location); err == nil || strings.Contains(err.Error(), "secret") {
+			t.Errorf("%q: %v", location, err)
+		}
+	}
+	for endpoint, want := range map[string]string{"": "AWS_ENDPOINT_URL", "127.0.0.1:1": "AWS_ENDPOINT_URL", "http://127.0.0.1:1": "AWS_ACCESS_KEY_ID"} {
+		env := map[string]string{"AWS_ENDPOINT_URL": endpoint}
+		if _, err := s3.Open(s3test.Bucket, func(name string) string { return env[name] }); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%q: %v", endpoint, err)
+		}
+	}
+}
+
+func TestAFolderThatHasGoneTakesNoObject(t *testing.T) {
+	mountPoint := t.TempDir()
+	if err := archive.Folder(mountPoint).Put(t.Context(), "a/b", strings.NewReader("x"), 1); !errors.Is(err, syscall.ENOENT) {
+		t.Error(err)
+	}
+	check(t, os.Remove(mountPoint)) // So it is still empty.
+}

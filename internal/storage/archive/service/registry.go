@@ -1,0 +1,80 @@
+package service
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"unicode"
+
+	"connectrpc.com/connect"
+
+	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/agreement/facts"
+	"tidewater.example/tidewater/internal/base/codec"
+	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/stream"
+)
+
+// maxLocationBytes bounds a location, which every tick carries.
+const maxLocationBytes = 512
+
+// ListArchives implements ArchiveService.
+func (s *Service) ListArchives(ctx context.Context, _ *connect.Request[v1.ListArchivesRequest],
+) (*connect.Response[v1.ListArchivesResponse], error) {
+	state, err := s.state(ctx, false)
+	return respond(&v1.ListArchivesResponse{Archives: s.measure(state).archives}, err)
+}
+
+// RegisterArchive implements ArchiveService.
+func (s *Service) RegisterArchive(ctx context.Context, r *connect.Request[v1.RegisterArchiveRequest],
+) (*connect.Response[v1.RegisterArchiveResponse], error) {
+	motion := facts.RegisterArchive{Name: r.Msg.GetName(), ID: r.Msg.GetId(), Location: r.Msg.GetLocation()}
+	err := errors.Join(identity.CheckName(motion.Name), identity.CheckName(motion.ID))
+	if len(motion.Location) > maxLocationBytes || strings.ContainsFunc(motion.Location, unicode.IsControl) {
+		err = fmt.Errorf("an archive's location must be plain text of up to %d bytes", maxLocationBytes)
+	}
+	if err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	return respond(&v1.RegisterArchiveResponse{}, s.decide(ctx, motion))
+}
+
+// ReportArchive implements ArchiveService. It takes word only of a block that this log has too.
+func (s *Service) ReportArchive(ctx context.Context, r *connect.Request[v1.ReportArchiveRequest],
+) (*connect.Response[v1.ReportArchiveResponse], error) {
+	reach, branch := stream.ReadHeader(codec.NewReader(r.Msg.GetHeader())), s.core.Log.Last().Branch.Number
+	source, err := s.source()
+	if err == nil && (source.Header(reach.Number) != reach || r.Msg.GetEpoch() != s.core.Log.Charter().Epoch.Number) {
+		err = fmt.Errorf("this core's log does not have the archive's block %d", reach.Number)
+	}
+	if err == nil {
+		err = s.decide(ctx, facts.ReportArchive{
+			ID: r.Msg.GetId(), NextIndex: reach.NextIndex(), Time: reach.Time, Problem: r.Msg.GetProblem(), Branch: branch,
+			ReadsFormat: stream.FormatOf(r.Msg.GetReadsFormat()),
+		})
+	}
+	return respond(&v1.ReportArchiveResponse{}, err)
+}
+
+// ReleaseArchive implements ArchiveService.
+func (s *Service) ReleaseArchive(ctx context.Context, r *connect.Request[v1.ReleaseArchiveRequest],
+) (*connect.Response[v1.ReleaseArchiveResponse], error) {
+	name := r.Msg.GetName()
+	if err := identity.CheckName(name); err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	state, err := s.state(ctx, true)
+	if err == nil {
+		err = s.decide(ctx, facts.ReleaseArchive{Name: name, Since: state.Archives[name].Since})
+	}
+	return respond(&v1.ReleaseArchiveResponse{}, err)
+}
+
+// decide sends its caller to another core at once, if this one has no majority.
+func (s *Service) decide(ctx context.Context, motion facts.Motion) error {
+	if away, _ := s.core.Standing(); away != "" {
+		return errors.New(away)
+	}
+	return s.core.Decide(ctx, motion)
+}

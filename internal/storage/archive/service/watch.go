@@ -1,0 +1,100 @@
+package service
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/agreement/facts"
+	"tidewater.example/tidewater/internal/stream"
+)
+
+const (
+	watchEvery = stream.Promise / 2
+	// behindAfter is the lag that calls for a warning. At the peak, the log grows by 2.5 GB in that time.
+	behindAfter = time.Minute
+)
+
+// watched is the archives' part of a core's status. Nobody changes it once it is made.
+type watched struct {
+	archives []*v1.Archive
+	warnings []string
+}
+
+// Watch keeps the status up to date, so that asking for it reads no disk.
+func (s *Service) Watch(ctx context.Context) {
+	for {
+		docket, changed, err := s.core.Facts(ctx)
+		if err != nil {
+			return
+		}
+		s.watched.Store(s.measure(docket.State))
+		s.core.Announce(locationForReaders(docket.State))
+		var again <-chan time.Time
+		if len(docket.State.Archives) > 0 {
+			again = time.After(watchEvery)
+		}
+		select {
+		case <-ctx.Done():
+		case <-changed:
+		case <-again:
+		}
+	}
+}
+
+// locationForReaders returns that of the archive which has been registered longest.
+func locationForReaders(state facts.State) string {
+	var first facts.Archive
+	for _, name := range state.Archives.Names() {
+		if a := state.Archives[name]; first.Since == 0 || a.Since < first.Since {
+			first = a
+		}
+	}
+	return first.Location
+}
+
+func (s *Service) measure(state facts.State) *watched {
+	w := new(watched)
+	for _, name := range state.Archives.Names() {
+		a := state.Archives[name]
+		lag := s.ageOf(max(a.NextIndex, s.core.Log.Oldest().FirstIndex))
+		shown := &v1.Archive{
+			Name: name, Id: a.ID, Location: a.Location, NextIndex: a.NextIndex, LagSeconds: lag.Seconds(), Problem: a.Problem,
+			ReadsFormat: uint32(a.ReadsFormat),
+		}
+		if a.Time != 0 {
+			shown.Time = timestamppb.New(a.Time.UTC())
+		}
+		w.archives = append(w.archives, shown)
+		if lag > behindAfter {
+			w.warnings = append(w.warnings, fmt.Sprintf("the archive %s is over a minute behind, and the cores keep "+
+				"all that it lacks until their disks are full; check 'tidewater archive --follow' and %s, "+
+				"or run 'tidewater archives release %[1]s'", name, a.Location))
+		}
+		if a.Problem != "" {
+			w.warnings = append(w.warnings, fmt.Sprintf("the writer of the archive %s says: %s", name, a.Problem))
+		}
+	}
+	return w
+}
+
+// ageOf returns how much older a command is than the last block, or 0 if it cannot be read.
+func (s *Service) ageOf(index uint64) time.Duration {
+	number, err := s.core.Log.FindBlock(index)
+	if err != nil {
+		return 0
+	}
+	block, err := s.core.Log.ReadBlock(number)
+	if err != nil {
+		return 0
+	}
+	return time.Duration(s.core.Log.Last().Time-block.Time) * time.Microsecond
+}
+
+func (s *Service) describe(status *v1.NodeStatus) {
+	w := s.watched.Load()
+	status.Agreement.Archives, status.Warnings = w.archives, append(status.Warnings, w.warnings...)
+}

@@ -1,0 +1,108 @@
+package archive
+
+// A snapshot's object is its chunks, each packed and after its length (4). The facts in the
+// signed blocks have its SHA-256, so it needs no signature of its own.
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"hash"
+	"io"
+
+	"tidewater.example/tidewater/internal/stream"
+	"tidewater.example/tidewater/internal/stream/pack"
+)
+
+var errWrongHash = errors.New("its bytes do not have the snapshot's SHA-256")
+
+// chunkReader reads a snapshot's chunks, as render gives them. It withholds the last unless all have the right hash.
+type chunkReader struct {
+	snapshot stream.Snapshot
+	next     func(place int) ([]byte, error)
+	render   func(chunk []byte) []byte
+	wrong    error
+
+	hash   hash.Hash
+	place  int
+	unread []byte
+	err    error
+}
+
+func (r *chunkReader) Read(p []byte) (int, error) {
+	for len(r.unread) == 0 && r.err == nil {
+		r.unread, r.err = r.advance()
+	}
+	n := copy(p, r.unread)
+	r.unread = r.unread[n:]
+	return n, r.err
+}
+
+func (r *chunkReader) advance() ([]byte, error) {
+	if r.place == r.snapshot.Chunks() {
+		return nil, io.EOF
+	}
+	chunk, err := r.next(r.place)
+	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) { // which a store would take for the end
+		return nil, r.wrong
+	} else if err != nil {
+		return nil, err
+	}
+	r.hash.Write(chunk)
+	r.place++
+	if r.place == r.snapshot.Chunks() && [sha256.Size]byte(r.hash.Sum(nil)) != r.snapshot.Hash {
+		return nil, r.wrong
+	}
+	return r.render(chunk), nil
+}
+
+// packSnapshot turns a snapshot's bytes into its object's.
+func packSnapshot(s stream.Snapshot, plain io.Reader) io.Reader {
+	chunk, packed := make([]byte, stream.ChunkBytes), make([]byte, 4)
+	var packer pack.Packer
+	return &chunkReader{
+		snapshot: s, hash: sha256.New(), wrong: errWrongHash,
+		next: func(place int) ([]byte, error) {
+			n, err := io.ReadFull(plain, chunk[:s.ChunkSize(place)])
+			return chunk[:n], err
+		},
+		render: func(chunk []byte) []byte {
+			packed = packer.Append(packed[:4], chunk, pack.Tight)
+			binary.LittleEndian.PutUint32(packed, uint32(len(packed)-4))
+			return packed
+		},
+	}
+}
+
+// openSnapshot reads one from an epoch's folder.
+func openSnapshot(ctx context.Context, store Store, e epochFolder, s stream.Snapshot) (io.ReadCloser, error) {
+	object, _, err := store.Get(ctx, e.snapshot(s))
+	if err != nil {
+		return nil, err
+	}
+	damaged := &DamageError{e.snapshot(s), errWrongHash}
+	chunk, packed := make([]byte, stream.ChunkBytes), make([]byte, 2*stream.ChunkBytes)
+	next := func(int) ([]byte, error) {
+		var length uint32
+		if err := binary.Read(object, binary.LittleEndian, &length); err != nil {
+			return nil, err
+		}
+		if length > uint32(len(packed)) {
+			return nil, damaged
+		}
+		if _, err := io.ReadFull(object, packed[:length]); err != nil {
+			return nil, err
+		}
+		plain, err := pack.Unpack(chunk[:0], packed[:length], len(chunk))
+		if err != nil {
+			return nil, damaged
+		}
+		return plain, nil
+	}
+	same := func(chunk []byte) []byte { return chunk }
+	return struct {
+		io.Reader
+		io.Closer
+	}{&chunkReader{snapshot: s, hash: sha256.New(), wrong: damaged, next: next, render: same}, object}, nil
+}

@@ -1,0 +1,115 @@
+package archive_test
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/rigs/virtual"
+	"tidewater.example/tidewater/internal/storage/archive"
+)
+
+func TestHarmToAnyObjectIsFoundAndRepaired(t *testing.T) {
+	b := newFullBed(t)
+	b.write()
+	whole := b.store.Objects()
+	for harm, spoil := range map[string]func([]byte) []byte{
+		"deleted":   func([]byte) []byte { return nil },
+		"emptied":   func([]byte) []byte { return []byte{} },
+		"cut short": func(object []byte) []byte { return object[:len(object)/2] },
+		"swapped":   func([]byte) []byte { return whole[b.names("/blocks/")[0]] },
+		"flipped": func(object []byte) []byte {
+			object = bytes.Clone(object)
+			object[len(object)/2] ^= 0x80
+			return object
+		},
+	} {
+		for name, object := range whole {
+			b.store.SetObjects(whole)
+			if len(object) == 0 || bytes.Equal(spoil(object), object) {
+				continue
+			}
+			b.set(name, spoil(object))
+			if b.verify().Err() == nil {
+				t.Errorf("%s was %s, unnoticed", name, harm)
+			}
+			if got, err := b.read(b.log, 0, archive.Query{}); err == nil && (got.First != 1 || got.Next != 43) {
+				t.Errorf("%s was %s, and a reader got only %v", name, harm, got)
+			}
+			if name != "archive" { // Only an operator can say that this is the same archive.
+				t.Log(name, "was", harm)
+				b.write(repairing)
+				b.hasAllFrom(1)
+			}
+		}
+	}
+}
+
+func TestTheLossOfTheNewestRunsIsFound(t *testing.T) {
+	b := newFullBed(t)
+	b.write()
+	for _, name := range b.names("/blocks/")[3:] {
+		b.set(name, nil)
+	}
+	if err := b.verify().Err(); err == nil || !strings.Contains(err.Error(), "the commands 17 to 42") {
+		t.Error(err)
+	}
+}
+
+func TestSignaturesOutlastTheirCores(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		b := newFullBed(t)
+		b.write()
+		time.Sleep(time.Second)
+		b.core = b.cluster.Core(1)
+		must(b.core.AddRevocations(must(b.cluster.Revoke("core-1", time.Now()))(t)))(t)
+		b.log.Grow(5, "a")
+		b.write()
+		time.Sleep(time.Until(b.core.Self().Expiry) + 100*24*time.Hour)
+		b.hasAllFrom(1)
+		if signers := b.verify().Epochs[0].Signers; !slices.Equal(signers, []string{"core-1", "core-2"}) {
+			t.Errorf("signed by %v", signers)
+		}
+	})
+}
+
+func TestARunThatNoCoreOfTheClusterSignedIsRefused(t *testing.T) {
+	b, stranger, nobody := newFullBed(t), newFullBed(t), newFullBed(t)
+	b.write()
+	stranger.write()
+	unsigned := nobody.log.Source(nobody.core)
+	unsigned.Credentials = nil
+	nobody.write(func(w *archive.Writer) { w.Source = unsigned })
+	nobody.hasAllFrom(1)
+
+	reader := b.cluster.Credentials(identity.Client, "reader")
+	if err := b.history().Trust(reader); err != nil {
+		t.Error(err)
+	}
+	name := b.names("/blocks/")[2]
+	for _, other := range []*bed{stranger, nobody} {
+		b.set(name, other.store.Objects()[name])
+		if _, err := b.read(b.log, 0, archive.Query{}); err == nil || !strings.Contains(err.Error(), "signature") {
+			t.Errorf("a reader got %v", err)
+		}
+		if b.verify().Err() == nil || other.history().Trust(reader) == nil {
+			t.Error("it passes for the cluster's")
+		}
+	}
+}
+
+func TestOnlyTheLossOfARunCostsAReaderAnyCommand(t *testing.T) {
+	b := newFullBed(t)
+	b.write()
+	whole := b.store.Objects()
+	for name := range whole {
+		b.store.SetObjects(whole)
+		b.set(name, nil)
+		if got, err := b.read(b.log, 0, archive.Query{}); (got.Next == 43) == strings.Contains(name, "/blocks/") {
+			t.Errorf("without %s, read %v: %v", name, got, err)
+		}
+	}
+}

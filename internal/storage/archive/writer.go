@@ -1,0 +1,224 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tidewater.example/tidewater/internal/base/wake"
+	"tidewater.example/tidewater/internal/stream"
+)
+
+const (
+	// A writer that has failed tries again after retryAfter. One that follows notes its progress
+	// every noteEvery, and looks for new snapshots and checkpoints as often.
+	retryAfter = stream.Promise / 2
+	noteEvery  = stream.Promise
+	// It looks for missing objects in up to one part in surveyShare of its time, and at most every surveyEvery.
+	surveyShare = 100
+	surveyEvery = 5 * stream.Promise
+)
+
+var errOtherHistory = errors.New("the cores have changed to another history")
+
+// Writer adds to an archive what that lacks. Any number may write to one archive, and each may be killed at any time.
+type Writer struct {
+	Store  Store
+	Source Source
+	// Registry, unless nil, is told how far the archive reaches.
+	Registry Registry
+	// Retain is how much of the stream's time the archive keeps at least. Zero keeps all.
+	Retain time.Duration
+	// AcceptGap returns nil to give up blocks that neither the archive nor the source has. If it is nil, none are.
+	AcceptGap func(Gap, *LackError) error
+	// Repair has it first read all of the source's epoch, and replace what is damaged.
+	Repair bool
+	// Patience is how long Once goes on trying while it stores nothing.
+	Patience time.Duration
+	// Progress and Logger may be nil. end is the source's when the writer last asked.
+	Progress func(done, end Point)
+	Logger   *slog.Logger
+
+	// id is the archive's, once it is known, and admitted says that the Registry knows it too.
+	id       string
+	admitted bool
+}
+
+// Registry is a cluster's record of its archives.
+type Registry interface {
+	// Admit is told the id of the archive, or none before one is made. It may refuse either.
+	Admit(ctx context.Context, id string) error
+	// Report says that an archive has a history up to a block, and what is wrong with it, if anything.
+	Report(ctx context.Context, id string, epoch uint64, reach stream.Header, problem string) error
+}
+
+func (w *Writer) logger() *slog.Logger { return cmp.Or(w.Logger, slog.New(slog.DiscardHandler)) }
+
+// Once returns when the archive has all that was acknowledged before the call, with where that ends.
+func (w *Writer) Once(ctx context.Context) (end Point, _ error) {
+	storedAt := time.Now()
+	trouble := trouble{logger: w.logger()}
+	for {
+		s, err := w.begin(ctx, true)
+		if err == nil {
+			err = s.once(ctx)
+		}
+		if err == nil {
+			return pointOf(s.head.Last), nil
+		}
+		if s != nil && s.stored.Load() {
+			storedAt = time.Now()
+		}
+		if isA[*RefusedError](err) || time.Since(storedAt) >= w.Patience || ctx.Err() != nil {
+			return end, err
+		}
+		trouble.note(err)
+		if wake.After(ctx, retryAfter) != nil {
+			return end, err
+		}
+	}
+}
+
+// Follow keeps the archive up with its source until ctx ends. It outlasts every failure but a *RefusedError.
+func (w *Writer) Follow(ctx context.Context) error {
+	trouble := trouble{logger: w.logger()}
+	for {
+		s, err := w.begin(ctx, false)
+		if err == nil {
+			err = s.follow(ctx, &trouble)
+		}
+		if ctx.Err() != nil {
+			return nil
+		}
+		if isA[*RefusedError](err) {
+			return err
+		}
+		trouble.note(err)
+		_ = wake.After(ctx, retryAfter) // The next round meets its error.
+	}
+}
+
+// trouble logs how a repeated job goes, whenever that changes. It is safe for concurrent use.
+type trouble struct {
+	logger *slog.Logger
+
+	mu       sync.Mutex // guards text and loggedAt
+	text     string
+	loggedAt time.Time
+}
+
+func (t *trouble) note(err error) {
+	const repeatEvery = 15 * stream.Promise
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if err == nil {
+		if t.text != "" {
+			t.logger.Info("that trouble is over", "error", t.text)
+		}
+		t.text, t.loggedAt = "", time.Time{}
+		return
+	}
+	if time.Since(t.loggedAt) >= repeatEvery {
+		t.logger.Warn("the archive lacks something; trying again", "error", err)
+		t.loggedAt = time.Now()
+	}
+	t.text = err.Error()
+}
+
+func (t *trouble) String() string {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.text
+}
+
+// once stores the blocks, whatever becomes of the rest.
+func (s *session) once(ctx context.Context) error {
+	var extras errgroup.Group
+	extras.Go(func() error { return s.storeExtras(ctx, s.head) })
+	err := s.extend(ctx, s.head.Last.Number)
+	problem := extras.Wait()
+	if err != nil {
+		return err
+	}
+	// The last block may be given up, or trimmed.
+	if last := s.head.Last; s.tip.Block < last.Number || (s.tip.Block == last.Number && s.tip == s.bounds().first) {
+		s.mu.Lock()
+		s.last, s.tip, s.in = last, pointOf(last), branchOf(last)
+		s.mu.Unlock()
+	}
+	problem = errors.Join(s.survey(ctx), s.storeCheckpoint(ctx, s.head.Last.Number), problem)
+	if err := s.noteProgress(ctx, textOf(problem)); err != nil || problem != nil {
+		return cmp.Or(problem, err)
+	}
+	return s.expire(ctx, s.head)
+}
+
+func textOf(err error) string {
+	if err == nil {
+		return ""
+	}
+	return err.Error()
+}
+
+// follow ends when blocks cannot be stored. All else is tried again meanwhile, and the cluster is told.
+func (s *session) follow(ctx context.Context, blocks *trouble) error {
+	s.logger().Info("following", "archive", s.Store.String(), "epoch", s.Epoch, "from", s.resumeAfter.NextIndex)
+	group, ctx := errgroup.WithContext(ctx)
+	extras, holes, notes := &trouble{logger: s.logger()}, &trouble{logger: s.logger()}, &trouble{logger: s.logger()}
+	repeat := func(t *trouble, pause func(took time.Duration) time.Duration, job func() error) {
+		group.Go(func() error {
+			for began := time.Now(); ; began = time.Now() {
+				err := job()
+				if ctx.Err() != nil || errors.Is(err, errOtherHistory) {
+					return err
+				}
+				t.note(err)
+				if err := wake.After(ctx, pause(time.Since(began))); err != nil {
+					return err
+				}
+			}
+		})
+	}
+	often := func(time.Duration) time.Duration { return noteEvery }
+	seldom := func(took time.Duration) time.Duration { return max(surveyEvery, surveyShare*took) }
+
+	group.Go(func() error { return s.extend(ctx, Forever) })
+	repeat(extras, often, func() error { return s.tend(ctx) })
+	repeat(holes, seldom, func() error { return s.survey(ctx) })
+	repeat(notes, often, func() error {
+		if s.stored.Load() {
+			blocks.note(nil)
+		}
+		return s.noteProgress(ctx, cmp.Or(holes.String(), extras.String()))
+	})
+	return group.Wait()
+}
+
+// tend stores what has come beside the blocks, and applies the retention.
+func (s *session) tend(ctx context.Context) error {
+	head, err := s.Source.Head(ctx, false)
+	if err != nil {
+		return err
+	}
+	manifest, err := decodeManifest(head.Manifest)
+	if err != nil || manifest.folder() != s.epochFolder || head.Last.Contradicts(s.reach()) {
+		return cmp.Or(err, errOtherHistory)
+	}
+	err = s.storeExtras(ctx, head)
+	if s.checkpointIsDue() {
+		err = errors.Join(err, s.storeCheckpoint(ctx, s.reach().Number))
+	}
+	if time.Since(s.expiredAt) >= s.grain() {
+		expireErr := s.expire(ctx, head)
+		if expireErr == nil {
+			s.expiredAt = time.Now()
+		}
+		err = errors.Join(err, expireErr)
+	}
+	return err
+}

@@ -1,0 +1,55 @@
+package snapshot
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"connectrpc.com/connect"
+
+	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/agreement/facts"
+	"tidewater.example/tidewater/internal/client/publish"
+	"tidewater.example/tidewater/internal/stream"
+)
+
+// adminService is SnapshotAdminService.
+type adminService struct{ keeper *Keeper }
+
+func (v adminService) WithdrawSnapshot(ctx context.Context, r *connect.Request[v1.WithdrawSnapshotRequest]) (*connect.Response[v1.WithdrawSnapshotResponse], error) {
+	name := r.Msg.GetApplication()
+	return changeLine[v1.WithdrawSnapshotResponse](ctx, v.keeper, name, facts.Withdraw{Application: name, Index: r.Msg.GetIndex()})
+}
+
+func (v adminService) RetireLine(ctx context.Context, r *connect.Request[v1.RetireLineRequest]) (*connect.Response[v1.RetireLineResponse], error) {
+	name := r.Msg.GetApplication()
+	return changeLine[v1.RetireLineResponse](ctx, v.keeper, name, facts.Retire{Application: name})
+}
+
+func (v adminService) NameLine(ctx context.Context, r *connect.Request[v1.NameLineRequest]) (*connect.Response[v1.NameLineResponse], error) {
+	name := r.Msg.GetApplication()
+	return changeLine[v1.NameLineResponse](ctx, v.keeper, name, facts.Name{Application: name})
+}
+
+// decideAsSeen has an operator's motion judged by the lines as they are during the call, and by no later ones.
+func decideAsSeen[M facts.Motion](ctx context.Context, k *Keeper, m M) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, patience, errUndecided)
+	defer cancel()
+	for ctx.Err() == nil {
+		err := k.decide(ctx, facts.AsSeen[M]{LinesChangedIn: k.state().LinesChangedIn, Motion: m})
+		if refused, ok := errors.AsType[*facts.RefusedError](err); !ok || refused.Refusal != facts.Overtaken {
+			return err
+		}
+	}
+	return context.Cause(ctx)
+}
+
+func changeLine[Response any, M facts.Motion](ctx context.Context, k *Keeper, application string, m M) (*connect.Response[Response], error) {
+	if err := stream.CheckApplication(application); err != nil {
+		return nil, toConnect(fmt.Errorf("%w: %w", publish.ErrInvalid, err))
+	}
+	if err := k.decideNow(ctx, func() error { return decideAsSeen(ctx, k, m) }); err != nil {
+		return nil, toConnect(k.explain(err, stream.Snapshot{}))
+	}
+	return connect.NewResponse(new(Response)), nil
+}

@@ -1,0 +1,335 @@
+// Package snapshot is how cores take, keep and serve snapshots, and trim the log around them.
+//
+// Which snapshots count, and how far the log may be trimmed, is decided in the log: see package
+// facts. The core that takes a snapshot has a majority store its bytes, and then proposes it.
+// A core that lacks the bytes of a snapshot that counts fetches them.
+package snapshot
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tidewater.example/tidewater/internal/agreement/facts"
+	"tidewater.example/tidewater/internal/base/wake"
+	"tidewater.example/tidewater/internal/client/subscribe"
+	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/network/transport"
+	"tidewater.example/tidewater/internal/server/node"
+	"tidewater.example/tidewater/internal/storage/store"
+	"tidewater.example/tidewater/internal/storage/trim"
+	"tidewater.example/tidewater/internal/stream"
+)
+
+const (
+	// A replaced snapshot stays this long after its last use, so that its readers can
+	// finish. At most maxLingering do. Bytes wait as long for their publisher.
+	lingerFor    = time.Minute
+	maxLingering = 3
+	// maxUploads bounds the snapshots that a core takes from clients at one time.
+	maxUploads = 4
+	// pollEvery is how often a short wait looks again, and choresEvery how often the disk is looked after.
+	pollEvery, choresEvery = stream.Promise / 100, stream.Promise / 8
+	// patience is how long a caller waits for a verdict here, before it had better ask another core.
+	patience = 4 * stream.Promise
+)
+
+var errUndecided = errors.New("no majority of the cores has decided in time")
+
+// Config describes a Keeper.
+type Config struct {
+	Node *node.Node
+	Log  *store.Log
+	// Pacer holds back the bytes that peers fetch.
+	Pacer *transport.Pacer
+	// Cores returns the list of cores, with their addresses.
+	Cores func() facts.Cores
+	// Docket is the facts that Log held when it was opened, and Recovering says that Log may have forgotten some.
+	Docket     facts.Docket
+	Recovering bool
+	// Stored returns the core's facts once Log holds them, and a channel that is closed when they may have changed.
+	Stored func(context.Context) (facts.Docket, <-chan struct{}, error)
+	// Decide has a motion judged, and returns when the core's facts show it.
+	Decide func(context.Context, facts.Motion) error
+	// Away says why the core cannot tell how far the log reaches, and is empty if it can.
+	Away func() string
+	// Announce is told of the snapshots, and whether that is not for readers yet: the core has
+	// just started, and has yet to check or fetch them. It must not block.
+	Announce func(catalog stream.Catalog, pending bool)
+	// ReserveBytes is how much of the disk snapshots leave to the log.
+	ReserveBytes int64
+	// Survey returns what the core has heard of the cores' retentions and logs.
+	Survey func() trim.Survey
+}
+
+// Keeper looks after one core's snapshots. It is safe for concurrent use.
+type Keeper struct {
+	Config
+	http  *http.Client
+	start time.Time
+	// life ends with Run, and bounds the calls that outlast a publisher's.
+	life context.Context
+	end  context.CancelFunc
+	// fetching has room for the one fetch at a time, and uploads for maxUploads.
+	fetching, uploads chan struct{}
+	// news is raised when there may be bytes to fetch.
+	news wake.Signal
+	// writing is shared by all who write to the log's folder, and taken for good when Run ends.
+	writing sync.RWMutex
+	// naming is shared by the writes that give a file its name, and taken to remove files: a new one must
+	// not be taken for the old one of its name. It is not mu, so that a disk that hangs holds up no status.
+	naming sync.RWMutex
+	// inherited says that the log has all that the core had of format 2.
+	inherited atomic.Bool
+	follower  *trim.Follower
+
+	mu        sync.Mutex // guards all below
+	inventory *Inventory
+	// announced is what Announce was last told.
+	announced announcement
+	// warned says that the log has been told why the last fetches failed.
+	warned bool
+	trimming
+}
+
+type announcement struct {
+	catalog stream.Catalog
+	pending bool
+}
+
+// New returns a Keeper, which does nothing before Mount and Run.
+func New(config Config) *Keeper {
+	k := &Keeper{
+		Config: config, start: time.Now(),
+		fetching: make(chan struct{}, 1), uploads: make(chan struct{}, maxUploads), news: wake.New(),
+	}
+	k.follower = trim.NewFollower(k.Log)
+	k.life, k.end = context.WithCancel(context.Background())
+	k.http = transport.HTTPClientUntil(k.life, k.Node.Credentials(), k.Node.Network(), identity.Core)
+	k.inventory = NewInventory(k.Log, k.Docket, k.Recovering, k.lingerUntil())
+	return k
+}
+
+// Run follows the facts, and looks after the disk, until ctx ends.
+func (k *Keeper) Run(ctx context.Context) {
+	defer k.writing.Lock()
+	defer k.end()
+	var group sync.WaitGroup
+	group.Go(func() { k.follow(ctx) })
+	group.Go(func() { k.fetchAll(ctx) })
+	k.inheritSnapshot(ctx)
+	k.inherited.Store(ctx.Err() == nil)
+	for ; ctx.Err() == nil; _ = wake.After(ctx, choresEvery) {
+		k.sweep(ctx)
+		k.retain(ctx)
+	}
+	group.Wait()
+}
+
+func (k *Keeper) follow(ctx context.Context) {
+	for {
+		changed, err := k.refresh(ctx)
+		if err != nil {
+			return
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// refresh acts on all that the core knows to be decided.
+func (k *Keeper) refresh(ctx context.Context) (changed <-chan struct{}, _ error) {
+	docket, changed, err := k.Stored(ctx)
+	if err != nil {
+		return nil, err
+	}
+	k.mu.Lock()
+	if docket.Count > k.inventory.Docket().Count {
+		news := k.inventory.Take(docket)
+		if news {
+			k.news.Raise()
+		}
+		k.announce()
+	}
+	k.mu.Unlock()
+	k.noteTrimming(k.applyTrim())
+	return changed, nil
+}
+
+// decide has a motion judged, and acts on the facts that follow.
+func (k *Keeper) decide(ctx context.Context, m facts.Motion) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, patience, errUndecided)
+	defer cancel()
+	verdict := k.Decide(ctx, m)
+	_, err := k.refresh(ctx)
+	return cmp.Or(verdict, err)
+}
+
+// decideNow calls decide for a caller who may turn to another core. In a healthy cluster every core
+// has acted on a granted motion when it returns.
+func (k *Keeper) decideNow(ctx context.Context, decide func() error) error {
+	if why := k.Away(); why != "" {
+		return errors.New(why)
+	}
+	err := decide()
+	if err == nil {
+		k.awaitPeers(ctx)
+	}
+	return err
+}
+
+func (k *Keeper) docket() facts.Docket {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.inventory.Docket()
+}
+
+func (k *Keeper) state() facts.State { return k.docket().State }
+
+// announce tells of any change. The caller holds mu.
+func (k *Keeper) announce() {
+	catalog, pending := k.inventory.Catalog()
+	if now := (announcement{catalog, pending}); now != k.announced {
+		k.announced = now
+		k.Announce(catalog, pending)
+	}
+}
+
+func (k *Keeper) lingerUntil() time.Duration { return time.Since(k.start) + lingerFor }
+
+// use keeps a snapshot's bytes for a publisher, and reports whether the core has a good copy.
+func (k *Keeper) use(s stream.Snapshot) bool {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.inventory.Hold(s, k.lingerUntil())
+}
+
+// write stores a snapshot's bytes.
+func (k *Keeper) write(application string, index uint64, from source) (stream.Snapshot, error) {
+	if !k.writing.TryRLock() {
+		return stream.Snapshot{}, subscribe.ErrClosed
+	}
+	defer k.writing.RUnlock()
+	var accepted bool
+	s, err := k.Log.WriteSnapshot(index, from, k.spare, func(s stream.Snapshot) error {
+		s.Application = application
+		if err := from.accept(s); err != nil {
+			return err
+		}
+		k.naming.RLock()
+		accepted = true
+		return nil
+	})
+	if s.Application = application; accepted {
+		defer k.naming.RUnlock()
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if err == nil {
+		k.inventory.Written(s, k.lingerUntil())
+		k.announce()
+	}
+	return s, err
+}
+
+// Headroom returns how much of the disk the next snapshot may be expected to take. Commands
+// must leave that free, or no snapshot could be published to let the log be trimmed.
+func (k *Keeper) Headroom() (bytes int64) {
+	for _, line := range k.state().Lines {
+		bytes = max(bytes, line.Newest().Size*5/4)
+	}
+	return bytes
+}
+
+// spare returns how much of the free disk a new snapshot leaves. On a full disk it may dip into the reserve.
+func (k *Keeper) spare(free int64) int64 {
+	if rest := free - k.Headroom(); rest <= k.ReserveBytes {
+		return max(rest/2, min(free/2, k.ReserveBytes/8))
+	}
+	return k.ReserveBytes
+}
+
+// sweep removes the bytes that nobody needs.
+func (k *Keeper) sweep(ctx context.Context) {
+	k.mu.Lock()
+	unwanted := k.inventory.Unwanted(time.Since(k.start))
+	k.mu.Unlock()
+	if len(unwanted) == 0 || k.decide(ctx, unwanted.Motion()) != nil {
+		return
+	}
+	if !k.naming.TryLock() {
+		return
+	}
+	defer k.naming.Unlock()
+	k.mu.Lock()
+	gone := k.inventory.Sweep(time.Since(k.start), unwanted)
+	k.mu.Unlock()
+	for _, s := range gone {
+		if err := k.Log.RemoveSnapshot(s); err != nil {
+			k.Node.Logger().Warn("could not remove an old snapshot", "error", err)
+		}
+	}
+}
+
+// ReadBlock returns the chunk with a number. Its error is a *subscribe.TrimmedError if the
+// cluster keeps no such snapshot.
+func (k *Keeper) ReadBlock(number uint64) (stream.Block, error) {
+	first, last := stream.ChunkRun(number)
+	k.mu.Lock()
+	s, kept := k.inventory.Serve(first, k.lingerUntil())
+	k.mu.Unlock()
+	if !kept || number > last {
+		return stream.Block{}, &subscribe.TrimmedError{Index: number}
+	}
+	place := int(number - first)
+	block := stream.Block{Header: s.ChunkHeader(place)}
+	var err error
+	block.Branch = s.Branch
+	s.AddProof(&block.Header, s.Proof)
+	block.Body, err = k.readChunk(s.Snapshot, place)
+	return block, err
+}
+
+func (k *Keeper) has(s stream.Snapshot) bool {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.inventory.Has(s)
+}
+
+func (k *Keeper) readChunk(s stream.Snapshot, place int) ([]byte, error) {
+	had := k.has(s)
+	chunk, err := k.Log.ReadChunk(s, place)
+	if had {
+		k.noteDamage(s, err)
+	}
+	return chunk, err
+}
+
+// noteDamage has a damaged snapshot fetched again.
+func (k *Keeper) noteDamage(s stream.Snapshot, err error) {
+	k.mu.Lock()
+	damaged := k.inventory.Checked(s, err)
+	k.mu.Unlock()
+	if damaged {
+		k.news.Raise()
+		k.Node.Logger().Warn("fetching a damaged snapshot from the other cores", "error", err)
+	}
+}
+
+// Scrub checks the snapshots. After each chunk it calls rest, whose error ends it.
+func (k *Keeper) Scrub(rest func() error) {
+	for _, s := range k.state().Snapshots() {
+		k.noteDamage(s.Snapshot, k.Log.CheckSnapshot(s.Snapshot, rest))
+	}
+}
+
+// readers returns a snapshot as readers know it.
+func (k *Keeper) readers(s facts.Snapshot) subscribe.Snapshot {
+	return subscribe.Snapshot{Snapshot: s.Snapshot, Epoch: k.Log.Epoch().NumberBefore(s.Branch, s.Index+1)}
+}

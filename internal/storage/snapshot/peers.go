@@ -1,0 +1,283 @@
+package snapshot
+
+// This file is what cores ask of each other. It goes over HTTP, so a transfer of
+// gigabytes shares no queue with agreement.
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"reflect"
+	"slices"
+	"time"
+
+	"tidewater.example/tidewater/internal/agreement/facts"
+	"tidewater.example/tidewater/internal/agreement/record"
+	"tidewater.example/tidewater/internal/base/wake"
+	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/server/rpc"
+	"tidewater.example/tidewater/internal/storage/store"
+	"tidewater.example/tidewater/internal/stream"
+)
+
+const (
+	peerPath = "/cores/snapshot"
+	// maxMessageBytes bounds a request, and any answer but a snapshot's bytes.
+	maxMessageBytes = 4 << 10
+	// stalledAfter is the silence after which a transfer is given up.
+	stalledAfter = 15 * stream.Promise
+	// stragglersFor is how long a core waits for peers that it does not need.
+	stragglersFor = stream.Promise / 4
+)
+
+// The steps that are no part of a Publication.
+const (
+	has       Step = "has"       // Fail unless it has the snapshot.
+	read      Step = "read"      // Send its bytes, from an offset on.
+	inherited Step = "inherited" // Answer once it has nothing of format 2 to inherit.
+)
+
+// request travels as JSON.
+type request struct {
+	// Epoch is encoded as in the log, since JSON would drop part of it.
+	Epoch []byte `json:"epoch"`
+	// To is whom the asker takes the address for. A wrong one must not make a core count twice.
+	To       seatHolder     `json:"to"`
+	Step     Step           `json:"step"`
+	Snapshot facts.Snapshot `json:"snapshot"`
+	Offset   int64          `json:"offset"`
+	Motions  uint64         `json:"motions"`
+}
+
+// seatHolder tells a core from all others, past and present.
+type seatHolder struct {
+	Place  record.Core `json:"place"`
+	Ticket uint64      `json:"ticket"`
+}
+
+func holderOf(p identity.Peer) seatHolder { return seatHolder{p.Core, p.Ticket} }
+
+// member is another core of those that a majority is taken from.
+type member struct {
+	seatHolder
+	address string
+}
+
+func (k *Keeper) otherMembers() (others []member) {
+	self := k.Node.Credentials().Self().Core
+	for place, seat := range k.Cores().Seats {
+		if p := record.Core(place); p != self && seat.Role != "" && seat.Role != facts.Learner {
+			others = append(others, member{seatHolder{p, seat.Ticket}, seat.Address})
+		}
+	}
+	return others
+}
+
+func (k *Keeper) servePeer(w http.ResponseWriter, asked *http.Request) {
+	var r request
+	body, err := io.ReadAll(io.LimitReader(asked.Body, maxMessageBytes))
+	self, epoch := k.Node.Credentials().Self(), k.Log.Epoch()
+	switch err = errors.Join(err, json.Unmarshal(body, &r)); {
+	case err != nil:
+	case r.To != holderOf(self):
+		err = fmt.Errorf("%s answers there, so the address is wrong", self.Name)
+	case epoch.Number == 0 || !bytes.Equal(r.Epoch, epoch.Append(nil)):
+		err = errors.New("the core is of another epoch, or of none yet")
+	case r.Step == Hold:
+		if err = k.hold(asked.Context(), r.Snapshot.Snapshot, holderOf(rpc.Caller(asked.Context()))); err == nil {
+			err = k.awaitMotions(asked.Context(), r.Motions)
+		}
+	case r.Step == Keep:
+		if err = k.awaitMotions(asked.Context(), r.Motions); err == nil {
+			err = k.fetchKept(asked.Context(), r.Snapshot)
+		}
+	case r.Step == has:
+		if !k.has(r.Snapshot.Snapshot) {
+			err = errors.New("it lacks the snapshot")
+		}
+	case r.Step == Follow:
+		err = k.awaitMotions(asked.Context(), r.Motions)
+	case r.Step == inherited:
+		err = k.awaitOwnInheritance(asked.Context())
+	case r.Step == read:
+		k.sendBytes(asked.Context(), w, r.Snapshot.Snapshot, r.Offset)
+	default:
+		err = fmt.Errorf("unknown step %q", r.Step)
+	}
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusConflict)
+	}
+}
+
+// awaitMotions waits until the core's disk has the block of the motion with a number.
+func (k *Keeper) awaitMotions(ctx context.Context, count uint64) error {
+	return await(ctx, func() bool { return k.docket().Count >= count })
+}
+
+// await waits for a condition.
+func await(ctx context.Context, holds func() bool) (err error) {
+	for err == nil && !holds() {
+		err = wake.After(ctx, pollEvery/4)
+	}
+	return err
+}
+
+// send returns the body of a peer's answer.
+func (k *Keeper) send(ctx context.Context, to member, r request) (io.ReadCloser, error) {
+	peer := to.address
+	r.Epoch, r.To = k.Log.Epoch().Append(nil), to.seatHolder
+	body, err := json.Marshal(r)
+	if err != nil {
+		return nil, err
+	}
+	post, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+peer+peerPath, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	answer, err := k.http.Do(post)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %s", peer, errors.Unwrap(err).Error())
+	}
+	if answer.StatusCode != http.StatusOK {
+		text, _ := io.ReadAll(io.LimitReader(answer.Body, maxMessageBytes))
+		return nil, errors.Join(fmt.Errorf("%s: %s", peer, bytes.TrimSpace(text)), answer.Body.Close())
+	}
+	return answer.Body, nil
+}
+
+// awaitPeers waits briefly for the other cores to act on all that this one has.
+func (k *Keeper) awaitPeers(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, stragglersFor)
+	defer cancel()
+	_ = k.askMajority(ctx, ctx, request{Step: Follow, Motions: k.docket().Count}, stragglersFor) // they will anyway
+}
+
+// majorityOf returns how many cores make a majority of some peers and this core.
+func majorityOf(peers []member) int { return (len(peers)+1)/2 + 1 }
+
+// askMajority is ask, for as many as make a majority with this core.
+func (k *Keeper) askMajority(ctx, life context.Context, r request, restFor time.Duration) error {
+	peers := k.otherMembers()
+	return k.ask(ctx, life, peers, majorityOf(peers)-1, r, restFor)
+}
+
+// ask has each peer take a step, for as long as life lasts. It waits for as many as are missing,
+// and then so long for the rest, so that in a healthy cluster the caller finds every core alike.
+func (k *Keeper) ask(ctx, life context.Context, peers []member, missing int, r request, restFor time.Duration) error {
+	results := make(chan error, len(peers))
+	for _, peer := range peers {
+		go func() {
+			answer, err := k.send(life, peer, r)
+			if err == nil {
+				err = answer.Close()
+			}
+			results <- err
+		}()
+	}
+	var failures []error
+	var enough <-chan time.Time
+	for range peers {
+		select {
+		case err := <-results:
+			if err != nil {
+				failures = append(failures, err)
+			} else if missing--; missing == 0 {
+				enough = time.After(restFor)
+			}
+		case <-enough:
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	if missing > 0 {
+		return fmt.Errorf("no majority of the cores has agreed: %w", errors.Join(failures...))
+	}
+	return nil
+}
+
+// hold gets a good copy of a snapshot onto this core's disk. It tries the given peers first.
+func (k *Keeper) hold(ctx context.Context, s stream.Snapshot, first ...seatHolder) error {
+	if k.use(s) {
+		return nil
+	}
+	select {
+	case k.fetching <- struct{}{}:
+		defer func() { <-k.fetching }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	if k.use(s) {
+		return nil
+	}
+	peers := k.otherMembers()
+	rand.Shuffle(len(peers), reflect.Swapper(peers))
+	if i := slices.IndexFunc(peers, func(m member) bool { return slices.Contains(first, m.seatHolder) }); i > 0 {
+		peers[0], peers[i] = peers[i], peers[0]
+	}
+	// The last to be asked is this core's own damaged copy, which may have the one chunk that all others lack.
+	f := newFetch(ctx, s, len(peers)+1, func(ctx context.Context, peer int, offset int64) (io.ReadCloser, error) {
+		if peer == len(peers) {
+			return io.NopCloser(&storedBytes{k, s, offset, nil}), nil
+		}
+		return k.send(ctx, peers[peer], request{Step: read, Snapshot: facts.Snapshot{Snapshot: s}, Offset: offset})
+	})
+	defer f.hangUp()
+	_, err := k.write(s.Application, s.Index, f)
+	return err
+}
+
+// sendBytes answers a read. After any failure the asker turns to another core for the rest.
+// An answer that merely ends says that this core has no more.
+func (k *Keeper) sendBytes(ctx context.Context, w io.Writer, s stream.Snapshot, offset int64) {
+	for stored := (storedBytes{k, s, offset, nil}); ; {
+		chunk, err := stored.next()
+		if errors.Is(err, io.EOF) {
+			return
+		} else if err != nil {
+			panic(http.ErrAbortHandler)
+		}
+		k.Pacer.Wait(ctx.Done(), len(chunk))
+		if _, err := w.Write(chunk); err != nil {
+			return
+		}
+	}
+}
+
+// storedBytes reads the core's copy of a snapshot from an offset, and ends where that is missing or damaged.
+type storedBytes struct {
+	keeper   *Keeper
+	snapshot stream.Snapshot
+	offset   int64
+	unread   []byte
+}
+
+// next returns the rest of a chunk.
+func (b *storedBytes) next() ([]byte, error) {
+	if b.offset < 0 || b.offset >= b.snapshot.Size {
+		return nil, io.EOF
+	}
+	chunk, err := b.keeper.readChunk(b.snapshot, int(b.offset/stream.ChunkBytes))
+	if errors.Is(err, store.ErrDamaged) {
+		return nil, io.EOF
+	} else if err != nil {
+		return nil, err
+	}
+	chunk = chunk[b.offset%stream.ChunkBytes:]
+	b.offset += int64(len(chunk))
+	return chunk, nil
+}
+
+func (b *storedBytes) Read(p []byte) (n int, err error) {
+	if len(b.unread) == 0 {
+		b.unread, err = b.next()
+	}
+	n = copy(p, b.unread)
+	b.unread = b.unread[n:]
+	return n, err
+}

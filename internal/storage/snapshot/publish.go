@@ -1,0 +1,160 @@
+package snapshot
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"tidewater.example/tidewater/internal/agreement/facts"
+	"tidewater.example/tidewater/internal/base/wake"
+	"tidewater.example/tidewater/internal/client/publish"
+	"tidewater.example/tidewater/internal/client/subscribe"
+	"tidewater.example/tidewater/internal/stream"
+)
+
+// source is where a snapshot's bytes come from.
+type source interface {
+	io.Reader
+	// accept judges what was read.
+	accept(stream.Snapshot) error
+}
+
+// place is Place, after a barrier. It leaves the core's facts current.
+func (k *Keeper) place(ctx context.Context, next subscribe.Position) (facts.Snapshot, error) {
+	if err := k.decide(ctx, facts.Barrier{}); err != nil {
+		return facts.Snapshot{}, err
+	}
+	return Place(k.Log, next)
+}
+
+// heading is what a publisher says of a snapshot before its bytes.
+type heading interface {
+	GetApplication() string
+	GetIndex() uint64
+	GetEpoch() uint64
+	GetProof() string
+}
+
+// check is place for a publisher. It also says why the lines would not take the snapshot.
+func (k *Keeper) check(ctx context.Context, a heading) (none facts.Snapshot, _ error) {
+	application, index := a.GetApplication(), a.GetIndex()
+	if index == 0 || a.GetEpoch() == 0 {
+		return none, publish.ErrUnnamed
+	}
+	if err := stream.CheckApplication(application); err != nil {
+		return none, fmt.Errorf("%w: %w", publish.ErrInvalid, err)
+	}
+	if index >= stream.FirstChunkNumber {
+		return none, publish.ErrAhead
+	}
+	if why := k.Away(); why != "" {
+		return none, errors.New(why)
+	}
+	if err := k.awaitInheritance(ctx); err != nil {
+		return none, err
+	}
+	placed, err := k.place(ctx, subscribe.Position{Index: index + 1, Epoch: a.GetEpoch(), Proof: a.GetProof()})
+	if err != nil {
+		return none, err
+	}
+	s := stream.Snapshot{Application: application, Index: index}
+	return placed, k.explain(k.admitting().AdmitsIndex(application, index).Err(), s)
+}
+
+// admitting returns the state that says whether there is a place for a snapshot.
+// Just after an upgrade, the statuses tell of a trim point that is not yet a fact.
+func (k *Keeper) admitting() facts.State {
+	state := k.state()
+	state.LackedBefore = max(state.LackedBefore, k.Survey().TrimPoint)
+	return state.Current()
+}
+
+// causes are the errors by which the API knows refusals.
+var causes = map[facts.Refusal]error{
+	facts.Outdated: publish.ErrOutdated, facts.Conflict: publish.ErrOutdated, facts.Ahead: publish.ErrAhead, facts.Clash: publish.ErrInvalid,
+	facts.Malformed: publish.ErrInvalid, facts.NotFound: publish.ErrNoSuchSnapshot, facts.NameTaken: publish.ErrNameTaken,
+}
+
+// explain returns the refusal of a motion about a snapshot as the API has it, and any other error as it is.
+func (k *Keeper) explain(err error, s stream.Snapshot) error {
+	refused, ok := errors.AsType[*facts.RefusedError](err)
+	if !ok {
+		return err
+	}
+	state := k.state()
+	switch winner := state.Lines[s.Application].At(s.Index); {
+	case refused.Refusal == facts.Conflict && winner.Index > 0 && winner.Snapshot != s:
+		return &publish.ConflictError{Winner: k.readers(winner)}
+	case refused.Refusal == facts.Trimmed:
+		oldest := k.admitting().TrimPoint()
+		return fmt.Errorf("no reader could go on from the snapshot: %w", &subscribe.TrimmedError{Index: s.Index + 1, Oldest: oldest})
+	case refused.Refusal == facts.TooManyLines:
+		return publish.ErrTooManyLines
+	case causes[refused.Refusal] != nil:
+		return fmt.Errorf("%w: %s", causes[refused.Refusal], refused.Text)
+	default:
+		return err
+	}
+}
+
+// publish takes a client's snapshot, and returns once the cores have decided on it.
+func (k *Keeper) publish(ctx context.Context, a heading, u *upload) (subscribe.Snapshot, error) {
+	published, err := u.storeBy(func() (facts.Snapshot, error) { return k.store(ctx, a, u) })
+	if err != nil {
+		return subscribe.Snapshot{}, err
+	}
+	told := k.readers(published)
+	told.Proof = subscribe.ProofText(published.Proof)
+	return told, k.explain(k.propose(ctx, published), published.Snapshot)
+}
+
+// store checks a client's snapshot, and writes it to this core's disk.
+func (k *Keeper) store(ctx context.Context, a heading, u *upload) (facts.Snapshot, error) {
+	placed, err := k.check(ctx, a)
+	if err != nil {
+		return placed, err
+	}
+	select {
+	case k.uploads <- struct{}{}:
+		defer func() { <-k.uploads }()
+	default:
+		return placed, fmt.Errorf("this core is taking %d snapshots already", maxUploads)
+	}
+	u.admit = func(s stream.Snapshot) error { return k.explain(k.admitting().Admits(s).Err(), s) }
+	placed.Snapshot, err = k.write(a.GetApplication(), a.GetIndex(), u)
+	return placed, err
+}
+
+// propose drives a Publication.
+func (k *Keeper) propose(ctx context.Context, s facts.Snapshot) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() { // it must stay however long the others take
+		for wake.After(ctx, lingerFor/2) == nil {
+			k.use(s.Snapshot)
+		}
+	}()
+	p := NewPublication(s, k.docket())
+	for {
+		result := k.takeStep(ctx, p)
+		done, err := p.Advance(result, k.docket())
+		if done {
+			return err
+		}
+	}
+}
+
+func (k *Keeper) takeStep(ctx context.Context, p *Publication) error {
+	r := request{Step: p.Step, Snapshot: p.Motion.Snapshot, Motions: p.Motions}
+	if p.Step == Decide {
+		return k.decideNow(ctx, func() error { return k.decide(ctx, p.Motion) })
+	}
+	if p.Step != Hold {
+		return k.askMajority(ctx, ctx, r, 0)
+	}
+	if err := k.hold(ctx, r.Snapshot.Snapshot); err != nil {
+		return err
+	}
+	return k.askMajority(ctx, k.life, r, stragglersFor)
+}

@@ -1,0 +1,108 @@
+package snapshot
+
+import (
+	"slices"
+	"time"
+
+	"tidewater.example/tidewater/internal/agreement/facts"
+	"tidewater.example/tidewater/internal/stream"
+)
+
+// Shelf says which snapshots' bytes a core has, and which it may remove. It has no I/O or
+// clock, so the simulator runs it too. Lines that name the same bytes share them.
+//
+// Bytes go only if no line names them after a facts.Sweep, and nobody has asked for them
+// since before that was proposed. So an answer of Hold stands for as long as a
+// facts.Publish can count on it, however slow that is, and whatever the clocks say.
+type Shelf struct {
+	files map[stream.Snapshot]*file
+	holds uint64
+}
+
+type file struct {
+	good bool
+	// hold is the number of the last call of Hold, and until is how long its publisher is waited for.
+	hold  uint64
+	until time.Duration
+}
+
+func bytesOf(s stream.Snapshot) stream.Snapshot { return stream.Snapshot{Index: s.Index, Hash: s.Hash} }
+
+// Hold keeps a snapshot's bytes, also if they are yet to be written, and reports whether there is a good copy.
+func (s *Shelf) Hold(snapshot stream.Snapshot, until time.Duration) bool {
+	if s.files == nil {
+		s.files = map[stream.Snapshot]*file{}
+	}
+	f := s.files[bytesOf(snapshot)]
+	if f == nil {
+		f = &file{}
+		s.files[bytesOf(snapshot)] = f
+	}
+	s.holds++
+	f.hold, f.until = s.holds, until
+	return f.good
+}
+
+// Has reports whether there is a good copy.
+func (s *Shelf) Has(snapshot stream.Snapshot) bool {
+	f := s.files[bytesOf(snapshot)]
+	return f != nil && f.good
+}
+
+// SetGood notes that bytes which are held have been written, or found damaged.
+func (s *Shelf) SetGood(snapshot stream.Snapshot, good bool) {
+	if f := s.files[bytesOf(snapshot)]; f != nil {
+		f.good = good
+	}
+}
+
+// Published ends the wait for a snapshot's publisher.
+func (s *Shelf) Published(snapshot stream.Snapshot) {
+	if f := s.files[bytesOf(snapshot)]; f != nil {
+		f.until = 0
+	}
+}
+
+// Unwanted are bytes that a core would remove, each with its last hold.
+type Unwanted map[stream.Snapshot]uint64
+
+// Unwanted returns the bytes that are not in use and wait for no publisher.
+func (s *Shelf) Unwanted(now time.Duration, inUse []facts.Snapshot) Unwanted {
+	unwanted := Unwanted{}
+	for snapshot, f := range s.files {
+		if f.until <= now {
+			unwanted[snapshot] = f.hold
+		}
+	}
+	unwanted.spare(inUse)
+	return unwanted
+}
+
+// Motion returns the sweep that must be decided before they go.
+func (u Unwanted) Motion() facts.Sweep {
+	var bins []facts.Bin
+	for snapshot := range u {
+		bins = append(bins, facts.BinOf(snapshot))
+	}
+	slices.Sort(bins)
+	return facts.Sweep{Bins: slices.Compact(bins)}
+}
+
+func (u Unwanted) spare(inUse []facts.Snapshot) {
+	for _, s := range inUse {
+		delete(u, bytesOf(s.Snapshot))
+	}
+}
+
+// Sweep gives up those of the unwanted bytes that are still so, and returns them for removal.
+// Their Motion must have been granted, and inUse must be as of then or later.
+func (s *Shelf) Sweep(unwanted Unwanted, inUse []facts.Snapshot) (gone []stream.Snapshot) {
+	unwanted.spare(inUse)
+	for snapshot, hold := range unwanted {
+		if f := s.files[snapshot]; f != nil && f.hold == hold {
+			delete(s.files, snapshot)
+			gone = append(gone, snapshot)
+		}
+	}
+	return gone
+}

@@ -1,0 +1,125 @@
+package snapshot
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"tidewater.example/tidewater/internal/agreement/facts"
+	"tidewater.example/tidewater/internal/client/subscribe"
+	"tidewater.example/tidewater/internal/storage/trim"
+	"tidewater.example/tidewater/internal/stream"
+)
+
+// trimming is how far the log has followed the facts. Keeper.mu guards it.
+type trimming struct {
+	// plan is the latest, and pastSnapshots says that no line holds it back.
+	plan          trim.Plan
+	pastSnapshots bool
+	advice        trim.Advice
+	failing       bool
+	// informed says that a majority has been found to have nothing of format 2 left to inherit.
+	informed bool
+}
+
+// Trim has every core give up the commands before an index, unless a line needs them.
+func (k *Keeper) Trim(ctx context.Context, beforeIndex uint64, pastSnapshot bool) (oldestIndex uint64, err error) {
+	if !pastSnapshot {
+		err = k.awaitInheritance(ctx)
+	}
+	if err != nil {
+		return 0, fmt.Errorf("nothing was trimmed: this core cannot hear from a majority whether there is a snapshot; try again: %w", err)
+	}
+	if floor, lost := floorOfLost(k.state(), k.finder(ctx)); beforeIndex > floor && !pastSnapshot {
+		return 0, facts.Verdict{Refusal: facts.Needed, Text: fmt.Sprintf("nothing was trimmed: in %s no core has a good copy of the snapshot at index %d, or none that answers, "+
+			"and new depots need the log from index %d; publish it again or a newer one, or add --past-snapshot", facts.LineName(lost.Application), lost.Index, floor)}.Err()
+	}
+	if err := decideAsSeen(ctx, k, facts.Trim{Before: beforeIndex, PastSnapshot: pastSnapshot}); err != nil {
+		return 0, err
+	}
+	if err := k.applyTrim(); err != nil {
+		return 0, fmt.Errorf("the trim is decided, but this core cannot make it yet: %w", err)
+	}
+	oldest, err := k.Log.OldestAfterTrim(k.state().TrimPoint())
+	return min(oldest.FirstIndex, max(k.state().TrimPoint(), 1)), err
+}
+
+// finder returns a function that asks whether any core has a snapshot. Its calls share one wait.
+func (k *Keeper) finder(ctx context.Context) func(facts.Snapshot) bool {
+	deadline := sync.OnceValue(func() time.Time { return time.Now().Add(stream.Promise) })
+	return func(s facts.Snapshot) bool {
+		ctx, cancel := context.WithDeadline(ctx, deadline())
+		defer cancel()
+		return k.has(s.Snapshot) || k.ask(ctx, ctx, k.otherMembers(), 1, request{Step: has, Snapshot: s}, 0) == nil
+	}
+}
+
+// applyTrim has the log follow the trim point.
+func (k *Keeper) applyTrim() error {
+	if !k.writing.TryRLock() {
+		return subscribe.ErrClosed
+	}
+	defer k.writing.RUnlock()
+	return k.follower.Follow(k.state())
+}
+
+// retain takes the next step that the retentions call for.
+func (k *Keeper) retain(ctx context.Context) {
+	survey := k.Survey()
+	staleErr := k.Log.EndStaleSegment(survey.Keeps[survey.Self].Retention.Age, time.Now())
+	plan, err := survey.Plan(k.Log, k.state(), Floor(k.finder(ctx)))
+	k.mu.Lock()
+	k.plan, k.pastSnapshots = plan, survey.PastSnapshots()
+	k.mu.Unlock()
+	k.noteTrimming(errors.Join(staleErr, err, k.applyTrim(), k.follower.Anticipate(survey)))
+	k.advise(survey)
+	if plan.Motion != nil && k.awaitInheritance(ctx) == nil {
+		_ = k.decide(ctx, plan.Motion) // The next round goes by the facts.
+	}
+}
+
+// advise works out the retention's part of the status, and logs what is new in it.
+func (k *Keeper) advise(survey trim.Survey) {
+	used, free, err := k.Log.Space()
+	if err != nil { // The core logs that.
+		return
+	}
+	room := used + free - k.ReserveBytes - k.Headroom()
+	advice := survey.Advise(trim.Room{Oldest: k.Log.Oldest().FirstIndex, Bytes: room, BytesPerSecond: k.Log.Growth()})
+	if k.Away() != "" { // It may have yet to hear the others.
+		advice.Notes = nil
+	}
+	k.mu.Lock()
+	was := k.advice
+	k.advice = advice
+	k.mu.Unlock()
+	// Their figures change, so only their number tells of news.
+	if texts := slices.Concat(advice.Warnings, advice.Notes); len(texts) > len(was.Warnings)+len(was.Notes) {
+		k.Node.Logger().Warn(strings.Join(texts, ". Also, "))
+	}
+}
+
+// FollowsEveryLine reports whether the log has the commands after each line's newest snapshot, where the cluster does.
+func (k *Keeper) FollowsEveryLine() bool {
+	state := k.state()
+	return !slices.ContainsFunc(state.Applications(), func(name string) bool { return k.beginsTooLateFor(state, name) })
+}
+
+// beginsTooLateFor reports whether the log is short, and lacks what the cluster keeps after a line's newest snapshot.
+func (k *Keeper) beginsTooLateFor(state facts.State, name string) bool {
+	next := state.Lines[name].Newest().Index + 1
+	return next > 1 && state.TrimPoint() <= next && next < k.Log.Oldest().FirstIndex
+}
+
+func (k *Keeper) noteTrimming(err error) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if err != nil && !k.failing {
+		k.Node.Logger().Warn("could not trim the log", "error", err)
+	}
+	k.failing = err != nil
+}

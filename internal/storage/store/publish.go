@@ -1,0 +1,137 @@
+package store
+
+// This file gives files their names, so that a name that is relied on is durable.
+
+import (
+	"errors"
+	"io/fs"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"tidewater.example/tidewater/internal/storage/vfs"
+)
+
+// strictFS fails every SyncDir after one that failed. That one may have covered
+// the names of other goroutines, whose own calls would succeed.
+type strictFS struct {
+	vfs.FS
+	syncing sync.Mutex
+	failed  atomic.Pointer[error]
+	// atStart is the one listing that all steps of a start share, since a long log has many files.
+	atStart []vfs.Entry
+}
+
+func (s *strictFS) List(dir string) ([]vfs.Entry, error) {
+	if s.atStart != nil {
+		return s.atStart, nil
+	}
+	return s.FS.List(dir)
+}
+
+func (s *strictFS) SyncDir(dir string) error {
+	s.syncing.Lock()
+	defer s.syncing.Unlock()
+	if s.err() == nil {
+		if err := s.FS.SyncDir(dir); err != nil {
+			s.failed.Store(&err)
+		}
+	}
+	return s.err()
+}
+
+func (s *strictFS) err() error {
+	if err := s.failed.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+// publish creates a file that is never seen without all that fill wrote.
+func (f folder) publish(name string, fill func(vfs.File) error) (vfs.File, error) {
+	temporary := f.path(name + temporarySuffix)
+	file, err := f.fs.Create(temporary)
+	if err != nil {
+		return nil, err
+	}
+	if err = fill(file); err == nil {
+		err = file.Sync()
+	}
+	if err == nil {
+		err = f.install(temporary, name)
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close(), ignoreMissing(f.fs.Remove(temporary)))
+	}
+	return file, nil
+}
+
+// writeFile atomically and durably gives a file its content.
+func (f folder) writeFile(name string, parts ...[]byte) error {
+	file, err := f.publish(name, func(file vfs.File) error { return file.WriteAt(0, parts...) })
+	if err != nil {
+		return err
+	}
+	return file.Close()
+}
+
+// install durably names the synced file at the path temporary. Until it has,
+// a flag tells the next start that the name may be in the page cache alone.
+func (f folder) install(temporary, name string) error {
+	flag := f.path(name + unsyncedSuffix)
+	file, err := f.fs.Create(flag)
+	if err != nil {
+		return err
+	}
+	if err = file.Close(); err == nil {
+		err = f.fs.Rename(temporary, f.path(name))
+	}
+	if err == nil {
+		err = f.fs.SyncDir(f.dir)
+	}
+	if err != nil {
+		return err
+	}
+	return ignoreMissing(f.fs.Remove(flag))
+}
+
+// reinstall replaces each flagged file by a copy, which is the one atomic way to write a name again.
+func (f folder) reinstall() error {
+	entries, err := f.fs.List(f.dir)
+	if err != nil {
+		return err
+	}
+	for _, e := range entries {
+		name, flagged := strings.CutSuffix(e.Name, unsyncedSuffix)
+		if !flagged || !isOwn(name) {
+			continue
+		}
+		err := f.copyFile(f, name)
+		switch {
+		case errors.Is(err, fs.ErrNotExist), errors.Is(err, ErrDamaged): // Nothing rests on it.
+			err = f.fs.Remove(f.path(e.Name))
+		case errors.Is(err, syscall.ENOSPC) && strings.HasSuffix(name, snapshotSuffix):
+			err = nil // Only a running core can free its disk, and a lost snapshot is fetched again.
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func ignoreMissing(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
+// remove removes those of some files that are there.
+func (f folder) remove(names ...string) (err error) {
+	for _, name := range names {
+		err = errors.Join(err, ignoreMissing(f.fs.Remove(f.path(name))))
+	}
+	return err
+}

@@ -1,0 +1,151 @@
+// Package trim moves the cluster's one trim point, and has a core's log follow it. It has
+// no goroutine or clock, so the server and the simulator run the same steps.
+//
+// Each core tells its retention in its status. The leader puts those on record, works out from its own log how far
+// all of them have passed, and proposes to delete that much. Every core judges the motion against the snapshots and the archives.
+//
+// Why nothing goes that a core was set to keep:
+//   - A log deletes only what its stored facts have given up, and what a refill has copied from before the trim point.
+//     On a low disk it also makes a trim that another core has made, since it may lack the room to reach that decision.
+//   - A member that has never told its retention keeps all. One that is away keeps what it last told.
+//   - A motion names the retentions and the list of cores that it was made from, and is refused if either has changed.
+//   - Age goes by the time of the last block, which no single clock can move.
+package trim
+
+import (
+	"math"
+
+	"tidewater.example/tidewater/internal/agreement/facts"
+	"tidewater.example/tidewater/internal/agreement/paxos"
+	"tidewater.example/tidewater/internal/agreement/record"
+	"tidewater.example/tidewater/internal/storage/store"
+)
+
+// Survey is what a core has heard of all cores. It shares nothing with the machine.
+type Survey struct {
+	Self  record.Core
+	Cores facts.Cores
+	Keeps facts.Keeps
+	// Askers are the cores whose retentions count: all but a learner that has never said a word.
+	Askers paxos.Set
+	// Leading is for this core. Low says that a voter is short of disk.
+	Leading, Low bool
+	// MostAreShort says that a majority of the members lack commands after the trim point.
+	MostAreShort bool
+	// These are as in package paxos.
+	TrimPoint, DeletedBefore, Lacked uint64
+	// Overdue is paxos.View.DeletedElsewhere if this core is short of disk, and else 0.
+	Overdue uint64
+}
+
+// Take surveys a machine.
+func Take(n *paxos.Node) Survey {
+	v := n.View()
+	s := Survey{
+		Self: v.Self, Cores: *n.Cores(), Keeps: n.Keeps(), Leading: v.Me().Leading,
+		TrimPoint: v.TrimPoint(), DeletedBefore: v.DeletedBefore(), Lacked: n.Lacked(),
+	}
+	s.Low = v.Voters().Where(func(c record.Core) bool { return v.Peers[c].Disk.Low }) != 0
+	if v.Me().Disk.Low {
+		s.Overdue = v.DeletedElsewhere()
+	}
+	s.MostAreShort = (v.Short() &^ v.Learners).Len() >= v.Majority()
+	s.Askers = v.All.Where(func(c record.Core) bool {
+		return !v.Learners.Has(c) || v.Peers[c].Run != 0 || s.Keeps[c] != facts.Keep{}
+	})
+	return s
+}
+
+// Plan is what the retentions call for.
+type Plan struct {
+	// Motion is nil if this core has nothing to propose.
+	Motion facts.Motion
+	// Passed is the index before which every retention would delete, and Lines are those that hold it back.
+	Passed uint64
+	Lines  []string
+}
+
+// Floor is facts.State.Floor, and whatever else holds back a trim that the facts do not know of.
+type Floor func(facts.State, facts.Reach) (floor uint64, lines []string)
+
+// Plan works out the next step from a core's log and the facts that it holds.
+func (s Survey) Plan(log *store.Log, state facts.State, floorOf Floor) (Plan, error) {
+	passed, err := s.passed(log)
+	if err != nil {
+		return Plan{}, err
+	}
+	plan, before, reach := Plan{Passed: passed}, passed, s.reach()
+	deleted := max(state.DeletedBefore(), 1)
+	if passed > deleted {
+		if floor, lines := floorOf(state.Current(), reach); floor < passed {
+			before, plan.Lines = floor, lines
+		}
+	}
+	archived, _ := state.Archives.Floor()
+	before = min(before, archived)
+	// The leader cannot see how old or large another core's leftover is, so that core proposes too.
+	proposes := s.Leading || s.Keeps[s.Self].Leftover.First > 0
+	switch {
+	case s.Leading && s.Lacked > state.LackedBefore:
+		plan.Motion = facts.Lack{Before: s.Lacked}
+	case s.Leading && s.Keeps != state.Keeps:
+		plan.Motion = facts.Retain{Version: state.KeepsVersion, Keeps: s.Keeps}
+	case proposes && s.Keeps == state.Keeps && before > deleted:
+		plan.Motion = facts.Expire{Version: state.KeepsVersion, Generation: s.Cores.Generation, Before: before, Reach: reach}
+	}
+	return plan, nil
+}
+
+// passed returns the index before which every retention has passed, or 0.
+func (s Survey) passed(log *store.Log) (uint64, error) {
+	if s.Askers == 0 {
+		return 0, nil
+	}
+	now, least := log.Last().Time.UTC(), uint64(math.MaxUint64)
+	for _, asked := range s.Asked() {
+		own, err := log.Passed(store.Retention{Bytes: asked.Bytes, Age: asked.Age}, now)
+		if err != nil {
+			return 0, err
+		}
+		least = min(least, own)
+	}
+	return least, nil
+}
+
+// reach keeps the snapshot before the newest usable, unless that would keep a full disk from taking commands.
+func (s Survey) reach() facts.Reach {
+	switch {
+	case s.PastSnapshots():
+		return facts.PastSnapshots
+	case s.Low:
+		return facts.ToNewest
+	default:
+		return facts.ToFallback
+	}
+}
+
+// PastSnapshots reports whether every retention may delete commands that a line needs.
+func (s Survey) PastSnapshots() bool {
+	return s.Askers.Where(func(c record.Core) bool { return !s.Keeps[c].Retention.PastSnapshot }) == 0
+}
+
+// Ask is a retention, and the cores that ask for it.
+type Ask struct {
+	facts.Retention
+	Cores paxos.Set
+}
+
+// Asked returns each retention once.
+func (s Survey) Asked() (asks []Ask) {
+	for rest := s.Askers; rest != 0; {
+		ask := Ask{Retention: s.Keeps[rest.First()].Retention}
+		ask.Cores = rest.Where(func(c record.Core) bool { return s.Keeps[c].Retention == ask.Retention })
+		asks, rest = append(asks, ask), rest&^ask.Cores
+	}
+	return asks
+}
+
+// Describe returns a log's part of its core's status.
+func Describe(log *store.Log) paxos.Disk {
+	return paxos.Disk{Base: log.First().Number - 1, Oldest: log.Oldest().FirstIndex, Aside: log.Aside()}
+}
