@@ -2,10 +2,12 @@
 //
 // Such a test runs whole, at its full limits. It hands over the one failure that
 // the bug causes as an error, and reports any other as usual. The README's known
-// issues must have an entry that begins with the bug's title in bold and names the test.
+// issues must have a line that begins with the bug's title, and docs/known-issues.md
+// a section under that title which names the test.
 package knownbug
 
 import (
+	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -14,12 +16,15 @@ import (
 	"testing"
 )
 
+const readme, details = "README.md", "docs/known-issues.md"
+
 // Always expects a failure that every run shows. If there is none, the test fails
-// until the mark and the README's entry are removed.
+// until the mark and the bug's entries are removed.
 func Always(t testing.TB, title string, failure error) {
 	t.Helper()
 	if failure == nil {
-		t.Errorf("the known issue %q no longer shows: remove this mark, and its entry in the README", title)
+		t.Errorf("the known issue %q no longer shows: remove this mark, and its entries in %s and %s",
+			title, readme, details)
 	}
 	Sometimes(t, title, failure)
 }
@@ -27,32 +32,39 @@ func Always(t testing.TB, title string, failure error) {
 // Sometimes allows a failure that depends on a race, or on the machine.
 func Sometimes(t testing.TB, title string, failure error) {
 	t.Helper()
-	text, err := readme()
-	if err != nil {
-		t.Fatalf("reading the README: %v", err)
+	if !strings.Contains(section(page(t, readme), "## Known issues"), "\n- "+title) {
+		t.Errorf("the known issues in %s have no line %q", readme, title)
 	}
 	test, _, _ := strings.Cut(t.Name(), "/")
-	if !listed(text, title, test) {
-		t.Errorf("the README's known issues have no entry %q that names %s", title, test)
+	if !strings.Contains(section(page(t, details), "### "+title), "`"+test+"`") {
+		t.Errorf("%s has no section %q that names %s", details, title, test)
 	}
 	if failure != nil {
 		t.Logf("expected failure, %q: %v", title, failure)
 	}
 }
 
-var readme = sync.OnceValues(func() (string, error) {
+var repository = sync.OnceValues(func() (fs.FS, error) {
 	module, err := exec.Command("go", "env", "GOMOD").Output()
-	if err != nil {
-		return "", err
-	}
-	text, err := os.ReadFile(filepath.Join(filepath.Dir(strings.TrimSpace(string(module))), "README.md"))
-	return string(text), err
+	return os.DirFS(filepath.Dir(strings.TrimSpace(string(module)))), err
 })
 
-func listed(readme, title, test string) bool {
-	_, section, _ := strings.Cut(readme, "\n## Known issues\n")
-	section, _, _ = strings.Cut(section, "\n## ")
-	_, entry, _ := strings.Cut(section, "\n- **"+title)
-	entry, _, _ = strings.Cut(entry, "\n- ")
-	return strings.Contains(entry, "`"+test+"`")
+func page(t testing.TB, name string) string {
+	t.Helper()
+	root, err := repository()
+	if err != nil {
+		t.Fatalf("finding the repository: %v", err)
+	}
+	text, err := fs.ReadFile(root, name)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return string(text)
+}
+
+// section returns the text from a heading to the next.
+func section(page, heading string) string {
+	_, text, _ := strings.Cut(page, "\n"+heading)
+	text, _, _ = strings.Cut(text, "\n#")
+	return text
 }

@@ -2,7 +2,9 @@ package knownbug
 
 import (
 	"errors"
+	"io/fs"
 	"testing"
+	"testing/fstest"
 )
 
 type recorder struct {
@@ -13,11 +15,14 @@ type recorder struct {
 func (r *recorder) Errorf(string, ...any) { r.failed = true }
 
 func TestOnlyAListedFailureIsExcused(t *testing.T) {
-	const text = "# T\n\n## Known issues\n\n- **Late.** It is late.\n  Test: `TestOnlyAListedFailureIsExcused`.\n- **Slow.** Test: `TestOther`.\n" +
-		"\n## Limits\n\n- **Small.** `TestOnlyAListedFailureIsExcused`\n"
-	before := readme
-	readme = func() (string, error) { return text, nil }
-	t.Cleanup(func() { readme = before })
+	const test = "Test: `TestOnlyAListedFailureIsExcused`.\n"
+	pages := fstest.MapFS{
+		readme:  {Data: []byte("# T\n## Known issues\n- Late.\n- Slow.\n- Brief.\n## Limits\n- Small.\n")},
+		details: {Data: []byte("# T\n### Slow\nTest: `TestOther`.\n### Late\n" + test + "### Small\n" + test)},
+	}
+	before := repository
+	repository = func() (fs.FS, error) { return pages, nil }
+	t.Cleanup(func() { repository = before })
 
 	late := errors.New("late")
 	for name, c := range map[string]struct {
@@ -31,6 +36,7 @@ func TestOnlyAListedFailureIsExcused(t *testing.T) {
 		"the race is lost":             {Sometimes, "Late", late, false},
 		"the race is won":              {Sometimes, "Late", nil, false},
 		"no entry":                     {Sometimes, "Lost", late, true},
+		"a line without details":       {Always, "Brief", late, true},
 		"the entry of another test":    {Always, "Slow", late, true},
 		"an entry outside the section": {Always, "Small", late, true},
 	} {
