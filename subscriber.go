@@ -19,7 +19,8 @@ type SubscriberConfig struct {
 	Credentials string
 	// Addresses are host:port of receivers, the preferred one first. Cores will
 	// do too, but their bandwidth is better kept for agreement. With two
-	// addresses or more, it learns of new cores from a core that it reads.
+	// addresses or more, it learns of new cores from a core that it reads. With one,
+	// it reads no other node, but asks a core every 10 s whether that one is revoked.
 	Addresses []string
 	// Logger is told when a node fails, stalls or is cut off. It defaults to none.
 	Logger *slog.Logger

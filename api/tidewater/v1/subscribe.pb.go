@@ -166,6 +166,8 @@ type SubscribeResponse struct {
 	// From a core, for a caller of signed_blocks: the cores' addresses, once an operator has
 	// changed them. They come with the first block or empty response, and after each change.
 	Cores []string `protobuf:"bytes,12,rep,name=cores,proto3" json:"cores,omitempty"`
+	// From any node, and sent as cores is: addresses of other cores, which can say whether this node is revoked.
+	References []string `protobuf:"bytes,13,rep,name=references,proto3" json:"references,omitempty"`
 	// With keys, and without signed_blocks: the index to go on from, with epoch and proof. It comes with time,
 	// and so also without commands, up to ten times a second while those of other keys pass.
 	NextIndex uint64 `protobuf:"varint,6,opt,name=next_index,json=nextIndex,proto3" json:"next_index,omitempty"`
@@ -286,6 +288,13 @@ func (x *SubscribeResponse) GetLeaseTimeUs() uint64 {
 func (x *SubscribeResponse) GetCores() []string {
 	if x != nil {
 		return x.Cores
+	}
+	return nil
+}
+
+func (x *SubscribeResponse) GetReferences() []string {
+	if x != nil {
+		return x.References
 	}
 	return nil
 }
@@ -1337,7 +1346,7 @@ const file_tidewater_v1_subscribe_proto_rawDesc = "" +
 	"subscriber\x125\n" +
 	"\bsnapshot\x18\x14 \x01(\x0e2\x19.tidewater.v1.SnapshotUseR\bsnapshot\x12 \n" +
 	"\vapplication\x18\x15 \x01(\tR\vapplication\x12\x12\n" +
-	"\x04keys\x18\x06 \x03(\tR\x04keys\"\xea\x03\n" +
+	"\x04keys\x18\x06 \x03(\tR\x04keys\"\x8a\x04\n" +
 	"\x11SubscribeResponse\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05proof\x18\x05 \x01(\tR\x05proof\x121\n" +
@@ -1351,7 +1360,10 @@ const file_tidewater_v1_subscribe_proto_rawDesc = "" +
 	"\vrevocations\x18\v \x01(\fR\vrevocations\x12.\n" +
 	"\x04time\x18\x0f \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\"\n" +
 	"\rlease_time_us\x18\x10 \x01(\x04R\vleaseTimeUs\x12\x14\n" +
-	"\x05cores\x18\f \x03(\tR\x05cores\x12\x1d\n" +
+	"\x05cores\x18\f \x03(\tR\x05cores\x12\x1e\n" +
+	"\n" +
+	"references\x18\r \x03(\tR\n" +
+	"references\x12\x1d\n" +
 	"\n" +
 	"next_index\x18\x06 \x01(\x04R\tnextIndex\x12\x1a\n" +
 	"\boutlines\x18\a \x03(\fR\boutlines\"\x95\x02\n" +

@@ -71,7 +71,7 @@ func (f *feed) step(ctx context.Context) error {
 		return f.sendSkips()
 	case silent:
 		stale, stalled := f.doubt(f.subscription)
-		return f.out.Send(&v1.SubscribeResponse{Stale: stale, Stalled: stalled, Cores: f.signed.newCores()})
+		return f.out.Send(f.signed.withAddresses(&v1.SubscribeResponse{Stale: stale, Stalled: stalled}))
 	case err != nil:
 		_ = f.sendSkips() // the call ends anyway
 		return ToConnect(err)
@@ -107,7 +107,7 @@ func (f *feed) sendSkips() error {
 
 func (f *feed) addOutline(signer stream.SignerID, outline []byte) (err error) {
 	if f.skips == nil {
-		f.skips = &v1.SubscribeResponse{Cores: f.signed.newCores()}
+		f.skips = f.signed.withAddresses(&v1.SubscribeResponse{})
 	}
 	f.skips.Outlines = append(f.skips.Outlines, outline)
 	f.skipsSize += len(outline)

@@ -42,6 +42,8 @@ type Handler struct {
 	Progress *progress.Board
 	// Cores returns the cores' addresses, if an operator has changed them. It is nil on a receiver.
 	Cores func() []string
+	// References returns the addresses of other cores, for a reader to ask whether this node is revoked. It may be nil.
+	References func() []string
 
 	credentials *identity.Credentials
 	places      Places
@@ -73,7 +75,9 @@ func (h Handler) Subscribe(ctx context.Context, req *connect.Request[v1.Subscrib
 	f := feed{Handler: h, subscription: subscription, out: out, outlet: outletOf(ctx)}
 	f.page.limit = responseCommands
 	if req.Msg.GetSignedBlocks() {
-		f.signed = &signedSender{out: out, credentials: h.credentials, cores: h.Cores}
+		f.signed = &signedSender{
+			out: out, credentials: h.credentials, cores: addresses{get: h.Cores}, references: addresses{get: h.References},
+		}
 	}
 	for {
 		if req.Msg.GetSubscriber() == nil { // it does not report, so what was sent has to count

@@ -30,6 +30,7 @@ type jsonResponse struct {
 	Time        string        `json:"time,omitempty"`
 	LeaseTime   uint64        `json:"leaseTimeUs,string,omitempty"`
 	Cores       []string      `json:"cores,omitempty"`
+	References  []string      `json:"references,omitempty"`
 	NextIndex   uint64        `json:"nextIndex,string,omitempty"`
 	Outlines    [][]byte      `json:"outlines,omitempty"`
 }
@@ -89,7 +90,7 @@ func (jsonCodec) MarshalAppend(to []byte, message any) ([]byte, error) {
 	case *v1.SubscribeResponse:
 		response = jsonResponse{m.GetEpoch(), m.GetProof(), jsonCommands(m.GetCommands()), m.GetSignedBlock(), m.GetStale(), m.GetStalled(),
 			m.GetWarrant(), m.GetRevocations(), jsonTime(m.GetTime()), m.GetLeaseTimeUs(), m.GetCores(),
-			m.GetNextIndex(), m.GetOutlines()}
+			m.GetReferences(), m.GetNextIndex(), m.GetOutlines()}
 	case *v1.ReportResponse:
 	default:
 		return protojson.MarshalOptions{}.MarshalAppend(to, message.(proto.Message))

@@ -45,7 +45,8 @@ type Remote struct {
 	// serving is a call that works just now, or nil.
 	serving atomic.Pointer[servingCall]
 
-	polling sync.Once
+	polling    sync.Once
+	references references
 
 	mu sync.Mutex // guards known
 	// known is nil, or URLs followed by the cores that were learned. It is replaced, never changed.
@@ -180,6 +181,9 @@ func (c *remoteCursor) receive(ctx context.Context, at Position) (*stream.Signed
 	}
 	if cores := res.GetCores(); len(cores) > 0 && c.watch.atCore() {
 		c.learnCores(cores, c.node)
+	}
+	if named := res.GetReferences(); len(named) > 0 {
+		c.references.learn(named, c.watch.peer().Name)
 	}
 	if warrant := res.GetWarrant(); len(warrant) > 0 && c.Credentials.AddWarrant(warrant) != nil {
 		return nil, errForged

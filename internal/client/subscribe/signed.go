@@ -14,16 +14,15 @@ import (
 // signedSender serves a caller that checks the stream for itself. That takes
 // the blocks, their signers' warrants, and word of who is revoked.
 type signedSender struct {
-	out         *connect.ServerStream[v1.SubscribeResponse]
-	credentials *identity.Credentials
-	cores       func() []string // may be nil
+	out               *connect.ServerStream[v1.SubscribeResponse]
+	credentials       *identity.Credentials
+	cores, references addresses
 
 	revocations int               // how many were sent
 	introduced  []stream.SignerID // whose warrants were sent
-	sentCores   []string
 }
 
-// sendRevocations sends those that the caller lacks. s may be nil, as for newCores.
+// sendRevocations sends those that the caller lacks. s may be nil, as for withAddresses.
 func (s *signedSender) sendRevocations() error {
 	if s == nil {
 		return nil
@@ -35,17 +34,30 @@ func (s *signedSender) sendRevocations() error {
 	return s.out.Send(&v1.SubscribeResponse{Revocations: news})
 }
 
-// newCores returns the cores' addresses for the next response, unless the caller has them.
-func (s *signedSender) newCores() []string {
-	if s == nil || s.cores == nil {
+// withAddresses adds to a response those that the caller lacks.
+func (s *signedSender) withAddresses(res *v1.SubscribeResponse) *v1.SubscribeResponse {
+	if s != nil {
+		res.Cores, res.References = s.cores.news(), s.references.news()
+	}
+	return res
+}
+
+// addresses is a list that is sent whenever it has changed.
+type addresses struct {
+	get  func() []string // may be nil
+	sent []string
+}
+
+func (a *addresses) news() []string {
+	if a.get == nil {
 		return nil
 	}
-	cores := s.cores()
-	if slices.Equal(cores, s.sentCores) {
+	now := a.get()
+	if slices.Equal(now, a.sent) {
 		return nil
 	}
-	s.sentCores = cores
-	return cores
+	a.sent = now
+	return now
 }
 
 // newWarrant returns a signer's for the next response, unless the caller has it.
@@ -72,7 +84,5 @@ func (s *signedSender) sendBlock(block *stream.Signed) error {
 	wire := wires.Get().(*[]byte)
 	defer wires.Put(wire)
 	*wire = append(block.AppendHead((*wire)[:0]), block.Body...)
-	return s.out.Send(&v1.SubscribeResponse{
-		Epoch: block.EpochNumber(), SignedBlock: *wire, Warrant: warrant, Cores: s.newCores(),
-	})
+	return s.out.Send(s.withAddresses(&v1.SubscribeResponse{Epoch: block.EpochNumber(), SignedBlock: *wire, Warrant: warrant}))
 }

@@ -78,11 +78,16 @@ func (w *watch) await(dialing, patience time.Duration, hangUp context.CancelCaus
 	}
 }
 
-// atCore reports whether the call went to a core.
-func (w *watch) atCore() bool {
-	line := w.line.Load()
-	return line != nil && line.peer.Role == identity.Core
+// peer returns the node that the call went to, or nobody.
+func (w *watch) peer() identity.Peer {
+	if line := w.line.Load(); line != nil {
+		return line.peer
+	}
+	return identity.Peer{}
 }
+
+// atCore reports whether the call went to a core.
+func (w *watch) atCore() bool { return w.peer().Role == identity.Core }
 
 // checkRevoked drops the line if its node has been revoked since the handshake.
 func (w *watch) checkRevoked() error {

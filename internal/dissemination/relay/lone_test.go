@@ -1,7 +1,7 @@
 package relay_test
 
-// All that a subscriber with one address hears comes from that node, so a thief can keep a revocation from it.
-// Two things do not pass through the node: the subscriber's own file, and its clock.
+// A thief would keep its revocation from a subscriber with one address. Three things do not pass
+// through the node: the subscriber's own file, its clock, and the cores that the node has named before.
 
 import (
 	"context"
@@ -16,7 +16,6 @@ import (
 	"tidewater.example/tidewater/internal/client/subscribe"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/operator/progress"
-	"tidewater.example/tidewater/internal/rigs/knownbug"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/internal/server/core/coretest"
 	"tidewater.example/tidewater/internal/server/node"
@@ -86,7 +85,7 @@ func TestASubscriberWithOneAddressLearnsThatItsNodeIsRevoked(t *testing.T) {
 		defer stolen.Close()
 		subscribe.Handler{
 			Source: liar{}, Stale: func() bool { return false }, Progress: progress.NewBoard(),
-			Cores: func() []string { return f.Addresses[1:] },
+			References: func() []string { return f.Addresses[1:] },
 		}.Mount(stolen)
 		stolen.Serve()
 		f.commit(1, 1)
@@ -96,15 +95,13 @@ func TestASubscriberWithOneAddressLearnsThatItsNodeIsRevoked(t *testing.T) {
 		ctx, cancel := context.WithTimeout(f.ctx, honestFor+6*stream.Promise)
 		defer cancel()
 		time.AfterFunc(honestFor, func() { f.Revoke(stolen.Name()) })
-		var failure error
 		for command, err := range f.subscriber(stolen.Address()).Subscribe(ctx, tidewater.From(1)) {
 			if err == nil && command.Index != 1 {
 				t.Errorf("got index %d", command.Index)
 			} else if ctx.Err() != nil {
-				failure = errors.New("it still waits at the revoked node, with no error")
+				t.Error("it still waits at the revoked node, with no error")
 			}
 			break
 		}
-		knownbug.Always(t, "A `Subscriber` with one address trusts a revoked node", failure)
 	})
 }

@@ -40,8 +40,8 @@ type Config struct {
 	Policy gossip.Policy
 	// History is a core's log, and nil on a receiver.
 	History History
-	// Cores is as in subscribe.Handler.
-	Cores func() []string
+	// Cores and References are as in subscribe.Handler.
+	Cores, References func() []string
 	// Pacer, on a core, holds back what is sent to those who are behind.
 	Pacer *transport.Pacer
 	// BlockPress and HistoryPress pack what a core publishes, and what it reads for its neighbors. They may be nil.
@@ -152,7 +152,8 @@ func Start(ctx context.Context, config Config) (*Relay, error) {
 	}
 	config.Node.Handle(node.Gossip, func(conn *transport.Conn) { r.serve(conn, nil, "") })
 	subscribe.Handler{
-		Source: r, Snapshots: r, Stale: r.stale, Stalled: r.stalled, Progress: r.progress, Cores: config.Cores,
+		Source: r, Snapshots: r, Stale: r.stale, Stalled: r.stalled, Progress: r.progress,
+		Cores: config.Cores, References: config.References,
 		End: r.streamEnd,
 	}.Mount(config.Node)
 	return r, nil

@@ -179,7 +179,7 @@ func Start(ctx context.Context, config Config) (_ *Core, err error) {
 		Node: c.node, Seeds: c.gossipSeeds(), Policy: config.Gossip, Trace: config.Trace,
 		BlockPress: c.presses.blocks, HistoryPress: c.presses.history,
 		Pacer: &c.history.pacer, History: readerHistory{c.history, c},
-		Cores: func() []string { return c.seats.Load().public() },
+		Cores: func() []string { return c.seats.Load().public() }, References: c.otherMembers,
 	})
 	if err != nil {
 		c.node.Close()

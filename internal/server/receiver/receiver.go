@@ -66,9 +66,10 @@ func Start(ctx context.Context, config Config) (*Receiver, error) {
 	known.load(n.Credentials().Cluster())
 	known.loadHistory(n.Credentials())
 	uplink := known.loadUplink()
+	var reporter *fleet.Reporter // set before the node serves
 	r, err := relay.Start(ctx, relay.Config{
 		Node: n, Seeds: known.all(), Policy: config.Policy, Spool: config.Spool, Trace: config.Trace,
-		FormerUplink: uplink,
+		FormerUplink: uplink, References: func() []string { return reporter.Current.Nodes() },
 	})
 	if err != nil {
 		n.Close()
@@ -95,7 +96,7 @@ func Start(ctx context.Context, config Config) (*Receiver, error) {
 	known.learnHistory(n.Credentials()) // The relay may have met a node already.
 	tell()
 	names := known.loadNames(r.Progress())
-	reporter := fleet.StartReporter(n, known.all(), r.Progress(), func(cores []string) {
+	reporter = fleet.StartReporter(n, known.all(), r.Progress(), func(cores []string) {
 		if known.learn(cores) {
 			tell()
 		}
