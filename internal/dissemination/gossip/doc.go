@@ -13,12 +13,14 @@
 //
 //	feed.go       the parent's end of a subscription: push or advertise
 //	shed.go       sending children away
-//	track.go      the child's end: cursors and credit
+//	track.go      the child's end; lane.go, one lane of it and its phases
+//	take.go       moving the cursors over new pieces; credit.go, how far ahead
 //	pull.go       getting an overdue piece from a second neighbor
-//	parent.go     choosing a parent; move.go, going over to it
-//	state.go      how a lane is doing under its parent; refer.go, asking for other neighbors
+//	parent.go     weighing parents; review.go, when to change; move.go, going over
+//	state.go      how a lane is doing under its parent; choke.go, when the node itself is the limit
+//	refer.go      asking for other neighbors
 //	import.go     when a lane may come from another zone
-//	loss.go       noticing that a parent is dead, stuck or slow
+//	loss.go       noticing that a parent is lost or stuck; probe.go, that a neighbor is silent
 //	debt.go       telling a lasting delay from a backlog that is being made up
 //	route.go      what a lane passes on to its children of the way above it
 //	offer.go      what a node tells its neighbors that it has

@@ -14,8 +14,6 @@ const (
 	// The odds of a turn grow by a factor of e so many times over its span. Then few are
 	// early in a crowd of any size, up to some hundreds (Nonnenmacher and Biersack's timers).
 	turnSteepness = 6
-	// A node that ought to feed relayShare, in hundredths of a lane, can pass an import on.
-	relayShare = 300
 	// Tuning.HistoryTurn is for a node with usualCrowd laggards around it.
 	usualCrowd = 6
 )
@@ -64,7 +62,7 @@ func (m *Machine) turnSpan(l *lane, present candidate, from *Peer) time.Duration
 		return m.historyTurn(l)
 	case m.isNew():
 		return m.tuning.HistoryTurn
-	case heir && m.tuning.Share >= relayShare:
+	case heir && m.tuning.Share >= m.tuning.RelayShare:
 		return 0
 	case deserted && !m.holds(l.parent.peer, l): // the fault lies further up
 		return 2 * m.tuning.Turn
@@ -120,7 +118,7 @@ func (m *Machine) mayImport(l *lane, present, offer candidate) bool {
 func (m *Machine) outgrown(l *lane) bool {
 	parent := &l.parent.peer.Status
 	heldBack := m.isBehind(l.cursor) && m.holdsBack(l) && m.hasShown(l)
-	unwanted := parent.sheds(l.number) && m.tuning.Share >= relayShare
+	unwanted := parent.sheds(l.number) && m.tuning.Share >= m.tuning.RelayShare
 	return !l.route.Imported && parent.Share < 100 && (heldBack || unwanted)
 }
 

@@ -12,7 +12,7 @@ func TestFewNodesThatStartTogetherAskADistantSourceAtOnce(t *testing.T) {
 	early := 0
 	for seed := range uint64(nodes) {
 		m := &Machine{random: rand.New(rand.NewPCG(seed, 0)), tuning: Tuning{
-			Share: 2 * relayShare, Margin: 20 * time.Millisecond, Review: time.Second, HistoryTurn: time.Second,
+			Share: 600, RelayShare: 300, Margin: 20 * time.Millisecond, Review: time.Second, HistoryTurn: time.Second,
 		}}
 		m.Now = clockStart + 3*trip
 		source, orphan := &Peer{}, &lane{track: &track{currentAt: m.Now}}

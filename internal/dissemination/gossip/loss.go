@@ -2,79 +2,10 @@ package gossip
 
 import "time"
 
-const (
-	// longestQuiet is the most time that a silent parent goes without a probe.
-	longestQuiet = 500 * time.Millisecond
-	// A node in need replaces a link whose answer is overdue by replaceAfter. The
-	// neighbor may be well, and only the connection forgotten by a firewall.
-	replaceAfter = 400 * time.Millisecond
-)
-
-func (m *Machine) timeout(p *Peer) time.Duration {
-	return clamp(m.policy.Timeout(&m.View, p), time.Millisecond, deadAfter)
-}
-
-// hear notes a sign of life.
-func (m *Machine) hear(p *Peer) {
-	if p.suspect {
-		m.policy.Misjudged(&m.View, m.Now-p.probedAt-p.Distance)
-	}
-	p.heardAt, p.probedAt, p.suspect = m.Now, 0, false
-}
-
-// expect starts the wait for a sign of life.
-func (m *Machine) expect(p *Peer) {
-	if p.probedAt == 0 {
-		p.probedAt = m.Now
-	}
-}
-
-func (m *Machine) probe(p *Peer) {
-	if p.probedAt == 0 {
-		p.probedAt, p.probe = m.Now, true
-		m.tell(p)
-	}
-}
-
-// rollCall probes a neighbor that has not answered, and all that have not lately shown that they hear this node.
-// Neighbors fail together, and to try one after another would cost a timeout for each.
-func (m *Machine) rollCall(first *Peer) {
-	for _, p := range m.Peers {
-		if p.unheardSince == 0 && (p == first || m.wall-p.Status.Echo > longestQuiet/2 && m.maySendStatus(statusBurst)) {
-			m.expect(p)
-			p.probe = true
-			m.tell(p)
-		}
-	}
-}
-
-// silent reports whether a neighbor's answer is overdue. A queue that all other parents
-// meet is probably the node's own, and the answer may wait there behind a piece of each lane.
-func (m *Machine) silent(p *Peer) bool {
-	if p.probedAt > 0 && !p.suspect {
-		queued := min(Lanes*m.sharedQueue(p), m.tuning.Patience)
-		p.suspect = m.reached(p.probedAt + max(m.timeout(p), queued))
-	}
-	return p.suspect
-}
-
-// deaf reports a neighbor that has not heard a probe in time, whatever it sends.
-func (m *Machine) deaf(p *Peer) bool {
-	return p.unheardSince > 0 && m.wall-p.unheardSince > m.timeout(p)
-}
-
-// dead reports whether a link should be closed.
-func (m *Machine) dead(p *Peer, inNeed bool) bool {
-	deaf := p.samples > 0 && m.wall-p.Status.Echo > 3*deadAfter // it talks, and hears nothing
-	if m.Now-p.heardAt > deadAfter || deaf || m.strandLost(p) {
-		return true
-	}
-	return m.silent(p) && inNeed && m.Now-p.probedAt > m.timeout(p)+replaceAfter
-}
-
 // moved notes that a lane's cursor has moved.
 func (m *Machine) moved(l *lane) {
-	if l.pulled == nil && (l.probes == 0 || l.parent != nil && l.parent.since < l.movedAt) { // not the wait for another parent
+	sameParent := l.probes == 0 || (l.parent != nil && l.parent.since < l.movedAt)
+	if l.pulled == nil && sameParent {
 		l.gaps.Add(min(m.Now-l.movedAt, longestQuiet))
 		if l.dueAt > 0 {
 			l.dueWaits.Add(min(m.Now-l.dueAt, longestQuiet))
@@ -86,7 +17,7 @@ func (m *Machine) moved(l *lane) {
 // isDue reports that a lane's next piece is known to exist, and has room.
 func (m *Machine) isDue(l *lane) bool {
 	t, next := l.track, firstIn(l.number, l.cursor)
-	if l.parent != nil && m.starved(l) {
+	if m.starved(l) {
 		return false
 	}
 	if b := m.cache.blocks[t.frontier]; b != nil && l.cursor.block() <= t.frontier {
@@ -97,7 +28,7 @@ func (m *Machine) isDue(l *lane) bool {
 	if t.until < maxNumber {
 		return next < t.until
 	}
-	return next <= m.head || l.parent != nil && m.holds(l.parent.peer, l)
+	return next <= m.head || (l.parent != nil && m.holds(l.parent.peer, l))
 }
 
 // holds reports that a neighbor has advertised a lane's next piece.
@@ -137,7 +68,7 @@ func (m *Machine) watch(l *lane) {
 	} else if s != nil && m.unanswered(l) {
 		l.unanswered++
 		s.peer.refusedUntil[l.number] = m.Now + m.timeout(s.peer)
-		m.unsubscribe(l, func(other *subscription) bool { return other == s })
+		m.unsubscribe(l, s)
 		m.rollCall(s.peer)
 	}
 	if l.parent == nil {
@@ -170,7 +101,7 @@ func (m *Machine) stall(l *lane) time.Duration {
 		return 0
 	}
 	p := l.parent.peer
-	since := max(l.dueAt+min(l.dueWaits.Timeout(), 2*m.tuning.Slack), l.parent.since+l.parent.behind)
+	since := max(l.dueAt+min(l.dueWaits.Timeout(), m.tuning.Trouble), l.parent.since+l.parent.behind)
 	// However slow its answers have become, others are quicker.
 	return max(m.Now-since-min(m.timeout(p), 2*p.Distance+longestQuiet/2)-m.busyFor(p), 0)
 }

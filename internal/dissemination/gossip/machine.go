@@ -152,7 +152,7 @@ func (m *Machine) pulse() {
 	m.evict()
 }
 
-// tune asks the policy for its settings, and holds them to what is safe.
+// tune asks the policy for its settings.
 func (m *Machine) tune() {
 	m.ownBlockRate = m.growth.perSecond(m.Now)
 	m.IntakeRate, m.BlockRate = m.intake.perSecond(m.Now), m.blockRate()
@@ -166,16 +166,9 @@ func (m *Machine) tune() {
 	if m.source.live {
 		m.StreamRate = m.IntakeRate
 	}
-	t := m.policy.Tune(&m.View)
-	m.TalkedBytes = 0
-	t.Capacity, t.Share = clamp(t.Capacity, 1<<10, maxCount), clamp(t.Share, 0, maxCount)
-	t.Most = clamp(t.Most, 0, maxCount)
-	t.Margin, t.Review = clamp(t.Margin, 0, maxSpan), clamp(t.Review, pulseEvery/5, maxSpan)
-	t.Slack, t.Patience, t.PullWait = clamp(t.Slack, 0, maxSpan), clamp(t.Patience, 0, maxSpan), clamp(t.PullWait, time.Millisecond, maxSpan)
-	t.Turn, t.HistoryTurn = clamp(t.Turn, 0, maxLag), clamp(t.HistoryTurn, 0, maxLag)
-	t.StatusEvery = clamp(t.StatusEvery, 0, deadAfter/64)
-	t.Beat, t.Retain = clamp(t.Beat, pulseEvery, deadAfter/3), clamp(t.Retain, pulseEvery, maxSpan)
-	if m.tuning = t; max(t.Capacity, m.toldCapacity)/3 > min(t.Capacity, m.toldCapacity) {
+	t := m.policy.Tune(&m.View).bounded()
+	m.tuning, m.TalkedBytes = t, 0
+	if max(t.Capacity, m.toldCapacity)/3 > min(t.Capacity, m.toldCapacity) {
 		m.toldCapacity = t.Capacity
 		for _, p := range m.Peers {
 			if !p.Far {

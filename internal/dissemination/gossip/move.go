@@ -30,7 +30,7 @@ func (m *Machine) onVerdict(p *Peer, verdict *Verdict) {
 		if l.refusals > Lanes || s != l.asked || p.Far {
 			p.refusedUntil[l.number] = m.Now + m.jitter(2*pulseEvery+8*p.Distance)
 		}
-		m.endSubscriptions(l, func(other *subscription) bool { return other == s })
+		m.endSubscription(l, s)
 	case s == l.asked:
 		s.since = m.Now
 		if s.proving = m.canCompare(l); !s.proving {
@@ -42,7 +42,7 @@ func (m *Machine) onVerdict(p *Peer, verdict *Verdict) {
 // cancelMove keeps a parent that was taken for lost, and has answered before the neighbor that was asked
 // in its place. When all lines slow down together every parent is overdue, and a move would mend nothing.
 func (m *Machine) cancelMove(l *lane) {
-	m.unsubscribe(l, func(s *subscription) bool { return s == l.asked })
+	m.unsubscribe(l, l.asked)
 	m.follow(l)
 }
 
@@ -63,7 +63,7 @@ func (m *Machine) awaitProof(l *lane) {
 	case s.firstAt > 0 && m.Now-s.firstAt > 2*m.slack(s.peer)+s.peer.Distance+s.behind:
 		m.penalize(s.peer, maxBehind)
 		m.doubt(l, s)
-		m.unsubscribe(l, func(other *subscription) bool { return other == s })
+		m.unsubscribe(l, s)
 	}
 }
 
@@ -73,7 +73,7 @@ func (m *Machine) adopt(l *lane) {
 	if l.parent != nil {
 		m.leaveParent(l)
 	}
-	m.unsubscribe(l, func(other *subscription) bool { return other == l.parent })
+	m.unsubscribe(l, l.parent)
 	l.parent, l.asked, s.proving = s, nil, false
 	l.unanswered = 0
 	l.refusals, l.probes, l.mendedSince, l.cheaper, l.reviewAt = 0, 0, 0, false, m.Now+m.jitter(m.tuning.Review)
@@ -141,28 +141,30 @@ func (m *Machine) noteLinkQueue(l *lane) {
 	}
 }
 
-// unsubscribe ends the subscriptions of a lane that match, and tells their parents.
-func (m *Machine) unsubscribe(l *lane, match func(*subscription) bool) {
-	m.endSubscriptions(l, func(s *subscription) bool {
-		if !match(s) {
-			return false
-		}
+// unsubscribe ends a lane's subscription, unless that is nil, and tells the neighbor.
+func (m *Machine) unsubscribe(l *lane, s *subscription) {
+	if s != nil {
 		m.out.Send(s.peer.conn, &Unsubscribe{s.id})
-		return true
-	})
+		m.endSubscription(l, s)
+	}
 }
 
-// endSubscriptions forgets the subscriptions of a lane that match.
-func (m *Machine) endSubscriptions(l *lane, match func(*subscription) bool) {
-	if l.pulled != nil && match(l.pulled) {
+func (m *Machine) unsubscribeAll(l *lane) {
+	m.unsubscribe(l, l.pulled)
+	m.unsubscribe(l, l.asked)
+	m.unsubscribe(l, l.parent)
+}
+
+func (m *Machine) endSubscription(l *lane, s *subscription) {
+	switch s {
+	case l.pulled:
 		l.pulled = nil
-	}
-	if l.asked != nil && match(l.asked) {
-		if l.asked = nil; l.orphaned() {
+	case l.asked:
+		l.asked = nil
+		if l.orphaned() {
 			l.reviewAt = m.Now
 		}
-	}
-	if l.parent != nil && match(l.parent) {
+	case l.parent:
 		l.parent, l.lost, l.reviewAt = nil, false, m.Now
 	}
 }
@@ -170,9 +172,6 @@ func (m *Machine) endSubscriptions(l *lane, match func(*subscription) bool) {
 // doubt remembers a relay that answers, and has sent nothing of what it says it has.
 func (m *Machine) doubt(l *lane, s *subscription) {
 	if p := s.peer; !p.Source && !p.suspect && m.holds(p, l) && p.pieceAt < max(s.since, l.dueAt) {
-		p.doubtedUntil = m.Now + doubtFor
+		p.doubtedUntil = m.Now + m.tuning.Doubt
 	}
 }
-
-// doubtFor is how long such a relay is the last resort, unless it sends a piece sooner.
-const doubtFor = 30 * time.Second

@@ -35,103 +35,6 @@ func (c candidate) compare(other candidate) int {
 	return cmp.Or(cmp.Compare(c.grade, other.grade), cmp.Compare(c.cost, other.cost))
 }
 
-// tendLane runs after every event: it watches a lane's parent, renews its credit,
-// and looks for another when one is needed or due.
-func (m *Machine) tendLane(l *lane) {
-	if l.done() {
-		m.unsubscribe(l, func(*subscription) bool { return true })
-		l.orphanSince = 0
-		m.unfeed(l)
-		return
-	}
-	m.watch(l)
-	m.tendPull(l)
-	m.grant(l, false)
-	if l.asked != nil {
-		return
-	}
-	due := l.reviewAt <= m.Now // a review of a working parent can wait for the next event
-	if l.orphaned() {
-		due = m.reached(l.reviewAt)
-	}
-	if due {
-		m.review(l)
-		if l.upstream() == nil {
-			m.unfeed(l)
-		}
-	}
-}
-
-func (l *lane) orphaned() bool { return l.parent == nil || l.lost }
-
-// review asks the best neighbor, if that is better than the parent.
-func (m *Machine) review(l *lane) {
-	present := m.present(l)
-	best, second := m.candidates(l, present)
-	l.reviewAt = m.Now + m.jitter(m.tuning.Review)
-	if m.troubled(present) {
-		l.reviewAt = min(l.reviewAt, m.Now+m.jitter(pulseEvery))
-	}
-	noneNear := present.grade > near && best.grade > near
-	surcharge := present.cost - m.price(Quote{Route: present.quote.Route}, m.weight(l))
-	if noneNear || surcharge > m.tuning.Slack || m.lacksRelays() {
-		m.canvass(l, best.peer)
-	}
-	if present.grade < gone || best.grade < gone {
-		l.orphanSince = 0
-	} else if l.orphanSince == 0 {
-		l.orphanSince = m.Now
-	}
-	if present.grade == gone && !l.orphaned() {
-		m.doubt(l, l.parent)
-	}
-	if !m.prefers(l, present, best) || m.staysCalm(l, present, best) {
-		return
-	}
-	if m.mayBeFar(best.peer) {
-		if turn := m.importTurn(l, present, best.peer); turn > m.Now {
-			l.reviewAt = min(l.reviewAt, turn)
-			return
-		}
-	}
-	m.ask(l, best, m.priceLimit(l, present, best, second))
-	l.asked.urgent = present.grade == gone || m.slowness(l) > 0
-	if l.orphaned() {
-		m.follow(l)
-	}
-}
-
-// prefers reports that a neighbor has a better grade than the parent, or is cheaper: by a
-// margin twice in a row, or by far. It notes what it saw, for the next review.
-func (m *Machine) prefers(l *lane, present, best candidate) bool {
-	saving := present.cost - best.cost - m.tuning.Margin - min(best.cost/4, 2*m.tuning.Slack)
-	wasCheaper := l.cheaper
-	l.cheaper = best.grade == present.grade && best.grade < gone && saving > 0
-	if l.cheaper {
-		return wasCheaper || saving > m.tuning.Slack
-	}
-	return best.grade < present.grade
-}
-
-// priceLimit returns the most that a lane offers. The neighbor's price may have risen since its Status.
-// It says yes only while it is still the best, within a slack that grows with each round trip lost.
-func (m *Machine) priceLimit(l *lane, present, best, second candidate) time.Duration {
-	limit := maxSpan
-	if second.grade == best.grade {
-		limit = second.cost + (m.tuning.Margin+2*best.peer.Distance)<<min(l.refusals, 10)
-	}
-	if present.grade == best.grade {
-		limit = min(limit, present.cost-m.tuning.Margin)
-	}
-	return limit - (best.cost - best.price)
-}
-
-// troubled reports a parent that calls for a review at every pulse.
-func (m *Machine) troubled(present candidate) bool {
-	lagging := present.cost > 0 && present.quote.Lag > 2*m.tuning.Slack
-	return present.grade > near || lagging
-}
-
 // weight is what the policy makes of a lane, or 0 while it is catching up.
 func (m *Machine) weight(l *lane) int {
 	if m.isBehind(l.cursor) {
@@ -145,10 +48,12 @@ func (m *Machine) weigh(p *Peer, q Quote, weight int) candidate {
 	c := candidate{peer: p, quote: q, price: m.price(q, weight)}
 	q.Distance, q.Far = p.Distance, p.Far
 	c.cost = m.price(q, weight)
+	gaveUp, catchesUp := q.Lag >= maxLag, q.Behind > maxLag/4
 	switch {
-	case weight > 0 && (q.Lag >= maxLag || q.Behind > maxLag/4): // it has given up on the stream, or is catching up
+	case weight == 0: // a laggard goes by the price alone
+	case gaveUp || catchesUp:
 		c.grade = strained
-	case weight > 0 && p.Far:
+	case p.Far:
 		c.grade = far
 	}
 	return c
@@ -231,11 +136,12 @@ func (m *Machine) candidate(l *lane, present candidate, p *Peer, q Quote) candid
 	c := m.weigh(p, q, m.weight(l))
 	penalty := time.Duration(p.penalty.now(m.Now))
 	c.cost += penalty
-	if !q.hasRoom() || penalty > m.slack(p) || (p.Far && present.grade == gone) {
+	servedBadly, orphanWouldImport := penalty > m.slack(p), p.Far && present.grade == gone
+	if !q.hasRoom() || servedBadly || orphanWouldImport {
 		c.grade = strained
 	}
 	if p.doubtedUntil > m.Now { // the last resort
-		c.grade, c.cost = strained, c.cost+doubtFor
+		c.grade, c.cost = strained, c.cost+m.tuning.Doubt
 	}
 	if m.unsure(l, p, present) {
 		c.grade, c.cost = strained, c.cost+maxBehind
@@ -248,13 +154,13 @@ func (m *Machine) candidate(l *lane, present candidate, p *Peer, q Quote) candid
 func (m *Machine) unsure(l *lane, p *Peer, present candidate) bool {
 	overdue := p.probedAt > 0 && m.Now-p.probedAt > p.RoundTrips.Mean()
 	unproven := !p.Source && !m.holds(p, l)
-	return overdue || m.clogged(p) || (unproven && present.grade == gone && m.pressed(l))
+	lastTry := present.grade == gone && m.pressed(l)
+	return overdue || m.clogged(p) || (unproven && lastTry)
 }
 
 // usable returns the route by which a neighbor other than the parent could feed a lane.
 func (m *Machine) usable(p *Peer, l *lane) (Quote, bool) {
-	isParent := l.parent != nil && p == l.parent.peer
-	if isParent || p.suspect || m.deaf(p) || p.samples == 0 || p.refusedUntil[l.number] > m.Now {
+	if l.parent.isAt(p) || !m.responsive(p) || p.refusedUntil[l.number] > m.Now {
 		return Quote{}, false
 	}
 	q, ok := m.bestRoute(p.Status.Offers, l.number, l.cursor, m.since(p))
@@ -266,7 +172,7 @@ func (m *Machine) usable(p *Peer, l *lane) (Quote, bool) {
 func (m *Machine) withOwnFeeds(p *Peer, l *lane, q Quote) Quote {
 	more := 1
 	for i := range l.track.lanes {
-		if s := l.track.lanes[i].asked; s != nil && s.peer == p {
+		if l.track.lanes[i].asked.isAt(p) {
 			more++
 		}
 	}

@@ -206,7 +206,11 @@ func (m *Machine) forget(p *Peer) {
 	m.overlay.Remove(m.Now, &p.Link)
 	m.endFeeds(func(f *feed) bool { return f.child == p })
 	for l := range m.allLanes {
-		m.endSubscriptions(l, func(s *subscription) bool { return s.peer == p })
+		for s := range l.subscriptions {
+			if s.peer == p {
+				m.endSubscription(l, s)
+			}
+		}
 	}
 }
 
@@ -262,7 +266,7 @@ func (m *Machine) onStatus(p *Peer, s *Status) {
 	}
 	p.Status, p.WantedByPeer, p.statusAt, p.statusWall = *s, s.Wanted, m.Now, m.wall
 	p.statusHead, p.Far = m.head, m.policy.Far(&m.View, p)
-	p.Weak = !p.Source && s.Share < relayShare
+	p.Weak = !p.Source && s.Share < m.tuning.RelayShare
 	p.tickStamp = max(p.tickStamp, s.TickStamp)
 	p.getsTicks = s.TickStamp > 0 && s.TickStamp+uint64(time.Second) > m.tick.Stamp && len(s.Offers) > 0 && s.Offers[0][0].Fed
 	if s.Probe || p.samples < greetings {

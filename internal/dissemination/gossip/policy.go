@@ -171,6 +171,8 @@ type Tuning struct {
 	// Share is how many lanes the node ought to feed, and Most how many it can, in
 	// hundredths.
 	Share, Most int
+	// With RelayShare or more, a node can pass an import on. Below LeafShare it is only a last resort.
+	RelayShare, LeafShare int
 	// FillerBytes, unless 0, are to be sent now to time the uplink.
 	FillerBytes int
 	// Flood has Push asked about neighbors that did not subscribe.
@@ -178,14 +180,19 @@ type Tuning struct {
 	// Margin is by how much another parent must be cheaper, and Review how often
 	// they are compared.
 	Margin, Review time.Duration
-	// Slack is a delay that is no sign of trouble. Patience is how long a lane may get
+	// Slack is a delay that is no sign of trouble, and Trouble one that surely is. Patience is how long a lane may get
 	// nothing of use from its parent before it moves.
-	Slack, Patience time.Duration
+	Slack, Trouble, Patience time.Duration
+	// Doubt is how long a relay that withheld is the last resort, unless it sends a piece sooner.
+	Doubt time.Duration
+	// ChokeMemory is how long a queue in the node's own line counts, since each move hides it for a moment.
+	ChokeMemory time.Duration
 	// Turn is the longest that a lane leaves it to others in its zone to take a parent
 	// in another, and HistoryTurn the same while it is catching up.
 	Turn, HistoryTurn time.Duration
 	// A lane gains on the stream above GainingPace, and loses ground below LosingPace, in hundredths.
-	GainingPace, LosingPace int
+	// Above RacingPace a wait that grows is no debt: the parent is making up a backlog faster still.
+	GainingPace, LosingPace, RacingPace int
 	// PullWait is how long a parent may be silent while a piece is overdue.
 	PullWait time.Duration
 	// Height is the part of the node's round trips that is on all its links.
@@ -196,6 +203,20 @@ type Tuning struct {
 	// Retain is how long pieces are kept in a lane that the node does not relay.
 	Retain  time.Duration
 	Overlay membership.Goal
+}
+
+// bounded holds the settings to what is safe.
+func (t Tuning) bounded() Tuning {
+	t.Capacity = clamp(t.Capacity, 1<<10, maxCount)
+	t.Share, t.Most = clamp(t.Share, 0, maxCount), clamp(t.Most, 0, maxCount)
+	for _, span := range [...]*time.Duration{&t.Margin, &t.Slack, &t.Trouble, &t.Patience, &t.Doubt, &t.ChokeMemory} {
+		*span = clamp(*span, 0, maxSpan)
+	}
+	t.Review, t.PullWait = clamp(t.Review, pulseEvery/5, maxSpan), clamp(t.PullWait, time.Millisecond, maxSpan)
+	t.Turn, t.HistoryTurn = clamp(t.Turn, 0, maxLag), clamp(t.HistoryTurn, 0, maxLag)
+	t.StatusEvery = clamp(t.StatusEvery, 0, deadAfter/64)
+	t.Beat, t.Retain = clamp(t.Beat, pulseEvery, deadAfter/3), clamp(t.Retain, pulseEvery, maxSpan)
+	return t
 }
 
 // Name is the hash of a node's address.

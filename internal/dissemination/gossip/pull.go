@@ -42,10 +42,10 @@ func (m *Machine) tendPull(l *lane) {
 		return
 	}
 	if s := l.pulled; s != nil && l.pulls > 0 && m.holds(s.peer, l) { // it has not kept its word
-		m.penalize(s.peer, 2*m.tuning.Slack)
+		m.penalize(s.peer, m.tuning.Trouble)
 	}
 	p := m.lender(l)
-	m.unsubscribe(l, func(s *subscription) bool { return s == l.pulled })
+	m.unsubscribe(l, l.pulled)
 	if l.pulledAt, l.pulls = m.Now, l.pulls+1; p == nil {
 		return
 	}
@@ -71,7 +71,7 @@ func (l *lane) silentSince() time.Duration {
 // pullWait returns how long that silence may last. Congestion only ever lengthens it: pieces
 // that have queued on their way come in bunches, and a copy would add to the queues.
 func (m *Machine) pullWait(l *lane) time.Duration {
-	wait := m.tuning.PullWait<<min(l.pulls, 8) + min(l.lag.standing, 2*m.tuning.Slack)
+	wait := m.tuning.PullWait<<min(l.pulls, 8) + min(l.lag.standing, m.tuning.Trouble)
 	eachHop := m.detour() // those above have probably slowed down as much as the last
 	if queue := m.fellowsQueue(l); queue > m.tuning.Margin {
 		eachHop += queue
@@ -109,8 +109,9 @@ func (m *Machine) lender(l *lane) (best *Peer) {
 	var least time.Duration
 	for _, p := range m.Peers {
 		q, ok := m.usable(p, l)
-		if !ok || p.doubtedUntil > m.Now || !m.mayLend(p, l) || !p.quote(q, l.number, 1).hasRoom() || p.penalty.now(m.Now) > float64(m.tuning.Slack) ||
-			l.pulled != nil && l.pulled.peer == p || l.asked != nil && l.asked.peer == p {
+		trusted := p.doubtedUntil <= m.Now && p.penalty.now(m.Now) <= float64(m.tuning.Slack)
+		asked := l.pulled.isAt(p) || l.asked.isAt(p)
+		if !ok || !trusted || asked || !m.mayLend(p, l) || !p.quote(q, l.number, 1).hasRoom() {
 			continue
 		}
 		cost := m.jitter(p.Distance + hopDelay)
@@ -183,7 +184,7 @@ func (m *Machine) endPull(l *lane) {
 		if m.Now-s.since < m.tuning.PullWait+s.peer.Distance {
 			m.policy.Wasted(&m.View)
 		}
-		m.unsubscribe(l, func(other *subscription) bool { return other == s })
+		m.unsubscribe(l, s)
 	}
 	l.mendedSince = 0
 }

@@ -78,7 +78,7 @@ func (m *Machine) referrer(l *lane, best *Peer) *Peer {
 	if !l.orphaned() {
 		best = l.parent.peer
 	}
-	needsRelay := m.tuning.Share < relayShare || m.lacksRelays()
+	needsRelay := m.tuning.Share < m.tuning.RelayShare || m.lacksRelays()
 	for _, p := range m.Peers {
 		switch {
 		case p.suspect:

@@ -1,6 +1,7 @@
 package gossip
 
 import (
+	"math"
 	"slices"
 	"time"
 )
@@ -12,14 +13,6 @@ const hopDelay = 8 * time.Millisecond
 // weaknessStep is what an importer adds to its Entry for each lane of a copy that it cannot pass on.
 const weaknessStep = time.Second
 
-// upstream returns the subscription by which a lane expects its pieces, or nil.
-func (l *lane) upstream() *subscription {
-	if l.orphaned() {
-		return l.asked
-	}
-	return l.parent
-}
-
 // follow works out a lane's route from its parent's.
 func (m *Machine) follow(l *lane) {
 	up := l.upstream()
@@ -30,7 +23,7 @@ func (m *Machine) follow(l *lane) {
 	q, _ := m.coveringRoute(p.Status.Offers, l.number, l.cursor, m.since(p))
 	if slices.Contains(q.Path, m.Name) {
 		m.decide("left the parent "+p.title(), "the lane went round in a loop")
-		m.unsubscribe(l, func(s *subscription) bool { return s == up })
+		m.unsubscribe(l, up)
 		return
 	}
 	r := Route{
@@ -42,13 +35,13 @@ func (m *Machine) follow(l *lane) {
 		weakness := time.Duration(Lanes-min(m.tuning.Share/100, Lanes)) * weaknessStep
 		r.Entry = min(max(r.Delay+weakness, q.Entry), maxSpan).Truncate(time.Millisecond) + time.Duration(m.Name)%time.Millisecond
 	}
-	if (m.isBehind(l.cursor) || l.lag.delay > 2*m.tuning.Slack) && m.Now-l.track.openedAt > paceMemory {
+	if (m.isBehind(l.cursor) || l.lag.delay > m.tuning.Trouble) && m.Now-l.track.openedAt > paceMemory {
 		r.Pace = m.pace(l)
 	}
 	if above := q.Path[:min(len(q.Path), maxDepth-1)]; !slices.Equal(above, r.Path[:len(r.Path)-1]) {
 		r.Path = append(slices.Clone(above), m.Name)
 	}
-	m.Imports = m.Imports || r.Imported || q.Imported || m.isBehind(l.cursor) && m.holdsBack(l) && !m.atOwnLimit(l)
+	m.Imports = m.Imports || r.Imported || q.Imported || (m.isBehind(l.cursor) && m.holdsBack(l) && !m.atOwnLimit(l))
 	m.setRoute(l, r)
 }
 
@@ -74,7 +67,8 @@ func (m *Machine) setRoute(l *lane, r Route) {
 			m.tell(p)
 		}
 	}
-	if l.route = r; r.Fed != was.Fed || !slices.Equal(r.Path, was.Path) {
+	l.route = r
+	if r.Fed != was.Fed || !slices.Equal(r.Path, was.Path) {
 		m.routeChanged()
 	} else if !m.differs(r.Lag, l.toldLag) {
 		return
@@ -91,5 +85,33 @@ func (m *Machine) unfeed(l *lane) {
 	if r := l.route; r.Fed {
 		r.Fed = false
 		m.setRoute(l, r)
+	}
+}
+
+// tendRoutes renews what each lane offers and has told its parent, and takes the
+// stream's rates from the parent that is nearest to a source.
+func (m *Machine) tendRoutes() {
+	m.Imports = false
+	nearest := math.MaxInt
+	for l := range m.allLanes {
+		m.follow(l)
+		if l.parent != nil && l.parent.peer.rate > 0 {
+			p, depth := l.parent.peer, len(l.route.Path)
+			if p.queue > m.tuning.Slack { // its word is old, and a lane that loses ground might seem to gain
+				depth += maxDepth
+			}
+			if depth < nearest {
+				m.StreamRate, m.toldBlockRate, nearest = float64(p.rate), float64(p.blockRate), depth
+			}
+		}
+		l.reviewAt = min(l.reviewAt, m.Now+2*m.tuning.Review)
+		if l.parent != nil {
+			m.noteLinkQueue(l)
+			count := m.descendants(l)
+			m.grant(l, max(count, l.parent.descendants) > 1+2*min(count, l.parent.descendants))
+			if l.reviewAt > m.Now+2*pulseEvery && m.troubled(m.present(l)) {
+				l.reviewAt = m.Now + m.jitter(pulseEvery)
+			}
+		}
 	}
 }

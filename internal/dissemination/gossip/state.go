@@ -7,16 +7,8 @@ package gossip
 //	the node itself    those of all its parents meet a queue: the track chokes   unbeatable
 
 import (
-	"cmp"
 	"math"
 	"time"
-)
-
-const (
-	// A queue in the node's own line is remembered for chokeMemory, since each move hides it for a moment.
-	chokeMemory = 2 * time.Second
-	// The lanes of a choked node may be driftApart times as slow as its best one.
-	driftApart = 4
 )
 
 // laneState says what holds a lane up. The first that applies counts.
@@ -60,7 +52,7 @@ func (m *Machine) slowness(l *lane) time.Duration {
 	if m.losing(l) {
 		owed = max(owed, l.debt.delay)
 	}
-	if owed < m.slack(p) || m.widens(p) || (m.sharesChoke(l) && driftApart*m.pace(l) > m.bestPace(l.track)) {
+	if owed < m.slack(p) || m.widens(p) || m.chokeExplains(l) {
 		owed = 0
 	}
 	sourceHasIt := p.Source && m.parentRoute(l).Fed
@@ -94,87 +86,6 @@ func (m *Machine) isLate(l *lane) bool { return m.isBehind(l.cursor) || l.lag.de
 // fallsBehind reports that a lane is late, and does not gain on the stream.
 func (m *Machine) fallsBehind(l *lane) bool { return m.isLate(l) && !m.gains(l) }
 
-// atOwnLimit reports that a lane waits for the node's own line or host. That can be told
-// only while it does not gain on the stream, since one that does fills any line.
-func (m *Machine) atOwnLimit(l *lane) bool {
-	return m.sharesChoke(l) && (!m.isBehind(l.cursor) || !m.gains(l))
-}
-
-// sharesChoke reports a lane of a choked track, unless it is well behind all the others. Whatever
-// queue they then meet when they get credit, it is this one that sets the pace, or else the host.
-func (m *Machine) sharesChoke(l *lane) bool {
-	if !m.choked(l.track) {
-		return false
-	}
-	for i := range l.track.lanes {
-		if i != l.number && m.timeAhead(l.track.lanes[i].cursor.block(), l.cursor.block()) < 2*m.tuning.Slack {
-			return true
-		}
-	}
-	return m.hostDelay() > shortHost
-}
-
-// overwhelmed reports that the node's own line or host carries clearly less than the stream. One
-// that is only full may just keep up, and its children would gain nothing by leaving.
-func (m *Machine) overwhelmed(t *track) bool {
-	if !m.choked(t) {
-		return false
-	}
-	sum, owed := 0, never
-	for i := range t.lanes {
-		sum, owed = sum+m.pace(&t.lanes[i]), min(owed, t.lanes[i].debt.owed)
-	}
-	if owed > maxLag/4 { // a small shortfall shows by adding up
-		return sum/Lanes < 100
-	}
-	return sum/Lanes < (100+m.tuning.LosingPace)/2 // four lanes vary half as much as one
-}
-
-// choked reports that the node has a queue of its own. While it is late, its parents' windows keep that short.
-func (m *Machine) choked(t *track) bool {
-	queue, lasting := m.ownQueue(t), m.tuning.Margin*3/2
-	if t.lag() > m.tuning.Slack {
-		lasting = m.tuning.Margin / 4
-	}
-	if queue > lasting {
-		t.choke, t.chokedUntil = queue, m.Now+chokeMemory
-	} else if m.Now > t.chokedUntil {
-		t.choke = 0
-	}
-	return t.choke > 0 || queue >= m.tuning.Margin/2
-}
-
-// ownQueue returns the queue that the pieces of several parents all meet. It is in the node's own line or
-// host, and a move would only add copies to it. Unless the host is busy it must stand, since it may be one stall.
-func (m *Machine) ownQueue(t *track) time.Duration {
-	var first *Peer
-	least, several, near := never, false, false
-	busyHost := m.hostDelay() > shortHost
-	for i := range t.lanes {
-		l := &t.lanes[i]
-		if l.parent == nil || m.starved(l) || l.parent.peer.Status.overloaded() {
-			continue
-		}
-		p := l.parent.peer
-		if m.Now-p.queueAt > longestQuiet+p.queue {
-			return 0
-		}
-		queue := p.queue
-		if !busyHost {
-			queue = min(queue, l.queue)
-		}
-		// Neither a slow parent's large command nor a long link's lost packet is this node's doing.
-		queue -= m.busyFor(p) + 2*(p.Distance-m.Nearest)
-		least, first = min(least, queue), cmp.Or(first, p)
-		several, near = several || p != first, near || !p.Far
-	}
-	oneLongLink := !near && !m.isBehind(at(t.frontier, 0))
-	if !several || oneLongLink {
-		return 0
-	}
-	return least - m.hostWait()
-}
-
 // hasShown reports that a lane's pace tells of its parent. A window takes some round trips to open.
 func (m *Machine) hasShown(l *lane) bool {
 	return m.Now-l.parent.since > paceMemory+5*l.parent.peer.Distance
@@ -190,13 +101,6 @@ func (m *Machine) pace(l *lane) int {
 	return int(min(100*Lanes*rate/max(m.StreamRate, 1), maxCount))
 }
 
-func (m *Machine) bestPace(t *track) (best int) {
-	for i := range t.lanes {
-		best = max(best, m.pace(&t.lanes[i]))
-	}
-	return best
-}
-
 // lag returns how long the latest pieces of a track's slowest lane have waited on their way.
 func (t *track) lag() (most time.Duration) {
 	for i := range t.lanes {
@@ -210,7 +114,7 @@ func (m *Machine) urgency(parent *Peer) Urgency {
 	var last *lane
 	for l := range m.allLanes {
 		hindmost := last == nil || (l.track == last.track && l.cursor < last.cursor)
-		if hindmost && l.parent != nil && l.parent.peer == parent {
+		if hindmost && l.parent.isAt(parent) {
 			last = l
 		}
 	}

@@ -35,7 +35,4 @@ func (m *Machine) carriesStream(p *Peer) bool {
 
 // isLeaf reports a node that is nobody's choice but as a last resort. Offers are two thirds of
 // a Status, so it makes them only when asked, as it is by a neighbor that has no other.
-func (m *Machine) isLeaf() bool {
-	const leafShare = 20
-	return !m.Source && m.tuning.Share < leafShare
-}
+func (m *Machine) isLeaf() bool { return !m.Source && m.tuning.Share < m.tuning.LeafShare }

@@ -20,6 +20,8 @@ func TestEveryNumberOfAGossipTuningCanBeForced(t *testing.T) {
 	tuning.FillerBytes = value // it serves measuring
 	tuning.Share, tuning.Most = tuning.Share/100, tuning.Most/100
 	tuning.GainingPace, tuning.LosingPace = tuning.GainingPace/100, tuning.LosingPace/100
+	tuning.RelayShare, tuning.LeafShare = tuning.RelayShare/100, tuning.LeafShare/100
+	tuning.RacingPace /= 100
 	for _, settings := range []reflect.Value{reflect.ValueOf(tuning), reflect.ValueOf(tuning.Overlay)} {
 		for _, field := range reflect.VisibleFields(settings.Type()) {
 			if v := settings.FieldByIndex(field.Index); v.CanInt() && v.Int() != value && v.Int() != int64(value*time.Second) {

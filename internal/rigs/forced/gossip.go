@@ -19,6 +19,9 @@ var (
 	thriftKnob         = knob("gossip_thrift", 0, float64(gossip.Mute+1))
 	heightKnob         = knob("gossip_height_seconds", 0, 1)
 	slackKnob          = knob("gossip_slack_seconds", 0, 10)
+	troubleKnob        = knob("gossip_trouble_seconds", 0, 20)
+	doubtKnob          = knob("gossip_doubt_seconds", 0, 100)
+	chokeKnob          = knob("gossip_choke_seconds", 0, 10)
 	turnKnob           = knob("gossip_turn_seconds", 0, 10)
 	gossipPullKnob     = knob("gossip_pull_wait_seconds", 0, 10)
 	retainKnob         = knob("gossip_retain_seconds", 0, 100)
@@ -31,6 +34,9 @@ var (
 	limitKnob          = knob("gossip_limit_slots", 0, 100)
 	gainingKnob        = knob("gossip_gaining_pace", 0, 100)
 	losingKnob         = knob("gossip_losing_pace", 0, 100)
+	racingKnob         = knob("gossip_racing_pace", 0, 100)
+	relayShareKnob     = knob("gossip_relay_slots", 0, 100)
+	leafShareKnob      = knob("gossip_leaf_slots", 0, 100)
 	weightKnob         = knob("gossip_weight", 0, 10000)
 	nearKnob           = knob("gossip_near_neighbors", 0, membership.MaxLinks)
 	randomKnob         = knob("gossip_random_neighbors", 0, membership.MaxLinks)
@@ -87,6 +93,13 @@ func (g *GossipPolicy) Tune(v *gossip.View) gossip.Tuning {
 	t.Flood = floods || g.Mode() == AllEager
 	t.Beat, t.Margin = g.wait(gossipBeatKnob, t.Beat), g.wait(marginKnob, t.Margin)
 	t.Slack, t.Patience, t.PullWait = g.wait(slackKnob, t.Slack), g.suspicion(gossipPatienceKnob, t.Patience), g.suspicion(gossipPullKnob, t.PullWait)
+	t.Trouble = 2 * t.Slack
+	if g.Mode() == Fixed { // to draw these too would change the run of every seed that has random settings
+		t.Trouble = g.wait(troubleKnob, t.Trouble)
+		t.Doubt, t.ChokeMemory = g.wait(doubtKnob, t.Doubt), g.wait(chokeKnob, t.ChokeMemory)
+		t.RacingPace = g.count(racingKnob, 100, t.RacingPace)
+		t.RelayShare, t.LeafShare = g.count(relayShareKnob, 100, t.RelayShare), g.count(leafShareKnob, 100, t.LeafShare)
+	}
 	t.StatusEvery = g.wait(statusKnob, t.StatusEvery)
 	t.Turn, t.HistoryTurn = g.wait(turnKnob, t.Turn), g.wait(turnKnob, t.HistoryTurn)
 	t.GainingPace, t.LosingPace = g.count(gainingKnob, 100, t.GainingPace), g.count(losingKnob, 100, t.LosingPace)
