@@ -265,3 +265,11 @@ func (h *History) Snapshot(ctx context.Context, s stream.Snapshot) (content io.R
 	}
 	return content, err
 }
+
+// NeverStored reports whether the archive is known to have no receipt for a snapshot.
+func (h *History) NeverStored(ctx context.Context, s stream.Snapshot) bool {
+	a, err := Open(ctx, h.parts[0].store)
+	return err == nil && !slices.ContainsFunc(a.epochs, func(e epochFolder) bool {
+		return !isGone(ctx, a.store, e.snapshot(s)+receiptSuffix)
+	})
+}

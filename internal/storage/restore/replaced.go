@@ -1,6 +1,7 @@
 package restore
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -12,33 +13,47 @@ import (
 
 // ReplacedError says that a restored log lacks a snapshot of its last moment, although its sources are sound.
 // Readers may need that snapshot, so it takes consent as any other loss does.
-type ReplacedError struct{ store.MissingSnapshotError }
+type ReplacedError struct {
+	store.MissingSnapshotError
+	// unarchived says that one of the sources is an archive.
+	unarchived bool
+}
 
 func (e ReplacedError) Error() string {
+	if e.unarchived {
+		return fmt.Sprintf("the snapshot at index %d is not in the archive: no writer copied it while the cores had it",
+			e.Snapshot.Index)
+	}
 	return fmt.Sprintf("the snapshot at index %d was replaced or dropped later, so no source keeps it", e.Snapshot.Index)
 }
 
 // explainReplaced rewords those of a new log's errors that its sources are not at fault for.
-func (l line) explainReplaced(err error) error {
+func (l line) explainReplaced(ctx context.Context, err error) error {
 	if joined, ok := err.(interface{ Unwrap() []error }); ok {
 		var all []error
 		for _, each := range joined.Unwrap() {
-			all = append(all, l.explainReplaced(each))
+			all = append(all, l.explainReplaced(ctx, each))
 		}
 		return errors.Join(all...)
 	}
 	missing, ok := errors.AsType[store.MissingSnapshotError](err)
-	if ok && !slices.ContainsFunc(l.parts, func(p part) bool { return p.shouldHave(missing.Snapshot) }) {
-		return ReplacedError{missing}
+	if ok && !slices.ContainsFunc(l.parts, func(p part) bool { return p.shouldHave(ctx, missing.Snapshot) }) {
+		return ReplacedError{missing, slices.ContainsFunc(l.parts, part.isArchive)}
 	}
 	return err
 }
 
-// shouldHave is true of any snapshot in an archive. A data folder or a backup has only those that count at its end.
-func (s *Source) shouldHave(snapshot stream.Snapshot) bool {
-	if _, archived := s.reader.(archiveReader); archived && !s.Report.Backup {
-		return true
+// shouldHave is true of the snapshots that were ever stored in an archive. A data folder or a backup has only those
+// that count at its end.
+func (s *Source) shouldHave(ctx context.Context, snapshot stream.Snapshot) bool {
+	if s.isArchive() {
+		return !s.reader.(archiveReader).history.NeverStored(ctx, snapshot)
 	}
 	counts := func(own facts.Snapshot) bool { return own.Snapshot == snapshot }
 	return s.Report.Lost != nil || slices.ContainsFunc(s.Report.Snapshots, counts)
+}
+
+func (s *Source) isArchive() bool {
+	_, archived := s.reader.(archiveReader)
+	return archived && !s.Report.Backup
 }

@@ -5,7 +5,11 @@ import (
 	"strings"
 	"testing"
 
+	"tidewater.example/tidewater/internal/network/identity/identitytest"
+	"tidewater.example/tidewater/internal/rigs/virtual"
+	"tidewater.example/tidewater/internal/storage/archive"
 	"tidewater.example/tidewater/internal/storage/restore"
+	"tidewater.example/tidewater/internal/storage/restore/restoretest"
 	"tidewater.example/tidewater/internal/storage/store"
 )
 
@@ -36,4 +40,44 @@ func TestABackupIsNotCalledDamagedForASnapshotThatWasReplaced(t *testing.T) {
 		r.must(r.fs.Remove(file))
 	}
 	r.refuses("damaged: it lacks the snapshot", whole, "/data")
+}
+
+func TestAnArchiveIsCalledDamagedOnlyForASnapshotThatItHad(t *testing.T) {
+	virtual.Test(t, testAnArchiveIsCalledDamagedOnlyForASnapshotThatItHad)
+}
+
+func testAnArchiveIsCalledDamagedOnlyForASnapshotThatItHad(t *testing.T) {
+	r := newRig(t)
+	r.grow(2)
+	r.publish()
+	for range 3 {
+		r.grow(1)
+		r.publish()
+	}
+	view, err := store.OpenView(r.fs, "/data", store.ViewOptions{})
+	r.must(err)
+	defer view.Close()
+	core := identitytest.New(t, id.Cores).Core(0)
+	writer := archive.Writer{Store: restoretest.Objects{FS: r.fs, Dir: "/archive"}, Source: archive.LogSource{
+		Log: view, Cluster: core.Cluster(), Cores: id.Cores, Credentials: core, Snapshots: view.GoodSnapshots(),
+	}}
+	_, err = writer.Once(t.Context())
+	r.must(err)
+	restoreUntil := func(until restore.Until) error {
+		r.fs.Replace("/restored", nil)
+		_, err := restoretest.Run(restore.Restore{
+			Cluster: core.Cluster(), Until: until, FS: r.fs, Dir: "/restored", ID: id, Consent: restore.Refuse,
+		}, "/archive")
+		return err
+	}
+	r.must(restoreUntil(whole))
+	err = restoreUntil(restore.Until{Index: 8})
+	if _, sound := errors.AsType[restore.ReplacedError](err); !sound || strings.Contains(err.Error(), "damaged") {
+		t.Errorf("for one that it never had, got %v", err)
+	}
+
+	r.must(r.fs.Remove(r.files("/archive", "snapshot")[0]))
+	if err := restoreUntil(whole); err == nil || !strings.Contains(err.Error(), "damaged: it lacks the snapshot") {
+		t.Errorf("for one that it has lost, got %v", err)
+	}
 }

@@ -81,7 +81,7 @@ func (j *job) run(ctx context.Context) (_ store.Report, err error) {
 	if err != nil {
 		return store.Report{}, err
 	}
-	j.describe(&report)
+	j.describe(ctx, &report)
 	if err := j.Consent.ask(report); err != nil {
 		return store.Report{}, err
 	}
@@ -229,9 +229,9 @@ func (j *job) copySnapshot(ctx context.Context, s stream.Snapshot) error {
 }
 
 // describe adds to the new log's report what only the sources know.
-func (j *job) describe(r *store.Report) {
+func (j *job) describe(ctx context.Context, r *store.Report) {
 	from := j.parts[0].Report
-	r.BadSnapshot = j.explainReplaced(r.BadSnapshot)
+	r.BadSnapshot = j.explainReplaced(ctx, r.BadSnapshot)
 	r.Holes, r.Damaged, r.DamagedBlocks = j.lost.Holes, j.lost.Damaged, j.lost.DamagedBlocks
 	if j.stoppedBy != nil {
 		addHole(r, endOf(j.last), j.stoppedBy)
