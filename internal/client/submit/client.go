@@ -121,6 +121,10 @@ func Start(config Config) (*Client, error) {
 		if err != nil {
 			return nil, err
 		}
+		if self := credentials.Self(); self.Role != identity.Client && self.Role != identity.Operator {
+			return nil, fmt.Errorf("%w: %s has the credentials of %s, and only a client or an operator may submit; "+
+				`"tidewater issue client NAME" makes a client's`, ErrDenied, config.Credentials, self)
+		}
 		config.Open = framedOpener(credentials, config.Network)
 	}
 	if config.Policy == nil {
