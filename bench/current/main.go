@@ -101,7 +101,8 @@ func (r *rig) startDepot(name string, cores []string) error {
 		return err
 	}
 	board := progress.NewBoard()
-	r.applications = append(r.applications, board.Open(progress.Subscriber{Name: subscription}, progress.Position{Index: 1}))
+	who := progress.Subscriber{Name: subscription, Instance: 1}
+	r.applications = append(r.applications, board.Open(who, progress.Position{Index: 1}))
 	n.Describe(func(s *v1.NodeStatus) { board.Describe(s, progress.Stream{}) })
 	fleet.StartReporter(n, cores, board, func([]string) {})
 	return nil

@@ -362,9 +362,12 @@ func (x *Spell) GetCause() string {
 type ChangeRosterRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Receivers, or subscriptions as "RECEIVER/NAME", to expect although they may never have run.
+	// To give a receiver by itself also says that the roster has all its subscriptions, whatever a restore has undone.
 	Expect []string `protobuf:"bytes,1,rep,name=expect,proto3" json:"expect,omitempty"`
 	// Receivers, or subscriptions as "RECEIVER/NAME", to expect no longer.
-	Retire        []string `protobuf:"bytes,2,rep,name=retire,proto3" json:"retire,omitempty"`
+	Retire []string `protobuf:"bytes,2,rep,name=retire,proto3" json:"retire,omitempty"`
+	// Says instead that expect has every receiver that the authority has issued and the roster lacks.
+	Issued        bool `protobuf:"varint,3,opt,name=issued,proto3" json:"issued,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -411,6 +414,13 @@ func (x *ChangeRosterRequest) GetRetire() []string {
 		return x.Retire
 	}
 	return nil
+}
+
+func (x *ChangeRosterRequest) GetIssued() bool {
+	if x != nil {
+		return x.Issued
+	}
+	return false
 }
 
 type ChangeRosterResponse struct {
@@ -558,6 +568,10 @@ type Sighting struct {
 	Names []string `protobuf:"bytes,12,rep,name=names,proto3" json:"names,omitempty"`
 	// Only between nodes: when it hung, or was late while no core asked.
 	Spells []*Spell `protobuf:"bytes,11,rep,name=spells,proto3" json:"spells,omitempty"`
+	// Only between nodes: the most workers that have run at once, for each subscription that has had several.
+	Crews map[string]uint32 `protobuf:"bytes,13,rep,name=crews,proto3" json:"crews,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// Only between nodes: whether it has had a complete Poll, and has kept its subscriptions' names ever since.
+	Complete bool `protobuf:"varint,14,opt,name=complete,proto3" json:"complete,omitempty"`
 	// The core fills in the rest.
 	AgeSeconds float64 `protobuf:"fixed64,5,opt,name=age_seconds,json=ageSeconds,proto3" json:"age_seconds,omitempty"`
 	// Whether it still reports to this core.
@@ -654,6 +668,20 @@ func (x *Sighting) GetSpells() []*Spell {
 		return x.Spells
 	}
 	return nil
+}
+
+func (x *Sighting) GetCrews() map[string]uint32 {
+	if x != nil {
+		return x.Crews
+	}
+	return nil
+}
+
+func (x *Sighting) GetComplete() bool {
+	if x != nil {
+		return x.Complete
+	}
+	return false
 }
 
 func (x *Sighting) GetAgeSeconds() float64 {
@@ -867,7 +895,9 @@ type Poll struct {
 	// By their numbers. A frame that has any asks for no report.
 	Questions map[uint64]*Question `protobuf:"bytes,7,rep,name=questions,proto3" json:"questions,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The numbers of questions that need no more answers.
-	Closed        []uint64 `protobuf:"varint,8,rep,packed,name=closed,proto3" json:"closed,omitempty"`
+	Closed []uint64 `protobuf:"varint,8,rep,packed,name=closed,proto3" json:"closed,omitempty"`
+	// Whether expect leaves out no subscription that the receiver has had and does not know of.
+	Complete      bool `protobuf:"varint,9,opt,name=complete,proto3" json:"complete,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -951,6 +981,13 @@ func (x *Poll) GetClosed() []uint64 {
 	return nil
 }
 
+func (x *Poll) GetComplete() bool {
+	if x != nil {
+		return x.Complete
+	}
+	return false
+}
+
 // Question asks a receiver where a subscription stands: now, and when it has applied an index or otherwise changes.
 type Question struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1014,6 +1051,11 @@ type Standing struct {
 	Holder string `protobuf:"bytes,3,opt,name=holder,proto3" json:"holder,omitempty"`
 	// Whether its application is there.
 	Present bool `protobuf:"varint,4,opt,name=present,proto3" json:"present,omitempty"`
+	// How many of the workers behind that position have run at once, and the most that ever have at this process.
+	Workers     uint32 `protobuf:"varint,11,opt,name=workers,proto3" json:"workers,omitempty"`
+	MostWorkers uint32 `protobuf:"varint,12,opt,name=most_workers,json=mostWorkers,proto3" json:"most_workers,omitempty"`
+	// Whether some cannot be told apart.
+	Anonymous bool `protobuf:"varint,13,opt,name=anonymous,proto3" json:"anonymous,omitempty"`
 	// The core fills in the rest.
 	Receiver string `protobuf:"bytes,5,opt,name=receiver,proto3" json:"receiver,omitempty"`
 	Process  uint64 `protobuf:"fixed64,6,opt,name=process,proto3" json:"process,omitempty"`
@@ -1081,6 +1123,27 @@ func (x *Standing) GetHolder() string {
 func (x *Standing) GetPresent() bool {
 	if x != nil {
 		return x.Present
+	}
+	return false
+}
+
+func (x *Standing) GetWorkers() uint32 {
+	if x != nil {
+		return x.Workers
+	}
+	return 0
+}
+
+func (x *Standing) GetMostWorkers() uint32 {
+	if x != nil {
+		return x.MostWorkers
+	}
+	return 0
+}
+
+func (x *Standing) GetAnonymous() bool {
+	if x != nil {
+		return x.Anonymous
 	}
 	return false
 }
@@ -1158,10 +1221,11 @@ const file_tidewater_v1_fleet_proto_rawDesc = "" +
 	"\afrom_ms\x18\x02 \x01(\x03R\x06fromMs\x12\x19\n" +
 	"\buntil_ms\x18\x03 \x01(\x03R\auntilMs\x12*\n" +
 	"\x11worst_lag_seconds\x18\x04 \x01(\x02R\x0fworstLagSeconds\x12\x14\n" +
-	"\x05cause\x18\x05 \x01(\tR\x05cause\"E\n" +
+	"\x05cause\x18\x05 \x01(\tR\x05cause\"]\n" +
 	"\x13ChangeRosterRequest\x12\x16\n" +
 	"\x06expect\x18\x01 \x03(\tR\x06expect\x12\x16\n" +
-	"\x06retire\x18\x02 \x03(\tR\x06retire\"2\n" +
+	"\x06retire\x18\x02 \x03(\tR\x06retire\x12\x16\n" +
+	"\x06issued\x18\x03 \x01(\bR\x06issued\"2\n" +
 	"\x14ChangeRosterResponse\x12\x1a\n" +
 	"\bexpected\x18\x01 \x01(\rR\bexpected\"\xc6\x01\n" +
 	"\vRosterEntry\x12\x1a\n" +
@@ -1173,7 +1237,7 @@ const file_tidewater_v1_fleet_proto_rawDesc = "" +
 	"\vage_seconds\x18\x04 \x01(\x01H\x00R\n" +
 	"ageSeconds\x88\x01\x01\x12!\n" +
 	"\fnowhere_else\x18\x05 \x01(\bR\vnowhereElseB\x0e\n" +
-	"\f_age_seconds\"\x98\x04\n" +
+	"\f_age_seconds\"\xa7\x05\n" +
 	"\bSighting\x120\n" +
 	"\x06status\x18\x01 \x01(\v2\x18.tidewater.v1.NodeStatusR\x06status\x12\x18\n" +
 	"\aprocess\x18\x02 \x01(\x06R\aprocess\x12%\n" +
@@ -1183,7 +1247,9 @@ const file_tidewater_v1_fleet_proto_rawDesc = "" +
 	"\tstandings\x18\n" +
 	" \x03(\v2%.tidewater.v1.Sighting.StandingsEntryR\tstandings\x12\x14\n" +
 	"\x05names\x18\f \x03(\tR\x05names\x12+\n" +
-	"\x06spells\x18\v \x03(\v2\x13.tidewater.v1.SpellR\x06spells\x12\x1f\n" +
+	"\x06spells\x18\v \x03(\v2\x13.tidewater.v1.SpellR\x06spells\x127\n" +
+	"\x05crews\x18\r \x03(\v2!.tidewater.v1.Sighting.CrewsEntryR\x05crews\x12\x1a\n" +
+	"\bcomplete\x18\x0e \x01(\bR\bcomplete\x12\x1f\n" +
 	"\vage_seconds\x18\x05 \x01(\x01R\n" +
 	"ageSeconds\x12\x12\n" +
 	"\x04live\x18\x06 \x01(\bR\x04live\x12\x12\n" +
@@ -1191,7 +1257,11 @@ const file_tidewater_v1_fleet_proto_rawDesc = "" +
 	"\x12recent_lag_seconds\x18\b \x03(\x02R\x10recentLagSeconds\x1aT\n" +
 	"\x0eStandingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12,\n" +
-	"\x05value\x18\x02 \x01(\v2\x16.tidewater.v1.StandingR\x05value:\x028\x01\"\xc4\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x16.tidewater.v1.StandingR\x05value:\x028\x01\x1a8\n" +
+	"\n" +
+	"CrewsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xc4\x01\n" +
 	"\x04Room\x125\n" +
 	"\x17uplink_bytes_per_second\x18\x01 \x01(\x02R\x14uplinkBytesPerSecond\x125\n" +
 	"\x17stream_bytes_per_second\x18\x02 \x01(\x02R\x14streamBytesPerSecond\x12'\n" +
@@ -1204,7 +1274,7 @@ const file_tidewater_v1_fleet_proto_rawDesc = "" +
 	"\treporting\x18\x04 \x01(\rR\treporting\x12\x14\n" +
 	"\x05known\x18\x05 \x01(\rR\x05known\x12\x12\n" +
 	"\x04core\x18\x06 \x01(\tR\x04core\x12!\n" +
-	"\ffrom_seconds\x18\a \x01(\x03R\vfromSeconds\"\xa3\x03\n" +
+	"\ffrom_seconds\x18\a \x01(\x03R\vfromSeconds\"\xbf\x03\n" +
 	"\x04Poll\x12\x14\n" +
 	"\x05cores\x18\x01 \x03(\tR\x05cores\x12\x16\n" +
 	"\x06expect\x18\x02 \x03(\tR\x06expect\x12\x16\n" +
@@ -1212,7 +1282,8 @@ const file_tidewater_v1_fleet_proto_rawDesc = "" +
 	"\fcores_listed\x18\x05 \x01(\bR\vcoresListed\x129\n" +
 	"\aholders\x18\x06 \x03(\v2\x1f.tidewater.v1.Poll.HoldersEntryR\aholders\x12?\n" +
 	"\tquestions\x18\a \x03(\v2!.tidewater.v1.Poll.QuestionsEntryR\tquestions\x12\x16\n" +
-	"\x06closed\x18\b \x03(\x04R\x06closed\x1a:\n" +
+	"\x06closed\x18\b \x03(\x04R\x06closed\x12\x1a\n" +
+	"\bcomplete\x18\t \x01(\bR\bcomplete\x1a:\n" +
 	"\fHoldersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1aT\n" +
@@ -1221,13 +1292,16 @@ const file_tidewater_v1_fleet_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x16.tidewater.v1.QuestionR\x05value:\x028\x01J\x04\b\x04\x10\x05R\x06roster\"4\n" +
 	"\bQuestion\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\x8b\x02\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xe6\x02\n" +
 	"\bStanding\x12\x1d\n" +
 	"\n" +
 	"next_index\x18\x01 \x01(\x04R\tnextIndex\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06holder\x18\x03 \x01(\tR\x06holder\x12\x18\n" +
-	"\apresent\x18\x04 \x01(\bR\apresent\x12\x1a\n" +
+	"\apresent\x18\x04 \x01(\bR\apresent\x12\x18\n" +
+	"\aworkers\x18\v \x01(\rR\aworkers\x12!\n" +
+	"\fmost_workers\x18\f \x01(\rR\vmostWorkers\x12\x1c\n" +
+	"\tanonymous\x18\r \x01(\bR\tanonymous\x12\x1a\n" +
 	"\breceiver\x18\x05 \x01(\tR\breceiver\x12\x18\n" +
 	"\aprocess\x18\x06 \x01(\x06R\aprocess\x12\x12\n" +
 	"\x04zone\x18\a \x01(\tR\x04zone\x12\x1a\n" +
@@ -1254,7 +1328,7 @@ func file_tidewater_v1_fleet_proto_rawDescGZIP() []byte {
 	return file_tidewater_v1_fleet_proto_rawDescData
 }
 
-var file_tidewater_v1_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_tidewater_v1_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_tidewater_v1_fleet_proto_goTypes = []any{
 	(*FleetRequest)(nil),         // 0: tidewater.v1.FleetRequest
 	(*FleetResponse)(nil),        // 1: tidewater.v1.FleetResponse
@@ -1272,9 +1346,10 @@ var file_tidewater_v1_fleet_proto_goTypes = []any{
 	(*Standing)(nil),             // 13: tidewater.v1.Standing
 	nil,                          // 14: tidewater.v1.FleetResponse.MissingCoreSecondsEntry
 	nil,                          // 15: tidewater.v1.Sighting.StandingsEntry
-	nil,                          // 16: tidewater.v1.Poll.HoldersEntry
-	nil,                          // 17: tidewater.v1.Poll.QuestionsEntry
-	(*NodeStatus)(nil),           // 18: tidewater.v1.NodeStatus
+	nil,                          // 16: tidewater.v1.Sighting.CrewsEntry
+	nil,                          // 17: tidewater.v1.Poll.HoldersEntry
+	nil,                          // 18: tidewater.v1.Poll.QuestionsEntry
+	(*NodeStatus)(nil),           // 19: tidewater.v1.NodeStatus
 }
 var file_tidewater_v1_fleet_proto_depIdxs = []int32{
 	7,  // 0: tidewater.v1.FleetResponse.roster:type_name -> tidewater.v1.RosterEntry
@@ -1285,23 +1360,24 @@ var file_tidewater_v1_fleet_proto_depIdxs = []int32{
 	4,  // 5: tidewater.v1.Hour.spells:type_name -> tidewater.v1.Spell
 	10, // 6: tidewater.v1.Hour.samples:type_name -> tidewater.v1.LagSample
 	3,  // 7: tidewater.v1.Hour.starts:type_name -> tidewater.v1.Start
-	18, // 8: tidewater.v1.Sighting.status:type_name -> tidewater.v1.NodeStatus
+	19, // 8: tidewater.v1.Sighting.status:type_name -> tidewater.v1.NodeStatus
 	9,  // 9: tidewater.v1.Sighting.room:type_name -> tidewater.v1.Room
 	15, // 10: tidewater.v1.Sighting.standings:type_name -> tidewater.v1.Sighting.StandingsEntry
 	4,  // 11: tidewater.v1.Sighting.spells:type_name -> tidewater.v1.Spell
-	16, // 12: tidewater.v1.Poll.holders:type_name -> tidewater.v1.Poll.HoldersEntry
-	17, // 13: tidewater.v1.Poll.questions:type_name -> tidewater.v1.Poll.QuestionsEntry
-	13, // 14: tidewater.v1.Sighting.StandingsEntry.value:type_name -> tidewater.v1.Standing
-	12, // 15: tidewater.v1.Poll.QuestionsEntry.value:type_name -> tidewater.v1.Question
-	0,  // 16: tidewater.v1.FleetService.Fleet:input_type -> tidewater.v1.FleetRequest
-	5,  // 17: tidewater.v1.RosterService.ChangeRoster:input_type -> tidewater.v1.ChangeRosterRequest
-	1,  // 18: tidewater.v1.FleetService.Fleet:output_type -> tidewater.v1.FleetResponse
-	6,  // 19: tidewater.v1.RosterService.ChangeRoster:output_type -> tidewater.v1.ChangeRosterResponse
-	18, // [18:20] is the sub-list for method output_type
-	16, // [16:18] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	16, // 12: tidewater.v1.Sighting.crews:type_name -> tidewater.v1.Sighting.CrewsEntry
+	17, // 13: tidewater.v1.Poll.holders:type_name -> tidewater.v1.Poll.HoldersEntry
+	18, // 14: tidewater.v1.Poll.questions:type_name -> tidewater.v1.Poll.QuestionsEntry
+	13, // 15: tidewater.v1.Sighting.StandingsEntry.value:type_name -> tidewater.v1.Standing
+	12, // 16: tidewater.v1.Poll.QuestionsEntry.value:type_name -> tidewater.v1.Question
+	0,  // 17: tidewater.v1.FleetService.Fleet:input_type -> tidewater.v1.FleetRequest
+	5,  // 18: tidewater.v1.RosterService.ChangeRoster:input_type -> tidewater.v1.ChangeRosterRequest
+	1,  // 19: tidewater.v1.FleetService.Fleet:output_type -> tidewater.v1.FleetResponse
+	6,  // 20: tidewater.v1.RosterService.ChangeRoster:output_type -> tidewater.v1.ChangeRosterResponse
+	19, // [19:21] is the sub-list for method output_type
+	17, // [17:19] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_tidewater_v1_fleet_proto_init() }
@@ -1317,7 +1393,7 @@ func file_tidewater_v1_fleet_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tidewater_v1_fleet_proto_rawDesc), len(file_tidewater_v1_fleet_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

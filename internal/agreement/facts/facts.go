@@ -48,6 +48,8 @@ type State struct {
 	CheckpointAskedIn uint64 `json:"checkpointAskedIn,omitempty"`
 	// Roster has the receivers and subscriptions to expect.
 	Roster Roster `json:"roster,omitempty"`
+	// RosterVouched is the cluster's count of restores when the Roster was last known to lack no receiver.
+	RosterVouched uint64 `json:"rosterVouched,omitempty"`
 	// Archives has those that are registered.
 	Archives Archives `json:"archives,omitempty"`
 	// Format is the last that an operator has finalized, or 0.
@@ -71,6 +73,8 @@ var kinds = index(
 	kindOf[Revoke](),
 	kindOf[Enrol](),
 	kindOf[Attend](),
+	kindOf[Staff](),
+	kindOf[Vouch](),
 	kindOf[Trim](),
 	kindOf[Release](),
 	kindOf[Retain](),

@@ -29,6 +29,8 @@ type Member struct {
 	Subscriptions map[string]Generation `json:"subscriptions,omitempty"`
 	// Holders has, for expected subscriptions, the name in the subscribers' credentials, or "" inside the receiver.
 	Holders map[string]string `json:"holders,omitempty"`
+	// Workers has, for expected subscriptions that have had several at once, the most.
+	Workers map[string]uint32 `json:"workers,omitempty"`
 	// Zone is nil until it is on record.
 	Zone *string `json:"zone,omitempty"`
 	// ReportsTo is the core that the receiver last turned to, until that core has lost it.
@@ -36,8 +38,10 @@ type Member struct {
 	// Heard is when it turned to that core, or else when it was last heard, in Unix seconds.
 	Heard int64 `json:"heard,omitempty"`
 	// Restores is the cluster's count of those when the receiver last turned to a core. A later
-	// one may have made the roster forget some of its subscriptions.
+	// one may have made the roster forget its zone.
 	Restores uint64 `json:"restores,omitempty"`
+	// Vouched is that count when the roster was last known to lack none of its subscriptions.
+	Vouched uint64 `json:"vouched,omitempty"`
 }
 
 // Of returns the generation of a receiver, or of a subscription written as RECEIVER/NAME.
@@ -92,10 +96,12 @@ func (e Enrol) apply(s *State, _ stream.Header) Verdict {
 			if all[subscription] = e.Names[name]; len(all) > MaxSubscriptions {
 				delete(all, m.firstRetired())
 			}
-			m.Subscriptions, m.Holders = all, maps.Clone(m.Holders)
+			m.Subscriptions, m.Holders, m.Workers = all, maps.Clone(m.Holders), maps.Clone(m.Workers)
 			delete(m.Holders, subscription)
+			delete(m.Workers, subscription)
 		} else {
 			m.Generation = e.Names[name]
+			m.Vouched = max(m.Vouched, s.RosterVouched) // One that a complete roster lacks has no past.
 		}
 		r[receiver] = m
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -24,6 +25,10 @@ const maxTimeout = time.Hour
 
 // ErrNotExpected says that there is nobody to wait for.
 var ErrNotExpected = errors.New("no depot is expected to have the subscription")
+
+// ErrRosterIncomplete says that all known depots have applied an index, and that there may be others.
+var ErrRosterIncomplete = errors.New(
+	`the restored roster may lack depots that joined after the backup; run "tidewater found" on the admin machine`)
 
 // Arrival is what Await waits for. Its fields are as in v1.AwaitRequest.
 type Arrival struct {
@@ -74,8 +79,24 @@ func (e *StragglersError) Error() string {
 	if len(e.Stragglers) > shown {
 		names = append(names, "...")
 	}
-	return fmt.Sprintf("index %d is not applied at %d of %d depots: %s",
+	text := fmt.Sprintf("index %d is not applied at %d of %d depots: %s",
 		e.Index, len(e.Stragglers), e.Expected, strings.Join(names, ", "))
+	for _, r := range remedies {
+		if slices.ContainsFunc(e.Stragglers, func(s Straggler) bool { return s.Reason == r.reason }) {
+			text += fmt.Sprintf(". %q means that %s", r.reason, r.text)
+		}
+	}
+	return text
+}
+
+// remedies has the reasons that waiting may not end.
+var remedies = []struct{ reason, text string }{
+	{"short", "fewer workers run than once did: start the others, or have them counted anew with " +
+		"tidewater retire DEPOT/NAME"},
+	{"anonymous", fmt.Sprintf("the workers cannot be told apart: give each a random subscriber.instance, "+
+		"and a depot %d at most", progress.MaxNamed)},
+	{"unknown", "a restore may have lost the subscription: start it there or, if it never ran there, " +
+		"say so with tidewater expect DEPOT"},
 }
 
 // Await waits at a core, and at another if that one fails. It returns how many depots have applied the index.
@@ -117,6 +138,9 @@ func (c *Client) awaitAt(ctx context.Context, core string, a Arrival) (depots in
 	}))
 	if connect.CodeOf(err) == connect.CodeNotFound {
 		return 0, a.NotExpected()
+	}
+	if connect.CodeOf(err) == connect.CodeAborted {
+		return 0, ErrRosterIncomplete
 	}
 	if err != nil {
 		return 0, cmp.Or(subscribe.FinalError(err, subscribe.Position{Index: a.Index, Epoch: a.Epoch}), err)

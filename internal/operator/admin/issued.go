@@ -23,7 +23,7 @@ func (c Client) ExpectIssued(
 	ctx context.Context, folder *Folder, cores []string, patience time.Duration,
 ) (added []string, err error) {
 	issued, err := folder.receivers()
-	if err != nil || len(issued) == 0 {
+	if err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, max(patience, callTimeout))
@@ -58,13 +58,14 @@ func (c Client) expectUnlisted(ctx context.Context, core string, receivers []str
 		listed[entry.GetReceiver()] = true
 	}
 	unlisted := slices.DeleteFunc(slices.Clone(receivers), func(name string) bool { return listed[identity.FoldName(name)] })
-	return unlisted, c.ChangeRoster(ctx, []string{core}, &v1.ChangeRosterRequest{Expect: unlisted})[0].Err
+	request := &v1.ChangeRosterRequest{Expect: unlisted, Issued: true}
+	return unlisted, c.ChangeRoster(ctx, []string{core}, request)[0].Err
 }
 
 // LeaveIssued is ExpectIssued for a core that has yet to start in a data folder.
 func (f *Folder) LeaveIssued(dataDir string) error {
 	issued, err := f.receivers()
-	if err != nil || len(issued) == 0 {
+	if err != nil {
 		return err
 	}
 	return fleet.LeaveRoster(dataDir, issued)

@@ -94,12 +94,15 @@ func (a *answerer) look() (news map[uint64]*v1.Standing, again <-chan time.Time)
 		if s.Holder != "" && time.Since(a.started) < rollCall {
 			s.Epoch = 0 // so that it does not count yet
 		}
-		if s.Present && !q.reachedBy(s) {
+		if s.Present && (!q.reachedBy(s) || s.Workers < s.Most) {
 			wait = lookOften
 		}
 		if q.isNews(s) {
 			q.told, q.toldAt = s, time.Now()
-			news[number] = &v1.Standing{NextIndex: s.Index, Epoch: s.Epoch, Holder: s.Holder, Present: s.Present}
+			news[number] = &v1.Standing{
+				NextIndex: s.Index, Epoch: s.Epoch, Holder: s.Holder, Present: s.Present,
+				Workers: s.Workers, MostWorkers: s.Most, Anonymous: s.Anonymous,
+			}
 		}
 	}
 	return news, time.After(wait)

@@ -2,12 +2,15 @@ package fleet
 
 // A process tells of its own time. The silence before it is for the cores to tell: from the last word of the
 // process before, which the roster or that one's core has, to the start of this one.
+// It counts only from when some core could have heard that process.
 
 import (
 	"context"
 	"time"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/agreement/facts"
+	"tidewater.example/tidewater/internal/network/identity"
 )
 
 // arrival is the first report on a connection.
@@ -59,12 +62,32 @@ func (v *View) settleArrivals(ctx context.Context) error {
 		case v.reportsElsewhere(roster, name):
 			v.hour.noteStart(&v1.Start{Receiver: name, AtMs: a.startedMs, FormerCore: m.ReportsTo})
 		default:
-			onRecord := v.lastOnRecord(roster, name, !a.heardHere.IsZero()) + 1 // the roster rounds down
-			v.noteSilence(name, max(1000*onRecord, a.heardHere.UnixMilli()), a.startedMs)
+			onRecord, here := v.silentOnRecord(roster, name, !a.heardHere.IsZero()), v.hearing.silentFrom(a.heardHere)
+			v.noteSilence(name, max(onRecord.UnixMilli(), here.UnixMilli()), a.startedMs)
 		}
 	}
 	clear(v.arrivals)
 	return nil
+}
+
+// isSettled reports whether the facts have been brought up to date since a source's first report.
+func (v *View) isSettled(src *source) bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	_, waits := v.arrivals[identity.FoldName(src.last.GetStatus().GetName())]
+	return src.live && !waits
+}
+
+// silentOnRecord is silentFrom by the roster, for a receiver that no other running core has. It needs the mutex.
+func (v *View) silentOnRecord(roster facts.Roster, receiver string, met bool) time.Time {
+	heard := time.Unix(v.lastOnRecord(roster, receiver, met)+1, 0) // the roster rounds down
+	switch core := roster[receiver].ReportsTo; {
+	case core == v.name && !met:
+		return silentFrom(heard, v.started)
+	case core != v.name && core != "":
+		return silentFrom(heard, time.Now())
+	}
+	return heard
 }
 
 // takeStarts records the silence of those that left this core, and came to another before the roster had that.
@@ -74,7 +97,7 @@ func (v *View) takeStarts(starts []*v1.Start) {
 	for _, start := range starts {
 		heard := v.heardHere(start.GetReceiver())
 		if start.GetFormerCore() == v.name && !heard.IsZero() {
-			v.noteSilence(start.GetReceiver(), heard.UnixMilli(), start.GetAtMs())
+			v.noteSilence(start.GetReceiver(), v.hearing.silentFrom(heard).UnixMilli(), start.GetAtMs())
 		}
 	}
 }

@@ -89,7 +89,7 @@ func (v *View) attendance(roster facts.Roster) *facts.Attend {
 		case src.live && (nowhere || !src.claimed || m.Restores < v.restores):
 			put(a.Came, name, src.heardAt.Unix())
 		case !src.live && (here || nowhere && src.heardAt.Unix() > m.Heard):
-			put(a.Left, name, src.heardAt.Unix())
+			put(a.Left, name, v.hearing.silentFrom(src.heardAt).Unix())
 		}
 	}
 	for name, m := range roster {

@@ -8,11 +8,13 @@ package fleet
 // And each answer is a position, which counts only if the cluster's history has it.
 //
 // A subscription that has just begun is not in the roster yet. It counts if its receiver tells of it in time.
-// Where a restore or a failed core may have lost that word, the receiver counts until it has answered.
+// Where a failed core may have lost that word, the receiver counts until it has answered. Where a restore
+// may have, it counts until somebody has vouched for its names.
 
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -63,6 +65,8 @@ func (v *View) Await(
 	defer stop()
 	answer, err := v.await(ctx, t)
 	switch {
+	case errors.Is(err, current.ErrRosterIncomplete):
+		return nil, connect.NewError(connect.CodeAborted, err)
 	case err != nil:
 		return nil, subscribe.ToConnect(err)
 	case answer.GetExpected() == 0:
@@ -83,8 +87,16 @@ func (v *View) await(ctx context.Context, t *tally) (*v1.AwaitResponse, error) {
 		if err := (subscribe.Position{Index: t.Index + 1, Epoch: t.Epoch}).Prove(epoch, branch); err != nil {
 			return nil, err
 		}
-		answer, heardAll := t.judge(state.Roster, v.countRestores(), epoch, branch)
+		restores := v.countRestores()
+		answer, heardAll := t.judge(state.Roster, restores, epoch, branch)
+		mayLackDepots := answer.GetApplied() && state.RosterVouched < restores
 		wait := t.answerAfter(answer, heardAll) - time.Since(began)
+		if mayLackDepots {
+			wait = t.Timeout - time.Since(began)
+		}
+		if wait <= 0 && mayLackDepots {
+			return nil, current.ErrRosterIncomplete
+		}
 		if wait <= 0 && answer.GetApplied() {
 			return answer, v.confirm(ctx, t, committed)
 		}

@@ -115,10 +115,11 @@ func (v *View) copyHourAt(ctx context.Context, address string) {
 		if l.receive(part) != nil {
 			return
 		}
+		v.hearing.confirm()
 		v.hour.copy(part)
 		v.takeStarts(part.GetStarts())
 		if len(part.GetSpells())+len(part.GetSamples())+len(part.GetStarts()) == 0 {
-			_ = wake.After(ctx, pollEvery) // the loop looks at ctx
+			_ = wake.After(ctx, copyEvery) // the loop looks at ctx
 		}
 	}
 }

@@ -53,7 +53,7 @@ func (v *View) inherit() {
 		}
 		return
 	}
-	v.inherited, v.formerFile = generations{}, path
+	v.inherited, v.formerFile, v.knowsIssued = generations{}, path, true
 	for _, e := range stored.GetRoster() {
 		if validEntry(e.GetReceiver(), e.GetSubscription()) {
 			v.inherited[keyOf(e.GetReceiver(), e.GetSubscription())] = facts.Generation(e.GetGeneration())
@@ -61,21 +61,33 @@ func (v *View) inherit() {
 	}
 }
 
-// enrolInherited returns once the roster has all that the file held.
+// enrolInherited returns once the roster has all that the file held, and is known to.
 func (v *View) enrolInherited(ctx context.Context) error {
-	roster := v.roster()
+	state, _ := v.config.Facts()
+	roster := state.Roster
 	v.mu.Lock()
 	names := maps.Clone(v.inherited)
 	v.mu.Unlock()
 	maps.DeleteFunc(names, func(key string, g facts.Generation) bool { return !roster.IsNews(key, g) })
 	ctx, cancel := context.WithTimeout(ctx, stream.Promise)
 	defer cancel()
-	return v.enrol(ctx, names, nil)
+	err := v.enrol(ctx, names, nil)
+	if err != nil || !v.knowsIssued || state.RosterVouched >= v.countRestores() {
+		return err
+	}
+	return v.config.Decide(ctx, facts.Vouch{Issued: true})
 }
 
-// dropFormerFile is for when the roster has all that the file held.
-func (v *View) dropFormerFile() {
-	if v.formerFile != "" {
+// dropFormerFile removes the file, if the facts take all that it held.
+func (v *View) dropFormerFile(ctx context.Context) {
+	if v.formerFile == "" {
+		return
+	}
+	_, err := v.readIndex(ctx) // A core that has yet to found its history does not count the restore.
+	if err == nil {
+		err = v.enrolInherited(ctx)
+	}
+	if err == nil {
 		_ = os.Remove(v.formerFile) // if it stays, the next start finds nothing new in it
 		v.formerFile = ""
 	}

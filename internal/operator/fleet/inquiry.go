@@ -84,6 +84,7 @@ func (v *View) takeAnswers(src *source, answers map[uint64]*v1.Standing) {
 		if q := v.inquiries[number]; q != nil && src.live && validHolder(s.GetHolder()) {
 			q.note(src, &v1.Standing{
 				Answered: true, NextIndex: s.GetNextIndex(), Epoch: s.GetEpoch(), Holder: s.GetHolder(), Present: s.GetPresent(),
+				Workers: s.GetWorkers(), MostWorkers: s.GetMostWorkers(), Anonymous: s.GetAnonymous(),
 			})
 		}
 	}

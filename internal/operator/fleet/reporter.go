@@ -148,6 +148,9 @@ func (r *Reporter) reportTo(ctx context.Context, address string) (polled bool) {
 		for _, name := range poll.GetForget() {
 			r.board.Forget(name)
 		}
+		if poll.GetComplete() {
+			r.board.SetComplete()
+		}
 		r.vigil.arrived(report.GetSpells()) // a core polls again only once it has the last report
 		report = r.report()
 		_ = l.send(report) // a failure ends the next receive
@@ -160,6 +163,7 @@ func (r *Reporter) report() *v1.Sighting {
 	s := r.node.Status()
 	report := &v1.Sighting{Status: s, Process: r.process, UptimeSeconds: time.Since(r.started).Seconds(), Neighbors: uint32(len(s.GetNeighbors()))}
 	report.Spells = r.vigil.report()
+	report.Crews, report.Complete = r.board.Crews(), r.board.Complete()
 	report.Room = r.room.add(time.Since(r.started), s)
 	var feeders []*v1.Neighbor
 	for _, n := range s.GetNeighbors() {

@@ -60,14 +60,15 @@ func (v *View) countRestores() uint64 {
 
 // note takes what a report shows to be running, and returns the poll that brings the
 // receiver's own list of subscriptions in line. A retirement yields only to a report that
-// answers a later poll, since an earlier one may tell of the time before. It needs the mutex.
-func (v *View) note(roster facts.Roster, src *source) *v1.Poll {
+// answers a later poll, since an earlier one may tell of the time before, or to a receiver that
+// recalls more than a restored roster does. It needs the mutex.
+func (v *View) note(roster facts.Roster, src *source, recallsMore bool) *v1.Poll {
 	s := src.last.GetStatus()
 	receiver, poll, listed, told := s.GetName(), &v1.Poll{}, map[string]bool{}, generations{}
 	runs := func(subscription string, alive bool) (retired bool) {
 		key := keyOf(receiver, subscription)
 		g := roster.Of(key)
-		if g.Retired() && (!alive || src.told[key] != g) {
+		if g.Retired() && !recallsMore && (!alive || src.told[key] != g) {
 			told[key] = g
 			return true
 		}
@@ -152,14 +153,14 @@ func (v *View) record(ctx context.Context) {
 		v.mu.Lock()
 		v.restores = restores
 		names, attendance := v.unrecorded(roster), v.attendance(roster)
-		missing := v.missingDetails(roster, names)
+		missing, census := v.missingDetails(roster, names), v.takeCensus(roster, names)
 		v.mu.Unlock()
 		settled := v.settleArrivals(ctx) == nil
 		switch {
 		case !settled:
 			_ = wake.After(ctx, pollEvery/16)
-		case len(names)+len(missing) == 0 && attendance == nil:
-			v.dropFormerFile()
+		case len(names)+len(missing) == 0 && attendance == nil && census.isEmpty():
+			v.dropFormerFile(ctx)
 			idle, cancel := context.WithTimeout(ctx, pollEvery)
 			select {
 			case <-v.news:
@@ -169,7 +170,10 @@ func (v *View) record(ctx context.Context) {
 		case !current: // the facts of a core that has just started may be old
 			current = v.config.Decide(ctx, facts.Barrier{}) == nil
 		default: // the next round finds what did not get through
-			err := v.enrol(ctx, names, missing) // Await takes it that a receiver which came has its names on record.
+			err := v.enrol(ctx, names, missing) // Await takes it that a receiver which came has its zone on record.
+			if err == nil {
+				err = v.recordCensus(ctx, census)
+			}
 			if err == nil && attendance != nil && v.config.Decide(ctx, *attendance) == nil {
 				v.noteClaims(attendance.Came)
 			}

@@ -97,7 +97,11 @@ func (v *View) ChangeRoster(ctx context.Context, r *connect.Request[v1.ChangeRos
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("%w; nothing was changed", err))
 	}
-	if err := v.enrol(ctx, names, nil); err != nil {
+	err = v.enrol(ctx, names, nil)
+	if err == nil {
+		err = v.takeOperatorsWord(ctx, r.Msg)
+	}
+	if err != nil {
 		return nil, connect.NewError(connect.CodeUnavailable, err)
 	}
 	for _, name := range r.Msg.GetRetire() {
@@ -107,6 +111,22 @@ func (v *View) ChangeRoster(ctx context.Context, r *connect.Request[v1.ChangeRos
 	}
 	v.node.Logger().Info("changed the roster", "by", rpc.Caller(ctx).Name, "expect", len(r.Msg.GetExpect()), "retire", len(r.Msg.GetRetire()))
 	return connect.NewResponse(&v1.ChangeRosterResponse{Expected: expectedReceivers(v.roster())}), nil
+}
+
+// takeOperatorsWord records what a request vouches for, once its names are enrolled.
+func (v *View) takeOperatorsWord(ctx context.Context, r *v1.ChangeRosterRequest) error {
+	if r.GetIssued() {
+		return v.config.Decide(ctx, facts.Vouch{Issued: true})
+	}
+	roster, restores := v.roster(), v.countRestores()
+	var receivers []string
+	for _, name := range r.GetExpect() {
+		name = identity.FoldName(name)
+		if m, isReceiver := roster[name]; isReceiver && m.Vouched < restores {
+			receivers = append(receivers, name)
+		}
+	}
+	return v.vouch(ctx, receivers)
 }
 
 // changes returns the generations that a request comes to, or the first slip in a name.

@@ -19,6 +19,9 @@ const (
 	reasonBehind     = "behind"
 	reasonSilent     = "silent"
 	reasonUnattended = "unattended"
+	reasonShort      = "short"
+	reasonAnonymous  = "anonymous"
+	reasonUnknown    = "unknown"
 	reasonDiverged   = "diverged"
 	reasonForeign    = "foreign"
 )
@@ -49,6 +52,9 @@ type depot struct {
 	// answered says that some process has, during this call.
 	answered bool
 }
+
+// hasAnswered allows for a nil depot.
+func (d *depot) hasAnswered() bool { return d != nil && d.answered }
 
 type word struct {
 	*v1.Standing
@@ -123,14 +129,15 @@ func (t *tally) judge(
 	defer t.mu.Unlock()
 	answer = &v1.AwaitResponse{}
 	counted := make(map[string]bool, len(t.depots))
-	count := func(name string) {
+	countAs := func(name string, late *v1.Straggler) {
 		counted[name] = true
 		answer.Expected++
-		if late := t.judgeDepot(t.depots[name], roster[name], epoch, branch); late != nil {
+		if late != nil {
 			late.Receiver = name
 			answer.Stragglers = append(answer.Stragglers, late)
 		}
 	}
+	count := func(name string) { countAs(name, t.judgeDepot(t.depots[name], roster[name], epoch, branch)) }
 	for name, m := range roster {
 		if m.Subscriptions[t.Name].Expected() && t.inZone(m) {
 			count(name)
@@ -151,7 +158,11 @@ func (t *tally) judge(
 	}
 	for name := range roster {
 		if len(counted) > 0 && !counted[name] && t.doubts(roster, name, restores) {
-			count(name)
+			late := &v1.Straggler{Reason: reasonSilent}
+			if t.depots[name].hasAnswered() {
+				late.Reason = reasonUnknown
+			}
+			countAs(name, late)
 		}
 	}
 	slices.SortFunc(answer.Stragglers, func(a, b *v1.Straggler) int {
@@ -169,8 +180,13 @@ func (t *tally) inZone(m facts.Member) bool {
 // doubts reports whether a receiver may have told of the subscription, although the roster lacks that.
 // After a restore, its zone on record may be an old one too.
 func (t *tally) doubts(roster facts.Roster, name string, restores uint64) bool {
-	m, d := roster[name], t.depots[name]
-	if !m.Generation.Expected() || (d != nil && d.answered) {
+	m, answered := roster[name], t.depots[name].hasAnswered()
+	switch {
+	case !m.Generation.Expected():
+		return false
+	case m.Vouched < restores && (answered || t.inZone(m)):
+		return true
+	case answered:
 		return false
 	}
 	// By when a core is on record as missing, its receivers have turned to others.
@@ -189,6 +205,7 @@ func (t *tally) judgeDepot(d *depot, m facts.Member, epoch stream.Epoch, branch 
 	for process, w := range d.processes {
 		at := subscribe.Position{Index: w.GetNextIndex(), Epoch: w.GetEpoch()}
 		late := &v1.Straggler{AppliedIndex: max(at.Index, 1) - 1}
+		reached := at.Index > t.Index && at.Epoch != 0
 		switch {
 		case !w.GetAnswered():
 			late.Reason = reasonSilent
@@ -196,7 +213,11 @@ func (t *tally) judgeDepot(d *depot, m facts.Member, epoch stream.Epoch, branch 
 			late.Reason = reasonForeign
 		case at.Prove(epoch, branch) != nil:
 			late.Reason = reasonDiverged
-		case at.Index > t.Index && at.Epoch != 0:
+		case w.GetAnonymous() && (reached || w.GetPresent()):
+			late.Reason = reasonAnonymous
+		case reached && w.GetWorkers() < max(w.GetMostWorkers(), m.Workers[t.Name]):
+			late.Reason = reasonShort
+		case reached:
 			w.counted = true
 			d.processes[process] = w
 			continue

@@ -51,13 +51,16 @@ type View struct {
 	// news is raised when a report shows a name that the roster lacks.
 	news       wake.Signal
 	formerFile string
+	// knowsIssued says that there was such a file at the start.
+	knowsIssued bool
 	// coreClient calls the other cores, until hangUp.
 	coreClient *http.Client
 	hangUp     context.CancelFunc
 	// ending returns the holders whose certificates end soon, or have.
-	ending func() []identity.Peer
-	hour   *hour
-	pulse  pulse
+	ending  func() []identity.Peer
+	hour    *hour
+	pulse   pulse
+	hearing hearing
 
 	mu sync.Mutex // guards the fields below, and each source
 	// sources has, by folded name, each process that is connected, or else the last that was.
@@ -134,6 +137,9 @@ func (v *View) Run(ctx context.Context) {
 	tasks.Go(func() {
 		for wake.After(ctx, beatEvery) == nil {
 			v.pulse.beat()
+			if len(v.cores.Load().Names) == 1 { // it has only itself to hear
+				v.hearing.confirm()
+			}
 		}
 	})
 	tasks.Go(func() { v.saveHour(ctx) })
@@ -271,7 +277,8 @@ func (v *View) addUnknownLag(s *v1.NodeStatus) {
 
 // take keeps a report, and returns the next poll.
 func (v *View) take(src *source, report *v1.Sighting) *v1.Poll {
-	roster := v.roster()
+	settled := v.isSettled(src)
+	roster, restores := v.roster(), v.countRestores()
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	s := report.GetStatus()
@@ -289,7 +296,9 @@ func (v *View) take(src *source, report *v1.Sighting) *v1.Poll {
 			q.ask(src)
 		}
 	}
-	poll := v.note(roster, src)
+	vouched := roster[identity.FoldName(s.GetName())].Vouched >= restores
+	poll := v.note(roster, src, !vouched && report.GetComplete())
+	poll.Complete = settled && vouched
 	poll.Closed, src.closed = src.closed, nil
 	return poll
 }

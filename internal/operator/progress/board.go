@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
@@ -56,12 +57,16 @@ func CheckName(name string) error {
 type Board struct {
 	started time.Time
 	// claimed is raised when a name gets a holder.
-	claimed wake.Signal
+	claimed  wake.Signal
+	complete atomic.Bool
 
 	mu      sync.Mutex // guards all below, and the readers
 	readers []*Reader
 	// holders has whom each name belongs to, folded.
 	holders map[string]string
+	// crews is as in Crews, and moment is the last that was given out.
+	crews  map[string]uint32
+	moment moment
 	// known says when the node learned of each index, up to next.
 	known timeline
 	next  uint64
@@ -75,7 +80,7 @@ type Board struct {
 
 // NewBoard returns an empty board.
 func NewBoard() *Board {
-	return &Board{started: time.Now(), claimed: wake.New(), holders: map[string]string{}}
+	return &Board{started: time.Now(), claimed: wake.New(), holders: map[string]string{}, crews: map[string]uint32{}}
 }
 
 func (b *Board) lock() (now time.Duration) {
@@ -129,6 +134,7 @@ func (b *Board) Open(who Subscriber, next Position) *Reader {
 	r.reports, r.unresponsive, r.forgotten = r.reports && r.who.Instance != 0, false, false
 	r.applied.Store(next)
 	r.handed, r.sent, r.heardAt = next.Index, timeline{}, now
+	b.noteCall(r)
 	return r
 }
 
@@ -165,6 +171,7 @@ func (b *Board) Report(who Subscriber, next Position) (undated *Reader) {
 	}
 	r.applied.Store(next)
 	r.heardAt, r.reports, r.unresponsive, r.forgotten, r.left = now, true, false, false, false
+	b.noteReport(r)
 	if _, dated := r.backlog.find(next.Index); !stuck || dated || r.open > 0 || next.Index >= b.inherited {
 		return nil
 	}
@@ -188,6 +195,7 @@ func (b *Board) Forget(name string) {
 	for _, r := range b.readers { // a call outlasts a machine that was switched off, and only a report shows life
 		r.forgotten = r.forgotten || r.who.Name == name && r.reports
 	}
+	delete(b.crews, name)
 	goesOn := func(r *Reader) bool { return r.who.Name == name && !b.isGuest(r.who) && !r.forgotten }
 	if !slices.ContainsFunc(b.readers, goesOn) {
 		delete(b.holders, name)

@@ -18,6 +18,7 @@ type Standing struct {
 	Holder string
 	// Present says that the application is there.
 	Present bool
+	Crew
 }
 
 // Standing returns that of a name.
@@ -27,11 +28,14 @@ func (b *Board) Standing(name string) Standing {
 	b.prune(now)
 	s := Standing{Holder: b.holders[name]}
 	var positions []Position
-	for _, r := range b.readers {
-		if r.who.Name == name && !b.isGuest(r.who) && !r.forgotten {
-			positions = append(positions, r.position())
-			s.Present = s.Present || r.present(now)
-		}
+	workers := b.workers(name)
+	// One that has found no room is on the board without its name.
+	s.Crew = Crew{Workers: atOnce(workers), Most: b.crews[name], Anonymous: now < b.overflowUntil}
+	for _, r := range workers {
+		at := r.position()
+		positions = append(positions, at)
+		s.Present = s.Present || r.present(now)
+		s.Anonymous = s.Anonymous || (r.who.Instance == 0 && at.Index > 0)
 	}
 	if len(positions) == 0 {
 		return s
@@ -49,6 +53,9 @@ func (b *Board) Assign(name, holder string) {
 	defer b.mu.Unlock()
 	if CheckName(name) != nil {
 		return
+	}
+	if b.holders[name] != holder {
+		delete(b.crews, name)
 	}
 	b.holders[name] = holder
 	if !b.has(name) {

@@ -12,7 +12,9 @@ var ada, bob = Subscriber{Name: "billing", Holder: "ada"}, Subscriber{Name: "bil
 
 func (r *rig) wantStanding(want Standing) {
 	r.t.Helper()
-	if got := r.Standing("billing"); got != want {
+	got := r.Standing("billing")
+	got.Crew = Crew{} // which has tests of its own
+	if got != want {
 		r.t.Errorf("the name stands at %+v, want %+v", got, want)
 	}
 }
@@ -24,7 +26,7 @@ func TestAnotherHolderCannotReportForAnApplicationThatHasGone(t *testing.T) {
 		if !slices.ContainsFunc(r.status(0).GetProgress(), health.Gone) {
 			t.Error("ada's application is not missed")
 		}
-		r.wantStanding(Standing{Position{Index: 1}, "ada", false})
+		r.wantStanding(Standing{Position: Position{Index: 1}, Holder: "ada", Present: false})
 	})
 }
 
@@ -35,10 +37,10 @@ func TestTheCoresSayWhoseANameIsUntilItIsRetired(t *testing.T) {
 		r.Report(bob, Position{9, 7})
 		r.wantStanding(Standing{Holder: "ada"})
 		r.Report(Subscriber{Name: "billing", Holder: "ADA"}, Position{3, 7})
-		r.wantStanding(Standing{Position{3, 7}, "ada", true})
+		r.wantStanding(Standing{Position: Position{3, 7}, Holder: "ada", Present: true})
 		r.Forget("billing")
 		r.Report(bob, Position{9, 7})
-		r.wantStanding(Standing{Position{9, 7}, "bob", true})
+		r.wantStanding(Standing{Position: Position{9, 7}, Holder: "bob", Present: true})
 	})
 }
 
@@ -49,22 +51,22 @@ func TestANameStandsWhereItsSlowestSubscriberDoes(t *testing.T) {
 		r.Open(guest, Position{1, 7})
 		r.Open(ada, Position{5, 7})
 		other := r.Open(twin, Position{4, 7})
-		r.wantStanding(Standing{Position{4, 7}, "ada", true})
+		r.wantStanding(Standing{Position: Position{4, 7}, Holder: "ada", Present: true})
 		other.Applied(Position{90, 6})
-		r.wantStanding(Standing{Position{Index: 5}, "ada", true})
+		r.wantStanding(Standing{Position: Position{Index: 5}, Holder: "ada", Present: true})
 	})
 }
 
 func TestAPositionWithoutAnEpochHasThatOfWhatWasHandedOver(t *testing.T) {
 	run(t, func(r *rig) {
 		reader, handed := r.Open(ada, Position{Index: 5}), block(5)
-		r.wantStanding(Standing{Position{Index: 5}, "ada", true})
+		r.wantStanding(Standing{Position: Position{Index: 5}, Holder: "ada", Present: true})
 		handed.Epoch.Number = 7
 		reader.Handed(handed)
 		r.Report(ada, Position{Index: 6})
-		r.wantStanding(Standing{Position{6, 7}, "ada", true})
+		r.wantStanding(Standing{Position: Position{6, 7}, Holder: "ada", Present: true})
 		r.Report(ada, Position{Index: 60})
-		r.wantStanding(Standing{Position{Index: 60}, "ada", true})
+		r.wantStanding(Standing{Position: Position{Index: 60}, Holder: "ada", Present: true})
 	})
 }
 

@@ -16,6 +16,7 @@ type Reader struct {
 	// open counts its calls in progress, and heardAt is when it last showed life.
 	open    int
 	heardAt time.Duration
+	life    life
 	// reports says that it is known to report, and unresponsive that it stopped long before the call ended.
 	reports, unresponsive bool
 	// polls says that it makes one call after another. Any other has left with the end of its call, until it reports.
@@ -98,6 +99,7 @@ func (r *Reader) Close() {
 	b := r.board
 	now := b.lock()
 	defer b.mu.Unlock()
+	b.noteEnd(r)
 	r.left = !r.polls
 	r.heardAt, r.unresponsive = now, r.reports && now-r.heardAt > givenUpAfter
 	if r.open--; r.who.Name == "" || r.forgotten && r.open == 0 {

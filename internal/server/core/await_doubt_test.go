@@ -60,6 +60,8 @@ func TestAwaitMissesTheDepotsThatARestoreHasMadeTheRosterForget(t *testing.T) {
 
 		c.retire("joiner")
 		known, relay = c.startDepotWith("known", withDisk, c.net), c.startDepot("relay", "")
+		c.wantAwait(client, arrival(2, ""), "[{known unattended 0} {relay unknown 0}]")
+		c.expect("relay")
 		c.wantAwait(client, arrival(2, ""), "[{known unattended 0}]")
 		c.must(relay.Close())
 		c.startDispatcher(known.Reader)

@@ -6,10 +6,24 @@ import (
 	"testing"
 	"time"
 
+	"tidewater.example/tidewater"
+	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/internal/server/core"
 )
+
+// expectIssued does the part of "tidewater found" that follows the signature, for an authority without receivers.
+func (c *cluster) expectIssued() {
+	c.t.Helper()
+	_, err := c.operator().ExpectIssued(c.ctx, c.authorityFolder(), c.addresses, time.Minute)
+	c.must(err)
+}
+
+func (c *cluster) expect(name string) {
+	c.t.Helper()
+	c.must(c.operator().ChangeRoster(c.ctx, c.addresses[:1], &v1.ChangeRosterRequest{Expect: []string{name}})[0].Err)
+}
 
 func TestAwaitMissesADepotThatChangedItsZoneAfterTheBackup(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
@@ -28,6 +42,7 @@ func TestAwaitMissesADepotThatChangedItsZoneAfterTheBackup(t *testing.T) {
 		c.must(moved.Close())
 		c.stop(0, 1, 2)
 		c.restore(backup, 0, 1, 2)
+		c.expectIssued()
 		client := c.dial()
 		c.submit(client, 1, 10)
 		c.wantAwait(client, arrival(2, "west"), "[{moved silent 0}]")
@@ -75,5 +90,94 @@ func TestAwaitMissesALateJoinerAfterARestoreThatWasSignedAtOnce(t *testing.T) {
 		client := c.dial()
 		c.submit(client, 1, 10)
 		c.wantAwait(client, arrival(2, ""), "[{joiner silent 0}]")
+		c.retire("joiner")
+		c.wantAwait(client, arrival(2, ""), "yes at 1")
 	})
+}
+
+func TestAwaitSaysNoYesAfterARestoreUntilItHasTheAuthoritysReceivers(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3)
+		folder := c.authorityFolder()
+		c.must(folder.Issue(identity.Request{Role: identity.Receiver, Validity: time.Hour}, []string{"joiner"}, false))
+		c.startDispatcher(c.startDepot("steady", "").Reader)
+		time.Sleep(enrolment)
+		c.submit(c.dial(), 1, 10)
+		backup := c.backUp()
+
+		joiner := c.startDepot("joiner", "")
+		c.startDispatcher(joiner.Reader)
+		time.Sleep(enrolment)
+		c.must(joiner.Close())
+		c.stop(0, 1, 2)
+		c.restore(backup, 0, 1, 2)
+		client := c.dial()
+		c.submit(client, 1, 10)
+		c.wantAwait(client, arrival(2, ""), "the restored roster may lack depots")
+		_, err := c.operator().ExpectIssued(c.ctx, folder, c.addresses, time.Minute)
+		c.must(err)
+		c.wantAwait(client, arrival(2, ""), "[{joiner silent 0}]")
+		c.startDepot("joiner", "")
+		c.startDepot("newcomer", "")
+		c.wantAwait(client, arrival(2, ""), "[{joiner unknown 0}]")
+	})
+}
+
+func TestAwaitMissesASubscriptionThatNeitherTheBackupNorItsReceiverRecalls(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3)
+		c.startDispatcher(c.startDepot("steady", "").Reader)
+		diskless := c.startDepot("diskless", "")
+		time.Sleep(enrolment)
+		c.submit(c.dial(), 1, 10)
+		backup := c.backUp()
+
+		c.startDispatcher(diskless.Reader)
+		time.Sleep(enrolment)
+		c.must(diskless.Close())
+		c.stop(0, 1, 2)
+		c.restore(backup, 0, 1, 2)
+		c.expectIssued()
+		client := c.dial()
+		c.submit(client, 1, 10)
+		c.wantAwait(client, arrival(2, ""), "[{diskless silent 0}]")
+		diskless = c.startDepot("diskless", "")
+		c.wantAwait(client, arrival(2, ""), "[{diskless unknown 0}]")
+		time.Sleep(2 * enrolment)
+		c.wantAwait(client, arrival(2, ""), "[{diskless unknown 0}]")
+		c.startDispatcher(diskless.Reader)
+		c.wantAwait(client, arrival(2, ""), "yes at 2")
+	})
+}
+
+func TestAReceiverWithADataFolderVouchesForItsNamesAfterARestore(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) { awaitANameThatTheBackupHasRetired(t, false, "yes at 1") })
+}
+
+func TestAwaitMissesARetiredNameThatWasUsedAgainAfterTheBackup(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) { awaitANameThatTheBackupHasRetired(t, true, "[{depot unattended 0}]") })
+}
+
+func awaitANameThatTheBackupHasRetired(t *testing.T, resumes bool, want string) {
+	c, withDisk := newCluster(t, 3), tidewater.ReceiverConfig{DataDir: t.TempDir()}
+	c.startDispatcher(c.startDepot("steady", "").Reader)
+	depot := c.startDepotWith("depot", withDisk, c.net)
+	c.expect("depot/dispatch")
+	c.retire("depot/dispatch")
+	time.Sleep(enrolment)
+	c.submit(c.dial(), 1, 10)
+	backup := c.backUp()
+
+	if resumes {
+		c.startDispatcher(depot.Reader)
+	}
+	time.Sleep(2 * enrolment)
+	c.must(depot.Close())
+	c.stop(0, 1, 2)
+	c.restore(backup, 0, 1, 2)
+	c.expectIssued()
+	client := c.dial()
+	c.submit(client, 1, 10)
+	c.startDepotWith("depot", withDisk, c.net)
+	c.wantAwait(client, arrival(2, ""), want)
 }

@@ -12,8 +12,12 @@ import (
 	"tidewater.example/tidewater/internal/stream"
 )
 
-// namesFile has one name a line, and ends as coresFile does.
-const namesFile = "subscriptions.txt"
+const (
+	// namesFile has one name a line, and ends as coresFile does.
+	namesFile = "subscriptions.txt"
+	// completeMark follows the names, if they are known to be all.
+	completeMark = "(complete)"
+)
 
 // loadNames has a board expect those that were saved.
 func (s *seeds) loadNames(board *progress.Board) (saved []string) {
@@ -22,16 +26,27 @@ func (s *seeds) loadNames(board *progress.Board) (saved []string) {
 		saved = strings.Fields(names)
 	}
 	for _, name := range saved {
-		board.Expect(name)
+		if name == completeMark {
+			board.SetComplete()
+		} else {
+			board.Expect(name)
+		}
 	}
 	return saved
+}
+
+func namesToSave(board *progress.Board) []string {
+	if board.Complete() {
+		return append(board.Missable(), completeMark)
+	}
+	return board.Missable()
 }
 
 // keepNames saves those of a board whenever they have changed, until the context ends.
 func (s *seeds) keepNames(ctx context.Context, saved []string, board *progress.Board) {
 	for ctx.Err() == nil {
 		_ = wake.After(ctx, stream.Promise) // The end is worth a last look.
-		if names := board.Missable(); !slices.Equal(names, saved) {
+		if names := namesToSave(board); !slices.Equal(names, saved) {
 			saved = names
 			s.mu.Lock()
 			s.save(namesFile, []byte(strings.Join(names, "\n")+clusterLabel+s.cluster+"\n"))

@@ -125,6 +125,7 @@ type AwaitServiceClient interface {
 	// Await returns once a named subscription has applied an index at every receiver that is expected to have it, or
 	// else at the timeout, with those that have not. It fails with NOT_FOUND if none is expected, with UNAVAILABLE
 	// without a majority, and with FAILED_PRECONDITION and an EpochChanged detail if the command was undone.
+	// After a restore, it fails with ABORTED in place of a yes until the roster has the authority's receivers.
 	Await(context.Context, *connect.Request[v1.AwaitRequest]) (*connect.Response[v1.AwaitResponse], error)
 }
 
@@ -163,6 +164,7 @@ type AwaitServiceHandler interface {
 	// Await returns once a named subscription has applied an index at every receiver that is expected to have it, or
 	// else at the timeout, with those that have not. It fails with NOT_FOUND if none is expected, with UNAVAILABLE
 	// without a majority, and with FAILED_PRECONDITION and an EpochChanged detail if the command was undone.
+	// After a restore, it fails with ABORTED in place of a yes until the roster has the authority's receivers.
 	Await(context.Context, *connect.Request[v1.AwaitRequest]) (*connect.Response[v1.AwaitResponse], error)
 }
 

@@ -1,7 +1,6 @@
 package core_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -12,12 +11,24 @@ import (
 	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/transport"
-	"tidewater.example/tidewater/internal/rigs/knownbug"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 )
 
 func TestAQuickRestartIsNotListedAsLateWhileTheDepotsCoreHangs(t *testing.T) {
-	var failure error
+	if spells := spellsOfARestartInAHang(t, 0); len(spells) > 0 {
+		t.Errorf("a depot that was never down or late has the spells %v", spells)
+	}
+}
+
+func TestADepotThatStaysDownIsListedAsLateAlthoughItsCoreHangs(t *testing.T) {
+	spells := spellsOfARestartInAHang(t, 20*time.Second)
+	if len(spells) != 1 || spells[0].GetWorstLagSeconds() < 12 || spells[0].GetWorstLagSeconds() > 22 {
+		t.Errorf("a depot that was down for 20 s has the spells %v", spells)
+	}
+}
+
+// spellsOfARestartInAHang stops a depot for a while, 6 s after its core was cut off.
+func spellsOfARestartInAHang(t *testing.T, down time.Duration) (spells []*v1.Spell) {
 	virtual.Test(t, func(t *testing.T) {
 		var cut virtual.Gate
 		c := newClusterOn(t, 3, func(i int) transport.Network { return cutNetwork{virtual.Network(t), i == 0, &cut} })
@@ -35,6 +46,7 @@ func TestAQuickRestartIsNotListedAsLateWhileTheDepotsCoreHangs(t *testing.T) {
 		cut.Shut()
 		time.Sleep(6 * time.Second)
 		c.must(depot.Close())
+		time.Sleep(down)
 		c.startDepotWith("depot", tidewater.ReceiverConfig{}, outside)
 		time.Sleep(2 * enrolment)
 		cut.Open()
@@ -44,9 +56,7 @@ func TestAQuickRestartIsNotListedAsLateWhileTheDepotsCoreHangs(t *testing.T) {
 		view, err := tidewaterv1connect.NewFleetServiceClient(caller, "https://"+c.addresses[1]).
 			Fleet(c.ctx, connect.NewRequest(&v1.FleetRequest{}))
 		c.must(err)
-		if spells := view.Msg.GetHour().GetSpells(); len(spells) > 0 {
-			failure = fmt.Errorf("a depot that was never down or late has the spells %v", spells)
-		}
+		spells = view.Msg.GetHour().GetSpells()
 	})
-	knownbug.Always(t, "A depot that restarts while its core hangs is listed as late", failure)
+	return spells
 }
