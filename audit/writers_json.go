@@ -10,7 +10,7 @@ import (
 	"tidewater.example/tidewater/audit/history"
 )
 
-// outcomes is the table of codes in docs/api.md. Any other code is unknown.
+// outcomes is the table of codes in submit.proto. Any other code is unknown.
 var outcomes = map[string]history.Outcome{
 	"":                    history.Committed,
 	"invalid_argument":    history.Refused,

@@ -33,6 +33,11 @@ func TestPackage(t *testing.T) {
 	run(`^tidewater (v\d|\(devel\))`, root+"/usr/bin/tidewater", "--version")
 	run("", "test", "!", "-e", root+"/lib")
 	run("bbr", "cat", root+"/usr/lib/sysctl.d/60-tidewater.conf")
+	for _, l := range brokenLinks(t, root+"/usr/share/doc/tidewater") {
+		if strings.HasSuffix(l.file, ".md") {
+			t.Errorf("the package lacks %s#%s, to which %s links", l.file, l.anchor, l.page)
+		}
+	}
 	for _, instance := range []string{"core", "receiver"} {
 		run("^$", "systemd-analyze", "verify", "--root", root, "--recursive-errors=no", "tidewater@"+instance+".service")
 	}

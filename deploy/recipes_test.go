@@ -47,9 +47,7 @@ func (s *shelf) write() string {
 
 // run runs the block that has a text, and reports whether it succeeded.
 func (s *shelf) run(text string) bool {
-	guide, err := os.ReadFile("../docs/operations.md")
-	s.check(err)
-	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(string(guide), -1) {
+	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(readGuide(s.t), -1) {
 		if strings.Contains(block[1], text) {
 			script := strings.NewReplacer(" -o tidewater", "", "/var/lib/tidewater", s.dir, "/run/tidewater", s.dir+"/run", "/mnt/backup", s.backups,
 				"systemctl", ":", "runuser", ":").Replace(block[1])

@@ -56,7 +56,7 @@ const adminMachine = "admin"
 
 func newSite(t *testing.T) *site {
 	s := &site{t: t, dir: t.TempDir(), addresses: map[string]string{}, processes: map[string]*process.Process{}, acked: map[uint64]string{}}
-	s.guide = s.read("../docs/operations.md")
+	s.guide = readGuide(t)
 	// A link of its own lets other users run it, where a test opens the site's folder to them.
 	s.check(errors.Join(os.Mkdir(s.path("bin"), 0o755), os.Link(processtest.Program(t), s.path("bin", "tidewater"))))
 	addresses, release, err := loopback.Reserve(len(nodes), 0)

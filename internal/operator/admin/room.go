@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	seeSizing = "; see Sizing in the operations guide."
+	seeSizing = "; see Sizing in docs/install.md."
 	// loneShare of the receivers may be alone in their regions, and so have no neighbor nearby.
 	loneShare = 0.1
 )

@@ -11,7 +11,7 @@ import (
 	"tidewater.example/tidewater/internal/rigs/dispatch"
 )
 
-// Scenario is one file. docs/lab.md describes every key.
+// Scenario is one file. docs/lab.md has an example.
 type Scenario struct {
 	Name string `yaml:"name"`
 	// Seed decides payloads, arrivals and every random pick.
