@@ -68,15 +68,20 @@ func TestAnotherModuleUsesTheClient(t *testing.T) {
 	defer cluster.stop()
 	app, server := t.TempDir(), t.TempDir()
 	check(os.CopyFS(app, os.DirFS("testdata/othermodule")))
-	recipe := regexp.MustCompile("(?s)```sh\n(export GOPRIVATE.*?)```").FindSubmatch(must(os.ReadFile("docs/api.md")))[1]
+	recipe := func(start string) string {
+		return string(regexp.MustCompile("(?s)```sh\n(" + start + ".*?)```").FindSubmatch(must(os.ReadFile("docs/api.md")))[1])
+	}
 	script := `
 		git init -q --bare -b main "$SERVER/ops/tidewater"
 		commit() { git -C "$SOURCE" --git-dir "$SERVER/ops/tidewater" --work-tree . "$@"; }
 		commit add -A && commit commit -q -m "The working tree"
 		export GOPROXY="file://$(go env GOMODCACHE)/cache/download" GOMODCACHE="$SERVER/cache"
 		go mod init depot.example/app
-		` + string(recipe) + `
-		go run . "$@"`
+		` + recipe("export GOPRIVATE") + `
+		go run . "$@"
+		export GOBIN="$SERVER/bin"
+		` + recipe("go mod edit -tool") + `
+		"$GOBIN/tidewater" submit --credentials "$1" --cores "$3" again`
 	gitConfig := filepath.Join(server, "config")
 	check(os.WriteFile(gitConfig, fmt.Appendf(nil, `[user]
 		name = test
@@ -97,7 +102,7 @@ func TestAnotherModuleUsesTheClient(t *testing.T) {
 	if err != nil {
 		t.Fatalf("%v\n%s", err, &log)
 	}
-	if got, want := strings.TrimSpace(string(out)), "embedded 1 hello\nremote 1 hello"; got != want {
+	if got, want := strings.TrimSpace(string(out)), "embedded 1 hello\nremote 1 hello\n2"; got != want {
 		t.Errorf("got %q, want %q", got, want)
 	}
 }
