@@ -10,6 +10,8 @@ import (
 const (
 	// MaxKeyListBytes is the size of the longest KeyList.
 	MaxKeyListBytes = 16 << 10
+	// listHeadBytes is the most that comes before the entries.
+	listHeadBytes = 1 + len(Hash{})
 	// A list may take what one key does, and a byte more for each bytesPerListByte of its block.
 	bytesPerListByte = 64
 	oneKeyBytes      = 1 + 2 + MaxKeyBytes
@@ -32,7 +34,7 @@ func (b Block) listKeys() KeyList {
 	if b.Format == 0 || IsChunk(b.Number) {
 		return ""
 	}
-	budget := min(oneKeyBytes+len(b.Body)/bytesPerListByte, MaxKeyListBytes)
+	budget := min(oneKeyBytes+len(b.Body)/bytesPerListByte, MaxKeyListBytes-listHeadBytes)
 	var keys [][]byte
 	for _, command := range b.Commands {
 		if len(keys) == budget { // Such small commands cost less to read than to sort.

@@ -156,3 +156,24 @@ func BenchmarkSignWithKeys(b *testing.B) {
 		})
 	}
 }
+
+func TestTheLongestKeyListsCanBeRead(t *testing.T) {
+	signer, key := keys(1)
+	var all []string
+	for i := range 5500 {
+		all = append(all, fmt.Sprintf("%04d", i))
+	}
+	longest := 0
+	for count := 5230; count < 5280; count++ { // the list reaches its bound, and then lists less of each key
+		block := keyedBlock(200, all[:count]...)
+		layout := stream.Layout{Parts: block.Grain.PartsOf(len(block.Body))}
+		_, pieces := stream.Cut(signer, stream.Epoch{}, block, layout)
+		longest = max(longest, len(pieces[0].Keys))
+		if checkPiece(key, encodePiece(pieces[0])) == nil {
+			t.Fatalf("no node takes the first piece of %d commands, whose list has %d bytes", count, len(pieces[0].Keys))
+		}
+	}
+	if longest < stream.MaxKeyListBytes-64 {
+		t.Errorf("the longest list has only %d bytes", longest)
+	}
+}
