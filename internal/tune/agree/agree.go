@@ -145,7 +145,7 @@ func (t *Tuner) PlanWith(v *paxos.View, override Override) paxos.Plan {
 		leader: leader, majorityTrip: majorityTrip, patience: override(t.Patience(leader)), sharing: ways.sharing.Has(v.Self),
 		queue: queue, trailWait: t.trailWait(), bytesPerSecond: t.applied.PerSecond(v.Now),
 	}
-	t.lastDetail.heirPatience = override(t.heirPatience(leader)) + excused(v, &v.Peers[leader])
+	t.lastDetail.heirPatience = override(t.heirPatience(leader)) + excusedByHeir(v, &v.Peers[leader])
 	plan.Expires = v.Peers[leader].HeardAt + t.lastDetail.heirPatience
 	plan.Opinion.Heir = chooseHeir(v, ways)
 	complaint := t.complaint(v, plan.Opinion, t.lastDetail)

@@ -159,7 +159,9 @@ func (u *catchUp) choose(v *paxos.View, w *ways, cost func(record.Core) time.Dur
 	p, trips := &v.Peers[u.parent], &me.Opinion.RoundTrip
 	useless := u.failed.Has(u.parent) || descends(v, u.parent) || p.Opinion.Late && p.Opinion.Parent == 0 && !candidates.Has(u.parent)
 	nearer := best != v.Self && trips[best] > 0 && 2*trips[best]+negligible < trips[u.parent]
-	if (useless || nearer) && best != u.parent {
+	// A full link can silence a parent for this core, but hardly for the next one too.
+	dead := !w.alive.Has(u.parent) && best != v.Self && v.Peers[best].Opinion.Gone.Has(u.parent)
+	if (useless || nearer || dead) && best != u.parent {
 		u.parent, u.progressAt, u.leastLag, u.drainedAt = best, v.Now, v.Lag, 0
 		u.window, u.filled = firstWindow(v, w, best), false
 		u.pace = feedPace{since: v.Now, firstHead: v.Peers[best].LastBlock}

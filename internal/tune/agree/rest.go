@@ -59,3 +59,9 @@ func restOf(v *paxos.View, p *paxos.Peer) time.Duration {
 
 // excused returns what a core's rest adds to every patience with it.
 func excused(v *paxos.View, p *paxos.Peer) time.Duration { return restsExcused * restOf(v, p) }
+
+// excusedByHeir is that for the heir's patience, which allows for no lost status.
+// A core that is only spared stays awake.
+func excusedByHeir(v *paxos.View, p *paxos.Peer) time.Duration {
+	return max(restsExcused*min(p.Opinion.Rest, mostRest), sparedFor(v, p))
+}

@@ -224,28 +224,33 @@ func (t *Tuner) complaint(v *paxos.View, o paxos.Opinion, d detail) paxos.Reason
 
 // complaintsStand reports whether it is time to end the ballot. A lost packet can both cause a
 // complaint and hold up the word that takes it back, so a core may count a majority that never was.
-// It therefore waits for an allowance if it is behind, if a comeback may fill the lines, or if the heir
-// is there and content with the leader.
+// It therefore waits for an allowance if it is behind, if the heir is there and content with the leader,
+// or if a comeback may have filled the lines between the leader and all who complain.
 func (t *Tuner) complaintsStand(v *paxos.View, o paxos.Opinion) bool {
-	if !majorityComplains(v, o) {
+	unhappy := complainers(v, o)
+	if unhappy.Len() < v.Majority() {
 		t.takeovers.backedAt = v.Now
 		return false
 	}
 	owner, won := v.Leader()
 	heir := v.Peers[owner].Opinion.Heir
 	content := heir != owner && v.Voters().Has(heir) && !opinionOf(v, &o, heir).Complains
-	doubtful := won && (content || v.Me().Opinion.Late || t.comeback.underWay(v.Now))
+	nextDoor := unhappy.Where(func(c record.Core) bool {
+		trip := opinionOf(v, &o, c).RoundTrip[owner]
+		return 0 < trip && trip <= negligible
+	})
+	flooded := t.comeback.underWay(v.Now) && nextDoor == 0
+	doubtful := won && (content || v.Me().Opinion.Late || flooded)
 	return !doubtful || v.Now-t.takeovers.backedAt > t.allowance(t.lastDetail)
 }
 
-// majorityComplains reports whether this core and enough others, all of them
-// still heard, want the current ballot to end.
-func majorityComplains(v *paxos.View, o paxos.Opinion) bool {
-	others := (v.Others() &^ o.Gone).Where(func(c record.Core) bool { return complains(v, c) })
+// complainers returns the cores that are still heard, and want the current ballot to end.
+func complainers(v *paxos.View, o paxos.Opinion) paxos.Set {
+	cores := (v.Others() &^ o.Gone).Where(func(c record.Core) bool { return complains(v, c) })
 	if o.Complains {
-		others |= paxos.Only(v.Self)
+		cores |= paxos.Only(v.Self)
 	}
-	return others.Len() >= v.Majority()
+	return cores
 }
 
 // complains reports whether another core has said that the current ballot should end.

@@ -56,6 +56,8 @@ type Thin struct {
 	AbsentFor time.Duration
 	// Lost are cores that are cut off for good just before that ends.
 	Lost paxos.Set
+	// LeaderLostAfter, unless 0, is how long after the return the leader is cut off for good.
+	LeaderLostAfter time.Duration
 	// Uplinks and Downlinks limit the payloads from and to each core.
 	Uplinks, Downlinks [record.MaxCores]float64
 	// Gateways limits all that enters a region, and all that leaves it.
@@ -104,6 +106,9 @@ func RunThin(thin Thin) (flow Flow, err error) {
 		w.net.narrow(thin)
 		w.net.isolate(thin.Absent, thin.AbsentFor)
 		w.After(max(thin.AbsentFor-levelLag, 0), func() { w.net.isolate(thin.Lost, endAt) })
+		if thin.LeaderLostAfter > 0 {
+			w.After(thin.AbsentFor+thin.LeaderLostAfter, func() { w.net.isolate(paxos.Only(w.leader().id), endAt) })
+		}
 		ballots := w.result.Ballots
 		var catchUp, longestLag time.Duration
 		var ballotsAtReturn int
