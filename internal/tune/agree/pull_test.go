@@ -116,3 +116,20 @@ func TestAFarCoresBatchIsPulledFromNextDoorAtOnce(t *testing.T) {
 		t.Errorf("joins a queue of 8 ms after %v", wait)
 	}
 }
+
+func TestWhatWasNotPushedIsPulledAtOnceThoughItsNewsWasSpared(t *testing.T) {
+	s := newScene(6, 3, 1)
+	s.run(time.Second, nil)
+	s.view.Lag = time.Second
+	s.run(10*ms, nil)
+	s.view.Lag = 0
+	s.run(120*ms, nil)
+	lack := paxos.Lack{Holders: paxos.Only(3), Pusher: paxos.Only(3)}
+	if _, wait := s.Pull(&s.view, lack); wait == 0 {
+		t.Error("does not wait for a push")
+	}
+	s.view.Peers[3].Opinion.Seldom, s.view.Peers[3].Opinion.SeldomEvery = paxos.Only(6), paxos.MaxSeldomEvery
+	if _, wait := s.Pull(&s.view, lack); wait != 0 {
+		t.Errorf("waits %v for a push that was never made", wait)
+	}
+}
