@@ -136,7 +136,7 @@ func (m *Machine) onAck(p *Peer, ack *Ack) bool {
 	}
 	p.longer = longer
 	d := Delivery{
-		Urgency: ack.Urgency, CarriedBytes: m.uplink.ackedBytes - t.ackedBefore,
+		Urgency: ack.Urgency, ArrivedAt: ack.Sent, CarriedBytes: m.uplink.ackedBytes - t.ackedBefore,
 		Sample: flow.Sample{FlightBytes: t.flightBytes, Queue: max(ack.Queue-longer, 0), RoundTrip: p.Distance + 2*longer},
 		Need:   t.need, Took: m.wall - t.at - p.Distance - max(back-offsetMemory/driftParts, longer) - longer, Ahead: t.ahead, Bytes: t.bytes, LastBytes: t.lastBytes, Longer: longer, Shared: max(ack.Shared-longer, 0),
 	}

@@ -134,6 +134,8 @@ type Delivery struct {
 	Bytes, LastBytes int
 	// CarriedBytes is how much all neighbors have acknowledged since it was sent.
 	CarriedBytes int
+	// ArrivedAt is on the neighbor's clock.
+	ArrivedAt time.Duration
 }
 
 // Quote is what a price is made from.
