@@ -9,6 +9,7 @@ package stream
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"lukechampine.com/blake3/guts"
 
@@ -73,6 +74,7 @@ func (s *Signed) HasExcerpt(prefixes Prefixes) bool {
 // AppendExcerpt appends an outline with the commands that the prefixes select.
 func (s *Signed) AppendExcerpt(b []byte, prefixes Prefixes) []byte {
 	skeleton := s.skeleton()
+	b = slices.Grow(b, usualHeadBytes+len(s.Keys)+len(skeleton)+leafBytes+len(s.Body)/leafBytes*len(Hash{}))
 	b = codec.AppendBytes(codec.AppendBytes(s.AppendHead(b), s.Keys), skeleton)
 	wanted, size := wantedLeaves(skeleton, prefixes)
 	for at := 0; at < size; at += leafBytes {

@@ -11,7 +11,7 @@ const (
 	// MaxKeyListBytes is the size of the longest KeyList.
 	MaxKeyListBytes = 16 << 10
 	// listHeadBytes is the most that comes before the entries.
-	listHeadBytes = 1 + len(Hash{})
+	listHeadBytes = 2 * (1 + len(Hash{}))
 	// A list may take what one key does, and a byte more for each bytesPerListByte of its block.
 	bytesPerListByte = 64
 	oneKeyBytes      = 1 + 2 + MaxKeyBytes
@@ -23,6 +23,7 @@ const (
 // of other keys can pass the block by without unpacking it, and can be shown that it misses nothing.
 //
 //	the hash of a large block's skeleton, or nothing, as bytes
+//	the link to the block before, or nothing, as bytes
 //	for each: bytes that it shares with the one before | twice its other bytes, plus 1 if the key goes on | those bytes
 type KeyList string
 
@@ -99,6 +100,7 @@ func (l KeyList) mayHave(prefixes Prefixes) bool {
 	start := make([]byte, 0, MaxKeyBytes)
 	r := codec.NewReader([]byte(l))
 	r.Bytes()
+	r.Bytes()
 	for r.Len() > 0 {
 		shared, size := r.Int(len(start)), r.Int(2*MaxKeyBytes+1)
 		start = append(start[:shared], r.Take(size/2)...)
@@ -124,7 +126,7 @@ func (a Additions) keyListHash() []byte {
 }
 
 // addKeyList adds the list to a block that is about to be signed.
-func (s *Signed) addKeyList() {
+func (s *Signed) addKeyList(previous *Signed) {
 	entries := s.listKeys()
 	if entries == "" {
 		return
@@ -134,7 +136,7 @@ func (s *Signed) addKeyList() {
 		hash := HashBody(s.skeleton())
 		skeleton = hash[:]
 	}
-	s.Keys = KeyList(codec.AppendBytes(nil, skeleton)) + entries
+	s.Keys = KeyList(codec.AppendBytes(codec.AppendBytes(nil, skeleton), s.linkTo(previous))) + entries
 	additions := []byte(s.Additions)
 	if len(additions) == 0 {
 		additions = codec.AppendBytes(nil, "")

@@ -82,7 +82,7 @@ func TestNoRelayCanChangeAKeyList(t *testing.T) {
 	_, plain := stream.Cut(signer, stream.Epoch{}, block, layout)
 	_, packed := stream.CutPacked(signer, stream.Epoch{}, block, layout, row)
 	for _, first := range []*stream.Piece{plain[0], packed[0]} {
-		for _, list := range []stream.KeyList{first.Keys, "", "\x00\x00\x02x"} {
+		for _, list := range []stream.KeyList{first.Keys, "", "\x00\x00\x00\x02x"} {
 			sent := *first
 			sent.Keys = list
 			outline := checkPiece(key, encodePiece(first)).Outline()

@@ -5,7 +5,13 @@ package stream
 //
 //	the head of Signed | the KeyList as bytes | if that lacks the keys, the body's hash; or else an excerpt
 
-import "tidewater.example/tidewater/internal/base/codec"
+import (
+	"slices"
+
+	"tidewater.example/tidewater/internal/base/codec"
+)
+
+const usualHeadBytes = 256
 
 // IsOutline reports whether the block's body is left out, or has the data of only some commands.
 func (s *Signed) IsOutline() bool { return s.omitted != nil }
@@ -33,6 +39,7 @@ func (s *Signed) hashOfBody() Hash {
 // AppendOutline appends the outline of a block that lacks a reader's keys.
 func (s *Signed) AppendOutline(b []byte) []byte {
 	hash := s.hashOfBody()
+	b = slices.Grow(b, usualHeadBytes+len(s.Keys)+len(hash))
 	return append(codec.AppendBytes(s.AppendHead(b), s.Keys), hash[:]...)
 }
 

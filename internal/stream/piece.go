@@ -56,7 +56,7 @@ func split(epoch Epoch, block Block, layout Layout) (*Signed, []*Piece) {
 }
 
 func sealAll(signer *Signer, whole *Signed, body Hash, pieces []*Piece) {
-	whole.addKeyList()
+	whole.addKeyList(signer.previous)
 	pieces[0].Keys = whole.Keys
 	whole.Seal = signer.seal(whole.statement(body))
 	for _, p := range pieces {

@@ -46,6 +46,8 @@ func readSeal(r *codec.Reader) Seal {
 type Signer struct {
 	ID  SignerID
 	Key ed25519.PrivateKey
+	// previous is set by After.
+	previous *Signed
 }
 
 func (s *Signer) seal(statement []byte) Seal {

@@ -34,6 +34,9 @@ type feed struct {
 	sentAt    time.Time
 	// untold is the first index that the caller has had no word of.
 	untold uint64
+	// gathering ends when skips is due. One serves all its blocks, since a timer costs more than a skip does.
+	gathering context.Context
+	gathered  context.CancelFunc
 }
 
 // patience returns a context that ends when a response is due, or may have become so.
@@ -42,6 +45,13 @@ func (f *feed) patience(ctx context.Context) (context.Context, context.CancelFun
 		f.untold = f.subscription.at.Index
 		return context.WithTimeout(ctx, keepalive)
 	}
+	if f.gathering == nil {
+		f.gathering, f.gathered = f.untilSkipsAreDue(ctx)
+	}
+	return f.gathering, func() {}
+}
+
+func (f *feed) untilSkipsAreDue(ctx context.Context) (context.Context, context.CancelFunc) {
 	wanted, lasting := f.wanted.Load()
 	if wanted >= f.untold {
 		return context.WithDeadline(ctx, f.sentAt.Add(skipsInHaste))
@@ -96,9 +106,17 @@ func (f *feed) step(ctx context.Context) error {
 	}
 }
 
+// clearSkips is for when the caller is told of them, or has gone.
+func (f *feed) clearSkips() {
+	if f.gathering != nil {
+		f.gathered()
+	}
+	f.skips, f.skipsSize, f.sentAt, f.gathering = nil, 0, time.Now(), nil
+}
+
 func (f *feed) sendSkips() error {
 	skips := f.skips
-	f.skips, f.skipsSize, f.sentAt = nil, 0, time.Now()
+	f.clearSkips()
 	if skips == nil {
 		return nil
 	}
@@ -140,7 +158,7 @@ func (f *feed) sendCommands(run Run) error {
 	}
 	send := func(next uint64) error {
 		defer p.reset()
-		f.skips, f.sentAt = nil, time.Now()
+		f.clearSkips()
 		f.outlet.hold(len(run.Body))
 		return f.out.Send(response(next))
 	}

@@ -73,6 +73,7 @@ func (h Handler) Subscribe(ctx context.Context, req *connect.Request[v1.Subscrib
 		return err
 	}
 	f := feed{Handler: h, subscription: subscription, out: out, outlet: outletOf(ctx)}
+	defer f.clearSkips()
 	f.page.limit = responseCommands
 	if req.Msg.GetSignedBlocks() {
 		f.signed = &signedSender{

@@ -41,7 +41,7 @@ func TestAReceiverCannotHideACommandFromAReaderOfItsKey(t *testing.T) {
 		"another key":    {"west", func(*stream.Signed) {}, nil},
 		"its true list":  {"east", func(*stream.Signed) {}, context.DeadlineExceeded},
 		"no list":        {"east", func(s *stream.Signed) { s.Keys = "" }, context.DeadlineExceeded},
-		"another list":   {"east", func(s *stream.Signed) { s.Keys = "\x00\x00\x02w" }, context.DeadlineExceeded},
+		"another list":   {"east", func(s *stream.Signed) { s.Keys = "\x00\x00\x00\x02w" }, context.DeadlineExceeded},
 		"no sign of one": {"east", func(s *stream.Signed) { s.Keys, s.Additions = "", "" }, context.DeadlineExceeded},
 	} {
 		virtual.Run(t, name, func(t *testing.T) {

@@ -107,8 +107,8 @@ type remoteCursor struct {
 	latest stream.Time
 
 	keys stream.Prefixes
-	// outlines have come in the call, and are yet to be returned.
-	outlines [][]byte
+	// outlines have come in the call and are verified, but are yet to be returned.
+	outlines []*stream.Signed
 	// reached is the index after the last block.
 	reached uint64
 }
@@ -188,7 +188,11 @@ func (c *remoteCursor) receive(ctx context.Context, at Position) (*stream.Signed
 	if warrant := res.GetWarrant(); len(warrant) > 0 && c.Credentials.AddWarrant(warrant) != nil {
 		return nil, errForged
 	}
-	c.outlines = res.GetOutlines()
+	outlines, err := readOutlines(res.GetOutlines(), c.keys, c.verify)
+	if err != nil {
+		return nil, err
+	}
+	c.outlines = outlines
 	if len(c.outlines) > 0 {
 		return c.takeOutline(at)
 	}
@@ -196,22 +200,31 @@ func (c *remoteCursor) receive(ctx context.Context, at Position) (*stream.Signed
 		return nil, c.heed(res, at)
 	}
 	r := codec.NewReader(res.GetSignedBlock())
-	return c.check(stream.ReadSigned(r), r, at)
+	block := stream.ReadSigned(r)
+	if r.Close() != nil {
+		return nil, errForged
+	}
+	return block, cmp.Or(c.advance(block, at), c.verify(block))
 }
 
 func (c *remoteCursor) takeOutline(at Position) (*stream.Signed, error) {
-	r := codec.NewReader(c.outlines[0])
+	outline := c.outlines[0]
 	c.outlines = c.outlines[1:]
-	return c.check(stream.ReadOutline(r, c.keys), r, at)
+	return outline, c.advance(outline, at)
 }
 
-// check returns the block that was read from r, if that is the next one and a core has signed it.
-func (c *remoteCursor) check(block *stream.Signed, r *codec.Reader, at Position) (*stream.Signed, error) {
-	if r.Close() != nil || !Continues(block.Header, at.Index) || at.Index > 1 && max(block.Epoch.Number, block.Branch.Number) < at.Epoch {
-		return nil, errForged
+func (r *Remote) verify(block *stream.Signed) error {
+	return r.Credentials.CheckSigned(block.Signer, block.Verify)
+}
+
+// advance returns an error unless a block is the next one.
+func (c *remoteCursor) advance(block *stream.Signed, at Position) error {
+	ofEarlierEpoch := at.Index > 1 && max(block.Epoch.Number, block.Branch.Number) < at.Epoch
+	if !Continues(block.Header, at.Index) || ofEarlierEpoch {
+		return errForged
 	}
 	c.reached = block.NextIndex()
-	return block, c.Credentials.CheckSigned(block.Signer, block.Verify)
+	return nil
 }
 
 // heed takes a keepalive, and returns why to leave the node, if so. Once each node has been

@@ -78,6 +78,9 @@ type source struct {
 	// trimmedBefore is what SetTrimmed was last told.
 	trimmedBefore atomic.Uint64
 
+	// lastSigned is the newest live block. Only step uses it.
+	lastSigned *stream.Signed
+
 	// mu guards the three fields below. It is all that the core's loop waits for.
 	mu       sync.Mutex
 	unsigned recent
@@ -202,7 +205,8 @@ func (s *source) step(tick bool) {
 		if !s.follows(unsigned.Number) {
 			continue // it is read from the log, once that has the blocks before it
 		}
-		block, pieces := s.cut(epoch, unsigned.Block, blockPress)
+		block, pieces := s.cut(epoch, unsigned.Block, s.lastSigned, blockPress)
+		s.lastSigned = block
 		r.config.Trace(trace.Event{Kind: trace.Signed, Block: block.Number})
 		now = r.lock()
 		s.signed.add(block)
@@ -253,13 +257,15 @@ func (s *source) loadInPlace(epoch stream.Epoch, n uint64, p *press.Press) (*str
 	if epoch.Number == 0 || s.history.Epoch() != epoch {
 		return nil, nil, errEpochMoved
 	}
-	whole, pieces := s.cut(epoch, block, p)
+	whole, pieces := s.cut(epoch, block, nil, p)
 	return whole, pieces, nil
 }
 
 // cut signs a block and cuts it into pieces. Its layout depends on the sizes of
-// the few blocks before it.
-func (s *source) cut(epoch stream.Epoch, block stream.Block, p *press.Press) (*stream.Signed, []*stream.Piece) {
+// the few blocks before it. previous may be nil.
+func (s *source) cut(
+	epoch stream.Epoch, block stream.Block, previous *stream.Signed, p *press.Press,
+) (*stream.Signed, []*stream.Piece) {
 	layout := stream.NewLayout(block.Grain.PartsOf(len(block.Body)), func(n int) int {
 		number := block.Number - uint64(n)
 		if block.Number >= gossip.FirstRunNumber {
@@ -273,7 +279,7 @@ func (s *source) cut(epoch stream.Epoch, block stream.Block, p *press.Press) (*s
 		}
 		return stream.MaxParts
 	})
-	signer := s.relay.credentials().StreamSigner()
+	signer := s.relay.credentials().StreamSigner().After(previous)
 	if block.Count > 0 { // noteIdle takes an empty block's piece for the block
 		if row := p.Pack(block.Body, block.Runs, block.Cuts()...); row != nil {
 			return stream.CutPacked(signer, epoch, block, layout, row)
