@@ -366,8 +366,6 @@ type ReadRunsResponse struct {
 	// Set at the end of a run.
 	LastBlock   uint64 `protobuf:"varint,2,opt,name=last_block,json=lastBlock,proto3" json:"last_block,omitempty"`
 	Attestation []byte `protobuf:"bytes,3,opt,name=attestation,proto3" json:"attestation,omitempty"`
-	// With those: whether the core leads, so that another had better be read.
-	Leading bool `protobuf:"varint,7,opt,name=leading,proto3" json:"leading,omitempty"`
 	// Set in a last response, if the core lacks the next block: the last that it lacks, and the index after that.
 	LackedBlock       uint64 `protobuf:"varint,4,opt,name=lacked_block,json=lackedBlock,proto3" json:"lacked_block,omitempty"`
 	LackedBeforeIndex uint64 `protobuf:"varint,5,opt,name=lacked_before_index,json=lackedBeforeIndex,proto3" json:"lacked_before_index,omitempty"`
@@ -426,13 +424,6 @@ func (x *ReadRunsResponse) GetAttestation() []byte {
 		return x.Attestation
 	}
 	return nil
-}
-
-func (x *ReadRunsResponse) GetLeading() bool {
-	if x != nil {
-		return x.Leading
-	}
-	return false
 }
 
 func (x *ReadRunsResponse) GetLackedBlock() uint64 {
@@ -1050,13 +1041,12 @@ const file_tidewater_v1_archive_proto_rawDesc = "" +
 	"\vfirst_block\x18\x02 \x01(\x04R\n" +
 	"firstBlock\x12\x1d\n" +
 	"\n" +
-	"last_block\x18\x03 \x01(\x04R\tlastBlock\"\xf4\x01\n" +
+	"last_block\x18\x03 \x01(\x04R\tlastBlock\"\xda\x01\n" +
 	"\x10ReadRunsResponse\x12\x18\n" +
 	"\acontent\x18\x01 \x01(\fR\acontent\x12\x1d\n" +
 	"\n" +
 	"last_block\x18\x02 \x01(\x04R\tlastBlock\x12 \n" +
-	"\vattestation\x18\x03 \x01(\fR\vattestation\x12\x18\n" +
-	"\aleading\x18\a \x01(\bR\aleading\x12!\n" +
+	"\vattestation\x18\x03 \x01(\fR\vattestation\x12!\n" +
 	"\flacked_block\x18\x04 \x01(\x04R\vlackedBlock\x12.\n" +
 	"\x13lacked_before_index\x18\x05 \x01(\x04R\x11lackedBeforeIndex\x12\x18\n" +
 	"\atrimmed\x18\x06 \x01(\bR\atrimmed\"c\n" +

@@ -16,10 +16,5 @@ func (c *Core) mountArchives() func(context.Context) {
 			defer c.mu.Unlock()
 			return c.whyAway(c.machine.View()), c.whyWithhold()
 		},
-		Leads: func() bool {
-			c.mu.Lock()
-			defer c.mu.Unlock()
-			return c.machine.View().Me().Leading
-		},
 	}).Watch
 }

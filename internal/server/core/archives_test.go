@@ -42,18 +42,15 @@ func (c *cluster) archiveOnce(objects archive.Store) {
 func (c *cluster) startArchiving() *archivetest.Store {
 	objects := new(archivetest.Store)
 	c.archiveOnce(objects)
-	c.keepWriting(c.archiver(objects))
-	return objects
-}
-
-func (c *cluster) keepWriting(writer *archive.Writer) {
 	var running sync.WaitGroup
+	writer := c.archiver(objects)
 	running.Go(func() {
 		if err := writer.Follow(c.ctx); err != nil {
 			c.t.Error(err)
 		}
 	})
 	c.t.Cleanup(running.Wait)
+	return objects
 }
 
 // checkArchive requires a sound archive of all that the clients were told, from an index on.
@@ -122,30 +119,6 @@ func TestAnArchiveFollowsThroughTheLossOfCores(t *testing.T) {
 			t.Errorf("signed by %v", signers)
 		}
 	})
-}
-
-func TestAFollowingWriterLeavesTheLeaderIfItCan(t *testing.T) {
-	for name, signers := range map[string]int{"for another core": 2, "but not for one that is down": 1} {
-		virtual.Run(t, name, func(t *testing.T) {
-			c, objects := newCluster(t, 3), new(archivetest.Store)
-			client, leader := c.dial(), c.leader()
-			other := (leader + 1) % len(c.cores)
-			if signers == 1 {
-				c.stop(other)
-			}
-			writer := c.archiver(objects)
-			writer.Source = remote.New(c.ctx, c.authority.Credentials(identity.Operator, "archiver"), c.net,
-				[]string{c.addresses[leader], c.addresses[other]})
-			c.keepWriting(writer)
-			for range 2 {
-				c.submit(client, 10, 10)
-				time.Sleep(9 * time.Second)
-			}
-			if got := c.checkArchive(objects, 1).Epochs[0].Signers; len(got) != signers {
-				t.Errorf("signed by %v", got)
-			}
-		})
-	}
 }
 
 func TestTheCoresKeepWhatARegisteredArchiveLacks(t *testing.T) {

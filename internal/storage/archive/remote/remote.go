@@ -24,8 +24,6 @@ const (
 	// core's uplink.
 	patience     = 2 * stream.Promise
 	bulkPatience = 15 * stream.Promise
-	// leaveLeaderEvery bounds how often the other cores are tried, since the leader may be the only one in reach.
-	leaveLeaderEvery = 10 * time.Minute
 	// maxResponseBytes is for the client table of a checkpoint of format 4.
 	maxResponseBytes = 256 << 20
 )
@@ -34,13 +32,11 @@ var errSilent = errors.New("no answer in time")
 
 type service = tidewaterv1connect.ArchiveServiceClient
 
-// Cluster is an archive.Source. It stays with one core, at first the first, until that fails or leads.
+// Cluster is an archive.Source. It stays with one core, at first the first, until that fails.
 type Cluster struct {
 	addresses []string
 	cores     []service
 	current   atomic.Int64
-	// leftLeaderAt is in Unix seconds.
-	leftLeaderAt atomic.Int64
 }
 
 // New returns a Cluster whose connections last as long as life. The network is the real one if nil.
@@ -53,13 +49,6 @@ func New(life context.Context, credentials *identity.Credentials, network transp
 			connect.WithReadMaxBytes(maxResponseBytes)))
 	}
 	return c
-}
-
-// leavesLeader reports whether it is time to try the other cores, and if so notes that.
-func (c *Cluster) leavesLeader() bool {
-	last := c.leftLeaderAt.Load()
-	due := len(c.cores) > 1 && time.Since(time.Unix(last, 0)) >= leaveLeaderEvery
-	return due && c.leftLeaderAt.CompareAndSwap(last, time.Now().Unix())
 }
 
 // errAdvanced is for a try that has got somewhere before it failed, so that every core deserves another.

@@ -39,8 +39,7 @@ func (c *Cluster) Checkpoint(ctx context.Context, epoch, block, above uint64) (a
 	return signed(r.GetCheckpoint()), err
 }
 
-// Runs implements archive.Source. If a core fails, the next goes on after the last whole run. So it does if
-// the range has no end and the core leads, since every commit waits for that one.
+// Runs implements archive.Source. If a core fails, the next goes on after the last whole run.
 func (c *Cluster) Runs(ctx context.Context, wanted archive.Range, take func(archive.Signed, uint64) error) error {
 	ctx, abandon := context.WithCancelCause(ctx)
 	defer abandon(nil)
@@ -58,9 +57,6 @@ func (c *Cluster) Runs(ctx context.Context, wanted archive.Range, take func(arch
 			wanted.First = r.GetLastBlock() + 1
 			if err := collector.Seal(r.GetAttestation(), r.GetLastBlock()); err != nil {
 				abandon(err)
-			}
-			if r.GetLeading() && wanted.Last == archive.Forever && c.leavesLeader() {
-				return errAdvanced
 			}
 			return ctx.Err()
 		}, service.ReadRuns)

@@ -50,7 +50,6 @@ type Core struct {
 	Decide func(context.Context, facts.Motion) error
 	// Standing says why the log may not grow, and why it may not be of the history that counts.
 	Standing func() (away string, withheld error)
-	Leads    func() bool
 	// Announce is told where readers may find what is trimmed.
 	Announce func(location string)
 }
@@ -181,7 +180,7 @@ func (s *Service) ReadRuns(ctx context.Context, r *connect.Request[v1.ReadRunsRe
 	if err != nil {
 		return toConnect(err)
 	}
-	sender := &runSender{out: out, leads: s.core.Leads, pace: func(bytes int) { s.core.Pacer.Wait(ctx.Done(), bytes) }}
+	sender := &runSender{out: out, pace: func(bytes int) { s.core.Pacer.Wait(ctx.Done(), bytes) }}
 	source.Await = func(ctx context.Context) error {
 		if away, withheld := s.core.Standing(); withheld != nil || away != "" {
 			return cmp.Or(withheld, errors.New(away))
@@ -204,7 +203,6 @@ func (s *Service) ReadRuns(ctx context.Context, r *connect.Request[v1.ReadRunsRe
 // runSender is an archive.RunSink.
 type runSender struct {
 	out    *connect.ServerStream[v1.ReadRunsResponse]
-	leads  func() bool
 	pace   func(bytes int)
 	unsent []byte
 	sentAt time.Time
@@ -221,7 +219,7 @@ func (s *runSender) Add(content ...[]byte) error {
 }
 
 func (s *runSender) Seal(attestation []byte, lastBlock uint64) error {
-	return s.send(&v1.ReadRunsResponse{Attestation: attestation, LastBlock: lastBlock, Leading: s.leads()})
+	return s.send(&v1.ReadRunsResponse{Attestation: attestation, LastBlock: lastBlock})
 }
 
 func (s *runSender) send(response *v1.ReadRunsResponse) error {
