@@ -13,19 +13,19 @@ package transport
 // on another's link. So the caller must check the bulk by other means, and not blame the sender for a bad one.
 
 import (
-	"crypto/aes"
-	"crypto/cipher"
 	"crypto/rand"
 	"encoding/binary"
 	"fmt"
 	"sync"
 	"sync/atomic"
+
+	"tidewater.example/tidewater/internal/network/transport/widegcm"
 )
 
 const (
-	parcelKeyBytes      = 16
+	parcelKeyBytes      = widegcm.KeyBytes
 	parcelLabelBytes    = parcelKeyBytes + 4
-	parcelOverheadBytes = 12 + 16
+	parcelOverheadBytes = widegcm.OverheadBytes
 	// Below minParcelBytes, setting up a key costs more than it saves.
 	minParcelBytes = 4 << 10
 	maxParcelBytes = burstBytes - parcelOverheadBytes
@@ -86,12 +86,6 @@ func (p *Parcel) Release() {
 
 func (p *Parcel) encrypted() []byte { return p.burst[:len(p.plain)+parcelOverheadBytes] }
 
-func (p *Parcel) cipher() cipher.AEAD {
-	block, _ := aes.NewCipher(p.key[:])            // the key has a valid size
-	aead, _ := cipher.NewGCMWithRandomNonce(block) // and the block is AES
-	return aead
-}
-
 // fill encrypts, unless that is done. The caller is a user.
 func (p *Parcel) fill() {
 	p.mu.Lock()
@@ -99,7 +93,7 @@ func (p *Parcel) fill() {
 	if p.burst == nil {
 		p.burst = takeBurst()
 		_, _ = rand.Read(p.key[:]) // it never fails
-		p.cipher().Seal(p.burst[:0], nil, p.plain, nil)
+		widegcm.Seal(&p.key, p.encrypted(), p.plain)
 	}
 }
 
@@ -144,7 +138,7 @@ func (c *Conn) readParcel(frame []byte) (*Parcel, error) {
 	keptParcels.Add(1)
 	err := c.session.wire.readBetween(p.encrypted())
 	if err == nil {
-		_, err = p.cipher().Open(p.plain[:0], nil, p.encrypted(), nil)
+		err = widegcm.Open(&p.key, p.plain, p.encrypted())
 	}
 	if err != nil {
 		p.Release()
