@@ -227,11 +227,15 @@ func (r Reader) updates(ctx context.Context, from Position, copyData bool) iter.
 				own.Body = bytes.Clone(own.Body)
 				run.Signed = &own
 			}
-			batch = fillBatch(batch, run, &senders)
-			if copyData && len(r.keys) > 0 {
-				for i, c := range batch {
-					batch[i].Key, batch[i].Data = bytes.Clone(c.Key), bytes.Clone(c.Data)
+			batch = batch[:0]
+			at, leaseAt, epoch := run.Time.UTC(), run.Lease.Time.UTC(), run.EpochNumber()
+			for index, e := range run.Commands {
+				if copyData && len(r.keys) > 0 {
+					e.Key, e.Data = bytes.Clone(e.Key), bytes.Clone(e.Data)
 				}
+				batch = append(batch, Command{Index: index, Epoch: epoch, Client: uint64(e.Client), Seq: e.Seq, Data: e.Data,
+					Sender: senders.Name(e.Client, e.Sender), Key: e.Key, Time: at, LeaseTime: leaseAt,
+					Restores: run.Restores, Proof: run.Proof})
 			}
 			return uint64(len(batch)) == run.NextIndex()-run.From || run.WellFormed()
 		})
@@ -251,20 +255,4 @@ func (r Reader) updates(ctx context.Context, from Position, copyData bool) iter.
 			subscription.Applied(run.NextIndex())
 		}
 	}
-}
-
-// fillBatch replaces the commands of a batch by those of a run.
-func fillBatch(batch []Command, run subscribe.Run, senders *subscribe.Senders) []Command {
-	batch = batch[:0]
-	common := Command{
-		Epoch: run.EpochNumber(), Time: run.Time.UTC(), LeaseTime: run.Lease.Time.UTC(),
-		Restores: run.Restores, Proof: run.Proof,
-	}
-	for index, e := range run.Commands {
-		batch = append(batch, common)
-		c := &batch[len(batch)-1]
-		c.Index, c.Client, c.Seq = index, uint64(e.Client), e.Seq
-		c.Sender, c.Key, c.Data = senders.Name(e.Client, e.Sender), e.Key, e.Data
-	}
-	return batch
 }

@@ -8,7 +8,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
-	"math/bits"
 )
 
 // ErrMalformed is the cause of every decoding failure.
@@ -53,12 +52,7 @@ func (r *Reader) Uint() uint64 { return r.UpTo(math.MaxUint64) }
 
 // UpTo reads an unsigned varint that must not exceed limit.
 func (r *Reader) UpTo(limit uint64) uint64 {
-	if len(r.rest) > 0 && uint64(r.rest[0]) <= min(limit, 0x7f) {
-		v := r.rest[0]
-		r.rest = r.rest[1:]
-		return uint64(v)
-	}
-	v, n := uvarint(r.rest)
+	v, n := binary.Uvarint(r.rest)
 	if n <= 0 || v > limit {
 		if !r.absent() {
 			r.Fail()
@@ -67,24 +61,6 @@ func (r *Reader) UpTo(limit uint64) uint64 {
 	}
 	r.rest = r.rest[n:]
 	return v
-}
-
-// uvarint is binary.Uvarint, but takes up to eight bytes at once, with no branch on their number.
-func uvarint(b []byte) (v uint64, n int) {
-	const more = 0x8080808080808080
-	if len(b) < 8 {
-		return binary.Uvarint(b)
-	}
-	v = binary.LittleEndian.Uint64(b)
-	ends := ^v & more
-	if ends == 0 {
-		return binary.Uvarint(b)
-	}
-	v &= (ends ^ (ends - 1)) &^ more
-	v = v&0x007f007f007f007f | v&0x7f007f007f007f00>>1
-	v = v&0x00003fff00003fff | v&0x3fff00003fff0000>>2
-	v = v&0x000000000fffffff | v&0x0fffffff00000000>>4
-	return v, bits.TrailingZeros64(ends)/8 + 1
 }
 
 // Int is UpTo for a limit that fits an int, which may have 32 bits.
