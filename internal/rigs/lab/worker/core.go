@@ -63,7 +63,7 @@ func startCore(ctx context.Context, env environment) (server, error) {
 
 func (s *coreServer) status() *v1.NodeStatus { return s.core.Status() }
 
-func (s *coreServer) glance() *v1.NodeStatus { return s.status() }
+func (s *coreServer) glance() *v1.NodeStatus { return s.core.Glance() }
 
 func (s *coreServer) wait() error { return s.core.Wait() }
 
