@@ -38,6 +38,24 @@ func TestMultiplesAgreeWithTheLibrary(t *testing.T) {
 	}
 }
 
+func TestMultiplesHoldForPointsOutsideTheBasesGroup(t *testing.T) {
+	for y := range byte(12) { // 0 has the order 4, and 1 is the identity
+		point, err := new(edwards25519.Point).SetBytes(append([]byte{y}, make([]byte, 31)...))
+		if err != nil {
+			continue
+		}
+		table := multiplesOf(new(edwards25519.Point).Set(point))
+		for b := range byte(20) {
+			s, _ := edwards25519.NewScalar().SetUniformBytes(bytes.Repeat([]byte{b}, 64)) // the size is right
+			sum := edwards25519.NewIdentityPoint()
+			table.addTo(sum, s)
+			if sum.Equal(new(edwards25519.Point).ScalarMult(s, point)) != 1 {
+				t.Fatalf("wrong product of %x and the point with y = %d", s.Bytes(), y)
+			}
+		}
+	}
+}
+
 // The fuzzer flips bits of a good signature, since it could never find one.
 func FuzzKeyAgreesWithTheStandardLibrary(f *testing.F) {
 	private, key := testKey(f, 1)
