@@ -22,6 +22,8 @@ var wide = cpu.X86.HasAES && cpu.X86.HasPCLMULQDQ && cpu.X86.HasAVX512BW && cpu.
 	cpu.X86.HasAVX512VAES && cpu.X86.HasAVX512VPCLMULQDQ && !fips140.Enabled()
 
 // state is a decryption under way.
+//
+//nolint:unused // The assembly uses the powers and the round keys.
 type state struct {
 	powers    [groupBlocks][blockBytes]byte // of the hash key, from the 16th down to the first
 	roundKeys [11][blockBytes]byte
