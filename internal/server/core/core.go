@@ -22,6 +22,7 @@ import (
 	"tidewater.example/tidewater/internal/agreement/paxos"
 	"tidewater.example/tidewater/internal/agreement/record"
 	"tidewater.example/tidewater/internal/agreement/sequencer"
+	"tidewater.example/tidewater/internal/base/task"
 	"tidewater.example/tidewater/internal/base/trace"
 	"tidewater.example/tidewater/internal/base/wake"
 	"tidewater.example/tidewater/internal/client/current"
@@ -31,6 +32,7 @@ import (
 	"tidewater.example/tidewater/internal/network/transport"
 	"tidewater.example/tidewater/internal/operator/fleet"
 	"tidewater.example/tidewater/internal/server/node"
+	"tidewater.example/tidewater/internal/server/steward"
 	"tidewater.example/tidewater/internal/storage/snapshot"
 	"tidewater.example/tidewater/internal/storage/store"
 	"tidewater.example/tidewater/internal/storage/trim"
@@ -74,7 +76,7 @@ type Core struct {
 	self   record.Core
 	ticket uint64
 	spare  record.Spare
-	seats  atomic.Pointer[seats]
+	seats  atomic.Pointer[steward.Seats]
 	start  time.Time
 	// guess is nil unless the core listens where it only supposes that it should.
 	guess *guess
@@ -82,21 +84,20 @@ type Core struct {
 	node    *node.Node
 	log     *store.Log
 	history *history
-	trim    trimPoint
-	keeper  *snapshot.Keeper
+	trim    trim.Point
+	steward *steward.Steward
+	keeper  *snapshot.Keeper // the steward's
 	intake  *intake.Intake
 	relay   *relay.Relay
 	links   *links
 	fleet   *fleet.View
 	presses presses
 
-	turns       turns
-	inbox       chan received
-	writes      *queue[write]
-	checkpoints *queue[record.Checkpoint]
-	fills       *queue[[]stream.Block]
-	synced      chan int
-	blocks      chan sequencer.Cut
+	turns  turns
+	inbox  chan received
+	writes *task.Queue[write]
+	synced chan int
+	blocks chan sequencer.Cut
 	// wanted has a damaged block that a reader waits for.
 	wanted chan uint64
 	// unwritten, held back since unwrittenAt, belongs to the machine's goroutine, as do the counts.
@@ -105,12 +106,11 @@ type Core struct {
 	handedRecords, syncedRecords uint64
 	tracer                       tracer
 
-	// mu guards machine, its policy, standing, motions and reads. It is never held across a wait.
+	// mu guards machine, its policy, standing and reads. It is never held across a wait.
 	mu       sync.Mutex
 	machine  *paxos.Node
 	seq      *sequencer.Sequencer // the machine's
 	standing standing
-	motions  motions
 	reads    []*readRound
 
 	// ctx ends, with the cause, when the core must stop; done once it has.
@@ -139,9 +139,8 @@ func Start(ctx context.Context, config Config) (_ *Core, err error) {
 	}
 	c := &Core{
 		config: config, self: credentials.Self().Core, ticket: credentials.Self().Ticket, spare: credentials.Self().Spare,
-		start: time.Now(), motions: newMotions(), presses: newPresses(config.Packing), turns: turns{owed: wake.New()},
-		inbox: make(chan received, inboxMessages), writes: newQueue[write](), synced: make(chan int, 1),
-		checkpoints: newQueue[record.Checkpoint](), fills: newQueue[[]stream.Block](),
+		start: time.Now(), presses: newPresses(config.Packing), turns: turns{owed: wake.New()},
+		inbox: make(chan received, inboxMessages), writes: task.NewQueue[write](task.System), synced: make(chan int, 1),
 		blocks: make(chan sequencer.Cut, publishBlocks), wanted: make(chan uint64, 1), done: make(chan struct{}),
 	}
 	c.tracer = tracer{tell: config.Trace, name: c.name}
@@ -172,14 +171,15 @@ func Start(ctx context.Context, config Config) (_ *Core, err error) {
 	c.links = newLinks(c.node, c.receive, c.answer)
 	c.machine.SetDisk(trim.Describe(c.log))
 	c.machine.SetFree(0) // until keepHouse has looked
-	c.trim.note(c.machine.View())
-	c.history = newHistory(c.log, c.links, c.node.Logger(), c.now)
-	c.keeper = c.newKeeper()
+	c.trim.Note(c.machine.View())
+	c.history = newHistory(c.log, c.links, c.now)
+	c.steward = c.newSteward()
+	c.keeper = c.steward.Keeper
 	c.relay, err = relay.Start(ctx, relay.Config{
 		Node: c.node, Seeds: c.gossipSeeds(), Policy: config.Gossip, Trace: config.Trace,
 		BlockPress: c.presses.blocks, HistoryPress: c.presses.history,
 		Pacer: &c.history.pacer, History: readerHistory{c.history, c},
-		Cores: func() []string { return c.seats.Load().public() }, References: c.otherMembers,
+		Cores: func() []string { return c.seats.Load().Public() }, References: c.otherMembers,
 	})
 	if err != nil {
 		c.node.Close()
@@ -191,7 +191,7 @@ func Start(ctx context.Context, config Config) (_ *Core, err error) {
 	c.node.Describe(c.relay.Describe)
 	c.node.Describe(c.describe)
 	c.node.Describe(c.keeper.Describe)
-	c.keeper.Mount()
+	c.keeper.Mount(c.node)
 	c.fleet = fleet.NewView(c.node, fleet.ViewConfig{
 		DataDir: c.config.Node.DataDir, Progress: c.relay.Progress(), Facts: c.facts, Decide: c.decide,
 		ReadIndex: c.readIndex, Lineage: c.lineage, Restores: c.restores,
@@ -203,10 +203,10 @@ func Start(ctx context.Context, config Config) (_ *Core, err error) {
 	c.node.HandleTrim(c.keeper.Trim)
 	c.node.HandleFinalize(c.finalize)
 	c.keeper.CheckFiles() // so that the core never tells others of a snapshot that it lacks
-	reread, watchArchives := c.rereadForRemovals(), c.mountArchives()
+	watchArchives := c.mountArchives()
 	c.ctx, c.stop = context.WithCancelCause(context.WithoutCancel(ctx))
 	c.node.Serve()
-	go c.run(reread, watchArchives)
+	go c.run(watchArchives)
 	return c, nil
 }
 
@@ -241,7 +241,7 @@ func (c *Core) openLog() (whole bool, _ error) {
 		Retention: facts.Retention{Bytes: c.config.Retain.Bytes, Age: c.config.Retain.Age, PastSnapshot: c.config.RetainPastSnapshot},
 	})
 	c.machine.Authorize(credentials.FirstManifest())
-	c.seats.Store(c.seatsOf(*c.machine.Cores()))
+	c.seats.Store(c.currentSeats())
 	return state.Voter.Whole, nil
 }
 
@@ -260,14 +260,14 @@ func (c *Core) recall(from sequencer.Origin, first uint64, count int) []sequence
 func (c *Core) now() time.Duration { return time.Since(c.start) }
 
 // run runs the core's goroutines until it must stop, and then takes it apart.
-func (c *Core) run(reread, watchArchives func(context.Context)) {
+func (c *Core) run(watchArchives func(context.Context)) {
 	defer close(c.done)
 	defer c.node.FlushLog()
 	var group sync.WaitGroup
 	for _, job := range []func(context.Context){
-		c.agree, c.write, c.publish, c.keepHouse, c.recordRevocations, c.links.run, c.history.run, c.watchFiles, c.storeFills,
-		c.keeper.Run, c.scrubSnapshots, reread, c.checkGuess, c.tellLosses, c.coverHoles, c.answerBackups, c.fleet.Run,
-		c.storeCheckpoints, c.showSpare, c.recordSpares, watchArchives,
+		c.agree, c.write, c.publish, c.keepHouse, c.recordRevocations, c.links.run, c.history.run, c.steward.Run,
+		c.keeper.Run, c.checkGuess, c.tellLosses, c.answerBackups, c.fleet.Run,
+		c.showSpare, watchArchives,
 	} {
 		group.Go(func() { job(c.ctx) })
 	}

@@ -11,7 +11,7 @@ import (
 // describe fills in agreement's part of the status.
 func (c *Core) describe(status *v1.NodeStatus) {
 	last := c.log.Last()
-	status.OldestIndex, status.LastBlock = c.trim.oldest(c.log).FirstIndex, last.Number
+	status.OldestIndex, status.LastBlock = c.trim.Oldest(c.log).FirstIndex, last.Number
 	if epoch := c.log.Epoch(); epoch.Number > 0 {
 		status.Epoch = epoch.NumberBefore(last.Branch, last.NextIndex())
 	}
@@ -22,7 +22,7 @@ func (c *Core) describe(status *v1.NodeStatus) {
 	inTouch := v.Now-s.inTouchAt <= stallAfter
 	a := &v1.Agreement{
 		Place: uint32(c.self), Ballot: v.Me().Ballot.Round*record.MaxCores + uint64(v.Me().Ballot.Core),
-		Leading: v.Me().Leading && inTouch, Voting: v.Voters().Has(c.self) && c.machine.Seated(), Generation: list.Generation, Listed: list.listed,
+		Leading: v.Me().Leading && inTouch, Voting: v.Voters().Has(c.self) && c.machine.Seated(), Generation: list.Generation, Listed: list.Listed,
 		DiskUsedBytes: uint64(s.space.used), DiskFreeBytes: uint64(s.space.free),
 		DiskReserveBytes: uint64(s.space.reserve), DiskLow: s.space.low, DiskHangs: s.stalls.disk.stalled,
 	}

@@ -24,7 +24,7 @@ func (c *Core) Seats() facts.Cores { return c.seats.Load().Cores }
 func (c *Core) ScrubSnapshots() { c.keeper.Scrub(func() error { return nil }) }
 
 // Unrecorded returns the places of the spares that the log lacks.
-func (c *Core) Unrecorded() []record.Core { return c.seats.Load().unrecorded }
+func (c *Core) Unrecorded() []record.Core { return c.seats.Load().Unrecorded }
 
 // Ended reports whether another history has replaced the core's.
 func (c *Core) Ended() bool {

@@ -2,7 +2,6 @@ package core
 
 import (
 	"context"
-	"log/slog"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,8 +26,7 @@ const (
 // history is the log as its readers see it: gossip, subscribers and other cores.
 type history struct {
 	*store.Log
-	links  *links
-	logger *slog.Logger
+	links *links
 	// pacer has old blocks give way to agreement, whether they go to cores or to receivers.
 	pacer transport.Pacer
 	// now is the machine's clock.
@@ -38,8 +36,8 @@ type history struct {
 	asked    [record.MaxCores]wake.Signal
 }
 
-func newHistory(log *store.Log, l *links, logger *slog.Logger, now func() time.Duration) *history {
-	h := &history{Log: log, links: l, logger: logger, now: now}
+func newHistory(log *store.Log, l *links, now func() time.Duration) *history {
+	h := &history{Log: log, links: l, now: now}
 	for c := range h.asked {
 		h.asked[c] = wake.New()
 	}
@@ -53,7 +51,6 @@ func (h *history) serve(s paxos.Serve) {
 
 func (h *history) run(ctx context.Context) {
 	var group sync.WaitGroup
-	group.Go(func() { h.scrub(ctx) })
 	for c := range h.links.others.All() {
 		group.Go(func() { h.feed(ctx, c) })
 	}

@@ -21,7 +21,7 @@ func (c *Core) lastPlacesAt() (vfs.FS, string) {
 
 // goesByPlace reports whether only its place in the configuration has given the core an address.
 func (c *Core) goesByPlace(own string) bool {
-	return c.configuredAsFounder() && !c.seats.Load().listed && own == c.config.Cores[c.self]
+	return c.configuredAsFounder() && !c.seats.Load().Listed && own == c.config.Cores[c.self]
 }
 
 // lastPlaces returns nothing if the file is missing or cut short.

@@ -58,7 +58,7 @@ func (c *Core) turn(arrived []received, synced int) (effects paxos.Effects, held
 			c.machine.Receive(now, r.from, r.message)
 		}
 	}
-	c.submitMotions(now)
+	c.steward.BeforePoll(now)
 	packedBytes := 0
 	for waiting := c.intake.Waiting(); waiting > 0 && packedBytes < packedPerTurn; waiting = c.intake.Waiting() {
 		room, _ := c.machine.Room(now, waiting)
@@ -90,7 +90,7 @@ func (c *Core) turn(arrived []received, synced int) (effects paxos.Effects, held
 		effects.Blocks = nil
 	}
 	c.machine.SetHistoryBytes(c.history.pacer.SetRate(effects.HistoryRate))
-	c.settleMotions(effects.Abandoned)
+	c.steward.AfterPoll(&effects)
 	c.endReads(effects.Read)
 	if waiting := c.intake.Waiting(); waiting > 0 {
 		_, retryAt := c.machine.Room(now, waiting)

@@ -61,7 +61,7 @@ func (c historyService) GetHistory(context.Context, *connect.Request[v1.GetHisto
 	}
 	if c.machine.Founding().Stage == record.Drafted {
 		wanted := c.machine.WantedManifest()
-		for place, seat := range c.seatsOf(*c.machine.Cores()).Seats {
+		for place, seat := range c.currentSeats().Seats {
 			wanted.Cores[place].Address = cmp.Or(wanted.Cores[place].Address, seat.Address)
 		}
 		answer.WantedManifest = wanted.Append(nil)

@@ -40,7 +40,7 @@ func (c *Core) placeNode(ctx context.Context, whole bool) error {
 	if s.Seats[c.self].Ticket != c.ticket {
 		own = c.spare.Address
 	}
-	unplaced := c.ticket == 0 && !s.listed && !c.configuredAsFounder()
+	unplaced := c.ticket == 0 && !s.Listed && !c.configuredAsFounder()
 	if unplaced {
 		own = "" // A spare knows its own address, but not those of the others.
 	}
@@ -51,7 +51,7 @@ func (c *Core) placeNode(ctx context.Context, whole bool) error {
 		own = c.founderAddress()
 	}
 	refills := !whole && (node.Advertise == "" || own == "" || portsDiffer)
-	mayHaveMissedAChange := (unplaced || (portsDiffer && !s.listed)) && founded
+	mayHaveMissedAChange := (unplaced || (portsDiffer && !s.Listed)) && founded
 	if refills || mayHaveMissedAChange {
 		if node.Listen == "" {
 			c.guess = &guess{own, node.Advertise}

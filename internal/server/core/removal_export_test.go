@@ -6,7 +6,7 @@ import "tidewater.example/tidewater/internal/agreement/record"
 func (c *Core) MayRemove(place record.Core) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	list := c.seatsOf(*c.machine.Cores()).Cores
+	list := c.currentSeats().Cores
 	seat := list.Seats[place]
 	seat.Leaving = true
 	_, err := c.machine.Amend(list, place, seat)

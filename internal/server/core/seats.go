@@ -6,70 +6,31 @@ import (
 	"cmp"
 	"fmt"
 	"log/slog"
-	"slices"
 
 	"tidewater.example/tidewater/internal/agreement/facts"
 	"tidewater.example/tidewater/internal/agreement/record"
 	"tidewater.example/tidewater/internal/operator/fleet"
+	"tidewater.example/tidewater/internal/server/steward"
 )
 
-// seats is a list of cores, in which those that the log gives no address have the configured one,
-// and spares have their own.
-type seats struct {
-	facts.Cores
-	// told is the list as the machine has it, with its spares.
-	told   facts.Cores
-	spares record.Spares
-	// unrecorded are the places whose spares the log has yet to take. moved says
-	// that one of those is elsewhere than the log or the configuration has its core.
-	unrecorded []record.Core
-	moved      bool
-	// listed says that the log has the addresses, so that they are good for anybody.
-	listed bool
-}
+// currentSeats is for a caller that holds mu.
+func (c *Core) currentSeats() *steward.Seats { return steward.SeatsOf(c.machine, c.founders()) }
 
-// seatsOf is for a caller that holds mu.
-func (c *Core) seatsOf(list facts.Cores) *seats {
-	s := &seats{Cores: list, told: list, listed: slices.ContainsFunc(list.Seats[:], func(s facts.Seat) bool { return s.Address != "" })}
-	if !s.listed && c.configuredAsFounder() {
-		for place, address := range c.config.Cores {
-			s.Seats[place].Address = address
-		}
+// founders returns their addresses, if the configuration has them.
+func (c *Core) founders() []string {
+	if !c.configuredAsFounder() {
+		return nil
 	}
-	before := s.Seats
-	s.spares = c.machine.Spares()
-	s.Cores = s.With(s.spares)
-	for place, seat := range s.Seats {
-		if seat.Since != before[place].Since {
-			s.unrecorded = append(s.unrecorded, record.Core(place))
-			s.moved = s.moved || seat.Address != before[place].Address
-		}
-	}
-	return s
+	return c.config.Cores
 }
 
 func (c *Core) configuredAsFounder() bool {
 	return c.ticket == 0 && len(c.config.Cores) == c.config.Node.Credentials.Cores()
 }
 
-// addresses returns those of the seats for which keep is true.
-func (s *seats) addresses(keep func(record.Core, facts.Seat) bool) (all []string) {
-	for place, seat := range s.Seats {
-		if seat.Address != "" && keep(record.Core(place), seat) {
-			all = append(all, seat.Address)
-		}
-	}
-	return all
-}
-
-// public returns the addresses that receivers and clients should learn, if the log has any.
-func (s *seats) public() []string {
-	return s.addresses(func(_ record.Core, seat facts.Seat) bool { return s.listed && !seat.Leaving })
-}
-
 // otherMembers returns the addresses of the other cores that a majority is taken from.
 func (c *Core) otherMembers() []string {
-	return c.seats.Load().addresses(func(p record.Core, seat facts.Seat) bool { return p != c.self && seat.Role != facts.Learner })
+	return c.seats.Load().Addresses(func(p record.Core, seat facts.Seat) bool { return p != c.self && seat.Role != facts.Learner })
 }
 
 // gossipSeeds returns the other cores, as far as this one knows them at its start.
@@ -87,10 +48,10 @@ func (c *Core) name(p record.Core) string {
 // followSeats tells the rest of the server of a new list. It is for the machine's goroutine.
 func (c *Core) followSeats() {
 	list, was := c.machine.Cores(), c.seats.Load()
-	if *list == was.told && c.machine.Spares() == was.spares { // Lists of two histories may have one generation.
+	if *list == was.Told && c.machine.Spares() == was.Spares { // Lists of two histories may have one generation.
 		return
 	}
-	is := c.seatsOf(*list)
+	is := c.currentSeats()
 	c.seats.Store(is)
 	for place, seat := range is.Seats {
 		if text := changeOf(was.Seats[place], seat); text != "" && c.machine.View().Me().Sure {
@@ -100,17 +61,17 @@ func (c *Core) followSeats() {
 	c.spreadSeats(is)
 }
 
-func (c *Core) spreadSeats(s *seats) {
+func (c *Core) spreadSeats(s *steward.Seats) {
 	c.links.setSeats(&s.Cores)
-	c.intake.SetCores(s.public())
+	c.intake.SetCores(s.Public())
 	c.node.Renewals().SetSources(c.gossipSeeds())
-	cores := fleet.Cores{Listed: s.listed}
+	cores := fleet.Cores{Listed: s.Listed}
 	for _, seat := range s.Seats {
 		if seat.Address != "" {
 			cores.Names, cores.Addresses = append(cores.Names, seat.Name), append(cores.Addresses, seat.Address)
 		}
 	}
-	if c.fleet.SetCores(cores); s.listed {
+	if c.fleet.SetCores(cores); s.Listed {
 		c.relay.SetSeeds(c.otherMembers())
 	}
 }

@@ -56,7 +56,7 @@ func (c *Core) review() {
 		s.recovering = !sure
 		c.announce(slog.LevelInfo, map[bool]string{false: "the disk is not proven current: recovering", true: "recovered: voting again"}[sure])
 	}
-	news := c.trim.note(v)
+	news := c.trim.Note(v)
 	if !news && v.Now-s.reviewedAt < reviewEvery {
 		return
 	}
@@ -76,7 +76,7 @@ func (c *Core) review() {
 	s.live = away == "" && !c.machine.Transferring() || s.live && v.Leaving && c.machine.Seated() && v.Now-s.inTouchAt <= lostFor
 	c.relay.SetLive(s.live)
 	c.relay.Withhold(c.whyWithhold())
-	c.relay.SetTrimmed(c.trim.index.Load())
+	c.relay.SetTrimmed(c.trim.Index())
 	switch {
 	case away != "":
 		c.intake.SetState(intake.Away(away))

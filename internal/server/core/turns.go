@@ -38,7 +38,6 @@ func (c *Core) agree(ctx context.Context) {
 			return
 		case <-timer.C:
 		case <-ready:
-		case <-c.motions.asked:
 		case <-t.owed:
 		case synced = <-c.synced:
 		}

@@ -7,7 +7,6 @@ import (
 
 	"tidewater.example/tidewater/internal/agreement/paxos"
 	"tidewater.example/tidewater/internal/agreement/record"
-	"tidewater.example/tidewater/internal/base/wake"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -23,12 +22,6 @@ const unhurriedFor = stream.Promise / 200
 // handToWriter holds back the records of finished blocks until the next vote,
 // which saves a sync for each block.
 func (c *Core) handToWriter(effects paxos.Effects) {
-	for _, checkpoint := range effects.Checkpoints {
-		c.checkpoints.put(checkpoint)
-	}
-	if effects.Fill != nil {
-		c.fills.put(effects.Fill)
-	}
 	if len(c.unwritten) == 0 {
 		c.unwrittenAt = c.now()
 	}
@@ -39,7 +32,7 @@ func (c *Core) handToWriter(effects paxos.Effects) {
 		return !isRelease && (!isBlock || block.Body != nil)
 	})
 	if hurry || effects.Charter != nil || len(c.unwritten) > 0 && c.now()-c.unwrittenAt > unhurriedFor {
-		c.writes.put(write{effects.Charter, c.unwritten})
+		c.writes.Put(write{effects.Charter, c.unwritten})
 		c.unwritten, c.handedRecords = nil, c.handedRecords+uint64(len(c.unwritten))
 	}
 }
@@ -48,7 +41,7 @@ func (c *Core) handToWriter(effects paxos.Effects) {
 // The machine bounds how much that can be.
 func (c *Core) write(ctx context.Context) {
 	for {
-		waiting, ok := c.writes.take(ctx)
+		waiting, ok := c.writes.Take(ctx)
 		if !ok {
 			return
 		}
@@ -76,22 +69,4 @@ func (c *Core) store(waiting []write) (count int, err error) {
 		records = append(records, next.records...)
 	}
 	return len(records), c.log.Append(records)
-}
-
-// storeCheckpoints works beside the writer. All cores make theirs at the same block, so no vote may wait for one.
-func (c *Core) storeCheckpoints(ctx context.Context) {
-	for {
-		waiting, ok := c.checkpoints.take(ctx)
-		if !ok {
-			return
-		}
-		for _, checkpoint := range waiting {
-			if err := c.log.AddCheckpoint(checkpoint); err != nil {
-				c.node.Logger().Warn("could not store a checkpoint", "error", err)
-				_ = wake.After(ctx, stream.Promise/2) // The next take meets its error.
-				c.checkpoints.put(waiting[len(waiting)-1])
-				break
-			}
-		}
-	}
 }

@@ -33,7 +33,7 @@ func (v adminService) NameLine(ctx context.Context, r *connect.Request[v1.NameLi
 
 // decideAsSeen has an operator's motion judged by the lines as they are during the call, and by no later ones.
 func decideAsSeen[M facts.Motion](ctx context.Context, k *Keeper, m M) error {
-	ctx, cancel := context.WithTimeoutCause(ctx, patience, errUndecided)
+	ctx, cancel := k.Tasks.WithTimeout(ctx, patience, errUndecided)
 	defer cancel()
 	for ctx.Err() == nil {
 		err := k.decide(ctx, facts.AsSeen[M]{LinesChangedIn: k.state().LinesChangedIn, Motion: m})

@@ -8,11 +8,10 @@ import (
 	"io"
 	"maps"
 	"math"
-	"sync"
 	"sync/atomic"
 	"time"
 
-	"tidewater.example/tidewater/internal/base/wake"
+	"tidewater.example/tidewater/internal/base/task"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -59,12 +58,16 @@ func (r rates) worthLeaving(now time.Duration, peer int, bytes int64, failed map
 	return 2*(trial.Seconds()+least) < r.cost(now, peer, bytes)
 }
 
+// opener asks a peer for the bytes from an offset on.
+type opener func(ctx context.Context, peer int, offset int64) (io.ReadCloser, error)
+
 // fetch reads a snapshot from one peer at a time, and leaves one that fails or is slow. The next
 // goes on at the same byte, so no peer needs to have a whole copy.
 type fetch struct {
 	ctx   context.Context
+	tasks task.Scheduler
 	want  stream.Snapshot
-	open  func(ctx context.Context, peer int, offset int64) (io.ReadCloser, error)
+	open  opener
 	began time.Time
 
 	offset atomic.Int64
@@ -73,11 +76,11 @@ type fetch struct {
 	unanswered error
 
 	// A call is under way while cancel is set.
-	peer    int
-	call    context.Context
-	cancel  context.CancelCauseFunc
-	body    io.ReadCloser
-	watcher sync.WaitGroup
+	peer         int
+	call         context.Context
+	cancel       context.CancelCauseFunc
+	body         io.ReadCloser
+	awaitWatcher func()
 	// These are the watcher's during a call. silent is how long each peer has been waited for at silentAt.
 	rates    rates
 	silent   map[int]time.Duration
@@ -85,9 +88,14 @@ type fetch struct {
 }
 
 // newFetch returns a fetch that tries the peers in their order, as long as it knows no better.
-func newFetch(ctx context.Context, want stream.Snapshot, peers int, open func(context.Context, int, int64) (io.ReadCloser, error)) *fetch {
-	return &fetch{ctx: ctx, want: want, open: open, began: time.Now(), failed: map[int]bool{}, rates: make(rates, peers), silent: map[int]time.Duration{}}
+func newFetch(ctx context.Context, tasks task.Scheduler, want stream.Snapshot, peers int, open opener) *fetch {
+	return &fetch{
+		ctx: ctx, tasks: tasks, want: want, open: open, began: tasks.Now(),
+		failed: map[int]bool{}, rates: make(rates, peers), silent: map[int]time.Duration{},
+	}
 }
+
+func (f *fetch) now() time.Duration { return f.tasks.Now().Sub(f.began) }
 
 func (f *fetch) left() int64 { return f.want.Size - f.offset.Load() }
 
@@ -104,7 +112,7 @@ func (f *fetch) Read(p []byte) (int, error) {
 			return n, nil
 		}
 		if f.hangUp(); !errors.Is(context.Cause(f.call), errSlow) {
-			f.rates.note(time.Since(f.began), f.peer, 0)
+			f.rates.note(f.now(), f.peer, 0)
 			if f.failed[f.peer] = true; err != io.EOF { //nolint:errorlint // a wrapped EOF is a lost connection
 				f.unanswered = errors.New(err.Error())
 			}
@@ -115,12 +123,12 @@ func (f *fetch) Read(p []byte) (int, error) {
 
 // choose begins a call to the best peer, if any is left.
 func (f *fetch) choose() bool {
-	if f.peer, _ = f.rates.best(time.Since(f.began), f.left(), f.failed); f.peer < 0 {
+	if f.peer, _ = f.rates.best(f.now(), f.left(), f.failed); f.peer < 0 {
 		return false
 	}
 	f.call, f.cancel = context.WithCancelCause(f.ctx)
 	from, failed := f.offset.Load(), maps.Clone(f.failed)
-	f.watcher.Go(func() { f.watch(from, failed) })
+	f.awaitWatcher = task.Start(f.tasks, func() { f.watch(from, failed) })
 	return true
 }
 
@@ -135,8 +143,8 @@ func (f *fetch) receive(p []byte) (n int, err error) {
 
 // watch measures the call, and ends it if it is silent or slow.
 func (f *fetch) watch(offset int64, failed map[int]bool) {
-	for wake.After(f.call, trial) == nil {
-		now, was := time.Since(f.began), offset
+	for f.tasks.Sleep(f.call, trial) == nil {
+		now, was := f.now(), offset
 		if offset = f.offset.Load(); offset > was {
 			clear(failed)
 		}
@@ -155,7 +163,7 @@ func (f *fetch) watch(offset int64, failed map[int]bool) {
 func (f *fetch) hangUp() {
 	if f.cancel != nil {
 		f.cancel(nil)
-		f.watcher.Wait()
+		f.awaitWatcher()
 	}
 	if f.body != nil {
 		_ = f.body.Close() // it was cancelled, so it can only say that

@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"tidewater.example/tidewater/internal/base/task"
 	"tidewater.example/tidewater/internal/base/wake"
 	"tidewater.example/tidewater/internal/stream"
 )
@@ -82,7 +83,7 @@ func TestAFetchFindsTheFastPeer(t *testing.T) {
 				_, _ = rand.NewChaCha8([32]byte{}).Read(state)
 				ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
 				defer cancel()
-				f := newFetch(ctx, stream.Snapshot{Size: int64(c.size)}, len(c.peers), func(ctx context.Context, peer int, offset int64) (io.ReadCloser, error) {
+				f := newFetch(ctx, task.System, stream.Snapshot{Size: int64(c.size)}, len(c.peers), func(ctx context.Context, peer int, offset int64) (io.ReadCloser, error) {
 					return io.NopCloser(&framedLink{ctx: ctx, rate: func() float64 { return c.peers[peer](time.Since(began)) }, rest: state[offset:]}), nil
 				})
 				defer f.hangUp()

@@ -27,7 +27,8 @@ func Floor(exists func(facts.Snapshot) bool) trim.Floor {
 // The last that is left holds even if it is not found, since a core that does not answer may have it.
 func floorOfLost(state facts.State, exists func(facts.Snapshot) bool) (floor uint64, lost facts.Snapshot) {
 	floor = math.MaxUint64
-	for _, line := range state.Lines {
+	for _, name := range state.Applications() {
+		line := state.Lines[name]
 		// The ways into a line are its snapshots, and last the log from its start.
 		ways := slices.DeleteFunc(append(slices.Clone(line), facts.Snapshot{}), func(s facts.Snapshot) bool {
 			return s.Index+1 < state.TrimPoint()

@@ -7,7 +7,6 @@ import (
 	"errors"
 
 	"tidewater.example/tidewater/internal/agreement/facts"
-	"tidewater.example/tidewater/internal/base/wake"
 	"tidewater.example/tidewater/internal/client/publish"
 	"tidewater.example/tidewater/internal/client/subscribe"
 )
@@ -15,7 +14,7 @@ import (
 // inheritSnapshot puts the core's snapshot of format 2, if it has one, into the log.
 func (k *Keeper) inheritSnapshot(ctx context.Context) {
 	for old := k.Log.Legacy(); old.Index > 0; {
-		err := await(ctx, func() bool { return k.Away() == "" }) // by when it has an epoch
+		err := k.await(ctx, func() bool { return k.Away() == "" }) // by when it has an epoch
 		if err == nil {
 			_, err = k.place(ctx, subscribe.Position{Index: old.Index + 1, Epoch: k.readers(old).Epoch})
 		}
@@ -23,10 +22,10 @@ func (k *Keeper) inheritSnapshot(ctx context.Context) {
 			err = k.decide(ctx, facts.Inherit{Snapshot: old})
 		}
 		if _, undone := errors.AsType[*subscribe.EpochError](err); undone || errors.Is(err, publish.ErrAhead) {
-			k.Node.Logger().Warn("dropping a snapshot of commands that the cluster's history does not have", "index", old.Index)
+			k.Logger.Warn("dropping a snapshot of commands that the cluster's history does not have", "index", old.Index)
 			err = nil
 		}
-		if err == nil && k.Log.DropLegacy() == nil || wake.After(ctx, choresEvery) != nil {
+		if err == nil && k.Log.DropLegacy() == nil || k.Tasks.Sleep(ctx, choresEvery) != nil {
 			return
 		}
 	}
@@ -41,7 +40,7 @@ func (k *Keeper) awaitInheritance(ctx context.Context) error {
 	if informed {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := k.Tasks.WithTimeout(ctx, patience, nil)
 	defer cancel()
 	if err := errors.Join(k.awaitOwnInheritance(ctx), k.askMajority(ctx, ctx, request{Step: inherited}, stragglersFor)); err != nil {
 		return err
@@ -53,5 +52,5 @@ func (k *Keeper) awaitInheritance(ctx context.Context) error {
 }
 
 func (k *Keeper) awaitOwnInheritance(ctx context.Context) error {
-	return await(ctx, k.inherited.Load)
+	return k.await(ctx, k.inherited.Load)
 }

@@ -21,8 +21,8 @@ var (
 	ErrNowhere = errors.New("no core has a good copy")
 )
 
-// Inventory decides which snapshots a core serves, fetches, waits for and removes. It has no I/O, clock or goroutine:
-// a Keeper drives it in the server, and so does the simulator. Only Owes and OwesMajority are safe for concurrent use.
+// Inventory decides which snapshots a core serves, fetches, waits for and removes. It has no I/O, clock or goroutine.
+// Only Owes and OwesMajority are safe for concurrent use.
 type Inventory struct {
 	log *store.Log
 	// recovering says that the log may have forgotten facts when it was opened.
@@ -197,7 +197,7 @@ func (v *Inventory) Awaited() facts.Snapshot {
 	return facts.Snapshot{}
 }
 
-// Catalog returns what Config.Announce is to be told.
+// Catalog returns what Host.Announce is to be told.
 func (v *Inventory) Catalog() (_ stream.Catalog, pending bool) {
 	var offers []stream.Offer
 	state := v.docket.State

@@ -9,26 +9,27 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"log/slog"
 	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"tidewater.example/tidewater/internal/agreement/facts"
+	"tidewater.example/tidewater/internal/base/task"
 	"tidewater.example/tidewater/internal/base/wake"
 	"tidewater.example/tidewater/internal/client/subscribe"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/transport"
-	"tidewater.example/tidewater/internal/server/node"
 	"tidewater.example/tidewater/internal/storage/store"
 	"tidewater.example/tidewater/internal/storage/trim"
 	"tidewater.example/tidewater/internal/stream"
 )
 
 const (
-	// A replaced snapshot stays this long after its last use, so that its readers can
+	// LingerFor is how long a replaced snapshot should stay after its last use, so that its readers can
 	// finish. At most maxLingering do. Bytes wait as long for their publisher.
-	lingerFor    = time.Minute
+	LingerFor    = time.Minute
 	maxLingering = 3
 	// maxUploads bounds the snapshots that a core takes from clients at one time.
 	maxUploads = 4
@@ -40,14 +41,30 @@ const (
 
 var errUndecided = errors.New("no majority of the cores has decided in time")
 
-// Config describes a Keeper.
-type Config struct {
-	Node *node.Node
-	Log  *store.Log
+// Host is what a Keeper needs of the process around it.
+type Host struct {
+	Self identity.Peer
+	// Client returns one that reaches the other cores' ServePeer, until life ends.
+	Client func(life context.Context) *http.Client
 	// Pacer holds back the bytes that peers fetch.
 	Pacer *transport.Pacer
 	// Cores returns the list of cores, with their addresses.
 	Cores func() facts.Cores
+	// Announce is told of the snapshots, and whether that is not for readers yet: the core has
+	// just started, and has yet to check or fetch them. It must not block.
+	Announce func(catalog stream.Catalog, pending bool)
+	// ReserveBytes is how much of the disk snapshots leave to the log.
+	ReserveBytes int64
+	// LingerFor returns the constant of that name. No promise rests on it, so the simulator varies it.
+	LingerFor func() time.Duration
+}
+
+// Config describes a Keeper.
+type Config struct {
+	Host
+	Tasks  task.Scheduler
+	Logger *slog.Logger
+	Log    *store.Log
 	// Docket is the facts that Log held when it was opened, and Recovering says that Log may have forgotten some.
 	Docket     facts.Docket
 	Recovering bool
@@ -57,11 +74,6 @@ type Config struct {
 	Decide func(context.Context, facts.Motion) error
 	// Away says why the core cannot tell how far the log reaches, and is empty if it can.
 	Away func() string
-	// Announce is told of the snapshots, and whether that is not for readers yet: the core has
-	// just started, and has yet to check or fetch them. It must not block.
-	Announce func(catalog stream.Catalog, pending bool)
-	// ReserveBytes is how much of the disk snapshots leave to the log.
-	ReserveBytes int64
 	// Survey returns what the core has heard of the cores' retentions and logs.
 	Survey func() trim.Survey
 }
@@ -74,8 +86,10 @@ type Keeper struct {
 	// life ends with Run, and bounds the calls that outlast a publisher's.
 	life context.Context
 	end  context.CancelFunc
-	// fetching has room for the one fetch at a time, and uploads for maxUploads.
-	fetching, uploads chan struct{}
+	// mayFetch is raised while no fetch is under way.
+	mayFetch wake.Signal
+	// uploads has room for maxUploads.
+	uploads chan struct{}
 	// news is raised when there may be bytes to fetch.
 	news wake.Signal
 	// writing is shared by all who write to the log's folder, and taken for good when Run ends.
@@ -104,30 +118,34 @@ type announcement struct {
 // New returns a Keeper, which does nothing before Mount and Run.
 func New(config Config) *Keeper {
 	k := &Keeper{
-		Config: config, start: time.Now(),
-		fetching: make(chan struct{}, 1), uploads: make(chan struct{}, maxUploads), news: wake.New(),
+		Config: config, start: config.Tasks.Now(),
+		mayFetch: wake.New(), uploads: make(chan struct{}, maxUploads), news: wake.New(),
 	}
+	k.mayFetch.Raise()
 	k.follower = trim.NewFollower(k.Log)
 	k.life, k.end = context.WithCancel(context.Background())
-	k.http = transport.HTTPClientUntil(k.life, k.Node.Credentials(), k.Node.Network(), identity.Core)
+	k.http = k.Client(k.life)
 	k.inventory = NewInventory(k.Log, k.Docket, k.Recovering, k.lingerUntil())
 	return k
 }
 
+// Inventory returns the Keeper's own. Most of its methods are safe only while all tasks wait.
+func (k *Keeper) Inventory() *Inventory { return k.inventory }
+
 // Run follows the facts, and looks after the disk, until ctx ends.
 func (k *Keeper) Run(ctx context.Context) {
-	defer k.writing.Lock()
-	defer k.end()
-	var group sync.WaitGroup
-	group.Go(func() { k.follow(ctx) })
-	group.Go(func() { k.fetchAll(ctx) })
+	task.All(ctx, k.Tasks, k.follow, k.fetchAll, k.doChores)
+	k.end()
+	k.writing.Lock()
+}
+
+func (k *Keeper) doChores(ctx context.Context) {
 	k.inheritSnapshot(ctx)
 	k.inherited.Store(ctx.Err() == nil)
-	for ; ctx.Err() == nil; _ = wake.After(ctx, choresEvery) {
+	for ; ctx.Err() == nil; _ = k.Tasks.Sleep(ctx, choresEvery) {
 		k.sweep(ctx)
 		k.retain(ctx)
 	}
-	group.Wait()
 }
 
 func (k *Keeper) follow(ctx context.Context) {
@@ -136,10 +154,7 @@ func (k *Keeper) follow(ctx context.Context) {
 		if err != nil {
 			return
 		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
-		}
+		k.Tasks.Select(changed, ctx.Done(), nil)
 	}
 }
 
@@ -164,7 +179,7 @@ func (k *Keeper) refresh(ctx context.Context) (changed <-chan struct{}, _ error)
 
 // decide has a motion judged, and acts on the facts that follow.
 func (k *Keeper) decide(ctx context.Context, m facts.Motion) error {
-	ctx, cancel := context.WithTimeoutCause(ctx, patience, errUndecided)
+	ctx, cancel := k.Tasks.WithTimeout(ctx, patience, errUndecided)
 	defer cancel()
 	verdict := k.Decide(ctx, m)
 	_, err := k.refresh(ctx)
@@ -201,7 +216,9 @@ func (k *Keeper) announce() {
 	}
 }
 
-func (k *Keeper) lingerUntil() time.Duration { return time.Since(k.start) + lingerFor }
+func (k *Keeper) now() time.Duration { return k.Tasks.Now().Sub(k.start) }
+
+func (k *Keeper) lingerUntil() time.Duration { return k.now() + k.LingerFor() }
 
 // use keeps a snapshot's bytes for a publisher, and reports whether the core has a good copy.
 func (k *Keeper) use(s stream.Snapshot) bool {
@@ -258,7 +275,7 @@ func (k *Keeper) spare(free int64) int64 {
 // sweep removes the bytes that nobody needs.
 func (k *Keeper) sweep(ctx context.Context) {
 	k.mu.Lock()
-	unwanted := k.inventory.Unwanted(time.Since(k.start))
+	unwanted := k.inventory.Unwanted(k.now())
 	k.mu.Unlock()
 	if len(unwanted) == 0 || k.decide(ctx, unwanted.Motion()) != nil {
 		return
@@ -268,11 +285,11 @@ func (k *Keeper) sweep(ctx context.Context) {
 	}
 	defer k.naming.Unlock()
 	k.mu.Lock()
-	gone := k.inventory.Sweep(time.Since(k.start), unwanted)
+	gone := k.inventory.Sweep(k.now(), unwanted)
 	k.mu.Unlock()
 	for _, s := range gone {
 		if err := k.Log.RemoveSnapshot(s); err != nil {
-			k.Node.Logger().Warn("could not remove an old snapshot", "error", err)
+			k.Logger.Warn("could not remove an old snapshot", "error", err)
 		}
 	}
 }
@@ -318,7 +335,7 @@ func (k *Keeper) noteDamage(s stream.Snapshot, err error) {
 	k.mu.Unlock()
 	if damaged {
 		k.news.Raise()
-		k.Node.Logger().Warn("fetching a damaged snapshot from the other cores", "error", err)
+		k.Logger.Warn("fetching a damaged snapshot from the other cores", "error", err)
 	}
 }
 

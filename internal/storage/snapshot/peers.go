@@ -18,7 +18,7 @@ import (
 
 	"tidewater.example/tidewater/internal/agreement/facts"
 	"tidewater.example/tidewater/internal/agreement/record"
-	"tidewater.example/tidewater/internal/base/wake"
+	"tidewater.example/tidewater/internal/base/task"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/server/rpc"
 	"tidewater.example/tidewater/internal/storage/store"
@@ -35,7 +35,7 @@ const (
 	stragglersFor = stream.Promise / 4
 )
 
-// The steps that are no part of a Publication.
+// The steps that are no part of a publication.
 const (
 	has       Step = "has"       // Fail unless it has the snapshot.
 	read      Step = "read"      // Send its bytes, from an offset on.
@@ -69,7 +69,7 @@ type member struct {
 }
 
 func (k *Keeper) otherMembers() (others []member) {
-	self := k.Node.Credentials().Self().Core
+	self := k.Self.Core
 	for place, seat := range k.Cores().Seats {
 		if p := record.Core(place); p != self && seat.Role != "" && seat.Role != facts.Learner {
 			others = append(others, member{seatHolder{p, seat.Ticket}, seat.Address})
@@ -78,10 +78,11 @@ func (k *Keeper) otherMembers() (others []member) {
 	return others
 }
 
-func (k *Keeper) servePeer(w http.ResponseWriter, asked *http.Request) {
+// ServePeer answers another core's Keeper.
+func (k *Keeper) ServePeer(w http.ResponseWriter, asked *http.Request) {
 	var r request
 	body, err := io.ReadAll(io.LimitReader(asked.Body, maxMessageBytes))
-	self, epoch := k.Node.Credentials().Self(), k.Log.Epoch()
+	self, epoch := k.Self, k.Log.Epoch()
 	switch err = errors.Join(err, json.Unmarshal(body, &r)); {
 	case err != nil:
 	case r.To != holderOf(self):
@@ -116,15 +117,22 @@ func (k *Keeper) servePeer(w http.ResponseWriter, asked *http.Request) {
 
 // awaitMotions waits until the core's disk has the block of the motion with a number.
 func (k *Keeper) awaitMotions(ctx context.Context, count uint64) error {
-	return await(ctx, func() bool { return k.docket().Count >= count })
+	return k.await(ctx, func() bool { return k.docket().Count >= count })
 }
 
 // await waits for a condition.
-func await(ctx context.Context, holds func() bool) (err error) {
+func (k *Keeper) await(ctx context.Context, holds func() bool) (err error) {
 	for err == nil && !holds() {
-		err = wake.After(ctx, pollEvery/4)
+		err = k.Tasks.Sleep(ctx, pollEvery/4)
 	}
 	return err
+}
+
+// waitAtMost reports whether it has received from a channel in time.
+func (k *Keeper) waitAtMost(ctx context.Context, d time.Duration, ready <-chan struct{}) bool {
+	ctx, cancel := k.Tasks.WithTimeout(ctx, d, nil)
+	defer cancel()
+	return task.Wait(ctx, k.Tasks, ready) == nil
 }
 
 // send returns the body of a peer's answer.
@@ -152,7 +160,7 @@ func (k *Keeper) send(ctx context.Context, to member, r request) (io.ReadCloser,
 
 // awaitPeers waits briefly for the other cores to act on all that this one has.
 func (k *Keeper) awaitPeers(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, stragglersFor)
+	ctx, cancel := k.Tasks.WithTimeout(ctx, stragglersFor, nil)
 	defer cancel()
 	_ = k.askMajority(ctx, ctx, request{Step: Follow, Motions: k.docket().Count}, stragglersFor) // they will anyway
 }
@@ -169,30 +177,36 @@ func (k *Keeper) askMajority(ctx, life context.Context, r request, restFor time.
 // ask has each peer take a step, for as long as life lasts. It waits for as many as are missing,
 // and then so long for the rest, so that in a healthy cluster the caller finds every core alike.
 func (k *Keeper) ask(ctx, life context.Context, peers []member, missing int, r request, restFor time.Duration) error {
-	results := make(chan error, len(peers))
+	results, arrived := make(chan error, len(peers)), make(chan struct{}, len(peers))
 	for _, peer := range peers {
-		go func() {
+		k.Tasks.Go(func() {
 			answer, err := k.send(life, peer, r)
 			if err == nil {
 				err = answer.Close()
 			}
 			results <- err
-		}()
+			arrived <- struct{}{}
+		})
 	}
 	var failures []error
-	var enough <-chan time.Time
+	var enough <-chan struct{}
 	for range peers {
-		select {
-		case err := <-results:
-			if err != nil {
-				failures = append(failures, err)
-			} else if missing--; missing == 0 {
-				enough = time.After(restFor)
-			}
-		case <-enough:
+		switch k.Tasks.Select(arrived, enough, ctx.Done()) {
+		case 1:
 			return nil
-		case <-ctx.Done():
+		case 2:
 			return ctx.Err()
+		}
+		err := <-results
+		if err != nil {
+			failures = append(failures, err)
+			continue
+		}
+		missing--
+		if missing == 0 {
+			rest, cancel := k.Tasks.WithTimeout(ctx, restFor, nil)
+			defer cancel()
+			enough = rest.Done()
 		}
 	}
 	if missing > 0 {
@@ -206,22 +220,20 @@ func (k *Keeper) hold(ctx context.Context, s stream.Snapshot, first ...seatHolde
 	if k.use(s) {
 		return nil
 	}
-	select {
-	case k.fetching <- struct{}{}:
-		defer func() { <-k.fetching }()
-	case <-ctx.Done():
-		return ctx.Err()
+	if err := task.Wait(ctx, k.Tasks, k.mayFetch); err != nil {
+		return err
 	}
+	defer k.mayFetch.Raise()
 	if k.use(s) {
 		return nil
 	}
 	peers := k.otherMembers()
-	rand.Shuffle(len(peers), reflect.Swapper(peers))
+	rand.New(k.Tasks).Shuffle(len(peers), reflect.Swapper(peers))
 	if i := slices.IndexFunc(peers, func(m member) bool { return slices.Contains(first, m.seatHolder) }); i > 0 {
 		peers[0], peers[i] = peers[i], peers[0]
 	}
 	// The last to be asked is this core's own damaged copy, which may have the one chunk that all others lack.
-	f := newFetch(ctx, s, len(peers)+1, func(ctx context.Context, peer int, offset int64) (io.ReadCloser, error) {
+	f := newFetch(ctx, k.Tasks, s, len(peers)+1, func(ctx context.Context, peer int, offset int64) (io.ReadCloser, error) {
 		if peer == len(peers) {
 			return io.NopCloser(&storedBytes{k, s, offset, nil}), nil
 		}

@@ -2,6 +2,7 @@ package snapshot
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 
@@ -15,62 +16,55 @@ import (
 // Step is what a core asks of others.
 type Step string
 
-// The steps of a Publication, in their order.
+// The steps of a publication, in their order.
 const (
 	Hold   Step = "hold"   // Fetch the snapshot and store it, and then follow.
-	Decide Step = "decide" // Judge the motion. This one goes through agreement.
 	Follow Step = "follow" // Answer once it has acted on so many motions.
 	Keep   Step = "keep"   // Follow, and then answer once it has the snapshot, if that still counts.
 )
 
-// Publication has a majority hold a snapshot's bytes, and then the cores decide on it. That majority also stores the
+// propose has a majority hold a snapshot's bytes, and then the cores decide on it. That majority also stores the
 // blocks up to the barrier before Place, so that no blackout can give the snapshot's commands another epoch.
 //
 // It then counts the holders again. An earlier answer may be that of a disk which has since been lost, and refilled
 // before the decision. But once a majority has the decision, every recovery learns of it.
-//
-// It has no I/O. Its driver, in the server or the simulator, has a majority take the Step, and calls Advance.
-type Publication struct {
-	Step   Step
-	Motion facts.Publish
-	// Motions is how many to follow.
-	Motions uint64
+func (k *Keeper) propose(ctx context.Context, s facts.Snapshot) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	k.Tasks.Go(func() { // it must stay however long the others take
+		for k.Tasks.Sleep(ctx, LingerFor/2) == nil {
+			k.use(s.Snapshot)
+		}
+	})
+	hold := request{Step: Hold, Snapshot: s, Motions: k.docket().Count}
+	for {
+		motion := facts.Publish{Snapshot: s, Sweeps: k.state().SweepsOf(s.Snapshot), Kept: true}
+		err := k.hold(ctx, s.Snapshot)
+		if err == nil {
+			err = k.askMajority(ctx, k.life, hold, stragglersFor)
+		}
+		if err != nil {
+			return fmt.Errorf("the snapshot is not stored: %w", err)
+		}
+		err = k.decideNow(ctx, func() error { return k.decide(ctx, motion) })
+		if err == nil {
+			return k.countHolders(ctx, s)
+		}
+		if refused, ok := errors.AsType[*facts.RefusedError](err); !ok || refused.Refusal != facts.Swept {
+			return err
+		}
+	}
 }
 
-// NewPublication takes the facts that the core's log holds.
-func NewPublication(s facts.Snapshot, docket facts.Docket) *Publication {
-	motion := facts.Publish{Snapshot: s, Sweeps: docket.State.SweepsOf(s.Snapshot), Kept: true}
-	return &Publication{Step: Hold, Motion: motion, Motions: docket.Count}
-}
-
-// Advance takes the result of the Step, and the facts that the log holds after it. Once done, err is for the publisher.
-func (p *Publication) Advance(result error, docket facts.Docket) (done bool, err error) {
-	refused, isRefusal := errors.AsType[*facts.RefusedError](result)
-	switch {
-	case isRefusal && refused.Refusal == facts.Swept:
-		p.Step, p.Motion.Sweeps = Hold, docket.State.SweepsOf(p.Motion.Snapshot.Snapshot)
-	case result != nil:
-		return true, p.explain(result)
-	case p.Step == Hold:
-		p.Step = Decide
-	case p.Step == Decide:
-		p.Step, p.Motions = Follow, docket.Count
-	case p.Step == Follow:
-		p.Step = Keep
-	default:
-		return true, nil
+func (k *Keeper) countHolders(ctx context.Context, s facts.Snapshot) error {
+	motions := k.docket().Count
+	for _, step := range []Step{Follow, Keep} {
+		err := k.askMajority(ctx, ctx, request{Step: step, Snapshot: s, Motions: motions}, 0)
+		if err != nil {
+			return fmt.Errorf("the snapshot is not known to be stored: %w", err)
+		}
 	}
-	return false, nil
-}
-
-func (p *Publication) explain(err error) error {
-	if p.Step == Decide {
-		return err
-	}
-	if p.Step == Hold {
-		return fmt.Errorf("the snapshot is not stored: %w", err)
-	}
-	return fmt.Errorf("the snapshot is not known to be stored: %w", err)
+	return nil
 }
 
 // Place returns the branch and the proof for a snapshot before a position, unless that is not in the log's history.

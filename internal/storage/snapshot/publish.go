@@ -7,7 +7,6 @@ import (
 	"io"
 
 	"tidewater.example/tidewater/internal/agreement/facts"
-	"tidewater.example/tidewater/internal/base/wake"
 	"tidewater.example/tidewater/internal/client/publish"
 	"tidewater.example/tidewater/internal/client/subscribe"
 	"tidewater.example/tidewater/internal/stream"
@@ -28,8 +27,8 @@ func (k *Keeper) place(ctx context.Context, next subscribe.Position) (facts.Snap
 	return Place(k.Log, next)
 }
 
-// heading is what a publisher says of a snapshot before its bytes.
-type heading interface {
+// Heading is what a publisher says of a snapshot before its bytes.
+type Heading interface {
 	GetApplication() string
 	GetIndex() uint64
 	GetEpoch() uint64
@@ -37,7 +36,7 @@ type heading interface {
 }
 
 // check is place for a publisher. It also says why the lines would not take the snapshot.
-func (k *Keeper) check(ctx context.Context, a heading) (none facts.Snapshot, _ error) {
+func (k *Keeper) check(ctx context.Context, a Heading) (none facts.Snapshot, _ error) {
 	application, index := a.GetApplication(), a.GetIndex()
 	if index == 0 || a.GetEpoch() == 0 {
 		return none, publish.ErrUnnamed
@@ -98,9 +97,10 @@ func (k *Keeper) explain(err error, s stream.Snapshot) error {
 	}
 }
 
-// publish takes a client's snapshot, and returns once the cores have decided on it.
-func (k *Keeper) publish(ctx context.Context, a heading, u *upload) (subscribe.Snapshot, error) {
-	published, err := u.storeBy(func() (facts.Snapshot, error) { return k.store(ctx, a, u) })
+// Publish takes a client's snapshot, and returns once the cores have decided on it.
+// sha256 need only be set once the body has ended.
+func (k *Keeper) Publish(ctx context.Context, a Heading, body io.Reader, sha256 *[]byte) (subscribe.Snapshot, error) {
+	published, err := k.storeUnlessStuck(ctx, a, &upload{tasks: k.Tasks, body: body, sha256: sha256})
 	if err != nil {
 		return subscribe.Snapshot{}, err
 	}
@@ -110,7 +110,7 @@ func (k *Keeper) publish(ctx context.Context, a heading, u *upload) (subscribe.S
 }
 
 // store checks a client's snapshot, and writes it to this core's disk.
-func (k *Keeper) store(ctx context.Context, a heading, u *upload) (facts.Snapshot, error) {
+func (k *Keeper) store(ctx context.Context, a Heading, u *upload) (facts.Snapshot, error) {
 	placed, err := k.check(ctx, a)
 	if err != nil {
 		return placed, err
@@ -124,37 +124,4 @@ func (k *Keeper) store(ctx context.Context, a heading, u *upload) (facts.Snapsho
 	u.admit = func(s stream.Snapshot) error { return k.explain(k.admitting().Admits(s).Err(), s) }
 	placed.Snapshot, err = k.write(a.GetApplication(), a.GetIndex(), u)
 	return placed, err
-}
-
-// propose drives a Publication.
-func (k *Keeper) propose(ctx context.Context, s facts.Snapshot) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	go func() { // it must stay however long the others take
-		for wake.After(ctx, lingerFor/2) == nil {
-			k.use(s.Snapshot)
-		}
-	}()
-	p := NewPublication(s, k.docket())
-	for {
-		result := k.takeStep(ctx, p)
-		done, err := p.Advance(result, k.docket())
-		if done {
-			return err
-		}
-	}
-}
-
-func (k *Keeper) takeStep(ctx context.Context, p *Publication) error {
-	r := request{Step: p.Step, Snapshot: p.Motion.Snapshot, Motions: p.Motions}
-	if p.Step == Decide {
-		return k.decideNow(ctx, func() error { return k.decide(ctx, p.Motion) })
-	}
-	if p.Step != Hold {
-		return k.askMajority(ctx, ctx, r, 0)
-	}
-	if err := k.hold(ctx, r.Snapshot.Snapshot); err != nil {
-		return err
-	}
-	return k.askMajority(ctx, k.life, r, stragglersFor)
 }

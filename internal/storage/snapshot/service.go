@@ -18,6 +18,7 @@ import (
 	"tidewater.example/tidewater/internal/agreement/facts"
 	"tidewater.example/tidewater/internal/client/publish"
 	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/server/node"
 	"tidewater.example/tidewater/internal/server/rpc"
 	"tidewater.example/tidewater/internal/storage/store"
 	"tidewater.example/tidewater/internal/stream"
@@ -41,18 +42,18 @@ func toConnect(err error) error {
 }
 
 // Mount announces the core's snapshots, and serves publishers, operators and the other cores.
-func (k *Keeper) Mount() {
+func (k *Keeper) Mount(n *node.Node) {
 	k.mu.Lock()
 	k.announce()
 	k.mu.Unlock()
 	publishers := []identity.Role{identity.Client, identity.Operator}
 	path, handler := tidewaterv1connect.NewPublishServiceHandler(service{k},
 		connect.WithReadMaxBytes(maxRequestBytes), connect.WithCompression("gzip", nil, nil), rpc.StrictJSON())
-	k.Node.Mount(path, impatient(handler), rpc.Access{Roles: publishers, MaxCalls: maxCalls, Endless: tidewaterv1connect.PublishServicePublishProcedure})
-	k.Node.Mount("PUT "+putPath, impatient(http.HandlerFunc(k.servePut)), rpc.Access{Roles: publishers, MaxCalls: maxCalls, Endless: putPath})
+	n.Mount(path, impatient(handler), rpc.Access{Roles: publishers, MaxCalls: maxCalls, Endless: tidewaterv1connect.PublishServicePublishProcedure})
+	n.Mount("PUT "+putPath, impatient(http.HandlerFunc(k.servePut)), rpc.Access{Roles: publishers, MaxCalls: maxCalls, Endless: putPath})
 	path, handler = tidewaterv1connect.NewSnapshotAdminServiceHandler(adminService{k}, connect.WithReadMaxBytes(maxMessageBytes), rpc.StrictJSON())
-	k.Node.Mount(path, handler, rpc.Access{Roles: []identity.Role{identity.Operator}, MaxCalls: maxCalls})
-	k.Node.Mount("POST "+peerPath, http.HandlerFunc(k.servePeer), rpc.Access{Roles: []identity.Role{identity.Core}})
+	n.Mount(path, handler, rpc.Access{Roles: []identity.Role{identity.Operator}, MaxCalls: maxCalls})
+	n.Mount("POST "+peerPath, http.HandlerFunc(k.ServePeer), rpc.Access{Roles: []identity.Role{identity.Core}})
 }
 
 // checkRight refuses a caller whose credentials may not publish an application's snapshots.
@@ -109,7 +110,7 @@ func (v service) Publish(ctx context.Context, call *connect.ClientStream[v1.Publ
 	if err := checkRight(ctx, call.Msg().GetApplication()); err != nil {
 		return nil, toConnect(err)
 	}
-	s, err := v.keeper.publish(ctx, call.Msg(), &upload{body: parts, sha256: &parts.sha256})
+	s, err := v.keeper.Publish(ctx, call.Msg(), parts, &parts.sha256)
 	if err != nil {
 		return nil, toConnect(err)
 	}
@@ -172,7 +173,7 @@ func (k *Keeper) put(r *http.Request) ([]byte, error) {
 	if r.ContentLength > stream.MaxSnapshotBytes {
 		return nil, publish.ErrTooLarge
 	}
-	s, err := k.publish(r.Context(), announced, &upload{body: r.Body, sha256: &sum})
+	s, err := k.Publish(r.Context(), announced, r.Body, &sum)
 	if err != nil {
 		return nil, err
 	}

@@ -1,6 +1,8 @@
 package snapshot
 
 import (
+	"bytes"
+	"cmp"
 	"slices"
 	"time"
 
@@ -8,8 +10,8 @@ import (
 	"tidewater.example/tidewater/internal/stream"
 )
 
-// Shelf says which snapshots' bytes a core has, and which it may remove. It has no I/O or
-// clock, so the simulator runs it too. Lines that name the same bytes share them.
+// Shelf says which snapshots' bytes a core has, and which it may remove.
+// Lines that name the same bytes share them.
 //
 // Bytes go only if no line names them after a facts.Sweep, and nobody has asked for them
 // since before that was proposed. So an answer of Hold stands for as long as a
@@ -104,5 +106,8 @@ func (s *Shelf) Sweep(unwanted Unwanted, inUse []facts.Snapshot) (gone []stream.
 			gone = append(gone, snapshot)
 		}
 	}
+	slices.SortFunc(gone, func(a, b stream.Snapshot) int { // so that a simulated run replays
+		return cmp.Or(cmp.Compare(a.Index, b.Index), bytes.Compare(a.Hash[:], b.Hash[:]))
+	})
 	return gone
 }

@@ -7,21 +7,14 @@ import (
 	"errors"
 	"maps"
 	"slices"
-	"time"
 
 	"tidewater.example/tidewater/internal/agreement/facts"
 	"tidewater.example/tidewater/internal/stream"
 )
 
-// Owes is as for an Inventory. It never blocks.
-func (k *Keeper) Owes(s facts.Snapshot) bool { return k.inventory.Owes(s) }
-
-// OwesMajority is as for an Inventory. It never blocks.
-func (k *Keeper) OwesMajority(s facts.Snapshot) bool { return k.inventory.OwesMajority(s) }
-
 // countElsewhere finds those of some snapshots that a majority has without this core.
 func (k *Keeper) countElsewhere(ctx context.Context, snapshots []facts.Snapshot) {
-	ctx, cancel := context.WithTimeout(ctx, stream.Promise)
+	ctx, cancel := k.Tasks.WithTimeout(ctx, stream.Promise, nil)
 	defer cancel()
 	peers, elsewhere := k.otherMembers(), map[stream.Snapshot]bool{}
 	for _, s := range snapshots {
@@ -57,21 +50,19 @@ func (k *Keeper) fetchAll(ctx context.Context) {
 		k.inventory.Fetched(problems, current)
 		err := errors.Join(slices.Collect(maps.Values(problems))...)
 		if err != nil && current && !k.warned && ctx.Err() == nil {
-			k.Node.Logger().Warn("cannot get a good copy of a snapshot; still trying", "error", err)
+			k.Logger.Warn("cannot get a good copy of a snapshot; still trying", "error", err)
 		}
 		k.warned = err != nil && (current || k.warned)
-		var again <-chan time.Time
-		if err != nil {
-			again = time.After(choresEvery)
-		} else if !k.inventory.settled {
-			again = time.After(pollEvery)
-		}
+		settled := k.inventory.settled
 		k.announce()
 		k.mu.Unlock()
-		select {
-		case <-again:
-		case <-k.news:
-		case <-ctx.Done():
+		switch {
+		case err != nil:
+			k.waitAtMost(ctx, choresEvery, k.news)
+		case !settled:
+			k.waitAtMost(ctx, pollEvery, k.news)
+		default:
+			k.Tasks.Select(k.news, ctx.Done(), nil)
 		}
 	}
 }
@@ -94,10 +85,10 @@ func (k *Keeper) fetchKept(ctx context.Context, s facts.Snapshot) error {
 		defer k.mu.Unlock()
 		return !k.inventory.Counts(s.Snapshot)
 	}
-	go func() {
+	k.Tasks.Go(func() {
 		defer cancel()
-		_ = await(ctx, gone) // or the fetch has ended
-	}()
+		_ = k.await(ctx, gone) // or the fetch has ended
+	})
 	err := k.hold(ctx, s.Snapshot)
 	k.mu.Lock()
 	defer k.mu.Unlock()

@@ -6,12 +6,14 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/internal/agreement/facts"
+	"tidewater.example/tidewater/internal/base/task"
 	"tidewater.example/tidewater/internal/stream"
 )
 
 func TestAFetchEndsWhenItsSnapshotNoLongerCounts(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		k := &Keeper{inventory: &Inventory{}, fetching: make(chan struct{})} // No fetch gets anywhere.
+		host := Host{LingerFor: func() time.Duration { return LingerFor }}
+		k := &Keeper{Config: Config{Tasks: task.System, Host: host}, inventory: &Inventory{}} // No fetch gets anywhere.
 		setLine := func(line ...facts.Snapshot) {
 			k.mu.Lock()
 			defer k.mu.Unlock()

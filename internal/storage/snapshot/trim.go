@@ -50,9 +50,9 @@ func (k *Keeper) Trim(ctx context.Context, beforeIndex uint64, pastSnapshot bool
 
 // finder returns a function that asks whether any core has a snapshot. Its calls share one wait.
 func (k *Keeper) finder(ctx context.Context) func(facts.Snapshot) bool {
-	deadline := sync.OnceValue(func() time.Time { return time.Now().Add(stream.Promise) })
+	deadline := sync.OnceValue(func() time.Time { return k.Tasks.Now().Add(stream.Promise) })
 	return func(s facts.Snapshot) bool {
-		ctx, cancel := context.WithDeadline(ctx, deadline())
+		ctx, cancel := k.Tasks.WithTimeout(ctx, deadline().Sub(k.Tasks.Now()), nil)
 		defer cancel()
 		return k.has(s.Snapshot) || k.ask(ctx, ctx, k.otherMembers(), 1, request{Step: has, Snapshot: s}, 0) == nil
 	}
@@ -70,7 +70,7 @@ func (k *Keeper) applyTrim() error {
 // retain takes the next step that the retentions call for.
 func (k *Keeper) retain(ctx context.Context) {
 	survey := k.Survey()
-	staleErr := k.Log.EndStaleSegment(survey.Keeps[survey.Self].Retention.Age, time.Now())
+	staleErr := k.Log.EndStaleSegment(survey.Keeps[survey.Self].Retention.Age, k.Tasks.Now())
 	plan, err := survey.Plan(k.Log, k.state(), Floor(k.finder(ctx)))
 	k.mu.Lock()
 	k.plan, k.pastSnapshots = plan, survey.PastSnapshots()
@@ -99,7 +99,7 @@ func (k *Keeper) advise(survey trim.Survey) {
 	k.mu.Unlock()
 	// Their figures change, so only their number tells of news.
 	if texts := slices.Concat(advice.Warnings, advice.Notes); len(texts) > len(was.Warnings)+len(was.Notes) {
-		k.Node.Logger().Warn(strings.Join(texts, ". Also, "))
+		k.Logger.Warn(strings.Join(texts, ". Also, "))
 	}
 }
 
@@ -119,7 +119,7 @@ func (k *Keeper) noteTrimming(err error) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if err != nil && !k.failing {
-		k.Node.Logger().Warn("could not trim the log", "error", err)
+		k.Logger.Warn("could not trim the log", "error", err)
 	}
 	k.failing = err != nil
 }

@@ -2,6 +2,7 @@ package snapshot
 
 import (
 	"bytes"
+	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/internal/agreement/facts"
+	"tidewater.example/tidewater/internal/base/task"
 	"tidewater.example/tidewater/internal/client/publish"
 	"tidewater.example/tidewater/internal/stream"
 )
@@ -18,7 +20,8 @@ var errDiskHangs = errors.New("this core's disk does not take the snapshot")
 
 // upload is a snapshot on its way from a client.
 type upload struct {
-	body io.Reader
+	tasks task.Scheduler
+	body  io.Reader
 	// sha256 need only be set once the body has ended.
 	sha256 *[]byte
 	size   int64
@@ -38,7 +41,7 @@ func (u *upload) Read(p []byte) (int, error) {
 		return 0, errDiskHangs
 	}
 	n, err := u.body.Read(p)
-	u.readAt = time.Now()
+	u.readAt = u.tasks.Now()
 	if u.size += int64(n); u.size > stream.MaxSnapshotBytes {
 		return 0, publish.ErrTooLarge
 	}
@@ -58,22 +61,20 @@ func (u *upload) accept(got stream.Snapshot) error {
 	return u.admit(got)
 }
 
-// storeBy calls store, which reads the upload. If that stays with the disk for long, it is left to end
+// storeUnlessStuck calls store, which reads the upload. If that stays with the disk for long, it is left to end
 // by itself, so that the publisher can turn to another core. The publisher itself may be as slow as it likes.
-func (u *upload) storeBy(store func() (facts.Snapshot, error)) (facts.Snapshot, error) {
+func (k *Keeper) storeUnlessStuck(ctx context.Context, a Heading, u *upload) (facts.Snapshot, error) {
 	var s facts.Snapshot
-	done := make(chan error, 1)
-	u.readAt = time.Now()
-	go func() {
-		var err error
-		s, err = store()
-		done <- err
-	}()
+	var err error
+	done := make(chan struct{})
+	u.readAt = k.Tasks.Now()
+	k.Tasks.Go(func() {
+		s, err = k.store(ctx, a, u)
+		close(done)
+	})
 	for !u.abandonIfStuck() {
-		select {
-		case err := <-done:
+		if k.waitAtMost(context.WithoutCancel(ctx), choresEvery, done) {
 			return s, err
-		case <-time.After(choresEvery):
 		}
 	}
 	return facts.Snapshot{}, errDiskHangs
@@ -84,6 +85,6 @@ func (u *upload) abandonIfStuck() bool {
 		return false
 	}
 	defer u.reading.Unlock()
-	u.abandoned = time.Since(u.readAt) > patience+choresEvery // a check that times out says why itself
+	u.abandoned = u.tasks.Now().Sub(u.readAt) > patience+choresEvery // a check that times out says why itself
 	return u.abandoned
 }

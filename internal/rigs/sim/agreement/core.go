@@ -91,10 +91,11 @@ type process struct {
 	feedAt [record.MaxCores]time.Duration
 
 	// scrubs counts those that are due.
-	scrubs int
+	scrubs    int
+	trimPoint trim.Point
 
 	standing standing
-	keeper
+	stewarding
 }
 
 // standing is what a trace reports when it changes.
@@ -145,7 +146,7 @@ func (c *core) start() {
 	if w.formatted {
 		p.node.Authorize(record.Manifest{Rank: record.FirstRank, Origin: p.node.WantedManifest().Origin})
 	}
-	p.startKeeper(seq)
+	p.startSteward(seq)
 	p.node.SetFleet(w.shape.fleet)
 	p.reportDisk()
 	p.showSpare()
@@ -158,6 +159,7 @@ func (c *core) start() {
 func (c *core) kill() {
 	if p := c.process; p != nil {
 		c.process = nil
+		close(p.killed)
 		c.disk.interrupt(p.log, p.writing)
 	}
 }
@@ -252,7 +254,7 @@ func (p *process) poll() {
 	}
 	w, now := p.w, p.now()
 	p.node.SetClock(p.wallClock())
-	p.submitMotions(now)
+	p.steward.BeforePoll(now)
 	p.submit(now)
 	effects := p.node.Poll(now)
 	if effects.Err != nil {
@@ -263,7 +265,8 @@ func (p *process) poll() {
 	p.noteMended()
 	effects.Outcomes = p.search(p.takeStamps(effects.Outcomes))
 	w.check.effects(p.id, p.answerable(effects))
-	p.settleMotions(effects.Abandoned)
+	p.checkFacts()
+	p.steward.AfterPoll(&effects)
 	p.endReads(effects.Read)
 	for _, send := range effects.Sends {
 		w.net.send(p, send.To, send.Message)
@@ -282,12 +285,13 @@ func (p *process) poll() {
 	}
 	p.queued = append(p.queued, effects.Records...)
 	p.write()
-	p.storeAside(effects)
+	p.checkRepairs(effects)
 	if len(p.waiting) > 0 {
 		_, retryAt := p.node.Room(now, p.waitingBytes)
 		effects.WakeAt = min(effects.WakeAt, retryAt)
 	}
 	p.pollAfter(time.Duration(float64(max(effects.WakeAt-now, 0))/p.clock.rate) + time.Microsecond)
+	p.resumeTasks()
 }
 
 func (p *process) noteStanding() {

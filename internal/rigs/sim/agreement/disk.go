@@ -43,10 +43,23 @@ func newDisk(c *core) *disk {
 	d := &disk{core: c, fs: faultfs.NewMemory(rand.New(rand.NewPCG(w.rng.Uint64(), 0)))}
 	d.latency = w.between(100*time.Microsecond, maxSyncLatency)
 	d.config = store.Config{
-		FS: d.fs, Dir: dataDir, MarkDir: "/mark", SegmentBytes: w.shape.segmentBytes,
+		FS: sweptFS{d.fs, w}, Dir: dataDir, MarkDir: "/mark", SegmentBytes: w.shape.segmentBytes,
 		Identity: store.Identity{Cluster: "simulated", Core: c.id, Cores: w.shape.cores},
 	}
 	return d
+}
+
+// sweptFS has the snapshots' copies counted whenever a core removes one.
+type sweptFS struct {
+	*faultfs.Memory
+	w *world
+}
+
+func (f sweptFS) Remove(name string) error {
+	if f.w.lines != nil && strings.HasSuffix(name, ".snapshot") {
+		f.w.After(0, f.w.lines.durable)
+	}
+	return f.Memory.Remove(name)
 }
 
 func (d *disk) draft() {
@@ -110,7 +123,7 @@ func (d *disk) try(err error) bool {
 func (d *disk) fail() {
 	w := d.core.w
 	if w.chance(0.5) {
-		d.fs.SetHook(faultfs.FailSync(w.rng.IntN(3), w.chance(0.5)))
+		d.failSync(w.rng.IntN(3), w.chance(0.5))
 		w.After(w.lasting(), d.fs.DropCaches)
 		return
 	}
@@ -119,6 +132,22 @@ func (d *disk) fail() {
 			return syscall.ENOSPC
 		}
 		return nil
+	})
+}
+
+// failSync ends the process if the failure is fatal, since a chore would only log it.
+func (d *disk) failSync(after int, fatal bool) {
+	hook := faultfs.FailSync(after, fatal)
+	d.fs.SetHook(func(op faultfs.Op, name string) error {
+		p, err := d.core.process, hook(op, name)
+		if fatal && p != nil && errors.Is(err, syscall.EIO) {
+			d.core.w.After(0, func() {
+				if p.alive() {
+					d.try(err)
+				}
+			})
+		}
+		return err
 	})
 }
 

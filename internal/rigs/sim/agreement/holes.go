@@ -4,38 +4,26 @@ package agreement
 
 import (
 	"bytes"
-	"errors"
-	"log/slog"
+	"context"
 	"maps"
 	"path"
 	"slices"
 	"time"
 
-	"tidewater.example/tidewater/internal/agreement/facts"
 	"tidewater.example/tidewater/internal/agreement/paxos"
 	"tidewater.example/tidewater/internal/agreement/record"
-	"tidewater.example/tidewater/internal/storage/repair"
 	"tidewater.example/tidewater/internal/storage/vfs/faultfs"
 	"tidewater.example/tidewater/internal/stream"
 )
 
-// storeAside stores the checkpoints and the fill of a poll. They take their own time, beside the records.
-func (p *process) storeAside(effects paxos.Effects) {
+// checkRepairs takes the checkpoints and the fill of a poll.
+func (p *process) checkRepairs(effects paxos.Effects) {
 	for _, checkpoint := range effects.Checkpoints {
 		p.checkCheckpoint(checkpoint)
-		p.w.After(p.disk.syncTime(), func() { p.do(func() { p.trimmed(p.log.AddCheckpoint(checkpoint)) }) })
 	}
-	if effects.Fill == nil {
-		return
+	if effects.Fill != nil {
+		p.w.result.Fills++
 	}
-	p.w.result.Fills++
-	p.w.After(p.disk.syncTime(), func() {
-		p.do(func() {
-			if p.disk.try(p.log.Fill(effects.Fill...)) {
-				p.node.Filled()
-			}
-		})
-	})
 }
 
 // checkCheckpoint requires that all cores make the same table at a block.
@@ -102,35 +90,16 @@ func (w *world) rot() {
 	c.process.scrubSoon()
 }
 
-// scrubSoon has the process read its whole log, as the server does at a start and now and then.
+// scrubSoon brings the next day's scrub forward, if the disk may have damage.
 func (p *process) scrubSoon() {
 	p.scrubs++
-	p.w.After(p.w.between(time.Millisecond, time.Second), func() { p.do(p.scrub) })
-}
-
-func (p *process) scrub() {
-	_, filesErr := p.log.CheckFiles()
-	noRest := func(float64) error { return nil }
-	scrub := repair.Scrub{Log: p.log, Logger: slog.New(slog.DiscardHandler), Start: uint64(p.w.Now()), Rest: noRest}
-	if !p.disk.try(errors.Join(filesErr, scrub.Run())) {
-		return
+	scrub := func() {
+		if p.disk.unmended {
+			p.steward.Scrub(context.Background())
+		}
+		p.scrubs--
 	}
-	for _, s := range p.stored().State.Snapshots() {
-		p.inventory.Checked(s.Snapshot, p.log.CheckSnapshot(s.Snapshot, func() error { return nil }))
-	}
-	p.scrubs--
-	if p.log.Uncovered() > 0 {
-		p.decide(facts.Checkpoint{}, func(error) {})
-	}
-}
-
-// rereadForRemoval reads all that the core stores, if another is about to leave.
-func (p *process) rereadForRemoval() {
-	if round, due := p.node.RereadDue(); due {
-		p.scrubs++
-		p.scrub()
-		p.reread = round
-	}
+	p.w.After(p.w.between(time.Millisecond, time.Second), func() { p.do(func() { p.tasks.Go(scrub) }) })
 }
 
 // noteMended ends a disk's time as a bad one.

@@ -4,14 +4,19 @@ package agreement
 
 import (
 	"bytes"
+	"cmp"
+	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
 	"time"
 
+	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/agreement/facts"
 	"tidewater.example/tidewater/internal/agreement/record"
+	"tidewater.example/tidewater/internal/client/subscribe"
 	"tidewater.example/tidewater/internal/storage/vfs"
 	"tidewater.example/tidewater/internal/stream"
 )
@@ -39,7 +44,7 @@ type lines struct {
 	givenUpBefore uint64
 }
 
-// startLines has somebody publish or trim now and then, and the cores do their chores.
+// startLines has somebody publish, trim or read now and then.
 func (w *world) startLines() {
 	l := &lines{
 		w: w, states: map[[sha256.Size]byte][]byte{}, offeredAt: map[stream.Snapshot]time.Duration{},
@@ -58,7 +63,11 @@ func (w *world) startLines() {
 	}
 	chores = func() {
 		if p := pick(w.rng, w.cores...).process; p != nil {
-			p.do(p.doChores)
+			p.do(func() {
+				p.reportDisk()
+				p.readOffers()
+				p.evenOut()
+			})
 		}
 		w.After(w.upTo(stream.Promise/4/time.Duration(len(w.cores))), chores)
 	}
@@ -75,16 +84,66 @@ func (l *lines) publish(p *process) {
 		l.states[s.Hash], l.offeredAt[s] = state, w.Now()
 	}
 	s.Application = pick(w.rng, steady, steady, fickle)
-	p.do(func() { p.publish(s) })
+	p.call(s, func(ctx context.Context) error { return p.publish(ctx, s, state) })
+}
+
+func (p *process) publish(ctx context.Context, s stream.Snapshot, state []byte) error {
+	w, unnamed, sum := p.w, s, s.Hash[:]
+	unnamed.Application = ""
+	p.publishing = append(p.publishing, unnamed)
+	branch := p.log.Last().Branch
+	if s.Index < p.log.Last().NextIndex() {
+		branch = w.check.branchAt(s.Index)
+	}
+	epoch := p.log.Epoch().NumberBefore(branch, s.Index+1)
+	heading := &v1.CheckRequest{Application: s.Application, Index: s.Index, Epoch: epoch}
+	_, err := p.steward.Keeper.Publish(ctx, heading, bytes.NewReader(state), &sum)
+	i := slices.Index(p.publishing, unnamed)
+	p.publishing = slices.Delete(p.publishing, i, i+1)
+	if err == nil {
+		w.After(0, func() { w.lines.acknowledged(p.id, s) })
+	}
+	return err
+}
+
+func (l *lines) noteMajority(s stream.Snapshot, majority int) {
+	l.needed[s] = min(cmp.Or(l.needed[s], majority), majority)
+}
+
+// stored returns the facts that the log holds.
+func (p *process) stored() facts.Docket { return p.inventory.Docket() }
+
+// readOffers requires that the core serves each snapshot that it offers, with the bytes that were published.
+func (p *process) readOffers() {
+	catalog, _ := p.inventory.Catalog()
+	for _, offer := range catalog.Offers() {
+		chunk, err := p.steward.Keeper.ReadBlock(offer.ChunkHeader(0).Number)
+		if _, refused := errors.AsType[*subscribe.TrimmedError](err); refused {
+			p.w.fail(OneSnapshot, "core %d offers %+v, and does not serve it", p.id, offer)
+		}
+		if err == nil && !bytes.Equal(chunk.Body, p.w.lines.states[offer.Hash]) {
+			p.w.fail(OneSnapshot, "core %d serves %x for %+v", p.id, chunk.Body, offer)
+		}
+	}
+}
+
+// obtainable reports whether a running core says that it has a snapshot.
+func (w *world) obtainable(s facts.Snapshot) bool {
+	has := func(c *core) bool { return c.process != nil && c.process.inventory.Has(s.Snapshot) }
+	return slices.ContainsFunc(w.cores, has)
 }
 
 func (l *lines) operate(p *process) {
 	w := l.w
 	before := pick(w.rng, w.check.highestIndex+1, l.newest+1, w.rng.Uint64N(w.check.highestIndex+1))
-	p.decide(pick[facts.Motion](w.rng,
-		facts.Trim{Before: before},
-		facts.Withdraw{Application: fickle, Index: p.stored().State.Lines[fickle].Newest().Index}, facts.Retire{Application: fickle},
-	), func(error) {})
+	switch w.rng.IntN(3) {
+	case 0:
+		p.askTrim(before)
+	case 1:
+		p.decide(facts.Withdraw{Application: fickle, Index: p.stored().State.Lines[fickle].Newest().Index})
+	default:
+		p.decide(facts.Retire{Application: fickle})
+	}
 }
 
 func (l *lines) acknowledged(c record.Core, s stream.Snapshot) {
@@ -160,16 +219,21 @@ func (d *disk) holds(name string) bool {
 	return slices.ContainsFunc(entries, func(e vfs.Entry) bool { return e.Name == name })
 }
 
-// settled reports whether a core has had all its motions judged, and has the latest facts, their trim point,
+// settled reports whether a core has answered all calls, and has the latest facts, their trim point,
 // their snapshots and no others.
 func (l *lines) settled(c *core) bool {
 	p := c.process
 	if l == nil || p == nil {
 		return true
 	}
-	obtainable := func(s facts.Snapshot) bool {
-		return !all(l.w.cores, func(c *core) bool { return c.process == nil || !c.process.inventory.Has(s.Snapshot) })
-	}
-	stocked := !slices.ContainsFunc(p.inventory.Lacking(), obtainable) && len(p.inventory.Unwanted(math.MaxInt64)) == 0
-	return p.undecided == 0 && p.stored().Count == l.latest.Count && stocked && p.retained()
+	stocked := !slices.ContainsFunc(p.inventory.Lacking(), l.w.obtainable) &&
+		len(p.inventory.Unwanted(math.MaxInt64)) == 0
+	return p.calls == 0 && p.stored().Count == l.latest.Count && stocked && p.retained() && p.saysReady()
+}
+
+// saysReady reports whether the status waits for nothing, or else for a snapshot that the core does lack.
+func (p *process) saysReady() bool {
+	status := &v1.NodeStatus{Agreement: &v1.Agreement{}}
+	p.steward.Keeper.Describe(status)
+	return status.GetWaitingFor() == "" || len(p.inventory.Lacking()) > 0
 }

@@ -3,10 +3,12 @@ package agreement
 // Operators who change the cores, and the scenes in which a core is set aside.
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"time"
 
+	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/agreement/facts"
 	"tidewater.example/tidewater/internal/agreement/paxos"
 	"tidewater.example/tidewater/internal/agreement/record"
@@ -24,6 +26,8 @@ type seating struct {
 	formers []*core
 	// lists has every generation that was seen, and the latest last.
 	lists []facts.Cores
+	// vacated has the addresses that cores have moved from.
+	vacated []string
 	// benched are the places that every leader is made to set aside, and covered those that it is to cover.
 	benched, covered paxos.Set
 	// asked says that an operator has asked for a change.
@@ -80,7 +84,12 @@ func (w *world) checkList(next facts.Cores) {
 		had, has := last.Holds(c.id, c.ticket), next.Holds(c.id, c.ticket)
 		was, is := last.Seats[c.id], next.Seats[c.id]
 		dropped := had && !has && !was.Leaving && next.Generation == last.Generation+1
-		if dropped || has && c.left || had && has && (was.Leaving && !is.Leaving || len(is.Address) < len(was.Address)) {
+		moved := had && has && is.Address != was.Address
+		movedBack := moved && (is.Address == "" || slices.Contains(w.vacated, is.Address))
+		if moved {
+			w.vacated = append(w.vacated, was.Address)
+		}
+		if dropped || movedBack || (has && c.left) || (had && has && was.Leaving && !is.Leaving) {
 			w.fail(OneList, "%s follows %s", next.Encode(), last.Encode())
 		}
 		c.left = c.left || had && !has
@@ -123,19 +132,51 @@ func (w *world) goodMajority() bool {
 func (w *world) changeCores() {
 	for range pick(w.rng, 1, 1, 2, 3) {
 		if p := w.victim().process; p != nil && p.node.Seated() {
-			pick(w.rng, w.addCore, w.addCore, w.removeCore, w.removeCore, w.moveCore)(p, *p.node.Cores())
+			pick(w.rng, w.addCore, w.addCore, w.removeCore, w.removeCore, w.moveCore)(p, p.seats())
 		}
 	}
 }
 
+// amend asks for a change, unless the core refuses it at once. While the faults last, half go as operators' requests,
+// and the others as motions from a list that may be old.
 func (w *world) amend(p *process, list facts.Cores, place record.Core, seat facts.Seat) bool {
 	motion, err := p.node.Amend(list, place, seat)
 	if w.tracef("core %d is asked for %+v in place %d: %v", p.id, seat, place, err); err != nil {
 		return false
 	}
 	w.asked = true
-	p.decide(motion, func(error) {})
+	if w.faulty && w.chance(0.5) {
+		p.requestSeat(place, list.Seats[place], seat)
+	} else {
+		p.decide(motion)
+	}
 	return true
+}
+
+// requestSeat requires that a request which succeeds has been granted.
+func (p *process) requestSeat(place record.Core, was, seat facts.Seat) {
+	request := &v1.ChangeCoresRequest{Name: seat.Name}
+	switch {
+	case was.Role == "":
+		add := &v1.AddCore{Place: uint32(place), Ticket: seat.Ticket, Address: seat.Address}
+		request.Change = &v1.ChangeCoresRequest_Add{Add: add}
+	case was.Address != seat.Address:
+		request.Change = &v1.ChangeCoresRequest_Move{Move: &v1.MoveCore{Address: seat.Address}}
+	default:
+		request.Change = &v1.ChangeCoresRequest_Remove{Remove: &v1.RemoveCore{}}
+	}
+	p.call(request, func(ctx context.Context) error {
+		w, err := p.w, p.steward.ChangeCores(ctx, "operator", request, &facts.Revocation{})
+		is := w.list().Seats[place]
+		granted := is.Address == seat.Address || slices.Contains(w.vacated, seat.Address)
+		if request.GetRemove() != nil {
+			granted = is.Leaving || is.Name != seat.Name
+		}
+		if err == nil && !granted {
+			w.After(0, func() { w.fail(OneList, "core %d grants %v, and the seat is %+v", p.id, request, is) })
+		}
+		return err
+	})
 }
 
 func (w *world) addCore(p *process, list facts.Cores) {
@@ -144,7 +185,8 @@ func (w *world) addCore(p *process, list facts.Cores) {
 		return
 	}
 	place, ticket := pick(w.rng, free.First(), pick(w.rng, slices.Collect(free.All())...)), uint64(len(w.machines))
-	if w.amend(p, list, place, facts.Seat{Name: fmt.Sprint("added-", ticket), Ticket: ticket, Role: facts.Learner}) {
+	name := fmt.Sprint("added-", ticket)
+	if w.amend(p, list, place, facts.Seat{Name: name, Address: w.newAddress(name), Ticket: ticket, Role: facts.Learner}) {
 		c := newMachine(w, place, ticket)
 		c.settings = p.settings
 		c.disk.copy()
@@ -168,7 +210,8 @@ func (w *world) moveCore(p *process, list facts.Cores) {
 	w.loseDisk(c, lasting)
 	w.After(w.upTo(lasting), func() {
 		seat := list.Seats[c.id]
-		if seat.Address += "+"; w.faulty && p.alive() && list.Holds(c.id, c.ticket) {
+		seat.Address = w.newAddress(seat.Name)
+		if w.faulty && p.alive() && list.Holds(c.id, c.ticket) {
 			w.amend(p, list, c.id, seat)
 		}
 	})

@@ -143,6 +143,34 @@ func TestChangesHoldUpNoCommitForLong(t *testing.T) {
 	})
 }
 
+func TestARequestThatWasGrantedDoesNotUndoALaterOne(t *testing.T) {
+	t.Parallel()
+	play(t, time.Second, func(w *world) {
+		moved, slow := w.cores[0], w.cores[6].process
+		move := func(p *process) string {
+			was := p.seats().Seats[moved.id]
+			seat := was
+			seat.Address = w.newAddress(seat.Name)
+			p.requestSeat(moved.id, was, seat)
+			for p.calls > 0 && w.list().Seats[moved.id].Address != seat.Address {
+				w.RunUntil(w.Now() + time.Millisecond)
+			}
+			return seat.Address
+		}
+		moved.kill()
+		w.RunUntil(w.Now() + 2*time.Second)
+		move(slow)
+		slow.pauses++
+		later := move(w.cores[1].process)
+		w.RunUntil(w.Now() + 100*time.Millisecond)
+		slow.resume()
+		w.RunUntil(w.Now() + 2*time.Second)
+		if address := w.list().Seats[moved.id].Address; address != later || slow.calls > 0 {
+			t.Errorf("the core is at %s, not %s, and %d calls are open", address, later, slow.calls)
+		}
+	})
+}
+
 // watchGaps keeps the longest time in which one of the cores that serve clients decided nothing.
 func (w *world) watchGaps() *time.Duration {
 	var longest time.Duration

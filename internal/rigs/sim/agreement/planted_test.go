@@ -135,6 +135,30 @@ func TestPlantedDefects(t *testing.T) {
 		"a sweep takes bytes that were asked for since": {
 			File: "internal/storage/snapshot/shelf.go", Old: "f.hold == hold", New: "f.hold >= hold",
 		},
+		"a publisher hears one core too few": {
+			File: "internal/storage/snapshot/peers.go", Old: "peers, majorityOf(peers)-1,", New: "peers, majorityOf(peers)-2,",
+		},
+		"a sweep waits for no decision": {
+			File: "internal/storage/snapshot/keeper.go", Old: " || k.decide(ctx, unwanted.Motion()) != nil", New: "",
+		},
+		"an operator's trim passes the snapshots": {
+			File: "internal/storage/snapshot/trim.go", Old: "PastSnapshot: pastSnapshot", New: "PastSnapshot: true",
+		},
+		"readers lose the command at the trim point": {
+			File: "internal/storage/trim/point.go", Old: "OldestAfterTrim(index)", New: "OldestAfterTrim(index + 1)",
+		},
+		"a refused motion passes for granted": {
+			File: "internal/server/steward/motions.go", Old: "verdict = err", New: "verdict = nil",
+		},
+		"a change that is not decided passes for done": {
+			File: "internal/server/steward/changes.go", Old: "return connect.NewError(connect.CodeUnavailable, err)", New: "return nil",
+		},
+		"a scrub reads nothing": {
+			File: "internal/server/steward/scrub.go", Old: "Rest: rest}.Run()", New: "Rest: rest}.Rest(1)",
+		},
+		"a spare's record drops its seat": {
+			File: "internal/server/steward/spares.go", Old: "next := list.Cores", New: "next := list.Told; next.Seats[list.Unrecorded[0]] = facts.Seat{}",
+		},
 		"a motion is judged again": {
 			File: "internal/agreement/facts/facts.go", Old: "; repeat || !d.covers(seen)", New: "; repeat && !d.covers(seen)",
 		},
@@ -189,19 +213,19 @@ func TestPlantedDefects(t *testing.T) {
 func TestPlantedTinyBounds(t *testing.T) {
 	var edits []plant.Edit
 	for _, bound := range []struct{ file, name, value string }{
-		{"paxos/disk.go", "maxUnsyncedBytes", "4096"},
-		{"paxos/slots.go", "maxAheadSlots", "16"},
-		{"paxos/slots.go", "maxAheadBytes", "4096"},
-		{"paxos/repair.go", "maxFetchSlots", "4"},
-		{"paxos/repair.go", "maxWantBytes, minWants, maxWants", "4096, 8, 14 //"},
-		{"paxos/spread.go", "maxOpenBytes", "2048"},
-		{"paxos/transfer.go", "maxWindowBytes", "4096"},
-		{"paxos/holes.go", "fillWindowBytes, fillRunBytes", "1024, 2048 //"},
-		{"paxos/feed.go", "basePieceBytes", "64"},
-		{"sequencer/sequencer.go", "fullBlockBytes", "64"},
-		{"sequencer/sequencer.go", "fullBlockSlots", "4"},
-		{"store/append.go", "maxSegmentBlocks", "8"},
-		{"store/append.go", "maxBlockSpans", "2"},
+		{"agreement/paxos/disk.go", "maxUnsyncedBytes", "4096"},
+		{"agreement/paxos/slots.go", "maxAheadSlots", "16"},
+		{"agreement/paxos/slots.go", "maxAheadBytes", "4096"},
+		{"agreement/paxos/repair.go", "maxFetchSlots", "4"},
+		{"agreement/paxos/repair.go", "maxWantBytes, minWants, maxWants", "4096, 8, 14 //"},
+		{"agreement/paxos/spread.go", "maxOpenBytes", "2048"},
+		{"agreement/paxos/transfer.go", "maxWindowBytes", "4096"},
+		{"agreement/paxos/holes.go", "fillWindowBytes, fillRunBytes", "1024, 2048 //"},
+		{"agreement/paxos/feed.go", "basePieceBytes", "64"},
+		{"agreement/sequencer/sequencer.go", "fullBlockBytes", "64"},
+		{"agreement/sequencer/sequencer.go", "fullBlockSlots", "4"},
+		{"storage/store/append.go", "maxSegmentBlocks", "8"},
+		{"storage/store/append.go", "maxBlockSpans", "2"},
 	} {
 		old := bound.name + " = "
 		edits = append(edits, plant.Edit{File: "internal/" + bound.file, Old: old, New: old + bound.value + " + 0*"})

@@ -1,9 +1,9 @@
 package agreement
 
-// The cores' retentions, the steps of package trim, and the rules for what a core may give up.
+// The cores' retentions, operators' trims, and the rules for what a core may give up.
 
 import (
-	"cmp"
+	"context"
 	"errors"
 	"slices"
 	"time"
@@ -45,9 +45,9 @@ func (o Options) retentions() Retentions {
 	}
 }
 
-// retentionOf gives all cores the same in one run of two.
+// retentionOf gives all cores the same in one run of two. A second history keeps all, to be compared with the first.
 func (w *world) retentionOf(id record.Core) facts.Retention {
-	if w.options.retentions() == None {
+	if w.options.retentions() == None || w.check.rolledBack {
 		return facts.Retention{}
 	}
 	choice := w.options.Seed/2 + w.options.Seed%2*uint64(id)
@@ -70,7 +70,7 @@ func (w *world) trim() {
 		w.tracef("core %d gets the retention %+v", c.id, c.retention)
 		w.takeDown(c, false, w.lasting()/4)
 	case p != nil:
-		p.decide(facts.Trim{Before: before}, func(error) {})
+		p.askTrim(before)
 	}
 }
 
@@ -80,45 +80,30 @@ func (c *core) trimAlone(before uint64) {
 		return
 	}
 	c.w.tracef("core %d trims before %d", c.id, before)
-	p.do(func() { p.trimmed(p.log.Trim(before)) })
+	p.do(func() {
+		err := p.log.Trim(before)
+		if !errors.Is(err, store.ErrDamaged) && p.disk.try(err) {
+			p.reportDisk()
+		}
+	})
 }
 
-// trimmed takes the result of a change to the start of the log, and reports whether the process goes on.
-func (p *process) trimmed(err error) bool {
-	if errors.Is(err, store.ErrDamaged) || !p.disk.try(err) {
-		return false
-	}
-	p.reportDisk()
-	return true
-}
-
-func (p *process) plan() (trim.Plan, error) {
-	return trim.Take(p.node).Plan(p.log, p.stored().State, snapshot.Floor(p.finds))
-}
-
-// retain has the log follow the trim point, and takes the next step that the retentions call for.
-func (p *process) retain() {
-	if !p.trimmed(cmp.Or(p.follower.Follow(p.stored().State), p.follower.Anticipate(trim.Take(p.node)))) {
+// askTrim is an operator's call. Half of them go straight to agreement, which must hold by itself.
+func (p *process) askTrim(before uint64) {
+	motion := facts.Trim{Before: before}
+	if p.w.chance(0.5) {
+		p.decide(motion)
 		return
 	}
-	plan, err := p.plan()
-	if plan.Motion == nil {
-		plan.Motion = p.evenOut()
-	}
-	if !p.disk.try(err) || plan.Motion == nil || p.retaining {
-		return
-	}
-	p.retaining = true
-	var slow time.Duration
-	if _, expires := plan.Motion.(facts.Expire); expires {
-		slow = p.w.dawdle(stream.Promise) // The server asks its peers for their snapshots meanwhile.
-	}
-	p.w.After(slow, func() { p.do(func() { p.decide(plan.Motion, func(error) { p.retaining = false }) }) })
+	p.call(motion, func(ctx context.Context) error {
+		_, err := p.steward.Keeper.Trim(ctx, before, false)
+		return err
+	})
 }
 
-// evenOut returns an operator's trim, if the logs of a mended cluster begin apart and a core is to leave.
+// evenOut makes an operator's trim, if the logs of a mended cluster begin apart and a core is to leave.
 // Its removal waits for that if it has come to hold the last copy of some commands.
-func (p *process) evenOut() facts.Motion {
+func (p *process) evenOut() {
 	w, latest := p.w, uint64(0)
 	leaves := slices.ContainsFunc(p.node.Cores().Seats[:], func(s facts.Seat) bool { return s.Leaving })
 	for _, c := range w.cores {
@@ -126,16 +111,17 @@ func (p *process) evenOut() facts.Motion {
 			latest = max(latest, c.process.log.Oldest().FirstIndex)
 		}
 	}
-	if w.faulty || w.options.retentions() != Uneven || !leaves || latest <= max(p.stored().State.DeletedBefore(), 1) {
-		return nil
+	if w.faulty || p.calls > 0 || w.options.retentions() != Uneven || !leaves ||
+		latest <= max(p.stored().State.DeletedBefore(), 1) {
+		return
 	}
 	w.lines.givenUpBefore = max(w.lines.givenUpBefore, latest)
-	return facts.Trim{Before: latest, PastSnapshot: true}
+	p.decide(facts.Trim{Before: latest, PastSnapshot: true})
 }
 
 // retained reports whether the log has followed the trim point, and no step is due.
 func (p *process) retained() bool {
-	plan, err := p.plan()
+	plan, err := trim.Take(p.node).Plan(p.log, p.stored().State, snapshot.Floor(p.w.obtainable))
 	oldest, findErr := p.log.OldestAfterTrim(p.stored().State.DeletedBefore())
 	return err == nil && plan.Motion == nil && (findErr != nil || oldest.FirstIndex == p.log.Oldest().FirstIndex)
 }
@@ -161,9 +147,11 @@ func (p *process) checkRebases(records []record.Record) {
 	}
 }
 
-// checkOldest requires that a log begins no later than the trim point.
+// checkOldest requires that a log, as readers get it, begins no later than what was given up.
 func (p *process) checkOldest() {
-	oldest, deleted := p.log.Oldest().FirstIndex, max(p.w.check.deletedBefore, 1)
+	p.trimPoint.Note(p.node.View())
+	oldest := max(p.log.Oldest().FirstIndex, p.trimPoint.Oldest(p.log).FirstIndex)
+	deleted := max(p.w.check.deletedBefore, 1)
 	if oldest > deleted && p.w.options.retentions() != Uneven {
 		p.w.fail(Durable, "core %d's log begins at %d, and only the indexes before %d were given up", p.id, oldest, deleted)
 	}

@@ -91,6 +91,7 @@ func (w *world) secondHistory() *world {
 	next.check.rolledBack = true
 	next.check.deletedBefore = w.check.deletedBefore // No copy has a later trim.
 	next.net.lay(next)
+	w.sequels = append(w.sequels, next)
 	return next
 }
 

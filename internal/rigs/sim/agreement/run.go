@@ -1,5 +1,5 @@
 // Package agreement simulates a cluster of cores on one thread in virtual time.
-// It runs the real state machine, policies, sequencer and log, under faults of
+// It runs the real state machine, policies, sequencer, log, steward and keeper, under faults of
 // the network, the clocks, the processes and the disks, all drawn from one seed.
 //
 // A run has three parts. Faults come first. Then all is mended, and the cluster
@@ -134,6 +134,9 @@ type world struct {
 	lines   *lines // nil where nobody publishes
 	walls   wallClocks
 	result  Result
+	// schedulers has that of every process so far, and sequels the second histories.
+	schedulers []*sim.Tasks
+	sequels    []*world
 	// tables has the checkpoints that were made.
 	tables map[stream.Header][]byte
 	// copies has one of each disk, or none. drawnAt is the time in the numbers that cores draw.
@@ -210,6 +213,7 @@ func Run(options Options) (Result, error) {
 
 // guard returns the breach that ends a run, if one does.
 func (w *world) guard(run func()) (err error) {
+	defer w.stopTasks()
 	defer func() {
 		switch cause := recover().(type) {
 		case nil:
@@ -221,6 +225,15 @@ func (w *world) guard(run func()) (err error) {
 	}()
 	run()
 	return nil
+}
+
+func (w *world) stopTasks() {
+	for _, tasks := range w.schedulers {
+		tasks.Stop()
+	}
+	for _, next := range w.sequels {
+		next.stopTasks()
+	}
 }
 
 func (w *world) run() {

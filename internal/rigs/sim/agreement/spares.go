@@ -6,21 +6,17 @@ package agreement
 import (
 	"errors"
 	"slices"
-	"strings"
 
 	"tidewater.example/tidewater/internal/agreement/paxos"
 	"tidewater.example/tidewater/internal/agreement/record"
 )
-
-// spareAddress is longer than any that moves lead to. A manifest may put it in the list, and checkList tells addresses by their length.
-var spareAddress = strings.Repeat("+", 32)
 
 // replace issues a spare for a machine, unless too few disks would be good. Neither is started or stopped.
 func (w *world) replace(former *core) (spare *core, ok bool) {
 	spare = &core{
 		w: w, id: former.id, ticket: former.ticket, clock: clock{rate: 1}, settings: former.settings,
 		retention: former.retention, formerRetentions: former.formerRetentions, left: former.left, doomed: former.doomed,
-		spare: record.Spare{Ticket: former.ticket, Since: former.spare.Since + uint64(w.Now()) + 1, Address: spareAddress},
+		spare: record.Spare{Ticket: former.ticket, Since: former.spare.Since + uint64(w.Now()) + 1, Address: w.newAddress(former.name())},
 	}
 	spare.disk = newDisk(spare)
 	at := slices.Index(w.machines, former)

@@ -1,4 +1,4 @@
-package core
+package trim
 
 // Readers get no command before the trim point, though the log may hold some: it has yet to reach
 // that decision, it was refilled from a checkpoint before it, or it has a leftover.
@@ -11,8 +11,8 @@ import (
 	"tidewater.example/tidewater/internal/stream"
 )
 
-// trimPoint is the machine's, for any goroutine.
-type trimPoint struct {
+// Point is the machine's trim point, for any goroutine.
+type Point struct {
 	index atomic.Uint64
 	found atomic.Pointer[foundBlock]
 }
@@ -23,14 +23,17 @@ type foundBlock struct {
 	block stream.Header
 }
 
-// note is for the machine's goroutine. It reports whether the point has moved.
-func (t *trimPoint) note(v *paxos.View) (moved bool) {
+// Note is for the machine's goroutine. It reports whether the point has moved.
+func (t *Point) Note(v *paxos.View) (moved bool) {
 	index := v.TrimPoint()
 	return t.index.Swap(index) != index
 }
 
-// oldest returns the first block of a log that readers may have.
-func (t *trimPoint) oldest(log *store.Log) stream.Header {
+// Index returns it as last noted.
+func (t *Point) Index() uint64 { return t.index.Load() }
+
+// Oldest returns the first block of a log that readers may have.
+func (t *Point) Oldest(log *store.Log) stream.Header {
 	oldest, index := log.Oldest(), t.index.Load()
 	if index <= oldest.FirstIndex {
 		return oldest

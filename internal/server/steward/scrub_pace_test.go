@@ -1,4 +1,4 @@
-package core
+package steward
 
 import (
 	"log/slog"
@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/internal/agreement/record"
+	"tidewater.example/tidewater/internal/base/task"
 	"tidewater.example/tidewater/internal/storage/store"
 	"tidewater.example/tidewater/internal/storage/vfs"
 	"tidewater.example/tidewater/internal/storage/vfs/faultfs"
@@ -56,7 +57,8 @@ func TestScrubReadsALongLogWithinADay(t *testing.T) {
 			}
 			disk.each = c.each
 			began := time.Now()
-			newHistory(log, &links{}, slog.New(slog.DiscardHandler), nil).scrubOnce(t.Context())
+			s := &Steward{Config: Config{Tasks: task.System, Log: log, Logger: slog.New(slog.DiscardHandler)}}
+			s.scrubOnce(t.Context())
 			if took := time.Since(began); took > scrubEvery*101/100 || float64(disk.total) > c.maxShare*float64(took) {
 				t.Errorf("a pass that read for %v took %v", disk.total, took)
 			}

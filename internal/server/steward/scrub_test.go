@@ -1,4 +1,4 @@
-package core
+package steward
 
 import (
 	"bytes"
@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/internal/agreement/record"
+	"tidewater.example/tidewater/internal/base/task"
 	"tidewater.example/tidewater/internal/storage/store"
 	"tidewater.example/tidewater/internal/storage/vfs"
 	"tidewater.example/tidewater/internal/storage/vfs/faultfs"
@@ -36,8 +37,8 @@ func TestDamageThatNobodyReadsIsFound(t *testing.T) {
 		for n := uint64(1); n <= 9; n++ {
 			must(log.Append([]record.Record{record.Block{Header: block(n).Header, Body: block(n).Body}}))
 		}
-		h := newHistory(log, &links{}, slog.New(slog.DiscardHandler), nil)
-		go h.run(t.Context())
+		s := &Steward{Config: Config{Tasks: task.System, Log: log, Logger: slog.New(slog.DiscardHandler)}}
+		go s.scrubLog(t.Context())
 		synctest.Wait()
 
 		spoiled := []uint64{1, 5, 9}

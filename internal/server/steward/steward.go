@@ -1,0 +1,108 @@
+// Package steward is a core's work beside ordering commands. It sees motions through, repairs the log, changes
+// the list of cores, and gives the keeper of snapshots and trims what that needs of agreement.
+//
+// It has no socket, and waits only through a task.Scheduler, so the server and the simulator both run it whole.
+package steward
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+
+	"tidewater.example/tidewater/internal/agreement/paxos"
+	"tidewater.example/tidewater/internal/agreement/record"
+	"tidewater.example/tidewater/internal/agreement/sequencer"
+	"tidewater.example/tidewater/internal/base/task"
+	"tidewater.example/tidewater/internal/storage/snapshot"
+	"tidewater.example/tidewater/internal/storage/store"
+	"tidewater.example/tidewater/internal/storage/trim"
+	"tidewater.example/tidewater/internal/stream"
+)
+
+// choresEvery is how often each chore looks for work.
+const choresEvery = stream.Promise / 8
+
+// Config describes a Steward.
+type Config struct {
+	Tasks  task.Scheduler
+	Logger *slog.Logger
+	Log    *store.Log
+	// Mutex guards Machine and its Sequencer.
+	Mutex     *sync.Mutex
+	Machine   *paxos.Node
+	Sequencer *sequencer.Sequencer
+	// Wake has the machine polled soon. It must not block.
+	Wake func()
+	// Away says why the core cannot tell how far the log reaches, and is empty if it can. Its caller holds Mutex.
+	Away func() string
+	// Founders is as for SeatsOf.
+	Founders []string
+	// CheckConfiguredAlike fails unless the cores at some addresses all have those as Founders.
+	CheckConfiguredAlike func(context.Context, []string) error
+}
+
+// Steward is safe for concurrent use.
+type Steward struct {
+	Config
+	// Keeper is for the caller to run.
+	Keeper *snapshot.Keeper
+
+	motions     motions
+	checkpoints *task.Queue[record.Checkpoint]
+	fills       *task.Queue[[]stream.Block]
+	// rereadIn is the last round in which all was read for a removal. Mutex guards it.
+	rereadIn uint64
+	// listing is held while the log's files are checked.
+	listing sync.Mutex
+	// life ends with the context of Run.
+	life context.Context
+	end  context.CancelCauseFunc
+}
+
+// New is for a machine that has yet to be polled.
+func New(config Config, host snapshot.Host) *Steward {
+	s := &Steward{
+		Config:      config,
+		motions:     motions{changed: make(chan struct{})},
+		checkpoints: task.NewQueue[record.Checkpoint](config.Tasks),
+		fills:       task.NewQueue[[]stream.Block](config.Tasks),
+	}
+	s.life, s.end = context.WithCancelCause(context.Background())
+	s.Keeper = snapshot.New(snapshot.Config{
+		Host: host, Tasks: s.Tasks, Logger: s.Logger, Log: s.Log,
+		Docket: s.Sequencer.Docket(), Recovering: !s.Machine.View().Me().Sure,
+		Stored: s.StoredFacts, Decide: s.Decide, Away: s.away, Survey: s.survey,
+	})
+	s.Machine.AwaitSnapshots(s.Keeper.Inventory().OwesMajority)
+	s.Machine.CountSnapshots(s.Keeper.Inventory().Owes)
+	s.Machine.AwaitRereads(func() uint64 { return s.rereadIn })
+	return s
+}
+
+// Run does the chores until ctx ends.
+func (s *Steward) Run(ctx context.Context) {
+	context.AfterFunc(ctx, func() { s.end(context.Cause(ctx)) })
+	task.All(ctx, s.Tasks,
+		s.storeCheckpoints, s.storeFills, s.coverHoles, s.watchFiles, s.scrubLog, s.scrubSnapshots,
+		s.rereadForRemovals, s.recordSpares)
+}
+
+func (s *Steward) away() string {
+	s.Mutex.Lock()
+	defer s.Mutex.Unlock()
+	return s.Away()
+}
+
+func (s *Steward) mayDecide() error {
+	if why := s.away(); why != "" {
+		return errors.New(why)
+	}
+	return nil
+}
+
+func (s *Steward) survey() trim.Survey {
+	s.Mutex.Lock()
+	defer s.Mutex.Unlock()
+	return trim.Take(s.Machine)
+}
