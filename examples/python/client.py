@@ -4,6 +4,7 @@ import secrets
 import time
 from collections import deque
 from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 from typing import TypeVar
@@ -146,6 +147,7 @@ class Receivers(Nodes):
         """
         own = subscribe_pb2.Subscriber(name=name, instance=secrets.randbits(64))
         report, reporting = SubscribeServiceStub(self._own).Report, None
+        reporter = ThreadPoolExecutor(max_workers=1)
         while True:
             node = self.channels[0]
             request = subscribe_pb2.SubscribeRequest(
@@ -162,9 +164,10 @@ class Receivers(Nodes):
                         index = response.next_index or response.commands[-1].index + 1
                         at = Position(index, response.epoch, response.proof)
                         yield response.commands, at
-                    if reporting is None or reporting.done():  # if one fails, the next makes up for it
-                        progress = subscribe_pb2.ReportRequest(subscriber=own, next_index=at.index, epoch=at.epoch)
-                        reporting = report.future(progress, CALL_SECONDS)
+                    if reporting is not None:
+                        reporting.cancel()  # unless it is on its way
+                    progress = subscribe_pb2.ReportRequest(subscriber=own, next_index=at.index, epoch=at.epoch)
+                    reporting = reporter.submit(report, progress, CALL_SECONDS)  # if it fails, the next makes up for it
             except grpc.RpcError as error:
                 if error.code() not in PASSING:
                     raise

@@ -91,8 +91,8 @@ func (e *StragglersError) Error() string {
 
 // remedies has the reasons that waiting may not end.
 var remedies = []struct{ reason, text string }{
-	{"short", "fewer workers run than once did: start the others, or have them counted anew with " +
-		"tidewater retire DEPOT/NAME"},
+	{"short", "fewer workers run than once did: start the others, each with an instance of its own, " +
+		"or have them counted anew with tidewater retire DEPOT/NAME"},
 	{"anonymous", fmt.Sprintf("the workers cannot be told apart: give each a random subscriber.instance, "+
 		"and a depot %d at most", progress.MaxNamed)},
 	{"unknown", "a restore may have lost the subscription: start it there or, if it never ran there, " +

@@ -72,6 +72,8 @@ func (h Handler) Subscribe(ctx context.Context, req *connect.Request[v1.Subscrib
 	if err := h.track(ctx, subscription, req.Msg.GetSubscriber()); err != nil {
 		return err
 	}
+	call := subscription.callFrom(req.Peer(), false)
+	defer call.End()
 	f := feed{Handler: h, subscription: subscription, out: out, outlet: outletOf(ctx)}
 	defer f.clearSkips()
 	f.page.limit = responseCommands
@@ -181,7 +183,8 @@ func (h Handler) Read(ctx context.Context, req *connect.Request[v1.ReadRequest])
 	if err := h.track(ctx, subscription, req.Msg.GetSubscriber()); err != nil {
 		return nil, err
 	}
-	subscription.polls()
+	call := subscription.callFrom(req.Peer(), true)
+	defer call.End()
 	p := page{limit: responseCommands}
 	if asked := req.Msg.GetLimit(); asked > 0 && asked < responseCommands {
 		p.limit = int(asked)
@@ -225,6 +228,9 @@ func (h Handler) Read(ctx context.Context, req *connect.Request[v1.ReadRequest])
 			defer cancel()
 			wait = more
 		}
+	}
+	if ctx.Err() == nil {
+		call.Answered(next)
 	}
 	if len(subscription.keys) > 0 {
 		res.NextIndex = next

@@ -37,8 +37,10 @@ func (s *Subscription) ShowOn(board *progress.Board, who progress.Subscriber) {
 	s.tracker = board.Open(who, s.progressAt(s.at.Index))
 }
 
-// polls says that the caller of a subscription on a board will be back for more.
-func (s *Subscription) polls() { s.tracker.(*progress.Reader).Polls() }
+// callFrom tells the board where a new subscription's caller is, and whether it will be back for more.
+func (s *Subscription) callFrom(peer connect.Peer, polls bool) *progress.Call {
+	return s.tracker.(*progress.Reader).Call(peer.Addr, s.progressAt(s.at.Index), polls)
+}
 
 // Applied says that the application is done with all before an index.
 func (s *Subscription) Applied(nextIndex uint64) { s.tracker.Applied(s.progressAt(nextIndex)) }
@@ -75,7 +77,7 @@ func (h Handler) Report(ctx context.Context, req *connect.Request[v1.ReportReque
 		return nil, err
 	}
 	next := progress.Position{Index: max(req.Msg.GetNextIndex(), 1), Epoch: req.Msg.GetEpoch()}
-	if undated := h.Progress.Report(who, next); undated != nil {
+	if undated := h.Progress.ReportFrom(req.Peer().Addr, who, next); undated != nil {
 		h.date(ctx, undated, who.Holder, next.Index)
 	}
 	return connect.NewResponse(&v1.ReportResponse{}), nil

@@ -67,7 +67,7 @@ func (a *answerer) run(ctx context.Context, l line) {
 			return
 		case <-a.board.Claimed(): // The receiver may be down before its next report.
 			if names := a.board.Names(); len(names) > 0 {
-				_ = l.send(&v1.Sighting{Names: names}) // a failure ends the connection
+				_ = l.send(&v1.Sighting{Names: names, Crews: a.board.Crews()}) // a failure ends the connection
 			}
 		case <-a.asked:
 		case <-again:
@@ -91,7 +91,7 @@ func (a *answerer) look() (news map[uint64]*v1.Standing, again <-chan time.Time)
 	news, wait := map[uint64]*v1.Standing{}, lookSeldom
 	for number, q := range a.open {
 		s := a.board.Standing(q.GetName())
-		if s.Holder != "" && time.Since(a.started) < rollCall {
+		if s.Early || (s.Holder != "" && time.Since(a.started) < rollCall) {
 			s.Epoch = 0 // so that it does not count yet
 		}
 		if s.Present && (!q.reachedBy(s) || s.Workers < s.Most) {

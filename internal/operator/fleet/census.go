@@ -24,9 +24,27 @@ type census struct {
 
 func (c census) isEmpty() bool { return len(c.crews)+len(c.complete) == 0 }
 
+// takeCrews keeps those that a receiver tells of between two reports, since it may not live to make the next.
+func (v *View) takeCrews(src *source, crews map[string]uint32) {
+	roster := v.roster()
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	for name, workers := range crews {
+		key := keyOf(src.line.Peer().Name, name)
+		generation := max(roster.Of(key), src.unrecorded[key])
+		if generation.Expected() && progress.CheckName(name) == nil {
+			v.crews[key] = facts.Crew{Generation: generation, Workers: min(workers, progress.MaxNamed)}
+			v.news.Raise()
+		}
+	}
+}
+
 // takeCensus also covers names that are about to be enrolled. It needs the mutex.
 func (v *View) takeCensus(roster facts.Roster, enrolling generations) census {
-	c := census{crews: map[string]facts.Crew{}}
+	maps.DeleteFunc(v.crews, func(key string, crew facts.Crew) bool {
+		return !roster.Lacks(key, crew) && !enrolling[key].Expected()
+	})
+	c := census{crews: maps.Clone(v.crews)}
 	for receiver, sources := range v.sources {
 		src := sources[len(sources)-1]
 		if !src.live {

@@ -10,6 +10,7 @@ import (
 	"connectrpc.com/connect"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/agreement/facts"
 	"tidewater.example/tidewater/internal/base/wake"
 	"tidewater.example/tidewater/internal/network/identity"
 )
@@ -21,6 +22,8 @@ type inquiry struct {
 	// untold has each receiver's latest word, until it is passed on.
 	untold map[*source]*v1.Standing
 	news   wake.Signal
+	// crews is the view's.
+	crews map[string]facts.Crew
 }
 
 // Standings implements its service.
@@ -58,6 +61,7 @@ func (v *View) openInquiry(request *v1.StandingsRequest) *inquiry {
 	defer v.mu.Unlock()
 	v.lastInquiry++
 	q := &inquiry{StandingsRequest: request, number: v.lastInquiry, untold: map[*source]*v1.Standing{}, news: wake.New()}
+	q.crews = v.crews
 	v.inquiries[q.number] = q
 	for src := range v.eachSource {
 		q.ask(src)
@@ -110,7 +114,9 @@ func (q *inquiry) note(src *source, s *v1.Standing) {
 	}
 	status := src.last.GetStatus()
 	s.Receiver, s.Process, s.Zone = identity.FoldName(status.GetName()), src.last.GetProcess(), status.GetZone()
-	s.Lost, s.Unrecorded = !src.live, src.unrecorded[keyOf(s.GetReceiver(), q.GetName())] != 0
+	key := keyOf(s.GetReceiver(), q.GetName())
+	s.Lost, s.Unrecorded = !src.live, src.unrecorded[key] != 0
+	s.MostWorkers = max(s.GetMostWorkers(), q.crews[key].Workers)
 	q.untold[src] = s
 	q.news.Raise()
 }

@@ -51,6 +51,8 @@ type depot struct {
 	subscribed *v1.Standing
 	// answered says that some process has, during this call.
 	answered bool
+	// formerWorkers is how many a process that has gone had, if the roster lacked that.
+	formerWorkers uint32
 }
 
 // hasAnswered allows for a nil depot.
@@ -90,6 +92,9 @@ func (core *informant) take(news []*v1.Standing) error {
 		d.answered = d.answered || s.GetAnswered()
 		if s.GetPresent() || s.GetUnrecorded() || s.GetNextIndex() > 0 {
 			d.subscribed = s
+		}
+		if s.GetLost() {
+			d.formerWorkers = max(d.formerWorkers, s.GetMostWorkers())
 		}
 		old, known := d.processes[s.GetProcess()]
 		switch {
@@ -215,7 +220,7 @@ func (t *tally) judgeDepot(d *depot, m facts.Member, epoch stream.Epoch, branch 
 			late.Reason = reasonDiverged
 		case w.GetAnonymous() && (reached || w.GetPresent()):
 			late.Reason = reasonAnonymous
-		case reached && w.GetWorkers() < max(w.GetMostWorkers(), m.Workers[t.Name]):
+		case reached && w.GetWorkers() < max(w.GetMostWorkers(), m.Workers[t.Name], d.formerWorkers):
 			late.Reason = reasonShort
 		case reached:
 			w.counted = true

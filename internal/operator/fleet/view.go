@@ -3,6 +3,7 @@ package fleet
 import (
 	"cmp"
 	"context"
+	"maps"
 	"math"
 	"net"
 	"net/http"
@@ -67,6 +68,8 @@ type View struct {
 	sources   map[string][]*source
 	contacts  map[string]*contact
 	inherited generations
+	// crews has those that receivers have told of, until the roster has them.
+	crews map[string]facts.Crew
 	// restores is as of the last look for changes to the roster.
 	restores uint64
 	// arrivals has, by folded name, the first that is not settled yet.
@@ -111,7 +114,7 @@ func NewView(n *node.Node, config ViewConfig) *View {
 	v := &View{node: n, config: config, name: identity.FoldName(n.Name()), started: time.Now(), news: wake.New(), sources: map[string][]*source{}}
 	life, hangUp := context.WithCancel(context.Background())
 	v.coreClient, v.hangUp = transport.HTTPClientUntil(life, n.Credentials(), n.Network(), identity.Core), hangUp
-	v.inquiries, v.arrivals = map[uint64]*inquiry{}, map[string]arrival{}
+	v.inquiries, v.arrivals, v.crews = map[uint64]*inquiry{}, map[string]arrival{}, map[string]facts.Crew{}
 	v.hour, v.sampleFrom = newHour(), sampleOf(v.started)
 	v.ending = n.Renewals().Ending
 	v.loadHour()
@@ -201,6 +204,7 @@ func (v *View) nextReport(src *source) (*v1.Sighting, error) {
 		}
 		if names := frame.GetNames(); len(names) > 0 {
 			v.takeNames(src, names)
+			v.takeCrews(src, frame.GetCrews())
 		}
 		v.takeAnswers(src, frame.GetStandings())
 		time.Sleep(answerEvery / 2)
@@ -284,6 +288,9 @@ func (v *View) take(src *source, report *v1.Sighting) *v1.Poll {
 	s := report.GetStatus()
 	v.noteSpells(src, report)
 	if name := identity.FoldName(s.GetName()); !src.live { // it replaces those that have ended, and an earlier connection of its own
+		for _, other := range v.sources[name] {
+			maps.Copy(src.unrecorded, other.unrecorded)
+		}
 		others := slices.DeleteFunc(v.sources[name], func(other *source) bool {
 			return !other.live || other.last.GetProcess() == report.GetProcess()
 		})
@@ -296,8 +303,9 @@ func (v *View) take(src *source, report *v1.Sighting) *v1.Poll {
 			q.ask(src)
 		}
 	}
-	vouched := roster[identity.FoldName(s.GetName())].Vouched >= restores
-	poll := v.note(roster, src, !vouched && report.GetComplete())
+	m := roster[identity.FoldName(s.GetName())]
+	vouched, justBack := m.Vouched >= restores, m.Restores < restores
+	poll := v.note(roster, src, !vouched && (justBack || report.GetComplete()))
 	poll.Complete = settled && vouched
 	poll.Closed, src.closed = src.closed, nil
 	return poll

@@ -62,6 +62,8 @@ type Board struct {
 
 	mu      sync.Mutex // guards all below, and the readers
 	readers []*Reader
+	// retired has the workers of forgotten names, for as long as they may be between two words.
+	retired []*Reader
 	// holders has whom each name belongs to, folded.
 	holders map[string]string
 	// crews is as in Crews, and moment is the last that was given out.
@@ -153,6 +155,11 @@ func (r *Reader) gotOnTime(index uint64, committedAt time.Duration) bool {
 // Report notes that a subscriber has applied all before a position. It returns the reader if that
 // is stuck at a command whose age only the command's block can tell, which Date then takes.
 func (b *Board) Report(who Subscriber, next Position) (undated *Reader) {
+	return b.ReportFrom("", who, next)
+}
+
+// ReportFrom is Report, with the address that the call comes from.
+func (b *Board) ReportFrom(address string, who Subscriber, next Position) (undated *Reader) {
 	now := b.lock()
 	defer b.mu.Unlock()
 	r := b.find(now, who)
@@ -172,6 +179,7 @@ func (b *Board) Report(who Subscriber, next Position) (undated *Reader) {
 	r.applied.Store(next)
 	r.heardAt, r.reports, r.unresponsive, r.forgotten, r.left = now, true, false, false, false
 	b.noteReport(r)
+	r.hearReport(now, address, next)
 	if _, dated := r.backlog.find(next.Index); !stuck || dated || r.open > 0 || next.Index >= b.inherited {
 		return nil
 	}
@@ -191,6 +199,7 @@ func (b *Board) Expect(name string) {
 func (b *Board) Forget(name string) {
 	b.lock()
 	defer b.mu.Unlock()
+	b.retired = append(b.retired, b.workers(name)...)
 	b.remove(func(r *Reader) bool { return r.who.Name == name && r.open == 0 })
 	for _, r := range b.readers { // a call outlasts a machine that was switched off, and only a report shows life
 		r.forgotten = r.forgotten || r.who.Name == name && r.reports
@@ -244,6 +253,10 @@ func (b *Board) remove(which func(*Reader) bool) { b.readers = slices.DeleteFunc
 
 // prune drops those who have gone and are not missed: guests, and those whose name is still in use.
 func (b *Board) prune(now time.Duration) {
+	b.retired = slices.DeleteFunc(b.retired, func(r *Reader) bool {
+		back := b.entry(r.who)
+		return r.left || now-r.heardAt >= missedAfter || (back != nil && !back.forgotten)
+	})
 	used := map[string]bool{}
 	for _, r := range b.readers {
 		if !b.isGuest(r.who) && r.present(now) {

@@ -14,6 +14,8 @@ type Crew struct {
 	Workers, Most uint32
 	// Anonymous says that some cannot be told apart, and so cannot be counted.
 	Anonymous bool
+	// Early says that one without an instance may not have spoken since the node's start.
+	Early bool
 }
 
 // moment orders what a board hears. A clock could give two events one time.
@@ -59,16 +61,25 @@ func (b *Board) noteLife(r *Reader) {
 	if r.life.from == 0 {
 		r.life.from, r.life.until = r.life.lastWord, max(r.life.until, r.life.lastWord)
 	}
-	name := r.who.Name
-	if count := atOnce(b.workers(name)); count > max(b.crews[name], 1) {
-		b.crews[name] = count
+	b.noteCrew(r, atOnce(b.workers(r.who.Name)))
+}
+
+// noteCrew says that so many workers of a reader's name have run at once.
+func (b *Board) noteCrew(r *Reader, count uint32) {
+	if b.isWorker(r) && count > max(b.crews[r.who.Name], 1) {
+		b.crews[r.who.Name] = count
+		b.claimed.Raise()
 	}
+}
+
+func (b *Board) isWorker(r *Reader) bool {
+	return r.who.Name != "" && !b.isGuest(r.who) && !r.forgotten
 }
 
 // workers returns the readers that count for a name.
 func (b *Board) workers(name string) (workers []*Reader) {
 	for _, r := range b.readers {
-		if name != "" && r.who.Name == name && !b.isGuest(r.who) && !r.forgotten {
+		if r.who.Name == name && b.isWorker(r) {
 			workers = append(workers, r)
 		}
 	}

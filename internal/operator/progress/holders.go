@@ -31,11 +31,16 @@ func (b *Board) Standing(name string) Standing {
 	workers := b.workers(name)
 	// One that has found no room is on the board without its name.
 	s.Crew = Crew{Workers: atOnce(workers), Most: b.crews[name], Anonymous: now < b.overflowUntil}
+	for _, r := range b.retired {
+		if r.who.Name == name && !b.isForeign(r.who) {
+			workers = append(workers, r)
+		}
+	}
 	for _, r := range workers {
-		at := r.position()
-		positions = append(positions, at)
+		positions = append(positions, r.positions(now)...)
 		s.Present = s.Present || r.present(now)
-		s.Anonymous = s.Anonymous || (r.who.Instance == 0 && at.Index > 0)
+		s.Anonymous = s.Anonymous || r.seemsShared(now)
+		s.Early = s.Early || (len(r.connections) > 0 && now < missedAfter)
 	}
 	if len(positions) == 0 {
 		return s
@@ -70,7 +75,7 @@ func (b *Board) Names() []string {
 	return slices.Sorted(maps.Keys(b.holders))
 }
 
-// Claimed wakes one goroutine when a subscriber has added to Names.
+// Claimed wakes one goroutine when a subscriber has added to Names or Crews.
 func (b *Board) Claimed() <-chan struct{} { return b.claimed }
 
 // claim gives a subscriber its name, if nobody has that.

@@ -17,6 +17,7 @@ type Reader struct {
 	open    int
 	heardAt time.Duration
 	life    life
+	callers
 	// reports says that it is known to report, and unresponsive that it stopped long before the call ended.
 	reports, unresponsive bool
 	// polls says that it makes one call after another. Any other has left with the end of its call, until it reports.
@@ -40,13 +41,6 @@ type Reader struct {
 	waiting        bool
 	changedAt      time.Duration
 	waited, worked float64
-}
-
-// Polls says that the end of a call is not the subscriber's.
-func (r *Reader) Polls() {
-	r.board.lock()
-	defer r.board.mu.Unlock()
-	r.polls = true
 }
 
 // Waiting says that the subscriber asks for a block.
@@ -85,9 +79,8 @@ func (r *Reader) date(block stream.Header) {
 // Applied says that the application is done with all before a position.
 func (r *Reader) Applied(next Position) { r.applied.Store(next) }
 
-// position returns how far the application has got. One that gives no epoch is in that of what it was handed.
-func (r *Reader) position() Position {
-	at := r.applied.Load()
+// withEpoch takes an application that gives no epoch to be in that of what it was handed.
+func (r *Reader) withEpoch(at Position) Position {
 	if at.Epoch == 0 && at.Index <= r.lastHanded.Index {
 		at.Epoch = r.lastHanded.Epoch
 	}

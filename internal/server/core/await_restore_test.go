@@ -3,6 +3,7 @@ package core_test
 // Await, where a restore has taken the roster back.
 
 import (
+	"os"
 	"testing"
 	"time"
 
@@ -150,7 +151,33 @@ func TestAwaitMissesASubscriptionThatNeitherTheBackupNorItsReceiverRecalls(t *te
 	})
 }
 
-func TestAReceiverWithADataFolderVouchesForItsNamesAfterARestore(t *testing.T) {
+func TestAwaitMissesASubscriptionThatTheBackupAndAnOldDataFolderLack(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c, folder, oldCopy := newCluster(t, 3), t.TempDir(), t.TempDir()
+		c.startDispatcher(c.startDepot("steady", "").Reader)
+		c.startDepot("relay", "")
+		depot := c.startDepotWith("depot", tidewater.ReceiverConfig{DataDir: folder}, c.net)
+		time.Sleep(enrolment)
+		c.submit(c.dial(), 1, 10)
+		backup := c.backUp()
+		c.must(os.CopyFS(oldCopy, os.DirFS(folder)))
+
+		c.startDispatcher(depot.Reader)
+		time.Sleep(enrolment)
+		c.must(depot.Close())
+		c.stop(0, 1, 2)
+		c.restore(backup, 0, 1, 2)
+		c.expectIssued()
+		client := c.dial()
+		c.submit(client, 1, 10)
+		c.startDepotWith("depot", tidewater.ReceiverConfig{DataDir: oldCopy}, c.net)
+		c.wantAwait(client, arrival(2, ""), "[{depot unknown 0}]")
+		c.expect("depot")
+		c.wantAwait(client, arrival(2, ""), "yes at 1")
+	})
+}
+
+func TestANameThatTheBackupHasRetiredStaysSoAfterARestore(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) { awaitANameThatTheBackupHasRetired(t, false, "yes at 1") })
 }
 
@@ -179,5 +206,9 @@ func awaitANameThatTheBackupHasRetired(t *testing.T, resumes bool, want string) 
 	client := c.dial()
 	c.submit(client, 1, 10)
 	c.startDepotWith("depot", withDisk, c.net)
+	if !resumes {
+		c.wantAwait(client, arrival(2, ""), "[{depot unknown 0}]")
+		c.expect("depot")
+	}
 	c.wantAwait(client, arrival(2, ""), want)
 }

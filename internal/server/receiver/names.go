@@ -1,6 +1,7 @@
 package receiver
 
 // A receiver remembers the names of its subscriptions, since a restore can make the cores forget them.
+// They are never taken to be all, since the folder may be an old copy.
 
 import (
 	"context"
@@ -12,12 +13,8 @@ import (
 	"tidewater.example/tidewater/internal/stream"
 )
 
-const (
-	// namesFile has one name a line, and ends as coresFile does.
-	namesFile = "subscriptions.txt"
-	// completeMark follows the names, if they are known to be all.
-	completeMark = "(complete)"
-)
+// namesFile has one name a line, and ends as coresFile does.
+const namesFile = "subscriptions.txt"
 
 // loadNames has a board expect those that were saved.
 func (s *seeds) loadNames(board *progress.Board) (saved []string) {
@@ -26,27 +23,16 @@ func (s *seeds) loadNames(board *progress.Board) (saved []string) {
 		saved = strings.Fields(names)
 	}
 	for _, name := range saved {
-		if name == completeMark {
-			board.SetComplete()
-		} else {
-			board.Expect(name)
-		}
+		board.Expect(name)
 	}
 	return saved
-}
-
-func namesToSave(board *progress.Board) []string {
-	if board.Complete() {
-		return append(board.Missable(), completeMark)
-	}
-	return board.Missable()
 }
 
 // keepNames saves those of a board whenever they have changed, until the context ends.
 func (s *seeds) keepNames(ctx context.Context, saved []string, board *progress.Board) {
 	for ctx.Err() == nil {
 		_ = wake.After(ctx, stream.Promise) // The end is worth a last look.
-		if names := namesToSave(board); !slices.Equal(names, saved) {
+		if names := board.Missable(); !slices.Equal(names, saved) {
 			saved = names
 			s.mu.Lock()
 			s.save(namesFile, []byte(strings.Join(names, "\n")+clusterLabel+s.cluster+"\n"))
