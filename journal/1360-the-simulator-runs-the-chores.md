@@ -61,3 +61,4 @@ The last row's code runs, but 60 seeds do not show that it matters. Those that b
   motion up, as it did before.
 - Tasks first drew from the world's random source. That alone failed three scenes that measure time, whose bounds
   therefore hold for their own draws and not for all. Tasks now have a source of their own.
+- The simulator first took a disk for mended after a scrub that had found it full. One seed in 2,000 showed that.

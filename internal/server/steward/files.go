@@ -18,13 +18,14 @@ func (s *Steward) watchFiles(ctx context.Context) {
 	for failing := false; ctx.Err() == nil; _ = s.Tasks.Sleep(ctx, choresEvery) {
 		s.Keeper.CheckFiles()
 		if !s.Tasks.Now().Before(due) {
-			due, failing = s.checkFiles(failing)
+			next, err := s.checkFiles(failing)
+			due, failing = next, err != nil
 		}
 	}
 }
 
 // checkFiles lists the log's folder, and returns when that is next due.
-func (s *Steward) checkFiles(failedBefore bool) (due time.Time, failed bool) {
+func (s *Steward) checkFiles(failedBefore bool) (due time.Time, err error) {
 	s.listing.Lock()
 	vanished, err := s.Log.CheckFiles()
 	s.listing.Unlock()
@@ -35,5 +36,5 @@ func (s *Steward) checkFiles(failedBefore bool) (due time.Time, failed bool) {
 	if err != nil && !failedBefore {
 		s.Logger.Error("could not check or mend the files of the log", "error", err)
 	}
-	return s.Tasks.Now().Add(min(time.Duration(vanished.Files)*restPerFile, watchFilesAtLeast)), err != nil
+	return s.Tasks.Now().Add(min(time.Duration(vanished.Files)*restPerFile, watchFilesAtLeast)), err
 }

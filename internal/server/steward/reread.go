@@ -44,7 +44,7 @@ func (s *Steward) reread(ctx context.Context, round uint64) bool {
 	defer awaitWatcher()
 	defer cancel()
 	s.Logger.Info("reading the log and the snapshots before another core leaves")
-	s.Scrub(ctx)
+	_ = s.Scrub(ctx) // A step that fails keeps no block from being read.
 	for ctx.Err() == nil && s.mends() {
 		_ = s.Tasks.Sleep(ctx, choresEvery) // The loop's condition meets its error.
 	}

@@ -2,6 +2,7 @@ package steward
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"tidewater.example/tidewater/internal/base/task"
@@ -29,9 +30,10 @@ func (s *Steward) scrubLog(ctx context.Context) {
 }
 
 // scrubOnce reads all from the disk itself.
-func (s *Steward) scrubOnce(ctx context.Context) { s.scrubAt(ctx, newScrubPace(s.Tasks)) }
+func (s *Steward) scrubOnce(ctx context.Context) { _ = s.scrubAt(ctx, newScrubPace(s.Tasks)) }
 
-func (s *Steward) scrubAt(ctx context.Context, pace *scrubPace) {
+// scrubAt logs the error that it returns.
+func (s *Steward) scrubAt(ctx context.Context, pace *scrubPace) error {
 	rest := func(done float64) error {
 		pace.done = done
 		return pace.rest(ctx)
@@ -40,6 +42,7 @@ func (s *Steward) scrubAt(ctx context.Context, pace *scrubPace) {
 	if err != nil && ctx.Err() == nil {
 		s.Logger.Error("could not check or repair the log", "error", err)
 	}
+	return err
 }
 
 // scrubSnapshots does for the snapshots what scrubLog does for the blocks.
@@ -50,13 +53,13 @@ func (s *Steward) scrubSnapshots(ctx context.Context) {
 	}
 }
 
-// Scrub reads all that the core stores, once, for somebody who waits.
-func (s *Steward) Scrub(ctx context.Context) {
-	s.checkFiles(false)
+// Scrub reads all that the core stores, once, for somebody who waits. It logs the errors that it returns.
+func (s *Steward) Scrub(ctx context.Context) error {
+	_, filesErr := s.checkFiles(false)
 	pace := newScrubPace(s.Tasks)
 	pace.awaited = true
 	s.Keeper.Scrub(func() error { return pace.rest(ctx) })
-	s.scrubAt(ctx, pace)
+	return errors.Join(filesErr, s.scrubAt(ctx, pace))
 }
 
 // scrubPace keeps a pass to its share of the disk's time.

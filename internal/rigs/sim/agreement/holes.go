@@ -94,10 +94,15 @@ func (w *world) rot() {
 func (p *process) scrubSoon() {
 	p.scrubs++
 	scrub := func() {
+		var err error
 		if p.disk.unmended {
-			p.steward.Scrub(context.Background())
+			err = p.steward.Scrub(context.Background())
 		}
-		p.scrubs--
+		p.w.After(0, func() {
+			if p.alive() && p.disk.try(err) { // or else the disk is not mended
+				p.scrubs--
+			}
+		})
 	}
 	p.w.After(p.w.between(time.Millisecond, time.Second), func() { p.do(func() { p.tasks.Go(scrub) }) })
 }
