@@ -13,19 +13,19 @@ package transport
 // on another's link. So the caller must check the bulk by other means, and not blame the sender for a bad one.
 
 import (
+	"crypto/aes"
+	"crypto/cipher"
 	"crypto/rand"
 	"encoding/binary"
 	"fmt"
 	"sync"
 	"sync/atomic"
-
-	"tidewater.example/tidewater/internal/network/transport/widegcm"
 )
 
 const (
-	parcelKeyBytes      = widegcm.KeyBytes
+	parcelKeyBytes      = 16
 	parcelLabelBytes    = parcelKeyBytes + 4
-	parcelOverheadBytes = widegcm.OverheadBytes
+	parcelOverheadBytes = 12 + 16
 	// Below minParcelBytes, setting up a key costs more than it saves.
 	minParcelBytes = 4 << 10
 	maxParcelBytes = burstBytes - parcelOverheadBytes
@@ -86,6 +86,12 @@ func (p *Parcel) Release() {
 
 func (p *Parcel) encrypted() []byte { return p.burst[:len(p.plain)+parcelOverheadBytes] }
 
+func (p *Parcel) cipher() cipher.AEAD {
+	block, _ := aes.NewCipher(p.key[:])            // the key has a valid size
+	aead, _ := cipher.NewGCMWithRandomNonce(block) // and the block is AES
+	return aead
+}
+
 // fill encrypts, unless that is done. The caller is a user.
 func (p *Parcel) fill() {
 	p.mu.Lock()
@@ -93,7 +99,7 @@ func (p *Parcel) fill() {
 	if p.burst == nil {
 		p.burst = takeBurst()
 		_, _ = rand.Read(p.key[:]) // it never fails
-		widegcm.Seal(&p.key, p.encrypted(), p.plain)
+		p.cipher().Seal(p.burst[:0], nil, p.plain, nil)
 	}
 }
 
@@ -138,7 +144,7 @@ func (c *Conn) readParcel(frame []byte) (*Parcel, error) {
 	keptParcels.Add(1)
 	err := c.session.wire.readBetween(p.encrypted())
 	if err == nil {
-		err = widegcm.Open(&p.key, p.plain, p.encrypted())
+		_, err = p.cipher().Open(p.plain[:0], nil, p.encrypted(), nil)
 	}
 	if err != nil {
 		p.Release()
