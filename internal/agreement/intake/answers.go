@@ -43,11 +43,7 @@ func (s *caller) expect(first uint64, digests []sequencer.Digest) error {
 	}
 	for i, digest := range digests {
 		seq := first + uint64(i)
-		var earlier unanswered
-		again := false
-		if seq < s.sentEnd {
-			earlier, again = s.sent[seq]
-		}
+		earlier, again := s.sent[seq]
 		if again && earlier.digest != digest {
 			return connect.NewError(connect.CodeAlreadyExists, fmt.Errorf("this call has sent other bytes under seq %d", seq))
 		}

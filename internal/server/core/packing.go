@@ -15,9 +15,7 @@ import (
 const (
 	// packedPerTurn bounds the time, about 2 ms, for which packing holds up the machine's other work.
 	packedPerTurn = 512 << 10
-	// batchRunBytes is the size of a longer batch's runs but the last. It divides a large block's parts, so
-	// those of a batch that begins the block are all copied.
-	// Runs of 16 KiB take 40% longer to unpack than a
+	// batchRunBytes is the least in a run of a longer batch. Runs of 16 KiB take 40% longer to unpack than a
 	// block in one run, and these 5%. Longer ones would seldom lie within one part of a large block.
 	batchRunBytes = 64 << 10
 	// historyProcessors is how many readers of the log pack at once, as a rule.
@@ -45,7 +43,7 @@ func (p presses) packBatch(entries []byte) []byte {
 	stream.ReadBatchHead(r)
 	cuts := make([]int, max(r.Len()/batchRunBytes, 1))
 	for i := range cuts {
-		cuts[i] = len(entries) - r.Len() + batchRunBytes*i
+		cuts[i] = len(entries) - r.Len() + r.Len()/len(cuts)*i
 	}
 	return p.batches.Pack(entries, nil, cuts...)
 }
