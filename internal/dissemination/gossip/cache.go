@@ -126,9 +126,22 @@ func (m *Machine) dropHistory() {
 	}
 }
 
-// isSpent reports that the stream is well past a piece, and that no reader or child needs it.
+// isSpent reports that the stream is well past a piece, and that no reader, child or near neighbor needs it.
 func (m *Machine) isSpent(h *held) bool {
-	return h.Number < m.head && m.timeFor(m.head-h.Number) > m.tuning.Retain && !m.awaits(h.Number) && !m.isOwed(h)
+	return h.Number < m.head && m.timeFor(m.head-h.Number) > m.tuning.Retain &&
+		!m.awaits(h.Number) && !m.isOwed(h) && !m.isLackedNearby(h)
+}
+
+// isLackedNearby reports whether a near neighbor has yet to reach a piece.
+func (m *Machine) isLackedNearby(h *held) bool {
+	for _, p := range m.Peers {
+		for i := range p.Status.Offers {
+			if !p.Far && p.Status.Offers[i][h.lane()].Next < h.after() {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // oldestLane returns the lane whose first piece is the oldest of those that may go, or -1.
