@@ -9,9 +9,6 @@ import (
 // has yet to get. Between them, a few neighbors then reach further back than any one could.
 const homeRetention = 6
 
-// leastHistoryBytes is what a receiver may hold however slow the stream is, for others who catch up behind it.
-const leastHistoryBytes = MaxHeldBytes / 4
-
 // held is a piece in memory.
 type held struct {
 	Piece
@@ -107,65 +104,24 @@ func (m *Machine) evict() {
 		return h.evicted
 	})
 	m.makeRoom(m.tuning.Retain)
-	if !m.Source {
-		m.dropHistory()
-	}
-}
-
-// dropHistory keeps a receiver that catches up to about the memory of one that is live. On a fast line
-// it would otherwise hold all that it had missed, since none of that has been kept for long.
-func (m *Machine) dropHistory() {
-	const liveLanes = Lanes - 1 + homeRetention
-	liveBytes := m.StreamRate / Lanes * liveLanes * m.tuning.Retain.Seconds()
-	for c := &m.cache; float64(c.bytes) > max(liveBytes, leastHistoryBytes); {
-		oldest, _ := m.oldestLane(m.isSpent)
-		if oldest < 0 {
-			return
-		}
-		m.drop(pop(&c.byAge[oldest]))
-	}
-}
-
-// isSpent reports that the stream is well past a piece, and that no reader, child or near neighbor needs it.
-func (m *Machine) isSpent(h *held) bool {
-	return h.Number < m.head && m.timeFor(m.head-h.Number) > m.tuning.Retain &&
-		!m.awaits(h.Number) && !m.isOwed(h) && !m.isLackedNearby(h)
-}
-
-// isLackedNearby reports whether a near neighbor has yet to reach a piece.
-func (m *Machine) isLackedNearby(h *held) bool {
-	for _, p := range m.Peers {
-		for i := range p.Status.Offers {
-			if !p.Far && p.Status.Offers[i][h.lane()].Next < h.after() {
-				return true
-			}
-		}
-	}
-	return false
-}
-
-// oldestLane returns the lane whose first piece is the oldest of those that may go, or -1.
-func (m *Machine) oldestLane(mayGo func(*held) bool) (oldest int, age time.Duration) {
-	oldest, age = -1, -1
-	for lane, pieces := range m.cache.byAge {
-		if len(pieces) == 0 || !mayGo(pieces[0]) {
-			continue
-		}
-		laneAge := m.Now - pieces[0].keptAt
-		if !m.Source && (lane == m.Home || m.isOwed(pieces[0])) {
-			laneAge /= homeRetention
-		}
-		if laneAge > age {
-			oldest, age = lane, laneAge
-		}
-	}
-	return oldest, age
 }
 
 // makeRoom evicts until the pieces fit and none is older than retain.
 func (m *Machine) makeRoom(retain time.Duration) {
 	for c := &m.cache; c.bytes > MaxHeldBytes || retain != never; {
-		oldest, age := m.oldestLane(func(*held) bool { return true })
+		oldest, age := -1, time.Duration(-1)
+		for lane, pieces := range c.byAge {
+			if len(pieces) == 0 {
+				continue
+			}
+			laneAge := m.Now - pieces[0].keptAt
+			if !m.Source && (lane == m.Home || m.isOwed(pieces[0])) {
+				laneAge /= homeRetention
+			}
+			if laneAge > age {
+				oldest, age = lane, laneAge
+			}
+		}
 		switch {
 		case c.bytes <= MaxHeldBytes && age <= retain:
 			return
