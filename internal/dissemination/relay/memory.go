@@ -131,6 +131,7 @@ func (r *Relay) queue(l *link, envelope gossip.Envelope, piece *held) {
 	if piece.parcel == nil {
 		piece.parcel = new(transport.Parcel)
 	}
+	r.keepPlace(l)
 	if !l.SendParcel(pacer, outgoing{r, piece}, piece.parcel, pieceFrameHead(envelope, piece.Piece), piece.Body) {
 		l.Abort(errBacklog)
 	}

@@ -84,6 +84,7 @@ type Relay struct {
 	stalls   map[uint64]*stall // by index
 	lastID   uint64            // of a connection or reader
 	joins    [sharedJoins]joined
+	foremost *link // the first that was given a piece since the mutex was taken
 
 	epoch     stream.Epoch      // zero until known
 	branch    stream.Branch     // the newest of this epoch
@@ -205,6 +206,7 @@ func (r *Relay) unlock() {
 		r.timer.Stop()
 		r.timer, r.timerDue = time.AfterFunc(due-time.Since(r.started), r.advance), due
 	}
+	r.wakeForemost()
 	r.mu.Unlock()
 }
 

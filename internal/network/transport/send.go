@@ -56,6 +56,7 @@ type queue struct {
 	limit          int
 	sent           uint64
 	finishing      bool // no frame is accepted any more
+	corked         bool // a frame does not wake the writer
 }
 
 // take moves the next frames to batch.
@@ -172,9 +173,27 @@ func (c *Conn) enqueue(f frame, parts ...[]byte) bool {
 	*list = append(*list, f)
 	q.frames++
 	q.bytes += f.size
+	corked := q.corked
 	c.mu.Unlock()
-	c.wake.Raise()
+	if !corked {
+		c.wake.Raise()
+	}
 	return true
+}
+
+// Cork lets an idle writer sleep, whatever is queued, until Uncork.
+func (c *Conn) Cork() { c.setCorked(true) }
+
+// Uncork wakes the writer.
+func (c *Conn) Uncork() {
+	c.setCorked(false)
+	c.wake.Raise()
+}
+
+func (c *Conn) setCorked(corked bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.queue.corked = corked
 }
 
 // writeLoop runs until the queue is empty and can take no more. Once the
