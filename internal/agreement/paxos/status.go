@@ -151,7 +151,8 @@ func (n *Node) adoptStatus(s *Status) bool {
 		n.origins[s.From], n.me.Have[s.From] = origin{blindTo: max(n.me.Applied, n.me.Proposed)}, 0
 		n.planAt, n.gossip.ledgerDue = n.now, true
 		n.gossip.hurry()
-	case s.Opinion.Complains != peer.Opinion.Complains, s.Sure != peer.Sure:
+	case s.Opinion.Complains != peer.Opinion.Complains, s.Sure != peer.Sure,
+		s.Opinion.Gone.Has(n.view.Self) && !peer.Opinion.Gone.Has(n.view.Self):
 		n.planAt = n.now
 	}
 	n.answerCall(s)

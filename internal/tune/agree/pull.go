@@ -41,6 +41,9 @@ func (t *Tuner) Pull(v *paxos.View, lack paxos.Lack) (record.Core, time.Duration
 		// to make up for, and a third copy costs only a short link.
 		wait = 2 * standing
 	}
+	if t.site.Has(from) && t.refill.owed {
+		wait = max(wait, t.lastDetail.majorityTrip) // the portions are sized for that trip
+	}
 	if !t.site.Has(from) && t.lastDetail.sharing {
 		// Over a link with a price, the cores of a site ask one after the other.
 		before := t.site.Where(func(c record.Core) bool { return c < v.Self && !v.Peers[c].Opinion.Late })
@@ -65,8 +68,12 @@ func (r *refill) plan(v *paxos.View, w *ways, streamRate float64) (wantBytes int
 	const fewSlots, streams, leastBytes = 8, 4, 128 << 10
 	others := w.alive & v.Others()
 	ahead := others.Where(func(c record.Core) bool { return v.Peers[c].Applied > v.Me().Applied+fewSlots })
-	givenUp := others.Where(func(c record.Core) bool { return v.Peers[c].Opinion.Gone.Has(v.Self) }) != 0
-	if r.owed = (r.owed || givenUp) && ahead.Len() >= v.Majority() && !v.Me().Opinion.Late; !r.owed {
+	givenUp := others.Where(func(c record.Core) bool { return v.Peers[c].Opinion.Gone.Has(v.Self) })
+	// On waking it reads one core's statuses before the others', and must go by that one's word.
+	content := givenUp.Where(func(c record.Core) bool { return v.Quorum(w.voters &^ v.Peers[c].Opinion.Gone) })
+	unneeded := ahead.Len() >= v.Majority() || content != 0
+	r.owed = (r.owed || givenUp != 0) && unneeded && !v.Me().Opinion.Late
+	if !r.owed {
 		return 0
 	}
 	return max(int(streams*streamRate*(w.majorityTrip(v.Self)+negligible).Seconds()), leastBytes)

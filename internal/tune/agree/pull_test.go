@@ -133,3 +133,19 @@ func TestWhatWasNotPushedIsPulledAtOnceThoughItsNewsWasSpared(t *testing.T) {
 		t.Errorf("waits %v for a push that was never made", wait)
 	}
 }
+
+func TestACoreThatWakesDoesNotTakeAllFromTheFirstThatItHears(t *testing.T) {
+	s := newScene(4, 3, 1)
+	s.run(time.Second, nil)
+	s.view.Peers[3].Applied, s.view.Peers[3].Opinion.Gone = 100, paxos.Only(4)
+	s.run(ms, nil)
+	_, wait := s.Pull(&s.view, paxos.Lack{Holders: paxos.Only(3), Pusher: paxos.Only(1)})
+	if s.plan.WantBytes == 0 || wait < 25*ms {
+		t.Errorf("asks next door after %v, with a limit of %d bytes", wait, s.plan.WantBytes)
+	}
+	s.view.Peers[3].Opinion.Gone |= east
+	s.run(ms, nil)
+	if s.plan.WantBytes != 0 {
+		t.Error("holds back although commits need it")
+	}
+}
