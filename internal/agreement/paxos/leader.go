@@ -15,6 +15,9 @@ const (
 	maxFlightBytes = maxAheadBytes * 2 / 3
 )
 
+// rampSpeed is how many times as often rounds come while a new leader works off its backlog.
+const rampSpeed = 4
+
 // leadership is the leader's state.
 type leadership struct {
 	// won is the last ballot that this run has won. It leads under none twice.
@@ -35,6 +38,8 @@ type leadership struct {
 	probe uint64
 	// heldUp is the last slot that was proposed by its election, or by the last change of the cores.
 	heldUp uint64
+	// ramp is the most blocks in the next round, or 0 once the backlog of the takeover is proposed.
+	ramp int
 }
 
 func (n *Node) campaigning() bool {
@@ -79,17 +84,22 @@ func (n *Node) campaign() {
 		n.lead.openTime = longAgo
 	}
 	// It owes a block of its own at once, so that time passes however short each leader's term is.
-	n.lead.unsealed = true
+	n.lead.unsealed, n.lead.ramp = true, 1
 	n.ledgers = [record.MaxCores]*heldLedger{}
 }
 
 // propose orders all that waits, in as many slots as it takes. They share one
 // round of statuses and syncs, and are decided together. So a block that ends in
 // this round ends with its last slot, and leaves no rest to wait for the next.
+//
+// The exception is a takeover's backlog, which goes in quick rounds of 1, 2, 4 and more blocks. The first
+// are then on their way to the receivers while the cores still write and apply the rest.
 func (n *Node) propose() {
-	if !n.me.Leading || !n.due(n.lead.proposedAt, untilTick(n.lead.proposedAt, n.plan.ProposeEvery, 0)) {
+	if !n.me.Leading || !n.roundDue() {
 		return
 	}
+	mostBlocks, blocks := n.lead.ramp, 0
+	n.lead.ramp = 0
 	if n.inTouch() {
 		n.lead.probe = 0
 	}
@@ -118,6 +128,25 @@ func (n *Node) propose() {
 			n.coverForRelays(n.pool.batches[id])
 		}
 		n.proposeNew(value)
+		if value.Seal {
+			blocks++
+		}
+		if value.Seal && blocks == mostBlocks && more {
+			n.lead.ramp = 2 * mostBlocks
+			n.out.WakeAt = min(n.out.WakeAt, n.now+min(n.plan.ProposeEvery/rampSpeed, maxPlanEvery))
+			return
+		}
+	}
+}
+
+func (n *Node) roundDue() bool {
+	switch n.lead.ramp {
+	case 0:
+		return n.due(n.lead.proposedAt, untilTick(n.lead.proposedAt, n.plan.ProposeEvery, 0))
+	case 1:
+		return true
+	default:
+		return n.due(n.lead.proposedAt, n.plan.ProposeEvery/rampSpeed)
 	}
 }
 
