@@ -118,7 +118,6 @@ type Node struct {
 	pool     pool
 	origins  [record.MaxCores]origin
 	own      ownBatches
-	pushes   pushes
 	log      slotLog
 	seq      *sequencer.Sequencer
 	lead     leadership

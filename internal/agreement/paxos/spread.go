@@ -36,18 +36,6 @@ type ownBatches struct {
 	abandoned bool
 }
 
-// pushes has the bytes of the latest few hundred batches, and of the copies that this core pushed.
-type pushes struct{ takenBytes, sentBytes float64 }
-
-func (p *pushes) add(bytes, copies int) {
-	const kept = 0.998
-	p.takenBytes = kept*p.takenBytes + float64(bytes)
-	p.sentBytes = kept*p.sentBytes + float64(copies*bytes)
-}
-
-// PushedCopies returns how many copies of the stream this core has lately pushed to the others.
-func (n *Node) PushedCopies() float64 { return n.pushes.sentBytes / max(n.pushes.takenBytes, 1) }
-
 // Room returns how many bytes of entries Submit may take now, when waiting
 // bytes are on offer; one entry may always exceed it. If it is 0, ask again at
 // retryAt or after the next event, whichever is first.
@@ -86,7 +74,6 @@ func (n *Node) push(batch record.Batch, tree Tree) {
 	for c := range tree {
 		tree[c] &= n.view.Others() &^ children
 	}
-	n.pushes.add(len(batch.Entries), (children & n.view.Others()).Len())
 	n.send(children, Batch{Batch: batch, Tree: tree, SentAt: n.now})
 }
 

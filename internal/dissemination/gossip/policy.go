@@ -52,8 +52,6 @@ type View struct {
 	IntakeRate, StreamRate float64
 	// BlockRate is the stream's blocks a second.
 	BlockRate float64
-	// AgreementCopies is, on a source, how many copies of the stream it sends to other cores.
-	AgreementCopies float64
 	// Backlog is how long the uplink needs for what was handed to it, going by
 	// Tuning.Capacity, and BacklogBytes how much that is.
 	Backlog      time.Duration

@@ -24,13 +24,6 @@ func (r *Relay) Uplink() int {
 	return r.machine.Uplink()
 }
 
-// SetAgreementCopies tells a core's relay how many copies of the stream go to the other cores.
-func (r *Relay) SetAgreementCopies(copies float64) {
-	r.lock()
-	defer r.unlock()
-	r.machine.AgreementCopies = copies
-}
-
 // timeHost measures the wait for a processor, as how much longer a sleep takes than it should.
 func (r *Relay) timeHost() {
 	for asleep := time.Now(); wake.After(r.life, gossip.TimeHostEvery) == nil; asleep = time.Now() {

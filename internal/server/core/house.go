@@ -77,7 +77,6 @@ func (c *Core) keepHouse(ctx context.Context) {
 			last, lastAt = disk, now
 		}
 		c.surveyFleet()
-		c.relay.SetAgreementCopies(c.pushedCopies())
 		select {
 		case <-ctx.Done():
 			return
@@ -91,10 +90,4 @@ func (c *Core) surveyFleet() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.machine.SetFleet(c.presses.measure(uplink, c.machine.View().Others().Len(), fleet))
-}
-
-func (c *Core) pushedCopies() float64 {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.machine.PushedCopies()
 }
