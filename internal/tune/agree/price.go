@@ -69,7 +69,7 @@ func (l *inlet) arrived(v *paxos.View, s paxos.Sample) (time.Duration, bool) {
 		memory = cursorMemory
 	}
 	l.queue.Add(v.Now, s.Time, v.Me().Opinion.RoundTrip[s.Peer], memory)
-	if standing, _ := l.recent(v.Now); standing >= leastPrice && v.Now-v.BallotAt >= outage {
+	if standing, _ := l.recent(v.Now); standing >= leastPrice {
 		l.stood.Memory = longestPrice
 		l.stood.Add(v.Now, min(v.Now-l.arrivedAt, standing).Seconds())
 		l.raise(v.Now, min(standing, mostPrice), l.stood.PerSecond(v.Now)*float64(longestPrice/outage))

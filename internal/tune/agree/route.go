@@ -35,7 +35,6 @@ type router struct {
 	origin record.Core
 	fanOut int
 	tree   paxos.Tree
-	served paxos.Set
 	// distance is the round trip from the origin along the tree.
 	distance [record.MaxCores]time.Duration
 }
@@ -52,7 +51,6 @@ func route(w *ways, origin record.Core, cores paxos.Set, fanOut int) paxos.Tree 
 				}
 			}
 		}
-		r.served |= paxos.Only(child)
 		r.tree[parent] |= paxos.Only(child)
 		r.distance[child] = r.distance[parent] + w.apart[parent][child]
 		parents, cores = parents|paxos.Only(child)&w.alive, cores&^paxos.Only(child)
@@ -75,8 +73,6 @@ func (r *router) cost(parent, c record.Core) time.Duration {
 	switch {
 	case besides(hop, whole) && (r.sharing.Has(c) || r.sharing.Has(r.origin)):
 		// One copy crosses for the site. A link that is thin one way is as a rule thin the other.
-	case besides(hop, whole) && (r.site(c, whole)&r.served).Len() >= 2:
-		cost -= negligible / 2
 	case besides(hop, whole):
 		// With a copy each, a core whose copy is held up gets one from next door.
 		cost += outage
