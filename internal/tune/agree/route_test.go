@@ -125,3 +125,14 @@ func TestASilentCoreRelaysNothingWellBeforeItIsGivenUp(t *testing.T) {
 		t.Errorf("it relays until the plan is %+v", s.plan)
 	}
 }
+
+func TestAQueueAtOneSenderTakesNoSpareCopiesFromOtherSites(t *testing.T) {
+	for pricedAt, copies := range map[paxos.Set]int{east | west: 2, west: 1} {
+		s := newScene(0, 3, 1)
+		s.setPrice(paxos.Only(3), pricedAt, 30*ms)
+		s.run(time.Second, nil)
+		if s.copies(east|middle, west) != copies {
+			t.Errorf("with a price at %07b the tree is %07b", pricedAt, s.plan.Tree)
+		}
+	}
+}

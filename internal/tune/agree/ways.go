@@ -27,7 +27,7 @@ type ways struct {
 	prices [record.MaxCores][record.MaxCores]time.Duration
 	// dearest is the highest of them.
 	dearest time.Duration
-	// sharing are the cores at sites into which a long link has a price.
+	// sharing are the cores at sites whose long links have a price.
 	sharing paxos.Set
 	// stalls has what each other core stalls for again and again, beyond what they all do.
 	stalls [record.MaxCores]time.Duration
@@ -51,14 +51,33 @@ func newWays(v *paxos.View, mine paxos.Opinion) *ways {
 	// As a price falls, the cores go back to a copy each one after the other, so that
 	// a try overloads the link by little.
 	tolerated := leastPrice * time.Duration(v.Self) / record.MaxCores
-	for to := range w.alive.All() {
-		for from := range w.alive.All() {
-			if w.dearest = max(w.dearest, w.prices[to][from]); w.prices[to][from] > tolerated {
-				w.sharing |= w.alive.Where(func(c record.Core) bool { return besides(w.apart[to][c], w.apart[from][to]) })
-			}
-		}
+	for from := range w.alive.All() {
+		w.notePrices(from, tolerated)
 	}
 	return w
+}
+
+// notePrices finds the sites that must share, for the prices on the links from one core. If it has one at
+// several sites and at all that there are, the queue is at its own end. The others then keep their spare
+// copies, which they need all the more on the longer ways round it.
+func (w *ways) notePrices(from record.Core, tolerated time.Duration) {
+	var priced, dear, home, site paxos.Set
+	for to := range w.alive.All() {
+		price, distance := w.prices[to][from], w.apart[from][to]
+		w.dearest = max(w.dearest, price)
+		if price <= 0 || distance <= negligible {
+			continue
+		}
+		site, home = w.site(to, distance), home|w.site(from, distance)
+		priced |= site
+		if price > tolerated {
+			dear |= site
+		}
+	}
+	if dear != 0 && priced != site && priced|home == w.alive {
+		dear = home
+	}
+	w.sharing |= dear
 }
 
 // site returns a core and those that are as good as in one place with it, seen from a distance.
