@@ -65,7 +65,7 @@ type refill struct{ owed bool }
 
 // plan returns Plan.WantBytes. There is no limit if commits need this core.
 func (r *refill) plan(v *paxos.View, w *ways, streamRate float64) (wantBytes int) {
-	const fewSlots, streams, leastBytes = 8, 4, 128 << 10
+	const fewSlots, streams, leastBytes = 8, 2.5, 128 << 10
 	others := w.alive & v.Others()
 	ahead := others.Where(func(c record.Core) bool { return v.Peers[c].Applied > v.Me().Applied+fewSlots })
 	givenUp := others.Where(func(c record.Core) bool { return v.Peers[c].Opinion.Gone.Has(v.Self) })
