@@ -48,3 +48,28 @@ func TestANewLeaderTellsItsLastDecisionsUnasked(t *testing.T) {
 	}
 	s.expect(2, 11)
 }
+
+func TestATakeoversBacklogGoesInGrowingRounds(t *testing.T) {
+	const slots = 16
+	s := newScript(t, 3)
+	s.elect(0, s.all()...)
+	s.submit(1, 11) // registers client 1
+	s.talk(s.all()...)
+	data := make([]byte, sequencer.MaxSlotBytes*3/4)
+	for seq := range uint64(slots) {
+		s.cores[1].Submit(s.now, stream.AppendEntry(nil, stream.Entry{Client: 1, Seq: seq + 1, Data: data}))
+	}
+	s.cores[1].policy.nominate = true
+	var rounds []int
+	for range 40 {
+		s.now += 5 * time.Millisecond
+		s.step(1, 2)
+		s.step(2, 1)
+		if proposals := s.cores[1].said.Proposals; len(proposals) > 0 {
+			rounds = append(rounds, len(proposals))
+		}
+	}
+	if len(rounds) < 3 || rounds[0] != 2 || rounds[1] != 4 || rounds[2] <= 4 {
+		t.Errorf("the rounds had %v slots, of which two make a block", rounds)
+	}
+}
