@@ -87,8 +87,10 @@ func (t *Tuner) Observe(v *paxos.View, s paxos.Sample) {
 	case paxos.Gap:
 		t.links[s.Peer].addGap(v.Now, max(s.Time-restOf(v, &v.Peers[s.Peer]), 0))
 	case paxos.Pause:
-		// What a core does while it starts or catches up says nothing of how it leads.
-		if l, p := &t.links[s.Peer], &v.Peers[s.Peer]; p.Sure && !p.Opinion.Late && !l.justBack(v.Now) {
+		// What a core does while it starts, catches up or works off a takeover's backlog says nothing of how it leads.
+		l, p := &t.links[s.Peer], &v.Peers[s.Peer]
+		draining := v.BallotAt < v.Now-s.Time && v.Now < v.BallotAt+outage
+		if p.Sure && !p.Opinion.Late && !l.justBack(v.Now) && !draining {
 			l.stalls.add(v.Now, l.stall(s.Time-restOf(v, p))-paceOf(&p.Status, l.beat))
 		}
 	case paxos.RoundTrip:

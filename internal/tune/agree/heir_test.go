@@ -141,3 +141,14 @@ func TestComplaintsThatTheHeirDoesNotShareMustLast(t *testing.T) {
 		}
 	}
 }
+
+func TestTheStallsThatATakeoverCausesTeachNothing(t *testing.T) {
+	for ballotAge, learns := range map[time.Duration]bool{20 * ms: true, 100 * ms: false} {
+		s := withHeir(4, 1)
+		s.view.BallotAt = s.view.Now - ballotAge
+		got := s.stall(45*ms, often(3)...)
+		if (got > 23*ms) != learns {
+			t.Errorf("after stalls that ended %v into a ballot, the heir waits for %v", ballotAge, got)
+		}
+	}
+}

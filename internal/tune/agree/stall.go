@@ -10,7 +10,7 @@ package agree
 // It goes by the leader's stalls, or by those that two cores have had. Each machine thus
 // teaches what to expect of the others, and one sick follower teaches nothing.
 // Bound: a stall beyond the last bin, of about 200 ms, is a failure.
-// Nothing feeds back, since patience causes no stall.
+// Nothing feeds back, since the stalls that a takeover causes are left out.
 
 import (
 	"math"
