@@ -104,7 +104,7 @@ func (n *Node) propose() {
 		n.lead.probe = 0
 	}
 	// A round that ended a block a little late must not cost the next block a whole round.
-	sealAfter := n.plan.SealEvery - n.plan.ProposeEvery/2
+	sealAfter := roundUp(n.plan.SealEvery, n.plan.ProposeEvery) - n.plan.ProposeEvery/2
 	for ending := false; n.hasFlightRoom(); {
 		n.endOldBlock()
 		value, bytes, more := n.gather()
@@ -137,6 +137,13 @@ func (n *Node) propose() {
 			return
 		}
 	}
+}
+
+func roundUp(wait, step time.Duration) time.Duration {
+	if whole := wait.Truncate(step); whole < wait {
+		return whole + step
+	}
+	return wait
 }
 
 func (n *Node) roundDue() bool {
