@@ -9,27 +9,31 @@ import (
 	"tidewater.example/tidewater/internal/rigs/sim/agreement"
 )
 
-// The bounds are those that hold with queues of 50 ms. About one seed in six breaks them.
-func TestARegionThatReturnsOverShallowQueuesChangesNoLeader(t *testing.T) {
-	t.Parallel()
-	const steadySeeds, mostSeeds = 6, 40
-	var slow error
-	for seed := uint64(0); slow == nil && seed < mostSeeds; seed++ {
-		thin := agreement.Thin{Gateways: [3]float64{4, 4, 4}, Buffer: 15 * time.Millisecond, Absent: 0b0000111, AbsentFor: 3 * time.Second}
-		thin.Seed = 1 + seed
+// slowReturn returns the first of some seeds that breaks the bounds which hold with queues of 50 ms.
+func slowReturn(t *testing.T, queue time.Duration, seeds uint64) error {
+	t.Helper()
+	thin := agreement.Thin{Gateways: [3]float64{4, 4, 4}, Buffer: queue, Absent: 0b0000111, AbsentFor: 3 * time.Second}
+	for thin.Seed = 1; thin.Seed <= seeds; thin.Seed++ {
 		flow, err := agreement.RunThin(thin)
 		if err != nil {
 			t.Fatal(err)
 		}
 		if flow.Takeovers > 0 || flow.LongestGap > 150*time.Millisecond || flow.CatchUp > 3*time.Second {
-			slow = fmt.Errorf("seed %d: %d takeovers, a gap of %v, level after %v",
+			return fmt.Errorf("seed %d: %d takeovers, a gap of %v, level after %v",
 				thin.Seed, flow.Takeovers, flow.LongestGap, flow.CatchUp)
 		}
-		if slow != nil && seed < steadySeeds {
-			t.Fatal(slow)
-		}
 	}
-	knownbug.Always(t, "Commits can pause on links with short queues", slow)
+	return nil
+}
+
+func TestARegionThatReturnsOverShallowQueuesChangesNoLeader(t *testing.T) {
+	t.Parallel()
+	const steadySeeds, mostSeeds = 6, 40
+	slow := slowReturn(t, 15*time.Millisecond, steadySeeds)
+	if slow != nil {
+		t.Fatal(slow)
+	}
+	knownbug.Always(t, "Commits can pause on links with short queues", slowReturn(t, 8*time.Millisecond, mostSeeds))
 }
 
 func TestLossAndJitterOnAWideLineDoNotHoldUpAReturn(t *testing.T) {
