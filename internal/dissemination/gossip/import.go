@@ -141,6 +141,17 @@ func (m *Machine) givesWay(l *lane, q Quote, p *Peer) bool {
 	return q.Lag <= l.route.Lag+m.slack(p) || (m.meetsQueue(l) && q.Lag < maxLag/2)
 }
 
+// keepsImport reports a lane that was about to give way, on an old Status that a newer one has belied. The neighbor
+// may get the lane from an importer that is giving way to this one, and the zone would be left with none.
+func (m *Machine) keepsImport(l *lane) bool {
+	p := l.asked.peer
+	if l.orphaned() || l.asked.urgent || !l.route.Imported || p.Far {
+		return false
+	}
+	q, ok := m.usable(p, l)
+	return !ok || !m.givesWay(l, q, p)
+}
+
 // meetsQueue reports an import whose pieces meet a standing queue beyond the parent's own line.
 func (m *Machine) meetsQueue(l *lane) bool {
 	p := l.parent.peer

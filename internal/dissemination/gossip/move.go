@@ -70,6 +70,10 @@ func (m *Machine) awaitProof(l *lane) {
 // adopt makes the neighbor that has accepted a lane's parent.
 func (m *Machine) adopt(l *lane) {
 	s := l.asked
+	if m.keepsImport(l) {
+		m.unsubscribe(l, s)
+		return
+	}
 	if l.parent != nil {
 		m.leaveParent(l)
 	}
