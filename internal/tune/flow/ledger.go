@@ -37,6 +37,9 @@ func (l *Ledger) Add(now time.Duration, bytes int) {
 // Empty reports that nothing was recorded.
 func (l *Ledger) Empty() bool { return len(l.entries) == 0 }
 
+// Bytes returns all that was ever recorded.
+func (l *Ledger) Bytes() int64 { return l.bytes }
+
 // Rate returns the bytes a second of the line on which the latest message takes so long. Nobody knows when
 // that line was last idle. But it has carried all since any moment, and the true one gives the highest rate.
 func (l *Ledger) Rate(took time.Duration) (rate float64) {

@@ -5,6 +5,7 @@ package spread
 // Signal: how long a piece or a train of fillers took, and all that was sent before it.
 // Action: the capacity is the second best of the latest trains, or what the uplink carries if that is more.
 // It falls at once to what the pieces of most children show, and starts as it was before a restart.
+// While a receiver's line is full, it is what the gauge reads.
 // Bound: a train raises it by mostGrowth at most, and pieces never lower it below what is carried.
 // It settles because a timing moves it only by more than its noise, and pieces that a train has proved
 // wrong are not heard for a while.
@@ -49,7 +50,7 @@ type uplink struct {
 	carried estimate.Rate
 	// keptUpAt is when that last matched the load.
 	keptUpAt time.Duration
-	// heldAt is when a piece last came that had waited for its window, and then met a queue.
+	// heldAt is when a piece last came that had waited for its window and then met a queue, or the line was full.
 	heldAt time.Duration
 	// Pieces last lowered the capacity to cutTo, at cutAt. They cannot again before overruledUntil.
 	cutTo                 float64
@@ -57,6 +58,7 @@ type uplink struct {
 	// noise is how much round trips vary. No shorter time can be measured.
 	noise  time.Duration
 	trains timetable
+	gauge  gauge
 }
 
 func (u *uplink) add(v *gossip.View, to *gossip.Peer, d gossip.Delivery) {
@@ -69,6 +71,7 @@ func (u *uplink) add(v *gossip.View, to *gossip.Peer, d gossip.Delivery) {
 	case !d.Subscribed:
 		u.addTrain(v, to, d)
 	case !to.Far:
+		u.gauge.add(v.Now, to, d, u.noise)
 		u.ceilings = slices.DeleteFunc(u.ceilings, func(c ceiling) bool { return c.to == to.Name })
 		most := u.most(v, to, d)
 		jam := d.Took - 2*d.Shared - ackWaits*to.Status.HostDelay
@@ -134,6 +137,11 @@ func (u *uplink) tune(v *gossip.View) {
 		timed = slices.Sorted(slices.Values(u.timings))[n*2/3]
 	}
 	u.capacity = sticky(u.capacity, max(timed, carried))
+	u.gauge.forget(v.Now)
+	if rate, full := u.gauge.read(); full && !v.Source { // a source's line also carries agreement
+		u.set(min(rate, tolerance*u.capacity))
+		u.heldAt = v.Now
+	}
 	// No timing is a reason to shed what it carries with ease. But windows keep the queue short on a full line too.
 	if keepsUp && childrenMeetNoQueue(v) && v.Now-u.heldAt > pieceMemory {
 		u.capacity = max(u.capacity, tolerance*min(carried, load))
@@ -157,10 +165,15 @@ func (u *uplink) heedPieces(now time.Duration) {
 	}
 	u.trains.doubt()
 	if len(rates) > 1 {
-		u.timings, u.ceilings = slices.Repeat([]float64{rate}, keptTimings-1), nil
-		u.capacity, u.cutTo, u.cutAt = rate, rate, now
+		u.set(rate)
+		u.ceilings, u.cutTo, u.cutAt = nil, rate, now
 		u.trains.restart(now)
 	}
+}
+
+// set replaces the capacity, and the timings that it rested on.
+func (u *uplink) set(rate float64) {
+	u.capacity, u.timings = rate, slices.Repeat([]float64{rate}, keptTimings-1)
 }
 
 // childrenMeetNoQueue reports that most of them have no standing queue.
