@@ -34,6 +34,17 @@ func TestAnUplinkThatSeemsTooNarrowIsTimedAgainSoon(t *testing.T) {
 	}
 }
 
+func TestAThinLineIsNotTakenForWideBecauseItsLinksSeemLong(t *testing.T) {
+	r := newRelay(1e4)
+	neighbor := r.view.Peers[0]
+	neighbor.Distance, neighbor.Status.Nearest = 85*time.Millisecond, 15*time.Millisecond
+	first := r.policy.Tune(&r.view)
+	r.policy.Acked(&r.view, neighbor, gossip.Delivery{Ahead: r.alone(first.FillerBytes), Bytes: first.FillerBytes})
+	if capacity := r.policy.Tune(&r.view).Capacity; capacity > 2*first.Capacity {
+		t.Errorf("it went from %d to %d bytes a second", first.Capacity, capacity)
+	}
+}
+
 // feed has each of some children acknowledge a piece, every 50 ms, that came at a rate of its own.
 func (r *relay) feed(d, waited time.Duration, rates ...float64) {
 	const bytes = 128 << 10
