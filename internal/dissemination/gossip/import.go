@@ -145,11 +145,12 @@ func (m *Machine) givesWay(l *lane, q Quote, p *Peer) bool {
 // may get the lane from an importer that is giving way to this one, and the zone would be left with none.
 func (m *Machine) keepsImport(l *lane) bool {
 	p := l.asked.peer
-	if l.orphaned() || l.asked.urgent || !l.route.Imported || p.Far {
+	givesWay := !l.orphaned() && l.route.Imported && !p.Far
+	if !givesWay || l.asked.urgent || m.isLate(l) { // late imports may be filling their link, and must merge soon
 		return false
 	}
 	q, ok := m.usable(p, l)
-	return !ok || !m.givesWay(l, q, p)
+	return !ok || q.Entry >= l.route.Entry
 }
 
 // meetsQueue reports an import whose pieces meet a standing queue beyond the parent's own line.

@@ -101,14 +101,14 @@ func (u *uplink) most(v *gossip.View, to *gossip.Peer, d gossip.Delivery) float6
 // addTrain takes a train's timing. That only shows that the uplink lies between two rates. The one
 // nearest to the estimate counts, or noise would pass for a slow line.
 func (u *uplink) addTrain(v *gossip.View, to *gossip.Peer, d gossip.Delivery) {
-	// On a thin line, the statuses that timed the link have added their own time to its length.
-	padding := min(time.Duration(2*statusBytes/u.capacity*float64(time.Second)), max(to.Distance-to.Status.Nearest, 0))
-	least := d.Ahead.Rate(max(d.Took, 0) + padding + u.noise/2 + d.Longer/2)
+	least := d.Ahead.Rate(max(d.Took, 0) + u.noise/2 + d.Longer/2)
 	rate := min(max(u.capacity, least), u.most(v, to, d), mostGrowth*u.capacity)
 	if v.Now-u.cutAt < appealFor && 2*least > 3*u.cutTo {
 		u.overruledUntil = v.Now + appealFor
 	}
-	if rate > 2*u.capacity {
+	// Over a thin line a link seems longer than it is, so a train can seem to take no time.
+	refutesLeap := len(u.timings) == 1 && 3*rate < u.capacity
+	if rate > 2*u.capacity || refutesLeap {
 		u.timings = nil
 	}
 	u.timings = append(u.timings[max(len(u.timings)+1-keptTimings, 0):], rate)

@@ -34,14 +34,16 @@ func TestAnUplinkThatSeemsTooNarrowIsTimedAgainSoon(t *testing.T) {
 	}
 }
 
-func TestAThinLineIsNotTakenForWideBecauseItsLinksSeemLong(t *testing.T) {
+func TestOneTrainThatSeemedToTakeNoTimeIsUndoneByTheNext(t *testing.T) {
+	const thin = 15e3
 	r := newRelay(1e4)
-	neighbor := r.view.Peers[0]
-	neighbor.Distance, neighbor.Status.Nearest = 85*time.Millisecond, 15*time.Millisecond
-	first := r.policy.Tune(&r.view)
-	r.policy.Acked(&r.view, neighbor, gossip.Delivery{Ahead: r.alone(first.FillerBytes), Bytes: first.FillerBytes})
-	if capacity := r.policy.Tune(&r.view).Capacity; capacity > 2*first.Capacity {
-		t.Errorf("it went from %d to %d bytes a second", first.Capacity, capacity)
+	r.run(thin, time.Second)
+	for _, took := range []time.Duration{0, time.Second / 10} {
+		r.policy.Acked(&r.view, r.view.Peers[0], gossip.Delivery{Took: took, Ahead: r.alone(thin / 10)})
+		r.tuning = r.policy.Tune(&r.view)
+	}
+	if !about(r.capacity(), thin) {
+		t.Errorf("it takes its uplink for %.0f bytes a second", r.capacity())
 	}
 }
 
