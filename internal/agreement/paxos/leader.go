@@ -84,7 +84,8 @@ func (n *Node) campaign() {
 		n.lead.openTime = longAgo
 	}
 	// It owes a block of its own at once, so that time passes however short each leader's term is.
-	n.lead.unsealed, n.lead.ramp = true, 1
+	n.lead.unsealed = true
+	n.lead.ramp = 1
 	n.ledgers = [record.MaxCores]*heldLedger{}
 }
 
