@@ -68,6 +68,8 @@ part_peak() {
 part_most() {
   fresh --receivers 0
   bench "most, 4 s" --rate 0 --duration 4s
+  fresh --receivers 0
+  bench "most dispatch commands, 4 s" --rate 0 --duration 4s --dispatch
 }
 
 part_long() {
