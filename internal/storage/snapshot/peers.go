@@ -35,6 +35,8 @@ const (
 	stragglersFor = stream.Promise / 4
 )
 
+var errBehind = errors.New("the core has not caught up with the others in time")
+
 // The steps that are no part of a publication.
 const (
 	has       Step = "has"       // Fail unless it has the snapshot.
@@ -115,9 +117,16 @@ func (k *Keeper) ServePeer(w http.ResponseWriter, asked *http.Request) {
 	}
 }
 
-// awaitMotions waits until the core's disk has the block of the motion with a number.
+// awaitMotions waits until the core's disk has the block of the motion with a number. It gives up in time,
+// since a core that has been removed never gets there, and need not know that it was.
 func (k *Keeper) awaitMotions(ctx context.Context, count uint64) error {
-	return k.await(ctx, func() bool { return k.docket().Count >= count })
+	ctx, cancel := k.Tasks.WithTimeout(ctx, patience, nil)
+	defer cancel()
+	err := k.await(ctx, func() bool { return k.docket().Count >= count })
+	if err != nil {
+		return errBehind
+	}
+	return nil
 }
 
 // await waits for a condition.

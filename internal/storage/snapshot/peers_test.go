@@ -1,0 +1,33 @@
+package snapshot
+
+import (
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"tidewater.example/tidewater/internal/base/task"
+)
+
+// A publisher's core waits for every answer that could make its majority, also that of a core which has been removed.
+func TestACoreAnswersWhetherOrNotItCatchesUp(t *testing.T) {
+	for reached, want := range map[uint64]error{6: errBehind, 7: nil} {
+		synctest.Test(t, func(t *testing.T) {
+			k := &Keeper{Config: Config{Tasks: task.System}, inventory: &Inventory{}}
+			answered := make(chan error, 1)
+			go func() { answered <- k.awaitMotions(t.Context(), 7) }()
+			time.Sleep(patience - pollEvery)
+			k.mu.Lock()
+			k.inventory.docket.Count = reached
+			k.mu.Unlock()
+			time.Sleep(2 * pollEvery)
+			if len(answered) == 0 {
+				t.Fatalf("a core with %d of 7 motions keeps its asker waiting", reached)
+			}
+			err := <-answered
+			if !errors.Is(err, want) {
+				t.Fatalf("a core with %d of 7 motions answers %v, want %v", reached, err, want)
+			}
+		})
+	}
+}
