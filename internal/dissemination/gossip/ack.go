@@ -35,7 +35,8 @@ func (m *Machine) sendPiece(p *Peer, id ID, h *held) {
 	m.book(p, h.Size)
 	// The sender must never be left with a closed window and no Ack to wait for.
 	closing := !m.policy.Push(&m.View, p, need) && len(p.timed) == 0
-	every := min(max(p.Window.Bytes()/8, min(p.UnackedBytes/2, calmTimedBytes/2+1), leastTimedBytes), MaxUnackedBytes/4)
+	least := int(clamp(m.StreamRate/Lanes*timeEvery.Seconds(), leastTimedBytes/16, leastTimedBytes))
+	every := min(max(p.Window.Bytes()/8, min(p.UnackedBytes/2, calmTimedBytes/2+1), least), MaxUnackedBytes/4)
 	if need.Waited == 0 && p.Window.Standing() < m.tuning.Margin/2 { // the window is not in use
 		every = max(every, calmTimedBytes)
 	}
@@ -49,7 +50,7 @@ func (m *Machine) sendPiece(p *Peer, id ID, h *held) {
 	m.deal(p, Envelope{Subscription: id, Sent: m.wall, Waited: need.Waited, Age: h.age + need.Waited, Longer: p.longer, Timed: isTimed, Has: m.advert(), Rate: int(min(m.StreamRate, maxCount)), BlockRate: int(min(m.blockRate(), maxCount))}, h.Piece)
 }
 
-// leastTimedBytes keeps tiny pieces from being acknowledged one by one, and
+// leastTimedBytes keeps tiny pieces from being acknowledged one by one, unless the stream is thin, and
 // calmTimedBytes any that flow freely.
 const leastTimedBytes, calmTimedBytes = 16 << 10, 512 << 10
 
@@ -60,6 +61,7 @@ func (m *Machine) book(p *Peer, bytes int) {
 	p.untimed.bytes, p.untimed.pieces = p.untimed.bytes+bytes, p.untimed.pieces+1
 	m.setBacklog(m.BacklogBytes + bytes)
 	m.uplink.ledger.Add(m.wall, bytes)
+	m.uplink.bookedAt = m.Now
 }
 
 // time notes that what was booked last asks for an Ack. With nothing ahead, that will not time the uplink.
@@ -75,6 +77,16 @@ func (m *Machine) drain(elapsed time.Duration) {
 	if m.BacklogBytes > 0 {
 		m.setBacklog(int(max(float64(m.BacklogBytes)-elapsed.Seconds()*float64(m.tuning.Capacity), 0)))
 	}
+}
+
+// uplinkIsFull reports that a piece must wait in the node, where children take turns and it holds up no Ack.
+// The capacity may be far too low, so one goes every timeEvery, and its Ack shortens the backlog.
+func (m *Machine) uplinkIsFull() bool {
+	most := max(m.tuning.MostBacklog, 0)
+	if m.Backlog <= most {
+		return false
+	}
+	return !m.reached(min(m.Now+m.Backlog-most*2/3, m.uplink.bookedAt+timeEvery))
 }
 
 func (m *Machine) setBacklog(bytes int) {

@@ -16,14 +16,16 @@ func (m *Machine) atOwnLimit(l *lane) bool {
 	return m.sharesChoke(l) && (!m.isBehind(l.cursor) || !m.gains(l))
 }
 
-// sharesChoke reports a lane of a choked track, unless it is well behind all the others. Whatever
+// sharesChoke reports a lane of a choked track, unless it is well behind those of all other parents. Whatever
 // queue they then meet when they get credit, it is this one that sets the pace, or else the host.
 func (m *Machine) sharesChoke(l *lane) bool {
 	if !m.choked(l.track) {
 		return false
 	}
 	for i := range l.track.lanes {
-		if i != l.number && m.timeAhead(l.track.lanes[i].cursor.block(), l.cursor.block()) < m.tuning.Trouble {
+		other := &l.track.lanes[i]
+		alike := other == l || (other.parent != nil && l.parent != nil && other.parent.peer == l.parent.peer)
+		if !alike && m.timeAhead(other.cursor.block(), l.cursor.block()) < m.tuning.Trouble {
 			return true
 		}
 	}

@@ -58,6 +58,8 @@ type uplink struct {
 	// ackedBytes counts them.
 	ackedBytes int
 	turns      uint64
+	// bookedAt is when it was last handed a piece or a filler.
+	bookedAt time.Duration
 	// toldPrice and toldLoad are as children last heard of them at once.
 	toldPrice time.Duration
 	toldLoad  int
@@ -205,7 +207,11 @@ func (m *Machine) serve() {
 		var next *feed
 		var piece *held
 		for _, f := range m.uplink.feeds {
-			if h := m.ready(f); h != nil && f.waited == 0 {
+			h := m.ready(f)
+			if h != nil && m.uplinkIsFull() {
+				return
+			}
+			if h != nil && f.waited == 0 {
 				m.push(f, h)
 				next, piece = f, nil
 			} else if h != nil && (next == nil || piece != nil && f.turn < next.turn) {

@@ -10,13 +10,16 @@ const (
 	TimeHostEvery = 250 * time.Millisecond
 	// hostSamples is enough to tell a host that is short of processor time from one stall.
 	hostSamples = 5
+	// A relay's host counts once more for each loadPerCount of its load, and mostCounts times at most.
+	loadPerCount, mostCounts = 200, 9
 )
 
 // Fleet is what a node's neighbors, sources apart, say of themselves. It is zero without any.
 type Fleet struct {
 	// Uplink is what the median piece leaves on, in bytes a second, since each relays as much as it can carry.
 	Uplink int
-	// HostDelay is the wait for a processor that a quarter of them have at least.
+	// HostDelay is the wait for a processor that a quarter of them have at least. Those that relay
+	// count more often, since more pieces wait there.
 	HostDelay time.Duration
 }
 
@@ -26,7 +29,10 @@ func (m *Machine) Fleet() Fleet {
 	var delays []time.Duration
 	for _, p := range m.Peers {
 		if !p.Source && p.statusAt > 0 {
-			uplinks, delays = append(uplinks, p.Status.Capacity), append(delays, p.Status.HostDelay)
+			uplinks = append(uplinks, p.Status.Capacity)
+			for range min(1+p.Status.Load/loadPerCount, mostCounts) {
+				delays = append(delays, p.Status.HostDelay)
+			}
 		}
 	}
 	if len(uplinks) == 0 {
@@ -50,9 +56,20 @@ func weightedMedian(sorted []int) int {
 }
 
 // NoteHostDelay reports how long after its time a timer of the driver's got a processor.
+// Sources hear at once of a wait that has doubled, since only their longer blocks can shorten it.
 func (m *Machine) NoteHostDelay(delay time.Duration) {
 	copy(m.hostDelays[:], m.hostDelays[1:])
 	m.hostDelays[hostSamples-1] = delay
+	usual := m.hostDelay()
+	if usual <= shortHost/2 || float64(usual) <= 2*m.toldHostDelay.now(m.Now) {
+		return
+	}
+	m.toldHostDelay.raise(m.Now, float64(usual))
+	for _, p := range m.Peers {
+		if p.Source {
+			m.tell(p)
+		}
+	}
 }
 
 func (m *Machine) hostDelay() time.Duration {

@@ -40,3 +40,31 @@ func TestAWeakMajorityDoesNotPassForTheRelays(t *testing.T) {
 		t.Errorf("%+v", r.source.Fleet())
 	}
 }
+
+func TestASourceHearsAtOnceOfAHostThatHasRunShort(t *testing.T) {
+	const delay = 20 * time.Millisecond
+	r := newRig(t, 1, withSettings(map[string]float64{"gossip_beat_seconds": 2.5}))
+	r.run(5 * time.Second)
+	for _, delay := range []time.Duration{delay, 3 * delay, 9 * delay} {
+		for range 3 {
+			r.nodes[1].NoteHostDelay(delay)
+		}
+		r.run(200 * time.Millisecond)
+		if heard := r.source.Fleet().HostDelay; heard != delay {
+			t.Errorf("it has heard of %v, not of %v", heard, delay)
+		}
+	}
+}
+
+func TestABusyRelaysHostCountsForMoreThanALeafs(t *testing.T) {
+	const delay = 7 * time.Millisecond
+	r := newRig(t, 0)
+	for range 7 {
+		r.addPuppet(r.source)
+	}
+	r.addPuppet(r.source).amend = func(s *gossip.Status) { s.Load, s.HostDelay = 1200, delay }
+	r.run(5 * time.Second)
+	if fleet := r.source.Fleet(); fleet.HostDelay != delay {
+		t.Errorf("%+v", fleet)
+	}
+}

@@ -55,6 +55,8 @@ type Machine struct {
 	lastID  ID
 
 	hostDelays [hostSamples]time.Duration
+	// toldHostDelay is the last of which sources were told at once, in nanoseconds.
+	toldHostDelay fading
 
 	counters  Counters
 	decisions []Decision

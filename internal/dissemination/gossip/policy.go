@@ -170,6 +170,8 @@ func limitOf(most, share int) int { return min(most, 4*share) }
 type Tuning struct {
 	// Capacity is the uplink's, in bytes a second.
 	Capacity int
+	// MostBacklog is the View.Backlog beyond which pieces wait in the node.
+	MostBacklog time.Duration
 	// Share is how many lanes the node ought to feed, and Most how many it can, in
 	// hundredths.
 	Share, Most int

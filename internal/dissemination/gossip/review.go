@@ -86,9 +86,15 @@ func (m *Machine) prefers(l *lane, present, best candidate) bool {
 	wasCheaper := l.cheaper
 	l.cheaper = best.grade == present.grade && best.grade < gone && saving > 0
 	if l.cheaper {
-		return wasCheaper || saving > m.tuning.Slack
+		return (wasCheaper || saving > m.tuning.Slack) && !m.inBurst(l, present)
 	}
 	return best.grade < present.grade
+}
+
+// inBurst reports that pieces of the live stream queue at a sound parent. A move would send them all again,
+// when the lines have least to spare, and on the word of prices from before the burst.
+func (m *Machine) inBurst(l *lane, present candidate) bool {
+	return present.grade < strained && l.debt.delay > m.tuning.Slack/2 && !m.isBehind(l.cursor)
 }
 
 // priceLimit returns the most that a lane offers. The neighbor's price may have risen since its Status.

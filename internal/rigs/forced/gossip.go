@@ -21,6 +21,7 @@ var (
 	slackKnob          = knob("gossip_slack_seconds", 0, 10)
 	troubleKnob        = knob("gossip_trouble_seconds", 0, 20)
 	doubtKnob          = knob("gossip_doubt_seconds", 0, 100)
+	backlogKnob        = knob("gossip_backlog_seconds", 0, 10)
 	chokeKnob          = knob("gossip_choke_seconds", 0, 10)
 	turnKnob           = knob("gossip_turn_seconds", 0, 10)
 	gossipPullKnob     = knob("gossip_pull_wait_seconds", 0, 10)
@@ -95,7 +96,7 @@ func (g *GossipPolicy) Tune(v *gossip.View) gossip.Tuning {
 	t.Slack, t.Patience, t.PullWait = g.wait(slackKnob, t.Slack), g.suspicion(gossipPatienceKnob, t.Patience), g.suspicion(gossipPullKnob, t.PullWait)
 	t.Trouble = 2 * t.Slack
 	if g.Mode() == Fixed { // to draw these too would change the run of every seed that has random settings
-		t.Trouble = g.wait(troubleKnob, t.Trouble)
+		t.Trouble, t.MostBacklog = g.wait(troubleKnob, t.Trouble), g.wait(backlogKnob, t.MostBacklog)
 		t.Doubt, t.ChokeMemory = g.wait(doubtKnob, t.Doubt), g.wait(chokeKnob, t.ChokeMemory)
 		t.RacingPace = g.count(racingKnob, 100, t.RacingPace)
 		t.RelayShare, t.LeafShare = g.count(relayShareKnob, 100, t.RelayShare), g.count(leafShareKnob, 100, t.LeafShare)
