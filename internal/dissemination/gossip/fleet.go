@@ -77,9 +77,3 @@ func (m *Machine) hostDelay() time.Duration {
 	slices.Sort(delays[:])
 	return delays[hostSamples/2]
 }
-
-// swamped does not wait for hostDelay, which takes most of a second to rise.
-func (m *Machine) swamped() bool {
-	waits := m.hostDelays[hostSamples-1] > shortHost && m.hostDelays[hostSamples-2] > shortHost/2
-	return waits && len(m.tracks) > 0 && m.tracks[0].lanes[m.Home].debt.delay > m.tuning.Slack
-}

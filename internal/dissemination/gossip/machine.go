@@ -160,7 +160,6 @@ func (m *Machine) tune() {
 	m.IntakeRate, m.BlockRate = m.intake.perSecond(m.Now), m.blockRate()
 	m.Load, _ = m.fed()
 	m.HeldBack, m.ShortOfTime = 0, m.hostDelay() > shortHost
-	m.Swamped = m.swamped()
 	for _, f := range m.uplink.feeds {
 		if f.found && f.sent < f.credit && m.isBehind(f.cursor) && m.Now-f.child.heardAt < longestQuiet {
 			m.HeldBack++

@@ -68,8 +68,6 @@ type View struct {
 	Imports bool
 	// ShortOfTime says that its timers have long waits for a processor.
 	ShortOfTime bool
-	// Swamped says that the latest of them have, and that the pieces of its home lane wait for it.
-	Swamped bool
 }
 
 // Peer is a neighbor.
