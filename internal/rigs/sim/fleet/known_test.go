@@ -102,25 +102,24 @@ func TestHostsWithLittleTimeToSpareAreOnTime(t *testing.T) {
 	expectLateDraw(t, "Receivers on busy machines are late", 380)
 }
 
+// Each seed draws other arrivals. Only those that leave less than a quarter of the promise to spare may be late.
 func TestTheLargestCommandsAreOnTimeOnThinUplinks(t *testing.T) {
 	t.Parallel()
-	const runs, mostLate, longestWait = 30, 6, 3938
+	const runs, longestWait = 30, 3938
 	text, options := fleet.Wide(182)
 	s := parse(t, text)
 	options.LateUntil = time.Hour
 	var late []error
 	for range runs {
 		r := run(t, s, options)
-		if len(r.Violations) > 0 || r.Delivery.Max > longestWait {
+		avoidable := r.LatePairs > 0 && fleet.Feasible(s, options) == nil
+		if len(r.Violations) > 0 || r.Delivery.Max > longestWait || avoidable {
 			t.Errorf("with seed %d: %v", s.Seed, r)
 		}
 		if r.LatePairs > 0 {
 			late = append(late, fmt.Errorf("with seed %d, the worst wait was %.0f ms", s.Seed, r.Delivery.Max))
 		}
 		s.Seed++
-	}
-	if len(late) > mostLate {
-		t.Errorf("%d of %d runs were late", len(late), runs)
 	}
 	knownbug.Always(t, "Bursts and very large commands can be late", errors.Join(late...))
 }
