@@ -11,7 +11,8 @@ Longest commit gaps in ms, over 12 seeds, with the leader lost 2 s after the ret
 | A complaint from next to the leader needs no time to last; a cursor leaves a parent that the next one has given up too | 128 to 278 | 56 to 84 |
 | The heir's patience allows for one spared status, and not three | 121 to 238 | the same |
 
-By itself, leaving a dead parent took the worst of 8 seeds on lossy links from 1,621 to 708. Real cores paused for 342, 321 and 371 ms, and the old code in one run between those for 870.
+By itself, leaving a dead parent took the worst of 8 seeds on lossy links from 1,621 to 708. No test holds that rule: the one written for it passed without it too.
+Real cores paused for 342, 321 and 371 ms, and the old code in one run between those for 870.
 
 **Trusting the heir's complaint, wherever the heir is, lost:** 30 needless takeovers in 60 returns over short queues, against 4 for both the old rule and the new.
 

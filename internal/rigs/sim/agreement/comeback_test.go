@@ -34,18 +34,6 @@ func TestALeaderThatFailsAfterAReturnIsReplacedAtOnce(t *testing.T) {
 	}
 }
 
-// The east takes its blocks from the middle, where the leader is alone.
-func TestCoresThatCatchUpLeaveADeadParentAtOnce(t *testing.T) {
-	t.Parallel()
-	const central, west, parentTimeout = agreement.Central, agreement.West, 600 * time.Millisecond
-	thin := agreement.Thin{Layout: agreement.Layout{3: central, west, west, west}, Absent: 0b0000111}
-	thin.LeaderLostAfter = 400 * time.Millisecond
-	gap := takeoverGap(t, thin, 0)
-	if gap > parentTimeout {
-		t.Errorf("commits paused for %v", gap)
-	}
-}
-
 func takeoverGap(t *testing.T, thin agreement.Thin, seed uint64) time.Duration {
 	t.Helper()
 	thin.Seed, thin.AbsentFor = *firstSeed+seed, 3*time.Second
