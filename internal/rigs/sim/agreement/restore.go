@@ -114,7 +114,7 @@ func (w *world) restore() {
 	next.deal([]func(){next.partition, next.cutLinks, next.changeWeather, next.pause, next.slowDisk, next.crash, next.retune})
 	next.RunUntil(next.shape.faultsFor)
 	next.mend()
-	next.awaitCommit("the restored cores commit nothing")
+	next.awaitEarlierBatches("the restored cores commit nothing")
 	w.checkRestored(parent, next)
 
 	spared := next.some(pick(w.rng, next.cores...), len(next.cores))
@@ -215,6 +215,28 @@ func (w *world) awaitCommit(failure string) {
 			w.fail(Progress, "%s\n%s", failure, w.describe())
 		}
 		w.RunUntil(w.Now() + settleStep)
+	}
+}
+
+// awaitEarlierBatches is awaitCommit, and also runs until the leader has every batch that was made before.
+// One may hold a former leader's motion to set a core aside, which changes who can be spared.
+func (w *world) awaitEarlierBatches(failure string) {
+	running := slices.DeleteFunc(slices.Clone(w.cores), func(c *core) bool { return c.process == nil })
+	have := func(at, from *core) uint64 { return at.process.node.View().Me().Have[from.id] }
+	start, before := w.Now(), map[*core]uint64{}
+	for _, c := range running {
+		before[c] = have(c, c)
+	}
+	lacksOne := func(at *core) bool {
+		lacks := func(c *core) bool { return have(at, c) < min(before[c], have(c, c)) }
+		return at.process.node.View().Me().Leading && slices.ContainsFunc(running, lacks)
+	}
+	w.awaitCommit(failure)
+	for slices.ContainsFunc(running, lacksOne) {
+		if w.Now()-start > settleLimit {
+			w.fail(Progress, "the leader still lacks a batch\n%s", w.describe())
+		}
+		w.awaitCommit(failure)
 	}
 }
 
