@@ -15,7 +15,7 @@ func TestALargeBlockIsNotHandedToAThinUplinkAtOnce(t *testing.T) {
 	child.deaf = true
 	parts := len(r.block(1))
 	r.publishEvery(1, 150*time.Millisecond)
-	if sent := len(child.pieces); sent == 0 || sent > parts/2 {
+	if sent := len(child.pieces); sent == 0 || sent > parts/4 {
 		t.Errorf("%d of %d parts went in the first 150 ms of the second that they take", sent, parts)
 	}
 	child.deaf = false
