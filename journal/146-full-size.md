@@ -1,6 +1,6 @@
 # The full size
 
-fleet-storm.yaml ran whole, once, at bd4e6ed, with two receivers to a machine. [Performance](../docs/performance.md#large-fleets) has the figures. The p99 was 174 ms, where b697012 had 301 to 864, and no pair was late.
+fleet-storm.yaml ran whole, once, at bd4e6ed, with two receivers to a machine. [Performance](../docs/performance.md#scenarios) has the figures. The p99 was 174 ms, where b697012 had 301 to 864, and no pair was late.
 The witness ruled out 19 machine-seconds, which changed no figure. The 80 killed relays caught up in 27 s, from 57.
 
 It did not run three times, nor beside its control, and 2,500 and 10,000 receivers were not simulated again.
