@@ -102,26 +102,33 @@ func TestHostsWithLittleTimeToSpareAreOnTime(t *testing.T) {
 	expectLateDraw(t, "Receivers on busy machines are late", 380)
 }
 
-// Each seed draws other arrivals. Only those that leave less than a quarter of the promise to spare may be late.
+// Each seed draws other arrivals. Of the first, only those that leave less than a quarter of the promise to spare
+// may be late. Those prove no defect, so the expected failure is that of a later seed.
 func TestTheLargestCommandsAreOnTimeOnThinUplinks(t *testing.T) {
 	t.Parallel()
-	const runs, longestWait = 30, 3938
+	const runs, longestWait, lastSeed = 30, 3938, 400
 	text, options := fleet.Wide(182)
 	s := parse(t, text)
 	options.LateUntil = time.Hour
-	var late []error
 	for range runs {
 		r := run(t, s, options)
 		avoidable := r.LatePairs > 0 && fleet.Feasible(s, options) == nil
 		if len(r.Violations) > 0 || r.Delivery.Max > longestWait || avoidable {
 			t.Errorf("with seed %d: %v", s.Seed, r)
 		}
-		if r.LatePairs > 0 {
-			late = append(late, fmt.Errorf("with seed %d, the worst wait was %.0f ms", s.Seed, r.Delivery.Max))
-		}
 		s.Seed++
 	}
-	knownbug.Always(t, "Bursts and very large commands can be late", errors.Join(late...))
+	var late error
+	for ; late == nil && s.Seed <= lastSeed; s.Seed++ { // about one in twenty is late although it has room
+		r := run(t, s, options)
+		if len(r.Violations) > 0 {
+			t.Errorf("with seed %d: %v", s.Seed, r)
+		}
+		if r.LatePairs > 0 && fleet.Feasible(s, options) == nil {
+			late = fmt.Errorf("with seed %d, the worst wait was %.0f ms", s.Seed, r.Delivery.Max)
+		}
+	}
+	knownbug.Always(t, "Bursts and very large commands can be late", late)
 }
 
 func TestALargeFleetThatFewCanDialIsOnTime(t *testing.T) {
