@@ -365,3 +365,24 @@ that it names. [The manual](../README.md#documentation) describes today's produc
 - [1221](1221-what-format-5-costs-each-interface.md): What format 5 costs each interface
 - [1230](1230-the-silence-before-a-start.md): The silence before a depot's start
 - [1250](1250-a-third-reading-of-the-changed-tests.md): A third reading of the changed tests
+- [1300](1300-await-counts-all.md): Await counts all
+- [1310](1310-references.md): A node names its references
+- [1311](1311-one-signature-for-many-skips.md): One signature for many skips
+- [1312](1312-the-writer-stays.md): An archive's writer stays with the leader
+- [1313](1313-the-gap-is-packing.md): The interfaces' gap is packing
+- [1320](1320-a-takeover-during-a-comeback.md): A takeover during a comeback
+- [1321](1321-after-a-takeover.md): After a takeover
+- [1330](1330-floors-in-bytes.md): Floors in bytes are seconds on a thin line
+- [1340](1340-a-herd-with-no-room.md): A herd with no room
+- [1341](1341-two-importers-that-both-give-way.md): Two importers that both give way
+- [1350](1350-nat-liars-and-a-short-host.md): NAT, liars and a short host
+- [1360](1360-the-simulator-runs-the-chores.md): The simulator runs the server's chores
+- [1380](1380-two-libraries-weighed.md): Two libraries, weighed
+- [1381](1381-the-release-on-many-machines.md): The release on many machines
+- [1382](1382-three-late-seeds.md): Three seeds that failed last
+- [1390](1390-five-more-tries-at-a-relays-cost.md): Five more tries at a relay's cost
+- [1391](1391-memory-while-catching-up.md): Memory while catching up
+- [1400](1400-a-connection-is-one-process.md): A connection is one process
+- [1430](1430-a-removed-core-held-a-publisher.md): A removed core held a publisher for ever
+- [1440](1440-the-independent-check-of-v040.md): The independent check of v0.4.0
+- [1450](1450-a-fourth-reading-of-the-changed-tests.md): A fourth reading of the changed tests

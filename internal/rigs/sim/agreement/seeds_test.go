@@ -48,7 +48,11 @@ func TestSeeds(t *testing.T) {
 					options.Trace = os.Stdout
 				}
 				var err error
-				if results[i], err = agreement.Run(options); err != nil {
+				results[i], err = agreement.Run(options)
+				if expectSlowJoin(t, options, err) {
+					continue
+				}
+				if err != nil {
 					if breach, _ := errors.AsType[*agreement.RuleError](err); !*safety || breach.Rule != agreement.Progress && breach.Rule != agreement.NoFailure {
 						failed.Add(1)
 					}

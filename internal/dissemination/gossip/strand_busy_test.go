@@ -1,0 +1,31 @@
+package gossip_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"tidewater.example/tidewater/internal/rigs/knownbug"
+)
+
+func TestAHostThatIsBusyButForAMomentGetsPiecesOnSeveralStrands(t *testing.T) {
+	r, n := newLongLink(t, 0, 0)
+	publish := func(blocks int, hostDelay time.Duration) {
+		for range 20 {
+			n.NoteHostDelay(hostDelay)
+		}
+		clear(r.pieces)
+		r.publish(blocks)
+	}
+	const busy, blocks = 10 * time.Millisecond, 100
+	publish(20*blocks, busy)
+	publish(1, 0)
+	publish(blocks, busy)
+	var failure error
+	for conn, count := range r.pieces {
+		if count > blocks/4 {
+			failure = fmt.Errorf("connection %d took too many pieces: %v", conn, r.pieces)
+		}
+	}
+	knownbug.Always(t, "A busy receiver can get nearly all of a long link's pieces on one connection", failure)
+}
