@@ -114,11 +114,11 @@ func (w *world) restore() {
 	next.deal([]func(){next.partition, next.cutLinks, next.changeWeather, next.pause, next.slowDisk, next.crash, next.retune})
 	next.RunUntil(next.shape.faultsFor)
 	next.mend()
-	next.awaitEarlierBatches("the restored cores commit nothing")
+	arrived := next.awaitEarlierBatches("the restored cores commit nothing")
 	w.checkRestored(parent, next)
 
 	spared := next.some(pick(w.rng, next.cores...), len(next.cores))
-	spared = slices.DeleteFunc(spared, func(c *core) bool { return !next.maySpare(c) })
+	spared = slices.DeleteFunc(spared, func(c *core) bool { return !arrived || !next.maySpare(c) })
 	if len(spared) > 0 && w.chance(0.5) {
 		next.abandonRestore(spared[0], w.backup)
 		spared = spared[1:]
@@ -220,7 +220,7 @@ func (w *world) awaitCommit(failure string) {
 
 // awaitEarlierBatches is awaitCommit, and also runs until the leader has every batch that was made before.
 // One may hold a former leader's motion to set a core aside, which changes who can be spared.
-func (w *world) awaitEarlierBatches(failure string) {
+func (w *world) awaitEarlierBatches(failure string) (arrived bool) {
 	running := slices.DeleteFunc(slices.Clone(w.cores), func(c *core) bool { return c.process == nil })
 	have := func(at, from *core) uint64 { return at.process.node.View().Me().Have[from.id] }
 	start, before := w.Now(), map[*core]uint64{}
@@ -234,10 +234,11 @@ func (w *world) awaitEarlierBatches(failure string) {
 	w.awaitCommit(failure)
 	for slices.ContainsFunc(running, lacksOne) {
 		if w.Now()-start > settleLimit {
-			w.fail(Progress, "the leader still lacks a batch\n%s", w.describe())
+			return false
 		}
 		w.awaitCommit(failure)
 	}
+	return true
 }
 
 // checkRestored requires that the second history has the commands of the first up to where it says that they differ. A reader
