@@ -7,6 +7,7 @@ import (
 	"io"
 	"maps"
 	"os"
+	"reflect"
 	"slices"
 	"strings"
 
@@ -21,8 +22,8 @@ import (
 // each takes the flags that it has.
 type configFile map[string]setting
 
-// setting is a value as it would stand on the command line.
-type setting string
+// setting has a value for each time that the flag would stand on the command line.
+type setting []string
 
 func readConfigFile(r io.Reader) (kong.Resolver, error) {
 	text, err := bounded.ReadAll(r, bounded.Text)
@@ -41,7 +42,7 @@ func readConfigFile(r io.Reader) (kong.Resolver, error) {
 	return file, nil
 }
 
-// UnmarshalYAML takes a scalar as it is spelled, and joins a list with commas.
+// UnmarshalYAML takes a scalar or a list of them, as they are spelled.
 func (s *setting) UnmarshalYAML(node *yaml.Node) error {
 	items := []string{node.Value}
 	if node.Kind != yaml.ScalarNode {
@@ -49,7 +50,7 @@ func (s *setting) UnmarshalYAML(node *yaml.Node) error {
 			return fmt.Errorf("line %d: want a value, or a list of values", node.Line)
 		}
 	}
-	*s = setting(strings.Join(items, ","))
+	*s = items
 	return nil
 }
 
@@ -71,10 +72,31 @@ func (f configFile) Validate(app *kong.Application) error {
 // Resolve returns the file's value for a flag, unless the environment has one.
 // A flag tagged noconfig has the name of a node's setting, and another meaning.
 func (f configFile) Resolve(_ *kong.Context, _ *kong.Path, flag *kong.Flag) (any, error) {
-	if value := f[flag.Name]; value != "" && !inEnvironment(flag) && !flag.Tag.Has("noconfig") {
-		return string(value), nil
+	values := f[flag.Name]
+	joined := strings.Join(values, ",")
+	switch {
+	case values == nil || inEnvironment(flag) || flag.Tag.Has("noconfig"):
+		return nil, nil
+	case flag.Target.Kind() != reflect.Slice && len(values) > 1:
+		return nil, fmt.Errorf("it takes one value here, and the configuration has a list of %d", len(values))
+	case flag.IsSlice() && flag.Tag.Sep == -1:
+		return values.apart()
+	case joined == "":
+		return nil, nil
 	}
-	return nil, nil
+	return joined, nil
+}
+
+// apart returns the values for a flag in which a comma parts nothing.
+func (s setting) apart() ([]any, error) {
+	if len(s) == 0 { // Without the flag, all keys would be read or allowed.
+		return nil, errors.New("the configuration has an empty list: give a value, or leave the line out")
+	}
+	values := make([]any, len(s))
+	for i, value := range s {
+		values[i] = value
+	}
+	return values, nil
 }
 
 func inEnvironment(flag *kong.Flag) bool {

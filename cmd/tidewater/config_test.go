@@ -113,3 +113,23 @@ func TestDirOverridesAClusterThatIsNamedMoreWeakly(t *testing.T) {
 		})
 	}
 }
+
+func TestAListInTheConfigurationRepeatsItsFlag(t *testing.T) {
+	parse := func(text string, args ...string) (line commandLine, err error) {
+		file := filepath.Join(t.TempDir(), "tidewater.yaml")
+		if err := os.WriteFile(file, []byte(text), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		_, err = newParser(t.Context(), &line).Parse(append(args, "--config", file))
+		return line, err
+	}
+	for value, want := range map[string]string{`[west/, "a,b", 007]`: "[west/ a,b 007]", "a,b": "[a,b]"} {
+		equal(t, "tail", fmt.Sprint(must(parse("key: "+value, "tail"))(t).Tail.Key), want)
+		equal(t, "issue", fmt.Sprint(must(parse("allow: "+value, "issue", "--authority=a", "client", "b"))(t).Issue.Allow), want)
+	}
+	for command, text := range map[string]string{"submit": "key: [a, b]", "tail": "key: []"} {
+		if _, err := parse(text, command); err == nil || !strings.Contains(err.Error(), "list") {
+			t.Errorf("%s with %q: %v", command, text, err)
+		}
+	}
+}
