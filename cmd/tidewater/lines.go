@@ -20,6 +20,7 @@ import (
 
 	"tidewater.example/tidewater"
 	"tidewater.example/tidewater/internal/base/wake"
+	"tidewater.example/tidewater/internal/client/submit"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/stream"
 )
@@ -177,7 +178,8 @@ func checkWhole(ctx context.Context, file *os.File, allowed identity.Allowed,
 	number := 0
 	for command, err := range commands(io.NewSectionReader(file, offset, info.Size()-offset)) {
 		number++
-		if err := cmp.Or(ctx.Err(), err, allowed.Check(command.key)); err != nil {
+		err = cmp.Or(ctx.Err(), err, submit.CheckCommand(command.key, command.data), allowed.Check(command.key))
+		if err != nil {
 			return fmt.Errorf("nothing was submitted: command %d: %w", number, err)
 		}
 	}

@@ -1,9 +1,13 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
+	"iter"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -17,6 +21,7 @@ import (
 	"golang.org/x/text/encoding/unicode/utf32"
 
 	"tidewater.example/tidewater"
+	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/rigs/process/processtest"
 )
 
@@ -119,6 +124,26 @@ func TestSubmitReadsWhatTailPrintsAsJSON(t *testing.T) {
 		}
 		if !slices.Equal(got, want) || last == nil || !strings.Contains(last.Error(), "tail --json") {
 			t.Errorf("before %q came %.20q, and then %v", bad, got, last)
+		}
+	}
+}
+
+func TestAFileWithACommandThatIsJustTooLargeIsRefusedWhole(t *testing.T) {
+	data := bytes.Repeat([]byte("x"), tidewater.MaxCommandBytes+1)
+	for last, read := range map[string]func(io.Reader) iter.Seq2[keyed, error]{
+		string(data): func(r io.Reader) iter.Seq2[keyed, error] { return withKey("", lines(r)) },
+		string(new(jsonLines).append(nil, tidewater.Command{Data: data})): func(r io.Reader) iter.Seq2[keyed, error] {
+			return commandsOfJSON(r, "")
+		},
+	} {
+		path := filepath.Join(t.TempDir(), "orders")
+		if err := os.WriteFile(path, []byte(`{"data":""}`+"\n"+last+"\n"), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		file := must(os.Open(path))(t)
+		var anyKey identity.Allowed
+		if err := errors.Join(checkWhole(t.Context(), file, anyKey, read), file.Close()); !errors.Is(err, tidewater.ErrTooLarge) {
+			t.Errorf("a file that ends in %.20q: %v", last, err)
 		}
 	}
 }
