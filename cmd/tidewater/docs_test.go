@@ -91,6 +91,29 @@ func TestNodeClientLeavesACutOffReceiver(t *testing.T) {
 	equal(t, "what the client read", o, outcome{stdout: "a\n"})
 }
 
+func TestNodeClientsCallsLeaveAFailedReceiverTogether(t *testing.T) {
+	processtest.Parallel(t, processtest.SmallCluster)
+	needs(t, "node")
+	d := startDev(t, t.TempDir(), "--cores", "1", "--receivers", "0")
+	succeeds(t, "", "submit", "--dir", d.dir, "a")
+	// The first address fails both calls at one moment, as their timeouts do at a receiver that hangs.
+	const script = `import { Tidewater } from "../../examples/node/tidewater.mjs";
+		import { createServer } from "node:net";
+		import { once } from "node:events";
+		const [credentials, sound] = process.argv.slice(1), calls = [];
+		const failing = createServer((call) => {
+			if (calls.push(call) > 2) throw new Error("a call has come back to the failed receiver");
+			if (calls.length === 2) calls.forEach((c) => c.destroy());
+		}).listen(0, "127.0.0.1");
+		await once(failing, "listening");
+		const client = new Tidewater({ credentials, cores: [], receivers: ["127.0.0.1:" + failing.address().port, sound] });
+		for (const { value } of await Promise.all([client.subscribe().next(), client.subscribe().next()])) console.log(String(value.data));
+		process.exit();`
+	credentials := devcluster.CredentialsFile(d.dir, devcluster.Client)
+	o := finish(t, exec.CommandContext(testContext(t), "node", "--input-type=module", "-e", script, credentials, d.nodes[0].Address()), "")
+	equal(t, "what the client read", o, outcome{stdout: "a\na\n"})
+}
+
 func TestNodeClientReadsFromZero(t *testing.T) {
 	processtest.Parallel(t, processtest.SmallCluster)
 	needs(t, "node")

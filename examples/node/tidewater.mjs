@@ -11,6 +11,9 @@ const passing = new Set([undefined, "aborted", "unavailable", "deadline_exceeded
 const serverName = (method) => (method.startsWith("SubmitService/") ? "core.tidewater.internal" : "node.tidewater.internal");
 const maxCommandBytes = 1 << 20;
 
+// Puts a node last. Other calls may have failed there too, and must not move on from the next one.
+const leave = (nodes, node) => nodes.push(...nodes.splice(nodes.indexOf(node), 1));
+
 export class Tidewater {
   #agent;
   #client;
@@ -55,9 +58,10 @@ export class Tidewater {
   // store the first three with the command's effects, and give index + 1n, epoch and proof.
   async *subscribe(fromIndex = 1n, epoch = "0", proof = "") {
     for (let next = BigInt(fromIndex); ; ) {
-      const page = await this.#call(this.receivers, "SubscribeService/Read", { fromIndex: `${next}`, epoch, proof });
+      const read = async (node) => [node, await this.#post(node, "SubscribeService/Read", { fromIndex: `${next}`, epoch, proof })];
+      const [receiver, page] = await this.#retry(this.receivers, read);
       // The receiver is cut off or stalled, so the stream may not be idle. If all are, this waits for the first to recover.
-      if (page.stale) this.receivers.push(this.receivers.shift());
+      if (page.stale) leave(this.receivers, receiver);
       for (const command of page.commands ?? []) {
         epoch = page.epoch;
         proof = command.proof ?? page.proof;
@@ -79,11 +83,12 @@ export class Tidewater {
   // Tries the nodes in turn for up to a minute, and keeps the one that works in front.
   async #retry(nodes, attempt) {
     for (const giveUp = Date.now() + 60_000; ; await sleep(100)) {
+      const node = nodes[0];
       try {
-        return await attempt(nodes[0]);
+        return await attempt(node);
       } catch (error) {
         if (!passing.has(error.status) || Date.now() > giveUp) throw error;
-        nodes.push(nodes.shift());
+        leave(nodes, node);
       }
     }
   }
