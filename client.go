@@ -3,6 +3,7 @@ package tidewater
 import (
 	"context"
 	"fmt"
+	"iter"
 	"sync"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
@@ -108,10 +109,28 @@ func (c *Client) ID() uint64 { return c.inner.ID() }
 // The first command that this Client is given has the next.
 func (c *Client) LastSeq() uint64 { return c.inner.LastSeq() }
 
+// CheckCommitted returns nil only if commands, as keys and data, begins with the [Client.LastSeq] that the [Session]
+// has committed. Call it before you skip those in an input that may have been changed or replaced.
+func (c *Client) CheckCommitted(commands iter.Seq2[string, []byte]) error {
+	earlier, err := c.inner.Earlier()
+	if err != nil {
+		return err
+	}
+	for key, data := range commands {
+		if !earlier.Left() {
+			break
+		}
+		if err := earlier.Skip(key, data); err != nil {
+			return fmt.Errorf("command %d: %w", c.LastSeq(), err)
+		}
+	}
+	return earlier.End()
+}
+
 // Submit waits until data is committed, and returns its index.
 //
 // If ctx ends first and the error is [ErrUnknown], the Client goes on sending
-// the command, because its later commands can only be committed after it.
+// the command, because its later commands can only be committed after it. A [Session] then takes no more.
 func (c *Client) Submit(ctx context.Context, data []byte) (index uint64, err error) {
 	result := c.inner.Submit(ctx, data)
 	return result.Index, result.Err

@@ -29,7 +29,7 @@ var (
 	ErrConflict = submit.ErrConflict
 	// ErrForeign is returned by [Dial] for a [Session] with the id of another, or one that another name registered.
 	ErrForeign = submit.ErrForeign
-	// ErrSequenceGap refuses the commands of a [Session] that follow a refused one.
+	// ErrSequenceGap refuses the commands of a [Session] that follow a failed one.
 	ErrSequenceGap = submit.ErrSequenceGap
 	// ErrClientClosed ends the commands of a closed Client.
 	ErrClientClosed = submit.ErrClosed

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"tidewater.example/tidewater/internal/rigs/process/processtest"
@@ -61,6 +62,12 @@ func TestPythonClientOutlastsACoreAndAReceiver(t *testing.T) {
 	kill(d.nodes[0].PID)
 	prints("4\ndepots that have applied it: 1\n", "dispatch", "west/7", "é", "b")
 	applies("4 client west/7 b\n")
+	for _, other := range [][]string{{"west/9", "é", "b"}, {"west/7", "x", "b", "c"}, {"west/7", "é"}} {
+		o := finish(t, example(append([]string{d.dir, "dispatch"}, other...)...), "")
+		if o.status == 0 || !strings.Contains(o.stderr, "other orders") {
+			t.Fatalf("%q: %+v", other, o)
+		}
+	}
 
 	kill(d.nodes[3].PID) // the depot's own receiver
 	succeeds(t, "", "submit", "--dir", d.dir, "--key", "west/7", "c")

@@ -17,7 +17,6 @@ import (
 	"github.com/alecthomas/kong"
 
 	"tidewater.example/tidewater"
-	"tidewater.example/tidewater/internal/agreement/sequencer"
 	"tidewater.example/tidewater/internal/client/submit"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/rigs/devcluster"
@@ -136,14 +135,16 @@ var errAllSent = errors.New("all commands were sent")
 // that each line of output belongs to the same line of input.
 func (s *submission) send(ctx context.Context, commands iter.Seq2[keyed, error]) error {
 	var read uint64
-	committed := s.client.LastSeq()
-	earlier := skipper{count: committed, want: s.client.Sum(), sum: sequencer.EmptySum}
+	earlier, err := s.client.Earlier()
+	if err != nil {
+		return err
+	}
 	for command, err := range commands {
 		read++
 		switch line := read; {
 		case err != nil:
-		case line <= committed:
-			err = earlier.skip(line, command)
+		case earlier.Left():
+			err = earlier.Skip(command.key, command.data)
 		default:
 			s.sent.Add(1)
 			done := func(r tidewater.Result) { s.results <- numberedResult{line, r} }
@@ -153,10 +154,7 @@ func (s *submission) send(ctx context.Context, commands iter.Seq2[keyed, error])
 			return fmt.Errorf("command %d, and any after it: %w", read, err)
 		}
 	}
-	if read < committed {
-		return fmt.Errorf("the session has %d commands, and the input only %d: %s", committed, read, sameInput)
-	}
-	return errAllSent
+	return cmp.Or(earlier.End(), errAllSent)
 }
 
 // print prints results until there are no more. It stops the sending at the

@@ -8,11 +8,8 @@ import (
 
 	"tidewater.example/tidewater"
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
-	"tidewater.example/tidewater/internal/agreement/sequencer"
 	"tidewater.example/tidewater/internal/client/submit"
 )
-
-const sameInput = "give it the same input from its start, or use another name"
 
 type sessionFlags struct {
 	Session    *string `help:"Submit each command once, however often this runs: skip those that earlier runs under this name committed. Give the same input from its start." placeholder:"NAME" xor:"session"`
@@ -49,24 +46,7 @@ func (c *submitCommand) openSession(ctx context.Context, client *submit.Client) 
 	if err != nil {
 		return fmt.Errorf("opening the session: %w", err)
 	}
-	if client.Sum() == 0 {
-		return errors.New("the session has commands from before it had a name, which cannot be compared with the input")
-	}
 	fmt.Fprintf(os.Stderr, "session %s, id %d, goes on with command %d\n", *c.Session, client.ID(), client.LastSeq()+1)
-	return nil
-}
-
-// skipper passes the commands that earlier runs have committed, and checks that they are the same.
-type skipper struct {
-	count     uint64
-	want, sum sequencer.Sum
-}
-
-func (s *skipper) skip(line uint64, command keyed) error {
-	s.sum = s.sum.With(sequencer.DigestOf([]byte(command.key), command.data))
-	if line == s.count && s.sum != s.want {
-		return errors.New("the session has other commands up to there: " + sameInput)
-	}
 	return nil
 }
 

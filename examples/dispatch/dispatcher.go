@@ -30,8 +30,15 @@ func dispatch(ctx context.Context, cores []string, file string) error {
 		return err
 	}
 	defer client.Close()
-	if client.LastSeq() > uint64(len(lines)) {
-		return fmt.Errorf("%s has fewer orders than the %d that were committed under its name", file, client.LastSeq())
+	err = client.CheckCommitted(func(yield func(string, []byte) bool) {
+		for _, line := range lines {
+			if !yield(ordersKey(), []byte(line)) {
+				return
+			}
+		}
+	})
+	if err != nil {
+		return fmt.Errorf("%s does not begin with the orders that were committed under its name: %w", file, err)
 	}
 	for _, line := range lines[client.LastSeq():] {
 		_, err = client.SubmitKeyed(ctx, ordersKey(), []byte(line))
@@ -67,6 +74,11 @@ func openSession(ctx context.Context, cores []string, file string) (*tidewater.C
 	client, err := tidewater.Dial(ctx, *planner, cores, tidewater.Session(application()+"."+filepath.Base(file), id))
 	if err != nil || id != 0 {
 		return client, err
+	}
+	if client.LastSeq() > 0 { // The id is stored before the first order is sent.
+		client.Close()
+		return nil, fmt.Errorf("orders were committed from another file of this name: rename %s or, "+
+			"if it is the same one, write %d to %[1]s.session", file, client.ID())
 	}
 	err = os.WriteFile(file+".session", fmt.Appendln(nil, client.ID()), 0o600)
 	if err != nil {

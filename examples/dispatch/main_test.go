@@ -151,3 +151,23 @@ func TestADispatcherGivesEachOrderOnceAndAwaitsItsZone(t *testing.T) {
 	prints(startDepot(t, cluster, "west-1", "-zone", "west", "-current"), 0, `{"north":2,"south":3},"obeyed":2,"rejected":0`)
 	prints(startDepot(t, cluster, "west-2", "-zone", "west", "-move", "west/r1=far"), 0, `"routes":{"west/r1":"far"}`)
 }
+
+func TestADispatcherSkipsNoOrdersOfAnotherFile(t *testing.T) {
+	cluster, monday, tuesday := coretest.Start(t), t.TempDir(), t.TempDir()
+	for _, run := range []struct{ folder, orders, want string }{
+		{monday, "a\nb\n", tidewater.ErrNotExpected.Error()},
+		{monday, "c\nb\nd\n", "does not begin with"},
+		{monday, "a\n", "does not begin with"},
+		{tuesday, "a\nb\n", "another file"},
+		{monday, "a\nb\nc\n", tidewater.ErrNotExpected.Error()},
+	} {
+		file := filepath.Join(run.folder, "orders")
+		if err := os.WriteFile(file, []byte(run.orders), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		dispatcher := startDepot(t, cluster, "unused", "-orders", file, "-timeout", "0s")
+		if err := dispatcher.Wait(); err == nil || !strings.Contains(fmt.Sprint(dispatcher.Stderr), run.want) {
+			t.Errorf("%+v: %v: %s", run, err, dispatcher.Stderr)
+		}
+	}
+}

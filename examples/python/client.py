@@ -103,6 +103,7 @@ class Session:
     """Commits each of its commands once, also across crashes. Opening it shuts out its earlier processes.
 
     Store id, and give it the next time. The first last_seq commands are committed: submit those after them.
+    If the input may have changed since, ask has() before you skip a command.
     """
 
     def __init__(self, cores: Cores, name: str, stored_id: int = 0) -> None:
@@ -116,17 +117,33 @@ class Session:
         self.id, self.last_seq = opened.client, opened.last_seq
         self._cores, self._turn, self._failed = cores, opened.turn, False
 
+    def has(self, seq: int, key: str, data: bytes) -> bool:
+        """Tells whether a committed number has this command. It raises OUT_OF_RANGE if the cores no longer know."""
+        if not 1 <= seq <= self.last_seq:
+            return False
+        try:
+            self._send(seq, key, data)  # a repeat commits nothing
+        except grpc.RpcError as error:
+            if error.code() != grpc.StatusCode.ALREADY_EXISTS:
+                raise
+            return False
+        return True
+
     def submit(self, key: str, data: bytes) -> int:
         """Returns the command's index. After an RpcError, open the session again to learn whether it was committed."""
         if len(data) > MAX_COMMAND_BYTES:
             raise ValueError("a command is at most 1 MiB")
         if self._failed:
             raise RuntimeError("an earlier command has failed: open the session again")
-        request = submit_pb2.SubmitRequest(client=self.id, turn=self._turn, seq=self.last_seq + 1, key=key, data=data)
         self._failed = True
+        index = self._send(self.last_seq + 1, key, data)
+        self._failed, self.last_seq = False, self.last_seq + 1
+        return index
+
+    def _send(self, seq: int, key: str, data: bytes) -> int:
+        request = submit_pb2.SubmitRequest(client=self.id, turn=self._turn, seq=seq, key=key, data=data)
         response: submit_pb2.SubmitResponse
         response = self._cores.call(lambda core: SubmitServiceStub(core).Submit(request, CALL_SECONDS))
-        self._failed, self.last_seq = False, request.seq
         return response.index
 
 

@@ -28,6 +28,12 @@ def depot(receivers: Receivers, prefix: str, current: bool) -> None:
 
 def dispatch(cores: Cores, key: str, orders: Sequence[str]) -> None:
     session = Session(cores, NAME)
+    skipped = enumerate(orders[: session.last_seq], 1)
+    if len(orders) < session.last_seq or not all(session.has(seq, key, order.encode()) for seq, order in skipped):
+        sys.exit(
+            f"the session has other orders: give its {session.last_seq} first, under their key, "
+            f"or end it with `tidewater submit --end-session {NAME}`"
+        )
     for order in orders[session.last_seq :]:
         print(session.submit(key, order.encode()), flush=True)
     # An earlier run may have committed the last order. A read index is no less than its index.
@@ -44,7 +50,7 @@ def main() -> None:
     part = parts.add_parser("depot", help="print the commands under a prefix")
     part.add_argument("prefix")
     part.add_argument("--current", action="store_true", help="stop after all that was acknowledged by now")
-    part = parts.add_parser("dispatch", help="submit the orders that no earlier run has, and await them at the depots")
+    part = parts.add_parser("dispatch", help="submit the orders that follow those of earlier runs, and await them")
     part.add_argument("key")
     part.add_argument("orders", nargs="+")
     args = parser.parse_args()

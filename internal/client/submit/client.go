@@ -33,7 +33,8 @@ type Config struct {
 	Cores []string
 	// Session, if not nil, is opened in place of a new identity. It implies StopAtRefusal.
 	Session *v1.OpenRequest
-	// StopAtRefusal refuses all commands that follow a refused one, so that the committed ones have no hole.
+	// StopAtRefusal refuses all commands that are given after one has failed, so that the committed ones have
+	// no hole, and a retry takes no second number.
 	StopAtRefusal bool
 	// Denied, if not nil, hears of ErrDenied whenever the cores turn the credentials down. The client
 	// keeps trying, since the file may be renewed. It must not wait, or call the client.
@@ -196,13 +197,6 @@ func (c *Client) LastSeq() uint64 {
 	return c.lastSeq
 }
 
-// Sum returns that of the session's commands up to LastSeq.
-func (c *Client) Sum() sequencer.Sum {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.sum
-}
-
 // Send queues a copy of data, and later calls done, if not nil, exactly once.
 // If Send returns an error, done is not called, and the command is refused.
 func (c *Client) Send(ctx context.Context, data []byte, done func(Result)) error {
@@ -242,6 +236,7 @@ func (c *Client) SubmitKeyed(ctx context.Context, key string, data []byte) Resul
 	// The command stays in the window: those behind it need its number filled. The
 	// caller now knows its name, and may make attempts that this client cannot count.
 	cmd.attempts++
+	c.window.failed = true
 	return Result{Seq: cmd.result.Seq, At: time.Now(), Err: &UnknownError{Client: c.id, Seq: cmd.result.Seq, Cause: cause}}
 }
 
@@ -257,7 +252,7 @@ func (c *Client) refuseIfUnlogged(cmd *command, cause error) {
 		c.window.moveLast(behind + 1)
 		behind = 0
 	}
-	later := c.window.refuse(behind, errFollowsRefusal, time.Now(), nil)
+	later := c.window.refuse(behind, errFollowsFailure, time.Now(), nil)
 	c.finish(append(c.window.refuse(1, cause, time.Now(), c.finished), later...))
 }
 
@@ -295,7 +290,7 @@ func (c *Client) enqueue(ctx context.Context, key string, data []byte, done func
 		err = c.awaitRoom(ctx)
 	}
 	if err != nil {
-		c.window.refused = true
+		c.window.failed = true
 		return nil, err
 	}
 	cmd.queuedAt = time.Since(c.started)
@@ -320,8 +315,8 @@ func (c *Client) awaitRoom(ctx context.Context) error {
 	switch {
 	case c.failure != nil:
 		return refusal(c.failure)
-	case c.stopAtRefusal && c.window.refused:
-		return refusal(errFollowsRefusal)
+	case c.stopAtRefusal && c.window.failed:
+		return refusal(errFollowsFailure)
 	case c.window.full():
 		return refusal(c.refusing)
 	}

@@ -26,7 +26,7 @@ var (
 var (
 	// ErrSuperseded is ErrConflict for a process that is shut out.
 	ErrSuperseded     error = conflictError("another process has opened this session")
-	errFollowsRefusal       = fmt.Errorf("%w, since one was refused", ErrSequenceGap)
+	errFollowsFailure       = fmt.Errorf("%w, since one has failed", ErrSequenceGap)
 )
 
 // conflictError is ErrConflict in other words.

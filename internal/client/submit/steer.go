@@ -161,6 +161,7 @@ func (c *Client) apply(l *link, answer *v1.Answer, at time.Time) (resend bool) {
 			cmd.end(answer.GetIndex()+cmd.result.Seq-answer.GetFirstSeq(), nil, at)
 		}
 	case v1.Verdict_VERDICT_EXPIRED:
+		c.window.failed = true
 		for _, cmd := range commands {
 			cmd.end(0, ErrExpired, at)
 		}

@@ -43,8 +43,8 @@ type window struct {
 	base     uint64
 	// cursor is the next to send to the core in use, from base to end.
 	cursor uint64
-	// refused says that some command was refused.
-	refused bool
+	// failed says that some command has ended with an error for its caller, who may try it again under a later number.
+	failed bool
 }
 
 func (w *window) end() uint64 { return w.base + uint64(len(w.commands)) }
@@ -143,7 +143,7 @@ func (w *window) moveLast(n int) {
 func (w *window) refuse(n int, cause error, at time.Time, to []*command) []*command {
 	keep, err := len(w.commands)-n, refusal(cause)
 	for _, c := range w.commands[keep:] {
-		w.refused = true
+		w.failed = true
 		c.answered, c.result = true, Result{At: at, Err: err}
 		w.bytes -= c.bytes()
 		to, c.data = append(to, c), nil
