@@ -170,6 +170,8 @@ type Sample struct {
 	// FlightBytes is that of a Block in Transit. Batch says that it is a Batch, which moves no cursor.
 	FlightBytes int
 	Batch       bool
+	// Trip is the round trip that a status in StatusTransit has ended, or 0.
+	Trip time.Duration
 }
 
 // Opinion is the part of a Plan that the other cores are told.

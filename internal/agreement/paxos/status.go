@@ -122,17 +122,23 @@ func (n *Node) seldomEvery() time.Duration {
 
 func (n *Node) measureLink(s *Status) {
 	peer, l := &n.view.Peers[s.From], &n.gossip.links[s.From]
+	var trip time.Duration
+	echo := s.Echo[n.view.Self]
+	echoed := echo > 0 && echo <= n.now && !s.Opinion.Deaf.Has(n.view.Self)
+	if echoed {
+		trip = n.now - echo
+	}
 	if peer.Run == s.Run {
 		gap := n.view.Now - peer.DirectAt
 		n.observe(Sample{Kind: Gap, Peer: s.From, Time: gap})
-		n.observe(Sample{Kind: StatusTransit, Peer: s.From, Time: n.view.Now - s.SentAt})
+		n.observe(Sample{Kind: StatusTransit, Peer: s.From, Time: n.view.Now - s.SentAt, Trip: trip})
 		if s.Seq == peer.Seq+1 {
 			// A pause that this core slept through as well raised no suspicion.
 			n.observe(Sample{Kind: Pause, Peer: s.From, Time: min(s.SentAt-peer.SentAt, gap)})
 		}
 	}
-	if echo := s.Echo[n.view.Self]; echo > 0 && echo <= n.now && !s.Opinion.Deaf.Has(n.view.Self) {
-		n.observe(Sample{Kind: RoundTrip, Peer: s.From, Time: n.now - echo})
+	if echoed {
+		n.observe(Sample{Kind: RoundTrip, Peer: s.From, Time: trip})
 	}
 	if n.now-l.ours > returnGrace && n.me.Opinion.Deaf.Has(s.From) {
 		l.backAt, n.planAt = n.now, n.now

@@ -84,6 +84,7 @@ func (t *Tuner) Observe(v *paxos.View, s paxos.Sample) {
 	case paxos.StatusTransit:
 		l := &t.inlets[s.Peer]
 		l.drops.add(v.Now, l.overEmpty(v, s), t.links[s.Peer].roundTrips.Quantile(0))
+		l.checkClocks(v, s)
 	case paxos.Gap:
 		t.links[s.Peer].addGap(v.Now, max(s.Time-restOf(v, &v.Peers[s.Peer]), 0))
 	case paxos.Pause:

@@ -44,6 +44,8 @@ type inlet struct {
 	// empty finds leastTransit, which is that of any message.
 	empty        estimate.Least
 	leastTransit time.Duration
+	// trips finds the round trip of the empty link.
+	trips estimate.Least
 	// peak was the price at peakAt, which is gone after its lifetime.
 	peak, peakAt, lifetime time.Duration
 	// stood measures the seconds for which a queue has stood, up to arrivedAt.
@@ -90,6 +92,19 @@ func (l *inlet) overEmpty(v *paxos.View, s paxos.Sample) time.Duration {
 	}
 	l.leastTransit = l.empty.Add(v.Now, s.Time, memory)
 	return s.Time - l.leastTransit
+}
+
+// checkClocks keeps a shift between the two clocks from passing for a queue. A status has met no longer a queue
+// than its round trip has, which one clock measures. A least transit that says otherwise is from
+// before a clock drifted or jumped, or was stamped by the sender's last run.
+func (l *inlet) checkClocks(v *paxos.View, s paxos.Sample) {
+	if s.Trip == 0 {
+		return
+	}
+	floor := s.Time - (s.Trip - l.trips.Add(v.Now, s.Trip, cursorMemory)) - negligible
+	l.empty.Lift(floor)
+	l.quickest.Lift(floor)
+	l.queue.Lift(floor)
 }
 
 // lateness returns how much longer than the quickest message most batches take, or 0 if none came of late.

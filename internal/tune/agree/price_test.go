@@ -91,3 +91,21 @@ func TestLinksHaveAPriceForAWhileAfterACut(t *testing.T) {
 		t.Errorf("they have one for %v", kept)
 	}
 }
+
+func TestAShiftBetweenTwoClocksIsNoQueueForACursor(t *testing.T) {
+	const parent, trip, delay = 3, 40 * ms, 200 * ms
+	for name, queue := range map[string]time.Duration{"a shift": 0, "a queue": delay} {
+		s := newScene(6, parent, 1)
+		s.view.Lag = time.Second
+		for i := range 2000 {
+			later := time.Duration(min(i/50, 1))
+			s.view.Me().Opinion.Parent = paxos.Only(parent)
+			s.Observe(&s.view, paxos.Sample{Kind: paxos.StatusTransit, Peer: parent, Time: later * delay, Trip: trip + later*queue})
+			s.Observe(&s.view, paxos.Sample{Kind: paxos.Transit, Peer: parent, Time: later * delay, Bytes: 1000, FlightBytes: 2000})
+			s.run(2*ms, nil)
+		}
+		if price := s.plan.Opinion.Price[parent]; (price - queue).Abs() > 10*ms {
+			t.Errorf("after %s of %v, the price is %v", name, delay, price)
+		}
+	}
+}

@@ -86,6 +86,11 @@ func (l *Least) Add(now, sample, memory time.Duration) time.Duration {
 	return min(l.least, l.before)
 }
 
+// Lift takes the samples so far to have been at least a floor.
+func (l *Least) Lift(floor time.Duration) {
+	l.least, l.before = max(l.least, floor), max(l.before, floor)
+}
+
 // Awake is a clock that stands still while its node is stalled, so that a node
 // does not blame others for a silence that it slept through.
 type Awake struct {

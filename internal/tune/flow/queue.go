@@ -32,6 +32,9 @@ func (q *Queue) Add(now, transit, roundTrip, memory time.Duration) time.Duration
 	return queue
 }
 
+// Lift says that no transit can be shorter than a floor, as the two clocks stand now.
+func (q *Queue) Lift(floor time.Duration) { q.base.Lift(floor) }
+
 // Recent returns the standing queue and the longest recent one. Both are 0 once the link
 // has had time to drain.
 func (q *Queue) Recent(now time.Duration) (standing, longest time.Duration) {

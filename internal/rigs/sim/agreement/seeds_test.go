@@ -49,9 +49,6 @@ func TestSeeds(t *testing.T) {
 				}
 				var err error
 				results[i], err = agreement.Run(options)
-				if expectSlowJoin(t, options, err) {
-					continue
-				}
 				if err != nil {
 					if breach, _ := errors.AsType[*agreement.RuleError](err); !*safety || breach.Rule != agreement.Progress && breach.Rule != agreement.NoFailure {
 						failed.Add(1)
