@@ -60,6 +60,9 @@ import (
 // generationShift puts the generation above the count of recoveries in an incarnation.
 const generationShift = 24
 
+// MinWitnesses is the fewest beside a core that is set aside, so that no single death stops a majority.
+const MinWitnesses = 2
+
 // roles is who counts in one generation.
 type roles struct {
 	witnesses, covered, aside, learners Set
@@ -326,7 +329,9 @@ func (n *Node) wantedLists() (wanted []facts.Cores) {
 		}
 	}
 	aside := n.plan.Benched & now.members()
-	if covered := n.plan.Covered & now.members() &^ aside; aside != 0 && covered != 0 && (aside|covered).Len() <= now.majority() {
+	covered := n.plan.Covered & now.members() &^ aside
+	witnesses := now.members() &^ aside &^ covered
+	if aside != 0 && covered != 0 && (aside|covered).Len() <= now.majority() && witnesses.Len() >= MinWitnesses {
 		list = assign(assign(list, aside, facts.Aside), covered, facts.Covered)
 	}
 	return append(wanted, list)

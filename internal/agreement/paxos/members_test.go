@@ -1,6 +1,7 @@
 package paxos_test
 
 import (
+	"slices"
 	"testing"
 
 	"tidewater.example/tidewater/internal/agreement/paxos"
@@ -33,5 +34,16 @@ func TestACoreFarBehindTheListOfCoresDecidesNothing(t *testing.T) {
 		s.submit(0, uint64(number+1))
 		s.talk(s.all()...)
 		s.expect(0, want...)
+	}
+}
+
+func TestNoPolicyMakesCommitsHangOnOneWitness(t *testing.T) {
+	s := newScript(t, 3)
+	s.cores[0].policy.benched, s.cores[0].policy.covered = paxos.Only(0), paxos.Only(1)
+	s.elect(0, 1, 2)
+	s.submit(0, 7)
+	s.talk(0, 1)
+	if !slices.Contains(s.cores[0].decided, 7) {
+		t.Errorf("two of three cores decide nothing, as %+v", s.cores[0].Cores().Seats[:3])
 	}
 }

@@ -219,7 +219,7 @@ type Plan struct {
 	Nominate bool
 	Reason   Reason
 	// A leader keeps the learners in Benched as they are. It sets the members in it aside, if
-	// there are others in Covered, and all those together are at most a majority.
+	// there are others in Covered, and all those together are at most a majority and leave MinWitnesses.
 	Benched, Covered Set
 	// Expires, if it is ahead of View.Now, is when the next plan is wanted at the latest.
 	Expires time.Duration

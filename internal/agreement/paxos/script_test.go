@@ -19,6 +19,8 @@ type puppet struct {
 	parent     paxos.Set
 	gone, deaf paxos.Set
 	wantBytes  int
+	// benched and covered are as in a Plan.
+	benched, covered paxos.Set
 	// lingers has a leader keep its blocks open.
 	lingers bool
 }
@@ -31,6 +33,7 @@ func (p *puppet) Plan(v *paxos.View) paxos.Plan {
 	if plan.Tree[v.Self] = v.All; p.lingers {
 		plan.SealEvery, plan.SealBytes = 2*time.Second, 1<<20
 	}
+	plan.Benched, plan.Covered = p.benched, p.covered
 	plan.WantBytes, p.nominate = p.wantBytes, false
 	return plan
 }

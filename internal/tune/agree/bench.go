@@ -44,8 +44,8 @@ func (t *Tuner) setAside(v *paxos.View, w *ways) (aside, covered paxos.Set) {
 // and the rest are not as likely to die together. Where round trips show no sites, it is the first of the members.
 func (w *ways) region(members paxos.Set) paxos.Set {
 	size := (members.Len() - 1) / 2
-	if w.voters.Len()-size < 2 {
-		return 0 // one machine's death would be the price
+	if w.voters.Len()-size < paxos.MinWitnesses {
+		return 0
 	}
 	sited := false
 	for site := (w.voters - 1) & w.voters; site != 0; site = (site - 1) & w.voters {

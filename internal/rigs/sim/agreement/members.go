@@ -77,9 +77,15 @@ func (w *world) reseated(list facts.Cores) {
 	}
 }
 
-// checkList requires that no change undoes what an operator was granted.
+// checkList requires that no change undoes what an operator was granted, or leaves a lone witness.
 func (w *world) checkList(next facts.Cores) {
 	last := w.list()
+	with := func(role facts.Role) int {
+		return allCores.Where(func(c record.Core) bool { return next.Seats[c].Role == role }).Len()
+	}
+	if with(facts.Aside) > 0 && with(facts.Voter) < 2 {
+		w.fail(Progress, "every commit needs one core in %s", next.Encode())
+	}
 	for _, c := range w.machines {
 		had, has := last.Holds(c.id, c.ticket), next.Holds(c.id, c.ticket)
 		was, is := last.Seats[c.id], next.Seats[c.id]
@@ -340,13 +346,17 @@ func (w *world) seatsSettled() bool {
 
 // loseRegion has one core away for long, and a region covered meanwhile. The cluster must go on after
 // that region's power cut. It must also if any other minority dies, and the core then returns.
+// Three cores have no witnesses to spare, so they set none aside, and must go on if any other dies.
 func (w *world) loseRegion() {
 	cores := w.some(w.victim(), len(w.cores))
 	away, region := cores[0], cores[1:w.majority()]
 	w.tracef("core %d is away", away.id)
 	w.benched, w.covered, away.gone = paxos.Only(away.id), setOf(region), true
 	away.kill()
-	for start := w.Now(); !w.list().Frozen; w.RunUntil(w.Now() + settleStep) {
+	if len(cores) == 3 {
+		region = nil
+	}
+	for start := w.Now(); region != nil && !w.list().Frozen; w.RunUntil(w.Now() + settleStep) {
 		if w.Now()-start > settleLimit {
 			w.fail(Progress, "core %d is not set aside\n%s", away.id, w.describe())
 		}
@@ -360,7 +370,7 @@ func (w *world) loseRegion() {
 	w.settle()
 	w.result.Regions++
 	dead := w.some(away, w.majority())[1:]
-	if setOf(dead)&setOf(region) == 0 {
+	if region != nil && setOf(dead)&setOf(region) == 0 {
 		dead = nil
 	}
 	for _, c := range dead {

@@ -114,17 +114,17 @@ func (w *world) restore() {
 	next.deal([]func(){next.partition, next.cutLinks, next.changeWeather, next.pause, next.slowDisk, next.crash, next.retune})
 	next.RunUntil(next.shape.faultsFor)
 	next.mend()
-	arrived := next.awaitEarlierBatches("the restored cores commit nothing")
+	next.awaitCommit("the restored cores commit nothing")
 	w.checkRestored(parent, next)
 
 	spared := next.some(pick(w.rng, next.cores...), len(next.cores))
-	spared = slices.DeleteFunc(spared, func(c *core) bool { return !arrived || !next.maySpare(c) })
+	spared = slices.DeleteFunc(spared, func(c *core) bool { return !next.maySpare(c) })
 	if len(spared) > 0 && w.chance(0.5) {
 		next.abandonRestore(spared[0], w.backup)
 		spared = spared[1:]
 	}
 	w.bringBackOldSide(next, spared)
-	next.awaitCommit("the restored cores have stopped")
+	next.awaitEarlierBatches("the restored cores have stopped")
 }
 
 // drawUntil has half of the restores end at some command after the backup's first checkpoint.
@@ -218,27 +218,26 @@ func (w *world) awaitCommit(failure string) {
 	}
 }
 
-// awaitEarlierBatches is awaitCommit, and also runs until the leader has every batch that was made before.
-// One may hold a former leader's motion to set a core aside, which changes who can be spared.
-func (w *world) awaitEarlierBatches(failure string) (arrived bool) {
-	running := slices.DeleteFunc(slices.Clone(w.cores), func(c *core) bool { return c.process == nil })
+// awaitEarlierBatches is awaitCommit, and also runs until the leader has every batch that was made before,
+// by a core that still has its seat. Nobody listens to a removed one.
+func (w *world) awaitEarlierBatches(failure string) {
+	running := slices.DeleteFunc(slices.Clone(w.cores), func(c *core) bool { return c.gone || c.process == nil })
 	have := func(at, from *core) uint64 { return at.process.node.View().Me().Have[from.id] }
 	start, before := w.Now(), map[*core]uint64{}
 	for _, c := range running {
 		before[c] = have(c, c)
 	}
 	lacksOne := func(at *core) bool {
-		lacks := func(c *core) bool { return have(at, c) < min(before[c], have(c, c)) }
+		lacks := func(c *core) bool { return !c.left && have(at, c) < min(before[c], have(c, c)) }
 		return at.process.node.View().Me().Leading && slices.ContainsFunc(running, lacks)
 	}
 	w.awaitCommit(failure)
 	for slices.ContainsFunc(running, lacksOne) {
 		if w.Now()-start > settleLimit {
-			return false
+			w.fail(Progress, "the leader still lacks a batch\n%s", w.describe())
 		}
 		w.awaitCommit(failure)
 	}
-	return true
 }
 
 // checkRestored requires that the second history has the commands of the first up to where it says that they differ. A reader
