@@ -131,12 +131,13 @@ func (v *View) undeleted(run stream.Indexes) stream.Indexes {
 }
 
 // Keeps returns what each core has said that it keeps. For one that this process has not heard, that is a fact.
+// A status may be of an earlier run than the fact is, so only a current one shortens a retention.
 func (n *Node) Keeps() (keeps facts.Keeps) {
 	recorded, fellows := n.seq.Docket().State.Keeps, n.view.fellows()
 	for c := range n.view.All.All() {
 		ticket := n.members.known.Seats[c].Ticket
 		keep := recorded.Of(c, ticket)
-		if p := &n.view.Peers[c]; p.Run != 0 {
+		if p := &n.view.Peers[c]; p.Run != 0 && (n.view.current(c) || p.Retention.Covers(keep.Retention)) {
 			keep.Retention = p.Retention
 		}
 		if fellows.Has(c) {
@@ -149,6 +150,11 @@ func (n *Node) Keeps() (keeps facts.Keeps) {
 		}
 	}
 	return keeps
+}
+
+// current reports whether a core's status was sent after the present ballot had decided something.
+func (v *View) current(c record.Core) bool {
+	return c == v.Self || v.Peers[c].Chosen.Ballot == v.Me().Ballot
 }
 
 // checkLastCopies returns an error if a core may have commands that none of some others has, and that nobody gave up.

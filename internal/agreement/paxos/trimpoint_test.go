@@ -4,7 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"tidewater.example/tidewater/internal/agreement/facts"
 	"tidewater.example/tidewater/internal/agreement/paxos"
+	"tidewater.example/tidewater/internal/agreement/record"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -24,5 +26,35 @@ func TestARefillWaitsForALongLogWhoseCoreRestarts(t *testing.T) {
 		if got := v.Holders(paxos.Only(short)); got != want {
 			t.Errorf("after %v without the long log, it asks %03b", silence, got)
 		}
+	}
+}
+
+func TestAnOldStatusShortensNoRetention(t *testing.T) {
+	short, long := facts.Retention{Age: time.Minute}, facts.Retention{Age: time.Hour}
+	s := newScript(t, 3)
+	restart := func(r facts.Retention) {
+		s.retentions[2] = r
+		s.boot(2, record.State{})
+	}
+	s.elect(0, 1, 2)
+	restart(short)
+	s.decide(facts.Barrier{})
+	restart(long)
+	s.talk(0, 2)
+	s.loses = func(_ record.Core, m paxos.Message) bool {
+		status, ok := m.(*paxos.Status)
+		return ok && status.From == 2
+	}
+	s.decide(facts.Retain{Keeps: s.cores[0].Keeps()})
+	s.elect(1, 0)
+	s.decide(facts.Barrier{})
+	if got := s.cores[1].Keeps()[2].Retention; got != long {
+		t.Errorf("a leader that missed the restart has the silent core keep %+v", got)
+	}
+	s.loses = nil
+	restart(short)
+	s.talk(s.all()...)
+	if got := s.cores[1].Keeps()[2].Retention; got != short {
+		t.Errorf("the core asks for less, and keeps %+v", got)
 	}
 }
