@@ -200,11 +200,7 @@ func (f *Folder) issue(request identity.Request, names []string, renew bool, sea
 	for i, name := range names {
 		r := request
 		r.Name, r.Seat = name, seatOf(name)
-		r.Key, err = f.requestedKey(name)
-		if err != nil {
-			return err
-		}
-		if requests[i], err = f.complete(r, renew); err != nil {
+		if requests[i], err = f.prepare(r, renew); err != nil {
 			return err
 		}
 	}
@@ -215,24 +211,40 @@ func (f *Folder) issue(request identity.Request, names []string, renew bool, sea
 	if err != nil {
 		return err
 	}
-	if err := (vfs.OS{}).MakeDir(filepath.Dir(f.CredentialsFile(""))); err != nil {
+	if err := f.makeCredentialsDir(); err != nil {
 		return err
 	}
 	var writers errgroup.Group
 	writers.SetLimit(16) // to overlap their waits for the disk
 	for _, r := range requests {
-		writers.Go(func() error {
-			file, err := f.Authority.Issue(r)
-			if err == nil {
-				err = f.noteSigned(r)
-			}
-			if err != nil {
-				return err
-			}
-			return vfs.WriteFile(f.CredentialsFile(r.Name), append(file, revocations...))
-		})
+		writers.Go(func() error { return f.sign(r, revocations) })
 	}
 	return writers.Wait()
+}
+
+func (f *Folder) makeCredentialsDir() error {
+	return vfs.OS{}.MakeDir(filepath.Dir(f.CredentialsFile("")))
+}
+
+// prepare returns a request as it is to be signed, and changes nothing.
+func (f *Folder) prepare(r identity.Request, renew bool) (_ identity.Request, err error) {
+	r.Key, err = f.requestedKey(r.Name)
+	if err != nil {
+		return r, err
+	}
+	return f.complete(r, renew)
+}
+
+// sign writes the credentials for a prepared request.
+func (f *Folder) sign(r identity.Request, revocations []byte) error {
+	file, err := f.Authority.Issue(r)
+	if err == nil {
+		err = f.noteSigned(r)
+	}
+	if err != nil {
+		return err
+	}
+	return vfs.WriteFile(f.CredentialsFile(r.Name), append(file, revocations...))
 }
 
 // checkZones refuses to leave a new name without a zone by oversight, beside names that keep theirs.

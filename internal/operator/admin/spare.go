@@ -3,6 +3,7 @@ package admin
 import (
 	"fmt"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"tidewater.example/tidewater/internal/agreement/record"
@@ -31,8 +32,9 @@ func (f *Folder) Replace(request identity.Request, address string) error {
 	request.Role, request.Seat = identity.Core, f.seatOf(request.Name)
 	since := max(uint64(now.UnixNano()), f.spareOf(request.Name).Since+1)
 	request.Spare = record.Spare{Ticket: request.Seat.Ticket, Since: since, Address: address}
-	if _, err := f.complete(request, true); err != nil {
-		return err // before anything is revoked
+	request, err = f.prepare(request, true)
+	if err != nil {
+		return err
 	}
 	earlier, err := f.Revocations()
 	if err != nil {
@@ -42,10 +44,15 @@ func (f *Folder) Replace(request identity.Request, address string) error {
 	if err != nil {
 		return err
 	}
-	if err := vfs.WriteFile(filepath.Join(f.dir, revocationsFile), append(earlier, revocation...)); err != nil {
+	if err := f.makeCredentialsDir(); err != nil {
 		return err
 	}
-	return f.issue(request, []string{request.Name}, true, func(string) identity.Seat { return request.Seat })
+	// Every later file carries the folder's revocations, so those change only once the spare exists.
+	revocations := slices.Concat(earlier, revocation)
+	if err := f.sign(request, revocations); err != nil {
+		return err
+	}
+	return vfs.WriteFile(filepath.Join(f.dir, revocationsFile), revocations)
 }
 
 // spareOf returns the spare in a name's credentials, or none if they cannot be read.

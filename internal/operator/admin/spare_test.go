@@ -64,6 +64,10 @@ func TestARefusedSpareRevokesNothing(t *testing.T) {
 			t.Errorf("%+v gives %v", c, err)
 		}
 	}
+	f.requested = identity.RequestedKeys{}
+	if err := f.Replace(identity.Request{Name: "east"}, "spare:7400"); err == nil || !strings.Contains(err.Error(), "none of the requests") {
+		t.Errorf("a request in another name gives %v", err)
+	}
 	if _, err := os.Stat(f.dir + "/" + revocationsFile); err == nil {
 		t.Error("something is revoked")
 	}
