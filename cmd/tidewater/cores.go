@@ -141,13 +141,14 @@ func (c *addCoreCommand) Run(ctx context.Context) error {
 
 type removeCoreCommand struct {
 	ownerFlags
-	Name string `arg:"" help:"The core's name."`
+	Name             string `arg:"" help:"The core's name."`
+	ShortenRetention bool   `help:"Go on even if no other core's retention keeps as much. The commands that only this core kept are then deleted." noconfig:""`
 }
 
 func (c *removeCoreCommand) Run(ctx context.Context) error {
 	changer, folder, name, err := c.open(ctx, c.Name)
 	if err == nil {
-		err = changer.Remove(ctx, folder, name)
+		err = changer.Remove(ctx, folder, name, c.ShortenRetention)
 	}
 	if err != nil {
 		return err

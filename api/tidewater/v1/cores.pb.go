@@ -396,9 +396,11 @@ func (x *AddCore) GetTicket() uint64 {
 type RemoveCore struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The authority's revocation of the name, in PEM. It comes into force when the core has left.
-	Revocation    []byte `protobuf:"bytes,1,opt,name=revocation,proto3" json:"revocation,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Revocation []byte `protobuf:"bytes,1,opt,name=revocation,proto3" json:"revocation,omitempty"`
+	// Remove the core even if no other has a retention that keeps as much. The commands that only it kept are then deleted.
+	ShortenRetention bool `protobuf:"varint,2,opt,name=shorten_retention,json=shortenRetention,proto3" json:"shorten_retention,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RemoveCore) Reset() {
@@ -436,6 +438,13 @@ func (x *RemoveCore) GetRevocation() []byte {
 		return x.Revocation
 	}
 	return nil
+}
+
+func (x *RemoveCore) GetShortenRetention() bool {
+	if x != nil {
+		return x.ShortenRetention
+	}
+	return false
 }
 
 type MoveCore struct {
@@ -549,12 +558,13 @@ const file_tidewater_v1_cores_proto_rawDesc = "" +
 	"\aAddCore\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05place\x18\x02 \x01(\rR\x05place\x12\x16\n" +
-	"\x06ticket\x18\x03 \x01(\x04R\x06ticket\",\n" +
+	"\x06ticket\x18\x03 \x01(\x04R\x06ticket\"Y\n" +
 	"\n" +
 	"RemoveCore\x12\x1e\n" +
 	"\n" +
 	"revocation\x18\x01 \x01(\fR\n" +
-	"revocation\"$\n" +
+	"revocation\x12+\n" +
+	"\x11shorten_retention\x18\x02 \x01(\bR\x10shortenRetention\"$\n" +
 	"\bMoveCore\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\"\x15\n" +
 	"\x13ChangeCoresResponse2\xb8\x01\n" +

@@ -21,8 +21,7 @@ func (r Retention) KeepsAll() bool { return r.Bytes == 0 && r.Age == 0 }
 // Covers reports whether r keeps every command that another retention does, whatever the load.
 func (r Retention) Covers(other Retention) bool {
 	reaches := func(limit, other int64) bool { return limit == 0 || other != 0 && limit >= other }
-	return r.KeepsAll() ||
-		reaches(r.Bytes, other.Bytes) && reaches(int64(r.Age), int64(other.Age)) && (!r.PastSnapshot || other.PastSnapshot)
+	return reaches(r.Bytes, other.Bytes) && reaches(int64(r.Age), int64(other.Age)) && (!r.PastSnapshot || other.PastSnapshot)
 }
 
 // Keep is what one core keeps. The zero Keep is that of a core which has yet to say, and keeps all.

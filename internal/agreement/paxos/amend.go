@@ -12,7 +12,7 @@ import (
 
 // Amend returns the motion that puts a seat in a place: a new learner, or the seat that is there with
 // another address or Leaving. It refuses one that would leave too few live cores once all that leave are gone, and a removal
-// until enough of those are level, or if it would give up commands. It refuses to move a core that runs, lest two processes run as one, unless no other could decide that.
+// until enough of those are able and level, or if it would give up commands. It refuses to move a core that runs, lest two processes run as one, unless no other could decide that.
 func (n *Node) Amend(list facts.Cores, place record.Core, seat facts.Seat) (facts.Reseat, error) {
 	// A policy may be patient with a core that has just stopped.
 	running := n.view.All.Where(func(c record.Core) bool {
@@ -35,6 +35,9 @@ func (n *Node) Amend(list facts.Cores, place record.Core, seat facts.Seat) (fact
 	case live.Len() < majority:
 		return facts.Reseat{}, fmt.Errorf("that would leave no live majority: %d of %d cores must vote, and without %s only %d can",
 			majority, staying.Len(), namesOf(&list, staying&^live), live.Len())
+	case seat.Leaving && (live&n.view.Able()).Len() < majority && n.view.Quorum(n.view.Able()):
+		return facts.Reseat{}, fmt.Errorf("that would stop the commits: %d of the %d cores that would stay must store each, and the disk of %s hangs or is nearly full",
+			majority, staying.Len(), namesOf(&list, live&n.view.Impaired()))
 	case seat.Leaving && first && level.Len() < majority:
 		return facts.Reseat{}, fmt.Errorf("%d of the %d cores that would stay must have the whole log and every snapshot; try again when %s has caught up",
 			majority, staying.Len(), namesOf(&list, live&^level))

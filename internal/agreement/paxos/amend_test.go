@@ -204,3 +204,55 @@ func TestACoreThatRunsIsNotMovedThoughItDoesNotVote(t *testing.T) {
 		t.Errorf("once it has stopped: %v", err)
 	}
 }
+
+// impairments keep a core that runs from helping with commits, or end that.
+var impairments = map[string]func(*member, bool){
+	"its disk hangs":   func(m *member, is bool) { m.hangs = is },
+	"its disk is full": func(m *member, is bool) { m.SetDisk(paxos.Disk{Low: is}) },
+}
+
+func TestNoRemovalLeavesTheCommitsToAnImpairedCore(t *testing.T) {
+	for name, impair := range impairments {
+		t.Run(name, func(t *testing.T) {
+			s := newScript(t, 3)
+			s.elect(0, 1, 2)
+			removal, err := s.askToRemove(2)
+			if err != nil {
+				t.Fatal(err)
+			}
+			impair(s.cores[1], true)
+			s.decide(removal) // It was granted a moment sooner.
+			for range 10 {
+				s.talk(s.all()...)
+			}
+			if seat := s.cores[0].Cores().Seats[2]; seat.Role != facts.Voter {
+				t.Fatalf("the seat is %+v", seat)
+			}
+			if _, err := s.askToRemove(2); err == nil || !strings.Contains(err.Error(), "disk of b") {
+				t.Errorf("the request got %v", err)
+			}
+			impair(s.cores[1], false)
+			s.talk(s.all()...)
+			if seat := s.cores[0].Cores().Seats[2]; seat.Role != "" {
+				t.Errorf("in the end the seat is %+v", seat)
+			}
+		})
+	}
+}
+
+func TestALearnerWithoutRoomVotesOnlyIfThatStopsNoCommit(t *testing.T) {
+	for low, want := range map[paxos.Set]facts.Role{0b1000: facts.Voter, 0b1100: facts.Learner, 0b0111: facts.Voter} {
+		s := newScript(t, 4)
+		s.elect(0, 1, 2, 3)
+		for c := range low.All() {
+			s.cores[c].SetDisk(paxos.Disk{Low: true})
+		}
+		s.talk(s.all()...)
+		list := *s.cores[0].Cores()
+		list.Generation, list.Seats[3].Role = 1, facts.Learner
+		s.decide(facts.Reseat{Cores: list})
+		if got := s.cores[0].Cores().Seats[3].Role; got != want {
+			t.Errorf("with the disks %04b low, it is a %s", low, got)
+		}
+	}
+}

@@ -6,6 +6,7 @@ import (
 
 	"tidewater.example/tidewater/internal/agreement/facts"
 	"tidewater.example/tidewater/internal/agreement/record"
+	"tidewater.example/tidewater/internal/stream"
 )
 
 const (
@@ -24,8 +25,9 @@ const (
 type disk struct {
 	unsynced      []write
 	unsyncedBytes int
-	// synced counts the records before those.
-	synced int
+	// synced counts the records before those. movedAt is when it last rose, or a record came to an idle disk.
+	synced  int
+	movedAt time.Duration
 	// voter is the last Voter synced; whole is the latest Whole, synced or not.
 	voter record.Voter
 	whole bool
@@ -48,6 +50,11 @@ type write struct {
 
 func (n *Node) backlogged() bool { return n.disk.unsyncedBytes >= maxUnsyncedBytes }
 
+// hung returns Status.Hung.
+func (n *Node) hung() bool {
+	return len(n.disk.unsynced) > 0 && n.view.Now-n.disk.movedAt > stream.Promise
+}
+
 // SetFree reports the bytes left on the disk. Catching up takes half of them at a time, and so
 // waits for a trim where it would fill the disk. A core with a full disk could not start to make one.
 func (n *Node) SetFree(bytes int64) {
@@ -65,6 +72,9 @@ func (n *Node) store(r record.Record, payloadBytes int) {
 	_, block := r.(record.Block)
 	if block {
 		n.me.UnsyncedBlocks++
+	}
+	if len(n.disk.unsynced) == 0 {
+		n.disk.movedAt = n.view.Now
 	}
 	n.disk.unsynced = append(n.disk.unsynced, write{at: n.now, bytes: payloadBytes + recordCostBytes, block: block})
 	n.disk.unsyncedBytes += payloadBytes + recordCostBytes
@@ -94,6 +104,7 @@ func (n *Node) Synced(now time.Duration, count int) {
 	}
 	done := n.disk.unsynced[:count]
 	n.disk.unsynced, n.disk.synced = n.disk.unsynced[count:], n.disk.synced+count
+	n.disk.movedAt = n.view.Now
 	// The caller may hold back records that nothing waits for, so those are not timed.
 	if i := slices.IndexFunc(done, func(w write) bool { return w.then != nil }); i >= 0 {
 		n.observe(Sample{Kind: Sync, Time: now - done[i].at})

@@ -104,19 +104,31 @@ func (v *View) mayFill(hole record.Hole) bool {
 	return !ok || awaited&^v.lacking(hole) != 0
 }
 
+// rewoundBefore returns the other cores whose logs may keep a block of a hole, and cannot serve it yet.
+// No leap waits for those, since each may have to leap itself.
+func (v *View) rewoundBefore(hole record.Hole) Set {
+	return (v.Others() & v.fellows()).Where(func(c record.Core) bool {
+		p := &v.Peers[c]
+		return max(hole.First, p.LastBlock+1) < min(hole.Next, p.Disk.KeptTo+1)
+	})
+}
+
 // Filling reports whether the log has a hole that another core may fill. The core is then not level, and a lost disk not recovered.
 func (n *Node) Filling() bool {
 	f := &n.filling
 	if f.look != nil {
 		n.setHoles(f.look())
 	}
-	return f.rebases > 0 || slices.ContainsFunc(f.holes, n.view.mayFill)
+	return f.rebases > 0 || slices.ContainsFunc(f.holes, func(hole record.Hole) bool {
+		awaited, _ := n.view.Awaited()
+		return n.view.mayFill(hole) || awaited&n.view.rewoundBefore(hole) != 0
+	})
 }
 
 // Lost returns the hole that a block lies in, if all cores are there, and say that they have none of it.
 func (n *Node) Lost(block uint64) (record.Hole, bool) {
 	hole, ok := n.filling.holes.At(block)
-	sayers := n.view.lacking(hole) &^ n.me.Opinion.Gone
+	sayers := n.view.lacking(hole) &^ n.view.rewoundBefore(hole) &^ n.me.Opinion.Gone
 	return hole, ok && n.view.Others()&^sayers == 0
 }
 

@@ -284,7 +284,8 @@ func (n *Node) stepDue() bool {
 	return n.view.Learners|n.view.Aside|n.plan.Benched != 0 || n.members.applied.Frozen
 }
 
-// nextStep returns the list with one change, or as it is. No step leaves the live cores without a quorum.
+// nextStep returns the list with one change, or as it is. No step leaves the live cores without a quorum, nor takes
+// that from the able ones. Where those have none, as when all disks are low, a new core may be the cure.
 func (n *Node) nextStep() facts.Cores {
 	list := n.members.applied
 	for c := range (n.view.Learners & n.view.Others()).All() {
@@ -294,15 +295,18 @@ func (n *Node) nextStep() facts.Cores {
 		}
 	}
 	for _, next := range n.wantedLists() {
-		able, leaving := n.live(), rolesOf(&next).learners&^n.view.Learners
+		ready, leaving := n.live(), rolesOf(&next).learners&^n.view.Learners
 		if leaving != 0 {
-			// A status from before its sender heard of the removal tells of no reread.
-			able = n.level().Where(func(c record.Core) bool { return n.view.Peers[c].Generation >= list.Generation })
+			// A status from before its sender heard of the removal tells of no reread, and only a vote shows that its disk works.
+			ready = n.level().Where(func(c record.Core) bool { return n.view.Peers[c].VotedIn >= list.Generation && !n.view.Peers[c].Hung })
 		}
-		if next == list || !rolesOf(&next).quorum(able) {
+		if next == list || !rolesOf(&next).quorum(ready) {
 			continue
 		}
-		if leaving != 0 && n.checkLastCopies(leaving.First(), able&rolesOf(&next).members()) != nil {
+		if able := n.view.Able(); n.view.Quorum(able) && !rolesOf(&next).quorum(able) {
+			continue
+		}
+		if leaving != 0 && n.checkLastCopies(leaving.First(), ready&rolesOf(&next).members()) != nil {
 			continue
 		}
 		if list.Frozen {

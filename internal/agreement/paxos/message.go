@@ -74,6 +74,8 @@ type Status struct {
 	InBranch  stream.Branch
 	NextIndex uint64
 	Disk      Disk
+	// Hung says that no write has reached the disk for stream.Promise, though one waits.
+	Hung bool
 	// Holes are those in its log. If they are too many to tell, they are those within the blocks of HolesIn.
 	Holes   record.Holes
 	HolesIn record.Hole
@@ -121,6 +123,8 @@ type Disk struct {
 	Oldest uint64
 	// Aside has the commands of a log that was set aside for a checkpoint.
 	Aside stream.Indexes
+	// KeptTo is the last block of a log that is rewound, or 0. It serves none after Status.LastBlock until it is past it again.
+	KeptTo uint64
 }
 
 // Ledger is a core's answer to a new ballot, or to a core that recovers.

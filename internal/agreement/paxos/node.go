@@ -311,6 +311,7 @@ func (n *Node) replan() {
 	n.measureLag()
 	n.view.Reachable, n.me.LastBlock, n.me.NextIndex = n.reachable(), n.seq.Last().Number, n.seq.Last().NextIndex()
 	n.view.Backlog = float64(n.disk.unsyncedBytes) / maxUnsyncedBytes
+	n.me.Hung = n.hung()
 	n.plan = n.policy.Plan(&n.view)
 	if heir := n.plan.Opinion.Heir; n.plan.Nominate && n.me.Sure && n.view.All.Has(heir) && !n.awaitsSurvivors() {
 		n.raiseBallot(record.Ballot{Round: n.me.Ballot.Round + 1, Core: heir, Run: n.view.Peers[heir].Run})

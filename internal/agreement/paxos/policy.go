@@ -129,6 +129,14 @@ func (v *View) Quorum(cores Set) bool {
 // messages, by any route, itself included.
 func (v *View) Voters() Set { return v.inTouch(v.Counted()) }
 
+// Impaired returns the cores whose disks hang or are short of space.
+func (v *View) Impaired() Set {
+	return v.All.Where(func(c record.Core) bool { return v.Peers[c].Hung || v.Peers[c].Disk.Low })
+}
+
+// Able returns the cores that new commits can rest on, learners too: they are sure, in touch and not impaired.
+func (v *View) Able() Set { return v.inTouch(v.All) &^ v.Impaired() }
+
 func (v *View) inTouch(cores Set) Set {
 	return cores.Where(func(c record.Core) bool {
 		p := &v.Peers[c]

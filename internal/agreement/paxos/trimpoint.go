@@ -144,7 +144,9 @@ func (n *Node) Keeps() (keeps facts.Keeps) {
 			keep.Leftover = n.view.Leftover(c)
 		}
 		keep.Leftover = n.view.undeleted(keep.Leftover)
-		if keep != (facts.Keep{Ticket: keep.Ticket}) {
+		// A learner's wish counts once it has run, so that is on record even if it keeps all.
+		hasRun := n.view.Peers[c].Run != 0 || keep.Ticket != 0
+		if keep != (facts.Keep{Ticket: keep.Ticket}) || n.view.Learners.Has(c) && hasRun {
 			keep.Ticket = ticket
 			keeps[c] = keep
 		}

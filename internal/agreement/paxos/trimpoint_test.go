@@ -7,6 +7,7 @@ import (
 	"tidewater.example/tidewater/internal/agreement/facts"
 	"tidewater.example/tidewater/internal/agreement/paxos"
 	"tidewater.example/tidewater/internal/agreement/record"
+	"tidewater.example/tidewater/internal/storage/trim"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -56,5 +57,22 @@ func TestAnOldStatusShortensNoRetention(t *testing.T) {
 	s.talk(s.all()...)
 	if got := s.cores[1].Keeps()[2].Retention; got != short {
 		t.Errorf("the core asks for less, and keeps %+v", got)
+	}
+}
+
+func TestALearnerThatKeepsAllDoesSoWhileItIsAway(t *testing.T) {
+	s := newScript(t, 3)
+	s.elect(0, 1, 2)
+	leader, list := s.cores[0], *s.cores[0].Cores()
+	list.Generation, list.Seats[3] = 1, facts.Seat{Name: "d", Ticket: 7, Role: facts.Learner}
+	s.decide(facts.Reseat{Cores: list})
+	if trim.Take(leader.Node).Askers.Has(3) {
+		t.Error("a learner that has never run holds the log")
+	}
+	leader.View().Peers[3].Run = 9
+	s.decide(facts.Retain{Keeps: leader.Keeps()})
+	leader.View().Peers[3] = paxos.Peer{} // as after a restart
+	if !trim.Take(leader.Node).Askers.Has(3) {
+		t.Error("its wish is forgotten")
 	}
 }

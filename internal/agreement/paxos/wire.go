@@ -220,7 +220,8 @@ func (s *Status) append(b []byte) []byte {
 		b = s.HolesIn.Append(b)
 	}
 	b = appendUints(codec.AppendUint(b, s.Call), s.Answers[:]...)
-	return s.Spares.Append(appendList(codec.AppendBool(b, s.Listening), s.Sightings))
+	b = s.Spares.Append(appendList(codec.AppendBool(b, s.Listening), s.Sightings))
+	return codec.AppendBool(codec.AppendUint(b, s.Disk.KeptTo), s.Hung)
 }
 
 // Append appends the encoding of s.
@@ -257,6 +258,7 @@ func readStatus(r *codec.Reader) *Status {
 	s.Call, s.Answers = r.Uint(), readPerCore(r, (*codec.Reader).Uint)
 	s.Listening, s.Sightings = r.Bool(), readList(r, readSighting)
 	s.Spares = record.ReadSpares(r)
+	s.Disk.KeptTo, s.Hung = r.Uint(), r.Bool()
 	return s
 }
 

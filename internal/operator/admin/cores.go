@@ -285,7 +285,7 @@ func (c *Changer) freePlace() (place record.Core) {
 }
 
 // Remove returns once a core has left the list, and its credentials are revoked.
-func (c *Changer) Remove(ctx context.Context, folder *Folder, name string) error {
+func (c *Changer) Remove(ctx context.Context, folder *Folder, name string, shortenRetention bool) error {
 	if err := c.awaitCurrent(ctx); err != nil {
 		return err
 	}
@@ -296,7 +296,8 @@ func (c *Changer) Remove(ctx context.Context, folder *Folder, name string) error
 	if err != nil {
 		return err
 	}
-	if err := c.change(ctx, &v1.ChangeCoresRequest{Name: name, Change: &v1.ChangeCoresRequest_Remove{Remove: &v1.RemoveCore{Revocation: revocation}}}); err != nil {
+	removal := &v1.RemoveCore{Revocation: revocation, ShortenRetention: shortenRetention}
+	if err := c.change(ctx, &v1.ChangeCoresRequest{Name: name, Change: &v1.ChangeCoresRequest_Remove{Remove: removal}}); err != nil {
 		return err
 	}
 	for start := time.Now(); c.seat(name) != nil; {

@@ -100,11 +100,10 @@ type Core struct {
 	blocks chan sequencer.Cut
 	// wanted has a damaged block that a reader waits for.
 	wanted chan uint64
-	// unwritten, held back since unwrittenAt, belongs to the machine's goroutine, as do the counts.
-	unwritten                    []record.Record
-	unwrittenAt                  time.Duration
-	handedRecords, syncedRecords uint64
-	tracer                       tracer
+	// unwritten, held back since unwrittenAt, belongs to the machine's goroutine.
+	unwritten   []record.Record
+	unwrittenAt time.Duration
+	tracer      tracer
 
 	// mu guards machine, its policy, standing and reads. It is never held across a wait.
 	mu       sync.Mutex

@@ -24,7 +24,7 @@ func (c *Core) describe(status *v1.NodeStatus) {
 		Place: uint32(c.self), Ballot: v.Me().Ballot.Round*record.MaxCores + uint64(v.Me().Ballot.Core),
 		Leading: v.Me().Leading && inTouch, Voting: v.Voters().Has(c.self) && c.machine.Seated(), Generation: list.Generation, Listed: list.Listed,
 		DiskUsedBytes: uint64(s.space.used), DiskFreeBytes: uint64(s.space.free),
-		DiskReserveBytes: uint64(s.space.reserve), DiskLow: s.space.low, DiskHangs: s.stalls.disk.stalled,
+		DiskReserveBytes: uint64(s.space.reserve), DiskLow: s.space.low, DiskHangs: s.stalls.hung,
 	}
 	status.Agreement, status.LastIndex, status.Counters.BallotsWon = a, c.machine.LastIndex(), s.ballotsWon
 	if status.WaitingFor = s.waiting; s.reviewedAt == 0 {

@@ -75,3 +75,39 @@ func testALostSnapshotStaysLostWhileACoreIsDown(t *testing.T) {
 	}
 	c.wantSnapshot(c.addresses[0], 1, []byte("the one before"))
 }
+
+func TestTheFallbackGoesOnlyOnceLowDisksStopTheCommits(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := inSegments(t)
+		client := c.dial()
+		c.publish(client, 2, []byte("good"))
+		c.publish(client, 6, []byte("wrong"))
+		c.retainOnAll(store.Retention{Bytes: 1})
+		c.awaitOldest(0, 3)
+		c.disks[2].SetCapacity(100 << 20)
+		c.awaitWaiting(2, "too little disk")
+		c.never(0, "has given up the fallback", func(s *v1.NodeStatus) bool { return s.GetOldestIndex() != 3 })
+		c.disks[1].SetCapacity(100 << 20)
+		c.awaitOldest(0, 7)
+	})
+}
+
+func TestASnapshotThatOnlyADeadCoreHasHoldsUpNoVoteAndNoRemoval(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t, 5)
+		client, state := c.dial(), randomState(stream.ChunkBytes)
+		c.submitApart(client, 3)
+		c.stop(3, 4)
+		c.publish(client, 2, state)
+		c.stop(0)
+		c.spoilSnapshot(1, 2, 0)
+		c.spoilSnapshot(2, 2, 0)
+		c.disks[4].PowerCut()
+		c.start(3)
+		c.start(4)
+		c.awaitReady(4)
+		c.await(1, "the dead core may be removed", func(*v1.NodeStatus) bool { return c.cores[1].MayRemove(0) == nil })
+		c.start(0)
+		c.wantSnapshot(c.addresses[4], 2, state)
+	})
+}

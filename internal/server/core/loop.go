@@ -52,7 +52,6 @@ func (c *Core) turn(arrived []received, synced int) (effects paxos.Effects, held
 	now := c.now()
 	c.tracer.beforeTurn(arrived)
 	c.machine.Synced(now, synced)
-	c.syncedRecords += uint64(synced)
 	for _, r := range arrived {
 		if _, seating := r.message.(paxos.Seating); seating || c.machine.Admits(r.from, r.ticket, r.since) {
 			c.machine.Receive(now, r.from, r.message)

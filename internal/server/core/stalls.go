@@ -28,12 +28,15 @@ func (w *work) note(now time.Duration, done, due uint64) {
 	w.stalled = now-w.movedAt > stallAfter
 }
 
-// stalls has the records that the writer was handed, the leader's slots, and the core's own batches.
-type stalls struct{ disk, slots, batches work }
+// stalls has the state of the disk, the leader's slots, and the core's own batches.
+type stalls struct {
+	hung           bool
+	slots, batches work
+}
 
-func (s *stalls) note(v *paxos.View, synced, handed uint64) {
+func (s *stalls) note(v *paxos.View) {
 	leader, _ := v.Leader()
-	s.disk.note(v.Now, synced, handed)
+	s.hung = v.Me().Hung
 	s.slots.note(v.Now, v.Me().Applied, v.Peers[leader].Proposed)
 	s.batches.note(v.Now, v.Me().Closed, v.Me().Have[v.Self])
 }
@@ -41,7 +44,7 @@ func (s *stalls) note(v *paxos.View, synced, handed uint64) {
 // why returns "" if all work moves.
 func (s *stalls) why() string {
 	switch {
-	case s.disk.stalled:
+	case s.hung:
 		return "the disk hangs or is far too slow: a write has waited for over 2 s, and the core's votes wait with it; check the disk"
 	case s.slots.stalled || s.batches.stalled:
 		return "commands have waited for over 2 s with none decided; check the other cores' disks, and the links between the cores"

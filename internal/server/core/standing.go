@@ -70,7 +70,7 @@ func (c *Core) review() {
 		s.inTouchAt = v.Now
 	}
 	c.links.watch(v)
-	s.stalls.note(v, c.syncedRecords, c.handedRecords)
+	s.stalls.note(v)
 	away, refusal := c.whyAway(v), c.whyRefuse(v)
 	// One that leaves goes on as it was, until its neighbors have other parents or the cores have dropped it.
 	s.live = away == "" && !c.machine.Transferring() || s.live && v.Leaving && c.machine.Seated() && v.Now-s.inTouchAt <= lostFor
@@ -124,6 +124,8 @@ func (c *Core) whyAway(v *paxos.View) string {
 		return c.whyRecovering(v)
 	case c.machine.AwaitsFounders():
 		return "the core is starting, and has yet to hear a founder of the cluster"
+	case v.Learners.Has(c.self) && v.Me().Disk.Low:
+		return "joining: too little disk is left here to take commits; add space, or trim the log"
 	case v.Learners.Has(c.self):
 		return "joining: catching up with the other cores before it votes"
 	case v.Now-c.standing.inTouchAt > lostFor || c.standing.inTouchAt == 0:

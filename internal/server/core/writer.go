@@ -33,7 +33,7 @@ func (c *Core) handToWriter(effects paxos.Effects) {
 	})
 	if hurry || effects.Charter != nil || len(c.unwritten) > 0 && c.now()-c.unwrittenAt > unhurriedFor {
 		c.writes.Put(write{effects.Charter, c.unwritten})
-		c.unwritten, c.handedRecords = nil, c.handedRecords+uint64(len(c.unwritten))
+		c.unwritten = nil
 	}
 }
 

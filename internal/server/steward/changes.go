@@ -14,6 +14,7 @@ import (
 	"tidewater.example/tidewater/internal/agreement/record"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/operator/admin"
+	"tidewater.example/tidewater/internal/storage/trim"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -83,6 +84,9 @@ func (s *Steward) motionFor(r *v1.ChangeCoresRequest, revocation *facts.Revocati
 		return nil, nil //nolint:nilnil // there is nothing to decide
 	}
 	motion, err := s.Machine.Amend(list, place, seat)
+	if removal := r.GetRemove(); err == nil && removal != nil && !removal.GetShortenRetention() {
+		err = trim.Take(s.Machine).CheckRemoval(place)
+	}
 	if err != nil {
 		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
 	}

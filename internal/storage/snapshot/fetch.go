@@ -113,7 +113,11 @@ func (f *fetch) Read(p []byte) (int, error) {
 		}
 		if f.hangUp(); !errors.Is(context.Cause(f.call), errSlow) {
 			f.rates.note(f.now(), f.peer, 0)
-			if f.failed[f.peer] = true; err != io.EOF { //nolint:errorlint // a wrapped EOF is a lost connection
+			f.failed[f.peer] = true
+			switch {
+			case errors.Is(err, errOutOfReach):
+				f.unanswered = cmp.Or(f.unanswered, err)
+			case err != io.EOF: //nolint:errorlint // a wrapped EOF is a lost connection
 				f.unanswered = errors.New(err.Error())
 			}
 		}

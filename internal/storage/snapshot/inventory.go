@@ -19,6 +19,9 @@ var (
 	ErrUnsent = errors.New("no core has sent more")
 	// ErrNowhere says that every core has answered, so that waiting is of no use.
 	ErrNowhere = errors.New("no core has a good copy")
+	// errOutOfReach says that only a core which has long been silent may have the bytes. They are
+	// not lost, but nothing waits for them, or a dead core could be neither removed nor done without.
+	errOutOfReach = errors.New("no core that answers has a good copy")
 )
 
 // Inventory decides which snapshots a core serves, fetches, waits for and removes. It has no I/O, clock or goroutine.
@@ -60,7 +63,7 @@ const (
 	countedOn standing = iota
 	// spared: it has yet to fetch it, but enough others have it to make a majority without this core.
 	spared
-	// done: it has it, or no core does.
+	// done: it has it, or no core in reach does.
 	done
 )
 
@@ -148,13 +151,16 @@ func (v *Inventory) Fetched(problems map[stream.Snapshot]error, current bool) {
 		if v.isLost(s) && errors.Is(problem, ErrUnsent) {
 			problems[s] = v.problems[s] // A core that has gone silent has said that it lacks the bytes.
 		}
-		stocked = stocked && errors.Is(problems[s], ErrNowhere)
+		stocked = stocked && isFutile(problems[s])
 	}
 	v.problems = problems
 	v.settled = v.settled || current
 	v.stocked = v.stocked || stocked
 	v.account()
 }
+
+// isFutile reports whether a fetch has failed so that waiting is of no use.
+func isFutile(err error) bool { return errors.Is(err, ErrNowhere) || errors.Is(err, errOutOfReach) }
 
 // isLost reports whether every core has said that it lacks some part of a snapshot.
 func (v *Inventory) isLost(s stream.Snapshot) bool {
@@ -164,7 +170,7 @@ func (v *Inventory) isLost(s stream.Snapshot) bool {
 func (v *Inventory) account() {
 	standings := map[stream.Snapshot]standing{}
 	for _, s := range v.docket.State.Snapshots() {
-		if v.shelf.Has(s.Snapshot) || v.isLost(s.Snapshot) {
+		if v.shelf.Has(s.Snapshot) || isFutile(v.problems[s.Snapshot]) {
 			standings[s.Snapshot] = done
 		} else if v.elsewhere[s.Snapshot] {
 			standings[s.Snapshot] = spared

@@ -246,6 +246,9 @@ func (k *Keeper) hold(ctx context.Context, s stream.Snapshot, first ...seatHolde
 		if peer == len(peers) {
 			return io.NopCloser(&storedBytes{k, s, offset, nil}), nil
 		}
+		if k.Survey().Silent.Has(peers[peer].Place) {
+			return nil, errOutOfReach
+		}
 		return k.send(ctx, peers[peer], request{Step: read, Snapshot: facts.Snapshot{Snapshot: s}, Offset: offset})
 	})
 	defer f.hangUp()

@@ -12,6 +12,7 @@ import (
 
 	"tidewater.example/tidewater/internal/agreement/facts"
 	"tidewater.example/tidewater/internal/agreement/paxos"
+	"tidewater.example/tidewater/internal/agreement/record"
 )
 
 // Room is a core's own log and disk.
@@ -35,7 +36,7 @@ type Advice struct {
 func (s Survey) Advise(room Room) (a Advice) {
 	asks := s.Asked()
 	holding := slices.DeleteFunc(slices.Clone(asks), func(ask Ask) bool {
-		return slices.ContainsFunc(asks, func(other Ask) bool { return other != ask && covers(other.Retention, ask.Retention) })
+		return slices.ContainsFunc(asks, func(other Ask) bool { return other != ask && other.Covers(ask.Retention) })
 	})
 	var kept []string
 	for _, ask := range holding {
@@ -54,14 +55,17 @@ func (s Survey) Advise(room Room) (a Advice) {
 	return a
 }
 
-// covers reports whether one retention keeps all that another does.
-func covers(r, other facts.Retention) bool {
-	size := r.Bytes == 0 || (other.Bytes > 0 && r.Bytes >= other.Bytes)
-	age := r.Age == 0 || (other.Age > 0 && r.Age >= other.Age)
-	if r.Bytes == other.Bytes && r.Age == other.Age {
-		return !r.PastSnapshot
+// CheckRemoval returns an error if the cluster would keep less without a core.
+func (s Survey) CheckRemoval(c record.Core) error {
+	own := s.Keeps[c].Retention
+	heirs := s.Askers.Where(func(p record.Core) bool {
+		return p != c && !s.Cores.Seats[p].Leaving && s.Keeps[p].Retention.Covers(own)
+	})
+	if heirs != 0 || !s.Askers.Has(c) {
+		return nil
 	}
-	return size && age
+	return fmt.Errorf("%s keeps %s, and no core that would stay keeps as much, so older commands would be deleted at once. "+
+		"Give another core that retention first, or let them go with --shorten-retention", s.Cores.Seats[c].Name, describe(own))
 }
 
 func (s Survey) differences(asks []Ask, kept string) string {

@@ -28,8 +28,10 @@ type Survey struct {
 	Keeps facts.Keeps
 	// Askers are the cores whose retentions count: all but a learner that has never said a word.
 	Askers paxos.Set
-	// Leading is for this core. Low says that a voter is short of disk.
+	// Leading is for this core. Low says that disks are so short of space that no quorum has room.
 	Leading, Low bool
+	// Silent are the cores that are no longer waited for.
+	Silent paxos.Set
 	// MostAreShort says that a majority of the members lack commands after the trim point.
 	MostAreShort bool
 	// These are as in package paxos.
@@ -45,7 +47,11 @@ func Take(n *paxos.Node) Survey {
 		Self: v.Self, Cores: *n.Cores(), Keeps: n.Keeps(), Leading: v.Me().Leading,
 		TrimPoint: v.TrimPoint(), DeletedBefore: v.DeletedBefore(), Lacked: n.Lacked(),
 	}
-	s.Low = v.Voters().Where(func(c record.Core) bool { return v.Peers[c].Disk.Low }) != 0
+	if awaited, ok := v.Awaited(); ok {
+		s.Silent = v.Others() &^ awaited
+	}
+	low := v.Voters().Where(func(c record.Core) bool { return v.Peers[c].Disk.Low })
+	s.Low = low != 0 && !v.Quorum(v.All&^s.Silent&^low)
 	if v.Me().Disk.Low {
 		s.Overdue = v.DeletedElsewhere()
 	}
@@ -147,5 +153,9 @@ func (s Survey) Asked() (asks []Ask) {
 
 // Describe returns a log's part of its core's status.
 func Describe(log *store.Log) paxos.Disk {
-	return paxos.Disk{Base: log.First().Number - 1, Oldest: log.Oldest().FirstIndex, Aside: log.Aside()}
+	disk := paxos.Disk{Base: log.First().Number - 1, Oldest: log.Oldest().FirstIndex, Aside: log.Aside()}
+	if end := log.End().Number; end > log.Last().Number {
+		disk.KeptTo = end
+	}
+	return disk
 }

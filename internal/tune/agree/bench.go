@@ -22,18 +22,19 @@ func (t *Tuner) longAbsence() time.Duration {
 
 // setAside returns the member to set aside, if any, and the region to cover against a power cut meanwhile.
 // The price is that those together cannot commit should all the others die. So it is paid only while that core
-// has long been the only one away, and it ends as soon as that core can vote or one of the witnesses is absent too.
+// has long been the only one away, and it ends as soon as that core can vote or one of the witnesses is absent or impaired.
 func (t *Tuner) setAside(v *paxos.View, w *ways) (aside, covered paxos.Set) {
 	away := v.Counted() &^ w.voters
 	absent := away.Where(func(c record.Core) bool { return c != v.Self && v.Now-v.Peers[c].HeardAt > outage })
 	if absent.Len() != 1 {
 		t.loneSince = v.Now
 	}
+	impaired := v.Impaired() &^ absent
 	switch {
-	case v.Aside != 0 && absent&v.Witnesses() == 0:
+	case v.Aside != 0 && (absent|impaired)&v.Witnesses() == 0:
 		return v.Aside & away, v.Covered
 	case away == absent && v.Now-t.loneSince > t.longAbsence():
-		if region := w.region(v.Counted()); region != 0 {
+		if region := w.region(v.Counted()); region != 0 && impaired&^region == 0 {
 			return absent, region
 		}
 	}

@@ -12,12 +12,16 @@ import (
 const heavyBacklog = 0.5
 
 // fit reports whether this core could lead or relay: for the time of an outage
-// it has been in touch, and has kept up to within a share of the promise.
+// it has been in touch, and has kept up to within a share of the promise. A disk that has hung
+// must work for longer, or the lead would go round among cores whose disks are all too slow.
 func (t *Tuner) fit(v *paxos.View, majorityTrip time.Duration) bool {
 	if trouble := t.trouble(v, majorityTrip); trouble != "" {
 		t.placement.unfitAt, t.placement.trouble = v.Now, trouble
 	}
-	return !v.Leaving && v.Now-t.placement.unfitAt > outage
+	if v.Me().Hung {
+		t.placement.soundAt = v.Now + 2*stream.Promise
+	}
+	return !v.Leaving && v.Now-t.placement.unfitAt > outage && v.Now >= t.placement.soundAt
 }
 
 // trouble returns what makes this core unfit right now, if anything does.
@@ -29,7 +33,7 @@ func (t *Tuner) trouble(v *paxos.View, majorityTrip time.Duration) paxos.Reason 
 	switch {
 	case !v.Me().Sure || !v.Quorum(v.Voters()):
 		return "this core was out of touch"
-	case v.Backlog >= heavyBacklog:
+	case v.Backlog >= heavyBacklog || v.Me().Hung:
 		return "this core's disk does not keep up"
 	case queued.Len() >= v.Majority():
 		return "the links into this core are full"
@@ -103,6 +107,8 @@ type placement struct {
 	// unfitAt is when this core was last out of touch or behind, and trouble how.
 	unfitAt time.Duration
 	trouble paxos.Reason
+	// soundAt is from when its disk no longer counts as one that hangs.
+	soundAt time.Duration
 	// left says that it has handed over to exit. An unfit heir may be exiting too, and hand back.
 	left bool
 }

@@ -169,7 +169,7 @@ func (p *process) requestSeat(place record.Core, was, seat facts.Seat) {
 	case was.Address != seat.Address:
 		request.Change = &v1.ChangeCoresRequest_Move{Move: &v1.MoveCore{Address: seat.Address}}
 	default:
-		request.Change = &v1.ChangeCoresRequest_Remove{Remove: &v1.RemoveCore{}}
+		request.Change = &v1.ChangeCoresRequest_Remove{Remove: &v1.RemoveCore{ShortenRetention: true}}
 	}
 	p.call(request, func(ctx context.Context) error {
 		w, err := p.w, p.steward.ChangeCores(ctx, "operator", request, &facts.Revocation{})
