@@ -124,10 +124,8 @@ func (c *Core) whyAway(v *paxos.View) string {
 		return c.whyRecovering(v)
 	case c.machine.AwaitsFounders():
 		return "the core is starting, and has yet to hear a founder of the cluster"
-	case v.Learners.Has(c.self) && v.Me().Disk.Low:
-		return "joining: too little disk is left here to take commits; add space, or trim the log"
 	case v.Learners.Has(c.self):
-		return "joining: catching up with the other cores before it votes"
+		return whyJoining(v)
 	case v.Now-c.standing.inTouchAt > lostFor || c.standing.inTouchAt == 0:
 		return c.whyNoQuorum(v)
 	case c.machine.AfterBlackout() && v.Me().Opinion.Gone != 0 && !v.Deciding() && !c.machine.Transferring():
@@ -142,6 +140,13 @@ func (c *Core) whyAway(v *paxos.View) string {
 	default:
 		return ""
 	}
+}
+
+func whyJoining(v *paxos.View) string {
+	if v.Me().Disk.Low {
+		return "joining: too little disk is left here to take commits; add space, or trim the log"
+	}
+	return "joining: catching up with the other cores before it votes"
 }
 
 func (c *Core) whyNoQuorum(v *paxos.View) string {

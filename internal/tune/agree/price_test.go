@@ -98,10 +98,13 @@ func TestAShiftBetweenTwoClocksIsNoQueueForACursor(t *testing.T) {
 		s := newScene(6, parent, 1)
 		s.view.Lag = time.Second
 		for i := range 2000 {
-			later := time.Duration(min(i/50, 1))
+			transit, took := time.Duration(0), trip
+			if i >= 50 {
+				transit, took = delay, trip+queue
+			}
 			s.view.Me().Opinion.Parent = paxos.Only(parent)
-			s.Observe(&s.view, paxos.Sample{Kind: paxos.StatusTransit, Peer: parent, Time: later * delay, Trip: trip + later*queue})
-			s.Observe(&s.view, paxos.Sample{Kind: paxos.Transit, Peer: parent, Time: later * delay, Bytes: 1000, FlightBytes: 2000})
+			s.Observe(&s.view, paxos.Sample{Kind: paxos.StatusTransit, Peer: parent, Time: transit, Trip: took})
+			s.Observe(&s.view, paxos.Sample{Kind: paxos.Transit, Peer: parent, Time: transit, Bytes: 1000, FlightBytes: 2000})
 			s.run(2*ms, nil)
 		}
 		if price := s.plan.Opinion.Price[parent]; (price - queue).Abs() > 10*ms {
