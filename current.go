@@ -15,6 +15,14 @@ func (r Reader) ReadIndex(ctx context.Context) (Position, error) {
 	return positionAfter(r.readIndex(ctx))
 }
 
+// ReadPresent is ReadIndex for a state that acts on time. Next is that position, and no reader had seen a later
+// LeaseTime, or more Restores, before the call. The other fields are empty.
+func (r Reader) ReadPresent(ctx context.Context) (Update, error) {
+	last, err := r.readIndex(ctx)
+	next, err := positionAfter(last, err)
+	return Update{Next: next, LeaseTime: last.LeaseTime.UTC(), Restores: last.Restores}, err
+}
+
 // ReadIndex is as [Reader.ReadIndex].
 func (c *Client) ReadIndex(ctx context.Context) (Position, error) {
 	cores, err := c.current()

@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"context"
 
+	"tidewater.example/tidewater"
 	"tidewater.example/tidewater/internal/base/wake"
 	"tidewater.example/tidewater/internal/stream"
 )
 
-// Sync waits until the replica has applied every command that was acknowledged, to anybody, before the call. A
-// [Replica.Read] after it is linearizable. It commits nothing and needs no Client: see [tidewater.Reader.ReadIndex].
+// Sync waits until the replica has applied every command that was acknowledged, to anybody, before the call, and
+// has seen as much lease time pass as anybody had. A [Replica.Read] after it is linearizable.
+// It commits nothing and needs no Client: see [tidewater.Reader.ReadPresent].
 // Sync fails if ctx or the replica ends first, so it never succeeds without a majority of the cores.
 func (r *Replica[V]) Sync(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
@@ -21,10 +23,11 @@ func (r *Replica[V]) Sync(ctx context.Context) error {
 		if err := r.Read(ctx, func(p Progress) { before = p.Next.Index }); err != nil {
 			return cmp.Or(r.Err(), err)
 		}
-		want, err := reader.ReadIndex(ctx)
+		present, err := reader.ReadPresent(ctx)
 		if err != nil {
 			return cmp.Or(r.Err(), err)
 		}
+		want := present.Next
 		if before > want.Index { // The cores have lost commands that the state has. Its subscription will tell.
 			_ = wake.After(ctx, stream.Promise/16)
 			continue
@@ -36,11 +39,16 @@ func (r *Replica[V]) Sync(ctx context.Context) error {
 				return true
 			}
 			epoch = p.Next.Epoch
-			return epoch > want.Epoch || (epoch == want.Epoch && p.Next.Index >= want.Index)
+			return epoch > want.Epoch || (epoch == want.Epoch && p.Next.Index >= want.Index && p.hasTimeOf(present))
 		})
 		if err != nil || epoch == want.Epoch {
 			return cmp.Or(r.Err(), err)
 		}
 		_ = wake.After(ctx, stream.Promise/16) // The epoch has changed since the read, so read again.
 	}
+}
+
+// hasTimeOf reports whether every lease that has ended by u has by p. A restore ends them all.
+func (p Progress) hasTimeOf(u tidewater.Update) bool {
+	return cmp.Or(cmp.Compare(p.Restores, u.Restores), p.LeaseTime.Compare(u.LeaseTime)) >= 0
 }

@@ -177,5 +177,6 @@ func (c *Client) ask(ctx context.Context, node string) answer {
 	if err != nil {
 		return answer{err: fmt.Errorf("%s: %w", node, err)}
 	}
-	return answer{at: Index{response.Msg.GetIndex(), response.Msg.GetEpoch()}, node: node}
+	r := response.Msg
+	return answer{at: Index{r.GetIndex(), r.GetEpoch(), stream.Time(r.GetLeaseTimeUs()), r.GetRestores()}, node: node}
 }

@@ -19,7 +19,12 @@ import (
 const maxCalls = 8192
 
 // Index is a read index, with its command's epoch.
-type Index struct{ Index, Epoch uint64 }
+type Index struct {
+	Index, Epoch uint64
+	// LeaseTime and Restores are those of the last block, which may have no command.
+	LeaseTime stream.Time
+	Restores  uint64
+}
 
 // ReadFunc waits for a read index as long as ctx lasts.
 type ReadFunc func(context.Context) (Index, error)
@@ -46,5 +51,7 @@ func (s service) ReadIndex(
 		return nil, connect.NewError(connect.CodeUnavailable, rpc.Brief(err))
 	}
 	s.wanted.Store(at.Index)
-	return connect.NewResponse(&v1.ReadIndexResponse{Index: at.Index, Epoch: at.Epoch}), nil
+	return connect.NewResponse(&v1.ReadIndexResponse{
+		Index: at.Index, Epoch: at.Epoch, LeaseTimeUs: uint64(at.LeaseTime), Restores: at.Restores,
+	}), nil
 }

@@ -46,7 +46,10 @@ func (c *Core) joinRead() *readRound {
 // endReads is for a caller that holds mu.
 func (c *Core) endReads(answer paxos.ReadIndex) {
 	for len(c.reads) > 0 && c.reads[0].number <= answer.Round {
-		c.reads[0].at = current.Index{Index: answer.Index, Epoch: answer.Epoch}
+		last := c.seq.Last()
+		c.reads[0].at = current.Index{
+			Index: answer.Index, Epoch: answer.Epoch, LeaseTime: last.Lease.Time, Restores: last.Restores,
+		}
 		close(c.reads[0].done)
 		c.reads = c.reads[1:]
 	}
