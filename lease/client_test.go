@@ -5,9 +5,11 @@ import (
 	"errors"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"tidewater.example/tidewater"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/internal/server/core/coretest"
 	"tidewater.example/tidewater/lease"
@@ -128,5 +130,67 @@ func TestAReplicaOfSomeLeasesHasTheTokensOfAnyOther(t *testing.T) {
 			})
 		}
 		callers.Wait()
+	})
+}
+
+func TestACurrentReadShowsNoLeaseThatAnotherSawEnd(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		cluster, table, ctx := coretest.Start(t), new(lease.Table), t.Context()
+		first, err := replica.Start(table, replica.Config{Source: cluster.Subscriber(), Client: cluster.Client()})
+		if err != nil {
+			t.Fatal(err)
+		}
+		var next tidewater.Position
+		granted, err := lease.NewClient(first, table).Acquire(ctx, "route", "ada", 2*time.Second)
+		err = errors.Join(err, first.Read(ctx, func(p replica.Progress) { next = p.Next }))
+		first.Close()
+		if err := errors.Join(err, join(t, cluster).AwaitEnd(ctx, granted)); err != nil {
+			t.Fatal(err)
+		}
+		source := &lateSource{Source: cluster.Subscriber(), opens: make(chan struct{})}
+		second, err := replica.Start(table, replica.Config{Source: source, From: next})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer second.Close()
+		<-source.opens
+		var held bool
+		err = errors.Join(second.Sync(ctx), second.Read(ctx, func(p replica.Progress) { _, held = table.Current("route", p) }))
+		if err != nil || held {
+			t.Errorf("the lease is held: %v, %v", held, err)
+		}
+	})
+}
+
+// lateSource holds a replica's subscription up for a second. A replica first asks it for its keys, and then subscribes.
+type lateSource struct {
+	replica.Source
+	calls atomic.Int64
+	opens chan struct{}
+}
+
+func (s *lateSource) FromSnapshot(restore tidewater.RestoreFunc) tidewater.Reader {
+	if s.calls.Add(1) == 2 {
+		close(s.opens)
+		time.Sleep(time.Second)
+	}
+	return s.Source.FromSnapshot(restore)
+}
+
+func TestAReplicaThatReadsNoLeasesAsksForNone(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		cluster, table := coretest.Start(t), new(lease.Table)
+		r, err := replica.Start(table, replica.Config{Source: cluster.Subscriber().Keys("west/"), Client: cluster.Client()})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer r.Close()
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		defer cancel()
+		err = lease.NewClient(r, table).Hold(ctx, "route", "ada", lease.MinHoldTTL, func(context.Context, lease.Lease) error { return nil })
+		time.Sleep(10 * time.Second) // for the withdrawal in the background
+		if next, _ := r.Client().ReadIndex(t.Context()); !errors.Is(err, tidewater.ErrRefused) || next.Index != 1 {
+			t.Errorf("Hold returned %v, and the next index is %d", err, next.Index)
+		}
 	})
 }

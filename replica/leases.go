@@ -4,6 +4,7 @@ package replica
 // names before it, and the requests of formats 1 to 4 have no key.
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 
@@ -16,17 +17,32 @@ func selectsLeases(prefix string) bool {
 	return prefix[:shared] == stream.LeasePrefix[:shared]
 }
 
+// widenForLeases returns prefixes that select all requests, if keys selects any.
+func widenForLeases(keys stream.Prefixes) stream.Prefixes {
+	if !slices.ContainsFunc(keys, selectsLeases) {
+		return keys
+	}
+	keys = slices.DeleteFunc(keys, func(prefix string) bool { return strings.HasPrefix(prefix, stream.LeasePrefix) })
+	if !slices.ContainsFunc(keys, selectsLeases) {
+		keys = append(keys, stream.LeasePrefix)
+	}
+	return keys
+}
+
+// checkVerdictComes refuses a request that the replica would never read, since its lease would be nobody's.
+func (r *Replica[V]) checkVerdictComes(key string) error {
+	if strings.HasPrefix(key, stream.LeasePrefix) && !r.keys.Select([]byte(key)) {
+		return fmt.Errorf("the replica reads no requests for leases: add %q to its Source's Keys", stream.LeasePrefix)
+	}
+	return nil
+}
+
 func mayHaveKey(c tidewater.Command) bool { return c.Sender != "" }
 
 // updates yields those of the Source, with all that a table needs if the Source has keys of leases.
 func (r *Replica[V]) updates(yield func(tidewater.Update, error) bool) {
-	from := r.config.From
-	keys := stream.Prefixes(r.reader(from).Prefixes())
+	from, keys := r.config.From, r.keys
 	if slices.ContainsFunc(keys, selectsLeases) {
-		keys = slices.DeleteFunc(keys, func(prefix string) bool { return strings.HasPrefix(prefix, stream.LeasePrefix) })
-		if !slices.ContainsFunc(keys, selectsLeases) {
-			keys = append(keys, stream.LeasePrefix)
-		}
 		unwanted := func(c tidewater.Command) bool { return mayHaveKey(c) && !keys.Select(c.Key) }
 		for update, err := range r.reader(from).Keys().SubscribeUpdates(r.life, from) {
 			reachedKeys := slices.ContainsFunc(update.Commands, mayHaveKey)

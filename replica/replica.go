@@ -86,6 +86,7 @@ var (
 // Replica runs a State. Its methods may be called concurrently.
 type Replica[V any] struct {
 	config     Config
+	keys       stream.Prefixes // that it reads
 	life       context.Context
 	end        context.CancelCauseFunc
 	tasks      sync.WaitGroup
@@ -130,6 +131,7 @@ func run[V any](state rules[V], freezer Freezer, config Config) (*Replica[V], er
 	r.progress.Next.Index = max(config.From.Index, 1)
 	r.life, r.end = context.WithCancelCause(context.Background())
 	r.published = 1
+	r.keys = widenForLeases(r.reader(config.From).Prefixes())
 	r.yieldTurn()
 	r.tasks.Go(func() { r.end(r.follow()) })
 	if config.PublishEvery > 0 {
@@ -172,15 +174,27 @@ func (r *Replica[V]) apply(update tidewater.Update) error {
 	// If a snapshot's stream fails after Restore has all that it needs, the subscription
 	// can go on from where it was, with commands that the state includes.
 	next := r.progress.Next.Index
-	if first := slices.IndexFunc(update.Commands, func(c tidewater.Command) bool { return c.Index >= next }); first >= 0 {
-		if err := r.judge(update.Commands[first:]); err != nil {
-			err = fmt.Errorf("applying the commands from index %d: %w", next, err)
-			r.end(err) // before anybody reads, since a commit that failed may have taken effect
-			return err
-		}
+	if err := r.store(update, next); err != nil {
+		err = fmt.Errorf("applying the commands from index %d: %w", next, err)
+		r.end(err) // before anybody reads, since a commit that failed may have taken effect
+		return err
 	}
 	if update.Next.Index >= next {
 		r.advance(Progress{Next: update.Next, Time: update.Time, LeaseTime: update.LeaseTime, Restores: update.Restores})
+	}
+	return nil
+}
+
+// store takes the state from an index to an update's end. The caller has the turn.
+func (r *Replica[V]) store(update tidewater.Update, next uint64) error {
+	if first := slices.IndexFunc(update.Commands, func(c tidewater.Command) bool { return c.Index >= next }); first >= 0 {
+		if err := r.judge(update.Commands[first:]); err != nil {
+			return err
+		}
+		next = update.Commands[len(update.Commands)-1].Index + 1
+	}
+	if advancer, is := r.state.(Advancer); is && update.Next.Index > next {
+		return advancer.Advance(r.life, update.Next)
 	}
 	return nil
 }

@@ -26,6 +26,13 @@ type Store[V any] interface {
 	Restore(ctx context.Context, s tidewater.Snapshot, state io.Reader) error
 }
 
+// Advancer is a Store that can move its position without commands. One that reads only some keys needs that. Or else it
+// starts again after the last command of its own, and a trim may have taken what it had passed since.
+type Advancer interface {
+	// Advance stores a later position, before which all is applied. An error ends the replica.
+	Advance(context.Context, tidewater.Position) error
+}
+
 // StartStore is [Start] for a Store, which goes on from its own position. ctx bounds only the
 // call of Position. After an error of the store, start it again.
 func StartStore[V any](ctx context.Context, store Store[V], config Config) (_ *Replica[V], err error) {
@@ -36,5 +43,9 @@ func StartStore[V any](ctx context.Context, store Store[V], config Config) (_ *R
 		return nil, fmt.Errorf("reading the store's position: %w", err)
 	}
 	freezer, _ := store.(Freezer)
-	return run(store, freezer, config)
+	r, err := run(store, freezer, config)
+	if _, advances := store.(Advancer); err == nil && !advances && len(r.keys) > 0 {
+		r.config.Logger.Warn("the store reads only some keys and has no Advance method, so a trim can pass its position")
+	}
+	return r, err
 }

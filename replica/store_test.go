@@ -174,3 +174,30 @@ func testAnEmptyJSONValueIsLoadedOnlyIntoAStateThatWritesOne(t *testing.T) {
 		}
 	}
 }
+
+func (d *database) Advance(_ context.Context, next tidewater.Position) error {
+	d.next = next
+	return nil
+}
+
+func TestAStoreOfSomeKeysOutlastsATrimThatItHadPassed(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		s, d := newStage(t), &database{next: tidewater.From(1)}
+		if _, err := s.Client().SubmitKeyed(t.Context(), "west/7", nil); err != nil {
+			t.Fatal(err)
+		}
+		for range 2 {
+			s.publish("other", "a")
+			end := s.publish("other", "b")
+			r, err := replica.StartStore(t.Context(), d, replica.Config{Application: "west", Source: s.Subscriber().Keys("west/")})
+			if err != nil {
+				t.Fatal(err)
+			}
+			err = s.await(r, end)
+			if r.Close(); err != nil || d.next.Index != end.Index || !slices.Equal(d.applied, []uint64{1}) {
+				t.Fatalf("%+v, %v", d, err)
+			}
+			s.trim(end.Index)
+		}
+	})
+}

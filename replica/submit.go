@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -33,7 +34,7 @@ func (r *Replica[V]) SubmitKeyed(ctx context.Context, key string, data []byte) (
 	if r.config.Client == nil {
 		return Result[V]{}, fmt.Errorf("%w: %w", tidewater.ErrRefused, errNoClient)
 	}
-	if err := r.Err(); err != nil {
+	if err := cmp.Or(r.Err(), r.checkVerdictComes(key)); err != nil {
 		return Result[V]{}, fmt.Errorf("%w: %w", tidewater.ErrRefused, err)
 	}
 	c := r.verdicts.open()
