@@ -65,7 +65,7 @@ func (c *Client) takeInTurn(ctx, patient context.Context, r *request) (Grant, er
 	for overtaken := false; ; {
 		if patient.Err() == nil {
 			// To take its turn, a caller must learn of it and get a command through.
-			r.TurnMillis = millis(min(max(delivery, 2*time.Duration(c.lag.Load())), maxTurn))
+			r.TurnMillis = millis(min(max(delivery, 2*c.lag.lasting()), maxTurn))
 		}
 		asked := time.Now()
 		l, err := c.obtain(ctx, *r)
@@ -97,7 +97,7 @@ func (c *Client) awaitTurn(ctx context.Context, name, id string) error {
 }
 
 // Withdraw gives up the place in line, or the lease, of the Claim with an ID, if it has one. That
-// Claim then fails with [ErrEnded], also if it is made again.
+// Claim then fails with [ErrEnded], also if it is made again within a day.
 func (c *Client) Withdraw(ctx context.Context, name, id string) error {
 	_, err := c.submit(ctx, withdrawalOf(name, id))
 	return err

@@ -30,8 +30,7 @@ type Client struct {
 	table    *Table
 	watcher  watcher
 	standIns standIns
-	// lag is how long the latest verdict took, as a time.Duration.
-	lag atomic.Int64
+	lag      lag
 }
 
 // NewClient returns a Client of the table that a replica keeps.
@@ -51,13 +50,24 @@ func (c *Client) obtain(ctx context.Context, r request) (Lease, error) {
 		return Lease{}, err
 	}
 	var grant change
-	var known bool
-	err = c.replica.Await(ctx, func(replica.Progress) bool { grant, known = c.table.changeAt(result.Index); return true })
+	var known, withdrawn bool
+	err = c.replica.Await(ctx, func(replica.Progress) bool {
+		grant, known = c.table.changeAt(result.Index)
+		withdrawn = r.Op == acquire && c.table.older.has(r)
+		return true
+	})
 	if err == nil && !known {
 		err = errOvertaken
 	}
 	if err != nil {
 		return Lease{}, fmt.Errorf("%w: reading the lease that command %d was given: %w", tidewater.ErrUnknown, result.Index, err)
+	}
+	switch {
+	case withdrawn:
+		c.abandon(withdrawalOf(r.Name, r.ID), time.Duration(r.Millis)*time.Millisecond, nil)
+		return Lease{}, errWithdrawn
+	case r.Op == acquire && grant.lease.Holder != r.Holder: // The table takes any request with the id for a repeat.
+		return Lease{}, fmt.Errorf("%w: %q holds the name under this id; give each attempt its own", ErrInvalid, grant.lease.Holder)
 	}
 	return grant.lease, nil
 }
@@ -122,7 +132,7 @@ func (c *Client) submit(ctx context.Context, r request) (result replica.Result[e
 	asked := time.Now()
 	switch result, err = c.replica.SubmitKeyed(ctx, Key(r.Name), data); {
 	case err == nil:
-		c.lag.Store(int64(time.Since(asked)))
+		c.lag.note(asked)
 		return result, result.Verdict
 	case result.Index > 0 && ctx.Err() == nil:
 		return result, fmt.Errorf("%w: %w", errOvertaken, err)

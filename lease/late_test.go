@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -97,5 +98,66 @@ func testHoldReleasesItsLeaseWhenItsReplicaEnds(t *testing.T) {
 	}
 	if _, err := join(t, cluster).Claim(ctx, lease.Claim{Name: "route", Holder: "bob", TTL: time.Hour, Patience: lease.Forever}); err != nil {
 		t.Errorf("the next caller got %v", err)
+	}
+}
+
+func TestAWithdrawnClaimFailsAfterManyOtherWithdrawals(t *testing.T) {
+	simulate(t, func(t *testing.T, s *simulated, client *lease.Client) {
+		for i := range 4200 {
+			s.apply([]byte(`{"lease":"withdraw","name":"route","id":"` + fmt.Sprint(i) + `"}`))
+		}
+		text, err := s.table.Clone().MarshalJSON()
+		if err := errors.Join(err, s.table.UnmarshalJSON(text)); err != nil {
+			t.Fatal(err)
+		}
+		_, err = client.Claim(t.Context(), lease.Claim{Name: "route", Holder: "bob", TTL: time.Hour, ID: "0"})
+		if l, held := s.lease(); held || !errors.Is(err, lease.ErrEnded) {
+			t.Errorf("the claim ended with %v, and left %+v", err, l)
+		}
+		time.Sleep(25 * time.Hour)
+		s.apply([]byte(`{"lease":"withdraw","name":"route","id":"next day"}`))
+		if later, err := s.table.MarshalJSON(); err != nil || len(later) >= len(text) {
+			t.Errorf("a day later the table has %d bytes, after %d: %v", len(later), len(text), err)
+		}
+	})
+}
+
+func TestAClaimWithAnotherHoldersIDGetsNoLease(t *testing.T) {
+	simulate(t, func(t *testing.T, s *simulated, client *lease.Client) {
+		claim := lease.Claim{Name: "route", Holder: "ada", TTL: time.Hour, ID: "1", Patience: lease.Forever}
+		first, err := client.Claim(t.Context(), claim)
+		if err != nil {
+			t.Fatal(err)
+		}
+		claim.Holder = "bob"
+		second, err := client.Claim(t.Context(), claim)
+		if held, _ := s.lease(); held != first.Lease || second.Token != 0 || !errors.Is(err, lease.ErrInvalid) {
+			t.Errorf("bob got %+v and %v, and the table has %+v", second, err, held)
+		}
+	})
+}
+
+func TestOnlyALastingLagLengthensADeadWaitersTurn(t *testing.T) {
+	for rounds, want := range map[int]time.Duration{1: 2 * time.Second, 2: 40 * time.Second} {
+		simulate(t, func(t *testing.T, s *simulated, ada *lease.Client) {
+			bob := lease.NewClient(s, &s.table)
+			s.lag = 20 * time.Second
+			for range rounds {
+				var calls sync.WaitGroup
+				for range 3 {
+					calls.Go(func() { _ = bob.Withdraw(t.Context(), "other", "1") })
+				}
+				calls.Wait()
+			}
+			s.lag = 0
+			held, err := ada.Acquire(t.Context(), "route", "ada", time.Hour)
+			_, _ = bob.Claim(t.Context(), lease.Claim{Name: "route", Holder: "bob", TTL: time.Hour, ID: "stays", Patience: time.Second})
+			err = errors.Join(err, ada.Release(t.Context(), held))
+			freed := time.Now()
+			_, claimErr := ada.Claim(t.Context(), lease.Claim{Name: "route", Holder: "carl", TTL: time.Hour, Patience: lease.Forever})
+			if err := errors.Join(err, claimErr); err != nil || time.Since(freed) != want {
+				t.Errorf("after %d slow rounds the next waited %v, want %v: %v", rounds, time.Since(freed), want, err)
+			}
+		})
 	}
 }

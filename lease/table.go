@@ -81,6 +81,7 @@ type Table struct {
 	byEnd     queue
 	tokens    tokens
 	withdrawn withdrawals
+	older     olderWithdrawals
 	restores  uint64   // as of the last command
 	recent    *changes // is no part of the replicated state
 }
@@ -110,7 +111,7 @@ func (t *Table) Apply(command tidewater.Command) error {
 		return fmt.Errorf("%w: the command has no time", ErrInvalid)
 	}
 	if r.Op == withdraw {
-		t.withdrawn.add(r)
+		t.noteWithdrawal(r, at)
 	}
 	switch e := t.byName[r.Name]; {
 	case r.Op == acquire && t.withdrawn.has(r):
