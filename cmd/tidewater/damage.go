@@ -13,7 +13,7 @@ import (
 
 // lossFlag is for the commands that copy a log.
 type lossFlag struct {
-	Yes bool `help:"Do not ask if the log is damaged, or lacks old commands that other cores keep. \"tidewater verify\" shows what would be lost."`
+	Yes bool `help:"Do not ask if the log is damaged, may end too soon, or lacks old commands that other cores keep. \"tidewater verify\" shows what would be lost."`
 }
 
 // consent goes on with a damaged log only on the operator's word.
@@ -22,12 +22,14 @@ func (f lossFlag) consent(ctx context.Context) restore.Consent {
 		var warning strings.Builder
 		if _, replaced := errors.AsType[restore.ReplacedError](r.Err()); replaced {
 			warning.WriteString("the log would lack a snapshot; add an older backup or an archive that has it with --from\n")
+		} else if r.Err() == nil {
+			warning.WriteString("the log may end too soon; use a source that goes further, unless this is the best that is left\n")
 		} else {
 			warning.WriteString("the log is damaged; use another core or backup, unless this is the best that is left\n")
 		}
 		printLosses(&warning, r)
 		if err := confirm(ctx, strings.TrimSpace(warning.String()), f.Yes); err != nil {
-			return fmt.Errorf("%w; %w", r.Err(), err)
+			return fmt.Errorf("%w; %w", restore.Refuse(r), err)
 		}
 		return nil
 	}
@@ -49,7 +51,12 @@ func printLosses(w io.Writer, r store.Report) {
 			lost("so commands %d to %d; \"tidewater export --from INDEX\" prints the good ones", first, next-1)
 		}
 	}
-	if r.Lost != nil || r.End.Number < r.Last.Number {
+	if r.Doubt != nil {
+		for line := range strings.SplitSeq(r.Doubt.Error(), "\n") {
+			fmt.Fprintf(w, "doubt     %s\n", line)
+		}
+	}
+	if r.Lost != nil || r.Doubt != nil || r.End.Number < r.Last.Number {
 		lost("any commands that were acknowledged from %d on", max(r.End.NextIndex(), r.Last.NextIndex()))
 	}
 	if r.BadSnapshot != nil {

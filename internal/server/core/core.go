@@ -266,7 +266,7 @@ func (c *Core) run(watchArchives func(context.Context)) {
 	for _, job := range []func(context.Context){
 		c.agree, c.write, c.publish, c.keepHouse, c.recordRevocations, c.links.run, c.history.run, c.steward.Run,
 		c.keeper.Run, c.checkGuess, c.tellLosses, c.answerBackups, c.fleet.Run,
-		c.showSpare, watchArchives,
+		c.showSpare, c.noteReach, watchArchives,
 	} {
 		group.Go(func() { job(c.ctx) })
 	}
@@ -278,7 +278,7 @@ func (c *Core) run(watchArchives func(context.Context)) {
 	c.intake.Close()
 	c.node.Close()
 	group.Wait()
-	if err := c.log.Close(); err != nil {
+	if err := errors.Join(c.log.NoteReach(), c.log.Close()); err != nil {
 		c.node.Logger().Warn("could not close the log", "error", err)
 	}
 }

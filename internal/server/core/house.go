@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/internal/agreement/paxos"
+	"tidewater.example/tidewater/internal/base/wake"
 	"tidewater.example/tidewater/internal/storage/trim"
 	"tidewater.example/tidewater/internal/stream"
 )
@@ -82,6 +83,17 @@ func (c *Core) keepHouse(ctx context.Context) {
 			return
 		case <-ticker.C:
 		}
+	}
+}
+
+// noteReach lets a backup or a restore see that the log has lost its end.
+func (c *Core) noteReach(ctx context.Context) {
+	for failing := false; wake.After(ctx, stream.Promise/2) == nil; {
+		err := c.log.NoteReach()
+		if err != nil && !failing {
+			c.node.Logger().Warn("could not note how far the log has come", "error", err)
+		}
+		failing = err != nil
 	}
 }
 

@@ -22,18 +22,19 @@ import (
 var ErrOutrun = errors.New("the core trims its log faster than it is copied, and its disk has no room to keep " +
 	"the rest for this backup; back up to a faster disk, or under less load")
 
-// Consent is asked about a log that is damaged, before it is backed up or restored as far as it is good.
-// Its error ends that.
+// Consent is asked about a log that is damaged or whose end is in doubt, before it is backed up or restored as far
+// as it is good. Its error ends that.
 type Consent func(store.Report) error
 
 // Refuse is the Consent that is never given.
-func Refuse(r store.Report) error { return r.Err() }
+func Refuse(r store.Report) error { return cmp.Or(r.Err(), r.Doubt) }
 
 func (c Consent) ask(r store.Report) error {
-	if errors.Is(r.Err(), store.ErrDamaged) {
+	err := r.Err()
+	if errors.Is(err, store.ErrDamaged) || (err == nil && r.Doubt != nil) {
 		return c(r)
 	}
-	return r.Err()
+	return err
 }
 
 // Backup copies a data folder, which may be in use, to a new archive. That has all that the log had at the start.

@@ -19,7 +19,9 @@ func OpenFolder(fs vfs.FS, dir string, options store.ViewOptions) (*Source, erro
 	if err != nil {
 		return nil, err
 	}
-	s := &Source{Report: view.Report(), name: dir, spans: view.Spans, legacy: view.Legacy, reader: folderReader{view}}
+	s := &Source{
+		Report: view.Report(), name: dir, spans: view.Spans, legacy: view.Legacy, votes: view.Votes, reader: folderReader{view},
+	}
 	for _, h := range view.CheckpointHeaders() {
 		read := func(context.Context) (record.Rebase, error) { return view.ReadCheckpoint(h.Number) }
 		s.checkpoints = append(s.checkpoints, checkpoint{endOf(h), read})

@@ -20,6 +20,8 @@ var errShort = errors.New("the backup was made with more blocks than this copy o
 type line struct {
 	// parts has first the one that leads.
 	parts []part
+	// rivals are the others whose accepts no decided block overrules, with those.
+	rivals []part
 	// It has the blocks after first, up to end. Readers may have those after oldest.
 	first, oldest, end archive.Point
 	// proven is how far they are known to be decided.
@@ -53,10 +55,12 @@ type part struct {
 	first, end archive.Point
 	// branch is the latest of those blocks.
 	branch stream.Branch
+	// standing is the result of standsUpTo.
+	standing uint64
 }
 
 func partOf(s *Source, span store.Span) part {
-	return part{s, startOf(span.First), endOf(span.Last), span.Last.Branch}
+	return part{Source: s, first: startOf(span.First), end: endOf(span.Last), branch: span.Last.Branch}
 }
 
 // join returns the latest history in some sources of one epoch.
@@ -73,16 +77,23 @@ func join(ctx context.Context, sources []*Source) (line, error) {
 		}
 		parts = append(parts, p)
 	}
+	for i, p := range parts {
+		parts[i].standing = p.standsUpTo(parts)
+	}
 	slices.SortStableFunc(parts, func(a, b part) int {
 		return cmp.Or(
-			cmp.Compare(b.branch.Number, a.branch.Number),
+			cmp.Compare(b.branch.Number, a.branch.Number), cmp.Compare(b.standing, a.standing),
 			cmp.Compare(b.end.NextIndex, a.end.NextIndex), cmp.Compare(b.end.Block, a.end.Block))
 	})
 	leader := parts[0]
 	l := line{first: leader.first, oldest: startOf(leader.span().Oldest), end: leader.end}
 	l.proven = endOf(stream.Header{})
 	for _, p := range parts {
-		p.end = earlier(p.end, sharedUpTo(leader, p))
+		shared := sharedUpTo(leader, p)
+		if p.Source != leader.Source && p.hasAccepts() && shared.Block == p.proven().Block {
+			l.rivals = append(l.rivals, p)
+		}
+		p.end = earlier(p.end, shared)
 		if p.end.Block < p.first.Block && p.Source != leader.Source {
 			return line{}, fmt.Errorf("old copies of the cores' disks may have undone what %s has; give only %s", p.name, leader.name)
 		}
@@ -105,26 +116,6 @@ func (l *line) add(p part) {
 			l.checkpoints = append(l.checkpoints, c)
 		}
 	}
-}
-
-// withoutOverruled drops the blocks that were made of a disk's accepts, if another source has decided ones that differ.
-func withoutOverruled(ctx context.Context, p part, sources []*Source) (part, error) {
-	for block, err := range p.blocks(ctx, p.proven()) {
-		if _, lost := errors.AsType[*hole](err); lost {
-			break
-		}
-		if err != nil {
-			return p, err
-		}
-		differs := func(s *Source) bool { return s.Report.Last.Number == block.Number && s.Report.Last != block.Header }
-		if slices.ContainsFunc(sources, differs) {
-			p.end = p.proven()
-		}
-	}
-	if slices.ContainsFunc(sources, func(s *Source) bool { return s.proven().Block >= p.end.Block }) {
-		p.end, p.branch = p.proven(), p.Report.Last.Branch
-	}
-	return p, nil
 }
 
 // sharedUpTo returns how far a part's blocks are known to be the leader's. The zero Point says that none is.

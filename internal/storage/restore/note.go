@@ -33,6 +33,9 @@ type note struct {
 	TrimPoint           uint64
 	Leftover            bool
 	Lost, BadSnapshot   string
+	// A note of v0.4.0 has neither of these.
+	Doubt string       `json:",omitempty"`
+	Votes []store.Vote `json:",omitempty"`
 }
 
 type notedSpan struct{ First, Oldest, Last header }
@@ -55,6 +58,7 @@ func noteOf(v *store.View, r store.Report) note {
 		Identity: r.Identity, Oldest: header(r.Oldest), Last: header(r.Last), End: header(r.End),
 		Whole: r.Whole, Current: r.Current, Legacy: v.Legacy, Snapshots: r.Snapshots, Stranded: r.Stranded,
 		TrimPoint: r.TrimPoint, Leftover: r.Leftover, Lost: textOf(r.Lost), BadSnapshot: textOf(r.BadSnapshot),
+		Doubt: textOf(r.Doubt), Votes: v.Votes,
 	}
 	for _, s := range v.Spans {
 		n.Spans = append(n.Spans, notedSpan{header(s.First), header(s.Oldest), header(s.Last)})
@@ -63,11 +67,15 @@ func noteOf(v *store.View, r store.Report) note {
 }
 
 func (n note) report() store.Report {
-	return store.Report{
+	r := store.Report{
 		Identity: n.Identity, Oldest: stream.Header(n.Oldest), Last: stream.Header(n.Last), End: stream.Header(n.End),
 		Whole: n.Whole, Backup: true, Bounded: true, Current: n.Current, Snapshots: n.Snapshots, Stranded: n.Stranded,
 		TrimPoint: n.TrimPoint, Leftover: n.Leftover, Lost: damageOf(n.Lost), BadSnapshot: damageOf(n.BadSnapshot),
 	}
+	if n.Doubt != "" {
+		r.Doubt = errors.New(n.Doubt)
+	}
+	return r
 }
 
 func (n note) spans() (spans []store.Span) {

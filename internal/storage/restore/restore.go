@@ -82,6 +82,11 @@ func (j *job) run(ctx context.Context) (_ store.Report, err error) {
 		return store.Report{}, err
 	}
 	j.describe(ctx, &report)
+	if j.proven.Block < j.last.Number {
+		if err := j.doubtRivals(ctx, &report); err != nil {
+			return store.Report{}, err
+		}
+	}
 	if err := j.Consent.ask(report); err != nil {
 		return store.Report{}, err
 	}
@@ -242,12 +247,32 @@ func (j *job) describe(ctx context.Context, r *store.Report) {
 	if j.stoppedBy == nil && endOf(j.last) != j.end {
 		return // It was to end sooner than the sources do, so their ends do not matter.
 	}
-	r.Lost, r.Torn, r.Whole = from.Lost, from.Torn, from.Whole
+	r.Torn, r.Whole = from.Torn, from.Whole
 	r.Version, r.Backup, r.Bounded, r.Current = from.Version, from.Backup, from.Bounded, from.Current
 	if len(j.parts) == 1 {
 		r.BadSnapshot = cmp.Or(r.BadSnapshot, from.BadSnapshot)
 	}
-	if j.stoppedBy == nil && from.End.Number < from.Last.Number && !from.Current {
-		r.Lost = cmp.Or(r.Lost, fmt.Errorf("the last votes in %s follow a damaged block, and were not used", j.parts[0].name))
+	j.doubtEnd(r)
+}
+
+// doubtEnd is for a log that ends where its sources do. Nobody knows how far a source went whose end is lost,
+// so no other source makes up for that.
+func (j *job) doubtEnd(r *store.Report) {
+	for _, p := range j.parts {
+		from := p.Report
+		if from.Lost != nil {
+			r.Lost = errors.Join(r.Lost, fmt.Errorf("%s: %w", p.name, from.Lost))
+		}
+		if from.Doubt != nil {
+			r.Doubt = errors.Join(r.Doubt, fmt.Errorf("%s: %w", p.name, from.Doubt))
+		}
+		mayHaveMore := from.Last.Number >= j.proven.Block || p.votedAfter(j.last.LastSlot)
+		if j.stoppedBy == nil && from.End.Number < from.Last.Number && !from.Current && mayHaveMore {
+			r.Lost = cmp.Or(r.Lost, fmt.Errorf("the last votes in %s follow a damaged block, and were not used", p.name))
+		}
+	}
+	if j.Until.Time > j.end.Time+1 {
+		r.Doubt = errors.Join(r.Doubt, fmt.Errorf("the log is to end before %v, and no source goes past %v",
+			j.Until, Until{Time: j.end.Time}))
 	}
 }

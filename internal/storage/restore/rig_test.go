@@ -37,6 +37,8 @@ type rig struct {
 	// branch and word go into the next blocks.
 	branch uint64
 	word   string
+	// round is that of the next accepts' ballot, less one.
+	round uint64
 }
 
 func newRig(t *testing.T) *rig {
@@ -95,7 +97,7 @@ func (r *rig) decide(entries []byte, stored bool) []sequencer.Outcome {
 	r.seq.Advance(value)
 	cut, block := r.seq.Seal(slot)
 	r.blocks = append(r.blocks, cut.Block())
-	records := []record.Record{batch, record.Accept{Slot: slot, Ballot: record.Ballot{Round: 1}, Value: value}}
+	records := []record.Record{batch, record.Accept{Slot: slot, Ballot: record.Ballot{Round: 1 + r.round}, Value: value}}
 	if stored {
 		records = append(records, block, record.Release{IDs: value.Batches})
 	}

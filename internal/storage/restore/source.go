@@ -25,6 +25,8 @@ type Source struct {
 	spans       []store.Span
 	legacy      facts.Snapshot
 	checkpoints []checkpoint
+	// votes are those after its last decided block, by rising slot.
+	votes []store.Vote
 	reader
 }
 

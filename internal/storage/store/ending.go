@@ -19,6 +19,22 @@ import (
 	"tidewater.example/tidewater/internal/stream"
 )
 
+// Vote is an accept without its batches. It lets a restore weigh one disk's accepts against another's.
+type Vote struct {
+	Slot   uint64
+	Ballot record.Ballot
+	// Value is a digest.
+	Value uint64
+}
+
+// votes returns those after the last block, by rising slot.
+func (w *writer) votes() (votes []Vote) {
+	for _, a := range w.sortedAccepts() {
+		votes = append(votes, Vote{a.Slot, a.Ballot, a.Value.Trail(1)})
+	}
+	return votes
+}
+
 // ending is where a restore of a log ends.
 type ending struct {
 	// stored is the log's last block, unless a hole follows the last checkpoint. Then it is the one before that hole,
@@ -28,6 +44,8 @@ type ending struct {
 	unfinished []stream.Block
 	// limits are those by which they are made. Zero stands for the default ones.
 	limits sequencer.Limits
+	// noted was read before the log, which has only grown since.
+	noted reachNote
 }
 
 func (e ending) last() stream.Header {

@@ -16,6 +16,7 @@ func Export(fs vfs.FS, dir string, from uint64, visit func(stream.Epoch, stream.
 	if err != nil {
 		return err
 	}
+	l.ending.noted = l.readReached()
 	return l.finish(l.export(from, visit))
 }
 

@@ -52,6 +52,8 @@ type Report struct {
 	Torn bool
 	// Lost says why the end of the log, which a start needs, is not all there.
 	Lost error
+	// Doubt says why a backup or a restore may lack acknowledged commands, although nothing is known to be damaged.
+	Doubt error
 	// Snapshots are those that count, and BadSnapshot says why one cannot be used.
 	Snapshots   []facts.Snapshot
 	BadSnapshot error
@@ -98,6 +100,7 @@ func Verify(fs vfs.FS, dir string) (Report, error) {
 	if err != nil {
 		return Report{}, err
 	}
+	l.ending.noted = l.readReached()
 	var report Report
 	if l.meta, err = l.readMeta(); err == nil {
 		var commitErr error
@@ -200,7 +203,7 @@ func (l *Log) lostEnd() error {
 			"the backup was made with the commands before %d, in %d blocks, and this copy of it has those before %d, in %d",
 			end.NextIndex(), end.Number, has.NextIndex(), has.Number))
 	}
-	return cmp.Or(l.damage, l.doubt, l.shortDraft())
+	return cmp.Or(l.damage, l.doubt, l.shortDraft(), l.shortOfNote())
 }
 
 // isBounded reports whether the folder is a backup that records its end.

@@ -170,6 +170,7 @@ type Log struct {
 
 	cutShort atomic.Uint64 // The last segment that was found so before a write, until CheckFiles has seen it.
 	mark     mark
+	reached  reachedFile
 	readers  readerCache
 }
 
@@ -263,5 +264,5 @@ func (l *Log) Close() error {
 	}
 	l.failed = errClosed
 	l.readers.close()
-	return errors.Join(l.w.close(), l.mark.close(), l.lock.Close())
+	return errors.Join(l.w.close(), l.mark.close(), l.reached.close(), l.lock.Close())
 }

@@ -14,6 +14,9 @@ import (
 	"tidewater.example/tidewater/internal/stream"
 )
 
+var errTorn = errors.New("the last write is incomplete: a power cut tore it, " +
+	"or the file was cut short later and held acknowledged commands")
+
 // View is a folder of any format as it was at one moment, whether or not a core runs from it. It writes nothing.
 // Its blocks are those of the logs that were set aside, those of the log, and those that its accepts make.
 // It is safe for concurrent use.
@@ -22,6 +25,8 @@ type View struct {
 	Spans []Span
 	// Legacy is the snapshot in the commit file, if any.
 	Legacy facts.Snapshot
+	// Votes are those after the last stored block, by rising slot.
+	Votes []Vote
 
 	logs        []*Log // As Spans.
 	pinned      *pinnedFS
@@ -44,11 +49,13 @@ type ViewOptions struct {
 func OpenView(fs vfs.FS, dir string, options ViewOptions) (*View, error) {
 	from := folder{fs: fs, dir: dir}
 	for lacked := []facts.Snapshot(nil); ; {
+		noted := from.readReached()
 		pinned, err := from.pin()
 		if err != nil {
 			return nil, from.explain(err)
 		}
 		v := &View{pinned: pinned, logs: []*Log{newLog(pinned, dir)}}
+		v.log().ending.noted = noted
 		if err := v.load(options); err != nil {
 			v.Close()
 			return nil, from.explain(err)
@@ -101,6 +108,12 @@ func (v *View) load(options ViewOptions) (err error) {
 		return err
 	}
 	v.Legacy, v.report.BadSnapshot = l.legacy, cmp.Or(commitErr, v.report.BadSnapshot)
+	if !l.meta.content.current {
+		v.Votes = l.w.votes()
+		if v.report.Torn && !v.report.Backup {
+			v.report.Doubt = errTorn
+		}
+	}
 	for _, file := range l.checkpoints {
 		c, err := l.readCheckpoint(file)
 		if err == nil && file.block <= l.checkpoint.Header.Number {
