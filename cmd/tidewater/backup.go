@@ -52,7 +52,7 @@ func (c *backupCommand) Run(ctx context.Context) error {
 			}
 			return confirm(ctx, shortText(r)+"; back up a core that has them, unless this is the best that is left", c.Yes)
 		}
-		job.FS, job.Dir, job.To, job.Consent = vfs.OS{}, c.DataDir, uncached{archive.Folder(c.To)}, c.consent(ctx)
+		job.FS, job.Dir, job.To, job.Consent = patientDisk(), c.DataDir, uncached{archive.Folder(c.To)}, c.consent(ctx)
 		job.Progress, job.Checked = showProgress("copied"), showProgress("checked")
 		return job.Run(ctx)
 	})

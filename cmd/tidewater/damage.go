@@ -9,7 +9,11 @@ import (
 
 	"tidewater.example/tidewater/internal/storage/restore"
 	"tidewater.example/tidewater/internal/storage/store"
+	"tidewater.example/tidewater/internal/storage/vfs"
 )
+
+// patientDisk is for reading a data folder, so that a fault which passes is not called damage.
+func patientDisk() vfs.FS { return &vfs.Patient{FS: vfs.OS{}} }
 
 // lossFlag is for the commands that copy a log.
 type lossFlag struct {

@@ -158,7 +158,7 @@ func (c *verifyCommand) Run(ctx context.Context) error {
 	if c.Archive != "" && (c.Credentials != "" || !restore.IsBackup(ctx, backup)) {
 		return c.verifyArchive(ctx)
 	}
-	verify := func() (store.Report, error) { return store.Verify(vfs.OS{}, c.DataDir) }
+	verify := func() (store.Report, error) { return store.Verify(patientDisk(), c.DataDir) }
 	if c.Archive != "" {
 		verify = func() (store.Report, error) {
 			return restore.VerifyBackup(ctx, uncached{backup}, showProgress("checked"))

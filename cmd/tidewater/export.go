@@ -12,7 +12,6 @@ import (
 	"tidewater.example/tidewater/internal/storage/archive"
 	"tidewater.example/tidewater/internal/storage/archive/commands"
 	"tidewater.example/tidewater/internal/storage/store"
-	"tidewater.example/tidewater/internal/storage/vfs"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -66,7 +65,7 @@ func (c *exportCommand) exportFolder(ctx context.Context, q archive.Query, visit
 	visits, ended := make(chan func() error, 4), make(chan error, 1)
 	go func() { // It reads and unpacks while earlier blocks are printed.
 		defer close(visits)
-		ended <- store.Export(vfs.OS{}, c.DataDir, max(q.From, 1), func(epoch stream.Epoch, block stream.Block) error {
+		ended <- store.Export(patientDisk(), c.DataDir, max(q.From, 1), func(epoch stream.Epoch, block stream.Block) error {
 			if q.Selects(block.Header) {
 				visits <- func() error { return visit(epoch, block) }
 			}

@@ -114,7 +114,7 @@ func (c *restoreCommand) open(
 	if err != nil {
 		return nil, nil, err
 	}
-	source, err := restore.OpenFolder(vfs.OS{}, location, store.ViewOptions{})
+	source, err := restore.OpenFolder(patientDisk(), location, store.ViewOptions{})
 	if err != nil {
 		return nil, nil, err
 	}

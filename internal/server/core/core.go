@@ -143,7 +143,8 @@ func Start(ctx context.Context, config Config) (_ *Core, err error) {
 		blocks: make(chan sequencer.Cut, publishBlocks), wanted: make(chan uint64, 1), done: make(chan struct{}),
 	}
 	c.tracer = tracer{tell: config.Trace, name: c.name}
-	whole, err := c.openLog()
+	disk := &vfs.Patient{FS: cmp.Or[vfs.FS](config.FS, vfs.OS{})} // What a start cannot read costs the core its votes.
+	whole, err := c.openLog(disk)
 	if err != nil {
 		return nil, err
 	}
@@ -163,6 +164,7 @@ func Start(ctx context.Context, config Config) (_ *Core, err error) {
 		c.node.Close()
 		return nil, err
 	}
+	disk.End()
 	c.enforceRevocations(c.seq.Docket().State.Revoked)
 	if damage := c.log.Damage(); damage != nil {
 		c.node.Logger().Warn("part of the log is damaged, and will be fetched from the other cores", "error", damage)
@@ -218,10 +220,10 @@ func checkConfig(config Config) error {
 }
 
 // openLog reports whether the log is whole.
-func (c *Core) openLog() (whole bool, _ error) {
+func (c *Core) openLog(disk vfs.FS) (whole bool, _ error) {
 	credentials := c.config.Node.Credentials
 	log, state, err := store.Load(store.Config{
-		FS: c.config.FS, Dir: c.config.DataDir, MarkDir: c.config.MarkDir,
+		FS: disk, Dir: c.config.DataDir, MarkDir: c.config.MarkDir,
 		Identity: store.Identity{Cluster: credentials.Cluster(), Core: c.self, Cores: credentials.Cores()},
 	})
 	if err != nil {

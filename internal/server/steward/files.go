@@ -14,9 +14,12 @@ import (
 const restPerFile, watchFilesAtLeast = time.Millisecond, 5 * stream.Promise
 
 func (s *Steward) watchFiles(ctx context.Context) {
-	var due time.Time
+	var due, rereadDue time.Time
 	for failing := false; ctx.Err() == nil; _ = s.Tasks.Sleep(ctx, choresEvery) {
 		s.Keeper.CheckFiles()
+		if !s.Tasks.Now().Before(rereadDue) {
+			rereadDue = s.rereadHoles()
+		}
 		if !s.Tasks.Now().Before(due) {
 			next, err := s.checkFiles(failing)
 			due, failing = next, err != nil

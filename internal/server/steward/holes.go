@@ -5,6 +5,7 @@ package steward
 
 import (
 	"context"
+	"time"
 
 	"tidewater.example/tidewater/internal/agreement/facts"
 	"tidewater.example/tidewater/internal/base/assert"
@@ -25,10 +26,22 @@ func (s *Steward) storeFills(ctx context.Context) {
 		} else {
 			s.Logger.Warn("fetched damaged blocks from the other cores", "from", runs[0][0].Number, "count", len(runs[0]))
 		}
+		if s.Log.Doubts() { // A fault that passes must not fill the disk with second copies.
+			_ = s.Tasks.Sleep(ctx, stream.Promise/2) // The next take meets its error.
+		}
 		s.Mutex.Lock()
 		s.Machine.Filled()
 		s.Mutex.Unlock()
 	}
+}
+
+// rereadHoles tries again what the disk has failed to read, and returns when that is next due.
+func (s *Steward) rereadHoles() (due time.Time) {
+	began := s.Tasks.Now()
+	if err := s.Log.Reread(began); err != nil {
+		s.Logger.Warn("could not read the log's holes again", "error", err)
+	}
+	return s.Tasks.Now().Add(max(s.Tasks.Now().Sub(began), stream.Promise/2))
 }
 
 // coverHoles asks for a checkpoint after a hole that lasts. Without one a start would rewind

@@ -5,8 +5,11 @@ package steward
 
 import (
 	"context"
+	"errors"
 
 	"tidewater.example/tidewater/internal/base/task"
+	"tidewater.example/tidewater/internal/storage/repair"
+	"tidewater.example/tidewater/internal/stream"
 )
 
 func (s *Steward) rereadForRemovals(ctx context.Context) {
@@ -44,7 +47,11 @@ func (s *Steward) reread(ctx context.Context, round uint64) bool {
 	defer awaitWatcher()
 	defer cancel()
 	s.Logger.Info("reading the log and the snapshots before another core leaves")
-	_ = s.Scrub(ctx) // A step that fails keeps no block from being read.
+	for errors.Is(s.Scrub(ctx), repair.ErrUnread) { // No other step that fails keeps a block from being read.
+		if s.Tasks.Sleep(ctx, stream.Promise) != nil {
+			return false
+		}
+	}
 	for ctx.Err() == nil && s.mends() {
 		_ = s.Tasks.Sleep(ctx, choresEvery) // The loop's condition meets its error.
 	}

@@ -3,12 +3,16 @@
 package repair
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
 
 	"tidewater.example/tidewater/internal/storage/store"
 )
+
+// ErrUnread says that a pass could not find out whether a block is good.
+var ErrUnread = errors.New("not checked")
 
 // Scrub is one pass over all that a log stores. It reads from the disk itself, past every cache.
 type Scrub struct {
@@ -78,15 +82,25 @@ func (s Scrub) blocks() error {
 	base := s.Log.First().Number - 1
 	count := max(s.Log.Last().Number, base) - base
 	var coldFrom, coldTo uint64
+	var unread error
 	for i := range count {
 		number := base + 1 + (s.Start%count+i)%count
 		if number < coldFrom || number > coldTo {
 			coldFrom, coldTo = s.Log.Uncache(number)
 		}
-		_, _ = s.Log.ReadBlock(number) // The log notes a hole.
+		unread = cmp.Or(unread, s.block(number))
 		if err := s.Rest(float64(i) / float64(count)); err != nil {
 			return err
 		}
 	}
-	return nil
+	return unread
+}
+
+// block fails only if the log has learned nothing about one. It notes a hole by itself.
+func (s Scrub) block(number uint64) error {
+	_, err := s.Log.ReadBlock(number)
+	if err == nil || errors.Is(err, store.ErrDamaged) || errors.Is(err, store.ErrTrimmed) || errors.Is(err, store.ErrNotYet) {
+		return nil
+	}
+	return fmt.Errorf("block %d is %w: %w", number, ErrUnread, err)
 }

@@ -2,10 +2,12 @@ package repair_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math"
 	"math/rand/v2"
+	"syscall"
 	"testing"
 
 	"tidewater.example/tidewater/internal/agreement/record"
@@ -60,5 +62,17 @@ func TestAScrubFindsDamageThatAnOpenFileHides(t *testing.T) {
 		if holes := log.Holes(); holes.Blocks() != 1 || holes[0].First != 2 {
 			t.Errorf("a scrub from %d leaves the holes %v, want block 2", start, holes)
 		}
+	}
+}
+
+func TestAScrubFailsIfItLearnsNothingAboutABlock(t *testing.T) {
+	disk := &faultfs.Worn{FS: faultfs.NewMemory(rand.New(rand.NewPCG(1, 1)))}
+	log, _, err := store.Open(store.Config{FS: disk, Dir: "/data", MarkDir: "/mark", Identity: store.Identity{Cores: 1}})
+	must(t, err)
+	must(t, log.Append([]record.Record{record.Block{Header: stream.Header{Number: 1, FirstIndex: 1}}}))
+	disk.FailReads(".log", syscall.EACCES)
+	err = repair.Scrub{Log: log, Logger: slog.New(slog.DiscardHandler), Rest: func(float64) error { return nil }}.Run()
+	if !errors.Is(err, repair.ErrUnread) || len(log.Holes()) > 0 {
+		t.Errorf("got %v, and the holes %v", err, log.Holes())
 	}
 }

@@ -6,12 +6,12 @@ import (
 	"io"
 	"io/fs"
 	"iter"
-	"syscall"
 
 	"tidewater.example/tidewater/internal/agreement/facts"
 	"tidewater.example/tidewater/internal/agreement/record"
 	"tidewater.example/tidewater/internal/storage/archive"
 	"tidewater.example/tidewater/internal/storage/store"
+	"tidewater.example/tidewater/internal/storage/vfs"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -90,5 +90,5 @@ func isLost(err error) bool {
 	_, damaged := errors.AsType[*archive.DamageError](err)
 	_, missing := errors.AsType[*archive.GapError](err)
 	return damaged || missing || errors.Is(err, store.ErrDamaged) || errors.Is(err, fs.ErrNotExist) ||
-		errors.Is(err, syscall.EIO)
+		vfs.IsFault(err)
 }

@@ -56,7 +56,8 @@ type writer struct {
 	rollAt int64 // The size at which the next segment begins.
 	frame  frame
 
-	cooling vfs.File // An older segment, evicted up to cooled.
+	// cooling names an older segment, evicted up to cooled. It is not kept open, or a trim would not free its space.
+	cooling string
 	cooled  int64
 }
 
@@ -154,7 +155,7 @@ func (w *writer) addEntry(b record.Block) error {
 	return nil
 }
 
-func (w *writer) close() error { return errors.Join(closeFile(&w.file), closeFile(&w.cooling)) }
+func (w *writer) close() error { return closeFile(&w.file) }
 
 // Append makes records durable, as a rule with one write and one sync. It keeps
 // the slices in them, which nobody may change. After a failure every call fails.
@@ -285,9 +286,9 @@ func (l *Log) flush() error {
 	l.index, l.last, l.end = w.index, w.last, w.end()
 	l.segments[len(l.segments)-1].bytes = w.synced.end
 	l.mu.Unlock()
-	if w.cooling != nil && w.cooled < w.synced.end {
+	if w.cooling != "" && w.cooled < w.synced.end {
 		length := (w.synced.end - w.cooled + evictStepBytes) / evictStepBytes * evictStepBytes
-		w.cooling.Evict(w.cooled, length)
+		l.evictRange(w.cooling, w.cooled, length)
 		w.cooled += length
 	}
 	return nil
@@ -402,9 +403,9 @@ func (l *Log) adopt(s segment, opens opening) error {
 	old := l.segments[max(len(l.segments)-2-cachedSegments, 0)]
 	cool := len(l.segments) >= 2+cachedSegments
 	l.mu.Unlock()
+	l.w.cooling, l.w.cooled = "", 0
 	if cool {
-		l.w.cooled = 0
-		l.w.cooling, _ = l.fs.Open(l.path(old.name())) // It may have been trimmed.
+		l.w.cooling = old.name()
 	}
 	if opens.rebased {
 		return l.sweep()

@@ -7,16 +7,16 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"syscall"
 
 	"tidewater.example/tidewater/internal/base/bounded"
+	"tidewater.example/tidewater/internal/storage/vfs"
 )
 
 // maxMetaBytes holds the largest client table twice.
 const maxMetaBytes = 512 << 20
 
 // readTwice reads a file of two equal halves from the disk. A half that the disk
-// cannot read is left zero, which fails its checksum.
+// cannot read is left zero, which fails its checksum, unless it can read neither.
 func (f folder) readTwice(name string) (data []byte, err error) {
 	file, err := f.fs.Open(f.path(name))
 	if err != nil {
@@ -32,8 +32,10 @@ func (f folder) readTwice(name string) (data []byte, err error) {
 		return nil, fmt.Errorf("%s: %w", f.path(name), err)
 	}
 	data = make([]byte, size)
+	spare := true
 	for _, half := range [][2]int64{{0, size / 2}, {size / 2, size}} {
-		if _, err := file.ReadAt(data[half[0]:half[1]], half[0]); errors.Is(err, syscall.EIO) {
+		if _, err := file.ReadAt(data[half[0]:half[1]], half[0]); vfs.IsFault(err) && spare {
+			spare = false
 			clear(data[half[0]:half[1]])
 		} else if err != nil {
 			return nil, err
@@ -141,9 +143,11 @@ func (l *Log) MendCheckpoints(rest func() error) (names []string, _ error) {
 }
 
 // evict drops a file from the page cache. The read that follows meets any error.
-func (f folder) evict(name string) {
+func (f folder) evict(name string) { f.evictRange(name, 0, 0) }
+
+func (f folder) evictRange(name string, offset, length int64) {
 	if file, err := f.fs.Open(f.path(name)); err == nil {
-		file.Evict(0, 0)
+		file.Evict(offset, length)
 		_ = file.Close() // It was not written.
 	}
 }

@@ -8,7 +8,6 @@ import (
 	"hash/crc32"
 	"io"
 	"math"
-	"syscall"
 
 	"tidewater.example/tidewater/internal/base/codec"
 	"tidewater.example/tidewater/internal/storage/vfs"
@@ -218,7 +217,7 @@ func (s *frameScanner) followed() (bool, error) {
 	salt := le.AppendUint64(nil, s.salt)
 	for at := s.end + 1; at < s.size; at += chunkBytes {
 		chunk, err := s.read(at, min(chunkBytes+frameHeaderBytes, s.size-at))
-		if errors.Is(err, syscall.EIO) {
+		if vfs.IsFault(err) {
 			return true, nil
 		}
 		if err != nil {

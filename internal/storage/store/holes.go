@@ -51,7 +51,8 @@ func (l *Log) Lacks(number uint64) (next stream.Header, lacks bool) {
 }
 
 // noteHole takes a block that cannot be read, and returns the hole between the good blocks around it.
-func (l *Log) noteHole(number uint64) (record.Hole, error) {
+// So many faults had been reread before that was tried.
+func (l *Log) noteHole(number, reread uint64) (record.Hole, error) {
 	if hole, known := l.Holes().At(number); known {
 		return hole, nil
 	}
@@ -71,6 +72,7 @@ func (l *Log) noteHole(number uint64) (record.Hole, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.holes = l.holes.With(hole).Without(l.meta.trimmed())
+	l.doubtIfFaulty(reread)
 	return hole, nil
 }
 

@@ -7,7 +7,6 @@ import (
 	"io"
 	"maps"
 	"slices"
-	"syscall"
 
 	"tidewater.example/tidewater/internal/agreement/record"
 	"tidewater.example/tidewater/internal/base/assert"
@@ -61,9 +60,10 @@ func lockLog(fs vfs.FS, dir string, create bool) (*Log, error) {
 }
 
 func newLog(fs vfs.FS, dir string) *Log {
-	names := &strictFS{FS: fs}
+	faults := &faultCounter{FS: fs}
+	names := &strictFS{FS: faults}
 	return &Log{
-		folder: folder{fs: names, dir: dir}, names: names,
+		folder: folder{fs: names, dir: dir}, names: names, faults: faults,
 		w: newWriter(), segmentBytes: DefaultSegmentBytes, nextSegment: 1,
 	}
 }
@@ -107,6 +107,9 @@ func (l *Log) open(id Identity, markDir string) (state record.State, err error) 
 	}
 	end := l.end
 	if err := l.rewind(); err != nil {
+		return state, err
+	}
+	if err := l.checkStorage(); err != nil {
 		return state, err
 	}
 	if l.end != end { // It goes on from a checkpoint after the segments.
@@ -345,7 +348,7 @@ func (l *Log) join(s segment, t *tail, stored uint64) (err error) {
 // the opening is good. The log is known to have reached marked, and the block stored.
 func (l *Log) replay(s segment, marked position, stored uint64) (t tail, err error) {
 	file, err := l.fs.Open(l.path(s.name()))
-	if errors.Is(err, syscall.EIO) {
+	if vfs.IsFault(err) {
 		l.damage = cmp.Or(l.damage, fmt.Errorf("segment %s is %w: %w", s.name(), ErrDamaged, err))
 		return t, nil
 	}
@@ -381,7 +384,7 @@ func (l *Log) replay(s segment, marked position, stored uint64) (t tail, err err
 		t.proven, last = last, w.end()
 	}
 	w.synced = position{segment: s.number, salt: frames.salt, end: frames.end}
-	unreadable := errors.Is(err, syscall.EIO)
+	unreadable := vfs.IsFault(err)
 	damaged := false
 	switch {
 	case errors.Is(err, io.EOF):

@@ -12,7 +12,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
 
 	"tidewater.example/tidewater/internal/storage/vfs"
 )
@@ -64,7 +63,7 @@ func (p *pinnedFS) openAll(f folder) (steady bool, _ error) {
 		case err == nil:
 			p.files[e.Name] = &pinnedFile{File: file, size: e.Size}
 			p.files[e.Name].users.Add(1)
-		case !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.EIO): // Its reader meets those again.
+		case !errors.Is(err, fs.ErrNotExist) && !vfs.IsFault(err): // Its reader meets those again.
 			return false, err
 		}
 	}

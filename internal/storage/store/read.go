@@ -3,12 +3,9 @@ package store
 import (
 	"errors"
 	"fmt"
-	"io"
-	"io/fs"
 	"slices"
 	"sort"
 	"sync"
-	"syscall"
 
 	"tidewater.example/tidewater/internal/agreement/record"
 	"tidewater.example/tidewater/internal/base/assert"
@@ -129,9 +126,10 @@ func (l *Log) read(number uint64, buffer *[]byte) (_ stream.Block, bodyBytes int
 	if number > l.Last().Number {
 		return stream.Block{}, 0, fmt.Errorf("block %d is %w", number, ErrNotYet)
 	}
+	reread := l.faults.reread.Load()
 	block, bodyBytes, err := l.readStored(number, buffer)
 	if damage, ok := errors.AsType[*DamageError](err); ok {
-		hole, holeErr := l.noteHole(number)
+		hole, holeErr := l.noteHole(number, reread)
 		if holeErr != nil {
 			return stream.Block{}, 0, holeErr
 		}
@@ -163,12 +161,6 @@ func (l *Log) readStored(number uint64, buffer *[]byte) (_ stream.Block, bodyByt
 		return stream.Block{}, 0, err // It was trimmed meanwhile.
 	}
 	return stream.Block{}, 0, &DamageError{Block: number, Cause: fmt.Errorf("segment %s: %w", p.segment.name(), err)}
-}
-
-// isDamage tells lost data from a passing failure, such as a lack of descriptors.
-func isDamage(err error) bool {
-	causes := []error{errChecksum, errBadFrame, codec.ErrMalformed, io.EOF, fs.ErrNotExist, syscall.EIO}
-	return slices.ContainsFunc(causes, func(cause error) bool { return errors.Is(err, cause) })
 }
 
 func (l *Log) readAt(p place, number uint64, buffer *[]byte) (block stream.Block, bodyBytes int, _ error) {

@@ -129,7 +129,8 @@ func (c Config) fs() vfs.FS {
 type Log struct {
 	folder
 	lock         io.Closer
-	names        *strictFS // The folder's file system.
+	names        *strictFS     // The folder's file system.
+	faults       *faultCounter // Lies under that.
 	segmentBytes int64
 	damage       error
 	doubt        error             // Says why the end may be torn or damaged. A core asks its peers, and offline work the operator.
@@ -155,14 +156,15 @@ type Log struct {
 	seen   uint64
 	seenAt time.Time
 
-	mu       sync.Mutex // Guards the fields below.
-	meta     meta
-	legacy   facts.Snapshot // See legacy.go.
-	segments []segment      // By rising number. The last is being written.
-	index    []span         // Of the last segment. It only grows.
-	aside    asideLogs      // As of the last sweep.
-	last     stream.Header  // Of the last block that is synced.
-	end      stream.Header  // Of the last that is kept: see rewind.go.
+	mu        sync.Mutex // Guards the fields below.
+	meta      meta
+	legacy    facts.Snapshot // See legacy.go.
+	segments  []segment      // By rising number. The last is being written.
+	index     []span         // Of the last segment. It only grows.
+	aside     asideLogs      // As of the last sweep.
+	last      stream.Header  // Of the last block that is synced.
+	end       stream.Header  // Of the last that is kept: see rewind.go.
+	holeDoubt holeDoubt
 	// These are replaced and never changed. The checkpoints are by rising block.
 	fills       []segment
 	checkpoints []checkpointFile

@@ -2,6 +2,8 @@ package vfs
 
 import "golang.org/x/sys/unix"
 
+var corruptions = []unix.Errno{unix.EDEVERR}
+
 // BootID implements FS.
 func (OS) BootID() (string, error) { return unix.Sysctl("kern.bootsessionuuid") }
 

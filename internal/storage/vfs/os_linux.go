@@ -8,6 +8,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// corruptions are how file systems and the block layer report bad metadata, checksums and media.
+var corruptions = []unix.Errno{unix.EUCLEAN, unix.EBADMSG, unix.ENODATA, unix.EILSEQ}
+
 // BootID implements FS.
 func (OS) BootID() (string, error) {
 	id, err := os.ReadFile("/proc/sys/kernel/random/boot_id")

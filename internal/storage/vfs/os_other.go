@@ -6,10 +6,13 @@ import (
 	"errors"
 	"io"
 	"os"
+	"syscall"
 )
 
 // Applications link the log's package on any system, but only cores use it.
 var errNoCores = errors.New("cores run only on Linux and macOS")
+
+var corruptions []syscall.Errno
 
 func giveOwnerOf(os.FileInfo, *os.File) error { return nil }
 

@@ -2,7 +2,9 @@ package faultfs
 
 import (
 	"io/fs"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"tidewater.example/tidewater/internal/storage/vfs"
@@ -12,8 +14,17 @@ import (
 // its name until another file is renamed to that.
 type Worn struct {
 	vfs.FS
-	spots sync.Map // By name.
+	spots  sync.Map // By name.
+	outage atomic.Pointer[outage]
 }
+
+type outage struct {
+	suffix string
+	err    error
+}
+
+// FailReads makes all reads fail of the files whose names end so, until it is called with no error.
+func (w *Worn) FailReads(suffix string, err error) { w.outage.Store(&outage{suffix, err}) }
 
 type spot struct {
 	offset     int64
@@ -56,6 +67,9 @@ type wornFile struct {
 }
 
 func (f wornFile) ReadAt(p []byte, offset int64) (int, error) {
+	if o := f.fs.outage.Load(); o != nil && o.err != nil && strings.HasSuffix(f.name, o.suffix) {
+		return 0, &fs.PathError{Op: "read", Path: f.name, Err: o.err}
+	}
 	n, err := f.File.ReadAt(p, offset)
 	found, _ := f.fs.spots.Load(f.name)
 	if s, ok := found.(spot); ok && !s.cached && offset <= s.offset && s.offset < offset+int64(n) {

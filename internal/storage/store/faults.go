@@ -1,0 +1,166 @@
+package store
+
+// Bytes that fail their checksum, or are not there, are damaged. A read that fails proves nothing: the sector may be
+// bad, or the storage away for a moment. Its blocks are a hole all the same, so that peers stand in for them.
+// But the holes are then in doubt, and are read again for as long as any read fails. The doubt ends when
+// they can be read, or have failed for vfs.FaultPatience.
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tidewater.example/tidewater/internal/agreement/record"
+	"tidewater.example/tidewater/internal/base/codec"
+	"tidewater.example/tidewater/internal/storage/vfs"
+)
+
+// isDamage tells what the disk does not give from a failure of the process, such as a lack of descriptors.
+func isDamage(err error) bool {
+	proofs := []error{errChecksum, errBadFrame, codec.ErrMalformed, io.EOF, fs.ErrNotExist}
+	return vfs.IsFault(err) || slices.ContainsFunc(proofs, func(proof error) bool { return errors.Is(err, proof) })
+}
+
+// faultCounter is the file system through which a log reads, so that no fault goes unseen, whatever is made of it.
+type faultCounter struct {
+	vfs.FS
+	// met counts them, and reread is what that was when the last whole Reread began.
+	met, reread atomic.Uint64
+
+	mu    sync.Mutex // Guards paths.
+	paths []string   // Of the files that have had one.
+}
+
+func (c *faultCounter) count(path string, err error) error {
+	if !vfs.IsFault(err) {
+		return err
+	}
+	c.met.Add(1)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !slices.Contains(c.paths, path) {
+		c.paths = append(c.paths, path)
+	}
+	return err
+}
+
+func (c *faultCounter) failedPaths() []string {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.paths
+}
+
+func (c *faultCounter) Open(name string) (vfs.File, error) {
+	file, err := c.FS.Open(name)
+	if err != nil {
+		return nil, c.count(name, err)
+	}
+	return countedFile{file, name, c}, nil
+}
+
+type countedFile struct {
+	vfs.File
+	path   string
+	faults *faultCounter
+}
+
+func (f countedFile) ReadAt(b []byte, offset int64) (int, error) {
+	n, err := f.File.ReadAt(b, offset)
+	return n, f.faults.count(f.path, err)
+}
+
+// holeDoubt is the doubt about a log's holes.
+type holeDoubt struct {
+	raised bool
+	// since is the time of the first Reread after it was last raised, or zero.
+	since time.Time
+}
+
+// Doubts reports whether some hole may rest only on a fault that passes. It does not block.
+func (l *Log) Doubts() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.holeDoubt.raised && len(l.holes) > 0
+}
+
+// doubtIfFaulty is for a new hole. The caller holds mu.
+func (l *Log) doubtIfFaulty(reread uint64) {
+	if l.faults.met.Load() != reread {
+		l.faults.met.Add(1) // A Reread that is under way misses this hole.
+		l.holeDoubt = holeDoubt{raised: true}
+	}
+}
+
+// Reread closes the holes that can be read again. It does nothing unless a read has failed since the last call began.
+// One goroutine at a time may call it.
+func (l *Log) Reread(now time.Time) error {
+	met := l.faults.met.Load()
+	if met == l.faults.reread.Load() {
+		return nil
+	}
+	l.readers.drop(func(int, *reader) bool { return true }) // An index lacks what a search could not read.
+	for _, hole := range l.Holes() {
+		if err := l.rereadHole(hole); err != nil {
+			return err
+		}
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.faults.reread.Store(met)
+	if l.holeDoubt.since.IsZero() {
+		l.holeDoubt.since = now
+	}
+	if l.faults.met.Load() == met || now.Sub(l.holeDoubt.since) >= vfs.FaultPatience {
+		l.holeDoubt.raised = false
+	}
+	return nil
+}
+
+func (l *Log) rereadHole(hole record.Hole) error {
+	var buffer []byte
+	for n := hole.First; n < hole.Next; n++ {
+		switch block, _, err := l.readStored(n, &buffer); {
+		case err == nil:
+			l.closeHole(block.Header, block.Header)
+		case errors.Is(err, ErrDamaged):
+			_, next := l.unfiled(n)
+			n = next - 1
+		case !errors.Is(err, ErrTrimmed) && !errors.Is(err, ErrNotYet):
+			return err
+		}
+	}
+	return nil
+}
+
+// checkStorage fails a start that has found damage, if some file gives no byte at all. That is no bad sector: its
+// storage may be away, for all cores at once, and the start would write its verdict over a good log.
+func (l *Log) checkStorage() error {
+	if l.damage == nil {
+		return nil
+	}
+	for _, path := range l.faults.failedPaths() {
+		if err := readEitherEnd(l.fs, path); vfs.IsFault(err) {
+			return fmt.Errorf("the disk gives nothing of the file %s; check its storage or, if the other cores are well, "+
+				"move the folder away, and the core refills it: %w", filepath.Base(path), err)
+		}
+	}
+	return nil
+}
+
+func readEitherEnd(fs vfs.FS, path string) error {
+	file, err := fs.Open(path)
+	if err != nil {
+		return err
+	}
+	size, sizeErr := file.Size()
+	if _, err = file.ReadAt(make([]byte, 1), 0); err != nil && size > 0 {
+		_, err = file.ReadAt(make([]byte, 1), size-1)
+	}
+	return errors.Join(err, sizeErr, file.Close())
+}

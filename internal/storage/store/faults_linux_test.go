@@ -1,0 +1,100 @@
+package store_test
+
+import (
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"tidewater.example/tidewater/internal/agreement/record"
+	"tidewater.example/tidewater/internal/storage/store"
+	"tidewater.example/tidewater/internal/storage/vfs"
+	"tidewater.example/tidewater/internal/storage/vfs/faultfs"
+)
+
+func TestHolesOfFailedReadsAreDoubtedUntilTheyLastAndCloseWhenThosePass(t *testing.T) {
+	for _, fault := range []error{syscall.EIO, syscall.EUCLEAN, syscall.EBADMSG} {
+		for _, lasts := range []time.Duration{vfs.FaultPatience - 1, vfs.FaultPatience} {
+			r := newFoundedRig(t)
+			worn := &faultfs.Worn{FS: r.fs}
+			r.config.FS = worn
+			r.fill(60)
+			r.checkpoint()
+			r.restart()
+			worn.FailReads(".log", fault)
+			_, err := r.log.ReadBlock(1)
+			wantError(t, err, store.ErrDamaged)
+			began := time.Unix(1, 0)
+			r.must(r.log.Reread(began))
+			r.must(r.log.Reread(began.Add(lasts)))
+			if doubts := r.log.Doubts(); doubts != (lasts < vfs.FaultPatience) || len(r.log.Holes()) == 0 {
+				t.Fatalf("after %v of %q the holes are %v, and their doubt is %v", lasts, fault, r.log.Holes(), doubts)
+			}
+			worn.FailReads("", nil)
+			r.must(r.log.Reread(began.Add(lasts)))
+			if holes := r.log.Holes(); len(holes) > 0 {
+				t.Fatalf("%v of %q leave the holes %v", lasts, fault, holes)
+			}
+			r.checkIntact()
+		}
+	}
+}
+
+// watched calls a function before each Open, and counts the files that are open.
+type watched struct {
+	vfs.FS
+	before func(name string)
+	open   int
+}
+
+func (w *watched) Open(name string) (vfs.File, error) {
+	w.before(name)
+	file, err := w.FS.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	w.open++
+	return watchedFile{file, w}, nil
+}
+
+type watchedFile struct {
+	vfs.File
+	fs *watched
+}
+
+func (f watchedFile) Close() error {
+	f.fs.open--
+	return f.File.Close()
+}
+
+func TestAStartWhoseStorageGoesAwayFailsAndLosesNothing(t *testing.T) {
+	r := newFoundedRig(t)
+	r.fill(60)
+	r.must(r.log.Append([]record.Record{record.Voter{Whole: true}}))
+	r.must(r.log.Close())
+	worn, config, last := &faultfs.Worn{FS: r.fs}, r.config, "/data/"+slices.Max(r.files(".log"))
+	config.FS = &watched{FS: worn, before: func(name string) {
+		if name == last {
+			worn.FailReads(".log", syscall.EIO)
+		}
+	}}
+	_, _, err := store.Open(config)
+	wantError(t, err, syscall.EIO)
+	if state := r.open(); !state.Sure {
+		t.Fatalf("the next start finds %+v", state)
+	}
+	r.checkIntact()
+}
+
+func TestNoTrimmedSegmentStaysOpen(t *testing.T) {
+	r := newFoundedRig(t)
+	disk := &watched{FS: r.fs, before: func(string) {}}
+	r.config.FS = disk
+	r.restart()
+	r.fill(200)
+	r.checkpoint()
+	r.must(r.log.Trim(r.log.Last().NextIndex()))
+	if disk.open > 0 {
+		t.Fatalf("%d files are open for reading, and the folder has %v", disk.open, r.files(".log"))
+	}
+}
