@@ -223,9 +223,7 @@ func (r Reader) updates(ctx context.Context, from Position, copyData bool) iter.
 		var senders subscribe.Senders
 		subscription.ReadWith(func(run subscribe.Run) bool {
 			if copyData && len(r.keys) == 0 {
-				own := *run.Signed
-				own.Body = bytes.Clone(own.Body)
-				run.Signed = &own
+				run.Signed = run.Clone()
 			}
 			batch = batch[:0]
 			at, leaseAt, epoch := run.Time.UTC(), run.Lease.Time.UTC(), run.EpochNumber()

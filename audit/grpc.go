@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"iter"
 	"math/rand/v2"
 	"sync"
@@ -79,10 +80,11 @@ func (w *workload) callPipeline(core string, timeout time.Duration, first histor
 	return done
 }
 
-// grpcSource subscribes over gRPC, at each of some nodes in turn for a second.
+// grpcSource subscribes over gRPC, at each of some nodes in turn.
 type grpcSource struct {
 	*workload
 	nodes []string
+	turn  time.Duration
 }
 
 func (grpcSource) Close() error { return nil }
@@ -100,7 +102,7 @@ func (s grpcSource) Subscribe(ctx context.Context, at tidewater.Position) iter.S
 
 // call reports whether the subscription goes on.
 func (s grpcSource) call(ctx context.Context, node string, at *tidewater.Position, yield func(tidewater.Command, error) bool) bool {
-	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	ctx, cancel := context.WithTimeout(ctx, s.turn)
 	defer cancel()
 	client := rpc.NewSubscribeServiceClient(s.streams.client, s.streams.url(node), connect.WithGRPC())
 	stream, err := client.Subscribe(ctx, connect.NewRequest(&v1.SubscribeRequest{FromIndex: at.Index, Epoch: at.Epoch, Proof: at.Proof}))
@@ -118,6 +120,7 @@ func (s grpcSource) call(ctx context.Context, node string, at *tidewater.Positio
 			}
 		}
 	}
+	s.mustBeSound(fmt.Sprint(stream.Err()))
 	failure, ok := errors.AsType[*connect.Error](stream.Err())
 	if !ok || len(failure.Details()) == 0 {
 		return true

@@ -35,7 +35,9 @@ func (w *workload) keep(r history.Reading) {
 }
 
 func (w *workload) subscribe(site string, nodes []string) (*tidewater.Subscriber, error) {
-	return tidewater.NewSubscriber(tidewater.SubscriberConfig{Credentials: w.operator, Addresses: w.addresses(site, nodes)})
+	return tidewater.NewSubscriber(tidewater.SubscriberConfig{
+		Credentials: w.operator, Addresses: w.addresses(site, nodes), Logger: w.readersLogger(),
+	})
 }
 
 // only opens a subscriber to one node.
@@ -48,12 +50,17 @@ func (w *workload) subscribeAnyhow(random *rand.Rand) (source, error) {
 	nodes := shuffled(random, w.nodes())
 	switch way := random.IntN(4); {
 	case way == 0:
-		return grpcSource{w, nodes}, nil
+		return grpcSource{w, nodes, time.Second}, nil
 	case way == 1 && w.program != "":
 		return tailSource{w, nodes}, nil
 	}
 	subscriber, err := w.subscribe(pick(random, sites), nodes)
 	return sometimesSlow(random, subscriber), err
+}
+
+// subscribePatiently checks no signature, and waits while a receiver on a thin line looks for its proof.
+func (w *workload) subscribePatiently(random *rand.Rand) (source, error) {
+	return grpcSource{w, shuffled(random, w.receivers), 10 * time.Second}, nil
 }
 
 func (w *workload) startEmbedded(random *rand.Rand) (source, error) {

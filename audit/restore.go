@@ -35,7 +35,7 @@ func (n *nemesis) restore(ctx context.Context) error {
 	random := rand.New(rand.NewPCG(n.random.Uint64(), 0))
 	survivors := []func() (source, error){
 		func() (source, error) { return w.startEmbedded(random) },
-		func() (source, error) { return grpcSource{w, w.nodes()}, nil },
+		func() (source, error) { return grpcSource{w, w.nodes(), time.Second}, nil },
 		func() (source, error) { return w.subscribe(outside, w.cores) },
 	}
 	for i, open := range survivors {

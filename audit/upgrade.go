@@ -24,7 +24,7 @@ func (n *nemesis) upgradeAtOnce(ctx context.Context, flags loadFlags) error {
 	}
 	before := history.Reading{Reader: "a reader of the earlier release", From: 1}
 	w.within("the earlier release's commands", func() {
-		w.read(w.ctx, grpcSource{w, w.receivers}, tidewater.From(1), &before, func(c tidewater.Command) bool { return c.Index < history.RetryWindow })
+		w.read(w.ctx, grpcSource{w, w.receivers, time.Second}, tidewater.From(1), &before, func(c tidewater.Command) bool { return c.Index < history.RetryWindow })
 	})
 	w.keep(before)
 	n.cutPower(n.cores...)

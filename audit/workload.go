@@ -170,6 +170,9 @@ func (w *workload) startAll() {
 	if w.embed.Credentials != "" {
 		w.spawn(&w.readers, func(r *rand.Rand) { w.runApplication(r, "the embedding application", w.startEmbedded) })
 	}
+	if len(w.receivers) > 0 {
+		w.spawn(&w.readers, func(r *rand.Rand) { w.runApplication(r, "the patient application", w.subscribePatiently) })
+	}
 }
 
 func (w *workload) startFollowers() {

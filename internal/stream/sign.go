@@ -1,6 +1,8 @@
 package stream
 
 import (
+	"bytes"
+
 	"tidewater.example/tidewater/internal/base/codec"
 )
 
@@ -39,6 +41,16 @@ type Signed struct {
 func Sign(signer *Signer, epoch Epoch, block Block) *Signed {
 	whole, _ := Cut(signer, epoch, block, Layout{Parts: block.Grain.PartsOf(len(block.Body))})
 	return whole
+}
+
+// Clone returns a copy that outlasts the loan of s. Only a body is ever lent.
+func (s *Signed) Clone() *Signed {
+	if s == nil {
+		return nil
+	}
+	own := *s
+	own.Body = bytes.Clone(s.Body)
+	return &own
 }
 
 // Verify reports whether the holder of key signed exactly this block.

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/base/loan"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/transport"
 	"tidewater.example/tidewater/internal/server/node"
@@ -23,6 +24,11 @@ const dialTimeout = 2 * stream.Promise
 
 // buffers is shared, so that an idle connection holds no memory.
 var buffers = sync.Pool{New: func() any { return new([]byte) }}
+
+func returnBuffer(buffer *[]byte) {
+	loan.End(*buffer)
+	buffers.Put(buffer)
+}
 
 // Framed is one end of a Pipeline call that travels as one Protobuf message to
 // a frame, without HTTP. It sends Out and receives In.
@@ -39,7 +45,7 @@ type Framed[Out proto.Message, In any, InPointer interface {
 // gathers more for the next one while a link is slow.
 func (f *Framed[Out, In, InPointer]) Send(message Out) error {
 	buffer := buffers.Get().(*[]byte)
-	defer buffers.Put(buffer)
+	defer returnBuffer(buffer)
 	frame, err := proto.MarshalOptions{}.MarshalAppend((*buffer)[:0], message)
 	if err != nil {
 		return err
@@ -59,10 +65,11 @@ func (f *Framed[Out, In, InPointer]) Receive() (*In, error) {
 		if buffer = buffers.Get().(*[]byte); cap(*buffer) < n {
 			*buffer = make([]byte, n)
 		}
+		*buffer = (*buffer)[:n]
 		return *buffer
 	})
 	if buffer != nil {
-		defer buffers.Put(buffer)
+		defer returnBuffer(buffer)
 	}
 	if err != nil {
 		return nil, err

@@ -23,7 +23,7 @@ type search struct {
 	proof stream.Proof
 	// doubt is what the epoch says, or nil if it has passed.
 	doubt *doubt
-	// held is the block at the position, if that has come. The cursor has lent it.
+	// held is a copy of the block at the position, if that has come. The cursor's loan ends with each call of Next.
 	held    *stream.Signed
 	witness *Subscription
 	idleAt  time.Time
@@ -46,7 +46,7 @@ func (s *Subscription) block(ctx context.Context) (*stream.Signed, error) {
 			return block, told(err)
 		}
 		proof, _ := s.at.ReadProof() // Open has checked it
-		s.search = &search{last: s.at.Index - 1, proof: proof, doubt: d, held: block}
+		s.search = &search{last: s.at.Index - 1, proof: proof, doubt: d, held: block.Clone()}
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"connectrpc.com/connect"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/base/loan"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/stream"
 )
@@ -84,5 +85,6 @@ func (s *signedSender) sendBlock(block *stream.Signed) error {
 	wire := wires.Get().(*[]byte)
 	defer wires.Put(wire)
 	*wire = append(block.AppendHead((*wire)[:0]), block.Body...)
+	defer loan.End(*wire)
 	return s.out.Send(s.withAddresses(&v1.SubscribeResponse{Epoch: block.EpochNumber(), SignedBlock: *wire, Warrant: warrant}))
 }

@@ -12,6 +12,7 @@ import (
 	"sync"
 
 	"tidewater.example/tidewater/internal/base/codec"
+	"tidewater.example/tidewater/internal/base/loan"
 	"tidewater.example/tidewater/internal/storage/vfs"
 	"tidewater.example/tidewater/internal/stream"
 )
@@ -87,6 +88,7 @@ func (b *backlog) fill(ctx context.Context, from Position, limit int64) error {
 }
 
 func (b *backlog) Block(ctx context.Context, at Position) (*stream.Signed, error) {
+	loan.End(b.buffer)
 	if b.file != nil && b.read == b.file.Size() {
 		b.stop() // the reader has caught up, but for a block that is being written
 		b.filling.Wait()

@@ -4,8 +4,6 @@ package relay
 // subscriber gets that one, however many lie between two commands.
 
 import (
-	"bytes"
-
 	"tidewater.example/tidewater/internal/client/subscribe"
 	"tidewater.example/tidewater/internal/stream"
 )
@@ -18,9 +16,7 @@ func (r *Relay) noteIdle(block *stream.Signed) {
 	if block.Count > 0 || block.Parts > 1 || block.Time == 0 || r.idle != nil && r.idle.Epoch == block.Epoch && r.idle.Number >= block.Number {
 		return
 	}
-	kept := *block
-	kept.Body = bytes.Clone(block.Body) // requests to register, in memory that is only lent
-	r.idle = &kept
+	r.idle = block.Clone() // Its body has requests to register.
 	r.signalCursors()
 }
 

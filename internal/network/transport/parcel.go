@@ -79,7 +79,7 @@ func (p *Parcel) Release() {
 		keptParcels.Add(-1)
 	}
 	if p.users == 0 && p.burst != nil {
-		bursts.Put(p.burst)
+		returnBurst(p.burst)
 		p.burst = nil
 	}
 }

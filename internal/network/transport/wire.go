@@ -4,6 +4,8 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+
+	"tidewater.example/tidewater/internal/base/loan"
 )
 
 const (
@@ -20,6 +22,11 @@ const (
 var bursts = sync.Pool{New: func() any { return new([burstBytes]byte) }}
 
 func takeBurst() *[burstBytes]byte { return bursts.Get().(*[burstBytes]byte) }
+
+func returnBurst(burst *[burstBytes]byte) {
+	loan.End(burst[:])
+	bursts.Put(burst)
+}
 
 // Meter counts bytes on sockets, below TLS.
 type Meter struct {
@@ -99,7 +106,7 @@ func (w *wire) readAhead() error {
 	// TLS asks for more only when it holds less than one record.
 	n, err := w.read(in[:], w.coming-recordBytes)
 	if n == 0 {
-		bursts.Put(in)
+		returnBurst(in)
 		return err
 	}
 	w.in, w.unread = in, in[:n]
@@ -110,7 +117,7 @@ func (w *wire) takeUnread(p []byte) int {
 	n := copy(p, w.unread)
 	w.unread = w.unread[n:]
 	if len(w.unread) == 0 && w.in != nil {
-		bursts.Put(w.in)
+		returnBurst(w.in)
 		w.in, w.unread = nil, nil
 	}
 	return n
@@ -194,7 +201,7 @@ func (w *wire) uncork() error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	err := w.flush(nil)
-	bursts.Put(w.out)
+	returnBurst(w.out)
 	w.out = nil
 	return err
 }

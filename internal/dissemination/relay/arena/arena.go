@@ -8,6 +8,8 @@ import (
 	"slices"
 	"sync"
 	"unsafe"
+
+	"tidewater.example/tidewater/internal/base/loan"
 )
 
 const pageBytes = 4 << 10
@@ -76,6 +78,7 @@ func (a *Arena) Put(buffer []byte) {
 	if (i > 0 && a.free[i-1].to > e.from) || (j < len(a.free) && a.free[j].from < e.to) {
 		panic("arena: a buffer came back twice")
 	}
+	loan.End(buffer)
 	if i > 0 && a.free[i-1].to == e.from {
 		i--
 		e.from = a.free[i].from

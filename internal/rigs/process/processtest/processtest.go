@@ -11,6 +11,8 @@ import (
 	"testing"
 
 	"golang.org/x/sync/semaphore"
+
+	"tidewater.example/tidewater/internal/base/loan"
 )
 
 // How many processors a test needs to itself. Real nodes run in real time, and use some even when they are idle.
@@ -58,7 +60,11 @@ func (p *program) build() (err error) {
 		return err
 	}
 	const main = "tidewater.example/tidewater/cmd/tidewater"
-	output, err := exec.Command("go", "build", "-tags", p.tags, "-o", p.folder, main).CombinedOutput()
+	tags := p.tags
+	if loan.Spoils {
+		tags += ",spoil"
+	}
+	output, err := exec.Command("go", "build", "-tags", tags, "-o", p.folder, main).CombinedOutput()
 	if err != nil {
 		return fmt.Errorf("building the program: %w: %s", err, output)
 	}
@@ -74,7 +80,8 @@ func (p *program) path(t testing.TB) string {
 	return filepath.Join(p.folder, "tidewater")
 }
 
-// Program returns the path of the program, as users build it. The package's TestMain must call [Main].
+// Program returns the path of the program, as users build it, but that it spoils returned memory if the test does.
+// The package's TestMain must call [Main].
 func Program(t testing.TB) string { return release.path(t) }
 
 // TrialProgram is Program for a build that also has a later format.

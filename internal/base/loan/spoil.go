@@ -1,0 +1,6 @@
+//go:build spoil || race
+
+package loan
+
+// Spoils says whether End overwrites.
+const Spoils = true
