@@ -179,9 +179,10 @@ func (r Reader) SubscribeUpdates(ctx context.Context, from Position) iter.Seq2[U
 	return func(yield func(Update, error) bool) {
 		var leaseTime time.Time
 		var leaseEpoch, next uint64
+		keepsLeases := subscribe.KeepsLeases(ctx)
 		for update, err := range r.updates(ctx, from, false) {
 			switch {
-			case err != nil:
+			case err != nil, !keepsLeases:
 			case !update.LeaseTime.Before(leaseTime):
 				leaseTime, leaseEpoch = update.LeaseTime, update.Next.Epoch
 			case len(update.Commands) == 0:
@@ -214,6 +215,7 @@ func (r Reader) updates(ctx context.Context, from Position, copyData bool) iter.
 			return
 		}
 		defer subscription.Close()
+		subscription.Opened(ctx)
 		commands, err := r.withSnapshots(subscription)
 		if err != nil {
 			yield(Update{}, err)

@@ -8,7 +8,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"iter"
 	"time"
 
@@ -18,7 +17,6 @@ import (
 	"tidewater.example/tidewater/internal/storage/archive"
 	"tidewater.example/tidewater/internal/storage/archive/commands"
 	"tidewater.example/tidewater/internal/storage/archive/s3"
-	"tidewater.example/tidewater/internal/stream"
 )
 
 // ExpiredError says that what was asked for begins before the archive does. Its field Oldest is the oldest index there.
@@ -100,20 +98,19 @@ func (a *Archive) ReadBatches(ctx context.Context, q Query) iter.Seq2[[]tidewate
 
 func (a *Archive) read(ctx context.Context, q Query, take func([]tidewater.Command) bool) error {
 	at := subscribe.Position(q.From)
-	proof, err := at.ReadProof()
+	if _, err := at.ReadProof(); err != nil {
+		return err
+	}
+	source, err := a.source(ctx)
 	if err != nil {
 		return err
 	}
-	h, err := archive.OpenHistory(ctx, a.store, 0, a.credentials)
-	if err != nil {
-		return err
-	}
-	blocks := archive.NewQuery(at.Index, q.Since, q.Until)
 	if at.Epoch != 0 {
-		if err := check(ctx, h, at, proof); err != nil {
-			return err
+		if err := subscribe.Check(ctx, source, at); err != nil && !errors.Is(err, subscribe.ErrEnd) {
+			return told(err)
 		}
 	}
+	h, blocks := source.history, archive.NewQuery(at.Index, q.Since, q.Until)
 	filter := commands.Filter{From: at.Index, Keys: q.Keys}
 	for block, err := range h.Read(ctx, blocks) {
 		if err != nil {
@@ -126,77 +123,19 @@ func (a *Archive) read(ctx context.Context, q Query, take func([]tidewater.Comma
 	return nil
 }
 
-// check returns an error unless a history has the commands before a position. A proof overrules the epoch.
-func check(ctx context.Context, h *archive.History, at subscribe.Position, proof stream.Proof) error {
-	for block, err := range h.Read(ctx, archive.Query{From: max(at.Index, h.Oldest.NextIndex+1) - 1}) {
-		if gap, is := errors.AsType[*GapError](err); is && gap.End.NextIndex == at.Index {
-			break
-		}
-		if err != nil {
-			return err
-		}
-		if proof.Trail == 0 || !subscribe.Holds(block.Header, at.Index-1) {
-			break
-		}
-		if block.Proof() == proof {
-			return nil
-		}
-		if changed, is := errors.AsType[*tidewater.EpochError](at.Prove(h.Charter.Epoch, block.Branch)); is {
-			return changed
-		}
-		return &tidewater.EpochError{
-			Was: at.Epoch, Epoch: h.Charter.Epoch.NumberBefore(block.Branch, at.Index), FirstIndex: 1,
-		}
-	}
-	for block, err := range h.Read(ctx, archive.Query{From: at.Index}) {
-		if err == nil {
-			err = at.Prove(h.Charter.Epoch, block.Branch)
-		}
-		return err
-	}
-	return nil
-}
-
-// Subscribe is live.Subscribe, but for commands that the cluster has trimmed or lost. It reads on in the archive
-// then, and returns to the cluster at the archive's end, with no gap and no repeat. live is the Reader of a
-// [tidewater.Subscriber] or a [tidewater.Receiver].
+// Subscribe is live.Subscribe, with its keys, name and snapshots, but it does not end at commands that the cluster has
+// trimmed or lost. It takes just those from the archive, with no gap and no repeat, once the cluster's next block
+// shows that they are of its history. live is the Reader of a [tidewater.Subscriber] or a [tidewater.Receiver].
 func (a *Archive) Subscribe(ctx context.Context, live tidewater.Reader, from tidewater.Position,
 ) iter.Seq2[tidewater.Command, error] {
+	ctx = subscribe.OnOpened(ctx, func(s *subscribe.Subscription) {
+		s.BridgeGaps(func(ctx context.Context) (subscribe.Past, error) { return a.source(ctx) })
+	})
 	return func(yield func(tidewater.Command, error) bool) {
-		at, wanted := from, true
-		at.Index = max(at.Index, 1)
-		// pass yields commands until their source fails or ends.
-		pass := func(source iter.Seq2[tidewater.Command, error]) error {
-			for c, err := range source {
-				if err != nil {
-					return err
-				}
-				at, wanted = c.Next(), yield(c, nil)
-				if !wanted {
-					break
-				}
-			}
-			return nil
-		}
-		for wanted {
-			err := pass(live.Subscribe(ctx, at))
-			if lacked := at.Index; isGone(err) {
-				gone := err
-				err = pass(a.Read(ctx, Query{From: at}))
-				if err == nil && at.Index == lacked {
-					err = fmt.Errorf("%w; but %s ends before it", gone, a.store)
-				}
-			}
-			if err != nil {
-				yield(tidewater.Command{}, err)
+		for command, err := range live.Subscribe(ctx, from) {
+			if !yield(command, told(err)) {
 				return
 			}
 		}
 	}
-}
-
-func isGone(err error) bool {
-	_, trimmed := errors.AsType[*tidewater.TrimmedError](err)
-	_, lost := errors.AsType[*tidewater.LostError](err)
-	return trimmed || lost
 }

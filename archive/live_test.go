@@ -3,7 +3,10 @@ package archive_test
 import (
 	"errors"
 	"fmt"
+	"io"
+	"strings"
 	"testing"
+	"time"
 
 	"tidewater.example/tidewater"
 	"tidewater.example/tidewater/archive"
@@ -60,6 +63,41 @@ func TestAReaderGoesOnToTheLiveStreamWithNoGap(t *testing.T) {
 		}
 		if trimmed, is := errors.AsType[*tidewater.TrimmedError](failure); !is || trimmed.Index != 21 || next != 31 {
 			t.Errorf("where neither has the commands: %v", failure)
+		}
+	})
+}
+
+func TestAReaderGoesOnInTheArchiveAfterItsSnapshot(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		ctx, cluster, dir := t.Context(), coretest.Start(t), t.TempDir()
+		client, config := cluster.Client(), cluster.ReceiverConfig("depot")
+		depot := must(tidewater.StartReceiver(ctx, config, coretest.ReceiverOn(cluster.Network)))(t)
+		config.Listen = depot.Addr()
+		subscriber := must(tidewater.NewSubscriber(
+			tidewater.SubscriberConfig{Credentials: cluster.File(identity.Client, "app"), Addresses: []string{config.Listen}},
+			coretest.SubscriberOn(cluster.Network)))(t)
+		defer func() { _, _ = subscriber.Close(), depot.Close() }()
+		must(client.Submit(ctx, []byte("in the snapshot")))(t)
+		must(client.PublishSnapshotFor(ctx, "app", must(subscriber.ReadIndex(ctx))(t), strings.NewReader("state")))(t)
+		time.Sleep(2 * time.Second)
+		live := subscriber.ForApplication("app").FromSnapshot(func(tidewater.Snapshot, io.Reader) error { return nil })
+		a, ended := must(archive.Open(archive.Config{Location: dir}))(t), make(chan outcome, 1)
+		go func() { ended <- readTo(4, a.Subscribe(ctx, live, tidewater.Position{})) }()
+		time.Sleep(2 * time.Second)
+
+		_ = depot.Close()
+		for range 3 {
+			must(client.Submit(ctx, []byte("after it")))(t)
+		}
+		operator := admin.Client{Credentials: cluster.Credentials(identity.Operator, "operator"), Network: cluster.Network}
+		source := remote.New(ctx, operator.Credentials, operator.Network, cluster.Addresses)
+		must((&writing.Writer{Store: writing.Folder(dir), Source: source}).Once(ctx))(t)
+		if err := operator.Trim(ctx, cluster.Addresses, 4, true)[0].Err; err != nil {
+			t.Fatal(err)
+		}
+		depot = must(tidewater.StartReceiver(ctx, config, coretest.ReceiverOn(cluster.Network)))(t)
+		if got := <-ended; len(got.commands) != 3 || got.commands[0].Index != 2 || got.err != nil {
+			t.Errorf("after the snapshot at 1: %v", got)
 		}
 	})
 }

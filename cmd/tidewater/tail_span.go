@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater"
+	"tidewater.example/tidewater/internal/client/subscribe"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -23,6 +24,18 @@ func (f spanFlags) checkSpan() error {
 		return errors.New("--until is before --since")
 	}
 	return nil
+}
+
+// checkSnapshot turns down one that is not known to end before the span does.
+func (f spanFlags) checkSnapshot(s tidewater.Snapshot) error {
+	if f.Until.IsZero() {
+		return nil
+	}
+	last, err := subscribe.Position(s.Next()).ReadProof()
+	if err == nil && (last.Time == 0 || !last.Time.UTC().Before(f.Until)) {
+		err = fmt.Errorf("%w: it may have commands from --until on", tidewater.ErrSnapshotUnusable)
+	}
+	return err
 }
 
 // start returns where to subscribe.

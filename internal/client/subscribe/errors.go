@@ -76,6 +76,9 @@ func FinalError(err error, at Position) error {
 	if !ok {
 		return nil
 	}
+	if e.Code() == connect.CodeInvalidArgument && at.Proof != "" && e.Message() == ErrBadProof.Error() {
+		return ErrBadProof
+	}
 	for _, detail := range e.Details() {
 		value, _ := detail.Value() // nil for a detail of an unknown type
 		switch v := value.(type) {

@@ -47,6 +47,7 @@ type Handler struct {
 
 	credentials *identity.Credentials
 	places      Places
+	parking     *parking
 	wanted      *node.Wanted
 }
 
@@ -54,6 +55,7 @@ type Handler struct {
 func (h Handler) Mount(n *node.Node) {
 	const maxRequestBytes = 1<<10 + 2*stream.MaxPrefixes*stream.MaxKeyBytes
 	h.credentials, h.places, h.wanted = n.Credentials(), NewPlaces(), n.Wanted()
+	h.parking = &parking{parked: map[poll]parked{}}
 	// Compressing would cost a relay far more than relaying does.
 	path, handler := tidewaterv1connect.NewSubscribeServiceHandler(h,
 		connect.WithReadMaxBytes(maxRequestBytes), connect.WithCompressMinBytes(math.MaxInt),
@@ -101,7 +103,7 @@ func (h Handler) Subscribe(ctx context.Context, req *connect.Request[v1.Subscrib
 
 // doubt says whether a subscription that has got nothing may be missing commands.
 func (h Handler) doubt(s *Subscription) (stale, stalled bool) {
-	stalled = h.Stalled != nil && h.Stalled(s.at.Index)
+	stalled = h.Stalled != nil && h.Stalled(s.awaited())
 	return stalled || h.Stale() || s.loader.isUninformed(), stalled
 }
 
@@ -172,14 +174,10 @@ func (p *page) reset() {
 	p.commands, p.bytes = p.commands[:0], 0
 }
 
-// Read waits up to stream.Promise for a first command, and adds those that
+// readPage waits up to stream.Promise for a first command, and adds those that
 // follow without a pause. Once it has skipped one of another key, it waits for skipsEvery at most.
-func (h Handler) Read(ctx context.Context, req *connect.Request[v1.ReadRequest]) (*connect.Response[v1.ReadResponse], error) {
-	subscription, err := h.open(ctx, req.Msg, false)
-	if err != nil {
-		return nil, err
-	}
-	defer subscription.Close()
+func (h Handler) readPage(ctx context.Context, req *connect.Request[v1.ReadRequest], subscription *Subscription,
+) (*connect.Response[v1.ReadResponse], error) {
 	if err := h.track(ctx, subscription, req.Msg.GetSubscriber()); err != nil {
 		return nil, err
 	}
@@ -196,11 +194,10 @@ func (h Handler) Read(ctx context.Context, req *connect.Request[v1.ReadRequest])
 	wait, cancel := context.WithTimeout(ctx, stream.Promise)
 	defer cancel()
 	for !p.full() {
-		patient := ctx
-		if len(p.commands) > 0 {
-			patient = wait
+		run, err := subscription.Next(wait)
+		if len(p.commands) == 0 && errors.Is(err, context.DeadlineExceeded) {
+			run, err = h.nextOrDoubt(ctx, subscription, next > first, res)
 		}
-		run, err := h.nextOrVerdict(patient, wait, subscription)
 		if err != nil && len(p.commands) == 0 && !errors.Is(err, context.DeadlineExceeded) {
 			return nil, ToConnect(err)
 		}
@@ -212,6 +209,7 @@ func (h Handler) Read(ctx context.Context, req *connect.Request[v1.ReadRequest])
 			break
 		}
 		p.setTimes(run)
+		res.Epoch, res.Proof = run.EpochNumber(), run.Proof
 		if run.Count == 0 {
 			continue
 		}
@@ -222,7 +220,6 @@ func (h Handler) Read(ctx context.Context, req *connect.Request[v1.ReadRequest])
 		}
 		wasEmpty := len(p.commands) == 0
 		next = p.keep(run)
-		res.Epoch, res.Proof = run.EpochNumber(), run.Proof
 		if wasEmpty && len(p.commands) > 0 {
 			more, cancel := context.WithTimeout(wait, stream.Promise/100)
 			defer cancel()
@@ -237,23 +234,26 @@ func (h Handler) Read(ctx context.Context, req *connect.Request[v1.ReadRequest])
 	}
 	outletOf(ctx).hold(p.bytes)
 	p.omitProof(res.Proof)
-	if res.Commands, res.Time, res.LeaseTimeUs = p.commands, p.time, p.leaseTime; len(p.commands) == 0 {
-		if res.Stale, res.Stalled = h.doubt(subscription); !res.Stale && subscription.loader.isLoading() {
-			res.Stale, res.Stalled = true, true
-		}
-	}
+	res.Commands, res.Time, res.LeaseTimeUs = p.commands, p.time, p.leaseTime
 	return connect.NewResponse(res), nil
 }
 
-// nextOrVerdict is Next until wait ends. A search for the proof, or for a snapshot, goes on for as long
-// as the call does and the node hears the cores, since the next call would begin it anew.
-func (h Handler) nextOrVerdict(call, wait context.Context, s *Subscription) (Run, error) {
-	run, err := s.Next(wait)
-	searching := func() bool { return s.search != nil || s.loader.isChoosing() && !s.loader.isUninformed() }
-	for errors.Is(err, context.DeadlineExceeded) && searching() && call.Err() == nil && !h.Stale() {
-		more, cancel := context.WithTimeout(call, keepalive)
-		run, err = s.Next(more)
-		cancel()
+// nextOrDoubt follows a wait that has left a page empty. Unless the page has moved across other keys, it would say that
+// the stream is idle. So while the node owes the reader something, the call goes on until that comes or the page can say why not.
+func (h Handler) nextOrDoubt(ctx context.Context, s *Subscription, moved bool, page *v1.ReadResponse) (Run, error) {
+	for {
+		page.Stale, page.Stalled = h.doubt(s)
+		owed := s.search != nil || s.loader.isChoosing() || !moved && s.at.Index < h.End()
+		if !page.Stale && (s.loader.isLoading() || owed && ctx.Err() != nil) {
+			page.Stale, page.Stalled = true, true
+		}
+		if page.Stale || !owed {
+			return Run{}, context.DeadlineExceeded
+		}
+		more, cancel := context.WithTimeout(ctx, skipsEvery)
+		run, err := s.Next(more)
+		if cancel(); !errors.Is(err, context.DeadlineExceeded) {
+			return run, err
+		}
 	}
-	return run, err
 }

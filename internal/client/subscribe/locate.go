@@ -1,6 +1,7 @@
 package subscribe
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,48 +20,61 @@ const locateWait = 30 * stream.Promise
 // Locate returns the index of the first command whose time is not before since, or else end. All before end must
 // exist. It bisects by reading blocks, so it trusts a source no further than a subscription does.
 func Locate(ctx context.Context, source Source, since time.Time, end uint64) (uint64, error) {
-	// All before low are earlier, unless gone says why that cannot be known. None from high on is.
-	var gone error
+	// All before low are earlier, unless gone says why that cannot be known. None from high on is, unless it is
+	// among the commands there that are lost.
+	var gone, lost error
 	low, high := uint64(1), end
 	for low < high {
-		h, err := headerAt(ctx, source, low+(high-low)/2)
+		middle := low + (high-low)/2
+		h, err := headAt(ctx, source, middle)
+		var hole error
+		for next := middle; isA[*LostError](err) && goesOnAt(err) > next; {
+			hole, next, err = cmp.Or(hole, err), goesOnAt(err), nil
+			if next < high {
+				h, err = headAt(ctx, source, next)
+			}
+		}
 		trimmed, isTrimmed := errors.AsType[*TrimmedError](err)
-		lost, isLost := errors.AsType[*LostError](err)
 		switch {
 		case isTrimmed && trimmed.Oldest > low:
 			trimmed.Index = low // the first that may be wanted
 			low, gone = trimmed.Oldest, trimmed
-		case isLost && lost.Next > low:
-			low, gone = lost.Next, err
 		case err != nil:
 			return 0, err
-		case h.Time.UTC().Before(since):
+		case h.Count > 0 && h.Time.UTC().Before(since):
 			low, gone = h.NextIndex(), nil
+		case hole != nil:
+			high, lost = middle, hole
 		default:
-			high = h.FirstIndex
+			high, lost = h.FirstIndex, nil
 		}
 	}
-	if gone != nil {
-		return 0, fmt.Errorf("commands since that time may be gone: %w", gone)
+	if err := cmp.Or(gone, lost); err != nil {
+		return 0, fmt.Errorf("commands since that time may be gone: %w", err)
 	}
 	return low, nil
 }
 
-// headerAt returns that of the block which holds an index.
-func headerAt(ctx context.Context, source Source, index uint64) (stream.Header, error) {
+// headAt returns that of the block which holds an index.
+func headAt(ctx context.Context, source Source, index uint64) (stream.Signed, error) {
+	return firstHead(ctx, source, index, func(h stream.Header) bool { return h.Count > 0 })
+}
+
+// firstHead returns the epoch and the header of the first block, from an index on, that will do.
+func firstHead(ctx context.Context, source Source, index uint64, willDo func(stream.Header) bool) (stream.Signed, error) {
 	s, err := Open(source, Position{Index: index})
 	if err != nil {
-		return stream.Header{}, err
+		return stream.Signed{}, err
 	}
 	defer s.Close()
 	s.Select(stream.Prefixes{"tidewater/none"}) // so that only outlines come
 	for {
 		run, err := s.Next(ctx)
 		if err != nil {
-			return stream.Header{}, err
+			return stream.Signed{}, err
 		}
-		if run.Count > 0 {
-			return run.Header, nil
+		if willDo(run.Header) {
+			return stream.Signed{Epoch: run.Epoch, Block: stream.Block{Header: run.Header}}, nil
 		}
 	}
 }

@@ -36,3 +36,31 @@ func TestLocateFailsIfTheFirstCommandMayBeTrimmed(t *testing.T) {
 		}
 	}
 }
+
+// holed is a whole log but for the commands from first up to next.
+type holed struct{ first, next uint64 }
+
+func (s holed) Open() (subscribe.Cursor, error) { return s, nil }
+
+func (holed) Close() {}
+
+func (s holed) Block(ctx context.Context, at subscribe.Position) (*stream.Signed, error) {
+	if s.first <= at.Index && at.Index < s.next {
+		return nil, &subscribe.LostError{Index: at.Index, Next: s.next}
+	}
+	return trimmedBefore(1).Block(ctx, at)
+}
+
+func TestLocateFailsOnlyIfTheFirstCommandMayBeLost(t *testing.T) {
+	const end = 20
+	for first := uint64(1); first+3 <= end; first++ {
+		hole := holed{first, first + 3}
+		for since := uint64(1); since <= end; since++ {
+			index, err := subscribe.Locate(t.Context(), hole, stream.Time(since).UTC(), end)
+			_, lost := errors.AsType[*subscribe.LostError](err)
+			if lost != (hole.first <= since && since <= hole.next) || (!lost && index != since) {
+				t.Errorf("since %d, without %v: got %d and %v", since, hole, index, err)
+			}
+		}
+	}
+}

@@ -44,3 +44,10 @@ func (p Position) ReadProof() (stream.Proof, error) {
 	}
 	return proof, nil
 }
+
+// isMiscopied reports whether a proof, whose trail is not a block's, must yet have come from that block. From format 5
+// on, another history has another epoch, and here the block's extent and time agree too.
+func isMiscopied(p stream.Proof, block stream.Header) bool {
+	p.Trail = block.Lease.Trail
+	return block.Format >= stream.Format5 && p == block.Proof()
+}

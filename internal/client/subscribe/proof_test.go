@@ -145,3 +145,25 @@ func TestAProofSpeaksOnlyForThePositionsAfterItsCommands(t *testing.T) {
 		}
 	}
 }
+
+func TestAChangedProofNeverSaysToUndo(t *testing.T) {
+	source := &rewritten{checks: true}
+	source.set(history{0, []uint64{1, 2, 3}})
+	for _, block := range source.blocks {
+		block.Format, block.Body = stream.Format5, stream.AppendCommand(stream.AppendSender(nil, 1, "app", nil), 1, nil, nil)
+	}
+	text, refused := subscribe.ProofText(source.blocks[1].Proof()), 0
+	for i := range text {
+		at := subscribe.Position{Index: 3, Epoch: 20, Proof: text[:i] + "w" + text[i+1:]}
+		err := subscribe.Check(t.Context(), source, at)
+		if err == nil {
+			continue
+		}
+		if refused++; !errors.Is(subscribe.FinalError(subscribe.ToConnect(err), at), subscribe.ErrBadProof) {
+			t.Errorf("with character %d changed: %v", i, err)
+		}
+	}
+	if refused < len(text)/2 {
+		t.Errorf("only %d of %d were refused", refused, len(text))
+	}
+}

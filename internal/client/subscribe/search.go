@@ -46,8 +46,31 @@ func (s *Subscription) block(ctx context.Context) (*stream.Signed, error) {
 			return block, told(err)
 		}
 		proof, _ := s.at.ReadProof() // Open has checked it
+		if node, can := s.bare.(Recaller); can && !doubted && node.Recalls(proof) {
+			s.unproved = false
+			return block, nil
+		}
 		s.search = &search{last: s.at.Index - 1, proof: proof, doubt: d, held: block.Clone()}
 	}
+}
+
+// Check returns the error, if any, with which a subscription would end before its first command.
+func Check(ctx context.Context, source Source, at Position) error {
+	s, err := Open(source, at)
+	if err != nil {
+		return err
+	}
+	defer s.Close()
+	_, err = s.block(ctx)
+	return err
+}
+
+// awaited returns the index whose block the subscription waits for.
+func (s *Subscription) awaited() uint64 {
+	if s.search != nil && s.search.witness != nil {
+		return s.search.witness.at.Index
+	}
+	return s.at.Index
 }
 
 func (s *Subscription) admit(block *stream.Signed) error {
@@ -60,9 +83,12 @@ func (s *Subscription) admit(block *stream.Signed) error {
 
 // finishSearch gives the position the epoch that its last command has now, or returns what to undo.
 func (s *Subscription) finishSearch(ctx context.Context) (held *stream.Signed, err error) {
-	q := s.search
-	found, err := q.find(ctx, s.beside)
-	gone := isA[*TrimmedError](err) || isA[*LostError](err)
+	q, source := s.search, s.beside
+	if s.bridge.spans(q.last) {
+		source = s.bridge
+	}
+	found, err := q.find(ctx, source)
+	gone := isGone(err) || errors.Is(err, ErrEnd)
 	if err != nil && !gone {
 		return nil, err
 	}
@@ -71,6 +97,8 @@ func (s *Subscription) finishSearch(ctx context.Context) (held *stream.Signed, e
 	proved := found != nil && found.Lease.Trail == q.proof.Trail
 	switch {
 	case q.doubt == nil && (proved || gone):
+	case q.doubt == nil && isMiscopied(q.proof, found.Header):
+		return nil, ErrBadProof
 	case q.doubt == nil: // nothing tells where the histories part
 		return nil, &EpochError{Was: s.at.Epoch, Epoch: q.held.EpochNumber(), FirstIndex: 1}
 	case proved && found.EpochNumber() != s.at.Epoch:

@@ -239,6 +239,14 @@ func (l *loader) choose(ctx context.Context, at Position) error {
 	return nil
 }
 
+// giveUp has a loader that found no snapshot for a gap read commands again. l may be nil.
+func (l *loader) giveUp() {
+	if l != nil {
+		l.backlog.drop()
+		l.choosing, l.gap, l.gapEnd, l.snapshot = false, nil, 0, Snapshot{}
+	}
+}
+
 // isChoosing reports whether the loader looks for a snapshot, and isUninformed whether it cannot tell of one. l may be nil.
 func (l *loader) isChoosing() bool   { return l != nil && l.choosing }
 func (l *loader) isUninformed() bool { return l.isChoosing() && l.uninformed }
@@ -257,7 +265,7 @@ func (l *loader) vet(ctx context.Context, source Source, at *Position) (err erro
 		}
 		if _, err := l.witness.block(ctx); err == nil {
 			*at, l.witnessed = l.witness.at, l.witness.at
-		} else if !isA[*TrimmedError](err) && !isA[*LostError](err) {
+		} else if !isGone(err) {
 			return err
 		}
 	}

@@ -50,6 +50,9 @@ func (e *LostError) Error() string {
 	return fmt.Sprintf("index %d is lost: no core has a good copy of it; the log goes on at %d", e.Index, e.Next)
 }
 
+// isGone reports whether an error says that a source no longer has some commands.
+func isGone(err error) bool { return isA[*TrimmedError](err) || isA[*LostError](err) }
+
 // EpochError says that the cluster was restored, formatted or put back from copies, and that the
 // subscriber may have applied commands that the new history lacks.
 type EpochError struct {
@@ -87,6 +90,12 @@ type Lender interface {
 	Release()
 }
 
+// Recaller is a Cursor that can spare a subscription the search for its proof.
+type Recaller interface {
+	// Recalls reports whether the history of its last block is known to have the block of a proof.
+	Recalls(stream.Proof) bool
+}
+
 // Source is a place to read the stream from.
 type Source interface {
 	Open() (Cursor, error)
@@ -103,6 +112,7 @@ type Subscription struct {
 	time, leaseTime stream.Time // of the last run
 	tracker         tracker
 	loader          *loader // nil unless it uses snapshots
+	bridge          *bridge // nil unless it uses an archive
 	// unproved says that the proof with which it began is yet to be checked. search is nil unless one is being.
 	unproved bool
 	search   *search
@@ -178,8 +188,14 @@ func (s *Subscription) Next(ctx context.Context) (Run, error) {
 		if isA[unconfirmed](err) {
 			continue
 		}
-		if err != nil || run.Chunk != nil {
-			return run, err
+		if err != nil {
+			if err := s.cross(ctx, err); err != nil {
+				return Run{}, err
+			}
+			continue
+		}
+		if run.Chunk != nil {
+			return run, nil
 		}
 		if run.Count > 0 || run.Time > s.time || run.Lease.Time > s.leaseTime {
 			s.time, s.leaseTime = run.Time, run.Lease.Time

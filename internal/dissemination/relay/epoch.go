@@ -122,7 +122,7 @@ func (r *Relay) enterEpoch(now time.Duration, epoch stream.Epoch) {
 	r.rivals.askedAt, r.rivals.enteredAt = nil, now
 	r.epoch, r.tick, r.head, r.nextIndex = epoch, stream.Tick{}, 0, 0
 	r.branch, r.idle, r.offer.epoch = stream.Branch{}, nil, stream.Epoch{}
-	r.trim = stream.Trim{}
+	r.trim, r.proofs = stream.Trim{}, proofs{}
 	r.progress.Restart()
 	if was.Number != 0 {
 		if epoch.Number != 0 && epoch != was {

@@ -98,6 +98,7 @@ type Relay struct {
 	offer  offer
 	trim   stream.Trim    // the furthest known in this epoch
 	idle   *stream.Signed // the newest empty block, if any
+	proofs proofs
 
 	retired        gossip.Counters // of the machines of earlier epochs
 	deliveredBytes uint64

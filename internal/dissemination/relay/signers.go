@@ -88,6 +88,7 @@ func (r *Relay) forgetLapsed() {
 	if r.source == nil && slices.ContainsFunc(r.believed, r.lapsed) {
 		r.believed = slices.DeleteFunc(r.believed, r.lapsed)
 		r.clearSpool()
+		r.proofs = proofs{}
 		r.doubt()
 	}
 }

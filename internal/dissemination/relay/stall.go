@@ -69,7 +69,7 @@ func (r *Relay) judgeStalls(now time.Duration) (late uint64) {
 			c.wake.Raise()
 		}
 	}
-	maps.DeleteFunc(r.stalls, func(_ uint64, s *stall) bool { return s.hopeless || now-s.seenAt > 2*stream.Promise })
+	maps.DeleteFunc(r.stalls, func(_ uint64, s *stall) bool { return s.hopeless || now-s.seenAt > subscribe.PollerPause })
 	return late
 }
 

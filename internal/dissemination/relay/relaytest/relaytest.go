@@ -39,6 +39,8 @@ type Cores struct {
 	Presses map[int]*press.Press
 	// Lease is that of a block that begins a branch. Unless it is set, the branch recalls no earlier one, as in format 2.
 	Lease stream.LeaseClock
+	// Proves has the blocks of Commit come with proofs.
+	Proves bool
 
 	t       testing.TB
 	log     history
@@ -134,6 +136,9 @@ func (c *Cores) Commit(commands ...[]byte) uint64 {
 	last := c.log.Last()
 	block := stream.Block{Header: stream.Header{Number: last.Number + 1, FirstIndex: last.NextIndex(), Count: uint64(len(commands)), LastClient: 1, Branch: last.Branch}}
 	block.Grain = stream.Grain(block.Number/3) % (stream.FinestGrain + 1) // as a leader that keeps changing its mind
+	if c.Proves {
+		block.Lease.Trail = block.Number
+	}
 	for i, data := range commands {
 		block.Body = stream.AppendEntry(block.Body, stream.Entry{Client: 1, Seq: block.FirstIndex + uint64(i), Data: data})
 	}

@@ -1,0 +1,87 @@
+package subscribe
+
+// On a thin line a block, or the search for a proof, takes longer than one Read. So a Read that has waited in vain
+// for something that exists leaves its subscription parked, and the same request goes on with it.
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/server/rpc"
+	"tidewater.example/tidewater/internal/stream"
+)
+
+// PollerPause is how long a node keeps up its work for a caller of Read, who may take 5 s to call again.
+const PollerPause = 3 * stream.Promise
+
+// parking is a node's parked subscriptions. Each keeps its holder's place, which bounds their number.
+type parking struct {
+	mu     sync.Mutex // guards parked
+	parked map[poll]parked
+}
+
+// poll is a request, and who has made it.
+type poll struct{ holder, request string }
+
+type parked struct {
+	subscription *Subscription
+	expiry       *time.Timer
+}
+
+func pollOf(ctx context.Context, request *v1.ReadRequest) poll {
+	return poll{rpc.Caller(ctx).Name, request.String()}
+}
+
+// take returns nil if no subscription is parked for a request.
+func (p *parking) take(key poll) *Subscription {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	found, is := p.parked[key]
+	if !is || !found.expiry.Stop() {
+		return nil
+	}
+	delete(p.parked, key)
+	return found.subscription
+}
+
+// park takes over a subscription that has handed out nothing for its request.
+func (p *parking) park(key poll, s *Subscription) {
+	s.tracker.Close()
+	s.tracker, s.time, s.leaseTime = untracked{}, 0, 0
+	s.release()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if _, taken := p.parked[key]; taken {
+		s.Close()
+		return
+	}
+	p.parked[key] = parked{s, time.AfterFunc(PollerPause, func() {
+		s.Close()
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		delete(p.parked, key)
+	})}
+}
+
+// Read answers with a page, from a new subscription or a parked one.
+func (h Handler) Read(ctx context.Context, req *connect.Request[v1.ReadRequest]) (_ *connect.Response[v1.ReadResponse], err error) {
+	key := pollOf(ctx, req.Msg)
+	subscription := h.parking.take(key)
+	if subscription == nil {
+		if subscription, err = h.open(ctx, req.Msg, false); err != nil {
+			return nil, err
+		}
+	}
+	first := subscription.at.Index
+	res, err := h.readPage(ctx, req, subscription)
+	if err == nil && res.Msg.GetStalled() && subscription.at.Index == first {
+		h.parking.park(key, subscription)
+	} else {
+		subscription.Close()
+	}
+	return res, err
+}

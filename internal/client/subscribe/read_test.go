@@ -1,0 +1,81 @@
+package subscribe_test
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"connectrpc.com/connect"
+
+	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
+	"tidewater.example/tidewater/internal/client/subscribe"
+	"tidewater.example/tidewater/internal/stream"
+)
+
+// serveThin serves a depot that knows of nine commands, and notices a stall as late as a relay can.
+func serveThin(t *testing.T, depot *thinDepot) tidewaterv1connect.SubscribeServiceClient {
+	began := time.Now()
+	return serve(t, subscribe.Handler{
+		Source: depot, End: func() uint64 { return 10 },
+		Stalled: func(uint64) bool { return time.Since(began) > stream.Promise*5/4 },
+	})
+}
+
+func readPage(t *testing.T, api tidewaterv1connect.SubscribeServiceClient, request *v1.ReadRequest) *v1.ReadResponse {
+	t.Helper()
+	page, err := api.Read(t.Context(), connect.NewRequest(request))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return page.Msg
+}
+
+func TestNoPageCallsTheStreamIdleWhileCommandsWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		page := readPage(t, serveThin(t, &thinDepot{fetch: time.Minute}), &v1.ReadRequest{FromIndex: 1})
+		if !page.GetStale() || !page.GetStalled() {
+			t.Errorf("got %v", page)
+		}
+	})
+}
+
+func TestAPollerThatPausesGetsABlockThatOutlastsItsCalls(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		depot := &thinDepot{fetch: 8 * time.Second}
+		api := serveThin(t, depot)
+		request := &v1.ReadRequest{FromIndex: 5, Epoch: 20, Proof: subscribe.ProofText(numbered(4).Proof())}
+		var commands []*v1.Command
+		for calls := 0; calls < 4 && commands == nil; calls++ {
+			began := time.Now()
+			if commands = readPage(t, api, request).GetCommands(); time.Since(began) > 2*stream.Promise {
+				t.Errorf("a call got no answer for %v", time.Since(began))
+			}
+			time.Sleep(5 * time.Second)
+		}
+		if len(commands) != 1 || string(commands[0].GetData()) != "order 5" {
+			t.Errorf("got %v", commands)
+		}
+
+		readPage(t, api, request)
+		if time.Sleep(subscribe.PollerPause + time.Second); depot.open.Load() != 0 {
+			t.Errorf("a poller that has left keeps %d cursors", depot.open.Load())
+		}
+	})
+}
+
+func TestAnEmptyPageMovesAPositionIntoARestoredEpoch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := &rewritten{checks: true, now: 9}
+		source.set(history{0, []uint64{1, 2, 3}})
+		for _, block := range source.blocks {
+			block.Epoch = stream.Epoch{Number: 70, Parent: 20, FirstIndex: 4}
+		}
+		api := serve(t, subscribe.Handler{Source: source, End: func() uint64 { return 4 }})
+		proof := subscribe.ProofText(source.blocks[2].Proof())
+		page := readPage(t, api, &v1.ReadRequest{FromIndex: 4, Epoch: 20, Proof: proof})
+		if page.GetEpoch() != 70 || page.GetProof() != proof || page.GetStale() {
+			t.Errorf("got %v", page)
+		}
+	})
+}
