@@ -15,9 +15,6 @@ func (r Reader) Locate(ctx context.Context, since time.Time) (Position, error) {
 	if err != nil {
 		return Position{}, err
 	}
-	index, err := subscribe.Locate(ctx, r.source, since, end.Index)
-	if err != nil {
-		return Position{}, err
-	}
-	return From(index), nil
+	at, err := subscribe.LocateIn(ctx, r.source, since, subscribe.Position(end))
+	return Position(at), err
 }

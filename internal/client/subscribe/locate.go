@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -20,18 +21,52 @@ const locateWait = 30 * stream.Promise
 // Locate returns the index of the first command whose time is not before since, or else end. All before end must
 // exist. It bisects by reading blocks, so it trusts a source no further than a subscription does.
 func Locate(ctx context.Context, source Source, since time.Time, end uint64) (uint64, error) {
+	return bisect(since, end, func(index uint64) (stream.Signed, error) { return headAt(ctx, source, Position{Index: index}) })
+}
+
+var errUndoneNode = errors.New("tidewater: a node is still in a history that was undone; try again")
+
+// LocateIn is Locate in the history of a position, for a source whose nodes may be in others.
+func LocateIn(ctx context.Context, source Source, since time.Time, end Position) (Position, error) {
+	tip, err := firstHead(ctx, source, end, anyBlock)
+	if err != nil {
+		return Position{}, err
+	}
+	index, err := bisect(since, end.Index, func(index uint64) (stream.Signed, error) {
+		head, err := headAt(ctx, source, positionIn(tip, index))
+		if own := positionIn(tip, head.NextIndex()).Epoch; err == nil && own != 0 && own != head.EpochNumber() {
+			err = errUndoneNode
+		}
+		return head, err
+	})
+	if err != nil {
+		return Position{}, err
+	}
+	return positionIn(tip, index), nil
+}
+
+// positionIn returns that of an index in the history that leads to a block. Its epoch is 0 if the block does not recall it.
+func positionIn(tip stream.Signed, index uint64) Position {
+	forks := slices.Collect(tip.Branch.Forks)
+	if n := len(forks); n > 0 && index <= forks[n-1].FirstIndex && forks[n-1].Parent > tip.Epoch.Number {
+		return Position{Index: index}
+	}
+	return Position{Index: index, Epoch: tip.Epoch.NumberBefore(tip.Branch, index)}
+}
+
+func bisect(since time.Time, end uint64, probe func(index uint64) (stream.Signed, error)) (uint64, error) {
 	// All before low are earlier, unless gone says why that cannot be known. None from high on is, unless it is
 	// among the commands there that are lost.
 	var gone, lost error
 	low, high := uint64(1), end
 	for low < high {
 		middle := low + (high-low)/2
-		h, err := headAt(ctx, source, middle)
+		h, err := probe(middle)
 		var hole error
 		for next := middle; isA[*LostError](err) && goesOnAt(err) > next; {
 			hole, next, err = cmp.Or(hole, err), goesOnAt(err), nil
 			if next < high {
-				h, err = headAt(ctx, source, next)
+				h, err = probe(next)
 			}
 		}
 		trimmed, isTrimmed := errors.AsType[*TrimmedError](err)
@@ -56,13 +91,15 @@ func Locate(ctx context.Context, source Source, since time.Time, end uint64) (ui
 }
 
 // headAt returns that of the block which holds an index.
-func headAt(ctx context.Context, source Source, index uint64) (stream.Signed, error) {
-	return firstHead(ctx, source, index, func(h stream.Header) bool { return h.Count > 0 })
+func headAt(ctx context.Context, source Source, at Position) (stream.Signed, error) {
+	return firstHead(ctx, source, at, func(h stream.Header) bool { return h.Count > 0 })
 }
 
-// firstHead returns the epoch and the header of the first block, from an index on, that will do.
-func firstHead(ctx context.Context, source Source, index uint64, willDo func(stream.Header) bool) (stream.Signed, error) {
-	s, err := Open(source, Position{Index: index})
+func anyBlock(stream.Header) bool { return true }
+
+// firstHead returns the epoch and the header of the first block, from a position on, that will do.
+func firstHead(ctx context.Context, source Source, at Position, willDo func(stream.Header) bool) (stream.Signed, error) {
+	s, err := Open(source, at)
 	if err != nil {
 		return stream.Signed{}, err
 	}

@@ -64,3 +64,26 @@ func TestLocateFailsOnlyIfTheFirstCommandMayBeLost(t *testing.T) {
 		}
 	}
 }
+
+// twoDepots is a reader's nodes after a restore that kept one command. The first is cut off, and has the undone
+// commands, which are early. In the second, commands' times are a hundred past their indexes.
+type twoDepots struct{}
+
+func (s twoDepots) Open() (subscribe.Cursor, error) { return s, nil }
+
+func (twoDepots) Close() {}
+
+func (twoDepots) Block(ctx context.Context, at subscribe.Position) (*stream.Signed, error) {
+	block, err := trimmedBefore(1).Block(ctx, at)
+	if block.Epoch = (stream.Epoch{Number: 20, FirstIndex: 1}); at.Epoch > block.Epoch.Number {
+		block.Epoch, block.Time = stream.Epoch{Number: 70, Parent: 20, FirstIndex: 2}, block.Time+100
+	}
+	return block, err
+}
+
+func TestLocateLooksOnlyInTheHistoryOfItsEnd(t *testing.T) {
+	at, err := subscribe.LocateIn(t.Context(), twoDepots{}, stream.Time(103).UTC(), subscribe.Position{Index: 30, Epoch: 70})
+	if err != nil || at != (subscribe.Position{Index: 3, Epoch: 70}) {
+		t.Errorf("got %+v and %v", at, err)
+	}
+}

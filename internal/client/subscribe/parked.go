@@ -1,7 +1,7 @@
 package subscribe
 
-// On a thin line a block, or the search for a proof, takes longer than one Read. So a Read that has waited in vain
-// for something that exists leaves its subscription parked, and the same request goes on with it.
+// On a thin line a block, or the search for a proof, takes longer than one Read. So a Read whose page is
+// stale leaves its subscription parked, and the same request goes on with it.
 
 import (
 	"context"
@@ -78,7 +78,7 @@ func (h Handler) Read(ctx context.Context, req *connect.Request[v1.ReadRequest])
 	}
 	first := subscription.at.Index
 	res, err := h.readPage(ctx, req, subscription)
-	if err == nil && res.Msg.GetStalled() && subscription.at.Index == first {
+	if err == nil && res.Msg.GetStale() && subscription.at.Index == first {
 		h.parking.park(key, subscription)
 	} else {
 		subscription.Close()

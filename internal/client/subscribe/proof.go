@@ -7,6 +7,7 @@ package subscribe
 import (
 	"encoding/base64"
 	"errors"
+	"math/bits"
 
 	"tidewater.example/tidewater/internal/base/codec"
 	"tidewater.example/tidewater/internal/stream"
@@ -46,8 +47,10 @@ func (p Position) ReadProof() (stream.Proof, error) {
 }
 
 // isMiscopied reports whether a proof, whose trail is not a block's, must yet have come from that block. From format 5
-// on, another history has another epoch, and here the block's extent and time agree too.
+// on, another history has another epoch. Here the rest agrees too, or the trails differ in no more than a character.
 func isMiscopied(p stream.Proof, block stream.Header) bool {
+	const characterBits = 6
+	nearly := bits.OnesCount64(p.Trail^block.Lease.Trail) <= characterBits
 	p.Trail = block.Lease.Trail
-	return block.Format >= stream.Format5 && p == block.Proof()
+	return block.Format >= stream.Format5 && (nearly || p == block.Proof())
 }
