@@ -86,7 +86,7 @@ func printArchive(w io.Writer, r archive.Report) {
 		fmt.Fprintf(w, "cluster   %s\n", admin.Plain(e.Cluster))
 		fmt.Fprintf(w, "epoch     %d\n", e.Lines[0].Epoch)
 		if restored := e.Charter.Epoch; restored.FirstIndex > 1 {
-			fmt.Fprintf(w, "restored  from epoch %d, up to index %d\n", restored.Parent, restored.FirstIndex-1)
+			fmt.Fprintf(w, "restored  from epoch %d, up to index %d\n", e.RestoredFrom, restored.FirstIndex-1)
 		}
 		fmt.Fprintf(w, "commands  %s\n", commandsText(e.Lines[0].Gap))
 		if end := e.Lines[0].End.Time.UTC(); !end.IsZero() {

@@ -452,7 +452,9 @@ type GetCheckpointRequest struct {
 	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Block uint64                 `protobuf:"varint,2,opt,name=block,proto3" json:"block,omitempty"`
 	// None is wanted at this block or before.
-	AboveBlock    uint64 `protobuf:"varint,3,opt,name=above_block,json=aboveBlock,proto3" json:"above_block,omitempty"`
+	AboveBlock uint64 `protobuf:"varint,3,opt,name=above_block,json=aboveBlock,proto3" json:"above_block,omitempty"`
+	// If the core has none after above_block, the cores make one, for a later call.
+	Make          bool `protobuf:"varint,4,opt,name=make,proto3" json:"make,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -506,6 +508,13 @@ func (x *GetCheckpointRequest) GetAboveBlock() uint64 {
 		return x.AboveBlock
 	}
 	return 0
+}
+
+func (x *GetCheckpointRequest) GetMake() bool {
+	if x != nil {
+		return x.Make
+	}
+	return false
 }
 
 type GetCheckpointResponse struct {
@@ -1049,12 +1058,13 @@ const file_tidewater_v1_archive_proto_rawDesc = "" +
 	"\vattestation\x18\x03 \x01(\fR\vattestation\x12!\n" +
 	"\flacked_block\x18\x04 \x01(\x04R\vlackedBlock\x12.\n" +
 	"\x13lacked_before_index\x18\x05 \x01(\x04R\x11lackedBeforeIndex\x12\x18\n" +
-	"\atrimmed\x18\x06 \x01(\bR\atrimmed\"c\n" +
+	"\atrimmed\x18\x06 \x01(\bR\atrimmed\"w\n" +
 	"\x14GetCheckpointRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05block\x18\x02 \x01(\x04R\x05block\x12\x1f\n" +
 	"\vabove_block\x18\x03 \x01(\x04R\n" +
-	"aboveBlock\"O\n" +
+	"aboveBlock\x12\x12\n" +
+	"\x04make\x18\x04 \x01(\bR\x04make\"O\n" +
 	"\x15GetCheckpointResponse\x126\n" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\v2\x16.tidewater.v1.AttestedR\n" +

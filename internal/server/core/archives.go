@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"context"
 
 	"tidewater.example/tidewater/internal/storage/archive/service"
@@ -14,7 +15,11 @@ func (c *Core) mountArchives() func(context.Context) {
 		Standing: func() (string, error) {
 			c.mu.Lock()
 			defer c.mu.Unlock()
-			return c.whyAway(c.machine.View()), c.whyWithhold()
+			away := c.whyAway(c.machine.View())
+			if c.machine.View().Me().Hung { // Its log stands still, while the others' may grow.
+				away = cmp.Or(away, c.standing.stalls.why())
+			}
+			return away, c.whyWithhold()
 		},
 	}).Watch
 }

@@ -6,6 +6,7 @@ import (
 	"io"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -18,6 +19,7 @@ import (
 	"tidewater.example/tidewater/internal/storage/archive/archivetest"
 	"tidewater.example/tidewater/internal/storage/archive/remote"
 	"tidewater.example/tidewater/internal/storage/store"
+	"tidewater.example/tidewater/internal/storage/vfs"
 	"tidewater.example/tidewater/internal/storage/vfs/faultfs"
 )
 
@@ -226,4 +228,60 @@ func TestAnArchiveFollowsIntoAnotherHistory(t *testing.T) {
 			}
 		})
 	}
+}
+
+// gatedSyncs is a disk whose new files call a function before each sync. Reads go on while that waits.
+type gatedSyncs struct {
+	vfs.FS
+	gate func()
+}
+
+type gatedFile struct {
+	vfs.File
+	gate func()
+}
+
+func (d gatedSyncs) Create(name string) (vfs.File, error) {
+	file, err := d.FS.Create(name)
+	return gatedFile{file, d.gate}, err
+}
+
+func (f gatedFile) Sync() error {
+	f.gate()
+	return f.File.Sync()
+}
+
+func TestAnArchivesWriterLeavesACoreWhoseDiskHangs(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3)
+		var hangs atomic.Bool
+		release := make(chan struct{})
+		defer close(release)
+		c.restartOn(0, gatedSyncs{c.disks[0], func() {
+			if hangs.Load() {
+				<-release
+			}
+		}})
+		objects, client := c.startArchiving(), c.dial()
+		c.submitApart(client, 2)
+		hangs.Store(true)
+		c.submitApart(client, 2)
+		time.Sleep(15 * time.Second)
+		c.checkArchive(objects, 1)
+	})
+}
+
+func TestAnArchivesRetentionHoldsInAQuietStream(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c, objects := newCluster(t, 1), new(archivetest.Store)
+		client, writer := c.dial(), c.archiver(objects)
+		writer.Retain = 5 * time.Second
+		for range 4 {
+			time.Sleep(10 * time.Second)
+			c.submit(client, 1, 10)
+			_, err := writer.Once(c.ctx)
+			c.must(err)
+		}
+		c.checkArchive(objects, 4)
+	})
 }

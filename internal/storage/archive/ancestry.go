@@ -4,8 +4,11 @@ package archive
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"slices"
+
+	"tidewater.example/tidewater/internal/stream"
 )
 
 func (a *Archive) historyOf(ctx context.Context, e *epoch, tip branchName) (*History, error) {
@@ -14,6 +17,7 @@ func (a *Archive) historyOf(ctx context.Context, e *epoch, tip branchName) (*His
 		var inherited *History
 		inherited, err = a.inheritedBy(ctx, e)
 		if inherited != nil && inherited.End.Block > h.End.Block {
+			inherited.Doubt = cmp.Or(h.Doubt, inherited.Doubt)
 			return inherited, nil
 		}
 	}
@@ -24,7 +28,8 @@ func (a *Archive) historyOf(ctx context.Context, e *epoch, tip branchName) (*His
 }
 
 func (a *Archive) before(e *epoch) []epochFolder {
-	return a.epochs[:slices.Index(a.epochs, e.epochFolder)]
+	place, _ := slices.BinarySearchFunc(a.epochs, e.epochFolder, epochFolder.compare)
+	return a.epochs[:place]
 }
 
 // ancestor returns the folder of an epoch that came before another.
@@ -37,34 +42,40 @@ func (a *Archive) ancestor(of *epoch, number uint64) (_ epochFolder, found bool)
 	return epochFolder{}, false
 }
 
-// inheritedBy returns a restored epoch's history as far as the latest of its ancestors has that, or nil.
-func (a *Archive) inheritedBy(ctx context.Context, child *epoch) (*History, error) {
-	shared := child.Charter.Epoch.FirstIndex
+// inheritedBy returns a restored epoch's history as far as any of its ancestors has that, or nil.
+func (a *Archive) inheritedBy(ctx context.Context, child *epoch) (longest *History, _ error) {
+	shared, restored := child.Charter.Epoch.FirstIndex, child.Charter.Opener.Branch
 	for fork := range child.Charter.Epoch.Forks {
 		shared = min(shared, fork.FirstIndex)
 		folder, found := a.ancestor(child, fork.Parent)
-		if !found || child.begins == (start{}) { // Only the start says which branch was restored.
+		if !found || (longest != nil && longest.End.NextIndex >= shared) {
 			continue
 		}
-		h, err := a.historyBefore(ctx, folder, child.begins.branch, shared)
+		h, err := a.historyBefore(ctx, folder, restored, shared)
 		if err != nil && !isA[*DamageError](err) { // Damage must not keep readers from the later epoch.
 			return nil, err
 		}
-		if h != nil && bytes.Equal(h.Authority, child.Authority) {
-			h.Manifest = child.Manifest
-			return h, nil
+		if h != nil && bytes.Equal(h.Authority, child.Authority) && (longest == nil || h.End.Block > longest.End.Block) {
+			h.Manifest, longest = child.Manifest, h
 		}
 	}
-	return nil, nil
+	return longest, nil
 }
 
 // historyBefore returns that of a branch, with only commands before an index, or nil if it has none.
-func (a *Archive) historyBefore(ctx context.Context, folder epochFolder, branch, index uint64) (*History, error) {
+func (a *Archive) historyBefore(ctx context.Context, folder epochFolder, branch stream.Branch, index uint64,
+) (*History, error) {
 	e, err := a.openEpoch(ctx, folder)
 	if err != nil {
 		return nil, err
 	}
-	i := slices.IndexFunc(e.forks, func(b branchName) bool { return b.number == branch })
+	i := slices.IndexFunc(e.forks, func(b branchName) bool { return b.number == branch.Number })
+	for fork := range branch.Forks { // No writer may have run since a blackout.
+		if i < 0 {
+			i = slices.IndexFunc(e.forks, func(b branchName) bool { return b.number == fork.Parent })
+			index = min(index, fork.FirstIndex)
+		}
+	}
 	if i < 0 {
 		return nil, nil
 	}
@@ -77,6 +88,9 @@ func (a *Archive) historyBefore(ctx context.Context, folder epochFolder, branch,
 		return nil, err
 	}
 	h.End, h.parts = end, h.partsUpTo(end)
+	if end.NextIndex >= index {
+		h.Doubt = nil
+	}
 	return h, nil
 }
 
@@ -87,7 +101,7 @@ func (h *History) endBefore(ctx context.Context, index uint64) (Point, error) {
 		return end, err
 	}
 	for block, err := range h.Blocks(ctx, end) {
-		if isLoss(err) { // Readers are to meet the loss, and no false end.
+		if IsLoss(err) { // Readers are to meet the loss, and no false end.
 			return h.Past(ctx, end)
 		}
 		if err != nil || block.NextIndex() > index {
@@ -123,6 +137,9 @@ func (a *Archive) joinAncestor(ctx context.Context, h *History) (joined bool, _ 
 		if err != nil && !isA[*DamageError](err) { // Damage must not keep readers from the later epoch.
 			return false, err
 		}
+		if slices.Contains(slices.Collect(child.Charter.Epoch.Sharing(h.Oldest.NextIndex)), folder.Epoch) {
+			h.lostPast = cmp.Or(h.lostPast, err)
+		}
 		if older != nil {
 			h.prepend(older)
 			return true, nil
@@ -141,7 +158,7 @@ func (h *History) prepend(older *History) {
 			parts = append(parts, p)
 		}
 	}
-	h.First, h.Oldest, h.parts = older.First, older.Oldest, parts
+	h.First, h.Oldest, h.parts, h.lostPast = older.First, older.Oldest, parts, nil
 }
 
 // leadingTo returns the history in an epoch that ends where another one's readers begin, or nil.

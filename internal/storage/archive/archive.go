@@ -1,12 +1,11 @@
 package archive
 
 import (
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"io/fs"
+	"path"
 	"slices"
 
 	"tidewater.example/tidewater/internal/agreement/record"
@@ -17,8 +16,6 @@ import (
 // ErrNoArchive is the cause of a failure to open a store that holds no history.
 var ErrNoArchive = errors.New("holds no archive")
 
-var errMissing = errors.New("it is missing")
-
 // Archive is a store's epochs, as they were when it was opened.
 type Archive struct {
 	store  Store
@@ -27,12 +24,57 @@ type Archive struct {
 
 // Open lists the epochs in a store.
 func Open(ctx context.Context, store Store) (*Archive, error) {
-	epochs, err := listWithReceipts(ctx, store, "", parseEpoch)
-	slices.SortFunc(epochs, func(a, b epochFolder) int { return cmp.Compare(a.String(), b.String()) })
-	if err == nil && len(epochs) == 0 {
-		err = fmt.Errorf("%s %w", store, ErrNoArchive)
+	names, err := listAll(ctx, store, "", anyName)
+	if err != nil {
+		return nil, err
 	}
-	return &Archive{store, slices.Compact(epochs)}, err
+	var epochs []epochFolder
+	for _, name := range names {
+		folder, exists := receipts(parseEpoch)(name)
+		if bare, is := parseEpoch(name); is && !slices.Contains(names, bare.receipt()) {
+			folder = bare
+			if exists, err = holdsEpoch(ctx, store, folder); err != nil {
+				return nil, err
+			}
+		}
+		if exists {
+			epochs = append(epochs, folder)
+		}
+	}
+	if len(epochs) == 0 {
+		return nil, fmt.Errorf("%s %w", store, ErrNoArchive)
+	}
+	slices.SortFunc(epochs, epochFolder.compare)
+	return &Archive{store, epochs}, nil
+}
+
+// holdsEpoch reports whether a folder has a manifest or a run. A writer begins an epoch, and removes one, with
+// the manifest as its last step. So any other folder is a leftover.
+func holdsEpoch(ctx context.Context, s Store, folder epochFolder) (bool, error) {
+	manifests, err := listAll(ctx, s, folder.String(), func(name string) (string, bool) {
+		return name, slices.Contains(folder.manifests(), path.Join(folder.String(), name))
+	})
+	if err != nil || len(manifests) > 0 {
+		return err == nil, err
+	}
+	branches, err := listAll(ctx, s, folder.branches(), parseBranch)
+	if err == nil {
+		branches, err = (&epoch{store: s, epochFolder: folder}).upToLastUsed(ctx, branches)
+	}
+	return len(branches) > 0, err
+}
+
+// upToLastUsed drops the last of some branches for as long as they have no run.
+func (e *epoch) upToLastUsed(ctx context.Context, branches []branchName) ([]branchName, error) {
+	for i, branch := range slices.Backward(branches) {
+		if e.reached.Number != 0 && branch == branchOf(e.reached) {
+			return branches[:i+1], nil
+		}
+		if last, err := e.lastRun(ctx, branch); err != nil || last != (runName{}) {
+			return branches[:i+1], err
+		}
+	}
+	return nil, nil
 }
 
 // Revocations returns, in PEM, all that the cluster had whenever it was archived. Some may be repeated.
@@ -64,14 +106,6 @@ func listWithReceipts[Name comparable](ctx context.Context, s Store, folder stri
 		return receipts(parse)(text)
 	})
 	return slices.Compact(names), err
-}
-
-// missed makes damage of the absence of an object that must exist.
-func missed(name string, err error) error {
-	if errors.Is(err, fs.ErrNotExist) {
-		return &DamageError{name, errMissing}
-	}
-	return err
 }
 
 // buffers are where an object is read and unpacked. They may be used again once its content is done with.
@@ -106,7 +140,9 @@ type epoch struct {
 	// begins is zero if the folder has no start.
 	begins start
 	// reached is the last block that a writer has noted. Runs may go further.
-	reached  stream.Header
+	reached stream.Header
+	// lostEnd says why reached is not known.
+	lostEnd  error
 	forks    []branchName // by rising number, and at least one
 	accepted []Gap
 }
@@ -142,20 +178,22 @@ func readManifestCopy(ctx context.Context, s Store, folder epochFolder, name str
 func loadEpoch(ctx context.Context, s Store, m Manifest) (*epoch, error) {
 	e := &epoch{store: s, epochFolder: m.folder(), Manifest: m}
 	reached, err := e.readEnd(ctx)
-	if err != nil && !isA[*DamageError](err) { // Only Verify needs an end.
+	if err != nil && !isA[*DamageError](err) {
 		return nil, err
 	}
+	e.reached, e.lostEnd = reached, err
 	starts, startsErr := listAll(ctx, s, e.starts(), parseStart)
 	forks, forksErr := listAll(ctx, s, e.branches(), parseBranch)
 	gaps, gapsErr := listAll(ctx, s, e.gaps(), parseGap)
+	forks, usedErr := e.upToLastUsed(ctx, forks)
 	if len(starts) > 0 {
 		e.begins = starts[len(starts)-1]
 	}
 	if tip := branchOf(reached); len(forks) == 0 || tip.number >= forks[len(forks)-1].number {
 		forks = append(slices.DeleteFunc(forks, func(b branchName) bool { return b == tip }), tip)
 	}
-	e.reached, e.forks, e.accepted = reached, forks, gaps
-	return e, errors.Join(startsErr, forksErr, gapsErr)
+	e.forks, e.accepted = forks, gaps
+	return e, errors.Join(startsErr, forksErr, gapsErr, usedErr)
 }
 
 func (e *epoch) readEnd(ctx context.Context) (stream.Header, error) {
@@ -178,21 +216,23 @@ func (e *epoch) bounds() start {
 }
 
 func (e *epoch) readRun(ctx context.Context, branch branchName, name runName, b *buffers) (run, error) {
-	return readObject(ctx, e.store, e.run(branch, name), b, func(s Signed) (run, error) {
+	read, err := readObject(ctx, e.store, e.run(branch, name), b, func(s Signed) (run, error) {
 		r, err := e.decodeRun(s)
 		if err == nil && (r.name() != name || branchOf(r.last()) != branch) {
 			err = errMisnamed
 		}
 		return r, err
 	})
+	return read, e.confirm(ctx, err, name.end.Block)
 }
 
 func (e *epoch) readCheckpoint(ctx context.Context, name CheckpointName) (record.Rebase, error) {
-	return readObject(ctx, e.store, name.String(), new(buffers), func(s Signed) (record.Rebase, error) {
+	read, err := readObject(ctx, e.store, name.String(), new(buffers), func(s Signed) (record.Rebase, error) {
 		checkpoint, err := e.decodeCheckpoint(s)
 		if err == nil && e.checkpointName(checkpoint.Header) != name {
 			err = errMisnamed
 		}
 		return checkpoint, err
 	})
+	return read, e.confirm(ctx, err, name.Block+1)
 }

@@ -122,12 +122,27 @@ func (s *session) extend(ctx context.Context, lastBlock uint64) error {
 		}
 	}
 	skip := func(gap Gap, lack *LackError) error {
-		if lack.Trimmed && gap.After.NextIndex == gap.End.NextIndex { // A trim has come just as far as the archive.
-			return s.recordGap(ctx, gap)
+		_, stored, err := s.lastInCommon(ctx)
+		if err == nil && stored.Block > gap.After.Block {
+			err = errOvertaken
 		}
-		return s.giveUp(ctx, gap, lack)
+		if err == nil {
+			err = s.confirm(ctx, &GapError{Gap: gap}, gap.After.Block+1)
+		}
+		if !IsLoss(err) {
+			return err
+		}
+		return s.passOver(ctx, gap, lack)
 	}
 	return s.copyBlocks(ctx, s.resumeAfter, s.reach(), Point{Block: lastBlock}, moved, skip)
+}
+
+// passOver is giveUp, but needs no consent if a trim has come just as far as the archive.
+func (s *session) passOver(ctx context.Context, gap Gap, lack *LackError) error {
+	if lack.Trimmed && gap.After.NextIndex == gap.End.NextIndex {
+		return s.recordGap(ctx, gap)
+	}
+	return s.giveUp(ctx, gap, lack)
 }
 
 // giveUp records a gap, if an operator has accepted it.

@@ -7,7 +7,8 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"io/fs"
+	"maps"
+	"slices"
 	"time"
 
 	"tidewater.example/tidewater/internal/agreement/facts"
@@ -17,12 +18,18 @@ import (
 // coarsestGrain is the most of the stream's time that a restore has to replay, as long as the cores have checkpoints.
 const coarsestGrain = 10 * time.Minute
 
+// retentionSteps is in how many steps, at least, the retention passes through its span.
+const retentionSteps = 32
+
+// recheckEvery is how long a writer trusts that a snapshot is still stored.
+const recheckEvery = time.Minute
+
 // grain returns the least time between two checkpoints, which is also the step of the retention.
 func (w *Writer) grain() time.Duration {
 	if w.Retain == 0 {
 		return coarsestGrain
 	}
-	return min(coarsestGrain, w.Retain/32)
+	return min(coarsestGrain, w.Retain/retentionSteps)
 }
 
 // checkpointIsDue is also true after a gap, which cannot be replayed.
@@ -30,6 +37,17 @@ func (s *session) checkpointIsDue() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.tip.Time >= s.checkpointed.Time.Add(s.grain()) || s.checkpointed.Block < s.skipped.Block
+}
+
+// askForCheckpoint sees to it that the retention has places to cut at. A quiet stream makes few by itself.
+func (s *session) askForCheckpoint(ctx context.Context) error {
+	s.mu.Lock()
+	tip, newest := s.tip, later(s.bounds().first, s.checkpointed)
+	s.mu.Unlock()
+	if s.Retain == 0 || tip.NextIndex <= newest.NextIndex || tip.Time < newest.Time.Add(s.Retain/retentionSteps) {
+		return nil
+	}
+	return s.Source.AskForCheckpoint(ctx, s.Epoch, newest.Block)
 }
 
 // storeCheckpoint stores the source's checkpoint for a block, if that is newer than the archive's.
@@ -75,26 +93,36 @@ func (s *session) storeExtras(ctx context.Context, head Head) error {
 		name := revocationsName(sha256.Sum256(head.Revocations))
 		failures = append(failures, s.ensure(ctx, name, func() error { return put(ctx, s.store, name, head.Revocations) }))
 	}
+	// One that is withdrawn may be published again.
+	s.sighted = slices.DeleteFunc(s.sighted, func(old stream.Snapshot) bool { return !slices.Contains(head.Snapshots, old) })
 	for _, snapshot := range head.Snapshots {
-		failures = append(failures, s.ensure(ctx, s.snapshot(snapshot),
-			func() error { return s.copySnapshot(ctx, snapshot) }))
+		err := s.ensure(ctx, s.snapshot(snapshot), func() error { return s.copySnapshot(ctx, snapshot) })
+		// A backup is not signed, and has no retention.
+		if err == nil && len(s.Authority) > 0 && !slices.Contains(s.sighted, snapshot) {
+			if err = s.sight(ctx, snapshot, sighting{head.Last.Time, true}); err == nil {
+				s.sighted = append(s.sighted, snapshot)
+			}
+		}
+		failures = append(failures, err)
 	}
 	return errors.Join(failures...)
 }
 
-// ensure writes an object and its receipt, unless it has one.
+// ensure writes an object and its receipt, unless it has one. It looks again now and then, since both may be lost.
 func (s *session) ensure(ctx context.Context, name string, write func() error) error {
-	if s.extras[name] {
+	maps.DeleteFunc(s.extras, func(_ string, at time.Time) bool { return time.Since(at) >= recheckEvery })
+	if _, known := s.extras[name]; known {
 		return nil
 	}
-	_, err := get(ctx, s.store, name+receiptSuffix, nil)
-	if errors.Is(err, fs.ErrNotExist) {
-		if err = write(); err != nil {
-			return err
+	stored, err := has(ctx, s.store, name+receiptSuffix)
+	if err == nil && !stored {
+		if err = write(); err == nil {
+			err = s.putReceipt(ctx, name)
 		}
-		err = s.putReceipt(ctx, name)
 	}
-	s.extras[name] = err == nil
+	if err == nil {
+		s.extras[name] = time.Now()
+	}
 	return err
 }
 

@@ -21,8 +21,12 @@ type History struct {
 	Manifest
 	// It has the blocks after First, up to End. Readers get those after Oldest: the others were trimmed.
 	First, Oldest, End Point
+	// Doubt is a *DamageError if the archive has lost the record of its end, so that it may have gone further.
+	Doubt error
 
 	parts []part
+	// lostPast is the damage that keeps it from reaching back into an earlier epoch.
+	lostPast error
 }
 
 // part is the blocks after one point, up to another, that a history takes from one branch's folder.
@@ -45,20 +49,64 @@ func OpenHistory(ctx context.Context, store Store, epoch uint64, credentials *id
 	return h, err
 }
 
-// History returns the one that counts or, given an epoch as readers know it, the last of that.
+// History returns the one that counts or, given an epoch as readers know it, the last that has all its commands.
 func (a *Archive) History(ctx context.Context, number uint64) (*History, error) {
 	for _, folder := range slices.Backward(a.epochs) {
+		if number != 0 && folder.Epoch > number {
+			continue
+		}
 		e, err := a.openEpoch(ctx, folder)
+		if err == nil && len(e.Authority) == 0 {
+			err = a.checkUnsigned(ctx, e)
+		}
 		if err != nil {
 			return nil, err
 		}
 		for _, branch := range slices.Backward(e.forks) {
 			if number == 0 || number == max(e.Epoch, branch.number) {
-				return a.readableHistory(ctx, e, branch)
+				tip, err := e.sequelOf(ctx, branch)
+				if err != nil {
+					return nil, err
+				}
+				return a.readableHistory(ctx, e, tip)
 			}
 		}
 	}
 	return nil, fmt.Errorf("%s has no epoch %d; 'tidewater verify --archive' lists those that it has", a.store, number)
+}
+
+// checkUnsigned does not let an epoch that no core has signed take the place of signed ones.
+func (a *Archive) checkUnsigned(ctx context.Context, e *epoch) error {
+	for _, folder := range a.before(e) {
+		earlier, err := readManifest(ctx, a.store, folder)
+		if err != nil && !IsLoss(err) {
+			return err
+		}
+		if len(earlier.Authority) > 0 {
+			return &DamageError{e.manifest(), errors.New("it is not signed, and the epochs before it are")}
+		}
+	}
+	return nil
+}
+
+// sequelOf returns the last branch that has all the commands of one. Most blackouts undo none.
+func (e *epoch) sequelOf(ctx context.Context, branch branchName) (branchName, error) {
+	sequels := e.forks[slices.Index(e.forks, branch)+1:]
+	if len(sequels) == 0 {
+		return branch, nil
+	}
+	own, err := e.latest(ctx, branch)
+	if err != nil {
+		return branch, err
+	}
+	for _, tip := range slices.Backward(sequels) {
+		h, err := e.latest(ctx, tip)
+		hasAll := func(p part) bool { return p.of == branch && p.end.NextIndex >= own.End.NextIndex }
+		if err != nil || slices.ContainsFunc(h.parts, hasAll) {
+			return tip, err
+		}
+	}
+	return branch, nil
 }
 
 // readableHistory is historyOf, but does not let a restored epoch that has no start yet pass for an empty one.
@@ -81,7 +129,11 @@ func (e *epoch) latest(ctx context.Context, tip branchName) (*History, error) {
 	if branchOf(e.reached) == tip {
 		end = later(end, pointOf(e.reached))
 	}
-	return e.history(ctx, tip, end)
+	h, err := e.history(ctx, tip, end)
+	if err == nil && tip == e.forks[len(e.forks)-1] {
+		h.Doubt, err = e.doubt(ctx, h)
+	}
+	return h, err
 }
 
 // history returns the one within an epoch that leads to a point in a branch.
@@ -120,12 +172,20 @@ func (e *epoch) branchBefore(ctx context.Context, branch branchName) (branchName
 }
 
 func (e *epoch) parentOf(branch branchName) branchName {
+	if branch.parent >= branch.number {
+		return branchName{number: branch.parent}
+	}
+	return e.branchNumbered(branch.parent)
+}
+
+// branchNumbered returns only the number of a branch that the epoch has no folder for.
+func (e *epoch) branchNumbered(number uint64) branchName {
 	for _, b := range e.forks {
-		if b.number == branch.parent && b.number < branch.number {
+		if b.number == number {
 			return b
 		}
 	}
-	return branchName{number: branch.parent}
+	return branchName{number: number}
 }
 
 // Header returns that of a block, or the zero one if no run has it.
@@ -252,15 +312,16 @@ func (h *History) Checkpoint(ctx context.Context, name CheckpointName) (record.R
 
 // Snapshot opens one that the history's facts name. Reading fails before the end unless it has the right hash.
 // The error matches fs.ErrNotExist if the archive lacks it: the cores may have replaced it while no writer ran.
-func (h *History) Snapshot(ctx context.Context, s stream.Snapshot) (content io.ReadCloser, _ error) {
+func (h *History) Snapshot(ctx context.Context, s stream.Snapshot) (io.ReadCloser, error) {
 	a, err := Open(ctx, h.parts[0].store)
 	if err != nil {
 		return nil, err
 	}
-	for _, folder := range slices.Backward(a.epochs) { // Its name has its hash, so any epoch's copy will do.
-		content, err = openSnapshot(ctx, a.store, folder, s)
-		if !errors.Is(err, fs.ErrNotExist) {
-			break
+	content, err := a.openGoodSnapshot(ctx, s)
+	if errors.Is(err, fs.ErrNotExist) {
+		first := h.parts[0]
+		if other := first.confirm(ctx, missed(first.snapshot(s), err), h.First.Block); !IsLoss(other) {
+			return nil, other
 		}
 	}
 	return content, err
@@ -270,6 +331,7 @@ func (h *History) Snapshot(ctx context.Context, s stream.Snapshot) (content io.R
 func (h *History) NeverStored(ctx context.Context, s stream.Snapshot) bool {
 	a, err := Open(ctx, h.parts[0].store)
 	return err == nil && !slices.ContainsFunc(a.epochs, func(e epochFolder) bool {
-		return !isGone(ctx, a.store, e.snapshot(s)+receiptSuffix)
+		stored, err := has(ctx, a.store, e.snapshot(s)+receiptSuffix)
+		return stored || err != nil
 	})
 }

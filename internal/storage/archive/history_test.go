@@ -262,23 +262,97 @@ func TestARestoredHistoryIsWholeWhileItIsCopiedAgain(t *testing.T) {
 func TestARestoredHistoryThatAWriterHasOnlyBegunDoesNotPassForEmpty(t *testing.T) {
 	b := newFullBed(t)
 	b.write()
-	b.log = b.log.Restore(21)
-	b.store.Before(func(call, name string) error {
-		if call == "put" && strings.Contains(name, "/starts/") {
-			return syscall.ENOSPC
+	old, before := b.log, b.store.Objects()
+	b.log = old.Restore(18)
+	for nth, killed := int64(1), true; killed; nth++ {
+		b.store.SetObjects(before)
+		b.dieAt(nth)
+		killed = b.once() != nil
+		b.store.Before(nil)
+		want := old
+		if len(b.names("200/manifest")) > 0 {
+			want = b.log
 		}
-		return nil
-	})
-	if err := b.once(); !errors.Is(err, syscall.ENOSPC) {
-		t.Fatal(err)
+		got, err := b.read(want, 0, archive.Query{})
+		if err := errors.Join(err, b.verify().Err()); err != nil || got.First != 1 || got.Next != want.Last().NextIndex() {
+			t.Fatalf("after a kill at step %d it read %v: %v", nth, got, err)
+		}
 	}
-	_, err := archive.OpenHistory(t.Context(), b.store, 0, nil)
-	if err == nil || !strings.Contains(err.Error(), "only begun") {
-		t.Errorf("opening the history: %v", err)
+	for _, name := range b.names("200/manifest") { // v0.4.0 wrote these first.
+		before[name] = b.store.Objects()[name]
 	}
-	b.store.Before(func(string, string) error { return nil })
-	b.write()
+	b.store.SetObjects(before)
 	b.hasAllFrom(1)
+}
+
+func TestATrimSinceARestoreIsAGapLikeAnyOther(t *testing.T) {
+	for name, blackout := range map[string]bool{"plain": false, "after a blackout that no writer saw": true} {
+		t.Run(name, func(t *testing.T) {
+			b := newFullBed(t)
+			b.write()
+			if blackout {
+				b.log = b.log.RollBack(21)
+				b.log.Grow(1, "b")
+			}
+			b.log = b.log.Restore(b.log.Last().Number)
+			b.log.Grow(26-int(b.log.Last().Number), "c")
+			b.log.MakeCheckpoint()
+			b.log.Grow(2, "c")
+			b.log.Trim(27)
+			if err := b.once(); err == nil || !strings.Contains(err.Error(), "commands 43 to 52") {
+				t.Fatal(err)
+			}
+			b.write(acceptingGaps)
+			if got, err := b.read(b.log, 0, archive.Query{}); got.First != 1 || got.Next != 43 || !isA[*archive.GapError](err) {
+				t.Errorf("read %v: %v", got, err)
+			}
+			if got, err := b.read(b.log, 0, archive.Query{From: 53}); got.Next != 57 || errors.Join(err, b.verify().Err()) != nil {
+				t.Errorf("after the gap it read %v: %v, %v", got, err, b.verify().Err())
+			}
+		})
+	}
+}
+
+func TestATrimSinceARestoreHidesNothingThatTheCoresStillHave(t *testing.T) {
+	b := newFullBed(t)
+	b.write()
+	b.log = b.log.Restore(21)
+	b.log.Grow(7, "b")
+	source := b.log.Source(b.core)
+	source.Log = trimmedLog{b.log, 27}
+	b.write(func(w *archive.Writer) { w.Source = source })
+	b.hasAllFrom(1)
+}
+
+func TestAnEpochGoesOnThroughABlackoutThatUndidNothing(t *testing.T) {
+	b := newFullBed(t)
+	b.write()
+	old := b.log.RollBack(21)
+	old.Grow(9, "b")
+	b.log = old
+	b.write()
+	b.log = old.Restore(25)
+	b.write()
+	for _, epoch := range []uint64{100, b.verify().Epochs[0].Lines[0].Epoch} {
+		if got, err := b.read(old, epoch, archive.Query{}); got != (stream.Indexes{First: 1, Next: 61}) || err != nil {
+			t.Errorf("of epoch %d it read %v: %v", epoch, got, err)
+		}
+	}
+}
+
+func TestTheLossOfAnEarlierEpochDoesNotPassForTheArchivesStart(t *testing.T) {
+	b := newFullBed(t)
+	b.write()
+	earlier := b.names("100/")
+	b.restoreTrimmed(b.log, 11, 14)
+	for _, name := range earlier {
+		b.set(name, nil)
+	}
+	for _, from := range []uint64{0, 1, 21} {
+		if got, err := b.read(b.log, 0, archive.Query{From: from}); isA[*archive.DamageError](err) == (from == 21) {
+			t.Errorf("from %d it read %v: %v", from, got, err)
+		}
+	}
 }
 
 func TestRestoredCoresKeepWhatTheWriterHasYetToCopyAgain(t *testing.T) {

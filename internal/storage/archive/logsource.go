@@ -226,6 +226,9 @@ func (s LogSource) Checkpoint(_ context.Context, epoch, block, above uint64) (Si
 	return s.sign(checkpointKind, encodeCheckpoint(epoch, checkpoint))
 }
 
+// AskForCheckpoint implements Source. A log cannot make one by itself.
+func (LogSource) AskForCheckpoint(context.Context, uint64, uint64) error { return nil }
+
 // Snapshot implements Source.
 func (s LogSource) Snapshot(ctx context.Context, snapshot stream.Snapshot) (io.ReadCloser, error) {
 	next := func(place int) ([]byte, error) {

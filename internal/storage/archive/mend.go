@@ -38,8 +38,13 @@ func (s *session) survey(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if hole.isHole() && !hole.gapError().Accepted && !e.hasExpired(ctx, hole.End) {
+		if !hole.isHole() || hole.gapError().Accepted {
+			continue
+		}
+		if err := e.confirm(ctx, hole.gapError(), hole.End.Block); IsLoss(err) {
 			failures = append(failures, s.refill(ctx, hole))
+		} else if !isA[*ExpiredError](err) {
+			return err
 		}
 	}
 	v, err := s.scrub(ctx, h)
@@ -88,7 +93,7 @@ func (s *session) scrub(ctx context.Context, h *History) (*verifier, error) {
 func (s *session) refill(ctx context.Context, lost step) error {
 	s.logger().Warn("an object is missing or damaged; copying it again", "lacks", lost.String())
 	var lacked error
-	err := s.copyBlocks(ctx, lost.After, stream.Header{}, lost.End, func(stream.Header) {},
+	err := s.copyBlocks(ctx, lost.After, stream.Header{}, lost.End, func(last stream.Header) { s.refilled[last.Number] = true },
 		func(gap Gap, lack *LackError) error {
 			lacked = cmp.Or(lacked, s.giveUp(ctx, gap, lack))
 			return nil
@@ -100,10 +105,10 @@ func (s *session) refill(ctx context.Context, lost step) error {
 func (s *session) replace(ctx context.Context, h *History, spoiled step) error {
 	name := s.run(spoiled.part.of, spoiled.name)
 	_, err := s.readRun(ctx, spoiled.part.of, spoiled.name, new(buffers))
-	if damage, is := errors.AsType[*DamageError](err); !is {
-		return err
-	} else if errors.Is(damage.Cause, errMissing) { // It is now a hole like any other, or given up.
+	if isMissing(err) || isA[*ExpiredError](err) { // It is now a hole like any other, or given up.
 		return nil
+	} else if !IsLoss(err) {
+		return err
 	}
 	holds := func(p part) bool { return p.of == spoiled.part.of && spoiled.End.Block <= p.end.Block }
 	if !slices.ContainsFunc(h.parts, holds) {
@@ -144,7 +149,13 @@ func mendKept[Name comparable](ctx context.Context, s *session, v *verifier, fol
 	var failures []error
 	for _, object := range expected {
 		name := nameOf(object)
-		if !damaged[name] && (good[name] || isGone(ctx, s.store, name+receiptSuffix)) {
+		lost := damaged[name]
+		if !lost && !good[name] {
+			if lost, err = has(ctx, s.store, name+receiptSuffix); err != nil {
+				return err
+			}
+		}
+		if !lost {
 			continue
 		}
 		s.logger().Warn("an object is missing or damaged; copying it again", "lacks", name)

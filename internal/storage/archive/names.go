@@ -66,6 +66,12 @@ func (e epochFolder) branches() string    { return e.String() + "/blocks" }
 func (e epochFolder) checkpoints() string { return e.String() + "/checkpoints" }
 func (e epochFolder) snapshots() string   { return e.String() + "/snapshots" }
 
+func (e epochFolder) compare(other epochFolder) int {
+	return strings.Compare(e.String(), other.String())
+}
+
+func anyName(name string) (string, bool) { return name, true }
+
 // branchName is a stream.Branch without the forks that it recalls.
 type branchName struct{ number, parent, firstBlock, firstIndex uint64 }
 

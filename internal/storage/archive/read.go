@@ -54,7 +54,7 @@ func fetch(ctx context.Context, steps iter.Seq2[step, error]) iter.Seq[fetched] 
 			switch {
 			case s.err != nil:
 			case step.isHole():
-				s.err = step.gapError()
+				s.err = step.part.confirm(ctx, step.gapError(), step.End.Block)
 			default:
 				s.done.Go(func() { s.run, s.err = step.part.readRun(ctx, step.part.of, step.name, &s.buffers) })
 			}
@@ -84,12 +84,26 @@ func (f fetched) blocks() []stream.Block {
 }
 
 // Blocks yields the blocks after a point, which is First or later, to the end. Each is checked, and its body
-// is lent until the loop's body returns. It ends at the first error, such as a *GapError or a *DamageError.
+// is lent until the loop's body returns. It ends at the first error, such as a *GapError, a *DamageError or an
+// *ExpiredError. Any Doubt follows the last block.
 func (h *History) Blocks(ctx context.Context, after Point) iter.Seq2[stream.Block, error] {
 	if after.Block < h.First.Block {
 		return failure(&ExpiredError{h.First.NextIndex})
 	}
-	return blocksOf(ctx, h.steps(ctx, after))
+	return blocksOf(ctx, h.stepsAndDoubt(ctx, after))
+}
+
+func (h *History) stepsAndDoubt(ctx context.Context, after Point) iter.Seq2[step, error] {
+	return func(yield func(step, error) bool) {
+		for s, err := range h.steps(ctx, after) {
+			if !yield(s, err) {
+				return
+			}
+		}
+		if h.Doubt != nil {
+			yield(step{}, h.Doubt)
+		}
+	}
 }
 
 func failure(err error) iter.Seq2[stream.Block, error] {
@@ -104,7 +118,7 @@ func blocksOf(ctx context.Context, steps iter.Seq2[step, error]) iter.Seq2[strea
 			blocks := slices.Values([]stream.Block(nil))
 			if err == nil {
 				blocks = slices.Values(f.blocks())
-			} else if isLoss(f.err) {
+			} else if IsLoss(f.err) && f.part != nil {
 				blocks = f.part.standIns(ctx, f.Gap)
 			}
 			for block := range blocks {
@@ -165,7 +179,7 @@ func (h *History) Read(ctx context.Context, q Query) iter.Seq2[stream.Block, err
 		return failure(err)
 	}
 	steps := func(yield func(step, error) bool) {
-		for s, err := range h.steps(ctx, after) {
+		for s, err := range h.stepsAndDoubt(ctx, after) {
 			noCommandIsMissing := err == nil && s.isHole() && s.After.NextIndex == s.End.NextIndex
 			if !noCommandIsMissing && (!yield(s, err) || q.isOver(s.End.Time)) {
 				return
@@ -184,7 +198,7 @@ func (h *History) Read(ctx context.Context, q Query) iter.Seq2[stream.Block, err
 // seek returns a point before all that a query selects.
 func (h *History) seek(ctx context.Context, q Query) (Point, error) {
 	if q.From == 0 && q.Since == 0 {
-		return h.Oldest, nil
+		return h.Oldest, h.lostPast
 	}
 	reached := func(end Point) bool { return end.NextIndex > q.From && end.Time >= q.Since }
 	// passed is the end of the last run that is found to be short of the query.
@@ -205,7 +219,7 @@ func (h *History) seek(ctx context.Context, q Query) (Point, error) {
 	}
 	needless, err := h.isShortOf(ctx, h.Oldest, q)
 	if err == nil && !needless {
-		err = &ExpiredError{h.Oldest.NextIndex}
+		err = cmp.Or[error](h.lostPast, &ExpiredError{h.Oldest.NextIndex})
 	}
 	if err != nil {
 		return passed, err

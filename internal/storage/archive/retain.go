@@ -1,7 +1,8 @@
 package archive
 
-// The retention goes by the time of the archive's last block, which no single clock can move. It cuts a history
-// only at a good checkpoint, so every moment that is left can be restored. The start moves before anything goes.
+// The retention goes by the time of the source's last block, which no single clock can move. It cuts a history only
+// at a good checkpoint, and spares what a restore to any moment since the horizon needs. The start moves before
+// anything goes.
 
 import (
 	"context"
@@ -9,25 +10,30 @@ import (
 	"fmt"
 	"slices"
 
-	"tidewater.example/tidewater/internal/agreement/facts"
-	"tidewater.example/tidewater/internal/agreement/record"
-	"tidewater.example/tidewater/internal/agreement/sequencer"
+	"tidewater.example/tidewater/internal/base/assert"
 	"tidewater.example/tidewater/internal/stream"
 )
 
+// expiry is one pass of the retention. What is before the horizon is past.
+type expiry struct{ now, horizon stream.Time }
+
 // expire deletes what the retention has passed, in the source's epoch and in those before it.
 func (s *session) expire(ctx context.Context, head Head) error {
-	now := s.reach().Time
+	now := max(head.Last.Time, s.reach().Time)
 	if s.Retain == 0 || now <= stream.Time(0).Add(s.Retain) {
 		return nil
 	}
-	horizon := now - stream.Time(0).Add(s.Retain)
+	pass := expiry{now, now - stream.Time(0).Add(s.Retain)}
+	var inUse []need
+	for _, snapshot := range head.Snapshots {
+		inUse = append(inUse, needOf(snapshot, head.Oldest.FirstIndex))
+	}
 	h, err := s.current(ctx)
 	if err == nil {
-		err = h.expire(ctx, horizon, head.Snapshots)
+		err = h.expire(ctx, pass, inUse)
 	}
 	if err == nil {
-		err = s.expireEarlierEpochs(ctx, horizon)
+		err = s.expireEarlierEpochs(ctx, pass, h, head.Snapshots)
 	}
 	if err != nil {
 		return fmt.Errorf("cannot delete what the archive's retention has passed: %w", err)
@@ -35,12 +41,25 @@ func (s *session) expire(ctx context.Context, head Head) error {
 	return nil
 }
 
-func (s *session) expireEarlierEpochs(ctx context.Context, horizon stream.Time) error {
+// expireEarlierEpochs keeps their part in the source's history until that can be restored without them.
+func (s *session) expireEarlierEpochs(ctx context.Context, pass expiry, h *History, inUse []stream.Snapshot) error {
 	a, err := Open(ctx, s.store)
 	if err != nil {
 		return err
 	}
-	for _, folder := range a.epochs[:max(slices.Index(a.epochs, s.epochFolder), 0)] {
+	stored, err := listAll(ctx, s.store, s.snapshots(), parseSnapshot)
+	if err != nil {
+		return err
+	}
+	var shared []need
+	if h.End.NextIndex < s.Charter.Epoch.FirstIndex ||
+		slices.ContainsFunc(inUse, func(snapshot stream.Snapshot) bool { return !slices.Contains(stored, snapshot) }) {
+		shared = []need{{from: s.Charter.Epoch.FirstIndex}}
+		for _, snapshot := range inUse {
+			shared = append(shared, needOf(snapshot, 0))
+		}
+	}
+	for _, folder := range a.before(s.epoch) {
 		e, err := a.openEpoch(ctx, folder)
 		if err != nil {
 			return err
@@ -49,8 +68,8 @@ func (s *session) expireEarlierEpochs(ctx context.Context, horizon stream.Time) 
 		if err != nil {
 			return err
 		}
-		if slices.ContainsFunc(lines, func(h *History) bool { return h.End.Time >= horizon }) {
-			err = lines[0].expire(ctx, horizon, nil)
+		if shared != nil || slices.ContainsFunc(lines, func(h *History) bool { return h.End.Time >= pass.horizon }) {
+			err = lines[0].expire(ctx, pass, shared)
 		} else {
 			err = e.remove(ctx, lines[0].End)
 		}
@@ -61,20 +80,67 @@ func (s *session) expireEarlierEpochs(ctx context.Context, horizon stream.Time) 
 	return nil
 }
 
-// expire is for a history within one epoch. The snapshots in use stay.
-func (h *History) expire(ctx context.Context, horizon stream.Time, inUse []stream.Snapshot) error {
+// needsSince adds to some needs those of all moments since a checkpoint.
+func (h *History) needsSince(ctx context.Context, since CheckpointName, given []need) ([]need, error) {
+	e := h.parts[0].epoch
+	state, err := h.factsAt(ctx, since, since.Point)
+	if err != nil {
+		return nil, err
+	}
+	stored, err := listAll(ctx, e.store, e.snapshots(), parseSnapshot)
+	if err != nil {
+		return nil, err
+	}
+	named := slices.Concat(given, needsOf(state))
+	needs := slices.Clone(named)
+	for _, n := range named {
+		if n.Index > 0 && !slices.Contains(stored, n.Snapshot) {
+			needs = append(needs, needOf(substituteFor(n.Snapshot, stored), 0))
+		}
+	}
+	for _, s := range stored {
+		if s.Index >= since.NextIndex {
+			break
+		}
+		seen, err := e.lastSighting(ctx, s)
+		if err != nil {
+			return nil, err
+		}
+		if seen.inUse && seen.time >= since.Time {
+			needs = append(needs, needOf(s, state.TrimPoint()))
+		}
+	}
+	return needs, nil
+}
+
+// substituteFor returns the stored snapshot from which the commands lead to one that is lacking. Its Index is 0 if
+// only the whole log does.
+func substituteFor(lacking stream.Snapshot, stored []stream.Snapshot) stream.Snapshot {
+	for _, s := range slices.Backward(stored) {
+		if s.Application == lacking.Application && s.Index < lacking.Index {
+			return s
+		}
+	}
+	return stream.Snapshot{}
+}
+
+// expire is for a history within one epoch. It also spares some needs that the history does not tell of.
+func (h *History) expire(ctx context.Context, pass expiry, given []need) error {
 	names, err := h.Checkpoints(ctx)
-	names = slices.DeleteFunc(names, func(c CheckpointName) bool { return c.Time >= horizon })
+	names = slices.DeleteFunc(names, func(c CheckpointName) bool { return c.Time >= pass.horizon })
 	if len(names) == 0 {
 		return err
 	}
-	e, cut := h.parts[0].epoch, names[len(names)-1]
-	checkpoint, err := h.Checkpoint(ctx, cut)
-	if err != nil {
+	needs, err := h.needsSince(ctx, names[len(names)-1], given)
+	names = slices.DeleteFunc(names, func(c CheckpointName) bool {
+		return slices.ContainsFunc(needs, func(n need) bool { return h.First.NextIndex <= n.from && n.from < c.NextIndex })
+	})
+	if err != nil || len(names) == 0 {
 		return err
 	}
-	docket, err := sequencer.ReadDocket(record.State{Checkpoint: checkpoint.Header, Last: checkpoint.Header,
-		Table: checkpoint.Table}, nil)
+	e, cut := h.parts[0].epoch, names[len(names)-1]
+	assert.That(cut.epoch == e.epochFolder && cut.Block <= h.End.Block, "the retention cuts within what an epoch has")
+	state, err := h.factsAt(ctx, cut, cut.Point)
 	if err != nil {
 		return err
 	}
@@ -85,7 +151,7 @@ func (h *History) expire(ctx context.Context, horizon stream.Time, inUse []strea
 	isPast := func(branch branchName, first uint64, end Point) bool {
 		counts := slices.ContainsFunc(h.parts, func(p part) bool { return p.of == branch && first <= p.end.Block })
 		undone := !counts && branch.number < h.parts[len(h.parts)-1].of.number
-		return end.Time < horizon && (undone || (counts && end.Block <= cut.Block))
+		return end.Time < pass.horizon && (undone || (counts && end.Block <= cut.Block))
 	}
 	return errors.Join(
 		e.deleteRuns(ctx, isPast),
@@ -93,16 +159,7 @@ func (h *History) expire(ctx context.Context, horizon stream.Time, inUse []strea
 			return c != cut && isPast(c.branch, c.Block, c.Point)
 		}),
 		deleteFrom(ctx, e.store, e.gaps(), parseGap, e.gap, func(g Gap) bool { return g.End.Block <= cut.Block }),
-		deleteFrom(ctx, e.store, e.snapshots(), parseSnapshot, e.snapshot, func(s stream.Snapshot) bool {
-			return isReplaced(s, docket.State) && !slices.Contains(inUse, s)
-		}))
-}
-
-// isReplaced reports whether a snapshot has left its line, which has a later one. One of a retired line
-// stays with its epoch.
-func isReplaced(s stream.Snapshot, state facts.State) bool {
-	line := state.Lines[s.Application]
-	return s.Index < line.Newest().Index && line.At(s.Index).Snapshot != s
+		e.deleteSnapshots(ctx, cut.Point, slices.Concat(needs, needsOf(state)), pass.now))
 }
 
 // moveStart has the epoch begin after a point.
@@ -142,11 +199,16 @@ func (e *epoch) remove(ctx context.Context, end Point) error {
 	if err := errors.Join(e.store.Delete(ctx, e.receipt()), e.moveStart(ctx, end)); err != nil {
 		return err
 	}
-	err := errors.Join(
+	snapshots, err := listWithReceipts(ctx, e.store, e.snapshots(), parseSnapshot)
+	for _, s := range snapshots {
+		if err == nil {
+			err = e.deleteSnapshot(ctx, s)
+		}
+	}
+	err = errors.Join(err,
 		e.deleteRuns(ctx, func(branchName, uint64, Point) bool { return true }),
 		deleteFrom(ctx, e.store, e.checkpoints(), e.parseCheckpoint, CheckpointName.String, all),
-		deleteFrom(ctx, e.store, e.gaps(), parseGap, e.gap, all),
-		deleteFrom(ctx, e.store, e.snapshots(), parseSnapshot, e.snapshot, all))
+		deleteFrom(ctx, e.store, e.gaps(), parseGap, e.gap, all))
 	if err == nil {
 		err = e.store.Delete(ctx, e.end())
 	}

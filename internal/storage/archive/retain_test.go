@@ -1,7 +1,12 @@
 package archive_test
 
 import (
+	"errors"
+	"fmt"
+	"path"
 	"slices"
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -85,5 +90,129 @@ func TestAnUndoneHistoryGoesOnlyWhenItIsOld(t *testing.T) {
 				t.Fatalf("after a kill at step %d it has %q", nth, b.names(""))
 			}
 		}
+	}
+}
+
+// age adds 20 s with a checkpoint, and runs a writer that keeps 30 s.
+func (b *bed) age(times int) (err error) {
+	for range times {
+		b.log.Grow(18, "a")
+		b.log.MakeCheckpoint()
+		b.log.Grow(2, "a")
+		err = b.once(retaining(30 * time.Second))
+	}
+	return err
+}
+
+// canStartFrom reports whether the archive has a snapshot, and the commands after it.
+func (b *bed) canStartFrom(s stream.Snapshot) bool {
+	_, snapshotErr := b.history().Snapshot(b.Context(), s)
+	_, readErr := b.read(b.log, 0, archive.Query{From: s.Index + 1})
+	return errors.Join(snapshotErr, readErr) == nil
+}
+
+func (b *bed) failPuts(part string) {
+	b.store.Before(func(call, name string) error {
+		if call == "put" && strings.Contains(name, part) {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+}
+
+func TestTheRetentionKeepsTheCommandsAfterASnapshotUntilThatIsRetired(t *testing.T) {
+	b, snapshots := newAgedBed(t)
+	if err := b.age(4); err != nil || !b.canStartFrom(snapshots[4]) || b.history().Oldest.Block != 98 {
+		t.Fatalf("it begins after block %d: %v", b.history().Oldest.Block, err)
+	}
+	b.log.Retire("yard")
+	if err := b.age(3); err != nil || len(b.names("yard")) > 0 || b.history().Oldest.Block != 198 {
+		t.Errorf("it begins after block %d, and has %q: %v", b.history().Oldest.Block, b.names("yard"), err)
+	}
+}
+
+func TestTheRetentionKeepsAYoungSnapshotOfAnOldIndex(t *testing.T) {
+	for _, sighted := range []bool{true, false} {
+		b := newBed(t)
+		b.log.Grow(3, "a")
+		young := b.log.Publish("yard", []byte("good"))
+		b.log.Grow(2, "a")
+		b.log.Publish("yard", []byte("wrong"))
+		b.log.MakeCheckpoint()
+		b.log.Grow(40, "a")
+		b.write()
+		source := b.log.Source(b.core)
+		source.Snapshots = []stream.Snapshot{young}
+		b.write(func(w *archive.Writer) { w.Source = source })
+		for _, name := range b.names("sightings/") {
+			if !sighted { // as in an archive of v0.4.0
+				b.set(name, nil)
+			}
+		}
+		b.log.Publish("yard", []byte("later"))
+		b.write(retaining(30 * time.Second))
+		if !slices.Contains(b.verify().Epochs[0].Snapshots, young) || (sighted && !b.canStartFrom(young)) {
+			t.Errorf("it has %q", b.names(""))
+		}
+	}
+}
+
+func TestTheRetentionKeepsTheLastSnapshotWhileLaterOnesCannotBeStored(t *testing.T) {
+	for name, restore := range map[string]bool{"in one epoch": false, "after a restore": true} {
+		virtual.Run(t, name, func(t *testing.T) {
+			b, snapshots := newAgedBed(t)
+			if restore {
+				b.log = b.log.Restore(100)
+			}
+			b.log.Grow(5, "a")
+			b.log.Publish("yard", []byte("too large"))
+			b.log.MakeCheckpoint()
+			b.log.Grow(40, "a")
+			b.failPuts("/snapshots/")
+			b.follow(retaining(30 * time.Second))
+			b.live(15)
+			if !b.canStartFrom(snapshots[4]) {
+				t.Errorf("it has %q", b.names(""))
+			}
+		})
+	}
+}
+
+func TestAFullArchiveFreesItself(t *testing.T) {
+	for name, follows := range map[string]bool{"once": false, "following": true} {
+		virtual.Run(t, name, func(t *testing.T) {
+			b, _ := newAgedBed(t)
+			room := len(b.names("/blocks/"))
+			b.store.Before(func(call, name string) error {
+				if call == "put" && strings.Contains(name, "/blocks/") && len(b.names("/blocks/")) >= room {
+					return syscall.ENOSPC
+				}
+				return nil
+			})
+			b.log.Append(time.Hour)
+			b.log.Grow(3, "a")
+			if follows {
+				b.follow(retaining(10 * time.Minute))
+				time.Sleep(20 * time.Second)
+			} else {
+				b.write(retaining(10*time.Minute), func(w *archive.Writer) { w.Patience = 5 * time.Second })
+			}
+			b.hasAllFrom(2*98 + 1)
+		})
+	}
+}
+
+func TestLeftoversAreNeitherAnEpochNorABranch(t *testing.T) {
+	b, _ := newAgedBed(t)
+	b.set(path.Dir(b.names("/snapshots/")[0])+"/.unfinished", []byte{})
+	b.log = b.log.Restore(90)
+	if err := b.age(4); err != nil {
+		t.Fatal(err)
+	}
+	b.hasAllFrom(2*128 + 1)
+	epoch := path.Dir(b.names("manifest")[0])
+	b.set(fmt.Sprintf("%s/blocks/%020d-%020d-%020d-%020d/.unfinished", epoch, 300, 0, 171, 341), []byte{})
+	if b.hasAllFrom(2*128 + 1); b.history().End.Block != 170 {
+		t.Errorf("it ends at block %d", b.history().End.Block)
 	}
 }

@@ -32,8 +32,10 @@ type session struct {
 	noted     noted
 	expiredAt time.Time
 	scrubbed  Point
-	spoiled   map[string]step // the runs that are known to be damaged
-	extras    map[string]bool // the snapshots and revocations that are known to be stored
+	spoiled   map[string]step      // the runs that are known to be damaged
+	extras    map[string]time.Time // when each snapshot or list of revocations was found to be stored
+	refilled  map[uint64]bool      // the last blocks of the runs that it has copied again
+	sighted   []stream.Snapshot
 
 	mu sync.Mutex // guards the fields below
 	// last is the header at tip, or zero if no run has it. tip is how far the archive goes, in the branch in.
@@ -61,18 +63,19 @@ func (w *Writer) begin(ctx context.Context, current bool) (*session, error) {
 	if err == nil {
 		err = w.identify(ctx)
 	}
-	if err == nil {
-		err = w.ensureManifest(ctx, manifest.folder(), head.Manifest)
-	}
 	if err != nil {
 		return nil, err
 	}
 	s := &session{
-		Writer: w, head: head, scrubbed: pointBefore(head.First), spoiled: map[string]step{}, extras: map[string]bool{},
+		Writer: w, head: head, scrubbed: pointBefore(head.First), spoiled: map[string]step{},
+		extras: map[string]time.Time{}, refilled: map[uint64]bool{},
 	}
 	s.epoch, err = loadEpoch(ctx, w.Store, manifest)
 	if err == nil {
 		err = s.resume(ctx)
+	}
+	if err == nil { // Readers take no notice of a new epoch until now, when it has its start.
+		err = w.ensureManifest(ctx, manifest.folder(), head.Manifest)
 	}
 	return s, err
 }
@@ -169,7 +172,7 @@ func (w *Writer) identify(ctx context.Context) error {
 func (w *Writer) create(ctx context.Context) (id string, _ error) {
 	foreign, err := listAll(ctx, w.Store, "", func(name string) (string, bool) {
 		_, isEpoch := parseEpoch(strings.TrimSuffix(name, receiptSuffix))
-		own := isEpoch || name == idName || name == revocationsFolder
+		own := isEpoch || name == idName || name == revocationsFolder || name == sightingsFolder
 		return name, !own && name != "lost+found" && !strings.HasPrefix(name, ".")
 	})
 	if len(foreign) > 0 {
@@ -194,11 +197,9 @@ func (s *session) resume(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	_, err = get(ctx, s.store, s.receipt(), nil)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if s.noted.receipt, err = has(ctx, s.store, s.receipt()); err != nil {
 		return err
 	}
-	s.noted.receipt = err == nil
 	newest, err := s.lastRun(ctx, s.forks[len(s.forks)-1])
 	if err != nil {
 		return err
@@ -224,8 +225,14 @@ func (s *session) resume(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if n := len(checkpoints); n > 0 && !isGone(ctx, s.store, checkpoints[n-1].String()+receiptSuffix) {
-		s.checkpointed = later(s.checkpointed, checkpoints[n-1].Point)
+	if n := len(checkpoints); n > 0 {
+		stored, err := has(ctx, s.store, checkpoints[n-1].String()+receiptSuffix)
+		if err != nil {
+			return err
+		}
+		if stored {
+			s.checkpointed = later(s.checkpointed, checkpoints[n-1].Point)
+		}
 	}
 	for _, gap := range s.accepted {
 		s.skipped = later(s.skipped, gap.End)
@@ -281,6 +288,9 @@ func (s *session) startAtSource(ctx context.Context) error {
 		err = s.storeCheckpoint(ctx, begins.first.Block)
 	}
 	if err == nil && s.reached.Number == 0 {
+		begins, err = s.joinedToPast(ctx, begins)
+	}
+	if err == nil && s.reached.Number == 0 {
 		err = s.writeEnd(ctx, stream.Header{})
 	}
 	if err == nil {
@@ -290,6 +300,32 @@ func (s *session) startAtSource(ctx context.Context) error {
 		s.epoch, err = loadEpoch(ctx, s.store, s.Manifest)
 	}
 	return err
+}
+
+// joinedToPast moves a restored epoch's start back to where the earlier epochs end, so that a trim since the
+// restore is a gap like any other.
+func (s *session) joinedToPast(ctx context.Context, begins start) (start, error) {
+	a, err := Open(ctx, s.store)
+	if errors.Is(err, ErrNoArchive) {
+		return begins, nil
+	} else if err != nil {
+		return begins, err
+	}
+	past, err := a.inheritedBy(ctx, s.epoch)
+	if past == nil || past.End.Block >= begins.oldest.Block {
+		return begins, err
+	}
+	if past.End.NextIndex == begins.oldest.NextIndex && begins.oldest.Block < s.Charter.Opener.Number {
+		last := past.parts[len(past.parts)-1] // It may have the empty blocks that the restore kept.
+		if run, err := last.lastRun(ctx, last.of); err != nil || run.end.Block >= begins.oldest.Block {
+			return begins, err
+		}
+	}
+	end := Point{Block: past.End.Block, NextIndex: past.End.NextIndex}
+	if end.Block < begins.first.Block {
+		err = s.passOver(ctx, Gap{end, begins.first}, &LackError{End: begins.first, Trimmed: true})
+	}
+	return start{begins.branch, earlier(begins.first, end), end}, err
 }
 
 // holdSource has the cores keep all that they have, if the archive is registered, and then asks again what that is.

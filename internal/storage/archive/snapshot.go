@@ -4,12 +4,16 @@ package archive
 // signed blocks have its SHA-256, so it needs no signature of its own.
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"hash"
 	"io"
+	"io/fs"
+	"slices"
 
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/stream/pack"
@@ -77,7 +81,7 @@ func packSnapshot(s stream.Snapshot, plain io.Reader) io.Reader {
 
 // openSnapshot reads one from an epoch's folder.
 func openSnapshot(ctx context.Context, store Store, e epochFolder, s stream.Snapshot) (io.ReadCloser, error) {
-	object, _, err := store.Get(ctx, e.snapshot(s))
+	object, err := openObject(ctx, store, e.snapshot(s))
 	if err != nil {
 		return nil, err
 	}
@@ -105,4 +109,44 @@ func openSnapshot(ctx context.Context, store Store, e epochFolder, s stream.Snap
 		io.Reader
 		io.Closer
 	}{&chunkReader{snapshot: s, hash: sha256.New(), wrong: damaged, next: next, render: same}, object}, nil
+}
+
+// checkSnapshot reads all of one.
+func checkSnapshot(ctx context.Context, store Store, e epochFolder, s stream.Snapshot) error {
+	content, err := openSnapshot(ctx, store, e, s)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(io.Discard, content)
+	return errors.Join(err, content.Close())
+}
+
+// holdersOf returns the epochs that have a copy of a snapshot, newest first. Its name has its hash, so any will do.
+func (a *Archive) holdersOf(ctx context.Context, s stream.Snapshot) (holders []epochFolder, _ error) {
+	for _, folder := range slices.Backward(a.epochs) {
+		found, err := has(ctx, a.store, folder.snapshot(s))
+		if err != nil {
+			return nil, err
+		}
+		if found {
+			holders = append(holders, folder)
+		}
+	}
+	return holders, nil
+}
+
+// openGoodSnapshot opens a damaged copy only if there is no other.
+func (a *Archive) openGoodSnapshot(ctx context.Context, s stream.Snapshot) (io.ReadCloser, error) {
+	holders, err := a.holdersOf(ctx, s)
+	if len(holders) == 0 {
+		return nil, cmp.Or(err, fmt.Errorf("the archive's snapshot at index %d: %w", s.Index, fs.ErrNotExist))
+	}
+	for ; len(holders) > 1; holders = holders[1:] {
+		if err := checkSnapshot(ctx, a.store, holders[0], s); err == nil {
+			break
+		} else if !IsLoss(err) && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+	}
+	return openSnapshot(ctx, a.store, holders[0], s)
 }

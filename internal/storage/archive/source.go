@@ -24,6 +24,8 @@ type Source interface {
 	// Checkpoint returns the newest at or before a block, or else the oldest. It is empty if there is none after
 	// the block above.
 	Checkpoint(ctx context.Context, epoch, block, above uint64) (Signed, error)
+	// AskForCheckpoint has running cores make one, unless they have one after the block above.
+	AskForCheckpoint(ctx context.Context, epoch, above uint64) error
 	// Snapshot opens one that Head has named.
 	Snapshot(ctx context.Context, s stream.Snapshot) (io.ReadCloser, error)
 }

@@ -11,8 +11,6 @@ import (
 	"tidewater.example/tidewater/internal/stream"
 )
 
-func isLoss(err error) bool { return isA[*DamageError](err) || isA[*GapError](err) }
-
 // standIns yields the blocks of a gap in p, from its start for as far as other epochs have them. Whatever fails
 // here, the caller has its own loss to report.
 func (p *part) standIns(ctx context.Context, gap Gap) iter.Seq[stream.Block] {
@@ -29,7 +27,7 @@ func (p *part) standIns(ctx context.Context, gap Gap) iter.Seq[stream.Block] {
 			if err != nil || !bytes.Equal(other.Authority, p.Authority) || !p.shares(other, gap.After.NextIndex) {
 				continue
 			}
-			theirs := History{parts: []part{{other, p.of, gap.After, gap.End}}}
+			theirs := History{parts: []part{{other, other.branchNumbered(p.of.number), gap.After, gap.End}}}
 			for block := range intactBlocks(ctx, theirs.steps(ctx, gap.After)) {
 				// A restore may shorten its last block and add empty ones, so only the gap's end vouches for that one.
 				endsGap := block.Count > 0 && block.Number == gap.End.Block && block.NextIndex() == gap.End.NextIndex
@@ -75,11 +73,15 @@ func intactBlocks(ctx context.Context, steps iter.Seq2[step, error]) iter.Seq[st
 // oldestHeader is Header for the block at Oldest, from another epoch if need be.
 func (h *History) oldestHeader(ctx context.Context) (stream.Header, error) {
 	header, err := h.Header(ctx, h.Oldest.Block)
-	if header.Number != 0 || (err != nil && !isLoss(err)) {
+	if header.Number != 0 || (err != nil && !IsLoss(err)) {
 		return header, err
 	}
 	if i := slices.IndexFunc(h.parts, func(p part) bool { return p.end.Block >= h.Oldest.Block }); i >= 0 {
-		for block := range h.parts[i].standIns(ctx, Gap{Point{Block: h.Oldest.Block - 1}, h.Oldest}) {
+		p := h.parts[i]
+		if p.of.fork().Block == h.Oldest.Block {
+			p.of = p.parentOf(p.of)
+		}
+		for block := range p.standIns(ctx, Gap{Point{Block: h.Oldest.Block - 1}, h.Oldest}) {
 			return block.Header, nil
 		}
 	}

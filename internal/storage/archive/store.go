@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"iter"
 )
@@ -15,7 +14,7 @@ type Store interface {
 	Put(ctx context.Context, name string, content io.Reader, size int64) error
 	// Create is Put for an archive's first object, and leaves one that exists as it is.
 	Create(ctx context.Context, name string, content []byte) error
-	// Get opens an object. Its error matches fs.ErrNotExist if there is none.
+	// Get opens an object. Its error matches fs.ErrNotExist only if there is none. A size of -1 is unknown.
 	Get(ctx context.Context, name string) (content io.ReadCloser, size int64, _ error)
 	// List yields the last parts of the names of what lies directly in a folder, which may be "" or missing.
 	// Objects come in order, and so do folders.
@@ -35,18 +34,23 @@ func put(ctx context.Context, s Store, name string, content []byte) error {
 
 // get reads an object, into buffer if that has room.
 func get(ctx context.Context, s Store, name string, buffer []byte) ([]byte, error) {
-	content, size, err := s.Get(ctx, name)
+	content, err := openObject(ctx, s, name)
 	if err != nil {
 		return nil, err
 	}
+	tooLarge := &DamageError{name, errors.New("it is larger than any object")}
+	if content.size > maxObjectBytes {
+		return nil, errors.Join(tooLarge, content.Close())
+	}
+	if room := content.size + bytes.MinRead; int64(cap(buffer)) < room {
+		buffer = make([]byte, room+room/8)
+	}
+	object := bytes.NewBuffer(buffer[:0])
+	size, err := object.ReadFrom(io.LimitReader(content, maxObjectBytes+1))
 	if size > maxObjectBytes {
-		return nil, errors.Join(&DamageError{name, fmt.Errorf("it has %d bytes", size)}, content.Close())
+		err = tooLarge
 	}
-	if int64(cap(buffer)) < size {
-		buffer = make([]byte, size, size+size/8)
-	}
-	_, err = io.ReadFull(content, buffer[:size])
-	return buffer[:size], errors.Join(err, content.Close())
+	return object.Bytes(), errors.Join(err, content.Close())
 }
 
 // listed yields the names in a folder that are an archive's. Other people's files are left alone.

@@ -2,12 +2,9 @@ package archive
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io"
-	"io/fs"
 	"math"
 	"slices"
 
@@ -19,12 +16,15 @@ type Report struct {
 	// Epochs has those whose manifests are good, oldest first.
 	Epochs []EpochReport
 	// Problems has a *DamageError for each object that is damaged or missing, and a *GapError for each hole.
+	// If there are none, it has whatever else a restore would lack.
 	Problems []error
 }
 
 // EpochReport describes the objects of one format or restore.
 type EpochReport struct {
 	Manifest
+	// RestoredFrom is the epoch by which readers knew the history that was restored.
+	RestoredFrom uint64
 	// Lines has the epoch's history, and then each stretch that a blackout has undone.
 	Lines []Line
 	// Signers are the cores that signed its runs.
@@ -57,8 +57,8 @@ type verifier struct {
 	progress func(done, end Point)
 	// budget is how many more bytes it may read.
 	budget int64
-	// spoiled has the runs that cannot be read.
-	spoiled []step
+	// spoiled has the runs that cannot be read, and holes those that are missing.
+	spoiled, holes []step
 }
 
 // Verify reads every object, and changes nothing. Its error is the store's: those of the objects are in the Report.
@@ -66,34 +66,57 @@ type verifier struct {
 func (a *Archive) Verify(ctx context.Context, progress func(done, end Point)) (Report, error) {
 	v := verifier{progress: progress, budget: math.MaxInt64}
 	for _, folder := range a.epochs {
-		e, err := a.openEpoch(ctx, folder)
-		if err == nil {
-			err = v.checkEpoch(ctx, e)
-		}
-		if err := v.note(err); err != nil {
+		if err := v.checkFolder(ctx, a, folder); err != nil {
 			return v.Report, err
 		}
 	}
 	_, err := a.Revocations(ctx)
 	_, idErr := readID(ctx, a.store)
 	err = errors.Join(v.note(err), v.note(missed(idName, idErr)))
+	// A backup is not signed. It may be of a damaged log, and has a note of what it must hold.
+	if err == nil && len(v.Problems) == 0 && len(v.Epochs) > 0 && len(v.Epochs[0].Authority) > 0 {
+		err = v.note(v.rehearse(ctx, a.store))
+	}
 	return v.Report, err
 }
 
-// note takes an error that is a problem of the archive's, and returns any other.
-func (v *verifier) note(err error) error {
-	if isA[*DamageError](err) || isA[*GapError](err) {
-		v.Problems = append(v.Problems, err)
-		return nil
+// checkFolder says nothing of an epoch that the retention removes meanwhile.
+func (v *verifier) checkFolder(ctx context.Context, a *Archive, folder epochFolder) error {
+	before := v.Report
+	e, err := a.openEpoch(ctx, folder)
+	if err == nil {
+		err = v.checkEpoch(ctx, e)
+	}
+	if err := v.note(err); err != nil || len(v.Problems) == len(before.Problems) {
+		return err
+	}
+	now, err := Open(ctx, a.store)
+	if err == nil && !slices.Contains(now.epochs, folder) {
+		v.Report = before
 	}
 	return err
+}
+
+// note takes an error that tells of the archive's objects, and returns any other.
+func (v *verifier) note(err error) error {
+	switch {
+	case IsLoss(err):
+		v.Problems = append(v.Problems, err)
+	case !isA[*ExpiredError](err):
+		return err
+	}
+	return nil
 }
 
 func (v *verifier) checkEpoch(ctx context.Context, e *epoch) error {
 	if len(v.Epochs) > 0 && !bytes.Equal(v.Epochs[0].Authority, e.Authority) {
 		return &DamageError{e.manifest(), errors.New("it is of another cluster than the epochs before it")}
 	}
-	report := EpochReport{Manifest: e.Manifest}
+	report := EpochReport{Manifest: e.Manifest, RestoredFrom: e.Charter.Epoch.Parent}
+	isRestored := func(l Line) bool { return l.Epoch == e.Charter.Opener.Branch.Number }
+	if slices.ContainsFunc(v.Epochs, func(r EpochReport) bool { return slices.ContainsFunc(r.Lines, isRestored) }) {
+		report.RestoredFrom = max(report.RestoredFrom, e.Charter.Opener.Branch.Number)
+	}
 	lines, err := e.lines(ctx)
 	if err != nil {
 		return err
@@ -105,16 +128,21 @@ func (v *verifier) checkEpoch(ctx context.Context, e *epoch) error {
 			return err
 		}
 	}
-	_, err = e.readEnd(ctx)
+	err = errors.Join(v.note(lines[0].Doubt), v.checkManifests(ctx, e, lines[0]),
+		v.checkCheckpoints(ctx, e, &report), v.checkSnapshots(ctx, e, &report))
+	v.Epochs = append(v.Epochs, report)
+	return err
+}
+
+func (v *verifier) checkManifests(ctx context.Context, e *epoch, h *History) (err error) {
 	for _, name := range e.manifests() {
 		_, copyErr := readManifestCopy(ctx, e.store, e.epochFolder, name)
-		err = cmp.Or(err, copyErr)
+		if h.End.Block > h.First.Block {
+			err = errors.Join(err, v.note(copyErr))
+		} else { // A writer may be beginning the epoch, or removing it.
+			err = errors.Join(err, v.noteKept(ctx, e.store, e.String(), copyErr))
+		}
 	}
-	if e.begins == (start{}) && lines[0].End.Block == 0 { // A writer has only just begun it.
-		err = nil
-	}
-	err = errors.Join(v.note(err), v.checkCheckpoints(ctx, e, &report), v.checkSnapshots(ctx, e, &report))
-	v.Epochs = append(v.Epochs, report)
 	return err
 }
 
@@ -165,10 +193,11 @@ func (v *verifier) checkRuns(ctx context.Context, h *History, after Point, repor
 			}
 		case gap != nil && gap.Accepted:
 			report.Accepted = append(report.Accepted, gap.Gap)
-		case f.part.hasExpired(ctx, f.End):
 		case v.note(err) != nil:
 			return f.After, err
-		case !f.isHole() && f.err != nil:
+		case f.isHole() && IsLoss(f.err):
+			v.holes = append(v.holes, f.step)
+		case IsLoss(f.err):
 			v.spoiled = append(v.spoiled, f.step)
 		}
 		if v.progress != nil {
@@ -182,24 +211,14 @@ func (v *verifier) checkRuns(ctx context.Context, h *History, after Point, repor
 	return h.End, nil
 }
 
-// hasExpired reports whether a retention has passed a point since the epoch was loaded.
-func (e *epoch) hasExpired(ctx context.Context, at Point) bool {
-	now, err := loadEpoch(ctx, e.store, e.Manifest)
-	return err == nil && now.begins != e.begins && now.begins.first.Block >= at.Block
-}
-
 // noteKept is note for an object with a receipt. If both are gone by now, the retention has taken them.
 func (v *verifier) noteKept(ctx context.Context, store Store, name string, err error) error {
-	if damage, is := errors.AsType[*DamageError](err); is && errors.Is(damage.Cause, errMissing) &&
-		isGone(ctx, store, name+receiptSuffix) {
-		return nil
+	if isMissing(err) {
+		if expected, err := has(ctx, store, name+receiptSuffix); !expected {
+			return err
+		}
 	}
 	return v.note(err)
-}
-
-func isGone(ctx context.Context, store Store, name string) bool {
-	_, err := get(ctx, store, name, nil)
-	return errors.Is(err, fs.ErrNotExist)
 }
 
 func (v *verifier) checkCheckpoints(ctx context.Context, e *epoch, report *EpochReport) error {
@@ -227,11 +246,7 @@ func (v *verifier) checkSnapshots(ctx context.Context, e *epoch, report *EpochRe
 			continue
 		}
 		v.budget -= leastObjectBytes + s.Size
-		content, err := openSnapshot(ctx, e.store, e.epochFolder, s)
-		if err == nil {
-			_, err = io.Copy(io.Discard, content)
-			err = errors.Join(err, content.Close())
-		}
+		err := checkSnapshot(ctx, e.store, e.epochFolder, s)
 		if err == nil {
 			report.Snapshots = append(report.Snapshots, s)
 		}

@@ -113,3 +113,46 @@ func TestOnlyTheLossOfARunCostsAReaderAnyCommand(t *testing.T) {
 		}
 	}
 }
+
+func TestTheLossOfObjectsWithTheirReceiptsIsFound(t *testing.T) {
+	for _, folder := range []string{"checkpoints", "snapshots"} {
+		virtual.Run(t, folder, func(t *testing.T) {
+			b := newFullBed(t)
+			b.log.Trim(11)
+			b.write()
+			for _, name := range b.names(folder) {
+				b.set(name, nil)
+			}
+			if b.verify().Err() == nil {
+				t.Error("verify passes")
+			}
+			b.write()
+			b.hasAllFrom(21)
+		})
+	}
+}
+
+func TestASnapshotWithoutItsCommandsIsFound(t *testing.T) {
+	b := newFullBed(t)
+	b.log.MakeCheckpoint()
+	b.log.Grow(1, "a")
+	b.log.Trim(22) // The facts know of no trim, as after the retention of v0.4.0.
+	b.write()
+	if err := b.verify().Err(); err == nil || !strings.Contains(err.Error(), "needs the commands from 21 on") {
+		t.Error(err)
+	}
+}
+
+func TestAnUnsignedEpochDoesNotReplaceSignedOnes(t *testing.T) {
+	b, nobody := newFullBed(t), newFullBed(t)
+	b.write()
+	unsigned := nobody.log.Restore(5).Source(b.core)
+	unsigned.Credentials = nil
+	nobody.write(func(w *archive.Writer) { w.Source = unsigned })
+	for _, name := range nobody.names("200/") {
+		b.set(name, nobody.store.Objects()[name])
+	}
+	if _, err := openHistory(t.Context(), b.store, 0); !isA[*archive.DamageError](err) {
+		t.Error(err)
+	}
+}

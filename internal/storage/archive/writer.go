@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"maps"
 	"sync"
 	"time"
 
@@ -24,7 +25,10 @@ const (
 	surveyEvery = 5 * stream.Promise
 )
 
-var errOtherHistory = errors.New("the cores have changed to another history")
+var (
+	errOtherHistory = errors.New("the cores have changed to another history")
+	errOvertaken    = errors.New("another writer has gone further")
+)
 
 // Writer adds to an archive what that lacks. Any number may write to one archive, and each may be killed at any time.
 type Writer struct {
@@ -63,6 +67,9 @@ func (w *Writer) logger() *slog.Logger { return cmp.Or(w.Logger, slog.New(slog.D
 func (w *Writer) Once(ctx context.Context) (end Point, _ error) {
 	storedAt := time.Now()
 	trouble := trouble{logger: w.logger()}
+	// Each try causes a block, and may copy a run again. Neither is progress.
+	var goal, reached uint64
+	refilled := map[uint64]bool{}
 	for {
 		s, err := w.begin(ctx, true)
 		if err == nil {
@@ -71,8 +78,13 @@ func (w *Writer) Once(ctx context.Context) (end Point, _ error) {
 		if err == nil {
 			return pointOf(s.head.Last), nil
 		}
-		if s != nil && s.stored.Load() {
-			storedAt = time.Now()
+		if s != nil {
+			goal = cmp.Or(goal, s.head.Last.Number)
+			before := len(refilled)
+			maps.Copy(refilled, s.refilled)
+			if now := min(s.tip.Block, goal); now > reached || len(refilled) > before {
+				reached, storedAt = max(reached, now), time.Now()
+			}
 		}
 		if isA[*RefusedError](err) || time.Since(storedAt) >= w.Patience || ctx.Err() != nil {
 			return end, err
@@ -90,7 +102,7 @@ func (w *Writer) Follow(ctx context.Context) error {
 	for {
 		s, err := w.begin(ctx, false)
 		if err == nil {
-			err = s.follow(ctx, &trouble)
+			err = s.makeRoom(ctx, s.follow(ctx, &trouble))
 		}
 		if ctx.Err() != nil {
 			return nil
@@ -143,7 +155,7 @@ func (s *session) once(ctx context.Context) error {
 	err := s.extend(ctx, s.head.Last.Number)
 	problem := extras.Wait()
 	if err != nil {
-		return err
+		return s.makeRoom(ctx, err)
 	}
 	// The last block may be given up, or trimmed.
 	if last := s.head.Last; s.tip.Block < last.Number || (s.tip.Block == last.Number && s.tip == s.bounds().first) {
@@ -153,9 +165,17 @@ func (s *session) once(ctx context.Context) error {
 	}
 	problem = errors.Join(s.survey(ctx), s.storeCheckpoint(ctx, s.head.Last.Number), problem)
 	if err := s.noteProgress(ctx, textOf(problem)); err != nil || problem != nil {
-		return cmp.Or(problem, err)
+		return s.makeRoom(ctx, cmp.Or(problem, err))
 	}
-	return s.expire(ctx, s.head)
+	return errors.Join(s.expire(ctx, s.head), s.askForCheckpoint(ctx))
+}
+
+// makeRoom applies the retention after a failure, since the store may be full, and returns that failure.
+func (s *session) makeRoom(ctx context.Context, failure error) error {
+	if isA[*RefusedError](failure) || errors.Is(failure, errOtherHistory) || ctx.Err() != nil {
+		return failure
+	}
+	return errors.Join(failure, s.expire(ctx, s.head))
 }
 
 func textOf(err error) string {
@@ -213,6 +233,7 @@ func (s *session) tend(ctx context.Context) error {
 	if s.checkpointIsDue() {
 		err = errors.Join(err, s.storeCheckpoint(ctx, s.reach().Number))
 	}
+	err = errors.Join(err, s.askForCheckpoint(ctx))
 	if time.Since(s.expiredAt) >= s.grain() {
 		expireErr := s.expire(ctx, head)
 		if expireErr == nil {

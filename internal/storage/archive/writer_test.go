@@ -14,6 +14,7 @@ import (
 	"tidewater.example/tidewater/internal/network/identity/identitytest"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/internal/storage/archive"
+	"tidewater.example/tidewater/internal/storage/archive/archivetest"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -304,5 +305,51 @@ func TestAFollowerDoesNotWaitForBlocksOfAnUndoneHistory(t *testing.T) {
 		source.now.Store(new(b.log.Source(b.core)))
 		time.Sleep(20 * time.Second)
 		b.hasAllFrom(1)
+	})
+}
+
+func TestAWriterThatWasOvertakenReportsNoLoss(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		b := newFullBed(t)
+		resumed, source := make(chan struct{}), b.log.Source(b.core)
+		await := source.Await
+		source.Await = func(ctx context.Context) error {
+			<-resumed
+			return await(ctx)
+		}
+		b.follow(func(w *archive.Writer) { w.Source = source })
+		b.live(10)
+		b.log.MakeCheckpoint()
+		b.write()
+		b.log.Trim(32)
+		close(resumed)
+		b.live(5)
+		time.Sleep(10 * time.Second)
+		b.hasAllFrom(1)
+	})
+}
+
+// barring is a source that proves itself current with a new block, as running cores do.
+type barring struct {
+	archive.Source
+	log *archivetest.Log
+}
+
+func (s barring) Head(ctx context.Context, current bool) (archive.Head, error) {
+	s.log.Append(time.Second)
+	return s.Source.Head(ctx, current)
+}
+
+func TestAWritersOwnBlocksDoNotRenewItsPatience(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		b, _ := newAgedBed(t)
+		b.store.Before(func(call, _ string) error { return map[string]error{"delete": syscall.EACCES}[call] })
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		w := b.writer(retaining(30 * time.Second))
+		w.Source, w.Patience = barring{w.Source, b.log}, 3*time.Second
+		if _, err := w.Once(ctx); !errors.Is(err, syscall.EACCES) || ctx.Err() != nil {
+			t.Errorf("it ended with %v, and its context with %v", err, ctx.Err())
+		}
 	})
 }

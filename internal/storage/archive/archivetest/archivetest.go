@@ -102,6 +102,14 @@ func (l *Log) Publish(application string, content []byte) stream.Snapshot {
 	return s
 }
 
+// Retire ends an application's line of snapshots.
+func (l *Log) Retire(application string) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.state.Lines = maps.Clone(l.state.Lines)
+	delete(l.state.Lines, application)
+}
+
 // Trim deletes the blocks before one.
 func (l *Log) Trim(first uint64) {
 	l.mu.Lock()
@@ -134,6 +142,8 @@ func (l *Log) Restore(last uint64) *Log {
 	restored.charter.Epoch = restored.charter.Epoch.Restored(restored.Last().NextIndex())
 	restored.charter.Epoch.Number, restored.branch = restored.branch, 0
 	restored.charter.Manifest.Rank++
+	restored.charter.Opener = restored.after(last)
+	restored.charter.Opener.Branch = restored.Last().Branch
 	return restored
 }
 

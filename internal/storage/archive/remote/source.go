@@ -39,6 +39,13 @@ func (c *Cluster) Checkpoint(ctx context.Context, epoch, block, above uint64) (a
 	return signed(r.GetCheckpoint()), err
 }
 
+// AskForCheckpoint implements archive.Source.
+func (c *Cluster) AskForCheckpoint(ctx context.Context, epoch, above uint64) error {
+	request := &v1.GetCheckpointRequest{Epoch: epoch, Block: above, AboveBlock: above, Make: true}
+	_, err := call(ctx, c, 4*bulkPatience, request, service.GetCheckpoint)
+	return err
+}
+
 // Runs implements archive.Source. If a core fails, the next goes on after the last whole run.
 func (c *Cluster) Runs(ctx context.Context, wanted archive.Range, take func(archive.Signed, uint64) error) error {
 	ctx, abandon := context.WithCancelCause(ctx)

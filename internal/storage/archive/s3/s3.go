@@ -76,10 +76,11 @@ func Open(location string, getenv func(string) string) (archive.Store, error) {
 	}
 	keys := credentials.NewStaticV4(getenv("AWS_ACCESS_KEY_ID"), getenv("AWS_SECRET_ACCESS_KEY"),
 		getenv("AWS_SESSION_TOKEN"))
-	if file := getenv("AWS_SHARED_CREDENTIALS_FILE"); file != "" && getenv("AWS_ACCESS_KEY_ID") == "" {
-		keys = credentials.NewFileAWSCredentials(file, cmp.Or(getenv("AWS_PROFILE"), "default"))
+	file, profile := getenv("AWS_SHARED_CREDENTIALS_FILE"), getenv("AWS_PROFILE")
+	if (file != "" || profile != "") && getenv("AWS_ACCESS_KEY_ID") == "" {
+		keys = credentials.NewFileAWSCredentials(file, cmp.Or(profile, "default")) // No file means ~/.aws/credentials.
 	} else if getenv("AWS_ACCESS_KEY_ID") == "" || getenv("AWS_SECRET_ACCESS_KEY") == "" {
-		return nil, errors.New("set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or AWS_SHARED_CREDENTIALS_FILE")
+		return nil, errors.New("set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, AWS_PROFILE or AWS_SHARED_CREDENTIALS_FILE")
 	}
 	secure := endpoint.Scheme == "https"
 	transport, err := minio.DefaultTransport(secure)
@@ -88,10 +89,22 @@ func Open(location string, getenv func(string) string) (archive.Store, error) {
 	}
 	transport.DialContext, transport.IdleConnTimeout = dialWatched, stalledAfter/2
 	client, err := minio.New(endpoint.Host, &minio.Options{
-		Creds: keys, Secure: secure, Transport: transport, MaxRetries: tries,
+		Creds: keys, Secure: secure, Transport: framed{transport}, MaxRetries: tries,
 		Region: cmp.Or(getenv("AWS_REGION"), getenv("AWS_DEFAULT_REGION")),
 	})
 	return &bucket{client, name, strings.Trim(path.Clean("/"+prefix), "/")}, err
+}
+
+// framed refuses an answer that only the end of its connection ends, since a part of that would pass for the whole.
+type framed struct{ http.RoundTripper }
+
+func (f framed) RoundTrip(request *http.Request) (*http.Response, error) {
+	r, err := f.RoundTripper.RoundTrip(request)
+	if err == nil && request.Method == http.MethodGet && request.URL.RawQuery == "" && r.StatusCode == http.StatusOK &&
+		r.ProtoMajor == 1 && r.ContentLength < 0 && len(r.TransferEncoding) == 0 && !r.Uncompressed {
+		return nil, errors.Join(errors.New("the server sends objects with neither a length nor chunks"), r.Body.Close())
+	}
+	return r, err
 }
 
 // watchedConn fails once it has stalled. A limit on a whole request would shut out a slow store.
@@ -119,13 +132,19 @@ func (b *bucket) String() string { return "s3://" + path.Join(b.name, b.prefix) 
 
 func (b *bucket) key(name string) string { return path.Join(b.prefix, name) }
 
-// explain tells a missing object from a missing bucket, whose status is the same.
+// explain takes an object for missing only on the word of S3. A missing bucket and a gateway without a route
+// have the same status, and the library makes up a code for an answer that has none.
 func (b *bucket) explain(name string, err error) error {
 	if err == nil {
 		return nil
 	}
-	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
+	switch answer := minio.ToErrorResponse(err); {
+	case answer.Code == minio.NoSuchKey && answer.XMLName.Local != "":
 		err = fs.ErrNotExist
+	case answer.Code == minio.NoSuchKey:
+		err = errors.New("the answer is a 404 that is not from S3; check any gateway before the bucket")
+	case errors.Is(err, fs.ErrNotExist): // That is a local file, such as the one with the keys.
+		err = errors.New(err.Error())
 	}
 	return fmt.Errorf("%s/%s: %w", b, name, err)
 }
@@ -164,6 +183,9 @@ func (b *bucket) List(ctx context.Context, folder string) iter.Seq2[string, erro
 		last := map[bool]string{} // A page has its objects first, and then its folders.
 		for entry := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: prefix}) {
 			name, isFolder := strings.CutSuffix(strings.TrimPrefix(entry.Key, prefix), "/")
+			if entry.Err == nil && name == "" { // That is the marker of the folder itself.
+				continue
+			}
 			if entry.Err == nil && isNumbered(name) {
 				if name < last[isFolder] {
 					entry.Err = &archive.RefusedError{

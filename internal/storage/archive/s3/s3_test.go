@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
@@ -162,4 +164,58 @@ func TestAFolderThatHasGoneTakesNoObject(t *testing.T) {
 		t.Error(err)
 	}
 	check(t, os.Remove(mountPoint)) // So it is still empty.
+}
+
+// answering returns a bucket whose server gives one raw answer to every request, with more variables than its address.
+func answering(t *testing.T, answer string, env map[string]string) archive.Store {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		conn, _, err := http.NewResponseController(w).Hijack()
+		if err == nil {
+			_, err = io.WriteString(conn, strings.Replace(answer, "\n", "\nConnection: close\nLast-Modified: Mon, 01 Mar 2027 00:00:00 GMT\n", 1))
+			err = errors.Join(err, conn.Close())
+		}
+		if err != nil {
+			t.Error(err)
+		}
+	}))
+	t.Cleanup(server.Close)
+	if env == nil {
+		env = map[string]string{"AWS_ACCESS_KEY_ID": "key", "AWS_SECRET_ACCESS_KEY": "secret"}
+	}
+	env["AWS_ENDPOINT_URL"], env["AWS_REGION"] = server.URL, "us-east-1"
+	return open(t, "s3://depots/history", func(name string) string { return env[name] })
+}
+
+func TestOnlyTheWordOfS3MakesAnObjectMissingOrShort(t *testing.T) {
+	const noSuchKey = "HTTP/1.1 404 Not Found\n\n<Error><Code>NoSuchKey</Code></Error>"
+	noKeys := map[string]string{"AWS_SHARED_CREDENTIALS_FILE": filepath.Join(t.TempDir(), "keys")}
+	for name, store := range map[string]archive.Store{
+		"S3":            answering(t, noSuchKey, nil),
+		"a gateway":     answering(t, "HTTP/1.1 404 Not Found\n\n404 page not found", nil),
+		"no key file":   answering(t, noSuchKey, noKeys),
+		"an unsure end": answering(t, "HTTP/1.1 200 OK\n\nhalf of", nil),
+	} {
+		if _, err := get(t.Context(), store, "archive"); err == nil || errors.Is(err, fs.ErrNotExist) != (name == "S3") {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func TestTheMarkerOfAFolderIsNotInThatFolder(t *testing.T) {
+	store := answering(t, "HTTP/1.1 200 OK\n\n<ListBucketResult><Contents><Key>history/</Key></Contents></ListBucketResult>", nil)
+	if names, err := list(t.Context(), store, ""); len(names) > 0 || err != nil {
+		t.Errorf("listed %q: %v", names, err)
+	}
+}
+
+func TestAProfileAloneIsLookedUpInTheUsualFile(t *testing.T) {
+	home := t.TempDir()
+	t.Setenv("HOME", home)
+	t.Setenv("AWS_SHARED_CREDENTIALS_FILE", "")
+	check(t, os.Mkdir(filepath.Join(home, ".aws"), 0o700))
+	check(t, os.WriteFile(filepath.Join(home, ".aws", "credentials"), []byte("[depots]\naws_access_key_id = key\naws_secret_access_key = secret\n"), 0o600))
+	store := answering(t, "HTTP/1.1 200 OK\nContent-Length: 2\n\nid", map[string]string{"AWS_PROFILE": "depots"})
+	if got, err := get(t.Context(), store, "archive"); string(got) != "id" {
+		t.Errorf("read %q: %v", got, err)
+	}
 }

@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -142,6 +143,10 @@ func attested(s archive.Signed) *v1.Attested {
 func (s *Service) GetCheckpoint(ctx context.Context, r *connect.Request[v1.GetCheckpointRequest],
 ) (*connect.Response[v1.GetCheckpointResponse], error) {
 	source, err := s.source()
+	isWanted := func(block uint64) bool { return block > r.Msg.GetAboveBlock() }
+	if err == nil && r.Msg.GetMake() && !slices.ContainsFunc(s.core.Log.Checkpoints(), isWanted) {
+		err = s.decide(ctx, facts.Checkpoint{})
+	}
 	if err != nil {
 		return nil, toConnect(err)
 	}
