@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"iter"
-	"sync"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/agreement/sequencer"
@@ -30,7 +29,7 @@ type Client struct {
 	inner     *submit.Client
 	publisher publish.Publisher
 	// current connects at its first use, and hangUp ends that.
-	current func() (*current.Client, error)
+	current *current.Client
 	hangUp  context.CancelFunc
 }
 
@@ -88,10 +87,8 @@ func Dial(ctx context.Context, credentialsFile string, cores []string, options .
 	}
 	life, hangUp := context.WithCancel(context.WithoutCancel(ctx))
 	return &Client{
-		inner: inner, publisher: publish.Publisher{Credentials: credentialsFile, Network: config.Network}, hangUp: hangUp,
-		current: sync.OnceValues(func() (*current.Client, error) {
-			return current.Open(life, credentialsFile, config.Network, inner.Cores, identity.Core)
-		}),
+		inner: inner, publisher: publish.Publisher{Credentials: inner.Credentials(), Network: config.Network}, hangUp: hangUp,
+		current: current.New(life, inner.Credentials(), config.Network, inner.Cores, identity.Core),
 	}, nil
 }
 

@@ -25,11 +25,7 @@ func (r Reader) ReadPresent(ctx context.Context) (Update, error) {
 
 // ReadIndex is as [Reader.ReadIndex].
 func (c *Client) ReadIndex(ctx context.Context) (Position, error) {
-	cores, err := c.current()
-	if err != nil {
-		return Position{}, err
-	}
-	return positionAfter(cores.ReadIndex(ctx))
+	return positionAfter(c.current.ReadIndex(ctx))
 }
 
 func positionAfter(last current.Index, err error) (Position, error) {
@@ -68,9 +64,5 @@ var ErrNotExpected = current.ErrNotExpected
 // Await fails with a [*StragglersError], with [ErrNotExpected], with an [*EpochError] if the command
 // was undone, or with the error of ctx. It needs a majority of the cores.
 func (c *Client) Await(ctx context.Context, a Arrival) (depots int, err error) {
-	cores, err := c.current()
-	if err != nil {
-		return 0, err
-	}
-	return cores.Await(ctx, a)
+	return c.current.Await(ctx, a)
 }

@@ -60,7 +60,13 @@ func NewSubscriber(config SubscriberConfig, options ...SubscriberOption) (*Subsc
 	remote.URLs = subscribe.URLsOf(config.Addresses)
 	reads := &current.Client{HTTP: client, Nodes: remote.Addresses, Life: life}
 	reads.Prefer(config.Addresses[0])
-	return &Subscriber{Reader: Reader{source: remote, readIndex: reads.ReadIndex, snapshots: remote}, end: end}, nil
+	readIndex := func(ctx context.Context) (current.Index, error) {
+		if err := remote.AwaitRevocations(ctx); err != nil {
+			return current.Index{}, err
+		}
+		return reads.ReadIndex(ctx)
+	}
+	return &Subscriber{Reader: Reader{source: remote, readIndex: readIndex, snapshots: remote}, end: end}, nil
 }
 
 // Close ends all subscriptions, and closes their connections.

@@ -94,5 +94,9 @@ func (f clusterFlags) currentClient(ctx context.Context, nodes []string) (*curre
 	if len(addresses) == 0 {
 		return nil, errors.New("give --cores")
 	}
-	return current.Open(ctx, cluster.credentials, nil, func() []string { return addresses }, roles...)
+	credentials, err := cluster.load(addresses)
+	if err != nil {
+		return nil, err
+	}
+	return current.New(ctx, credentials, nil, func() []string { return addresses }, roles...), nil
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net"
@@ -12,6 +13,7 @@ import (
 	"github.com/xhit/go-str2duration/v2"
 
 	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/network/revocation"
 	"tidewater.example/tidewater/internal/network/transport"
 	"tidewater.example/tidewater/internal/rigs/devcluster"
 )
@@ -105,6 +107,15 @@ func (f clusterFlags) resolve(holder string) (cluster, error) {
 		c.cores = c.local.Addresses(identity.Core)
 	}
 	return c, nil
+}
+
+// load returns the credentials to call some nodes with. They follow those nodes' revocations until the program ends.
+func (c cluster) load(addresses []string) (*identity.Credentials, error) {
+	credentials, err := identity.Load(c.credentials)
+	if err == nil {
+		revocation.Follow(context.Background(), credentials, nil, addresses)
+	}
+	return credentials, err
 }
 
 // address returns the host:port of a node given by its name in a local cluster,

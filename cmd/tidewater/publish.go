@@ -55,9 +55,13 @@ func (c *publishCommand) Run(ctx context.Context) error {
 	if err := c.confirmTable(ctx); err != nil {
 		return err
 	}
+	credentials, err := cluster.load(cluster.cores)
+	if err != nil {
+		return err
+	}
 	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
 	defer cancel()
-	publisher := publish.Publisher{Credentials: cluster.credentials, Cores: cluster.cores, Logger: stderrLogger(), RefuseEmpty: !c.AllowEmpty}
+	publisher := publish.Publisher{Credentials: credentials, Cores: cluster.cores, Logger: stderrLogger(), RefuseEmpty: !c.AllowEmpty}
 	s, err := publisher.Publish(ctx, c.Application, subscribe.Position{Index: min(c.Index, 1<<63) + 1, Epoch: c.Epoch, Proof: c.Proof}, state)
 	if errors.Is(err, publish.ErrEmpty) {
 		return fmt.Errorf("%w; see whether its export has failed, or add --allow-empty", err)

@@ -17,7 +17,7 @@ func (f clusterFlags) adminClient() (cluster, admin.Client, error) {
 	if err != nil {
 		return c, admin.Client{}, err
 	}
-	credentials, err := identity.Load(c.credentials)
+	credentials, err := c.load(c.cores)
 	return c, admin.Client{Credentials: credentials}, err
 }
 

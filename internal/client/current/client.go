@@ -56,15 +56,12 @@ type answer struct {
 	err  error
 }
 
-// Open returns a Client for the holder of a credentials file, which takes answers from some roles.
-func Open(
-	life context.Context, file string, network transport.Network, nodes func() []string, servers ...identity.Role,
-) (*Client, error) {
-	credentials, err := identity.Load(file)
-	if err != nil {
-		return nil, err
-	}
-	return &Client{HTTP: transport.HTTPClientUntil(life, credentials, network, servers...), Nodes: nodes, Life: life}, nil
+// New returns a Client that takes answers from some roles.
+func New(
+	life context.Context, credentials *identity.Credentials, network transport.Network, nodes func() []string,
+	servers ...identity.Role,
+) *Client {
+	return &Client{HTTP: transport.HTTPClientUntil(life, credentials, network, servers...), Nodes: nodes, Life: life}
 }
 
 // Prefer has a node asked first, until another is quicker than it.

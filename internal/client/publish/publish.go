@@ -25,8 +25,8 @@ const maxAnswerBytes = 64 << 10
 
 // Publisher says where snapshots go.
 type Publisher struct {
-	// Credentials is the file of a client's or an operator's credentials.
-	Credentials string
+	// Credentials are a client's or an operator's. The caller keeps their revocations up to date.
+	Credentials *identity.Credentials
 	Cores       []string
 	// Network is TCP if nil.
 	Network transport.Network
@@ -39,17 +39,13 @@ type Publisher struct {
 // Publish sends the state of an application that stands at next. It tries one core after
 // another for as long as ctx lasts, unless state was read from and cannot seek.
 func (p Publisher) Publish(ctx context.Context, application string, next subscribe.Position, state io.Reader) (subscribe.Snapshot, error) {
-	credentials, err := identity.Load(p.Credentials)
-	if err != nil {
-		return subscribe.Snapshot{}, err
-	}
 	a := attempts{application: application, next: next, state: state, refuseEmpty: p.RefuseEmpty}
 	if err := a.prepare(); err != nil {
 		return subscribe.Snapshot{}, err
 	}
 	ctx, hangUp := context.WithCancel(ctx)
 	defer hangUp()
-	client := transport.HTTPClientUntil(ctx, credentials, p.Network, identity.Core)
+	client := transport.HTTPClientUntil(ctx, p.Credentials, p.Network, identity.Core)
 	var last error
 	first := rand.IntN(len(p.Cores))
 	for i, refusals := 0, 0; ; i++ {

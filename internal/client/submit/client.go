@@ -183,6 +183,9 @@ func (c *Client) Ready(ctx context.Context) error {
 	return c.failure
 }
 
+// Credentials returns the client's, which learn of every revocation that a core tells it.
+func (c *Client) Credentials() *identity.Credentials { return c.credentials }
+
 // ID returns the client's id, or 0 before it is registered.
 func (c *Client) ID() uint64 {
 	c.mu.Lock()

@@ -88,6 +88,9 @@ func (f *Framed[Out, In, InPointer]) admit(bytes int) error {
 	return f.Admit(bytes)
 }
 
+// framedCall is the client's end.
+type framedCall = Framed[*v1.PipelineRequest, v1.PipelineResponse, *v1.PipelineResponse]
+
 func framedOpener(credentials *identity.Credentials, network transport.Network) Opener {
 	return func(ctx context.Context, address string) (Stream, error) {
 		dialing, cancel := context.WithTimeout(ctx, dialTimeout)
@@ -97,7 +100,7 @@ func framedOpener(credentials *identity.Credentials, network transport.Network) 
 			return nil, err
 		}
 		context.AfterFunc(ctx, conn.Close)
-		return &Framed[*v1.PipelineRequest, v1.PipelineResponse, *v1.PipelineResponse]{Conn: conn}, nil
+		return &framedCall{Conn: conn}, nil
 	}
 }
 

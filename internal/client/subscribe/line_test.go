@@ -261,7 +261,7 @@ func TestASnapshotGetsThroughAThinUplinkAtTheFirstTry(t *testing.T) {
 	path, handler := tidewaterv1connect.NewPublishServiceHandler(core)
 	n.Mount(path, handler, rpc.Access{Roles: []identity.Role{identity.Client}})
 	n.Serve()
-	publisher := publish.Publisher{Credentials: cluster.File(identity.Client, "app"), Cores: []string{"a:1"}, Network: lines{"a:1": uplink}}
+	publisher := publish.Publisher{Credentials: cluster.Credentials(identity.Client, "app"), Cores: []string{"a:1"}, Network: lines{"a:1": uplink}}
 	once := io.MultiReader(bytes.NewReader(make([]byte, size))) // it cannot seek
 	if _, err = publisher.Publish(t.Context(), "app", subscribe.Position{Index: 2, Epoch: 1}, once); err != nil || core.bytes.Load() != size {
 		t.Errorf("after %d bytes: %v", core.bytes.Load(), err)

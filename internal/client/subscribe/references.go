@@ -13,7 +13,7 @@ import (
 // maxReferences has room for a second address of each core.
 const maxReferences = 2 * record.MaxCores
 
-// references are the cores that a reader's only node has named. They are asked whether it is revoked, and never read.
+// references are the cores that a reader's node has named. They are asked whether it is revoked, and never read.
 // The node may be stolen later, so nothing that it says displaces those that it named first, or the one that answered last.
 type references struct {
 	mu            sync.Mutex // guards the fields below

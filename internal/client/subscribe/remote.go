@@ -46,6 +46,7 @@ type Remote struct {
 	serving atomic.Pointer[servingCall]
 
 	polling    sync.Once
+	informed   chan struct{} // closed after the first poll
 	references references
 
 	mu sync.Mutex // guards known
@@ -61,7 +62,7 @@ type servingCall struct {
 // Open returns a cursor, which connects when it is first used. It begins at a node
 // that serves another cursor, since that one may have passed nodes that hang.
 func (r *Remote) Open() (Cursor, error) {
-	r.polling.Do(func() { go r.pollRevocations() })
+	_ = r.AwaitRevocations(r.Life) // the cursor tells of that end
 	c := &remoteCursor{Remote: r, patience: r.leastPatience()}
 	if call := r.serving.Load(); call != nil {
 		c.node = call.node

@@ -40,7 +40,8 @@ type Credentials struct {
 	revoked map[string]Revocation // the latest for each name
 	learned []Revocation          // in the order in which they came into force
 	digests Digests               // of revoked
-	signer  *stream.Signer        // nil unless the holder is a core
+	watches map[*revocationWatch]struct{}
+	signer  *stream.Signer // nil unless the holder is a core
 	signers map[stream.SignerID]*signer
 	// history is the highest that was seen, by the word of historySigner.
 	history       record.History
@@ -97,6 +98,7 @@ func parseHolder(file []byte) (*Credentials, error) {
 		cluster: b.cluster, roots: x509.NewCertPool(), first: b.HighestManifest(file), file: file,
 		cert:    &tls.Certificate{Certificate: [][]byte{b.certs[0].Raw}, PrivateKey: b.key, Leaf: b.certs[0]},
 		revoked: map[string]Revocation{}, signers: map[stream.SignerID]*signer{},
+		watches: map[*revocationWatch]struct{}{},
 	}
 	c.roots.AddCert(b.root)
 	if c.self, err = c.verifyEvenExpired(b.certs[0]); err != nil {

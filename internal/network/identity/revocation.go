@@ -103,6 +103,7 @@ func (c *Credentials) AddRevocations(pem []byte) (news []byte, err error) {
 		}
 		if added {
 			news = r.appendPEM(news)
+			c.cutRevoked()
 		}
 	}
 	return news, nil
@@ -188,4 +189,38 @@ func (c *Credentials) checkRevoked(p Peer) error {
 		remedy = "if a spare has replaced that machine, keep it off, or else " + remedy
 	}
 	return fmt.Errorf("%w: that of %s is revoked; %s", ErrNoLongerTrusted, p, remedy)
+}
+
+type revocationWatch struct {
+	peer Peer
+	cut  func()
+}
+
+// OnRevoked has cut called once the peer is revoked, before AddRevocations returns, or at once if it is already.
+func (c *Credentials) OnRevoked(p Peer, cut func()) (stop func()) {
+	w := &revocationWatch{p, cut}
+	c.mu.Lock()
+	c.watches[w] = struct{}{}
+	c.mu.Unlock()
+	c.cutRevoked()
+	return func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		delete(c.watches, w)
+	}
+}
+
+func (c *Credentials) cutRevoked() {
+	var cuts []func()
+	c.mu.Lock()
+	for w := range c.watches {
+		if c.checkRevoked(w.peer) != nil {
+			delete(c.watches, w)
+			cuts = append(cuts, w.cut)
+		}
+	}
+	c.mu.Unlock()
+	for _, cut := range cuts {
+		cut()
+	}
 }

@@ -125,11 +125,13 @@ func AskEvery(holder identity.Peer) time.Duration {
 }
 
 // TendCertificates looks after both certificates of a session that a holder without a node has dialed, until the
-// session ends. It cuts the session once the node's has expired, which a thief of that would not do.
+// session ends. It cuts the session once the node's has expired or is revoked, which a thief would not do.
 func (e *Endpoint) TendCertificates(s *Session, addr string) {
 	ctx, cancel := context.WithDeadline(context.Background(), s.Peer.CutTime())
 	s.wire.closed = cancel
+	stop := e.Credentials.OnRevoked(s.Peer, s.Close)
 	go func() {
+		defer stop()
 		defer s.Close()
 		// The question also tells the node that the certificate which it was shown needs no warning.
 		for wait := time.Until(s.shown.RenewalTime()); wake.After(ctx, wait) == nil; wait = AskEvery(s.shown) {

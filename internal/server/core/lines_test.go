@@ -28,7 +28,7 @@ import (
 
 // publisher publishes at one core only.
 func (c *cluster) publisher(i int) func(application string, index uint64, state string) error {
-	p := publish.Publisher{Credentials: c.authority.File(identity.Client, "publisher"), Cores: c.addresses[i : i+1], Network: c.net}
+	p := publish.Publisher{Credentials: c.authority.Credentials(identity.Client, "publisher"), Cores: c.addresses[i : i+1], Network: c.net}
 	return func(application string, index uint64, state string) error {
 		_, err := p.Publish(c.ctx, application, subscribe.Position(c.after(index)), strings.NewReader(state))
 		return err

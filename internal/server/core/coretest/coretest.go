@@ -31,7 +31,15 @@ type Cluster struct {
 // Start starts a cluster, which runs until the test ends.
 func Start(t testing.TB) *Cluster {
 	t.Helper()
-	c := &Cluster{Cluster: identitytest.New(t, 1), Network: virtual.Network(t), t: t}
+	return start(t, identitytest.New(t, 1), virtual.Network(t))
+}
+
+// StartAnother starts a core of the same name and authority, with new credentials and a log of its own.
+func (c *Cluster) StartAnother() *Cluster { return start(c.t, c.Cluster, c.Network) }
+
+func start(t testing.TB, authority *identitytest.Cluster, network transport.Network) *Cluster {
+	t.Helper()
+	c := &Cluster{Cluster: authority, Network: network, t: t}
 	config := core.Config{
 		Node: node.Config{Credentials: c.Core(0), Network: c.Network}, Cores: []string{"127.0.0.1:0"},
 		DataDir: t.TempDir(), MarkDir: t.TempDir(),

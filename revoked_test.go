@@ -1,0 +1,206 @@
+package tidewater_test
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"tidewater.example/tidewater"
+	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/network/revocation"
+	"tidewater.example/tidewater/internal/network/transport"
+	"tidewater.example/tidewater/internal/operator/admin"
+	"tidewater.example/tidewater/internal/rigs/virtual"
+	"tidewater.example/tidewater/internal/server/core/coretest"
+	"tidewater.example/tidewater/internal/storage/archive/remote"
+)
+
+// theft is a cluster, and a thief who runs a core of its own with earlier credentials. It is also the
+// network of a caller who has both addresses, and is nearer to the thief.
+type theft struct {
+	transport.Network
+	t             *testing.T
+	honest, thief *coretest.Cluster
+	addresses     []string
+	// revoked says that the honest core knows, and is in reach.
+	revoked atomic.Bool
+}
+
+func newTheft(t *testing.T) *theft {
+	thief := coretest.Start(t)
+	time.Sleep(time.Second)
+	honest := thief.StartAnother()
+	return &theft{Network: thief.Network, t: t, honest: honest, thief: thief, addresses: append(thief.Addresses, honest.Addresses...)}
+}
+
+func (s *theft) Dial(ctx context.Context, address string) (net.Conn, error) {
+	if address == s.honest.Addresses[0] {
+		if !s.revoked.Load() {
+			return nil, errors.New("no route")
+		}
+		time.Sleep(300 * time.Millisecond)
+	}
+	return s.Network.Dial(ctx, address)
+}
+
+func revoke(t *testing.T, at *coretest.Cluster, name string, upTo time.Time) {
+	t.Helper()
+	pem, err := at.Revoke(name, upTo)
+	operator := admin.Client{Credentials: at.Credentials(identity.Operator, "operator"), Network: at.Network}
+	if err := errors.Join(err, operator.Revoke(t.Context(), at.Addresses, pem)[0].Err); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// A call returns an index that its node has given it, if it gets one.
+type call = func(context.Context) (uint64, error)
+
+func (s *theft) client() *tidewater.Client {
+	client, err := tidewater.Dial(s.t.Context(), s.honest.File(identity.Client, "app"), s.addresses, coretest.ClientOn(s))
+	if err != nil {
+		s.t.Fatal(err)
+	}
+	s.t.Cleanup(client.Close)
+	return client
+}
+
+func (s *theft) subscriber() *tidewater.Subscriber {
+	config := tidewater.SubscriberConfig{Credentials: s.honest.File(identity.Client, "app"), Addresses: s.addresses}
+	subscriber, err := tidewater.NewSubscriber(config, coretest.SubscriberOn(s))
+	if err != nil {
+		s.t.Fatal(err)
+	}
+	s.t.Cleanup(func() { _ = subscriber.Close() })
+	return subscriber
+}
+
+// invented is an index that only the thief's log has.
+const invented = 5
+
+func readInvented(ctx context.Context, r tidewater.Reader) (tidewater.Position, error) {
+	for command, err := range r.Subscribe(ctx, tidewater.From(invented)) {
+		return command.Next(), err
+	}
+	return tidewater.Position{}, io.EOF
+}
+
+func indexOf(read func(context.Context) (tidewater.Position, error)) call {
+	return func(ctx context.Context) (uint64, error) {
+		next, err := read(ctx)
+		return next.Index, err
+	}
+}
+
+var kindsOfCaller = map[string]func(*theft) call{
+	"submit": func(s *theft) call {
+		client := s.client()
+		return func(ctx context.Context) (uint64, error) { return client.Submit(ctx, nil) }
+	},
+	"a client's read index":     func(s *theft) call { return indexOf(s.client().ReadIndex) },
+	"a subscriber's read index": func(s *theft) call { return indexOf(s.subscriber().ReadIndex) },
+	"subscribe": func(s *theft) call {
+		reader := s.subscriber().Reader
+		return indexOf(func(ctx context.Context) (tidewater.Position, error) { return readInvented(ctx, reader) })
+	},
+	"publish": func(s *theft) call {
+		client := s.client()
+		next, _ := readInvented(s.t.Context(), s.thief.Subscriber().Reader)
+		return func(ctx context.Context) (uint64, error) {
+			var snapshot tidewater.Snapshot
+			var err error
+			for tries := 0; tries < 20 && snapshot.Index == 0; tries++ { // each begins at a random core
+				snapshot, err = client.PublishSnapshotFor(ctx, "app", next, strings.NewReader("state"))
+			}
+			return snapshot.Index, err
+		}
+	},
+	"the archive's writer, as any command": func(s *theft) call {
+		credentials := s.honest.Credentials(identity.Operator, "operator")
+		revocation.Follow(s.t.Context(), credentials, s, s.addresses)
+		cores := remote.New(s.t.Context(), credentials, s, s.addresses)
+		return func(ctx context.Context) (uint64, error) {
+			head, err := cores.Head(ctx, false)
+			return head.Last.NextIndex(), err
+		}
+	},
+}
+
+func TestNoKindOfCallerBelievesARevokedCore(t *testing.T) {
+	for kind, begin := range kindsOfCaller {
+		for _, age := range []string{"old", "new"} {
+			t.Run(kind+"/"+age, func(t *testing.T) {
+				virtual.Test(t, func(t *testing.T) { testACallerOfARevokedCore(t, begin, age == "old") })
+			})
+		}
+	}
+}
+
+func testACallerOfARevokedCore(t *testing.T, begin func(*theft) call, beginsBefore bool) {
+	stolen, s := time.Now(), newTheft(t)
+	inventor := s.thief.Client()
+	for range invented {
+		if _, err := inventor.Submit(t.Context(), nil); err != nil {
+			t.Fatal(err)
+		}
+	}
+	time.Sleep(2 * time.Second) // An archive gets blocks only once they are in the log.
+	var ask call
+	expectBelief := func(want bool) {
+		t.Helper()
+		if ask == nil {
+			ask = begin(s)
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+		defer cancel()
+		if index, err := ask(ctx); (err == nil && index >= invented) != want {
+			t.Fatalf("got index %d and %v, and the thief is to be believed: %v", index, err, want)
+		}
+	}
+	if beginsBefore {
+		expectBelief(true)
+	}
+	revoke(t, s.honest, "core-1", stolen)
+	s.revoked.Store(true)
+	if beginsBefore {
+		time.Sleep(revocation.AskEvery + time.Second)
+	}
+	expectBelief(false)
+}
+
+func TestASubscriberWithADeadStandbyLearnsThatItsNodeIsRevoked(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		cluster := coretest.Start(t)
+		receiver, err := tidewater.StartReceiver(t.Context(), cluster.ReceiverConfig("depot"), coretest.ReceiverOn(cluster.Network))
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer func() { _ = receiver.Close() }()
+		ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second)
+		defer cancel()
+		subscriber, err := tidewater.NewSubscriber(tidewater.SubscriberConfig{
+			Credentials: cluster.File(identity.Client, "app"), Addresses: []string{receiver.Addr(), "127.0.0.1:1"},
+		}, coretest.SubscriberOn(cluster.Network))
+		_, submitErr := cluster.Client().Submit(ctx, nil)
+		if err := errors.Join(err, submitErr); err != nil {
+			t.Fatal(err)
+		}
+		defer func() { _ = subscriber.Close() }()
+		read := func() (err error) {
+			for _, err = range subscriber.Subscribe(ctx, tidewater.From(1)) {
+				break
+			}
+			return err
+		}
+		before := read()
+		revoke(t, cluster, "depot", time.Now())
+		time.Sleep(revocation.AskEvery + time.Second)
+		if after := read(); before != nil || after == nil {
+			t.Errorf("a read ended with %v before the revocation, and with %v after it", before, after)
+		}
+	})
+}
