@@ -242,3 +242,15 @@ func testCommandsLeaveRoomForTheNextSnapshot(t *testing.T) {
 	c.awaitWaiting(0, "too little disk")
 	c.publish(client, 2, state)
 }
+
+func TestAnOperatorCannotNameALineAfterTheLeases(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1)
+		c.submit(c.dial(), 1, 1)
+		c.must(c.publisher(0)("", 1, "[]"))
+		_, err := c.lineAdmin(0, identity.Operator).NameLine(c.ctx, connect.NewRequest(&v1.NameLineRequest{Application: identity.Leases}))
+		if connect.CodeOf(err) != connect.CodePermissionDenied {
+			t.Errorf("got %v", err)
+		}
+	})
+}

@@ -28,6 +28,9 @@ func (v adminService) RetireLine(ctx context.Context, r *connect.Request[v1.Reti
 
 func (v adminService) NameLine(ctx context.Context, r *connect.Request[v1.NameLineRequest]) (*connect.Response[v1.NameLineResponse], error) {
 	name := r.Msg.GetApplication()
+	if err := checkRight(ctx, name); err != nil { // To name a line publishes its snapshots under that name.
+		return nil, toConnect(err)
+	}
 	return changeLine[v1.NameLineResponse](ctx, v.keeper, name, facts.Name{Application: name})
 }
 
