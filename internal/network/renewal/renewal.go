@@ -17,6 +17,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"tidewater.example/tidewater/internal/base/wake"
 	"tidewater.example/tidewater/internal/network/identity"
@@ -43,10 +44,10 @@ type Keeper struct {
 	compared atomic.Bool
 	saving   sync.Mutex // orders writes of the file
 
-	mu       sync.Mutex                       // guards the fields below
-	renewals map[string]identity.Certificate  // the latest of each name
-	digest   [sha256.Size]byte                // of renewals, in any order
-	holders  map[string]*identity.Credentials // those in this process, by name
+	mu       sync.Mutex                        // guards the fields below
+	renewals map[string][]identity.Certificate // by name, the latest of each key, the oldest key first
+	digest   [sha256.Size]byte                 // of renewals, in any order
+	holders  map[string]*identity.Credentials  // those in this process, by name
 	sources  []string
 	saveErr  error
 }
@@ -58,7 +59,7 @@ func Open(e *transport.Endpoint, connections *quota.Connections, dataDir string,
 		endpoint: e, credentials: e.Credentials, connections: connections, dataDir: dataDir, log: log,
 		onCore: self.Role == identity.Core, shown: shownCertificates{byKey: map[keyID]sighting{}},
 		loaded: make(chan struct{}), unsaved: wake.New(), differs: wake.New(),
-		renewals: map[string]identity.Certificate{}, holders: map[string]*identity.Credentials{self.Name: e.Credentials},
+		renewals: map[string][]identity.Certificate{}, holders: map[string]*identity.Credentials{self.Name: e.Credentials},
 	}
 	k.load(self.Name)
 	return k
@@ -108,15 +109,7 @@ func (k *Keeper) Tend(credentials *identity.Credentials) {
 func (k *Keeper) add(certificates []identity.Certificate) (news bool) {
 	k.mu.Lock()
 	for _, c := range certificates {
-		old, known := k.renewals[c.Name]
-		if known && !c.Issued.After(old.Issued) && !c.Renews(old.Peer) {
-			continue
-		}
-		if known {
-			k.toggle(old)
-		}
-		k.toggle(c)
-		k.renewals[c.Name], news = c, true
+		news = k.merge(c) || news
 	}
 	k.mu.Unlock()
 	if !news {
@@ -126,6 +119,33 @@ func (k *Keeper) add(certificates []identity.Certificate) (news bool) {
 		k.renewHolder(holder)
 	}
 	k.greetAll()
+	return true
+}
+
+// merge needs the mutex. A name's earlier key stays in use until the later one is installed. So its renewal goes
+// only once it had ended when a later key's was signed, on which all cores agree whatever their clocks say.
+func (k *Keeper) merge(c identity.Certificate) (news bool) {
+	outdates := func(a, b identity.Certificate) bool {
+		if a.Issued.Equal(b.Issued) {
+			return !b.Renews(a.Peer)
+		}
+		return a.Issued.After(b.Issued) && a.Signed.After(b.Expiry)
+	}
+	held := k.renewals[c.Name]
+	if slices.ContainsFunc(held, func(old identity.Certificate) bool { return outdates(old, c) }) {
+		return false
+	}
+	kept := []identity.Certificate{c}
+	k.toggle(c)
+	for _, old := range held {
+		if outdates(c, old) {
+			k.toggle(old)
+		} else {
+			kept = append(kept, old)
+		}
+	}
+	slices.SortFunc(kept, func(a, b identity.Certificate) int { return a.Issued.Compare(b.Issued) })
+	k.renewals[c.Name] = kept
 	return true
 }
 
@@ -152,7 +172,7 @@ func (k *Keeper) toggle(c identity.Certificate) {
 
 func (k *Keeper) renewHolder(holder *identity.Credentials) {
 	was := holder.Self()
-	err := holder.TakeRenewal(k.latest(was.Name))
+	err := holder.TakeRenewal(k.renewalOf(was.Name, was.Issued))
 	if err != nil {
 		k.log.Error("cannot use a renewed certificate", "cause", err)
 	} else if is := holder.Self(); is.Renews(was) {
@@ -160,17 +180,30 @@ func (k *Keeper) renewHolder(holder *identity.Credentials) {
 	}
 }
 
-// latest returns the zero certificate if a name has no renewal here.
-func (k *Keeper) latest(name string) identity.Certificate {
+// renewalOf returns the zero certificate if the key that a name was issued at some time has no renewal here.
+func (k *Keeper) renewalOf(name string, issued time.Time) identity.Certificate {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	return k.renewals[name]
+	for _, c := range k.renewals[name] {
+		if c.Issued.Equal(issued) {
+			return c
+		}
+	}
+	return identity.Certificate{}
+}
+
+// hasLaterKey reports whether a holder's name has a renewal of a later key here.
+func (k *Keeper) hasLaterKey(holder identity.Peer) bool {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	held := k.renewals[holder.Name]
+	return len(held) > 0 && held[len(held)-1].Issued.After(holder.Issued)
 }
 
 func (k *Keeper) all() []identity.Certificate {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	return slices.Collect(maps.Values(k.renewals))
+	return slices.Concat(slices.Collect(maps.Values(k.renewals))...)
 }
 
 func (k *Keeper) allHolders() []*identity.Credentials {

@@ -435,3 +435,16 @@ func TestAnOperatorWhoHasOutlivedTheFileRenewsOneName(t *testing.T) {
 		}
 	})
 }
+
+func TestTheRenewalOfANewKeyKeepsThatOfTheOldOne(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		s, request := newSite(t, time.Hour), identity.Request{Role: identity.Client, Validity: life / 10}
+		s.issue(request, "app")
+		s.renew(admin.RenewOptions{}, s.cores...)
+		s.outlive("app")
+		s.must(s.folder.Issue(request, []string{"app"}, true))
+		s.renew(admin.RenewOptions{}, s.cores...)
+		_, err := s.dial("app")
+		s.must(err)
+	})
+}

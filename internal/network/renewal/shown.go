@@ -79,7 +79,7 @@ func (k *Keeper) Ending() (ending []identity.Peer) {
 			return keyOf(l.Peer) == key && (l.Conn == nil || !s.Role.IsNode()) // A node warns of itself.
 		})
 		replaced := len(own) > 0 || replacedAt[s.Name].After(s.at)
-		renewed := s.Expired() && k.latest(s.Name).Renews(s.Peer) && s.Role.IsNode()
+		renewed := s.Expired() && k.renewalOf(s.Name, s.Issued).Renews(s.Peer) && s.Role.IsNode()
 		switch {
 		case renewed || k.credentials.CheckRevoked(s.Peer) != nil:
 			delete(k.shown.byKey, key)
@@ -114,7 +114,7 @@ func (k *Keeper) Warnings() (warnings []string) {
 			ends = "expired"
 		}
 		remedy := "run tidewater renew " + p.Name + ", and tidewater credentials fetch for a program without the Go package"
-		if k.latest(p.Name).Issued.After(p.Issued) {
+		if k.hasLaterKey(p) {
 			remedy = "issue --renew has replaced that key, so no renewal extends it; install its later file"
 		}
 		warnings = append(warnings, fmt.Sprintf("%s uses a certificate that %s on %s: %s",

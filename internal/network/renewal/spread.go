@@ -31,7 +31,7 @@ const maxHops = 2
 // finds no room is made up for by the next connection, or by the holder's own question.
 func (k *Keeper) Greet(conn *transport.Conn) {
 	peer := conn.Peer()
-	if c := k.latest(peer.Name); c.Renews(peer) && peer.Role.IsNode() {
+	if c := k.renewalOf(peer.Name, peer.Issued); c.Renews(peer) && peer.Role.IsNode() {
 		conn.SendNotice(pem.EncodeToMemory(&pem.Block{Type: renewalBlock, Bytes: c.DER}))
 	}
 	if k.onCore && peer.Role == identity.Core && k.isLoaded() {
@@ -111,11 +111,11 @@ func (k *Keeper) askWhileDue(ctx context.Context) {
 
 // find returns the renewal of some credentials, or none. It fails if it has none that works, and no core could say.
 func (k *Keeper) find(ctx context.Context, q transport.RenewalQuery) (_ []identity.Certificate, err error) {
-	c := k.latest(q.Name)
+	c := k.renewalOf(q.Name, q.Issued)
 	fresh := c.Issued.Equal(q.Issued) && !c.RenewalDue(time.Now())
 	if !k.onCore && !fresh {
 		err = k.passOn(ctx, q)
-		c = k.latest(q.Name)
+		c = k.renewalOf(q.Name, q.Issued)
 	}
 	if c.Issued.Equal(q.Issued) && !c.Expired() {
 		return []identity.Certificate{c}, nil
