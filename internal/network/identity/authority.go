@@ -117,6 +117,8 @@ type Request struct {
 	Key *ecdsa.PublicKey
 	// Validity defaults to DefaultValidity.
 	Validity time.Duration
+	// Issued is the time by which revocations judge the credentials. It defaults to now.
+	Issued time.Time
 }
 
 // Issue returns a credentials file. That lacks the key if the request has one.
@@ -128,7 +130,14 @@ func (a *Authority) Issue(r Request) ([]byte, error) {
 	if r.zone() != "" {
 		subject.Locality = []string{r.zone()}
 	}
-	template := newTemplate(subject, cmp.Or(r.Validity, DefaultValidity))
+	validity := cmp.Or(r.Validity, DefaultValidity)
+	template := newTemplate(subject, validity)
+	if !r.Issued.IsZero() {
+		template.SerialNumber = newSerial(r.Issued)
+		if begins := r.Issued.Add(-clockSkew); begins.Before(template.NotBefore) { // or else it would pass for a renewal
+			template.NotBefore, template.NotAfter = begins, r.Issued.Add(validity)
+		}
+	}
 	template.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}
 	if r.Role == Client {
 		template.URIs = []*url.URL{publishURI(r.Publish)}

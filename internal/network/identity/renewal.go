@@ -26,8 +26,9 @@ func (p Peer) Life() time.Duration { return p.Expiry.Sub(p.Signed) }
 // Expired reports whether the certificate has ended.
 func (p Peer) Expired() bool { return time.Now().After(p.Expiry) }
 
-// IsRenewal reports whether the certificate was signed later than its key was issued.
-func (p Peer) IsRenewal() bool { return p.Signed.After(p.Issued) }
+// IsRenewal reports whether the certificate was signed at another time than its key was issued. By a
+// clock that was set back, that is an earlier one.
+func (p Peer) IsRenewal() bool { return p.Signed.Unix() != p.Issued.Unix() }
 
 // Renews reports whether p is the credentials of old, with a later end.
 func (p Peer) Renews(old Peer) bool {

@@ -292,7 +292,7 @@ func (c *Changer) Remove(ctx context.Context, folder *Folder, name string, short
 	if c.seat(name) == nil && !folder.issuedCore(name) {
 		return &RefusedError{name + " is not among the cores"}
 	}
-	revocation, err := folder.Authority.Revoke(name, time.Now())
+	revocation, err := folder.revocationOf(name)
 	if err != nil {
 		return err
 	}

@@ -27,6 +27,7 @@ import (
 //	authority.pem         its secrets
 //	ca.pem                its public certificate
 //	revocations.pem       all that it has revoked
+//	last-issue.txt        when it last issued credentials
 //	manifest.pem          the last history that it has allowed
 //	credentials/NAME.pem  what it last issued to each name
 //	signed/HASH           a mark for each request that it has signed
@@ -214,6 +215,9 @@ func (f *Folder) issue(request identity.Request, names []string, renew bool, sea
 	if err := f.makeCredentialsDir(); err != nil {
 		return err
 	}
+	if err := f.date(requests, revocations); err != nil {
+		return err
+	}
 	var writers errgroup.Group
 	writers.SetLimit(16) // to overlap their waits for the disk
 	for _, r := range requests {
@@ -335,16 +339,12 @@ func (f *Folder) Revoke(operator *identity.Credentials, names []string, keepLate
 	if err != nil {
 		return nil, err
 	}
+	revoke := f.revocationOf
+	if keepLatest {
+		revoke = f.revocationBeforeLatest
+	}
 	for _, name := range names {
-		upTo := time.Now()
-		if keepLatest {
-			_, latest, err := f.certificate(name)
-			if err != nil {
-				return nil, fmt.Errorf("there is nothing to keep for %s: %w", name, err)
-			}
-			upTo = latest.Issued.Add(-time.Nanosecond)
-		}
-		revocation, err := f.Authority.Revoke(name, upTo)
+		revocation, err := revoke(name)
 		if err != nil {
 			return nil, err
 		}

@@ -40,7 +40,7 @@ func (f *Folder) Replace(request identity.Request, address string) error {
 	if err != nil {
 		return err
 	}
-	revocation, err := f.Authority.Revoke(request.Name, now.Add(-time.Nanosecond)) // which spares the new file on a coarse clock
+	revocation, err := f.revocationOf(request.Name)
 	if err != nil {
 		return err
 	}
@@ -49,7 +49,11 @@ func (f *Folder) Replace(request identity.Request, address string) error {
 	}
 	// Every later file carries the folder's revocations, so those change only once the spare exists.
 	revocations := slices.Concat(earlier, revocation)
-	if err := f.sign(request, revocations); err != nil {
+	dated := []identity.Request{request}
+	if err := f.date(dated, revocations); err != nil {
+		return err
+	}
+	if err := f.sign(dated[0], revocations); err != nil {
 		return err
 	}
 	return vfs.WriteFile(filepath.Join(f.dir, revocationsFile), revocations)
