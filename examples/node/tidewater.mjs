@@ -57,16 +57,18 @@ export class Tidewater {
   // Yields {index, epoch, proof, data} for each command from an index on, without end. To resume,
   // store the first three with the command's effects, and give index + 1n, epoch and proof.
   async *subscribe(fromIndex = 1n, epoch = "0", proof = "") {
-    for (let next = BigInt(fromIndex); ; ) {
+    for (let next = BigInt(fromIndex), stalls = 0; ; ) {
       const read = async (node) => [node, await this.#post(node, "SubscribeService/Read", { fromIndex: `${next}`, epoch, proof })];
       const [receiver, page] = await this.#retry(this.receivers, read);
       // The receiver is cut off or stalled, so the stream may not be idle. If all are, this waits for the first to recover.
-      if (page.stale) leave(this.receivers, receiver);
+      // Once all have stalled, the cause may be thin lines, on which to leave only starts a large command over.
+      if (page.stalled ? stalls++ < this.receivers.length : page.stale) leave(this.receivers, receiver);
       for (const command of page.commands ?? []) {
         epoch = page.epoch;
         proof = command.proof ?? page.proof;
         const index = BigInt(command.index);
         next = index + 1n;
+        stalls = 0;
         yield { index, epoch, proof, data: Buffer.from(command.data ?? "", "base64") };
       }
     }

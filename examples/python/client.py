@@ -165,6 +165,7 @@ class Receivers(Nodes):
         own = subscribe_pb2.Subscriber(name=name, instance=secrets.randbits(64))
         report, reporting = SubscribeServiceStub(self._own).Report, None
         reporter = ThreadPoolExecutor(max_workers=1)
+        stalls = 0  # at this position
         while True:
             node = self.channels[0]
             request = subscribe_pb2.SubscribeRequest(
@@ -175,10 +176,15 @@ class Receivers(Nodes):
             response: subscribe_pb2.SubscribeResponse
             try:
                 for response in responses:
-                    if response.stale:  # the node is cut off or stalled, so another may have more
+                    # A stale node is cut off or stalled, so another may have more. Once all have stalled,
+                    # the cause may be thin lines, on which to leave only starts a large command over.
+                    stalls += response.stalled
+                    waits = len(self.channels) == 1 or (response.stalled and stalls > len(self.channels))
+                    if response.stale and not waits:
                         break
                     if response.next_index or response.commands:
                         index = response.next_index or response.commands[-1].index + 1
+                        stalls = 0 if index > at.index else stalls
                         at = Position(index, response.epoch, response.proof)
                         yield response.commands, at
                     if reporting is not None:

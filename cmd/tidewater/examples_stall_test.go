@@ -1,0 +1,101 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"os/exec"
+	"strings"
+	"sync"
+	"testing"
+
+	"connectrpc.com/connect"
+
+	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
+	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/network/identity/identitytest"
+	"tidewater.example/tidewater/internal/server/node"
+	"tidewater.example/tidewater/internal/server/rpc"
+)
+
+var largeCommand = []*v1.Command{{Index: 1, Data: []byte("large")}}
+
+// thinLines are receivers that have the next command only once a reader has sat out three stalls at one of them.
+type thinLines struct {
+	mu           sync.Mutex
+	at           any // the receiver or the call
+	stalls, left int
+}
+
+func (l *thinLines) next(at any) (commands []*v1.Command, err error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if at != l.at {
+		l.at, l.stalls, l.left = at, 0, l.left+1
+	}
+	if l.left > 10 {
+		return nil, connect.NewError(connect.CodeInvalidArgument, nil)
+	}
+	if l.stalls++; l.stalls > 3 {
+		commands = largeCommand
+	}
+	return commands, nil
+}
+
+type thinReceiver struct {
+	tidewaterv1connect.UnimplementedSubscribeServiceHandler
+	*thinLines
+}
+
+func (r *thinReceiver) Read(context.Context, *connect.Request[v1.ReadRequest]) (*connect.Response[v1.ReadResponse], error) {
+	commands, err := r.next(r)
+	return connect.NewResponse(&v1.ReadResponse{Commands: commands, Stale: commands == nil, Stalled: commands == nil}), err
+}
+
+func (r *thinReceiver) Subscribe(_ context.Context, _ *connect.Request[v1.SubscribeRequest], out *connect.ServerStream[v1.SubscribeResponse]) error {
+	_, err := r.next(out)
+	for range 3 {
+		err = cmp.Or(err, out.Send(&v1.SubscribeResponse{Stale: err == nil, Stalled: err == nil}))
+	}
+	if err != nil {
+		return err
+	}
+	return out.Send(&v1.SubscribeResponse{Commands: largeCommand})
+}
+
+// startThinLines returns a client's file, and the addresses of two receivers.
+func startThinLines(t *testing.T) []string {
+	cluster, lines := identitytest.New(t, 1), new(thinLines)
+	args := []string{cluster.File(identity.Client, "app")}
+	for _, name := range []string{"a", "b"} {
+		n := must(node.New(node.Config{Credentials: cluster.Credentials(identity.Receiver, name), Listen: "127.0.0.1:0"}))(t)
+		t.Cleanup(n.Close)
+		path, handler := tidewaterv1connect.NewSubscribeServiceHandler(&thinReceiver{thinLines: lines})
+		n.Mount(path, handler, rpc.Access{Roles: identity.Roles(), MaxCalls: 1024})
+		n.Serve()
+		args = append(args, n.Address())
+	}
+	return args
+}
+
+func TestNodeClientWaitsOnceAllReceiversHaveStalled(t *testing.T) {
+	needs(t, "node")
+	const script = `import { Tidewater } from "../../examples/node/tidewater.mjs";
+		const [credentials, ...receivers] = process.argv.slice(1);
+		console.log(String((await new Tidewater({ credentials, cores: [], receivers }).subscribe().next()).value.data));
+		process.exit();`
+	args := append([]string{"--input-type=module", "-e", script}, startThinLines(t)...)
+	equal(t, "what it read", finish(t, exec.CommandContext(testContext(t), "node", args...), ""), outcome{stdout: "large\n"})
+}
+
+func TestPythonClientWaitsOnceAllReceiversHaveStalled(t *testing.T) {
+	script := strings.Join([]string{
+		"import client, os, pathlib, sys",
+		"commands, _ = next(client.Receivers(pathlib.Path(sys.argv[1]), sys.argv[2:]).subscribe('gates'))",
+		"print(commands[0].data.decode(), flush=True)",
+		"os._exit(0)",
+	}, "\n")
+	example := pythonExample(t)()
+	example.Dir, example.Args = "../../examples/python", append([]string{example.Path, "-B", "-c", script}, startThinLines(t)...)
+	equal(t, "what it read", finish(t, example, ""), outcome{stdout: "large\n"})
+}
