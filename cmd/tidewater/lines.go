@@ -12,6 +12,7 @@ import (
 	"iter"
 	"os"
 	"regexp"
+	"strings"
 	"time"
 	"unicode/utf8"
 
@@ -26,9 +27,11 @@ import (
 )
 
 var (
-	errWideText  = errors.New("every other byte is NUL, as in UTF-16 without a byte order mark or in UTF-32; save the input as UTF-8")
-	errBadUTF16  = errors.New("the input is UTF-16, and is damaged or cut short here")
-	errBareCR    = errors.New("the input's lines end in CR alone; save it with LF or CRLF")
+	errWideText   = errors.New("every other byte is NUL, as in UTF-16 without a byte order mark or in UTF-32; save the input as UTF-8")
+	errBadUTF16   = errors.New("the input is UTF-16, and is damaged or cut short here")
+	errBareCR     = errors.New("the input's lines end in CR alone; save it with LF or CRLF")
+	errLeaseAgain = errors.New("it is a lease request that was committed before, and could give a released lease back to its holder; " +
+		"leave out the lines whose key starts with " + stream.LeasePrefix)
 	errLongInput = fmt.Errorf("%w: %w, and this one is larger", tidewater.ErrRefused, tidewater.ErrTooLarge)
 )
 
@@ -147,14 +150,18 @@ func commandsOfJSON(r io.Reader, key string) iter.Seq2[keyed, error] {
 				continue
 			}
 			var command struct {
-				Key  string
-				Data []byte
+				Index json.RawMessage
+				Key   string
+				Data  []byte
 			}
 			if err == nil && (json.Unmarshal(line, &command) != nil || !utf8.Valid(line) || command.Data == nil) {
 				err = fmt.Errorf(`%.40q is not JSON in UTF-8, with "data" in base64 and any "key" as text, as tail --json prints`, line)
 			}
 			if err == nil {
 				err = stream.CheckKey(command.Key)
+			}
+			if err == nil && command.Index != nil && strings.HasPrefix(command.Key, stream.LeasePrefix) {
+				err = errLeaseAgain
 			}
 			if !yield(keyed{cmp.Or(command.Key, key), command.Data}, err) || err != nil {
 				return

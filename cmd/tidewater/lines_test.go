@@ -147,3 +147,14 @@ func TestAFileWithACommandThatIsJustTooLargeIsRefusedWhole(t *testing.T) {
 		}
 	}
 }
+
+func TestSubmitRefusesALeaseRequestFromTheStream(t *testing.T) {
+	saved := new(jsonLines).append(nil, tidewater.Command{Index: 7, Key: []byte("tidewater/lease/dock"), Data: []byte("{}")})
+	for line, refused := range map[string]bool{string(saved): true, `{"key":"tidewater/lease/dock","data":"e30="}`: false} {
+		var last error
+		for _, last = range commandsOfJSON(strings.NewReader(line), "") {
+			break
+		}
+		equal(t, line+" is refused", last != nil, refused)
+	}
+}
