@@ -12,7 +12,7 @@
 // stream. Most nodes have one. A source is a core.
 //
 //	feed.go       the parent's end of a subscription: push or advertise
-//	shed.go       sending children away
+//	shed.go       sending children away; precedence.go, which of a child's feeds goes first
 //	track.go      the child's end; lane.go, one lane of it and its phases
 //	take.go       moving the cursors over new pieces; credit.go, how far ahead
 //	pull.go       getting an overdue piece from a second neighbor

@@ -116,6 +116,7 @@ func (m *Machine) addFeed(f *feed) *feed {
 	m.uplink.feeds = append(m.uplink.feeds, f)
 	m.countChild(f.lane, 1)
 	f.child.Children++
+	f.child.feeds = append(f.child.feeds, f)
 	return f
 }
 
@@ -153,6 +154,7 @@ func (m *Machine) endFeeds(match func(*feed) bool) {
 		}
 		m.countChild(f.lane, -1)
 		f.child.Children--
+		f.child.feeds = slices.DeleteFunc(f.child.feeds, func(other *feed) bool { return other == f })
 		return true
 	})
 }
@@ -269,7 +271,11 @@ func (m *Machine) ready(f *feed) *held {
 	if f.waited > maxBehind && !m.reached(m.Now+m.historyWait(p)) {
 		return nil
 	}
-	if f.sent < f.pulled || m.policy.Push(&m.View, p, Need{Subscribed: true, Waited: f.waited}) {
+	yields, waits := m.precedence(f)
+	if waits {
+		return nil
+	}
+	if f.sent < f.pulled && (!yields || p.UnackedBytes < h.Size) || m.policy.Push(&m.View, p, Need{Subscribed: true, Waited: f.waited, Yields: yields}) {
 		return h
 	}
 	switch {

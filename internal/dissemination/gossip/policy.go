@@ -101,6 +101,7 @@ type Peer struct {
 	UnackedBytes, UnackedPieces int
 	// Children counts its subscriptions here.
 	Children int
+	feeds    []*feed
 
 	link
 }
@@ -111,6 +112,8 @@ type Need struct {
 	Subscribed bool
 	// Waited is how long this node has had it.
 	Waited time.Duration
+	// Yields says that it is of a snapshot or of history, and that the neighbor's live stream would wait behind it.
+	Yields bool
 }
 
 // Urgency says how much a child's reader waits for a link.
