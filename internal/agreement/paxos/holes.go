@@ -32,6 +32,9 @@ type filling struct {
 	holes   record.Holes
 	rebases int
 	roll    rollCall
+	// doubts is Config.Doubts, and doubtful its answer for holes.
+	doubts   func() bool
+	doubtful bool
 
 	// source, if any, is asked for the blocks from next to before until. run has those that it has sent.
 	source      Set
@@ -119,7 +122,8 @@ func (n *Node) Filling() bool {
 	if f.look != nil {
 		n.setHoles(f.look())
 	}
-	return f.rebases > 0 || slices.ContainsFunc(f.holes, func(hole record.Hole) bool {
+	f.doubtful = len(f.holes) > 0 && f.doubts != nil && f.doubts()
+	return f.rebases > 0 || f.doubtful || slices.ContainsFunc(f.holes, func(hole record.Hole) bool {
 		awaited, _ := n.view.Awaited()
 		return n.view.mayFill(hole) || awaited&n.view.rewoundBefore(hole) != 0
 	})
@@ -129,7 +133,7 @@ func (n *Node) Filling() bool {
 func (n *Node) Lost(block uint64) (record.Hole, bool) {
 	hole, ok := n.filling.holes.At(block)
 	sayers := n.view.lacking(hole) &^ n.view.rewoundBefore(hole) &^ n.me.Opinion.Gone
-	return hole, ok && n.view.Others()&^sayers == 0
+	return hole, ok && !n.filling.doubtful && n.view.Others()&^sayers == 0
 }
 
 // Filled reports that the caller is done with an Effects.Fill, whether it could store that or not.

@@ -38,7 +38,9 @@ type Config struct {
 	State     record.State
 	Sequencer *sequencer.Sequencer
 	// Holes returns those of the log, if it is not nil. Poll calls it, so it must not block.
-	Holes     func() record.Holes
+	Holes func() record.Holes
+	// Doubts, with the same rules, reports whether one of them rests on failed reads that may pass.
+	Doubts    func() bool
 	Policy    Policy
 	Retention facts.Retention
 	// KeepBytes is how much of the applied stream stays in memory for peers
@@ -157,7 +159,7 @@ func New(now time.Duration, cfg Config) *Node {
 	n.pool.batches = map[record.BatchID]*pooled{}
 	n.repair.wants = map[record.BatchID]*want{}
 	n.transfer.early = map[uint64]stream.Block{}
-	n.filling.look, n.disk.roomBytes = cfg.Holes, math.MaxInt64
+	n.filling.look, n.filling.doubts, n.disk.roomBytes = cfg.Holes, cfg.Doubts, math.MaxInt64
 	n.holdCheckpoint()
 	n.lag = newLagMeter(applied)
 	n.restoreSlots(cfg)

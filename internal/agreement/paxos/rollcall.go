@@ -5,6 +5,8 @@ package paxos
 //
 // It calls when its own holes grow, and when a checkpoint comes that it would leap to. No checkpoint is made before a
 // quorum has stored its block, so whoever lacks an earlier one even then has lost it, or was not needed.
+//
+// A read that failed proves nothing about the bytes. So a core answers no call while it doubts one of its holes.
 
 import (
 	"slices"

@@ -74,3 +74,21 @@ func TestAHoleIsNotLostByAStatusFromBeforeItWasFound(t *testing.T) {
 		t.Errorf("core 1 has %d blocks; lost is %v, and filling %v", len(s.cores[1].blocks), lost, m.Filling())
 	}
 }
+
+func TestAHoleThatMayPassShowsNoLoss(t *testing.T) {
+	for doubter := range record.Core(3) {
+		s := withBlocks(t, 1)
+		m := s.cores[2]
+		m.lackFirstBlock(true)
+		s.talk(s.all()...) // The others answer its call before they meet their own holes.
+		s.cores[0].lackFirstBlock(true)
+		s.cores[1].lackFirstBlock(true)
+		for _, doubts := range []bool{true, false} {
+			s.cores[doubter].doubts = doubts
+			s.talk(s.all()...)
+			if _, lost := m.Lost(1); lost == doubts || m.Filling() != doubts {
+				t.Errorf("core %d doubts: %v; lost is %v, and filling %v", doubter, doubts, lost, m.Filling())
+			}
+		}
+	}
+}

@@ -56,6 +56,7 @@ type member struct {
 	serves int
 	// holes are those of its log.
 	holes       record.Holes
+	doubts      bool
 	checkpoints []uint64
 	filled      []stream.Block
 	// said is the last status that it sent.
@@ -101,7 +102,7 @@ func (s *script) boot(c record.Core, state record.State) {
 	m.Node = paxos.New(s.now, paxos.Config{
 		Self: c, Cores: facts.Founders("scripted", []string{"a", "b", "c", "d", "e", "f", "g"}[:len(s.cores)]...), Run: s.runs, Charter: record.Charter{Stage: record.Founded, Epoch: stream.Epoch{Number: 1}},
 		State: state, Sequencer: seq, Policy: &m.policy, Retention: s.retentions[c], Spare: s.spares[c],
-		Holes: func() record.Holes { return m.holes },
+		Holes: func() record.Holes { return m.holes }, Doubts: func() bool { return m.doubts },
 	})
 	s.cores[c] = m
 }

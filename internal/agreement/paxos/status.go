@@ -194,6 +194,9 @@ func (n *Node) sendStatus() {
 	s.SentAt, s.Proposals, s.Charter = n.now, g.proposals, n.charterToTell()
 	s.Listening, s.Sightings = n.listening(), n.sightings()
 	s.limitHoles()
+	if n.filling.doubtful {
+		clear(s.Answers[:])
+	}
 	for c, l := range g.links {
 		theirs, ours := l.theirs, l.ours
 		if s.Opinion.Deaf.Has(record.Core(c)) {

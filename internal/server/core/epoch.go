@@ -75,5 +75,6 @@ func (c *Core) whyEnded() string {
 		return errEnded.Error()
 	}
 	return "the cluster goes on without this core, in another epoch: a format, a restore or a rollback has replaced its history for good. " +
-		"Stop this core, and empty its data folder if the cluster lists it. To take that back, restore from this folder"
+		"Its data folder may have the only copy of commands, so keep that. If this was a mistake, restore from it. " +
+		"Otherwise stop this core, and give it a new, empty folder if the cluster lists it"
 }
