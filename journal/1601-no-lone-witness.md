@@ -11,3 +11,6 @@ waits for one of three cores to be set aside. It requires instead that they go o
 
 **Seed 249 (H3) was the test's mistake.** The core whose batches never came had been removed after the wait began: the last list has no seat for it, and the leader no longer talks to it.
 The wait again fails after 20 s (C3), for every core that has a seat. It now ends the scene, since waiting before the cores are stopped had hidden H2. That the removed core never heard of it is H11.
+
+**A planted defect went out of sight.** With no core of three set aside, the seeds had not met "a core comes back in one step" after five minutes. `TestNoCommitIsLostIfTheWitnessesMissACoresReturn`
+stages it on five cores, and shows it in 6 of its 32 runs.

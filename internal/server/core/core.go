@@ -238,7 +238,7 @@ func (c *Core) openLog(disk vfs.FS) (whole bool, _ error) {
 		Self: c.self, Ticket: c.ticket, Spare: c.spare,
 		Cores: facts.Founders(credentials.Cluster(), credentials.CoreNames()...), Run: record.Run(rand.Uint64() | 1),
 		Charter: log.Charter(), Draw: stream.DrawEpoch(time.Now(), rand.Uint64()), ListenFor: listenFor,
-		State: state, Sequencer: seq, Holes: log.Holes, Policy: c.config.Policy,
+		State: state, Sequencer: seq, Holes: log.Holes, Doubts: log.Doubts, Policy: c.config.Policy,
 		Retention: facts.Retention{Bytes: c.config.Retain.Bytes, Age: c.config.Retain.Age, PastSnapshot: c.config.RetainPastSnapshot},
 	})
 	c.machine.Authorize(credentials.FirstManifest())

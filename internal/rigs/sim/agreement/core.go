@@ -139,7 +139,7 @@ func (c *core) start() {
 		Self: c.id, Ticket: c.ticket, Spare: c.spare, Cores: w.founders(), Run: record.Run(w.rng.Uint64() | 1),
 		Charter: log.Charter(), Draw: stream.DrawEpoch(w.drawnAt, uint64(w.Now())+uint64(c.id)),
 		State: state, Sequencer: seq, Policy: benchingPolicy{p.policy, w}, KeepBytes: w.shape.keepBytes, Retention: c.retention,
-		Holes: log.Holes,
+		Holes: log.Holes, Doubts: log.Doubts,
 	})
 	c.process, p.stamps = p, newStamps(p.node.View().Me().Run)
 	p.noteCharter(log.Charter())

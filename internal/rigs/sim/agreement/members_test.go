@@ -110,6 +110,42 @@ func TestTheLargestRegionReturnsFromAPowerCutWithOneCoreAway(t *testing.T) {
 	})
 }
 
+// Few seeds of TestSeeds spring the trap on just these steps.
+func TestNoCommitIsLostIfTheWitnessesMissACoresReturn(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(32) {
+		w := &world{options: Options{Seed: seed, Retentions: None}, rng: rand.New(rand.NewPCG(seed, 0)), faulty: true, loaded: true, formatted: true}
+		if err := w.guard(func() { w.trapReturn(1 + int(seed%2)) }); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
+}
+
+// trapReturn sets one of five cores aside, with the leader covered, and lays the trap for a step of its return.
+func (w *world) trapReturn(step int) {
+	w.drawShape()
+	w.shape.cores, w.shape.clients, w.shape.largeShare = 5, 5, 0
+	w.shape.beat, w.shape.sendEvery, w.shape.faultsFor = 20*time.Millisecond, 100*time.Millisecond, 6*time.Second
+	w.populate()
+	for _, c := range w.cores {
+		c.start()
+	}
+	w.RunUntil(2 * time.Second)
+	cores := w.some(w.leader(), len(w.cores))
+	w.bench(cores[1], cores, time.Second)
+	w.RunUntil(w.Now() + 900*time.Millisecond)
+	if !w.list().Frozen {
+		w.fail(Progress, "no core is set aside\n%s", w.describe())
+	}
+	for _, c := range w.cores {
+		c.disk.copy()
+	}
+	w.trap = step
+	w.RunUntil(w.shape.faultsFor)
+	w.mend()
+	w.settle()
+}
+
 func TestChangesHoldUpNoCommitForLong(t *testing.T) {
 	t.Parallel()
 	play(t, 5*time.Millisecond, func(w *world) {

@@ -3,6 +3,7 @@
 package agreement_test
 
 import (
+	"cmp"
 	"flag"
 	"regexp"
 	"slices"
@@ -14,6 +15,9 @@ import (
 )
 
 var verdict = regexp.MustCompile(`seed \d+: ([a-z -]+) broken at .*`)
+
+// stagedBy has the scenes for defects that TestSeeds would take many minutes to meet.
+var stagedBy = map[string]string{"a core comes back in one step": "TestNoCommitIsLostIfTheWitnessesMissACoresReturn"}
 
 // TestPlantedDefects builds the cores with one defect at a time, and requires
 // that the simulator shows it as a breach of safety.
@@ -195,7 +199,8 @@ func TestPlantedDefects(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel() // most of a short search is its build
-			args := []string{"./internal/rigs/sim/agreement", "-vet=off", "-cpu", "8", "-run", "TestSeeds", "-seeds", "10000", "-failures", "1", "-safety"}
+			test := cmp.Or(stagedBy[name], "TestSeeds")
+			args := []string{"./internal/rigs/sim/agreement", "-vet=off", "-cpu", "8", "-run", test, "-seeds", "10000", "-failures", "1", "-safety"}
 			output, _ := plant.Go(t, []plant.Edit{edit}, "test", args...).CombinedOutput()
 			for _, found := range verdict.FindAllSubmatch(output, -1) {
 				if slices.Contains(safety, agreement.Rule(found[1])) {

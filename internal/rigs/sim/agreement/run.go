@@ -236,9 +236,8 @@ func (w *world) stopTasks() {
 	}
 }
 
-func (w *world) run() {
-	w.drawShape()
-	w.tracef("%+v", w.shape)
+// populate makes the network, the machines and the clients of the shape.
+func (w *world) populate() {
 	w.check = newChecker(w)
 	w.net.lay(w)
 	for c := range w.shape.cores {
@@ -247,6 +246,12 @@ func (w *world) run() {
 	for range w.shape.clients {
 		w.clients = append(w.clients, newClient(w))
 	}
+}
+
+func (w *world) run() {
+	w.drawShape()
+	w.tracef("%+v", w.shape)
+	w.populate()
 	w.startLines()
 	w.formatted = true
 	w.unleash()
