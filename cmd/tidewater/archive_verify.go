@@ -81,6 +81,22 @@ func (f storedFlags) verifyArchive(ctx context.Context) error {
 	return nil
 }
 
+// verifyReach finds an archive that was put back to an earlier copy, which is sound in itself.
+func (c *verifyCommand) verifyReach(ctx context.Context) error {
+	if c.Archive == "" || c.Credentials == "" {
+		return errors.New("--cores needs --archive and an operator's --credentials")
+	}
+	cores, err := clusterFlags{Credentials: c.Credentials, Cores: c.Cores}.remote(ctx)
+	if err != nil {
+		return err
+	}
+	store, err := s3.OrFolder(c.Archive)
+	if err != nil {
+		return err
+	}
+	return cores.CheckReach(ctx, store)
+}
+
 func printArchive(w io.Writer, r archive.Report) {
 	for _, e := range r.Epochs {
 		fmt.Fprintf(w, "cluster   %s\n", admin.Plain(e.Cluster))

@@ -8,6 +8,8 @@ import (
 	"os"
 	"time"
 
+	"github.com/alecthomas/kong"
+
 	"tidewater.example/tidewater/internal/agreement/facts"
 	"tidewater.example/tidewater/internal/agreement/record"
 	"tidewater.example/tidewater/internal/network/identity"
@@ -151,9 +153,17 @@ func (c *formatCommand) Run() error {
 	return nil
 }
 
-type verifyCommand struct{ storedFlags }
+type verifyCommand struct {
+	storedFlags
+	Cores addresses `help:"The cores' addresses, to check that a registered archive has all that they count on. It needs an operator's credentials." placeholder:"HOST:PORT,..."`
+}
 
-func (c *verifyCommand) Run(ctx context.Context) error {
+func (c *verifyCommand) Run(ctx context.Context, line *kong.Context) error {
+	if sourceOf(line, "cores") >= fromCommandLine {
+		if err := c.verifyReach(ctx); err != nil {
+			return err
+		}
+	}
 	backup := archive.Folder(c.Archive)
 	if c.Archive != "" && (c.Credentials != "" || !restore.IsBackup(ctx, backup)) {
 		return c.verifyArchive(ctx)

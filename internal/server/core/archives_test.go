@@ -285,3 +285,77 @@ func TestAnArchivesRetentionHoldsInAQuietStream(t *testing.T) {
 		c.checkArchive(objects, 4)
 	})
 }
+
+func copyOf(objects *archivetest.Store) *archivetest.Store {
+	copied := new(archivetest.Store)
+	copied.SetObjects(objects.Objects())
+	return copied
+}
+
+func TestOnlyTheRegisteredPlaceOfAnArchiveReleasesCommands(t *testing.T) {
+	for _, location := range []string{"s3://history", "s3://elsewhere"} {
+		virtual.Run(t, location, func(t *testing.T) {
+			c := newCluster(t, 1)
+			old, client := c.startArchiving(), c.dial()
+			c.submitApart(client, 2)
+			moved := copyOf(old)
+			write := func(name string) error {
+				w := c.archiver(moved)
+				w.Registry = &remote.Registry{Cluster: c.remoteAs(identity.Operator), Location: location, Name: name}
+				_, err := w.Once(c.ctx)
+				return err
+			}
+			if err := write(""); err == nil || !strings.Contains(err.Error(), "If it is a copy") {
+				t.Errorf("the writer of a copy: %v", err)
+			}
+			c.must(write("main"))
+			c.submitApart(client, 5)
+			time.Sleep(10 * time.Second)
+			c.checkArchive(old, 1)
+			if err := c.trim(6, true); err == nil {
+				t.Error("the writer that was left behind has released commands")
+			}
+			if _, err := c.archiver(old).Once(c.ctx); err == nil || !strings.Contains(err.Error(), "has moved on") {
+				t.Errorf("that writer, restarted: %v", err)
+			}
+			c.must(write("main"))
+			c.checkArchive(moved, 1)
+			c.must(c.trim(6, true))
+		})
+	}
+}
+
+func TestARestoreDoesNotUndoTheMoveOfAnArchive(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c, old := newCluster(t, 3), new(archivetest.Store)
+		client := c.dial()
+		c.submitApart(client, 2)
+		client.Close()
+		c.archiveOnce(old)
+		time.Sleep(5 * time.Second)
+		backup, moved := c.backUp(), copyOf(old)
+		c.archiveOnce(moved)
+		c.stop(0, 1, 2)
+		c.restore(backup, 0, 1, 2)
+		c.submitApart(c.dial(), 3)
+		c.archiveOnce(moved)
+		c.checkArchive(moved, 1)
+		c.must(c.trim(5, true))
+	})
+}
+
+func TestTheCoresTellThatAnArchiveWasPutBack(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c, objects := newCluster(t, 1), new(archivetest.Store)
+		cores := c.remoteAs(identity.Operator)
+		c.archiveOnce(objects)
+		earlier := objects.Objects()
+		c.submitApart(c.dial(), 3)
+		c.archiveOnce(objects)
+		c.must(cores.CheckReach(c.ctx, objects))
+		objects.SetObjects(earlier)
+		if err := cores.CheckReach(c.ctx, objects); err == nil || !strings.Contains(err.Error(), "had the commands up to 3") {
+			t.Error(err)
+		}
+	})
+}

@@ -62,7 +62,10 @@ func isA[E error](err error) bool {
 	return is
 }
 
-func (b *bed) Admit(context.Context, string) error { return nil }
+func (b *bed) Admit(context.Context, string, bool) (uint64, error) {
+	reach, _ := b.reported()
+	return reach.NextIndex(), nil
+}
 
 // Report fails the test if a writer claims more than the store has.
 func (b *bed) Report(ctx context.Context, _ string, _ uint64, reach stream.Header, problem string) error {

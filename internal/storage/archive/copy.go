@@ -150,11 +150,7 @@ func (s *session) giveUp(ctx context.Context, gap Gap, lack *LackError) error {
 	if s.pastAccepted(gap.After).Block >= gap.End.Block {
 		return nil
 	}
-	err := fmt.Errorf("the archive lacks %v, and %s", gap, lack.Error())
-	if s.AcceptGap != nil {
-		err = s.AcceptGap(gap, lack)
-	}
-	switch {
+	switch err := s.askToGiveUp(gap, lack); {
 	case err == nil:
 		return s.recordGap(ctx, gap)
 	case lack.Trimmed:
@@ -162,6 +158,13 @@ func (s *session) giveUp(ctx context.Context, gap Gap, lack *LackError) error {
 	default: // A core that the writer does not know may yet supply the blocks.
 		return err
 	}
+}
+
+func (w *Writer) askToGiveUp(gap Gap, lack *LackError) error {
+	if w.AcceptGap == nil {
+		return fmt.Errorf("the archive lacks %v, and %s", gap, lack.Error())
+	}
+	return w.AcceptGap(gap, lack)
 }
 
 // recordGap also stores the checkpoint from which a restore can go on after the gap.

@@ -129,8 +129,7 @@ func (s *session) ensure(ctx context.Context, name string, write func() error) e
 func (s *session) copySnapshot(ctx context.Context, snapshot stream.Snapshot) error {
 	content, err := s.Source.Snapshot(ctx, snapshot)
 	if err == nil {
-		err = s.store.Put(ctx, s.snapshot(snapshot), packSnapshot(snapshot, content), -1)
-		err = errors.Join(err, content.Close())
+		err = s.putSnapshot(ctx, snapshot, content)
 	}
 	if err != nil {
 		return fmt.Errorf("cannot store the snapshot at index %d in %s: %w", snapshot.Index,

@@ -34,6 +34,7 @@ func (s *session) survey(ctx context.Context) error {
 	}
 	e := h.parts[0].epoch
 	var failures []error
+	s.unmended = false
 	for hole, err := range h.steps(ctx, h.First) {
 		if err != nil {
 			return err
@@ -60,6 +61,12 @@ func (s *session) survey(ctx context.Context) error {
 		} else {
 			delete(s.spoiled, name)
 		}
+	}
+	if !s.unmended && !s.rolledBack.Load() {
+		s.lacking.Store(false)
+	}
+	if s.Repair {
+		failures = append(failures, s.mendEarlierEpochs(ctx))
 	}
 	failures = append(failures,
 		mendKept(ctx, s, v, e.checkpoints(), e.parseCheckpoint, CheckpointName.String, s.mendCheckpoint),
@@ -92,12 +99,19 @@ func (s *session) scrub(ctx context.Context, h *History) (*verifier, error) {
 // refill saves all that the source still has of a stretch, even if it must fail for the rest.
 func (s *session) refill(ctx context.Context, lost step) error {
 	s.logger().Warn("an object is missing or damaged; copying it again", "lacks", lost.String())
+	head, err := s.Source.Head(ctx, false)
+	if err != nil || lost.End.Block >= head.First.Number {
+		s.lacking.Store(true)
+		s.withdrawClaim(ctx, lost.After)
+	}
 	var lacked error
-	err := s.copyBlocks(ctx, lost.After, stream.Header{}, lost.End, func(last stream.Header) { s.refilled[last.Number] = true },
+	err = s.copyBlocks(ctx, lost.After, stream.Header{}, lost.End,
+		func(last stream.Header) { s.refilled[last.Number] = true },
 		func(gap Gap, lack *LackError) error {
 			lacked = cmp.Or(lacked, s.giveUp(ctx, gap, lack))
 			return nil
 		})
+	s.unmended = s.unmended || err != nil
 	return cmp.Or(err, lacked)
 }
 
@@ -198,4 +212,78 @@ func (s *session) mendRevocations(ctx context.Context) error {
 			return err
 		}
 	}
+}
+
+// mendEarlierEpochs does for those what can be done, since no core signs for them any more.
+func (s *session) mendEarlierEpochs(ctx context.Context) error {
+	a, err := Open(ctx, s.store)
+	if err != nil {
+		return err
+	}
+	var failures []error
+	for _, folder := range a.before(s.epoch) {
+		e, err := a.openEpoch(ctx, folder)
+		if err == nil {
+			err = s.mendEarlier(ctx, a, e)
+		} else if IsLoss(err) {
+			err = refuse("%w; to give up that epoch, delete its folder and its receipt", err)
+		}
+		failures = append(failures, err)
+	}
+	return errors.Join(failures...)
+}
+
+func (s *session) mendEarlier(ctx context.Context, a *Archive, e *epoch) error {
+	v := &verifier{budget: math.MaxInt64}
+	if err := v.checkEpoch(ctx, e); err != nil {
+		return err
+	}
+	failures := []error{e.mendManifest(ctx)}
+	for _, lost := range slices.Concat(v.holes, v.spoiled) {
+		failures = append(failures, s.writeOff(ctx, lost))
+	}
+	if slices.Contains(v.Problems, e.lostEnd) {
+		failures = append(failures, refuse("%w, and no core knows how far that epoch went; put it back from a copy", e.lostEnd))
+	}
+	lack := func(context.Context, CheckpointName) error { return errors.New("it is from before a restore") }
+	copySnapshot := func(ctx context.Context, snapshot stream.Snapshot) error {
+		content, err := a.openGoodSnapshot(ctx, snapshot)
+		if err != nil {
+			return err
+		}
+		return e.putSnapshot(ctx, snapshot, content)
+	}
+	return errors.Join(append(failures,
+		mendKept(ctx, s, v, e.checkpoints(), e.parseCheckpoint, CheckpointName.String, lack),
+		mendKept(ctx, s, v, e.snapshots(), parseSnapshot, e.snapshot, copySnapshot))...)
+}
+
+// writeOff puts a gap in place of an earlier epoch's run. That needs no consent if other epochs have its commands.
+func (s *session) writeOff(ctx context.Context, lost step) error {
+	if rest := lost.part.withoutStandIns(ctx, lost.Gap); rest.After.NextIndex < rest.End.NextIndex {
+		if err := s.askToGiveUp(rest, &LackError{End: rest.End, Replaced: true}); err != nil {
+			return &RefusedError{err}
+		}
+	}
+	if err := put(ctx, s.store, lost.part.gap(lost.Gap), nil); err != nil || lost.isHole() {
+		return err
+	}
+	return s.store.Delete(ctx, lost.part.run(lost.part.of, lost.name))
+}
+
+// mendManifest replaces either copy with the other.
+func (e *epoch) mendManifest(ctx context.Context) error {
+	names := e.manifests()
+	for i, name := range names {
+		if _, err := readManifestCopy(ctx, e.store, e.epochFolder, name); IsLoss(err) {
+			good, err := get(ctx, e.store, names[1-i], nil)
+			if err != nil {
+				return err
+			}
+			return put(ctx, e.store, name, good)
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -5,12 +5,7 @@ package archive
 import (
 	"bytes"
 	"context"
-	"crypto/rand"
 	"errors"
-	"fmt"
-	"io/fs"
-	"regexp"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,8 +20,12 @@ type session struct {
 	head Head
 	// resumeAfter is the last point that the archive had in common with the source.
 	resumeAfter Point
-	// stored says that the session has added a run.
-	stored atomic.Bool
+	// stored says that the session has added a run, and rolledBack that the store has since lost it.
+	stored, rolledBack atomic.Bool
+
+	// told is what the Registry last took from this session, or nil. reporting holds a token during each report.
+	told      *word
+	reporting chan struct{}
 
 	// Each of these belongs to one of the session's jobs.
 	noted     noted
@@ -35,6 +34,7 @@ type session struct {
 	spoiled   map[string]step      // the runs that are known to be damaged
 	extras    map[string]time.Time // when each snapshot or list of revocations was found to be stored
 	refilled  map[uint64]bool      // the last blocks of the runs that it has copied again
+	unmended  bool                 // whether the survey has failed to copy what the source may have
 	sighted   []stream.Snapshot
 
 	mu sync.Mutex // guards the fields below
@@ -44,14 +44,6 @@ type session struct {
 	in   branchName
 	// checkpointed is the newest checkpoint, and skipped the end of the last gap.
 	checkpointed, skipped Point
-}
-
-// noted is what the archive's end and the Registry last took.
-type noted struct {
-	end, reported stream.Header
-	problem       string
-	// receipt says that the epoch has one, which it gets with its first runs.
-	receipt bool
 }
 
 func (w *Writer) begin(ctx context.Context, current bool) (*session, error) {
@@ -68,7 +60,7 @@ func (w *Writer) begin(ctx context.Context, current bool) (*session, error) {
 	}
 	s := &session{
 		Writer: w, head: head, scrubbed: pointBefore(head.First), spoiled: map[string]step{},
-		extras: map[string]time.Time{}, refilled: map[uint64]bool{},
+		extras: map[string]time.Time{}, refilled: map[uint64]bool{}, reporting: make(chan struct{}, 1),
 	}
 	s.epoch, err = loadEpoch(ctx, w.Store, manifest)
 	if err == nil {
@@ -124,73 +116,6 @@ func (w *Writer) checkOwner(ctx context.Context, m Manifest) error {
 	return err
 }
 
-const idPrefix = "tidewater archive "
-
-var idFormat = regexp.MustCompile(`^` + idPrefix + `([A-Z2-7]{26,64})\s*$`)
-
-func readID(ctx context.Context, s Store) (string, error) {
-	content, err := get(ctx, s, idName, nil)
-	if err != nil {
-		return "", err
-	}
-	match := idFormat.FindSubmatch(content)
-	if match == nil {
-		return "", &DamageError{idName, errors.New("it holds no archive's id. If this is an archive, delete that object " +
-			"and register it anew")}
-	}
-	return string(match[1]), nil
-}
-
-// checkID fails unless the store still holds the archive that the writer began with.
-func (w *Writer) checkID(ctx context.Context) error {
-	id, err := readID(ctx, w.Store)
-	if errors.Is(err, fs.ErrNotExist) || (err == nil && id != w.id) {
-		return fmt.Errorf("%s no longer holds the archive that was there; is it mounted?", w.Store)
-	}
-	return err
-}
-
-// identify learns the archive's id, makes the archive if there is none, and tells the Registry.
-func (w *Writer) identify(ctx context.Context) error {
-	if w.admitted {
-		return w.checkID(ctx)
-	}
-	id, err := readID(ctx, w.Store)
-	if errors.Is(err, fs.ErrNotExist) {
-		id, err = w.create(ctx)
-	}
-	if isA[*DamageError](err) {
-		return &RefusedError{err}
-	}
-	if err == nil && w.Registry != nil {
-		err = w.Registry.Admit(ctx, id)
-	}
-	w.id, w.admitted = id, err == nil
-	return err
-}
-
-func (w *Writer) create(ctx context.Context) (id string, _ error) {
-	foreign, err := listAll(ctx, w.Store, "", func(name string) (string, bool) {
-		_, isEpoch := parseEpoch(strings.TrimSuffix(name, receiptSuffix))
-		own := isEpoch || name == idName || name == revocationsFolder || name == sightingsFolder
-		return name, !own && name != "lost+found" && !strings.HasPrefix(name, ".")
-	})
-	if len(foreign) > 0 {
-		return "", refuse("%s is no archive, and is not empty: it has %.80q; give a new folder or prefix", w.Store,
-			foreign[0])
-	}
-	if err == nil && w.Registry != nil {
-		err = w.Registry.Admit(ctx, "")
-	}
-	if err == nil {
-		err = w.Store.Create(ctx, idName, []byte(idPrefix+rand.Text()+"\n"))
-	}
-	if err != nil {
-		return "", err
-	}
-	return readID(ctx, w.Store)
-}
-
 // resume finds where to go on, and gives the epoch a start if it needs one.
 func (s *session) resume(ctx context.Context) error {
 	branch, common, err := s.lastInCommon(ctx)
@@ -217,6 +142,7 @@ func (s *session) resume(ctx context.Context) error {
 		s.logger().Warn("the archive has lost its last objects; copying them again", "lacks",
 			Gap{s.tip, pointOf(s.reached)}.String())
 	}
+	s.withdrawClaim(ctx, s.tip)
 	h, err := s.history(ctx, s.in, s.tip)
 	if err != nil {
 		return err
@@ -334,8 +260,8 @@ func (s *session) holdSource(ctx context.Context) error {
 		return nil
 	}
 	if s.Charter.Epoch.Parent != 0 { // Restored cores recall how far it had come in the epoch before.
-		if err := s.Registry.Report(ctx, s.id, s.Epoch, stream.Header{}, ""); err != nil {
-			return fmt.Errorf("the cores have not taken word that the archive lacks their epoch: %w", err)
+		if err := s.report(ctx, stream.Header{}, ""); err != nil {
+			return err
 		}
 	}
 	head, manifest, err := s.ask(ctx, false)
@@ -372,38 +298,4 @@ func (s *session) current(ctx context.Context) (*History, error) {
 		return nil, err
 	}
 	return e.history(ctx, branch, later(e.bounds().first, tip))
-}
-
-// noteProgress moves the archive's end, and then tells the Registry. That hears nothing of empty blocks, or
-// it would cause more.
-func (s *session) noteProgress(ctx context.Context, problem string) error {
-	last := s.reach()
-	if last.Number == 0 || (last == s.noted.end && problem == s.noted.problem) {
-		return nil
-	}
-	if err := s.checkID(ctx); err != nil {
-		return err
-	}
-	// An end that is further on stays, as the witness of what is lost.
-	if last.Branch.Number > s.reached.Branch.Number ||
-		(last.Branch.Number == s.reached.Branch.Number && last.Number >= s.reached.Number) {
-		if err := s.writeEnd(ctx, last); err != nil {
-			return err
-		}
-	}
-	if !s.noted.receipt {
-		if err := put(ctx, s.store, s.receipt(), nil); err != nil {
-			return err
-		}
-		s.noted.receipt = true
-	}
-	news := s.noted.reported.Number == 0 || last.NextIndex() != s.noted.reported.NextIndex() || problem != s.noted.problem
-	if news && s.Registry != nil {
-		if err := s.Registry.Report(ctx, s.id, s.Epoch, last, problem); err != nil {
-			return fmt.Errorf("the cores have not taken word of how far the archive reaches: %w", err)
-		}
-		s.noted.reported = last
-	}
-	s.noted.end, s.noted.problem = last, problem
-	return nil
 }

@@ -79,6 +79,11 @@ func packSnapshot(s stream.Snapshot, plain io.Reader) io.Reader {
 	}
 }
 
+// putSnapshot stores one, and closes its content.
+func (e *epoch) putSnapshot(ctx context.Context, s stream.Snapshot, content io.ReadCloser) error {
+	return errors.Join(e.store.Put(ctx, e.snapshot(s), packSnapshot(s, content), -1), content.Close())
+}
+
 // openSnapshot reads one from an epoch's folder.
 func openSnapshot(ctx context.Context, store Store, e epochFolder, s stream.Snapshot) (io.ReadCloser, error) {
 	object, err := openObject(ctx, store, e.snapshot(s))

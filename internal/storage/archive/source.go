@@ -51,9 +51,14 @@ type LackError struct {
 	End Point
 	// Trimmed tells deleted blocks from damaged ones.
 	Trimmed bool
+	// Replaced says that they are of an epoch before the source's.
+	Replaced bool
 }
 
 func (e *LackError) Error() string {
+	if e.Replaced {
+		return "a restore has since replaced the log"
+	}
 	if e.Trimmed {
 		return fmt.Sprintf("the log is trimmed before index %d", e.End.NextIndex)
 	}

@@ -30,7 +30,7 @@ func (p *part) standIns(ctx context.Context, gap Gap) iter.Seq[stream.Block] {
 			theirs := History{parts: []part{{other, other.branchNumbered(p.of.number), gap.After, gap.End}}}
 			for block := range intactBlocks(ctx, theirs.steps(ctx, gap.After)) {
 				// A restore may shorten its last block and add empty ones, so only the gap's end vouches for that one.
-				endsGap := block.Count > 0 && block.Number == gap.End.Block && block.NextIndex() == gap.End.NextIndex
+				endsGap := (block.Count > 0 || block.Number < p.firstAdded(other)) && block.NextIndex() == gap.End.NextIndex
 				if !p.shares(other, block.NextIndex()+1) && (!endsGap || !p.shares(other, block.NextIndex())) {
 					break
 				}
@@ -43,6 +43,14 @@ func (p *part) standIns(ctx context.Context, gap Gap) iter.Seq[stream.Block] {
 	}
 }
 
+// withoutStandIns returns the rest of a gap in p, which no other epoch has.
+func (p *part) withoutStandIns(ctx context.Context, gap Gap) Gap {
+	for block := range p.standIns(ctx, gap) {
+		gap.After = pointOf(block.Header)
+	}
+	return gap
+}
+
 // shares reports whether two epochs are known to have the same commands before an index.
 func (e *epoch) shares(other *epoch, index uint64) bool {
 	ours := slices.Collect(e.Charter.Epoch.Sharing(index))
@@ -52,6 +60,18 @@ func (e *epoch) shares(other *epoch, index uint64) bool {
 		}
 	}
 	return false
+}
+
+// firstAdded returns the block that opens one of two epochs, if that was restored from the other, and else 0.
+func (e *epoch) firstAdded(other *epoch) uint64 {
+	switch {
+	case e.Charter.Epoch.Parent == other.Epoch:
+		return e.Charter.Opener.Number
+	case other.Charter.Epoch.Parent == e.Epoch:
+		return other.Charter.Opener.Number
+	default:
+		return 0
+	}
 }
 
 // intactBlocks yields those of some steps, up to the first failure.

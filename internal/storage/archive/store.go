@@ -16,6 +16,8 @@ type Store interface {
 	Create(ctx context.Context, name string, content []byte) error
 	// Get opens an object. Its error matches fs.ErrNotExist only if there is none. A size of -1 is unknown.
 	Get(ctx context.Context, name string) (content io.ReadCloser, size int64, _ error)
+	// Stamp returns a text that stays the same while an object does, and that a copy of the object does not have.
+	Stamp(ctx context.Context, name string) (string, error)
 	// List yields the last parts of the names of what lies directly in a folder, which may be "" or missing.
 	// Objects come in order, and so do folders.
 	List(ctx context.Context, folder string) iter.Seq2[string, error]

@@ -192,7 +192,9 @@ func (v *verifier) checkRuns(ctx context.Context, h *History, after Point, repor
 				report.Signers = append(report.Signers, f.run.signer)
 			}
 		case gap != nil && gap.Accepted:
-			report.Accepted = append(report.Accepted, gap.Gap)
+			if rest := f.part.withoutStandIns(ctx, gap.Gap); rest.After.Block < rest.End.Block {
+				report.Accepted = append(report.Accepted, rest)
+			}
 		case v.note(err) != nil:
 			return f.After, err
 		case f.isHole() && IsLoss(f.err):

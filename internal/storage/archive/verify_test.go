@@ -156,3 +156,34 @@ func TestAnUnsignedEpochDoesNotReplaceSignedOnes(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestARepairReachesBackBeforeARestore(t *testing.T) {
+	b := newFullBed(t)
+	b.log.Publish("yard_7", []byte("state"))
+	b.log.Append(time.Millisecond)
+	b.write()
+	old, earlier := b.log, b.names("100/")
+	b.log = old.Restore(22)
+	b.log.Publish("yard_7", []byte("state"))
+	b.log.Grow(3, "b")
+	b.log.MakeCheckpoint()
+	b.write()
+	whole := b.store.Objects()
+	for _, name := range earlier {
+		for _, content := range [][]byte{nil, []byte("rot")} {
+			if len(whole[name]) == 0 {
+				continue
+			}
+			b.store.SetObjects(whole)
+			b.set(name, content)
+			irreplaceable := strings.Contains(name, "/checkpoints/") || strings.HasSuffix(name, "/end")
+			if err := b.once(repairing); (err != nil) != irreplaceable || (b.verify().Err() != nil) != irreplaceable {
+				t.Errorf("with %q in %s, a repair gave %v, and verify %v", content, name, err, b.verify().Err())
+			}
+			got, err := b.read(old, 100, archive.Query{})
+			if got.Next != 43 || (err != nil && !irreplaceable) || len(b.verify().Epochs[0].Accepted) > 0 {
+				t.Errorf("with %q in %s, it read %v: %v", content, name, got, err)
+			}
+		}
+	}
+}

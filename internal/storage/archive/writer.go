@@ -27,6 +27,7 @@ const (
 
 var (
 	errOtherHistory = errors.New("the cores have changed to another history")
+	errRolledBack   = errors.New("the store has lost the archive's newest objects; was it put back to an earlier copy?")
 	errOvertaken    = errors.New("another writer has gone further")
 )
 
@@ -48,15 +49,16 @@ type Writer struct {
 	Progress func(done, end Point)
 	Logger   *slog.Logger
 
-	// id is the archive's, once it is known, and admitted says that the Registry knows it too.
-	id       string
-	admitted bool
+	// id is the archive's, once the Registry has admitted it.
+	id string
+	claim
 }
 
 // Registry is a cluster's record of its archives.
 type Registry interface {
-	// Admit is told the id of the archive, or none before one is made. It may refuse either.
-	Admit(ctx context.Context, id string) error
+	// Admit is told the id of the archive, or none before one is made, and whether that was copied from another place.
+	// It may refuse, or return ErrMoved. It returns the index before which the cluster takes the archive to have all.
+	Admit(ctx context.Context, id string, copied bool) (claimed uint64, _ error)
 	// Report says that an archive has a history up to a block, and what is wrong with it, if anything.
 	Report(ctx context.Context, id string, epoch uint64, reach stream.Header, problem string) error
 }
@@ -194,7 +196,7 @@ func (s *session) follow(ctx context.Context, blocks *trouble) error {
 		group.Go(func() error {
 			for began := time.Now(); ; began = time.Now() {
 				err := job()
-				if ctx.Err() != nil || errors.Is(err, errOtherHistory) {
+				if ctx.Err() != nil || errors.Is(err, errOtherHistory) || errors.Is(err, errRolledBack) {
 					return err
 				}
 				t.note(err)

@@ -353,3 +353,37 @@ func TestAWritersOwnBlocksDoNotRenewItsPatience(t *testing.T) {
 		}
 	})
 }
+
+func TestAWriterTakesBackItsWordForWhatTheStoreHasLost(t *testing.T) {
+	for name, follows := range map[string]bool{"once": false, "following": true} {
+		virtual.Run(t, name, func(t *testing.T) {
+			b := newFullBed(t)
+			b.write()
+			earlier := b.store.Objects()
+			b.log.Grow(11, "a")
+			b.write()
+			if follows {
+				b.follow()
+				time.Sleep(time.Second)
+			}
+			b.failPuts(b.names("/blocks/")[7]) // blocks 22 to 24
+			b.store.SetObjects(earlier)
+			b.live(7)
+			if !follows && b.once() == nil {
+				t.Fatal("it has stored all")
+			}
+			if reach, problem := b.reported(); reach.Number > 21 || problem == "" {
+				t.Errorf("the cluster was last told of block %d, and %q", reach.Number, problem)
+			}
+			b.store.Before(nil)
+			if !follows {
+				b.write()
+			}
+			time.Sleep(20 * time.Second)
+			b.hasAllFrom(1)
+			if reach, problem := b.reported(); reach != b.log.Last() || problem != "" {
+				t.Errorf("in the end the cluster was told of block %d, and %q", reach.Number, problem)
+			}
+		})
+	}
+}

@@ -3,6 +3,7 @@ package archivetest
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"io"
 	"io/fs"
 	"iter"
@@ -93,6 +94,9 @@ func (s *Store) Get(_ context.Context, name string) (io.ReadCloser, int64, error
 	})
 	return io.NopCloser(bytes.NewReader(object)), int64(len(object)), err
 }
+
+// Stamp implements archive.Store.
+func (s *Store) Stamp(context.Context, string) (string, error) { return fmt.Sprintf("%p", s), nil }
 
 // List implements archive.Store.
 func (s *Store) List(_ context.Context, folder string) iter.Seq2[string, error] {

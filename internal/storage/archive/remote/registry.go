@@ -2,11 +2,13 @@ package remote
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/agreement/facts"
 	"tidewater.example/tidewater/internal/storage/archive"
 	"tidewater.example/tidewater/internal/stream"
 )
@@ -25,38 +27,94 @@ type Registry struct {
 	epoch, branch uint64
 }
 
-// Admit implements archive.Registry. It refuses to let another archive, such as a bare mount point, stand
+// Admit implements archive.Registry. It refuses to let another archive, such as a bare mount point or a copy, stand
 // in for a registered one.
-func (r *Registry) Admit(ctx context.Context, id string) error {
-	list, err := call(ctx, r.Cluster, patience, &v1.ListArchivesRequest{}, service.ListArchives)
+func (r *Registry) Admit(ctx context.Context, id string, copied bool) (claimed uint64, _ error) {
+	registered, err := r.Cluster.Archives(ctx)
 	if err != nil {
+		return 0, err
+	}
+	var own, meant *v1.Archive
+	for _, a := range registered {
+		if a.GetId() == id {
+			own = a
+		} else if a.GetName() == r.Name || (r.Name == "" && a.GetLocation() == r.Location) {
+			meant = a
+		}
+	}
+	moved := copied || (own != nil && own.GetLocation() != r.Location)
+	switch {
+	case moved && own != nil && own.GetName() != r.Name:
+		return 0, refuse("this archive was moved or copied from the one that is registered at %s. If it has moved, give "+
+			"--register %s. If it is a copy, first delete its object 'archive'", own.GetLocation(), own.GetName())
+	case moved && own != nil && len(registered) >= facts.MaxArchives:
+		return 0, refuse("a move needs room for one more registered archive; first release another")
+	case own == nil && meant != nil && !archive.Succeeds(id, meant.GetId()):
+		return 0, r.refuseStandIn(id, meant)
+	case moved:
+		return 0, archive.ErrMoved
+	case id == "" || r.Name == "":
+		return own.GetNextIndex(), nil
+	default:
+		return own.GetNextIndex(), r.register(ctx, id, registered, own == nil && meant != nil)
+	}
+}
+
+func refuse(format string, args ...any) error {
+	return &archive.RefusedError{Cause: fmt.Errorf(format, args...)}
+}
+
+func (r *Registry) refuseStandIn(id string, a *v1.Archive) error {
+	if archive.Origin(id) == archive.Origin(a.GetId()) {
+		return refuse("the archive %s has moved on to %s, so %s holds an old copy. To go on with that, register it under "+
+			"another name, and then run 'tidewater archives release %[1]s'", a.GetName(), a.GetLocation(), r.Location)
+	}
+	return refuse("%s does not hold the archive that is registered as %s, at %s; is it mounted? To begin a new one, "+
+		"first run 'tidewater archives release %[2]s'", r.Location, a.GetName(), a.GetLocation())
+}
+
+// register may first take the name from the archive's earlier id. A second registration keeps the cores from
+// trimming meanwhile. The next writer ends that, if this one is killed.
+func (r *Registry) register(ctx context.Context, id string, registered []*v1.Archive, takeOver bool) error {
+	as := func(name, id string) error {
+		request := &v1.RegisterArchiveRequest{Name: name, Id: id, Location: r.Location}
+		_, err := call(ctx, r.Cluster, patience, request, service.RegisterArchive)
 		return err
 	}
-	known := slices.ContainsFunc(list.GetArchives(), func(a *v1.Archive) bool { return a.GetId() == id })
-	for _, a := range list.GetArchives() {
-		meant := a.GetName() == r.Name || (r.Name == "" && a.GetLocation() == r.Location)
-		if a.GetId() == id && a.GetLocation() != r.Location && r.Name == "" {
-			return &archive.RefusedError{Cause: fmt.Errorf("this archive is registered at %s. If it has moved, give "+
-				"--register %s. If it is a copy, first delete its object 'archive'", a.GetLocation(), a.GetName())}
+	release := func(name string) error {
+		err := r.Cluster.Release(ctx, name)
+		if _, gone := errors.AsType[*archive.RefusedError](err); gone {
+			return nil
 		}
-		if meant && !known {
-			return &archive.RefusedError{Cause: fmt.Errorf("%s does not hold the archive that is registered as %s, at %s; "+
-				"is it mounted? To begin a new one, first run 'tidewater archives release %[2]s'", r.Location, a.GetName(),
-				a.GetLocation())}
+		return err
+	}
+	guard := "moving-" + archive.Origin(id)
+	var err error
+	if takeOver {
+		if err = as(guard, guard); err == nil {
+			err = release(r.Name)
 		}
 	}
-	if id != "" && r.Name != "" {
-		request := &v1.RegisterArchiveRequest{Name: r.Name, Id: id, Location: r.Location}
-		_, err = call(ctx, r.Cluster, patience, request, service.RegisterArchive)
+	if err == nil {
+		err = as(r.Name, id)
+	}
+	if err == nil && (takeOver || slices.ContainsFunc(registered, func(a *v1.Archive) bool { return a.GetId() == guard })) {
+		err = release(guard)
 	}
 	return err
+}
+
+// Archives returns those that are registered, as one core knows them.
+func (c *Cluster) Archives(ctx context.Context) ([]*v1.Archive, error) {
+	list, err := call(ctx, c, patience, &v1.ListArchivesRequest{}, service.ListArchives)
+	return list.GetArchives(), err
 }
 
 // Report implements archive.Registry.
 func (r *Registry) Report(ctx context.Context, id string, epoch uint64, reach stream.Header, problem string) error {
 	if r.epoch != 0 && (epoch != r.epoch || reach.Branch.Number != r.branch) {
 		// A restore or old copies may have undone the registration.
-		if err := r.Admit(ctx, id); err != nil {
+		if _, err := r.Admit(ctx, id, false); err != nil {
 			return err
 		}
 	}
@@ -74,4 +132,35 @@ func (r *Registry) Report(ctx context.Context, id string, epoch uint64, reach st
 func (c *Cluster) Release(ctx context.Context, name string) error {
 	_, err := call(ctx, c, patience, &v1.ReleaseArchiveRequest{Name: name}, service.ReleaseArchive)
 	return err
+}
+
+// CheckReach returns nil if a store holds a registered archive, or a copy, with all that the cores take it to have.
+func (c *Cluster) CheckReach(ctx context.Context, store archive.Store) error {
+	if _, err := c.Head(ctx, true); err != nil { // The core that answers then knows of every report.
+		return err
+	}
+	registered, err := c.Archives(ctx)
+	if err != nil {
+		return err
+	}
+	stored, err := archive.Open(ctx, store)
+	if err != nil {
+		return err
+	}
+	id, idErr := stored.ID(ctx)
+	h, err := stored.History(ctx, 0)
+	if err := errors.Join(idErr, err); err != nil {
+		return err
+	}
+	i := slices.IndexFunc(registered, func(a *v1.Archive) bool { return a.GetId() == id })
+	switch {
+	case i < 0:
+		return fmt.Errorf("%s holds no archive that is registered, so the cores do not keep what it lacks", store)
+	case h.End.NextIndex < registered[i].GetNextIndex():
+		return fmt.Errorf("%s ends at index %d, but the archive %s had the commands up to %d. If it was put back to an "+
+			"earlier copy, run 'tidewater archive --register %[3]s' before the cores trim", store, h.End.NextIndex-1,
+			registered[i].GetName(), registered[i].GetNextIndex()-1)
+	default:
+		return nil
+	}
 }

@@ -173,6 +173,14 @@ func (b *bucket) Get(ctx context.Context, name string) (io.ReadCloser, int64, er
 	return content, info.Size, b.explain(name, err)
 }
 
+func (b *bucket) Stamp(ctx context.Context, name string) (string, error) {
+	content, info, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, b.key(name), minio.GetObjectOptions{})
+	if err != nil {
+		return "", b.explain(name, err)
+	}
+	return info.LastModified.UTC().String(), content.Close()
+}
+
 func (b *bucket) Delete(ctx context.Context, name string) error {
 	return b.explain(name, b.client.RemoveObject(ctx, b.name, b.key(name), minio.RemoveObjectOptions{}))
 }

@@ -219,3 +219,19 @@ func TestAProfileAloneIsLookedUpInTheUsualFile(t *testing.T) {
 		t.Errorf("read %q: %v", got, err)
 	}
 }
+
+func TestAFoldersStampOutlastsARenameButNoCopy(t *testing.T) {
+	root := t.TempDir()
+	stampOf := func(folder string) string {
+		stamp, err := archive.Folder(filepath.Join(root, folder)).Stamp(t.Context(), "archive")
+		check(t, err)
+		return stamp
+	}
+	check(t, archive.Folder(filepath.Join(root, "first")).Create(t.Context(), "archive", []byte("id")))
+	first := stampOf("first")
+	check(t, os.Rename(filepath.Join(root, "first"), filepath.Join(root, "renamed")))
+	check(t, os.CopyFS(filepath.Join(root, "first"), os.DirFS(filepath.Join(root, "renamed"))))
+	if stampOf("renamed") != first || stampOf("first") == first {
+		t.Errorf("it was %s, is now %s, and the copy has %s", first, stampOf("renamed"), stampOf("first"))
+	}
+}

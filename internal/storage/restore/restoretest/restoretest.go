@@ -146,3 +146,6 @@ func (o Objects) Delete(_ context.Context, name string) error {
 	}
 	return nil
 }
+
+// Stamp implements archive.Store. No backup is registered, so none needs one.
+func (Objects) Stamp(context.Context, string) (string, error) { return "", errors.ErrUnsupported }

@@ -1,0 +1,164 @@
+package archive
+
+// A cluster knows an archive by its id, so an id must stand for one place. A writer marks that place, and one that
+// finds the id elsewhere gives it a successor. Once that is registered, the log ignores reports from the old place.
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/base32"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"regexp"
+	"slices"
+	"strings"
+
+	"tidewater.example/tidewater/internal/base/assert"
+)
+
+const placesFolder = "places"
+
+// ErrMoved is a Registry's answer for an archive that needs a new id, since its own stands for another place.
+var ErrMoved = errors.New("the archive has been moved or copied")
+
+// An id is random up to originLength. After a move, there follow the count of moves (4) and a hash of the place (6).
+const originLength = 26
+
+// Origin returns what an archive's id has in common with those of its copies.
+func Origin(id string) string { return id[:min(len(id), originLength)] }
+
+func movesOf(id string) uint32 {
+	rest, err := base32.StdEncoding.DecodeString(id[len(Origin(id)):])
+	if err != nil || len(rest) < 4 {
+		return 0
+	}
+	return binary.BigEndian.Uint32(rest)
+}
+
+// Succeeds reports whether an id is that of the same archive as another, after more moves.
+func Succeeds(id, earlier string) bool {
+	return Origin(id) == Origin(earlier) && movesOf(id) > movesOf(earlier)
+}
+
+func successorOf(id, place string) string {
+	hash := sha256.Sum256([]byte(place))
+	rest := append(binary.BigEndian.AppendUint32(nil, movesOf(id)+1), hash[:6]...)
+	return Origin(id) + base32.StdEncoding.EncodeToString(rest)
+}
+
+// ID returns that by which a cluster knows the archive.
+func (a *Archive) ID(ctx context.Context) (string, error) { return readID(ctx, a.store) }
+
+const idPrefix = "tidewater archive "
+
+var idFormat = regexp.MustCompile(`^` + idPrefix + `([A-Z2-7]{26,64})\s*$`)
+
+func readID(ctx context.Context, s Store) (string, error) {
+	content, err := get(ctx, s, idName, nil)
+	if err != nil {
+		return "", err
+	}
+	match := idFormat.FindSubmatch(content)
+	if match == nil {
+		return "", &DamageError{idName, errors.New("it holds no archive's id. If this is an archive, delete that object " +
+			"and register it anew")}
+	}
+	return string(match[1]), nil
+}
+
+// checkID fails unless the store still holds the archive that the writer began with.
+func (w *Writer) checkID(ctx context.Context) error {
+	id, err := readID(ctx, w.Store)
+	if errors.Is(err, fs.ErrNotExist) || (err == nil && id != w.id) {
+		return fmt.Errorf("%s no longer holds the archive that was there; is it mounted?", w.Store)
+	}
+	return err
+}
+
+// identify learns the archive's id, makes the archive if there is none, and tells the Registry.
+func (w *Writer) identify(ctx context.Context) error {
+	id, err := readID(ctx, w.Store)
+	if w.id != "" {
+		if err == nil && Succeeds(id, w.id) { // Another writer may know this place by another name.
+			if _, copied, err := w.placeOf(ctx, id); err == nil && !copied {
+				w.id = id
+			}
+		}
+		return w.checkID(ctx)
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		id, err = w.create(ctx)
+	}
+	if isA[*DamageError](err) {
+		return &RefusedError{err}
+	}
+	if err == nil && w.Registry != nil {
+		id, err = w.admit(ctx, id)
+	}
+	if err == nil {
+		w.id = id
+	}
+	return err
+}
+
+// placeOf returns the name of the mark for an id in this store, and whether the id was marked only elsewhere.
+func (w *Writer) placeOf(ctx context.Context, id string) (mark string, copied bool, _ error) {
+	stamp, err := w.Store.Stamp(ctx, idName)
+	if err != nil {
+		return "", false, err
+	}
+	mark = fmt.Sprintf("%s/%s_%x", placesFolder, id, sha256.Sum256([]byte(stamp)))
+	marks, err := listAll(ctx, w.Store, placesFolder, func(name string) (string, bool) {
+		return placesFolder + "/" + name, strings.HasPrefix(name, id+"_")
+	})
+	return mark, len(marks) > 0 && !slices.Contains(marks, mark), err
+}
+
+// admit returns the id under which the Registry has taken the archive.
+func (w *Writer) admit(ctx context.Context, id string) (string, error) {
+	mark, copied, err := w.placeOf(ctx, id)
+	if err != nil {
+		return "", err
+	}
+	switch claimed, err := w.Registry.Admit(ctx, id, copied); {
+	case err == nil:
+		w.claimed.Store(claimed)
+		return id, put(ctx, w.Store, mark, nil)
+	case !errors.Is(err, ErrMoved):
+		return "", err
+	}
+	next := successorOf(id, w.Store.String()+mark)
+	assert.That(next != id, "an id stands for one place")
+	w.logger().Info("the archive was moved or copied, so it gets an id of its own", "archive", w.Store.String())
+	if err := put(ctx, w.Store, idName, idObject(next)); err != nil {
+		return "", err
+	}
+	return w.admit(ctx, next)
+}
+
+func idObject(id string) []byte { return []byte(idPrefix + id + "\n") }
+
+func (w *Writer) create(ctx context.Context) (id string, _ error) {
+	foreign, err := listAll(ctx, w.Store, "", func(name string) (string, bool) {
+		_, isEpoch := parseEpoch(strings.TrimSuffix(name, receiptSuffix))
+		own := isEpoch || slices.Contains([]string{idName, revocationsFolder, sightingsFolder, placesFolder}, name)
+		return name, !own && name != "lost+found" && !strings.HasPrefix(name, ".")
+	})
+	if len(foreign) > 0 {
+		return "", refuse("%s is no archive, and is not empty: it has %.80q; give a new folder or prefix", w.Store,
+			foreign[0])
+	}
+	if err == nil && w.Registry != nil {
+		_, err = w.Registry.Admit(ctx, "", false)
+	}
+	if err == nil {
+		err = w.Store.Create(ctx, idName, idObject(rand.Text()))
+	}
+	if err != nil {
+		return "", err
+	}
+	return readID(ctx, w.Store)
+}

@@ -1,0 +1,136 @@
+package archive
+
+// The cores delete what a writer claims for its archive. So a writer takes its claim back as soon as it finds that
+// the archive has lost what they still have.
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"sync/atomic"
+
+	"tidewater.example/tidewater/internal/stream"
+)
+
+const lostText = "it has lost commands, which are being copied again"
+
+// claim outlasts a session.
+type claim struct {
+	// claimed is the index before which the cluster may take the archive to have all.
+	claimed atomic.Uint64
+	// lacking says that the archive may lack blocks before its end, which the source has.
+	lacking atomic.Bool
+}
+
+// word is what a report says, apart from empty blocks. The cores hear nothing of those, or it would cause more.
+type word struct {
+	hasBlocks bool
+	nextIndex uint64
+	problem   string
+}
+
+// noted is what the archive says of its end.
+type noted struct {
+	end stream.Header
+	// receipt says that the epoch has one, which it gets with its first runs.
+	receipt bool
+}
+
+// noteProgress moves the archive's end, and then tells the Registry.
+func (s *session) noteProgress(ctx context.Context, problem string) error {
+	last := s.reach()
+	if last.Number == 0 {
+		return nil
+	}
+	if last != s.noted.end {
+		if err := s.moveEnd(ctx, last); err != nil {
+			return err
+		}
+		s.noted.end = last
+	}
+	return s.report(ctx, last, problem)
+}
+
+// reaches reports whether one end is at least as far on as another.
+func reaches(a, b stream.Header) bool {
+	return a.Branch.Number > b.Branch.Number || (a.Branch.Number == b.Branch.Number && a.Number >= b.Number)
+}
+
+func (s *session) moveEnd(ctx context.Context, last stream.Header) error {
+	if err := s.checkID(ctx); err != nil {
+		return err
+	}
+	end, err := s.readEnd(ctx)
+	if err != nil && !IsLoss(err) {
+		return err
+	}
+	if !reaches(end, s.noted.end) {
+		if err := s.checkSince(ctx, pointOf(end)); err != nil {
+			return err
+		}
+	}
+	if reaches(last, end) { // An end that is further on stays, as the witness of what is lost.
+		if err := s.writeEnd(ctx, last); err != nil {
+			return err
+		}
+	}
+	if !s.noted.receipt {
+		if err := put(ctx, s.store, s.receipt(), nil); err != nil {
+			return err
+		}
+		s.noted.receipt = true
+	}
+	return nil
+}
+
+// checkSince tells a store that was put back from a slower writer's word, when the end has gone back to a point.
+func (s *session) checkSince(ctx context.Context, end Point) error {
+	h, err := s.current(ctx)
+	if err != nil {
+		return err
+	}
+	for step, err := range h.steps(ctx, later(h.First, end)) {
+		if err != nil {
+			return err
+		}
+		if step.isHole() && !step.gapError().Accepted {
+			s.rolledBack.Store(true)
+			s.lacking.Store(true)
+			s.withdrawClaim(ctx, step.After)
+			return errRolledBack
+		}
+	}
+	return nil
+}
+
+// withdrawClaim has the cores keep all, if they take the archive to go beyond a point. The writer goes on even if
+// they do not answer, since a core without a majority still gives what it has.
+func (s *session) withdrawClaim(ctx context.Context, has Point) {
+	if s.claimed.Load() <= has.NextIndex {
+		return
+	}
+	if err := s.report(ctx, stream.Header{}, lostText); err != nil {
+		s.logger().Warn("the cores may delete what the archive lacks", "error", err)
+	}
+}
+
+// report tells the Registry what is news. It claims nothing while the archive is lacking.
+func (s *session) report(ctx context.Context, reach stream.Header, problem string) error {
+	s.reporting <- struct{}{}
+	defer func() { <-s.reporting }()
+	if s.lacking.Load() {
+		reach, problem = stream.Header{}, cmp.Or(problem, lostText)
+	}
+	news := word{reach.Number != 0, reach.NextIndex(), problem}
+	if s.Registry == nil || (s.told != nil && *s.told == news) {
+		return nil
+	}
+	s.told = nil
+	s.claimed.Store(max(s.claimed.Load(), news.nextIndex)) // A report that fails may yet be decided.
+	if err := s.Registry.Report(ctx, s.id, s.Epoch, reach, problem); err != nil {
+		return fmt.Errorf("the cores have not taken word of how far the archive reaches: %w", err)
+	}
+	s.told = &news
+	s.claimed.Store(news.nextIndex)
+	return nil
+}
