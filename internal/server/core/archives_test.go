@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math/rand/v2"
+	"path"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -18,6 +20,7 @@ import (
 	"tidewater.example/tidewater/internal/storage/archive"
 	"tidewater.example/tidewater/internal/storage/archive/archivetest"
 	"tidewater.example/tidewater/internal/storage/archive/remote"
+	"tidewater.example/tidewater/internal/storage/restore"
 	"tidewater.example/tidewater/internal/storage/store"
 	"tidewater.example/tidewater/internal/storage/vfs"
 	"tidewater.example/tidewater/internal/storage/vfs/faultfs"
@@ -356,6 +359,76 @@ func TestTheCoresTellThatAnArchiveWasPutBack(t *testing.T) {
 		objects.SetObjects(earlier)
 		if err := cores.CheckReach(c.ctx, objects); err == nil || !strings.Contains(err.Error(), "had the commands up to 3") {
 			t.Error(err)
+		}
+	})
+}
+
+// restoreUnasked returns nil if an archive gives all commands and snapshots, with no question.
+func (c *cluster) restoreUnasked(objects archive.Store) error {
+	h, err := archive.OpenHistory(c.ctx, objects, 0, nil)
+	if err != nil {
+		return err
+	}
+	source, err := restore.OpenArchive(c.ctx, objects, h)
+	if err != nil {
+		return err
+	}
+	report, err := restore.Restore{
+		From: []*restore.Source{source}, Cluster: h.Cluster, FS: faultfs.NewMemory(rand.New(rand.NewPCG(1, 1))), Dir: dataDir,
+		ID: source.Report.Identity, Consent: restore.Refuse,
+	}.Run(c.ctx)
+	if err == nil && report.Last.NextIndex() != uint64(len(c.committed))+1 {
+		c.t.Errorf("a restore ends at index %d of %d, unasked", report.Last.NextIndex()-1, len(c.committed))
+	}
+	return err
+}
+
+func TestVerifyPassesOnlyAnArchiveThatCanBeRestored(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c, objects := newCluster(t, 1), new(archivetest.Store)
+		client := c.dial()
+		c.submitApart(client, 5)
+		c.publish(client, 4, []byte("state"))
+		c.must(c.trim(4, false))
+		c.archiveOnce(objects)
+		c.submitApart(client, 3)
+		c.publish(client, 7, []byte("later state")) // No checkpoint names this one.
+		c.archiveOnce(objects)
+		c.checkArchive(objects, 4)
+		c.must(c.restoreUnasked(objects))
+		c.stop(0)
+
+		whole, parts := objects.Objects(), map[string]bool{}
+		for name := range whole {
+			for ; name != "."; name = path.Dir(name) {
+				parts[name] = true
+			}
+		}
+		for harm, spoil := range map[string]func([]byte) []byte{
+			"missing": func([]byte) []byte { return nil },
+			"cut":     func(object []byte) []byte { return object[:len(object)/2] },
+			"damaged": func(object []byte) []byte { return make([]byte, len(object)) },
+		} {
+			for part := range parts {
+				harmed := map[string][]byte{}
+				for name, object := range whole {
+					if strings.HasPrefix(name+"/", part+"/") {
+						object = spoil(object)
+					}
+					if object != nil {
+						harmed[name] = object
+					}
+				}
+				objects.SetObjects(harmed)
+				var report archive.Report
+				a, err := archive.Open(c.ctx, objects)
+				if err == nil {
+					report, err = a.Verify(c.ctx, nil)
+				}
+				if restoreErr := c.restoreUnasked(objects); restoreErr != nil && errors.Join(err, report.Err()) == nil {
+					t.Errorf("with %s %s, verify passes, and a restore says: %v", part, harm, restoreErr)
+				}
+			}
 		}
 	})
 }

@@ -2,6 +2,8 @@
 // A Writer adds what an archive lacks, a History reads it, and Verify checks it.
 //
 //	archive                              a random id, by which a cluster knows it
+//	places/ID_SHA256                     where that id belongs
+//	sightings/RANK-EPOCH_SNAPSHOT/TIME   when a snapshot was in use
 //	revocations/SHA256
 //	RANK-EPOCH/manifest                  one folder for each format or restore, with a receipt beside it
 //	RANK-EPOCH/starts/START              where the retention has cut; the highest counts
@@ -19,4 +21,5 @@
 //   - Whatever may be missing has a witness: the start, the neighbors and the end for runs, and a receipt for the rest.
 //     A witness is written after its object, and is moved or removed before it.
 //   - A cluster is told only of runs that are stored, in a store that still has the id under which it was registered.
+//     An id stands for one place, so a copy gets another.
 package archive

@@ -1,0 +1,19 @@
+# What an archive cannot do
+
+These three come from the manual (L6, L7).
+
+**Damage that is first seen after the cores have trimmed is final.** No fix is possible with one copy. Holding the cores
+until a run has been read back was weighed. But it moves the last check, and no more: an object is kept for months, and may
+rot the moment after any check, or after the trim. A bucket already checks each upload against its MD5, and a folder's
+fresh file would be read from memory. What helps is a second registered archive, which a cluster can have. A writer that
+does find a loss now holds the cores until it is mended ([1700](1700-an-archives-id-stands-for-one-place.md)).
+
+**Of two writers, the shorter `--retain` deletes for both.** The flag is an order to delete what is older. A store cannot
+tell a second writer from the first one with a new setting, so letting the longer hold would make it impossible to
+shorten a retention, or to free a full store.
+
+**A snapshot that comes and goes while no writer runs is missed.** This stays open. The cores remove the bytes of a
+snapshot that no line names, so holding them needs a list of replaced snapshots in the facts, and thus a new format. A
+stalled writer would then fill the disks with snapshots too. No command is lost, a restore says what it lacks, and the
+retention now keeps the earlier snapshot and the commands that lead from it.
+Test, expected to fail: `TestARegisteredArchiveGetsASnapshotThatIsReplacedWhileNoWriterRuns`.
