@@ -18,6 +18,12 @@ func (r Reader) Named(name string) Reader {
 	return r
 }
 
+// Unnamed undoes Named, for a subscription that is no worker of the application.
+func (r Reader) Unnamed() Reader {
+	r.name = nil
+	return r
+}
+
 // open starts a subscription whose progress shows in its receiver's status.
 func (r Reader) open(from Position) (*subscribe.Subscription, error) {
 	who := progress.Subscriber{Instance: rand.Uint64() | 1}
@@ -39,9 +45,6 @@ func (r Reader) open(from Position) (*subscribe.Subscription, error) {
 		subscription.ShowOn(r.board, who)
 	} else {
 		subscription.ReportAs(who)
-	}
-	if r.opened != nil {
-		r.opened(subscription)
 	}
 	return subscription, nil
 }

@@ -127,8 +127,6 @@ type Reader struct {
 	// beyond is how many commands a snapshot must spare the reader, at least.
 	beyond uint64
 	keys   stream.Prefixes
-	// opened, if set, is handed each new subscription.
-	opened func(*subscribe.Subscription)
 }
 
 // Subscribe yields every committed command from a position on, in order, and
@@ -140,9 +138,8 @@ type Reader struct {
 func (r Reader) Subscribe(ctx context.Context, from Position) iter.Seq2[Command, error] {
 	return func(yield func(Command, error) bool) {
 		var subscription *subscribe.Subscription
-		own := r
-		own.opened = func(s *subscribe.Subscription) { subscription = s }
-		for batch, err := range own.batches(ctx, from, true) {
+		ctx := subscribe.OnOpened(ctx, func(s *subscribe.Subscription) { subscription = s })
+		for batch, err := range r.batches(ctx, from, true) {
 			if err != nil {
 				yield(Command{}, err)
 				return

@@ -47,8 +47,9 @@ func (r *Replica[V]) capture(to io.Writer) (finish func() error) {
 	r.pauseHooks.mu.Lock()
 	hooks := slices.Collect(maps.Keys(r.pauseHooks.all))
 	r.pauseHooks.mu.Unlock()
+	source := r.config.Source.FromSnapshot(nil).Unnamed() // or await would miss it ever after
 	for _, hook := range hooks {
-		(*hook)(Config{Source: r.config.Source, Client: r.config.Client, From: r.progress.Next, Logger: r.config.Logger})
+		(*hook)(Config{Source: source, Client: r.config.Client, From: r.progress.Next, Logger: r.config.Logger})
 	}
 	err := r.state.Snapshot(to)
 	return func() error { return err }

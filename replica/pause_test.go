@@ -1,9 +1,12 @@
 package replica_test
 
 import (
+	"errors"
 	"io"
 	"testing"
+	"time"
 
+	"tidewater.example/tidewater"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/internal/server/core/coretest"
 	"tidewater.example/tidewater/replica"
@@ -41,4 +44,29 @@ func testAFreezerGivesVerdictsDuringItsSnapshot(t *testing.T) {
 	}
 	// The snapshot goes by the index of its freezing.
 	submit(start(t, new(counter), config), "x is number 3")
+}
+
+func TestTheReplicaOfAPauseIsNoWorker(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		cluster := coretest.Start(t)
+		receiver, err := tidewater.StartReceiver(t.Context(), cluster.ReceiverConfig("depot"), coretest.ReceiverOn(virtual.Network(t)))
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer func() { _ = receiver.Close() }()
+		r := start(t, new(counter), replica.Config{Source: receiver.Named("dispatch"), Client: cluster.Client(), Application: "counter"})
+		var second *replica.Replica[string]
+		r.OnPause(func(config replica.Config) { second = start(t, new(counter), config) })
+		_, err = r.Submit(t.Context(), []byte("x"))
+		if err = errors.Join(err, r.Publish(t.Context())); err != nil {
+			t.Fatal(err)
+		}
+		_, err = second.Submit(t.Context(), []byte("x"))
+		second.Close()
+		last, failure := r.Submit(t.Context(), []byte("x"))
+		_, late := cluster.Client().Await(t.Context(), tidewater.Arrival{Index: last.Index, Name: "dispatch", Timeout: 10 * time.Second})
+		if err = errors.Join(err, failure, late); err != nil {
+			t.Error(err)
+		}
+	})
 }

@@ -21,7 +21,7 @@ func TestIndexAndAwait(t *testing.T) {
 
 	const await = "await --index 2 --name dispatch "
 	fails(t, `no depot is expected to have the subscription "dispatch"`, "", words(await+"--timeout 1m")...)
-	succeeds(t, "", words("expect "+depot+"/dispatch")...)
+	succeeds(t, "", words("expect "+depot+"/dispatch "+depot+"/batch")...)
 	tail := program(t, words("tail --name dispatch")...)
 	if err := tail.Start(); err != nil {
 		t.Fatal(err)
@@ -31,6 +31,11 @@ func TestIndexAndAwait(t *testing.T) {
 		_ = tail.Wait()         // it was killed
 	}()
 	succeeds(t, "", words(await+"--timeout 1m")...)
+	succeeds(t, "", words("tail --name batch --count 1")...)
+	succeeds(t, "", words("await --index 1 --name batch --timeout 1m")...)
+	if o := finish(t, program(t, words("await --index 2 --name batch --timeout 0s")...), ""); o.status == 0 {
+		t.Errorf("a command that tail has not printed counts as applied: %+v", o)
+	}
 	fails(t, "--zone is empty", "", words(await+"--zone=")...)
 	fails(t, "from 0 to an hour", "", words(await+"--timeout 2h")...)
 

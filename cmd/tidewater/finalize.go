@@ -43,7 +43,8 @@ func (c *finalizeCommand) Run(ctx context.Context) error {
 		return err
 	}
 	if c.Check {
-		fmt.Printf("format %d is in force, and all nodes, subscriptions and archives read format %d\n", report.Format, format)
+		fmt.Printf("format %d is in force, and all nodes, named or connected subscriptions and registered archives read format %d\n",
+			report.Format, format)
 		return nil
 	}
 	outcomes := client.Finalize(ctx, cluster.cores, format)

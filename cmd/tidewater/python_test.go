@@ -39,6 +39,10 @@ func TestPythonClientOutlastsACoreAndAReceiver(t *testing.T) {
 		t.Helper()
 		equal(t, args[0], finish(t, example(append([]string{d.dir}, args...)...), ""), outcome{stdout: want})
 	}
+	succeeds(t, "", "submit", "--dir", d.dir, "--key", "east/2", "other")
+	prints("", "depot", "west/", "--current") // which is no worker
+	fails(t, "no depot is expected", "", "await", "--dir", d.dir, "--index", "1", "--name", "gates", "--timeout", "1m")
+
 	succeeds(t, "", "expect", "--dir", d.dir, "receiver-1/gates")
 	depot := example(d.dir, "depot", "west/")
 	depot.Stderr = t.Output()
@@ -53,7 +57,6 @@ func TestPythonClientOutlastsACoreAndAReceiver(t *testing.T) {
 		applied += want
 	}
 
-	succeeds(t, "", "submit", "--dir", d.dir, "--key", "east/2", "other")
 	succeeds(t, "", "submit", "--dir", d.dir, "--key", "west/7", "a")
 	applies("2 client west/7 a\n")
 	prints("3\ndepots that have applied it: 1\n", "dispatch", "west/7", "é")

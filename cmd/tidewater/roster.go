@@ -35,7 +35,7 @@ func (c *expectCommand) Run(ctx context.Context) error {
 
 type retireCommand struct {
 	clusterFlags
-	Names []string `arg:"" name:"name" help:"A receiver's name, or NODE/SUBSCRIPTION. Whatever still runs, or runs again, is expected again."`
+	Names []string `arg:"" name:"name" help:"A receiver's name, or NODE/SUBSCRIPTION. A subscription that still runs stays expected, and has its workers counted anew."`
 }
 
 func (c *retireCommand) Run(ctx context.Context) error {

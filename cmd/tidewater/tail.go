@@ -88,6 +88,8 @@ func (c *tailCommand) Run(ctx context.Context) error {
 		}
 		return errEnough
 	})
+	var subscription *subscribe.Subscription
+	ctx = subscribe.OnOpened(ctx, func(s *subscribe.Subscription) { subscription = s })
 	for batch, err := range c.batches(ctx, source, left) {
 		if errors.Is(err, errEnough) {
 			return nil
@@ -99,7 +101,11 @@ func (c *tailCommand) Run(ctx context.Context) error {
 		for _, command := range batch {
 			_, _ = out.Write(append(format(out.AvailableBuffer(), command), '\n')) // Flush reports it
 		}
-		if left -= uint64(len(batch)); out.Flush() != nil || left == 0 {
+		if out.Flush() != nil {
+			break
+		}
+		if left -= uint64(len(batch)); left == 0 {
+			subscription.Applied(batch[len(batch)-1].Index + 1)
 			break
 		}
 	}

@@ -17,7 +17,8 @@ def depot(receivers: Receivers, prefix: str, current: bool) -> None:
     goal = receivers.read_index() if current else None
     if goal and goal.index == 1:
         return
-    for commands, position in receivers.subscribe(NAME, [prefix]):
+    # A single look takes no name, or await would miss it as a worker that has gone.
+    for commands, position in receivers.subscribe("" if current else NAME, [prefix]):
         for command in commands:
             print(command.index, command.sender, command.key, command.data.decode(errors="replace"), flush=True)
         if goal and position.epoch > goal.epoch:

@@ -277,7 +277,7 @@ func (x *AwaitResponse) GetStragglers() []*Straggler {
 type Straggler struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Receiver string                 `protobuf:"bytes,1,opt,name=receiver,proto3" json:"receiver,omitempty"`
-	// "behind", "silent", "unattended", "short", "anonymous", "unknown", "diverged" or "foreign", as in docs/current.md.
+	// "behind", "silent", "unattended", "short", "anonymous", "crowded", "unknown", "diverged" or "foreign", as in docs/current.md.
 	Reason string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
 	// The last index that it says it has applied, or 0.
 	AppliedIndex  uint64 `protobuf:"varint,3,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
@@ -338,7 +338,7 @@ func (x *Straggler) GetAppliedIndex() uint64 {
 
 type StandingsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// As in AwaitRequest.
+	// As in AwaitRequest. The index 0 asks who runs.
 	Index         uint64 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
 	Name          string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	Zone          string `protobuf:"bytes,3,opt,name=zone,proto3" json:"zone,omitempty"`

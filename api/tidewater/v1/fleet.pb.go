@@ -572,6 +572,8 @@ type Sighting struct {
 	Crews map[string]uint32 `protobuf:"bytes,13,rep,name=crews,proto3" json:"crews,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// Only between nodes: whether it has had a complete Poll, and has kept its subscriptions' names ever since.
 	Complete bool `protobuf:"varint,14,opt,name=complete,proto3" json:"complete,omitempty"`
+	// Only between nodes: the generation of the roster in which each subscription's workers were counted, where it knows that.
+	Generations map[string]uint64 `protobuf:"bytes,15,rep,name=generations,proto3" json:"generations,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The core fills in the rest.
 	AgeSeconds float64 `protobuf:"fixed64,5,opt,name=age_seconds,json=ageSeconds,proto3" json:"age_seconds,omitempty"`
 	// Whether it still reports to this core.
@@ -682,6 +684,13 @@ func (x *Sighting) GetComplete() bool {
 		return x.Complete
 	}
 	return false
+}
+
+func (x *Sighting) GetGenerations() map[string]uint64 {
+	if x != nil {
+		return x.Generations
+	}
+	return nil
 }
 
 func (x *Sighting) GetAgeSeconds() float64 {
@@ -897,7 +906,9 @@ type Poll struct {
 	// The numbers of questions that need no more answers.
 	Closed []uint64 `protobuf:"varint,8,rep,packed,name=closed,proto3" json:"closed,omitempty"`
 	// Whether expect leaves out no subscription that the receiver has had and does not know of.
-	Complete      bool `protobuf:"varint,9,opt,name=complete,proto3" json:"complete,omitempty"`
+	Complete bool `protobuf:"varint,9,opt,name=complete,proto3" json:"complete,omitempty"`
+	// What the roster has on expected subscriptions, where the receiver has another generation or fewer workers.
+	Rolls         map[string]*Roll `protobuf:"bytes,10,rep,name=rolls,proto3" json:"rolls,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -988,6 +999,66 @@ func (x *Poll) GetComplete() bool {
 	return false
 }
 
+func (x *Poll) GetRolls() map[string]*Roll {
+	if x != nil {
+		return x.Rolls
+	}
+	return nil
+}
+
+// Roll is the most workers that have run at once in one generation of a subscription.
+type Roll struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Generation    uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	Workers       uint32                 `protobuf:"varint,2,opt,name=workers,proto3" json:"workers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Roll) Reset() {
+	*x = Roll{}
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Roll) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Roll) ProtoMessage() {}
+
+func (x *Roll) ProtoReflect() protoreflect.Message {
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Roll.ProtoReflect.Descriptor instead.
+func (*Roll) Descriptor() ([]byte, []int) {
+	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Roll) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *Roll) GetWorkers() uint32 {
+	if x != nil {
+		return x.Workers
+	}
+	return 0
+}
+
 // Question asks a receiver where a subscription stands: now, and when it has applied an index or otherwise changes.
 type Question struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -999,7 +1070,7 @@ type Question struct {
 
 func (x *Question) Reset() {
 	*x = Question{}
-	mi := &file_tidewater_v1_fleet_proto_msgTypes[12]
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1011,7 +1082,7 @@ func (x *Question) String() string {
 func (*Question) ProtoMessage() {}
 
 func (x *Question) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_fleet_proto_msgTypes[12]
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1024,7 +1095,7 @@ func (x *Question) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Question.ProtoReflect.Descriptor instead.
 func (*Question) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{12}
+	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Question) GetName() string {
@@ -1056,6 +1127,11 @@ type Standing struct {
 	MostWorkers uint32 `protobuf:"varint,12,opt,name=most_workers,json=mostWorkers,proto3" json:"most_workers,omitempty"`
 	// Whether some cannot be told apart.
 	Anonymous bool `protobuf:"varint,13,opt,name=anonymous,proto3" json:"anonymous,omitempty"`
+	// Whether one may have been served past a limit, and so not counted.
+	Crowded bool `protobuf:"varint,14,opt,name=crowded,proto3" json:"crowded,omitempty"`
+	// Only for the index 0: how many workers have shown life since the question, and whether others may yet.
+	Running uint32 `protobuf:"varint,15,opt,name=running,proto3" json:"running,omitempty"`
+	Unsure  bool   `protobuf:"varint,16,opt,name=unsure,proto3" json:"unsure,omitempty"`
 	// The core fills in the rest.
 	Receiver string `protobuf:"bytes,5,opt,name=receiver,proto3" json:"receiver,omitempty"`
 	Process  uint64 `protobuf:"fixed64,6,opt,name=process,proto3" json:"process,omitempty"`
@@ -1071,7 +1147,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_tidewater_v1_fleet_proto_msgTypes[13]
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1083,7 +1159,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_fleet_proto_msgTypes[13]
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1096,7 +1172,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{13}
+	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Standing) GetNextIndex() uint64 {
@@ -1144,6 +1220,27 @@ func (x *Standing) GetMostWorkers() uint32 {
 func (x *Standing) GetAnonymous() bool {
 	if x != nil {
 		return x.Anonymous
+	}
+	return false
+}
+
+func (x *Standing) GetCrowded() bool {
+	if x != nil {
+		return x.Crowded
+	}
+	return false
+}
+
+func (x *Standing) GetRunning() uint32 {
+	if x != nil {
+		return x.Running
+	}
+	return 0
+}
+
+func (x *Standing) GetUnsure() bool {
+	if x != nil {
+		return x.Unsure
 	}
 	return false
 }
@@ -1237,7 +1334,7 @@ const file_tidewater_v1_fleet_proto_rawDesc = "" +
 	"\vage_seconds\x18\x04 \x01(\x01H\x00R\n" +
 	"ageSeconds\x88\x01\x01\x12!\n" +
 	"\fnowhere_else\x18\x05 \x01(\bR\vnowhereElseB\x0e\n" +
-	"\f_age_seconds\"\xa7\x05\n" +
+	"\f_age_seconds\"\xb2\x06\n" +
 	"\bSighting\x120\n" +
 	"\x06status\x18\x01 \x01(\v2\x18.tidewater.v1.NodeStatusR\x06status\x12\x18\n" +
 	"\aprocess\x18\x02 \x01(\x06R\aprocess\x12%\n" +
@@ -1249,7 +1346,8 @@ const file_tidewater_v1_fleet_proto_rawDesc = "" +
 	"\x05names\x18\f \x03(\tR\x05names\x12+\n" +
 	"\x06spells\x18\v \x03(\v2\x13.tidewater.v1.SpellR\x06spells\x127\n" +
 	"\x05crews\x18\r \x03(\v2!.tidewater.v1.Sighting.CrewsEntryR\x05crews\x12\x1a\n" +
-	"\bcomplete\x18\x0e \x01(\bR\bcomplete\x12\x1f\n" +
+	"\bcomplete\x18\x0e \x01(\bR\bcomplete\x12I\n" +
+	"\vgenerations\x18\x0f \x03(\v2'.tidewater.v1.Sighting.GenerationsEntryR\vgenerations\x12\x1f\n" +
 	"\vage_seconds\x18\x05 \x01(\x01R\n" +
 	"ageSeconds\x12\x12\n" +
 	"\x04live\x18\x06 \x01(\bR\x04live\x12\x12\n" +
@@ -1261,7 +1359,10 @@ const file_tidewater_v1_fleet_proto_rawDesc = "" +
 	"\n" +
 	"CrewsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xc4\x01\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1a>\n" +
+	"\x10GenerationsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xc4\x01\n" +
 	"\x04Room\x125\n" +
 	"\x17uplink_bytes_per_second\x18\x01 \x01(\x02R\x14uplinkBytesPerSecond\x125\n" +
 	"\x17stream_bytes_per_second\x18\x02 \x01(\x02R\x14streamBytesPerSecond\x12'\n" +
@@ -1274,7 +1375,7 @@ const file_tidewater_v1_fleet_proto_rawDesc = "" +
 	"\treporting\x18\x04 \x01(\rR\treporting\x12\x14\n" +
 	"\x05known\x18\x05 \x01(\rR\x05known\x12\x12\n" +
 	"\x04core\x18\x06 \x01(\tR\x04core\x12!\n" +
-	"\ffrom_seconds\x18\a \x01(\x03R\vfromSeconds\"\xbf\x03\n" +
+	"\ffrom_seconds\x18\a \x01(\x03R\vfromSeconds\"\xc2\x04\n" +
 	"\x04Poll\x12\x14\n" +
 	"\x05cores\x18\x01 \x03(\tR\x05cores\x12\x16\n" +
 	"\x06expect\x18\x02 \x03(\tR\x06expect\x12\x16\n" +
@@ -1283,16 +1384,27 @@ const file_tidewater_v1_fleet_proto_rawDesc = "" +
 	"\aholders\x18\x06 \x03(\v2\x1f.tidewater.v1.Poll.HoldersEntryR\aholders\x12?\n" +
 	"\tquestions\x18\a \x03(\v2!.tidewater.v1.Poll.QuestionsEntryR\tquestions\x12\x16\n" +
 	"\x06closed\x18\b \x03(\x04R\x06closed\x12\x1a\n" +
-	"\bcomplete\x18\t \x01(\bR\bcomplete\x1a:\n" +
+	"\bcomplete\x18\t \x01(\bR\bcomplete\x123\n" +
+	"\x05rolls\x18\n" +
+	" \x03(\v2\x1d.tidewater.v1.Poll.RollsEntryR\x05rolls\x1a:\n" +
 	"\fHoldersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1aT\n" +
 	"\x0eQuestionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12,\n" +
-	"\x05value\x18\x02 \x01(\v2\x16.tidewater.v1.QuestionR\x05value:\x028\x01J\x04\b\x04\x10\x05R\x06roster\"4\n" +
+	"\x05value\x18\x02 \x01(\v2\x16.tidewater.v1.QuestionR\x05value:\x028\x01\x1aL\n" +
+	"\n" +
+	"RollsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12(\n" +
+	"\x05value\x18\x02 \x01(\v2\x12.tidewater.v1.RollR\x05value:\x028\x01J\x04\b\x04\x10\x05R\x06roster\"@\n" +
+	"\x04Roll\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\x04R\n" +
+	"generation\x12\x18\n" +
+	"\aworkers\x18\x02 \x01(\rR\aworkers\"4\n" +
 	"\bQuestion\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xe6\x02\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xb2\x03\n" +
 	"\bStanding\x12\x1d\n" +
 	"\n" +
 	"next_index\x18\x01 \x01(\x04R\tnextIndex\x12\x14\n" +
@@ -1301,7 +1413,10 @@ const file_tidewater_v1_fleet_proto_rawDesc = "" +
 	"\apresent\x18\x04 \x01(\bR\apresent\x12\x18\n" +
 	"\aworkers\x18\v \x01(\rR\aworkers\x12!\n" +
 	"\fmost_workers\x18\f \x01(\rR\vmostWorkers\x12\x1c\n" +
-	"\tanonymous\x18\r \x01(\bR\tanonymous\x12\x1a\n" +
+	"\tanonymous\x18\r \x01(\bR\tanonymous\x12\x18\n" +
+	"\acrowded\x18\x0e \x01(\bR\acrowded\x12\x18\n" +
+	"\arunning\x18\x0f \x01(\rR\arunning\x12\x16\n" +
+	"\x06unsure\x18\x10 \x01(\bR\x06unsure\x12\x1a\n" +
 	"\breceiver\x18\x05 \x01(\tR\breceiver\x12\x18\n" +
 	"\aprocess\x18\x06 \x01(\x06R\aprocess\x12\x12\n" +
 	"\x04zone\x18\a \x01(\tR\x04zone\x12\x1a\n" +
@@ -1328,7 +1443,7 @@ func file_tidewater_v1_fleet_proto_rawDescGZIP() []byte {
 	return file_tidewater_v1_fleet_proto_rawDescData
 }
 
-var file_tidewater_v1_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_tidewater_v1_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_tidewater_v1_fleet_proto_goTypes = []any{
 	(*FleetRequest)(nil),         // 0: tidewater.v1.FleetRequest
 	(*FleetResponse)(nil),        // 1: tidewater.v1.FleetResponse
@@ -1342,42 +1457,48 @@ var file_tidewater_v1_fleet_proto_goTypes = []any{
 	(*Room)(nil),                 // 9: tidewater.v1.Room
 	(*LagSample)(nil),            // 10: tidewater.v1.LagSample
 	(*Poll)(nil),                 // 11: tidewater.v1.Poll
-	(*Question)(nil),             // 12: tidewater.v1.Question
-	(*Standing)(nil),             // 13: tidewater.v1.Standing
-	nil,                          // 14: tidewater.v1.FleetResponse.MissingCoreSecondsEntry
-	nil,                          // 15: tidewater.v1.Sighting.StandingsEntry
-	nil,                          // 16: tidewater.v1.Sighting.CrewsEntry
-	nil,                          // 17: tidewater.v1.Poll.HoldersEntry
-	nil,                          // 18: tidewater.v1.Poll.QuestionsEntry
-	(*NodeStatus)(nil),           // 19: tidewater.v1.NodeStatus
+	(*Roll)(nil),                 // 12: tidewater.v1.Roll
+	(*Question)(nil),             // 13: tidewater.v1.Question
+	(*Standing)(nil),             // 14: tidewater.v1.Standing
+	nil,                          // 15: tidewater.v1.FleetResponse.MissingCoreSecondsEntry
+	nil,                          // 16: tidewater.v1.Sighting.StandingsEntry
+	nil,                          // 17: tidewater.v1.Sighting.CrewsEntry
+	nil,                          // 18: tidewater.v1.Sighting.GenerationsEntry
+	nil,                          // 19: tidewater.v1.Poll.HoldersEntry
+	nil,                          // 20: tidewater.v1.Poll.QuestionsEntry
+	nil,                          // 21: tidewater.v1.Poll.RollsEntry
+	(*NodeStatus)(nil),           // 22: tidewater.v1.NodeStatus
 }
 var file_tidewater_v1_fleet_proto_depIdxs = []int32{
 	7,  // 0: tidewater.v1.FleetResponse.roster:type_name -> tidewater.v1.RosterEntry
 	8,  // 1: tidewater.v1.FleetResponse.sightings:type_name -> tidewater.v1.Sighting
 	10, // 2: tidewater.v1.FleetResponse.history:type_name -> tidewater.v1.LagSample
-	14, // 3: tidewater.v1.FleetResponse.missing_core_seconds:type_name -> tidewater.v1.FleetResponse.MissingCoreSecondsEntry
+	15, // 3: tidewater.v1.FleetResponse.missing_core_seconds:type_name -> tidewater.v1.FleetResponse.MissingCoreSecondsEntry
 	2,  // 4: tidewater.v1.FleetResponse.hour:type_name -> tidewater.v1.Hour
 	4,  // 5: tidewater.v1.Hour.spells:type_name -> tidewater.v1.Spell
 	10, // 6: tidewater.v1.Hour.samples:type_name -> tidewater.v1.LagSample
 	3,  // 7: tidewater.v1.Hour.starts:type_name -> tidewater.v1.Start
-	19, // 8: tidewater.v1.Sighting.status:type_name -> tidewater.v1.NodeStatus
+	22, // 8: tidewater.v1.Sighting.status:type_name -> tidewater.v1.NodeStatus
 	9,  // 9: tidewater.v1.Sighting.room:type_name -> tidewater.v1.Room
-	15, // 10: tidewater.v1.Sighting.standings:type_name -> tidewater.v1.Sighting.StandingsEntry
+	16, // 10: tidewater.v1.Sighting.standings:type_name -> tidewater.v1.Sighting.StandingsEntry
 	4,  // 11: tidewater.v1.Sighting.spells:type_name -> tidewater.v1.Spell
-	16, // 12: tidewater.v1.Sighting.crews:type_name -> tidewater.v1.Sighting.CrewsEntry
-	17, // 13: tidewater.v1.Poll.holders:type_name -> tidewater.v1.Poll.HoldersEntry
-	18, // 14: tidewater.v1.Poll.questions:type_name -> tidewater.v1.Poll.QuestionsEntry
-	13, // 15: tidewater.v1.Sighting.StandingsEntry.value:type_name -> tidewater.v1.Standing
-	12, // 16: tidewater.v1.Poll.QuestionsEntry.value:type_name -> tidewater.v1.Question
-	0,  // 17: tidewater.v1.FleetService.Fleet:input_type -> tidewater.v1.FleetRequest
-	5,  // 18: tidewater.v1.RosterService.ChangeRoster:input_type -> tidewater.v1.ChangeRosterRequest
-	1,  // 19: tidewater.v1.FleetService.Fleet:output_type -> tidewater.v1.FleetResponse
-	6,  // 20: tidewater.v1.RosterService.ChangeRoster:output_type -> tidewater.v1.ChangeRosterResponse
-	19, // [19:21] is the sub-list for method output_type
-	17, // [17:19] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	17, // 12: tidewater.v1.Sighting.crews:type_name -> tidewater.v1.Sighting.CrewsEntry
+	18, // 13: tidewater.v1.Sighting.generations:type_name -> tidewater.v1.Sighting.GenerationsEntry
+	19, // 14: tidewater.v1.Poll.holders:type_name -> tidewater.v1.Poll.HoldersEntry
+	20, // 15: tidewater.v1.Poll.questions:type_name -> tidewater.v1.Poll.QuestionsEntry
+	21, // 16: tidewater.v1.Poll.rolls:type_name -> tidewater.v1.Poll.RollsEntry
+	14, // 17: tidewater.v1.Sighting.StandingsEntry.value:type_name -> tidewater.v1.Standing
+	13, // 18: tidewater.v1.Poll.QuestionsEntry.value:type_name -> tidewater.v1.Question
+	12, // 19: tidewater.v1.Poll.RollsEntry.value:type_name -> tidewater.v1.Roll
+	0,  // 20: tidewater.v1.FleetService.Fleet:input_type -> tidewater.v1.FleetRequest
+	5,  // 21: tidewater.v1.RosterService.ChangeRoster:input_type -> tidewater.v1.ChangeRosterRequest
+	1,  // 22: tidewater.v1.FleetService.Fleet:output_type -> tidewater.v1.FleetResponse
+	6,  // 23: tidewater.v1.RosterService.ChangeRoster:output_type -> tidewater.v1.ChangeRosterResponse
+	22, // [22:24] is the sub-list for method output_type
+	20, // [20:22] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_tidewater_v1_fleet_proto_init() }
@@ -1393,7 +1514,7 @@ func file_tidewater_v1_fleet_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tidewater_v1_fleet_proto_rawDesc), len(file_tidewater_v1_fleet_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -57,8 +57,12 @@ func (r Roster) Of(name string) Generation {
 func (r Roster) IsNews(name string, g Generation) bool {
 	receiver, _, isSubscription := strings.Cut(name, "/")
 	old := r.Of(name)
-	m := r[receiver]
-	return g > old && (old > 0 || !isSubscription || len(m.Subscriptions) < MaxSubscriptions || m.firstRetired() != "")
+	return g > old && (old > 0 || !isSubscription || !r[receiver].IsFull())
+}
+
+// IsFull reports whether there is no room for another subscription.
+func (m Member) IsFull() bool {
+	return len(m.Subscriptions) >= MaxSubscriptions && m.firstRetired() == ""
 }
 
 // firstRetired returns the retired subscription that is first in the alphabet, or "".

@@ -93,10 +93,11 @@ func (e *StragglersError) Error() string {
 var remedies = []struct{ reason, text string }{
 	{"short", "fewer workers run than once did: start the others, each with an instance of its own, " +
 		"or have them counted anew with tidewater retire DEPOT/NAME"},
-	{"anonymous", fmt.Sprintf("the workers cannot be told apart: give each a random subscriber.instance, "+
-		"and a depot %d at most", progress.MaxNamed)},
-	{"unknown", "a restore may have lost the subscription: start it there or, if it never ran there, " +
-		"say so with tidewater expect DEPOT"},
+	{"anonymous", "the workers' reports cannot be told apart: give each a random subscriber.instance"},
+	{"crowded", fmt.Sprintf("the depot has had too many to count (%d names, or %d workers of one): "+
+		"run tidewater retire DEPOT/NAME for those that have gone", progress.MaxNames, progress.MaxWorkers)},
+	{"unknown", "a restore may have lost the subscription or some of its workers: start all that belong there, " +
+		"and say so with tidewater expect DEPOT"},
 }
 
 // Await waits at a core, and at another if that one fails. It returns how many depots have applied the index.

@@ -71,11 +71,9 @@ func (h Handler) Subscribe(ctx context.Context, req *connect.Request[v1.Subscrib
 		return err
 	}
 	defer subscription.Close()
-	if err := h.track(ctx, subscription, req.Msg.GetSubscriber()); err != nil {
+	if _, err := h.track(ctx, subscription, req.Msg.GetSubscriber()); err != nil {
 		return err
 	}
-	call := subscription.callFrom(req.Peer(), false)
-	defer call.End()
 	f := feed{Handler: h, subscription: subscription, out: out, outlet: outletOf(ctx)}
 	defer f.clearSkips()
 	f.page.limit = responseCommands
@@ -165,6 +163,14 @@ func (p *page) omitProof(shared string) {
 	}
 }
 
+// end returns the index after the last command, or first if there is none.
+func (p *page) end(first uint64) uint64 {
+	if len(p.commands) == 0 {
+		return first
+	}
+	return p.commands[len(p.commands)-1].GetIndex() + 1
+}
+
 func (p *page) full() bool { return len(p.commands) >= p.limit || p.bytes >= responseBytes }
 
 func (p *page) reset() {
@@ -178,11 +184,10 @@ func (p *page) reset() {
 // follow without a pause. Once it has skipped one of another key, it waits for skipsEvery at most.
 func (h Handler) readPage(ctx context.Context, req *connect.Request[v1.ReadRequest], subscription *Subscription,
 ) (*connect.Response[v1.ReadResponse], error) {
-	if err := h.track(ctx, subscription, req.Msg.GetSubscriber()); err != nil {
+	call, err := h.track(ctx, subscription, req.Msg.GetSubscriber())
+	if err != nil {
 		return nil, err
 	}
-	call := subscription.callFrom(req.Peer(), true)
-	defer call.End()
 	p := page{limit: responseCommands}
 	if asked := req.Msg.GetLimit(); asked > 0 && asked < responseCommands {
 		p.limit = int(asked)
@@ -202,6 +207,7 @@ func (h Handler) readPage(ctx context.Context, req *connect.Request[v1.ReadReque
 			return nil, ToConnect(err)
 		}
 		if run.Chunk != nil && len(p.commands) == 0 {
+			call.Answered(first, run.Chunk.Index+1)
 			outletOf(ctx).hold(len(run.Chunk.Data))
 			return connect.NewResponse(&v1.ReadResponse{Epoch: run.Chunk.Epoch, Proof: run.Chunk.Proof, SnapshotChunk: run.Chunk.kept()}), nil
 		}
@@ -227,7 +233,7 @@ func (h Handler) readPage(ctx context.Context, req *connect.Request[v1.ReadReque
 		}
 	}
 	if ctx.Err() == nil {
-		call.Answered(next)
+		call.Answered(p.end(first), next)
 	}
 	if len(subscription.keys) > 0 {
 		res.NextIndex = next

@@ -3,6 +3,7 @@ package subscribe
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -37,11 +38,6 @@ func (s *Subscription) ShowOn(board *progress.Board, who progress.Subscriber) {
 	s.tracker = board.Open(who, s.progressAt(s.at.Index))
 }
 
-// callFrom tells the board where a new subscription's caller is, and whether it will be back for more.
-func (s *Subscription) callFrom(peer connect.Peer, polls bool) *progress.Call {
-	return s.tracker.(*progress.Reader).Call(peer.Addr, s.progressAt(s.at.Index), polls)
-}
-
 // Applied says that the application is done with all before an index.
 func (s *Subscription) Applied(nextIndex uint64) { s.tracker.Applied(s.progressAt(nextIndex)) }
 
@@ -62,12 +58,20 @@ func caller(ctx context.Context, given *v1.Subscriber) (progress.Subscriber, err
 	return who, nil
 }
 
-func (h Handler) track(ctx context.Context, s *Subscription, given *v1.Subscriber) error {
+// track shows a caller's new subscription on the board.
+func (h Handler) track(ctx context.Context, s *Subscription, given *v1.Subscriber) (*progress.Reader, error) {
 	who, err := caller(ctx, given)
-	if err == nil {
-		s.ShowOn(h.Progress, who)
+	if err != nil {
+		return nil, err
 	}
-	return err
+	line := rpc.Session(ctx)
+	if who.Name != "" && !who.Guest {
+		line.Probe()
+	}
+	call := progress.Call{Life: ctx, Line: line, Keys: slices.Sorted(slices.Values(s.keys))}
+	reader := h.Progress.OpenCall(who, s.progressAt(s.at.Index), call)
+	s.tracker = reader
+	return reader, nil
 }
 
 // Report notes how far a subscription's application has got.
@@ -77,7 +81,7 @@ func (h Handler) Report(ctx context.Context, req *connect.Request[v1.ReportReque
 		return nil, err
 	}
 	next := progress.Position{Index: max(req.Msg.GetNextIndex(), 1), Epoch: req.Msg.GetEpoch()}
-	if undated := h.Progress.ReportFrom(req.Peer().Addr, who, next); undated != nil {
+	if undated := h.Progress.ReportFrom(rpc.Session(ctx), who, next); undated != nil {
 		h.date(ctx, undated, who.Holder, next.Index)
 	}
 	return connect.NewResponse(&v1.ReportResponse{}), nil
@@ -104,6 +108,8 @@ type reporter struct {
 	remote *Remote
 	who    progress.Subscriber
 	next   progress.Latest
+	// told is what the preferred node last confirmed.
+	told progress.Position
 	// moved is raised when next has.
 	moved   wake.Signal
 	current atomic.Int64 // in remote.nodes()
@@ -119,7 +125,8 @@ func (s *Subscription) ReportAs(who progress.Subscriber) {
 	cursor := s.cursor.(*remoteCursor)
 	ctx, stop := context.WithCancel(cursor.Life)
 	r := &reporter{remote: cursor.Remote, who: who, moved: wake.New(), stop: stop}
-	r.next.Store(s.progressAt(s.at.Index))
+	r.told = s.progressAt(s.at.Index)
+	r.next.Store(r.told)
 	cursor.reporter, s.tracker = r, r
 	r.follow = func(place int) {
 		if place == 0 && who.Name != "" {
@@ -153,9 +160,11 @@ func (r *reporter) report(ctx context.Context, place int) {
 	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
 	defer cancel()
 	next := r.next.Load()
-	// The subscription itself says so when a node fails.
-	_, _ = tidewaterv1connect.NewSubscribeServiceClient(r.remote.HTTP, r.remote.nodes()[place], connect.WithReadMaxBytes(1<<10)).
+	_, err := tidewaterv1connect.NewSubscribeServiceClient(r.remote.HTTP, r.remote.nodes()[place], connect.WithReadMaxBytes(1<<10)).
 		Report(ctx, connect.NewRequest(&v1.ReportRequest{Subscriber: r.at(place), NextIndex: next.Index, Epoch: next.Epoch}))
+	if err == nil && place == 0 { // The subscription itself says so when a node fails.
+		r.told = next
+	}
 }
 
 func (r *reporter) at(place int) *v1.Subscriber {
@@ -183,4 +192,9 @@ func (r *reporter) Applied(next progress.Position) {
 func (r *reporter) Close() {
 	r.stop()
 	r.tasks.Wait()
+	if r.who.Name != "" && r.next.Load() != r.told { // somebody may await its last commands
+		ctx, cancel := context.WithTimeout(r.remote.Life, stream.Promise)
+		defer cancel()
+		r.report(ctx, 0)
+	}
 }

@@ -46,13 +46,14 @@ type Keeper struct {
 
 	offering sync.Mutex // keeps the offers on each connection in order
 
+	unsaved wake.Signal           // is raised when Hear has news
 	saving  sync.Mutex            // orders writes of the file
 	saveErr atomic.Pointer[error] // of the last write
 }
 
 // Open puts in force what dataDir holds. Without a dataDir nothing is saved.
 func Open(credentials *identity.Credentials, connections *quota.Connections, dataDir string, log *slog.Logger) *Keeper {
-	k := &Keeper{credentials: credentials, connections: connections, dataDir: dataDir, log: log}
+	k := &Keeper{credentials: credentials, connections: connections, dataDir: dataDir, log: log, unsaved: wake.New()}
 	k.saveErr.Store(new(error))
 	if err := k.load(); err != nil {
 		log.Warn("not all saved revocations can be read, so the rest must come from other nodes", "file", filepath.Join(dataDir, File), "cause", err)
@@ -60,11 +61,31 @@ func Open(credentials *identity.Credentials, connections *quota.Connections, dat
 	return k
 }
 
-// Run tries again to save what could not be, until ctx ends.
+// Run saves what Hear has taken, and tries again to save what could not be, until ctx ends.
+// It then waits only a moment for the disk, which may hang.
 func (k *Keeper) Run(ctx context.Context) {
-	for wake.After(ctx, retryEvery) == nil {
-		if k.SaveError() != nil {
+	ended := make(chan struct{})
+	go func() {
+		defer close(ended)
+		k.keepSaved(ctx)
+	}()
+	<-ctx.Done()
+	select {
+	case <-ended:
+	case <-time.After(retryEvery):
+	}
+}
+
+func (k *Keeper) keepSaved(ctx context.Context) {
+	for ctx.Err() == nil || len(k.unsaved) > 0 {
+		select {
+		case <-k.unsaved:
 			k.save()
+		case <-time.After(retryEvery):
+			if k.SaveError() != nil {
+				k.save()
+			}
+		case <-ctx.Done():
 		}
 	}
 }
@@ -77,14 +98,19 @@ func (k *Keeper) SaveError() error { return *k.saveErr.Load() }
 
 // Learn puts the revocations in a PEM text in force, passes them on and saves them. It
 // takes and passes on a history too, which is for those who react to it to save.
-func (k *Keeper) Learn(text []byte) error {
+func (k *Keeper) Learn(text []byte) error { return k.learn(text, k.save) }
+
+// Hear is Learn for a notice on a connection, whose other frames must not wait for the disk.
+func (k *Keeper) Hear(text []byte) error { return k.learn(text, k.unsaved.Raise) }
+
+func (k *Keeper) learn(text []byte, save func()) error {
 	// The history goes out before the revocations, which may cut this node off. They may also void the signer
 	// of the history that it has, whose word the text then renews.
 	_ = k.learnHistory(text) // The second time reports the same.
-	return errors.Join(k.learnRevocations(text), k.learnHistory(text))
+	return errors.Join(k.learnRevocations(text, save), k.learnHistory(text))
 }
 
-func (k *Keeper) learnRevocations(text []byte) error {
+func (k *Keeper) learnRevocations(text []byte, save func()) error {
 	news, err := k.credentials.AddRevocations(text)
 	if len(news) == 0 {
 		return err
@@ -92,7 +118,7 @@ func (k *Keeper) learnRevocations(text []byte) error {
 	k.log.Info("learned of revoked credentials", "names", k.credentials.RevokedNames())
 	k.spread(news)
 	k.react(&k.reactions)
-	k.save()
+	save()
 	return err
 }
 

@@ -6,6 +6,7 @@ import (
 	"os"
 	"sync"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -117,11 +118,29 @@ func (s *socket) WriteBoth(head, body []byte) (written int, err error) {
 }
 
 // Outflow implements the optional method of a Network's connections.
-func (s *socket) Outflow() (flow Outflow) {
-	_ = s.raw.Control(func(fd uintptr) { // it fails only once the socket is closed
-		if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-			flow = Outflow{Acknowledged: info.Bytes_acked, Unsent: uint64(info.Notsent_bytes)}
+func (s *socket) Outflow() Outflow {
+	info := s.info()
+	return Outflow{Acknowledged: info.Bytes_acked, Unsent: uint64(info.Notsent_bytes)}
+}
+
+// Probe implements probed. The listener's limit on silence still decides when the connection ends.
+func (s *socket) Probe() {
+	// It fails only once the socket is closed.
+	_ = s.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: ProbeEvery, Interval: ProbeEvery, Count: -1})
+}
+
+// Unanswered implements probed.
+func (s *socket) Unanswered() (since time.Duration, open bool) {
+	info := s.info()
+	return time.Duration(info.Last_ack_recv) * time.Millisecond, info.State == unix.BPF_TCP_ESTABLISHED
+}
+
+// info is zero once the socket is closed.
+func (s *socket) info() (info unix.TCPInfo) {
+	_ = s.raw.Control(func(fd uintptr) {
+		if told, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			info = *told
 		}
 	})
-	return flow
+	return info
 }

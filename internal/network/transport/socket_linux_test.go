@@ -11,21 +11,26 @@ import (
 	"time"
 )
 
-func TestSocketBehavesLikeAConn(t *testing.T) {
+func socketPair(t *testing.T) (near, far net.Conn) {
 	listener, err := TCP{}.Listen("127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer func() { _ = listener.Close() }()
-	near, err := TCP{}.Dial(t.Context(), listener.Addr().String())
+	near, err = TCP{}.Dial(t.Context(), listener.Addr().String())
 	if err != nil {
 		t.Fatal(err)
 	}
-	far, err := listener.Accept()
+	far, err = listener.Accept()
 	if err != nil {
 		t.Fatal(err)
 	}
+	t.Cleanup(func() { _, _ = near.Close(), far.Close() })
+	return near, far
+}
 
+func TestSocketBehavesLikeAConn(t *testing.T) {
+	near, far := socketPair(t)
 	_ = far.SetReadDeadline(time.Now().Add(time.Millisecond))
 	if _, err := far.Read(make([]byte, 1)); !errors.Is(err, os.ErrDeadlineExceeded) {
 		t.Errorf("past the deadline: %v", err)
@@ -67,5 +72,28 @@ func TestSocketTellsWhatIsAcknowledgedAndWhatIsUnsent(t *testing.T) {
 		} else if time.Since(began) > time.Minute {
 			t.Fatalf("%+v", flow)
 		}
+	}
+}
+
+func TestAProbedSocketIsAnsweredUntilTheOtherEndLetsGo(t *testing.T) {
+	t.Parallel()
+	near, far := socketPair(t)
+	probed := far.(*socket)
+	probed.Probe()
+	// Neither end reads or writes, so only an answer to a probe can make the time fall.
+	for longest := time.Duration(0); ; time.Sleep(10 * time.Millisecond) {
+		since, open := probed.Unanswered()
+		if !open || since > keepAlive.Idle/2 {
+			t.Fatalf("after %v without an answer, open is %v", since, open)
+		}
+		if since < longest {
+			break
+		}
+		longest = since
+	}
+	_ = near.Close()
+	_, _ = io.ReadAll(far)
+	if _, open := probed.Unanswered(); open {
+		t.Error("it is open after the other end has closed")
 	}
 }

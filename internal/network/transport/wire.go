@@ -37,6 +37,7 @@ type Meter struct {
 // system call for every record.
 type wire struct {
 	net.Conn
+	ended atomic.Bool
 	meter *Meter
 	// closed, unless nil, is called by Close. It is set before the connection is shared.
 	closed func()
@@ -56,6 +57,7 @@ type wire struct {
 }
 
 func (w *wire) Close() error {
+	w.ended.Store(true)
 	if w.closed != nil {
 		w.closed()
 	}

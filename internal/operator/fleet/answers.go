@@ -38,9 +38,17 @@ type answerer struct {
 
 type question struct {
 	*v1.Question
+	askedAt time.Time
 	// told is the last answer, and toldAt is zero before the first.
-	told   progress.Standing
+	told   answer
 	toldAt time.Time
+}
+
+type answer struct {
+	progress.Standing
+	// These are as in v1.Standing.
+	running uint32
+	unsure  bool
 }
 
 func newAnswerer(board *progress.Board, started time.Time) *answerer {
@@ -54,28 +62,24 @@ func (a *answerer) take(poll *v1.Poll) {
 		delete(a.open, number)
 	}
 	for number, q := range poll.GetQuestions() {
-		a.open[number] = &question{Question: q}
+		a.open[number] = &question{Question: q, askedAt: time.Now()}
 		a.asked.Raise()
 	}
 }
 
-func (a *answerer) run(ctx context.Context, l line) {
+func (a *answerer) run(ctx context.Context, tell func(map[uint64]*v1.Standing)) {
 	var again <-chan time.Time
 	for {
 		select {
 		case <-ctx.Done():
 			return
-		case <-a.board.Claimed(): // The receiver may be down before its next report.
-			if names := a.board.Names(); len(names) > 0 {
-				_ = l.send(&v1.Sighting{Names: names, Crews: a.board.Crews()}) // a failure ends the connection
-			}
 		case <-a.asked:
 		case <-again:
 		}
 		var news map[uint64]*v1.Standing
 		news, again = a.look()
 		if len(news) > 0 {
-			_ = l.send(&v1.Sighting{Standings: news}) // a failure ends the connection
+			tell(news)
 			_ = wake.After(ctx, answerEvery)
 		}
 	}
@@ -90,7 +94,10 @@ func (a *answerer) look() (news map[uint64]*v1.Standing, again <-chan time.Time)
 	}
 	news, wait := map[uint64]*v1.Standing{}, lookSeldom
 	for number, q := range a.open {
-		s := a.board.Standing(q.GetName())
+		s := answer{Standing: a.board.Standing(q.GetName())}
+		if q.GetIndex() == 0 {
+			s.running, s.unsure = a.board.Running(q.GetName(), q.askedAt)
+		}
 		if s.Early || (s.Holder != "" && time.Since(a.started) < rollCall) {
 			s.Epoch = 0 // so that it does not count yet
 		}
@@ -101,17 +108,18 @@ func (a *answerer) look() (news map[uint64]*v1.Standing, again <-chan time.Time)
 			q.told, q.toldAt = s, time.Now()
 			news[number] = &v1.Standing{
 				NextIndex: s.Index, Epoch: s.Epoch, Holder: s.Holder, Present: s.Present,
-				Workers: s.Workers, MostWorkers: s.Most, Anonymous: s.Anonymous,
+				Workers: s.Workers, MostWorkers: s.Most, Anonymous: s.Anonymous, Crowded: s.Crowded,
+				Running: s.running, Unsure: s.unsure,
 			}
 		}
 	}
 	return news, time.After(wait)
 }
 
-func (q *question) reachedBy(s progress.Standing) bool { return s.Index > q.GetIndex() }
+func (q *question) reachedBy(s answer) bool { return s.Index > q.GetIndex() }
 
 // isNews holds back mere progress towards the index, which only a straggler's description needs.
-func (q *question) isNews(s progress.Standing) bool {
+func (q *question) isNews(s answer) bool {
 	moved := q.told
 	moved.Index = s.Index
 	if q.toldAt.IsZero() || s != moved || q.reachedBy(s) != q.reachedBy(q.told) {

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 
+	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/agreement/facts"
 	"tidewater.example/tidewater/internal/operator/progress"
 )
@@ -24,19 +25,37 @@ type census struct {
 
 func (c census) isEmpty() bool { return len(c.crews)+len(c.complete) == 0 }
 
-// takeCrews keeps those that a receiver tells of between two reports, since it may not live to make the next.
-func (v *View) takeCrews(src *source, crews map[string]uint32) {
-	roster := v.roster()
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	for name, workers := range crews {
+// isOutdated reports whether a receiver has yet to hear that a name's workers are to be counted anew.
+func isOutdated(frame *v1.Sighting, name string, onRecord facts.Generation) bool {
+	known := facts.Generation(frame.GetGenerations()[name])
+	return known != 0 && known < onRecord
+}
+
+// takeCrews keeps those in a frame until the roster has them, since the receiver may not live to tell them again. It needs the mutex.
+func (v *View) takeCrews(roster facts.Roster, src *source, frame *v1.Sighting) {
+	for name, workers := range frame.GetCrews() {
 		key := keyOf(src.line.Peer().Name, name)
-		generation := max(roster.Of(key), src.unrecorded[key])
-		if generation.Expected() && progress.CheckName(name) == nil {
-			v.crews[key] = facts.Crew{Generation: generation, Workers: min(workers, progress.MaxNamed)}
+		crew := facts.Crew{Generation: max(roster.Of(key), src.unrecorded[key]), Workers: min(workers, progress.MaxWorkers)}
+		if told := v.crews[key]; told.Generation == crew.Generation {
+			crew.Workers = max(crew.Workers, told.Workers)
+		}
+		isNews := crew.Generation > roster.Of(key) || roster.Lacks(key, crew)
+		if isNews && progress.CheckName(name) == nil && !isOutdated(frame, name, roster.Of(key)) {
+			v.crews[key] = crew
 			v.news.Raise()
 		}
 	}
+}
+
+// rollsToTell returns those of the roster that a receiver's report does not show.
+func rollsToTell(m facts.Member, report *v1.Sighting) map[string]*v1.Roll {
+	rolls := map[string]*v1.Roll{}
+	for name, g := range m.Subscriptions {
+		if g.Expected() && (report.GetGenerations()[name] != uint64(g) || max(report.GetCrews()[name], 1) < m.Workers[name]) {
+			rolls[name] = &v1.Roll{Generation: uint64(g), Workers: m.Workers[name]}
+		}
+	}
+	return rolls
 }
 
 // takeCensus also covers names that are about to be enrolled. It needs the mutex.
@@ -47,18 +66,8 @@ func (v *View) takeCensus(roster facts.Roster, enrolling generations) census {
 	c := census{crews: maps.Clone(v.crews)}
 	for receiver, sources := range v.sources {
 		src := sources[len(sources)-1]
-		if !src.live {
-			continue
-		}
-		if src.last.GetComplete() && roster[receiver].Vouched < v.restores {
+		if src.live && src.last.GetComplete() && roster[receiver].Vouched < v.restores {
 			c.complete = append(c.complete, receiver)
-		}
-		for name, workers := range src.last.GetCrews() {
-			key := keyOf(receiver, name)
-			crew := facts.Crew{Generation: max(roster.Of(key), enrolling[key]), Workers: min(workers, progress.MaxNamed)}
-			if roster.Lacks(key, crew) || enrolling[key].Expected() {
-				c.crews[key] = crew
-			}
 		}
 	}
 	return c

@@ -34,7 +34,7 @@ func (v *View) missingDetails(roster facts.Roster, enrolling generations) detail
 				continue
 			}
 			key := keyOf(receiver, p.GetName())
-			if enrolling[key].Expected() || (src.live && roster.Of(key).Expected()) {
+			if enrolling[key].Expected() || (src.live && roster.Of(key).Expected() && !isOutdated(src.last, p.GetName(), roster.Of(key))) {
 				missing[key] = identity.FoldName(p.GetHolder())
 			}
 		}

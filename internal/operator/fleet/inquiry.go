@@ -19,7 +19,7 @@ import (
 type inquiry struct {
 	*v1.StandingsRequest
 	number uint64
-	// untold has each receiver's latest word, until it is passed on.
+	// untold has each receiver's latest word, and under nil the core's own, until it is passed on.
 	untold map[*source]*v1.Standing
 	news   wake.Signal
 	// crews is the view's.
@@ -39,6 +39,9 @@ func (v *View) Standings(
 func (v *View) inquire(ctx context.Context, request *v1.StandingsRequest, tell func([]*v1.Standing) error) error {
 	q := v.openInquiry(request)
 	defer v.closeInquiry(q)
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	v.answerOwn(ctx, q)
 	for {
 		v.mu.Lock()
 		news := slices.Collect(maps.Values(q.untold))
@@ -88,7 +91,8 @@ func (v *View) takeAnswers(src *source, answers map[uint64]*v1.Standing) {
 		if q := v.inquiries[number]; q != nil && src.live && validHolder(s.GetHolder()) {
 			q.note(src, &v1.Standing{
 				Answered: true, NextIndex: s.GetNextIndex(), Epoch: s.GetEpoch(), Holder: s.GetHolder(), Present: s.GetPresent(),
-				Workers: s.GetWorkers(), MostWorkers: s.GetMostWorkers(), Anonymous: s.GetAnonymous(),
+				Workers: s.GetWorkers(), MostWorkers: s.GetMostWorkers(), Anonymous: s.GetAnonymous(), Crowded: s.GetCrowded(),
+				Running: s.GetRunning(), Unsure: s.GetUnsure(),
 			})
 		}
 	}
@@ -101,10 +105,13 @@ func (q *inquiry) concerns(src *source) bool {
 func (q *inquiry) ask(src *source) {
 	q.note(src, &v1.Standing{})
 	if src.live && q.concerns(src) {
-		question := &v1.Question{Name: q.GetName(), Index: q.GetIndex()}
-		src.line.post(&v1.Poll{Questions: map[uint64]*v1.Question{q.number: question}, Closed: src.closed})
+		src.line.post(&v1.Poll{Questions: q.questions(), Closed: src.closed})
 		src.closed = nil
 	}
+}
+
+func (q *inquiry) questions() map[uint64]*v1.Question {
+	return map[uint64]*v1.Question{q.number: {Name: q.GetName(), Index: q.GetIndex()}}
 }
 
 // note fills in the core's part of a standing, and has it passed on.

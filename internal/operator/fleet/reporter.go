@@ -123,7 +123,9 @@ func (r *Reporter) reportTo(ctx context.Context, address string) (polled bool) {
 	answers := newAnswerer(r.board, r.started)
 	answering, stop := context.WithCancel(ctx)
 	defer stop()
-	r.running.Go(func() { answers.run(answering, l) })
+	tell := func(news map[uint64]*v1.Standing) { _ = l.send(&v1.Sighting{Standings: news}) } // a failure ends the connection
+	r.running.Go(func() { answers.run(answering, tell) })
+	r.running.Go(func() { r.announce(answering, l) })
 	var report *v1.Sighting
 	for poll := new(v1.Poll); l.receive(poll) == nil; polled = true {
 		if cores := poll.GetCores(); len(cores) > 0 && len(cores) <= record.MaxCores && transport.CheckAddresses(cores) == nil {
@@ -138,6 +140,9 @@ func (r *Reporter) reportTo(ctx context.Context, address string) (polled bool) {
 		answers.take(poll)
 		if len(poll.GetQuestions()) > 0 {
 			continue
+		}
+		for name, roll := range poll.GetRolls() {
+			r.board.Recall(name, progress.Roll{Generation: roll.GetGeneration(), Most: roll.GetWorkers()})
 		}
 		for name, holder := range poll.GetHolders() {
 			r.board.Assign(name, holder)
@@ -158,12 +163,41 @@ func (r *Reporter) reportTo(ctx context.Context, address string) (polled bool) {
 	return polled
 }
 
+// announce tells of each new name or worker at once, since the receiver may be down before its next report.
+func (r *Reporter) announce(ctx context.Context, l line) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-r.board.Claimed():
+		}
+		if frame := (&v1.Sighting{Names: r.board.Names()}); len(frame.GetNames()) > 0 {
+			r.addRolls(frame)
+			_ = l.send(frame) // a failure ends the connection
+			_ = wake.After(ctx, answerEvery)
+		}
+	}
+}
+
+func (r *Reporter) addRolls(to *v1.Sighting) {
+	to.Crews, to.Generations = map[string]uint32{}, map[string]uint64{}
+	for name, roll := range r.board.Rolls() {
+		if roll.Most > 1 {
+			to.Crews[name] = roll.Most
+		}
+		if roll.Generation != 0 {
+			to.Generations[name] = roll.Generation
+		}
+	}
+}
+
 // report returns the status, without the parts that are large and serve only the node's own page.
 func (r *Reporter) report() *v1.Sighting {
 	s := r.node.Status()
 	report := &v1.Sighting{Status: s, Process: r.process, UptimeSeconds: time.Since(r.started).Seconds(), Neighbors: uint32(len(s.GetNeighbors()))}
 	report.Spells = r.vigil.report()
-	report.Crews, report.Complete = r.board.Crews(), r.board.Complete()
+	report.Complete = r.board.Complete()
+	r.addRolls(report)
 	report.Room = r.room.add(time.Since(r.started), s)
 	var feeders []*v1.Neighbor
 	for _, n := range s.GetNeighbors() {

@@ -89,6 +89,9 @@ func (v *View) note(roster facts.Roster, src *source, recallsMore bool) *v1.Poll
 		if g.Expected() && !listed[name] {
 			poll.Expect = append(poll.Expect, name)
 		}
+		if g.Retired() && !listed[name] { // so any later use is a new one
+			told[keyOf(receiver, name)] = g
+		}
 	}
 	poll.Holders = holdersToTell(roster[identity.FoldName(receiver)], s)
 	for key, g := range src.told { // a name that is used again later needs no new word

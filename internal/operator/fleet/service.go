@@ -69,6 +69,9 @@ func ageOf(unixSeconds int64) float64 { return max(time.Since(time.Unix(unixSeco
 func (v *View) entries(roster facts.Roster) (list []*v1.RosterEntry) {
 	all := v.unrecorded(roster)
 	for receiver, m := range roster {
+		if isAtCore(receiver) { // its own status shows them
+			continue
+		}
 		if m.Generation > 0 {
 			all[receiver] = max(all[receiver], m.Generation)
 		}
@@ -97,16 +100,23 @@ func (v *View) ChangeRoster(ctx context.Context, r *connect.Request[v1.ChangeRos
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("%w; nothing was changed", err))
 	}
-	err = v.enrol(ctx, names, nil)
+	spared, err := v.spareRunning(ctx, names)
+	if err == nil {
+		err = v.enrol(ctx, names, nil)
+	}
+	if err == nil {
+		err = v.recordCensus(ctx, spared)
+	}
 	if err == nil {
 		err = v.takeOperatorsWord(ctx, r.Msg)
 	}
 	if err != nil {
 		return nil, connect.NewError(connect.CodeUnavailable, err)
 	}
-	for _, name := range r.Msg.GetRetire() {
-		if host, subscription, _ := strings.Cut(name, "/"); host == v.node.Name() {
-			v.config.Progress.Forget(subscription)
+	for _, name := range r.Msg.GetExpect() {
+		receiver, subscription, _ := strings.Cut(name, "/")
+		if v.roster().Of(keyOf(receiver, subscription)) == 0 { // another name took the last place meanwhile
+			return nil, connect.NewError(connect.CodeResourceExhausted, tooManyNames(receiver))
 		}
 	}
 	v.node.Logger().Info("changed the roster", "by", rpc.Caller(ctx).Name, "expect", len(r.Msg.GetExpect()), "retire", len(r.Msg.GetRetire()))
@@ -159,10 +169,14 @@ func (v *View) changes(r *v1.ChangeRosterRequest) (generations, error) {
 	receivers := map[string]bool{}
 	for _, name := range r.GetRetire() {
 		host, subscription, hasSlash := strings.Cut(name, "/")
-		switch key := keyOf(host, subscription); {
+		key := keyOf(host, subscription)
+		if hasSlash && now(corePrefix+key) != 0 {
+			key = corePrefix + key
+		}
+		switch {
 		case hasSlash && subscription == "":
 			return nil, fmt.Errorf("%.130q lacks the name of a subscription", name)
-		case hasSlash && slices.Contains(v.cores.Load().Names, host): // those are in no roster
+		case now(key) == 0 && hasSlash && slices.Contains(v.cores.Load().Names, host): // a core of v0.4.0 keeps them to itself
 		case now(key) == 0:
 			return nil, fmt.Errorf("%.130q is not in the roster", name)
 		default:
@@ -178,5 +192,34 @@ func (v *View) changes(r *v1.ChangeRosterRequest) (generations, error) {
 			retire(key)
 		}
 	}
-	return names, nil
+	return names, checkRoom(roster, names, r.GetExpect())
+}
+
+// checkRoom refuses to expect subscriptions that the roster would drop.
+func checkRoom(roster facts.Roster, names generations, expect []string) error {
+	added := map[string]map[string]bool{}
+	for _, name := range expect {
+		receiver, subscription, isSubscription := strings.Cut(name, "/")
+		if receiver = identity.FoldName(receiver); isSubscription {
+			if added[receiver] == nil {
+				added[receiver] = map[string]bool{}
+			}
+			added[receiver][subscription] = true
+		}
+	}
+	for receiver, all := range added {
+		for subscription, g := range roster[receiver].Subscriptions {
+			if max(g, names[keyOf(receiver, subscription)]).Expected() {
+				all[subscription] = true
+			}
+		}
+		if len(all) > facts.MaxSubscriptions {
+			return tooManyNames(receiver)
+		}
+	}
+	return nil
+}
+
+func tooManyNames(receiver string) error {
+	return fmt.Errorf("%s would have over %d subscriptions: retire those that have gone", receiver, facts.MaxSubscriptions)
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
@@ -21,6 +22,7 @@ const (
 	reasonUnattended = "unattended"
 	reasonShort      = "short"
 	reasonAnonymous  = "anonymous"
+	reasonCrowded    = "crowded"
 	reasonUnknown    = "unknown"
 	reasonDiverged   = "diverged"
 	reasonForeign    = "foreign"
@@ -53,6 +55,8 @@ type depot struct {
 	answered bool
 	// formerWorkers is how many a process that has gone had, if the roster lacked that.
 	formerWorkers uint32
+	// running is the most workers that have shown life during this call, if it asks for that.
+	running uint32
 }
 
 // hasAnswered allows for a nil depot.
@@ -89,7 +93,7 @@ func (core *informant) take(news []*v1.Standing) error {
 			d = &depot{processes: map[uint64]word{}}
 			t.depots[s.GetReceiver()] = d
 		}
-		d.answered = d.answered || s.GetAnswered()
+		d.answered, d.running = d.answered || s.GetAnswered(), max(d.running, s.GetRunning())
 		if s.GetPresent() || s.GetUnrecorded() || s.GetNextIndex() > 0 {
 			d.subscribed = s
 		}
@@ -138,36 +142,42 @@ func (t *tally) judge(
 		counted[name] = true
 		answer.Expected++
 		if late != nil {
-			late.Receiver = name
+			late.Receiver = strings.TrimPrefix(name, corePrefix)
 			answer.Stragglers = append(answer.Stragglers, late)
 		}
 	}
-	count := func(name string) { countAs(name, t.judgeDepot(t.depots[name], roster[name], epoch, branch)) }
+	count := func(name string) {
+		m := roster[name]
+		late := t.judgeDepot(t.depots[name], m, epoch, branch)
+		if late == nil && m.Generation.Expected() && m.Vouched < restores { // it may have had more workers
+			late = &v1.Straggler{Reason: reasonUnknown}
+		}
+		countAs(name, late)
+	}
 	for name, m := range roster {
 		if m.Subscriptions[t.Name].Expected() && t.inZone(m) {
 			count(name)
 		}
 	}
-	heardAll = !slices.ContainsFunc(t.cores, func(core *informant) bool { return !core.heard })
+	heardAll = t.heardAllCores()
 	for name, d := range t.depots {
 		runs := false
 		for _, w := range d.processes {
-			heardAll, runs = heardAll && w.GetAnswered(), runs || w.GetPresent()
+			heardAll, runs = heardAll && w.GetAnswered(), runs || w.GetPresent() || w.GetCrowded()
 		}
 		m := roster[name]
-		unrecorded := d.subscribed != nil && !m.Subscriptions[t.Name].Retired()
+		unrecorded := d.subscribed != nil && (!m.Subscriptions[t.Name].Retired() || d.subscribed.GetUnrecorded())
 		movedIn := len(d.processes) > 0 && m.Subscriptions[t.Name].Expected()
 		if !counted[name] && (runs || unrecorded || movedIn) {
 			count(name)
 		}
 	}
 	for name := range roster {
-		if len(counted) > 0 && !counted[name] && t.doubts(roster, name, restores) {
-			late := &v1.Straggler{Reason: reasonSilent}
-			if t.depots[name].hasAnswered() {
-				late.Reason = reasonUnknown
-			}
-			countAs(name, late)
+		if len(counted) == 0 || counted[name] {
+			continue
+		}
+		if reason := t.mayHave(roster, name, restores); reason != "" {
+			countAs(name, &v1.Straggler{Reason: reason})
 		}
 	}
 	slices.SortFunc(answer.Stragglers, func(a, b *v1.Straggler) int {
@@ -177,9 +187,27 @@ func (t *tally) judge(
 	return answer, heardAll
 }
 
+// heardAllCores needs the mutex.
+func (t *tally) heardAllCores() bool {
+	return !slices.ContainsFunc(t.cores, func(core *informant) bool { return !core.heard })
+}
+
 // inZone takes a receiver whose zone is not on record to be in every zone.
 func (t *tally) inZone(m facts.Member) bool {
 	return t.Zone == "" || m.Zone == nil || *m.Zone == t.Zone
+}
+
+// mayHave returns why a depot that is not known to have the subscription prevents a yes, or "".
+func (t *tally) mayHave(roster facts.Roster, name string, restores uint64) (reason string) {
+	switch doubted := t.doubts(roster, name, restores); {
+	case doubted && t.depots[name].hasAnswered():
+		return reasonUnknown
+	case doubted:
+		return reasonSilent
+	case roster[name].IsFull() && t.inZone(roster[name]):
+		return reasonCrowded
+	}
+	return ""
 }
 
 // doubts reports whether a receiver may have told of the subscription, although the roster lacks that.
@@ -218,6 +246,8 @@ func (t *tally) judgeDepot(d *depot, m facts.Member, epoch stream.Epoch, branch 
 			late.Reason = reasonForeign
 		case at.Prove(epoch, branch) != nil:
 			late.Reason = reasonDiverged
+		case w.GetCrowded():
+			late.Reason = reasonCrowded
 		case w.GetAnonymous() && (reached || w.GetPresent()):
 			late.Reason = reasonAnonymous
 		case reached && w.GetWorkers() < max(w.GetMostWorkers(), m.Workers[t.Name], d.formerWorkers):
@@ -246,7 +276,10 @@ func (t *tally) unrecorded(roster facts.Roster) (generations, details) {
 		if d.subscribed == nil || !roster.IsNews(key, 1) {
 			continue
 		}
-		names[name], names[key], about[name] = 1, 1, d.subscribed.GetZone()
+		names[key], about[name] = 1, d.subscribed.GetZone()
+		if !isAtCore(name) {
+			names[name] = 1
+		}
 		if d.subscribed.GetPresent() {
 			about[key] = d.subscribed.GetHolder()
 		}

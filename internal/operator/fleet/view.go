@@ -132,6 +132,7 @@ func (v *View) Run(ctx context.Context) {
 	defer v.hangUp()
 	var tasks sync.WaitGroup
 	tasks.Go(func() { v.record(ctx) })
+	tasks.Go(func() { v.recordOwn(ctx) })
 	tasks.Go(func() {
 		for wake.After(ctx, time.Until(time.Now().Truncate(SampleEvery).Add(SampleEvery))) == nil {
 			v.sample()
@@ -202,27 +203,31 @@ func (v *View) nextReport(src *source) (*v1.Sighting, error) {
 		if err := src.line.receive(frame); err != nil || len(frame.GetStandings())+len(frame.GetNames()) == 0 {
 			return frame, err
 		}
-		if names := frame.GetNames(); len(names) > 0 {
-			v.takeNames(src, names)
-			v.takeCrews(src, frame.GetCrews())
+		if len(frame.GetNames()) > 0 {
+			v.takeNames(src, frame)
 		}
 		v.takeAnswers(src, frame.GetStandings())
 		time.Sleep(answerEvery / 2)
 	}
 }
 
-// takeNames has new subscriptions enrolled. Retired ones wait for a report.
-func (v *View) takeNames(src *source, subscriptions []string) {
+// takeNames has new subscriptions and workers enrolled. A retired name waits for a report, unless the receiver had let it go.
+func (v *View) takeNames(src *source, frame *v1.Sighting) {
 	roster := v.roster()
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	for _, name := range subscriptions {
+	for _, name := range frame.GetNames() {
 		key := keyOf(src.line.Peer().Name, name)
-		if roster.IsNews(key, 1) && progress.CheckName(name) == nil && len(src.unrecorded) <= facts.MaxSubscriptions {
-			src.unrecorded[key] = 1
+		g := facts.Generation(1)
+		if !slices.ContainsFunc(src.last.GetStatus().GetProgress(), func(p *v1.Progress) bool { return p.GetName() == name && !p.GetGuest() }) {
+			g |= src.told[key]
+		}
+		if roster.IsNews(key, g) && progress.CheckName(name) == nil && len(src.unrecorded) <= facts.MaxSubscriptions {
+			src.unrecorded[key] = g
 			v.news.Raise()
 		}
 	}
+	v.takeCrews(roster, src, frame)
 }
 
 // distrust keeps a report from speaking for another node, or from spoiling an answer that holds it.
@@ -306,6 +311,10 @@ func (v *View) take(src *source, report *v1.Sighting) *v1.Poll {
 	m := roster[identity.FoldName(s.GetName())]
 	vouched, justBack := m.Vouched >= restores, m.Restores < restores
 	poll := v.note(roster, src, !vouched && (justBack || report.GetComplete()))
+	v.takeCrews(roster, src, report)
+	if settled {
+		poll.Rolls = rollsToTell(m, report)
+	}
 	poll.Complete = settled && vouched
 	poll.Closed, src.closed = src.closed, nil
 	return poll

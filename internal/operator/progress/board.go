@@ -22,13 +22,11 @@ import (
 const (
 	// ReportEvery is how often a subscriber in another process should report.
 	ReportEvery = stream.Promise / 4
-	// missedAfter is how long a named subscriber may be away before it is missed.
-	missedAfter = 5 * time.Second
+	// MissedAfter is how long a named subscriber may be away before it is missed.
+	MissedAfter = 5 * time.Second
 	// givenUpAfter tells who has ended a call. A node does so only after 30 s of silence. So a
 	// call that ends much sooner was ended by the application, however slow that was before.
 	givenUpAfter = 20 * time.Second
-	// MaxNamed bounds the named subscribers that a node keeps track of.
-	MaxNamed = 64
 )
 
 // Subscriber says who reads.
@@ -56,19 +54,19 @@ func CheckName(name string) error {
 // Board holds the progress of one node's subscriptions. It is safe for concurrent use.
 type Board struct {
 	started time.Time
-	// claimed is raised when a name gets a holder.
-	claimed  wake.Signal
-	complete atomic.Bool
+	// claimed and changed are as in Claimed and Changed.
+	claimed, changed wake.Signal
+	complete         atomic.Bool
 
 	mu      sync.Mutex // guards all below, and the readers
 	readers []*Reader
-	// retired has the workers of forgotten names, for as long as they may be between two words.
-	retired []*Reader
 	// holders has whom each name belongs to, folded.
 	holders map[string]string
-	// crews is as in Crews, and moment is the last that was given out.
-	crews  map[string]uint32
-	moment moment
+	// crews has a record of each name that is missed, and crowded says that a name found no room there.
+	crews   map[string]*crew
+	crowded bool
+	// lastMoment is the last that was given out.
+	lastMoment time.Duration
 	// known says when the node learned of each index, up to next.
 	known timeline
 	next  uint64
@@ -76,13 +74,11 @@ type Board struct {
 	inherited uint64
 	// streamStart is the stream's time when the board was made, or 0 while unknown.
 	streamStart time.Duration
-	// overflowUntil is until when to warn that a name found no room.
-	overflowUntil time.Duration
 }
 
 // NewBoard returns an empty board.
 func NewBoard() *Board {
-	return &Board{started: time.Now(), claimed: wake.New(), holders: map[string]string{}, crews: map[string]uint32{}}
+	return &Board{started: time.Now(), claimed: wake.New(), changed: wake.New(), holders: map[string]string{}, crews: map[string]*crew{}}
 }
 
 func (b *Board) lock() (now time.Duration) {
@@ -120,23 +116,33 @@ func (b *Board) Restart() {
 }
 
 // Open notes a subscriber who has applied all before a position, and now reads on.
-func (b *Board) Open(who Subscriber, next Position) *Reader {
+func (b *Board) Open(who Subscriber, next Position) *Reader { return b.OpenCall(who, next, Call{}) }
+
+// OpenCall is Open for a subscriber in another process.
+func (b *Board) OpenCall(who Subscriber, next Position, call Call) *Reader {
 	now := b.lock()
 	defer b.mu.Unlock()
-	replays := who.Name == "" && who.Holder != "" && b.isOld(now, next.Index)
-	r := b.find(now, who)
-	if r == nil {
-		who.Name = ""
+	var r *Reader
+	if who.Name != "" {
+		r = b.caller(now, who, next, call)
+	}
+	isNew := r == nil
+	if isNew {
 		r = b.add(now, who)
 	}
-	r.replays = replays
-	b.claim(r.who)
+	r.replays = who.Name == "" && who.Holder != "" && b.isOld(now, next.Index)
+	r.begin(now, call)
 	r.open++
 	// An instance that has reported in an earlier call will do so in this one.
-	r.reports, r.unresponsive, r.forgotten = r.reports && r.who.Instance != 0, false, false
+	r.reports = r.reports && r.who.Instance != 0
+	r.unresponsive, r.forgotten, r.ended, r.left, r.mistakable = false, false, false, false, false
 	r.applied.Store(next)
 	r.handed, r.sent, r.heardAt = next.Index, timeline{}, now
-	b.noteCall(r)
+	b.noteCall(now, r)
+	b.admit(now, r)
+	if isNew {
+		b.succeed(now, r)
+	}
 	return r
 }
 
@@ -155,31 +161,43 @@ func (r *Reader) gotOnTime(index uint64, committedAt time.Duration) bool {
 // Report notes that a subscriber has applied all before a position. It returns the reader if that
 // is stuck at a command whose age only the command's block can tell, which Date then takes.
 func (b *Board) Report(who Subscriber, next Position) (undated *Reader) {
-	return b.ReportFrom("", who, next)
+	return b.ReportFrom(nil, who, next)
 }
 
-// ReportFrom is Report, with the address that the call comes from.
-func (b *Board) ReportFrom(address string, who Subscriber, next Position) (undated *Reader) {
+// ReportFrom is Report, with the line that the call comes on.
+func (b *Board) ReportFrom(line Line, who Subscriber, next Position) (undated *Reader) {
 	now := b.lock()
 	defer b.mu.Unlock()
-	r := b.find(now, who)
-	if r == nil && who.Instance != 0 {
-		who.Name = ""
-		r = b.entry(who)
+	readers := b.reporters(who, line)
+	if nameless := who; len(readers) == 0 && who.Instance != 0 { // it may have found no room
+		nameless.Name = ""
+		readers = slices.DeleteFunc(b.reporters(nameless, line), func(r *Reader) bool { return !who.Guest && r.wanted != who.Name })
 	}
-	if r == nil {
-		return nil
+	switch {
+	case len(readers) == 1:
+		return b.report(now, readers[0], next)
+	case len(readers) == 0 && who.Name != "":
+		r := b.add(now, who)
+		defer b.succeed(now, r)
+		return b.report(now, r, next)
 	}
-	b.claim(r.who)
+	for _, r := range readers {
+		r.mistakable = true
+	}
+	b.count(now, who.Name)
+	return nil
+}
+
+func (b *Board) report(now time.Duration, r *Reader, next Position) (undated *Reader) {
 	was := r.applied.Load()
 	stuck := was.Index == next.Index
 	if stuck {
 		next.Epoch = cmp.Or(next.Epoch, was.Epoch)
 	}
 	r.applied.Store(next)
-	r.heardAt, r.reports, r.unresponsive, r.forgotten, r.left = now, true, false, false, false
-	b.noteReport(r)
-	r.hearReport(now, address, next)
+	r.heardAt, r.reports, r.unresponsive, r.left, r.mistakable = now, true, false, false, false
+	b.noteReport(now, r)
+	b.admit(now, r)
 	if _, dated := r.backlog.find(next.Index); !stuck || dated || r.open > 0 || next.Index >= b.inherited {
 		return nil
 	}
@@ -190,80 +208,52 @@ func (b *Board) ReportFrom(address string, who Subscriber, next Position) (undat
 func (b *Board) Expect(name string) {
 	now := b.lock()
 	defer b.mu.Unlock()
-	if CheckName(name) == nil && !b.has(name) {
-		b.find(now, Subscriber{Name: name})
-	}
+	b.expect(now, name)
 }
 
-// Forget stops missing a name, also one that was used a moment ago. The next use brings it back, as anybody's.
-func (b *Board) Forget(name string) {
-	b.lock()
-	defer b.mu.Unlock()
-	b.retired = append(b.retired, b.workers(name)...)
-	b.remove(func(r *Reader) bool { return r.who.Name == name && r.open == 0 })
-	for _, r := range b.readers { // a call outlasts a machine that was switched off, and only a report shows life
-		r.forgotten = r.forgotten || r.who.Name == name && r.reports
+// expect adds a reader that stands for a name's application until that comes.
+func (b *Board) expect(now time.Duration, name string) {
+	if CheckName(name) == nil && b.enlist(name) != nil && !b.has(name) {
+		b.add(now, Subscriber{Name: name, Holder: b.holders[name]})
 	}
-	delete(b.crews, name)
-	goesOn := func(r *Reader) bool { return r.who.Name == name && !b.isGuest(r.who) && !r.forgotten }
-	if !slices.ContainsFunc(b.readers, goesOn) {
-		delete(b.holders, name)
-	}
-}
-
-// find returns the entry of a named subscriber, or nil if there is no name or no room.
-func (b *Board) find(now time.Duration, who Subscriber) *Reader {
-	if who.Name == "" {
-		return nil
-	}
-	if r := b.entry(who); r != nil {
-		return r
-	}
-	if !b.isGuest(who) { // it takes over from those that have ended
-		b.remove(func(r *Reader) bool { return r.who.Name == who.Name && r.open == 0 && (r.left || !r.present(now)) })
-	}
-	b.prune(now)
-	named := 0
-	for _, r := range b.readers {
-		if r.who.Name != "" {
-			named++
-		}
-	}
-	if named >= MaxNamed {
-		b.overflowUntil = now + time.Minute
-		return nil
-	}
-	return b.add(now, who)
-}
-
-func (b *Board) entry(who Subscriber) *Reader {
-	if i := slices.IndexFunc(b.readers, func(r *Reader) bool { return r.who == who }); i >= 0 {
-		return b.readers[i]
-	}
-	return nil
-}
-
-func (b *Board) add(now time.Duration, who Subscriber) *Reader {
-	r := &Reader{board: b, who: who, changedAt: now}
-	b.readers = append(b.readers, r)
-	return r
 }
 
 func (b *Board) remove(which func(*Reader) bool) { b.readers = slices.DeleteFunc(b.readers, which) }
 
+// succeed has a new reader, which has been counted, take over from those that have ended.
+func (b *Board) succeed(now time.Duration, heir *Reader) {
+	if heir.who.Name != "" && !b.isGuest(heir.who) {
+		b.remove(func(r *Reader) bool { return r.who.Name == heir.who.Name && r.open == 0 && r.left })
+	}
+	b.prune(now)
+}
+
 // prune drops those who have gone and are not missed: guests, and those whose name is still in use.
+// A name's count outlasts its readers.
 func (b *Board) prune(now time.Duration) {
-	b.retired = slices.DeleteFunc(b.retired, func(r *Reader) bool {
-		back := b.entry(r.who)
-		return r.left || now-r.heardAt >= missedAfter || (back != nil && !back.forgotten)
-	})
 	used := map[string]bool{}
 	for _, r := range b.readers {
-		if !b.isGuest(r.who) && r.present(now) {
+		switch {
+		case r.wanted != "" && r.open > 0:
+			b.readmit(now, r)
+		case r.forgotten && r.probe(now) && r.life.until > r.forgottenAt:
+			b.admit(now, r)
+		}
+		if r.isWorker() && !b.isForeign(r.who) && r.present(now) {
 			used[r.who.Name] = true
 		}
 	}
-	b.remove(func(r *Reader) bool { return !r.present(now) && (b.isGuest(r.who) || used[r.who.Name]) })
+	b.remove(func(r *Reader) bool {
+		switch {
+		case r.who.Name == "":
+			return r.open == 0
+		case r.present(now):
+			return false
+		case r.who.Guest:
+			return true
+		}
+		return (r.forgotten || b.isForeign(r.who) || used[r.who.Name]) && !r.probe(now)
+	})
 }
 
 // Beyond returns how many commands exist after an index, and for how long the first has been known.
@@ -295,9 +285,12 @@ type Stream struct {
 func (b *Board) Describe(s *v1.NodeStatus, known Stream) {
 	now := b.lock()
 	defer b.mu.Unlock()
+	for name := range b.crews {
+		b.count(now, name)
+	}
 	b.prune(now)
 	s.LagSeconds = known.Silence.Seconds()
-	byName := map[string]*v1.Progress{}
+	byName, shown := map[string]*v1.Progress{}, map[Subscriber]bool{}
 	for _, r := range b.readers {
 		p := b.judge(now, r, known)
 		if b.isOwnLag(r) {
@@ -310,10 +303,16 @@ func (b *Board) Describe(s *v1.NodeStatus, known Stream) {
 			p = combine(other, p)
 		}
 		byName[p.GetName()] = p
+		if r.isWorker() && !b.isForeign(r.who) && r.present(now) {
+			if shown[r.who] { // those that look alike may be one
+				p.Subscribers--
+			}
+			shown[r.who] = true
+		}
 	}
 	s.Progress = slices.SortedFunc(maps.Values(byName), worstFirst)
-	if now < b.overflowUntil {
-		s.Warnings = append(s.Warnings, fmt.Sprintf("over %d named subscriptions, so some are shown without their names: retire those that have gone", MaxNamed))
+	if b.crowded {
+		s.Warnings = append(s.Warnings, fmt.Sprintf("subscriptions have over %d names, so some are shown without theirs: retire those that have gone", MaxNames))
 	}
 }
 

@@ -243,14 +243,14 @@ func TestAReaderThatSitsOnACommandWhichCameOnTimeIsLag(t *testing.T) {
 func TestNamesPastTheLimitStillCount(t *testing.T) {
 	run(t, func(r *rig) {
 		r.flow(time.Minute)
-		for i := range MaxNamed {
+		for i := range MaxNames {
 			r.Report(Subscriber{Name: fmt.Sprint("app-", i)}, Position{Index: r.last + 1})
 		}
 		extra := Subscriber{Name: "extra", Instance: 7}
 		r.Open(extra, Position{Index: 1})
 		r.Report(extra, Position{Index: 301})
 		r.want(health.Lagging, "", 30*time.Second, 300, health.Application)
-		if s := r.status(0); len(s.GetProgress()) != MaxNamed+1 || len(s.GetWarnings()) != 1 {
+		if s := r.status(0); len(s.GetProgress()) != MaxNames+1 || len(s.GetWarnings()) != 1 {
 			t.Errorf("%d entries, and the warnings %q", len(s.GetProgress()), s.GetWarnings())
 		}
 	})

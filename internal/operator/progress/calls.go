@@ -1,128 +1,148 @@
 package progress
 
-// All who give no instance share one Reader, where a fast worker could speak for a slow one. But a connection
-// belongs to one process. So a word replaces only the one before on its connection, and any other counts until
-// its sender must have spoken again. That is what a worker with an instance gets when it restarts.
+// Workers may give one instance, or none. So a call joins a Reader only if that Reader's worker could have made it:
+// one worker is in one call at a time, and goes on from its last page. Any other call gets a Reader of its own.
 
 import (
+	"context"
 	"slices"
 	"time"
 )
 
+// Line is a connection from another process. It belongs to one process, and ends with it.
+type Line interface {
+	// Unanswered returns the time since the other machine last answered on it.
+	Unanswered() (since time.Duration, open bool)
+}
+
 // Call is one of a subscriber in another process.
 type Call struct {
-	reader *Reader
-	began  moment
-	via    *connection // nil if the subscriber has an instance
+	// Life ends when the caller leaves.
+	Life context.Context
+	Line Line
+	// Keys are the prefixes that it reads, in order.
+	Keys []string
 }
 
-// callers is what a Reader knows of the processes behind it.
-type callers struct {
-	// connections has those that are in a call or have lately spoken, if there is no instance.
-	connections              []*connection
-	lastCaller, lastReporter *connection
-	// answered is when the last page was given, and pageEnd the index after it.
-	answered moment
-	pageEnd  uint64
-	// strayed says that the last call did not go on from there.
-	strayed bool
+// calls is what a Reader knows of its worker's.
+type calls struct {
+	// call is the last one, and zero in the node's own process.
+	call Call
+	// keepsLine says that its line has carried the one before too, so that the line's end is the worker's.
+	keepsLine bool
+	// pageEnd is the index after its page, or 0 unless it was given one. From skipped on, the page had only other keys.
+	skipped, pageEnd uint64
+	// earlier has, for a caller without an instance, what it said on other lines. That may have been another
+	// worker, whose page happens to end where this one began. So it counts until that one must have called again.
+	earlier []word
 }
 
-type connection struct {
-	address string
+type word struct {
 	at      Position
 	heardAt time.Duration
-	open    int
-	// turns counts how often it has reported after another, while both were in a call.
-	turns int
 }
 
-// Call follows Open, with the address that the call comes from, and the same position.
-func (r *Reader) Call(address string, from Position, polls bool) *Call {
-	now := r.board.lock()
-	defer r.board.mu.Unlock()
-	r.polls = r.polls || polls
-	c := &Call{reader: r, began: r.board.nextMoment(), via: r.hear(now, address, from)}
-	if c.via != nil {
-		c.via.open++
-		r.lastCaller = c.via
-		r.strayed = polls && r.pageEnd != 0 && from.Index != r.pageEnd
-	}
-	return c
-}
-
-// Answered says that a caller who still waits gets the page before an index.
-func (c *Call) Answered(next uint64) {
-	r := c.reader
-	now := r.board.lock()
-	defer r.board.mu.Unlock()
-	if r.answered > c.began { // one worker does not wait for two pages
-		r.board.noteCrew(r, 2)
-	}
-	r.answered, r.pageEnd = r.board.nextMoment(), next
-	if c.via != nil {
-		c.via.heardAt = now
+// Answered says that a caller who still waits gets the page before next, which has no command from skipped on.
+func (r *Reader) Answered(skipped, next uint64) {
+	b := r.board
+	now := b.lock()
+	defer b.mu.Unlock()
+	r.skipped, r.pageEnd = skipped, next
+	if len(b.alike(r.who)) > 1 { // one worker does not wait for two pages
+		r.life.until = b.moment(now)
+		b.count(now, r.who.Name)
 	}
 }
 
-// End ends the call.
-func (c *Call) End() {
-	c.reader.board.lock()
-	defer c.reader.board.mu.Unlock()
-	if c.via != nil {
-		c.via.open--
-	}
+// isUnique reports whether a subscriber needs no telling apart. One that reads
+// blocks itself is this module's Subscriber, which draws an instance for each subscription.
+func (who Subscriber) isUnique() bool {
+	return who.Name == "" || who.Guest || (who.Instance != 0 && (who.Holder == "" || who.ReadsFormat != 0))
 }
 
-// hear takes a word of a subscriber without an instance, and returns nil for any other.
-func (r *Reader) hear(now time.Duration, address string, at Position) *connection {
-	if r.who.Name == "" || r.who.Instance != 0 {
-		return nil
+// alike returns the readers of a subscriber, the youngest first.
+func (b *Board) alike(who Subscriber) (readers []*Reader) {
+	for _, r := range slices.Backward(b.readers) {
+		if r.who == who {
+			readers = append(readers, r)
+		}
 	}
-	r.connections = slices.DeleteFunc(r.connections, func(c *connection) bool { return c.open == 0 && !c.counts(now) })
-	i := slices.IndexFunc(r.connections, func(c *connection) bool { return c.address == address })
-	if i < 0 {
-		i = len(r.connections)
-		r.connections = append(r.connections, &connection{address: address})
-	}
-	c := r.connections[i]
-	c.at, c.heardAt = at, now
-	return c
+	return readers
 }
 
-func (r *Reader) hearReport(now time.Duration, address string, at Position) {
-	c, before := r.hear(now, address, at), r.lastReporter
-	r.lastReporter = c
-	if before == nil || before == c || before.open == 0 || c.open == 0 {
-		return
+// caller returns the reader that a call belongs to, or nil if it may be a new worker's.
+func (b *Board) caller(now time.Duration, who Subscriber, from Position, call Call) *Reader {
+	readers := b.alike(who)
+	if len(readers) > 0 && (who.isUnique() || call.Line == nil) {
+		return readers[0]
 	}
-	// A late report on a broken connection gives the one that replaces it a second turn.
-	c.turns++
-	if c.turns > 2 {
-		r.board.noteCrew(r, 2)
+	readers = slices.DeleteFunc(readers, func(r *Reader) bool { return r.open > 0 })
+	follows := func(r *Reader) bool { return r.skipped <= from.Index && from.Index <= r.pageEnd }
+	goesOn := func(r *Reader) bool { return follows(r) && slices.Equal(r.call.Keys, call.Keys) }
+	sameProcess := func(r *Reader) bool {
+		return r.call.Line == call.Line && (slices.Equal(r.call.Keys, call.Keys) || follows(r))
 	}
+	for _, fits := range []func(*Reader) bool{
+		func(r *Reader) bool { return goesOn(r) && sameProcess(r) },
+		sameProcess,
+		goesOn,
+		func(r *Reader) bool { return r.pageEnd == 0 && !r.mayRunBeside(now, who, call) },
+	} {
+		if i := slices.IndexFunc(readers, fits); i >= 0 {
+			return readers[i]
+		}
+	}
+	return nil
 }
 
-func (c *connection) counts(now time.Duration) bool { return now-c.heardAt < missedAfter }
+// reporters returns the readers that a report may belong to.
+func (b *Board) reporters(who Subscriber, line Line) []*Reader {
+	readers := b.alike(who)
+	if who.isUnique() {
+		return readers[:min(len(readers), 1)]
+	}
+	for _, unlikely := range []func(*Reader) bool{
+		func(r *Reader) bool { return r.call.Line != line },
+		func(r *Reader) bool { return r.ended },
+	} {
+		if likely := slices.DeleteFunc(slices.Clone(readers), unlikely); len(likely) > 0 {
+			readers = likely
+		}
+	}
+	if !slices.ContainsFunc(readers, func(r *Reader) bool { return !r.ended }) {
+		return readers[:min(len(readers), 1)] // one worker has dialed again, or else the others are missed
+	}
+	return readers
+}
 
-// positions returns where each process behind a reader may be.
+// begin takes a call's start, before its position.
+func (r *Reader) begin(now time.Duration, call Call) {
+	r.earlier = slices.DeleteFunc(r.earlier, func(w word) bool { return now-w.heardAt >= MissedAfter })
+	if r.who.Instance == 0 && r.pageEnd != 0 && r.call.Line != call.Line {
+		r.earlier = append(r.earlier, word{r.applied.Load(), r.heardAt})
+	}
+	r.call, r.keepsLine, r.pageEnd = call, r.call.Line == call.Line, 0
+}
+
+// mayRunBeside reports whether a silent worker must be taken to run on when another makes its first call.
+// That is so if nothing shows its end, and the call does not look like its restart.
+func (r *Reader) mayRunBeside(now time.Duration, who Subscriber, call Call) bool {
+	if r.pageEnd == 0 && !r.unresponsive {
+		return false
+	}
+	if !slices.Equal(r.call.Keys, call.Keys) {
+		return true
+	}
+	return r.who == who && r.pageEnd != 0 && !r.keepsLine && now-r.heardAt < MissedAfter
+}
+
+// positions returns where the worker may be.
 func (r *Reader) positions(now time.Duration) []Position {
 	all := []Position{r.withEpoch(r.applied.Load())}
-	for _, c := range r.connections {
-		if c.counts(now) {
-			all = append(all, r.withEpoch(c.at))
+	for _, w := range r.earlier {
+		if now-w.heardAt < MissedAfter {
+			all = append(all, r.withEpoch(w.at))
 		}
 	}
 	return all
-}
-
-// seemsShared reports whether the calls of a reader without an instance do not look like those of one worker.
-func (r *Reader) seemsShared(now time.Duration) bool {
-	besideTheLast := func(c *connection) bool {
-		if c == r.lastCaller {
-			return c.open > 1
-		}
-		return c.open > 0 && (r.lastCaller.open > 0 || !c.counts(now))
-	}
-	return r.strayed || slices.ContainsFunc(r.connections, besideTheLast)
 }

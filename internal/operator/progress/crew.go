@@ -1,109 +1,159 @@
 package progress
 
+// Every named subscription that is served is counted, or prevents a yes.
+//
 // A worker that restarts has a new instance, so nothing says which one it replaces. What can be known is how
 // many have run at once. A name is short of workers while fewer do, whichever have ended and begun since.
+// Each holder's are counted apart, so that nobody stands in for a worker with other credentials.
 
 import (
-	"maps"
-	"math"
+	"slices"
+	"time"
+
+	"tidewater.example/tidewater/internal/base/assert"
+	"tidewater.example/tidewater/internal/network/identity"
 )
 
 // Crew tells whether a Standing speaks for all workers of its name.
 type Crew struct {
 	// Workers is how many of those in the Standing are known to have run at once, and Most is the most that ever have.
 	Workers, Most uint32
-	// Anonymous says that some cannot be told apart, and so cannot be counted.
+	// Anonymous says that the reports of some cannot be told apart.
 	Anonymous bool
+	// Crowded says that one may have been served without a place on the board.
+	Crowded bool
 	// Early says that one without an instance may not have spoken since the node's start.
 	Early bool
 }
 
-// moment orders what a board hears. A clock could give two events one time.
-type moment uint64
-
-// life is when a worker is known to have run.
-type life struct{ from, until, lastWord moment }
-
-// stillRuns is the end of a life in the node's own process, until the board sees it end.
-const stillRuns moment = math.MaxUint64
-
-func (b *Board) nextMoment() moment {
-	b.moment++
-	return b.moment
+// Roll is what outlasts a node's process of a name's workers.
+type Roll struct {
+	// Generation is the name's in the roster, or 0 until a core has told it.
+	Generation uint64
+	// Most is as in Crew.
+	Most uint32
 }
 
-// noteCall takes the start of a reader's call.
-func (b *Board) noteCall(r *Reader) {
-	r.life.lastWord = b.nextMoment()
-	r.life.until = r.life.lastWord
-	if r.who.Holder == "" {
-		r.life.until = stillRuns
+// crew is the board's record of a name.
+type crew struct {
+	Roll
+	// byHolder has the most that have run at once at this process.
+	byHolder map[string]uint32
+	// crowded says that a worker found no room.
+	crowded bool
+}
+
+// count brings a name's record up to date, and returns how many of its workers have run at once.
+func (b *Board) count(now time.Duration, name string) (together uint32) {
+	c := b.crews[name]
+	if c == nil {
+		return 0
 	}
-	b.noteLife(r)
-}
-
-// noteReport takes a report to show only that its sender outlived the word before.
-// The last one of a worker may arrive after the first call of its successor.
-func (b *Board) noteReport(r *Reader) {
-	r.life.until = max(r.life.until, r.life.lastWord)
-	r.life.lastWord = b.nextMoment()
-	b.noteLife(r)
-}
-
-// noteEnd takes the end of a call. That of another process may come long after the process's own.
-func (b *Board) noteEnd(r *Reader) {
-	if r.life.until == stillRuns {
-		r.life.until = b.nextMoment()
+	lives := map[string][]life{}
+	for _, r := range b.workers(name) {
+		r.probe(now)
+		if r.life.from != 0 {
+			holder := identity.FoldName(r.who.Holder)
+			lives[holder] = append(lives[holder], r.life)
+		}
 	}
-}
-
-func (b *Board) noteLife(r *Reader) {
-	if r.life.from == 0 {
-		r.life.from, r.life.until = r.life.lastWord, max(r.life.until, r.life.lastWord)
+	for holder, own := range lives {
+		count := atOnce(own)
+		together += count
+		c.byHolder[holder] = max(c.byHolder[holder], count)
 	}
-	b.noteCrew(r, atOnce(b.workers(r.who.Name)))
-}
-
-// noteCrew says that so many workers of a reader's name have run at once.
-func (b *Board) noteCrew(r *Reader, count uint32) {
-	if b.isWorker(r) && count > max(b.crews[r.who.Name], 1) {
-		b.crews[r.who.Name] = count
-		b.claimed.Raise()
+	var most uint32
+	for _, count := range c.byHolder {
+		most += count
 	}
-}
-
-func (b *Board) isWorker(r *Reader) bool {
-	return r.who.Name != "" && !b.isGuest(r.who) && !r.forgotten
+	if most > c.Most {
+		c.Most = most
+		b.announce()
+	}
+	assert.That(together <= c.Most, "every worker that runs is on the roll")
+	return together
 }
 
 // workers returns the readers that count for a name.
 func (b *Board) workers(name string) (workers []*Reader) {
 	for _, r := range b.readers {
-		if r.who.Name == name && b.isWorker(r) {
+		if r.who.Name == name && r.isWorker() {
 			workers = append(workers, r)
 		}
 	}
 	return workers
 }
 
-// atOnce returns the most workers whose lives share a moment.
-func atOnce(workers []*Reader) (most uint32) {
-	for _, youngest := range workers {
-		var count uint32
-		at := youngest.life.from
-		for _, r := range workers {
-			if at != 0 && r.life.from <= at && at <= r.life.until {
-				count++
-			}
-		}
-		most = max(most, count)
+func (r *Reader) isWorker() bool { return r.who.Name != "" && !r.who.Guest && !r.forgotten }
+
+// enlist gives a name a record, unless there is no room for it.
+func (b *Board) enlist(name string) *crew {
+	if b.crews[name] == nil && len(b.crews) < MaxNames {
+		b.crews[name] = &crew{byHolder: map[string]uint32{}}
+		b.changed.Raise()
 	}
-	return most
+	return b.crews[name]
 }
 
-// Crews returns, for each name that has had several workers at once, the most.
-func (b *Board) Crews() map[string]uint32 {
+// announce says that a worker has added to Rolls.
+func (b *Board) announce() {
+	b.claimed.Raise()
+	b.changed.Raise()
+}
+
+// Claimed wakes one goroutine when a subscriber has added to Names or Rolls.
+func (b *Board) Claimed() <-chan struct{} { return b.claimed }
+
+// Changed wakes one goroutine at any change of Rolls.
+func (b *Board) Changed() <-chan struct{} { return b.changed }
+
+// Rolls returns one for each name that the board misses when its application is away.
+func (b *Board) Rolls() map[string]Roll {
 	b.lock()
 	defer b.mu.Unlock()
-	return maps.Clone(b.crews)
+	rolls := make(map[string]Roll, len(b.crews))
+	for name, c := range b.crews {
+		rolls[name] = c.Roll
+	}
+	return rolls
+}
+
+// Recall expects a name, with what the disk or the roster has on it. A later generation
+// than the board knows says that an operator wants the workers counted anew.
+func (b *Board) Recall(name string, roll Roll) {
+	now := b.lock()
+	defer b.mu.Unlock()
+	if c := b.crews[name]; c != nil && c.Generation != 0 && c.Generation < roll.Generation {
+		b.recount(now, name, func(r *Reader) bool { return r.probe(now) || (r.present(now) && !r.left && now-r.heardAt < MissedAfter) })
+	}
+	b.expect(now, name)
+	if c := b.crews[name]; c != nil {
+		c.Roll = Roll{roll.Generation, max(c.Most, roll.Most)}
+		b.changed.Raise()
+	}
+}
+
+// Forget stops missing a name, also one that was used a moment ago. The next sign of life brings it back, as anybody's.
+func (b *Board) Forget(name string) {
+	now := b.lock()
+	defer b.mu.Unlock()
+	// Only a call in this process shows life. Another outlasts a machine that was switched off.
+	b.recount(now, name, func(r *Reader) bool { return r.open > 0 && !r.reports && r.call.Line == nil })
+}
+
+// recount clears a name's record, and begins it anew with the workers that run, if any.
+func (b *Board) recount(now time.Duration, name string, runs func(*Reader) bool) {
+	delete(b.crews, name)
+	delete(b.holders, name)
+	b.crowded = false
+	b.changed.Raise()
+	workers := b.workers(name)
+	for _, r := range workers {
+		r.forgotten, r.forgottenAt = !runs(r), now
+	}
+	b.remove(func(r *Reader) bool { return r.forgotten && r.open == 0 && r.ended })
+	for _, r := range slices.DeleteFunc(workers, func(r *Reader) bool { return r.forgotten }) {
+		b.admit(now, r)
+	}
+	b.prune(now)
 }

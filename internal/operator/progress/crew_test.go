@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"tidewater.example/tidewater/internal/operator/health"
 )
 
 func worker(instance uint64) Subscriber {
@@ -19,7 +21,7 @@ func (r *rig) wantCrew(want Crew) {
 
 // work has some workers report for longer than it takes to miss another.
 func (r *rig) work(instances ...uint64) {
-	r.flow(2*missedAfter, func() {
+	r.flow(2*MissedAfter, func() {
 		for _, instance := range instances {
 			r.Report(worker(instance), Position{Index: r.last + 1})
 		}
@@ -35,7 +37,7 @@ func TestAWorkerWhoseLastReportAndEndComeLateIsNoSecondOne(t *testing.T) {
 		r.work(2)
 		old.Close()
 		r.work(2)
-		r.wantCrew(Crew{Workers: 1})
+		r.wantCrew(Crew{Workers: 1, Most: 1})
 	})
 }
 
@@ -51,14 +53,70 @@ func TestARestartOfOneWorkerDoesNotStandInForAnother(t *testing.T) {
 	})
 }
 
-func TestAWorkerPastTheLimitIsAnonymous(t *testing.T) {
+func TestAWorkerPastTheLimitPreventsAYesUntilARecount(t *testing.T) {
 	run(t, func(r *rig) {
-		r.Open(worker(1), Position{Index: 9})
-		for i := range MaxNamed - 1 {
-			r.Open(Subscriber{Name: fmt.Sprint("app-", i)}, Position{Index: 9})
+		for i := range uint64(MaxWorkers) {
+			r.Open(worker(i+1), Position{Index: 9})
 		}
-		r.wantCrew(Crew{Workers: 1})
-		r.Open(worker(2), Position{Index: 1})
-		r.wantCrew(Crew{Workers: 1, Anonymous: true})
+		r.wantCrowded(false)
+		r.Open(worker(MaxWorkers+1), Position{Index: 1}).Close()
+		time.Sleep(time.Hour)
+		r.wantCrowded(true)
+		r.Forget("billing")
+		r.wantCrowded(false)
+	})
+}
+
+func TestANamePastTheLimitPreventsAYesUntilItHasRoom(t *testing.T) {
+	run(t, func(r *rig) {
+		for i := range MaxNames {
+			r.Expect(fmt.Sprint("app-", i))
+		}
+		r.wantCrowded(false)
+		r.Open(worker(1), Position{1, 7})
+		r.wantCrowded(true)
+		r.Forget("unheard-of")
+		r.wantCrowded(true)
+		r.Forget("app-0")
+		r.wantCrowded(false)
+		r.wantStanding(Standing{Position: Position{1, 7}, Holder: "ada", Present: true})
+	})
+}
+
+func (r *rig) wantCrowded(want bool) {
+	r.t.Helper()
+	if got := r.Standing("billing").Crowded; got != want {
+		r.t.Errorf("crowded is %v", got)
+	}
+}
+
+func TestGuestsTakeNoRoomFromWorkers(t *testing.T) {
+	run(t, func(r *rig) {
+		for i := range uint64(256) {
+			r.Open(Subscriber{Name: "billing", Holder: "ada", Instance: i + 2, Guest: true}, Position{Index: 1})
+		}
+		r.Open(worker(1), Position{9, 7})
+		r.wantCrew(Crew{Workers: 1, Most: 1})
+		r.wantStanding(Standing{Position: Position{9, 7}, Holder: "ada", Present: true})
+	})
+}
+
+func TestNobodyStandsInForAWorkerWithOtherCredentials(t *testing.T) {
+	run(t, func(r *rig) {
+		r.work(1, 2)
+		r.work(1)
+		r.Open(bob, Position{Index: r.last + 1})
+		r.work(1)
+		r.wantCrew(Crew{Workers: 2, Most: 3})
+	})
+}
+
+func TestARecountMissesNoWorkerThatRuns(t *testing.T) {
+	run(t, func(r *rig) {
+		r.Recall("billing", Roll{Generation: 1, Most: 3})
+		r.work(1, 2)
+		r.Recall("billing", Roll{Generation: 3})
+		r.want(health.Ready, "billing", 0, 0, "")
+		r.wantCrew(Crew{Workers: 2, Most: 2})
 	})
 }

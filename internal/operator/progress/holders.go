@@ -1,6 +1,7 @@
 package progress
 
-// A name belongs to the holder who used it first at this node. Anybody else who uses it is a guest.
+// A name belongs to the holder who used it first at this node. Anybody else who uses it shows as a guest.
+// Such a worker counts like any other, but never in place of the holder's.
 
 import (
 	"cmp"
@@ -10,7 +11,7 @@ import (
 	"tidewater.example/tidewater/internal/network/identity"
 )
 
-// Standing is how far all subscribers of a name have got, guests apart.
+// Standing is how far all workers of a name have got.
 type Standing struct {
 	// Position is that of the slowest, and zero if it is not known.
 	Position
@@ -26,21 +27,20 @@ func (b *Board) Standing(name string) Standing {
 	now := b.lock()
 	defer b.mu.Unlock()
 	b.prune(now)
-	s := Standing{Holder: b.holders[name]}
-	var positions []Position
-	workers := b.workers(name)
-	// One that has found no room is on the board without its name.
-	s.Crew = Crew{Workers: atOnce(workers), Most: b.crews[name], Anonymous: now < b.overflowUntil}
-	for _, r := range b.retired {
-		if r.who.Name == name && !b.isForeign(r.who) {
-			workers = append(workers, r)
-		}
+	s := Standing{Holder: b.holders[name], Crew: Crew{Workers: b.count(now, name), Crowded: b.crowded}}
+	if c := b.crews[name]; c != nil {
+		s.Most, s.Crowded = c.Most, c.crowded
 	}
-	for _, r := range workers {
+	var positions []Position
+	for _, r := range b.readers {
+		// One that was retired counts for as long as it may be between two signs of life.
+		if r.who.Name != name || r.who.Guest || (r.forgotten && (b.isForeign(r.who) || now-r.forgottenAt >= MissedAfter)) {
+			continue
+		}
 		positions = append(positions, r.positions(now)...)
-		s.Present = s.Present || r.present(now)
-		s.Anonymous = s.Anonymous || r.seemsShared(now)
-		s.Early = s.Early || (len(r.connections) > 0 && now < missedAfter)
+		s.Present = s.Present || (!b.isForeign(r.who) && (r.present(now) || r.probe(now)))
+		s.Anonymous = s.Anonymous || r.mistakable
+		s.Early = s.Early || (r.who.Instance == 0 && r.life.from != 0 && now < MissedAfter)
 	}
 	if len(positions) == 0 {
 		return s
@@ -56,15 +56,9 @@ func (b *Board) Standing(name string) Standing {
 func (b *Board) Assign(name, holder string) {
 	now := b.lock()
 	defer b.mu.Unlock()
-	if CheckName(name) != nil {
-		return
-	}
-	if b.holders[name] != holder {
-		delete(b.crews, name)
-	}
-	b.holders[name] = holder
-	if !b.has(name) {
-		b.find(now, Subscriber{Name: name, Holder: holder})
+	if CheckName(name) == nil && b.enlist(name) != nil {
+		b.holders[name] = holder
+		b.expect(now, name)
 	}
 }
 
@@ -74,9 +68,6 @@ func (b *Board) Names() []string {
 	defer b.mu.Unlock()
 	return slices.Sorted(maps.Keys(b.holders))
 }
-
-// Claimed wakes one goroutine when a subscriber has added to Names or Crews.
-func (b *Board) Claimed() <-chan struct{} { return b.claimed }
 
 // claim gives a subscriber its name, if nobody has that.
 func (b *Board) claim(who Subscriber) {
@@ -100,5 +91,5 @@ func (b *Board) isOwnLag(r *Reader) bool {
 
 // has reports whether a name has an entry that is no guest's.
 func (b *Board) has(name string) bool {
-	return slices.ContainsFunc(b.readers, func(r *Reader) bool { return r.who.Name == name && !b.isGuest(r.who) })
+	return slices.ContainsFunc(b.readers, func(r *Reader) bool { return r.who.Name == name && r.isWorker() && !b.isForeign(r.who) })
 }

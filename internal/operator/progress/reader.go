@@ -17,13 +17,18 @@ type Reader struct {
 	open    int
 	heardAt time.Duration
 	life    life
-	callers
+	calls
+	// wanted is its name, while the board has no room for that.
+	wanted string
 	// reports says that it is known to report, and unresponsive that it stopped long before the call ended.
 	reports, unresponsive bool
-	// polls says that it makes one call after another. Any other has left with the end of its call, until it reports.
-	polls, left bool
-	// forgotten says that it was retired during a call, and has not reported since.
-	forgotten bool
+	// ended says that its last call ended without a page to apply, and left that it has not reported since.
+	ended, left bool
+	// mistakable says that the last report may have been its own or another's, and so counted for neither.
+	mistakable bool
+	// forgotten says that it was retired, at forgottenAt, and has shown no life since.
+	forgotten   bool
+	forgottenAt time.Duration
 	// replays says that it has no name, is in another process, began with old commands and has yet to
 	// catch up, as a tail from the start. Its lag is of its own choosing, and is not the node's.
 	replays bool
@@ -92,10 +97,12 @@ func (r *Reader) Close() {
 	b := r.board
 	now := b.lock()
 	defer b.mu.Unlock()
-	b.noteEnd(r)
-	r.left = !r.polls
+	b.count(now, r.who.Name)
+	r.open--
+	r.ended = r.open == 0 && r.pageEnd == 0
+	r.left = r.ended
 	r.heardAt, r.unresponsive = now, r.reports && now-r.heardAt > givenUpAfter
-	if r.open--; r.who.Name == "" || r.forgotten && r.open == 0 {
+	if r.who.Name == "" || r.forgotten && r.ended {
 		b.remove(func(other *Reader) bool { return other == r })
 	}
 }
@@ -128,5 +135,5 @@ func (r *Reader) sitsOn(now time.Duration, index uint64) bool {
 
 // present reports whether the application is there, or was just now.
 func (r *Reader) present(now time.Duration) bool {
-	return r.open > 0 || r.applied.Load().Index > 0 && now-r.heardAt < missedAfter
+	return r.open > 0 || r.applied.Load().Index > 0 && now-r.heardAt < MissedAfter
 }

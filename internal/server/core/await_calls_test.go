@@ -52,6 +52,9 @@ func (c *cluster) startWorker(depot *tidewater.Receiver, m manner) *dispatcher {
 		c.must(err)
 		running.Go(func() {
 			for call.Receive() {
+				if d.hangs.Load() {
+					continue
+				}
 				apply(call.Msg().GetCommands())
 				_, _ = service.Report(ctx, connect.NewRequest(&v1.ReportRequest{Subscriber: who, NextIndex: next}))
 			}

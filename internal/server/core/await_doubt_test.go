@@ -65,6 +65,8 @@ func TestAwaitMissesTheDepotsThatARestoreHasMadeTheRosterForget(t *testing.T) {
 		c.wantAwait(client, arrival(2, ""), "[{known unattended 0}]")
 		c.must(relay.Close())
 		c.startDispatcher(known.Reader)
+		c.wantAwait(client, arrival(2, ""), "[{known unknown 0}]")
+		c.expect("known")
 		c.wantAwait(client, arrival(2, ""), "yes at 2")
 	})
 }

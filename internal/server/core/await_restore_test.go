@@ -146,7 +146,9 @@ func TestAwaitMissesASubscriptionThatNeitherTheBackupNorItsReceiverRecalls(t *te
 		c.wantAwait(client, arrival(2, ""), "[{diskless unknown 0}]")
 		time.Sleep(2 * enrolment)
 		c.wantAwait(client, arrival(2, ""), "[{diskless unknown 0}]")
-		c.startDispatcher(diskless.Reader)
+		c.startDispatcher(diskless.Reader) // It may have had a second worker.
+		c.wantAwait(client, arrival(2, ""), "[{diskless unknown 0}]")
+		c.expect("diskless")
 		c.wantAwait(client, arrival(2, ""), "yes at 2")
 	})
 }

@@ -44,15 +44,21 @@ func (c *cluster) readerAs(holder string, depot *tidewater.Receiver) tidewater.R
 type dispatcher struct {
 	// stuckAt is an index that it does not get through.
 	stuckAt atomic.Uint64
-	stop    func()
+	// hangs keeps a worker that streams from reporting.
+	hangs atomic.Bool
+	stop  func()
 }
 
 func (c *cluster) startDispatcher(from tidewater.Reader) *dispatcher {
+	return c.startNamed("dispatch", from)
+}
+
+func (c *cluster) startNamed(name string, from tidewater.Reader) *dispatcher {
 	ctx, cancel := context.WithCancel(c.ctx)
 	var running sync.WaitGroup
 	d := &dispatcher{stop: func() { cancel(); running.Wait() }}
 	running.Go(func() {
-		for command, err := range from.Named("dispatch").Subscribe(ctx, tidewater.From(1)) {
+		for command, err := range from.Named(name).Subscribe(ctx, tidewater.From(1)) {
 			for err == nil && ctx.Err() == nil && command.Index == d.stuckAt.Load() {
 				time.Sleep(time.Millisecond)
 			}

@@ -3,6 +3,7 @@ package core_test
 // Await, where several workers may share a name at one depot.
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -19,7 +20,9 @@ import (
 // readAs makes one call in JSON, on a connection of its own.
 func (c *cluster) readAs(instance uint64, depot *tidewater.Receiver, next uint64) {
 	c.t.Helper()
-	worker := transport.HTTPClientUntil(c.ctx, c.authority.Credentials(identity.Client, "ada"), c.net, identity.Receiver)
+	life, hangUp := context.WithCancel(c.ctx)
+	defer hangUp()
+	worker := transport.HTTPClientUntil(life, c.authority.Credentials(identity.Client, "ada"), c.net, identity.Receiver)
 	service := tidewaterv1connect.NewSubscribeServiceClient(worker, "https://"+depot.Addr(), connect.WithProtoJSON())
 	_, err := service.Read(c.ctx, connect.NewRequest(&v1.ReadRequest{
 		Subscriber: &v1.Subscriber{Name: "dispatch", Instance: instance},
@@ -36,9 +39,10 @@ func TestAwaitMissesTheSlowerOfTwoWorkersWithoutAnInstance(t *testing.T) {
 		time.Sleep(enrolment)
 		c.readAs(0, depot, 2)
 		c.readAs(0, depot, 3)
-		c.wantAwait(client, arrival(2, ""), "[{depot anonymous 2}]")
+		c.wantAwait(client, tidewater.Arrival{Index: 2, Name: "dispatch", Timeout: time.Second}, "[{depot behind 1}]")
+		c.wantAwait(client, arrival(2, ""), "[{depot ")
 		c.readAs(7, depot, 3)
-		c.wantAwait(client, arrival(2, ""), "yes at 1")
+		c.wantAwait(client, arrival(2, ""), "[{depot short 2}]")
 	})
 }
 

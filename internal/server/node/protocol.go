@@ -86,7 +86,7 @@ func (n *Node) Dial(ctx context.Context, addr string, p Protocol) (*transport.Co
 func (n *Node) frame(s *transport.Session) *transport.Conn {
 	return revocation.NewConn(s, n.Credentials(), func(notice []byte) error {
 		n.renewals.Learn(s.Peer, notice)
-		return n.revocations.Learn(notice)
+		return n.revocations.Hear(notice)
 	})
 }
 

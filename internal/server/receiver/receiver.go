@@ -95,7 +95,8 @@ func Start(ctx context.Context, config Config) (*Receiver, error) {
 	})
 	known.learnHistory(n.Credentials()) // The relay may have met a node already.
 	tell()
-	names := known.loadNames(r.Progress())
+	known.loadNames(n.Name(), r.Progress())
+	names := r.Progress().Rolls()
 	reporter = fleet.StartReporter(n, known.all(), r.Progress(), func(cores []string) {
 		if known.learn(cores) {
 			tell()
@@ -111,7 +112,7 @@ func Start(ctx context.Context, config Config) (*Receiver, error) {
 	life, end := context.WithCancel(context.WithoutCancel(ctx))
 	var saving sync.WaitGroup
 	saving.Go(func() { known.keepUplink(life, uplink, r.Uplink) })
-	saving.Go(func() { known.keepNames(life, names, r.Progress()) })
+	saving.Go(func() { known.keepNames(life, n.Name(), names, r.Progress()) })
 	return &Receiver{
 		node: n, relay: r, reporter: reporter, seeds: known, own: subscribe.NewPlaces().For(n.Name(), r),
 		stopSaving: func() {

@@ -1,12 +1,12 @@
 package receiver
 
 import (
+	"context"
 	"log/slog"
 	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
-	"time"
 
 	"tidewater.example/tidewater/internal/agreement/record"
 	"tidewater.example/tidewater/internal/base/bounded"
@@ -132,13 +132,19 @@ func writeFile(path string, text []byte) error {
 
 // flush waits a moment for what is yet to be saved.
 func (s *seeds) flush() {
+	ctx, cancel := context.WithTimeout(context.Background(), stream.Promise)
+	defer cancel()
+	s.awaitSaved(ctx)
+}
+
+func (s *seeds) awaitSaved(ctx context.Context) {
 	s.mu.Lock()
 	saved := s.saved
 	s.mu.Unlock()
 	if saved != nil {
 		select {
 		case <-saved:
-		case <-time.After(stream.Promise):
+		case <-ctx.Done():
 		}
 	}
 }

@@ -160,6 +160,9 @@ type visit struct {
 
 type visitKey struct{}
 
+// Session returns the connection of the call that ctx belongs to.
+func Session(ctx context.Context) *transport.Session { return ctx.Value(visitKey{}).(visit).Session }
+
 // Caller returns who made the call that ctx belongs to.
 func Caller(ctx context.Context) identity.Peer {
 	if v, ok := ctx.Value(visitKey{}).(visit); ok {

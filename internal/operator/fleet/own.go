@@ -1,0 +1,108 @@
+package fleet
+
+// Applications may read at a core too. For await, that core is then a depot, which reports to itself.
+
+import (
+	"context"
+	"maps"
+	"strings"
+
+	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/agreement/facts"
+	"tidewater.example/tidewater/internal/base/wake"
+	"tidewater.example/tidewater/internal/operator/progress"
+)
+
+// corePrefix comes before a core's name where the roster has its subscriptions. The
+// member with the bare name says that the core is missing, and goes when it is back.
+const corePrefix = "core:"
+
+func isAtCore(key string) bool { return strings.HasPrefix(key, corePrefix) }
+
+// answerOwn is a receiver's part in an inquiry, until ctx ends. The first answer is given before it returns.
+func (v *View) answerOwn(ctx context.Context, q *inquiry) {
+	if q.GetZone() != "" && q.GetZone() != v.node.Zone() {
+		return
+	}
+	tell := func(news map[uint64]*v1.Standing) {
+		s := news[q.number]
+		s.Receiver, s.Zone, s.Answered = corePrefix+v.name, v.node.Zone(), true
+		v.mu.Lock()
+		defer v.mu.Unlock()
+		q.untold[nil] = s
+		q.news.Raise()
+	}
+	a := newAnswerer(v.config.Progress, v.started)
+	a.take(&v1.Poll{Questions: q.questions()})
+	first, _ := a.look()
+	tell(first)
+	go a.run(ctx, tell)
+}
+
+// recordOwn keeps the roster and the core's board in line, until ctx ends.
+func (v *View) recordOwn(ctx context.Context) {
+	board, forgotten := v.config.Progress, generations{}
+	for current := false; ctx.Err() == nil; {
+		if !current && len(board.Rolls())+len(v.roster()[corePrefix+v.name].Subscriptions) > 0 {
+			_, err := v.readIndex(ctx) // the facts of a core that has just started may be old
+			current = err == nil
+		}
+		if current {
+			v.followRoster(forgotten)
+			_ = v.enrolOwn(ctx, forgotten) // the next round finds what did not get through
+		}
+		rest, cancel := context.WithTimeout(ctx, pollEvery/4)
+		select {
+		case <-board.Claimed():
+		case <-rest.Done():
+		}
+		cancel()
+		_ = wake.After(ctx, answerEvery) // the loop looks at ctx
+	}
+}
+
+// followRoster tells the board what the roster has. forgotten has the retirements that it has been told of.
+func (v *View) followRoster(forgotten generations) {
+	board, m := v.config.Progress, v.roster()[corePrefix+v.name]
+	maps.DeleteFunc(forgotten, func(name string, g facts.Generation) bool { return m.Subscriptions[name] != g })
+	for name, g := range m.Subscriptions {
+		switch {
+		case g.Expected():
+			board.Recall(name, progress.Roll{Generation: uint64(g), Most: m.Workers[name]})
+		case forgotten[name] != g:
+			forgotten[name] = g
+			board.Forget(name)
+		}
+	}
+	for name, holder := range m.Holders {
+		board.Assign(name, holder)
+	}
+}
+
+// enrolOwn has the cores agree on what the roster lacks of the board.
+func (v *View) enrolOwn(ctx context.Context, forgotten generations) error {
+	roster, self := v.roster(), corePrefix+v.name
+	names, about, c := generations{}, details{}, census{crews: map[string]facts.Crew{}}
+	for name, roll := range v.config.Progress.Rolls() {
+		key := keyOf(self, name)
+		crew := facts.Crew{Generation: max(facts.Generation(roll.Generation), forgotten[name]|1), Workers: roll.Most}
+		if roster.IsNews(key, crew.Generation) {
+			names[key] = crew.Generation
+		}
+		if roll.Most > 1 && (names[key] != 0 || roster.Lacks(key, crew)) {
+			c.crews[key] = crew
+		}
+		if _, held := roster[self].Holders[name]; !held && roster.Of(key) == crew.Generation {
+			if holder := v.config.Progress.Standing(name).Holder; holder != "" {
+				about[key] = holder
+			}
+		}
+		if zone := roster[self].Zone; zone == nil || *zone != v.node.Zone() {
+			about[self] = v.node.Zone()
+		}
+	}
+	if err := v.enrol(ctx, names, about); err != nil {
+		return err
+	}
+	return v.recordCensus(ctx, c)
+}
