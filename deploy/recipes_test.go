@@ -9,6 +9,8 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"tidewater.example/tidewater/internal/storage/vfs"
 )
 
 // Each of these is in one block of the guide.
@@ -19,10 +21,12 @@ type shelf struct {
 	t            *testing.T
 	dir, backups string
 	written      []string
+	// says is what stands for the output of the program.
+	says string
 }
 
 func newShelf(t *testing.T) *shelf {
-	s := &shelf{t: t, dir: t.TempDir(), backups: t.TempDir()}
+	s := &shelf{t: t, dir: t.TempDir(), backups: t.TempDir(), says: "unknown format version 5"}
 	s.check(os.Mkdir(s.backups+"/before-upgrade", 0o700))
 	return s
 }
@@ -50,7 +54,7 @@ func (s *shelf) run(text string) bool {
 	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(readGuide(s.t), -1) {
 		if strings.Contains(block[1], text) {
 			script := strings.NewReplacer(" -o tidewater", "", "/var/lib/tidewater", s.dir, "/run/tidewater", s.dir+"/run", "/mnt/backup", s.backups,
-				"systemctl", ":", "runuser", ":").Replace(block[1])
+				"systemctl", ":", "runuser", "echo "+s.says).Replace(block[1])
 			return exec.CommandContext(s.t.Context(), "sh", "-c", script).Run() == nil
 		}
 	}
@@ -71,7 +75,7 @@ func (s *shelf) holds(log string, deep bool) (found bool) {
 
 func TestRecipesThatAreRunAgainDestroyNoLog(t *testing.T) {
 	s := newShelf(t)
-	for _, recipes := range [][]string{{restore, restore}, {keep, goBack, goBack}} {
+	for _, recipes := range [][]string{{restore, restore}, {goBack, goBack}} {
 		for _, recipe := range recipes {
 			s.write()
 			s.run(recipe)
@@ -102,11 +106,32 @@ func TestRecipesThatAreRunAgainDestroyNoLog(t *testing.T) {
 func TestTheWayBackByRestoreKeepsTheRoster(t *testing.T) {
 	s := newShelf(t)
 	s.write()
-	s.check(os.WriteFile(s.backups+"/before-upgrade/roster.json", []byte("depots"), 0o600))
-	if !s.run(keep) || !s.run(goBack) {
+	s.check(os.WriteFile(s.dir+"/roster.json", []byte("depots"), 0o600))
+	if !s.run(keep) || !s.run(putBack) || !s.run(goBack) {
 		t.Fatal("a recipe failed")
 	}
 	if roster, err := os.ReadFile(s.dir + "/roster.json"); string(roster) != "depots" {
 		t.Fatalf("the roster is %q: %v", roster, err)
 	}
+}
+
+func TestGoingBackLeavesACoreAloneThatWentOnWithTheEarlierRelease(t *testing.T) {
+	s := newShelf(t)
+	s.write()
+	s.run(keep)
+	s.says = "commands 1 to 20"
+	if later := s.write(); !s.run(putBack) || !s.holds(later, false) {
+		t.Fatalf("%s is no longer in place", later)
+	}
+}
+
+func TestTheFilesOfACoreThatStillRunsAreNotKept(t *testing.T) {
+	s := newShelf(t)
+	s.write()
+	lock, err := vfs.OS{}.Lock(s.dir)
+	s.check(err)
+	if s.run(keep) {
+		t.Error("the recipe goes on")
+	}
+	s.check(lock.Close())
 }

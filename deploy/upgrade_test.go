@@ -30,7 +30,6 @@ var earlierProgram = flag.String("earlier", "", "the program of the release to u
 const (
 	keptFolder = "/var/lib/tidewater/before-upgrade"
 	setAside   = `find /var/lib/tidewater -maxdepth 1 -type f ! -name revocations.pem -exec mv -t "$(mktemp -d /var/lib/tidewater/failed-upgrade.XXXXXX)" {} +`
-	keepRoster = "find /mnt/backup/before-upgrade -name roster.json -exec install -m 600 -o tidewater {} /var/lib/tidewater/ ';'"
 	retire     = `mv -T /var/lib/tidewater/before-upgrade "$(mktemp -d /var/lib/tidewater/failed-upgrade.XXXXXX)"`
 )
 
@@ -56,11 +55,18 @@ func TestUpgradeAndGoBack(t *testing.T) {
 	s.awaitStatus("three cores run", func(r report) bool { return r.count("down") == len(nodes)-3 })
 	s.stop(cores[:3]...)
 	s.putBack()
+	s.start(nodes...)
+	s.awaitHealth()
+	for _, core := range cores {
+		s.follow(core, "rm -rf "+keptFolder+" /var/lib/tidewater/failed-upgrade.*")
+	}
 	s.submitWhile(func() {})
 	s.readAll()
 
-	// The second works, and is given up after it has committed.
-	s.stop(nodes...)
+	// The second works, and is given up after it has committed. The core that stops first lacks the last commands.
+	s.stop(cores[0])
+	s.submitWhile(func() { s.stop(slices.Concat(cores[1:], depots)...) })
+	lastAcked := slices.Max(slices.Collect(maps.Keys(s.acked)))
 	kept := s.upgrade(nodes...)
 	s.awaitHealth()
 	s.submitWhile(func() { s.powerOff(cores...) }) // so that some commands have an epoch which the earlier release never saw
@@ -71,7 +77,7 @@ func TestUpgradeAndGoBack(t *testing.T) {
 		t.Fatal("the new version has changed a file that the kept folder shares")
 	}
 	end, exported := s.restoreKept()
-	maps.DeleteFunc(s.acked, func(index uint64, _ string) bool { return index > end })
+	maps.DeleteFunc(s.acked, func(index uint64, _ string) bool { return index > max(end, lastAcked) })
 	after := s.readAll()
 	sameData := func(a, b printed) bool { return bytes.Equal(a.Data, b.Data) }
 	if end >= uint64(len(before)) || !slices.EqualFunc(before, slices.Concat(after[:len(after)-1], exported), sameData) {
@@ -122,28 +128,25 @@ func (s *site) putBack() {
 			"find "+keptFolder+" -type f ! -name revocations.pem -exec mv -t /var/lib/tidewater {} +",
 			retire, "rm -f /run/tidewater/*.mark")
 	}
-	s.start(nodes...)
-	s.awaitHealth()
-	for _, core := range cores {
-		s.follow(core, "rm -rf "+keptFolder+" /var/lib/tidewater/failed-upgrade.*")
-	}
 }
 
-// restoreKept returns the last index in the kept folder, and the later commands as the folder that was set aside has them.
+// restoreKept returns the last index in the kept folders, and the later commands as the folder that was set aside has them.
 func (s *site) restoreKept() (end uint64, exported []printed) {
-	verified, err := s.try("east-1", "tidewater verify --data-dir "+keptFolder)
-	s.check(err)
-	end, err = strconv.ParseUint(regexp.MustCompile(`commands +\d+ to (\d+)`).FindStringSubmatch(verified)[1], 10, 64)
-	s.check(err)
 	s.awaitStatus("east-1 has all", func(r report) bool { return r.Nodes[0].LastIndex == r.LastIndex })
 	s.stop(nodes...)
-	output, err := s.try("east-1", fmt.Sprint("tidewater export --data-dir /var/lib/tidewater --from ", end+1))
+	output, err := s.try("east-1", "tidewater export --data-dir /var/lib/tidewater")
 	s.check(err)
 
-	s.installProgram(true, append(nodes, adminMachine)...)
-	s.check(os.CopyFS(s.local("", "/mnt/backup/before-upgrade"), os.DirFS(s.local("east-1", keptFolder))))
+	s.putBack()
+	s.start(cores...)
+	s.awaitStatus("the cores are ready", func(r report) bool { return r.count("ready")+r.count("leading") == len(cores) })
+	saved := s.follow("east-1", "tidewater backup"+withConfig+" --to /mnt/backup/before-upgrade")
+	end, err = strconv.ParseUint(regexp.MustCompile(`commands +\d+ to (\d+)`).FindStringSubmatch(saved)[1], 10, 64)
+	s.check(err)
+	s.stop(cores...)
 	for _, core := range cores {
-		s.follow(core, setAside, "tidewater restore"+withConfig+" --from /mnt/backup/before-upgrade", keepRoster, retire)
+		s.follow(core, strings.Replace(setAside, "-exec", "! -name roster.json -exec", 1),
+			"tidewater restore"+withConfig+" --from /mnt/backup/before-upgrade")
 	}
 	s.start(nodes...)
 	if *earlierProgram == "" {
@@ -151,7 +154,7 @@ func (s *site) restoreKept() (end uint64, exported []printed) {
 	}
 	s.awaitHealth()
 	s.follow(adminMachine, "tidewater revoke")
-	return end, s.parsePrinted(output)
+	return end, s.parsePrinted(output)[end:]
 }
 
 // submitWhile commits commands that are no lines of text, and goes on sending during work.
