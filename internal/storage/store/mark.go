@@ -43,6 +43,9 @@ type mark struct {
 	mu   sync.Mutex // Guards the fields below.
 	file vfs.File   // Nil unless the mark is being kept.
 	at   position
+	// spared says that the file is that of the log which a draft is to replace, and is left alone. A draft
+	// has no part in any history, so it disproves nothing, and its restore can be given up.
+	spared bool
 }
 
 // place says where the mark of a log lies.
@@ -78,6 +81,7 @@ func (m *mark) encode(at position) []byte { return sealed(at.append(cloneOrNil(m
 func (m *mark) keep(at position) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	m.spared = false
 	if m.at = at; m.file != nil {
 		return m.file.WriteAt(0, m.encode(at))
 	}
@@ -133,7 +137,22 @@ func (m *mark) remove() error {
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	if m.spared {
+		return nil
+	}
 	return errors.Join(ignoreMissing(m.fs.Remove(m.path)), closeFile(&m.file))
+}
+
+// removeSpared is for a log that is about to be more than a draft.
+func (m *mark) removeSpared() error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if !m.spared {
+		return nil
+	}
+	err := ignoreMissing(m.fs.Remove(m.path))
+	m.spared = err != nil
+	return err
 }
 
 func (m *mark) close() error {

@@ -93,7 +93,7 @@ func (l *Log) open(id Identity, markDir string) (state record.State, err error) 
 	}
 	marked, sure := l.mark.read()
 	if !sure {
-		marked = position{}
+		marked, l.mark.spared = position{}, l.meta.charter.Stage == record.Drafted
 	}
 	if l.meta.version >= formatVersion { // A conversion changes the folder.
 		l.names.atStart, err = l.fs.List(l.dir)

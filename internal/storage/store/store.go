@@ -229,6 +229,11 @@ func (l *Log) Charter() record.Charter { return l.currentMeta().charter }
 func (l *Log) SetCharter(charter record.Charter) error {
 	l.metaMu.Lock()
 	defer l.metaMu.Unlock()
+	if charter.Stage != record.Drafted {
+		if err := l.mark.removeSpared(); err != nil {
+			return err
+		}
+	}
 	m := l.currentMeta()
 	m.charter = charter
 	return l.explain(l.setMeta(m))
