@@ -22,7 +22,7 @@ const foundNext = "next      once all cores have been started, run this on the a
 type foundCommand struct {
 	ownerFlags
 	Timeout time.Duration `help:"How long to wait for the cores." default:"1m" placeholder:"TIME"`
-	Yes     bool          `help:"Do not ask before replacing a history that cores still serve."`
+	Yes     bool          `help:"Do not ask before replacing a history that cores still serve, or that silent ones could go on with."`
 }
 
 // Help is the long text of the command.
@@ -48,9 +48,8 @@ func (c *foundCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	founded, err := client.Found(ctx, folder, cluster.cores, c.Timeout, func(serving []string) error {
-		return confirm(ctx, fmt.Sprintf("the cluster still runs, on %s. The new history stops those cores for good, "+
-			"and lacks all that they have committed since its backup", strings.Join(serving, ", ")), c.Yes)
+	founded, err := client.Found(ctx, folder, cluster.cores, c.Timeout, func(serving, silent []string) error {
+		return confirm(ctx, rivalsText(serving, silent), c.Yes)
 	})
 	if err != nil {
 		return err
@@ -78,6 +77,21 @@ func (c *foundCommand) Run(ctx context.Context) error {
 			strings.Join(added, ", "))
 	}
 	return nil
+}
+
+// rivalsText says what a new history means for the cores that serve an earlier one, and for those that may.
+func rivalsText(serving, silent []string) string {
+	var lines []string
+	if len(serving) > 0 {
+		lines = append(lines, fmt.Sprintf("the cluster still runs, on %s. The new history stops those cores for good, "+
+			"and lacks all that they have committed since its backup", strings.Join(serving, ", ")))
+	}
+	if len(silent) > 0 {
+		lines = append(lines, fmt.Sprintf("nothing answers at %s. Cores there could be a majority of the earlier history, and go on "+
+			"acknowledging commands, which would all be lost. Reconnect them, or make sure that they are stopped for good",
+			strings.Join(silent, ", ")))
+	}
+	return strings.Join(lines, "\n")
 }
 
 func openAuthorityOf(dir, cluster string) (*admin.Folder, error) {

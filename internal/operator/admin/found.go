@@ -44,7 +44,7 @@ type founder struct {
 	client      Client
 	folder      *Folder
 	revocations []byte
-	consent     func(serving []string) error
+	consent     func(serving, silent []string) error
 	addresses   []string
 	answers     []historyAnswer
 	// renewed has the addresses that have taken the renewals.
@@ -59,8 +59,8 @@ type founder struct {
 // Found signs a manifest for the cores that wait for one, and returns once they have founded it. They get the
 // authority's revocations first. It then tells every core that it can reach, which stops those of earlier
 // histories. That last step is all that it does if no core waits, so it is safe to repeat. It asks consent before it signs
-// while other cores still serve, and takes any error for a no.
-func (c Client) Found(ctx context.Context, folder *Folder, cores []string, patience time.Duration, consent func(serving []string) error) (Founded, error) {
+// while other cores still serve, or silent ones could, and takes any error for a no.
+func (c Client) Found(ctx context.Context, folder *Folder, cores []string, patience time.Duration, consent func(serving, silent []string) error) (Founded, error) {
 	revocations, err := folder.Revocations()
 	if err != nil {
 		return Founded{}, err
@@ -84,7 +84,7 @@ func (c Client) Found(ctx context.Context, folder *Folder, cores []string, patie
 			return Founded{}, fmt.Errorf("the cores have not founded the history yet, and it is safe to run this again:\n%s", f.describe())
 		}
 		if len(waiting) > 0 {
-			err = f.authorize(ctx, waiting)
+			err = f.authorize(ctx, waiting, time.Since(f.start) < patience/2)
 		}
 		if err := errors.Join(err, wake.After(ctx, listGrace)); err != nil {
 			return Founded{}, err
@@ -171,6 +171,27 @@ func (f *founder) silent() (addresses []string) {
 	return addresses
 }
 
+// unreachable returns the silent addresses, but for those of revoked cores, which announce does reach.
+func (f *founder) unreachable() (addresses []string) {
+	for _, a := range f.answers {
+		if a.err != nil && !errors.Is(a.err, identity.ErrNoLongerTrusted) {
+			addresses = append(addresses, a.at)
+		}
+	}
+	return addresses
+}
+
+// silentMajority returns the unreachable addresses, if cores there could go on with an earlier history by themselves.
+// One that the manifest lacks shows that their list has changed since the backup, so any number could.
+func (f *founder) silentMajority(wanted record.Manifest) []string {
+	silent, listed := f.unreachable(), wanted.Addresses()
+	unlisted := func(address string) bool { return !slices.Contains(listed, address) }
+	if len(silent) > len(listed)/2 || slices.ContainsFunc(silent, unlisted) {
+		return silent
+	}
+	return nil
+}
+
 // renew hands the renewals, which a backup lacks, to each core that has turned up. Its own file may have expired.
 func (f *founder) renew(ctx context.Context, renewals []identity.Certificate) {
 	var lacking []string
@@ -195,7 +216,8 @@ func (f *founder) checkAnyAnswered() error {
 }
 
 // authorize hands the waiting cores a manifest. It signs another whenever a core has turned up at a new address.
-func (f *founder) authorize(ctx context.Context, waiting []historyAnswer) (err error) {
+// While it is early, it would rather wait for silent cores than ask about them.
+func (f *founder) authorize(ctx context.Context, waiting []historyAnswer, early bool) (err error) {
 	wanted := waiting[0].wanted()
 	var addresses []string
 	for _, a := range waiting {
@@ -223,8 +245,11 @@ func (f *founder) authorize(ctx context.Context, waiting []historyAnswer) (err e
 		wanted.Cores[place].Address = f.addressOf(hint)
 		wanted.Moved = wanted.Moved || wanted.Cores[place] != hint
 	}
-	if serving := f.serving(); len(serving) > 0 && f.firstRank == 0 {
-		if err := f.consent(serving); err != nil {
+	if serving, silent := f.serving(), f.silentMajority(wanted); len(serving)+len(silent) > 0 && f.firstRank == 0 {
+		if len(serving) == 0 && early {
+			return nil
+		}
+		if err := f.consent(serving, silent); err != nil {
 			return err
 		}
 		f.start = time.Now()
@@ -271,12 +296,7 @@ func (f *founder) announce(ctx context.Context) (_ Founded, err error) {
 	if err != nil {
 		return Founded{}, err
 	}
-	var silent []string
-	for _, a := range f.answers {
-		if a.err != nil && !errors.Is(a.err, identity.ErrNoLongerTrusted) {
-			silent = append(silent, a.at)
-		}
-	}
+	silent := f.unreachable()
 	answering := slices.DeleteFunc(slices.Clone(f.addresses), func(address string) bool { return slices.Contains(silent, address) })
 	f.client.Revoke(ctx, answering, slices.Concat(f.revocations, identity.HistoryPEM(history)))
 	result := Founded{History: history, Signed: f.firstRank > 0, Silent: silent}

@@ -14,6 +14,7 @@ import (
 	"tidewater.example/tidewater"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/operator/admin"
+	"tidewater.example/tidewater/internal/rigs/knownbug"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/internal/server/core/coretest"
 	"tidewater.example/tidewater/internal/storage/store"
@@ -37,11 +38,13 @@ func (c *cluster) operator() admin.Client {
 	return admin.Client{Credentials: c.authority.Credentials(identity.Operator, "operator"), Network: c.net}
 }
 
-func refuse(serving []string) error { return fmt.Errorf("no consent for %v", serving) }
+func refuse(serving, silent []string) error {
+	return fmt.Errorf("no consent for %v", slices.Concat(serving, silent))
+}
 
 func (c *cluster) found(addresses ...string) admin.Founded {
 	c.t.Helper()
-	founded, err := c.operator().Found(c.ctx, c.authorityFolder(), addresses, 20*time.Second, func([]string) error { return nil })
+	founded, err := c.operator().Found(c.ctx, c.authorityFolder(), addresses, 20*time.Second, func(_, _ []string) error { return nil })
 	c.must(err)
 	return founded
 }
@@ -165,6 +168,37 @@ func TestAReceiverOfTheOldSideFollowsToTheRestoredCores(t *testing.T) {
 		if undo, is := errors.AsType[*tidewater.EpochError](err); !is || undo.FirstIndex != 2 {
 			t.Errorf("a reader of an undone command got %v", err)
 		}
+	})
+}
+
+func TestNothingIsSignedUnaskedWhileSilentCoresCouldBeAMajority(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		g := newGrown(t)
+		g.stop(0, 1, 2)
+		g.startFounder(func(*faultfs.Memory, store.Identity) error {
+			g.draftFrom(g.backup, 0)
+			return nil
+		})
+		_, err := g.operator().Found(g.ctx, g.authorityFolder(), g.addresses, 5*stream.Promise, refuse)
+		if want := refuse(nil, g.addresses[1:]); fmt.Sprint(err) != want.Error() {
+			t.Fatalf("got %v, want %v", err, want)
+		}
+		g.awaitWaiting(0, "tidewater found")
+	})
+}
+
+func TestCoresThatNeverHearOfARestoreDoNotGoOn(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		g := newGrown(t)
+		g.stop(0, 1, 2)
+		g.startFounder(g.restored)
+		g.awaitReady(0)
+		g.stop(0)
+		var failure error
+		if !g.startBothAdded() {
+			failure = errors.New("a core of the undone history is ready")
+		}
+		knownbug.Always(t, "Cores that never hear of a restore go on with the old history", failure)
 	})
 }
 
