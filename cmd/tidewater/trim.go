@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
 	"syscall"
 
 	"connectrpc.com/connect"
@@ -54,19 +53,10 @@ func (c *trimCommand) confirm(ctx context.Context, report admin.Report) error {
 	if !c.Yes && report.Voting > 0 && c.Before > report.LastIndex+1 {
 		return fmt.Errorf("index %d is beyond the log, which ends at %d; nothing was trimmed", c.Before, report.LastIndex)
 	}
-	var warnings []string
-	if whom := report.Stranded(c.Before, c.PastSnapshot); len(whom) > 0 {
-		const warning = "without the commands before index %d, these cannot start or go on:\n  %s"
-		warnings = append(warnings, fmt.Sprintf(warning, c.Before, strings.Join(whom, "\n  ")))
+	if warning := report.TrimWarning(c.Before, c.PastSnapshot); warning != "" {
+		return confirm(ctx, warning, c.Yes)
 	}
-	if taken := report.Leftovers(c.Before); len(taken) > 0 {
-		const warning = "this deletes the last copies of commands from before the upgrade, which 'tidewater export' could save:\n  "
-		warnings = append(warnings, warning+strings.Join(taken, "\n  "))
-	}
-	if len(warnings) == 0 {
-		return nil
-	}
-	return confirm(ctx, strings.Join(warnings, "\n"), c.Yes)
+	return nil
 }
 
 // refusalIn returns the cores' reason if none has trimmed, and asking again would change nothing. A core that was

@@ -107,7 +107,10 @@ type TrimRequest struct {
 	// Commands below this index may go.
 	BeforeIndex uint64 `protobuf:"varint,1,opt,name=before_index,json=beforeIndex,proto3" json:"before_index,omitempty"`
 	// Lets commands after a line's newest snapshot go. Without it, such a request is refused.
-	PastSnapshot  bool `protobuf:"varint,2,opt,name=past_snapshot,json=pastSnapshot,proto3" json:"past_snapshot,omitempty"`
+	PastSnapshot bool `protobuf:"varint,2,opt,name=past_snapshot,json=pastSnapshot,proto3" json:"past_snapshot,omitempty"`
+	// Lets commands go that a subscription or a new depot may need, or that only a leftover has, like "trim --yes".
+	// Without it, such a request is refused.
+	Confirmed     bool `protobuf:"varint,3,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -152,6 +155,13 @@ func (x *TrimRequest) GetBeforeIndex() uint64 {
 func (x *TrimRequest) GetPastSnapshot() bool {
 	if x != nil {
 		return x.PastSnapshot
+	}
+	return false
+}
+
+func (x *TrimRequest) GetConfirmed() bool {
+	if x != nil {
+		return x.Confirmed
 	}
 	return false
 }
@@ -1584,10 +1594,11 @@ const file_tidewater_v1_status_proto_rawDesc = "" +
 	"\x19tidewater/v1/status.proto\x12\ftidewater.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1atidewater/v1/archive.proto\x1a\x1btidewater/v1/snapshot.proto\"\x0f\n" +
 	"\rStatusRequest\"B\n" +
 	"\x0eStatusResponse\x120\n" +
-	"\x06status\x18\x01 \x01(\v2\x18.tidewater.v1.NodeStatusR\x06status\"U\n" +
+	"\x06status\x18\x01 \x01(\v2\x18.tidewater.v1.NodeStatusR\x06status\"s\n" +
 	"\vTrimRequest\x12!\n" +
 	"\fbefore_index\x18\x01 \x01(\x04R\vbeforeIndex\x12#\n" +
-	"\rpast_snapshot\x18\x02 \x01(\bR\fpastSnapshot\"1\n" +
+	"\rpast_snapshot\x18\x02 \x01(\bR\fpastSnapshot\x12\x1c\n" +
+	"\tconfirmed\x18\x03 \x01(\bR\tconfirmed\"1\n" +
 	"\fTrimResponse\x12!\n" +
 	"\foldest_index\x18\x01 \x01(\x04R\voldestIndex\"1\n" +
 	"\rRevokeRequest\x12 \n" +

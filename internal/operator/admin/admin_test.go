@@ -135,7 +135,10 @@ func TestTrimReportsEachCore(t *testing.T) {
 	for i, failure := range []error{nil, errors.New("the disk failed"), nil} {
 		core := bind(t, cluster.Core(i))
 		core.Describe(func(s *v1.NodeStatus) { s.LastIndex = uint64(50 - i) })
-		core.HandleTrim(func(_ context.Context, before uint64, _ bool) (uint64, error) { return before - 1, failure })
+		core.HandleTrim(func(_ context.Context, r *v1.TrimRequest) (uint64, error) {
+			before := r.GetBeforeIndex()
+			return before - 1, failure
+		})
 		core.Serve()
 		addresses = append(addresses, core.Address())
 	}

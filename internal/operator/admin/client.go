@@ -38,10 +38,11 @@ type Outcome struct {
 	Code connect.Code
 }
 
-// Trim asks each core to trim its log. Value is the oldest index that it keeps.
+// Trim asks each core to trim its log, for a caller that has weighed Report.TrimWarning.
+// Value is the oldest index that it keeps.
 func (c Client) Trim(ctx context.Context, cores []string, beforeIndex uint64, pastSnapshot bool) []Outcome {
 	return c.callAll(ctx, cores, func(ctx context.Context, admin tidewaterv1connect.AdminServiceClient) (uint64, error) {
-		r, err := admin.Trim(ctx, connect.NewRequest(&v1.TrimRequest{BeforeIndex: beforeIndex, PastSnapshot: pastSnapshot}))
+		r, err := admin.Trim(ctx, connect.NewRequest(&v1.TrimRequest{BeforeIndex: beforeIndex, PastSnapshot: pastSnapshot, Confirmed: true}))
 		if err != nil {
 			return 0, err
 		}

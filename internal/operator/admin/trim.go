@@ -10,6 +10,20 @@ import (
 	"tidewater.example/tidewater/internal/network/identity"
 )
 
+// TrimWarning says whom a trim strands and whose leftovers it takes. It is empty if the trim needs no consent.
+func (r Report) TrimWarning(before uint64, pastSnapshot bool) string {
+	var warnings []string
+	if whom := r.Stranded(before, pastSnapshot); len(whom) > 0 {
+		const warning = "without the commands before index %d, these cannot start or go on:\n  %s"
+		warnings = append(warnings, fmt.Sprintf(warning, before, strings.Join(whom, "\n  ")))
+	}
+	if taken := r.Leftovers(before); len(taken) > 0 {
+		const warning = "this deletes the last copies of commands from before the upgrade, which 'tidewater export' could save:\n  "
+		warnings = append(warnings, warning+strings.Join(taken, "\n  "))
+	}
+	return strings.Join(warnings, "\n")
+}
+
 // Stranded says whom a trim would leave with no way to go on, as far as the report shows. It
 // says nothing of a trim that takes nothing, nor of a line for which the cores will refuse it.
 //

@@ -27,7 +27,7 @@ const (
 )
 
 // TrimFunc deletes what it can below an index, and returns the oldest index left.
-type TrimFunc func(ctx context.Context, beforeIndex uint64, pastSnapshot bool) (oldestIndex uint64, err error)
+type TrimFunc func(context.Context, *v1.TrimRequest) (oldestIndex uint64, err error)
 
 // Service implements the status and admin services.
 type Service struct {
@@ -69,7 +69,7 @@ func (o *Service) Trim(ctx context.Context, r *connect.Request[v1.TrimRequest]) 
 	if before, last := r.Msg.GetBeforeIndex(), o.status().GetLastIndex(); before > last+1 {
 		return nil, connect.NewError(connect.CodeOutOfRange, fmt.Errorf("index %d is beyond the log, which ends at %d here; nothing was trimmed", before, last))
 	}
-	oldest, err := (*trim)(ctx, r.Msg.GetBeforeIndex(), r.Msg.GetPastSnapshot())
+	oldest, err := (*trim)(ctx, r.Msg)
 	if _, refused := errors.AsType[*facts.RefusedError](err); refused {
 		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
 	} else if err != nil {

@@ -201,7 +201,7 @@ func Start(ctx context.Context, config Config) (_ *Core, err error) {
 	c.spreadSeats(c.seats.Load())
 	c.mountCoreList()
 	c.mountHistory()
-	c.node.HandleTrim(c.keeper.Trim)
+	c.node.HandleTrim(c.trimOnRequest)
 	c.node.HandleFinalize(c.finalize)
 	c.keeper.CheckFiles() // so that the core never tells others of a snapshot that it lacks
 	watchArchives := c.mountArchives()

@@ -68,7 +68,7 @@ func TestARequestThatACutOffCoreMakesLateChangesNothing(t *testing.T) {
 	}
 	trim := func(before uint64) call {
 		return func(ctx context.Context, client connect.HTTPClient, url string) error {
-			_, err := tidewaterv1connect.NewAdminServiceClient(client, url).Trim(ctx, connect.NewRequest(&v1.TrimRequest{BeforeIndex: before}))
+			_, err := tidewaterv1connect.NewAdminServiceClient(client, url).Trim(ctx, connect.NewRequest(&v1.TrimRequest{BeforeIndex: before, Confirmed: true}))
 			return err
 		}
 	}

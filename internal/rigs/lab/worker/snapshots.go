@@ -111,7 +111,7 @@ func trim(ctx context.Context, client connect.HTTPClient, core string, before ui
 	ctx, cancel := context.WithTimeout(ctx, env.Snapshots.Every)
 	defer cancel()
 	admin := tidewaterv1connect.NewAdminServiceClient(client, "https://"+core)
-	if _, err := admin.Trim(ctx, connect.NewRequest(&v1.TrimRequest{BeforeIndex: before})); err != nil {
+	if _, err := admin.Trim(ctx, connect.NewRequest(&v1.TrimRequest{BeforeIndex: before, Confirmed: true})); err != nil {
 		env.logger.Info("a core did not trim", "core", core, "error", err)
 	}
 }

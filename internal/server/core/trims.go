@@ -1,0 +1,35 @@
+package core
+
+import (
+	"context"
+	"errors"
+
+	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/agreement/facts"
+	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/operator/admin"
+)
+
+// trimOnRequest serves an operator's call.
+func (c *Core) trimOnRequest(ctx context.Context, r *v1.TrimRequest) (oldestIndex uint64, _ error) {
+	if !r.GetConfirmed() {
+		if err := c.checkStrandsNobody(ctx, r); err != nil {
+			return 0, err
+		}
+	}
+	return c.keeper.Trim(ctx, r.GetBeforeIndex(), r.GetPastSnapshot())
+}
+
+// checkStrandsNobody refuses a trim about which the command line would ask.
+func (c *Core) checkStrandsNobody(ctx context.Context, r *v1.TrimRequest) error {
+	targets := []admin.Target{{Role: identity.Core, Address: c.node.Address()}} // Its status names the others.
+	report := admin.Client{Credentials: c.node.Credentials(), Network: c.node.Network()}.Survey(ctx, targets, true)
+	if report.Voting == 0 {
+		return errors.New("nothing was trimmed: no core that votes has said who still needs these commands; try again")
+	}
+	warning := report.TrimWarning(r.GetBeforeIndex(), r.GetPastSnapshot())
+	if warning == "" {
+		return nil
+	}
+	return facts.Verdict{Refusal: facts.Needed, Text: warning + "\nnothing was trimmed; set confirmed if that is what you want"}.Err()
+}
