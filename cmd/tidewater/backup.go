@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,6 +21,8 @@ import (
 
 // proofPatience is how long a running core has to prove its log current.
 const proofPatience = 8 * stream.Promise
+
+const backUpAnother = "back up a core that is ready or, to copy just what this folder has, give only --data-dir and --to"
 
 type backupCommand struct {
 	dataFlag
@@ -100,16 +103,19 @@ func (c *backupCommand) learnEnd(ctx context.Context) (restore.Backup, error) {
 			time.Sleep(stream.Promise) // A core that is in touch stores a command's block within that.
 		}
 		return restore.Backup{Check: func(r store.Report) error {
+			own, theirs := max(r.Charter.Epoch.Number, r.Last.Branch.Number, r.End.Branch.Number), ahead.Detail.GetEpoch()
+			if r.Identity.Cluster == cluster && own < theirs {
+				return fmt.Errorf("this folder is of epoch %d, and %s has gone on in %d; %s", own, ahead.Name, theirs, backUpAnother)
+			}
 			if last := max(r.Last.NextIndex(), r.End.NextIndex()) - 1; r.Identity.Cluster == cluster && last < ahead.LastIndex {
-				return fmt.Errorf("this folder ends at index %d, and %s serves up to %d; back up a core that is ready or, to copy just what this folder has, give only --data-dir and --to",
-					last, ahead.Name, ahead.LastIndex)
+				return fmt.Errorf("this folder ends at index %d, and %s serves up to %d; %s", last, ahead.Name, ahead.LastIndex, backUpAnother)
 			}
 			return nil
 		}}, nil
 	}
 }
 
-// furthestCore returns the one with the most commands among the cores that serve, if any can be asked.
+// furthestCore returns the one with the latest epoch and the most commands among the cores that serve, if any can be asked.
 func (c *backupCommand) furthestCore(ctx context.Context) (cluster string, furthest admin.Node) {
 	credentials, err := identity.Load(c.Credentials)
 	if err != nil {
@@ -120,7 +126,8 @@ func (c *backupCommand) furthestCore(ctx context.Context) (cluster string, furth
 		targets = append(targets, admin.Target{Role: identity.Core, Address: address})
 	}
 	for _, n := range (admin.Client{Credentials: credentials}).Survey(ctx, targets, false).Nodes {
-		if n.Detail.NodeStatus != nil && n.Detail.GetWaitingFor() == "" && n.LastIndex > furthest.LastIndex {
+		further := cmp.Or(cmp.Compare(n.Detail.GetEpoch(), furthest.Detail.GetEpoch()), cmp.Compare(n.LastIndex, furthest.LastIndex))
+		if n.Detail.NodeStatus != nil && n.Detail.GetWaitingFor() == "" && further > 0 {
 			furthest = n
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/rigs/devcluster"
 	"tidewater.example/tidewater/internal/rigs/process/processtest"
+	"tidewater.example/tidewater/internal/storage/store"
 )
 
 func TestBackupThatLacksAcknowledgedCommandsFails(t *testing.T) {
@@ -41,4 +42,26 @@ func TestVerifySaysWhatItCannotCheckInAnOldBackup(t *testing.T) {
 	snapshots := must(filepath.Glob(filepath.Join(renewed, "*", "snapshots")))(t)
 	equal(t, "the error of removing", os.RemoveAll(snapshots[0]), nil)
 	fails(t, "lacks the snapshot at index 8", "", "verify", "--data-dir", renewed)
+}
+
+func TestBackupOfACoreThatMissedARestoreFails(t *testing.T) {
+	s := newSite(t)
+	s.submit("undone", "undone")
+	s.kill(0)
+	old := t.TempDir()
+	equal(t, "the error of copying a disk", os.CopyFS(old, os.DirFS(s.Nodes[0].DataDir)), nil)
+	s.restore(0, 1, 2)
+	s.submit("new")
+	s.positionAfter(3, "new")
+	fails(t, "this folder is of epoch", "", "backup", "--data-dir", old, "--to", t.TempDir(),
+		"--credentials", s.credentials(), "--cores", strings.Join(s.Nodes.Addresses(identity.Core), ","))
+}
+
+func TestExportOfAnUnfinishedBackupFails(t *testing.T) {
+	processtest.Parallel(t, processtest.SmallCluster)
+	backup := t.TempDir()
+	succeeds(t, "", "backup", "--data-dir", filepath.Join(copyOfRelease(t, "format-2"), "backup"), "--to", backup)
+	succeeds(t, "", "export", "--data-dir", backup)
+	equal(t, "the error of removing", os.Remove(filepath.Join(backup, store.BackupNote)), nil)
+	fails(t, "it was not finished", "", "export", "--data-dir", backup, "--key", "no command has this")
 }

@@ -11,6 +11,7 @@ import (
 	"tidewater.example/tidewater/internal/client/subscribe"
 	"tidewater.example/tidewater/internal/storage/archive"
 	"tidewater.example/tidewater/internal/storage/archive/commands"
+	"tidewater.example/tidewater/internal/storage/restore"
 	"tidewater.example/tidewater/internal/storage/store"
 	"tidewater.example/tidewater/internal/stream"
 )
@@ -110,6 +111,9 @@ func (c *exportCommand) exportArchive(ctx context.Context, q archive.Query,
 	}
 	if max(q.Since, q.Until) > h.End.Time {
 		fmt.Fprintf(os.Stderr, "tidewater: the archive ends at %s\n", h.End.Time.UTC().Format(subscribe.TimeLayout))
+	}
+	if len(h.Authority) == 0 && (q.Until == 0 || q.Until > h.End.Time) {
+		return restore.CheckBackupEnd(ctx, objects, h)
 	}
 	return nil
 }

@@ -84,6 +84,22 @@ func IsBackup(ctx context.Context, objects archive.Store) bool {
 	return err == nil && len(h.Authority) == 0
 }
 
+// CheckBackupEnd fails unless the history in a backup goes as far as the log did.
+func CheckBackupEnd(ctx context.Context, objects archive.Store, h *archive.History) error {
+	s, err := OpenArchive(ctx, objects, h)
+	if err != nil {
+		return err
+	}
+	return store.Report{Lost: s.lostEnd(h)}.Err()
+}
+
+func (s *Source) lostEnd(h *archive.History) error {
+	if s.Report.Lost == nil && h.End.Block < s.span().Last.Number {
+		return errShort
+	}
+	return s.Report.Lost
+}
+
 // VerifyBackup reads all of a backup that is an archive. It tells progress, which may be nil, how far it is.
 func VerifyBackup(
 	ctx context.Context, objects archive.Store, progress func(done, end archive.Point),
@@ -119,9 +135,7 @@ func VerifyBackup(
 			}
 		}
 	}
-	if h.End.Block < span.Last.Number {
-		r.Lost = cmp.Or(r.Lost, errShort)
-	}
+	r.Lost = s.lostEnd(h)
 	if found.Err() != nil {
 		return r, fmt.Errorf("the backup is %w: %w", store.ErrDamaged, found.Err())
 	}

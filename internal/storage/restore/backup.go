@@ -1,6 +1,7 @@
 package restore
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -164,32 +165,53 @@ func makeRoom(ctx context.Context, view *store.View, copied *atomic.Uint64) erro
 	return nil
 }
 
-// undoable is a store that can take back what was written through it.
+// undoable is a store that can take back what was written through it. Of several that begin an archive in one
+// place, only one creates its first object, and the others write and delete nothing.
 type undoable struct {
 	archive.Store
 	mu    sync.Mutex // Guards names.
 	names []string
 }
 
-func (u *undoable) note(name string) {
+// note refuses a name if the archive is another's.
+func (u *undoable) note(name string, created bool) error {
 	u.mu.Lock()
 	defer u.mu.Unlock()
+	if !created && len(u.names) == 0 {
+		return fmt.Errorf("%s %w: another backup has begun there", u.Store, store.ErrNotEmpty)
+	}
 	u.names = append(u.names, name)
+	return nil
 }
 
 func (u *undoable) Put(ctx context.Context, name string, content io.Reader, size int64) error {
-	u.note(name)
+	if err := u.note(name, false); err != nil {
+		return err
+	}
 	return u.Store.Put(ctx, name, content, size)
 }
 
+func (u *undoable) Delete(ctx context.Context, name string) error {
+	if err := u.note(name, false); err != nil {
+		return err
+	}
+	return u.Store.Delete(ctx, name)
+}
+
 func (u *undoable) Create(ctx context.Context, name string, content []byte) error {
-	u.note(name)
-	return u.Store.Create(ctx, name, content)
+	if err := u.Store.Create(ctx, name, content); err != nil {
+		return err
+	}
+	stored, err := readText(ctx, u.Store, name)
+	if err != nil {
+		return err
+	}
+	return u.note(name, bytes.Equal(stored, content))
 }
 
 func (u *undoable) undo(ctx context.Context) (err error) {
 	for _, name := range slices.Backward(u.names) {
-		err = errors.Join(err, u.Delete(ctx, name))
+		err = errors.Join(err, u.Store.Delete(ctx, name))
 	}
 	return err
 }

@@ -118,13 +118,18 @@ func (n note) write(ctx context.Context, to archive.Store) error {
 	return to.Put(ctx, store.BackupNote, bytes.NewReader(text), int64(len(text)))
 }
 
-func readNote(ctx context.Context, from archive.Store) (n note, _ error) {
-	object, _, err := from.Get(ctx, store.BackupNote)
+func readText(ctx context.Context, from archive.Store, name string) ([]byte, error) {
+	object, _, err := from.Get(ctx, name)
 	if err != nil {
-		return n, err
+		return nil, err
 	}
 	text, err := io.ReadAll(io.LimitReader(object, bounded.Text))
-	if err := errors.Join(err, object.Close()); err != nil {
+	return text, errors.Join(err, object.Close())
+}
+
+func readNote(ctx context.Context, from archive.Store) (n note, _ error) {
+	text, err := readText(ctx, from, store.BackupNote)
+	if err != nil {
 		return n, err
 	}
 	line, _, _ := bytes.Cut(text, []byte("\n"))
