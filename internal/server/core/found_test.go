@@ -191,6 +191,7 @@ func TestCoresThatNeverHearOfARestoreDoNotGoOn(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		g := newGrown(t)
 		g.stop(0, 1, 2)
+		g.moveAway(0) // or a client would learn of the restore, and pass that on
 		g.startFounder(g.restored)
 		g.awaitReady(0)
 		g.stop(0)

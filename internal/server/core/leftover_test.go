@@ -3,12 +3,15 @@ package core_test
 // A core that returns to a cluster which has deleted what it still has.
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"tidewater.example/tidewater"
+	"tidewater.example/tidewater/internal/rigs/knownbug"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/internal/storage/store"
 	"tidewater.example/tidewater/internal/stream"
@@ -82,5 +85,16 @@ func TestNoRetentionPassesASnapshotWhileACoreThatForbidsItIsAway(t *testing.T) {
 		for i := range c.cores {
 			c.check(i, 3)
 		}
+	})
+}
+
+func TestNoIndexIsCalledTrimmedWhileACoreKeepsIt(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := uneven(t, 0, 1)
+		_, err := c.first(c.subscriber(c.addresses...).Reader, tidewater.From(1))
+		if _, trimmed := errors.AsType[*tidewater.TrimmedError](err); !trimmed {
+			c.must(err)
+		}
+		knownbug.Always(t, "No reader gets a leftover from before v0.4.0", err)
 	})
 }
