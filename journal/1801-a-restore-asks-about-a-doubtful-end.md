@@ -22,6 +22,6 @@ source's report on its end was read. A time was never compared with the end.
 after the last note. That is the last second of blocks before a crash, and the accepts after them. The folder then equals
 that of a core which crashed a moment sooner. Closing that would take a second sync before each vote.
 
-**Tests.** `restore/ending_test.go`.
+**Tests.** `restore/ending_test.go`, and `TestRestoreAsksAboutAnArchiveThatLacksItsEnd`.
 
 **Cost.** One sync of 20 bytes a second, beside the writer. A backup of a disk that a power cut tore now asks.

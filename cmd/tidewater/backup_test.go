@@ -65,3 +65,11 @@ func TestExportOfAnUnfinishedBackupFails(t *testing.T) {
 	equal(t, "the error of removing", os.Remove(filepath.Join(backup, store.BackupNote)), nil)
 	fails(t, "it was not finished", "", "export", "--data-dir", backup, "--key", "no command has this")
 }
+
+func TestRestoreAsksAboutAnArchiveThatLacksItsEnd(t *testing.T) {
+	s, archived := newSite(t), t.TempDir()
+	succeeds(t, "", "archive", "--dir", s.Dir, "--to", archived)
+	equal(t, "the error of removing", os.Remove(must(filepath.Glob(filepath.Join(archived, "*", "end")))(t)[0]), nil)
+	fails(t, "the end of the log is damaged", "", "restore", "--from", archived, "--data-dir", t.TempDir(),
+		"--credentials", devcluster.CredentialsFile(s.Dir, s.Nodes[0].Name))
+}

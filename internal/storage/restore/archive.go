@@ -25,7 +25,7 @@ func OpenArchive(ctx context.Context, objects archive.Store, h *archive.History)
 	s := &Source{
 		Report: store.Report{
 			Identity: store.Identity{Cluster: h.Cluster, Cores: h.Cores},
-			Oldest:   following(h.Oldest), Last: last, End: last, Whole: true,
+			Oldest:   following(h.Oldest), Last: last, End: last, Whole: true, Lost: h.Doubt,
 		},
 		name: objects.String(), reader: archiveReader{h},
 		spans: []store.Span{{First: following(h.First), Oldest: following(h.Oldest), Last: last}},

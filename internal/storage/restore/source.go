@@ -87,8 +87,5 @@ func later(a, b archive.Point) archive.Point {
 
 // isLost tells what a source has lost from a failure to reach it.
 func isLost(err error) bool {
-	_, damaged := errors.AsType[*archive.DamageError](err)
-	_, missing := errors.AsType[*archive.GapError](err)
-	return damaged || missing || errors.Is(err, store.ErrDamaged) || errors.Is(err, fs.ErrNotExist) ||
-		vfs.IsFault(err)
+	return archive.IsLoss(err) || errors.Is(err, store.ErrDamaged) || errors.Is(err, fs.ErrNotExist) || vfs.IsFault(err)
 }
