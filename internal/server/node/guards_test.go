@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/identity/identitytest"
 	"tidewater.example/tidewater/internal/network/transport"
@@ -103,7 +104,7 @@ func TestEachRoleAgainstEachCall(t *testing.T) {
 	cluster := identitytest.New(t, 3)
 	n := start(t, Config{Credentials: cluster.Core(0)})
 	n.HandleFinalize(func(context.Context, stream.Format) error { return nil })
-	n.HandleTrim(func(_ context.Context, before uint64, _ bool) (uint64, error) { return before, nil })
+	n.HandleTrim(func(_ context.Context, r *v1.TrimRequest) (uint64, error) { return r.GetBeforeIndex(), nil })
 	operators := []identity.Role{identity.Operator}
 	for _, call := range []struct {
 		path, body string
