@@ -11,3 +11,6 @@ so a node in another does not serve it, and each block is checked against it. Th
 **Cost.** In a quiet stream `Locate` may wait for the next idle block, which follows a command within a second.
 
 **Test.** `TestLocateLooksOnlyInTheHistoryOfItsEnd`, which gets index 30 when the probes have no epoch.
+
+The same test found that after a trim of all commands, a time in the future "may be gone". No block was left to bisect. The
+block at the end now settles that: `TestLocateFindsATimeAfterAllThatIsTrimmed`.

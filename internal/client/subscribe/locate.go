@@ -21,7 +21,13 @@ const locateWait = 30 * stream.Promise
 // Locate returns the index of the first command whose time is not before since, or else end. All before end must
 // exist. It bisects by reading blocks, so it trusts a source no further than a subscription does.
 func Locate(ctx context.Context, source Source, since time.Time, end uint64) (uint64, error) {
-	return bisect(since, end, func(index uint64) (stream.Signed, error) { return headAt(ctx, source, Position{Index: index}) })
+	index, err := bisect(since, end, func(index uint64) (stream.Signed, error) { return headAt(ctx, source, Position{Index: index}) })
+	if isGone(err) && goesOnAt(err) >= end { // Only an empty block can show that they were all earlier.
+		if tip, failure := firstHead(ctx, source, Position{Index: end}, anyBlock); failure == nil && tip.Time.UTC().Before(since) {
+			return end, nil
+		}
+	}
+	return index, err
 }
 
 var errUndoneNode = errors.New("tidewater: a node is still in a history that was undone; try again")
@@ -31,6 +37,9 @@ func LocateIn(ctx context.Context, source Source, since time.Time, end Position)
 	tip, err := firstHead(ctx, source, end, anyBlock)
 	if err != nil {
 		return Position{}, err
+	}
+	if tip.Time.UTC().Before(since) {
+		return end, nil
 	}
 	index, err := bisect(since, end.Index, func(index uint64) (stream.Signed, error) {
 		head, err := headAt(ctx, source, positionIn(tip, index))

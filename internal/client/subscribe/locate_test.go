@@ -87,3 +87,13 @@ func TestLocateLooksOnlyInTheHistoryOfItsEnd(t *testing.T) {
 		t.Errorf("got %+v and %v", at, err)
 	}
 }
+
+func TestLocateFindsATimeAfterAllThatIsTrimmed(t *testing.T) {
+	const end = 100
+	since := stream.Time(end + 1).UTC()
+	index, err := subscribe.Locate(t.Context(), trimmedBefore(end), since, end)
+	at, errIn := subscribe.LocateIn(t.Context(), trimmedBefore(end), since, subscribe.Position{Index: end})
+	if index != end || at.Index != end || err != nil || errIn != nil {
+		t.Errorf("a node says %d and %v, and a reader %d and %v", index, err, at.Index, errIn)
+	}
+}
