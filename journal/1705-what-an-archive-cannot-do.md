@@ -1,6 +1,6 @@
 # What an archive cannot do
 
-These three come from the manual (L6, L7).
+These come from the manual (L6, L7, S5).
 
 **Damage that is first seen after the cores have trimmed is final.** No fix is possible with one copy. Holding the cores
 until a run has been read back was weighed. But it moves the last check, and no more: an object is kept for months, and may
@@ -17,3 +17,10 @@ snapshot that no line names, so holding them needs a list of replaced snapshots 
 stalled writer would then fill the disks with snapshots too. No command is lost, a restore says what it lacks, and the
 retention now keeps the earlier snapshot and the commands that lead from it.
 Test, expected to fail: `TestARegisteredArchiveGetsASnapshotThatIsReplacedWhileNoWriterRuns`.
+
+**A revoked core's key can forge an archive** (S5). This stays open too. Refusing all that such a core signed would fail
+sound archives, since a removal revokes. A block's time is the signer's own word. Demanding a good core's signature on the
+last run would fail an archive that has ended, and prove nothing of earlier runs, whose chain is no cryptographic hash. A
+fix needs such a chain, or the authority's signature over what a core had signed when it was revoked. `verify --cores`
+does refuse a forgery under a new id.
+Test, expected to fail: `TestAnArchiveThatACoreSignedAfterItsRevocationIsRefused`.

@@ -427,3 +427,24 @@ func TestOtherCommandsUnderTheSameEpochAreRefused(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestAHistoryThatTheArchiveWouldCallUndoneIsRefused(t *testing.T) {
+	for name, undo := range map[string]func(*archivetest.Log, uint64) *archivetest.Log{
+		"old copies": (*archivetest.Log).RollBack,
+		"restore":    (*archivetest.Log).Restore,
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := newFullBed(t)
+			original := b.log
+			b.log = undo(undo(original, 21), 21) // Its number is higher, as by a fast clock.
+			b.log.Grow(2, "undone")
+			b.write()
+			b.log = undo(original, 21)
+			b.log.Grow(5, "live")
+			err := b.once()
+			if reach, problem := b.reported(); !isA[*archive.RefusedError](err) || reach.Number > 21 || problem == "" {
+				t.Errorf("the cluster was told of block %d, and %q: %v", reach.Number, problem, err)
+			}
+		})
+	}
+}

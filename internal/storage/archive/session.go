@@ -64,6 +64,9 @@ func (w *Writer) begin(ctx context.Context, current bool) (*session, error) {
 	}
 	s.epoch, err = loadEpoch(ctx, w.Store, manifest)
 	if err == nil {
+		err = s.checkRank(ctx)
+	}
+	if err == nil {
 		err = s.resume(ctx)
 	}
 	if err == nil { // Readers take no notice of a new epoch until now, when it has its start.

@@ -2,12 +2,14 @@ package archive_test
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/rigs/knownbug"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/internal/storage/archive"
 )
@@ -186,4 +188,16 @@ func TestARepairReachesBackBeforeARestore(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestAnArchiveThatACoreSignedAfterItsRevocationIsRefused(t *testing.T) {
+	b := newFullBed(t)
+	reader := b.cluster.Credentials(identity.Client, "reader")
+	must(reader.AddRevocations(must(b.cluster.Revoke("core-1", time.Now()))(t)))(t)
+	b.write()
+	var failure error
+	if b.history().Trust(reader) == nil {
+		failure = errors.New("it passes for the cluster's")
+	}
+	knownbug.Always(t, "A revoked core's key can forge an archive", failure)
 }
