@@ -29,23 +29,42 @@ type theft struct {
 	addresses     []string
 	// revoked says that the honest core knows, and is in reach.
 	revoked atomic.Bool
+	// taken, unless nil, is a further address that leads to the thief.
+	taken atomic.Pointer[string]
 }
 
 func newTheft(t *testing.T) *theft {
 	thief := coretest.Start(t)
-	time.Sleep(time.Second)
+	inventor := thief.Client()
+	for range invented {
+		if _, err := inventor.Submit(t.Context(), nil); err != nil {
+			t.Fatal(err)
+		}
+	}
+	time.Sleep(2 * time.Second) // An archive gets blocks only once they are in the log.
 	honest := thief.StartAnother()
 	return &theft{Network: thief.Network, t: t, honest: honest, thief: thief, addresses: append(thief.Addresses, honest.Addresses...)}
 }
 
 func (s *theft) Dial(ctx context.Context, address string) (net.Conn, error) {
-	if address == s.honest.Addresses[0] {
-		if !s.revoked.Load() {
-			return nil, errors.New("no route")
-		}
-		time.Sleep(300 * time.Millisecond)
+	if taken := s.taken.Load(); taken != nil && address == *taken {
+		address = s.thief.Addresses[0]
 	}
-	return s.Network.Dial(ctx, address)
+	if address != s.honest.Addresses[0] {
+		return s.Network.Dial(ctx, address)
+	}
+	if !s.revoked.Load() {
+		return nil, errors.New("no route")
+	}
+	conn, err := s.Network.Dial(ctx, address)
+	return farConn{conn}, err
+}
+
+type farConn struct{ net.Conn }
+
+func (c farConn) Read(p []byte) (int, error) {
+	defer time.Sleep(20 * time.Millisecond)
+	return c.Conn.Read(p)
 }
 
 func revoke(t *testing.T, at *coretest.Cluster, name string, upTo time.Time) {
@@ -142,13 +161,6 @@ func TestNoKindOfCallerBelievesARevokedCore(t *testing.T) {
 
 func testACallerOfARevokedCore(t *testing.T, begin func(*theft) call, beginsBefore bool) {
 	stolen, s := time.Now(), newTheft(t)
-	inventor := s.thief.Client()
-	for range invented {
-		if _, err := inventor.Submit(t.Context(), nil); err != nil {
-			t.Fatal(err)
-		}
-	}
-	time.Sleep(2 * time.Second) // An archive gets blocks only once they are in the log.
 	var ask call
 	expectBelief := func(want bool) {
 		t.Helper()
@@ -172,35 +184,35 @@ func testACallerOfARevokedCore(t *testing.T, begin func(*theft) call, beginsBefo
 	expectBelief(false)
 }
 
-func TestASubscriberWithADeadStandbyLearnsThatItsNodeIsRevoked(t *testing.T) {
+func TestASubscriberWithADeadStandbyAsksTheCoresForRevocations(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
-		cluster := coretest.Start(t)
-		receiver, err := tidewater.StartReceiver(t.Context(), cluster.ReceiverConfig("depot"), coretest.ReceiverOn(cluster.Network))
-		if err != nil {
-			t.Fatal(err)
-		}
-		defer func() { _ = receiver.Close() }()
-		ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second)
-		defer cancel()
-		subscriber, err := tidewater.NewSubscriber(tidewater.SubscriberConfig{
-			Credentials: cluster.File(identity.Client, "app"), Addresses: []string{receiver.Addr(), "127.0.0.1:1"},
-		}, coretest.SubscriberOn(cluster.Network))
-		_, submitErr := cluster.Client().Submit(ctx, nil)
+		stolen, s := time.Now(), newTheft(t)
+		receiver, err := tidewater.StartReceiver(t.Context(), s.honest.ReceiverConfig("depot"), coretest.ReceiverOn(s.Network))
+		_, submitErr := s.honest.Client().Submit(t.Context(), nil)
 		if err := errors.Join(err, submitErr); err != nil {
 			t.Fatal(err)
 		}
-		defer func() { _ = subscriber.Close() }()
-		read := func() (err error) {
-			for _, err = range subscriber.Subscribe(ctx, tidewater.From(1)) {
-				break
-			}
-			return err
+		s.addresses = []string{receiver.Addr(), "127.0.0.1:1"}
+		subscriber := s.subscriber()
+		for _, err = range subscriber.Subscribe(t.Context(), tidewater.From(1)) {
+			break
 		}
-		before := read()
-		revoke(t, cluster, "depot", time.Now())
+		if err := errors.Join(err, receiver.Close()); err != nil {
+			t.Fatal(err)
+		}
+		revoke(t, s.honest, "core-1", stolen)
+		s.revoked.Store(true)
+		s.taken.Store(&s.addresses[0])
 		time.Sleep(revocation.AskEvery + time.Second)
-		if after := read(); before != nil || after == nil {
-			t.Errorf("a read ended with %v before the revocation, and with %v after it", before, after)
-		}
+		expectNothingInvented(t, subscriber)
 	})
+}
+
+func expectNothingInvented(t *testing.T, subscriber *tidewater.Subscriber) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+	defer cancel()
+	if _, err := readInvented(ctx, subscriber.Reader); err == nil {
+		t.Error("it has delivered the thief's command")
+	}
 }

@@ -11,9 +11,9 @@ loaded its credentials three times, and one copy learned. A reader asked its nod
 cores only if it had one address.
 
 **Fix.** `TendCertificates`, through which every connection of a caller passes, cuts it as the revocation comes into
-force. A `Client` has one set of credentials, and takes no id until a second core has spoken, whose revocations come
-first. Subscribers and commands ask all their addresses through `revocation.Asker`, at the start and every 10 s. A
-subscriber asks the cores whenever fewer than two nodes answer.
+force. A `Client` has one set of credentials, and asks all its cores before it uses any. Subscribers and commands ask
+all their addresses through `revocation.Asker`, at the start and every 10 s. A subscriber asks the cores whenever fewer
+than two nodes answer.
 
 **Test.** `TestNoKindOfCallerBelievesARevokedCore` runs six kinds of caller, each from before and from after the
 revocation. `TestASubscriberWithADeadStandbyLearnsThatItsNodeIsRevoked`.
@@ -23,3 +23,7 @@ another is silent.
 
 **Limit.** After that second a caller goes on with the one node, since a depot may have no other in reach. A caller that
 reaches only the thief cannot know.
+
+**What failed.** The first version let a client go on at a second core's first response, on the belief that its
+greeting, with the revocations, came before. But a response passes the queue in which the greeting waits. Once the
+test's honest core was slower, the thief was believed in 29 runs of 40.

@@ -126,12 +126,14 @@ func Start(config Config) (*Client, error) {
 			return nil, fmt.Errorf("%w: %s has the credentials of %s, and only a client or an operator may submit; "+
 				`"tidewater issue client NAME" makes a client's`, ErrDenied, config.Credentials, self)
 		}
-		config.Open = framedOpener(credentials, config.Network)
 	}
 	if config.Policy == nil {
 		config.Policy = route.NewChooser(len(config.Cores), rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
 	}
 	ctx, stop := context.WithCancel(context.Background())
+	if learns {
+		config.Open = framedOpener(ctx, credentials, config.Network, slices.Clone(config.Cores))
+	}
 	c := &Client{
 		started: time.Now(), stop: stop, deliverable: wake.New(), policy: config.Policy, use: route.None,
 		session: config.Session, stopAtRefusal: config.StopAtRefusal || config.Session != nil,

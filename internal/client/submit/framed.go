@@ -11,6 +11,7 @@ import (
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/base/loan"
 	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/network/revocation"
 	"tidewater.example/tidewater/internal/network/transport"
 	"tidewater.example/tidewater/internal/server/node"
 	"tidewater.example/tidewater/internal/stream"
@@ -88,10 +89,17 @@ func (f *Framed[Out, In, InPointer]) admit(bytes int) error {
 	return f.Admit(bytes)
 }
 
-// framedCall is the client's end.
-type framedCall = Framed[*v1.PipelineRequest, v1.PipelineResponse, *v1.PipelineResponse]
-
-func framedOpener(credentials *identity.Credentials, network transport.Network) Opener {
+// framedOpener holds its calls back until the cores have had their chance to tell which of them is revoked.
+func framedOpener(life context.Context, credentials *identity.Credentials, network transport.Network, cores []string) Opener {
+	informed := make(chan struct{})
+	go func() {
+		defer close(informed)
+		if len(cores) > 1 {
+			asking, hangUp := context.WithCancel(life)
+			defer hangUp() // Later revocations come on the calls.
+			revocation.Follow(asking, credentials, network, cores)
+		}
+	}()
 	return func(ctx context.Context, address string) (Stream, error) {
 		dialing, cancel := context.WithTimeout(ctx, dialTimeout)
 		defer cancel()
@@ -100,7 +108,8 @@ func framedOpener(credentials *identity.Credentials, network transport.Network) 
 			return nil, err
 		}
 		context.AfterFunc(ctx, conn.Close)
-		return &framedCall{Conn: conn}, nil
+		<-informed
+		return &Framed[*v1.PipelineRequest, v1.PipelineResponse, *v1.PipelineResponse]{Conn: conn}, nil
 	}
 }
 

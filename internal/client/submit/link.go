@@ -4,12 +4,10 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/base/wake"
-	"tidewater.example/tidewater/internal/network/revocation"
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/tune/route"
 )
@@ -108,30 +106,8 @@ func (c *Client) converse(ctx context.Context, l *link, open Opener) error {
 			<-written
 			return context.Cause(ctx)
 		}
-		gives := response.GetRegistered() != 0 || response.GetOpened() != nil
-		if !gives || c.awaitSecondCore(ctx, l, call) {
-			c.handle(l, response)
-		}
+		c.handle(l, response)
 	}
-}
-
-// awaitSecondCore holds back an id until another core has had its chance to tell that this one is revoked,
-// which comes before that core's first response. It reports whether the call is still trusted.
-func (c *Client) awaitSecondCore(ctx context.Context, l *link, call Stream) bool {
-	framed, certified := call.(*framedCall)
-	if !certified || c.credentials == nil {
-		return true
-	}
-	patient, cancel := context.WithDeadline(ctx, c.started.Add(revocation.Patience))
-	defer cancel()
-	heard := func(other *link) bool { return other != l && other.state != route.Down }
-	untried := func(other *link) bool { return other != l && other.trouble == nil }
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for patient.Err() == nil && !slices.ContainsFunc(c.links, heard) && slices.ContainsFunc(c.links, untried) {
-		_ = c.wait(patient) // the loop looks at the context
-	}
-	return ctx.Err() == nil && c.credentials.CheckRevoked(framed.Conn.Peer()) == nil
 }
 
 // write sends requests until the call fails, which Receive then reports.

@@ -118,9 +118,6 @@ func (c *Client) handle(l *link, response *v1.PipelineResponse) {
 	defer c.mu.Unlock()
 	at := time.Now()
 	now := at.Sub(c.started)
-	if l.state == route.Down {
-		c.broadcast()
-	}
 	l.state, l.trouble = states[response.GetState()], nil
 	if l.state != route.Serving {
 		l.trouble = errors.New(response.GetReason())
