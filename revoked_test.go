@@ -216,3 +216,19 @@ func expectNothingInvented(t *testing.T, subscriber *tidewater.Subscriber) {
 		t.Error("it has delivered the thief's command")
 	}
 }
+
+func TestASubscriberAsksItsCoresBeforeItBelievesItsOnlyNode(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		stolen, s := time.Now(), newTheft(t)
+		revoke(t, s.honest, "core-1", stolen)
+		s.revoked.Store(true)
+		subscriber, err := tidewater.NewSubscriber(tidewater.SubscriberConfig{
+			Credentials: s.honest.File(identity.Client, "app"), Addresses: s.thief.Addresses, Cores: s.honest.Addresses,
+		}, coretest.SubscriberOn(s))
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer func() { _ = subscriber.Close() }()
+		expectNothingInvented(t, subscriber)
+	})
+}

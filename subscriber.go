@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 
 	"tidewater.example/tidewater/internal/client/current"
 	"tidewater.example/tidewater/internal/client/subscribe"
@@ -22,6 +23,9 @@ type SubscriberConfig struct {
 	// addresses or more, it learns of new cores from a core that it reads. With one,
 	// it reads no other node, but asks a core every 10 s whether that one is revoked.
 	Addresses []string
+	// Cores are host:port of cores that are never read, and asked only whether a node is revoked. Give
+	// them beside a single address: a node that was stolen before the first call names no honest core.
+	Cores []string
 	// Logger is told when a node fails, stalls or is cut off. It defaults to none.
 	Logger *slog.Logger
 }
@@ -43,7 +47,7 @@ func NewSubscriber(config SubscriberConfig, options ...SubscriberOption) (*Subsc
 	if len(config.Addresses) == 0 {
 		return nil, errors.New("a subscriber needs the address of at least one receiver")
 	}
-	if err := transport.CheckAddresses(config.Addresses); err != nil {
+	if err := cmp.Or(transport.CheckAddresses(config.Addresses), transport.CheckAddresses(config.Cores)); err != nil {
 		return nil, err
 	}
 	credentials, err := identity.Load(config.Credentials)
@@ -57,7 +61,7 @@ func NewSubscriber(config SubscriberConfig, options ...SubscriberOption) (*Subsc
 	life, end := context.WithCancel(context.Background())
 	client := transport.HTTPClientUntil(life, credentials, network, identity.Receiver, identity.Core)
 	remote := &subscribe.Remote{HTTP: client, Life: life, Credentials: credentials, Logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler))}
-	remote.URLs = subscribe.URLsOf(config.Addresses)
+	remote.URLs, remote.Cores = subscribe.URLsOf(config.Addresses), slices.Clone(config.Cores)
 	reads := &current.Client{HTTP: client, Nodes: remote.Addresses, Life: life}
 	reads.Prefer(config.Addresses[0])
 	readIndex := func(ctx context.Context) (current.Index, error) {

@@ -167,7 +167,7 @@ func (c *tailCommand) subscriber() (*tidewater.Subscriber, error) {
 		return nil, errors.New("give --node: a receiver's host:port")
 	}
 	return tidewater.NewSubscriber(tidewater.SubscriberConfig{
-		Credentials: cluster.credentials, Addresses: nodes, Logger: stderrLogger(),
+		Credentials: cluster.credentials, Addresses: nodes, Cores: cluster.cores, Logger: stderrLogger(),
 	})
 }
 

@@ -35,6 +35,8 @@ type Remote struct {
 	HTTP connect.HTTPClient
 	// URLs are the given nodes, in order of preference. There is at least one.
 	URLs []string
+	// Cores are the addresses of any that were given as references.
+	Cores []string
 	// Credentials check what is read, and learn of revocations from it.
 	Credentials *identity.Credentials
 	Logger      *slog.Logger

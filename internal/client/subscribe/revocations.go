@@ -34,6 +34,12 @@ func (r *Remote) pollRevocations() {
 		}
 	}
 	due := time.Tick(revocation.AskEvery)
+	if len(r.Cores) > 0 {
+		r.references.learn(r.Cores, "")
+		if len(r.URLs) == 1 {
+			asker.AskAll(r.Life, URLsOf(r.Cores))
+		}
+	}
 	ask()
 	close(r.informed)
 	for {
