@@ -108,7 +108,8 @@ var ErrSubscriptionClosed = subscribe.ErrClosed
 // while the receiver heard the cores. A [Subscriber] first tries all its nodes. A partition never causes it.
 var ErrStalled = subscribe.ErrStalled
 
-// ErrTooManySubscriptions refuses a [Receiver]'s 257th open subscription.
+// ErrTooManySubscriptions refuses a [Receiver]'s 257th open subscription, and ends
+// one of a [Subscriber] whose nodes have all been full for 40 s.
 var ErrTooManySubscriptions = subscribe.ErrTooMany
 
 // Reader gives a [Receiver] or a [Subscriber] its ways to subscribe. Named, Keys, ForApplication,

@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"tidewater.example/tidewater/internal/rigs/knownbug"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/internal/server/core/coretest"
 	"tidewater.example/tidewater/lease"
@@ -160,4 +161,18 @@ func TestOnlyALastingLagLengthensADeadWaitersTurn(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAWithdrawalIsNeverForgotten(t *testing.T) {
+	var failure error
+	simulate(t, func(t *testing.T, s *simulated, client *lease.Client) {
+		for i := range 4200 {
+			time.Sleep(time.Hour)
+			s.apply([]byte(`{"lease":"withdraw","name":"route","id":"` + fmt.Sprint(i) + `"}`))
+		}
+		if _, err := client.Claim(t.Context(), lease.Claim{Name: "route", Holder: "bob", TTL: time.Hour, ID: "0"}); err == nil {
+			failure = errors.New("the withdrawn claim was granted")
+		}
+	})
+	knownbug.Always(t, "A withdrawn attempt to get a lease can succeed much later", failure)
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater"
+	"tidewater.example/tidewater/internal/rigs/knownbug"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/replica"
 )
@@ -199,5 +200,31 @@ func TestAStoreOfSomeKeysOutlastsATrimThatItHadPassed(t *testing.T) {
 			}
 			s.trim(end.Index)
 		}
+	})
+}
+
+func TestAStoreWithoutAdvanceKeepsThePositionThatItHadPassed(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		s, store := newStage(t), struct{ replica.Store[string] }{&database{next: tidewater.From(1)}}
+		s.publish("other", "a")
+		end := s.publish("other", "b")
+		run := func() error {
+			config := replica.Config{Application: "west", Source: s.Subscriber().Keys("west/"), Logger: slog.New(slog.DiscardHandler)}
+			r, err := replica.StartStore(t.Context(), store, config)
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer r.Close()
+			return s.await(r, end)
+		}
+		if err := run(); err != nil {
+			t.Fatal(err)
+		}
+		s.trim(end.Index)
+		err := run()
+		if _, trimmed := errors.AsType[*tidewater.TrimmedError](err); err != nil && !trimmed {
+			t.Fatal(err)
+		}
+		knownbug.Always(t, "A trim can strand a `Store` that reads some keys and has no `Advance`", err)
 	})
 }

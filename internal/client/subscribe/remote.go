@@ -99,6 +99,8 @@ type remoteCursor struct {
 	waited   bool // says that one of this round's was given up
 	failures int  // since a node last answered
 	refusals int  // of those, how many in a row were about credentials
+	// fullSince is from when all of those were for want of room.
+	fullSince time.Time
 	// Since the last block: how often a stalled node was left, and how often one gave up.
 	stalls, surrenders int
 	// doubt is what was last logged of a node that is waited at, or nil.
@@ -298,6 +300,9 @@ func (c *remoteCursor) moveOn(ctx context.Context, at Position, err error) error
 	} else if c.refusals == len(c.nodes()) {
 		return fmt.Errorf("subscribe at %s: %w", c.nodes()[c.node], err)
 	}
+	if c.staysFull(err) {
+		return fmt.Errorf("subscribe at %s: %w: %w", c.nodes()[c.node], ErrTooMany, err)
+	}
 	expired := errors.Is(err, identity.ErrExpired)
 	if c.failures < len(c.nodes()) || (expired && !errors.Is(c.doubt, identity.ErrExpired)) {
 		c.warn(at, err)
@@ -316,6 +321,17 @@ func (c *remoteCursor) moveOn(ctx context.Context, at Position, err error) error
 	case <-c.Life.Done():
 	}
 	return nil
+}
+
+// fullPatience outlasts the 30 s for which a node keeps the place of a reader that has vanished.
+const fullPatience = 20 * stream.Promise
+
+// staysFull notes a failure, and reports whether every node has had no room for fullPatience.
+func (c *remoteCursor) staysFull(failure error) bool {
+	if c.failures == 0 || connect.CodeOf(failure) != connect.CodeResourceExhausted || !connect.IsWireError(failure) {
+		c.fullSince = time.Now()
+	}
+	return time.Since(c.fullSince) >= fullPatience
 }
 
 func (c *remoteCursor) adjustPatience(failure error) {

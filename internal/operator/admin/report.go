@@ -208,6 +208,8 @@ func (r *Report) diagnoseQuorum() {
 	case r.Leader == "":
 		r.problem("No core leads. If this lasts for more than a few seconds, check the links between the cores.")
 		r.blameCores()
+	case r.Voting == 2 && r.Cores == 2:
+		r.Warnings = append(r.Warnings, "With two cores, nothing commits while either is down. Add a third.")
 	case r.Voting == majority && r.Cores > 1:
 		r.problem("Only %d of %d cores answer and vote: one more failure stops commits. Restart none of them.", r.Voting, r.Cores)
 	}

@@ -50,3 +50,10 @@ func TestTheListOfAnUndoneHistoryRanksLow(t *testing.T) {
 		}
 	}
 }
+
+func TestTwoHealthyCoresAreNoProblem(t *testing.T) {
+	r := Report{Cores: 2, Voting: 2, Leader: "core-1"}
+	if r.diagnoseQuorum(); len(r.Problems) > 0 || len(r.Warnings) != 1 {
+		t.Errorf("the problems are %q, and the warnings %q", r.Problems, r.Warnings)
+	}
+}
