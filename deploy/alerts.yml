@@ -47,7 +47,9 @@ groups:
         labels: {severity: page}
       - alert: TidewaterArchiveIsBehind
         # The cores keep all that it lacks, whatever their retention.
-        expr: max by (archive) (tidewater_archive_lag_seconds) > 60
+        expr: |
+          max by (cluster, exported_cluster, archive) (
+            tidewater_archive_lag_seconds * on (job, instance) group_left (cluster, exported_cluster) tidewater:core) > 60
         for: 4m
         labels: {severity: page}
       - alert: TidewaterNodeIsDownOrWaiting
@@ -67,7 +69,10 @@ groups:
         for: 2m
         labels: {severity: ticket}
       - alert: TidewaterCertificateEndsWithinThreeWeeks
-        expr: tidewater_certificate_expiry_timestamp_seconds - time() < 21 * 86400
+        # A short certificate counts only in the last tenth of its life.
+        expr: |
+          tidewater_certificate_expiry_timestamp_seconds - time() < 21 * 86400
+            unless tidewater_certificate_renewal_timestamp_seconds > time()
         labels: {severity: ticket}
 
       # These cover every receiver with only the cores scraped.

@@ -130,12 +130,28 @@ tests:
   - name: an archive whose writer stops after ten minutes, and returns after ten more
     interval: 1m
     input_series:
+      - {series: 'tidewater_info{instance="a", role="core", cluster="prod"}', values: 1x30}
+      - {series: 'up{instance="a"}', values: 1x30}
+      - {series: 'tidewater_info{instance="b", role="core", cluster="prod"}', values: 1x30}
+      - {series: 'up{instance="b"}', values: 1x30}
+      - {series: 'tidewater_info{instance="s", role="core", cluster="staging"}', values: 1x30}
+      - {series: 'up{instance="s"}', values: 1x30}
+      - {series: 'tidewater_archive_lag_seconds{instance="s", archive="main"}', values: 5x7 65+60x2 5x15}
       - {series: 'tidewater_archive_lag_seconds{instance="a", archive="main"}', values: 5x10 65+60x9 5x5}
       - {series: 'tidewater_archive_lag_seconds{instance="b", archive="main"}', values: 5x10 65+60x9 5x5}
     alert_rule_test:
       - {alertname: TidewaterArchiveIsBehind, eval_time: 14m, exp_alerts: []}
-      - {alertname: TidewaterArchiveIsBehind, eval_time: 15m, exp_alerts: [{exp_labels: {severity: page, archive: main}}]}
+      - {alertname: TidewaterArchiveIsBehind, eval_time: 15m, exp_alerts: [{exp_labels: {severity: page, cluster: prod, archive: main}}]}
       - {alertname: TidewaterArchiveIsBehind, eval_time: 22m, exp_alerts: []}
+
+  - name: a certificate of 14 days gets a ticket only once it is due
+    interval: 1m
+    input_series:
+      - {series: tidewater_certificate_expiry_timestamp_seconds, values: 121260x10}
+      - {series: tidewater_certificate_renewal_timestamp_seconds, values: 300x10}
+    alert_rule_test:
+      - {alertname: TidewaterCertificateEndsWithinThreeWeeks, eval_time: 4m, exp_alerts: []}
+      - {alertname: TidewaterCertificateEndsWithinThreeWeeks, eval_time: 6m, exp_alerts: [{exp_labels: {severity: ticket}}]}
 
   - name: troubles that last get a ticket
     interval: 1m

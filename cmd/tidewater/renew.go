@@ -45,8 +45,8 @@ func (c *renewCommand) Run(ctx context.Context) error {
 	}
 	first := slices.MinFunc(renewals, func(a, b identity.Certificate) int { return a.Expiry.Compare(b.Expiry) })
 	fmt.Printf("%d certificates now last until %s or later\n", len(renewals), first.Expiry.Format(time.RFC3339))
-	failed := printOutcomes(client.HandRenewals(ctx, cluster.cores, renewals), "took %d renewals")
-	if 2*failed >= len(cluster.cores) {
+	outcomes, enough := client.SpreadRenewals(ctx, cluster.cores, renewals)
+	if printOutcomes(outcomes, "took %d renewals"); !enough {
 		return errors.New("too few cores took the renewals for them to be safe; run this again")
 	}
 	return failure

@@ -11,6 +11,7 @@ import (
 
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/rigs/devcluster"
+	"tidewater.example/tidewater/internal/rigs/loopback"
 	"tidewater.example/tidewater/internal/rigs/process/processtest"
 )
 
@@ -78,4 +79,16 @@ func TestAHolderIsEnrolledAndRenewedWhileItsKeyStaysWhereItWasMade(t *testing.T)
 	fails(t, "does not belong", "", "credentials", "install", "--credentials", spare, issued)
 	succeeds(t, "", "credentials", "install", "--credentials", spare, devcluster.CredentialsFile(dir, "core-1"))
 	equal(t, "the spare's address", must(identity.Load(spare))(t).Self().Spare.Address, dev.nodes[0].Address())
+}
+
+func TestRenewFindsTheCoresThatHaveMoved(t *testing.T) {
+	processtest.Parallel(t, processtest.SmallCluster)
+	dev := startDev(t, t.TempDir(), "--cores", "3", "--receivers", "0")
+	former, release, err := loopback.Reserve(1, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer release()
+	succeeds(t, "", "renew", "--authority", dev.dir, "--credentials", devcluster.CredentialsFile(dev.dir, devcluster.Operator),
+		"--cores", strings.Join(append(former, dev.nodes[0].Address()), ","))
 }

@@ -393,6 +393,8 @@ type NodeStatus struct {
 	Address           string                 `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
 	Started           *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=started,proto3" json:"started,omitempty"`
 	CertificateExpiry *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=certificate_expiry,json=certificateExpiry,proto3" json:"certificate_expiry,omitempty"`
+	// When the last tenth of its life begins.
+	CertificateRenewal *timestamppb.Timestamp `protobuf:"bytes,130,opt,name=certificate_renewal,json=certificateRenewal,proto3" json:"certificate_renewal,omitempty"`
 	// How many revocations the node holds.
 	Revocations uint32 `protobuf:"varint,7,opt,name=revocations,proto3" json:"revocations,omitempty"`
 	// Whether the system grants BBR congestion control.
@@ -518,6 +520,13 @@ func (x *NodeStatus) GetStarted() *timestamppb.Timestamp {
 func (x *NodeStatus) GetCertificateExpiry() *timestamppb.Timestamp {
 	if x != nil {
 		return x.CertificateExpiry
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetCertificateRenewal() *timestamppb.Timestamp {
+	if x != nil {
+		return x.CertificateRenewal
 	}
 	return nil
 }
@@ -1607,7 +1616,8 @@ const file_tidewater_v1_status_proto_rawDesc = "" +
 	"\x04held\x18\x01 \x01(\rR\x04held\")\n" +
 	"\x0fFinalizeRequest\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\"\x12\n" +
-	"\x10FinalizeResponse\"\xed\t\n" +
+	"\x10FinalizeResponse\"\xbb\n" +
+	"\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -1615,7 +1625,8 @@ const file_tidewater_v1_status_proto_rawDesc = "" +
 	"\acluster\x18\x03 \x01(\tR\acluster\x12\x18\n" +
 	"\aaddress\x18\x04 \x01(\tR\aaddress\x124\n" +
 	"\astarted\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\astarted\x12I\n" +
-	"\x12certificate_expiry\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\x11certificateExpiry\x12 \n" +
+	"\x12certificate_expiry\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\x11certificateExpiry\x12L\n" +
+	"\x13certificate_renewal\x18\x82\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x12certificateRenewal\x12 \n" +
 	"\vrevocations\x18\a \x01(\rR\vrevocations\x12\x10\n" +
 	"\x03bbr\x18\b \x01(\bR\x03bbr\x12\x18\n" +
 	"\aversion\x18\t \x01(\tR\aversion\x12\x12\n" +
@@ -1782,30 +1793,31 @@ var file_tidewater_v1_status_proto_depIdxs = []int32{
 	8,  // 0: tidewater.v1.StatusResponse.status:type_name -> tidewater.v1.NodeStatus
 	17, // 1: tidewater.v1.NodeStatus.started:type_name -> google.protobuf.Timestamp
 	17, // 2: tidewater.v1.NodeStatus.certificate_expiry:type_name -> google.protobuf.Timestamp
-	18, // 3: tidewater.v1.NodeStatus.snapshot_lines:type_name -> tidewater.v1.SnapshotLine
-	11, // 4: tidewater.v1.NodeStatus.agreement:type_name -> tidewater.v1.Agreement
-	13, // 5: tidewater.v1.NodeStatus.neighbors:type_name -> tidewater.v1.Neighbor
-	14, // 6: tidewater.v1.NodeStatus.counters:type_name -> tidewater.v1.Counters
-	15, // 7: tidewater.v1.NodeStatus.readings:type_name -> tidewater.v1.Reading
-	16, // 8: tidewater.v1.NodeStatus.decisions:type_name -> tidewater.v1.Decision
-	9,  // 9: tidewater.v1.NodeStatus.progress:type_name -> tidewater.v1.Progress
-	10, // 10: tidewater.v1.NodeStatus.fleet:type_name -> tidewater.v1.FleetCounts
-	12, // 11: tidewater.v1.Agreement.cores:type_name -> tidewater.v1.CorePeer
-	19, // 12: tidewater.v1.Agreement.archives:type_name -> tidewater.v1.Archive
-	17, // 13: tidewater.v1.Decision.time:type_name -> google.protobuf.Timestamp
-	0,  // 14: tidewater.v1.StatusService.Status:input_type -> tidewater.v1.StatusRequest
-	2,  // 15: tidewater.v1.AdminService.Trim:input_type -> tidewater.v1.TrimRequest
-	4,  // 16: tidewater.v1.AdminService.Revoke:input_type -> tidewater.v1.RevokeRequest
-	6,  // 17: tidewater.v1.AdminService.Finalize:input_type -> tidewater.v1.FinalizeRequest
-	1,  // 18: tidewater.v1.StatusService.Status:output_type -> tidewater.v1.StatusResponse
-	3,  // 19: tidewater.v1.AdminService.Trim:output_type -> tidewater.v1.TrimResponse
-	5,  // 20: tidewater.v1.AdminService.Revoke:output_type -> tidewater.v1.RevokeResponse
-	7,  // 21: tidewater.v1.AdminService.Finalize:output_type -> tidewater.v1.FinalizeResponse
-	18, // [18:22] is the sub-list for method output_type
-	14, // [14:18] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	17, // 3: tidewater.v1.NodeStatus.certificate_renewal:type_name -> google.protobuf.Timestamp
+	18, // 4: tidewater.v1.NodeStatus.snapshot_lines:type_name -> tidewater.v1.SnapshotLine
+	11, // 5: tidewater.v1.NodeStatus.agreement:type_name -> tidewater.v1.Agreement
+	13, // 6: tidewater.v1.NodeStatus.neighbors:type_name -> tidewater.v1.Neighbor
+	14, // 7: tidewater.v1.NodeStatus.counters:type_name -> tidewater.v1.Counters
+	15, // 8: tidewater.v1.NodeStatus.readings:type_name -> tidewater.v1.Reading
+	16, // 9: tidewater.v1.NodeStatus.decisions:type_name -> tidewater.v1.Decision
+	9,  // 10: tidewater.v1.NodeStatus.progress:type_name -> tidewater.v1.Progress
+	10, // 11: tidewater.v1.NodeStatus.fleet:type_name -> tidewater.v1.FleetCounts
+	12, // 12: tidewater.v1.Agreement.cores:type_name -> tidewater.v1.CorePeer
+	19, // 13: tidewater.v1.Agreement.archives:type_name -> tidewater.v1.Archive
+	17, // 14: tidewater.v1.Decision.time:type_name -> google.protobuf.Timestamp
+	0,  // 15: tidewater.v1.StatusService.Status:input_type -> tidewater.v1.StatusRequest
+	2,  // 16: tidewater.v1.AdminService.Trim:input_type -> tidewater.v1.TrimRequest
+	4,  // 17: tidewater.v1.AdminService.Revoke:input_type -> tidewater.v1.RevokeRequest
+	6,  // 18: tidewater.v1.AdminService.Finalize:input_type -> tidewater.v1.FinalizeRequest
+	1,  // 19: tidewater.v1.StatusService.Status:output_type -> tidewater.v1.StatusResponse
+	3,  // 20: tidewater.v1.AdminService.Trim:output_type -> tidewater.v1.TrimResponse
+	5,  // 21: tidewater.v1.AdminService.Revoke:output_type -> tidewater.v1.RevokeResponse
+	7,  // 22: tidewater.v1.AdminService.Finalize:output_type -> tidewater.v1.FinalizeResponse
+	19, // [19:23] is the sub-list for method output_type
+	15, // [15:19] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_tidewater_v1_status_proto_init() }

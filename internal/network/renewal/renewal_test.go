@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -17,6 +18,7 @@ import (
 	"tidewater.example/tidewater"
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/agreement/record"
+	"tidewater.example/tidewater/internal/base/wake"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/renewal"
 	"tidewater.example/tidewater/internal/network/transport"
@@ -447,4 +449,30 @@ func TestTheRenewalOfANewKeyKeepsThatOfTheOldOne(t *testing.T) {
 		_, err := s.dial("app")
 		s.must(err)
 	})
+}
+
+func TestAShortJobShowsItsRenewal(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		s := newSite(t, time.Hour)
+		s.issue(identity.Request{Role: identity.Client, Validity: life / 3}, "app")
+		s.renew(admin.RenewOptions{}, s.cores...)
+		credentials := s.load("app")
+		time.Sleep(time.Until(credentials.Self().RenewalTime()))
+		conn, err := node.Dial(s.ctx, credentials, slowDials{s.net}, s.cores[0], node.Submit)
+		s.must(err)
+		conn.Close()
+		time.Sleep(100 * time.Millisecond)
+		if s.warns(coreNames[0], "client app") {
+			t.Error("the core warns of a certificate that is renewed")
+		}
+	})
+}
+
+type slowDials struct{ transport.Network }
+
+func (n slowDials) Dial(ctx context.Context, address string) (net.Conn, error) {
+	if err := wake.After(ctx, 10*time.Millisecond); err != nil {
+		return nil, err
+	}
+	return n.Network.Dial(ctx, address)
 }

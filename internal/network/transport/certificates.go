@@ -12,6 +12,7 @@ import (
 
 	"tidewater.example/tidewater/internal/base/wake"
 	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/stream"
 )
 
 const (
@@ -117,6 +118,16 @@ func (e *Endpoint) RenewIfExpired(ctx context.Context, addr string) error {
 		err = fmt.Errorf("%w, since it is not renewed; at the authority, run tidewater renew %s", ErrRefused, self.Name)
 	}
 	return fmt.Errorf("the certificate of %s expired at %s: %w", self, self.Expiry.Format(time.RFC3339), err)
+}
+
+// RenewIfDue comes before the dial of a holder without a node. A short job would otherwise show the
+// certificate in its file and end, and the node would warn of that for a day.
+func (e *Endpoint) RenewIfDue(ctx context.Context, addr string) {
+	if self := e.Credentials.Self(); self.RenewalDue(time.Now()) && !self.Expired() {
+		ctx, cancel := context.WithTimeout(ctx, stream.Promise/2)
+		defer cancel()
+		_ = e.FetchRenewal(ctx, addr, self) // the certificate still works
+	}
 }
 
 // AskEvery returns how often a holder asks for a renewal that is due. That is ten times at least.

@@ -166,6 +166,7 @@ func HTTPClientUntil(life context.Context, credentials *identity.Credentials, ne
 			ctx, cancel := context.WithCancel(ctx)
 			defer cancel()
 			defer context.AfterFunc(life, cancel)()
+			e.RenewIfDue(ctx, addr)
 			s, err := e.Dial(ctx, addr, "h2", servers)
 			if err != nil {
 				return nil, err

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -151,4 +152,29 @@ func (c Client) HandRenewals(ctx context.Context, cores []string, renewals []ide
 	}
 	calls.Wait()
 	return outcomes
+}
+
+// SpreadRenewals is HandRenewals, and reports whether most cores have taken them. If most of the given addresses
+// fail, the cores may have moved, so it goes by the list of those that answer.
+func (c Client) SpreadRenewals(ctx context.Context, given []string, renewals []identity.Certificate) (_ []Outcome, enough bool) {
+	tookMost := func(outcomes []Outcome, of int) bool {
+		return 2*len(slices.DeleteFunc(slices.Clone(outcomes), func(o Outcome) bool { return o.Err != nil })) > of
+	}
+	outcomes := c.HandRenewals(ctx, given, renewals)
+	if tookMost(outcomes, len(given)) {
+		return outcomes, true
+	}
+	targets := make([]Target, len(given))
+	for i, address := range given {
+		targets[i] = Target{Role: identity.Core, Address: address}
+	}
+	report := c.Survey(ctx, targets, false)
+	var found []string
+	for _, n := range report.Nodes {
+		if n.Role == identity.Core && n.Detail.NodeStatus != nil && !slices.Contains(given, n.Address) {
+			found = append(found, n.Address)
+		}
+	}
+	outcomes = append(outcomes, c.HandRenewals(ctx, found, renewals)...)
+	return outcomes, tookMost(outcomes, cmp.Or(report.Cores, len(given)))
 }

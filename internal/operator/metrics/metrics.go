@@ -34,6 +34,8 @@ func (c statusCollector) Collect(out chan<- prometheus.Metric) {
 	m.gauge("warnings", "Warnings in the node's status.", float64(len(s.GetWarnings())))
 	m.gauge("bbr", "Whether sockets get BBR.", one(s.GetBbr()))
 	m.gauge("certificate_expiry_timestamp_seconds", "When the node's certificate ends.", float64(s.GetCertificateExpiry().GetSeconds()))
+	m.gauge("certificate_renewal_timestamp_seconds", "When the last tenth of its life begins.",
+		float64(s.GetCertificateRenewal().GetSeconds()))
 	m.gauge("revocations", "Revoked names that the node knows of.", float64(s.GetRevocations()))
 	m.gauge("last_index", "The last index decided or ready for delivery.", float64(s.GetLastIndex()))
 	m.gauge("oldest_index", "The oldest index that the node holds.", float64(s.GetOldestIndex()))

@@ -104,6 +104,7 @@ func (n *Node) dialEnded(addr string, cause error) {
 // Dial is Node.Dial for a holder that runs no node. A nil network is TCP.
 func Dial(ctx context.Context, credentials *identity.Credentials, network transport.Network, addr string, p Protocol) (*transport.Conn, error) {
 	endpoint := transport.NewEndpoint(credentials, network)
+	endpoint.RenewIfDue(ctx, addr)
 	s, err := endpoint.Dial(ctx, addr, string(p), p.servers())
 	if err != nil {
 		return nil, err
