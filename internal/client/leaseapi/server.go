@@ -178,7 +178,7 @@ func (s *Server) keep(ctx context.Context, receiver *tidewater.Receiver) error {
 		return err
 	}
 	defer t.replica.Close()
-	t.leases = lease.NewClient(t.replica, &t.state.Table)
+	t.leases = lease.NewClient(forLiveCallers{t.replica}, &t.state.Table)
 
 	// A verdict proves that the table has caught up. This request changes nothing.
 	if err := t.leases.Withdraw(ctx, Application, rand.Text()); errors.Is(err, tidewater.ErrRefused) && publishes {

@@ -99,6 +99,9 @@ func leaseOf(l lease.Lease) *v1.Lease {
 func (s service) Acquire(ctx context.Context, request *connect.Request[v1.AcquireRequest]) (*connect.Response[v1.AcquireResponse], error) {
 	r, came := request.Msg, time.Now()
 	claim := lease.Claim{Name: r.GetName(), Holder: r.GetHolder(), TTL: r.GetTtl().AsDuration(), ID: r.GetId(), Patience: r.GetWait().AsDuration()}
+	if claim.Patience > 0 {
+		ctx = forWaiter(ctx, rpc.Session(ctx))
+	}
 	return change(ctx, s, r.GetName(), func(ctx context.Context, t *table) (*v1.AcquireResponse, error) {
 		grant, err := t.leases.Claim(ctx, claim)
 		// The wait was measured by this machine's clock, which may drift against the caller's.

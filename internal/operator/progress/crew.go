@@ -124,7 +124,9 @@ func (b *Board) Recall(name string, roll Roll) {
 	now := b.lock()
 	defer b.mu.Unlock()
 	if c := b.crews[name]; c != nil && c.Generation != 0 && c.Generation < roll.Generation {
-		b.recount(now, name, func(r *Reader) bool { return r.probe(now) || (r.present(now) && !r.left && now-r.heardAt < MissedAfter) })
+		b.recount(now, name, func(r *Reader) bool {
+			return r.probe(now) || (r.present(now) && !r.left && now-r.heardAt < MissedAfter)
+		})
 	}
 	b.expect(now, name)
 	if c := b.crews[name]; c != nil {
