@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"tidewater.example/tidewater/internal/network/identity"
@@ -23,7 +24,7 @@ type issueCommand struct {
 	Valid time.Duration `help:"How long the credentials last." default:"365d"`
 	Host  []string      `help:"A further host name or IP address for a node's certificate, for curl and browsers."`
 	Zone  *string       `help:"The place where a node is, such as its region. Default: none, or in a renewal the one before; --zone= takes it away." placeholder:"NAME" noconfig:""`
-	Renew bool          `help:"Replace credentials that the folder holds by those of a new key, and keep their host names and zone. The old ones stay valid until they end or are revoked."`
+	Renew bool          `help:"Replace credentials that the folder holds by those of a new key, and keep their host names and zone. The old ones stay valid until they end or are revoked. Taking a right away revokes them."`
 
 	Publish   []string `help:"The applications whose snapshots a client may publish; \"leases\" for a lease service. Default: none, or in a renewal those that were named before." placeholder:"APPLICATION" xor:"publish"`
 	NoPublish bool     `help:"In a renewal, take the right to publish away." xor:"publish"`
@@ -89,14 +90,11 @@ func (c *issueCommand) Run(context.Context) error {
 	if c.AllowAll {
 		request.Allow = []string{}
 	}
-	if err := folder.Issue(request, names, c.Renew); err != nil {
+	if err := c.issue(folder, request, names); err != nil {
 		return err
 	}
 	if replaces {
 		fmt.Fprintln(os.Stderr, "Give each holder its new file: tidewater renew no longer extends the earlier one.")
-	}
-	if c.Renew && c.Allow != nil {
-		fmt.Fprintln(os.Stderr, "Earlier files keep the keys that they were allowed. To end those, revoke the name and then renew it.")
 	}
 	for _, name := range lapsing {
 		fmt.Fprintf(os.Stderr, "%s could publish snapshots, and with its new file cannot; "+
@@ -107,6 +105,21 @@ func (c *issueCommand) Run(context.Context) error {
 			fmt.Fprintf(os.Stderr, "%s was revoked, and its new file works\n", name)
 		}
 	}
+	return nil
+}
+
+// issue also revokes the earlier files of the names that lose a right, since rights are in the file.
+func (c *issueCommand) issue(folder *admin.Folder, request identity.Request, names []string) error {
+	narrowed := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !folder.Narrows(request, name) })
+	if err := folder.Issue(request, names, c.Renew); err != nil || len(narrowed) == 0 {
+		return err
+	}
+	list := strings.Join(narrowed, " ")
+	if err := folder.RevokeEarlier(narrowed); err != nil {
+		return fmt.Errorf("the earlier files keep their rights: %w; run tidewater revoke --keep-latest %s", err, list)
+	}
+	fmt.Fprintf(os.Stderr, "The earlier files of %s had more rights, and are revoked. Install the new ones now, and then "+
+		"run tidewater revoke with no name, which tells the cluster.\n", list)
 	return nil
 }
 

@@ -10,6 +10,7 @@ import (
 	"tidewater.example/tidewater"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/transport"
+	"tidewater.example/tidewater/internal/operator/admin"
 	"tidewater.example/tidewater/internal/rigs/devcluster"
 	"tidewater.example/tidewater/internal/rigs/process/processtest"
 )
@@ -81,4 +82,27 @@ func TestOlderCredentialsPublishAllButLeasesUntilTheyAreRenewed(t *testing.T) {
 	equal(t, "the rights after a renewal", rights(), [3]bool{})
 	succeeds(t, "", "issue", "--authority", dir, "--renew", "client", "app", "--publish", "leases")
 	equal(t, "the rights after the changelog's step", rights(), [3]bool{false, false, true})
+}
+
+func TestTakingARightAwayRevokesTheEarlierFile(t *testing.T) {
+	dir := t.TempDir()
+	folder := must(admin.CreateFolder(dir, "test", []string{"core-1"}))(t)
+	issue := func(flags string) *identity.Credentials {
+		succeeds(t, "", append([]string{"issue", "--authority", dir, "--renew", "client", "app"}, strings.Fields(flags)...)...)
+		return must(identity.Load(folder.CredentialsFile("app")))(t)
+	}
+	earlier := issue("")
+	for _, step := range []struct {
+		flags   string
+		revokes bool
+	}{
+		{"--allow east/7/", true}, {"--allow east/", false}, {"", false}, {"--allow west/", true}, {"--allow-all", false},
+		{"--publish a,b", false}, {"--publish a", true}, {"--no-publish", true},
+	} {
+		later := issue(step.flags)
+		must(later.AddRevocations(must(folder.Revocations())(t)))(t)
+		equal(t, step.flags+" revokes the earlier file", later.CheckRevoked(earlier.Self()) != nil, step.revokes)
+		equal(t, "the new file's revocation", later.CheckRevoked(later.Self()), nil)
+		earlier = later
+	}
 }

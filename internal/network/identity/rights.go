@@ -74,3 +74,18 @@ func (r Request) checkRights() error {
 	}
 	return r.checkAllow()
 }
+
+// Narrows reports whether a request takes a right from a client. What it leaves unsaid does not count.
+func (r Request) Narrows(old Peer) bool {
+	if old.Role != Client {
+		return false
+	}
+	allowed := Allowed(strings.Join(r.Allow, allowedSeparator))
+	losesKeys := slices.ContainsFunc(strings.Split(string(old.Allowed), allowedSeparator), func(prefix string) bool {
+		return allowed.Check(prefix) != nil
+	})
+	losesLines := r.Publish != nil && slices.ContainsFunc(strings.Split(old.Applications, ","), func(application string) bool {
+		return application != "" && !slices.Contains(r.Publish, application)
+	})
+	return losesKeys || losesLines
+}

@@ -359,3 +359,27 @@ func (f *Folder) Revoke(operator *identity.Credentials, names []string, keepLate
 	all = operator.Revocations()
 	return all, vfs.WriteFile(filepath.Join(f.dir, revocationsFile), all)
 }
+
+// Narrows reports whether a request would give a name fewer rights than its file has.
+func (f *Folder) Narrows(request identity.Request, name string) bool {
+	_, old, err := f.certificate(name)
+	return err == nil && request.Narrows(old.Peer)
+}
+
+// RevokeEarlier puts on record that the names' earlier files are void. It tells no node.
+func (f *Folder) RevokeEarlier(names []string) error {
+	lock, err := f.lock()
+	if err != nil {
+		return err
+	}
+	defer func() { _ = lock.Close() }() // which the end of the process does too
+	all, err := f.Revocations()
+	for _, name := range names {
+		revocation, failure := f.revocationBeforeLatest(name)
+		all, err = append(all, revocation...), errors.Join(err, failure)
+	}
+	if err != nil {
+		return err
+	}
+	return vfs.WriteFile(filepath.Join(f.dir, revocationsFile), all)
+}
