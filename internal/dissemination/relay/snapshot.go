@@ -6,6 +6,7 @@ package relay
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -86,6 +87,8 @@ type gossipedChunks struct {
 	*cursor
 	// waitingSince is zero unless the last call has ended without a chunk.
 	waitingSince time.Time
+	// inTouchSince is from when the node has heard the cores during that wait.
+	inTouchSince time.Time
 }
 
 func (p *gossipedChunks) Block(ctx context.Context, at subscribe.Position) (*stream.Signed, error) {
@@ -94,7 +97,7 @@ func (p *gossipedChunks) Block(ctx context.Context, at subscribe.Position) (*str
 		p.until = last + 1
 	}
 	if p.waitingSince.IsZero() {
-		p.waitingSince = time.Now()
+		p.waitingSince, p.inTouchSince = time.Now(), time.Now()
 	}
 	for at.Index < p.until {
 		wait, cancel := context.WithTimeout(ctx, tickInterval)
@@ -107,11 +110,24 @@ func (p *gossipedChunks) Block(ctx context.Context, at subscribe.Position) (*str
 		if time.Since(p.waitingSince) > goneAfter && !p.relay.offers(first) {
 			break
 		}
+		if p.isHopeless() {
+			return nil, fmt.Errorf("a part of the snapshot: %w", subscribe.ErrStalled)
+		}
 		if ctx.Err() != nil {
 			return nil, ctx.Err()
 		}
 	}
 	return nil, &subscribe.TrimmedError{Index: at.Index}
+}
+
+// isHopeless reports whether a chunk has taken longer than on the thinnest line, while the node heard the cores.
+func (p *gossipedChunks) isHopeless() bool {
+	now := p.relay.lock()
+	defer p.relay.unlock()
+	if p.relay.outOfTouch(now) {
+		p.inTouchSince = time.Now()
+	}
+	return time.Since(p.inTouchSince) >= stallPatience(stream.MaxBodyBytes)
 }
 
 // offers reports whether a listed snapshot's chunks begin at a number.

@@ -53,7 +53,7 @@ func (f *fleet) repeat(step func(context.Context)) {
 }
 
 // stalled returns a receiver that keeps hearing the cores say that index 1 exists, and gets no block.
-func (f *fleet) stalled() lonely {
+func (f *fleet) stalled(snapshots ...stream.Offer) lonely {
 	r, n, core := f.lonely(), f.neighbor(), f.Core(0)
 	warrant := f.warrantFrame(core)
 	var conn *transport.Conn
@@ -70,6 +70,7 @@ func (f *fleet) stalled() lonely {
 			}(conn)
 		}
 		tick := stream.Tick{Epoch: stream.Epoch{Number: 1, FirstIndex: 1}, Last: 1, NextIndex: 2, Stamp: uint64(time.Now().UnixNano())}
+		tick.Catalog = stream.NewCatalog(0, snapshots)
 		conn.Send(relay.TickFrame(stream.SignTick(core.StreamSigner(), tick)))
 	})
 	return r
@@ -209,4 +210,21 @@ func testReadTellsAPartitionFromAnIdleStreamAndWaitsThroughIt(t *testing.T) {
 			return res.Msg.GetStale() == stale
 		})
 	}
+}
+
+func TestAStallInASnapshotEndsItsReader(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		f, offer := newFleet(t, 1, 8), stream.Offer{Snapshot: stream.Snapshot{Index: 1, Size: 1}}
+		ctx, cancel := context.WithTimeout(t.Context(), 7*time.Minute)
+		defer cancel()
+		f.ctx = ctx
+		chunks, err := f.stalled(offer).OpenChunks()
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer chunks.Close()
+		if _, err := chunks.Block(ctx, subscribe.Position{Index: offer.ChunkHeader(0).Number}); !errors.Is(err, subscribe.ErrStalled) {
+			t.Errorf("got %v", err)
+		}
+	})
 }
