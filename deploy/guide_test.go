@@ -231,7 +231,7 @@ func (s *site) backUpAndRestore() {
 	s.stop(cores...)
 	for _, core := range cores {
 		s.follow(core,
-			`find /var/lib/tidewater -maxdepth 1 -type f ! -name revocations.pem -exec mv -t "$(mktemp -d /var/lib/tidewater/before-restore.XXXXXX)" {} +`,
+			`find -H /var/lib/tidewater -maxdepth 1 -type f ! -name revocations.pem -exec mv -t "$(mktemp -d /var/lib/tidewater/before-restore.XXXXXX)" {} +`,
 			"tidewater restore"+withConfig+" --from /mnt/backup/monday")
 	}
 	s.start(cores...)

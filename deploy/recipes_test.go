@@ -135,3 +135,19 @@ func TestTheFilesOfACoreThatStillRunsAreNotKept(t *testing.T) {
 	}
 	s.check(lock.Close())
 }
+
+func TestRecipesFollowALinkToTheDataFolder(t *testing.T) {
+	s := newShelf(t)
+	before, linked := s.write(), *s
+	linked.dir = filepath.Join(t.TempDir(), "link")
+	s.check(os.Symlink(s.dir, linked.dir))
+	linked.run(keep)
+	if s.write(); !linked.run(putBack) || !s.holds(before, false) {
+		t.Fatal("the kept log is not back in place")
+	}
+	for _, recipe := range []string{restore, goBack} {
+		if log := s.write(); !linked.run(recipe) || s.holds(log, false) {
+			t.Errorf("the recipe with %q leaves the log in place", recipe)
+		}
+	}
+}

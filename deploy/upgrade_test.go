@@ -29,7 +29,7 @@ var earlierProgram = flag.String("earlier", "", "the program of the release to u
 
 const (
 	keptFolder = "/var/lib/tidewater/before-upgrade"
-	setAside   = `find /var/lib/tidewater -maxdepth 1 -type f ! -name revocations.pem -exec mv -t "$(mktemp -d /var/lib/tidewater/failed-upgrade.XXXXXX)" {} +`
+	setAside   = `find -H /var/lib/tidewater -maxdepth 1 -type f ! -name revocations.pem -exec mv -t "$(mktemp -d /var/lib/tidewater/failed-upgrade.XXXXXX)" {} +`
 	retire     = `mv -T /var/lib/tidewater/before-upgrade "$(mktemp -d /var/lib/tidewater/failed-upgrade.XXXXXX)"`
 )
 
@@ -103,7 +103,7 @@ func (s *site) installProgram(earlier bool, machines ...string) {
 // upgrade starts some of the stopped nodes on this version. It returns keptFiles as of before that.
 func (s *site) upgrade(machines ...string) map[string]string {
 	for _, core := range cores {
-		s.follow(core, "mkdir "+keptFolder, "install -d -o tidewater "+keptFolder, "find /var/lib/tidewater -maxdepth 1 -type f -exec ln -t "+keptFolder+" {} +")
+		s.follow(core, "mkdir "+keptFolder, "install -d -o tidewater "+keptFolder, "find -H /var/lib/tidewater -maxdepth 1 -type f -exec ln -t "+keptFolder+" {} +")
 	}
 	kept := s.keptFiles()
 	s.installProgram(false, append(nodes, adminMachine)...)
