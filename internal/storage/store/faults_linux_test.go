@@ -2,6 +2,7 @@ package store_test
 
 import (
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"tidewater.example/tidewater/internal/storage/store"
 	"tidewater.example/tidewater/internal/storage/vfs"
 	"tidewater.example/tidewater/internal/storage/vfs/faultfs"
+	"tidewater.example/tidewater/internal/stream"
 )
 
 func TestHolesOfFailedReadsAreDoubtedUntilTheyLastAndCloseWhenThosePass(t *testing.T) {
@@ -96,5 +98,29 @@ func TestNoTrimmedSegmentStaysOpen(t *testing.T) {
 	r.must(r.log.Trim(r.log.Last().NextIndex()))
 	if disk.open > 0 {
 		t.Fatalf("%d files are open for reading, and the folder has %v", disk.open, r.files(".log"))
+	}
+}
+
+func TestAFailedSyncOfAnyFileEndsTheLog(t *testing.T) {
+	for name, write := range map[string]func(*store.Log) error{
+		"meta": func(l *store.Log) error { return l.Trim(l.Last().NextIndex()) },
+		"a snapshot": func(l *store.Log) error {
+			_, err := l.WriteSnapshot(1, strings.NewReader("state"), func(int64) int64 { return 0 }, func(stream.Snapshot) error { return nil })
+			return err
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newFoundedRig(t)
+			r.appendBlock("command", 0)
+			r.fs.SetHook(func(op faultfs.Op, _ string) error {
+				if op == faultfs.OpSync {
+					return syscall.EIO
+				}
+				return nil
+			})
+			wantError(t, write(r.log), syscall.EIO)
+			r.fs.SetHook(nil)
+			wantError(t, r.log.Append([]record.Record{record.Voter{}}), syscall.EIO)
+		})
 	}
 }

@@ -14,7 +14,8 @@ import (
 )
 
 // strictFS fails every SyncDir after one that failed. That one may have covered
-// the names of other goroutines, whose own calls would succeed.
+// the names of other goroutines, whose own calls would succeed. A fault in the sync of any file counts
+// as such a failure too, which ends the log at its next Append.
 type strictFS struct {
 	vfs.FS
 	syncing sync.Mutex
@@ -39,6 +40,27 @@ func (s *strictFS) SyncDir(dir string) error {
 		}
 	}
 	return s.err()
+}
+
+func (s *strictFS) Create(name string) (vfs.File, error) {
+	file, err := s.FS.Create(name)
+	if err != nil {
+		return nil, err
+	}
+	return strictFile{file, s}, nil
+}
+
+type strictFile struct {
+	vfs.File
+	fs *strictFS
+}
+
+func (f strictFile) Sync() error {
+	err := f.File.Sync()
+	if vfs.IsFault(err) {
+		f.fs.failed.CompareAndSwap(nil, new(err))
+	}
+	return err
 }
 
 func (s *strictFS) err() error {
