@@ -5,5 +5,6 @@ had all commands deleted.
 
 **Cause.** A batch is stored before the sequencer can know that it repeats a command, and the retention counts the files' bytes.
 
-**Not changed.** The setting exists to bound the disk. If it counted only decided bytes, the same resends would fill the disks and
+**Open.** The setting exists to bound the disk. If it counted only decided bytes, the same resends would fill the disks and
 stop commits. The log did have 200 MB of newer bytes. `--retain-age` is the setting that keeps commands whatever else is stored.
+A fix would answer a resend before it is stored, which was not tried. `TestResendsPushNoCommandPastTheRetention` is marked.
