@@ -11,12 +11,16 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/agreement/facts"
 	"tidewater.example/tidewater/internal/agreement/record"
+	"tidewater.example/tidewater/internal/client/publish"
 	"tidewater.example/tidewater/internal/client/subscribe"
+	"tidewater.example/tidewater/internal/storage/snapshot"
+	"tidewater.example/tidewater/internal/storage/store"
 	"tidewater.example/tidewater/internal/storage/vfs"
 	"tidewater.example/tidewater/internal/stream"
 )
@@ -91,19 +95,41 @@ func (p *process) publish(ctx context.Context, s stream.Snapshot, state []byte) 
 	w, unnamed, sum := p.w, s, s.Hash[:]
 	unnamed.Application = ""
 	p.publishing = append(p.publishing, unnamed)
-	branch := p.log.Last().Branch
-	if s.Index < p.log.Last().NextIndex() {
-		branch = w.check.branchAt(s.Index)
-	}
-	epoch := p.log.Epoch().NumberBefore(branch, s.Index+1)
+	epoch := p.epochOf(s.Index)
 	heading := &v1.CheckRequest{Application: s.Application, Index: s.Index, Epoch: epoch}
 	_, err := p.steward.Keeper.Publish(ctx, heading, bytes.NewReader(state), &sum)
 	i := slices.Index(p.publishing, unnamed)
 	p.publishing = slices.Delete(p.publishing, i, i+1)
 	if err == nil {
 		w.After(0, func() { w.lines.acknowledged(p.id, s) })
+	} else if !explainsFailedPublication(err) && !p.namesAnotherBranch(err, s.Index, epoch) {
+		w.After(0, func() { w.fail(NoFailure, "core %d fails to publish %+v: %v", p.id, s, err) })
 	}
 	return err
+}
+
+// namesAnotherBranch reports whether an error rightly says that a command is not of an epoch. A core that is behind guesses that.
+func (p *process) namesAnotherBranch(err error, index, epoch uint64) bool {
+	_, told := errors.AsType[*subscribe.EpochError](err)
+	return told && p.epochOf(index) != epoch
+}
+
+func (p *process) epochOf(index uint64) uint64 {
+	branch := p.log.Last().Branch
+	if index < p.log.Last().NextIndex() {
+		branch = p.w.check.branchAt(index)
+	}
+	return p.log.Epoch().NumberBefore(branch, index+1)
+}
+
+// explainsFailedPublication reports whether an error is a refusal, or comes of a fault of the disk or of other cores.
+func explainsFailedPublication(err error) bool {
+	refusals := []error{publish.ErrUnnamed, publish.ErrAhead, publish.ErrOutdated, facts.ErrUnknown}
+	_, conflicts := errors.AsType[*publish.ConflictError](err)
+	_, trimmed := errors.AsType[*subscribe.TrimmedError](err)
+	waits := []string{"the core does not vote", "no majority of the cores has", "this core's disk does not take"}
+	return conflicts || trimmed || slices.ContainsFunc(waits, func(wait string) bool { return strings.Contains(err.Error(), wait) }) ||
+		explains(slices.Concat(refusals, diskFaults, []error{store.ErrDamaged, snapshot.ErrUnsent}), err)
 }
 
 func (l *lines) noteMajority(s stream.Snapshot, majority int) {

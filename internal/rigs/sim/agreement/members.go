@@ -28,6 +28,8 @@ type seating struct {
 	lists []facts.Cores
 	// vacated has the addresses that cores have moved from.
 	vacated []string
+	// movedFrom has, for the address in each motion to move a core, the generation that the motion was made from.
+	movedFrom map[string]uint64
 	// benched are the places that every leader is made to set aside, and covered those that it is to cover.
 	benched, covered paxos.Set
 	// asked says that an operator has asked for a change.
@@ -69,6 +71,7 @@ func (w *world) reseated(list facts.Cores) {
 	}
 	w.tracef("the cores are %s", list.Encode())
 	w.checkList(list)
+	w.checkWitnesses(list)
 	w.lists, w.result.Generations = append(w.lists, list), int(list.Generation)
 	w.cores = slices.DeleteFunc(slices.Clone(w.machines), func(c *core) bool { return !list.Holds(c.id, c.ticket) })
 	w.check.allDurable()
@@ -77,25 +80,31 @@ func (w *world) reseated(list facts.Cores) {
 	}
 }
 
-// checkList requires that no change undoes what an operator was granted, or leaves a lone witness.
-func (w *world) checkList(next facts.Cores) {
-	last := w.list()
+// checkWitnesses requires that no core is set aside beside a lone witness.
+func (w *world) checkWitnesses(next facts.Cores) {
 	with := func(role facts.Role) int {
 		return allCores.Where(func(c record.Core) bool { return next.Seats[c].Role == role }).Len()
 	}
 	if with(facts.Aside) > 0 && with(facts.Voter) < 2 {
 		w.fail(Progress, "every commit needs one core in %s", next.Encode())
 	}
+}
+
+// checkList requires that no change undoes what an operator was granted.
+func (w *world) checkList(next facts.Cores) {
+	last := w.list()
 	for _, c := range w.machines {
 		had, has := last.Holds(c.id, c.ticket), next.Holds(c.id, c.ticket)
 		was, is := last.Seats[c.id], next.Seats[c.id]
 		dropped := had && !has && !was.Leaving && next.Generation == last.Generation+1
 		moved := had && has && is.Address != was.Address
 		movedBack := moved && (is.Address == "" || slices.Contains(w.vacated, is.Address))
+		from, known := w.movedFrom[is.Address]
+		stale := moved && known && from < last.Generation
 		if moved {
 			w.vacated = append(w.vacated, was.Address)
 		}
-		if dropped || movedBack || (has && c.left) || (had && has && was.Leaving && !is.Leaving) {
+		if dropped || movedBack || stale || (has && c.left) || (had && has && was.Leaving && !is.Leaving) {
 			w.fail(OneList, "%s follows %s", next.Encode(), last.Encode())
 		}
 		c.left = c.left || had && !has
@@ -153,9 +162,15 @@ func (w *world) amend(p *process, list facts.Cores, place record.Core, seat fact
 	w.asked = true
 	if w.faulty && w.chance(0.5) {
 		p.requestSeat(place, list.Seats[place], seat)
-	} else {
-		p.decide(motion)
+		return true
 	}
+	if seat.Address != list.Seats[place].Address {
+		if w.movedFrom == nil {
+			w.movedFrom = map[string]uint64{}
+		}
+		w.movedFrom[seat.Address] = list.Generation
+	}
+	p.decide(motion)
 	return true
 }
 

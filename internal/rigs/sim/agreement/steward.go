@@ -225,12 +225,29 @@ type errorCheck struct {
 func (errorCheck) Enabled(_ context.Context, level slog.Level) bool { return level >= slog.LevelWarn }
 
 func (h errorCheck) Handle(_ context.Context, r slog.Record) error {
-	w, causes := h.p.w, []error{syscall.ENOSPC, syscall.EIO, faultfs.ErrDead, store.ErrDamaged, snapshot.ErrUnsent}
+	w, causes := h.p.w, diskFaults
+	// Damage is what a repair is for, so it excuses none that fails.
+	if !strings.Contains(r.Message, "repair") && !strings.Contains(r.Message, "or mend") {
+		causes = slices.Concat(causes, []error{store.ErrDamaged, snapshot.ErrUnsent})
+	}
 	for attr := range r.Attrs {
-		err, failed := attr.Value.Any().(error)
-		if failed && !slices.ContainsFunc(causes, func(cause error) bool { return errors.Is(err, cause) }) {
+		if err, failed := attr.Value.Any().(error); failed && !explains(causes, err) {
 			w.After(0, func() { w.fail(NoFailure, "core %d: %s: %v", h.p.id, r.Message, err) })
 		}
 	}
 	return nil
+}
+
+// diskFaults are the errors that the simulator has disks give.
+var diskFaults = []error{syscall.ENOSPC, syscall.EIO, faultfs.ErrDead}
+
+// explains reports whether an error has one of some causes. Of those that errors.Join has put together, each must.
+func explains(causes []error, err error) bool {
+	for inner := err; inner != nil; inner = errors.Unwrap(inner) {
+		joined, several := inner.(interface{ Unwrap() []error })
+		if several && errors.Join(joined.Unwrap()...).Error() == inner.Error() {
+			return all(joined.Unwrap(), func(part error) bool { return explains(causes, part) })
+		}
+	}
+	return slices.ContainsFunc(causes, func(cause error) bool { return errors.Is(err, cause) })
 }
