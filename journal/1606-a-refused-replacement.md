@@ -4,6 +4,10 @@
 
 **Cause.** The revocation was stored before the request was checked and signed.
 
-**Fix.** The folder's revocations are written last. Whatever fails before that has revoked nothing. If that write fails, the spare's own file has the revocation, and the command reports the error.
+**The first fix** stored it last. A test of the operator's tools, by a model, then showed that this was not enough. Three spares were prepared and never started, and the file of a fourth shut all three machines out.
 
-**Test.** `TestARefusedSpareRevokesNothing`.
+**Fix.** The revocation is only in the spare's own file, and in its renewals. So it takes effect when the spare runs, as the manual says.
+
+**Cost.** Until then the former machine's credentials are good. `tidewater revoke` ends them at once.
+
+**Tests.** `TestARefusedSpareRevokesNothing`, `TestOnlyItsOwnSpareShutsAMachineOut`.

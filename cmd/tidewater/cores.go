@@ -18,7 +18,7 @@ type coresCommand struct {
 	Add     addCoreCommand     `cmd:"" help:"Add a core, and issue its credentials. It votes once it runs and has caught up."`
 	Remove  removeCoreCommand  `cmd:"" help:"Remove a core, running or not, and revoke its credentials."`
 	Move    moveCoreCommand    `cmd:"" help:"Give a stopped core another address."`
-	Replace replaceCoreCommand `cmd:"" help:"Revoke a core's credentials, and issue those of a spare at any address. It needs no running core, so it also ends a blackout."`
+	Replace replaceCoreCommand `cmd:"" help:"Issue the credentials of a spare for a core, at any address. Once it runs, they revoke the former machine's. It needs no running core, so it also ends a blackout."`
 }
 
 func (f clusterFlags) changer(ctx context.Context) (*admin.Changer, *identity.Credentials, error) {
@@ -171,7 +171,11 @@ func (c *moveCoreCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	fmt.Printf("moved %s; start it at %s with its credentials, and with its data folder or an empty one\n", c.Name, c.Address[0])
+	folder := "its data folder or an empty one"
+	if len(changer.Seats()) == 1 {
+		folder = "its data folder, which has the only log. Give the new address to each receiver that is not connected now"
+	}
+	fmt.Printf("moved %s; start it at %s with its credentials, and with %s\n", c.Name, c.Address[0], folder)
 	return nil
 }
 

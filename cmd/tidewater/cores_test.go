@@ -75,3 +75,11 @@ func TestARemovedCoreThatStillRunsIsNoIdleStream(t *testing.T) {
 		}
 	}
 }
+
+func TestARefusedAddLeavesItsRequestUnused(t *testing.T) {
+	processtest.Parallel(t, processtest.SmallCluster)
+	d := startDev(t, t.TempDir(), "--cores", "1", "--receivers", "1")
+	request := written(t, succeeds(t, "", "credentials", "request", "--credentials", t.TempDir()+"/new.pem", "new"))
+	fails(t, "that others can dial", "", "cores", "add", "new", ":7400", "--request", request, "--dir", d.dir)
+	succeeds(t, "", "cores", "add", "new", "127.0.0.1:1", "--request", request, "--dir", d.dir)
+}

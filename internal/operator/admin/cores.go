@@ -32,6 +32,8 @@ const (
 	listGrace = stream.Promise / 8
 	// changeTimeout bounds all tries to have a change decided.
 	changeTimeout = 2 * callTimeout
+	// tellReceiversFor is three of the polls that bring a receiver the list.
+	tellReceiversFor = 3 * stream.Promise
 )
 
 // ListCores returns the list that compareLists ranks highest, of those that the cores tell of. It leaves out those for which stale is true, unless that is nil.
@@ -253,8 +255,11 @@ func (c *Changer) Add(ctx context.Context, folder *Folder, request identity.Requ
 		add := &v1.AddCore{Address: address, Place: uint32(place), Ticket: request.Seat.Ticket}
 		err := c.change(ctx, &v1.ChangeCoresRequest{Name: request.Name, Change: &v1.ChangeCoresRequest_Add{Add: add}})
 		// A refusal stands unless another request has just taken the place or the name.
-		if _, refused := errors.AsType[*RefusedError](err); !refused || c.refresh(ctx) != nil || c.freePlace() == place && c.seat(request.Name) == nil {
+		if _, refused := errors.AsType[*RefusedError](err); !refused || c.refresh(ctx) != nil {
 			return err
+		}
+		if c.freePlace() == place && c.seat(request.Name) == nil {
+			return errors.Join(err, folder.unsign(request.Name))
 		}
 	}
 }
@@ -325,7 +330,11 @@ func (f *Folder) seatOf(name string) identity.Seat {
 	return seat
 }
 
-// Move gives a stopped core another address.
+// Move gives a stopped core another address. A lone core runs, and is given time to tell its receivers, since no other can.
 func (c *Changer) Move(ctx context.Context, name, address string) error {
-	return c.change(ctx, &v1.ChangeCoresRequest{Name: name, Change: &v1.ChangeCoresRequest_Move{Move: &v1.MoveCore{Address: address}}})
+	err := c.change(ctx, &v1.ChangeCoresRequest{Name: name, Change: &v1.ChangeCoresRequest_Move{Move: &v1.MoveCore{Address: address}}})
+	if err != nil || len(c.Seats()) > 1 {
+		return err
+	}
+	return wake.After(ctx, tellReceiversFor)
 }

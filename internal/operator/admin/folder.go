@@ -212,7 +212,7 @@ func (f *Folder) issue(request identity.Request, names []string, renew bool, sea
 	if err != nil {
 		return err
 	}
-	if err := f.makeCredentialsDir(); err != nil {
+	if err := (vfs.OS{}).MakeDir(filepath.Dir(f.CredentialsFile(""))); err != nil {
 		return err
 	}
 	if err := f.date(requests, revocations); err != nil {
@@ -221,13 +221,9 @@ func (f *Folder) issue(request identity.Request, names []string, renew bool, sea
 	var writers errgroup.Group
 	writers.SetLimit(16) // to overlap their waits for the disk
 	for _, r := range requests {
-		writers.Go(func() error { return f.sign(r, revocations) })
+		writers.Go(func() error { return f.sign(r, slices.Concat(revocations, f.formerRevocation(r))) })
 	}
 	return writers.Wait()
-}
-
-func (f *Folder) makeCredentialsDir() error {
-	return vfs.OS{}.MakeDir(filepath.Dir(f.CredentialsFile("")))
 }
 
 // prepare returns a request as it is to be signed, and changes nothing.

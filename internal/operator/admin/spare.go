@@ -2,18 +2,16 @@ package admin
 
 import (
 	"fmt"
-	"path/filepath"
 	"slices"
 	"time"
 
 	"tidewater.example/tidewater/internal/agreement/record"
 	"tidewater.example/tidewater/internal/base/bounded"
 	"tidewater.example/tidewater/internal/network/identity"
-	"tidewater.example/tidewater/internal/storage/vfs"
 )
 
-// Replace revokes a core's credentials, and issues those of a spare at an address. It calls no node:
-// the file carries the revocation, and the spare tells the others.
+// Replace issues the credentials of a spare at an address. It calls no node: the file carries the revocation of the
+// core's earlier ones, and the spare tells the others. No other file does, since this one may never be used.
 func (f *Folder) Replace(request identity.Request, address string) error {
 	if err := CheckCoreAddress(address); err != nil {
 		return err
@@ -44,19 +42,22 @@ func (f *Folder) Replace(request identity.Request, address string) error {
 	if err != nil {
 		return err
 	}
-	if err := f.makeCredentialsDir(); err != nil {
-		return err
-	}
-	// Every later file carries the folder's revocations, so those change only once the spare exists.
 	revocations := slices.Concat(earlier, revocation)
 	dated := []identity.Request{request}
 	if err := f.date(dated, revocations); err != nil {
 		return err
 	}
-	if err := f.sign(dated[0], revocations); err != nil {
-		return err
+	return f.sign(dated[0], revocations)
+}
+
+// formerRevocation returns the revocation of a name's earlier machines that its spare's file carries, if any.
+func (f *Folder) formerRevocation(r identity.Request) []byte {
+	file, _ := bounded.ReadFile(f.CredentialsFile(r.Name), bounded.Text) // Without that file, the request is no spare's.
+	carried, _ := identity.ReadRevocations(file)
+	if revocation, found := carried[identity.FoldName(r.Name)]; found && r.Spare.Since != 0 {
+		return revocation.PEM()
 	}
-	return vfs.WriteFile(filepath.Join(f.dir, revocationsFile), revocations)
+	return nil
 }
 
 // spareOf returns the spare in a name's credentials, or none if they cannot be read.

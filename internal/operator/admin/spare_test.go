@@ -72,3 +72,18 @@ func TestARefusedSpareRevokesNothing(t *testing.T) {
 		t.Error("something is revoked")
 	}
 }
+
+func TestOnlyItsOwnSpareShutsAMachineOut(t *testing.T) {
+	f, err := CreateFolder(t.TempDir(), "test", []string{"a", "b", "c"})
+	check(t, err)
+	former := holderIn(t, f, "a").Self()
+	check(t, f.Replace(identity.Request{Name: "a"}, "unused:7400"))
+	check(t, f.Replace(identity.Request{Name: "b"}, "spare:7400"))
+	check(t, f.Issue(identity.Request{Role: identity.Receiver}, []string{"depot"}, false))
+	check(t, f.Issue(identity.Request{Role: identity.Core}, []string{"a"}, true))
+	for _, name := range []string{"a", "b", "depot"} {
+		if revoked := holderIn(t, f, name).CheckRevoked(former) != nil; revoked != (name == "a") {
+			t.Errorf("the file of %s revokes the machine of a: %v", name, revoked)
+		}
+	}
+}

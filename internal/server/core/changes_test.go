@@ -24,3 +24,21 @@ func TestTheRetentionIsShortenedOnlyWithTheOperatorsConsent(t *testing.T) {
 		c.await(0, "the core has left", func(*v1.NodeStatus) bool { return c.cores[0].Seats().Seats[2].Role == "" })
 	})
 }
+
+func TestAReceiverFollowsALoneCoreThatStopsRightAfterItsMove(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		s := withSpares(newCluster(t, 1))
+		receiver := s.receiver()
+		s.submit(s.dial(), 1, 10)
+		s.checkNode(receiver.Addr(), 1)
+		time.Sleep(time.Second)
+		changer, err := s.operator().NewChanger(s.ctx, s.addresses)
+		s.must(err)
+		s.addresses = []string{s.newAddress()}
+		s.must(changer.Move(s.ctx, "core-1", s.addresses[0]))
+		s.stop(0)
+		s.start(0)
+		s.submit(s.dial(), 1, 10)
+		s.checkNode(receiver.Addr(), 1)
+	})
+}
