@@ -26,7 +26,7 @@ import (
 // They also spread a new ballot, or the recovered cores would vote for the old one's proposals.
 func (n *Node) drawBranch() {
 	floor := max(n.me.Epoch.Number, n.seq.Last().Branch.Number, n.me.Branch)
-	n.me.Branch = stream.DrawAbove(floor, n.founding.draw)
+	n.me.Branch = stream.DrawAbove(floor, n.draw())
 	n.raiseBallot(record.Ballot{Round: n.me.Ballot.Round + 1, Core: n.view.Self, Run: n.me.Run})
 }
 

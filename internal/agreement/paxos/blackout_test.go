@@ -2,6 +2,7 @@ package paxos_test
 
 import (
 	"testing"
+	"time"
 
 	"tidewater.example/tidewater/internal/agreement/paxos"
 	"tidewater.example/tidewater/internal/agreement/record"
@@ -81,5 +82,17 @@ func TestOnlyAllCoresCanMoveAProposalToANewBranch(t *testing.T) {
 		if got := s.cores[4].blocks[0].Branch; got.Number != branch || got.FirstBlock != 1 {
 			t.Errorf("the proposal is in the branch %+v", got)
 		}
+	}
+}
+
+func TestOneClockFarAheadKeepsTheEpochWithinADouble(t *testing.T) {
+	s := newScript(t, 3)
+	s.draws[2] = stream.DrawEpoch(time.Date(2099, time.January, 1, 0, 0, 0, 0, time.UTC), 0)
+	for _, c := range s.all() {
+		s.boot(c, diskWithRequest(true))
+	}
+	s.talk(s.all()...)
+	if branch := s.cores[0].said.Branch; branch == 0 || branch >= 1<<53 {
+		t.Errorf("the branch is %d", branch)
 	}
 }

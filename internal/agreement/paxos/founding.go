@@ -234,13 +234,24 @@ func (n *Node) drawNumber() {
 		return
 	}
 	floor := max(next.Epoch.Parent, next.Opener.Branch.Number, f.latest.Epoch.Number)
-	next.Stage, next.Epoch.Number = record.Pledged, stream.DrawAbove(floor, f.draw)
+	next.Stage, next.Epoch.Number = record.Pledged, stream.DrawAbove(floor, n.draw())
 	if next.Opener.Number > 0 {
 		// Epochs' numbers rise faster than clients can register, so two restores of
 		// one backup hand out different ids.
 		next.Opener.LastClient += stream.ClientID(next.Epoch.Number - next.Epoch.Parent)
 	}
 	n.setCharter(next)
+}
+
+// draw returns Config.Draw. Numbers never come down again, and must stay below 2^53. So one from
+// the upper half of that range, which begins in 2059, needs the word of most clocks.
+func (n *Node) draw() uint64 {
+	const doubtedFrom = 1 << 52
+	own := n.founding.draw
+	if own < doubtedFrom {
+		return own
+	}
+	return min(own, stream.DrawEpoch(n.medianClock().UTC(), own))
 }
 
 // ClientFloor returns an id above all that a lost history may have handed out. Formatted disks and old copies

@@ -75,6 +75,8 @@ type script struct {
 	cores []*member
 	// retentions are those with which the cores boot.
 	retentions [record.MaxCores]facts.Retention
+	// draws are as in a Config.
+	draws [record.MaxCores]uint64
 	// spares are those as which they boot.
 	spares record.Spares
 	// loses, unless nil, picks messages that do not arrive.
@@ -101,7 +103,7 @@ func (s *script) boot(c record.Core, state record.State) {
 	m := &member{}
 	m.Node = paxos.New(s.now, paxos.Config{
 		Self: c, Cores: facts.Founders("scripted", []string{"a", "b", "c", "d", "e", "f", "g"}[:len(s.cores)]...), Run: s.runs, Charter: record.Charter{Stage: record.Founded, Epoch: stream.Epoch{Number: 1}},
-		State: state, Sequencer: seq, Policy: &m.policy, Retention: s.retentions[c], Spare: s.spares[c],
+		State: state, Sequencer: seq, Policy: &m.policy, Retention: s.retentions[c], Spare: s.spares[c], Draw: s.draws[c],
 		Holes: func() record.Holes { return m.holes }, Doubts: func() bool { return m.doubts },
 	})
 	s.cores[c] = m
