@@ -9,3 +9,4 @@ Journal 1450 found them loosened in the agreement simulator.
 | C6 | A publisher's error must be a refusal, a wait for other cores, or a fault of the disk. An `EpochError` needs a command that is of another epoch than the publisher named |
 
 C6 goes by the kind of the error, and not by whether that fault is in force at that moment.
+It found one defect, in seed 589 with measured retentions: a publisher whose core heard no majority in time got a bare error of its context. That wait, and the one for a verdict to be stored, now name their cause.

@@ -3,6 +3,7 @@ package snapshot
 // In format 2 each core noted its newest snapshot in a file. The log did not know of it.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -40,10 +41,10 @@ func (k *Keeper) awaitInheritance(ctx context.Context) error {
 	if informed {
 		return nil
 	}
-	ctx, cancel := k.Tasks.WithTimeout(ctx, patience, nil)
+	ctx, cancel := k.Tasks.WithTimeout(ctx, patience, errUndecided)
 	defer cancel()
 	if err := errors.Join(k.awaitOwnInheritance(ctx), k.askMajority(ctx, ctx, request{Step: inherited}, stragglersFor)); err != nil {
-		return err
+		return cmp.Or(context.Cause(ctx), err)
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()

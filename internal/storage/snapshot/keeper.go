@@ -182,8 +182,10 @@ func (k *Keeper) decide(ctx context.Context, m facts.Motion) error {
 	ctx, cancel := k.Tasks.WithTimeout(ctx, patience, errUndecided)
 	defer cancel()
 	verdict := k.Decide(ctx, m)
-	_, err := k.refresh(ctx)
-	return cmp.Or(verdict, err)
+	if _, err := k.refresh(ctx); err != nil {
+		return cmp.Or(verdict, context.Cause(ctx), err)
+	}
+	return verdict
 }
 
 // decideNow calls decide for a caller who may turn to another core. In a healthy cluster every core
