@@ -16,3 +16,11 @@ processes: the block holds up the cores' ticks on such a line, so the page is st
 
 **Cost.** A `Read` can take up to 4.5 s if a command is announced at its end and does not come. A parked subscription keeps
 one of its holder's 256 places. Each piece costs a receiver one store into a table of 32 KB.
+
+**What a test of these fixes found,** by a model that had not written them:
+
+- A Go `Subscriber` still hung, since it repeated the node's search. That search never bound a liar, whose word "trimmed" ends
+  it. So it now takes the node's verdict where the epoch passes, and searches only where a proof must overrule the epoch.
+- The new epoch in an empty page was a new bug. After two restores of one backup, a poller without a proof held the first
+  restore's epoch, which the second has never heard of, and was told to undo everything. Only a position with a proof moves now.
+  One whose last command is also trimmed is still exposed, as readers of `Subscribe` always were: see entry 1504.

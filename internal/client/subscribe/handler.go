@@ -215,7 +215,9 @@ func (h Handler) readPage(ctx context.Context, req *connect.Request[v1.ReadReque
 			break
 		}
 		p.setTimes(run)
-		res.Epoch, res.Proof = run.EpochNumber(), run.Proof
+		if run.Count > 0 || run.Proof != "" || run.From == 1 { // A bare epoch is safest as it is: more backups recall it.
+			res.Epoch, res.Proof = run.EpochNumber(), run.Proof
+		}
 		if run.Count == 0 {
 			continue
 		}

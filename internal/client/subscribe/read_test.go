@@ -77,5 +77,9 @@ func TestAnEmptyPageMovesAPositionIntoARestoredEpoch(t *testing.T) {
 		if page.GetEpoch() != 70 || page.GetProof() != proof || page.GetStale() {
 			t.Errorf("got %v", page)
 		}
+		// A second restore of the same backup would not know epoch 70, and only a proof could get past that.
+		if page := readPage(t, api, &v1.ReadRequest{FromIndex: 4, Epoch: 20}); page.GetEpoch() != 20 {
+			t.Errorf("without a proof: got %v", page)
+		}
 	})
 }

@@ -116,10 +116,19 @@ type remoteCursor struct {
 	outlines []*stream.Signed
 	// reached is the index after the last block.
 	reached uint64
+	// from is where the call began.
+	from Position
 }
 
 // Skip implements Skipper.
 func (c *remoteCursor) Skip(allBut stream.Prefixes) { c.keys = allBut }
+
+// Recalls implements Recaller. A node serves no call before it has looked for the proof. To look again would not catch
+// one that lies, since it could call the block trimmed.
+func (c *remoteCursor) Recalls(proof stream.Proof) bool {
+	given, _ := c.from.ReadProof() // Open has checked it
+	return c.call != nil && given == proof
+}
 
 func (c *remoteCursor) Block(ctx context.Context, at Position) (*stream.Signed, error) {
 	if at.Index > c.reached { // the reader has leapt
@@ -172,7 +181,7 @@ func (c *remoteCursor) receive(ctx context.Context, at Position) (*stream.Signed
 		if err != nil {
 			return nil, c.cause(err)
 		}
-		c.call = call
+		c.call, c.from = call, at
 	}
 	if !c.call.Receive() {
 		return nil, cmp.Or(c.watch.checkRevoked(), c.cause(c.call.Err())) // a revoked node's last word counts for nothing

@@ -30,5 +30,6 @@ func TestAReaderThatHasEveryCommandNeedsNoHistoryForItsProof(t *testing.T) {
 		if err != nil || len(page.Msg.GetCommands()) != 1 || first.at.Proof == "" {
 			t.Errorf("from %v: got %v and %v", request, page, err)
 		}
+		f.app(f.subscriber(r.Addr()), first.at).readTo(2, 1)
 	})
 }
