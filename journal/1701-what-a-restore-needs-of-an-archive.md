@@ -13,6 +13,9 @@ cores had given those up.
 | A quiet stream outlived the retention | It had no checkpoint to cut at | The writer asks the cores for one, at most 32 times in the span | `TestAnArchivesRetentionHoldsInAQuietStream` |
 | `verify` passed without `checkpoints/` or `snapshots/` | Receipts were lost with their objects | It replays the facts to the end, and demands their needs | `TestVerifyPassesOnlyAnArchiveThatCanBeRestored`, `TestASnapshotWithoutItsCommandsIsFound` |
 
+The first fix for a full archive missed writers that could not even begin: in a restored epoch, or where the place had no
+mark yet. `TestAnArchiveThatIsTooFullForAWriterToBeginFreesItself` shows both.
+
 ## Not chosen
 
 - Judging a snapshot by checkpoints alone. After a withdrawal one may be published at any index, so only a replay of all

@@ -126,7 +126,9 @@ func (w *Writer) admit(ctx context.Context, id string) (string, error) {
 	switch claimed, err := w.Registry.Admit(ctx, id, copied); {
 	case err == nil:
 		w.claimed.Store(claimed)
-		return id, put(ctx, w.Store, mark, nil)
+		w.unmarked = mark
+		_ = w.markPlace(ctx) // A full store must first be freed. No report comes before the mark.
+		return id, nil
 	case !errors.Is(err, ErrMoved):
 		return "", err
 	}
@@ -137,6 +139,16 @@ func (w *Writer) admit(ctx context.Context, id string) (string, error) {
 		return "", err
 	}
 	return w.admit(ctx, next)
+}
+
+func (w *Writer) markPlace(ctx context.Context) (err error) {
+	if w.unmarked != "" {
+		err = put(ctx, w.Store, w.unmarked, nil)
+	}
+	if err == nil {
+		w.unmarked = ""
+	}
+	return err
 }
 
 func idObject(id string) []byte { return []byte(idPrefix + id + "\n") }

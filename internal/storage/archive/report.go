@@ -61,6 +61,9 @@ func (s *session) moveEnd(ctx context.Context, last stream.Header) error {
 	if err := s.checkID(ctx); err != nil {
 		return err
 	}
+	if err := s.markPlace(ctx); err != nil {
+		return err
+	}
 	end, err := s.readEnd(ctx)
 	if err != nil && !IsLoss(err) {
 		return err

@@ -216,3 +216,31 @@ func TestLeftoversAreNeitherAnEpochNorABranch(t *testing.T) {
 		t.Errorf("it ends at block %d", b.history().End.Block)
 	}
 }
+
+func TestAnArchiveThatIsTooFullForAWriterToBeginFreesItself(t *testing.T) {
+	for name, restore := range map[string]bool{"of v0.4.0": false, "after a restore": true} {
+		virtual.Run(t, name, func(t *testing.T) {
+			b, _ := newAgedBed(t)
+			if restore {
+				b.log = b.log.Restore(100)
+				b.log.Trim(99)
+			} else {
+				b.set(b.names("places/")[0], nil)
+			}
+			room := len(b.names("/blocks/"))
+			b.store.Before(func(call, name string) error { // A start is an empty file in a folder that exists.
+				if call == "put" && !strings.Contains(name, "100/starts/") && len(b.names("/blocks/")) >= room {
+					return syscall.ENOSPC
+				}
+				return nil
+			})
+			b.log.Append(time.Hour)
+			b.log.MakeCheckpoint() // A restored Log has no snapshots, and only this tells the archive so.
+			b.log.Grow(3, "a")
+			b.write(retaining(10*time.Minute), func(w *archive.Writer) { w.Patience = 5 * time.Second })
+			if b.hasAllFrom(2*98 + 1); len(b.names("places/")) != 1 {
+				t.Error("its place is not marked")
+			}
+		})
+	}
+}

@@ -136,7 +136,7 @@ func (s *session) resume(ctx context.Context) error {
 	wentBack := s.head.Last.Branch.Number > s.begins.branch && common.Block > 0 && common.Block < s.begins.first.Block
 	if untouched || wentBack {
 		if err := s.startAtSource(ctx); err != nil {
-			return err
+			return s.makeRoom(ctx, err)
 		}
 	}
 	s.resumeAfter = later(s.bounds().first, common)
@@ -225,8 +225,12 @@ func (s *session) startAtSource(ctx context.Context) error {
 	if err == nil {
 		err = put(ctx, s.store, s.start(begins), nil)
 	}
-	if err == nil { // Another writer's start may be higher.
-		s.epoch, err = loadEpoch(ctx, s.store, s.Manifest)
+	if err != nil {
+		return err
+	}
+	started, err := loadEpoch(ctx, s.store, s.Manifest) // Another writer's start may be higher.
+	if err == nil {
+		s.epoch = started
 	}
 	return err
 }

@@ -51,6 +51,8 @@ type Writer struct {
 
 	// id is the archive's, once the Registry has admitted it.
 	id string
+	// unmarked is the name of the mark of its place, until that is stored.
+	unmarked string
 	claim
 }
 
