@@ -20,6 +20,10 @@ track is served as before.
 These are 20 simulated seconds with one core. Real processes with three cores, on a busy machine, waited up to 1.9 and 1.7 s on
 10 Mbit/s, and 45 and 38 s on 3.
 
+**A wrong first form** called a feed history once its child was 2 s further on, while a feed counted as live up to 4 s behind
+the head. `TestLiarsBehindALongLinkMakeNobodyLate` failed with a wait of 4.9 s, and its trace had feeds 2 to 4 s behind being held
+back. One bound now parts the two kinds, the 4 s at which the window also takes a reader for history.
+
 **Left open.** On the thinnest lines there is a second cause. A neighbor counts as heard only when a frame is whole. The
 trace on 2 Mbit/s shows the link ending 0.9 s into the first chunk, as a silent one does. On the new link the run subscribes first, four
 chunks leave at once, and the live lanes fall so far behind that they no longer count as live. The child should take a frame

@@ -9,7 +9,7 @@ import "slices"
 func (m *Machine) isBulk(f *feed) bool {
 	return f.cursor.block() >= FirstRunNumber || len(f.child.Status.Offers) > 1 && slices.ContainsFunc(f.child.Status.Offers, func(o Offer) bool {
 		next := o[f.lane].Next.block()
-		return next < FirstRunNumber && m.timeAhead(next, f.cursor.block()) >= maxLag
+		return next < FirstRunNumber && m.timeAhead(next, f.cursor.block()) >= maxBehind
 	})
 }
 
