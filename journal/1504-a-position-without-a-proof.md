@@ -13,3 +13,5 @@ Only the proof tells the two apart. Every command comes with one, and a reader t
 
 An epoch that is older than the eight which the cluster recalls is another matter: a longer memory would help there. It
 travels in every block, so that needs a new format.
+So does an epoch that began after the backup which was then restored. Both are open:
+`TestASecondRestoreOfABackupUndoesNothingOfThatBackup`.

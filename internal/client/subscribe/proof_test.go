@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/internal/client/subscribe"
+	"tidewater.example/tidewater/internal/rigs/knownbug"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -166,4 +167,12 @@ func TestAChangedProofNeverSaysToUndo(t *testing.T) {
 	if refused < len(text)/2 {
 		t.Errorf("only %d of %d were refused", refused, len(text))
 	}
+}
+
+func TestASecondRestoreOfABackupUndoesNothingOfThatBackup(t *testing.T) {
+	backup := stream.Epoch{Number: 20, FirstIndex: 1}
+	first, second := backup.Restored(3), backup.Restored(3)
+	first.Number, second.Number = 70, 80
+	_, err := subscribe.Position{Index: 3, Epoch: first.Number}.Admits(second, stream.Branch{})
+	knownbug.Always(t, "A reader whose epoch the cluster does not recall is told to undo everything", err)
 }
