@@ -34,6 +34,8 @@ Each was a yes without a worker. All had one cause: whoever was not in a list wa
 
 The data folder now also says whose it is, since a copy at another depot brought its names along.
 
+A receiver's memory was said to grow with each new `instance`. That did not repeat: over 18,000 such calls v0.4.0 went from 36 to 42 MiB, and was level after 6,000.
+
 ## What shows life
 
 | option | verdict |
@@ -60,6 +62,7 @@ A restart that draws a new `instance` never meets this, nor does a caller that k
 
 ## Wrong on the way
 
+- Records kept their closed connections, which took up to 9 MiB for one name. They let go of them.
 - Status counted each record as a subscriber, so a caller that asked for one page each second showed as four. It counts those that look alike as one, as before.
 - A core took a retired name from any list of names that a receiver sent. So a new name, begun in the 2 s before the receiver heard of the retirement, undid it (`TestARetiredNameStaysSoWhenAnotherBegins`).
 - A recount dropped all remote workers until their next word, which made the depot `unattended` for one report (`TestARecountMissesNoWorkerThatRuns`).
@@ -69,6 +72,7 @@ A restart that draws a new `instance` never meets this, nor does a caller that k
 - **Overlap (H8).** A new worker starts, and then the old one ends. Two workers run, and then one is stopped for an hour. The receiver sees the same calls, also the same clean end,
   and the right answers differ. Lasting ids would tell them apart only by moving the operator's word into each application's configuration. So this stays a no until `retire`.
 - **Succession.** A worker that starts after another has ended, or has lost its connection, looks like its restart, and takes its place. Else every restart would need an operator.
+  A caller of `Read` that falls silent has lost its connection once another worker calls on it.
 - **A restore (H8).** What ran at a depot after the backup was in the lost log, in its process and on its disk. If the process has ended, a disk may be an old copy, and nothing can show that it is not.
   If the depot is down, nobody can be asked. Only an operator knows.
 - **No disk and no line.** A receiver that can neither save nor tell a new worker forgets it when it ends. It could only refuse to serve it.

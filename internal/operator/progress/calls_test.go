@@ -135,5 +135,8 @@ func TestCallersWithEverNewInstancesLeaveNothingBehind(t *testing.T) {
 		if n := len(r.readers); n > 60 {
 			t.Errorf("the board has %d readers", n)
 		}
+		if r.readers[0].call.Line != nil {
+			t.Error("a reader keeps a closed line")
+		}
 	})
 }

@@ -64,6 +64,8 @@ func (r *Reader) probe(now time.Duration) bool {
 	since, open := r.call.Line.Unanswered()
 	if open {
 		r.life.until = max(r.life.until, now-since-endTakes)
+	} else if r.open == 0 {
+		r.call.Line, r.call.Life = nil, nil // or they would pin the connection's buffers
 	}
 	return open && since < MissedAfter
 }
