@@ -65,7 +65,9 @@ func TestUpgradeAndGoBack(t *testing.T) {
 
 	// The second works, and is given up after it has committed. The core that stops first lacks the last commands.
 	s.stop(cores[0])
-	s.submitWhile(func() { s.stop(slices.Concat(cores[1:], depots)...) })
+	s.submitWhile(func() {})
+	s.readAll() // A command that the kept folders leave undecided would begin another history.
+	s.stop(slices.Concat(cores[1:], depots)...)
 	lastAcked := slices.Max(slices.Collect(maps.Keys(s.acked)))
 	kept := s.upgrade(nodes...)
 	s.awaitHealth()

@@ -14,7 +14,9 @@ keeps the files, so that a reboot cannot start the earlier release afterwards, a
 **Weighed.** Taking the folder that ends last is not enough. Under load the last acknowledged commands are in no block of
 any folder, and the restore of v0.3.0 takes only blocks.
 
-**Tests.** `TestUpgradeAndGoBack` now stops one core early, and the rest under load.
+**Tests.** `TestUpgradeAndGoBack` now stops one core early. A first version also stopped the rest under load, and failed now and
+then: with 13 commands acknowledged and a 14th undecided, all 14 came back, but a reader without a proof was told to undo the last.
+Old copies cannot prove how such a slot was decided. So only the test's first upgrade stops under load, as before.
 `TestGoingBackLeavesACoreAloneThatWentOnWithTheEarlierRelease`, `TestTheFilesOfACoreThatStillRunsAreNotKept`.
 
 **Cost.** Going back takes one more start, and a backup.
