@@ -73,7 +73,7 @@ func (n *Node) store(r record.Record, payloadBytes int) {
 	if block {
 		n.me.UnsyncedBlocks++
 	}
-	if len(n.disk.unsynced) == 0 {
+	if n.disk.unsyncedBytes == 0 {
 		n.disk.movedAt = n.view.Now
 	}
 	n.disk.unsynced = append(n.disk.unsynced, write{at: n.now, bytes: payloadBytes + recordCostBytes, block: block})
