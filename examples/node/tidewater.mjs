@@ -79,7 +79,8 @@ export class Tidewater {
   }
 
   #call(nodes, method, body) {
-    return this.#retry(nodes, (node) => this.#post(node, method, body));
+    const began = performance.now();
+    return this.#retry(nodes, (node) => this.#post(node, method, body, performance.now() - began));
   }
 
   // Tries the nodes in turn for up to a minute, and keeps the one that works in front.
@@ -95,10 +96,13 @@ export class Tidewater {
     }
   }
 
-  async #post(node, method, body) {
+  async #post(node, method, body, triedMs = 0) {
+    const text = JSON.stringify(body);
+    // The first attempt allows for a line of 1 Mbit/s, and later ones for ever thinner lines.
+    const uploadMs = Math.ceil(Math.min(text.length / 125 + 3 * triedMs, text.length / 5));
     const [url, servername] = [`https://${node}/tidewater.v1.${method}`, serverName(method)];
-    const options = { method: "POST", agent: this.#agent, servername, headers: { "content-type": "application/json" }, signal: AbortSignal.timeout(5000) };
-    const response = await new Promise((resolve, reject) => request(url, options, resolve).on("error", reject).end(JSON.stringify(body)));
+    const options = { method: "POST", agent: this.#agent, servername, headers: { "content-type": "application/json" }, signal: AbortSignal.timeout(5000 + uploadMs) };
+    const response = await new Promise((resolve, reject) => request(url, options, resolve).on("error", reject).end(text));
     const answer = await json(response);
     if (response.statusCode !== 200) throw Object.assign(new Error(answer.message), { status: answer.code });
     return answer;

@@ -142,9 +142,15 @@ class Session:
 
     def _send(self, seq: int, key: str, data: bytes) -> int:
         request = submit_pb2.SubmitRequest(client=self.id, turn=self._turn, seq=seq, key=key, data=data)
-        response: submit_pb2.SubmitResponse
-        response = self._cores.call(lambda core: SubmitServiceStub(core).Submit(request, CALL_SECONDS))
-        return response.index
+        began = time.monotonic()
+
+        def send_to(core: grpc.Channel) -> int:
+            # The first attempt allows for a line of 1 Mbit/s, and later ones for ever thinner lines.
+            upload_seconds = min(len(data) / 125_000 + 3 * (time.monotonic() - began), len(data) / 5000)
+            response: submit_pb2.SubmitResponse = SubmitServiceStub(core).Submit(request, CALL_SECONDS + upload_seconds)
+            return response.index
+
+        return self._cores.call(send_to)
 
 
 class Receivers(Nodes):

@@ -1,0 +1,81 @@
+package tidewater_test
+
+import (
+	"context"
+	"net"
+	"slices"
+	"testing"
+	"time"
+
+	"tidewater.example/tidewater"
+	"tidewater.example/tidewater/internal/base/wake"
+	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/network/transport"
+	"tidewater.example/tidewater/internal/rigs/knownbug"
+	"tidewater.example/tidewater/internal/rigs/virtual"
+	"tidewater.example/tidewater/internal/server/core/coretest"
+)
+
+// thinUplink lets each connection of a dialer send 256 kbit/s.
+type thinUplink struct{ transport.Network }
+
+func (n thinUplink) Dial(ctx context.Context, address string) (net.Conn, error) {
+	conn, err := n.Network.Dial(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	life, end := context.WithCancel(context.Background())
+	c := thinConn{conn, make(chan []byte, 1<<12), end}
+	go func() {
+		for {
+			select {
+			case packet := <-c.queue:
+				_ = wake.After(life, time.Duration(len(packet))*time.Second/32_000)
+				_, _ = conn.Write(packet) // the reader sees the end
+			case <-life.Done():
+				return
+			}
+		}
+	}()
+	return c, nil
+}
+
+// thinConn queues what is written, since virtual time stands still while a writer sleeps under a mutex.
+type thinConn struct {
+	net.Conn
+	queue chan []byte
+	end   context.CancelFunc
+}
+
+func (c thinConn) Write(p []byte) (int, error) {
+	for packet := range slices.Chunk(slices.Clone(p), 1500) {
+		select {
+		case c.queue <- packet:
+		default:
+			return 0, net.ErrClosed
+		}
+	}
+	return len(p), nil
+}
+
+func (c thinConn) Close() error {
+	c.end()
+	return c.Conn.Close()
+}
+
+func TestALargeCommandCrossesAThinUplinkOnce(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		cluster := coretest.Start(t)
+		client, err := tidewater.Dial(t.Context(), cluster.File(identity.Client, "app"), cluster.Addresses, coretest.ClientOn(thinUplink{cluster.Network}))
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer client.Close()
+		ctx, cancel := context.WithTimeout(t.Context(), 40*time.Second) // the line needs 32 s
+		defer cancel()
+		if _, err = client.Submit(ctx, make([]byte, 1_000_000)); err != nil && ctx.Err() == nil {
+			t.Fatal(err)
+		}
+		knownbug.Always(t, "On a thin uplink, the Go client starts a large command over several times", err)
+	})
+}
