@@ -8,10 +8,13 @@ replace` exited 0, and the files stayed valid.
 **Cause.** A revocation voids what was issued up to a time, and both times came from the clock.
 
 **Fix.** The folder orders them, in `admin/order.go`. A revocation reaches at least to the name's file and to
-`last-issue.txt`, which stands for files that were taken out. New credentials are dated after their name's file and its
+`issued.json`, which stands for files that were taken out. New credentials are dated after their name's file and its
 revocation. Without that half, they would be born revoked, and `--keep-latest` would spare the old key. A certificate's
 validity still goes by the clock.
 
 **Test.** `TestAClockThatIsSetBackAltersNoRevocation`.
 
 **Weighed and lost.** Revoking a day ahead needs no record, but v0.4.0 would issue only void files for that day.
+
+**What failed.** The first version noted one time for all names. A test by a model showed that one issue by a fast clock
+then postdated other names, which a copy of the folder could no longer revoke. `TestAFastClockPostdatesNoOtherName`.

@@ -27,7 +27,7 @@ import (
 //	authority.pem         its secrets
 //	ca.pem                its public certificate
 //	revocations.pem       all that it has revoked
-//	last-issue.txt        when it last issued credentials
+//	issued.json           when it last issued credentials to each name
 //	manifest.pem          the last history that it has allowed
 //	credentials/NAME.pem  what it last issued to each name
 //	signed/HASH           a mark for each request that it has signed
@@ -339,13 +339,11 @@ func (f *Folder) Revoke(operator *identity.Credentials, names []string, keepLate
 	if keepLatest {
 		revoke = f.revocationBeforeLatest
 	}
-	for _, name := range names {
-		revocation, err := revoke(name)
-		if err != nil {
-			return nil, err
-		}
-		all = append(all, revocation...)
+	added, err := revoke(names...)
+	if err != nil {
+		return nil, err
 	}
+	all = append(all, added...)
 	if _, err := operator.AddRevocations(all); err != nil {
 		return nil, err
 	}
@@ -370,12 +368,9 @@ func (f *Folder) RevokeEarlier(names []string) error {
 	}
 	defer func() { _ = lock.Close() }() // which the end of the process does too
 	all, err := f.Revocations()
-	for _, name := range names {
-		revocation, failure := f.revocationBeforeLatest(name)
-		all, err = append(all, revocation...), errors.Join(err, failure)
-	}
-	if err != nil {
+	added, failure := f.revocationBeforeLatest(names...)
+	if err := errors.Join(err, failure); err != nil {
 		return err
 	}
-	return vfs.WriteFile(filepath.Join(f.dir, revocationsFile), all)
+	return vfs.WriteFile(filepath.Join(f.dir, revocationsFile), append(all, added...))
 }

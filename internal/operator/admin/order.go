@@ -1,11 +1,11 @@
 package admin
 
 // A revocation voids what was issued up to a time, and a clock can be set back. So the clock is only the
-// least of these times: a revocation covers all that the folder has issued, and new credentials come after
+// least of these times: a revocation covers all that its name was issued, and new credentials come after
 // their name's earlier ones and its revocation.
 
 import (
-	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -18,63 +18,77 @@ import (
 	"tidewater.example/tidewater/internal/storage/vfs"
 )
 
-// lastIssueFile stands for the files that were taken out of the folder.
-const lastIssueFile = "last-issue.txt"
+// issuesFile has each folded name's latest time of issue. It stands for files that were taken out of the folder.
+const issuesFile = "issued.json"
 
 func latest(times ...time.Time) time.Time { return slices.MaxFunc(times, time.Time.Compare) }
 
-// lastIssue returns the latest time of issue, or zero in a folder that has not noted one.
-func (f *Folder) lastIssue() (last time.Time, _ error) {
-	path := filepath.Join(f.dir, lastIssueFile)
+func (f *Folder) issues() (map[string]time.Time, error) {
+	path, noted := filepath.Join(f.dir, issuesFile), map[string]time.Time{}
 	text, err := bounded.ReadFile(path, bounded.Text)
 	if err == nil {
-		err = last.UnmarshalText(bytes.TrimSpace(text))
+		err = json.Unmarshal(text, &noted)
+	}
+	if noted == nil {
+		err = errors.New("it is no JSON object")
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return last, fmt.Errorf("%s: %w; check this machine's clock, and delete that file", path, err)
+		return nil, fmt.Errorf("%s: %w; check this machine's clock, and delete that file", path, err)
 	}
-	return last, nil
+	return noted, nil
 }
 
-// issuedTo returns when a name's file was issued, or zero if that cannot be read.
-func (f *Folder) issuedTo(name string) time.Time {
+// issuedTo returns when a name was last issued credentials, or zero if that is not known.
+func (f *Folder) issuedTo(name string, noted map[string]time.Time) time.Time {
 	_, certificate, _ := f.certificate(name)
-	return certificate.Issued
+	return latest(certificate.Issued, noted[identity.FoldName(name)])
 }
 
-// revocationOf returns one of all that a name was issued so far.
-func (f *Folder) revocationOf(name string) ([]byte, error) {
-	last, err := f.lastIssue()
-	if err != nil {
-		return nil, err
+// revocationOf returns those of all that some names were issued so far.
+func (f *Folder) revocationOf(names ...string) (all []byte, _ error) {
+	noted, err := f.issues()
+	for _, name := range names {
+		revocation, failure := f.Authority.Revoke(name, latest(time.Now(), f.issuedTo(name, noted)))
+		all, err = append(all, revocation...), errors.Join(err, failure)
 	}
-	return f.Authority.Revoke(name, latest(time.Now(), last, f.issuedTo(name)))
+	return all, err
 }
 
-// revocationBeforeLatest spares the name's file in the folder.
-func (f *Folder) revocationBeforeLatest(name string) ([]byte, error) {
-	_, kept, err := f.certificate(name)
-	if err != nil {
-		return nil, fmt.Errorf("there is nothing to keep for %s: %w", name, err)
+// revocationBeforeLatest spares each name's file in the folder.
+func (f *Folder) revocationBeforeLatest(names ...string) (all []byte, _ error) {
+	for _, name := range names {
+		_, kept, err := f.certificate(name)
+		if err != nil {
+			return nil, fmt.Errorf("there is nothing to keep for %s: %w", name, err)
+		}
+		revocation, err := f.Authority.Revoke(name, kept.Issued.Add(-time.Nanosecond))
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, revocation...)
 	}
-	return f.Authority.Revoke(name, kept.Issued.Add(-time.Nanosecond))
+	return all, nil
 }
 
-// date gives requests their times of issue, and notes the latest. It needs the lock.
+// date gives requests their times of issue, and notes them. It needs the lock.
 func (f *Folder) date(requests []identity.Request, revocations []byte) error {
 	revoked, err := identity.ReadRevocations(revocations)
 	if err != nil {
 		return err
 	}
-	last, err := f.lastIssue()
+	noted, err := f.issues()
 	if err != nil {
 		return err
 	}
 	for i := range requests {
 		r := &requests[i]
-		before := latest(f.issuedTo(r.Name), time.Unix(0, revoked[identity.FoldName(r.Name)].UpTo))
+		before := latest(f.issuedTo(r.Name, noted), time.Unix(0, revoked[identity.FoldName(r.Name)].UpTo))
 		r.Issued = latest(time.Now(), before.Add(time.Nanosecond))
-		last = latest(last, r.Issued)
+		noted[identity.FoldName(r.Name)] = r.Issued.UTC()
 	}
-	return vfs.WriteFile(filepath.Join(f.dir, lastIssueFile), fmt.Appendln(nil, last.UTC().Format(time.RFC3339Nano)))
+	text, err := json.Marshal(noted)
+	if err != nil {
+		return err
+	}
+	return vfs.WriteFile(filepath.Join(f.dir, issuesFile), text)
 }

@@ -30,7 +30,7 @@ func TestAClockThatIsSetBackAltersNoRevocation(t *testing.T) {
 		}
 	}
 	for name, steps := range map[string][]step{
-		"revoke in a folder of v0.4.0":     {remove("../last-issue.txt"), revoke(false), reissue},
+		"revoke in a folder of v0.4.0":     {remove("../issued.json"), revoke(false), reissue},
 		"revoke a file that was taken out": {remove("core-1.pem"), revoke(false), reissue},
 		"keep the latest":                  {reissue, revoke(true)},
 		"replace": {func(f *admin.Folder, _ *identity.Credentials) error {
@@ -62,4 +62,28 @@ func TestAClockThatIsSetBackAltersNoRevocation(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAFastClockPostdatesNoOtherName(t *testing.T) {
+	dir := t.TempDir()
+	var folder *admin.Folder
+	synctest.Test(t, func(t *testing.T) {
+		var err error
+		if folder, err = admin.CreateFolder(dir, "test", []string{"core-1"}); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(12 * time.Hour)
+		if err := folder.Issue(identity.Request{Role: identity.Client}, []string{"west"}, false); err != nil {
+			t.Fatal(err)
+		}
+	})
+	synctest.Test(t, func(t *testing.T) {
+		operator, err := identity.Load(folder.CredentialsFile(admin.FirstOperator))
+		if err == nil {
+			_, err = folder.Revoke(operator, []string{"core-1"}, false)
+		}
+		if err != nil || operator.RevocationsByName()["core-1"].UpTo > time.Now().UnixNano() {
+			t.Errorf("the revocation reaches into the future, or failed: %v", err)
+		}
+	})
 }
