@@ -27,3 +27,6 @@ reaches only the thief cannot know.
 **What failed.** The first version let a client go on at a second core's first response, on the belief that its
 greeting, with the revocations, came before. But a response passes the queue in which the greeting waits. Once the
 test's honest core was slower, the thief was believed in 29 runs of 40.
+
+`status` asked first too, and then took 2.5 s with most cores hung. It now goes by the revocations in its file, as
+before, so it can show a revoked machine that answers at a core's address.

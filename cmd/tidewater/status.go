@@ -47,10 +47,16 @@ type statusCommand struct {
 }
 
 func (c *statusCommand) Run(ctx context.Context) error {
-	cluster, client, err := c.adminClient()
+	cluster, err := c.resolve(devcluster.Operator)
 	if err != nil {
 		return err
 	}
+	// It shows every core's word side by side, and has no time to ask for revocations first.
+	credentials, err := identity.Load(cluster.credentials)
+	if err != nil {
+		return err
+	}
+	client := admin.Client{Credentials: credentials}
 	targets, err := cluster.targets(c.Receivers)
 	if err != nil {
 		return err
