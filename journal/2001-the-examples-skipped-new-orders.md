@@ -16,3 +16,7 @@ which commits nothing and is refused for other bytes. Past the retry window it f
 
 **Test.** `TestADispatcherSkipsNoOrdersOfAnotherFile`, and three more runs in
 `TestPythonClientOutlastsACoreAndAReceiver`.
+
+**What failed.** A test by a model showed that the Python dispatcher was thus of no use after a trim. It now stores its
+orders before it sends them, and compares with those where the cores no longer know.
+`TestPythonDispatcherComparesOrdersThatTheCoresHaveForgotten`.

@@ -117,13 +117,15 @@ class Session:
         self.id, self.last_seq = opened.client, opened.last_seq
         self._cores, self._turn, self._failed = cores, opened.turn, False
 
-    def has(self, seq: int, key: str, data: bytes) -> bool:
-        """Tells whether a committed number has this command. It raises OUT_OF_RANGE if the cores no longer know."""
+    def has(self, seq: int, key: str, data: bytes) -> bool | None:
+        """Tells whether a committed number has this command, or returns None if the cores no longer know."""
         if not 1 <= seq <= self.last_seq:
             return False
         try:
             self._send(seq, key, data)  # a repeat commits nothing
         except grpc.RpcError as error:
+            if error.code() == grpc.StatusCode.OUT_OF_RANGE:
+                return None
             if error.code() != grpc.StatusCode.ALREADY_EXISTS:
                 raise
             return False

@@ -27,14 +27,29 @@ def depot(receivers: Receivers, prefix: str, current: bool) -> None:
             return
 
 
-def dispatch(cores: Cores, key: str, orders: Sequence[str]) -> None:
+def begins_with_committed(session: Session, outbox: Path, key: str, orders: Sequence[str]) -> bool:
+    """Asks the cores. For orders that they no longer recall, it goes by what was stored before they were sent."""
+    stored = json.loads(outbox.read_text()) if outbox.exists() else []
+    for seq, order in enumerate(orders[: session.last_seq], 1):
+        same = session.has(seq, key, order.encode())
+        if same is None and seq > len(stored):
+            sys.exit(f"the cores no longer recall order {seq}: end the session {NAME}, and give only the new orders")
+        if same is False or (same is None and stored[seq - 1] != [key, order]):
+            return False
+    return len(orders) >= session.last_seq
+
+
+def dispatch(cores: Cores, folder: Path, key: str, orders: Sequence[str]) -> None:
     session = Session(cores, NAME)
-    skipped = enumerate(orders[: session.last_seq], 1)
-    if len(orders) < session.last_seq or not all(session.has(seq, key, order.encode()) for seq, order in skipped):
+    outbox = folder / f"{NAME}-{session.id}.json"
+    if not begins_with_committed(session, outbox, key, orders):
         sys.exit(
             f"the session has other orders: give its {session.last_seq} first, under their key, "
             f"or end it with `tidewater submit --end-session {NAME}`"
         )
+    draft = outbox.with_suffix(f".{os.getpid()}")
+    draft.write_text(json.dumps([[key, order] for order in orders]))
+    draft.replace(outbox)
     for order in orders[session.last_seq :]:
         print(session.submit(key, order.encode()), flush=True)
     # An earlier run may have committed the last order. A read index is no less than its index.
@@ -67,7 +82,7 @@ def main() -> None:
             depot(receivers, args.prefix, args.current)
     else:
         with closing(Cores(credentials, addresses("core"))) as cores:
-            dispatch(cores, args.key, args.orders)
+            dispatch(cores, args.dir, args.key, args.orders)
 
 
 if __name__ == "__main__":

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"os/exec"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -34,12 +35,12 @@ func (slowUploads) Submit(ctx context.Context, _ *connect.Request[v1.SubmitReque
 	return connect.NewResponse(&v1.SubmitResponse{Index: 1}), wake.After(ctx, 6*time.Second)
 }
 
-// startSlowUploads returns a client's file, and the core's address.
-func startSlowUploads(t *testing.T) []string {
+// startFakeCore returns a client's file, and the core's address.
+func startFakeCore(t *testing.T, core tidewaterv1connect.SubmitServiceHandler) []string {
 	cluster := identitytest.New(t, 1)
 	n := must(node.New(node.Config{Credentials: cluster.Core(0), Listen: "127.0.0.1:0"}))(t)
 	t.Cleanup(n.Close)
-	path, handler := tidewaterv1connect.NewSubmitServiceHandler(slowUploads{})
+	path, handler := tidewaterv1connect.NewSubmitServiceHandler(core)
 	n.Mount(path, handler, rpc.Access{Roles: identity.Roles(), MaxCalls: 1024})
 	n.Serve()
 	return []string{cluster.File(identity.Client, "app"), n.Address()}
@@ -53,7 +54,7 @@ func TestNodeClientGivesALargeCommandItsTime(t *testing.T) {
 		await client.open("s");
 		await client.submit(Buffer.alloc(1e6));
 		process.exit();`
-	args := append([]string{"--input-type=module", "-e", script}, startSlowUploads(t)...)
+	args := append([]string{"--input-type=module", "-e", script}, startFakeCore(t, slowUploads{})...)
 	equal(t, "its end", finish(t, exec.CommandContext(testContext(t), "node", args...), ""), outcome{})
 }
 
@@ -63,6 +64,39 @@ func TestPythonClientGivesALargeCommandItsTime(t *testing.T) {
 		"client.Session(client.Cores(pathlib.Path(sys.argv[1]), sys.argv[2:]), 's').submit('', bytes(10**6))\n" +
 		"os._exit(0)"
 	example := pythonExample(t)()
-	example.Dir, example.Args = "../../examples/python", append([]string{example.Path, "-B", "-c", script}, startSlowUploads(t)...)
+	example.Dir, example.Args = "../../examples/python", append([]string{example.Path, "-B", "-c", script}, startFakeCore(t, slowUploads{})...)
 	equal(t, "its end", finish(t, example, ""), outcome{})
+}
+
+// forgetful is a core whose session has one command, which it no longer recalls from the second opening on.
+type forgetful struct {
+	slowUploads
+	openings atomic.Uint64
+}
+
+func (c *forgetful) Open(context.Context, *connect.Request[v1.OpenRequest]) (*connect.Response[v1.OpenResponse], error) {
+	return connect.NewResponse(&v1.OpenResponse{Client: 1, LastSeq: new(min(c.openings.Add(1)-1, 1))}), nil
+}
+
+func (c *forgetful) Submit(_ context.Context, r *connect.Request[v1.SubmitRequest]) (*connect.Response[v1.SubmitResponse], error) {
+	if r.Msg.GetSeq() == 1 && c.openings.Load() > 1 {
+		return nil, connect.NewError(connect.CodeOutOfRange, nil)
+	}
+	return connect.NewResponse(&v1.SubmitResponse{Index: r.Msg.GetSeq()}), nil
+}
+
+func TestPythonDispatcherComparesOrdersThatTheCoresHaveForgotten(t *testing.T) {
+	const script = `import client, main, os, pathlib, sys
+cores = client.Cores(pathlib.Path(sys.argv[2]), sys.argv[3:])
+cores.read_index = sys.exit
+for orders in "a", "xb", "ab":
+    try:
+        main.dispatch(cores, pathlib.Path(sys.argv[1]), "key", orders)
+    except SystemExit:
+        print("end", flush=True)
+os._exit(0)`
+	example := pythonExample(t)()
+	example.Dir = "../../examples/python"
+	example.Args = append([]string{example.Path, "-B", "-c", script, t.TempDir()}, startFakeCore(t, new(forgetful))...)
+	equal(t, "its runs", finish(t, example, ""), outcome{stdout: "1\nend\nend\n2\nend\n"})
 }
