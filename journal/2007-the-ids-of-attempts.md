@@ -19,3 +19,7 @@ for ever. A new format would spare the brief grant, but protect nobody until it 
 
 **Cost.** 44 bytes in a snapshot for each displaced withdrawal, 11 MiB at most. Such a snapshot differs from that of
 v0.4.0 at the same index, which a replica logs. A request with another's id can still lengthen that lease.
+
+**What failed.** The first version checked only after the verdict. A test by a model showed that a refused call had then
+changed a lease. A claim now looks at its replica's table first, so only a replica that lags gets that far. That
+remainder is open, with `TestAWithdrawalIsNeverForgotten`.

@@ -67,6 +67,9 @@ func (c *Client) takeInTurn(ctx, patient context.Context, r *request) (Grant, er
 			// To take its turn, a caller must learn of it and get a command through.
 			r.TurnMillis = millis(min(max(delivery, 2*c.lag.lasting()), maxTurn))
 		}
+		if err := c.checkID(ctx, *r); err != nil {
+			return Grant{}, err
+		}
 		asked := time.Now()
 		l, err := c.obtain(ctx, *r)
 		if overtaken && errors.Is(err, tidewater.ErrRefused) { // That says nothing of the request before.
@@ -84,6 +87,23 @@ func (c *Client) takeInTurn(ctx, patient context.Context, r *request) (Grant, er
 			return Grant{}, failure
 		}
 	}
+}
+
+// checkID refuses a request that the table would grant, and obtain would then have to deny.
+func (c *Client) checkID(ctx context.Context, r request) (err error) {
+	_ = c.replica.Await(ctx, func(p replica.Progress) bool { // The request reports a replica that has ended.
+		if l, held := c.table.Current(r.Name, p); held && c.table.byName[r.Name].ID == r.ID && l.Holder != r.Holder {
+			err = errIDOf(l.Holder)
+		} else if c.table.older.has(r) {
+			err = errWithdrawn
+		}
+		return true
+	})
+	return err
+}
+
+func errIDOf(holder string) error {
+	return fmt.Errorf("%w: %q holds the name under this id; give each attempt its own", ErrInvalid, holder)
 }
 
 // awaitTurn waits until a caller may take a name, or must ask for a place again.

@@ -67,7 +67,7 @@ func (c *Client) obtain(ctx context.Context, r request) (Lease, error) {
 		c.abandon(withdrawalOf(r.Name, r.ID), time.Duration(r.Millis)*time.Millisecond, nil)
 		return Lease{}, errWithdrawn
 	case r.Op == acquire && grant.lease.Holder != r.Holder: // The table takes any request with the id for a repeat.
-		return Lease{}, fmt.Errorf("%w: %q holds the name under this id; give each attempt its own", ErrInvalid, grant.lease.Holder)
+		return Lease{}, errIDOf(grant.lease.Holder)
 	}
 	return grant.lease, nil
 }

@@ -112,7 +112,7 @@ func TestAWithdrawnClaimFailsAfterManyOtherWithdrawals(t *testing.T) {
 			t.Fatal(err)
 		}
 		_, err = client.Claim(t.Context(), lease.Claim{Name: "route", Holder: "bob", TTL: time.Hour, ID: "0"})
-		if l, held := s.lease(); held || !errors.Is(err, lease.ErrEnded) {
+		if l, held := s.lease(); held || !errors.Is(err, lease.ErrEnded) || s.progress.Next.Index != 4201 {
 			t.Errorf("the claim ended with %v, and left %+v", err, l)
 		}
 		time.Sleep(25 * time.Hour)
@@ -130,7 +130,7 @@ func TestAClaimWithAnotherHoldersIDGetsNoLease(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		claim.Holder = "bob"
+		claim.Holder, claim.TTL = "bob", 2*time.Hour
 		second, err := client.Claim(t.Context(), claim)
 		if held, _ := s.lease(); held != first.Lease || second.Token != 0 || !errors.Is(err, lease.ErrInvalid) {
 			t.Errorf("bob got %+v and %v, and the table has %+v", second, err, held)
