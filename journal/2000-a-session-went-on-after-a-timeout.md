@@ -14,3 +14,7 @@ expired answer too. Commands that were queued before keep their numbers, and go 
 **Test.** `TestASessionTakesNoCommandAfterATimeout`.
 
 **Cost.** A session must be opened again after a timeout, as its reference always said.
+
+**The same elsewhere.** A test by a model found that `Replica.Submit` waits by itself, so its timeout did not stop the
+session. It does now. The reverse held for `Hold`, which stopped a session by cancelling a renewal as its work ended. A
+lease request that is given up no longer does. `TestAFailedSubmitStopsASessionUnlessItIsALeaseRequest`.

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater"
+	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/internal/server/core/coretest"
 	"tidewater.example/tidewater/replica"
@@ -156,4 +157,27 @@ func BenchmarkSubmit(b *testing.B) {
 			})
 		})
 	}
+}
+
+func TestAFailedSubmitStopsASessionUnlessItIsALeaseRequest(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		cluster := coretest.Start(t)
+		client, err := tidewater.Dial(t.Context(), cluster.File(identity.Client, "app"), cluster.Addresses,
+			coretest.ClientOn(cluster.Network), tidewater.Session("billing", 0))
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer client.Close()
+		r := start(t, new(counter), replica.Config{Source: cluster.Subscriber(), Client: client, From: tidewater.From(1000)})
+		ended, end := context.WithCancel(t.Context())
+		end()
+		_, _ = r.SubmitKeyed(ended, "tidewater/lease/dock", nil)
+		brief, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		_, first := r.Submit(brief, nil)
+		_, retry := client.Submit(t.Context(), nil)
+		if !errors.Is(first, tidewater.ErrUnknown) || !errors.Is(retry, tidewater.ErrSequenceGap) {
+			t.Errorf("the command ended with %v, and its retry with %v", first, retry)
+		}
+	})
 }

@@ -4,10 +4,13 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"strings"
 	"sync"
 	"time"
 
 	"tidewater.example/tidewater"
+	"tidewater.example/tidewater/internal/base/wake"
+	"tidewater.example/tidewater/internal/stream"
 )
 
 // Result is what became of a command.
@@ -24,7 +27,7 @@ type Result[V any] struct {
 //
 // An error wraps [tidewater.ErrRefused] if the command will never be applied. After
 // any other it may have been, or may yet be, once. If it is known to be committed,
-// the Result has its Index.
+// the Result has its Index. A Client that is a [tidewater.Session] takes no more commands after an error.
 func (r *Replica[V]) Submit(ctx context.Context, data []byte) (Result[V], error) {
 	return r.SubmitKeyed(ctx, "", data)
 }
@@ -34,11 +37,46 @@ func (r *Replica[V]) SubmitKeyed(ctx context.Context, key string, data []byte) (
 	if r.config.Client == nil {
 		return Result[V]{}, fmt.Errorf("%w: %w", tidewater.ErrRefused, errNoClient)
 	}
+	if strings.HasPrefix(key, stream.LeasePrefix) {
+		return r.request(ctx, key, data)
+	}
+	result, err := r.submit(ctx, ctx, key, data)
+	if err != nil {
+		r.stopSession()
+	}
+	return result, err
+}
+
+// stopSession has a Client that is a session take no more commands, since a retry would get a second number.
+// Any refusal does that, and leaves other clients as they are.
+func (r *Replica[V]) stopSession() {
+	ended, end := context.WithCancel(context.Background())
+	end()
+	_ = r.config.Client.Send(ended, nil, nil)
+}
+
+// request submits one for a lease. Those are given up as a matter of course, which must not stop a session.
+// So the Client learns of the end of ctx only if it has had no room for a while.
+func (r *Replica[V]) request(ctx context.Context, key string, data []byte) (Result[V], error) {
+	if err := ctx.Err(); err != nil {
+		return Result[V]{}, fmt.Errorf("%w: %w", tidewater.ErrRefused, err)
+	}
+	sending, cancel := context.WithCancelCause(context.WithoutCancel(ctx))
+	defer cancel(nil)
+	defer context.AfterFunc(ctx, func() {
+		_ = wake.After(sending, stream.Promise/16) // either way, it is over
+		cancel(ctx.Err())
+	})()
+	return r.submit(ctx, sending, key, data)
+}
+
+// submit waits for room while sending lasts, and for the verdict while ctx does.
+func (r *Replica[V]) submit(ctx, sending context.Context, key string, data []byte) (Result[V], error) {
 	if err := cmp.Or(r.Err(), r.checkVerdictComes(key)); err != nil {
 		return Result[V]{}, fmt.Errorf("%w: %w", tidewater.ErrRefused, err)
 	}
 	c := r.verdicts.open()
-	err := r.config.Client.SendKeyed(ctx, key, data, func(ack tidewater.Result) { r.verdicts.answered(c, ack) })
+	err := r.config.Client.SendKeyed(sending, key, data, func(ack tidewater.Result) { r.verdicts.answered(c, ack) })
 	if err != nil {
 		r.verdicts.answered(c, tidewater.Result{Err: err})
 	}
