@@ -1,7 +1,8 @@
-package tidewater_test
+package core_test
 
 import (
 	"context"
+	"crypto/rand"
 	"net"
 	"slices"
 	"testing"
@@ -16,8 +17,11 @@ import (
 	"tidewater.example/tidewater/internal/server/core/coretest"
 )
 
-// thinUplink lets each connection of a dialer send 256 kbit/s.
-type thinUplink struct{ transport.Network }
+// thinUplink lets all connections of a dialer share 256 kbit/s.
+type thinUplink struct {
+	transport.Network
+	busy chan struct{}
+}
 
 func (n thinUplink) Dial(ctx context.Context, address string) (net.Conn, error) {
 	conn, err := n.Network.Dial(ctx, address)
@@ -30,7 +34,9 @@ func (n thinUplink) Dial(ctx context.Context, address string) (net.Conn, error) 
 		for {
 			select {
 			case packet := <-c.queue:
+				n.busy <- struct{}{}
 				_ = wake.After(life, time.Duration(len(packet))*time.Second/32_000)
+				<-n.busy
 				_, _ = conn.Write(packet) // the reader sees the end
 			case <-life.Done():
 				return
@@ -65,15 +71,18 @@ func (c thinConn) Close() error {
 
 func TestALargeCommandCrossesAThinUplinkOnce(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
-		cluster := coretest.Start(t)
-		client, err := tidewater.Dial(t.Context(), cluster.File(identity.Client, "app"), cluster.Addresses, coretest.ClientOn(thinUplink{cluster.Network}))
+		c := newCluster(t, 3)
+		line := thinUplink{c.net, make(chan struct{}, 1)}
+		client, err := tidewater.Dial(t.Context(), c.authority.File(identity.Client, "app"), c.addresses, coretest.ClientOn(line))
 		if err != nil {
 			t.Fatal(err)
 		}
 		defer client.Close()
 		ctx, cancel := context.WithTimeout(t.Context(), 40*time.Second) // the line needs 32 s
 		defer cancel()
-		if _, err = client.Submit(ctx, make([]byte, 1_000_000)); err != nil && ctx.Err() == nil {
+		noise := make([]byte, 1_000_000)
+		_, _ = rand.Read(noise)
+		if _, err = client.Submit(ctx, noise); err != nil && ctx.Err() == nil {
 			t.Fatal(err)
 		}
 		knownbug.Always(t, "On a thin uplink, the Go client starts a large command over several times", err)
