@@ -62,6 +62,7 @@ A restart that draws a new `instance` never meets this, nor does a caller that k
 
 ## Wrong on the way
 
+- `retire` took a depot that had not answered in 6 s to be down, although only its core hung. It now refuses until the roster has one of them as missing (`TestNoNameIsRetiredBecauseItsDepotsCoreHangs`).
 - Records kept their closed connections, which took up to 9 MiB for one name. They let go of them.
 - Status counted each record as a subscriber, so a caller that asked for one page each second showed as four. It counts those that look alike as one, as before.
 - A core took a retired name from any list of names that a receiver sent. So a new name, begun in the 2 s before the receiver heard of the retirement, undid it (`TestARetiredNameStaysSoWhenAnotherBegins`).
@@ -77,9 +78,16 @@ A restart that draws a new `instance` never meets this, nor does a caller that k
   If the depot is down, nobody can be asked. Only an operator knows.
 - **No disk and no line.** A receiver that can neither save nor tell a new worker forgets it when it ends. It could only refuse to serve it.
 
+## Left open
+
+| bug | why it is not fixed | marked test |
+| --- | --- | --- |
+| A successor with other keys takes an ended worker's place | The roster would need each worker's keys, which takes a new format. A program that changes its keys would need an operator each time | `TestAWorkerOfOtherKeysTakesNobodysPlace` |
+| A restore forgets a name that began at a core after the backup | Every core restarts at a restore, so the doubt that receivers get would fail every `await` after every restore | `TestARestoreForgetsNoSubscriptionAtACore` |
+
 ## Cost
 
-- `retire` takes about a second for a name that runs, and up to 6 s just after a worker or its core has gone.
+- `retire` takes about a second for a name that runs, and up to 6 s just after a worker has gone. In the first seconds of a depot's or a core's silence it fails, and must be run again.
 - An idle connection of a named caller carries one empty packet each way a second.
 - After a restore, a depot that restarted meanwhile needs `expect DEPOT` even if it runs the name.
 - A process that ends a `Read` loop, and leaves that connection open and unused, passes for a stuck worker.

@@ -5,6 +5,7 @@ package fleet
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -27,6 +28,8 @@ func (v *View) spareRunning(ctx context.Context, names generations) (census, err
 			depots[name] = append(depots[name], depot)
 		}
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	spared := census{crews: map[string]facts.Crew{}}
 	for some := range slices.Chunk(slices.Collect(maps.Keys(depots)), maxAwaits) {
 		var tallies []*tally
@@ -37,7 +40,11 @@ func (v *View) spareRunning(ctx context.Context, names generations) (census, err
 		}
 		began := time.Now()
 		for i, t := range tallies {
-			for depot, workers := range v.askWhoRuns(ctx, t, depots[t.Name], began) {
+			running, err := v.askWhoRuns(ctx, t, depots[t.Name], began)
+			if err != nil {
+				return census{}, err
+			}
+			for depot, workers := range running {
 				key := keyOf(depot, t.Name)
 				names[key]++
 				spared.crews[key] = facts.Crew{Generation: names[key], Workers: min(workers, progress.MaxWorkers)}
@@ -48,28 +55,34 @@ func (v *View) spareRunning(ctx context.Context, names generations) (census, err
 			stops[i]()
 		}
 	}
-	return spared, ctx.Err()
+	return spared, nil
 }
 
 // askWhoRuns returns the number of workers at each of some depots that has any.
-func (v *View) askWhoRuns(ctx context.Context, t *tally, depots []string, began time.Time) map[string]uint32 {
+func (v *View) askWhoRuns(ctx context.Context, t *tally, depots []string, began time.Time) (map[string]uint32, error) {
 	for {
-		running, sure := t.running(v.roster(), depots, time.Since(began) >= graceForNo)
-		if sure || time.Since(began) >= askFor || wake.After(ctx, lookOften) != nil {
-			return running
+		running, unheard, sure := t.running(v.roster(), depots, time.Since(began) >= graceForNo)
+		switch over := time.Since(began) >= askFor; {
+		case unheard == "" && (sure || over):
+			return running, nil
+		case over:
+			return nil, fmt.Errorf("%s has not answered, and is not yet known to be down; nothing was changed", unheard)
+		}
+		if err := wake.After(ctx, lookOften); err != nil {
+			return nil, err
 		}
 	}
 }
 
-// running is not sure while a worker may yet show life, or a depot that is not known to be down has not answered.
-func (t *tally) running(roster facts.Roster, depots []string, hadTime bool) (running map[string]uint32, sure bool) {
+// running is not sure while a worker may yet show life. unheard is a depot that should have answered, or "".
+func (t *tally) running(roster facts.Roster, depots []string, hadTime bool) (running map[string]uint32, unheard string, sure bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	running, sure = map[string]uint32{}, hadTime || t.heardAllCores()
 	for _, name := range depots {
 		d := t.depots[name]
-		if !d.hasAnswered() {
-			sure = sure && roster[name].ReportsTo == "" && !isAtCore(name)
+		if !d.hasAnswered() && t.seemsUp(roster, name) {
+			unheard = strings.TrimPrefix(name, corePrefix)
 		}
 		if d == nil {
 			continue
@@ -81,5 +94,14 @@ func (t *tally) running(roster facts.Roster, depots []string, hadTime bool) (run
 			running[name] = d.running
 		}
 	}
-	return running, sure
+	return running, unheard, sure
+}
+
+// seemsUp reports whether the roster has a depot at a core that is not missing. It needs the mutex.
+func (t *tally) seemsUp(roster facts.Roster, depot string) bool {
+	at, isCore := strings.CutPrefix(depot, corePrefix)
+	if !isCore {
+		at = roster[depot].ReportsTo
+	}
+	return roster[at].Heard == 0 && slices.ContainsFunc(t.cores, func(core *informant) bool { return core.name == at })
 }

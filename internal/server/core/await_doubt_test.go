@@ -71,20 +71,40 @@ func TestAwaitMissesTheDepotsThatARestoreHasMadeTheRosterForget(t *testing.T) {
 	})
 }
 
+func (c *cluster) startDepotAtFirstCore(name string, on transport.Network) *tidewater.Receiver {
+	for {
+		depot := c.startDepotWith(name, tidewater.ReceiverConfig{}, on)
+		time.Sleep(100 * time.Millisecond)
+		if c.cores[0].Status().GetFleet().GetReporting() == 1 {
+			return depot
+		}
+		c.must(depot.Close())
+	}
+}
+
+func TestNoNameIsRetiredBecauseItsDepotsCoreHangs(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		var cut virtual.Gate
+		c := newClusterOn(t, 3, func(i int) transport.Network { return cutNetwork{virtual.Network(t), i == 0, &cut} })
+		client, depot := c.dial(), c.startDepotAtFirstCore("depot", cutNetwork{c.net, false, &cut})
+		c.startDispatcher(depot.Reader)
+		time.Sleep(enrolment)
+		cut.Shut()
+		defer cut.Open()
+		change := &v1.ChangeRosterRequest{Retire: []string{"depot/dispatch"}}
+		if o := c.operator().ChangeRoster(c.ctx, c.addresses[1:2], change)[0]; o.Err != nil && o.Code != connect.CodeUnavailable {
+			t.Errorf("retire gives %v", o.Err)
+		}
+		c.must(depot.Close())
+		c.wantAwait(client, arrival(1, ""), "[{depot silent 0}]")
+	})
+}
+
 func TestAwaitWaitsForWhatAHungCoreMayHaveHeard(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		var cut virtual.Gate
 		c := newClusterOn(t, 3, func(i int) transport.Network { return cutNetwork{virtual.Network(t), i == 0, &cut} })
-		outside := cutNetwork{c.net, false, &cut}
-		var depot *tidewater.Receiver
-		for {
-			depot = c.startDepotWith("new", tidewater.ReceiverConfig{}, outside)
-			time.Sleep(100 * time.Millisecond)
-			if c.cores[0].Status().GetFleet().GetReporting() == 1 {
-				break
-			}
-			c.must(depot.Close())
-		}
+		depot := c.startDepotAtFirstCore("new", cutNetwork{c.net, false, &cut})
 		for {
 			steady := c.startDepot("steady", "")
 			time.Sleep(100 * time.Millisecond)
