@@ -20,7 +20,8 @@ the cores would have signed them.
 | A cursor that turns to the archive on any `TrimmedError` | A reader with `SnapshotIfTrimmed` would replay a month where it used to load a snapshot. The snapshot still goes first |
 | Prove each archived block | Fails past eight blackouts. It is the fallback for an archive whose later part is undone or unreadable |
 
-**Cost.** If the cluster has trimmed all its commands, the proof needs its next idle block, and so a majority. `Read` now
+**Cost.** The proof needs the cluster's next block, so a depot that lacks it and is cut off waits. It used to read on.
+`Read` now
 refuses a position whose epoch the archive has not reached, since what follows it there may be undone.
 
 **Tests.** `TestAnArchiveGivesWhatTheLiveStreamWould` draws restores, blackouts, trims, keys and stale archives, and compares

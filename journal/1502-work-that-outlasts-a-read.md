@@ -22,5 +22,6 @@ one of its holder's 256 places. Each piece costs a receiver one store into a tab
 - A Go `Subscriber` still hung, since it repeated the node's search. That search never bound a liar, whose word "trimmed" ends
   it. So it now takes the node's verdict where the epoch passes, and searches only where a proof must overrule the epoch.
 - The new epoch in an empty page was a new bug. After two restores of one backup, a poller without a proof held the first
-  restore's epoch, which the second has never heard of, and was told to undo everything. Only a position with a proof moves now.
-  One whose last command is also trimmed is still exposed, as readers of `Subscribe` always were: see entry 1504.
+  restore's epoch, which the second has never heard of, and was told to undo everything. Moving only positions with a proof
+  was not enough, since its command may be trimmed, and it left the others' current reads hanging. Now a position moves only if
+  its proof's block was found, and every page tells the present epoch in `current_epoch`.

@@ -12,3 +12,7 @@
 A checksum in the proof would be plainer. But v0.4.0's nodes refuse any other form, so positions would not survive a
 rolling upgrade, or its rollback. Blocks of format 4 and before still get the `EpochError`, since old copies could give them
 other commands under one epoch.
+
+A test of these fixes, by another model, found that `tail` now refused a snapshot without a proof, such as one published at
+the trim point. It asks `Locate` about those: `TestTailTakesAnEarlierSnapshotThatHasNoProof`. It also found a **cost**: a Go reader of
+v0.4.0 with a changed proof does not know the new refusal, so it logs it and keeps trying.

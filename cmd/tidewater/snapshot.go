@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"os"
@@ -17,7 +18,7 @@ type snapshotFlags struct {
 }
 
 // apply returns the ways to subscribe that the flags ask for. loaded is called when the file is whole.
-func (f snapshotFlags) apply(from tidewater.Reader, span spanFlags, loaded func(s tidewater.Snapshot, file string) error) tidewater.Reader {
+func (f snapshotFlags) apply(ctx context.Context, from tidewater.Reader, span spanFlags, loaded func(s tidewater.Snapshot, file string) error) tidewater.Reader {
 	if f.Application != "" {
 		from = from.ForApplication(f.Application)
 	}
@@ -29,7 +30,7 @@ func (f snapshotFlags) apply(from tidewater.Reader, span spanFlags, loaded func(
 		return from
 	}
 	return use(func(s tidewater.Snapshot, state io.Reader) error {
-		if err := span.checkSnapshot(s); err != nil {
+		if err := span.checkSnapshot(ctx, from, s); err != nil {
 			return err
 		}
 		if info, err := os.Stat(file); err == nil && !info.Mode().IsRegular() {

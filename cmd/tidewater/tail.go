@@ -78,7 +78,7 @@ func (c *tailCommand) Run(ctx context.Context) error {
 	if c.Name != "" {
 		source = source.Named(c.Name)
 	}
-	source = c.apply(source, c.spanFlags, func(s tidewater.Snapshot, file string) error {
+	source = c.apply(ctx, source, c.spanFlags, func(s tidewater.Snapshot, file string) error {
 		fmt.Fprintf(os.Stderr, "tidewater: wrote the snapshot at index %d to %s\n", s.Index, file)
 		if c.JSON {
 			fmt.Fprintf(out, `{"snapshot":{"index":%d,"epoch":%d,"size":%d,"sha256":"%x","proof":%q}}`+"\n", s.Index, s.Epoch, s.Size, s.Hash, s.Proof)

@@ -27,15 +27,21 @@ func (f spanFlags) checkSpan() error {
 }
 
 // checkSnapshot turns down one that is not known to end before the span does.
-func (f spanFlags) checkSnapshot(s tidewater.Snapshot) error {
+func (f spanFlags) checkSnapshot(ctx context.Context, source tidewater.Reader, s tidewater.Snapshot) error {
 	if f.Until.IsZero() {
 		return nil
 	}
 	last, err := subscribe.Position(s.Next()).ReadProof()
-	if err == nil && (last.Time == 0 || !last.Time.UTC().Before(f.Until)) {
-		err = fmt.Errorf("%w: it may have commands from --until on", tidewater.ErrSnapshotUnusable)
+	earlier := last.Time.UTC().Before(f.Until)
+	if last.Time == 0 { // It has no proof.
+		var end tidewater.Position
+		end, err = source.Locate(ctx, f.Until)
+		earlier = s.Index < end.Index
 	}
-	return err
+	if earlier {
+		return nil
+	}
+	return errors.Join(fmt.Errorf("%w: it may have commands from --until on", tidewater.ErrSnapshotUnusable), err)
 }
 
 // start returns where to subscribe.

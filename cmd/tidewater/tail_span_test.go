@@ -36,3 +36,13 @@ func TestTailOfASpanReadsOnAcrossARestoreThatLostNoCommand(t *testing.T) {
 	equal(t, "the other lines", string(must(io.ReadAll(stdout))(t)), "a2\na3\n")
 	equal(t, "the error of tail", tail.Wait(), nil)
 }
+
+func TestTailTakesAnEarlierSnapshotThatHasNoProof(t *testing.T) {
+	processtest.Parallel(t, processtest.SmallCluster)
+	c, file := startSixBlocks(t), filepath.Join(t.TempDir(), "then")
+	succeeds(t, "", c.in("trim", "--before", "6", "--yes")...)
+	succeeds(t, "", c.publish("app", "5", stateFile(t, "five"))...)
+	moment := time.Now().Format(time.RFC3339Nano)
+	printed := succeeds(t, "", c.in("tail", "--node", "core-1", "--application", "app", "--from-snapshot", file, "--until", moment)...)
+	equal(t, "what follows the snapshot", printed, "a command\n")
+}

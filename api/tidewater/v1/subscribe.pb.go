@@ -434,7 +434,10 @@ type ReadResponse struct {
 	// With time: the time of leases, as in Command.
 	LeaseTimeUs uint64 `protobuf:"varint,16,opt,name=lease_time_us,json=leaseTimeUs,proto3" json:"lease_time_us,omitempty"`
 	// With keys: the next call's from_index. It moves on across commands of other keys, also if none is returned.
-	NextIndex     uint64 `protobuf:"varint,6,opt,name=next_index,json=nextIndex,proto3" json:"next_index,omitempty"`
+	NextIndex uint64 `protobuf:"varint,6,opt,name=next_index,json=nextIndex,proto3" json:"next_index,omitempty"`
+	// The epoch that the position after the page now has, if known: compare it with a read index's. After a restore, an
+	// empty page may keep the caller's own in epoch, which is the one to store.
+	CurrentEpoch  uint64 `protobuf:"varint,7,opt,name=current_epoch,json=currentEpoch,proto3" json:"current_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -528,6 +531,13 @@ func (x *ReadResponse) GetLeaseTimeUs() uint64 {
 func (x *ReadResponse) GetNextIndex() uint64 {
 	if x != nil {
 		return x.NextIndex
+	}
+	return 0
+}
+
+func (x *ReadResponse) GetCurrentEpoch() uint64 {
+	if x != nil {
+		return x.CurrentEpoch
 	}
 	return 0
 }
@@ -1378,7 +1388,7 @@ const file_tidewater_v1_subscribe_proto_rawDesc = "" +
 	"subscriber\x125\n" +
 	"\bsnapshot\x18\x14 \x01(\x0e2\x19.tidewater.v1.SnapshotUseR\bsnapshot\x12 \n" +
 	"\vapplication\x18\x15 \x01(\tR\vapplication\x12\x12\n" +
-	"\x04keys\x18\x06 \x03(\tR\x04keys\"\xd4\x02\n" +
+	"\x04keys\x18\x06 \x03(\tR\x04keys\"\xf9\x02\n" +
 	"\fReadResponse\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05proof\x18\x05 \x01(\tR\x05proof\x121\n" +
@@ -1389,7 +1399,8 @@ const file_tidewater_v1_subscribe_proto_rawDesc = "" +
 	"\x04time\x18\x0f \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\"\n" +
 	"\rlease_time_us\x18\x10 \x01(\x04R\vleaseTimeUs\x12\x1d\n" +
 	"\n" +
-	"next_index\x18\x06 \x01(\x04R\tnextIndex\"A\n" +
+	"next_index\x18\x06 \x01(\x04R\tnextIndex\x12#\n" +
+	"\rcurrent_epoch\x18\a \x01(\x04R\fcurrentEpoch\"A\n" +
 	"\rLocateRequest\x120\n" +
 	"\x05since\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\"&\n" +
 	"\x0eLocateResponse\x12\x14\n" +

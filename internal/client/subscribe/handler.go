@@ -215,7 +215,8 @@ func (h Handler) readPage(ctx context.Context, req *connect.Request[v1.ReadReque
 			break
 		}
 		p.setTimes(run)
-		if run.Count > 0 || run.Proof != "" || run.From == 1 { // A bare epoch is safest as it is: more backups recall it.
+		res.CurrentEpoch = run.EpochNumber()
+		if run.Count > 0 || subscription.proved || run.From == 1 { // Any other epoch is safest as it is: more backups recall it.
 			res.Epoch, res.Proof = run.EpochNumber(), run.Proof
 		}
 		if run.Count == 0 {

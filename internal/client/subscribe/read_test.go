@@ -78,8 +78,12 @@ func TestAnEmptyPageMovesAPositionIntoARestoredEpoch(t *testing.T) {
 			t.Errorf("got %v", page)
 		}
 		// A second restore of the same backup would not know epoch 70, and only a proof could get past that.
-		if page := readPage(t, api, &v1.ReadRequest{FromIndex: 4, Epoch: 20}); page.GetEpoch() != 20 {
-			t.Errorf("without a proof: got %v", page)
+		source.oldest = 4
+		for _, useless := range []string{"", proof} {
+			page := readPage(t, api, &v1.ReadRequest{FromIndex: 4, Epoch: 20, Proof: useless})
+			if page.GetEpoch() != 20 || page.GetCurrentEpoch() != 70 {
+				t.Errorf("with the proof %q of a trimmed command: got %v", useless, page)
+			}
 		}
 	})
 }

@@ -47,7 +47,7 @@ func (s *Subscription) block(ctx context.Context) (*stream.Signed, error) {
 		}
 		proof, _ := s.at.ReadProof() // Open has checked it
 		if node, can := s.bare.(Recaller); can && !doubted && node.Recalls(proof) {
-			s.unproved = false
+			s.unproved, s.proved = false, true
 			return block, nil
 		}
 		s.search = &search{last: s.at.Index - 1, proof: proof, doubt: d, held: block.Clone()}
@@ -106,7 +106,7 @@ func (s *Subscription) finishSearch(ctx context.Context) (held *stream.Signed, e
 	default:
 		return nil, told(q.doubt)
 	}
-	s.unproved = false
+	s.unproved, s.proved = false, proved
 	return q.held, nil
 }
 

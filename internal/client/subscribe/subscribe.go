@@ -116,6 +116,8 @@ type Subscription struct {
 	// unproved says that the proof with which it began is yet to be checked. search is nil unless one is being.
 	unproved bool
 	search   *search
+	// proved says that the block of a proof has been found.
+	proved bool
 	// read is as in ReadWith.
 	read func(Run) (whole bool)
 }
