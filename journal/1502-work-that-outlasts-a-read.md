@@ -24,4 +24,4 @@ one of its holder's 256 places. Each piece costs a receiver one store into a tab
 - The new epoch in an empty page was a new bug. After two restores of one backup, a poller without a proof held the first
   restore's epoch, which the second has never heard of, and was told to undo everything. Moving only positions with a proof
   was not enough, since its command may be trimmed, and it left the others' current reads hanging. Now a position moves only if
-  its proof's block was found, and every page tells the present epoch in `current_epoch`.
+  its proof's block was found, and any other page tells the present epoch in `current_epoch`.

@@ -18,7 +18,8 @@ track is served as before.
 | 100 | 0.1 s | 0.1 s | 0.05 s | 99% |
 
 These are 20 simulated seconds with one core. Real processes with three cores, on a busy machine, waited up to 1.9 and 1.7 s on
-10 Mbit/s, and 45 and 38 s on 3.
+10 Mbit/s, and 45 and 38 s on 3. **Those two passes were luck.** An independent test of this change, by a model, was late on
+10 Mbit/s in 7 runs of 11, by up to 26.7 s. So one cause is gone, and the bug is open.
 
 **A wrong first form** called a feed history once its child was 2 s further on, while a feed counted as live up to 4 s behind
 the head. `TestLiarsBehindALongLinkMakeNobodyLate` failed with a wait of 4.9 s, and its trace had feeds 2 to 4 s behind being held

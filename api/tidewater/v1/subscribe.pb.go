@@ -435,8 +435,8 @@ type ReadResponse struct {
 	LeaseTimeUs uint64 `protobuf:"varint,16,opt,name=lease_time_us,json=leaseTimeUs,proto3" json:"lease_time_us,omitempty"`
 	// With keys: the next call's from_index. It moves on across commands of other keys, also if none is returned.
 	NextIndex uint64 `protobuf:"varint,6,opt,name=next_index,json=nextIndex,proto3" json:"next_index,omitempty"`
-	// The epoch that the position after the page now has, if known: compare it with a read index's. After a restore, an
-	// empty page may keep the caller's own in epoch, which is the one to store.
+	// Only in an empty page whose epoch is still the caller's, as after a restore: the epoch that the position has now.
+	// Compare this one with a read index's, and store the other.
 	CurrentEpoch  uint64 `protobuf:"varint,7,opt,name=current_epoch,json=currentEpoch,proto3" json:"current_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

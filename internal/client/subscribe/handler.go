@@ -215,10 +215,7 @@ func (h Handler) readPage(ctx context.Context, req *connect.Request[v1.ReadReque
 			break
 		}
 		p.setTimes(run)
-		res.CurrentEpoch = run.EpochNumber()
-		if run.Count > 0 || subscription.proved || run.From == 1 { // Any other epoch is safest as it is: more backups recall it.
-			res.Epoch, res.Proof = run.EpochNumber(), run.Proof
-		}
+		subscription.tellPosition(res, run)
 		if run.Count == 0 {
 			continue
 		}
@@ -245,6 +242,17 @@ func (h Handler) readPage(ctx context.Context, req *connect.Request[v1.ReadReque
 	p.omitProof(res.Proof)
 	res.Commands, res.Time, res.LeaseTimeUs = p.commands, p.time, p.leaseTime
 	return connect.NewResponse(res), nil
+}
+
+// tellPosition gives a page the epoch and the proof after a run. If no proof can vouch for the caller's
+// commands, its epoch is safest as it is: more backups recall that.
+func (s *Subscription) tellPosition(page *v1.ReadResponse, run Run) {
+	page.CurrentEpoch = 0
+	if epoch := run.EpochNumber(); run.Count > 0 || s.proved || run.From == 1 {
+		page.Epoch, page.Proof = epoch, run.Proof
+	} else if epoch != page.Epoch {
+		page.CurrentEpoch = epoch
+	}
 }
 
 // nextOrDoubt follows a wait that has left a page empty. Unless the page has moved across other keys, it would say that

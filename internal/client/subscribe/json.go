@@ -17,7 +17,7 @@ import (
 // protojson: that copies each command's base64 twice, and scans it for escapes.
 type jsonCodec string
 
-// jsonResponse has the fields of a SubscribeResponse, and so of a ReadResponse.
+// jsonResponse has the fields of a SubscribeResponse, and of a ReadResponse.
 type jsonResponse struct {
 	Epoch       uint64        `json:"epoch,string,omitempty"`
 	Proof       string        `json:"proof,omitempty"`
@@ -33,6 +33,8 @@ type jsonResponse struct {
 	References  []string      `json:"references,omitempty"`
 	NextIndex   uint64        `json:"nextIndex,string,omitempty"`
 	Outlines    [][]byte      `json:"outlines,omitempty"`
+
+	CurrentEpoch uint64 `json:"currentEpoch,string,omitempty"`
 }
 
 type jsonCommand struct {
@@ -86,11 +88,12 @@ func (jsonCodec) MarshalAppend(to []byte, message any) ([]byte, error) {
 	switch m := message.(type) {
 	case *v1.ReadResponse:
 		response = jsonResponse{Epoch: m.GetEpoch(), Proof: m.GetProof(), Commands: jsonCommands(m.GetCommands()), Time: jsonTime(m.GetTime()),
-			LeaseTime: m.GetLeaseTimeUs(), Stale: m.GetStale(), Stalled: m.GetStalled(), NextIndex: m.GetNextIndex()}
+			LeaseTime: m.GetLeaseTimeUs(), Stale: m.GetStale(), Stalled: m.GetStalled(), NextIndex: m.GetNextIndex(),
+			CurrentEpoch: m.GetCurrentEpoch()}
 	case *v1.SubscribeResponse:
 		response = jsonResponse{m.GetEpoch(), m.GetProof(), jsonCommands(m.GetCommands()), m.GetSignedBlock(), m.GetStale(), m.GetStalled(),
 			m.GetWarrant(), m.GetRevocations(), jsonTime(m.GetTime()), m.GetLeaseTimeUs(), m.GetCores(),
-			m.GetReferences(), m.GetNextIndex(), m.GetOutlines()}
+			m.GetReferences(), m.GetNextIndex(), m.GetOutlines(), 0}
 	case *v1.ReportResponse:
 	default:
 		return protojson.MarshalOptions{}.MarshalAppend(to, message.(proto.Message))

@@ -59,5 +59,5 @@ func TestTheLiveStreamGoesBeforeADepotsOtherReaders(t *testing.T) {
 }
 
 func TestTheLiveStreamGoesFirstOnALineThatTakesASecondForAPiece(t *testing.T) {
-	knownbug.Always(t, "On a line of a few Mbit/s, a snapshot or old log makes a depot's other readers late", shareALine(t, 2, true))
+	knownbug.Always(t, "On a thin line, a snapshot or old log makes a depot's other readers late", shareALine(t, 2, true))
 }
