@@ -5,6 +5,8 @@
 **L25.** A core that had missed another's restart came to lead, and put the dead core's earlier 20 s back in place of its 3 days. `Keeps` let any status overrule the fact.
 Now a status shortens a retention only if it tells of a slot that the present ballot has decided. Any status may lengthen one. Test: `TestAnOldStatusShortensNoRetention`.
 
+That held only for the leader. A second test showed a follower that had been paused, under an unchanged ballot, allow a removal by such a status. A follower now shortens nothing.
+
 Having each core propose its own retention was the first idea. But a core of v0.4.0 does not, and one with a full disk cannot, which is just when an operator shortens it.
 
 The same mistake was beside it: a learner that keeps all left no record, so a restarted leader took it for one that had never run. Test: `TestALearnerThatKeepsAllDoesSoWhileItIsAway`.

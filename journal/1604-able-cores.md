@@ -17,3 +17,6 @@ Tallies and recovery know nothing of it.
 **Cost.** While a witness's disk is low, no region is covered against a power cut.
 
 **Tests.** `TestNoRemovalLeavesTheCommitsToAnImpairedCore`, `TestALearnerWithoutRoomVotesOnlyIfThatStopsNoCommit`, `TestNoCoreStaysAsideBesideAWitnessWithABadDisk`, `TestALeaderWhoseDiskHangsHandsOver`.
+
+**A second test** had the witnesses' disks hang 1.5 s apart, before the first was known. So the roles also end once a witness's vote has stood behind the decisions for 0.5 s.
+In an idle stream no vote is due, and that stays open: it would take writes that serve only as probes. Both are in `TestCommitsOutlastWitnessesWhoseDisksHangASecondApart`.

@@ -7,3 +7,6 @@
 **Fix.** A fetch does not ask such a core, by the same `View.Awaited`. If all others lack the bytes, the core owes the snapshot no more. It is not called lost, and the fetch goes on, so it is back when the silent core is.
 
 **Test.** `TestASnapshotThatOnlyADeadCoreHasHoldsUpNoVoteAndNoRemoval`.
+
+**The fix had a bug of its own,** which a second test found. The verdict stood until the next fetch had ended. So a core that had just returned could be removed with the last copy.
+The verdict now names the cores that were left out, and lapses as soon as one is heard: `TestACoreThatReturnsWithTheLastCopyOfASnapshotIsNotRemovedAtOnce`.

@@ -131,13 +131,12 @@ func (v *View) undeleted(run stream.Indexes) stream.Indexes {
 }
 
 // Keeps returns what each core has said that it keeps. For one that this process has not heard, that is a fact.
-// A status may be of an earlier run than the fact is, so only a current one shortens a retention.
 func (n *Node) Keeps() (keeps facts.Keeps) {
 	recorded, fellows := n.seq.Docket().State.Keeps, n.view.fellows()
 	for c := range n.view.All.All() {
 		ticket := n.members.known.Seats[c].Ticket
 		keep := recorded.Of(c, ticket)
-		if p := &n.view.Peers[c]; p.Run != 0 && (n.view.current(c) || p.Retention.Covers(keep.Retention)) {
+		if p := &n.view.Peers[c]; p.Run != 0 && n.view.overrules(c, keep.Retention) {
 			keep.Retention = p.Retention
 		}
 		if fellows.Has(c) {
@@ -154,9 +153,18 @@ func (n *Node) Keeps() (keeps facts.Keeps) {
 	return keeps
 }
 
-// current reports whether a core's status was sent after the present ballot had decided something.
-func (v *View) current(c record.Core) bool {
-	return c == v.Self || v.Peers[c].Chosen.Ballot == v.Me().Ballot
+// overrules reports whether the retention in a core's status takes the place of the recorded one, which may be that
+// of a later run. Only the leader shortens one, by a status that was sent after its own ballot had decided something.
+func (v *View) overrules(c record.Core, recorded facts.Retention) bool {
+	me, p := v.Me(), &v.Peers[c]
+	switch {
+	case c == v.Self:
+		return true
+	case me.Leading:
+		return p.Retention.Covers(recorded) || p.Chosen.Ballot == me.Ballot
+	default:
+		return p.Retention.Covers(recorded) && !me.Opinion.Gone.Has(c)
+	}
 }
 
 // checkLastCopies returns an error if a core may have commands that none of some others has, and that nobody gave up.

@@ -47,6 +47,9 @@ func TestAnOldStatusShortensNoRetention(t *testing.T) {
 		return ok && status.From == 2
 	}
 	s.decide(facts.Retain{Keeps: s.cores[0].Keeps()})
+	if got := s.cores[1].Keeps()[2].Retention; got != long {
+		t.Errorf("a follower that missed the restart has the silent core keep %+v", got)
+	}
 	s.elect(1, 0)
 	s.decide(facts.Barrier{})
 	if got := s.cores[1].Keeps()[2].Retention; got != long {

@@ -5,11 +5,13 @@ package core_test
 import (
 	"strings"
 	"testing"
+	"time"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/operator/admin"
 	"tidewater.example/tidewater/internal/rigs/virtual"
+	"tidewater.example/tidewater/internal/server/core"
 	"tidewater.example/tidewater/internal/storage/store"
 	"tidewater.example/tidewater/internal/stream"
 )
@@ -109,5 +111,34 @@ func TestASnapshotThatOnlyADeadCoreHasHoldsUpNoVoteAndNoRemoval(t *testing.T) {
 		c.await(1, "the dead core may be removed", func(*v1.NodeStatus) bool { return c.cores[1].MayRemove(0) == nil })
 		c.start(0)
 		c.wantSnapshot(c.addresses[4], 2, state)
+	})
+}
+
+func TestACoreThatReturnsWithTheLastCopyOfASnapshotIsNotRemovedAtOnce(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3)
+		client, state := c.dial(), randomState(stream.ChunkBytes)
+		c.submitApart(client, 3)
+		c.stop(2)
+		c.publish(client, 2, state)
+		c.stop(0)
+		c.spoilSnapshot(1, 2, 0)
+		var chunks virtual.Gate
+		config := c.config(2)
+		config.FS = heldChunks{c.disks[2], &chunks}
+		var err error
+		c.cores[2], err = core.Start(c.ctx, config)
+		c.must(err)
+		time.Sleep(6 * stream.Promise)
+		c.await(1, "the dead core may be removed", func(*v1.NodeStatus) bool { return c.cores[1].MayRemove(0) == nil })
+		chunks.Shut()
+		c.start(0)
+		c.awaitReady(0)
+		time.Sleep(stream.Promise)
+		if c.cores[1].MayRemove(0) == nil {
+			t.Error("it may be removed while its snapshot is being fetched")
+		}
+		chunks.Open()
+		c.await(1, "it may be removed", func(*v1.NodeStatus) bool { return c.cores[1].MayRemove(0) == nil })
 	})
 }

@@ -3,6 +3,7 @@ package core_test
 import (
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/internal/storage/vfs"
+	"tidewater.example/tidewater/internal/stream"
 )
 
 // hookedDisk calls beforeSync before each sync of a new file. Unlike a hook of faultfs, that may block and use the disk.
@@ -29,4 +30,27 @@ func (f hookedFile) Sync() error {
 // heldDisk returns a disk that syncs no file while syncs is shut, and can still be read.
 func heldDisk(disk vfs.FS, syncs *virtual.Gate) vfs.FS {
 	return hookedDisk{disk, syncs.Pass}
+}
+
+// heldChunks is a disk that writes no whole chunk of a snapshot while its gate is shut.
+type heldChunks struct {
+	vfs.FS
+	gate *virtual.Gate
+}
+
+func (d heldChunks) Create(name string) (vfs.File, error) {
+	file, err := d.FS.Create(name)
+	return heldChunksFile{file, d.gate}, err
+}
+
+type heldChunksFile struct {
+	vfs.File
+	gate *virtual.Gate
+}
+
+func (f heldChunksFile) WriteAt(offset int64, parts ...[]byte) error {
+	if len(parts[0]) == stream.ChunkBytes {
+		f.gate.Pass()
+	}
+	return f.File.WriteAt(offset, parts...)
 }

@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"sync"
 
+	"tidewater.example/tidewater/internal/agreement/facts"
 	"tidewater.example/tidewater/internal/agreement/paxos"
 	"tidewater.example/tidewater/internal/agreement/record"
 	"tidewater.example/tidewater/internal/agreement/sequencer"
@@ -75,7 +76,10 @@ func New(config Config, host snapshot.Host) *Steward {
 		Stored: s.StoredFacts, Decide: s.Decide, Away: s.away, Survey: s.survey,
 	})
 	s.Machine.AwaitSnapshots(s.Keeper.Inventory().OwesMajority)
-	s.Machine.CountSnapshots(s.Keeper.Inventory().Owes)
+	s.Machine.CountSnapshots(func(owed facts.Snapshot) bool {
+		awaited, _ := s.Machine.View().Awaited()
+		return s.Keeper.Inventory().OwesGiven(owed, awaited)
+	})
 	s.Machine.AwaitRereads(func() uint64 { return s.rereadIn })
 	return s
 }

@@ -115,7 +115,7 @@ func (f *fetch) Read(p []byte) (int, error) {
 			f.rates.note(f.now(), f.peer, 0)
 			f.failed[f.peer] = true
 			switch {
-			case errors.Is(err, errOutOfReach):
+			case unaskedIn(err) != 0:
 				f.unanswered = cmp.Or(f.unanswered, err)
 			case err != io.EOF: //nolint:errorlint // a wrapped EOF is a lost connection
 				f.unanswered = errors.New(err.Error())

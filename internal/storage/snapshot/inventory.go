@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/internal/agreement/facts"
+	"tidewater.example/tidewater/internal/agreement/paxos"
 	"tidewater.example/tidewater/internal/storage/store"
 	"tidewater.example/tidewater/internal/stream"
 )
@@ -19,13 +20,16 @@ var (
 	ErrUnsent = errors.New("no core has sent more")
 	// ErrNowhere says that every core has answered, so that waiting is of no use.
 	ErrNowhere = errors.New("no core has a good copy")
-	// errOutOfReach says that only a core which has long been silent may have the bytes. They are
-	// not lost, but nothing waits for them, or a dead core could be neither removed nor done without.
-	errOutOfReach = errors.New("no core that answers has a good copy")
 )
 
+// outOfReachError says that only cores which have long been silent may have the bytes. They are
+// not lost, but nothing waits for them, or a dead core could be neither removed nor done without.
+type outOfReachError struct{ silent paxos.Set }
+
+func (outOfReachError) Error() string { return "no core that answers has a good copy" }
+
 // Inventory decides which snapshots a core serves, fetches, waits for and removes. It has no I/O, clock or goroutine.
-// Only Owes and OwesMajority are safe for concurrent use.
+// Only Owes, OwesGiven and OwesMajority are safe for concurrent use.
 type Inventory struct {
 	log *store.Log
 	// recovering says that the log may have forgotten facts when it was opened.
@@ -44,7 +48,13 @@ type Inventory struct {
 	// spoiled has the snapshots whose copies were found damaged, until they are fetched again.
 	spoiled []stream.Snapshot
 	// standings is replaced, never changed.
-	standings atomic.Pointer[map[stream.Snapshot]standing]
+	standings atomic.Pointer[accounts]
+}
+
+// accounts has each snapshot's standing, and the silent cores that were not asked for it.
+type accounts struct {
+	standings map[stream.Snapshot]standing
+	unasked   map[stream.Snapshot]paxos.Set
 }
 
 // served is a snapshot that readers may have.
@@ -160,7 +170,13 @@ func (v *Inventory) Fetched(problems map[stream.Snapshot]error, current bool) {
 }
 
 // isFutile reports whether a fetch has failed so that waiting is of no use.
-func isFutile(err error) bool { return errors.Is(err, ErrNowhere) || errors.Is(err, errOutOfReach) }
+func isFutile(err error) bool { return errors.Is(err, ErrNowhere) || unaskedIn(err) != 0 }
+
+// unaskedIn returns the silent cores, if a fetch has failed only for want of them.
+func unaskedIn(err error) paxos.Set {
+	cause, _ := errors.AsType[outOfReachError](err)
+	return cause.silent
+}
 
 // isLost reports whether every core has said that it lacks some part of a snapshot.
 func (v *Inventory) isLost(s stream.Snapshot) bool {
@@ -168,22 +184,33 @@ func (v *Inventory) isLost(s stream.Snapshot) bool {
 }
 
 func (v *Inventory) account() {
-	standings := map[stream.Snapshot]standing{}
+	standings, unasked := map[stream.Snapshot]standing{}, map[stream.Snapshot]paxos.Set{}
 	for _, s := range v.docket.State.Snapshots() {
+		if !v.shelf.Has(s.Snapshot) {
+			unasked[s.Snapshot] = unaskedIn(v.problems[s.Snapshot])
+		}
 		if v.shelf.Has(s.Snapshot) || isFutile(v.problems[s.Snapshot]) {
 			standings[s.Snapshot] = done
 		} else if v.elsewhere[s.Snapshot] {
 			standings[s.Snapshot] = spared
 		}
 	}
-	v.standings.Store(&standings)
+	v.standings.Store(&accounts{standings, unasked})
 	v.spoiled = slices.DeleteFunc(v.spoiled, func(s stream.Snapshot) bool { return v.shelf.Has(s) || !v.Counts(s) })
 }
 
-func (v *Inventory) standingWith(s facts.Snapshot) standing { return (*v.standings.Load())[s.Snapshot] }
+func (v *Inventory) standingWith(s facts.Snapshot) standing {
+	return v.standings.Load().standings[s.Snapshot]
+}
 
 // Owes reports whether the core has yet to fetch a snapshot that another may have.
 func (v *Inventory) Owes(s facts.Snapshot) bool { return v.standingWith(s) != done }
+
+// OwesGiven is Owes, and also true if the last fetch has left out one of the cores that are awaited now.
+func (v *Inventory) OwesGiven(s facts.Snapshot, awaited paxos.Set) bool {
+	a := v.standings.Load()
+	return a.standings[s.Snapshot] != done || a.unasked[s.Snapshot]&awaited != 0
+}
 
 // OwesMajority is Owes, unless a majority has the snapshot without this core.
 func (v *Inventory) OwesMajority(s facts.Snapshot) bool { return v.standingWith(s) == countedOn }

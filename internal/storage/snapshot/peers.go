@@ -236,7 +236,7 @@ func (k *Keeper) hold(ctx context.Context, s stream.Snapshot, first ...seatHolde
 	if k.use(s) {
 		return nil
 	}
-	peers := k.otherMembers()
+	peers, silent := k.otherMembers(), k.Survey().Silent
 	rand.New(k.Tasks).Shuffle(len(peers), reflect.Swapper(peers))
 	if i := slices.IndexFunc(peers, func(m member) bool { return slices.Contains(first, m.seatHolder) }); i > 0 {
 		peers[0], peers[i] = peers[i], peers[0]
@@ -246,8 +246,8 @@ func (k *Keeper) hold(ctx context.Context, s stream.Snapshot, first ...seatHolde
 		if peer == len(peers) {
 			return io.NopCloser(&storedBytes{k, s, offset, nil}), nil
 		}
-		if k.Survey().Silent.Has(peers[peer].Place) {
-			return nil, errOutOfReach
+		if silent.Has(peers[peer].Place) {
+			return nil, outOfReachError{silent}
 		}
 		return k.send(ctx, peers[peer], request{Step: read, Snapshot: facts.Snapshot{Snapshot: s}, Offset: offset})
 	})

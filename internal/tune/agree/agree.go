@@ -41,6 +41,7 @@ type Tuner struct {
 	placement placement
 	// loneSince is from when one core, and no other, has been absent.
 	loneSince time.Duration
+	votes     [record.MaxCores]voteWatch
 	inlets    [record.MaxCores]inlet
 	// sites has each core's, as seen from here, and site the others at this core's own.
 	sites      [record.MaxCores]paxos.Set

@@ -26,12 +26,13 @@ func (t *Tuner) longAbsence() time.Duration {
 func (t *Tuner) setAside(v *paxos.View, w *ways) (aside, covered paxos.Set) {
 	away := v.Counted() &^ w.voters
 	absent := away.Where(func(c record.Core) bool { return c != v.Self && v.Now-v.Peers[c].HeardAt > outage })
-	if absent.Len() != 1 {
+	overdue := (w.voters & v.Witnesses()).Where(func(c record.Core) bool { return t.votes[c].overdue(v, c) })
+	if absent.Len() != 1 || overdue != 0 {
 		t.loneSince = v.Now
 	}
 	impaired := v.Impaired() &^ absent
 	switch {
-	case v.Aside != 0 && (absent|impaired)&v.Witnesses() == 0:
+	case v.Aside != 0 && (absent|impaired|overdue)&v.Witnesses() == 0:
 		return v.Aside & away, v.Covered
 	case away == absent && v.Now-t.loneSince > t.longAbsence():
 		if region := w.region(v.Counted()); region != 0 && impaired&^region == 0 {
@@ -39,6 +40,20 @@ func (t *Tuner) setAside(v *paxos.View, w *ways) (aside, covered paxos.Set) {
 		}
 	}
 	return 0, 0
+}
+
+// voteWatch finds a witness's hung disk sooner than that core says so.
+type voteWatch struct {
+	vote    paxos.Prefix
+	movedAt time.Duration
+}
+
+// overdue reports whether, with a core set aside, a vote has stood behind the decisions for the time of an outage.
+func (w *voteWatch) overdue(v *paxos.View, c record.Core) bool {
+	if vote := v.Peers[c].Vote; v.Aside == 0 || vote != w.vote || vote.To >= v.Me().Applied {
+		w.vote, w.movedAt = vote, v.Now
+	}
+	return v.Now-w.movedAt > outage
 }
 
 // region returns the voters that are likely to lose power together, if that would leave too few to vouch for them

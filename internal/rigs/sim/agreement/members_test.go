@@ -1,6 +1,7 @@
 package agreement
 
 import (
+	"errors"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"tidewater.example/tidewater/internal/agreement/facts"
 	"tidewater.example/tidewater/internal/agreement/paxos"
 	"tidewater.example/tidewater/internal/agreement/record"
+	"tidewater.example/tidewater/internal/rigs/knownbug"
 )
 
 const (
@@ -110,6 +112,51 @@ func TestTheLargestRegionReturnsFromAPowerCutWithOneCoreAway(t *testing.T) {
 	})
 }
 
+// commitsAfterHangs has the witnesses' disks hang a second apart, before the core that was set aside returns.
+func commitsAfterHangs(t *testing.T, loaded bool) (commits bool) {
+	t.Helper()
+	w := &world{options: Options{Retentions: None}, rng: rand.New(rand.NewPCG(1, 0)), loaded: true, formatted: true}
+	if err := w.guard(func() {
+		w.startFive()
+		away := w.cores[4]
+		away.kill()
+		w.bench(away, w.cores, time.Second)
+		w.loaded = loaded
+		w.RunUntil(w.Now() + map[bool]time.Duration{true: 3 * time.Second, false: 90 * time.Second}[loaded])
+		for blocks := len(w.check.blocks); len(w.check.blocks) == blocks; {
+			w.RunUntil(w.Now() + settleStep)
+		}
+		if !w.list().Frozen {
+			w.fail(Progress, "no core is set aside\n%s", w.describe())
+		}
+		for _, witness := range w.cores[2:4] {
+			w.RunUntil(w.Now() + time.Second)
+			witness.disk.stall = 1000 * time.Hour
+		}
+		w.RunUntil(w.Now() + 3*time.Second)
+		away.start()
+		w.loaded = true
+		before := w.result.Commits
+		w.RunUntil(w.Now() + 10*time.Second)
+		commits = w.result.Commits > before
+	}); err != nil {
+		t.Fatal(err)
+	}
+	return commits
+}
+
+func TestCommitsOutlastWitnessesWhoseDisksHangASecondApart(t *testing.T) {
+	t.Parallel()
+	if !commitsAfterHangs(t, true) {
+		t.Error("under load, three good cores of five commit nothing")
+	}
+	var failure error
+	if !commitsAfterHangs(t, false) {
+		failure = errors.New("three good cores of five commit nothing")
+	}
+	knownbug.Always(t, "Commits stop if all witnesses' disks hang while the stream is idle", failure)
+}
+
 // Few seeds of TestSeeds spring the trap on just these steps.
 func TestNoCommitIsLostIfTheWitnessesMissACoresReturn(t *testing.T) {
 	t.Parallel()
@@ -121,8 +168,8 @@ func TestNoCommitIsLostIfTheWitnessesMissACoresReturn(t *testing.T) {
 	}
 }
 
-// trapReturn sets one of five cores aside, with the leader covered, and lays the trap for a step of its return.
-func (w *world) trapReturn(step int) {
+// startFive runs five self-tuned cores under a light load, until they commit.
+func (w *world) startFive() {
 	w.drawShape()
 	w.shape.cores, w.shape.clients, w.shape.largeShare = 5, 5, 0
 	w.shape.beat, w.shape.sendEvery, w.shape.faultsFor = 20*time.Millisecond, 100*time.Millisecond, 6*time.Second
@@ -131,6 +178,11 @@ func (w *world) trapReturn(step int) {
 		c.start()
 	}
 	w.RunUntil(2 * time.Second)
+}
+
+// trapReturn sets one of five cores aside, with the leader covered, and lays the trap for a step of its return.
+func (w *world) trapReturn(step int) {
+	w.startFive()
 	cores := w.some(w.leader(), len(w.cores))
 	w.bench(cores[1], cores, time.Second)
 	w.RunUntil(w.Now() + 900*time.Millisecond)
