@@ -12,3 +12,7 @@ the same way.
 leave.
 
 **Test.** `TestPythonClientWaitsOnceAllReceiversHaveStalled` and `TestNodeClientWaitsOnceAllReceiversHaveStalled`.
+
+**What failed.** They then stayed for up to 47 s with a stalled receiver after the other had recovered, as a test by a
+model showed. Now they go on moving, and double each stay. With several addresses on thin lines, that costs a few
+restarts.

@@ -21,6 +21,7 @@ import (
 var largeCommand = []*v1.Command{{Index: 1, Data: []byte("large")}}
 
 // thinLines are receivers that have the next command only once a reader has sat out three stalls at one of them.
+// Its first three visits get nothing, however long it stays.
 type thinLines struct {
 	mu           sync.Mutex
 	at           any // the receiver or the call
@@ -33,10 +34,10 @@ func (l *thinLines) next(at any) (commands []*v1.Command, err error) {
 	if at != l.at {
 		l.at, l.stalls, l.left = at, 0, l.left+1
 	}
-	if l.left > 10 {
+	if l.left > 10 || l.stalls > 100 {
 		return nil, connect.NewError(connect.CodeInvalidArgument, nil)
 	}
-	if l.stalls++; l.stalls > 3 {
+	if l.stalls++; l.stalls > 3 && l.left > 3 {
 		commands = largeCommand
 	}
 	return commands, nil
@@ -53,14 +54,18 @@ func (r *thinReceiver) Read(context.Context, *connect.Request[v1.ReadRequest]) (
 }
 
 func (r *thinReceiver) Subscribe(_ context.Context, _ *connect.Request[v1.SubscribeRequest], out *connect.ServerStream[v1.SubscribeResponse]) error {
-	_, err := r.next(out)
+	r.mu.Lock()
+	r.left++
+	visit := r.left
+	r.mu.Unlock()
+	var err error
 	for range 3 {
-		err = cmp.Or(err, out.Send(&v1.SubscribeResponse{Stale: err == nil, Stalled: err == nil}))
+		err = cmp.Or(err, out.Send(&v1.SubscribeResponse{Stale: true, Stalled: true}))
 	}
-	if err != nil {
-		return err
+	if visit <= 3 || visit > 10 {
+		return connect.NewError(connect.CodeInvalidArgument, nil)
 	}
-	return out.Send(&v1.SubscribeResponse{Commands: largeCommand})
+	return cmp.Or(err, out.Send(&v1.SubscribeResponse{Commands: largeCommand}))
 }
 
 // startThinLines returns a client's file, and the addresses of two receivers.

@@ -62,7 +62,8 @@ export class Tidewater {
       const [receiver, page] = await this.#retry(this.receivers, read);
       // The receiver is cut off or stalled, so the stream may not be idle. If all are, this waits for the first to recover.
       // Once all have stalled, the cause may be thin lines, on which to leave only starts a large command over.
-      if (page.stalled ? stalls++ < this.receivers.length : page.stale) leave(this.receivers, receiver);
+      // So each stay is then twice as long as the last.
+      if (page.stalled ? ++stalls <= this.receivers.length || Number.isInteger(Math.log2(stalls)) : page.stale) leave(this.receivers, receiver);
       for (const command of page.commands ?? []) {
         epoch = page.epoch;
         proof = command.proof ?? page.proof;

@@ -186,8 +186,10 @@ class Receivers(Nodes):
                 for response in responses:
                     # A stale node is cut off or stalled, so another may have more. Once all have stalled,
                     # the cause may be thin lines, on which to leave only starts a large command over.
+                    # So each stay is then twice as long as the last.
                     stalls += response.stalled
-                    waits = len(self.channels) == 1 or (response.stalled and stalls > len(self.channels))
+                    stays = response.stalled and stalls > len(self.channels) and stalls.bit_count() > 1
+                    waits = len(self.channels) == 1 or stays
                     if response.stale and not waits:
                         break
                     if response.next_index or response.commands:
