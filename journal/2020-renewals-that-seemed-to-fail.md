@@ -12,3 +12,6 @@ three cores had moved.
 fail, `renew` finds the other cores through those that answer.
 
 **Test.** `TestAShortJobShowsItsRenewal` and `TestRenewFindsTheCoresThatHaveMoved`.
+
+**What failed.** A test by a model showed that this second left `status` no time for far cores. It now dials at once.
+`TestStatusReachesFarCoresWithACertificateThatIsDue`.

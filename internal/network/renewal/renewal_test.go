@@ -458,7 +458,7 @@ func TestAShortJobShowsItsRenewal(t *testing.T) {
 		s.renew(admin.RenewOptions{}, s.cores...)
 		credentials := s.load("app")
 		time.Sleep(time.Until(credentials.Self().RenewalTime()))
-		conn, err := node.Dial(s.ctx, credentials, slowDials{s.net}, s.cores[0], node.Submit)
+		conn, err := node.Dial(s.ctx, credentials, slowDials{s.net, 10 * time.Millisecond}, s.cores[0], node.Submit)
 		s.must(err)
 		conn.Close()
 		time.Sleep(100 * time.Millisecond)
@@ -468,11 +468,26 @@ func TestAShortJobShowsItsRenewal(t *testing.T) {
 	})
 }
 
-type slowDials struct{ transport.Network }
+type slowDials struct {
+	transport.Network
+	delay time.Duration
+}
 
 func (n slowDials) Dial(ctx context.Context, address string) (net.Conn, error) {
-	if err := wake.After(ctx, 10*time.Millisecond); err != nil {
+	if err := wake.After(ctx, n.delay); err != nil {
 		return nil, err
 	}
 	return n.Network.Dial(ctx, address)
+}
+
+func TestStatusReachesFarCoresWithACertificateThatIsDue(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		s := newSite(t, time.Hour)
+		s.issue(identity.Request{Role: identity.Monitor, Validity: life}, "eye")
+		client := admin.Client{Credentials: s.load("eye"), Network: slowDials{s.net, 900 * time.Millisecond}}
+		time.Sleep(time.Until(client.Credentials.Self().RenewalTime()))
+		if !client.Survey(s.ctx, []admin.Target{{Role: identity.Core, Address: s.cores[0]}}, false).Answered() {
+			t.Error("no core has answered")
+		}
+	})
 }

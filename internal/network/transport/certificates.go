@@ -123,12 +123,17 @@ func (e *Endpoint) RenewIfExpired(ctx context.Context, addr string) error {
 // RenewIfDue comes before the dial of a holder without a node. A short job would otherwise show the
 // certificate in its file and end, and the node would warn of that for a day.
 func (e *Endpoint) RenewIfDue(ctx context.Context, addr string) {
-	if self := e.Credentials.Self(); self.RenewalDue(time.Now()) && !self.Expired() {
+	if self := e.Credentials.Self(); self.RenewalDue(time.Now()) && !self.Expired() && ctx.Value(hasteKey{}) == nil {
 		ctx, cancel := context.WithTimeout(ctx, stream.Promise/2)
 		defer cancel()
 		_ = e.FetchRenewal(ctx, addr, self) // the certificate still works
 	}
 }
+
+type hasteKey struct{}
+
+// InHaste returns the context of a call that has no time for RenewIfDue.
+func InHaste(ctx context.Context) context.Context { return context.WithValue(ctx, hasteKey{}, true) }
 
 // AskEvery returns how often a holder asks for a renewal that is due. That is ten times at least.
 func AskEvery(holder identity.Peer) time.Duration {

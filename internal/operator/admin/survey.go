@@ -14,6 +14,7 @@ import (
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
 	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/network/transport"
 )
 
 const (
@@ -50,7 +51,7 @@ func (c Client) Survey(ctx context.Context, targets []Target, fleet bool) Report
 	if fleet {
 		timeout = fleetTimeout
 	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	ctx, cancel := context.WithTimeout(transport.InHaste(ctx), timeout)
 	defer cancel()
 	s := &survey{client: c, fleet: fleet, asked: map[string]bool{}}
 	cores := map[string]bool{}
