@@ -15,3 +15,6 @@ would stop the client for every such change, also in the upgrade step for `--pub
 **A copied file is renewed too, and that has no fix.** A copy has every secret that the owner has, so whatever the owner
 can fetch or prove, it can. Only a step outside the cluster tells them apart: `issue --renew`, and installing the new
 file. After that the old key is no longer renewed.
+
+**What failed.** At first a file that was taken out of the folder counted as having no rights, as a test by a model
+showed. It now counts as having all.

@@ -110,7 +110,7 @@ func (c *issueCommand) Run(context.Context) error {
 
 // issue also revokes the earlier files of the names that lose a right, since rights are in the file.
 func (c *issueCommand) issue(folder *admin.Folder, request identity.Request, names []string) error {
-	narrowed := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !folder.Narrows(request, name) })
+	narrowed := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !c.Renew || !folder.Narrows(request, name) })
 	if err := folder.Issue(request, names, c.Renew); err != nil || len(narrowed) == 0 {
 		return err
 	}
@@ -118,7 +118,7 @@ func (c *issueCommand) issue(folder *admin.Folder, request identity.Request, nam
 	if err := folder.RevokeEarlier(narrowed); err != nil {
 		return fmt.Errorf("the earlier files keep their rights: %w; run tidewater revoke --keep-latest %s", err, list)
 	}
-	fmt.Fprintf(os.Stderr, "The earlier files of %s had more rights, and are revoked. Install the new ones now, and then "+
+	fmt.Fprintf(os.Stderr, "The earlier files of %s may have more rights, and are revoked. Install the new ones now, and then "+
 		"run tidewater revoke with no name, which tells the cluster.\n", list)
 	return nil
 }

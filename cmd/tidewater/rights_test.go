@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"os"
 	"strings"
 	"testing"
 
@@ -105,4 +106,8 @@ func TestTakingARightAwayRevokesTheEarlierFile(t *testing.T) {
 		equal(t, "the new file's revocation", later.CheckRevoked(later.Self()), nil)
 		earlier = later
 	}
+	equal(t, "taking the file out", os.Remove(folder.CredentialsFile("app")), nil)
+	later := issue("--allow east/")
+	must(later.AddRevocations(must(folder.Revocations())(t)))(t)
+	equal(t, "a file that was taken out is revoked", later.CheckRevoked(earlier.Self()) != nil, true)
 }

@@ -354,10 +354,13 @@ func (f *Folder) Revoke(operator *identity.Credentials, names []string, keepLate
 	return all, vfs.WriteFile(filepath.Join(f.dir, revocationsFile), all)
 }
 
-// Narrows reports whether a request would give a name fewer rights than its file has.
+// Narrows reports whether a renewal would give a name fewer rights. A file that is gone may have had any.
 func (f *Folder) Narrows(request identity.Request, name string) bool {
 	_, old, err := f.certificate(name)
-	return err == nil && request.Narrows(old.Peer)
+	if err != nil {
+		old.Peer = identity.Peer{Role: request.Role, Applications: identity.AnyApplication}
+	}
+	return request.Narrows(old.Peer)
 }
 
 // RevokeEarlier puts on record that the names' earlier files are void. It tells no node.
