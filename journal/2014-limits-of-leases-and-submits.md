@@ -1,4 +1,4 @@
-# Limits of leases and submits that no fix can end
+# Limits of leases and submits
 
 Each row was read against the code. In most, two runs need different answers, and look the same to whoever must answer.
 None but W33 was staged anew.
@@ -38,3 +38,8 @@ the operator a step: a replica that loaded the snapshot a moment earlier must be
 **W33, a lease request without its key.** It is an ordinary command, and its acknowledgment says truly that it is
 committed. No acknowledgment ever meant a grant. To obey it would let any client take any lease despite `--allow`, and
 change verdicts in stored logs. To refuse it would break programs of v0.4.0, whose commands are opaque bytes.
+
+**A second reading, by a model that had not written this.** W5, W7, W8 and W12 hold, W10 for plain pipes, and W11 for
+`Renew`. The rest show a price, and not that no fix exists: `Release` could remember ids as `Withdraw` does, a
+majority's word would end W13, and a new format could refuse W33. So those three are open bugs, with marked tests. That
+of W13 stages the cut and not the withdrawal, which the node cannot see.

@@ -20,3 +20,7 @@ and so of the thin lines that packing exists for. So a fix is possible, and was 
 holds all keys' bytes. Only the application can keep them secret, by encrypting them. A core must read its log after an
 unattended reboot, so a key for it would lie on the same machine. Paxos assumes that voters do not lie: seven cores
 could outvote two liars only with quorums of five, and a commit is promised on four.
+
+**A second reading, by a model that had not written this.** S2 holds. S8 does not, since clients could be packed apart.
+S11 holds only for stolen cores and receivers. So S8, clients' reads and plain logs are open bugs, with marked tests in
+`core/secrecy_test.go`. That `tidewater page` asks for no credentials has no test.

@@ -176,3 +176,30 @@ func TestAWithdrawalIsNeverForgotten(t *testing.T) {
 	})
 	knownbug.Always(t, "A withdrawn attempt to get a lease can succeed much later", failure)
 }
+
+func TestALateRepeatTakesNoNameAfterItsRelease(t *testing.T) {
+	var failure error
+	simulate(t, func(t *testing.T, _ *simulated, client *lease.Client) {
+		claim := lease.Claim{Name: "route", Holder: "ada", TTL: time.Hour, ID: "1"}
+		grant, err := client.Claim(t.Context(), claim)
+		if err := errors.Join(err, client.Release(t.Context(), grant.Lease)); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := client.Claim(t.Context(), claim); err == nil {
+			failure = errors.New("the repeat was granted")
+		}
+	})
+	knownbug.Always(t, "A repeated `Acquire` can take the name again after `Release`", failure)
+}
+
+func TestARequestWithoutItsKeyIsObeyedOrRefused(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		cluster := coretest.Start(t)
+		_, refusal := cluster.Client().Submit(t.Context(), []byte(`{"lease":"acquire","name":"route","holder":"ada","ttl_ms":60000}`))
+		var failure error
+		if _, err := join(t, cluster).Acquire(t.Context(), "route", "bob", time.Hour); err == nil && refusal == nil {
+			failure = errors.New("the request was acknowledged, and another got the name")
+		}
+		knownbug.Always(t, "A lease request without its key is acknowledged, and does nothing", failure)
+	})
+}

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -20,6 +21,7 @@ import (
 	"tidewater.example/tidewater/internal/client/subscribe"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/transport"
+	"tidewater.example/tidewater/internal/rigs/knownbug"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/internal/server/core"
 	"tidewater.example/tidewater/internal/storage/restore/restoretest"
@@ -252,5 +254,22 @@ func TestAnOperatorCannotNameALineAfterTheLeases(t *testing.T) {
 		if connect.CodeOf(err) != connect.CodePermissionDenied {
 			t.Errorf("got %v", err)
 		}
+	})
+}
+
+func TestANodeThatIsCutOffOffersNoWithdrawnSnapshot(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3)
+		c.submitApart(c.dial(), 3)
+		c.must(c.publisher(0)("", 2, "wrong"))
+		c.awaitLines("* 2")
+		c.wantSnapshot(c.addresses[0], 2, []byte("wrong"))
+		c.stop(1, 2) // For all that the first can tell, they go on, and withdraw it.
+		time.Sleep(10 * time.Second)
+		var failure error
+		if state, _, _ := c.firstCommand(c.addresses[0], tidewater.Position{}, tidewater.Reader.FromSnapshot); state != nil {
+			failure = errors.New("it has served a snapshot that no majority has confirmed for 10 s")
+		}
+		knownbug.Always(t, "A node that is cut off goes on offering a withdrawn snapshot", failure)
 	})
 }
