@@ -1,4 +1,4 @@
-# Limits of restores and upgrades (L3, L4, L10, L11, W34)
+# Limits of restores and upgrades (L3, L4, L11, W34)
 
 These came from a reading of the documents, and the last from an independent test of restores, by a model.
 
@@ -11,13 +11,6 @@ would narrow the window, and not close it. `TestARestoreEndsBeforeAHoleThatNoChe
 **L4, leftovers: open.** No byte is deleted without a trim or a retention, and `export` prints them. To serve them, a core would
 need an oldest index of its own again, which journal 910 removed. That was not tried.
 `TestNoIndexIsCalledTrimmedWhileACoreKeepsIt` is back, marked.
-
-**L10, a converted checkpoint without a quorum: open.** The guess was that nothing is lost, since the others keep their votes
-until they have stored the block. Staging it proved that wrong. With the only copy of the block damaged, and a blackout, the
-command is lost although two cores had its vote. Without the damage it is delivered. By reading, `mustLeap` counts only sure cores
-as able to cut the block, so both leap to the checkpoint. To count the others could hang a recovery, which must first apply that
-slot. To drop the converted checkpoint would turn older damage into L3. Neither was tried.
-`TestVotesMendABlockThatOnlyAConvertedCheckpointCovers` is marked.
 
 **L11, rolled-back memory, twins, or old copies of most disks: no fix.** A core knows only its memory, its disk and its peers. If
 all members of some majority lack a vote, each in a state that it once truly had, that run cannot be told from one in which the

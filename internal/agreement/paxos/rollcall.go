@@ -12,6 +12,7 @@ import (
 	"slices"
 
 	"tidewater.example/tidewater/internal/agreement/record"
+	"tidewater.example/tidewater/internal/stream"
 )
 
 type rollCall struct {
@@ -66,4 +67,24 @@ func (n *Node) confirmLeap() bool {
 		n.callRoll()
 	}
 	return n.mustLeap()
+}
+
+// learnFrom takes this core's accepts as decided, if they lead to a checkpoint's trail, and reports whether that is news.
+// It can then cut the blocks that it would leap over. Formats 1 to 4 made checkpoints before a quorum had those.
+func (n *Node) learnFrom(checkpoint stream.Header) (news bool) {
+	branch, trail := n.seq.Last().Branch, n.seq.LeaseClock().Trail
+	var values []record.Accept
+	for at := n.me.Applied + 1; at <= checkpoint.LastSlot; at++ {
+		s := n.log.slots[at]
+		if s == nil || s.accepted.Ballot.Round == 0 || s.accepted.Value.Branch > branch.Number { // A trail leaves out branches.
+			return false
+		}
+		values = append(values, record.Accept{Slot: at, Ballot: decided, Value: s.accepted.Value})
+		trail, news = s.accepted.Value.Trail(trail), news || !s.chosen
+	}
+	if trail == 0 || trail != checkpoint.Lease.Trail || branch != checkpoint.Branch {
+		return false
+	}
+	n.learn(values...)
+	return news
 }

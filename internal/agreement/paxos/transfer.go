@@ -165,7 +165,7 @@ func (n *Node) installBase() {
 	if leaps && (base.Header.Branch.Replaces(last) || t.baseBranch.Replaces(last) || doubtful) {
 		return
 	}
-	if leaps && !n.confirmLeap() {
+	if leaps && (n.learnFrom(base.Header) || !n.confirmLeap()) {
 		t.request.Cursor++ // The parent has gone on after the checkpoint.
 		return
 	}

@@ -1,13 +1,10 @@
 package core_test
 
 import (
-	"errors"
 	"testing"
 
-	"tidewater.example/tidewater"
 	"tidewater.example/tidewater/internal/agreement/record"
 	"tidewater.example/tidewater/internal/agreement/sequencer"
-	"tidewater.example/tidewater/internal/rigs/knownbug"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/internal/storage/store"
 	"tidewater.example/tidewater/internal/storage/vfs/faultfs"
@@ -36,6 +33,11 @@ func TestVotesMendABlockThatOnlyAConvertedCheckpointCovers(t *testing.T) {
 		c.submit(c.dial(), 1, 50)
 		c.awaitStored(0)
 		c.stop(0, 1, 2)
+		whole, segments := c.disks[0].Snapshot(dataDir), c.segments(0)
+		last := segments[len(segments)-1]
+		whole[last] = whole[last][:len(c.beforeItsBlock(0)[last])+1] // It has decided nothing that the others did not vote for.
+		c.disks[0].Replace(dataDir, whole)
+		c.disks[0].PowerCut()
 		id := store.Identity{Cluster: c.authority.Cluster(), Cores: 3}
 		log, state, err := store.Open(store.Config{FS: c.disks[0], Dir: dataDir, MarkDir: markDir, Identity: id})
 		c.must(err)
@@ -46,10 +48,8 @@ func TestVotesMendABlockThatOnlyAConvertedCheckpointCovers(t *testing.T) {
 		c.spoilCommand(0, 1, false)
 		c.blackout(c.disks[0].Snapshot(dataDir), c.beforeItsBlock(1), c.beforeItsBlock(2))
 		c.submit(c.dial(), 1, 10)
-		_, err = c.first(c.subscriber(c.addresses...).Reader, tidewater.From(1))
-		if _, lost := errors.AsType[*tidewater.LostError](err); !lost {
-			c.must(err)
+		for i := range c.cores {
+			c.check(i, 1)
 		}
-		knownbug.Always(t, "Damage to one disk during the upgrade to v0.4.0 can lose the last block", err)
 	})
 }
