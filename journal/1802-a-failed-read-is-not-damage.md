@@ -16,7 +16,8 @@ own list. A search that met EIO left an empty index in the cache, and nothing re
 - During the doubt a core stores one fill, of up to 8 MiB, a second. So a bad sector is still mended at once.
 - A start and the offline commands cannot take a verdict back, so they try a read for 10 s (`vfs.Patient`). If a file that a
   start needs then gives no byte at all, the start fails and changes nothing. A first version checked only `meta`, which a
-  longer fault of the segments alone got past.
+  longer fault of the segments alone got past. An independent test got past the second too, with storage that returned just before
+  that probe. So every failed read must now fail again after the probe (`TestAStartLosesNothingWheneverItsStorageReturns`).
 - A scrub reports a block that it could neither read nor call a hole, and a removal waits for that.
 
 **Weighed.** Retrying inside every read would hold up the writer and the readers that peers could serve.

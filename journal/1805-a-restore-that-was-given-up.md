@@ -8,3 +8,6 @@ A restored log did so too, although it can neither promise nor vote before its f
 
 **Fix.** A drafted log leaves another log's mark alone, and removes it just before it stores its pledge.
 **Test:** `TestARestoredLogDisprovesTheEarlierOneOnlyOnceItIsPledged`. It costs nothing.
+
+**Left open.** An independent test showed the same with a core that was started empty. Running cores do use an empty log's statuses,
+so sparing the mark there needs a safety argument that was not made. `TestAnEmptyLogThatJoinsNothingLeavesTheEarlierOneSure` is marked.

@@ -15,3 +15,5 @@ end a restore at older damage.
 **Left.** A checkpoint without a trail, or in a later branch, proves no vote, and the core leaps as before.
 
 **Test.** `TestVotesMendABlockThatOnlyAConvertedCheckpointCovers`.
+Its first version also cut off the two cores' votes for later slots, which made them old copies, and no fix could pass it. The first
+core now ends at that block. It then fails 20 of 20 runs without the fix.

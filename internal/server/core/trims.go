@@ -3,6 +3,7 @@ package core
 import (
 	"context"
 	"errors"
+	"strings"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/agreement/facts"
@@ -31,5 +32,6 @@ func (c *Core) checkStrandsNobody(ctx context.Context, r *v1.TrimRequest) error 
 	if warning == "" {
 		return nil
 	}
-	return facts.Verdict{Refusal: facts.Needed, Text: warning + "\nnothing was trimmed; set confirmed if that is what you want"}.Err()
+	const advice = "; nothing was trimmed; if that is what you want, set confirmed, or run 'trim --yes' of a release after v0.4.0"
+	return facts.Verdict{Refusal: facts.Needed, Text: strings.NewReplacer(":\n  ", ": ", "\n  ", "; ", "\n", "; ").Replace(warning) + advice}.Err()
 }

@@ -12,7 +12,6 @@ import (
 	"io/fs"
 	"path/filepath"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -32,34 +31,32 @@ type faultCounter struct {
 	vfs.FS
 	// met counts them, and reread is what that was when the last whole Reread began.
 	met, reread atomic.Uint64
-
-	mu    sync.Mutex // Guards paths.
-	paths []string   // Of the files that have had one.
+	// failed has the reads that have met one while starting was set. Only one goroutine reads then.
+	failed   []fileRange
+	starting bool
 }
 
-func (c *faultCounter) count(path string, err error) error {
+type fileRange struct {
+	path   string
+	offset int64
+	length int
+}
+
+func (c *faultCounter) count(read fileRange, err error) error {
 	if !vfs.IsFault(err) {
 		return err
 	}
 	c.met.Add(1)
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if !slices.Contains(c.paths, path) {
-		c.paths = append(c.paths, path)
+	if c.starting {
+		c.failed = append(c.failed, read)
 	}
 	return err
-}
-
-func (c *faultCounter) failedPaths() []string {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.paths
 }
 
 func (c *faultCounter) Open(name string) (vfs.File, error) {
 	file, err := c.FS.Open(name)
 	if err != nil {
-		return nil, c.count(name, err)
+		return nil, c.count(fileRange{path: name}, err)
 	}
 	return countedFile{file, name, c}, nil
 }
@@ -72,7 +69,7 @@ type countedFile struct {
 
 func (f countedFile) ReadAt(b []byte, offset int64) (int, error) {
 	n, err := f.File.ReadAt(b, offset)
-	return n, f.faults.count(f.path, err)
+	return n, f.faults.count(fileRange{f.path, offset, len(b)}, err)
 }
 
 // holeDoubt is the doubt about a log's holes.
@@ -138,19 +135,31 @@ func (l *Log) rereadHole(hole record.Hole) error {
 	return nil
 }
 
-// checkStorage fails a start that has found damage, if some file gives no byte at all. That is no bad sector: its
-// storage may be away, for all cores at once, and the start would write its verdict over a good log.
+// checkStorage ends a start's reading. It fails unless each fault is a bad sector's: the file gives other bytes, and after
+// that the same read fails again. Storage can be away for all cores at once, and a start's verdict cannot be taken back.
 func (l *Log) checkStorage() error {
-	if l.damage == nil {
-		return nil
-	}
-	for _, path := range l.faults.failedPaths() {
-		if err := readEitherEnd(l.fs, path); vfs.IsFault(err) {
+	failed := l.faults.failed
+	l.faults.failed, l.faults.starting = nil, false
+	for _, read := range failed {
+		if err := readEitherEnd(l.faults, read.path); vfs.IsFault(err) && l.damage != nil {
 			return fmt.Errorf("the disk gives nothing of the file %s; check its storage or, if the other cores are well, "+
-				"move the folder away, and the core refills it: %w", filepath.Base(path), err)
+				"move the folder away, and the core refills it: %w", filepath.Base(read.path), err)
+		}
+		if !vfs.IsFault(read.try(l.faults)) {
+			return fmt.Errorf("reads of the file %s have failed for a while, and nothing was changed; start the core again",
+				filepath.Base(read.path))
 		}
 	}
 	return nil
+}
+
+func (r fileRange) try(fs vfs.FS) error {
+	file, err := fs.Open(r.path)
+	if err != nil {
+		return err
+	}
+	_, err = file.ReadAt(make([]byte, r.length), r.offset)
+	return errors.Join(err, file.Close())
 }
 
 func readEitherEnd(fs vfs.FS, path string) error {

@@ -124,3 +124,29 @@ func TestAFailedSyncOfAnyFileEndsTheLog(t *testing.T) {
 		})
 	}
 }
+
+func TestAStartLosesNothingWheneverItsStorageReturns(t *testing.T) {
+	for opens := range 30 {
+		r := newFoundedRig(t)
+		r.fill(30)
+		r.checkpoint()
+		r.must(r.log.Trim(r.log.Last().NextIndex()))
+		r.must(r.log.Append([]record.Record{record.Voter{Whole: true}}))
+		for _, suffix := range []string{".log", ".checkpoint"} {
+			r.must(r.log.Close())
+			worn, config, left := &faultfs.Worn{FS: r.fs}, r.config, opens
+			worn.FailReads(suffix, syscall.EIO)
+			config.FS = &watched{FS: worn, before: func(string) {
+				if left--; left < 0 {
+					worn.FailReads("", nil)
+				}
+			}}
+			if log, _, err := store.Open(config); err == nil {
+				r.must(log.Close())
+			}
+			if state := r.open(); !state.Sure {
+				t.Fatalf("reads of %s failed for %d opens, and the next start finds %+v", suffix, opens, state)
+			}
+		}
+	}
+}

@@ -1,9 +1,11 @@
 package store_test
 
 import (
+	"errors"
 	"testing"
 
 	"tidewater.example/tidewater/internal/agreement/record"
+	"tidewater.example/tidewater/internal/rigs/knownbug"
 	"tidewater.example/tidewater/internal/storage/restore/restoretest"
 )
 
@@ -27,4 +29,18 @@ func TestARestoredLogDisprovesTheEarlierOneOnlyOnceItIsPledged(t *testing.T) {
 			t.Errorf("after a restore that came to stage %d, sure is %v", stage, sure)
 		}
 	}
+}
+
+func TestAnEmptyLogThatJoinsNothingLeavesTheEarlierOneSure(t *testing.T) {
+	r := newFoundedRig(t)
+	r.must(r.log.Close())
+	r.config.Dir = "/empty"
+	r.open()
+	r.must(r.log.Close())
+	r.config.Dir = "/data"
+	var failure error
+	if !r.open().Sure {
+		failure = errors.New("its mark is gone")
+	}
+	knownbug.Always(t, "A core that was started empty cannot vote at once when its folder is put back", failure)
 }

@@ -101,6 +101,7 @@ func (l *Log) open(id Identity, markDir string) (state record.State, err error) 
 			return state, err
 		}
 	}
+	l.faults.starting = true
 	tail, err := l.loadSegments(marked)
 	if err != nil {
 		return state, err
