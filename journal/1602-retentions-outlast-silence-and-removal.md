@@ -17,3 +17,4 @@ Tests: `TestARemovalMustLeaveARetentionThatKeepsAsMuch`, `TestTheRetentionIsShor
 
 **L9.** One low disk made all cores give up the log behind the fallback snapshot. Now they do only if no quorum has room, and a core that has been silent for under 10 s counts as having it.
 Test: `TestTheFallbackGoesOnlyOnceLowDisksStopTheCommits`. **Cost:** a core whose disk alone is too small for that log fills it and exits, while the others go on.
+The first form counted only voters as low, so a refilling core with a full disk passed for one with room, and submits stayed refused. A second test found that: `TestARefillingCoreWithALowDiskCountsAsNoRoom`.

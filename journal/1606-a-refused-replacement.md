@@ -11,3 +11,5 @@
 **Cost.** Until then the former machine's credentials are good. `tidewater revoke` ends them at once.
 
 **Tests.** `TestARefusedSpareRevokesNothing`, `TestOnlyItsOwnSpareShutsAMachineOut`.
+
+**Left open.** A renewal goes by the folder's file, which is the spare's whether that ever ran or not. Only the cores know, and `issue` calls none. `TestARenewalAfterAnUnusedSpareFitsTheRunningCore` is marked.

@@ -79,3 +79,18 @@ func TestALearnerThatKeepsAllDoesSoWhileItIsAway(t *testing.T) {
 		t.Error("its wish is forgotten")
 	}
 }
+
+func TestARefillingCoreWithALowDiskCountsAsNoRoom(t *testing.T) {
+	s := newScript(t, 3)
+	s.elect(0, 1, 2)
+	s.boot(1, record.State{})
+	s.cores[1].hangs = true // so it stays unsure
+	s.cores[2].SetDisk(paxos.Disk{Low: true})
+	for _, low := range []bool{false, true} {
+		s.cores[1].SetDisk(paxos.Disk{Low: low})
+		s.talk(s.all()...)
+		if got := trim.Take(s.cores[0].Node).Low; got != low {
+			t.Errorf("its disk is low: %v, and the cluster's are: %v", low, got)
+		}
+	}
+}

@@ -50,7 +50,7 @@ func Take(n *paxos.Node) Survey {
 	if awaited, ok := v.Awaited(); ok {
 		s.Silent = v.Others() &^ awaited
 	}
-	low := v.Voters().Where(func(c record.Core) bool { return v.Peers[c].Disk.Low })
+	low := (v.Counted() &^ s.Silent).Where(func(c record.Core) bool { return v.Peers[c].Disk.Low })
 	s.Low = low != 0 && !v.Quorum(v.All&^s.Silent&^low)
 	if v.Me().Disk.Low {
 		s.Overdue = v.DeletedElsewhere()
