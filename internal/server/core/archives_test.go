@@ -432,3 +432,52 @@ func TestVerifyPassesOnlyAnArchiveThatCanBeRestored(t *testing.T) {
 		}
 	})
 }
+
+func TestAWriterThatRefusesAnOldCopyHasTheCoresKeepAll(t *testing.T) {
+	for _, way := range []string{"once", "without a name", "following"} {
+		virtual.Run(t, way, func(t *testing.T) {
+			c, first := newCluster(t, 1), new(archivetest.Store)
+			c.archiveOnce(first)
+			objects := copyOf(first)
+			c.archiveOnce(objects)
+			sameID := copyOf(objects)
+			c.submitApart(c.dial(), 5)
+			writer := c.archiver(objects)
+			_, err := writer.Once(c.ctx)
+			c.must(err)
+			switch way {
+			case "once":
+				writer = c.archiver(first)
+			case "without a name":
+				writer = c.archiver(sameID)
+				writer.Registry = &remote.Registry{Cluster: c.remoteAs(identity.Operator), Location: "s3://history"}
+			default:
+				time.AfterFunc(5*time.Second, func() { objects.SetObjects(first.Objects()) })
+			}
+			ctx, cancel := context.WithTimeout(c.ctx, 20*time.Second)
+			defer cancel()
+			if err := writer.Follow(ctx); (err == nil) != (way == "following") {
+				t.Errorf("the writer ended with %v", err)
+			}
+			if err := c.trim(5, true); err == nil {
+				t.Error("the cores have trimmed what the archive lacks")
+			}
+		})
+	}
+}
+
+func TestAWriterReportsAfterABlackoutThoughAnotherKnowsItsPlaceByAnotherName(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3)
+		other := c.archiver(c.startArchiving())
+		time.Sleep(5 * time.Second)
+		other.Registry = &remote.Registry{Cluster: c.remoteAs(identity.Operator), Location: "/mnt", Name: "main"}
+		_, err := other.Once(c.ctx)
+		c.must(err)
+		time.Sleep(15 * time.Second)
+		c.blackout()
+		c.submitApart(c.dial(), 3)
+		time.Sleep(15 * time.Second)
+		c.must(c.trim(3, true))
+	})
+}

@@ -24,6 +24,8 @@ const placesFolder = "places"
 // ErrMoved is a Registry's answer for an archive that needs a new id, since its own stands for another place.
 var ErrMoved = errors.New("the archive has been moved or copied")
 
+var errOtherID = errors.New("now holds another archive, or another copy of this one; is it mounted, or was it put back?")
+
 // An id is random up to originLength. After a move, there follow the count of moves (4) and a hash of the place (6).
 const originLength = 26
 
@@ -72,7 +74,10 @@ func readID(ctx context.Context, s Store) (string, error) {
 // checkID fails unless the store still holds the archive that the writer began with.
 func (w *Writer) checkID(ctx context.Context) error {
 	id, err := readID(ctx, w.Store)
-	if errors.Is(err, fs.ErrNotExist) || (err == nil && id != w.id) {
+	if err == nil && id != w.id {
+		return fmt.Errorf("%s %w", w.Store, errOtherID)
+	}
+	if errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("%s no longer holds the archive that was there; is it mounted?", w.Store)
 	}
 	return err

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"iter"
 	"math"
+	"slices"
 	"time"
 
 	"tidewater.example/tidewater/internal/agreement/facts"
@@ -22,6 +23,18 @@ type need struct {
 	stream.Snapshot
 	// from is the first of the commands that go with it. It is past all if the cores had given those up.
 	from uint64
+}
+
+func (n need) String() string {
+	if n.Index == 0 {
+		return facts.LineName(n.Application) + ", which has no snapshot,"
+	}
+	return fmt.Sprintf("the snapshot at index %d in %s", n.Index, facts.LineName(n.Application))
+}
+
+func (n need) strandedAt(oldest Point) error {
+	return fmt.Errorf("%v needs the commands from %d on, and the archive begins at %d, so no new depot could start "+
+		"after a restore; publish a later snapshot, or begin a new archive", n, n.from, oldest.NextIndex)
 }
 
 // needsOf returns what a restore to a moment with some facts needs, beside the blocks that lead there from a checkpoint.
@@ -90,18 +103,37 @@ func (v *verifier) rehearse(ctx context.Context, store Store) error {
 	}
 	due := time.Now().Add(surveyEvery) // A writer that runs may store a snapshot after the block that names it.
 	for _, n := range needsOf(state) {
-		which := fmt.Sprintf("the snapshot at index %d in %s", n.Index, facts.LineName(n.Application))
+		if n.from < h.First.NextIndex && n.Index == state.Lines[n.Application].Newest().Index {
+			v.Problems = append(v.Problems, n.strandedAt(h.Oldest))
+		}
 		if n.Index == 0 {
-			which = facts.LineName(n.Application) + ", which has no snapshot,"
-		} else if stored, err := a.awaitSnapshot(ctx, n.Snapshot, due); err != nil {
+			continue
+		}
+		if stored, err := a.awaitSnapshot(ctx, n.Snapshot, due); err != nil {
 			return err
 		} else if !stored {
-			v.Problems = append(v.Problems, fmt.Errorf("the archive lacks %s: it is lost, or no writer has copied it yet", which))
+			v.Problems = append(v.Problems, fmt.Errorf("the archive lacks %v: it is lost, or no writer has copied it yet", n))
 		}
-		if n.from < h.First.NextIndex && n.Index == state.Lines[n.Application].Newest().Index {
-			v.Problems = append(v.Problems, fmt.Errorf("%s needs the commands from %d on, and the archive begins at %d, "+
-				"so no new depot could start after a restore until a later snapshot is published", which, n.from,
-				h.Oldest.NextIndex))
+	}
+	return nil
+}
+
+// checkStart fails if the source has commands that an application's newest snapshot needs, and the archive begins
+// after them. A snapshot may be published at an index that the retention has passed.
+func (s *session) checkStart(ctx context.Context) error {
+	head, err := s.Source.Head(ctx, false)
+	if err != nil || len(head.Snapshots) == 0 {
+		return err
+	}
+	e, err := loadEpoch(ctx, s.store, s.Manifest)
+	if err != nil {
+		return err
+	}
+	for _, snapshot := range head.Snapshots {
+		isLater := func(o stream.Snapshot) bool { return o.Application == snapshot.Application && o.Index > snapshot.Index }
+		n := needOf(snapshot, head.Oldest.FirstIndex)
+		if n.from < e.begins.first.NextIndex && !slices.ContainsFunc(head.Snapshots, isLater) {
+			return &RefusedError{n.strandedAt(e.begins.oldest)}
 		}
 	}
 	return nil

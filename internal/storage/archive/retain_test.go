@@ -244,3 +244,34 @@ func TestAnArchiveThatIsTooFullForAWriterToBeginFreesItself(t *testing.T) {
 		})
 	}
 }
+
+func TestAWriterTellsOfASnapshotWhoseCommandsAreAlreadyCut(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		b := newBed(t)
+		b.log.Grow(2, "a")
+		late := b.log.Publish("yard", []byte("state"))
+		b.log.Retire("yard")
+		if err := b.age(4); err != nil {
+			t.Fatal(err)
+		}
+		source := b.log.Source(b.core)
+		source.Snapshots = []stream.Snapshot{late}
+		publishing := func(w *archive.Writer) { w.Source = source }
+		err := b.once(publishing)
+		b.follow(publishing)
+		time.Sleep(5 * time.Second)
+		if _, problem := b.reported(); err == nil || !strings.Contains(problem, "needs the commands from 5 on") {
+			t.Errorf("one run ended with %v, and the cluster was told %q", err, problem)
+		}
+	})
+}
+
+func TestAWriterWithoutARetentionNeedsNoDeletes(t *testing.T) {
+	b := newFullBed(t)
+	b.store.Before(func(call, _ string) error { return map[string]error{"delete": syscall.EACCES}[call] })
+	for range 2 {
+		b.log.Grow(1, "a")
+		b.write()
+	}
+	b.hasAllFrom(1)
+}

@@ -55,6 +55,10 @@ func (w *Writer) begin(ctx context.Context, current bool) (*session, error) {
 	if err == nil {
 		err = w.identify(ctx)
 	}
+	if errors.Is(err, errOtherID) && w.claimed.Load() > 1 &&
+		w.Registry.Report(ctx, w.id, manifest.Charter.Epoch.Number, stream.Header{}, err.Error()) == nil {
+		w.claimed.Store(0)
+	}
 	if err != nil {
 		return nil, err
 	}

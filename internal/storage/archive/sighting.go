@@ -51,7 +51,8 @@ func (e *epoch) sight(ctx context.Context, s stream.Snapshot, seen sighting) err
 	if err := put(ctx, e.store, e.sightings(s)+"/"+seen.String(), nil); err != nil {
 		return err
 	}
-	return e.forget(ctx, s, func(old sighting) bool { return old.time < seen.time })
+	_ = e.forget(ctx, s, func(old sighting) bool { return old.time < seen.time }) // Only the last one counts.
+	return nil
 }
 
 func (e *epoch) forget(ctx context.Context, s stream.Snapshot, goes func(sighting) bool) error {

@@ -45,6 +45,12 @@ type Head struct {
 	Revocations []byte
 }
 
+// Epoch returns the number of the log's.
+func (h Head) Epoch() (uint64, error) {
+	manifest, err := decodeManifest(h.Manifest)
+	return manifest.Charter.Epoch.Number, err
+}
+
 // LackError says that a source has no good copy of some blocks, and expects none.
 type LackError struct {
 	// End is that of the last of those.

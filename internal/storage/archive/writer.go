@@ -171,12 +171,16 @@ func (s *session) once(ctx context.Context) error {
 	if err := s.noteProgress(ctx, textOf(problem)); err != nil || problem != nil {
 		return s.makeRoom(ctx, cmp.Or(problem, err))
 	}
-	return errors.Join(s.expire(ctx, s.head), s.askForCheckpoint(ctx))
+	err = errors.Join(s.expire(ctx, s.head), s.askForCheckpoint(ctx))
+	if problem := s.checkStart(ctx); problem != nil {
+		return errors.Join(err, problem, s.noteProgress(ctx, problem.Error()))
+	}
+	return err
 }
 
 // makeRoom applies the retention after a failure, since the store may be full, and returns that failure.
 func (s *session) makeRoom(ctx context.Context, failure error) error {
-	if isA[*RefusedError](failure) || errors.Is(failure, errOtherHistory) || ctx.Err() != nil {
+	if isA[*RefusedError](failure) || errors.Is(failure, errOtherHistory) || ctx.Err() != nil || s.checkID(ctx) != nil {
 		return failure
 	}
 	return errors.Join(failure, s.expire(ctx, s.head))
@@ -198,7 +202,8 @@ func (s *session) follow(ctx context.Context, blocks *trouble) error {
 		group.Go(func() error {
 			for began := time.Now(); ; began = time.Now() {
 				err := job()
-				if ctx.Err() != nil || errors.Is(err, errOtherHistory) || errors.Is(err, errRolledBack) {
+				if ctx.Err() != nil || errors.Is(err, errOtherHistory) || errors.Is(err, errRolledBack) ||
+					errors.Is(err, errOtherID) {
 					return err
 				}
 				t.note(err)
@@ -213,7 +218,7 @@ func (s *session) follow(ctx context.Context, blocks *trouble) error {
 
 	group.Go(func() error { return s.extend(ctx, Forever) })
 	repeat(extras, often, func() error { return s.tend(ctx) })
-	repeat(holes, seldom, func() error { return s.survey(ctx) })
+	repeat(holes, seldom, func() error { return errors.Join(s.survey(ctx), s.checkStart(ctx)) })
 	repeat(notes, often, func() error {
 		if s.stored.Load() {
 			blocks.note(nil)

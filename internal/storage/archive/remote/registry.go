@@ -42,6 +42,11 @@ func (r *Registry) Admit(ctx context.Context, id string, copied bool) (claimed u
 			meant = a
 		}
 	}
+	if copied || own == nil {
+		if err := r.doubt(ctx, id, registered); err != nil {
+			return 0, err
+		}
+	}
 	moved := copied || (own != nil && own.GetLocation() != r.Location)
 	switch {
 	case moved && own != nil && own.GetName() != r.Name:
@@ -60,14 +65,36 @@ func (r *Registry) Admit(ctx context.Context, id string, copied bool) (claimed u
 	}
 }
 
+// doubt has the cores keep all, if the copy with an id lies where its original is registered. If that original is
+// well on another machine, its own writer's next report ends this.
+func (r *Registry) doubt(ctx context.Context, id string, registered []*v1.Archive) error {
+	i := slices.IndexFunc(registered, func(a *v1.Archive) bool {
+		return a.GetLocation() == r.Location && archive.Origin(a.GetId()) == archive.Origin(id)
+	})
+	if i < 0 {
+		return nil
+	}
+	a := registered[i]
+	head, err := r.Cluster.Head(ctx, false)
+	if err != nil {
+		return err
+	}
+	epoch, err := head.Epoch()
+	if err != nil {
+		return err
+	}
+	return r.report(ctx, a.GetId(), epoch, stream.Header{},
+		"a copy lies where it is registered; run 'tidewater archive --register "+a.GetName()+"' there")
+}
+
 func refuse(format string, args ...any) error {
 	return &archive.RefusedError{Cause: fmt.Errorf(format, args...)}
 }
 
 func (r *Registry) refuseStandIn(id string, a *v1.Archive) error {
 	if archive.Origin(id) == archive.Origin(a.GetId()) {
-		return refuse("the archive %s has moved on to %s, so %s holds an old copy. To go on with that, register it under "+
-			"another name, and then run 'tidewater archives release %[1]s'", a.GetName(), a.GetLocation(), r.Location)
+		return refuse("the archive %s, at %s, has moved on since this copy of it was made. To go on with the copy, register "+
+			"it under another name, and then run 'tidewater archives release %[1]s'", a.GetName(), a.GetLocation())
 	}
 	return refuse("%s does not hold the archive that is registered as %s, at %s; is it mounted? To begin a new one, "+
 		"first run 'tidewater archives release %[2]s'", r.Location, a.GetName(), a.GetLocation())
@@ -114,11 +141,19 @@ func (c *Cluster) Archives(ctx context.Context) ([]*v1.Archive, error) {
 func (r *Registry) Report(ctx context.Context, id string, epoch uint64, reach stream.Header, problem string) error {
 	if r.epoch != 0 && (epoch != r.epoch || reach.Branch.Number != r.branch) {
 		// A restore or old copies may have undone the registration.
-		if _, err := r.Admit(ctx, id, false); err != nil {
+		registered, err := r.Cluster.Archives(ctx)
+		if err == nil && !slices.ContainsFunc(registered, func(a *v1.Archive) bool { return a.GetId() == id }) {
+			_, err = r.Admit(ctx, id, false)
+		}
+		if err != nil {
 			return err
 		}
 	}
 	r.epoch, r.branch = epoch, reach.Branch.Number
+	return r.report(ctx, id, epoch, reach, problem)
+}
+
+func (r *Registry) report(ctx context.Context, id string, epoch uint64, reach stream.Header, problem string) error {
 	problem = strings.ToValidUTF8(problem[:min(len(problem), maxProblemBytes)], "")
 	request := &v1.ReportArchiveRequest{
 		Id: id, Epoch: epoch, Header: reach.Append(nil), Problem: strings.ReplaceAll(problem, "\n", "; "),
@@ -155,7 +190,7 @@ func (c *Cluster) CheckReach(ctx context.Context, store archive.Store) error {
 	i := slices.IndexFunc(registered, func(a *v1.Archive) bool { return a.GetId() == id })
 	switch {
 	case i < 0:
-		return fmt.Errorf("%s holds no archive that is registered, so the cores do not keep what it lacks", store)
+		return fmt.Errorf("the archive in %s is not registered, or is an old copy of one that is", store)
 	case h.End.NextIndex < registered[i].GetNextIndex():
 		return fmt.Errorf("%s ends at index %d, but the archive %s had the commands up to %d. If it was put back to an "+
 			"earlier copy, run 'tidewater archive --register %[3]s' before the cores trim", store, h.End.NextIndex-1,
