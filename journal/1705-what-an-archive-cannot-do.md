@@ -12,7 +12,8 @@ does find a loss now holds the cores until it is mended ([1700](1700-an-archives
 tell a second writer from the first one with a new setting, so letting the longer hold would make it impossible to
 shorten a retention, or to free a full store.
 
-**A snapshot that comes and goes while no writer runs is missed.** This stays open. The cores remove the bytes of a
+**A snapshot that comes and goes while no writer runs is missed,** and so is one that is replaced between two looks
+of a writer that follows. This stays open. The cores remove the bytes of a
 snapshot that no line names, so holding them needs a list of replaced snapshots in the facts, and thus a new format. A
 stalled writer would then fill the disks with snapshots too. No command is lost, a restore says what it lacks, and the
 retention now keeps the earlier snapshot and the commands that lead from it.

@@ -15,4 +15,12 @@ It also found that a writer with `--register` registers a released archive again
 restarted. v0.4.0 does so too. It stays, since a writer cannot tell a release from a registration that old copies have undone,
 and this is the side that loses nothing. The manual now says to stop the writer.
 
+One more came of the fixes. After a restore to before a move, a writer without `--register` exited 0, and the cores ignored
+it. It now refuses, and names the flag (`TestARestoreDoesNotUndoTheMoveOfAnArchive`). A writer of v0.4.0 is refused in that
+state even with the flag, until a new one has run.
+
+A copy that was made before the upgrade has no mark, so under the same path it still passes for the original. That stays
+open (`TestACopyFromBeforeTheUpgradeReleasesNoCommands`). A new id for every unmarked archive would end it, but would also stop
+each writer of v0.4.0 that runs beside a new one.
+
 **Cost.** A writer of a copy under the same path on another machine holds the cores until the true writer next reports.

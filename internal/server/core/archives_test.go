@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"path"
 	"strings"
@@ -16,6 +17,7 @@ import (
 	"tidewater.example/tidewater"
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/rigs/knownbug"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/internal/storage/archive"
 	"tidewater.example/tidewater/internal/storage/archive/archivetest"
@@ -341,6 +343,11 @@ func TestARestoreDoesNotUndoTheMoveOfAnArchive(t *testing.T) {
 		c.stop(0, 1, 2)
 		c.restore(backup, 0, 1, 2)
 		c.submitApart(c.dial(), 3)
+		unnamed := c.archiver(moved)
+		unnamed.Registry = &remote.Registry{Cluster: c.remoteAs(identity.Operator), Location: "s3://history"}
+		if _, err := unnamed.Once(c.ctx); err == nil || !strings.Contains(err.Error(), "--register main") {
+			t.Errorf("a writer that the cores do not hear ended with %v", err)
+		}
 		c.archiveOnce(moved)
 		c.checkArchive(moved, 1)
 		c.must(c.trim(5, true))
@@ -480,4 +487,22 @@ func TestAWriterReportsAfterABlackoutThoughAnotherKnowsItsPlaceByAnotherName(t *
 		time.Sleep(15 * time.Second)
 		c.must(c.trim(3, true))
 	})
+}
+
+func TestACopyFromBeforeTheUpgradeReleasesNoCommands(t *testing.T) {
+	var failure error
+	virtual.Test(t, func(t *testing.T) {
+		c, original := newCluster(t, 1), new(archivetest.Store)
+		c.archiveOnce(original)
+		unmarked, copied := original.Objects(), new(archivetest.Store)
+		maps.DeleteFunc(unmarked, func(name string, _ []byte) bool { return strings.HasPrefix(name, "places/") })
+		copied.SetObjects(unmarked)
+		c.submitApart(c.dial(), 3)
+		writer := c.archiver(copied)
+		writer.Registry = &remote.Registry{Cluster: c.remoteAs(identity.Operator), Location: "s3://history"}
+		if _, err := writer.Once(c.ctx); err == nil && c.trim(3, true) == nil {
+			failure = errors.New("the cores have trimmed what the registered archive lacks")
+		}
+	})
+	knownbug.Always(t, "A copy of an archive of v0.4.0 can pass for the original", failure)
 }

@@ -398,5 +398,5 @@ func TestARegisteredArchiveGetsASnapshotThatIsReplacedWhileNoWriterRuns(t *testi
 	b.write()
 	b.hasAllFrom(1)
 	_, err := b.history().Snapshot(t.Context(), passing)
-	knownbug.Always(t, "An archive misses a snapshot that comes and goes while no writer runs", err)
+	knownbug.Always(t, "An archive misses a snapshot that is replaced before a writer has copied it", err)
 }

@@ -34,14 +34,7 @@ func (r *Registry) Admit(ctx context.Context, id string, copied bool) (claimed u
 	if err != nil {
 		return 0, err
 	}
-	var own, meant *v1.Archive
-	for _, a := range registered {
-		if a.GetId() == id {
-			own = a
-		} else if a.GetName() == r.Name || (r.Name == "" && a.GetLocation() == r.Location) {
-			meant = a
-		}
-	}
+	own, meant := r.find(id, registered)
 	if copied || own == nil {
 		if err := r.doubt(ctx, id, registered); err != nil {
 			return 0, err
@@ -56,6 +49,8 @@ func (r *Registry) Admit(ctx context.Context, id string, copied bool) (claimed u
 		return 0, refuse("a move needs room for one more registered archive; first release another")
 	case own == nil && meant != nil && !archive.Succeeds(id, meant.GetId()):
 		return 0, r.refuseStandIn(id, meant)
+	case own == nil && meant != nil && r.Name == "":
+		return 0, refuse("the cores do not know that the archive %s was moved; give --register %[1]s once", meant.GetName())
 	case moved:
 		return 0, archive.ErrMoved
 	case id == "" || r.Name == "":
@@ -63,6 +58,18 @@ func (r *Registry) Admit(ctx context.Context, id string, copied bool) (claimed u
 	default:
 		return own.GetNextIndex(), r.register(ctx, id, registered, own == nil && meant != nil)
 	}
+}
+
+// find returns the registration of an id, and any other that the writer's name or location points to.
+func (r *Registry) find(id string, registered []*v1.Archive) (own, meant *v1.Archive) {
+	for _, a := range registered {
+		if a.GetId() == id {
+			own = a
+		} else if a.GetName() == r.Name || (r.Name == "" && a.GetLocation() == r.Location) {
+			meant = a
+		}
+	}
+	return own, meant
 }
 
 // doubt has the cores keep all, if the copy with an id lies where its original is registered. If that original is
