@@ -302,7 +302,7 @@ that it names. [The manual](../README.md#documentation) describes today's produc
 - [642](642-an-ended-client-panicked.md): An ended client panicked
 - [643](643-what-the-last-fixes-left.md): What the fixes of snapshots, trims and starts left
 
-## Since v0.3.0
+## From v0.3.0 to v0.4.0
 
 - [900](900-format-5.md): Format 5
 - [901](901-leases-and-progress-after-a-restore.md): Leases and progress after a restore
@@ -386,3 +386,75 @@ that it names. [The manual](../README.md#documentation) describes today's produc
 - [1430](1430-a-removed-core-held-a-publisher.md): A removed core held a publisher for ever
 - [1440](1440-the-independent-check-of-v040.md): The independent check of v0.4.0
 - [1450](1450-a-fourth-reading-of-the-changed-tests.md): A fourth reading of the changed tests
+
+## Since v0.4.0
+
+- [1500](1500-a-block-used-after-its-loan.md): A resumed stream got other commands (W20)
+- [1501](1501-one-judge-of-positions.md): The archive's readers judged positions by themselves (W22)
+- [1502](1502-work-that-outlasts-a-read.md): A page that called the stream idle, and three that hung (W35, H28)
+- [1503](1503-needless-and-missing-errors-of-readers.md): Four wrong answers of `tail`, proofs and `Locate` (W34)
+- [1504](1504-a-position-without-a-proof.md): A reader without a proof is told to undo what is unchanged (W4)
+- [1505](1505-locate-in-an-undone-history.md): `Locate` bisected an undone history
+- [1510](1510-the-live-stream-goes-first.md): A snapshot made a depot's live reader late (D20)
+- [1520](1520-what-the-fixes-cost.md): What the first fixes since v0.4.0 cost
+- [1600](1600-a-shift-between-two-clocks-is-no-queue.md): A shift between two clocks is no queue
+- [1601](1601-no-lone-witness.md): No lone witness
+- [1602](1602-retentions-outlast-silence-and-removal.md): Retentions outlast silence and removal
+- [1603](1603-a-rewound-log-still-has-its-blocks.md): A rewound log still has its blocks
+- [1604](1604-able-cores.md): Able cores
+- [1605](1605-a-snapshot-out-of-reach.md): A snapshot out of reach
+- [1606](1606-a-refused-replacement.md): A refused replacement
+- [1607](1607-a-failed-read-answers-no-roll-call.md): A failed read answers no roll call
+- [1608](1608-two-slips-in-changing-the-cores.md): Two slips in changing the cores
+- [1609](1609-three-checks-put-back.md): Three checks put back
+- [1610](1610-one-clock-and-the-epoch.md): One clock and the epoch
+- [1700](1700-an-archives-id-stands-for-one-place.md): An archive's id stands for one place
+- [1701](1701-what-a-restore-needs-of-an-archive.md): What a restore needs of an archive
+- [1702](1702-a-failed-read-is-no-damage.md): A failed read is no damage, and a lost end is no end
+- [1703](1703-where-an-archives-epochs-begin-and-end.md): Where an archive's epochs begin and end
+- [1704](1704-writers-that-did-not-move-on.md): Writers that did not move on
+- [1705](1705-what-an-archive-cannot-do.md): What an archive cannot do
+- [1706](1706-an-archive-that-ranks-the-live-history-lower.md): An archive that ranks the live history lower
+- [1707](1707-what-the-archives-fixes-broke.md): What the archive's fixes broke
+- [1800](1800-a-restore-takes-the-highest-ballot.md): A restore takes the highest ballot (L20, L5)
+- [1801](1801-a-restore-asks-about-a-doubtful-end.md): A restore asks about a doubtful end (L24, L2)
+- [1802](1802-a-failed-read-is-not-damage.md): A failed read is not damage (L27, W29, H23)
+- [1803](1803-a-trimmed-segment-stayed-open.md): A trimmed segment stayed open (H23)
+- [1804](1804-going-back-lost-older-commands.md): Going back from an upgrade lost older commands (L21)
+- [1805](1805-a-restore-that-was-given-up.md): A restore that was given up left a blackout (H26)
+- [1806](1806-found-signed-beside-a-silent-majority.md): `found` signed beside a silent majority (L1, C16)
+- [1807](1807-trim-through-the-api-did-not-check.md): `Trim` through the API did not check (L8)
+- [1808](1808-backups-that-passed-and-were-not-whole.md): Backups that passed, and were not whole
+- [1809](1809-limits-of-restores-and-upgrades.md): Limits of restores and upgrades (L3, L4, L11, W34)
+- [1810](1810-two-recipes-that-lost-files.md): Two recipes that lost files
+- [1811](1811-a-core-outlived-failed-syncs.md): A core outlived failed syncs
+- [1812](1812-resends-count-in-the-size-of-the-log.md): Resends count in the size of the log
+- [1813](1813-a-leap-over-votes.md): A leap over a core's own votes (L10)
+- [1900](1900-every-served-worker-counts.md): Every served worker counts
+- [1901](1901-await-on-a-healthy-fleet.md): Await failed on a healthy fleet
+- [1902](1902-readers-that-finalize-cannot-know.md): Readers that `finalize` cannot know
+- [2000](2000-a-session-went-on-after-a-timeout.md): A session went on after a timeout (W23)
+- [2001](2001-the-examples-skipped-new-orders.md): The examples skipped new orders (W24)
+- [2002](2002-submit-committed-half-a-file.md): `submit` committed half a file (W25)
+- [2003](2003-a-configured-list-became-one-value.md): A list in `--config` became one value (W30)
+- [2004](2004-the-node-example-stayed-with-a-hung-receiver.md): The Node example stayed with a hung receiver (H30)
+- [2005](2005-a-current-read-showed-an-expired-lease.md): A current read showed an expired lease (W31)
+- [2006](2006-replicas-of-some-keys.md): Replicas of some keys (H30)
+- [2007](2007-the-ids-of-attempts.md): The ids of attempts to get a lease (W32)
+- [2008](2008-callers-believed-a-revoked-node.md): Callers believed a revoked node (S20, S21)
+- [2009](2009-leases-published-by-naming-a-line.md): The table of leases was published by naming a line (S22)
+- [2010](2010-a-slow-clock-revoked-nothing.md): A slow clock revoked nothing (S23)
+- [2011](2011-a-new-key-locked-out-the-old-one.md): A new key locked out the old one (H26)
+- [2012](2012-the-examples-never-got-a-large-command.md): The Python example never got a large command
+- [2013](2013-undone-lease-requests-submitted-again.md): Undone lease requests were submitted again (W9)
+- [2014](2014-limits-of-leases-and-submits.md): Limits of leases and submits
+- [2015](2015-an-outage-reorders-the-waiters.md): An outage reorders the waiters for a lease
+- [2016](2016-dead-waiters-kept-a-name.md): Dead waiters kept a name (H31)
+- [2017](2017-a-reader-whose-only-node-was-stolen.md): A reader whose only node was stolen (S1, H10)
+- [2018](2018-waits-that-never-ended.md): Two waits that never ended (O25)
+- [2019](2019-what-callers-must-trust.md): What callers must trust
+- [2020](2020-renewals-that-seemed-to-fail.md): Renewals that seemed to fail (O23)
+- [2021](2021-two-false-alerts.md): Two false alerts (O24)
+- [2022](2022-a-stall-in-a-snapshot.md): A stall in a snapshot had no end (H9)
+- [2023](2023-narrowed-rights-stayed.md): A narrowed name kept its rights (S10)
+- [2024](2024-large-commands-on-a-thin-uplink.md): Large commands on a thin uplink
