@@ -64,3 +64,4 @@ These verdicts are given as it reported them, and were not checked again.
 | C6, a publisher's failed write | It accepts errors by kind, without proof of a fault |
 | Three cores now skip `loseRegion`'s power cut | Narrower, but justified |
 | One planted defect has a staged scene | Narrower, but justified |
+| Simulated removals | They bypass the guard on shortening a retention |
