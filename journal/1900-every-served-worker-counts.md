@@ -63,6 +63,8 @@ A restart that draws a new `instance` never meets this, nor does a caller that k
 ## Wrong on the way
 
 - `retire` took a depot that had not answered in 6 s to be down, although only its core hung. It now refuses until the roster has one of them as missing (`TestNoNameIsRetiredBecauseItsDepotsCoreHangs`).
+- An independent test of this change, by a model, found two new bugs. A retried page counted as a second worker also where one was missing, which gave a false yes. Now doubt only raises the number needed,
+  and those that look alike meet it as one (`TestARetryStandsInForNoWorker`). And a restart of workers with different keys was `short`, since each was assumed to run on beside the next although it had a successor (`TestWorkersOfSeveralKeysRestartAsThemselves`).
 - Records kept their closed connections, which took up to 9 MiB for one name. They let go of them.
 - Status counted each record as a subscriber, so a caller that asked for one page each second showed as four. It counts those that look alike as one, as before.
 - A core took a retired name from any list of names that a receiver sent. So a new name, begun in the 2 s before the receiver heard of the retirement, undid it (`TestARetiredNameStaysSoWhenAnotherBegins`).
@@ -83,6 +85,7 @@ A restart that draws a new `instance` never meets this, nor does a caller that k
 | bug | why it is not fixed | marked test |
 | --- | --- | --- |
 | A successor with other keys takes an ended worker's place | The roster would need each worker's keys, which takes a new format. A program that changes its keys would need an operator each time | `TestAWorkerOfOtherKeysTakesNobodysPlace` |
+| A new name whose first node is down reads as a guest, and is expected nowhere. The same independent test found it | A guest does not say where it belongs. Counting it at the standby would fail for good where it reports only to its own node, as the Python example does | `TestAwaitMissesAWorkerThatHasOnlyReadAtAStandby` |
 | A restore forgets a name that began at a core after the backup | Every core restarts at a restore, so the doubt that receivers get would fail every `await` after every restore | `TestARestoreForgetsNoSubscriptionAtACore` |
 
 ## Cost

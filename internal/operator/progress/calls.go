@@ -32,6 +32,8 @@ type calls struct {
 	keepsLine bool
 	// pageEnd is the index after its page, or 0 unless it was given one. From skipped on, the page had only other keys.
 	skipped, pageEnd uint64
+	// succeeded says that a worker with its keys has begun since.
+	succeeded bool
 	// earlier has, for a caller without an instance, what it said on other lines. That may have been another
 	// worker, whose page happens to end where this one began. So it counts until that one must have called again.
 	earlier []word
@@ -121,7 +123,7 @@ func (r *Reader) begin(now time.Duration, call Call) {
 	if r.who.Instance == 0 && r.pageEnd != 0 && r.call.Line != call.Line {
 		r.earlier = append(r.earlier, word{r.applied.Load(), r.heardAt})
 	}
-	r.call, r.keepsLine, r.pageEnd = call, r.call.Line == call.Line, 0
+	r.call, r.keepsLine, r.pageEnd, r.succeeded = call, r.call.Line == call.Line, 0, false
 }
 
 // mayRunBeside reports whether a silent worker must be taken to run on when another makes its first call.
@@ -131,7 +133,7 @@ func (r *Reader) mayRunBeside(now time.Duration, who Subscriber, call Call) bool
 		return false
 	}
 	if !slices.Equal(r.call.Keys, call.Keys) {
-		return true
+		return !r.succeeded
 	}
 	return r.who == who && r.pageEnd != 0 && !r.keepsLine && now-r.heardAt < MissedAfter
 }

@@ -110,7 +110,7 @@ func TestAWorkerMayGoOnFromItsLastCommandOrPastThoseOfOtherKeys(t *testing.T) {
 			first.Answered(3, 9)
 			first.Close()
 			r.call(7, &line{}, from, "west/")
-			r.wantCrew(Crew{Workers: most, Most: most})
+			r.wantCrew(Crew{Workers: 1, Most: most})
 		})
 	}
 }
@@ -137,6 +137,38 @@ func TestCallersWithEverNewInstancesLeaveNothingBehind(t *testing.T) {
 		}
 		if r.readers[0].call.Line != nil {
 			t.Error("a reader keeps a closed line")
+		}
+	})
+}
+
+func TestARetryStandsInForNoWorker(t *testing.T) {
+	for name, retry := range map[string]func(*rig){
+		"on a line for each call": func(r *rig) { r.read(1, &line{closed: true}, r.last) },
+		"on two lines of a pool":  func(r *rig) { r.read(1, &line{}, r.last+1); r.read(1, &line{}, r.last) },
+		"anew, with other keys":   func(r *rig) { r.read(2, &line{closed: true}, r.last, "east/") },
+	} {
+		run(t, func(r *rig) {
+			r.Recall("billing", Roll{Most: 2})
+			r.poll(1)
+			retry(r)
+			time.Sleep(2 * endTakes)
+			if s := r.Standing("billing"); s.Workers != 1 {
+				t.Errorf("%s: the name stands at %+v", name, s)
+			}
+		})
+	}
+}
+
+func TestWorkersOfSeveralKeysRestartAsThemselves(t *testing.T) {
+	run(t, func(r *rig) {
+		for start := range uint64(3) {
+			next := []uint64{1, 1, 1}
+			r.flow(time.Second, func() {
+				for i, key := range []string{"north/", "south/", "west/"} {
+					next[i] = r.read(10*start+uint64(i)+1, &line{closed: true}, next[i], key)
+				}
+			})
+			r.wantCrew(Crew{Workers: 3, Most: 3})
 		}
 	})
 }

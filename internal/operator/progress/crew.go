@@ -49,18 +49,23 @@ func (b *Board) count(now time.Duration, name string) (together uint32) {
 	if c == nil {
 		return 0
 	}
-	lives := map[string][]life{}
-	for _, r := range b.workers(name) {
+	// Doubt counts towards the most that have run, and only evidence towards those that do.
+	possible, proven, seen := map[string][]life{}, map[string][]life{}, map[Subscriber]bool{}
+	for _, r := range slices.Backward(b.workers(name)) {
 		r.probe(now)
-		if r.life.from != 0 {
-			holder := identity.FoldName(r.who.Holder)
-			lives[holder] = append(lives[holder], r.life)
+		if r.life.from == 0 {
+			continue
 		}
+		holder := identity.FoldName(r.who.Holder)
+		possible[holder] = append(possible[holder], life{from: r.life.from, until: max(r.life.until, r.life.assumed)})
+		if !seen[r.who] { // those that look alike may be one
+			proven[holder] = append(proven[holder], r.life)
+		}
+		seen[r.who] = true
 	}
-	for holder, own := range lives {
-		count := atOnce(own)
-		together += count
-		c.byHolder[holder] = max(c.byHolder[holder], count)
+	for holder, lives := range possible {
+		together += atOnce(proven[holder])
+		c.byHolder[holder] = max(c.byHolder[holder], atOnce(lives))
 	}
 	var most uint32
 	for _, count := range c.byHolder {

@@ -14,7 +14,11 @@ import (
 const endTakes = stream.Promise / 2
 
 // life is when a worker is known to have run. It is zero for a name that is only expected.
-type life struct{ from, until, lastWord time.Duration }
+type life struct {
+	from, until, lastWord time.Duration
+	// assumed is until when it may have run. That can make a worker missed, and never stands in for one.
+	assumed time.Duration
+}
 
 // moment returns the time, made later than any before, since a clock could give two events one time.
 func (b *Board) moment(now time.Duration) time.Duration {
@@ -26,10 +30,13 @@ func (b *Board) moment(now time.Duration) time.Duration {
 func (b *Board) noteCall(now time.Duration, r *Reader) {
 	at, first := b.moment(now), r.life.from == 0
 	for _, other := range b.workers(r.who.Name) {
+		if other == r || !r.isWorker() {
+			continue
+		}
+		other.succeeded = other.succeeded || (first && slices.Equal(other.call.Keys, r.call.Keys))
 		switch {
-		case other == r || !r.isWorker():
 		case first && other.mayRunBeside(now, r.who, r.call):
-			other.life.until = at
+			other.life.assumed = at
 		case other.open == 0 && other.who != r.who && other.call.Line == r.call.Line:
 			other.call.Line = nil // it now shows the life of another
 		}

@@ -52,3 +52,17 @@ func TestARestoreForgetsNoSubscriptionAtACore(t *testing.T) {
 		knownbug.Always(t, "After a restore, `await` can forget a subscription at a core", c.wrongYes(client, 2))
 	})
 }
+
+func TestAwaitMissesAWorkerThatHasOnlyReadAtAStandby(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3)
+		client := c.dial()
+		c.startDispatcher(c.startDepot("steady", "").Reader)
+		time.Sleep(enrolment)
+		c.stop(0)
+		c.startDispatcher(c.subscriber(c.addresses...).Reader).stuckAt.Store(1)
+		c.submit(client, 1, 10)
+		time.Sleep(enrolment)
+		knownbug.Always(t, "`await` ignores a new name that has only read at a standby", c.wrongYes(client, 1))
+	})
+}
