@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -8,6 +9,7 @@ import (
 
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/rigs/devcluster"
+	"tidewater.example/tidewater/internal/rigs/knownbug"
 	"tidewater.example/tidewater/internal/rigs/process/processtest"
 	"tidewater.example/tidewater/internal/storage/store"
 )
@@ -72,4 +74,20 @@ func TestRestoreAsksAboutAnArchiveThatLacksItsEnd(t *testing.T) {
 	equal(t, "the error of removing", os.Remove(must(filepath.Glob(filepath.Join(archived, "*", "end")))(t)[0]), nil)
 	fails(t, "the end of the log is damaged", "", "restore", "--from", archived, "--data-dir", t.TempDir(),
 		"--credentials", devcluster.CredentialsFile(s.Dir, s.Nodes[0].Name))
+}
+
+func TestRestoreSignsNothingUnaskedWhileMostCoresAreSilent(t *testing.T) {
+	s := newSite(t)
+	s.kill(0)
+	for _, i := range []int{1, 2} {
+		s.pause(t, i)
+		defer s.kill(i)
+	}
+	o := finish(t, program(t, "restore", "--from", s.backup, "--data-dir", t.TempDir(), "--authority", s.Dir,
+		"--credentials", devcluster.CredentialsFile(s.Dir, s.Nodes[0].Name)), "")
+	var failure error
+	if o.status == 0 && strings.Contains(o.stdout, "signed    by the authority") {
+		failure = errors.New("restore has signed unasked, though two cores of three may go on")
+	}
+	knownbug.Always(t, "Cores that never hear of a restore go on with the old history", failure)
 }

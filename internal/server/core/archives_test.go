@@ -506,3 +506,20 @@ func TestACopyFromBeforeTheUpgradeReleasesNoCommands(t *testing.T) {
 	})
 	knownbug.Always(t, "A copy of an archive of v0.4.0 can pass for the original", failure)
 }
+
+func TestNoTrimPassesAnArchiveThatWasPutBackWhileNoWriterRan(t *testing.T) {
+	var failure error
+	virtual.Test(t, func(t *testing.T) {
+		c, objects := newCluster(t, 1), new(archivetest.Store)
+		c.archiveOnce(objects)
+		earlier := objects.Objects()
+		c.submitApart(c.dial(), 3)
+		c.archiveOnce(objects)
+		objects.SetObjects(earlier)
+		if c.trim(3, true) == nil {
+			c.awaitOldest(0, 3)
+			failure = errors.New("the cores have trimmed what the registered archive no longer has")
+		}
+	})
+	knownbug.Always(t, "A trim can delete what an archive lost when its store was put back", failure)
+}

@@ -1,6 +1,7 @@
 package core_test
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"syscall"
@@ -8,7 +9,9 @@ import (
 	"time"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/rigs/knownbug"
 	"tidewater.example/tidewater/internal/rigs/virtual"
+	"tidewater.example/tidewater/internal/server/core"
 	"tidewater.example/tidewater/internal/storage/vfs"
 	"tidewater.example/tidewater/internal/storage/vfs/faultfs"
 )
@@ -45,4 +48,33 @@ func TestACoreForgetsTheHolesOfReadsThatNoLongerFail(t *testing.T) {
 		})
 		c.check(0, 1)
 	})
+}
+
+func TestACoreWhoseLastSegmentIsUnreadableRepairsItself(t *testing.T) {
+	var failure error
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3)
+		c.submit(c.dial(), 10, 10)
+		c.awaitStored(0)
+		c.stop(0)
+		var last string
+		for name := range c.disks[0].Snapshot(dataDir) {
+			if strings.HasSuffix(name, ".log") {
+				last = max(last, name)
+			}
+		}
+		worn, config := &faultfs.Worn{FS: c.disks[0]}, c.config(0)
+		worn.FailReads(last, syscall.EIO)
+		config.FS = worn
+		started, err := core.Start(c.ctx, config)
+		if errors.Is(err, syscall.EIO) {
+			failure = err
+			return
+		}
+		c.must(err)
+		c.cores[0] = started
+		c.awaitReady(0)
+		c.check(0, 1)
+	})
+	knownbug.Always(t, "A core whose last segment is unreadable does not repair itself", failure)
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/rigs/knownbug"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/internal/server/core"
 	"tidewater.example/tidewater/internal/storage/store"
@@ -220,4 +221,21 @@ func TestARestoredClusterGoesByItsOwnRetentions(t *testing.T) {
 		c.retainOnAll(short)
 		c.awaitOldest(0, 3)
 	})
+}
+
+func TestARetentionWaitsForANamedSubscriptionWithoutASnapshot(t *testing.T) {
+	var failure error
+	virtual.Test(t, func(t *testing.T) {
+		const needed = 3
+		c := newCluster(t, 3)
+		c.retainOnAll(store.Retention{Age: 2 * time.Second})
+		c.startDispatcher(c.readerAs("app", c.startDepot("depot", ""))).stuckAt.Store(needed)
+		time.Sleep(enrolment)
+		c.submitApart(c.dial(), 5)
+		time.Sleep(time.Minute)
+		if oldest := c.cores[0].Status().GetOldestIndex(); oldest > needed {
+			failure = fmt.Errorf("the log begins at index %d, and depot/dispatch has not applied %d", oldest, needed)
+		}
+	})
+	knownbug.Always(t, "A retention deletes what a named subscription without a snapshot still needs", failure)
 }

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater.example/tidewater/internal/rigs/knownbug"
 	"tidewater.example/tidewater/internal/storage/archive"
 	"tidewater.example/tidewater/internal/storage/archive/archivetest"
 	"tidewater.example/tidewater/internal/stream"
@@ -447,4 +448,23 @@ func TestAHistoryThatTheArchiveWouldCallUndoneIsRefused(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAnArchiveGivesNoUndoneHistoryThatAFastClockHasNumbered(t *testing.T) {
+	b := newFullBed(t)
+	original := b.log
+	b.log = original.RollBack(21).RollBack(21) // Its number is higher, as by a fast clock.
+	b.log.Grow(2, "undone")
+	b.write()
+	undone := b.log.Last()
+	b.log = original.RollBack(21)
+	b.log.Grow(5, "live")
+	if err := b.once(); err != nil && !isA[*archive.RefusedError](err) {
+		t.Fatal(err)
+	}
+	var failure error
+	if must(b.history().Header(b.Context(), undone.Number))(t) == undone {
+		failure = errors.New("after a writer has seen the live history, the archive still gives the undone one")
+	}
+	knownbug.Always(t, "After a fast clock and a rollback, an archive restores the undone history", failure)
 }

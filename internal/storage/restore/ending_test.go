@@ -1,11 +1,13 @@
 package restore_test
 
 import (
+	"fmt"
 	"path"
 	"slices"
 	"testing"
 	"time"
 
+	"tidewater.example/tidewater/internal/rigs/knownbug"
 	"tidewater.example/tidewater/internal/storage/restore"
 	"tidewater.example/tidewater/internal/storage/restore/restoretest"
 	"tidewater.example/tidewater/internal/storage/store"
@@ -76,4 +78,23 @@ func TestARestoreToATimeThatNoSourceReachesTakesConsent(t *testing.T) {
 	r := newRig(t)
 	r.grow(1)
 	r.refuses("no source goes past", restore.Until{Time: r.log.Last().Time.Add(time.Second)}, "/data")
+}
+
+func TestACutBetweenFramesAfterTheLastNoteTakesConsent(t *testing.T) {
+	r := newRig(t)
+	r.grow(1)
+	r.must(r.log.NoteReach())
+	name := path.Base(r.lastSegment())
+	noted := len(r.fs.Snapshot("/data")[name])
+	r.grow(1)
+	r.fs.PowerCut()
+	r.restores(1, 6, whole, "/data")
+	files := r.fs.Snapshot("/data")
+	files[name] = files[name][:noted]
+	r.fs.Replace("/cut", files)
+	var failure error
+	if report, err := r.restore(whole, restore.Refuse, "/cut"); err == nil && report.Last.NextIndex() <= 6 {
+		failure = fmt.Errorf("the restore ends at index %d of 6, unasked", report.Last.NextIndex()-1)
+	}
+	knownbug.Always(t, "A last disk that has lost its last second is restored without a question", failure)
 }

@@ -98,6 +98,15 @@ func TestACoreThatWasLongAwayStandsInForThreeThatDied(t *testing.T) {
 	}
 }
 
+func TestFourCoresOfSevenCommitAfterAllWitnessesDieAtOnce(t *testing.T) {
+	t.Parallel()
+	var failure error
+	if !commitsAfterReturn(t, westOne, -2*time.Second, witnesses) {
+		failure = errors.New("four cores of seven run, and commit nothing")
+	}
+	knownbug.Always(t, "Commits stop if all witnesses die at once", failure)
+}
+
 func TestTheLargestRegionReturnsFromAPowerCutWithOneCoreAway(t *testing.T) {
 	t.Parallel()
 	play(t, 5*time.Second, func(w *world) {
