@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -217,13 +218,17 @@ func expectNothingInvented(t *testing.T, subscriber *tidewater.Subscriber) {
 	}
 }
 
-func TestASubscriberAsksItsCoresBeforeItBelievesItsOnlyNode(t *testing.T) {
+func TestASubscriberAsksItsCoresBeforeItBelievesItsOnlyNode(t *testing.T) { asksItsCoresFirst(t) }
+
+func TestASubscriberAsksItsCoresIfItsStandbyIsDown(t *testing.T) { asksItsCoresFirst(t, "127.0.0.1:1") }
+
+func asksItsCoresFirst(t *testing.T, standbys ...string) {
 	virtual.Test(t, func(t *testing.T) {
 		stolen, s := time.Now(), newTheft(t)
 		revoke(t, s.honest, "core-1", stolen)
 		s.revoked.Store(true)
 		subscriber, err := tidewater.NewSubscriber(tidewater.SubscriberConfig{
-			Credentials: s.honest.File(identity.Client, "app"), Addresses: s.thief.Addresses, Cores: s.honest.Addresses,
+			Credentials: s.honest.File(identity.Client, "app"), Addresses: slices.Concat(s.thief.Addresses, standbys), Cores: s.honest.Addresses,
 		}, coretest.SubscriberOn(s))
 		if err != nil {
 			t.Fatal(err)

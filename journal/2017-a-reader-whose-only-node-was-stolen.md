@@ -14,3 +14,6 @@ references.
 
 **Limit.** A reader that knows or reaches no other node gets the same bytes whether its node is revoked or not. It could
 demand fresh word from the authority, but would then stop in every partition. Short certificates are that choice.
+
+**What failed.** At first only a reader with one address waited for its cores, so a dead standby made it less safe, as a test by a
+model showed. It now asks them whenever no second node has answered: `TestASubscriberAsksItsCoresIfItsStandbyIsDown`.

@@ -17,4 +17,6 @@ can fetch or prove, it can. Only a step outside the cluster tells them apart: `i
 file. After that the old key is no longer renewed.
 
 **What failed.** At first a file that was taken out of the folder counted as having no rights, as a test by a model
-showed. It now counts as having all.
+showed. Counting it as having all was a new bug, which a third model found: a renewal with the same rights cut off the running
+holder. `issued.json` now notes the rights. For a file that v0.4.0 issued and that has left the folder, nothing can tell, so
+`issue --renew` says what to revoke.

@@ -110,7 +110,13 @@ func (c *issueCommand) Run(context.Context) error {
 
 // issue also revokes the earlier files of the names that lose a right, since rights are in the file.
 func (c *issueCommand) issue(folder *admin.Folder, request identity.Request, names []string) error {
-	narrowed := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !c.Renew || !folder.Narrows(request, name) })
+	narrowed := slices.DeleteFunc(slices.Clone(names), func(name string) bool {
+		narrows, known := folder.Narrows(request, name)
+		if !known && c.Renew && c.Role == identity.Client {
+			fmt.Fprintf(os.Stderr, "If %s has an earlier file with more rights, run: tidewater revoke --keep-latest %[1]s\n", name)
+		}
+		return !narrows
+	})
 	if err := folder.Issue(request, names, c.Renew); err != nil || len(narrowed) == 0 {
 		return err
 	}

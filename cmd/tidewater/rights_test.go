@@ -106,8 +106,11 @@ func TestTakingARightAwayRevokesTheEarlierFile(t *testing.T) {
 		equal(t, "the new file's revocation", later.CheckRevoked(later.Self()), nil)
 		earlier = later
 	}
-	equal(t, "taking the file out", os.Remove(folder.CredentialsFile("app")), nil)
-	later := issue("--allow east/")
-	must(later.AddRevocations(must(folder.Revocations())(t)))(t)
-	equal(t, "a file that was taken out is revoked", later.CheckRevoked(earlier.Self()) != nil, true)
+	for _, allow := range []string{"--allow-all", "--allow east/", "--allow east/"} {
+		equal(t, "taking the file out", os.Remove(folder.CredentialsFile("app")), nil)
+		later := issue(allow)
+		must(later.AddRevocations(must(folder.Revocations())(t)))(t)
+		equal(t, allow+" revokes a file that was taken out", later.CheckRevoked(earlier.Self()) != nil, later.Self().Allowed != earlier.Self().Allowed)
+		earlier = later
+	}
 }

@@ -28,19 +28,20 @@ func (r *Remote) AwaitRevocations(ctx context.Context) error {
 func (r *Remote) pollRevocations() {
 	asker, alone := &revocation.Asker{HTTP: r.HTTP, Credentials: r.Credentials}, wake.New()
 	go r.consultReferences(asker, alone)
-	ask := func() {
-		if urls := r.nodes(); len(urls) == 1 || !asker.AskAll(r.Life, urls) {
+	ask := func() (confirmed bool) {
+		urls := r.nodes()
+		if confirmed = len(urls) > 1 && asker.AskAll(r.Life, urls); !confirmed {
 			alone.Raise()
 		}
+		return confirmed
 	}
 	due := time.Tick(revocation.AskEvery)
 	if len(r.Cores) > 0 {
 		r.references.learn(r.Cores, "")
-		if len(r.URLs) == 1 {
-			asker.AskAll(r.Life, URLsOf(r.Cores))
-		}
 	}
-	ask()
+	if !ask() {
+		asker.AskAll(r.Life, URLsOf(r.Cores))
+	}
 	close(r.informed)
 	for {
 		select {

@@ -80,7 +80,7 @@ func (r Request) Narrows(old Peer) bool {
 	if old.Role != Client {
 		return false
 	}
-	allowed := Allowed(strings.Join(r.Allow, allowedSeparator))
+	allowed := r.Rights().Allowed
 	losesKeys := slices.ContainsFunc(strings.Split(string(old.Allowed), allowedSeparator), func(prefix string) bool {
 		return allowed.Check(prefix) != nil
 	})
@@ -88,4 +88,9 @@ func (r Request) Narrows(old Peer) bool {
 		return application != "" && !slices.Contains(r.Publish, application)
 	})
 	return losesKeys || losesLines
+}
+
+// Rights returns a nameless holder of the role and the rights that a request asks for.
+func (r Request) Rights() Peer {
+	return Peer{Role: r.Role, Allowed: Allowed(strings.Join(r.Allow, allowedSeparator)), Applications: strings.Join(r.Publish, ",")}
 }

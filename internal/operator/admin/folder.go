@@ -27,7 +27,7 @@ import (
 //	authority.pem         its secrets
 //	ca.pem                its public certificate
 //	revocations.pem       all that it has revoked
-//	issued.json           when it last issued credentials to each name
+//	issued.json           when it last issued credentials to each name, and with which rights
 //	manifest.pem          the last history that it has allowed
 //	credentials/NAME.pem  what it last issued to each name
 //	signed/HASH           a mark for each request that it has signed
@@ -354,13 +354,15 @@ func (f *Folder) Revoke(operator *identity.Credentials, names []string, keepLate
 	return all, vfs.WriteFile(filepath.Join(f.dir, revocationsFile), all)
 }
 
-// Narrows reports whether a renewal would give a name fewer rights. A file that is gone may have had any.
-func (f *Folder) Narrows(request identity.Request, name string) bool {
-	_, old, err := f.certificate(name)
-	if err != nil {
-		old.Peer = identity.Peer{Role: request.Role, Applications: identity.AnyApplication}
+// Narrows reports whether a request would give a name fewer rights, if the folder knows those that it has.
+func (f *Folder) Narrows(request identity.Request, name string) (narrows, known bool) {
+	if _, old, err := f.certificate(name); err == nil {
+		return request.Narrows(old.Peer), true
 	}
-	return request.Narrows(old.Peer)
+	noted, _ := f.issues() // Issue reports it
+	last, known := noted[identity.FoldName(name)]
+	earlier := identity.Request{Role: request.Role, Allow: last.Allow, Publish: last.Publish}
+	return known && request.Narrows(earlier.Rights()), known
 }
 
 // RevokeEarlier puts on record that the names' earlier files are void. It tells no node.

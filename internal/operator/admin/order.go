@@ -18,13 +18,20 @@ import (
 	"tidewater.example/tidewater/internal/storage/vfs"
 )
 
-// issuesFile has each folded name's latest time of issue. It stands for files that were taken out of the folder.
+// issuesFile has each folded name's latest issue. It stands for files that were taken out of the folder.
 const issuesFile = "issued.json"
+
+// lastIssue is when a name was issued credentials, and with which rights.
+type lastIssue struct {
+	Time    time.Time `json:"time"`
+	Allow   []string  `json:"allow,omitempty"`
+	Publish []string  `json:"publish,omitempty"`
+}
 
 func latest(times ...time.Time) time.Time { return slices.MaxFunc(times, time.Time.Compare) }
 
-func (f *Folder) issues() (map[string]time.Time, error) {
-	path, noted := filepath.Join(f.dir, issuesFile), map[string]time.Time{}
+func (f *Folder) issues() (map[string]lastIssue, error) {
+	path, noted := filepath.Join(f.dir, issuesFile), map[string]lastIssue{}
 	text, err := bounded.ReadFile(path, bounded.Text)
 	if err == nil {
 		err = json.Unmarshal(text, &noted)
@@ -39,9 +46,9 @@ func (f *Folder) issues() (map[string]time.Time, error) {
 }
 
 // issuedTo returns when a name was last issued credentials, or zero if that is not known.
-func (f *Folder) issuedTo(name string, noted map[string]time.Time) time.Time {
+func (f *Folder) issuedTo(name string, noted map[string]lastIssue) time.Time {
 	_, certificate, _ := f.certificate(name)
-	return latest(certificate.Issued, noted[identity.FoldName(name)])
+	return latest(certificate.Issued, noted[identity.FoldName(name)].Time)
 }
 
 // revocationOf returns those of all that some names were issued so far.
@@ -84,7 +91,7 @@ func (f *Folder) date(requests []identity.Request, revocations []byte) error {
 		r := &requests[i]
 		before := latest(f.issuedTo(r.Name, noted), time.Unix(0, revoked[identity.FoldName(r.Name)].UpTo))
 		r.Issued = latest(time.Now(), before.Add(time.Nanosecond))
-		noted[identity.FoldName(r.Name)] = r.Issued.UTC()
+		noted[identity.FoldName(r.Name)] = lastIssue{r.Issued.UTC(), r.Allow, r.Publish}
 	}
 	text, err := json.Marshal(noted)
 	if err != nil {
