@@ -8,9 +8,10 @@ rot the moment after any check, or after the trim. A bucket already checks each 
 fresh file would be read from memory. What helps is a second registered archive, which a cluster can have. A writer that
 does find a loss now holds the cores until it is mended ([1700](1700-an-archives-id-stands-for-one-place.md)).
 
-**Of two writers, the shorter `--retain` deletes for both.** The flag is an order to delete what is older. A store cannot
-tell a second writer from the first one with a new setting, so letting the longer hold would make it impossible to
-shorten a retention, or to free a full store.
+**Of two writers, the shorter `--retain` deletes for both.** The flag is an order to delete what is older. This stays open.
+It was first thought to have no fix, since a store cannot tell a second writer from the first one with a new setting. A second
+reading, by a model, holds that storing the retention in the archive would fix it. That was not tried.
+Test, expected to fail: `TestAWritersRetentionHoldsBesideAShorterOne`.
 
 **A snapshot that comes and goes while no writer runs is missed,** and so is one that is replaced between two looks
 of a writer that follows. This stays open. The cores remove the bytes of a

@@ -25,3 +25,6 @@ that of a core which crashed a moment sooner. Closing that would take a second s
 **Tests.** `restore/ending_test.go`, and `TestRestoreAsksAboutAnArchiveThatLacksItsEnd`.
 
 **Cost.** One sync of 20 bytes a second, beside the writer. A backup of a disk that a power cut tore now asks.
+
+**Open.** A second reading, by a model, holds that what is left can be fixed. No fix was tried.
+Test, expected to fail: `TestACutBetweenFramesAfterTheLastNoteTakesConsent`.

@@ -13,3 +13,6 @@ v0.4.0 cannot, so the admin machine is upgraded first.
 **Not changed.** A retention still passes a subscription whose application has no snapshot, and that reader gets a
 `TrimmedError`. Nobody is there to ask. To hold the log would let any one of 2,500 depots, dead or hostile, fill the cores'
 disks and stop all commits. An application that needs the hold publishes a snapshot.
+
+**Open.** A second reading, by a model, holds that what is left can be fixed. No fix was tried.
+Test, expected to fail: `TestARetentionWaitsForANamedSubscriptionWithoutASnapshot`.

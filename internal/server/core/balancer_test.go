@@ -2,6 +2,7 @@ package core_test
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"sync/atomic"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"tidewater.example/tidewater"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/transport"
+	"tidewater.example/tidewater/internal/rigs/knownbug"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/internal/server/core/coretest"
 	"tidewater.example/tidewater/internal/stream"
@@ -26,19 +28,25 @@ func (b *balancer) Dial(ctx context.Context, _ string) (net.Conn, error) {
 	return b.Network.Dial(ctx, b.cores[int(b.dials.Add(1)-1)%len(b.cores)])
 }
 
+// cutOffBehindBalancer returns a client whose core has just been cut off from the others.
+func cutOffBehindBalancer(t *testing.T) (*cluster, *tidewater.Client) {
+	cut := new(virtual.Gate)
+	c := newClusterOn(t, 3, func(core int) transport.Network {
+		return cutNetwork{Network: virtual.Network(t), first: core == 0, cut: cut}
+	})
+	through := coretest.ClientOn(&balancer{Network: c.net, cores: c.addresses})
+	client, err := tidewater.Dial(c.ctx, c.authority.File(identity.Client, "client"), c.addresses[:1], through)
+	c.must(err)
+	t.Cleanup(client.Close)
+	c.submit(client, 1, 10)
+	cut.Shut()
+	t.Cleanup(cut.Open)
+	return c, client
+}
+
 func TestAClientBehindALoadBalancerLeavesACoreThatIsCutOff(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
-		cut := new(virtual.Gate)
-		c := newClusterOn(t, 3, func(core int) transport.Network {
-			return cutNetwork{Network: virtual.Network(t), first: core == 0, cut: cut}
-		})
-		through := coretest.ClientOn(&balancer{Network: c.net, cores: c.addresses})
-		client, err := tidewater.Dial(c.ctx, c.authority.File(identity.Client, "client"), c.addresses[:1], through)
-		c.must(err)
-		defer client.Close()
-		c.submit(client, 1, 10)
-		cut.Shut()
-		defer cut.Open()
+		c, client := cutOffBehindBalancer(t)
 		c.awaitWaiting(0, "majority")
 		began := time.Now()
 		c.submit(client, 1, 10)
@@ -47,4 +55,22 @@ func TestAClientBehindALoadBalancerLeavesACoreThatIsCutOff(t *testing.T) {
 		}
 		c.check(1, 1)
 	})
+}
+
+// About one cut in four is late, by a chance that no seed decides. So this goes on until one is.
+func TestAClientBehindALoadBalancerIsOnTimeFromTheMomentOfACut(t *testing.T) {
+	var failure error
+	cut := func(t *testing.T) {
+		c, client := cutOffBehindBalancer(t)
+		began := time.Now()
+		c.submit(client, 1, 10)
+		if took := time.Since(began); took > stream.Promise {
+			failure = fmt.Errorf("the commit took %v", took)
+		}
+		c.check(1, 1)
+	}
+	for cuts := 0; cuts < 100 && failure == nil; cuts++ {
+		t.Run(fmt.Sprint(cuts), func(t *testing.T) { virtual.Run(t, "cut", cut) }) // The outer Run waits for the parallel one.
+	}
+	knownbug.Always(t, "A client behind a load balancer is slow to leave a core that is cut off", failure)
 }

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater.example/tidewater/internal/rigs/knownbug"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/internal/storage/archive"
 	"tidewater.example/tidewater/internal/stream"
@@ -245,18 +246,23 @@ func TestAnArchiveThatIsTooFullForAWriterToBeginFreesItself(t *testing.T) {
 	}
 }
 
+// newStrandedBed also returns an option by which a writer meets a snapshot whose commands the retention has cut.
+func newStrandedBed(t *testing.T) (*bed, func(*archive.Writer)) {
+	b := newBed(t)
+	b.log.Grow(2, "a")
+	late := b.log.Publish("yard", []byte("state"))
+	b.log.Retire("yard")
+	if err := b.age(4); err != nil {
+		t.Fatal(err)
+	}
+	source := b.log.Source(b.core)
+	source.Snapshots = []stream.Snapshot{late}
+	return b, func(w *archive.Writer) { w.Source = source }
+}
+
 func TestAWriterTellsOfASnapshotWhoseCommandsAreAlreadyCut(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
-		b := newBed(t)
-		b.log.Grow(2, "a")
-		late := b.log.Publish("yard", []byte("state"))
-		b.log.Retire("yard")
-		if err := b.age(4); err != nil {
-			t.Fatal(err)
-		}
-		source := b.log.Source(b.core)
-		source.Snapshots = []stream.Snapshot{late}
-		publishing := func(w *archive.Writer) { w.Source = source }
+		b, publishing := newStrandedBed(t)
 		err := b.once(publishing)
 		b.follow(publishing)
 		time.Sleep(5 * time.Second)
@@ -274,4 +280,33 @@ func TestAWriterWithoutARetentionNeedsNoDeletes(t *testing.T) {
 		b.write()
 	}
 	b.hasAllFrom(1)
+}
+
+func TestARepairFetchesTheCommandsThatASnapshotNeedsAgain(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		b, publishing := newStrandedBed(t)
+		err := b.once(publishing, repairing)
+		if err == nil {
+			err = b.verify().Err()
+		} else if !strings.Contains(err.Error(), "needs the commands from 5 on") {
+			t.Fatal(err)
+		}
+		knownbug.Always(t, "`archive --repair` does not fetch again what its retention has cut", err)
+	})
+}
+
+func TestAWritersRetentionHoldsBesideAShorterOne(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		b, _ := newAgedBed(t)
+		b.follow(retaining(time.Hour))
+		time.Sleep(5 * time.Second)
+		if err := b.once(retaining(30 * time.Second)); err != nil && !isA[*archive.RefusedError](err) {
+			t.Fatal(err)
+		}
+		var failure error
+		if oldest := b.history().Oldest.NextIndex; oldest > 1 {
+			failure = fmt.Errorf("the archive begins at index %d, though a running writer is to keep all", oldest)
+		}
+		knownbug.Always(t, "Of two writers of an archive, the shorter `--retain` deletes for both", failure)
+	})
 }

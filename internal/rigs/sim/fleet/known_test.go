@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -163,4 +164,15 @@ func TestFewReceiversMoveAtOnceWhenAllUplinksNarrow(t *testing.T) {
 	if len(r.Violations) > 0 || r.PeakSwitchShare > mostShare {
 		t.Error(r)
 	}
+}
+
+func TestUplinksThatNarrowTwentyfoldMakeNobodyLate(t *testing.T) {
+	t.Parallel()
+	const narrowing = "events: [{at: 0s, for: 8s, do: node, who: {role: receiver, share: 0.4, pick: busiest}, up_mbit: 3.5}]"
+	s := parse(t, strings.Replace(edge, "load:", "  - {who: {role: receiver}, up_mbit: 70}\nload:", 1)+narrowing)
+	s.Regions[1].Receivers, s.Duration = 20, 10*time.Second
+	calm := *s
+	calm.Events = nil
+	expectOnTime(t, &calm, fleet.Options{})
+	expectLateWithin(t, "Uplinks that suddenly narrow make other receivers late", s, fleet.Options{}, 40)
 }
