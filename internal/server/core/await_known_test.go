@@ -3,6 +3,7 @@ package core_test
 // Await's known issues.
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -64,5 +65,42 @@ func TestAwaitMissesAWorkerThatHasOnlyReadAtAStandby(t *testing.T) {
 		c.submit(client, 1, 10)
 		time.Sleep(enrolment)
 		knownbug.Always(t, "`await` ignores a new name that has only read at a standby", c.wrongYes(client, 1))
+	})
+}
+
+// wrongNo returns await's error, if it names stragglers.
+func (c *cluster) wrongNo(client *tidewater.Client, index uint64) error {
+	_, err := client.Await(c.ctx, tidewater.Arrival{Index: index, Name: "dispatch", Timeout: time.Minute})
+	if _, late := errors.AsType[*tidewater.StragglersError](err); !late {
+		c.must(err)
+	}
+	return err
+}
+
+func TestAwaitCountsAWorkerThatAsksForAPageAgainOnce(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1)
+		client, depot := c.dial(), c.startDepot("depot", "")
+		c.submit(client, 1, 10)
+		time.Sleep(enrolment)
+		c.readAs(7, depot, 1)
+		c.startWorker(depot, manner{instance: 7}) // It tries again at once, on a new connection.
+		time.Sleep(enrolment)
+		knownbug.Always(t, "`await` counts a worker twice if it asks for a page again on a new connection", c.wrongNo(client, 1))
+	})
+}
+
+func TestAwaitWaitsForNoRemovedCore(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3)
+		c.startDispatcher(c.startDepot("steady", "").Reader)
+		worker := c.startDispatcher(c.subscriber(c.addresses[2]).Reader)
+		time.Sleep(enrolment)
+		worker.stop()
+		c.stop(2)
+		c.remove(2)
+		client := c.dial()
+		c.submit(client, 1, 10)
+		knownbug.Always(t, "`await` goes on waiting for a removed core at which a name has read", c.wrongNo(client, 1))
 	})
 }
