@@ -458,3 +458,5 @@ that it names. [The manual](../README.md#documentation) describes today's produc
 - [2022](2022-a-stall-in-a-snapshot.md): A stall in a snapshot had no end (H9)
 - [2023](2023-narrowed-rights-stayed.md): A narrowed name kept its rights (S10)
 - [2024](2024-large-commands-on-a-thin-uplink.md): Large commands on a thin uplink
+- [2100](2100-open-bugs-without-a-test.md): Which open delays have a marked test
+- [2150](2150-a-fifth-reading-of-the-changed-tests.md): A fifth reading of the changed tests
