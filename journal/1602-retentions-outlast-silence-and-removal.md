@@ -14,6 +14,8 @@ The same mistake was beside it: a learner that keeps all left no record, so a re
 **L26.** Removing the core with the longest retention deleted all that only it had kept, unasked. The check of last copies looked at the logs, which are all alike under one trim point.
 The serving core now refuses unless a core that stays covers that retention, or the request says `shorten_retention`. Comparing retentions, and not the commands that would go now, makes the answer the same at night.
 Tests: `TestARemovalMustLeaveARetentionThatKeepsAsMuch`, `TestTheRetentionIsShortenedOnlyWithTheOperatorsConsent`. **Cost:** such a removal needs a flag.
+The second test then failed in CI, and in 44 of 300 runs. Since a follower shortens nothing, it took a core that had just shortened its retention for an heir. An heir must now
+cover the retention both on record and by its last status: `TestACoreThatHasJustShortenedItsRetentionIsNoHeir`.
 
 **L9.** One low disk made all cores give up the log behind the fallback snapshot. Now they do only if no quorum has room, and a core that has been silent for under 10 s counts as having it.
 Test: `TestTheFallbackGoesOnlyOnceLowDisksStopTheCommits`. **Cost:** a core whose disk alone is too small for that log fills it and exits, while the others go on.

@@ -20,3 +20,6 @@ file. After that the old key is no longer renewed.
 showed. Counting it as having all was a new bug, which a third model found: a renewal with the same rights cut off the running
 holder. `issued.json` now notes the rights. For a file that v0.4.0 issued and that has left the folder, nothing can tell, so
 `issue --renew` says what to revoke.
+
+**Left open,** as a fourth model found: a plain `issue --renew` takes the rights to keep from the file alone, as in v0.4.0. `complete`
+should take them from `issued.json` when the file is gone. `TestARenewalKeepsTheRightsOfAFileThatWasTakenOut` is marked.

@@ -13,6 +13,7 @@ import (
 	"tidewater.example/tidewater/internal/network/transport"
 	"tidewater.example/tidewater/internal/operator/admin"
 	"tidewater.example/tidewater/internal/rigs/devcluster"
+	"tidewater.example/tidewater/internal/rigs/knownbug"
 	"tidewater.example/tidewater/internal/rigs/process/processtest"
 )
 
@@ -113,4 +114,17 @@ func TestTakingARightAwayRevokesTheEarlierFile(t *testing.T) {
 		equal(t, allow+" revokes a file that was taken out", later.CheckRevoked(earlier.Self()) != nil, later.Self().Allowed != earlier.Self().Allowed)
 		earlier = later
 	}
+}
+
+func TestARenewalKeepsTheRightsOfAFileThatWasTakenOut(t *testing.T) {
+	dir := t.TempDir()
+	file := must(admin.CreateFolder(dir, "test", []string{"core-1"}))(t).CredentialsFile("app")
+	succeeds(t, "", "issue", "--authority", dir, "client", "app", "--allow", "east/")
+	equal(t, "taking the file out", os.Remove(file), nil)
+	succeeds(t, "", "issue", "--authority", dir, "--renew", "client", "app")
+	var widened error
+	if must(identity.Load(file))(t).Self().Allowed.Check("west/") == nil {
+		widened = errors.New("the new file may submit under west/")
+	}
+	knownbug.Always(t, "`issue --renew` forgets the rights of a file that has left the authority's folder", widened)
 }

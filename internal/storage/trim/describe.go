@@ -59,7 +59,7 @@ func (s Survey) Advise(room Room) (a Advice) {
 func (s Survey) CheckRemoval(c record.Core) error {
 	own := s.Keeps[c].Retention
 	heirs := s.Askers.Where(func(p record.Core) bool {
-		return p != c && !s.Cores.Seats[p].Leaving && s.Keeps[p].Retention.Covers(own)
+		return p != c && !s.Cores.Seats[p].Leaving && s.Keeps[p].Retention.Covers(own) && s.Told[p].Covers(own)
 	})
 	if heirs != 0 || !s.Askers.Has(c) {
 		return nil

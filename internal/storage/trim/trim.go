@@ -26,6 +26,8 @@ type Survey struct {
 	Self  record.Core
 	Cores facts.Cores
 	Keeps facts.Keeps
+	// Told is what each core has said last, which Keeps may not show yet. One that has said nothing keeps all.
+	Told [record.MaxCores]facts.Retention
 	// Askers are the cores whose retentions count: all but a learner that has never said a word.
 	Askers paxos.Set
 	// Leading is for this core. Low says that disks are so short of space that no quorum has room.
@@ -46,6 +48,9 @@ func Take(n *paxos.Node) Survey {
 	s := Survey{
 		Self: v.Self, Cores: *n.Cores(), Keeps: n.Keeps(), Leading: v.Me().Leading,
 		TrimPoint: v.TrimPoint(), DeletedBefore: v.DeletedBefore(), Lacked: n.Lacked(),
+	}
+	for c := range v.All.All() {
+		s.Told[c] = v.Peers[c].Retention
 	}
 	if awaited, ok := v.Awaited(); ok {
 		s.Silent = v.Others() &^ awaited

@@ -31,3 +31,11 @@ func TestARemovalMustLeaveARetentionThatKeepsAsMuch(t *testing.T) {
 		}
 	}
 }
+
+func TestACoreThatHasJustShortenedItsRetentionIsNoHeir(t *testing.T) {
+	s := trim.Survey{Cores: facts.Founders("c", "a", "b"), Askers: 0b11}
+	s.Keeps[0].Retention, s.Told[1] = facts.Retention{Age: time.Hour}, facts.Retention{Age: time.Minute}
+	if s.CheckRemoval(0) == nil {
+		t.Error("the record still says that it keeps all, and that was believed")
+	}
+}
