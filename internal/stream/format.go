@@ -12,8 +12,12 @@ import (
 // Format says by which rules a block's body was made. Blocks of formats 1 to 4 do not say, and have 0.
 type Format uint8
 
-// Format5 is the first whose entries have kinds.
-const Format5 Format = 5
+const (
+	// Format5 is the first whose entries have kinds.
+	Format5 Format = 5
+	// Format6 has the same layouts, but more facts, and other rules for leases.
+	Format6 Format = 6
+)
 
 // ErrLaterFormat is the cause of a program's refusal to read what a later one has written.
 var ErrLaterFormat = errors.New("this version of tidewater is too old")

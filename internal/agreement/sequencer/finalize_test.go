@@ -38,9 +38,6 @@ func TestALaterFormatStopsTheSequencer(t *testing.T) {
 }
 
 func TestAFormatTakesEffectAtTheEndOfItsBlock(t *testing.T) {
-	if stream.Latest == stream.Format5 {
-		t.Skip("needs -tags trialformat, as in .ci/run")
-	}
 	s := replay(t, record.State{}, nil)
 	recoded := func(seq uint64) record.Batch {
 		b := batch(commands(1, seq)...)

@@ -80,6 +80,8 @@ type Core struct {
 	start  time.Time
 	// guess is nil unless the core listens where it only supposes that it should.
 	guess *guess
+	// firstFormat is as of the start.
+	firstFormat stream.Format
 
 	node    *node.Node
 	log     *store.Log
@@ -234,6 +236,7 @@ func (c *Core) openLog(disk vfs.FS) (whole bool, _ error) {
 		return false, errors.Join(fmt.Errorf("%s: %w", c.config.DataDir, err), log.Close())
 	}
 	c.log, c.seq, c.standing.unconfirmed = log, seq, log.Charter().Stage == record.Founded
+	c.firstFormat = firstFormat(log, seq)
 	c.machine = paxos.New(c.now(), paxos.Config{
 		Self: c.self, Ticket: c.ticket, Spare: c.spare,
 		Cores: facts.Founders(credentials.Cluster(), credentials.CoreNames()...), Run: record.Run(rand.Uint64() | 1),
@@ -268,7 +271,7 @@ func (c *Core) run(watchArchives func(context.Context)) {
 	for _, job := range []func(context.Context){
 		c.agree, c.write, c.publish, c.keepHouse, c.recordRevocations, c.links.run, c.history.run, c.steward.Run,
 		c.keeper.Run, c.checkGuess, c.tellLosses, c.answerBackups, c.fleet.Run,
-		c.showSpare, c.noteReach, watchArchives,
+		c.showSpare, c.noteReach, c.reachFirstFormat, watchArchives,
 	} {
 		group.Go(func() { job(c.ctx) })
 	}

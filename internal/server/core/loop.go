@@ -59,7 +59,7 @@ func (c *Core) turn(arrived []received, synced int) (effects paxos.Effects, held
 	}
 	c.steward.BeforePoll(now)
 	packedBytes := 0
-	for waiting := c.intake.Waiting(); waiting > 0 && packedBytes < packedPerTurn; waiting = c.intake.Waiting() {
+	for waiting := c.waitingBytes(); waiting > 0 && packedBytes < packedPerTurn; waiting = c.waitingBytes() {
 		room, _ := c.machine.Room(now, waiting)
 		if room == 0 {
 			break
@@ -91,7 +91,7 @@ func (c *Core) turn(arrived []received, synced int) (effects paxos.Effects, held
 	c.machine.SetHistoryBytes(c.history.pacer.SetRate(effects.HistoryRate))
 	c.steward.AfterPoll(&effects)
 	c.endReads(effects.Read)
-	if waiting := c.intake.Waiting(); waiting > 0 {
+	if waiting := c.waitingBytes(); waiting > 0 {
 		_, retryAt := c.machine.Room(now, waiting)
 		effects.WakeAt, held = min(effects.WakeAt, retryAt), true
 	}

@@ -21,12 +21,18 @@ func Format(fs vfs.FS, dir string, id Identity) error { return FormatAfter(fs, d
 // FormatAfter is Format for a cluster that may have had the epoch parent, with
 // which the new one shares no command.
 func FormatAfter(fs vfs.FS, dir string, id Identity, parent uint64) error {
+	return FormatIn(stream.Latest, fs, dir, id, parent)
+}
+
+// FormatIn is FormatAfter as done by a release whose latest format is the one given.
+func FormatIn(format stream.Format, fs vfs.FS, dir string, id Identity, parent uint64) error {
 	l, err := lockLog(fs, dir, true)
 	if err != nil {
 		return err
 	}
 	l.w.voter.Whole = true
-	if err = l.found(newMeta(id).drafted(id, stream.Epoch{Parent: parent, FirstIndex: 1}, stream.Header{})); err == nil {
+	m := newMeta(id).holding(format).drafted(id, stream.Epoch{Parent: parent, FirstIndex: 1}, stream.Header{})
+	if err = l.found(m); err == nil {
 		err = l.roll()
 	}
 	return l.finish(err)

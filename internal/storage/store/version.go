@@ -1,7 +1,8 @@
 package store
 
 // A folder's version is the format of its newest block. It is stored before that block, so a program that
-// cannot read the block refuses the folder, and never takes it for damaged.
+// cannot read the block refuses the folder, and never takes it for damaged. A new cluster's folders have
+// the format in which it is to begin.
 
 import "tidewater.example/tidewater/internal/stream"
 
@@ -10,6 +11,9 @@ func (m meta) holding(format stream.Format) meta {
 	m.version = max(m.version, uint64(format))
 	return m
 }
+
+// Version returns that of the folder.
+func (l *Log) Version() stream.Format { return stream.FormatOf(l.currentMeta().version) }
 
 // raiseVersion must come before the first write of a format.
 func (l *Log) raiseVersion(format stream.Format) error {
