@@ -25,6 +25,7 @@ import (
 	"tidewater.example/tidewater/internal/rigs/loopback"
 	"tidewater.example/tidewater/internal/rigs/process"
 	"tidewater.example/tidewater/internal/storage/vfs"
+	"tidewater.example/tidewater/internal/stream"
 )
 
 // maxReceivers keeps a slip of the finger from using up the machine's process ids.
@@ -42,6 +43,8 @@ type Config struct {
 	CoreFlags []string
 	// Leases has each receiver serve leases.
 	Leases bool
+	// Format is the latest that Program reads, if it is of an earlier release.
+	Format stream.Format
 }
 
 // Cluster is a running local cluster.
@@ -108,7 +111,7 @@ func (c *Cluster) lay(config Config) error {
 	if receivers < 0 || receivers > maxReceivers {
 		return fmt.Errorf("a local cluster has 0 to %d receivers, not %d", maxReceivers, receivers)
 	}
-	authority, err := openAuthority(c.Dir, config.Cores)
+	authority, err := openAuthority(c.Dir, config.Cores, config.Format)
 	if err != nil {
 		return err
 	}

@@ -12,6 +12,7 @@ import (
 	"tidewater.example/tidewater/internal/operator/admin"
 	"tidewater.example/tidewater/internal/storage/store"
 	"tidewater.example/tidewater/internal/storage/vfs"
+	"tidewater.example/tidewater/internal/stream"
 )
 
 // The size of a new cluster, unless told otherwise.
@@ -27,9 +28,9 @@ func dataDir(dir, name string) string { return filepath.Join(dir, "data", name) 
 // openAuthority returns the authority of the cluster in dir, which it founds if
 // there is none. Only then does it format logs: a core of an existing cluster
 // whose folder is empty has lost its disk, and must recover from the others.
-func openAuthority(dir string, cores int) (*admin.Folder, error) {
+func openAuthority(dir string, cores int, format stream.Format) (*admin.Folder, error) {
 	if !slices.ContainsFunc([]string{nodesFile(dir), filepath.Join(dir, "data")}, exists) {
-		return found(dir, cmp.Or(cores, defaultCores))
+		return found(dir, cmp.Or(cores, defaultCores), cmp.Or(format, stream.Latest))
 	}
 	authority, err := admin.OpenFolder(dir)
 	if err == nil && cores != 0 && cores != authority.Cores() {
@@ -43,7 +44,7 @@ func exists(path string) bool {
 	return err == nil
 }
 
-func found(dir string, cores int) (*admin.Folder, error) {
+func found(dir string, cores int, format stream.Format) (*admin.Folder, error) {
 	if cores < 1 || cores > record.MaxCores || cores%2 == 0 {
 		return nil, fmt.Errorf("a cluster has 1, 3, 5 or 7 cores, not %d", cores)
 	}
@@ -57,7 +58,7 @@ func found(dir string, cores int) (*admin.Folder, error) {
 	}
 	for place, name := range names {
 		id := store.Identity{Cluster: authority.Cluster(), Core: record.Core(place), Cores: cores}
-		if err := store.Format(vfs.OS{}, dataDir(dir, name), id); err != nil {
+		if err := store.FormatIn(format, vfs.OS{}, dataDir(dir, name), id, 0); err != nil {
 			return nil, fmt.Errorf("the cluster in %s is half made; delete it before the next try: %w", dir, err)
 		}
 	}

@@ -18,28 +18,55 @@ import (
 	"tidewater.example/tidewater/internal/rigs/devcluster"
 	"tidewater.example/tidewater/internal/rigs/process"
 	"tidewater.example/tidewater/internal/rigs/process/processtest"
+	"tidewater.example/tidewater/internal/stream"
 )
 
 func TestMain(m *testing.M) { processtest.Main(m) }
+
+// upgrade leads from one program to another, whose latest format is the next.
+type upgrade struct {
+	older, newer string
+	format       uint32 // the older one's
+}
+
+// forEachUpgrade runs a test of the upgrade to the program as it is, and of the one from it.
+func forEachUpgrade(t *testing.T, processors int, test func(*testing.T, upgrade)) {
+	t.Parallel()
+	for _, u := range []struct {
+		name         string
+		older, newer func(testing.TB) string
+		format       stream.Format
+	}{
+		{"from the last release", processtest.LastRelease, processtest.Program, stream.Format5},
+		{"to the next", processtest.Program, processtest.TrialProgram, stream.Latest},
+	} {
+		t.Run(u.name, func(t *testing.T) {
+			if *timedRate == 0 {
+				processtest.Parallel(t, processors)
+			}
+			test(t, upgrade{u.older(t), u.newer(t), uint32(u.format)})
+		})
+	}
+}
 
 // cluster is a local one, each of whose nodes runs either program.
 type cluster struct {
 	*testing.T
 	*devcluster.Cluster
+	upgrade
 	// ctx ends a test that hangs.
 	ctx           context.Context
-	older, newer  string
 	administrator admin.Client
 }
 
 // startCluster returns once all nodes are ready, on the older program.
-func startCluster(t *testing.T, cores, receivers int) *cluster {
-	c := &cluster{T: t, older: processtest.Program(t), newer: processtest.TrialProgram(t)}
+func startCluster(t *testing.T, u upgrade, cores, receivers int) *cluster {
+	c := &cluster{T: t, upgrade: u}
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
 	t.Cleanup(cancel)
 	started, err := devcluster.Start(devcluster.Config{
 		Dir: t.TempDir(), Program: c.older, Cores: cores, Receivers: &receivers,
-		CoreFlags: []string{"--mark-dir", t.TempDir()},
+		CoreFlags: []string{"--mark-dir", t.TempDir()}, Format: stream.FormatOf(u.format),
 	})
 	c.must(err)
 	c.ctx, c.Cluster = ctx, started

@@ -31,7 +31,7 @@ func payload(client, seq uint64) []byte {
 	return bytes.Repeat(fmt.Appendf(nil, "%d/%d,", client, seq), 1+int(seq%97))
 }
 
-// load is clients of the older release, and a reader over gRPC at each receiver. None of them is ever restarted.
+// load is clients, and a reader over gRPC at each receiver. None of them is ever restarted.
 type load struct {
 	*cluster
 	stopSending, stopReading context.CancelFunc

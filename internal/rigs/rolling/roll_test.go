@@ -18,12 +18,15 @@ var timedRate = flag.Int("timed", 0,
 const maxCommitGap = 200 * time.Millisecond
 
 func TestAnUpgradeRollsForwardAndBackUnderLoad(t *testing.T) {
-	processtest.Parallel(t, processtest.LargeCluster)
+	forEachUpgrade(t, processtest.LargeCluster, rollForwardAndBack)
+}
+
+func rollForwardAndBack(t *testing.T, u upgrade) {
 	cores, receivers, rate := 3, 2, 200
 	if *timedRate > 0 {
 		cores, receivers, rate = 7, 6, *timedRate
 	}
-	c := startCluster(t, cores, receivers)
+	c := startCluster(t, u, cores, receivers)
 	l, writer := c.startLoad(8, rate), c.follow(c.older)
 	for _, program := range []string{c.newer, c.older, c.newer} {
 		c.roll(program)
@@ -32,12 +35,12 @@ func TestAnUpgradeRollsForwardAndBackUnderLoad(t *testing.T) {
 		writer = c.follow(program)
 		l.awaitMore(100)
 		c.succeeds(program, "archive", "--dir", c.Dir, "--to", c.archive())
-		c.hasFormat(5)
+		c.hasFormat(u.format)
 	}
 	c.succeeds(c.older, "verify", "--archive", c.archive())
 	c.awaitUnready()
 	c.succeeds(c.newer, "finalize", "--dir", c.Dir)
-	c.hasFormat(6)
+	c.hasFormat(u.format + 1)
 	l.awaitMore(100)
 
 	c.roll(c.newer, 0, cores) // The new format is read from a disk, and as history.
@@ -56,7 +59,7 @@ func TestAnUpgradeRollsForwardAndBackUnderLoad(t *testing.T) {
 	c.succeeds(c.newer, "archive", "--dir", c.Dir, "--to", c.archive())
 	l.compare("the archive", c.export("--archive", c.archive()))
 	c.Processes[1].Stop()
-	c.fails(tooOld, c.older, "verify", "--data-dir", c.Nodes[1].DataDir)
+	c.fails(c.tooOld(), c.older, "verify", "--data-dir", c.Nodes[1].DataDir)
 	c.succeeds(c.newer, "verify", "--data-dir", c.Nodes[1].DataDir)
 }
 

@@ -2,6 +2,7 @@ package rolling
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"maps"
 	"os"
@@ -13,9 +14,12 @@ import (
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/rigs/process"
 	"tidewater.example/tidewater/internal/rigs/process/processtest"
+	"tidewater.example/tidewater/internal/stream"
 )
 
-const tooOld = "this version of tidewater is too old: the cluster has finalized format 6"
+func (u upgrade) tooOld() string {
+	return fmt.Sprint("this version of tidewater is too old: the cluster has finalized format ", u.format+1)
+}
 
 // stopsAsTooOld waits for a process to end by itself.
 func (c *cluster) stopsAsTooOld(p *process.Process) {
@@ -25,7 +29,7 @@ func (c *cluster) stopsAsTooOld(p *process.Process) {
 	case <-c.ctx.Done():
 		c.Fatal("an old program runs on")
 	}
-	if p.ExitCode() != 1 || !strings.Contains(p.Exited().Error(), tooOld) {
+	if p.ExitCode() != 1 || !strings.Contains(p.Exited().Error(), c.tooOld()) {
 		c.Fatal(p.Exited())
 	}
 }
@@ -63,25 +67,29 @@ func (c *cluster) allDeliver(want string, program string) {
 }
 
 func TestOldProgramsAreNamedFirstAndThenStopWithoutHarm(t *testing.T) {
-	processtest.Parallel(t, processtest.SmallCluster)
+	forEachUpgrade(t, processtest.SmallCluster, finalizeBesideOldPrograms)
+}
+
+func finalizeBesideOldPrograms(t *testing.T, u upgrade) {
 	const oldCore, newReceiver, oldReceiver = 2, 3, 4
-	c := startCluster(t, 3, 2)
+	c := startCluster(t, u, 3, 2)
 	c.succeeds(c.older, "submit", "--dir", c.Dir, "before")
 	c.roll(c.newer, 0, 1, newReceiver)
 	writer := c.follow(c.older)
 	reader := c.background("reader", c.older, "tail", "--node", "receiver-1", "--name", "billing")
 	c.background("newer-reader", c.newer, "tail", "--node", "receiver-1", "--name", "billing")
+	isOld := fmt.Sprint(" reads up to format ", u.format)
 	unready := []string{
-		"receiver-2 reads up to format 5",
-		"the subscription receiver-1/billing reads up to format 5",
-		"the writer of the archive main reads up to format 5",
+		"receiver-2" + isOld,
+		"the subscription receiver-1/billing" + isOld,
+		"the writer of the archive main" + isOld,
 	}
-	c.awaitUnready(append(unready, "core-3 reads up to format 5")...)
-	c.fails("format 6 would stop core-3", c.newer, "finalize", "--dir", c.Dir, "--yes")
+	c.awaitUnready(append(unready, "core-3"+isOld)...)
+	c.fails(fmt.Sprintf("format %d would stop core-3", u.format+1), c.newer, "finalize", "--dir", c.Dir, "--yes")
 	c.Processes[oldCore].Stop()
 	c.awaitUnready(append(unready, "core-3 may not: it is down")...)
 	c.fails("nothing was done", c.newer, "finalize", "--dir", c.Dir)
-	c.fails("format 7 would stop", c.newer, "finalize", "--dir", c.Dir, "--yes", "--format", "7")
+	c.fails(fmt.Sprintf("format %d would stop", u.format+2), c.newer, "finalize", "--dir", c.Dir, "--yes", "--format", fmt.Sprint(u.format+2))
 
 	c.succeeds(c.newer, "finalize", "--dir", c.Dir, "--yes")
 	c.succeeds(c.older, "submit", "--dir", c.Dir, "after")
@@ -89,17 +97,19 @@ func TestOldProgramsAreNamedFirstAndThenStopWithoutHarm(t *testing.T) {
 	for _, p := range []*process.Process{c.Processes[oldCore], c.Processes[oldReceiver], reader, writer} {
 		c.stopsAsTooOld(p)
 	}
-	c.embeddedReceiverStops(c.Nodes[oldReceiver].Name)
+	if u.format == uint32(stream.Latest) {
+		c.embeddedReceiverStops(c.Nodes[oldReceiver].Name)
+	}
 	c.restart(oldCore, c.newer)
 	c.roll(c.newer, oldReceiver)
 	c.allDeliver("before\nafter\n", c.newer)
 
 	c.succeeds(c.newer, "archive", "--dir", c.Dir, "--to", c.archive())
 	c.leavesAlone(c.archive(), func() {
-		c.fails(tooOld, c.older, "archive", "--dir", c.Dir, "--to", c.archive(), "--repair")
-		c.fails(tooOld, c.older, "verify", "--archive", c.archive())
-		c.fails(tooOld, c.older, "export", "--archive", c.archive())
-		c.fails(tooOld, c.older, "restore", "--from", c.archive(), "--data-dir", t.TempDir(),
+		c.fails(c.tooOld(), c.older, "archive", "--dir", c.Dir, "--to", c.archive(), "--repair")
+		c.fails(c.tooOld(), c.older, "verify", "--archive", c.archive())
+		c.fails(c.tooOld(), c.older, "export", "--archive", c.archive())
+		c.fails(c.tooOld(), c.older, "restore", "--from", c.archive(), "--data-dir", t.TempDir(),
 			"--credentials", c.credentials("core-1"))
 	})
 	c.succeeds(c.newer, "verify", "--archive", c.archive())
@@ -109,8 +119,8 @@ func TestOldProgramsAreNamedFirstAndThenStopWithoutHarm(t *testing.T) {
 	c.leavesAlone(data, func() {
 		c.restart(0, c.older)
 		c.stopsAsTooOld(c.Processes[0])
-		c.fails(tooOld, c.older, "export", "--data-dir", data)
-		c.fails(tooOld, c.older, "backup", "--data-dir", data, "--to", t.TempDir())
+		c.fails(c.tooOld(), c.older, "export", "--data-dir", data)
+		c.fails(c.tooOld(), c.older, "backup", "--data-dir", data, "--to", t.TempDir())
 	})
 	c.must(os.RemoveAll(data))
 	c.restart(0, c.older)
@@ -131,15 +141,18 @@ func (c *cluster) embeddedReceiverStops(name string) {
 			c.Errorf("an embedded receiver yields %+v and %v", command, err)
 		}
 	}
-	if waiting := receiver.Status().GetWaitingFor(); !strings.Contains(waiting, tooOld) {
+	if waiting := receiver.Status().GetWaitingFor(); !strings.Contains(waiting, c.tooOld()) {
 		c.Errorf("its status says %q", waiting)
 	}
 	c.must(receiver.Close())
 }
 
 func TestARestoreHasTheFormatOfItsMoment(t *testing.T) {
-	processtest.Parallel(t, processtest.SmallCluster)
-	c := startCluster(t, 1, 0)
+	forEachUpgrade(t, processtest.SmallCluster, restoreToEitherFormat)
+}
+
+func restoreToEitherFormat(t *testing.T, u upgrade) {
+	c := startCluster(t, u, 1, 0)
 	core := c.Nodes[0]
 	c.roll(c.newer)
 	c.succeeds(c.newer, "submit", "--dir", c.Dir, "before")
@@ -149,7 +162,7 @@ func TestARestoreHasTheFormatOfItsMoment(t *testing.T) {
 	for _, to := range []struct {
 		index, program, commands string
 		format                   uint32
-	}{{"2", c.newer, "before\nafter\n", 6}, {"1", c.older, "before\n", 5}} {
+	}{{"2", c.newer, "before\nafter\n", u.format + 1}, {"1", c.older, "before\n", u.format}} {
 		c.Processes[0].Stop()
 		c.must(os.RemoveAll(core.DataDir))
 		c.succeeds(c.newer, "restore", "--from", c.archive(), "--until-index", to.index, "--data-dir", core.DataDir,

@@ -46,13 +46,19 @@ func Parallel(t *testing.T, need int) {
 
 // program is built when a test first asks for it.
 type program struct {
-	tags   string
+	tags string
+	// commit is empty for the code as it is.
+	commit string
 	once   sync.Once
 	folder string
 	err    error
 }
 
-var release, trial = &program{}, &program{tags: "trialformat"}
+var (
+	release, trial = &program{}, &program{tags: "trialformat"}
+	// lastRelease is v0.4.0.
+	lastRelease = &program{commit: "d2d31f6326d773bf37ff8beeff018e7985530459"}
+)
 
 func (p *program) build() (err error) {
 	p.folder, err = os.MkdirTemp("", "tidewater-program")
@@ -64,7 +70,23 @@ func (p *program) build() (err error) {
 	if loan.Spoils {
 		tags += ",spoil"
 	}
-	output, err := exec.Command("go", "build", "-tags", tags, "-o", p.folder, main).CombinedOutput()
+	source := "."
+	if p.commit != "" {
+		source = filepath.Join(p.folder, "source")
+		if err := checkOut(p.commit, source); err != nil {
+			return err
+		}
+	}
+	return run("go", "-C", source, "build", "-tags", tags, "-o", p.folder, main)
+}
+
+func checkOut(commit, folder string) error {
+	const script = `git clone --shared --no-checkout "$(git rev-parse --git-common-dir)" "$1" && git -C "$1" checkout "$0"`
+	return run("sh", "-c", script, commit, folder)
+}
+
+func run(name string, args ...string) error {
+	output, err := exec.Command(name, args...).CombinedOutput()
 	if err != nil {
 		return fmt.Errorf("building the program: %w: %s", err, output)
 	}
@@ -87,10 +109,18 @@ func Program(t testing.TB) string { return release.path(t) }
 // TrialProgram is Program for a build that also has a later format.
 func TrialProgram(t testing.TB) string { return trial.path(t) }
 
+// LastRelease is Program for the last release. It skips the test in a copy of the code that lacks the history.
+func LastRelease(t testing.TB) string {
+	if run("git", "cat-file", "-e", lastRelease.commit) != nil {
+		t.Skip("needs git, and a clone with the commit " + lastRelease.commit)
+	}
+	return lastRelease.path(t)
+}
+
 // Main runs a package's tests, and then removes the programs.
 func Main(m *testing.M) {
 	m.Run()
-	for _, p := range []*program{release, trial} {
+	for _, p := range []*program{release, trial, lastRelease} {
 		_ = os.RemoveAll(p.folder) // It is only a temporary folder.
 	}
 }
