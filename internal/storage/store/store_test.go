@@ -76,7 +76,7 @@ func TestWrongFoldersAreRefused(t *testing.T) {
 	}
 	files := r.fs.Snapshot("/data")
 	half := files["meta"][:len(files["meta"])/2]
-	half[len("tidewater log")] = 6
+	half[len("tidewater log")] = byte(stream.Latest + 1)
 	r.fs.Replace("/data", files)
 	r.must(openError(r.config)) // The second copy is good.
 
