@@ -81,8 +81,11 @@ func (n *Node) learnFrom(checkpoint stream.Header) (news bool) {
 		}
 		values = append(values, record.Accept{Slot: at, Ballot: decided, Value: s.accepted.Value})
 		trail, news = s.accepted.Value.Trail(trail), news || !s.chosen
+		if trail == 0 { // No later trail depends on this value.
+			return false
+		}
 	}
-	if trail == 0 || trail != checkpoint.Lease.Trail || branch != checkpoint.Branch {
+	if trail != checkpoint.Lease.Trail || branch != checkpoint.Branch {
 		return false
 	}
 	n.learn(values...)

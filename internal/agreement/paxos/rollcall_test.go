@@ -92,3 +92,40 @@ func TestAHoleThatMayPassShowsNoLoss(t *testing.T) {
 		}
 	}
 }
+
+// A trail begins with the first step, so it says nothing of the values of formats 1 and 2 before that.
+func TestATrailProvesNoVoteFromBeforeItsFirstStep(t *testing.T) {
+	ballot := func(round uint64) record.Ballot { return record.Ballot{Round: round, Run: 99} }
+	stepped := record.Accept{Slot: 2, Ballot: ballot(1), Value: record.Value{Seal: true, Step: record.Step{After: 1}}}
+	votedFor := func(number, round uint64) record.State {
+		batch := record.Batch{ID: record.BatchID{Run: 99, Seq: number}, Entries: stream.AppendEntry(nil, stream.Entry{Seq: number})}
+		first := record.Accept{Slot: 1, Ballot: ballot(round), Value: record.Value{Batches: []record.BatchID{batch.ID}}}
+		return record.State{
+			Sure: true, Voter: record.Voter{Whole: true, Promised: ballot(round)},
+			Batches: []record.Batch{batch}, Accepts: []record.Accept{first, stepped},
+		}
+	}
+	s := newScript(t, 3)
+	s.boot(0, votedFor(8, 2))
+	s.boot(1, votedFor(8, 2))
+	s.boot(2, votedFor(7, 1))
+	s.elect(0, 1)
+	s.expect(1, 8)
+	s.cores[0].lackFirstBlock(true)
+	s.cores[1].lackFirstBlock(true)
+	s.cores[1].cuts = s.cores[1].cuts[:1]
+	s.offerLeaps()
+	serve := s.loses
+	s.loses = func(to record.Core, m paxos.Message) bool {
+		if status, ok := m.(*paxos.Status); ok {
+			status.Dropped = status.Applied
+		}
+		return serve(to, m)
+	}
+	m := s.cores[2]
+	m.policy.parent = paxos.Only(1)
+	s.talk(s.all()...)
+	if s.expect(2); m.said.LastBlock == 0 {
+		t.Error("it has not leapt")
+	}
+}
