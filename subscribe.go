@@ -44,6 +44,8 @@ type Command struct {
 	Restores uint64
 	// Proof is that of the position after it.
 	Proof string
+	// Format is the one that was in force when it was ordered, or 0 for formats 1 to 4. The rules of leases go by it.
+	Format int
 }
 
 // MaxLeaseDrift is the share by which LeaseTime may run fast. That is the error of the cores'
@@ -233,7 +235,7 @@ func (r Reader) updates(ctx context.Context, from Position, copyData bool) iter.
 				}
 				batch = append(batch, Command{Index: index, Epoch: epoch, Client: uint64(e.Client), Seq: e.Seq, Data: e.Data,
 					Sender: senders.Name(e.Client, e.Sender), Key: e.Key, Time: at, LeaseTime: leaseAt,
-					Restores: run.Restores, Proof: run.Proof})
+					Restores: run.Restores, Proof: run.Proof, Format: int(run.Format)})
 			}
 			return uint64(len(batch)) == run.NextIndex()-run.From || run.WellFormed()
 		})

@@ -3,7 +3,6 @@ package lease
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -22,6 +21,7 @@ type Claim struct {
 	TTL          time.Duration
 	// ID, if set, is unique to the attempt. A Claim with the same ID, at any replica, keeps
 	// its place in line or extends its lease. It is then up to the caller to [Client.Withdraw].
+	// Once it is withdrawn, or its lease released, a repeat fails with [ErrEnded].
 	ID string
 	// Patience is how long to wait in line. With 0 the Claim fails at once if the name is
 	// taken, and with [Forever] only the context bounds it.
@@ -29,7 +29,7 @@ type Claim struct {
 }
 
 func (c Claim) request() request {
-	return request{Op: acquire, Name: c.Name, Holder: c.Holder, Millis: millis(c.TTL), ID: cmp.Or(c.ID, rand.Text())}
+	return request{Op: acquire, Name: c.Name, Holder: c.Holder, Millis: millis(c.TTL), ID: cmp.Or(c.ID, ownID())}
 }
 
 // Forever is the Patience of a caller who does not give up.
@@ -89,13 +89,11 @@ func (c *Client) takeInTurn(ctx, patient context.Context, r *request) (Grant, er
 	}
 }
 
-// checkID refuses a request that the table would grant, and obtain would then have to deny.
+// checkID refuses a request that the table would grant in format 5, and obtain would then have to deny.
 func (c *Client) checkID(ctx context.Context, r request) (err error) {
 	_ = c.replica.Await(ctx, func(p replica.Progress) bool { // The request reports a replica that has ended.
 		if l, held := c.table.Current(r.Name, p); held && c.table.byName[r.Name].ID == r.ID && l.Holder != r.Holder {
 			err = errIDOf(l.Holder)
-		} else if c.table.older.has(r) {
-			err = errWithdrawn
 		}
 		return true
 	})

@@ -50,10 +50,9 @@ func (c *Client) obtain(ctx context.Context, r request) (Lease, error) {
 		return Lease{}, err
 	}
 	var grant change
-	var known, withdrawn bool
+	var known bool
 	err = c.replica.Await(ctx, func(replica.Progress) bool {
 		grant, known = c.table.changeAt(result.Index)
-		withdrawn = r.Op == acquire && c.table.older.has(r)
 		return true
 	})
 	if err == nil && !known {
@@ -62,11 +61,7 @@ func (c *Client) obtain(ctx context.Context, r request) (Lease, error) {
 	if err != nil {
 		return Lease{}, fmt.Errorf("%w: reading the lease that command %d was given: %w", tidewater.ErrUnknown, result.Index, err)
 	}
-	switch {
-	case withdrawn:
-		c.abandon(withdrawalOf(r.Name, r.ID), time.Duration(r.Millis)*time.Millisecond, nil)
-		return Lease{}, errWithdrawn
-	case r.Op == acquire && grant.lease.Holder != r.Holder: // The table takes any request with the id for a repeat.
+	if r.Op == acquire && grant.lease.Holder != r.Holder { // Format 5 takes any request with the id for a repeat.
 		return Lease{}, errIDOf(grant.lease.Holder)
 	}
 	return grant.lease, nil

@@ -3,7 +3,6 @@ package lease
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"sync/atomic"
@@ -40,7 +39,7 @@ func (c *Client) Hold(ctx context.Context, name, holder string, ttl time.Duratio
 	if ttl < MinHoldTTL {
 		return fmt.Errorf("%w: Hold takes a time to live of %v or more, not %v", ErrInvalid, MinHoldTTL, ttl)
 	}
-	claim := Claim{Name: name, Holder: holder, TTL: ttl, ID: rand.Text(), Patience: Forever}
+	claim := Claim{Name: name, Holder: holder, TTL: ttl, ID: ownID(), Patience: Forever}
 	if err := cmp.Or(claim.request().check(), ctx.Err()); err != nil {
 		return err
 	}

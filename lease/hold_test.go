@@ -66,7 +66,7 @@ func (s *simulated) SubmitKeyed(ctx context.Context, _ string, data []byte) (rep
 func (s *simulated) apply(data []byte) replica.Result[error] {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	command := tidewater.Command{Index: s.progress.Next.Index, Time: time.Now(), LeaseTime: time.Now().Add(-time.Hour), Data: data}
+	command := tidewater.Command{Index: s.progress.Next.Index, Time: time.Now(), LeaseTime: time.Now().Add(-time.Hour), Data: data, Format: 6}
 	s.progress = replica.Progress{Next: command.Next(), Time: command.Time, LeaseTime: command.LeaseTime}
 	close(s.changed)
 	s.changed = make(chan struct{})

@@ -1,6 +1,7 @@
 package lease_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"tidewater.example/tidewater"
 	"tidewater.example/tidewater/internal/rigs/knownbug"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/internal/server/core/coretest"
@@ -112,7 +114,7 @@ func TestAWithdrawnClaimFailsAfterManyOtherWithdrawals(t *testing.T) {
 			t.Fatal(err)
 		}
 		_, err = client.Claim(t.Context(), lease.Claim{Name: "route", Holder: "bob", TTL: time.Hour, ID: "0"})
-		if l, held := s.lease(); held || !errors.Is(err, lease.ErrEnded) || s.progress.Next.Index != 4201 {
+		if l, held := s.lease(); held || !errors.Is(err, lease.ErrEnded) {
 			t.Errorf("the claim ended with %v, and left %+v", err, l)
 		}
 		time.Sleep(25 * time.Hour)
@@ -178,18 +180,66 @@ func TestAWithdrawalIsNeverForgotten(t *testing.T) {
 }
 
 func TestALateRepeatTakesNoNameAfterItsRelease(t *testing.T) {
-	var failure error
-	simulate(t, func(t *testing.T, _ *simulated, client *lease.Client) {
-		claim := lease.Claim{Name: "route", Holder: "ada", TTL: time.Hour, ID: "1"}
+	virtual.Test(t, func(t *testing.T) {
+		cluster := coretest.Start(t)
+		client, claim := join(t, cluster), lease.Claim{Name: "route", Holder: "ada", TTL: time.Hour, ID: "1"}
 		grant, err := client.Claim(t.Context(), claim)
 		if err := errors.Join(err, client.Release(t.Context(), grant.Lease)); err != nil {
 			t.Fatal(err)
 		}
-		if _, err := client.Claim(t.Context(), claim); err == nil {
-			failure = errors.New("the repeat was granted")
+		if _, err := join(t, cluster).Claim(t.Context(), claim); !errors.Is(err, lease.ErrEnded) {
+			t.Errorf("the repeat ended with %v", err)
+		}
+		if _, err := client.Acquire(t.Context(), "route", "bob", time.Hour); err != nil {
+			t.Errorf("the next caller got %v", err)
 		}
 	})
-	knownbug.Always(t, "A repeated `Acquire` can take the name again after `Release`", failure)
+}
+
+func TestEachRequestIsJudgedByItsOwnFormat(t *testing.T) {
+	const release = `{"lease":"release","name":"a","token":"1800000000000000"}`
+	manyWithdrawals := []string{withdraw("ada")}
+	for i := range 4096 {
+		manyWithdrawals = append(manyWithdrawals, withdraw(fmt.Sprint(i)))
+	}
+	for name, c := range map[string]struct {
+		before    []string
+		last      string
+		inFormat6 error
+	}{
+		"released":       {[]string{wait("ada"), release}, wait("ada"), lease.ErrEnded},
+		"withdrawn":      {manyWithdrawals, wait("ada"), lease.ErrEnded},
+		"another holder": {[]string{wait("ada")}, `{"lease":"acquire","name":"a","holder":"bob","id":"ada","ttl_ms":9000}`, lease.ErrInvalid},
+	} {
+		for format, want := range map[int]error{5: nil, 6: c.inFormat6} {
+			var table, loaded lease.Table
+			command := tidewater.Command{Time: at(0), LeaseTime: at(0), Format: format}
+			for _, data := range c.before {
+				command.Index, command.Data = command.Index+1, []byte(data)
+				if err := table.Apply(command); err != nil {
+					t.Fatal(name, err)
+				}
+			}
+			text, err := table.Clone().MarshalJSON()
+			if err := errors.Join(err, loaded.UnmarshalJSON(text)); err != nil {
+				t.Fatal(err)
+			}
+			command.Index, command.Data = command.Index+1, []byte(c.last)
+			if a, b := table.Apply(command), loaded.Apply(command); !errors.Is(a, want) || !errors.Is(b, want) {
+				t.Errorf("%s, in format %d: got %v, and %v after a snapshot; want %v", name, format, a, b, want)
+			}
+		}
+	}
+}
+
+func TestAClientsOwnAttemptsLeaveNothingInTheTable(t *testing.T) {
+	simulate(t, func(t *testing.T, s *simulated, client *lease.Client) {
+		l, err := client.Acquire(t.Context(), "route", "ada", time.Hour)
+		err = errors.Join(err, client.Release(t.Context(), l))
+		if text, _ := s.table.MarshalJSON(); err != nil || bytes.Contains(text, []byte("released")) {
+			t.Errorf("the table is %s: %v", text, err)
+		}
+	})
 }
 
 func TestARequestWithoutItsKeyIsObeyedOrRefused(t *testing.T) {

@@ -14,10 +14,9 @@ import (
 // it is just the list of its entries, as in format 2.
 type stored struct {
 	tokens
-	Withdrawn withdrawals       `json:"withdrawn,omitempty"`
-	Older     []olderWithdrawal `json:"withdrawn_before,omitempty"`
-	Restores  uint64            `json:"restores,omitempty"`
-	Entries   []*entry          `json:"leases"`
+	ended
+	Restores uint64   `json:"restores,omitempty"`
+	Entries  []*entry `json:"leases"`
 }
 
 func (s stored) isJustAList() bool { return s.Last == 0 && len(s.Withdrawn) == 0 && s.Restores == 0 }
@@ -26,7 +25,7 @@ func (s stored) isJustAList() bool { return s.Last == 0 && len(s.Withdrawn) == 0
 func (t *Table) MarshalJSON() ([]byte, error) {
 	entries := append([]*entry{}, t.byEnd...)
 	slices.SortFunc(entries, func(a, b *entry) int { return cmp.Or(cmp.Compare(a.Token, b.Token), cmp.Compare(a.Name, b.Name)) })
-	s := stored{t.tokens, t.withdrawn, t.older.list, t.restores, entries}
+	s := stored{t.tokens, t.ended, t.restores, entries}
 	if s.isJustAList() {
 		return json.Marshal(entries)
 	}
@@ -48,8 +47,7 @@ func (t *Table) UnmarshalJSON(text []byte) error {
 	if err != nil {
 		return fmt.Errorf("not a table of leases: %w", err)
 	}
-	loaded := Table{OnExpire: t.OnExpire, tokens: s.tokens, withdrawn: s.Withdrawn, restores: s.Restores, recent: new(changes)}
-	loaded.older.list = s.Older
+	loaded := Table{OnExpire: t.OnExpire, tokens: s.tokens, ended: s.ended, restores: s.Restores, recent: new(changes)}
 	for i, e := range s.Entries {
 		if e == nil || !e.held() && len(e.Line) == 0 || slices.Contains(e.Line, nil) || loaded.byName[e.Name] != nil {
 			return fmt.Errorf("not a table of leases: entry %d has no token, or its name comes twice", i+1)
@@ -62,8 +60,7 @@ func (t *Table) UnmarshalJSON(text []byte) error {
 
 // Clone returns a copy that shares nothing with t, and has no OnExpire.
 func (t *Table) Clone() *Table {
-	c := &Table{tokens: t.tokens, withdrawn: slices.Clone(t.withdrawn), restores: t.restores}
-	c.older.list = slices.Clone(t.older.list)
+	c := &Table{tokens: t.tokens, ended: t.ended.clone(), restores: t.restores}
 	for _, e := range t.byEnd {
 		c.add(e.clone())
 	}

@@ -77,20 +77,18 @@ type Table struct {
 	// command whose lease time is not before its end. All replicas make the same calls.
 	OnExpire func(Lease)
 
-	byName    map[string]*entry
-	byEnd     queue
-	tokens    tokens
-	withdrawn withdrawals
-	older     olderWithdrawals
-	restores  uint64   // as of the last command
-	recent    *changes // is no part of the replicated state
+	byName   map[string]*entry
+	byEnd    queue
+	tokens   tokens
+	ended    ended
+	restores uint64   // as of the last command
+	recent   *changes // is no part of the replicated state
 }
 
 // Apply ends the leases that have run out by the command's time, and then obeys the
 // command. The verdict is nil, a [*HeldError], [ErrEnded], [ErrInvalid] or [ErrNotLease].
 //
-// A command without a LeaseTime is from a log of an earlier format. It is judged by
-// the rules of its day.
+// Each command is judged by the rules of its own format, so pass it on whole.
 func (t *Table) Apply(command tidewater.Command) error {
 	t.noteRestores(command.Restores)
 	at := leaseTime(command.LeaseTime, command.Time)
@@ -110,14 +108,21 @@ func (t *Table) Apply(command tidewater.Command) error {
 	if command.Time.IsZero() {
 		return fmt.Errorf("%w: the command has no time", ErrInvalid)
 	}
+	e := t.byName[r.Name]
 	if r.Op == withdraw {
-		t.noteWithdrawal(r, at)
+		t.ended.noteWithdrawal(r, command)
+	} else if r.Op == release && e != nil && e.hasToken(r.Token) {
+		t.ended.noteRelease(e, command)
 	}
-	switch e := t.byName[r.Name]; {
-	case r.Op == acquire && t.withdrawn.has(r):
-		return errWithdrawn
+	return t.obey(r, e, command)
+}
+
+// obey takes a request, and its name's entry, which may be nil.
+func (t *Table) obey(r request, e *entry, command tidewater.Command) error {
+	at := leaseTime(command.LeaseTime, command.Time)
+	switch {
 	case r.Op == acquire:
-		return t.acquire(r, command)
+		return t.acquire(r, e, command)
 	case r.Op == withdraw && e == nil:
 		return nil
 	case r.Op == withdraw && e.ID != r.ID:
@@ -150,13 +155,17 @@ func (t *Table) noteRestores(restores uint64) {
 	}
 }
 
-func (t *Table) acquire(r request, command tidewater.Command) error {
-	e := t.byName[r.Name]
+func (t *Table) acquire(r request, e *entry, command tidewater.Command) error {
 	switch {
+	case t.ended.has(r):
+		return errAttemptEnded
 	case e == nil:
 		e = &entry{Lease: Lease{Name: r.Name}}
 		t.add(e)
 	case r.ID != "" && r.ID == e.ID && !e.Void: // asked again, so it extends the lease
+		if hasFormat6(command) && r.Holder != e.Holder {
+			return errIDOf(e.Holder)
+		}
 	case e.held() || e.turnOf(r.ID).After(command.LeaseTime):
 		if r.TurnMillis > 0 {
 			e.join(r.ID, r.TurnMillis)

@@ -21,7 +21,7 @@ type Filter struct {
 func (f *Filter) Of(epoch stream.Epoch, block stream.Block) []tidewater.Command {
 	c := tidewater.Command{
 		Epoch: epoch.NumberBefore(block.Branch, block.NextIndex()), Time: block.Time.UTC(), LeaseTime: block.Lease.Time.UTC(),
-		Restores: block.Restores, Proof: subscribe.ProofText(block.Proof()),
+		Restores: block.Restores, Proof: subscribe.ProofText(block.Proof()), Format: int(block.Format),
 	}
 	f.batch = f.batch[:0]
 	for index, e := range block.Commands {
