@@ -146,7 +146,7 @@ func Start(ctx context.Context, config Config) (_ *Core, err error) {
 	}
 	c.tracer = tracer{tell: config.Trace, name: c.name}
 	disk := &vfs.Patient{FS: cmp.Or[vfs.FS](config.FS, vfs.OS{})} // What a start cannot read costs the core its votes.
-	whole, err := c.openLog(disk)
+	whole, err := c.awaitLog(ctx, disk)
 	if err != nil {
 		return nil, err
 	}

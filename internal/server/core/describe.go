@@ -26,6 +26,7 @@ func (c *Core) describe(status *v1.NodeStatus) {
 		Leading: v.Me().Leading && inTouch, Voting: v.Voters().Has(c.self) && c.machine.Seated(), Generation: list.Generation, Listed: list.Listed,
 		DiskUsedBytes: uint64(s.space.used), DiskFreeBytes: uint64(s.space.free),
 		DiskReserveBytes: uint64(s.space.reserve), DiskLow: s.space.low, DiskHangs: s.stalls.hung,
+		Whole: c.machine.Recovery().Whole.Has(c.self) && !c.machine.Ended(),
 	}
 	status.Agreement, status.LastIndex, status.Counters.BallotsWon = a, c.machine.LastIndex(), s.ballotsWon
 	if status.WaitingFor = s.waiting; s.reviewedAt == 0 {

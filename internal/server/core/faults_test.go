@@ -9,7 +9,6 @@ import (
 	"time"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
-	"tidewater.example/tidewater/internal/rigs/knownbug"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/internal/server/core"
 	"tidewater.example/tidewater/internal/storage/vfs"
@@ -50,31 +49,68 @@ func TestACoreForgetsTheHolesOfReadsThatNoLongerFail(t *testing.T) {
 	})
 }
 
+// failLastSegment returns the disk of a core that is down, on which every read of its last segment fails.
+func (c *cluster) failLastSegment(i int) *faultfs.Worn {
+	var last string
+	for name := range c.disks[i].Snapshot(dataDir) {
+		if strings.HasSuffix(name, ".log") {
+			last = max(last, name)
+		}
+	}
+	worn := &faultfs.Worn{FS: c.disks[i]}
+	worn.FailReads(last, syscall.EIO)
+	return worn
+}
+
 func TestACoreWhoseLastSegmentIsUnreadableRepairsItself(t *testing.T) {
-	var failure error
+	for name, stop := range map[string]func(*cluster){
+		"beside cores that vote": func(c *cluster) { c.stop(0) },
+		"after a blackout": func(c *cluster) {
+			c.stop(0, 1, 2)
+			for _, disk := range c.disks {
+				disk.PowerCut()
+			}
+			c.start(1)
+			c.start(2)
+		},
+	} {
+		virtual.Run(t, name, func(t *testing.T) {
+			c := newCluster(t, 3)
+			c.submit(c.dial(), 10, 10)
+			c.awaitStored(0)
+			stop(c)
+			c.must(c.startWorn(0, c.failLastSegment(0)))
+			c.awaitReady(0)
+			c.check(0, 1)
+		})
+	}
+}
+
+func (c *cluster) startWorn(i int, disk *faultfs.Worn) error {
+	config := c.config(i)
+	config.FS = disk
+	started, err := core.Start(c.ctx, config)
+	if err == nil {
+		c.cores[i] = started
+	}
+	return err
+}
+
+func TestMostCoresWaitForTheirStorageHoweverLongItIsAway(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		c := newCluster(t, 3)
 		c.submit(c.dial(), 10, 10)
-		c.awaitStored(0)
-		c.stop(0)
-		var last string
-		for name := range c.disks[0].Snapshot(dataDir) {
-			if strings.HasSuffix(name, ".log") {
-				last = max(last, name)
-			}
+		c.stop(0, 1)
+		started := make(chan error)
+		for i := range 2 {
+			worn := c.failLastSegment(i)
+			time.AfterFunc(3*vfs.FaultPatience, func() { worn.FailReads("", nil) })
+			go func() { started <- c.startWorn(i, worn) }()
 		}
-		worn, config := &faultfs.Worn{FS: c.disks[0]}, c.config(0)
-		worn.FailReads(last, syscall.EIO)
-		config.FS = worn
-		started, err := core.Start(c.ctx, config)
-		if errors.Is(err, syscall.EIO) {
-			failure = err
-			return
+		c.must(errors.Join(<-started, <-started))
+		for i := range c.cores {
+			c.awaitReady(i)
+			c.check(i, 1)
 		}
-		c.must(err)
-		c.cores[0] = started
-		c.awaitReady(0)
-		c.check(0, 1)
 	})
-	knownbug.Always(t, "A core whose last segment is unreadable does not repair itself", failure)
 }

@@ -7,8 +7,6 @@ import (
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/agreement/facts"
-	"tidewater.example/tidewater/internal/network/identity"
-	"tidewater.example/tidewater/internal/operator/admin"
 )
 
 // trimOnRequest serves an operator's call.
@@ -23,8 +21,7 @@ func (c *Core) trimOnRequest(ctx context.Context, r *v1.TrimRequest) (oldestInde
 
 // checkStrandsNobody refuses a trim about which the command line would ask.
 func (c *Core) checkStrandsNobody(ctx context.Context, r *v1.TrimRequest) error {
-	targets := []admin.Target{{Role: identity.Core, Address: c.node.Address()}} // Its status names the others.
-	report := admin.Client{Credentials: c.node.Credentials(), Network: c.node.Network()}.Survey(ctx, targets, true)
+	report := c.surveyCores(ctx, true, c.node.Address())
 	if report.Voting == 0 {
 		return errors.New("nothing was trimmed: no core that votes has said who still needs these commands; try again")
 	}

@@ -16,7 +16,7 @@ import (
 const maxMetaBytes = 512 << 20
 
 // readTwice reads a file of two equal halves from the disk. A half that the disk
-// cannot read is left zero, which fails its checksum, unless it can read neither.
+// cannot read is left zero, which fails its checksum, if the other is good.
 func (f folder) readTwice(name string) (data []byte, err error) {
 	file, err := f.fs.Open(f.path(name))
 	if err != nil {
@@ -32,14 +32,21 @@ func (f folder) readTwice(name string) (data []byte, err error) {
 		return nil, fmt.Errorf("%s: %w", f.path(name), err)
 	}
 	data = make([]byte, size)
-	spare := true
+	var fault error
+	good := false
 	for _, half := range [][2]int64{{0, size / 2}, {size / 2, size}} {
-		if _, err := file.ReadAt(data[half[0]:half[1]], half[0]); vfs.IsFault(err) && spare {
-			spare = false
-			clear(data[half[0]:half[1]])
+		part := data[half[0]:half[1]]
+		if _, err := file.ReadAt(part, half[0]); vfs.IsFault(err) {
+			fault = err
+			clear(part)
 		} else if err != nil {
 			return nil, err
+		} else {
+			good = good || unseal(part).Err() == nil
 		}
+	}
+	if fault != nil && !good {
+		return nil, fault
 	}
 	return data, nil
 }
@@ -128,18 +135,22 @@ func (l *Log) MendTail(rest func() error) (damaged bool, _ error) {
 }
 
 // MendCheckpoints reads the checkpoints from the disk, mends or drops those that are
-// damaged, and returns their names. After each it calls rest, whose error ends it.
+// damaged, and returns their names. After each it calls rest, whose error ends it. A fault does not.
 func (l *Log) MendCheckpoints(rest func() error) (names []string, _ error) {
+	var fault error
 	for _, file := range l.currentCheckpoints() {
 		damaged, err := l.mendCheckpoint(file)
 		if damaged {
 			names = append(names, file.name())
 		}
+		if vfs.IsFault(err) {
+			fault, err = err, nil
+		}
 		if err := errors.Join(l.explain(err), rest()); err != nil {
 			return names, err
 		}
 	}
-	return names, nil
+	return names, l.explain(fault)
 }
 
 // evict drops a file from the page cache. The read that follows meets any error.

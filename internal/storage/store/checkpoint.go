@@ -14,6 +14,7 @@ import (
 	"tidewater.example/tidewater/internal/agreement/record"
 	"tidewater.example/tidewater/internal/base/assert"
 	"tidewater.example/tidewater/internal/base/codec"
+	"tidewater.example/tidewater/internal/storage/vfs"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -87,8 +88,12 @@ func (l *Log) CheckpointFrom(block uint64) (record.Rebase, error) {
 	return record.Rebase{}, fmt.Errorf("a checkpoint after block %d is %w", block, ErrNotYet)
 }
 
+// readCheckpoint returns an error that matches ErrDamaged if neither half is good. Unless that is proven, it is a fault too.
 func (f folder) readCheckpoint(file checkpointFile) (record.Rebase, error) {
 	data, err := f.readTwice(file.name())
+	if vfs.IsFault(err) {
+		return record.Rebase{}, fmt.Errorf("the file %s is out of reach or %w: %w", file.name(), ErrDamaged, err)
+	}
 	if err != nil && !isDamage(err) {
 		return record.Rebase{}, err
 	}
@@ -132,7 +137,10 @@ func (l *Log) writeCheckpoint(c record.Rebase) error {
 	defer l.mu.Unlock()
 	_, later := splitCheckpoints(l.checkpoints, file.block)
 	assert.That(len(later) == 0, "checkpoints rise")
-	l.checkpoints = append(l.checkpoints, file)
+	between, _ := splitCheckpoints(l.passedOver, file.block)
+	_, between = splitCheckpoints(between, l.meta.gone())
+	_, l.passedOver = splitCheckpoints(l.passedOver, file.block+1)
+	l.checkpoints = append(append(l.checkpoints, between...), file)
 	return nil
 }
 
@@ -170,7 +178,7 @@ func (l *Log) dropCheckpoint(file checkpointFile) error {
 }
 
 // mendCheckpoint reports whether a checkpoint's file is damaged or gone. It then writes
-// that again, from its good half or from memory, or else does without it.
+// that again, from its good half or from memory, or else does without it. One that it cannot read stays.
 func (l *Log) mendCheckpoint(file checkpointFile) (damaged bool, _ error) {
 	l.metaMu.Lock()
 	defer l.metaMu.Unlock()
@@ -184,6 +192,9 @@ func (l *Log) mendCheckpoint(file checkpointFile) (damaged bool, _ error) {
 	c := l.checkpoint
 	if file.block != c.Header.Number {
 		c, err = l.readCheckpoint(file)
+		if vfs.IsFault(err) {
+			return false, err
+		}
 		if errors.Is(err, ErrDamaged) {
 			return true, l.dropCheckpoint(file)
 		}
@@ -206,6 +217,9 @@ func (l *Log) loadCheckpoint() error {
 	}
 	for _, file := range candidates {
 		c, err := l.readCheckpoint(file)
+		if vfs.IsFault(err) && file.block <= l.last.Number {
+			l.passedOver = slices.Insert(l.passedOver, 0, file)
+		}
 		stored, _, storedErr := l.readStored(file.block, nil)
 		if errors.Is(err, ErrDamaged) || (err == nil && storedErr == nil && stored.Header != c.Header) {
 			continue

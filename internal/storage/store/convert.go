@@ -10,6 +10,7 @@ package store
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"maps"
 	"path/filepath"
 	"slices"
@@ -105,12 +106,15 @@ func (l *Log) convert() error {
 		return err
 	}
 	for _, name := range slices.Sorted(maps.Keys(view.made)) {
+		met := l.faults.met.Load()
 		file, err := view.made[name]()
 		if err != nil {
 			return err
 		}
-		_, err = l.copyOpenFile(file, name)
-		if err := errors.Join(err, file.Close()); err != nil {
+		if l.faults.met.Load() != met && l.unread == nil {
+			return errors.Join(fmt.Errorf("%w while the file %s was made; start the core again", ErrUnread, name), file.Close())
+		}
+		if err := errors.Join(l.copyOpenFile(file, name, false), file.Close()); err != nil {
 			return err
 		}
 	}

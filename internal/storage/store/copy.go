@@ -17,24 +17,22 @@ func (f folder) copyFile(from folder, name string) error {
 	if err != nil {
 		return err
 	}
-	unreadable, err := eachChunk(source, func(int64, []byte) error { return nil })
-	if unreadable {
-		err = fmt.Errorf("%s is %w", from.path(name), ErrDamaged)
-	} else if err == nil {
-		_, err = f.copyOpenFile(source, name)
-	}
-	return errors.Join(err, source.Close())
+	return errors.Join(f.copyOpenFile(source, name, false), source.Close())
 }
 
-func (f folder) copyOpenFile(source vfs.File, name string) (unreadable bool, _ error) {
-	file, err := f.publish(name, func(file vfs.File) (err error) {
-		unreadable, err = eachChunk(source, func(at int64, chunk []byte) error { return file.WriteAt(at, chunk) })
+// copyOpenFile gives a name a file's bytes. Unless a part will do, it changes nothing if the disk cannot read them all.
+func (f folder) copyOpenFile(source vfs.File, name string, partWillDo bool) error {
+	file, err := f.publish(name, func(file vfs.File) error {
+		unreadable, err := eachChunk(source, func(at int64, chunk []byte) error { return file.WriteAt(at, chunk) })
+		if err == nil && unreadable && !partWillDo {
+			return fmt.Errorf("%s is %w", f.path(name), ErrDamaged)
+		}
 		return err
 	})
 	if err != nil {
-		return unreadable, err
+		return err
 	}
-	return unreadable, file.Close()
+	return file.Close()
 }
 
 // eachChunk visits a file's bytes, with zeros for the sectors that the disk cannot read.

@@ -135,23 +135,30 @@ func (l *Log) rereadHole(hole record.Hole) error {
 	return nil
 }
 
-// checkStorage ends a start's reading. It fails unless each fault is a bad sector's: the file gives other bytes, and after
-// that the same read fails again. Storage can be away for all cores at once, and a start's verdict cannot be taken back.
-func (l *Log) checkStorage() error {
+// readsFail reports whether a hole may rest on a fault, whether or not that has lasted.
+func (l *Log) readsFail() bool { return l.faults.met.Load() != l.faults.reread.Load() }
+
+// judgeFaults ends a start's reading. It fails if a read that has failed now succeeds.
+func (l *Log) judgeFaults() error {
 	failed := l.faults.failed
 	l.faults.failed, l.faults.starting = nil, false
+	costly := l.damage != nil || l.meta.version < formatVersion // A conversion keeps only what it has read.
 	for _, read := range failed {
-		if err := readEitherEnd(l.faults, read.path); vfs.IsFault(err) && l.damage != nil {
-			return fmt.Errorf("the disk gives nothing of the file %s; check its storage or, if the other cores are well, "+
-				"move the folder away, and the core refills it: %w", filepath.Base(read.path), err)
+		err, name := read.try(l.faults), filepath.Base(read.path)
+		if !vfs.IsFault(err) {
+			return fmt.Errorf("%w for a while in the file %s", ErrUnread, name)
 		}
-		if !vfs.IsFault(read.try(l.faults)) {
-			return fmt.Errorf("reads of the file %s have failed for a while, and nothing was changed; start the core again",
-				filepath.Base(read.path))
+		if costly && l.unread == nil {
+			l.unread = fmt.Errorf("%w in the file %s: %w", ErrUnread, name, err)
 		}
 	}
 	return nil
 }
+
+// Unread returns an error that matches ErrUnread if Begin would give up votes or blocks that may only be out of reach.
+// That cannot be taken back, and storage can be away for all cores at once. Nothing on one disk tells that from a
+// bad sector, so the caller may begin only once it knows that the other cores can make up for the loss.
+func (l *Log) Unread() error { return l.explain(l.unread) }
 
 func (r fileRange) try(fs vfs.FS) error {
 	file, err := fs.Open(r.path)
@@ -160,16 +167,4 @@ func (r fileRange) try(fs vfs.FS) error {
 	}
 	_, err = file.ReadAt(make([]byte, r.length), r.offset)
 	return errors.Join(err, file.Close())
-}
-
-func readEitherEnd(fs vfs.FS, path string) error {
-	file, err := fs.Open(path)
-	if err != nil {
-		return err
-	}
-	size, sizeErr := file.Size()
-	if _, err = file.ReadAt(make([]byte, 1), 0); err != nil && size > 0 {
-		_, err = file.ReadAt(make([]byte, 1), size-1)
-	}
-	return errors.Join(err, sizeErr, file.Close())
 }

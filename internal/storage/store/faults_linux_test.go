@@ -1,6 +1,8 @@
 package store_test
 
 import (
+	"bytes"
+	"errors"
 	"slices"
 	"strings"
 	"syscall"
@@ -146,6 +148,75 @@ func TestAStartLosesNothingWheneverItsStorageReturns(t *testing.T) {
 			}
 			if state := r.open(); !state.Sure {
 				t.Fatalf("reads of %s failed for %d opens, and the next start finds %+v", suffix, opens, state)
+			}
+		}
+	}
+}
+
+// newTrimmedRig has a log with a base that is some blocks before its oldest, and later checkpoints.
+func newTrimmedRig(t *testing.T) (*rig, *faultfs.Worn) {
+	r := newFoundedRig(t)
+	worn := &faultfs.Worn{FS: r.fs}
+	r.config.FS = worn
+	r.restart()
+	for block := 1; block <= 12; block++ {
+		if r.appendBlock("command", 0); block%4 == 0 {
+			r.checkpoint()
+			r.restart()
+		}
+	}
+	r.must(r.log.Trim(r.blocks[7].FirstIndex))
+	return r, worn
+}
+
+func TestNoCheckpointGoesBecauseItCannotBeRead(t *testing.T) {
+	for name, during := range map[string]func(*rig, *faultfs.Worn){
+		"a start": func(r *rig, worn *faultfs.Worn) {
+			worn.FailReads("12-13.checkpoint", syscall.EIO)
+			r.must(r.log.Close())
+			if state := r.open(); !state.Sure || state.Checkpoint.Number != 8 {
+				r.t.Fatalf("the start finds %+v", state)
+			}
+		},
+		"a scrub": func(r *rig, worn *faultfs.Worn) {
+			worn.FailReads(".checkpoint", syscall.EIO)
+			if _, err := r.log.MendCheckpoints(func() error { return nil }); !errors.Is(err, syscall.EIO) {
+				r.t.Errorf("the scrub says %v", err)
+			}
+		},
+		"a repeated trim": func(r *rig, worn *faultfs.Worn) {
+			worn.FailReads(".log", syscall.EIO)
+			r.must(r.log.Trim(r.log.Oldest().FirstIndex))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r, worn := newTrimmedRig(t)
+			before := r.files(".checkpoint")
+			during(r, worn)
+			worn.FailReads("", nil)
+			r.appendBlock("later", 0)
+			r.checkpoint()
+			if got := r.log.Checkpoints(); !slices.Equal(got, []uint64{4, 8, 12, 13}) || len(r.files(".checkpoint")) != len(got) {
+				t.Fatalf("of %v and a new one, the log has %v, and the folder %v", before, got, r.files(".checkpoint"))
+			}
+		})
+	}
+}
+
+func TestAStartThatDoesWithoutUnreadFilesRemovesNone(t *testing.T) {
+	for _, suffix := range []string{".log", ".checkpoint"} {
+		r, worn := newTrimmedRig(t)
+		r.must(r.log.Close())
+		before := r.fs.Snapshot("/data")
+		worn.FailReads(suffix, syscall.EIO)
+		log, _, err := store.Load(r.config)
+		r.must(err)
+		wantError(t, log.Unread(), store.ErrUnread)
+		r.must(errors.Join(log.Begin(), log.Close()))
+		after := r.fs.Snapshot("/data")
+		for name, data := range before {
+			if !bytes.Equal(after[name], data) && !bytes.Equal(after[name+".damaged"], data) {
+				t.Errorf("%s is gone or changed after reads of %s failed", name, suffix)
 			}
 		}
 	}

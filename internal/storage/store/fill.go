@@ -120,7 +120,7 @@ func (l *Log) adoptFiles(files listing) {
 }
 
 // dropPastEnd durably takes from the fills the blocks past the end of the segments, since other blocks may get their
-// numbers. It also removes the checkpoints that the log cannot go on from. It is for the writer.
+// numbers. It also removes the checkpoints that the log is known not to go on from. It is for the writer.
 func (l *Log) dropPastEnd() error {
 	l.metaMu.Lock()
 	defer l.metaMu.Unlock()
@@ -142,14 +142,21 @@ func (l *Log) dropPastEnd() error {
 		fills = append(fills, fill)
 	}
 	checkpoints, later := splitCheckpoints(l.currentCheckpoints(), l.checkpoint.Header.Number+1)
-	for _, c := range later {
-		unwanted = append(unwanted, c.name())
+	_, passedOver := splitCheckpoints(l.passedOver, l.checkpoint.Header.Number+1)
+	l.passedOver, _ = splitCheckpoints(passedOver, next)
+	for _, c := range slices.Concat(later, passedOver) {
+		if !slices.Contains(l.passedOver, c) {
+			unwanted = append(unwanted, c.name())
+		}
 	}
 	l.mu.Lock()
 	l.fills, l.checkpoints = fills, checkpoints
 	l.mu.Unlock()
 	if len(unwanted) == 0 {
 		return nil
+	}
+	if l.unread != nil { // The segments may go on.
+		return l.setAside(unwanted...)
 	}
 	return errors.Join(l.remove(unwanted...), l.fs.SyncDir(l.dir))
 }

@@ -97,10 +97,12 @@ func (r *rig) must(err error) {
 	}
 }
 
+// open starts as a core does whose peers can make up for what it cannot read.
 func (r *rig) open() record.State {
 	r.t.Helper()
-	log, state, err := store.Open(r.config)
+	log, state, err := store.Load(r.config)
 	r.must(err)
+	r.must(log.Begin())
 	r.log, r.model, r.possible = log, modelOf(state), []model{modelOf(state)}
 	return state
 }

@@ -22,7 +22,10 @@ func Open(c Config) (*Log, record.State, error) {
 	if err != nil {
 		return nil, state, err
 	}
-	if err := l.Begin(); err != nil {
+	if err = l.Unread(); err == nil {
+		err = l.Begin()
+	}
+	if err != nil {
 		return nil, record.State{}, errors.Join(err, l.Close())
 	}
 	return l, state, nil
@@ -110,7 +113,7 @@ func (l *Log) open(id Identity, markDir string) (state record.State, err error) 
 	if err := l.rewind(); err != nil {
 		return state, err
 	}
-	if err := l.checkStorage(); err != nil {
+	if err := l.judgeFaults(); err != nil {
 		return state, err
 	}
 	if l.end != end { // It goes on from a checkpoint after the segments.
@@ -136,12 +139,12 @@ func (l *Log) open(id Identity, markDir string) (state record.State, err error) 
 	return l.state(sure), nil
 }
 
-// Begin is the second half of Open. Nothing may rest on the state before it.
+// Begin is the second half of Open. Nothing may rest on the state before it. The caller must have heeded Unread.
 func (l *Log) Begin() error {
 	begin := l.begin
 	l.begin = nil // It holds blocks.
 	err := begin()
-	l.names.atStart = nil
+	l.names.atStart, l.unread = nil, nil
 	return l.explain(err)
 }
 
@@ -227,21 +230,21 @@ func (l *Log) settle(t tail, marked position, sure bool) error {
 			return err
 		}
 	}
-	if err := errors.Join(l.setAside(t.skipped), l.dropPastEnd()); err != nil {
+	if err := errors.Join(l.setAside(t.skipped...), l.dropPastEnd()); err != nil {
 		return err
 	}
 	l.probeJoints()
 	return l.sweep()
 }
 
-// setAside takes segments out of the log for good. The log now goes on from an
-// earlier one, and a later start that saw them in between would read it otherwise.
-func (f folder) setAside(segments []segment) error {
-	if len(segments) == 0 {
+// setAside takes files out of the log for good, and keeps their bytes. The log now goes on from an
+// earlier segment, and a later start that saw them would read it otherwise.
+func (f folder) setAside(names ...string) error {
+	if len(names) == 0 {
 		return nil
 	}
-	for _, s := range segments {
-		if err := f.fs.Rename(f.path(s.name()), f.path(s.name()+damagedSuffix)); err != nil {
+	for _, name := range names {
+		if err := ignoreMissing(f.fs.Rename(f.path(name), f.path(name+damagedSuffix))); err != nil {
 			return err
 		}
 	}
@@ -257,8 +260,8 @@ func (f folder) removeTemporaries() error {
 type tail struct {
 	segment segment // Zero if there is none.
 	opening
-	// skipped are the later ones, whose openings are damaged and which add no block.
-	skipped  []segment
+	// skipped names the later ones, whose openings are damaged and which add no block.
+	skipped  []string
 	frames   int // That are good.
 	torn     bool
 	rebasing bool // A Rebase has reached the segment but not the meta file.
@@ -328,7 +331,7 @@ func (files listing) reachAfter(s segment) (block uint64) {
 func (l *Log) join(s segment, t *tail, stored uint64) (err error) {
 	file, err := l.fs.Open(l.path(s.name()))
 	if isDamage(err) {
-		t.skipped = append(t.skipped, s)
+		t.skipped = append(t.skipped, s.name())
 		return nil
 	}
 	if err != nil {
@@ -337,7 +340,7 @@ func (l *Log) join(s segment, t *tail, stored uint64) (err error) {
 	defer func() { err = errors.Join(err, file.Close()) }()
 	joined, err := l.salvage(s, file, position{segment: s.number}, position{}, stored)
 	if !joined {
-		t.skipped = append(t.skipped, s)
+		t.skipped = append(t.skipped, s.name())
 		return err
 	}
 	l.segments = withSegment(l.segments, s)

@@ -16,6 +16,7 @@
 //     one: a peer can fill a hole there. At a hole after it the start rewinds, and keeps the later blocks.
 //   - No file is changed once it is complete. Blocks go only in a trim, or for a block of another history.
 //   - No trim takes a block after the newest checkpoint.
+//   - No file is removed or written over because a read of it has failed: see faults.go.
 //
 // Why no vote is forgotten unnoticed:
 //   - Append returns only after the mark has the frame's end. If the mark is
@@ -73,6 +74,9 @@ var (
 		"to take the whole cluster back, move the backup elsewhere and use 'tidewater restore' on every core")
 	// ErrUnfounded is the cause of a refusal to restore a log that has no epoch.
 	ErrUnfounded = errors.New("its core has not yet joined the others since it was formatted, restored or emptied")
+
+	// ErrUnread is the cause of a refusal to start without what the disk has failed to give.
+	ErrUnread = errors.New("reads have failed")
 
 	errClosed = errors.New("the log is closed")
 )
@@ -133,6 +137,7 @@ type Log struct {
 	faults       *faultCounter // Lies under that.
 	segmentBytes int64
 	damage       error
+	unread       error             // From Load to Begin: see Unread.
 	doubt        error             // Says why the end may be torn or damaged. A core asks its peers, and offline work the operator.
 	ending       ending            // Only for offline work.
 	shelved      []stream.Snapshot // The snapshots' files at Begin.
@@ -149,6 +154,8 @@ type Log struct {
 	// are removed. It comes before mu, which is never held across I/O. It guards the fields below.
 	metaMu     sync.Mutex
 	checkpoint record.Rebase // The newest.
+	// passedOver are later ones, which the start could not read. They are listed again once a newer one is written.
+	passedOver []checkpointFile
 	// modified has the segments' times, as they were when listedAt was the last.
 	modified map[uint64]time.Time
 	listedAt uint64

@@ -112,7 +112,7 @@ func (l *Log) rescue(s segment) error {
 		if l.w.synced.segment != s.number {
 			return nil
 		}
-		if _, err := l.copyOpenFile(l.w.file, s.name()); err != nil {
+		if err := l.copyOpenFile(l.w.file, s.name(), true); err != nil {
 			return err
 		}
 		return l.roll()
