@@ -10,6 +10,8 @@ import (
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
+	"tidewater.example/tidewater/internal/base/wake"
+	"tidewater.example/tidewater/internal/client/subscribe"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/operator/admin"
 )
@@ -111,8 +113,12 @@ func (c *withdrawSnapshotCommand) Run(ctx context.Context) error {
 	if err := c.confirmLoss(ctx, c.clusterFlags, lost); err != nil {
 		return err
 	}
-	return changeSnapshots(ctx, c.clusterFlags, fmt.Sprintf("withdrew the snapshot at index %d; restart the replicas that have loaded it", c.Index),
+	err := changeSnapshots(ctx, c.clusterFlags, fmt.Sprintf("withdrew the snapshot at index %d; restart the replicas that have loaded it", c.Index),
 		&v1.WithdrawSnapshotRequest{Application: c.Application, Index: c.Index}, snapshotAdmin.WithdrawSnapshot)
+	if err == nil {
+		_ = wake.After(ctx, subscribe.OfferLapses) // it is withdrawn even if the wait is cut short
+	}
+	return err
 }
 
 type retireLineCommand struct {

@@ -138,6 +138,10 @@ func (s *Subscription) UseSnapshots(from Snapshots, application string, use v1.S
 	}
 }
 
+// OfferLapses is how long after a cut a node may still offer a snapshot: the time for a core to miss the others,
+// and then for a receiver to miss its ticks.
+const OfferLapses = 2 * stream.Promise
+
 // leapEvery is how often a reader that lags looks for a snapshot to leap to.
 const leapEvery = 5 * stream.Promise
 
@@ -230,6 +234,9 @@ func (l *loader) choose(ctx context.Context, at Position) error {
 			return l.gap
 		}
 		newest = Snapshot{}
+	}
+	if stale && newest.Index > 0 { // it may have been withdrawn since
+		return wake.After(ctx, stream.Promise/20)
 	}
 	if l.choosing = false; newest != l.snapshot {
 		l.backlog.drop()

@@ -3,9 +3,11 @@ package core_test
 // Lines of snapshots, as publishers and operators meet them at any core.
 
 import (
+	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 	"sync"
@@ -21,7 +23,6 @@ import (
 	"tidewater.example/tidewater/internal/client/subscribe"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/transport"
-	"tidewater.example/tidewater/internal/rigs/knownbug"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/internal/server/core"
 	"tidewater.example/tidewater/internal/storage/restore/restoretest"
@@ -263,13 +264,27 @@ func TestANodeThatIsCutOffOffersNoWithdrawnSnapshot(t *testing.T) {
 		c.submitApart(c.dial(), 3)
 		c.must(c.publisher(0)("", 2, "wrong"))
 		c.awaitLines("* 2")
-		c.wantSnapshot(c.addresses[0], 2, []byte("wrong"))
-		c.stop(1, 2) // For all that the first can tell, they go on, and withdraw it.
-		time.Sleep(10 * time.Second)
-		var failure error
-		if state, _, _ := c.firstCommand(c.addresses[0], tidewater.Position{}, tidewater.Reader.FromSnapshot); state != nil {
-			failure = errors.New("it has served a snapshot that no majority has confirmed for 10 s")
+		nodes := []string{c.addresses[0], c.receiver().Addr()}
+		for _, address := range nodes {
+			c.wantSnapshot(address, 2, []byte("wrong"))
 		}
-		knownbug.Always(t, "A node that is cut off goes on offering a withdrawn snapshot", failure)
+		c.stop(1, 2) // For all that the first can tell, they go on, and withdraw it.
+		time.Sleep(subscribe.OfferLapses)
+		for _, address := range nodes {
+			ctx, cancel := context.WithTimeout(c.ctx, 10*time.Second)
+			reader := c.subscriber(address).FromSnapshot(func(tidewater.Snapshot, io.Reader) error {
+				return errors.New("it has served a snapshot that no majority has confirmed")
+			})
+			for _, err := range reader.Subscribe(ctx, tidewater.Position{}) {
+				if !errors.Is(err, context.DeadlineExceeded) {
+					t.Fatalf("%s: %v", address, err)
+				}
+			}
+			cancel()
+		}
+		c.start(1)
+		for _, address := range nodes {
+			c.wantSnapshot(address, 2, []byte("wrong"))
+		}
 	})
 }
