@@ -4,6 +4,8 @@ import (
 	"errors"
 	"os"
 	"os/exec"
+	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -67,5 +69,22 @@ func TestNoNodeDependsOnTheReaderOfItsLog(t *testing.T) {
 				t.Errorf("a core that cannot start ended with: %v", failing.ProcessState)
 			}
 		})
+	}
+}
+
+func TestLogsShowRefusalsAndNoCommand(t *testing.T) {
+	processtest.Parallel(t, processtest.SmallCluster)
+	const command = "the code of the safe"
+	d := startDev(t, t.TempDir(), "--cores", "1", "--receivers", "1")
+	succeeds(t, "", "submit", "--dir", d.dir, command)
+	succeeds(t, "", "tail", "--dir", d.dir, "--node", "receiver-1", "--count", "1")
+	fails(t, "no core accepts this client", "", "submit", "--dir", d.dir, "--credentials", devcluster.CredentialsFile(d.dir, "receiver-1"), command)
+	d.stop(t)
+	var logs string
+	for _, n := range d.nodes {
+		logs += string(must(os.ReadFile(filepath.Join(d.dir, "logs", n.Name+".log")))(t))
+	}
+	if !strings.Contains(logs, "refused a peer") || strings.Contains(logs, command) {
+		t.Error(logs)
 	}
 }
