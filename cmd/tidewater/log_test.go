@@ -5,11 +5,14 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
+	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/network/identity/identitytest"
 	"tidewater.example/tidewater/internal/rigs/devcluster"
 	"tidewater.example/tidewater/internal/rigs/process/processtest"
 )
@@ -78,13 +81,19 @@ func TestLogsShowRefusalsAndNoCommand(t *testing.T) {
 	d := startDev(t, t.TempDir(), "--cores", "1", "--receivers", "1")
 	succeeds(t, "", "submit", "--dir", d.dir, command)
 	succeeds(t, "", "tail", "--dir", d.dir, "--node", "receiver-1", "--count", "1")
-	fails(t, "no core accepts this client", "", "submit", "--dir", d.dir, "--credentials", devcluster.CredentialsFile(d.dir, "receiver-1"), command)
-	d.stop(t)
-	var logs string
-	for _, n := range d.nodes {
-		logs += string(must(os.ReadFile(filepath.Join(d.dir, "logs", n.Name+".log")))(t))
+	stranger := identitytest.New(t, 1).File(identity.Client, "client")
+	fails(t, "no core accepts this client", "", "submit", "--dir", d.dir, "--credentials", stranger, command)
+	logged := func(text string) bool {
+		return slices.ContainsFunc(d.nodes, func(n devcluster.Node) bool {
+			return strings.Contains(string(must(os.ReadFile(filepath.Join(d.dir, "logs", n.Name+".log")))(t)), text)
+		})
 	}
-	if !strings.Contains(logs, "refused a peer") || strings.Contains(logs, command) {
-		t.Error(logs)
+	for began := time.Now(); !logged("refused a peer"); time.Sleep(50 * time.Millisecond) {
+		if time.Since(began) > time.Minute {
+			t.Fatal("no log shows the refusal")
+		}
+	}
+	if d.stop(t); logged(command) {
+		t.Error("a log shows the command")
 	}
 }
