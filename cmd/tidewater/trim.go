@@ -9,6 +9,8 @@ import (
 	"connectrpc.com/connect"
 
 	"tidewater.example/tidewater/internal/operator/admin"
+	"tidewater.example/tidewater/internal/storage/archive/remote"
+	"tidewater.example/tidewater/internal/storage/archive/s3"
 )
 
 type trimCommand struct {
@@ -30,13 +32,21 @@ func (c *trimCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := c.confirm(ctx, client.Survey(ctx, targets, true)); err != nil {
+	report := client.Survey(ctx, targets, true)
+	if err := c.confirm(ctx, report); err != nil {
 		return err
 	}
+	var outcomes []admin.Outcome
+	var unseen error
+	trim := func() { outcomes = client.Trim(ctx, cluster.cores, c.Before, c.PastSnapshot) }
+	if len(report.Archives) == 0 {
+		trim()
+	} else {
+		unseen = remote.New(ctx, client.Credentials, nil, cluster.cores).ConfirmDuring(ctx, c.Before, s3.OrFolder, trim)
+	}
 	// One core's word is enough, since the trim is in the log.
-	outcomes := client.Trim(ctx, cluster.cores, c.Before, c.PastSnapshot)
 	if err := refusalIn(outcomes); err != nil {
-		return err
+		return errors.Join(err, unseen)
 	}
 	switch failed := printOutcomes(outcomes, "the oldest index is %d"); {
 	case failed == len(cluster.cores):

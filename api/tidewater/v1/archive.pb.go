@@ -38,7 +38,9 @@ type Archive struct {
 	// What its writer has found wrong, and cannot put right.
 	Problem string `protobuf:"bytes,7,opt,name=problem,proto3" json:"problem,omitempty"`
 	// The latest format that its writer read when it last reported.
-	ReadsFormat   uint32 `protobuf:"varint,8,opt,name=reads_format,json=readsFormat,proto3" json:"reads_format,omitempty"`
+	ReadsFormat uint32 `protobuf:"varint,8,opt,name=reads_format,json=readsFormat,proto3" json:"reads_format,omitempty"`
+	// Set while a trim or the retention waits for a look at its store.
+	Question      *ArchiveQuestion `protobuf:"bytes,9,opt,name=question,proto3" json:"question,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -129,6 +131,75 @@ func (x *Archive) GetReadsFormat() uint32 {
 	return 0
 }
 
+func (x *Archive) GetQuestion() *ArchiveQuestion {
+	if x != nil {
+		return x.Question
+	}
+	return nil
+}
+
+// ArchiveQuestion asks whether a store still has the log's commands up to last_index.
+type ArchiveQuestion struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	LastIndex uint64                 `protobuf:"varint,1,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	// The block in which a trim last asked, and the index before which the retention would delete.
+	AskedInBlock        uint64 `protobuf:"varint,2,opt,name=asked_in_block,json=askedInBlock,proto3" json:"asked_in_block,omitempty"`
+	ExpiringBeforeIndex uint64 `protobuf:"varint,3,opt,name=expiring_before_index,json=expiringBeforeIndex,proto3" json:"expiring_before_index,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *ArchiveQuestion) Reset() {
+	*x = ArchiveQuestion{}
+	mi := &file_tidewater_v1_archive_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchiveQuestion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchiveQuestion) ProtoMessage() {}
+
+func (x *ArchiveQuestion) ProtoReflect() protoreflect.Message {
+	mi := &file_tidewater_v1_archive_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchiveQuestion.ProtoReflect.Descriptor instead.
+func (*ArchiveQuestion) Descriptor() ([]byte, []int) {
+	return file_tidewater_v1_archive_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ArchiveQuestion) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
+func (x *ArchiveQuestion) GetAskedInBlock() uint64 {
+	if x != nil {
+		return x.AskedInBlock
+	}
+	return 0
+}
+
+func (x *ArchiveQuestion) GetExpiringBeforeIndex() uint64 {
+	if x != nil {
+		return x.ExpiringBeforeIndex
+	}
+	return 0
+}
+
 // Attested is the content of an archive's object, with a core's signature.
 type Attested struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -140,7 +211,7 @@ type Attested struct {
 
 func (x *Attested) Reset() {
 	*x = Attested{}
-	mi := &file_tidewater_v1_archive_proto_msgTypes[1]
+	mi := &file_tidewater_v1_archive_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -152,7 +223,7 @@ func (x *Attested) String() string {
 func (*Attested) ProtoMessage() {}
 
 func (x *Attested) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_archive_proto_msgTypes[1]
+	mi := &file_tidewater_v1_archive_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -165,7 +236,7 @@ func (x *Attested) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attested.ProtoReflect.Descriptor instead.
 func (*Attested) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_archive_proto_rawDescGZIP(), []int{1}
+	return file_tidewater_v1_archive_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Attested) GetContent() []byte {
@@ -192,7 +263,7 @@ type GetHeadRequest struct {
 
 func (x *GetHeadRequest) Reset() {
 	*x = GetHeadRequest{}
-	mi := &file_tidewater_v1_archive_proto_msgTypes[2]
+	mi := &file_tidewater_v1_archive_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -204,7 +275,7 @@ func (x *GetHeadRequest) String() string {
 func (*GetHeadRequest) ProtoMessage() {}
 
 func (x *GetHeadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_archive_proto_msgTypes[2]
+	mi := &file_tidewater_v1_archive_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -217,7 +288,7 @@ func (x *GetHeadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHeadRequest.ProtoReflect.Descriptor instead.
 func (*GetHeadRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_archive_proto_rawDescGZIP(), []int{2}
+	return file_tidewater_v1_archive_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *GetHeadRequest) GetCurrent() bool {
@@ -242,7 +313,7 @@ type GetHeadResponse struct {
 
 func (x *GetHeadResponse) Reset() {
 	*x = GetHeadResponse{}
-	mi := &file_tidewater_v1_archive_proto_msgTypes[3]
+	mi := &file_tidewater_v1_archive_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -254,7 +325,7 @@ func (x *GetHeadResponse) String() string {
 func (*GetHeadResponse) ProtoMessage() {}
 
 func (x *GetHeadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_archive_proto_msgTypes[3]
+	mi := &file_tidewater_v1_archive_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -267,7 +338,7 @@ func (x *GetHeadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHeadResponse.ProtoReflect.Descriptor instead.
 func (*GetHeadResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_archive_proto_rawDescGZIP(), []int{3}
+	return file_tidewater_v1_archive_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GetHeadResponse) GetManifest() *Attested {
@@ -309,7 +380,7 @@ type ReadRunsRequest struct {
 
 func (x *ReadRunsRequest) Reset() {
 	*x = ReadRunsRequest{}
-	mi := &file_tidewater_v1_archive_proto_msgTypes[4]
+	mi := &file_tidewater_v1_archive_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -321,7 +392,7 @@ func (x *ReadRunsRequest) String() string {
 func (*ReadRunsRequest) ProtoMessage() {}
 
 func (x *ReadRunsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_archive_proto_msgTypes[4]
+	mi := &file_tidewater_v1_archive_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -334,7 +405,7 @@ func (x *ReadRunsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRunsRequest.ProtoReflect.Descriptor instead.
 func (*ReadRunsRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_archive_proto_rawDescGZIP(), []int{4}
+	return file_tidewater_v1_archive_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReadRunsRequest) GetEpoch() uint64 {
@@ -377,7 +448,7 @@ type ReadRunsResponse struct {
 
 func (x *ReadRunsResponse) Reset() {
 	*x = ReadRunsResponse{}
-	mi := &file_tidewater_v1_archive_proto_msgTypes[5]
+	mi := &file_tidewater_v1_archive_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -389,7 +460,7 @@ func (x *ReadRunsResponse) String() string {
 func (*ReadRunsResponse) ProtoMessage() {}
 
 func (x *ReadRunsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_archive_proto_msgTypes[5]
+	mi := &file_tidewater_v1_archive_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -402,7 +473,7 @@ func (x *ReadRunsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRunsResponse.ProtoReflect.Descriptor instead.
 func (*ReadRunsResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_archive_proto_rawDescGZIP(), []int{5}
+	return file_tidewater_v1_archive_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReadRunsResponse) GetContent() []byte {
@@ -461,7 +532,7 @@ type GetCheckpointRequest struct {
 
 func (x *GetCheckpointRequest) Reset() {
 	*x = GetCheckpointRequest{}
-	mi := &file_tidewater_v1_archive_proto_msgTypes[6]
+	mi := &file_tidewater_v1_archive_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -473,7 +544,7 @@ func (x *GetCheckpointRequest) String() string {
 func (*GetCheckpointRequest) ProtoMessage() {}
 
 func (x *GetCheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_archive_proto_msgTypes[6]
+	mi := &file_tidewater_v1_archive_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -486,7 +557,7 @@ func (x *GetCheckpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCheckpointRequest.ProtoReflect.Descriptor instead.
 func (*GetCheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_archive_proto_rawDescGZIP(), []int{6}
+	return file_tidewater_v1_archive_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GetCheckpointRequest) GetEpoch() uint64 {
@@ -526,7 +597,7 @@ type GetCheckpointResponse struct {
 
 func (x *GetCheckpointResponse) Reset() {
 	*x = GetCheckpointResponse{}
-	mi := &file_tidewater_v1_archive_proto_msgTypes[7]
+	mi := &file_tidewater_v1_archive_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -538,7 +609,7 @@ func (x *GetCheckpointResponse) String() string {
 func (*GetCheckpointResponse) ProtoMessage() {}
 
 func (x *GetCheckpointResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_archive_proto_msgTypes[7]
+	mi := &file_tidewater_v1_archive_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -551,7 +622,7 @@ func (x *GetCheckpointResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCheckpointResponse.ProtoReflect.Descriptor instead.
 func (*GetCheckpointResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_archive_proto_rawDescGZIP(), []int{7}
+	return file_tidewater_v1_archive_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GetCheckpointResponse) GetCheckpoint() *Attested {
@@ -571,7 +642,7 @@ type ReadChunksRequest struct {
 
 func (x *ReadChunksRequest) Reset() {
 	*x = ReadChunksRequest{}
-	mi := &file_tidewater_v1_archive_proto_msgTypes[8]
+	mi := &file_tidewater_v1_archive_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -583,7 +654,7 @@ func (x *ReadChunksRequest) String() string {
 func (*ReadChunksRequest) ProtoMessage() {}
 
 func (x *ReadChunksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_archive_proto_msgTypes[8]
+	mi := &file_tidewater_v1_archive_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -596,7 +667,7 @@ func (x *ReadChunksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadChunksRequest.ProtoReflect.Descriptor instead.
 func (*ReadChunksRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_archive_proto_rawDescGZIP(), []int{8}
+	return file_tidewater_v1_archive_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReadChunksRequest) GetSnapshot() []byte {
@@ -615,7 +686,7 @@ type ReadChunksResponse struct {
 
 func (x *ReadChunksResponse) Reset() {
 	*x = ReadChunksResponse{}
-	mi := &file_tidewater_v1_archive_proto_msgTypes[9]
+	mi := &file_tidewater_v1_archive_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -627,7 +698,7 @@ func (x *ReadChunksResponse) String() string {
 func (*ReadChunksResponse) ProtoMessage() {}
 
 func (x *ReadChunksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_archive_proto_msgTypes[9]
+	mi := &file_tidewater_v1_archive_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -640,7 +711,7 @@ func (x *ReadChunksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadChunksResponse.ProtoReflect.Descriptor instead.
 func (*ReadChunksResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_archive_proto_rawDescGZIP(), []int{9}
+	return file_tidewater_v1_archive_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReadChunksResponse) GetData() []byte {
@@ -658,7 +729,7 @@ type ListArchivesRequest struct {
 
 func (x *ListArchivesRequest) Reset() {
 	*x = ListArchivesRequest{}
-	mi := &file_tidewater_v1_archive_proto_msgTypes[10]
+	mi := &file_tidewater_v1_archive_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -670,7 +741,7 @@ func (x *ListArchivesRequest) String() string {
 func (*ListArchivesRequest) ProtoMessage() {}
 
 func (x *ListArchivesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_archive_proto_msgTypes[10]
+	mi := &file_tidewater_v1_archive_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -683,7 +754,7 @@ func (x *ListArchivesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListArchivesRequest.ProtoReflect.Descriptor instead.
 func (*ListArchivesRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_archive_proto_rawDescGZIP(), []int{10}
+	return file_tidewater_v1_archive_proto_rawDescGZIP(), []int{11}
 }
 
 type ListArchivesResponse struct {
@@ -695,7 +766,7 @@ type ListArchivesResponse struct {
 
 func (x *ListArchivesResponse) Reset() {
 	*x = ListArchivesResponse{}
-	mi := &file_tidewater_v1_archive_proto_msgTypes[11]
+	mi := &file_tidewater_v1_archive_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -707,7 +778,7 @@ func (x *ListArchivesResponse) String() string {
 func (*ListArchivesResponse) ProtoMessage() {}
 
 func (x *ListArchivesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_archive_proto_msgTypes[11]
+	mi := &file_tidewater_v1_archive_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -720,7 +791,7 @@ func (x *ListArchivesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListArchivesResponse.ProtoReflect.Descriptor instead.
 func (*ListArchivesResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_archive_proto_rawDescGZIP(), []int{11}
+	return file_tidewater_v1_archive_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListArchivesResponse) GetArchives() []*Archive {
@@ -741,7 +812,7 @@ type RegisterArchiveRequest struct {
 
 func (x *RegisterArchiveRequest) Reset() {
 	*x = RegisterArchiveRequest{}
-	mi := &file_tidewater_v1_archive_proto_msgTypes[12]
+	mi := &file_tidewater_v1_archive_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -753,7 +824,7 @@ func (x *RegisterArchiveRequest) String() string {
 func (*RegisterArchiveRequest) ProtoMessage() {}
 
 func (x *RegisterArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_archive_proto_msgTypes[12]
+	mi := &file_tidewater_v1_archive_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -766,7 +837,7 @@ func (x *RegisterArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterArchiveRequest.ProtoReflect.Descriptor instead.
 func (*RegisterArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_archive_proto_rawDescGZIP(), []int{12}
+	return file_tidewater_v1_archive_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RegisterArchiveRequest) GetName() string {
@@ -798,7 +869,7 @@ type RegisterArchiveResponse struct {
 
 func (x *RegisterArchiveResponse) Reset() {
 	*x = RegisterArchiveResponse{}
-	mi := &file_tidewater_v1_archive_proto_msgTypes[13]
+	mi := &file_tidewater_v1_archive_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -810,7 +881,7 @@ func (x *RegisterArchiveResponse) String() string {
 func (*RegisterArchiveResponse) ProtoMessage() {}
 
 func (x *RegisterArchiveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_archive_proto_msgTypes[13]
+	mi := &file_tidewater_v1_archive_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -823,7 +894,7 @@ func (x *RegisterArchiveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterArchiveResponse.ProtoReflect.Descriptor instead.
 func (*RegisterArchiveResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_archive_proto_rawDescGZIP(), []int{13}
+	return file_tidewater_v1_archive_proto_rawDescGZIP(), []int{14}
 }
 
 type ReportArchiveRequest struct {
@@ -840,7 +911,7 @@ type ReportArchiveRequest struct {
 
 func (x *ReportArchiveRequest) Reset() {
 	*x = ReportArchiveRequest{}
-	mi := &file_tidewater_v1_archive_proto_msgTypes[14]
+	mi := &file_tidewater_v1_archive_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -852,7 +923,7 @@ func (x *ReportArchiveRequest) String() string {
 func (*ReportArchiveRequest) ProtoMessage() {}
 
 func (x *ReportArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_archive_proto_msgTypes[14]
+	mi := &file_tidewater_v1_archive_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -865,7 +936,7 @@ func (x *ReportArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportArchiveRequest.ProtoReflect.Descriptor instead.
 func (*ReportArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_archive_proto_rawDescGZIP(), []int{14}
+	return file_tidewater_v1_archive_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReportArchiveRequest) GetId() string {
@@ -911,7 +982,7 @@ type ReportArchiveResponse struct {
 
 func (x *ReportArchiveResponse) Reset() {
 	*x = ReportArchiveResponse{}
-	mi := &file_tidewater_v1_archive_proto_msgTypes[15]
+	mi := &file_tidewater_v1_archive_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -923,7 +994,7 @@ func (x *ReportArchiveResponse) String() string {
 func (*ReportArchiveResponse) ProtoMessage() {}
 
 func (x *ReportArchiveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_archive_proto_msgTypes[15]
+	mi := &file_tidewater_v1_archive_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -936,7 +1007,120 @@ func (x *ReportArchiveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportArchiveResponse.ProtoReflect.Descriptor instead.
 func (*ReportArchiveResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_archive_proto_rawDescGZIP(), []int{15}
+	return file_tidewater_v1_archive_proto_rawDescGZIP(), []int{16}
+}
+
+type ConfirmArchiveRequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Id       string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Question *ArchiveQuestion       `protobuf:"bytes,2,opt,name=question,proto3" json:"question,omitempty"`
+	// The store has the commands of this epoch and branch before next_index.
+	Epoch         uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Branch        uint64 `protobuf:"varint,4,opt,name=branch,proto3" json:"branch,omitempty"`
+	NextIndex     uint64 `protobuf:"varint,5,opt,name=next_index,json=nextIndex,proto3" json:"next_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmArchiveRequest) Reset() {
+	*x = ConfirmArchiveRequest{}
+	mi := &file_tidewater_v1_archive_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmArchiveRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmArchiveRequest) ProtoMessage() {}
+
+func (x *ConfirmArchiveRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tidewater_v1_archive_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmArchiveRequest.ProtoReflect.Descriptor instead.
+func (*ConfirmArchiveRequest) Descriptor() ([]byte, []int) {
+	return file_tidewater_v1_archive_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *ConfirmArchiveRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *ConfirmArchiveRequest) GetQuestion() *ArchiveQuestion {
+	if x != nil {
+		return x.Question
+	}
+	return nil
+}
+
+func (x *ConfirmArchiveRequest) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *ConfirmArchiveRequest) GetBranch() uint64 {
+	if x != nil {
+		return x.Branch
+	}
+	return 0
+}
+
+func (x *ConfirmArchiveRequest) GetNextIndex() uint64 {
+	if x != nil {
+		return x.NextIndex
+	}
+	return 0
+}
+
+type ConfirmArchiveResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmArchiveResponse) Reset() {
+	*x = ConfirmArchiveResponse{}
+	mi := &file_tidewater_v1_archive_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmArchiveResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmArchiveResponse) ProtoMessage() {}
+
+func (x *ConfirmArchiveResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tidewater_v1_archive_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmArchiveResponse.ProtoReflect.Descriptor instead.
+func (*ConfirmArchiveResponse) Descriptor() ([]byte, []int) {
+	return file_tidewater_v1_archive_proto_rawDescGZIP(), []int{18}
 }
 
 type ReleaseArchiveRequest struct {
@@ -948,7 +1132,7 @@ type ReleaseArchiveRequest struct {
 
 func (x *ReleaseArchiveRequest) Reset() {
 	*x = ReleaseArchiveRequest{}
-	mi := &file_tidewater_v1_archive_proto_msgTypes[16]
+	mi := &file_tidewater_v1_archive_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -960,7 +1144,7 @@ func (x *ReleaseArchiveRequest) String() string {
 func (*ReleaseArchiveRequest) ProtoMessage() {}
 
 func (x *ReleaseArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_archive_proto_msgTypes[16]
+	mi := &file_tidewater_v1_archive_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -973,7 +1157,7 @@ func (x *ReleaseArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseArchiveRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_archive_proto_rawDescGZIP(), []int{16}
+	return file_tidewater_v1_archive_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReleaseArchiveRequest) GetName() string {
@@ -991,7 +1175,7 @@ type ReleaseArchiveResponse struct {
 
 func (x *ReleaseArchiveResponse) Reset() {
 	*x = ReleaseArchiveResponse{}
-	mi := &file_tidewater_v1_archive_proto_msgTypes[17]
+	mi := &file_tidewater_v1_archive_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1003,7 +1187,7 @@ func (x *ReleaseArchiveResponse) String() string {
 func (*ReleaseArchiveResponse) ProtoMessage() {}
 
 func (x *ReleaseArchiveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_archive_proto_msgTypes[17]
+	mi := &file_tidewater_v1_archive_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1016,14 +1200,14 @@ func (x *ReleaseArchiveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseArchiveResponse.ProtoReflect.Descriptor instead.
 func (*ReleaseArchiveResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_archive_proto_rawDescGZIP(), []int{17}
+	return file_tidewater_v1_archive_proto_rawDescGZIP(), []int{20}
 }
 
 var File_tidewater_v1_archive_proto protoreflect.FileDescriptor
 
 const file_tidewater_v1_archive_proto_rawDesc = "" +
 	"\n" +
-	"\x1atidewater/v1/archive.proto\x12\ftidewater.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xf6\x01\n" +
+	"\x1atidewater/v1/archive.proto\x12\ftidewater.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xb1\x02\n" +
 	"\aArchive\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1a\n" +
@@ -1034,7 +1218,13 @@ const file_tidewater_v1_archive_proto_rawDesc = "" +
 	"\vlag_seconds\x18\x06 \x01(\x01R\n" +
 	"lagSeconds\x12\x18\n" +
 	"\aproblem\x18\a \x01(\tR\aproblem\x12!\n" +
-	"\freads_format\x18\b \x01(\rR\vreadsFormat\"F\n" +
+	"\freads_format\x18\b \x01(\rR\vreadsFormat\x129\n" +
+	"\bquestion\x18\t \x01(\v2\x1d.tidewater.v1.ArchiveQuestionR\bquestion\"\x8a\x01\n" +
+	"\x0fArchiveQuestion\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\x01 \x01(\x04R\tlastIndex\x12$\n" +
+	"\x0easked_in_block\x18\x02 \x01(\x04R\faskedInBlock\x122\n" +
+	"\x15expiring_before_index\x18\x03 \x01(\x04R\x13expiringBeforeIndex\"F\n" +
 	"\bAttested\x12\x18\n" +
 	"\acontent\x18\x01 \x01(\fR\acontent\x12 \n" +
 	"\vattestation\x18\x02 \x01(\fR\vattestation\"*\n" +
@@ -1087,10 +1277,18 @@ const file_tidewater_v1_archive_proto_rawDesc = "" +
 	"\x06header\x18\x03 \x01(\fR\x06header\x12\x18\n" +
 	"\aproblem\x18\x04 \x01(\tR\aproblem\x12!\n" +
 	"\freads_format\x18\x05 \x01(\rR\vreadsFormat\"\x17\n" +
-	"\x15ReportArchiveResponse\"+\n" +
+	"\x15ReportArchiveResponse\"\xaf\x01\n" +
+	"\x15ConfirmArchiveRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x129\n" +
+	"\bquestion\x18\x02 \x01(\v2\x1d.tidewater.v1.ArchiveQuestionR\bquestion\x12\x14\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x16\n" +
+	"\x06branch\x18\x04 \x01(\x04R\x06branch\x12\x1d\n" +
+	"\n" +
+	"next_index\x18\x05 \x01(\x04R\tnextIndex\"\x18\n" +
+	"\x16ConfirmArchiveResponse\"+\n" +
 	"\x15ReleaseArchiveRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\x18\n" +
-	"\x16ReleaseArchiveResponse2\xc5\x05\n" +
+	"\x16ReleaseArchiveResponse2\xa2\x06\n" +
 	"\x0eArchiveService\x12F\n" +
 	"\aGetHead\x12\x1c.tidewater.v1.GetHeadRequest\x1a\x1d.tidewater.v1.GetHeadResponse\x12K\n" +
 	"\bReadRuns\x12\x1d.tidewater.v1.ReadRunsRequest\x1a\x1e.tidewater.v1.ReadRunsResponse0\x01\x12X\n" +
@@ -1100,6 +1298,7 @@ const file_tidewater_v1_archive_proto_rawDesc = "" +
 	"\fListArchives\x12!.tidewater.v1.ListArchivesRequest\x1a\".tidewater.v1.ListArchivesResponse\"\x03\x90\x02\x01\x12^\n" +
 	"\x0fRegisterArchive\x12$.tidewater.v1.RegisterArchiveRequest\x1a%.tidewater.v1.RegisterArchiveResponse\x12X\n" +
 	"\rReportArchive\x12\".tidewater.v1.ReportArchiveRequest\x1a#.tidewater.v1.ReportArchiveResponse\x12[\n" +
+	"\x0eConfirmArchive\x12#.tidewater.v1.ConfirmArchiveRequest\x1a$.tidewater.v1.ConfirmArchiveResponse\x12[\n" +
 	"\x0eReleaseArchive\x12#.tidewater.v1.ReleaseArchiveRequest\x1a$.tidewater.v1.ReleaseArchiveResponseB:Z8tidewater.example/tidewater/api/tidewater/v1;tidewaterv1b\x06proto3"
 
 var (
@@ -1114,54 +1313,61 @@ func file_tidewater_v1_archive_proto_rawDescGZIP() []byte {
 	return file_tidewater_v1_archive_proto_rawDescData
 }
 
-var file_tidewater_v1_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_tidewater_v1_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_tidewater_v1_archive_proto_goTypes = []any{
 	(*Archive)(nil),                 // 0: tidewater.v1.Archive
-	(*Attested)(nil),                // 1: tidewater.v1.Attested
-	(*GetHeadRequest)(nil),          // 2: tidewater.v1.GetHeadRequest
-	(*GetHeadResponse)(nil),         // 3: tidewater.v1.GetHeadResponse
-	(*ReadRunsRequest)(nil),         // 4: tidewater.v1.ReadRunsRequest
-	(*ReadRunsResponse)(nil),        // 5: tidewater.v1.ReadRunsResponse
-	(*GetCheckpointRequest)(nil),    // 6: tidewater.v1.GetCheckpointRequest
-	(*GetCheckpointResponse)(nil),   // 7: tidewater.v1.GetCheckpointResponse
-	(*ReadChunksRequest)(nil),       // 8: tidewater.v1.ReadChunksRequest
-	(*ReadChunksResponse)(nil),      // 9: tidewater.v1.ReadChunksResponse
-	(*ListArchivesRequest)(nil),     // 10: tidewater.v1.ListArchivesRequest
-	(*ListArchivesResponse)(nil),    // 11: tidewater.v1.ListArchivesResponse
-	(*RegisterArchiveRequest)(nil),  // 12: tidewater.v1.RegisterArchiveRequest
-	(*RegisterArchiveResponse)(nil), // 13: tidewater.v1.RegisterArchiveResponse
-	(*ReportArchiveRequest)(nil),    // 14: tidewater.v1.ReportArchiveRequest
-	(*ReportArchiveResponse)(nil),   // 15: tidewater.v1.ReportArchiveResponse
-	(*ReleaseArchiveRequest)(nil),   // 16: tidewater.v1.ReleaseArchiveRequest
-	(*ReleaseArchiveResponse)(nil),  // 17: tidewater.v1.ReleaseArchiveResponse
-	(*timestamppb.Timestamp)(nil),   // 18: google.protobuf.Timestamp
+	(*ArchiveQuestion)(nil),         // 1: tidewater.v1.ArchiveQuestion
+	(*Attested)(nil),                // 2: tidewater.v1.Attested
+	(*GetHeadRequest)(nil),          // 3: tidewater.v1.GetHeadRequest
+	(*GetHeadResponse)(nil),         // 4: tidewater.v1.GetHeadResponse
+	(*ReadRunsRequest)(nil),         // 5: tidewater.v1.ReadRunsRequest
+	(*ReadRunsResponse)(nil),        // 6: tidewater.v1.ReadRunsResponse
+	(*GetCheckpointRequest)(nil),    // 7: tidewater.v1.GetCheckpointRequest
+	(*GetCheckpointResponse)(nil),   // 8: tidewater.v1.GetCheckpointResponse
+	(*ReadChunksRequest)(nil),       // 9: tidewater.v1.ReadChunksRequest
+	(*ReadChunksResponse)(nil),      // 10: tidewater.v1.ReadChunksResponse
+	(*ListArchivesRequest)(nil),     // 11: tidewater.v1.ListArchivesRequest
+	(*ListArchivesResponse)(nil),    // 12: tidewater.v1.ListArchivesResponse
+	(*RegisterArchiveRequest)(nil),  // 13: tidewater.v1.RegisterArchiveRequest
+	(*RegisterArchiveResponse)(nil), // 14: tidewater.v1.RegisterArchiveResponse
+	(*ReportArchiveRequest)(nil),    // 15: tidewater.v1.ReportArchiveRequest
+	(*ReportArchiveResponse)(nil),   // 16: tidewater.v1.ReportArchiveResponse
+	(*ConfirmArchiveRequest)(nil),   // 17: tidewater.v1.ConfirmArchiveRequest
+	(*ConfirmArchiveResponse)(nil),  // 18: tidewater.v1.ConfirmArchiveResponse
+	(*ReleaseArchiveRequest)(nil),   // 19: tidewater.v1.ReleaseArchiveRequest
+	(*ReleaseArchiveResponse)(nil),  // 20: tidewater.v1.ReleaseArchiveResponse
+	(*timestamppb.Timestamp)(nil),   // 21: google.protobuf.Timestamp
 }
 var file_tidewater_v1_archive_proto_depIdxs = []int32{
-	18, // 0: tidewater.v1.Archive.time:type_name -> google.protobuf.Timestamp
-	1,  // 1: tidewater.v1.GetHeadResponse.manifest:type_name -> tidewater.v1.Attested
-	1,  // 2: tidewater.v1.GetCheckpointResponse.checkpoint:type_name -> tidewater.v1.Attested
-	0,  // 3: tidewater.v1.ListArchivesResponse.archives:type_name -> tidewater.v1.Archive
-	2,  // 4: tidewater.v1.ArchiveService.GetHead:input_type -> tidewater.v1.GetHeadRequest
-	4,  // 5: tidewater.v1.ArchiveService.ReadRuns:input_type -> tidewater.v1.ReadRunsRequest
-	6,  // 6: tidewater.v1.ArchiveService.GetCheckpoint:input_type -> tidewater.v1.GetCheckpointRequest
-	8,  // 7: tidewater.v1.ArchiveService.ReadChunks:input_type -> tidewater.v1.ReadChunksRequest
-	10, // 8: tidewater.v1.ArchiveService.ListArchives:input_type -> tidewater.v1.ListArchivesRequest
-	12, // 9: tidewater.v1.ArchiveService.RegisterArchive:input_type -> tidewater.v1.RegisterArchiveRequest
-	14, // 10: tidewater.v1.ArchiveService.ReportArchive:input_type -> tidewater.v1.ReportArchiveRequest
-	16, // 11: tidewater.v1.ArchiveService.ReleaseArchive:input_type -> tidewater.v1.ReleaseArchiveRequest
-	3,  // 12: tidewater.v1.ArchiveService.GetHead:output_type -> tidewater.v1.GetHeadResponse
-	5,  // 13: tidewater.v1.ArchiveService.ReadRuns:output_type -> tidewater.v1.ReadRunsResponse
-	7,  // 14: tidewater.v1.ArchiveService.GetCheckpoint:output_type -> tidewater.v1.GetCheckpointResponse
-	9,  // 15: tidewater.v1.ArchiveService.ReadChunks:output_type -> tidewater.v1.ReadChunksResponse
-	11, // 16: tidewater.v1.ArchiveService.ListArchives:output_type -> tidewater.v1.ListArchivesResponse
-	13, // 17: tidewater.v1.ArchiveService.RegisterArchive:output_type -> tidewater.v1.RegisterArchiveResponse
-	15, // 18: tidewater.v1.ArchiveService.ReportArchive:output_type -> tidewater.v1.ReportArchiveResponse
-	17, // 19: tidewater.v1.ArchiveService.ReleaseArchive:output_type -> tidewater.v1.ReleaseArchiveResponse
-	12, // [12:20] is the sub-list for method output_type
-	4,  // [4:12] is the sub-list for method input_type
-	4,  // [4:4] is the sub-list for extension type_name
-	4,  // [4:4] is the sub-list for extension extendee
-	0,  // [0:4] is the sub-list for field type_name
+	21, // 0: tidewater.v1.Archive.time:type_name -> google.protobuf.Timestamp
+	1,  // 1: tidewater.v1.Archive.question:type_name -> tidewater.v1.ArchiveQuestion
+	2,  // 2: tidewater.v1.GetHeadResponse.manifest:type_name -> tidewater.v1.Attested
+	2,  // 3: tidewater.v1.GetCheckpointResponse.checkpoint:type_name -> tidewater.v1.Attested
+	0,  // 4: tidewater.v1.ListArchivesResponse.archives:type_name -> tidewater.v1.Archive
+	1,  // 5: tidewater.v1.ConfirmArchiveRequest.question:type_name -> tidewater.v1.ArchiveQuestion
+	3,  // 6: tidewater.v1.ArchiveService.GetHead:input_type -> tidewater.v1.GetHeadRequest
+	5,  // 7: tidewater.v1.ArchiveService.ReadRuns:input_type -> tidewater.v1.ReadRunsRequest
+	7,  // 8: tidewater.v1.ArchiveService.GetCheckpoint:input_type -> tidewater.v1.GetCheckpointRequest
+	9,  // 9: tidewater.v1.ArchiveService.ReadChunks:input_type -> tidewater.v1.ReadChunksRequest
+	11, // 10: tidewater.v1.ArchiveService.ListArchives:input_type -> tidewater.v1.ListArchivesRequest
+	13, // 11: tidewater.v1.ArchiveService.RegisterArchive:input_type -> tidewater.v1.RegisterArchiveRequest
+	15, // 12: tidewater.v1.ArchiveService.ReportArchive:input_type -> tidewater.v1.ReportArchiveRequest
+	17, // 13: tidewater.v1.ArchiveService.ConfirmArchive:input_type -> tidewater.v1.ConfirmArchiveRequest
+	19, // 14: tidewater.v1.ArchiveService.ReleaseArchive:input_type -> tidewater.v1.ReleaseArchiveRequest
+	4,  // 15: tidewater.v1.ArchiveService.GetHead:output_type -> tidewater.v1.GetHeadResponse
+	6,  // 16: tidewater.v1.ArchiveService.ReadRuns:output_type -> tidewater.v1.ReadRunsResponse
+	8,  // 17: tidewater.v1.ArchiveService.GetCheckpoint:output_type -> tidewater.v1.GetCheckpointResponse
+	10, // 18: tidewater.v1.ArchiveService.ReadChunks:output_type -> tidewater.v1.ReadChunksResponse
+	12, // 19: tidewater.v1.ArchiveService.ListArchives:output_type -> tidewater.v1.ListArchivesResponse
+	14, // 20: tidewater.v1.ArchiveService.RegisterArchive:output_type -> tidewater.v1.RegisterArchiveResponse
+	16, // 21: tidewater.v1.ArchiveService.ReportArchive:output_type -> tidewater.v1.ReportArchiveResponse
+	18, // 22: tidewater.v1.ArchiveService.ConfirmArchive:output_type -> tidewater.v1.ConfirmArchiveResponse
+	20, // 23: tidewater.v1.ArchiveService.ReleaseArchive:output_type -> tidewater.v1.ReleaseArchiveResponse
+	15, // [15:24] is the sub-list for method output_type
+	6,  // [6:15] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_tidewater_v1_archive_proto_init() }
@@ -1175,7 +1381,7 @@ func file_tidewater_v1_archive_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tidewater_v1_archive_proto_rawDesc), len(file_tidewater_v1_archive_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -26,6 +26,8 @@ type Archive struct {
 	Problem   string      `json:"problem,omitempty"`
 	// ReadsFormat is the latest that its writer reads.
 	ReadsFormat stream.Format `json:"readsFormat,omitempty"`
+	// Look is the last at its store.
+	Look Look `json:"look,omitzero"`
 }
 
 // Archives has the registered archives by name.
@@ -48,7 +50,7 @@ func (a Archives) nameOf(id string) (name string, found bool) {
 func (a Archives) Floor() (floor uint64, holder string) {
 	floor = math.MaxUint64
 	for _, name := range a.Names() {
-		if last := max(a[name].NextIndex, 1) - 1; last < floor {
+		if last := lastBefore(a[name].NextIndex); last < floor {
 			floor, holder = last, name
 		}
 	}
@@ -103,16 +105,25 @@ type ReportArchive struct {
 func (ReportArchive) Kind() string { return "report archive" }
 
 func (r ReportArchive) apply(s *State, block stream.Header) Verdict {
-	name, known := s.Archives.nameOf(r.ID)
+	return s.changeArchive(r.ID, r.Branch, block, func(a *Archive) {
+		if r.NextIndex <= a.Look.Expiring {
+			a.Look.Expiring = 0
+		}
+		a.NextIndex, a.Time, a.Problem, a.ReadsFormat = r.NextIndex, r.Time, r.Problem, r.ReadsFormat
+	})
+}
+
+// changeArchive takes word of an archive, if that is registered, from a proposer in a branch.
+func (s *State) changeArchive(id string, branch uint64, block stream.Header, change func(*Archive)) Verdict {
+	name, known := s.Archives.nameOf(id)
 	if !known {
 		return Verdict{}
 	}
-	if r.Branch != block.Branch.Number {
+	if branch != block.Branch.Number {
 		return refuse(Overtaken, "a blackout may have undone what the archive has")
 	}
 	archive := s.Archives[name]
-	archive.NextIndex, archive.Time, archive.Problem = r.NextIndex, r.Time, r.Problem
-	archive.ReadsFormat = r.ReadsFormat
+	change(&archive)
 	s.Archives[name] = archive
 	return Verdict{}
 }
@@ -131,5 +142,6 @@ func (r ReleaseArchive) apply(s *State, _ stream.Header) Verdict {
 		return refuse(NotFound, "no archive is registered as %s; see 'tidewater archives'", r.Name)
 	}
 	delete(s.Archives, r.Name)
+	s.forgetExpiry()
 	return Verdict{}
 }

@@ -52,6 +52,8 @@ type State struct {
 	RosterVouched uint64 `json:"rosterVouched,omitempty"`
 	// Archives has those that are registered.
 	Archives Archives `json:"archives,omitempty"`
+	// Inquiry is what waits for a look at them.
+	Inquiry Inquiry `json:"inquiry,omitzero"`
 	// Format is the last that an operator has finalized, or 0.
 	Format stream.Format `json:"format,omitempty"`
 }
@@ -94,6 +96,8 @@ var kinds = index(
 	kindOf[RegisterArchive](),
 	kindOf[ReportArchive](),
 	kindOf[ReleaseArchive](),
+	kindOf[Inquire](),
+	kindOf[ConfirmArchive](),
 )
 
 // Refusal is why a motion changed nothing.

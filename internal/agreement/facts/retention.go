@@ -59,6 +59,7 @@ func (r Retain) apply(s *State, _ stream.Header) Verdict {
 		return refuse(Overtaken, "the retentions have changed meanwhile")
 	}
 	s.Keeps, s.KeepsVersion = r.Keeps, s.KeepsVersion+1
+	s.forgetExpiry()
 	return Verdict{}
 }
 
@@ -80,8 +81,11 @@ func (e Expire) apply(s *State, block stream.Header) Verdict {
 		return refuse(Overtaken, "the cores or their retentions have changed meanwhile")
 	}
 	floor, _ := s.Current().Floor(e.Reach)
-	archived, _ := s.Archives.Floor()
-	s.ExpiredBefore = max(s.ExpiredBefore, min(e.Before, floor, archived, block.NextIndex()))
+	before := min(e.Before, floor, block.NextIndex())
+	if s.needsLooks(block.Format) && before > s.expiring() {
+		s.Inquiry.Expiring, s.Inquiry.Reach = before, e.Reach
+	}
+	s.ExpiredBefore = max(s.ExpiredBefore, min(before, s.expirable(block.Format)))
 	s.ReleasedBefore = max(s.ReleasedBefore, s.ExpiredBefore)
 	return Verdict{}
 }

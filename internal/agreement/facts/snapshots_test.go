@@ -140,7 +140,7 @@ func TestStoredFormsDoNotChange(t *testing.T) {
 	const snapshot = `"AWEFAQEAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAA=="`
 	var got []string
 	for _, m := range []Motion{
-		Barrier{}, Trim{3, true}, Release{3, ToNewest}, Publish{snap("a", 5, 1), 2, false}, Sweep{[]Bin{1}}, Inherit{snap("a", 5, 1)}, Withdraw{"a", 5}, Retire{"a"}, Name{"a"},
+		Barrier{}, Trim{Before: 3, PastSnapshot: true}, Release{3, ToNewest}, Publish{snap("a", 5, 1), 2, false}, Sweep{[]Bin{1}}, Inherit{snap("a", 5, 1)}, Withdraw{"a", 5}, Retire{"a"}, Name{"a"},
 	} {
 		got = append(got, m.Kind()+string(encode(m)))
 	}

@@ -65,6 +65,8 @@ type Trim struct {
 	Before uint64 `json:"before"`
 	// PastSnapshot lets it take commands after a line's newest snapshot.
 	PastSnapshot bool `json:"pastSnapshot,omitempty"`
+	// AskedIn is the block of an Inquire that came after the operator's call, or 0.
+	AskedIn uint64 `json:"askedIn,omitempty"`
 }
 
 // Kind implements Motion.
@@ -82,6 +84,11 @@ func (t Trim) apply(s *State, block stream.Header) Verdict {
 	floor, holders := s.Floor(ToNewest)
 	switch {
 	case t.PastSnapshot || before <= max(floor, s.DeletedBefore()):
+		if s.needsLooks(block.Format) && before > max(s.DeletedBefore(), 1) {
+			if verdict := s.checkLooks(before, t.AskedIn); verdict.Refusal != "" {
+				return verdict
+			}
+		}
 		s.TrimmedBefore, s.ReleasedBefore = max(s.TrimmedBefore, before), max(s.ReleasedBefore, before)
 		return Verdict{}
 	case floor == 1:

@@ -17,7 +17,6 @@ import (
 	"tidewater.example/tidewater"
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/network/identity"
-	"tidewater.example/tidewater/internal/rigs/knownbug"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/internal/storage/archive"
 	"tidewater.example/tidewater/internal/storage/archive/archivetest"
@@ -325,7 +324,7 @@ func TestOnlyTheRegisteredPlaceOfAnArchiveReleasesCommands(t *testing.T) {
 			}
 			c.must(write("main"))
 			c.checkArchive(moved, 1)
-			c.must(c.trim(6, true))
+			c.must(c.trimBeside(moved, 6))
 		})
 	}
 }
@@ -350,7 +349,7 @@ func TestARestoreDoesNotUndoTheMoveOfAnArchive(t *testing.T) {
 		}
 		c.archiveOnce(moved)
 		c.checkArchive(moved, 1)
-		c.must(c.trim(5, true))
+		c.must(c.trimBeside(moved, 5))
 	})
 }
 
@@ -490,36 +489,147 @@ func TestAWriterReportsAfterABlackoutThoughAnotherKnowsItsPlaceByAnotherName(t *
 }
 
 func TestACopyFromBeforeTheUpgradeReleasesNoCommands(t *testing.T) {
-	var failure error
 	virtual.Test(t, func(t *testing.T) {
 		c, original := newCluster(t, 1), new(archivetest.Store)
 		c.archiveOnce(original)
-		unmarked, copied := original.Objects(), new(archivetest.Store)
-		maps.DeleteFunc(unmarked, func(name string, _ []byte) bool { return strings.HasPrefix(name, "places/") })
-		copied.SetObjects(unmarked)
+		copied := copyOf(original)
+		deleteObjects(copied, "places/")
 		c.submitApart(c.dial(), 3)
 		writer := c.archiver(copied)
 		writer.Registry = &remote.Registry{Cluster: c.remoteAs(identity.Operator), Location: "s3://history"}
-		if _, err := writer.Once(c.ctx); err == nil && c.trim(3, true) == nil {
-			failure = errors.New("the cores have trimmed what the registered archive lacks")
+		if _, err := writer.Once(c.ctx); err == nil || c.trimBeside(copied, 3) == nil {
+			t.Errorf("the copy has passed for the original: %v", err)
 		}
 	})
-	knownbug.Always(t, "A copy of an archive of v0.4.0 can pass for the original", failure)
 }
 
-func TestNoTrimPassesAnArchiveThatWasPutBackWhileNoWriterRan(t *testing.T) {
-	var failure error
+// deleteObjects deletes those that have a part in their names.
+func deleteObjects(objects *archivetest.Store, part string) {
+	left := objects.Objects()
+	maps.DeleteFunc(left, func(name string, _ []byte) bool { return strings.Contains(name, part) })
+	objects.SetObjects(left)
+}
+
+// trimBeside trims as the command line does on a machine where the registered location leads to a store.
+func (c *cluster) trimBeside(objects archive.Store, before uint64) (err error) {
+	open := func(string) (archive.Store, error) { return objects, nil }
+	_ = c.remoteAs(identity.Operator).ConfirmDuring(c.ctx, before, open, func() { err = c.trim(before, true) })
+	return err
+}
+
+func TestTheCoresDeleteNothingThatAnArchiveHasLostSinceItsReport(t *testing.T) {
+	type objects = map[string][]byte
+	for name, lose := range map[string]func(s *archivetest.Store, earlier objects){
+		"put back": (*archivetest.Store).SetObjects,
+		"emptied":  func(s *archivetest.Store, _ objects) { s.SetObjects(nil) },
+		"without its id": func(s *archivetest.Store, earlier objects) {
+			delete(earlier, "archive")
+			s.SetObjects(earlier)
+		},
+		"with a hole": func(s *archivetest.Store, earlier objects) {
+			for name := range earlier {
+				if strings.Contains(name, "/blocks/") {
+					deleteObjects(s, name)
+				}
+			}
+		},
+	} {
+		virtual.Run(t, name, func(t *testing.T) {
+			c, objects := newCluster(t, 1), new(archivetest.Store)
+			c.archiveOnce(objects)
+			earlier := objects.Objects()
+			c.submitApart(c.dial(), 6)
+			c.archiveOnce(objects)
+			whole := objects.Objects()
+			lose(objects, earlier)
+			if c.trim(3, true) == nil || c.trimBeside(objects, 3) == nil {
+				t.Fatal("the cores have trimmed what the archive no longer has")
+			}
+			c.retainOnAll(store.Retention{Age: 2 * time.Second})
+			time.Sleep(30 * time.Second)
+			c.check(0, 1)
+
+			objects.SetObjects(whole)
+			c.must(c.trimBeside(objects, 3))
+			c.archiveOnce(objects)
+			c.awaitOldest(0, 6)
+		})
+	}
+}
+
+func TestALookAtAnArchiveServesOnlyTheTrimThatAskedForIt(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c, objects := newCluster(t, 3), new(archivetest.Store)
+		c.submitApart(c.dial(), 6)
+		c.archiveOnce(objects)
+		c.must(c.trimBeside(objects, 2))
+		objects.SetObjects(nil)
+		if err := c.trim(4, true); err == nil || !strings.Contains(err.Error(), "nobody has confirmed") {
+			t.Errorf("the second trim: %v", err)
+		}
+		c.retainOnAll(store.Retention{Age: 2 * time.Second})
+		time.Sleep(30 * time.Second)
+		c.check(0, 2)
+	})
+}
+
+func TestUndoneCommandsInAnArchiveDoNotPassForThoseInTheirPlace(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		c, objects := newCluster(t, 1), new(archivetest.Store)
+		client := c.dial()
+		c.submitApart(client, 1)
 		c.archiveOnce(objects)
-		earlier := objects.Objects()
-		c.submitApart(c.dial(), 3)
+		c.awaitStored(0)
+		disk := c.disks[0].Snapshot(dataDir)
+		c.submitApart(client, 6)
+		client.Close()
 		c.archiveOnce(objects)
-		objects.SetObjects(earlier)
-		if c.trim(3, true) == nil {
-			c.awaitOldest(0, 3)
-			failure = errors.New("the cores have trimmed what the registered archive no longer has")
+		undone := objects.Objects()
+		maps.DeleteFunc(c.committed, func(index uint64, _ string) bool { return index > 1 })
+		c.blackout(disk)
+		c.submitApart(c.dial(), 4)
+		c.archiveOnce(objects)
+		objects.SetObjects(undone)
+		if err := c.trimBeside(objects, 4); err == nil || !strings.Contains(err.Error(), "only the commands up to 1;") {
+			t.Error(err)
 		}
 	})
-	knownbug.Always(t, "A trim can delete what an archive lost when its store was put back", failure)
+}
+
+func TestARetentionGoesOnThoughTwoArchivesWritersNeverRunAtOnce(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c, near, far := newCluster(t, 1), new(archivetest.Store), new(archivetest.Store)
+		c.submitApart(c.dial(), 6)
+		writeFar := func() {
+			w := c.archiver(far)
+			w.Registry = &remote.Registry{Cluster: c.remoteAs(identity.Operator), Location: "/far", Name: "far"}
+			_, err := w.Once(c.ctx)
+			c.must(err)
+		}
+		c.archiveOnce(near)
+		writeFar()
+		c.retainOnAll(store.Retention{Age: 2 * time.Second})
+		time.Sleep(30 * time.Second)
+		c.archiveOnce(near)
+		time.Sleep(time.Minute)
+		c.check(0, 1)
+		writeFar()
+		c.awaitOldest(0, 6)
+	})
+}
+
+func TestAnIdleFollowerRepeatsAClaimThatAnotherWriterHasTakenBack(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1)
+		c.submitApart(c.dial(), 3)
+		objects := c.startArchiving()
+		time.Sleep(10 * time.Second)
+		ofCopy := c.archiver(copyOf(objects))
+		ofCopy.Registry = &remote.Registry{Cluster: c.remoteAs(identity.Operator), Location: "s3://history"}
+		if _, err := ofCopy.Once(c.ctx); err == nil {
+			t.Error("the copy has passed for the original")
+		}
+		time.Sleep(15 * time.Second)
+		c.must(c.trim(3, true))
+	})
 }

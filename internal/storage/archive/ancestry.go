@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"math"
 	"slices"
 
 	"tidewater.example/tidewater/internal/stream"
@@ -69,17 +70,12 @@ func (a *Archive) historyBefore(ctx context.Context, folder epochFolder, branch 
 	if err != nil {
 		return nil, err
 	}
-	i := slices.IndexFunc(e.forks, func(b branchName) bool { return b.number == branch.Number })
-	for fork := range branch.Forks { // No writer may have run since a blackout.
-		if i < 0 {
-			i = slices.IndexFunc(e.forks, func(b branchName) bool { return b.number == fork.Parent })
-			index = min(index, fork.FirstIndex)
-		}
-	}
-	if i < 0 {
+	tip, shared := e.sharedWith(branch)
+	if shared == 0 {
 		return nil, nil
 	}
-	h, err := a.historyOf(ctx, e, e.forks[i])
+	index = min(index, shared)
+	h, err := a.historyOf(ctx, e, tip)
 	if err != nil || h.Oldest.NextIndex >= index {
 		return nil, err
 	}
@@ -92,6 +88,20 @@ func (a *Archive) historyBefore(ctx context.Context, folder epochFolder, branch 
 		h.Doubt = nil
 	}
 	return h, nil
+}
+
+// sharedWith returns the epoch's last branch that leads to one, and the index before which the two have the same
+// commands. That is 0 if there is none. No writer may have run since a blackout.
+func (e *epoch) sharedWith(branch stream.Branch) (_ branchName, before uint64) {
+	before = math.MaxUint64
+	forks := slices.AppendSeq([]stream.Fork{{FirstIndex: before, Parent: branch.Number}}, branch.Forks)
+	for _, fork := range forks {
+		before = min(before, fork.FirstIndex)
+		if tip := e.branchNumbered(fork.Parent); slices.Contains(e.forks, tip) {
+			return tip, before
+		}
+	}
+	return branchName{}, 0
 }
 
 // endBefore returns how far a restore that keeps the commands before an index is known to keep the blocks as they are.

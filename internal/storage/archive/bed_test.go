@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater.example/tidewater/internal/agreement/facts"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/identity/identitytest"
 	"tidewater.example/tidewater/internal/storage/archive"
@@ -62,9 +63,18 @@ func isA[E error](err error) bool {
 	return is
 }
 
-func (b *bed) Admit(context.Context, string, bool) (uint64, error) {
+func (b *bed) Admit(context.Context, string, archive.Marking) (uint64, error) {
 	reach, _ := b.reported()
 	return reach.NextIndex(), nil
+}
+
+func (b *bed) Standing(context.Context, string) (archive.Standing, error) {
+	reach, _ := b.reported()
+	return archive.Standing{Claimed: reach.NextIndex()}, nil
+}
+
+func (b *bed) Confirm(context.Context, facts.Question, archive.Finding) error {
+	return errors.New("nothing was asked")
 }
 
 // Report fails the test if a writer claims more than the store has.

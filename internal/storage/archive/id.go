@@ -88,7 +88,7 @@ func (w *Writer) identify(ctx context.Context) error {
 	id, err := readID(ctx, w.Store)
 	if w.id != "" {
 		if err == nil && Succeeds(id, w.id) { // Another writer may know this place by another name.
-			if _, copied, err := w.placeOf(ctx, id); err == nil && !copied {
+			if place, err := w.placeOf(ctx, id); err == nil && place.Marking != MarkedElsewhere {
 				w.id = id
 			}
 		}
@@ -109,35 +109,58 @@ func (w *Writer) identify(ctx context.Context) error {
 	return err
 }
 
-// placeOf returns the name of the mark for an id in this store, and whether the id was marked only elsewhere.
-func (w *Writer) placeOf(ctx context.Context, id string) (mark string, copied bool, _ error) {
+// Marking says where the marks in a store place an id.
+type Marking uint8
+
+// Writers of v0.4.0 leave an archive Unmarked.
+const (
+	Unmarked Marking = iota
+	MarkedHere
+	MarkedElsewhere
+)
+
+// place is how a store stands to an id.
+type place struct {
+	Marking
+	// mark is the name of the object that ties the two.
+	mark string
+}
+
+func (w *Writer) placeOf(ctx context.Context, id string) (place, error) {
 	stamp, err := w.Store.Stamp(ctx, idName)
 	if err != nil {
-		return "", false, err
+		return place{}, err
 	}
-	mark = fmt.Sprintf("%s/%s_%x", placesFolder, id, sha256.Sum256([]byte(stamp)))
+	p := place{mark: fmt.Sprintf("%s/%s_%x", placesFolder, id, sha256.Sum256([]byte(stamp)))}
 	marks, err := listAll(ctx, w.Store, placesFolder, func(name string) (string, bool) {
 		return placesFolder + "/" + name, strings.HasPrefix(name, id+"_")
 	})
-	return mark, len(marks) > 0 && !slices.Contains(marks, mark), err
+	if slices.Contains(marks, p.mark) {
+		p.Marking = MarkedHere
+	} else if len(marks) > 0 {
+		p.Marking = MarkedElsewhere
+	}
+	return p, err
 }
 
 // admit returns the id under which the Registry has taken the archive.
 func (w *Writer) admit(ctx context.Context, id string) (string, error) {
-	mark, copied, err := w.placeOf(ctx, id)
+	place, err := w.placeOf(ctx, id)
 	if err != nil {
 		return "", err
 	}
-	switch claimed, err := w.Registry.Admit(ctx, id, copied); {
+	switch claimed, err := w.Registry.Admit(ctx, id, place.Marking); {
 	case err == nil:
 		w.claimed.Store(claimed)
-		w.unmarked = mark
+		if place.Marking != MarkedHere {
+			w.unmarked = place.mark
+		}
 		_ = w.markPlace(ctx) // A full store must first be freed. No report comes before the mark.
 		return id, nil
 	case !errors.Is(err, ErrMoved):
 		return "", err
 	}
-	next := successorOf(id, w.Store.String()+mark)
+	next := successorOf(id, w.Store.String()+place.mark)
 	assert.That(next != id, "an id stands for one place")
 	w.logger().Info("the archive was moved or copied, so it gets an id of its own", "archive", w.Store.String())
 	if err := put(ctx, w.Store, idName, idObject(next)); err != nil {
@@ -169,7 +192,7 @@ func (w *Writer) create(ctx context.Context) (id string, _ error) {
 			foreign[0])
 	}
 	if err == nil && w.Registry != nil {
-		_, err = w.Registry.Admit(ctx, "", false)
+		_, err = w.Registry.Admit(ctx, "", Unmarked)
 	}
 	if err == nil {
 		err = w.Store.Create(ctx, idName, idObject(rand.Text()))

@@ -1,7 +1,7 @@
 package archive
 
-// The cores delete what a writer claims for its archive. So a writer takes its claim back as soon as it finds that
-// the archive has lost what they still have.
+// The cores keep all that a writer does not claim for its archive. So a writer takes its claim back as soon as it finds
+// that the archive has lost what they still have.
 
 import (
 	"cmp"
@@ -59,9 +59,6 @@ func reaches(a, b stream.Header) bool {
 
 func (s *session) moveEnd(ctx context.Context, last stream.Header) error {
 	if err := s.checkID(ctx); err != nil {
-		return err
-	}
-	if err := s.markPlace(ctx); err != nil {
 		return err
 	}
 	end, err := s.readEnd(ctx)
@@ -151,6 +148,23 @@ func (s *session) withdrawClaim(ctx context.Context, has Point) {
 	}
 }
 
+// reassure is a survey, after which the session repeats its claim if another writer has taken that back.
+func (s *session) reassure(ctx context.Context) error {
+	if s.Registry == nil {
+		return s.survey(ctx)
+	}
+	standing, unknown := s.Registry.Standing(ctx, s.id)
+	if err := s.survey(ctx); err != nil {
+		return err
+	}
+	if unknown == nil && standing.Claimed != 0 && standing.Claimed < s.claimed.Load() {
+		s.reporting <- struct{}{}
+		s.told = nil
+		<-s.reporting
+	}
+	return nil
+}
+
 // report tells the Registry what is news. It claims nothing while the archive is lacking.
 func (s *session) report(ctx context.Context, reach stream.Header, problem string) error {
 	s.reporting <- struct{}{}
@@ -161,6 +175,9 @@ func (s *session) report(ctx context.Context, reach stream.Header, problem strin
 	news := word{reach.Number != 0, reach.NextIndex(), problem}
 	if s.Registry == nil || (s.told != nil && *s.told == news) {
 		return nil
+	}
+	if err := s.markPlace(ctx); err != nil {
+		return err
 	}
 	s.told = nil
 	s.claimed.Store(max(s.claimed.Load(), news.nextIndex)) // A report that fails may yet be decided.

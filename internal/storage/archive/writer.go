@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"tidewater.example/tidewater/internal/agreement/facts"
 	"tidewater.example/tidewater/internal/base/wake"
 	"tidewater.example/tidewater/internal/stream"
 )
@@ -58,11 +59,23 @@ type Writer struct {
 
 // Registry is a cluster's record of its archives.
 type Registry interface {
-	// Admit is told the id of the archive, or none before one is made, and whether that was copied from another place.
+	// Admit is told the id of the archive, or none before one is made, and where that is marked.
 	// It may refuse, or return ErrMoved. It returns the index before which the cluster takes the archive to have all.
-	Admit(ctx context.Context, id string, copied bool) (claimed uint64, _ error)
+	Admit(ctx context.Context, id string, marking Marking) (claimed uint64, _ error)
 	// Report says that an archive has a history up to a block, and what is wrong with it, if anything.
 	Report(ctx context.Context, id string, epoch uint64, reach stream.Header, problem string) error
+	// Standing returns what the cluster holds of an archive, which is nothing unless that is registered.
+	Standing(ctx context.Context, id string) (Standing, error)
+	// Confirm answers a question with what a look has found since.
+	Confirm(ctx context.Context, q facts.Question, found Finding) error
+}
+
+// Standing is what a cluster holds of an archive.
+type Standing struct {
+	// Claimed is the index before which it takes the archive to have all.
+	Claimed uint64
+	// Question is zero unless a look is due.
+	Question facts.Question
 }
 
 func (w *Writer) logger() *slog.Logger { return cmp.Or(w.Logger, slog.New(slog.DiscardHandler)) }
@@ -168,7 +181,10 @@ func (s *session) once(ctx context.Context) error {
 		s.mu.Unlock()
 	}
 	problem = errors.Join(s.survey(ctx), s.storeCheckpoint(ctx, s.head.Last.Number), problem)
-	if err := s.noteProgress(ctx, textOf(problem)); err != nil || problem != nil {
+	if err = s.noteProgress(ctx, textOf(problem)); err == nil {
+		err = s.answer(ctx)
+	}
+	if err != nil || problem != nil {
 		return s.makeRoom(ctx, cmp.Or(problem, err))
 	}
 	err = errors.Join(s.expire(ctx, s.head), s.askForCheckpoint(ctx))
@@ -198,6 +214,7 @@ func (s *session) follow(ctx context.Context, blocks *trouble) error {
 	s.logger().Info("following", "archive", s.Store.String(), "epoch", s.Epoch, "from", s.resumeAfter.NextIndex)
 	group, ctx := errgroup.WithContext(ctx)
 	extras, holes, notes := &trouble{logger: s.logger()}, &trouble{logger: s.logger()}, &trouble{logger: s.logger()}
+	looks := &trouble{logger: s.logger()}
 	repeat := func(t *trouble, pause func(took time.Duration) time.Duration, job func() error) {
 		group.Go(func() error {
 			for began := time.Now(); ; began = time.Now() {
@@ -218,12 +235,13 @@ func (s *session) follow(ctx context.Context, blocks *trouble) error {
 
 	group.Go(func() error { return s.extend(ctx, Forever) })
 	repeat(extras, often, func() error { return s.tend(ctx) })
-	repeat(holes, seldom, func() error { return errors.Join(s.survey(ctx), s.checkStart(ctx)) })
+	repeat(holes, seldom, func() error { return errors.Join(s.reassure(ctx), s.checkStart(ctx)) })
+	repeat(looks, often, func() error { return s.answer(ctx) })
 	repeat(notes, often, func() error {
 		if s.stored.Load() {
 			blocks.note(nil)
 		}
-		return s.noteProgress(ctx, cmp.Or(holes.String(), extras.String()))
+		return s.noteProgress(ctx, cmp.Or(holes.String(), extras.String(), looks.String()))
 	})
 	return group.Wait()
 }

@@ -15,6 +15,9 @@ import (
 	"tidewater.example/tidewater/internal/stream"
 )
 
+// lookPatience is how long a trim waits for looks at the archives.
+const lookPatience = 3 * stream.Promise
+
 // trimming is how far the log has followed the facts. Keeper.mu guards it.
 type trimming struct {
 	// plan is the latest, and pastSnapshots says that no line holds it back.
@@ -38,7 +41,7 @@ func (k *Keeper) Trim(ctx context.Context, beforeIndex uint64, pastSnapshot bool
 		return 0, facts.Verdict{Refusal: facts.Needed, Text: fmt.Sprintf("nothing was trimmed: in %s no core has a good copy of the snapshot at index %d, or none that answers, "+
 			"and new depots need the log from index %d; publish it again or a newer one, or add --past-snapshot", facts.LineName(lost.Application), lost.Index, floor)}.Err()
 	}
-	if err := decideAsSeen(ctx, k, facts.Trim{Before: beforeIndex, PastSnapshot: pastSnapshot}); err != nil {
+	if err := k.decideTrim(ctx, facts.Trim{Before: beforeIndex, PastSnapshot: pastSnapshot}); err != nil {
 		return 0, err
 	}
 	if err := k.applyTrim(); err != nil {
@@ -46,6 +49,24 @@ func (k *Keeper) Trim(ctx context.Context, beforeIndex uint64, pastSnapshot bool
 	}
 	oldest, err := k.Log.OldestAfterTrim(k.state().TrimPoint())
 	return min(oldest.FirstIndex, max(k.state().TrimPoint(), 1)), err
+}
+
+// decideTrim has the registered archives looked at first, if the trim needs that.
+func (k *Keeper) decideTrim(ctx context.Context, motion facts.Trim) error {
+	err := decideAsSeen(ctx, k, motion)
+	if refused, is := errors.AsType[*facts.RefusedError](err); !is || refused.Refusal != facts.Unseen {
+		return err
+	}
+	if err := k.decide(ctx, facts.Inquire{Before: motion.Before}); err != nil {
+		return err
+	}
+	motion.AskedIn = k.state().Inquiry.AskedIn
+	for due := k.now() + lookPatience; !k.state().Archives.HaveAnswered(motion.AskedIn) && k.now() < due; {
+		if err := k.Tasks.Sleep(ctx, pollEvery); err != nil {
+			return err
+		}
+	}
+	return decideAsSeen(ctx, k, motion)
 }
 
 // finder returns a function that asks whether any core has a snapshot. Its calls share one wait.

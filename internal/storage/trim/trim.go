@@ -92,8 +92,7 @@ func (s Survey) Plan(log *store.Log, state facts.State, floorOf Floor) (Plan, er
 			before, plan.Lines = floor, lines
 		}
 	}
-	archived, _ := state.Archives.Floor()
-	before = min(before, archived)
+	before = state.NextExpiry(before, log.Last().Format)
 	// The leader cannot see how old or large another core's leftover is, so that core proposes too.
 	proposes := s.Leading || s.Keeps[s.Self].Leftover.First > 0
 	switch {

@@ -52,6 +52,9 @@ const (
 	// ArchiveServiceReportArchiveProcedure is the fully-qualified name of the ArchiveService's
 	// ReportArchive RPC.
 	ArchiveServiceReportArchiveProcedure = "/tidewater.v1.ArchiveService/ReportArchive"
+	// ArchiveServiceConfirmArchiveProcedure is the fully-qualified name of the ArchiveService's
+	// ConfirmArchive RPC.
+	ArchiveServiceConfirmArchiveProcedure = "/tidewater.v1.ArchiveService/ConfirmArchive"
 	// ArchiveServiceReleaseArchiveProcedure is the fully-qualified name of the ArchiveService's
 	// ReleaseArchive RPC.
 	ArchiveServiceReleaseArchiveProcedure = "/tidewater.v1.ArchiveService/ReleaseArchive"
@@ -75,6 +78,8 @@ type ArchiveServiceClient interface {
 	RegisterArchive(context.Context, *connect.Request[v1.RegisterArchiveRequest]) (*connect.Response[v1.RegisterArchiveResponse], error)
 	// ReportArchive says how far an archive reaches. It changes nothing unless that is registered.
 	ReportArchive(context.Context, *connect.Request[v1.ReportArchiveRequest]) (*connect.Response[v1.ReportArchiveResponse], error)
+	// ConfirmArchive answers an archive's question. The cores delete nothing without that.
+	ConfirmArchive(context.Context, *connect.Request[v1.ConfirmArchiveRequest]) (*connect.Response[v1.ConfirmArchiveResponse], error)
 	// ReleaseArchive ends a registration.
 	//
 	//	FAILED_PRECONDITION  no archive has that name
@@ -135,6 +140,12 @@ func NewArchiveServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(archiveServiceMethods.ByName("ReportArchive")),
 			connect.WithClientOptions(opts...),
 		),
+		confirmArchive: connect.NewClient[v1.ConfirmArchiveRequest, v1.ConfirmArchiveResponse](
+			httpClient,
+			baseURL+ArchiveServiceConfirmArchiveProcedure,
+			connect.WithSchema(archiveServiceMethods.ByName("ConfirmArchive")),
+			connect.WithClientOptions(opts...),
+		),
 		releaseArchive: connect.NewClient[v1.ReleaseArchiveRequest, v1.ReleaseArchiveResponse](
 			httpClient,
 			baseURL+ArchiveServiceReleaseArchiveProcedure,
@@ -153,6 +164,7 @@ type archiveServiceClient struct {
 	listArchives    *connect.Client[v1.ListArchivesRequest, v1.ListArchivesResponse]
 	registerArchive *connect.Client[v1.RegisterArchiveRequest, v1.RegisterArchiveResponse]
 	reportArchive   *connect.Client[v1.ReportArchiveRequest, v1.ReportArchiveResponse]
+	confirmArchive  *connect.Client[v1.ConfirmArchiveRequest, v1.ConfirmArchiveResponse]
 	releaseArchive  *connect.Client[v1.ReleaseArchiveRequest, v1.ReleaseArchiveResponse]
 }
 
@@ -191,6 +203,11 @@ func (c *archiveServiceClient) ReportArchive(ctx context.Context, req *connect.R
 	return c.reportArchive.CallUnary(ctx, req)
 }
 
+// ConfirmArchive calls tidewater.v1.ArchiveService.ConfirmArchive.
+func (c *archiveServiceClient) ConfirmArchive(ctx context.Context, req *connect.Request[v1.ConfirmArchiveRequest]) (*connect.Response[v1.ConfirmArchiveResponse], error) {
+	return c.confirmArchive.CallUnary(ctx, req)
+}
+
 // ReleaseArchive calls tidewater.v1.ArchiveService.ReleaseArchive.
 func (c *archiveServiceClient) ReleaseArchive(ctx context.Context, req *connect.Request[v1.ReleaseArchiveRequest]) (*connect.Response[v1.ReleaseArchiveResponse], error) {
 	return c.releaseArchive.CallUnary(ctx, req)
@@ -214,6 +231,8 @@ type ArchiveServiceHandler interface {
 	RegisterArchive(context.Context, *connect.Request[v1.RegisterArchiveRequest]) (*connect.Response[v1.RegisterArchiveResponse], error)
 	// ReportArchive says how far an archive reaches. It changes nothing unless that is registered.
 	ReportArchive(context.Context, *connect.Request[v1.ReportArchiveRequest]) (*connect.Response[v1.ReportArchiveResponse], error)
+	// ConfirmArchive answers an archive's question. The cores delete nothing without that.
+	ConfirmArchive(context.Context, *connect.Request[v1.ConfirmArchiveRequest]) (*connect.Response[v1.ConfirmArchiveResponse], error)
 	// ReleaseArchive ends a registration.
 	//
 	//	FAILED_PRECONDITION  no archive has that name
@@ -270,6 +289,12 @@ func NewArchiveServiceHandler(svc ArchiveServiceHandler, opts ...connect.Handler
 		connect.WithSchema(archiveServiceMethods.ByName("ReportArchive")),
 		connect.WithHandlerOptions(opts...),
 	)
+	archiveServiceConfirmArchiveHandler := connect.NewUnaryHandler(
+		ArchiveServiceConfirmArchiveProcedure,
+		svc.ConfirmArchive,
+		connect.WithSchema(archiveServiceMethods.ByName("ConfirmArchive")),
+		connect.WithHandlerOptions(opts...),
+	)
 	archiveServiceReleaseArchiveHandler := connect.NewUnaryHandler(
 		ArchiveServiceReleaseArchiveProcedure,
 		svc.ReleaseArchive,
@@ -292,6 +317,8 @@ func NewArchiveServiceHandler(svc ArchiveServiceHandler, opts ...connect.Handler
 			archiveServiceRegisterArchiveHandler.ServeHTTP(w, r)
 		case ArchiveServiceReportArchiveProcedure:
 			archiveServiceReportArchiveHandler.ServeHTTP(w, r)
+		case ArchiveServiceConfirmArchiveProcedure:
+			archiveServiceConfirmArchiveHandler.ServeHTTP(w, r)
 		case ArchiveServiceReleaseArchiveProcedure:
 			archiveServiceReleaseArchiveHandler.ServeHTTP(w, r)
 		default:
@@ -329,6 +356,10 @@ func (UnimplementedArchiveServiceHandler) RegisterArchive(context.Context, *conn
 
 func (UnimplementedArchiveServiceHandler) ReportArchive(context.Context, *connect.Request[v1.ReportArchiveRequest]) (*connect.Response[v1.ReportArchiveResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidewater.v1.ArchiveService.ReportArchive is not implemented"))
+}
+
+func (UnimplementedArchiveServiceHandler) ConfirmArchive(context.Context, *connect.Request[v1.ConfirmArchiveRequest]) (*connect.Response[v1.ConfirmArchiveResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidewater.v1.ArchiveService.ConfirmArchive is not implemented"))
 }
 
 func (UnimplementedArchiveServiceHandler) ReleaseArchive(context.Context, *connect.Request[v1.ReleaseArchiveRequest]) (*connect.Response[v1.ReleaseArchiveResponse], error) {

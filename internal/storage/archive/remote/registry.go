@@ -29,14 +29,17 @@ type Registry struct {
 
 // Admit implements archive.Registry. It refuses to let another archive, such as a bare mount point or a copy, stand
 // in for a registered one.
-func (r *Registry) Admit(ctx context.Context, id string, copied bool) (claimed uint64, _ error) {
+func (r *Registry) Admit(ctx context.Context, id string, marking archive.Marking) (claimed uint64, _ error) {
 	registered, err := r.Cluster.Archives(ctx)
 	if err != nil {
 		return 0, err
 	}
 	own, meant := r.find(id, registered)
+	// A writer that reads format 6 marks its place before it reports.
+	isMarked := stream.FormatOf(own.GetReadsFormat()) >= stream.Format6
+	copied := marking == archive.MarkedElsewhere || (marking == archive.Unmarked && isMarked)
 	if copied || own == nil {
-		if err := r.doubt(ctx, id, registered); err != nil {
+		if err := r.doubt(ctx, id, meant, registered); err != nil {
 			return 0, err
 		}
 	}
@@ -72,11 +75,11 @@ func (r *Registry) find(id string, registered []*v1.Archive) (own, meant *v1.Arc
 	return own, meant
 }
 
-// doubt has the cores keep all, if the copy with an id lies where its original is registered. If that original is
-// well on another machine, its own writer's next report ends this.
-func (r *Registry) doubt(ctx context.Context, id string, registered []*v1.Archive) error {
+// doubt has the cores keep all, if a copy or a stand-in lies where an archive is registered. If that archive is
+// well on another machine, its own writer ends this. Status shows it, and before format 6 nothing else holds a trim.
+func (r *Registry) doubt(ctx context.Context, id string, meant *v1.Archive, registered []*v1.Archive) error {
 	i := slices.IndexFunc(registered, func(a *v1.Archive) bool {
-		return a.GetLocation() == r.Location && archive.Origin(a.GetId()) == archive.Origin(id)
+		return a.GetLocation() == r.Location && (a == meant || archive.Origin(a.GetId()) == archive.Origin(id))
 	})
 	if i < 0 {
 		return nil
@@ -91,7 +94,7 @@ func (r *Registry) doubt(ctx context.Context, id string, registered []*v1.Archiv
 		return err
 	}
 	return r.report(ctx, a.GetId(), epoch, stream.Header{},
-		"a copy lies where it is registered; run 'tidewater archive --register "+a.GetName()+"' there")
+		"a copy or another store lies where it is registered; run 'tidewater archive --register "+a.GetName()+"' there")
 }
 
 func refuse(format string, args ...any) error {
@@ -144,13 +147,21 @@ func (c *Cluster) Archives(ctx context.Context) ([]*v1.Archive, error) {
 	return list.GetArchives(), err
 }
 
+// currentArchives is Archives at a core that has a majority, and knows of every report.
+func (c *Cluster) currentArchives(ctx context.Context) ([]*v1.Archive, error) {
+	if _, err := c.Head(ctx, true); err != nil {
+		return nil, err
+	}
+	return c.Archives(ctx)
+}
+
 // Report implements archive.Registry.
 func (r *Registry) Report(ctx context.Context, id string, epoch uint64, reach stream.Header, problem string) error {
 	if r.epoch != 0 && (epoch != r.epoch || reach.Branch.Number != r.branch) {
 		// A restore or old copies may have undone the registration.
 		registered, err := r.Cluster.Archives(ctx)
 		if err == nil && !slices.ContainsFunc(registered, func(a *v1.Archive) bool { return a.GetId() == id }) {
-			_, err = r.Admit(ctx, id, false)
+			_, err = r.Admit(ctx, id, archive.MarkedHere)
 		}
 		if err != nil {
 			return err
@@ -178,10 +189,7 @@ func (c *Cluster) Release(ctx context.Context, name string) error {
 
 // CheckReach returns nil if a store holds a registered archive, or a copy, with all that the cores take it to have.
 func (c *Cluster) CheckReach(ctx context.Context, store archive.Store) error {
-	if _, err := c.Head(ctx, true); err != nil { // The core that answers then knows of every report.
-		return err
-	}
-	registered, err := c.Archives(ctx)
+	registered, err := c.currentArchives(ctx)
 	if err != nil {
 		return err
 	}

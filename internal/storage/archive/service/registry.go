@@ -57,6 +57,18 @@ func (s *Service) ReportArchive(ctx context.Context, r *connect.Request[v1.Repor
 	return respond(&v1.ReportArchiveResponse{}, err)
 }
 
+// ConfirmArchive implements ArchiveService.
+func (s *Service) ConfirmArchive(ctx context.Context, r *connect.Request[v1.ConfirmArchiveRequest],
+) (*connect.Response[v1.ConfirmArchiveResponse], error) {
+	if s.core.Log.Last().Format < stream.Format6 || r.Msg.GetEpoch() != s.core.Log.Charter().Epoch.Number {
+		return nil, toConnect(errors.New("this core's log has no such question"))
+	}
+	q := r.Msg.GetQuestion()
+	look := facts.Look{AskedIn: q.GetAskedInBlock(), Expiring: q.GetExpiringBeforeIndex(), NextIndex: r.Msg.GetNextIndex()}
+	motion := facts.ConfirmArchive{ID: r.Msg.GetId(), Look: look, Branch: r.Msg.GetBranch()}
+	return respond(&v1.ConfirmArchiveResponse{}, s.decide(ctx, motion))
+}
+
 // ReleaseArchive implements ArchiveService.
 func (s *Service) ReleaseArchive(ctx context.Context, r *connect.Request[v1.ReleaseArchiveRequest],
 ) (*connect.Response[v1.ReleaseArchiveResponse], error) {

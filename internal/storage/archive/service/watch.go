@@ -68,6 +68,9 @@ func (s *Service) measure(state facts.State) *watched {
 		if a.Time != 0 {
 			shown.Time = timestamppb.New(a.Time.UTC())
 		}
+		if q := state.QuestionFor(a); q != (facts.Question{}) {
+			shown.Question = &v1.ArchiveQuestion{LastIndex: q.LastIndex, AskedInBlock: q.AskedIn, ExpiringBeforeIndex: q.Expiring}
+		}
 		w.archives = append(w.archives, shown)
 		if lag > behindAfter {
 			w.warnings = append(w.warnings, fmt.Sprintf("the archive %s is over a minute behind, and the cores keep "+

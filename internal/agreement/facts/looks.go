@@ -1,0 +1,145 @@
+package facts
+
+// A store may lose what its writer has reported. So since format 6 a report only holds deletions back, and licenses none.
+// The cores first put on record what they would delete, and then delete what a look has since found in every archive.
+
+import (
+	"slices"
+
+	"tidewater.example/tidewater/internal/stream"
+)
+
+// Unseen is the refusal of a trim that lacks nothing but a look at an archive.
+const Unseen Refusal = "unseen"
+
+// Inquiry is what waits for a look at the archives.
+type Inquiry struct {
+	// Expiring is the index before which the retentions would delete, as far as Reach lets them.
+	Expiring uint64 `json:"expiring,omitempty"`
+	Reach    Reach  `json:"reach,omitempty"`
+	// Trimming is the index of the last Inquire, and AskedIn its block.
+	Trimming uint64 `json:"trimming,omitempty"`
+	AskedIn  uint64 `json:"askedIn,omitempty"`
+}
+
+// Look is what somebody has found in an archive's store.
+type Look struct {
+	// AskedIn and Expiring are those of the Question that it answers. It began after that was put.
+	AskedIn  uint64 `json:"askedIn,omitempty"`
+	Expiring uint64 `json:"expiring,omitempty"`
+	// The store had the log's commands before NextIndex.
+	NextIndex uint64 `json:"nextIndex,omitempty"`
+}
+
+// Question asks whether an archive has the log's commands up to LastIndex.
+type Question struct{ AskedIn, Expiring, LastIndex uint64 }
+
+// QuestionFor returns the zero one if no look at an archive is due.
+func (s State) QuestionFor(a Archive) Question {
+	q := Question{AskedIn: s.Inquiry.AskedIn, Expiring: min(s.expiring(), lastBefore(a.NextIndex))}
+	switch {
+	case q.AskedIn > a.Look.AskedIn:
+		q.LastIndex = max(q.Expiring, s.Inquiry.Trimming)
+	case q.Expiring > max(a.Look.Expiring, s.DeletedBefore()):
+		q.LastIndex = q.Expiring
+	default:
+		return Question{}
+	}
+	return q
+}
+
+func lastBefore(nextIndex uint64) uint64 { return max(nextIndex, 1) - 1 }
+
+func (s State) expiring() uint64 {
+	floor, _ := s.Current().Floor(s.Inquiry.Reach)
+	return min(s.Inquiry.Expiring, floor)
+}
+
+func (s State) needsLooks(format stream.Format) bool {
+	return format >= stream.Format6 && len(s.Archives) > 0
+}
+
+// expirable returns the index before which the archives let the retentions delete.
+func (s State) expirable(format stream.Format) uint64 {
+	before, _ := s.Archives.Floor()
+	if s.needsLooks(format) {
+		for _, a := range s.Archives {
+			before = min(before, a.Look.Expiring)
+		}
+	}
+	return before
+}
+
+// NextExpiry returns the index for an Expire, if the retentions would delete before one. It is 0 if that would
+// change nothing.
+func (s State) NextExpiry(before uint64, format stream.Format) uint64 {
+	if isNews := s.needsLooks(format) && before > s.expiring(); !isNews {
+		before = min(before, s.expirable(format))
+	}
+	if before <= max(s.DeletedBefore(), 1) {
+		return 0
+	}
+	return before
+}
+
+// forgetExpiry is for when what the retentions would delete, or what has held that back, no longer holds.
+func (s *State) forgetExpiry() {
+	s.Inquiry.Expiring, s.Inquiry.Reach = 0, ToFallback
+	for name, a := range s.Archives {
+		a.Look.Expiring = 0
+		s.Archives[name] = a
+	}
+}
+
+// HaveAnswered reports whether each archive was looked at after the Inquire in a block.
+func (a Archives) HaveAnswered(askedIn uint64) bool {
+	return !slices.ContainsFunc(a.Names(), func(name string) bool { return a[name].Look.AskedIn < askedIn })
+}
+
+// checkLooks refuses a trim, unless each archive was found to have its commands after a block.
+func (s State) checkLooks(before, askedIn uint64) Verdict {
+	for _, name := range s.Archives.Names() {
+		switch a := s.Archives[name]; {
+		case askedIn == 0 || a.Look.AskedIn < askedIn:
+			return refuse(Unseen, "nothing was trimmed: nobody has confirmed that the archive %s still has those commands; "+
+				"trim while 'tidewater archive --follow' runs, or with 'tidewater trim' where %s can be read", name, a.Location)
+		case a.Look.NextIndex <= before:
+			return refuse(Needed, "nothing was trimmed: the archive %s was just found to have only the commands up to %d; "+
+				"if its store was put back, run 'tidewater archive' to copy the rest again", name, lastBefore(a.Look.NextIndex))
+		}
+	}
+	return Verdict{}
+}
+
+// Inquire asks for a look at each archive, on behalf of a Trim.
+type Inquire struct {
+	Before uint64 `json:"before"`
+}
+
+// Kind implements Motion.
+func (Inquire) Kind() string { return "inquire" }
+
+func (i Inquire) apply(s *State, block stream.Header) Verdict {
+	s.Inquiry.Trimming, s.Inquiry.AskedIn = min(i.Before, block.NextIndex()), block.Number
+	return Verdict{}
+}
+
+// ConfirmArchive answers a Question.
+type ConfirmArchive struct {
+	ID   string `json:"id"`
+	Look Look   `json:"look"`
+	// Branch is that whose commands were looked for.
+	Branch uint64 `json:"branch,omitempty"`
+}
+
+// Kind implements Motion.
+func (ConfirmArchive) Kind() string { return "confirm archive" }
+
+func (c ConfirmArchive) apply(s *State, block stream.Header) Verdict {
+	return s.changeArchive(c.ID, c.Branch, block, func(a *Archive) {
+		if a.Look.AskedIn < c.Look.AskedIn && c.Look.AskedIn <= s.Inquiry.AskedIn {
+			a.Look = c.Look
+		}
+		a.Look.Expiring = min(c.Look.Expiring, s.expiring(), lastBefore(c.Look.NextIndex))
+	})
+}

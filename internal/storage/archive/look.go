@@ -1,0 +1,88 @@
+package archive
+
+// Before the cores delete commands, they ask whether each registered archive still has them. The answer rests on
+// nothing but what its store shows then.
+
+import (
+	"context"
+	"fmt"
+
+	"tidewater.example/tidewater/internal/agreement/facts"
+)
+
+// Finding says that the archive with an id has a log's commands before NextIndex, but for those that it has given up.
+type Finding struct {
+	ID string
+	// Epoch and Branch are the log's.
+	Epoch, Branch, NextIndex uint64
+}
+
+// Look finds how many of a source's commands, up to an index, a store has. It fails unless that is the very place
+// of the archive with an id.
+func Look(ctx context.Context, store Store, id string, source Source, lastIndex uint64) (Finding, error) {
+	w := &Writer{Store: store, Source: source, id: id}
+	found, err := w.look(ctx, lastIndex)
+	if err != nil {
+		return found, err
+	}
+	place, err := w.placeOf(ctx, id)
+	if err == nil && place.Marking != MarkedHere {
+		err = fmt.Errorf("%s holds a copy of the archive, which no writer has registered", store)
+	}
+	return found, err
+}
+
+// answer looks at the store, if the cluster waits for that.
+func (w *Writer) answer(ctx context.Context) error {
+	if w.Registry == nil {
+		return nil
+	}
+	standing, err := w.Registry.Standing(ctx, w.id)
+	if err != nil || standing.Question == (facts.Question{}) {
+		return err
+	}
+	found, err := w.look(ctx, standing.Question.LastIndex)
+	if err != nil {
+		return err
+	}
+	return w.Registry.Confirm(ctx, standing.Question, found)
+}
+
+func (w *Writer) look(ctx context.Context, lastIndex uint64) (Finding, error) {
+	if err := w.checkID(ctx); err != nil {
+		return Finding{}, err
+	}
+	head, manifest, err := w.ask(ctx, false)
+	if err != nil {
+		return Finding{}, err
+	}
+	e, err := (&Archive{store: w.Store}).openEpoch(ctx, manifest.folder())
+	if err != nil {
+		return Finding{}, err
+	}
+	next, err := e.unbrokenFrom(ctx, head, lastIndex)
+	if err != nil {
+		return Finding{}, err
+	}
+	return Finding{w.id, e.Epoch, head.Last.Branch.Number, next}, w.checkID(ctx)
+}
+
+// unbrokenFrom returns the first of a log's indexes that the epoch should have and lacks, or one past lastIndex.
+func (e *epoch) unbrokenFrom(ctx context.Context, head Head, lastIndex uint64) (nextIndex uint64, _ error) {
+	tip, shared := e.sharedWith(head.Last.Branch)
+	h, err := e.latest(ctx, tip)
+	if err != nil {
+		return 0, err
+	}
+	at := later(h.First, pointBefore(head.Oldest))
+	for step, err := range h.steps(ctx, at) {
+		if err != nil {
+			return 0, err
+		}
+		if at.NextIndex > lastIndex || (step.isHole() && !step.gapError().Accepted) {
+			break
+		}
+		at = step.End
+	}
+	return max(min(at.NextIndex, shared), head.Oldest.FirstIndex), nil
+}

@@ -1,0 +1,78 @@
+package remote
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/agreement/facts"
+	"tidewater.example/tidewater/internal/base/wake"
+	"tidewater.example/tidewater/internal/storage/archive"
+	"tidewater.example/tidewater/internal/stream"
+)
+
+// askEvery is how often a trim's caller asks for the cores' questions.
+const askEvery = stream.Promise / 20
+
+// Standing implements archive.Registry.
+func (r *Registry) Standing(ctx context.Context, id string) (archive.Standing, error) {
+	registered, err := r.Cluster.Archives(ctx)
+	own, _ := r.find(id, registered)
+	q := own.GetQuestion()
+	return archive.Standing{
+		Claimed:  own.GetNextIndex(),
+		Question: facts.Question{AskedIn: q.GetAskedInBlock(), Expiring: q.GetExpiringBeforeIndex(), LastIndex: q.GetLastIndex()},
+	}, err
+}
+
+// Confirm implements archive.Registry.
+func (r *Registry) Confirm(ctx context.Context, q facts.Question, found archive.Finding) error {
+	request := &v1.ConfirmArchiveRequest{
+		Id: found.ID, Epoch: found.Epoch, Branch: found.Branch, NextIndex: found.NextIndex,
+		Question: &v1.ArchiveQuestion{LastIndex: q.LastIndex, AskedInBlock: q.AskedIn, ExpiringBeforeIndex: q.Expiring},
+	}
+	_, err := call(ctx, r.Cluster, patience, request, service.ConfirmArchive)
+	return err
+}
+
+// ConfirmDuring looks at the registered archives for a trim before an index, and answers for them while that runs.
+// So the trim needs no writer. It returns why it could not look at some, for which a writer may yet answer.
+func (c *Cluster) ConfirmDuring(ctx context.Context, before uint64, open func(location string) (archive.Store, error),
+	trim func(),
+) (unseen error) {
+	registered, unseen := c.currentArchives(ctx)
+	var findings []archive.Finding
+	for _, a := range registered {
+		var found archive.Finding
+		store, err := open(a.GetLocation())
+		if err == nil {
+			found, err = archive.Look(ctx, store, a.GetId(), c, before)
+		}
+		if err != nil {
+			unseen = errors.Join(unseen, fmt.Errorf("the archive %s, as seen from here: %w", a.GetName(), err))
+			continue
+		}
+		findings = append(findings, found)
+	}
+	ctx, stop := context.WithCancel(ctx)
+	var answering sync.WaitGroup
+	for _, found := range findings {
+		answering.Go(func() { (&Registry{Cluster: c}).keepAnswering(ctx, found) })
+	}
+	trim()
+	stop()
+	answering.Wait()
+	return unseen
+}
+
+func (r *Registry) keepAnswering(ctx context.Context, found archive.Finding) {
+	var answered uint64
+	for wake.After(ctx, askEvery) == nil {
+		standing, err := r.Standing(ctx, found.ID)
+		if q := standing.Question; err == nil && q.AskedIn > answered && r.Confirm(ctx, q, found) == nil {
+			answered = q.AskedIn
+		}
+	}
+}
