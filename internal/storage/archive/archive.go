@@ -142,9 +142,10 @@ type epoch struct {
 	// reached is the last block that a writer has noted. Runs may go further.
 	reached stream.Header
 	// lostEnd says why reached is not known.
-	lostEnd  error
-	forks    []branchName // by rising number, and at least one
-	accepted []Gap
+	lostEnd error
+	// forks has at least one branch, and the last counts. Those in undone come first, and the rest by rising number.
+	forks, undone []branchName
+	accepted      []Gap
 }
 
 func (a *Archive) openEpoch(ctx context.Context, folder epochFolder) (*epoch, error) {
@@ -193,7 +194,7 @@ func loadEpoch(ctx context.Context, s Store, m Manifest) (*epoch, error) {
 		forks = append(slices.DeleteFunc(forks, func(b branchName) bool { return b == tip }), tip)
 	}
 	e.forks, e.accepted = forks, gaps
-	return e, errors.Join(startsErr, forksErr, gapsErr, usedErr)
+	return e, errors.Join(startsErr, forksErr, gapsErr, usedErr, e.loadUndone(ctx))
 }
 
 func (e *epoch) readEnd(ctx context.Context) (stream.Header, error) {

@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/tidewater/internal/rigs/knownbug"
 	"tidewater.example/tidewater/internal/storage/archive"
 	"tidewater.example/tidewater/internal/storage/archive/archivetest"
 	"tidewater.example/tidewater/internal/stream"
@@ -430,18 +429,27 @@ func TestOtherCommandsUnderTheSameEpochAreRefused(t *testing.T) {
 }
 
 func TestAHistoryThatTheArchiveWouldCallUndoneIsRefused(t *testing.T) {
-	for name, undo := range map[string]func(*archivetest.Log, uint64) *archivetest.Log{
-		"old copies": (*archivetest.Log).RollBack,
-		"restore":    (*archivetest.Log).Restore,
+	for name, replace := range map[string]func(b *bed){
+		"overruled": func(b *bed) {
+			original := b.log
+			undone := b.archiveUnderAFastClock()
+			b.log = original.RollBack(21)
+			b.log.Grow(2, "live")
+			b.write()
+			b.log = undone
+		},
+		"restore": func(b *bed) {
+			original := b.log
+			b.log = original.Restore(21).Restore(21)
+			b.log.Grow(2, "undone")
+			b.write()
+			b.log = original.Restore(21)
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			b := newFullBed(t)
-			original := b.log
-			b.log = undo(undo(original, 21), 21) // Its number is higher, as by a fast clock.
-			b.log.Grow(2, "undone")
-			b.write()
-			b.log = undo(original, 21)
-			b.log.Grow(5, "live")
+			replace(b)
+			b.log.Grow(5, "more")
 			err := b.once()
 			if reach, problem := b.reported(); !isA[*archive.RefusedError](err) || reach.Number > 21 || problem == "" {
 				t.Errorf("the cluster was told of block %d, and %q: %v", reach.Number, problem, err)
@@ -450,21 +458,43 @@ func TestAHistoryThatTheArchiveWouldCallUndoneIsRefused(t *testing.T) {
 	}
 }
 
-func TestAnArchiveGivesNoUndoneHistoryThatAFastClockHasNumbered(t *testing.T) {
-	b := newFullBed(t)
-	original := b.log
-	b.log = original.RollBack(21).RollBack(21) // Its number is higher, as by a fast clock.
+// archiveUnderAFastClock returns a log whose branch has a higher number than those of the next two blackouts.
+func (b *bed) archiveUnderAFastClock(options ...func(*archive.Writer)) *archivetest.Log {
+	b.log = b.log.RollBack(21).RollBack(21).RollBack(21)
 	b.log.Grow(2, "undone")
-	b.write()
-	undone := b.log.Last()
-	b.log = original.RollBack(21)
-	b.log.Grow(5, "live")
-	if err := b.once(); err != nil && !isA[*archive.RefusedError](err) {
-		t.Fatal(err)
+	b.log.MakeCheckpoint()
+	b.log.Grow(9, "undone")
+	b.write(options...)
+	return b.log
+}
+
+func TestAnArchiveGivesNoUndoneHistoryThatAFastClockHasNumbered(t *testing.T) {
+	for name, retention := range map[string]time.Duration{"whole": 0, "cut within the undone": 5 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			for nth, killed := int64(1), true; killed; nth++ {
+				b := newFullBed(t)
+				b.log.Retire("yard_7")
+				b.log.MakeCheckpoint()
+				original := b.log
+				undone := b.archiveUnderAFastClock(retaining(retention))
+				b.log = original.RollBack(21)
+				b.log.Grow(5, "live")
+				b.dieAt(nth)
+				err := b.once()
+				killed = err != nil && !isA[*archive.RefusedError](err)
+				b.store.Before(nil)
+				b.write()
+				b.hasAllFrom(1)
+
+				b.log = b.log.RollBack(24)
+				b.log.Grow(1, "later")
+				b.write()
+				b.hasAllFrom(1)
+				got, err := b.read(undone, undone.Last().Branch.Number, archive.Query{From: 49})
+				if got.Next != undone.Last().NextIndex() || err != nil {
+					t.Fatalf("of the undone history it read %v: %v", got, err)
+				}
+			}
+		})
 	}
-	var failure error
-	if must(b.history().Header(b.Context(), undone.Number))(t) == undone {
-		failure = errors.New("after a writer has seen the live history, the archive still gives the undone one")
-	}
-	knownbug.Always(t, "After a fast clock and a rollback, an archive restores the undone history", failure)
 }

@@ -158,8 +158,9 @@ func (e epochFolder) run(b branchName, r runName) string {
 // start says that an epoch has the blocks after first, and that readers get those after oldest.
 // Those between were trimmed, and only lead from a checkpoint to the rest.
 type start struct {
-	// branch is the newest that its writer knew. Old copies of the disks can take a cluster back behind a start.
-	branch        uint64
+	// rank is the number of the newest branch that its writer knew, since old copies of the disks can take a cluster
+	// back behind a start. It is raised by one if a start must go back for another reason.
+	rank          uint64
 	first, oldest Point
 }
 
@@ -169,7 +170,7 @@ func parseStart(name string) (start, bool) {
 }
 
 func (e epochFolder) start(s start) string {
-	return e.starts() + "/" + joinNumbers(s.branch, s.first.Block, s.first.NextIndex, s.oldest.Block, s.oldest.NextIndex)
+	return e.starts() + "/" + joinNumbers(s.rank, s.first.Block, s.first.NextIndex, s.oldest.Block, s.oldest.NextIndex)
 }
 
 // Gap is the blocks after one point, up to another.

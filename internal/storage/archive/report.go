@@ -6,8 +6,8 @@ package archive
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 
 	"tidewater.example/tidewater/internal/stream"
@@ -65,10 +65,11 @@ func (s *session) moveEnd(ctx context.Context, last stream.Header) error {
 	if err != nil && !IsLoss(err) {
 		return err
 	}
-	if end.Branch.Number > last.Branch.Number {
-		if err := s.checkRank(ctx); err != nil {
-			return err
-		}
+	if slices.Contains(s.undone, branchOf(end)) {
+		end = stream.Header{}
+	}
+	if s.Registry != nil && end.Branch.Number > max(last.Branch.Number, s.head.Last.Branch.Number) {
+		return errOtherHistory
 	}
 	if !reaches(end, s.noted.end) {
 		if err := s.checkSince(ctx, pointOf(end)); err != nil {
@@ -107,34 +108,6 @@ func (s *session) checkSince(ctx context.Context, end Point) error {
 		}
 	}
 	return nil
-}
-
-// checkRank refuses to go on if readers of the archive would take the cores' history for an undone one. Numbers
-// order histories, and a wrong clock can give an earlier one the higher number.
-func (s *session) checkRank(ctx context.Context) error {
-	if s.Registry == nil {
-		return nil
-	}
-	a, err := Open(ctx, s.store)
-	if errors.Is(err, ErrNoArchive) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	e, err := loadEpoch(ctx, s.store, s.Manifest)
-	isOutranked := func(head Head) bool {
-		return a.epochs[len(a.epochs)-1].compare(s.epochFolder) > 0 || e.forks[len(e.forks)-1].number > head.Last.Branch.Number
-	}
-	if err != nil || !isOutranked(s.head) {
-		return err
-	}
-	head, manifest, err := s.ask(ctx, true) // Only a majority's word since then shows that the head is not just stale.
-	if err != nil || manifest.folder() != s.epochFolder || !isOutranked(head) {
-		return cmp.Or(err, errOtherHistory)
-	}
-	err = refuse("%s has a history with a higher number than the one that the cores go on with, so a restore from it "+
-		"would take the wrong one; register a new archive, and release this one", s.Store)
-	return errors.Join(err, s.report(ctx, stream.Header{}, err.Error()))
 }
 
 // withdrawClaim has the cores keep all, if they take the archive to go beyond a point. The writer goes on even if

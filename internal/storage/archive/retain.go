@@ -150,7 +150,7 @@ func (h *History) expire(ctx context.Context, pass expiry, given []need) error {
 	// isPast reports whether a point is before the cut or, in a stretch that was undone, before the horizon.
 	isPast := func(branch branchName, first uint64, end Point) bool {
 		counts := slices.ContainsFunc(h.parts, func(p part) bool { return p.of == branch && first <= p.end.Block })
-		undone := !counts && branch.number < h.parts[len(h.parts)-1].of.number
+		undone := !counts && (branch.number < h.parts[len(h.parts)-1].of.number || slices.Contains(e.undone, branch))
 		return end.Time < pass.horizon && (undone || (counts && end.Block <= cut.Block))
 	}
 	return errors.Join(
@@ -165,7 +165,7 @@ func (h *History) expire(ctx context.Context, pass expiry, given []need) error {
 // moveStart has the epoch begin after a point.
 func (e *epoch) moveStart(ctx context.Context, to Point) error {
 	to.Time = 0
-	begins := start{max(e.begins.branch, e.forks[len(e.forks)-1].number), to, later(e.bounds().oldest, to)}
+	begins := start{max(e.begins.rank, e.forks[len(e.forks)-1].number), to, later(e.bounds().oldest, to)}
 	if to.Block <= e.begins.first.Block {
 		return nil
 	}
@@ -211,6 +211,9 @@ func (e *epoch) remove(ctx context.Context, end Point) error {
 		deleteFrom(ctx, e.store, e.gaps(), parseGap, e.gap, all))
 	if err == nil {
 		err = e.store.Delete(ctx, e.end())
+	}
+	if err == nil {
+		err = deleteFrom(ctx, e.store, e.undoneBranches(), parseBranch, e.undoneBranch, all)
 	}
 	if err == nil {
 		err = deleteFrom(ctx, e.store, e.starts(), parseStart, e.start, all)

@@ -137,9 +137,9 @@ func (s *session) resume(ctx context.Context) error {
 		return err
 	}
 	untouched := !s.noted.receipt && s.reached.Number == 0 && len(s.forks) == 1 && newest == runName{}
-	wentBack := s.head.Last.Branch.Number > s.begins.branch && common.Block > 0 && common.Block < s.begins.first.Block
+	wentBack := s.head.Last.Branch.Number > s.begins.rank && common.Block > 0 && common.Block < s.begins.first.Block
 	if untouched || wentBack {
-		if err := s.startAtSource(ctx); err != nil {
+		if err := s.startAtSource(ctx, s.head.Last.Branch.Number); err != nil {
 			return s.makeRoom(ctx, err)
 		}
 	}
@@ -203,7 +203,7 @@ func (s *session) lastInCommon(ctx context.Context) (branchName, Point, error) {
 		if before.number >= branch.number {
 			return branch, limit, errOtherHistory
 		}
-		if limit.Block < s.begins.first.Block && branch.number > s.begins.branch {
+		if limit.Block < s.begins.first.Block && branch.number > s.begins.rank {
 			return before, limit, nil
 		}
 		branch = before
@@ -211,11 +211,11 @@ func (s *session) lastInCommon(ctx context.Context) (branchName, Point, error) {
 }
 
 // startAtSource has the epoch begin where the source does.
-func (s *session) startAtSource(ctx context.Context) error {
+func (s *session) startAtSource(ctx context.Context, rank uint64) error {
 	if err := s.holdSource(ctx); err != nil {
 		return err
 	}
-	begins := start{s.head.Last.Branch.Number, pointBefore(s.head.First), pointBefore(s.head.Oldest)}
+	begins := start{rank, pointBefore(s.head.First), pointBefore(s.head.Oldest)}
 	var err error
 	if begins.first.Block > 0 {
 		err = s.storeCheckpoint(ctx, begins.first.Block)
@@ -262,7 +262,7 @@ func (s *session) joinedToPast(ctx context.Context, begins start) (start, error)
 	if end.Block < begins.first.Block {
 		err = s.passOver(ctx, Gap{end, begins.first}, &LackError{End: begins.first, Trimmed: true})
 	}
-	return start{begins.branch, earlier(begins.first, end), end}, err
+	return start{begins.rank, earlier(begins.first, end), end}, err
 }
 
 // holdSource has the cores keep all that they have, if the archive is registered, and then asks again what that is.
