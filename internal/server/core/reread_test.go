@@ -1,12 +1,16 @@
 package core_test
 
 import (
+	"syscall"
 	"testing"
+	"time"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/agreement/facts"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/internal/storage/store"
+	"tidewater.example/tidewater/internal/storage/vfs"
+	"tidewater.example/tidewater/internal/storage/vfs/faultfs"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -61,4 +65,33 @@ func testUnreadDamageOnEveryCoreHoldsUpNoRemoval(t *testing.T) {
 	c, _ := damageUnread(t, 3)
 	c.removeLast()
 	c.check(0, 4)
+}
+
+func TestTheLastGoodCopyOfASnapshotStaysThroughReadsThatFail(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c, state := damageUnread(t, 0)
+		worn := &faultfs.Worn{FS: c.disks[2]}
+		c.restartOn(2, worn)
+		c.awaitReady(2)
+		worn.FailReads(".snapshot", syscall.EIO)
+		time.AfterFunc(vfs.FaultPatience*4/5, func() { worn.FailReads("", nil) })
+		c.spoilSnapshot(0, 4, 1)
+		c.spoilSnapshot(1, 4, 1)
+		c.removeLast()
+		c.wantSnapshot(c.addresses[0], 4, state)
+	})
+}
+
+func TestASnapshotThatNoCoreCanEverReadHoldsUpNoRemoval(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c, _ := damageUnread(t, 0)
+		worn := &faultfs.Worn{FS: c.disks[2]}
+		c.restartOn(2, worn)
+		c.awaitReady(2)
+		worn.FailReads(".snapshot", syscall.EIO)
+		c.spoilSnapshot(0, 4, 1)
+		c.spoilSnapshot(1, 4, 1)
+		c.removeLast()
+		c.check(0, 1)
+	})
 }

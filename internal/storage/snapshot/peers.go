@@ -22,6 +22,7 @@ import (
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/server/rpc"
 	"tidewater.example/tidewater/internal/storage/store"
+	"tidewater.example/tidewater/internal/storage/vfs"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -287,7 +288,7 @@ func (b *storedBytes) next() ([]byte, error) {
 		return nil, io.EOF
 	}
 	chunk, err := b.keeper.readChunk(b.snapshot, int(b.offset/stream.ChunkBytes))
-	if errors.Is(err, store.ErrDamaged) {
+	if b.keeper.provesLoss(b.snapshot, err) {
 		return nil, io.EOF
 	} else if err != nil {
 		return nil, err
@@ -295,6 +296,16 @@ func (b *storedBytes) next() ([]byte, error) {
 	chunk = chunk[b.offset%stream.ChunkBytes:]
 	b.offset += int64(len(chunk))
 	return chunk, nil
+}
+
+// provesLoss reports whether a read's error lets the core say that it lacks the bytes. Others give a snapshot up on that word.
+func (k *Keeper) provesLoss(s stream.Snapshot, err error) bool {
+	if !vfs.IsFault(err) {
+		return errors.Is(err, store.ErrDamaged)
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return !k.inventory.shelf.MayReturn(s, k.now())
 }
 
 func (b *storedBytes) Read(p []byte) (n int, err error) {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/internal/agreement/facts"
+	"tidewater.example/tidewater/internal/storage/vfs"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -23,6 +24,8 @@ type Shelf struct {
 
 type file struct {
 	good bool
+	// doubtedUntil is when reads that fail begin to prove a loss. It is 0 if none has failed since the copy was written.
+	doubtedUntil time.Duration
 	// hold is the number of the last call of Hold, and until is how long its publisher is waited for.
 	hold  uint64
 	until time.Duration
@@ -54,8 +57,18 @@ func (s *Shelf) Has(snapshot stream.Snapshot) bool {
 // SetGood notes that bytes which are held have been written, or found damaged.
 func (s *Shelf) SetGood(snapshot stream.Snapshot, good bool) {
 	if f := s.files[bytesOf(snapshot)]; f != nil {
-		f.good = good
+		f.good, f.doubtedUntil = good, 0
 	}
+}
+
+// MayReturn notes that a read has failed, and reports whether the bytes may only be out of reach.
+func (s *Shelf) MayReturn(snapshot stream.Snapshot, now time.Duration) bool {
+	f := s.files[bytesOf(snapshot)]
+	if f == nil {
+		return false
+	}
+	f.doubtedUntil = cmp.Or(f.doubtedUntil, now+vfs.FaultPatience)
+	return now < f.doubtedUntil
 }
 
 // Published ends the wait for a snapshot's publisher.

@@ -123,7 +123,7 @@ func fill(r io.Reader, buffer []byte) ([]byte, error) {
 }
 
 // ReadChunk returns a chunk of a snapshot that was written. Its error matches
-// ErrDamaged if the disk has lost it.
+// ErrDamaged if the disk does not give it, and is also a fault, by vfs.IsFault, if that may pass.
 func (f folder) ReadChunk(s stream.Snapshot, place int) ([]byte, error) {
 	size := s.ChunkSize(place)
 	data := make([]byte, size+4)
@@ -136,7 +136,10 @@ func (f folder) ReadChunk(s stream.Snapshot, place int) ([]byte, error) {
 		err = errChecksum
 	}
 	if isDamage(err) {
-		err = fmt.Errorf("chunk %d of the snapshot at index %d is %w: %s", place, s.Index, ErrDamaged, err.Error())
+		if !vfs.IsFault(err) { // A caller would take io.EOF for the snapshot's end.
+			err = errors.New(err.Error())
+		}
+		err = fmt.Errorf("chunk %d of the snapshot at index %d is %w: %w", place, s.Index, ErrDamaged, err)
 	}
 	return data[:size], err
 }
