@@ -50,7 +50,7 @@ type StragglersError = current.StragglersError
 // Straggler is a depot that is not known to have applied a command:
 //
 //	Depot   string
-//	Reason  string // "behind", "silent", "unattended", "diverged" or "foreign"
+//	Reason  string // such as "behind" or "silent"; docs/current.md has all
 //	Applied uint64 // the last index that it says it has applied, or 0
 type Straggler = current.Straggler
 

@@ -15,7 +15,7 @@ import (
 
 type expectCommand struct {
 	clusterFlags
-	Names []string `arg:"" name:"name" help:"A receiver's name, or RECEIVER/SUBSCRIPTION. Whatever has run is expected already."`
+	Names []string `arg:"" name:"name" help:"A receiver's name, or NODE/SUBSCRIPTION. Whatever has run is expected already."`
 	Count int      `help:"Expect so many, numbered as by \"tidewater issue\"." placeholder:"N"`
 }
 

@@ -4,7 +4,7 @@ import secrets
 import time
 from collections import deque
 from collections.abc import Callable, Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 from typing import TypeVar
@@ -155,6 +155,21 @@ class Session:
         return self._cores.call(send_to)
 
 
+class Reporter:
+    """Tells one node how far a subscription has got, and never waits for it."""
+
+    def __init__(self, node: grpc.Channel) -> None:
+        self._stub = SubscribeServiceStub(node)
+        self._thread = ThreadPoolExecutor(max_workers=1)
+        self._last: Future[object] | None = None
+
+    def report(self, who: subscribe_pb2.Subscriber, keys: Sequence[str], at: Position) -> None:
+        if self._last is not None:
+            self._last.cancel()  # unless it is on its way
+        progress = subscribe_pb2.ReportRequest(subscriber=who, keys=keys or [""], next_index=at.index, epoch=at.epoch)
+        self._last = self._thread.submit(self._stub.Report, progress, CALL_SECONDS)  # the next makes up for a failure
+
+
 class Receivers(Nodes):
     """The first address is that of the depot's own receiver."""
 
@@ -171,8 +186,7 @@ class Receivers(Nodes):
         applied when the loop goes on.
         """
         own = subscribe_pb2.Subscriber(name=name, instance=secrets.randbits(64))
-        report, reporting = SubscribeServiceStub(self._own).Report, None
-        reporter = ThreadPoolExecutor(max_workers=1)
+        reporters = {node: Reporter(node) for node in self.channels}
         stalls = 0  # at this position
         while True:
             node = self.channels[0]
@@ -197,10 +211,9 @@ class Receivers(Nodes):
                         stalls = 0 if index > at.index else stalls
                         at = Position(index, response.epoch, response.proof)
                         yield response.commands, at
-                    if reporting is not None:
-                        reporting.cancel()  # unless it is on its way
-                    progress = subscribe_pb2.ReportRequest(subscriber=own, next_index=at.index, epoch=at.epoch)
-                    reporting = reporter.submit(report, progress, CALL_SECONDS)  # if it fails, the next makes up for it
+                    reporters[self._own].report(own, keys, at)
+                    if node is not self._own:
+                        reporters[node].report(request.subscriber, keys, at)
             except grpc.RpcError as error:
                 if error.code() not in PASSING:
                     raise

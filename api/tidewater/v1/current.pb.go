@@ -277,7 +277,7 @@ func (x *AwaitResponse) GetStragglers() []*Straggler {
 type Straggler struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Receiver string                 `protobuf:"bytes,1,opt,name=receiver,proto3" json:"receiver,omitempty"`
-	// "behind", "silent", "unattended", "short", "anonymous", "crowded", "unknown", "diverged" or "foreign", as in docs/current.md.
+	// "behind", "silent", "unattended", "short", "anonymous", "crowded", "guest", "unknown", "diverged" or "foreign", as in docs/current.md.
 	Reason string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
 	// The last index that it says it has applied, or 0.
 	AppliedIndex  uint64 `protobuf:"varint,3,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`

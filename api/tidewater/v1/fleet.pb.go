@@ -574,6 +574,12 @@ type Sighting struct {
 	Complete bool `protobuf:"varint,14,opt,name=complete,proto3" json:"complete,omitempty"`
 	// Only between nodes: the generation of the roster in which each subscription's workers were counted, where it knows that.
 	Generations map[string]uint64 `protobuf:"bytes,15,rep,name=generations,proto3" json:"generations,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// Only between nodes: the posts of as many subscriptions as fit.
+	Posts map[string]*Roll `protobuf:"bytes,16,rep,name=posts,proto3" json:"posts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// Only between nodes: the names that have guests.
+	Visited []string `protobuf:"bytes,17,rep,name=visited,proto3" json:"visited,omitempty"`
+	// Only between nodes: the last that it was given, until it is given one on this connection.
+	Deposit *Deposit `protobuf:"bytes,18,opt,name=deposit,proto3" json:"deposit,omitempty"`
 	// The core fills in the rest.
 	AgeSeconds float64 `protobuf:"fixed64,5,opt,name=age_seconds,json=ageSeconds,proto3" json:"age_seconds,omitempty"`
 	// Whether it still reports to this core.
@@ -689,6 +695,27 @@ func (x *Sighting) GetComplete() bool {
 func (x *Sighting) GetGenerations() map[string]uint64 {
 	if x != nil {
 		return x.Generations
+	}
+	return nil
+}
+
+func (x *Sighting) GetPosts() map[string]*Roll {
+	if x != nil {
+		return x.Posts
+	}
+	return nil
+}
+
+func (x *Sighting) GetVisited() []string {
+	if x != nil {
+		return x.Visited
+	}
+	return nil
+}
+
+func (x *Sighting) GetDeposit() *Deposit {
+	if x != nil {
+		return x.Deposit
 	}
 	return nil
 }
@@ -908,7 +935,9 @@ type Poll struct {
 	// Whether expect leaves out no subscription that the receiver has had and does not know of.
 	Complete bool `protobuf:"varint,9,opt,name=complete,proto3" json:"complete,omitempty"`
 	// What the roster has on expected subscriptions, where the receiver has another generation or fewer workers.
-	Rolls         map[string]*Roll `protobuf:"bytes,10,rep,name=rolls,proto3" json:"rolls,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Rolls map[string]*Roll `protobuf:"bytes,10,rep,name=rolls,proto3" json:"rolls,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// Set at each change.
+	Deposit       *Deposit `protobuf:"bytes,11,opt,name=deposit,proto3" json:"deposit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1006,11 +1035,20 @@ func (x *Poll) GetRolls() map[string]*Roll {
 	return nil
 }
 
+func (x *Poll) GetDeposit() *Deposit {
+	if x != nil {
+		return x.Deposit
+	}
+	return nil
+}
+
 // Roll is the most workers that have run at once in one generation of a subscription.
 type Roll struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Generation    uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
-	Workers       uint32                 `protobuf:"varint,2,opt,name=workers,proto3" json:"workers,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Generation uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	Workers    uint32                 `protobuf:"varint,2,opt,name=workers,proto3" json:"workers,omitempty"`
+	// For each HOLDER/PREFIX, the most workers with those credentials that have read those keys at once.
+	Posts         map[string]uint32 `protobuf:"bytes,3,rep,name=posts,proto3" json:"posts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1059,6 +1097,130 @@ func (x *Roll) GetWorkers() uint32 {
 	return 0
 }
 
+func (x *Roll) GetPosts() map[string]uint32 {
+	if x != nil {
+		return x.Posts
+	}
+	return nil
+}
+
+// What the roster has on subscriptions at cores. Receivers keep it, since a restore makes the cores forget.
+type Deposit struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// By CORE/NAME.
+	Rolls map[string]*Roll `protobuf:"bytes,1,rep,name=rolls,proto3" json:"rolls,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// Whether those are all.
+	Whole         bool `protobuf:"varint,2,opt,name=whole,proto3" json:"whole,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Deposit) Reset() {
+	*x = Deposit{}
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Deposit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Deposit) ProtoMessage() {}
+
+func (x *Deposit) ProtoReflect() protoreflect.Message {
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Deposit.ProtoReflect.Descriptor instead.
+func (*Deposit) Descriptor() ([]byte, []int) {
+	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Deposit) GetRolls() map[string]*Roll {
+	if x != nil {
+		return x.Rolls
+	}
+	return nil
+}
+
+func (x *Deposit) GetWhole() bool {
+	if x != nil {
+		return x.Whole
+	}
+	return false
+}
+
+// A worker that reads at a standby.
+type Guest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Made of its holder and its instance, or 0 if it has no instance.
+	Badge         uint64 `protobuf:"fixed64,1,opt,name=badge,proto3" json:"badge,omitempty"`
+	NextIndex     uint64 `protobuf:"varint,2,opt,name=next_index,json=nextIndex,proto3" json:"next_index,omitempty"`
+	Epoch         uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Guest) Reset() {
+	*x = Guest{}
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Guest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Guest) ProtoMessage() {}
+
+func (x *Guest) ProtoReflect() protoreflect.Message {
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Guest.ProtoReflect.Descriptor instead.
+func (*Guest) Descriptor() ([]byte, []int) {
+	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Guest) GetBadge() uint64 {
+	if x != nil {
+		return x.Badge
+	}
+	return 0
+}
+
+func (x *Guest) GetNextIndex() uint64 {
+	if x != nil {
+		return x.NextIndex
+	}
+	return 0
+}
+
+func (x *Guest) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
 // Question asks a receiver where a subscription stands: now, and when it has applied an index or otherwise changes.
 type Question struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1070,7 +1232,7 @@ type Question struct {
 
 func (x *Question) Reset() {
 	*x = Question{}
-	mi := &file_tidewater_v1_fleet_proto_msgTypes[13]
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1082,7 +1244,7 @@ func (x *Question) String() string {
 func (*Question) ProtoMessage() {}
 
 func (x *Question) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_fleet_proto_msgTypes[13]
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1095,7 +1257,7 @@ func (x *Question) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Question.ProtoReflect.Descriptor instead.
 func (*Question) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{13}
+	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Question) GetName() string {
@@ -1132,6 +1294,12 @@ type Standing struct {
 	// Only for the index 0: how many workers have shown life since the question, and whether others may yet.
 	Running uint32 `protobuf:"varint,15,opt,name=running,proto3" json:"running,omitempty"`
 	Unsure  bool   `protobuf:"varint,16,opt,name=unsure,proto3" json:"unsure,omitempty"`
+	// As in Roll, and whether the workers leave one of those unfilled.
+	Posts  map[string]uint32 `protobuf:"bytes,17,rep,name=posts,proto3" json:"posts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Vacant bool              `protobuf:"varint,18,opt,name=vacant,proto3" json:"vacant,omitempty"`
+	// The badges of the workers, as in Guest.
+	Counted []uint64 `protobuf:"fixed64,19,rep,packed,name=counted,proto3" json:"counted,omitempty"`
+	Guests  []*Guest `protobuf:"bytes,20,rep,name=guests,proto3" json:"guests,omitempty"`
 	// The core fills in the rest.
 	Receiver string `protobuf:"bytes,5,opt,name=receiver,proto3" json:"receiver,omitempty"`
 	Process  uint64 `protobuf:"fixed64,6,opt,name=process,proto3" json:"process,omitempty"`
@@ -1140,14 +1308,16 @@ type Standing struct {
 	Answered bool `protobuf:"varint,8,opt,name=answered,proto3" json:"answered,omitempty"`
 	Lost     bool `protobuf:"varint,9,opt,name=lost,proto3" json:"lost,omitempty"`
 	// Whether it has reported the subscription, and the roster has yet to show that.
-	Unrecorded    bool `protobuf:"varint,10,opt,name=unrecorded,proto3" json:"unrecorded,omitempty"`
+	Unrecorded bool `protobuf:"varint,10,opt,name=unrecorded,proto3" json:"unrecorded,omitempty"`
+	// Whether its last report showed a guest of the name.
+	Visited       bool `protobuf:"varint,21,opt,name=visited,proto3" json:"visited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_tidewater_v1_fleet_proto_msgTypes[14]
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1159,7 +1329,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_fleet_proto_msgTypes[14]
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1172,7 +1342,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{14}
+	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Standing) GetNextIndex() uint64 {
@@ -1245,6 +1415,34 @@ func (x *Standing) GetUnsure() bool {
 	return false
 }
 
+func (x *Standing) GetPosts() map[string]uint32 {
+	if x != nil {
+		return x.Posts
+	}
+	return nil
+}
+
+func (x *Standing) GetVacant() bool {
+	if x != nil {
+		return x.Vacant
+	}
+	return false
+}
+
+func (x *Standing) GetCounted() []uint64 {
+	if x != nil {
+		return x.Counted
+	}
+	return nil
+}
+
+func (x *Standing) GetGuests() []*Guest {
+	if x != nil {
+		return x.Guests
+	}
+	return nil
+}
+
 func (x *Standing) GetReceiver() string {
 	if x != nil {
 		return x.Receiver
@@ -1283,6 +1481,13 @@ func (x *Standing) GetLost() bool {
 func (x *Standing) GetUnrecorded() bool {
 	if x != nil {
 		return x.Unrecorded
+	}
+	return false
+}
+
+func (x *Standing) GetVisited() bool {
+	if x != nil {
+		return x.Visited
 	}
 	return false
 }
@@ -1334,7 +1539,7 @@ const file_tidewater_v1_fleet_proto_rawDesc = "" +
 	"\vage_seconds\x18\x04 \x01(\x01H\x00R\n" +
 	"ageSeconds\x88\x01\x01\x12!\n" +
 	"\fnowhere_else\x18\x05 \x01(\bR\vnowhereElseB\x0e\n" +
-	"\f_age_seconds\"\xb2\x06\n" +
+	"\f_age_seconds\"\x84\b\n" +
 	"\bSighting\x120\n" +
 	"\x06status\x18\x01 \x01(\v2\x18.tidewater.v1.NodeStatusR\x06status\x12\x18\n" +
 	"\aprocess\x18\x02 \x01(\x06R\aprocess\x12%\n" +
@@ -1347,7 +1552,10 @@ const file_tidewater_v1_fleet_proto_rawDesc = "" +
 	"\x06spells\x18\v \x03(\v2\x13.tidewater.v1.SpellR\x06spells\x127\n" +
 	"\x05crews\x18\r \x03(\v2!.tidewater.v1.Sighting.CrewsEntryR\x05crews\x12\x1a\n" +
 	"\bcomplete\x18\x0e \x01(\bR\bcomplete\x12I\n" +
-	"\vgenerations\x18\x0f \x03(\v2'.tidewater.v1.Sighting.GenerationsEntryR\vgenerations\x12\x1f\n" +
+	"\vgenerations\x18\x0f \x03(\v2'.tidewater.v1.Sighting.GenerationsEntryR\vgenerations\x127\n" +
+	"\x05posts\x18\x10 \x03(\v2!.tidewater.v1.Sighting.PostsEntryR\x05posts\x12\x18\n" +
+	"\avisited\x18\x11 \x03(\tR\avisited\x12/\n" +
+	"\adeposit\x18\x12 \x01(\v2\x15.tidewater.v1.DepositR\adeposit\x12\x1f\n" +
 	"\vage_seconds\x18\x05 \x01(\x01R\n" +
 	"ageSeconds\x12\x12\n" +
 	"\x04live\x18\x06 \x01(\bR\x04live\x12\x12\n" +
@@ -1362,7 +1570,11 @@ const file_tidewater_v1_fleet_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1a>\n" +
 	"\x10GenerationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xc4\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aL\n" +
+	"\n" +
+	"PostsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12(\n" +
+	"\x05value\x18\x02 \x01(\v2\x12.tidewater.v1.RollR\x05value:\x028\x01\"\xc4\x01\n" +
 	"\x04Room\x125\n" +
 	"\x17uplink_bytes_per_second\x18\x01 \x01(\x02R\x14uplinkBytesPerSecond\x125\n" +
 	"\x17stream_bytes_per_second\x18\x02 \x01(\x02R\x14streamBytesPerSecond\x12'\n" +
@@ -1375,7 +1587,7 @@ const file_tidewater_v1_fleet_proto_rawDesc = "" +
 	"\treporting\x18\x04 \x01(\rR\treporting\x12\x14\n" +
 	"\x05known\x18\x05 \x01(\rR\x05known\x12\x12\n" +
 	"\x04core\x18\x06 \x01(\tR\x04core\x12!\n" +
-	"\ffrom_seconds\x18\a \x01(\x03R\vfromSeconds\"\xc2\x04\n" +
+	"\ffrom_seconds\x18\a \x01(\x03R\vfromSeconds\"\xf3\x04\n" +
 	"\x04Poll\x12\x14\n" +
 	"\x05cores\x18\x01 \x03(\tR\x05cores\x12\x16\n" +
 	"\x06expect\x18\x02 \x03(\tR\x06expect\x12\x16\n" +
@@ -1386,7 +1598,8 @@ const file_tidewater_v1_fleet_proto_rawDesc = "" +
 	"\x06closed\x18\b \x03(\x04R\x06closed\x12\x1a\n" +
 	"\bcomplete\x18\t \x01(\bR\bcomplete\x123\n" +
 	"\x05rolls\x18\n" +
-	" \x03(\v2\x1d.tidewater.v1.Poll.RollsEntryR\x05rolls\x1a:\n" +
+	" \x03(\v2\x1d.tidewater.v1.Poll.RollsEntryR\x05rolls\x12/\n" +
+	"\adeposit\x18\v \x01(\v2\x15.tidewater.v1.DepositR\adeposit\x1a:\n" +
 	"\fHoldersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1aT\n" +
@@ -1396,15 +1609,32 @@ const file_tidewater_v1_fleet_proto_rawDesc = "" +
 	"\n" +
 	"RollsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12(\n" +
-	"\x05value\x18\x02 \x01(\v2\x12.tidewater.v1.RollR\x05value:\x028\x01J\x04\b\x04\x10\x05R\x06roster\"@\n" +
+	"\x05value\x18\x02 \x01(\v2\x12.tidewater.v1.RollR\x05value:\x028\x01J\x04\b\x04\x10\x05R\x06roster\"\xaf\x01\n" +
 	"\x04Roll\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12\x18\n" +
-	"\aworkers\x18\x02 \x01(\rR\aworkers\"4\n" +
+	"\aworkers\x18\x02 \x01(\rR\aworkers\x123\n" +
+	"\x05posts\x18\x03 \x03(\v2\x1d.tidewater.v1.Roll.PostsEntryR\x05posts\x1a8\n" +
+	"\n" +
+	"PostsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xa5\x01\n" +
+	"\aDeposit\x126\n" +
+	"\x05rolls\x18\x01 \x03(\v2 .tidewater.v1.Deposit.RollsEntryR\x05rolls\x12\x14\n" +
+	"\x05whole\x18\x02 \x01(\bR\x05whole\x1aL\n" +
+	"\n" +
+	"RollsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12(\n" +
+	"\x05value\x18\x02 \x01(\v2\x12.tidewater.v1.RollR\x05value:\x028\x01\"R\n" +
+	"\x05Guest\x12\x14\n" +
+	"\x05badge\x18\x01 \x01(\x06R\x05badge\x12\x1d\n" +
+	"\n" +
+	"next_index\x18\x02 \x01(\x04R\tnextIndex\x12\x14\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"4\n" +
 	"\bQuestion\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xb2\x03\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\x9e\x05\n" +
 	"\bStanding\x12\x1d\n" +
 	"\n" +
 	"next_index\x18\x01 \x01(\x04R\tnextIndex\x12\x14\n" +
@@ -1416,7 +1646,11 @@ const file_tidewater_v1_fleet_proto_rawDesc = "" +
 	"\tanonymous\x18\r \x01(\bR\tanonymous\x12\x18\n" +
 	"\acrowded\x18\x0e \x01(\bR\acrowded\x12\x18\n" +
 	"\arunning\x18\x0f \x01(\rR\arunning\x12\x16\n" +
-	"\x06unsure\x18\x10 \x01(\bR\x06unsure\x12\x1a\n" +
+	"\x06unsure\x18\x10 \x01(\bR\x06unsure\x127\n" +
+	"\x05posts\x18\x11 \x03(\v2!.tidewater.v1.Standing.PostsEntryR\x05posts\x12\x16\n" +
+	"\x06vacant\x18\x12 \x01(\bR\x06vacant\x12\x18\n" +
+	"\acounted\x18\x13 \x03(\x06R\acounted\x12+\n" +
+	"\x06guests\x18\x14 \x03(\v2\x13.tidewater.v1.GuestR\x06guests\x12\x1a\n" +
 	"\breceiver\x18\x05 \x01(\tR\breceiver\x12\x18\n" +
 	"\aprocess\x18\x06 \x01(\x06R\aprocess\x12\x12\n" +
 	"\x04zone\x18\a \x01(\tR\x04zone\x12\x1a\n" +
@@ -1425,7 +1659,12 @@ const file_tidewater_v1_fleet_proto_rawDesc = "" +
 	"\n" +
 	"unrecorded\x18\n" +
 	" \x01(\bR\n" +
-	"unrecorded2U\n" +
+	"unrecorded\x12\x18\n" +
+	"\avisited\x18\x15 \x01(\bR\avisited\x1a8\n" +
+	"\n" +
+	"PostsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x012U\n" +
 	"\fFleetService\x12E\n" +
 	"\x05Fleet\x12\x1a.tidewater.v1.FleetRequest\x1a\x1b.tidewater.v1.FleetResponse\"\x03\x90\x02\x012f\n" +
 	"\rRosterService\x12U\n" +
@@ -1443,7 +1682,7 @@ func file_tidewater_v1_fleet_proto_rawDescGZIP() []byte {
 	return file_tidewater_v1_fleet_proto_rawDescData
 }
 
-var file_tidewater_v1_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_tidewater_v1_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_tidewater_v1_fleet_proto_goTypes = []any{
 	(*FleetRequest)(nil),         // 0: tidewater.v1.FleetRequest
 	(*FleetResponse)(nil),        // 1: tidewater.v1.FleetResponse
@@ -1458,47 +1697,62 @@ var file_tidewater_v1_fleet_proto_goTypes = []any{
 	(*LagSample)(nil),            // 10: tidewater.v1.LagSample
 	(*Poll)(nil),                 // 11: tidewater.v1.Poll
 	(*Roll)(nil),                 // 12: tidewater.v1.Roll
-	(*Question)(nil),             // 13: tidewater.v1.Question
-	(*Standing)(nil),             // 14: tidewater.v1.Standing
-	nil,                          // 15: tidewater.v1.FleetResponse.MissingCoreSecondsEntry
-	nil,                          // 16: tidewater.v1.Sighting.StandingsEntry
-	nil,                          // 17: tidewater.v1.Sighting.CrewsEntry
-	nil,                          // 18: tidewater.v1.Sighting.GenerationsEntry
-	nil,                          // 19: tidewater.v1.Poll.HoldersEntry
-	nil,                          // 20: tidewater.v1.Poll.QuestionsEntry
-	nil,                          // 21: tidewater.v1.Poll.RollsEntry
-	(*NodeStatus)(nil),           // 22: tidewater.v1.NodeStatus
+	(*Deposit)(nil),              // 13: tidewater.v1.Deposit
+	(*Guest)(nil),                // 14: tidewater.v1.Guest
+	(*Question)(nil),             // 15: tidewater.v1.Question
+	(*Standing)(nil),             // 16: tidewater.v1.Standing
+	nil,                          // 17: tidewater.v1.FleetResponse.MissingCoreSecondsEntry
+	nil,                          // 18: tidewater.v1.Sighting.StandingsEntry
+	nil,                          // 19: tidewater.v1.Sighting.CrewsEntry
+	nil,                          // 20: tidewater.v1.Sighting.GenerationsEntry
+	nil,                          // 21: tidewater.v1.Sighting.PostsEntry
+	nil,                          // 22: tidewater.v1.Poll.HoldersEntry
+	nil,                          // 23: tidewater.v1.Poll.QuestionsEntry
+	nil,                          // 24: tidewater.v1.Poll.RollsEntry
+	nil,                          // 25: tidewater.v1.Roll.PostsEntry
+	nil,                          // 26: tidewater.v1.Deposit.RollsEntry
+	nil,                          // 27: tidewater.v1.Standing.PostsEntry
+	(*NodeStatus)(nil),           // 28: tidewater.v1.NodeStatus
 }
 var file_tidewater_v1_fleet_proto_depIdxs = []int32{
 	7,  // 0: tidewater.v1.FleetResponse.roster:type_name -> tidewater.v1.RosterEntry
 	8,  // 1: tidewater.v1.FleetResponse.sightings:type_name -> tidewater.v1.Sighting
 	10, // 2: tidewater.v1.FleetResponse.history:type_name -> tidewater.v1.LagSample
-	15, // 3: tidewater.v1.FleetResponse.missing_core_seconds:type_name -> tidewater.v1.FleetResponse.MissingCoreSecondsEntry
+	17, // 3: tidewater.v1.FleetResponse.missing_core_seconds:type_name -> tidewater.v1.FleetResponse.MissingCoreSecondsEntry
 	2,  // 4: tidewater.v1.FleetResponse.hour:type_name -> tidewater.v1.Hour
 	4,  // 5: tidewater.v1.Hour.spells:type_name -> tidewater.v1.Spell
 	10, // 6: tidewater.v1.Hour.samples:type_name -> tidewater.v1.LagSample
 	3,  // 7: tidewater.v1.Hour.starts:type_name -> tidewater.v1.Start
-	22, // 8: tidewater.v1.Sighting.status:type_name -> tidewater.v1.NodeStatus
+	28, // 8: tidewater.v1.Sighting.status:type_name -> tidewater.v1.NodeStatus
 	9,  // 9: tidewater.v1.Sighting.room:type_name -> tidewater.v1.Room
-	16, // 10: tidewater.v1.Sighting.standings:type_name -> tidewater.v1.Sighting.StandingsEntry
+	18, // 10: tidewater.v1.Sighting.standings:type_name -> tidewater.v1.Sighting.StandingsEntry
 	4,  // 11: tidewater.v1.Sighting.spells:type_name -> tidewater.v1.Spell
-	17, // 12: tidewater.v1.Sighting.crews:type_name -> tidewater.v1.Sighting.CrewsEntry
-	18, // 13: tidewater.v1.Sighting.generations:type_name -> tidewater.v1.Sighting.GenerationsEntry
-	19, // 14: tidewater.v1.Poll.holders:type_name -> tidewater.v1.Poll.HoldersEntry
-	20, // 15: tidewater.v1.Poll.questions:type_name -> tidewater.v1.Poll.QuestionsEntry
-	21, // 16: tidewater.v1.Poll.rolls:type_name -> tidewater.v1.Poll.RollsEntry
-	14, // 17: tidewater.v1.Sighting.StandingsEntry.value:type_name -> tidewater.v1.Standing
-	13, // 18: tidewater.v1.Poll.QuestionsEntry.value:type_name -> tidewater.v1.Question
-	12, // 19: tidewater.v1.Poll.RollsEntry.value:type_name -> tidewater.v1.Roll
-	0,  // 20: tidewater.v1.FleetService.Fleet:input_type -> tidewater.v1.FleetRequest
-	5,  // 21: tidewater.v1.RosterService.ChangeRoster:input_type -> tidewater.v1.ChangeRosterRequest
-	1,  // 22: tidewater.v1.FleetService.Fleet:output_type -> tidewater.v1.FleetResponse
-	6,  // 23: tidewater.v1.RosterService.ChangeRoster:output_type -> tidewater.v1.ChangeRosterResponse
-	22, // [22:24] is the sub-list for method output_type
-	20, // [20:22] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	19, // 12: tidewater.v1.Sighting.crews:type_name -> tidewater.v1.Sighting.CrewsEntry
+	20, // 13: tidewater.v1.Sighting.generations:type_name -> tidewater.v1.Sighting.GenerationsEntry
+	21, // 14: tidewater.v1.Sighting.posts:type_name -> tidewater.v1.Sighting.PostsEntry
+	13, // 15: tidewater.v1.Sighting.deposit:type_name -> tidewater.v1.Deposit
+	22, // 16: tidewater.v1.Poll.holders:type_name -> tidewater.v1.Poll.HoldersEntry
+	23, // 17: tidewater.v1.Poll.questions:type_name -> tidewater.v1.Poll.QuestionsEntry
+	24, // 18: tidewater.v1.Poll.rolls:type_name -> tidewater.v1.Poll.RollsEntry
+	13, // 19: tidewater.v1.Poll.deposit:type_name -> tidewater.v1.Deposit
+	25, // 20: tidewater.v1.Roll.posts:type_name -> tidewater.v1.Roll.PostsEntry
+	26, // 21: tidewater.v1.Deposit.rolls:type_name -> tidewater.v1.Deposit.RollsEntry
+	27, // 22: tidewater.v1.Standing.posts:type_name -> tidewater.v1.Standing.PostsEntry
+	14, // 23: tidewater.v1.Standing.guests:type_name -> tidewater.v1.Guest
+	16, // 24: tidewater.v1.Sighting.StandingsEntry.value:type_name -> tidewater.v1.Standing
+	12, // 25: tidewater.v1.Sighting.PostsEntry.value:type_name -> tidewater.v1.Roll
+	15, // 26: tidewater.v1.Poll.QuestionsEntry.value:type_name -> tidewater.v1.Question
+	12, // 27: tidewater.v1.Poll.RollsEntry.value:type_name -> tidewater.v1.Roll
+	12, // 28: tidewater.v1.Deposit.RollsEntry.value:type_name -> tidewater.v1.Roll
+	0,  // 29: tidewater.v1.FleetService.Fleet:input_type -> tidewater.v1.FleetRequest
+	5,  // 30: tidewater.v1.RosterService.ChangeRoster:input_type -> tidewater.v1.ChangeRosterRequest
+	1,  // 31: tidewater.v1.FleetService.Fleet:output_type -> tidewater.v1.FleetResponse
+	6,  // 32: tidewater.v1.RosterService.ChangeRoster:output_type -> tidewater.v1.ChangeRosterResponse
+	31, // [31:33] is the sub-list for method output_type
+	29, // [29:31] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_tidewater_v1_fleet_proto_init() }
@@ -1514,7 +1768,7 @@ func file_tidewater_v1_fleet_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tidewater_v1_fleet_proto_rawDesc), len(file_tidewater_v1_fleet_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -713,7 +713,9 @@ type ReportRequest struct {
 	// The first index that the application has not applied.
 	NextIndex uint64 `protobuf:"varint,2,opt,name=next_index,json=nextIndex,proto3" json:"next_index,omitempty"`
 	// The epoch of the command before it. Without it, status cannot tell that a restore has undone that command.
-	Epoch         uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Epoch uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// For a worker that reads at another node: its prefixes, or one empty prefix for all keys.
+	Keys          []string `protobuf:"bytes,4,rep,name=keys,proto3" json:"keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -767,6 +769,13 @@ func (x *ReportRequest) GetEpoch() uint64 {
 		return x.Epoch
 	}
 	return 0
+}
+
+func (x *ReportRequest) GetKeys() []string {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
 }
 
 type ReportResponse struct {
@@ -1410,14 +1419,15 @@ const file_tidewater_v1_subscribe_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\binstance\x18\x02 \x01(\x04R\binstance\x12\x14\n" +
 	"\x05guest\x18\x03 \x01(\bR\x05guest\x12!\n" +
-	"\freads_format\x18\x0f \x01(\rR\vreadsFormat\"~\n" +
+	"\freads_format\x18\x0f \x01(\rR\vreadsFormat\"\x92\x01\n" +
 	"\rReportRequest\x128\n" +
 	"\n" +
 	"subscriber\x18\x01 \x01(\v2\x18.tidewater.v1.SubscriberR\n" +
 	"subscriber\x12\x1d\n" +
 	"\n" +
 	"next_index\x18\x02 \x01(\x04R\tnextIndex\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\x10\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x12\n" +
+	"\x04keys\x18\x04 \x03(\tR\x04keys\"\x10\n" +
 	"\x0eReportResponse\"9\n" +
 	"\x15NewestSnapshotRequest\x12 \n" +
 	"\vapplication\x18\x01 \x01(\tR\vapplication\"\x94\x01\n" +

@@ -31,6 +31,8 @@ type Member struct {
 	Holders map[string]string `json:"holders,omitempty"`
 	// Workers has, for expected subscriptions that have had several at once, the most.
 	Workers map[string]uint32 `json:"workers,omitempty"`
+	// Posts has those of expected subscriptions, from format 6 on.
+	Posts map[string]Posts `json:"posts,omitempty"`
 	// Zone is nil until it is on record.
 	Zone *string `json:"zone,omitempty"`
 	// ReportsTo is the core that the receiver last turned to, until that core has lost it.
@@ -100,7 +102,8 @@ func (e Enrol) apply(s *State, _ stream.Header) Verdict {
 			if all[subscription] = e.Names[name]; len(all) > MaxSubscriptions {
 				delete(all, m.firstRetired())
 			}
-			m.Subscriptions, m.Holders, m.Workers = all, maps.Clone(m.Holders), maps.Clone(m.Workers)
+			m.Subscriptions, m.Holders, m.Workers, m.Posts = all, maps.Clone(m.Holders), maps.Clone(m.Workers), maps.Clone(m.Posts)
+			delete(m.Posts, subscription)
 			delete(m.Holders, subscription)
 			delete(m.Workers, subscription)
 		} else {
@@ -125,9 +128,7 @@ func (r Roster) takeDetails(details map[string]string) {
 		case held || !r.Of(name).Expected():
 			continue
 		default:
-			holders := map[string]string{subscription: detail}
-			maps.Copy(holders, m.Holders)
-			m.Holders = holders
+			m.Holders = with(m.Holders, subscription, detail)
 		}
 		r[receiver] = m
 	}
@@ -169,5 +170,13 @@ func (a Attend) apply(s *State, block stream.Header) Verdict {
 func (r Roster) copy() Roster {
 	all := make(Roster, len(r))
 	maps.Copy(all, r)
+	return all
+}
+
+// with returns a copy of a map that has one more entry.
+func with[V any](old map[string]V, key string, value V) map[string]V {
+	all := make(map[string]V, len(old)+1)
+	maps.Copy(all, old)
+	all[key] = value
 	return all
 }

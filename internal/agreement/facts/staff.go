@@ -1,7 +1,6 @@
 package facts
 
 import (
-	"maps"
 	"strings"
 
 	"tidewater.example/tidewater/internal/stream"
@@ -17,6 +16,8 @@ type Staff struct {
 type Crew struct {
 	Generation Generation `json:"generation"`
 	Workers    uint32     `json:"workers"`
+	// Posts needs format 6.
+	Posts Posts `json:"posts,omitempty"`
 }
 
 // Kind implements Motion.
@@ -26,7 +27,8 @@ func (Staff) Kind() string { return "staff" }
 func (r Roster) Lacks(name string, c Crew) bool {
 	receiver, subscription, _ := strings.Cut(name, "/")
 	m := r[receiver]
-	return c.Generation.Expected() && c.Generation == m.Subscriptions[subscription] && c.Workers > m.Workers[subscription]
+	more := c.Workers > m.Workers[subscription] || m.Posts[subscription].Lacks(c.Posts)
+	return c.Generation.Expected() && c.Generation == m.Subscriptions[subscription] && more
 }
 
 func (staff Staff) apply(s *State, _ stream.Header) Verdict {
@@ -36,10 +38,13 @@ func (staff Staff) apply(s *State, _ stream.Header) Verdict {
 			continue
 		}
 		receiver, subscription, _ := strings.Cut(name, "/")
-		m, workers := r[receiver], map[string]uint32{}
-		maps.Copy(workers, m.Workers)
-		workers[subscription] = crew.Workers
-		m.Workers = workers
+		m := r[receiver]
+		if crew.Workers > m.Workers[subscription] {
+			m.Workers = with(m.Workers, subscription, crew.Workers)
+		}
+		if posts := m.Posts[subscription]; posts.Lacks(crew.Posts) {
+			m.Posts = with(m.Posts, subscription, posts.Join(crew.Posts))
+		}
 		r[receiver] = m
 	}
 	s.Roster = r

@@ -91,13 +91,14 @@ func (e *StragglersError) Error() string {
 
 // remedies has the reasons that waiting may not end.
 var remedies = []struct{ reason, text string }{
-	{"short", "fewer workers run than once did: start the others, each with an instance of its own, " +
+	{"short", "fewer workers run, or read some keys, than once did: start the others, each with an instance of its own, " +
 		"or have them counted anew with tidewater retire DEPOT/NAME"},
 	{"anonymous", "the workers' reports cannot be told apart: give each a random subscriber.instance"},
-	{"crowded", fmt.Sprintf("the depot has had too many to count (%d names, or %d workers of one): "+
+	{"crowded", fmt.Sprintf("the depot has had too many to count (%d names, %d workers of one, or hundreds of prefixes): "+
 		"run tidewater retire DEPOT/NAME for those that have gone", progress.MaxNames, progress.MaxWorkers)},
 	{"unknown", "a restore may have lost the subscription or some of its workers: start all that belong there, " +
 		"and say so with tidewater expect DEPOT"},
+	{"guest", "a worker reads there whose first address has not heard of it: start that node, or correct the address"},
 }
 
 // Await waits at a core, and at another if that one fails. It returns how many depots have applied the index.

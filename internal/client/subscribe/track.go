@@ -35,7 +35,7 @@ func (untracked) Close()                    {}
 
 // ShowOn shows a new subscription to a node of this process on that node's board.
 func (s *Subscription) ShowOn(board *progress.Board, who progress.Subscriber) {
-	s.tracker = board.Open(who, s.progressAt(s.at.Index))
+	s.tracker = board.OpenCall(who, s.progressAt(s.at.Index), progress.Call{Keys: s.keys})
 }
 
 // Applied says that the application is done with all before an index.
@@ -80,8 +80,11 @@ func (h Handler) Report(ctx context.Context, req *connect.Request[v1.ReportReque
 	if err != nil {
 		return nil, err
 	}
+	if err := stream.Prefixes(req.Msg.GetKeys()).Check(); err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err)
+	}
 	next := progress.Position{Index: max(req.Msg.GetNextIndex(), 1), Epoch: req.Msg.GetEpoch()}
-	if undated := h.Progress.ReportFrom(rpc.Session(ctx), who, next); undated != nil {
+	if undated := h.Progress.ReportFrom(rpc.Session(ctx), who, next, req.Msg.GetKeys()...); undated != nil {
 		h.date(ctx, undated, who.Holder, next.Index)
 	}
 	return connect.NewResponse(&v1.ReportResponse{}), nil
@@ -107,6 +110,7 @@ type reporter struct {
 	untracked
 	remote *Remote
 	who    progress.Subscriber
+	keys   []string
 	next   progress.Latest
 	// told is what the preferred node last confirmed.
 	told progress.Position
@@ -124,7 +128,7 @@ type reporter struct {
 func (s *Subscription) ReportAs(who progress.Subscriber) {
 	cursor := s.cursor.(*remoteCursor)
 	ctx, stop := context.WithCancel(cursor.Life)
-	r := &reporter{remote: cursor.Remote, who: who, moved: wake.New(), stop: stop}
+	r := &reporter{remote: cursor.Remote, who: who, keys: progress.Brief(s.keys), moved: wake.New(), stop: stop}
 	r.told = s.progressAt(s.at.Index)
 	r.next.Store(r.told)
 	cursor.reporter, s.tracker = r, r
@@ -161,7 +165,7 @@ func (r *reporter) report(ctx context.Context, place int) {
 	defer cancel()
 	next := r.next.Load()
 	_, err := tidewaterv1connect.NewSubscribeServiceClient(r.remote.HTTP, r.remote.nodes()[place], connect.WithReadMaxBytes(1<<10)).
-		Report(ctx, connect.NewRequest(&v1.ReportRequest{Subscriber: r.at(place), NextIndex: next.Index, Epoch: next.Epoch}))
+		Report(ctx, connect.NewRequest(&v1.ReportRequest{Subscriber: r.at(place), NextIndex: next.Index, Epoch: next.Epoch, Keys: r.keys}))
 	if err == nil && place == 0 { // The subscription itself says so when a node fails.
 		r.told = next
 	}

@@ -4,8 +4,12 @@ package fleet
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"sync"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/base/wake"
@@ -42,6 +46,8 @@ type question struct {
 	// told is the last answer, and toldAt is zero before the first.
 	told   answer
 	toldAt time.Time
+	// company went with that answer.
+	company progress.Company
 }
 
 type answer struct {
@@ -94,6 +100,7 @@ func (a *answerer) look() (news map[uint64]*v1.Standing, again <-chan time.Time)
 	}
 	news, wait := map[uint64]*v1.Standing{}, lookSeldom
 	for number, q := range a.open {
+		company := a.board.Company(q.GetName())
 		s := answer{Standing: a.board.Standing(q.GetName())}
 		if q.GetIndex() == 0 {
 			s.running, s.unsure = a.board.Running(q.GetName(), q.askedAt)
@@ -101,15 +108,18 @@ func (a *answerer) look() (news map[uint64]*v1.Standing, again <-chan time.Time)
 		if s.Early || (s.Holder != "" && time.Since(a.started) < rollCall) {
 			s.Epoch = 0 // so that it does not count yet
 		}
-		if s.Present && (!q.reachedBy(s) || s.Workers < s.Most) {
+		if s.Present && (!q.reachedBy(s) || s.Workers < s.Most || s.Vacant) {
 			wait = lookOften
 		}
-		if q.isNews(s) {
-			q.told, q.toldAt = s, time.Now()
+		if q.isNews(s) || q.isOther(company) {
+			q.told, q.company, q.toldAt = s, company, time.Now()
 			news[number] = &v1.Standing{
 				NextIndex: s.Index, Epoch: s.Epoch, Holder: s.Holder, Present: s.Present,
 				Workers: s.Workers, MostWorkers: s.Most, Anonymous: s.Anonymous, Crowded: s.Crowded,
-				Running: s.running, Unsure: s.unsure,
+				Running: s.running, Unsure: s.unsure, Posts: company.Posts, Vacant: s.Vacant, Counted: company.Counted,
+			}
+			for _, g := range company.Guests {
+				news[number].Guests = append(news[number].Guests, &v1.Guest{Badge: g.Badge, NextIndex: g.Index, Epoch: g.Epoch})
 			}
 		}
 	}
@@ -126,4 +136,26 @@ func (q *question) isNews(s answer) bool {
 		return true
 	}
 	return s != q.told && !q.reachedBy(s) && time.Since(q.toldAt) >= pollEvery
+}
+
+// isOther reports whether a company differs from the last in more than such progress.
+func (q *question) isOther(c progress.Company) bool {
+	alike := func(a, b progress.Guest) bool {
+		return a.Badge == b.Badge && a.Epoch == b.Epoch && (a.Index > q.GetIndex()) == (b.Index > q.GetIndex())
+	}
+	return !maps.Equal(c.Posts, q.company.Posts) || !slices.Equal(c.Counted, q.company.Counted) || !slices.EqualFunc(c.Guests, q.company.Guests, alike)
+}
+
+// sendAnswers uses as many frames as they need. A failure ends the connection.
+func (l line) sendAnswers(news map[uint64]*v1.Standing) {
+	some, bytes := map[uint64]*v1.Standing{}, 0
+	for number, s := range news {
+		size := proto.Size(s)
+		if len(some) > 0 && bytes+size > maxFrameBytes/2 {
+			_ = l.send(&v1.Sighting{Standings: some})
+			some, bytes = map[uint64]*v1.Standing{}, 0
+		}
+		some[number], bytes = s, bytes+size
+	}
+	_ = l.send(&v1.Sighting{Standings: some})
 }

@@ -13,12 +13,14 @@ import (
 )
 
 func testView(name string, state *facts.State) *View {
-	return &View{
+	v := &View{
 		name: name, started: time.Now(), news: wake.New(), sources: map[string][]*source{},
 		hour: newHour(), sampleFrom: sampleOf(time.Now()), ending: func() []identity.Peer { return nil },
 		arrivals: map[string]arrival{},
 		config:   ViewConfig{Facts: func() (facts.State, <-chan struct{}) { return *state, nil }},
 	}
+	v.SetCores(Cores{})
+	return v
 }
 
 func wantAttendance(t *testing.T, v *View, want *facts.Attend) {

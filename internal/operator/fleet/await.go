@@ -23,6 +23,7 @@ import (
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
+	"tidewater.example/tidewater/internal/agreement/facts"
 	"tidewater.example/tidewater/internal/agreement/record"
 	"tidewater.example/tidewater/internal/base/wake"
 	"tidewater.example/tidewater/internal/client/current"
@@ -39,6 +40,8 @@ const (
 	graceForNo  = stream.Promise / 2
 	// maxAwaits bounds the calls at one core, and so the questions at a receiver.
 	maxAwaits = 128
+	// maxStandingsBytes bounds what a core passes on at once. That may be an answer of each receiver.
+	maxStandingsBytes = 16 * transport.MaxFrameBytes
 )
 
 func (v *View) mountAwait() {
@@ -88,9 +91,9 @@ func (v *View) await(ctx context.Context, t *tally) (*v1.AwaitResponse, error) {
 			return nil, err
 		}
 		restores := v.countRestores()
-		answer, heardAll := t.judge(state.Roster, restores, epoch, branch)
+		answer, heardAll := t.judge(v.withoutRemovedCores(state), restores, epoch, branch)
 		mayLackDepots := answer.GetApplied() && state.RosterVouched < restores
-		wait := t.answerAfter(answer, heardAll) - time.Since(began)
+		wait := t.answerAfter(answer, heardAll, state.Roster) - time.Since(began)
 		if mayLackDepots {
 			wait = t.Timeout - time.Since(began)
 		}
@@ -115,7 +118,7 @@ func (v *View) await(ctx context.Context, t *tally) (*v1.AwaitResponse, error) {
 }
 
 // answerAfter returns how long after the call's start an answer may be given.
-func (t *tally) answerAfter(answer *v1.AwaitResponse, heardAll bool) time.Duration {
+func (t *tally) answerAfter(answer *v1.AwaitResponse, heardAll bool, roster facts.Roster) time.Duration {
 	var after time.Duration
 	if len(answer.GetStragglers()) > 0 {
 		after = t.Timeout
@@ -123,7 +126,7 @@ func (t *tally) answerAfter(answer *v1.AwaitResponse, heardAll bool) time.Durati
 	switch {
 	case heardAll:
 		return after
-	case answer.GetApplied():
+	case answer.GetApplied() && !t.awaitsCore(roster):
 		return graceForYes
 	}
 	return max(after, graceForNo)
@@ -153,7 +156,7 @@ func (v *View) confirm(ctx context.Context, t *tally, committed uint64) (err err
 // startTally asks all cores, until stop is called.
 func (v *View) startTally(ctx context.Context, a current.Arrival) (t *tally, stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
-	request := &v1.StandingsRequest{Index: a.Index, Name: a.Name, Zone: a.Zone}
+	request := &v1.StandingsRequest{Index: a.Index, Name: a.Name} // in all zones, for their guests
 	t = newTally(a)
 	var asking sync.WaitGroup
 	own := t.addCore(v.name)
@@ -174,7 +177,7 @@ func (v *View) startTally(ctx context.Context, a current.Arrival) (t *tally, sto
 // inquireAt is inquire at another core. It begins anew after each failure.
 func (v *View) inquireAt(ctx context.Context, address string, request *v1.StandingsRequest, core *informant) {
 	service := tidewaterv1connect.NewStandingServiceClient(v.coreClient, "https://"+address,
-		connect.WithReadMaxBytes(transport.MaxFrameBytes), connect.WithAcceptCompression("gzip", nil, nil))
+		connect.WithReadMaxBytes(maxStandingsBytes), connect.WithAcceptCompression("gzip", nil, nil))
 	for wait := pollEvery / 32; ctx.Err() == nil; wait = min(2*wait, pollEvery/4) {
 		call, err := service.Standings(ctx, connect.NewRequest(request))
 		if err == nil {

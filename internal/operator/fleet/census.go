@@ -11,10 +11,15 @@ import (
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/agreement/facts"
 	"tidewater.example/tidewater/internal/operator/progress"
+	"tidewater.example/tidewater/internal/stream"
 )
 
-// crewsPerMotion fit facts.MaxMotionBytes, with names of any length.
-const crewsPerMotion = namesPerMotion / 3
+const (
+	// staffBytes leave room in a motion for one more crew.
+	staffBytes = enrolBytes - facts.MaxPostsBytes
+	// postsPerFrameBytes is the size from which a frame takes no further name's posts.
+	postsPerFrameBytes = 4 << 10
+)
 
 // census is what the roster lacks of that.
 type census struct {
@@ -32,27 +37,57 @@ func isOutdated(frame *v1.Sighting, name string, onRecord facts.Generation) bool
 }
 
 // takeCrews keeps those in a frame until the roster has them, since the receiver may not live to tell them again. It needs the mutex.
-func (v *View) takeCrews(roster facts.Roster, src *source, frame *v1.Sighting) {
-	for name, workers := range frame.GetCrews() {
+func (v *View) takeCrews(state facts.State, src *source, frame *v1.Sighting) {
+	for _, name := range slices.AppendSeq(slices.Collect(maps.Keys(frame.GetCrews())), maps.Keys(frame.GetPosts())) {
 		key := keyOf(src.line.Peer().Name, name)
-		crew := facts.Crew{Generation: max(roster.Of(key), src.unrecorded[key]), Workers: min(workers, progress.MaxWorkers)}
-		if told := v.crews[key]; told.Generation == crew.Generation {
-			crew.Workers = max(crew.Workers, told.Workers)
-		}
-		isNews := crew.Generation > roster.Of(key) || roster.Lacks(key, crew)
-		if isNews && progress.CheckName(name) == nil && !isOutdated(frame, name, roster.Of(key)) {
-			v.crews[key] = crew
-			v.news.Raise()
+		if onRecord := state.Roster.Of(key); progress.CheckName(name) == nil && !isOutdated(frame, name, onRecord) {
+			g := max(onRecord, src.unrecorded[key])
+			v.keepCrew(state, key, facts.Crew{Generation: g, Workers: frame.GetCrews()[name], Posts: frame.GetPosts()[name].GetPosts()})
 		}
 	}
 }
 
+// keepCrew needs the mutex.
+func (v *View) keepCrew(state facts.State, key string, crew facts.Crew) {
+	crew = recordable(state, crew)
+	if told := v.crews[key]; told.Generation == crew.Generation {
+		crew.Workers, crew.Posts = max(crew.Workers, told.Workers), told.Posts.Join(crew.Posts)
+	}
+	if isLacking(state.Roster, key, crew) {
+		v.crews[key] = crew
+		v.news.Raise()
+	}
+}
+
+// recordable returns as much of a crew as the bounds and the format in force allow.
+func recordable(state facts.State, told facts.Crew) facts.Crew {
+	crew := facts.Crew{Generation: told.Generation}
+	if told.Workers > 1 {
+		crew.Workers = min(told.Workers, progress.MaxWorkers)
+	}
+	if state.FormatInForce() >= stream.Format6 {
+		crew.Posts = crew.Posts.Join(told.Posts)
+	}
+	return crew
+}
+
+// isLacking also allows for a generation that is yet to be enrolled.
+func isLacking(roster facts.Roster, key string, crew facts.Crew) bool {
+	return roster.Lacks(key, crew) || (crew.Generation > roster.Of(key) && (crew.Workers > 0 || len(crew.Posts) > 0))
+}
+
 // rollsToTell returns those of the roster that a receiver's report does not show.
 func rollsToTell(m facts.Member, report *v1.Sighting) map[string]*v1.Roll {
-	rolls := map[string]*v1.Roll{}
+	rolls, room := map[string]*v1.Roll{}, postsPerFrameBytes
 	for name, g := range m.Subscriptions {
-		if g.Expected() && (report.GetGenerations()[name] != uint64(g) || max(report.GetCrews()[name], 1) < m.Workers[name]) {
+		shown := report.GetPosts()[name]
+		lacksPosts := shown != nil && facts.Posts(shown.GetPosts()).Lacks(m.Posts[name])
+		if g.Expected() && (report.GetGenerations()[name] != uint64(g) || max(report.GetCrews()[name], 1) < m.Workers[name] || lacksPosts) {
 			rolls[name] = &v1.Roll{Generation: uint64(g), Workers: m.Workers[name]}
+			if room > 0 {
+				rolls[name].Posts = m.Posts[name]
+				room -= m.Posts[name].Bytes()
+			}
 		}
 	}
 	return rolls
@@ -70,15 +105,20 @@ func (v *View) takeCensus(roster facts.Roster, enrolling generations) census {
 			c.complete = append(c.complete, receiver)
 		}
 	}
+	if v.hasDeposit && doubtsCores(roster, v.restores) {
+		c.complete = append(c.complete, allCores)
+	}
 	return c
 }
 
 // recordCensus must follow the enrolment of the names that the same reports showed.
 func (v *View) recordCensus(ctx context.Context, c census) error {
-	for keys := range slices.Chunk(slices.Sorted(maps.Keys(c.crews)), crewsPerMotion) {
+	for keys := slices.Sorted(maps.Keys(c.crews)); len(keys) > 0; {
 		motion := facts.Staff{Crews: map[string]facts.Crew{}}
-		for _, key := range keys {
+		for bytes := 0; bytes < staffBytes && len(keys) > 0; keys = keys[1:] {
+			key := keys[0]
 			motion.Crews[key] = c.crews[key]
+			bytes += len(key) + len(`"":{"generation":18446744073709551615,"workers":512,"posts":},`) + c.crews[key].Posts.Bytes()
 		}
 		err := v.config.Decide(ctx, motion)
 		if err != nil {

@@ -53,7 +53,7 @@ func (v *View) inherit() {
 		}
 		return
 	}
-	v.inherited, v.formerFile, v.knowsIssued = generations{}, path, true
+	v.formerFile, v.knowsIssued = path, true
 	for _, e := range stored.GetRoster() {
 		if validEntry(e.GetReceiver(), e.GetSubscription()) {
 			v.inherited[keyOf(e.GetReceiver(), e.GetSubscription())] = facts.Generation(e.GetGeneration())
@@ -75,7 +75,7 @@ func (v *View) enrolInherited(ctx context.Context) error {
 	if err != nil || !v.knowsIssued || state.RosterVouched >= v.countRestores() {
 		return err
 	}
-	return v.config.Decide(ctx, facts.Vouch{Issued: true})
+	return v.vouchIssued(ctx)
 }
 
 // dropFormerFile removes the file, if the facts take all that it held.

@@ -5,6 +5,7 @@ package fleet
 import (
 	"context"
 	"maps"
+	"slices"
 	"strings"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
@@ -18,6 +19,20 @@ import (
 const corePrefix = "core:"
 
 func isAtCore(key string) bool { return strings.HasPrefix(key, corePrefix) }
+
+// withoutRemovedCores returns the roster, but for the subscriptions at cores that are no longer in the list.
+func (v *View) withoutRemovedCores(state facts.State) facts.Roster {
+	if !v.cores.Load().Listed {
+		return state.Roster
+	}
+	roster := maps.Clone(state.Roster)
+	maps.DeleteFunc(roster, func(key string, _ facts.Member) bool {
+		core, atCore := strings.CutPrefix(key, corePrefix)
+		seated := func(seat facts.Seat) bool { return strings.EqualFold(seat.Name, core) }
+		return atCore && key != allCores && !slices.ContainsFunc(state.Cores.Seats[:], seated)
+	})
+	return roster
+}
 
 // answerOwn is a receiver's part in an inquiry, until ctx ends. The first answer is given before it returns.
 func (v *View) answerOwn(ctx context.Context, q *inquiry) {
@@ -68,7 +83,7 @@ func (v *View) followRoster(forgotten generations) {
 	for name, g := range m.Subscriptions {
 		switch {
 		case g.Expected():
-			board.Recall(name, progress.Roll{Generation: uint64(g), Most: m.Workers[name]})
+			board.Recall(name, progress.Roll{Generation: uint64(g), Most: m.Workers[name], Posts: m.Posts[name]})
 		case forgotten[name] != g:
 			forgotten[name] = g
 			board.Forget(name)
@@ -81,15 +96,17 @@ func (v *View) followRoster(forgotten generations) {
 
 // enrolOwn has the cores agree on what the roster lacks of the board.
 func (v *View) enrolOwn(ctx context.Context, forgotten generations) error {
-	roster, self := v.roster(), corePrefix+v.name
+	state, _ := v.config.Facts()
+	roster, self := state.Roster, corePrefix+v.name
 	names, about, c := generations{}, details{}, census{crews: map[string]facts.Crew{}}
 	for name, roll := range v.config.Progress.Rolls() {
 		key := keyOf(self, name)
-		crew := facts.Crew{Generation: max(facts.Generation(roll.Generation), forgotten[name]|1), Workers: roll.Most}
+		g := max(facts.Generation(roll.Generation), forgotten[name]|1)
+		crew := recordable(state, facts.Crew{Generation: g, Workers: roll.Most, Posts: roll.Posts})
 		if roster.IsNews(key, crew.Generation) {
 			names[key] = crew.Generation
 		}
-		if roll.Most > 1 && (names[key] != 0 || roster.Lacks(key, crew)) {
+		if (names[key] != 0 || roster.Of(key) != 0) && isLacking(roster, key, crew) {
 			c.crews[key] = crew
 		}
 		if _, held := roster[self].Holders[name]; !held && roster.Of(key) == crew.Generation {

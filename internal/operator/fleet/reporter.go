@@ -33,6 +33,8 @@ type Reporter struct {
 	learn func(cores []string)
 	// polledBy is the address at which a core last answered.
 	polledBy atomic.Pointer[string]
+	// deposit is the last that a core has made, or nil. Only run uses it.
+	deposit *v1.Deposit
 	// Current asks the cores for read indexes.
 	Current *current.Client
 
@@ -123,10 +125,10 @@ func (r *Reporter) reportTo(ctx context.Context, address string) (polled bool) {
 	answers := newAnswerer(r.board, r.started)
 	answering, stop := context.WithCancel(ctx)
 	defer stop()
-	tell := func(news map[uint64]*v1.Standing) { _ = l.send(&v1.Sighting{Standings: news}) } // a failure ends the connection
-	r.running.Go(func() { answers.run(answering, tell) })
+	r.running.Go(func() { answers.run(answering, l.sendAnswers) })
 	r.running.Go(func() { r.announce(answering, l) })
 	var report *v1.Sighting
+	handBack := r.deposit
 	for poll := new(v1.Poll); l.receive(poll) == nil; polled = true {
 		if cores := poll.GetCores(); len(cores) > 0 && len(cores) <= record.MaxCores && transport.CheckAddresses(cores) == nil {
 			if r.cores.Store(&cores); poll.GetCoresListed() && l.Peer().Role == identity.Core {
@@ -142,7 +144,7 @@ func (r *Reporter) reportTo(ctx context.Context, address string) (polled bool) {
 			continue
 		}
 		for name, roll := range poll.GetRolls() {
-			r.board.Recall(name, progress.Roll{Generation: roll.GetGeneration(), Most: roll.GetWorkers()})
+			r.board.Recall(name, progress.Roll{Generation: roll.GetGeneration(), Most: roll.GetWorkers(), Posts: roll.GetPosts()})
 		}
 		for name, holder := range poll.GetHolders() {
 			r.board.Assign(name, holder)
@@ -156,8 +158,12 @@ func (r *Reporter) reportTo(ctx context.Context, address string) (polled bool) {
 		if poll.GetComplete() {
 			r.board.SetComplete()
 		}
+		if deposit := poll.GetDeposit(); deposit != nil {
+			r.deposit, handBack = deposit, nil
+		}
 		r.vigil.arrived(report.GetSpells()) // a core polls again only once it has the last report
 		report = r.report()
+		report.Deposit = handBack
 		_ = l.send(report) // a failure ends the next receive
 	}
 	return polled
@@ -181,7 +187,13 @@ func (r *Reporter) announce(ctx context.Context, l line) {
 
 func (r *Reporter) addRolls(to *v1.Sighting) {
 	to.Crews, to.Generations = map[string]uint32{}, map[string]uint64{}
-	for name, roll := range r.board.Rolls() {
+	to.Posts = map[string]*v1.Roll{}
+	room := postsPerFrameBytes
+	for name, roll := range r.board.Rolls() { // in a random order, so each has its turn
+		if room > 0 {
+			to.Posts[name] = &v1.Roll{Posts: roll.Posts}
+			room -= len(name) + roll.Posts.Bytes()
+		}
 		if roll.Most > 1 {
 			to.Crews[name] = roll.Most
 		}
@@ -196,7 +208,7 @@ func (r *Reporter) report() *v1.Sighting {
 	s := r.node.Status()
 	report := &v1.Sighting{Status: s, Process: r.process, UptimeSeconds: time.Since(r.started).Seconds(), Neighbors: uint32(len(s.GetNeighbors()))}
 	report.Spells = r.vigil.report()
-	report.Complete = r.board.Complete()
+	report.Complete, report.Visited = r.board.Complete(), r.board.Visited()
 	r.addRolls(report)
 	report.Room = r.room.add(time.Since(r.started), s)
 	var feeders []*v1.Neighbor

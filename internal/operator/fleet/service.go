@@ -69,9 +69,6 @@ func ageOf(unixSeconds int64) float64 { return max(time.Since(time.Unix(unixSeco
 func (v *View) entries(roster facts.Roster) (list []*v1.RosterEntry) {
 	all := v.unrecorded(roster)
 	for receiver, m := range roster {
-		if isAtCore(receiver) { // its own status shows them
-			continue
-		}
 		if m.Generation > 0 {
 			all[receiver] = max(all[receiver], m.Generation)
 		}
@@ -81,6 +78,9 @@ func (v *View) entries(roster facts.Roster) (list []*v1.RosterEntry) {
 		}
 	}
 	for _, key := range slices.Sorted(maps.Keys(all)) {
+		if isAtCore(key) { // its own status shows them
+			continue
+		}
 		entry := entryOf(key, all[key])
 		if heard := v.lastHeard(roster, key); heard != 0 {
 			entry.AgeSeconds = new(ageOf(heard))
@@ -114,8 +114,8 @@ func (v *View) ChangeRoster(ctx context.Context, r *connect.Request[v1.ChangeRos
 		return nil, connect.NewError(connect.CodeUnavailable, err)
 	}
 	for _, name := range r.Msg.GetExpect() {
-		receiver, subscription, _ := strings.Cut(name, "/")
-		if v.roster().Of(keyOf(receiver, subscription)) == 0 { // another name took the last place meanwhile
+		receiver, subscription, hasSlash := strings.Cut(name, "/")
+		if key, roster := keyOf(receiver, subscription), v.roster(); hasSlash && roster.Of(key)+roster.Of(corePrefix+key) == 0 { // another name took the last place meanwhile
 			return nil, connect.NewError(connect.CodeResourceExhausted, tooManyNames(receiver))
 		}
 	}
@@ -126,12 +126,19 @@ func (v *View) ChangeRoster(ctx context.Context, r *connect.Request[v1.ChangeRos
 // takeOperatorsWord records what a request vouches for, once its names are enrolled.
 func (v *View) takeOperatorsWord(ctx context.Context, r *v1.ChangeRosterRequest) error {
 	if r.GetIssued() {
-		return v.config.Decide(ctx, facts.Vouch{Issued: true})
+		return v.vouchIssued(ctx)
+	}
+	if slices.ContainsFunc(r.GetExpect(), v.isCore) {
+		if err := v.listAllCores(ctx); err != nil {
+			return err
+		}
 	}
 	roster, restores := v.roster(), v.countRestores()
 	var receivers []string
 	for _, name := range r.GetExpect() {
-		name = identity.FoldName(name)
+		if name = identity.FoldName(name); v.isCore(name) {
+			name = allCores
+		}
 		if m, isReceiver := roster[name]; isReceiver && m.Vouched < restores {
 			receivers = append(receivers, name)
 		}
@@ -148,14 +155,21 @@ func (v *View) changes(r *v1.ChangeRosterRequest) (generations, error) {
 	now := func(key string) facts.Generation { return max(roster.Of(key), names[key]) }
 	for _, name := range r.GetExpect() {
 		receiver, subscription, hasSlash := strings.Cut(name, "/")
+		keys := []string{keyOf(receiver, ""), keyOf(receiver, subscription)}
 		err := v.node.Credentials().CheckHolder(receiver, identity.Receiver)
+		switch {
+		case v.isCore(receiver) && hasSlash:
+			keys, err = []string{corePrefix + keyOf(receiver, subscription)}, nil
+		case v.isCore(receiver) && v.countRestores() > 0: // it only vouches
+			continue
+		}
 		if hasSlash {
 			err = cmp.Or(err, progress.CheckName(subscription))
 		}
 		if err != nil {
 			return nil, err
 		}
-		for _, key := range []string{keyOf(receiver, ""), keyOf(receiver, subscription)} {
+		for _, key := range keys {
 			if !now(key).Expected() {
 				names[key] = now(key) + 1
 			}

@@ -26,6 +26,7 @@ const (
 	reasonUnknown    = "unknown"
 	reasonDiverged   = "diverged"
 	reasonForeign    = "foreign"
+	reasonGuest      = "guest"
 )
 
 // tally has what the receivers have answered during one call of Await.
@@ -36,6 +37,8 @@ type tally struct {
 	mu     sync.Mutex // guards the fields below, and the informants
 	cores  []*informant
 	depots map[string]*depot
+	// elsewhere has those that run in other zones than the one that is awaited.
+	elsewhere map[string]*depot
 }
 
 // informant is a core that passes answers on.
@@ -55,6 +58,7 @@ type depot struct {
 	answered bool
 	// formerWorkers is how many a process that has gone had, if the roster lacked that.
 	formerWorkers uint32
+	formerPosts   facts.Posts
 	// running is the most workers that have shown life during this call, if it asks for that.
 	running uint32
 }
@@ -70,7 +74,7 @@ type word struct {
 }
 
 func newTally(a current.Arrival) *tally {
-	return &tally{Arrival: a, news: wake.New(), depots: map[string]*depot{}}
+	return &tally{Arrival: a, news: wake.New(), depots: map[string]*depot{}, elsewhere: map[string]*depot{}}
 }
 
 func (t *tally) addCore(name string) *informant {
@@ -88,17 +92,21 @@ func (core *informant) take(news []*v1.Standing) error {
 	defer t.news.Raise()
 	core.heard, core.telling = true, true
 	for _, s := range news {
-		d := t.depots[s.GetReceiver()]
+		depots := t.depots
+		if t.Zone != "" && s.GetZone() != t.Zone {
+			depots = t.elsewhere
+		}
+		d := depots[s.GetReceiver()]
 		if d == nil {
 			d = &depot{processes: map[uint64]word{}}
-			t.depots[s.GetReceiver()] = d
+			depots[s.GetReceiver()] = d
 		}
 		d.answered, d.running = d.answered || s.GetAnswered(), max(d.running, s.GetRunning())
 		if s.GetPresent() || s.GetUnrecorded() || s.GetNextIndex() > 0 {
 			d.subscribed = s
 		}
 		if s.GetLost() {
-			d.formerWorkers = max(d.formerWorkers, s.GetMostWorkers())
+			d.formerWorkers, d.formerPosts = max(d.formerWorkers, s.GetMostWorkers()), d.formerPosts.Join(s.GetPosts())
 		}
 		old, known := d.processes[s.GetProcess()]
 		switch {
@@ -120,7 +128,7 @@ func (core *informant) fail() {
 	defer t.mu.Unlock()
 	news := !core.heard
 	core.heard, core.telling = true, false
-	for _, d := range t.depots {
+	for _, d := range slices.AppendSeq(slices.Collect(maps.Values(t.depots)), maps.Values(t.elsewhere)) {
 		before := len(d.processes)
 		maps.DeleteFunc(d.processes, func(_ uint64, w word) bool { return core.voids(w) })
 		news = news || len(d.processes) < before
@@ -140,7 +148,7 @@ func (t *tally) judge(
 	counted := make(map[string]bool, len(t.depots))
 	countAs := func(name string, late *v1.Straggler) {
 		counted[name] = true
-		answer.Expected++
+		answer.Expected = uint32(len(counted))
 		if late != nil {
 			late.Receiver = strings.TrimPrefix(name, corePrefix)
 			answer.Stragglers = append(answer.Stragglers, late)
@@ -180,16 +188,43 @@ func (t *tally) judge(
 			countAs(name, &v1.Straggler{Reason: reason})
 		}
 	}
+	if isYes(answer) {
+		for name, late := range t.lastDoubts(doubtsCores(roster, restores), epoch, branch) {
+			countAs(name, late)
+		}
+	}
 	slices.SortFunc(answer.Stragglers, func(a, b *v1.Straggler) int {
 		return cmp.Compare(a.GetReceiver(), b.GetReceiver())
 	})
-	answer.Applied = answer.GetExpected() > 0 && len(answer.GetStragglers()) == 0
+	answer.Applied = isYes(answer)
 	return answer, heardAll
+}
+
+func isYes(answer *v1.AwaitResponse) bool {
+	return answer.GetExpected() > 0 && len(answer.GetStragglers()) == 0
+}
+
+// lastDoubts returns the nodes that prevent a yes although all that are expected have applied the index. It needs the mutex.
+func (t *tally) lastDoubts(ofCores bool, epoch stream.Epoch, branch stream.Branch) map[string]*v1.Straggler {
+	late := t.judgeGuests(epoch, branch)
+	if ofCores {
+		for _, core := range t.cores {
+			late[corePrefix+core.name] = &v1.Straggler{Reason: reasonUnknown}
+		}
+	}
+	return late
 }
 
 // heardAllCores needs the mutex.
 func (t *tally) heardAllCores() bool {
 	return !slices.ContainsFunc(t.cores, func(core *informant) bool { return !core.heard })
+}
+
+// awaitsCore reports whether one that is not on record as missing has yet to say anything.
+func (t *tally) awaitsCore(roster facts.Roster) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return slices.ContainsFunc(t.cores, func(core *informant) bool { return !core.heard && roster[core.name].Heard == 0 })
 }
 
 // inZone takes a receiver whose zone is not on record to be in every zone.
@@ -229,6 +264,8 @@ func (t *tally) doubts(roster facts.Roster, name string, restores uint64) bool {
 	return m.Restores < restores || (t.inZone(m) && slices.ContainsFunc(t.cores, justFailed))
 }
 
+func (t *tally) isReachedAt(at subscribe.Position) bool { return at.Index > t.Index && at.Epoch != 0 }
+
 // judgeDepot returns nil if every process of a depot has applied the index. d may be nil.
 func (t *tally) judgeDepot(d *depot, m facts.Member, epoch stream.Epoch, branch stream.Branch) *v1.Straggler {
 	if d == nil || len(d.processes) == 0 {
@@ -238,7 +275,7 @@ func (t *tally) judgeDepot(d *depot, m facts.Member, epoch stream.Epoch, branch 
 	for process, w := range d.processes {
 		at := subscribe.Position{Index: w.GetNextIndex(), Epoch: w.GetEpoch()}
 		late := &v1.Straggler{AppliedIndex: max(at.Index, 1) - 1}
-		reached := at.Index > t.Index && at.Epoch != 0
+		reached, posts := t.isReachedAt(at), facts.Posts(w.GetPosts())
 		switch {
 		case !w.GetAnswered():
 			late.Reason = reasonSilent
@@ -250,7 +287,8 @@ func (t *tally) judgeDepot(d *depot, m facts.Member, epoch stream.Epoch, branch 
 			late.Reason = reasonCrowded
 		case w.GetAnonymous() && (reached || w.GetPresent()):
 			late.Reason = reasonAnonymous
-		case reached && w.GetWorkers() < max(w.GetMostWorkers(), m.Workers[t.Name], d.formerWorkers):
+		case reached && w.GetWorkers() < max(w.GetMostWorkers(), m.Workers[t.Name], d.formerWorkers),
+			reached && (w.GetVacant() || posts.Lacks(m.Posts[t.Name]) || posts.Lacks(d.formerPosts)):
 			late.Reason = reasonShort
 		case reached:
 			w.counted = true

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
@@ -70,6 +71,8 @@ type View struct {
 	inherited generations
 	// crews has those that receivers have told of, until the roster has them.
 	crews map[string]facts.Crew
+	// hasDeposit says that inherited and crews have taken a whole one.
+	hasDeposit bool
 	// restores is as of the last look for changes to the roster.
 	restores uint64
 	// arrivals has, by folded name, the first that is not settled yet.
@@ -107,6 +110,8 @@ type source struct {
 	claimed bool
 	// closed has the inquiries whose end it has yet to be told.
 	closed []uint64
+	// deposit is the last that it was sent.
+	deposit *v1.Deposit
 }
 
 // NewView serves the fleet's protocol and calls on a core's node.
@@ -118,6 +123,7 @@ func NewView(n *node.Node, config ViewConfig) *View {
 	v.hour, v.sampleFrom = newHour(), sampleOf(v.started)
 	v.ending = n.Renewals().Ending
 	v.loadHour()
+	v.inherited = generations{}
 	v.inherit()
 	v.SetCores(Cores{})
 	n.Handle(node.Fleet, v.serve)
@@ -213,7 +219,8 @@ func (v *View) nextReport(src *source) (*v1.Sighting, error) {
 
 // takeNames has new subscriptions and workers enrolled. A retired name waits for a report, unless the receiver had let it go.
 func (v *View) takeNames(src *source, frame *v1.Sighting) {
-	roster := v.roster()
+	state, _ := v.config.Facts()
+	roster := state.Roster
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	for _, name := range frame.GetNames() {
@@ -227,7 +234,7 @@ func (v *View) takeNames(src *source, frame *v1.Sighting) {
 			v.news.Raise()
 		}
 	}
-	v.takeCrews(roster, src, frame)
+	v.takeCrews(state, src, frame)
 }
 
 // distrust keeps a report from speaking for another node, or from spoiling an answer that holds it.
@@ -287,7 +294,8 @@ func (v *View) addUnknownLag(s *v1.NodeStatus) {
 // take keeps a report, and returns the next poll.
 func (v *View) take(src *source, report *v1.Sighting) *v1.Poll {
 	settled := v.isSettled(src)
-	roster, restores := v.roster(), v.countRestores()
+	state, _ := v.config.Facts()
+	roster, restores := state.Roster, v.countRestores()
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	s := report.GetStatus()
@@ -311,11 +319,16 @@ func (v *View) take(src *source, report *v1.Sighting) *v1.Poll {
 	m := roster[identity.FoldName(s.GetName())]
 	vouched, justBack := m.Vouched >= restores, m.Restores < restores
 	poll := v.note(roster, src, !vouched && (justBack || report.GetComplete()))
-	v.takeCrews(roster, src, report)
+	v.takeCrews(state, src, report)
 	if settled {
 		poll.Rolls = rollsToTell(m, report)
 	}
 	poll.Complete = settled && vouched
+	if !vouched || state.RosterVouched < restores || doubtsCores(roster, restores) {
+		v.takeDeposit(state, report.GetDeposit())
+	} else if deposit := v.depositOf(roster); settled && !proto.Equal(deposit, src.deposit) {
+		poll.Deposit, src.deposit = deposit, deposit
+	}
 	poll.Closed, src.closed = src.closed, nil
 	return poll
 }

@@ -118,7 +118,7 @@ func (b *Board) Restart() {
 // Open notes a subscriber who has applied all before a position, and now reads on.
 func (b *Board) Open(who Subscriber, next Position) *Reader { return b.OpenCall(who, next, Call{}) }
 
-// OpenCall is Open for a subscriber in another process.
+// OpenCall is Open for a subscriber that has keys, or is in another process.
 func (b *Board) OpenCall(who Subscriber, next Position, call Call) *Reader {
 	now := b.lock()
 	defer b.mu.Unlock()
@@ -164,8 +164,8 @@ func (b *Board) Report(who Subscriber, next Position) (undated *Reader) {
 	return b.ReportFrom(nil, who, next)
 }
 
-// ReportFrom is Report, with the line that the call comes on.
-func (b *Board) ReportFrom(line Line, who Subscriber, next Position) (undated *Reader) {
+// ReportFrom is Report, with the line that the call comes on, and any keys that it gives.
+func (b *Board) ReportFrom(line Line, who Subscriber, next Position, keys ...string) (undated *Reader) {
 	now := b.lock()
 	defer b.mu.Unlock()
 	readers := b.reporters(who, line)
@@ -175,11 +175,11 @@ func (b *Board) ReportFrom(line Line, who Subscriber, next Position) (undated *R
 	}
 	switch {
 	case len(readers) == 1:
-		return b.report(now, readers[0], next)
+		return b.report(now, readers[0], next, keys)
 	case len(readers) == 0 && who.Name != "":
 		r := b.add(now, who)
 		defer b.succeed(now, r)
-		return b.report(now, r, next)
+		return b.report(now, r, next, keys)
 	}
 	for _, r := range readers {
 		r.mistakable = true
@@ -188,7 +188,10 @@ func (b *Board) ReportFrom(line Line, who Subscriber, next Position) (undated *R
 	return nil
 }
 
-func (b *Board) report(now time.Duration, r *Reader, next Position) (undated *Reader) {
+func (b *Board) report(now time.Duration, r *Reader, next Position, keys []string) (undated *Reader) {
+	if r.duty.prefixes == nil && len(keys) > 0 {
+		r.duty = dutyOf(keys)
+	}
 	was := r.applied.Load()
 	stuck := was.Index == next.Index
 	if stuck {
@@ -252,7 +255,7 @@ func (b *Board) prune(now time.Duration) {
 		case r.who.Guest:
 			return true
 		}
-		return (r.forgotten || b.isForeign(r.who) || used[r.who.Name]) && !r.probe(now)
+		return (r.forgotten || b.isForeign(r.who) || used[r.who.Name]) && !r.probe(now) && (r.heir == nil || r.forgotten)
 	})
 }
 

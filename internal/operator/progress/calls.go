@@ -26,7 +26,7 @@ type Call struct {
 
 // calls is what a Reader knows of its worker's.
 type calls struct {
-	// call is the last one, and zero in the node's own process.
+	// call is the last one. In the node's own process it has only keys.
 	call Call
 	// keepsLine says that its line has carried the one before too, so that the line's end is the worker's.
 	keepsLine bool
@@ -34,6 +34,8 @@ type calls struct {
 	skipped, pageEnd uint64
 	// succeeded says that a worker with its keys has begun since.
 	succeeded bool
+	// heir has repeated its only call, and has yet to show whether they are two.
+	heir *Reader
 	// earlier has, for a caller without an instance, what it said on other lines. That may have been another
 	// worker, whose page happens to end where this one began. So it counts until that one must have called again.
 	earlier []word
@@ -123,6 +125,7 @@ func (r *Reader) begin(now time.Duration, call Call) {
 	if r.who.Instance == 0 && r.pageEnd != 0 && r.call.Line != call.Line {
 		r.earlier = append(r.earlier, word{r.applied.Load(), r.heardAt})
 	}
+	r.duty = dutyOf(call.Keys)
 	r.call, r.keepsLine, r.pageEnd, r.succeeded = call, r.call.Line == call.Line, 0, false
 }
 

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"tidewater.example/tidewater/internal/agreement/facts"
 	"tidewater.example/tidewater/internal/base/assert"
 	"tidewater.example/tidewater/internal/network/identity"
 )
@@ -32,6 +33,8 @@ type Roll struct {
 	Generation uint64
 	// Most is as in Crew.
 	Most uint32
+	// Posts says what they read.
+	Posts facts.Posts
 }
 
 // crew is the board's record of a name.
@@ -41,6 +44,8 @@ type crew struct {
 	byHolder map[string]uint32
 	// crowded says that a worker found no room.
 	crowded bool
+	// vacant is as in Standing, at the last count.
+	vacant bool
 }
 
 // count brings a name's record up to date, and returns how many of its workers have run at once.
@@ -51,18 +56,26 @@ func (b *Board) count(now time.Duration, name string) (together uint32) {
 	}
 	// Doubt counts towards the most that have run, and only evidence towards those that do.
 	possible, proven, seen := map[string][]life{}, map[string][]life{}, map[Subscriber]bool{}
-	for _, r := range slices.Backward(b.workers(name)) {
+	workers, possibleStaff, provenStaff := b.workers(name), staff{}, staff{}
+	for _, r := range slices.Backward(workers) {
 		r.probe(now)
 		if r.life.from == 0 {
 			continue
 		}
-		holder := identity.FoldName(r.who.Holder)
-		possible[holder] = append(possible[holder], life{from: r.life.from, until: max(r.life.until, r.life.assumed)})
+		holder, longest := identity.FoldName(r.who.Holder), r.longestLife(now)
+		possible[holder] = append(possible[holder], longest)
+		possibleStaff.add(r, longest)
 		if !seen[r.who] { // those that look alike may be one
 			proven[holder] = append(proven[holder], r.life)
+			provenStaff.add(r, r.life)
 		}
 		seen[r.who] = true
 	}
+	if posts := possibleStaff.posts(workers); c.Posts.Lacks(posts) {
+		c.Posts = c.Posts.Join(posts)
+		b.announce()
+	}
+	c.vacant = !provenStaff.fills(c.Posts)
 	for holder, lives := range possible {
 		together += atOnce(proven[holder])
 		c.byHolder[holder] = max(c.byHolder[holder], atOnce(lives))
@@ -135,7 +148,7 @@ func (b *Board) Recall(name string, roll Roll) {
 	}
 	b.expect(now, name)
 	if c := b.crews[name]; c != nil {
-		c.Roll = Roll{roll.Generation, max(c.Most, roll.Most)}
+		c.Roll = Roll{roll.Generation, max(c.Most, roll.Most), c.Posts.Join(roll.Posts)}
 		b.changed.Raise()
 	}
 }

@@ -19,6 +19,8 @@ type Standing struct {
 	Holder string
 	// Present says that the application is there.
 	Present bool
+	// Vacant says that fewer workers than once did have some credentials, or read some keys.
+	Vacant bool
 	Crew
 }
 
@@ -29,7 +31,7 @@ func (b *Board) Standing(name string) Standing {
 	b.prune(now)
 	s := Standing{Holder: b.holders[name], Crew: Crew{Workers: b.count(now, name), Crowded: b.crowded}}
 	if c := b.crews[name]; c != nil {
-		s.Most, s.Crowded = c.Most, c.crowded
+		s.Most, s.Crowded, s.Vacant = c.Most, c.crowded || c.Posts.Overflowed(), c.vacant
 	}
 	var positions []Position
 	for _, r := range b.readers {
@@ -39,17 +41,24 @@ func (b *Board) Standing(name string) Standing {
 		}
 		positions = append(positions, r.positions(now)...)
 		s.Present = s.Present || (!b.isForeign(r.who) && (r.present(now) || r.probe(now)))
+		if r.heir != nil {
+			s.Most = max(s.Most, s.Workers+1)
+		}
 		s.Anonymous = s.Anonymous || r.mistakable
 		s.Early = s.Early || (r.who.Instance == 0 && r.life.from != 0 && now < MissedAfter)
 	}
-	if len(positions) == 0 {
-		return s
-	}
-	s.Position = slices.MinFunc(positions, func(a, b Position) int { return cmp.Compare(a.Index, b.Index) })
-	if slices.ContainsFunc(positions, func(p Position) bool { return p.Epoch != s.Epoch }) {
-		s.Epoch = 0 // One that seems further on may be in another history.
+	if len(positions) > 0 {
+		s.Position = slowest(positions)
 	}
 	return s
+}
+
+func slowest(positions []Position) Position {
+	at := slices.MinFunc(positions, func(a, b Position) int { return cmp.Compare(a.Index, b.Index) })
+	if slices.ContainsFunc(positions, func(p Position) bool { return p.Epoch != at.Epoch }) {
+		at.Epoch = 0 // One that seems further on may be in another history.
+	}
+	return at
 }
 
 // Assign gives a name to the holder that the cores have on record, who is then expected.

@@ -18,6 +18,9 @@ type Reader struct {
 	heardAt time.Duration
 	life    life
 	calls
+	duty duty
+	// visits is the name of a guest, also of one that is shown without it.
+	visits string
 	// wanted is its name, while the board has no room for that.
 	wanted string
 	// reports says that it is known to report, and unresponsive that it stopped long before the call ended.

@@ -18,6 +18,9 @@ const (
 // add gives a subscriber a new reader.
 func (b *Board) add(now time.Duration, who Subscriber) *Reader {
 	r := &Reader{board: b, who: who, changedAt: now}
+	if who.Guest {
+		r.visits = who.Name
+	}
 	guests := 0
 	for _, other := range b.readers {
 		if other.who.Guest && other.who.Name != "" {

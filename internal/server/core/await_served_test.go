@@ -24,6 +24,7 @@ func TestADeadWorkerIsMissedBesideOneThatLooksAlike(t *testing.T) {
 				c.submit(client, 1, 10)
 				time.Sleep(enrolment)
 				c.readAs(instance, depot, 1)
+				c.readAs(instance, depot, 1) // This one dies, and the first asks again.
 				time.Sleep(3 * time.Second)
 				c.startWorker(depot, manner{instance: instance})
 				time.Sleep(enrolment)
@@ -31,6 +32,19 @@ func TestADeadWorkerIsMissedBesideOneThatLooksAlike(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAwaitCountsAWorkerThatAsksForAPageAgainOnce(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1)
+		client, depot := c.dial(), c.startDepot("depot", "")
+		c.submit(client, 1, 10)
+		time.Sleep(enrolment)
+		c.readAs(7, depot, 1)
+		c.startWorker(depot, manner{instance: 7}) // It tries again at once, on a new connection.
+		time.Sleep(enrolment)
+		c.wantAwait(client, arrival(1, ""), "yes at 1")
+	})
 }
 
 func TestAwaitMissesAWorkerThatWasStuckWhenAnotherBegan(t *testing.T) {

@@ -1,0 +1,68 @@
+package progress
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"tidewater.example/tidewater/internal/agreement/facts"
+	"tidewater.example/tidewater/internal/stream"
+)
+
+func TestWorkersTakeThePlacesOfThoseWhoseKeysTheyRead(t *testing.T) {
+	var many string
+	for i := range stream.MaxPrefixes - 1 {
+		many += fmt.Sprintf(" %0255d", i)
+	}
+	for name, scene := range map[string]struct {
+		before, after []string
+		vacant        bool
+	}{
+		"the same":        {[]string{"a b", "c"}, []string{"c", "b a"}, false},
+		"shared out anew": {[]string{"a b", "c"}, []string{"a", "b c"}, false},
+		"wider":           {[]string{"ab", "c"}, []string{"a", ""}, false},
+		"narrower":        {[]string{"a"}, []string{"ab"}, true},
+		"some for all":    {[]string{""}, []string{"a"}, true},
+		"one of two":      {[]string{"a", "a", "b"}, []string{"a", "b", "b"}, true},
+		"one twice":       {[]string{"ab", "ab"}, []string{"a ab", "c"}, true},
+		"many":            {[]string{many, many + " a"}, []string{"a" + many, many}, false},
+		"many but one":    {[]string{many + " a"}, []string{many}, true},
+		"many for one":    {[]string{"a"}, []string{many + " a"}, false},
+	} {
+		run(t, func(r *rig) {
+			start := func(keys []string) (workers []*Reader) {
+				for _, own := range keys {
+					who := Subscriber{Name: "billing", Instance: uint64(r.lastMoment) + 1}
+					workers = append(workers, r.OpenCall(who, Position{1, 7}, Call{Keys: strings.Fields(own)}))
+				}
+				return workers
+			}
+			for _, w := range start(scene.before) {
+				w.Close()
+			}
+			start(scene.after)
+			if s := r.Standing("billing"); s.Vacant != scene.vacant || s.Workers != s.Most || s.Crowded {
+				t.Errorf("%s: the name stands at %+v", name, s)
+			}
+		})
+	}
+}
+
+func TestNobodyStandsInForOtherCredentialsAfterARestart(t *testing.T) {
+	run(t, func(r *rig) {
+		r.Recall("billing", Roll{Most: 2, Posts: facts.Posts{"ada/": 1, "bob/": 1}})
+		r.work(1, 2)
+		if s := r.Standing("billing"); !s.Vacant {
+			t.Errorf("the name stands at %+v", s)
+		}
+	})
+}
+
+func TestTooManyPostsPreventAYes(t *testing.T) {
+	run(t, func(r *rig) {
+		for i := range uint64(facts.MaxPostsBytes / 150) {
+			r.call(i+1, &line{}, 1, fmt.Sprintf("%0150d", i))
+		}
+		r.wantCrowded(true)
+	})
+}
