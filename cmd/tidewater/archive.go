@@ -19,7 +19,8 @@ type archiveCommand struct {
 	To         string        `help:"The archive: a folder, or s3://BUCKET/PREFIX. It is made if there is none." required:"" placeholder:"ARCHIVE"`
 	Follow     bool          `help:"Keep it up with the cluster, until interrupted."`
 	Register   *string       `help:"Register it under this name. The cores then delete nothing that it lacks, until \"tidewater archives release\"." placeholder:"NAME"`
-	Retain     *age          `help:"Delete from the archive what is older than this, such as 30d. Default: keep all." placeholder:"AGE"`
+	Retain     *age          `help:"Delete from the archive what is older than this, such as 30d. The longest that any writer was given holds. Default: keep all." placeholder:"AGE"`
+	Shorten    bool          `help:"Let --retain replace a longer retention that the archive has." name:"shorten-retention"`
 	Repair     bool          `help:"Also read what it has, and replace what is damaged while the cores still have that."`
 	AcceptGaps bool          `help:"Give up commands that neither the archive nor the cores have, and go on after them."`
 	Timeout    time.Duration `help:"Without --follow, how long to keep trying while nothing can be stored." default:"1m"`
@@ -39,6 +40,9 @@ func (c *archiveCommand) Validate() error {
 	}
 	if c.AcceptGaps && c.Follow {
 		return errors.New("with --follow, --accept-gaps would hide every later loss; run it once without --follow")
+	}
+	if c.Shorten && (c.Follow || c.Retain == nil) {
+		return errors.New("give --shorten-retention to one run with --retain, and without --follow")
 	}
 	if c.Register != nil {
 		return identity.CheckName(*c.Register)
@@ -71,7 +75,7 @@ func (c *archiveCommand) Run(ctx context.Context) error {
 		Store: store, Source: cores,
 		Registry: &remote.Registry{Cluster: cores, Location: store.String(), Name: orZero(c.Register)},
 		Retain:   time.Duration(orZero(c.Retain)), AcceptGap: c.acceptGap, Repair: c.Repair, Patience: c.Timeout,
-		Progress: showProgress("archived"), Logger: stderrLogger(),
+		Shorten: c.Shorten, Progress: showProgress("archived"), Logger: stderrLogger(),
 	}
 	if c.Follow {
 		return writer.Follow(ctx)

@@ -4,6 +4,7 @@
 //	archive                              a random id, by which a cluster knows it
 //	places/ID_SHA256                     where that id belongs
 //	sightings/RANK-EPOCH_SNAPSHOT/TIME   when a snapshot was in use
+//	retentions/SPAN                      what writers have asked it to keep; the longest counts
 //	undone/RANK-EPOCH/BRANCH             a branch that does not count, despite its number
 //	revocations/SHA256
 //	RANK-EPOCH/manifest                  one folder for each format or restore, with a receipt beside it

@@ -184,7 +184,8 @@ func idObject(id string) []byte { return []byte(idPrefix + id + "\n") }
 func (w *Writer) create(ctx context.Context) (id string, _ error) {
 	foreign, err := listAll(ctx, w.Store, "", func(name string) (string, bool) {
 		_, isEpoch := parseEpoch(strings.TrimSuffix(name, receiptSuffix))
-		own := isEpoch || slices.Contains([]string{idName, revocationsFolder, sightingsFolder, placesFolder, undoneFolder}, name)
+		own := isEpoch ||
+			slices.Contains([]string{idName, revocationsFolder, sightingsFolder, placesFolder, undoneFolder, spansFolder}, name)
 		return name, !own && name != "lost+found" && !strings.HasPrefix(name, ".")
 	})
 	if len(foreign) > 0 {

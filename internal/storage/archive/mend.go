@@ -115,6 +115,35 @@ func (s *session) refill(ctx context.Context, lost step) error {
 	return cmp.Or(err, lacked)
 }
 
+// reachBack has the archive begin where the source does, if a snapshot needs that. The start moves last.
+func (s *session) reachBack(ctx context.Context) error {
+	head, err := s.Source.Head(ctx, false)
+	if err != nil || len(head.Snapshots) == 0 {
+		return err
+	}
+	e, err := loadEpoch(ctx, s.store, s.Manifest)
+	if err != nil {
+		return err
+	}
+	stranded := strandedBy(e.begins.first, head)
+	if stranded == nil {
+		return nil
+	}
+	begins := start{e.begins.rank + 1, pointBefore(head.First), pointBefore(head.Oldest)}
+	err = s.copyBlocks(ctx, begins.first, stream.Header{}, e.begins.first, func(last stream.Header) { s.refilled[last.Number] = true },
+		func(_ Gap, lack *LackError) error { return lack })
+	if err == nil && begins.first.Block > 0 {
+		_, err = s.copyCheckpoint(ctx, begins.first.Block, 0)
+	}
+	if err == nil {
+		err = put(ctx, s.store, s.start(begins), nil)
+	}
+	if err != nil {
+		return fmt.Errorf("%v needs the commands from %d on, which the archive has yet to fetch again: %w", stranded, stranded.from, err)
+	}
+	return nil
+}
+
 // replace copies the blocks of a damaged run again, and then removes it unless that has made it good.
 func (s *session) replace(ctx context.Context, h *History, spoiled step) error {
 	name := s.run(spoiled.part.of, spoiled.name)

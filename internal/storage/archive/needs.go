@@ -118,22 +118,14 @@ func (v *verifier) rehearse(ctx context.Context, store Store) error {
 	return nil
 }
 
-// checkStart fails if the source has commands that an application's newest snapshot needs, and the archive begins
-// after them. A snapshot may be published at an index that the retention has passed.
-func (s *session) checkStart(ctx context.Context) error {
-	head, err := s.Source.Head(ctx, false)
-	if err != nil || len(head.Snapshots) == 0 {
-		return err
-	}
-	e, err := loadEpoch(ctx, s.store, s.Manifest)
-	if err != nil {
-		return err
-	}
+// strandedBy returns the need of an application's newest snapshot, if that is for commands before a point that a log
+// still has. A snapshot may be published at an index that the retention has passed.
+func strandedBy(first Point, head Head) *need {
 	for _, snapshot := range head.Snapshots {
 		isLater := func(o stream.Snapshot) bool { return o.Application == snapshot.Application && o.Index > snapshot.Index }
 		n := needOf(snapshot, head.Oldest.FirstIndex)
-		if n.from < e.begins.first.NextIndex && !slices.ContainsFunc(head.Snapshots, isLater) {
-			return &RefusedError{n.strandedAt(e.begins.oldest)}
+		if n.from < first.NextIndex && !slices.ContainsFunc(head.Snapshots, isLater) {
+			return &n
 		}
 	}
 	return nil

@@ -19,17 +19,21 @@ type expiry struct{ now, horizon stream.Time }
 
 // expire deletes what the retention has passed, in the source's epoch and in those before it.
 func (s *session) expire(ctx context.Context, head Head) error {
-	now := max(head.Last.Time, s.reach().Time)
-	if s.Retain == 0 || now <= stream.Time(0).Add(s.Retain) {
+	if s.Retain == 0 {
 		return nil
 	}
-	pass := expiry{now, now - stream.Time(0).Add(s.Retain)}
+	recorded, err := s.recordedSpan(ctx)
+	now, span := max(head.Last.Time, s.reach().Time), stream.Time(0).Add(max(s.Retain, recorded))
+	if err != nil || now <= span {
+		return err
+	}
+	pass := expiry{now, now - span}
 	var inUse []need
 	for _, snapshot := range head.Snapshots {
 		inUse = append(inUse, needOf(snapshot, head.Oldest.FirstIndex))
 	}
 	h, err := s.current(ctx)
-	if err == nil {
+	if err == nil && strandedBy(h.First, head) == nil { // or it would undo what reachBack is doing
 		err = h.expire(ctx, pass, inUse)
 	}
 	if err == nil {

@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/tidewater/internal/rigs/knownbug"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/internal/storage/archive"
 	"tidewater.example/tidewater/internal/stream"
@@ -263,6 +262,7 @@ func newStrandedBed(t *testing.T) (*bed, func(*archive.Writer)) {
 func TestAWriterTellsOfASnapshotWhoseCommandsAreAlreadyCut(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		b, publishing := newStrandedBed(t)
+		b.failPuts("/blocks/")
 		err := b.once(publishing)
 		b.follow(publishing)
 		time.Sleep(5 * time.Second)
@@ -283,30 +283,39 @@ func TestAWriterWithoutARetentionNeedsNoDeletes(t *testing.T) {
 }
 
 func TestARepairFetchesTheCommandsThatASnapshotNeedsAgain(t *testing.T) {
-	virtual.Test(t, func(t *testing.T) {
+	for nth, killed := int64(1), true; killed; nth++ {
 		b, publishing := newStrandedBed(t)
-		err := b.once(publishing, repairing)
-		if err == nil {
-			err = b.verify().Err()
-		} else if !strings.Contains(err.Error(), "needs the commands from 5 on") {
-			t.Fatal(err)
+		b.dieAt(nth)
+		killed = b.once(publishing, repairing) != nil
+		b.store.Before(nil)
+		b.hasAllFrom(b.history().Oldest.NextIndex)
+		for range 2 {
+			b.write(publishing, retaining(30*time.Second))
+			b.hasAllFrom(1)
 		}
-		knownbug.Always(t, "`archive --repair` does not fetch again what its retention has cut", err)
-	})
+		if err := b.age(3); err != nil || b.history().Oldest.NextIndex == 1 {
+			t.Fatalf("the retention does not cut again once that snapshot is gone: %v", err)
+		}
+	}
 }
 
 func TestAWritersRetentionHoldsBesideAShorterOne(t *testing.T) {
-	virtual.Test(t, func(t *testing.T) {
-		b, _ := newAgedBed(t)
-		b.follow(retaining(time.Hour))
-		time.Sleep(5 * time.Second)
-		if err := b.once(retaining(30 * time.Second)); err != nil && !isA[*archive.RefusedError](err) {
-			t.Fatal(err)
-		}
-		var failure error
-		if oldest := b.history().Oldest.NextIndex; oldest > 1 {
-			failure = fmt.Errorf("the archive begins at index %d, though a running writer is to keep all", oldest)
-		}
-		knownbug.Always(t, "Of two writers of an archive, the shorter `--retain` deletes for both", failure)
-	})
+	for name, keep := range map[string]func(*bed){
+		"following":       func(b *bed) { b.follow(retaining(time.Hour)) },
+		"once":            func(b *bed) { b.write(retaining(time.Hour)) },
+		"without a limit": func(b *bed) { b.follow() },
+	} {
+		virtual.Run(t, name, func(t *testing.T) {
+			b, _ := newAgedBed(t)
+			keep(b)
+			time.Sleep(5 * time.Second)
+			b.log.Grow(1, "a")
+			if err := b.once(retaining(30 * time.Second)); err == nil || !strings.Contains(err.Error(), "--shorten-retention") {
+				t.Errorf("the shorter one ended with %v", err)
+			}
+			b.hasAllFrom(1)
+			b.write(retaining(30*time.Second), func(w *archive.Writer) { w.Shorten = true })
+			b.hasAllFrom(2*58 + 1)
+		})
+	}
 }

@@ -67,6 +67,9 @@ func (w *Writer) begin(ctx context.Context, current bool) (*session, error) {
 		extras: map[string]time.Time{}, refilled: map[uint64]bool{}, reporting: make(chan struct{}, 1),
 	}
 	s.epoch, err = loadEpoch(ctx, w.Store, manifest)
+	if err == nil && w.Shorten {
+		err = w.shortenSpan(ctx)
+	}
 	if err == nil {
 		err = s.checkRank(ctx)
 	}

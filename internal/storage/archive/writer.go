@@ -38,8 +38,10 @@ type Writer struct {
 	Source Source
 	// Registry, unless nil, is told how far the archive reaches.
 	Registry Registry
-	// Retain is how much of the stream's time the archive keeps at least. Zero keeps all.
+	// Retain is how much of the stream's time the archive keeps at least. With zero, this writer deletes nothing.
 	Retain time.Duration
+	// Shorten has Retain replace a longer retention that the archive has.
+	Shorten bool
 	// AcceptGap returns nil to give up blocks that neither the archive nor the source has. If it is nil, none are.
 	AcceptGap func(Gap, *LackError) error
 	// Repair has it first read all of the source's epoch, and replace what is damaged.
@@ -167,6 +169,7 @@ func (t *trouble) String() string {
 
 // once stores the blocks, whatever becomes of the rest.
 func (s *session) once(ctx context.Context) error {
+	_ = s.recordSpan(ctx, false) // A full store must first be freed. It is tried again below.
 	var extras errgroup.Group
 	extras.Go(func() error { return s.storeExtras(ctx, s.head) })
 	err := s.extend(ctx, s.head.Last.Number)
@@ -188,7 +191,7 @@ func (s *session) once(ctx context.Context) error {
 		return s.makeRoom(ctx, cmp.Or(problem, err))
 	}
 	err = errors.Join(s.expire(ctx, s.head), s.askForCheckpoint(ctx))
-	if problem := s.checkStart(ctx); problem != nil {
+	if problem := errors.Join(s.reachBack(ctx), s.recordSpan(ctx, false)); problem != nil {
 		return errors.Join(err, problem, s.noteProgress(ctx, problem.Error()))
 	}
 	return err
@@ -235,7 +238,7 @@ func (s *session) follow(ctx context.Context, blocks *trouble) error {
 
 	group.Go(func() error { return s.extend(ctx, Forever) })
 	repeat(extras, often, func() error { return s.tend(ctx) })
-	repeat(holes, seldom, func() error { return errors.Join(s.reassure(ctx), s.checkStart(ctx)) })
+	repeat(holes, seldom, func() error { return errors.Join(s.recordSpan(ctx, true), s.reassure(ctx), s.reachBack(ctx)) })
 	repeat(looks, often, func() error { return s.answer(ctx) })
 	repeat(notes, often, func() error {
 		if s.stored.Load() {
