@@ -306,7 +306,9 @@ type GetHeadResponse struct {
 	// The snapshots that the facts name.
 	Catalog []byte `protobuf:"bytes,3,opt,name=catalog,proto3" json:"catalog,omitempty"`
 	// In PEM.
-	Revocations   []byte `protobuf:"bytes,4,opt,name=revocations,proto3" json:"revocations,omitempty"`
+	Revocations []byte `protobuf:"bytes,4,opt,name=revocations,proto3" json:"revocations,omitempty"`
+	// The replaced snapshots that this core keeps for archives, each as in the facts.
+	Replaced      [][]byte `protobuf:"bytes,5,rep,name=replaced,proto3" json:"replaced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -365,6 +367,13 @@ func (x *GetHeadResponse) GetCatalog() []byte {
 func (x *GetHeadResponse) GetRevocations() []byte {
 	if x != nil {
 		return x.Revocations
+	}
+	return nil
+}
+
+func (x *GetHeadResponse) GetReplaced() [][]byte {
+	if x != nil {
+		return x.Replaced
 	}
 	return nil
 }
@@ -1123,6 +1132,95 @@ func (*ConfirmArchiveResponse) Descriptor() ([]byte, []int) {
 	return file_tidewater_v1_archive_proto_rawDescGZIP(), []int{18}
 }
 
+type NoteCopiesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// That of each snapshot's first chunk.
+	Numbers       []uint64 `protobuf:"varint,2,rep,packed,name=numbers,proto3" json:"numbers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NoteCopiesRequest) Reset() {
+	*x = NoteCopiesRequest{}
+	mi := &file_tidewater_v1_archive_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NoteCopiesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NoteCopiesRequest) ProtoMessage() {}
+
+func (x *NoteCopiesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tidewater_v1_archive_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NoteCopiesRequest.ProtoReflect.Descriptor instead.
+func (*NoteCopiesRequest) Descriptor() ([]byte, []int) {
+	return file_tidewater_v1_archive_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *NoteCopiesRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *NoteCopiesRequest) GetNumbers() []uint64 {
+	if x != nil {
+		return x.Numbers
+	}
+	return nil
+}
+
+type NoteCopiesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NoteCopiesResponse) Reset() {
+	*x = NoteCopiesResponse{}
+	mi := &file_tidewater_v1_archive_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NoteCopiesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NoteCopiesResponse) ProtoMessage() {}
+
+func (x *NoteCopiesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tidewater_v1_archive_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NoteCopiesResponse.ProtoReflect.Descriptor instead.
+func (*NoteCopiesResponse) Descriptor() ([]byte, []int) {
+	return file_tidewater_v1_archive_proto_rawDescGZIP(), []int{20}
+}
+
 type ReleaseArchiveRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1132,7 +1230,7 @@ type ReleaseArchiveRequest struct {
 
 func (x *ReleaseArchiveRequest) Reset() {
 	*x = ReleaseArchiveRequest{}
-	mi := &file_tidewater_v1_archive_proto_msgTypes[19]
+	mi := &file_tidewater_v1_archive_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1144,7 +1242,7 @@ func (x *ReleaseArchiveRequest) String() string {
 func (*ReleaseArchiveRequest) ProtoMessage() {}
 
 func (x *ReleaseArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_archive_proto_msgTypes[19]
+	mi := &file_tidewater_v1_archive_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1157,7 +1255,7 @@ func (x *ReleaseArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseArchiveRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_archive_proto_rawDescGZIP(), []int{19}
+	return file_tidewater_v1_archive_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReleaseArchiveRequest) GetName() string {
@@ -1175,7 +1273,7 @@ type ReleaseArchiveResponse struct {
 
 func (x *ReleaseArchiveResponse) Reset() {
 	*x = ReleaseArchiveResponse{}
-	mi := &file_tidewater_v1_archive_proto_msgTypes[20]
+	mi := &file_tidewater_v1_archive_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1187,7 +1285,7 @@ func (x *ReleaseArchiveResponse) String() string {
 func (*ReleaseArchiveResponse) ProtoMessage() {}
 
 func (x *ReleaseArchiveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_archive_proto_msgTypes[20]
+	mi := &file_tidewater_v1_archive_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1200,7 +1298,7 @@ func (x *ReleaseArchiveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseArchiveResponse.ProtoReflect.Descriptor instead.
 func (*ReleaseArchiveResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_archive_proto_rawDescGZIP(), []int{20}
+	return file_tidewater_v1_archive_proto_rawDescGZIP(), []int{22}
 }
 
 var File_tidewater_v1_archive_proto protoreflect.FileDescriptor
@@ -1229,12 +1327,13 @@ const file_tidewater_v1_archive_proto_rawDesc = "" +
 	"\acontent\x18\x01 \x01(\fR\acontent\x12 \n" +
 	"\vattestation\x18\x02 \x01(\fR\vattestation\"*\n" +
 	"\x0eGetHeadRequest\x12\x18\n" +
-	"\acurrent\x18\x01 \x01(\bR\acurrent\"\x9b\x01\n" +
+	"\acurrent\x18\x01 \x01(\bR\acurrent\"\xb7\x01\n" +
 	"\x0fGetHeadResponse\x122\n" +
 	"\bmanifest\x18\x01 \x01(\v2\x16.tidewater.v1.AttestedR\bmanifest\x12\x18\n" +
 	"\aheaders\x18\x02 \x01(\fR\aheaders\x12\x18\n" +
 	"\acatalog\x18\x03 \x01(\fR\acatalog\x12 \n" +
-	"\vrevocations\x18\x04 \x01(\fR\vrevocations\"g\n" +
+	"\vrevocations\x18\x04 \x01(\fR\vrevocations\x12\x1a\n" +
+	"\breplaced\x18\x05 \x03(\fR\breplaced\"g\n" +
 	"\x0fReadRunsRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vfirst_block\x18\x02 \x01(\x04R\n" +
@@ -1285,10 +1384,14 @@ const file_tidewater_v1_archive_proto_rawDesc = "" +
 	"\x06branch\x18\x04 \x01(\x04R\x06branch\x12\x1d\n" +
 	"\n" +
 	"next_index\x18\x05 \x01(\x04R\tnextIndex\"\x18\n" +
-	"\x16ConfirmArchiveResponse\"+\n" +
+	"\x16ConfirmArchiveResponse\"=\n" +
+	"\x11NoteCopiesRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
+	"\anumbers\x18\x02 \x03(\x04R\anumbers\"\x14\n" +
+	"\x12NoteCopiesResponse\"+\n" +
 	"\x15ReleaseArchiveRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\x18\n" +
-	"\x16ReleaseArchiveResponse2\xa2\x06\n" +
+	"\x16ReleaseArchiveResponse2\xf3\x06\n" +
 	"\x0eArchiveService\x12F\n" +
 	"\aGetHead\x12\x1c.tidewater.v1.GetHeadRequest\x1a\x1d.tidewater.v1.GetHeadResponse\x12K\n" +
 	"\bReadRuns\x12\x1d.tidewater.v1.ReadRunsRequest\x1a\x1e.tidewater.v1.ReadRunsResponse0\x01\x12X\n" +
@@ -1298,7 +1401,9 @@ const file_tidewater_v1_archive_proto_rawDesc = "" +
 	"\fListArchives\x12!.tidewater.v1.ListArchivesRequest\x1a\".tidewater.v1.ListArchivesResponse\"\x03\x90\x02\x01\x12^\n" +
 	"\x0fRegisterArchive\x12$.tidewater.v1.RegisterArchiveRequest\x1a%.tidewater.v1.RegisterArchiveResponse\x12X\n" +
 	"\rReportArchive\x12\".tidewater.v1.ReportArchiveRequest\x1a#.tidewater.v1.ReportArchiveResponse\x12[\n" +
-	"\x0eConfirmArchive\x12#.tidewater.v1.ConfirmArchiveRequest\x1a$.tidewater.v1.ConfirmArchiveResponse\x12[\n" +
+	"\x0eConfirmArchive\x12#.tidewater.v1.ConfirmArchiveRequest\x1a$.tidewater.v1.ConfirmArchiveResponse\x12O\n" +
+	"\n" +
+	"NoteCopies\x12\x1f.tidewater.v1.NoteCopiesRequest\x1a .tidewater.v1.NoteCopiesResponse\x12[\n" +
 	"\x0eReleaseArchive\x12#.tidewater.v1.ReleaseArchiveRequest\x1a$.tidewater.v1.ReleaseArchiveResponseB:Z8tidewater.example/tidewater/api/tidewater/v1;tidewaterv1b\x06proto3"
 
 var (
@@ -1313,7 +1418,7 @@ func file_tidewater_v1_archive_proto_rawDescGZIP() []byte {
 	return file_tidewater_v1_archive_proto_rawDescData
 }
 
-var file_tidewater_v1_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_tidewater_v1_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_tidewater_v1_archive_proto_goTypes = []any{
 	(*Archive)(nil),                 // 0: tidewater.v1.Archive
 	(*ArchiveQuestion)(nil),         // 1: tidewater.v1.ArchiveQuestion
@@ -1334,12 +1439,14 @@ var file_tidewater_v1_archive_proto_goTypes = []any{
 	(*ReportArchiveResponse)(nil),   // 16: tidewater.v1.ReportArchiveResponse
 	(*ConfirmArchiveRequest)(nil),   // 17: tidewater.v1.ConfirmArchiveRequest
 	(*ConfirmArchiveResponse)(nil),  // 18: tidewater.v1.ConfirmArchiveResponse
-	(*ReleaseArchiveRequest)(nil),   // 19: tidewater.v1.ReleaseArchiveRequest
-	(*ReleaseArchiveResponse)(nil),  // 20: tidewater.v1.ReleaseArchiveResponse
-	(*timestamppb.Timestamp)(nil),   // 21: google.protobuf.Timestamp
+	(*NoteCopiesRequest)(nil),       // 19: tidewater.v1.NoteCopiesRequest
+	(*NoteCopiesResponse)(nil),      // 20: tidewater.v1.NoteCopiesResponse
+	(*ReleaseArchiveRequest)(nil),   // 21: tidewater.v1.ReleaseArchiveRequest
+	(*ReleaseArchiveResponse)(nil),  // 22: tidewater.v1.ReleaseArchiveResponse
+	(*timestamppb.Timestamp)(nil),   // 23: google.protobuf.Timestamp
 }
 var file_tidewater_v1_archive_proto_depIdxs = []int32{
-	21, // 0: tidewater.v1.Archive.time:type_name -> google.protobuf.Timestamp
+	23, // 0: tidewater.v1.Archive.time:type_name -> google.protobuf.Timestamp
 	1,  // 1: tidewater.v1.Archive.question:type_name -> tidewater.v1.ArchiveQuestion
 	2,  // 2: tidewater.v1.GetHeadResponse.manifest:type_name -> tidewater.v1.Attested
 	2,  // 3: tidewater.v1.GetCheckpointResponse.checkpoint:type_name -> tidewater.v1.Attested
@@ -1353,18 +1460,20 @@ var file_tidewater_v1_archive_proto_depIdxs = []int32{
 	13, // 11: tidewater.v1.ArchiveService.RegisterArchive:input_type -> tidewater.v1.RegisterArchiveRequest
 	15, // 12: tidewater.v1.ArchiveService.ReportArchive:input_type -> tidewater.v1.ReportArchiveRequest
 	17, // 13: tidewater.v1.ArchiveService.ConfirmArchive:input_type -> tidewater.v1.ConfirmArchiveRequest
-	19, // 14: tidewater.v1.ArchiveService.ReleaseArchive:input_type -> tidewater.v1.ReleaseArchiveRequest
-	4,  // 15: tidewater.v1.ArchiveService.GetHead:output_type -> tidewater.v1.GetHeadResponse
-	6,  // 16: tidewater.v1.ArchiveService.ReadRuns:output_type -> tidewater.v1.ReadRunsResponse
-	8,  // 17: tidewater.v1.ArchiveService.GetCheckpoint:output_type -> tidewater.v1.GetCheckpointResponse
-	10, // 18: tidewater.v1.ArchiveService.ReadChunks:output_type -> tidewater.v1.ReadChunksResponse
-	12, // 19: tidewater.v1.ArchiveService.ListArchives:output_type -> tidewater.v1.ListArchivesResponse
-	14, // 20: tidewater.v1.ArchiveService.RegisterArchive:output_type -> tidewater.v1.RegisterArchiveResponse
-	16, // 21: tidewater.v1.ArchiveService.ReportArchive:output_type -> tidewater.v1.ReportArchiveResponse
-	18, // 22: tidewater.v1.ArchiveService.ConfirmArchive:output_type -> tidewater.v1.ConfirmArchiveResponse
-	20, // 23: tidewater.v1.ArchiveService.ReleaseArchive:output_type -> tidewater.v1.ReleaseArchiveResponse
-	15, // [15:24] is the sub-list for method output_type
-	6,  // [6:15] is the sub-list for method input_type
+	19, // 14: tidewater.v1.ArchiveService.NoteCopies:input_type -> tidewater.v1.NoteCopiesRequest
+	21, // 15: tidewater.v1.ArchiveService.ReleaseArchive:input_type -> tidewater.v1.ReleaseArchiveRequest
+	4,  // 16: tidewater.v1.ArchiveService.GetHead:output_type -> tidewater.v1.GetHeadResponse
+	6,  // 17: tidewater.v1.ArchiveService.ReadRuns:output_type -> tidewater.v1.ReadRunsResponse
+	8,  // 18: tidewater.v1.ArchiveService.GetCheckpoint:output_type -> tidewater.v1.GetCheckpointResponse
+	10, // 19: tidewater.v1.ArchiveService.ReadChunks:output_type -> tidewater.v1.ReadChunksResponse
+	12, // 20: tidewater.v1.ArchiveService.ListArchives:output_type -> tidewater.v1.ListArchivesResponse
+	14, // 21: tidewater.v1.ArchiveService.RegisterArchive:output_type -> tidewater.v1.RegisterArchiveResponse
+	16, // 22: tidewater.v1.ArchiveService.ReportArchive:output_type -> tidewater.v1.ReportArchiveResponse
+	18, // 23: tidewater.v1.ArchiveService.ConfirmArchive:output_type -> tidewater.v1.ConfirmArchiveResponse
+	20, // 24: tidewater.v1.ArchiveService.NoteCopies:output_type -> tidewater.v1.NoteCopiesResponse
+	22, // 25: tidewater.v1.ArchiveService.ReleaseArchive:output_type -> tidewater.v1.ReleaseArchiveResponse
+	16, // [16:26] is the sub-list for method output_type
+	6,  // [6:16] is the sub-list for method input_type
 	6,  // [6:6] is the sub-list for extension type_name
 	6,  // [6:6] is the sub-list for extension extendee
 	0,  // [0:6] is the sub-list for field type_name
@@ -1381,7 +1490,7 @@ func file_tidewater_v1_archive_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tidewater_v1_archive_proto_rawDesc), len(file_tidewater_v1_archive_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -143,5 +143,6 @@ func (r ReleaseArchive) apply(s *State, _ stream.Header) Verdict {
 	}
 	delete(s.Archives, r.Name)
 	s.forgetExpiry()
+	s.dropCopied()
 	return Verdict{}
 }

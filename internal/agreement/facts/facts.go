@@ -54,6 +54,8 @@ type State struct {
 	Archives Archives `json:"archives,omitempty"`
 	// Inquiry is what waits for a look at them.
 	Inquiry Inquiry `json:"inquiry,omitzero"`
+	// Replaced has the snapshots that wait for them, oldest first.
+	Replaced []Replaced `json:"replaced,omitempty"`
 	// Format is the last that an operator has finalized, or 0.
 	Format stream.Format `json:"format,omitempty"`
 }
@@ -96,6 +98,7 @@ var kinds = index(
 	kindOf[RegisterArchive](),
 	kindOf[ReportArchive](),
 	kindOf[ReleaseArchive](),
+	kindOf[NoteCopies](),
 	kindOf[Inquire](),
 	kindOf[ConfirmArchive](),
 )

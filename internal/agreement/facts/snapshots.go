@@ -170,6 +170,9 @@ func (p Publish) apply(s *State, block stream.Header) Verdict {
 	if p.Sweeps != s.SweepsOf(next.Snapshot) {
 		return refuse(Swept, "the cores have swept their disks meanwhile")
 	}
+	if len(line) == stream.KeptPerLine {
+		s.holdForArchives(line[len(line)-1], block)
+	}
 	return s.setLine(next.Application, append(line, next), block)
 }
 

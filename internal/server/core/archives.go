@@ -11,7 +11,7 @@ import (
 func (c *Core) mountArchives() func(context.Context) {
 	return service.Mount(service.Core{
 		Node: c.node, Log: c.history, Pacer: &c.history.pacer, Facts: c.storedFacts, Decide: c.decide,
-		Announce: c.relay.SetArchive,
+		Announce: c.relay.SetArchive, HasSnapshot: c.keeper.Has,
 		Standing: func() (string, error) {
 			c.mu.Lock()
 			defer c.mu.Unlock()

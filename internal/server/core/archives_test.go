@@ -22,6 +22,7 @@ import (
 	"tidewater.example/tidewater/internal/storage/archive/archivetest"
 	"tidewater.example/tidewater/internal/storage/archive/remote"
 	"tidewater.example/tidewater/internal/storage/restore"
+	"tidewater.example/tidewater/internal/storage/snapshot"
 	"tidewater.example/tidewater/internal/storage/store"
 	"tidewater.example/tidewater/internal/storage/vfs"
 	"tidewater.example/tidewater/internal/storage/vfs/faultfs"
@@ -632,4 +633,54 @@ func TestAnIdleFollowerRepeatsAClaimThatAnotherWriterHasTakenBack(t *testing.T) 
 		time.Sleep(15 * time.Second)
 		c.must(c.trim(3, true))
 	})
+}
+
+// publishPastAnArchive registers one, and then replaces three snapshots while no writer runs.
+func (c *cluster) publishPastAnArchive() *archivetest.Store {
+	objects, client := new(archivetest.Store), c.dial()
+	c.submitApart(client, 5)
+	c.archiveOnce(objects)
+	for index := range uint64(5) {
+		c.publish(client, index+1, []byte{byte(index)})
+	}
+	return objects
+}
+
+func (c *cluster) wantSnapshotFilesSoon(want int) {
+	c.t.Helper()
+	time.Sleep(snapshot.LingerFor + 5*time.Second)
+	if got := c.snapshotFiles(0); got != want {
+		c.t.Errorf("the core keeps %d snapshots, want %d", got, want)
+	}
+}
+
+func TestARegisteredArchiveGetsASnapshotThatIsReplacedWhileNoWriterRuns(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1)
+		objects := c.publishPastAnArchive()
+		c.stop(0)
+		c.start(0)
+		c.wantSnapshotFilesSoon(5)
+		c.archiveOnce(objects)
+		if stored := c.checkArchive(objects, 1).Epochs[0].Snapshots; len(stored) != 5 {
+			t.Errorf("the archive has %d snapshots of 5", len(stored))
+		}
+		c.wantSnapshotFilesSoon(2)
+	})
+}
+
+func TestSnapshotsStopWaitingForAnArchive(t *testing.T) {
+	for name, end := range map[string]func(*cluster){
+		"released": func(c *cluster) { c.must(c.remoteAs(identity.Operator).Release(c.ctx, "main")) },
+		"low disk": func(c *cluster) { c.disks[0].SetCapacity(100 << 20) },
+	} {
+		virtual.Run(t, name, func(t *testing.T) {
+			c := newCluster(t, 1)
+			objects := c.publishPastAnArchive()
+			end(c)
+			c.wantSnapshotFilesSoon(2)
+			c.archiveOnce(objects)
+			c.checkArchive(objects, 1)
+		})
+	}
 }

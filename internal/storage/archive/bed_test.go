@@ -77,6 +77,10 @@ func (b *bed) Confirm(context.Context, facts.Question, archive.Finding) error {
 	return errors.New("nothing was asked")
 }
 
+func (b *bed) NoteCopies(context.Context, string, []stream.Snapshot) error {
+	return errors.New("none was replaced")
+}
+
 // Report fails the test if a writer claims more than the store has.
 func (b *bed) Report(ctx context.Context, _ string, _ uint64, reach stream.Header, problem string) error {
 	stored := new(archivetest.Store)

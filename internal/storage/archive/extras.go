@@ -96,16 +96,44 @@ func (s *session) storeExtras(ctx context.Context, head Head) error {
 	// One that is withdrawn may be published again.
 	s.sighted = slices.DeleteFunc(s.sighted, func(old stream.Snapshot) bool { return !slices.Contains(head.Snapshots, old) })
 	for _, snapshot := range head.Snapshots {
-		err := s.ensure(ctx, s.snapshot(snapshot), func() error { return s.copySnapshot(ctx, snapshot) })
-		// A backup is not signed, and has no retention.
-		if err == nil && len(s.Authority) > 0 && !slices.Contains(s.sighted, snapshot) {
-			if err = s.sight(ctx, snapshot, sighting{head.Last.Time, true}); err == nil {
-				s.sighted = append(s.sighted, snapshot)
-			}
-		}
-		failures = append(failures, err)
+		failures = append(failures, s.storeSnapshot(ctx, snapshot, head.Last.Time))
 	}
-	return errors.Join(failures...)
+	return errors.Join(append(failures, s.storeReplaced(ctx, head))...)
+}
+
+// storeReplaced stores the snapshots that the cores keep only for archives, and lets go of them.
+func (s *session) storeReplaced(ctx context.Context, head Head) (err error) {
+	var copied []stream.Snapshot
+	var isNews bool
+	for _, snapshot := range head.Replaced {
+		if !slices.Contains(s.copied, snapshot) {
+			if failure := s.storeSnapshot(ctx, snapshot, head.Last.Time); failure != nil {
+				err = failure
+				continue
+			}
+			isNews = true
+		}
+		copied = append(copied, snapshot)
+	}
+	if isNews && s.Registry != nil {
+		if noteErr := s.Registry.NoteCopies(ctx, s.id, copied); noteErr != nil {
+			return errors.Join(err, noteErr)
+		}
+	}
+	s.copied = copied
+	return err
+}
+
+// storeSnapshot also notes that it was in use by a time.
+func (s *session) storeSnapshot(ctx context.Context, snapshot stream.Snapshot, now stream.Time) error {
+	err := s.ensure(ctx, s.snapshot(snapshot), func() error { return s.copySnapshot(ctx, snapshot) })
+	// A backup is not signed, and has no retention.
+	if err == nil && len(s.Authority) > 0 && !slices.Contains(s.sighted, snapshot) {
+		if err = s.sight(ctx, snapshot, sighting{now, true}); err == nil {
+			s.sighted = append(s.sighted, snapshot)
+		}
+	}
+	return err
 }
 
 // ensure writes an object and its receipt, unless it has one. It looks again now and then, since both may be lost.

@@ -36,6 +36,7 @@ type session struct {
 	refilled  map[uint64]bool      // the last blocks of the runs that it has copied again
 	unmended  bool                 // whether the survey has failed to copy what the source may have
 	sighted   []stream.Snapshot
+	copied    []stream.Snapshot // the replaced ones of which the Registry was last told
 
 	mu sync.Mutex // guards the fields below
 	// last is the header at tip, or zero if no run has it. tip is how far the archive goes, in the branch in.

@@ -41,6 +41,8 @@ type Head struct {
 	Last          stream.Header
 	// Snapshots are those that the facts name.
 	Snapshots []stream.Snapshot
+	// Replaced are those that the cores keep only for archives.
+	Replaced []stream.Snapshot
 	// Revocations are in PEM.
 	Revocations []byte
 }

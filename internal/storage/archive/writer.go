@@ -70,6 +70,8 @@ type Registry interface {
 	Standing(ctx context.Context, id string) (Standing, error)
 	// Confirm answers a question with what a look has found since.
 	Confirm(ctx context.Context, q facts.Question, found Finding) error
+	// NoteCopies says that an archive has some of a Head's replaced snapshots.
+	NoteCopies(ctx context.Context, id string, copied []stream.Snapshot) error
 }
 
 // Standing is what a cluster holds of an archive.

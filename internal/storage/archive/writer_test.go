@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/internal/network/identity/identitytest"
-	"tidewater.example/tidewater/internal/rigs/knownbug"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/internal/storage/archive"
 	"tidewater.example/tidewater/internal/storage/archive/archivetest"
@@ -387,16 +386,4 @@ func TestAWriterTakesBackItsWordForWhatTheStoreHasLost(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestARegisteredArchiveGetsASnapshotThatIsReplacedWhileNoWriterRuns(t *testing.T) {
-	b := newFullBed(t)
-	b.write()
-	passing := b.log.Publish("yard_7", []byte("passing"))
-	b.log.Grow(1, "a")
-	b.log.Publish("yard_7", []byte("later"))
-	b.write()
-	b.hasAllFrom(1)
-	_, err := b.history().Snapshot(t.Context(), passing)
-	knownbug.Always(t, "An archive misses a snapshot that is replaced before a writer has copied it", err)
 }

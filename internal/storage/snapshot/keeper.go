@@ -279,6 +279,7 @@ func (k *Keeper) sweep(ctx context.Context) {
 	k.mu.Lock()
 	unwanted := k.inventory.Unwanted(k.now())
 	k.mu.Unlock()
+	unwanted.spare(k.keptForArchives())
 	if len(unwanted) == 0 || k.decide(ctx, unwanted.Motion()) != nil {
 		return
 	}

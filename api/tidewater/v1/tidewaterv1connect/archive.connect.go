@@ -55,6 +55,9 @@ const (
 	// ArchiveServiceConfirmArchiveProcedure is the fully-qualified name of the ArchiveService's
 	// ConfirmArchive RPC.
 	ArchiveServiceConfirmArchiveProcedure = "/tidewater.v1.ArchiveService/ConfirmArchive"
+	// ArchiveServiceNoteCopiesProcedure is the fully-qualified name of the ArchiveService's NoteCopies
+	// RPC.
+	ArchiveServiceNoteCopiesProcedure = "/tidewater.v1.ArchiveService/NoteCopies"
 	// ArchiveServiceReleaseArchiveProcedure is the fully-qualified name of the ArchiveService's
 	// ReleaseArchive RPC.
 	ArchiveServiceReleaseArchiveProcedure = "/tidewater.v1.ArchiveService/ReleaseArchive"
@@ -80,6 +83,8 @@ type ArchiveServiceClient interface {
 	ReportArchive(context.Context, *connect.Request[v1.ReportArchiveRequest]) (*connect.Response[v1.ReportArchiveResponse], error)
 	// ConfirmArchive answers an archive's question. The cores delete nothing without that.
 	ConfirmArchive(context.Context, *connect.Request[v1.ConfirmArchiveRequest]) (*connect.Response[v1.ConfirmArchiveResponse], error)
+	// NoteCopies says that an archive has some replaced snapshots.
+	NoteCopies(context.Context, *connect.Request[v1.NoteCopiesRequest]) (*connect.Response[v1.NoteCopiesResponse], error)
 	// ReleaseArchive ends a registration.
 	//
 	//	FAILED_PRECONDITION  no archive has that name
@@ -146,6 +151,12 @@ func NewArchiveServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(archiveServiceMethods.ByName("ConfirmArchive")),
 			connect.WithClientOptions(opts...),
 		),
+		noteCopies: connect.NewClient[v1.NoteCopiesRequest, v1.NoteCopiesResponse](
+			httpClient,
+			baseURL+ArchiveServiceNoteCopiesProcedure,
+			connect.WithSchema(archiveServiceMethods.ByName("NoteCopies")),
+			connect.WithClientOptions(opts...),
+		),
 		releaseArchive: connect.NewClient[v1.ReleaseArchiveRequest, v1.ReleaseArchiveResponse](
 			httpClient,
 			baseURL+ArchiveServiceReleaseArchiveProcedure,
@@ -165,6 +176,7 @@ type archiveServiceClient struct {
 	registerArchive *connect.Client[v1.RegisterArchiveRequest, v1.RegisterArchiveResponse]
 	reportArchive   *connect.Client[v1.ReportArchiveRequest, v1.ReportArchiveResponse]
 	confirmArchive  *connect.Client[v1.ConfirmArchiveRequest, v1.ConfirmArchiveResponse]
+	noteCopies      *connect.Client[v1.NoteCopiesRequest, v1.NoteCopiesResponse]
 	releaseArchive  *connect.Client[v1.ReleaseArchiveRequest, v1.ReleaseArchiveResponse]
 }
 
@@ -208,6 +220,11 @@ func (c *archiveServiceClient) ConfirmArchive(ctx context.Context, req *connect.
 	return c.confirmArchive.CallUnary(ctx, req)
 }
 
+// NoteCopies calls tidewater.v1.ArchiveService.NoteCopies.
+func (c *archiveServiceClient) NoteCopies(ctx context.Context, req *connect.Request[v1.NoteCopiesRequest]) (*connect.Response[v1.NoteCopiesResponse], error) {
+	return c.noteCopies.CallUnary(ctx, req)
+}
+
 // ReleaseArchive calls tidewater.v1.ArchiveService.ReleaseArchive.
 func (c *archiveServiceClient) ReleaseArchive(ctx context.Context, req *connect.Request[v1.ReleaseArchiveRequest]) (*connect.Response[v1.ReleaseArchiveResponse], error) {
 	return c.releaseArchive.CallUnary(ctx, req)
@@ -233,6 +250,8 @@ type ArchiveServiceHandler interface {
 	ReportArchive(context.Context, *connect.Request[v1.ReportArchiveRequest]) (*connect.Response[v1.ReportArchiveResponse], error)
 	// ConfirmArchive answers an archive's question. The cores delete nothing without that.
 	ConfirmArchive(context.Context, *connect.Request[v1.ConfirmArchiveRequest]) (*connect.Response[v1.ConfirmArchiveResponse], error)
+	// NoteCopies says that an archive has some replaced snapshots.
+	NoteCopies(context.Context, *connect.Request[v1.NoteCopiesRequest]) (*connect.Response[v1.NoteCopiesResponse], error)
 	// ReleaseArchive ends a registration.
 	//
 	//	FAILED_PRECONDITION  no archive has that name
@@ -295,6 +314,12 @@ func NewArchiveServiceHandler(svc ArchiveServiceHandler, opts ...connect.Handler
 		connect.WithSchema(archiveServiceMethods.ByName("ConfirmArchive")),
 		connect.WithHandlerOptions(opts...),
 	)
+	archiveServiceNoteCopiesHandler := connect.NewUnaryHandler(
+		ArchiveServiceNoteCopiesProcedure,
+		svc.NoteCopies,
+		connect.WithSchema(archiveServiceMethods.ByName("NoteCopies")),
+		connect.WithHandlerOptions(opts...),
+	)
 	archiveServiceReleaseArchiveHandler := connect.NewUnaryHandler(
 		ArchiveServiceReleaseArchiveProcedure,
 		svc.ReleaseArchive,
@@ -319,6 +344,8 @@ func NewArchiveServiceHandler(svc ArchiveServiceHandler, opts ...connect.Handler
 			archiveServiceReportArchiveHandler.ServeHTTP(w, r)
 		case ArchiveServiceConfirmArchiveProcedure:
 			archiveServiceConfirmArchiveHandler.ServeHTTP(w, r)
+		case ArchiveServiceNoteCopiesProcedure:
+			archiveServiceNoteCopiesHandler.ServeHTTP(w, r)
 		case ArchiveServiceReleaseArchiveProcedure:
 			archiveServiceReleaseArchiveHandler.ServeHTTP(w, r)
 		default:
@@ -360,6 +387,10 @@ func (UnimplementedArchiveServiceHandler) ReportArchive(context.Context, *connec
 
 func (UnimplementedArchiveServiceHandler) ConfirmArchive(context.Context, *connect.Request[v1.ConfirmArchiveRequest]) (*connect.Response[v1.ConfirmArchiveResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidewater.v1.ArchiveService.ConfirmArchive is not implemented"))
+}
+
+func (UnimplementedArchiveServiceHandler) NoteCopies(context.Context, *connect.Request[v1.NoteCopiesRequest]) (*connect.Response[v1.NoteCopiesResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidewater.v1.ArchiveService.NoteCopies is not implemented"))
 }
 
 func (UnimplementedArchiveServiceHandler) ReleaseArchive(context.Context, *connect.Request[v1.ReleaseArchiveRequest]) (*connect.Response[v1.ReleaseArchiveResponse], error) {

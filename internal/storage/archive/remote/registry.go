@@ -181,6 +181,16 @@ func (r *Registry) report(ctx context.Context, id string, epoch uint64, reach st
 	return err
 }
 
+// NoteCopies implements archive.Registry.
+func (r *Registry) NoteCopies(ctx context.Context, id string, copied []stream.Snapshot) error {
+	request := &v1.NoteCopiesRequest{Id: id}
+	for _, s := range copied {
+		request.Numbers = append(request.Numbers, facts.NumberOf(s))
+	}
+	_, err := call(ctx, r.Cluster, patience, request, service.NoteCopies)
+	return err
+}
+
 // Release ends an archive's registration.
 func (c *Cluster) Release(ctx context.Context, name string) error {
 	_, err := call(ctx, c, patience, &v1.ReleaseArchiveRequest{Name: name}, service.ReleaseArchive)

@@ -6,6 +6,7 @@ import (
 	"io"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/agreement/facts"
 	"tidewater.example/tidewater/internal/base/codec"
 	"tidewater.example/tidewater/internal/storage/archive"
 	"tidewater.example/tidewater/internal/stream"
@@ -28,6 +29,13 @@ func (c *Cluster) Head(ctx context.Context, current bool) (archive.Head, error) 
 	}
 	for _, offer := range stream.ReadCatalog(catalog).Offers() {
 		head.Snapshots = append(head.Snapshots, offer.Snapshot)
+	}
+	for _, text := range r.GetReplaced() {
+		var replaced facts.Snapshot
+		if err := replaced.UnmarshalText(text); err != nil {
+			return head, err
+		}
+		head.Replaced = append(head.Replaced, replaced.Snapshot)
 	}
 	return head, errors.Join(headers.Close(), catalog.Close())
 }

@@ -69,6 +69,15 @@ func (s *Service) ConfirmArchive(ctx context.Context, r *connect.Request[v1.Conf
 	return respond(&v1.ConfirmArchiveResponse{}, s.decide(ctx, motion))
 }
 
+// NoteCopies implements ArchiveService.
+func (s *Service) NoteCopies(ctx context.Context, r *connect.Request[v1.NoteCopiesRequest],
+) (*connect.Response[v1.NoteCopiesResponse], error) {
+	if s.core.Log.Last().Format < stream.Format6 {
+		return nil, toConnect(errors.New("this core's log holds no snapshots for archives"))
+	}
+	return respond(&v1.NoteCopiesResponse{}, s.decide(ctx, facts.NoteCopies{ID: r.Msg.GetId(), Numbers: r.Msg.GetNumbers()}))
+}
+
 // ReleaseArchive implements ArchiveService.
 func (s *Service) ReleaseArchive(ctx context.Context, r *connect.Request[v1.ReleaseArchiveRequest],
 ) (*connect.Response[v1.ReleaseArchiveResponse], error) {

@@ -51,6 +51,8 @@ type Core struct {
 	Decide func(context.Context, facts.Motion) error
 	// Standing says why the log may not grow, and why it may not be of the history that counts.
 	Standing func() (away string, withheld error)
+	// HasSnapshot reports whether Log has a good copy of one.
+	HasSnapshot func(stream.Snapshot) bool
 	// Announce is told where readers may find what is trimmed.
 	Announce func(location string)
 }
@@ -129,9 +131,15 @@ func (s *Service) GetHead(ctx context.Context, r *connect.Request[v1.GetHeadRequ
 	for _, snapshot := range state.Snapshots() {
 		offers = append(offers, stream.Offer{Snapshot: snapshot.Snapshot})
 	}
+	var replaced [][]byte
+	for _, r := range state.Replaced {
+		if text, err := r.Snapshot.MarshalText(); err == nil && s.core.HasSnapshot(r.Snapshot.Snapshot) {
+			replaced = append(replaced, text)
+		}
+	}
 	return respond(&v1.GetHeadResponse{
 		Manifest: attested(head.Manifest), Headers: head.Last.Append(head.Oldest.Append(head.First.Append(nil))),
-		Catalog: stream.NewCatalog(0, offers).Append(nil), Revocations: source.Credentials.Revocations(),
+		Catalog: stream.NewCatalog(0, offers).Append(nil), Revocations: source.Credentials.Revocations(), Replaced: replaced,
 	}, err)
 }
 
