@@ -13,6 +13,7 @@ import (
 
 	"tidewater.example/tidewater/internal/agreement/facts"
 	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/network/revocation"
 	"tidewater.example/tidewater/internal/operator/admin"
 	"tidewater.example/tidewater/internal/storage/archive"
 	"tidewater.example/tidewater/internal/storage/archive/s3"
@@ -53,7 +54,22 @@ func (f storedFlags) open() (archive.Store, *identity.Credentials, error) {
 		return store, nil, err
 	}
 	credentials, err := identity.Load(f.Credentials)
+	if err == nil {
+		err = learnRevocations(credentials, admin.FolderOf(f.Credentials))
+	}
 	return store, credentials, err
+}
+
+// learnRevocations adds those of the authority's folder, if one is at hand. A file has only those from before its issue.
+func learnRevocations(credentials *identity.Credentials, authority string) error {
+	if authority == "" {
+		return nil
+	}
+	revoked, err := revocation.Read(authority)
+	if err == nil {
+		_, err = credentials.AddRevocations(revoked)
+	}
+	return err
 }
 
 func (f storedFlags) verifyArchive(ctx context.Context) error {
@@ -71,14 +87,17 @@ func (f storedFlags) verifyArchive(ctx context.Context) error {
 	}
 	printArchive(os.Stdout, report)
 	if credentials != nil && len(report.Epochs) > 0 { // All have one authority.
-		if err := report.Epochs[0].Trust(credentials); err != nil {
+		if err := report.Epochs[0].CheckAuthority(credentials); err != nil {
 			return err
 		}
 	}
 	if err := report.Err(); err != nil {
 		return fmt.Errorf("%w; 'tidewater archive --repair' replaces what the cores still have", err)
 	}
-	return nil
+	if credentials != nil {
+		_, err = archive.OpenHistory(ctx, store, 0, credentials)
+	}
+	return err
 }
 
 // verifyReach finds an archive that was put back to an earlier copy, which is sound in itself.

@@ -134,9 +134,6 @@ func (c *restoreCommand) openArchive(
 		return nil, nil, err
 	}
 	history, err := a.History(ctx, c.OfEpoch)
-	if err == nil && len(history.Authority) > 0 && history.Cluster == own.Cluster() {
-		err = history.Trust(own)
-	}
 	if err != nil {
 		return nil, nil, err
 	}
@@ -146,6 +143,24 @@ func (c *restoreCommand) openArchive(
 	} else if err != nil {
 		return nil, nil, err
 	}
+	if len(history.Authority) > 0 && history.Cluster == own.Cluster() {
+		if err := c.trust(ctx, history, own, revoked); err != nil {
+			return nil, nil, err
+		}
+	}
 	source, err := restore.OpenArchive(ctx, objects, history)
 	return source, revoked, err
+}
+
+// trust asks about an end that only a revoked core has signed, since that may be the last copy of true commands.
+func (c *restoreCommand) trust(ctx context.Context, history *archive.History, own *identity.Credentials, revoked []byte) error {
+	_, _ = own.AddRevocations(revoked) // What the authority has not signed revokes nobody.
+	if err := learnRevocations(own, cmp.Or(c.Authority, admin.FolderOf(c.Credentials))); err != nil {
+		return err
+	}
+	err := history.Trust(ctx, own)
+	if _, doubtful := errors.AsType[*archive.RevokedError](err); doubtful {
+		return confirm(ctx, err.Error(), c.Yes)
+	}
+	return err
 }

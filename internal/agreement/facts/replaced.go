@@ -50,7 +50,7 @@ func (n NoteCopies) apply(s *State, _ stream.Header) Verdict {
 	}
 	for i, r := range s.Replaced {
 		if slices.Contains(n.Numbers, NumberOf(r.Snapshot.Snapshot)) && !slices.Contains(r.CopiedBy, n.ID) {
-			s.Replaced[i].CopiedBy = append(r.CopiedBy, n.ID)
+			s.Replaced[i].CopiedBy = append(s.Replaced[i].CopiedBy, n.ID)
 		}
 	}
 	s.dropCopied()

@@ -44,7 +44,7 @@ func OpenHistory(ctx context.Context, store Store, epoch uint64, credentials *id
 	}
 	h, err := a.History(ctx, epoch)
 	if err == nil && credentials != nil {
-		err = h.Trust(credentials)
+		err = h.Trust(ctx, credentials)
 	}
 	return h, err
 }

@@ -116,27 +116,12 @@ func decodeManifest(s Signed) (m Manifest, err error) {
 	return m, err
 }
 
-// signerOf returns the name of the core that has attested a statement, or none in an epoch that is not signed.
-func (m Manifest) signerOf(statement, attestation []byte) (string, error) {
+// signerOf returns the core that has attested a statement, or none in an epoch that is not signed.
+func (m Manifest) signerOf(statement, attestation []byte) (identity.Peer, error) {
 	if m.checker == nil {
-		return "", nil
+		return identity.Peer{}, nil
 	}
-	core, err := m.checker.Check(statement, attestation)
-	return core.Name, err
-}
-
-// Trust returns nil if the epoch is signed by the cluster that some credentials belong to. Without
-// this check, whoever can write to an archive could replace all of it, the authority included.
-func (m Manifest) Trust(credentials *identity.Credentials) error {
-	switch {
-	case len(m.Authority) == 0:
-		return errors.New("the archive is not signed, since it was made from a data folder; read it without credentials")
-	case !bytes.Equal(m.Authority, credentials.AuthorityCertificate()):
-		return fmt.Errorf("the archive is signed by the authority of %.80q, and not by that of %s", m.Cluster,
-			credentials.Cluster())
-	default:
-		return nil
-	}
+	return m.checker.Check(statement, attestation)
 }
 
 // A checkpoint's content is: epoch's number | header | client table, to the end.

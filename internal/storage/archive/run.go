@@ -12,6 +12,7 @@ import (
 	"hash"
 
 	"tidewater.example/tidewater/internal/base/codec"
+	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -28,7 +29,7 @@ const (
 type run struct {
 	previous stream.Header
 	blocks   []stream.Block
-	signer   string
+	signer   identity.Peer
 }
 
 func (r run) last() stream.Header { return r.blocks[len(r.blocks)-1].Header }

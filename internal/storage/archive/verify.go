@@ -188,8 +188,8 @@ func (v *verifier) checkRuns(ctx context.Context, h *History, after Point, repor
 				report.Bytes += int64(len(block.Body))
 				v.budget -= int64(len(block.Body))
 			}
-			if f.run.signer != "" && !slices.Contains(report.Signers, f.run.signer) {
-				report.Signers = append(report.Signers, f.run.signer)
+			if signer := f.run.signer.Name; signer != "" && !slices.Contains(report.Signers, signer) {
+				report.Signers = append(report.Signers, signer)
 			}
 		case gap != nil && gap.Accepted:
 			if rest := f.part.withoutStandIns(ctx, gap.Gap); rest.After.Block < rest.End.Block {

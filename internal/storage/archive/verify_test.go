@@ -88,7 +88,7 @@ func TestARunThatNoCoreOfTheClusterSignedIsRefused(t *testing.T) {
 	nobody.hasAllFrom(1)
 
 	reader := b.cluster.Credentials(identity.Client, "reader")
-	if err := b.history().Trust(reader); err != nil {
+	if err := b.history().Trust(t.Context(), reader); err != nil {
 		t.Error(err)
 	}
 	name := b.names("/blocks/")[2]
@@ -97,7 +97,7 @@ func TestARunThatNoCoreOfTheClusterSignedIsRefused(t *testing.T) {
 		if _, err := b.read(b.log, 0, archive.Query{}); err == nil || !strings.Contains(err.Error(), "signature") {
 			t.Errorf("a reader got %v", err)
 		}
-		if b.verify().Err() == nil || other.history().Trust(reader) == nil {
+		if b.verify().Err() == nil || other.history().Trust(t.Context(), reader) == nil {
 			t.Error("it passes for the cluster's")
 		}
 	}
@@ -190,14 +190,54 @@ func TestARepairReachesBackBeforeARestore(t *testing.T) {
 	}
 }
 
-func TestAnArchiveThatACoreSignedAfterItsRevocationIsRefused(t *testing.T) {
-	b := newFullBed(t)
+// revokeCore returns credentials by which the bed's core is revoked, so long after the log's last block.
+func (b *bed) revokeCore(after time.Duration) *identity.Credentials {
 	reader := b.cluster.Credentials(identity.Client, "reader")
-	must(reader.AddRevocations(must(b.cluster.Revoke("core-1", time.Now()))(t)))(t)
-	b.write()
+	must(reader.AddRevocations(must(b.cluster.Revoke("core-1", b.log.Last().Time.UTC().Add(after)))(b)))(b)
+	return reader
+}
+
+func TestAnArchiveThatACoreSignedAfterItsRevocationIsRefused(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		b := newFullBed(t)
+		reader := b.revokeCore(0)
+		for _, step := range []struct {
+			name    string
+			change  func()
+			refused bool
+		}{
+			{"what it signed in its time", func() {}, false},
+			{"a later block without commands", func() { b.log.Append(time.Second) }, false},
+			{"later commands", func() { b.log.Grow(1, "invented") }, true},
+			{"an idle run after those", func() { b.log.Append(time.Hour) }, true},
+			{"an idle branch after that", func() {
+				b.log = b.log.RollBack(b.log.Last().Number)
+				b.log.Append(time.Second)
+			}, true},
+			{"another core's run after all", func() {
+				b.core = b.cluster.Core(1)
+				b.log.Append(time.Second)
+			}, false},
+		} {
+			step.change()
+			b.write()
+			if err := b.history().Trust(t.Context(), reader); (err != nil) != step.refused || isA[*archive.RevokedError](err) != step.refused {
+				t.Errorf("with %s: %v", step.name, err)
+			}
+		}
+	})
+}
+
+func TestAnArchiveThatARevokedCoreHasDatedBackIsRefused(t *testing.T) {
 	var failure error
-	if b.history().Trust(reader) == nil {
-		failure = errors.New("it passes for the cluster's")
-	}
-	knownbug.Always(t, "A revoked core's key can forge an archive", failure)
+	virtual.Test(t, func(t *testing.T) {
+		b := newFullBed(t)
+		reader := b.revokeCore(time.Hour)
+		b.log.Grow(1, "invented")
+		b.write()
+		if b.history().Trust(t.Context(), reader) == nil {
+			failure = errors.New("it passes for the cluster's")
+		}
+	})
+	knownbug.Always(t, "A revoked core's key can forge what an archive has from before the revocation", failure)
 }

@@ -147,9 +147,14 @@ func (c *Cluster) Archives(ctx context.Context) ([]*v1.Archive, error) {
 	return list.GetArchives(), err
 }
 
-// currentArchives is Archives at a core that has a majority, and knows of every report.
+// currentArchives is Archives at a core that has a majority, and knows of every report. It also learns that core's
+// revocations.
 func (c *Cluster) currentArchives(ctx context.Context) ([]*v1.Archive, error) {
-	if _, err := c.Head(ctx, true); err != nil {
+	head, err := c.Head(ctx, true)
+	if err == nil {
+		_, err = c.credentials.AddRevocations(head.Revocations)
+	}
+	if err != nil {
 		return nil, err
 	}
 	return c.Archives(ctx)
@@ -221,6 +226,6 @@ func (c *Cluster) CheckReach(ctx context.Context, store archive.Store) error {
 			"earlier copy, run 'tidewater archive --register %[3]s' before the cores trim", store, h.End.NextIndex-1,
 			registered[i].GetName(), registered[i].GetNextIndex()-1)
 	default:
-		return nil
+		return h.Trust(ctx, c.credentials)
 	}
 }

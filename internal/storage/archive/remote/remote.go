@@ -34,16 +34,17 @@ type service = tidewaterv1connect.ArchiveServiceClient
 
 // Cluster is an archive.Source. It stays with one core, at first the first, until that fails.
 type Cluster struct {
-	addresses []string
-	cores     []service
-	current   atomic.Int64
+	credentials *identity.Credentials
+	addresses   []string
+	cores       []service
+	current     atomic.Int64
 }
 
 // New returns a Cluster whose connections last as long as life. The network is the real one if nil.
 func New(life context.Context, credentials *identity.Credentials, network transport.Network, addresses []string,
 ) *Cluster {
 	client := transport.HTTPClientUntil(life, credentials, network, identity.Core)
-	c := &Cluster{addresses: addresses}
+	c := &Cluster{credentials: credentials, addresses: addresses}
 	for _, address := range addresses {
 		c.cores = append(c.cores, tidewaterv1connect.NewArchiveServiceClient(client, "https://"+address,
 			connect.WithReadMaxBytes(maxResponseBytes)))

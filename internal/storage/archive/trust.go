@@ -1,0 +1,96 @@
+package archive
+
+// A removal revokes a core, and what that core has signed in its time must stay good. So a revoked signer counts for
+// commands from before its revocation, and for those after which a core in good standing has gone on. The latter is
+// needed since a revocation may reach the cores long after its date.
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/stream"
+)
+
+// RevokedError says that a history ends with commands for which only a core vouches that was revoked by then.
+type RevokedError struct {
+	Core string
+	// Last is the last block that has some.
+	Last stream.Header
+}
+
+func (e *RevokedError) Error() string {
+	return fmt.Sprintf("the archive may be forged: its command %d, of %s, is signed only by %s, whose credentials were "+
+		"revoked before that. If the cluster still runs, run 'tidewater archive', so that another core signs its end",
+		e.Last.NextIndex()-1, e.Last.Time.UTC().Format(time.RFC3339), e.Core)
+}
+
+// Trust returns nil if the history is signed by the cluster that some credentials belong to, as far as their
+// revocations tell.
+func (h *History) Trust(ctx context.Context, credentials *identity.Credentials) error {
+	if err := h.CheckAuthority(credentials); err != nil || credentials.RevokedNames() == 0 {
+		return err
+	}
+	for _, p := range slices.Backward(h.parts) {
+		if vouched, err := p.checkLastSigners(ctx, credentials); vouched || err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkLastSigners goes back through the runs, until one has a signer that was not revoked at its time.
+func (p part) checkLastSigners(ctx context.Context, credentials *identity.Credentials) (vouched bool, _ error) {
+	for number := p.end.Block; number > p.after.Block; {
+		short, name, err := p.runsAround(ctx, p.of, blockTarget(number))
+		if err != nil {
+			return false, err
+		}
+		number = short.end.Block
+		if name == (runName{}) {
+			continue
+		}
+		r, err := p.readRun(ctx, p.of, name, new(buffers))
+		if err == nil {
+			vouched, err = r.checkSigner(credentials)
+		}
+		if vouched || (err != nil && !IsLoss(err) && !isA[*ExpiredError](err)) { // Readers meet those by themselves.
+			return vouched, err
+		}
+	}
+	return false, nil
+}
+
+func (r run) checkSigner(credentials *identity.Credentials) (vouched bool, _ error) {
+	if credentials.CheckRevoked(r.signer) == nil {
+		return true, nil
+	}
+	revoked := stream.TimeOf(time.Unix(0, credentials.RevocationsByName()[identity.FoldName(r.signer.Name)].UpTo))
+	for _, block := range slices.Backward(r.blocks) {
+		if block.Time <= revoked {
+			return true, nil
+		}
+		if block.Count > 0 {
+			return false, &RevokedError{r.signer.Name, block.Header}
+		}
+	}
+	return false, nil
+}
+
+// CheckAuthority returns nil if the epoch is signed by the cluster that some credentials belong to. Without
+// this check, whoever can write to an archive could replace all of it, the authority included.
+func (m Manifest) CheckAuthority(credentials *identity.Credentials) error {
+	switch {
+	case len(m.Authority) == 0:
+		return errors.New("the archive is not signed, since it was made from a data folder; read it without credentials")
+	case !bytes.Equal(m.Authority, credentials.AuthorityCertificate()):
+		return fmt.Errorf("the archive is signed by the authority of %.80q, and not by that of %s", m.Cluster,
+			credentials.Cluster())
+	default:
+		return nil
+	}
+}

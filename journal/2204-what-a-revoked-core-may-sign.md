@@ -1,0 +1,23 @@
+# What a revoked core may sign
+
+An independent test of security, by a model, ran a removed core's file on another machine, archived that log, and put it in
+place of the true archive. `verify` and `export` took it, with credentials that had the revocation (S5).
+
+**Cause.** Nothing compared signers with revocations, since a removal revokes and sound archives would have failed.
+
+**Fix.** A reader with credentials goes back from the end of the history until it finds a run whose signer was not revoked at its
+time. If it meets a command first, it refuses. `restore` asks instead, as that may be the last copy. The commands also learn
+the revocations of the authority's folder, `restore` those of the archive, and `verify --cores` those of the cluster.
+
+Refusing every run that is later than its signer's revocation was weighed. But a spare's revocation, and that of
+`revoke --keep-latest`, bear a date from before they take effect. Sound archives would have failed for good. Now they fail only if no
+writer has run since.
+
+**What stays open.** A block's time is the signer's word, so a forger can set a clock back. Offline, nothing tells that from an
+archive which the core signed before its removal, and which then ended: the revocation is the same in both cases. A fix needs a
+cryptographic hash over the log, which the authority signs into each revocation of a core. That changes the hot path, and
+revocations, which no format may change. Test, expected to fail: `TestAnArchiveThatARevokedCoreHasDatedBackIsRefused`.
+
+**Cost.** One more run is read when an archive is opened with credentials that have any revocation.
+
+**Test.** `TestAnArchiveThatACoreSignedAfterItsRevocationIsRefused`.
