@@ -2,7 +2,6 @@ package main
 
 import (
 	"encoding/json"
-	"errors"
 	"io"
 	"net/http"
 	"os"
@@ -15,7 +14,6 @@ import (
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/operator/admin"
 	"tidewater.example/tidewater/internal/rigs/devcluster"
-	"tidewater.example/tidewater/internal/rigs/knownbug"
 	"tidewater.example/tidewater/internal/rigs/process/processtest"
 	"tidewater.example/tidewater/internal/server/node"
 	"tidewater.example/tidewater/internal/server/rpc"
@@ -68,11 +66,9 @@ func TestStatusShowsNoRevokedMachineAsACore(t *testing.T) {
 		Nodes []struct{ Address, Error string }
 	}
 	equal(t, "the error of parsing", json.Unmarshal([]byte(printed), &report), nil)
-	var failure error
 	for _, n := range report.Nodes {
 		if n.Address == impostor.Address() && n.Error == "" {
-			failure = errors.New("status takes the word of a machine that two cores know as revoked")
+			t.Error("status takes the word of a machine that two cores know as revoked")
 		}
 	}
-	knownbug.Always(t, "`status` can believe a revoked machine", failure)
 }

@@ -25,6 +25,7 @@ type issueCommand struct {
 	Host  []string      `help:"A further host name or IP address for a node's certificate, for curl and browsers."`
 	Zone  *string       `help:"The place where a node is, such as its region. Default: none, or in a renewal the one before; --zone= takes it away." placeholder:"NAME" noconfig:""`
 	Renew bool          `help:"Replace credentials that the folder holds by those of a new key, and keep their host names and zone. The old ones stay valid until they end or are revoked. Taking a right away revokes them."`
+	Cores addresses     `help:"The cores' addresses. They are asked only which machine runs a core for which a spare was prepared." placeholder:"HOST:PORT,..." env:"TIDEWATER_CORES"`
 
 	Publish   []string `help:"The applications whose snapshots a client may publish; \"leases\" for a lease service. Default: none, or in a renewal those that were named before." placeholder:"APPLICATION" xor:"publish"`
 	NoPublish bool     `help:"In a renewal, take the right to publish away." xor:"publish"`
@@ -44,7 +45,7 @@ func (c *issueCommand) rights() ([]string, error) {
 	return c.Publish, nil
 }
 
-func (c *issueCommand) Run(context.Context) error {
+func (c *issueCommand) Run(ctx context.Context) error {
 	if err := checkCount(c.Count, c.Names); err != nil {
 		return err
 	}
@@ -90,7 +91,7 @@ func (c *issueCommand) Run(context.Context) error {
 	if c.AllowAll {
 		request.Allow = []string{}
 	}
-	if err := c.issue(folder, request, names); err != nil {
+	if err := c.issue(ctx, folder, request, names); err != nil {
 		return err
 	}
 	if replaces {
@@ -109,11 +110,18 @@ func (c *issueCommand) Run(context.Context) error {
 }
 
 // issue also revokes the earlier files of the names that lose a right, since rights are in the file.
-func (c *issueCommand) issue(folder *admin.Folder, request identity.Request, names []string) error {
+func (c *issueCommand) issue(ctx context.Context, folder *admin.Folder, request identity.Request, names []string) error {
+	if err := c.findMachines(ctx, folder, names); err != nil {
+		return err
+	}
+	if c.Role == identity.Client && !c.Renew && request.Publish == nil {
+		request.Publish = []string{} // Only a renewal keeps that right.
+	}
 	narrowed := slices.DeleteFunc(slices.Clone(names), func(name string) bool {
 		narrows, known := folder.Narrows(request, name)
 		if !known && c.Renew && c.Role == identity.Client {
-			fmt.Fprintf(os.Stderr, "If %s has an earlier file with more rights, run: tidewater revoke --keep-latest %[1]s\n", name)
+			fmt.Fprintf(os.Stderr, "The folder has no record of %s, so only the flags decide its rights. "+
+				"If %[1]s has an earlier file with more rights, run: tidewater revoke --keep-latest %[1]s\n", name)
 		}
 		return !narrows
 	})
@@ -126,6 +134,26 @@ func (c *issueCommand) issue(folder *admin.Folder, request identity.Request, nam
 	}
 	fmt.Fprintf(os.Stderr, "The earlier files of %s may have more rights, and are revoked. Install the new ones now, and then "+
 		"run tidewater revoke with no name, which tells the cluster.\n", list)
+	return nil
+}
+
+// findMachines has the new key of a core made for the machine that runs it.
+func (c *issueCommand) findMachines(ctx context.Context, folder *admin.Folder, names []string) error {
+	if c.Role != identity.Core || !c.Renew {
+		return nil
+	}
+	for _, name := range names {
+		if err := identity.CheckName(name); err != nil {
+			return err
+		}
+		changed, err := folder.FindMachine(ctx, name, c.Cores)
+		if err != nil {
+			return err
+		}
+		if changed {
+			fmt.Fprintf(os.Stderr, "The file of %s was that of a machine that does not run it. The new one is for the machine that does.\n", name)
+		}
+	}
 	return nil
 }
 

@@ -35,11 +35,16 @@ func (c *renewCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	results, err := folder.Renew(admin.RenewOptions{Names: c.Names, Validity: c.Valid, Expired: c.Expired})
+	options := admin.RenewOptions{Names: c.Names, Validity: c.Valid, Expired: c.Expired}
+	results, err := folder.Renew(options)
 	if err != nil {
 		return err
 	}
-	renewals, failure := c.sortOut(results)
+	more, err := folder.RenewOtherMachines(results, options, client.Credentials)
+	if err != nil {
+		return err
+	}
+	renewals, failure := c.sortOut(append(results, more...))
 	if len(renewals) == 0 {
 		return errors.New("nothing was renewed")
 	}

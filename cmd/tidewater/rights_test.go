@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -13,7 +14,6 @@ import (
 	"tidewater.example/tidewater/internal/network/transport"
 	"tidewater.example/tidewater/internal/operator/admin"
 	"tidewater.example/tidewater/internal/rigs/devcluster"
-	"tidewater.example/tidewater/internal/rigs/knownbug"
 	"tidewater.example/tidewater/internal/rigs/process/processtest"
 )
 
@@ -119,12 +119,39 @@ func TestTakingARightAwayRevokesTheEarlierFile(t *testing.T) {
 func TestARenewalKeepsTheRightsOfAFileThatWasTakenOut(t *testing.T) {
 	dir := t.TempDir()
 	file := must(admin.CreateFolder(dir, "test", []string{"core-1"}))(t).CredentialsFile("app")
-	succeeds(t, "", "issue", "--authority", dir, "client", "app", "--allow", "east/")
-	equal(t, "taking the file out", os.Remove(file), nil)
-	succeeds(t, "", "issue", "--authority", dir, "--renew", "client", "app")
-	var widened error
-	if must(identity.Load(file))(t).Self().Allowed.Check("west/") == nil {
-		widened = errors.New("the new file may submit under west/")
+	issue := []string{"issue", "--authority", dir, "client", "app"}
+	succeeds(t, "", append(issue, "--allow", "east/", "--publish", "maps")...)
+	var last identity.Peer
+	for range 2 {
+		equal(t, "taking the file out", os.Remove(file), nil)
+		succeeds(t, "", append(issue, "--renew")...)
+		if last = must(identity.Load(file))(t).Self(); last.Allowed.Check("west/") == nil || !last.MayPublish("maps") {
+			t.Errorf("the new file is that of %#v", last)
+		}
 	}
-	knownbug.Always(t, "`issue --renew` forgets the rights of a file that has left the authority's folder", widened)
+
+	equal(t, "blocking the file", errors.Join(os.Remove(file), os.MkdirAll(filepath.Join(file, "block"), 0o700)), nil)
+	if must(admin.OpenFolder(dir))(t).Issue(identity.Request{Role: identity.Client, Allow: []string{}, Publish: []string{}}, []string{"app"}, true) == nil {
+		t.Fatal("a file was written over a folder")
+	}
+	equal(t, "unblocking it", os.RemoveAll(file), nil)
+	succeeds(t, "", append(issue, "--renew")...)
+	equal(t, "the keys after an issue that failed", must(identity.Load(file))(t).Self().Allowed, last.Allowed)
+
+	equal(t, "taking the file out", os.Remove(file), nil)
+	succeeds(t, "", issue...)
+	succeeds(t, "", append(issue, "--renew")...) // Each file carries the revocations before it.
+	if must(identity.Load(file))(t).CheckRevoked(last) == nil {
+		t.Error("a file that may publish outlasts one that may not")
+	}
+}
+
+func TestARenewalKeepsTheHostsAndTheZoneOfAFileThatWasTakenOut(t *testing.T) {
+	dir := t.TempDir()
+	file := must(admin.CreateFolder(dir, "test", []string{"core-1"}))(t).CredentialsFile("depot")
+	succeeds(t, "", "issue", "--authority", dir, "receiver", "depot", "--host", "depot.example", "--zone", "west")
+	equal(t, "taking the file out", os.Remove(file), nil)
+	succeeds(t, "", "issue", "--authority", dir, "--renew", "receiver", "depot")
+	equal(t, "the zone", must(identity.Load(file))(t).Self().Zone, "west")
+	equal(t, "the hosts", strings.Join(must(identity.FurtherHosts(must(os.ReadFile(file))(t)))(t), ","), "depot.example")
 }

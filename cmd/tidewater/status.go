@@ -51,12 +51,12 @@ func (c *statusCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	// It shows every core's word side by side, and has no time to ask for revocations first.
+	// It has no time to ask for revocations first.
 	credentials, err := identity.Load(cluster.credentials)
 	if err != nil {
 		return err
 	}
-	client := admin.Client{Credentials: credentials}
+	client := admin.Client{Credentials: credentials, AsksForRevocations: true}
 	targets, err := cluster.targets(c.Receivers)
 	if err != nil {
 		return err

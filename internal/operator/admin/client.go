@@ -27,6 +27,8 @@ type Client struct {
 	Credentials *identity.Credentials
 	// Network is the real one if nil.
 	Network transport.Network
+	// AsksForRevocations has a survey do so, for credentials that follow none by themselves.
+	AsksForRevocations bool
 }
 
 // Outcome is one node's answer to an admin call.

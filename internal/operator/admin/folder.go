@@ -30,6 +30,7 @@ import (
 //	issued.json           when it last issued credentials to each name, and with which rights
 //	manifest.pem          the last history that it has allowed
 //	credentials/NAME.pem  what it last issued to each name
+//	machines/CORE/N.pem   the files of other machines that may run a core
 //	signed/HASH           a mark for each request that it has signed
 type Folder struct {
 	*identity.Authority
@@ -165,7 +166,7 @@ func (f *Folder) complete(r identity.Request, renew bool) (identity.Request, err
 	}
 	hosts, err := identity.FurtherHosts(old)
 	if err == nil {
-		r.Hosts = slices.Compact(slices.Sorted(slices.Values(append(hosts, r.Hosts...))))
+		r.Hosts = joinHosts(hosts, r.Hosts)
 		err = f.CheckRequest(r)
 	}
 	if err != nil {
@@ -197,10 +198,17 @@ func (f *Folder) issue(request identity.Request, names []string, renew bool, sea
 	if err != nil {
 		return err
 	}
+	noted, err := f.issues()
+	if err != nil {
+		return err
+	}
 	requests := make([]identity.Request, len(names))
 	for i, name := range names {
 		r := request
 		r.Name, r.Seat = name, seatOf(name)
+		if renew && !f.Has(name) {
+			r = noted[identity.FoldName(name)].keptIn(r)
+		}
 		if requests[i], err = f.prepare(r, renew); err != nil {
 			return err
 		}
@@ -218,12 +226,24 @@ func (f *Folder) issue(request identity.Request, names []string, renew bool, sea
 	if err := f.date(requests, revocations); err != nil {
 		return err
 	}
+	return f.signAll(requests, revocations)
+}
+
+func (f *Folder) signAll(requests []identity.Request, revocations []byte) error {
 	var writers errgroup.Group
 	writers.SetLimit(16) // to overlap their waits for the disk
-	for _, r := range requests {
-		writers.Go(func() error { return f.sign(r, slices.Concat(revocations, f.formerRevocation(r))) })
+	signed := make([]identity.Request, len(requests))
+	for i, r := range requests {
+		writers.Go(func() error {
+			err := f.sign(r, slices.Concat(revocations, f.formerRevocation(r)))
+			if err == nil {
+				signed[i] = r
+			}
+			return err
+		})
 	}
-	return writers.Wait()
+	err := writers.Wait()
+	return errors.Join(err, f.noteGranted(slices.DeleteFunc(signed, func(r identity.Request) bool { return r.Name == "" })))
 }
 
 // prepare returns a request as it is to be signed, and changes nothing.
@@ -361,7 +381,8 @@ func (f *Folder) Narrows(request identity.Request, name string) (narrows, known 
 	}
 	noted, _ := f.issues() // Issue reports it
 	last, known := noted[identity.FoldName(name)]
-	earlier := identity.Request{Role: request.Role, Allow: last.Allow, Publish: last.Publish}
+	known = known && last.Role != "" // or else nothing was signed
+	earlier := identity.Request{Role: last.Role, Allow: last.Allow, Publish: last.Publish}
 	return known && request.Narrows(earlier.Rights()), known
 }
 

@@ -5,6 +5,7 @@ package admin
 // their name's earlier ones and its revocation.
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -23,9 +24,12 @@ const issuesFile = "issued.json"
 
 // lastIssue is when a name was issued credentials, and with which rights.
 type lastIssue struct {
-	Time    time.Time `json:"time"`
-	Allow   []string  `json:"allow,omitempty"`
-	Publish []string  `json:"publish,omitempty"`
+	Time    time.Time     `json:"time"`
+	Role    identity.Role `json:"role,omitempty"`
+	Hosts   []string      `json:"hosts,omitempty"`
+	Zone    *string       `json:"zone,omitempty"`
+	Allow   []string      `json:"allow,omitempty"`
+	Publish []string      `json:"publish,omitempty"`
 }
 
 func latest(times ...time.Time) time.Time { return slices.MaxFunc(times, time.Time.Compare) }
@@ -91,8 +95,48 @@ func (f *Folder) date(requests []identity.Request, revocations []byte) error {
 		r := &requests[i]
 		before := latest(f.issuedTo(r.Name, noted), time.Unix(0, revoked[identity.FoldName(r.Name)].UpTo))
 		r.Issued = latest(time.Now(), before.Add(time.Nanosecond))
-		noted[identity.FoldName(r.Name)] = lastIssue{r.Issued.UTC(), r.Allow, r.Publish}
+		last := noted[identity.FoldName(r.Name)]
+		last.Time = r.Issued.UTC()
+		noted[identity.FoldName(r.Name)] = last
 	}
+	return f.saveIssues(noted)
+}
+
+// noteGranted notes what the files of some requests say, once those exist. It needs the lock.
+func (f *Folder) noteGranted(signed []identity.Request) error {
+	noted, err := f.issues()
+	if err != nil {
+		return err
+	}
+	for _, r := range signed {
+		noted[identity.FoldName(r.Name)] = lastIssue{r.Issued.UTC(), r.Role, r.Hosts, r.Zone, r.Allow, r.Publish}
+	}
+	return f.saveIssues(noted)
+}
+
+// keptIn returns a renewal with what it leaves unsaid filled in.
+func (last lastIssue) keptIn(r identity.Request) identity.Request {
+	if last.Role != r.Role {
+		return r
+	}
+	if r.Allow == nil {
+		r.Allow = last.Allow
+	}
+	if r.Publish == nil {
+		r.Publish = last.Publish
+	}
+	r.Hosts, r.Zone = joinHosts(last.Hosts, r.Hosts), cmp.Or(r.Zone, last.Zone)
+	if r.Role.IsNode() {
+		r.Zone = cmp.Or(r.Zone, new(""))
+	}
+	return r
+}
+
+func joinHosts(a, b []string) []string {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b))))
+}
+
+func (f *Folder) saveIssues(noted map[string]lastIssue) error {
 	text, err := json.Marshal(noted)
 	if err != nil {
 		return err

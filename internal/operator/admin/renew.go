@@ -82,6 +82,10 @@ func (f *Folder) renew(name string, o RenewOptions) (identity.Certificate, error
 	if err != nil {
 		return old, err
 	}
+	return f.renewFile(f.CredentialsFile(name), file, old, o)
+}
+
+func (f *Folder) renewFile(path string, file []byte, old identity.Certificate, o RenewOptions) (identity.Certificate, error) {
 	if old.Expired() && !o.Expired && len(o.Names) == 0 {
 		return old, ErrExpired
 	}
@@ -89,7 +93,7 @@ func (f *Folder) renew(name string, o RenewOptions) (identity.Certificate, error
 	if err != nil || !renewal.Renews(old.Peer) { // Only a revocation shortens a life.
 		return old, err
 	}
-	return renewal, vfs.WriteFile(f.CredentialsFile(name), renewal.Into(file))
+	return renewal, vfs.WriteFile(path, renewal.Into(file))
 }
 
 func (f *Folder) certificate(name string) (file []byte, c identity.Certificate, err error) {

@@ -47,7 +47,13 @@ func (f *Folder) Replace(request identity.Request, address string) error {
 	if err := f.date(dated, revocations); err != nil {
 		return err
 	}
-	return f.sign(dated[0], revocations)
+	if err := f.keepMachine(request.Name); err != nil {
+		return err
+	}
+	if err := f.sign(dated[0], revocations); err != nil {
+		return err
+	}
+	return f.noteGranted(dated)
 }
 
 // formerRevocation returns the revocation of a name's earlier machines that its spare's file carries, if any.

@@ -7,7 +7,6 @@ import (
 
 	"tidewater.example/tidewater/internal/agreement/record"
 	"tidewater.example/tidewater/internal/network/identity"
-	"tidewater.example/tidewater/internal/rigs/knownbug"
 )
 
 func holderIn(t *testing.T, f *Folder, name string) *identity.Credentials {
@@ -87,16 +86,4 @@ func TestOnlyItsOwnSpareShutsAMachineOut(t *testing.T) {
 			t.Errorf("the file of %s revokes the machine of a: %v", name, revoked)
 		}
 	}
-}
-
-func TestARenewalAfterAnUnusedSpareFitsTheRunningCore(t *testing.T) {
-	f, err := CreateFolder(t.TempDir(), "test", []string{"a"})
-	check(t, err)
-	running := holderIn(t, f, "a")
-	check(t, f.Replace(identity.Request{Name: "a"}, "unused:7400"))
-	var failure error
-	if f.Issue(identity.Request{Role: identity.Core}, []string{"a"}, true) == nil { // A refusal would do.
-		failure = running.Reload()
-	}
-	knownbug.Always(t, "A spare that is never started spoils its core's renewals", failure)
 }

@@ -3,9 +3,11 @@ package admin
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"fmt"
 	"net/http"
 	"net/http/httptrace"
+	"slices"
 	"sync"
 	"time"
 
@@ -14,6 +16,7 @@ import (
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
 	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/network/revocation"
 	"tidewater.example/tidewater/internal/network/transport"
 )
 
@@ -36,6 +39,7 @@ type Target struct {
 // answer is a target's status, or why there is none.
 type answer struct {
 	Target
+	peer   identity.Peer
 	status *v1.NodeStatus
 	err    error
 	// view is a core's part of the fleet, if that was asked for, and viewErr why there is none.
@@ -47,6 +51,10 @@ type answer struct {
 // are missing, all within 2 s. With fleet it also asks the cores what the
 // receivers have reported to them, within 5 s.
 func (c Client) Survey(ctx context.Context, targets []Target, fleet bool) Report {
+	return newReport(c.Credentials, c.askAround(ctx, targets, fleet), time.Now())
+}
+
+func (c Client) askAround(ctx context.Context, targets []Target, fleet bool) []answer {
 	timeout := surveyTimeout
 	if fleet {
 		timeout = fleetTimeout
@@ -63,7 +71,24 @@ func (c Client) Survey(ctx context.Context, targets []Target, fleet bool) Report
 	s.findCores = len(cores) < c.Credentials.Cores()
 	s.ask(ctx, targets)
 	s.calls.Wait()
-	return newReport(c.Credentials, s.answers, time.Now())
+	return s.believed(targets)
+}
+
+// believed returns the answers without the word of revoked machines, which may have come before word of that.
+func (s *survey) believed(targets []Target) []answer {
+	named := map[string]bool{}
+	for _, t := range targets {
+		named[t.Address] = true
+	}
+	for i, a := range s.answers {
+		if revoked := s.client.Credentials.CheckRevoked(a.peer); a.err == nil && revoked != nil {
+			s.answers[i] = answer{Target: a.Target, err: revoked}
+		}
+		for _, core := range s.answers[i].status.GetAgreement().GetCores() {
+			named[core.GetAddress()] = true
+		}
+	}
+	return slices.DeleteFunc(s.answers, func(a answer) bool { return !named[a.Address] })
 }
 
 type survey struct {
@@ -99,7 +124,16 @@ func (s *survey) visit(ctx context.Context, t Target) answer {
 	client := s.client.httpClient(t.Role)
 	defer client.CloseIdleConnections()
 	a := answer{Target: t}
-	if a.status, a.err = s.client.status(ctx, client, t); a.err != nil || t.Role != identity.Core {
+	if s.client.AsksForRevocations {
+		s.calls.Go(func() {
+			asker := revocation.Asker{HTTP: client, Credentials: s.client.Credentials}
+			ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+			defer cancel()
+			asker.Ask(ctx, "https://"+t.Address)
+			client.CloseIdleConnections()
+		})
+	}
+	if a.status, a.peer, a.err = s.client.status(ctx, client, t); a.err != nil || t.Role != identity.Core {
 		return a
 	}
 	if s.findCores || a.status.GetAgreement().GetListed() {
@@ -118,24 +152,27 @@ func (s *survey) visit(ctx context.Context, t Target) answer {
 }
 
 // status believes a node's name and role only as far as its certificate goes.
-func (c Client) status(ctx context.Context, client *http.Client, t Target) (*v1.NodeStatus, error) {
+func (c Client) status(ctx context.Context, client *http.Client, t Target) (_ *v1.NodeStatus, peer identity.Peer, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
-	var certified string
+	var shown *x509.Certificate
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) {
-		certified = got.Conn.(*tls.Conn).ConnectionState().PeerCertificates[0].Subject.CommonName
+		shown = got.Conn.(*tls.Conn).ConnectionState().PeerCertificates[0]
 	}})
 	r, err := tidewaterv1connect.NewStatusServiceClient(client, "https://"+t.Address, connect.WithReadMaxBytes(maxAnswerBytes)).
 		Status(ctx, connect.NewRequest(&v1.StatusRequest{}))
+	if err == nil {
+		peer, err = c.Credentials.PeerOf(shown)
+	}
 	if err != nil {
-		return nil, cause(err)
+		return nil, peer, cause(err)
 	}
 	status := r.Msg.GetStatus()
-	if status.GetName() != certified {
-		return nil, fmt.Errorf("its status is false: it has the credentials of %s, and gives the name %.70q", certified, status.GetName())
+	if status.GetName() != peer.Name {
+		return nil, peer, fmt.Errorf("its status is false: it has the credentials of %s, and gives the name %.70q", peer.Name, status.GetName())
 	}
 	if t.Role != identity.Core {
 		status.Agreement = nil
 	}
-	return status, nil
+	return status, peer, nil
 }

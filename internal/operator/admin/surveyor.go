@@ -70,7 +70,7 @@ func (s *surveyor) statusOf(ctx context.Context, name string) (*v1.NodeStatus, e
 	}
 	client := s.client.httpClient(t.Role)
 	defer client.CloseIdleConnections()
-	status, err := s.client.status(ctx, client, t)
+	status, _, err := s.client.status(ctx, client, t)
 	if err == nil && status.GetName() != t.Name {
 		err = fmt.Errorf("%s answers there", status.GetName())
 	}

@@ -1,0 +1,160 @@
+package admin
+
+// A spare that was prepared may never start, so the folder alone cannot tell which machine runs a core. It keeps the
+// file of each that may. A renewal extends them all, and a new key is made only for one that is known to run.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"tidewater.example/tidewater/internal/base/bounded"
+	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/storage/vfs"
+)
+
+// machine is the file of one that may run a core.
+type machine struct {
+	identity.Certificate
+	path string
+	file []byte
+}
+
+func (f *Folder) machinesDir(core string) string {
+	return filepath.Join(f.dir, "machines", identity.FoldName(core))
+}
+
+// keepMachine saves a core's file before another machine's takes its place. It needs the lock.
+func (f *Folder) keepMachine(core string) error {
+	file, c, _ := f.certificate(core)
+	if file == nil { // it is missing or damaged
+		return nil
+	}
+	if err := (vfs.OS{}).MakeDir(f.machinesDir(core)); err != nil {
+		return err
+	}
+	return vfs.WriteFile(filepath.Join(f.machinesDir(core), fmt.Sprintf("%d.pem", c.Spare.Since)), file)
+}
+
+// otherMachines returns those beside the one in a core's own file, unless some credentials know them as revoked.
+func (f *Folder) otherMachines(core string, knowing *identity.Credentials) (others []machine, _ error) {
+	entries, err := os.ReadDir(f.machinesDir(core))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	_, own, unreadable := f.certificate(core)
+	for _, entry := range slices.DeleteFunc(entries, func(e fs.DirEntry) bool { return filepath.Ext(e.Name()) != ".pem" }) {
+		m := machine{path: filepath.Join(f.machinesDir(core), entry.Name())}
+		if m.file, err = bounded.ReadFile(m.path, bounded.Text); err == nil {
+			m.Certificate, err = f.CertificateOf(m.file)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w; delete it, unless that machine still runs %s", m.path, err, core)
+		}
+		if knowing.CheckRevoked(m.Peer) == nil && (unreadable != nil || (m.Spare != own.Spare && m.Ticket == own.Ticket)) {
+			others = append(others, m)
+		}
+	}
+	return others, nil
+}
+
+// asker returns credentials that exist only in memory, and know the folder's revocations.
+func (f *Folder) asker() (*identity.Credentials, error) {
+	file, err := f.Authority.Issue(identity.Request{Name: "tidewater-authority", Role: identity.Monitor})
+	revocations, failure := f.Revocations()
+	if err := errors.Join(err, failure); err != nil {
+		return nil, err
+	}
+	return identity.Parse(append(file, revocations...))
+}
+
+// RenewOtherMachines is Renew for those of the cores in its results. knowing has the cluster's revocations.
+func (f *Folder) RenewOtherMachines(renewed []Renewed, o RenewOptions, knowing *identity.Credentials) (more []Renewed, _ error) {
+	lock, err := f.lock()
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = lock.Close() }() // which the end of the process does too
+	for _, r := range renewed {
+		if r.Certificate.Role != identity.Core {
+			continue
+		}
+		others, err := f.otherMachines(r.Name, knowing)
+		if err != nil {
+			more = append(more, Renewed{Name: r.Name, Err: err})
+		}
+		for _, m := range others {
+			c, err := f.renewFile(m.path, m.file, m.Certificate, o)
+			more = append(more, Renewed{"another machine of " + r.Name, c, err})
+		}
+	}
+	return more, nil
+}
+
+// FindMachine makes a core's file that of the machine which runs it, and reports whether that is another. If
+// several may, it asks at the spares' addresses and at those of some cores, and fails unless that settles it.
+func (f *Folder) FindMachine(ctx context.Context, core string, cores []string) (changed bool, _ error) {
+	lock, err := f.lock()
+	if err != nil {
+		return false, err
+	}
+	defer func() { _ = lock.Close() }() // which the end of the process does too
+	asker, err := f.asker()
+	if err != nil {
+		return false, err
+	}
+	others, err := f.otherMachines(core, asker)
+	if len(others) == 0 {
+		return false, err
+	}
+	_, own, _ := f.certificate(core) // without it, only another machine can be found
+	addresses := append(slices.Clone(cores), own.Spare.Address)
+	for _, m := range others {
+		addresses = append(addresses, m.Spare.Address)
+	}
+	running, answered := Client{Credentials: asker}.latestMachine(ctx, core, addresses)
+	others = slices.DeleteFunc(others, func(m machine) bool {
+		gone := asker.CheckRevoked(m.Peer) != nil || m.Spare.Since < running.Spare.Since
+		if gone {
+			_ = os.Remove(m.path) // if it stays, the next run asks again
+		}
+		return gone
+	})
+	if len(others) == 0 || (answered && running.Spare == own.Spare) {
+		return false, nil
+	}
+	i := slices.IndexFunc(others, func(m machine) bool { return answered && m.Spare == running.Spare })
+	if i < 0 {
+		return false, fmt.Errorf("a spare was prepared for %s, and it is not known which machine runs that core, since "+
+			"none has answered; start it, and give --cores", core)
+	}
+	if own.Spare.Since > running.Spare.Since { // that spare may yet start
+		err = f.keepMachine(core)
+	}
+	if err == nil {
+		err = vfs.WriteFile(f.CredentialsFile(core), others[i].file)
+	}
+	if err == nil {
+		err = os.Remove(others[i].path)
+	}
+	return true, err
+}
+
+// latestMachine returns the latest of those that answer as a core, at some addresses or those that are named there.
+func (c Client) latestMachine(ctx context.Context, core string, addresses []string) (latest identity.Peer, answered bool) {
+	var targets []Target
+	for _, address := range addresses {
+		targets = append(targets, Target{Role: identity.Core, Address: address})
+	}
+	c.AsksForRevocations = true
+	for _, a := range c.askAround(ctx, targets, false) {
+		if a.err == nil && a.peer.Name == core && a.peer.Spare.Since >= latest.Spare.Since {
+			latest, answered = a.peer, true
+		}
+	}
+	return latest, answered
+}
