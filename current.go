@@ -2,6 +2,7 @@ package tidewater
 
 import (
 	"context"
+	"time"
 
 	"tidewater.example/tidewater/internal/client/current"
 )
@@ -15,12 +16,30 @@ func (r Reader) ReadIndex(ctx context.Context) (Position, error) {
 	return positionAfter(r.readIndex(ctx))
 }
 
-// ReadPresent is ReadIndex for a state that acts on time. Next is that position, and no reader had seen a later
-// LeaseTime, or more Restores, before the call. The other fields are empty.
-func (r Reader) ReadPresent(ctx context.Context) (Update, error) {
+// Present is what a state must have reached to be current.
+type Present struct {
+	// Next is as from [Reader.ReadIndex], and NextEpoch is the epoch of the commands from there on.
+	Next      Position
+	NextEpoch uint64
+	// No reader had seen a later LeaseTime, or more Restores, before the call.
+	LeaseTime time.Time
+	Restores  uint64
+}
+
+// EpochAt returns the epoch that a current state's position has at an index. One that is
+// past Next in an earlier epoch has applied commands that were undone.
+func (p Present) EpochAt(index uint64) uint64 {
+	if index > p.Next.Index {
+		return p.NextEpoch
+	}
+	return p.Next.Epoch
+}
+
+// ReadPresent is ReadIndex for a caller who compares its own state with the answer.
+func (r Reader) ReadPresent(ctx context.Context) (Present, error) {
 	last, err := r.readIndex(ctx)
 	next, err := positionAfter(last, err)
-	return Update{Next: next, LeaseTime: last.LeaseTime.UTC(), Restores: last.Restores}, err
+	return Present{Next: next, NextEpoch: last.NextEpoch, LeaseTime: last.LeaseTime.UTC(), Restores: last.Restores}, err
 }
 
 // ReadIndex is as [Reader.ReadIndex].

@@ -96,7 +96,8 @@ type LostError = subscribe.LostError
 
 // EpochError ends a subscription when the cluster has lost commands that the subscriber may
 // have seen: it was restored, formatted again, or put back from copies of its disks. Its field
-// FirstIndex is the first index that may differ, and Epoch is the new epoch.
+// FirstIndex is the first index that may differ, and Epoch is the new epoch. Once you have undone those commands, go on
+// from Position{Index: e.FirstIndex, Epoch: e.KeptEpoch()}, so that you hear of a restore that goes further back.
 type EpochError = subscribe.EpochError
 
 // ErrBadProof refuses a [Position] whose Proof is cut short or changed.

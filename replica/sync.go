@@ -33,15 +33,16 @@ func (r *Replica[V]) Sync(ctx context.Context) error {
 			continue
 		}
 		// A state of an earlier epoch may be further on in a history that was undone. Its subscription will tell.
-		epoch := want.Epoch
+		var later bool
 		err = r.Await(ctx, func(p Progress) bool {
-			if want.Index == 1 {
+			if max(want.Index, p.Next.Index) == 1 {
 				return true
 			}
-			epoch = p.Next.Epoch
-			return epoch > want.Epoch || (epoch == want.Epoch && p.Next.Index >= want.Index && p.hasTimeOf(present))
+			epoch := present.EpochAt(p.Next.Index)
+			later = p.Next.Epoch > epoch
+			return later || (p.Next.Epoch == epoch && p.Next.Index >= want.Index && p.hasTimeOf(present))
 		})
-		if err != nil || epoch == want.Epoch {
+		if err != nil || !later {
 			return cmp.Or(r.Err(), err)
 		}
 		_ = wake.After(ctx, stream.Promise/16) // The epoch has changed since the read, so read again.
@@ -49,6 +50,6 @@ func (r *Replica[V]) Sync(ctx context.Context) error {
 }
 
 // hasTimeOf reports whether every lease that has ended by u has by p. A restore ends them all.
-func (p Progress) hasTimeOf(u tidewater.Update) bool {
+func (p Progress) hasTimeOf(u tidewater.Present) bool {
 	return cmp.Or(cmp.Compare(p.Restores, u.Restores), p.LeaseTime.Compare(u.LeaseTime)) >= 0
 }

@@ -33,7 +33,7 @@ func (c *indexCommand) Run(ctx context.Context) error {
 	switch {
 	case err != nil:
 	case c.JSON:
-		_, err = fmt.Printf(`{"index":%d,"epoch":%d}`+"\n", at.Index, at.Epoch)
+		_, err = fmt.Printf(`{"index":%d,"epoch":%d,"nextEpoch":%d}`+"\n", at.Index, at.Epoch, at.NextEpoch)
 	default:
 		_, err = fmt.Println(at.Index)
 	}

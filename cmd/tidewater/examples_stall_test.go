@@ -3,10 +3,12 @@ package main
 import (
 	"cmp"
 	"context"
+	"net/http"
 	"os/exec"
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -83,13 +85,14 @@ func startThinLines(t *testing.T) []string {
 	return args
 }
 
+const readOneInNode = `import { Tidewater } from "../../examples/node/tidewater.mjs";
+	const [credentials, ...receivers] = process.argv.slice(1);
+	console.log(String((await new Tidewater({ credentials, cores: [], receivers }).subscribe().next()).value.data));
+	process.exit();`
+
 func TestNodeClientWaitsOnceAllReceiversHaveStalled(t *testing.T) {
 	needs(t, "node")
-	const script = `import { Tidewater } from "../../examples/node/tidewater.mjs";
-		const [credentials, ...receivers] = process.argv.slice(1);
-		console.log(String((await new Tidewater({ credentials, cores: [], receivers }).subscribe().next()).value.data));
-		process.exit();`
-	args := append([]string{"--input-type=module", "-e", script}, startThinLines(t)...)
+	args := append([]string{"--input-type=module", "-e", readOneInNode}, startThinLines(t)...)
 	equal(t, "what it read", finish(t, exec.CommandContext(testContext(t), "node", args...), ""), outcome{stdout: "large\n"})
 }
 
@@ -103,4 +106,23 @@ func TestPythonClientWaitsOnceAllReceiversHaveStalled(t *testing.T) {
 	example := pythonExample(t)()
 	example.Dir, example.Args = "../../examples/python", append([]string{example.Path, "-B", "-c", script}, startThinLines(t)...)
 	equal(t, "what it read", finish(t, example, ""), outcome{stdout: "large\n"})
+}
+
+func TestNodeClientWaitsForAPageThatKeepsComing(t *testing.T) {
+	needs(t, "node")
+	t.Parallel()
+	cluster := identitytest.New(t, 1)
+	n := must(node.New(node.Config{Credentials: cluster.Credentials(identity.Receiver, "a"), Listen: "127.0.0.1:0"}))(t)
+	t.Cleanup(n.Close)
+	trickle := func(w http.ResponseWriter, _ *http.Request) {
+		for _, b := range []byte(`{"commands": [{"index": "1", "data": "bGFyZ2U="}]}`) {
+			_, _ = w.Write([]byte{b}) // The client's result shows a failure.
+			_ = http.NewResponseController(w).Flush()
+			time.Sleep(150 * time.Millisecond)
+		}
+	}
+	n.Mount("/"+tidewaterv1connect.SubscribeServiceName+"/", http.HandlerFunc(trickle), rpc.Access{Roles: identity.Roles(), MaxCalls: 1024})
+	n.Serve()
+	args := []string{"--input-type=module", "-e", readOneInNode, cluster.File(identity.Client, "app"), n.Address()}
+	equal(t, "what it read", finish(t, exec.CommandContext(testContext(t), "node", args...), ""), outcome{stdout: "large\n"})
 }

@@ -102,8 +102,12 @@ export class Tidewater {
     // The first attempt allows for a line of 1 Mbit/s, and later ones for ever thinner lines.
     const uploadMs = Math.ceil(Math.min(text.length / 125 + 3 * triedMs, text.length / 5));
     const [url, servername] = [`https://${node}/tidewater.v1.${method}`, serverName(method)];
-    const options = { method: "POST", agent: this.#agent, servername, headers: { "content-type": "application/json" }, signal: AbortSignal.timeout(5000 + uploadMs) };
-    const response = await new Promise((resolve, reject) => request(url, options, resolve).on("error", reject).end(text));
+    const options = { method: "POST", agent: this.#agent, servername, headers: { "content-type": "application/json" }, timeout: 5000 + uploadMs };
+    const response = await new Promise((resolve, reject) => {
+      const call = request(url, options, resolve).on("error", reject);
+      // Only silence counts, since a page may take long to cross a thin line.
+      call.on("timeout", () => call.destroy(new Error(`${node} has gone silent`))).end(text);
+    });
     const answer = await json(response);
     if (response.statusCode !== 200) throw Object.assign(new Error(answer.message), { status: answer.code });
     return answer;

@@ -41,6 +41,19 @@ class Position:
     proof: str = ""
 
 
+@dataclass(frozen=True)
+class Present:
+    """The position after every acknowledged command, and the epoch of the commands that follow."""
+
+    index: int
+    epoch: int
+    next_epoch: int
+
+    def epoch_at(self, index: int) -> int:
+        """A state is current once it is as far as this position, and has the epoch for its own index."""
+        return self.next_epoch if index > self.index else self.epoch
+
+
 class Nodes:
     """Nodes that stand in for each other. The one that works is kept in front. It is for one thread."""
 
@@ -74,12 +87,11 @@ class Nodes:
                     raise
             self.move_on()
 
-    def read_index(self) -> Position:
-        """Returns a position after every acknowledged command. A state is current once it is as far, in that epoch."""
+    def read_index(self) -> Present:
         request = current_pb2.ReadIndexRequest()
         last: current_pb2.ReadIndexResponse
         last = self.call(lambda node: IndexServiceStub(node).ReadIndex(request, CALL_SECONDS))
-        return Position(last.index + 1, last.epoch)
+        return Present(last.index + 1, last.epoch, last.next_epoch or last.epoch)
 
     def close(self) -> None:
         for channel in self.channels:

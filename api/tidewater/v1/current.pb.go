@@ -61,12 +61,15 @@ type ReadIndexResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// That of a committed command, or 0 if there is none.
 	Index uint64 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
-	// That command's epoch. A state is current if it has applied the index, and its position has this epoch.
+	// That command's epoch. A state is current if it has applied the index, and its position has this epoch,
+	// or next_epoch if it has applied more.
 	Epoch uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// No reader had seen a later lease time, or more restores, before the call. Both move without commands, so
 	// a state that acts on them is current only once it has seen these too. A node of v0.4.0 leaves them out.
-	LeaseTimeUs   uint64 `protobuf:"varint,3,opt,name=lease_time_us,json=leaseTimeUs,proto3" json:"lease_time_us,omitempty"`
-	Restores      uint64 `protobuf:"varint,4,opt,name=restores,proto3" json:"restores,omitempty"`
+	LeaseTimeUs uint64 `protobuf:"varint,3,opt,name=lease_time_us,json=leaseTimeUs,proto3" json:"lease_time_us,omitempty"`
+	Restores    uint64 `protobuf:"varint,4,opt,name=restores,proto3" json:"restores,omitempty"`
+	// The epoch of the commands after the index. A node of v0.4.0 leaves it out.
+	NextEpoch     uint64 `protobuf:"varint,5,opt,name=next_epoch,json=nextEpoch,proto3" json:"next_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -125,6 +128,13 @@ func (x *ReadIndexResponse) GetLeaseTimeUs() uint64 {
 func (x *ReadIndexResponse) GetRestores() uint64 {
 	if x != nil {
 		return x.Restores
+	}
+	return 0
+}
+
+func (x *ReadIndexResponse) GetNextEpoch() uint64 {
+	if x != nil {
+		return x.NextEpoch
 	}
 	return 0
 }
@@ -447,12 +457,14 @@ var File_tidewater_v1_current_proto protoreflect.FileDescriptor
 const file_tidewater_v1_current_proto_rawDesc = "" +
 	"\n" +
 	"\x1atidewater/v1/current.proto\x12\ftidewater.v1\x1a\x18tidewater/v1/fleet.proto\"\x12\n" +
-	"\x10ReadIndexRequest\"\x7f\n" +
+	"\x10ReadIndexRequest\"\x9e\x01\n" +
 	"\x11ReadIndexResponse\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\"\n" +
 	"\rlease_time_us\x18\x03 \x01(\x04R\vleaseTimeUs\x12\x1a\n" +
-	"\brestores\x18\x04 \x01(\x04R\brestores\"\x81\x01\n" +
+	"\brestores\x18\x04 \x01(\x04R\brestores\x12\x1d\n" +
+	"\n" +
+	"next_epoch\x18\x05 \x01(\x04R\tnextEpoch\"\x81\x01\n" +
 	"\fAwaitRequest\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +

@@ -1299,7 +1299,8 @@ type EpochChanged struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The cluster's epoch now.
 	Epoch uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// The first index at which it may differ from the caller's history.
+	// The first index at which it may differ from the caller's history. After the undo, go on from there
+	// without a proof, but with the epoch that was refused, unless the index is 1.
 	FirstIndex    uint64 `protobuf:"varint,2,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -175,5 +175,6 @@ func (c *Client) ask(ctx context.Context, node string) answer {
 		return answer{err: fmt.Errorf("%s: %w", node, err)}
 	}
 	r := response.Msg
-	return answer{at: Index{r.GetIndex(), r.GetEpoch(), stream.Time(r.GetLeaseTimeUs()), r.GetRestores()}, node: node}
+	at := Index{r.GetIndex(), r.GetEpoch(), stream.Time(r.GetLeaseTimeUs()), r.GetRestores(), max(r.GetNextEpoch(), r.GetEpoch())}
+	return answer{at: at, node: node}
 }

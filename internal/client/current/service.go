@@ -24,6 +24,8 @@ type Index struct {
 	// LeaseTime and Restores are those of the last block, which may have no command.
 	LeaseTime stream.Time
 	Restores  uint64
+	// NextEpoch is that of the commands after Index. It is the later one if none has come since a blackout.
+	NextEpoch uint64
 }
 
 // ReadFunc waits for a read index as long as ctx lasts.
@@ -52,6 +54,6 @@ func (s service) ReadIndex(
 	}
 	s.wanted.Store(at.Index)
 	return connect.NewResponse(&v1.ReadIndexResponse{
-		Index: at.Index, Epoch: at.Epoch, LeaseTimeUs: uint64(at.LeaseTime), Restores: at.Restores,
+		Index: at.Index, Epoch: at.Epoch, LeaseTimeUs: uint64(at.LeaseTime), Restores: at.Restores, NextEpoch: at.NextEpoch,
 	}), nil
 }

@@ -245,10 +245,10 @@ func (h Handler) readPage(ctx context.Context, req *connect.Request[v1.ReadReque
 }
 
 // tellPosition gives a page the epoch and the proof after a run. If no proof can vouch for the caller's
-// commands, its epoch is safest as it is: more backups recall that.
+// commands, its epoch is safest as it is: more backups recall that. But any is safer than none.
 func (s *Subscription) tellPosition(page *v1.ReadResponse, run Run) {
 	page.CurrentEpoch = 0
-	if epoch := run.EpochNumber(); run.Count > 0 || s.proved || run.From == 1 {
+	if epoch := run.EpochNumber(); run.Count > 0 || s.proved || run.From == 1 || page.Epoch == 0 {
 		page.Epoch, page.Proof = epoch, run.Proof
 	} else if epoch != page.Epoch {
 		page.CurrentEpoch = epoch

@@ -49,8 +49,7 @@ func (p Position) Prove(epoch stream.Epoch, branch stream.Branch) error {
 	if p.acceptsAny(epoch) || p.Index <= 1 || shares(p.Index) {
 		return nil
 	}
-	undo := &doubt{newestFork: max(epoch.FirstIndex, branch.FirstIndex, 1),
-		EpochError: EpochError{Was: p.Epoch, Epoch: max(epoch.Number, branch.Number), FirstIndex: 1}}
+	undo := &doubt{EpochError{Was: p.Epoch, Epoch: max(epoch.Number, branch.Number), FirstIndex: 1}, lineage{epoch, branch}}
 	consider := func(index uint64) {
 		if index < p.Index && index >= undo.FirstIndex && shares(index) {
 			undo.FirstIndex = index
@@ -68,8 +67,7 @@ func (p Position) Prove(epoch stream.Epoch, branch stream.Branch) error {
 // doubt is an *EpochError that rests on epochs alone, so a proof may yet overrule it.
 type doubt struct {
 	EpochError
-	// newestFork is where the history's last epoch begins.
-	newestFork uint64
+	lineage
 }
 
 func (d *doubt) Unwrap() error { return &d.EpochError }

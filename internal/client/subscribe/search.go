@@ -16,7 +16,11 @@ import (
 // reader's index. It is of use only if the clocks have gone back: else the first new block ends it.
 const searchPatience = 5 * stream.Promise
 
-// search is a look for the block of a position's last command. It outlasts a context.
+// errOvertaken ends a search whose history has given way to another.
+var errOvertaken = errors.New("the history has changed during the search")
+
+// search is a look for the block of a position's last command. It outlasts a context, but not the
+// history of its doubt or its held block, since those say nothing of another.
 type search struct {
 	// last is that command's index.
 	last  uint64
@@ -76,26 +80,29 @@ func (s *Subscription) awaited() uint64 {
 func (s *Subscription) admit(block *stream.Signed) error {
 	admitted, err := s.at.Admits(block.Epoch, block.Branch)
 	if err == nil && !admitted && s.at.Index > 1 { // the node is past the subscriber's epoch, and this history never was in it
-		return &doubt{EpochError: EpochError{Was: s.at.Epoch, Epoch: block.EpochNumber(), FirstIndex: 1}}
+		return &doubt{EpochError{Was: s.at.Epoch, Epoch: block.EpochNumber(), FirstIndex: 1}, lineageOf(block)}
 	}
 	return err
 }
 
 // finishSearch gives the position the epoch that its last command has now, or returns what to undo.
+// It returns neither a block nor an error if the cursor is to be asked again.
 func (s *Subscription) finishSearch(ctx context.Context) (held *stream.Signed, err error) {
-	q, source := s.search, s.beside
+	q, source, in := s.search, s.beside, s.search.lineage()
 	if s.bridge.spans(q.last) {
-		source = s.bridge
+		source, in = s.bridge, lineage{} // An archive may be of another history than the node, and makes nobody wait.
 	}
-	found, err := q.find(ctx, source)
-	gone := isGone(err) || errors.Is(err, ErrEnd)
-	if err != nil && !gone {
+	found, err := q.find(ctx, source, in)
+	gone, overtaken := isGone(err) || errors.Is(err, ErrEnd), errors.Is(err, errOvertaken)
+	if err != nil && !gone && !overtaken {
 		return nil, err
 	}
 	defer q.close()
 	s.search = nil
 	proved := found != nil && found.Lease.Trail == q.proof.Trail
 	switch {
+	case overtaken:
+		return nil, nil
 	case q.doubt == nil && (proved || gone):
 	case q.doubt == nil && isMiscopied(q.proof, found.Header):
 		return nil, ErrBadProof
@@ -110,14 +117,21 @@ func (s *Subscription) finishSearch(ctx context.Context) (held *stream.Signed, e
 	return q.held, nil
 }
 
+func (q *search) lineage() lineage {
+	if q.held != nil {
+		return lineageOf(q.held)
+	}
+	return q.doubt.lineage
+}
+
 // find returns the block that holds the last command's index, or nil if the history has gone on without it.
-func (q *search) find(ctx context.Context, source Source) (_ *stream.Signed, err error) {
+func (q *search) find(ctx context.Context, source Source, in lineage) (_ *stream.Signed, err error) {
 	if q.held != nil && Holds(q.held.Header, q.last) {
 		return q.held, nil
 	}
 	from := q.last
 	if q.held == nil { // the history may end sooner, which only its newest blocks can show
-		from = min(from, max(q.doubt.FirstIndex, q.doubt.newestFork))
+		from = min(from, max(q.doubt.FirstIndex, q.doubt.newestFork()))
 	}
 	for {
 		if q.witness == nil {
@@ -125,7 +139,7 @@ func (q *search) find(ctx context.Context, source Source) (_ *stream.Signed, err
 				return nil, err
 			}
 		}
-		q.witness.at = Position{Index: q.witness.at.Index} // it takes any history
+		q.witness.at = in.position(q.witness.at.Index)
 		run, err := q.witness.next(ctx)
 		if trimmed, is := errors.AsType[*TrimmedError](err); is && trimmed.Oldest <= q.last {
 			q.close()
@@ -133,6 +147,8 @@ func (q *search) find(ctx context.Context, source Source) (_ *stream.Signed, err
 			continue
 		}
 		switch {
+		case isA[*EpochError](err), err == nil && in.precedes(lineageOf(run.Signed)):
+			return nil, errOvertaken
 		case err != nil:
 			return nil, err
 		case Holds(run.Header, q.last):

@@ -64,7 +64,15 @@ type EpochError struct {
 
 func (e *EpochError) Error() string {
 	return fmt.Sprintf("the cluster was restored from a backup, put back from copies or formatted again (epoch %d, was %d): commands from index %d on may differ; "+
-		"undo their effects and subscribe again from there", e.Epoch, e.Was, e.FirstIndex)
+		"undo their effects and subscribe again from there, with epoch %d and no proof", e.Epoch, e.Was, e.FirstIndex, e.KeptEpoch())
+}
+
+// KeptEpoch returns that of the position at FirstIndex, or 0 if no command comes before it.
+func (e *EpochError) KeptEpoch() uint64 {
+	if e.FirstIndex <= 1 {
+		return 0
+	}
+	return e.Was
 }
 
 // Cursor is one reader's view of the stream. It is not safe for concurrent use.

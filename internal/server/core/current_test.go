@@ -6,11 +6,15 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"tidewater.example/tidewater"
+	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/rigs/virtual"
+	"tidewater.example/tidewater/internal/server/core/coretest"
 	"tidewater.example/tidewater/replica"
 )
 
@@ -114,4 +118,64 @@ func TestSyncPassesNoStateThatIsAheadOfTheLog(t *testing.T) {
 			}
 		})
 	}
+}
+
+// switchedSource lets a replica that reads at one node take its read indexes from another.
+type switchedSource struct {
+	atomic.Pointer[tidewater.Reader]
+}
+
+func (s *switchedSource) FromSnapshot(restore tidewater.RestoreFunc) tidewater.Reader {
+	return s.Load().FromSnapshot(restore)
+}
+
+func TestSyncPassesNoStateThatTakesUndoneCommandsMeanwhile(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		var line virtual.Gate
+		c := newCluster(t, 1)
+		c.advance()
+		copied := c.disks[0].Snapshot(dataDir)
+		slow, err := tidewater.NewSubscriber(tidewater.SubscriberConfig{
+			Credentials: c.authority.File(identity.Client, "app"), Addresses: c.addresses,
+		}, coretest.SubscriberOn(cutNetwork{c.net, true, &line}))
+		c.must(err)
+		defer func() { c.must(slow.Close()) }()
+		var source switchedSource
+		source.Store(&slow.Reader)
+		r, err := replica.Start(new(lastCommand), replica.Config{Source: &source})
+		c.must(err)
+		defer r.Close()
+		c.must(r.Sync(c.ctx))
+
+		line.Shut()
+		undone := c.advance()
+		c.stop(0)
+		source.Store(&c.subscriber(c.addresses[0]).Reader)
+		ctx, cancel := context.WithTimeout(c.ctx, 30*time.Second)
+		defer cancel()
+		synced := make(chan error, 1)
+		go func() { synced <- r.Sync(ctx) }()
+		synctest.Wait()
+		line.Open()
+		c.must(r.Await(ctx, func(p replica.Progress) bool { return p.Next.Index == undone.Index }))
+		line.Shut()
+		defer line.Open()
+
+		c.blackout(copied)
+		if <-synced == nil {
+			t.Error("a state with an undone command passed for current")
+		}
+	})
+}
+
+func TestSyncPassesAStateThatHasNoCommandSinceABlackout(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1)
+		c.advance()
+		c.blackout()
+		r, err := replica.Start(new(lastCommand), replica.Config{Source: c.startDepot("depot", "")})
+		c.must(err)
+		defer r.Close()
+		c.must(r.Sync(c.ctx))
+	})
 }

@@ -1,10 +1,13 @@
 package core_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
+	"tidewater.example/tidewater"
 	"tidewater.example/tidewater/internal/rigs/virtual"
+	"tidewater.example/tidewater/internal/storage/vfs/faultfs"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -30,4 +33,33 @@ func TestACoreServesNothingUntilOthersHaveConfirmedItsHistory(t *testing.T) {
 			c.check(2, 1)
 		})
 	}
+}
+
+func TestAReaderThatHasUndoneHearsOfARestoreThatGoesFurtherBack(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1)
+		c.advance()
+		early := c.backUp()
+		c.advance()
+		late := c.backUp()
+		at := c.advance()
+		for i, backup := range []faultfs.Snapshot{late, early} {
+			c.stop(0)
+			c.restore(backup, 0)
+			c.awaitReady(0)
+			for range 3 {
+				_, err := c.dial().Submit(c.ctx, []byte("new"))
+				c.must(err)
+			}
+			reader := c.subscriber(c.addresses[0]).Reader
+			_, err := c.first(reader, at)
+			undo, told := errors.AsType[*tidewater.EpochError](err)
+			if !told || undo.FirstIndex != uint64(3-i) {
+				t.Fatalf("after restore %d the reader gets %v", i+1, err)
+			}
+			at = tidewater.Position{Index: undo.FirstIndex, Epoch: undo.KeptEpoch()}
+			_, err = c.first(reader, at)
+			c.must(err)
+		}
+	})
 }
