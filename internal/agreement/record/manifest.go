@@ -112,10 +112,53 @@ type History struct {
 	Epoch    stream.Epoch
 	// Signer is the core's certificate, in DER.
 	Signer, Signature string
+	// Appeal is zero as a rule. It is no part of the History's own encoding.
+	Appeal Appeal
 }
 
-// ID returns the history's place among the others.
+// Appeal is the signer's word that its history goes on in the place of a later one, which runs nowhere.
+type Appeal struct {
+	// Over is that one, and Round counts the appeals that its place has had.
+	Over      HistoryID
+	Round     uint64
+	Signature string
+}
+
+// Statement returns what the core signs, after the statement of its History.
+func (a Appeal) Statement() []byte {
+	return codec.AppendUint(codec.AppendUint(codec.AppendUint(nil, a.Over.Rank), a.Over.Epoch), a.Round)
+}
+
+// Append appends the statement, and the signature as bytes.
+func (a Appeal) Append(b []byte) []byte {
+	return codec.AppendBytes(append(b, a.Statement()...), a.Signature)
+}
+
+// ReadAppeal reads what Appeal.Append wrote.
+func ReadAppeal(r *codec.Reader) Appeal {
+	return Appeal{Over: HistoryID{Rank: r.Uint(), Epoch: r.Uint()}, Round: r.Uint(), Signature: string(r.Bytes())}
+}
+
+// ID names the history.
 func (h History) ID() HistoryID { return HistoryID{h.Manifest.Rank, h.Epoch.Number} }
+
+// Place returns its place among the others.
+func (h History) Place() HistoryID { return cmp.Or(h.Appeal.Over, h.ID()) }
+
+// After reports whether h is a later word than another.
+func (h History) After(other History) bool {
+	switch {
+	case h.Place() != other.Place():
+		return h.Place().After(other.Place())
+	case h.Appeal.Round != other.Appeal.Round:
+		return h.Appeal.Round > other.Appeal.Round
+	default:
+		return h.ID().After(other.ID())
+	}
+}
+
+// Replaces reports whether by this word a history must not go on.
+func (h History) Replaces(id HistoryID) bool { return id != h.ID() && !id.After(h.Place()) }
 
 // Statement returns what the core signs: the manifest, and the epoch.
 func (h History) Statement() []byte { return h.Epoch.Append(h.Manifest.Append(nil)) }

@@ -17,6 +17,7 @@ const (
 	revocationBlock  = "TIDEWATER REVOCATION"
 	manifestBlock    = "TIDEWATER MANIFEST"
 	historyBlock     = "TIDEWATER HISTORY"
+	appealBlock      = "TIDEWATER APPEAL"
 )
 
 var byteOrderMark = []byte("\ufeff")

@@ -240,7 +240,7 @@ func (f *founder) authorize(ctx context.Context, waiting []historyAnswer, early 
 			}
 		}
 	}
-	wanted.Rank = max(wanted.Rank, f.client.Credentials.History().Manifest.Rank)
+	wanted.Rank = max(wanted.Rank, f.client.Credentials.History().Place().Rank)
 	for place, hint := range wanted.Cores {
 		wanted.Cores[place].Address = f.addressOf(hint)
 		wanted.Moved = wanted.Moved || wanted.Cores[place] != hint

@@ -6,12 +6,14 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"log/slog"
 
 	"connectrpc.com/connect"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
 	"tidewater.example/tidewater/internal/agreement/record"
+	"tidewater.example/tidewater/internal/base/wake"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/server/rpc"
 )
@@ -39,15 +41,37 @@ func (c *Core) hearHistory() {
 
 // tellHistory spreads the word that a charter's manifest counts, or the word that has ended it.
 func (c *Core) tellHistory(charter record.Charter) {
+	var appeal record.Appeal
+	if latest := c.node.Credentials().History(); latest.ID() == charter.ID() {
+		appeal = latest.Appeal
+	}
+	c.tellAppeal(charter, appeal)
+}
+
+// tellAppeal is tellHistory with an appeal, unless that is zero.
+func (c *Core) tellAppeal(charter record.Charter, appeal record.Appeal) {
 	history, err := charter.Successor, error(nil)
 	if charter.Stage == record.Founded && !charter.Ended {
-		history, err = c.node.Credentials().SignHistory(charter.Manifest, charter.Epoch)
+		history, err = c.node.Credentials().SignAppeal(charter.Manifest, charter.Epoch, appeal)
 	}
 	if err == nil {
 		err = c.node.LearnHistory(identity.HistoryPEM(history))
 	}
 	if err != nil {
 		c.node.Logger().Error("cannot tell other nodes which history counts", "error", err)
+	}
+}
+
+// settleDisputes signs an appeal whenever one is due.
+func (c *Core) settleDisputes(ctx context.Context) {
+	for wake.After(ctx, houseEvery) == nil {
+		c.mu.Lock()
+		appeal, due := c.machine.Appeal()
+		c.mu.Unlock()
+		if due {
+			c.announce(slog.LevelWarn, "no core holds the later history that a node has told of, so this one goes on")
+			c.tellAppeal(c.log.Charter(), appeal)
+		}
 	}
 }
 

@@ -1,0 +1,56 @@
+package paxos
+
+// A later history ends a core only if the authority can have meant it to. Twice it cannot:
+//
+//   - A format under the first manifest meets the founders, and knows nothing of cores that were added.
+//   - A program from before format 5 founds without a rank, so what it founds after a signed restore ranks below that.
+//
+// Either history may then be the one that is wanted. So the core takes no part in agreement, but gives up nothing.
+// The other history has run on cores of its own list. Once each of those has said since that it is empty, or in this
+// history, the other runs nowhere. The core then appeals: it signs that its history takes the other's place, and that
+// word spreads and counts like any later one.
+
+import (
+	"tidewater.example/tidewater/internal/agreement/facts"
+	"tidewater.example/tidewater/internal/agreement/record"
+	"tidewater.example/tidewater/internal/stream"
+)
+
+// mayDispute reports whether the latest word does not end a history that it replaces, which has a list of cores.
+func (n *Node) mayDispute(id record.HistoryID, list *facts.Cores) bool {
+	place := n.founding.latest.Place()
+	if id.Rank == 0 {
+		return id.Epoch > max(place.Epoch, n.founding.latest.Epoch.Number)
+	}
+	founders, seated := rolesOf(&n.members.founders), rolesOf(list).members()
+	added := seated.Where(func(c record.Core) bool { return list.Seats[c].Ticket != 0 })
+	seesFounders := (seated &^ added).Len() >= founders.majority()
+	return id.Rank == record.FirstRank && place.Rank == record.FirstRank && added != 0 && seesFounders
+}
+
+// Disputed reports whether the core waits to see if its history goes on, or a later one.
+func (n *Node) Disputed() bool {
+	return n.founded() && !n.Ended() && n.founding.latest.Replaces(n.founding.charter.ID())
+}
+
+// Rivals returns, for a core that is Disputed, the others that may hold the later history.
+func (n *Node) Rivals() Set {
+	f := &n.founding
+	return n.view.Others().Where(func(c record.Core) bool {
+		p := &n.view.Peers[c]
+		switch {
+		case p.Run == 0:
+			return true
+		case f.charters[c].Stage == record.Blank: // It echoes nothing, so what was under way must have had time to come.
+			return n.gossip.links[c].heardAt-stream.Promise < f.latestAt
+		default:
+			return n.me.Opinion.Gone.Has(c) || p.Echo[n.view.Self] <= f.latestAt
+		}
+	})
+}
+
+// Appeal returns the one that would end a dispute, if this core may sign it now.
+func (n *Node) Appeal() (_ record.Appeal, due bool) {
+	latest := &n.founding.latest
+	return record.Appeal{Over: latest.Place(), Round: latest.Appeal.Round + 1}, n.Disputed() && n.Seated() && n.Rivals() == 0
+}

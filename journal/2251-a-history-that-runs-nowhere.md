@@ -1,0 +1,34 @@
+# A history that runs nowhere (H25)
+
+**Found** by independent tests of the operator's tools, by models.
+
+- A cluster had grown from one core to three. Its founder was formatted by mistake while the others were down. They returned,
+  and stopped for good.
+- An operator restored, went back to v0.3.0, and later upgraded again. A receiver still had that restore's word, and stopped all cores.
+
+**Cause.** Any later word ended a core. But in neither case had the authority signed anything against the history that it ended.
+
+**Fix.** In these two cases a core *disputes* the word (`paxos/dispute.go`). It takes no part in agreement and serves nobody, but stores
+no end. Once every core of its list has said since that it is empty or in this history, it signs an *appeal*: its history takes
+the other's place in the order. That spreads like any history, so receivers and clients come back by themselves. A manifest that
+is signed later is above both.
+
+**Weighed.**
+
+| option | why not |
+| --- | --- |
+| Rank a grown history above a format | Two forgotten cores of a wiped trial would end the real cluster |
+| Ignore the word | Both histories would acknowledge commands, which is L1. Receivers would stay with the dead one |
+| Compare epochs if one rank is 0 | The order gets cycles, and nothing tells the receivers |
+| Have the operator sign again | It needs the authority for an upgrade, and nobody would know why |
+
+An appeal is a new kind of PEM block, which v0.4.0 skips, so it needs no format. A receiver of v0.4.0 stays with the dead history until it is upgraded.
+
+**Wrong guess.** That an empty core's status could be dated by its echo, as a peer's is. It drops the statuses of an epoch that it has not joined, so it
+echoes nothing. It now counts once it is still heard 2 s after the word.
+
+**Tests.** `core/dispute_test.go`, and `TestAnAppealTakesACoreAndYieldsToALaterHistory`. The marked test wanted the added cores ready beside the
+formatted founder, which would be two live histories. Its successor wants them to wait, and then to serve every command.
+
+**Cost.** Commits pause from such a word until all cores have answered. A dispute is not stored, so a restarted core goes on until it is told again;
+the founder tells it at the first connection. The second case goes by the epochs' clocks.
