@@ -1,7 +1,6 @@
 package main
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -9,7 +8,6 @@ import (
 
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/rigs/devcluster"
-	"tidewater.example/tidewater/internal/rigs/knownbug"
 	"tidewater.example/tidewater/internal/rigs/process/processtest"
 	"tidewater.example/tidewater/internal/storage/store"
 )
@@ -85,9 +83,21 @@ func TestRestoreSignsNothingUnaskedWhileMostCoresAreSilent(t *testing.T) {
 	}
 	o := finish(t, program(t, "restore", "--from", s.backup, "--data-dir", t.TempDir(), "--authority", s.Dir,
 		"--credentials", devcluster.CredentialsFile(s.Dir, s.Nodes[0].Name)), "")
-	var failure error
-	if o.status == 0 && strings.Contains(o.stdout, "signed    by the authority") {
-		failure = errors.New("restore has signed unasked, though two cores of three may go on")
+	if strings.Contains(o.stdout, "signed    by the authority") || !strings.Contains(o.stdout, foundNext) {
+		t.Errorf("two cores of three may go on, and restore says %+v", o)
 	}
-	knownbug.Always(t, "Cores that never hear of a restore go on with the old history", failure)
+}
+
+func TestNothingIsSignedUnaskedWhileAnAddedCoreIsNotAccountedFor(t *testing.T) {
+	s := newSite(t)
+	added := s.receiver.Address()
+	s.kill(3)
+	succeeds(t, "", "cores", "add", "--dir", s.Dir, "core-4", added)
+	s.restore(0, 1, 2)
+	fails(t, "core-4", "", "found", "--dir", s.Dir, "--timeout", "10s")
+	for i := range 3 {
+		s.kill(i)
+	}
+	contains(t, "a restore that finds every core stopped", succeeds(t, "", "restore", "--from", s.backup, "--data-dir", t.TempDir(),
+		"--cores", added, "--credentials", devcluster.CredentialsFile(s.Dir, s.Nodes[0].Name)), "signed    by the authority")
 }

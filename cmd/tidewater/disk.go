@@ -143,7 +143,7 @@ func (c *formatCommand) Run() error {
 		parent = stream.FirstEpoch
 	}
 	format := func() error { return store.FormatAfter(vfs.OS{}, c.DataDir, id, parent) }
-	if err := draftSigned(c.Authority, id.Cluster, c.DataDir, format); err != nil {
+	if err := draftSigned(c.Authority, id.Cluster, c.DataDir, format, nil); err != nil {
 		return err
 	}
 	fmt.Printf("made the log of %s in %s\n", credentials.Self().Name, c.DataDir)

@@ -104,7 +104,8 @@ func openAuthorityOf(dir, cluster string) (*admin.Folder, error) {
 
 // draftSigned drafts a log in dataDir. Unless authority is "", it then does for that folder what "tidewater found"
 // does for a running core. It opens the authority first, so that a wrong one leaves no log behind.
-func draftSigned(authority, cluster, dataDir string, draft func() error) error {
+// whyNot, unless nil, may give a reason to leave the signature to that command.
+func draftSigned(authority, cluster, dataDir string, draft func() error, whyNot func(*admin.Folder) (string, error)) error {
 	if authority == "" {
 		return draft()
 	}
@@ -117,6 +118,15 @@ func draftSigned(authority, cluster, dataDir string, draft func() error) error {
 	}
 	if err := revocation.Copy(authority, dataDir); err != nil {
 		return err
+	}
+	if whyNot != nil {
+		reason, err := whyNot(folder)
+		if reason != "" {
+			fmt.Printf("unsigned  %s; they could go on with the old history\n%s\n", reason, foundNext)
+		}
+		if reason != "" || err != nil {
+			return err
+		}
 	}
 	err = store.Authorize(vfs.OS{}, dataDir, func(origin record.Origin) (record.Manifest, error) {
 		return folder.SignNext(record.Manifest{Origin: origin})

@@ -182,14 +182,21 @@ func (f *founder) unreachable() (addresses []string) {
 }
 
 // silentMajority returns the unreachable addresses, if cores there could go on with an earlier history by themselves.
-// One that the manifest lacks shows that their list has changed since the backup, so any number could.
-func (f *founder) silentMajority(wanted record.Manifest) []string {
+// One that the manifest lacks shows that their list has changed since the backup, so any number could. Without such
+// an address, it adds the names of the cores that the authority has added since, and that have not answered.
+func (f *founder) silentMajority(wanted record.Manifest) ([]string, error) {
 	silent, listed := f.unreachable(), wanted.Addresses()
-	unlisted := func(address string) bool { return !slices.Contains(listed, address) }
-	if len(silent) > len(listed)/2 || slices.ContainsFunc(silent, unlisted) {
-		return silent
+	if slices.ContainsFunc(silent, func(address string) bool { return !slices.Contains(listed, address) }) {
+		return silent, nil
 	}
-	return nil
+	unasked, err := f.folder.addedCores(func(name string) bool {
+		return slices.ContainsFunc(wanted.Cores[:], func(hint record.Hint) bool { return hint.Name == name }) ||
+			slices.ContainsFunc(f.answers, func(a historyAnswer) bool { return a.GetName() == name })
+	})
+	if len(silent) > len(listed)/2 || len(unasked) > 0 {
+		return append(silent, unasked...), err
+	}
+	return nil, err
 }
 
 // renew hands the renewals, which a backup lacks, to each core that has turned up. Its own file may have expired.
@@ -245,7 +252,11 @@ func (f *founder) authorize(ctx context.Context, waiting []historyAnswer, early 
 		wanted.Cores[place].Address = f.addressOf(hint)
 		wanted.Moved = wanted.Moved || wanted.Cores[place] != hint
 	}
-	if serving, silent := f.serving(), f.silentMajority(wanted); len(serving)+len(silent) > 0 && f.firstRank == 0 {
+	silent, err := f.silentMajority(wanted)
+	if err != nil {
+		return err
+	}
+	if serving := f.serving(); len(serving)+len(silent) > 0 && f.firstRank == 0 {
 		if len(serving) == 0 && early {
 			return nil
 		}

@@ -71,12 +71,17 @@ func (f *Folder) LeaveIssued(dataDir string) error {
 	return fleet.LeaveRoster(dataDir, issued)
 }
 
-// receivers returns the names of those whose credentials are neither revoked nor expired. Renew reports a damaged file.
+// receivers returns the names of those whose credentials are neither revoked nor expired.
 func (f *Folder) receivers() ([]string, error) {
+	return f.holders(func(c identity.Certificate) bool { return c.Role == identity.Receiver && !c.Expired() })
+}
+
+// holders returns the names of some of those whose credentials are not revoked. Renew reports a damaged file.
+func (f *Folder) holders(wanted func(identity.Certificate) bool) ([]string, error) {
 	names, _ := f.names() // A folder that was rebuilt may have no credentials.
 	revoked, err := f.Revoked(names)
 	return slices.DeleteFunc(names, func(name string) bool {
 		_, c, err := f.certificate(name)
-		return err != nil || c.Role != identity.Receiver || c.Expired() || revoked[name]
+		return err != nil || !wanted(c) || revoked[name]
 	}), err
 }

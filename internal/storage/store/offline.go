@@ -60,6 +60,8 @@ type Report struct {
 	Lost error
 	// Doubt says why a backup or a restore may lack acknowledged commands, although nothing is known to be damaged.
 	Doubt error
+	// Cores is the list at End, or zero if it has never changed.
+	Cores facts.Cores
 	// Snapshots are those that count, and BadSnapshot says why one cannot be used.
 	Snapshots   []facts.Snapshot
 	BadSnapshot error

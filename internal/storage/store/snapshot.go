@@ -216,7 +216,7 @@ func (l *Log) snapshots() ([]facts.Snapshot, facts.State, error) {
 // verifySnapshots reports on the snapshots and the trims of a log that was loaded, and returns what is wrong with the snapshots.
 func (l *Log) verifySnapshots(r *Report) error {
 	all, state, err := l.snapshots()
-	r.Snapshots = all
+	r.Snapshots, r.Cores = all, state.Cores
 	if state.LackedBefore > 0 {
 		r.TrimPoint = state.TrimPoint()
 	}
