@@ -43,8 +43,8 @@ type mark struct {
 	mu   sync.Mutex // Guards the fields below.
 	file vfs.File   // Nil unless the mark is being kept.
 	at   position
-	// spared says that the file is that of the log which a draft is to replace, and is left alone. A draft
-	// has no part in any history, so it disproves nothing, and its restore can be given up.
+	// spared says that the file is that of the log which a draft or an empty one is to replace, and is left alone.
+	// Those have no part in any history yet, so they disprove nothing, and a restore can be given up.
 	spared bool
 }
 
@@ -143,7 +143,7 @@ func (m *mark) remove() error {
 	return errors.Join(ignoreMissing(m.fs.Remove(m.path)), closeFile(&m.file))
 }
 
-// removeSpared is for a log that is about to be more than a draft.
+// removeSpared is for a log that is about to join a history.
 func (m *mark) removeSpared() error {
 	m.mu.Lock()
 	defer m.mu.Unlock()

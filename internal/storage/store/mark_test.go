@@ -1,11 +1,9 @@
 package store_test
 
 import (
-	"errors"
 	"testing"
 
 	"tidewater.example/tidewater/internal/agreement/record"
-	"tidewater.example/tidewater/internal/rigs/knownbug"
 	"tidewater.example/tidewater/internal/storage/restore/restoretest"
 )
 
@@ -32,15 +30,20 @@ func TestARestoredLogDisprovesTheEarlierOneOnlyOnceItIsPledged(t *testing.T) {
 }
 
 func TestAnEmptyLogThatJoinsNothingLeavesTheEarlierOneSure(t *testing.T) {
-	r := newFoundedRig(t)
-	r.must(r.log.Close())
-	r.config.Dir = "/empty"
-	r.open()
-	r.must(r.log.Close())
-	r.config.Dir = "/data"
-	var failure error
-	if !r.open().Sure {
-		failure = errors.New("its mark is gone")
+	for _, joins := range []bool{false, true} {
+		r := newFoundedRig(t)
+		charter := r.log.Charter()
+		r.must(r.log.Close())
+		r.config.Dir = "/empty"
+		r.open()
+		r.must(r.log.Append([]record.Record{record.Sure(false)}))
+		if joins {
+			r.must(r.log.SetCharter(charter))
+		}
+		r.must(r.log.Close())
+		r.config.Dir = "/data"
+		if sure := r.open().Sure; sure == joins {
+			t.Errorf("that the empty log has joined is %v, and so is that the earlier one is sure", joins)
+		}
 	}
-	knownbug.Always(t, "A core that was started empty cannot vote at once when its folder is put back", failure)
 }

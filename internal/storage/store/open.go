@@ -96,7 +96,7 @@ func (l *Log) open(id Identity, markDir string) (state record.State, err error) 
 	}
 	marked, sure := l.mark.read()
 	if !sure {
-		marked, l.mark.spared = position{}, l.meta.charter.Stage == record.Drafted
+		marked, l.mark.spared = position{}, l.meta.charter.Stage < record.Pledged
 	}
 	if l.meta.version >= formatVersion { // A conversion changes the folder.
 		l.names.atStart, err = l.fs.List(l.dir)

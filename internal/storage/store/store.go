@@ -236,7 +236,7 @@ func (l *Log) Charter() record.Charter { return l.currentMeta().charter }
 func (l *Log) SetCharter(charter record.Charter) error {
 	l.metaMu.Lock()
 	defer l.metaMu.Unlock()
-	if charter.Stage != record.Drafted {
+	if charter.Stage >= record.Pledged {
 		if err := l.mark.removeSpared(); err != nil {
 			return err
 		}
