@@ -167,6 +167,7 @@ func Start(ctx context.Context, config Config) (_ *Core, err error) {
 		return nil, err
 	}
 	disk.End()
+	_ = c.log.NoteReach() // noteReach tries again, and warns. Only a running core can free a full disk.
 	c.enforceRevocations(c.seq.Docket().State.Revoked)
 	if damage := c.log.Damage(); damage != nil {
 		c.node.Logger().Warn("part of the log is damaged, and will be fetched from the other cores", "error", damage)

@@ -1,16 +1,17 @@
 package restore_test
 
 import (
-	"fmt"
+	"errors"
 	"path"
 	"slices"
 	"testing"
 	"time"
 
-	"tidewater.example/tidewater/internal/rigs/knownbug"
+	"tidewater.example/tidewater/internal/agreement/record"
 	"tidewater.example/tidewater/internal/storage/restore"
 	"tidewater.example/tidewater/internal/storage/restore/restoretest"
 	"tidewater.example/tidewater/internal/storage/store"
+	"tidewater.example/tidewater/internal/storage/vfs/faultfs"
 )
 
 func (r *rig) lastSegment() string { return slices.Max(r.files("/data", ".log")) }
@@ -81,20 +82,53 @@ func TestARestoreToATimeThatNoSourceReachesTakesConsent(t *testing.T) {
 }
 
 func TestACutBetweenFramesAfterTheLastNoteTakesConsent(t *testing.T) {
+	for text, crash := range map[string]func(*faultfs.Memory){
+		"ends before its core's last write": (*faultfs.Memory).Kill,
+		"its core":                          (*faultfs.Memory).PowerCut,
+	} {
+		r := newRig(t)
+		r.grow(1)
+		r.must(r.log.NoteReach())
+		name := path.Base(r.lastSegment())
+		noted := len(r.fs.Snapshot("/data")[name])
+		r.grow(1)
+		crash(r.fs)
+		files := r.fs.Snapshot("/data")
+		files[name] = files[name][:noted]
+		r.fs.Replace("/data", files)
+		r.refuses(text, whole, "/data")
+
+		r.start()
+		r.must(errors.Join(r.log.NoteReach(), r.log.Close()))
+		r.refuses("has not recovered since", whole, "/data")
+	}
+}
+
+func TestAnIntactDiskTakesConsentOnlyFromAPowerCutUntilItsCoreIsSure(t *testing.T) {
 	r := newRig(t)
-	r.grow(1)
-	r.must(r.log.NoteReach())
-	name := path.Base(r.lastSegment())
-	noted := len(r.fs.Snapshot("/data")[name])
-	r.grow(1)
+	run := func() {
+		r.must(r.log.NoteReach())
+		r.grow(1)
+	}
+	run()
+	r.fs.Kill()
+	r.restores(1, 3, whole, "/data")
+
+	r.start()
+	run()
+	r.must(r.log.Close())
 	r.fs.PowerCut()
 	r.restores(1, 6, whole, "/data")
-	files := r.fs.Snapshot("/data")
-	files[name] = files[name][:noted]
-	r.fs.Replace("/cut", files)
-	var failure error
-	if report, err := r.restore(whole, restore.Refuse, "/cut"); err == nil && report.Last.NextIndex() <= 6 {
-		failure = fmt.Errorf("the restore ends at index %d of 6, unasked", report.Last.NextIndex()-1)
-	}
-	knownbug.Always(t, "A last disk that has lost its last second is restored without a question", failure)
+
+	r.start()
+	run()
+	r.must(r.log.NoteReach())
+	r.fs.PowerCut()
+	r.refuses("has not recovered since", whole, "/data")
+
+	r.start()
+	run()
+	r.must(r.log.Append([]record.Record{record.Sure(true)}))
+	r.fs.Kill()
+	r.restores(1, 12, whole, "/data")
 }

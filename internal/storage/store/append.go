@@ -192,7 +192,13 @@ func (l *Log) append(records []record.Record) error {
 	if err := l.flush(); err != nil || !sure {
 		return err
 	}
-	return l.mark.keep(l.w.synced)
+	return errors.Join(l.mark.keep(l.w.synced), l.reached.advance(l.w.synced, true))
+}
+
+// noteSynced moves the mark and the note to the end of what is synced.
+func (l *Log) noteSynced() error {
+	kept, err := l.mark.advance(l.w.synced)
+	return errors.Join(err, l.reached.advance(l.w.synced, kept))
 }
 
 func (l *Log) makeRoom() error {
@@ -279,7 +285,7 @@ func (l *Log) flush() error {
 	}
 	w.synced.end = w.frame.end
 	w.frame.reset(w.synced.end)
-	if err := l.mark.advance(w.synced); err != nil {
+	if err := l.noteSynced(); err != nil {
 		return err
 	}
 	l.mu.Lock()
@@ -382,7 +388,7 @@ func (l *Log) rollAfter(opens opening, repeated []stream.Block) error {
 	w.rollAt = s.bytes + max(l.segmentBytes, s.bytes) + l.segmentBytes/32*int64(l.currentMeta().identity.Core)
 	w.frame.reset(s.bytes)
 	l.nextSegment++
-	if err := errors.Join(err, l.mark.advance(w.synced)); err != nil {
+	if err := errors.Join(err, l.noteSynced()); err != nil {
 		return err
 	}
 	return l.adopt(s, opens)

@@ -106,13 +106,13 @@ func (m *mark) create() error {
 	return errors.Join(err, closeFile(&file))
 }
 
-func (m *mark) advance(at position) error {
+func (m *mark) advance(at position) (kept bool, _ error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.at = at; m.file == nil {
-		return nil
+		return false, nil
 	}
-	return m.file.WriteAt(0, m.encode(at))
+	return true, m.file.WriteAt(0, m.encode(at))
 }
 
 // RenewMark makes the mark again if somebody has deleted it, as cleaners of

@@ -109,6 +109,7 @@ func (l *Log) open(id Identity, markDir string) (state record.State, err error) 
 	if err != nil {
 		return state, err
 	}
+	l.loadReached()
 	end := l.end
 	if err := l.rewind(); err != nil {
 		return state, err

@@ -1,61 +1,135 @@
 package store
 
-// A log whose last segment is gone, or was cut between two frames, looks whole. The mark would tell, but a reboot
-// removes that. So a core now and then notes in a file how far its log has come. The note only rises: a core that
-// starts on such a log leaves it as it is, until its peers have made up for the loss.
+// A log whose last segment is gone, or was cut between two frames, looks whole. The mark would tell, but that stays
+// with the machine, and a reboot removes it. So a core also notes in its folder how far its log has come.
+//
+// The note is written before Append returns, and synced only now and then. So it is exact during the same boot, and
+// after a stop. Otherwise nothing proves where the log ended, and a backup or a restore asks. A core that
+// starts on such a log, or on a short one, keeps that doubt until its peers have made it sure.
 
 import (
+	"errors"
 	"fmt"
+	"hash/fnv"
+	"io/fs"
 	"sync"
 
 	"tidewater.example/tidewater/internal/base/codec"
 	"tidewater.example/tidewater/internal/storage/vfs"
 )
 
-// reachedName holds: log id 8 | the last index 8 | checksum 4.
+// reachedName holds: log id 8 | the last index 8 | position 24 | boot 8 | doubted 1 | checksum 4.
 const reachedName = "reached"
+
+var (
+	errShort    = errors.New("the log ends before its core's last write: a segment is missing or cut short, or was copied too early")
+	errUnproven = errors.New("its core has crashed, and has not recovered since, so nothing proves that the disk has kept its last second")
+)
+
+// reachNote is what the file says. The zero one says nothing.
+type reachNote struct {
+	// index only rises.
+	logID, index uint64
+	at           position
+	// boot is a hash of the boot id while the core runs, and 0 once it has stopped.
+	boot    uint64
+	doubted bool
+	// spoiled stands for a file that cannot be read.
+	spoiled bool
+}
+
+func (n reachNote) encode() []byte {
+	b := n.at.append(codec.AppendFixed(codec.AppendFixed(nil, n.logID), n.index))
+	return sealed(codec.AppendBool(codec.AppendFixed(b, n.boot), n.doubted))
+}
 
 // reachedFile is that file, once this run has written it.
 type reachedFile struct {
-	mu    sync.Mutex // Guards the fields below, and is held while the file is written.
-	file  vfs.File
-	index uint64
+	syncing sync.Mutex // Held by all but advance. It comes before mu.
+	mu      sync.Mutex // Guards the fields below. It is held across no sync.
+	file    vfs.File
+	note    reachNote
+}
+
+// advance takes the end of what is synced, and whether the core is sure.
+func (r *reachedFile) advance(at position, sure bool) error {
+	return r.change(func(n *reachNote) { n.at, n.doubted = at, n.doubted && !sure })
+}
+
+func (r *reachedFile) change(step func(*reachNote)) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if step(&r.note); r.file == nil {
+		return nil
+	}
+	return r.file.WriteAt(0, r.note.encode())
 }
 
 func (r *reachedFile) close() error {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return closeFile(&r.file)
-}
-
-// NoteReach durably notes the log's last index, if that has risen. No Append waits for it.
-func (l *Log) NoteReach() error { return l.endIfFaulty(l.noteReach()) }
-
-func (l *Log) noteReach() (err error) {
-	r, logID, index := &l.reached, l.currentMeta().logID, l.Last().NextIndex()-1
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.file == nil && index > r.index {
-		r.index = l.readReached().of(logID)
-	}
-	if index <= r.index {
+	r.syncing.Lock()
+	defer r.syncing.Unlock()
+	if r.file == nil {
 		return nil
 	}
-	note := sealed(codec.AppendFixed(codec.AppendFixed(nil, logID), index))
-	write := func(file vfs.File) error { return file.WriteAt(0, note) }
-	if r.file == nil {
-		r.file, err = l.publish(reachedName, write)
-	} else if err = write(r.file); err == nil {
-		err = r.file.Sync()
-	}
-	if err == nil {
-		r.index = index
-	}
-	return err
+	return errors.Join(r.change(func(n *reachNote) { n.boot = 0 }), r.file.Sync(), closeFile(&r.file))
 }
 
-// reachNote is what the file says. The zero one says nothing.
-type reachNote struct{ logID, index uint64 }
+// NoteReach makes the note durable, if the log's last index has risen. No Append waits for it.
+// The first call must come before the core votes, and has every Append write the note.
+func (l *Log) NoteReach() error { return l.endIfFaulty(l.noteReach()) }
+
+func (l *Log) noteReach() error {
+	r, index := &l.reached, l.Last().NextIndex()-1
+	r.syncing.Lock()
+	defer r.syncing.Unlock()
+	var was reachNote
+	err := r.change(func(n *reachNote) { was, n.index = *n, max(n.index, index) })
+	switch {
+	case err != nil:
+		return err
+	case r.file == nil:
+		file, err := l.publish(reachedName, func(file vfs.File) error { return file.WriteAt(0, was.encode()) })
+		if err != nil {
+			return err
+		}
+		if err := r.change(func(*reachNote) { r.file = file }); err != nil {
+			return err
+		}
+	case index <= was.index:
+		return nil
+	}
+	return r.file.Sync()
+}
+
+// loadReached takes over the note of the last run. The log's segments are loaded.
+func (l *Log) loadReached() {
+	last := l.readReached()
+	l.reached.note = reachNote{logID: l.meta.logID, index: last.of(l.meta.logID), boot: l.boot(), doubted: l.doubtEnd(last) != nil}
+}
+
+// doubtEnd says why a note does not prove that a log which was loaded has all that its core has stored.
+// Without a note of that log, as from an earlier release, there is nothing to go by.
+func (l *Log) doubtEnd(n reachNote) error {
+	switch end := l.w.synced; {
+	case n.spoiled:
+		return fmt.Errorf("the file %s cannot be read, so nothing proves where its core's log ended", reachedName)
+	case n.logID != l.meta.logID:
+		return nil
+	case end.segment <= n.at.segment && !end.reaches(n.at):
+		return errShort
+	case n.doubted || n.boot != 0 && n.boot != l.boot():
+		return errUnproven
+	default:
+		return nil
+	}
+}
+
+func (f folder) boot() uint64 {
+	id, _ := f.fs.BootID() // No core runs where that fails.
+	hash := fnv.New64a()
+	_, _ = hash.Write([]byte(id)) // It never fails.
+	return hash.Sum64() | 1
+}
 
 // of returns an index that a log is known to have had.
 func (n reachNote) of(logID uint64) uint64 {
@@ -69,8 +143,11 @@ func (f folder) readReached() reachNote {
 	data, err := vfs.ReadFile(f.fs, f.path(reachedName))
 	r := unseal(data)
 	note := reachNote{logID: r.Fixed(), index: r.Fixed()}
+	if r.Len() > 0 {
+		note.at, note.boot, note.doubted = readPosition(r), r.Fixed(), r.Bool()
+	}
 	if err != nil || r.Close() != nil {
-		return reachNote{}
+		return reachNote{spoiled: !errors.Is(err, fs.ErrNotExist)}
 	}
 	return note
 }

@@ -109,7 +109,7 @@ func (v *View) load(options ViewOptions) (err error) {
 	}
 	v.Legacy, v.report.BadSnapshot = l.legacy, cmp.Or(commitErr, v.report.BadSnapshot)
 	if !l.meta.content.current {
-		v.Votes = l.w.votes()
+		v.Votes, v.report.Doubt = l.w.votes(), l.doubtEnd(l.ending.noted)
 		if v.report.Torn && !v.report.Backup {
 			v.report.Doubt = errTorn
 		}
