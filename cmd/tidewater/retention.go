@@ -17,7 +17,7 @@ import (
 type retentionFlags struct {
 	RetainSize         byteSize `help:"Delete the oldest commands beyond this size of log, such as 500GB. Give every core the same: the one that keeps most holds. Default: keep all." placeholder:"SIZE" env:"TIDEWATER_RETAIN_SIZE"`
 	RetainAge          age      `help:"Delete commands older than this, such as 2w, 3d or 12h. Default: keep all." placeholder:"AGE" env:"TIDEWATER_RETAIN_AGE"`
-	RetainPastSnapshot bool     `help:"Let those two delete even commands after the newest snapshot. New depots then cannot start until there is a newer one." env:"TIDEWATER_RETAIN_PAST_SNAPSHOT"`
+	RetainPastSnapshot bool     `help:"Let those two delete even commands that a subscription needs, or after the newest snapshot. New depots then cannot start until there is a newer one." env:"TIDEWATER_RETAIN_PAST_SNAPSHOT"`
 }
 
 // Validate is called by the parser.

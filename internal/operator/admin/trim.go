@@ -1,7 +1,9 @@
 package admin
 
 import (
+	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
@@ -92,4 +94,40 @@ func (n Node) silentlyBehind(index uint64) (names []string) {
 		}
 	}
 	return names
+}
+
+// FirstNeeded returns the first index that any of the expected subscriptions may need, and names some that do.
+// Those are as fleet.Subscriptions returns them. One whose place is not known needs all from the oldest index on,
+// and one that is known to be before that can no longer be helped.
+func (r Report) FirstNeeded(expected map[string][]string, oldest uint64) (first uint64, whom string) {
+	nodes := map[string]Node{}
+	for _, n := range r.Nodes {
+		nodes[identity.FoldName(n.Name)] = n
+	}
+	first = math.MaxUint64
+	var names []string
+	for node, subscriptions := range expected {
+		for _, name := range subscriptions {
+			next := cmp.Or(nodes[node].nextIndexOf(name), oldest)
+			if next < oldest || next > first {
+				continue
+			}
+			if next < first {
+				first, names = next, nil
+			}
+			names = append(names, Plain(node+"/"+name))
+		}
+	}
+	slices.Sort(names)
+	return first, someOf(names)
+}
+
+// nextIndexOf returns the first index that a subscription has not applied, by the node's latest word, or 0.
+func (n Node) nextIndexOf(subscription string) uint64 {
+	for _, p := range cmp.Or(n.Detail.NodeStatus, n.known.Last.GetStatus()).GetProgress() {
+		if p.GetName() == subscription && !p.GetGuest() {
+			return cmp.Or(p.GetUndoneFrom(), p.GetNextIndex())
+		}
+	}
+	return 0
 }

@@ -3,7 +3,6 @@ package core
 import (
 	"context"
 	"errors"
-	"math"
 	"time"
 
 	"tidewater.example/tidewater/internal/agreement/paxos"
@@ -19,16 +18,18 @@ const (
 	// Room for the next snapshot comes on top.
 	reserveBytes = 512 << 20
 	reserveFor   = 2 * stream.Promise
-	// burstMemory is the time in which the reserve that a burst called for fades to about a third.
-	burstMemory = 15 * stream.Promise
+	// burstMemory is how long the reserve stays that a burst called for, once that has made the disk low.
+	burstMemory = 2 * reserveFor
+	// A disk is tight with less than twice the reserve left, or than this share of the log's size.
+	tightShare = 10
 )
 
 // space is the state of the disk.
 type space struct {
-	// Submits are refused when free falls below reserve, and for as long as low is set.
+	// Submits are refused while free is below reserve, which is what low says.
 	used, free, reserve int64
-	// peak is the highest reserve of late.
-	peak    int64
+	// keptFor is how long the reserve has been that of an earlier burst.
+	keptFor time.Duration
 	low     bool
 	damaged uint64
 }
@@ -40,10 +41,20 @@ func (s *space) judge(last space, elapsed time.Duration, headroom int64) {
 		reserve = max(reserve, float64(s.used-last.used)*float64(reserveFor)/float64(elapsed))
 	}
 	s.reserve = int64(min(reserve, 8*reserveBytes)) + headroom
-	s.peak = max(s.reserve, int64(float64(last.peak)*math.Exp(-float64(elapsed)/float64(burstMemory))))
 	// Once low, it stays so when growth stops, until space is freed or the burst is forgotten.
 	// There may be nothing to free: a burst can make a disk low that retention is content with.
-	s.low = s.free < s.reserve || last.low && s.free <= last.free && s.free < s.peak
+	if last.low && s.free <= last.free && s.reserve < last.reserve && last.keptFor < burstMemory {
+		s.reserve, s.keptFor = last.reserve, last.keptFor+elapsed
+	}
+	s.low = s.free < s.reserve
+}
+
+// diskIsTight reports whether the disk will soon be low, unless the log gives up what it keeps beyond its retention.
+func (c *Core) diskIsTight() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	s := &c.standing.space
+	return s.free < max(2*s.reserve, s.used/tightShare)
 }
 
 // keepHouse looks after the disk: free space and the mark.

@@ -26,3 +26,15 @@ func TestABurstDoesNotLeaveADiskWithRoomLowForGood(t *testing.T) {
 		t.Errorf("with less than the reserve free, it is low for only %v", lasted)
 	}
 }
+
+func TestADiskIsLowOnlyBelowTheReserveThatItShowsAndNotForLongAfterAnyBurst(t *testing.T) {
+	const burst, free = 4 << 30, reserveBytes + 1
+	last := space{used: 1, free: free + burst}
+	for lasted := time.Duration(0); lasted < time.Minute; lasted += houseEvery {
+		disk := space{used: 1 + burst, free: free}
+		if disk.judge(last, houseEvery, 0); disk.low != (disk.free < disk.reserve) || disk.low && lasted > 10*time.Second {
+			t.Fatalf("%v after the burst, the disk is %+v", lasted, disk)
+		}
+		last = disk
+	}
+}

@@ -10,8 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"tidewater.example/tidewater"
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
-	"tidewater.example/tidewater/internal/rigs/knownbug"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/internal/server/core"
 	"tidewater.example/tidewater/internal/storage/store"
@@ -224,18 +224,40 @@ func TestARestoredClusterGoesByItsOwnRetentions(t *testing.T) {
 }
 
 func TestARetentionWaitsForANamedSubscriptionWithoutASnapshot(t *testing.T) {
-	var failure error
-	virtual.Test(t, func(t *testing.T) {
-		const needed = 3
-		c := newCluster(t, 3)
-		c.retainOnAll(store.Retention{Age: 2 * time.Second})
-		c.startDispatcher(c.readerAs("app", c.startDepot("depot", ""))).stuckAt.Store(needed)
-		time.Sleep(enrolment)
-		c.submitApart(c.dial(), 5)
-		time.Sleep(time.Minute)
-		if oldest := c.cores[0].Status().GetOldestIndex(); oldest > needed {
-			failure = fmt.Errorf("the log begins at index %d, and depot/dispatch has not applied %d", oldest, needed)
-		}
-	})
-	knownbug.Always(t, "A retention deletes what a named subscription without a snapshot still needs", failure)
+	const needed = 3
+	for name, release := range map[string]func(*cluster, *tidewater.Receiver, *dispatcher){
+		"until it catches up": func(_ *cluster, _ *tidewater.Receiver, d *dispatcher) { d.stuckAt.Store(0) },
+		"until a disk is tight": func(c *cluster, _ *tidewater.Receiver, _ *dispatcher) {
+			c.disks[(c.leader()+1)%3].SetCapacity(900 << 20)
+		},
+		"until it is retired, though no core recalls its place": func(c *cluster, depot *tidewater.Receiver, d *dispatcher) {
+			d.stop()
+			c.must(depot.Close())
+			c.stop(0, 1, 2)
+			for i := range c.cores {
+				c.startRetaining(i, store.Retention{Age: time.Second}, false)
+			}
+			time.Sleep(4 * stream.Promise)
+			c.check(0, needed)
+			c.retire("depot")
+		},
+	} {
+		virtual.Run(t, name, func(t *testing.T) {
+			c := newCluster(t, 3)
+			c.retainOnAll(store.Retention{Age: 2 * time.Second})
+			depot := c.startDepot("depot", "")
+			d := c.startDispatcher(c.readerAs("app", depot))
+			d.stuckAt.Store(needed)
+			time.Sleep(enrolment)
+			c.submitApart(c.dial(), 5)
+			time.Sleep(time.Minute)
+			if oldest := c.cores[0].Status().GetOldestIndex(); oldest != needed {
+				t.Fatalf("the log begins at index %d, and depot/dispatch has not applied %d", oldest, needed)
+			}
+			c.awaitNote(c.leader(), "beyond its retention for depot/dispatch")
+			release(c, depot, d)
+			c.awaitOldest(0, 6)
+			c.submit(c.dial(), 1, 1)
+		})
+	}
 }

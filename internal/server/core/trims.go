@@ -3,10 +3,13 @@ package core
 import (
 	"context"
 	"errors"
+	"math"
 	"strings"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/agreement/facts"
+	"tidewater.example/tidewater/internal/operator/fleet"
+	"tidewater.example/tidewater/internal/storage/trim"
 )
 
 // trimOnRequest serves an operator's call.
@@ -31,4 +34,14 @@ func (c *Core) checkStrandsNobody(ctx context.Context, r *v1.TrimRequest) error 
 	}
 	const advice = "; nothing was trimmed; if that is what you want, set confirmed, or run 'trim --yes' of a release after v0.4.0"
 	return facts.Verdict{Refusal: facts.Needed, Text: strings.NewReplacer(":\n  ", ": ", "\n  ", "; ", "\n", "; ").Replace(warning) + advice}.Err()
+}
+
+// subscriptionsHold returns what a retention must leave to the named subscriptions.
+func (c *Core) subscriptionsHold(ctx context.Context, state facts.State) trim.Hold {
+	expected := fleet.Subscriptions(state.Roster, c.seats.Load().Cores)
+	if len(expected) == 0 {
+		return trim.Hold{Floor: math.MaxUint64}
+	}
+	floor, names := c.surveyCores(ctx, true, c.node.Address()).FirstNeeded(expected, max(state.TrimPoint(), 1))
+	return trim.Hold{Floor: floor, Names: names}
 }

@@ -57,6 +57,9 @@ type Host struct {
 	ReserveBytes int64
 	// LingerFor returns the constant of that name. No promise rests on it, so the simulator varies it.
 	LingerFor func() time.Duration
+	// Tight is as in trim.Survey, and Hold asks the fleet. Both are nil where there is none.
+	Tight func() bool
+	Hold  func(context.Context, facts.State) trim.Hold
 }
 
 // Config describes a Keeper.
@@ -100,6 +103,8 @@ type Keeper struct {
 	// inherited says that the log has all that the core had of format 2.
 	inherited atomic.Bool
 	follower  *trim.Follower
+	// askAt is when the fleet may next be asked for its Hold. It belongs to the chores.
+	askAt time.Duration
 
 	mu        sync.Mutex // guards all below
 	inventory *Inventory

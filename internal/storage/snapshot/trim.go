@@ -18,6 +18,9 @@ import (
 // lookPatience is how long a trim waits for looks at the archives.
 const lookPatience = 3 * stream.Promise
 
+// After it has asked the fleet, a retention rests so many times as long as that took, up to a limit.
+const askRestRatio, longestAskRest = 20, 5 * stream.Promise
+
 // trimming is how far the log has followed the facts. Keeper.mu guards it.
 type trimming struct {
 	// plan is the latest, and pastSnapshots says that no line holds it back.
@@ -91,26 +94,50 @@ func (k *Keeper) applyTrim() error {
 // retain takes the next step that the retentions call for.
 func (k *Keeper) retain(ctx context.Context) {
 	survey := k.Survey()
+	survey.Tight = k.Tight != nil && k.Tight() && k.Away() == ""
 	staleErr := k.Log.EndStaleSegment(survey.Keeps[survey.Self].Retention.Age, k.Tasks.Now())
 	plan, err := survey.Plan(k.Log, k.state(), Floor(k.finder(ctx)))
+	if k.Hold != nil && survey.AsksSubscriptions(plan) {
+		plan = k.limitToSubscriptions(ctx, plan)
+	}
 	k.mu.Lock()
 	k.plan, k.pastSnapshots = plan, survey.PastSnapshots()
 	k.mu.Unlock()
 	k.noteTrimming(errors.Join(staleErr, err, k.applyTrim(), k.follower.Anticipate(survey)))
-	k.advise(survey)
+	k.advise(survey, plan)
 	if plan.Motion != nil && k.awaitInheritance(ctx) == nil {
 		_ = k.decide(ctx, plan.Motion) // The next round goes by the facts.
 	}
 }
 
+// limitToSubscriptions lets a plan delete only on a fresh answer. To ask a large fleet is much work, so it rests in between.
+func (k *Keeper) limitToSubscriptions(ctx context.Context, plan trim.Plan) trim.Plan {
+	began := k.now()
+	if began < k.askAt {
+		plan.Motion, plan.Subscriptions = nil, k.plan.Subscriptions
+		return plan
+	}
+	plan = plan.Limit(k.Hold(ctx, k.state()), k.Log, k.state())
+	rest := min(askRestRatio*(k.now()-began), longestAskRest)
+	if plan.Subscriptions != "" {
+		rest = max(rest, stream.Promise)
+	}
+	k.askAt = k.now() + rest
+	return plan
+}
+
 // advise works out the retention's part of the status, and logs what is new in it.
-func (k *Keeper) advise(survey trim.Survey) {
+func (k *Keeper) advise(survey trim.Survey, plan trim.Plan) {
 	used, free, err := k.Log.Space()
 	if err != nil { // The core logs that.
 		return
 	}
 	room := used + free - k.ReserveBytes - k.Headroom()
 	advice := survey.Advise(trim.Room{Oldest: k.Log.Oldest().FirstIndex, Bytes: room, BytesPerSecond: k.Log.Growth()})
+	if plan.Subscriptions != "" {
+		advice.Notes = append(advice.Notes, fmt.Sprintf("the log is kept beyond its retention for %s, until a disk is nearly full; "+
+			"let each catch up, or run 'tidewater retire' with its name", plan.Subscriptions))
+	}
 	if k.Away() != "" { // It may have yet to hear the others.
 		advice.Notes = nil
 	}

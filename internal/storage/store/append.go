@@ -38,6 +38,8 @@ type batch struct {
 	// kind and at are those of its item in the segment being written.
 	kind kind
 	at   span
+	// usedBytes is how much of the entries is in blocks.
+	usedBytes int
 }
 
 // writer is the state as of the last record added to the frame.
@@ -49,6 +51,7 @@ type writer struct {
 	accepts map[uint64]record.Accept
 	batches map[record.BatchID]batch
 	index   []span
+	tally   tally
 
 	file   vfs.File
 	salt   uint64 // Of the segment that the frame is for.
@@ -105,7 +108,9 @@ func (w *writer) addBatch(b record.Batch) {
 	if b.Packed != nil {
 		k, data = kindPackedBatch, b.Packed
 	}
-	w.batches[b.ID] = batch{entries: b.Entries, packed: b.Packed, kind: k, at: w.frame.add(k, b.ID.Append(nil), data)}
+	at := w.frame.add(k, b.ID.Append(nil), data)
+	w.batches[b.ID] = batch{entries: b.Entries, packed: b.Packed, kind: k, at: at, usedBytes: w.batches[b.ID].usedBytes}
+	w.tally.stored += int64(at.length)
 }
 
 func (w *writer) batchOf(id record.BatchID) record.Batch {
@@ -146,6 +151,12 @@ func (w *writer) addEntry(b record.Block) error {
 	entry := blockEntry{header: b.Header, bodySum: checksum(parts...), body: spans}
 	if len(parts) > min(len(spans), maxBlockSpans) {
 		entry.body = []stretch{w.addBody(b, parts)}
+		w.tally.stored += int64(entry.body[0].length)
+	}
+	for _, e := range b.Extents {
+		from := w.batches[e.Batch]
+		from.usedBytes += e.Length
+		w.batches[e.Batch] = from
 	}
 	if entry.bodyBytes() > stream.MaxBodyBytes {
 		return fmt.Errorf("block %d has %d bytes", b.Header.Number, entry.bodyBytes())
@@ -227,6 +238,7 @@ func (l *Log) add(r record.Record) error {
 		}
 	case record.Release:
 		for _, id := range r.IDs {
+			w.tally.unused += w.batches[id].unusedBytes()
 			delete(w.batches, id)
 		}
 	case record.Accept:
@@ -291,6 +303,7 @@ func (l *Log) flush() error {
 	l.mu.Lock()
 	l.index, l.last, l.end = w.index, w.last, w.end()
 	l.segments[len(l.segments)-1].bytes = w.synced.end
+	l.resent[w.synced.segment] = l.resentBytes()
 	l.mu.Unlock()
 	if w.cooling != "" && w.cooled < w.synced.end {
 		length := (w.synced.end - w.cooled + evictStepBytes) / evictStepBytes * evictStepBytes
@@ -356,6 +369,9 @@ func (l *Log) rollAfter(opens opening, repeated []stream.Block) error {
 	next := following(opens.last)
 	s := segment{number: l.nextSegment, firstBlock: next.Number, firstIndex: next.FirstIndex}
 	assert.That(w.file == nil || w.frame.empty(), "a roll leaves no record unwritten")
+	if err := l.endTally(); err != nil {
+		return l.distrustUnlessFull(err)
+	}
 	w.salt = randomID()
 	w.frame.reset(0)
 	opens.previous, opens.logID = w.synced, l.currentMeta().logID

@@ -114,6 +114,9 @@ func byFirstBlock(a, b segment) int { return cmp.Compare(a.firstBlock, b.firstBl
 // adoptFiles takes the fills and the checkpoints in a listing that no trim has passed. It is for a log that has not begun.
 func (l *Log) adoptFiles(files listing) {
 	l.fills, l.checkpoints = files.fills, files.checkpoints
+	for _, s := range files.resent {
+		l.resent[s.number] = s.bytes
+	}
 	slices.SortFunc(l.fills, byFirstBlock)
 	slices.SortFunc(l.checkpoints, func(a, b checkpointFile) int { return cmp.Compare(a.block, b.block) })
 	l.putInForce(l.meta)

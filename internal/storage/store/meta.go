@@ -202,6 +202,7 @@ func (l *Log) setMeta(m meta) error {
 func (l *Log) putInForce(m meta) {
 	l.meta, l.holes = m, l.holes.Without(m.trimmed())
 	for len(l.segments) > 0 && l.segments[0].number < m.firstSegment {
+		delete(l.resent, l.segments[0].number)
 		l.segments = l.segments[1:]
 	}
 	l.fills = slices.DeleteFunc(slices.Clone(l.fills), func(fill segment) bool { return fill.nextBlock <= m.first.Number })
@@ -254,6 +255,7 @@ type listing struct {
 	patches     []uint64 // See convert.go.
 	patchSizes  map[uint64]int64
 	temporaries []string
+	resent      []segment // Only their numbers, and the bytes of resends.
 }
 
 // parseSegment and its like take only the names that this package gives, and no look-alike such as 2027-01-07.log.
@@ -306,7 +308,10 @@ func (f folder) list() (listing, error) {
 		fill, isFill := parseFill(e.Name)
 		checkpoint, isCheckpoint := parseCheckpoint(e.Name)
 		block, isPatch := parsePatch(e.Name)
+		number, resent, isResent := parseResent(e.Name)
 		switch {
+		case isResent:
+			found.resent = append(found.resent, segment{number: number, bytes: resent})
 		case temporary && (isOwn(name) || isUpload(name)):
 			found.temporaries = append(found.temporaries, e.Name)
 		case isSegment:

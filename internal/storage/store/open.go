@@ -67,7 +67,7 @@ func newLog(fs vfs.FS, dir string) *Log {
 	names := &strictFS{FS: faults}
 	return &Log{
 		folder: folder{fs: names, dir: dir}, names: names, faults: faults,
-		w: newWriter(), segmentBytes: DefaultSegmentBytes, nextSegment: 1,
+		w: newWriter(), segmentBytes: DefaultSegmentBytes, nextSegment: 1, resent: map[uint64]int64{},
 	}
 }
 
@@ -436,6 +436,9 @@ func (t *tail) loadUnproven(file vfs.File, index []span) error {
 
 // replay applies an item that was read. It leaves the batches' entries to loadBatches.
 func (w *writer) replay(it item) error {
+	if bytes := int64(it.at.length); it.kind.isBatch() || it.kind == kindBody {
+		w.tally = tally{w.tally.stored + bytes, w.tally.unused + bytes}
+	}
 	switch it.kind {
 	case kindCheckpoint:
 		it.fields.Rest() // See convert.go.
@@ -452,6 +455,9 @@ func (w *writer) replay(it item) error {
 		entry, err := decodeBlockEntry(it.data)
 		if err != nil {
 			return err
+		}
+		for _, part := range entry.body {
+			w.tally.unused -= int64(part.length)
 		}
 		w.index = append(w.index, it.at)
 		w.advance(entry.header)

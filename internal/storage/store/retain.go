@@ -29,19 +29,28 @@ type Retention struct {
 
 // Passed returns the index before which all is past either limit, or 0. It deletes nothing.
 func (l *Log) Passed(r Retention, now time.Time) (before uint64, err error) {
+	return l.passedIn(l.withoutResends(l.currentSegments()), r, now)
+}
+
+// PassedOnDisk is Passed, with resends counted in the size.
+func (l *Log) PassedOnDisk(r Retention, now time.Time) (before uint64, err error) {
+	return l.passedIn(l.currentSegments(), r, now)
+}
+
+func (l *Log) passedIn(segments []segment, r Retention, now time.Time) (before uint64, err error) {
 	if r.Age > 0 {
 		before, err = l.olderThan(now.Add(-r.Age).Truncate(max(r.Age/stepsPerAge, leastAgeStep)))
 	}
 	if r.Bytes > 0 {
-		before = max(before, l.beyond(r.Bytes))
+		before = max(before, l.beyond(segments, r.Bytes))
 	}
 	return before, err
 }
 
 // beyond returns the first index of the fewest of the newest files that have so many bytes with their checkpoints,
 // or 0 if that takes all. Fills may repeat a segment or stand in for many, so the larger of the two counts.
-func (l *Log) beyond(bytes int64) uint64 {
-	segments, earlier := l.currentSegments(), l.currentCheckpoints()
+func (l *Log) beyond(segments []segment, bytes int64) uint64 {
+	earlier := l.currentCheckpoints()
 	fills := slices.SortedFunc(slices.Values(l.currentFills()), byFirstBlock)
 	counted := uint64(math.MaxUint64) // The blocks from here on are counted.
 	countCheckpoints := func(from uint64) {

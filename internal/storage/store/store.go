@@ -172,6 +172,7 @@ type Log struct {
 	last      stream.Header  // Of the last block that is synced.
 	end       stream.Header  // Of the last that is kept: see rewind.go.
 	holeDoubt holeDoubt
+	resent    map[uint64]int64 // By segment: see resent.go.
 	// These are replaced and never changed. The checkpoints are by rising block.
 	fills       []segment
 	checkpoints []checkpointFile

@@ -122,6 +122,11 @@ func (l *Log) sweep() error {
 			unwanted = append(unwanted, s.name())
 		}
 	}
+	for _, s := range files.resent {
+		if s.number < m.firstSegment {
+			unwanted = append(unwanted, resentName(s.number, s.bytes))
+		}
+	}
 	for _, fill := range files.fills {
 		if fill.nextBlock <= m.first.Number && !aside.reach(fill.firstBlock) {
 			unwanted = append(unwanted, fill.name())

@@ -32,6 +32,9 @@ type Survey struct {
 	Askers paxos.Set
 	// Leading is for this core. Low says that disks are so short of space that no quorum has room.
 	Leading, Low bool
+	// Tight is for the caller to set. It says that this core's disk will soon be low. The core then proposes
+	// the retentions' step itself, and keeps nothing beyond them for resends or subscriptions.
+	Tight bool
 	// Silent are the cores that are no longer waited for.
 	Silent paxos.Set
 	// MostAreShort says that a majority of the members lack commands after the trim point.
@@ -74,6 +77,8 @@ type Plan struct {
 	// Passed is the index before which every retention would delete, and Lines are those that hold it back.
 	Passed uint64
 	Lines  []string
+	// Subscriptions names some that hold it back.
+	Subscriptions string
 }
 
 // Floor is facts.State.Floor, and whatever else holds back a trim that the facts do not know of.
@@ -94,7 +99,7 @@ func (s Survey) Plan(log *store.Log, state facts.State, floorOf Floor) (Plan, er
 	}
 	before = state.NextExpiry(before, log.Last().Format)
 	// The leader cannot see how old or large another core's leftover is, so that core proposes too.
-	proposes := s.Leading || s.Keeps[s.Self].Leftover.First > 0
+	proposes := s.Leading || s.Tight || s.Keeps[s.Self].Leftover.First > 0
 	switch {
 	case s.Leading && s.Lacked > state.LackedBefore:
 		plan.Motion = facts.Lack{Before: s.Lacked}
@@ -106,14 +111,43 @@ func (s Survey) Plan(log *store.Log, state facts.State, floorOf Floor) (Plan, er
 	return plan, nil
 }
 
+// Hold is what the named subscriptions need: all from the index Floor on. Names has some that need that one.
+type Hold struct {
+	Floor uint64
+	Names string
+}
+
+// AsksSubscriptions reports whether a plan must be limited to a Hold.
+func (s Survey) AsksSubscriptions(p Plan) bool {
+	_, expires := p.Motion.(facts.Expire)
+	return expires && !s.Tight && !s.PastSnapshots()
+}
+
+// Limit returns the plan that keeps what the subscriptions need.
+func (p Plan) Limit(h Hold, log *store.Log, state facts.State) Plan {
+	expire, expires := p.Motion.(facts.Expire)
+	if !expires || expire.Before <= h.Floor {
+		return p
+	}
+	p.Motion, p.Subscriptions = nil, h.Names
+	if expire.Before = state.NextExpiry(h.Floor, log.Last().Format); expire.Before > 0 {
+		p.Motion = expire
+	}
+	return p
+}
+
 // passed returns the index before which every retention has passed, or 0.
 func (s Survey) passed(log *store.Log) (uint64, error) {
 	if s.Askers == 0 {
 		return 0, nil
 	}
 	now, least := log.Last().Time.UTC(), uint64(math.MaxUint64)
+	passed := log.Passed
+	if s.Tight {
+		passed = log.PassedOnDisk
+	}
 	for _, asked := range s.Asked() {
-		own, err := log.Passed(store.Retention{Bytes: asked.Bytes, Age: asked.Age}, now)
+		own, err := passed(store.Retention{Bytes: asked.Bytes, Age: asked.Age}, now)
 		if err != nil {
 			return 0, err
 		}

@@ -1,0 +1,24 @@
+package fleet
+
+import (
+	"strings"
+
+	"tidewater.example/tidewater/internal/agreement/facts"
+)
+
+// Subscriptions returns the names of those that a roster expects, by their node's name in lower case.
+func Subscriptions(roster facts.Roster, cores facts.Cores) map[string][]string {
+	expected := map[string][]string{}
+	for key, m := range roster {
+		node, atCore := strings.CutPrefix(key, corePrefix)
+		if _, seated := cores.Find(node); m.Generation.Retired() || atCore && !seated {
+			continue
+		}
+		for name, g := range m.Subscriptions {
+			if g.Expected() {
+				expected[node] = append(expected[node], name)
+			}
+		}
+	}
+	return expected
+}
