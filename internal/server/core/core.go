@@ -106,6 +106,8 @@ type Core struct {
 	unwritten   []record.Record
 	unwrittenAt time.Duration
 	tracer      tracer
+	// diskRoomy is for the writer. It says that the disk was last found not to be low.
+	diskRoomy atomic.Bool
 
 	// mu guards machine, its policy, standing and reads. It is never held across a wait.
 	mu       sync.Mutex

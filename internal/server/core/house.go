@@ -79,6 +79,7 @@ func (c *Core) keepHouse(ctx context.Context) {
 		}
 		if failing = err != nil; spaceErr == nil {
 			disk.judge(last, max(now-lastAt, houseEvery), c.keeper.Headroom())
+			c.diskRoomy.Store(!disk.low)
 			report := trim.Describe(c.log)
 			c.mu.Lock()
 			c.standing.space = disk

@@ -178,10 +178,10 @@ func (c *Core) whyRecovering(v *paxos.View) string {
 }
 
 // whyRefuse refuses submits while this core or any other voter is short of
-// space, unless those with room still make a majority and this is one of them.
+// space, unless those with room and working disks still make a majority and this is one of them.
 func (c *Core) whyRefuse(v *paxos.View) string {
 	low := v.Voters().Where(func(p record.Core) bool { return v.Peers[p].Disk.Low })
-	if low == 0 || !low.Has(c.self) && v.Quorum(v.Voters()&^low) {
+	if low == 0 || !low.Has(c.self) && v.Quorum(v.Voters()&^v.Impaired()) {
 		return ""
 	}
 	return fmt.Sprintf("too little disk is left on %s; add space, trim the log or set a retention on every core", c.list(low))

@@ -3,10 +3,12 @@ package core
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"slices"
 
 	"tidewater.example/tidewater/internal/agreement/paxos"
 	"tidewater.example/tidewater/internal/agreement/record"
+	"tidewater.example/tidewater/internal/base/wake"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -45,7 +47,7 @@ func (c *Core) write(ctx context.Context) {
 		if !ok {
 			return
 		}
-		count, err := c.store(waiting)
+		count, err := c.store(ctx, waiting)
 		if err != nil {
 			c.stop(fmt.Errorf("write the log in %s: %w", c.config.DataDir, err))
 			return
@@ -58,7 +60,7 @@ func (c *Core) write(ctx context.Context) {
 }
 
 // store returns how many of the machine's records it has dealt with.
-func (c *Core) store(waiting []write) (count int, err error) {
+func (c *Core) store(ctx context.Context, waiting []write) (count int, err error) {
 	var records []record.Record
 	for _, next := range waiting {
 		if next.charter != nil {
@@ -68,5 +70,22 @@ func (c *Core) store(waiting []write) (count int, err error) {
 		}
 		records = append(records, next.records...)
 	}
+	if err := c.awaitRoom(ctx, records); err != nil {
+		return 0, err
+	}
 	return len(records), c.log.Append(records)
+}
+
+// awaitRoom keeps the log from filling the last of its disk, for only a core that runs, or can start, makes a trim.
+// To the others it meanwhile looks like a disk that hangs.
+func (c *Core) awaitRoom(ctx context.Context, records []record.Record) error {
+	for warned := false; !c.diskRoomy.Load() && !c.log.Fits(records); warned = true {
+		if !warned {
+			c.announce(slog.LevelWarn, "no space is left on the disk, so the log waits; add space, or trim the log")
+		}
+		if err := wake.After(ctx, houseEvery); err != nil {
+			return err
+		}
+	}
+	return nil
 }

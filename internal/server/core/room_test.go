@@ -1,0 +1,55 @@
+package core_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"tidewater.example/tidewater"
+	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/agreement/facts"
+	"tidewater.example/tidewater/internal/rigs/virtual"
+	"tidewater.example/tidewater/internal/stream"
+)
+
+func TestACoreOutlastsAFullDiskAndMakesTheTrimThatFreesIt(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3)
+		client := c.dial()
+		c.submit(client, 40, 50_000)
+		c.awaitStored(2)
+		c.restartAll()
+		c.must(c.cores[2].Checkpoint(c.ctx))
+		c.disks[2].SetCapacity(sizeOf(c.disks[2].Snapshot(dataDir)) + 300_000)
+		c.awaitWaiting(2, "too little disk")
+		client = c.dial()
+		for range 10 {
+			c.submit(client, 1, 50_000)
+		}
+		time.Sleep(2 * stream.Promise)
+		c.stop(2)
+		c.start(2)
+		c.must(c.cores[0].Decide(c.ctx, facts.Trim{Before: 41}))
+		c.awaitStored(2)
+		c.check(2, 41)
+	})
+}
+
+func TestADiskThatHangsCountsAsNoRoom(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3)
+		syncs := &virtual.Gate{}
+		c.restartOn(2, heldDisk(c.disks[2], syncs))
+		c.awaitReady(2)
+		client := c.dial()
+		syncs.Shut()
+		defer syncs.Open()
+		c.submit(client, 1, 10)
+		c.await(2, "its disk hangs", func(s *v1.NodeStatus) bool { return s.GetAgreement().GetDiskHangs() })
+		c.disks[1].SetCapacity(100 << 20)
+		time.Sleep(stream.Promise)
+		if _, err := client.Submit(c.ctx, []byte("refused")); !errors.Is(err, tidewater.ErrRefused) {
+			t.Fatalf("got %v, want a refusal", err)
+		}
+	})
+}
