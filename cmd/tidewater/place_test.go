@@ -80,7 +80,7 @@ func TestAnAddDoesNotGoByTheListOfAnUndoneHistory(t *testing.T) {
 	kill(founder.PID)
 
 	equal(t, "the error of emptying", os.RemoveAll(founder.DataDir), nil)
-	succeeds(t, "", "restore", "--data-dir", founder.DataDir, "--credentials", devcluster.CredentialsFile(d.dir, founder.Name), "--from", backup)
+	succeeds(t, "", "restore", "--data-dir", founder.DataDir, "--credentials", devcluster.CredentialsFile(d.dir, founder.Name), "--from", backup, "--cores", spare[0])
 	background(t, founder.Argv[1:]...)
 	succeeds(t, "", "submit", "--dir", d.dir, "b")
 	background(t, added...)
