@@ -132,3 +132,14 @@ func TestAnIntactDiskTakesConsentOnlyFromAPowerCutUntilItsCoreIsSure(t *testing.
 	r.fs.Kill()
 	r.restores(1, 12, whole, "/data")
 }
+
+func TestASourceFromBeforeATrimAtACheckpointIsNoDamage(t *testing.T) {
+	r := newRig(t)
+	r.grow(1)
+	r.backUp("/backup")
+	r.grow(3)
+	r.checkpoint()
+	r.grow(1)
+	r.trim(13)
+	r.restores(13, 15, whole, "/backup", "/data")
+}

@@ -133,7 +133,7 @@ func (j *job) copyLog(ctx context.Context) error {
 	log := j.upTo(endOf(j.last))
 	oldest := earlier(j.shared(), j.oldest)
 	for _, c := range slices.Backward(log.checkpoints) {
-		trimmed := c.Block <= oldest.Block || (c.NextIndex < j.facts.DeletedBefore() && c.Block <= j.shared().Block)
+		trimmed := c.Block <= oldest.Block || (c.NextIndex <= j.facts.DeletedBefore() && c.Block <= j.shared().Block)
 		if !trimmed {
 			continue
 		}
