@@ -184,6 +184,14 @@ func TestNoCheckpointGoesBecauseItCannotBeRead(t *testing.T) {
 				r.t.Errorf("the scrub says %v", err)
 			}
 		},
+		"a trim past a hole that is in doubt": func(r *rig, worn *faultfs.Worn) {
+			worn.FailReads(".log", syscall.EIO)
+			_, err := r.log.ReadBlock(5)
+			wantError(r.t, err, store.ErrDamaged)
+			worn.FailReads("", nil)
+			r.log.Uncache(5)
+			r.must(r.log.Expire(r.blocks[8].FirstIndex))
+		},
 		"a repeated trim": func(r *rig, worn *faultfs.Worn) {
 			worn.FailReads(".log", syscall.EIO)
 			r.must(r.log.Trim(r.log.Oldest().FirstIndex))

@@ -96,7 +96,9 @@ func (l *Log) firstFor(oldest stream.Header) stream.Header {
 	}
 	far := heldBytes > mostHeldSpacings*int64(l.spacing())*l.segmentBytes
 	_, holed := l.holes.In(first.Number, oldest.Number)
-	holed = holed && (oldest != l.meta.oldest || !l.readsFail()) // A failed read alone frees nothing.
+	if l.readsFail() { // That alone frees nothing. It takes a new trim, past a fault that has lasted.
+		holed = holed && oldest != l.meta.oldest && !l.holeDoubt.raised
+	}
 	if len(later) > 0 && (lost || holed || far) {
 		return oldest
 	}
