@@ -8,5 +8,5 @@ the client refuses before any core sees them.
 Four are back on a reading of the code alone: the failover after 1 s, the reserve's size, a replaced snapshot's minute, and
 that `tail` replaces its file in one step.
 
-Not back: "56 kbit/s suffices" is a known issue, since the Go client starts a large command over. The thresholds of a slow
+Not back: "56 kbit/s suffices" was about publishing, which was not tried at that rate. The thresholds of a slow
 disk and the list of simulated cases described code that has changed, and `vouch` is gone.

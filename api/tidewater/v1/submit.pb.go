@@ -663,7 +663,9 @@ type PipelineRequest struct {
 	// As Open. Its answer also serves in place of Prepare.
 	Open *OpenRequest `protobuf:"bytes,12,opt,name=open,proto3" json:"open,omitempty"`
 	// None, or one for each of commands, as in SubmitRequest.
-	Keys          []string `protobuf:"bytes,13,rep,name=keys,proto3" json:"keys,omitempty"`
+	Keys []string `protobuf:"bytes,13,rep,name=keys,proto3" json:"keys,omitempty"`
+	// Asks for receiving, from now on. Only the protocol tidewater-submit/1 has that.
+	TellReceiving bool `protobuf:"varint,14,opt,name=tell_receiving,json=tellReceiving,proto3" json:"tell_receiving,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -768,6 +770,13 @@ func (x *PipelineRequest) GetKeys() []string {
 	return nil
 }
 
+func (x *PipelineRequest) GetTellReceiving() bool {
+	if x != nil {
+		return x.TellReceiving
+	}
+	return false
+}
+
 type PipelineResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A command may be answered more than once, or ahead of an earlier one.
@@ -791,7 +800,9 @@ type PipelineResponse struct {
 	// The cores' addresses, once an operator has changed them: in the first response, and after each change.
 	Cores []string `protobuf:"bytes,11,rep,name=cores,proto3" json:"cores,omitempty"`
 	// The answer to open.
-	Opened        *Opened `protobuf:"bytes,12,opt,name=opened,proto3" json:"opened,omitempty"`
+	Opened *Opened `protobuf:"bytes,12,opt,name=opened,proto3" json:"opened,omitempty"`
+	// A large request has been arriving for a second or more.
+	Receiving     bool `protobuf:"varint,13,opt,name=receiving,proto3" json:"receiving,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -901,6 +912,13 @@ func (x *PipelineResponse) GetOpened() *Opened {
 		return x.Opened
 	}
 	return nil
+}
+
+func (x *PipelineResponse) GetReceiving() bool {
+	if x != nil {
+		return x.Receiving
+	}
+	return false
 }
 
 type Opened struct {
@@ -1142,7 +1160,7 @@ const file_tidewater_v1_submit_proto_rawDesc = "" +
 	"\x0eSubmitResponse\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06client\x18\x02 \x01(\x04R\x06client\x12\x10\n" +
-	"\x03seq\x18\x03 \x01(\x04R\x03seq\"\xaf\x02\n" +
+	"\x03seq\x18\x03 \x01(\x04R\x03seq\"\xd6\x02\n" +
 	"\x0fPipelineRequest\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x04R\x06client\x12\x1b\n" +
 	"\tfirst_seq\x18\x02 \x01(\x04R\bfirstSeq\x12\x1a\n" +
@@ -1154,8 +1172,9 @@ const file_tidewater_v1_submit_proto_rawDesc = "" +
 	" \x01(\x04R\x04turn\x12\"\n" +
 	"\facknowledged\x18\v \x01(\x04R\facknowledged\x12-\n" +
 	"\x04open\x18\f \x01(\v2\x19.tidewater.v1.OpenRequestR\x04open\x12\x12\n" +
-	"\x04keys\x18\r \x03(\tR\x04keysJ\x04\b\a\x10\n" +
-	"\"\xff\x02\n" +
+	"\x04keys\x18\r \x03(\tR\x04keys\x12%\n" +
+	"\x0etell_receiving\x18\x0e \x01(\bR\rtellReceivingJ\x04\b\a\x10\n" +
+	"\"\x9d\x03\n" +
 	"\x10PipelineResponse\x12.\n" +
 	"\aanswers\x18\x01 \x03(\v2\x14.tidewater.v1.AnswerR\aanswers\x12\x1e\n" +
 	"\n" +
@@ -1170,7 +1189,8 @@ const file_tidewater_v1_submit_proto_rawDesc = "" +
 	"last_index\x18\b \x01(\x04R\tlastIndex\x12%\n" +
 	"\x0ebacklog_micros\x18\t \x01(\x04R\rbacklogMicros\x12\x14\n" +
 	"\x05cores\x18\v \x03(\tR\x05cores\x12,\n" +
-	"\x06opened\x18\f \x01(\v2\x14.tidewater.v1.OpenedR\x06openedJ\x04\b\n" +
+	"\x06opened\x18\f \x01(\v2\x14.tidewater.v1.OpenedR\x06opened\x12\x1c\n" +
+	"\treceiving\x18\r \x01(\bR\treceivingJ\x04\b\n" +
 	"\x10\v\"\x9d\x01\n" +
 	"\x06Opened\x12/\n" +
 	"\averdict\x18\x01 \x01(\x0e2\x15.tidewater.v1.VerdictR\averdict\x12\x1a\n" +

@@ -64,6 +64,9 @@ type caller struct {
 	// latest response said so.
 	holding, toldHolding bool
 	ended                bool
+	// receiving is nil unless a large request is arriving, and the caller has asked to hear of that.
+	receiving      *time.Timer
+	wantsReceiving bool
 	// toldCores is Intake.coresCount as of the latest response.
 	toldCores int
 }
@@ -187,6 +190,7 @@ func (in *Intake) accept(ctx context.Context, s *caller, r *v1.PipelineRequest, 
 	if !kept {
 		defer in.queue.memory.giveBack(s)
 	}
+	s.received(r.GetTellReceiving())
 	if r.GetWithdraw() {
 		in.withdraw(s)
 	}

@@ -50,7 +50,11 @@ func (in *Intake) serveFrames(conn *transport.Conn) {
 	s := in.open(conn.Peer())
 	defer in.end(s)
 	call := &submit.Framed[*v1.PipelineResponse, v1.PipelineRequest, *v1.PipelineRequest]{
-		Conn: conn, Admit: func(bytes int) error { return in.claim(ctx, s, bytes) },
+		Conn: conn,
+		Admit: func(bytes int) error {
+			defer in.tellReceiving(s, bytes)
+			return in.claim(ctx, s, bytes)
+		},
 	}
 	if err := in.serve(ctx, s, call); err != nil {
 		conn.Abort(err)

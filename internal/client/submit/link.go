@@ -141,6 +141,7 @@ func (c *Client) fill(l *link, r *v1.PipelineRequest) (linger time.Duration, ok 
 	r.Client, r.Turn, r.Acknowledged = c.id, c.turn, c.window.base-1
 	r.FirstSeq, r.Commands, r.Keys = c.window.cursor, r.Commands[:0], r.Keys[:0]
 	r.Ping, r.Withdraw, r.Register, r.Open = l.ping, l.withdraw, false, nil
+	r.TellReceiving = l.ping // Each call begins with one.
 	l.ping, l.withdraw, l.ask = false, false, false
 	switch {
 	case !c.known:

@@ -124,7 +124,7 @@ func (c *Client) handle(l *link, response *v1.PipelineResponse) {
 	}
 	c.policy.Heard(now, l.place, route.Report{
 		State: l.state, Pong: response.GetPong(), Holding: response.GetHolding(), LastIndex: response.GetLastIndex(),
-		Backlog: time.Duration(response.GetBacklogMicros()) * time.Microsecond,
+		Backlog: time.Duration(response.GetBacklogMicros()) * time.Microsecond, Receiving: response.GetReceiving(),
 	})
 	c.learnCores(response.GetCores())
 	if id := response.GetRegistered(); id != 0 && !c.known {

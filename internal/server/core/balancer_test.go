@@ -11,7 +11,6 @@ import (
 	"tidewater.example/tidewater"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/transport"
-	"tidewater.example/tidewater/internal/rigs/knownbug"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/internal/server/core/coretest"
 	"tidewater.example/tidewater/internal/stream"
@@ -57,20 +56,17 @@ func TestAClientBehindALoadBalancerLeavesACoreThatIsCutOff(t *testing.T) {
 	})
 }
 
-// About one cut in four is late, by a chance that no seed decides. So this goes on until one is.
+// After about one cut in four the core is slow to notice, by a chance that no seed decides.
 func TestAClientBehindALoadBalancerIsOnTimeFromTheMomentOfACut(t *testing.T) {
-	var failure error
-	cut := func(t *testing.T) {
-		c, client := cutOffBehindBalancer(t)
-		began := time.Now()
-		c.submit(client, 1, 10)
-		if took := time.Since(began); took > stream.Promise {
-			failure = fmt.Errorf("the commit took %v", took)
-		}
-		c.check(1, 1)
+	for cut := range 24 {
+		virtual.Run(t, fmt.Sprint(cut), func(t *testing.T) {
+			c, client := cutOffBehindBalancer(t)
+			began := time.Now()
+			c.submit(client, 1, 10)
+			if took := time.Since(began); took > stream.Promise {
+				t.Errorf("the commit took %v", took)
+			}
+			c.check(1, 1)
+		})
 	}
-	for cuts := 0; cuts < 100 && failure == nil; cuts++ {
-		t.Run(fmt.Sprint(cuts), func(t *testing.T) { virtual.Run(t, "cut", cut) }) // The outer Run waits for the parallel one.
-	}
-	knownbug.Always(t, "A client behind a load balancer is slow to leave a core that is cut off", failure)
 }

@@ -3,6 +3,7 @@ package core_test
 import (
 	"context"
 	"crypto/rand"
+	"fmt"
 	"net"
 	"slices"
 	"testing"
@@ -12,7 +13,6 @@ import (
 	"tidewater.example/tidewater/internal/base/wake"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/transport"
-	"tidewater.example/tidewater/internal/rigs/knownbug"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/internal/server/core/coretest"
 )
@@ -69,22 +69,22 @@ func (c thinConn) Close() error {
 	return c.Conn.Close()
 }
 
-func TestALargeCommandCrossesAThinUplinkOnce(t *testing.T) {
-	virtual.Test(t, func(t *testing.T) {
-		c := newCluster(t, 3)
-		line := thinUplink{c.net, make(chan struct{}, 1)}
-		client, err := tidewater.Dial(t.Context(), c.authority.File(identity.Client, "app"), c.addresses, coretest.ClientOn(line))
-		if err != nil {
-			t.Fatal(err)
-		}
-		defer client.Close()
-		ctx, cancel := context.WithTimeout(t.Context(), 40*time.Second) // the line needs 32 s
-		defer cancel()
-		noise := make([]byte, 1_000_000)
-		_, _ = rand.Read(noise)
-		if _, err = client.Submit(ctx, noise); err != nil && ctx.Err() == nil {
-			t.Fatal(err)
-		}
-		knownbug.Always(t, "On a thin uplink, the Go client starts a large command over several times", err)
-	})
+func TestAMegabyteCrossesAThinUplinkOnce(t *testing.T) {
+	for _, commands := range []int{1, 5, 40, 1000} {
+		virtual.Run(t, fmt.Sprint(commands), func(t *testing.T) {
+			c := newCluster(t, 3)
+			line := thinUplink{c.net, make(chan struct{}, 1)}
+			client, err := tidewater.Dial(t.Context(), c.authority.File(identity.Client, "app"), c.addresses, coretest.ClientOn(line))
+			c.must(err)
+			defer client.Close()
+			ctx, cancel := context.WithTimeout(t.Context(), 48*time.Second) // the line needs 32 s
+			defer cancel()
+			for range commands {
+				noise := make([]byte, 1_000_000/commands)
+				_, _ = rand.Read(noise)
+				c.must(client.Send(ctx, noise, nil))
+			}
+			c.must(client.Flush(ctx))
+		})
+	}
 }

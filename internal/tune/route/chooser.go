@@ -76,7 +76,8 @@ func (c *Chooser) grow(cores int) {
 // Connected implements Policy.
 func (c *Chooser) Connected(now time.Duration, core int) {
 	c.grow(core + 1)
-	c.cores[core].connected, c.cores[core].nextPingAt = true, now
+	k := &c.cores[core]
+	k.connected, k.connectedAt, k.nextPingAt = true, now, now
 }
 
 // Lost implements Policy.
@@ -84,7 +85,7 @@ func (c *Chooser) Lost(now time.Duration, core int) {
 	c.grow(core + 1)
 	k := &c.cores[core]
 	k.connected, k.tried, k.pinging, k.holding, k.flowing = false, true, false, false, false
-	k.state, k.stateAt, k.dropped = Down, now, false
+	k.state, k.stateAt, k.dropped, k.receiving = Down, now, false, false
 }
 
 // Heard implements Policy.
@@ -100,7 +101,10 @@ func (c *Chooser) Heard(now time.Duration, core int, report Report) {
 	if report.Pong && k.pinging {
 		c.pong(now, core, k.holding || report.Holding)
 	}
-	k.tried, k.heardAt, k.holding = true, now, report.Holding
+	k.tried, k.heardAt, k.holding, k.receiving = true, now, report.Holding, report.Receiving
+	if k.receiving && core == c.use {
+		c.uplink.stillSending(now - max(c.since, c.movedAt))
+	}
 	k.noteIndex(now, report.LastIndex, c.since, c.usual()/2)
 }
 
@@ -147,7 +151,7 @@ func (c *Chooser) Plan(now time.Duration, work Work) Plan {
 	c.uplink.bytes = work.Bytes
 	c.keepInTouch()
 	c.redialIfAllSilent()
-	c.redialIfAway()
+	c.redialIfAway(work)
 	if c.use == None || c.cores[c.use].state != Serving {
 		c.replace()
 	}
@@ -163,11 +167,12 @@ func (c *Chooser) Plan(now time.Duration, work Work) Plan {
 	return c.plan
 }
 
-// keepInTouch measures every core now and then, and drops dead connections.
+// keepInTouch measures every core now and then, and drops dead connections. So it does with one on which
+// an upload that was given up still takes the line.
 func (c *Chooser) keepInTouch() {
 	for i := range c.cores {
 		c.pingFrom(i, c.cores[i].nextPingAt)
-		if c.unansweredFor(i, stream.Promise) {
+		if c.unansweredFor(i, stream.Promise) || c.cores[i].receiving && i != c.use && c.use != None {
 			c.drop(i)
 		}
 	}
@@ -213,8 +218,13 @@ func (c *Chooser) redialIfAllSilent() {
 
 // redialIfAway connects anew to a client's only address while its core is away and gets nothing committed.
 // The address may be a load balancer's, or a name of all cores, so that a new connection leads to another.
-func (c *Chooser) redialIfAway() {
-	if c.oneAddress && c.cores[0].state == Away && c.reached(max(c.cores[0].stateAt, c.answeredAt)+stream.Promise/2) {
+func (c *Chooser) redialIfAway(work Work) {
+	k := &c.cores[0]
+	since := k.stateAt
+	if work.Waiting { // The core may have been slow to notice.
+		since = min(since, work.Since)
+	}
+	if c.oneAddress && k.state == Away && c.reached(max(since, k.connectedAt, c.answeredAt)+stream.Promise/2) {
 		c.plan.Drop |= 1
 	}
 }

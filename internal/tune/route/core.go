@@ -12,14 +12,16 @@ type core struct {
 	// spreads clients evenly and gives each a home to return to.
 	rank uint64
 
-	connected  bool
-	dropped    bool // is to be connected anew
-	tried      bool // has answered or failed at least once
-	state      State
-	stateAt    time.Duration
-	holding    bool
-	backlogged bool
-	heardAt    time.Duration
+	connected   bool
+	connectedAt time.Duration
+	dropped     bool // is to be connected anew
+	tried       bool // has answered or failed at least once
+	state       State
+	stateAt     time.Duration
+	holding     bool
+	receiving   bool
+	backlogged  bool
+	heardAt     time.Duration
 
 	pinging    bool // at most one ping is outstanding, so an outage is one sample
 	pingAt     time.Duration

@@ -35,7 +35,9 @@ type Report struct {
 	// Pong answers the ping that was outstanding.
 	Pong bool
 	// Holding says that the core has stopped reading, pings included.
-	Holding   bool
+	Holding bool
+	// Receiving says that a large request has long been arriving there.
+	Receiving bool
 	LastIndex uint64
 	// Backlog is for how long the core has not got through its queue.
 	Backlog time.Duration

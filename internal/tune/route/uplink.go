@@ -36,6 +36,13 @@ func (u *uplink) gaveUp() {
 	}
 }
 
+// stillSending notes that the core is well, and has yet to get all of the oldest command after some time.
+func (u *uplink) stillSending(took time.Duration) {
+	if u.bytes >= largeBytes {
+		u.transfer = min(max(u.transfer, 2*min(took, mostTransfer)*stream.MaxCommandBytes/time.Duration(u.bytes)), mostTransfer)
+	}
+}
+
 // answered notes how long the oldest command took at its first attempt.
 func (u *uplink) answered(took time.Duration) {
 	if u.bytes >= largeBytes && 4*took < u.allowance() {
