@@ -308,7 +308,9 @@ type GetHeadResponse struct {
 	// In PEM.
 	Revocations []byte `protobuf:"bytes,4,opt,name=revocations,proto3" json:"revocations,omitempty"`
 	// The replaced snapshots that this core keeps for archives, each as in the facts.
-	Replaced      [][]byte `protobuf:"bytes,5,rep,name=replaced,proto3" json:"replaced,omitempty"`
+	Replaced [][]byte `protobuf:"bytes,5,rep,name=replaced,proto3" json:"replaced,omitempty"`
+	// The cores' addresses, once the log has the list.
+	Cores         []string `protobuf:"bytes,6,rep,name=cores,proto3" json:"cores,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -374,6 +376,13 @@ func (x *GetHeadResponse) GetRevocations() []byte {
 func (x *GetHeadResponse) GetReplaced() [][]byte {
 	if x != nil {
 		return x.Replaced
+	}
+	return nil
+}
+
+func (x *GetHeadResponse) GetCores() []string {
+	if x != nil {
+		return x.Cores
 	}
 	return nil
 }
@@ -1327,13 +1336,14 @@ const file_tidewater_v1_archive_proto_rawDesc = "" +
 	"\acontent\x18\x01 \x01(\fR\acontent\x12 \n" +
 	"\vattestation\x18\x02 \x01(\fR\vattestation\"*\n" +
 	"\x0eGetHeadRequest\x12\x18\n" +
-	"\acurrent\x18\x01 \x01(\bR\acurrent\"\xb7\x01\n" +
+	"\acurrent\x18\x01 \x01(\bR\acurrent\"\xcd\x01\n" +
 	"\x0fGetHeadResponse\x122\n" +
 	"\bmanifest\x18\x01 \x01(\v2\x16.tidewater.v1.AttestedR\bmanifest\x12\x18\n" +
 	"\aheaders\x18\x02 \x01(\fR\aheaders\x12\x18\n" +
 	"\acatalog\x18\x03 \x01(\fR\acatalog\x12 \n" +
 	"\vrevocations\x18\x04 \x01(\fR\vrevocations\x12\x1a\n" +
-	"\breplaced\x18\x05 \x03(\fR\breplaced\"g\n" +
+	"\breplaced\x18\x05 \x03(\fR\breplaced\x12\x14\n" +
+	"\x05cores\x18\x06 \x03(\tR\x05cores\"g\n" +
 	"\x0fReadRunsRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vfirst_block\x18\x02 \x01(\x04R\n" +

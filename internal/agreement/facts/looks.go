@@ -105,7 +105,7 @@ func (s State) checkLooks(before, askedIn uint64) Verdict {
 				"trim while 'tidewater archive --follow' runs, or with 'tidewater trim' where %s can be read", name, a.Location)
 		case a.Look.NextIndex <= before:
 			return refuse(Needed, "nothing was trimmed: the archive %s was just found to have only the commands up to %d; "+
-				"if its store was put back, run 'tidewater archive' to copy the rest again", name, lastBefore(a.Look.NextIndex))
+				"run 'tidewater archive' to copy the rest", name, lastBefore(a.Look.NextIndex))
 		}
 	}
 	return Verdict{}

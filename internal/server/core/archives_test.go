@@ -684,3 +684,45 @@ func TestSnapshotsStopWaitingForAnArchive(t *testing.T) {
 		})
 	}
 }
+
+func TestTheCoresTellThatAnArchiveWasPutBackToBeforeARestore(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c, objects := newCluster(t, 3), new(archivetest.Store)
+		client, cores := c.dial(), c.remoteAs(identity.Operator)
+		c.submitApart(client, 2)
+		c.archiveOnce(objects)
+		time.Sleep(5 * time.Second)
+		backup := c.backUp()
+		c.submitApart(client, 9)
+		client.Close()
+		c.archiveOnce(objects)
+		undone := objects.Objects()
+		maps.DeleteFunc(c.committed, func(index uint64, _ string) bool { return index > 2 })
+		c.stop(0, 1, 2)
+		c.restore(backup, 0, 1, 2)
+		c.submitApart(c.dial(), 3)
+		c.must(cores.CheckReach(c.ctx, objects))
+		c.archiveOnce(objects)
+		c.must(cores.CheckReach(c.ctx, objects))
+		objects.SetObjects(undone)
+		if err := cores.CheckReach(c.ctx, objects); err == nil || c.trimBeside(objects, 4) == nil {
+			t.Errorf("undone commands have passed for the live ones: %v", err)
+		}
+	})
+}
+
+func TestAnArchivesWriterLearnsTheListOfCores(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3)
+		all := c.addresses
+		c.addresses = all[:1]
+		objects := c.startArchiving()
+		c.addresses = all
+		c.listAddresses()
+		time.Sleep(5 * time.Second)
+		c.stop(0)
+		c.submit(c.dial(), 2, 10)
+		time.Sleep(15 * time.Second)
+		c.checkArchive(objects, 1)
+	})
+}

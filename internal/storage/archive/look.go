@@ -4,6 +4,7 @@ package archive
 // nothing but what its store shows then.
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -17,19 +18,19 @@ type Finding struct {
 	Epoch, Branch, NextIndex uint64
 }
 
-// Look finds how many of a source's commands, up to an index, a store has. It fails unless that is the very place
-// of the archive with an id.
+// Look finds how many of a source's commands, up to an index, a store has. It fails unless that holds the archive with
+// an id, or a copy.
 func Look(ctx context.Context, store Store, id string, source Source, lastIndex uint64) (Finding, error) {
-	w := &Writer{Store: store, Source: source, id: id}
-	found, err := w.look(ctx, lastIndex)
-	if err != nil {
-		return found, err
-	}
-	place, err := w.placeOf(ctx, id)
+	return (&Writer{Store: store, Source: source, id: id}).look(ctx, lastIndex)
+}
+
+// CheckPlace fails unless a store is the very one that an id stands for.
+func CheckPlace(ctx context.Context, store Store, id string) error {
+	place, err := (&Writer{Store: store}).placeOf(ctx, id)
 	if err == nil && place.Marking != MarkedHere {
 		err = fmt.Errorf("%s holds a copy of the archive, which no writer has registered", store)
 	}
-	return found, err
+	return err
 }
 
 // answer looks at the store, if the cluster waits for that.
@@ -56,15 +57,15 @@ func (w *Writer) look(ctx context.Context, lastIndex uint64) (Finding, error) {
 	if err != nil {
 		return Finding{}, err
 	}
+	found := Finding{w.id, manifest.Charter.Epoch.Number, head.Last.Branch.Number, head.Oldest.FirstIndex}
 	e, err := (&Archive{store: w.Store}).openEpoch(ctx, manifest.folder())
-	if err != nil {
-		return Finding{}, err
+	if isMissing(err) { // No writer has run since a restore.
+		return found, nil
 	}
-	next, err := e.unbrokenFrom(ctx, head, lastIndex)
-	if err != nil {
-		return Finding{}, err
+	if err == nil {
+		found.NextIndex, err = e.unbrokenFrom(ctx, head, lastIndex)
 	}
-	return Finding{w.id, e.Epoch, head.Last.Branch.Number, next}, w.checkID(ctx)
+	return found, cmp.Or(err, w.checkID(ctx))
 }
 
 // unbrokenFrom returns the first of a log's indexes that the epoch should have and lacks, or one past lastIndex.

@@ -47,10 +47,10 @@ type Head struct {
 	Revocations []byte
 }
 
-// Epoch returns the number of the log's.
-func (h Head) Epoch() (uint64, error) {
+// Epoch returns the log's.
+func (h Head) Epoch() (stream.Epoch, error) {
 	manifest, err := decodeManifest(h.Manifest)
-	return manifest.Charter.Epoch.Number, err
+	return manifest.Charter.Epoch, err
 }
 
 // LackError says that a source has no good copy of some blocks, and expects none.

@@ -50,6 +50,9 @@ func (c *Cluster) ConfirmDuring(ctx context.Context, before uint64, open func(lo
 		if err == nil {
 			found, err = archive.Look(ctx, store, a.GetId(), c, before)
 		}
+		if err == nil {
+			err = archive.CheckPlace(ctx, store, a.GetId())
+		}
 		if err != nil {
 			unseen = errors.Join(unseen, fmt.Errorf("the archive %s, as seen from here: %w", a.GetName(), err))
 			continue

@@ -93,7 +93,7 @@ func (r *Registry) doubt(ctx context.Context, id string, meant *v1.Archive, regi
 	if err != nil {
 		return err
 	}
-	return r.report(ctx, a.GetId(), epoch, stream.Header{},
+	return r.report(ctx, a.GetId(), epoch.Number, stream.Header{},
 		"a copy or another store lies where it is registered; run 'tidewater archive --register "+a.GetName()+"' there")
 }
 
@@ -218,14 +218,28 @@ func (c *Cluster) CheckReach(ctx context.Context, store archive.Store) error {
 		return err
 	}
 	i := slices.IndexFunc(registered, func(a *v1.Archive) bool { return a.GetId() == id })
-	switch {
-	case i < 0:
+	if i < 0 {
 		return fmt.Errorf("the archive in %s is not registered, or is an old copy of one that is", store)
-	case h.End.NextIndex < registered[i].GetNextIndex():
-		return fmt.Errorf("%s ends at index %d, but the archive %s had the commands up to %d. If it was put back to an "+
-			"earlier copy, run 'tidewater archive --register %[3]s' before the cores trim", store, h.End.NextIndex-1,
-			registered[i].GetName(), registered[i].GetNextIndex()-1)
-	default:
-		return h.Trust(ctx, c.credentials)
 	}
+	claimed := registered[i].GetNextIndex()
+	shared, err := c.sharedWith(ctx, store, id, claimed)
+	if err != nil {
+		return err
+	}
+	if reach := min(h.End.NextIndex, shared); reach < claimed {
+		return fmt.Errorf("%s has the cores' commands up to %d, but the archive %s had the commands up to %d. If it was put "+
+			"back to an earlier copy, run 'tidewater archive --register %[3]s'", store, reach-1, registered[i].GetName(), claimed-1)
+	}
+	return h.Trust(ctx, c.credentials)
+}
+
+// sharedWith returns the index before which a store's commands are the cores', or one past lastIndex.
+func (c *Cluster) sharedWith(ctx context.Context, store archive.Store, id string, lastIndex uint64) (uint64, error) {
+	head, err := c.Head(ctx, false)
+	if err != nil {
+		return 0, err
+	}
+	epoch, epochErr := head.Epoch()
+	found, err := archive.Look(ctx, store, id, c, lastIndex)
+	return max(found.NextIndex, epoch.FirstIndex), errors.Join(epochErr, err) // Earlier epochs have what was restored.
 }

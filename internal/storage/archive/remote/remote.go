@@ -5,9 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"net/url"
+	"slices"
 	"strings"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -35,21 +37,49 @@ type service = tidewaterv1connect.ArchiveServiceClient
 // Cluster is an archive.Source. It stays with one core, at first the first, until that fails.
 type Cluster struct {
 	credentials *identity.Credentials
-	addresses   []string
-	cores       []service
-	current     atomic.Int64
+	client      *http.Client
+	given       []string
+
+	mu sync.Mutex // guards the fields below
+	// learned has the other addresses in the list of cores, as it was last told.
+	learned []string
+	current string
 }
 
 // New returns a Cluster whose connections last as long as life. The network is the real one if nil.
 func New(life context.Context, credentials *identity.Credentials, network transport.Network, addresses []string,
 ) *Cluster {
 	client := transport.HTTPClientUntil(life, credentials, network, identity.Core)
-	c := &Cluster{credentials: credentials, addresses: addresses}
-	for _, address := range addresses {
-		c.cores = append(c.cores, tidewaterv1connect.NewArchiveServiceClient(client, "https://"+address,
-			connect.WithReadMaxBytes(maxResponseBytes)))
+	return &Cluster{credentials: credentials, client: client, given: addresses}
+}
+
+func (c *Cluster) isGiven(address string) bool { return slices.Contains(c.given, address) }
+
+func (c *Cluster) learn(addresses []string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(addresses) > 0 {
+		c.learned = slices.DeleteFunc(addresses, c.isGiven)
 	}
-	return c
+}
+
+// inTurn returns all addresses, from the current one on.
+func (c *Cluster) inTurn() []string {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	all := slices.Concat(c.given, c.learned)
+	first := max(slices.Index(all, c.current), 0)
+	c.current = all[first]
+	return slices.Concat(all[first:], all[:first])
+}
+
+// leave moves on from a core that has failed, unless another call has already.
+func (c *Cluster) leave(address, next string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.current == address {
+		c.current = next
+	}
 }
 
 // errAdvanced is for a try that has got somewhere before it failed, so that every core deserves another.
@@ -58,8 +88,10 @@ var errAdvanced = errors.New("advanced")
 // each tries the cores in turn, until one succeeds or all have failed.
 func (c *Cluster) each(ctx context.Context, try func(service) error) error {
 	var failures []failure
-	for place := c.current.Load(); len(failures) < len(c.cores); {
-		err := try(c.cores[place])
+	for turn := c.inTurn(); len(failures) < len(turn); {
+		address := turn[len(failures)]
+		err := try(tidewaterv1connect.NewArchiveServiceClient(c.client, "https://"+address,
+			connect.WithReadMaxBytes(maxResponseBytes)))
 		if err == nil {
 			return nil
 		}
@@ -71,15 +103,23 @@ func (c *Cluster) each(ctx context.Context, try func(service) error) error {
 				return &archive.RefusedError{Cause: plain(err)}
 			}
 		}
-		failures = append(failures, failure{c.addresses[place], err})
+		failures = append(failures, failure{address, err})
+		c.leave(address, turn[len(failures)%len(turn)])
 		if errors.Is(err, errAdvanced) {
-			failures = nil
+			failures, turn = nil, c.inTurn()
 		}
-		next := (place + 1) % int64(len(c.cores))
-		c.current.CompareAndSwap(place, next)
-		place = next
+	}
+	// This machine may have no route to an address that it has only learned, and must still be able to give blocks up.
+	heeded := slices.DeleteFunc(slices.Clone(failures), func(f failure) bool { return !isLack(f.err) && !c.isGiven(f.address) })
+	if err := verdict(heeded); isLack(err) {
+		return err
 	}
 	return verdict(failures)
+}
+
+func isLack(err error) bool {
+	_, is := errors.AsType[*archive.LackError](err)
+	return is
 }
 
 type failure struct {

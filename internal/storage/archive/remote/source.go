@@ -22,6 +22,7 @@ func (c *Cluster) Head(ctx context.Context, current bool) (archive.Head, error) 
 	if err != nil {
 		return archive.Head{}, err
 	}
+	c.learn(r.GetCores())
 	headers, catalog := codec.NewReader(r.GetHeaders()), codec.NewReader(r.GetCatalog())
 	head := archive.Head{
 		Manifest: signed(r.GetManifest()), Revocations: r.GetRevocations(),

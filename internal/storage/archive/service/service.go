@@ -53,6 +53,8 @@ type Core struct {
 	Standing func() (away string, withheld error)
 	// HasSnapshot reports whether Log has a good copy of one.
 	HasSnapshot func(stream.Snapshot) bool
+	// Addresses returns the cores', once the log has the list.
+	Addresses func() []string
 	// Announce is told where readers may find what is trimmed.
 	Announce func(location string)
 }
@@ -140,6 +142,7 @@ func (s *Service) GetHead(ctx context.Context, r *connect.Request[v1.GetHeadRequ
 	return respond(&v1.GetHeadResponse{
 		Manifest: attested(head.Manifest), Headers: head.Last.Append(head.Oldest.Append(head.First.Append(nil))),
 		Catalog: stream.NewCatalog(0, offers).Append(nil), Revocations: source.Credentials.Revocations(), Replaced: replaced,
+		Cores: s.core.Addresses(),
 	}, err)
 }
 
