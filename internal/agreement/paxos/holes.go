@@ -89,12 +89,15 @@ func (s *Status) offer(hole record.Hole) (first, next uint64) {
 	return first, next
 }
 
-// offering returns the other cores that have some block of a hole.
+// offers reports whether a core says that it has some block of a hole.
+func (s *Status) offers(hole record.Hole) bool {
+	first, next := s.offer(hole)
+	return first < next
+}
+
+// offering returns the other cores that do.
 func (v *View) offering(hole record.Hole) Set {
-	return (v.Others() & v.fellows()).Where(func(c record.Core) bool {
-		first, next := v.Peers[c].offer(hole)
-		return first < next
-	})
+	return (v.Others() & v.fellows()).Where(func(c record.Core) bool { return v.Peers[c].offers(hole) })
 }
 
 // lacking returns the cores that are known to have no block of a hole.

@@ -125,6 +125,8 @@ type Disk struct {
 	Aside stream.Indexes
 	// KeptTo is the last block of a log that is rewound, or 0. It serves none after Status.LastBlock until it is past it again.
 	KeptTo uint64
+	// Faulty says that reads fail, so the blocks of its holes may be intact.
+	Faulty bool
 }
 
 // Ledger is a core's answer to a new ballot, or to a core that recovers.

@@ -185,7 +185,26 @@ func (n *Node) checkLastCopies(c record.Core, others Set) error {
 		return fmt.Errorf("%s may have the last copy of the commands %d to %d, since the logs of the running cores which would stay begin later. "+
 			"Start a core that has them, or empty the folder of another and let it refill, or "+letGo, name, first, theirs-1, theirs)
 	}
+	if v.mayAloneFill(c, others) {
+		return fmt.Errorf("%s may have the last copy of blocks that the cores which would stay lack. If its reads fail, mend its storage. "+
+			"To give those blocks up, stop it, keep its folder, and remove it after 10 s", name)
+	}
 	return nil
+}
+
+// mayAloneFill reports whether some cores lack a block that one which is not silent has, or has only failed to read.
+func (v *View) mayAloneFill(c record.Core, others Set) bool {
+	awaited, _ := v.Awaited()
+	if others &^= Only(c); others == 0 || c != v.Self && !awaited.Has(c) {
+		return false
+	}
+	log := v.Peers[c].Status
+	if log.Disk.Faulty {
+		log.Holes = nil
+	}
+	return slices.ContainsFunc(v.Peers[others.First()].Holes, func(hole record.Hole) bool {
+		return log.offers(hole) && others.Where(func(p record.Core) bool { return v.Peers[p].offers(hole) }) == 0
+	})
 }
 
 // HasNext reports whether a core that is ahead still has the block after this core's last.

@@ -221,7 +221,11 @@ func (s *Status) append(b []byte) []byte {
 	}
 	b = appendUints(codec.AppendUint(b, s.Call), s.Answers[:]...)
 	b = s.Spares.Append(appendList(codec.AppendBool(b, s.Listening), s.Sightings))
-	return codec.AppendBool(codec.AppendUint(b, s.Disk.KeptTo), s.Hung)
+	b = codec.AppendBool(codec.AppendUint(b, s.Disk.KeptTo), s.Hung)
+	if s.Disk.Faulty { // The last field may be left out.
+		b = codec.AppendBool(b, true)
+	}
+	return b
 }
 
 // Append appends the encoding of s.
@@ -258,7 +262,7 @@ func readStatus(r *codec.Reader) *Status {
 	s.Call, s.Answers = r.Uint(), readPerCore(r, (*codec.Reader).Uint)
 	s.Listening, s.Sightings = r.Bool(), readList(r, readSighting)
 	s.Spares = record.ReadSpares(r)
-	s.Disk.KeptTo, s.Hung = r.Uint(), r.Bool()
+	s.Disk.KeptTo, s.Hung, s.Disk.Faulty = r.Uint(), r.Bool(), r.Bool()
 	return s
 }
 

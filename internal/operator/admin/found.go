@@ -75,10 +75,10 @@ func (c Client) Found(ctx context.Context, folder *Folder, cores []string, patie
 			return f.announce(ctx)
 		}
 		late := time.Since(f.start) > patience
-		// A silent core may be one that is about to wait.
-		if f.firstRank == 0 && len(waiting) == 0 && (late || len(f.silent()) == 0) {
+		// A silent core may be one that is about to wait, and those that have just founded are about to serve.
+		if f.firstRank == 0 && len(waiting) == 0 && (late || len(f.silent()) == 0 && len(f.serving()) > 0) {
 			result, err := f.announce(ctx)
-			return result, errors.Join(err, f.checkAnyAnswered())
+			return result, errors.Join(err, f.checkAnyServes())
 		}
 		if late {
 			return Founded{}, fmt.Errorf("the cores have not founded the history yet, and it is safe to run this again:\n%s", f.describe())
@@ -215,9 +215,12 @@ func (f *founder) renew(ctx context.Context, renewals []identity.Certificate) {
 	}
 }
 
-func (f *founder) checkAnyAnswered() error {
+func (f *founder) checkAnyServes() error {
 	if len(f.silent()) == len(f.answers) {
 		return fmt.Errorf("no core answers:\n%s", f.describe())
+	}
+	if len(f.serving()) == 0 {
+		return fmt.Errorf("no core waits for a signature, and none serves:\n%s", f.describe())
 	}
 	return nil
 }

@@ -114,3 +114,26 @@ func TestMostCoresWaitForTheirStorageHoweverLongItIsAway(t *testing.T) {
 		}
 	})
 }
+
+func TestNoRemovalTakesTheLastCopyOfBlocksThatCannotBeRead(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		g := grown{cluster: newCluster(t, 1)}
+		g.submitApart(g.dial(), 3)
+		g.awaitStored(0)
+		g.must(g.cores[0].Checkpoint(g.ctx))
+		worn, first := &faultfs.Worn{FS: g.disks[0]}, g.segments(0)[1]
+		g.restartOn(0, worn)
+		g.submit(g.dial(), 1, 10)
+		worn.FailReads(first, syscall.EIO)
+		g.seat(1)
+		g.cores = append(g.cores, g.startAdded(1))
+		g.awaitReady(1)
+		time.Sleep(vfs.FaultPatience)
+		if err := g.cores[0].MayRemove(0); err == nil || !strings.Contains(err.Error(), "last copy") {
+			t.Fatalf("the removal got %v", err)
+		}
+		worn.FailReads("", nil)
+		g.await(0, "it may be removed", func(*v1.NodeStatus) bool { return g.cores[0].MayRemove(0) == nil })
+		g.check(1, 1)
+	})
+}

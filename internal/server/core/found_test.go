@@ -211,3 +211,15 @@ func (c *cluster) moveAway(i int) {
 	c.addresses[i] = listener.Addr().String()
 	c.must(listener.Close())
 }
+
+func TestFoundFailsIfAllCoresAreEmpty(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		g := grown{cluster: newCluster(t, 1)}
+		g.stop(0)
+		g.startFounder(emptied)
+		_, err := g.operator().Found(g.ctx, g.authorityFolder(), g.addresses, stream.Promise, refuse)
+		if err == nil || !strings.Contains(err.Error(), "none serves") {
+			t.Errorf("got %v", err)
+		}
+	})
+}

@@ -135,8 +135,8 @@ func (l *Log) rereadHole(hole record.Hole) error {
 	return nil
 }
 
-// readsFail reports whether a hole may rest on a fault, whether or not that has lasted.
-func (l *Log) readsFail() bool { return l.faults.met.Load() != l.faults.reread.Load() }
+// ReadsFail reports whether a hole may rest on a fault, whether or not that has lasted.
+func (l *Log) ReadsFail() bool { return l.faults.met.Load() != l.faults.reread.Load() }
 
 // judgeFaults ends a start's reading. It fails if a read that has failed now succeeds.
 func (l *Log) judgeFaults() error {

@@ -96,7 +96,7 @@ func (l *Log) firstFor(oldest stream.Header) stream.Header {
 	}
 	far := heldBytes > mostHeldSpacings*int64(l.spacing())*l.segmentBytes
 	_, holed := l.holes.In(first.Number, oldest.Number)
-	if l.readsFail() { // That alone frees nothing. It takes a new trim, past a fault that has lasted.
+	if l.ReadsFail() { // That alone frees nothing. It takes a new trim, past a fault that has lasted.
 		holed = holed && oldest != l.meta.oldest && !l.holeDoubt.raised
 	}
 	if len(later) > 0 && (lost || holed || far) {

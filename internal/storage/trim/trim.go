@@ -191,7 +191,7 @@ func (s Survey) Asked() (asks []Ask) {
 
 // Describe returns a log's part of its core's status.
 func Describe(log *store.Log) paxos.Disk {
-	disk := paxos.Disk{Base: log.First().Number - 1, Oldest: log.Oldest().FirstIndex, Aside: log.Aside()}
+	disk := paxos.Disk{Base: log.First().Number - 1, Oldest: log.Oldest().FirstIndex, Aside: log.Aside(), Faulty: log.ReadsFail()}
 	if end := log.End().Number; end > log.Last().Number {
 		disk.KeptTo = end
 	}
