@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"tidewater.example/tidewater"
+	"tidewater.example/tidewater/internal/client/subscribe"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -39,22 +40,40 @@ func (r *Replica[V]) checkVerdictComes(key string) error {
 
 func mayHaveKey(c tidewater.Command) bool { return c.Sender != "" }
 
-// updates yields those of the Source, with all that a table needs if the Source has keys of leases.
+// updates yields those of the Source, with all that a table needs if the Source has keys of leases. It keeps to
+// one subscription wherever commands have keys, since that holds what was saved during a snapshot's load.
 func (r *Replica[V]) updates(yield func(tidewater.Update, error) bool) {
-	from, keys := r.config.From, r.keys
-	if slices.ContainsFunc(keys, selectsLeases) {
-		unwanted := func(c tidewater.Command) bool { return mayHaveKey(c) && !keys.Select(c.Key) }
-		for update, err := range r.reader(from).Keys().SubscribeUpdates(r.life, from) {
-			reachedKeys := slices.ContainsFunc(update.Commands, mayHaveKey)
-			update.Commands = slices.DeleteFunc(slices.Clone(update.Commands), unwanted)
-			if !yield(update, err) || err != nil {
-				return
-			}
-			if reachedKeys {
-				from = update.Next
-				break
-			}
+	var subscription *subscribe.Subscription
+	ctx := subscribe.OnOpened(r.life, func(s *subscribe.Subscription) { subscription = s })
+	hasLeases := slices.ContainsFunc(r.keys, selectsLeases)
+	var from subscribe.Position
+	var keyless bool
+	for update, err := range r.reader(r.config.From).Keys(r.keys...).SubscribeUpdates(ctx, r.config.From) {
+		if err == nil && hasLeases {
+			from, keyless = subscription.Keyless()
+		}
+		if keyless || !yield(update, err) {
+			break
 		}
 	}
-	r.reader(from).Keys(keys...).SubscribeUpdates(r.life, from)(yield)
+	if keyless {
+		r.keylessUpdates(tidewater.Position(from), yield)
+	}
+}
+
+// keylessUpdates reads every command until they have keys, and then only those that the replica selects.
+func (r *Replica[V]) keylessUpdates(from tidewater.Position, yield func(tidewater.Update, error) bool) {
+	unwanted := func(c tidewater.Command) bool { return mayHaveKey(c) && !r.keys.Select(c.Key) }
+	for update, err := range r.reader(from).Keys().SubscribeUpdates(r.life, from) {
+		reachedKeys := slices.ContainsFunc(update.Commands, mayHaveKey)
+		update.Commands = slices.DeleteFunc(slices.Clone(update.Commands), unwanted)
+		if !yield(update, err) || err != nil {
+			return
+		}
+		if reachedKeys {
+			from = update.Next
+			break
+		}
+	}
+	r.reader(from).Keys(r.keys...).SubscribeUpdates(r.life, from)(yield)
 }

@@ -306,3 +306,38 @@ func testASlowLoaderOutlastsTheTrimsThatPassIt(t *testing.T) {
 		t.Errorf("%+v after %d loads: %v", state.witness, loads, err)
 	}
 }
+
+// slowLoad is a counter whose Restore waits for a gate.
+type slowLoad struct {
+	counter
+	reached, gate chan struct{}
+}
+
+func (s *slowLoad) Restore(state io.Reader) error {
+	close(s.reached)
+	<-s.gate
+	return s.counter.Restore(state)
+}
+
+func TestAReplicaOfLeasesKeepsTheCommandsThatATrimTakesDuringItsLoad(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		s, state := newStage(t), &slowLoad{reached: make(chan struct{}), gate: make(chan struct{})}
+		submit(t, s.first, 1)
+		if err := s.first.Publish(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+		r := start(t, state, replica.Config{Application: "counter", Source: s.Subscriber().Keys("tidewater/lease/")})
+		<-state.reached
+		for range 3 {
+			submit(t, s.first, 1)
+			time.Sleep(time.Second)
+		}
+		end := s.publish("counter", "never loaded")
+		time.Sleep(time.Second)
+		s.trim(end.Index)
+		close(state.gate)
+		if err := s.await(r, end); err != nil {
+			t.Error(err)
+		}
+	})
+}

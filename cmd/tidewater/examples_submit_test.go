@@ -14,6 +14,8 @@ import (
 	"tidewater.example/tidewater/internal/base/wake"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/identity/identitytest"
+	"tidewater.example/tidewater/internal/rigs/devcluster"
+	"tidewater.example/tidewater/internal/rigs/process/processtest"
 	"tidewater.example/tidewater/internal/server/node"
 	"tidewater.example/tidewater/internal/server/rpc"
 )
@@ -99,4 +101,20 @@ os._exit(0)`
 	example.Dir = "../../examples/python"
 	example.Args = append([]string{example.Path, "-B", "-c", script, t.TempDir()}, startFakeCore(t, new(forgetful))...)
 	equal(t, "its runs", finish(t, example, ""), outcome{stdout: "1\nend\nend\n2\nend\n"})
+}
+
+func TestPythonSessionDeniesNoCommandOnceItIsShutOut(t *testing.T) {
+	processtest.Parallel(t, processtest.SmallCluster)
+	const script = `import client, os, pathlib, sys
+cores = client.Cores(pathlib.Path(sys.argv[1]), sys.argv[2:])
+first = client.Session(cores, "s")
+first.submit("key", b"a")
+client.Session(cores, "s")
+print(first.has(1, "key", b"a"), first.has(1, "key", b"b"), flush=True)
+os._exit(0)`
+	example := pythonExample(t)()
+	d := startDev(t, t.TempDir(), "--cores", "1", "--receivers", "0")
+	example.Dir = "../../examples/python"
+	example.Args = []string{example.Path, "-B", "-c", script, devcluster.CredentialsFile(d.dir, devcluster.Client), d.nodes[0].Address()}
+	equal(t, "its answers", finish(t, example, ""), outcome{stdout: "True False\n"})
 }

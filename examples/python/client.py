@@ -134,7 +134,7 @@ class Session:
         if not 1 <= seq <= self.last_seq:
             return False
         try:
-            self._send(seq, key, data)  # a repeat commits nothing
+            self._send(0, seq, key, data)  # a repeat commits nothing, and without a turn only other bytes conflict
         except grpc.RpcError as error:
             if error.code() == grpc.StatusCode.OUT_OF_RANGE:
                 return None
@@ -150,12 +150,12 @@ class Session:
         if self._failed:
             raise RuntimeError("an earlier command has failed: open the session again")
         self._failed = True
-        index = self._send(self.last_seq + 1, key, data)
+        index = self._send(self._turn, self.last_seq + 1, key, data)
         self._failed, self.last_seq = False, self.last_seq + 1
         return index
 
-    def _send(self, seq: int, key: str, data: bytes) -> int:
-        request = submit_pb2.SubmitRequest(client=self.id, turn=self._turn, seq=seq, key=key, data=data)
+    def _send(self, turn: int, seq: int, key: str, data: bytes) -> int:
+        request = submit_pb2.SubmitRequest(client=self.id, turn=turn, seq=seq, key=key, data=data)
         began = time.monotonic()
 
         def send_to(core: grpc.Channel) -> int:

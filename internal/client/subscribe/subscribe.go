@@ -126,6 +126,8 @@ type Subscription struct {
 	search   *search
 	// proved says that the block of a proof has been found.
 	proved bool
+	// keylessAt is as in Keyless.
+	keylessAt Position
 	// read is as in ReadWith.
 	read func(Run) (whole bool)
 }
@@ -236,9 +238,15 @@ func (s *Subscription) next(ctx context.Context) (Run, error) {
 	if !stream.IsChunk(block.Number) && !s.read(run) {
 		return Run{}, fmt.Errorf("tidewater: a core has signed block %d, whose commands are malformed", block.Number)
 	}
+	if s.keylessAt = (Position{}); block.Format == 0 && block.Count > 0 {
+		s.keylessAt = s.at
+	}
 	s.at = Position{Index: block.NextIndex(), Epoch: block.EpochNumber(), Proof: run.Proof}
 	return run, nil
 }
+
+// Keyless returns where the last run began, if its commands are of a format that has no keys.
+func (s *Subscription) Keyless() (Position, bool) { return s.keylessAt, s.keylessAt.Index > 0 }
 
 // Close ends the subscription.
 func (s *Subscription) Close() {
