@@ -11,7 +11,7 @@ import (
 // to anybody, before the call. It commits nothing, rests on no clock, and takes about one round trip to a majority
 // of the cores, for which it waits as long as ctx lasts. Concurrent calls share their round trips.
 //
-// The receiver must be able to reach a core. A [Subscriber] takes its receiver's word.
+// The receiver must be able to reach a core. A [Subscriber] checks that core's signature.
 func (r Reader) ReadIndex(ctx context.Context) (Position, error) {
 	return positionAfter(r.readIndex(ctx))
 }

@@ -62,13 +62,17 @@ func NewSubscriber(config SubscriberConfig, options ...SubscriberOption) (*Subsc
 	client := transport.HTTPClientUntil(life, credentials, network, identity.Receiver, identity.Core)
 	remote := &subscribe.Remote{HTTP: client, Life: life, Credentials: credentials, Logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler))}
 	remote.URLs, remote.Cores = subscribe.URLsOf(config.Addresses), slices.Clone(config.Cores)
-	reads := &current.Client{HTTP: client, Nodes: remote.Addresses, Life: life}
+	reads := &current.Client{HTTP: client, Nodes: remote.Addresses, Life: life, Credentials: credentials}
 	reads.Prefer(config.Addresses[0])
 	readIndex := func(ctx context.Context) (current.Index, error) {
 		if err := remote.AwaitRevocations(ctx); err != nil {
 			return current.Index{}, err
 		}
 		return reads.ReadIndex(ctx)
+	}
+	remote.PresentEpoch = func(ctx context.Context) (uint64, error) {
+		at, err := readIndex(ctx)
+		return at.NextEpoch, err
 	}
 	return &Subscriber{Reader: Reader{source: remote, readIndex: readIndex, snapshots: remote}, end: end}, nil
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"time"
 
 	"tidewater.example/tidewater/internal/client/current"
@@ -94,7 +95,7 @@ func (f clusterFlags) currentClient(ctx context.Context, nodes []string) (*curre
 	if len(addresses) == 0 {
 		return nil, errors.New("give --cores")
 	}
-	credentials, err := cluster.load(addresses)
+	credentials, err := cluster.load(slices.Concat(addresses, cluster.cores))
 	if err != nil {
 		return nil, err
 	}

@@ -22,7 +22,9 @@ const (
 )
 
 type ReadIndexRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Random bytes, up to 64, from a caller that wants a core's signature on the answer.
+	Challenge     []byte `protobuf:"bytes,1,opt,name=challenge,proto3" json:"challenge,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -57,6 +59,75 @@ func (*ReadIndexRequest) Descriptor() ([]byte, []int) {
 	return file_tidewater_v1_current_proto_rawDescGZIP(), []int{0}
 }
 
+func (x *ReadIndexRequest) GetChallenge() []byte {
+	if x != nil {
+		return x.Challenge
+	}
+	return nil
+}
+
+// SignedIndex is what a core signs for such a caller.
+type SignedIndex struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Challenge []byte                 `protobuf:"bytes,1,opt,name=challenge,proto3" json:"challenge,omitempty"`
+	Answer    *ReadIndexResponse     `protobuf:"bytes,2,opt,name=answer,proto3" json:"answer,omitempty"`
+	// Whether format 6 is in force, so that no node gives an unsigned answer to a challenge.
+	Always        bool `protobuf:"varint,3,opt,name=always,proto3" json:"always,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SignedIndex) Reset() {
+	*x = SignedIndex{}
+	mi := &file_tidewater_v1_current_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SignedIndex) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SignedIndex) ProtoMessage() {}
+
+func (x *SignedIndex) ProtoReflect() protoreflect.Message {
+	mi := &file_tidewater_v1_current_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SignedIndex.ProtoReflect.Descriptor instead.
+func (*SignedIndex) Descriptor() ([]byte, []int) {
+	return file_tidewater_v1_current_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *SignedIndex) GetChallenge() []byte {
+	if x != nil {
+		return x.Challenge
+	}
+	return nil
+}
+
+func (x *SignedIndex) GetAnswer() *ReadIndexResponse {
+	if x != nil {
+		return x.Answer
+	}
+	return nil
+}
+
+func (x *SignedIndex) GetAlways() bool {
+	if x != nil {
+		return x.Always
+	}
+	return false
+}
+
 type ReadIndexResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// That of a committed command, or 0 if there is none.
@@ -69,14 +140,17 @@ type ReadIndexResponse struct {
 	LeaseTimeUs uint64 `protobuf:"varint,3,opt,name=lease_time_us,json=leaseTimeUs,proto3" json:"lease_time_us,omitempty"`
 	Restores    uint64 `protobuf:"varint,4,opt,name=restores,proto3" json:"restores,omitempty"`
 	// The epoch of the commands after the index. A node of v0.4.0 leaves it out.
-	NextEpoch     uint64 `protobuf:"varint,5,opt,name=next_epoch,json=nextEpoch,proto3" json:"next_epoch,omitempty"`
+	NextEpoch uint64 `protobuf:"varint,5,opt,name=next_epoch,json=nextEpoch,proto3" json:"next_epoch,omitempty"`
+	// After a challenge: a SignedIndex, and the certificate and the signature of a core.
+	Signed        []byte `protobuf:"bytes,14,opt,name=signed,proto3" json:"signed,omitempty"`
+	Signature     []byte `protobuf:"bytes,15,opt,name=signature,proto3" json:"signature,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadIndexResponse) Reset() {
 	*x = ReadIndexResponse{}
-	mi := &file_tidewater_v1_current_proto_msgTypes[1]
+	mi := &file_tidewater_v1_current_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -88,7 +162,7 @@ func (x *ReadIndexResponse) String() string {
 func (*ReadIndexResponse) ProtoMessage() {}
 
 func (x *ReadIndexResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_current_proto_msgTypes[1]
+	mi := &file_tidewater_v1_current_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -101,7 +175,7 @@ func (x *ReadIndexResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadIndexResponse.ProtoReflect.Descriptor instead.
 func (*ReadIndexResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_current_proto_rawDescGZIP(), []int{1}
+	return file_tidewater_v1_current_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ReadIndexResponse) GetIndex() uint64 {
@@ -139,6 +213,20 @@ func (x *ReadIndexResponse) GetNextEpoch() uint64 {
 	return 0
 }
 
+func (x *ReadIndexResponse) GetSigned() []byte {
+	if x != nil {
+		return x.Signed
+	}
+	return nil
+}
+
+func (x *ReadIndexResponse) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
 type AwaitRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// At least 1.
@@ -157,7 +245,7 @@ type AwaitRequest struct {
 
 func (x *AwaitRequest) Reset() {
 	*x = AwaitRequest{}
-	mi := &file_tidewater_v1_current_proto_msgTypes[2]
+	mi := &file_tidewater_v1_current_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -169,7 +257,7 @@ func (x *AwaitRequest) String() string {
 func (*AwaitRequest) ProtoMessage() {}
 
 func (x *AwaitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_current_proto_msgTypes[2]
+	mi := &file_tidewater_v1_current_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -182,7 +270,7 @@ func (x *AwaitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitRequest.ProtoReflect.Descriptor instead.
 func (*AwaitRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_current_proto_rawDescGZIP(), []int{2}
+	return file_tidewater_v1_current_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *AwaitRequest) GetIndex() uint64 {
@@ -234,7 +322,7 @@ type AwaitResponse struct {
 
 func (x *AwaitResponse) Reset() {
 	*x = AwaitResponse{}
-	mi := &file_tidewater_v1_current_proto_msgTypes[3]
+	mi := &file_tidewater_v1_current_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -246,7 +334,7 @@ func (x *AwaitResponse) String() string {
 func (*AwaitResponse) ProtoMessage() {}
 
 func (x *AwaitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_current_proto_msgTypes[3]
+	mi := &file_tidewater_v1_current_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -259,7 +347,7 @@ func (x *AwaitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitResponse.ProtoReflect.Descriptor instead.
 func (*AwaitResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_current_proto_rawDescGZIP(), []int{3}
+	return file_tidewater_v1_current_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *AwaitResponse) GetApplied() bool {
@@ -297,7 +385,7 @@ type Straggler struct {
 
 func (x *Straggler) Reset() {
 	*x = Straggler{}
-	mi := &file_tidewater_v1_current_proto_msgTypes[4]
+	mi := &file_tidewater_v1_current_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -309,7 +397,7 @@ func (x *Straggler) String() string {
 func (*Straggler) ProtoMessage() {}
 
 func (x *Straggler) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_current_proto_msgTypes[4]
+	mi := &file_tidewater_v1_current_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -322,7 +410,7 @@ func (x *Straggler) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Straggler.ProtoReflect.Descriptor instead.
 func (*Straggler) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_current_proto_rawDescGZIP(), []int{4}
+	return file_tidewater_v1_current_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Straggler) GetReceiver() string {
@@ -358,7 +446,7 @@ type StandingsRequest struct {
 
 func (x *StandingsRequest) Reset() {
 	*x = StandingsRequest{}
-	mi := &file_tidewater_v1_current_proto_msgTypes[5]
+	mi := &file_tidewater_v1_current_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -370,7 +458,7 @@ func (x *StandingsRequest) String() string {
 func (*StandingsRequest) ProtoMessage() {}
 
 func (x *StandingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_current_proto_msgTypes[5]
+	mi := &file_tidewater_v1_current_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -383,7 +471,7 @@ func (x *StandingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StandingsRequest.ProtoReflect.Descriptor instead.
 func (*StandingsRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_current_proto_rawDescGZIP(), []int{5}
+	return file_tidewater_v1_current_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StandingsRequest) GetIndex() uint64 {
@@ -417,7 +505,7 @@ type StandingsResponse struct {
 
 func (x *StandingsResponse) Reset() {
 	*x = StandingsResponse{}
-	mi := &file_tidewater_v1_current_proto_msgTypes[6]
+	mi := &file_tidewater_v1_current_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -429,7 +517,7 @@ func (x *StandingsResponse) String() string {
 func (*StandingsResponse) ProtoMessage() {}
 
 func (x *StandingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_current_proto_msgTypes[6]
+	mi := &file_tidewater_v1_current_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -442,7 +530,7 @@ func (x *StandingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StandingsResponse.ProtoReflect.Descriptor instead.
 func (*StandingsResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_current_proto_rawDescGZIP(), []int{6}
+	return file_tidewater_v1_current_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StandingsResponse) GetStandings() []*Standing {
@@ -456,15 +544,22 @@ var File_tidewater_v1_current_proto protoreflect.FileDescriptor
 
 const file_tidewater_v1_current_proto_rawDesc = "" +
 	"\n" +
-	"\x1atidewater/v1/current.proto\x12\ftidewater.v1\x1a\x18tidewater/v1/fleet.proto\"\x12\n" +
-	"\x10ReadIndexRequest\"\x9e\x01\n" +
+	"\x1atidewater/v1/current.proto\x12\ftidewater.v1\x1a\x18tidewater/v1/fleet.proto\"0\n" +
+	"\x10ReadIndexRequest\x12\x1c\n" +
+	"\tchallenge\x18\x01 \x01(\fR\tchallenge\"|\n" +
+	"\vSignedIndex\x12\x1c\n" +
+	"\tchallenge\x18\x01 \x01(\fR\tchallenge\x127\n" +
+	"\x06answer\x18\x02 \x01(\v2\x1f.tidewater.v1.ReadIndexResponseR\x06answer\x12\x16\n" +
+	"\x06always\x18\x03 \x01(\bR\x06always\"\xd4\x01\n" +
 	"\x11ReadIndexResponse\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\"\n" +
 	"\rlease_time_us\x18\x03 \x01(\x04R\vleaseTimeUs\x12\x1a\n" +
 	"\brestores\x18\x04 \x01(\x04R\brestores\x12\x1d\n" +
 	"\n" +
-	"next_epoch\x18\x05 \x01(\x04R\tnextEpoch\"\x81\x01\n" +
+	"next_epoch\x18\x05 \x01(\x04R\tnextEpoch\x12\x16\n" +
+	"\x06signed\x18\x0e \x01(\fR\x06signed\x12\x1c\n" +
+	"\tsignature\x18\x0f \x01(\fR\tsignature\"\x81\x01\n" +
 	"\fAwaitRequest\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -507,31 +602,33 @@ func file_tidewater_v1_current_proto_rawDescGZIP() []byte {
 	return file_tidewater_v1_current_proto_rawDescData
 }
 
-var file_tidewater_v1_current_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_tidewater_v1_current_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_tidewater_v1_current_proto_goTypes = []any{
 	(*ReadIndexRequest)(nil),  // 0: tidewater.v1.ReadIndexRequest
-	(*ReadIndexResponse)(nil), // 1: tidewater.v1.ReadIndexResponse
-	(*AwaitRequest)(nil),      // 2: tidewater.v1.AwaitRequest
-	(*AwaitResponse)(nil),     // 3: tidewater.v1.AwaitResponse
-	(*Straggler)(nil),         // 4: tidewater.v1.Straggler
-	(*StandingsRequest)(nil),  // 5: tidewater.v1.StandingsRequest
-	(*StandingsResponse)(nil), // 6: tidewater.v1.StandingsResponse
-	(*Standing)(nil),          // 7: tidewater.v1.Standing
+	(*SignedIndex)(nil),       // 1: tidewater.v1.SignedIndex
+	(*ReadIndexResponse)(nil), // 2: tidewater.v1.ReadIndexResponse
+	(*AwaitRequest)(nil),      // 3: tidewater.v1.AwaitRequest
+	(*AwaitResponse)(nil),     // 4: tidewater.v1.AwaitResponse
+	(*Straggler)(nil),         // 5: tidewater.v1.Straggler
+	(*StandingsRequest)(nil),  // 6: tidewater.v1.StandingsRequest
+	(*StandingsResponse)(nil), // 7: tidewater.v1.StandingsResponse
+	(*Standing)(nil),          // 8: tidewater.v1.Standing
 }
 var file_tidewater_v1_current_proto_depIdxs = []int32{
-	4, // 0: tidewater.v1.AwaitResponse.stragglers:type_name -> tidewater.v1.Straggler
-	7, // 1: tidewater.v1.StandingsResponse.standings:type_name -> tidewater.v1.Standing
-	0, // 2: tidewater.v1.IndexService.ReadIndex:input_type -> tidewater.v1.ReadIndexRequest
-	2, // 3: tidewater.v1.AwaitService.Await:input_type -> tidewater.v1.AwaitRequest
-	5, // 4: tidewater.v1.StandingService.Standings:input_type -> tidewater.v1.StandingsRequest
-	1, // 5: tidewater.v1.IndexService.ReadIndex:output_type -> tidewater.v1.ReadIndexResponse
-	3, // 6: tidewater.v1.AwaitService.Await:output_type -> tidewater.v1.AwaitResponse
-	6, // 7: tidewater.v1.StandingService.Standings:output_type -> tidewater.v1.StandingsResponse
-	5, // [5:8] is the sub-list for method output_type
-	2, // [2:5] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	2, // 0: tidewater.v1.SignedIndex.answer:type_name -> tidewater.v1.ReadIndexResponse
+	5, // 1: tidewater.v1.AwaitResponse.stragglers:type_name -> tidewater.v1.Straggler
+	8, // 2: tidewater.v1.StandingsResponse.standings:type_name -> tidewater.v1.Standing
+	0, // 3: tidewater.v1.IndexService.ReadIndex:input_type -> tidewater.v1.ReadIndexRequest
+	3, // 4: tidewater.v1.AwaitService.Await:input_type -> tidewater.v1.AwaitRequest
+	6, // 5: tidewater.v1.StandingService.Standings:input_type -> tidewater.v1.StandingsRequest
+	2, // 6: tidewater.v1.IndexService.ReadIndex:output_type -> tidewater.v1.ReadIndexResponse
+	4, // 7: tidewater.v1.AwaitService.Await:output_type -> tidewater.v1.AwaitResponse
+	7, // 8: tidewater.v1.StandingService.Standings:output_type -> tidewater.v1.StandingsResponse
+	6, // [6:9] is the sub-list for method output_type
+	3, // [3:6] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_tidewater_v1_current_proto_init() }
@@ -546,7 +643,7 @@ func file_tidewater_v1_current_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tidewater_v1_current_proto_rawDesc), len(file_tidewater_v1_current_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

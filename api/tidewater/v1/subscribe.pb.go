@@ -1293,6 +1293,60 @@ func (*Stalled) Descriptor() ([]byte, []int) {
 	return file_tidewater_v1_subscribe_proto_rawDescGZIP(), []int{16}
 }
 
+// Evidence comes beside a receiver's Trimmed, Lost or EpochChanged, for a caller of signed_blocks.
+type Evidence struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// What a core has signed of the stream's history, trim point and losses, and that core's warrant.
+	Tick          []byte `protobuf:"bytes,1,opt,name=tick,proto3" json:"tick,omitempty"`
+	Warrant       []byte `protobuf:"bytes,2,opt,name=warrant,proto3" json:"warrant,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Evidence) Reset() {
+	*x = Evidence{}
+	mi := &file_tidewater_v1_subscribe_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Evidence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Evidence) ProtoMessage() {}
+
+func (x *Evidence) ProtoReflect() protoreflect.Message {
+	mi := &file_tidewater_v1_subscribe_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Evidence.ProtoReflect.Descriptor instead.
+func (*Evidence) Descriptor() ([]byte, []int) {
+	return file_tidewater_v1_subscribe_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Evidence) GetTick() []byte {
+	if x != nil {
+		return x.Tick
+	}
+	return nil
+}
+
+func (x *Evidence) GetWarrant() []byte {
+	if x != nil {
+		return x.Warrant
+	}
+	return nil
+}
+
 // EpochChanged says that the cluster was restored, formatted again, or put back from copies of
 // its disks.
 type EpochChanged struct {
@@ -1308,7 +1362,7 @@ type EpochChanged struct {
 
 func (x *EpochChanged) Reset() {
 	*x = EpochChanged{}
-	mi := &file_tidewater_v1_subscribe_proto_msgTypes[17]
+	mi := &file_tidewater_v1_subscribe_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1320,7 +1374,7 @@ func (x *EpochChanged) String() string {
 func (*EpochChanged) ProtoMessage() {}
 
 func (x *EpochChanged) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_subscribe_proto_msgTypes[17]
+	mi := &file_tidewater_v1_subscribe_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1333,7 +1387,7 @@ func (x *EpochChanged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochChanged.ProtoReflect.Descriptor instead.
 func (*EpochChanged) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_subscribe_proto_rawDescGZIP(), []int{17}
+	return file_tidewater_v1_subscribe_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *EpochChanged) GetEpoch() uint64 {
@@ -1460,7 +1514,10 @@ const file_tidewater_v1_subscribe_proto_rawDesc = "" +
 	"\x04Lost\x12\x1d\n" +
 	"\n" +
 	"next_index\x18\x01 \x01(\x04R\tnextIndex\"\t\n" +
-	"\aStalled\"E\n" +
+	"\aStalled\"8\n" +
+	"\bEvidence\x12\x12\n" +
+	"\x04tick\x18\x01 \x01(\fR\x04tick\x12\x18\n" +
+	"\awarrant\x18\x02 \x01(\fR\awarrant\"E\n" +
 	"\fEpochChanged\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vfirst_index\x18\x02 \x01(\x04R\n" +
@@ -1485,7 +1542,7 @@ func file_tidewater_v1_subscribe_proto_rawDescGZIP() []byte {
 	return file_tidewater_v1_subscribe_proto_rawDescData
 }
 
-var file_tidewater_v1_subscribe_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_tidewater_v1_subscribe_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_tidewater_v1_subscribe_proto_goTypes = []any{
 	(*SubscribeRequest)(nil),       // 0: tidewater.v1.SubscribeRequest
 	(*SubscribeResponse)(nil),      // 1: tidewater.v1.SubscribeResponse
@@ -1504,30 +1561,31 @@ var file_tidewater_v1_subscribe_proto_goTypes = []any{
 	(*Trimmed)(nil),                // 14: tidewater.v1.Trimmed
 	(*Lost)(nil),                   // 15: tidewater.v1.Lost
 	(*Stalled)(nil),                // 16: tidewater.v1.Stalled
-	(*EpochChanged)(nil),           // 17: tidewater.v1.EpochChanged
-	(SnapshotUse)(0),               // 18: tidewater.v1.SnapshotUse
-	(*SnapshotChunk)(nil),          // 19: tidewater.v1.SnapshotChunk
-	(*timestamppb.Timestamp)(nil),  // 20: google.protobuf.Timestamp
-	(*Snapshot)(nil),               // 21: tidewater.v1.Snapshot
+	(*Evidence)(nil),               // 17: tidewater.v1.Evidence
+	(*EpochChanged)(nil),           // 18: tidewater.v1.EpochChanged
+	(SnapshotUse)(0),               // 19: tidewater.v1.SnapshotUse
+	(*SnapshotChunk)(nil),          // 20: tidewater.v1.SnapshotChunk
+	(*timestamppb.Timestamp)(nil),  // 21: google.protobuf.Timestamp
+	(*Snapshot)(nil),               // 22: tidewater.v1.Snapshot
 }
 var file_tidewater_v1_subscribe_proto_depIdxs = []int32{
 	6,  // 0: tidewater.v1.SubscribeRequest.subscriber:type_name -> tidewater.v1.Subscriber
-	18, // 1: tidewater.v1.SubscribeRequest.snapshot:type_name -> tidewater.v1.SnapshotUse
+	19, // 1: tidewater.v1.SubscribeRequest.snapshot:type_name -> tidewater.v1.SnapshotUse
 	13, // 2: tidewater.v1.SubscribeResponse.commands:type_name -> tidewater.v1.Command
-	19, // 3: tidewater.v1.SubscribeResponse.snapshot_chunk:type_name -> tidewater.v1.SnapshotChunk
-	20, // 4: tidewater.v1.SubscribeResponse.time:type_name -> google.protobuf.Timestamp
+	20, // 3: tidewater.v1.SubscribeResponse.snapshot_chunk:type_name -> tidewater.v1.SnapshotChunk
+	21, // 4: tidewater.v1.SubscribeResponse.time:type_name -> google.protobuf.Timestamp
 	6,  // 5: tidewater.v1.ReadRequest.subscriber:type_name -> tidewater.v1.Subscriber
-	18, // 6: tidewater.v1.ReadRequest.snapshot:type_name -> tidewater.v1.SnapshotUse
+	19, // 6: tidewater.v1.ReadRequest.snapshot:type_name -> tidewater.v1.SnapshotUse
 	13, // 7: tidewater.v1.ReadResponse.commands:type_name -> tidewater.v1.Command
-	19, // 8: tidewater.v1.ReadResponse.snapshot_chunk:type_name -> tidewater.v1.SnapshotChunk
-	20, // 9: tidewater.v1.ReadResponse.time:type_name -> google.protobuf.Timestamp
-	20, // 10: tidewater.v1.LocateRequest.since:type_name -> google.protobuf.Timestamp
+	20, // 8: tidewater.v1.ReadResponse.snapshot_chunk:type_name -> tidewater.v1.SnapshotChunk
+	21, // 9: tidewater.v1.ReadResponse.time:type_name -> google.protobuf.Timestamp
+	21, // 10: tidewater.v1.LocateRequest.since:type_name -> google.protobuf.Timestamp
 	6,  // 11: tidewater.v1.ReportRequest.subscriber:type_name -> tidewater.v1.Subscriber
-	21, // 12: tidewater.v1.NewestSnapshotResponse.snapshot:type_name -> tidewater.v1.Snapshot
-	21, // 13: tidewater.v1.NewestSnapshotResponse.earlier:type_name -> tidewater.v1.Snapshot
-	21, // 14: tidewater.v1.ReadSnapshotRequest.snapshot:type_name -> tidewater.v1.Snapshot
-	19, // 15: tidewater.v1.ReadSnapshotResponse.snapshot_chunk:type_name -> tidewater.v1.SnapshotChunk
-	20, // 16: tidewater.v1.Command.time:type_name -> google.protobuf.Timestamp
+	22, // 12: tidewater.v1.NewestSnapshotResponse.snapshot:type_name -> tidewater.v1.Snapshot
+	22, // 13: tidewater.v1.NewestSnapshotResponse.earlier:type_name -> tidewater.v1.Snapshot
+	22, // 14: tidewater.v1.ReadSnapshotRequest.snapshot:type_name -> tidewater.v1.Snapshot
+	20, // 15: tidewater.v1.ReadSnapshotResponse.snapshot_chunk:type_name -> tidewater.v1.SnapshotChunk
+	21, // 16: tidewater.v1.Command.time:type_name -> google.protobuf.Timestamp
 	0,  // 17: tidewater.v1.SubscribeService.Subscribe:input_type -> tidewater.v1.SubscribeRequest
 	2,  // 18: tidewater.v1.SubscribeService.Read:input_type -> tidewater.v1.ReadRequest
 	4,  // 19: tidewater.v1.SubscribeService.Locate:input_type -> tidewater.v1.LocateRequest
@@ -1559,7 +1617,7 @@ func file_tidewater_v1_subscribe_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tidewater_v1_subscribe_proto_rawDesc), len(file_tidewater_v1_subscribe_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

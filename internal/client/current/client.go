@@ -2,6 +2,7 @@ package current
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
@@ -37,6 +38,8 @@ type Client struct {
 	Nodes func() []string
 	// Life ends all calls with subscribe.ErrClosed.
 	Life context.Context
+	// Credentials check that a core has signed each answer. They may be nil if only cores are asked.
+	Credentials *identity.Credentials
 
 	mu sync.Mutex // guards the fields below
 	// preferred is asked first. It is the node that answered last.
@@ -51,9 +54,11 @@ type round struct {
 }
 
 type answer struct {
-	at   Index
-	node string
-	err  error
+	at Index
+	// response is as it came.
+	response *v1.ReadIndexResponse
+	node     string
+	err      error
 }
 
 // New returns a Client that takes answers from some roles.
@@ -61,7 +66,11 @@ func New(
 	life context.Context, credentials *identity.Credentials, network transport.Network, nodes func() []string,
 	servers ...identity.Role,
 ) *Client {
-	return &Client{HTTP: transport.HTTPClientUntil(life, credentials, network, servers...), Nodes: nodes, Life: life}
+	c := &Client{HTTP: transport.HTTPClientUntil(life, credentials, network, servers...), Nodes: nodes, Life: life}
+	if slices.Contains(servers, identity.Receiver) {
+		c.Credentials = credentials
+	}
+	return c
 }
 
 // Prefer has a node asked first, until another is quicker than it.
@@ -115,24 +124,28 @@ func (c *Client) join() *round {
 func (c *Client) runRounds() {
 	for {
 		c.mu.Lock()
-		r, preferred := c.next, c.preferred
+		r := c.next
 		c.next, c.asking = nil, r != nil
 		c.mu.Unlock()
 		if r == nil {
 			return
 		}
-		r.answer = c.askAny(preferred)
-		if r.err == nil {
-			c.Prefer(r.node)
+		var challenge []byte
+		if c.Credentials != nil {
+			challenge = []byte(rand.Text())
 		}
+		r.answer = c.askAny(c.Life, challenge)
 		close(r.done)
 	}
 }
 
 // askAny asks one node, and the others too if that one fails or is slow.
-func (c *Client) askAny(first string) answer {
-	ctx, cancel := context.WithTimeout(c.Life, roundLimit)
+func (c *Client) askAny(ctx context.Context, challenge []byte) answer {
+	ctx, cancel := context.WithTimeout(ctx, roundLimit)
 	defer cancel()
+	c.mu.Lock()
+	first := c.preferred
+	c.mu.Unlock()
 	nodes := c.Nodes()
 	headStart := time.Duration(0)
 	if slices.Contains(nodes, first) {
@@ -146,13 +159,14 @@ func (c *Client) askAny(first string) answer {
 			if node != first {
 				<-alone.Done()
 			}
-			answers <- c.ask(ctx, node)
+			answers <- c.ask(ctx, node, challenge)
 		}()
 	}
 	failure := errNoCore
 	for i := range nodes {
 		a := <-answers
 		if a.err == nil {
+			c.Prefer(a.node)
 			return a
 		}
 		explains := connect.CodeOf(a.err) == connect.CodeUnavailable && connect.IsWireError(a.err)
@@ -164,17 +178,22 @@ func (c *Client) askAny(first string) answer {
 	return answer{err: failure}
 }
 
-func (c *Client) ask(ctx context.Context, node string) answer {
+func (c *Client) ask(ctx context.Context, node string, challenge []byte) answer {
 	if ctx.Err() != nil {
 		return answer{err: ctx.Err()}
 	}
-	service := tidewaterv1connect.NewIndexServiceClient(c.HTTP, "https://"+node, connect.WithReadMaxBytes(1<<12),
+	service := tidewaterv1connect.NewIndexServiceClient(c.HTTP, "https://"+node, connect.WithReadMaxBytes(1<<16),
 		connect.WithAcceptCompression("gzip", nil, nil))
-	response, err := service.ReadIndex(ctx, connect.NewRequest(&v1.ReadIndexRequest{}))
+	response, err := service.ReadIndex(ctx, connect.NewRequest(&v1.ReadIndexRequest{Challenge: challenge}))
 	if err != nil {
 		return answer{err: fmt.Errorf("%s: %w", node, err)}
 	}
 	r := response.Msg
+	if c.Credentials != nil {
+		if r, err = believe(c.Credentials, r, challenge); err != nil {
+			return answer{err: fmt.Errorf("%s: %w", node, err)}
+		}
+	}
 	at := Index{r.GetIndex(), r.GetEpoch(), stream.Time(r.GetLeaseTimeUs()), r.GetRestores(), max(r.GetNextEpoch(), r.GetEpoch())}
-	return answer{at: at, node: node}
+	return answer{at: at, response: response.Msg, node: node}
 }

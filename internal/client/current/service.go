@@ -4,6 +4,7 @@ package current
 
 import (
 	"context"
+	"fmt"
 
 	"connectrpc.com/connect"
 
@@ -32,28 +33,52 @@ type Index struct {
 type ReadFunc func(context.Context) (Index, error)
 
 // Mount serves read indexes on a node, to every role.
-func Mount(n *node.Node, read ReadFunc) {
-	s := service{read, n.Wanted()}
+func Mount(n *node.Node, read ReadFunc) { service{read: read}.mount(n) }
+
+// MountRelay is Mount for a receiver, which asks the cores.
+func MountRelay(n *node.Node, cores *Client) { service{read: cores.ReadIndex, cores: cores}.mount(n) }
+
+func (s service) mount(n *node.Node) {
+	s.wanted, s.credentials = n.Wanted(), n.Credentials()
 	path, handler := tidewaterv1connect.NewIndexServiceHandler(s, rpc.StrictJSON(), connect.WithReadMaxBytes(1<<10))
 	n.Mount(path, handler, rpc.Access{Roles: identity.Roles(), MaxCalls: maxCalls})
 }
 
 type service struct {
-	read   ReadFunc
-	wanted *node.Wanted
+	read ReadFunc
+	// cores is nil on a core.
+	cores       *Client
+	wanted      *node.Wanted
+	credentials *identity.Credentials
 }
 
 func (s service) ReadIndex(
-	ctx context.Context, _ *connect.Request[v1.ReadIndexRequest],
+	ctx context.Context, r *connect.Request[v1.ReadIndexRequest],
 ) (*connect.Response[v1.ReadIndexResponse], error) {
 	ctx, cancel := context.WithTimeout(ctx, stream.Promise)
 	defer cancel()
-	at, err := s.read(ctx)
+	if len(r.Msg.GetChallenge()) > maxChallengeBytes {
+		return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("a challenge is at most %d bytes", maxChallengeBytes))
+	}
+	response, err := s.respond(ctx, r.Msg.GetChallenge())
 	if err != nil {
 		return nil, connect.NewError(connect.CodeUnavailable, rpc.Brief(err))
 	}
-	s.wanted.Store(at.Index)
-	return connect.NewResponse(&v1.ReadIndexResponse{
+	s.wanted.Store(response.GetIndex())
+	return connect.NewResponse(response), nil
+}
+
+func (s service) respond(ctx context.Context, challenge []byte) (*v1.ReadIndexResponse, error) {
+	if len(challenge) > 0 && s.cores != nil {
+		a := s.cores.askAny(ctx, challenge)
+		return a.response, a.err
+	}
+	at, err := s.read(ctx)
+	response := &v1.ReadIndexResponse{
 		Index: at.Index, Epoch: at.Epoch, LeaseTimeUs: uint64(at.LeaseTime), Restores: at.Restores, NextEpoch: at.NextEpoch,
-	}), nil
+	}
+	if len(challenge) > 0 && err == nil {
+		err = sign(s.credentials, response, challenge)
+	}
+	return response, err
 }

@@ -2,7 +2,6 @@ package subscribe
 
 import (
 	"errors"
-	"slices"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
@@ -52,21 +51,22 @@ func ToConnect(err error) error {
 }
 
 // gaveUp reports whether a node ended a call with ErrStalled.
-func gaveUp(err error) bool {
-	e, ok := errors.AsType[*connect.Error](err)
-	return ok && slices.ContainsFunc(e.Details(), func(d *connect.ErrorDetail) bool {
-		return d.Type() == string(proto.MessageName(&v1.Stalled{}))
-	})
-}
+func gaveUp(err error) bool { return detailOf[*v1.Stalled](err) != nil }
 
 // saysKeptElsewhere reports whether a node ended a call with a KeptElsewhereError.
-func saysKeptElsewhere(err error) bool {
-	e, ok := errors.AsType[*connect.Error](err)
-	return ok && slices.ContainsFunc(e.Details(), func(d *connect.ErrorDetail) bool {
-		value, _ := d.Value() // nil for a detail of an unknown type
-		trimmed, _ := value.(*v1.Trimmed)
-		return trimmed.GetKeptElsewhere()
-	})
+func saysKeptElsewhere(err error) bool { return detailOf[*v1.Trimmed](err).GetKeptElsewhere() }
+
+// detailOf returns that of a node's error, or nil if it has none of the type.
+func detailOf[D proto.Message](err error) (none D) {
+	if e, ok := errors.AsType[*connect.Error](err); ok {
+		for _, detail := range e.Details() {
+			value, _ := detail.Value() // nil for a detail of an unknown type
+			if d, is := value.(D); is {
+				return d
+			}
+		}
+	}
+	return none
 }
 
 // FinalError returns the error that ends a subscription at the given position

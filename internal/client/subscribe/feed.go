@@ -84,6 +84,9 @@ func (f *feed) step(ctx context.Context) error {
 		return f.out.Send(f.signed.withAddresses(&v1.SubscribeResponse{Stale: stale, Stalled: stalled}))
 	case err != nil:
 		_ = f.sendSkips() // the call ends anyway
+		if f.signed != nil {
+			return f.prove(err)
+		}
 		return ToConnect(err)
 	case run.Chunk != nil:
 		return f.sendChunk(run.Chunk)

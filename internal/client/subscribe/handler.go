@@ -44,6 +44,8 @@ type Handler struct {
 	Cores func() []string
 	// References returns the addresses of other cores, for a reader to ask whether this node is revoked. It may be nil.
 	References func() []string
+	// Evidence returns the tick that an error for which IsVerdict holds rests on. It may be nil.
+	Evidence func(verdict error) stream.Tick
 
 	credentials *identity.Credentials
 	places      Places

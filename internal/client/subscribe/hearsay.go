@@ -12,7 +12,7 @@ import (
 // hearsayPatience is how long a node that is out of touch, or slow to answer, is waited for, as it may yet serve.
 const hearsayPatience = 30 * stream.Promise
 
-// hearsay is what receivers have said to end a subscription. It is not signed, and it makes an
+// hearsay is what receivers have said to end a subscription. It may be old, and it makes an
 // application skip commands or undo them. So it counts only once no other node has served in its place.
 // The same goes for a core's word that it has trimmed what another keeps.
 type hearsay struct {
@@ -63,7 +63,7 @@ func (h *hearsay) weigh(index uint64, err, final error, served bool, nodes int) 
 	case round.agreed == 0, round.kept && round.agreed < nodes && time.Since(h.since) < hearsayPatience:
 		return nil
 	case round.agreed == 1 && round.unsure && time.Since(h.since) < hearsayPatience:
-		return unconfirmed{round.safest}
+		return unconfirmed{told(round.safest)}
 	}
 	*h = hearsay{}
 	return round.safest

@@ -48,6 +48,9 @@ func (r *references) consult(ask func(url string) (by identity.Peer, answered bo
 			continue
 		}
 		by, answered := ask(url)
+		if answered && teller == "" { // The node has not been read, so this core may be it.
+			teller = by.Name
+		}
 		if answered && by.Role == identity.Core && by.Name != teller {
 			r.mu.Lock()
 			r.answered = url

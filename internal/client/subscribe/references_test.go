@@ -39,3 +39,18 @@ func TestAThiefCannotDisplaceTheReferences(t *testing.T) {
 		expectAsked("moved:1 first:1 " + named)
 	}
 }
+
+func TestAReaderThatHasNotReadItsCoreAsksASecond(t *testing.T) {
+	var r references
+	r.learn([]string{"a:1", "b:1", "c:1"}, "")
+	for range 3 {
+		asked := 0
+		r.consult(func(url string) (identity.Peer, bool) {
+			asked++
+			return identity.Peer{Name: url, Role: identity.Core}, true
+		})
+		if asked != 2 {
+			t.Errorf("it asked %d", asked)
+		}
+	}
+}

@@ -42,6 +42,8 @@ type Remote struct {
 	Logger      *slog.Logger
 	// Life ends all cursors with ErrClosed.
 	Life context.Context
+	// PresentEpoch asks the cores for the epoch that they are in. It may be nil.
+	PresentEpoch func(context.Context) (uint64, error)
 
 	asked atomic.Uint32 // counts the calls of NewestSnapshot
 	// serving is a call that works just now, or nil.
@@ -108,6 +110,9 @@ type remoteCursor struct {
 	// served says that the call's node has sent a block, or said that the stream is idle.
 	served  bool
 	hearsay hearsay
+	// judgesAlone says that a node has refused the position for a reason that only blocks can show. Until the next
+	// block, nodes are told only the index. predates says that the position is older than all that a tick recalls.
+	judgesAlone, predates bool
 	// latest is the time of the newest block so far.
 	latest stream.Time
 
@@ -147,7 +152,7 @@ func (c *remoteCursor) Block(ctx context.Context, at Position) (*stream.Signed, 
 			}
 			if block != nil {
 				c.patience, c.stalls, c.surrenders, c.hearsay = c.leastPatience(), 0, 0, hearsay{}
-				c.latest = max(c.latest, block.Time)
+				c.latest, c.judgesAlone, c.predates = max(c.latest, block.Time), false, false
 				return block, nil
 			}
 			continue
@@ -176,12 +181,16 @@ func (c *remoteCursor) receive(ctx context.Context, at Position) (*stream.Signed
 	if c.call == nil {
 		client := tidewaterv1connect.NewSubscribeServiceClient(c.HTTP, c.nodes()[c.node],
 			connect.WithReadMaxBytes(transport.MaxFrameBytes), connect.WithAcceptCompression("gzip", nil, nil))
-		call, err := client.Subscribe(c.ctx, connect.NewRequest(&v1.SubscribeRequest{FromIndex: at.Index, Epoch: at.Epoch, Proof: at.Proof,
+		from := at
+		if c.judgesAlone {
+			from = Position{Index: at.Index}
+		}
+		call, err := client.Subscribe(c.ctx, connect.NewRequest(&v1.SubscribeRequest{FromIndex: from.Index, Epoch: from.Epoch, Proof: from.Proof,
 			SignedBlocks: true, Keys: c.keys, Subscriber: c.reporter.moveTo(c.node)}))
 		if err != nil {
 			return nil, c.cause(err)
 		}
-		c.call, c.from = call, at
+		c.call, c.from = call, from
 	}
 	if !c.call.Receive() {
 		return nil, cmp.Or(c.watch.checkRevoked(), c.cause(c.call.Err())) // a revoked node's last word counts for nothing
@@ -228,13 +237,14 @@ func (c *remoteCursor) takeOutline(at Position) (*stream.Signed, error) {
 }
 
 func (r *Remote) verify(block *stream.Signed) error {
+	r.Credentials.NoteFormat(block.Format)
 	return r.Credentials.CheckSigned(block.Signer, block.Verify)
 }
 
 // advance returns an error unless a block is the next one.
 func (c *remoteCursor) advance(block *stream.Signed, at Position) error {
 	ofEarlierEpoch := at.Index > 1 && max(block.Epoch.Number, block.Branch.Number) < at.Epoch
-	if !Continues(block.Header, at.Index) || ofEarlierEpoch {
+	if !Continues(block.Header, at.Index) || (ofEarlierEpoch && !c.predates) {
 		return errForged
 	}
 	c.reached = block.NextIndex()
@@ -294,6 +304,11 @@ func (c *remoteCursor) moveOn(ctx context.Context, at Position, err error) error
 	if final != nil && c.watch.atCore() && !saysKeptElsewhere(err) {
 		c.hearsay = hearsay{}
 		return final
+	}
+	if final != nil && !c.watch.atCore() {
+		if final = c.borneOut(ctx, at, final, err); final == nil {
+			err = errUnproved
+		}
 	}
 	if final = c.hearsay.weigh(at.Index, err, final, c.served, len(c.nodes())); final != nil {
 		c.node = (c.node + 1) % len(c.nodes()) // the first that said so, should the caller go on

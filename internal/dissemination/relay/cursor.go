@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"tidewater.example/tidewater/internal/base/wake"
 	"tidewater.example/tidewater/internal/client/subscribe"
@@ -73,7 +74,10 @@ func (c *cursor) Block(ctx context.Context, at subscribe.Position) (*stream.Sign
 			err = c.explain(at, err)
 			r.tellOfArchive(err)
 		}
-		if block != nil || err != nil {
+		var again <-chan time.Time
+		if r.withholds(at, err) {
+			again = time.After(tickInterval / 4)
+		} else if block != nil || err != nil {
 			return block, err
 		}
 		if err := c.hopeless(at); err != nil {
@@ -82,6 +86,7 @@ func (c *cursor) Block(ctx context.Context, at subscribe.Position) (*stream.Sign
 		c.awaited.Store(at.Index)
 		select {
 		case <-c.wake:
+		case <-again:
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}

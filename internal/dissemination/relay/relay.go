@@ -86,13 +86,16 @@ type Relay struct {
 	joins    [sharedJoins]joined
 	foremost *link // the first that was given a piece since the mutex was taken
 
-	epoch     stream.Epoch      // zero until known
-	branch    stream.Branch     // the newest of this epoch
-	tick      stream.Tick       // the newest of this epoch, if any
-	head      uint64            // the newest block known to exist
-	nextIndex uint64            // the index after that block
-	heardAt   time.Duration     // when head or tick last moved
-	believed  []stream.SignerID // those whom the fields above rest on
+	epoch     stream.Epoch  // zero until known
+	branch    stream.Branch // the newest of this epoch
+	tick      stream.Tick   // the newest of this epoch, if any
+	head      uint64        // the newest block known to exist
+	nextIndex uint64        // the index after that block
+	heardAt   time.Duration // when head or tick last moved
+	sureAt    time.Duration // from when it gives verdicts again, after a silence
+	// These are the ticks that have told a receiver of its trim point, and of the last loss.
+	trimTick, lossTick stream.Tick
+	believed           []stream.SignerID // those whom the fields above rest on
 
 	rivals rivals
 	offer  offer
@@ -156,7 +159,7 @@ func Start(ctx context.Context, config Config) (*Relay, error) {
 	subscribe.Handler{
 		Source: r, Snapshots: r, Stale: r.stale, Stalled: r.stalled, Progress: r.progress,
 		Cores: config.Cores, References: config.References,
-		End: r.streamEnd,
+		End: r.streamEnd, Evidence: r.evidence,
 	}.Mount(config.Node)
 	return r, nil
 }
@@ -237,7 +240,8 @@ func (r *Relay) reach(now time.Duration, number, nextIndex uint64, branch stream
 		r.signalCursors()
 	}
 	if number > r.head {
-		r.head, r.nextIndex, r.heardAt = number, nextIndex, now
+		r.head, r.nextIndex = number, nextIndex
+		r.hear(now)
 		r.progress.Reach(nextIndex)
 	}
 }

@@ -27,15 +27,19 @@ func (r *Relay) receiveTick(now time.Duration, t stream.Tick) {
 		s.clockLead = max(s.clockLead, time.Until(time.Unix(0, int64(t.Stamp))))
 	} else if t.Stamp > r.tick.Stamp && r.tick.Format <= stream.Latest {
 		r.offer.hear(now, t)
-		r.hearLoss(t.Lost)
-		r.hearTrim(t.Trim)
+		if r.hearLoss(t.Lost); t.Lost != (stream.Indexes{}) {
+			r.lossTick = t
+		}
+		r.hearTrim(t)
 		r.hearFormat(t.Format)
 		r.takeTick(now, t)
 	}
 }
 
 func (r *Relay) takeTick(now time.Duration, t stream.Tick) {
-	r.tick, r.heardAt = t, now
+	r.tick = t
+	r.hear(now)
+	r.credentials().NoteFormat(t.Format)
 	r.remindAskers(now)
 	r.reach(now, t.Last, t.NextIndex, t.Branch)
 	r.machine.ReceiveTick(now, gossip.Tick{Stamp: t.Stamp, Number: t.Last, NextIndex: t.NextIndex, Data: t})

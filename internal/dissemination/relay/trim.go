@@ -47,9 +47,9 @@ func (s *source) keptBefore(oldest uint64) uint64 {
 func goneBefore(t stream.Trim) uint64 { return min(t.Before, t.Oldest) }
 
 // hearTrim takes a tick's word, unless its core is behind. The caller holds the mutex, as for all below.
-func (r *Relay) hearTrim(t stream.Trim) {
-	if goneBefore(t) >= goneBefore(r.trim) {
-		r.trim = t
+func (r *Relay) hearTrim(t stream.Tick) {
+	if goneBefore(t.Trim) >= goneBefore(r.trim) {
+		r.trim, r.trimTick = t.Trim, t
 		r.trimSpool()
 	}
 }

@@ -17,10 +17,14 @@ const attestationDomain = "tidewater archive 1\x00"
 
 // Attest signs a statement for an archive. Only a core's attestation counts.
 func (c *Credentials) Attest(statement []byte) (attestation []byte, _ error) {
+	return c.attest(attestationDomain, statement)
+}
+
+func (c *Credentials) attest(domain string, statement []byte) ([]byte, error) {
 	c.mu.Lock()
 	cert := c.cert
 	c.mu.Unlock()
-	signature, err := sign(cert.PrivateKey.(*ecdsa.PrivateKey), attestationDomain, statement)
+	signature, err := sign(cert.PrivateKey.(*ecdsa.PrivateKey), domain, statement)
 	return append(codec.AppendBytes(nil, cert.Leaf.Raw), signature...), err
 }
 
@@ -44,15 +48,19 @@ func NewChecker(authority []byte) (*Checker, error) {
 
 // Check returns the core that has attested a statement. It may since have been removed, revoked or renewed.
 func (c *Checker) Check(statement, attestation []byte) (core Peer, _ error) {
+	return c.public.attester(attestationDomain, statement, attestation)
+}
+
+func (c *Credentials) attester(domain string, statement, attestation []byte) (core Peer, _ error) {
 	in := codec.NewReader(attestation)
 	cert, err := x509.ParseCertificate(in.Bytes())
 	if err == nil {
-		core, err = c.public.verifyAt(cert, cert.NotBefore.Add(clockSkew))
+		core, err = c.verifyAt(cert, cert.NotBefore.Add(clockSkew))
 	}
 	if err != nil {
-		return Peer{}, fmt.Errorf("it has no signature of a core of %s: %w", c.public.id, err)
+		return Peer{}, fmt.Errorf("it has no signature of a core of %s: %w", c.id, err)
 	}
-	if core.Role != Core || !signedBy(cert, attestationDomain, statement, string(in.Rest())) {
+	if core.Role != Core || !signedBy(cert, domain, statement, string(in.Rest())) {
 		return Peer{}, fmt.Errorf("its signature, in the name of %s, is not one that a core made of it", core)
 	}
 	return core, nil

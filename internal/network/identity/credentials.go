@@ -9,6 +9,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tidewater.example/tidewater/internal/agreement/record"
@@ -32,6 +33,8 @@ type Credentials struct {
 	roots *x509.CertPool
 	path  string // empty if the credentials came from memory
 	first record.Manifest
+
+	demandsEvidence atomic.Bool
 
 	mu      sync.Mutex // guards the fields below
 	file    []byte     // as last read; cert may be a renewal of its certificate

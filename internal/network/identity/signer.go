@@ -147,10 +147,15 @@ func (c *Credentials) signerOf(id stream.SignerID) (*signer, error) {
 	if s == nil {
 		return nil, errUnknownSigner
 	}
-	if c.checkRevoked(s.core) != nil || time.Since(s.core.Expiry) > signerGrace {
+	if c.hasLapsed(s.core) {
 		return nil, fmt.Errorf("%w: %s", ErrLapsed, s.core.Name)
 	}
 	return s, nil
+}
+
+// hasLapsed needs the mutex.
+func (c *Credentials) hasLapsed(core Peer) bool {
+	return c.checkRevoked(core) != nil || time.Since(core.Expiry) > signerGrace
 }
 
 // CheckSigned returns nil if a signer that has not lapsed made a signature.

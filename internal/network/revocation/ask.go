@@ -23,6 +23,8 @@ const (
 	AskEvery = 5 * stream.Promise
 	// Patience is how long it waits for a second node's word, since only one may be in reach.
 	Patience = stream.Promise / 2
+	// evidenceHeader says that format 6 is in force, which a hostile node would not tell either.
+	evidenceHeader = "Tidewater-Evidence"
 )
 
 // Asker keeps the revocations of credentials up to date. It is safe for concurrent use.
@@ -106,6 +108,9 @@ func (a *Asker) Ask(ctx context.Context, url string) (by identity.Peer, answered
 	peer, err := a.Credentials.PeerOf(response.TLS.PeerCertificates[0])
 	if err != nil || a.Credentials.CheckRevoked(peer) != nil {
 		return by, false
+	}
+	if response.Header.Get(evidenceHeader) != "" {
+		a.Credentials.NoteFormat(stream.Format6)
 	}
 	return peer, true
 }

@@ -50,7 +50,7 @@ func StartReporter(n *node.Node, seeds []string, board *progress.Board, learn fu
 	r.cores.Store(new([]string))
 	http := transport.HTTPClientUntil(ctx, n.Credentials(), n.Network(), identity.Core)
 	r.Current = &current.Client{HTTP: http, Nodes: r.knownCores, Life: ctx}
-	current.Mount(n, r.Current.ReadIndex)
+	current.MountRelay(n, r.Current)
 	n.Handle(node.Fleet, r.direct)
 	r.vigil = &vigil{started: r.started, status: n.Status, reportedAt: r.started}
 	r.running.Go(func() { r.vigil.run(ctx) })
