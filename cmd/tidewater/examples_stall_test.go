@@ -70,17 +70,22 @@ func (r *thinReceiver) Subscribe(_ context.Context, _ *connect.Request[v1.Subscr
 	return cmp.Or(err, out.Send(&v1.SubscribeResponse{Commands: largeCommand}))
 }
 
+// startFakeReceiver returns the address of one whose SubscribeService is a handler.
+func startFakeReceiver(t *testing.T, cluster *identitytest.Cluster, name string, handler http.Handler) string {
+	n := must(node.New(node.Config{Credentials: cluster.Credentials(identity.Receiver, name), Listen: "127.0.0.1:0"}))(t)
+	t.Cleanup(n.Close)
+	n.Mount("/"+tidewaterv1connect.SubscribeServiceName+"/", handler, rpc.Access{Roles: identity.Roles(), MaxCalls: 1024})
+	n.Serve()
+	return n.Address()
+}
+
 // startThinLines returns a client's file, and the addresses of two receivers.
 func startThinLines(t *testing.T) []string {
 	cluster, lines := identitytest.New(t, 1), new(thinLines)
 	args := []string{cluster.File(identity.Client, "app")}
 	for _, name := range []string{"a", "b"} {
-		n := must(node.New(node.Config{Credentials: cluster.Credentials(identity.Receiver, name), Listen: "127.0.0.1:0"}))(t)
-		t.Cleanup(n.Close)
-		path, handler := tidewaterv1connect.NewSubscribeServiceHandler(&thinReceiver{thinLines: lines})
-		n.Mount(path, handler, rpc.Access{Roles: identity.Roles(), MaxCalls: 1024})
-		n.Serve()
-		args = append(args, n.Address())
+		_, handler := tidewaterv1connect.NewSubscribeServiceHandler(&thinReceiver{thinLines: lines})
+		args = append(args, startFakeReceiver(t, cluster, name, handler))
 	}
 	return args
 }
@@ -112,8 +117,6 @@ func TestNodeClientWaitsForAPageThatKeepsComing(t *testing.T) {
 	needs(t, "node")
 	t.Parallel()
 	cluster := identitytest.New(t, 1)
-	n := must(node.New(node.Config{Credentials: cluster.Credentials(identity.Receiver, "a"), Listen: "127.0.0.1:0"}))(t)
-	t.Cleanup(n.Close)
 	trickle := func(w http.ResponseWriter, _ *http.Request) {
 		for _, b := range []byte(`{"commands": [{"index": "1", "data": "bGFyZ2U="}]}`) {
 			_, _ = w.Write([]byte{b}) // The client's result shows a failure.
@@ -121,8 +124,27 @@ func TestNodeClientWaitsForAPageThatKeepsComing(t *testing.T) {
 			time.Sleep(150 * time.Millisecond)
 		}
 	}
-	n.Mount("/"+tidewaterv1connect.SubscribeServiceName+"/", http.HandlerFunc(trickle), rpc.Access{Roles: identity.Roles(), MaxCalls: 1024})
-	n.Serve()
-	args := []string{"--input-type=module", "-e", readOneInNode, cluster.File(identity.Client, "app"), n.Address()}
+	args := []string{"--input-type=module", "-e", readOneInNode, cluster.File(identity.Client, "app"), startFakeReceiver(t, cluster, "a", http.HandlerFunc(trickle))}
 	equal(t, "what it read", finish(t, exec.CommandContext(testContext(t), "node", args...), ""), outcome{stdout: "large\n"})
+}
+
+// restoredReceiver has an idle stream of epoch 70.
+type restoredReceiver struct {
+	tidewaterv1connect.UnimplementedSubscribeServiceHandler
+}
+
+func (restoredReceiver) Subscribe(_ context.Context, _ *connect.Request[v1.SubscribeRequest], out *connect.ServerStream[v1.SubscribeResponse]) error {
+	return cmp.Or[error](out.Send(&v1.SubscribeResponse{}), out.Send(&v1.SubscribeResponse{Epoch: 70}), connect.NewError(connect.CodeInvalidArgument, nil))
+}
+
+func TestPythonClientTellsOfANewEpochInAnIdleStream(t *testing.T) {
+	const script = `import client, os, pathlib, sys
+_, at = next(client.Receivers(pathlib.Path(sys.argv[1]), sys.argv[2:]).subscribe("", at=client.Position(4, 20)))
+print(at.index, at.epoch, flush=True)
+os._exit(0)`
+	cluster, example := identitytest.New(t, 1), pythonExample(t)()
+	_, handler := tidewaterv1connect.NewSubscribeServiceHandler(restoredReceiver{})
+	example.Dir = "../../examples/python"
+	example.Args = []string{example.Path, "-B", "-c", script, cluster.File(identity.Client, "app"), startFakeReceiver(t, cluster, "a", handler)}
+	equal(t, "its position", finish(t, example, ""), outcome{stdout: "4 70\n"})
 }

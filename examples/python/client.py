@@ -194,8 +194,8 @@ class Receivers(Nodes):
     ) -> Iterator[tuple[Sequence[subscribe_pb2.Command], Position]]:
         """Yields the commands under some prefixes, or all, and the position after them, without end.
 
-        It yields no commands where the position has only passed others. For status and await, they count as
-        applied when the loop goes on.
+        It yields no commands where the position has only passed others, or has a new epoch. For status and await,
+        they count as applied when the loop goes on.
         """
         own = subscribe_pb2.Subscriber(name=name, instance=secrets.randbits(64))
         reporters = {node: Reporter(node) for node in self.channels}
@@ -218,8 +218,8 @@ class Receivers(Nodes):
                     waits = len(self.channels) == 1 or stays
                     if response.stale and not waits:
                         break
-                    if response.next_index or response.commands:
-                        index = response.next_index or response.commands[-1].index + 1
+                    if response.next_index or response.commands or response.epoch not in (0, at.epoch):
+                        index = response.next_index or max(at.index, 1) + len(response.commands)
                         stalls = 0 if index > at.index else stalls
                         at = Position(index, response.epoch, response.proof)
                         yield response.commands, at
