@@ -82,4 +82,17 @@ func TestARefusedAddLeavesItsRequestUnused(t *testing.T) {
 	request := written(t, succeeds(t, "", "credentials", "request", "--credentials", t.TempDir()+"/new.pem", "new"))
 	fails(t, "that others can dial", "", "cores", "add", "new", ":7400", "--request", request, "--dir", d.dir)
 	succeeds(t, "", "cores", "add", "new", "127.0.0.1:1", "--request", request, "--dir", d.dir)
+	succeeds(t, "", "cores", "add", "new", "127.0.0.1:1", "--request", request, "--dir", d.dir)
+	another := written(t, succeeds(t, "", "credentials", "request", "--credentials", t.TempDir()+"/new.pem", "new"))
+	fails(t, "with another key", "", "cores", "add", "new", "127.0.0.1:1", "--request", another, "--dir", d.dir)
+}
+
+func TestARepeatedRemovalRevokesWhatWasIssuedMeanwhile(t *testing.T) {
+	processtest.Parallel(t, processtest.SmallCluster)
+	d := startDev(t, t.TempDir(), "--cores", "1", "--receivers", "0")
+	succeeds(t, "", "cores", "add", "new", "127.0.0.1:1", "--dir", d.dir)
+	succeeds(t, "", "cores", "remove", "new", "--dir", d.dir)
+	succeeds(t, "", "cores", "replace", "new", "127.0.0.1:1", "--authority", d.dir)
+	succeeds(t, "", "cores", "remove", "new", "--dir", d.dir)
+	fails(t, "no node answered", "", "status", "--credentials", devcluster.CredentialsFile(d.dir, "new"), "--cores", d.nodes[0].Address())
 }

@@ -119,12 +119,17 @@ func (c *issueCommand) issue(ctx context.Context, folder *admin.Folder, request 
 	}
 	narrowed := slices.DeleteFunc(slices.Clone(names), func(name string) bool {
 		narrows, known := folder.Narrows(request, name)
-		if !known && c.Renew && c.Role == identity.Client {
+		if !known && c.Renew && !c.Role.IsNode() {
 			fmt.Fprintf(os.Stderr, "The folder has no record of %s, so only the flags decide its rights. "+
 				"If %[1]s has an earlier file with more rights, run: tidewater revoke --keep-latest %[1]s\n", name)
 		}
 		return !narrows
 	})
+	for _, name := range narrowed {
+		if !c.Renew && !folder.Has(name) && folder.LastRole(name) != c.Role {
+			return fmt.Errorf("%s has the role %s; choose another name, or add --renew, which revokes its earlier file", name, folder.LastRole(name))
+		}
+	}
 	if err := folder.Issue(request, names, c.Renew); err != nil || len(narrowed) == 0 {
 		return err
 	}

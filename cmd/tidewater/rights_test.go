@@ -155,3 +155,17 @@ func TestARenewalKeepsTheHostsAndTheZoneOfAFileThatWasTakenOut(t *testing.T) {
 	equal(t, "the zone", must(identity.Load(file))(t).Self().Zone, "west")
 	equal(t, "the hosts", strings.Join(must(identity.FurtherHosts(must(os.ReadFile(file))(t)))(t), ","), "depot.example")
 }
+
+func TestAChangeOfRoleRevokesTheEarlierFile(t *testing.T) {
+	dir := t.TempDir()
+	folder := must(admin.CreateFolder(dir, "test", []string{"core-1"}))(t)
+	succeeds(t, "", "issue", "--authority", dir, "operator", "bob")
+	earlier := must(identity.Load(folder.CredentialsFile("bob")))(t)
+	equal(t, "taking the file out", os.Remove(folder.CredentialsFile("bob")), nil)
+	fails(t, "has the role operator", "", "issue", "--authority", dir, "monitor", "bob")
+	succeeds(t, "", "issue", "--authority", dir, "--renew", "monitor", "bob")
+	must(earlier.AddRevocations(must(folder.Revocations())(t)))(t)
+	if earlier.CheckRevoked(earlier.Self()) == nil {
+		t.Error("the operator's file outlasts the monitor's issue")
+	}
+}

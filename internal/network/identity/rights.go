@@ -75,10 +75,10 @@ func (r Request) checkRights() error {
 	return r.checkAllow()
 }
 
-// Narrows reports whether a request takes a right from a client. What it leaves unsaid does not count.
+// Narrows reports whether a request takes a right from a holder, as any other role does. What it leaves unsaid does not count.
 func (r Request) Narrows(old Peer) bool {
-	if old.Role != Client {
-		return false
+	if old.Role != Client || r.Role != Client {
+		return old.Role != r.Role
 	}
 	allowed := r.Rights().Allowed
 	losesKeys := slices.ContainsFunc(strings.Split(string(old.Allowed), allowedSeparator), func(prefix string) bool {

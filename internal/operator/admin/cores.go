@@ -275,6 +275,9 @@ func confirm(folder *Folder, request identity.Request, listed *v1.Seat, address 
 	if issued && seat.Ticket == 0 || listed.GetLeaving() || cmp.Or(listed.GetAddress(), address) != address {
 		return &RefusedError{request.Name + " is a core already"}
 	}
+	if issued && folder.requested != nil && !folder.signedBefore[identity.FoldName(request.Name)] {
+		return &RefusedError{request.Name + " is on the list with another key; give that request to tidewater cores replace"}
+	}
 	if issued {
 		return nil
 	}
@@ -314,8 +317,31 @@ func (c *Changer) Remove(ctx context.Context, folder *Folder, name string, short
 			return err
 		}
 	}
-	_, err = folder.Revoke(c.client.Credentials, []string{name}, false)
-	return err
+	// The removal may have begun with the revocation of an earlier try, which lacks what was issued since.
+	all, err := folder.Revoke(c.client.Credentials, []string{name}, false)
+	if err != nil {
+		return err
+	}
+	return c.handOver(ctx, all)
+}
+
+// handOver returns once a core of the list has taken revocations. It passes them on.
+func (c *Changer) handOver(ctx context.Context, revocations []byte) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	outcomes := make(chan Outcome, len(c.cores))
+	for _, address := range c.cores { // The removed one is refused as revoked.
+		go func() { outcomes <- c.client.Revoke(ctx, []string{address}, revocations)[0] }()
+	}
+	var failed []Outcome
+	for range c.cores {
+		o := <-outcomes
+		if o.Err == nil {
+			return nil
+		}
+		failed = append(failed, o)
+	}
+	return fmt.Errorf("the core is removed, but no other has taken its revocation; run this again: %s", failures(failed))
 }
 
 // issuedCore reports whether the folder has a core's credentials for a name.

@@ -141,7 +141,7 @@ func (f *Folder) complete(r identity.Request, renew bool) (identity.Request, err
 		return r, fmt.Errorf("%s has credentials already, in %s; add --renew to issue new ones", r.Name, path)
 	}
 	if _, old, err := f.certificate(r.Name); err == nil && old.Role != r.Role { // A damaged file has no role to keep.
-		return r, fmt.Errorf("%s has the role %s, which a renewal keeps; to change it to %s, delete %s and issue it anew",
+		return r, fmt.Errorf("%s has the role %s, which a renewal keeps; to change it to %s, delete %s and run this again, which revokes that file",
 			r.Name, old.Role, r.Role, path)
 	}
 	if !r.Role.IsNode() && (r.Role != identity.Client || (r.Publish != nil && r.Allow != nil)) {
@@ -384,6 +384,12 @@ func (f *Folder) Narrows(request identity.Request, name string) (narrows, known 
 	known = known && last.Role != "" // or else nothing was signed
 	earlier := identity.Request{Role: last.Role, Allow: last.Allow, Publish: last.Publish}
 	return known && request.Narrows(earlier.Rights()), known
+}
+
+// LastRole returns that in which a name was last issued credentials, or "" if that is not on record.
+func (f *Folder) LastRole(name string) identity.Role {
+	noted, _ := f.issues() // Issue reports it
+	return noted[identity.FoldName(name)].Role
 }
 
 // RevokeEarlier puts on record that the names' earlier files are void. It tells no node.
