@@ -98,7 +98,10 @@ func (c *backupCommand) learnEnd(ctx context.Context) (restore.Backup, error) {
 	case !errors.Is(err, store.ErrStopped) && !errors.Is(err, store.ErrCannotAsk):
 		return restore.Backup{}, err
 	default:
-		cluster, ahead := c.furthestCore(ctx)
+		cluster, ahead, refusal := c.furthestCore(ctx)
+		if refusal != nil {
+			return restore.Backup{}, fmt.Errorf("the other cores cannot be asked whether they have gone on: %w; %s", refusal, backUpAnother)
+		}
 		if errors.Is(err, store.ErrCannotAsk) {
 			time.Sleep(stream.Promise) // A core that is in touch stores a command's block within that.
 		}
@@ -115,11 +118,12 @@ func (c *backupCommand) learnEnd(ctx context.Context) (restore.Backup, error) {
 	}
 }
 
-// furthestCore returns the one with the latest epoch and the most commands among the cores that serve, if any can be asked.
-func (c *backupCommand) furthestCore(ctx context.Context) (cluster string, furthest admin.Node) {
+// furthestCore returns the one with the latest epoch and the most commands among the cores that serve, if any answers.
+// It fails if they have revoked the credentials.
+func (c *backupCommand) furthestCore(ctx context.Context) (cluster string, furthest admin.Node, _ error) {
 	credentials, err := identity.Load(c.Credentials)
 	if err != nil {
-		return "", furthest
+		return "", furthest, nil //nolint:nilerr // credentials are optional
 	}
 	var targets []admin.Target
 	for _, address := range c.Cores {
@@ -131,5 +135,5 @@ func (c *backupCommand) furthestCore(ctx context.Context) (cluster string, furth
 			furthest = n
 		}
 	}
-	return credentials.Cluster(), furthest
+	return credentials.Cluster(), furthest, credentials.CheckRevoked(credentials.Self())
 }

@@ -101,3 +101,13 @@ func TestNothingIsSignedUnaskedWhileAnAddedCoreIsNotAccountedFor(t *testing.T) {
 	contains(t, "a restore that finds every core stopped", succeeds(t, "", "restore", "--from", s.backup, "--data-dir", t.TempDir(),
 		"--cores", added, "--credentials", devcluster.CredentialsFile(s.Dir, s.Nodes[0].Name)), "signed    by the authority")
 }
+
+func TestBackupOfARemovedCoreFails(t *testing.T) {
+	s := newSite(t)
+	removed := s.Nodes[2]
+	succeeds(t, "", "cores", "remove", "--dir", s.Dir, removed.Name)
+	s.kill(2)
+	s.submit("later")
+	fails(t, "back up a core that is ready", "", "backup", "--data-dir", removed.DataDir, "--to", t.TempDir(),
+		"--credentials", devcluster.CredentialsFile(s.Dir, removed.Name), "--cores", strings.Join(s.Nodes.Addresses(identity.Core), ","))
+}

@@ -17,9 +17,15 @@ type ReplacedError struct {
 	store.MissingSnapshotError
 	// unarchived says that one of the sources is an archive.
 	unarchived bool
+	// oldest is set for a snapshot that was published after that moment, and is where the log begins.
+	oldest uint64
 }
 
 func (e ReplacedError) Error() string {
+	if e.oldest > 0 {
+		return fmt.Sprintf("in %s the snapshot at index %d was published later, and is undone. No source has the commands before %d, "+
+			"so new depots cannot start until you publish one", facts.LineName(e.Snapshot.Application), e.Snapshot.Index, e.oldest)
+	}
 	if e.unarchived {
 		return fmt.Sprintf("the snapshot at index %d is not in the archive: no writer copied it while the cores had it",
 			e.Snapshot.Index)
@@ -38,7 +44,23 @@ func (l line) explainReplaced(ctx context.Context, err error) error {
 	}
 	missing, ok := errors.AsType[store.MissingSnapshotError](err)
 	if ok && !slices.ContainsFunc(l.parts, func(p part) bool { return p.shouldHave(ctx, missing.Snapshot) }) {
-		return ReplacedError{missing, slices.ContainsFunc(l.parts, part.isArchive)}
+		return ReplacedError{MissingSnapshotError: missing, unarchived: slices.ContainsFunc(l.parts, part.isArchive)}
+	}
+	return err
+}
+
+// checkUndone returns an error for each application whose snapshots a restore undoes, if it cannot undo the trims that
+// those have allowed. The restored log has the facts state, and the commands from oldest on.
+func (l line) checkUndone(state facts.State, oldest uint64) (err error) {
+	if oldest <= max(state.TrimPoint(), 1) {
+		return nil
+	}
+	told := map[string]bool{}
+	for _, s := range l.parts[0].Report.Snapshots {
+		if len(state.Lines[s.Application]) == 0 && !told[s.Application] {
+			told[s.Application] = true
+			err = errors.Join(err, ReplacedError{MissingSnapshotError: store.MissingSnapshotError{Snapshot: s.Snapshot}, oldest: oldest})
+		}
 	}
 	return err
 }

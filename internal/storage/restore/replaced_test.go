@@ -5,12 +5,14 @@ import (
 	"strings"
 	"testing"
 
+	"tidewater.example/tidewater/internal/agreement/facts"
 	"tidewater.example/tidewater/internal/network/identity/identitytest"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/internal/storage/archive"
 	"tidewater.example/tidewater/internal/storage/restore"
 	"tidewater.example/tidewater/internal/storage/restore/restoretest"
 	"tidewater.example/tidewater/internal/storage/store"
+	"tidewater.example/tidewater/internal/stream"
 )
 
 func TestABackupIsNotCalledDamagedForASnapshotThatWasReplaced(t *testing.T) {
@@ -79,5 +81,24 @@ func testAnArchiveIsCalledDamagedOnlyForASnapshotThatItHad(t *testing.T) {
 	r.must(r.fs.Remove(r.files("/archive", "snapshot")[0]))
 	if err := restoreUntil(whole); err == nil || !strings.Contains(err.Error(), "damaged: it lacks the snapshot") {
 		t.Errorf("for one that it has lost, got %v", err)
+	}
+}
+
+func TestARestoreThatUndoesASnapshotButNotItsTrimTakesConsent(t *testing.T) {
+	r := newRig(t)
+	r.grow(1)
+	r.backUp("/older")
+	s, err := r.log.WriteSnapshot(3, strings.NewReader("state"), func(int64) int64 { return 0 }, func(stream.Snapshot) error { return nil })
+	r.must(err)
+	r.checkpoint()
+	r.grow(1)
+	r.move(facts.Publish{Snapshot: facts.Snapshot{Snapshot: s}, Kept: true})
+	r.trim(4)
+	r.grow(1)
+	r.backUp("/backup")
+	for _, from := range []string{"/backup", "/data"} {
+		r.refuses("new depots", restore.Until{Index: 5}, from)
+		r.restores(4, 8, restore.Until{Index: 8}, from)
+		r.restores(1, 5, restore.Until{Index: 5}, from, "/older")
 	}
 }

@@ -245,6 +245,9 @@ func (j *job) describe(ctx context.Context, r *store.Report) {
 		r.Last = from.Last
 	}
 	if j.stoppedBy == nil && endOf(j.last) != j.end {
+		if j.legacy().Index == 0 {
+			r.BadSnapshot = errors.Join(r.BadSnapshot, j.checkUndone(j.facts, r.Oldest.FirstIndex))
+		}
 		return // It was to end sooner than the sources do, so their ends do not matter.
 	}
 	r.Torn, r.Whole = from.Torn, from.Whole
