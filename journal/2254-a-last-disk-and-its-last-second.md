@@ -14,6 +14,8 @@ after the last note was restored without a question.
 **Weighed.** Asking after every unclean end would ask after each `kill`, and teach people to say yes. The mark is exact too, but the offline
 commands do not know its folder.
 
+**What went wrong.** The audit's disk allowed only appends. So the note had never been rewritten there, and its cores now exited. That disk now lets a first sector be written again.
+
 **Tests.** `TestACutBetweenFramesAfterTheLastNoteTakesConsent`, `TestAnIntactDiskTakesConsentOnlyFromAPowerCutUntilItsCoreIsSure`. The marked form of
 the first also wanted the *intact* disk restored unasked after a power cut. Without a second sync the two cannot be told apart.
 

@@ -119,7 +119,7 @@ func (c *backupCommand) learnEnd(ctx context.Context) (restore.Backup, error) {
 }
 
 // furthestCore returns the one with the latest epoch and the most commands among the cores that serve, if any answers.
-// It fails if they have revoked the credentials.
+// It fails if one refuses the credentials, as it does those of a core that was removed or replaced.
 func (c *backupCommand) furthestCore(ctx context.Context) (cluster string, furthest admin.Node, _ error) {
 	credentials, err := identity.Load(c.Credentials)
 	if err != nil {
@@ -130,10 +130,13 @@ func (c *backupCommand) furthestCore(ctx context.Context) (cluster string, furth
 		targets = append(targets, admin.Target{Role: identity.Core, Address: address})
 	}
 	for _, n := range (admin.Client{Credentials: credentials}).Survey(ctx, targets, false).Nodes {
+		if n.Refuses {
+			return "", n, fmt.Errorf("%s: %s", admin.Plain(n.Name), admin.Plain(n.Error))
+		}
 		further := cmp.Or(cmp.Compare(n.Detail.GetEpoch(), furthest.Detail.GetEpoch()), cmp.Compare(n.LastIndex, furthest.LastIndex))
 		if n.Detail.NodeStatus != nil && n.Detail.GetWaitingFor() == "" && further > 0 {
 			furthest = n
 		}
 	}
-	return credentials.Cluster(), furthest, credentials.CheckRevoked(credentials.Self())
+	return credentials.Cluster(), furthest, nil
 }

@@ -61,6 +61,8 @@ type Node struct {
 	// Reported is what a receiver has told the cores.
 	Reported *Reported `json:"reported,omitempty"`
 	Detail   Detail    `json:"detail,omitzero"`
+	// Refuses says that it runs, and does not take the caller's credentials.
+	Refuses bool `json:"-"`
 
 	room *v1.Room
 	// known is what the cores know of a receiver.
@@ -101,6 +103,7 @@ func newReport(credentials *identity.Credentials, answers []answer, now time.Tim
 		n.setStatus(a.status)
 		if a.err != nil {
 			n.Error = a.err.Error()
+			_, n.Refuses = errors.AsType[deniedError](a.err)
 		}
 		r.Nodes = append(r.Nodes, n)
 		if agreement := a.status.GetAgreement(); agreement != nil {

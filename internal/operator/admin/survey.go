@@ -36,6 +36,9 @@ type Target struct {
 	Address string
 }
 
+// deniedError is a node's refusal of the caller's credentials.
+type deniedError struct{ error }
+
 // answer is a target's status, or why there is none.
 type answer struct {
 	Target
@@ -161,6 +164,9 @@ func (c Client) status(ctx context.Context, client *http.Client, t Target) (_ *v
 	}})
 	r, err := tidewaterv1connect.NewStatusServiceClient(client, "https://"+t.Address, connect.WithReadMaxBytes(maxAnswerBytes)).
 		Status(ctx, connect.NewRequest(&v1.StatusRequest{}))
+	if connect.CodeOf(err) == connect.CodePermissionDenied {
+		return nil, identity.Peer{}, deniedError{cause(err)}
+	}
 	if err == nil {
 		peer, err = c.Credentials.PeerOf(shown)
 	}

@@ -16,8 +16,11 @@ import (
 // unsynced writes: the synced length, in 8 bytes.
 const ledgerDir = ".synced"
 
+const firstSectorBytes = 512
+
 // Disk is the real file system, with one folder of append-only files in which
-// syncs can be slowed, and unsynced writes dropped by PowerCut.
+// syncs can be slowed, and unsynced writes dropped by PowerCut. A file's first sector
+// may be written again, which a PowerCut keeps.
 // What a process left unsynced stays so, whoever syncs it later, as if its sync had
 // failed. Files elsewhere are left alone.
 type Disk struct {
@@ -91,16 +94,18 @@ type writtenFile struct {
 	disk    *Disk
 	name    string
 	ledger  vfs.File
-	written int64
+	written atomic.Int64
 }
 
 func (f *writtenFile) WriteAt(offset int64, parts ...[]byte) error {
-	if offset != f.written {
-		return &fs.PathError{Op: "write", Path: f.name, Err: errors.New("not at the end of the file")}
-	}
+	end := offset
 	for _, p := range parts {
-		f.written += int64(len(p))
+		end += int64(len(p))
 	}
+	if written := f.written.Load(); offset != written && end > min(written, firstSectorBytes) {
+		return &fs.PathError{Op: "write", Path: f.name, Err: errors.New("neither at the end of the file, nor within its first sector")}
+	}
+	f.written.Store(max(f.written.Load(), end))
 	return f.File.WriteAt(offset, parts...)
 }
 
@@ -109,7 +114,7 @@ func (f *writtenFile) Sync() error {
 	if err := f.File.Sync(); err != nil {
 		return err
 	}
-	return f.ledger.WriteAt(0, binary.LittleEndian.AppendUint64(nil, uint64(f.written)))
+	return f.ledger.WriteAt(0, binary.LittleEndian.AppendUint64(nil, uint64(f.written.Load())))
 }
 
 func (f *writtenFile) Close() error { return errors.Join(f.File.Close(), f.ledger.Close()) }
