@@ -23,3 +23,11 @@ As with a receiver's own names, word takes up to 2 s. So a name is still lost if
 **Fix.** `await` leaves out the names of a core that is not in the list. A worker that has moved on to another core counts there, as a worker or [a guest](2351-a-guest-that-no-node-counts.md).
 
 **Test.** `TestAwaitWaitsForNoRemovedCore`.
+
+## Going back left a core silent
+
+**Found by** the same test. v0.4.0 takes a core's entry in the roster for a depot, which never answers. So after a rollback its `await` failed until a `retire`.
+
+**Fix.** The roster has a core's names behind an `@`, which no name that v0.4.0 awaits can start with. To log them only from format 6 on would have given a false yes until `finalize`.
+
+**Test.** `TestAwaitWorksAfterGoingBackWithANameAtACore`.

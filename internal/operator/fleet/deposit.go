@@ -49,7 +49,7 @@ func (v *View) isCore(name string) bool {
 func (v *View) depositOf(roster facts.Roster) *v1.Deposit {
 	deposit := &v1.Deposit{Rolls: map[string]*v1.Roll{}, Whole: true}
 	for _, core := range v.cores.Load().Names {
-		m := roster[corePrefix+identity.FoldName(core)]
+		m := unmarked(roster[corePrefix+identity.FoldName(core)])
 		for name, g := range m.Subscriptions {
 			if g.Expected() {
 				deposit.Rolls[keyOf(core, name)] = &v1.Roll{Generation: uint64(g), Workers: m.Workers[name], Posts: m.Posts[name]}
@@ -66,7 +66,7 @@ func (v *View) depositOf(roster facts.Roster) *v1.Deposit {
 func (v *View) takeDeposit(state facts.State, deposit *v1.Deposit) {
 	for key, roll := range deposit.GetRolls() {
 		core, name, _ := strings.Cut(key, "/")
-		key, g := corePrefix+keyOf(core, name), facts.Generation(roll.GetGeneration())
+		key, g := keyOf(corePrefix+core, name), facts.Generation(roll.GetGeneration())
 		if v.isCore(core) && name != "" && validEntry(core, name) && g.Expected() && g < math.MaxUint32 && g >= v.inherited[key] {
 			v.inherited[key] = g
 			v.keepCrew(state, key, facts.Crew{Generation: g, Workers: roll.GetWorkers(), Posts: roll.GetPosts()})

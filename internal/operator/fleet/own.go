@@ -20,17 +20,37 @@ const corePrefix = "core:"
 
 func isAtCore(key string) bool { return strings.HasPrefix(key, corePrefix) }
 
-// withoutRemovedCores returns the roster, but for the subscriptions at cores that are no longer in the list.
-func (v *View) withoutRemovedCores(state facts.State) facts.Roster {
-	if !v.cores.Load().Listed {
-		return state.Roster
+// coreMark comes before the names of those subscriptions. Without it v0.4.0 would await them, and get no answer.
+const coreMark = "@"
+
+// unmarked returns a member with its subscriptions under their own names.
+func unmarked(m facts.Member) facts.Member {
+	m.Subscriptions, m.Holders, m.Workers, m.Posts = unmark(m.Subscriptions), unmark(m.Holders), unmark(m.Workers), unmark(m.Posts)
+	return m
+}
+
+func unmark[V any](marked map[string]V) map[string]V {
+	plain := make(map[string]V, len(marked))
+	for name, value := range marked {
+		plain[strings.TrimPrefix(name, coreMark)] = value
 	}
+	return plain
+}
+
+// awaited returns the roster with the cores' subscriptions unmarked, and without those of cores that have been removed.
+func (v *View) awaited(state facts.State) facts.Roster {
 	roster := maps.Clone(state.Roster)
-	maps.DeleteFunc(roster, func(key string, _ facts.Member) bool {
+	for key, m := range state.Roster {
 		core, atCore := strings.CutPrefix(key, corePrefix)
 		seated := func(seat facts.Seat) bool { return strings.EqualFold(seat.Name, core) }
-		return atCore && key != allCores && !slices.ContainsFunc(state.Cores.Seats[:], seated)
-	})
+		switch {
+		case !atCore || key == allCores:
+		case v.cores.Load().Listed && !slices.ContainsFunc(state.Cores.Seats[:], seated):
+			delete(roster, key)
+		default:
+			roster[key] = unmarked(m)
+		}
+	}
 	return roster
 }
 
@@ -78,7 +98,7 @@ func (v *View) recordOwn(ctx context.Context) {
 
 // followRoster tells the board what the roster has. forgotten has the retirements that it has been told of.
 func (v *View) followRoster(forgotten generations) {
-	board, m := v.config.Progress, v.roster()[corePrefix+v.name]
+	board, m := v.config.Progress, unmarked(v.roster()[corePrefix+v.name])
 	maps.DeleteFunc(forgotten, func(name string, g facts.Generation) bool { return m.Subscriptions[name] != g })
 	for name, g := range m.Subscriptions {
 		switch {
@@ -109,7 +129,7 @@ func (v *View) enrolOwn(ctx context.Context, forgotten generations) error {
 		if (names[key] != 0 || roster.Of(key) != 0) && isLacking(roster, key, crew) {
 			c.crews[key] = crew
 		}
-		if _, held := roster[self].Holders[name]; !held && roster.Of(key) == crew.Generation {
+		if _, held := roster[self].Holders[coreMark+name]; !held && roster.Of(key) == crew.Generation {
 			if holder := v.config.Progress.Standing(name).Holder; holder != "" {
 				about[key] = holder
 			}

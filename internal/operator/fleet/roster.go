@@ -25,6 +25,9 @@ const enrolBytes = facts.MaxMotionBytes - 2<<10
 type generations = map[string]facts.Generation
 
 func keyOf(receiver, subscription string) string {
+	if isAtCore(receiver) && subscription != "" {
+		subscription = coreMark + subscription
+	}
 	return strings.TrimSuffix(identity.FoldName(receiver)+"/"+subscription, "/")
 }
 

@@ -115,7 +115,7 @@ func (v *View) ChangeRoster(ctx context.Context, r *connect.Request[v1.ChangeRos
 	}
 	for _, name := range r.Msg.GetExpect() {
 		receiver, subscription, hasSlash := strings.Cut(name, "/")
-		if key, roster := keyOf(receiver, subscription), v.roster(); hasSlash && roster.Of(key)+roster.Of(corePrefix+key) == 0 { // another name took the last place meanwhile
+		if key, roster := keyOf(receiver, subscription), v.roster(); hasSlash && roster.Of(key)+roster.Of(keyOf(corePrefix+receiver, subscription)) == 0 { // another name took the last place meanwhile
 			return nil, connect.NewError(connect.CodeResourceExhausted, tooManyNames(receiver))
 		}
 	}
@@ -159,7 +159,7 @@ func (v *View) changes(r *v1.ChangeRosterRequest) (generations, error) {
 		err := v.node.Credentials().CheckHolder(receiver, identity.Receiver)
 		switch {
 		case v.isCore(receiver) && hasSlash:
-			keys, err = []string{corePrefix + keyOf(receiver, subscription)}, nil
+			keys, err = []string{keyOf(corePrefix+receiver, subscription)}, nil
 		case v.isCore(receiver) && v.countRestores() > 0: // it only vouches
 			continue
 		}
@@ -184,8 +184,8 @@ func (v *View) changes(r *v1.ChangeRosterRequest) (generations, error) {
 	for _, name := range r.GetRetire() {
 		host, subscription, hasSlash := strings.Cut(name, "/")
 		key := keyOf(host, subscription)
-		if hasSlash && now(corePrefix+key) != 0 {
-			key = corePrefix + key
+		if atCore := keyOf(corePrefix+host, subscription); hasSlash && now(atCore) != 0 {
+			key = atCore
 		}
 		switch {
 		case hasSlash && subscription == "":

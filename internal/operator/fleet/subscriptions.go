@@ -16,7 +16,7 @@ func Subscriptions(roster facts.Roster, cores facts.Cores) map[string][]string {
 		}
 		for name, g := range m.Subscriptions {
 			if g.Expected() {
-				expected[node] = append(expected[node], name)
+				expected[node] = append(expected[node], strings.TrimPrefix(name, coreMark))
 			}
 		}
 	}

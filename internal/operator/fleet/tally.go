@@ -66,6 +66,16 @@ type depot struct {
 // hasAnswered allows for a nil depot.
 func (d *depot) hasAnswered() bool { return d != nil && d.answered }
 
+// shows reports whether the depot's words show it to have the subscription, whose generation is on record.
+func (d *depot) shows(onRecord facts.Generation) bool {
+	for _, w := range d.processes {
+		if w.GetPresent() || w.GetCrowded() || onRecord.Expected() { // the last for one that has moved into the zone
+			return true
+		}
+	}
+	return d.subscribed != nil && (!onRecord.Retired() || d.subscribed.GetUnrecorded())
+}
+
 type word struct {
 	*v1.Standing
 	via *informant
@@ -169,14 +179,10 @@ func (t *tally) judge(
 	}
 	heardAll = t.heardAllCores()
 	for name, d := range t.depots {
-		runs := false
 		for _, w := range d.processes {
-			heardAll, runs = heardAll && w.GetAnswered(), runs || w.GetPresent() || w.GetCrowded()
+			heardAll = heardAll && w.GetAnswered()
 		}
-		m := roster[name]
-		unrecorded := d.subscribed != nil && (!m.Subscriptions[t.Name].Retired() || d.subscribed.GetUnrecorded())
-		movedIn := len(d.processes) > 0 && m.Subscriptions[t.Name].Expected()
-		if !counted[name] && (runs || unrecorded || movedIn) {
+		if !counted[name] && d.shows(roster[name].Subscriptions[t.Name]) {
 			count(name)
 		}
 	}
