@@ -27,6 +27,8 @@ An appeal is a new kind of PEM block, which v0.4.0 skips, so it needs no format.
 **Wrong guess.** That an empty core's status could be dated by its echo, as a peer's is. It drops the statuses of an epoch that it has not joined, so it
 echoes nothing. It now counts once it is still heard 2 s after the word.
 
+A second reading, by a model, found that an appeal named its place by a bare rank. A stolen core could so have outranked every later restore. It now carries that place's manifest.
+
 **Tests.** `core/dispute_test.go`, and `TestAnAppealTakesACoreAndYieldsToALaterHistory`. The marked test wanted the added cores ready beside the
 formatted founder, which would be two live histories. Its successor wants them to wait, and then to serve every command.
 

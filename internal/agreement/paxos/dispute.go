@@ -11,6 +11,8 @@ package paxos
 // word spreads and counts like any later one.
 
 import (
+	"cmp"
+
 	"tidewater.example/tidewater/internal/agreement/facts"
 	"tidewater.example/tidewater/internal/agreement/record"
 	"tidewater.example/tidewater/internal/stream"
@@ -18,14 +20,17 @@ import (
 
 // mayDispute reports whether the latest word does not end a history that it replaces, which has a list of cores.
 func (n *Node) mayDispute(id record.HistoryID, list *facts.Cores) bool {
-	place := n.founding.latest.Place()
+	latest := &n.founding.latest
+	if !id.MayAppeal(latest.Place()) {
+		return false
+	}
 	if id.Rank == 0 {
-		return id.Epoch > max(place.Epoch, n.founding.latest.Epoch.Number)
+		return id.Epoch > latest.Epoch.Number
 	}
 	founders, seated := rolesOf(&n.members.founders), rolesOf(list).members()
 	added := seated.Where(func(c record.Core) bool { return list.Seats[c].Ticket != 0 })
 	seesFounders := (seated &^ added).Len() >= founders.majority()
-	return id.Rank == record.FirstRank && place.Rank == record.FirstRank && added != 0 && seesFounders
+	return added != 0 && seesFounders
 }
 
 // Disputed reports whether the core waits to see if its history goes on, or a later one.
@@ -52,5 +57,7 @@ func (n *Node) Rivals() Set {
 // Appeal returns the one that would end a dispute, if this core may sign it now.
 func (n *Node) Appeal() (_ record.Appeal, due bool) {
 	latest := &n.founding.latest
-	return record.Appeal{Over: latest.Place(), Round: latest.Appeal.Round + 1}, n.Disputed() && n.Seated() && n.Rivals() == 0
+	appeal := cmp.Or(latest.Appeal, record.Appeal{Manifest: latest.Manifest, Epoch: latest.Epoch.Number})
+	appeal.Round++
+	return appeal, n.Disputed() && n.Seated() && n.Rivals() == 0
 }

@@ -105,6 +105,11 @@ func (h HistoryID) After(other HistoryID) bool {
 	return cmp.Or(cmp.Compare(h.Rank, other.Rank), cmp.Compare(h.Epoch, other.Epoch)) > 0
 }
 
+// MayAppeal reports whether the authority cannot have meant a later place to end h. paxos/dispute.go says why.
+func (h HistoryID) MayAppeal(over HistoryID) bool {
+	return h.Rank == 0 && h.Epoch > over.Epoch || h.Rank == FirstRank && over.Rank == FirstRank
+}
+
 // History is a manifest that counts: a core has signed that a majority has founded an epoch under it.
 // The zero History is none.
 type History struct {
@@ -118,15 +123,20 @@ type History struct {
 
 // Appeal is the signer's word that its history goes on in the place of a later one, which runs nowhere.
 type Appeal struct {
-	// Over is that one, and Round counts the appeals that its place has had.
-	Over      HistoryID
+	// Manifest and Epoch are that one's, so no appeal reaches a rank that the authority has not signed.
+	Manifest Manifest
+	Epoch    uint64
+	// Round counts the appeals that its place has had.
 	Round     uint64
 	Signature string
 }
 
+// Over returns the place that the appeal takes.
+func (a Appeal) Over() HistoryID { return HistoryID{a.Manifest.Rank, a.Epoch} }
+
 // Statement returns what the core signs, after the statement of its History.
 func (a Appeal) Statement() []byte {
-	return codec.AppendUint(codec.AppendUint(codec.AppendUint(nil, a.Over.Rank), a.Over.Epoch), a.Round)
+	return codec.AppendUint(codec.AppendUint(a.Manifest.Append(nil), a.Epoch), a.Round)
 }
 
 // Append appends the statement, and the signature as bytes.
@@ -136,14 +146,14 @@ func (a Appeal) Append(b []byte) []byte {
 
 // ReadAppeal reads what Appeal.Append wrote.
 func ReadAppeal(r *codec.Reader) Appeal {
-	return Appeal{Over: HistoryID{Rank: r.Uint(), Epoch: r.Uint()}, Round: r.Uint(), Signature: string(r.Bytes())}
+	return Appeal{Manifest: ReadManifest(r), Epoch: r.Uint(), Round: r.Uint(), Signature: string(r.Bytes())}
 }
 
 // ID names the history.
 func (h History) ID() HistoryID { return HistoryID{h.Manifest.Rank, h.Epoch.Number} }
 
 // Place returns its place among the others.
-func (h History) Place() HistoryID { return cmp.Or(h.Appeal.Over, h.ID()) }
+func (h History) Place() HistoryID { return cmp.Or(h.Appeal.Over(), h.ID()) }
 
 // After reports whether h is a later word than another.
 func (h History) After(other History) bool {

@@ -152,6 +152,9 @@ func (c *Credentials) checkHistory(h record.History) (signer Peer, _ error) {
 	if !former && !signedBy(c.root, manifestBlock, h.Manifest.Statement(), h.Manifest.Signature) {
 		return Peer{}, errors.New("a history's manifest is not signed by this cluster's authority")
 	}
+	if over := h.Appeal.Manifest; appeals && (!h.ID().MayAppeal(h.Appeal.Over()) || !signedBy(c.root, manifestBlock, over.Statement(), over.Signature)) {
+		return Peer{}, errors.New("an appeal is for a place that the authority has not signed, or that it may not take")
+	}
 	cert, err := x509.ParseCertificate([]byte(h.Signer))
 	if err == nil {
 		signer, err = c.verifyAt(cert, cert.NotBefore.Add(clockSkew)) // A founding stays true when the certificate ends.

@@ -105,22 +105,26 @@ func TestOnlyFoundersCarryTheFirstManifest(t *testing.T) {
 func TestAnAppealTakesACoreAndYieldsToALaterHistory(t *testing.T) {
 	ours := identitytest.New(t, 1)
 	holder, restored := ours.Credentials(identity.Client, "app"), historyOf(t, ours, ours.Core(0), 2, 50)
-	appealOf := func(signer *identity.Credentials) record.History {
-		h, err := signer.SignAppeal(record.Manifest{}, stream.Epoch{Number: 60, FirstIndex: 1}, record.Appeal{Over: restored.ID(), Round: 1})
+	appealOf := func(signer *identity.Credentials, over record.History) record.History {
+		appeal := record.Appeal{Manifest: over.Manifest, Epoch: over.Epoch.Number, Round: 1}
+		h, err := signer.SignAppeal(record.Manifest{}, stream.Epoch{Number: 60, FirstIndex: 1}, appeal)
 		if err != nil {
 			t.Fatal(err)
 		}
 		return h
 	}
-	good := appealOf(ours.Core(0))
-	raised := good
-	raised.Appeal.Over.Rank++
+	good := appealOf(ours.Core(0), restored)
+	raised, unsigned := good, restored
+	raised.Appeal.Round++
+	unsigned.Manifest.Rank = 1 << 60
 	for i, step := range []struct {
 		history       record.History
 		news, refused bool
 	}{
 		{restored, true, false},
-		{appealOf(ours.Credentials(identity.Receiver, "depot")), false, true},
+		{appealOf(ours.Credentials(identity.Receiver, "depot"), restored), false, true},
+		{appealOf(ours.Core(0), unsigned), false, true},
+		{appealOf(ours.Core(0), historyOf(t, ours, ours.Core(0), 2, 70)), false, true},
 		{raised, false, true},
 		{good, true, false},
 		{restored, false, false},
