@@ -29,12 +29,23 @@ type timed struct {
 	need        Need
 }
 
-func (m *Machine) sendPiece(p *Peer, id ID, h *held) {
-	need := Need{Subscribed: id != 0, Waited: m.wall - h.since}
-	m.counters.BytesOut += uint64(h.Size)
-	m.book(p, h.Size)
+func (m *Machine) sendPiece(p *Peer, id ID, h *held, yields bool) {
+	envelope := m.wrap(p, id, Need{Subscribed: id != 0, Waited: m.wall - h.since, Yields: yields}, h.age, h.Size)
+	m.out.SendPiece(m.deal(p, h.Size), envelope, h.Piece)
+}
+
+// owesAck reports whether an Ack is sure to come. For what yields, it must be one for the like.
+func (p *Peer) owesAck(need Need) bool {
+	return slices.ContainsFunc(p.timed, func(t timed) bool { return t.need.Yields || !need.Yields })
+}
+
+// wrap books a piece or slice that is about to be sent, and returns its envelope.
+func (m *Machine) wrap(p *Peer, id ID, need Need, age time.Duration, bytes int) Envelope {
+	m.counters.BytesOut += uint64(bytes)
+	m.book(p, bytes)
 	// The sender must never be left with a closed window and no Ack to wait for.
-	closing := !m.policy.Push(&m.View, p, need) && len(p.timed) == 0
+	closed := !m.policy.Push(&m.View, p, need) || need.Yields && p.crowded
+	closing := closed && !p.owesAck(need)
 	least := int(clamp(m.StreamRate/Lanes*timeEvery.Seconds(), leastTimedBytes/16, leastTimedBytes))
 	every := min(max(p.Window.Bytes()/8, min(p.UnackedBytes/2, calmTimedBytes/2+1), least), MaxUnackedBytes/4)
 	if need.Waited == 0 && p.Window.Standing() < m.tuning.Margin/2 { // the window is not in use
@@ -47,7 +58,11 @@ func (m *Machine) sendPiece(p *Peer, id ID, h *held) {
 	if isTimed {
 		m.time(p, need, m.uplink.ledger)
 	}
-	m.deal(p, Envelope{Subscription: id, Sent: m.wall, Waited: need.Waited, Age: h.age + need.Waited, Longer: p.longer, Timed: isTimed, Has: m.advert(), Rate: int(min(m.StreamRate, maxCount)), BlockRate: int(min(m.blockRate(), maxCount))}, h.Piece)
+	p.sent++
+	return Envelope{
+		Subscription: id, Sent: m.wall, Waited: need.Waited, Age: age + need.Waited, Longer: p.longer, Timed: isTimed, Has: m.advert(),
+		Rate: int(min(m.StreamRate, maxCount)), BlockRate: int(min(m.blockRate(), maxCount)), Sequence: p.sent,
+	}
 }
 
 // leastTimedBytes keeps tiny pieces from being acknowledged one by one, unless the stream is thin, and
@@ -128,6 +143,9 @@ func (m *Machine) onAck(p *Peer, ack *Ack) bool {
 	}
 	t := pop(&p.timed)
 	p.ackedAt = m.wall
+	if p.crowded = ack.Crowded; p.crowded {
+		p.pausedUntil = m.Now + bulkPause + p.Distance
+	}
 	if m.wall-t.at < p.Distance { // its greetings met a queue
 		p.Distance = p.distance.Add(m.Now, m.wall-t.at, distanceMemory)
 	}
@@ -167,7 +185,7 @@ func (m *Machine) arrived(p *Peer, envelope Envelope, queue time.Duration) time.
 		if m.wall-queue < m.wokeAt { // it came while this node was stalled, which no smaller window would mend
 			shared, p.leastQueue = queue, min(p.leastQueue, m.wall-m.wokeAt)
 		}
-		m.out.Send(p.conn, &Ack{Sent: m.wall, Queue: p.leastQueue, Shared: shared, Urgency: m.urgency(p)})
+		m.out.Send(p.conn, &Ack{Sent: m.wall, Queue: p.leastQueue, Shared: shared, Urgency: m.urgency(p), Crowded: m.crowds(p)})
 		p.leastQueue = maxSpan
 	}
 	return p.queue

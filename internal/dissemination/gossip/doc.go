@@ -12,7 +12,8 @@
 // stream. Most nodes have one. A source is a core.
 //
 //	feed.go       the parent's end of a subscription: push or advertise
-//	shed.go       sending children away; precedence.go, which of a child's feeds goes first
+//	shed.go       sending children away; precedence.go, which feed goes first
+//	slice.go      sending snapshots and history in slices, so that the live stream passes them
 //	track.go      the child's end; lane.go, one lane of it and its phases
 //	take.go       moving the cursors over new pieces; credit.go, how far ahead
 //	pull.go       getting an overdue piece from a second neighbor
@@ -30,7 +31,7 @@
 //	head.go       how far the stream has come
 //	cache.go      the pieces in memory; source.go, those in a core's log
 //	spool.go      the lane that a receiver keeps on its disk
-//	reader.go     handing whole blocks to applications
+//	reader.go     handing whole blocks to applications; errand.go, fetching them for a neighbor that reaches no source
 //
 // Safety rests on little. The driver passes in only pieces that a core signed, and
 // a reader gets whole blocks by consecutive numbers, starting with one whose

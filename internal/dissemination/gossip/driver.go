@@ -42,6 +42,8 @@ type Actions interface {
 	Send(Conn, Message)
 	// SendPiece sends a piece behind its envelope.
 	SendPiece(Conn, Envelope, Piece)
+	// SendSlice sends a slice of a piece behind its envelope.
+	SendSlice(Conn, Envelope, Slice)
 	// SendTick sends a tick.
 	SendTick(Conn, Tick)
 	// Dial must lead to Connected or DialFailed, within a bounded time.

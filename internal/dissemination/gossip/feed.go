@@ -31,8 +31,10 @@ type feed struct {
 	// they go whatever the policy says.
 	sent, credit, pulled int64
 	descendants          int
-	// turn is the number of its last piece, among all that the node has sent.
-	turn uint64
+	// bulk is the child's word that its other feeds go first.
+	bulk bool
+	// turn is the number of its last piece, among all that the node has sent. servedBytes orders a child's feeds.
+	turn, servedBytes uint64
 	// waited is how long its latest piece had waited.
 	waited time.Duration
 	// sentAt is when it last carried a piece.
@@ -58,6 +60,8 @@ type uplink struct {
 	// ackedBytes counts them.
 	ackedBytes int
 	turns      uint64
+	// sliced are the neighbors that have had some slices of a piece, and not all.
+	sliced []*Peer
 	// bookedAt is when it was last handed a piece or a filler.
 	bookedAt time.Duration
 	// toldPrice and toldLoad are as children last heard of them at once.
@@ -106,7 +110,7 @@ func (m *Machine) onSubscribe(p *Peer, s *Subscribe) {
 	q = m.quote(q, s.Lane)
 	accepted := offered && !slices.Contains(q.Path, p.Name) && p.Children < maxFeeds && (q.hasRoom() || !s.Room) && m.price(q, s.Weight) <= s.Limit
 	if accepted {
-		m.addFeed(&feed{child: p, id: s.ID, lane: s.Lane, cursor: s.From, until: s.Until, credit: s.Credit, descendants: s.Descendants})
+		m.addFeed(&feed{child: p, id: s.ID, lane: s.Lane, cursor: s.From, until: s.Until, credit: s.Credit, descendants: s.Descendants, bulk: s.Bulk})
 	}
 	m.sendStatus(p)
 	m.out.Send(p.conn, &Verdict{ID: s.ID, Accepted: accepted})
@@ -139,7 +143,7 @@ func (m *Machine) feedOf(p *Peer, id ID) *feed {
 
 func (m *Machine) onCredit(p *Peer, c *Credit) {
 	if f := m.feedOf(p, c.ID); f != nil {
-		f.credit, f.descendants = max(f.credit, c.Bytes), c.Descendants
+		f.credit, f.descendants, f.bulk = max(f.credit, c.Bytes), c.Descendants, c.Bulk
 		if c.From > f.cursor {
 			f.cursor, f.idle, f.found = c.From, false, false
 		}
@@ -216,15 +220,20 @@ func (m *Machine) serve() {
 			if h != nil && f.waited == 0 {
 				m.push(f, h)
 				next, piece = f, nil
-			} else if h != nil && (next == nil || piece != nil && f.turn < next.turn) {
+			} else if h != nil && (next == nil || piece != nil && compareTurns(f, next) < 0) {
 				next, piece = f, h
 			}
 		}
-		if next == nil {
-			return
+		if next != nil && piece == nil {
+			continue
 		}
-		if piece != nil {
+		switch p := m.nextSliced(); {
+		case next != nil && (p == nil || next.child.turn <= p.turn):
 			m.push(m.hindmost(next, piece))
+		case p != nil && !m.uplinkIsFull():
+			m.sendSlice(p, nil)
+		default:
+			return
 		}
 	}
 }
@@ -233,7 +242,7 @@ func (m *Machine) serve() {
 // since a reader needs all lanes. It returns that feed, and its piece.
 func (m *Machine) hindmost(due *feed, piece *held) (*feed, *held) {
 	for _, f := range m.uplink.feeds {
-		trails := f.child == due.child && f.cursor < due.cursor
+		trails := f.child == due.child && f.bulk == due.bulk && f.cursor < due.cursor
 		if !trails || m.timeAhead(due.cursor.block(), f.cursor.block()) >= maxLag {
 			continue
 		}
@@ -248,7 +257,7 @@ func (m *Machine) hindmost(due *feed, piece *held) (*feed, *held) {
 // policy holds back is advertised, unless an Ack is sure to bring another chance.
 func (m *Machine) ready(f *feed) *held {
 	p := f.child
-	if f.idle || f.sent >= f.credit || f.cursor.block() >= f.until || p.UnackedBytes >= m.mostUnackedBytes(p) {
+	if f.idle || f.sent >= f.credit || f.cursor.block() >= f.until || p.UnackedBytes >= m.mostUnackedBytes(p) || f.awaitsSlices() {
 		return nil
 	}
 	h := m.cache.next(f.lane, f.cursor)
@@ -261,21 +270,12 @@ func (m *Machine) ready(f *feed) *held {
 		}
 		return nil
 	}
-	f.found = true
-	if f.waited = m.wall - h.since; m.jammed() > 0 { // more would only hold up the node's own Acks and credits
+	f.found, f.waited = true, m.wall-h.since
+	need := Need{Subscribed: true, Waited: f.waited, Yields: f.yields()}
+	if m.mustWait(p, need) {
 		return nil
 	}
-	if m.mute(p) && p.UnackedBytes >= p.Window.Bytes() {
-		return nil
-	}
-	if f.waited > maxBehind && !m.reached(m.Now+m.historyWait(p)) {
-		return nil
-	}
-	yields, waits := m.precedence(f)
-	if waits {
-		return nil
-	}
-	if f.sent < f.pulled && (!yields || p.UnackedBytes < h.Size) || m.policy.Push(&m.View, p, Need{Subscribed: true, Waited: f.waited, Yields: yields}) {
+	if f.sent < f.pulled && (!need.Yields || !p.owesAck(need)) || m.policy.Push(&m.View, p, need) {
 		return h
 	}
 	switch {
@@ -289,6 +289,19 @@ func (m *Machine) ready(f *feed) *held {
 	return nil
 }
 
+// mustWait reports what holds back a child's piece or slice, whatever the policy says.
+func (m *Machine) mustWait(p *Peer, need Need) bool {
+	switch {
+	case m.jammed() > 0: // more would only hold up the node's own Acks and credits
+		return true
+	case m.mute(p) && p.UnackedBytes >= p.Window.Bytes():
+		return true
+	case need.Waited > maxBehind && (!m.reached(m.Now+m.historyWait(p)) || m.hogs(p)):
+		return true
+	}
+	return need.Yields && (m.liveWaits(p) || m.paused(p))
+}
+
 // historyWait returns how long a child's next piece of history must wait: for the link's rest, and for
 // the uplink's backlog if other children meet a queue. That holds whatever the child says of its own.
 func (m *Machine) historyWait(p *Peer) time.Duration {
@@ -300,11 +313,28 @@ func (m *Machine) historyWait(p *Peer) time.Duration {
 	return wait
 }
 
+// hogs reports a child with many feeds that has more under way than the whole uplink carries in a round trip, while another
+// laggard gives way to a queue. That holds whatever it says of its own, and also if the capacity is far too high.
+func (m *Machine) hogs(p *Peer) bool {
+	trip := 2*p.Distance + m.tuning.Margin
+	if p.Children <= readerFeeds || len(p.timed) == 0 || float64(p.UnackedBytes) <= m.uplink.acked.PerSecond(m.Now)*trip.Seconds() {
+		return false
+	}
+	return slices.ContainsFunc(m.uplink.feeds, func(f *feed) bool {
+		return f.child != p && f.waited > maxBehind && m.Now-f.child.Window.ShrunkAt() < maxLag
+	})
+}
+
 func (m *Machine) push(f *feed, h *held) {
-	m.uplink.turns++
 	f.sentAt = m.Now
-	f.cursor, f.sent, f.turn, f.found = h.after(), f.sent+int64(h.cost()), m.uplink.turns, false
-	m.sendPiece(f.child, f.id, h)
+	f.cursor, f.sent, f.found = h.after(), f.sent+int64(h.cost()), false
+	f.turn = m.takeTurn(f.child)
+	f.serve(h.Size)
+	if f.yields() && h.Size > f.child.sliceBytes() {
+		m.beginSlices(f, h)
+	} else {
+		m.sendPiece(f.child, f.id, h, f.yields())
+	}
 	if m.Source && f.waited > 0 {
 		m.load(f)
 	}
@@ -323,7 +353,7 @@ func (m *Machine) flood(h *held, from *Peer) {
 	for _, p := range m.Peers {
 		subscribed := slices.ContainsFunc(m.uplink.feeds, func(f *feed) bool { return f.child == p && f.lane == h.lane() })
 		if room > 0 && p != from && !p.Source && !subscribed && p.UnackedBytes < MaxUnackedBytes/2 && m.policy.Push(&m.View, p, Need{}) {
-			m.sendPiece(p, 0, h)
+			m.sendPiece(p, 0, h, false)
 			room -= h.Size
 		}
 	}

@@ -74,7 +74,9 @@ type subscription struct {
 	since, behind time.Duration
 	// received counts the bytes that it has carried, and credit those that it may.
 	received, credit int64
-	descendants      int
+	// descendants and bulk are as the neighbor was last told.
+	descendants int
+	bulk        bool
 	// proving says that it was accepted, and has yet to send a piece. An urgent one need not.
 	proving, urgent bool
 	// firstAt is when the old parent first sent something since.

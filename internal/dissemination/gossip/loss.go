@@ -120,7 +120,7 @@ func (m *Machine) deserted(l *lane) bool {
 	if l.route.Fed || l.dueAt-l.movedAt <= maxLag { // or else they had their turn while nothing was known to be due
 		wait += min(2*l.route.Delay+time.Duration(len(l.route.Path))*t.Slack/2, 3*t.Patience/2)
 	}
-	return m.stall(l) > 0 && (m.Now-l.dueAt > wait || m.pressed(l) || l.parent.peer.doubtedUntil > m.Now)
+	return m.stall(l) > 0 && !m.isWorkedFor(l) && (m.Now-l.dueAt > wait || m.pressed(l) || l.parent.peer.doubtedUntil > m.Now)
 }
 
 // pressed reports a lane that has stood still for so long that the next try must work, and not

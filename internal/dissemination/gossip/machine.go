@@ -52,6 +52,8 @@ type Machine struct {
 	uplink  uplink
 	tracks  []*track
 	readers []*reader
+	// errands are the readers that it keeps for neighbors.
+	errands []*reader
 	lastID  ID
 
 	hostDelays [hostSamples]time.Duration
@@ -149,6 +151,7 @@ func (m *Machine) pulse() {
 	m.tendFeeds()
 	m.tendSpool()
 	m.tendReaders()
+	m.runErrands()
 	m.tendTracks()
 	m.sendTrain()
 	m.evict()
@@ -228,6 +231,8 @@ func (m *Machine) dispatch(p *Peer, message Message) bool {
 		m.onFind(p, message)
 	case *Found:
 		m.onFound(p, message)
+	case *Errand:
+		m.onErrand(p, message)
 	}
 	return true
 }
@@ -238,8 +243,9 @@ func (m *Machine) ReceivePiece(now time.Duration, conn Conn, envelope Envelope, 
 	m.counters.BytesIn += uint64(piece.Size)
 	if p := m.conns[conn]; p != nil && p.Address != "" {
 		m.hear(p)
-		queue := m.noteArrival(p, conn, envelope, piece.Size, arriving)
-		m.takeInTurn(p, arrival{envelope, piece, m.Now, queue})
+		excused := m.noteOnStrand(p, conn, piece.Size, arriving)
+		queue := m.noteArrival(p, envelope, max(piece.Size-envelope.SlicedBytes, 0), excused)
+		m.takeInTurn(p, arrival{envelope: envelope, piece: piece, at: m.Now, queue: queue})
 	} else {
 		m.waste(piece)
 	}
@@ -247,7 +253,8 @@ func (m *Machine) ReceivePiece(now time.Duration, conn Conn, envelope Envelope, 
 }
 
 func (m *Machine) takeOrRelease(from *Peer, a arrival) {
-	if !m.take(from, a.envelope, m.arrived(from, a.envelope, a.queue), a.piece) {
+	queue := m.arrived(from, a.envelope, a.queue)
+	if !a.isSlice && !m.take(from, a.envelope, queue, a.piece) {
 		m.waste(a.piece)
 	}
 }

@@ -34,8 +34,10 @@ type Envelope struct {
 	Rate, BlockRate int
 	// Has advertises how far the sender has come in each lane.
 	Has [Lanes]Position
-	// Sequence counts the pieces on the link, over all its connections.
+	// Sequence counts the pieces and slices on the link, over all its connections.
 	Sequence uint64
+	// SlicedBytes of the piece have gone ahead, in slices.
+	SlicedBytes int
 }
 
 // Hello opens a connection, from both ends.
@@ -96,6 +98,8 @@ type Subscribe struct {
 	Weight int
 	Limit  time.Duration
 	Room   bool
+	// Bulk is as in a Credit.
+	Bulk bool
 }
 
 // Verdict answers a Subscribe. One that does not accept may also come later, and
@@ -116,6 +120,8 @@ type Credit struct {
 	From Position
 	// Descendants is how many nodes the child passes the lane on to, at any depth.
 	Descendants int
+	// Bulk says that the child's other subscriptions go first, and that this one takes slices.
+	Bulk bool
 }
 
 // Advert says that the parent holds back a subscription's next piece.
@@ -139,6 +145,8 @@ type Ack struct {
 	// Shared is the least queue that the pieces of its other parents have met of late.
 	Shared time.Duration
 	Urgency
+	// Crowded asks that bulk pause, since some parent holds back the live stream.
+	Crowded bool
 }
 
 // Receipt says, on a strand, how many bytes of pieces have come on it so far.
@@ -156,6 +164,13 @@ type Find struct{ Index uint64 }
 // Found answers a Find. It is a hint, which the signed block then proves.
 type Found struct{ Index, Number uint64 }
 
+// Errand asks a neighbor to fetch and offer the blocks that a reader needs: from Number on or, while that
+// is 0, from the one that holds Index, up to but without Until. It gets no answer.
+type Errand struct {
+	Reader               Reader
+	Index, Number, Until uint64
+}
+
 // MaxFillerBytes bounds a Filler, and MaxTrainBytes those that go at once.
 const (
 	MaxFillerBytes = 128 << 10
@@ -166,7 +181,7 @@ const (
 // kinds makes a message of each kind, by the byte that stands for it on the wire.
 var kinds = [...]func() Message{
 	blank[Hello], blank[Contacts], blank[Refer], blank[Status], blank[Subscribe], blank[Verdict], blank[Unsubscribe],
-	blank[Credit], blank[Advert], blank[Pull], blank[Ack], blank[Filler], blank[Find], blank[Found], blank[Receipt],
+	blank[Credit], blank[Advert], blank[Pull], blank[Ack], blank[Filler], blank[Find], blank[Found], blank[Receipt], blank[Errand],
 }
 
 func blank[T any, P interface {
@@ -191,6 +206,7 @@ func (*Filler) kind() byte      { return 11 }
 func (*Find) kind() byte        { return 12 }
 func (*Found) kind() byte       { return 13 }
 func (*Receipt) kind() byte     { return 14 }
+func (*Errand) kind() byte      { return 15 }
 
 // AppendMessage appends the encoding of m.
 func AppendMessage(b []byte, m Message) []byte { return appendFields(append(b, m.kind()), m.fields) }
@@ -229,6 +245,7 @@ func (e *Envelope) fields(w *wire) {
 		w.positions(&e.Has[lane])
 	}
 	w.numbers(&e.Sequence)
+	w.counts(&e.SlicedBytes)
 }
 
 func (m *Hello) fields(w *wire) {
@@ -289,7 +306,9 @@ func (m *Subscribe) fields(w *wire) {
 	number(w, &m.Weight, maxWeight)
 	number(w, &m.Descendants, maxDescendants)
 	w.spans(&m.Limit)
-	w.flags(&m.Room)
+	if w.flags(&m.Room); w.last(m.Bulk) {
+		w.flags(&m.Bulk)
+	}
 }
 
 func (m *Verdict) fields(w *wire) {
@@ -302,6 +321,9 @@ func (m *Credit) fields(w *wire) {
 	number(w, &m.Bytes, maxCredit)
 	w.positions(&m.From)
 	number(w, &m.Descendants, maxDescendants)
+	if w.last(m.Bulk) {
+		w.flags(&m.Bulk)
+	}
 }
 
 func (m *Pull) fields(w *wire) {
@@ -314,6 +336,16 @@ func (m *Pull) fields(w *wire) {
 func (m *Ack) fields(w *wire) {
 	w.clocks(&m.Sent)
 	w.spans(&m.Queue, &m.Shared, &m.Lag, &m.Lead)
+	if w.last(m.Crowded) {
+		w.flags(&m.Crowded)
+	}
+}
+
+func (m *Errand) fields(w *wire) {
+	number(w, &m.Reader, math.MaxUint64)
+	w.numbers(&m.Index)
+	number(w, &m.Number, maxNumber)
+	number(w, &m.Until, maxNumber)
 }
 
 var zeros [MaxFillerBytes]byte

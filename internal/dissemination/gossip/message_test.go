@@ -16,7 +16,7 @@ func everyMessage() []gossip.Message {
 	messages := []gossip.Message{
 		&gossip.Hello{}, &gossip.Contacts{}, &gossip.Refer{}, &gossip.Status{}, &gossip.Subscribe{}, &gossip.Verdict{}, &gossip.Unsubscribe{},
 		&gossip.Credit{}, &gossip.Advert{}, &gossip.Pull{}, &gossip.Ack{}, &gossip.Filler{}, &gossip.Find{}, &gossip.Found{},
-		&gossip.Receipt{},
+		&gossip.Receipt{}, &gossip.Errand{},
 	}
 	for _, message := range messages {
 		fill(reflect.ValueOf(message).Elem(), new(int))
@@ -104,6 +104,8 @@ func FuzzMessages(f *testing.F) {
 		&gossip.Credit{ID: 1, Bytes: most, Descendants: 1 << 30},
 		&gossip.Ack{Sent: most, Queue: most, Shared: most},
 		&gossip.Found{Index: 1, Number: most},
+		&gossip.Errand{Index: most, Until: most},
+		&gossip.Errand{Number: gossip.FirstRunNumber, Until: most},
 	) {
 		f.Add(subscribe, gossip.AppendMessage(nil, message))
 	}

@@ -10,10 +10,11 @@ func (m *Machine) newSubscription(l *lane, p *Peer) *subscription {
 
 func (m *Machine) ask(l *lane, c candidate, limit time.Duration) {
 	l.asked = m.newSubscription(l, c.peer)
-	l.asked.behind, l.asked.descendants = c.quote.Behind, m.descendants(l)
+	l.asked.behind, l.asked.descendants, l.asked.bulk = c.quote.Behind, m.descendants(l), m.isBulk(l.track)
 	m.out.Send(c.peer.conn, &Subscribe{
 		ID: l.asked.id, Lane: l.number, From: l.cursor, Until: l.track.until, Credit: l.asked.credit,
 		Descendants: l.asked.descendants, Weight: m.weight(l), Limit: clamp(limit, 0, maxSpan), Room: c.grade < strained,
+		Bulk: l.asked.bulk,
 	})
 }
 
@@ -90,7 +91,8 @@ func (m *Machine) leaveParent(l *lane) {
 	if m.stall(l) > 0 {
 		m.doubt(l, l.parent)
 	}
-	switch slow := m.slowness(l); {
+	slow := m.slowness(l)
+	switch {
 	case l.lost:
 		why = "it stopped answering, or lost its own source"
 	case slow > 0:
@@ -102,7 +104,8 @@ func (m *Machine) leaveParent(l *lane) {
 	case p.Status.sheds(l.number):
 		why = "it asked for that"
 	}
-	if t := l.track; !l.lost && m.fallsBehind(l) {
+	yielded := l.parent.bulk && slow > 0 // on a full line, it is slow under any parent
+	if t := l.track; !l.lost && (yielded || m.fallsBehind(l)) {
 		t.calmFor = clamp(2*t.calmFor, pulseEvery/2, 2*fadeFor)
 		t.calmUntil = m.Now + t.calmFor
 	}

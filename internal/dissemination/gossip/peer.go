@@ -78,6 +78,8 @@ type link struct {
 	penalty fading
 	// pieceAt is when its latest piece came. Until doubtedUntil, or the next piece, its word counts for nothing.
 	pieceAt, doubtedUntil time.Duration
+	// bulkAt is when its latest slice or piece of bulk came.
+	bulkAt time.Duration
 	// has is its latest advert.
 	has [Lanes]Position
 	// rate and blockRate are the stream's, by its latest piece.
@@ -91,6 +93,12 @@ type link struct {
 	// referring says that it was sent a Refer and may answer.
 	referring bool
 
+	// turn and servedBytes are those of the feed that was served last.
+	turn, servedBytes uint64
+	slicing           slicing
+	// crowded is as in its latest Ack, and pausedUntil when it may be sent bulk again.
+	crowded     bool
+	pausedUntil time.Duration
 	// timed await their Acks, and untimed is what was sent after the last of them.
 	timed   []timed
 	untimed timed
@@ -183,9 +191,24 @@ func (m *Machine) Misbehaved(now time.Duration, conn Conn) {
 	m.settle()
 }
 
+// Garbled is Misbehaved for a frame that somebody else may have changed on its way. The neighbor
+// is not blamed, but avoided all the same, since either it or the way to it is bad.
+func (m *Machine) Garbled(now time.Duration, conn Conn) {
+	m.begin(now)
+	if p := m.conns[conn]; p != nil {
+		m.decide("avoids "+p.title(), "a piece from it was forged, there or on the way")
+		m.shun(p)
+	}
+	m.settle()
+}
+
 func (m *Machine) expel(p *Peer, why string) {
 	m.counters.Misbehaviors++
 	m.decide("shunned "+p.title(), why)
+	m.shun(p)
+}
+
+func (m *Machine) shun(p *Peer) {
 	m.overlay.Shun(m.Now, &p.Link)
 	m.disconnect(p)
 }
@@ -202,6 +225,7 @@ func (m *Machine) forget(p *Peer) {
 	is := func(other *Peer) bool { return other == p }
 	delete(m.conns, p.conn)
 	m.dropStrands(p)
+	m.endSlices(p)
 	m.Peers, m.strangers, m.owed = slices.DeleteFunc(m.Peers, is), slices.DeleteFunc(m.strangers, is), slices.DeleteFunc(m.owed, is)
 	m.overlay.Remove(m.Now, &p.Link)
 	m.endFeeds(func(f *feed) bool { return f.child == p })

@@ -8,7 +8,6 @@ import (
 
 	"tidewater.example/tidewater/internal/dissemination/gossip"
 	"tidewater.example/tidewater/internal/dissemination/membership"
-	"tidewater.example/tidewater/internal/rigs/knownbug"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -175,8 +174,6 @@ func TestANeighborsSubscriptionsAreBoundedAndShutNobodyOut(t *testing.T) {
 	n.expect(1, 1, 200)
 }
 
-const greedyNeighbor = "A hostile receiver can slow others down"
-
 // Each answer to a Find takes a walk over the pieces in memory.
 func TestRepeatsOfAFindAreNotEachLookedUp(t *testing.T) {
 	const repeats = 1000
@@ -208,29 +205,26 @@ func TestRepeatsOfAFindAreNotEachLookedUp(t *testing.T) {
 
 func TestANeighborWithManySubscriptionsDoesNotStarveALaggard(t *testing.T) {
 	for _, bytes := range []int{blockBytes, stream.MaxBodyBytes} {
-		t.Run(fmt.Sprint(bytes), func(t *testing.T) { shareHistory(t, bytes) })
+		for _, places := range []uint64{3, 50} {
+			t.Run(fmt.Sprint(bytes, " bytes at ", places), func(t *testing.T) { shareHistory(t, bytes, places) })
+		}
 	}
 }
 
 // shareHistory has a laggard read beside a neighbor that asks for more places than
 // the source's memory holds, and that reports no queue, so as to get the largest window.
-func shareHistory(t *testing.T, bytes int) {
+func shareHistory(t *testing.T, bytes int, places uint64) {
 	const seconds, uplink = 10, 25 << 20
 	r := newRig(t, 0, withHistory(100_000), withBodies(func(uint64) int { return bytes }))
 	r.source.uplink = uplink
 	greedy := r.addPuppet(r.source)
-	for i := range uint64(50) {
+	for i := range places {
 		greedy.subscribe(gossip.ID(1+i*gossip.Lanes), 1+1000*i)
 	}
 	reader := r.add().open(1, firstIndexOf(90_000))
 	r.run(seconds * time.Second)
-	var starved error
 	if len(reader.numbers)*bytes < seconds*uplink/6 {
-		starved = fmt.Errorf("the laggard got %d blocks, and the other %d pieces", len(reader.numbers), len(greedy.pieces))
-	}
-	knownbug.Always(t, greedyNeighbor, starved)
-	if len(reader.numbers)*bytes < seconds*uplink/30 {
-		t.Errorf("it is worse than is known: %v", starved)
+		t.Errorf("the laggard got %d blocks, and the other %d pieces", len(reader.numbers), len(greedy.pieces))
 	}
 	if r.source.loads > 1000*seconds {
 		t.Errorf("the source read its log %d times", r.source.loads)

@@ -112,7 +112,7 @@ type Need struct {
 	Subscribed bool
 	// Waited is how long this node has had it.
 	Waited time.Duration
-	// Yields says that it is of a snapshot or of history, and that the neighbor's live stream would wait behind it.
+	// Yields says that it is of a snapshot or of history, and that nothing should wait long behind it.
 	Yields bool
 }
 

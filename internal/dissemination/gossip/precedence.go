@@ -1,32 +1,81 @@
 package gossip
 
-// All feeds of a child share one window and one connection. By turns, a live lane of small pieces would get one
-// of them for each 256 KiB of a snapshot. So a child's live stream goes first, and its other tracks get what is left.
+// All feeds of a child share one window and one line. Its live stream goes first, however late that is, and
+// the rest is bulk, which gets what is left. Only the child knows which is which, so it says.
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
-// isBulk reports a feed of a run, or of a place that its child has long passed on another track.
-func (m *Machine) isBulk(f *feed) bool {
-	return f.cursor.block() >= FirstRunNumber || len(f.child.Status.Offers) > 1 && slices.ContainsFunc(f.child.Status.Offers, func(o Offer) bool {
-		next := o[f.lane].Next.block()
-		return next < FirstRunNumber && m.timeAhead(next, f.cursor.block()) >= maxBehind
+const (
+	// bulkPause gives the line time to drain, and the live stream's parents an Ack that shows it.
+	bulkPause = 2 * timeEvery
+	// readerFeeds are those of one track, and of another that it replaces.
+	readerFeeds = 2 * Lanes
+)
+
+// isBulk reports a run, or a track that is not the live stream of a node which needs another too.
+func (m *Machine) isBulk(t *track) bool {
+	return t.until < maxNumber || slices.ContainsFunc(m.tracks, func(other *track) bool {
+		needed := m.isOwn(other) || other.standing && !m.isOwn(t)
+		if other == t || !needed {
+			return false
+		}
+		overtaken := other.until == maxNumber && other.frontier > t.frontier
+		return overtaken || t.currentAt == 0 && !m.onStream(t)
 	})
 }
 
-// isLiveFeed reports one that is near the head, and has credit.
-func (m *Machine) isLiveFeed(f *feed) bool {
-	return f.sent < f.credit && m.timeAhead(m.head, f.cursor.block()) < maxBehind && f.cursor.block() < f.until && !m.isBulk(f)
-}
-
-// precedence reports whether a feed shares its link with a live one, and whether that has a piece waiting.
-func (m *Machine) precedence(f *feed) (yields, waits bool) {
-	if !m.isBulk(f) {
-		return false, false
+// crowds reports that a neighbor's bulk meets a queue, and that some parent holds back the live stream for one too.
+// That parent cannot tell whose it is.
+func (m *Machine) crowds(p *Peer) bool {
+	short := m.tuning.Margin / 2
+	if m.Now-p.bulkAt > maxLag || p.queue < short {
+		return false
 	}
-	for _, other := range f.child.feeds {
-		if m.isLiveFeed(other) {
-			yields, waits = true, waits || m.cache.next(other.lane, other.cursor) != nil
+	for l := range m.allLanes {
+		if l.dueAt > 0 && m.holdsBack(l) && !l.parent.bulk && l.parent.peer.queue >= short {
+			return true
 		}
 	}
-	return yields, waits
+	return false
+}
+
+// paused reports that a child's bulk must wait. One that is crowded gets a single slice after each pause, for a new Ack.
+func (m *Machine) paused(p *Peer) bool {
+	return !m.reached(p.pausedUntil) || p.crowded && p.owesAck(Need{Yields: true})
+}
+
+// liveWaits reports that a child's live stream has a piece here, and credit for it.
+func (m *Machine) liveWaits(p *Peer) bool {
+	return slices.ContainsFunc(p.feeds, func(f *feed) bool {
+		wanted := f.sent < f.credit && f.cursor.block() < f.until
+		return !f.bulk && !f.awaitsSlices() && wanted && m.cache.next(f.lane, f.cursor) != nil
+	})
+}
+
+// compareTurns says which of two feeds goes first. Those that share a turn share it by bytes.
+func compareTurns(a, b *feed) int {
+	return cmp.Or(cmp.Compare(a.lastTurn(), b.lastTurn()), cmp.Compare(a.servedBytes, b.servedBytes))
+}
+
+// lastTurn is a feed's own, or its child's. A child has one turn for all its bulk, and for more feeds than a reader needs.
+func (f *feed) lastTurn() uint64 {
+	if f.bulk || f.child.Children > readerFeeds {
+		return f.child.turn
+	}
+	return f.turn
+}
+
+func (m *Machine) takeTurn(p *Peer) uint64 {
+	m.uplink.turns++
+	p.turn = m.uplink.turns
+	return p.turn
+}
+
+// serve counts a feed's bytes, by start-time fair queueing: it has saved up nothing while it was idle.
+func (f *feed) serve(bytes int) {
+	f.child.servedBytes = max(f.child.servedBytes, f.servedBytes)
+	f.servedBytes = f.child.servedBytes + uint64(bytes)
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/internal/dissemination/gossip"
-	"tidewater.example/tidewater/internal/rigs/knownbug"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -47,7 +46,7 @@ func shareALine(t *testing.T, mbit int, run bool) error {
 }
 
 func TestTheLiveStreamGoesBeforeADepotsOtherReaders(t *testing.T) {
-	for _, mbit := range []int{5, 10, 100} {
+	for _, mbit := range []int{1, 2, 3, 5, 10, 30, 100} {
 		for name, run := range map[string]bool{"a snapshot": true, "old log": false} {
 			t.Run(fmt.Sprint(name, " on ", mbit), func(t *testing.T) {
 				if err := shareALine(t, mbit, run); err != nil {
@@ -58,6 +57,95 @@ func TestTheLiveStreamGoesBeforeADepotsOtherReaders(t *testing.T) {
 	}
 }
 
-func TestTheLiveStreamGoesFirstOnALineThatTakesASecondForAPiece(t *testing.T) {
-	knownbug.Always(t, "On a thin line, a snapshot or old log makes a depot's other readers late", shareALine(t, 2, true))
+func TestALiveStreamThatIsFarBehindStillGoesFirst(t *testing.T) {
+	const uplink, seconds, pieceBytes = 1e6, 10, 2000
+	r := newRig(t, 1, withBodies(func(uint64) int { return pieceBytes }))
+	r.source.uplink = uplink
+	live := r.nodes[1].open(1, 1)
+	r.publish(100)
+	run := r.nodes[1].openRun(2, gossip.FirstRunNumber, 1000)
+	r.publish(200)
+	r.publishEvery(seconds*uplink/pieceBytes, 0)
+	if took := r.timeUntil(func() bool { return live.reached(r.archive.Last) }); took > (seconds+1)*time.Second {
+		t.Errorf("a burst of %d s of the line took %v", seconds, took)
+	}
+	before := len(run.numbers)
+	if r.run(seconds * time.Second); (len(run.numbers)-before)*blockBytes < seconds*uplink/2 {
+		t.Errorf("afterwards, the run got only %d blocks", len(run.numbers)-before)
+	}
+}
+
+// A quiet stream counts as 50 blocks a second.
+func TestANewReaderBesideASnapshotIsLiveIfItStartsLessThanFourSecondsBack(t *testing.T) {
+	for behind, bulk := range map[uint64]bool{199: false, 200: true} {
+		r := newRig(t, 0)
+		r.source.gone = true
+		n := r.add()
+		asked := 0
+		r.addPuppet(n, wholeStream(1)).onMessage = func(message gossip.Message) {
+			if s, ok := message.(*gossip.Subscribe); ok {
+				if asked++; s.Bulk != bulk {
+					t.Fatalf("%d blocks behind, it asks for %+v", behind, s)
+				}
+			}
+		}
+		n.ReceiveTick(r.Now(), gossip.Tick{Stamp: 1, Number: 1 + behind, NextIndex: firstIndexOf(2 + behind)})
+		n.openRun(1, gossip.FirstRunNumber, 1)
+		n.open(2, 1)
+		r.timeUntil(func() bool { return asked > 0 })
+	}
+}
+
+func TestANodeWhoseLiveStreamIsHeldBackSaysSoToItsOtherParents(t *testing.T) {
+	s := newStage(t, 0)
+	s.node.openRun(2, gossip.FirstRunNumber, 1)
+	other, crowded := s.addPuppet(s.node), false
+	other.onMessage = func(message gossip.Message) {
+		if ack, ok := message.(*gossip.Ack); ok {
+			crowded = ack.Crowded
+		}
+	}
+	for _, queue := range []time.Duration{0, 300 * time.Millisecond} {
+		s.slower = map[gossip.Conn]time.Duration{s.parent.conn: queue}
+		s.flow(time.Second)
+		s.node.ReceiveSlice(s.Now(), other.conn, gossip.Envelope{Sent: s.Now() - queue, Timed: true}, 1)
+		if s.flow(blockGap); crowded != (queue > 0) {
+			t.Errorf("with a queue of %v, crowded is %v", queue, crowded)
+		}
+	}
+}
+
+func TestBulkPausesWhileItsChildIsCrowded(t *testing.T) {
+	r := newRig(t, 0, withHistory(10_000))
+	r.source.uplink = 2 << 20
+	child := r.addPuppet(r.source)
+	child.send(&gossip.Subscribe{ID: 1, From: positionOf(1), Until: 1 << 58, Credit: 1 << 60, Limit: time.Hour, Bulk: true})
+	for _, child.crowded = range []bool{false, true, false} {
+		r.run(4 * time.Second) // for what is under way
+		child.pieces = nil
+		r.run(2 * time.Second)
+		if paused := len(child.pieces)*blockBytes < r.source.uplink; paused != child.crowded {
+			t.Errorf("crowded is %v, and it got %d pieces", child.crowded, len(child.pieces))
+		}
+	}
+}
+
+// The first track also gives the adverts, from which its children learn that a piece is overdue.
+func TestARelayThatLoadsASnapshotTellsOfItsLiveStreamFirst(t *testing.T) {
+	r := newRig(t, 1)
+	n := r.nodes[1]
+	n.open(1, 1)
+	n.openRun(2, gossip.FirstRunNumber, 1000).pace = time.Second
+	r.publish(100)
+	var offers []gossip.Offer
+	child := r.addPuppet(n)
+	child.onMessage = func(message gossip.Message) {
+		if status, ok := message.(*gossip.Status); ok {
+			offers = status.Offers
+		}
+	}
+	child.subscribe(1, r.archive.Last)
+	if r.run(blockGap); len(offers) != 2 || numberAt(offers[0][0].Next) != r.archive.Last+1 {
+		t.Errorf("it offers %+v", offers)
+	}
 }

@@ -32,7 +32,7 @@ func (m *Machine) advert() (has [Lanes]Position) {
 // tendPull pulls a lane's next piece if that is overdue. It times the silence and not
 // the piece's age, since a parent that is still sending is only busy.
 func (m *Machine) tendPull(l *lane) {
-	if l.dueAt == 0 || m.isBehind(l.cursor) || l.track.until < maxNumber {
+	if l.dueAt == 0 || m.isBehind(l.cursor) || m.isBulk(l.track) {
 		return
 	}
 	if l.parent == nil && l.asked == nil {

@@ -18,6 +18,8 @@ type puppet struct {
 	amend func(*gossip.Status)
 	// deaf says that it acknowledges nothing.
 	deaf bool
+	// crowded goes with each of its Acks.
+	crowded bool
 	// onMessage, if set, sees all that it gets.
 	onMessage func(gossip.Message)
 	pieces    []gossip.Piece
@@ -76,7 +78,7 @@ func (p *puppet) receivePiece(envelope gossip.Envelope, piece gossip.Piece) {
 
 func (p *puppet) acknowledge() {
 	if !p.deaf {
-		p.send(&gossip.Ack{Sent: p.node.rig.Now()})
+		p.send(&gossip.Ack{Sent: p.node.rig.Now(), Crowded: p.crowded})
 	}
 }
 

@@ -29,6 +29,9 @@ type reader struct {
 	searchAt time.Duration
 	searches int
 	err      error
+	errand   errand
+	// sender is the neighbor whose errand this reader is, if any.
+	sender *Peer
 }
 
 // OpenReader starts a reader at an index, on a node that is not a source.
@@ -160,8 +163,9 @@ func (m *Machine) place(r *reader) {
 		r.track = m.openTrack(r.number, r.until)
 	}
 	if t := r.track; t != nil {
-		t.standing, t.usedAt = false, m.Now
-		t.release(m.Now, r.number)
+		if t.release(m.Now, r.number); r.sender == nil {
+			t.standing, t.usedAt, t.ownedAt = false, m.Now, m.Now
+		}
 	}
 }
 
@@ -205,7 +209,7 @@ func (m *Machine) wakeReaders(number uint64) {
 }
 
 func (m *Machine) wake(r *reader) {
-	if r.waiting {
+	if r.waiting && r.sender == nil {
 		r.waiting, r.readAt = false, m.Now
 		m.out.Wake(r.id)
 	}
@@ -228,7 +232,7 @@ func (m *Machine) tendReaders() {
 		slices.SortStableFunc(m.readers, func(a, b *reader) int { return cmp.Compare(a.movedAt, b.movedAt) })
 	}
 	for _, r := range m.readers {
-		if !r.waiting {
+		if m.tendErrand(r); !r.waiting {
 			if m.Now-r.readAt > stalledAfter {
 				r.track = nil
 			}
@@ -290,7 +294,7 @@ func (m *Machine) search(r *reader) {
 
 // onFound takes a hint. A source's replaces any other.
 func (m *Machine) onFound(p *Peer, found *Found) {
-	for _, r := range m.readers {
+	for _, r := range slices.Concat(m.readers, m.errands) {
 		if !r.placed && (r.number == 0 || p.Source) && r.index == found.Index && found.Number > 0 && found.Number <= m.head {
 			r.number = found.Number
 			if m.place(r); m.cache.whole(r.number) {

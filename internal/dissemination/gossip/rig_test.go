@@ -58,11 +58,15 @@ type rigNode struct {
 	readers map[gossip.Reader]*rigReader
 	// gone says that it hears nothing and does nothing.
 	gone bool
+	// reachesNoSource says that no call between it and the source gets through.
+	reachesNoSource bool
 	// heldBytes counts the pieces that it has not released, and loads its reads of the log.
 	heldBytes, loads int
 	// uplink, unless 0, is the bytes a second that it can send. That is busy until uplinkFreeAt.
 	uplink       int
 	uplinkFreeAt time.Duration
+	// sliced has the piece that is under way in slices, on each connection.
+	sliced map[gossip.Conn]gossip.Piece
 	// tamper, if set, says what arrives here in place of each piece.
 	tamper func(gossip.Piece) gossip.Piece
 	// puppet is set in place of Machine on a neighbor that the test plays.
@@ -122,6 +126,7 @@ func (r *rig) tick() {
 
 func (r *rig) add() *rigNode {
 	n := &rigNode{rig: r, name: fmt.Sprint(len(r.nodes)), peers: map[gossip.Conn]*rigNode{}, readers: map[gossip.Reader]*rigReader{}}
+	n.sliced = map[gossip.Conn]gossip.Piece{}
 	random := rand.New(rand.NewPCG(uint64(len(r.nodes)), r.seed))
 	n.Machine = gossip.New(r.Now(), gossip.Config{
 		Address: n.name, Seeds: []string{"0"}, Source: len(r.nodes) == 0, Policy: forced.Gossip(r.settings, random), Rand: random, Actions: n,
@@ -299,10 +304,36 @@ func (n *rigNode) Send(conn gossip.Conn, message gossip.Message) {
 	})
 }
 
-func (n *rigNode) SendPiece(conn gossip.Conn, envelope gossip.Envelope, piece gossip.Piece) {
-	if n.rig.pieces[conn]++; n.uplink > 0 {
-		n.uplinkFreeAt = max(n.uplinkFreeAt, n.rig.Now()) + time.Duration(piece.Size)*time.Second/time.Duration(n.uplink)
+func (n *rigNode) occupyUplink(bytes int) {
+	if n.uplink > 0 {
+		n.uplinkFreeAt = max(n.uplinkFreeAt, n.rig.Now()) + time.Duration(bytes)*time.Second/time.Duration(n.uplink)
 	}
+}
+
+func (n *rigNode) SendSlice(conn gossip.Conn, envelope gossip.Envelope, slice gossip.Slice) {
+	if _, begun := n.sliced[conn]; begun == (slice.Of != nil) {
+		n.rig.t.Fatalf("%s mixes the slices of two pieces", n.name)
+	} else if !begun {
+		n.sliced[conn] = *slice.Of
+	}
+	if slice.Last {
+		n.SendPiece(conn, envelope, n.sliced[conn])
+		delete(n.sliced, conn)
+		return
+	}
+	n.occupyUplink(slice.Bytes)
+	n.send(conn, func(to *rigNode, now time.Duration) {
+		if to.puppet == nil {
+			to.ReceiveSlice(now, conn, envelope, slice.Bytes)
+		} else if envelope.Timed {
+			to.puppet.acknowledge()
+		}
+	})
+}
+
+func (n *rigNode) SendPiece(conn gossip.Conn, envelope gossip.Envelope, piece gossip.Piece) {
+	n.rig.pieces[conn]++
+	n.occupyUplink(piece.Size - envelope.SlicedBytes)
 	n.send(conn, func(to *rigNode, now time.Duration) {
 		if to.puppet != nil {
 			to.puppet.receivePiece(envelope, piece)
@@ -338,7 +369,7 @@ func (n *rigNode) Dial(address string) {
 	r := n.rig
 	r.After(4*r.delay, func() {
 		i := slices.IndexFunc(r.nodes, func(other *rigNode) bool { return other.name == address && !other.gone })
-		if i < 0 || n.gone {
+		if i < 0 || n.gone || i == 0 && n.reachesNoSource || n == r.source && r.nodes[i].reachesNoSource {
 			n.DialFailed(r.Now(), address)
 			return
 		}

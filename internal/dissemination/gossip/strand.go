@@ -22,6 +22,9 @@ const (
 	// Pieces are bunched if they come faster than from any line that they could fill: at bunchFactor times
 	// the rate of the whole stream, and at leastBunchRate bytes a second.
 	bunchFactor, leastBunchRate = 8, 25e6
+	// Even a busy host sends a Receipt for each mostUnreceiptedBytes. Or else its strands would all seem
+	// full, and the first to get one again would be dealt every piece.
+	mostUnreceiptedBytes = MaxUnackedBytes / 8
 	// maxEarlyBytes bounds the pieces of all links that wait for one before them. Past that, the link
 	// that has the most waits no longer. maxEarlyPieces bounds those of one link.
 	maxEarlyBytes, maxEarlyPieces = MaxHeldBytes / 4, 1024
@@ -31,8 +34,8 @@ const (
 type strand struct {
 	conn  Conn
 	ready bool
-	// These count the bytes of its pieces: those sent, those of them that a Receipt has covered, and those taken.
-	sent, confirmed, taken uint64
+	// These count the bytes of its pieces: those sent and those taken, and of each those that a Receipt has covered.
+	sent, confirmed, taken, receipted uint64
 }
 
 func (s *strand) underWay() uint64 { return s.sent - s.confirmed }
@@ -61,6 +64,8 @@ type arrival struct {
 	envelope  Envelope
 	piece     Piece
 	at, queue time.Duration
+	// isSlice says that it has no piece.
+	isSlice bool
 }
 
 func (p *Peer) strandOf(conn Conn) int {
@@ -78,22 +83,19 @@ func (m *Machine) mostUnackedBytes(p *Peer) int {
 	return clamp(ready*MaxUnackedBytes/2, MaxUnackedBytes, maxEarlyBytes)
 }
 
-// deal sends a piece on the strand that has least under way, or else on the first connection.
-func (m *Machine) deal(p *Peer, envelope Envelope, piece Piece) {
+// deal gives a piece of so many bytes to the strand that has least under way, or else to the first connection.
+func (m *Machine) deal(p *Peer, bytes int) Conn {
 	var best *strand
 	for _, s := range p.strands[:m.strandsKept(p)] {
 		if s.ready && (best == nil || s.underWay() < best.underWay()) {
 			best = s
 		}
 	}
-	conn := p.conn
-	if best != nil {
-		conn = best.conn
-		best.sent += uint64(piece.Size)
+	if best == nil {
+		return p.conn
 	}
-	p.sent++
-	envelope.Sequence = p.sent
-	m.out.SendPiece(conn, envelope, piece)
+	best.sent += uint64(bytes)
+	return best.conn
 }
 
 // onStrandMessage ignores all else, since the other end greets a strand as it does any stranger.
@@ -106,20 +108,28 @@ func (m *Machine) onStrandMessage(p *Peer, s *strand, message Message) {
 	}
 }
 
-// noteArrival returns the queue that a piece met. On a strand, that is only the wait for its first bytes:
-// the rest go at the pace of one connection, and the link has others.
-func (m *Machine) noteArrival(p *Peer, conn Conn, envelope Envelope, bytes int, arriving time.Duration) time.Duration {
-	queue := m.queueOf(p, envelope.Sent)
-	busy := max(m.hostDelay(), m.hostWait()) > shortHost // so all links are late, and it has no time to spare
-	if conn != p.conn {
-		queue = max(queue-arriving, 0)
-		p.slowest.raise(m.Now, float64(min(arriving, maxLag)))
-		s := p.strands[p.strandOf(conn)]
-		s.taken += uint64(bytes)
-		if !busy {
-			m.out.Send(conn, &Receipt{Bytes: s.taken})
-		}
+// isBusy reports a host that makes all links late, and has no time to spare.
+func (m *Machine) isBusy() bool { return max(m.hostDelay(), m.hostWait()) > shortHost }
+
+// noteOnStrand counts a piece that came on one, and returns how much of its time was no queue: all but
+// its first bytes go at the pace of one connection, and the link has others.
+func (m *Machine) noteOnStrand(p *Peer, conn Conn, bytes int, arriving time.Duration) time.Duration {
+	if conn == p.conn {
+		return 0
 	}
+	p.slowest.raise(m.Now, float64(min(arriving, maxLag)))
+	s := p.strands[p.strandOf(conn)]
+	s.taken += uint64(bytes)
+	if !m.isBusy() || s.taken-s.receipted > mostUnreceiptedBytes {
+		s.receipted = s.taken
+		m.out.Send(conn, &Receipt{Bytes: s.taken})
+	}
+	return arriving
+}
+
+// noteArrival returns the queue that a piece or slice met, less the time that is excused.
+func (m *Machine) noteArrival(p *Peer, envelope Envelope, bytes int, excused time.Duration) time.Duration {
+	queue := max(m.queueOf(p, envelope.Sent)-excused, 0)
 	p.TakenBytes, p.Late = p.TakenBytes+bytes, envelope.Waited+queue-envelope.Longer
 	gap := m.wall - p.arrivedAt
 	bunchRate := max(bunchFactor*max(float64(envelope.Rate), m.IntakeRate), leastBunchRate)
@@ -127,7 +137,7 @@ func (m *Machine) noteArrival(p *Peer, conn Conn, envelope Envelope, bytes int, 
 	if bunched && m.wall-queue > m.wokeAt {
 		p.HeldUp = max(p.HeldUp, queue-envelope.Longer)
 	}
-	if busy {
+	if m.isBusy() {
 		p.Late, p.HeldUp = 0, 0
 	}
 	p.arrivedAt = m.wall
@@ -268,6 +278,8 @@ func (m *Machine) dropStrands(p *Peer) {
 
 func (m *Machine) releaseEarly(p *Peer) {
 	for len(p.early) > 0 {
-		m.out.Release(m.nextEarly(p).piece)
+		if a := m.nextEarly(p); !a.isSlice {
+			m.out.Release(a.piece)
+		}
 	}
 }

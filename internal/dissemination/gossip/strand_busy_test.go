@@ -1,11 +1,8 @@
 package gossip_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
-
-	"tidewater.example/tidewater/internal/rigs/knownbug"
 )
 
 func TestAHostThatIsBusyButForAMomentGetsPiecesOnSeveralStrands(t *testing.T) {
@@ -21,11 +18,9 @@ func TestAHostThatIsBusyButForAMomentGetsPiecesOnSeveralStrands(t *testing.T) {
 	publish(20*blocks, busy)
 	publish(1, 0)
 	publish(blocks, busy)
-	var failure error
 	for conn, count := range r.pieces {
 		if count > blocks/4 {
-			failure = fmt.Errorf("connection %d took too many pieces: %v", conn, r.pieces)
+			t.Errorf("connection %d took too many pieces: %v", conn, r.pieces)
 		}
 	}
-	knownbug.Always(t, "A busy receiver can get nearly all of a long link's pieces on one connection", failure)
 }

@@ -11,6 +11,9 @@ func (m *Machine) take(from *Peer, envelope Envelope, queue time.Duration, piece
 	from.has, from.rate, from.blockRate = envelope.Has, envelope.Rate, envelope.BlockRate
 	from.pieceAt, from.doubtedUntil = m.Now, 0
 	l, s := m.find(from, envelope.Subscription)
+	if s != nil && s.bulk {
+		from.bulkAt = m.Now
+	}
 	if s != nil {
 		m.carried(l, s, envelope, queue, &piece)
 	}

@@ -35,7 +35,9 @@ type track struct {
 	standing bool
 	// usedAt is when it last had a reader, and currentAt when it last reached the head.
 	openedAt, usedAt, currentAt time.Duration
-	closing                     bool
+	// ownedAt is when it last had one that was no errand.
+	ownedAt time.Duration
+	closing bool
 	// choke is the queue in the node's own line or host, as remembered until chokedUntil.
 	choke, chokedUntil time.Duration
 	// Until calmUntil, which was set calmFor ahead, it keeps its parents.
@@ -45,6 +47,14 @@ type track struct {
 
 // wasCurrent reports a track that has followed the live stream of late, whatever its lag is now.
 func (m *Machine) wasCurrent(t *track) bool { return m.Now-t.currentAt <= 2*maxLag }
+
+// isOwn reports a track of the node's own readers. One that polls is away between its calls.
+func (m *Machine) isOwn(t *track) bool { return m.Now-t.ownedAt <= 2*lingerFor }
+
+// onStream reports a track that is near the head of the stream.
+func (m *Machine) onStream(t *track) bool {
+	return t.until == maxNumber && m.timeAhead(m.head, t.frontier) < maxBehind
+}
 
 // openTrack starts to fetch from a block on.
 func (m *Machine) openTrack(number, until uint64) *track {
@@ -67,7 +77,7 @@ func (m *Machine) closeTrack(t *track) {
 	for i := range t.lanes {
 		m.unsubscribeAll(&t.lanes[i])
 	}
-	for _, r := range m.readers {
+	for _, r := range slices.Concat(m.readers, m.errands) {
 		if r.track == t {
 			r.track = nil
 			m.wake(r)
@@ -96,19 +106,23 @@ func (m *Machine) tendTracks() {
 	if m.Source {
 		return
 	}
-	slices.SortStableFunc(m.tracks, func(a, b *track) int { return cmp.Compare(b.base, a.base) })
+	// The first speaks for the node in adverts, so runs go last.
+	slices.SortStableFunc(m.tracks, func(a, b *track) int { return cmp.Or(cmp.Compare(b.until, a.until), cmp.Compare(b.base, a.base)) })
 	read := slices.ContainsFunc(m.readers, func(r *reader) bool { return r.track != nil })
 	for i, t := range slices.Backward(m.tracks) {
-		used := slices.ContainsFunc(m.readers, func(r *reader) bool { return r.track == t })
-		onStream := t.until == maxNumber && m.timeAhead(m.head, t.frontier) < maxBehind
-		t.standing = !read && !used && onStream
+		uses := func(r *reader) bool { return r.track == t }
+		if slices.ContainsFunc(m.readers, uses) {
+			t.ownedAt = m.Now
+		}
+		used := t.ownedAt == m.Now || i > 0 && slices.ContainsFunc(m.errands, uses) // the first stays the node's own
+		t.standing = !read && !used && m.onStream(t)
 		if used {
 			t.usedAt = m.Now
 		} else if t.standing {
 			t.usedAt, read = m.Now, true
 			m.advance(t)
 		}
-		if t.calmFor > 0 && !slices.ContainsFunc(t.lanes[:], func(l lane) bool { return m.fallsBehind(&l) }) {
+		if t.calmFor > 0 && !m.isBulk(t) && !slices.ContainsFunc(t.lanes[:], func(l lane) bool { return m.fallsBehind(&l) }) {
 			t.calmFor, t.calmUntil = 0, 0
 		}
 		unused := m.Now - t.usedAt
@@ -136,7 +150,7 @@ func (m *Machine) merge(t, into *track) {
 	for i := range t.lanes {
 		into.lanes[i].oldest = min(into.lanes[i].oldest, t.lanes[i].oldest)
 	}
-	for _, r := range m.readers {
+	for _, r := range slices.Concat(m.readers, m.errands) {
 		if r.track == t {
 			r.track = into
 		}

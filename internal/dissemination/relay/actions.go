@@ -26,11 +26,18 @@ func (a actions) SendTick(id gossip.Conn, t gossip.Tick) {
 
 func (a actions) SendPiece(id gossip.Conn, envelope gossip.Envelope, p gossip.Piece) {
 	piece := p.Data.(*held)
-	if l := a.links[id]; l != nil && a.introduceBlock(l, &piece.Signed) {
-		if a.queue(l, envelope, piece); stream.IsChunk(piece.Number) {
-			a.snapshotBytes.Add(uint64(len(piece.Body)))
-		}
+	if l := a.links[id]; l != nil && a.announce(l, piece) {
+		a.queue(l, envelope, piece)
 	}
+}
+
+// announce prepares a link for a piece, counts that, and reports whether it can be sent.
+func (a actions) announce(l *link, piece *held) bool {
+	ok := a.introduceBlock(l, &piece.Signed)
+	if ok && stream.IsChunk(piece.Number) {
+		a.snapshotBytes.Add(uint64(len(piece.Body)))
+	}
+	return ok
 }
 
 func (a actions) Dial(address string) {

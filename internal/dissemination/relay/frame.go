@@ -14,16 +14,18 @@ const (
 	framePiece   = 1 // a gossip.Envelope, then a stream.Piece
 	frameTick    = 2 // a stream.Tick
 	frameWarrant = 3 // a core's warrant: see signers.go
+	frameSlice   = 4 // a gossip.Envelope, whether it is the last, then some bytes of a stream.Piece
 )
 
 // maxFrameBytes bounds any frame.
 const maxFrameBytes = 1 + gossip.MaxEnvelopeBytes + stream.MaxPieceHeadBytes + stream.MaxPieceBytes
 
-// frame is a decoded gossip frame. Exactly one of message, piece, tick and warrant is set.
+// frame is a decoded gossip frame. Exactly one of message, piece, slice, tick and warrant is set.
 type frame struct {
 	message  gossip.Message
 	envelope gossip.Envelope
 	piece    *stream.Piece
+	slice    *slice
 	tick     *stream.Tick
 	warrant  []byte
 }
@@ -39,9 +41,13 @@ func pieceFrameHead(envelope gossip.Envelope, piece *stream.Piece) []byte {
 	return piece.AppendHead(envelope.Append(head))
 }
 
+func sliceFrameHead(envelope gossip.Envelope, last bool) []byte {
+	return codec.AppendBool(envelope.Append([]byte{frameSlice}), last)
+}
+
 func tickFrame(t stream.Tick) []byte { return t.Append([]byte{frameTick}) }
 
-// parseFrame decodes and does not verify. Only a piece's body aliases b. It may return codec.ErrUnknownKind.
+// parseFrame decodes and does not verify. Only a piece's body and a slice alias b. It may return codec.ErrUnknownKind.
 func parseFrame(b []byte) (f frame, err error) {
 	r := codec.NewReader(b)
 	switch stream.KindOf(r.Int(math.MaxInt32)) {
@@ -50,6 +56,9 @@ func parseFrame(b []byte) (f frame, err error) {
 	case framePiece:
 		f.envelope = gossip.ReadEnvelope(r)
 		f.piece = stream.ReadPiece(r)
+	case frameSlice:
+		f.envelope = gossip.ReadEnvelope(r)
+		f.slice = &slice{last: r.Bool(), bytes: r.Rest()}
 	case frameTick:
 		f.tick = new(stream.ReadTick(r))
 	case frameMessage:

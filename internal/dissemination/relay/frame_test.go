@@ -50,3 +50,7 @@ func FuzzParseFrame(f *testing.F) {
 		}
 	})
 }
+
+func SliceFrame(bytes []byte, last bool) []byte {
+	return append(sliceFrameHead(gossip.Envelope{}, last), bytes...)
+}

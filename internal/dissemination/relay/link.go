@@ -29,10 +29,11 @@ func (r *Relay) serve(conn *transport.Conn, asker *gossip.Machine, dialed string
 	r.machine.Connected(now, id, dialed, conn.Peer().Name, conn.Peer().Role == identity.Core)
 	r.unlock()
 
+	defer r.dropSlices(l)
 	for {
 		in, err := r.nextFrame(l)
 		if err == nil {
-			err = r.receive(id, in)
+			err = r.receive(id, l, in)
 			in.release()
 			if err == nil {
 				continue
@@ -43,7 +44,7 @@ func (r *Relay) serve(conn *transport.Conn, asker *gossip.Machine, dialed string
 			}
 			r.config.Node.Logger().Warn("dropped a neighbor for what it sent", "neighbor", conn.Peer().Name, "sent", err)
 			if in.parcel != nil { // any node that has its key may have changed it on the way
-				r.hangUp(id, nil, (*gossip.Machine).Closed)
+				r.hangUp(id, nil, (*gossip.Machine).Garbled)
 				return
 			}
 			r.hangUp(id, nil, (*gossip.Machine).Misbehaved)
@@ -71,11 +72,15 @@ func (r *Relay) hangUp(id gossip.Conn, cause error, tell func(*gossip.Machine, t
 
 // receive checks one frame and hands it to the machine. An error is the
 // neighbor's fault, unless it is identity.ErrLapsed or the frame came in a parcel.
-func (r *Relay) receive(id gossip.Conn, in incoming) error {
+func (r *Relay) receive(id gossip.Conn, l *link, in incoming) error {
 	arrivedAt := time.Since(r.started)
 	f, err := parseFrame(in.bytes)
 	if errors.Is(err, codec.ErrUnknownKind) {
 		return nil
+	}
+	if err == nil && f.slice != nil {
+		f.piece, err = r.gather(l, f.slice)
+		in.memory, in.parcel = nil, nil // the piece is a copy
 	}
 	if err != nil {
 		return err
@@ -108,6 +113,8 @@ func (r *Relay) receive(id gossip.Conn, in incoming) error {
 			piece.Data.(*held).parcel = in.parcel
 			r.machine.ReceivePiece(now, id, f.envelope, piece, arrivedAt-in.beganAt)
 		}
+	case f.slice != nil:
+		r.machine.ReceiveSlice(now, id, f.envelope, len(f.slice.bytes))
 	case f.tick != nil:
 		r.believe(f.tick.Signer)
 		if r.followMajority(now, id, *f.tick); r.inEpoch(now, id, f.tick.Epoch) && r.inBranch(now, id, lastOf(*f.tick)) {

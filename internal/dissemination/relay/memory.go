@@ -36,8 +36,12 @@ var errBacklog = errors.New("the neighbor holds up too much memory")
 // link is a connection to a neighbor.
 type link struct {
 	*transport.Conn
-	// arriving is the size of the frame that is being read.
+	// arriving is the size of the frame that is being read, and of gathered.
 	arriving atomic.Int64
+	// gathered is the slices that have come of a piece. Only the goroutine that reads uses it.
+	gathered []byte
+	// unsliced is what is left to send of a piece. The relay's mutex guards it.
+	unsliced []byte
 	// remindedOf is the stamp of the last tick sent by remind. The relay's mutex guards it.
 	remindedOf uint64
 	// knows lists the signers whose warrants were sent. The relay's mutex guards it.
@@ -153,22 +157,28 @@ func (in *incoming) release() {
 
 // nextFrame waits for a frame. The caller releases it, even after an error.
 func (r *Relay) nextFrame(l *link) (in incoming, err error) {
+	pinned := 0
 	in.bytes, in.parcel, err = l.ReceiveParcel(func(bytes int) []byte {
 		if bytes > maxFrameBytes {
 			return nil
 		}
-		l.arriving.Store(int64(bytes))
-		in.beganAt = time.Since(r.started)
-		if r.transitBytes.Add(int64(bytes)) > maxTransitBytes {
-			r.lock()
-			r.shed()
-			r.unlock()
-		}
+		pinned, in.beganAt = bytes, time.Since(r.started)
+		r.pin(l, bytes)
 		in.bytes, in.memory = r.allocate(bytes)
 		return in.bytes
 	})
-	r.transitBytes.Add(-l.arriving.Swap(0))
+	r.pin(l, -pinned)
 	return in, err
+}
+
+// pin counts so many more bytes as arriving on a link, or fewer.
+func (r *Relay) pin(l *link, bytes int) {
+	l.arriving.Add(int64(bytes))
+	if r.transitBytes.Add(int64(bytes)) > maxTransitBytes && bytes > 0 {
+		r.lock()
+		r.shed()
+		r.unlock()
+	}
 }
 
 // shed drops the neighbor that pins the most. Its goroutine then tells the

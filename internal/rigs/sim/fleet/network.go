@@ -67,13 +67,15 @@ type regionLink struct {
 	line
 }
 
-// frame is a message, a piece, a tick, or with none of them the end of a connection.
+// frame is a message, a piece, a slice, a tick, or with none of them the end of a connection.
 type frame struct {
 	message  gossip.Message
 	piece    *gossip.Piece
 	tick     *gossip.Tick
 	envelope gossip.Envelope
 	bytes    int
+	// sliceBytes is set in a slice other than the last, which is a piece.
+	sliceBytes int
 	// These are set once it is on the wire. arriving is the time from its first bytes to its last.
 	departs, arrives, arriving time.Duration
 }
@@ -91,6 +93,8 @@ type end struct {
 	departs, arrives time.Duration
 	window           cubic.Sender
 	draining, closed bool
+	// sliced is the piece that it sends in slices.
+	sliced gossip.Piece
 	// stalled says that a cut or a pause holds up the first frame.
 	stalled bool
 }

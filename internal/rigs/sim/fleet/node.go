@@ -222,6 +222,8 @@ func (n *node) receive(e *end, fr frame) {
 	case fr.piece != nil:
 		l.held += fr.piece.Size
 		l.ReceivePiece(now, e.conn, fr.envelope, *fr.piece, fr.arriving)
+	case fr.sliceBytes > 0:
+		l.ReceiveSlice(now, e.conn, fr.envelope, fr.sliceBytes)
 	case fr.tick != nil:
 		l.ReceiveTick(now, *fr.tick)
 	default:
@@ -257,7 +259,20 @@ func (n *node) Send(conn gossip.Conn, message gossip.Message) {
 // SendPiece implements gossip.Actions.
 func (n *node) SendPiece(conn gossip.Conn, envelope gossip.Envelope, p gossip.Piece) {
 	if n.vice != Miser && n.vice != Boaster {
-		n.send(conn, frame{piece: &n.fleet.blocks[p.Number-1].pieces[p.Part], envelope: envelope, bytes: p.Size})
+		n.send(conn, frame{piece: &n.fleet.blocks[p.Number-1].pieces[p.Part], envelope: envelope, bytes: p.Size - envelope.SlicedBytes})
+	}
+}
+
+// SendSlice implements gossip.Actions.
+func (n *node) SendSlice(conn gossip.Conn, envelope gossip.Envelope, s gossip.Slice) {
+	e := n.life.ends[conn]
+	if s.Of != nil {
+		e.sliced = *s.Of
+	}
+	if s.Last {
+		n.SendPiece(conn, envelope, e.sliced)
+	} else if n.vice != Miser && n.vice != Boaster {
+		n.send(conn, frame{sliceBytes: s.Bytes, envelope: envelope, bytes: s.Bytes})
 	}
 }
 
