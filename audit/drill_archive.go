@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater"
+	"tidewater.example/tidewater/internal/stream"
 )
 
 // archiveDrill is what has gone into one archive.
@@ -121,6 +122,7 @@ func (d *archiveDrill) catchUp() {
 		err = lines.Decode(&line)
 		c := line.Command
 		c.LeaseTime = time.UnixMicro(line.LeaseMicros).UTC()
+		c.Format = int(stream.Latest) // An export does not print it, and a new cluster has no other.
 		if next > uint64(len(d.exported)) {
 			d.exported = append(d.exported, c)
 		}
