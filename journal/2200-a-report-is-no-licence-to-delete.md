@@ -23,7 +23,8 @@ commands after the look, while they are already being deleted. With several arch
 and then that one has them.
 
 Writers still take their claim back, and `doubt` stays. Status shows the claim, and until `finalize` nothing else holds a
-trim, since cores of v0.4.0 must judge each motion alike.
+trim, since cores of v0.4.0 must judge each motion alike. Only `tidewater trim` refuses by itself, if it sees an older copy.
+The rest stays open in format 5 (`TestNothingThatAnArchiveHasLostIsDeletedBeforeFinalize`).
 
 Two smaller bugs went with it. An idle follower never repeated a claim that another writer had taken back, and now does after a
 clean survey. And a copy that v0.4.0 had made passed for the original, since it had no mark. The cores know whether a writer that

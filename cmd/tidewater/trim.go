@@ -37,16 +37,18 @@ func (c *trimCommand) Run(ctx context.Context) error {
 		return err
 	}
 	var outcomes []admin.Outcome
-	var unseen error
-	trim := func() { outcomes = client.Trim(ctx, cluster.cores, c.Before, c.PastSnapshot) }
-	if len(report.Archives) == 0 {
-		trim()
-	} else {
-		unseen = remote.New(ctx, client.Credentials, nil, cluster.cores).ConfirmDuring(ctx, c.Before, s3.OrFolder, trim)
+	trim := func() error {
+		// One core's word is enough, since the trim is in the log.
+		outcomes = client.Trim(ctx, cluster.cores, c.Before, c.PastSnapshot)
+		return refusalIn(outcomes)
 	}
-	// One core's word is enough, since the trim is in the log.
-	if err := refusalIn(outcomes); err != nil {
-		return errors.Join(err, unseen)
+	if len(report.Archives) == 0 {
+		err = trim()
+	} else {
+		err = remote.New(ctx, client.Credentials, nil, cluster.cores).ConfirmDuring(ctx, c.Before, s3.OrFolder, trim)
+	}
+	if err != nil {
+		return err
 	}
 	switch failed := printOutcomes(outcomes, "the oldest index is %d"); {
 	case failed == len(cluster.cores):

@@ -104,11 +104,16 @@ func (s State) checkLooks(before, askedIn uint64) Verdict {
 			return refuse(Unseen, "nothing was trimmed: nobody has confirmed that the archive %s still has those commands; "+
 				"trim while 'tidewater archive --follow' runs, or with 'tidewater trim' where %s can be read", name, a.Location)
 		case a.Look.NextIndex <= before:
-			return refuse(Needed, "nothing was trimmed: the archive %s was just found to have only the commands up to %d; "+
-				"run 'tidewater archive' to copy the rest", name, lastBefore(a.Look.NextIndex))
+			return Lacks(name, a.Look.NextIndex)
 		}
 	}
 	return Verdict{}
+}
+
+// Lacks refuses a trim, since a look at an archive has found only the commands before an index.
+func Lacks(name string, nextIndex uint64) Verdict {
+	return refuse(Needed, "nothing was trimmed: the archive %s was just found to have only the commands up to %d; "+
+		"run 'tidewater archive' to copy the rest", name, lastBefore(nextIndex))
 }
 
 // Inquire asks for a look at each archive, on behalf of a Trim.

@@ -17,6 +17,7 @@ import (
 	"tidewater.example/tidewater"
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/rigs/knownbug"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/internal/storage/archive"
 	"tidewater.example/tidewater/internal/storage/archive/archivetest"
@@ -26,6 +27,7 @@ import (
 	"tidewater.example/tidewater/internal/storage/store"
 	"tidewater.example/tidewater/internal/storage/vfs"
 	"tidewater.example/tidewater/internal/storage/vfs/faultfs"
+	"tidewater.example/tidewater/internal/stream"
 )
 
 func (c *cluster) remoteAs(role identity.Role) *remote.Cluster {
@@ -512,10 +514,9 @@ func deleteObjects(objects *archivetest.Store, part string) {
 }
 
 // trimBeside trims as the command line does on a machine where the registered location leads to a store.
-func (c *cluster) trimBeside(objects archive.Store, before uint64) (err error) {
+func (c *cluster) trimBeside(objects archive.Store, before uint64) error {
 	open := func(string) (archive.Store, error) { return objects, nil }
-	_ = c.remoteAs(identity.Operator).ConfirmDuring(c.ctx, before, open, func() { err = c.trim(before, true) })
-	return err
+	return c.remoteAs(identity.Operator).ConfirmDuring(c.ctx, before, open, func() error { return c.trim(before, true) })
 }
 
 func TestTheCoresDeleteNothingThatAnArchiveHasLostSinceItsReport(t *testing.T) {
@@ -725,4 +726,27 @@ func TestAnArchivesWriterLearnsTheListOfCores(t *testing.T) {
 		time.Sleep(15 * time.Second)
 		c.checkArchive(objects, 1)
 	})
+}
+
+func TestNothingThatAnArchiveHasLostIsDeletedBeforeFinalize(t *testing.T) {
+	var failure error
+	virtual.Test(t, func(t *testing.T) {
+		c, objects := newCluster(t, 1), new(archivetest.Store)
+		c.stop(0)
+		c.disks[0].Replace(dataDir, nil)
+		c.must(store.FormatIn(stream.Format5, c.disks[0], dataDir, store.Identity{Cluster: c.authority.Core(0).Cluster(), Cores: 1}, 0))
+		c.start(0)
+		c.archiveOnce(objects)
+		earlier := objects.Objects()
+		c.submitApart(c.dial(), 3)
+		c.archiveOnce(objects)
+		objects.SetObjects(earlier)
+		if c.trimBeside(objects, 3) == nil {
+			t.Fatal("a trim that has seen the loss has gone on")
+		}
+		if c.trim(3, true) == nil {
+			failure = errors.New("the cores have trimmed what the registered archive no longer has")
+		}
+	})
+	knownbug.Always(t, "Until `finalize`, the cores can delete what an archive's store has lost", failure)
 }

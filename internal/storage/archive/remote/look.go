@@ -38,17 +38,20 @@ func (r *Registry) Confirm(ctx context.Context, q facts.Question, found archive.
 }
 
 // ConfirmDuring looks at the registered archives for a trim before an index, and answers for them while that runs.
-// So the trim needs no writer. It returns why it could not look at some, for which a writer may yet answer.
+// So the trim needs no writer. To the trim's error it adds why it could not look at some.
 func (c *Cluster) ConfirmDuring(ctx context.Context, before uint64, open func(location string) (archive.Store, error),
-	trim func(),
-) (unseen error) {
-	registered, unseen := c.currentArchives(ctx)
+	trim func() error,
+) error {
+	head, registered, unseen := c.currentArchives(ctx)
 	var findings []archive.Finding
 	for _, a := range registered {
 		var found archive.Finding
 		store, err := open(a.GetLocation())
 		if err == nil {
 			found, err = archive.Look(ctx, store, a.GetId(), c, before)
+		}
+		if err == nil && head.Last.Format < stream.Format6 && found.NextIndex < min(before, a.GetNextIndex()) {
+			return facts.Lacks(a.GetName(), found.NextIndex).Err() // These cores would not ask.
 		}
 		if err == nil {
 			err = archive.CheckPlace(ctx, store, a.GetId())
@@ -64,10 +67,13 @@ func (c *Cluster) ConfirmDuring(ctx context.Context, before uint64, open func(lo
 	for _, found := range findings {
 		answering.Go(func() { (&Registry{Cluster: c}).keepAnswering(ctx, found) })
 	}
-	trim()
+	err := trim()
 	stop()
 	answering.Wait()
-	return unseen
+	if err != nil {
+		return errors.Join(err, unseen)
+	}
+	return nil
 }
 
 func (r *Registry) keepAnswering(ctx context.Context, found archive.Finding) {

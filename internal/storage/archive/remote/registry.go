@@ -149,15 +149,16 @@ func (c *Cluster) Archives(ctx context.Context) ([]*v1.Archive, error) {
 
 // currentArchives is Archives at a core that has a majority, and knows of every report. It also learns that core's
 // revocations.
-func (c *Cluster) currentArchives(ctx context.Context) ([]*v1.Archive, error) {
+func (c *Cluster) currentArchives(ctx context.Context) (archive.Head, []*v1.Archive, error) {
 	head, err := c.Head(ctx, true)
 	if err == nil {
 		_, err = c.credentials.AddRevocations(head.Revocations)
 	}
 	if err != nil {
-		return nil, err
+		return head, nil, err
 	}
-	return c.Archives(ctx)
+	registered, err := c.Archives(ctx)
+	return head, registered, err
 }
 
 // Report implements archive.Registry.
@@ -204,7 +205,7 @@ func (c *Cluster) Release(ctx context.Context, name string) error {
 
 // CheckReach returns nil if a store holds a registered archive, or a copy, with all that the cores take it to have.
 func (c *Cluster) CheckReach(ctx context.Context, store archive.Store) error {
-	registered, err := c.currentArchives(ctx)
+	head, registered, err := c.currentArchives(ctx)
 	if err != nil {
 		return err
 	}
@@ -222,24 +223,15 @@ func (c *Cluster) CheckReach(ctx context.Context, store archive.Store) error {
 		return fmt.Errorf("the archive in %s is not registered, or is an old copy of one that is", store)
 	}
 	claimed := registered[i].GetNextIndex()
-	shared, err := c.sharedWith(ctx, store, id, claimed)
-	if err != nil {
+	epoch, epochErr := head.Epoch()
+	found, err := archive.Look(ctx, store, id, c, claimed)
+	if err := errors.Join(epochErr, err); err != nil {
 		return err
 	}
+	shared := max(found.NextIndex, epoch.FirstIndex) // Earlier epochs have what was restored.
 	if reach := min(h.End.NextIndex, shared); reach < claimed {
 		return fmt.Errorf("%s has the cores' commands up to %d, but the archive %s had the commands up to %d. If it was put "+
 			"back to an earlier copy, run 'tidewater archive --register %[3]s'", store, reach-1, registered[i].GetName(), claimed-1)
 	}
 	return h.Trust(ctx, c.credentials)
-}
-
-// sharedWith returns the index before which a store's commands are the cores', or one past lastIndex.
-func (c *Cluster) sharedWith(ctx context.Context, store archive.Store, id string, lastIndex uint64) (uint64, error) {
-	head, err := c.Head(ctx, false)
-	if err != nil {
-		return 0, err
-	}
-	epoch, epochErr := head.Epoch()
-	found, err := archive.Look(ctx, store, id, c, lastIndex)
-	return max(found.NextIndex, epoch.FirstIndex), errors.Join(epochErr, err) // Earlier epochs have what was restored.
 }
