@@ -11,7 +11,7 @@ import (
 // describe fills in agreement's part of the status.
 func (c *Core) describe(status *v1.NodeStatus) {
 	last := c.log.Last()
-	status.OldestIndex, status.LastBlock = c.trim.Oldest(c.log).FirstIndex, last.Number
+	status.OldestIndex, status.LastBlock = c.trim.KnownOldest(c.log).FirstIndex, last.Number
 	status.Format = max(status.Format, uint32(c.firstFormat))
 	if epoch := c.log.Epoch(); epoch.Number > 0 {
 		status.Epoch = epoch.NumberBefore(last.Branch, last.NextIndex())

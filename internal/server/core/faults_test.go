@@ -1,6 +1,7 @@
 package core_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"strings"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/agreement/facts"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/internal/server/core"
 	"tidewater.example/tidewater/internal/storage/vfs"
@@ -136,4 +138,41 @@ func TestNoRemovalTakesTheLastCopyOfBlocksThatCannotBeRead(t *testing.T) {
 		g.await(0, "it may be removed", func(*v1.NodeStatus) bool { return g.cores[0].MayRemove(0) == nil })
 		g.check(1, 1)
 	})
+}
+
+// heldReads is a disk that gives no byte while its gate is shut.
+type heldReads struct {
+	vfs.FS
+	gate *virtual.Gate
+}
+
+func (d heldReads) Open(name string) (vfs.File, error) {
+	file, err := d.FS.Open(name)
+	return heldReadsFile{file, d.gate}, err
+}
+
+type heldReadsFile struct {
+	vfs.File
+	gate *virtual.Gate
+}
+
+func (f heldReadsFile) ReadAt(b []byte, offset int64) (int, error) {
+	f.gate.Pass()
+	return f.File.ReadAt(b, offset)
+}
+
+// Goroutines queue for a mutex behind the read, which would stop virtual time.
+func TestACoreWhoseReadsHangGivesItsStatusAfterATrim(t *testing.T) {
+	c, reads := newCluster(t, 3), &virtual.Gate{}
+	c.restartOn(2, heldReads{c.disks[2], reads})
+	c.submitApart(c.dial(), 5)
+	c.awaitStored(2)
+	reads.Shut()
+	defer reads.Open()
+	defer context.AfterFunc(c.ctx, reads.Open)()
+	c.must(c.cores[0].Decide(c.ctx, facts.Trim{Before: 3}))
+	c.submit(c.dial(), 1, 1)
+	c.await(2, "it has heard of the trim", func(s *v1.NodeStatus) bool { return s.GetLastIndex() == 6 })
+	c.cores[2].Status()
+	c.must(c.ctx.Err())
 }

@@ -32,21 +32,29 @@ func (t *Point) Note(v *paxos.View) (moved bool) {
 // Index returns it as last noted.
 func (t *Point) Index() uint64 { return t.index.Load() }
 
+// KnownOldest is Oldest without a read, which may hang. It goes by the log alone until Oldest has found the point's block.
+func (t *Point) KnownOldest(log *store.Log) stream.Header { return t.oldest(log, false) }
+
 // Oldest returns the first block of a log that readers may have.
-func (t *Point) Oldest(log *store.Log) stream.Header {
+func (t *Point) Oldest(log *store.Log) stream.Header { return t.oldest(log, true) }
+
+func (t *Point) oldest(log *store.Log, mayRead bool) stream.Header {
 	oldest, index := log.Oldest(), t.index.Load()
 	if index <= oldest.FirstIndex {
 		return oldest
 	}
 	found := t.found.Load()
 	if found == nil || found.index != index {
-		reached := index <= log.Last().NextIndex()
+		next := log.Last().NextIndex()
+		if !mayRead && index < next {
+			return oldest
+		}
 		block, err := log.OldestAfterTrim(index)
 		if err != nil { // That block is being repaired.
 			return stream.Header{Number: oldest.Number, FirstIndex: index}
 		}
 		found = &foundBlock{index, block}
-		if reached {
+		if index <= next {
 			t.found.Store(found)
 		}
 	}
