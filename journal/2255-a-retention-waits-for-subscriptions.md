@@ -17,6 +17,8 @@ would need to know that they load it. A warning in place of the note would fail 
 
 **What has no fix.** A disk is finite. When it is nearly full, either commits stop or the dead depot loses commands that the retention had given up.
 
-**Test.** `TestARetentionWaitsForANamedSubscriptionWithoutASnapshot`.
+**What went wrong.** The first version went by the slowest worker that runs, and so passed a dead one beside it. A name that is short of a worker now holds everything.
+
+**Tests.** `TestARetentionWaitsForANamedSubscriptionWithoutASnapshot`, `TestARetentionWaitsForAWorkerThatHasEndedBesideAnother`.
 
 **Cost.** With named subscriptions, each step takes a survey of the fleet, and steps are up to 14 s apart. A name that nobody retires makes the log grow until a disk is tight.

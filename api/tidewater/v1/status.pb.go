@@ -757,6 +757,8 @@ type Progress struct {
 	// Set if it has applied commands that the node's history lacks: the first index that may
 	// differ. Its lag counts from there, and the cause is "history".
 	UndoneFrom uint64 `protobuf:"varint,11,opt,name=undone_from,json=undoneFrom,proto3" json:"undone_from,omitempty"`
+	// Whether one of its workers is missing, which may be before next_index.
+	Short bool `protobuf:"varint,70,opt,name=short,proto3" json:"short,omitempty"`
 	// The latest format that all its subscribers read, or 0 if the node decodes blocks for them.
 	ReadsFormat   uint32 `protobuf:"varint,80,opt,name=reads_format,json=readsFormat,proto3" json:"reads_format,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -868,6 +870,13 @@ func (x *Progress) GetUndoneFrom() uint64 {
 		return x.UndoneFrom
 	}
 	return 0
+}
+
+func (x *Progress) GetShort() bool {
+	if x != nil {
+		return x.Short
+	}
+	return false
 }
 
 func (x *Progress) GetReadsFormat() uint32 {
@@ -1670,7 +1679,7 @@ const file_tidewater_v1_status_proto_rawDesc = "" +
 	"\x05state\x18( \x01(\tR\x05state\x12\x16\n" +
 	"\x06advice\x18) \x03(\tR\x06advice\x122\n" +
 	"\bprogress\x18* \x03(\v2\x16.tidewater.v1.ProgressR\bprogress\x12/\n" +
-	"\x05fleet\x18+ \x01(\v2\x19.tidewater.v1.FleetCountsR\x05fleet\"\xe5\x02\n" +
+	"\x05fleet\x18+ \x01(\v2\x19.tidewater.v1.FleetCountsR\x05fleet\"\xfb\x02\n" +
 	"\bProgress\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12 \n" +
@@ -1686,7 +1695,8 @@ const file_tidewater_v1_status_proto_rawDesc = "" +
 	"\x05epoch\x18\n" +
 	" \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vundone_from\x18\v \x01(\x04R\n" +
-	"undoneFrom\x12!\n" +
+	"undoneFrom\x12\x14\n" +
+	"\x05short\x18F \x01(\bR\x05short\x12!\n" +
 	"\freads_format\x18P \x01(\rR\vreadsFormat\"\xa9\x01\n" +
 	"\vFleetCounts\x12\x1a\n" +
 	"\bexpected\x18\x01 \x01(\rR\bexpected\x12\x1c\n" +

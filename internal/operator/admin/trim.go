@@ -125,7 +125,7 @@ func (r Report) FirstNeeded(expected map[string][]string, oldest uint64) (first 
 // nextIndexOf returns the first index that a subscription has not applied, by the node's latest word, or 0.
 func (n Node) nextIndexOf(subscription string) uint64 {
 	for _, p := range cmp.Or(n.Detail.NodeStatus, n.known.Last.GetStatus()).GetProgress() {
-		if p.GetName() == subscription && !p.GetGuest() {
+		if p.GetName() == subscription && !p.GetGuest() && !p.GetShort() {
 			return cmp.Or(p.GetUndoneFrom(), p.GetNextIndex())
 		}
 	}

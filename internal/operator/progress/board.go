@@ -288,14 +288,17 @@ type Stream struct {
 func (b *Board) Describe(s *v1.NodeStatus, known Stream) {
 	now := b.lock()
 	defer b.mu.Unlock()
-	for name := range b.crews {
-		b.count(now, name)
+	short := map[string]bool{}
+	for name, c := range b.crews {
+		workers := b.count(now, name)
+		short[name] = c.Most > 1 && workers < c.Most || workers > 0 && c.vacant
 	}
 	b.prune(now)
 	s.LagSeconds = known.Silence.Seconds()
 	byName, shown := map[string]*v1.Progress{}, map[Subscriber]bool{}
 	for _, r := range b.readers {
 		p := b.judge(now, r, known)
+		p.Short = short[p.GetName()]
 		if b.isOwnLag(r) {
 			s.LagSeconds = max(s.LagSeconds, p.GetLagSeconds())
 		}

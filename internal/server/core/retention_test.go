@@ -261,3 +261,20 @@ func TestARetentionWaitsForANamedSubscriptionWithoutASnapshot(t *testing.T) {
 		})
 	}
 }
+
+func TestARetentionWaitsForAWorkerThatHasEndedBesideAnother(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1)
+		c.retainOnAll(store.Retention{Age: 20 * time.Second})
+		depot := c.startDepot("depot", "")
+		c.startDispatcher(c.readerAs("app", depot))
+		second := c.startDispatcher(c.readerAs("app", depot))
+		time.Sleep(enrolment)
+		second.stop()
+		c.submitApart(c.dial(), 3)
+		time.Sleep(time.Minute)
+		c.check(0, 1)
+		c.startDispatcher(c.readerAs("app", depot))
+		c.awaitOldest(0, 4)
+	})
+}

@@ -1,6 +1,10 @@
 package store
 
-import "tidewater.example/tidewater/internal/agreement/record"
+import (
+	"cmp"
+
+	"tidewater.example/tidewater/internal/agreement/record"
+)
 
 const (
 	// spareBytes is enough for a trim, which writes the meta file before it frees anything.
@@ -16,14 +20,14 @@ func (l *Log) Fits(records []record.Record) bool {
 	for _, r := range records {
 		switch bytes += recordBytes; r := r.(type) {
 		case record.Batch:
-			bytes += int64(len(r.Entries))
+			bytes += int64(cmp.Or(len(r.Packed), len(r.Entries)))
 		case record.Block:
 			bytes += int64(len(r.Body))
 		case record.Rebase:
 			bytes += int64(len(r.Table))
 		}
 	}
-	bytes *= 2 // A start writes the last frame again, and the batches in force.
+	bytes += min(bytes, maxFrameBytes) // A start writes the last frame again, and the batches in force.
 	l.appendMu.Lock()
 	for _, b := range l.w.batches {
 		bytes += int64(b.at.length)
