@@ -307,7 +307,7 @@ type GetHeadResponse struct {
 	Catalog []byte `protobuf:"bytes,3,opt,name=catalog,proto3" json:"catalog,omitempty"`
 	// In PEM.
 	Revocations []byte `protobuf:"bytes,4,opt,name=revocations,proto3" json:"revocations,omitempty"`
-	// The replaced snapshots that this core keeps for archives, each as in the facts.
+	// The replaced snapshots that wait for archives, each as in the facts. This core may lack their bytes.
 	Replaced [][]byte `protobuf:"bytes,5,rep,name=replaced,proto3" json:"replaced,omitempty"`
 	// The cores' addresses, once the log has the list.
 	Cores         []string `protobuf:"bytes,6,rep,name=cores,proto3" json:"cores,omitempty"`

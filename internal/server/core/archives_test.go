@@ -750,3 +750,34 @@ func TestNothingThatAnArchiveHasLostIsDeletedBeforeFinalize(t *testing.T) {
 	})
 	knownbug.Always(t, "Until `finalize`, the cores can delete what an archive's store has lost", failure)
 }
+
+func TestAWriterFindsReplacedSnapshotsThatItsOwnCoreLacks(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3)
+		objects := c.publishPastAnArchive()
+		c.stop(0)
+		c.disks[0].Replace(dataDir, nil)
+		c.start(0)
+		c.awaitReady(0)
+		c.archiveOnce(objects)
+		if stored := c.checkArchive(objects, 1).Epochs[0].Snapshots; len(stored) != 5 {
+			t.Errorf("the archive has %d snapshots of 5", len(stored))
+		}
+	})
+}
+
+func TestARefusedWriterDoesNotPassForThatOfTheRegisteredArchive(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1)
+		stranger := c.archiver(new(archivetest.Store))
+		c.awaitReady(0)
+		_, err := stranger.Registry.Admit(c.ctx, "UNMOUNTED", archive.Unmarked)
+		c.must(err)
+		_, refusal := stranger.Once(c.ctx)
+		registered, err := c.remoteAs(identity.Operator).Archives(c.ctx)
+		c.must(err)
+		if a := registered[0]; refusal == nil || a.GetProblem() == "" || a.GetReadsFormat() != 0 {
+			t.Errorf("the writer ended with %v, and the cores have %v", refusal, a)
+		}
+	})
+}

@@ -101,19 +101,29 @@ func (s *session) storeExtras(ctx context.Context, head Head) error {
 	return errors.Join(append(failures, s.storeReplaced(ctx, head))...)
 }
 
-// storeReplaced stores the snapshots that the cores keep only for archives, and lets go of them.
+// storeReplaced stores the snapshots that the cores keep only for archives, and lets go of them. One that they had no
+// room for is no failure.
 func (s *session) storeReplaced(ctx context.Context, head Head) (err error) {
+	maps.DeleteFunc(s.missed, func(_ stream.Snapshot, at time.Time) bool { return time.Since(at) >= recheckEvery })
 	var copied []stream.Snapshot
 	var isNews bool
 	for _, snapshot := range head.Replaced {
-		if !slices.Contains(s.copied, snapshot) {
-			if failure := s.storeSnapshot(ctx, snapshot, head.Last.Time); failure != nil {
-				err = failure
-				continue
-			}
-			isNews = true
+		if _, missed := s.missed[snapshot]; missed {
+			continue
 		}
-		copied = append(copied, snapshot)
+		if slices.Contains(s.copied, snapshot) {
+			copied = append(copied, snapshot)
+			continue
+		}
+		switch failure := s.storeSnapshot(ctx, snapshot, head.Last.Time); {
+		case failure == nil:
+			copied, isNews = append(copied, snapshot), true
+		case errors.Is(failure, ErrNoSnapshot):
+			s.logger().Warn("the archive lacks a replaced snapshot", "error", failure)
+			s.missed[snapshot] = time.Now()
+		default:
+			err = failure
+		}
 	}
 	if isNews && s.Registry != nil {
 		if noteErr := s.Registry.NoteCopies(ctx, s.id, copied); noteErr != nil {

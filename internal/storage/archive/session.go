@@ -36,7 +36,8 @@ type session struct {
 	refilled  map[uint64]bool      // the last blocks of the runs that it has copied again
 	unmended  bool                 // whether the survey has failed to copy what the source may have
 	sighted   []stream.Snapshot
-	copied    []stream.Snapshot // the replaced ones of which the Registry was last told
+	copied    []stream.Snapshot             // the replaced ones of which the Registry was last told
+	missed    map[stream.Snapshot]time.Time // when no core had a replaced one
 
 	mu sync.Mutex // guards the fields below
 	// last is the header at tip, or zero if no run has it. tip is how far the archive goes, in the branch in.
@@ -65,6 +66,7 @@ func (w *Writer) begin(ctx context.Context, current bool) (*session, error) {
 	}
 	s := &session{
 		Writer: w, head: head, scrubbed: pointBefore(head.First), spoiled: map[string]step{},
+		missed: map[stream.Snapshot]time.Time{},
 		extras: map[string]time.Time{}, refilled: map[uint64]bool{}, reporting: make(chan struct{}, 1),
 	}
 	s.epoch, err = loadEpoch(ctx, w.Store, manifest)

@@ -53,6 +53,9 @@ func (h Head) Epoch() (stream.Epoch, error) {
 	return manifest.Charter.Epoch, err
 }
 
+// ErrNoSnapshot says that some core lacks a snapshot, and that no other has sent it.
+var ErrNoSnapshot = errors.New("no core that answers has it")
+
 // LackError says that a source has no good copy of some blocks, and expects none.
 type LackError struct {
 	// End is that of the last of those.

@@ -16,7 +16,7 @@ import (
 	"tidewater.example/tidewater/internal/stream"
 )
 
-// RevokedError says that a history ends with commands for which only a core vouches that was revoked by then.
+// RevokedError says that a history ends with commands for which only a core vouches that may have been revoked by then.
 type RevokedError struct {
 	Core string
 	// Last is the last block that has some.
@@ -24,8 +24,9 @@ type RevokedError struct {
 }
 
 func (e *RevokedError) Error() string {
-	return fmt.Sprintf("the archive may be forged: its command %d, of %s, is signed only by %s, whose credentials were "+
-		"revoked before that. If the cluster still runs, run 'tidewater archive', so that another core signs its end",
+	return fmt.Sprintf("the archive's end may be forged: its command %d, of %s, is signed only with credentials of %s that are "+
+		"revoked, and were revoked or replaced before then. Run 'tidewater archive', so that a core in good standing signs its "+
+		"end. If no cluster writes it any more and you trust the store, read it without credentials",
 		e.Last.NextIndex()-1, e.Last.Time.UTC().Format(time.RFC3339), e.Core)
 }
 

@@ -228,6 +228,16 @@ func TestAnArchiveThatACoreSignedAfterItsRevocationIsRefused(t *testing.T) {
 	})
 }
 
+func TestAnArchiveThatEndsDuringAChangeOfKeysPasses(t *testing.T) {
+	var failure error
+	virtual.Test(t, func(t *testing.T) {
+		b := newFullBed(t)
+		b.write()
+		failure = b.history().Trust(t.Context(), b.revokeCore(-time.Minute)) // It spares a file that was issued then.
+	})
+	knownbug.Always(t, "An archive that ends during a change of a core's key is not trusted", failure)
+}
+
 func TestAnArchiveThatARevokedCoreHasDatedBackIsRefused(t *testing.T) {
 	var failure error
 	virtual.Test(t, func(t *testing.T) {

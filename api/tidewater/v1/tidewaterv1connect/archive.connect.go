@@ -72,6 +72,8 @@ type ArchiveServiceClient interface {
 	// GetCheckpoint returns the newest at or before a block, or else the oldest.
 	GetCheckpoint(context.Context, *connect.Request[v1.GetCheckpointRequest]) (*connect.Response[v1.GetCheckpointResponse], error)
 	// ReadChunks sends a snapshot.
+	//
+	//	NOT_FOUND  the core has no good copy
 	ReadChunks(context.Context, *connect.Request[v1.ReadChunksRequest]) (*connect.ServerStreamForClient[v1.ReadChunksResponse], error)
 	// ListArchives returns the registered archives, as this core knows them.
 	ListArchives(context.Context, *connect.Request[v1.ListArchivesRequest]) (*connect.Response[v1.ListArchivesResponse], error)
@@ -239,6 +241,8 @@ type ArchiveServiceHandler interface {
 	// GetCheckpoint returns the newest at or before a block, or else the oldest.
 	GetCheckpoint(context.Context, *connect.Request[v1.GetCheckpointRequest]) (*connect.Response[v1.GetCheckpointResponse], error)
 	// ReadChunks sends a snapshot.
+	//
+	//	NOT_FOUND  the core has no good copy
 	ReadChunks(context.Context, *connect.Request[v1.ReadChunksRequest], *connect.ServerStream[v1.ReadChunksResponse]) error
 	// ListArchives returns the registered archives, as this core knows them.
 	ListArchives(context.Context, *connect.Request[v1.ListArchivesRequest]) (*connect.Response[v1.ListArchivesResponse], error)

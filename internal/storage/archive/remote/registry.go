@@ -93,7 +93,7 @@ func (r *Registry) doubt(ctx context.Context, id string, meant *v1.Archive, regi
 	if err != nil {
 		return err
 	}
-	return r.report(ctx, a.GetId(), epoch.Number, stream.Header{},
+	return r.report(ctx, a.GetId(), a.GetReadsFormat(), epoch.Number, stream.Header{},
 		"a copy or another store lies where it is registered; run 'tidewater archive --register "+a.GetName()+"' there")
 }
 
@@ -174,14 +174,16 @@ func (r *Registry) Report(ctx context.Context, id string, epoch uint64, reach st
 		}
 	}
 	r.epoch, r.branch = epoch, reach.Branch.Number
-	return r.report(ctx, id, epoch, reach, problem)
+	return r.report(ctx, id, uint32(stream.Latest), epoch, reach, problem)
 }
 
-func (r *Registry) report(ctx context.Context, id string, epoch uint64, reach stream.Header, problem string) error {
+// report takes the format that the archive's own writer reads.
+func (r *Registry) report(ctx context.Context, id string, readsFormat uint32, epoch uint64, reach stream.Header, problem string,
+) error {
 	problem = strings.ToValidUTF8(problem[:min(len(problem), maxProblemBytes)], "")
 	request := &v1.ReportArchiveRequest{
 		Id: id, Epoch: epoch, Header: reach.Append(nil), Problem: strings.ReplaceAll(problem, "\n", "; "),
-		ReadsFormat: uint32(stream.Latest),
+		ReadsFormat: readsFormat,
 	}
 	_, err := call(ctx, r.Cluster, patience, request, service.ReportArchive)
 	return err

@@ -1,9 +1,14 @@
 package remote
 
 import (
+	"bufio"
 	"context"
 	"errors"
+	"fmt"
 	"io"
+	"sync/atomic"
+
+	"connectrpc.com/connect"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/agreement/facts"
@@ -87,12 +92,13 @@ func (c *Cluster) Runs(ctx context.Context, wanted archive.Range, take func(arch
 func (c *Cluster) Snapshot(ctx context.Context, s stream.Snapshot) (io.ReadCloser, error) {
 	ctx, abandon := context.WithCancelCause(ctx)
 	out, in := io.Pipe()
+	var lacked atomic.Bool
 	go func() {
 		defer abandon(nil)
 		written := 0
 		in.CloseWithError(c.each(ctx, func(core service) error {
 			received := 0
-			return receive(ctx, core, &v1.ReadChunksRequest{Snapshot: s.Append(nil)}, func(r *v1.ReadChunksResponse) error {
+			err := receive(ctx, core, &v1.ReadChunksRequest{Snapshot: s.Append(nil)}, func(r *v1.ReadChunksResponse) error {
 				received++
 				if received <= written { // from the core before
 					return nil
@@ -103,7 +109,21 @@ func (c *Cluster) Snapshot(ctx context.Context, s stream.Snapshot) (io.ReadClose
 				}
 				return ctx.Err()
 			}, service.ReadChunks)
+			if connect.CodeOf(err) == connect.CodeNotFound {
+				lacked.Store(true)
+			}
+			return err
 		}))
 	}()
-	return out, nil
+	content := bufio.NewReader(out)
+	if _, err := content.Peek(1); err != nil && !errors.Is(err, io.EOF) {
+		if lacked.Load() {
+			err = fmt.Errorf("%w: %w", archive.ErrNoSnapshot, err)
+		}
+		return nil, err
+	}
+	return struct {
+		io.Reader
+		io.Closer
+	}{content, out}, nil
 }

@@ -135,7 +135,7 @@ func (s *Service) GetHead(ctx context.Context, r *connect.Request[v1.GetHeadRequ
 	}
 	var replaced [][]byte
 	for _, r := range state.Replaced {
-		if text, err := r.Snapshot.MarshalText(); err == nil && s.core.HasSnapshot(r.Snapshot.Snapshot) {
+		if text, err := r.Snapshot.MarshalText(); err == nil {
 			replaced = append(replaced, text)
 		}
 	}
@@ -174,6 +174,9 @@ func (s *Service) ReadChunks(ctx context.Context, r *connect.Request[v1.ReadChun
 	snapshot := stream.ReadSnapshot(in)
 	if err := in.Close(); err != nil {
 		return connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	if !s.core.HasSnapshot(snapshot) {
+		return connect.NewError(connect.CodeNotFound, errors.New("this core has no good copy"))
 	}
 	for place := range snapshot.Chunks() {
 		chunk, err := s.core.Log.ReadChunk(snapshot, place)

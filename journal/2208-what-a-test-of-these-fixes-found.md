@@ -1,0 +1,22 @@
+# What a test of the archive's fixes found
+
+An independent test of the fixes in entries 2200 to 2204, by a model, found these.
+
+**A refused writer passed for the archive's own.** At a bare mount point it has the cores keep all, and that report named its own
+format. So `finalize --check` took the true writer for upgraded, and the unmarked original for a copy. This came of
+[2200](2200-a-report-is-no-licence-to-delete.md). Such a report now repeats the format on record.
+Test: `TestARefusedWriterDoesNotPassForThatOfTheRegisteredArchive`.
+
+**A writer at a refilled core never heard of replaced snapshots,** since a core listed only those whose bytes it had. It now lists
+all, and the writer tries every core. If none has one, it logs that and tries again after a minute, which is the cost.
+Test: `TestAWriterFindsReplacedSnapshotsThatItsOwnCoreLacks`.
+
+**After `revoke --keep-latest`, a sound archive was said to be signed after a revocation.** The refusal was foreseen
+([2204](2204-what-a-revoked-core-may-sign.md)), but its words were untrue, and are changed. It stays, since a revocation does not say
+when it was made, and this very command is the remedy for a stolen key.
+Test, expected to fail: `TestAnArchiveThatEndsDuringAChangeOfKeysPasses`.
+
+**With two archives, the first one's look may be old when the second answers.** If the first store is put back meanwhile, it lacks
+commands for good. This stays. Without the second archive the cores would have deleted those commands at that look, so the first is
+no worse off than alone, and the second has them. Looks that lapse would only narrow a window that no design closes. And they
+would fill the disks of every cluster whose two writers run at different hours.
