@@ -222,10 +222,7 @@ func (s *Status) append(b []byte) []byte {
 	b = appendUints(codec.AppendUint(b, s.Call), s.Answers[:]...)
 	b = s.Spares.Append(appendList(codec.AppendBool(b, s.Listening), s.Sightings))
 	b = codec.AppendBool(codec.AppendUint(b, s.Disk.KeptTo), s.Hung)
-	if s.Disk.Faulty { // The last field may be left out.
-		b = codec.AppendBool(b, true)
-	}
-	return b
+	return codec.AppendBool(b, s.Disk.Faulty)
 }
 
 // Append appends the encoding of s.
