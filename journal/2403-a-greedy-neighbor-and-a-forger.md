@@ -14,7 +14,8 @@ A child with more than eight feeds now has one turn. While another laggard gives
 | And the bound, while the other meets a queue | 20 | 14 |
 | **And the bound, for 2 s after the other gave way** | 54 | 28 |
 
-Turns did nearly nothing, since a core never holds pieces back for its uplink. Test: `TestANeighborWithManySubscriptionsDoesNotStarveALaggard`.
+Turns did nearly nothing, since a core never holds pieces back for its uplink. So four subscriptions did as much harm, and left 13%. The bound therefore also holds for a child
+whose Acks are overdue and tell of no queue. Test: `TestANeighborWithManySubscriptionsDoesNotStarveALaggard`.
 
 ## Parcels
 

@@ -141,6 +141,9 @@ func (m *Machine) onAck(p *Peer, ack *Ack) bool {
 	if len(p.timed) == 0 {
 		return false
 	}
+	if m.clogged(p) && ack.Queue < m.tuning.Slack/2 {
+		p.hidQueueAt = m.Now
+	}
 	t := pop(&p.timed)
 	p.ackedAt = m.wall
 	if p.crowded = ack.Crowded; p.crowded {

@@ -119,7 +119,7 @@ func (m *Machine) onSubscribe(p *Peer, s *Subscribe) {
 func (m *Machine) addFeed(f *feed) *feed {
 	m.uplink.feeds = append(m.uplink.feeds, f)
 	m.countChild(f.lane, 1)
-	f.child.Children++
+	f.child.Children, f.child.InUse = f.child.Children+1, true
 	f.child.feeds = append(f.child.feeds, f)
 	return f
 }
@@ -313,11 +313,12 @@ func (m *Machine) historyWait(p *Peer) time.Duration {
 	return wait
 }
 
-// hogs reports a child with many feeds that has more under way than the whole uplink carries in a round trip, while another
+// hogs reports a greedy child that has more under way than the whole uplink carries in a round trip, while another
 // laggard gives way to a queue. That holds whatever it says of its own, and also if the capacity is far too high.
 func (m *Machine) hogs(p *Peer) bool {
 	trip := 2*p.Distance + m.tuning.Margin
-	if p.Children <= readerFeeds || len(p.timed) == 0 || float64(p.UnackedBytes) <= m.uplink.acked.PerSecond(m.Now)*trip.Seconds() {
+	greedy := p.Children > readerFeeds || m.Now-p.hidQueueAt < fadeFor
+	if !greedy || len(p.timed) == 0 || float64(p.UnackedBytes) <= m.uplink.acked.PerSecond(m.Now)*trip.Seconds() {
 		return false
 	}
 	return slices.ContainsFunc(m.uplink.feeds, func(f *feed) bool {

@@ -74,6 +74,8 @@ type link struct {
 	probe, suspect bool
 	// unheardSince is when the oldest probe left that it has not shown to have heard, on the driver's clock, or 0.
 	unheardSince time.Duration
+	// hidQueueAt is when its Ack was last long in coming, and told of no queue.
+	hidQueueAt time.Duration
 	// penalty is added to its price for having served badly, in nanoseconds.
 	penalty fading
 	// pieceAt is when its latest piece came. Until doubtedUntil, or the next piece, its word counts for nothing.
@@ -320,7 +322,7 @@ func (m *Machine) sendStatuses() {
 		m.awaitsStatus,
 		func(p *Peer) bool { return p.Children > 0 && m.maySendStatus(statusBurst) },
 		func(p *Peer) bool {
-			return m.maySendStatus(statusBurst/2) && (m.tuning.Thrift < Reserved || m.Now-p.beatAt > deadAfter/4)
+			return m.maySendStatus(statusBurst/2) && (m.tuning.Thrift < Reserved || m.isOverdue(p))
 		},
 	} {
 		m.owed = slices.DeleteFunc(m.owed, func(p *Peer) bool {
@@ -333,11 +335,15 @@ func (m *Machine) sendStatuses() {
 	}
 }
 
-// awaitsStatus reports a probe or a greeting that should not wait. A link that this node has opened is always timed.
+// awaitsStatus reports what should not wait: a probe, a greeting, a call for strands or an overdue heartbeat.
+// A link that this node has opened is always timed.
 func (m *Machine) awaitsStatus(p *Peer) bool {
-	urgent := p.Status.Probe || p.probe || p.samples < greetings
+	urgent := p.Status.Probe || p.probe || p.samples < greetings || p.wanted > p.toldStrands || m.isOverdue(p)
 	return urgent && (m.tuning.Thrift < Mute || (p.samples == 0 && p.Dialed != "") || m.carriesStream(p))
 }
+
+// isOverdue reports a heartbeat without which the neighbor would soon take this node for dead.
+func (m *Machine) isOverdue(p *Peer) bool { return m.Now-p.beatAt > deadAfter/4 }
 
 // maySendStatus reports whether fewer than so many statuses are still unpaid for.
 func (m *Machine) maySendStatus(unpaid int) bool {
@@ -362,7 +368,7 @@ func (m *Machine) sendStatus(p *Peer) {
 	if m.isLeaf() && p.Children == 0 && !p.Status.Probe {
 		s.Offers, p.toldUnfed = nil, false
 	}
-	p.Status.Probe = false
+	p.Status.Probe, p.toldStrands = false, p.wanted
 	p.owed, p.probe, p.toldWanted, p.beatAt = false, false, p.Wanted, m.Now+m.jitter(t.Beat)
 	// In a quiet stream, only a tick shows that a piece is missing. To a laggard, any stream seems quiet.
 	lags := len(m.tracks) > 0 && !m.wasCurrent(m.tracks[0])
@@ -399,7 +405,7 @@ func (m *Machine) tendPeers() {
 	inNeed := m.inNeed()
 	for _, p := range slices.Concat(m.Peers, m.strangers) {
 		p.Far = m.policy.Far(&m.View, p)
-		p.InUse = m.carriesStream(p) || (m.Source && p.Source)
+		p.InUse, p.Sole = m.carriesStream(p) || (m.Source && p.Source), p.Children >= Lanes
 		if m.dead(p, inNeed) {
 			m.disconnect(p)
 		}

@@ -205,7 +205,7 @@ func TestRepeatsOfAFindAreNotEachLookedUp(t *testing.T) {
 
 func TestANeighborWithManySubscriptionsDoesNotStarveALaggard(t *testing.T) {
 	for _, bytes := range []int{blockBytes, stream.MaxBodyBytes} {
-		for _, places := range []uint64{3, 50} {
+		for _, places := range []uint64{1, 3, 50} {
 			t.Run(fmt.Sprint(bytes, " bytes at ", places), func(t *testing.T) { shareHistory(t, bytes, places) })
 		}
 	}

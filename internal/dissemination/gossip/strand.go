@@ -48,6 +48,8 @@ type bundle struct {
 	// wanted is how many this end wants, which last rose at widenedAt. Until settledAt, so many were dialed.
 	wanted, dialed       int
 	widenedAt, settledAt time.Duration
+	// toldStrands is how many its latest Status asked for.
+	toldStrands int
 	// sent is the Sequence of the last piece sent, and taken that of the last one taken.
 	sent, taken uint64
 	// arrivedAt is when the latest piece came, on the driver's clock.

@@ -168,3 +168,39 @@ func TestALateDialDoesNotReplaceAWorkingLink(t *testing.T) {
 		}
 	}
 }
+
+func TestARelayThatOwesItsChildrenStatusesStillAsksForStrands(t *testing.T) {
+	r := newRig(t, 1, func(r *rig) { r.delay = 75 * time.Millisecond })
+	n := r.receivers()[0]
+	n.open(1, 1)
+	r.publish(100)
+	child := r.addPuppet(n)
+	child.amend = func(s *gossip.Status) { s.Probe = true }
+	for range 20 { // so many probes are under way from now on
+		child.receive(&gossip.Status{Sent: -1})
+		r.publish(1)
+	}
+	r.publish(100)
+	n.hear(r.source, &gossip.Subscribe{ID: 1}) // its refusal brings a Status, so that no heartbeat is due
+	r.source.uplinkFreeAt, r.source.uplink = r.Now()+2*r.delay, 1<<40
+	if r.publish(100); r.source.Peers[0].Status.Strands == 0 {
+		t.Error("a second after a lost packet, the parent has not been asked")
+	}
+}
+
+func TestARelayThatOwesItsChildrenStatusesKeepsItsOtherLinks(t *testing.T) {
+	r := newRig(t, 1, func(r *rig) { r.delay = 5 * time.Millisecond })
+	idle, child := r.addPuppet(r.nodes[1]), r.addPuppet(r.nodes[1])
+	child.amend = func(s *gossip.Status) { s.Probe = true }
+	heardAt := r.Now()
+	idle.onMessage = func(message gossip.Message) {
+		if _, ok := message.(*gossip.Status); ok {
+			heardAt = r.Now()
+		}
+	}
+	for range 20 {
+		if r.run(time.Second); r.Now()-heardAt > 7*time.Second {
+			t.Fatal("an idle neighbor is about to take it for dead")
+		}
+	}
+}

@@ -50,6 +50,8 @@ type Link struct {
 	InUse, WantedByPeer bool
 	// CatchingUp says that the other end is being sent what it has missed. The owner maintains that too.
 	CatchingUp bool
+	// Sole says that the other end takes the whole stream from this node. The owner maintains that too.
+	Sole bool
 	// Weak says that the other end can hardly relay. The owner maintains that too.
 	Weak bool
 	// Wanted says that this node counts on the link.
@@ -188,8 +190,14 @@ func (o *Overlay) Add(now time.Duration, link *Link) *Link {
 	}
 	// A certificate proves a source. An address is only what the other end says.
 	e := o.book.add(now, link.Address)
-	if e.shunnedUntil > now && e.shunnedHolder == link.Holder && (!link.Source || e.shunnedSource) || len(o.links) >= MaxLinks {
+	if e.shunnedUntil > now && e.shunnedHolder == link.Holder && (!link.Source || e.shunnedSource) {
 		return link
+	}
+	var displaced *Link
+	if len(o.links) >= MaxLinks {
+		if displaced = o.oldestIdle(now); displaced == nil {
+			return link
+		}
 	}
 	if link.Source && !slices.ContainsFunc(o.links, func(l *Link) bool { return l.Source }) {
 		for _, other := range o.book.entries { // the sources may all have been behind one cut
@@ -208,7 +216,17 @@ func (o *Overlay) Add(now time.Duration, link *Link) *Link {
 		}
 	}
 	o.links = append(o.links, link)
-	return twin
+	return cmp.Or(twin, displaced)
+}
+
+// oldestIdle returns a link whose other end has had the time to ask for something and has not, or nil.
+func (o *Overlay) oldestIdle(now time.Duration) *Link {
+	for _, l := range o.links {
+		if !l.InUse && !l.Wanted && !l.Source && now-l.Since > probation/10+4*l.Distance {
+			return l
+		}
+	}
+	return nil
 }
 
 // replaces settles which of two links to one node stays, alike at both ends.
@@ -434,7 +452,7 @@ func (o *Overlay) choose(goal Goal) (near, random int, farthest time.Duration) {
 // a view that is too large, the farthest of those that only the other end wants.
 func (o *Overlay) surplus(now time.Duration, goal Goal) []*Link {
 	var unwanted, tolerated []*Link
-	for i, l := range o.links {
+	for i, l := range o.byClaim() {
 		switch {
 		case now-l.Since < probation+2*l.Distance:
 		case i >= lastingLinks && !l.CatchingUp && !l.Source:
@@ -449,6 +467,16 @@ func (o *Overlay) surplus(now time.Duration, goal Goal) []*Link {
 	slices.SortStableFunc(tolerated, func(a, b *Link) int { return cmp.Compare(b.Distance, a.Distance) })
 	excess := max(len(o.links)-len(unwanted)-goal.Most, 0)
 	return append(unwanted, tolerated[:min(excess, len(tolerated))]...)
+}
+
+// byClaim orders the links by their claim to a lasting place: by age, but first those that may have no other parent.
+func (o *Overlay) byClaim() []*Link {
+	if len(o.links) <= lastingLinks {
+		return o.links
+	}
+	sole := slices.DeleteFunc(slices.Clone(o.links), func(l *Link) bool { return !l.Sole })
+	others := slices.DeleteFunc(slices.Clone(o.links), func(l *Link) bool { return l.Sole })
+	return append(sole, others...)
 }
 
 // nearest returns one of the nearest callable entries that fit, or nil.

@@ -13,32 +13,24 @@ import (
 	"tidewater.example/tidewater/internal/rigs/sim/fleet"
 )
 
-// These cases show the README's known issues. Any change to gossip draws their random choices
-// anew, so a case that is late only now and then goes through seeds until one is.
+// These cases show the README's known issues, each on one seed. A change to gossip may draw that run anew.
+// If it is then on time, try a few hundred other seeds before you remove the mark.
 
-// expectLate runs a case whose capacities allow every promise. Lateness is its one expected failure.
-func expectLate(t *testing.T, issue string, s *scenario.Scenario, options fleet.Options) {
-	t.Helper()
-	expectLateWithin(t, issue, s, options, 1)
-}
-
-// expectLateWithin is expectLate for one of so many seeds, from the scenario's own on.
-func expectLateWithin(t *testing.T, issue string, s *scenario.Scenario, options fleet.Options, seeds int) {
+// expectLate runs a case whose capacities allow every promise. Lateness is its one expected failure,
+// and only up to the longest wait that is known of it.
+func expectLate(t *testing.T, issue string, s *scenario.Scenario, options fleet.Options, longestMs float64) {
 	t.Helper()
 	if err := fleet.Feasible(s, options); err != nil {
 		t.Fatal(err)
 	}
 	options.LateUntil = time.Hour // late blocks are counted, and leave the list of violations to the other promises
+	r := run(t, s, options)
+	if len(r.Violations) > 0 || r.Delivery.Max > longestMs {
+		t.Errorf("it is worse than is known: %v", r)
+	}
 	var late error
-	for ; seeds > 0 && late == nil; seeds-- {
-		r := run(t, s, options)
-		if len(r.Violations) > 0 {
-			t.Error(r)
-		}
-		if r.LatePairs > 0 {
-			late = fmt.Errorf("with seed %d, %d deliveries were late, by up to %.0f ms", s.Seed, r.LatePairs, r.Delivery.Max)
-		}
-		s.Seed++
+	if r.LatePairs > 0 {
+		late = fmt.Errorf("%d deliveries were late, and took up to %.0f ms", r.LatePairs, r.Delivery.Max)
 	}
 	knownbug.Always(t, issue, late)
 }
@@ -50,26 +42,32 @@ func expectOnTime(t *testing.T, s *scenario.Scenario, options fleet.Options) {
 	}
 }
 
-func expectLateDraw(t *testing.T, issue string, seed int64) {
+func expectLateDraw(t *testing.T, issue string, draw, seed int64) {
 	t.Helper()
-	text, options := fleet.Wide(seed)
-	expectLateWithin(t, issue, parse(t, text), options, 200) // a load that steps up is late on one seed in 24
+	text, options := fleet.Wide(draw)
+	s := parse(t, text)
+	s.Seed = seed
+	expectLate(t, issue, s, options, 4200)
 }
 
 func TestFleetsWithRoomToSpareAreOnTime(t *testing.T) {
-	t.Run("no fault", func(t *testing.T) {
-		t.Parallel()
-		text, options := fleet.Wide(300103)
-		s := parse(t, text)
-		for range 4 {
-			expectOnTime(t, s, options)
-			s.Seed++
-		}
-	})
-	for name, seed := range map[string]int64{"a load that steps up": 200016, "a cold start": 200029, "a very long link": 176} {
+	for name, draw := range map[string]int64{"no fault": 300103, "a load that steps up, on other seeds": 200016} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			expectLateDraw(t, "Some fleets get late deliveries although they have room", seed)
+			text, options := fleet.Wide(draw)
+			s := parse(t, text)
+			for range 4 {
+				expectOnTime(t, s, options)
+				s.Seed++
+			}
+		})
+	}
+	for name, c := range map[string]struct{ draw, seed int64 }{
+		"a load that steps up": {200016, 200037}, "a cold start": {200029, 200029}, "a very long link": {176, 176},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			expectLateDraw(t, "Some fleets get late deliveries although they have room", c.draw, c.seed)
 		})
 	}
 }
@@ -97,54 +95,45 @@ func TestAFleetRecoversFromAShortageOfItsLines(t *testing.T) {
 	}
 }
 
-// With processors to spare, the same draw's worst wait is 0.7 s.
+// With processors to spare, the same draw's worst wait is 1.1 s.
 func TestHostsWithLittleTimeToSpareAreOnTime(t *testing.T) {
 	t.Parallel()
-	expectLateDraw(t, "Receivers on busy machines are late", 380)
+	expectLateDraw(t, "Receivers on busy machines are late", 701205, 701205)
 }
 
 // Each seed draws other arrivals. Of the first, only those that leave less than a quarter of the promise to spare
 // may be late. Those prove no defect, so the expected failure is that of a later seed.
 func TestTheLargestCommandsAreOnTimeOnThinUplinks(t *testing.T) {
 	t.Parallel()
-	const runs, longestWait, lastSeed = 30, 3938, 400
+	const runs, mostLate, longestWait = 30, 6, 3938
 	text, options := fleet.Wide(182)
 	s := parse(t, text)
 	options.LateUntil = time.Hour
+	late := 0
 	for range runs {
 		r := run(t, s, options)
+		if r.LatePairs > 0 {
+			late++
+		}
 		avoidable := r.LatePairs > 0 && fleet.Feasible(s, options) == nil
 		if len(r.Violations) > 0 || r.Delivery.Max > longestWait || avoidable {
 			t.Errorf("with seed %d: %v", s.Seed, r)
 		}
 		s.Seed++
 	}
-	var late error
-	for ; late == nil && s.Seed <= lastSeed; s.Seed++ { // about one in twenty is late although it has room
-		r := run(t, s, options)
-		if len(r.Violations) > 0 {
-			t.Errorf("with seed %d: %v", s.Seed, r)
-		}
-		if r.LatePairs > 0 && fleet.Feasible(s, options) == nil {
-			late = fmt.Errorf("with seed %d, the worst wait was %.0f ms", s.Seed, r.Delivery.Max)
-		}
+	if late > mostLate {
+		t.Errorf("%d of %d seeds were late", late, runs)
 	}
-	knownbug.Always(t, "Bursts and very large commands can be late", late)
+	s.Seed = 213
+	expectLate(t, "Bursts and very large commands can be late", s, options, longestWait)
 }
 
+// Of the hundred receivers that can be dialed, eighty die.
 func TestALargeFleetThatFewCanDialIsOnTime(t *testing.T) {
 	t.Parallel()
 	s := shortened(t, "fleet-night", 1000, 5*time.Second)
 	s.Events[0].At, s.Load.Rate[0].PerS = time.Second, 40
-	r := run(t, s, fleet.Options{Undialable: 0.9, StayDead: true, LateUntil: time.Hour})
-	if len(r.Violations) > 0 {
-		t.Error(r)
-	}
-	var starved error
-	if r.LatePairs > 0 {
-		starved = errors.New(r.String())
-	}
-	knownbug.Always(t, "A large fleet that is mostly behind NAT is late", starved)
+	expectOnTime(t, s, fleet.Options{Undialable: 0.9, StayDead: true})
 }
 
 func TestLiarsBehindALongLinkMakeNobodyLate(t *testing.T) {
@@ -153,8 +142,8 @@ func TestLiarsBehindALongLinkMakeNobodyLate(t *testing.T) {
 	s := parse(t, text)
 	s.Seed, s.Events = 1, slices.DeleteFunc(s.Events, func(e scenario.Event) bool { return e.Do == scenario.Tune })
 	expectOnTime(t, s, options)
-	s.Seed = 125 // about one seed in twenty is late
-	expectLateWithin(t, "A hostile receiver can slow others down", s, options, 300)
+	s.Seed = 2039 // about one seed in thirty is late
+	expectLate(t, "A hostile receiver can slow others down", s, options, 7000)
 }
 
 func TestFewReceiversMoveAtOnceWhenAllUplinksNarrow(t *testing.T) {
@@ -174,5 +163,5 @@ func TestUplinksThatNarrowTwentyfoldMakeNobodyLate(t *testing.T) {
 	calm := *s
 	calm.Events = nil
 	expectOnTime(t, &calm, fleet.Options{})
-	expectLateWithin(t, "Uplinks that suddenly narrow make other receivers late", s, fleet.Options{}, 40)
+	expectLate(t, "Uplinks that suddenly narrow make other receivers late", s, fleet.Options{}, 2600)
 }

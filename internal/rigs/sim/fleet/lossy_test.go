@@ -39,5 +39,5 @@ func TestThePeakCrossesALongLinkThatLosesPacketsWithoutBBR(t *testing.T) {
 	t.Parallel()
 	s := parse(t, fmt.Sprintf(lossy, "rtt: 200ms, loss_percent: 0.3, cubic: true", 40000))
 	s.Warmup, s.Duration = 0, s.Duration/2
-	expectLate(t, "Without BBR, a heavy stream is late behind a long link that loses packets", s, fleet.Options{})
+	expectLate(t, "Without BBR, a heavy stream is late behind a long link that loses packets", s, fleet.Options{}, 60_000)
 }
