@@ -6,11 +6,11 @@
 | --- | --- |
 | Nothing passes a piece of 256 KiB. It takes 2.1 s on 1 Mbit/s, and three parents send one each. The child meanwhile takes the link for silent, and ends it | Bulk goes in slices of half the window, down to 2 KiB. Live pieces and signs of life go between them. Its window gets no head start |
 | The parent guessed which feed was live, from a Status that was up to 2 s old, and in which a weak node lists nothing. A feed that was 4 s behind lost its precedence, and so stayed behind | The child says which subscriptions are bulk. A track that has once been current stays live, however late |
-| One parent's bulk makes a queue, and another closes the live stream's window for it | The child's Acks say so, and bulk pauses |
+| One parent's bulk makes a queue, and another closes the live stream's window for it | The child says so, and bulk pauses |
 | Bulk that yields seems slow, so its lanes moved every second, and each move cost a piece | A parent that sends slices has not deserted a lane, and such moves get ever rarer |
 | A run sorted before the live stream, so a relay advertised the run's position as its live one | Runs sort last |
 
-Only a subscription that calls itself bulk is sent slices, and v0.4.0 skips the new fields. So this needs no new format, but it needs the new program at both ends.
+Only a subscription that calls itself bulk is sent slices, and v0.4.0 skips the new messages. So this needs no new format, but it needs the new program at both ends.
 
 The worst wait of the live reader, in seconds, with three real cores behind a router with a queue of 100 ms, on a busy machine:
 
@@ -23,6 +23,8 @@ The worst wait of the live reader, in seconds, with three real cores behind a ro
 
 **What failed.** Slices alone were 22 s late on 1 Mbit/s: the window began at 64 KiB whenever its queue was gone, which overflowed the router. A grace for slow slices, doubled with each
 move, still left 3.8 s. A rest by the parent's own view of the queue left 5.1 s on 3 Mbit/s, since what looks like a host's noise excuses that queue.
+
+The two words were first fields that took no byte while unset. `TestNodesSkipTheFieldsAndKindsOfALaterVersion` then had its own fields read in their place, so they are messages.
 
 **Weighed.** Taking arriving bytes for a sign of life would not have helped below 1.5 Mbit/s. A second connection for bulk costs handshakes, and needs a second window and order of Acks.
 

@@ -146,9 +146,7 @@ func (m *Machine) onAck(p *Peer, ack *Ack) bool {
 	}
 	t := pop(&p.timed)
 	p.ackedAt = m.wall
-	if p.crowded = ack.Crowded; p.crowded {
-		p.pausedUntil = m.Now + bulkPause + p.Distance
-	}
+	p.crowded = m.Now < p.pausedUntil
 	if m.wall-t.at < p.Distance { // its greetings met a queue
 		p.Distance = p.distance.Add(m.Now, m.wall-t.at, distanceMemory)
 	}
@@ -188,7 +186,10 @@ func (m *Machine) arrived(p *Peer, envelope Envelope, queue time.Duration) time.
 		if m.wall-queue < m.wokeAt { // it came while this node was stalled, which no smaller window would mend
 			shared, p.leastQueue = queue, min(p.leastQueue, m.wall-m.wokeAt)
 		}
-		m.out.Send(p.conn, &Ack{Sent: m.wall, Queue: p.leastQueue, Shared: shared, Urgency: m.urgency(p), Crowded: m.crowds(p)})
+		if m.crowds(p) {
+			m.out.Send(p.conn, &Crowded{})
+		}
+		m.out.Send(p.conn, &Ack{Sent: m.wall, Queue: p.leastQueue, Shared: shared, Urgency: m.urgency(p)})
 		p.leastQueue = maxSpan
 	}
 	return p.queue

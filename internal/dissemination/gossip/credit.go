@@ -39,8 +39,8 @@ func (m *Machine) grant(l *lane, always bool) {
 	}
 	halfUsed, holdsUpReader := 2*(s.credit-s.received) < room, l.cursor.block() <= l.track.base
 	if always || (halfUsed && (room >= least || holdsUpReader)) {
-		s.credit, s.descendants, s.bulk = max(s.credit, s.received+room), m.descendants(l), m.isBulk(l.track)
-		m.out.Send(s.peer.conn, &Credit{ID: s.id, Bytes: s.credit, From: l.cursor, Descendants: s.descendants, Bulk: s.bulk})
+		s.credit, s.descendants = max(s.credit, s.received+room), m.descendants(l)
+		m.out.Send(s.peer.conn, &Credit{ID: s.id, Bytes: s.credit, From: l.cursor, Descendants: s.descendants})
 	}
 }
 

@@ -110,7 +110,8 @@ func (m *Machine) onSubscribe(p *Peer, s *Subscribe) {
 	q = m.quote(q, s.Lane)
 	accepted := offered && !slices.Contains(q.Path, p.Name) && p.Children < maxFeeds && (q.hasRoom() || !s.Room) && m.price(q, s.Weight) <= s.Limit
 	if accepted {
-		m.addFeed(&feed{child: p, id: s.ID, lane: s.Lane, cursor: s.From, until: s.Until, credit: s.Credit, descendants: s.Descendants, bulk: s.Bulk})
+		bulk := p.rank == Rank{ID: s.ID, Bulk: true}
+		m.addFeed(&feed{child: p, id: s.ID, lane: s.Lane, cursor: s.From, until: s.Until, credit: s.Credit, descendants: s.Descendants, bulk: bulk})
 	}
 	m.sendStatus(p)
 	m.out.Send(p.conn, &Verdict{ID: s.ID, Accepted: accepted})
@@ -143,7 +144,7 @@ func (m *Machine) feedOf(p *Peer, id ID) *feed {
 
 func (m *Machine) onCredit(p *Peer, c *Credit) {
 	if f := m.feedOf(p, c.ID); f != nil {
-		f.credit, f.descendants, f.bulk = max(f.credit, c.Bytes), c.Descendants, c.Bulk
+		f.credit, f.descendants = max(f.credit, c.Bytes), c.Descendants
 		if c.From > f.cursor {
 			f.cursor, f.idle, f.found = c.From, false, false
 		}

@@ -231,6 +231,10 @@ func (m *Machine) dispatch(p *Peer, message Message) bool {
 		m.onFind(p, message)
 	case *Found:
 		m.onFound(p, message)
+	case *Rank:
+		m.onRank(p, message)
+	case *Crowded:
+		p.crowded, p.pausedUntil = true, m.Now+bulkPause+p.Distance
 	case *Errand:
 		m.onErrand(p, message)
 	}

@@ -98,8 +98,6 @@ type Subscribe struct {
 	Weight int
 	Limit  time.Duration
 	Room   bool
-	// Bulk is as in a Credit.
-	Bulk bool
 }
 
 // Verdict answers a Subscribe. One that does not accept may also come later, and
@@ -120,9 +118,17 @@ type Credit struct {
 	From Position
 	// Descendants is how many nodes the child passes the lane on to, at any depth.
 	Descendants int
-	// Bulk says that the child's other subscriptions go first, and that this one takes slices.
+}
+
+// Rank says whether a subscription is bulk: the child's others then go first, and this one takes slices.
+// The first comes right before its Subscribe. Without one, it is not.
+type Rank struct {
+	ID   ID
 	Bulk bool
 }
+
+// Crowded comes right before an Ack. It asks that bulk pause, since some parent holds back the live stream.
+type Crowded struct{}
 
 // Advert says that the parent holds back a subscription's next piece.
 type Advert struct{ ID ID }
@@ -145,8 +151,6 @@ type Ack struct {
 	// Shared is the least queue that the pieces of its other parents have met of late.
 	Shared time.Duration
 	Urgency
-	// Crowded asks that bulk pause, since some parent holds back the live stream.
-	Crowded bool
 }
 
 // Receipt says, on a strand, how many bytes of pieces have come on it so far.
@@ -181,7 +185,8 @@ const (
 // kinds makes a message of each kind, by the byte that stands for it on the wire.
 var kinds = [...]func() Message{
 	blank[Hello], blank[Contacts], blank[Refer], blank[Status], blank[Subscribe], blank[Verdict], blank[Unsubscribe],
-	blank[Credit], blank[Advert], blank[Pull], blank[Ack], blank[Filler], blank[Find], blank[Found], blank[Receipt], blank[Errand],
+	blank[Credit], blank[Advert], blank[Pull], blank[Ack], blank[Filler], blank[Find], blank[Found], blank[Receipt],
+	blank[Errand], blank[Rank], blank[Crowded],
 }
 
 func blank[T any, P interface {
@@ -207,6 +212,8 @@ func (*Find) kind() byte        { return 12 }
 func (*Found) kind() byte       { return 13 }
 func (*Receipt) kind() byte     { return 14 }
 func (*Errand) kind() byte      { return 15 }
+func (*Rank) kind() byte        { return 16 }
+func (*Crowded) kind() byte     { return 17 }
 
 // AppendMessage appends the encoding of m.
 func AppendMessage(b []byte, m Message) []byte { return appendFields(append(b, m.kind()), m.fields) }
@@ -306,9 +313,7 @@ func (m *Subscribe) fields(w *wire) {
 	number(w, &m.Weight, maxWeight)
 	number(w, &m.Descendants, maxDescendants)
 	w.spans(&m.Limit)
-	if w.flags(&m.Room); w.last(m.Bulk) {
-		w.flags(&m.Bulk)
-	}
+	w.flags(&m.Room)
 }
 
 func (m *Verdict) fields(w *wire) {
@@ -321,9 +326,6 @@ func (m *Credit) fields(w *wire) {
 	number(w, &m.Bytes, maxCredit)
 	w.positions(&m.From)
 	number(w, &m.Descendants, maxDescendants)
-	if w.last(m.Bulk) {
-		w.flags(&m.Bulk)
-	}
 }
 
 func (m *Pull) fields(w *wire) {
@@ -336,9 +338,6 @@ func (m *Pull) fields(w *wire) {
 func (m *Ack) fields(w *wire) {
 	w.clocks(&m.Sent)
 	w.spans(&m.Queue, &m.Shared, &m.Lag, &m.Lead)
-	if w.last(m.Crowded) {
-		w.flags(&m.Crowded)
-	}
 }
 
 func (m *Errand) fields(w *wire) {
@@ -346,6 +345,11 @@ func (m *Errand) fields(w *wire) {
 	w.numbers(&m.Index)
 	number(w, &m.Number, maxNumber)
 	number(w, &m.Until, maxNumber)
+}
+
+func (m *Rank) fields(w *wire) {
+	w.id(&m.ID)
+	w.flags(&m.Bulk)
 }
 
 var zeros [MaxFillerBytes]byte
@@ -359,6 +363,7 @@ func (m *Filler) fields(w *wire) {
 	}
 }
 
+func (*Crowded) fields(*wire)         {}
 func (m *Receipt) fields(w *wire)     { w.numbers(&m.Bytes) }
 func (m *Unsubscribe) fields(w *wire) { w.id(&m.ID) }
 func (m *Advert) fields(w *wire)      { w.id(&m.ID) }

@@ -10,11 +10,11 @@ func (m *Machine) newSubscription(l *lane, p *Peer) *subscription {
 
 func (m *Machine) ask(l *lane, c candidate, limit time.Duration) {
 	l.asked = m.newSubscription(l, c.peer)
-	l.asked.behind, l.asked.descendants, l.asked.bulk = c.quote.Behind, m.descendants(l), m.isBulk(l.track)
+	l.asked.behind, l.asked.descendants = c.quote.Behind, m.descendants(l)
+	m.rank(l, l.asked)
 	m.out.Send(c.peer.conn, &Subscribe{
 		ID: l.asked.id, Lane: l.number, From: l.cursor, Until: l.track.until, Credit: l.asked.credit,
 		Descendants: l.asked.descendants, Weight: m.weight(l), Limit: clamp(limit, 0, maxSpan), Room: c.grade < strained,
-		Bulk: l.asked.bulk,
 	})
 }
 

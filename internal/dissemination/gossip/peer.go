@@ -98,7 +98,9 @@ type link struct {
 	// turn and servedBytes are those of the feed that was served last.
 	turn, servedBytes uint64
 	slicing           slicing
-	// crowded is as in its latest Ack, and pausedUntil when it may be sent bulk again.
+	// rank is its latest.
+	rank Rank
+	// crowded says that its latest Ack came in a pause, and pausedUntil when it may be sent bulk again.
 	crowded     bool
 	pausedUntil time.Duration
 	// timed await their Acks, and untimed is what was sent after the last of them.

@@ -47,6 +47,21 @@ func (m *Machine) paused(p *Peer) bool {
 	return !m.reached(p.pausedUntil) || p.crowded && p.owesAck(Need{Yields: true})
 }
 
+// rank tells a neighbor whether a lane's subscription is bulk, if that is news.
+func (m *Machine) rank(l *lane, s *subscription) {
+	if bulk := m.isBulk(l.track); bulk != s.bulk {
+		s.bulk = bulk
+		m.out.Send(s.peer.conn, &Rank{ID: s.id, Bulk: bulk})
+	}
+}
+
+func (m *Machine) onRank(p *Peer, rank *Rank) {
+	p.rank = *rank
+	if f := m.feedOf(p, rank.ID); f != nil {
+		f.bulk = rank.Bulk
+	}
+}
+
 // liveWaits reports that a child's live stream has a piece here, and credit for it.
 func (m *Machine) liveWaits(p *Peer) bool {
 	return slices.ContainsFunc(p.feeds, func(f *feed) bool {

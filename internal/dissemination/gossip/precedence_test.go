@@ -81,10 +81,13 @@ func TestANewReaderBesideASnapshotIsLiveIfItStartsLessThanFourSecondsBack(t *tes
 		r := newRig(t, 0)
 		r.source.gone = true
 		n := r.add()
-		asked := 0
+		asked, ranks := 0, map[gossip.ID]bool{}
 		r.addPuppet(n, wholeStream(1)).onMessage = func(message gossip.Message) {
+			if rank, ok := message.(*gossip.Rank); ok {
+				ranks[rank.ID] = rank.Bulk
+			}
 			if s, ok := message.(*gossip.Subscribe); ok {
-				if asked++; s.Bulk != bulk {
+				if asked++; ranks[s.ID] != bulk {
 					t.Fatalf("%d blocks behind, it asks for %+v", behind, s)
 				}
 			}
@@ -101,8 +104,8 @@ func TestANodeWhoseLiveStreamIsHeldBackSaysSoToItsOtherParents(t *testing.T) {
 	s.node.openRun(2, gossip.FirstRunNumber, 1)
 	other, crowded := s.addPuppet(s.node), false
 	other.onMessage = func(message gossip.Message) {
-		if ack, ok := message.(*gossip.Ack); ok {
-			crowded = ack.Crowded
+		if _, ok := message.(*gossip.Crowded); ok {
+			crowded = true
 		}
 	}
 	for _, queue := range []time.Duration{0, 300 * time.Millisecond} {
@@ -119,7 +122,8 @@ func TestBulkPausesWhileItsChildIsCrowded(t *testing.T) {
 	r := newRig(t, 0, withHistory(10_000))
 	r.source.uplink = 2 << 20
 	child := r.addPuppet(r.source)
-	child.send(&gossip.Subscribe{ID: 1, From: positionOf(1), Until: 1 << 58, Credit: 1 << 60, Limit: time.Hour, Bulk: true})
+	child.send(&gossip.Rank{ID: 1, Bulk: true})
+	child.send(&gossip.Subscribe{ID: 1, From: positionOf(1), Until: 1 << 58, Credit: 1 << 60, Limit: time.Hour})
 	for _, child.crowded = range []bool{false, true, false} {
 		r.run(4 * time.Second) // for what is under way
 		child.pieces = nil

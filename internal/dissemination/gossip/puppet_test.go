@@ -77,8 +77,11 @@ func (p *puppet) receivePiece(envelope gossip.Envelope, piece gossip.Piece) {
 }
 
 func (p *puppet) acknowledge() {
+	if p.crowded {
+		p.send(&gossip.Crowded{})
+	}
 	if !p.deaf {
-		p.send(&gossip.Ack{Sent: p.node.rig.Now(), Crowded: p.crowded})
+		p.send(&gossip.Ack{Sent: p.node.rig.Now()})
 	}
 }
 

@@ -108,8 +108,8 @@ func (m *Machine) tendRoutes() {
 		if l.parent != nil {
 			m.noteLinkQueue(l)
 			count := m.descendants(l)
-			outgrown := max(count, l.parent.descendants) > 1+2*min(count, l.parent.descendants)
-			m.grant(l, outgrown || l.parent.bulk != m.isBulk(l.track))
+			m.grant(l, max(count, l.parent.descendants) > 1+2*min(count, l.parent.descendants))
+			m.rank(l, l.parent)
 			if l.reviewAt > m.Now+2*pulseEvery && m.troubled(m.present(l)) {
 				l.reviewAt = m.Now + m.jitter(pulseEvery)
 			}

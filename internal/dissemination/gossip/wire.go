@@ -69,9 +69,6 @@ func (w *wire) flags(fields ...*bool) {
 	}
 }
 
-// last reports whether to visit the last field of a list. If it is not set, it takes no byte.
-func (w *wire) last(set bool) bool { return set || w.in != nil }
-
 // list handles the length of a list and returns it, for the caller to visit the items.
 func list[T any](w *wire, items *[]T, most uint64) int {
 	length := len(*items)
