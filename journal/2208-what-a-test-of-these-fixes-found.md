@@ -11,6 +11,11 @@ Test: `TestARefusedWriterDoesNotPassForThatOfTheRegisteredArchive`.
 all, and the writer tries every core. If none has one, it logs that and tries again after a minute, which is the cost.
 Test: `TestAWriterFindsReplacedSnapshotsThatItsOwnCoreLacks`.
 
+**A trim failed beside a healthy follower whose store took 0.7 s a request.** A look outlasted the call, and each new call asked anew.
+Now a call that is repeated within a second waits for the same question, and the command repeats for 30 s. That is also how long
+a refusal now takes without a writer. A store that hangs for the command itself still delays a trim by a minute.
+Test: `TestATrimWaitsForAWriterWhoseStoreIsSlow`.
+
 **After `revoke --keep-latest`, a sound archive was said to be signed after a revocation.** The refusal was foreseen
 ([2204](2204-what-a-revoked-core-may-sign.md)), but its words were untrue, and are changed. It stays, since a revocation does not say
 when it was made, and this very command is the remedy for a stolen key.

@@ -12,6 +12,9 @@ import (
 // Unseen is the refusal of a trim that lacks nothing but a look at an archive.
 const Unseen Refusal = "unseen"
 
+// UnseenText begins the text of that refusal, by which callers know it.
+const UnseenText = "nothing was trimmed: nobody has confirmed"
+
 // Inquiry is what waits for a look at the archives.
 type Inquiry struct {
 	// Expiring is the index before which the retentions would delete, as far as Reach lets them.
@@ -101,7 +104,7 @@ func (s State) checkLooks(before, askedIn uint64) Verdict {
 	for _, name := range s.Archives.Names() {
 		switch a := s.Archives[name]; {
 		case askedIn == 0 || a.Look.AskedIn < askedIn:
-			return refuse(Unseen, "nothing was trimmed: nobody has confirmed that the archive %s still has those commands; "+
+			return refuse(Unseen, UnseenText+" in time that the archive %s still has those commands; "+
 				"trim while 'tidewater archive --follow' runs, or with 'tidewater trim' where %s can be read", name, a.Location)
 		case a.Look.NextIndex <= before:
 			return Lacks(name, a.Look.NextIndex)

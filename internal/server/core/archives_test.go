@@ -781,3 +781,15 @@ func TestARefusedWriterDoesNotPassForThatOfTheRegisteredArchive(t *testing.T) {
 		}
 	})
 }
+
+func TestATrimWaitsForAWriterWhoseStoreIsSlow(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3)
+		c.submitApart(c.dial(), 3)
+		objects := c.startArchiving()
+		time.Sleep(time.Second)
+		objects.Before(func(string, string) error { time.Sleep(time.Second); return nil })
+		defer objects.Before(nil)
+		c.must(c.trimBeside(new(archivetest.Store), 3))
+	})
+}

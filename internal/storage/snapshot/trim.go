@@ -15,8 +15,9 @@ import (
 	"tidewater.example/tidewater/internal/stream"
 )
 
-// lookPatience is how long a trim waits for looks at the archives.
-const lookPatience = 3 * stream.Promise
+// lookPatience is how long a call for a trim waits for looks at the archives. If it is repeated within repeatWithin, it
+// goes on waiting for the same looks, since a slow store may need longer than any call.
+const lookPatience, repeatWithin = 3 * stream.Promise, stream.Promise / 2
 
 // After it has asked the fleet, a retention rests so many times as long as that took, up to a limit.
 const askRestRatio, longestAskRest = 20, 5 * stream.Promise
@@ -30,6 +31,9 @@ type trimming struct {
 	failing       bool
 	// informed says that a majority has been found to have nothing of format 2 left to inherit.
 	informed bool
+	// unanswered is the last trim whose patience has ended, at unansweredAt.
+	unanswered   facts.Trim
+	unansweredAt time.Duration
 }
 
 // Trim has every core give up the commands before an index, unless a line needs them.
@@ -57,19 +61,41 @@ func (k *Keeper) Trim(ctx context.Context, beforeIndex uint64, pastSnapshot bool
 // decideTrim has the registered archives looked at first, if the trim needs that.
 func (k *Keeper) decideTrim(ctx context.Context, motion facts.Trim) error {
 	err := decideAsSeen(ctx, k, motion)
-	if refused, is := errors.AsType[*facts.RefusedError](err); !is || refused.Refusal != facts.Unseen {
+	if !isUnseen(err) {
 		return err
 	}
-	if err := k.decide(ctx, facts.Inquire{Before: motion.Before}); err != nil {
+	if motion.AskedIn, err = k.inquire(ctx, motion.Before); err != nil {
 		return err
 	}
-	motion.AskedIn = k.state().Inquiry.AskedIn
-	for due := k.now() + lookPatience; !k.state().Archives.HaveAnswered(motion.AskedIn) && k.now() < due; {
+	due := k.now() + lookPatience
+	for !k.state().Archives.HaveAnswered(motion.AskedIn) && k.now() < due {
 		if err := k.Tasks.Sleep(ctx, pollEvery); err != nil {
 			return err
 		}
 	}
-	return decideAsSeen(ctx, k, motion)
+	if err = decideAsSeen(ctx, k, motion); isUnseen(err) {
+		k.mu.Lock()
+		k.unanswered, k.unansweredAt = motion, k.now()
+		k.mu.Unlock()
+	}
+	return err
+}
+
+func isUnseen(err error) bool {
+	refused, is := errors.AsType[*facts.RefusedError](err)
+	return is && refused.Refusal == facts.Unseen
+}
+
+// inquire returns the block of a trim's question.
+func (k *Keeper) inquire(ctx context.Context, before uint64) (askedIn uint64, _ error) {
+	k.mu.Lock()
+	last, since := k.unanswered, k.now()-k.unansweredAt
+	k.mu.Unlock()
+	if last.Before == before && since < repeatWithin {
+		return last.AskedIn, nil
+	}
+	err := k.decide(ctx, facts.Inquire{Before: before})
+	return k.state().Inquiry.AskedIn, err
 }
 
 // finder returns a function that asks whether any core has a snapshot. Its calls share one wait.

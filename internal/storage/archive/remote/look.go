@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
+	"time"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/agreement/facts"
@@ -13,8 +15,8 @@ import (
 	"tidewater.example/tidewater/internal/stream"
 )
 
-// askEvery is how often a trim's caller asks for the cores' questions.
-const askEvery = stream.Promise / 20
+// askEvery is how often a trim's caller asks for the cores' questions. It waits for writers' answers for answerPatience.
+const askEvery, answerPatience = stream.Promise / 20, 15 * stream.Promise
 
 // Standing implements archive.Registry.
 func (r *Registry) Standing(ctx context.Context, id string) (archive.Standing, error) {
@@ -67,7 +69,11 @@ func (c *Cluster) ConfirmDuring(ctx context.Context, before uint64, open func(lo
 	for _, found := range findings {
 		answering.Go(func() { (&Registry{Cluster: c}).keepAnswering(ctx, found) })
 	}
+	due := time.Now().Add(answerPatience)
 	err := trim()
+	for err != nil && strings.Contains(err.Error(), facts.UnseenText) && time.Now().Before(due) {
+		err = trim()
+	}
 	stop()
 	answering.Wait()
 	if err != nil {
