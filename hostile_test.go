@@ -32,6 +32,8 @@ type liar struct {
 	shows *stream.Tick
 	// alone says that its reader knows no core, and unsigned that it asks for no signature on the read index.
 	alone, unsigned bool
+	// second says that its reader also reads at the cores.
+	second bool
 
 	evidence *v1.Evidence
 	core     tidewaterv1connect.IndexServiceClient
@@ -80,6 +82,9 @@ func (l *liar) reader(t *testing.T, cluster *coretest.Cluster) tidewater.Reader 
 	config := tidewater.SubscriberConfig{Credentials: cluster.File(identity.Client, "app"), Addresses: []string{n.Address()}}
 	if !l.alone {
 		config.Cores = cluster.Addresses
+	}
+	if l.second {
+		config.Addresses = append(config.Addresses, cluster.Addresses...)
 	}
 	subscriber, err := tidewater.NewSubscriber(config, coretest.SubscriberOn(cluster.Network))
 	if err != nil {
@@ -140,6 +145,16 @@ func TestAReceiversUnsignedWordDecidesNothing(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestALiarKeepsNoOtherNodeFromJudgingAPosition(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		l := &liar{claim: &tidewater.EpochError{}, shows: &stream.Tick{Epoch: stream.Epoch{Number: 7}}, second: true}
+		err := firstError(t, l.reader(t, coretest.Start(t)), tidewater.Position{Index: 5, Epoch: 7})
+		if _, undone := errors.AsType[*tidewater.EpochError](err); !undone {
+			t.Errorf("a position past the end, in another history, gets %v", err)
+		}
+	})
 }
 
 // staleIndex returns an error if the liar's reader takes a read index that misses a command.

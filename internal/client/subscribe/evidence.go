@@ -6,6 +6,7 @@ package subscribe
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"connectrpc.com/connect"
 
@@ -56,7 +57,7 @@ func (c *remoteCursor) borneOut(ctx context.Context, at Position, claim, err err
 	trimmed, isTrim := errors.AsType[*TrimmedError](claim)
 	switch {
 	case errors.Is(claim, ErrBadProof):
-		c.judgesAlone = true
+		c.noteObjector()
 	case epoch == 0:
 	case isA[*EpochError](claim):
 		return c.undoneBy(ctx, tick, at)
@@ -69,11 +70,20 @@ func (c *remoteCursor) borneOut(ctx context.Context, at Position, claim, err err
 	return nil
 }
 
+func (c *remoteCursor) noteObjector() {
+	if !slices.Contains(c.objectors, c.node) {
+		c.objectors = append(c.objectors, c.node)
+	}
+}
+
 // undoneBy returns what a tick shows to be undone of a position, or nil. Its proof may yet overrule that.
 func (c *remoteCursor) undoneBy(ctx context.Context, tick stream.Tick, at Position) error {
 	admitted, doubt := at.Admits(tick.Epoch, tick.Branch)
+	if admitted {
+		c.noteObjector()
+		c.predates = at.predates(tick.Epoch, tick.Branch)
+	}
 	if admitted || doubt != nil || c.PresentEpoch == nil {
-		c.judgesAlone, c.predates = admitted, admitted && at.predates(tick.Epoch, tick.Branch)
 		return doubt
 	}
 	// The position is the later one. Either its history was given up, or the tick is an old one.

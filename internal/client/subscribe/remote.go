@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -110,9 +111,10 @@ type remoteCursor struct {
 	// served says that the call's node has sent a block, or said that the stream is idle.
 	served  bool
 	hearsay hearsay
-	// judgesAlone says that a node has refused the position for a reason that only blocks can show. Until the next
-	// block, nodes are told only the index. predates says that the position is older than all that a tick recalls.
-	judgesAlone, predates bool
+	// objectors are the nodes that have refused the position for a reason that only blocks can show. Until the next
+	// block, they are told only the index. predates says that the position is older than all that a tick recalls.
+	objectors []int
+	predates  bool
 	// latest is the time of the newest block so far.
 	latest stream.Time
 
@@ -152,7 +154,7 @@ func (c *remoteCursor) Block(ctx context.Context, at Position) (*stream.Signed, 
 			}
 			if block != nil {
 				c.patience, c.stalls, c.surrenders, c.hearsay = c.leastPatience(), 0, 0, hearsay{}
-				c.latest, c.judgesAlone, c.predates = max(c.latest, block.Time), false, false
+				c.latest, c.objectors, c.predates = max(c.latest, block.Time), nil, false
 				return block, nil
 			}
 			continue
@@ -182,7 +184,7 @@ func (c *remoteCursor) receive(ctx context.Context, at Position) (*stream.Signed
 		client := tidewaterv1connect.NewSubscribeServiceClient(c.HTTP, c.nodes()[c.node],
 			connect.WithReadMaxBytes(transport.MaxFrameBytes), connect.WithAcceptCompression("gzip", nil, nil))
 		from := at
-		if c.judgesAlone {
+		if slices.Contains(c.objectors, c.node) {
 			from = Position{Index: at.Index}
 		}
 		call, err := client.Subscribe(c.ctx, connect.NewRequest(&v1.SubscribeRequest{FromIndex: from.Index, Epoch: from.Epoch, Proof: from.Proof,

@@ -39,5 +39,8 @@ func (r *Relay) evidence(verdict error) stream.Tick {
 	if _, is := errors.AsType[*subscribe.LostError](verdict); is {
 		return r.lossTick
 	}
+	if r.tick.Branch != r.branch { // a block has told of the branch first
+		return stream.Tick{}
+	}
 	return r.tick
 }

@@ -29,6 +29,8 @@ type Client struct {
 	Network transport.Network
 	// AsksForRevocations has a survey do so, for credentials that follow none by themselves.
 	AsksForRevocations bool
+	// findsCores has it ask the cores that are named, however many addresses it was given.
+	findsCores bool
 }
 
 // Outcome is one node's answer to an admin call.

@@ -150,7 +150,7 @@ func (c Client) latestMachine(ctx context.Context, core string, addresses []stri
 	for _, address := range addresses {
 		targets = append(targets, Target{Role: identity.Core, Address: address})
 	}
-	c.AsksForRevocations = true
+	c.AsksForRevocations, c.findsCores = true, true
 	for _, a := range c.askAround(ctx, targets, false) {
 		if a.err == nil && a.peer.Name == core && a.peer.Spare.Since >= latest.Spare.Since {
 			latest, answered = a.peer, true

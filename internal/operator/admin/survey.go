@@ -71,7 +71,7 @@ func (c Client) askAround(ctx context.Context, targets []Target, fleet bool) []a
 			cores[t.Address] = true
 		}
 	}
-	s.findCores = len(cores) < c.Credentials.Cores()
+	s.findCores = c.findsCores || len(cores) < c.Credentials.Cores()
 	s.ask(ctx, targets)
 	s.calls.Wait()
 	return s.believed(targets)
