@@ -11,7 +11,7 @@ the revocations of the authority's folder, `restore` those of the archive, and `
 
 Refusing every run that is later than its signer's revocation was weighed. But a spare's revocation, and that of
 `revoke --keep-latest`, bear a date from before they take effect. Sound archives would have failed for good. Now they fail only if no
-writer has run since.
+writer has added to that history since, which none does once it is undone.
 
 **What stays open.** A block's time is the signer's word, so a forger can set a clock back. Offline, nothing tells that from an
 archive which the core signed before its removal, and which then ended: the revocation is the same in both cases. A fix needs a
