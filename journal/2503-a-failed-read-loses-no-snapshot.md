@@ -12,8 +12,10 @@ as blocks get, 10 s. Until then it breaks the answer off, which the asker takes 
 the first failure since the copy was written. Retrying within one call would not do: the asker leaves a slow core, so the
 wait would never end.
 
-**Cost.** A bad sector in the last copy holds up a refill or a removal for 10 s. Storage that is away for longer than that
-still passes for a bad sector, as it does for blocks. The removed core's folder then has the bytes.
+That alone only put the loss off: an independent test of the fix, by a model, let the fault last 25 s. A vote can be made good
+later, but a removal cannot. So the answer also says that the copy has met a fault, and that core is not removed while it runs.
 
-**Tests.** `TestTheLastGoodCopyOfASnapshotStaysThroughReadsThatFail` fails without it.
-`TestASnapshotThatNoCoreCanEverReadHoldsUpNoRemoval` shows that the wait ends.
+**Cost.** A bad sector in the last copy holds up a refill for 10 s, and that core's removal until it is stopped.
+
+**Tests.** `TestTheLastGoodCopyOfASnapshotStaysThroughReadsThatFail`, and
+`TestASnapshotThatNoCoreCanEverReadHoldsUpARemovalOnlyWhileItsCoreRuns`.

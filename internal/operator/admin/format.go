@@ -26,11 +26,13 @@ func (r *Report) addFormat() {
 	var least uint32
 	for _, n := range r.Nodes {
 		if reads := n.Detail.GetReadsFormat(); n.Detail.GetAgreement() != nil {
-			r.Format = max(r.Format, n.Detail.GetFormat(), uint32(stream.Format5))
 			least = min(cmp.Or(least, reads), reads)
 		}
+		if n.Detail.GetAgreement().GetVoting() { // Another may have been formatted by mistake.
+			r.Format = max(r.Format, n.Detail.GetFormat(), uint32(stream.Format5))
+		}
 	}
-	if least > r.Format {
+	if r.Format > 0 && least > r.Format {
 		r.Warnings = append(r.Warnings, fmt.Sprintf("The cores read format %d, and %d is in force, so the upgrade can "+
 			"still be rolled back. When you are sure of it, run tidewater finalize.", least, r.Format))
 	}

@@ -38,12 +38,20 @@ func damageUnread(t *testing.T, cores int) (_ *cluster, state []byte) {
 
 // removeLast returns once the third core has left the list, and is stopped.
 func (c *cluster) removeLast() {
+	c.beginToRemoveLast()
+	c.awaitRemovalOfLast()
+	c.stop(2)
+}
+
+func (c *cluster) beginToRemoveLast() {
 	list := c.cores[0].Seats()
 	list.Generation++
 	list.Seats[2].Leaving = true
 	c.must(c.cores[0].Decide(c.ctx, facts.Reseat{Cores: list}))
+}
+
+func (c *cluster) awaitRemovalOfLast() {
 	c.await(0, "the core has left", func(*v1.NodeStatus) bool { return c.cores[0].Seats().Seats[2].Role == "" })
-	c.stop(2)
 }
 
 func TestDamageThatNobodyHasReadIsMendedBeforeTheLastGoodCopyLeaves(t *testing.T) {
@@ -74,7 +82,7 @@ func TestTheLastGoodCopyOfASnapshotStaysThroughReadsThatFail(t *testing.T) {
 		c.restartOn(2, worn)
 		c.awaitReady(2)
 		worn.FailReads(".snapshot", syscall.EIO)
-		time.AfterFunc(vfs.FaultPatience*4/5, func() { worn.FailReads("", nil) })
+		time.AfterFunc(3*vfs.FaultPatience, func() { worn.FailReads("", nil) })
 		c.spoilSnapshot(0, 4, 1)
 		c.spoilSnapshot(1, 4, 1)
 		c.removeLast()
@@ -82,7 +90,7 @@ func TestTheLastGoodCopyOfASnapshotStaysThroughReadsThatFail(t *testing.T) {
 	})
 }
 
-func TestASnapshotThatNoCoreCanEverReadHoldsUpNoRemoval(t *testing.T) {
+func TestASnapshotThatNoCoreCanEverReadHoldsUpARemovalOnlyWhileItsCoreRuns(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		c, _ := damageUnread(t, 0)
 		worn := &faultfs.Worn{FS: c.disks[2]}
@@ -91,7 +99,10 @@ func TestASnapshotThatNoCoreCanEverReadHoldsUpNoRemoval(t *testing.T) {
 		worn.FailReads(".snapshot", syscall.EIO)
 		c.spoilSnapshot(0, 4, 1)
 		c.spoilSnapshot(1, 4, 1)
-		c.removeLast()
+		c.beginToRemoveLast()
+		c.awaitWarning(0, "fails to read its copy")
+		c.stop(2)
+		c.awaitRemovalOfLast()
 		c.check(0, 1)
 	})
 }

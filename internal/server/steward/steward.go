@@ -78,7 +78,9 @@ func New(config Config, host snapshot.Host) *Steward {
 	s.Machine.AwaitSnapshots(s.Keeper.Inventory().OwesMajority)
 	s.Machine.CountSnapshots(func(owed facts.Snapshot) bool {
 		awaited, _ := s.Machine.View().Awaited()
-		return s.Keeper.Inventory().OwesGiven(owed, awaited)
+		list := s.Machine.Cores()
+		leaving := awaited.Where(func(c record.Core) bool { return list.Seats[c].Leaving })
+		return s.Keeper.Inventory().OwesGiven(owed, awaited, leaving)
 	})
 	s.Machine.AwaitRereads(func() uint64 { return s.rereadIn })
 	return s

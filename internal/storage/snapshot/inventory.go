@@ -28,6 +28,13 @@ type outOfReachError struct{ silent paxos.Set }
 
 func (outOfReachError) Error() string { return "no core that answers has a good copy" }
 
+// unreadError names the cores whose copies may be intact, though their reads have long failed. Only their removal waits for those.
+type unreadError struct{ cores paxos.Set }
+
+func (unreadError) Error() string {
+	return "a core fails to read its copy, and is not removed while it runs; mend its storage, or stop it and keep its folder"
+}
+
 // Inventory decides which snapshots a core serves, fetches, waits for and removes. It has no I/O, clock or goroutine.
 // Only Owes, OwesGiven and OwesMajority are safe for concurrent use.
 type Inventory struct {
@@ -51,10 +58,10 @@ type Inventory struct {
 	standings atomic.Pointer[accounts]
 }
 
-// accounts has each snapshot's standing, and the silent cores that were not asked for it.
+// accounts has each snapshot's standing, and the silent cores that were not asked for it, and those that could not read it.
 type accounts struct {
-	standings map[stream.Snapshot]standing
-	unasked   map[stream.Snapshot]paxos.Set
+	standings       map[stream.Snapshot]standing
+	unasked, unread map[stream.Snapshot]paxos.Set
 }
 
 // served is a snapshot that readers may have.
@@ -185,9 +192,11 @@ func (v *Inventory) isLost(s stream.Snapshot) bool {
 
 func (v *Inventory) account() {
 	standings, unasked := map[stream.Snapshot]standing{}, map[stream.Snapshot]paxos.Set{}
+	unread := map[stream.Snapshot]paxos.Set{}
 	for _, s := range v.docket.State.Snapshots() {
 		if !v.shelf.Has(s.Snapshot) {
-			unasked[s.Snapshot] = unaskedIn(v.problems[s.Snapshot])
+			failing, _ := errors.AsType[unreadError](v.problems[s.Snapshot])
+			unasked[s.Snapshot], unread[s.Snapshot] = unaskedIn(v.problems[s.Snapshot]), failing.cores
 		}
 		if v.shelf.Has(s.Snapshot) || isFutile(v.problems[s.Snapshot]) {
 			standings[s.Snapshot] = done
@@ -195,7 +204,7 @@ func (v *Inventory) account() {
 			standings[s.Snapshot] = spared
 		}
 	}
-	v.standings.Store(&accounts{standings, unasked})
+	v.standings.Store(&accounts{standings, unasked, unread})
 	v.spoiled = slices.DeleteFunc(v.spoiled, func(s stream.Snapshot) bool { return v.shelf.Has(s) || !v.Counts(s) })
 }
 
@@ -206,10 +215,11 @@ func (v *Inventory) standingWith(s facts.Snapshot) standing {
 // Owes reports whether the core has yet to fetch a snapshot that another may have.
 func (v *Inventory) Owes(s facts.Snapshot) bool { return v.standingWith(s) != done }
 
-// OwesGiven is Owes, and also true if the last fetch has left out one of the cores that are awaited now.
-func (v *Inventory) OwesGiven(s facts.Snapshot, awaited paxos.Set) bool {
+// OwesGiven is Owes, and also true if the last fetch has left out one of the cores that are awaited now,
+// or if one of those is leaving, and could not read its copy.
+func (v *Inventory) OwesGiven(s facts.Snapshot, awaited, leaving paxos.Set) bool {
 	a := v.standings.Load()
-	return a.standings[s.Snapshot] != done || a.unasked[s.Snapshot]&awaited != 0
+	return a.standings[s.Snapshot] != done || (a.unasked[s.Snapshot]|a.unread[s.Snapshot]&leaving)&awaited != 0
 }
 
 // OwesMajority is Owes, unless a majority has the snapshot without this core.

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/internal/agreement/facts"
+	"tidewater.example/tidewater/internal/agreement/paxos"
 	"tidewater.example/tidewater/internal/agreement/record"
 	"tidewater.example/tidewater/internal/base/task"
 	"tidewater.example/tidewater/internal/network/identity"
@@ -28,6 +29,8 @@ import (
 
 const (
 	peerPath = "/cores/snapshot"
+	// unreadHeader says that the bytes which an answer lacks may be intact.
+	unreadHeader = "Tidewater-Unread"
 	// maxMessageBytes bounds a request, and any answer but a snapshot's bytes.
 	maxMessageBytes = 4 << 10
 	// stalledAfter is the silence after which a transfer is given up.
@@ -109,6 +112,9 @@ func (k *Keeper) ServePeer(w http.ResponseWriter, asked *http.Request) {
 	case r.Step == inherited:
 		err = k.awaitOwnInheritance(asked.Context())
 	case r.Step == read:
+		if k.failsToRead(r.Snapshot.Snapshot) {
+			w.Header().Set(unreadHeader, "1")
+		}
 		k.sendBytes(asked.Context(), w, r.Snapshot.Snapshot, r.Offset)
 	default:
 		err = fmt.Errorf("unknown step %q", r.Step)
@@ -145,8 +151,8 @@ func (k *Keeper) waitAtMost(ctx context.Context, d time.Duration, ready <-chan s
 	return task.Wait(ctx, k.Tasks, ready) == nil
 }
 
-// send returns the body of a peer's answer.
-func (k *Keeper) send(ctx context.Context, to member, r request) (io.ReadCloser, error) {
+// send returns a peer's answer.
+func (k *Keeper) send(ctx context.Context, to member, r request) (*http.Response, error) {
 	peer := to.address
 	r.Epoch, r.To = k.Log.Epoch().Append(nil), to.seatHolder
 	body, err := json.Marshal(r)
@@ -165,7 +171,7 @@ func (k *Keeper) send(ctx context.Context, to member, r request) (io.ReadCloser,
 		text, _ := io.ReadAll(io.LimitReader(answer.Body, maxMessageBytes))
 		return nil, errors.Join(fmt.Errorf("%s: %s", peer, bytes.TrimSpace(text)), answer.Body.Close())
 	}
-	return answer.Body, nil
+	return answer, nil
 }
 
 // awaitPeers waits briefly for the other cores to act on all that this one has.
@@ -192,7 +198,7 @@ func (k *Keeper) ask(ctx, life context.Context, peers []member, missing int, r r
 		k.Tasks.Go(func() {
 			answer, err := k.send(life, peer, r)
 			if err == nil {
-				err = answer.Close()
+				err = answer.Body.Close()
 			}
 			results <- err
 			arrived <- struct{}{}
@@ -242,6 +248,7 @@ func (k *Keeper) hold(ctx context.Context, s stream.Snapshot, first ...seatHolde
 	if i := slices.IndexFunc(peers, func(m member) bool { return slices.Contains(first, m.seatHolder) }); i > 0 {
 		peers[0], peers[i] = peers[i], peers[0]
 	}
+	var unread paxos.Set
 	// The last to be asked is this core's own damaged copy, which may have the one chunk that all others lack.
 	f := newFetch(ctx, k.Tasks, s, len(peers)+1, func(ctx context.Context, peer int, offset int64) (io.ReadCloser, error) {
 		if peer == len(peers) {
@@ -250,10 +257,20 @@ func (k *Keeper) hold(ctx context.Context, s stream.Snapshot, first ...seatHolde
 		if silent.Has(peers[peer].Place) {
 			return nil, outOfReachError{silent}
 		}
-		return k.send(ctx, peers[peer], request{Step: read, Snapshot: facts.Snapshot{Snapshot: s}, Offset: offset})
+		answer, err := k.send(ctx, peers[peer], request{Step: read, Snapshot: facts.Snapshot{Snapshot: s}, Offset: offset})
+		if err != nil {
+			return nil, err
+		}
+		if answer.Header.Get(unreadHeader) != "" {
+			unread |= paxos.Only(peers[peer].Place)
+		}
+		return answer.Body, nil
 	})
 	defer f.hangUp()
 	_, err := k.write(s.Application, s.Index, f)
+	if isFutile(err) && unread != 0 {
+		err = fmt.Errorf("%w: %w", err, unreadError{unread})
+	}
 	return err
 }
 
@@ -306,6 +323,13 @@ func (k *Keeper) provesLoss(s stream.Snapshot, err error) bool {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	return !k.inventory.shelf.MayReturn(s, k.now())
+}
+
+func (k *Keeper) failsToRead(s stream.Snapshot) bool {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	f := k.inventory.shelf.files[bytesOf(s)]
+	return f != nil && f.doubtedUntil != 0
 }
 
 func (b *storedBytes) Read(p []byte) (n int, err error) {
