@@ -460,3 +460,61 @@ that it names. [The manual](../README.md#documentation) describes today's produc
 - [2024](2024-large-commands-on-a-thin-uplink.md): Large commands on a thin uplink
 - [2100](2100-open-bugs-without-a-test.md): Which open delays have a marked test
 - [2150](2150-a-fifth-reading-of-the-changed-tests.md): A fifth reading of the changed tests
+- [2200](2200-a-report-is-no-licence-to-delete.md): A report is no licence to delete
+- [2201](2201-a-writer-overrules-a-fast-clock.md): A writer overrules a fast clock
+- [2202](2202-an-archive-records-its-retention.md): An archive records its retention
+- [2203](2203-replaced-snapshots-wait-for-archives.md): Replaced snapshots wait for archives
+- [2204](2204-what-a-revoked-core-may-sign.md): What a revoked core may sign
+- [2205](2205-a-clone-of-an-archives-volume.md): A clone of an archive's volume
+- [2206](2206-verify-took-undone-commands-for-live-ones.md): `verify --cores` took undone commands for live ones
+- [2207](2207-a-writer-learns-the-cores.md): A writer learns the cores
+- [2208](2208-what-a-test-of-these-fixes-found.md): What a test of the archive's fixes found
+- [2250](2250-nothing-goes-on-a-failed-read.md): Nothing goes on a failed read
+- [2251](2251-a-history-that-runs-nowhere.md): A history that runs nowhere (H25)
+- [2252](2252-a-restore-signed-unasked.md): A restore signed unasked (L1)
+- [2253](2253-an-empty-start-cost-the-mark.md): An empty start cost the mark (H26)
+- [2254](2254-a-last-disk-and-its-last-second.md): A last disk and its last second (L2)
+- [2255](2255-a-retention-waits-for-subscriptions.md): A retention waits for subscriptions (L8)
+- [2256](2256-resends-and-the-retained-size.md): Resends and the retained size
+- [2257](2257-the-reserve-after-a-burst.md): The reserve after a burst (O26)
+- [2258](2258-a-full-disk.md): A full disk (H6)
+- [2259](2259-sound-sources-were-called-damaged.md): Sound sources were called damaged
+- [2260](2260-no-reader-gets-a-leftover.md): No reader gets a leftover (L4)
+- [2261](2261-a-removal-took-blocks-that-were-out-of-reach.md): A removal took blocks that were out of reach
+- [2262](2262-found-passed-on-empty-cores.md): `found` passed on empty cores
+- [2263](2263-a-restore-undid-a-snapshot-but-not-its-trim.md): A restore undid a snapshot but not its trim
+- [2264](2264-a-backup-of-a-removed-core.md): A backup of a removed core
+- [2265](2265-a-status-waited-for-a-read.md): A status waited for a read
+- [2300](2300-a-trail-proves-nothing-before-its-first-step.md): A trail proves nothing before its first step
+- [2350](2350-a-place-belongs-to-keys-and-credentials.md): A worker's place belongs to its keys and credentials
+- [2351](2351-a-guest-that-no-node-counts.md): A guest that no node counts
+- [2352](2352-names-at-cores.md): Names at cores, after a restore and after a removal
+- [2353](2353-a-page-that-is-asked-for-again.md): A page that is asked for again
+- [2354](2354-a-renewal-forgot-rights.md): A renewal forgot the rights of a file that was taken out
+- [2355](2355-status-believed-a-revoked-machine.md): Status believed a revoked machine
+- [2356](2356-an-unused-spare-spoiled-renewals.md): An unused spare spoiled its core's renewals
+- [2357](2357-a-copy-is-renewed-with-its-original.md): A copy is renewed with its original (S10)
+- [2358](2358-a-verdict-needs-the-cores-word.md): A verdict needs the cores' word (S3, S4, S1)
+- [2359](2359-what-stays-in-the-clear.md): What stays in the clear (S8, S11)
+- [2360](2360-credentials-that-outlived-their-purpose.md): Three commands that left the wrong credentials in force
+- [2400](2400-bulk-goes-in-slices.md): A snapshot or old log still made a depot's live reader late (D20)
+- [2401](2401-a-withdrawn-snapshot-at-a-node-that-is-cut-off.md): A node that was cut off offered a withdrawn snapshot (W13)
+- [2402](2402-errands.md): A depot that only neighbors fed could not catch up
+- [2403](2403-a-greedy-neighbor-and-a-forger.md): A greedy neighbor, and a forger of parcels (S6, S9)
+- [2404](2404-receipts-of-a-busy-host.md): A busy receiver got nearly all pieces on one connection (D12)
+- [2405](2405-a-relay-that-told-only-its-children.md): A relay in trouble told nobody but its children (part of S7)
+- [2406](2406-places-at-a-full-node.md): A large fleet behind NAT was late (D10)
+- [2500](2500-format-6.md): Format 6, and how a new cluster gets there
+- [2501](2501-an-ended-attempt-stays-ended.md): An attempt that has ended stays ended (W11, W32, O11)
+- [2502](2502-promises-that-had-left-the-manual.md): Promises that had left the manual
+- [2503](2503-a-failed-read-loses-no-snapshot.md): A passing read error let a removal take a snapshot's last copy
+- [2504](2504-an-undo-keeps-its-epoch.md): The documented answer to an `EpochError` let a reader mix two histories
+- [2505](2505-a-search-ends-with-its-history.md): A reader that started during a restore was never told of it
+- [2506](2506-the-epoch-after-a-read-index.md): After a rollback, a state with undone commands passed for current
+- [2507](2507-the-node-example-on-a-thin-line.md): The Node.js example could not read a backlog over 2 Mbit/s
+- [2508](2508-uploads-on-a-thin-line.md): The Go client started its uploads over on a thin line
+- [2509](2509-a-client-behind-a-load-balancer.md): A client behind a load balancer was slow to leave a core that was cut off (D17)
+- [2510](2510-a-replica-of-leases-and-its-backlog.md): A replica with keys of leases dropped the commands that it had saved
+- [2511](2511-the-python-examples-has.md): The Python example denied a committed command
+- [2512](2512-the-python-examples-idle-epoch.md): A Python reader without keys was never current after a restore
+- [2513](2513-finalize-believed-a-stray-core.md): `finalize` believed a core that was formatted by mistake
